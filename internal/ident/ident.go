@@ -1,0 +1,28 @@
+// Package ident names the things that a cluster is made of. No identity is
+// ever reused, and zero always means "none".
+package ident
+
+import "fmt"
+
+// Cluster is drawn at random by `drover init`.
+type Cluster uint64
+
+// Node is one data directory's life in a cluster, drawn at random when the
+// directory is first used. A machine that returns with an empty disk keeps its
+// name but is a new Node.
+type Node uint64
+
+// Boot is one run of a Node. Later runs have greater values.
+type Boot uint64
+
+// Group is a Raft group: the metadata, or one declaration of a queue.
+type Group uint64
+
+// MetaGroup is the group that holds the metadata. Queues have greater IDs.
+const MetaGroup Group = 1
+
+// Replica is one copy of a Group, and its Raft ID. It is unique in its group.
+type Replica uint64
+
+func (c Cluster) String() string { return fmt.Sprintf("%016x", uint64(c)) }
+func (n Node) String() string    { return fmt.Sprintf("%016x", uint64(n)) }

@@ -1,0 +1,77 @@
+// Package loop runs a node's logic on one goroutine.
+//
+// Everything that decides something (Raft, queues, metadata, liveness) is
+// called from a Loop, never blocks, and takes time and randomness from it. So
+// that code needs no locks, and it runs unchanged on the seeded clock of
+// package virtual. Sockets and disks work on other goroutines and Post back.
+//
+// A loop works in turns. A turn runs every event that is waiting, then what
+// those events deferred. That is where batches come from: under load a turn
+// holds many events, and their output leaves as one entry, write or sync.
+package loop
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// Loop is the world as a node's logic sees it. Only Post may be called from
+// another goroutine.
+type Loop interface {
+	// Now is monotonic, always positive, and means nothing to another process.
+	Now() time.Duration
+	// Wall is the calendar time. It can jump.
+	Wall() time.Time
+	Rand() *rand.Rand
+
+	// Post runs f in a later turn. Posts from one goroutine keep their order.
+	Post(f func())
+	// Defer runs f in this turn, after its events.
+	Defer(f func())
+	// Finally runs f in this turn, after all that was deferred. It is for
+	// handing a turn's output to the disk or the network.
+	Finally(f func())
+	// After runs f once d has passed, unless the timer is stopped first.
+	After(d time.Duration, f func()) *Timer
+	// Go runs work, which may block, off the loop, and then done on it.
+	Go(work, done func())
+}
+
+// Every runs f once a period, first after a random part of one, so that nodes
+// which start together do not act together.
+func Every(l Loop, period time.Duration, f func()) {
+	var tick func()
+	tick = func() {
+		l.After(period, tick)
+		f()
+	}
+	l.After(time.Duration(l.Rand().Int64N(int64(period))), tick)
+}
+
+// Turn holds what a turn has deferred. Implementations of Loop embed it.
+type Turn struct {
+	deferred, final []func()
+}
+
+// Defer implements Loop.
+func (t *Turn) Defer(f func()) { t.deferred = append(t.deferred, f) }
+
+// Finally implements Loop.
+func (t *Turn) Finally(f func()) { t.final = append(t.final, f) }
+
+// Finish ends the turn.
+func (t *Turn) Finish() {
+	for len(t.deferred)+len(t.final) > 0 {
+		drain(&t.deferred)
+		drain(&t.final)
+	}
+}
+
+// drain runs the functions in a list, including those that they append.
+func drain(list *[]func()) {
+	for i := 0; i < len(*list); i++ {
+		(*list)[i]()
+	}
+	clear(*list)
+	*list = (*list)[:0]
+}

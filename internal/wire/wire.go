@@ -1,0 +1,120 @@
+// Package wire encodes the few primitive types of Drover's hot formats.
+//
+// Writing appends to a slice. Reading never panics and never allocates more
+// than the input could hold: the first error sticks, later reads give zeros,
+// and the caller checks once at the end.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// ErrMalformed reports input that is cut short or impossible.
+var ErrMalformed = errors.New("malformed encoding")
+
+// Uint appends v in as few bytes as it needs.
+func Uint[T ~uint64 | ~uint32 | ~uint16 | ~uint8](b []byte, v T) []byte {
+	return binary.AppendUvarint(b, uint64(v))
+}
+
+// Int appends a signed v in as few bytes as it needs.
+func Int[T ~int64 | ~int32 | ~int](b []byte, v T) []byte { return binary.AppendVarint(b, int64(v)) }
+
+// Fixed appends v in eight bytes, which suits random identities.
+func Fixed[T ~uint64](b []byte, v T) []byte { return binary.LittleEndian.AppendUint64(b, uint64(v)) }
+
+// Count appends the length of a list.
+func Count(b []byte, n int) []byte { return binary.AppendUvarint(b, uint64(n)) }
+
+// Bytes appends v after its length.
+func Bytes[T ~[]byte | ~string](b []byte, v T) []byte { return append(Count(b, len(v)), v...) }
+
+// Bool appends one byte.
+func Bool(b []byte, v bool) []byte {
+	if v {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+// Reader decodes what the functions of this package appended.
+type Reader struct {
+	rest []byte
+	err  error
+}
+
+// NewReader reads b, and returns slices of it.
+func NewReader(b []byte) *Reader { return &Reader{rest: b} }
+
+// Err returns the first error.
+func (r *Reader) Err() error { return r.err }
+
+// Len is the number of bytes not yet read.
+func (r *Reader) Len() int { return len(r.rest) }
+
+// Fail marks the input as malformed.
+func (r *Reader) Fail() { r.rest, r.err = nil, ErrMalformed }
+
+// Uint reads what Uint wrote.
+func (r *Reader) Uint() uint64 {
+	v, n := binary.Uvarint(r.rest)
+	if n <= 0 {
+		r.Fail()
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return v
+}
+
+// Int reads what Int wrote.
+func (r *Reader) Int() int64 {
+	v := r.Uint()
+	return int64(v>>1) ^ -int64(v&1)
+}
+
+// Fixed reads what Fixed wrote.
+func (r *Reader) Fixed() uint64 {
+	if b := r.Take(8); b != nil {
+		return binary.LittleEndian.Uint64(b)
+	}
+	return 0
+}
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte {
+	if b := r.Take(1); b != nil {
+		return b[0]
+	}
+	return 0
+}
+
+// Bool reads what Bool wrote.
+func (r *Reader) Bool() bool { return r.Byte() != 0 }
+
+// Count reads the length of a list whose items take at least a byte each.
+func (r *Reader) Count() int {
+	n := r.Uint()
+	if n > uint64(len(r.rest)) {
+		r.Fail()
+		return 0
+	}
+	return int(n)
+}
+
+// Bytes reads what Bytes wrote, without copying.
+func (r *Reader) Bytes() []byte { return r.Take(r.Count()) }
+
+// Text reads what Bytes wrote, as a string.
+func (r *Reader) Text() string { return string(r.Bytes()) }
+
+// Take returns the next n bytes, without copying.
+func (r *Reader) Take(n int) []byte {
+	if n < 0 || n > len(r.rest) {
+		r.Fail()
+		return nil
+	}
+	b := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return b
+}

@@ -1,0 +1,73 @@
+package amqp
+
+// Message is a published message in one allocation. It is what queues store,
+// and it is never changed once it has been handed on.
+//
+//	version:1  length:1 exchange  length:1 routing key  length:4 header  body
+//
+// The accessors return parts of the message, not copies. On bytes that are not
+// a message they return nothing, and do not panic.
+type Message []byte
+
+const messageVersion = 1
+
+// NewMessage copies the parts into a message. A nil header means no properties.
+func NewMessage(exchange, routingKey string, header Header, body []byte) Message {
+	return append(StartMessage([]byte(exchange), []byte(routingKey), header, len(body)), body...)
+}
+
+// StartMessage returns a message with an empty body, and room to append bodyBytes.
+func StartMessage(exchange, routingKey []byte, header Header, bodyBytes int) Message {
+	if len(header) == 0 {
+		header = Header{0, 0}
+	}
+	b := make([]byte, 0, 7+len(exchange)+len(routingKey)+len(header)+bodyBytes)
+	b = appendShort(append(b, messageVersion), exchange)
+	return appendLong(appendShort(b, routingKey), []byte(header))
+}
+
+// Parts returns all parts of the message at the price of one.
+func (m Message) Parts() (exchange, routingKey []byte, header Header, body []byte) {
+	d := decoder{rest: m}
+	if d.u8() != messageVersion {
+		return nil, nil, nil, nil
+	}
+	exchange, routingKey, header = d.short(), d.short(), d.long()
+	return exchange, routingKey, header, d.rest
+}
+
+// Valid reports whether the bytes are laid out as a message.
+func (m Message) Valid() bool { return len(m.Header()) >= 2 }
+
+// Exchange returns the name of the exchange that the message was published to.
+func (m Message) Exchange() []byte {
+	exchange, _, _, _ := m.Parts()
+	return exchange
+}
+
+// RoutingKey returns the key that the message was published with.
+func (m Message) RoutingKey() []byte {
+	_, key, _, _ := m.Parts()
+	return key
+}
+
+// Header returns the properties as the publisher sent them.
+func (m Message) Header() Header {
+	_, _, header, _ := m.Parts()
+	return header
+}
+
+// Properties parses the header.
+func (m Message) Properties() (Properties, error) { return ParseProperties(m.Header()) }
+
+// Body returns the payload.
+func (m Message) Body() []byte {
+	_, _, _, body := m.Parts()
+	return body
+}
+
+// WithHeader returns a copy of the message with other properties.
+func (m Message) WithHeader(header Header) Message {
+	exchange, key, _, body := m.Parts()
+	return append(StartMessage(exchange, key, header, len(body)), body...)
+}

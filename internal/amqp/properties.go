@@ -1,0 +1,210 @@
+package amqp
+
+import (
+	"errors"
+	"strconv"
+	"time"
+)
+
+// Header is a message's properties as they are on the wire: two bytes of flags,
+// then each property whose flag is set. Its methods do not allocate unless they
+// return something new, and treat a malformed header as lacking the property.
+type Header []byte
+
+// The properties, in their order on the wire.
+const (
+	propContentType = iota
+	propContentEncoding
+	propHeaders
+	propDeliveryMode
+	propPriority
+	propCorrelationID
+	propReplyTo
+	propExpiration
+	propMessageID
+	propTimestamp
+	propType
+	propUserID
+	propAppID
+	propClusterID
+	propCount
+)
+
+func propFlag(prop int) uint16 { return 0x8000 >> prop }
+
+var errFlags = errors.New("amqp: unknown property flags")
+
+// property reads a property's value, without any length before it.
+func (d *decoder) property(prop int) []byte {
+	switch prop {
+	case propHeaders:
+		return d.long()
+	case propDeliveryMode, propPriority:
+		return d.take(1)
+	case propTimestamp:
+		return d.take(8)
+	}
+	return d.short()
+}
+
+// seek returns a decoder that stands where a property is or would be.
+func (h Header) seek(prop int) (d decoder, present bool) {
+	d = decoder{rest: h}
+	flags := d.u16()
+	for p := range prop {
+		if flags&propFlag(p) != 0 {
+			d.property(p)
+		}
+	}
+	return d, flags&propFlag(prop) != 0
+}
+
+// get returns a property's value, or nil if it is absent.
+func (h Header) get(prop int) []byte {
+	if len(h) < 2 || be.Uint16(h)&propFlag(prop) == 0 {
+		return nil
+	}
+	d, _ := h.seek(prop)
+	return d.property(prop)
+}
+
+// Check reports whether the header is well formed, its table included. One that
+// is not would break every consumer that it was delivered to.
+func (h Header) Check() error {
+	d, _ := h.seek(propCount)
+	if err := d.finish(); err != nil {
+		return err
+	}
+	if be.Uint16(h)&(propFlag(propCount-1)-1) != 0 {
+		return errFlags
+	}
+	d = decoder{rest: h.get(propHeaders)}
+	d.fields(0, false)
+	return d.err
+}
+
+// ReplyTo returns the reply-to property, or nil if it is absent.
+func (h Header) ReplyTo() []byte { return h.get(propReplyTo) }
+
+// UserID returns the user-id property, or nil if it is absent.
+func (h Header) UserID() []byte { return h.get(propUserID) }
+
+// Expiration returns the expiration property, or nil if it is absent.
+func (h Header) Expiration() []byte { return h.get(propExpiration) }
+
+// ttlMax is RabbitMQ's bound on an expiration: ten years.
+const ttlMax = 10 * 365 * 24 * time.Hour
+
+// TTL returns the expiration as a duration, if there is one and it is valid.
+func (h Header) TTL() (time.Duration, bool) {
+	text := h.Expiration()
+	if text == nil {
+		return 0, false
+	}
+	ms, err := strconv.ParseInt(string(text), 10, 64)
+	if err != nil || ms < 0 || ms > ttlMax.Milliseconds() {
+		return 0, false
+	}
+	return time.Duration(ms) * time.Millisecond, true
+}
+
+// Field returns one value from the headers table.
+func (h Header) Field(key string) (any, bool) {
+	for d := (decoder{rest: h.get(propHeaders)}); len(d.rest) > 0; {
+		found := string(d.short()) == key
+		if v := d.value(0, found); found {
+			return v, d.err == nil
+		}
+	}
+	return nil, false
+}
+
+// WithField returns a copy of the header with one value set in its table. All
+// other bytes stay as they were.
+func (h Header) WithField(key string, value any) Header {
+	return h.replaceField(key, appendTable(nil, Table{key: value})[4:])
+}
+
+// WithoutField returns a copy of the header that lacks one key of its table.
+func (h Header) WithoutField(key string) Header { return h.replaceField(key, nil) }
+
+func (h Header) replaceField(key string, field []byte) Header {
+	d, present := h.seek(propHeaders)
+	before := h[:len(h)-len(d.rest)]
+	var old decoder
+	if present {
+		old.rest = d.long()
+	}
+	if d.err != nil {
+		return h
+	}
+	b := append(make([]byte, 0, len(h)+4+len(field)), before...)
+	be.PutUint16(b, be.Uint16(b)|propFlag(propHeaders))
+	b = append(b, 0, 0, 0, 0)
+	for len(old.rest) > 0 {
+		from := old.rest
+		keep := string(old.short()) != key
+		if old.value(0, false); keep {
+			b = append(b, from[:len(from)-len(old.rest)]...)
+		}
+	}
+	return append(setLength(append(b, field...), len(before)+4), d.rest...)
+}
+
+// Properties is a parsed Header. A zero value stands for an absent property.
+type Properties struct {
+	ContentType, ContentEncoding   string
+	Headers                        Table
+	DeliveryMode, Priority         uint8
+	CorrelationID, ReplyTo         string
+	Expiration, MessageID          string
+	Timestamp                      uint64 // seconds since 1970
+	Type, UserID, AppID, ClusterID string
+}
+
+// fields lists the properties in their order on the wire.
+func (p *Properties) fields() [propCount]any {
+	return [...]any{
+		&p.ContentType, &p.ContentEncoding, &p.Headers, &p.DeliveryMode, &p.Priority, &p.CorrelationID, &p.ReplyTo,
+		&p.Expiration, &p.MessageID, &p.Timestamp, &p.Type, &p.UserID, &p.AppID, &p.ClusterID,
+	}
+}
+
+// ParseProperties decodes a header.
+func ParseProperties(h Header) (Properties, error) {
+	var p Properties
+	d := decoder{rest: h}
+	flags := d.u16()
+	for prop, field := range p.fields() {
+		if flags&propFlag(prop) != 0 {
+			d.field(field)
+		}
+	}
+	return p, d.finish()
+}
+
+// Encode returns the properties as a header.
+func (p Properties) Encode() Header {
+	b := make([]byte, 2, 64)
+	var flags uint16
+	for prop, field := range p.fields() {
+		if !isZero(field) {
+			flags |= propFlag(prop)
+			b = appendField(b, field)
+		}
+	}
+	be.PutUint16(b, flags)
+	return b
+}
+
+func isZero(field any) bool {
+	switch f := field.(type) {
+	case *string:
+		return *f == ""
+	case *uint8:
+		return *f == 0
+	case *uint64:
+		return *f == 0
+	}
+	return *field.(*Table) == nil
+}

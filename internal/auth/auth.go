@@ -1,0 +1,79 @@
+// Package auth decides who a client is and what it may do.
+//
+// A password is stored as a self-describing string: bcrypt for those set here,
+// and RabbitMQ's salted digests for those imported from a definitions file. A
+// Verifier checks passwords against them, cheaply when it has seen the login
+// before. A Role says what a user may do over HTTP, and a Permission what it
+// may do to the queues and exchanges of one vhost.
+//
+// Hashing takes tens of milliseconds, so HashPassword and Verify must not be
+// called on the loop. Everything here is safe for concurrent use.
+package auth
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+)
+
+// Role is what a user may do over HTTP. A greater role includes the lesser.
+type Role uint8
+
+const (
+	None          Role = iota // AMQP only
+	Monitoring                // may read
+	Administrator             // may do anything
+)
+
+// RoleOf reads RabbitMQ's user tags. The tags "management" and "policymaker"
+// give no role: RabbitMQ confines them to the user's own vhosts, and a role
+// here sees the whole cluster.
+func RoleOf(tags []string) Role {
+	switch {
+	case slices.Contains(tags, "administrator"):
+		return Administrator
+	case slices.Contains(tags, "monitoring"):
+		return Monitoring
+	}
+	return None
+}
+
+// Access is a way of using a queue or an exchange.
+type Access uint8
+
+const (
+	Configure Access = iota // declare it, delete it
+	Write                   // publish to an exchange, be the destination of a binding
+	Read                    // consume or purge a queue, be the source of a binding
+)
+
+func (a Access) String() string { return [...]string{"configure", "write", "read"}[a] }
+
+// Permission is a user's three patterns in one vhost. Nil allows nothing.
+type Permission struct {
+	patterns [3]*regexp.Regexp // by Access; nil allows nothing
+}
+
+// Compile reads the patterns as RabbitMQ does: one may match anywhere in a
+// name, and an empty one matches nothing. The syntax is RE2, so a pattern with
+// look-around or back-references is refused.
+func Compile(configure, write, read string) (*Permission, error) {
+	p := new(Permission)
+	for a, pattern := range [...]string{Configure: configure, Write: write, Read: read} {
+		if pattern == "" {
+			continue
+		}
+		re, err := regexp.Compile(pattern)
+		if err != nil {
+			return nil, fmt.Errorf("%s pattern: %w", Access(a), err)
+		}
+		p.patterns[a] = re
+	}
+	return p, nil
+}
+
+// Allows reports whether the named queue or exchange may be used that way.
+// The default exchange goes by the name "amq.default".
+func (p *Permission) Allows(a Access, name string) bool {
+	return p != nil && p.patterns[a] != nil && p.patterns[a].MatchString(name)
+}

@@ -1,0 +1,32 @@
+// Package policy turns what a client declared, and the operator's policies,
+// into the settings of a queue or an exchange. It is pure.
+//
+// Of a vhost's policies at most one applies to a name: the one of highest
+// priority whose pattern and apply-to fit, the first by name among equals.
+// Each setting has a key in a policy, and the same key after "x-" as an
+// argument. Where both are given, RabbitMQ's rules decide:
+//
+//	message-ttl, expires, max-length,
+//	max-length-bytes, consumer-timeout   the smaller
+//	delivery-limit                       the smaller, where a negative one is no limit
+//	dead-letter-exchange, -routing-key   the argument
+//	overflow                             the argument; for a quorum queue, the policy
+//	queue-leader-locator                 the policy (queue-master-locator is its old name)
+//	alternate-exchange                   the argument (which has no "x-")
+//
+// Arguments only: x-single-active-consumer, x-queue-type (quorum or classic)
+// and x-quorum-initial-group-size (1, 3 or 5). A durable queue has three copies
+// whatever its type. An exclusive, auto-delete or non-durable one is temporary,
+// and has one. Unlike RabbitMQ there is no default delivery limit or consumer
+// timeout.
+//
+// Ignored, because they tune RabbitMQ's storage or ask for what Drover always
+// does: queue-mode, queue-version, max-in-memory-length, max-in-memory-bytes,
+// dead-letter-strategy (it is always at least once), target-group-size,
+// x-quorum-target-group-size, consumer-disconnected-timeout and the ha-* keys.
+// Also ignored, as in RabbitMQ: any argument that RabbitMQ does not know.
+//
+// Refused, because an application would notice their absence: priorities,
+// streams, delayed retry, deduplication, overflow by reject-publish-dlx, and any
+// other key in a policy.
+package policy

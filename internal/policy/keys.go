@@ -1,0 +1,141 @@
+package policy
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+// The keys of a policy. With "x-" before them they are a queue's arguments.
+const (
+	messageTTL         = "message-ttl"
+	expires            = "expires"
+	maxLength          = "max-length"
+	maxLengthBytes     = "max-length-bytes"
+	overflow           = "overflow"
+	deadLetterExchange = "dead-letter-exchange"
+	deadLetterKey      = "dead-letter-routing-key"
+	deadLetterStrategy = "dead-letter-strategy"
+	deliveryLimit      = "delivery-limit"
+	consumerTimeout    = "consumer-timeout"
+	leaderLocator      = "queue-leader-locator"
+	masterLocator      = "queue-master-locator"
+)
+
+// These are spelled in full.
+const (
+	alternateExchange = "alternate-exchange"
+	argQueueType      = "x-queue-type"
+	argGroupSize      = "x-quorum-initial-group-size"
+	argSingleActive   = "x-single-active-consumer"
+)
+
+// millisMax is RabbitMQ's bound on any span of time: ten years.
+const millisMax = 315_360_000_000
+
+// A rule says what is wrong with a value.
+type rule func(v any) error
+
+// sharedRules hold for a policy's keys and for the matching arguments.
+var sharedRules = map[string]rule{
+	messageTTL:         between(0, millisMax),
+	expires:            between(1, millisMax),
+	maxLength:          between(0, math.MaxInt64),
+	maxLengthBytes:     between(0, math.MaxInt64),
+	overflow:           oneOf("drop-head", "reject-publish"),
+	deadLetterExchange: shortString,
+	deadLetterKey:      shortString,
+	deadLetterStrategy: oneOf("at-most-once", "at-least-once"),
+	deliveryLimit:      between(math.MinInt64, math.MaxInt64),
+	consumerTimeout:    between(1, millisMax),
+	leaderLocator:      oneOf("client-local", "balanced", "random", "least-leaders"),
+	masterLocator:      oneOf("client-local", "balanced", "random", "min-masters"),
+}
+
+var argumentRules = map[string]rule{
+	argQueueType: oneOf(quorum, classic),
+	argGroupSize: func(v any) error {
+		if n, _ := amqp.Int(v); n != 1 && n != 3 && n != 5 {
+			return errors.New("must be 1, 3 or 5")
+		}
+		return nil
+	},
+	argSingleActive: func(v any) error {
+		if _, ok := v.(bool); !ok {
+			return errors.New("must be a boolean")
+		}
+		return nil
+	},
+}
+
+// unsupportedPrefixes start the arguments that mean something in RabbitMQ
+// which Drover does not do.
+var unsupportedPrefixes = []string{
+	"x-max-priority", "x-max-age", "x-stream-", "x-initial-cluster-size", "x-delayed-retry-", "x-message-deduplication",
+}
+
+var ignoredPolicyKeys = []string{
+	"queue-mode", "queue-version", "max-in-memory-length", "max-in-memory-bytes",
+	"target-group-size", "consumer-disconnected-timeout",
+}
+
+var errUnsupported = errors.New("is not supported")
+
+// argumentRule returns the rule for a queue's argument, or nil if it is ignored.
+func argumentRule(name string) rule {
+	if key, ok := strings.CutPrefix(name, "x-"); ok && sharedRules[key] != nil {
+		return sharedRules[key]
+	}
+	for _, prefix := range unsupportedPrefixes {
+		if strings.HasPrefix(name, prefix) {
+			return func(any) error { return errUnsupported }
+		}
+	}
+	return argumentRules[name]
+}
+
+func checkPolicyKey(key string, v any) error {
+	switch {
+	case sharedRules[key] != nil:
+		return sharedRules[key](v)
+	case key == alternateExchange:
+		return shortString(v)
+	case slices.Contains(ignoredPolicyKeys, key), strings.HasPrefix(key, "ha-"):
+		return nil
+	}
+	return errUnsupported
+}
+
+func between(least, most int64) rule {
+	return func(v any) error {
+		switch n, ok := amqp.Int(v); {
+		case !ok:
+			return errors.New("must be an integer")
+		case n < least:
+			return fmt.Errorf("must be at least %d", least)
+		case n > most:
+			return fmt.Errorf("must be at most %d", most)
+		}
+		return nil
+	}
+}
+
+func oneOf(allowed ...string) rule {
+	return func(v any) error {
+		if s, _ := v.(string); !slices.Contains(allowed, s) {
+			return fmt.Errorf("must be one of %s", strings.Join(allowed, ", "))
+		}
+		return nil
+	}
+}
+
+func shortString(v any) error {
+	if s, ok := v.(string); !ok || len(s) > amqp.ShortStringMax {
+		return fmt.Errorf("must be a string of at most %d bytes", amqp.ShortStringMax)
+	}
+	return nil
+}

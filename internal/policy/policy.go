@@ -1,0 +1,101 @@
+package policy
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+// Policy is a RabbitMQ policy within one vhost.
+type Policy struct {
+	Name, Pattern string
+	ApplyTo       string // all (also ""), queues, classic_queues, quorum_queues, streams, exchanges
+	Priority      int
+	Definition    amqp.Table
+}
+
+// What a policy can be applied to: these and the two queue types.
+const (
+	classic  = "classic"
+	quorum   = "quorum"
+	exchange = "exchange"
+)
+
+var reach = map[string][]string{
+	"":               {classic, quorum, exchange},
+	"all":            {classic, quorum, exchange},
+	"queues":         {classic, quorum},
+	"classic_queues": {classic},
+	"quorum_queues":  {quorum},
+	"streams":        {},
+	"exchanges":      {exchange},
+}
+
+// Check says why a policy cannot be accepted.
+func (p Policy) Check() error {
+	_, err := p.compile()
+	return err
+}
+
+type compiled struct {
+	Policy
+	pattern *regexp.Regexp
+}
+
+func (p Policy) compile() (compiled, error) {
+	if p.Name == "" {
+		return compiled{}, errors.New("a policy needs a name")
+	}
+	if _, ok := reach[p.ApplyTo]; !ok {
+		return compiled{}, fmt.Errorf("unknown apply-to %q", p.ApplyTo)
+	}
+	if len(p.Definition) == 0 {
+		return compiled{}, errors.New("a policy needs a definition")
+	}
+	for _, key := range slices.Sorted(maps.Keys(p.Definition)) {
+		if err := checkPolicyKey(key, p.Definition[key]); err != nil {
+			return compiled{}, fmt.Errorf("policy key %q %w", key, err)
+		}
+	}
+	pattern, err := regexp.Compile(p.Pattern)
+	if err != nil {
+		return compiled{}, fmt.Errorf("pattern: %w", err)
+	}
+	return compiled{p, pattern}, nil
+}
+
+// Set is the compiled policies of a vhost. It is immutable; nil is the empty set.
+type Set struct {
+	ranked []compiled
+}
+
+// NewSet compiles policies, leaving out any that Check refuses.
+func NewSet(policies []Policy) *Set {
+	s := new(Set)
+	for _, p := range policies {
+		if c, err := p.compile(); err == nil {
+			s.ranked = append(s.ranked, c)
+		}
+	}
+	slices.SortFunc(s.ranked, func(a, b compiled) int {
+		return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.Name, b.Name))
+	})
+	return s
+}
+
+// find returns the policy for a name, or the zero Policy.
+func (s *Set) find(kind, name string) Policy {
+	if s != nil {
+		for _, c := range s.ranked {
+			if slices.Contains(reach[c.ApplyTo], kind) && c.pattern.MatchString(name) {
+				return c.Policy
+			}
+		}
+	}
+	return Policy{}
+}

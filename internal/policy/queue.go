@@ -1,0 +1,179 @@
+package policy
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+const defaultCopies = 3
+
+// Queue is a queue as its client declared it.
+type Queue struct {
+	VHost, Name                    string
+	Durable, Exclusive, AutoDelete bool
+	Args                           amqp.Table
+}
+
+func (q Queue) String() string { return fmt.Sprintf("queue '%s' in vhost '%s'", q.Name, q.VHost) }
+
+// temporaryBecause names the property that makes the queue temporary, if any does.
+func (q Queue) temporaryBecause() string {
+	switch {
+	case q.AutoDelete:
+		return "auto-delete"
+	case q.Exclusive:
+		return "exclusive-owner"
+	case !q.Durable:
+		return "non-durable"
+	}
+	return ""
+}
+
+// Type is "quorum" or "classic", as the management API shows it.
+func (q Queue) Type() string {
+	if q.Args[argQueueType] == classic || q.temporaryBecause() != "" {
+		return classic
+	}
+	return quorum
+}
+
+// Check refuses a declaration that is malformed or that Drover cannot honour.
+func (q Queue) Check() *amqp.Error {
+	for _, name := range slices.Sorted(maps.Keys(q.Args)) {
+		if check := argumentRule(name); check != nil {
+			if err := check(q.Args[name]); err != nil {
+				return invalidArgument(name, q, err)
+			}
+		}
+	}
+	if q.Args["x-"+deadLetterKey] != nil && q.Args["x-"+deadLetterExchange] == nil {
+		return invalidArgument("x-"+deadLetterKey, q, "routing_key_but_no_dlx_defined")
+	}
+	size, _ := amqp.Int(q.Args[argGroupSize])
+	if property := q.temporaryBecause(); property != "" && (q.Args[argQueueType] == quorum || size > 1) {
+		return amqp.Errorf(amqp.PreconditionFailed, "invalid property '%s' for %s", property, q)
+	}
+	return nil
+}
+
+// Equivalent refuses a redeclaration that differs from the current queue.
+// Whether the caller may use an exclusive queue is the caller's business.
+func (q Queue) Equivalent(current Queue) *amqp.Error {
+	// RabbitMQ takes an exclusive queue as transient, whatever was asked for.
+	if q.Durable != current.Durable && !current.Exclusive {
+		return inequivalent("durable", q, q.Durable, current.Durable)
+	}
+	if q.AutoDelete != current.AutoDelete {
+		return inequivalent("auto_delete", q, q.AutoDelete, current.AutoDelete)
+	}
+	names := slices.AppendSeq(slices.Collect(maps.Keys(q.Args)), maps.Keys(current.Args))
+	slices.Sort(names)
+	for _, name := range names {
+		received, have := q.Args[name], current.Args[name]
+		// A declaration without a type stands for either: what it meant to
+		// RabbitMQ depended on the vhost's default.
+		untyped := name == argQueueType && (received == nil || have == nil)
+		if argumentRule(name) != nil && !untyped && !amqp.EqualValues(received, have) {
+			return inequivalent(name, q, received, have)
+		}
+	}
+	return nil
+}
+
+// Resolved is how a queue behaves under its arguments and its policy.
+type Resolved struct {
+	Settings queue.Settings
+	Copies   int    // 1, 3 or 5; temporary queues have 1
+	Local    bool   // the first leader should be the node that the client is connected to
+	Policy   string // the name of the policy that applies, if any
+}
+
+// Resolve combines a checked declaration with the policy that applies to it.
+func (s *Set) Resolve(q Queue) Resolved {
+	p := s.find(q.Type(), q.Name)
+	from := sources{args: q.Args, policy: p.Definition}
+	r := Resolved{Settings: from.settings(q), Copies: defaultCopies, Policy: p.Name}
+	if size, ok := amqp.Int(q.Args[argGroupSize]); ok {
+		r.Copies = int(size)
+	}
+	r.Local = cmp.Or(from.policyFirst(leaderLocator), from.policyFirst(masterLocator)) == "client-local"
+	if q.temporaryBecause() != "" {
+		// Its one copy then lives and dies with the node that its client uses.
+		r.Copies, r.Local = 1, true
+	}
+	return r
+}
+
+// sources are the two places that a setting can come from.
+type sources struct {
+	args, policy amqp.Table
+}
+
+func (s sources) settings(q Queue) queue.Settings {
+	out := queue.Settings{
+		MessageTTLMillis:     s.smaller(messageTTL),
+		Expires:              time.Duration(s.smaller(expires).N) * time.Millisecond,
+		MaxLength:            s.smaller(maxLength),
+		MaxBytes:             s.smaller(maxLengthBytes),
+		DeliveryLimit:        s.smaller(deliveryLimit),
+		ConsumerTimeout:      time.Duration(s.smaller(consumerTimeout).N) * time.Millisecond,
+		SingleActiveConsumer: q.Args[argSingleActive] == true,
+		AutoDelete:           q.AutoDelete,
+	}
+	if out.DeadLetterExchange, out.DeadLetter = s.argumentOrPolicy(deadLetterExchange); out.DeadLetter {
+		out.DeadLetterKey, _ = s.argumentOrPolicy(deadLetterKey)
+	}
+	mode, _ := s.argumentOrPolicy(overflow)
+	if q.Type() == quorum {
+		mode = s.policyFirst(overflow)
+	}
+	if mode == "reject-publish" {
+		out.Overflow = queue.RejectPublish
+	}
+	return out
+}
+
+// smaller returns the tighter of two limits. A negative one is no limit.
+func (s sources) smaller(key string) (limit queue.Limit) {
+	for _, v := range []any{s.args["x-"+key], s.policy[key]} {
+		if n, ok := amqp.Int(v); ok && n >= 0 && (!limit.Set || n < limit.N) {
+			limit = queue.LimitOf(n)
+		}
+	}
+	return limit
+}
+
+func (s sources) argumentOrPolicy(key string) (string, bool) {
+	if v, ok := s.args["x-"+key].(string); ok {
+		return v, true
+	}
+	v, ok := s.policy[key].(string)
+	return v, ok
+}
+
+func (s sources) policyFirst(key string) string {
+	fromPolicy, _ := s.policy[key].(string)
+	fromArgs, _ := s.args["x-"+key].(string)
+	return cmp.Or(fromPolicy, fromArgs)
+}
+
+func invalidArgument(name string, of fmt.Stringer, why any) *amqp.Error {
+	return amqp.Errorf(amqp.PreconditionFailed, "invalid arg '%s' for %s: %v", name, of, why)
+}
+
+func inequivalent(name string, of fmt.Stringer, received, current any) *amqp.Error {
+	quote := func(v any) string {
+		if v == nil {
+			return "none"
+		}
+		return fmt.Sprintf("'%v'", v)
+	}
+	return amqp.Errorf(amqp.PreconditionFailed, "inequivalent arg '%s' for %s: received %s but current is %s",
+		name, of, quote(received), quote(current))
+}

@@ -1,0 +1,137 @@
+package placement
+
+import "math"
+
+// These are parts of a node's share of copies.
+const (
+	fullAbove   = 0.05 // a node this far over takes copies only if no other can
+	heavyAbove  = 0.10 // a node this far over sheds copies until it is not full
+	hungryBelow = 0.15 // a node this far under is filled
+	holderBonus = 0.50 // what it is worth not to have to send the data
+	fullPenalty = 100  // outweighs all else, except racks
+)
+
+// choice is the search for a node to join a queue's other members.
+type choice struct {
+	*cluster
+	queue  *queue
+	others set
+	unit   float64 // copies in a node's share, for pricing
+
+	best     index
+	crowding int // others in best's rack
+	cost     float64
+}
+
+// choose returns the best node to hold a copy of q beside others, or none.
+// It never returns a member of q.
+func (c *cluster) choose(q *queue, others set) index {
+	c.draws++
+	ch := choice{cluster: c, queue: q, others: others, unit: max(c.meanCopies, 50), best: none, crowding: math.MaxInt}
+	for _, n := range q.holders.all() {
+		// A closed node may keep what it holds.
+		if h := &c.nodes[n]; !h.Departing && !h.Down {
+			ch.weigh(n)
+		}
+	}
+	if c.links != nil && ch.searchNearby() {
+		return ch.best
+	}
+	for _, n := range c.open {
+		ch.weigh(n)
+	}
+	return ch.best
+}
+
+// searchNearby tries the few nodes that need the fewest new links, and reports
+// whether it found one that is good enough to look no further.
+func (ch *choice) searchNearby() bool {
+	g := ch.links
+	if ch.others.size == 0 || !g.covers(ch.others.nodes[0]) {
+		return false
+	}
+	anchor := ch.others.nodes[0]
+	for _, n := range g.peers[anchor] {
+		ch.weighIfOpen(n)
+	}
+	if len(g.peers[anchor]) < 2*g.reach() {
+		for step := -g.reach(); step <= g.reach(); step++ {
+			if n := g.ring[(g.place[anchor]+step+g.size)%g.size]; !g.linked(anchor, n) {
+				ch.weighIfOpen(n)
+			}
+		}
+	}
+	ch.weighSpare()
+	return ch.best != none && !ch.nodes[ch.best].full() && ch.crowding <= ch.leastCrowding(ch.queue, &ch.others)
+}
+
+// weighSpare offers one nearly empty node. Offering the same one until it is
+// filled gives it one neighbourhood, and not a link to everywhere.
+func (ch *choice) weighSpare() {
+	usable := func(n index) bool { return ch.nodes[n].excess() < 0 && len(ch.links.peers[n]) < ch.links.bound }
+	for len(ch.spares) > 0 && !usable(ch.spares[0]) {
+		ch.spares = ch.spares[1:]
+	}
+	for _, n := range ch.spares {
+		if usable(n) && ch.inRack(&ch.others, ch.nodes[n].rack) <= ch.crowding {
+			ch.weigh(n)
+			return
+		}
+	}
+}
+
+func (ch *choice) weighIfOpen(n index) {
+	if ch.nodes[n].open() {
+		ch.weigh(n)
+	}
+}
+
+func (ch *choice) weigh(i index) {
+	n := &ch.nodes[i]
+	crowding := ch.inRack(&ch.others, n.rack)
+	if crowding > ch.crowding || ch.queue.members.has(i) {
+		return
+	}
+	cost := n.excess() + fraction(ch.draws<<20^uint64(i))/2
+	if ch.links != nil && ch.others.size > 0 {
+		// However empty a node is, that is worth only so many links.
+		if floor := -hungryBelow * ch.unit; cost < floor {
+			cost = floor + (cost-floor)/100
+		}
+		cost += ch.unit * ch.links.strain(&ch.others, i)
+	}
+	if n.full() {
+		cost += ch.unit * fullPenalty
+	}
+	if ch.queue.holders.has(i) {
+		cost -= ch.unit * holderBonus
+	}
+	if ch.large(ch.queue) {
+		cost += ch.unit * min(float64(ch.queue.bytes)/ch.meanBytes, 1) * min(float64(n.bytes)/ch.meanBytes, 10)
+	}
+	if crowding < ch.crowding || cost < ch.cost {
+		ch.best, ch.crowding, ch.cost = i, crowding, cost
+	}
+}
+
+// large reports whether q's bytes matter. Small queues even out by their number.
+func (c *cluster) large(q *queue) bool {
+	return q.bytes >= 1<<20 && float64(q.bytes) > c.meanBytes/100
+}
+
+// leastCrowding returns the fewest of others that share a rack with any node
+// that could join q.
+func (c *cluster) leastCrowding(q *queue, others *set) int {
+	least := math.MaxInt
+	for rack, free := range c.racks {
+		for _, m := range q.members.all() {
+			free -= count(c.nodes[m].rack == rack && c.nodes[m].open())
+		}
+		if free > 0 {
+			if least = min(least, c.inRack(others, rack)); least == 0 {
+				break
+			}
+		}
+	}
+	return least
+}

@@ -1,0 +1,143 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// repair makes the moves that cannot be left: off departing nodes and dead
+// targets, and to the right number of copies.
+func (c *cluster) repair() {
+	type job struct {
+		queue int
+		bytes int64 // if they matter
+		from  index
+	}
+	var jobs []job
+	for i := range c.queues {
+		q := &c.queues[i]
+		for q.members.size > q.copies {
+			c.leave(q, c.leastNeeded(q))
+		}
+		if unfit := c.unfit(q); unfit.size > 0 || q.members.size < q.copies {
+			jobs = append(jobs, job{i, q.bytes * int64(count(c.large(q))), unfit.nodes[0]})
+		}
+	}
+	if len(jobs) == 0 {
+		return
+	}
+	c.setShares()
+	for _, n := range c.open {
+		if float64(c.nodes[n].copies) < c.nodes[n].share/2 {
+			c.spares = append(c.spares, n)
+		}
+	}
+	// Large queues go while there is most choice. The rest go node by node, so
+	// that a spare inherits one node's neighbours.
+	slices.SortFunc(jobs, func(a, b job) int {
+		return cmp.Or(cmp.Compare(b.bytes, a.bytes), int(a.from-b.from), a.queue-b.queue)
+	})
+	for _, j := range jobs {
+		c.mend(&c.queues[j.queue])
+	}
+	c.spares = nil
+}
+
+// unfit returns the members of q that should be replaced. Those that are down
+// come first, in case there are not enough nodes for all.
+func (c *cluster) unfit(q *queue) (unfit set) {
+	if c.steady(q) {
+		return unfit
+	}
+	departing := func(n index) bool { return c.nodes[n].Departing }
+	// The reconciler gives up no live copy while another is down, so a drain
+	// would otherwise wait out that node's grace period.
+	leaving := slices.ContainsFunc(q.members.all(), departing) || slices.ContainsFunc(q.holders.all(), departing)
+	for _, m := range q.members.all() {
+		if c.nodes[m].Down && departing(m) {
+			unfit.add(m)
+		}
+	}
+	for _, m := range q.members.all() {
+		if c.nodes[m].Down && (leaving || !q.holders.has(m)) {
+			unfit.add(m)
+		}
+	}
+	for _, m := range q.members.all() {
+		if departing(m) {
+			unfit.add(m)
+		}
+	}
+	return unfit
+}
+
+// mend replaces q's unfit members and adds those it lacks, as far as nodes allow.
+func (c *cluster) mend(q *queue) {
+	unfit, fit := c.unfit(q), q.members
+	for _, m := range unfit.all() {
+		fit = fit.without(m)
+	}
+	for _, from := range unfit.all() {
+		to := c.choose(q, fit)
+		if to == none {
+			return
+		}
+		c.replace(q, from, to)
+		fit.add(to)
+	}
+	for q.members.size < q.copies {
+		to := c.choose(q, q.members)
+		if to == none {
+			return
+		}
+		c.join(q, to)
+	}
+}
+
+// leastNeeded returns the member that a queue with too many should lose.
+func (c *cluster) leastNeeded(q *queue) index {
+	return slices.MaxFunc(q.members.all(), func(i, j index) int {
+		a, b := &c.nodes[i], &c.nodes[j]
+		return cmp.Or(
+			count(a.Departing)-count(b.Departing),
+			count(a.Down)-count(b.Down),
+			c.inRack(&q.members, a.rack)-c.inRack(&q.members, b.rack),
+			count(q.holders.has(j))-count(q.holders.has(i)),
+			a.copies-b.copies,
+		)
+	})
+}
+
+// spreadOverRacks separates copies that had to share a rack and no longer do.
+func (c *cluster) spreadOverRacks() {
+	c.setShares()
+	for i := range c.queues {
+		for q := &c.queues[i]; c.steady(q); {
+			from, crowding := c.mostCrowded(q)
+			if crowding == 0 {
+				break
+			}
+			others := q.members.without(from)
+			if c.leastCrowding(q, &others) >= crowding {
+				break
+			}
+			c.replace(q, from, c.choose(q, others))
+		}
+	}
+}
+
+// mostCrowded returns the open member that shares its rack with most others,
+// and their number. Among equals it is the one that is best moved.
+func (c *cluster) mostCrowded(q *queue) (worst index, crowding int) {
+	for _, m := range q.members.all() {
+		n := &c.nodes[m]
+		others := c.inRack(&q.members, n.rack) - 1
+		if others == 0 || others < crowding || !n.open() {
+			continue
+		}
+		if others > crowding || cmp.Or(count(q.holders.has(worst))-count(q.holders.has(m)), n.copies-c.nodes[worst].copies) > 0 {
+			worst, crowding = m, others
+		}
+	}
+	return worst, crowding
+}

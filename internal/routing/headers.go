@@ -1,0 +1,53 @@
+package routing
+
+import (
+	"strings"
+
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+const argMatch = "x-match"
+
+// CheckArgs refuses a binding's arguments if a headers exchange could not read them.
+func CheckArgs(args amqp.Table) *amqp.Error {
+	v, given := args[argMatch]
+	switch mode, _ := v.(string); mode {
+	case "all", "any", "all-with-x", "any-with-x":
+	default:
+		if given {
+			return amqp.Errorf(amqp.PreconditionFailed,
+				"Invalid x-match field value %v; expected all, any, all-with-x, or any-with-x", v)
+		}
+	}
+	return nil
+}
+
+// headers compares every binding's arguments with the message's headers.
+type headers struct{ bindings }
+
+func (h *headers) match(m *message, out []Target) []Target {
+	for _, b := range h.bindings {
+		if headersMatch(b.Args, m.headers()) {
+			out = append(out, b.To)
+		}
+	}
+	return out
+}
+
+// headersMatch skips arguments that start with "x-" unless the mode ends in
+// "-with-x". An argument without a value asks only that the header be there.
+func headersMatch(args, have amqp.Table) bool {
+	mode, _ := args[argMatch].(string)
+	mode, withX := strings.CutSuffix(mode, "-with-x")
+	oneWillDo := mode == "any"
+	for name, want := range args {
+		if name == argMatch || !withX && strings.HasPrefix(name, "x-") {
+			continue
+		}
+		got, present := have[name]
+		if matched := present && (want == nil || amqp.EqualValues(want, got)); matched == oneWillDo {
+			return matched
+		}
+	}
+	return !oneWillDo
+}

@@ -1,0 +1,148 @@
+package routing
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+// Exchange is what a walk needs to know of an exchange. The zero value routes
+// nothing, and stands for one that does not exist.
+type Exchange struct {
+	Table Table
+	// Alternate gets what matches no binding, if HasAlternate.
+	Alternate    string
+	HasAlternate bool
+}
+
+// A Finder supplies exchanges. It is not asked for the default exchange.
+type Finder interface {
+	// Find returns false to abandon the walk.
+	Find(name string) (Exchange, bool)
+}
+
+// Route is where a message goes.
+type Route struct {
+	// Queues is in order of group, and valid until the Walker is used again.
+	Queues []Target
+	// ByName says that the default exchange was reached: the message also goes
+	// to the queues that its keys name.
+	ByName bool
+	// AlternateUnused says that with fewer bindings the message might have gone
+	// to an alternate exchange.
+	AlternateUnused bool
+}
+
+// message is what tables match against.
+type message struct {
+	keys   []string
+	header amqp.Header
+	table  amqp.Table
+	parsed bool
+}
+
+// headers parses the table when it is first needed. A malformed one is empty.
+func (m *message) headers() amqp.Table {
+	if !m.parsed {
+		p, _ := amqp.ParseProperties(m.header)
+		m.table, m.parsed = p.Headers, true
+	}
+	return m.table
+}
+
+// Walker routes messages. The zero value is ready for use.
+type Walker struct {
+	message         message
+	exchanges       []string // reached, in order
+	reached         map[string]bool
+	matched, queues []Target
+}
+
+// Walk routes a message from an exchange, unless the Finder abandons the walk.
+func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (r Route, ok bool) {
+	w.message = message{keys: keys, header: h}
+	w.exchanges = append(w.exchanges[:0], exchange)
+	w.queues = w.queues[:0]
+	defer w.reset()
+	for i := 0; i < len(w.exchanges); i++ {
+		if w.exchanges[i] == "" {
+			r.ByName = true
+			continue
+		}
+		x, ok := f.Find(w.exchanges[i])
+		if !ok {
+			return Route{}, false
+		}
+		if matched := w.visit(x); x.HasAlternate && matched {
+			r.AlternateUnused = true
+		} else if x.HasAlternate {
+			w.reach(x.Alternate)
+		}
+	}
+	slices.SortFunc(w.queues, Target.compare)
+	r.Queues = slices.Compact(w.queues)
+	return r, true
+}
+
+// visit follows the bindings of x that match, and reports whether any did.
+func (w *Walker) visit(x Exchange) bool {
+	if x.Table == nil {
+		return false
+	}
+	w.matched = x.Table.match(&w.message, w.matched[:0])
+	for _, t := range w.matched {
+		if t.Group == 0 {
+			w.reach(t.Name)
+		} else {
+			w.queues = append(w.queues, t)
+		}
+	}
+	return len(w.matched) > 0
+}
+
+func (w *Walker) reach(exchange string) {
+	if exchange == w.exchanges[0] || w.reached[exchange] {
+		return
+	}
+	if w.reached == nil {
+		w.reached = make(map[string]bool)
+	}
+	w.reached[exchange] = true
+	w.exchanges = append(w.exchanges, exchange)
+}
+
+// reset lets go of the message, which may be large.
+func (w *Walker) reset() {
+	w.message = message{}
+	clear(w.exchanges)
+	clear(w.reached)
+}
+
+// The headers in which a sender lists further routing keys. BCC must be taken
+// out of the message before anyone receives it.
+const (
+	CC  = "CC"
+	BCC = "BCC"
+)
+
+// Copies returns the routing keys in the header CC or BCC, and whether that
+// header is there. As in RabbitMQ it must be an array, of which only the
+// strings count.
+func Copies(h amqp.Header, name string) (keys []string, present bool, err *amqp.Error) {
+	// Nearly every message has neither, and is not worth parsing.
+	if !bytes.Contains(h, []byte(CC)) {
+		return nil, false, nil
+	}
+	v, present := h.Field(name)
+	list, isArray := v.([]any)
+	if present && !isArray {
+		return nil, true, amqp.Errorf(amqp.PreconditionFailed, "invalid message: the header %s must be an array", name)
+	}
+	for _, item := range list {
+		if key, ok := item.(string); ok && len(key) <= amqp.ShortStringMax {
+			keys = append(keys, key)
+		}
+	}
+	return keys, present, nil
+}

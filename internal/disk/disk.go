@@ -1,0 +1,53 @@
+// Package disk is all that a node knows of its storage: a few file operations
+// under one directory. OS gives the real thing, and package memdisk a disk in
+// memory that can lose power.
+//
+// The contract is the weakest that real file systems keep. Written bytes are
+// durable only after File.Sync, and names only after FS.SyncDir. Until then a
+// power loss keeps any subset of the sectors written and of the names changed.
+// A rename is never half done, and a write never harms bytes outside its range.
+package disk
+
+import (
+	"io"
+	"syscall"
+)
+
+// ErrFull is what an operation's error wraps when there is no room for it.
+var ErrFull error = syscall.ENOSPC
+
+// FS is a directory tree. Names are relative to its root, which is ".", and
+// use slashes. Errors wrap fs.ErrNotExist and fs.ErrExist where those apply.
+// All methods block, and are safe for concurrent use.
+type FS interface {
+	// Create makes an empty file, which must not exist.
+	Create(name string) (File, error)
+	// Open opens a file for reading and writing.
+	Open(name string) (File, error)
+	// OpenRead opens a file for reading only.
+	OpenRead(name string) (File, error)
+	// Remove deletes a file or an empty directory.
+	Remove(name string) error
+	// Rename renames a file or a directory within its directory.
+	Rename(from, to string) error
+	// List returns the sorted names in a directory.
+	List(dir string) ([]string, error)
+	// Mkdir makes a directory, which must not exist.
+	Mkdir(dir string) error
+	// SyncDir makes the names in a directory durable.
+	SyncDir(dir string) error
+	// Space returns the bytes still available, and the size of the disk.
+	Space() (freeBytes, totalBytes int64, err error)
+}
+
+// File is an open file. It is safe for concurrent use.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Sync makes the contents and the size durable.
+	Sync() error
+	// Allocate reserves room, and grows the file to at least size with zeros.
+	Allocate(size int64) error
+	Size() (int64, error)
+}

@@ -1,0 +1,128 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// Data directories hold message bodies and credentials.
+const (
+	filePermissions = 0o600
+	dirPermissions  = 0o700
+)
+
+// ErrInUse reports a directory that another process has locked.
+var ErrInUse = errors.New("in use by another process")
+
+// Lock claims dir, creating it if need be, until the result is closed or the
+// process ends. It locks the directory itself, so it leaves no file behind.
+func Lock(dir string) (io.Closer, error) {
+	if err := makeDurably(filepath.Clean(dir)); err != nil {
+		return nil, err
+	}
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		f.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			return nil, fmt.Errorf("data directory %s is %w", dir, ErrInUse)
+		}
+		return nil, fmt.Errorf("lock %s: %w", dir, err)
+	}
+	return f, nil
+}
+
+// makeDurably is os.MkdirAll, but syncs each new name: a synced file is no
+// safer than the path to it.
+func makeDurably(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(dir)
+	if err := makeDurably(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, dirPermissions); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return osFS(parent).SyncDir(".")
+}
+
+// OS returns the tree under dir, which must exist.
+func OS(dir string) FS { return osFS(dir) }
+
+type osFS string
+
+func (d osFS) path(name string) string { return filepath.Join(string(d), name) }
+
+func (d osFS) open(name string, flags int) (File, error) {
+	f, err := os.OpenFile(d.path(name), flags, filePermissions)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+func (d osFS) Create(name string) (File, error) {
+	return d.open(name, os.O_RDWR|os.O_CREATE|os.O_EXCL)
+}
+
+func (d osFS) Open(name string) (File, error)     { return d.open(name, os.O_RDWR) }
+func (d osFS) OpenRead(name string) (File, error) { return d.open(name, os.O_RDONLY) }
+func (d osFS) Remove(name string) error           { return os.Remove(d.path(name)) }
+func (d osFS) Rename(from, to string) error       { return os.Rename(d.path(from), d.path(to)) }
+func (d osFS) Mkdir(dir string) error             { return os.Mkdir(d.path(dir), dirPermissions) }
+
+func (d osFS) List(dir string) ([]string, error) {
+	entries, err := os.ReadDir(d.path(dir))
+	if err != nil {
+		return nil, err
+	}
+	names := make([]string, len(entries))
+	for i, e := range entries {
+		names[i] = e.Name()
+	}
+	return names, nil
+}
+
+func (d osFS) SyncDir(dir string) error {
+	f, err := os.Open(d.path(dir))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func (d osFS) Space() (freeBytes, totalBytes int64, err error) {
+	var s unix.Statfs_t
+	if err := unix.Statfs(string(d), &s); err != nil {
+		return 0, 0, &os.PathError{Op: "statfs", Path: string(d), Err: err}
+	}
+	return int64(s.Bavail) * int64(s.Bsize), int64(s.Blocks) * int64(s.Bsize), nil
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// grow stands in for Allocate where the file system cannot reserve room.
+func (f osFile) grow(size int64) error {
+	have, err := f.Size()
+	if err != nil || have >= size {
+		return err
+	}
+	return f.Truncate(size)
+}

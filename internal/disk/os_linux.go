@@ -1,0 +1,31 @@
+package disk
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Sync skips the timestamps, so that overwriting needs no journal commit.
+func (f osFile) Sync() error { return f.call("fdatasync", unix.Fdatasync) }
+
+func (f osFile) Allocate(size int64) error {
+	err := f.call("fallocate", func(fd int) error { return unix.Fallocate(fd, 0, 0, size) })
+	if errors.Is(err, errors.ErrUnsupported) {
+		return f.grow(size)
+	}
+	return err
+}
+
+func (f osFile) call(name string, syscall func(fd int) error) error {
+	for {
+		switch err := syscall(int(f.Fd())); err {
+		case nil:
+			return nil
+		case unix.EINTR:
+		default:
+			return &os.PathError{Op: name, Path: f.Name(), Err: err}
+		}
+	}
+}

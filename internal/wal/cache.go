@@ -1,0 +1,129 @@
+package wal
+
+import (
+	"slices"
+	"sort"
+)
+
+const (
+	chunkBytesMin = 4 << 10
+	chunkBytesMax = 512 << 10
+	// cacheAgeTicks is how long a chunk stays after its last write.
+	cacheAgeTicks = 10
+)
+
+// cache is the recent part of the log, in the very buffers that it was written
+// from. So an entry is copied once, needs no allocation or index of its own,
+// and does not keep alive the network frame that it came in. Buffers are never
+// reused, so readers may keep slices of them.
+type cache struct {
+	chunks     []*chunk // in log order
+	tail       *chunk   // the last of them, if it still takes records
+	bytes      int
+	chunkBytes int  // grows while the node is busy
+	untidy     bool // some chunk may hold no retained entry
+}
+
+// chunk mirrors a range of one segment. A batch lies within one chunk.
+type chunk struct {
+	segment   uint32
+	offset    int
+	data      []byte
+	entries   int    // retained, in closed batches
+	lastBatch uint64 // until this is durable, the chunk is the only copy
+	age       int    // in ticks
+}
+
+func (c *cache) find(at place) *chunk {
+	after := sort.Search(len(c.chunks), func(i int) bool {
+		k := c.chunks[i]
+		return k.segment > at.segment || k.segment == at.segment && k.offset > int(at.offset)
+	})
+	if after > 0 {
+		if k := c.chunks[after-1]; k.segment == at.segment && int(at.offset) < k.offset+len(k.data) {
+			return k
+		}
+	}
+	return nil
+}
+
+// record returns the record at a place, or nil if it is not in memory.
+func (c *cache) record(at place) []byte {
+	k := c.find(at)
+	if k == nil {
+		return nil
+	}
+	return k.data[int(at.offset)-k.offset:][:at.size]
+}
+
+// growTail makes room for n more bytes. If that takes a new chunk, the open
+// batch moves there, so that it can still leave in one write.
+func (l *Log) growTail(n int) {
+	c, head := &l.cache, l.head()
+	if c.tail != nil && cap(c.tail.data)-len(c.tail.data) >= n {
+		return
+	}
+	var moved []byte
+	if l.open.segment != nil {
+		start := l.open.offset - c.tail.offset
+		c.tail.data, moved = c.tail.data[:start], c.tail.data[start:]
+	}
+	c.chunkBytes = min(max(2*c.chunkBytes, chunkBytesMin), chunkBytesMax, l.options.CacheBytes/4)
+	room := max(n, min(max(c.chunkBytes, len(moved)+n), l.options.SegmentBytes-head.usedBytes))
+	c.tail = &chunk{
+		segment: head.number,
+		offset:  head.usedBytes - len(moved),
+		data:    append(make([]byte, 0, len(moved)+room), moved...),
+	}
+	c.chunks = append(c.chunks, c.tail)
+	c.bytes += cap(c.tail.data)
+	c.untidy = true
+	l.trimCache()
+}
+
+// countEntry notes that the entry at a place is now retained (1) or not (-1).
+func (l *Log) countEntry(at place, change int) {
+	if b := &l.open; b.segment != nil && at.segment == b.segment.number && int(at.offset) >= b.offset {
+		b.entries += change
+	} else if k := l.cache.find(at); k != nil {
+		k.entries += change
+		l.cache.untidy = l.cache.untidy || k.entries == 0
+	}
+}
+
+// trimCache drops the chunks that are useless, old, or over the budget.
+func (l *Log) trimCache() {
+	c := &l.cache
+	if !c.untidy && c.bytes <= l.options.CacheBytes {
+		return
+	}
+	c.untidy = false
+	c.chunks = slices.DeleteFunc(c.chunks, func(k *chunk) bool {
+		if k == c.tail && l.open.segment == nil && len(k.data) == 0 {
+			return false // about to take a batch
+		}
+		if k.lastBatch > l.durable || k == c.tail && l.open.segment != nil {
+			c.untidy = c.untidy || k != c.tail && k.entries == 0
+			return false
+		}
+		useful := k.entries > 0 || k == c.tail && cap(k.data) <= 2*chunkBytesMax
+		if useful && k.age < cacheAgeTicks && c.bytes <= l.options.CacheBytes {
+			return false
+		}
+		c.bytes -= cap(k.data)
+		if k == c.tail {
+			c.tail = nil
+		}
+		return true
+	})
+}
+
+func (l *Log) ageCache() {
+	c := &l.cache
+	for _, k := range c.chunks {
+		k.age++
+	}
+	c.chunkBytes /= 4
+	c.untidy = true
+	l.trimCache()
+}

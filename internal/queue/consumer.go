@@ -1,0 +1,158 @@
+package queue
+
+import (
+	"cmp"
+	"slices"
+)
+
+// WindowBytes bounds the Cost of what a consumer has been given and its gateway
+// has not yet written to the client. Prefetch alone bounds no memory: it can
+// be unlimited, and it counts a 16 MiB message as one.
+const WindowBytes = 2 << 20
+
+// Cost is how much of a consumer's window a payload uses. The constant stands
+// for a gateway's bookkeeping, which tiny messages would otherwise get free.
+func Cost(payloadBytes int) uint64 { return uint64(payloadBytes) + 128 }
+
+type consumer struct {
+	session    *Session
+	id         uint64
+	prefetch   uint64 // zero is unlimited
+	unacked    uint64
+	windowUsed uint64
+	priority   int32
+	exclusive  bool
+}
+
+func (c *consumer) hasCredit() bool {
+	return (c.prefetch == 0 || c.unacked < c.prefetch) && c.windowUsed < WindowBytes
+}
+
+func (s *Session) findConsumer(id uint64) (int, bool) {
+	return slices.BinarySearchFunc(s.consumers, id, func(c *consumer, id uint64) int { return cmp.Compare(c.id, id) })
+}
+
+func (s *Session) consumer(id uint64) *consumer {
+	if i, ok := s.findConsumer(id); ok {
+		return s.consumers[i]
+	}
+	return nil
+}
+
+// subscribe accepts a consumer that is already there, because a gateway that
+// hears of a fence cannot tell which of its consumers came after it.
+func (q *Queue) subscribe(s *Session, cmd *Command) Code {
+	at, exists := s.findConsumer(cmd.Consumer)
+	if exists || slices.Contains(s.TimedOut, cmd.Consumer) {
+		return OK
+	}
+	if len(q.consumers) > 0 && (cmd.Exclusive || q.consumers[0].exclusive) {
+		return Exclusive
+	}
+	c := &consumer{session: s, id: cmd.Consumer, prefetch: cmd.N, priority: cmd.Priority, exclusive: cmd.Exclusive}
+	s.consumers = slices.Insert(s.consumers, at, c)
+
+	turn := len(q.consumers)
+	for turn > 0 && q.consumers[turn-1].priority < c.priority {
+		turn--
+	}
+	if q.settings.SingleActiveConsumer && len(q.consumers) > 0 {
+		turn = max(turn, 1) // The active consumer stays so until it leaves.
+	}
+	q.consumers = slices.Insert(q.consumers, turn, c)
+	q.starved = false
+	return OK
+}
+
+func (q *Queue) unsubscribe(s *Session, id uint64) {
+	at, ok := s.findConsumer(id)
+	if !ok {
+		return
+	}
+	turn := slices.Index(q.consumers, s.consumers[at])
+	q.consumers = slices.Delete(q.consumers, turn, turn+1)
+	s.consumers = slices.Delete(s.consumers, at, at+1)
+	q.usedMillis, q.starved, q.deserted = q.nowMillis, false, len(q.consumers) == 0
+}
+
+// takeTurn returns the consumer that gets the next message, if any, and sends
+// it to the back of those with its priority.
+func (q *Queue) takeTurn() *consumer {
+	if q.starved {
+		return nil
+	}
+	line := q.consumers
+	if q.settings.SingleActiveConsumer && len(line) > 1 {
+		line = line[:1]
+	}
+	i := slices.IndexFunc(line, (*consumer).hasCredit)
+	if i < 0 {
+		q.starved = true
+		return nil
+	}
+	c, last := line[i], len(line)-1
+	for line[last].priority < c.priority {
+		last--
+	}
+	copy(line[i:last], line[i+1:])
+	line[last] = c
+	return c
+}
+
+// cancel takes back the deliveries that no client saw in the same step, and as
+// they were. If the gateway returned them one by one as they arrived, the next
+// consumer could overtake them.
+func (q *Queue) cancel(s *Session, c *Command) {
+	q.unsubscribe(s, c.Consumer)
+	s.TimedOut = slices.DeleteFunc(s.TimedOut, func(id uint64) bool { return id == c.Consumer })
+	seen, after := c.N, c.N
+	if c.Verb == Release {
+		after = 0
+	}
+	for d := range s.Deliveries(after) {
+		switch {
+		case d.Consumer != c.Consumer:
+		case d.Number > seen:
+			q.putBack(q.takeBack(s, d))
+		default:
+			q.settle(s, d, c.Outcome)
+		}
+	}
+	s.held.sweep()
+}
+
+// settleDeadline is when a session's oldest delivery times out.
+func (q *Queue) settleDeadline(s *Session) int64 {
+	if s.held.live == 0 {
+		return Never
+	}
+	return s.held.items[s.held.head].atMillis + q.settings.ConsumerTimeout.Milliseconds()
+}
+
+func (q *Queue) timeOutConsumers() {
+	if q.settings.ConsumerTimeout <= 0 || q.unacked == 0 {
+		return
+	}
+	for _, s := range q.sessions {
+		for q.settleDeadline(s) <= q.nowMillis {
+			q.timeOut(s, &s.held.items[s.held.head])
+		}
+		s.held.sweep()
+	}
+}
+
+func (q *Queue) timeOut(s *Session, late *Delivery) {
+	q.touch(s)
+	id := late.Consumer
+	if s.consumer(id) == nil { // It was a Get, or has been cancelled.
+		q.settle(s, late, Requeue)
+		return
+	}
+	q.unsubscribe(s, id)
+	s.TimedOut = append(s.TimedOut, id)
+	for d := range s.Deliveries(0) {
+		if d.Consumer == id {
+			q.settle(s, d, Requeue)
+		}
+	}
+}

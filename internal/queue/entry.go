@@ -1,0 +1,248 @@
+package queue
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/wire"
+)
+
+const entryVersion = 1
+
+// Epoch tells apart the sessions that one gateway has had with a queue.
+type Epoch struct {
+	Boot    ident.Boot
+	Counter uint64
+}
+
+// Compare orders epochs, oldest first.
+func (e Epoch) Compare(o Epoch) int {
+	return cmp.Or(cmp.Compare(e.Boot, o.Boot), cmp.Compare(e.Counter, o.Counter))
+}
+
+// Append encodes e.
+func (e Epoch) Append(b []byte) []byte { return wire.Uint(wire.Uint(b, e.Boot), e.Counter) }
+
+// ReadEpoch decodes what Append wrote.
+func ReadEpoch(r *wire.Reader) Epoch { return Epoch{ident.Boot(r.Uint()), r.Uint()} }
+
+// OpKind is a kind of Op.
+type OpKind uint8
+
+// The kinds of Op, with the fields that each uses.
+const (
+	// Batch applies those of a session's commands that are next, and opens
+	// the session if it is new: Gateway, Epoch, First, Heard, Commands.
+	Batch OpKind = iota + 1
+	// Fence ends a session's consumers and takes back what it holds: Gateway, Epoch.
+	Fence
+	// Configure replaces older settings: Revision, Settings.
+	Configure
+	// Bury forgets the dead messages at positions below First.
+	Bury
+)
+
+// Op is one part of an entry. An entry without any only moves time on.
+type Op struct {
+	Kind    OpKind
+	Gateway ident.Node
+	Epoch   Epoch
+	// First is the number of the first of Commands.
+	First uint64
+	// Heard is the number through which the gateway has the results.
+	Heard    uint64
+	Commands []byte
+	Revision uint64
+	Settings *Settings
+}
+
+// Size is about how many bytes the op adds to an entry.
+func (o *Op) Size() int { return 40 + len(o.Commands) }
+
+// EncodeEntry returns a log entry that does ops at the given Unix time.
+func EncodeEntry(nowMillis int64, ops []Op) []byte {
+	size := 8
+	for i := range ops {
+		size += ops[i].Size()
+	}
+	b := wire.Int(append(make([]byte, 0, size), entryVersion), nowMillis)
+	for i := range ops {
+		o := &ops[i]
+		b = append(b, byte(o.Kind))
+		switch o.Kind {
+		case Batch:
+			b = o.Epoch.Append(wire.Fixed(b, o.Gateway))
+			b = wire.Bytes(wire.Uint(wire.Uint(b, o.First), o.Heard), o.Commands)
+		case Fence:
+			b = o.Epoch.Append(wire.Fixed(b, o.Gateway))
+		case Configure:
+			b = appendSettings(wire.Uint(b, o.Revision), *o.Settings)
+		case Bury:
+			b = wire.Uint(b, o.First)
+		}
+	}
+	return b
+}
+
+func readOp(r *wire.Reader) Op {
+	o := Op{Kind: OpKind(r.Byte())}
+	switch o.Kind {
+	case Batch:
+		o.Gateway, o.Epoch = ident.Node(r.Fixed()), ReadEpoch(r)
+		o.First, o.Heard, o.Commands = r.Uint(), r.Uint(), r.Bytes()
+	case Fence:
+		o.Gateway, o.Epoch = ident.Node(r.Fixed()), ReadEpoch(r)
+	case Configure:
+		o.Revision = r.Uint()
+		s := readSettings(r)
+		o.Settings = &s
+	case Bury:
+		o.First = r.Uint()
+	default:
+		r.Fail()
+	}
+	return o
+}
+
+// Verb is a kind of Command.
+type Verb uint8
+
+// The verbs, with the fields that each uses.
+const (
+	// Skip stands in for a command that the gateway gave up on.
+	Skip Verb = iota
+	// Publish adds the message Data, whose body is N bytes: TTLMillis.
+	Publish
+	// Consume adds a consumer with prefetch N, unless it is there already:
+	// Consumer, Priority, Exclusive.
+	Consume
+	// Get delivers one message under the name Consumer.
+	Get
+	// Settle gives Outcome to the deliveries in Data: see AppendDelivery.
+	Settle
+	// Credit gives Consumer back N bytes of its window.
+	Credit
+	// Cancel ends Consumer, and undoes its deliveries above number N, which
+	// no client saw.
+	Cancel
+	// Release is Cancel, and gives Outcome to the other deliveries.
+	Release
+	// Purge drops the ready messages.
+	Purge
+	// Inspect counts messages and consumers.
+	Inspect
+	// Seal ends the queue: IfUnused, IfEmpty.
+	Seal
+)
+
+// Command is one numbered request of a session.
+type Command struct {
+	Data              []byte
+	N, Consumer       uint64
+	TTLMillis         Limit
+	Priority          int32
+	Verb              Verb
+	Outcome           Outcome
+	Exclusive         bool
+	IfUnused, IfEmpty bool
+}
+
+// AppendDelivery adds a delivery's number to the Data of a Settle. Previous is
+// the number added before, or zero.
+func AppendDelivery(data []byte, previous, number uint64) []byte {
+	return wire.Int(data, int64(number-previous))
+}
+
+// Append encodes c. Data comes last, so a reader can tell where it lies.
+func (c *Command) Append(b []byte) []byte {
+	b = append(b, byte(c.Verb))
+	switch c.Verb {
+	case Publish:
+		b = wire.Uint(appendLimit(b, c.TTLMillis), uint64(len(c.Data))-c.N)
+		b = wire.Bytes(b, c.Data)
+	case Consume:
+		b = wire.Bool(wire.Int(wire.Uint(wire.Uint(b, c.Consumer), c.N), c.Priority), c.Exclusive)
+	case Get:
+		b = wire.Uint(b, c.Consumer)
+	case Settle:
+		b = wire.Bytes(append(b, byte(c.Outcome)), c.Data)
+	case Credit, Cancel:
+		b = wire.Uint(wire.Uint(b, c.Consumer), c.N)
+	case Release:
+		b = append(wire.Uint(wire.Uint(b, c.Consumer), c.N), byte(c.Outcome))
+	case Seal:
+		b = wire.Bool(wire.Bool(b, c.IfUnused), c.IfEmpty)
+	}
+	return b
+}
+
+// Read decodes what Append wrote. Data is not copied.
+func (c *Command) Read(r *wire.Reader) {
+	*c = Command{Verb: Verb(r.Byte())}
+	switch c.Verb {
+	case Skip, Purge, Inspect:
+	case Publish:
+		c.TTLMillis = readLimit(r)
+		headBytes := r.Uint()
+		c.Data = r.Bytes()
+		c.N = uint64(len(c.Data)) - min(headBytes, uint64(len(c.Data)))
+	case Consume:
+		c.Consumer, c.N = r.Uint(), min(r.Uint(), math.MaxInt32)
+		c.Priority, c.Exclusive = int32(r.Int()), r.Bool()
+	case Get:
+		c.Consumer = r.Uint()
+	case Settle:
+		c.Outcome, c.Data = Outcome(r.Byte()), r.Bytes()
+	case Credit, Cancel:
+		c.Consumer, c.N = r.Uint(), r.Uint()
+	case Release:
+		c.Consumer, c.N, c.Outcome = r.Uint(), r.Uint(), Outcome(r.Byte())
+	case Seal:
+		c.IfUnused, c.IfEmpty = r.Bool(), r.Bool()
+	default:
+		r.Fail()
+	}
+	if c.Outcome > Return {
+		r.Fail()
+	}
+}
+
+// Code says how a command went.
+type Code uint8
+
+// The codes.
+const (
+	OK        Code = iota
+	Full           // Publish
+	Exclusive      // Consume
+	Empty          // Get
+	InUse          // Seal
+	NotEmpty       // Seal
+)
+
+// Result is the answer to a command. One without a Result went well.
+type Result struct {
+	Number uint64
+	Code   Code
+	// Messages are those left by Get, dropped by Purge and Seal, or ready for Inspect.
+	Messages, Consumers uint64
+}
+
+// AppendResults encodes a list.
+func AppendResults(b []byte, results []Result) []byte {
+	b = wire.Count(b, len(results))
+	for _, r := range results {
+		b = wire.Uint(wire.Uint(append(wire.Uint(b, r.Number), byte(r.Code)), r.Messages), r.Consumers)
+	}
+	return b
+}
+
+// ReadResults decodes what AppendResults wrote.
+func ReadResults(r *wire.Reader) []Result {
+	var results []Result
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		results = append(results, Result{r.Uint(), Code(r.Byte()), r.Uint(), r.Uint()})
+	}
+	return results
+}

@@ -1,0 +1,311 @@
+// Package queue is one queue's replicated state machine. It is pure: it has no
+// clock, socket or disk, and every copy that applies the same entries holds
+// the same state.
+//
+// An entry is a time and a list of [Op]. Most ops are a batch of numbered
+// [Command] from one gateway's [Session]. Only a session's next number applies,
+// so a gateway can send a command any number of times to any number of leaders.
+//
+// A [Message] is a reference into the log, never the bytes. It moves like this:
+//
+//	publish ─▶ ready ─▶ delivered to a session ─▶ acked, and gone
+//	            ▲ │          │ │
+//	            └─│─returned─┘ │ rejected, or returned too often
+//	     expired, ▼ overflow   ▼
+//	             dead ─▶ buried, once its dead-letter target has confirmed
+//
+// Applying a command also hands ready messages to consumers that have credit.
+// So a delivery needs no entry of its own, and every copy knows what was
+// delivered to whom under which number. Apply returns no effects, because they
+// could be lost with a leader: whoever leads reads from the state what each
+// session is owed (results, deliveries) and what is due (Deadline, Dead).
+package queue
+
+import (
+	"container/heap"
+	"fmt"
+	"iter"
+	"math"
+
+	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/wire"
+)
+
+// millisMax bounds times and TTLs, so that their sums cannot overflow.
+const millisMax = 1 << 60
+
+// Queue is the state of one queue. The zero value is a newly founded one.
+type Queue struct {
+	// Touched, if set, is told of each session that Apply changes, perhaps
+	// many times. It must not call the Queue.
+	Touched func(gateway ident.Node)
+
+	settings   Settings
+	revision   uint64
+	configured bool
+	sealed     bool
+	nowMillis  int64
+	usedMillis int64 // the last use, for Settings.Expires
+
+	// Every returned message was delivered once, so it is older than every
+	// fresh one. Together they are the ready messages.
+	returned returned
+	fresh    fifo
+	dead     fifo
+	buried   uint64 // the position of the first dead message
+
+	sessions  []*Session  // by gateway
+	consumers []*consumer // in the order in which they get their turns
+	// starved saves looking for a consumer when none has gained credit since
+	// the last look.
+	starved bool
+	// deserted says that the last consumer left during this entry.
+	deserted bool
+
+	unacked               int
+	bytes, readyBodyBytes int64
+	published, delivered  uint64
+}
+
+// Apply does what an entry says. If the entry is malformed, every copy stops
+// at the same point of it.
+func (q *Queue) Apply(index uint64, entry []byte) error {
+	r := wire.NewReader(entry)
+	if v := r.Byte(); v != entryVersion {
+		return fmt.Errorf("entry %d has version %d: %w", index, v, wire.ErrMalformed)
+	}
+	if q.sealed {
+		return nil
+	}
+	q.nowMillis = min(max(q.nowMillis, r.Int()), millisMax)
+	q.dispatch()
+	var err error
+	for r.Len() > 0 && !q.sealed && err == nil {
+		op := readOp(r)
+		if err = r.Err(); err == nil {
+			err = q.do(&op, index, len(entry)-r.Len())
+		}
+	}
+	q.finishEntry()
+	if err != nil {
+		return fmt.Errorf("entry %d: %w", index, err)
+	}
+	return nil
+}
+
+// do applies an op that ends at the given offset of an entry.
+func (q *Queue) do(op *Op, index uint64, end int) error {
+	switch op.Kind {
+	case Batch:
+		return q.applyBatch(op, index, end)
+	case Fence:
+		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {
+			q.evict(s)
+			s.Fences++
+		}
+	case Configure:
+		q.configure(op.Revision, op.Settings)
+	case Bury:
+		q.bury(op.First)
+	}
+	q.dispatch()
+	return nil
+}
+
+func (q *Queue) configure(revision uint64, s *Settings) {
+	if q.configured && revision <= q.revision {
+		return
+	}
+	if s.Expires != q.settings.Expires {
+		q.usedMillis = q.nowMillis
+	}
+	q.settings, q.revision, q.configured, q.starved = *s, revision, true, false
+	if !s.DeadLetter {
+		q.bury(math.MaxUint64)
+	}
+}
+
+// finishEntry does what time has made due. It comes after the commands, so an
+// ack or a use that arrives together with its deadline still counts.
+func (q *Queue) finishEntry() {
+	if q.sealed {
+		return
+	}
+	q.timeOutConsumers()
+	q.dispatch()
+	q.expire(q.nowMillis)
+	if q.deserted && q.settings.AutoDelete && len(q.consumers) == 0 || q.unusedDeadline() <= q.nowMillis {
+		q.seal()
+	}
+	q.deserted = false
+}
+
+func (q *Queue) publish(c *Command, index uint64, offset int) Code {
+	s := &q.settings
+	if s.Overflow == RejectPublish && (s.MaxLength.exceededBy(int64(q.ready())+1) || s.MaxBytes.exceededBy(q.readyBodyBytes+int64(c.N))) {
+		return Full
+	}
+	m := Message{Index: index, Offset: uint32(offset), Length: uint32(len(c.Data)), bodyBytes: uint32(c.N)}
+	ttl := c.TTLMillis
+	if own := s.MessageTTLMillis; own.Set && (!ttl.Set || own.N < ttl.N) {
+		ttl = own
+	}
+	if ttl.Set {
+		m.expiresMillis = max(q.nowMillis+min(ttl.N, millisMax), 1)
+	}
+	q.fresh.push(m)
+	q.bytes += int64(m.Length)
+	q.readyBodyBytes += int64(m.bodyBytes)
+	q.published++
+	return OK
+}
+
+func (q *Queue) ready() int { return len(q.returned) + q.fresh.len }
+
+// oldest returns the first ready message, or nil.
+func (q *Queue) oldest() *Message {
+	switch {
+	case len(q.returned) > 0:
+		return &q.returned[0]
+	case q.fresh.len > 0:
+		return q.fresh.at(0)
+	}
+	return nil
+}
+
+func (q *Queue) takeOldest() (m Message) {
+	if len(q.returned) > 0 {
+		m = heap.Pop(&q.returned).(Message)
+	} else {
+		m = q.fresh.pop()
+	}
+	q.readyBodyBytes -= int64(m.bodyBytes)
+	return m
+}
+
+func (q *Queue) putBack(m Message) {
+	heap.Push(&q.returned, m)
+	q.readyBodyBytes += int64(m.bodyBytes)
+}
+
+// dispatch hands ready messages to consumers while it can, and then enforces
+// the length limits on the rest.
+func (q *Queue) dispatch() {
+	for {
+		// A message that is due right now gets its chance: that is what a TTL
+		// of zero means.
+		q.expire(q.nowMillis - 1)
+		if q.ready() == 0 {
+			return
+		}
+		c := q.takeTurn()
+		if c == nil {
+			break
+		}
+		m := q.takeOldest()
+		c.unacked++
+		c.windowUsed += Cost(int(m.Length))
+		q.deliver(c.session, c.id, m)
+	}
+	s := &q.settings
+	for s.Overflow == DropHead && q.ready() > 0 && (s.MaxLength.exceededBy(int64(q.ready())) || s.MaxBytes.exceededBy(q.readyBodyBytes)) {
+		q.kill(q.takeOldest(), MaxLen)
+	}
+}
+
+// expire kills messages from the head only, as RabbitMQ does.
+func (q *Queue) expire(throughMillis int64) {
+	for m := q.oldest(); m != nil && m.expiresMillis != 0 && m.expiresMillis <= throughMillis; m = q.oldest() {
+		q.kill(q.takeOldest(), Expired)
+	}
+}
+
+func (q *Queue) kill(m Message, why Reason) {
+	if !q.settings.DeadLetter {
+		q.bytes -= int64(m.Length)
+		return
+	}
+	m.Reason = why
+	q.dead.push(m)
+}
+
+func (q *Queue) bury(below uint64) {
+	for ; q.buried < below && q.dead.len > 0; q.buried++ {
+		q.bytes -= int64(q.dead.pop().Length)
+	}
+}
+
+func (q *Queue) purge() int {
+	n := q.ready()
+	for range n {
+		q.bytes -= int64(q.takeOldest().Length)
+	}
+	return n
+}
+
+// seal drops everything but the sessions' numbers and results, from which a
+// gateway can still tell exactly which of its commands applied.
+func (q *Queue) seal() {
+	for _, s := range q.sessions {
+		s.consumers, s.held, s.TimedOut = nil, ledger{}, nil
+		q.touch(s)
+	}
+	q.returned, q.fresh, q.dead, q.consumers = nil, fifo{}, fifo{}, nil
+	q.unacked, q.bytes, q.readyBodyBytes = 0, 0, 0
+	q.sealed, q.deserted = true, false
+}
+
+// Never is the Deadline of a queue in which nothing can expire.
+const Never = math.MaxInt64
+
+// Deadline is the Unix time in milliseconds at which an entry, even an empty
+// one, would make something expire.
+func (q *Queue) Deadline() int64 {
+	due := q.unusedDeadline()
+	if m := q.oldest(); m != nil && m.expiresMillis != 0 {
+		due = min(due, m.expiresMillis)
+	}
+	if q.settings.ConsumerTimeout > 0 && q.unacked > 0 {
+		for _, s := range q.sessions {
+			due = min(due, q.settleDeadline(s))
+		}
+	}
+	return due
+}
+
+// unusedDeadline spares a queue that has dead messages to pass on: a delay
+// queue's TTL and expiry are often close together.
+func (q *Queue) unusedDeadline() int64 {
+	if q.settings.Expires <= 0 || len(q.consumers) > 0 || q.dead.len > 0 || q.sealed {
+		return Never
+	}
+	return q.usedMillis + q.settings.Expires.Milliseconds()
+}
+
+// Dead yields the messages that wait to be dead-lettered, from a position on,
+// each with its position.
+func (q *Queue) Dead(from uint64) iter.Seq2[uint64, *Message] {
+	return func(yield func(uint64, *Message) bool) {
+		for i := max(from, q.buried) - q.buried; i < uint64(q.dead.len); i++ {
+			if !yield(q.buried+i, q.dead.at(int(i))) {
+				return
+			}
+		}
+	}
+}
+
+// Settings returns the settings in force, and whether there have been any.
+func (q *Queue) Settings() (s Settings, revision uint64, configured bool) {
+	return q.settings, q.revision, q.configured
+}
+
+// Sealed reports whether the queue has ended. Nothing changes after that.
+func (q *Queue) Sealed() bool { return q.sealed }
+
+// Stats returns the queue's gauges and counters.
+func (q *Queue) Stats() Stats {
+	return Stats{
+		Ready: q.ready(), Unacked: q.unacked, Consumers: len(q.consumers), Dead: q.dead.len,
+		Bytes: q.bytes, Published: q.published, Delivered: q.delivered,
+	}
+}

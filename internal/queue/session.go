@@ -1,0 +1,224 @@
+package queue
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/wire"
+)
+
+// Session is what a queue knows of one gateway. It is kept for good, so that
+// no duplicate is ever late enough to apply twice. Only Apply may change it.
+type Session struct {
+	Gateway ident.Node
+	Epoch   Epoch
+	// Applied is the number of the last command applied.
+	Applied uint64
+	// Results are those that the gateway has not said it has, in order.
+	Results []Result
+	// Fences counts the times that the queue ended all its consumers.
+	Fences uint64
+	// TimedOut lists consumers that the queue ended, until they are cancelled.
+	TimedOut []uint64
+
+	lastDelivery uint64
+	held         ledger
+	consumers    []*consumer // by id
+}
+
+// Busy reports whether the gateway's death would call for a Fence.
+func (s *Session) Busy() bool { return len(s.consumers) > 0 || s.held.live > 0 || len(s.TimedOut) > 0 }
+
+// Deliveries yields the unsettled deliveries above a number, in order.
+func (s *Session) Deliveries(after uint64) iter.Seq[*Delivery] {
+	return func(yield func(*Delivery) bool) {
+		if after >= s.lastDelivery {
+			return
+		}
+		items := s.held.from(after + 1)
+		for i := range items {
+			if !items[i].settled && !yield(&items[i]) {
+				return
+			}
+		}
+	}
+}
+
+// Sessions returns every session, in order of gateway.
+func (q *Queue) Sessions() []*Session { return q.sessions }
+
+// Session returns a gateway's latest session, or nil.
+func (q *Queue) Session(gateway ident.Node) *Session {
+	if i, ok := q.findSession(gateway); ok {
+		return q.sessions[i]
+	}
+	return nil
+}
+
+func (q *Queue) findSession(gateway ident.Node) (int, bool) {
+	return slices.BinarySearchFunc(q.sessions, gateway, func(s *Session, n ident.Node) int { return cmp.Compare(s.Gateway, n) })
+}
+
+// open returns the session, or nil if a later one has replaced it.
+func (q *Queue) open(gateway ident.Node, epoch Epoch) *Session {
+	i, ok := q.findSession(gateway)
+	if !ok {
+		q.sessions = slices.Insert(q.sessions, i, &Session{Gateway: gateway, Epoch: epoch})
+	}
+	s := q.sessions[i]
+	switch epoch.Compare(s.Epoch) {
+	case -1:
+		return nil
+	case +1:
+		q.evict(s)
+		*s = Session{Gateway: gateway, Epoch: epoch}
+		q.dispatch()
+	}
+	return s
+}
+
+func (q *Queue) touch(s *Session) {
+	if q.Touched != nil {
+		q.Touched(s.Gateway)
+	}
+}
+
+func (q *Queue) applyBatch(op *Op, index uint64, end int) error {
+	s := q.open(op.Gateway, op.Epoch)
+	if s == nil {
+		return nil
+	}
+	q.touch(s)
+	for len(s.Results) > 0 && s.Results[0].Number <= op.Heard {
+		if s.Results = s.Results[1:]; len(s.Results) == 0 {
+			s.Results = nil
+		}
+	}
+	r := wire.NewReader(op.Commands)
+	var c Command
+	for number := op.First; r.Len() > 0 && !q.sealed; number++ {
+		if c.Read(r); r.Err() != nil {
+			break
+		}
+		if number != s.Applied+1 {
+			continue
+		}
+		s.Applied = number
+		if result := q.command(s, &c, index, end-r.Len()-len(c.Data)); result != (Result{}) {
+			result.Number = number
+			s.Results = append(s.Results, result)
+		}
+		q.dispatch()
+	}
+	return r.Err()
+}
+
+// command applies c, whose Data lies at the given offset of an entry.
+func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result {
+	switch c.Verb {
+	case Publish:
+		return Result{Code: q.publish(c, index, offset)}
+	case Consume:
+		return Result{Code: q.subscribe(s, c)}
+	case Get:
+		q.usedMillis = q.nowMillis
+		if q.ready() == 0 {
+			return Result{Code: Empty}
+		}
+		q.deliver(s, c.Consumer, q.takeOldest())
+		return Result{Messages: uint64(q.ready())}
+	case Settle:
+		q.settleList(s, c.Data, c.Outcome)
+	case Credit:
+		if con := s.consumer(c.Consumer); con != nil {
+			con.windowUsed -= min(c.N, con.windowUsed)
+			q.starved = false
+		}
+	case Cancel, Release:
+		q.cancel(s, c)
+	case Purge:
+		return Result{Messages: uint64(q.purge())}
+	case Inspect:
+		q.usedMillis = q.nowMillis
+		return Result{Messages: uint64(q.ready()), Consumers: uint64(len(q.consumers))}
+	case Seal:
+		return q.sealIf(c.IfUnused, c.IfEmpty)
+	}
+	return Result{}
+}
+
+func (q *Queue) sealIf(unused, empty bool) Result {
+	ready := q.ready()
+	switch {
+	case unused && len(q.consumers) > 0:
+		return Result{Code: InUse}
+	case empty && ready > 0:
+		return Result{Code: NotEmpty}
+	}
+	q.seal()
+	return Result{Messages: uint64(ready)}
+}
+
+func (q *Queue) deliver(s *Session, consumer uint64, m Message) {
+	s.lastDelivery++
+	s.held.add(Delivery{Message: m, Number: s.lastDelivery, Consumer: consumer, atMillis: q.nowMillis})
+	q.unacked++
+	q.delivered++
+	q.touch(s)
+}
+
+// settleList ignores numbers that the session no longer holds: a fence or a
+// timeout took them back, and numbers are never reused.
+func (q *Queue) settleList(s *Session, numbers []byte, o Outcome) {
+	var number uint64
+	for r := wire.NewReader(numbers); r.Len() > 0; {
+		number += uint64(r.Int())
+		if d := s.held.find(number); d != nil && r.Err() == nil {
+			q.settle(s, d, o)
+		}
+	}
+	s.held.sweep()
+}
+
+func (q *Queue) settle(s *Session, d *Delivery, o Outcome) {
+	m := q.takeBack(s, d)
+	m.Redelivered = true
+	if o == Requeue {
+		m.countAttempt()
+	}
+	switch {
+	case o == Ack:
+		q.bytes -= int64(m.Length)
+	case o == Reject:
+		q.kill(m, Rejected)
+	case o == Requeue && q.settings.DeliveryLimit.exceededBy(int64(m.Attempts)):
+		q.kill(m, DeliveryLimit)
+	default:
+		q.putBack(m)
+	}
+}
+
+func (q *Queue) takeBack(s *Session, d *Delivery) Message {
+	if c := s.consumer(d.Consumer); c != nil && c.unacked > 0 {
+		c.unacked--
+		q.starved = false
+	}
+	s.held.settle(d)
+	q.unacked--
+	return d.Message
+}
+
+// evict ends a session's consumers and returns what it holds. That a gateway
+// died is not the application's doing, so the attempts do not count.
+func (q *Queue) evict(s *Session) {
+	for len(s.consumers) > 0 {
+		q.unsubscribe(s, s.consumers[0].id)
+	}
+	for d := range s.Deliveries(0) {
+		q.settle(s, d, Return)
+	}
+	s.held, s.TimedOut = ledger{}, nil
+	q.touch(s)
+}

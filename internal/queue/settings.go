@@ -1,0 +1,129 @@
+package queue
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/wire"
+)
+
+// PayloadBytesMax bounds a message: a body of 16 MiB, and room for its header.
+const PayloadBytesMax = 17 << 20
+
+// Limit is a bound that may be absent. AMQP gives zero a meaning of its own
+// (a TTL of zero, a length of zero), so absence needs a flag.
+type Limit struct {
+	Set bool
+	N   int64
+}
+
+// LimitOf returns the bound n.
+func LimitOf(n int64) Limit { return Limit{Set: true, N: n} }
+
+func (l Limit) exceededBy(n int64) bool { return l.Set && n > l.N }
+
+// Overflow says what a full queue does with one more message.
+type Overflow uint8
+
+// The overflow modes.
+const (
+	DropHead      Overflow = iota // the oldest ready message dies
+	RejectPublish                 // the new message is refused
+)
+
+// Settings are what an application or a policy chose for a queue. With the
+// zero value nothing is ever dropped. Settings can be compared with ==.
+type Settings struct {
+	MessageTTLMillis Limit
+	// Expires deletes the queue once it has been unused for so long. Zero is never.
+	Expires time.Duration
+
+	// MaxLength and MaxBytes count ready messages only.
+	MaxLength, MaxBytes Limit
+	Overflow            Overflow
+
+	// DeadLetter says whether dead messages go to DeadLetterExchange, whose
+	// name may be empty. An empty DeadLetterKey keeps a message's own key.
+	DeadLetter                        bool
+	DeadLetterExchange, DeadLetterKey string
+
+	// DeliveryLimit is how many times a message may be returned and live.
+	DeliveryLimit Limit
+
+	SingleActiveConsumer bool
+	// ConsumerTimeout is how long a delivery may stay unsettled. Zero is for ever.
+	ConsumerTimeout time.Duration
+	// AutoDelete deletes the queue when its last consumer goes.
+	AutoDelete bool
+}
+
+// Stats are a queue's gauges and counters.
+type Stats struct {
+	Ready, Unacked, Consumers int
+	// Dead counts messages that their dead-letter target has yet to confirm.
+	Dead int
+	// Bytes is the size of every message held: ready, unacked and dead.
+	Bytes                int64
+	Published, Delivered uint64
+}
+
+// Reason says why a message died.
+type Reason uint8
+
+// The reasons.
+const (
+	Rejected Reason = iota
+	Expired
+	MaxLen
+	DeliveryLimit
+)
+
+// String returns the reason as the x-death header spells it.
+func (r Reason) String() string {
+	return [...]string{"rejected", "expired", "maxlen", "delivery_limit"}[r]
+}
+
+// Outcome is what becomes of a delivery.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Ack     Outcome = iota // the message is done with
+	Reject                 // it dies
+	Requeue                // it goes back to its place, and the attempt counts
+	Return                 // it goes back through no fault of the application, so the attempt does not count
+)
+
+func appendLimit(b []byte, l Limit) []byte {
+	if !l.Set {
+		return append(b, 0)
+	}
+	return wire.Uint(b, uint64(max(l.N, 0))+1)
+}
+
+func readLimit(r *wire.Reader) Limit {
+	if v := r.Uint(); v > 0 {
+		return LimitOf(int64((v - 1) & (1<<63 - 1)))
+	}
+	return Limit{}
+}
+
+func appendSettings(b []byte, s Settings) []byte {
+	for _, l := range []Limit{s.MessageTTLMillis, s.MaxLength, s.MaxBytes, s.DeliveryLimit} {
+		b = appendLimit(b, l)
+	}
+	b = wire.Int(wire.Int(b, s.Expires), s.ConsumerTimeout)
+	b = wire.Bool(wire.Bool(b, s.Overflow == RejectPublish), s.DeadLetter)
+	b = wire.Bytes(wire.Bytes(b, s.DeadLetterExchange), s.DeadLetterKey)
+	return wire.Bool(wire.Bool(b, s.SingleActiveConsumer), s.AutoDelete)
+}
+
+func readSettings(r *wire.Reader) (s Settings) {
+	s.MessageTTLMillis, s.MaxLength, s.MaxBytes, s.DeliveryLimit = readLimit(r), readLimit(r), readLimit(r), readLimit(r)
+	s.Expires, s.ConsumerTimeout = time.Duration(r.Int()), time.Duration(r.Int())
+	if r.Bool() {
+		s.Overflow = RejectPublish
+	}
+	s.DeadLetter, s.DeadLetterExchange, s.DeadLetterKey = r.Bool(), r.Text(), r.Text()
+	s.SingleActiveConsumer, s.AutoDelete = r.Bool(), r.Bool()
+	return s
+}

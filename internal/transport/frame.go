@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"sync"
+)
+
+const (
+	headerBytes = 4
+	// batchBytes bounds a batch of several frames, and with it the memory that a
+	// receiver pins by keeping one of them. A larger frame travels alone.
+	batchBytes = 64 << 10
+	// trustedBytes is the most that is allocated on a header's word alone.
+	trustedBytes = batchBytes
+)
+
+var errMalformed = errors.New("malformed batch of frames")
+
+// batch is frames on their way out, already in wire format.
+type batch struct{ bytes []byte }
+
+// Batches are pooled across links, so that an idle link holds no buffer.
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
+func newBatch() *batch {
+	b := batches.Get().(*batch)
+	b.bytes = append(b.bytes[:0], 0, 0, 0, 0)
+	return b
+}
+
+func (b *batch) hasRoom(frame []byte) bool {
+	return len(b.bytes)+binary.MaxVarintLen32+len(frame) <= batchBytes
+}
+
+func (b *batch) add(frame []byte) {
+	b.bytes = append(binary.AppendUvarint(b.bytes, uint64(len(frame))), frame...)
+	binary.BigEndian.PutUint32(b.bytes, uint32(len(b.bytes)-headerBytes))
+}
+
+func (b *batch) release() {
+	if cap(b.bytes) <= 2*batchBytes {
+		batches.Put(b)
+	}
+}
+
+// frameReader reads batches. It has no buffer of its own: TLS has one already,
+// and a batch is read straight into the memory that is handed over.
+type frameReader struct {
+	r      io.Reader
+	header [headerBytes]byte
+}
+
+// next returns a batch's frames and its size. The error is io.EOF only between batches.
+func (fr *frameReader) next() (frames [][]byte, size int, err error) {
+	if _, err := io.ReadFull(fr.r, fr.header[:]); err != nil {
+		return nil, 0, err
+	}
+	claimed := binary.BigEndian.Uint32(fr.header[:])
+	if claimed == 0 || claimed > MaxFrameBytes+binary.MaxVarintLen32 {
+		return nil, 0, errMalformed
+	}
+	body, err := readGrowing(fr.r, int(claimed))
+	if err != nil {
+		return nil, 0, err
+	}
+	frames, err = split(body)
+	return frames, headerBytes + len(body), err
+}
+
+// readGrowing reads size bytes, allocating in proportion to what has arrived.
+func readGrowing(r io.Reader, size int) ([]byte, error) {
+	var body []byte
+	for len(body) < size {
+		grown := make([]byte, min(size, max(trustedBytes, 4*len(body))))
+		if _, err := io.ReadFull(r, grown[copy(grown, body):]); err == io.EOF {
+			return nil, io.ErrUnexpectedEOF
+		} else if err != nil {
+			return nil, err
+		}
+		body = grown
+	}
+	return body, nil
+}
+
+func split(body []byte) ([][]byte, error) {
+	count := 0
+	for rest := body; len(rest) > 0; count++ {
+		length, n := binary.Uvarint(rest)
+		if n <= 0 || length > uint64(len(rest)-n) || count > 0 && len(body) > batchBytes {
+			return nil, errMalformed
+		}
+		rest = rest[n+int(length):]
+	}
+	frames := make([][]byte, count)
+	for i := range frames {
+		length, n := binary.Uvarint(body)
+		end := n + int(length)
+		frames[i], body = body[n:end:end], body[end:]
+	}
+	return frames, nil
+}

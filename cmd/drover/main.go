@@ -1,0 +1,24 @@
+// Drover is a replicated AMQP 0-9-1 broker. See `drover --help`.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/drover-mq/drover/internal/cli"
+	"github.com/drover-mq/drover/internal/node"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal asks for an orderly stop. A second one kills.
+	context.AfterFunc(ctx, stop)
+	os.Exit(cli.Program{
+		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, Getenv: os.Getenv,
+		Serve:   func(ctx context.Context, c cli.NodeConfig) error { return node.Serve(ctx, node.Config(c)) },
+		Init:    node.Init,
+		Inspect: node.Inspect,
+	}.Run(ctx, os.Args[1:]))
+}

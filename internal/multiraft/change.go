@@ -1,0 +1,136 @@
+package multiraft
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/member"
+	"github.com/drover-mq/drover/internal/wire"
+)
+
+// Health is what a leader knows of a member.
+type Health struct {
+	Live      bool // its node is alive
+	Fresh     bool // it has answered lately; see Group.Probe
+	CaughtUp  bool
+	Lost      bool  // its node has erased it
+	BytesLeft int64 // of a snapshot on its way there
+}
+
+// Health describes a member of a group that this copy leads.
+func (g *Group) Health(r ident.Replica) Health {
+	f := g.fellow(r)
+	if f == nil {
+		return Health{Live: true, Fresh: true, CaughtUp: true}
+	}
+	h := Health{
+		Live: g.host.mesh.Alive(f.Node), CaughtUp: f.caughtUp, Lost: f.lost,
+		Fresh: f.answered != 0 && g.host.loop.Now()-f.answered <= freshMax,
+	}
+	if f.offer != nil {
+		h.BytesLeft = f.offer.bytesLeft
+	}
+	return h
+}
+
+// Probe asks for fresh answers from all members. OnChange follows them.
+func (g *Group) Probe() {
+	if g.leading {
+		g.wake()
+	}
+}
+
+// Changing reports whether a membership change is waiting to be applied.
+func (g *Group) Changing() bool { return g.changing }
+
+// Change proposes a membership change. Whether it took effect shows in Config,
+// and only there: nothing records that a change is in progress.
+func (g *Group) Change(ch member.Change) error {
+	// Leading includes an entry committed in this term. Without one, changes
+	// from two terms could make disjoint majorities.
+	if g.process(); !g.leading {
+		return ErrNotLeader
+	}
+	if g.changing || g.raft.ProposeConfChange(raftpb.ConfChange{Context: ch.Append(nil)}) != nil {
+		return ErrBusy
+	}
+	g.changing = true
+	g.wake()
+	g.touch()
+	return nil
+}
+
+// decodeChange returns a change that Apply refuses if the data is malformed.
+func decodeChange(data []byte) member.Change {
+	var cc raftpb.ConfChange
+	if cc.Unmarshal(data) != nil {
+		return member.Change{}
+	}
+	return member.ReadChange(wire.NewReader(cc.Context))
+}
+
+func (g *Group) applyChange(data []byte) {
+	ch := decodeChange(data)
+	next, err := g.config.Apply(ch)
+	if err != nil {
+		return // Every copy refuses it alike.
+	}
+	removed := g.envelope(kindRemoved, ch.Replica)
+	if ch.Op == member.AddLearner {
+		ch.Replica = g.config.NextReplica
+	}
+	g.setConfig(next)
+	if change, ok := raftChanges[ch.Op]; ok {
+		g.raft.ApplyConfChange(raftpb.ConfChange{Type: change, NodeID: uint64(ch.Replica)})
+	}
+	// Commit indexes are stored lazily, but a restart should find this one.
+	g.stream.Append(g.hard, nil)
+	if !g.isRaftLeader() {
+		return
+	}
+	switch f := g.fellow(ch.Replica); {
+	case ch.Op == member.AddLearner:
+		// The round makes the offer, after the entries being applied now.
+		f.missing, g.lastRound = true, 0
+	case ch.Op == member.Remove:
+		g.tellRemoved(removed)
+	}
+	g.wake()
+}
+
+var raftChanges = map[member.Op]raftpb.ConfChangeType{
+	member.AddLearner: raftpb.ConfChangeAddLearnerNode,
+	member.Promote:    raftpb.ConfChangeAddNode,
+	member.Demote:     raftpb.ConfChangeAddLearnerNode,
+	member.Remove:     raftpb.ConfChangeRemoveNode,
+}
+
+// setConfig keeps fellows, and the watch on their nodes, in step with c.
+func (g *Group) setConfig(c member.Config) {
+	h := g.host
+	g.config = c
+	for _, m := range c.Members {
+		if f := g.fellow(m.Replica); f != nil {
+			f.Member = m
+		} else if m.Replica != g.replica {
+			g.fellows = append(g.fellows, &fellow{Member: m})
+			if h.shared[m.Node]++; h.shared[m.Node] == 1 {
+				h.mesh.Watch(m.Node)
+			}
+		}
+	}
+	g.fellows = slices.DeleteFunc(g.fellows, func(f *fellow) bool {
+		if _, stays := c.Find(f.Replica); stays {
+			return false
+		}
+		f.withdraw()
+		if h.shared[f.Node]--; h.shared[f.Node] == 0 {
+			delete(h.shared, f.Node)
+			h.mesh.Unwatch(f.Node)
+		}
+		return true
+	})
+	g.changed()
+}

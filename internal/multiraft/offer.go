@@ -1,0 +1,121 @@
+package multiraft
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/wal"
+	"github.com/drover-mq/drover/internal/wire"
+)
+
+const (
+	// inlineBytesMax is the most that travels with an offer, on the main lane,
+	// where the many small snapshots of a drain share frames and syncs.
+	inlineBytesMax = 64 << 10
+	chunkBytes     = 256 << 10
+	chunkBodiesMax = 4096
+	// offerPatience is how long an offer stands without a request for bodies.
+	offerPatience = 5 * time.Second
+)
+
+// offer is a snapshot that a leader holds ready for one follower.
+type offer struct {
+	Index     uint64
+	live      []uint64
+	unpin     func()
+	expires   time.Duration
+	bytesLeft int64
+}
+
+func (f *fellow) withdraw() {
+	if f.offer != nil {
+		f.offer.unpin()
+		f.offer = nil
+	}
+}
+
+// makeOffer sends a follower the present state, unless an offer stands.
+func (g *Group) makeOffer(f *fellow) {
+	h := g.host
+	if f.offer != nil && h.loop.Now() < f.offer.expires {
+		return
+	}
+	f.withdraw()
+	c := g.snapshot()
+	// Allow a large state time to travel and be installed.
+	patience := offerPatience + time.Duration(len(c.State))*time.Microsecond
+	f.offer = &offer{c.Index, c.Live, g.stream.Pin(), h.loop.Now() + patience, g.stream.Bytes()}
+	f.target, f.targetSet = c.Index, h.loop.Now()
+	h.stats.Snapshots++
+
+	e := g.envelope(kindOffer, f.Replica)
+	b := wire.Count(wire.Uint(wire.Uint(h.begin(e), c.Index), c.Term), len(c.Live))
+	var previous uint64
+	for _, index := range c.Live {
+		b, previous = wire.Uint(b, index-previous), index
+	}
+	bodies := g.cachedBodies(c.Live)
+	b = h.attach(wire.Count(b, len(bodies)), c.State)
+	for _, body := range bodies {
+		b = h.attach(b, body)
+	}
+	h.send(e, b, len(c.State) > inlineBytesMax)
+}
+
+// cachedBodies returns as many of the first bodies as are cheap to send at once.
+func (g *Group) cachedBodies(live []uint64) (bodies [][]byte) {
+	size := 0
+	for _, index := range live {
+		body, ok := g.stream.Cached(index)
+		if size += len(body); !ok || size > inlineBytesMax {
+			break
+		}
+		bodies = append(bodies, body)
+	}
+	return bodies
+}
+
+// readOffer returns the snapshot, and the first of its bodies.
+func readOffer(e envelope, r *wire.Reader) (c wal.Checkpoint, bodies [][]byte) {
+	c = wal.Checkpoint{Index: r.Uint(), Term: r.Uint()}
+	c.Live = make([]uint64, r.Count())
+	var index uint64
+	for i := range c.Live {
+		step := r.Uint()
+		if step == 0 || step > c.Index-index {
+			r.Fail()
+			return c, nil
+		}
+		index += step
+		c.Live[i] = index
+	}
+	n := r.Count()
+	if n > len(c.Live) || c.Index == 0 || c.Index >= counterMax || c.Term == 0 || c.Term > e.term {
+		r.Fail()
+		return c, nil
+	}
+	parts := readAttached(r, 1+n)
+	c.State = parts[0]
+	return c, parts[1:]
+}
+
+// receivePull sends the bodies from a position in the offer's list on.
+func (g *Group) receivePull(f *fellow, r *wire.Reader) {
+	index, from, o := r.Uint(), r.Uint(), f.offer
+	if r.Err() != nil || o == nil || o.Index != index || from >= uint64(len(o.live)) {
+		return
+	}
+	h, rest := g.host, o.live[from:]
+	o.expires = h.loop.Now() + offerPatience
+	g.Fetch(rest[:min(len(rest), chunkBodiesMax)], chunkBytes, func(bodies [][]byte, err error) {
+		if err != nil || f.offer != o {
+			return
+		}
+		e := g.envelope(kindBodies, f.Replica)
+		b := wire.Count(wire.Uint(wire.Uint(h.begin(e), index), from), len(bodies))
+		for _, body := range bodies {
+			b = h.attach(b, body)
+			o.bytesLeft = max(0, o.bytesLeft-int64(len(body)))
+		}
+		h.send(e, b, true)
+	})
+}

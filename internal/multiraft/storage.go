@@ -1,0 +1,180 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/member"
+	"github.com/drover-mq/drover/internal/wal"
+	"github.com/drover-mq/drover/internal/wire"
+)
+
+// storage shows a group's stream to Raft.
+type storage struct{ g *Group }
+
+func (s storage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
+	return s.g.hard, confState(s.g.config), nil
+}
+
+func (s storage) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
+	entries, err := s.g.stream.Entries(lo, hi, maxBytes)
+	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
+		// Raft can only panic now. The node stops.
+		s.g.halt()
+		s.g.host.opts.OnCorrupt(err)
+	}
+	return entries, err
+}
+
+func (s storage) Term(i uint64) (uint64, error) { return s.g.stream.Term(i) }
+func (s storage) FirstIndex() (uint64, error)   { return s.g.stream.FirstIndex(), nil }
+func (s storage) LastIndex() (uint64, error)    { return s.g.stream.LastIndex(), nil }
+
+// Snapshot never obliges: a leader's round sees the need, and makes an offer.
+func (s storage) Snapshot() (raftpb.Snapshot, error) {
+	return raftpb.Snapshot{}, raft.ErrSnapshotTemporarilyUnavailable
+}
+
+// surviveCorruption absorbs the panic with which Raft answers a failed read.
+func (g *Group) surviveCorruption() {
+	if g.halted {
+		_ = recover()
+	}
+}
+
+func confState(c member.Config) (cs raftpb.ConfState) {
+	for _, m := range c.Members {
+		if m.Voter {
+			cs.Voters = append(cs.Voters, uint64(m.Replica))
+		} else {
+			cs.Learners = append(cs.Learners, uint64(m.Replica))
+		}
+	}
+	return cs
+}
+
+// Label says what a group is, so that a copy can be named without metadata.
+type Label struct{ VHost, Name string }
+
+// image is what a checkpoint or a snapshot holds.
+type image struct {
+	label  Label
+	config member.Config
+	state  []byte // the machine's
+}
+
+const imageVersion = 1
+
+func (im image) encode() []byte {
+	b := make([]byte, 0, 128+len(im.state))
+	b = wire.Bytes(wire.Bytes(append(b, imageVersion), im.label.VHost), im.label.Name)
+	return append(im.config.Append(b), im.state...)
+}
+
+func decodeImage(b []byte) (image, error) {
+	r := wire.NewReader(b)
+	if v := r.Byte(); v > imageVersion {
+		return image{}, fmt.Errorf("snapshot version %d: %w", v, wal.ErrNewerFormat)
+	}
+	im := image{label: Label{r.Text(), r.Text()}, config: member.ReadConfig(r)}
+	im.state = r.Take(r.Len())
+	return im, r.Err()
+}
+
+func (g *Group) restore(c wal.Checkpoint) error {
+	im, err := decodeImage(c.State)
+	if err != nil {
+		return err
+	}
+	if err := g.machine.Restore(im.state); err != nil {
+		return err
+	}
+	g.label, g.applied, g.appliedTerm, g.checkpointed = im.label, c.Index, c.Term, c.Index
+	g.setConfig(im.config)
+	return nil
+}
+
+func (g *Group) snapshot() wal.Checkpoint {
+	state, live := g.machine.Snapshot()
+	return wal.Checkpoint{Index: g.applied, Term: g.appliedTerm, State: image{g.label, g.config, state}.encode(), Live: live}
+}
+
+const (
+	// checkpointEntries bounds the index of a log of small entries.
+	checkpointEntries = 2048
+	// keptBytesMax is how much log a leader keeps for a slow follower.
+	keptBytesMax = 2 << 30
+)
+
+type checkpoints struct {
+	checkpointed  uint64
+	checkpointDue bool  // the log wants its space back
+	keptBytes     int64 // log kept for followers over several checkpoints
+}
+
+func (g *Group) checkpointIfDue() {
+	// A deep backlog has a large state. Let the log outgrow it first, so that
+	// checkpoints stay a small part of the work.
+	logBytes := g.stream.LogBytes()
+	grown := logBytes > g.host.opts.CheckpointBytes || g.applied-g.checkpointed > checkpointEntries
+	if !g.checkpointDue && (!grown || logBytes < 16*g.stream.CheckpointBytes() || g.applied == g.checkpointed) {
+		return
+	}
+	keepFrom := g.neededFrom()
+	if keepFrom > g.checkpointed {
+		g.keptBytes = 0
+	} else if g.keptBytes += logBytes; g.keptBytes > keptBytesMax {
+		keepFrom = g.applied + 1
+	}
+	g.stream.Checkpoint(g.snapshot(), keepFrom)
+	g.checkpointed, g.checkpointDue = g.applied, false
+}
+
+// Stored describes a copy in the log of a stopped node.
+type Stored struct {
+	Group   ident.Group
+	Replica ident.Replica
+	Label   Label
+	Config  member.Config
+	Commit  uint64
+}
+
+// Describe reads a copy without running it.
+func Describe(s *wal.Stream) (Stored, error) {
+	c, err := s.LoadCheckpoint()
+	if err != nil {
+		return Stored{}, err
+	}
+	im, err := decodeImage(c.State)
+	d := Stored{s.Group(), s.Replica(), im.label, im.config, s.HardState().Commit}
+	for next := c.Index + 1; err == nil && next <= d.Commit; {
+		var entries []raftpb.Entry
+		entries, err = s.Entries(next, d.Commit+1, 4<<20)
+		for _, e := range entries {
+			if next++; e.Type != raftpb.EntryNormal {
+				d.Config, _ = d.Config.Apply(decodeChange(e.Data))
+			}
+		}
+	}
+	return d, err
+}
+
+// quietLogger drops Raft's commentary, which would be a line per queue.
+type quietLogger struct{}
+
+func (quietLogger) Debug(...any)              {}
+func (quietLogger) Debugf(string, ...any)     {}
+func (quietLogger) Info(...any)               {}
+func (quietLogger) Infof(string, ...any)      {}
+func (quietLogger) Warning(...any)            {}
+func (quietLogger) Warningf(string, ...any)   {}
+func (quietLogger) Error(...any)              {}
+func (quietLogger) Errorf(string, ...any)     {}
+func (quietLogger) Fatal(v ...any)            { panic(fmt.Sprint(v...)) }
+func (quietLogger) Fatalf(f string, v ...any) { panic(fmt.Sprintf(f, v...)) }
+func (quietLogger) Panic(v ...any)            { panic(fmt.Sprint(v...)) }
+func (quietLogger) Panicf(f string, v ...any) { panic(fmt.Sprintf(f, v...)) }

@@ -16,7 +16,7 @@ const none index = -1
 // set is a few nodes, in order. It has no pointers, so that a quarter of a
 // million of them cost the garbage collector nothing.
 type set struct {
-	nodes [maxCopies + 1]index // a group in mid-move has one voter extra
+	nodes [maxCopies + 3]index // a group in mid-move has extra voters
 	size  int32
 }
 

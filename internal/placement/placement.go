@@ -46,7 +46,7 @@ func (n *Node) open() bool { return !n.Departing && !n.Down && !n.Closed }
 // Queue is a group to be placed.
 type Queue struct {
 	Group  ident.Group
-	Copies int
+	Copies int // 1 to 5; zero means as many as Desired has
 	// Desired is the placement so far. The first is the preferred leader.
 	Desired []ident.Node
 	// Holders are the voters now, as far as is known. Nil means Desired.

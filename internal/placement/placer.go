@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 
 	"github.com/drover-mq/drover/internal/ident"
 )
@@ -9,7 +10,7 @@ import (
 // Placer places new queues. Making one takes a pass over all queues; using it
 // takes microseconds. It is not safe for concurrent use.
 type Placer struct {
-	*cluster
+	c *cluster
 }
 
 // NewPlacer returns a Placer for a cluster as it is now. It keeps no reference
@@ -25,58 +26,60 @@ func NewPlacer(nodes []Node, queues []Queue, o Options) *Placer {
 // take a copy. There are fewer nodes than copies if too few can take one. Down
 // nodes make up the number only while the live ones stay a majority.
 func (p *Placer) Place(copies int, first ident.Node) []ident.Node {
-	if len(p.open) == 0 {
-		return nil
+	return p.c.ids(p.c.place(copies, first))
+}
+
+func (c *cluster) place(copies int, first ident.Node) set {
+	if len(c.open) == 0 {
+		return set{}
 	}
 	q := queue{copies: int32(min(max(copies, 1), maxCopies))}
-	leader, known := p.byID[first]
-	if lightest := p.survey(int(q.copies)); !known || !p.nodes[leader].open() {
+	leader, known := c.byID[first]
+	if lightest := c.survey(int(q.copies)); !known || !c.nodes[leader].open() {
 		leader = lightest
 	}
-	for n := leader; n != none; n = p.choose(&q, q.members) {
-		if p.join(&q, n); q.members.size == q.copies {
+	for n := leader; n != none; n = c.choose(&q, q.members) {
+		if c.join(&q, n); q.members.size == q.copies {
 			break
 		}
 	}
 	for live := q.members.size; q.members.size < min(q.copies, 2*live-1); {
-		n := p.bestDown(&q)
+		n := c.bestDown(&q)
 		if n == none {
 			break
 		}
-		p.join(&q, n)
+		c.join(&q, n)
 	}
-	return p.ids(q.members)
+	return q.members
 }
 
 // survey brings shares up to date, and returns the node that should lead next.
-// A share is here the mean of the node's rack: racks may force racks apart, but
-// nothing forces the nodes of one rack apart.
-func (p *Placer) survey(copies int) index {
-	p.draws++
+func (c *cluster) survey(copies int) index {
+	c.draws++
 	total := 0
 	best, least := none, math.Inf(1)
-	for _, i := range p.open {
-		n := &p.nodes[i]
+	for _, i := range c.open {
+		n := &c.nodes[i]
 		total += n.copies
 		if load := float64(n.leaders*copies + n.copies); load < least {
-			if load += fraction(p.draws<<20 ^ uint64(i)); load < least {
+			if load += fraction(c.draws<<20 ^ uint64(i)); load < least {
 				best, least = i, load
 			}
 		}
 	}
-	p.meanCopies = float64(total) / float64(len(p.open))
-	for _, i := range p.open {
-		p.nodes[i].share = p.meanCopies
+	c.meanCopies = float64(total) / float64(len(c.open))
+	for _, i := range c.open {
+		c.nodes[i].share = c.meanCopies
 	}
 	return best
 }
 
 // bestDown returns the down node that suits q best, or none.
-func (p *Placer) bestDown(q *queue) index {
-	best, least := none, math.MaxInt64
-	for i := range p.nodes {
-		if n := &p.nodes[i]; n.Down && !n.Departing && !n.Closed && !q.members.has(index(i)) {
-			if cost := p.inRack(&q.members, n.rack)<<24 + n.copies; cost < least {
+func (c *cluster) bestDown(q *queue) index {
+	best, least := none, math.MaxInt
+	for i := range c.nodes {
+		if n := &c.nodes[i]; n.Down && !n.Departing && !n.Closed && !q.members.has(index(i)) {
+			if cost := c.inRack(&q.members, n.rack)<<20 + n.copies; cost < least {
 				best, least = index(i), cost
 			}
 		}
@@ -92,23 +95,22 @@ func (p *Placer) bestDown(q *queue) index {
 // is moving its actual voters should follow, repeats allowed: as with a queue,
 // a voter that is down is replaced early only if another is leaving.
 func MetaVoters(nodes []Node, current []ident.Node) []ident.Node {
-	staying, open := 0, 0
-	for i := range nodes {
-		staying += count(!nodes[i].Departing)
-		open += count(nodes[i].open())
+	usable := 0
+	for _, n := range nodes {
+		usable += count(n.open() || !n.Departing && slices.Contains(current, n.ID))
 	}
-	if open == 0 {
-		return append([]ident.Node(nil), current[:min(len(current), maxCopies)]...)
-	}
-	size := metaSize(staying)
-	c := newCluster(nodes, []Queue{{Copies: size, Desired: current[:min(len(current), size)], Holders: current}}, Options{Neighbours: -1})
+	meta := Queue{Copies: metaSize(usable), Desired: current, Holders: current}
+	c := newCluster(nodes, []Queue{meta}, Options{Neighbours: -1})
 	c.repair()
 	c.spreadOverRacks()
 	return c.ids(c.queues[0].members)
 }
 
 func metaSize(nodes int) int {
-	if nodes == 4 {
+	switch nodes {
+	case 0:
+		return maxCopies // There is nowhere to go, so all stay.
+	case 4:
 		return 3
 	}
 	return min(nodes, maxCopies)

@@ -104,6 +104,7 @@ func (c *cluster) leastNeeded(q *queue) index {
 			c.inRack(&q.members, a.rack)-c.inRack(&q.members, b.rack),
 			count(q.holders.has(j))-count(q.holders.has(i)),
 			a.copies-b.copies,
+			slices.Index(q.members.all(), i)-slices.Index(q.members.all(), j),
 		)
 	})
 }

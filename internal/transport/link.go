@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -200,14 +201,19 @@ func (l *link) connect() (time.Duration, error) {
 		l.signal()
 		close(closed)
 	})
+	var finishing atomic.Bool
 	l.t.wg.Go(func() {
-		// All that a peer ever says is its receipt, when asked for one.
-		if n, _ := c.Read(make([]byte, 1)); n == 1 {
+		// All that a peer ever says is its receipt.
+		if n, _ := c.Read(make([]byte, 1)); n == 1 && finishing.Load() {
 			hangUp(errIdle)
 		}
 		hangUp(errClosed)
 	})
-	hangUp(l.pump(ctx, c))
+	if err = l.pump(ctx, c); err == nil {
+		finishing.Store(true)
+		err = finish(ctx, c)
+	}
+	hangUp(err)
 	<-closed
 	return time.Since(start), context.Cause(ctx)
 }
@@ -218,7 +224,7 @@ func (l *link) setHangUp(f context.CancelCauseFunc) {
 	l.hangUp, l.busy = f, false
 }
 
-// pump writes what is queued until ctx ends, a write fails or the link is idle.
+// pump writes what is queued until that fails, or returns nil if the link is idle.
 func (l *link) pump(ctx context.Context, c conn) error {
 	var taken []*batch
 	for {
@@ -239,7 +245,7 @@ func (l *link) pump(ctx context.Context, c conn) error {
 			}
 			taken = taken[:0]
 		case idle:
-			return finish(ctx, c)
+			return nil
 		default:
 			<-l.wake
 		}

@@ -70,7 +70,7 @@ func (s *Stream) writeCheckpoint(c Checkpoint, hs raftpb.HardState) {
 	l.reserveForCaller(2*recordOverheadBytes + len(live) + len(c.State))
 	b := wire.Uint(wire.Uint(l.beginRecord(kindCheckpoint, s.group, s.replica), c.Index), c.Term)
 	s.setCheckpointPlace(l.endRecord(append(append(b, live...), c.State...)))
-	s.checkpointIndex, s.checkpointTerm = c.Index, c.Term
+	s.checkpointIndex, s.checkpointTerm, s.checkpointed = c.Index, c.Term, l.traffic
 	s.writeState(hs)
 }
 
@@ -133,6 +133,7 @@ func (s *Stream) Stage(index uint64, data []byte) {
 	l := s.log
 	l.reserveForCaller(recordOverheadBytes + len(data))
 	at := l.endRecord(append(wire.Uint(l.beginRecord(kindBody, s.group, s.replica), index), data...))
+	l.traffic += traffic(at.size)
 	s.staged.add(index, at)
 	s.retain(at)
 }
@@ -182,4 +183,5 @@ func (s *Stream) Install(c Checkpoint, hs raftpb.HardState) {
 	s.restart(c.Index, c.Term)
 	s.held = held
 	s.writeCheckpoint(c, hs)
+	s.log.traffic += traffic(s.checkpointAt.size)
 }

@@ -188,6 +188,7 @@ func (l *Log) Stats() Stats { return l.stats }
 func (l *Log) Put(key string, data []byte) {
 	l.reserve(recordOverheadBytes + len(key) + len(data))
 	at := l.endRecord(append(wire.Bytes(l.beginRecord(kindValue, 0, 0), key), data...))
+	l.traffic += traffic(at.size)
 	l.values[key] = value{append([]byte(nil), data...), l.replace(l.values[key].at, at)}
 }
 

@@ -10,10 +10,14 @@ import "slices"
 //  3. What still survives in an older, sparse segment is copied to the head.
 //
 // A dense segment, such as part of a backlog, is left where it is.
+//
+// Age is measured in traffic: all that callers write, except checkpoints. Were
+// copies and checkpoints to make segments older, they would call for more
+// copies and checkpoints, and an idle log might never come to rest.
 
 const (
-	// Ages are in segments behind the head.
-	askAge  = 3
+	// Ages are in whole segments of traffic.
+	askAge  = 2
 	copyAge = 4
 
 	// A stream whose checkpoint outweighs its log is asked only as often as
@@ -23,7 +27,7 @@ const (
 	nearlyEmpty = 16
 
 	// A step of copying reads at least stepBytesMin. Under load it reads
-	// stepFactor times what the callers wrote meanwhile, and so keeps ahead.
+	// stepFactor times the traffic since the last step, and so keeps ahead.
 	stepBytesMin = 512 << 10
 	stepFactor   = 4
 )
@@ -33,12 +37,17 @@ type reclaimer struct {
 	onReclaim         func(*Stream)
 	reviewDue, askDue bool
 	checkpointBytes   int64 // of all streams
-	callerBytes       int   // written since the last step
+	traffic           traffic
 	evacuating        bool
 
 	scrubBelow uint32 // segments below this must go
 	scrubbed   []func()
 }
+
+// traffic is a reading of the clock that ages segments, in bytes.
+type traffic int64
+
+func (l *Log) ageOf(t traffic) int64 { return int64(l.traffic-t) / int64(l.options.SegmentBytes) }
 
 // OnReclaim sets what the log calls to ask for a Checkpoint of a stream whose
 // Raft log holds an old segment. It asks again while that is so.
@@ -90,8 +99,8 @@ func (l *Log) review() {
 		return
 	}
 	if s := l.chooseVictim(); s != nil {
-		l.evacuating, l.callerBytes = true, 0
-		e := &evacuation{log: l, segment: s, offset: segmentHeaderBytes}
+		l.evacuating = true
+		e := &evacuation{log: l, segment: s, offset: segmentHeaderBytes, lastStep: l.traffic}
 		l.Sync(e.step) // The segment's own last batch may be unwritten.
 	}
 }
@@ -100,7 +109,7 @@ func (l *Log) shouldCheckpoint(s *Stream) bool {
 	if len(s.entries) == 0 || s.pins > 0 || !s.hasCheckpoint() {
 		return false
 	}
-	age := int64(l.head().number - s.entries[0].segment)
+	age := l.ageOf(max(l.segment(s.entries[0].segment).begun, s.checkpointed))
 	if s.logBytes < s.CheckpointBytes() {
 		age -= checkpointShare * l.checkpointBytes / int64(l.options.SegmentBytes)
 	}
@@ -116,11 +125,10 @@ func (l *Log) chooseVictim() *segment {
 	var sparsest *segment
 	var live, dead int
 	for _, s := range l.segments {
-		if l.head().number-s.number < copyAge {
+		if s == l.head() || l.ageOf(s.begun) < copyAge {
 			break
 		}
 		live, dead = live+s.liveBytes, dead+size(s)-s.liveBytes
-		// Copying must at least halve what was written, or it would never end.
 		if s.liveBytes < s.usedBytes/2 && (sparsest == nil || s.liveBytes*size(sparsest) < sparsest.liveBytes*size(s)) {
 			sparsest = s
 		}
@@ -138,9 +146,10 @@ func (l *Log) chooseVictim() *segment {
 // Each step waits for its copies to be durable, which bounds what any one
 // commit has to share its sync with.
 type evacuation struct {
-	log     *Log
-	segment *segment
-	offset  int // of the next batch
+	log      *Log
+	segment  *segment
+	offset   int // of the next batch
+	lastStep traffic
 
 	buffer []byte
 	found  []survivor
@@ -163,8 +172,8 @@ func (e *evacuation) step() {
 		l.fail(corrupt("%d live bytes of segment %d are damaged", s.liveBytes, s.number))
 		return
 	}
-	bytes := max(stepBytesMin, stepFactor*l.callerBytes)
-	l.callerBytes = 0
+	bytes := max(stepBytesMin, stepFactor*int(l.traffic-e.lastStep))
+	e.lastStep = l.traffic
 	s.readers++
 	var err error
 	l.loop.Go(func() { err = e.scan(bytes) }, func() {
@@ -274,7 +283,7 @@ func (l *Log) Scrub(done func()) {
 	}
 	l.roll()
 	l.scrubBelow = l.head().number
-	l.flushSoon()
+	l.disposeOfRetired()
 }
 
 func (l *Log) scrubbing() bool { return len(l.scrubbed) > 0 }

@@ -72,6 +72,8 @@ func (r *recovery) readSegment(number uint32, name string) error {
 	if r.ended {
 		defer s.close()
 	} else {
+		l.traffic = traffic(number) * traffic(l.options.SegmentBytes)
+		s.begun = l.traffic
 		l.segments = append(l.segments, s)
 	}
 	size, err := f.Size()

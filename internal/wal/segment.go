@@ -36,10 +36,10 @@ type segment struct {
 	ready  bool // the file exists, under its name and with its header
 
 	fileBytes, usedBytes, liveBytes int
-	// lastBatch is the last batch in it or, once it is retired, the batch whose
-	// manifest says so.
-	lastBatch uint64
-	readers   int // reads in progress off the loop
+
+	begun     traffic
+	retiredIn uint64 // the first batch whose manifest omits it
+	readers   int    // reads in progress off the loop
 }
 
 func fileName(dir string, number uint32, suffix string) string {
@@ -194,7 +194,7 @@ func (l *Log) retireEmpty() {
 	}
 	l.writeManifest()
 	for _, s := range l.retired[before:] {
-		s.lastBatch = l.opened
+		s.retiredIn = l.opened
 	}
 	l.Sync(l.disposeOfRetired)
 }
@@ -226,7 +226,7 @@ func (l *Log) disposeOfRetired() {
 		return
 	}
 	s := l.retired[0]
-	if s.lastBatch > l.durable || s.readers > 0 {
+	if s.retiredIn > l.durable || s.readers > 0 {
 		return
 	}
 	usual := l.options.SegmentBytes
@@ -257,6 +257,7 @@ func (l *Log) disposed(s *segment, recycled bool, err error) {
 	default:
 		l.spares = append(l.spares, s)
 	}
+	l.flushSoon()
 	l.disposeOfRetired()
 }
 

@@ -14,8 +14,8 @@ import (
 
 // Stream is one replica's share of the log.
 //
-//	  held           first       checkpoint         last
-//	 ·  ··   ·        [ for laggards ]( not yet checkpointed ]
+//	held         first      checkpoint                   last
+//	x  xx   x    [ for laggards ]( not yet checkpointed     ]
 //
 // It retains the Raft log from first to last and, below that, the entries that
 // its checkpoint names as live.
@@ -29,6 +29,7 @@ type Stream struct {
 
 	checkpointIndex, checkpointTerm uint64
 	checkpointAt                    place
+	checkpointed                    traffic
 
 	first   uint64
 	entries []place   // from first on
@@ -100,6 +101,7 @@ func (s *Stream) Append(hs raftpb.HardState, entries []raftpb.Entry) {
 	}
 	l := s.log
 	l.reserveForCaller(size)
+	start := l.head().usedBytes
 	if len(entries) > 0 {
 		s.truncate(entries[0].Index)
 	}
@@ -112,6 +114,7 @@ func (s *Stream) Append(hs raftpb.HardState, entries []raftpb.Entry) {
 		s.push(e.Term, l.endRecord(append(append(b, byte(e.Type)), e.Data...)))
 	}
 	s.writeState(hs)
+	l.traffic += traffic(l.head().usedBytes - start)
 }
 
 // push adds an entry to the end of the Raft log.
@@ -168,6 +171,7 @@ func (s *Stream) Erase() {
 	if old := l.tombstones[s.group]; old.replica < s.replica {
 		l.reserveForCaller(recordOverheadBytes)
 		at := l.endRecord(l.beginRecord(kindTombstone, s.group, s.replica))
+		l.traffic += traffic(at.size)
 		l.tombstones[s.group] = tombstone{s.replica, l.replace(old.at, at)}
 	}
 	s.forget()

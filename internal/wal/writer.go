@@ -108,7 +108,6 @@ func (l *Log) reserve(n int) {
 func (l *Log) reserveForCaller(n int) {
 	l.reserve(n)
 	l.open.position = l.closedPosition + 1
-	l.callerBytes += n
 }
 
 // reserveInHead is reserve, but lets the head overflow.
@@ -157,7 +156,6 @@ func (l *Log) closeBatch() {
 	b.data = tail.data[b.offset-tail.offset:]
 	tail.entries += b.entries
 	tail.lastBatch, tail.age = b.number, 0
-	b.segment.lastBatch = b.number
 	l.closed = append(l.closed, b)
 	l.open, l.closedPosition = batch{}, b.position
 }
@@ -168,6 +166,7 @@ func (l *Log) roll() {
 	l.planNext()
 	l.open.next = l.next
 	l.closeBatch()
+	l.next.begun = l.traffic
 	l.segments, l.next = append(l.segments, l.next), nil
 	l.cache.tail, l.cache.untidy = nil, true
 	l.reviewDue, l.askDue = true, true
@@ -198,7 +197,7 @@ func (l *Log) flush() {
 	case l.closed[0].writable():
 		l.flight, l.flightStart = l.closed[0], l.loop.Now()
 		l.loop.Go(l.writeFunc, l.writtenFunc)
-	case l.prepareFailed != nil:
+	case l.prepareFailed != nil && !l.disposing:
 		l.fail(l.prepareFailed)
 	}
 }

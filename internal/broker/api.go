@@ -1,0 +1,76 @@
+package broker
+
+import "github.com/drover-mq/drover/internal/amqp"
+
+// Sink receives what a Channel has to say unasked. Its methods run on the loop
+// and must not block or call back into the Channel.
+type Sink interface {
+	// Published is called exactly once for every Publish, in any order, also
+	// after the channel has failed or closed. saved means basic.ack, otherwise
+	// basic.nack. sizeBytes is the length of the message.
+	Published(tag uint64, sizeBytes int, saved bool)
+	// Returned hands back a mandatory message that had no route (312 NO_ROUTE).
+	// It comes before that message's Published.
+	Returned(m amqp.Message)
+	// Deliver is basic.deliver. It never comes before its Consume is answered.
+	Deliver(d Delivery)
+	// Cancelled says that the broker ended a consumer, as when its queue is deleted.
+	Cancelled(consumerTag string)
+	// Failed reports a refused Publish or Settle, or a consumer's timeout. The
+	// channel takes no more work, and the caller must Close it.
+	Failed(err *amqp.Error)
+}
+
+// Delivery is a message on its way to a client.
+type Delivery struct {
+	Tag         uint64 // the channel's delivery tag: 1, 2, 3...
+	ConsumerTag string // empty for Get
+	Redelivered bool
+	Message     amqp.Message // ready to send, x-delivery-count included; immutable
+	Remaining   int          // Get only: the messages left in the queue
+}
+
+// Outcome is what a client decided about a delivery.
+type Outcome uint8
+
+const (
+	Ack     Outcome = iota // basic.ack
+	Requeue                // basic.nack or basic.reject with requeue
+	Reject                 // either without requeue: dead-letter it or drop it
+)
+
+// QueueDeclare is queue.declare. An empty name asks for a generated one.
+type QueueDeclare struct {
+	Name                                    string
+	Passive, Durable, Exclusive, AutoDelete bool
+	Args                                    amqp.Table
+}
+
+// QueueInfo is queue.declare-ok.
+type QueueInfo struct {
+	Name                string
+	Messages, Consumers int
+	Created             bool
+}
+
+// ExchangeDeclare is exchange.declare.
+type ExchangeDeclare struct {
+	Name, Type                             string
+	Passive, Durable, AutoDelete, Internal bool
+	Args                                   amqp.Table
+}
+
+// Binding is queue.bind and, with ToExchange, exchange.bind.
+type Binding struct {
+	Source, Destination string
+	ToExchange          bool
+	Key                 string
+	Args                amqp.Table
+}
+
+// Consume is basic.consume. An empty tag asks for a generated one.
+type Consume struct {
+	Queue, Tag       string
+	NoAck, Exclusive bool
+	Args             amqp.Table
+}

@@ -1,0 +1,181 @@
+package auth
+
+import (
+	"context"
+	"crypto/md5"
+	"crypto/sha512"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/crypto/bcrypt"
+)
+
+func TestNewPasswordsSurviveExport(t *testing.T) {
+	stored, err := HashPassword("secret")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if again, err := ImportHash(ExportHash(stored)); err != nil || again != stored {
+		t.Fatalf("after export and import: %q, %v", again, err)
+	}
+	if !matches(stored, "secret") || matches(stored, "Secret") {
+		t.Error("the hash must fit its own password only")
+	}
+	for _, bad := range []string{"", strings.Repeat("x", passwordBytesMax+1)} {
+		if _, err := HashPassword(bad); err == nil {
+			t.Errorf("accepted a password of %d bytes", len(bad))
+		}
+	}
+}
+
+func TestRabbitHashes(t *testing.T) {
+	salted := func(digest []byte) string {
+		return base64.StdEncoding.EncodeToString(append([]byte("salt"), digest...))
+	}
+	sum512, sumMD5 := sha512.Sum512([]byte("salttest12")), md5.Sum([]byte("salttest12"))
+	for algorithm, hash := range map[string]string{
+		// The worked example in RabbitMQ's documentation of passwords.
+		"":                               "kI3GCqW5JLMJa4iX1lo7X4D6XbYqlLgxIs30+P6tENUV2POR",
+		"rabbit_password_hashing_sha512": salted(sum512[:]),
+		"rabbit_password_hashing_md5":    salted(sumMD5[:]),
+	} {
+		stored, err := ImportHash(algorithm, hash)
+		if err != nil || !matches(stored, "test12") {
+			t.Errorf("%q: refused the right password (%v)", algorithm, err)
+		}
+		if matchesRabbit(algorithm, hash, "test13") {
+			t.Errorf("%q: accepted a wrong password", algorithm)
+		}
+		if _, exported := ExportHash(stored); exported != hash {
+			t.Errorf("%q: exported as %q", algorithm, exported)
+		}
+	}
+}
+
+func TestImportRefusals(t *testing.T) {
+	costly := base64.StdEncoding.EncodeToString([]byte(strings.Replace(decoy, "$10$", "$31$", 1)))
+	for _, c := range [][2]string{{"", "not base64"}, {"", "c2hvcnQ="}, {"rot13", "c2hvcnQ="}, {bcryptAlgorithm, costly}} {
+		if _, err := ImportHash(c[0], c[1]); err == nil {
+			t.Errorf("accepted %q", c)
+		}
+	}
+}
+
+// A malformed decoy would be refused at once, and give unknown users away.
+func TestDecoyCostsAsMuchAsARealHash(t *testing.T) {
+	if cost, _ := bcrypt.Cost([]byte(decoy)); cost != bcrypt.DefaultCost {
+		t.Errorf("cost %d", cost)
+	}
+	if err := bcrypt.CompareHashAndPassword([]byte(decoy), nil); !errors.Is(err, bcrypt.ErrMismatchedHashAndPassword) {
+		t.Error(err)
+	}
+	if matches("", "") {
+		t.Error("a user without a password logged in")
+	}
+}
+
+func countingVerifier() (*Verifier, *atomic.Int64) {
+	v, hashes := NewVerifier(), new(atomic.Int64)
+	v.matches = func(stored, password string) bool {
+		hashes.Add(1)
+		time.Sleep(50 * time.Millisecond)
+		return stored == password
+	}
+	return v, hashes
+}
+
+func TestIdenticalLoginsHashOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, hashes := countingVerifier()
+		var wg sync.WaitGroup
+		for range 1000 {
+			wg.Go(func() {
+				if !v.Verify(t.Context(), "u", "pw", "pw") {
+					t.Error("refused")
+				}
+			})
+		}
+		wg.Wait()
+		if !v.Verify(t.Context(), "u", "pw", "pw") || hashes.Load() != 1 {
+			t.Errorf("%d hashes", hashes.Load())
+		}
+		if v.Verify(t.Context(), "u", "pw", "wrong") || v.Verify(t.Context(), "u", "changed", "pw") {
+			t.Error("a remembered login let in another")
+		}
+	})
+}
+
+func TestMemoryIsBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, _ := countingVerifier()
+		for i := range rememberedMax + 10 {
+			v.Verify(t.Context(), fmt.Sprint(i), "pw", "pw")
+		}
+		if len(v.remembered) != rememberedMax || len(v.running) != 0 {
+			t.Errorf("%d remembered, %d running", len(v.remembered), len(v.running))
+		}
+	})
+}
+
+func TestGivingUpDoesNotRefuseOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, _ := countingVerifier()
+		v.slots = make(chan struct{}, 1)
+		impatient, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		go v.Verify(t.Context(), "other", "x", "x")
+		synctest.Wait()
+		go v.Verify(impatient, "u", "pw", "pw")
+		synctest.Wait()
+		if !v.Verify(t.Context(), "u", "pw", "pw") {
+			t.Error("refused")
+		}
+	})
+}
+
+func TestPermissions(t *testing.T) {
+	p, err := Compile("", "^orders$", "log")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct {
+		access Access
+		name   string
+		want   bool
+	}{
+		{Configure, "anything", false}, {Write, "orders", true}, {Write, "orders2", false}, {Read, "app.log.1", true},
+	} {
+		if p.Allows(c.access, c.name) != c.want {
+			t.Errorf("%v %q: want %v", c.access, c.name, c.want)
+		}
+	}
+	if (*Permission)(nil).Allows(Read, "q") {
+		t.Error("nil allowed something")
+	}
+	if _, err := Compile(`^(?!amq\.)`, "", ""); err == nil {
+		t.Error("accepted look-ahead")
+	}
+	if RoleOf([]string{"monitoring", "administrator"}) != Administrator || RoleOf([]string{"monitoring"}) != Monitoring || RoleOf([]string{"management"}) != None {
+		t.Error("wrong role")
+	}
+}
+
+func BenchmarkVerify(b *testing.B) {
+	stored, _ := HashPassword("secret")
+	v := NewVerifier()
+	for _, c := range [][3]string{{"remembered", stored, "secret"}, {"wrong", stored, "guess"}, {"unknown-user", "", "guess"}} {
+		v.Verify(b.Context(), "u", c[1], c[2])
+		b.Run(c[0], func(b *testing.B) {
+			for b.Loop() {
+				v.Verify(b.Context(), "u", c[1], c[2])
+			}
+		})
+	}
+}

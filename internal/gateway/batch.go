@@ -1,0 +1,27 @@
+package gateway
+
+import "sync"
+
+// batch is a list on its way from one goroutine to another.
+type batch[T any] struct{ items []T }
+
+// batchPool lends batches, so that a connection keeps none from its busiest moment.
+type batchPool[T any] struct{ pool sync.Pool }
+
+func (p *batchPool[T]) get() *batch[T] {
+	if b, ok := p.pool.Get().(*batch[T]); ok {
+		return b
+	}
+	return new(batch[T])
+}
+
+func (p *batchPool[T]) put(b *batch[T]) {
+	clear(b.items)
+	b.items = b.items[:0]
+	p.pool.Put(b)
+}
+
+var (
+	eventBatches  batchPool[event]
+	outputBatches batchPool[output]
+)

@@ -1,0 +1,29 @@
+// Package gateway is the AMQP server: sockets, logins, the states of connections
+// and channels, confirms and back-pressure. What the methods do is package broker's.
+//
+// A connection has three parts:
+//
+//	socket ─▶ reader ─ events ─▶ conn, channel ─ outputs ─▶ writer ─▶ socket
+//	         goroutine           on the node's loop        goroutine
+//
+// The loop is the one thing that all of a node's clients share, so it does no
+// parsing, encoding or copying. The reader turns all that one read brought into
+// events, with each message in the allocation that its queue will store, and posts
+// them at once. The loop lists what is to be sent, and wakes the writer once a
+// turn. The writer encodes the list into one write. Buffers and lists are pooled:
+// an idle connection keeps only a small read buffer.
+//
+// # Order
+//
+// A channel runs one method at a time. While the broker works on one, the
+// channel's later events wait in its backlog, and other channels go on. Publishes
+// and acknowledgements do not make it wait.
+//
+// # Back-pressure
+//
+// A connection is charged for each event until the broker has answered it, and
+// for each reply until it has been written. A reader that is over its budget stops
+// reading, and TCP stops the client. Deliveries are not charged, so that a client
+// with a full socket can still acknowledge. Queues bound them instead: they send
+// more only when told that earlier ones have passed to the socket.
+package gateway

@@ -1,0 +1,242 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+var heartbeat = amqp.AppendFrame(nil, amqp.FrameHeartbeat, 0, nil)
+
+func TestSlowQueueHoldsUpNoOtherConfirm(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.open()
+	c.write(publish(1, "q", 1), publish(1, "q", 1), publish(1, "slow", 1), publish(1, "nowhere", 1), publish(1, "slow", 1))
+	c.expect(
+		&amqp.BasicReturn{Code: amqp.NoRoute, Text: "NO_ROUTE", RoutingKey: "nowhere"},
+		&amqp.BasicAck{DeliveryTag: 2, Multiple: true}, &amqp.BasicAck{DeliveryTag: 4})
+	r.onLoop(r.broker.resume)
+	c.expect(&amqp.BasicAck{DeliveryTag: 5, Multiple: true})
+}
+
+func TestConfirmsTellEachVerdictAndNoOther(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var c confirms
+		var open []uint64
+		var oldest uint64 = 1
+		truth, heard := map[uint64]verdict{}, map[uint64]verdict{}
+		hear := func(tag uint64, v verdict, multiple bool) {
+			if heard[tag] != 0 {
+				t.Fatalf("seed %d: tag %d told twice", seed, tag)
+			}
+			for heard[tag] = v; multiple && oldest < tag; oldest++ {
+				heard[oldest] = v // as a client does that has not kept earlier verdicts
+			}
+			for heard[oldest] != 0 {
+				oldest++
+			}
+		}
+		for range 300 {
+			switch step := random.IntN(9); {
+			case step < 4:
+				open = append(open, c.next())
+			case step < 8 && len(open) > 0:
+				i := random.IntN(len(open))
+				truth[open[i]] = []verdict{saved, saved, lost}[random.IntN(3)]
+				c.resolve(open[i], truth[open[i]])
+				open = slices.Delete(open, i, i+1)
+			default:
+				c.flush(hear)
+			}
+		}
+		c.flush(hear)
+		same(t, heard, truth)
+	}
+}
+
+func TestSlowMethodHoldsUpOnlyItsChannel(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.open()
+	c.write(methods(1, &amqp.QueueDeclare{Queue: "slow", NoWait: true}), publish(1, "q", 1), methods(1, &amqp.ChannelFlow{Active: true}))
+	c.send(2, &amqp.ChannelOpen{}, &amqp.BasicQos{})
+	c.expect(&amqp.ChannelOpenOk{}, &amqp.BasicQosOk{})
+	c.expectSilence()
+	r.onLoop(r.broker.resume)
+	c.expect(&amqp.ChannelFlowOk{Active: true}, &amqp.BasicAck{DeliveryTag: 1})
+}
+
+func TestContentOfChannelsMayBeMixedAndSplit(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.open()
+	c.send(2, &amqp.ChannelOpen{})
+	c.expect(&amqp.ChannelOpenOk{})
+	body := func(channel uint16, s string) []byte {
+		return amqp.AppendFrame(nil, amqp.FrameBody, channel, []byte(s))
+	}
+	const unsorted = "\x20\x00\x00\x00\x00\x06\x01bV\x01aV"
+	for _, b := range slices.Concat(
+		methods(1, &amqp.BasicPublish{RoutingKey: "a"}), methods(2, &amqp.BasicPublish{RoutingKey: "b"}),
+		contentHeader(2, 2, "\x00\x00"), contentHeader(1, 2, unsorted), body(1, "1"), body(2, "3"), heartbeat, body(2, "4"), body(1, "2")) {
+		c.write([]byte{b})
+	}
+	c.expect(&amqp.BasicAck{DeliveryTag: 1})
+	var got map[string][]amqp.Message
+	r.onLoop(func() { got = r.broker.ready })
+	same(t, got, map[string][]amqp.Message{
+		"a": {amqp.NewMessage("", "a", amqp.Header(unsorted), []byte("12"))},
+		"b": {amqp.NewMessage("", "b", nil, []byte("34"))},
+	})
+}
+
+func TestCloseWaitsForEarlierWork(t *testing.T) {
+	for channel, m := range [][2]amqp.Method{{&amqp.ConnectionClose{}, &amqp.ConnectionCloseOk{}}, {&amqp.ChannelClose{}, &amqp.ChannelCloseOk{}}} {
+		r := newRig(t, Options{})
+		r.onLoop(func() { r.broker.slowClose = true })
+		c := r.open()
+		c.write(methods(1, &amqp.QueueDeclare{Queue: "slow", NoWait: true}, &amqp.BasicAck{DeliveryTag: 9}), publish(1, "slow", 1), methods(uint16(channel), m[0]))
+		eventually(t, "the declare", func() bool { return r.stalled() == 1 })
+		r.onLoop(r.broker.resume)
+		r.awaitCall("close")
+		same(t, r.calls()[1:], []string{"settle 9 false 0", "close"})
+		c.expectSilence()
+		r.onLoop(r.broker.resume)
+		c.expect(&amqp.BasicAck{DeliveryTag: 1}, m[1])
+	}
+}
+
+func TestWaitsOfACloseAreBounded(t *testing.T) {
+	r := newRig(t, Options{CloseTimeout: 300 * time.Millisecond})
+	leaving, deaf := r.open(), r.open()
+	leaving.write(methods(1, &amqp.QueueDeclare{Queue: "slow"}), methods(0, &amqp.ConnectionClose{}))
+	deaf.send(1, &amqp.ChannelOpen{})
+	leaving.expect(&amqp.ConnectionCloseOk{})
+	leaving.expectEnd()
+	deaf.expectRefusal(amqp.ChannelError)
+	deaf.expectEnd()
+}
+
+func TestCrossedCloses(t *testing.T) {
+	c := newRig(t, Options{}).open()
+	c.send(1, &amqp.QueueDeclare{Queue: "missing"}, &amqp.ChannelClose{})
+	next[*amqp.ChannelClose](c)
+	c.expect(&amqp.ChannelCloseOk{})
+	c.send(1, &amqp.ChannelCloseOk{}, &amqp.ChannelOpen{})
+	c.expect(&amqp.ChannelOpenOk{})
+}
+
+func TestDeliveriesPassBeforeTheirChannelCloses(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.open()
+	c.write(methods(1, &amqp.BasicConsume{Queue: "q", NoAck: true}), publish(1, "q", 1), methods(1, &amqp.ChannelClose{}))
+	c.expect(&amqp.BasicConsumeOk{ConsumerTag: "generated"}, &amqp.BasicDeliver{ConsumerTag: "generated", DeliveryTag: 1, RoutingKey: "q"},
+		&amqp.BasicAck{DeliveryTag: 1}, &amqp.ChannelCloseOk{})
+	same(t, r.calls()[1:], []string{"passed 1", "close"})
+}
+
+func TestBlockedPublisherCanStillAcknowledge(t *testing.T) {
+	r := newRig(t, Options{})
+	c, idle := r.open(), r.open()
+	r.SetBlocked("low on disk")
+	c.write(publish(1, "q", 1), methods(1, &amqp.BasicAck{DeliveryTag: 7}))
+	c.expect(&amqp.ConnectionBlocked{Reason: "low on disk"})
+	r.awaitCall("settle 7 false 0")
+	c.expectSilence()
+	r.SetBlocked("")
+	c.expect(&amqp.ConnectionUnblocked{}, &amqp.BasicAck{DeliveryTag: 1})
+	idle.expectSilence()
+}
+
+// flood sends count publishes of 10 kB to the slow queue, and waits until the server holds atLeastBytes.
+func (r *rig) flood(c *raw, count int, atLeastBytes int64) {
+	go c.Write(bytes.Repeat(publish(1, "slow", 10_000), count))
+	eventually(r.t, "the budget to be spent", func() bool { return r.Stats().HeldBytes >= atLeastBytes })
+}
+
+func TestBudgetsStopOnlyTheFloodingClient(t *testing.T) {
+	const budget, count = 1 << 20, 500
+	for _, o := range []Options{{ConnectionBytesMax: budget}, {NodeBytesMax: budget}} {
+		r := newRig(t, o)
+		flooder, other := r.open(), r.open()
+		r.flood(flooder, count, budget)
+		other.write(publish(1, "q", 1))
+		other.expect(&amqp.BasicAck{DeliveryTag: 1})
+		flooder.expectSilence()
+		if held := r.Stats().HeldBytes; held > budget+2*largeBufferBytes {
+			t.Fatalf("holding %d bytes", held)
+		}
+		for confirmed := uint64(0); confirmed < count; confirmed = next[*amqp.BasicAck](flooder).DeliveryTag {
+			eventually(t, "more publishes", func() bool { return r.stalled() > 0 })
+			r.onLoop(r.broker.resume)
+		}
+	}
+}
+
+func TestClientThatDoesNotReadIsStopped(t *testing.T) {
+	const budget = 1 << 20
+	r := newRig(t, Options{ConnectionBytesMax: budget})
+	c := r.open()
+	for returned := publish(1, "nowhere", 100_000); ; {
+		c.SetWriteDeadline(time.Now().Add(200 * time.Millisecond))
+		if _, err := c.Write(returned); err != nil {
+			break
+		}
+		if held := r.Stats().HeldBytes; held > 3*budget {
+			t.Fatalf("holding %d bytes", held)
+		}
+	}
+}
+
+func TestSilentClientIsDropped(t *testing.T) {
+	t.Parallel()
+	c := newRig(t, Options{}).openTuned(&amqp.ConnectionTuneOk{Heartbeat: 1})
+	c.expectEnd()
+	if c.heartbeats == 0 {
+		t.Error("the server sent no heartbeat")
+	}
+}
+
+func TestClientIsNotDroppedWhileWeDoNotRead(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Options{ConnectionBytesMax: 1})
+	c := r.openTuned(&amqp.ConnectionTuneOk{Heartbeat: 1})
+	r.flood(c, 1, 10_000)
+	time.Sleep(3 * time.Second)
+	r.onLoop(r.broker.resume)
+	c.expect(&amqp.BasicAck{DeliveryTag: 1})
+	c.send(1, &amqp.BasicQos{})
+	c.expect(&amqp.BasicQosOk{})
+}
+
+func TestEvictionFollowsOutstandingConfirms(t *testing.T) {
+	r := newRig(t, Options{})
+	busy, idle := r.open(), r.open()
+	r.flood(busy, 1, 10_000)
+	evicted := make(chan error)
+	go func() { evicted <- r.Evict(context.Background(), 20*time.Millisecond) }()
+	idle.expectRefusal(amqp.ConnectionForced)
+	idle.send(0, &amqp.ConnectionCloseOk{})
+	eventually(t, "the eviction", func() (evicting bool) {
+		r.onLoop(func() { evicting = slices.ContainsFunc(r.all(), func(c *conn) bool { return c.state == connEvicting }) })
+		return evicting
+	})
+
+	busy.write(publish(1, "late", 1), methods(1, &amqp.BasicAck{DeliveryTag: 7}))
+	r.awaitCall("settle 7 false 0")
+	r.onLoop(r.broker.resume)
+	busy.expect(&amqp.BasicAck{DeliveryTag: 1})
+	busy.expectRefusal(amqp.ConnectionForced)
+	busy.send(0, &amqp.ConnectionCloseOk{})
+	check(t, <-evicted)
+	r.awaitCall("evict")
+	r.onLoop(func() {
+		if len(r.broker.ready) > 0 {
+			t.Error("a publish that will never be confirmed reached its queue")
+		}
+	})
+}

@@ -1,0 +1,207 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"net"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+const (
+	// handshakeFrameBytesMax bounds what a stranger can make us parse.
+	handshakeFrameBytesMax = 8 << 10
+	// refusalLinger is how long a refused client has to read why.
+	refusalLinger = time.Second
+	// loopbackUser has a well-known password, and so may log in only from this machine.
+	loopbackUser = "guest"
+)
+
+var errGreeting = errors.New("the client does not speak AMQP 0-9-1")
+
+// terms are what the handshake agreed on.
+type terms struct {
+	channelsMax   uint16
+	frameBytesMax int
+	heartbeat     time.Duration
+	// What the client has said that it understands.
+	cancelNotify, blockedNotify bool
+}
+
+func (s *Server) properties() amqp.Table {
+	return amqp.Table{
+		"product": "Drover",
+		// Clients choose their behaviour by this, so it is the RabbitMQ that we match.
+		"version":        "4.3.0",
+		"drover_version": s.opts.Version,
+		"platform":       runtime.Version(),
+		"cluster_name":   "drover",
+		"node":           s.opts.Node,
+		"capabilities": amqp.Table{
+			"authentication_failure_close": true,
+			"basic.nack":                   true,
+			"connection.blocked":           true,
+			"consumer_cancel_notify":       true,
+			"consumer_priorities":          true,
+			"direct_reply_to":              true,
+			"exchange_exchange_bindings":   true,
+			"per_consumer_qos":             true,
+			"publisher_confirms":           true,
+		},
+	}
+}
+
+// handshake runs on the reader's goroutine, up to the client's connection.open.
+// If it fails, the client has been told why, as far as the protocol allows.
+func (c *conn) handshake(in *input) error {
+	deadline := time.AfterFunc(c.server.opts.HandshakeTimeout, c.abort)
+	defer deadline.Stop()
+	err := c.negotiate(in)
+	var parting []byte
+	if refusal, ok := errors.AsType[*amqp.Error](err); ok {
+		parting = amqp.AppendMethod(nil, 0, &amqp.ConnectionClose{Code: refusal.Code, Text: refusal.Text})
+	} else if errors.Is(err, errGreeting) {
+		parting = []byte(amqp.Greeting)
+	} else {
+		return err
+	}
+	c.server.refused.Add(1)
+	c.server.opts.Log.Warn("refused an AMQP client", "peer", c.info.PeerAddr, "reason", err)
+	deadline.Reset(refusalLinger)
+	if _, err := c.sock.Write(parting); err == nil {
+		in.discard()
+	}
+	return err
+}
+
+func (c *conn) negotiate(in *input) error {
+	for len(in.unread) < len(amqp.Greeting) {
+		if err := in.fill(len(amqp.Greeting), 0); err != nil {
+			return err
+		}
+	}
+	if string(in.unread[:len(amqp.Greeting)]) != amqp.Greeting {
+		return errGreeting
+	}
+	in.unread = in.unread[len(amqp.Greeting):]
+
+	start := &amqp.ConnectionStart{VersionMinor: 9, ServerProperties: c.server.properties(), Mechanisms: "PLAIN AMQPLAIN", Locales: "en_US"}
+	startOk, err := ask[*amqp.ConnectionStartOk](in, start)
+	if err != nil {
+		return err
+	}
+	if err := c.logIn(startOk); err != nil {
+		return err
+	}
+	tuneOk, err := ask[*amqp.ConnectionTuneOk](in, &amqp.ConnectionTune{ChannelMax: channelsMax, FrameMax: frameBytesMax, Heartbeat: heartbeatSeconds})
+	if err != nil {
+		return err
+	}
+	if c.terms, err = agree(startOk, tuneOk); err != nil {
+		return err
+	}
+	open, err := expect[*amqp.ConnectionOpen](in)
+	if err == nil {
+		c.info.VHost = open.VirtualHost
+	}
+	return err
+}
+
+func ask[Answer amqp.Method](in *input, question amqp.Method) (none Answer, _ error) {
+	if _, err := in.sock.Write(amqp.AppendMethod(nil, 0, question)); err != nil {
+		return none, err
+	}
+	return expect[Answer](in)
+}
+
+// expect reads the next method of the handshake, which must be an M.
+func expect[M amqp.Method](in *input) (none M, _ error) {
+	for {
+		f, size, refusal := amqp.CutFrame(in.unread, handshakeFrameBytesMax)
+		if refusal != nil {
+			return none, refusal
+		}
+		if size > len(in.unread) {
+			if err := in.fill(size, 0); err != nil {
+				return none, err
+			}
+			continue
+		}
+		if in.unread = in.unread[size:]; f.Type == amqp.FrameHeartbeat {
+			continue
+		}
+		if f.Type != amqp.FrameMethod || f.Channel != 0 {
+			return none, amqp.Errorf(amqp.UnexpectedFrame, "the connection is not open yet")
+		}
+		m, refusal := amqp.ParseMethod(f.Payload)
+		if refusal != nil {
+			return none, refusal
+		}
+		if m, ok := m.(M); ok {
+			return m, nil
+		}
+		return none, amqp.Errorf(amqp.CommandInvalid, "expected %T, got %T", none, m)
+	}
+}
+
+func (c *conn) logIn(m *amqp.ConnectionStartOk) error {
+	name, password, ok := credentials(m.Mechanism, m.Response)
+	if !ok {
+		return amqp.Errorf(amqp.AccessRefused, "malformed login, or a mechanism other than PLAIN and AMQPLAIN")
+	}
+	if name == loopbackUser && !isLoopback(c.sock.RemoteAddr()) {
+		return amqp.Errorf(amqp.AccessRefused, "user '%s' can only connect via localhost", name)
+	}
+	// An unknown user has an empty hash, which takes as long to refuse as any other.
+	user, _ := c.server.opts.Cluster().User(name)
+	if !c.server.opts.Verifier.Verify(c.ctx, name, user.PasswordHash, password) {
+		return amqp.Errorf(amqp.AccessRefused, "Login was refused using authentication mechanism %s", m.Mechanism)
+	}
+	c.info.User = name
+	return nil
+}
+
+func credentials(mechanism, response string) (user, password string, ok bool) {
+	switch mechanism {
+	case "PLAIN":
+		// The first part names somebody to act as, which RabbitMQ ignores too.
+		if parts := strings.SplitN(response, "\x00", 3); len(parts) == 3 {
+			return parts[1], parts[2], true
+		}
+	case "AMQPLAIN":
+		var t amqp.Table
+		if t.UnmarshalBinary([]byte(response)) == nil {
+			user, hasUser := t["LOGIN"].(string)
+			password, hasPassword := t["PASSWORD"].(string)
+			return user, password, hasUser && hasPassword
+		}
+	}
+	return "", "", false
+}
+
+func isLoopback(addr net.Addr) bool {
+	tcp, ok := addr.(*net.TCPAddr)
+	return ok && tcp.IP.IsLoopback()
+}
+
+// agree checks the client's limits. Where it has none, ours apply.
+func agree(start *amqp.ConnectionStartOk, tune *amqp.ConnectionTuneOk) (terms, error) {
+	channels, frameBytes := cmp.Or(tune.ChannelMax, channelsMax), cmp.Or(tune.FrameMax, frameBytesMax)
+	if channels > channelsMax {
+		return terms{}, amqp.Errorf(amqp.NotAllowed, "negotiated channel_max = %d is higher than the maximum allowed value (%d)", channels, channelsMax)
+	}
+	if frameBytes < amqp.FrameBytesMin || frameBytes > frameBytesMax {
+		return terms{}, amqp.Errorf(amqp.NotAllowed, "negotiated frame_max = %d is not between %d and %d", frameBytes, amqp.FrameBytesMin, frameBytesMax)
+	}
+	capabilities, _ := start.ClientProperties["capabilities"].(amqp.Table)
+	return terms{
+		channelsMax:   channels,
+		frameBytesMax: int(frameBytes),
+		heartbeat:     time.Duration(tune.Heartbeat) * time.Second,
+		cancelNotify:  capabilities["consumer_cancel_notify"] == true,
+		blockedNotify: capabilities["connection.blocked"] == true,
+	}, nil
+}

@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+const (
+	smallBufferBytes = 4 << 10
+	largeBufferBytes = frameBytesMax + amqp.FrameOverhead
+	// largeBufferIdle is how long a quiet connection keeps a large buffer.
+	largeBufferIdle = 500 * time.Millisecond
+	// lastChance is how long to look for a client's bytes once its time is up. If it
+	// was this process that stood still, they are waiting in the socket.
+	lastChance = 100 * time.Millisecond
+)
+
+var (
+	largeBuffers = sync.Pool{New: func() any { return new([largeBufferBytes]byte) }}
+	errSilent    = errors.New("missed heartbeats from the client")
+)
+
+// input buffers what is read from a socket. A read holds its buffer while it
+// waits, so a large one is borrowed only while there is much to read.
+type input struct {
+	sock   net.Conn
+	small  []byte
+	large  *[largeBufferBytes]byte
+	unread []byte // part of small or large
+	filled bool   // the last read used all the room it had
+}
+
+// fill reads once, having made room for needBytes unread bytes. It gives up on a
+// client that is silent for the given time, unless that is zero. Only time spent
+// in here counts, so a client is never blamed for our not reading.
+func (in *input) fill(needBytes int, silence time.Duration) error {
+	if in.filled || needBytes > len(in.small) {
+		in.grow()
+	}
+	if in.large != nil && needBytes <= len(in.small) {
+		if err := in.read(largeBufferIdle); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+		in.shrink()
+	}
+	err := in.read(silence)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = in.read(lastChance)
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return errSilent
+	}
+	return err
+}
+
+func (in *input) read(timeout time.Duration) error {
+	var deadline time.Time
+	if timeout > 0 {
+		deadline = time.Now().Add(timeout)
+	}
+	if err := in.sock.SetReadDeadline(deadline); err != nil {
+		return err
+	}
+	buffer := in.small
+	if in.large != nil {
+		buffer = in.large[:]
+	}
+	kept := copy(buffer, in.unread)
+	n, err := in.sock.Read(buffer[kept:])
+	in.unread, in.filled = buffer[:kept+n], kept+n == len(buffer)
+	if n > 0 {
+		return nil // any error will come again
+	}
+	return err
+}
+
+func (in *input) grow() {
+	if in.large == nil {
+		in.large = largeBuffers.Get().(*[largeBufferBytes]byte)
+	}
+}
+
+// shrink gives back the large buffer. What is unread must fit the small one.
+func (in *input) shrink() {
+	in.unread = in.small[:copy(in.small, in.unread)]
+	largeBuffers.Put(in.large)
+	in.large = nil
+}
+
+// discard reads to the end. Closing a socket that has unread bytes resets it, and
+// can destroy the explanation that we have just sent.
+func (in *input) discard() {
+	for {
+		in.unread = nil
+		if in.fill(1, 0) != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,197 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+func TestHandshakeRefusals(t *testing.T) {
+	r := newRig(t, Options{})
+	ann, tune := plain("ann", "secret"), &amqp.ConnectionTuneOk{}
+	for name, c := range map[string]struct {
+		input []byte
+		tuned bool
+		code  uint16
+	}{
+		"wrong password":     {methods(0, plain("ann", "guess")), false, amqp.AccessRefused},
+		"unknown user":       {methods(0, plain("bob", "")), false, amqp.AccessRefused},
+		"unknown mechanism":  {methods(0, &amqp.ConnectionStartOk{Mechanism: "EXTERNAL"}), false, amqp.AccessRefused},
+		"malformed PLAIN":    {methods(0, &amqp.ConnectionStartOk{Mechanism: "PLAIN", Response: "ann"}), false, amqp.AccessRefused},
+		"malformed AMQPLAIN": {methods(0, &amqp.ConnectionStartOk{Mechanism: "AMQPLAIN", Response: "ann"}), false, amqp.AccessRefused},
+		"skipping the login": {methods(0, &amqp.ConnectionOpen{VirtualHost: "/"}), false, amqp.CommandInvalid},
+		"early channel":      {methods(1, &amqp.ChannelOpen{}), false, amqp.UnexpectedFrame},
+		"large frame":        {amqp.AppendFrame(nil, amqp.FrameMethod, 0, make([]byte, 9000)), false, amqp.FrameError},
+		"tiny frame_max":     {methods(0, ann, &amqp.ConnectionTuneOk{FrameMax: 8}), true, amqp.NotAllowed},
+		"huge frame_max":     {methods(0, ann, &amqp.ConnectionTuneOk{FrameMax: 1 << 20}), true, amqp.NotAllowed},
+		"huge channel_max":   {methods(0, ann, &amqp.ConnectionTuneOk{ChannelMax: 5000}), true, amqp.NotAllowed},
+		"unknown vhost":      {methods(0, ann, tune, &amqp.ConnectionOpen{VirtualHost: "other"}), true, amqp.NotAllowed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client := r.socket(r.addr).greet()
+			client.t = t
+			if client.write(c.input); c.tuned {
+				next[*amqp.ConnectionTune](client)
+			}
+			client.expectRefusal(c.code)
+		})
+	}
+}
+
+func TestAMQPLAIN(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.socket(r.addr).greet()
+	response := must(amqp.Table{"LOGIN": "ann", "PASSWORD": "secret"}.MarshalBinary())
+	c.send(0, &amqp.ConnectionStartOk{Mechanism: "AMQPLAIN", Response: string(response)})
+	next[*amqp.ConnectionTune](c)
+}
+
+// farListener makes its clients seem to come from another machine.
+type farListener struct{ net.Listener }
+type farConn struct{ net.Conn }
+
+func (l farListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return farConn{c}, err
+}
+
+func (farConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)} }
+
+func TestGuestOnlyFromLoopback(t *testing.T) {
+	r := newRig(t, Options{})
+	far := r.listen(func(l net.Listener) net.Listener { return farListener{l} })
+	guest, ann := r.socket(far).greet(), r.socket(far).greet()
+	guest.send(0, plain("guest", "secret"))
+	guest.expectRefusal(amqp.AccessRefused)
+	ann.send(0, plain("ann", "secret"))
+	next[*amqp.ConnectionTune](ann)
+}
+
+func TestOtherProtocolsGetOurGreeting(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Options{})
+	c := r.socket(r.addr)
+	c.write([]byte("GET / HTTP/1.1\r\n\r\n"))
+	same(t, string(must(io.ReadAll(c))), amqp.Greeting)
+}
+
+func TestHandshakeDeadline(t *testing.T) {
+	r := newRig(t, Options{HandshakeTimeout: 50 * time.Millisecond})
+	r.socket(r.addr).expectEnd()
+}
+
+func TestConnectionLimit(t *testing.T) {
+	r := newRig(t, Options{ConnectionsMax: 1})
+	first, second := r.open(), r.socket(r.addr).greet()
+	second.send(0, plain("ann", "secret"), &amqp.ConnectionTuneOk{}, &amqp.ConnectionOpen{VirtualHost: "/"})
+	next[*amqp.ConnectionTune](second)
+	second.expectRefusal(amqp.NotAllowed)
+	first.send(0, &amqp.ConnectionClose{})
+	first.expect(&amqp.ConnectionCloseOk{})
+	r.open()
+}
+
+func TestNotAccepting(t *testing.T) {
+	r := newRig(t, Options{})
+	r.SetAccepting(false)
+	r.socket(r.addr).expectEnd()
+	r.SetAccepting(true)
+	r.open()
+}
+
+func contentHeader(channel uint16, bodyBytes uint64, properties string) []byte {
+	payload := binary.BigEndian.AppendUint64([]byte{0, 60, 0, 0}, bodyBytes)
+	return amqp.AppendFrame(nil, amqp.FrameHeader, channel, append(payload, properties...))
+}
+
+func TestConnectionErrorsHarmNoOtherClient(t *testing.T) {
+	r := newRig(t, Options{})
+	bystander := r.open()
+	start, body := methods(1, &amqp.BasicPublish{}), amqp.AppendFrame(nil, amqp.FrameBody, 1, []byte("body"))
+	var manyBegun []byte
+	for channel := range uint16(unfinishedMessagesMax + 1) {
+		manyBegun = slices.Concat(manyBegun, methods(channel+1, &amqp.BasicPublish{}), contentHeader(channel+1, 16<<20, "\x00\x00"))
+	}
+	for name, c := range map[string]struct {
+		input []byte
+		code  uint16
+	}{
+		"frame type":           {amqp.AppendFrame(nil, 9, 0, nil), amqp.FrameError},
+		"frame end":            {[]byte{8, 0, 0, 0, 0, 0, 0, 0}, amqp.FrameError},
+		"frame size":           {[]byte{1, 0, 1, 255, 255, 255, 255}, amqp.FrameError},
+		"short method":         {amqp.AppendFrame(nil, 1, 1, []byte{0, 50, 0, 10, 0}), amqp.FrameError},
+		"unknown method":       {amqp.AppendFrame(nil, 1, 1, []byte{0, 99, 0, 99}), amqp.NotImplemented},
+		"server's method":      {methods(1, &amqp.QueueDeclareOk{}), amqp.NotImplemented},
+		"flow":                 {methods(1, &amqp.ChannelFlow{}), amqp.NotImplemented},
+		"immediate":            {slices.Concat(methods(1, &amqp.BasicPublish{Immediate: true}), contentHeader(1, 0, "\x00\x00")), amqp.NotImplemented},
+		"heartbeat on channel": {amqp.AppendFrame(nil, 8, 1, nil), amqp.UnexpectedFrame},
+		"stray body":           {body, amqp.UnexpectedFrame},
+		"no header":            {slices.Concat(start, body), amqp.UnexpectedFrame},
+		"no content":           {slices.Concat(start, start), amqp.UnexpectedFrame},
+		"long body":            {slices.Concat(start, contentHeader(1, 1, "\x00\x00"), body), amqp.FrameError},
+		"bad properties":       {slices.Concat(start, contentHeader(1, 0, "\x20\x00\x00\x00\x00\x02\x00?")), amqp.FrameError},
+		"many unfinished":      {manyBegun, amqp.ResourceError},
+		"unopened channel":     {publish(2, "q", 1), amqp.ChannelError},
+		"second open":          {methods(1, &amqp.ChannelOpen{}), amqp.ChannelError},
+		"channel limit":        {methods(channelsMax+1, &amqp.ChannelOpen{}), amqp.NotAllowed},
+		"publish on 0":         {publish(0, "q", 1), amqp.CommandInvalid},
+		"close on 1":           {methods(1, &amqp.ConnectionClose{}), amqp.CommandInvalid},
+		"second handshake":     {methods(0, &amqp.ConnectionOpen{}), amqp.CommandInvalid},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client := r.open()
+			client.t = t
+			client.write(c.input)
+			client.expectRefusal(c.code)
+		})
+	}
+	bystander.write(publish(1, "q", 1))
+	bystander.expect(&amqp.BasicAck{DeliveryTag: 1})
+}
+
+func TestChannelErrorsLeaveTheConnection(t *testing.T) {
+	for name, c := range map[string]struct {
+		input []byte
+		code  uint16
+		cause amqp.Method
+	}{
+		"large message":   {publish(1, "q", 300_000), amqp.PreconditionFailed, &amqp.BasicPublish{}},
+		"refused publish": {publish(1, "missing", 1), amqp.NotFound, &amqp.BasicPublish{}},
+		"refused no-wait": {methods(1, &amqp.QueueDeclare{Queue: "missing", NoWait: true}), amqp.NotFound, &amqp.QueueDeclare{}},
+		"tx and confirms": {methods(1, &amqp.TxSelect{}), amqp.PreconditionFailed, &amqp.TxSelect{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client := newRig(t, Options{MessageBytesMax: 1000}).open()
+			client.write(c.input, publish(1, "ignored", 1), methods(1, &amqp.BasicQos{}))
+			got := next[*amqp.ChannelClose](client)
+			same(t, []any{got.Code, got.Cause}, []any{c.code, amqp.IDOf(c.cause)})
+			client.send(1, &amqp.ChannelCloseOk{}, &amqp.ChannelOpen{}, &amqp.TxSelect{}, &amqp.ConfirmSelect{})
+			client.expect(&amqp.ChannelOpenOk{}, &amqp.TxSelectOk{})
+			same(t, next[*amqp.ChannelClose](client).Code, uint16(amqp.PreconditionFailed))
+		})
+	}
+}
+
+// FuzzConnection sends anything after a login. The server must survive, and
+// release all that it held once the client has gone.
+func FuzzConnection(f *testing.F) {
+	f.Add(slices.Concat(
+		methods(1, &amqp.BasicConsume{Queue: "q"}), publish(1, "q", 5), publish(1, "slow", 1), publish(1, "nowhere", 1), publish(1, "full", 0),
+		methods(1, &amqp.BasicAck{DeliveryTag: 1}, &amqp.ChannelClose{}, &amqp.ChannelOpen{}), methods(0, &amqp.ConnectionClose{})))
+	f.Add(slices.Concat(
+		methods(2, &amqp.ChannelOpen{}, &amqp.TxSelect{}), publish(2, "g", 1), methods(2, &amqp.BasicGet{Queue: "g"}, &amqp.QueueDeclare{Queue: "slow"}),
+		publish(1, "missing", 1), methods(1, &amqp.ChannelClose{}, &amqp.ChannelCloseOk{}), methods(2, &amqp.TxCommit{}, &amqp.ChannelFlow{})))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		r := newRig(t, Options{})
+		c := r.open()
+		c.Write(input)
+		c.Conn.(*net.TCPConn).CloseWrite()
+		io.Copy(io.Discard, c)
+		r.awaitEmpty()
+	})
+}

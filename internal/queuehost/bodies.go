@@ -1,0 +1,92 @@
+package queuehost
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+const (
+	fetchBytes    = 1 << 20
+	fetchMessages = 4096
+	// fetchPause follows a failed read, which usually means that the messages
+	// were settled meanwhile.
+	fetchPause = 20 * time.Millisecond
+)
+
+// bodies are the entries last read from disk for one reader. They are kept for
+// a moment, because an entry can hold a thousand messages and a consumer may
+// take them one at a time.
+type bodies struct {
+	indexes  []uint64
+	entries  [][]byte
+	at       time.Duration
+	fetching bool
+}
+
+// payload returns a message's bytes if they are in memory.
+func (l *leader) payload(b *bodies, m *queue.Message) ([]byte, bool) {
+	if i, ok := slices.BinarySearch(b.indexes, m.Index); ok {
+		return m.Payload(b.entries[i])
+	}
+	if entry, ok := l.group.Cached(m.Index); ok {
+		return m.Payload(entry)
+	}
+	return nil, false
+}
+
+// fetch reads the entries of the first few of some messages, and calls then
+// when it is worth looking again.
+func (l *leader) fetch(b *bodies, messages iter.Seq[*queue.Message], then func()) {
+	if b.fetching {
+		return
+	}
+	b.fetching = true
+	indexes := ascendingIndexes(messages)
+	finish := func() {
+		if b.fetching = false; !l.deposed() {
+			then()
+		}
+	}
+	l.group.Fetch(indexes, fetchBytes, func(entries [][]byte, err error) {
+		if l.deposed() {
+			return
+		}
+		if err != nil || len(entries) == 0 {
+			l.host.options.Log.Debug("reading messages failed", "group", l.id, "index", indexes[0], "err", err)
+			l.host.loop.After(fetchPause, finish)
+			return
+		}
+		b.indexes, b.entries, b.at = indexes[:len(entries)], entries, l.now()
+		l.wakeBy(b.at + retryAfter)
+		l.host.loop.Defer(finish)
+	})
+}
+
+// ascendingIndexes stops at a returned message, which is older than those
+// delivered before it.
+func ascendingIndexes(messages iter.Seq[*queue.Message]) []uint64 {
+	var indexes []uint64
+	var last uint64
+	count, bytes := 0, 0
+	for m := range messages {
+		if m.Index < last || count == fetchMessages || bytes >= fetchBytes {
+			break
+		}
+		if m.Index > last || count == 0 {
+			indexes = append(indexes, m.Index)
+		}
+		last, count, bytes = m.Index, count+1, bytes+int(m.Length)
+	}
+	return indexes
+}
+
+func (l *leader) tickBodies(b *bodies, now time.Duration) {
+	if len(b.entries) > 0 && now < b.at+retryAfter {
+		l.wakeBy(b.at + retryAfter)
+	} else {
+		b.indexes, b.entries = nil, nil
+	}
+}

@@ -1,0 +1,182 @@
+package queuehost
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/peer"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// fenceAfter is how long a gateway must seem dead before it loses its
+// consumers, when no new consumer is waiting on it. A false fence is safe, but
+// costs flagged repeats.
+const fenceAfter = 5 * time.Second
+
+// fate is the part of a link that decides whether its gateway lives.
+type fate struct {
+	watched bool
+	retired bool
+	// fenced is the session's Fences once the last fence proposed has applied.
+	fenced uint64
+
+	// probed and answered are readings of Host.probes.
+	probed, answered uint64
+
+	// held are commands behind the gate, until the other gateways have
+	// answered a probe of at least heldFor.
+	held    []queue.Op
+	heldFor uint64
+}
+
+// busy reports whether, once all that is proposed has applied, the session may
+// have consumers or unsettled messages.
+func (l *leader) busy(k *link) bool {
+	s := l.session(k.gateway, k.epoch)
+	return k.fenced <= s.Fences && (s.Busy() || k.joined > s.Applied)
+}
+
+func (l *leader) watch(k *link, on bool) {
+	switch {
+	case on && !k.watched:
+		l.host.mesh.Watch(k.gateway)
+	case !on && k.watched:
+		l.host.mesh.Unwatch(k.gateway)
+	}
+	k.watched = on
+}
+
+// retire ends a link whose gateway has started a new session.
+func (l *leader) retire(k *link) {
+	k.retired = true
+	l.watch(k, false)
+	l.takeHeld(k)
+}
+
+func (l *leader) probe(k *link) {
+	l.host.probes++
+	k.probed, k.owed = l.host.probes, true
+	l.mark(k)
+}
+
+func (l *leader) fence(k *link) {
+	k.fenced = l.session(k.gateway, k.epoch).Fences + 1
+	l.add(queue.Op{Kind: queue.Fence, Gateway: k.gateway, Epoch: k.epoch}, true)
+	l.host.options.Log.Debug("fencing a gateway", "group", l.id, "gateway", k.gateway)
+}
+
+// unknown takes a gateway's word that it has no such session.
+func (l *leader) unknown(gateway ident.Node, epoch queue.Epoch) {
+	if k := l.find(gateway); k != nil && k.epoch == epoch && l.busy(k) {
+		l.fence(k)
+	}
+}
+
+func (l *leader) peerChanged(k *link, e peer.Event) {
+	if e != peer.Down && l.busy(k) {
+		l.probe(k) // Its answer shows what was lost.
+	} else if k.watched {
+		l.mark(k)
+	}
+}
+
+// judge fences a gateway that is dead, and sets the timer if one is in doubt.
+func (l *leader) judge(k *link, s *queue.Session) {
+	mesh, busy := l.host.mesh, l.busy(k)
+	l.watch(k, busy)
+	switch {
+	case !busy:
+	case mesh.BootOf(k.gateway) > k.epoch.Boot:
+		l.fence(k)
+	case !mesh.Alive(k.gateway):
+		// A gateway whose disk has stalled is not alive, yet may serve well.
+		if min(mesh.Since(k.gateway), l.now()-k.heardAt) >= fenceAfter {
+			l.fence(k)
+		} else {
+			l.wakeBy(l.now() + retryAfter/4)
+		}
+	case k.unsure(s):
+		l.wakeBy(k.sentAt + retryAfter)
+	}
+}
+
+// unsure reports whether the gateway may have missed something, with nothing
+// to follow that would show it.
+func (k *link) unsure(s *queue.Session) bool {
+	return !k.synced || k.seen < k.sent || k.answered < k.probed || len(s.TimedOut) > 0
+}
+
+func (l *leader) tickLink(k *link, now time.Duration) {
+	l.tickBodies(&k.bodies, now)
+	if !k.watched {
+		return
+	}
+	if now >= k.sentAt+retryAfter && k.unsure(l.session(k.gateway, k.epoch)) {
+		l.probe(k)
+	}
+	l.mark(k)
+}
+
+// hold puts commands behind the gate.
+//
+// A client whose gateway has died can reconnect elsewhere before the queue
+// knows. Its new consumer would then get later messages before the ones that
+// it never acked. So it waits until each other gateway that may hold messages
+// has been fenced, or has shown that it lives and sent what it had to give back.
+func (l *leader) hold(k *link, op queue.Op, joins bool) {
+	if len(k.held) == 0 {
+		l.gate = append(l.gate, k)
+	}
+	if joins {
+		k.heldFor = l.host.probes + 1
+	}
+	k.held = append(k.held, op)
+	l.waitingBytes += op.Size()
+}
+
+func (l *leader) takeHeld(k *link) []queue.Op {
+	held := k.held
+	k.held = nil
+	l.gate = slices.DeleteFunc(l.gate, func(o *link) bool { return o == k })
+	for i := range held {
+		l.waitingBytes -= held[i].Size()
+	}
+	return held
+}
+
+func (l *leader) openGate() {
+	for len(l.gate) > 0 && l.cleared(l.gate[0]) {
+		k := l.gate[0]
+		for _, op := range l.takeHeld(k) {
+			l.add(op, true)
+		}
+		k.joined, k.fenced = k.accepted, 0
+		l.mark(k)
+	}
+}
+
+// cleared reports whether k may pass the gate, and works towards that.
+func (l *leader) cleared(k *link) bool {
+	cleared := true
+	for _, other := range l.links {
+		switch {
+		case other == k || other.answered >= k.heldFor || !l.busy(other):
+		case l.down(other):
+			l.fence(other)
+		default:
+			cleared = false
+			if other.probed < k.heldFor {
+				l.probe(other)
+			}
+		}
+	}
+	return cleared
+}
+
+// down spares a gateway that has just spoken although it is not alive. Two
+// such would otherwise fence each other with every resubscription.
+func (l *leader) down(k *link) bool {
+	mesh := l.host.mesh
+	return !mesh.Alive(k.gateway) && l.now()-k.heardAt >= min(mesh.Since(k.gateway), retryAfter)
+}

@@ -1,0 +1,181 @@
+package cluster
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// Faults are obeyed by a drover built with `-tags faults`, within 100 ms.
+type Faults struct {
+	DiskStall         bool  `json:"disk_stall" yaml:"disk_stall"`
+	DiskFull          bool  `json:"disk_full" yaml:"disk_full"`
+	SyncDelayMillis   int64 `json:"sync_delay_ms" yaml:"sync_delay_ms"`
+	ClockOffsetMillis int64 `json:"clock_offset_ms" yaml:"clock_offset_ms"`
+}
+
+// Inject replaces the node's faults.
+func (n *Node) Inject(f Faults) error {
+	data, err := json.Marshal(f)
+	if err != nil {
+		return err
+	}
+	failing := f.DiskStall || f.DiskFull
+	if failing {
+		n.setMayFail(true)
+	}
+	// Renamed into place, so that the node never reads half of it.
+	if err := errors.Join(os.WriteFile(n.faultPath()+".new", data, 0o644), os.Rename(n.faultPath()+".new", n.faultPath())); err != nil {
+		return err
+	}
+	if !failing && n.setMayFail(false) {
+		// An exit may be under way. Let it finish, so that the caller can restart the node.
+		n.setMayFail(true)
+		time.Sleep(2 * time.Second)
+		n.setMayFail(false)
+	}
+	return nil
+}
+
+func (n *Node) setMayFail(may bool) (was bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	was, n.mayFail = n.mayFail, may
+	return was
+}
+
+// Wipe kills the node and empties its disk.
+func (n *Node) Wipe() error {
+	n.Kill()
+	return os.RemoveAll(n.DataDir())
+}
+
+func (n *Node) backupDir() string { return n.DataDir() + ".backup" }
+
+// Backup copies the node's disk file by file, as a careless backup would, even while it runs.
+func (n *Node) Backup() error {
+	if err := os.RemoveAll(n.backupDir()); err != nil {
+		return err
+	}
+	return eachFile(n.DataDir(), func(name string, from *os.File) error {
+		path := filepath.Join(n.backupDir(), name)
+		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+			return err
+		}
+		to, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY, 0o600)
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(to, from)
+		return errors.Join(err, to.Close())
+	})
+}
+
+// Restore kills the node and puts its last Backup in place of its disk.
+func (n *Node) Restore() error {
+	if err := n.Wipe(); err != nil {
+		return err
+	}
+	return os.Rename(n.backupDir(), n.DataDir())
+}
+
+// Corrupt kills the node and inverts one written byte in each file of its log.
+func (n *Node) Corrupt(random *rand.Rand) error {
+	n.Kill()
+	return eachFile(filepath.Join(n.DataDir(), "wal"), func(_ string, f *os.File) error {
+		data, err := io.ReadAll(f)
+		written := len(bytes.TrimRight(data, "\x00"))
+		if err != nil || written == 0 {
+			return err
+		}
+		data[random.IntN(written)] ^= 0xff
+		return os.WriteFile(f.Name(), data, 0o600)
+	})
+}
+
+// Search returns the first file on the node's disk that holds the text, or "".
+func (n *Node) Search(text string) (found string, err error) {
+	buffer := make([]byte, 1<<20)
+	err = eachFile(n.DataDir(), func(name string, f *os.File) error {
+		for offset := int64(0); ; offset += int64(len(buffer) - len(text)) {
+			read, err := f.ReadAt(buffer, offset)
+			if bytes.Contains(buffer[:read], []byte(text)) {
+				found = name
+				return fs.SkipAll
+			}
+			if err == io.EOF {
+				return nil
+			} else if err != nil {
+				return err
+			}
+		}
+	})
+	return found, err
+}
+
+// eachFile opens every regular file under dir, passing over those that vanish meanwhile.
+func eachFile(dir string, visit func(name string, f *os.File) error) error {
+	return fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			var f *os.File
+			if f, err = os.Open(filepath.Join(dir, name)); err == nil {
+				defer f.Close()
+				return visit(name, f)
+			}
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+}
+
+// SyncLatency returns the median time to append 4 KiB and sync it, on the cluster's disk.
+func (c *Cluster) SyncLatency() (time.Duration, error) {
+	times, err := c.timeSyncedWrites(50, 4<<10)
+	if err != nil {
+		return 0, err
+	}
+	slices.Sort(times)
+	return times[len(times)/2], nil
+}
+
+// WriteRate returns the bytes a second of large synced writes: what a raw copy could reach.
+func (c *Cluster) WriteRate() (float64, error) {
+	const writes, size = 16, 16 << 20
+	times, err := c.timeSyncedWrites(writes, size)
+	var total time.Duration
+	for _, t := range times {
+		total += t
+	}
+	return writes * size / total.Seconds(), err
+}
+
+func (c *Cluster) timeSyncedWrites(count, size int) ([]time.Duration, error) {
+	f, err := os.CreateTemp(c.Dir, "sync-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(f.Name())
+	defer f.Close()
+	block := make([]byte, size)
+	rand.NewChaCha8([32]byte{}).Read(block)
+	var times []time.Duration
+	for range count {
+		began := time.Now()
+		_, err := f.Write(block)
+		if err := errors.Join(err, syscall.Fdatasync(int(f.Fd()))); err != nil {
+			return nil, err
+		}
+		times = append(times, time.Since(began))
+	}
+	return times, nil
+}

@@ -1,0 +1,169 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// network is the proxies in front of the nodes' peer ports. A cut is silent, as
+// a pulled cable is: nothing is reset, and bytes wait for the heal.
+type network struct {
+	cuts atomic.Pointer[map[route]bool] // replaced, never changed, as every read consults it
+
+	mu      sync.Mutex
+	changed chan struct{} // closed and replaced at each heal
+	open    map[io.Closer]route
+	closed  bool
+}
+
+// route is a direction of travel between two IP addresses. A peer connection
+// carries data only from dialer to listener, so it lies on just one.
+type route struct{ from, to string }
+
+// Cut loses all that the nodes in from send to those in to. The cluster must have Proxies.
+func (c *Cluster) Cut(from, to []*Node) {
+	w := &c.network
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	cuts := map[route]bool{}
+	if old := w.cuts.Load(); old != nil {
+		cuts = maps.Clone(*old)
+	}
+	for _, a := range from {
+		for _, b := range to {
+			cuts[route{a.ip, b.ip}] = a != b
+		}
+	}
+	w.cuts.Store(&cuts)
+}
+
+// Heal ends every cut. The bytes that were held up arrive late, or with reset, never.
+func (c *Cluster) Heal(reset bool) {
+	w := &c.network
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for conn, r := range w.open {
+		if reset && w.isCut(r) {
+			conn.Close()
+		}
+	}
+	w.cuts.Store(nil)
+	close(w.changed)
+	w.changed = make(chan struct{})
+}
+
+func (w *network) isCut(r route) bool {
+	cuts := w.cuts.Load()
+	return cuts != nil && (*cuts)[r]
+}
+
+func (w *network) awaitHeal(r route) {
+	for w.isCut(r) {
+		w.mu.Lock()
+		changed, cut := w.changed, w.isCut(r)
+		w.mu.Unlock()
+		if cut {
+			<-changed
+		}
+	}
+}
+
+// track sees to it that c is closed with the network at the latest; release closes it now.
+func (w *network) track(c io.Closer, r route) (release func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.open == nil {
+		w.open = map[io.Closer]route{}
+	}
+	if w.open[c] = r; w.closed {
+		c.Close()
+	}
+	return func() {
+		c.Close()
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		delete(w.open, c)
+	}
+}
+
+func (w *network) close() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.closed {
+		return
+	}
+	w.closed = true
+	for c := range w.open {
+		c.Close()
+	}
+	w.cuts.Store(nil)
+	close(w.changed)
+}
+
+func (w *network) serve(ip string) error {
+	listener, err := net.Listen("tcp", fmt.Sprint(ip, ":", proxyPort))
+	if err != nil {
+		return err
+	}
+	release := w.track(listener, route{})
+	go func() {
+		defer release()
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go w.relay(conn, ip)
+		}
+	}()
+	return nil
+}
+
+func (w *network) relay(caller net.Conn, ip string) {
+	source := caller.RemoteAddr().(*net.TCPAddr).IP
+	r := route{source.String(), ip}
+	defer w.track(caller, r)()
+	if w.isCut(r) {
+		w.swallow(caller, r)
+		return
+	}
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: source}, Timeout: time.Minute}
+	callee, err := dialer.Dial("tcp", fmt.Sprint(ip, ":", peerPort))
+	if err != nil {
+		return
+	}
+	defer w.track(callee, r)()
+	go w.copy(caller, callee, r, 1<<10)
+	w.copy(callee, caller, r, 32<<10)
+}
+
+// swallow keeps a call that cannot get through waiting, until the caller gives up or the cut heals.
+func (w *network) swallow(caller net.Conn, r route) {
+	for buffer := make([]byte, 4<<10); w.isCut(r); {
+		caller.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+		if _, err := caller.Read(buffer); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return
+		}
+	}
+}
+
+func (w *network) copy(to, from net.Conn, r route, bufferBytes int) {
+	defer to.Close()
+	for buffer := make([]byte, bufferBytes); ; {
+		n, err := from.Read(buffer)
+		w.awaitHeal(r) // not even a close crosses a cut
+		if err != nil {
+			return
+		}
+		if _, err := to.Write(buffer[:n]); err != nil {
+			return
+		}
+	}
+}

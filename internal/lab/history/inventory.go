@@ -1,0 +1,110 @@
+package history
+
+import (
+	"maps"
+	"slices"
+)
+
+// Placement is what metadata says about one queue.
+type Placement struct {
+	Name     string   `json:"name"`
+	Leader   string   `json:"leader"`
+	Desired  []string `json:"desired"`
+	Voters   []string `json:"voters"`
+	Learners []string `json:"learners"`
+}
+
+// Settled reports whether the queue has just the voters that it should, and so many of them.
+func (q Placement) Settled(copies int) bool {
+	return len(q.Voters) == copies && len(q.Learners) == 0 && sameSet(q.Voters, q.Desired)
+}
+
+// Replica is a copy that a node says it holds.
+type Replica struct {
+	Queue  string   `json:"queue"`
+	Role   string   `json:"role"`
+	Voters []string `json:"voters"`
+}
+
+// Inventory is a cluster that claims to have finished moving.
+type Inventory struct {
+	Declared []string // queues that must exist
+	Copies   int      // how many each must have
+	Queues   []Placement
+	Racks    map[string]string    // by node, for every node
+	Gone     map[string]bool      // drained or replaced nodes, which must hold nothing
+	Replicas map[string][]Replica // by node, for the reachable ones only
+}
+
+// Check compares metadata with what is wanted, and each node's own account with metadata.
+func (inv *Inventory) Check() []Violation {
+	var found []Violation
+	byName := make(map[string]Placement, len(inv.Queues))
+	racks := inv.racksInUse()
+	for _, q := range inv.Queues {
+		byName[q.Name] = q
+		found = append(found, inv.checkPlacement(q, racks)...)
+	}
+	for _, name := range inv.Declared {
+		if _, ok := byName[name]; !ok {
+			found = append(found, Violationf(Lost, name, "the queue was declared, and metadata does not list it"))
+		}
+	}
+	type copyOn struct{ queue, node string }
+	held := map[copyOn]bool{}
+	for _, node := range slices.Sorted(maps.Keys(inv.Replicas)) {
+		for _, r := range inv.Replicas[node] {
+			q := byName[r.Queue]
+			switch {
+			case inv.Gone[node] || !slices.Contains(q.Voters, node) || held[copyOn{r.Queue, node}]:
+				found = append(found, Violationf(Leftover, node, "holds a spare copy of %s, whose voters are %v", r.Queue, q.Voters))
+			case r.Role == "learner" || !sameSet(r.Voters, q.Voters):
+				found = append(found, Violationf(NotConverged, r.Queue, "%s is a %s among %v, but metadata lists %v", node, r.Role, r.Voters, q.Voters))
+			}
+			held[copyOn{r.Queue, node}] = true
+		}
+	}
+	for _, q := range inv.Queues {
+		for _, node := range q.Voters {
+			if _, asked := inv.Replicas[node]; asked && !held[copyOn{q.Name, node}] {
+				found = append(found, Violationf(ShortOfCopies, q.Name, "voter %s holds no copy", node))
+			}
+		}
+	}
+	return found
+}
+
+func (inv *Inventory) racksInUse() int {
+	racks := map[string]bool{}
+	for node, rack := range inv.Racks {
+		if !inv.Gone[node] {
+			racks[rack] = true
+		}
+	}
+	return len(racks)
+}
+
+func (inv *Inventory) checkPlacement(q Placement, racksInUse int) []Violation {
+	var racks []string
+	for _, node := range q.Voters {
+		if inv.Gone[node] {
+			return []Violation{Violationf(NotConverged, q.Name, "departed node %s is among the voters %v", node, q.Voters)}
+		}
+		if !slices.Contains(racks, inv.Racks[node]) {
+			racks = append(racks, inv.Racks[node])
+		}
+	}
+	switch {
+	case len(q.Voters) < inv.Copies:
+		return []Violation{Violationf(ShortOfCopies, q.Name, "voters %v, want %d", q.Voters, inv.Copies)}
+	case !q.Settled(inv.Copies):
+		return []Violation{Violationf(NotConverged, q.Name, "voters %v and learners %v, desired %v", q.Voters, q.Learners, q.Desired)}
+	case len(racks) < min(inv.Copies, racksInUse):
+		return []Violation{Violationf(NotConverged, q.Name, "voters %v share racks %v", q.Voters, racks)}
+	}
+	return nil
+}
+
+func sameSet(a, b []string) bool {
+	return slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
+}

@@ -1,0 +1,129 @@
+// Package load drives any AMQP 0-9-1 broker with rabbitmq/amqp091-go, and
+// records every publish and delivery for package history to judge.
+//
+// An [Engine] is used in this order: Declare, Connect, Probe, Fill, Run, Finish,
+// and then Histories. Half of its connections publish and half consume. Each
+// moves to another node when it is closed, and nothing is ever sent twice.
+//
+// Open-loop publishes have an intended time drawn from a Poisson process, and
+// wait in the client if they must, so a stalled broker cannot hide its stall by
+// slowing the generator down. The record costs 40 bytes a message.
+package load
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Spec describes a workload. With several shards, its figures are for all together.
+type Spec struct {
+	Queues      int           `yaml:"queues"`
+	Prefix      string        `yaml:"prefix"`
+	Rate        float64       `yaml:"rate"`   // open loop, messages a second, probes not counted
+	Window      int           `yaml:"window"` // closed loop instead: unconfirmed messages per publishing connection
+	Zipf        float64       `yaml:"zipf"`   // skew of the open loop; 0 is even
+	Size        Bytes         `yaml:"size"`
+	LargeSize   Bytes         `yaml:"large_size"`
+	LargeOneIn  int           `yaml:"large_one_in"`
+	ProbeEvery  time.Duration `yaml:"probe_every"` // every queue gets one more message this often
+	Connections int           `yaml:"connections"`
+	Publishers  int           `yaml:"publishers"` // connections that publish to each queue
+	Consumers   int           `yaml:"consumers"`  // of each queue
+	Prefetch    int           `yaml:"prefetch"`
+	Heartbeat   time.Duration `yaml:"heartbeat"`
+	Backlog     Backlog       `yaml:"backlog"`
+	// Varied gives one queue in eight competing consumers, one a consumer that
+	// requeues, one both, and one a basic.get poller.
+	Varied bool `yaml:"varied"`
+	// Fanouts adds this many fanout exchanges, each with two queues of its own.
+	Fanouts int `yaml:"fanouts"`
+	// AllowOvertaking excuses a broker that lets a reconnected consumer pass its
+	// own unacknowledged messages. AMQP allows that; Drover promises not to.
+	AllowOvertaking bool   `yaml:"allow_overtaking"`
+	Seed            uint64 `yaml:"seed"`
+	Shard           int    `yaml:"-"`
+	Shards          int    `yaml:"-"`
+}
+
+// Backlog is what some queues hold before the load starts. They are written to
+// like the others, but have no consumer until Finish.
+type Backlog struct {
+	Bytes   Bytes `yaml:"bytes"`
+	Queues  int   `yaml:"queues"`
+	Largest Bytes `yaml:"largest"` // the first queue's part; the nth of the others gets a share of 1/(n+10)
+}
+
+// DefaultSpec is the workload that scenario files and flags amend.
+func DefaultSpec() Spec {
+	return Spec{
+		Queues: 100, Prefix: "lab", Rate: 1000, Zipf: 1.1, Size: 1024, ProbeEvery: 10 * time.Second,
+		Connections: 24, Publishers: 1, Consumers: 1, Prefetch: 256, Heartbeat: 10 * time.Second,
+		Seed: 1, Shards: 1,
+	}
+}
+
+// Validate says what is wrong with the spec, if anything.
+func (s Spec) Validate() error {
+	switch {
+	case s.Shards < 1 || s.Shard < 0 || s.Shard >= s.Shards:
+		return errors.New("a shard is I/N with 0 <= I < N")
+	case s.Queues < s.Shards:
+		return errors.New("every shard needs a queue")
+	case s.Publishers < 1 || s.Consumers < 1 || s.Prefetch < 1 || s.Prefetch > math.MaxUint16:
+		return errors.New("publishers and consumers must be positive, and prefetch from 1 to 65535")
+	case s.Size < headerBytes || s.LargeOneIn > 0 && s.LargeSize < headerBytes:
+		return fmt.Errorf("a body needs at least %d bytes", headerBytes)
+	case s.Backlog.Bytes > 0 && (s.Backlog.Queues < 1 || s.Backlog.Queues > s.Queues || s.Backlog.Largest > s.Backlog.Bytes):
+		return errors.New("a backlog needs between one queue and all of them, and its largest part must fit in it")
+	}
+	return nil
+}
+
+// QueueName names the queue of the given rank; rank 0 is the busiest.
+func (s Spec) QueueName(rank int) string { return fmt.Sprintf("%s-%06d", s.Prefix, rank) }
+
+// BacklogRank is the rank of the nth queue with a backlog. The first and
+// largest is the tenth busiest, so that it is being written while it moves.
+func (s Spec) BacklogRank(n int) int {
+	return (9 + n*(s.Queues/max(1, s.Backlog.Queues))) % s.Queues
+}
+
+// backlogMessages returns the number of messages to fill, by rank.
+func (s Spec) backlogMessages() map[int]int {
+	b, counts := s.Backlog, map[int]int{}
+	if b.Bytes == 0 {
+		return counts
+	}
+	first := 0
+	if b.Largest > 0 {
+		counts[s.BacklogRank(0)], first = int(b.Largest/s.Size), 1
+	}
+	var shares float64
+	for n := first; n < b.Queues; n++ {
+		shares += 1 / float64(n+10)
+	}
+	for n := first; n < b.Queues; n++ {
+		counts[s.BacklogRank(n)] = int(math.Round(float64((b.Bytes-b.Largest)/s.Size) / float64(n+10) / shares))
+	}
+	return counts
+}
+
+// Bytes is a size, written as 1024, 1KiB or 6GB.
+type Bytes int64
+
+// UnmarshalText parses a size.
+func (b *Bytes) UnmarshalText(text []byte) error {
+	units := map[string]float64{"": 1, "B": 1, "KB": 1e3, "MB": 1e6, "GB": 1e9, "KiB": 1 << 10, "MiB": 1 << 20, "GiB": 1 << 30}
+	digits := strings.TrimRight(string(text), "KMGiB")
+	n, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
+	unit, ok := units[string(text[len(digits):])]
+	if err != nil || !ok || n < 0 {
+		return fmt.Errorf("%q is not a size such as 1KiB or 6GB", text)
+	}
+	*b = Bytes(n * unit)
+	return nil
+}

@@ -1,0 +1,11 @@
+# 1,000 nodes: add 100.
+# One machine shows only what breaks first; scale it down with --set nodes=250 --set queues=62500 --set rate=10000.
+nodes: 1000
+racks: 10
+queues: 250000
+rate: 100000
+connections: 4000
+probe_every: 60s
+events:
+  - {do: add, count: 100}
+at_most: {done_s: 60, balance: 1.15}

@@ -1,0 +1,12 @@
+# 1,000 nodes: retire 100, of which 10 are dead.
+# One machine shows only what breaks first; scale it down with --set nodes=250 --set queues=62500 --set rate=10000.
+nodes: 1000
+racks: 10
+queues: 250000
+rate: 100000
+connections: 4000
+probe_every: 60s
+events:
+  - {do: kill, nodes: ["r10:10"]}
+  - {do: drain, nodes: [r10]}
+at_most: {declare_s: 300, done_s: 60, balance: 1.15}

@@ -1,0 +1,17 @@
+# As drain-rack-dead, but the two departing nodes are killed, so that their peers hear of it at once.
+nodes: 48
+racks: 6
+queues: 12000
+rate: 12000
+connections: 960
+events:
+  - {do: kill, nodes: ["r6:2"]}
+  - {do: pause, nodes: [partner]}
+  - {do: drain, nodes: [r6]}
+  - {do: await-majority}
+  - {do: resume, nodes: [partner]}
+at_most:
+  majority_done_s: 15
+  balance: 1.15
+  during_with_leader_worst5s_p99_ms: 20
+  during_with_leader_nacks: 0

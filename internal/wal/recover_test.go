@@ -102,6 +102,23 @@ func TestLastBatchIsATearUntilWitnessed(t *testing.T) {
 	}
 }
 
+// A process may die between a write and its sync. Its successor sees the write,
+// and will tell peers so.
+func TestOpenSyncsWhatItFinds(t *testing.T) {
+	for seed := range uint64(*seeds) {
+		r := newRig(t, seed, Options{OnFailure: func(error) {}})
+		r.disk.FailNext(memdisk.OpSync, errors.New("killed"))
+		found(r.log, 1)
+		r.world.RunFor(tickPeriod)
+		r.open()
+		seen := len(r.log.Streams())
+		r.powerCycle()
+		if seen != 1 || len(r.log.Streams()) != 1 {
+			t.Fatalf("seed %d: %d streams, then %d", seed, seen, len(r.log.Streams()))
+		}
+	}
+}
+
 func TestNewerFormatIsRefused(t *testing.T) {
 	r := newRig(t, 1, Options{})
 	must(r.log.head().file.WriteAt(encodeSegmentHeader(formatVersion+1, 1, 1), 0))

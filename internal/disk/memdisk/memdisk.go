@@ -85,14 +85,15 @@ func New() *Disk { return &Disk{root: newDir()} }
 // do runs one operation, unless the test has chosen to fail it.
 func (d *Disk) do(op Op, name string, f func() error) error {
 	d.mu.Lock()
-	defer d.mu.Unlock()
+	intercept := d.intercept
+	d.mu.Unlock()
 	var err error
-	if intercept := d.intercept; intercept != nil {
-		d.mu.Unlock()
+	if intercept != nil {
 		err = intercept(op, name)
-		d.mu.Lock()
 	}
 	if err == nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
 		err = f()
 	}
 	if err != nil {

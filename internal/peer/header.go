@@ -15,6 +15,7 @@ const headerBytesMax = 128 + AddrBytesMax
 const (
 	flagWatching   = 1 << iota // keep sending heartbeats
 	flagStalled                // the sender's disk has stopped syncing
+	flagResting                // the sender is about to stop
 	flagVouched                // the sender has checked the receiver's mark of it
 	flagSawGap                 // the sender missed a frame of the receiver's
 	flagTurnedAway             // the receiver belongs to another cluster
@@ -49,6 +50,9 @@ func (m *Mesh) header(k *link) header {
 	}
 	if m.store.Stalled() > stallLimit {
 		h.flags |= flagStalled
+	}
+	if m.resting {
+		h.flags |= flagResting
 	}
 	if k.vouched {
 		h.flags |= flagVouched

@@ -26,9 +26,11 @@ type health struct {
 	watchers   int
 	active     bool
 	down       bool
+	resting    bool
 	introduced bool
 
-	since      time.Duration // when down last changed
+	since      time.Duration // when down last changed, or the node restarted
+	downAt     time.Duration
 	graceFrom  time.Duration // silence before this does not count
 	keepUntil  time.Duration // heartbeats go on until then without a watcher
 	echo       time.Duration // our latest stamp that came back
@@ -71,7 +73,7 @@ func (m *Mesh) Alive(n ident.Node) bool {
 	return k == nil || !k.down
 }
 
-// Since is how long Alive has had its present value.
+// Since is how long Alive has had its present value, in n's present run.
 func (m *Mesh) Since(n ident.Node) time.Duration {
 	if k := m.links[n]; k != nil {
 		return m.loop.Now() - k.since
@@ -83,6 +85,20 @@ func (m *Mesh) Since(n ident.Node) time.Duration {
 func (m *Mesh) Heard(n ident.Node) bool {
 	k := m.links[n]
 	return n == m.Self() || k != nil && !k.down && k.echo != 0 && m.loop.Now()-k.echo < silenceLimit
+}
+
+// Rest tells the peers that this node is about to stop.
+func (m *Mesh) Rest() {
+	m.resting = true
+	for _, k := range m.active {
+		m.greet(k)
+	}
+}
+
+// Resting reports whether n has said that it is about to stop.
+func (m *Mesh) Resting(n ident.Node) bool {
+	k := m.links[n]
+	return n == m.Self() && m.resting || k != nil && k.resting
 }
 
 // Links counts the peers that this node exchanges heartbeats with.
@@ -111,7 +127,9 @@ func (m *Mesh) activate(k *link) {
 
 func (m *Mesh) hear(k *link, h *header) {
 	now := m.loop.Now()
-	k.theirStamp = max(k.theirStamp, h.stamp)
+	if h.stamp >= k.theirStamp {
+		k.theirStamp, k.resting = h.stamp, h.flags&flagResting != 0
+	}
 	if h.flags&flagWatching != 0 {
 		if !k.active {
 			k.graceFrom = now
@@ -127,7 +145,7 @@ func (m *Mesh) hear(k *link, h *header) {
 	if h.echoBoot == m.Boot() && h.echo <= now {
 		k.echo = max(k.echo, h.echo)
 	}
-	if k.down && k.echo >= k.since && now-k.echo < silenceLimit {
+	if k.down && k.echo >= k.downAt && now-k.echo < silenceLimit {
 		m.setDown(k, false)
 	}
 }
@@ -144,7 +162,7 @@ func (m *Mesh) setDown(k *link, down bool) {
 		m.emit(k, Up)
 		return
 	}
-	k.keepUntil = now + downMemory
+	k.downAt, k.keepUntil = now, now+downMemory
 	m.activate(k)
 	m.opts.Log.Debug("peer is down", "peer", k.addr)
 	m.emit(k, Down)

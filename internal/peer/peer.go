@@ -102,6 +102,8 @@ type Mesh struct {
 	lastForeign  time.Duration
 	marksChanged bool
 	silenced     bool
+	metCluster   bool
+	resting      bool
 }
 
 // link is what this node knows of one other.
@@ -147,6 +149,9 @@ func (m *Mesh) Addr() string { return m.opts.Addr }
 
 // Cluster is zero until the node has joined one.
 func (m *Mesh) Cluster() ident.Cluster { return m.id.Cluster }
+
+// MetCluster reports whether another node of its cluster has spoken in this run.
+func (m *Mesh) MetCluster() bool { return m.metCluster }
 
 // SetCluster binds this disk to a cluster for good.
 func (m *Mesh) SetCluster(c ident.Cluster) {
@@ -304,6 +309,7 @@ func (m *Mesh) Receive(frame []byte) {
 		return
 	}
 	joined := h.cluster != 0 && h.cluster == m.Cluster()
+	m.metCluster = m.metCluster || joined
 	for r.Len() > 0 && !m.silenced {
 		kind, msg := Kind(r.Byte()), r.Bytes()
 		if r.Err() == nil && kind < kinds && (joined || kind >= ToController) {
@@ -344,6 +350,7 @@ func (m *Mesh) admit(h *header) bool {
 		return false
 	}
 	if rebooted {
+		k.since = m.loop.Now()
 		m.emit(k, Rebooted)
 	}
 	m.hear(k, h)

@@ -1,0 +1,113 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+
+	"github.com/pbnjay/memory"
+
+	"github.com/drover-mq/drover/internal/meta"
+)
+
+const (
+	doorPeriod = 250 * time.Millisecond
+	// evictOver spreads the reconnections of a retired node's clients.
+	evictOver = 10 * time.Second
+)
+
+// Why a node takes no clients.
+var (
+	errJoining     = errors.New("the node has not yet reached the metadata leader")
+	errRetired     = errors.New("the node has been drained")
+	errMaintenance = errors.New("the node is in maintenance")
+	errStopping    = errors.New("the node is stopping")
+)
+
+// door is whether a node takes clients.
+type door struct {
+	shutBecause atomic.Pointer[error]
+}
+
+func (n *node) shut(why error) {
+	n.shutBecause.Store(&why)
+	// A node that is joining turns clients away by itself, with a better message.
+	n.gateway.Load().SetAccepting(why == nil || why == errJoining)
+}
+
+// keepDoor admits, blocks and evicts clients as the metadata says, until the node stops.
+func (n *node) keepDoor(ctx context.Context) {
+	gateway, ticker := n.gateway.Load(), time.NewTicker(doorPeriod)
+	defer ticker.Stop()
+	var stopEvicting context.CancelFunc
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		case <-n.alive.Done():
+		}
+		why, leaving := n.unready(), false
+		if ctx.Err() == nil && n.alive.Err() == nil {
+			n.shut(why)
+			gateway.SetBlocked(pressure(n.core.Feed.Cluster()))
+			leaving = why == errRetired || why == errMaintenance
+		}
+		switch {
+		case leaving && stopEvicting == nil:
+			n.config.Log.Info("closing client connections gradually", "reason", why)
+			stopEvicting = n.evict()
+		case !leaving && stopEvicting != nil:
+			stopEvicting()
+			stopEvicting = nil
+		}
+		if ctx.Err() != nil || n.alive.Err() != nil {
+			return
+		}
+	}
+}
+
+func (n *node) evict() context.CancelFunc {
+	ctx, cancel := context.WithCancel(n.alive)
+	go n.gateway.Load().Evict(ctx, evictOver)
+	return cancel
+}
+
+func (n *node) unready() error {
+	self, known := n.core.Self()
+	switch {
+	case self.State >= meta.Drained:
+		return errRetired
+	case self.Maintenance:
+		return errMaintenance
+	case !known || !n.core.Joined():
+		return errJoining
+	}
+	return nil
+}
+
+// pressure says why publishers must wait, if they must. Any node can hold a copy
+// of any queue, so one full disk blocks them all, until it is drained or dead.
+func pressure(cluster *meta.Cluster) string {
+	if cluster != nil {
+		for _, node := range cluster.Nodes {
+			if node.Full && !node.Down && !node.Departing() {
+				return fmt.Sprintf("low on disk (node %s)", node.Name)
+			}
+		}
+	}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	limit := uint64(debug.SetMemoryLimit(-1))
+	if total := memory.TotalMemory(); total > 0 {
+		limit = min(limit, total)
+	}
+	// The collector needs as much again.
+	if live[0].Value.Uint64() > limit/2 {
+		return "low on memory"
+	}
+	return ""
+}

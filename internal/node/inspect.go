@@ -1,0 +1,46 @@
+package node
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/drover-mq/drover/internal/admin"
+	"github.com/drover-mq/drover/internal/disk"
+	"github.com/drover-mq/drover/internal/feed"
+	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/meta"
+	"github.com/drover-mq/drover/internal/multiraft"
+	"github.com/drover-mq/drover/internal/steward"
+	"github.com/drover-mq/drover/internal/wal"
+)
+
+// Inspect lists the queue copies in a stopped node's data directory.
+func Inspect(dir string) (admin.Replicas, error) {
+	if _, err := os.Stat(dir); err != nil {
+		return admin.Replicas{}, err
+	}
+	lock, err := disk.Lock(dir)
+	if err != nil {
+		return admin.Replicas{}, fmt.Errorf("%w. Stop the node, or ask it for /v1/replicas", err)
+	}
+	defer lock.Close()
+	log, err := wal.OpenReadOnly(disk.OS(dir))
+	if err != nil {
+		return admin.Replicas{}, err
+	}
+	defer log.Close()
+
+	var replicas []steward.Replica
+	for _, s := range log.Streams() {
+		stored, err := multiraft.Describe(s)
+		if err != nil {
+			return admin.Replicas{}, err
+		}
+		if stored.Group != ident.MetaGroup {
+			replicas = append(replicas, steward.Describe(stored, s.Bytes()))
+		}
+	}
+	nodes, err := feed.StoredNodes(log)
+	cluster := meta.Cluster{Nodes: nodes}
+	return admin.NewReplicas(copies(replicas), cluster.NodeName), err
+}

@@ -1,0 +1,193 @@
+package steward
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/loop"
+	"github.com/drover-mq/drover/internal/member"
+	"github.com/drover-mq/drover/internal/multiraft"
+	"github.com/drover-mq/drover/internal/reconcile"
+)
+
+const (
+	// probation is how long a node must have been back to be given leaders.
+	probation = 3 * time.Second
+	// handoverGap keeps a handover that fails from being tried so often that
+	// the queue is never open.
+	handoverGap  = 2 * time.Second
+	adjustPeriod = 100 * time.Millisecond
+	// intakeBytesPerMove turns the window into one for bytes received.
+	intakeBytesPerMove = 64 << 10
+	historyMax         = 8
+)
+
+// admission decides which moves run. Only the start of a move waits for it: one
+// that has begun, perhaps under another leader, is cheapest to finish.
+type admission struct {
+	window  *reconcile.Window
+	running []*ward
+	waiting []applicant
+	sorted  bool
+	stats   Stats
+}
+
+type applicant struct {
+	*ward
+	liveCopies int
+	bytes      int64
+}
+
+// Stats describe the moves that a node leads.
+type Stats struct {
+	Running, Waiting, Window int
+	Changes, Handovers       uint64
+}
+
+// Stats returns the present figures.
+func (s *Steward) Stats() Stats {
+	st := s.stats
+	st.Running, st.Waiting, st.Window = len(s.running), len(s.waiting), s.window.Limit()
+	return st
+}
+
+func (s *Steward) startAdmission(o Options) {
+	s.window = reconcile.NewWindow(cmp.Or(o.MovesMin, 2), cmp.Or(o.MovesMax, 64))
+	loop.Every(s.loop, adjustPeriod, func() {
+		s.window.Adjust(len(s.running) > 0 || s.host.Arriving() > 0)
+		var limit int64
+		if s.cluster != nil {
+			limit = s.cluster.MoveBytesPerSecond
+		}
+		s.host.SetIntake(s.window.Limit()*intakeBytesPerMove, limit)
+		for _, w := range s.running {
+			s.touch(w)
+		}
+		s.admit()
+	})
+}
+
+// Committed takes a sample of commit latency.
+func (s *Steward) Committed(latency time.Duration) { s.window.Observe(latency) }
+
+// view shows a group to package reconcile. A calm leader has no fresh answers;
+// with assumeFresh, the view is what it would be if it asked for them.
+func (s *Steward) view(w *ward, g *multiraft.Group, assumeFresh bool) reconcile.View {
+	v := reconcile.View{
+		Config: g.Config(), Leader: g.Replica(), Desired: w.record.Desired, Generation: w.record.Generation,
+		Live: s.mesh.Alive, MayLead: s.mayLead,
+	}
+	v.Health = make([]reconcile.Health, len(v.Config.Members))
+	for i, m := range v.Config.Members {
+		h := g.Health(m.Replica)
+		v.Health[i] = reconcile.Health{Live: h.Live, Lost: h.Lost, Ready: h.Live && h.CaughtUp && (h.Fresh || assumeFresh)}
+	}
+	return v
+}
+
+func (s *Steward) mayLead(n ident.Node) bool {
+	if s.cluster != nil {
+		if node, _ := s.cluster.Node(n); node.Maintenance {
+			return false
+		}
+	}
+	// Since counts from this node's own start at the most.
+	since := s.mesh.Since(n)
+	return !s.mesh.Resting(n) && (since >= probation || since >= s.mesh.Since(s.mesh.Self()))
+}
+
+// move takes the next step of a group that this node leads.
+func (s *Steward) move(w *ward, g *multiraft.Group) {
+	if g.Changing() {
+		return
+	}
+	if w.record == nil {
+		s.hold(w, reconcile.StalePlacement, 0)
+		return
+	}
+	view := s.view(w, g, true)
+	step := reconcile.Next(view)
+	starts := step.Change.Op == member.AddLearner || step.Action == reconcile.Transfer && reconcile.Settled(view)
+	switch {
+	case step.Action == reconcile.Done:
+		s.release(w)
+		w.reason, w.reasonNode = 0, 0
+	case step.Action == reconcile.Wait && (step.Reason.Blocked() || !w.admitted):
+		s.hold(w, step.Reason, step.Node)
+	case step.Action == reconcile.Transfer && w.handedOverAt != 0 && s.loop.Now()-w.handedOverAt < handoverGap:
+		s.hold(w, reconcile.CatchingUp, step.Node)
+	case step.Change.Op == member.AddLearner && s.cluster != nil && s.cluster.MovesPaused:
+		s.hold(w, reconcile.Paused, 0)
+	case starts && !w.admitted:
+		s.enqueue(applicant{w, reconcile.LiveCopies(view), g.Bytes()})
+	default:
+		s.take(w, g, step)
+	}
+}
+
+// take carries out a step, if fresh answers from the members bear it out.
+func (s *Steward) take(w *ward, g *multiraft.Group, step reconcile.Step) {
+	w.reason, w.reasonNode = step.Reason, step.Node
+	s.trouble(w)
+	if step.Action == reconcile.Wait {
+		return
+	}
+	if fresh := reconcile.Next(s.view(w, g, false)); fresh != step {
+		w.reason, w.reasonNode = reconcile.Unconfirmed, fresh.Node
+		g.Probe()
+		return
+	}
+	if step.Action == reconcile.Transfer {
+		w.handedOverAt = s.loop.Now()
+		s.stats.Handovers++
+		g.HandOver(step.To)
+	} else if g.Change(step.Change) == nil {
+		s.stats.Changes++
+	} else {
+		return
+	}
+	w.history = append(w.history[max(0, len(w.history)+1-historyMax):], Event{s.loop.Wall().UnixMilli(), step})
+}
+
+// hold records why a group waits. It gives up its place, which another can use.
+func (s *Steward) hold(w *ward, why reconcile.Reason, n ident.Node) {
+	s.release(w)
+	w.reason, w.reasonNode = why, n
+	s.trouble(w)
+}
+
+func (s *Steward) enqueue(a applicant) {
+	a.reason, a.reasonNode = reconcile.Queued, 0
+	if !a.queued {
+		a.queued, s.sorted = true, false
+		s.waiting = append(s.waiting, a)
+	}
+}
+
+func (s *Steward) release(w *ward) {
+	if w.queued = false; w.admitted {
+		w.admitted = false
+		s.running = slices.DeleteFunc(s.running, func(o *ward) bool { return o == w })
+	}
+}
+
+// admit starts the most endangered moves, and of those the largest, since they
+// decide when a drain ends.
+func (s *Steward) admit() {
+	if !s.sorted {
+		s.sorted = true
+		slices.SortStableFunc(s.waiting, func(a, b applicant) int {
+			return cmp.Or(cmp.Compare(a.liveCopies, b.liveCopies), cmp.Compare(b.bytes, a.bytes))
+		})
+	}
+	for len(s.waiting) > 0 && len(s.running) < s.window.Limit() {
+		w := s.waiting[0].ward
+		if s.waiting = s.waiting[1:]; w.queued {
+			w.queued, w.admitted = false, true
+			s.running = append(s.running, w)
+			s.touch(w)
+		}
+	}
+}

@@ -1,0 +1,287 @@
+// Package steward looks after the copies on one node, so that they come to
+// match what the metadata wants.
+//
+// It founds the copies of new queues, and erases those that committed proof
+// shows to be gone. For each group that the node leads it asks package
+// reconcile for the next step, and takes it (move.go). It tells the metadata
+// leader how things stand (report.go). It stores nothing: after a crash, the
+// placement and the groups' own configurations say all that there is to do.
+package steward
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/loop"
+	"github.com/drover-mq/drover/internal/member"
+	"github.com/drover-mq/drover/internal/meta"
+	"github.com/drover-mq/drover/internal/multiraft"
+	"github.com/drover-mq/drover/internal/peer"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/reconcile"
+)
+
+// Feed is the steward's link to the metadata.
+type Feed interface {
+	Cluster() *meta.Cluster
+	OnCluster(func(*meta.Cluster))
+	Changed(ident.Group)
+}
+
+// Queues is what runs inside the groups.
+type Queues interface {
+	Configure(g ident.Group, revision uint64, s queue.Settings)
+	Forget(ident.Group)
+	Stats(ident.Group) (queue.Stats, bool)
+	IsSealed(ident.Group) bool
+}
+
+// Options configure a Steward.
+type Options struct {
+	// MovesMin and MovesMax bound how many moves the node leads at once.
+	MovesMin, MovesMax int
+	Log                *slog.Logger
+}
+
+const (
+	// reviewPeriod is how often groups that wait for something are looked at.
+	reviewPeriod = time.Second
+	// statsPeriod is how often a busy queue's figures are reported.
+	statsPeriod = 5 * time.Second
+)
+
+// Steward is used only on the loop.
+type Steward struct {
+	loop   loop.Loop
+	mesh   *peer.Mesh
+	host   *multiraft.Host
+	feed   Feed
+	queues Queues
+	log    *slog.Logger
+
+	wards map[ident.Group]*ward
+	dirty []*ward
+	// troubled are the wards that time alone may change something for.
+	troubled []*ward
+	cluster  *meta.Cluster
+	recheck  *loop.Timer
+
+	admission
+	inquiries
+}
+
+// ward is what the steward knows about one group.
+type ward struct {
+	id     ident.Group
+	record *meta.Queue // nil until the feed brings it
+
+	dirty, troubled  bool
+	admitted, queued bool
+	// What it waits for, if anything.
+	reason     reconcile.Reason
+	reasonNode ident.Node
+
+	leaderlessAt time.Duration
+	handedOverAt time.Duration
+	reported     summary
+	statsAt      uint64 // the applied index at the last report
+	history      []Event
+}
+
+// New returns a steward. The host's OnChange and OnCommit must lead to Changed
+// and Committed.
+func New(l loop.Loop, mesh *peer.Mesh, host *multiraft.Host, feed Feed, queues Queues, o Options) *Steward {
+	s := &Steward{loop: l, mesh: mesh, host: host, feed: feed, queues: queues, log: o.Log, wards: map[ident.Group]*ward{}}
+	s.startAdmission(o)
+	s.open = map[uint64]*inquiry{}
+	mesh.Handle(peer.Steward, s.receive)
+	mesh.Subscribe(s.peerChanged)
+	feed.OnCluster(s.clusterChanged)
+	s.cluster = feed.Cluster()
+	loop.Every(l, reviewPeriod, s.reviewTroubled)
+	loop.Every(l, statsPeriod, s.refreshStats)
+	return s
+}
+
+func (s *Steward) ward(id ident.Group) *ward {
+	w := s.wards[id]
+	if w == nil {
+		w = &ward{id: id}
+		s.wards[id] = w
+	}
+	return w
+}
+
+// Placed takes the current record of a group.
+func (s *Steward) Placed(q *meta.Queue) {
+	w := s.ward(q.Group)
+	if w.record != nil && w.record.Revision > q.Revision {
+		return
+	}
+	w.record = q
+	if q.Group != ident.MetaGroup {
+		s.queues.Configure(q.Group, q.Revision, q.Settings)
+	}
+	// Found at once: the client that declared it may already be publishing.
+	s.found(w)
+	s.touch(w)
+}
+
+// found creates this node's copy if it is a founder, and says whether that has
+// to be tried again.
+func (s *Steward) found(w *ward) (later bool) {
+	q := w.record
+	if q.Group == ident.MetaGroup || !s.wanted(w) {
+		return false
+	}
+	err := s.host.Found(q.Group, multiraft.Label{VHost: q.VHost, Name: q.Name}, q.Founders, nil)
+	if err != nil && !errors.Is(err, multiraft.ErrNotCleared) {
+		s.log.Error("cannot found a queue", "vhost", q.VHost, "queue", q.Name, "cause", err)
+	}
+	return err != nil
+}
+
+func (s *Steward) wanted(w *ward) bool {
+	return w.record != nil && slices.Contains(w.record.Desired, s.mesh.Self())
+}
+
+// Record returns the record of a group that this node holds, if it has come.
+func (s *Steward) Record(id ident.Group) *meta.Queue {
+	if w := s.wards[id]; w != nil {
+		return w.record
+	}
+	return nil
+}
+
+// Deleted takes committed proof that a queue is gone.
+func (s *Steward) Deleted(id ident.Group) {
+	if id == ident.MetaGroup {
+		return
+	}
+	s.host.Erase(id)
+	if w := s.wards[id]; w != nil {
+		w.record = nil
+		s.touch(w)
+	}
+}
+
+// Removed takes a committed configuration that may lack this node's copy.
+func (s *Steward) Removed(id ident.Group, c member.Config) { s.host.EraseIfRemoved(id, c) }
+
+// Changed has a group looked at in this turn.
+func (s *Steward) Changed(id ident.Group) { s.touch(s.ward(id)) }
+
+func (s *Steward) touch(w *ward) {
+	if !w.dirty {
+		w.dirty = true
+		if s.dirty = append(s.dirty, w); len(s.dirty) == 1 {
+			s.loop.Defer(s.tendAll)
+		}
+	}
+}
+
+func (s *Steward) tendAll() {
+	for i := 0; i < len(s.dirty); i++ {
+		w := s.dirty[i]
+		w.dirty = false
+		s.tend(w)
+		if i == len(s.dirty)-1 {
+			s.admit()
+		}
+	}
+	clear(s.dirty)
+	s.dirty = s.dirty[:0]
+}
+
+func (s *Steward) tend(w *ward) {
+	g := s.host.Group(w.id)
+	switch {
+	case g == nil:
+		s.release(w)
+		if !s.wanted(w) {
+			s.queues.Forget(w.id)
+			delete(s.wards, w.id)
+		} else if w.reported = (summary{}); s.found(w) {
+			s.trouble(w)
+		}
+		return
+	case g.Leading():
+		w.leaderlessAt = 0
+		s.move(w, g)
+	default:
+		s.release(w)
+		s.follow(w, g)
+	}
+	s.reportIfChanged(w, g)
+}
+
+// follow notes why a copy that does not lead has no leader, if it has none.
+func (s *Steward) follow(w *ward, g *multiraft.Group) {
+	w.reason, w.reasonNode = 0, 0
+	if g.Leader() != 0 {
+		w.leaderlessAt = 0
+		return
+	}
+	if w.leaderlessAt == 0 {
+		w.leaderlessAt = s.loop.Now()
+	}
+	if !g.Cleared() {
+		w.reason, w.reasonNode = reconcile.Clearing, g.Unvouched()
+	}
+	s.trouble(w)
+}
+
+func (s *Steward) trouble(w *ward) {
+	if !w.troubled {
+		w.troubled = true
+		s.troubled = append(s.troubled, w)
+	}
+}
+
+func (s *Steward) reviewTroubled() {
+	for _, w := range s.troubled {
+		if w.troubled = false; s.wards[w.id] == w {
+			s.touch(w)
+		}
+	}
+	s.troubled = nil
+}
+
+// Review has every group that this node leads looked at again.
+func (s *Steward) Review() {
+	for _, g := range s.host.Groups() {
+		if g.Leading() {
+			s.Changed(g.ID())
+		}
+	}
+}
+
+func (s *Steward) clusterChanged(c *meta.Cluster) {
+	before := s.cluster
+	s.cluster = c
+	if before == nil || before.Moves != c.Moves || !slices.Equal(resting(before), resting(c)) {
+		s.Review()
+	}
+}
+
+func resting(c *meta.Cluster) (nodes []ident.Node) {
+	for _, n := range c.Nodes {
+		if n.Maintenance {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	return nodes
+}
+
+// peerChanged gives a node that has returned its leaders back, in a while.
+func (s *Steward) peerChanged(_ ident.Node, e peer.Event) {
+	if (e == peer.Up || e == peer.Rebooted) && !s.recheck.Pending() {
+		s.recheck = s.loop.After(probation, func() {
+			s.Review()
+			s.loop.After(probation, s.Review) // for those that returned meanwhile
+		})
+	}
+}

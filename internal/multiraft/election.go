@@ -45,10 +45,11 @@ type candidacy struct {
 
 // elections paces the campaigns of a host.
 type elections struct {
-	busy, idle []*Group
-	started    int // in this burst
-	pacer      *loop.Timer
-	audited    int
+	busy, idle  []*Group
+	started     int // in this burst
+	pacer       *loop.Timer
+	audited     int
+	auditCredit int // in groups per auditRounds
 }
 
 // entryID names an entry; two logs that share one agree up to it.
@@ -300,7 +301,8 @@ func (g *Group) fellowChanged(f *fellow, e peer.Event) {
 
 // audit catches whatever a lost message has left stuck.
 func (h *Host) audit() {
-	for range min(len(h.sorted)/auditRounds+1, len(h.sorted), auditGroupsMax) {
+	h.auditCredit += min(len(h.sorted), auditGroupsMax*auditRounds)
+	for ; h.auditCredit >= auditRounds && len(h.sorted) > 0; h.auditCredit -= auditRounds {
 		h.audited = (h.audited + 1) % len(h.sorted)
 		g := h.sorted[h.audited]
 		if g.isRaftLeader() && g.followerSilent() || !g.isRaftLeader() && !g.heardLeader {

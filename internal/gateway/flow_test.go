@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"testing"
 	"time"
@@ -239,4 +240,26 @@ func TestEvictionFollowsOutstandingConfirms(t *testing.T) {
 			t.Error("a publish that will never be confirmed reached its queue")
 		}
 	})
+}
+
+func TestLargeBufferIsGivenBack(t *testing.T) {
+	ours, theirs := net.Pipe()
+	defer ours.Close()
+	in := input{sock: ours, small: make([]byte, smallBufferBytes)}
+	receive := func(n int) {
+		go theirs.Write(make([]byte, n))
+		for ; n > 0; n, in.unread = n-len(in.unread), nil {
+			check(t, in.fill(1, 0))
+		}
+	}
+	receive(5 * smallBufferBytes)
+	same(t, in.large != nil, true)
+	for range smallReadsMax + 1 {
+		receive(100)
+	}
+	same(t, in.large != nil, false)
+
+	receive(5 * smallBufferBytes)
+	same(t, in.fill(1, time.Millisecond) == errSilent, true)
+	same(t, in.large != nil, false)
 }

@@ -13,8 +13,10 @@ import (
 const (
 	smallBufferBytes = 4 << 10
 	largeBufferBytes = frameBytesMax + amqp.FrameOverhead
-	// largeBufferIdle is how long a quiet connection keeps a large buffer.
+	// A large buffer is given back after so long without a read, or after so many
+	// reads in a row that a small one would have served.
 	largeBufferIdle = 500 * time.Millisecond
+	smallReadsMax   = 4
 	// lastChance is how long to look for a client's bytes once its time is up. If it
 	// was this process that stood still, they are waiting in the socket.
 	lastChance = 100 * time.Millisecond
@@ -28,11 +30,12 @@ var (
 // input buffers what is read from a socket. A read holds its buffer while it
 // waits, so a large one is borrowed only while there is much to read.
 type input struct {
-	sock   net.Conn
-	small  []byte
-	large  *[largeBufferBytes]byte
-	unread []byte // part of small or large
-	filled bool   // the last read used all the room it had
+	sock       net.Conn
+	small      []byte
+	large      *[largeBufferBytes]byte
+	unread     []byte // part of small or large
+	filled     bool   // the last read used all the room it had
+	smallReads int
 }
 
 // fill reads once, having made room for needBytes unread bytes. It gives up on a
@@ -43,8 +46,10 @@ func (in *input) fill(needBytes int, silence time.Duration) error {
 		in.grow()
 	}
 	if in.large != nil && needBytes <= len(in.small) {
-		if err := in.read(largeBufferIdle); !errors.Is(err, os.ErrDeadlineExceeded) {
-			return err
+		if in.smallReads < smallReadsMax {
+			if err := in.read(largeBufferIdle); !errors.Is(err, os.ErrDeadlineExceeded) {
+				return err
+			}
 		}
 		in.shrink()
 	}
@@ -73,6 +78,9 @@ func (in *input) read(timeout time.Duration) error {
 	kept := copy(buffer, in.unread)
 	n, err := in.sock.Read(buffer[kept:])
 	in.unread, in.filled = buffer[:kept+n], kept+n == len(buffer)
+	if in.smallReads++; kept+n >= len(in.small) {
+		in.smallReads = 0
+	}
 	if n > 0 {
 		return nil // any error will come again
 	}

@@ -178,7 +178,8 @@ func TestChannelErrorsLeaveTheConnection(t *testing.T) {
 }
 
 // FuzzConnection sends anything after a login. The server must survive, and
-// release all that it held once the client has gone.
+// release all that it held once the client has gone. Coverage depends on
+// scheduling, so run it with -fuzzminimizetime 0.
 func FuzzConnection(f *testing.F) {
 	f.Add(slices.Concat(
 		methods(1, &amqp.BasicConsume{Queue: "q"}), publish(1, "q", 5), publish(1, "slow", 1), publish(1, "nowhere", 1), publish(1, "full", 0),

@@ -9,12 +9,13 @@ import (
 
 const (
 	// writeBytes is how much is encoded before it is written even though more waits.
-	writeBytes = 256 << 10
+	writeBytes = 128 << 10
 	// writeTimeout is how long a client may take to accept that much.
 	writeTimeout = time.Minute
 )
 
-var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+// The collector empties a pool often, so a new buffer starts at its working size.
+var writeBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, writeBytes+writeBytes/4)) }}
 
 type outputKind uint8
 

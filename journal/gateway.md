@@ -76,8 +76,8 @@ over 512 MiB, only connections that hold more than 64 KiB stop, so the ones that
 - An eviction holds new publishes back, waits for the answers to the earlier ones, and then closes. Unless
   that wait runs out (10 s), each publish was either answered or never reached a queue, so a client that
   sends the rest again makes no duplicate.
-- A node that takes no clients hangs up before the handshake. amqp091-go reports a refusal during
-  the handshake as a wrong password or vhost, which an application may treat as final.
+- A node that takes no clients hangs up before the handshake, like a port that is closed. A close in the
+  middle of one can look like a wrong password or vhost, which an application may treat as final.
 
 ## The codec
 

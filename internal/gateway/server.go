@@ -126,8 +126,8 @@ func (s *Server) unlessClosed(err error) error {
 // spareSockets is how many sockets may exceed ConnectionsMax, to be told so.
 const spareSockets = 1024
 
-// admit starts a connection, or hangs up without a word. Clients take any refusal
-// during the handshake for a wrong password, and some then never try again.
+// admit starts a connection, or hangs up without a word. A client may take a refusal
+// during the handshake for a wrong password, and then never try again.
 func (s *Server) admit(sock net.Conn) {
 	cluster := s.opts.Cluster()
 	ready := !s.refusing.Load() && cluster != nil && len(cluster.Users) > 0

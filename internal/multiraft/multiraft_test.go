@@ -125,12 +125,13 @@ func TestAPromotionThatTheLongestLogHasNotHeardOf(t *testing.T) {
 		c.net.Lose = func(from, to string) bool { return from == a.addr && to != d.addr }
 		c.must(a.group().Propose([]byte("only d has this")))
 		c.RunFor(0)
-		c.net.Lose = func(from, to string) bool { return from == a.addr && to == d.addr }
+		c.net.Lose = func(from, to string) bool { return from == a.addr }
 		c.await("the commit", time.Second, func() bool { return a.group().Config().Voters() == 4 })
 		commit := a.group().Applied()
 		c.RunFor(0)
 		c.crash(a)
 		c.RunFor(5 * time.Millisecond)
+		// Of its commit notices, only the one to b got out.
 		b.group().noticeCommit(envelope{from: 1, term: b.group().Term()}, commit)
 		if d.group().isVoter() || d.group().LastIndex() <= b.group().LastIndex() || !b.group().fellow(r).Voter {
 			c.Fatal("the scene is not set")

@@ -1,10 +1,44 @@
 GO ?= go
 BUILD = CGO_ENABLED=0 $(GO) build -trimpath
 
-.PHONY: build test
+SEEDS ?= 0:10000
+RUNS ?= 20
+FUZZTIME ?= 20s
 
-build:
+.PHONY: build faults demo test race lint sim chaos fuzz clean
+
+build: ## bin/drover and bin/drover-lab, both static
 	$(BUILD) -o bin/ ./cmd/...
 
-test:
-	$(GO) test ./...
+faults: ## bin/drover-faults, whose disk and clock the lab can break
+	$(BUILD) -tags faults -o bin/drover-faults ./cmd/drover
+
+demo: build ## retire a rack under load, with a node dead
+	bin/drover-lab demo
+
+test: ## everything that needs only Go
+	$(GO) test -timeout 30m ./...
+
+race: ## the quick tests under the race detector, which needs a C compiler
+	$(GO) test -race -short -timeout 30m ./...
+
+lint:
+	@test -z "$$(gofmt -l .)" || { gofmt -l .; echo "run gofmt -w ."; exit 1; }
+	$(GO) vet ./...
+	$(GO) vet -tags faults ./internal/node
+	$(GO) run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
+	$(GO) mod tidy -diff
+
+sim: ## the simulator: one seed with SEED=n, or a range with SEEDS=from:to
+	$(GO) test ./internal/sim -count=1 -timeout 0 -run '^TestSeeds$$' $(if $(SEED),-v -seed=$(SEED),-seeds=$(SEEDS))
+
+chaos: build faults ## faults on real processes, from SEED on
+	bin/drover-lab chaos --seed $(or $(SEED),1) --runs $(RUNS)
+
+fuzz: ## every fuzz target, for FUZZTIME each
+	@grep -rHo --include='*_test.go' '^func Fuzz[A-Za-z0-9]*' internal | while IFS=: read -r file func; do \
+		$(GO) test ./$$(dirname $$file) -run '^$$' -fuzz "^$${func#func }\$$" -fuzztime $(FUZZTIME) || exit 1; \
+	done
+
+clean:
+	rm -rf bin out

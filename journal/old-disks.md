@@ -1,0 +1,33 @@
+# Telling an old disk from a crash
+
+**Problem.** Raft assumes that a synced write stays written. A node restored from a
+backup or a volume snapshot has forgotten votes and entries that others count on,
+and from inside it looks like any restart.
+
+| option | catches | misses |
+|---|---|---|
+| a boot counter kept by the metadata | a copy from an earlier run | a copy taken during the last run |
+| the log position, as the highest number that peers have seen | that too | an old disk that writes past the number before the right peer looks |
+| **(run, position) marks, checked against the disk's own history** | both | see below |
+
+Each run of a disk has an ID, half counter and half random. The disk records where
+each run ended. Every frame carries the sender's run and synced position, and the
+highest mark that it holds of the receiver. A node shown a mark that is not in its
+history sets its files aside and rejoins as a new node. A witness keeps an old mark
+until its owner has seen it.
+
+It costs no messages and about 25 bytes a frame. The design had the metadata log
+record positions too; instead every node exchanges heartbeats with every metadata
+voter, which makes the voters ordinary witnesses and keeps the log quiet.
+
+**The trade-off that cannot be avoided.** If the only witness is silent, a restarted
+copy can wait for ever, or take a risk. Waiting for ever would mean that one dead
+node plus one restart stops a queue for good. We wait 30 seconds, then go on with a
+warning, provided that a majority of the metadata voters has vouched.
+`docs/guarantees.md` says exactly what that leaves undetected.
+
+**Corruption takes the same path.** The design allowed a single replica to be lost.
+In a shared log a damaged record does not say reliably whose it was, and two
+recovery paths would mean one that is rarely run. So any damage sets the whole
+directory aside. The price: two nodes with one bad sector each, at the same time,
+stall every queue that they share, until an operator recovers them.

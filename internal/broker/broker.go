@@ -53,13 +53,14 @@ type Metadata interface {
 
 	Cached(vhost, name string) (*meta.Queue, bool)
 	LookupFresh(vhost, name string, done func(*meta.Queue, error))
-	Forget(ident.Group)
 	Queue(vhost, name string, done func(*meta.QueueStatus, error))
 
 	SetRouters(func(meta.Exchange) feed.Router)
 	Leased(vhost, name string) (*feed.Route, bool)
 	Lease(vhost, name string, done func(*feed.Route, error))
 }
+
+var _ Metadata = (*feed.Client)(nil)
 
 // Options describe the node.
 type Options struct {
@@ -148,7 +149,6 @@ func (b *Broker) handle(q *meta.Queue) *session.Queue { return b.sessions.Queue(
 // may have died before deleting its record. The queue's leader reports the seal
 // as well, so one attempt is enough.
 func (b *Broker) bury(g ident.Group) {
-	b.metadata.Forget(g)
 	if !b.deleting[g] {
 		b.deleting[g] = true
 		b.metadata.Do(meta.DeleteQueue{Group: g}, func(meta.Result, error) { delete(b.deleting, g) })

@@ -7,18 +7,14 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/auth"
+	"github.com/drover-mq/drover/internal/ident"
 	"github.com/drover-mq/drover/internal/meta"
 	"github.com/drover-mq/drover/internal/queue"
-	"github.com/drover-mq/drover/internal/session"
 )
 
-const (
-	// closeWait is how long a client waits for what its close set going. The
-	// work goes on after that.
-	closeWait = 3 * time.Second
-	// discardRetry is the pause between attempts to delete an exclusive queue.
-	discardRetry = time.Second
-)
+// closeWait is how long a client waits for what its close set going. The work
+// goes on after that.
+const closeWait = 3 * time.Second
 
 // Conn is one client connection: it owns channels and exclusive queues.
 type Conn struct {
@@ -30,9 +26,10 @@ type Conn struct {
 	revoked     func(*amqp.Error)
 
 	channels []*Channel // open, or closed with work left
-	// exclusive holds the names that may be this connection's queues. A name
-	// goes in before it is declared, since a declare that times out may have worked.
-	exclusive  map[string]bool
+	// exclusive holds the queues that may be this connection's. The group is
+	// zero for a declare that timed out, and so may have worked.
+	exclusive  map[string]ident.Group
+	sweepAbove int
 	discarding int
 	// giveBack is the outcome for what is unsettled when a channel closes.
 	giveBack queue.Outcome
@@ -68,7 +65,7 @@ func (b *Broker) ConnectTrusted(vhost string) *Conn {
 func (b *Broker) newConn(vhost string) *Conn {
 	b.lastConn++
 	return &Conn{
-		b: b, vhost: vhost, giveBack: queue.Requeue, exclusive: make(map[string]bool),
+		b: b, vhost: vhost, giveBack: queue.Requeue, exclusive: make(map[string]ident.Group), sweepAbove: sweepMin,
 		owner: meta.Owner{Node: b.opts.Node, Boot: b.opts.Boot, Connection: b.lastConn},
 	}
 }
@@ -146,45 +143,6 @@ func (c *Conn) finishClosing() {
 	if c.discarding == 0 && len(c.exclusive) == 0 {
 		c.closed.end()
 	}
-}
-
-// discard deletes an exclusive queue, if it is this connection's, and keeps
-// trying until it is gone.
-func (c *Conn) discard(name string) {
-	if !c.exclusive[name] {
-		return
-	}
-	delete(c.exclusive, name)
-	c.discarding++
-	var attempt func()
-	attempt = func() {
-		c.tryDiscard(name, func(gone bool) {
-			if !gone {
-				c.b.loop.After(discardRetry, attempt)
-				return
-			}
-			c.discarding--
-			c.finishClosing()
-		})
-	}
-	attempt()
-}
-
-func (c *Conn) tryDiscard(name string, done func(gone bool)) {
-	c.b.metadata.LookupFresh(c.vhost, name, func(q *meta.Queue, err error) {
-		if err != nil || q.Owner != c.owner {
-			done(err == nil || meta.KindOf(err) == meta.NotFound)
-			return
-		}
-		c.b.handle(q).Seal(false, false, func(_ int, err error) {
-			if err != nil && err != session.ErrGone {
-				done(false)
-				return
-			}
-			c.b.metadata.Forget(q.Group)
-			c.b.metadata.Do(meta.DeleteQueue{Group: q.Group}, func(_ meta.Result, err error) { done(err == nil) })
-		})
-	})
 }
 
 // closing tells those who asked for a close that it is over, or has taken long enough.

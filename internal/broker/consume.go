@@ -195,7 +195,7 @@ func (ch *Channel) Get(name string, noAck bool, done func(*Delivery, *amqp.Error
 // Passed says that all deliveries up to tag, those of Get included, have been
 // written to the socket. It must be called: it gives credit for more, and
 // acknowledges no-ack deliveries.
-func (ch *Channel) Passed(tag uint64) { ch.ledger.pass(tag) }
+func (ch *Channel) Passed(tag uint64) { ch.ledger.pass(tag, session.Delivery.Passed) }
 
 // Settle is basic.ack, basic.nack and basic.reject. An unknown tag is a
 // Sink.Failed. It does not wait for the channel's operations.

@@ -93,9 +93,13 @@ func (ch *Channel) create(want policy.Queue, done answer[QueueInfo]) {
 	cmd := meta.DeclareQueue{VHost: want.VHost, Name: want.Name, Durable: want.Durable, AutoDelete: want.AutoDelete, Args: want.Args}
 	if want.Exclusive {
 		cmd.Owner = ch.conn.owner
-		ch.conn.exclusive[want.Name] = true
 	}
 	ch.b.metadata.Do(cmd, func(r meta.Result, err error) {
+		if want.Exclusive && meta.KindOf(err) == meta.Unavailable {
+			ch.conn.own(want.Name, 0)
+		} else if err == nil && r.Queue.Owner == ch.conn.owner {
+			ch.conn.own(want.Name, r.Queue.Group)
+		}
 		switch {
 		case err != nil:
 			done.refuse(fromMetadata(err))
@@ -119,7 +123,6 @@ func (ch *Channel) redeclare(want policy.Queue, q *meta.Queue, done answer[Queue
 		done(info, nil)
 	}
 	ch.count(q, counted, func(error) {
-		ch.b.metadata.Forget(q.Group)
 		ch.command(meta.DeleteQueue{Group: q.Group}, func(err *amqp.Error) {
 			if err != nil {
 				done.refuse(err)

@@ -25,7 +25,7 @@ type lane struct {
 	name string
 
 	group    ident.Group
-	queue    *session.Queue
+	queue    session.Queue // by value: at a few messages a second, each has a new lane
 	inflight int
 	sealed   bool // group has answered ErrGone
 
@@ -74,12 +74,12 @@ func (pb *publisher) wouldOvertake(t routing.Target) bool {
 func (ln *lane) flowing() bool { return len(ln.waiting) == 0 && !ln.looking }
 
 func (ln *lane) aim(q *meta.Queue) {
-	ln.group, ln.queue, ln.sealed = q.Group, ln.pb.b.handle(q), false
+	ln.group, ln.queue, ln.sealed = q.Group, *ln.pb.b.handle(q), false
 }
 
 func (ln *lane) send(p *publish) {
 	ln.inflight++
-	p.sendTo(ln.queue, ln)
+	p.sendTo(&ln.queue, ln)
 }
 
 func (ln *lane) wait(p *publish) {

@@ -33,10 +33,11 @@ func (l *ledger) add(d session.Delivery, con *consumer, noAck bool) (tag uint64)
 	return l.lastTag
 }
 
-func (l *ledger) pass(throughTag uint64) {
+// pass marks the deliveries up to a tag as written, and gives them to passed.
+func (l *ledger) pass(throughTag uint64, passed func(session.Delivery)) {
 	for ; l.passedBefore < len(l.entries) && l.entries[l.passedBefore].tag <= throughTag; l.passedBefore++ {
 		e := &l.entries[l.passedBefore]
-		e.delivery.Passed()
+		passed(e.delivery)
 		if e.settled {
 			l.finished++
 		}

@@ -78,9 +78,10 @@ type publisher struct {
 	wanted  string // the exchange at which it stopped
 }
 
-// A verdict is the error from a request for a lease. It holds only for the
-// publishes that had arrived when the request was made: a later one may follow
-// a declare that the answer does not show.
+// A verdict is the error from a request for a lease. "Missing" holds only for
+// the publishes that had arrived when the request was made: a later one may
+// follow a declare that the answer does not show. A nack is always safe, so
+// silence holds for the whole line, and lets those behind them go.
 type verdict struct {
 	throughSeq uint64
 	missing    bool // otherwise the metadata did not answer
@@ -179,7 +180,11 @@ func (pb *publisher) lease(exchange string) {
 			if pb.verdicts == nil {
 				pb.verdicts = make(map[string]verdict)
 			}
-			pb.verdicts[exchange] = verdict{throughSeq: asked, missing: meta.KindOf(err) == meta.NotFound}
+			if meta.KindOf(err) == meta.NotFound {
+				pb.verdicts[exchange] = verdict{throughSeq: asked, missing: true}
+			} else {
+				pb.verdicts[exchange] = verdict{throughSeq: pb.lastSeq}
+			}
 		}
 		pb.leasing = false
 		pb.pump()

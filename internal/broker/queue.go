@@ -114,10 +114,9 @@ func (ch *Channel) DeleteQueue(name string, ifUnused, ifEmpty bool, done func(me
 					failed(err)
 					return
 				}
-				ch.b.metadata.Forget(q.Group)
 				ch.command(meta.DeleteQueue{Group: q.Group}, func(err *amqp.Error) {
 					if err == nil {
-						delete(ch.conn.exclusive, name)
+						ch.conn.disown(name, q.Group)
 					}
 					done(dropped, err)
 				})

@@ -1,0 +1,106 @@
+package broker
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+func deadLetterTo(name string, ttlMillis int) amqp.Table {
+	args := amqp.Table{"x-dead-letter-exchange": "", "x-dead-letter-routing-key": name}
+	if ttlMillis > 0 {
+		args["x-message-ttl"] = ttlMillis
+	}
+	return args
+}
+
+func deaths(p amqp.Properties) (out []string) {
+	for _, item := range p.Headers["x-death"].([]any) {
+		d := item.(amqp.Table)
+		out = append(out, fmt.Sprintf("%v %v x%v %v %v", d["queue"], d["reason"], d["count"], d["routing-keys"], d["original-expiration"]))
+	}
+	return out
+}
+
+func TestRetryLoopCountsDeaths(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("work", deadLetterTo("wait", 0))
+	a.durable("wait", deadLetterTo("work", 10))
+	a.sendWith("", "work", "m", amqp.Properties{Expiration: "60000", MessageID: "id"})
+	for range 2 {
+		a.Settle(a.mustGet("work", false).Tag, false, Reject)
+		r.world.RunFor(5 * time.Second)
+	}
+	p, _ := a.mustGet("work", true).Message.Properties()
+	wantStrings(t, "x-death", deaths(p), "wait expired x2 [wait] <nil>", "work rejected x2 [work] 60000")
+	h := p.Headers
+	if p.Expiration != "" || p.MessageID != "id" || h[trailHeader] != nil || h["x-first-death-queue"] != "work" || h["x-last-death-reason"] != "expired" {
+		t.Errorf("%+v", p)
+	}
+}
+
+func TestCycleWithoutARejectionEnds(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("a", deadLetterTo("b", 10))
+	a.durable("b", deadLetterTo("a", 10))
+	a.send("", "a", "m")
+	r.world.RunFor(time.Minute)
+	for _, name := range []string{"a", "b"} {
+		if s, _ := r.host.Stats(r.record(name).Group); s.Published != 1 || s.Ready+s.Dead != 0 {
+			t.Errorf("%s: %+v", name, s)
+		}
+	}
+	if left := r.nodes[0].broker.deadLetters; len(left) > 0 {
+		t.Error(left)
+	}
+}
+
+func TestDeadLettersWaitForTheirTarget(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("target", nil)
+	r.nodes[0].cut = true
+	a.fill("q", deadLetterTo("target", 10), "1", "2", "3")
+	r.world.RunFor(time.Minute)
+	r.nodes[0].cut = false
+	r.world.RunFor(time.Minute)
+	r.wantQueue("target", "1", "2", "3")
+}
+
+// Celery spells a delay in binary in the routing key. Each 1 holds the message
+// in a queue with that bit's TTL. A retry copies the headers, x-death included,
+// and goes through the same queues again.
+func TestCeleryDelayedDelivery(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("tasks", nil)
+	below := "delivery"
+	a.ok(a.exchange(ExchangeDeclare{Name: below, Type: "topic"}))
+	a.ok(a.bind(Binding{Source: below, Destination: "tasks", Key: "#.tasks"}))
+	key := "tasks"
+	for level := range 28 {
+		name, skipped := fmt.Sprint("delayed_", level), ""
+		for range 27 - level {
+			skipped += "*."
+		}
+		a.ok(a.exchange(ExchangeDeclare{Name: name, Type: "topic"}))
+		a.durable(name, amqp.Table{"x-message-ttl": int64(1000) << level, "x-dead-letter-exchange": below})
+		a.ok(a.bind(Binding{Source: name, Destination: name, Key: skipped + "1.#"}))
+		a.ok(a.bind(Binding{Source: name, Destination: below, ToExchange: true, Key: skipped + "0.#"}))
+		below, key = name, fmt.Sprint(5>>level&1, ".", key)
+	}
+	var p amqp.Properties
+	for range 2 {
+		a.sendWith(below, key, "task", p)
+		r.world.RunFor(4900 * time.Millisecond)
+		if d, _ := a.get("tasks", true); d != nil {
+			t.Fatal("the task came early")
+		}
+		r.world.RunFor(3 * time.Second)
+		p, _ = a.mustGet("tasks", true).Message.Properties()
+	}
+}

@@ -1,0 +1,247 @@
+package broker
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+func TestFanOutIsConfirmedWhenAllHaveSaved(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	for _, name := range []string{"fast", "slow"} {
+		a.durable(name, nil)
+		a.ok(a.bind(Binding{Source: "amq.fanout", Destination: name}))
+	}
+	slow := r.groups[r.record("slow").Group]
+	slow.stalled = true
+	a.send("amq.fanout", "", "1")
+	r.settle()
+	a.wantConfirms("?")
+	slow.resume()
+	r.settle()
+	a.wantConfirms("+")
+
+	slow.stalled = true
+	a.send("amq.fanout", "", "2")
+	r.world.RunFor(2 * time.Minute)
+	a.wantConfirms("+-")
+	r.wantQueue("fast", "1", "2")
+}
+
+func TestKnownRoutesNeedNoMetadata(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("q", nil)
+	a.ok(a.bind(Binding{Source: "amq.topic", Destination: "q", Key: "#"}))
+	a.send("amq.topic", "k", "1")
+	r.settle()
+	r.nodes[1].cut = true
+	a.send("amq.topic", "k", "2")
+	a.send("", "q", "3")
+	if info := a.durable("q", nil); info.Messages != 3 {
+		t.Errorf("%+v", info)
+	}
+	a.wantConfirms("+++")
+}
+
+func TestWithoutMetadataNothingIsUnroutable(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("known", nil)
+	r.nodes[1].cut = true
+	a.send("", "unknown", "1")
+	a.send("", "known", "2") // does not wait for that lookup
+	a.send("amq.direct", "k", "3")
+	a.send("", "known", "4") // waits: the one before might be for the same queue
+	r.settle()
+	a.wantConfirms("?+??")
+	r.world.RunFor(10 * time.Second)
+	a.wantConfirms("-+-+")
+	if len(a.returned) > 0 || a.failed != nil {
+		t.Error(a.returned, a.failed)
+	}
+}
+
+func TestOrderHoldsWhileResolving(t *testing.T) {
+	r := newRig(t)
+	setup := r.connect(0)
+	setup.durable("q", nil)
+	setup.ok(setup.bind(Binding{Source: "amq.direct", Destination: "q", Key: "k"}))
+	setup.ok(setup.bind(Binding{Source: "amq.fanout", Destination: "q"}))
+	a := r.connect(1)
+	a.send("amq.direct", "k", "1")
+	r.settle()
+	r.nodes[1].delay = 100 * time.Millisecond
+	a.send("", "q", "2")           // needs a lookup
+	a.send("amq.direct", "k", "3") // needs nothing
+	a.send("amq.fanout", "", "4")  // needs a lease
+	a.send("", "q", "5")
+	r.settle()
+	a.wantConfirms("+++++")
+	r.wantQueue("q", "1", "2", "3", "4", "5")
+}
+
+// An answer that was read before a declare must not judge a publish made after it.
+func TestOldAnswersDoNotSpeakForNewPublishes(t *testing.T) {
+	r := newRig(t)
+	a, other := r.connect(1), r.connect(0)
+	other.ok(other.exchange(ExchangeDeclare{Name: "x", Type: "direct", Args: amqp.Table{"alternate-exchange": "spare"}}))
+	a.send("x", "", "nowhere")
+	r.settle()
+	r.nodes[1].delay = 200 * time.Millisecond
+	a.send("", "q", "early")
+	a.send("x", "", "early too")
+	r.world.RunFor(250 * time.Millisecond)
+	other.durable("q", nil)
+	other.ok(other.exchange(ExchangeDeclare{Name: "spare", Type: "fanout"}))
+	other.ok(other.bind(Binding{Source: "spare", Destination: "q"}))
+	a.send("", "q", "late")
+	a.send("x", "", "late too")
+	r.settle()
+	a.wantConfirms("+++++")
+	wantStrings(t, "returned", a.returned, "nowhere", "early", "early too")
+	r.wantQueue("q", "late", "late too")
+}
+
+func TestPublishesFollowARedeclaredQueueInOrder(t *testing.T) {
+	r := newRig(t)
+	a, other := r.connect(1), r.connect(0)
+	a.durable("q", nil)
+	other.ok(refusal(other.delete("q", false, false)))
+	other.durable("q", nil)
+	other.ok(other.bind(Binding{Source: "amq.fanout", Destination: "q"}))
+	a.send("amq.fanout", "", "1")
+	r.settle()
+
+	a.send("", "q", "2") // to the deleted queue
+	r.nodes[1].cache["q"] = r.record("q")
+	a.send("", "q", "3")
+	a.send("amq.fanout", "", "4")
+	r.settle()
+	a.wantConfirms("++++")
+	r.wantQueue("q", "1", "2", "3", "4")
+
+	other.ok(refusal(other.delete("q", false, false)))
+	a.send("", "q", "5")
+	r.settle()
+	wantStrings(t, "returned", a.returned, "5")
+}
+
+func TestBindingToASealedQueue(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("q", nil)
+	a.ok(a.exchange(ExchangeDeclare{Name: "x", Type: "fanout", Args: amqp.Table{"alternate-exchange": "amq.direct"}}))
+	a.ok(a.bind(Binding{Source: "x", Destination: "q"}))
+	a.ok(a.bind(Binding{Source: "amq.fanout", Destination: "q"}))
+	a.b.handle(r.record("q")).Seal(false, false, func(int, error) {})
+	a.send("amq.fanout", "", "unroutable")
+	a.send("x", "", "meant for the alternate")
+	r.settle()
+	a.wantConfirms("+-")
+	wantStrings(t, "returned", a.returned, "unroutable")
+}
+
+func TestCopiesByHeader(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	for _, name := range []string{"to", "cc", "bcc"} {
+		a.durable(name, nil)
+	}
+	a.sendWith("", "to", "m", amqp.Properties{Headers: amqp.Table{"CC": []any{"cc", "to", "none"}, "BCC": []any{"bcc"}}})
+	p, _ := a.mustGet("bcc", true).Message.Properties()
+	if p.Headers["CC"] == nil || p.Headers["BCC"] != nil {
+		t.Error(p.Headers)
+	}
+	r.wantQueue("to", "m")
+	r.wantQueue("cc", "m")
+	a.wantConfirms("+")
+}
+
+func TestFullQueueNacks(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("q", amqp.Table{"x-max-length": 1, "x-overflow": "reject-publish"})
+	a.send("", "q", "1")
+	a.send("", "q", "2")
+	r.settle()
+	a.wantConfirms("+-")
+}
+
+// Publishes race with deletes, declares and binds on another node. Whatever
+// queue a message reaches, it must come after those sent before it.
+func TestOrderUnderChurn(t *testing.T) {
+	r := newRig(t)
+	random := r.world.Rand()
+	a, other := r.connect(1), r.connect(0)
+	var keepSending func()
+	keepSending = func() {
+		r.nodes[1].delay = time.Duration(random.IntN(3000)) * time.Microsecond
+		a.send([]string{"", "", "amq.direct"}[random.IntN(3)], "q", fmt.Sprint(a.lastTag+1))
+		if a.lastTag < 20000 {
+			a.b.loop.After(time.Duration(random.IntN(500))*time.Microsecond, keepSending)
+		}
+	}
+	keepSending()
+	for a.lastTag < 20000 {
+		other.durable("q", nil)
+		other.ok(other.consume(Consume{Queue: "q", NoAck: true}))
+		other.ok(other.bind(Binding{Source: "amq.direct", Destination: "q", Key: "q"}))
+		r.world.RunFor(time.Duration(random.IntN(20)) * time.Millisecond)
+		other.ok(refusal(other.delete("q", false, false)))
+	}
+	r.settle()
+	var got []int
+	for _, body := range bodies(other.deliveries) {
+		n, _ := strconv.Atoi(body)
+		got = append(got, n)
+	}
+	if len(got) < 5000 || !slices.IsSorted(got) || len(slices.Compact(slices.Clone(got))) != len(got) {
+		t.Errorf("%d deliveries, sorted: %v", len(got), slices.IsSorted(got))
+	}
+	for _, body := range a.returned {
+		n, _ := strconv.Atoi(body)
+		if _, delivered := slices.BinarySearch(got, n); delivered {
+			t.Errorf("%d was both returned and delivered", n)
+		}
+	}
+	if pb := &a.publisher; len(a.confirms) != 20000 || len(pb.lanes)+pb.inLanes+pb.unanswered != 0 {
+		t.Errorf("%d answers; left over: %+v", len(a.confirms), pb)
+	}
+}
+
+type countingSink struct {
+	Sink
+	saved int
+}
+
+func (s *countingSink) Published(uint64, int, bool) { s.saved++ }
+
+// Sessions and queues are in this count too, but they allocate by the batch.
+func TestPublishingHardlyAllocates(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("q", amqp.Table{"x-max-length": 1})
+	a.ok(a.bind(Binding{Source: "amq.topic", Destination: "q", Key: "*"}))
+	sink := new(countingSink)
+	ch := a.conn.OpenChannel(sink)
+	const batch = 2000
+	for _, exchange := range []string{"", "amq.topic"} {
+		m := amqp.NewMessage(exchange, "q", nil, []byte("body"))
+		each := testing.AllocsPerRun(5, func() {
+			sink.saved = 0
+			for range batch {
+				ch.Publish(m, false, 0)
+			}
+			r.world.RunUntil(time.Minute, func() bool { return sink.saved == batch })
+		}) / batch
+		if t.Logf("%q: %.3f allocations a message", exchange, each); each > 0.5 {
+			t.Fail()
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package controller
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/loop"
+	"github.com/drover-mq/drover/internal/meta"
+	"github.com/drover-mq/drover/internal/meta/protocol"
+	"github.com/drover-mq/drover/internal/peer"
+)
+
+const tickPeriod = 100 * time.Millisecond
+
+// reign is the soft state of one spell as leader. Each embedded part has a file.
+type reign struct {
+	*Machine
+	loop  loop.Loop
+	mesh  *peer.Mesh
+	log   *slog.Logger
+	term  uint64
+	began time.Duration
+	ended bool
+
+	proposer
+	roster
+	publisher
+	tracker
+	planner
+	declarer
+	lessor
+	answerer
+}
+
+func newReign(m *Machine) *reign {
+	c := m.c
+	r := &reign{Machine: m, loop: c.loop, mesh: c.mesh, log: c.opts.Log, term: m.group.Term(), began: c.loop.Now()}
+	r.nodes, r.joining = map[ident.Node]*node{}, map[ident.Node]meta.Node{}
+	r.changedNodes = map[ident.Node]struct{}{}
+	r.suspects = map[ident.Group]*track{}
+	r.leases, r.open = map[meta.Name]*lease{}, map[requestKey]struct{}{}
+	r.planWanted, r.placerStale = true, true
+	r.sentVoters, r.sentAccess = m.voters(), m.state.Access()
+	if m.state.Leased {
+		r.oldLeasesEnd = r.began + leaseHold
+	}
+	for _, n := range m.state.Nodes() {
+		r.nodeChanged(meta.NodeChange{New: n})
+	}
+	for _, q := range m.state.Records() {
+		r.addTrack(q)
+	}
+	clear(r.changedNodes)
+	r.joinedAt = 0
+	r.log.Info("leading the metadata", "term", r.term, "nodes", len(r.nodes), "queues", r.tracks.Len()-1)
+	r.soon(r.tick)
+	return r
+}
+
+func (r *reign) current() bool { return r.group.Leading() && r.group.Term() == r.term }
+
+func (r *reign) end() {
+	r.ended = true
+	notice := protocol.ToFeed{Pointer: &protocol.Pointer{Term: r.term}}
+	for _, record := range r.state.Nodes() {
+		if n := r.nodes[record.ID]; n != nil {
+			r.watch(n, false)
+			if n.subscribed() {
+				r.c.send(n.ID, notice)
+			}
+		}
+	}
+}
+
+// guard makes f do nothing once the reign has ended.
+func (r *reign) guard(f func()) func() {
+	return func() {
+		if !r.ended {
+			f()
+		}
+	}
+}
+
+// soon runs f later in this turn, after runs it once d has passed, and offLoop
+// runs it after work, each only if the reign lasts until then.
+func (r *reign) soon(f func())                               { r.loop.Defer(r.guard(f)) }
+func (r *reign) after(d time.Duration, f func()) *loop.Timer { return r.loop.After(d, r.guard(f)) }
+func (r *reign) offLoop(work, f func())                      { r.loop.Go(work, r.guard(f)) }
+
+// tick costs a pass over the nodes, but never one over the queues.
+func (r *reign) tick() {
+	r.after(tickPeriod, r.tick)
+	r.checkNodes()
+	r.checkVoters()
+	r.checkLeases()
+	r.audit()
+	r.advance()
+}
+
+// advance takes the next step towards convergence, if there is one to take.
+func (r *reign) advance() {
+	r.plan()
+	r.finishDrains()
+	r.noteProgress()
+}
+
+func (r *reign) receive(from ident.Node, msg *protocol.ToController) {
+	if msg.Subscribe != nil {
+		r.onSubscribe(from, *msg.Subscribe)
+		return
+	}
+	r.onRouteAcks(from, msg.RouteAcks)
+	n := r.nodes[from]
+	switch {
+	case n == nil || !n.subscribed(): // it will be invited
+	case msg.Reports != nil:
+		r.onReports(n, msg.Reports)
+	case msg.Request != nil:
+		r.onRequest(n, msg.Request)
+	}
+}
+
+// applied brings the soft state in line with an entry, whoever proposed it.
+func (r *reign) applied(nonce uint64, outcomes []meta.Outcome) {
+	var touched []ident.Node
+	for _, out := range outcomes {
+		for _, change := range out.Changes.Nodes {
+			r.nodeChanged(change)
+			touched = append(touched, change.New.ID)
+		}
+		for _, change := range out.Changes.Queues {
+			r.recordChanged(change)
+		}
+		for _, change := range out.Changes.Routes {
+			r.routeChanged(change)
+		}
+		if out.Changes.Cluster {
+			r.clusterChanged()
+		}
+	}
+	for _, id := range touched {
+		r.reassess(r.state.Held(id))
+		r.reassess(r.state.Owned(id))
+	}
+	r.committed(nonce, outcomes)
+	r.advance()
+}

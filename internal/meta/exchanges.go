@@ -1,0 +1,223 @@
+package meta
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// exchange is an Exchange with the bindings that start at it.
+type exchange struct {
+	Exchange
+	// version changes with anything that affects routing. No two states of
+	// exchanges of one name ever share a version.
+	version  uint64
+	bindings Ordered[uint64, Binding]
+	serials  map[bindingID]uint64
+}
+
+type destination struct {
+	name     string
+	exchange bool
+}
+
+// bindingID tells the bindings of one virtual host apart.
+type bindingID struct {
+	source    string
+	to        destination
+	key, args string
+}
+
+func (b *Binding) id() bindingID {
+	return bindingID{b.Source, destination{b.Destination, b.ToExchange}, b.Key, string(must(b.Args.MarshalBinary()))}
+}
+
+// RouteChange takes an exchange from one version to the next. Without a
+// Binding it says only that whatever was known of the exchange is void.
+type RouteChange struct {
+	Exchange Name     `cbor:"1,keyasint"`
+	From     uint64   `cbor:"2,keyasint"`
+	To       uint64   `cbor:"3,keyasint"`
+	Binding  *Binding `cbor:"4,keyasint,omitempty"`
+	Removed  bool     `cbor:"5,keyasint,omitempty"`
+}
+
+func (s *State) exchange(name Name) *exchange {
+	if v := s.vhosts[name.VHost]; v != nil {
+		return v.exchanges[name.Name]
+	}
+	return nil
+}
+
+// Exchange returns an exchange and its version, which is 0 if there is none.
+func (s *State) Exchange(name Name) (Exchange, uint64) {
+	if x := s.exchange(name); x != nil {
+		return x.Exchange, x.version
+	}
+	return Exchange{}, 0
+}
+
+// Bindings returns the bindings that start at an exchange, oldest first.
+func (s *State) Bindings(name Name) []*Binding {
+	if x := s.exchange(name); x != nil {
+		return x.bindings.Values()
+	}
+	return nil
+}
+
+// ExchangeCount counts the exchanges of all virtual hosts.
+func (s *State) ExchangeCount() (n int) {
+	for _, v := range s.vhosts {
+		n += len(v.exchanges)
+	}
+	return n
+}
+
+func (s *State) rerouted(x *exchange, b *Binding, removed bool) {
+	s.Routes++
+	s.changes.Routes = append(s.changes.Routes, RouteChange{Name{x.VHost, x.Name}, x.version, s.Routes, b, removed})
+	x.version = s.Routes
+}
+
+func (s *State) addExchange(v *vhost, e Exchange) *exchange {
+	e.Alternate, e.HasAlternate = v.compiled.Alternate(e.Name, e.Args)
+	s.Routes++
+	x := &exchange{Exchange: e, version: s.Routes, serials: map[bindingID]uint64{}}
+	v.exchanges[e.Name] = x
+	return x
+}
+
+func (c DeclareExchange) apply(s *State) (r Result, _ *Error) {
+	e := c.Exchange
+	v, err := s.vhost(e.VHost)
+	if err != nil {
+		return r, err
+	}
+	if e.Name == "" {
+		return r, Errorf(Refused, "operation not permitted on the default exchange")
+	}
+	x := v.exchanges[e.Name]
+	if x == nil {
+		if err := e.declaration().Check(); err != nil {
+			return r, Errorf(Invalid, "%s", err.Text)
+		}
+		x, r.Changed = s.addExchange(v, e), true
+	}
+	r.Exchange = new(x.Exchange)
+	return r, nil
+}
+
+func (c DeleteExchange) apply(s *State) (Result, *Error) {
+	x := s.exchange(Name{c.VHost, c.Name})
+	switch {
+	case x == nil:
+		return Result{}, nil
+	case slices.ContainsFunc(standardExchanges, func(e Exchange) bool { return e.Name == c.Name }):
+		return Result{}, Errorf(Refused, "deletion of system exchange '%s' in vhost '%s' not allowed", c.Name, c.VHost)
+	case c.IfUnused && x.bindings.Len() > 0:
+		return Result{}, Errorf(Precondition, "exchange '%s' in vhost '%s' in use", c.Name, c.VHost)
+	}
+	s.deleteExchange(s.vhosts[c.VHost], x)
+	return Result{Changed: true}, nil
+}
+
+func (s *State) deleteExchange(v *vhost, x *exchange) {
+	delete(v.exchanges, x.Name)
+	for id := range x.serials {
+		v.dropInbound(id)
+	}
+	s.rerouted(x, nil, true)
+	s.unbindAll(v, destination{x.Name, true})
+}
+
+func (c Bind) apply(s *State) (Result, *Error) {
+	b := c.Binding
+	v, err := s.vhost(b.VHost)
+	if err != nil {
+		return Result{}, err
+	}
+	if err := v.resolveEnds(&b); err != nil {
+		return Result{}, err
+	}
+	x := v.exchanges[b.Source]
+	added := s.link(v, x, &b)
+	if added {
+		s.rerouted(x, &b, false)
+	}
+	return Result{Changed: added}, nil
+}
+
+// resolveEnds checks that both ends of a binding exist, and fills in its Group.
+func (v *vhost) resolveEnds(b *Binding) *Error {
+	if v.exchanges[b.Source] == nil {
+		return NoExchange(Name{b.VHost, b.Source})
+	}
+	if b.ToExchange {
+		if b.Group = 0; v.exchanges[b.Destination] == nil {
+			return NoExchange(Name{b.VHost, b.Destination})
+		}
+	} else if b.Group = v.queues[b.Destination]; b.Group == 0 {
+		return NoQueue(Name{b.VHost, b.Destination})
+	}
+	return nil
+}
+
+// NoQueue is the error for a queue that does not exist, in RabbitMQ's words.
+func NoQueue(n Name) *Error { return Errorf(NotFound, "no queue '%s' in vhost '%s'", n.Name, n.VHost) }
+
+// NoExchange is the error for an exchange that does not exist, in RabbitMQ's words.
+func NoExchange(n Name) *Error {
+	return Errorf(NotFound, "no exchange '%s' in vhost '%s'", n.Name, n.VHost)
+}
+
+// link stores a binding, unless it is there already.
+func (s *State) link(v *vhost, x *exchange, b *Binding) bool {
+	id := b.id()
+	if _, ok := x.serials[id]; ok {
+		return false
+	}
+	s.nextBinding++
+	x.serials[id] = s.nextBinding
+	x.bindings.Put(s.nextBinding, b)
+	if v.inbound[id.to] == nil {
+		v.inbound[id.to] = map[bindingID]struct{}{}
+	}
+	v.inbound[id.to][id] = struct{}{}
+	return true
+}
+
+func (v *vhost) dropInbound(id bindingID) {
+	delete(v.inbound[id.to], id)
+	if len(v.inbound[id.to]) == 0 {
+		delete(v.inbound, id.to)
+	}
+}
+
+func (c Unbind) apply(s *State) (Result, *Error) {
+	v := s.vhosts[c.Binding.VHost]
+	return Result{Changed: v != nil && s.unbind(v, c.Binding.id())}, nil
+}
+
+func (s *State) unbind(v *vhost, id bindingID) bool {
+	x := v.exchanges[id.source]
+	if x == nil || x.serials[id] == 0 {
+		return false
+	}
+	s.rerouted(x, x.bindings.Get(x.serials[id]), true)
+	x.bindings.Delete(x.serials[id])
+	delete(x.serials, id)
+	v.dropInbound(id)
+	if x.AutoDelete && x.bindings.Len() == 0 {
+		s.deleteExchange(v, x)
+	}
+	return true
+}
+
+// unbindAll removes the bindings that lead to a queue or an exchange.
+func (s *State) unbindAll(v *vhost, to destination) {
+	for _, id := range slices.SortedFunc(maps.Keys(v.inbound[to]), func(a, b bindingID) int {
+		return cmp.Or(cmp.Compare(a.source, b.source), cmp.Compare(a.key, b.key), cmp.Compare(a.args, b.args))
+	}) {
+		s.unbind(v, id)
+	}
+}

@@ -1,0 +1,107 @@
+package meta
+
+import (
+	"fmt"
+
+	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/wire"
+)
+
+// A snapshot is a length-prefixed snapshotHead, and then each record in order.
+type snapshotHead struct {
+	Counters      counters
+	Nodes         []Node
+	AccessVersion uint64
+	Catalog       Definitions // without queues
+	// Versions has one item for each of Catalog.Exchanges.
+	Versions []uint64
+	Askers   map[ident.Node]*asker
+	Audit    []AuditEntry
+}
+
+// Snapshot encodes the state. Equal states give equal bytes.
+func (s *State) Snapshot() []byte {
+	head := snapshotHead{s.counters, s.nodes, s.access.Version, *s.Definitions(false), nil, s.askers, s.audit}
+	for _, e := range head.Catalog.Exchanges {
+		head.Versions = append(head.Versions, s.exchange(Name{e.VHost, e.Name}).version)
+	}
+	const typicalRecordBytes = 128
+	b := wire.Bytes(make([]byte, 0, typicalRecordBytes*s.queues.Len()), Encode(head))
+	for q := range s.queues.All() {
+		b = must(q.appendTo(b))
+	}
+	return b
+}
+
+// Restore decodes a Snapshot. No bytes give a NewState.
+func Restore(snapshot []byte) (*State, error) {
+	s := NewState()
+	if len(snapshot) == 0 {
+		return s, nil
+	}
+	r := wire.NewReader(snapshot)
+	var head snapshotHead
+	if err := Decode(r.Bytes(), &head); err != nil {
+		return nil, fmt.Errorf("metadata snapshot: %w", err)
+	}
+	if !s.restoreHead(&head) || !s.restoreRecords(r) || !s.restoreBindings(head.Catalog.Bindings) {
+		return nil, fmt.Errorf("metadata snapshot: %w", wire.ErrMalformed)
+	}
+	return s, nil
+}
+
+func (s *State) restoreHead(head *snapshotHead) bool {
+	d := &head.Catalog
+	s.counters, s.nodes, s.audit = head.Counters, head.Nodes, head.Audit
+	s.access = &Access{head.AccessVersion, d.VHosts, d.Users, d.Permissions}
+	for id, a := range head.Askers {
+		if a == nil || a.Outcomes == nil {
+			return false
+		}
+		s.askers[id] = a
+	}
+	policies := map[string][]Policy{}
+	for _, p := range d.Policies {
+		policies[p.VHost] = append(policies[p.VHost], p)
+	}
+	for _, name := range d.VHosts {
+		s.vhosts[name] = newVHost()
+		s.vhosts[name].setPolicies(policies[name])
+	}
+	for i, e := range d.Exchanges {
+		if s.vhosts[e.VHost] == nil || i >= len(head.Versions) {
+			return false
+		}
+		s.vhosts[e.VHost].exchanges[e.Name] = &exchange{Exchange: e, version: head.Versions[i], serials: map[bindingID]uint64{}}
+	}
+	return s.NextGroup > ident.MetaGroup
+}
+
+func (s *State) restoreRecords(r *wire.Reader) bool {
+	for last := ident.Group(0); r.Len() > 0; {
+		q := new(Queue)
+		if q.read(r); q.Group <= last || q.Group >= s.NextGroup {
+			return false
+		}
+		if last = q.Group; q.Group != ident.MetaGroup {
+			if s.vhosts[q.VHost] == nil {
+				return false
+			}
+			s.vhosts[q.VHost].queues[q.Name] = q.Group
+		}
+		s.queues.Put(q.Group, q)
+		s.index(q, +1)
+	}
+	return r.Err() == nil
+}
+
+func (s *State) restoreBindings(bindings []Binding) bool {
+	for _, b := range bindings {
+		x := s.exchange(Name{b.VHost, b.Source})
+		if x == nil {
+			return false
+		}
+		s.link(s.vhosts[b.VHost], x, &b)
+	}
+	return true
+}

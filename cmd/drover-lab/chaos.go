@@ -1,0 +1,110 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/drover-mq/drover/internal/lab/chaos"
+	"github.com/drover-mq/drover/internal/lab/report"
+)
+
+func chaosCommand() *cobra.Command {
+	config := chaos.DefaultConfig()
+	var runs, parallel int
+	cmd := &cobra.Command{
+		Use:   "chaos",
+		Short: "Strike moving clusters with faults drawn from a seed, and check every promise",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if err := config.Validate(); err != nil {
+				return err
+			}
+			if config.Binary, err = findBroker(config.Binary, "drover-faults"); err != nil {
+				return err
+			}
+			if runs == 1 {
+				config.Log = os.Stdout
+			}
+			return playSeeds(cmd.Context(), config, runs, max(1, parallel))
+		},
+	}
+	flags := cmd.Flags()
+	flags.Uint64Var(&config.Seed, "seed", config.Seed, "the first seed")
+	flags.IntVar(&runs, "runs", 1, "how many consecutive seeds to play")
+	flags.IntVar(&parallel, "parallel", 1, "how many at once")
+	flags.IntVar(&config.Nodes, "nodes", config.Nodes, "nodes at the start")
+	flags.IntVar(&config.Racks, "racks", config.Racks, "racks")
+	flags.IntVar(&config.Queues, "queues", config.Queues, "queues")
+	flags.IntVar(&config.Fanouts, "fanouts", config.Fanouts, "fanout exchanges, with two more queues each")
+	flags.Float64Var(&config.Rate, "rate", config.Rate, "messages a second")
+	flags.DurationVar(&config.Duration, "duration", config.Duration, "about how long to strike, not counting waits for convergence")
+	flags.StringSliceVar(&config.Faults, "faults", nil, "draw only from these: "+strings.Join(chaos.FaultNames(), ", "))
+	flags.BoolVar(&config.Keep, "keep", false, "keep the nodes' disks and logs, even of a run that passes")
+	clusterFlags(cmd, &config.Binary, &config.Dir)
+	return cmd
+}
+
+func playSeeds(ctx context.Context, first chaos.Config, runs, parallel int) error {
+	var (
+		group     errgroup.Group
+		mu        sync.Mutex
+		failed    []uint64
+		passed    int
+		confirmed int64
+		slowest   float64
+	)
+	group.SetLimit(parallel)
+	for i := 0; i < runs && ctx.Err() == nil; i++ {
+		config := first
+		config.Seed += uint64(i)
+		group.Go(func() error {
+			began := time.Now()
+			r, kept, err := chaos.Run(ctx, config)
+			if r == nil || ctx.Err() != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			confirmed, slowest = confirmed+r.Totals.Confirmed, max(slowest, r.Figures["converge_s"])
+			verdict := "passed"
+			if err != nil || len(r.Broken) > 0 {
+				verdict, failed = "FAILED", append(failed, config.Seed)
+			} else {
+				passed++
+			}
+			fmt.Printf("seed %d %s in %.0f s: %d confirmed, %d nacked, %d unanswered, %d flagged; converged in %s s at worst\n",
+				config.Seed, verdict, time.Since(began).Seconds(), r.Totals.Confirmed, r.Totals.Nacked, r.Totals.Unanswered,
+				r.Totals.Flagged, report.Number(r.Figures["converge_s"]))
+			printFailure(r, kept, err)
+			return nil
+		})
+	}
+	err := group.Wait()
+	slices.Sort(failed)
+	fmt.Printf("passed=%d failed=%d failed_seeds=%s confirmed=%d converge_s=%s\n", passed, len(failed),
+		strings.ReplaceAll(strings.Trim(fmt.Sprint(failed), "[]"), " ", ","), confirmed, report.Number(slowest))
+	if len(failed) > 0 {
+		return errViolations
+	}
+	return err
+}
+
+func printFailure(r *report.Report, kept string, err error) {
+	if err != nil {
+		fmt.Println("  error:", err)
+	}
+	for _, v := range r.Violations {
+		fmt.Println("  VIOLATION", v)
+	}
+	if kept != "" {
+		fmt.Println("  its story and logs are in", kept)
+	}
+}

@@ -148,6 +148,7 @@ func (r *reign) status() func() any {
 		},
 		Waiting: r.waiting(), Queues: r.tracks.Len() - 1, Totals: r.totals,
 	}
+	s.Whole = r.planned() && r.unreported()+r.unconfirmed+r.degraded+r.stranded == 0
 	s.Totals.Exchanges = r.state.ExchangeCount()
 	if r.repairHeld() {
 		s.RepairHeld = fmt.Sprintf("%d of %d nodes are down, which looks more like a partition than their loss; "+

@@ -15,6 +15,8 @@ type Status struct {
 	// Blocked lists at most BlockedMax of the BlockedTotal queues that cannot go on.
 	Blocked      []Blocked `json:"blocked"`
 	BlockedTotal int       `json:"blocked_total"`
+	// Whole says that every queue has all its copies, whatever else is still to do.
+	Whole bool `json:"whole"`
 	// Waiting says in words why the cluster has not converged.
 	Waiting []string `json:"waiting,omitempty"`
 	// RepairHeld, if not empty, says why dead nodes are not being replaced.

@@ -129,7 +129,8 @@ func TestAPromotionThatTheLongestLogHasNotHeardOf(t *testing.T) {
 		c.await("the commit", time.Second, func() bool { return a.group().Config().Voters() == 4 })
 		commit := a.group().Applied()
 		c.RunFor(0)
-		c.crash(a)
+		a.down = true
+		a.loop.Kill()
 		c.RunFor(5 * time.Millisecond)
 		// Of its commit notices, only the one to b got out.
 		b.group().noticeCommit(envelope{from: 1, term: b.group().Term()}, commit)

@@ -89,23 +89,24 @@ func TestOrderHoldsWhileResolving(t *testing.T) {
 // An answer that was read before a declare must not judge a publish made after it.
 func TestOldAnswersDoNotSpeakForNewPublishes(t *testing.T) {
 	r := newRig(t)
-	a, other := r.connect(1), r.connect(0)
+	byName, byExchange, other := r.connect(1), r.connect(1), r.connect(0)
 	other.ok(other.exchange(ExchangeDeclare{Name: "x", Type: "direct", Args: amqp.Table{"alternate-exchange": "spare"}}))
-	a.send("x", "", "nowhere")
+	byExchange.send("x", "", "nowhere")
 	r.settle()
 	r.nodes[1].delay = 200 * time.Millisecond
-	a.send("", "q", "early")
-	a.send("x", "", "early too")
+	byName.send("", "q", "early")
+	byExchange.send("x", "", "early")
 	r.world.RunFor(250 * time.Millisecond)
 	other.durable("q", nil)
 	other.ok(other.exchange(ExchangeDeclare{Name: "spare", Type: "fanout"}))
 	other.ok(other.bind(Binding{Source: "spare", Destination: "q"}))
-	a.send("", "q", "late")
-	a.send("x", "", "late too")
+	byName.send("", "q", "late")
+	byExchange.send("x", "", "late")
 	r.settle()
-	a.wantConfirms("+++++")
-	wantStrings(t, "returned", a.returned, "nowhere", "early", "early too")
-	r.wantQueue("q", "late", "late too")
+	byName.wantConfirms("++")
+	byExchange.wantConfirms("+++")
+	wantStrings(t, "returned", append(byName.returned, byExchange.returned...), "early", "nowhere", "early")
+	r.wantQueue("q", "late", "late")
 }
 
 func TestPublishesFollowARedeclaredQueueInOrder(t *testing.T) {

@@ -132,8 +132,10 @@ func TestAPromotionThatTheLongestLogHasNotHeardOf(t *testing.T) {
 		a.down = true
 		a.loop.Kill()
 		c.RunFor(5 * time.Millisecond)
-		// Of its commit notices, only the one to b got out.
-		b.group().noticeCommit(envelope{from: 1, term: b.group().Term()}, commit)
+		// Of its commit notices, only the one to d is lost.
+		for _, n := range c.nodes[1:3] {
+			n.group().noticeCommit(envelope{from: 1, term: n.group().Term()}, commit)
+		}
 		if d.group().isVoter() || d.group().LastIndex() <= b.group().LastIndex() || !b.group().fellow(r).Voter {
 			c.Fatal("the scene is not set")
 		}

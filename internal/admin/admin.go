@@ -19,8 +19,11 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/admin/ask"
+	"github.com/drover-mq/drover/internal/admin/console"
+	"github.com/drover-mq/drover/internal/admin/rabbit"
 	"github.com/drover-mq/drover/internal/admin/web"
 	"github.com/drover-mq/drover/internal/auth"
+	"github.com/drover-mq/drover/internal/broker"
 	"github.com/drover-mq/drover/internal/loop"
 )
 
@@ -32,6 +35,8 @@ type Options struct {
 	// Feed is the node's *feed.Client.
 	Feed  ask.Feed
 	Local Local
+	// Broker deletes and purges queues for /api/. Without it those two are refused.
+	Broker *broker.Broker
 	// Verifier should be the gateway's, so that they share one bound on the
 	// cores that hashing may take. Nil makes a new one.
 	Verifier *auth.Verifier
@@ -63,6 +68,13 @@ func New(opts Options) http.Handler {
 	for _, route := range slices.Concat(s.v1(), profiles()) {
 		mux.Handle(route.Pattern, gate.Require(route.Role, route.Handler))
 	}
+	mux.Handle("/api/", (&rabbit.API{
+		Node: opts.Name, Version: Version(), Metadata: s.metadata, Connections: opts.Local.Connections,
+		Queues: ask.Broker{Loop: opts.Loop, Broker: opts.Broker},
+	}).Handler(gate))
+	pages := gate.Require(auth.Monitoring, console.Handler())
+	mux.Handle("GET /{$}", pages)
+	mux.Handle("GET /console/", pages)
 	return protect(mux)
 }
 

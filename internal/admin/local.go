@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/drover-mq/drover/internal/gateway"
 	"github.com/drover-mq/drover/internal/ident"
 )
 
@@ -56,13 +57,7 @@ type Event struct {
 }
 
 // Connection is an AMQP client.
-type Connection struct {
-	Name, User, VHost string
-	PeerAddr          string // host:port
-	TLS               bool
-	Channels          int
-	ConnectedAt       time.Time
-}
+type Connection = gateway.Connection
 
 // Measurement is the present value of one metric.
 type Measurement struct {

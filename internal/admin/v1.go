@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	_ "embed"
 	"errors"
 	"net"
 	"net/http"
@@ -25,6 +26,7 @@ func (s *server) v1() []web.Route {
 		web.Get("/v1/replicas", s.replicas),
 		web.Get("/v1/explain", s.explain),
 		web.Get("/v1/audit", s.audit),
+		{Pattern: "GET /v1/openapi.yaml", Role: auth.Monitoring, Handler: http.HandlerFunc(serveOpenAPI)},
 		// These two change nothing, but take the same body as the commands.
 		{Pattern: "POST /v1/drain/preview", Role: auth.Monitoring, Handler: web.Func(s.preview)},
 		{Pattern: "POST /v1/safe-to-stop", Role: auth.Monitoring, Handler: web.Func(s.safeToStop)},
@@ -45,6 +47,14 @@ func (s *server) v1() []web.Route {
 		})),
 		web.Admin("POST /v1/moves", s.moves),
 	}
+}
+
+//go:embed openapi.yaml
+var openAPI []byte
+
+func serveOpenAPI(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "application/yaml")
+	_, _ = w.Write(openAPI)
 }
 
 func (s *server) status(r *http.Request) (any, error) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -23,7 +24,7 @@ type view interface {
 
 func newView(w io.Writer) view {
 	if f, ok := w.(*os.File); ok && term.IsTerminal(int(f.Fd())) && os.Getenv("TERM") != "dumb" {
-		return newLiveView(w)
+		return newLiveView(f)
 	}
 	return &plainView{w: w}
 }
@@ -76,33 +77,71 @@ func (v *plainView) print(p *progress) {
 
 // liveView is for terminals: a bar, with the figures and notes redrawn under it.
 type liveView struct {
-	screen *mpb.Progress
-	bar    *mpb.Bar
-	text   atomic.Pointer[[]string] // mpb draws on its own goroutine
+	terminal *os.File
+	screen   *mpb.Progress
+	bar      *mpb.Bar
+	rows     []*textRow
 }
 
-const (
-	liveRowsMax = 20
-	// barSteps stands in for the number of copies, which can grow during a drain.
-	barSteps = 1000
-)
+// textRow is a line of text dressed as a bar, since only bars can come and go.
+type textRow struct {
+	bar  *mpb.Bar
+	text atomic.Pointer[string] // mpb draws on its own goroutine
+}
 
-func newLiveView(w io.Writer, opts ...mpb.ContainerOption) *liveView {
-	v := &liveView{screen: mpb.New(append(opts, mpb.WithOutput(w), mpb.WithRefreshRate(pollEvery))...)}
-	v.text.Store(new([]string))
-	rows := make([]mpb.BarFiller, liveRowsMax)
-	for i := range rows {
-		rows[i] = mpb.BarFillerFunc(func(w io.Writer, s decor.Statistics) (err error) {
-			if lines := wrap(*v.text.Load(), s.AvailableWidth-1); i < len(lines) {
-				_, err = fmt.Fprintln(w, lines[i])
-			}
-			return err
-		})
-	}
+func (r *textRow) Fill(w io.Writer, _ decor.Statistics) error {
+	_, err := io.WriteString(w, *r.text.Load())
+	return err
+}
+
+// barSteps stands in for the number of copies, which can grow during a drain.
+const barSteps = 1000
+
+func newLiveView(terminal *os.File) *liveView {
+	v := &liveView{terminal: terminal, screen: mpb.New(mpb.WithOutput(terminal), mpb.WithRefreshRate(pollEvery))}
 	v.bar = v.screen.New(barSteps, mpb.BarStyle().Lbound("").Filler("█").Tip("█").Padding("░").Rbound(""),
-		mpb.BarWidth(50), mpb.BarBtmExtender(rows...),
-		mpb.AppendDecorators(decor.Percentage(decor.WCSyncSpace), decor.Elapsed(decor.ET_STYLE_GO, decor.WCSyncSpace)))
+		mpb.BarWidth(50), mpb.BarFillerTrim(),
+		mpb.AppendDecorators(decor.Percentage(decor.WC{W: 6}), decor.Elapsed(decor.ET_STYLE_GO, decor.WC{W: 8})))
 	return v
+}
+
+func (v *liveView) update(p *progress) {
+	width, height, _ := term.GetSize(int(v.terminal.Fd()))
+	lines := wrap(append([]string{p.summary()}, p.notes()...), cmp.Or(width, 80)-1)
+	lines = lines[:min(len(lines), max(cmp.Or(height, 24)-3, 1))]
+	for i, line := range lines {
+		if i < len(v.rows) {
+			v.rows[i].text.Store(&line)
+			continue
+		}
+		row := new(textRow)
+		row.text.Store(&line)
+		var err error
+		if row.bar, err = v.screen.Add(0, row, mpb.BarFillerTrim()); err != nil {
+			return // The terminal has gone.
+		}
+		v.rows = append(v.rows, row)
+	}
+	for _, row := range v.rows[len(lines):] {
+		row.bar.Abort(true)
+	}
+	v.rows = v.rows[:len(lines)]
+	if p.total > 0 { // The last step is kept for "drained", which comes after the last copy.
+		v.bar.SetCurrent(min(int64(p.total-p.left)*barSteps/int64(p.total), barSteps-1))
+	}
+}
+
+func (v *liveView) close(p *progress) {
+	v.update(p)
+	if p.done() {
+		v.bar.SetCurrent(barSteps)
+	} else {
+		v.bar.Abort(false)
+	}
+	for _, row := range v.rows {
+		row.bar.Abort(false)
+	}
+	v.screen.Wait()
 }
 
 // wrap breaks long lines, since a row that the terminal wrapped could not be redrawn.
@@ -119,21 +158,4 @@ func wrap(lines []string, width int) (rows []string) {
 		rows = append(rows, line)
 	}
 	return rows
-}
-
-func (v *liveView) update(p *progress) {
-	v.text.Store(new(append([]string{p.summary()}, p.notes()...)))
-	if p.total > 0 { // The last step is kept for "drained", which comes after the last copy.
-		v.bar.SetCurrent(min(int64((p.total-p.left)*barSteps/p.total), barSteps-1))
-	}
-}
-
-func (v *liveView) close(p *progress) {
-	v.update(p)
-	if p.done() {
-		v.bar.SetCurrent(barSteps)
-	} else {
-		v.bar.Abort(false)
-	}
-	v.screen.Wait()
 }

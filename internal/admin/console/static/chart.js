@@ -1,0 +1,38 @@
+// A line over time.
+
+import { duration } from "./common.js";
+
+const SPAN_MIN_MS = 20_000;
+const LEFT = 48, BOTTOM = 20, TOP = 6;
+
+function svg(tag, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+/** Rounds up to a number whose half is round too. */
+function ceiling(value) {
+  const unit = 10 ** Math.floor(Math.log10(Math.max(value, 2)));
+  return [2, 4, 6, 8, 10].map((n) => n * unit).find((top) => top >= value);
+}
+
+export function drawChart(parent, samples, valueOf, tone, format) {
+  const width = parent.clientWidth, height = parent.clientHeight, floor = height - BOTTOM;
+  const now = samples.at(-1).at;
+  const span = Math.max(SPAN_MIN_MS, now - samples[0].at);
+  const top = ceiling(Math.max(...samples.map(valueOf)));
+  const x = (at) => width - ((now - at) / span) * (width - LEFT);
+  const y = (value) => floor - (value / top) * (floor - TOP);
+  const points = samples.map((s) => `${x(s.at).toFixed(1)},${y(valueOf(s)).toFixed(1)}`).join(" ");
+  parent.replaceChildren(svg("svg", { width, height, class: tone, role: "img", "aria-label": `Now ${format(valueOf(samples.at(-1)))}` },
+    ...[0, top / 2, top].flatMap((value) => [
+      svg("line", { x1: LEFT, x2: width, y1: y(value), y2: y(value) }),
+      svg("text", { x: LEFT - 8, y: y(value) + 4, "text-anchor": "end" }, format(value)),
+    ]),
+    svg("text", { x: LEFT, y: height - 2 }, `${duration(span / 1000)} ago`),
+    svg("text", { x: width, y: height - 2, "text-anchor": "end" }, "now"),
+    svg("polygon", { class: "area", points: `${x(samples[0].at)},${floor} ${points} ${width},${floor}` }),
+    svg("polyline", { class: "trace", points })));
+}

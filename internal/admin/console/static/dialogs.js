@@ -1,0 +1,91 @@
+// What opens over the page: a drain's preview, a queue's explanation, a confirmation.
+
+import { $, api, byRack, count, h, number, size, sum, table } from "./common.js";
+
+const dialog = $("dialog");
+let opened = 0; // numbers the dialogs, so that a slow answer cannot fill a later one
+
+function open(title, body, ...buttons) {
+  opened++;
+  dialog.replaceChildren(h("h2", title), ...body.flat().filter(Boolean),
+    h("div.actions", h("button", { onclick: () => dialog.close() }, buttons.length ? "Cancel" : "Close"), buttons));
+  if (!dialog.open) dialog.showModal();
+}
+
+/** Opens a dialog at once, and lets fill redraw it when the answer has come. */
+async function openFor(title, request, fill) {
+  open(title, [h("p.quiet", "Asking the cluster…")]);
+  const mine = opened, current = () => dialog.open && opened === mine;
+  try {
+    const doc = await request;
+    if (current()) fill(doc);
+  } catch (error) {
+    if (current()) open(title, [h("p.notice.bad", error.message)]);
+  }
+}
+
+/** Sends a command, after asking the question if there is one. A refusal is always shown. */
+export async function command(path, body, question) {
+  if (question) return open(question, [], h("button.primary", { onclick: () => command(path, body) }, "Yes"));
+  dialog.close();
+  await api(path, body).catch((error) => open("That did not work", [h("p.notice.bad", error.message)]));
+}
+
+export function previewDrain(selection) {
+  const title = selection.rack ? `Drain rack ${selection.rack}` : `Drain ${count(selection.nodes.length, "node")}`;
+  openFor(title, api("v1/drain/preview", selection), (preview) => {
+    const word = selection.rack ?? "drain";
+    // It drains the nodes that were shown, not whatever the rack holds by the time of the click.
+    const go = h("button.primary.admin", { disabled: true, onclick: () => command("v1/drain", { nodes: preview.draining }) }, "Start the drain");
+    const typed = h("input", { type: "text", autocomplete: "off", oninput: () => (go.disabled = typed.value !== word) });
+    open(title, [
+      h("p", `Retiring ${preview.draining.join(", ")} would move `,
+        h("b", count(preview.copies, "copy", "copies")), ` of ${count(preview.queues, "queue")}, `, h("b", size(preview.bytes)), " in all."),
+      balance(preview.nodes),
+      preview.blockers.length ? preview.blockers.map(blocker) : h("p.notice.good", "Nothing would block it."),
+      h("label.admin", "To confirm, type ", h("b", word), " here: ", typed),
+    ], go);
+    typed.focus();
+  });
+}
+
+function balance(nodes) {
+  const range = (counts) => [...new Set([Math.min(...counts), Math.max(...counts)])].map(number).join(" to ");
+  return table(["Rack", "#Nodes", "#Copies now", "#Copies after", "#On each node after"], byRack(nodes).map(([rack, members]) => [
+    rack, number(members.length), number(sum(members, (n) => n.copies_before)), number(sum(members, (n) => n.copies_after)),
+    range(members.map((n) => n.copies_after)),
+  ]));
+}
+
+export function blocker(b) {
+  const where = b.nodes.length && !b.reason.includes(b.nodes[0]) ? ` (${b.nodes.join(", ")})` : "";
+  const rest = b.count - b.queues.length;
+  return h("div.notice.bad",
+    h("h3", `${count(b.count, "queue")}: ${b.reason}${where}`),
+    h("p", b.remedy),
+    h("p.names.quiet", b.queues.map(queueLink), rest > 0 && h("span", `and ${number(rest)} more`)));
+}
+
+/** The metadata group, which has no vhost, cannot be explained. */
+export function queueLink({ vhost, name }) {
+  return vhost ? h("button.link", { title: `In vhost ${vhost}`, onclick: () => explain(vhost, name) }, name) : h("span", name);
+}
+
+/** Shows a queue's nodes, marking those that are leaving and those that are still to vote. */
+export function members(q) {
+  return [...new Set([...q.voters, ...q.learners, ...q.desired])].map((node) => {
+    const [tone, title] = !q.desired.includes(node) ? ["draining", "leaving"] : q.voters.includes(node) ? ["", "voter"] : ["gaining", "joining"];
+    return h(`span.member.${tone}.${node === q.leader ? "leader" : ""}`, { title }, node);
+  });
+}
+
+function explain(vhost, name) {
+  openFor(name, api(`v1/explain?${new URLSearchParams({ vhost, queue: name })}`), ({ queue, copies, next, recent }) => open(name, [
+    h("p", h(`span.pill.${queue.state}`, queue.state), " ", members(queue), " ", queue.reason),
+    next && h("p", h("b", "Next: "), next),
+    table(["Node", "Rack", "Role", "Desired", "#Term", "#Last entry", "#Lag"], copies.map((c) => [
+      c.node, c.rack, c.role, c.desired ? "yes" : "no", ...(c.answered ? [c.term, c.last_index, c.lag].map(number) : ["", "", "no answer"]),
+    ])),
+    recent.length > 0 && table(["Recently", ""], recent.map((e) => [new Date(e.time).toLocaleTimeString(), e.text])),
+  ]));
+}

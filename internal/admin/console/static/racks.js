@@ -1,0 +1,94 @@
+// Racks, their nodes, and what an operator can do to them.
+
+import { $, byRack, count, h, number, show, size, sum } from "./common.js";
+import { command, previewDrain } from "./dialogs.js";
+import { flow } from "./flow.js";
+
+const DENSE_NODES = 120;
+
+// Tiles last from one status to the next, so that their bars can slide.
+let tiles = new Map();
+let rackViews = new Map();
+let layout = "";
+let latest = null;
+const selected = new Set();
+
+/** A dead node's own count is out of date, so the metadata's stands in for it. */
+const held = (node) => (node.live ? node.copies : node.desired + node.leaving);
+
+export function drawRacks(status) {
+  const before = new Map(latest?.nodes.map((n) => [n.name, held(n)]));
+  latest = status;
+  const racks = byRack(status.nodes);
+  build(racks);
+  const most = Math.max(1, ...status.nodes.map((n) => Math.max(held(n), n.desired)));
+  for (const [rack, nodes] of racks) {
+    drawRack(rack, nodes);
+    for (const node of nodes) drawNode(node, most);
+  }
+  drawSelection();
+  const change = (n) => ({ tile: tiles.get(n.name), copies: held(n) - (before.get(n.name) ?? held(n)) });
+  if (!status.converged) flow(status.nodes.map(change));
+}
+
+function build(racks) {
+  const shape = JSON.stringify(racks.map(([rack, nodes]) => [rack, nodes.map((n) => n.name)]));
+  if (shape === layout) return;
+  layout = shape;
+  tiles = new Map(latest.nodes.map((n) => [n.name, h("button", { onclick: () => toggle(n.name) })]));
+  rackViews = new Map(racks.map(([rack, nodes]) => [rack, h("div", h("div.title"), h("div.nodes", nodes.map((n) => tiles.get(n.name))))]));
+  for (const name of selected) if (!tiles.has(name)) selected.delete(name);
+  $("racks").classList.toggle("dense", tiles.size > DENSE_NODES);
+  $("racks").replaceChildren(...rackViews.values());
+}
+
+function drawRack(rack, nodes) {
+  const view = rackViews.get(rack);
+  const retired = nodes.every((n) => n.state !== "active");
+  view.className = `rack ${retired && nodes.some((n) => n.state === "draining") ? "draining" : ""}`;
+  const title = view.firstChild;
+  if (!title.firstChild) title.append(h("h3", rack), h("span.quiet.gap"), h("span"));
+  show(title.children[1], count(sum(nodes, held), "copy", "copies"));
+  show(title.children[2], retired
+    ? h("button.admin", { onclick: () => command("v1/undrain", { rack }, `Take rack ${rack} back? Copies will move onto it again.`) }, "Undrain")
+    : h("button", { onclick: () => previewDrain({ rack }) }, "Drain…"));
+}
+
+function condition(node) {
+  if (node.state === "drained") return "drained";
+  if (!node.live) return "down";
+  if (node.state === "draining") return "draining";
+  if (node.maintenance) return "maintenance";
+  // The metadata group counts as desired on a voter, but is no queue's copy.
+  return !latest.converged && node.desired > node.copies + node.metadata_voter ? "gaining" : "active";
+}
+
+function drawNode(node, most) {
+  const tile = tiles.get(node.name), state = condition(node);
+  const words = [node.metadata_voter && "◆", ["down", "drained", "maintenance"].includes(state) && state, node.full && "disk full"];
+  tile.className = `node ${state}`;
+  tile.style.setProperty("--fill", `${(100 * held(node)) / most}%`);
+  tile.ariaPressed = selected.has(node.name);
+  tile.title = `${node.name}: ${node.live ? "live" : "down"}, ${node.state}\n${count(node.copies, "copy", "copies")}, ` +
+    `${count(node.leaders, "leader")}, ${size(node.bytes)}, ${count(node.clients, "client")}`;
+  if (!tile.firstChild) tile.append(h("b", node.name), h("i"), h("span"));
+  show(tile.children[1], words.filter(Boolean).join(" "));
+  show(tile.children[2], number(held(node)));
+}
+
+function toggle(name) {
+  if (!selected.delete(name)) selected.add(name);
+  drawRacks(latest);
+}
+
+function drawSelection() {
+  const nodes = latest.nodes.filter((n) => selected.has(n.name));
+  const chosen = () => ({ nodes: [...selected] });
+  const action = (label, path, question) => h("button.admin", { onclick: () => command(path, chosen(), `${question} ${[...selected].join(", ")}?`) }, label);
+  show($("selection"),
+    h("span.quiet", nodes.length ? `${count(nodes.length, "node")} selected` : "Select nodes to act on them"),
+    nodes.some((n) => n.state === "active") && h("button", { onclick: () => previewDrain(chosen()) }, "Drain…"),
+    nodes.some((n) => n.state !== "active") && action("Undrain", "v1/undrain", "Take back"),
+    nodes.some((n) => !n.maintenance && n.state === "active") && action("Maintenance", "v1/maintenance/on", "Move leaders and clients off"),
+    nodes.some((n) => n.maintenance) && action("End maintenance", "v1/maintenance/off", "End maintenance of"));
+}

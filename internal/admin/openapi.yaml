@@ -1,0 +1,336 @@
+openapi: 3.1.0
+info:
+  title: Drover
+  version: "1"
+  description: |
+    Any node gives the same answers, except for /v1/replicas. Reading takes the user tag
+    `monitoring` or `administrator`; changing takes `administrator`. Every request is safe
+    to repeat. Lists are never null. Later versions may add keys to documents.
+
+    /healthz, /readyz and /metrics need no login. RabbitMQ's management API is under /api/.
+security: [{login: []}]
+paths:
+  /v1/status:
+    get:
+      operationId: status
+      summary: Nodes, moves under way, and what is blocked and why
+      parameters:
+        - {name: brief, in: query, schema: {type: boolean}, description: "Leave `blocked` empty. For polling: `blockers` says the same in fewer bytes."}
+      responses:
+        "200": {description: The cluster., content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/queues:
+    get:
+      operationId: queues
+      summary: The desired and actual members of queues, in order of name
+      parameters:
+        - {name: vhost, in: query, schema: {type: string}}
+        - {name: search, in: query, schema: {type: string}, description: Part of a name.}
+        - {name: node, in: query, schema: {type: string}, description: Only queues that have or want a copy there.}
+        - {name: troubled, in: query, schema: {type: boolean}, description: "Only queues that are moving, blocked or short of live copies."}
+        - {name: offset, in: query, schema: {type: integer, minimum: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0}, description: "0, the default, is no limit."}
+      responses:
+        "200": {description: The queues., content: {application/json: {schema: {$ref: "#/components/schemas/Queues"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/replicas:
+    get:
+      operationId: replicas
+      summary: The asked node's own inventory of queue copies, never read from the metadata
+      responses:
+        "200": {description: The copies., content: {application/json: {schema: {$ref: "#/components/schemas/Replicas"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/explain:
+    get:
+      operationId: explain
+      summary: What one queue's copies say about themselves
+      parameters:
+        - {name: queue, in: query, required: true, schema: {type: string}}
+        - {name: vhost, in: query, schema: {type: string, default: /}}
+      responses:
+        "200": {description: The explanation., content: {application/json: {schema: {$ref: "#/components/schemas/Explained"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/audit:
+    get:
+      operationId: audit
+      summary: Who asked for the latest changes to nodes and moves, oldest first
+      responses:
+        "200": {description: The record., content: {application/json: {schema: {$ref: "#/components/schemas/Audit"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/openapi.yaml:
+    get:
+      operationId: description
+      summary: This description
+      responses:
+        "200": {description: This description., content: {application/yaml: {}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/drain/preview:
+    post:
+      operationId: previewDrain
+      summary: What a drain would move, the balance afterwards, and what would block it
+      description: Changes nothing, and is open to the tag `monitoring`. It is refused whenever the drain would be.
+      requestBody: {$ref: "#/components/requestBodies/Selection"}
+      responses:
+        "200": {description: The preview., content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/safe-to-stop:
+    post:
+      operationId: safeToStop
+      summary: Whether every queue keeps a majority if these nodes stop now
+      description: Changes and reserves nothing, and is open to the tag `monitoring`.
+      requestBody: {$ref: "#/components/requestBodies/Selection"}
+      responses:
+        "200": {description: "The verdict, safe or not.", content: {application/json: {schema: {$ref: "#/components/schemas/StopVerdict"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/drain:
+    post:
+      operationId: drain
+      summary: Retire nodes, dead or alive
+      description: Answers once the intent is saved. The drain is done when /v1/status shows the nodes as `drained`.
+      requestBody: {$ref: "#/components/requestBodies/Selection"}
+      responses: {"200": {$ref: "#/components/responses/Outcome"}, default: {$ref: "#/components/responses/Refusal"}}
+  /v1/undrain:
+    post:
+      operationId: undrain
+      summary: Cancel a drain, or take drained nodes back
+      requestBody: {$ref: "#/components/requestBodies/Selection"}
+      responses: {"200": {$ref: "#/components/responses/Outcome"}, default: {$ref: "#/components/responses/Refusal"}}
+  /v1/remove:
+    post:
+      operationId: remove
+      summary: Forget drained nodes
+      requestBody: {$ref: "#/components/requestBodies/Selection"}
+      responses: {"200": {$ref: "#/components/responses/Outcome"}, default: {$ref: "#/components/responses/Refusal"}}
+  /v1/maintenance/on:
+    post:
+      operationId: beginMaintenance
+      summary: Hand over leaders and clients, keep the copies, and hold off repair
+      requestBody: {$ref: "#/components/requestBodies/Selection"}
+      responses: {"200": {$ref: "#/components/responses/Outcome"}, default: {$ref: "#/components/responses/Refusal"}}
+  /v1/maintenance/off:
+    post:
+      operationId: endMaintenance
+      summary: Take leaders and clients again
+      requestBody: {$ref: "#/components/requestBodies/Selection"}
+      responses: {"200": {$ref: "#/components/responses/Outcome"}, default: {$ref: "#/components/responses/Refusal"}}
+  /v1/moves:
+    post:
+      operationId: setMoves
+      summary: Pause, resume or limit moves
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/MovesRequest"}}}
+      responses: {"200": {$ref: "#/components/responses/Outcome"}, default: {$ref: "#/components/responses/Refusal"}}
+components:
+  securitySchemes:
+    login: {type: http, scheme: basic}
+  requestBodies:
+    Selection:
+      required: true
+      content: {application/json: {schema: {$ref: "#/components/schemas/Selection"}}}
+  responses:
+    Outcome:
+      description: The command is saved in the metadata.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}
+    Refusal:
+      description: |
+        400 malformed; 401 no valid login; 403 too low a role, or sent by another site; 404 no such node,
+        rack or queue; 409 unsafe or impossible; 413 too large; 503 no cluster or no metadata leader yet,
+        in which case a command may or may not have been applied.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    Names: {type: array, items: {type: string}}
+    BlockedQueues: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Blocked"}}
+    Blockers: {type: array, items: {$ref: "#/components/schemas/Blocker"}, description: "The listed queues grouped by cause, the largest group first."}
+    Error:
+      type: object
+      properties:
+        error: {type: string, description: "A code for programs, such as not_found or unavailable."}
+        reason: {type: string, description: Words for people.}
+    Selection:
+      type: object
+      additionalProperties: false
+      description: The nodes named, and all of the rack. At least one of the two is needed.
+      properties:
+        nodes: {$ref: "#/components/schemas/Names"}
+        rack: {type: string}
+    MovesRequest:
+      type: object
+      additionalProperties: false
+      description: What is left out stays as it is.
+      properties:
+        paused: {type: boolean}
+        bytes_per_second_limit: {type: integer, minimum: 0, description: For each node. 0 is no limit.}
+    Outcome:
+      type: object
+      properties:
+        changed: {type: boolean, description: False if things already were as asked.}
+        nodes: {$ref: "#/components/schemas/Names"}
+    Status:
+      type: object
+      properties:
+        converged: {type: boolean, description: False from the moment an intent is accepted until it is carried out.}
+        metadata_leader: {type: string}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+        moves: {$ref: "#/components/schemas/MoveStatus"}
+        blocked: {$ref: "#/components/schemas/BlockedQueues"}
+        blocked_total: {type: integer}
+        blockers: {$ref: "#/components/schemas/Blockers"}
+        waiting: {$ref: "#/components/schemas/Names", description: Why the cluster has not converged.}
+        repair_held: {type: string, description: "Why dead nodes are not being replaced, if they are not."}
+        queues: {type: integer}
+        totals: {$ref: "#/components/schemas/Totals"}
+        confirm_p99_ms: {type: number, description: On the worst live node.}
+    NodeStatus:
+      type: object
+      properties:
+        name: {type: string}
+        rack: {type: string}
+        live: {type: boolean}
+        state: {type: string, enum: [active, draining, drained]}
+        metadata_voter: {type: boolean}
+        copies: {type: integer, description: As the node last reported.}
+        leaders: {type: integer}
+        bytes: {type: integer}
+        id: {type: string, description: The identity of its disk.}
+        address: {type: string}
+        clients: {type: integer}
+        desired: {type: integer, description: Copies wanted here.}
+        leaving: {type: integer, description: Copies still to move away.}
+        lost: {type: boolean, description: "Dead past the grace period, and being replaced."}
+        maintenance: {type: boolean}
+        full: {type: boolean}
+        confirm_p99_ms: {type: number}
+    MoveStatus:
+      type: object
+      properties:
+        pending: {type: integer}
+        running: {type: integer}
+        bytes_left: {type: integer}
+        total: {type: integer, description: "Since the cluster last converged, finished moves included."}
+        paused: {type: boolean}
+        bytes_per_second_limit: {type: integer}
+    Totals:
+      type: object
+      properties:
+        messages_ready: {type: integer}
+        messages_unacknowledged: {type: integer}
+        consumers: {type: integer}
+        exchanges: {type: integer}
+    Blocked:
+      type: object
+      properties:
+        vhost: {type: string}
+        queue: {type: string, description: "\"(metadata)\", with no vhost, stands for the metadata group."}
+        reason: {type: string}
+        nodes: {$ref: "#/components/schemas/Names"}
+        remedy: {type: string}
+    Blocker:
+      type: object
+      properties:
+        reason: {type: string}
+        remedy: {type: string}
+        nodes: {$ref: "#/components/schemas/Names"}
+        count: {type: integer}
+        queues: {type: array, maxItems: 5, items: {$ref: "#/components/schemas/QueueName"}}
+    QueueName:
+      type: object
+      properties:
+        vhost: {type: string}
+        name: {type: string}
+    Queues:
+      type: object
+      properties:
+        queues: {type: array, items: {$ref: "#/components/schemas/Queue"}}
+        total: {type: integer, description: Matches on all pages.}
+    Queue:
+      type: object
+      properties:
+        vhost: {type: string}
+        name: {type: string}
+        leader: {type: string, description: Empty if there is none.}
+        desired: {$ref: "#/components/schemas/Names"}
+        voters: {$ref: "#/components/schemas/Names"}
+        learners: {$ref: "#/components/schemas/Names"}
+        state: {type: string, enum: [settled, pending, moving, degraded, blocked]}
+        reason: {type: string}
+        bytes: {type: integer}
+        publish_rate: {type: number}
+        deliver_rate: {type: number}
+        messages_ready: {type: integer}
+        messages_unacknowledged: {type: integer}
+        consumers: {type: integer}
+    Replicas:
+      type: object
+      properties:
+        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+    Replica:
+      type: object
+      properties:
+        vhost: {type: string}
+        queue: {type: string}
+        role: {type: string, enum: [leader, follower, learner]}
+        voters: {$ref: "#/components/schemas/Names"}
+        applied: {type: integer}
+        bytes: {type: integer}
+    Explained:
+      type: object
+      properties:
+        queue: {$ref: "#/components/schemas/Queue"}
+        copies: {type: array, items: {$ref: "#/components/schemas/ExplainedCopy"}}
+        next: {type: string, description: "The next step, or why it waits."}
+        recent: {type: array, items: {$ref: "#/components/schemas/ExplainedEvent"}}
+    ExplainedCopy:
+      type: object
+      properties:
+        node: {type: string}
+        rack: {type: string}
+        role: {type: string, enum: [leader, follower, learner, none]}
+        desired: {type: boolean}
+        answered: {type: boolean, description: The numbers mean nothing without it.}
+        term: {type: integer}
+        last_index: {type: integer}
+        lag: {type: integer, description: In log entries.}
+    ExplainedEvent:
+      type: object
+      properties:
+        time: {type: string, format: date-time}
+        text: {type: string}
+    Audit:
+      type: object
+      properties:
+        entries: {type: array, items: {$ref: "#/components/schemas/AuditEntry"}}
+    AuditEntry:
+      type: object
+      properties:
+        time: {type: string, format: date-time}
+        by: {type: string, description: "user@address"}
+        action: {type: string}
+        nodes: {$ref: "#/components/schemas/Names"}
+    Preview:
+      type: object
+      properties:
+        draining: {$ref: "#/components/schemas/Names"}
+        queues: {type: integer}
+        copies: {type: integer}
+        bytes: {type: integer}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodePreview"}}
+        blocked: {$ref: "#/components/schemas/BlockedQueues"}
+        blockers: {$ref: "#/components/schemas/Blockers"}
+    NodePreview:
+      type: object
+      properties:
+        name: {type: string}
+        rack: {type: string}
+        copies_before: {type: integer}
+        copies_after: {type: integer}
+    StopVerdict:
+      type: object
+      properties:
+        safe: {type: boolean}
+        nodes: {$ref: "#/components/schemas/Names"}
+        metadata: {type: boolean, description: The metadata group would lose its majority.}
+        queues: {$ref: "#/components/schemas/BlockedQueues"}
+        queues_total: {type: integer}
+        blockers: {$ref: "#/components/schemas/Blockers"}
+        temporary_queues: {type: integer, description: Unreplicated queues there. They do not affect `safe`.}

@@ -248,10 +248,10 @@ func (c *Consumer) subscription() queue.Command {
 
 // subscribed takes the answer to a Consume or Get.
 func (c *Consumer) subscribed(err error) {
-	switch {
-	case err == nil:
+	switch err {
+	case nil:
 		c.started = true
-	case err == ErrUnavailable && c.session.numbered > 0:
+	case ErrUnavailable:
 		c.Cancel(nil) // The command may yet apply.
 	default:
 		c.stop()

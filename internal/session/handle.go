@@ -22,7 +22,11 @@ func (c *Client) Queue(g ident.Group, hint []ident.Node) *Queue {
 
 func (q *Queue) session() *session {
 	if q.last == nil || q.last.closed {
+		reused := q.last != nil
 		q.last = q.client.session(q.group, q.hint)
+		if reused { // The hint is old, and may name machines that were switched off.
+			q.client.loop.Defer(q.last.locate)
+		}
 	}
 	return q.last
 }

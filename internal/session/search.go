@@ -184,7 +184,13 @@ func (s *session) askAround(now time.Duration, doubt bool) {
 	}
 	s.tries++
 	s.triedAt, s.rumour = now, rumour{}
-	if (s.tries > 1 || len(nodes) == 0) && now >= s.locateAt {
+	if s.tries > 1 || len(nodes) == 0 {
+		s.locate()
+	}
+}
+
+func (s *session) locate() {
+	if now := s.client.loop.Now(); now >= s.locateAt {
 		s.locateAt = now + locatePatience
 		s.client.dir.Locate(s.group, s.relocate)
 	}

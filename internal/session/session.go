@@ -272,7 +272,11 @@ func (s *session) giveUp(now time.Duration) {
 		s.pending.push(p)
 	}
 	for i := range failed {
-		s.answer(&failed[i], now, queue.Result{}, ErrUnavailable)
+		p := &failed[i]
+		if at, ok := s.findConsumer(p.Consumer); ok && p.sends == 0 && !p.lasting {
+			s.consumers[at].stop() // It needs no Cancel, which would wait out the whole outage.
+		}
+		s.answer(p, now, queue.Result{}, ErrUnavailable)
 	}
 }
 

@@ -1,0 +1,169 @@
+package queue
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/drover-mq/drover/internal/ident"
+)
+
+func randomCommand(rnd *rand.Rand, lastDelivery uint64) Command {
+	c := Command{Verb: Verb(rnd.IntN(int(Seal))), Consumer: rnd.Uint64N(4), N: rnd.Uint64N(4), Priority: rnd.Int32N(2), Outcome: Outcome(rnd.IntN(4))}
+	if rnd.IntN(3) == 0 {
+		c.Verb = Publish
+	}
+	switch c.Verb {
+	case Publish:
+		c.Data, c.TTLMillis = make([]byte, 4+rnd.IntN(9)), Limit{rnd.IntN(4) == 0, rnd.Int64N(50)}
+	case Settle:
+		c.Data = AppendDelivery(nil, 0, lastDelivery-rnd.Uint64N(6))
+	case Cancel, Release:
+		c.N = lastDelivery - c.N
+	}
+	return c
+}
+
+func randomOp(rnd *rand.Rand, q *Queue, index uint64) Op {
+	limit := func() Limit { return Limit{rnd.IntN(4) == 0, rnd.Int64N(30)} }
+	op := Op{Kind: Batch, Gateway: ident.Node(rnd.IntN(3)), First: 1}
+	var lastDelivery uint64
+	if s := q.Session(op.Gateway); s != nil {
+		op.Epoch, op.First, op.Heard, lastDelivery = s.Epoch, s.Applied+1, s.Applied, s.lastDelivery
+	}
+	switch rnd.IntN(40) {
+	case 0:
+		op.Kind = Fence
+	case 1:
+		op.Kind, op.First = Bury, q.buried+rnd.Uint64N(9)
+	case 2:
+		op.Epoch.Counter, op.First = op.Epoch.Counter+1, 1
+	case 3:
+		op.Kind, op.Revision, op.Settings = Configure, index, &Settings{
+			MessageTTLMillis: limit(), MaxLength: limit(), MaxBytes: limit(), DeliveryLimit: limit(), Overflow: Overflow(rnd.IntN(2)),
+			DeadLetter: rnd.IntN(2) == 0, SingleActiveConsumer: rnd.IntN(4) == 0, ConsumerTimeout: time.Duration(rnd.IntN(3)) * 20 * time.Millisecond,
+		}
+	}
+	for range 1 + rnd.IntN(4) {
+		c := randomCommand(rnd, lastDelivery)
+		op.Commands = c.Append(op.Commands)
+	}
+	return op
+}
+
+func randomHistory(t testing.TB, seed, entries uint64, each func(q *Queue, entry []byte)) {
+	rnd, q := rand.New(rand.NewPCG(seed, 0)), new(Queue)
+	for index := uint64(1); index <= entries; index++ {
+		entry := EncodeEntry(int64(index), []Op{randomOp(rnd, q, index)})
+		each(q, entry)
+		if err := applyTwice(t, q, index, entry); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestRestoredCopiesAgree(t *testing.T) {
+	for seed := range uint64(30) {
+		randomHistory(t, seed, 500, func(*Queue, []byte) {})
+	}
+}
+
+func FuzzSnapshotAndEntry(f *testing.F) {
+	randomHistory(f, 1, 80, func(q *Queue, entry []byte) {
+		state, _ := q.Snapshot()
+		f.Add(state, entry)
+	})
+	f.Fuzz(func(t *testing.T, state, entry []byte) {
+		if q, err := Restore(state); err == nil && q.Apply(1<<40, EncodeEntry(0, nil)) == nil && !q.Sealed() {
+			_ = applyTwice(t, q, 1<<40+1, entry) // Malformed entries are expected.
+		}
+	})
+}
+
+func publishes(first uint64, count, size int) []byte {
+	op := Op{Kind: Batch, Gateway: 1, First: first}
+	c := Command{Verb: Publish, Data: make([]byte, size), N: uint64(size)}
+	for range count {
+		op.Commands = c.Append(op.Commands)
+	}
+	return EncodeEntry(1, []Op{op})
+}
+
+func backlog(t testing.TB, entries int) *Queue {
+	q := new(Queue)
+	for i := range entries {
+		if err := q.Apply(uint64(i+1), publishes(uint64(100*i+1), 100, 16)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return q
+}
+
+func TestBacklogIsSmallAndInOrder(t *testing.T) {
+	if size := unsafe.Sizeof(Message{}); size > 32 {
+		t.Errorf("a message takes %d bytes", size)
+	}
+	q := backlog(t, 50)
+	if state, live := q.Snapshot(); len(state) > 6*5000 || len(live) != 50 {
+		t.Errorf("5,000 messages take %d bytes of snapshot and %d entries", len(state), len(live))
+	}
+	var last Message
+	for range 5000 {
+		m := q.takeOldest()
+		if comparePlaces(&last, &m) >= 0 {
+			t.Fatalf("%+v follows %+v", m, last)
+		}
+		last = m
+	}
+	if q.fresh.chunks != nil {
+		t.Error("an empty queue keeps its chunks")
+	}
+}
+
+func TestOldDeliveryDoesNotPinLaterOnes(t *testing.T) {
+	var l ledger
+	for n := uint64(1); n <= 10_000; n++ {
+		if l.add(Delivery{Number: n}); n > 1 {
+			l.settle(l.find(n))
+			l.sweep()
+		}
+	}
+	if l.find(1) == nil || cap(l.items) > 16 {
+		t.Errorf("%d deliveries are live in room for %d", l.live, cap(l.items))
+	}
+}
+
+// BenchmarkIdleQueue reports the memory of a copy with a publisher and a consumer.
+func BenchmarkIdleQueue(b *testing.B) {
+	consume := Command{Verb: Consume, Consumer: 1}
+	ack := Command{Verb: Settle, Data: AppendDelivery(nil, 0, 1)}
+	entries := [][]byte{publishes(1, 1, 16), EncodeEntry(1, []Op{{Kind: Batch, Gateway: 2, First: 1, Commands: ack.Append(consume.Append(nil))}})}
+	b.ReportAllocs()
+	var q *Queue
+	for b.Loop() {
+		q = new(Queue)
+		for i, entry := range entries {
+			if err := q.Apply(uint64(i+1), entry); err != nil {
+				b.Fatal(err)
+			}
+		}
+	}
+}
+
+func BenchmarkSnapshot(b *testing.B) {
+	const messages = 1_000_000
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	q := backlog(b, messages/100)
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	var state []byte
+	for b.Loop() {
+		state, _ = q.Snapshot()
+	}
+	b.ReportMetric(float64(len(state))/messages, "snapshot-B/msg")
+	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/messages, "heap-B/msg")
+}

@@ -143,6 +143,7 @@ func (r *reign) applied(nonce uint64, outcomes []meta.Outcome) {
 		r.reassess(r.state.Held(id))
 		r.reassess(r.state.Owned(id))
 	}
+	r.flushNews() // so that a new queue's founders hear of it before its clients do
 	r.committed(nonce, outcomes)
 	r.advance()
 }

@@ -75,7 +75,7 @@ func (r *reign) onReport(n *node, report *meta.Report, syncing bool) {
 		}
 	}
 	// Otherwise an old revision means only that the new one is on its way.
-	if report.Revision < t.record.Revision && (syncing || !known && report.Replica != 0) {
+	if report.Revision < t.record.Revision && (syncing || report.Replica != 0 && (!known || report.Revision == 0)) {
 		r.tellRecord(n.ID, t.record)
 	}
 	r.believe(t, n.ID, report)

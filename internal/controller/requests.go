@@ -79,7 +79,6 @@ func (r *reign) read(q asked) {
 	case protocol.Lease:
 		r.grant(q)
 	case protocol.Status:
-		r.refresh()
 		r.answerOffLoop(q, r.status())
 	case protocol.Queues:
 		r.job(q, func() (func() any, *meta.Error) { return r.listQueues(request.Query) })

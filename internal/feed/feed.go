@@ -45,11 +45,10 @@ type Options struct {
 
 // Local is the node's own inventory of copies.
 type Local interface {
-	// Groups lists the groups that the node has a copy or a record of, in a
-	// repeatable order.
+	// Groups lists the groups that the node has a copy of, in a repeatable order.
 	Groups() []ident.Group
 	Report(ident.Group) (meta.Report, bool)
-	// Vitals is called every second, and must be cheap.
+	// Vitals is called several times a second, and must be cheap.
 	Vitals() meta.Vitals
 	// Placed gives the current record of a group that this node holds, should
 	// hold or is leaving.

@@ -119,7 +119,10 @@ func (c *Client) greetSeeds() {
 
 func (c *Client) onPointer(from ident.Node, p *protocol.Pointer) {
 	c.heardOfCluster = true
-	if p.Term < c.term {
+	if p.Leader == 0 && from == c.leader {
+		c.follow(0, c.term) // it has stepped down
+	}
+	if p.Term < c.term || len(p.Voters) == 0 {
 		return
 	}
 	c.hints = c.hints[:0]
@@ -129,12 +132,9 @@ func (c *Client) onPointer(from ident.Node, p *protocol.Pointer) {
 			c.mesh.Learn(v.Node, v.Addr)
 		}
 	}
-	// A leader's word about itself always counts: it has lost our subscription,
-	// or stepped down. Hearsay counts only if it is news.
-	firstHand := from == p.Leader || from == c.leader
-	if p.Leader == 0 && firstHand {
-		c.follow(0, c.term) // a term that nobody has won proves nothing
-	} else if p.Leader != 0 && (firstHand || p.Leader != c.leader) {
+	// A leader that names itself has no subscription of ours. Hearsay counts only
+	// if it is news, and a term that nobody is known to have won not at all.
+	if p.Leader != 0 && (p.Leader == from || p.Leader != c.leader) {
 		c.follow(p.Leader, p.Term)
 	}
 }
@@ -179,9 +179,7 @@ func (c *Client) onUpdate(from ident.Node, u *protocol.Update) {
 	} else if u.Refresh {
 		c.reportLed()
 	}
-	if c.departing() {
-		c.reportSoon()
-	}
+	c.reportSoon() // the vitals may have changed
 }
 
 func (c *Client) applyGroups(u *protocol.Update) {

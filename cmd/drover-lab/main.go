@@ -9,7 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"runtime/debug"
+	"runtime"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -17,11 +17,14 @@ import (
 	"github.com/drover-mq/drover/internal/lab/report"
 )
 
+const ballastBytesPerCore = 32 << 20
+
 var errViolations = errors.New("a promise was broken")
 
 func main() {
-	// The lab's pauses would be read as the broker's latency, so it spends memory on having few.
-	debug.SetGCPercent(200)
+	// Each collection scans thousands of client stacks, and the delay would be read as the
+	// broker's. A ballast makes them rare while the record is small, and costs little once it is large.
+	defer runtime.KeepAlive(make([]byte, ballastBytesPerCore*min(runtime.NumCPU(), 32)))
 	root := &cobra.Command{
 		Use:           "drover-lab",
 		Short:         "Load, harm and check a Drover cluster from outside",

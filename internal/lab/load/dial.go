@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -67,13 +68,23 @@ type link struct {
 }
 
 func (e *Engine) dial(to *Endpoint, onConfirm func(tag uint64, multiple, ack bool)) (*link, error) {
+	uri, err := amqp.ParseURI(to.URL)
+	if err != nil {
+		return nil, fmt.Errorf("the URL of %s is not an AMQP URL", to.Name) // err would quote the password
+	}
+	// The library would put TLS above socket, which then could not read the confirms.
+	secure := uri.Scheme == "amqps"
+	uri.Scheme = "amqp"
 	l := &link{endpoint: to}
-	conn, err := amqp.DialConfig(to.URL, amqp.Config{
+	conn, err := amqp.DialConfig(uri.String(), amqp.Config{
 		Heartbeat: e.spec.Heartbeat,
 		Dial: func(network, addr string) (net.Conn, error) {
 			conn, err := amqp.DefaultDial(dialTimeout)(network, addr)
 			if err != nil {
 				return nil, err
+			}
+			if secure {
+				conn = tls.Client(conn, &tls.Config{ServerName: uri.Host})
 			}
 			l.socket = newSocket(conn, onConfirm)
 			return l.socket, nil

@@ -31,6 +31,9 @@ func (r *run) profile(ctx context.Context, phase string, length time.Duration) {
 			continue
 		}
 		save := func(kind, query string) error {
+			// The script may pause the node meanwhile.
+			ctx, cancel := context.WithTimeout(ctx, length+5*time.Second)
+			defer cancel()
 			data, err := n.API().Profile(ctx, query)
 			if err != nil {
 				return err
@@ -39,7 +42,11 @@ func (r *run) profile(ctx context.Context, phase string, length time.Duration) {
 		}
 		r.profiling.Go(func() {
 			cpu := fmt.Sprint("profile?seconds=", max(1, int(length.Seconds())))
-			if err := errors.Join(os.MkdirAll(dir, 0o755), save("cpu", cpu), save("heap", "heap")); err != nil {
+			err := errors.Join(os.MkdirAll(dir, 0o755), save("cpu", cpu))
+			if err == nil {
+				err = save("heap", "heap")
+			}
+			if err != nil {
 				r.Logf("no %s profile of %s: %v", phase, n.Name, err)
 			}
 		})

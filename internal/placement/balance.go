@@ -25,9 +25,12 @@ func (n *node) heavy() bool { return n.excess() > max(n.share*heavyAbove, noise)
 // sated reports whether a node that was hungry has had its share.
 func (n *node) sated() bool { return n.excess() > -1 }
 
-// canGive allows a donor to end a little under its share, or the last copies
-// would have to come from wherever they happened to be.
-func (n *node) canGive() bool { return n.open() && n.copies > int(n.share*0.98) && n.copies > 1 }
+// canGive allows a donor to end a little under its share, or a new node would
+// need a link to every node in the cluster. Each gift narrows the gap between
+// the two, so copies cannot go back and forth.
+func (n *node) canGive(to *node) bool {
+	return n.open() && n.copies > max(int(n.share*(1-hungryBelow/2)), 1) && n.excess() > to.excess()+1.01
+}
 
 // balancer moves copies between open nodes. No move makes a node hungry or
 // heavy, so it ends; and it ends only when no hungry or heavy node has a move
@@ -112,7 +115,7 @@ func (b *balancer) takeBack(n index) (moved bool) {
 	for _, i := range b.held[n] {
 		q := &b.queues[i]
 		for _, from := range q.members.all() {
-			if !b.nodes[n].sated() && !q.holders.has(from) && b.nodes[from].canGive() && b.fits(q, from, n) {
+			if !b.nodes[n].sated() && !q.holders.has(from) && b.nodes[from].canGive(&b.nodes[n]) && b.fits(q, from, n) {
 				b.move(i, from, n)
 				moved = true
 				break
@@ -132,7 +135,7 @@ func (b *balancer) takeTurn(to index) (moved bool) {
 		if b.links != nil {
 			donors = b.links.peers[to]
 		}
-		switch from := b.heaviest(donors, tried); {
+		switch from := b.heaviest(donors, tried, to); {
 		case from != none && b.takeOne(from, to, true):
 			moved = true
 		case from != none:
@@ -149,7 +152,7 @@ func (b *balancer) takeTurn(to index) (moved bool) {
 func (b *balancer) takeAnywhere(to index) bool {
 	tried := make([]bool, len(b.nodes))
 	for {
-		from := b.heaviest(b.open, tried)
+		from := b.heaviest(b.open, tried, to)
 		if from == none {
 			return false
 		}
@@ -160,10 +163,10 @@ func (b *balancer) takeAnywhere(to index) bool {
 	}
 }
 
-func (b *balancer) heaviest(nodes []index, except []bool) index {
+func (b *balancer) heaviest(nodes []index, except []bool, to index) index {
 	best, most := none, math.Inf(-1)
 	for _, i := range nodes {
-		if n := &b.nodes[i]; n.excess() > most && !except[i] && n.canGive() {
+		if n := &b.nodes[i]; n.excess() > most && !except[i] && n.canGive(&b.nodes[to]) {
 			best, most = i, n.excess()
 		}
 	}

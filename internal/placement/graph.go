@@ -7,6 +7,13 @@ import (
 
 const defaultNeighbours = 32
 
+// What a new link is worth, as a part of a node's share of copies. No price can
+// put a copy on a full node.
+const (
+	linkWithinBound = 0.2
+	linkOverBound   = 0.6
+)
+
 // graph records which nodes share queues. Departing nodes are left out, since
 // their links are about to go.
 //
@@ -73,8 +80,8 @@ func (g *graph) addOneWay(a, b index, delta int32) {
 	}
 }
 
-// strain prices the links that n would need in order to join others, as the
-// part of a node's share of copies that it is worth being uneven to avoid them.
+// strain prices the links that n would need in order to join others. First
+// links along the ring are free.
 func (g *graph) strain(others *set, n index) (price float64) {
 	for _, m := range others.all() {
 		if !g.covers(m) || g.linked(m, n) {
@@ -84,9 +91,9 @@ func (g *graph) strain(others *set, n index) (price float64) {
 		apart := max(g.place[m]-g.place[n], g.place[n]-g.place[m])
 		switch {
 		case degree >= g.bound:
-			price += 0.12
+			price += linkOverBound
 		case degree >= 2*g.reach() || min(apart, g.size-apart) > g.reach():
-			price += 0.04
+			price += linkWithinBound
 		}
 	}
 	return price

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -33,6 +34,7 @@ const (
 	user         = "lab"
 	seedsMax     = 12
 	nodesPerNet  = 250
+	netsPerBlock = 8
 	formPatience = 5 * time.Minute
 )
 
@@ -78,16 +80,29 @@ func New(config Config) (*Cluster, error) {
 	if cores := runtime.NumCPU(); config.Procs == 0 {
 		config.Procs = min(cores, max(2, 2*cores/config.Nodes))
 	}
-	c := &Cluster{Config: config, Dir: dir, password: rand.Text(), net: [2]int{1 + mathrand.IntN(254), mathrand.IntN(240)}}
+	c := &Cluster{Config: config, Dir: dir, password: rand.Text()}
 	c.network.changed = make(chan struct{})
-	err = errors.Join(
+	err = errors.Join(c.claimAddresses(),
 		os.WriteFile(filepath.Join(dir, "secret"), []byte(rand.Text()+rand.Text()), 0o600),
 		os.WriteFile(filepath.Join(dir, "password"), []byte(c.password), 0o600))
 	if err != nil {
-		os.RemoveAll(dir)
+		c.Close()
 		return nil, err
 	}
 	return c, nil
+}
+
+// claimAddresses draws a block of loopback addresses, and keeps other labs off it by listening there.
+func (c *Cluster) claimAddresses() (err error) {
+	for range 20 {
+		c.net = [2]int{1 + mathrand.IntN(254), netsPerBlock * mathrand.IntN(256/netsPerBlock)}
+		var claim net.Listener
+		if claim, err = net.Listen("tcp", fmt.Sprint(c.ip(0), ":", claimPort)); err == nil {
+			c.network.track(claim, route{})
+			break
+		}
+	}
+	return err
 }
 
 // Form starts the nodes, founds the cluster and waits until every node is ready.

@@ -21,6 +21,7 @@ const (
 	httpPort  = 22672
 	peerPort  = 23672
 	proxyPort = 24672
+	claimPort = 20672
 )
 
 // Node is one name and one data directory, and the process that now serves them.

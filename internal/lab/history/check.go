@@ -151,9 +151,9 @@ func (w *walk) step(d Delivery) {
 	case !d.Redelivered && (m.past || !newHere):
 		w.report(UnflaggedRepeat, "%s, unflagged although it had been delivered before", w.describeDelivery(d))
 	case !d.Redelivered && w.known.beyond(d.Message):
-		w.report(Reordered, "%s, after a later message", w.describeDelivery(d))
+		w.report(Reordered, "%s, after %v", w.describeDelivery(d), passer{w.checker, d})
 	case newHere && !w.Shared && w.own.beyond(d.Message):
-		w.report(Overtaken, "%s, flagged, after a later message that should have waited for it", w.describeDelivery(d))
+		w.report(Overtaken, "%s, flagged, after %v", w.describeDelivery(d), passer{w.checker, d})
 	case newAnywhere && w.sole.beyond(d.Message):
 		w.report(Overtaken, "%s, after an earlier consumer had been led past it", w.describeDelivery(d))
 	}
@@ -164,6 +164,23 @@ func (w *walk) step(d Delivery) {
 		w.sole.add(d.Message)
 		w.trackReturns(d, newHere)
 	}
+}
+
+// passer prints the delivery that got ahead of late. The search is put off until
+// then, because only a queue's first violation of each rule is printed.
+type passer struct {
+	*checker
+	late Delivery
+}
+
+func (p passer) String() string {
+	for _, d := range p.Deliveries {
+		compared := d.Consumer == p.late.Consumer || !p.late.Redelivered && d.At < p.Consumers[p.late.Consumer].Started
+		if compared && p.wasSent(d) && p.precedes(p.late.Message, d.Message) {
+			return fmt.Sprintf("%s; the queue's consumers were %v", p.describeDelivery(d), p.Consumers)
+		}
+	}
+	return "a later message"
 }
 
 // trackReturns checks that a requeued message regains its place. Only the rest

@@ -59,6 +59,8 @@ type Loop struct {
 	// WorkDelay says how long work given to Go takes. The work happens at the
 	// end of that time.
 	WorkDelay func() time.Duration
+	// AfterTurn, if set, may look at what each turn has left behind.
+	AfterTurn func()
 
 	world          *World
 	turn           loop.Turn
@@ -162,6 +164,9 @@ func (l *Loop) takeTurn() {
 	l.timers.Fire(l.world.now)
 	l.turn.Finish()
 	l.inTurn = false
+	if l.AfterTurn != nil {
+		l.AfterTurn()
+	}
 	if due, ok := l.timers.Next(); ok {
 		l.wakeIn(due - l.world.now)
 	}

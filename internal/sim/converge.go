@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/lab/history"
+	"github.com/drover-mq/drover/internal/meta"
+)
+
+// settleLimit is promise 5's.
+const settleLimit = 5 * time.Minute
+
+// settle heals the cluster, and returns how long it takes to come to rest. Then
+// it checks what the clients saw.
+func (c *cluster) settle() time.Duration {
+	start := c.Now()
+	c.heal()
+	c.lookAfter()
+	c.windDown()
+	unrest := func() string {
+		if why := c.unfinished(); why != "" {
+			return why
+		}
+		return c.unrest()
+	}
+	// The cluster's own word is asked for too, and must not come before the truth.
+	var status *meta.Status
+	asking := false
+	atRest := c.within(settleLimit, func() bool {
+		if unrest() != "" {
+			status = nil
+			return false
+		}
+		if !asking {
+			asking = true
+			c.askStatus(func(s *meta.Status) { status, asking = s, false })
+		}
+		return status != nil && status.Converged && status.BlockedTotal == 0
+	})
+	if why := unrest(); !atRest && why != "" {
+		c.failf("not at rest: %s", why)
+	} else if !atRest {
+		c.failf("at rest, but the status is %+v", status)
+	}
+	c.checkHistory()
+	return c.Now() - start
+}
+
+// askStatus gives nil if there is no answer.
+func (c *cluster) askStatus(done func(*meta.Status)) {
+	n := c.any(c.serving)
+	timeout := c.After(15*time.Second, func() { done(nil) })
+	n.loop.Post(func() {
+		n.Feed.Status(func(s *meta.Status, _ error) {
+			if timeout.Pending() {
+				timeout.Stop()
+				done(s)
+			}
+		})
+	})
+}
+
+// unrest says why the cluster is not yet as the metadata wants it, if it is not.
+func (c *cluster) unrest() string {
+	if c.metadata == nil {
+		return "there is no cluster"
+	}
+	for _, n := range c.nodes {
+		if why := c.nodeUnrest(n); why != "" {
+			return n.name + " " + why
+		}
+	}
+	for _, q := range c.metadata.Records() {
+		if why := c.groupUnrest(q); why != "" {
+			return fmt.Sprintf("group %d %s", q.Group, why)
+		}
+	}
+	if found := c.inventory().Check(); len(found) > 0 {
+		return found[0].String()
+	}
+	for _, n := range c.nodes {
+		if !n.scrapped && c.departing(n) && n.disk.Contains([]byte(bodyMark)) {
+			return n.name + " is drained, but has a message on its disk"
+		}
+	}
+	return ""
+}
+
+func (c *cluster) nodeUnrest(n *node) string {
+	m, joined := c.record(n)
+	switch {
+	case m.State == meta.Draining:
+		return "is still draining"
+	case n.scrapped:
+		return ""
+	case !n.running() || !n.Joined() || !joined || m.ID != n.Mesh.Self():
+		return "has not joined"
+	case m.Down || m.Full || m.Maintenance:
+		return fmt.Sprintf("is taken for %+v", m)
+	case n.Groups.Arriving() > 0:
+		return "holds part of a snapshot"
+	}
+	for _, g := range n.Groups.Groups() {
+		q := c.metadata.Record(g.ID())
+		if q == nil || !slices.Contains(q.Desired, m.ID) {
+			return fmt.Sprintf("has a ghost copy of group %d", g.ID())
+		}
+	}
+	return ""
+}
+
+func (c *cluster) groupUnrest(q *meta.Queue) string {
+	leader := c.leader(q.Group)
+	if leader == nil {
+		return "has no leader"
+	}
+	lead := leader.Groups.Group(q.Group)
+	config := lead.Config()
+	working := c.where(func(n *node) bool { return !n.scrapped && !c.departing(n) })
+	want := min(q.Copies, len(working))
+	if q.Group == ident.MetaGroup && want == 4 {
+		want = 3 // A fourth voter would bear no more failures.
+	}
+	switch {
+	case q.Settled != q.Generation || config.Generation != q.Generation:
+		return fmt.Sprintf("has not settled at generation %d", q.Generation)
+	case len(q.Desired) < want || config.Voters() != len(q.Desired) || len(config.Members) != len(q.Desired):
+		return fmt.Sprintf("has %s, and is wanted on %s", c.describe(config), c.names(q.Desired))
+	}
+	for _, m := range config.Members {
+		n := c.disks[m.Node].node
+		if n.scrapped || n.Mesh.Self() != m.Node || c.departing(n) {
+			return "still counts on " + c.name(m.Node)
+		}
+		if g := n.Groups.Group(q.Group); g == nil || g.Replica() != m.Replica || !g.Cleared() || g.Applied() != lead.LastIndex() {
+			return "has not caught up on " + n.name
+		}
+	}
+	return ""
+}
+
+// inventory puts the cluster in the terms of package history.
+func (c *cluster) inventory() *history.Inventory {
+	inv := &history.Inventory{Copies: 3, Racks: map[string]string{}, Gone: map[string]bool{}, Replicas: map[string][]history.Replica{}}
+	for _, q := range c.queues {
+		if !q.transient {
+			inv.Declared = append(inv.Declared, q.Name)
+		}
+	}
+	machines := func(ids []ident.Node) (names []string) {
+		for _, id := range ids {
+			names = append(names, c.disks[id].node.name)
+		}
+		return names
+	}
+	for _, q := range c.metadata.Records()[1:] {
+		inv.Queues = append(inv.Queues, history.Placement{Name: q.Name, Desired: machines(q.Desired), Voters: namesOf(c.voters(q.Group))})
+	}
+	for _, n := range c.nodes {
+		inv.Racks[n.name], inv.Gone[n.name] = n.rack, n.scrapped || c.departing(n)
+		if n.scrapped {
+			continue
+		}
+		inv.Replicas[n.name] = nil
+		for _, r := range n.Steward.Inventory() {
+			inv.Replicas[n.name] = append(inv.Replicas[n.name], history.Replica{Queue: r.Queue, Role: r.Role, Voters: machines(r.Voters)})
+		}
+	}
+	return inv
+}

@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/disk/memdisk"
+	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/member"
+)
+
+// The faults in this file destroy data, so they are the only ones with limits.
+// Those are the limits of the promises, and no tighter than can be helped:
+//
+//   - No group loses a majority of its disks. One disk is damaged at a time.
+//   - A disk that has gone back in time is caught only by a witness that
+//     remembers it further on, and that returns within the witness wait. A
+//     witness that crashes forgets its last second or so.
+const (
+	// witnessMargin is how long after the heal every witness has been heard.
+	witnessMargin = stallMax + 10*time.Second
+	// rememberWithin is how long a healthy witness takes to save what it has seen.
+	rememberWithin = 3 * time.Second
+)
+
+type damage struct {
+	latest *identity
+	// witnessing says that the witnesses have yet to save what they have seen.
+	witnessing bool
+}
+
+// mayForget reports whether a node may crash now.
+func (c *cluster) mayForget() bool { return !c.witnessing }
+
+// awaitWitnesses holds crashes off until every node has been well for a while.
+func (c *cluster) awaitWitnesses() {
+	c.witnessing = true
+	var well time.Duration
+	var look func()
+	look = func() {
+		const period = 100 * time.Millisecond
+		if well += period; c.any(func(n *node) bool { return n.paused || n.stalledUntil > c.Now() }) != nil {
+			well = 0
+		}
+		if c.witnessing = well < rememberWithin; c.witnessing {
+			c.After(period, look)
+		}
+	}
+	look()
+}
+
+// expendable reports whether every group would keep a majority without n's disk.
+func (c *cluster) expendable(n *node) bool {
+	if n.identity == nil || n.scrapped || !n.running() {
+		return false
+	}
+	for _, q := range c.metadata.Records() {
+		config := member.Founding(q.Founders)
+		if a := c.groups[q.Group]; a != nil && len(a.configs) > 0 {
+			config = a.config()
+		}
+		holds := func(d *identity) bool {
+			return d != nil && (slices.Contains(q.Holders(), d.id) || slices.ContainsFunc(config.Members, func(m member.Member) bool { return m.Node == d.id }))
+		}
+		if holds(c.latest) || holds(n.identity) && (config.Voters() < 3 || c.mayShrink(config, q.Desired)) {
+			return false
+		}
+	}
+	return c.latest == nil || c.latest.node.scrapped || c.latest.node.identity != c.latest
+}
+
+// mayShrink reports whether a group may be about to have only two voters. It
+// does that, for one step, when it takes a voter that must leave for dead.
+func (c *cluster) mayShrink(config member.Config, desired []ident.Node) bool {
+	if config.Voters() > 3 || len(config.Members) == 3 {
+		return false
+	}
+	return slices.ContainsFunc(config.Members, func(m member.Member) bool {
+		n := c.disks[m.Node].node
+		well := n.running() && !n.paused && n.stalledUntil < c.Now() && len(c.cuts) == 0 && c.lossPercent == 0 && c.jitter == 0
+		return m.Voter && !slices.Contains(desired, m.Node) && !well
+	})
+}
+
+func (c *cluster) condemn(n *node) {
+	n.identity.damaged, c.latest = true, n.identity
+}
+
+// replaceDisk gives a halted node another disk.
+func (c *cluster) replaceDisk(n *node, d *memdisk.Disk) {
+	c.reap(n)
+	c.condemn(n)
+	n.disk = d
+	d.SetFull(n.full)
+}
+
+func (c *cluster) emptyDisk() bool {
+	n := c.any(c.expendable)
+	if n == nil || !c.crash(n, c.anyStop()) {
+		return false
+	}
+	c.tell("%s gets an empty disk", n.name)
+	c.replaceDisk(n, memdisk.New())
+	n.identity = nil
+	return true
+}
+
+func (c *cluster) scrap() bool {
+	n := c.any(c.expendable)
+	if n == nil || c.any(func(n *node) bool { return n.scrapped }) != nil || !c.crash(n, (*cluster).cutPower) {
+		return false
+	}
+	c.tell("%s will never return", n.name)
+	c.condemn(n)
+	n.scrapped = true
+	return true
+}
+
+// mayRewind reports whether a disk would be caught if it lost what it has
+// written since a time.
+func (c *cluster) mayRewind(since time.Duration) bool {
+	return c.shape.config.WitnessWait > c.shape.storm && !c.healed && !c.witnessing && c.lastHalt < since &&
+		c.any(func(n *node) bool { return n.full || n.scrapped || n.running() && n.Mesh.Resting(n.Mesh.Self()) }) == nil
+}
+
+// oldDisk copies the disk of a running node, and later restarts it on the copy.
+func (c *cluster) oldDisk() bool {
+	n := c.any((*node).running)
+	if n == nil {
+		return false
+	}
+	old, id, copied := n.disk.Clone(), n.identity, c.Now()
+	if c.oneIn(2) {
+		old.Crash(c.rand) // as a snapshot of the block device would be
+	}
+	c.After(c.between(0, pick(c, 100*time.Millisecond, 4*time.Second)), func() {
+		if n.identity == id && c.mayRewind(copied) && c.expendable(n) && c.crash(n, c.anyStop()) {
+			c.tell("%s gets its disk of %v", n.name, copied)
+			c.counts["fault: old disk"]++
+			c.replaceDisk(n, old)
+			c.awaitWitnesses()
+		}
+	})
+	return false
+}
+
+// corrupt flips a bit. In the last batch of a log that is as a torn write, and
+// so as a slightly old disk.
+func (c *cluster) corrupt() bool {
+	n := c.any(c.expendable)
+	if n == nil || !c.mayRewind(c.Now()-stallMax) {
+		return false
+	}
+	c.tell("a bit flips in %s on %s", n.disk.Corrupt(c.rand), n.name)
+	c.condemn(n)
+	if c.oneIn(2) {
+		c.crash(n, c.anyStop())
+	}
+	c.awaitWitnesses()
+	return true
+}

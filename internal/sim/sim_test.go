@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	oneSeed   = flag.Int64("seed", -1, "run one seed, and tell its story")
+	seedRange = flag.String("seeds", "0:60", "run the seeds from A up to B, given as A:B")
+)
+
+func TestSeeds(t *testing.T) {
+	if *oneSeed >= 0 {
+		if r := Run(uint64(*oneSeed), os.Stdout); r.Err != nil {
+			t.Fatal(r.Err)
+		}
+		return
+	}
+	var from, to uint64
+	if _, err := fmt.Sscanf(*seedRange, "%d:%d", &from, &to); err != nil {
+		t.Fatalf("-seeds=%s: %v", *seedRange, err)
+	}
+	var seeds []uint64
+	for seed := from; seed < to; seed++ {
+		seeds = append(seeds, seed)
+	}
+	runSeeds(t, seeds)
+}
+
+func TestSeedsThatOnceFailed(t *testing.T) {
+	if *oneSeed >= 0 {
+		t.Skip("one seed was asked for")
+	}
+	runSeeds(t, onceFailed)
+}
+
+// onceFailed are explained in journal/bugs.md.
+var onceFailed = []uint64{}
+
+func runSeeds(t *testing.T, seeds []uint64) {
+	results := make([]Result, len(seeds))
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < int64(len(seeds)); i = next.Add(1) - 1 {
+				results[i] = Run(seeds[i], nil)
+			}
+		})
+	}
+	workers.Wait()
+
+	counts, failed := map[string]int{}, 0
+	var slowest time.Duration
+	for i, r := range results {
+		if r.Err != nil {
+			failed++
+			reason, _, _ := strings.Cut(r.Err.Error(), "\n")
+			t.Errorf("seed %d: %s", seeds[i], reason)
+		}
+		for what, n := range r.Counts {
+			counts[what] += n
+		}
+		slowest = max(slowest, r.Settling)
+	}
+	for _, what := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%10d  %s", counts[what], what)
+	}
+	t.Logf("%d of %d seeds failed; the slowest came to rest %v after its heal", failed, len(seeds), slowest.Round(time.Second))
+}
+
+// The second run tells its story, which must change nothing.
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(10) {
+		var story strings.Builder
+		if first, second := Run(seed, nil), Run(seed, &story); first.Trace != second.Trace {
+			t.Errorf("seed %d sent other frames the second time", seed)
+		}
+	}
+}

@@ -24,8 +24,7 @@
 // # Differences from RabbitMQ
 //
 // A global prefetch count applies to each consumer. A transaction is not atomic
-// across queues, nor across a failure. A dead message whose exchange is missing,
-// or has no route for it, is dropped whatever x-dead-letter-strategy says.
+// across queues, nor across a failure. docs/compatibility.md has the full list.
 package broker
 
 import (

@@ -20,18 +20,19 @@ const trailHeader = "x-drover-trail"
 
 // DeadLetter republishes a message that has died in q, whose settings are s.
 // It calls done with true when every queue that the message is routed to has
-// saved it, or if there is none, and with false if it must be tried again.
+// saved it, and with false if it must be tried again. If there is no such queue,
+// s.KeepUnroutable decides.
 // Messages of one queue reach each target in the order of the calls.
 func (b *Broker) DeadLetter(q *meta.Queue, s queue.Settings, why queue.Reason, payload []byte, done func(ok bool)) {
 	d := b.deadLetters[q.Group]
 	if d == nil {
-		d = &deadLetterer{group: q.Group, waiting: make(map[uint64]func(bool))}
+		d = &deadLetterer{group: q.Group, waiting: make(map[uint64]func(fate))}
 		d.publisher = publisher{b: b, vhost: q.VHost, client: d}
 		b.deadLetters[q.Group] = d
 	}
 	l := deadLetter(payload, q.Name, s, why, b.loop.Wall())
 	l.tag = d.publisher.lastSeq
-	d.waiting[l.tag] = done
+	d.waiting[l.tag] = func(f fate) { done(f == saved || f == unroutable && !s.KeepUnroutable) }
 	d.publisher.publish(l)
 	d.progressed()
 }
@@ -40,7 +41,7 @@ func (b *Broker) DeadLetter(q *meta.Queue, s queue.Settings, why queue.Reason, p
 type deadLetterer struct {
 	group     ident.Group
 	publisher publisher
-	waiting   map[uint64]func(ok bool)
+	waiting   map[uint64]func(fate)
 }
 
 // refuses lets dead letters into internal exchanges, and takes a missing one as empty.
@@ -49,7 +50,7 @@ func (d *deadLetterer) refuses(string, bool) bool { return false }
 func (d *deadLetterer) answered(l letter, f fate) {
 	done := d.waiting[l.tag]
 	delete(d.waiting, l.tag)
-	done(f != unsaved)
+	done(f)
 }
 
 func (d *deadLetterer) progressed() {

@@ -104,3 +104,29 @@ func TestCeleryDelayedDelivery(t *testing.T) {
 		p, _ = a.mustGet("tasks", true).Message.Properties()
 	}
 }
+
+func TestAtLeastOnceKeepsWhatHasNoRoute(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("early", nil)
+	a.durable("late", nil)
+	a.durable("careless", amqp.Table{"x-message-ttl": 10, "x-dead-letter-exchange": "dlx"})
+	a.durable("careful", amqp.Table{"x-message-ttl": 10, "x-dead-letter-exchange": "dlx", "x-dead-letter-strategy": "at-least-once"})
+	a.ok(a.exchange(ExchangeDeclare{Name: "in", Type: "fanout"}))
+	a.ok(a.bind(Binding{Source: "in", Destination: "careless"}))
+	a.ok(a.bind(Binding{Source: "in", Destination: "careful"}))
+	for _, key := range []string{"late", "early", "late", "early"} {
+		a.send("in", key, key)
+	}
+	r.world.RunFor(time.Minute)
+	a.ok(a.exchange(ExchangeDeclare{Name: "dlx", Type: "direct"}))
+	// Those with a route go once, however often the one before them is retried.
+	for _, name := range []string{"early", "late"} {
+		a.ok(a.bind(Binding{Source: "dlx", Destination: name, Key: name}))
+		r.world.RunFor(time.Minute)
+		r.wantQueue(name, name, name)
+	}
+	if s, _ := r.host.Stats(r.record("careful").Group); s.Dead != 0 {
+		t.Errorf("%+v", s)
+	}
+}

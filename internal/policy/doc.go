@@ -10,6 +10,7 @@
 //	max-length-bytes, consumer-timeout   the smaller
 //	delivery-limit                       the smaller, where a negative one is no limit
 //	dead-letter-exchange, -routing-key   the argument
+//	dead-letter-strategy                 the argument
 //	overflow                             the argument; for a quorum queue, the policy
 //	queue-leader-locator                 the policy (queue-master-locator is its old name)
 //	alternate-exchange                   the argument (which has no "x-")
@@ -20,10 +21,13 @@
 // and has one. Unlike RabbitMQ there is no default delivery limit or consumer
 // timeout.
 //
+// A dead message always stays until the queues that it is routed to have saved
+// it. The strategy at-least-once also keeps one that is routed to none.
+//
 // Ignored, because they tune RabbitMQ's storage or ask for what Drover always
 // does: queue-mode, queue-version, max-in-memory-length, max-in-memory-bytes,
-// dead-letter-strategy (it is always at least once), target-group-size,
-// x-quorum-target-group-size, consumer-disconnected-timeout and the ha-* keys.
+// target-group-size, x-quorum-target-group-size, consumer-disconnected-timeout
+// and the ha-* keys.
 // Also ignored, as in RabbitMQ: any argument that RabbitMQ does not know.
 //
 // Refused, because an application would notice their absence: priorities,

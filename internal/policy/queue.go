@@ -128,6 +128,8 @@ func (s sources) settings(q Queue) queue.Settings {
 	}
 	if out.DeadLetterExchange, out.DeadLetter = s.argumentOrPolicy(deadLetterExchange); out.DeadLetter {
 		out.DeadLetterKey, _ = s.argumentOrPolicy(deadLetterKey)
+		strategy, _ := s.argumentOrPolicy(deadLetterStrategy)
+		out.KeepUnroutable = strategy == "at-least-once"
 	}
 	mode, _ := s.argumentOrPolicy(overflow)
 	if q.Type() == quorum {

@@ -45,6 +45,9 @@ type Settings struct {
 	// name may be empty. An empty DeadLetterKey keeps a message's own key.
 	DeadLetter                        bool
 	DeadLetterExchange, DeadLetterKey string
+	// KeepUnroutable makes a dead message wait until its exchange has a queue
+	// for it. Otherwise having none is the end of it.
+	KeepUnroutable bool
 
 	// DeliveryLimit is how many times a message may be returned and live.
 	DeliveryLimit Limit
@@ -114,7 +117,7 @@ func appendSettings(b []byte, s Settings) []byte {
 	b = wire.Int(wire.Int(b, s.Expires), s.ConsumerTimeout)
 	b = wire.Bool(wire.Bool(b, s.Overflow == RejectPublish), s.DeadLetter)
 	b = wire.Bytes(wire.Bytes(b, s.DeadLetterExchange), s.DeadLetterKey)
-	return wire.Bool(wire.Bool(b, s.SingleActiveConsumer), s.AutoDelete)
+	return wire.Bool(wire.Bool(wire.Bool(b, s.SingleActiveConsumer), s.AutoDelete), s.KeepUnroutable)
 }
 
 func readSettings(r *wire.Reader) (s Settings) {
@@ -124,6 +127,6 @@ func readSettings(r *wire.Reader) (s Settings) {
 		s.Overflow = RejectPublish
 	}
 	s.DeadLetter, s.DeadLetterExchange, s.DeadLetterKey = r.Bool(), r.Text(), r.Text()
-	s.SingleActiveConsumer, s.AutoDelete = r.Bool(), r.Bool()
+	s.SingleActiveConsumer, s.AutoDelete, s.KeepUnroutable = r.Bool(), r.Bool(), r.Bool()
 	return s
 }

@@ -69,7 +69,7 @@ func New(opts Options) http.Handler {
 		mux.Handle(route.Pattern, gate.Require(route.Role, route.Handler))
 	}
 	mux.Handle("/api/", (&rabbit.API{
-		Node: opts.Name, Version: Version(), Metadata: s.metadata, Connections: opts.Local.Connections,
+		Node: opts.Name, Version: Version(), Metadata: s.metadata, Connections: opts.Local,
 		Queues: ask.Broker{Loop: opts.Loop, Broker: opts.Broker},
 	}).Handler(gate))
 	pages := gate.Require(auth.Monitoring, console.Handler())

@@ -19,6 +19,8 @@ type Local interface {
 	Explain(ctx context.Context, g ident.Group, nodes []ident.Node) (Explanation, error)
 	// Connections lists the node's AMQP clients.
 	Connections() []Connection
+	// CloseConnection closes the one with this name, and reports whether there was one.
+	CloseConnection(name, reason string) bool
 	// Measure returns the node's own metrics. Their number must not grow with queues.
 	Measure(ctx context.Context) ([]Measurement, error)
 }

@@ -161,6 +161,7 @@ func (c *conn) logIn(m *amqp.ConnectionStartOk) error {
 		return amqp.Errorf(amqp.AccessRefused, "Login was refused using authentication mechanism %s", m.Mechanism)
 	}
 	c.info.User = name
+	c.info.ClientName, _ = m.ClientProperties["connection_name"].(string)
 	return nil
 }
 

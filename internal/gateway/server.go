@@ -228,6 +228,7 @@ func (s *Server) Close() {
 // Connection describes a client that has logged in.
 type Connection struct {
 	Name, User, VHost string
+	ClientName        string // the connection_name that the client gave, if any
 	PeerAddr          string // host:port
 	TLS               bool
 	Channels          int

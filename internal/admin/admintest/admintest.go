@@ -222,6 +222,8 @@ func (l local) Explain(_ context.Context, _ ident.Group, nodes []ident.Node) (ad
 	return e, nil
 }
 
+func (l local) CloseConnection(name, _ string) bool { return name == l.Connections()[0].Name }
+
 func (local) Connections() []admin.Connection {
 	return []admin.Connection{{Name: "10.0.0.9:4000 -> 10.0.0.1:5672", User: Application, VHost: "/", PeerAddr: "10.0.0.9:4000", Channels: 2}}
 }

@@ -1,6 +1,7 @@
 package rabbit
 
 import (
+	"cmp"
 	"net"
 	"net/http"
 	"strconv"
@@ -24,6 +25,10 @@ func (a *API) clusterRoutes() []web.Route {
 		web.Get("/api/nodes/{name}", a.nodes),
 		web.Get("/api/connections", a.connections),
 		web.Get("/api/vhosts/{vhost}/connections", a.connections),
+		web.Get("/api/connections/{name}", func(r *http.Request) (any, error) {
+			return one(r, "connection", a.clients(""), connectionName)
+		}),
+		web.Admin("DELETE /api/connections/{name}", a.closeConnection),
 	}
 }
 
@@ -89,15 +94,37 @@ type connection struct {
 	SSL         bool   `json:"ssl"`
 	Channels    int    `json:"channels"`
 	ConnectedAt int64  `json:"connected_at"`
+
+	Client clientProperties `json:"client_properties"`
 }
 
-// connections lists only this node's, since no node knows the others'.
-func (a *API) connections(r *http.Request) (any, error) {
-	vhost := part(r, "vhost")
-	open := where(a.Connections(), func(c gateway.Connection) bool { return vhost == "" || c.VHost == vhost })
-	return listing(r, each(open, func(c gateway.Connection) connection {
+type clientProperties struct {
+	Name string `json:"connection_name,omitempty"`
+}
+
+func connectionName(c connection) string { return c.Name }
+
+// clients lists only this node's, since no node knows the others'. An empty vhost is all.
+func (a *API) clients(vhost string) []connection {
+	open := where(a.Connections.Connections(), func(c gateway.Connection) bool { return vhost == "" || c.VHost == vhost })
+	return each(open, func(c gateway.Connection) connection {
 		host, portText, _ := net.SplitHostPort(c.PeerAddr)
 		port, _ := strconv.Atoi(portText)
-		return connection{c.Name, a.Node, c.User, c.VHost, "running", "AMQP 0-9-1", host, port, c.TLS, c.Channels, c.ConnectedAt.UnixMilli()}
-	}), func(c connection) string { return c.Name })
+		return connection{
+			c.Name, a.Node, c.User, c.VHost, "running", "AMQP 0-9-1", host, port, c.TLS, c.Channels,
+			c.ConnectedAt.UnixMilli(), clientProperties{c.ClientName},
+		}
+	})
+}
+
+func (a *API) connections(r *http.Request) (any, error) {
+	return listing(r, a.clients(part(r, "vhost")), connectionName)
+}
+
+func (a *API) closeConnection(r *http.Request) (any, error) {
+	name := part(r, "name")
+	if !a.Connections.CloseConnection(name, cmp.Or(r.Header.Get("X-Reason"), "Closed via management plugin")) {
+		return nil, notFound("connection", name)
+	}
+	return web.Empty(http.StatusNoContent), nil
 }

@@ -3,6 +3,7 @@ package rabbit
 import (
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/drover-mq/drover/internal/admin/web"
@@ -40,11 +41,11 @@ func newDeclaredQueue(q *meta.Queue) declaredQueue {
 	return declaredQueue{q.Name, q.VHost, declarationOf(q).Type(), new(q.Durable), q.AutoDelete, q.Args}
 }
 
-// record treats a type beside the arguments as one among them, so that a stream
+// record treats an unknown type beside the arguments as one among them, so that a stream
 // is refused and does not quietly become a queue.
 func (d declaredQueue) record() *meta.Queue {
 	args := d.Arguments
-	if _, given := args["x-queue-type"]; !given && d.Type != "" && d.Type != "classic" {
+	if _, given := args["x-queue-type"]; !given && !slices.Contains([]string{"", "classic", "quorum"}, d.Type) {
 		args = amqp.Table{"x-queue-type": d.Type}
 		maps.Copy(args, d.Arguments)
 	}
@@ -64,6 +65,7 @@ type queue struct {
 	Messages     int          `json:"messages"`
 	Ready        int          `json:"messages_ready"`
 	Unacked      int          `json:"messages_unacknowledged"`
+	Dead         int          `json:"messages_dlx"`
 	MessageBytes int64        `json:"message_bytes"`
 	Stats        messageStats `json:"message_stats"`
 }
@@ -87,7 +89,7 @@ func newQueue(q meta.QueueStatus) queue {
 	return queue{
 		declaredQueue: newDeclaredQueue(q.Record), Exclusive: q.Record.Exclusive(), Policy: q.Record.Policy,
 		State: state, Node: q.Leader, Leader: q.Leader, Members: web.List(q.Voters),
-		Consumers: s.Consumers, Messages: s.Ready + s.Unacked, Ready: s.Ready, Unacked: s.Unacked, MessageBytes: s.Bytes,
+		Consumers: s.Consumers, Messages: s.Ready + s.Unacked, Ready: s.Ready, Unacked: s.Unacked, Dead: s.Dead, MessageBytes: s.Bytes,
 		Stats: messageStats{s.Published, rate{q.PublishRate}, s.Delivered, rate{q.DeliverRate}},
 	}
 }

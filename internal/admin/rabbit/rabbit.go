@@ -26,7 +26,13 @@ type API struct {
 	Node, Version string
 	Metadata      ask.Metadata
 	Queues        Queues
-	Connections   func() []gateway.Connection
+	Connections   Connections
+}
+
+// Connections are this node's AMQP clients.
+type Connections interface {
+	Connections() []gateway.Connection
+	CloseConnection(name, reason string) bool
 }
 
 // Queues acts on queues' messages.

@@ -35,7 +35,7 @@ func (c *cluster) place(copies int, first ident.Node) set {
 	}
 	q := queue{copies: int32(min(max(copies, 1), maxCopies))}
 	leader, known := c.byID[first]
-	if lightest := c.survey(int(q.copies)); !known || !c.nodes[leader].open() {
+	if lightest := c.survey(); !known || !c.nodes[leader].open() {
 		leader = lightest
 	}
 	for n := leader; n != none; n = c.choose(&q, q.members) {
@@ -53,15 +53,16 @@ func (c *cluster) place(copies int, first ident.Node) set {
 	return q.members
 }
 
-// survey brings shares up to date, and returns the node that should lead next.
-func (c *cluster) survey(copies int) index {
+// survey brings shares up to date, and returns the node that leads least or,
+// among equals, holds least.
+func (c *cluster) survey() index {
 	c.draws++
 	total := 0
 	best, least := none, math.Inf(1)
 	for _, i := range c.open {
 		n := &c.nodes[i]
 		total += n.copies
-		if load := float64(n.leaders*copies + n.copies); load < least {
+		if load := float64(n.leaders)*1e6 + float64(n.copies); load < least {
 			if load += fraction(c.draws<<20 ^ uint64(i)); load < least {
 				best, least = i, load
 			}

@@ -109,13 +109,17 @@ func eachLeadership(w world, visit func(world)) {
 	for _, n := range desired {
 		all.add(n)
 	}
+	patterns := 5
+	if !*deep && len(w.config.Members) > 3 {
+		patterns = 2
+	}
 	for _, leader := range w.config.Members {
 		if !leader.Voter || !w.health(leader).Ready {
 			continue
 		}
 		for i, preferred := range desired {
 			w.leader, w.desired = leader.Replica, slices.Concat(desired[i:], desired[:i])
-			for _, w.mayNotLead = range []nodeSet{0, 1 << leader.Node, 1 << preferred, all, ^nodeSet(0)} {
+			for _, w.mayNotLead = range []nodeSet{0, 1 << leader.Node, 1 << preferred, all, ^nodeSet(0)}[:patterns] {
 				visit(w)
 			}
 		}

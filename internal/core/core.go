@@ -48,6 +48,8 @@ type Config struct {
 	OnStart func()
 	// OnFatal is called on the loop when the node must stop.
 	OnFatal func(error)
+	// Observe, if set, wraps the machine of each copy, for the simulator to watch.
+	Observe func(*multiraft.Group, multiraft.Machine) multiraft.Machine
 	Log     *slog.Logger
 }
 
@@ -146,11 +148,16 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 	return nil
 }
 
-func (c *Core) newMachine(g *multiraft.Group) multiraft.Machine {
+func (c *Core) newMachine(g *multiraft.Group) (m multiraft.Machine) {
 	if g.ID() == ident.MetaGroup {
-		return c.controller.Machine(g)
+		m = c.controller.Machine(g)
+	} else {
+		m = c.Queues.Machine(g)
 	}
-	return c.Queues.Machine(g)
+	if c.config.Observe != nil {
+		m = c.config.Observe(g, m)
+	}
+	return m
 }
 
 func (c *Core) deadLetter(g ident.Group, s queue.Settings, why queue.Reason, payload []byte, done func(ok bool)) {

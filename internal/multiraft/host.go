@@ -198,12 +198,12 @@ func (h *Host) Erase(id ident.Group) {
 		return
 	}
 	g.halt()
-	g.setConfig(member.Config{})
 	g.stream.Erase()
 	delete(h.groups, id)
 	i, _ := slices.BinarySearchFunc(h.sorted, id, byID)
 	h.sorted = slices.Delete(h.sorted, i, i+1)
 	g.machine.Close()
+	g.setConfig(member.Config{})
 }
 
 // EraseIfRemoved erases this node's copy if c, which must be a committed

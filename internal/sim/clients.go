@@ -151,6 +151,10 @@ type held struct {
 func (o *consumer) connect() {
 	c, q := o.c, o.queue
 	c.connect(o.suits, func(k *connection) {
+		if o.stopped {
+			k.abandon()
+			return
+		}
 		s := &subscription{consumer: o, connection: k, index: uint16(len(q.Consumers))}
 		o.connection = k
 		window := o.prefetch

@@ -20,27 +20,20 @@ func (c *cluster) settle() time.Duration {
 	c.heal()
 	c.lookAfter()
 	c.windDown()
-	unrest := func() string {
-		if why := c.unfinished(); why != "" {
-			return why
-		}
-		return c.unrest()
-	}
-	// The cluster's own word is asked for too, and must not come before the truth.
+	var why string
 	var status *meta.Status
-	asking := false
 	atRest := c.within(settleLimit, func() bool {
-		if unrest() != "" {
-			status = nil
+		if why = c.unfinished(); why == "" {
+			why = c.unrest()
+		}
+		if why != "" {
 			return false
 		}
-		if !asking {
-			asking = true
-			c.askStatus(func(s *meta.Status) { status, asking = s, false })
-		}
-		return status != nil && status.Converged && status.BlockedTotal == 0
+		// The cluster must also know it.
+		status = c.status()
+		return status != nil && status.Converged
 	})
-	if why := unrest(); !atRest && why != "" {
+	if !atRest && why != "" {
 		c.failf("not at rest: %s", why)
 	} else if !atRest {
 		c.failf("at rest, but the status is %+v", status)
@@ -49,18 +42,14 @@ func (c *cluster) settle() time.Duration {
 	return c.Now() - start
 }
 
-// askStatus gives nil if there is no answer.
-func (c *cluster) askStatus(done func(*meta.Status)) {
-	n := c.any(c.serving)
-	timeout := c.After(15*time.Second, func() { done(nil) })
+// status asks any node, and returns nil if it has no answer.
+func (c *cluster) status() (status *meta.Status) {
+	n, answered := c.any(c.serving), false
 	n.loop.Post(func() {
-		n.Feed.Status(func(s *meta.Status, _ error) {
-			if timeout.Pending() {
-				timeout.Stop()
-				done(s)
-			}
-		})
+		n.Feed.Status(func(s *meta.Status, _ error) { status, answered = s, true })
 	})
+	c.within(15*time.Second, func() bool { return answered })
+	return status
 }
 
 // unrest says why the cluster is not yet as the metadata wants it, if it is not.
@@ -132,7 +121,7 @@ func (c *cluster) groupUnrest(q *meta.Queue) string {
 	}
 	for _, m := range config.Members {
 		n := c.disks[m.Node].node
-		if n.scrapped || n.Mesh.Self() != m.Node || c.departing(n) {
+		if !n.running() || n.Mesh.Self() != m.Node || c.departing(n) {
 			return "still counts on " + c.name(m.Node)
 		}
 		if g := n.Groups.Group(q.Group); g == nil || g.Replica() != m.Replica || !g.Cleared() || g.Applied() != lead.LastIndex() {

@@ -215,9 +215,10 @@ func (w *watcher) survives(m member.Member, index uint64) bool {
 
 // Close implements multiraft.Machine.
 func (w *watcher) Close() {
+	w.checkConfig()
 	w.erased = true
 	w.c.tell("  group %d: %s erases replica %d", w.group.ID(), w.node.name, w.group.Replica())
-	if !w.c.metadata.Deleted(w.group.ID()) && (len(w.account.configs) == 0 || !w.account.config().Removed(w.group.Replica())) {
+	if !w.c.metadata.Deleted(w.group.ID()) && !w.account.config().Removed(w.group.Replica()) {
 		w.failf("erased without committed proof")
 	}
 	w.Machine.Close()

@@ -17,7 +17,7 @@ func main() {
 	context.AfterFunc(ctx, stop)
 	os.Exit(cli.Program{
 		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, Getenv: os.Getenv,
-		Serve:   func(ctx context.Context, c cli.NodeConfig) error { return node.Serve(ctx, node.Config(c)) },
+		Serve:   node.Serve,
 		Init:    node.Init,
 		Inspect: node.Inspect,
 	}.Run(ctx, os.Args[1:]))

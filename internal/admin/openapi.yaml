@@ -170,6 +170,7 @@ components:
       type: object
       properties:
         converged: {type: boolean, description: False from the moment an intent is accepted until it is carried out.}
+        whole: {type: boolean, description: "Every queue has all its copies, whatever else is still to do."}
         metadata_leader: {type: string}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         moves: {$ref: "#/components/schemas/MoveStatus"}

@@ -12,13 +12,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/drover-mq/drover/internal/admin"
+	"github.com/drover-mq/drover/internal/node"
 )
 
 // The exit codes.
@@ -30,25 +30,14 @@ const (
 	exitTimedOut = 4 // while the work goes on
 )
 
-// NodeConfig is what `drover serve` was told.
-type NodeConfig struct {
-	Name, Rack, DataDir                                   string
-	Secret                                                []byte
-	Join                                                  []string
-	AMQP, AMQPTLS, HTTP, Peer, Advertise, TLSCert, TLSKey string
-	RepairAfter                                           time.Duration
-	Neighbours                                            int
-	Log                                                   *slog.Logger
-}
-
 // Program is the command's view of the world.
 type Program struct {
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer
 	Getenv         func(string) string
 
-	// These are the functions of package node.
-	Serve   func(context.Context, NodeConfig) error
+	// These are the functions of package node, unless a test replaces them.
+	Serve   func(context.Context, node.Config) error
 	Init    func(ctx context.Context, at string, secret []byte, user, password string) (founded bool, err error)
 	Inspect func(dir string) (admin.Replicas, error)
 }

@@ -13,11 +13,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/drover-mq/drover/internal/admin/web"
+	"github.com/drover-mq/drover/internal/node"
 )
 
 func (p Program) serve() *cobra.Command {
 	var (
-		cfg                             NodeConfig
+		cfg                             node.Config
 		secretFile, logLevel, logFormat string
 		stopWithStdin                   bool
 	)
@@ -75,7 +76,7 @@ On SIGTERM or an interrupt it hands over its leaders and clients, then stops.`,
 	return cmd
 }
 
-func checkNodeConfig(cfg NodeConfig) error {
+func checkNodeConfig(cfg node.Config) error {
 	for _, addr := range cfg.Join {
 		if err := checkAddress("--join", addr, "7672"); err != nil {
 			return err

@@ -2,7 +2,7 @@
 
 import { duration } from "./common.js";
 
-const SPAN_MIN_MS = 20_000;
+const SPAN_MIN_MS = 10_000;
 const LEFT = 48, BOTTOM = 20, TOP = 6;
 
 function svg(tag, attributes, ...children) {

@@ -1,6 +1,6 @@
 // What opens over the page: a drain's preview, a queue's explanation, a confirmation.
 
-import { $, api, byRack, count, h, number, size, sum, table } from "./common.js";
+import { $, api, byName, byRack, count, h, number, size, sum, table } from "./common.js";
 
 const dialog = $("dialog");
 let opened = 0; // numbers the dialogs, so that a slow answer cannot fill a later one
@@ -39,7 +39,7 @@ export function previewDrain(selection) {
     const go = h("button.primary.admin", { disabled: true, onclick: () => command("v1/drain", { nodes: preview.draining }) }, "Start the drain");
     const typed = h("input", { type: "text", autocomplete: "off", oninput: () => (go.disabled = typed.value !== word) });
     open(title, [
-      h("p", `Retiring ${preview.draining.join(", ")} would move `,
+      h("p", `Retiring ${preview.draining.toSorted(byName).join(", ")} would move `,
         h("b", count(preview.copies, "copy", "copies")), ` of ${count(preview.queues, "queue")}, `, h("b", size(preview.bytes)), " in all."),
       balance(preview.nodes),
       preview.blockers.length ? preview.blockers.map(blocker) : h("p.notice.good", "Nothing would block it."),

@@ -5,6 +5,7 @@ import { command, previewDrain } from "./dialogs.js";
 import { flow } from "./flow.js";
 
 const DENSE_NODES = 120;
+const FILL_PERCENT_MAX = 74; // leaves room for the number
 
 // Tiles last from one status to the next, so that their bars can slide.
 let tiles = new Map();
@@ -13,21 +14,18 @@ let layout = "";
 let latest = null;
 const selected = new Set();
 
-/** A dead node's own count is out of date, so the metadata's stands in for it. */
-const held = (node) => (node.live ? node.copies : node.desired + node.leaving);
-
 export function drawRacks(status) {
-  const before = new Map(latest?.nodes.map((n) => [n.name, held(n)]));
+  const before = new Map(latest?.nodes.map((n) => [n.name, n.copies]));
   latest = status;
   const racks = byRack(status.nodes);
   build(racks);
-  const most = Math.max(1, ...status.nodes.map((n) => Math.max(held(n), n.desired)));
+  const most = Math.max(1, ...status.nodes.map((n) => Math.max(n.copies, n.desired)));
   for (const [rack, nodes] of racks) {
     drawRack(rack, nodes);
     for (const node of nodes) drawNode(node, most);
   }
   drawSelection();
-  const change = (n) => ({ tile: tiles.get(n.name), copies: held(n) - (before.get(n.name) ?? held(n)) });
+  const change = (n) => ({ tile: tiles.get(n.name), copies: n.copies - (before.get(n.name) ?? n.copies) });
   if (!status.converged) flow(status.nodes.map(change));
 }
 
@@ -48,7 +46,7 @@ function drawRack(rack, nodes) {
   view.className = `rack ${retired && nodes.some((n) => n.state === "draining") ? "draining" : ""}`;
   const title = view.firstChild;
   if (!title.firstChild) title.append(h("h3", rack), h("span.quiet.gap"), h("span"));
-  show(title.children[1], count(sum(nodes, held), "copy", "copies"));
+  show(title.children[1], count(sum(nodes, (n) => n.copies), "copy", "copies"));
   show(title.children[2], retired
     ? h("button.admin", { onclick: () => command("v1/undrain", { rack }, `Take rack ${rack} back? Copies will move onto it again.`) }, "Undrain")
     : h("button", { onclick: () => previewDrain({ rack }) }, "Drain…"));
@@ -59,21 +57,20 @@ function condition(node) {
   if (!node.live) return "down";
   if (node.state === "draining") return "draining";
   if (node.maintenance) return "maintenance";
-  // The metadata group counts as desired on a voter, but is no queue's copy.
-  return !latest.converged && node.desired > node.copies + node.metadata_voter ? "gaining" : "active";
+  return !latest.converged && node.desired > node.copies ? "gaining" : "active";
 }
 
 function drawNode(node, most) {
   const tile = tiles.get(node.name), state = condition(node);
   const words = [node.metadata_voter && "◆", ["down", "drained", "maintenance"].includes(state) && state, node.full && "disk full"];
   tile.className = `node ${state}`;
-  tile.style.setProperty("--fill", `${(100 * held(node)) / most}%`);
+  tile.style.setProperty("--fill", `${(FILL_PERCENT_MAX * node.copies) / most}%`);
   tile.ariaPressed = selected.has(node.name);
   tile.title = `${node.name}: ${node.live ? "live" : "down"}, ${node.state}\n${count(node.copies, "copy", "copies")}, ` +
     `${count(node.leaders, "leader")}, ${size(node.bytes)}, ${count(node.clients, "client")}`;
   if (!tile.firstChild) tile.append(h("b", node.name), h("i"), h("span"));
   show(tile.children[1], words.filter(Boolean).join(" "));
-  show(tile.children[2], number(held(node)));
+  show(tile.children[2], number(node.copies));
 }
 
 function toggle(name) {

@@ -1,0 +1,108 @@
+# Drover as a StatefulSet. deploy/README.md says how to start it, and how to scale it down.
+apiVersion: v1
+kind: Service
+metadata:
+  name: drover-peers
+spec:
+  clusterIP: None
+  # A node is not ready until it has joined, and joins through these names.
+  publishNotReadyAddresses: true
+  selector: {app: drover}
+  ports:
+    - {name: peer, port: 7672}
+    - {name: http, port: 15672}
+---
+# For clients. A node that is drained or in maintenance fails /readyz, and so leaves this service.
+apiVersion: v1
+kind: Service
+metadata:
+  name: drover
+spec:
+  selector: {app: drover}
+  ports:
+    - {name: amqp, port: 5672}
+    - {name: http, port: 15672}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: drover
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: drover}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: drover
+spec:
+  serviceName: drover-peers
+  replicas: 3
+  # After a full stop no node is ready before a majority runs, so they must not wait in line.
+  podManagementPolicy: Parallel
+  # In a rolling update, this lets a restarted node's copies catch up before the next one stops.
+  minReadySeconds: 30
+  selector:
+    matchLabels: {app: drover}
+  template:
+    metadata:
+      labels: {app: drover}
+    spec:
+      terminationGracePeriodSeconds: 60
+      automountServiceAccountToken: false
+      # They would fill the environment with DROVER_* variables of their own.
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 65532
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app: drover}
+      containers:
+        - name: drover
+          image: drover # Replace this with where you pushed deploy/docker/Dockerfile's image.
+          env:
+            - name: DROVER_NAME
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            # Kubernetes 1.35 and later copy this label from the machine to the pod.
+            - name: DROVER_RACK
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
+            - {name: DROVER_ADVERTISE, value: "$(DROVER_NAME).drover-peers:7672"}
+            - {name: DROVER_JOIN, value: "drover-0.drover-peers:7672,drover-1.drover-peers:7672,drover-2.drover-peers:7672"}
+            - {name: DROVER_SECRET_FILE, value: /etc/drover/secret}
+            - {name: DROVER_LOG_FORMAT, value: json}
+            # Moving a volume to another machine can take minutes, and is cheaper than replacing its copies.
+            - {name: DROVER_REPAIR_AFTER, value: 5m}
+          ports:
+            - {name: amqp, containerPort: 5672}
+            - {name: peer, containerPort: 7672}
+            - {name: http, containerPort: 15672}
+          # There is no liveness probe: killing a node that is slow to replay its log only makes it start again.
+          readinessProbe:
+            httpGet: {path: /readyz, port: http}
+            periodSeconds: 2
+          resources:
+            requests: {cpu: "1", memory: 2Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: data, mountPath: /data}
+            - {name: secret, mountPath: /etc/drover, readOnly: true}
+      volumes:
+        - name: secret
+          secret: {secretName: drover, defaultMode: 0440}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 100Gi}

@@ -1,0 +1,34 @@
+#!/bin/sh
+# Shrinks the StatefulSet in drover.yaml to REPLICAS pods without losing a message.
+#
+#   DROVER_URL=http://admin:PASSWORD@127.0.0.1:15672 scale-down.sh REPLICAS
+#
+# The URL must lead to a pod that stays: kubectl port-forward drover-0 15672.
+# If it stops at any step, run it again.
+set -eu
+
+replicas=${1:?usage: scale-down.sh REPLICAS}
+case $replicas in
+'' | *[!0-9]* | 0*) echo "REPLICAS must be a number from 1 up" >&2; exit 2 ;;
+esac
+
+# Ask Drover and not Kubernetes who is surplus, so that a second run finds what a first one left.
+status=$(drover status --json)
+leaving=$(printf '%s' "$status" | jq -r --argjson keep "$replicas" \
+	'.nodes[].name | select(test("^drover-[0-9]+$") and (ltrimstr("drover-") | tonumber) >= $keep)')
+if [ -z "$leaving" ]; then
+	echo "The cluster has no node beyond the first $replicas."
+	exit 0
+fi
+
+# shellcheck disable=SC2086 # $leaving is a list of names.
+{
+	drover drain $leaving
+	kubectl scale statefulset drover --replicas "$replicas"
+	for node in $leaving; do
+		kubectl wait --for=delete "pod/$node" --timeout 5m
+		# A pod that came back to this volume would come back as a removed node.
+		kubectl delete pvc "data-$node" --ignore-not-found
+	done
+	drover remove $leaving
+}

@@ -36,6 +36,10 @@ the paused nodes, and nothing else. Against one RabbitMQ 3.10.8 node, with compe
 `basic.get` and fan-out, it reported only `misplaced`, on the four queues where a `basic.get` follows a
 requeue at once. We did not look into why; RabbitMQ does not promise that order.
 
+On Drover's first running build, 6 of 14 chaos runs reported `reordered`, always on a queue with competing
+consumers. In the cases examined, a competitor had reconnected at about that moment. So it seems that messages
+assigned to a consumer that closed before it was handed them came back unflagged, behind their successors.
+
 ## The generator's own cost
 
 Against the throwaway broker, on a 32-core machine that others were keeping busy (load average 20 to 55):

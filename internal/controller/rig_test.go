@@ -151,7 +151,8 @@ func (r *rig) handOut(g *group) {
 }
 
 func (r *rig) step() {
-	r.world.After(50*time.Millisecond, r.step)
+	// A step visits every group, so the benchmark takes fewer of them.
+	r.world.After(max(50*time.Millisecond, time.Duration(len(r.byNum))*4*time.Microsecond), r.step)
 	for _, id := range slices.Sorted(maps.Keys(r.byNum)) {
 		g := r.byNum[id]
 		r.elect(g)

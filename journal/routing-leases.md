@@ -1,0 +1,53 @@
+# Routing under a lease
+
+## The problem
+
+A gateway routes from its own copy of an exchange's bindings. If a client binds a queue, is answered, and then
+publishes through another node whose copy is old, the message reaches no queue and is still confirmed. Nothing later
+can notice.
+
+Old knowledge of a *queue* is harmless, because a deleted queue is sealed in its own log and refuses the publish. So
+queue records are cached with no lease at all, and keep working while the metadata has no majority. Only exchanges need
+more.
+
+## Options
+
+Compared by reasoning; only the last was built.
+
+| option | why not |
+|---|---|
+| ask the metadata for each publish | a round trip and a commit for each message |
+| push to every node, and do not wait | the lost message above |
+| push to every node, and wait for all | one dead node stops every bind, and every node holds every binding |
+| revoke the lease on each change, and fetch again | binding 12,000 queues one by one would send 72 million bindings to each holder |
+| **a lease, kept current by deltas** | |
+
+## How it works
+
+- A lease lasts 5 s from when the gateway **asked**, on its own clock. The leader honours it for 5.25 s from when it
+  granted. Only the clocks' rates matter.
+- A grant is made behind a barrier entry. So the granter still led after the gateway started its clock, and a later
+  leader that waits one lease has outlasted it.
+- A lease in use is renewed after 1.25 s, which leaves time for an election. An unused one lapses, and costs nothing.
+- Each exchange has a version that is in the log. A renewal at the current version carries no bindings, also across a
+  change of leader.
+- A change goes to the holders as "from version, to version". A holder that missed one drops its copy. Either way it
+  acknowledges, which promises never to use an older version, not even from a grant that is still on its way.
+- The bind is answered when every holder has acknowledged or expired. A repeated bind changes nothing but waits too,
+  since the first may still be waiting.
+- A new leader holds back binds, unbinds and exchange deletions for one lease, and the deletion of a queue only if it
+  had bindings. One bit in the log says whether any lease was ever granted, so a cluster that uses only the default
+  exchange never waits.
+
+## The price
+
+A bind waits up to 5.25 s if a node that used that exchange has just died, or after a change of metadata leader. Without
+a metadata majority, publishes through exchanges are refused after at most 5 s. The absence of an exchange is not
+leased, so an alternate exchange that does not exist costs a barrier each time it is looked for.
+
+## How we know
+
+`TestNoStaleRouteUnderFaults` in `internal/controller` loses 5% of all frames and cuts off nodes and leaders, which go
+on believing that they lead. Every 40 ms it checks that each node with a valid lease has each binding that was ever
+answered. `TestBindIsAnsweredOnceHoldersKnow` makes 100 binds in a row against a live holder, in under a simulated
+second and without the holder rebuilding its index. Clocks that run at different rates are not tested.

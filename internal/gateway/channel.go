@@ -152,7 +152,8 @@ func (ch *channel) Deliver(d broker.Delivery) {
 
 // passed hears from the writer.
 func (ch *channel) passed(tag uint64) {
-	if ch.broker == nil {
+	// The writer's news can arrive after that of a later write by the loop.
+	if ch.broker == nil || tag < ch.passedTag {
 		return
 	}
 	ch.passedTag = tag

@@ -13,6 +13,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/loop"
+	"github.com/drover-mq/drover/internal/socket"
 )
 
 type connState uint8
@@ -61,7 +62,7 @@ type conn struct {
 }
 
 func newConn(s *Server, sock net.Conn) *conn {
-	c := &conn{server: s, loop: s.opts.Loop, sock: sock, channels: map[uint16]*channel{}}
+	c := &conn{server: s, loop: s.opts.Loop, sock: socket.Wrap(sock), channels: map[uint16]*channel{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.budget.server, c.budget.released = s, make(chan struct{}, 1)
 	c.outbox.wake = make(chan struct{}, 1)
@@ -356,7 +357,7 @@ func (c *conn) flush() {
 	}
 	balance := -c.freedBytes
 	if b := c.outputs; b != nil {
-		if costBytes := costOf(b.items); c.outbox.put(b) {
+		if costBytes := costOf(b.items); !c.writeNow(b) && c.outbox.put(b) {
 			balance += costBytes
 		}
 	}

@@ -163,7 +163,7 @@ func (r *reader) post() {
 	}
 	c.budget.add(costBytes)
 	c.server.published.Add(published)
-	c.loop.Post(func() {
+	c.loop.Do(func() {
 		for i := range b.items {
 			c.receive(&b.items[i])
 		}

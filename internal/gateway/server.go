@@ -67,6 +67,7 @@ func (o Options) withDefaults() Options {
 // Server serves AMQP clients. Its methods may be called from any goroutine, but
 // Serve, Evict and Close block, and so not from the loop.
 type Server struct {
+	scratch []byte // the loop encodes small writes here
 	opts    Options
 	connect connectFunc
 	running sync.WaitGroup

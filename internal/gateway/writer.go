@@ -5,11 +5,14 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/socket"
 )
 
 const (
 	// writeBytes is how much is encoded before it is written even though more waits.
 	writeBytes = 128 << 10
+	// writeNowBytes is the most that is worth the loop's own time to write.
+	writeNowBytes = 8 << 10
 	// writeTimeout is how long a client may take to accept that much.
 	writeTimeout = time.Minute
 )
@@ -71,6 +74,51 @@ type outbox struct {
 	mu      sync.Mutex
 	waiting *batch[output]
 	closed  bool
+	// writing is held by whoever uses the socket: the writer, or briefly the loop.
+	writing sync.Mutex
+	// sentBytes is how much of the waiting batch the loop has already written.
+	sentBytes int
+}
+
+// writeNow saves waking the writer for a small batch, if the socket is free and
+// takes it all at once. It runs on the loop.
+func (c *conn) writeNow(b *batch[output]) bool {
+	o := &c.outbox
+	sock, plain := c.sock.(*socket.Conn)
+	if !plain || !isSmall(b.items) || !o.writing.TryLock() {
+		return false
+	}
+	defer o.writing.Unlock()
+	o.mu.Lock()
+	free := o.waiting == nil && !o.closed
+	o.mu.Unlock()
+	if !free {
+		return false
+	}
+	encoded := c.server.scratch[:0]
+	for i := range b.items {
+		encoded = b.items[i].appendTo(encoded, c.terms.frameBytesMax)
+	}
+	c.server.scratch = encoded
+	if n := sock.TryWrite(encoded); n < len(encoded) {
+		o.sentBytes = n
+		return false
+	}
+	if list := c.passedIn(b.items); list != nil {
+		c.loop.Defer(list.tell)
+	}
+	outputBatches.put(b)
+	return true
+}
+
+func isSmall(outputs []output) bool {
+	size := 0
+	for i := range outputs {
+		if size += itemBytes + len(outputs[i].message); size > writeNowBytes || outputs[i].kind == outEnd {
+			return false
+		}
+	}
+	return true
 }
 
 // put takes over b, unless the writer has ended.
@@ -118,19 +166,30 @@ func (c *conn) write() {
 		defer ticker.Stop()
 		beat = ticker.C
 	}
-	for quiet, open := true, true; open; {
+	for open := true; open; {
 		select {
 		case <-c.outbox.wake:
-			open, quiet = c.writeBatch(c.outbox.take(false)), false
+			open = c.writeWaiting(false)
 		case <-beat:
-			if quiet {
-				open = c.writeAll(amqp.AppendFrame(nil, amqp.FrameHeartbeat, 0, nil))
-			}
-			quiet = true
+			open = c.writeWaiting(true)
 		case <-c.ctx.Done():
 			return
 		}
 	}
+}
+
+// writeWaiting reports whether the connection is still open.
+func (c *conn) writeWaiting(beat bool) bool {
+	o := &c.outbox
+	o.writing.Lock()
+	defer o.writing.Unlock()
+	// A deadline left behind would fail the loop's own writes.
+	defer c.sock.SetWriteDeadline(time.Time{})
+	if b := o.take(false); b != nil {
+		return c.writeBatch(b)
+	}
+	// A heartbeat must not land inside a frame whose rest is about to be put.
+	return !beat || o.sentBytes > 0 || c.writeAll(amqp.AppendFrame(nil, amqp.FrameHeartbeat, 0, nil))
 }
 
 func costOf(outputs []output) (n int64) {
@@ -152,8 +211,12 @@ func (c *conn) writeBatch(b *batch[output]) (open bool) {
 		if cap(encoded) <= 4*writeBytes { // one that a large message has stretched is not kept
 			*buffer = encoded
 		}
-		if open = c.writeAll(encoded); open {
-			c.reportPassed(rest[:n])
+		sent := min(c.outbox.sentBytes, len(encoded))
+		c.outbox.sentBytes -= sent
+		if open = c.writeAll(encoded[sent:]); open {
+			if list := c.passedIn(rest[:n]); list != nil {
+				c.loop.Post(list.tell)
+			}
 		}
 		rest = rest[n:]
 	}
@@ -181,8 +244,10 @@ func (c *conn) writeAll(b []byte) bool {
 	return true
 }
 
-func (c *conn) reportPassed(written []output) {
-	var list []passed
+type passedList []passed
+
+// passedIn counts and lists the deliveries among outputs that were written.
+func (c *conn) passedIn(written []output) (list passedList) {
 	var delivered uint64
 	for i := range written {
 		o := &written[i]
@@ -198,14 +263,12 @@ func (c *conn) reportPassed(written []output) {
 	}
 	if delivered > 0 {
 		c.server.delivered.Add(delivered)
-		c.postPassed(list)
 	}
+	return list
 }
 
-func (c *conn) postPassed(list []passed) {
-	c.loop.Post(func() {
-		for _, p := range list {
-			p.channel.passed(p.tag)
-		}
-	})
+func (list passedList) tell() {
+	for _, p := range list {
+		p.channel.passed(p.tag)
+	}
 }

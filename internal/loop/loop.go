@@ -1,4 +1,4 @@
-// Package loop runs a node's logic on one goroutine.
+// Package loop runs a node's logic, one thing at a time.
 //
 // Everything that decides something (Raft, queues, metadata, liveness) is
 // called from a Loop, never blocks, and takes time and randomness from it. So
@@ -15,8 +15,8 @@ import (
 	"time"
 )
 
-// Loop is the world as a node's logic sees it. Only Post may be called from
-// another goroutine.
+// Loop is the world as a node's logic sees it. Only Post and Do may be called
+// from outside it.
 type Loop interface {
 	// Now is monotonic, always positive, and means nothing to another process.
 	Now() time.Duration
@@ -26,6 +26,9 @@ type Loop interface {
 
 	// Post runs f in a later turn. Posts from one goroutine keep their order.
 	Post(f func())
+	// Do is Post for a caller that holds no lock and can spare a moment. If the
+	// loop is idle, the caller takes the turn itself, and no thread has to wake.
+	Do(f func())
 	// Defer runs f in this turn, after its events.
 	Defer(f func())
 	// Finally runs f in this turn, after all that was deferred. It is for

@@ -9,25 +9,38 @@ import (
 
 // Real is the Loop of a running node. Its inbox has no bound of its own: each
 // poster bounds what it has outstanding.
+//
+// Turns are taken by whoever holds the baton: a caller of Do that found the loop
+// idle, for one turn, or else Run, for as long as there is work.
 type Real struct {
+	start time.Time
+	work  sync.WaitGroup
+
+	// These belong to the holder of the baton.
 	Turn
-	timers Timers
-	start  time.Time
-	rand   *rand.Rand
-	work   sync.WaitGroup
+	timers  Timers
+	rand    *rand.Rand
+	events  []func()
+	alarm   *time.Timer
+	alarmAt time.Duration // zero if it is not set
 
 	mu    sync.Mutex
 	inbox []func()
-	wake  chan struct{}
+	idle  bool          // nobody holds the baton
+	baton chan struct{} // passes it to Run
 }
 
 // NewReal returns a loop that does nothing until Run.
 func NewReal() *Real {
-	return &Real{
+	r := &Real{
 		start: time.Now().Add(-time.Millisecond),
 		rand:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		wake:  make(chan struct{}, 1),
+		baton: make(chan struct{}, 1),
 	}
+	r.baton <- struct{}{}
+	rung := func() { r.alarmAt = 0 }
+	r.alarm = time.AfterFunc(time.Hour, func() { r.Do(rung) })
+	return r
 }
 
 // Now implements Loop.
@@ -46,49 +59,69 @@ func (r *Real) After(d time.Duration, f func()) *Timer { return r.timers.Add(r.N
 func (r *Real) Go(work, done func()) {
 	r.work.Go(func() {
 		work()
-		r.Post(done)
+		r.Do(done)
 	})
 }
 
 // Post implements Loop.
 func (r *Real) Post(f func()) {
-	r.mu.Lock()
-	r.inbox = append(r.inbox, f)
-	first := len(r.inbox) == 1
-	r.mu.Unlock()
-	if first {
-		select {
-		case r.wake <- struct{}{}:
-		default:
-		}
+	if r.add(f) {
+		r.baton <- struct{}{}
 	}
 }
 
-// Run takes turns until ctx ends, then waits for the work that Go started.
+// Do implements Loop.
+func (r *Real) Do(f func()) {
+	if r.add(f) && r.takeTurn() {
+		r.baton <- struct{}{} // The caller has its own work to get back to.
+	}
+}
+
+// add reports whether the caller now holds the baton.
+func (r *Real) add(f func()) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.inbox = append(r.inbox, f)
+	wasIdle := r.idle
+	r.idle = false
+	return wasIdle
+}
+
+// takeTurn reports whether more events wait. If none do, it puts the baton down.
+func (r *Real) takeTurn() (more bool) {
+	r.mu.Lock()
+	r.events, r.inbox = r.inbox, r.events
+	r.mu.Unlock()
+	drain(&r.events)
+	r.timers.Fire(r.Now())
+	r.Finish()
+	if due, ok := r.timers.Next(); ok && (r.alarmAt == 0 || due < r.alarmAt) {
+		r.alarmAt = due
+		r.alarm.Reset(due - r.Now())
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.idle = len(r.inbox) == 0
+	return !r.idle
+}
+
+// Run takes turns until ctx ends, then waits for the work that Go started. It
+// keeps the baton, so no turn follows.
 func (r *Real) Run(ctx context.Context) {
 	defer r.work.Wait()
-	alarm := time.NewTimer(time.Hour)
-	defer alarm.Stop()
-	var alarmAt time.Duration
-	var events []func()
+	defer r.alarm.Stop()
 	for {
-		r.mu.Lock()
-		events, r.inbox = r.inbox, events
-		r.mu.Unlock()
-		drain(&events)
-		r.timers.Fire(r.Now())
-		r.Finish()
-
-		if due, ok := r.timers.Next(); ok && (alarmAt == 0 || due < alarmAt) {
-			alarmAt = due
-			alarm.Reset(due - r.Now())
-		}
 		select {
-		case <-r.wake:
-		case <-alarm.C:
-			alarmAt = 0
+		case <-r.baton:
 		case <-ctx.Done():
-			return
+			if !r.add(func() {}) {
+				<-r.baton
+			}
+		}
+		for more := true; more; more = r.takeTurn() {
+			if ctx.Err() != nil {
+				return
+			}
 		}
 	}
 }

@@ -166,7 +166,7 @@ func (n network) Send(addr string, lane transport.Lane, frame []byte) {
 func (n network) Drop(addr string) { n.peers.Drop(addr) }
 
 func (n network) Receive(frames [][]byte, done func()) {
-	n.loop.Post(func() {
+	n.loop.Do(func() {
 		defer done()
 		if mesh := n.core.Mesh; mesh != nil {
 			for _, frame := range frames {

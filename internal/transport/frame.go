@@ -31,7 +31,7 @@ func newBatch() *batch {
 }
 
 func (b *batch) hasRoom(frame []byte) bool {
-	return len(b.bytes)+binary.MaxVarintLen32+len(frame) <= batchBytes
+	return len(b.bytes) > 0 && len(b.bytes)+binary.MaxVarintLen32+len(frame) <= batchBytes
 }
 
 func (b *batch) add(frame []byte) {

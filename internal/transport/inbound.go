@@ -9,6 +9,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"github.com/drover-mq/drover/internal/socket"
 )
 
 // frameOverheadBytes is roughly what it costs to hold a frame, however small.
@@ -56,7 +58,7 @@ func (t *Transport) serve(raw net.Conn, stranger *list.Element) {
 
 	// Setting a deadline fails only on a closed socket, and then so does what follows.
 	_ = raw.SetDeadline(time.Now().Add(t.limits.handshake))
-	c := tls.Server(raw, t.tls)
+	c := tls.Server(socket.Wrap(raw), t.tls)
 	why, link, err := welcome(c)
 	_ = raw.SetDeadline(time.Time{})
 	t.inMu.Lock()

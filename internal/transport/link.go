@@ -5,11 +5,12 @@ import (
 	"errors"
 	"hash/fnv"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/drover-mq/drover/internal/socket"
 )
 
 // Why a connection ended.
@@ -22,6 +23,9 @@ var (
 // overflowNotice is how long after a frame did not fit that Broken is called,
 // once for all that were lost meanwhile.
 const overflowNotice = 100 * time.Millisecond
+
+// writeNowBytes is the most that is worth the sender's own time to encrypt and write.
+const writeNowBytes = 8 << 10
 
 // link is the sending end of a route. One goroutine dials and writes; while it is
 // connected, another waits for the peer to close.
@@ -39,6 +43,9 @@ type link struct {
 	busy        bool                    // frames taken from the queue are being written
 	hangUp      context.CancelCauseFunc // nil unless connected
 	retired     bool
+	// idle is the connection while its writer waits with nothing to do. Then a
+	// small frame is written by its sender, which saves waking a thread.
+	idle *conn
 }
 
 // enqueue reports false if the link has retired.
@@ -49,6 +56,11 @@ func (l *link) enqueue(frame []byte) bool {
 		return false
 	}
 	l.idleSweeps = 0
+	if l.idle != nil && len(frame) <= writeNowBytes {
+		l.writeNow(frame)
+		return true
+	}
+	l.idle = nil
 	switch limit := l.t.limits.queuedBytes; {
 	case len(frame) > limit/2 && len(frame) <= MaxFrameBytes && !l.giant:
 		l.giant = true
@@ -66,6 +78,19 @@ func (l *link) enqueue(frame []byte) bool {
 	}
 	l.queue[len(l.queue)-1].add(frame)
 	return true
+}
+
+func (l *link) writeNow(frame []byte) {
+	b := newBatch()
+	b.add(frame)
+	if !l.idle.tryWrite(b) {
+		// An empty batch has the writer send what is left.
+		l.idle, l.queue = nil, append(l.queue, &batch{})
+		l.signal()
+	}
+	l.t.sentBytes.Add(uint64(len(b.bytes)))
+	l.t.writes.Add(1)
+	b.release()
 }
 
 func (l *link) signal() {
@@ -97,7 +122,7 @@ func (l *link) overflow() {
 func (l *link) reset(cause error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.queue, l.queuedBytes, l.giant = nil, 0, false
+	l.queue, l.queuedBytes, l.giant, l.idle = nil, 0, false, nil
 	if l.hangUp != nil {
 		l.hangUp(cause)
 	}
@@ -195,7 +220,7 @@ func (l *link) connect() (time.Duration, error) {
 	closed := make(chan struct{})
 	context.AfterFunc(ctx, func() {
 		if context.Cause(ctx) == errDropped { // Discard what the kernel holds, too.
-			_ = c.socket.Conn.(*net.TCPConn).SetLinger(0)
+			_ = c.socket.Conn.(*socket.Conn).SetLinger(0)
 		}
 		c.socket.Close()
 		l.signal()
@@ -221,7 +246,7 @@ func (l *link) connect() (time.Duration, error) {
 func (l *link) setHangUp(f context.CancelCauseFunc) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.hangUp, l.busy = f, false
+	l.hangUp, l.busy, l.idle = f, false, nil
 }
 
 // pump writes what is queued until that fails, or returns nil if the link is idle.
@@ -234,6 +259,9 @@ func (l *link) pump(ctx context.Context, c conn) error {
 		if err == nil {
 			taken, l.queue = l.queue, taken
 			l.queuedBytes, l.giant, l.busy = 0, false, len(taken) > 0
+		}
+		if l.idle = nil; err == nil && !l.busy && !idle {
+			l.idle = &c
 		}
 		l.mu.Unlock()
 		switch {

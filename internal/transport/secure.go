@@ -15,6 +15,8 @@ import (
 	"math/big"
 	"net"
 	"sync"
+
+	"github.com/drover-mq/drover/internal/socket"
 )
 
 const protocolVersion = 1
@@ -82,8 +84,8 @@ func dial(ctx context.Context, d *net.Dialer, config *tls.Config, addr string, w
 	if err != nil {
 		return conn{}, err
 	}
-	socket := &corked{Conn: raw}
-	c := conn{tls.Client(socket, config), socket}
+	under := &corked{Conn: socket.Wrap(raw)}
+	c := conn{tls.Client(under, config), under}
 	stop := context.AfterFunc(ctx, func() { raw.Close() })
 	err = greet(c, why, link)
 	if !stop() {
@@ -148,7 +150,22 @@ var corks = sync.Pool{New: func() any { return new([]byte) }}
 func (c *corked) cork() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.held = corks.Get().(*[]byte)
+	if c.held == nil {
+		c.held = corks.Get().(*[]byte)
+	}
+}
+
+// tryUncork is uncork without waiting. If it fails, the rest stays corked.
+func (c *corked) tryUncork() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	held := *c.held
+	if *c.held = held[:copy(held, held[c.Conn.(*socket.Conn).TryWrite(held):])]; len(*c.held) > 0 {
+		return false
+	}
+	corks.Put(c.held)
+	c.held = nil
+	return true
 }
 
 func (c *corked) Write(p []byte) (int, error) {
@@ -182,9 +199,6 @@ func (c *corked) flush() (err error) {
 
 // write sends batches, in one system call unless they are very large.
 func (c conn) write(batches []*batch) (size int, err error) {
-	if len(batches) == 1 && len(batches[0].bytes) <= recordBytes {
-		return c.Write(batches[0].bytes)
-	}
 	c.socket.cork()
 	for i := 0; i < len(batches) && err == nil; i++ {
 		var n int
@@ -192,4 +206,12 @@ func (c conn) write(batches []*batch) (size int, err error) {
 		size += n
 	}
 	return size, errors.Join(err, c.socket.uncork())
+}
+
+// tryWrite sends a small batch without waiting, and reports whether all of it
+// left. If not, the next write sends the rest, or meets the same error.
+func (c conn) tryWrite(b *batch) bool {
+	c.socket.cork()
+	_, _ = c.Write(b.bytes) // A corked write cannot fail.
+	return c.socket.tryUncork()
 }

@@ -109,6 +109,9 @@ func (l *Loop) Post(f func()) {
 	}
 }
 
+// Do implements loop.Loop.
+func (l *Loop) Do(f func()) { l.Post(f) }
+
 // Defer implements loop.Loop.
 func (l *Loop) Defer(f func()) {
 	l.turn.Defer(f)

@@ -1,0 +1,17 @@
+//go:build !linux
+
+package socket
+
+import "syscall"
+
+func read(fd uintptr, p []byte) (int, syscall.Errno)  { return transfer(syscall.Read, fd, p) }
+func write(fd uintptr, p []byte) (int, syscall.Errno) { return transfer(syscall.Write, fd, p) }
+
+func transfer(call func(int, []byte) (int, error), fd uintptr, p []byte) (int, syscall.Errno) {
+	for {
+		n, err := call(int(fd), p)
+		if errno, _ := err.(syscall.Errno); errno != syscall.EINTR {
+			return n, errno
+		}
+	}
+}

@@ -99,9 +99,9 @@ func (q *Queue) takeTurn() *consumer {
 	return c
 }
 
-// cancel takes back the deliveries that no client saw in the same step, and as
-// they were. If the gateway returned them one by one as they arrived, the next
-// consumer could overtake them.
+// cancel takes back the deliveries that no client saw in the same step. If the
+// gateway returned them one by one as they arrived, the next consumer could
+// overtake them. They stay unflagged, unless another consumer already has.
 func (q *Queue) cancel(s *Session, c *Command) {
 	q.unsubscribe(s, c.Consumer)
 	s.TimedOut = slices.DeleteFunc(s.TimedOut, func(id uint64) bool { return id == c.Consumer })
@@ -112,8 +112,10 @@ func (q *Queue) cancel(s *Session, c *Command) {
 	for d := range s.Deliveries(after) {
 		switch {
 		case d.Consumer != c.Consumer:
-		case d.Number > seen:
+		case d.Number > seen && q.streak.includes(s, d):
 			q.putBack(q.takeBack(s, d))
+		case d.Number > seen:
+			q.settle(s, d, Return)
 		default:
 			q.settle(s, d, c.Outcome)
 		}

@@ -59,6 +59,7 @@ type Queue struct {
 	// starved saves looking for a consumer when none has gained credit since
 	// the last look.
 	starved bool
+	streak  streak
 	// deserted says that the last consumer left during this entry.
 	deserted bool
 

@@ -161,8 +161,22 @@ func (q *Queue) sealIf(unused, empty bool) Result {
 	return Result{Messages: uint64(ready)}
 }
 
+// streak is the latest deliveries, as far back as they all went to one consumer.
+type streak struct {
+	gateway  ident.Node
+	consumer uint64
+	from     uint64 // the number of the first
+}
+
+func (k streak) includes(s *Session, d *Delivery) bool {
+	return k.gateway == s.Gateway && k.consumer == d.Consumer && k.from <= d.Number
+}
+
 func (q *Queue) deliver(s *Session, consumer uint64, m Message) {
 	s.lastDelivery++
+	if q.streak.gateway != s.Gateway || q.streak.consumer != consumer {
+		q.streak = streak{s.Gateway, consumer, s.lastDelivery}
+	}
 	s.held.add(Delivery{Message: m, Number: s.lastDelivery, Consumer: consumer, atMillis: q.nowMillis})
 	q.unacked++
 	q.delivered++

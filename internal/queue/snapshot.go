@@ -20,6 +20,7 @@ func (q *Queue) Snapshot() (state []byte, live []uint64) {
 	w.b = appendSettings(wire.Uint(w.b, q.revision), q.settings)
 	w.b = wire.Int(wire.Int(w.b, q.nowMillis), q.usedMillis)
 	w.b = wire.Uint(wire.Uint(wire.Uint(w.b, q.published), q.delivered), q.buried)
+	w.b = wire.Uint(wire.Uint(wire.Fixed(w.b, q.streak.gateway), q.streak.consumer), q.streak.from)
 
 	w.b = wire.Count(w.b, len(q.sessions))
 	for _, s := range q.sessions {
@@ -130,6 +131,7 @@ func Restore(state []byte) (*Queue, error) {
 	q.revision, q.settings = r.Uint(), readSettings(r.Reader)
 	q.nowMillis, q.usedMillis = r.time(0), r.time(0)
 	q.published, q.delivered, q.buried = r.Uint(), r.Uint(), r.Uint()
+	q.streak = streak{ident.Node(r.Fixed()), r.Uint(), r.Uint()}
 
 	r.each(r.session)
 	r.each(r.consumer)

@@ -148,6 +148,11 @@ type held struct {
 	tag      uint64
 }
 
+func (o *consumer) start() {
+	o.c.consumers = append(o.c.consumers, o)
+	o.connect()
+}
+
 func (o *consumer) connect() {
 	c, q := o.c, o.queue
 	c.connect(o.suits, func(k *connection) {

@@ -20,26 +20,30 @@ func (c *cluster) settle() time.Duration {
 	c.heal()
 	c.lookAfter()
 	c.windDown()
-	var why string
-	var status *meta.Status
-	atRest := c.within(settleLimit, func() bool {
-		if why = c.unfinished(); why == "" {
-			why = c.unrest()
-		}
-		if why != "" {
-			return false
+	c.awaitNo(start+settleLimit, c.unfinished)
+	for _, o := range c.consumers {
+		o.stop()
+	}
+	c.awaitNo(start+settleLimit, func() string {
+		if why := c.unrest(); why != "" {
+			return why
 		}
 		// The cluster must also know it.
-		status = c.status()
-		return status != nil && status.Converged
+		if status := c.status(); status == nil || !status.Converged {
+			return fmt.Sprintf("the status is %+v", status)
+		}
+		return ""
 	})
-	if !atRest && why != "" {
-		c.failf("not at rest: %s", why)
-	} else if !atRest {
-		c.failf("at rest, but the status is %+v", status)
-	}
 	c.checkHistory()
 	return c.Now() - start
+}
+
+// awaitNo waits for there to be no complaint.
+func (c *cluster) awaitNo(deadline time.Duration, complaint func() string) {
+	if !c.within(deadline-c.Now(), func() bool { return complaint() == "" }) {
+		c.failf("not at rest: %s", complaint())
+		panic(errAborted)
+	}
 }
 
 // status asks any node, and returns nil if it has no answer.

@@ -130,7 +130,7 @@ func (c *cluster) found(s shape) {
 	first.loop.Post(func() {
 		first.Init(meta.User{Name: "admin"}, func(_ bool, err error) { c.must(err) })
 	})
-	c.await("the cluster forms", time.Minute, func() bool { return c.unrest() == "" })
+	c.awaitNo(time.Minute, c.unrest)
 }
 
 var errAborted = errors.New("aborted")

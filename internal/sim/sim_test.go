@@ -45,7 +45,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 }
 
 // onceFailed are explained in journal/bugs.md.
-var onceFailed = []uint64{}
+var onceFailed = []uint64{46, 191, 262, 392}
 
 func runSeeds(t *testing.T, seeds []uint64) {
 	results := make([]Result, len(seeds))
@@ -61,7 +61,7 @@ func runSeeds(t *testing.T, seeds []uint64) {
 	workers.Wait()
 
 	counts, failed := map[string]int{}, 0
-	var slowest time.Duration
+	slowest := 0
 	for i, r := range results {
 		if r.Err != nil {
 			failed++
@@ -71,12 +71,15 @@ func runSeeds(t *testing.T, seeds []uint64) {
 		for what, n := range r.Counts {
 			counts[what] += n
 		}
-		slowest = max(slowest, r.Settling)
+		if r.Settling > results[slowest].Settling {
+			slowest = i
+		}
 	}
 	for _, what := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%10d  %s", counts[what], what)
 	}
-	t.Logf("%d of %d seeds failed; the slowest came to rest %v after its heal", failed, len(seeds), slowest.Round(time.Second))
+	t.Logf("%d of %d seeds failed; the slowest, %d, came to rest %v after its heal",
+		failed, len(seeds), seeds[slowest], results[slowest].Settling.Round(time.Second))
 }
 
 // The second run tells its story, which must change nothing.

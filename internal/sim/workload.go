@@ -19,6 +19,7 @@ type workload struct {
 	queues     []*queue
 	messages   []message
 	publishers []*publisher
+	consumers  []*consumer
 	// atHeal start the clients of queues that are left alone until then.
 	atHeal []func()
 	// busy counts the scripts of several steps that are under way.
@@ -61,7 +62,8 @@ func (q *queue) identify(c *cluster, body []byte) uint32 {
 		c.failf("%s: delivered message %d of another queue, named %s", q.Name, m.id, from.Name)
 	}
 	// Neither promises anything about order, so it passes for a publish of its own.
-	q.Publishes, q.fates = append(q.Publishes, history.Publish{}), append(q.fates, fate{})
+	q.Channels = append(q.Channels, history.Channel{Node: "elsewhere"})
+	q.Publishes, q.fates = append(q.Publishes, history.Publish{Channel: uint16(len(q.Channels) - 1)}), append(q.fates, fate{})
 	return uint32(len(q.Publishes) - 1)
 }
 
@@ -147,7 +149,7 @@ func (c *cluster) soleConsumer(name string) {
 	for range pick(c, 1, 2) {
 		c.newPublisher(q).start()
 	}
-	c.newConsumer(q).connect()
+	c.newConsumer(q).start()
 }
 
 func (c *cluster) competingConsumers(name string) {
@@ -156,7 +158,7 @@ func (c *cluster) competingConsumers(name string) {
 	for range pick(c, 2, 3) {
 		o := c.newConsumer(q)
 		o.shared = true
-		o.connect()
+		o.start()
 	}
 }
 
@@ -174,7 +176,7 @@ func (c *cluster) idleQueue(name string) {
 			probe := c.newPublisher(q)
 			probe.winding = true
 			probe.start()
-			c.newConsumer(q).connect()
+			c.newConsumer(q).start()
 		})
 	})
 }
@@ -188,7 +190,7 @@ func (c *cluster) backlog(name string) {
 	c.atHeal = append(c.atHeal, func() {
 		o := c.newConsumer(q)
 		o.gets, o.prefetch = false, 50
-		o.connect()
+		o.start()
 	})
 }
 
@@ -221,8 +223,8 @@ func (c *cluster) fanOut(name string) {
 		p.exchange = name
 		p.start()
 	}
-	c.newConsumer(steady).connect()
-	c.newConsumer(fickle).connect()
+	c.newConsumer(steady).start()
+	c.newConsumer(fickle).start()
 }
 
 func (c *cluster) deadLetters(name string) {
@@ -231,10 +233,10 @@ func (c *cluster) deadLetters(name string) {
 	c.newPublisher(dead.source).start()
 	o := c.newConsumer(dead.source)
 	o.autoAck, o.rejects = false, 3
-	o.connect()
+	o.start()
 	o = c.newConsumer(dead)
 	o.requeues = 0
-	o.connect()
+	o.start()
 }
 
 // churn declares a queue, uses it, empties it, deletes it and starts again.
@@ -245,7 +247,7 @@ func (c *cluster) churn(name string) {
 		p, o := c.newPublisher(q), c.newConsumer(q)
 		p.gapMax, o.workMax = 300*time.Millisecond, time.Millisecond
 		p.start()
-		o.connect()
+		o.start()
 		c.After(c.between(0, 3*time.Second), func() { p.winding = true })
 		c.when(func() bool { return p.stopped && q.outstanding() < 0 }, func() {
 			o.stop()

@@ -144,8 +144,10 @@ func (s *Steward) found(w *ward) (later bool) {
 	return err != nil
 }
 
+// wanted reports whether the record counts on this node. A founder that is already
+// leaving counts too: without it the group might never have a majority to move.
 func (s *Steward) wanted(w *ward) bool {
-	return w.record != nil && slices.Contains(w.record.Desired, s.mesh.Self())
+	return w.record != nil && slices.Contains(w.record.Holders(), s.mesh.Self())
 }
 
 // Record returns the record of a group that this node holds, if it has come.

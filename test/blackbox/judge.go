@@ -1,0 +1,276 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// The rules. The prefix is the promise's number; README.md explains each.
+const (
+	ruleLost      = "1 lost"
+	ruleForeign   = "1 foreign"
+	ruleGap       = "2 gap"
+	ruleOrder     = "2 order"
+	ruleFlag      = "2 flag"
+	ruleAvailable = "3 available"
+	ruleUnsafe    = "3 unsafe-change"
+	ruleDrained   = "3 drained"
+	ruleMinority  = "4 false-confirm"
+	ruleMembers   = "5 members"
+	ruleResidue   = "5 residue"
+	ruleStale     = "6 stale-answer"
+	ruleCalm      = "x calm-nack"
+	ruleHang      = "x hang"
+	ruleCrash     = "x crash"
+	ruleConverged = "x converged"
+	ruleInterface = "x interface"
+)
+
+var rules = []string{ruleLost, ruleForeign, ruleGap, ruleOrder, ruleFlag, ruleAvailable, ruleUnsafe, ruleDrained,
+	ruleMinority, ruleMembers, ruleResidue, ruleStale, ruleCalm, ruleHang, ruleCrash, ruleConverged, ruleInterface}
+
+// A Verdict says, by rule, how many cases were judged and which failed.
+type Verdict struct {
+	Checked    map[string]int
+	Violations map[string][]string
+}
+
+func (v Verdict) fail(rule, format string, args ...any) {
+	v.Violations[rule] = append(v.Violations[rule], fmt.Sprintf(format, args...))
+}
+
+// judge applies every rule to a record. It is pure.
+func judge(rec *Record) Verdict {
+	v := Verdict{map[string]int{}, map[string][]string{}}
+	events := judgeBodies(rec, v)
+	excused := judgeLoss(rec, events, v)
+	judgeFlags(rec, events, v)
+	judgeOrder(rec, events, v)
+	judgeGaps(rec, events, excused, v)
+	judgeAnswers(rec, v)
+	for _, s := range rec.Snapshots {
+		v.Checked[s.Rule]++
+		for _, flaw := range s.flaws() {
+			v.fail(s.Rule, "at %v: %s", s.At, flaw)
+		}
+	}
+	for _, e := range rec.Expectations {
+		v.Checked[e.Rule]++
+		if e.Want != e.Got {
+			v.fail(e.Rule, "%s: want %s, got %s: %s", e.What, e.Want, e.Got, e.Detail)
+		}
+	}
+	return v
+}
+
+func (rec *Record) message(id int) string {
+	return fmt.Sprintf("message %d %+v", id, rec.Publishes[id])
+}
+
+func (rec *Record) delivery(e Event) string {
+	return fmt.Sprintf("at %v session %d on %s got (redelivered=%t) %s",
+		e.At, e.Session, rec.Sessions[e.Session].Node, e.Redelivered, rec.message(e.Message))
+}
+
+// judgeBodies requires each delivery to be a message sent to that very queue, and returns the events about those.
+func judgeBodies(rec *Record, v Verdict) (sound []Event) {
+	for _, e := range rec.Events {
+		s := rec.Sessions[e.Session]
+		known := e.Message >= 0 && e.Message < len(rec.Publishes) && rec.Publishes[e.Message].Queue == s.Queue
+		if e.Kind == delivered {
+			v.Checked[ruleForeign]++
+			if !known {
+				v.fail(ruleForeign, "at %v %+v got message %d, which is damaged or was not sent there", e.At, s, e.Message)
+			}
+		}
+		if known && e.Kind != gotEmpty {
+			sound = append(sound, e)
+		}
+	}
+	return sound
+}
+
+// before is the order of promise 2.
+func (rec *Record) before(a, b int) bool {
+	pa, pb := rec.Publishes[a], rec.Publishes[b]
+	return pa.Outcome == confirmed && (pa.Channel == pb.Channel && a < b || pa.Answered < pb.Sent)
+}
+
+// judgeLoss requires every confirmed message to arrive. It returns the missing ones, so that each is reported once.
+// An auto-ack session that breaks takes with it what was in its socket: messages after the last that it read,
+// sent before a later session read anything.
+func judgeLoss(rec *Record, events []Event, v Verdict) (missing map[int]bool) {
+	arrived := map[int]bool{}
+	first, last := map[int]Event{}, map[int]Event{}
+	for _, e := range events {
+		arrived[e.Message] = true
+		if _, ok := first[e.Session]; !ok {
+			first[e.Session] = e
+		}
+		last[e.Session] = e
+	}
+	inBrokenSocket := func(id int) bool {
+		p, possible := rec.Publishes[id], false
+		for i, s := range rec.Sessions {
+			if s.Queue != p.Queue {
+				continue
+			}
+			if e, ok := first[i]; ok {
+				if possible && p.Sent < e.At && !rec.before(e.Message, id) {
+					return true
+				}
+				possible = false
+			}
+			if e, ok := last[i]; s.AutoAck && s.Broken && !(ok && rec.before(id, e.Message)) {
+				possible = true
+			}
+		}
+		return possible
+	}
+	missing = map[int]bool{}
+	for id, p := range rec.Publishes {
+		if p.Outcome != confirmed || p.Doomed {
+			continue
+		}
+		v.Checked[ruleLost]++
+		if !arrived[id] {
+			missing[id] = true
+			if !inBrokenSocket(id) {
+				v.fail(ruleLost, "%s never arrived", rec.message(id))
+			}
+		}
+	}
+	return missing
+}
+
+// judgeFlags allows one unflagged delivery. With one reader at a time, it must also be the first.
+func judgeFlags(rec *Record, events []Event, v Verdict) {
+	earlier := map[int]Event{}
+	for _, e := range events {
+		if e.Kind != delivered {
+			continue
+		}
+		prev, repeat := earlier[e.Message]
+		if repeat {
+			v.Checked[ruleFlag]++
+			if !e.Redelivered {
+				v.fail(ruleFlag, "%s, after session %d got it at %v", rec.delivery(e), prev.Session, prev.At)
+			}
+		}
+		if !e.Redelivered || !rec.Sessions[e.Session].Shared {
+			earlier[e.Message] = e
+		}
+	}
+}
+
+// judgeOrder requires a session to meet messages in order. Where readers compete, a message
+// that another returned may rightly come late, so flagged ones are not judged.
+func judgeOrder(rec *Record, events []Event, v Verdict) {
+	const anyChannel = -1
+	seen := map[[2]int]bool{}  // by session and message
+	newest := map[[2]int]int{} // the last sent of those met, by session and publishing channel
+	for _, e := range events {
+		if e.Kind != delivered || seen[[2]int{e.Session, e.Message}] {
+			continue
+		}
+		seen[[2]int{e.Session, e.Message}] = true
+		judged := !e.Redelivered || !rec.Sessions[e.Session].Shared
+		if judged {
+			v.Checked[ruleOrder]++
+		}
+		for _, channel := range []int{anyChannel, rec.Publishes[e.Message].Channel} {
+			key := [2]int{e.Session, channel}
+			other, ok := newest[key]
+			if ok && judged && rec.before(e.Message, other) {
+				v.fail(ruleOrder, "%s, after %s", rec.delivery(e), rec.message(other))
+				break
+			}
+			newest[key] = max(other, e.Message)
+		}
+	}
+}
+
+// judgeGaps requires, of a queue with one reader at a time, that when a message arrives each
+// confirmed one before it has been acked or is held by the same session. So a reconnecting consumer
+// may not overtake its unacked messages, and a requeued message must come next.
+func judgeGaps(rec *Record, events []Event, done map[int]bool, v Verdict) {
+	type line struct {
+		queue   string
+		channel int // -1 for all of the queue's messages, in order of confirm
+	}
+	owed := map[line][]int{}
+	for id, p := range rec.Publishes {
+		if p.Outcome == confirmed && !p.Doomed {
+			for _, l := range []line{{p.Queue, -1}, {p.Queue, p.Channel}} {
+				owed[l] = append(owed[l], id)
+			}
+		}
+	}
+	for l, ids := range owed {
+		if l.channel == -1 {
+			slices.SortFunc(ids, func(a, b int) int { return cmp.Compare(rec.Publishes[a].Answered, rec.Publishes[b].Answered) })
+		}
+	}
+	holder := map[int]int{}
+	for _, e := range events {
+		s := rec.Sessions[e.Session]
+		switch {
+		case e.Kind == acked:
+			done[e.Message] = true
+		case s.Shared:
+		case e.Kind == requeued:
+			delete(holder, e.Message)
+		default:
+			v.Checked[ruleGap]++
+			holder[e.Message] = e.Session
+			done[e.Message] = done[e.Message] || s.AutoAck
+			for _, l := range []line{{s.Queue, -1}, {s.Queue, rec.Publishes[e.Message].Channel}} {
+				for len(owed[l]) > 0 && done[owed[l][0]] {
+					owed[l] = owed[l][1:]
+				}
+				for _, id := range owed[l] {
+					if !rec.before(id, e.Message) {
+						break
+					}
+					if h, held := holder[id]; !done[id] && (!held || h != e.Session) {
+						v.fail(ruleGap, "%s, overtaking %s (unacked by an earlier session: %t)", rec.delivery(e), rec.message(id), held)
+						done[id] = true
+					}
+				}
+			}
+		}
+	}
+}
+
+// judgeAnswers requires an answer to each publish, and none of the forbidden kind within a window.
+func judgeAnswers(rec *Record, v Verdict) {
+	for id, p := range rec.Publishes {
+		if p.Outcome == unanswered {
+			v.fail(ruleHang, "%s was never answered", rec.message(id))
+		}
+	}
+	for _, w := range rec.Windows {
+		covers := func(node, queue string, asked time.Duration) bool {
+			return (w.Node == "" || w.Node == node) && (w.Queue == "" || w.Queue == queue) && w.From < asked && asked < w.To
+		}
+		forbidden := confirmed
+		if w.Rule == ruleCalm {
+			forbidden = nacked
+		}
+		for id, p := range rec.Publishes {
+			if covers(p.Node, p.Queue, p.Sent) {
+				v.Checked[w.Rule]++
+				if p.Outcome == forbidden && (p.Answered < w.To || w.Rule == ruleCalm) {
+					v.fail(w.Rule, "%s within %+v", rec.message(id), w)
+				}
+			}
+		}
+		for _, e := range rec.Events {
+			if s := rec.Sessions[e.Session]; w.Rule == ruleStale && covers(s.Node, s.Queue, e.Asked) && e.At < w.To {
+				v.fail(w.Rule, "basic.get on %s was answered, %+v, within %+v", s.Node, e, w)
+			}
+		}
+	}
+}

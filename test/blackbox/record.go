@@ -1,0 +1,147 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// A Record is all that one run saw. Times count from the run's start, on one monotonic clock.
+// A time of asking is taken before the request leaves and a time of answer after the reply
+// arrives, so scheduling delays can hide a violation but never invent one.
+type Record struct {
+	Publishes    []Publish // a message's ID is its index
+	Sessions     []Session
+	Events       []Event // in the order in which consumers saw or did them
+	Windows      []Window
+	Snapshots    []Snapshot
+	Expectations []Expectation
+}
+
+// Outcome is the broker's answer to a publish.
+type Outcome string
+
+const (
+	unanswered Outcome = ""
+	confirmed  Outcome = "confirmed"
+	nacked     Outcome = "nacked"
+	broken     Outcome = "broken" // the channel closed first
+)
+
+// A Publish is one message, sent once.
+type Publish struct {
+	Queue          string // a re-declared queue gets a new suffix, "#n"
+	Node           string
+	Channel        int
+	Sent, Answered time.Duration
+	Outcome        Outcome
+	Doomed         bool // the client went on to delete its queue
+}
+
+// A Session is one channel that consumes or gets from one queue.
+type Session struct {
+	Queue, Node string
+	AutoAck     bool
+	Shared      bool // other sessions read the queue at the same time
+	Broken      bool // it ended without the client having read all that was sent
+}
+
+// EventKind says what a consumer saw or did.
+type EventKind string
+
+const (
+	delivered EventKind = "delivered"
+	acked     EventKind = "acked"
+	requeued  EventKind = "requeued"
+	gotEmpty  EventKind = "empty"
+)
+
+// An Event is one step of a session.
+type Event struct {
+	Kind        EventKind
+	Session     int
+	Message     int           // -1 if the body is not one that was sent
+	Asked       time.Duration // for basic.get only
+	At          time.Duration
+	Redelivered bool
+}
+
+// A Window is a time in which Rule forbids some answers. An empty Node or Queue means any.
+type Window struct {
+	Rule        string
+	Node, Queue string
+	From, To    time.Duration
+}
+
+// An Expectation is a single observation whose right value the documents state.
+type Expectation struct {
+	Rule, What, Want, Got, Detail string
+}
+
+// recorder lets many clients add to a Record.
+type recorder struct {
+	start time.Time
+	mu    sync.Mutex
+	rec   Record
+}
+
+func (r *recorder) now() time.Duration { return time.Since(r.start) }
+
+func (r *recorder) with(f func(*Record)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f(&r.rec)
+}
+
+func (r *recorder) event(e Event) {
+	r.with(func(rec *Record) {
+		e.At = r.now()
+		rec.Events = append(rec.Events, e)
+	})
+}
+
+// expect records an observation and reports whether it was the wanted one.
+func (r *recorder) expect(rule, what string, want, got any, detail string) bool {
+	e := Expectation{rule, what, fmt.Sprint(want), fmt.Sprint(got), detail}
+	if e.Want == e.Got {
+		e.Detail = ""
+	}
+	r.with(func(rec *Record) { rec.Expectations = append(rec.Expectations, e) })
+	return e.Want == e.Got
+}
+
+// window opens a Window now; the function that it returns closes it.
+func (r *recorder) window(rule, node, queue string) func() {
+	from := r.now()
+	return func() {
+		r.with(func(rec *Record) { rec.Windows = append(rec.Windows, Window{rule, node, queue, from, r.now()}) })
+	}
+}
+
+// marker recurs throughout every body, so that a search of a disk also finds fragments.
+const marker = "BLACKBOX-BODY"
+
+// bodyOf makes a message's body from its ID. A few span several AMQP frames.
+func bodyOf(id int) []byte {
+	rng := rand.New(rand.NewPCG(uint64(id), 1))
+	size := 40 + rng.IntN(600)
+	if rng.IntN(400) == 0 {
+		size = 140_000
+	}
+	body := fmt.Appendf(nil, "%d ", id)
+	for len(body) < size {
+		body = fmt.Appendf(body, "%s%x", marker, rng.Uint64())
+	}
+	return body
+}
+
+// idOf undoes bodyOf, or gives -1 if any byte differs.
+func idOf(body []byte) int {
+	var id int
+	if _, err := fmt.Sscanf(string(body[:min(len(body), 20)]), "%d ", &id); err != nil || !bytes.Equal(body, bodyOf(id)) {
+		return -1
+	}
+	return id
+}

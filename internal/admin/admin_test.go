@@ -204,6 +204,14 @@ func TestBlockedQueuesAreGroupedByCause(t *testing.T) {
 	}
 }
 
+func TestTheOrderOfDeadNodesIsNotACause(t *testing.T) {
+	c := admintest.New(t, 3, 1, 3) // Each queue begins at a different node.
+	c.SetDown(true, "n1", "n2")
+	if b := decode[admin.Status](t, c.Call(watcher, "GET", "/v1/status", "")).Blockers; len(b) != 1 || b[0].Count != 3 {
+		t.Errorf("the groups are %+v", b)
+	}
+}
+
 func TestMetricsDoNotGrowWithQueues(t *testing.T) {
 	series := func(queues int) int {
 		w := admintest.New(t, 3, 2, queues).Call("", "GET", "/metrics", "")

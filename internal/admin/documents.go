@@ -60,11 +60,12 @@ func groupBlocked(blocked []meta.Blocked) []Blocker {
 	groups := []Blocker{}
 	index := map[[2]string]int{}
 	for _, b := range blocked {
-		cause := [2]string{b.Reason, strings.Join(b.Nodes, " ")}
+		nodes := slices.Sorted(slices.Values(b.Nodes)) // Each queue lists them in its own order.
+		cause := [2]string{b.Reason, strings.Join(nodes, " ")}
 		i, seen := index[cause]
 		if !seen {
 			i, index[cause] = len(groups), len(groups)
-			groups = append(groups, Blocker{Reason: b.Reason, Remedy: b.Remedy, Nodes: web.List(b.Nodes)})
+			groups = append(groups, Blocker{Reason: b.Reason, Remedy: b.Remedy, Nodes: web.List(nodes)})
 		}
 		if groups[i].Count++; groups[i].Count <= blockerQueuesMax {
 			groups[i].Queues = append(groups[i].Queues, QueueName{b.VHost, b.Queue})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"net"
 	"strconv"
@@ -176,8 +177,11 @@ Repeating it changes nothing.`,
 func (p Program) found(ctx context.Context, wait time.Duration, at string, secret []byte, user, password string) (bool, error) {
 	for deadline := time.Now().Add(wait); ; {
 		founded, err := p.Init(ctx, at, secret, user, password)
+		if err == nil {
+			return founded, nil
+		}
 		if op, ok := errors.AsType[*net.OpError](err); !ok || op.Op != "dial" {
-			return founded, err
+			return false, fmt.Errorf("%w. Check that --at is the node's --peer address, and that both have the same --secret-file", err)
 		}
 		if time.Now().After(deadline) || !sleep(ctx, 50*time.Millisecond) {
 			return false, fmt.Errorf("no node answers at %s (%w). Start `drover serve` there first; --at takes its --peer address", at, err)
@@ -193,7 +197,9 @@ func (p Program) inspect() *cobra.Command {
 		Args:  exactly("DIR"),
 		RunE: func(_ *cobra.Command, args []string) error {
 			doc, err := p.Inspect(args[0])
-			if err != nil {
+			if errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("%w. Give the directory that the node had as --data", err)
+			} else if err != nil {
 				return err
 			}
 			doc.Replicas = web.List(doc.Replicas)

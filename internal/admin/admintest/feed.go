@@ -68,7 +68,7 @@ func (c *Cluster) names(ids []ident.Node) (names []string) {
 
 // absent returns a queue's voters that are down, or would be with those stopped.
 func (c *Cluster) absent(q *meta.Queue, stopped []meta.Node) []ident.Node {
-	return slices.DeleteFunc(slices.Sorted(slices.Values(voters(q))), func(id ident.Node) bool {
+	return slices.DeleteFunc(slices.Clone(voters(q)), func(id ident.Node) bool {
 		n, _ := c.state.Node(id)
 		return !n.Down && !slices.Contains(stopped, n)
 	})

@@ -31,7 +31,8 @@ The rule is that every flag is also a `DROVER_*` variable. But in a pod, `DROVER
 
 ## Logins
 
-Basic authentication, against the node's own copy of the users, so `/v1/replicas` answers without a metadata majority.
+Basic authentication, against the node's own copy of the users, so `/v1/replicas` answers without a metadata majority
+(unless the node has restarted since there was one: users are not kept on its disk).
 Browsers resend such a login with any request, so changes from another origin are refused (Go's
 `http.CrossOriginProtection`; a token would have broken `curl` and RabbitMQ's tools). `guest` needs a loopback
 address *and* a loopback `Host`: without the second, a web page that points its own domain at 127.0.0.1 could use

@@ -170,6 +170,9 @@ func TestANodeOutOfOrder(t *testing.T) {
 	expect(t, c.Call("", "GET", "/readyz", ""), 503, "drover init")
 	expect(t, c.Call(root, "GET", "/v1/status", ""), 503, "drover init")
 
+	c.SetFaults(admintest.Faults{Restarted: true})
+	expect(t, c.Call(root, "GET", "/v1/status", ""), 503, "since it started")
+
 	c.SetFaults(admintest.Faults{Leaderless: true, Unready: errors.New("this node is drained")})
 	expect(t, c.Call("", "GET", "/readyz", ""), 503, "drained")
 	expect(t, c.Call(root, "GET", "/v1/status", ""), 503, "no leader")

@@ -56,6 +56,8 @@ type Cluster struct {
 type Faults struct {
 	// Unjoined is a node that has not heard of any cluster.
 	Unjoined bool
+	// Restarted is a node that knows only what its disk remembers.
+	Restarted bool
 	// Leaderless makes every question to the metadata fail.
 	Leaderless bool
 	// Unready is the answer of Local.Ready.

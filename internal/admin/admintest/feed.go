@@ -28,6 +28,9 @@ func (c *Cluster) Cluster() *meta.Cluster {
 	if c.faults.Unjoined {
 		return nil
 	}
+	if c.faults.Restarted {
+		return &meta.Cluster{ID: 1, Access: new(meta.Access)}
+	}
 	return &meta.Cluster{ID: 1, Nodes: slices.Clone(c.state.Nodes()), Leader: 1, Access: c.state.Access()}
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/drover-mq/drover/internal/meta"
 )
 
-// ErrNotInitialised is the answer of a node that knows no users yet.
+// ErrNotInitialised is the answer of a node that knows of no cluster.
 var ErrNotInitialised = &Error{http.StatusServiceUnavailable, CodeNotInitialised,
 	"this node has not joined a cluster yet. If the cluster is new, run `drover init`; " +
 		"otherwise check the node's --join and --secret-file, and that a majority of the metadata voters is up"}
@@ -48,8 +48,11 @@ func (g Gate) Require(role auth.Role, next http.Handler) http.Handler {
 
 func (g Gate) login(r *http.Request, role auth.Role) (meta.User, *Error) {
 	cluster := g.Cluster()
-	if cluster == nil || len(cluster.Users) == 0 {
+	if cluster == nil {
 		return meta.User{}, ErrNotInitialised
+	}
+	if len(cluster.Users) == 0 { // They are not kept on disk, where they could be out of date.
+		return meta.User{}, Errorf(http.StatusServiceUnavailable, "this node cannot check logins: it has not heard from the metadata since it started")
 	}
 	name, password, ok := r.BasicAuth()
 	if !ok {

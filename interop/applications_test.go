@@ -1,0 +1,182 @@
+//go:build interop
+
+package interop
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// An application is a program that works until it is told to stop.
+type application struct {
+	name    string
+	command string // $LIB is where install.sh put the libraries
+	// working matches a line that shows finished work, and so many must follow the drain.
+	working string
+	lines   int
+	// wrong matches a line that fails the test.
+	wrong string
+	// interrupt is for a program that does not watch its standard input.
+	interrupt bool
+}
+
+func TestApplicationsWorkThroughADrain(t *testing.T) {
+	for _, a := range []application{
+		{name: "celery", command: "python3 clients/celery/jobs.py", working: "^round trip$", lines: 60},
+		{name: "spring", command: "java -cp $LIB/spring/* clients/spring/Orders.java", working: "^round trip$", lines: 100},
+		{name: "pika", command: "python3 clients/pika/orders.py", working: "^round trip$", lines: 100},
+		{name: "amqplib", command: "node clients/amqplib/orders.js", working: "^round trip$", lines: 100},
+		{
+			name: "perftest", lines: 4, interrupt: true,
+			command: "java -cp $LIB/perftest/* com.rabbitmq.perf.PerfTest --uri $AMQP_URL%2F --quorum-queue --confirm 50 " +
+				"--queue-pattern perf-%d --queue-pattern-from 1 --queue-pattern-to 4 --producers 4 --consumers 4 " +
+				"--rate 250 --qos 50 --size 1000 --time 300",
+			// All four producers and consumers must be back: three would make 750 a second.
+			working: `confirmed: ([89]\d\d|\d{4,}) msg/s.* received: ([89]\d\d|\d{4,}) msg/s`, wrong: `nacked: [1-9]`,
+		},
+	} {
+		t.Run(a.name, func(t *testing.T) {
+			t.Parallel()
+			h := startCluster(t, 4)
+			first := h.node(0)
+			clients := func() int {
+				var list []struct{}
+				apiOf(first).do(t, "GET /api/connections", "", &list)
+				return len(list)
+			}
+			p := a.start(t, balance(t, h))
+			p.awaitWork(t)
+			if clients() == 0 {
+				t.Fatal("it is not connected to the node that will be drained")
+			}
+			h.drain(t, first)
+			eventually(t, "the drained node has no clients", func() bool { return clients() == 0 })
+			first.Kill()
+			p.awaitWork(t)
+			p.finish(t)
+		})
+	}
+}
+
+// balance returns the URL of a load balancer, which sends every client to the
+// first node that passes its readiness check.
+func balance(t *testing.T, h *herd) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { l.Close() })
+	forward := func(client net.Conn) {
+		defer client.Close()
+		for _, n := range h.Nodes() {
+			if n.API().Ready(t.Context()) != nil {
+				continue
+			}
+			u, _ := url.Parse(n.AMQPURL())
+			if server, err := net.Dial("tcp", u.Host); err == nil {
+				go func() {
+					io.Copy(server, client)
+					server.Close()
+				}()
+				io.Copy(client, server)
+				return
+			}
+		}
+	}
+	go func() {
+		for client, err := l.Accept(); err == nil; client, err = l.Accept() {
+			go forward(client)
+		}
+	}()
+	u, _ := url.Parse(h.node(0).AMQPURL())
+	u.Host = l.Addr().String()
+	return u.String()
+}
+
+// process is an application that has been started.
+type process struct {
+	application
+	cmd    *exec.Cmd
+	stdin  io.Closer
+	worked atomic.Int64
+	exited chan struct{}
+}
+
+func (a application) start(t *testing.T, amqpURL string) *process {
+	lib, err := filepath.Abs("../out/interop")
+	must(t, err)
+	args := strings.Fields(a.command)
+	for i := range args {
+		args[i] = strings.NewReplacer("$LIB", lib, "$AMQP_URL", amqpURL).Replace(args[i])
+	}
+	p := &process{application: a, cmd: exec.Command(args[0], args[1:]...), exited: make(chan struct{})}
+	p.cmd.Env = append(os.Environ(), "AMQP_URL="+amqpURL, "SCRATCH="+t.TempDir(),
+		"PYTHONPATH="+lib+"/python", "PYTHONDONTWRITEBYTECODE=1", "NODE_PATH="+lib+"/node/node_modules")
+	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	p.stdin, err = p.cmd.StdinPipe()
+	must(t, err)
+	output, err := p.cmd.StdoutPipe()
+	must(t, err)
+	p.cmd.Stderr = p.cmd.Stdout
+	must(t, p.cmd.Start())
+	go p.watch(t, output)
+	t.Cleanup(func() {
+		syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL) // with its children
+		<-p.exited
+	})
+	return p
+}
+
+func (p *process) watch(t *testing.T, output io.Reader) {
+	defer close(p.exited)
+	working, wrong := regexp.MustCompile(p.working), regexp.MustCompile(p.wrong)
+	for lines := bufio.NewScanner(output); lines.Scan(); {
+		switch line := lines.Text(); {
+		case p.wrong != "" && wrong.MatchString(line):
+			t.Error(line)
+		case working.MatchString(line):
+			p.worked.Add(1)
+		default:
+			fmt.Fprintln(t.Output(), line)
+		}
+	}
+	p.cmd.Wait()
+}
+
+func (p *process) awaitWork(t *testing.T) {
+	t.Helper()
+	goal := p.worked.Load() + int64(p.lines)
+	eventually(t, "it has done more work", func() bool {
+		select {
+		case <-p.exited:
+			t.Fatalf("it stopped unasked: %v", p.cmd.ProcessState)
+		default:
+		}
+		return p.worked.Load() >= goal
+	})
+}
+
+func (p *process) finish(t *testing.T) {
+	t.Helper()
+	if p.stdin.Close(); p.interrupt {
+		must(t, p.cmd.Process.Signal(syscall.SIGTERM))
+	}
+	select {
+	case <-p.exited:
+		if !p.interrupt && !p.cmd.ProcessState.Success() {
+			t.Error(p.cmd.ProcessState)
+		}
+	case <-time.After(patience):
+		t.Error("it is still waiting for some of its work")
+	}
+}

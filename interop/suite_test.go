@@ -1,0 +1,91 @@
+//go:build interop
+
+package interop
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"io"
+	"maps"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+const clientModule = "github.com/rabbitmq/amqp091-go"
+
+// exceptions are the client's tests that may skip themselves. docs/compatibility.md gives the reasons.
+var exceptions = []string{
+	"TestConnection_Close_WhenMemoryAlarmIsActive",
+}
+
+// TestClientsOwnSuite runs every test of amqp091-go, at the version in go.mod,
+// unchanged and in the module cache.
+func TestClientsOwnSuite(t *testing.T) {
+	t.Parallel()
+	startDev(t)
+	var module struct{ Dir, Version string }
+	description, err := exec.Command("go", "mod", "download", "-json", clientModule).Output()
+	must(t, err)
+	must(t, json.Unmarshal(description, &module))
+
+	suite := exec.Command("go", "test", "-json", "-count=1", "-vet=off", "-tags=integration", ".")
+	suite.Dir, suite.Stderr = module.Dir, t.Output()
+	suite.Env = append(os.Environ(), "AMQP_URL=amqp://guest:guest@127.0.0.1:5672/")
+	events, err := suite.Output()
+	if err != nil {
+		t.Error(err)
+	}
+	results, outputs := readResults(t, events)
+	counts := map[string]int{}
+	for _, name := range slices.Sorted(maps.Keys(results)) {
+		if results[name] == "fail" || results[name] == "skip" && !slices.Contains(exceptions, name) {
+			t.Errorf("%s: %s\n%s", name, results[name], outputs[name])
+		}
+		if name != "" && !strings.Contains(name, "/") {
+			counts[results[name]]++
+		}
+	}
+	t.Logf("%s %s: %v", clientModule, module.Version, counts)
+	if results["TestIntegrationOpenClose"] != "pass" {
+		t.Error("the integration tests did not run")
+	}
+}
+
+// readResults reads the output of `go test -json`. The name "" is the whole package.
+func readResults(t *testing.T, events []byte) (results, outputs map[string]string) {
+	results, outputs = map[string]string{}, map[string]string{}
+	for decoder := json.NewDecoder(bytes.NewReader(events)); decoder.More(); {
+		var e struct{ Action, Test, Output string }
+		must(t, decoder.Decode(&e))
+		outputs[e.Test] += e.Output
+		if e.Action == "pass" || e.Action == "fail" || e.Action == "skip" {
+			results[e.Test] = e.Action
+		}
+	}
+	return results, outputs
+}
+
+// startDev starts three nodes on RabbitMQ's ports, which the suite insists on.
+func startDev(t *testing.T) {
+	dev := exec.Command(binary, "dev", "--nodes", "3")
+	dev.Stderr, dev.SysProcAttr = t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	output, err := dev.StdoutPipe()
+	must(t, err)
+	must(t, dev.Start())
+	t.Cleanup(func() {
+		dev.Process.Signal(os.Interrupt)
+		io.Copy(io.Discard, output)
+		dev.Wait()
+	})
+	for lines := bufio.NewScanner(output); lines.Scan(); {
+		if strings.HasPrefix(lines.Text(), "The cluster is ready") {
+			return
+		}
+	}
+	t.Fatal("drover dev did not start")
+}

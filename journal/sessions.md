@@ -31,6 +31,11 @@ gateway that holds messages has answered a fresh probe or been fenced. Without t
 fail. It costs one round trip when all is well. When a gateway has only just gone silent it costs up to the
 1.25 s of the failure detector, and later commands from the same gateway to that queue wait too.
 
+**What is given back does not wait at the gate.** A Release can be held behind its own gateway's Consume,
+and another gateway's Consume ahead of both then overtook it. Reordering the gate cannot help when both hold
+a Release, and fencing one would repeat a healthy gateway's messages. So the leader copies the settlements and
+releases of those who still wait into a `GiveBack`, which is harmless to apply again in its turn.
+
 **Copies speak up; gateways do not poll.** A copy that cannot name a leader remembers who asked, and tells
 them when it can. Time from a new leader to the next confirm, after 1.4 s without one:
 
@@ -72,6 +77,4 @@ of heap and 5.0 of snapshot a message, and 23 ms to encode a million.
 ## Known limits
 
 - A gateway that can reach a queue's followers but not its leader gets nacks. Nothing forwards for it.
-- A Release that waits at the gate behind its own gateway's Consume can be overtaken by another gateway's
-  Consume that arrived before that one.
 - Snapshots are encoded on the loop, so ten million messages would hold it for about a quarter of a second.

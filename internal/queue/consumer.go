@@ -3,12 +3,17 @@ package queue
 import (
 	"cmp"
 	"slices"
+
+	"github.com/drover-mq/drover/internal/wire"
 )
 
 // WindowBytes bounds the Cost of what a consumer has been given and its gateway
 // has not yet written to the client. Prefetch alone bounds no memory: it can
 // be unlimited, and it counts a 16 MiB message as one.
 const WindowBytes = 2 << 20
+
+// windowShut is more than any credit gives back.
+const windowShut = 1 << 62
 
 // Cost is how much of a consumer's window a payload uses. The constant stands
 // for a gateway's bookkeeping, which tiny messages would otherwise get free.
@@ -105,6 +110,32 @@ func (q *Queue) takeTurn() *consumer {
 func (q *Queue) cancel(s *Session, c *Command) {
 	q.unsubscribe(s, c.Consumer)
 	s.TimedOut = slices.DeleteFunc(s.TimedOut, func(id uint64) bool { return id == c.Consumer })
+	q.recall(s, c)
+}
+
+// giveBack does only what is harmless to do twice. A consumer that is leaving
+// stays until its turn, lest an auto-delete queue go early, but gets no more.
+func (q *Queue) giveBack(s *Session, commands []byte) {
+	q.touch(s)
+	var c Command
+	for r := wire.NewReader(commands); r.Len() > 0; {
+		if c.Read(r); r.Err() != nil {
+			return
+		}
+		switch c.Verb {
+		case Settle:
+			q.settleList(s, c.Data, c.Outcome)
+		case Cancel, Release:
+			if leaving := s.consumer(c.Consumer); leaving != nil {
+				leaving.windowUsed = windowShut
+			}
+			q.recall(s, &c)
+		}
+	}
+}
+
+// recall takes back the deliveries that a Cancel or Release covers.
+func (q *Queue) recall(s *Session, c *Command) {
 	seen, after := c.N, c.N
 	if c.Verb == Release {
 		after = 0

@@ -41,6 +41,9 @@ const (
 	Configure
 	// Bury forgets the dead messages at positions below First.
 	Bury
+	// GiveBack returns, ahead of their turn, the messages that some commands of
+	// a session return. The commands still apply later: Gateway, Epoch, Commands.
+	GiveBack
 )
 
 // Op is one part of an entry. An entry without any only moves time on.
@@ -80,6 +83,8 @@ func EncodeEntry(nowMillis int64, ops []Op) []byte {
 			b = appendSettings(wire.Uint(b, o.Revision), *o.Settings)
 		case Bury:
 			b = wire.Uint(b, o.First)
+		case GiveBack:
+			b = wire.Bytes(o.Epoch.Append(wire.Fixed(b, o.Gateway)), o.Commands)
 		}
 	}
 	return b
@@ -99,6 +104,8 @@ func readOp(r *wire.Reader) Op {
 		o.Settings = &s
 	case Bury:
 		o.First = r.Uint()
+	case GiveBack:
+		o.Gateway, o.Epoch, o.Commands = ident.Node(r.Fixed()), ReadEpoch(r), r.Bytes()
 	default:
 		r.Fail()
 	}

@@ -108,6 +108,10 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 		q.configure(op.Revision, op.Settings)
 	case Bury:
 		q.bury(op.First)
+	case GiveBack:
+		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {
+			q.giveBack(s, op.Commands)
+		}
 	}
 	q.dispatch()
 	return nil

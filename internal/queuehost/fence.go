@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/ident"
 	"github.com/drover-mq/drover/internal/peer"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/wire"
 )
 
 // fenceAfter is how long a gateway must seem dead before it loses its
@@ -28,6 +29,8 @@ type fate struct {
 	// answered a probe of at least heldFor.
 	held    []queue.Op
 	heldFor uint64
+	// returning says that some of held give messages back, and have yet to.
+	returning bool
 }
 
 // busy reports whether, once all that is proposed has applied, the session may
@@ -124,11 +127,12 @@ func (l *leader) tickLink(k *link, now time.Duration) {
 // knows. Its new consumer would then get later messages before the ones that
 // it never acked. So it waits until each other gateway that may hold messages
 // has been fenced, or has shown that it lives and sent what it had to give back.
-func (l *leader) hold(k *link, op queue.Op, joins bool) {
+func (l *leader) hold(k *link, op queue.Op, b batch) {
 	if len(k.held) == 0 {
 		l.gate = append(l.gate, k)
 	}
-	if joins {
+	k.returning = k.returning || b.returns
+	if b.joins {
 		k.heldFor = l.host.probes + 1
 	}
 	k.held = append(k.held, op)
@@ -137,7 +141,7 @@ func (l *leader) hold(k *link, op queue.Op, joins bool) {
 
 func (l *leader) takeHeld(k *link) []queue.Op {
 	held := k.held
-	k.held = nil
+	k.held, k.returning = nil, false
 	l.gate = slices.DeleteFunc(l.gate, func(o *link) bool { return o == k })
 	for i := range held {
 		l.waitingBytes -= held[i].Size()
@@ -148,6 +152,9 @@ func (l *leader) takeHeld(k *link) []queue.Op {
 func (l *leader) openGate() {
 	for len(l.gate) > 0 && l.cleared(l.gate[0]) {
 		k := l.gate[0]
+		for _, behind := range l.gate[1:] {
+			l.letReturnsPass(behind)
+		}
 		for _, op := range l.takeHeld(k) {
 			l.add(op, true)
 		}
@@ -155,6 +162,27 @@ func (l *leader) openGate() {
 		l.mark(k)
 	}
 }
+
+// letReturnsPass gives back now what k's held commands will give back. Its
+// answer to a probe vouched for them, so those ahead of it count on that.
+func (l *leader) letReturnsPass(k *link) {
+	if !k.returning {
+		return
+	}
+	k.returning = false
+	var commands []byte
+	var c queue.Command
+	for _, op := range k.held {
+		for r := wire.NewReader(op.Commands); r.Len() > 0; { // scan has checked them
+			if c.Read(r); settles(c.Verb) {
+				commands = c.Append(commands)
+			}
+		}
+	}
+	l.add(queue.Op{Kind: queue.GiveBack, Gateway: k.gateway, Epoch: k.epoch, Commands: commands}, true)
+}
+
+func settles(v queue.Verb) bool { return v == queue.Settle || v == queue.Cancel || v == queue.Release }
 
 // cleared reports whether k may pass the gate, and works towards that.
 func (l *leader) cleared(k *link) bool {

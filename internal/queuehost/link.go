@@ -143,7 +143,7 @@ func (l *leader) accept(k *link, req *protocol.Request, commands []byte) bool {
 	op := queue.Op{Kind: queue.Batch, Gateway: k.gateway, Epoch: k.epoch, First: k.accepted + 1, Heard: req.Heard, Commands: b.commands}
 	k.accepted += b.count
 	if b.joins || len(k.held) > 0 {
-		l.hold(k, op, b.joins)
+		l.hold(k, op, b)
 	} else {
 		l.add(op, b.urgent)
 	}
@@ -156,6 +156,7 @@ type batch struct {
 	count    uint64
 	urgent   bool // it has more than acks and credit
 	joins    bool // it has a Consume or a Get
+	returns  bool // it may give messages back
 }
 
 // scan checks a request's commands, and leaves out the first few.
@@ -170,6 +171,7 @@ func scan(commands []byte, count, known uint64) (b batch, ok bool) {
 			b.count++
 			b.urgent = b.urgent || c.Verb != queue.Credit && (c.Verb != queue.Settle || c.Outcome != queue.Ack)
 			b.joins = b.joins || c.Verb == queue.Consume || c.Verb == queue.Get
+			b.returns = b.returns || settles(c.Verb) && (c.Verb != queue.Settle || c.Outcome != queue.Ack)
 		}
 	}
 	return b, r.Err() == nil && r.Len() == 0

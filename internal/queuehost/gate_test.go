@@ -1,0 +1,58 @@
+package queuehost
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/session"
+)
+
+// A client gives up on a slow gateway, where it had just asked for another
+// consumer, and starts again elsewhere. The queue hears of the last step first,
+// so the Release is held behind the Consume before it.
+func TestNewConsumerDoesNotOvertakeAReleaseBehindTheGate(t *testing.T) {
+	w, old := holding(t, queue.Settings{AutoDelete: true})
+	slow := w.nodes[3]
+	slow.loop.Pause()
+	second := slow.consume(session.ConsumeOptions{}, false)
+	old.got[0].Settle(queue.Ack)
+	second.Release(queue.Requeue)
+	old.Release(queue.Requeue)
+	w.After(300*ms, slow.loop.Resume)
+	c := w.nodes[4].consume(session.ConsumeOptions{}, true)
+	w.RunFor(3 * time.Second)
+	want(t, c, "[1* 2]")
+	want(t, []int{c.got[0].Attempts, w.stats().Consumers, w.stats().Unacked}, "[1 1 0]")
+}
+
+// The fence comes after the Get has applied, and before its message has arrived.
+func TestGetSurvivesAFence(t *testing.T) {
+	for _, autoAck := range []bool{false, true} {
+		w := newWorld(t, 1, queue.Settings{})
+		new(publisher).send(w.nodes[5], 2, 0)
+		w.RunFor(20 * ms)
+		var c consumer
+		var answers []string
+		get := func() {
+			w.nodes[3].queue.Get(autoAck, func(d *session.Delivery, ready int, err error) {
+				if answers = append(answers, fmt.Sprint(ready, err)); d != nil {
+					c.got = append(c.got, *d)
+					d.Passed()
+					d.Settle(queue.Ack)
+				}
+			})
+		}
+		get()
+		w.await("a proposal", 10*ms, func() bool { return len(w.proposed) > 0 })
+		w.cut["n3"] = true
+		w.await("the Get", 10*ms, func() bool { return w.stats().Unacked == 1 })
+		w.await("a fence", 10*time.Second, func() bool { return w.stats().Unacked == 0 })
+		w.cut["n3"] = false
+		w.await("an answer", 3*time.Second, c.has(1))
+		get()
+		w.RunFor(time.Minute)
+		want(t, []any{&c, answers, w.stats().Bytes}, "[[0* 1] [1 <nil> 0 <nil>] 0]")
+	}
+}

@@ -29,6 +29,7 @@ type loadJob struct {
 	file, shard, jsonPath, adminURL string
 	during                          []int
 	startAt                         int64
+	askStart, declareOnly           bool
 	duration, warmUp                time.Duration
 
 	spec   load.Spec
@@ -54,6 +55,8 @@ func loadCommand() *cobra.Command {
 	flags.StringArrayVar(&j.settings, "set", nil, "change the workload, as `KEY=VALUE`: queues, rate, window, connections, ...")
 	flags.StringVar(&j.shard, "shard", "0/1", "be shard `I/N`, with every Nth queue and its part of the rate and connections")
 	flags.Int64Var(&j.startAt, "start-at", 0, "start the load at this Unix `TIME`, having declared and filled before it")
+	flags.BoolVar(&j.askStart, "ask-start", false, "say when ready, and only then read --start-at from standard input")
+	flags.BoolVar(&j.declareOnly, "declare-only", false, "declare the queues, and stop")
 	flags.DurationVar(&j.duration, "duration", 30*time.Second, "how long to run the load")
 	flags.DurationVar(&j.warmUp, "warm-up", 2*time.Second, "how much of that to leave out of the figures")
 	flags.IntSliceVar(&j.during, "during", nil, "report the seconds `FROM,TO` of the load apart from those before and after")
@@ -122,6 +125,9 @@ func (j *loadJob) prepare(ctx context.Context) error {
 		return err
 	}
 	j.report.Figures["declare_s"] = time.Since(began).Seconds()
+	if j.declareOnly {
+		return nil
+	}
 	if err := j.engine.Connect(ctx); err != nil {
 		return err
 	}
@@ -136,7 +142,7 @@ func (j *loadJob) prepare(ctx context.Context) error {
 	return err
 }
 
-func (j *loadJob) harm(ctx context.Context, start history.Time) (harm timeline.Harm, err error) {
+func (j *loadJob) harm(ctx context.Context) (harm timeline.Harm, err error) {
 	harm = timeline.Harm{Leaving: map[string]bool{}, Failed: map[string]bool{}}
 	for _, name := range slices.Concat(j.leaving, j.failed) {
 		harm.Leaving[name] = true
@@ -145,7 +151,6 @@ func (j *loadJob) harm(ctx context.Context, start history.Time) (harm timeline.H
 		harm.Failed[name] = true
 	}
 	if len(j.failed) > 0 {
-		harm.FailedAt = start + time.Duration(j.during[0])*time.Second
 		harm.Before, err = observe.Client{URL: j.adminURL}.Queues(ctx)
 	}
 	return harm, err
@@ -159,6 +164,19 @@ func (j *loadJob) run(ctx context.Context) error {
 	if err := j.prepare(ctx); err != nil {
 		return err
 	}
+	if j.declareOnly {
+		return conclude(j.report, j.jsonPath)
+	}
+	harm, err := j.harm(ctx)
+	if err != nil {
+		return err
+	}
+	if j.askStart {
+		fmt.Println("ready; enter the Unix time at which to start")
+		if _, err := fmt.Scan(&j.startAt); err != nil {
+			return fmt.Errorf("reading the start time: %w", err)
+		}
+	}
 	startTime := time.Now()
 	if j.startAt != 0 {
 		if startTime = time.Unix(j.startAt, 0); time.Until(startTime) < 0 {
@@ -167,9 +185,8 @@ func (j *loadJob) run(ctx context.Context) error {
 	}
 	start := j.engine.Now() + time.Until(startTime)
 	j.report.StartUnix = float64(startTime.UnixMilli()) / 1000
-	harm, err := j.harm(ctx, start)
-	if err != nil {
-		return err
+	if len(j.failed) > 0 {
+		harm.FailedAt = start + time.Duration(j.during[0])*time.Second
 	}
 	fmt.Printf("%d queues are ready; the load starts at Unix time %.3f\n", len(j.engine.QueueNames()), j.report.StartUnix)
 	j.traffic(ctx, start)

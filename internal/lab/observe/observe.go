@@ -9,6 +9,8 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/drover-mq/drover/internal/lab/history"
@@ -33,6 +35,7 @@ type Status struct {
 	MetadataLeader string `json:"metadata_leader"`
 	Nodes          []Node `json:"nodes"`
 	Moves          Moves  `json:"moves"`
+	Queues         int    `json:"queues"`
 	Blocked        []struct {
 		Queue  string `json:"queue"`
 		Reason string `json:"reason"`
@@ -42,6 +45,7 @@ type Status struct {
 // Node is one line of Status.
 type Node struct {
 	Name          string `json:"name"`
+	Rack          string `json:"rack"`
 	Live          bool   `json:"live"`
 	State         string `json:"state"`
 	MetadataVoter bool   `json:"metadata_voter"`
@@ -148,6 +152,19 @@ func ParseReplicas(body []byte) ([]history.Replica, error) {
 	}
 	err := json.Unmarshal(body, &document)
 	return document.Replicas, err
+}
+
+// Metrics returns those of the node's metrics that have no labels.
+func (c Client) Metrics(ctx context.Context) (map[string]float64, error) {
+	body, err := c.get(ctx, "/metrics", listTimeout)
+	metrics := map[string]float64{}
+	for line := range strings.Lines(string(body)) {
+		name, text, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if value, err := strconv.ParseFloat(text, 64); err == nil && !strings.Contains(name, "{") {
+			metrics[name] = value
+		}
+	}
+	return metrics, err
 }
 
 // Profile fetches one of Go's profiles, such as "heap" or "profile?seconds=5".

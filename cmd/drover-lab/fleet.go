@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-mq/drover/internal/lab/fleet"
+	"github.com/drover-mq/drover/internal/lab/observe"
+	"github.com/drover-mq/drover/internal/lab/report"
+)
+
+const fleetURLsHelp = "every node, as `NAME=http://USER:PASSWORD@HOST:PORT,...`; the first is asked about the cluster"
+
+func costCommand() *cobra.Command {
+	var urls []string
+	var span time.Duration
+	var jsonPath string
+	cmd := &cobra.Command{
+		Use:   "cost --urls NAME=URL,...",
+		Short: "Measure a running cluster's CPU, memory, links and traffic from its metrics",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			nodes, err := parseFleet(urls)
+			if err != nil {
+				return err
+			}
+			r := report.New("cost")
+			if r.Figures, err = fleet.Cost(cmd.Context(), nodes, span); err != nil {
+				return err
+			}
+			return conclude(r, jsonPath)
+		},
+	}
+	cmd.Flags().StringSliceVar(&urls, "urls", nil, fleetURLsHelp)
+	cmd.Flags().DurationVar(&span, "for", 20*time.Second, "how long to measure")
+	cmd.Flags().StringVar(&jsonPath, "json", "", "save the figures to this `FILE`")
+	cmd.MarkFlagRequired("urls")
+	return cmd
+}
+
+func awaitCommand() *cobra.Command {
+	var urls, gone, down []string
+	var timeout time.Duration
+	var jsonPath string
+	goal := fleet.Goal{Log: os.Stdout}
+	cmd := &cobra.Command{
+		Use:     "await --urls NAME=URL,...",
+		Short:   "Time a running cluster until it is done moving, and check that on every node",
+		Example: "  drover drain --rack r6 --detach & drover-lab await --urls ... --gone n6,n12,n18 --down n6",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if goal.Nodes, err = parseFleet(urls); err != nil {
+				return err
+			}
+			goal.Gone, goal.Down, goal.Since = setOf(gone), setOf(down), time.Now()
+			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+			defer cancel()
+			r := report.New("await")
+			r.StartUnix = float64(goal.Since.UnixMilli()) / 1000
+			goal.Await(ctx, r)
+			for _, v := range r.Violations {
+				fmt.Println("VIOLATION", v)
+			}
+			return conclude(r, jsonPath)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringSliceVar(&urls, "urls", nil, fleetURLsHelp)
+	flags.StringSliceVar(&gone, "gone", nil, "the `NAMES` of nodes that are being drained or replaced")
+	flags.StringSliceVar(&down, "down", nil, "the `NAMES` of nodes that cannot answer")
+	flags.BoolVar(&goal.Majority, "majority", false, "wait only for the queues that have a majority")
+	flags.DurationVar(&timeout, "timeout", 5*time.Minute, "how long to wait; running out is a violation")
+	flags.StringVar(&jsonPath, "json", "", "save the figures to this `FILE`")
+	cmd.MarkFlagRequired("urls")
+	return cmd
+}
+
+func parseFleet(urls []string) (nodes []fleet.Node, err error) {
+	for i, given := range urls {
+		name, address, _ := strings.Cut(given, "=")
+		if parsed, err := url.Parse(address); err != nil || parsed.Host == "" {
+			return nil, fmt.Errorf("URL %d is not like NAME=http://USER:PASSWORD@HOST:PORT", i+1)
+		}
+		nodes = append(nodes, fleet.Node{Name: name, Client: observe.Client{URL: address}})
+	}
+	if len(nodes) == 0 {
+		return nil, fmt.Errorf("--urls names no node")
+	}
+	return nodes, nil
+}
+
+func setOf(names []string) map[string]bool {
+	set := map[string]bool{}
+	for _, name := range names {
+		set[name] = true
+	}
+	return set
+}

@@ -5,7 +5,7 @@ SEEDS ?= 0:10000
 RUNS ?= 20
 FUZZTIME ?= 20s
 
-.PHONY: build faults demo test race lint sim chaos fuzz clean
+.PHONY: build faults demo test race interop lint sim chaos fuzz clean
 
 build: ## bin/drover and bin/drover-lab, both static
 	$(BUILD) -o bin/ ./cmd/...
@@ -22,10 +22,15 @@ test: ## everything that needs only Go
 race: ## the quick tests under the race detector, which needs a C compiler
 	$(GO) test -race -short -timeout 30m ./...
 
+interop: ## other people's clients; needs Python, Node, Java, Maven, and the ports of `drover dev`
+	interop/install.sh
+	$(GO) test -tags interop -count=1 -parallel 3 -timeout 20m -run 'OwnSuite|Applications' -v ./interop
+
 lint:
 	@test -z "$$(gofmt -l .)" || { gofmt -l .; echo "run gofmt -w ."; exit 1; }
 	$(GO) vet ./...
 	$(GO) vet -tags faults ./internal/node
+	$(GO) vet -tags interop ./interop
 	$(GO) run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
 	$(GO) mod tidy -diff
 

@@ -33,6 +33,7 @@ type application struct {
 }
 
 func TestApplicationsWorkThroughADrain(t *testing.T) {
+	t.Parallel()
 	for _, a := range []application{
 		{name: "celery", command: "python3 clients/celery/jobs.py", working: "^round trip$", lines: 60},
 		{name: "spring", command: "java -cp $LIB/spring/* clients/spring/Orders.java", working: "^round trip$", lines: 100},

@@ -48,9 +48,11 @@ type herd struct {
 	gone map[string]bool
 }
 
-func startCluster(t *testing.T, nodes int) *herd {
+func startCluster(t *testing.T, nodes int, env ...string) *herd {
 	t.Helper()
-	c, err := cluster.New(cluster.Config{Nodes: nodes, Racks: nodes, Procs: 2, Binary: binary, Args: []string{"--log-level", "debug"}})
+	c, err := cluster.New(cluster.Config{
+		Nodes: nodes, Racks: nodes, Procs: 2, Binary: binary, Env: env, Args: []string{"--log-level", "debug"},
+	})
 	must(t, err)
 	t.Cleanup(func() {
 		c.Stop()

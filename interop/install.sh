@@ -12,7 +12,7 @@ fi
 rm -rf "$out"
 mkdir -p "$out/node"
 
-python3 -m pip install --quiet --disable-pip-version-check --target "$out/python" -r requirements.txt
+PIP_ROOT_USER_ACTION=ignore python3 -m pip install --quiet --disable-pip-version-check --target "$out/python" -r requirements.txt
 
 cp amqplib/package.json "$out/node"
 npm install --silent --no-audit --no-fund --ignore-scripts --prefix "$out/node"

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"strings"
 	"testing"
+	"time"
 
 	amqp "github.com/rabbitmq/amqp091-go"
 )
@@ -32,6 +33,8 @@ func TestProtocol(t *testing.T) {
 	run("direct reply-to", testDirectReplyTo)
 	run("cancel notification", testCancelNotification)
 	run("prefetch and recover", testPrefetchAndRecover)
+	run("nack of several", testNackMultiple)
+	run("expired before a get", testExpiredBeforeGet)
 	run("consumer priority", testConsumerPriority)
 	run("transactions", testTransactions)
 	run("counts", testCounts)
@@ -144,6 +147,21 @@ func testPrefetchAndRecover(t *testing.T, a, b client) {
 	wantEqual(t, "body", string(again.Body), "1")
 	wantEqual(t, "redelivered", again.Redelivered, true)
 	wantEqual[any](t, "x-delivery-count", again.Headers["x-delivery-count"], int64(1))
+}
+
+func testNackMultiple(t *testing.T, a, b client) {
+	must(t, errorOf(a.QueueDeclare("nacked", false, false, true, false, nil)))
+	b.send("", "nacked", "1", "2", "3")
+	a.take("nacked")
+	must(t, a.take("nacked").Nack(true, true))
+	a.expect("nacked", "1", "2", "3")
+}
+
+func testExpiredBeforeGet(t *testing.T, a, b client) {
+	must(t, errorOf(a.QueueDeclare("brief", true, true, false, false, table{"x-message-ttl": int32(100)})))
+	a.send("", "brief", "m")
+	time.Sleep(200 * time.Millisecond)
+	b.expect("brief")
 }
 
 func testConsumerPriority(t *testing.T, a, b client) {

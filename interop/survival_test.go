@@ -15,9 +15,9 @@ type stage struct {
 	*herd
 	t *testing.T
 	// a and b are on two nodes that stay. doomed is on the one that goes.
-	a, b, doomed client
-	drained      bool // otherwise killed
-	led          []string
+	a, b, doomed    client
+	drained, killed bool // otherwise stopped by SIGTERM
+	led             []string
 }
 
 // queue declares a queue that the doomed node leads.
@@ -49,7 +49,7 @@ const clockMillis = 4000
 
 func TestFeaturesOutliveTheirLeader(t *testing.T) {
 	t.Parallel()
-	for _, how := range []string{"drained", "killed"} {
+	for _, how := range []string{"drained", "stopped", "killed"} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
 			h := startCluster(t, 6)
@@ -58,20 +58,23 @@ func TestFeaturesOutliveTheirLeader(t *testing.T) {
 			var checks []func()
 			var led []string
 			for _, f := range features {
-				s := &stage{herd: h, t: t, drained: how == "drained"}
+				s := &stage{herd: h, t: t, drained: how == "drained", killed: how == "killed"}
 				s.doomed, s.a, s.b = dial(t, doomed.AMQPURL()), dial(t, h.node(1).AMQPURL()), dial(t, h.node(2).AMQPURL())
 				checks, led = append(checks, f.begin(s)), append(led, s.led...)
 			}
 			for _, name := range led {
 				wantEqual(t, "the leader of "+name, h.placement(t, name).Leader, doomed.Name)
 			}
-			if how == "drained" {
-				h.gone[doomed.Name] = true
+			h.gone[doomed.Name] = true
+			switch how {
+			case "drained":
 				h.command(t, "drain", doomed.Name, "--detach")
 				h.command(t, "moves", "resume")
 				h.drain(t, doomed)
-			} else {
-				h.kill(doomed)
+			case "stopped":
+				wantEqual(t, "stopped in time", doomed.Terminate(patience), true)
+			case "killed":
+				doomed.Kill()
 			}
 			for i, check := range checks {
 				t.Log("checking", features[i].name)
@@ -162,7 +165,7 @@ func movesAreNoAttempts(s *stage) func() {
 	s.doomed.take("got there")
 	closes := s.doomed.conn.NotifyClose(make(chan *amqp.Error, 1))
 	return func() {
-		if why := receive(s.t, closes); s.drained {
+		if why := receive(s.t, closes); !s.killed {
 			wantRefusal(s.t, why, amqp.ConnectionForced, "taken out of service")
 		}
 		for _, name := range []string{"consumed there", "got there"} {

@@ -59,7 +59,7 @@ def drive():
 
 
 if __name__ == "__main__":
-    command = [sys.executable, "-m", "celery", "--app=jobs", "worker", "--concurrency=2", "--loglevel=WARNING"]
+    command = [sys.executable, "-m", "celery", "--quiet", "--app=jobs", "worker", "--concurrency=2", "--loglevel=WARNING"]
     with subprocess.Popen(command, cwd=os.path.dirname(os.path.abspath(__file__)), stdin=subprocess.DEVNULL) as worker:
         try:
             drive()

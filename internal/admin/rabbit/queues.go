@@ -181,7 +181,11 @@ func (a *API) deleteQueue(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return web.Empty(http.StatusNoContent), a.Queues.DeleteQueue(r.Context(), q.VHost, q.Name, web.Flag(r, "if-unused"), web.Flag(r, "if-empty"))
+	err = a.Queues.DeleteQueue(r.Context(), q.VHost, q.Name, web.Flag(r, "if-unused"), web.Flag(r, "if-empty"))
+	if meta.KindOf(err) == meta.Precondition {
+		return nil, badRequest("%v", err) // RabbitMQ's status, where /v1/ would say 409
+	}
+	return web.Empty(http.StatusNoContent), err
 }
 
 func (a *API) purgeQueue(r *http.Request) (any, error) {

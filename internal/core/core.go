@@ -138,14 +138,27 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 	if err := c.Groups.Start(); err != nil {
 		return err
 	}
-	setWitnesses := func(cluster *meta.Cluster) { c.Groups.SetWitnesses(cluster.Voters) }
 	if cluster := c.Feed.Cluster(); cluster != nil {
-		setWitnesses(cluster)
+		c.setWitnesses(cluster)
 	}
-	c.Feed.OnCluster(setWitnesses)
+	c.Feed.OnCluster(c.setWitnesses)
 	c.Feed.Start(inventory{c.Steward, c})
 	loop.Every(l, tidyPeriod, c.tidy)
 	return nil
+}
+
+func (c *Core) setWitnesses(cluster *meta.Cluster) {
+	var replaced []ident.Node
+	for _, n := range cluster.Nodes {
+		if n.Superseded {
+			replaced = append(replaced, n.ID)
+		}
+	}
+	c.Groups.SetWitnesses(cluster.Voters)
+	// What this disk says was replaced may be old news, and this disk an old one.
+	if c.Feed.Synced() {
+		c.Groups.SetReplaced(replaced)
+	}
 }
 
 func (c *Core) newMachine(g *multiraft.Group) (m multiraft.Machine) {

@@ -13,6 +13,8 @@ const (
 	tidyPeriod = 100 * time.Millisecond
 	// asidePeriod is how often a node asks whether its old files are still wanted.
 	asidePeriod = 5 * time.Second
+	// arrivalWait spares a transfer that comes ahead of the news of an undrain.
+	arrivalWait = time.Second
 	// reserveBytesMax, or a twentieth of a smaller disk, is kept free for acks,
 	// elections and compaction.
 	reserveBytesMax = 1 << 30
@@ -67,7 +69,12 @@ func (c *Core) tidy() {
 		return
 	}
 	c.joined.Store(true)
-	if self, _ := c.Self(); self.Departing() && c.bare() && c.scrubbedAt <= c.Log.Position() && !c.scrubbing {
+	self, _ := c.Self()
+	if self.Departing() {
+		// Nobody will resume a transfer to this node, and its drain would wait for that.
+		c.Groups.ExpireArrivals(arrivalWait)
+	}
+	if self.Departing() && c.bare() && c.scrubbedAt <= c.Log.Position() && !c.scrubbing {
 		// An erased copy is only a tombstone. Its bytes are still in the log's files.
 		c.scrubbing = true
 		covers := c.Log.Position() + 1

@@ -11,10 +11,12 @@ import (
 // have vouched for the disk (see peer.Identity): a majority of the metadata
 // voters, who hear from every node several times a second, and the group's other
 // voters, who heard every promise that it made. A voter that stays silent is
-// waited for only for Options.WitnessWait.
+// waited for only for Options.WitnessWait, and not at all once another disk has
+// taken its place.
 
 type clearance struct {
 	witnesses []ident.Node
+	replaced  []ident.Node
 	trusted   bool // the metadata voters have vouched
 	waitOver  bool
 }
@@ -45,6 +47,17 @@ func (h *Host) SetWitnesses(voters []ident.Node) {
 	h.tryTrust()
 }
 
+// SetReplaced names the disks whose nodes have come back with another.
+func (h *Host) SetReplaced(disks []ident.Node) {
+	if h.waitOver || slices.Equal(h.replaced, disks) {
+		return
+	}
+	h.replaced = disks
+	for _, g := range h.sorted {
+		g.tryClear()
+	}
+}
+
 // Trusted reports whether the metadata voters have vouched for this disk.
 func (h *Host) Trusted() bool { return h.trusted }
 
@@ -67,7 +80,9 @@ func (h *Host) tryTrust() {
 
 // Unvouched returns a voter that an uncleared copy is waiting for, if any.
 func (g *Group) Unvouched() ident.Node {
-	i := slices.IndexFunc(g.fellows, func(f *fellow) bool { return f.Voter && !g.host.mesh.Vouched(f.Node) })
+	i := slices.IndexFunc(g.fellows, func(f *fellow) bool {
+		return f.Voter && !g.host.mesh.Vouched(f.Node) && !slices.Contains(g.host.replaced, f.Node)
+	})
 	if i < 0 || g.host.waitOver {
 		return 0
 	}

@@ -269,8 +269,7 @@ func (g *Group) receivePoke(e envelope, f *fellow, r *wire.Reader) {
 	known, follows := readEntryID(r), r.Bool()
 	if !g.isRaftLeader() {
 		g.notLeader(e, known)
-		answer := e.reply(kindNotLeader, g.hard.Term)
-		g.host.send(answer, g.appendCommitted(g.host.begin(answer)), false)
+		g.disclaim(e.reply(kindNotLeader, g.hard.Term))
 		return
 	}
 	last := g.stream.LastIndex()
@@ -278,6 +277,9 @@ func (g *Group) receivePoke(e envelope, f *fellow, r *wire.Reader) {
 		g.wake()
 	}
 }
+
+// disclaim tells a member that this copy does not lead.
+func (g *Group) disclaim(e envelope) { g.host.send(e, g.appendCommitted(g.host.begin(e)), false) }
 
 func (g *Group) fellowChanged(f *fellow, e peer.Event) {
 	g.touch()
@@ -310,5 +312,5 @@ func (h *Host) audit() {
 		}
 		g.heardLeader = false
 	}
-	h.expireArrivals()
+	h.ExpireArrivals(resumeWindow)
 }

@@ -211,6 +211,8 @@ func (h *Host) Erase(id ident.Group) {
 func (h *Host) EraseIfRemoved(id ident.Group, c member.Config) {
 	if g := h.groups[id]; g != nil && c.Removed(g.replica) {
 		h.Erase(id)
+	} else if a := h.arrival(id); a != nil && c.Removed(a.from.to) {
+		h.abandon(id)
 	}
 }
 
@@ -247,6 +249,9 @@ func (h *Host) peerChanged(n ident.Node, e peer.Event) {
 			if f.Node == n && !g.halted {
 				g.fellowChanged(f, e)
 			}
+		}
+		if g.guest.Node == n && !g.halted && !g.isRaftLeader() {
+			g.fellowChanged(&fellow{Member: g.guest}, e)
 		}
 	}
 }

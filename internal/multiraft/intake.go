@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/ident"
 	"github.com/drover-mq/drover/internal/loop"
+	"github.com/drover-mq/drover/internal/member"
 	"github.com/drover-mq/drover/internal/wal"
 	"github.com/drover-mq/drover/internal/wire"
 )
@@ -190,7 +191,7 @@ func (h *Host) finish(a *arrival) {
 		return
 	}
 	im, _ := decodeImage(c.State)
-	g.guest.Replica, g.guest.Node = e.from, e.node
+	g.setGuest(member.Member{Replica: e.from, Node: e.node})
 	g.step(raftpb.Message{
 		Type: raftpb.MsgSnap, From: uint64(e.from), To: uint64(e.to), Term: e.term,
 		Snapshot: &raftpb.Snapshot{Metadata: raftpb.SnapshotMetadata{Index: c.Index, Term: c.Term, ConfState: confState(im.config)}},
@@ -233,9 +234,10 @@ func (h *Host) senderFailed(n ident.Node) {
 	h.pullMore()
 }
 
-func (h *Host) expireArrivals() {
+// ExpireArrivals drops the parts of snapshots that have not grown for a time.
+func (h *Host) ExpireArrivals(idle time.Duration) {
 	for _, a := range slices.Clone(h.arrivals) {
-		if h.loop.Now()-a.lastHeard > resumeWindow {
+		if h.loop.Now()-a.lastHeard > idle {
 			h.abandon(a.from.group)
 		}
 	}

@@ -212,6 +212,10 @@ func (g *Group) fellowAbsent(f *fellow, gone bool) {
 		f.missing = true
 		g.makeOffer(f)
 		g.wake()
+	} else if f.offer != nil && g.host.loop.Now() > f.offer.arrivesBy {
+		// A node that has only just joined drops what comes before its welcome.
+		f.withdraw()
+		g.makeOffer(f)
 	}
 }
 

@@ -180,6 +180,8 @@ func (h *Host) receive(from ident.Node, msg []byte) {
 		}
 	case g.cleared && !g.halted:
 		g.receive(e, r)
+	case g.halted && e.kind == kindPoke:
+		g.disclaim(e.reply(kindNotLeader, e.term))
 	}
 }
 
@@ -187,6 +189,9 @@ func (h *Host) receive(from ident.Node, msg []byte) {
 func (h *Host) answerAbsent(e envelope) {
 	if !h.trusted {
 		return
+	}
+	if a := h.arrival(e.group); a != nil && a.from.from == e.from && a.from.to == e.to && a.from.term == e.term {
+		return // It would take the answer to mean that its offer was lost.
 	}
 	answer := e.reply(kindMissing, e.term)
 	if h.isGone(e.group, e.to) {
@@ -210,7 +215,7 @@ func (g *Group) receive(e envelope, r *wire.Reader) {
 	}
 	f := g.fellow(e.from)
 	if f == nil {
-		g.guest = member.Member{Replica: e.from, Node: e.node}
+		g.setGuest(member.Member{Replica: e.from, Node: e.node})
 	} else if f.Node != e.node {
 		return
 	}

@@ -15,6 +15,8 @@ const (
 	chunkBodiesMax = 4096
 	// offerPatience is how long an offer stands without a request for bodies.
 	offerPatience = 5 * time.Second
+	// offerTravel is how long after an offer "not here" may still be an older answer.
+	offerTravel = 200 * time.Millisecond
 )
 
 // offer is a snapshot that a leader holds ready for one follower.
@@ -22,6 +24,7 @@ type offer struct {
 	Index     uint64
 	live      []uint64
 	unpin     func()
+	arrivesBy time.Duration
 	expires   time.Duration
 	bytesLeft int64
 }
@@ -42,8 +45,8 @@ func (g *Group) makeOffer(f *fellow) {
 	f.withdraw()
 	c := g.snapshot()
 	// Allow a large state time to travel and be installed.
-	patience := offerPatience + time.Duration(len(c.State))*time.Microsecond
-	f.offer = &offer{c.Index, c.Live, g.stream.Pin(), h.loop.Now() + patience, g.stream.Bytes()}
+	from := h.loop.Now() + time.Duration(len(c.State))*time.Microsecond
+	f.offer = &offer{c.Index, c.Live, g.stream.Pin(), from + offerTravel, from + offerPatience, g.stream.Bytes()}
 	f.target, f.targetSet = c.Index, h.loop.Now()
 	h.stats.Snapshots++
 

@@ -1,0 +1,57 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/member"
+	"github.com/drover-mq/drover/internal/peer"
+)
+
+// Each test here is a wait that chaos runs showed to be needless. See journal/bugs.md.
+
+func TestAnOfferThatWasDroppedIsSoonRepeated(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		c.commit(5, 10)
+		to := c.nodes[3]
+		// No frame is lost, so no event tells the leader.
+		to.mesh.Handle(peer.Raft, func(ident.Node, []byte) {})
+		c.change(member.Change{Op: member.AddLearner, Node: to.id()})
+		c.RunFor(20 * time.Millisecond)
+		to.mesh.Handle(peer.Raft, to.receive)
+		c.await("the copy", 500*time.Millisecond, func() bool { return to.group() != nil })
+	})
+}
+
+func TestASlowTransferIsOfferedOnceAndDroppedWithItsLearner(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		c.commit(2000, 2000)
+		to, r := c.nodes[3], c.leader().group().Config().NextReplica
+		to.SetIntake(chunkBytes, 256<<10)
+		c.change(member.Change{Op: member.AddLearner, Node: to.id()})
+		if c.RunFor(4 * time.Second); to.Arriving() != 1 || c.leader().Stats().Snapshots != 1 {
+			c.Fatalf("%d arriving, after %d offers", to.Arriving(), c.leader().Stats().Snapshots)
+		}
+		if c.leader().group().Health(r).CaughtUp {
+			c.Fatal("a learner with part of a snapshot counts as caught up")
+		}
+		c.change(member.Change{Op: member.Remove, Replica: r})
+		c.await("an empty node", 20*time.Millisecond, func() bool { return to.Arriving() == 0 })
+	})
+}
+
+func TestARestartedCopyDoesNotWaitForAReplacedDisk(t *testing.T) {
+	seeds(t, 3, func(c *testCluster) {
+		c.commit(5, 10)
+		gone, n := c.nodes[1], c.nodes[2]
+		c.crash(gone)
+		c.crash(n)
+		c.start(n)
+		if c.RunFor(5 * time.Second); n.group().Cleared() {
+			c.Fatal("it did not wait for a voter that may yet return")
+		}
+		n.SetReplaced([]ident.Node{gone.id()})
+		c.commit(1, 10)
+	})
+}

@@ -116,9 +116,7 @@ func (g *Group) setConfig(c member.Config) {
 			f.Member = m
 		} else if m.Replica != g.replica {
 			g.fellows = append(g.fellows, &fellow{Member: m})
-			if h.shared[m.Node]++; h.shared[m.Node] == 1 {
-				h.mesh.Watch(m.Node)
-			}
+			h.watch(m.Node)
 		}
 	}
 	g.fellows = slices.DeleteFunc(g.fellows, func(f *fellow) bool {
@@ -126,11 +124,37 @@ func (g *Group) setConfig(c member.Config) {
 			return false
 		}
 		f.withdraw()
-		if h.shared[f.Node]--; h.shared[f.Node] == 0 {
-			delete(h.shared, f.Node)
-			h.mesh.Unwatch(f.Node)
-		}
+		h.unwatch(f.Node)
 		return true
 	})
+	g.setGuest(g.guest)
 	g.changed()
+}
+
+// setGuest notes a sender, if it is newer than our configuration. It may be the
+// leader, and unless its node is watched we would trust it for ever.
+func (g *Group) setGuest(m member.Member) {
+	if m.Replica < g.config.NextReplica || g.halted {
+		m = member.Member{}
+	}
+	if m.Node != 0 {
+		g.host.watch(m.Node)
+	}
+	if g.guest.Node != 0 {
+		g.host.unwatch(g.guest.Node)
+	}
+	g.guest = m
+}
+
+func (h *Host) watch(n ident.Node) {
+	if h.shared[n]++; h.shared[n] == 1 {
+		h.mesh.Watch(n)
+	}
+}
+
+func (h *Host) unwatch(n ident.Node) {
+	if h.shared[n]--; h.shared[n] == 0 {
+		delete(h.shared, n)
+		h.mesh.Unwatch(n)
+	}
 }

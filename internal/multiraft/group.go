@@ -163,6 +163,9 @@ func (g *Group) quarantine(cause error) {
 	g.host.opts.Log.Error("stopping a copy after an impossible message", "queue", g.label, "cause", cause)
 	g.halt()
 	g.machine.LeaderChanged()
+	for _, f := range g.fellows {
+		g.disclaim(g.envelope(kindNotLeader, f.Replica)) // Its node lives on, so nothing else would tell them.
+	}
 }
 
 func (g *Group) halt() {

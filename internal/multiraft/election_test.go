@@ -1,0 +1,55 @@
+package multiraft
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/member"
+)
+
+// The follower knows its leader only as a guest, and no election can succeed
+// without its vote.
+func TestAFollowerGivesUpADeadLeaderThatItsConfigurationLacks(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		a, b, d := c.leader(), c.nodes[1], c.nodes[3]
+		c.cut[b.addr] = true
+		r := c.addLearner(d)
+		c.change(member.Change{Op: member.Promote, Replica: r})
+		a.group().HandOver(r)
+		c.await("the handover", time.Second, d.group().Leading)
+		clear(c.cut)
+		c.await("word of the new leader", 5*time.Second, func() bool { return b.group().Leader() == d.id() })
+		c.cut[d.addr] = true
+		if b.group().fellow(r) != nil {
+			c.Fatal("the scene is not set")
+		}
+		c.await("a leader", 10*time.Second, func() bool { return c.findLeader() != nil })
+		c.commit(1, 10)
+		c.agree(c.nodes[:3]...)
+		if b.group().guest != (member.Member{}) || b.shared[d.id()] != 1 {
+			c.Error("the guest is still watched beside the member that it became")
+		}
+	})
+}
+
+func TestAQuarantinedLeaderIsReplaced(t *testing.T) {
+	for _, newsLost := range []bool{false, true} {
+		seeds(t, 3, func(c *testCluster) {
+			c.commit(1, 10)
+			c.RunFor(time.Second)
+			l, limit := c.leader(), time.Second
+			if newsLost {
+				limit = 3 * auditRounds * auditPeriod
+			}
+			c.cut[l.addr] = newsLost
+			l.opts.Log = slog.New(slog.DiscardHandler)
+			l.loop.Post(func() { l.group().quarantine(errors.New("a test")) })
+			c.RunFor(10 * time.Millisecond)
+			clear(c.cut)
+			c.await("a leader", limit, func() bool { return c.findLeader() != nil })
+			c.commit(1, 10)
+		})
+	}
+}

@@ -24,10 +24,11 @@ type Real struct {
 	alarm   *time.Timer
 	alarmAt time.Duration // zero if it is not set
 
-	mu    sync.Mutex
-	inbox []func()
-	idle  bool          // nobody holds the baton
-	baton chan struct{} // passes it to Run
+	mu       sync.Mutex
+	inbox    []func()
+	idle     bool          // nobody holds the baton
+	recalled bool          // Run is ending, so the baton must not be put down
+	baton    chan struct{} // passes it to Run
 }
 
 // NewReal returns a loop that does nothing until Run.
@@ -101,7 +102,7 @@ func (r *Real) takeTurn() (more bool) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.idle = len(r.inbox) == 0
+	r.idle = len(r.inbox) == 0 && !r.recalled
 	return !r.idle
 }
 
@@ -114,15 +115,24 @@ func (r *Real) Run(ctx context.Context) {
 		select {
 		case <-r.baton:
 		case <-ctx.Done():
-			if !r.add(func() {}) {
-				<-r.baton
-			}
+			r.recall()
 		}
 		for more := true; more; more = r.takeTurn() {
 			if ctx.Err() != nil {
 				return
 			}
 		}
+	}
+}
+
+// recall gets the baton for Run, from whoever has it.
+func (r *Real) recall() {
+	r.mu.Lock()
+	wasIdle := r.idle
+	r.idle, r.recalled = false, true
+	r.mu.Unlock()
+	if !wasIdle {
+		<-r.baton
 	}
 }
 

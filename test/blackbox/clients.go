@@ -18,6 +18,7 @@ type client struct {
 	channel int
 	conn    *amqp.Connection
 	ch      *amqp.Channel
+	large   bool // it sends large bodies
 	pending sync.WaitGroup
 }
 
@@ -75,7 +76,7 @@ func (c *client) publish(exchange, queue string, doomed bool) <-chan Outcome {
 		rec.Publishes = append(rec.Publishes, Publish{Queue: queue, Node: c.node, Channel: c.channel, Sent: c.r.now(), Doomed: doomed})
 	})
 	confirm, err := c.ch.PublishWithDeferredConfirm(exchange, nameOf(queue), false, false,
-		amqp.Publishing{DeliveryMode: amqp.Persistent, Body: bodyOf(id)})
+		amqp.Publishing{DeliveryMode: amqp.Persistent, Body: bodyOf(id, c.large)})
 	result := make(chan Outcome, 1)
 	c.pending.Go(func() {
 		outcome := broken

@@ -44,7 +44,7 @@ type run struct {
 	ctx         context.Context
 	drover, dir string
 	subnet      string
-	repairAfter string
+	repairAfter time.Duration
 	rng         *rand.Rand
 	net         *network
 	diary       io.Writer
@@ -94,16 +94,20 @@ func (r *run) serveArgs(n *node) []string {
 	}
 	return []string{"serve", "--name", n.name, "--rack", n.rack, "--data", n.dir, "--secret-file", r.path("secret"),
 		"--join", join, "--amqp", n.ip + ":5672", "--http", n.ip + ":15672", "--peer", n.peer(),
-		"--advertise", n.advertised(), "--repair-after", r.repairAfter}
+		"--advertise", n.advertised(), "--repair-after", r.repairAfter.String()}
 }
 
-// launch starts a node; later flags override its usual ones.
+// launch starts a node. Flags and their values, in pairs, replace its usual ones.
 func (r *run) launch(n *node, flags ...string) {
 	r.say("start %s %v", n, flags)
 	log, err := os.OpenFile(r.path(n.name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	must(err)
 	defer log.Close()
-	cmd := exec.CommandContext(r.ctx, r.drover, slices.Concat(r.serveArgs(n), flags, []string{"--stop-with-stdin"})...)
+	args := append(r.serveArgs(n), "--stop-with-stdin")
+	for pair := range slices.Chunk(flags, 2) {
+		args[slices.Index(args, pair[0])+1] = pair[1]
+	}
+	cmd := exec.CommandContext(r.ctx, r.drover, args...)
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
 	cmd.Stdout, cmd.Stderr = log, log
 	_, err = cmd.StdinPipe()
@@ -137,7 +141,7 @@ func (r *run) kill(nodes ...*node) {
 	r.say("kill %v", nodes)
 	for _, n := range nodes {
 		if n.cmd != nil {
-			r.expect(ruleCrash, n.name+" exited unasked", false, n.gone(), "see its log")
+			r.stillRuns(n)
 		}
 	}
 	reap(nodes...)

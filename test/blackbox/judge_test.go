@@ -129,7 +129,7 @@ func TestRules(t *testing.T) {
 }
 
 func TestOneFlippedBitSpoilsABody(t *testing.T) {
-	body := bodyOf(42)
+	body := bodyOf(42, false)
 	if id := idOf(body); id != 42 {
 		t.Fatalf("got %d", id)
 	}
@@ -144,7 +144,7 @@ func TestOneFlippedBitSpoilsABody(t *testing.T) {
 
 func TestResidueAndCrashesAreFound(t *testing.T) {
 	r := &run{dir: t.TempDir()}
-	for name, data := range map[string][]byte{"recycled": bodyOf(7)[5:], "n1.log": []byte("panic: planted")} {
+	for name, data := range map[string][]byte{"recycled": bodyOf(7, false)[5:], "n1.log": []byte("panic: planted")} {
 		if err := os.WriteFile(r.path(name), data, 0o600); err != nil {
 			t.Fatal(err)
 		}

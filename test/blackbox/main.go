@@ -72,7 +72,7 @@ func play(ctx context.Context, s scene, seed uint64, drover, dir string) (Verdic
 	r := &run{ctx: ctx, drover: drover, dir: dir, diary: diary, net: newNetwork(ctx), rng: rand.New(rand.NewPCG(seed, 0)),
 		subnet: fmt.Sprintf("127.%d.%d.", 128+os.Getpid()%120, seed%250)}
 	r.start = time.Now()
-	r.repairAfter = []string{"2s", "5s", "60s"}[r.rng.IntN(3)]
+	r.repairAfter = []time.Duration{2 * time.Second, 5 * time.Second, time.Minute}[r.rng.IntN(3)]
 	err = r.perform(s)
 	r.readLogs()
 

@@ -50,7 +50,11 @@ func (r *run) snapshot(rule string) Snapshot {
 }
 
 func (r *run) stillRuns(n *node) bool {
-	return !n.gone() || r.expect(ruleCrash, n.name+" exited unasked", false, true, "see its log")
+	how := "running"
+	if n.gone() {
+		how = n.cmd.ProcessState.String()
+	}
+	return r.expect(ruleCrash, n.name, "running", how, "see its log")
 }
 
 // settle waits for promise 5, and for every copy to catch up, so that another disk may safely be destroyed.

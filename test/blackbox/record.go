@@ -2,8 +2,10 @@ package main
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 	"time"
 )
@@ -123,24 +125,27 @@ func (r *recorder) window(rule, node, queue string) func() {
 // marker recurs throughout every body, so that a search of a disk also finds fragments.
 const marker = "BLACKBOX-BODY"
 
-// bodyOf makes a message's body from its ID. A few span several AMQP frames.
-func bodyOf(id int) []byte {
+const largeBytes = 140_000
+
+// bodyOf makes a message's body from its ID. A few span several AMQP frames, and so do all large ones.
+func bodyOf(id int, large bool) []byte {
 	rng := rand.New(rand.NewPCG(uint64(id), 1))
 	size := 40 + rng.IntN(600)
-	if rng.IntN(400) == 0 {
-		size = 140_000
+	if rng.IntN(400) == 0 || large {
+		size += largeBytes
 	}
-	body := fmt.Appendf(nil, "%d ", id)
+	body := fmt.Appendf(make([]byte, 0, size+32), "%d ", id)
 	for len(body) < size {
-		body = fmt.Appendf(body, "%s%x", marker, rng.Uint64())
+		body = binary.LittleEndian.AppendUint64(append(body, marker...), rng.Uint64())
 	}
 	return body
 }
 
 // idOf undoes bodyOf, or gives -1 if any byte differs.
 func idOf(body []byte) int {
-	var id int
-	if _, err := fmt.Sscanf(string(body[:min(len(body), 20)]), "%d ", &id); err != nil || !bytes.Equal(body, bodyOf(id)) {
+	digits, _, _ := bytes.Cut(body, []byte(" "))
+	id, err := strconv.Atoi(string(digits))
+	if err != nil || !bytes.Equal(body, bodyOf(id, len(body) >= largeBytes)) {
 		return -1
 	}
 	return id

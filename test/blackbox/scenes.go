@@ -23,8 +23,8 @@ type scene struct {
 
 // A seed picks its scene by remainder.
 var scenes = []scene{
-	{"storm", storm}, {"old-disk", oldDisk}, {"storm", storm}, {"rack", retireRack}, {"storm", storm},
-	{"no-majority", noMajority}, {"storm", storm}, {"old-disk", oldDisk}, {"calm", calm}, {"surface", surface},
+	{"storm", storm}, {"old-disk", oldDisk}, {"storm", storm}, {"rack", retireRack}, {"bulk", bulk},
+	{"no-majority", noMajority}, {"attrition", attrition}, {"old-disk", oldDisk}, {"calm", calm}, {"surface", surface},
 }
 
 func (r *run) initAt(n *node, secretFile string) (int, string) {
@@ -126,6 +126,9 @@ func storm(r *run) {
 		for range 1 + r.rng.IntN(3) {
 			passing[r.rng.IntN(len(passing))](r, victims)
 			r.dawdle([]time.Duration{100 * time.Millisecond, 3 * time.Second, 7 * time.Second}[r.rng.IntN(3)])
+			if r.rng.IntN(12) == 0 {
+				r.sleep(33 * time.Second) // Long enough for nacks, and for witnesses to be given up.
+			}
 			if r.rng.IntN(3) == 0 {
 				r.heal()
 			}
@@ -135,6 +138,61 @@ func storm(r *run) {
 		r.settle()
 		r.probe("after a heal")
 	}
+}
+
+// bulk is a storm on logs large enough to be recycled, with moves slow enough to be struck halfway.
+func bulk(r *run) {
+	c, err := r.dial(r.working()[0])
+	must(err)
+	c.large = true
+	for range 20 {
+		r.expect(ruleAvailable, "large messages are confirmed", true, c.fill("", 10, backlogQueue, "idle1", "plain", "plain", "plain", "plain"), "")
+	}
+	c.close()
+	r.order("moves", "limit", "10MiB/s")
+	r.loop("publish large", -1, func(c *client, rng *rand.Rand) error {
+		c.large = true
+		for more := r.lasting(10*time.Second, rng); more() && c.fill("", 2, "plain"); {
+			time.Sleep(100 * time.Millisecond)
+		}
+		return nil
+	})
+	storm(r)
+}
+
+// attrition loses all of a queue's first copies, one after another, with no operator.
+// The lost nodes then return together, with disks that once formed a majority.
+func attrition(r *run) {
+	first := r.copiesOf("idle0")
+	for _, n := range first {
+		r.add()
+		r.add()
+		r.settle()
+		r.kill(n)
+		if r.rng.IntN(2) == 0 { // Interrupt the repair.
+			r.sleep(min(r.repairAfter, 5*time.Second))
+			r.dawdle(2 * time.Second)
+			other := r.working()[0]
+			r.kill(other)
+			r.launch(other)
+		}
+		r.settle()
+	}
+	r.heal()
+	r.settle()
+	r.probe("after replaced nodes returned")
+
+	// A disk from before a drain brings back copies that have been removed.
+	n := r.working()[0]
+	strike := damages[1+r.rng.IntN(2)](r, n)
+	r.drain(n)
+	r.awaitDrain(n.name)
+	if r.rng.IntN(2) == 0 {
+		r.undrainAll()
+		r.settle()
+	}
+	strike()
+	r.heal()
 }
 
 // calm only moves copies, which must cause no nack.

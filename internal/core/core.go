@@ -208,6 +208,12 @@ func (c *Core) Init(admin meta.User, done func(founded bool, err error)) {
 		c.loop.After(wait, func() { c.Init(admin, done) })
 		return
 	}
+	if len(c.setAside) > 0 {
+		// A new cluster is whole at once, so they would be deleted, and may be the only copy.
+		done(false, errors.New("this node has set aside the files of an earlier cluster: "+
+			"start that cluster's other nodes, or stop this one and move the set-aside-* directories out of its data directory"))
+		return
+	}
 	cluster := ident.Cluster(c.loop.Rand().Uint64() | 1)
 	self := meta.Node{ID: c.Mesh.Self(), Name: c.config.Name, Rack: c.config.Rack, Addr: c.config.Addr, Boot: c.Mesh.Boot()}
 	c.Groups.SetWitnesses([]ident.Node{self.ID})

@@ -7,13 +7,34 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"syscall"
 	"time"
+
+	"golang.org/x/net/netutil"
 
 	"github.com/drover-mq/drover/internal/admin"
 	"github.com/drover-mq/drover/internal/auth"
 	"github.com/drover-mq/drover/internal/gateway"
 	"github.com/drover-mq/drover/internal/peer"
 )
+
+// Strangers must not be able to use up the process's file descriptors: a log
+// that cannot open its next file stops the node.
+const (
+	httpConnectionsMax = 1024
+	// httpReadLimit leaves time for the largest import of definitions.
+	httpReadLimit      = 2 * time.Minute
+	amqpConnectionsMax = 1 << 16
+)
+
+// amqpConnectionsAllowed leaves half of the descriptors to the log, peers and HTTP.
+func amqpConnectionsAllowed() int {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return amqpConnectionsMax
+	}
+	return int(min(amqpConnectionsMax, files.Cur/2))
+}
 
 // listen starts the servers that clients and operators reach.
 func (n *node) listen() (closeAll func(), err error) {
@@ -25,14 +46,14 @@ func (n *node) listen() (closeAll func(), err error) {
 	verifier := auth.NewVerifier()
 	amqp := gateway.New(gateway.Options{
 		Loop: n.loop, Broker: n.core.Broker, Cluster: n.core.Feed.Cluster, Verifier: verifier,
-		Node: cfg.Name, Version: admin.Version(), Log: cfg.Log,
+		Node: cfg.Name, Version: admin.Version(), Log: cfg.Log, ConnectionsMax: amqpConnectionsAllowed(),
 	})
 	n.gateway.Store(amqp)
 	web := &http.Server{
 		Handler: admin.New(admin.Options{
 			Name: cfg.Name, Loop: n.loop, Feed: n.core.Feed, Broker: n.core.Broker, Local: local{n}, Verifier: verifier, Log: cfg.Log,
 		}),
-		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: httpReadLimit, IdleTimeout: 2 * time.Minute,
 		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
 	}
 	closeAll = func() {
@@ -55,6 +76,9 @@ func (n *node) listen() (closeAll func(), err error) {
 		if err != nil {
 			closeAll()
 			return nil, fmt.Errorf("%s: %w", port.flag, err)
+		}
+		if port.flag == "--http" {
+			l = netutil.LimitListener(l, httpConnectionsMax)
 		}
 		if port.tls != nil {
 			l = tls.NewListener(l, port.tls)

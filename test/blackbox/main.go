@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -26,7 +27,13 @@ func main() {
 	runs := flag.Uint64("runs", uint64(len(scenes)), "how many runs")
 	parallel := flag.Int("parallel", 2, "how many runs at a time")
 	dir := flag.String("dir", filepath.Join(os.TempDir(), "drover-blackbox"), "a `DIR` for data, and for the logs of failed runs")
+	only := flag.String("scene", "", "play only the scene with this `NAME`, whatever the seed")
 	flag.Parse()
+	scenes := slices.DeleteFunc(slices.Clone(scenes), func(s scene) bool { return *only != "" && s.name != *only })
+	if len(scenes) == 0 {
+		fmt.Fprintf(os.Stderr, "there is no scene %q\n", *only)
+		os.Exit(2)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 

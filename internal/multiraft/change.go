@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -15,8 +16,9 @@ type Health struct {
 	Live      bool // its node is alive
 	Fresh     bool // it has answered lately; see Group.Probe
 	CaughtUp  bool
-	Lost      bool  // its node has erased it
-	BytesLeft int64 // of a snapshot on its way there
+	Lost      bool          // its node has erased it
+	Silence   time.Duration // since it last answered
+	BytesLeft int64         // of a snapshot on its way there
 }
 
 // Health describes a member of a group that this copy leads.
@@ -27,7 +29,8 @@ func (g *Group) Health(r ident.Replica) Health {
 	}
 	h := Health{
 		Live: g.host.mesh.Alive(f.Node), CaughtUp: f.caughtUp, Lost: f.lost,
-		Fresh: f.answered != 0 && g.host.loop.Now()-f.answered <= freshMax,
+		Fresh:   f.answered != 0 && g.host.loop.Now()-f.answered <= freshMax,
+		Silence: g.host.loop.Now() - f.answered,
 	}
 	if f.offer != nil {
 		h.BytesLeft = f.offer.bytesLeft

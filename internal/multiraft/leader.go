@@ -157,7 +157,7 @@ func (g *Group) acknowledged(f *fellow, m *raftpb.Message) bool {
 		return false
 	}
 	now := g.host.loop.Now()
-	if g.wokeAt != 0 && now-f.answered > freshMax {
+	if g.wokeAt != 0 && (f.answered <= g.wokeAt || now-f.answered > freshMax) {
 		g.changed()
 	}
 	f.answered, f.missing = now, false

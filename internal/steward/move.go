@@ -17,8 +17,10 @@ const (
 	probation = 3 * time.Second
 	// handoverGap keeps a handover that fails from being tried so often that
 	// the queue is never open.
-	handoverGap  = 2 * time.Second
-	adjustPeriod = 100 * time.Millisecond
+	handoverGap = 2 * time.Second
+	// demotionSilenceMax is explained at freshView.
+	demotionSilenceMax = 250 * time.Millisecond
+	adjustPeriod       = 100 * time.Millisecond
 	// intakeBytesPerMove turns the window into one for bytes received.
 	intakeBytesPerMove = 64 << 10
 	historyMax         = 8
@@ -87,6 +89,28 @@ func (s *Steward) view(w *ward, g *multiraft.Group, assumeFresh bool) reconcile.
 	return v
 }
 
+// freshView counts only the members that have answered lately.
+//
+// Demoting one of three voters gives up that one's help for good, so it must not
+// rest on the last words of another that has died too. For that step an answer
+// has to be very recent, and later than the loss of the voter that is to go.
+func (s *Steward) freshView(w *ward, g *multiraft.Group, step reconcile.Step) reconcile.View {
+	v := s.view(w, g, false)
+	if step.Change.Op != member.Demote || v.Config.Voters()%2 == 0 {
+		return v
+	}
+	limit := demotionSilenceMax
+	if !s.mesh.Alive(step.Node) {
+		limit = min(limit, s.mesh.Since(step.Node))
+	}
+	for i, m := range v.Config.Members {
+		if m.Voter && g.Health(m.Replica).Silence > limit {
+			v.Health[i].Ready = false
+		}
+	}
+	return v
+}
+
 func (s *Steward) mayLead(n ident.Node) bool {
 	if s.cluster != nil {
 		if node, _ := s.cluster.Node(n); node.Maintenance {
@@ -134,7 +158,7 @@ func (s *Steward) take(w *ward, g *multiraft.Group, step reconcile.Step) {
 	if step.Action == reconcile.Wait {
 		return
 	}
-	if fresh := reconcile.Next(s.view(w, g, false)); fresh != step {
+	if fresh := reconcile.Next(s.freshView(w, g, step)); fresh != step {
 		w.reason, w.reasonNode = reconcile.Unconfirmed, fresh.Node
 		g.Probe()
 		return

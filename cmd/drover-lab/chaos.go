@@ -60,6 +60,7 @@ func playSeeds(ctx context.Context, first chaos.Config, runs, parallel int) erro
 		passed    int
 		confirmed int64
 		slowest   float64
+		struck    = map[string]float64{}
 	)
 	group.SetLimit(parallel)
 	for i := 0; i < runs && ctx.Err() == nil; i++ {
@@ -74,6 +75,9 @@ func playSeeds(ctx context.Context, first chaos.Config, runs, parallel int) erro
 			mu.Lock()
 			defer mu.Unlock()
 			confirmed, slowest = confirmed+r.Totals.Confirmed, max(slowest, r.Figures["converge_s"])
+			for _, name := range chaos.FaultNames() {
+				struck[name] += r.Figures[chaos.StruckFigure(name)]
+			}
 			verdict := "passed"
 			if err != nil || len(r.Broken) > 0 {
 				verdict, failed = "FAILED", append(failed, config.Seed)
@@ -89,6 +93,11 @@ func playSeeds(ctx context.Context, first chaos.Config, runs, parallel int) erro
 	}
 	err := group.Wait()
 	slices.Sort(failed)
+	fmt.Print("struck:")
+	for _, name := range chaos.FaultNames() {
+		fmt.Printf(" %s=%.0f", name, struck[name])
+	}
+	fmt.Println()
 	fmt.Printf("passed=%d failed=%d failed_seeds=%s confirmed=%d converge_s=%s\n", passed, len(failed),
 		strings.ReplaceAll(strings.Trim(fmt.Sprint(failed), "[]"), " ", ","), confirmed, report.Number(slowest))
 	if len(failed) > 0 {

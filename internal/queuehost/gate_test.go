@@ -56,3 +56,20 @@ func TestGetSurvivesAFence(t *testing.T) {
 		want(t, []any{&c, answers, w.stats().Bytes}, "[[0* 1] [1 <nil> 0 <nil>] 0]")
 	}
 }
+
+// Chaos seeds 10 to 15 found this. Message 0 was on its way to a consumer that
+// closed, so no client saw it; but its competitor has had message 1 meanwhile.
+func TestAnUnseenMessageIsFlaggedOnceACompetitorIsPastIt(t *testing.T) {
+	w := newWorld(t, 1, queue.Settings{})
+	leaving := w.nodes[3].consume(session.ConsumeOptions{}, false)
+	w.RunFor(20 * ms)
+	staying := w.nodes[4].consume(session.ConsumeOptions{}, true)
+	w.RunFor(20 * ms)
+	w.nodes[3].loop.Pause()
+	leaving.Release(queue.Requeue)
+	new(publisher).send(w.nodes[5], 2, 0)
+	w.RunFor(20 * ms)
+	w.nodes[3].loop.Resume()
+	w.RunFor(time.Second)
+	want(t, []any{leaving, staying}, "[[] [1 0*]]")
+}

@@ -192,6 +192,7 @@ func (r *run) episode(ctx context.Context) error {
 		if err := f.strike(r, ctx); err != nil {
 			return fmt.Errorf("%s: %w", f.name, err)
 		}
+		r.Report.Figures[StruckFigure(f.name)]++
 	}
 	hold := r.between(500*time.Millisecond, 6*time.Second)
 	if r.random.IntN(4) == 0 {

@@ -57,6 +57,9 @@ func FaultNames() []string {
 	return names
 }
 
+// StruckFigure names the figure that counts how often a fault struck.
+func StruckFigure(fault string) string { return "struck_" + fault }
+
 func (r *run) drawFaults() []fault {
 	var hat []fault
 	for _, f := range faults {

@@ -28,7 +28,10 @@ type planner struct {
 }
 
 func placeOf(n meta.Node) placement.Node {
-	return placement.Node{ID: n.ID, Name: n.Name, Rack: n.Rack, Departing: n.Unwanted(), Down: n.Down, Closed: n.Full || n.Maintenance}
+	return placement.Node{
+		ID: n.ID, Name: n.Name, Rack: n.Rack, Down: n.Down, Closed: n.Full || n.Maintenance,
+		Departing: n.Unwanted(), Lost: n.Lost && !n.Departing() && !n.Superseded,
+	}
 }
 
 // survey is the planner's input. Its methods may run off the loop.

@@ -30,6 +30,8 @@ const maxCopies = 5
 type Node struct {
 	ID         ident.Node
 	Name, Rack string
+	// Lost says that a Departing node was not retired: it may yet come back.
+	Lost bool
 	// Departing nodes must end up with nothing. They are draining, drained,
 	// removed, superseded by a new disk, or dead past their grace period.
 	Departing bool

@@ -96,11 +96,13 @@ func (c *cluster) bestDown(q *queue) index {
 // is moving its actual voters should follow, repeats allowed: as with a queue,
 // a voter that is down is replaced early only if another is leaving.
 func MetaVoters(nodes []Node, current []ident.Node) []ident.Node {
-	usable := 0
+	usable, expected := 0, 0
 	for _, n := range nodes {
+		expected += count(!n.Departing || n.Lost)
 		usable += count(n.open() || !n.Departing && slices.Contains(current, n.ID))
 	}
-	meta := Queue{Copies: metaSize(usable), Desired: current, Holders: current}
+	// A dead third voter is better than none: with two, either one is fatal.
+	meta := Queue{Copies: max(metaSize(usable), min(expected, 3)), Desired: current, Holders: current}
 	c := newCluster(nodes, []Queue{meta}, Options{Neighbours: -1})
 	c.repair()
 	c.spreadOverRacks()

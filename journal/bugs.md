@@ -1,0 +1,11 @@
+# Bugs
+
+## Found by an independent reading of consensus, storage and access control
+
+| symptom | cause | fix | shown by |
+|---|---|---|---|
+| A queue with a live majority stays leaderless for good. | A lagging follower took its leader from a message before its configuration named it. Nothing watched that node, so when it went silent the follower trusted it still, and refused every pre-vote. | Such a guest is watched like a member. | `TestAFollowerGivesUpADeadLeaderThatItsConfigurationLacks` |
+| One quarantined leader stops its whole queue until the node restarts. | Its node stays alive, and it answered no pokes. | It tells its followers that it does not lead, and says so again when poked. | `TestAQuarantinedLeaderIsReplaced` |
+| `drover init` on a node that has set its files aside destroys them. | The new cluster is whole at once, which is the signal to delete them. | Init refuses while such files are there. | `TestInitDoesNotDestroyFilesThatWereSetAside` |
+| A stranger can take every file descriptor, and a log that cannot open its next file stops the node. | HTTP connections had no bound, and a request could withhold its body for ever. AMQP's bound ignored `ulimit -n`. | 1,024 HTTP connections, a read limit, and half of the descriptors for AMQP. | 3,000 requests without a body under `ulimit -n 2500`: 2,500 descriptors in use before, 1,038 after |
+| A stopping node can hang, with its loop still running. | `Run` asked for the baton by posting an event, which the holder's turn could swallow before putting the baton down. | A flag forbids putting it down. | `TestRunEndsWhileAnotherGoroutineHoldsTheBaton` |

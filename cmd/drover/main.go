@@ -20,5 +20,7 @@ func main() {
 		Serve:   node.Serve,
 		Init:    node.Init,
 		Inspect: node.Inspect,
+
+		RecoverMetadata: node.RecoverMetadata,
 	}.Run(ctx, os.Args[1:]))
 }

@@ -132,7 +132,7 @@ type Selection struct {
 // MovesRequest is the body of POST /v1/moves. What is left out stays as it is.
 type MovesRequest struct {
 	Paused *bool `json:"paused,omitempty"`
-	// BytesPerSecond caps what each node sends for moves. Zero is no cap.
+	// BytesPerSecond caps what each node receives for moves. Zero is no cap.
 	BytesPerSecond *int64 `json:"bytes_per_second_limit,omitempty"`
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/gateway"
 	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/meta"
 )
 
 // Local is what only the node itself knows. Its methods are called from HTTP
@@ -17,12 +18,21 @@ type Local interface {
 	Inventory(ctx context.Context) ([]Copy, error)
 	// Explain asks a group's copies on the given nodes how they are.
 	Explain(ctx context.Context, g ident.Group, nodes []ident.Node) (Explanation, error)
+	// Recover asks a group's copies on the given nodes what a recovery from a
+	// minority would mean, and carries it out if it has consent.
+	Recover(ctx context.Context, q *meta.Queue, nodes []ident.Node, consent Consent) (Recovery, error)
 	// Connections lists the node's AMQP clients.
 	Connections() []Connection
 	// CloseConnection closes the one with this name, and reports whether there was one.
 	CloseConnection(name, reason string) bool
 	// Measure returns the node's own metrics. Their number must not grow with queues.
 	Measure(ctx context.Context) ([]Measurement, error)
+}
+
+// Consent is an operator's acceptance of loss. The zero value is none.
+type Consent struct {
+	By            string
+	RecreateEmpty bool
 }
 
 // Copy is one of the node's queue copies.

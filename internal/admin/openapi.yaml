@@ -121,6 +121,17 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/MovesRequest"}}}
       responses: {"200": {$ref: "#/components/responses/Outcome"}, default: {$ref: "#/components/responses/Refusal"}}
+  /v1/recover:
+    post:
+      operationId: recover
+      summary: Restart queues that have lost their majority for good, from the best copy left
+      description: This can lose confirmed messages. Without `accept_loss` it changes nothing, and says what it would do.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RecoverRequest"}}}
+      responses:
+        "200": {description: What became of each queue., content: {application/json: {schema: {$ref: "#/components/schemas/Recoveries"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
 components:
   securitySchemes:
     login: {type: http, scheme: basic}
@@ -160,7 +171,31 @@ components:
       description: What is left out stays as it is.
       properties:
         paused: {type: boolean}
-        bytes_per_second_limit: {type: integer, minimum: 0, description: For each node. 0 is no limit.}
+        bytes_per_second_limit: {type: integer, minimum: 0, description: What each node may receive. 0 is no limit.}
+    RecoverRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        queues: {type: array, items: {type: object, properties: {vhost: {type: string}, name: {type: string}}}}
+        all_blocked: {type: boolean, description: "Every queue that has lost its majority, in place of `queues`."}
+        accept_loss: {type: boolean}
+        recreate_empty: {type: boolean, description: "Also start again, empty, the queues of which no copy answers."}
+    Recoveries:
+      type: object
+      properties:
+        queues:
+          type: array
+          items:
+            type: object
+            properties:
+              vhost: {type: string}
+              name: {type: string}
+              survivor: {type: string, description: The node with the best copy that answers. Empty if there is none.}
+              messages: {type: integer, description: In that copy.}
+              as_of: {type: string, format: date-time, description: When the last entry that it has applied was written.}
+              missing: {$ref: "#/components/schemas/Names"}
+              refusal: {type: string, description: Why it cannot be done.}
+              recovered: {type: boolean}
     Outcome:
       type: object
       properties:

@@ -46,6 +46,7 @@ func (s *server) v1() []web.Route {
 			return meta.SetMaintenance{Selection: sel, By: by}
 		})),
 		web.Admin("POST /v1/moves", s.moves),
+		web.Admin("POST /v1/recover", s.recover),
 	}
 }
 
@@ -101,16 +102,22 @@ func (s *server) replicas(r *http.Request) (any, error) {
 	return NewReplicas(copies, s.metadata.Cluster().NodeName), nil
 }
 
+func (s *server) queue(ctx context.Context, vhost, name string) (*meta.QueueStatus, error) {
+	q, err := s.metadata.Queue(ctx, vhost, name)
+	if meta.KindOf(err) == meta.NotFound {
+		return nil, web.Errorf(http.StatusNotFound,
+			"there is no queue %q in vhost %q. `drover queues --search TEXT` looks in every vhost", name, vhost)
+	}
+	return q, err
+}
+
 func (s *server) explain(r *http.Request) (any, error) {
 	vhost, name := cmp.Or(r.URL.Query().Get("vhost"), "/"), r.URL.Query().Get("queue")
 	if name == "" {
 		return nil, web.Errorf(http.StatusBadRequest, "name the queue: /v1/explain?queue=NAME")
 	}
-	q, err := s.metadata.Queue(r.Context(), vhost, name)
-	if meta.KindOf(err) == meta.NotFound {
-		return nil, web.Errorf(http.StatusNotFound,
-			"there is no queue %q in vhost %q. `drover queues --search TEXT` looks in every vhost", name, vhost)
-	} else if err != nil {
+	q, err := s.queue(r.Context(), vhost, name)
+	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), localPatience)

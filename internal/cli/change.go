@@ -108,7 +108,7 @@ func moves() *cobra.Command {
 				return set(o, admin.MovesRequest{Paused: new(false)}, "Moves go on.")
 			}),
 		operate(&cobra.Command{
-			Use: "limit RATE", Short: "Cap what each node sends for moves: a rate such as 50MiB/s, or off", Args: exactly("RATE"),
+			Use: "limit RATE", Short: "Cap what each node receives for moves: a rate such as 50MiB/s, or off", Args: exactly("RATE"),
 		}, func(o *operator, args []string) error {
 			rate, err := parseRate(args[0])
 			if err != nil {
@@ -116,7 +116,7 @@ func moves() *cobra.Command {
 			}
 			done := "Moves have no limit."
 			if rate > 0 {
-				done = "Each node sends at most " + size(rate) + "/s for moves."
+				done = "Each node receives at most " + size(rate) + "/s for moves."
 			}
 			return set(o, admin.MovesRequest{BytesPerSecond: &rate}, done)
 		}),

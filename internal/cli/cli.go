@@ -40,6 +40,8 @@ type Program struct {
 	Serve   func(context.Context, node.Config) error
 	Init    func(ctx context.Context, at string, secret []byte, user, password string) (founded bool, err error)
 	Inspect func(dir string) (admin.Replicas, error)
+
+	RecoverMetadata func(ctx context.Context, at string, secret []byte, consent admin.Consent) (admin.Recovery, error)
 }
 
 // Run runs a command line and returns its exit code. Cancelling ctx is an interrupt.
@@ -113,7 +115,7 @@ Exit codes: 0 done (also when repeated), 1 error, 2 usage,
 	}
 	section("Running nodes", p.dev(), p.serve(), p.initCluster(), p.inspect())
 	section("Looking", status(), queues(), explain(), safeToStop(), audit())
-	section("Changing the cluster", drain(), undrain(), remove(), maintenance(), moves())
+	section("Changing the cluster", drain(), undrain(), remove(), maintenance(), moves(), p.recover())
 	section("Access and definitions", users(), vhosts(), permissions(), definitions())
 	root.AddCommand(&cobra.Command{
 		Use: "version", Short: "Print the version", Args: cobra.NoArgs,

@@ -69,6 +69,7 @@ On SIGTERM or an interrupt it hands over its leaders and clients, then stops.`,
 	f.StringVar(&cfg.TLSCert, "tls-cert", "", "a PEM certificate `FILE` for --amqp-tls and --http")
 	f.StringVar(&cfg.TLSKey, "tls-key", "", "the PEM `FILE` with its key")
 	f.DurationVar(&cfg.RepairAfter, "repair-after", time.Minute, "how long a node may stay dead before its copies are replaced")
+	f.DurationVar(&cfg.WitnessWait, "witness-wait", 30*time.Second, "after a restart, how long a copy waits for a silent voter to vouch that this disk is not an old one")
 	f.IntVar(&cfg.Neighbours, "neighbours", 0, "about how many nodes each node shares queues with (0 lets Drover choose)")
 	f.StringVar(&logLevel, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")
 	f.StringVar(&logFormat, "log-format", "text", "the log's `FORMAT`: text or json")
@@ -98,6 +99,8 @@ func checkNodeConfig(cfg node.Config) error {
 		return exitf(exitUsage, "--amqp-tls needs --tls-cert and --tls-key")
 	case cfg.RepairAfter <= 0:
 		return exitf(exitUsage, "--repair-after must be positive, such as 60s")
+	case cfg.WitnessWait <= 0:
+		return exitf(exitUsage, "--witness-wait must be positive, such as 30s")
 	case cfg.Neighbours < 0:
 		return exitf(exitUsage, "--neighbours must not be negative")
 	}

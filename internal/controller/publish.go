@@ -46,7 +46,7 @@ type stream struct {
 func (s *stream) subscribed() bool { return s.id != 0 }
 
 func (s *stream) hasNews() bool {
-	return len(s.news.Records)+len(s.news.Removed)+len(s.news.Deleted) > 0
+	return len(s.news.Records)+len(s.news.Removed)+len(s.news.Deleted)+len(s.news.Forgotten) > 0
 }
 
 func (r *reign) openStream(n *node) {

@@ -64,6 +64,8 @@ func (r *reign) onReport(n *node, report *meta.Report, syncing bool) {
 	if t == nil {
 		if r.state.Deleted(report.Group) && (syncing || report.Replica != 0) {
 			r.tellDeleted(n.ID, report.Group)
+		} else if r.state.Forgot(report.Group) && (report.Leading || report.Leaderless) {
+			r.tell(n.ID, func(u *protocol.Update) { u.Forgotten = append(u.Forgotten, report.Group) })
 		}
 		return
 	}

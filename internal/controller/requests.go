@@ -105,7 +105,7 @@ func (r *reign) do(q asked) {
 		return
 	}
 	switch cmd.(type) {
-	case meta.Join, meta.SetHealth, meta.Place, meta.Settle, meta.FinishDrain:
+	case meta.Join, meta.SetHealth, meta.Place, meta.Settle, meta.FinishDrain, meta.Rewind:
 		r.refuse(q, meta.Errorf(meta.Refused, "only the controller may propose %T", cmd))
 		return
 	}

@@ -316,6 +316,8 @@ func (h *host) Deleted(id ident.Group) {
 	delete(h.records, id)
 }
 
+func (h *host) Forgotten(ident.Group) {}
+
 func (h *host) Removed(id ident.Group, c member.Config) {
 	if !c.Removed(h.copies[id]) {
 		h.r.t.Errorf("%s was told to erase group %d without proof", h.name, id)

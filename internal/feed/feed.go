@@ -57,6 +57,8 @@ type Local interface {
 	Deleted(ident.Group)
 	// Removed gives a committed Config which shows that this node's replica was removed.
 	Removed(ident.Group, member.Config)
+	// Forgotten says that the metadata lost a group's record in a recovery.
+	Forgotten(ident.Group)
 }
 
 const (

@@ -198,6 +198,9 @@ func (c *Client) applyGroups(u *protocol.Update) {
 		c.Forget(g)
 		c.local.Deleted(g)
 	}
+	for _, g := range u.Forgotten {
+		c.local.Forgotten(g)
+	}
 }
 
 // complain logs why the node cannot join, but not at every attempt.

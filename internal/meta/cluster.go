@@ -23,7 +23,7 @@ type Cluster struct {
 // Moves is the operator's throttle on moving copies.
 type Moves struct {
 	MovesPaused bool
-	// MoveBytesPerSecond caps what each node sends for moves. Zero is no cap.
+	// MoveBytesPerSecond caps what each node receives for moves. Zero is no cap.
 	MoveBytesPerSecond int64
 }
 

@@ -51,7 +51,7 @@ func Decode(b []byte, v any) error {
 }
 
 // commands gives each Command its number in the log. Only ever append to it.
-// Those from Join on are the controller's own.
+// Those from Join to Rewind are the controller's own.
 var commands = []reflect.Type{
 	reflect.TypeFor[DeclareQueue](), reflect.TypeFor[DeleteQueue](),
 	reflect.TypeFor[DeclareExchange](), reflect.TypeFor[DeleteExchange](),
@@ -64,6 +64,7 @@ var commands = []reflect.Type{
 	reflect.TypeFor[SetMaintenance](), reflect.TypeFor[SetMoves](),
 	reflect.TypeFor[Join](), reflect.TypeFor[SetHealth](), reflect.TypeFor[Place](),
 	reflect.TypeFor[Settle](), reflect.TypeFor[FinishDrain](),
+	reflect.TypeFor[Rewind](), reflect.TypeFor[Readmit](), reflect.TypeFor[Note](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in

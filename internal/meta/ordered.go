@@ -2,7 +2,6 @@ package meta
 
 import (
 	"cmp"
-	"fmt"
 	"iter"
 	"slices"
 )
@@ -34,14 +33,11 @@ func (o *Ordered[K, V]) Get(id K) *V {
 	return nil
 }
 
-// Put replaces a record, or adds one whose ID is the greatest so far.
+// Put replaces or adds a record. Adding is cheap if its ID is the greatest so far.
 func (o *Ordered[K, V]) Put(id K, v *V) {
 	i, found := o.search(id)
 	if !found {
-		if i != len(o.slots) {
-			panic(fmt.Sprintf("meta: ID %d added after %d", id, o.slots[len(o.slots)-1].id))
-		}
-		o.slots = append(o.slots, slot[K, V]{id: id})
+		o.slots = slices.Insert(o.slots, i, slot[K, V]{id: id})
 	}
 	if o.slots[i].value == nil {
 		o.len++

@@ -41,6 +41,8 @@ type counters struct {
 	// BalanceAsked counts the reasons there have been to even out the copies.
 	// BalanceDone is what it was when that was last planned.
 	BalanceAsked, BalanceDone uint64
+	// Forgotten are the groups that a Rewind may have lost the records of.
+	Forgotten []groupSpan `cbor:",omitempty"`
 }
 
 // asker remembers the outcomes that one run of a node may still ask for again.
@@ -184,7 +186,7 @@ func (s *State) Records() []*Queue { return s.queues.Values() }
 
 // Deleted reports whether the state proves that a group is gone for good.
 func (s *State) Deleted(g ident.Group) bool {
-	return g > ident.MetaGroup && g < s.NextGroup && s.queues.Get(g) == nil
+	return g > ident.MetaGroup && g < s.NextGroup && s.queues.Get(g) == nil && !s.Forgot(g)
 }
 
 func sortedKeys[K cmp.Ordered, V any](m map[K]V) []K { return slices.Sorted(maps.Keys(m)) }

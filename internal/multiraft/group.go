@@ -127,6 +127,7 @@ func (g *Group) Fetch(indexes []uint64, maxBytes int, done func(data [][]byte, e
 
 func (g *Group) startRaft() {
 	g.hard = g.stream.HardState()
+	g.enterEra()
 	var err error
 	g.raft, err = raft.NewRawNode(&raft.Config{
 		ID: uint64(g.replica), Storage: storage{g}, Applied: g.applied, Logger: quietLogger{},

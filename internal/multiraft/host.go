@@ -207,9 +207,10 @@ func (h *Host) Erase(id ident.Group) {
 }
 
 // EraseIfRemoved erases this node's copy if c, which must be a committed
-// configuration of the group, proves that it was removed.
+// configuration of the group, proves that it was removed. An older one than the
+// copy's own proves nothing: it is from before a recovery (revive.go).
 func (h *Host) EraseIfRemoved(id ident.Group, c member.Config) {
-	if g := h.groups[id]; g != nil && c.Removed(g.replica) {
+	if g := h.groups[id]; g != nil && c.Removed(g.replica) && c.Version > g.config.Version {
 		h.Erase(id)
 	} else if a := h.arrival(id); a != nil && c.Removed(a.from.to) {
 		h.abandon(id)

@@ -6,21 +6,24 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/drover-mq/drover/internal/admin"
 	"github.com/drover-mq/drover/internal/auth"
 	"github.com/drover-mq/drover/internal/loop"
 	"github.com/drover-mq/drover/internal/meta"
 	"github.com/drover-mq/drover/internal/transport"
 )
 
-// request is a command that cannot rely on a login, because it comes before the
-// metadata that holds the users. The cluster's secret authorises it instead.
+// request is a command that cannot rely on a login, because the metadata that
+// holds the users is not there. The cluster's secret authorises it instead.
 type request struct {
-	Init *meta.User `json:"init,omitempty"`
+	Init    *meta.User     `json:"init,omitempty"`
+	Recover *admin.Consent `json:"recover,omitempty"`
 }
 
 type response struct {
-	Founded bool   `json:"founded,omitempty"`
-	Error   string `json:"error,omitempty"`
+	Founded  bool           `json:"founded,omitempty"`
+	Recovery admin.Recovery `json:"recovery,omitzero"`
+	Error    string         `json:"error,omitempty"`
 }
 
 // Init founds a cluster at the node with the peer address at, unless that node
@@ -62,13 +65,17 @@ func (n *node) answer(b []byte) []byte {
 
 func (n *node) perform(b []byte) (r response, err error) {
 	var req request
-	if json.Unmarshal(b, &req) != nil || req.Init == nil {
+	if json.Unmarshal(b, &req) != nil || req == (request{}) {
 		return r, errors.New("the node does not know this request; is it of an older version?")
 	}
 	select {
 	case <-n.started:
 	case <-n.alive.Done():
 		return r, errStopping
+	}
+	if req.Recover != nil {
+		r.Recovery, err = n.recoverMetadata(*req.Recover)
+		return r, err
 	}
 	r.Founded, err = loop.Await(n.alive, n.loop, func(done func(bool, error)) { n.core.Init(*req.Init, done) })
 	return r, err

@@ -24,7 +24,7 @@ type Config struct {
 	Secret                                                []byte
 	Join                                                  []string
 	AMQP, AMQPTLS, HTTP, Peer, Advertise, TLSCert, TLSKey string
-	RepairAfter                                           time.Duration
+	RepairAfter, WitnessWait                              time.Duration
 	Neighbours                                            int
 	Log                                                   *slog.Logger
 }
@@ -80,7 +80,7 @@ func (n *node) run(ctx context.Context, l loop.Loop, fs disk.FS) (err error) {
 	n.alive = alive
 	n.core, err = core.Open(l, fs, network{n}, core.Config{
 		Name: cfg.Name, Rack: cfg.Rack, Addr: cfg.Advertise, Seeds: cfg.Join,
-		RepairAfter: cfg.RepairAfter, Neighbours: cfg.Neighbours, Log: cfg.Log,
+		RepairAfter: cfg.RepairAfter, WitnessWait: cfg.WitnessWait, Neighbours: cfg.Neighbours, Log: cfg.Log,
 		Clients: n.clients, OnStart: func() { close(n.started) }, OnFatal: fail,
 	})
 	if err != nil {
@@ -143,6 +143,15 @@ func (n *node) handOver() {
 	ctx, cancel := context.WithTimeout(n.alive, handoverWait)
 	defer cancel()
 	_ = n.gateway.Load().Evict(ctx, 0) // Whoever is left is cut off next.
+	// The clients have gone, but their last acks may not have reached the queues.
+	// Without them, those messages would be delivered again.
+	for ctx.Err() == nil {
+		if stats, err := onLoop(ctx, n, n.core.Sessions.Stats); err != nil || stats.Unanswered == 0 {
+			return
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	n.config.Log.Warn("stopping although some queues have not answered; their consumers may see flagged repeats")
 }
 
 func (n *node) clients() int {

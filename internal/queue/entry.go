@@ -44,6 +44,8 @@ const (
 	// GiveBack returns, ahead of their turn, the messages that some commands of
 	// a session return. The commands still apply later: Gateway, Epoch, Commands.
 	GiveBack
+	// Rewind says that entries before this one may have been lost.
+	Rewind
 )
 
 // Op is one part of an entry. An entry without any only moves time on.
@@ -106,6 +108,7 @@ func readOp(r *wire.Reader) Op {
 		o.First = r.Uint()
 	case GiveBack:
 		o.Gateway, o.Epoch, o.Commands = ident.Node(r.Fixed()), ReadEpoch(r), r.Bytes()
+	case Rewind:
 	default:
 		r.Fail()
 	}

@@ -108,6 +108,8 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 		q.configure(op.Revision, op.Settings)
 	case Bury:
 		q.bury(op.First)
+	case Rewind:
+		q.flagAll()
 	case GiveBack:
 		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {
 			q.giveBack(s, op.Commands)

@@ -132,6 +132,14 @@ func (h *Host) Stats(g ident.Group) (queue.Stats, bool) {
 	return queue.Stats{}, false
 }
 
+// AppliedMillis is the Unix time of the last entry that a local copy applied, or zero.
+func (h *Host) AppliedMillis(g ident.Group) int64 {
+	if m := h.machines[g]; m != nil {
+		return m.state.NowMillis()
+	}
+	return 0
+}
+
 // IsSealed reports whether there is a local copy that is sealed.
 func (h *Host) IsSealed(g ident.Group) bool {
 	m := h.machines[g]

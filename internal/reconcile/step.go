@@ -87,10 +87,10 @@ var explanations = [...]explanation{
 	MemberDown: {"a copy that stays is unreachable, so no other can be given up",
 		"That copy is replaced first if a node can take it. Otherwise bring its node back, or add a node.", true},
 	NoMajority: {"a majority of the copies is unreachable",
-		"Bring back a node that holds a copy; the queue then carries on by itself.", true},
+		"Bring back a node that holds a copy; the queue then carries on by itself. If they are gone for good, see `drover recover`.", true},
 	NoCopyReachable: {"no copy is reachable",
-		"Bring back the nodes that hold its copies; the queue then carries on by itself.", true},
-	Paused: {"moves are paused", "Resume moves.", true},
+		"Bring back the nodes that hold its copies; the queue then carries on by itself. If they are gone for good, see `drover recover`.", true},
+	Paused: {"moves are paused", "Run `drover moves resume`.", true},
 	Clearing: {"a restarted copy is waiting for a silent one to vouch for its disk",
 		"Bring back the silent node, or wait: the copy goes ahead without it after a set time.", true},
 }

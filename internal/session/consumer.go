@@ -33,6 +33,9 @@ type consumption struct {
 	seen       uint64 // the number of the last delivery accepted
 	rewoundAt  time.Duration
 	rewoundFor uint64
+	// voided counts the deliveries of earlier epochs (era.go). Consumers add it
+	// to the queue's numbers, so that a late ack cannot name a later message.
+	voided uint64
 
 	// settlements is the next Settle command in the making.
 	settlements struct {
@@ -118,7 +121,10 @@ func (d Delivery) Settle(o queue.Outcome) {
 		return
 	}
 	s.unsettled--
-	s.addSettlement(d.number, o)
+	if d.number <= s.voided {
+		return
+	}
+	s.addSettlement(d.number-s.voided, o)
 	if c.heldIn != s.settleCommands {
 		c.heldIn, c.heldAcks = s.settleCommands, 0
 	}
@@ -298,7 +304,7 @@ func (c *Consumer) deliver(in *protocol.Delivery) {
 	if c.unsettled == nil {
 		c.unsettled = make(map[uint64]struct{})
 	}
-	c.unsettled[in.Number] = struct{}{}
+	c.unsettled[s.voided+in.Number] = struct{}{}
 	s.unsettled++
 	s.client.stats.Delivered++
 	if c.shortOfPrefetch() {
@@ -306,7 +312,7 @@ func (c *Consumer) deliver(in *protocol.Delivery) {
 	}
 	d := Delivery{
 		Payload: in.Payload, Redelivered: in.Redelivered, Attempts: int(in.Attempts),
-		consumer: c, number: in.Number, cost: queue.Cost(len(in.Payload)),
+		consumer: c, number: s.voided + in.Number, cost: queue.Cost(len(in.Payload)),
 	}
 	if c.got == nil {
 		c.to.Deliver(d)

@@ -176,6 +176,9 @@ func (s *session) resend() {
 
 // update takes the facts from any copy, and orders only from the newest leader.
 func (s *session) update(from ident.Node, u *protocol.Update, deliveries *wire.Reader) {
+	if s.crossesEra(u) {
+		return
+	}
 	if u.Applied > s.applied+uint64(s.numbered) {
 		return // It speaks of commands that were never sent.
 	}

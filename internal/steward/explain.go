@@ -25,6 +25,14 @@ type Testimony struct {
 	// Next is the leader's next step, or why a copy waits.
 	Next    reconcile.Step
 	History []Event
+
+	// The rest is for recover.go.
+	Leader        ident.Node
+	Halted        bool
+	LastTerm      uint64
+	Messages      int
+	AppliedMillis int64
+	Failure       string // of an order
 }
 
 // Event is a step that a node took while it led the group.
@@ -49,13 +57,18 @@ type question struct {
 	ID     uint64
 	Group  ident.Group
 	Answer *Testimony
+	Order  *order
 }
 
 // Inquire asks nodes about their copies of a group. Those that do not answer
 // soon are left out.
 func (s *Steward) Inquire(id ident.Group, nodes []ident.Node, done func([]Testimony)) {
+	s.inquire(question{Group: id}, nodes, inquiryWait, done)
+}
+
+func (s *Steward) inquire(q question, nodes []ident.Node, wait time.Duration, done func([]Testimony)) {
 	s.lastInquiry++
-	q := question{ID: s.lastInquiry, Group: id}
+	q.ID = s.lastInquiry
 	in := &inquiry{silent: slices.Compact(slices.Sorted(slices.Values(nodes)))}
 	in.finish = func() {
 		if s.open[q.ID] == in {
@@ -64,7 +77,7 @@ func (s *Steward) Inquire(id ident.Group, nodes []ident.Node, done func([]Testim
 		}
 	}
 	s.open[q.ID] = in
-	s.loop.After(inquiryWait, in.finish)
+	s.loop.After(wait, in.finish)
 	for _, n := range in.silent {
 		s.send(n, q)
 	}
@@ -81,6 +94,10 @@ func (s *Steward) send(to ident.Node, q question) {
 func (s *Steward) receive(from ident.Node, msg []byte) {
 	var q question
 	if cbor.Unmarshal(msg, &q) != nil {
+		return
+	}
+	if q.Order != nil {
+		s.obey(q.Group, q.Order, func(t *Testimony) { s.send(from, question{ID: q.ID, Group: q.Group, Answer: t}) })
 		return
 	}
 	if q.Answer == nil {
@@ -108,7 +125,10 @@ func (s *Steward) testify(id ident.Group) *Testimony {
 	t := &Testimony{
 		Replica: g.Replica(), Leading: g.Leading(), Config: g.Config(),
 		Term: g.Term(), LastIndex: g.LastIndex(), History: w.history,
+		Leader: g.Leader(), Halted: g.Halted(), LastTerm: g.LastTerm(), AppliedMillis: s.queues.AppliedMillis(id),
 	}
+	stats, _ := s.queues.Stats(id)
+	t.Messages = stats.Ready + stats.Unacked
 	if w.reason != 0 {
 		t.Next = reconcile.Step{Action: reconcile.Wait, Reason: w.reason, Node: w.reasonNode}
 	} else if t.Leading && w.record != nil {

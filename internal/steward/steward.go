@@ -29,6 +29,7 @@ type Feed interface {
 	Cluster() *meta.Cluster
 	OnCluster(func(*meta.Cluster))
 	Changed(ident.Group)
+	Do(meta.Command, func(meta.Result, error))
 }
 
 // Queues is what runs inside the groups.
@@ -37,6 +38,7 @@ type Queues interface {
 	Forget(ident.Group)
 	Stats(ident.Group) (queue.Stats, bool)
 	IsSealed(ident.Group) bool
+	AppliedMillis(ident.Group) int64
 }
 
 // Options configure a Steward.
@@ -80,6 +82,7 @@ type ward struct {
 
 	dirty, troubled  bool
 	admitted, queued bool
+	readmitting      bool
 	// What it waits for, if anything.
 	reason     reconcile.Reason
 	reasonNode ident.Node

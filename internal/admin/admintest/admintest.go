@@ -224,6 +224,23 @@ func (l local) Explain(_ context.Context, _ ident.Group, nodes []ident.Node) (ad
 	return e, nil
 }
 
+func (l local) Recover(_ context.Context, _ *meta.Queue, nodes []ident.Node, consent admin.Consent) (r admin.Recovery, _ error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, id := range nodes {
+		if n, _ := l.state.Node(id); n.Down {
+			r.Missing = append(r.Missing, n.Name)
+		} else {
+			r.Survivor = n.Name
+		}
+	}
+	if 2*len(r.Missing) < len(nodes) {
+		r.Refusal = "it has a leader"
+	}
+	r.Recovered = r.Refusal == "" && consent.By != ""
+	return r, nil
+}
+
 func (l local) CloseConnection(name, _ string) bool { return name == l.Connections()[0].Name }
 
 func (local) Connections() []admin.Connection {

@@ -70,6 +70,8 @@ type Update struct {
 	Deleted []ident.Group `cbor:"7,keyasint,omitempty"`
 	// Refresh asks for a report of every group that the node leads.
 	Refresh bool `cbor:"8,keyasint,omitempty"`
+	// Forgotten asks for a meta.Readmit of each of these groups.
+	Forgotten []ident.Group `cbor:"15,keyasint,omitempty"`
 }
 
 // ClusterChange holds the nodes that changed, in order of ID, and Access if it

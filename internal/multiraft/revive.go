@@ -1,0 +1,112 @@
+package multiraft
+
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/member"
+	"github.com/drover-mq/drover/internal/wal"
+)
+
+// These two are the only operations that can lose a committed entry. Each starts
+// an era (see package member), and only an operator asks for them.
+
+// Why a copy cannot start an era.
+var (
+	ErrHasLeader = errors.New("the copy has a leader again")
+	ErrHalted    = errors.New("the copy was stopped after a fault; restart its node")
+	ErrHasCopy   = errors.New("the node has a copy after all")
+)
+
+// Halted reports whether the copy was stopped after a fault.
+func (g *Group) Halted() bool { return g.halted }
+
+// LastTerm is that of the last entry in this copy's log.
+func (g *Group) LastTerm() uint64 {
+	term, _ := g.stream.Term(g.stream.LastIndex())
+	return term
+}
+
+// Revive makes this copy the whole group. All of its log counts as committed,
+// since any of it may have been. Then the machine applies notice, which tells it
+// of the possible gap and must not need to stay in the log. done follows the sync.
+func (g *Group) Revive(eraStart uint64, notice []byte, done func(error)) {
+	h := g.host
+	switch g.process(); {
+	case g.halted:
+		done(ErrHalted)
+		return
+	case g.leader != 0:
+		done(ErrHasLeader)
+		return
+	}
+	h.abandon(g.id)
+	g.timer.Stop()
+	g.stopLeading()
+	if err := g.applyTail(); err != nil {
+		done(err)
+		return
+	}
+	g.machine.Apply(g.applied, notice)
+	g.setConfig(member.Alone(member.Member{Replica: g.replica, Node: h.mesh.Self()}, eraStart, g.config.Generation))
+	// This one record is the whole recovery, so a crash leaves all of it or none.
+	g.stream.Checkpoint(g.snapshot(), g.applied+1)
+	g.checkpointed = g.applied
+
+	clear(g.unsynced) // They answer a Raft that is no more.
+	g.soft = raft.SoftState{}
+	g.startRaft()
+	g.standAlone(done)
+}
+
+// applyTail applies the entries that are not known to be committed. Changes of
+// members among them no longer matter.
+func (g *Group) applyTail() error {
+	for last := g.stream.LastIndex(); g.applied < last; {
+		entries, err := storage{g}.Entries(g.applied+1, last+1, 4<<20)
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if g.applied, g.appliedTerm = e.Index, e.Term; e.Type == raftpb.EntryNormal && len(e.Data) > 0 {
+				g.machine.Apply(e.Index, e.Data)
+			}
+		}
+	}
+	return nil
+}
+
+// Refound starts a group again from an empty state, with its only copy here.
+func (h *Host) Refound(id ident.Group, label Label, eraStart uint64, done func(error)) {
+	if h.groups[id] != nil {
+		done(ErrHasCopy)
+		return
+	}
+	h.abandon(id)
+	self := member.Member{Replica: ident.Replica(eraStart), Node: h.mesh.Self()}
+	c := wal.Checkpoint{Index: 1, Term: eraStart, State: image{label, member.Alone(self, eraStart, 1), nil}.encode()}
+	g, err := h.install(h.log.Create(id, self.Replica), c, c.Term)
+	if err != nil {
+		done(err)
+		return
+	}
+	g.standAlone(done)
+}
+
+// standAlone waits for no witness: the operator has accepted what the disk lacks.
+func (g *Group) standAlone(done func(error)) {
+	g.cleared, g.failures = true, 0
+	g.campaignIn(0)
+	g.touch()
+	g.host.log.Sync(func() { done(nil) })
+}
+
+// enterEra raises the term to the era of the configuration.
+func (g *Group) enterEra() {
+	if start := member.EraStart(g.config.Version); g.hard.Term < start {
+		g.hard.Term, g.hard.Vote = start, raft.None
+	}
+}

@@ -1,0 +1,20 @@
+package queue
+
+// flagAll follows a recovery from a minority. The entries that it lost may have
+// delivered any message that is here, so none can pass for a first delivery.
+func (q *Queue) flagAll() {
+	for i := range q.returned {
+		q.returned[i].Redelivered = true
+	}
+	for i := range q.fresh.len {
+		q.fresh.at(i).Redelivered = true
+	}
+	for _, s := range q.sessions {
+		for d := range s.Deliveries(0) {
+			d.Redelivered = true
+		}
+	}
+}
+
+// NowMillis is the Unix time of the last entry applied, or zero.
+func (q *Queue) NowMillis() int64 { return q.nowMillis }

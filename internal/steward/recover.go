@@ -1,0 +1,173 @@
+package steward
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/member"
+	"github.com/drover-mq/drover/internal/meta"
+	"github.com/drover-mq/drover/internal/multiraft"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// reviveWait covers the checkpoint of a deep backlog, and its sync.
+const reviveWait = 8 * time.Second
+
+// Prospect is what recovering a group from a minority would mean.
+type Prospect struct {
+	Group ident.Group
+	// Refusal, if not empty, says why the group must be left alone.
+	Refusal string
+	// Survivor has the most advanced log. Its Replica is zero if no copy answered.
+	Survivor Testimony
+	// Missing are the voters that would be given up unheard.
+	Missing []ident.Node
+	// latest is the greatest term or version that any copy has.
+	latest uint64
+}
+
+// order tells a node to start a new era of a group.
+type order struct {
+	// Replica and Version are what the node testified, and must still hold.
+	Replica  ident.Replica
+	Version  uint64
+	EraStart uint64
+	Label    multiraft.Label // for a group that has no copy left
+	By       string
+}
+
+// Assess asks nodes about a group, and changes nothing.
+func (s *Steward) Assess(id ident.Group, nodes []ident.Node, done func(Prospect)) {
+	s.Inquire(id, nodes, func(answers []Testimony) {
+		p := s.assess(id, nodes, answers)
+		p.Group = id
+		done(p)
+	})
+}
+
+func (s *Steward) assess(id ident.Group, asked []ident.Node, answers []Testimony) (p Prospect) {
+	var config member.Config
+	for _, t := range answers {
+		if t.Leader != 0 {
+			p.Refusal = "it has a leader, on node " + s.cluster.NodeName(t.Leader)
+		}
+		if t.Config.Version > config.Version {
+			config = t.Config
+		}
+		if p.latest = max(p.latest, t.Term, t.Config.Version); t.Replica != 0 && !t.Halted && compareLogs(t, p.Survivor) > 0 {
+			p.Survivor = t
+		}
+	}
+	if config.Version == 0 {
+		config = member.Founding(asked) // the best guess at who votes
+	}
+	for _, m := range config.Members {
+		i := slices.IndexFunc(answers, func(t Testimony) bool { return t.Node == m.Node })
+		switch node, known := s.cluster.Node(m.Node); {
+		case !m.Voter, i >= 0 && answers[i].Replica == m.Replica && !answers[i].Halted:
+		case i < 0 && id != ident.MetaGroup && known && !node.Down:
+			p.Refusal = cmp.Or(p.Refusal, "node "+node.Name+" has a copy and is up, but did not answer: try again, or ask another node")
+		default:
+			p.Missing = append(p.Missing, m.Node)
+		}
+	}
+	if voters := config.Voters(); voters-len(p.Missing) > voters/2 {
+		p.Refusal = cmp.Or(p.Refusal, "a majority of its copies answers, so it will elect a leader by itself")
+	}
+	return p
+}
+
+// compareLogs is Raft's order, within an era. Ties go the same way for every asker.
+func compareLogs(a, b Testimony) int {
+	return cmp.Or(cmp.Compare(member.Era(a.Config.Version), member.Era(b.Config.Version)),
+		cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex), cmp.Compare(a.Replica, b.Replica))
+}
+
+// Recover makes a prospect's survivor the whole group. The reconciler regrows it.
+func (s *Steward) Recover(p Prospect, by string, done func(error)) {
+	s.order(p, p.Survivor.Node, order{Replica: p.Survivor.Replica, Version: p.Survivor.Config.Version, By: by}, done)
+}
+
+// Recreate starts a queue that has no survivor again, empty. It keeps its group,
+// and so its bindings and its clients.
+func (s *Steward) Recreate(p Prospect, label multiraft.Label, by string, done func(error)) {
+	open := slices.DeleteFunc(slices.Clone(s.cluster.Nodes), func(n meta.Node) bool { return !n.Open() })
+	if len(open) == 0 {
+		done(errors.New("no node can take a copy: add one first"))
+		return
+	}
+	s.order(p, open[p.Group%ident.Group(len(open))].ID, order{Label: label, By: by}, done)
+}
+
+func (s *Steward) order(p Prospect, to ident.Node, o order, done func(error)) {
+	if p.Refusal != "" {
+		done(errors.New(p.Refusal))
+		return
+	}
+	o.EraStart = member.NextEra(p.latest, s.loop.Wall())
+	s.inquire(question{Group: p.Group, Order: &o}, []ident.Node{to}, reviveWait, func(answers []Testimony) {
+		switch name := s.cluster.NodeName(to); {
+		case len(answers) == 0:
+			done(fmt.Errorf("node %s did not answer, and may or may not have done it: run the command again", name))
+		case answers[0].Failure != "":
+			done(fmt.Errorf("on node %s, %s", name, answers[0].Failure))
+		default:
+			done(nil)
+		}
+	})
+}
+
+// obey carries out an order, unless things have changed since it was decided.
+func (s *Steward) obey(id ident.Group, o *order, answer func(*Testimony)) {
+	done := func(err error) {
+		if err != nil {
+			answer(&Testimony{Failure: err.Error()})
+			return
+		}
+		if g := s.host.Group(id); g != nil {
+			s.log.Warn("recovered from this node's copy alone; what only the others had is lost",
+				"vhost", g.Label().VHost, "queue", cmp.Or(g.Label().Name, meta.MetadataName), "by", o.By)
+		}
+		answer(&Testimony{})
+	}
+	switch g := s.host.Group(id); {
+	case o.Replica == 0 && id != ident.MetaGroup:
+		s.host.Refound(id, o.Label, o.EraStart, done)
+	case g == nil || g.Replica() != o.Replica || g.Config().Version != o.Version || g.Term() >= o.EraStart:
+		done(errors.New("the copy changed meanwhile: run the command again"))
+	case id == ident.MetaGroup:
+		rewind, _ := meta.EncodeCommand(meta.Rewind{EraStart: o.EraStart, Survivor: s.mesh.Self(), By: o.By}) // It holds no table.
+		g.Revive(o.EraStart, meta.Encode(meta.Entry{Time: s.loop.Wall().UTC(), Requests: []meta.Request{{Command: rewind}}}), done)
+	default:
+		g.Revive(o.EraStart, queue.EncodeEntry(s.loop.Wall().UnixMilli(), []queue.Op{{Kind: queue.Rewind}}), done)
+	}
+}
+
+// Forgotten takes word that recovered metadata has no record of a group, and
+// gives it one. After a restart only the name is known, and not the arguments.
+func (s *Steward) Forgotten(id ident.Group) {
+	g, w := s.host.Group(id), s.ward(id)
+	if g == nil || w.readmitting {
+		return
+	}
+	q := meta.Queue{Group: id, VHost: g.Label().VHost, Name: g.Label().Name, Durable: true}
+	if w.record != nil {
+		q = *w.record
+	}
+	q.Desired = []ident.Node{s.mesh.Self()}
+	for _, m := range g.Config().Members {
+		if m.Voter && !slices.Contains(q.Desired, m.Node) {
+			q.Desired = append(q.Desired, m.Node)
+		}
+	}
+	w.readmitting = true
+	s.feed.Do(meta.Readmit{Queue: &q}, func(r meta.Result, _ error) { // The next report tries again.
+		if w.readmitting = false; r.Changed {
+			s.log.Warn("gave the recovered metadata a queue that it had forgotten; declare its bindings again", "vhost", q.VHost, "queue", r.Queue.Name)
+		}
+	})
+}

@@ -194,3 +194,8 @@ func deadLetterTo(queue string, args table) table {
 	args["x-dead-letter-exchange"], args["x-dead-letter-routing-key"] = "", queue
 	return args
 }
+
+func (c client) recover(requeue bool) error {
+	//lint:ignore SA1019 Applications still send basic.recover, so it must work.
+	return c.Recover(requeue)
+}

@@ -142,7 +142,7 @@ func testPrefetchAndRecover(t *testing.T, a, b client) {
 	deliveries := a.consume("recovering")
 	wantEqual(t, "redelivered", receive(t, deliveries).Redelivered, false)
 	wantEqual(t, "beyond the prefetch", string(b.take("recovering").Body), "2")
-	must(t, a.Recover(true))
+	must(t, a.recover(true))
 	again := receive(t, deliveries)
 	wantEqual(t, "body", string(again.Body), "1")
 	wantEqual(t, "redelivered", again.Redelivered, true)
@@ -279,5 +279,5 @@ var refusals = []struct {
 		return c.closed(func() error { return c.Publish("", "taken", false, true, text("m")) })
 	}},
 	{"flow", 540, "NOT_IMPLEMENTED - active=false", func(c client) error { return c.Flow(false) }},
-	{"recover in place", 540, "NOT_IMPLEMENTED - requeue=false", func(c client) error { return c.Recover(false) }},
+	{"recover in place", 540, "NOT_IMPLEMENTED - requeue=false", func(c client) error { return c.recover(false) }},
 }

@@ -9,3 +9,11 @@
 | `drover init` on a node that has set its files aside destroys them. | The new cluster is whole at once, which is the signal to delete them. | Init refuses while such files are there. | `TestInitDoesNotDestroyFilesThatWereSetAside` |
 | A stranger can take every file descriptor, and a log that cannot open its next file stops the node. | HTTP connections had no bound, and a request could withhold its body for ever. AMQP's bound ignored `ulimit -n`. | 1,024 HTTP connections, a read limit, and half of the descriptors for AMQP. | 3,000 requests without a body under `ulimit -n 2500`: 2,500 descriptors in use before, 1,038 after |
 | A stopping node can hang, with its loop still running. | `Run` asked for the baton by posting an event, which the holder's turn could swallow before putting the baton down. | A flag forbids putting it down. | `TestRunEndsWhileAnotherGoroutineHoldsTheBaton` |
+
+## Found with RabbitMQ's clients ([compatibility.md](compatibility.md))
+
+| symptom | cause | fix | shown by |
+|---|---|---|---|
+| A dead letter with no route is lost, even with `at-least-once`. | The strategy was ignored. | It is kept and retried, without repeating those behind it. | `TestAtLeastOnceKeepsWhatHasNoRoute` |
+| Deleting or purging a queue over HTTP is always refused. | The node did not give the broker to its HTTP handler. | It does. | `TestMovingIn` |
+| amqp091-go's recovery tests fail. | `/api/connections` had no `connection_name`, and no DELETE. | It has both. | `make interop` |

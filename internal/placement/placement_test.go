@@ -18,7 +18,7 @@ import (
 func parseNodes(s string) (nodes []Node) {
 	for f := range strings.FieldsSeq(s) {
 		has := func(flag string) bool { return strings.Contains(f[2:], flag) }
-		nodes = append(nodes, Node{ident.Node(f[0]), f[:1], f[1:2], has("x"), has("d"), has("c")})
+		nodes = append(nodes, Node{ID: ident.Node(f[0]), Name: f[:1], Rack: f[1:2], Departing: has("x"), Down: has("d"), Closed: has("c")})
 	}
 	return nodes
 }

@@ -23,8 +23,8 @@ func NewPlacer(nodes []Node, queues []Queue, o Options) *Placer {
 
 // Place returns the nodes for a new queue, preferred leader first, and counts
 // them against later calls. That leader is first, if it is not zero and can
-// take a copy. There are fewer nodes than copies if too few can take one. Down
-// nodes make up the number only while the live ones stay a majority.
+// take a copy. If too few can, closed nodes make up the number, and then down
+// ones for as long as the live ones stay a majority.
 func (p *Placer) Place(copies int, first ident.Node) []ident.Node {
 	return p.c.ids(p.c.place(copies, first))
 }
@@ -43,12 +43,13 @@ func (c *cluster) place(copies int, first ident.Node) set {
 			break
 		}
 	}
-	for live := q.members.size; q.members.size < min(q.copies, 2*live-1); {
-		n := c.bestDown(&q)
-		if n == none {
+	for live := q.members.size; q.members.size < q.copies; {
+		n := c.bestStopgap(&q)
+		if n == none || c.nodes[n].Down && q.members.size >= 2*live-1 {
 			break
 		}
 		c.join(&q, n)
+		live += int32(count(!c.nodes[n].Down))
 	}
 	return q.members
 }
@@ -75,12 +76,13 @@ func (c *cluster) survey() index {
 	return best
 }
 
-// bestDown returns the down node that suits q best, or none.
-func (c *cluster) bestDown(q *queue) index {
+// bestStopgap returns the closed or else down node that suits q best, or none.
+// Any is better than a queue of two copies, which the loss of either would end.
+func (c *cluster) bestStopgap(q *queue) index {
 	best, least := none, math.MaxInt
 	for i := range c.nodes {
-		if n := &c.nodes[i]; n.Down && !n.Departing && !n.Closed && !q.members.has(index(i)) {
-			if cost := c.inRack(&q.members, n.rack)<<20 + n.copies; cost < least {
+		if n := &c.nodes[i]; (!n.Departing || n.Lost) && !q.members.has(index(i)) {
+			if cost := (count(n.Down)+count(n.Lost))<<26 + c.inRack(&q.members, n.rack)<<20 + n.copies; cost < least {
 				best, least = index(i), cost
 			}
 		}

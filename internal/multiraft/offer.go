@@ -47,7 +47,9 @@ func (g *Group) makeOffer(f *fellow) {
 	// Allow a large state time to travel and be installed.
 	from := h.loop.Now() + time.Duration(len(c.State))*time.Microsecond
 	f.offer = &offer{c.Index, c.Live, g.stream.Pin(), from + offerTravel, from + offerPatience, g.stream.Bytes()}
-	f.target, f.targetSet = c.Index, h.loop.Now()
+	if f.target, f.targetSet = c.Index, h.loop.Now(); g.appliedTerm != g.hard.Term {
+		g.setTarget(f) // A new leader's state can be well behind what is committed.
+	}
 	h.stats.Snapshots++
 
 	e := g.envelope(kindOffer, f.Replica)

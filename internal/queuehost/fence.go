@@ -87,8 +87,10 @@ func (l *leader) peerChanged(k *link, e peer.Event) {
 // judge fences a gateway that is dead, and sets the timer if one is in doubt.
 func (l *leader) judge(k *link, s *queue.Session) {
 	mesh, busy := l.host.mesh, l.busy(k)
-	l.watch(k, busy)
+	l.watch(k, busy || len(k.held) > 0)
 	switch {
+	case !busy && len(k.held) > 0:
+		l.wakeBy(l.now() + retryAfter) // Its probe may be lost, or it may be dead.
 	case !busy:
 	case mesh.BootOf(k.gateway) > k.epoch.Boot:
 		l.fence(k)
@@ -150,8 +152,15 @@ func (l *leader) takeHeld(k *link) []queue.Op {
 }
 
 func (l *leader) openGate() {
-	for len(l.gate) > 0 && l.cleared(l.gate[0]) {
+	for len(l.gate) > 0 {
 		k := l.gate[0]
+		if l.inDoubt(k) && (l.down(k) || l.host.mesh.BootOf(k.gateway) > k.epoch.Boot) {
+			l.turnAway(k)
+			continue
+		}
+		if !l.cleared(k) {
+			return
+		}
 		for _, behind := range l.gate[1:] {
 			l.letReturnsPass(behind)
 		}
@@ -161,6 +170,22 @@ func (l *leader) openGate() {
 		k.joined, k.fenced = k.accepted, 0
 		l.mark(k)
 	}
+}
+
+// inDoubt reports whether k has yet to show that it lives. A gateway's last
+// Consume can arrive after its client has subscribed again elsewhere, and would
+// then take a share of the messages with it.
+func (l *leader) inDoubt(k *link) bool {
+	return k.answered < k.heldFor && slices.ContainsFunc(l.links, func(o *link) bool { return o != k && l.busy(o) })
+}
+
+// turnAway forgets the commands that k has at the gate. If it lives, it resends them.
+func (l *leader) turnAway(k *link) {
+	k.accepted = l.takeHeld(k)[0].First - 1
+	if l.busy(k) {
+		l.fence(k) // Its answers vouched for those commands.
+	}
+	l.mark(k)
 }
 
 // letReturnsPass gives back now what k's held commands will give back. Its
@@ -199,7 +224,10 @@ func (l *leader) cleared(k *link) bool {
 			}
 		}
 	}
-	return cleared
+	if l.inDoubt(k) && k.probed < k.heldFor {
+		l.probe(k)
+	}
+	return cleared && !l.inDoubt(k)
 }
 
 // down spares a gateway that has just spoken although it is not alive. Two

@@ -24,7 +24,13 @@ func (c *cluster) settle() time.Duration {
 	for _, o := range c.consumers {
 		o.stop()
 	}
-	c.awaitNo(start+settleLimit, func() string {
+	c.awaitRest(start + settleLimit - c.Now())
+	c.checkHistory()
+	return c.Now() - start
+}
+
+func (c *cluster) awaitRest(limit time.Duration) {
+	c.awaitNo(c.Now()+limit, func() string {
 		if why := c.unrest(); why != "" {
 			return why
 		}
@@ -34,8 +40,6 @@ func (c *cluster) settle() time.Duration {
 		}
 		return ""
 	})
-	c.checkHistory()
-	return c.Now() - start
 }
 
 // awaitNo waits for there to be no complaint.

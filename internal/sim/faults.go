@@ -351,10 +351,13 @@ func (c *cluster) delayFrames() bool {
 }
 
 func (c *cluster) stallDisk() bool {
-	n := pick(c, c.nodes...)
-	n.stalledUntil = c.Now() + c.between(0, stallMax)
-	c.tell("the disk of %s stalls until %v", n.name, n.stalledUntil)
+	c.stall(pick(c, c.nodes...), c.between(0, stallMax))
 	return true
+}
+
+func (c *cluster) stall(n *node, d time.Duration) {
+	n.stalledUntil = c.Now() + d
+	c.tell("the disk of %s stalls until %v", n.name, n.stalledUntil)
 }
 
 const stallMax = 6 * time.Second

@@ -45,7 +45,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 }
 
 // onceFailed are explained in journal/bugs.md.
-var onceFailed = []uint64{46, 191, 262, 392}
+var onceFailed = []uint64{46, 191, 262, 392, 776, 1254, 1810, 3180, 3386, 3522, 4995, 5139, 5866, 6419, 6599, 7162, 8103, 8545, 9656, 9762}
 
 func runSeeds(t *testing.T, seeds []uint64) {
 	results := make([]Result, len(seeds))

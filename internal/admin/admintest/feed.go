@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/ident"
 	"github.com/drover-mq/drover/internal/meta"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/reconcile"
 )
 
 // This file makes Cluster an ask.Feed.
@@ -123,7 +124,7 @@ func (c *Cluster) describe(q *meta.Queue) meta.QueueStatus {
 		Bytes: QueueBytes, PublishRate: 2.5, Stats: queue.Stats{Ready: 5, Unacked: 2, Consumers: 1}, Record: q, Members: q.Holders()}
 	switch s.Leader = s.Voters[0]; {
 	case !c.hasMajority(q, nil):
-		s.State, s.Leader = "blocked", ""
+		s.State, s.Reason, s.Leader = "blocked", reconcile.NoMajority.String(), ""
 	case q.Settled != q.Generation:
 		s.State = "moving"
 	case len(c.absent(q, nil)) > 0:

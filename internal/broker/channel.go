@@ -34,6 +34,7 @@ type Channel struct {
 	writableUnder *auth.Permission
 
 	consumers      []*consumer
+	stopGet        func() // gives up the basic.get that waits for its queue, if any
 	prefetch       int
 	prefetchGlobal bool // the client asked for it as a limit on the whole channel
 	ledger         ledger

@@ -173,21 +173,23 @@ func (ch *Channel) Get(name string, noAck bool, done func(*Delivery, *amqp.Error
 				done.refuse(errClosed)
 				return
 			}
-			ch.b.handle(q).Get(noAck, func(d *session.Delivery, ready int, err error) {
-				switch {
+			abandon := ch.b.handle(q).Get(noAck, func(d *session.Delivery, ready int, err error) {
+				switch ch.stopGet = nil; {
 				case err != nil:
 					failed(err)
 				case d == nil:
 					done(nil, nil)
-				case ch.closed.begun:
-					d.Settle(queue.Return)
-					done.refuse(errClosed)
 				default:
 					out := ch.handOver(*d, q, nil, noAck)
 					out.Remaining = ready
 					done(&out, nil)
 				}
 			})
+			ch.stopGet = func() {
+				ch.stopGet = nil
+				abandon()
+				ch.b.loop.Defer(func() { done.refuse(errClosed) })
+			}
 		})
 	})
 }
@@ -229,6 +231,9 @@ func (ch *Channel) Recover(requeue bool, done func(*amqp.Error)) {
 }
 
 func (ch *Channel) stopConsumers() {
+	if ch.stopGet != nil {
+		ch.stopGet()
+	}
 	for _, con := range ch.consumers {
 		con.session.Cancel(nil)
 	}

@@ -159,3 +159,23 @@ func TestLedgerAgreesWithASet(t *testing.T) {
 		}
 	}
 }
+
+// Chaos found this: a node that thaws reads a basic.get, and then that its client has left.
+func TestAGetOfAClosedChannelIsNotOvertaken(t *testing.T) {
+	r := newRig(t)
+	old, next := r.connect(1), r.connect(0)
+	old.fill("q", nil, "1", "2")
+	g := r.groups[r.record("q").Group]
+	g.stalled = true
+	answers := 0
+	old.Get("q", false, func(*Delivery, *amqp.Error) { answers++ })
+	r.world.RunFor(100 * time.Millisecond)
+	old.Close(nil)
+	r.world.After(100*time.Millisecond, g.resume)
+	d, err := call(next, func(done func(*Delivery, *amqp.Error)) { next.Get("q", false, done) })
+	next.ok(err)
+	wantStrings(t, "the next get", bodies([]Delivery{*d}), "1")
+	if r.settle(); answers != 1 {
+		t.Errorf("the closed channel's get had %d answers", answers)
+	}
+}

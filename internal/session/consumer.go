@@ -85,6 +85,7 @@ type Consumer struct {
 	got    func(*Delivery, int, error)
 	ready  int
 	giveUp time.Duration
+	again  *Consumer // what took its place after a fence
 }
 
 // Delivery is one message in a consumer's hands. It may be copied; set Payload
@@ -264,19 +265,30 @@ func (c *Consumer) subscribed(err error) {
 	}
 }
 
-func (s *session) get(autoAck bool, done func(*Delivery, int, error)) {
+func (s *session) get(autoAck bool, done func(*Delivery, int, error)) *Consumer {
 	c := s.newConsumer(ConsumeOptions{AutoAck: autoAck})
 	c.got = done
 	s.ask(queue.Command{Verb: queue.Get, Consumer: c.id}, func(r queue.Result, err error) {
 		c.subscribed(err)
 		if err != nil || r.Code == queue.Empty {
 			c.stop()
-			done(nil, 0, err)
+			c.got(nil, 0, err)
 			return
 		}
 		c.ready, c.giveUp = int(r.Messages), s.client.loop.Now()+patience
 		s.wakeBy(c.giveUp)
 	})
+	return c
+}
+
+// abandon ends a Get without an answer. Its Cancel follows it at once: to wait
+// for the message and return it would let another gateway's consumer overtake.
+func (c *Consumer) abandon() {
+	for c.again != nil {
+		c = c.again
+	}
+	c.got = func(*Delivery, int, error) {}
+	c.Cancel(nil)
 }
 
 // accept hands on the deliveries that are new. It reports false if some before
@@ -356,7 +368,7 @@ func (c *Consumer) restart() {
 	s := c.session
 	if c.got != nil {
 		c.Cancel(nil)
-		s.get(c.options.AutoAck, c.got)
+		c.again = s.get(c.options.AutoAck, c.got)
 		return
 	}
 	s.submit(pending{Command: c.subscription(), lasting: true, done: func(_ queue.Result, err error) {

@@ -63,9 +63,10 @@ func (q *Queue) Consume(o ConsumeOptions, to Receiver, done func(error)) *Consum
 }
 
 // Get takes one message, or gives nil if none is ready. The delivery needs
-// Passed and, unless autoAck, Settle, like any other.
-func (q *Queue) Get(autoAck bool, done func(d *Delivery, ready int, err error)) {
-	q.session().get(autoAck, done)
+// Passed and, unless autoAck, Settle, like any other. After abandon, done is
+// not called and the message stays in its place.
+func (q *Queue) Get(autoAck bool, done func(d *Delivery, ready int, err error)) (abandon func()) {
+	return q.session().get(autoAck, done).abandon
 }
 
 // Purge drops the ready messages.

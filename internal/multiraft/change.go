@@ -88,8 +88,10 @@ func (g *Group) applyChange(data []byte) {
 	if change, ok := raftChanges[ch.Op]; ok {
 		g.raft.ApplyConfChange(raftpb.ConfChange{Type: change, NodeID: uint64(ch.Replica)})
 	}
-	// Commit indexes are stored lazily, but a restart should find this one.
-	g.stream.Append(g.hard, nil)
+	if ch.Op == member.Remove || ch.Op == member.Adopt {
+		// Commit indexes ride on the next entry, and after a move none may come.
+		g.stream.Append(g.hard, nil)
+	}
 	if !g.isRaftLeader() {
 		return
 	}

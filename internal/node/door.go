@@ -4,12 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime/debug"
-	"runtime/metrics"
 	"sync/atomic"
 	"time"
-
-	"github.com/pbnjay/memory"
 
 	"github.com/drover-mq/drover/internal/meta"
 )
@@ -99,14 +95,7 @@ func pressure(cluster *meta.Cluster) string {
 			}
 		}
 	}
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	limit := uint64(debug.SetMemoryLimit(-1))
-	if total := memory.TotalMemory(); total > 0 {
-		limit = min(limit, total)
-	}
-	// The collector needs as much again.
-	if live[0].Value.Uint64() > limit/2 {
+	if lowOnMemory() {
 		return "low on memory"
 	}
 	return ""

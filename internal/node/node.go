@@ -45,6 +45,7 @@ func Serve(ctx context.Context, cfg Config) error {
 	if cfg.Advertise, err = advertised(cfg); err != nil {
 		return err
 	}
+	go paceCollector(ctx)
 	for {
 		n := &node{config: cfg, loop: loop.NewReal(), started: make(chan struct{})}
 		l, fs := instrument(ctx, n.loop, disk.OS(cfg.DataDir))

@@ -36,6 +36,7 @@ type segment struct {
 	ready  bool // the file exists, under its name and with its header
 
 	fileBytes, usedBytes, liveBytes int
+	writtenBytes                    int // in any use of the file, as far as this run knows
 
 	begun     traffic
 	retiredIn uint64 // the first batch whose manifest omits it
@@ -104,7 +105,7 @@ func (l *Log) prepareFiles() {
 	s := l.unprepared[0]
 	if last := len(l.spares) - 1; last >= 0 {
 		spare := l.spares[last]
-		s.name, s.file, s.fileBytes = spare.name, spare.file, spare.fileBytes
+		s.name, s.file, s.fileBytes, s.writtenBytes = spare.name, spare.file, spare.fileBytes, spare.writtenBytes
 		l.spares = l.spares[:last]
 	}
 	l.prepareStart = l.loop.Now()

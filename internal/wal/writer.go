@@ -17,6 +17,7 @@ type batch struct {
 	data     []byte   // set when the batch closes
 	next     *segment // set in a segment's final batch
 	position uint64
+	padding  int // zeros to write after it
 	entries  int // how many of its entries are retained, until it closes
 }
 
@@ -29,7 +30,25 @@ func (b *batch) write() error {
 	if _, err := b.segment.file.WriteAt(b.data, int64(b.offset)); err != nil {
 		return err
 	}
+	if b.padding > 0 {
+		if _, err := b.segment.file.WriteAt(zeros[:b.padding], int64(b.offset+len(b.data))); err != nil {
+			return err
+		}
+	}
 	return b.segment.file.Sync()
+}
+
+var zeros [256 << 10]byte
+
+// pad has a small batch that reaches blocks never written before break the ground
+// for those that follow. A first write to a block also changes the file's map,
+// and syncing that takes as long again.
+func (l *Log) pad(b *batch) {
+	s, end := b.segment, b.offset+len(b.data)
+	if end > s.writtenBytes && len(b.data) < len(zeros)/8 && b.next == nil {
+		b.padding = max(0, min(len(zeros), l.options.SegmentBytes-end))
+	}
+	s.writtenBytes = max(s.writtenBytes, end+b.padding)
 }
 
 // writer is the part of a Log that turns records into durable batches.
@@ -196,6 +215,7 @@ func (l *Log) flush() {
 	case len(l.closed) == 0:
 	case l.closed[0].writable():
 		l.flight, l.flightStart = l.closed[0], l.loop.Now()
+		l.pad(&l.flight)
 		l.loop.Go(l.writeFunc, l.writtenFunc)
 	case l.prepareFailed != nil && !l.disposing:
 		l.fail(l.prepareFailed)
@@ -214,7 +234,7 @@ func (l *Log) written() {
 	l.stats.Syncs++
 	l.stats.WrittenBytes += uint64(len(b.data))
 	l.stats.PendingBytes -= int64(len(b.data))
-	l.noteFileSize(b.segment, b.offset+len(b.data))
+	l.noteFileSize(b.segment, b.offset+len(b.data)+b.padding)
 
 	l.flight, l.flightStart = batch{}, 0
 	l.closed = slices.Delete(l.closed, 0, 1)

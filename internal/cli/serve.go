@@ -71,6 +71,8 @@ On SIGTERM or an interrupt it hands over its leaders and clients, then stops.`,
 	f.DurationVar(&cfg.RepairAfter, "repair-after", time.Minute, "how long a node may stay dead before its copies are replaced")
 	f.DurationVar(&cfg.WitnessWait, "witness-wait", 30*time.Second, "after a restart, how long a copy waits for a silent voter to vouch that this disk is not an old one")
 	f.IntVar(&cfg.Neighbours, "neighbours", 0, "about how many nodes each node shares queues with (0 lets Drover choose)")
+	f.IntVar(&cfg.MovesMax, "moves-max", 64, "how many moves this node leads at once, at most")
+	f.IntVar(&cfg.MoveRate, "move-rate", 0, "how many moves it starts in a second (0 adapts to commit latency)")
 	f.StringVar(&logLevel, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")
 	f.StringVar(&logFormat, "log-format", "text", "the log's `FORMAT`: text or json")
 	// A pipe closes however its holder dies, and on every operating system.
@@ -101,8 +103,8 @@ func checkNodeConfig(cfg node.Config) error {
 		return exitf(exitUsage, "--repair-after must be positive, such as 60s")
 	case cfg.WitnessWait <= 0:
 		return exitf(exitUsage, "--witness-wait must be positive, such as 30s")
-	case cfg.Neighbours < 0:
-		return exitf(exitUsage, "--neighbours must not be negative")
+	case min(cfg.Neighbours, cfg.MovesMax, cfg.MoveRate) < 0:
+		return exitf(exitUsage, "--neighbours, --moves-max and --move-rate must not be negative")
 	}
 	return nil
 }

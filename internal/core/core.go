@@ -37,7 +37,7 @@ type Config struct {
 
 	RepairAfter, WitnessWait time.Duration
 	Neighbours               int
-	MovesMin, MovesMax       int
+	MovesMax, MoveRate       int
 
 	SegmentBytes, CacheBytes int
 	CheckpointBytes          int64
@@ -134,7 +134,7 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 		OnCorrupt:   func(err error) { cfg.OnFatal(distrustIfCorrupt(err)) },
 		WitnessWait: cfg.WitnessWait, CheckpointBytes: cfg.CheckpointBytes, Log: cfg.Log,
 	})
-	c.Steward = steward.New(l, c.Mesh, c.Groups, c.Feed, c.Queues, steward.Options{MovesMin: cfg.MovesMin, MovesMax: cfg.MovesMax, Log: cfg.Log})
+	c.Steward = steward.New(l, c.Mesh, c.Groups, c.Feed, c.Queues, steward.Options{MovesMax: cfg.MovesMax, MoveRate: cfg.MoveRate, Log: cfg.Log})
 	if err := c.Groups.Start(); err != nil {
 		return err
 	}

@@ -130,7 +130,7 @@ func (n local) Measure(ctx context.Context) ([]admin.Measurement, error) {
 
 		add("led_moves_running", "Moves that this node has admitted.", float64(moves.Running))
 		add("led_moves_waiting", "Moves that wait for admission here.", float64(moves.Waiting))
-		add("move_window", "Moves that this node would admit at once.", float64(moves.Window))
+		add("move_rate", "Moves that this node would start in a second.", moves.Rate)
 		add("member_changes_total", "Membership changes proposed.", float64(moves.Changes))
 		add("handovers_total", "Leadership handovers begun.", float64(moves.Handovers))
 

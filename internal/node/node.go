@@ -25,7 +25,7 @@ type Config struct {
 	Join                                                  []string
 	AMQP, AMQPTLS, HTTP, Peer, Advertise, TLSCert, TLSKey string
 	RepairAfter, WitnessWait                              time.Duration
-	Neighbours                                            int
+	Neighbours, MovesMax, MoveRate                        int
 	Log                                                   *slog.Logger
 }
 
@@ -81,7 +81,7 @@ func (n *node) run(ctx context.Context, l loop.Loop, fs disk.FS) (err error) {
 	n.alive = alive
 	n.core, err = core.Open(l, fs, network{n}, core.Config{
 		Name: cfg.Name, Rack: cfg.Rack, Addr: cfg.Advertise, Seeds: cfg.Join,
-		RepairAfter: cfg.RepairAfter, WitnessWait: cfg.WitnessWait, Neighbours: cfg.Neighbours, Log: cfg.Log,
+		RepairAfter: cfg.RepairAfter, WitnessWait: cfg.WitnessWait, Neighbours: cfg.Neighbours, MovesMax: cfg.MovesMax, MoveRate: cfg.MoveRate, Log: cfg.Log,
 		Clients: n.clients, OnStart: func() { close(n.started) }, OnFatal: fail,
 	})
 	if err != nil {

@@ -104,7 +104,6 @@ func (c *cluster) chooseShape() shape {
 		config: core.Config{
 			RepairAfter:     pick(c, 2*time.Second, 5*time.Second, 15*time.Second, time.Minute),
 			Neighbours:      pick(c, 0, 4),
-			MovesMin:        1,
 			MovesMax:        pick(c, 1, 4, 64),
 			SegmentBytes:    pick(c, 8<<10, 32<<10, 256<<10),
 			CacheBytes:      pick(c, 1<<10, 16<<10, 1<<20),

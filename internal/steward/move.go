@@ -21,19 +21,26 @@ const (
 	// demotionSilenceMax is explained at freshView.
 	demotionSilenceMax = 250 * time.Millisecond
 	adjustPeriod       = 100 * time.Millisecond
-	// intakeBytesPerMove turns the window into one for bytes received.
-	intakeBytesPerMove = 64 << 10
-	historyMax         = 8
+	// intakeBytesPerRate turns the pace into a window for bytes received.
+	intakeBytesPerRate = 8 << 10
+	intakeBytesMax     = 4 << 20
+	// admitGapMin has fast-paced moves start in bunches, which share frames and syncs.
+	admitGapMin = 10 * time.Millisecond
+	historyMax  = 8
 )
 
 // admission decides which moves run. Only the start of a move waits for it: one
 // that has begun, perhaps under another leader, is cheapest to finish.
 type admission struct {
-	window  *reconcile.Window
-	running []*ward
-	waiting []applicant
-	sorted  bool
-	stats   Stats
+	pace       *reconcile.Pace
+	fixedRate  float64
+	runningMax int
+	nextStart  time.Duration
+	starter    *loop.Timer
+	running    []*ward
+	waiting    []applicant
+	sorted     bool
+	stats      Stats
 }
 
 type applicant struct {
@@ -44,26 +51,27 @@ type applicant struct {
 
 // Stats describe the moves that a node leads.
 type Stats struct {
-	Running, Waiting, Window int
-	Changes, Handovers       uint64
+	Running, Waiting   int
+	Rate               float64
+	Changes, Handovers uint64
 }
 
 // Stats returns the present figures.
 func (s *Steward) Stats() Stats {
 	st := s.stats
-	st.Running, st.Waiting, st.Window = len(s.running), len(s.waiting), s.window.Limit()
+	st.Running, st.Waiting, st.Rate = len(s.running), len(s.waiting), s.rate()
 	return st
 }
 
 func (s *Steward) startAdmission(o Options) {
-	s.window = reconcile.NewWindow(cmp.Or(o.MovesMin, 2), cmp.Or(o.MovesMax, 64))
+	s.pace, s.fixedRate, s.runningMax = reconcile.NewPace(), float64(o.MoveRate), cmp.Or(o.MovesMax, 64)
 	loop.Every(s.loop, adjustPeriod, func() {
-		s.window.Adjust(len(s.running) > 0 || s.host.Arriving() > 0)
+		s.pace.Adjust(len(s.running)+len(s.waiting) > 0 || s.host.Arriving() > 0)
 		var limit int64
 		if s.cluster != nil {
 			limit = s.cluster.MoveBytesPerSecond
 		}
-		s.host.SetIntake(s.window.Limit()*intakeBytesPerMove, limit)
+		s.host.SetIntake(min(int(s.rate())*intakeBytesPerRate, intakeBytesMax), limit)
 		for _, w := range s.running {
 			s.touch(w)
 		}
@@ -71,8 +79,10 @@ func (s *Steward) startAdmission(o Options) {
 	})
 }
 
+func (s *Steward) rate() float64 { return cmp.Or(s.fixedRate, s.pace.Rate()) }
+
 // Committed takes a sample of commit latency.
-func (s *Steward) Committed(latency time.Duration) { s.window.Observe(latency) }
+func (s *Steward) Committed(latency time.Duration) { s.pace.Observe(latency) }
 
 // view shows a group to package reconcile. A calm leader has no fresh answers;
 // with assumeFresh, the view is what it would be if it asked for them.
@@ -206,9 +216,15 @@ func (s *Steward) admit() {
 			return cmp.Or(cmp.Compare(a.liveCopies, b.liveCopies), cmp.Compare(b.bytes, a.bytes))
 		})
 	}
-	for len(s.waiting) > 0 && len(s.running) < s.window.Limit() {
+	now := s.loop.Now()
+	for len(s.waiting) > 0 && len(s.running) < s.runningMax && !s.starter.Pending() {
+		if s.nextStart > now {
+			s.starter = s.loop.After(max(s.nextStart-now, admitGapMin), s.admit)
+			return
+		}
 		w := s.waiting[0].ward
 		if s.waiting = s.waiting[1:]; w.queued {
+			s.nextStart = max(s.nextStart, now-2*admitGapMin) + time.Duration(float64(time.Second)/s.rate())
 			w.queued, w.admitted = false, true
 			s.running = append(s.running, w)
 			s.touch(w)

@@ -43,8 +43,9 @@ type Queues interface {
 
 // Options configure a Steward.
 type Options struct {
-	// MovesMin and MovesMax bound how many moves the node leads at once.
-	MovesMin, MovesMax int
+	// MovesMax bounds how many moves the node leads at once. MoveRate, unless it
+	// is zero, fixes how many it starts in a second, whatever that does to latency.
+	MovesMax, MoveRate int
 	Log                *slog.Logger
 }
 

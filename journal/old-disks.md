@@ -24,6 +24,7 @@ voter, which makes the voters ordinary witnesses and keeps the log quiet.
 copy can wait for ever, or take a risk. Waiting for ever would mean that one dead
 node plus one restart stops a queue for good. We wait 30 seconds, then go on with a
 warning, provided that a majority of the metadata voters has vouched.
+A witness whose node has come back with another disk is not waited for at all.
 `docs/guarantees.md` says exactly what that leaves undetected.
 
 **Corruption takes the same path.** The design allowed a single replica to be lost.

@@ -1,4 +1,4 @@
-# Every kind of event once, on a small cluster, as a test of the lab itself. About a minute.
+# Most kinds of event, on a small cluster, as a test of the lab itself. About a minute.
 nodes: 8
 racks: 4
 queues: 100

@@ -67,7 +67,7 @@ type link struct {
 	endpoint *Endpoint
 }
 
-func (e *Engine) dial(to *Endpoint, onConfirm func(tag uint64, multiple, ack bool)) (*link, error) {
+func (e *Engine) dial(to *Endpoint, timeout time.Duration, onConfirm func(tag uint64, multiple, ack bool)) (*link, error) {
 	uri, err := amqp.ParseURI(to.URL)
 	if err != nil {
 		return nil, fmt.Errorf("the URL of %s is not an AMQP URL", to.Name) // err would quote the password
@@ -79,7 +79,7 @@ func (e *Engine) dial(to *Endpoint, onConfirm func(tag uint64, multiple, ack boo
 	conn, err := amqp.DialConfig(uri.String(), amqp.Config{
 		Heartbeat: e.spec.Heartbeat,
 		Dial: func(network, addr string) (net.Conn, error) {
-			conn, err := amqp.DefaultDial(dialTimeout)(network, addr)
+			conn, err := amqp.DefaultDial(timeout)(network, addr)
 			if err != nil {
 				return nil, err
 			}
@@ -113,7 +113,7 @@ func (l *link) close() {
 func (e *Engine) stayConnected(ctx context.Context, to *Endpoint, onConfirm func(uint64, bool, bool), serve func(*link) error) {
 	for ctx.Err() == nil {
 		e.dialing <- struct{}{}
-		l, err := e.dial(to, onConfirm)
+		l, err := e.dial(to, dialTimeout, onConfirm)
 		<-e.dialing
 		if err == nil {
 			e.connected.Add(1)

@@ -143,7 +143,8 @@ func (e *Engine) Declare(ctx context.Context) error {
 	var next atomic.Int64
 	for i := range min(declarersMax, 2*len(e.publishers), len(e.targets)) {
 		group.Go(func() error {
-			l, err := e.dial(e.endpoints.nth(e.spec.Shard*declarersMax+i), nil)
+			// It has one try, where other clients have as many as fit in this time.
+			l, err := e.dial(e.endpoints.nth(e.spec.Shard*declarersMax+i), connectPatience, nil)
 			if err != nil {
 				return err
 			}

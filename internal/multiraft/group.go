@@ -297,7 +297,10 @@ func (g *Group) review() {
 	switch {
 	case !g.cleared:
 	case g.isRaftLeader():
-		if g.appliedTerm == g.hard.Term && g.heir == 0 && g.majorityAlive() {
+		// Also when it resumes within a term, the machine must first see all that
+		// it proposed before: it decides what to propose from its state.
+		current := g.leading || g.applied == g.stream.LastIndex()
+		if current && g.appliedTerm == g.hard.Term && g.heir == 0 && g.majorityAlive() {
 			leader = g.host.mesh.Self()
 		}
 	default:

@@ -7,12 +7,15 @@ import (
 	"github.com/drover-mq/drover/internal/disk/memdisk"
 	"github.com/drover-mq/drover/internal/ident"
 	"github.com/drover-mq/drover/internal/member"
+	"github.com/drover-mq/drover/internal/meta"
 )
 
 // The faults in this file destroy data, so they are the only ones with limits.
 // Those are the limits of the promises, and no tighter than can be helped:
 //
-//   - No group loses a majority of its disks. One disk is damaged at a time.
+//   - No group loses a majority of its disks. One disk is damaged at a time,
+//     and none while its group is dropping another voter for being down: those
+//     are two of three copies failing together.
 //   - A disk that has gone back in time is caught only by a witness that
 //     remembers it further on, and that returns within the witness wait. A
 //     witness that crashes forgets its last second or so.
@@ -51,22 +54,42 @@ func (c *cluster) awaitWitnesses() {
 
 // expendable reports whether every group would keep a majority without n's disk.
 func (c *cluster) expendable(n *node) bool {
-	if n.identity == nil || n.scrapped || !n.running() {
+	if !n.running() || c.latest != nil && !c.latest.node.scrapped && c.latest.node.identity == c.latest {
 		return false
 	}
 	for _, q := range c.metadata.Records() {
-		config := member.Founding(q.Founders)
-		if a := c.groups[q.Group]; a != nil && len(a.configs) > 0 {
-			config = a.config()
-		}
-		holds := func(d *identity) bool {
-			return d != nil && (slices.Contains(q.Holders(), d.id) || slices.ContainsFunc(config.Members, func(m member.Member) bool { return m.Node == d.id }))
-		}
-		if holds(c.latest) || holds(n.identity) && (config.Voters() < 3 || c.mayShrink(config, q.Desired)) {
+		config, holders := c.membership(q)
+		if slices.ContainsFunc(holders, func(id ident.Node) bool { return c.disks[id].damaged }) ||
+			slices.Contains(holders, n.identity.id) && config.Voters() < 3 {
 			return false
 		}
 	}
-	return c.latest == nil || c.latest.node.scrapped || c.latest.node.identity != c.latest
+	return !c.aboutToBeOneOfTwo(n)
+}
+
+// membership returns a group's configuration, and all who have or may get a copy.
+func (c *cluster) membership(q *meta.Queue) (config member.Config, holders []ident.Node) {
+	config, holders = member.Founding(q.Founders), slices.Clone(q.Holders())
+	if a := c.groups[q.Group]; a != nil && len(a.configs) > 0 {
+		config = a.config()
+	}
+	for _, m := range config.Members {
+		holders = append(holders, m.Node)
+	}
+	return config, holders
+}
+
+func (c *cluster) aboutToBeOneOfTwo(n *node) bool {
+	return slices.ContainsFunc(c.metadata.Records(), func(q *meta.Queue) bool {
+		config, holders := c.membership(q)
+		return slices.Contains(holders, n.identity.id) && c.mayShrink(config, q.Desired)
+	})
+}
+
+// mayStop holds off the crash that would turn a flipped bit into a lost disk, at
+// a moment when that disk could not be destroyed outright.
+func (c *cluster) mayStop(n *node) bool {
+	return c.mayForget() && !(n.running() && n.identity.damaged && c.aboutToBeOneOfTwo(n))
 }
 
 // mayShrink reports whether a group may be about to have only two voters. It

@@ -184,7 +184,7 @@ func crashOf(stop func(*cluster, *node), victims func(*cluster) []*node) func(*c
 }
 
 func (c *cluster) crash(n *node, stop func(*cluster, *node)) bool {
-	if c.healed || n.scrapped || !c.mayForget() {
+	if c.healed || n.scrapped || !c.mayStop(n) {
 		return false
 	}
 	c.tell("%s stops", n.name)
@@ -238,7 +238,7 @@ func (c *cluster) crashInMove() bool {
 
 func (c *cluster) restartInOrder() bool {
 	n := c.any(func(n *node) bool { return n.running() && !n.paused })
-	if n == nil || !c.mayForget() {
+	if n == nil || !c.mayStop(n) {
 		return false
 	}
 	p := n.process

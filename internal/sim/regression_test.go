@@ -16,6 +16,7 @@ import (
 	"github.com/drover-mq/drover/internal/disk/memdisk"
 	"github.com/drover-mq/drover/internal/ident"
 	"github.com/drover-mq/drover/internal/meta"
+	"github.com/drover-mq/drover/internal/peer"
 )
 
 // A move is the events placed, proposed and changed (AddLearner), created,
@@ -91,38 +92,30 @@ func TestATargetThatDiesForGood(t *testing.T) {
 	}
 }
 
-// The leader is told to move a copy, and then cannot hear that the drain is
-// cancelled, and that its target is drained instead.
+// The leader begins a move, and then hears no more from the metadata: not even
+// that its target is being drained too.
 func TestALeaderActingOnStalePlacement(t *testing.T) {
-	stage(t, 5, 9, 9, func(s scene) {
-		for slices.Contains(s.voters(s.group), s.leader(ident.MetaGroup)) {
-			s.queue = s.declareNow(s.queue.Name+"'", nil)
-			s.group = s.recordOf(s.queue).Group
-			s.awaitRest(time.Minute)
-		}
+	stage(t, 5, 7, 7, func(s scene) {
 		s.traffic()
 		leader, followers := s.copies()
 		var target *node
 		var mend func()
 		s.drain(followers[0])
 		s.at("the move begins", func(event string) bool { return event == "proposed" }, func() {
+			leader.Mesh.Handle(peer.ToFeed, func(ident.Node, []byte) {})
 			target = s.target()
-			mend = s.cut(s.metadataLeader(), []*node{leader})
-			s.stall(target, 1500*time.Millisecond)
+			mend = s.sever([]*node{leader}, []*node{target})
 		})
-		stale := s.config().Generation
 		s.drain(target)
 		s.await("a new placement", 10*time.Second, func() bool {
 			return !slices.Contains(s.metadata.Record(s.group).Desired, target.identity.id)
 		})
-		s.expect(leader.Steward.Record(s.group).Generation < s.metadata.Record(s.group).Generation, "the leader is not stale")
-		for range 500 {
-			s.pass(10 * time.Millisecond)
-			m, _ := s.record(target)
-			s.expect(m.State != meta.Drained || !slices.Contains(s.voters(s.group), target), "%s is drained, but votes", target.name)
-		}
-		s.expect(s.config().Generation > stale, "the leader did nothing")
 		mend()
+		s.await("the stale move", 5*time.Second, func() bool { return slices.Contains(s.voters(s.group), target) })
+		s.pass(10 * time.Second)
+		m, _ := s.record(target)
+		s.expect(m.State == meta.Draining, "%s is %v, with a voter on it", target.name, m.State)
+		s.kill(leader)
 	})
 }
 

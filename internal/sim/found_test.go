@@ -1,0 +1,133 @@
+package sim
+
+// The tests here are bugs that seeds found (journal/bugs.md), set up by hand.
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/disk/memdisk"
+	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/meta"
+)
+
+func (s scene) wipe(n *node) {
+	s.cutPower(n)
+	s.replaceDisk(n, memdisk.New())
+	n.identity = nil
+}
+
+func (s scene) on(n *node) func(*node) bool { return func(o *node) bool { return o == n } }
+
+// Seed 46.
+func TestWhatALeavingConsumerNeverSawIsFlaggedIfOthersArePastIt(t *testing.T) {
+	stage(t, 2, 4, 4, func(s scene) {
+		leader, _ := s.copies()
+		far := s.bystander()
+		stays := &consumer{c: s.cluster, queue: s.queue, shared: true, prefetch: 50, suits: s.on(leader)}
+		leaves := &consumer{c: s.cluster, queue: s.queue, shared: true, prefetch: 50, suits: s.on(far)}
+		stays.start()
+		leaves.start()
+		s.pass(100 * time.Millisecond)
+		mend := s.cut([]*node{leader}, []*node{far})
+		s.confirm(s.queue, leader, 6, time.Second)
+		leaves.stop()
+		s.pass(100 * time.Millisecond)
+		mend()
+	})
+}
+
+// Seeds 1254 and 5139.
+func TestNothingShrinksToTwoCopiesWhileANodeIsAway(t *testing.T) {
+	stage(t, 2, 3, 3, func(s scene) {
+		away := s.nodes[2]
+		s.kill(away)
+		s.pass(70 * time.Second)
+		q := s.declareNow("late", nil)
+		s.expect(len(s.recordOf(q).Founders) == 3, "a queue was founded on %s", s.names(s.recordOf(q).Founders))
+		s.expect(len(s.voters(ident.MetaGroup)) == 3, "the metadata has %d voters", len(s.voters(ident.MetaGroup)))
+		s.start(away)
+		s.awaitRest(time.Minute)
+		s.wipe(s.nodes[1])
+	})
+}
+
+// Seed 1810. One follower's disk is gone, but nobody has noticed yet. The other
+// is leaving, and restarts just as its replacement is ready.
+func TestAVoterIsNotDroppedOnTheWordOfADeadOne(t *testing.T) {
+	stage(t, 5, 7, 7, func(s scene) {
+		s.traffic()
+		_, followers := s.copies()
+		s.wipe(followers[1])
+		s.pass(20 * time.Millisecond) // Its last answers arrive.
+		s.drain(followers[0])
+		s.at("a learner", func(event string) bool { return event == "changed" }, func() { s.kill(followers[0]) })
+		s.pass(3 * time.Second)
+	})
+}
+
+// Seed 3522. The leader loses its majority, and regains it in the same term,
+// with a dead gateway's Consume in its log.
+func TestALeaderThatResumesKnowsWhatItHadProposed(t *testing.T) {
+	stage(t, 2, 5, 5, func(s scene) {
+		leader, followers := s.copies()
+		s.confirm(s.queue, leader, 6, time.Second)
+		mend := s.sever([]*node{leader}, followers)
+		mendOthers := s.sever(followers[:1], followers[1:])
+		o := &consumer{c: s.cluster, queue: s.queue, prefetch: 3, suits: s.on(s.bystander())}
+		o.start()
+		s.pass(100 * time.Millisecond)
+		o.suits = s.on(leader)
+		s.cutPower(o.connection.node)
+		s.pass(3 * time.Second)
+		mend()
+		s.pass(time.Second)
+		mendOthers()
+	})
+}
+
+// Seed 8103.
+func TestADeadGatewaysLastConsumeTakesNoMessages(t *testing.T) {
+	stage(t, 2, 4, 4, func(s scene) {
+		leader, _ := s.copies()
+		dies := s.bystander()
+		s.confirm(s.queue, dies, 1, time.Second)
+		s.net.Delay = func(from, to string) time.Duration {
+			if from == dies.name {
+				return 50 * time.Millisecond
+			}
+			return s.frameDelay(from, to)
+		}
+		o := &consumer{c: s.cluster, queue: s.queue, prefetch: 50, suits: s.on(dies)}
+		o.start()
+		s.pass(time.Millisecond)
+		o.suits, s.net.Delay = s.on(leader), s.frameDelay
+		s.cutPower(dies)
+		s.pass(100 * time.Millisecond)
+		s.confirm(s.queue, leader, 6, time.Second)
+		s.pass(7 * time.Second)
+	})
+}
+
+// Seed 776.
+func TestAFounderThatWasDownStillVotesWhileItIsLeaving(t *testing.T) {
+	stage(t, 3, 3, 3, func(s scene) {
+		late := s.nodes[2]
+		s.kill(late)
+		s.pass(2 * time.Second)
+		q := s.declareNow("late", nil)
+		s.confirm(q, s.nodes[0], 3, 5*time.Second)
+		s.newConsumer(q).start()
+		paused := true
+		s.order(meta.SetMoves{Paused: &paused})
+		s.pass(100 * time.Millisecond)
+		s.addNode()
+		s.pass(2 * time.Second)
+		s.drain(late)
+		s.await("a placement", 5*time.Second, func() bool { return len(s.recordOf(q).Leaving) > 0 })
+		s.start(late)
+		s.await("the copy", 5*time.Second, func() bool { return late.running() && late.Groups.Group(s.recordOf(q).Group) != nil })
+		resume := false
+		s.order(meta.SetMoves{Paused: &resume})
+	})
+}

@@ -19,6 +19,7 @@ const (
 	flagVouched                // the sender has checked the receiver's mark of it
 	flagSawGap                 // the sender missed a frame of the receiver's
 	flagTurnedAway             // the receiver belongs to another cluster
+	flagAsking                 // send one frame in answer
 )
 
 // header opens every frame. Messages follow it, each a kind, a length and bytes.
@@ -45,8 +46,11 @@ func (m *Mesh) header(k *link) header {
 		boot: m.Boot(), position: m.store.Position(), stamp: m.loop.Now(),
 		echoBoot: k.boot, echo: k.theirStamp, mark: k.mark,
 	}
-	if k.watchers > 0 || k.down {
+	if k.watchers > 0 && !m.inCrowd(k) || k.down {
 		h.flags |= flagWatching
+	}
+	if k.asking {
+		h.flags |= flagAsking
 	}
 	if m.store.Stalled() > stallLimit {
 		h.flags |= flagStalled

@@ -19,11 +19,17 @@ const (
 	// downMemory is how long a dead node is remembered, and probed, once
 	// nobody watches it, so that each new user need not find out again.
 	downMemory = time.Minute
+	// Up to crowdMin loosely watched peers get heartbeats like any other. Those of
+	// a larger crowd are asked in turn, about one each crowdGap, and only if silent.
+	crowdMin = 32
+	crowdGap = 10 * time.Millisecond
 )
 
 // health is the detector's part of a link.
 type health struct {
 	watchers   int
+	loose      int  // those of watchers that can wait for a verdict
+	asking     bool // the next frame wants an answer
 	active     bool
 	down       bool
 	resting    bool
@@ -31,6 +37,7 @@ type health struct {
 
 	since      time.Duration // when down last changed, or the node restarted
 	downAt     time.Duration
+	doubtedAt  time.Duration
 	graceFrom  time.Duration // silence before this does not count
 	keepUntil  time.Duration // heartbeats go on until then without a watcher
 	echo       time.Duration // our latest stamp that came back
@@ -65,6 +72,40 @@ func (m *Mesh) Unwatch(n ident.Node) {
 		k.keepUntil = m.loop.Now() + 2*silenceLimit
 	}
 }
+
+// WatchLoosely is Watch for the peers that a node's clients lead it to, who may be
+// the whole cluster. Their heartbeats together cost a fixed amount, so the more
+// there are, the later a silent one is found out.
+func (m *Mesh) WatchLoosely(n ident.Node) {
+	if m.Watch(n); n != m.Self() {
+		m.links[n].loose++
+	}
+}
+
+// UnwatchLoosely undoes one WatchLoosely.
+func (m *Mesh) UnwatchLoosely(n ident.Node) {
+	if n == m.Self() {
+		return
+	}
+	k := m.links[n]
+	if k.loose--; k.watchers == 1 && !k.down && m.crowd > crowdMin {
+		k.watchers = 0 // To linger would be to start the heartbeats that it was spared.
+		return
+	}
+	m.Unwatch(n)
+}
+
+// Doubt hastens the verdict on a loosely watched peer.
+func (m *Mesh) Doubt(n ident.Node) {
+	if k := m.links[n]; k != nil {
+		k.doubtedAt = m.loop.Now()
+	}
+}
+
+func (k *link) onlyLoose() bool { return k.loose > 0 && k.loose == k.watchers && !k.down }
+
+// inCrowd reports whether k is asked now and then, in place of heartbeats.
+func (m *Mesh) inCrowd(k *link) bool { return m.crowd > crowdMin && k.onlyLoose() }
 
 // Alive is optimistic: it holds unless n was watched and stayed silent,
 // refuses connections, or says that its disk has stalled.
@@ -138,6 +179,9 @@ func (m *Mesh) hear(k *link, h *header) {
 		k.keepUntil = max(k.keepUntil, now+silenceLimit)
 		m.activate(k)
 	}
+	if h.flags&flagAsking != 0 {
+		m.greet(k)
+	}
 	if h.flags&flagStalled != 0 {
 		m.setDown(k, true)
 		return
@@ -173,14 +217,19 @@ func (m *Mesh) beat() {
 	// If this node was the one that stood still, the silence proves nothing.
 	wasStalled := now-m.lastBeat > 2*beatPeriod
 	m.lastBeat = now
+	m.crowd = 0
 	m.active = slices.DeleteFunc(m.active, func(k *link) bool {
+		if k.onlyLoose() {
+			m.crowd++
+		}
 		if k.active = k.watchers > 0 || now < k.keepUntil; !k.active && k.down {
 			k.down, k.since = false, now
 		}
 		return !k.active
 	})
 	for _, k := range slices.Clone(m.active) {
-		if wasStalled {
+		spared := m.inCrowd(k) && k.echo >= k.doubtedAt && now-k.echo < time.Duration(m.crowd)*crowdGap
+		if wasStalled || spared {
 			k.graceFrom = now
 		}
 		if k.watchers > 0 && now-max(k.echo, k.graceFrom) > silenceLimit {
@@ -190,7 +239,8 @@ func (m *Mesh) beat() {
 			k.lastRedial = now
 			m.net.Drop(k.addr)
 		}
-		if now-k.lastSent > beatPeriod/2 {
+		k.asking = m.inCrowd(k) && !spared
+		if k.asking || now-k.lastSent > beatPeriod/2 && (!spared || now < k.keepUntil) {
 			m.greet(k)
 		}
 	}

@@ -98,6 +98,7 @@ type Mesh struct {
 	subscribers []func(ident.Node, Event)
 	flushFunc   func()
 
+	crowd        int // the links that were only watched loosely at the last beat
 	lastBeat     time.Duration
 	lastForeign  time.Duration
 	marksChanged bool
@@ -275,7 +276,7 @@ func (m *Mesh) sendFrame(k *link) {
 		h.flags |= flagSawGap
 	}
 	m.transmit(k.addr, transport.Main, h, k.out)
-	k.out, k.sawGap, k.lastSent = nil, false, h.stamp
+	k.out, k.sawGap, k.asking, k.lastSent = nil, false, false, h.stamp
 }
 
 // transmit puts h in the room that buffer left for it, and sends the frame.

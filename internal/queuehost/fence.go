@@ -43,9 +43,9 @@ func (l *leader) busy(k *link) bool {
 func (l *leader) watch(k *link, on bool) {
 	switch {
 	case on && !k.watched:
-		l.host.mesh.Watch(k.gateway)
+		l.host.mesh.WatchLoosely(k.gateway)
 	case !on && k.watched:
-		l.host.mesh.Unwatch(k.gateway)
+		l.host.mesh.UnwatchLoosely(k.gateway)
 	}
 	k.watched = on
 }
@@ -58,6 +58,7 @@ func (l *leader) retire(k *link) {
 }
 
 func (l *leader) probe(k *link) {
+	l.host.mesh.Doubt(k.gateway)
 	l.host.probes++
 	k.probed, k.owed = l.host.probes, true
 	l.mark(k)

@@ -60,10 +60,10 @@ func (s *session) watch(n ident.Node) {
 		return
 	}
 	if n != 0 {
-		s.client.mesh.Watch(n)
+		s.client.mesh.WatchLoosely(n)
 	}
 	if s.leader != 0 {
-		s.client.mesh.Unwatch(s.leader)
+		s.client.mesh.UnwatchLoosely(s.leader)
 	}
 	s.leader = n
 }
@@ -168,6 +168,7 @@ func (s *session) chase(now time.Duration) {
 		if s.triedAt < s.progressAt {
 			s.tries = 0
 		}
+		s.client.mesh.Doubt(s.leader)
 		s.askAround(now, true)
 	}
 	s.wakeBy(max(s.progressAt, s.triedAt) + retryAfter)

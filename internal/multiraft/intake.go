@@ -18,6 +18,9 @@ const (
 	pullPatience = 3 * time.Second
 	// resumeWindow is how long received bodies are kept for a new offer.
 	resumeWindow = time.Minute
+	// A snapshot moves by one chunk a round trip, and must outrun its queue's
+	// publishers. So where round trips are long, chunks grow to keep up this rate.
+	pullBytesPerMilli = 48 << 10
 )
 
 // intake admits the bodies of snapshots, a chunk at a time and in turn, so that
@@ -34,12 +37,13 @@ type intake struct {
 
 // arrival is a snapshot on its way here.
 type arrival struct {
-	from       envelope
-	stream     *wal.Stream
-	checkpoint wal.Checkpoint
-	next       int // the first of checkpoint.Live that we lack
-	pull       *loop.Timer
-	lastHeard  time.Duration
+	from                envelope
+	stream              *wal.Stream
+	checkpoint          wal.Checkpoint
+	next                int // the first of checkpoint.Live that we lack
+	pull                *loop.Timer
+	lastHeard           time.Duration
+	pulledAt, roundTrip time.Duration // of the last request for bodies
 }
 
 // SetIntake bounds the snapshot bodies on their way to this node's disk: how
@@ -130,8 +134,9 @@ func (h *Host) pullMore() {
 		h.waiting = slices.Delete(h.waiting, 0, 1)
 		h.openBytes += chunkBytes
 		a.pull = h.loop.After(pullPatience, func() { h.closeBytes(chunkBytes) })
-		e := a.from.reply(kindPull, a.from.term)
-		h.send(e, wire.Count(wire.Uint(h.begin(e), a.checkpoint.Index), a.next), false)
+		a.pulledAt = h.loop.Now()
+		e, wantBytes := a.from.reply(kindPull, a.from.term), uint64(a.roundTrip.Milliseconds())*pullBytesPerMilli
+		h.send(e, wire.Uint(wire.Count(wire.Uint(h.begin(e), a.checkpoint.Index), a.next), wantBytes), false)
 	}
 }
 
@@ -165,6 +170,7 @@ func (h *Host) receiveBodies(e envelope, r *wire.Reader) {
 		h.nextPull = max(h.nextPull, h.loop.Now()) + time.Duration(size)*time.Second/time.Duration(h.bytesPerSec)
 	}
 	h.stopPulling(a)
+	a.roundTrip = h.loop.Now() - a.pulledAt
 	h.openBytes += size
 	h.stage(a, bodies)
 	h.log.Sync(func() { h.closeBytes(size) })

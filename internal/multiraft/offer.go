@@ -12,6 +12,7 @@ const (
 	// where the many small snapshots of a drain share frames and syncs.
 	inlineBytesMax = 64 << 10
 	chunkBytes     = 256 << 10
+	chunkBytesMax  = 2 << 20
 	chunkBodiesMax = 4096
 	// offerPatience is how long an offer stands without a request for bodies.
 	offerPatience = 5 * time.Second
@@ -105,13 +106,13 @@ func readOffer(e envelope, r *wire.Reader) (c wal.Checkpoint, bodies [][]byte) {
 
 // receivePull sends the bodies from a position in the offer's list on.
 func (g *Group) receivePull(f *fellow, r *wire.Reader) {
-	index, from, o := r.Uint(), r.Uint(), f.offer
+	index, from, wantBytes, o := r.Uint(), r.Uint(), r.Uint(), f.offer
 	if r.Err() != nil || o == nil || o.Index != index || from >= uint64(len(o.live)) {
 		return
 	}
 	h, rest := g.host, o.live[from:]
 	o.expires = h.loop.Now() + offerPatience
-	g.Fetch(rest[:min(len(rest), chunkBodiesMax)], chunkBytes, func(bodies [][]byte, err error) {
+	g.Fetch(rest[:min(len(rest), chunkBodiesMax)], int(min(max(wantBytes, chunkBytes), chunkBytesMax)), func(bodies [][]byte, err error) {
 		if err != nil || f.offer != o {
 			return
 		}

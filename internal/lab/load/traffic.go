@@ -14,6 +14,9 @@ import (
 
 const (
 	fillWindow = 2048
+	// fillWindowsMax bounds all publishers' windows together. Gigabytes in flight
+	// starve some connection of its heartbeats on a real network.
+	fillWindowsMax = 128 << 10
 	// paceTick is slept in the kernel: Go's own timers round up to a millisecond,
 	// which would be charged to the broker.
 	paceTick = 200 * time.Microsecond
@@ -73,7 +76,7 @@ func (e *Engine) Fill(ctx context.Context, patience time.Duration) (int, error) 
 				targets, left, total = append(targets, t), append(left, n), total+n
 			}
 		}
-		p.setSource(fillWindow, func() *target {
+		p.setSource(max(1, min(fillWindow, fillWindowsMax/len(e.publishers))), func() *target {
 			if len(left) > 0 && left[0] == 0 {
 				targets, left = targets[1:], left[1:]
 			}

@@ -58,10 +58,14 @@ func TestAVoterIsNotDroppedOnTheWordOfADeadOne(t *testing.T) {
 	stage(t, 5, 7, 7, func(s scene) {
 		s.traffic()
 		_, followers := s.copies()
-		s.wipe(followers[1])
-		s.pass(20 * time.Millisecond) // Its last answers arrive.
 		s.drain(followers[0])
-		s.at("a learner", func(event string) bool { return event == "changed" }, func() { s.kill(followers[0]) })
+		s.at("a learner", func(event string) bool {
+			if event == "proposed" {
+				s.cutPower(followers[1])
+			}
+			return event == "changed"
+		}, func() { s.kill(followers[0]) })
+		s.wipe(followers[1])
 		s.pass(3 * time.Second)
 	})
 }
@@ -125,8 +129,9 @@ func TestAFounderThatWasDownStillVotesWhileItIsLeaving(t *testing.T) {
 		s.pass(2 * time.Second)
 		s.drain(late)
 		s.await("a placement", 5*time.Second, func() bool { return len(s.recordOf(q).Leaving) > 0 })
+		s.wipe(s.leader(s.recordOf(q).Group)) // It would have offered the late one a copy.
 		s.start(late)
-		s.await("the copy", 5*time.Second, func() bool { return late.running() && late.Groups.Group(s.recordOf(q).Group) != nil })
+		s.await("a new leader", 2*time.Minute, func() bool { return s.leader(s.recordOf(q).Group) != nil })
 		resume := false
 		s.order(meta.SetMoves{Paused: &resume})
 	})

@@ -28,3 +28,16 @@
 | A drain ends up to a minute after its last move (chaos seeds 5, 6, 11, 22). | The node kept part of a snapshot for a learner that had been removed, in case the transfer resumed. | It goes with its learner, and a departing node keeps none for more than a second. | `TestASlowTransferIsOfferedOnceAndDroppedWithItsLearner` |
 | A queue stays down for 30 s after the copy that it needed is back (every `amnesia`). | That copy waited for a witness whose disk had been replaced. | It does not wait for a disk that the metadata says is replaced. | `TestARestartedCopyDoesNotWaitForAReplacedDisk` |
 | Refilling a node that came back empty takes 5 s, however little there is to copy. | It seems that first offers came before the node's welcome and were dropped. The leader ignored "not here" until they expired. | "Not here" after an offer repeats it. | `TestAnOfferThatWasDroppedIsSoonRepeated` |
+
+## Found by the simulator ([simulator.md](simulator.md))
+
+| symptom | cause | fix | shown by |
+|---|---|---|---|
+| One lost disk ends a queue for good (seeds 1810, 6419). | The leader demoted a voter that was only restarting, on a 0.6 s old answer from one whose disk was already gone. | That step needs answers under 250 ms old, and later than the first voter's loss. A window of one round trip remains. | `TestAVoterIsNotDroppedOnTheWordOfADeadOne` |
+| The same (seed 776). | A founder that was down at the declare did not make its copy once it was due to leave, although it still had a vote. | It founds until the move is done. | `TestAFounderThatWasDownStillVotesWhileItIsLeaving` |
+| The same, for a new queue (seeds 3386, 5139, 8545). | With only two open nodes, it was founded on two. | A node that is closed or given up on makes up the three. | `TestNothingShrinksToTwoCopiesWhileANodeIsAway` |
+| The same, for the metadata of three nodes (seed 1254). | A voter past its grace period was dropped with nobody to replace it, so its return was no help. | It stays until a node can take its place. | the same test |
+| A reconnected consumer overtakes (seeds 3180, 3522, 4995, 6599, 7162, 9656; 9762 was not traced). | A leader that regained its majority within a term went by its state, while a dead gateway's Consume was still in its log. | It resumes only once its whole log has applied. | `TestALeaderThatResumesKnowsWhatItHadProposed` |
+| The same (seed 8103). | A dead gateway's last Consume arrived after its client had subscribed elsewhere, and took every other message. | A gateway answers a probe before its consumer joins others. | `TestADeadGatewaysLastConsumeTakesNoMessages` |
+| Competing consumers get an unflagged message after a later one (seeds 46, 191, 262, 392). | As under real processes, above. | | `TestWhatALeavingConsumerNeverSawIsFlaggedIfOthersArePastIt` |
+| A learner is promoted while it lacks an entry committed 4 s before (seed 5866). | By reading: a restarted leader offers a snapshot before it has applied its log, and reaching that counted as caught up. | Such a learner must reach the end of the log. | the seed only |

@@ -1,0 +1,61 @@
+# The simulator
+
+Real processes give a few dozen fault runs an hour, and a failure does not come back when asked.
+The bugs that matter here need three things to go wrong within a round trip of each other.
+So `internal/sim` runs whole nodes (`core`: log, Raft, queues, metadata, broker) on one goroutine
+in simulated time. Only sockets, the AMQP codec and HTTP are left out.
+
+    make sim SEED=41          one run, told as a story, with every copy's state if it fails
+    make sim SEEDS=0:10000
+
+## What it judges
+
+- **At every turn:** one leader a term; the same entries, states and configurations on every copy; no replica ID
+  used twice; no learner promoted while behind; no copy erased without committed proof; no error logged.
+- **At every confirm:** the message is in a committed entry. For one commit in 128, copies of the voters' disks
+  are crashed and recovered, and a majority must have the entry. That does not rely on the log's own word.
+- **Within five minutes of the heal:** every publisher gets a confirm, every queue is emptied, members match
+  metadata, no ghost copy is left, drained disks hold no body, and the status says so.
+- **At the end:** the same history checker that judges real clients.
+
+## Choices
+
+| choice | why |
+|---|---|
+| Whole nodes, not Raft alone | The bugs that it found ([bugs.md](bugs.md)) had all passed their own packages' tests. |
+| A few kinds of fault a run | With all at once, losses of power and majority would leave little running for the subtle ones to hit. Not measured. |
+| Crashes aimed at events | A move takes a few milliseconds, so a crash at a random time rarely lands in one. |
+| A dying process gets a few more disk calls | A write and its sync are one piece of work. Without this no write would ever be torn. |
+| Scenes set by hand, beside the seeds | Any change of code sends a seed on another course. Each scene in `found_test.go` fails with its fix taken out. |
+
+## Numbers
+
+At commit 0de8516, seeds 0 to 9,999 took 3 min 36 s on 11 busy cores (0.16 CPU-seconds each), and none failed.
+They held 6.1 million confirms, 565,000 membership changes and 123,000 faults. The slowest came to rest after 1 min 51 s.
+200 seeds, each run twice, sent the same bytes at the same times.
+The first 10,000 had 15 failures, from at least six causes, so a few hundred seeds prove little.
+
+## Where the faults stop
+
+Only faults that destroy data have limits (`damage.go`). One disk is damaged at a time. A disk goes back in
+time only if its witnesses can save what they saw, and return within the witness wait.
+
+The third limit was learnt here. To replace a voter that is down, a queue has two voters for one step. If one of
+those loses its disk within that round trip, the queue has no majority, **even when the voter that was down
+returns intact**. No confirmed message is lost, since the other of the two has them all, but an operator must
+recover the queue. Seed 1810 showed that the window reached 1.5 s into the past, which is fixed. Seed 5240
+hit the round trip that remains. Promoting first would only move it: a dead voter and a dead target would then
+stop the queue. Joint consensus would close it. So might reviving the survivor unasked, once the metadata
+knows that the other disk is gone. Neither has been tried.
+
+## Where the simulator was wrong
+
+- It asked for followers to be level with their leader while its own status queries and `basic.get`s still wrote entries.
+- It took a leader to be the first to apply an entry. A leader whose sync is slow comes after its followers.
+- It remembered only the last damaged disk, and so destroyed two of a new queue's three (seed 3453).
+- It applied the third limit when a bit flipped, but not when a restart turned that into a lost disk (seed 5240).
+
+## Not simulated
+
+More than 15 nodes or a dozen busy queues; exclusive and auto-delete queues, TTLs and limits; an operator's
+recovery from a minority; clocks that run at different rates; and the time that code takes.

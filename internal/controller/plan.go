@@ -10,7 +10,6 @@ import (
 )
 
 const (
-	placementsMax = 2000
 	// Nodes tend to join together, and a plan made for half of them would be
 	// undone. So evening out waits for a lull in the joins, but not for ever.
 	joinLull    = 500 * time.Millisecond
@@ -117,6 +116,7 @@ func (r *reign) plan() {
 	input := r.survey()
 	var commands [][]byte
 	var count int
+	placementsMax := r.groupsPerEntry()
 	r.offLoop(func() {
 		changes := input.plan(balance)
 		for count = len(changes); len(changes) > placementsMax; changes = changes[placementsMax:] {

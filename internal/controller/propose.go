@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/loop"
 	"github.com/drover-mq/drover/internal/meta"
 )
 
@@ -12,18 +13,20 @@ import (
 const (
 	entryRequestsMax = 1000
 	entryBytesMax    = 128 << 10
-	settlementsMax   = 2000
-	busyRetry        = 20 * time.Millisecond
+	// settleGather lets moves that end at about the same time share an entry.
+	settleGather = 40 * time.Millisecond
+	busyRetry    = 20 * time.Millisecond
 )
 
 // proposer keeps one entry in flight. All that arrives meanwhile shares the next.
 type proposer struct {
-	backlog   []proposal
-	settling  []meta.Settlement
-	readers   []func()
-	leasing   bool
-	inFlight  *batch
-	scheduled bool
+	backlog     []proposal
+	settling    []meta.Settlement
+	settleTimer *loop.Timer
+	readers     []func()
+	leasing     bool
+	inFlight    *batch
+	scheduled   bool
 }
 
 type proposal struct {
@@ -69,11 +72,26 @@ func (r *reign) scheduleEntry() {
 	}
 }
 
-func (r *reign) proposeEntry() {
-	if count := min(len(r.settling), settlementsMax); count > 0 {
-		r.propose(meta.Settle{Groups: r.settling[:count]}, nil)
-		r.settling = r.settling[count:]
+// groupsPerEntry bounds the placements or settlements in an entry. This loop also
+// serves queues, whose confirms wait while it applies one. But an entry costs a
+// message to each node concerned, so a larger cluster needs larger ones.
+func (r *reign) groupsPerEntry() int { return max(150, 2*len(r.nodes)) }
+
+func (r *reign) settle(s meta.Settlement) {
+	if r.settling = append(r.settling, s); !r.settleTimer.Pending() {
+		r.settleTimer = r.after(settleGather, r.proposeSettlements)
 	}
+}
+
+func (r *reign) proposeSettlements() {
+	count := min(len(r.settling), r.groupsPerEntry())
+	r.propose(meta.Settle{Groups: r.settling[:count]}, nil)
+	if r.settling = r.settling[count:]; len(r.settling) > 0 {
+		r.settleTimer = r.after(settleGather/4, r.proposeSettlements)
+	}
+}
+
+func (r *reign) proposeEntry() {
 	r.scheduled = false
 	if len(r.backlog)+len(r.readers) == 0 {
 		return

@@ -93,8 +93,7 @@ func (r *reign) onReport(n *node, report *meta.Report, syncing bool) {
 	}
 	if t.pending() && t.confirmed() && t.settling != t.record.Generation {
 		t.settling = t.record.Generation
-		r.settling = append(r.settling, meta.Settlement{Group: report.Group, Generation: t.settling})
-		r.scheduleEntry()
+		r.settle(meta.Settlement{Group: report.Group, Generation: t.settling})
 	}
 }
 

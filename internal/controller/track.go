@@ -194,6 +194,12 @@ func (r *reign) assess(v *view) {
 		v.outage = reconcile.NoCopyReachable
 	} else if len(voters) > 0 && live <= len(voters)/2 {
 		v.outage = reconcile.NoMajority
+	} else if voters == nil {
+		// No copy has told us its members. If enough of the possible ones are down, that is why.
+		up := slices.DeleteFunc(slices.Clone(v.record.Holders()), r.isDown)
+		if len(v.record.Holders())-len(up) > v.record.Copies/2 {
+			v.outage = reconcile.NoMajority
+		}
 	}
 }
 

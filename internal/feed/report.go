@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	reportDelay = 20 * time.Millisecond
+	reportDelay = 40 * time.Millisecond
 	// departingDelay is how often a departing node looks whether it is empty yet:
 	// the end of a drain waits for that.
 	departingDelay = 100 * time.Millisecond

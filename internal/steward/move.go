@@ -154,7 +154,7 @@ func (s *Steward) move(w *ward, g *multiraft.Group) {
 		s.hold(w, reconcile.CatchingUp, step.Node)
 	case step.Change.Op == member.AddLearner && s.cluster != nil && s.cluster.MovesPaused:
 		s.hold(w, reconcile.Paused, 0)
-	case starts && !w.admitted:
+	case starts && !w.admitted && w.id != ident.MetaGroup: // Everything else depends on the metadata.
 		s.enqueue(applicant{w, reconcile.LiveCopies(view), g.Bytes()})
 	default:
 		s.take(w, g, step)

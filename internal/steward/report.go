@@ -75,6 +75,10 @@ func (s *Steward) reportIfChanged(w *ward, g *multiraft.Group) {
 	if r.Leading || r.Leaderless {
 		now = summary{true, r.Leading, r.Leaderless, r.Settled, r.Moving, r.Term, r.Config.Version, r.Reason, r.BytesLeft >> 24}
 	}
+	if r.Moving && r.BytesLeft == 0 {
+		// The steps of a healthy move follow each other in milliseconds.
+		now.version, now.reason = 0, 0
+	}
 	// A copy without its record asks for it by reporting.
 	if now != w.reported || w.record == nil {
 		w.reported = now

@@ -203,3 +203,6 @@ func (c *Controller) receive(from ident.Node, data []byte) {
 		}
 	}
 }
+
+// LiveBytes implements multiraft.Machine. The metadata refers to no entry.
+func (m *Machine) LiveBytes() int64 { return 0 }

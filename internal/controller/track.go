@@ -105,7 +105,7 @@ func (t *tally) add(v *view, sign int) {
 	running := v.moving && v.leaderlessSince == 0
 	count(&t.running, running)
 	// A group may also have work that the record knows nothing of: replacing a lost copy.
-	count(&t.pending, !running && (v.pending() || v.leaderlessSince == 0 && !v.confirmed()))
+	count(&t.pending, !running && (v.pending() || v.leaderlessSince == 0 && !v.confirmed() && !v.degraded))
 	count(&t.unconfirmed, v.pending() || !v.confirmed())
 	count(&t.degraded, v.degraded)
 	count(&t.stranded, v.stranded)

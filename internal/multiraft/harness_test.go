@@ -23,6 +23,7 @@ const testGroup ident.Group = 7
 type keeper struct{ live []uint64 }
 
 func (k *keeper) Apply(index uint64, _ []byte) { k.live = append(k.live, index) }
+func (k *keeper) LiveBytes() int64             { return int64(len(k.live)) << 10 }
 func (k *keeper) LeaderChanged()               {}
 func (k *keeper) Close()                       {}
 

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -35,6 +36,9 @@ type Machine interface {
 	// refers to. The log keeps those readable. An entry that has left the list
 	// must never return to it.
 	Snapshot() (state []byte, live []uint64)
+	// LiveBytes is roughly the size of that data. When it falls, a checkpoint
+	// gives the disk back.
+	LiveBytes() int64
 	// Restore is the first call, and is repeated when a snapshot arrives.
 	Restore(state []byte) error
 	// LeaderChanged follows a change of Group.Leading or Group.Leader. Entries
@@ -99,7 +103,7 @@ func New(l loop.Loop, mesh *peer.Mesh, log *wal.Log, o Options) *Host {
 		groups: map[ident.Group]*Group{}, shared: map[ident.Node]int{},
 	}
 	h.processFunc = h.process
-	h.intake.windowBytes = 4 * chunkBytes
+	h.bytesPerSec = math.MaxInt64
 	return h
 }
 

@@ -14,13 +14,15 @@ import (
 )
 
 const (
+	// A chunk holds what the allowed rate brings in one round trip, or in chunkTime
+	// if that is longer. So a slow intake adds little to any one sync, and a long
+	// link is kept full. chunksOpenMax may be asked for or unsynced.
+	chunkTime     = 10 * time.Millisecond
+	chunksOpenMax = 3
 	// pullPatience is how long a request for bodies holds a place in the window.
 	pullPatience = 3 * time.Second
 	// resumeWindow is how long received bodies are kept for a new offer.
 	resumeWindow = time.Minute
-	// A snapshot moves by one chunk a round trip, and must outrun its queue's
-	// publishers. So where round trips are long, chunks grow to keep up this rate.
-	pullBytesPerMilli = 48 << 10
 )
 
 // intake admits the bodies of snapshots, a chunk at a time and in turn, so that
@@ -28,9 +30,8 @@ const (
 type intake struct {
 	arrivals    []*arrival
 	waiting     []*arrival // for room in the window
-	openBytes   int        // asked for, or received and not yet synced
-	windowBytes int
-	bytesPerSec int64 // zero for no limit
+	openChunks  int
+	bytesPerSec int64
 	nextPull    time.Duration
 	throttle    *loop.Timer
 }
@@ -40,17 +41,23 @@ type arrival struct {
 	from                envelope
 	stream              *wal.Stream
 	checkpoint          wal.Checkpoint
-	next                int // the first of checkpoint.Live that we lack
+	bytes               int64 // as the sender reckons
+	next                int   // the first of checkpoint.Live that we lack
 	pull                *loop.Timer
+	asked               int // bytes, in the last pull
+	pulledAt, roundTrip time.Duration
 	lastHeard           time.Duration
-	pulledAt, roundTrip time.Duration // of the last request for bodies
 }
 
-// SetIntake bounds the snapshot bodies on their way to this node's disk: how
-// many bytes at a time, and how many a second if that is not zero.
-func (h *Host) SetIntake(windowBytes int, bytesPerSecond int64) {
-	h.windowBytes, h.bytesPerSec = windowBytes, bytesPerSecond
-	h.pullMore()
+// SetIntake bounds how fast this node takes in the bodies of snapshots.
+func (h *Host) SetIntake(bytesPerSecond int64) { h.bytesPerSec = max(bytesPerSecond, 1) }
+
+// ArrivingBytes is the whole size of the snapshots that are on their way.
+func (h *Host) ArrivingBytes() (n int64) {
+	for _, a := range h.arrivals {
+		n += a.bytes
+	}
+	return n
 }
 
 // Arriving counts the snapshots of which this node holds a part.
@@ -64,6 +71,7 @@ func (h *Host) arrival(id ident.Group) *arrival {
 }
 
 func (h *Host) receiveOffer(e envelope, r *wire.Reader) {
+	bytes := min(max(r.Int(), 0), 1<<48)
 	c, bodies := readOffer(e, r)
 	im, err := decodeImage(c.State)
 	if m, _ := im.config.Find(e.to); r.Err() != nil || err != nil || m.Node != h.mesh.Self() || !h.trusted && e.group != ident.MetaGroup {
@@ -93,7 +101,7 @@ func (h *Host) receiveOffer(e envelope, r *wire.Reader) {
 		h.arrivals = append(h.arrivals, a)
 	}
 	h.stopPulling(a)
-	a.from, a.checkpoint, a.next = e, c, 0
+	a.from, a.checkpoint, a.bytes, a.next = e, c, bytes, 0
 	if g != nil && c.Index <= g.hard.Commit {
 		h.finish(a) // Raft only has to say how far it is.
 		return
@@ -123,8 +131,8 @@ func (h *Host) stage(a *arrival, bodies [][]byte) {
 }
 
 func (h *Host) pullMore() {
-	for len(h.waiting) > 0 && (h.openBytes == 0 || h.openBytes+chunkBytes <= h.windowBytes) {
-		if wait := h.nextPull - h.loop.Now(); wait > 0 && h.bytesPerSec > 0 {
+	for len(h.waiting) > 0 && h.openChunks < chunksOpenMax {
+		if wait := h.nextPull - h.loop.Now(); wait > 0 {
 			if !h.throttle.Pending() {
 				h.throttle = h.loop.After(wait, h.pullMore)
 			}
@@ -132,16 +140,22 @@ func (h *Host) pullMore() {
 		}
 		a := h.waiting[0]
 		h.waiting = slices.Delete(h.waiting, 0, 1)
-		h.openBytes += chunkBytes
-		a.pull = h.loop.After(pullPatience, func() { h.closeBytes(chunkBytes) })
-		a.pulledAt = h.loop.Now()
-		e, wantBytes := a.from.reply(kindPull, a.from.term), uint64(a.roundTrip.Milliseconds())*pullBytesPerMilli
-		h.send(e, wire.Uint(wire.Count(wire.Uint(h.begin(e), a.checkpoint.Index), a.next), wantBytes), false)
+		h.openChunks++
+		a.pull = h.loop.After(pullPatience, h.closeChunk)
+		a.asked = int(min(max(float64(h.bytesPerSec)*max(a.roundTrip, chunkTime).Seconds(), chunkBytesMin), chunkBytesMax))
+		a.pulledAt, h.nextPull = h.loop.Now(), h.loop.Now()
+		h.spend(a.asked)
+		e := a.from.reply(kindPull, a.from.term)
+		h.send(e, wire.Count(wire.Count(wire.Uint(h.begin(e), a.checkpoint.Index), a.next), a.asked), false)
 	}
 }
 
-func (h *Host) closeBytes(n int) {
-	h.openBytes -= n
+func (h *Host) spend(bytes int) {
+	h.nextPull += time.Duration(bytes) * time.Second / time.Duration(h.bytesPerSec)
+}
+
+func (h *Host) closeChunk() {
+	h.openChunks--
 	h.pullMore()
 }
 
@@ -149,7 +163,7 @@ func (h *Host) stopPulling(a *arrival) {
 	h.waiting = slices.DeleteFunc(h.waiting, func(o *arrival) bool { return o == a })
 	if a.pull.Pending() {
 		a.pull.Stop()
-		h.openBytes -= chunkBytes
+		h.openChunks--
 	}
 }
 
@@ -166,14 +180,12 @@ func (h *Host) receiveBodies(e envelope, r *wire.Reader) {
 	for _, body := range bodies {
 		size += len(body)
 	}
-	if h.bytesPerSec > 0 {
-		h.nextPull = max(h.nextPull, h.loop.Now()) + time.Duration(size)*time.Second/time.Duration(h.bytesPerSec)
-	}
-	h.stopPulling(a)
+	h.spend(size - a.asked)
 	a.roundTrip = h.loop.Now() - a.pulledAt
-	h.openBytes += size
+	h.stopPulling(a)
+	h.openChunks++ // until it is synced
 	h.stage(a, bodies)
-	h.log.Sync(func() { h.closeBytes(size) })
+	h.log.Sync(h.closeChunk)
 }
 
 // finish installs a snapshot whose bodies are all here. The answer to the

@@ -193,3 +193,19 @@ func FuzzReceive(f *testing.F) {
 		c.RunFor(time.Second)
 	})
 }
+
+func TestAConsumedBacklogLeavesTheDiskOfAQuietNode(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.commit(2000, 2000)
+	c.agree(c.nodes...)
+	for _, n := range c.nodes {
+		n.group().machine.(*keeper).live = nil
+	}
+	c.commit(1, 10)
+	c.RunFor(5 * time.Second)
+	for _, n := range c.nodes {
+		if used := n.log.Stats().DiskBytes; used > 1<<20 {
+			t.Errorf("%s still uses %d bytes", n.addr, used)
+		}
+	}
+}

@@ -11,7 +11,7 @@ const (
 	// inlineBytesMax is the most that travels with an offer, on the main lane,
 	// where the many small snapshots of a drain share frames and syncs.
 	inlineBytesMax = 64 << 10
-	chunkBytes     = 256 << 10
+	chunkBytesMin  = 64 << 10
 	chunkBytesMax  = 2 << 20
 	chunkBodiesMax = 4096
 	// offerPatience is how long an offer stands without a request for bodies.
@@ -54,7 +54,8 @@ func (g *Group) makeOffer(f *fellow) {
 	h.stats.Snapshots++
 
 	e := g.envelope(kindOffer, f.Replica)
-	b := wire.Count(wire.Uint(wire.Uint(h.begin(e), c.Index), c.Term), len(c.Live))
+	b := wire.Int(h.begin(e), f.offer.bytesLeft)
+	b = wire.Count(wire.Uint(wire.Uint(b, c.Index), c.Term), len(c.Live))
 	var previous uint64
 	for _, index := range c.Live {
 		b, previous = wire.Uint(b, index-previous), index
@@ -106,13 +107,13 @@ func readOffer(e envelope, r *wire.Reader) (c wal.Checkpoint, bodies [][]byte) {
 
 // receivePull sends the bodies from a position in the offer's list on.
 func (g *Group) receivePull(f *fellow, r *wire.Reader) {
-	index, from, wantBytes, o := r.Uint(), r.Uint(), r.Uint(), f.offer
+	index, from, chunkBytes, o := r.Uint(), r.Uint(), int(min(r.Uint(), chunkBytesMax)), f.offer
 	if r.Err() != nil || o == nil || o.Index != index || from >= uint64(len(o.live)) {
 		return
 	}
 	h, rest := g.host, o.live[from:]
 	o.expires = h.loop.Now() + offerPatience
-	g.Fetch(rest[:min(len(rest), chunkBodiesMax)], int(min(max(wantBytes, chunkBytes), chunkBytesMax)), func(bodies [][]byte, err error) {
+	g.Fetch(rest[:min(len(rest), chunkBodiesMax)], chunkBytes, func(bodies [][]byte, err error) {
 		if err != nil || f.offer != o {
 			return
 		}

@@ -113,15 +113,13 @@ const (
 type checkpoints struct {
 	checkpointed  uint64
 	checkpointDue bool  // the log wants its space back
+	peakBytes     int64 // the most that was live since the last checkpoint
 	keptBytes     int64 // log kept for followers over several checkpoints
 }
 
 func (g *Group) checkpointIfDue() {
-	// A deep backlog has a large state. Let the log outgrow it first, so that
-	// checkpoints stay a small part of the work.
-	logBytes := g.stream.LogBytes()
-	grown := logBytes > g.host.opts.CheckpointBytes || g.applied-g.checkpointed > checkpointEntries
-	if !g.checkpointDue && (!grown || logBytes < 16*g.stream.CheckpointBytes() || g.applied == g.checkpointed) {
+	logBytes, liveBytes := g.stream.LogBytes(), g.machine.LiveBytes()
+	if g.peakBytes = max(g.peakBytes, liveBytes); !g.worthCheckpoint(logBytes, liveBytes) {
 		return
 	}
 	keepFrom := g.neededFrom()
@@ -131,7 +129,21 @@ func (g *Group) checkpointIfDue() {
 		keepFrom = g.applied + 1
 	}
 	g.stream.Checkpoint(g.snapshot(), keepFrom)
-	g.checkpointed, g.checkpointDue = g.applied, false
+	g.checkpointed, g.checkpointDue, g.peakBytes = g.applied, false, liveBytes
+}
+
+func (g *Group) worthCheckpoint(logBytes, liveBytes int64) bool {
+	least, stateBytes := g.host.opts.CheckpointBytes, g.stream.CheckpointBytes()
+	// A deep backlog has a large state, which holds up the loop while it is
+	// encoded. Let the log outgrow it first.
+	outgrown := logBytes >= 16*stateBytes && g.applied > g.checkpointed
+	switch {
+	case liveBytes < g.peakBytes-g.peakBytes/4-least/8:
+		return true // Acks and purges take next to no log, and free a lot.
+	case g.checkpointDue:
+		return outgrown || stateBytes < least/16
+	}
+	return outgrown && (logBytes > least || g.applied-g.checkpointed > checkpointEntries)
 }
 
 // Stored describes a copy in the log of a stopped node.

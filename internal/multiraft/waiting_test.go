@@ -28,7 +28,7 @@ func TestASlowTransferIsOfferedOnceAndDroppedWithItsLearner(t *testing.T) {
 	seeds(t, 4, func(c *testCluster) {
 		c.commit(2000, 2000)
 		to, r := c.nodes[3], c.leader().group().Config().NextReplica
-		to.SetIntake(chunkBytes, 256<<10)
+		to.SetIntake(256 << 10)
 		c.change(member.Change{Op: member.AddLearner, Node: to.id()})
 		if c.RunFor(4 * time.Second); to.Arriving() != 1 || c.leader().Stats().Snapshots != 1 {
 			c.Fatalf("%d arriving, after %d offers", to.Arriving(), c.leader().Stats().Snapshots)

@@ -49,6 +49,9 @@ func (m *Machine) Apply(index uint64, data []byte) {
 // Snapshot implements multiraft.Machine.
 func (m *Machine) Snapshot() (state []byte, live []uint64) { return m.state.Snapshot() }
 
+// LiveBytes implements multiraft.Machine.
+func (m *Machine) LiveBytes() int64 { return m.state.Stats().Bytes }
+
 // Restore implements multiraft.Machine.
 func (m *Machine) Restore(state []byte) error {
 	q, err := queue.Restore(state)

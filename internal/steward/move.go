@@ -21,9 +21,13 @@ const (
 	// demotionSilenceMax is explained at freshView.
 	demotionSilenceMax = 250 * time.Millisecond
 	adjustPeriod       = 100 * time.Millisecond
-	// intakeBytesPerRate turns the pace into a window for bytes received.
-	intakeBytesPerRate = 8 << 10
-	intakeBytesMax     = 4 << 20
+	// bytesPerMove turns the pace into a rate for bodies received.
+	bytesPerMove = 256 << 10
+	// However bad latency looks, and moves may not be its cause, a node's share of
+	// the work is paced to take no longer than patience, up to these rates.
+	patience      = 25 * time.Second
+	rateFloorMax  = 200
+	bytesFloorMax = 64 << 20
 	// admitGapMin has fast-paced moves start in bunches, which share frames and syncs.
 	admitGapMin = 10 * time.Millisecond
 	historyMax  = 8
@@ -39,6 +43,7 @@ type admission struct {
 	starter    *loop.Timer
 	running    []*ward
 	waiting    []applicant
+	backlog    int // the most that have waited, since none did
 	sorted     bool
 	stats      Stats
 }
@@ -67,11 +72,10 @@ func (s *Steward) startAdmission(o Options) {
 	s.pace, s.fixedRate, s.runningMax = reconcile.NewPace(), float64(o.MoveRate), cmp.Or(o.MovesMax, 64)
 	loop.Every(s.loop, adjustPeriod, func() {
 		s.pace.Adjust(len(s.running)+len(s.waiting) > 0 || s.host.Arriving() > 0)
-		var limit int64
-		if s.cluster != nil {
-			limit = s.cluster.MoveBytesPerSecond
+		s.host.SetIntake(s.intakeRate())
+		if s.backlog = max(s.backlog, len(s.waiting)); len(s.waiting) == 0 {
+			s.backlog = 0
 		}
-		s.host.SetIntake(min(int(s.rate())*intakeBytesPerRate, intakeBytesMax), limit)
 		for _, w := range s.running {
 			s.touch(w)
 		}
@@ -79,7 +83,20 @@ func (s *Steward) startAdmission(o Options) {
 	})
 }
 
-func (s *Steward) rate() float64 { return cmp.Or(s.fixedRate, s.pace.Rate()) }
+// rate is how many moves to start in a second.
+func (s *Steward) rate() float64 {
+	return cmp.Or(s.fixedRate, max(s.pace.Rate(), min(float64(s.backlog)/patience.Seconds(), rateFloorMax)))
+}
+
+// intakeRate is how many bytes of bodies to receive in a second.
+func (s *Steward) intakeRate() int64 {
+	floor := min(s.host.ArrivingBytes()/int64(patience.Seconds()), bytesFloorMax)
+	rate := max(int64(cmp.Or(s.fixedRate, s.pace.Rate()))*bytesPerMove, floor)
+	if s.cluster != nil && s.cluster.MoveBytesPerSecond > 0 {
+		return min(rate, s.cluster.MoveBytesPerSecond)
+	}
+	return rate
+}
 
 // Committed takes a sample of commit latency.
 func (s *Steward) Committed(latency time.Duration) { s.pace.Observe(latency) }

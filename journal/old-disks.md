@@ -20,6 +20,15 @@ It costs no messages and about 25 bytes a frame. The design had the metadata log
 record positions too; instead every node exchanges heartbeats with every metadata
 voter, which makes the voters ordinary witnesses and keeps the log quiet.
 
+**What we got wrong.** We thought that marks were enough. An independent check
+lost 20 confirmed messages: it killed the whole cluster milliseconds after they were
+confirmed, and restored one disk. Marks are stored once a second, so the one witness
+had forgotten too, vouched, and was outvoted. Storing the mark before each confirm
+would cost a second sync. But the witness's *log* is never late. So a restarted copy
+now also asks the other voters where their logs end, and votes as if its own went as
+far (`multiraft/standing.go`). Marks find an old disk; this makes an unnoticed one
+harmless.
+
 **The trade-off that cannot be avoided.** If the only witness is silent, a restarted
 copy can wait for ever, or take a risk. Waiting for ever would mean that one dead
 node plus one restart stops a queue for good. We wait 30 seconds, then go on with a

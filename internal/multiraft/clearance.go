@@ -10,7 +10,7 @@ import (
 // entries that others rely on. So a copy stays silent until those who would know
 // have vouched for the disk (see peer.Identity): a majority of the metadata
 // voters, who hear from every node several times a second, and the group's other
-// voters, who heard every promise that it made. A voter that stays silent is
+// voters, who heard every promise that it made (standing.go). A voter that stays silent is
 // waited for only for Options.WitnessWait, and not at all once another disk has
 // taken its place.
 
@@ -26,6 +26,7 @@ func (h *Host) startClearance() {
 		h.trusted, h.waitOver = true, true
 		return
 	}
+	h.loop.After(askPeriod, h.askAgain)
 	h.loop.After(h.opts.WitnessWait, func() {
 		h.waitOver = true
 		unvouched := 0
@@ -39,6 +40,15 @@ func (h *Host) startClearance() {
 				"copies", unvouched, "waited", h.opts.WitnessWait)
 		}
 	})
+}
+
+func (h *Host) askAgain() {
+	for _, g := range h.sorted {
+		g.tryClear()
+	}
+	if !h.waitOver {
+		h.loop.After(askPeriod, h.askAgain)
+	}
 }
 
 // SetWitnesses names the metadata voters.
@@ -80,22 +90,33 @@ func (h *Host) tryTrust() {
 
 // Unvouched returns a voter that an uncleared copy is waiting for, if any.
 func (g *Group) Unvouched() ident.Node {
-	i := slices.IndexFunc(g.fellows, func(f *fellow) bool {
-		return f.Voter && !g.host.mesh.Vouched(f.Node) && !slices.Contains(g.host.replaced, f.Node)
-	})
-	if i < 0 || g.host.waitOver {
+	if g.cleared || g.standing == nil || g.host.waitOver {
 		return 0
 	}
-	return g.fellows[i].Node
+	for _, w := range g.standing.voters {
+		if !w.answered && !slices.Contains(g.host.replaced, w.Node) {
+			return w.Node
+		}
+	}
+	return 0
 }
 
 func (g *Group) tryClear() bool {
+	h := g.host
+	if !g.cleared && !h.waitOver {
+		if g.standing == nil {
+			g.standing = &standing{}
+			g.addWitnesses(g.config)
+		}
+		g.askWitnesses()
+	}
 	// The metadata group's own voters are its witnesses.
-	if g.cleared || !g.host.trusted && g.id != ident.MetaGroup || g.Unvouched() != 0 {
+	if g.cleared || !h.trusted && g.id != ident.MetaGroup || g.Unvouched() != 0 {
 		return g.cleared
 	}
 	g.cleared = true
-	if g.hard.Term > 1 && g.stream.LastIndex() > 1 && !g.host.mesh.FirstRun() {
+	g.takeStanding()
+	if g.hard.Term > 1 && !h.mesh.FirstRun() {
 		g.pokeAll() // What the leader has sent so far was ignored.
 	}
 	g.touch()

@@ -182,7 +182,7 @@ func (g *Group) campaign() {
 	}
 	g.failures++
 	g.touch()
-	if !g.isVoter() {
+	if !g.isVoter() || !g.maySupport(g.lastEntry()) {
 		g.pokeAll()
 		return
 	}
@@ -192,8 +192,9 @@ func (g *Group) campaign() {
 
 // admitVoting says whether Raft should see a vote, a pre-vote or their answer.
 func (g *Group) admitVoting(e envelope, m *raftpb.Message) bool {
+	theirs := entryID{m.Index, m.LogTerm}
 	if m.Type != raftpb.MsgPreVote {
-		return true
+		return m.Type != raftpb.MsgVote || g.maySupport(theirs) && !g.mayHaveVoted(m.Term)
 	}
 	g.notLeader(e, entryID{})
 	g.process()
@@ -208,18 +209,19 @@ func (g *Group) admitVoting(e envelope, m *raftpb.Message) bool {
 		g.Poke()
 		return false
 	}
-	last := g.stream.LastIndex()
-	lastTerm, _ := g.stream.Term(last)
-	if lastTerm > m.LogTerm || lastTerm == m.LogTerm && last > m.Index {
+	ours := g.lastEntry()
+	if theirs.behind(ours) {
 		if g.soft.RaftState != raft.StateCandidate {
 			g.campaignIn(0) // We must refuse, so it falls to us.
 		}
 		return true
 	}
+	if !g.maySupport(theirs) {
+		return false
+	}
 	// Two that stand at once would each grant the other's pre-vote, and then
 	// split the vote. The lower ID goes first.
-	even := lastTerm == m.LogTerm && last == m.Index
-	if even && g.soft.RaftState == raft.StatePreCandidate && g.replica < e.from && m.Term == g.hard.Term+1 && g.failures < 4 {
+	if ours == theirs && g.soft.RaftState == raft.StatePreCandidate && g.replica < e.from && m.Term == g.hard.Term+1 && g.failures < 4 {
 		g.campaignIn(0)
 		return false
 	}
@@ -284,8 +286,9 @@ func (g *Group) disclaim(e envelope) { g.host.send(e, g.appendCommitted(g.host.b
 func (g *Group) fellowChanged(f *fellow, e peer.Event) {
 	g.touch()
 	switch {
-	case e == peer.Vouched || !g.cleared:
-		g.tryClear()
+	case e == peer.Vouched:
+		g.askAfresh(f.Node)
+	case !g.cleared:
 	case g.isRaftLeader():
 		g.followerChanged(f, e)
 	case e == peer.Down:

@@ -54,6 +54,8 @@ type Group struct {
 	cleared bool // the disk is vouched for; until then the copy is silent
 	halted  bool // erased, or stopped after a fault
 
+	standing *standing // nil unless the copy was there soon after a restart
+
 	checkpoints
 	candidacy
 	leadership

@@ -22,6 +22,8 @@ const (
 	kindRemoved        // a committed configuration that lacks the addressee
 	kindOffer          // a snapshot, with its bodies if they are few
 	kindPull           // a request for more bodies
+	kindAsk            // "where does your log end?"
+	kindStanding       // the answer
 	kindBodies
 )
 
@@ -175,12 +177,16 @@ func (h *Host) receive(from ident.Node, msg []byte) {
 			h.EraseIfRemoved(e.group, c)
 		}
 	case g == nil || g.replica != e.to:
-		if e.kind == kindRaft || e.kind == kindPoke {
+		if e.kind == kindRaft || e.kind == kindPoke || e.kind == kindAsk {
 			h.answerAbsent(e)
 		}
-	case g.cleared && !g.halted:
+	case e.kind == kindAsk:
+		g.tellStanding(e)
+	case !g.cleared && !g.halted:
+		g.hearWitness(e, r)
+	case !g.halted:
 		g.receive(e, r)
-	case g.halted && e.kind == kindPoke:
+	case e.kind == kindPoke:
 		g.disclaim(e.reply(kindNotLeader, e.term))
 	}
 }

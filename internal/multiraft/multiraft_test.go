@@ -165,6 +165,30 @@ func TestAnOldDiskStaysSilentUntilItsWitnessReturns(t *testing.T) {
 	})
 }
 
+// The witness crashes before it has stored its mark, so it vouches for the old disk.
+func TestAnOldDiskThatNobodyRemembersCannotOutvoteTheLongestLog(t *testing.T) {
+	seeds(t, 3, func(c *testCluster) {
+		l, n, f := c.leader(), c.nodes[1], c.nodes[2]
+		c.RunFor(3 * time.Second)
+		c.cut[f.addr] = true
+		old := n.disk.Clone()
+		c.commit(20, 10)
+		for _, node := range c.nodes {
+			c.crash(node)
+		}
+		n.disk = old
+		clear(c.cut)
+		c.start(n)
+		c.start(f)
+		c.RunFor(20 * time.Second)
+		c.start(l)
+		c.await("a leader", 5*time.Second, func() bool { return c.findLeader() != nil })
+		if got := len(c.bodies(c.leader())); got != 20 {
+			c.Fatalf("%d of 20 committed entries survived", got)
+		}
+	})
+}
+
 func TestAnErasedReplicaIsReportedLostAndNeverRecreated(t *testing.T) {
 	seeds(t, 3, func(c *testCluster) {
 		n := c.nodes[2]

@@ -98,7 +98,7 @@ func (h *Host) Refound(id ident.Group, label Label, eraStart uint64, done func(e
 
 // standAlone waits for no witness: the operator has accepted what the disk lacks.
 func (g *Group) standAlone(done func(error)) {
-	g.cleared, g.failures = true, 0
+	g.cleared, g.standing, g.failures = true, nil, 0
 	g.campaignIn(0)
 	g.touch()
 	g.host.log.Sync(func() { done(nil) })

@@ -1,0 +1,132 @@
+package multiraft
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/member"
+	"github.com/drover-mq/drover/internal/wire"
+)
+
+// A witness stores its marks a moment late, so if it crashes too it may vouch for
+// a disk that has lost its last writes. Its log is never late: whatever this copy
+// helped to commit is on another voter. So a restarted copy also asks the other
+// voters where their logs end, and then votes as if its own went as far.
+
+// askPeriod is how often a question to a voter is repeated.
+const askPeriod = 500 * time.Millisecond
+
+// standing is what a restarted copy has learnt from the other voters.
+type standing struct {
+	voters []witness
+	// best is the most advanced log, and term the highest term, among them.
+	best  entryID
+	term  uint64
+	until time.Duration // when the holder of best is no longer waited for
+}
+
+type witness struct {
+	member.Member
+	askedAt  time.Duration
+	answered bool
+}
+
+func (e entryID) behind(o entryID) bool {
+	return cmp.Or(cmp.Compare(e.term, o.term), cmp.Compare(e.index, o.index)) < 0
+}
+
+func (g *Group) lastEntry() entryID { return entryID{g.stream.LastIndex(), g.LastTerm()} }
+
+// addWitnesses has the voters of c asked. A witness may know a later configuration
+// than this disk does, and then those voters may hold what it forgot.
+func (g *Group) addWitnesses(c member.Config) {
+	s := g.standing
+	for _, m := range c.Members {
+		if m.Voter && m.Replica != g.replica && !slices.ContainsFunc(s.voters, func(w witness) bool { return w.Replica == m.Replica }) {
+			s.voters = append(s.voters, witness{Member: m})
+		}
+	}
+}
+
+// askWitnesses asks those that have yet to answer.
+func (g *Group) askWitnesses() {
+	h := g.host
+	for i := range g.standing.voters {
+		if w := &g.standing.voters[i]; !w.answered && (w.askedAt == 0 || h.loop.Now()-w.askedAt >= askPeriod) {
+			w.askedAt = h.loop.Now()
+			e := envelope{kindAsk, g.id, g.replica, w.Replica, g.hard.Term, w.Node}
+			h.send(e, h.begin(e), false)
+		}
+	}
+}
+
+// askAfresh follows first contact with a node, which may not have had the question.
+func (g *Group) askAfresh(n ident.Node) {
+	if g.cleared || g.standing == nil {
+		return
+	}
+	for i := range g.standing.voters {
+		if w := &g.standing.voters[i]; w.Node == n {
+			w.askedAt = 0
+		}
+	}
+	g.tryClear()
+}
+
+// tellStanding needs no clearance: what a disk holds is so, however old it is.
+func (g *Group) tellStanding(e envelope) {
+	answer, last := e.reply(kindStanding, g.hard.Term), g.lastEntry()
+	g.host.send(answer, g.config.Append(wire.Uint(wire.Uint(g.host.begin(answer), last.index), last.term)), false)
+}
+
+// hearWitness takes a message for a copy that is not yet cleared.
+func (g *Group) hearWitness(e envelope, r *wire.Reader) {
+	s := g.standing
+	if s == nil || e.kind != kindStanding && e.kind != kindMissing && e.kind != kindGone {
+		return
+	}
+	i := slices.IndexFunc(s.voters, func(w witness) bool { return w.Replica == e.from && w.Node == e.node })
+	if i < 0 {
+		return
+	}
+	if e.kind == kindStanding {
+		last, c := readEntryID(r), member.ReadConfig(r)
+		if r.Err() != nil {
+			return
+		}
+		if c.Version > g.config.Version {
+			g.addWitnesses(c)
+		}
+		if s.term = max(s.term, e.term); s.best.behind(last) {
+			s.best = last
+		}
+	}
+	s.voters[i].answered = true
+	g.tryClear()
+}
+
+// takeStanding follows clearance. A leader of an earlier term must find no ear here.
+func (g *Group) takeStanding() {
+	s := g.standing
+	if s == nil {
+		return
+	}
+	s.voters, s.until = nil, g.host.loop.Now()+g.host.opts.WitnessWait
+	if s.term > g.hard.Term {
+		g.step(raftpb.Message{Type: raftpb.MsgHeartbeat, From: raft.None, Term: s.term})
+	}
+}
+
+// maySupport reports whether this copy may vote for a log that ends at last.
+func (g *Group) maySupport(last entryID) bool {
+	s := g.standing
+	return s == nil || !last.behind(s.best) || g.host.loop.Now() > s.until
+}
+
+// mayHaveVoted reports whether a vote in term could be one that the disk forgot.
+func (g *Group) mayHaveVoted(term uint64) bool { return g.standing != nil && term <= g.standing.term }

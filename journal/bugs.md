@@ -41,3 +41,6 @@
 | The same (seed 8103). | A dead gateway's last Consume arrived after its client had subscribed elsewhere, and took every other message. | A gateway answers a probe before its consumer joins others. | `TestADeadGatewaysLastConsumeTakesNoMessages` |
 | Competing consumers get an unflagged message after a later one (seeds 46, 191, 262, 392). | As under real processes, above. | | `TestWhatALeavingConsumerNeverSawIsFlaggedIfOthersArePastIt` |
 | A learner is promoted while it lacks an entry committed 4 s before (seed 5866). | By reading: a restarted leader offers a snapshot before it has applied its log, and reaching that counted as caught up. | Such a learner must reach the end of the log. | the seed only |
+| **Confirmed messages lost** when the whole cluster dies just after a confirm and one copy returns on an old disk (the independent check, seeds 221 and 261). | The only witness had not yet stored its mark, vouched, and was outvoted by two shorter logs. | A restarted copy votes as if its log ended where its witnesses' do. | `TestAnOldDiskThatNobodyRemembersCannotOutvoteTheLongestLog` |
+| A consumed or purged backlog stays on a quiet node's disk (by reading). | Checkpoints were driven by log growth, and acks write next to none. | A fall in live bytes also calls for one. | `TestAConsumedBacklogLeavesTheDiskOfAQuietNode` |
+| A queue declared just before a drain may never get a majority (by reading). | A founder that was already leaving did not found its copy. | It does. | the simulator |

@@ -62,10 +62,18 @@ func groupBlocked(blocked []meta.Blocked) []Blocker {
 	for _, b := range blocked {
 		nodes := slices.Sorted(slices.Values(b.Nodes)) // Each queue lists them in its own order.
 		cause := [2]string{b.Reason, strings.Join(nodes, " ")}
+		if b.Reason == meta.NoRoom { // The cause is the cluster's, whichever node the copy is on.
+			cause[1] = ""
+		}
 		i, seen := index[cause]
 		if !seen {
 			i, index[cause] = len(groups), len(groups)
 			groups = append(groups, Blocker{Reason: b.Reason, Remedy: b.Remedy, Nodes: web.List(nodes)})
+		}
+		for _, n := range nodes {
+			if at, listed := slices.BinarySearch(groups[i].Nodes, n); !listed {
+				groups[i].Nodes = slices.Insert(groups[i].Nodes, at, n)
+			}
 		}
 		if groups[i].Count++; groups[i].Count <= blockerQueuesMax {
 			groups[i].Queues = append(groups[i].Queues, QueueName{b.VHost, b.Queue})

@@ -14,6 +14,7 @@ import (
 	"github.com/drover-mq/drover/internal/auth"
 	"github.com/drover-mq/drover/internal/ident"
 	"github.com/drover-mq/drover/internal/meta"
+	"github.com/drover-mq/drover/internal/reconcile"
 )
 
 // localPatience bounds a question to this node or to a queue's copies.
@@ -132,6 +133,12 @@ func (s *server) explain(r *http.Request) (any, error) {
 
 func newExplained(q meta.QueueStatus, told Explanation, cluster *meta.Cluster) Explained {
 	doc := Explained{Queue: newQueue(q), Next: told.Next, Copies: []ExplainedCopy{}, Recent: []ExplainedEvent{}}
+	// The leader knows only its placement, and not why that has yet to change.
+	if told.Next == (reconcile.Step{}).String() {
+		if doc.Next = "nothing to do"; q.Reason != "" {
+			doc.Next = "wait: " + q.Reason
+		}
+	}
 	for _, c := range told.Copies {
 		node, _ := cluster.Node(c.Node)
 		doc.Copies = append(doc.Copies, ExplainedCopy{

@@ -157,7 +157,7 @@ func (c *client) refusal(resp *http.Response, body []byte) error {
 		return &transient{fmt.Errorf("%s: %w", c.host, &e), true}
 	case e.Code == web.CodeUnavailable:
 		return &transient{fmt.Errorf("%s: %w. Try again, or ask another node; if that fails too, "+
-			"bring back the nodes that are down, since a majority of the metadata voters is needed", c.host, &e), false}
+			"bring back a majority of the metadata voters. If they are gone for good, see `drover recover --help`", c.host, &e), false}
 	}
 	return &e
 }

@@ -187,6 +187,15 @@ func (o *operator) printBalance(nodes []meta.NodePreview) {
 		t.row(r, len(before[r]), sum(before[r]), spread(before[r]), sum(after[r]), spread(after[r]))
 	}
 	t.end()
+	holding := func(copies map[string][]int) (racks int) {
+		for _, counts := range copies {
+			racks += min(sum(counts), 1)
+		}
+		return racks
+	}
+	if left := holding(after); left < 3 && left < holding(before) {
+		o.printf("\nOnly %s would be left, so one rack's failure could take a queue's majority.\n", count(left, "rack", "racks"))
+	}
 }
 
 func sum(counts []int) (total int) {

@@ -127,7 +127,7 @@ func (p *progress) notes() (lines []string) {
 	}
 	lines = append(lines, holdUps(p.status)...)
 	for _, line := range blockerLines(p.status.Blockers, causesShownMax) {
-		if !strings.HasPrefix(line, " ") {
+		if !strings.HasPrefix(line, " ") && !strings.HasPrefix(line, "and ") {
 			line = "Blocked: " + line
 		}
 		lines = append(lines, line)

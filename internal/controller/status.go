@@ -52,7 +52,7 @@ func blockedFor(v *view, reason reconcile.Reason, nodes []string) meta.Blocked {
 }
 
 func blockedStranded(v *view, nodes []string) meta.Blocked {
-	return blockedBy(v, "no node can take its copy", "add a node, or bring back one that is down, full or in maintenance", nodes)
+	return blockedBy(v, meta.NoRoom, "Add a node, bring back one that is down, full or in maintenance, or `drover undrain` one.", nodes)
 }
 
 // blocked says why a group cannot go on by itself, if it cannot.

@@ -124,6 +124,19 @@ func TestTheUncommittedTailOfALeaderIsKept(t *testing.T) {
 	})
 }
 
+func TestALeaderAndOneFollowerAreStillAMinorityOfFive(t *testing.T) {
+	eachSeed(t, 7, func(r *rig) {
+		voters, others := r.holders(ident.MetaGroup)
+		followers := slices.DeleteFunc(voters, func(n *machine) bool { return n.Groups.Group(ident.MetaGroup).Leading() })
+		r.Rand().Shuffle(4, func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+		r.RunFor(2 * time.Second)
+		r.crash(followers[1:]...)
+		r.RunFor(3 * time.Second)
+		r.recover(others[0], r.assess(others[0], ident.MetaGroup, r.nodes))
+		r.drain(others[0], followers[1:]...)
+	})
+}
+
 func TestAQueueWithNoCopyLeftStartsAgainEmpty(t *testing.T) {
 	eachSeed(t, 9, func(r *rig) {
 		var q *meta.Queue

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"strings"
 	"time"
 
 	"github.com/drover-mq/drover/internal/ident"
@@ -125,7 +126,7 @@ func (c *Client) unavailable(k *call) *meta.Error {
 			names = append(names, cl.NodeName(n))
 		}
 	}
-	return meta.Errorf(meta.Unavailable, "the metadata did not answer in time: check that a majority of its voters %v are running and that this node can reach them", names)
+	return meta.Errorf(meta.Unavailable, "the metadata did not answer in time: check that a majority of its voters (%s) are running and that this node can reach them", strings.Join(names, ", "))
 }
 
 // onReply ignores a reply that follows a gap in the feed, so that a caller sees

@@ -230,7 +230,11 @@ func (c SetMoves) apply(s *State) (Result, *Error) {
 	}
 	if c.BytesPerSecond != nil && *c.BytesPerSecond != old.MoveBytesPerSecond {
 		s.Moves.MoveBytesPerSecond = *c.BytesPerSecond
-		s.note(c.By, fmt.Sprintf("cap moves at %d bytes/s", *c.BytesPerSecond), nil)
+		action := "lift the limit on moves"
+		if *c.BytesPerSecond > 0 {
+			action = fmt.Sprintf("limit moves to %d bytes/s", *c.BytesPerSecond)
+		}
+		s.note(c.By, action, nil)
 	}
 	if c.Paused != nil && *c.Paused != old.MovesPaused {
 		s.Moves.MovesPaused = *c.Paused

@@ -85,6 +85,9 @@ type Blocked struct {
 	Remedy string   `json:"remedy,omitempty"`
 }
 
+// NoRoom is the Reason of a queue whose copy has nowhere to go.
+const NoRoom = "no node can take its copy"
+
 // MetadataName stands for the metadata group where a queue's name is expected.
 const MetadataName = "(metadata)"
 

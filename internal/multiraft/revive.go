@@ -16,7 +16,7 @@ import (
 
 // Why a copy cannot start an era.
 var (
-	ErrHasLeader = errors.New("the copy has a leader again")
+	ErrHasLeader = errors.New("the copy leads a majority again")
 	ErrHalted    = errors.New("the copy was stopped after a fault; restart its node")
 	ErrHasCopy   = errors.New("the node has a copy after all")
 )
@@ -39,7 +39,7 @@ func (g *Group) Revive(eraStart uint64, notice []byte, done func(error)) {
 	case g.halted:
 		done(ErrHalted)
 		return
-	case g.leader != 0:
+	case g.leading:
 		done(ErrHasLeader)
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-mq/drover/internal/admin/web"
 	"github.com/drover-mq/drover/internal/meta"
 )
 
@@ -14,6 +15,9 @@ const (
 	doorPeriod = 250 * time.Millisecond
 	// evictOver spreads the reconnections of a retired node's clients.
 	evictOver = 10 * time.Second
+	// A node that has not joined after joinPatience says so, every joinReminder.
+	joinPatience = 3 * time.Second
+	joinReminder = time.Minute
 )
 
 // Why a node takes no clients.
@@ -40,6 +44,7 @@ func (n *node) keepDoor(ctx context.Context) {
 	gateway, ticker := n.gateway.Load(), time.NewTicker(doorPeriod)
 	defer ticker.Stop()
 	var stopEvicting context.CancelFunc
+	remindAt := time.Now().Add(joinPatience)
 	for {
 		select {
 		case <-ticker.C:
@@ -51,6 +56,10 @@ func (n *node) keepDoor(ctx context.Context) {
 			n.shut(why)
 			gateway.SetBlocked(pressure(n.core.Feed.Cluster()))
 			leaving = why == errRetired || why == errMaintenance
+		}
+		if why == errJoining && time.Now().After(remindAt) {
+			remindAt = time.Now().Add(joinReminder)
+			n.config.Log.Warn("taking no clients yet", "reason", web.NotJoined(n.core.Feed.Cluster()).Reason, "join", n.config.Join)
 		}
 		switch {
 		case leaving && stopEvicting == nil:

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/drover-mq/drover/internal/core"
@@ -16,6 +17,7 @@ import (
 	"github.com/drover-mq/drover/internal/gateway"
 	"github.com/drover-mq/drover/internal/loop"
 	"github.com/drover-mq/drover/internal/transport"
+	"github.com/drover-mq/drover/internal/wal"
 )
 
 // Config is what `drover serve` was told.
@@ -38,7 +40,9 @@ func Serve(ctx context.Context, cfg Config) error {
 		return err
 	}
 	lock, err := disk.Lock(cfg.DataDir)
-	if err != nil {
+	if errors.Is(err, disk.ErrInUse) {
+		return fmt.Errorf("%w. Stop that node first, or give this one its own --data", err)
+	} else if err != nil {
 		return err
 	}
 	defer lock.Close()
@@ -50,7 +54,11 @@ func Serve(ctx context.Context, cfg Config) error {
 		n := &node{config: cfg, loop: loop.NewReal(), started: make(chan struct{})}
 		l, fs := instrument(ctx, n.loop, disk.OS(cfg.DataDir))
 		err := n.run(ctx, l, fs)
-		if !errors.Is(err, core.ErrUntrustedDisk) {
+		if errors.Is(err, wal.ErrNewerFormat) {
+			return fmt.Errorf("%w. Nothing was changed. Run the newer version, or start with an empty --data to be given fresh copies", err)
+		} else if errors.Is(err, syscall.EADDRINUSE) {
+			return fmt.Errorf("%w. Stop whatever listens there, or choose another port", err)
+		} else if !errors.Is(err, core.ErrUntrustedDisk) {
 			return err
 		}
 		cfg.Log.Error("setting this node's files aside; it rejoins as an empty node", "cause", err)

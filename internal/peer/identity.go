@@ -74,7 +74,7 @@ func BeginRun(s Store, name string, rnd *rand.Rand) (*Identity, error) {
 		runs = id.Boot() >> 32
 	}
 	if id.Name != name {
-		return nil, fmt.Errorf("this data directory belongs to node %q, not %q", id.Name, name)
+		return nil, fmt.Errorf("this data directory belongs to node %q, not %q: check --name and --data", id.Name, name)
 	}
 	// The random half tells apart two runs that began from copies of one disk.
 	id.history = append(id.history, mark{boot: (runs+1)<<32 | ident.Boot(rnd.Uint32())})

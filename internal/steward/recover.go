@@ -52,7 +52,9 @@ func (s *Steward) Assess(id ident.Group, nodes []ident.Node, done func(Prospect)
 func (s *Steward) assess(id ident.Group, asked []ident.Node, answers []Testimony) (p Prospect) {
 	var config member.Config
 	for _, t := range answers {
-		if t.Leader != 0 {
+		// A follower trusts a leader that has lost its majority, so hearsay counts
+		// only when the leader cannot speak for itself.
+		if t.Leading || t.Leader != 0 && !slices.ContainsFunc(answers, func(o Testimony) bool { return o.Node == t.Leader }) {
 			p.Refusal = "it has a leader, on node " + s.cluster.NodeName(t.Leader)
 		}
 		if t.Config.Version > config.Version {

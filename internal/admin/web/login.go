@@ -16,6 +16,19 @@ var ErrNotInitialised = &Error{http.StatusServiceUnavailable, CodeNotInitialised
 	"this node has not joined a cluster yet. If the cluster is new, run `drover init`; " +
 		"otherwise check the node's --join and --secret-file, and that a majority of the metadata voters is up"}
 
+// NotJoined says why a node knows no users, given what its disk remembers.
+func NotJoined(remembered *meta.Cluster) *Error {
+	if remembered == nil {
+		return ErrNotInitialised
+	}
+	var voters []string
+	for _, id := range remembered.Voters {
+		voters = append(voters, remembered.NodeName(id))
+	}
+	return Errorf(http.StatusServiceUnavailable, "this node has not reached the metadata leader since it started. "+
+		"A majority of the metadata voters (%s) must be running", strings.Join(voters, ", "))
+}
+
 // Gate checks logins against the node's own copy of the users, so it keeps
 // working while the metadata has no majority.
 type Gate struct {
@@ -49,7 +62,7 @@ func (g Gate) Require(role auth.Role, next http.Handler) http.Handler {
 func (g Gate) login(r *http.Request, role auth.Role) (meta.User, *Error) {
 	cluster := g.Cluster()
 	if cluster == nil {
-		return meta.User{}, ErrNotInitialised
+		return meta.User{}, NotJoined(cluster)
 	}
 	if len(cluster.Users) == 0 { // They are not kept on disk, where they could be out of date.
 		return meta.User{}, Errorf(http.StatusServiceUnavailable, "this node cannot check logins: it has not heard from the metadata since it started")

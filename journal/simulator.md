@@ -31,8 +31,8 @@ in simulated time. Only sockets, the AMQP codec and HTTP are left out.
 ## Numbers
 
 At commit 0de8516, seeds 0 to 9,999 took 3 min 36 s on 11 busy cores (0.16 CPU-seconds each), and none failed.
-They held 6.1 million confirms, 565,000 membership changes and 123,000 faults. The slowest came to rest after 1 min 51 s.
-200 seeds, each run twice, sent the same bytes at the same times.
+They held 6.1 million confirms, 565,000 membership changes and 127,000 faults. The slowest came to rest after 1 min 51 s.
+At fd19876, seeds 10,000 to 17,999, never run before, passed too. 200 seeds, each run twice, sent the same bytes at the same times.
 The first 10,000 had 15 failures, from at least six causes, so a few hundred seeds prove little.
 
 ## Where the faults stop

@@ -44,3 +44,4 @@
 | **Confirmed messages lost** when the whole cluster dies just after a confirm and one copy returns on an old disk (the independent check, seeds 221 and 261). | The only witness had not yet stored its mark, vouched, and was outvoted by two shorter logs. | A restarted copy votes as if its log ended where its witnesses' do. | `TestAnOldDiskThatNobodyRemembersCannotOutvoteTheLongestLog` |
 | A consumed or purged backlog stays on a quiet node's disk (by reading). | Checkpoints were driven by log growth, and acks write next to none. | A fall in live bytes also calls for one. | `TestAConsumedBacklogLeavesTheDiskOfAQuietNode` |
 | A queue declared just before a drain may never get a majority (by reading). | A founder that was already leaving did not found its copy. | It does. | the simulator |
+| A drain waits out the grace period of a *staying* node that died during it (`drain-rack-leader-killed`: 65 s, not 5). | 14 moves had removed their departing copy but could not settle with a copy down, and the planner no longer saw them as part of a drain. | It replaces the down copy of any move that a departing node waits for. | `TestADownCopyIsReplacedWhileADrainAwaitsItsQueue` |

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -53,11 +54,19 @@ func (s survey) queues() []placement.Queue {
 	for _, v := range s.views[1:] {
 		q := placement.Queue{Group: v.record.Group, Copies: v.record.Copies, Desired: v.record.Desired, Moving: v.pending(), Bytes: v.bytes}
 		if q.Moving {
-			q.Holders = v.voters()
+			q.Holders, q.Awaited = v.voters(), len(s.awaiting(v)) > 0
 		}
 		queues = append(queues, q)
 	}
 	return queues
+}
+
+// awaiting returns the departing nodes that are not done until a group settles.
+func (s survey) awaiting(v *view) []ident.Node {
+	return slices.DeleteFunc(slices.Clone(v.record.Leaving), func(id ident.Node) bool {
+		i, found := slices.BinarySearchFunc(s.nodes, id, func(n placement.Node, id ident.Node) int { return cmp.Compare(n.ID, id) })
+		return !found || !s.nodes[i].Departing
+	})
 }
 
 func (s survey) view(g ident.Group) *view {
@@ -70,7 +79,7 @@ func (s survey) plan(balance bool) (changes []meta.Placement) {
 	own := s.views[0]
 	current := own.record.Desired
 	if own.pending() {
-		current = slices.Concat(current, own.voters())
+		current = slices.Concat(current, own.voters(), s.awaiting(own))
 	}
 	if voters := placement.MetaVoters(s.nodes, current); len(voters) > 0 && !slices.Equal(voters, own.record.Desired) {
 		changes = append(changes, meta.Placement{Group: ident.MetaGroup, Generation: own.record.Generation, Desired: voters})

@@ -149,7 +149,7 @@ func (r *reign) audit() {
 		return
 	}
 	r.audited = now
-	if r.unconfirmed > 0 {
+	if r.unconfirmed > r.degraded { // A copy that is down explains itself.
 		r.refresh()
 	}
 	var forfeit []ident.Group

@@ -56,7 +56,7 @@ type queue struct {
 	members, holders set
 	bytes            int64
 	copies           int32
-	moving           bool
+	moving, awaited  bool
 	touched          bool
 }
 
@@ -84,7 +84,7 @@ func newCluster(nodes []Node, queues []Queue, o Options) *cluster {
 	}
 	for i := range queues {
 		in, q := &queues[i], &c.queues[i]
-		q.bytes, q.moving = max(in.Bytes, 0), in.Moving
+		q.bytes, q.moving, q.awaited = max(in.Bytes, 0), in.Moving, in.Awaited
 		q.copies = int32(min(max(cmp.Or(in.Copies, len(in.Desired)), 1), maxCopies))
 		for _, id := range in.Desired {
 			c.join(q, c.find(id))

@@ -55,7 +55,10 @@ type Queue struct {
 	Holders []ident.Node
 	// Moving says that the group has not yet settled on Desired.
 	Moving bool
-	Bytes  int64
+	// Awaited says that a departing node is not done until it has, even if that
+	// node's own copy has already gone.
+	Awaited bool
+	Bytes   int64
 }
 
 // Move is a new placement for a group.

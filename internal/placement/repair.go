@@ -52,7 +52,7 @@ func (c *cluster) unfit(q *queue) (unfit set) {
 	departing := func(n index) bool { return c.nodes[n].Departing }
 	// The reconciler gives up no live copy while another is down, so a drain
 	// would otherwise wait out that node's grace period.
-	leaving := slices.ContainsFunc(q.members.all(), departing) || slices.ContainsFunc(q.holders.all(), departing)
+	leaving := q.awaited || slices.ContainsFunc(q.members.all(), departing) || slices.ContainsFunc(q.holders.all(), departing)
 	for _, m := range q.members.all() {
 		if c.nodes[m].Down && departing(m) {
 			unfit.add(m)

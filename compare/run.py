@@ -1,0 +1,180 @@
+#!/usr/bin/env python3
+"""Runs cases against Drover and its peers, and prints a line of figures for each.
+
+    compare/run.py drover-saturate rabbitmq-saturate nats-saturate drover-drain rabbitmq-drain
+
+Run compare/install.sh first. Each case gets namespaces of its own, so it can
+reach no network, and its brokers end with it. That needs root.
+"""
+
+import os
+import re
+import shutil
+import signal
+import statistics
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import rabbitmq
+
+REPO = Path(__file__).resolve().parent.parent
+OUT = REPO / "out/compare"
+DATA = OUT / "debian/data"  # one disk for all, and within RabbitMQ's chroot
+LAB = REPO / "bin/drover-lab"
+WARM_UP_S, STEADY_S = 2, int(os.environ.get("STEADY_S", 15))
+
+# The shapes repeat the scenarios', for the NATS load's sake.
+SATURATE = {
+    "1": ("saturate-1-queue", dict(queues=1, connections=12, window=1024, prefetch=2048)),
+    "1000": ("saturate-1000-queues", dict(queues=1000, connections=48, window=1024, prefetch=256)),
+}
+SHOWN = {
+    "before_rate": "in", "before_delivery_rate": "out", "before_p50_ms": "p50", "before_p99_ms": "p99",
+    "before_nacks": "nacks", "steady_cores": "cores", "steady_rss_mib": "mib", "violations": "violations",
+}
+SHOWN_OF_A_DRAIN = {
+    "declare_s": "declare_s", "done_s": "done_s", "moved_copies": "moved", "during_staying_worst5s_p99_ms": "worst5s_p99",
+    "during_staying_stall_ms": "stall", "during_staying_nacks": "during_nacks", "during_p99_ms": "during_p99",
+}
+
+
+def show(name, text, shown=SHOWN):
+    found = dict(re.findall(r"(\w+)=(\S+)", text))
+    if "before_rate" not in found:
+        print(name, "FAILED", text[-300:], flush=True)
+        return
+    print(name, *(f"{short}={found[key]}" for key, short in shown.items() if key in found), flush=True)
+
+
+def lab(*args, **settings):
+    return [LAB, *map(str, args), *(f"--set={key}={value}" for key, value in settings.items())]
+
+
+def output(command):
+    done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    with open(OUT / "last.log", "a") as log:
+        log.write(done.stdout)
+    return done.stdout
+
+
+def drover_saturate():
+    for shape, (scenario, settings) in SATURATE.items():
+        command = lab("run", f"{REPO}/scenarios/{scenario}.yaml", "--dir", DATA,
+                      warm_up=f"{WARM_UP_S}s", steady=f"{STEADY_S}s", settle="0s", **settings)
+        show(f"drover {shape}", output(command))
+
+
+def drover_drain():
+    show("drover drain", output(lab("run", REPO / "compare/drain.yaml", "--dir", DATA)), SHOWN | SHOWN_OF_A_DRAIN)
+
+
+def rabbitmq_saturate():
+    cluster = rabbitmq.Cluster(OUT / "debian", nodes=3, schedulers=max(2, os.cpu_count() // 4))
+    for shape, (scenario, settings) in SATURATE.items():
+        command = lab("load", *cluster.lab_flags(), "--scenario", f"{REPO}/scenarios/{scenario}.yaml",
+                      f"--warm-up={WARM_UP_S}s", f"--duration={WARM_UP_S + STEADY_S}s",
+                      prefix=f"q{settings['queues']}", allow_overtaking="true", **settings)
+        show(f"rabbitmq {shape}", output(command))
+
+
+def rabbitmq_drain():
+    cluster = rabbitmq.Cluster(OUT / "debian", nodes=12, schedulers=max(2, os.cpu_count() // 8))
+    leaving, record, before_s = ["n6", "n12"], DATA / "drain.json", 6
+    command = lab("load", *cluster.lab_flags(), "--scenario", REPO / "compare/drain.yaml", "--duration=15m",
+                  "--leaving", ",".join(leaving), "--json", record, allow_overtaking="true")
+    load = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+    start = float(next(line for line in load.stdout if "the load starts" in line).split()[-1])
+    members = cluster.members()
+    time.sleep(max(0, start + before_s - time.time()))
+    began = time.time()
+    moved, ended = cluster.drain(leaving, members)
+    time.sleep(1)
+    load.send_signal(signal.SIGINT)
+    text = load.communicate()[0]
+    text += output([LAB, "report", f"--during={int(began - start)},{int(ended - start) + 1}", record])
+    # The load's CPU figure spans the drain too, so it is not the steady one.
+    text = re.sub(r"steady_\w+=\S+", "", text)
+    show("rabbitmq drain", f"{text} done_s={ended - began:.1f} moved_copies={moved}", SHOWN | SHOWN_OF_A_DRAIN)
+
+
+def start_nats(i, directory):
+    config = directory / f"n{i}.conf"
+    config.write_text(f"""
+        server_name: n{i}
+        listen: 127.0.0.1:{4222 + i}
+        jetstream {{ store_dir: "{directory}/n{i}", sync_interval: always }}
+        cluster {{
+            name: compare
+            listen: 127.0.0.1:{6222 + i}
+            routes: [nats://127.0.0.1:6222, nats://127.0.0.1:6223, nats://127.0.0.1:6224]
+        }}
+    """)
+    return subprocess.Popen([OUT / "nats-server", "-c", config, "-l", OUT / f"nats{i}.log"])
+
+
+def usage(processes):
+    """Returns the CPU seconds and resident MiB of processes."""
+    stats = [Path(f"/proc/{p.pid}/stat").read_text().rsplit(")", 1)[1].split() for p in processes]
+    return (sum(int(s[11]) + int(s[12]) for s in stats) / os.sysconf("SC_CLK_TCK"),
+            sum(int(s[21]) for s in stats) * os.sysconf("SC_PAGESIZE") >> 20)
+
+
+def nats_saturate():
+    for i, (shape, (_, s)) in enumerate(SATURATE.items()):
+        directory = DATA / f"nats{i}"  # A fresh cluster, since the load leaves a backlog.
+        directory.mkdir()
+        servers = [start_nats(n, directory) for n in range(3)]
+        time.sleep(1)
+        load = subprocess.Popen(
+            [OUT / "nats-load", "-urls=127.0.0.1:4222,127.0.0.1:4223,127.0.0.1:4224", f"-streams={s['queues']}",
+             *(f"-{key}={s[key]}" for key in ("connections", "window", "prefetch")),
+             f"-warm-up={WARM_UP_S}s", f"-steady={STEADY_S}s"], stdout=subprocess.PIPE, text=True)
+        load.stdout.readline()
+        cpu_before, _ = usage(servers)
+        text = load.stdout.readline()
+        cpu, rss = usage(servers)
+        show(f"nats {shape}", f"{text} steady_cores={(cpu - cpu_before) / STEADY_S:.2f} steady_rss_mib={rss}")
+        for process in load, *servers:
+            process.kill()
+            process.wait()
+
+
+def sync_ms():
+    """Returns the median time of a 4 KiB append and sync."""
+    times = []
+    with open(OUT / "sync", "wb", buffering=0) as f:
+        for _ in range(200):
+            began = time.perf_counter()
+            f.write(os.urandom(4096))
+            os.fdatasync(f.fileno())
+            times.append(time.perf_counter() - began)
+    return statistics.median(times) * 1000
+
+
+CASES = {f.__name__.replace("_", "-"): f
+         for f in (drover_saturate, rabbitmq_saturate, nats_saturate, drover_drain, rabbitmq_drain)}
+
+
+def main(names):
+    if os.getpid() == 1:
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        return CASES[names[0]]()
+    if not names or not set(names) <= set(CASES):
+        sys.exit(__doc__)
+    print(f"sync_ms={sync_ms():.3f}", flush=True)
+    for name in names:
+        shutil.rmtree(DATA, ignore_errors=True)
+        DATA.mkdir()
+        began = time.time()
+        try:
+            subprocess.run(["unshare", "--net", "--pid", "--kill-child", "--mount-proc", sys.executable, "-B", __file__, name], check=True)
+        finally:
+            shutil.rmtree(DATA)
+            os.sync()
+        print(f"({name} took {time.time() - began:.0f} s)", flush=True)
+
+
+if __name__ == "__main__":
+    main(sys.argv[1:])

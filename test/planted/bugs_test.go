@@ -63,7 +63,7 @@ var bugs = []bug{
 	{
 		name: "no wait for an old disk's witnesses",
 		file: "internal/multiraft/clearance.go",
-		old:  "if i < 0 || g.host.waitOver {",
+		old:  "if g.cleared || g.standing == nil || g.host.waitOver {",
 		new:  "if true {",
 		caughtBy: []catcher{
 			{"internal/multiraft", "TestAnOldDiskStaysSilentUntilItsWitnessReturns", `without the committed entries elected a leader`},

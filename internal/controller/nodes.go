@@ -43,6 +43,8 @@ type node struct {
 	downSince time.Duration
 	// muteSince is when it last was subscribed, or failed to answer heartbeats.
 	muteSince, invited time.Duration
+	waitsInLobby       bool
+	admittedAt         time.Duration
 
 	vitals    meta.Vitals
 	hasVitals bool
@@ -106,7 +108,7 @@ func (r *reign) onSubscribe(from ident.Node, claim meta.Node) {
 		return // it can talk but not listen, or its disk has stalled
 	}
 	if n != nil && !n.Down && claim == (meta.Node{ID: from, Name: n.Name, Rack: n.Rack, Addr: n.Addr, Boot: n.Boot}) {
-		r.openStream(n)
+		r.enterLobby(n)
 		return
 	}
 	if r.joining[from] == claim {
@@ -125,11 +127,12 @@ func (r *reign) onSubscribe(from ident.Node, claim meta.Node) {
 		if n == nil {
 			r.log.Info("node joined", "node", claim.Name, "rack", claim.Rack, "address", claim.Addr)
 		}
-		r.openStream(r.nodes[from])
+		r.enterLobby(r.nodes[from])
 	})
 }
 
 func (r *reign) checkNodes() {
+	r.admitSubscribers()
 	r.checkMassFailure()
 	for _, record := range r.state.Nodes() {
 		n := r.nodes[record.ID]
@@ -146,7 +149,7 @@ func (r *reign) checkNodes() {
 
 func (r *reign) invite(n *node) {
 	now := r.loop.Now()
-	if n.subscribed() || !r.mesh.Alive(n.ID) {
+	if n.subscribed() || n.waitsInLobby || !r.mesh.Alive(n.ID) {
 		n.muteSince = now
 	} else if n.invited == 0 || now-n.invited > invitePeriod {
 		n.invited = now
@@ -201,7 +204,7 @@ func (r *reign) checkMassFailure() {
 // isInformed reports whether the reign knows enough to plan or to judge.
 func (r *reign) isInformed() bool {
 	if !r.informed {
-		r.informed = r.unreported() == 0 || r.loop.Now()-r.began > reportsWait
+		r.informed = r.unreported() == 0 || r.loop.Now()-r.began > reportsWait && len(r.inLobby) == 0
 	}
 	return r.informed
 }

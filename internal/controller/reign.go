@@ -25,6 +25,7 @@ type reign struct {
 
 	proposer
 	roster
+	lobby
 	publisher
 	tracker
 	planner

@@ -42,6 +42,7 @@ func (r *reign) onReports(n *node, batch *protocol.Reports) {
 			r.onReport(n, &meta.Report{Group: g}, true)
 		}
 		n.missing, n.reported = nil, true
+		r.admitSubscribers()
 	}
 	if batch.Last || n.Departing() {
 		r.advanceSoon()

@@ -19,6 +19,9 @@ const (
 	// syncPeriod is the mean time between reports of every group.
 	syncPeriod       = time.Minute
 	reportBatchBytes = 64 << 10
+
+	refreshNodesAtOnce   = 100
+	refreshSpreadPerNode = 4 * time.Millisecond
 )
 
 // reporter remembers what the leader has not been told yet.
@@ -79,6 +82,20 @@ func (c *Client) reportAll() {
 	c.nextSync = c.loop.Now() + syncPeriod/2 + time.Duration(c.loop.Rand().Int64N(int64(syncPeriod)))
 	c.changed = map[ident.Group]struct{}{}
 	c.sendReports(c.local.Groups(), true)
+}
+
+// reportLedInTurn keeps a large cluster from answering a refresh all at once.
+func (c *Client) reportLedInTurn() {
+	spread := time.Duration(len(c.Cluster().Nodes)-refreshNodesAtOnce) * refreshSpreadPerNode
+	if spread <= 0 {
+		c.reportLed()
+		return
+	}
+	c.loop.After(time.Duration(c.loop.Rand().Int64N(int64(spread))), func() {
+		if c.subscribed() {
+			c.reportLed()
+		}
+	})
 }
 
 // reportLed brings the leader's statistics up to date.

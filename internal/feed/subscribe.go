@@ -177,7 +177,7 @@ func (c *Client) onUpdate(from ident.Node, u *protocol.Update) {
 		c.reportAll()
 		c.resendAll()
 	} else if u.Refresh {
-		c.reportLed()
+		c.reportLedInTurn()
 	}
 	c.reportSoon() // the vitals may have changed
 }

@@ -108,6 +108,11 @@ func (s *Steward) view(w *ward, g *multiraft.Group, assumeFresh bool) reconcile.
 		Config: g.Config(), Leader: g.Replica(), Desired: w.record.Desired, Generation: w.record.Generation,
 		Live: s.mesh.Alive, MayLead: s.mayLead,
 	}
+	// A new metadata leader has to hear from every node, which no preference is worth.
+	if i := slices.Index(v.Desired, s.mesh.Self()); w.id == ident.MetaGroup && i > 0 && s.mayLead(s.mesh.Self()) {
+		v.Desired = slices.Clone(v.Desired)
+		v.Desired[0], v.Desired[i] = v.Desired[i], v.Desired[0]
+	}
 	v.Health = make([]reconcile.Health, len(v.Config.Members))
 	for i, m := range v.Config.Members {
 		h := g.Health(m.Replica)

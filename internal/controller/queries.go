@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/drover-mq/drover/internal/ident"
@@ -22,6 +23,9 @@ func (r *reign) listQueues(q meta.QueueQuery) (func() any, *meta.Error) {
 	}
 	s := r.scene()
 	return func() any {
+		if q.Part > 0 {
+			return s.listPart(views, &q)
+		}
 		views = slices.DeleteFunc(views, func(v *view) bool { return !s.matches(v, &q) })
 		slices.SortFunc(views, func(a, b *view) int {
 			return cmp.Or(cmp.Compare(a.record.VHost, b.record.VHost), cmp.Compare(a.record.Name, b.record.Name))
@@ -36,6 +40,19 @@ func (r *reign) listQueues(q meta.QueueQuery) (func() any, *meta.Error) {
 		}
 		return list
 	}, nil
+}
+
+func (s *scene) listPart(views []*view, q *meta.QueueQuery) (list meta.QueueList) {
+	first := sort.Search(len(views), func(i int) bool { return views[i].record.Group > q.After })
+	for _, v := range views[first:] {
+		if len(list.Queues) == q.Part {
+			break
+		}
+		if s.matches(v, q) {
+			list.Queues = append(list.Queues, s.describe(v))
+		}
+	}
+	return list
 }
 
 // members returns the nodes that have a copy or should have one.

@@ -1,6 +1,9 @@
 package feed
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/drover-mq/drover/internal/meta"
 	"github.com/drover-mq/drover/internal/meta/protocol"
 )
@@ -14,7 +17,40 @@ func (c *Client) Status(done func(*meta.Status, error)) {
 
 // Queues lists queues in order of name. Statistics may be a few seconds old.
 func (c *Client) Queues(q meta.QueueQuery, done func(*meta.QueueList, error)) {
+	if q.Offset == 0 && q.Limit == 0 && q.Name == "" {
+		q.Part = listPart
+		c.gatherQueues(q, []meta.QueueStatus{}, done)
+		return
+	}
 	ask(c, protocol.Request{Op: protocol.Queues, Query: q}, callTimeout, done)
+}
+
+// listPart keeps an answer to a few megabytes. All of 250,000 queues in one held
+// up the metadata leader for long enough to be voted out.
+const listPart = 5000
+
+func (c *Client) gatherQueues(q meta.QueueQuery, queues []meta.QueueStatus, done func(*meta.QueueList, error)) {
+	ask(c, protocol.Request{Op: protocol.Queues, Query: q}, callTimeout, func(part *meta.QueueList, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		more := len(part.Queues) == q.Part
+		c.loop.Go(func() {
+			if queues = append(queues, part.Queues...); !more {
+				slices.SortFunc(queues, func(a, b meta.QueueStatus) int {
+					return cmp.Or(cmp.Compare(a.VHost, b.VHost), cmp.Compare(a.Name, b.Name))
+				})
+			}
+		}, func() {
+			if !more {
+				done(&meta.QueueList{Queues: queues, Total: len(queues)}, nil)
+				return
+			}
+			q.After = queues[len(queues)-1].Record.Group
+			c.gatherQueues(q, queues, done)
+		})
+	})
 }
 
 // Queue describes one queue.

@@ -103,6 +103,10 @@ type QueueQuery struct {
 	Troubled bool
 	// Offset and Limit pick a page, in order of name. A zero Limit is none.
 	Offset, Limit int
+	// Part, if not zero, asks instead for so many of the groups above After, in
+	// that order. It is how the feed fetches a list too long for one answer.
+	Part  int
+	After ident.Group
 }
 
 // QueueList is the document of GET /v1/queues.

@@ -18,7 +18,7 @@ import (
 
 const (
 	quickTimeout = 2 * time.Second
-	listTimeout  = 30 * time.Second
+	listTimeout  = 2 * time.Minute
 )
 
 // direct ignores any proxy that the environment names, and asks for no compression, which would cost the broker CPU.

@@ -83,7 +83,7 @@ func (h *Host) receiveOffer(e envelope, r *wire.Reader) {
 	}
 	h.EraseIfRemoved(e.group, im.config)
 	g, a := h.groups[e.group], h.arrival(e.group)
-	if g != nil && (g.replica != e.to || !g.cleared || g.halted || e.term < g.hard.Term) ||
+	if g != nil && (g.replica != e.to || !g.cleared || g.halted || e.term < g.hard.Term || g.config.Removed(e.from)) ||
 		a != nil && (e.to < a.from.to || e.term < a.from.term) {
 		return
 	}
@@ -126,7 +126,12 @@ func (h *Host) stage(a *arrival, bodies [][]byte) {
 		h.finish(a)
 		return
 	}
-	h.waiting = append(h.waiting, a)
+	// The largest decides when a drain ends, so it gets every other turn.
+	place := len(h.waiting)
+	if !slices.ContainsFunc(h.arrivals, func(o *arrival) bool { return o.bytes > a.bytes }) {
+		place = min(place, 1)
+	}
+	h.waiting = slices.Insert(h.waiting, place, a)
 	h.pullMore()
 }
 

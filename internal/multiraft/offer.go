@@ -12,7 +12,7 @@ const (
 	// where the many small snapshots of a drain share frames and syncs.
 	inlineBytesMax = 64 << 10
 	chunkBytesMin  = 64 << 10
-	chunkBytesMax  = 2 << 20
+	chunkBytesMax  = 4 << 20
 	chunkBodiesMax = 4096
 	// offerPatience is how long an offer stands without a request for bodies.
 	offerPatience = 5 * time.Second

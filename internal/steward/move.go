@@ -36,16 +36,17 @@ const (
 // admission decides which moves run. Only the start of a move waits for it: one
 // that has begun, perhaps under another leader, is cheapest to finish.
 type admission struct {
-	pace       *reconcile.Pace
-	fixedRate  float64
-	runningMax int
-	nextStart  time.Duration
-	starter    *loop.Timer
-	running    []*ward
-	waiting    []applicant
-	backlog    int // the most that have waited, since none did
-	sorted     bool
-	stats      Stats
+	arrivingBytes int64 // the most since no snapshot was arriving
+	pace          *reconcile.Pace
+	fixedRate     float64
+	runningMax    int
+	nextStart     time.Duration
+	starter       *loop.Timer
+	running       []*ward
+	waiting       []applicant
+	backlog       int // the most that have waited, since none did
+	sorted        bool
+	stats         Stats
 }
 
 type applicant struct {
@@ -72,6 +73,9 @@ func (s *Steward) startAdmission(o Options) {
 	s.pace, s.fixedRate, s.runningMax = reconcile.NewPace(), float64(o.MoveRate), cmp.Or(o.MovesMax, 64)
 	loop.Every(s.loop, adjustPeriod, func() {
 		s.pace.Adjust(len(s.running)+len(s.waiting) > 0 || s.host.Arriving() > 0)
+		if s.arrivingBytes = max(s.arrivingBytes, s.host.ArrivingBytes()); s.host.Arriving() == 0 {
+			s.arrivingBytes = 0
+		}
 		s.host.SetIntake(s.intakeRate())
 		if s.backlog = max(s.backlog, len(s.waiting)); len(s.waiting) == 0 {
 			s.backlog = 0
@@ -90,7 +94,7 @@ func (s *Steward) rate() float64 {
 
 // intakeRate is how many bytes of bodies to receive in a second.
 func (s *Steward) intakeRate() int64 {
-	floor := min(s.host.ArrivingBytes()/int64(patience.Seconds()), bytesFloorMax)
+	floor := min(s.arrivingBytes/int64(patience.Seconds()), bytesFloorMax)
 	rate := max(int64(cmp.Or(s.fixedRate, s.pace.Rate()))*bytesPerMove, floor)
 	if s.cluster != nil && s.cluster.MoveBytesPerSecond > 0 {
 		return min(rate, s.cluster.MoveBytesPerSecond)
@@ -166,7 +170,9 @@ func (s *Steward) move(w *ward, g *multiraft.Group) {
 	view := s.view(w, g, true)
 	step := reconcile.Next(view)
 	starts := step.Change.Op == member.AddLearner || step.Action == reconcile.Transfer && reconcile.Settled(view)
-	switch {
+	switch halted := haltedNode(g); {
+	case halted != 0 && (step.Action == reconcile.Done || step.Action == reconcile.Wait && step.Node == halted):
+		s.hold(w, reconcile.Halted, halted) // Its node is well, so nothing else would name it.
 	case step.Action == reconcile.Done:
 		s.release(w)
 		w.reason, w.reasonNode = 0, 0
@@ -181,6 +187,16 @@ func (s *Steward) move(w *ward, g *multiraft.Group) {
 	default:
 		s.take(w, g, step)
 	}
+}
+
+// haltedNode returns a node whose copy has told its leader that it is halted, if any.
+func haltedNode(g *multiraft.Group) ident.Node {
+	for _, m := range g.Config().Members {
+		if g.Health(m.Replica).Halted {
+			return m.Node
+		}
+	}
+	return 0
 }
 
 // take carries out a step, if fresh answers from the members bear it out.

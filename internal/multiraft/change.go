@@ -13,10 +13,11 @@ import (
 
 // Health is what a leader knows of a member.
 type Health struct {
-	Live      bool // its node is alive
+	Live      bool // its node is alive, and it is not halted
 	Fresh     bool // it has answered lately; see Group.Probe
 	CaughtUp  bool
 	Lost      bool          // its node has erased it
+	Halted    bool          // it was stopped after a fault, until its node restarts
 	Silence   time.Duration // since it last answered
 	BytesLeft int64         // of a snapshot on its way there
 }
@@ -28,7 +29,7 @@ func (g *Group) Health(r ident.Replica) Health {
 		return Health{Live: true, Fresh: true, CaughtUp: true}
 	}
 	h := Health{
-		Live: g.host.mesh.Alive(f.Node), CaughtUp: f.caughtUp, Lost: f.lost,
+		Live: g.host.mesh.Alive(f.Node) && !f.halted, CaughtUp: f.caughtUp, Lost: f.lost, Halted: f.halted,
 		Fresh:   f.answered != 0 && g.host.loop.Now()-f.answered <= freshMax,
 		Silence: g.host.loop.Now() - f.answered,
 	}

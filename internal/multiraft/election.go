@@ -92,7 +92,7 @@ func (g *Group) isVoter() bool {
 func (g *Group) majorityAlive() bool {
 	alive := 1
 	for _, f := range g.fellows {
-		if f.Voter && !f.lost && g.host.mesh.Alive(f.Node) {
+		if f.Voter && !f.lost && !f.halted && g.host.mesh.Alive(f.Node) {
 			alive++
 		}
 	}

@@ -53,3 +53,29 @@ func TestAQuarantinedLeaderIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestALeaderKnowsOfAQuarantinedFollowerUntilItRestarts(t *testing.T) {
+	for _, newsLost := range []bool{false, true} {
+		seeds(t, 3, func(c *testCluster) {
+			c.commit(1, 10)
+			c.RunFor(time.Second)
+			l, f := c.leader(), c.nodes[2]
+			health := func() Health { return l.group().Health(3) }
+			c.cut[f.addr] = newsLost
+			f.opts.Log = slog.New(slog.DiscardHandler)
+			f.loop.Post(func() { f.group().quarantine(errors.New("a test")) })
+			c.RunFor(10 * time.Millisecond)
+			clear(c.cut)
+			c.commit(1, 10)
+			c.await("the news", time.Second, func() bool { return health().Halted && !health().Live })
+
+			// Nothing was given up, so the copy is a help again once it runs.
+			c.crash(c.nodes[1])
+			c.await("the loss of the majority", 5*time.Second, func() bool { return !l.group().Leading() })
+			c.crash(f)
+			c.start(f)
+			c.await("a leader", time.Minute, func() bool { return c.findLeader() != nil })
+			c.commit(1, 10)
+		})
+	}
+}

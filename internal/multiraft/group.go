@@ -167,7 +167,7 @@ func (g *Group) quarantine(cause error) {
 	g.halt()
 	g.machine.LeaderChanged()
 	for _, f := range g.fellows {
-		g.disclaim(g.envelope(kindNotLeader, f.Replica)) // Its node lives on, so nothing else would tell them.
+		g.disclaim(g.envelope(kindHalted, f.Replica)) // Its node lives on, so nothing else would tell them.
 	}
 }
 

@@ -64,6 +64,7 @@ type progress struct {
 	caughtUp  bool
 	missing   bool // it has yet to be created
 	lost      bool
+	halted    bool // by its own word, and until it answers again
 	offer     *offer
 }
 
@@ -161,6 +162,7 @@ func (g *Group) acknowledged(f *fellow, m *raftpb.Message) bool {
 		g.changed()
 	}
 	f.answered, f.missing = now, false
+	g.setHalted(f, false)
 	if m.Reject {
 		g.wake()
 		return true
@@ -183,6 +185,16 @@ func (g *Group) setCaughtUp(f *fellow, caughtUp bool) {
 	if f.caughtUp != caughtUp {
 		f.caughtUp = caughtUp
 		g.changed()
+	}
+}
+
+// setHalted counts a quarantined copy as down. It is not lost: its data is
+// sound, and a restart of its node may bring it back when the group needs it.
+func (g *Group) setHalted(f *fellow, halted bool) {
+	if f.halted != halted {
+		f.halted, f.caughtUp = halted, false
+		g.changed()
+		g.touch()
 	}
 }
 

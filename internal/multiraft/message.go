@@ -24,6 +24,7 @@ const (
 	kindPull           // a request for more bodies
 	kindAsk            // "where does your log end?"
 	kindStanding       // the answer
+	kindHalted         // the sender was stopped after a fault
 	kindBodies
 )
 
@@ -188,6 +189,8 @@ func (h *Host) receive(from ident.Node, msg []byte) {
 		g.receive(e, r)
 	case e.kind == kindPoke:
 		g.disclaim(e.reply(kindNotLeader, e.term))
+	case e.kind == kindRaft:
+		g.disclaim(e.reply(kindHalted, e.term))
 	}
 }
 
@@ -196,7 +199,7 @@ func (h *Host) answerAbsent(e envelope) {
 	if !h.trusted {
 		return
 	}
-	if a := h.arrival(e.group); a != nil && a.from.from == e.from && a.from.to == e.to && a.from.term == e.term {
+	if a := h.arrival(e.group); a != nil && e.kind != kindAsk && a.from.from == e.from && a.from.to == e.to && a.from.term == e.term {
 		return // It would take the answer to mean that its offer was lost.
 	}
 	answer := e.reply(kindMissing, e.term)
@@ -238,6 +241,10 @@ func (g *Group) receive(e envelope, r *wire.Reader) {
 		g.receivePoke(e, f, r)
 	case kindNotLeader:
 		g.notLeader(e, readEntryID(r))
+	case kindHalted:
+		if g.notLeader(e, readEntryID(r)); f != nil && g.isRaftLeader() {
+			g.setHalted(f, true)
+		}
 	case kindMissing, kindGone:
 		g.notLeader(e, entryID{})
 		if f != nil && g.isRaftLeader() {

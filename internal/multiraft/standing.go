@@ -99,6 +99,10 @@ func (g *Group) hearWitness(e envelope, r *wire.Reader) {
 		if r.Err() != nil {
 			return
 		}
+		// After a recovery its term is of another era, which this branch must not enter.
+		if g.host.EraseIfRemoved(g.id, c); g.halted {
+			return
+		}
 		if c.Version > g.config.Version {
 			g.addWitnesses(c)
 		}

@@ -153,7 +153,7 @@ func TestLiveCopies(t *testing.T) {
 
 func TestEveryReasonIsExplained(t *testing.T) {
 	var seen []string
-	for r := CatchingUp; r <= Clearing; r++ {
+	for r := CatchingUp; r <= Halted; r++ {
 		if r.String() == "" || r.Remedy() == "" || slices.Contains(seen, r.String()) {
 			t.Errorf("reason %d: %q, %q", r, r, r.Remedy())
 		}

@@ -68,6 +68,7 @@ const (
 	Queued
 	Paused
 	Clearing
+	Halted
 )
 
 type explanation struct {
@@ -93,6 +94,8 @@ var explanations = [...]explanation{
 	Paused: {"moves are paused", "Run `drover moves resume`.", true},
 	Clearing: {"a restarted copy is waiting for a silent one to vouch for its disk",
 		"Bring back the silent node, or wait: the copy goes ahead without it after a set time.", true},
+	Halted: {"a copy was stopped after a fault",
+		"Restart its node, whose log gives the cause. If it stops again, drain that node.", true},
 }
 
 func (r Reason) explain() explanation {

@@ -1,0 +1,42 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/member"
+)
+
+// The copies that a recovery gave up restart, and hear one answer from the
+// survivor. They must not take its term for their own branch, with which they
+// could pass for the newer one and overwrite the survivor.
+func TestCopiesThatWereGivenUpDoNotEnterTheNewEra(t *testing.T) {
+	seeds(t, 3, func(c *testCluster) {
+		survivor, old := c.nodes[2], c.nodes[:2]
+		c.commit(1, 10)
+		c.RunFor(3 * time.Second)
+		for _, n := range old {
+			c.crash(n)
+		}
+		c.RunFor(3 * time.Second)
+		survivor.group().Revive(member.NextEra(1, time.Time{}), nil, c.must)
+		c.commit(5, 10)
+
+		for _, n := range old {
+			c.start(n)
+			c.await("the survivor's answer", 5*time.Second, func() bool {
+				g := n.group()
+				return g == nil || g.standing.best == survivor.group().lastEntry()
+			})
+			c.cut[n.addr] = true
+			c.RunFor(time.Second)
+		}
+		c.cut = map[string]bool{survivor.addr: true}
+		c.RunFor(2 * time.Minute)
+		for _, n := range old {
+			if g := n.group(); g != nil && member.Era(g.Term()) != 0 {
+				c.Fatalf("%s has term %d in the old branch", n.addr, g.Term())
+			}
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/member"
 	"github.com/drover-mq/drover/internal/meta"
 	"github.com/drover-mq/drover/internal/multiraft"
 	"github.com/drover-mq/drover/internal/queue"
@@ -232,4 +233,44 @@ func TestMetadataThatWentBackInTimeHarmsNoQueue(t *testing.T) {
 		r.do(via, meta.DeleteQueue{Group: forgotten.Group})
 		r.await("a deletion", func() bool { with, _ := r.holders(forgotten.Group); return len(with) == 0 })
 	})
+}
+
+// The order reaches the survivor only after the majority is back.
+func TestARecoveryThatIsOvertakenByEventsChangesNothing(t *testing.T) {
+	for _, paused := range []bool{false, true} {
+		eachSeed(t, 7, func(r *rig) {
+			q := r.declare(r.nodes[0], "q")
+			r.RunFor(time.Second)
+			copies, others := r.holders(q.Group)
+			survivor, lost, via := copies[0], copies[1:], others[0]
+			c := r.client(via, q)
+			c.publish("a")
+			r.RunFor(2 * time.Second)
+			r.crash(lost...)
+			r.RunFor(8 * time.Second)
+			p := r.assess(via, q.Group, copies)
+
+			var err error
+			order := func() { via.Steward.Recover(p, "test", func(e error) { err = e }) }
+			if paused {
+				survivor.loop.Pause()
+				via.loop.Post(order)
+			}
+			if r.start(lost...); paused {
+				r.RunFor(40 * time.Second) // They wait for their witness.
+			}
+			c.publish("b")
+			if paused {
+				survivor.loop.Resume()
+			} else {
+				via.loop.Post(order)
+			}
+			r.RunFor(5 * time.Second)
+			if g := survivor.Groups.Group(q.Group); err == nil || member.Era(g.Term()) != 0 {
+				r.Fatalf("the order ended with %v, and term %d", err, g.Term())
+			}
+			c.consume()
+			c.expect("a", "b")
+		})
+	}
 }

@@ -32,7 +32,8 @@ type Testimony struct {
 	LastTerm      uint64
 	Messages      int
 	AppliedMillis int64
-	Failure       string // of an order
+	At            time.Duration // by the node's own clock
+	Failure       string        // of an order
 }
 
 // Event is a step that a node took while it led the group.
@@ -119,12 +120,12 @@ func (s *Steward) receive(from ident.Node, msg []byte) {
 func (s *Steward) testify(id ident.Group) *Testimony {
 	g := s.host.Group(id)
 	if g == nil {
-		return &Testimony{}
+		return &Testimony{At: s.loop.Now()}
 	}
 	w := s.ward(id)
 	t := &Testimony{
 		Replica: g.Replica(), Leading: g.Leading(), Config: g.Config(),
-		Term: g.Term(), LastIndex: g.LastIndex(), History: w.history,
+		Term: g.Term(), LastIndex: g.LastIndex(), History: w.history, At: s.loop.Now(),
 		Leader: g.Leader(), Halted: g.Halted(), LastTerm: g.LastTerm(), AppliedMillis: s.queues.AppliedMillis(id),
 	}
 	stats, _ := s.queues.Stats(id)

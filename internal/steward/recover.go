@@ -32,9 +32,9 @@ type Prospect struct {
 
 // order tells a node to start a new era of a group.
 type order struct {
-	// Replica and Version are what the node testified, and must still hold.
-	Replica  ident.Replica
-	Version  uint64
+	// Basis is what the node testified. It must be recent, and still hold: the
+	// majority may have returned since, and confirmed more.
+	Basis    Testimony
 	EraStart uint64
 	Label    multiraft.Label // for a group that has no copy left
 	By       string
@@ -56,6 +56,9 @@ func (s *Steward) assess(id ident.Group, asked []ident.Node, answers []Testimony
 		// only when the leader cannot speak for itself.
 		if t.Leading || t.Leader != 0 && !slices.ContainsFunc(answers, func(o Testimony) bool { return o.Node == t.Leader }) {
 			p.Refusal = "it has a leader, on node " + s.cluster.NodeName(t.Leader)
+		}
+		if t.Halted { // Its log may be the best, and a restart may give the group its majority.
+			p.Refusal = cmp.Or(p.Refusal, "the copy on node "+s.cluster.NodeName(t.Node)+" was stopped after a fault: restart that node, or stop it")
 		}
 		if t.Config.Version > config.Version {
 			config = t.Config
@@ -91,7 +94,7 @@ func compareLogs(a, b Testimony) int {
 
 // Recover makes a prospect's survivor the whole group. The reconciler regrows it.
 func (s *Steward) Recover(p Prospect, by string, done func(error)) {
-	s.order(p, p.Survivor.Node, order{Replica: p.Survivor.Replica, Version: p.Survivor.Config.Version, By: by}, done)
+	s.order(p, order{Basis: p.Survivor, By: by}, done)
 }
 
 // Recreate starts a queue that has no survivor again, empty. It keeps its group,
@@ -102,14 +105,22 @@ func (s *Steward) Recreate(p Prospect, label multiraft.Label, by string, done fu
 		done(errors.New("no node can take a copy: add one first"))
 		return
 	}
-	s.order(p, open[p.Group%ident.Group(len(open))].ID, order{Label: label, By: by}, done)
+	to := open[p.Group%ident.Group(len(open))]
+	s.Inquire(p.Group, []ident.Node{to.ID}, func(answers []Testimony) {
+		if len(answers) == 0 {
+			done(fmt.Errorf("node %s did not answer: run the command again", to.Name))
+			return
+		}
+		s.order(p, order{Basis: Testimony{Node: to.ID, At: answers[0].At}, Label: label, By: by}, done)
+	})
 }
 
-func (s *Steward) order(p Prospect, to ident.Node, o order, done func(error)) {
+func (s *Steward) order(p Prospect, o order, done func(error)) {
 	if p.Refusal != "" {
 		done(errors.New(p.Refusal))
 		return
 	}
+	to := o.Basis.Node
 	o.EraStart = member.NextEra(p.latest, s.loop.Wall())
 	s.inquire(question{Group: p.Group, Order: &o}, []ident.Node{to}, reviveWait, func(answers []Testimony) {
 		switch name := s.cluster.NodeName(to); {
@@ -136,10 +147,13 @@ func (s *Steward) obey(id ident.Group, o *order, answer func(*Testimony)) {
 		}
 		answer(&Testimony{})
 	}
-	switch g := s.host.Group(id); {
-	case o.Replica == 0 && id != ident.MetaGroup:
+	switch g, then, now := s.host.Group(id), o.Basis, s.testify(id); {
+	case now.At < then.At || now.At-then.At > reviveWait:
+		done(errors.New("the order came too late: run the command again"))
+	case then.Replica == 0 && id != ident.MetaGroup:
 		s.host.Refound(id, o.Label, o.EraStart, done)
-	case g == nil || g.Replica() != o.Replica || g.Config().Version != o.Version || g.Term() >= o.EraStart:
+	case g == nil || now.Replica != then.Replica || now.Config.Version != then.Config.Version ||
+		now.Term != then.Term || now.LastIndex != then.LastIndex || now.Leader != 0 && now.Leader != then.Leader:
 		done(errors.New("the copy changed meanwhile: run the command again"))
 	case id == ident.MetaGroup:
 		rewind, _ := meta.EncodeCommand(meta.Rewind{EraStart: o.EraStart, Survivor: s.mesh.Self(), By: o.By}) // It holds no table.

@@ -87,7 +87,11 @@ func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) 
 		return nil, errors.Join(err, log.Close())
 	}
 	c := &Core{Log: log, loop: l, fs: fs, config: cfg}
-	c.setAside = wal.ListAside(fs)
+	for _, name := range wal.ListAside(fs) {
+		c.setAside = append(c.setAside, aside{name, wal.AsideOwner(fs, name)})
+	}
+	// Now, since the disk may prove to be an old one before tidy first runs.
+	c.labelled = id.Cluster != 0 && wal.SetOwner(fs, id.Cluster.String()) == nil
 	// A peer that saw this run must never find the disk unaware of it.
 	log.Sync(func() {
 		if err := c.start(net, id); err != nil {
@@ -107,7 +111,7 @@ func distrustIfCorrupt(err error) error {
 }
 
 // SetAside moves the node's files out of the way, under a name that is new.
-// They are deleted once the cluster is whole without them.
+// They are deleted once the cluster that they came from is whole without them.
 func SetAside(fs disk.FS, l loop.Loop) error {
 	return wal.SetAside(fs, fmt.Sprintf("%s-%08x", l.Wall().UTC().Format("20060102-150405"), l.Rand().Uint32()))
 }
@@ -209,7 +213,7 @@ func (c *Core) Init(admin meta.User, done func(founded bool, err error)) {
 		return
 	}
 	if len(c.setAside) > 0 {
-		// A new cluster is whole at once, so they would be deleted, and may be the only copy.
+		// They may be the only copy of a cluster that the operator takes for lost.
 		done(false, errors.New("this node has set aside the files of an earlier cluster: "+
 			"start that cluster's other nodes, or stop this one and move the set-aside-* directories out of its data directory"))
 		return

@@ -43,3 +43,29 @@ func TestInitDoesNotDestroyFilesThatWereSetAside(t *testing.T) {
 		t.Error("the only copy of the first cluster was deleted")
 	}
 }
+
+func TestFilesThatWereSetAsideGoOnlyWhenTheirOwnClusterIsWhole(t *testing.T) {
+	r, other := newRig(t, 1, 4), newRig(t, 2, 4)
+	n, stranger, unknown := r.nodes[1], r.nodes[2], r.nodes[3]
+	other.crash(other.nodes[2])
+	unjoined := memdisk.New()
+	_, err := wal.Open(unjoined, r.NewLoop(), wal.Options{})
+	r.must(err)
+	for _, c := range []struct {
+		node *machine
+		disk *memdisk.Disk
+		kept int
+	}{{n, n.disk, 0}, {stranger, other.nodes[2].disk, 1}, {unknown, unjoined, 1}} {
+		r.crash(c.node)
+		c.node.disk = c.disk
+		r.must(SetAside(c.disk, r.NewLoop()))
+		r.start(c.node)
+		r.await("the join", c.node.Joined)
+		r.converge(r.nodes[0])
+		r.RunFor(3 * asidePeriod)
+		if got := len(wal.ListAside(c.disk)); got != c.kept {
+			t.Errorf("%s has %d sets of old files, want %d", c.node.name, got, c.kept)
+		}
+	}
+	r.drain(r.nodes[0], stranger) // What is not this cluster's does not hold that up.
+}

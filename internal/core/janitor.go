@@ -1,6 +1,8 @@
 package core
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/ident"
@@ -26,10 +28,15 @@ type janitor struct {
 	// The files are clean for as long as no copy has written since.
 	scrubbedAt uint64
 	scrubbing  bool
-	setAside   []string
+	setAside   []aside
 	askedAt    time.Duration
 	dropping   bool
+	// labelled says that the log's directory names its cluster, or is about to.
+	labelled bool
 }
+
+// aside is a log that was set aside, and its cluster if that is known.
+type aside struct{ name, cluster string }
 
 // inventory is what the feed reports about the node.
 type inventory struct {
@@ -69,6 +76,8 @@ func (c *Core) tidy() {
 		return
 	}
 	c.joined.Store(true)
+	c.label()
+	c.setAside = slices.DeleteFunc(c.setAside, c.keptForGood)
 	self, _ := c.Self()
 	if self.Departing() {
 		// Nobody will resume a transfer to this node, and its drain would wait for that.
@@ -86,13 +95,34 @@ func (c *Core) tidy() {
 	}
 }
 
+func (c *Core) label() {
+	if c.labelled {
+		return
+	}
+	c.labelled = true
+	var err error
+	cluster := c.Mesh.Cluster().String()
+	c.loop.Go(func() { err = wal.SetOwner(c.fs, cluster) }, func() { c.labelled = err == nil })
+}
+
+// keptForGood reports, and logs, that files are not known to be this cluster's.
+// That it is whole then says nothing of whether they are still needed.
+func (c *Core) keptForGood(a aside) bool {
+	if a.cluster == c.Mesh.Cluster().String() {
+		return false
+	}
+	c.config.Log.Warn("keeping files that were set aside, since they are not known to be this cluster's; delete them by hand if they are not needed",
+		"name", a.name, "cluster", cmp.Or(a.cluster, "unknown"))
+	return true
+}
+
 // dropSetAside deletes the files of earlier disks once no queue is short of a copy.
 func (c *Core) dropSetAside(status *meta.Status, err error) {
 	if err != nil || c.dropping || len(c.setAside) == 0 || !status.Whole {
 		return
 	}
 	c.dropping = true
-	name := c.setAside[0]
+	name := c.setAside[0].name
 	c.loop.Go(func() { err = wal.DropAside(c.fs, name) }, func() {
 		if c.dropping = false; err != nil {
 			c.config.Log.Warn("cannot delete files that were set aside", "name", name, "cause", err)

@@ -12,6 +12,7 @@ import (
 const (
 	newDirectory = directory + ".new"
 	asidePrefix  = "set-aside-"
+	ownerPrefix  = "owner-"
 )
 
 // createIfAbsent builds a new log under another name and then renames it. So
@@ -54,6 +55,30 @@ func ListAside(d disk.FS) []string {
 		}
 	}
 	return names
+}
+
+// SetOwner says whose the log is. That is kept in the name of an empty file, so
+// that it can be read however damaged the log is. It blocks.
+func SetOwner(d disk.FS, owner string) error {
+	f, err := d.Create(path.Join(directory, ownerPrefix+owner))
+	if err == nil {
+		err = f.Close()
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return d.SyncDir(directory)
+}
+
+// AsideOwner says whose a log that was set aside is, if that is known. It blocks.
+func AsideOwner(d disk.FS, name string) string {
+	all, _ := d.List(asidePrefix + name)
+	for _, entry := range all {
+		if owner, ok := strings.CutPrefix(entry, ownerPrefix); ok {
+			return owner
+		}
+	}
+	return ""
 }
 
 // DropAside deletes a log that was set aside, if there is one. It blocks.

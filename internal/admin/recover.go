@@ -124,7 +124,7 @@ func (s *server) recoverEach(ctx context.Context, queues []meta.QueueStatus, res
 }
 
 func recoveryNote(results []Recovery, chosen []int, by string) meta.Note {
-	const namedMax = 20
+	const namedMax = 3 // Each survivor logs its own.
 	var names, missing []string
 	for _, i := range chosen {
 		q := results[i]

@@ -45,7 +45,7 @@ function whenVisible(f) {
 function draw(status) {
   const now = Date.now();
   const left = status.moves.pending + status.moves.running;
-  history = [...history.filter((s) => now - s.at < HISTORY_MS), { at: now, left, p99: status.confirm_p99_ms }];
+  history = [...history.filter((s) => now - s.at < HISTORY_MS), { at: now, left, moved: left ? Math.max(0, status.moves.total - left) : 0, p99: status.confirm_p99_ms }];
   document.body.classList.remove("stale");
   drawHeader(status);
   drawFigures(status, left);
@@ -83,16 +83,18 @@ function drawFigures(status, left) {
   const figure = (label, value, note, tone = "") => h(`div.card.figure.${tone}`, h("span", label), h("strong", value), h("span", note));
   const live = nodes.filter((n) => n.live).length;
   const last = history.at(-1);
-  const first = history.find((s) => last.at - s.at <= RATE_MS);
-  const rate = first === last ? 0 : Math.max(0, (first.left - left) / ((last.at - first.at) / 1000));
-  const moved = Math.max(0, moves.total - left);
+  // What is left grows while a plan is being committed, so count what has moved, and only in this operation.
+  const recent = history.filter((s) => last.at - s.at <= RATE_MS);
+  const first = recent.findLast((s) => !s.left) ?? recent[0];
+  const { moved } = last;
+  const rate = first === last ? 0 : Math.max(0, (moved - first.moved) / ((last.at - first.at) / 1000));
   const ending = status.blocked_total ? "some are blocked" : rate ? `about ${duration(left / rate)} to go` : "no progress just now";
   show($("figures"),
     figure("Nodes live", `${number(live)} / ${number(nodes.length)}`, `in ${count(new Set(nodes.map((n) => n.rack)).size, "rack")}`),
     figure("Queues", number(status.queues), `${count(sum(nodes, (n) => n.copies), "copy", "copies")}, ${size(sum(nodes, (n) => n.bytes))}`),
     figure("Messages held", number(totals.messages_ready + totals.messages_unacknowledged), count(totals.consumers, "consumer")),
-    left ? figure("Moved", `${Math.floor((100 * moved) / (moved + left))}%`, `${count(left, "queue")} and ${size(moves.bytes_left)} left`, "busy")
-         : figure("Moved", "–", status.waiting?.[0] ?? "nothing to move"),
+    left ? figure("Queues moved", `${Math.floor((100 * moved) / (moved + left))}%`, `${number(left)} left, ${size(moves.bytes_left)}`, "busy")
+         : figure("Queues moved", "–", status.waiting?.[0] ?? "nothing to move"),
     figure("Queues moved a second", left ? number(rate) : "–", left ? ending : "at rest"),
     figure("Confirm p99", status.confirm_p99_ms ? `${status.confirm_p99_ms.toFixed(1)} ms` : "–", count(sum(nodes, (n) => n.clients), "client")));
 }

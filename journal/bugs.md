@@ -45,5 +45,10 @@
 | A consumed or purged backlog stays on a quiet node's disk (by reading). | Checkpoints were driven by log growth, and acks write next to none. | A fall in live bytes also calls for one. | `TestAConsumedBacklogLeavesTheDiskOfAQuietNode` |
 | A queue declared just before a drain may never get a majority (by reading). | A founder that was already leaving did not found its copy. | It does. | the simulator |
 | A drain waits out the grace period of a *staying* node that died during it (`drain-rack-leader-killed`: 65 s, not 5). | 14 moves had removed their departing copy but could not settle with a copy down, and the planner no longer saw them as part of a drain. | It replaces the down copy of any move that a departing node waits for. | `TestADownCopyIsReplacedWhileADrainAwaitsItsQueue` |
+
+## Found by following the runbooks ([recovery.md](recovery.md))
+
+| symptom | cause | fix | shown by |
+|---|---|---|---|
 | `drover recover --metadata` is refused for ever when the leader and one follower of five survive (following the runbook). | The follower still trusted a leader that had no majority, and that counted as having one. | Hearsay counts only if the leader does not answer. | `TestALeaderAndOneFollowerAreStillAMinorityOfFive` |
 | The console says "no progress" through a drain's first five seconds (watching a real one). | Its rate came from what was left, which grows as the plan is committed. | It counts what has moved. | by eye |

@@ -83,7 +83,7 @@ func (h *Host) receiveOffer(e envelope, r *wire.Reader) {
 	}
 	h.EraseIfRemoved(e.group, im.config)
 	g, a := h.groups[e.group], h.arrival(e.group)
-	if g != nil && (g.replica != e.to || !g.cleared || g.halted || e.term < g.hard.Term) ||
+	if g != nil && (g.replica != e.to || !g.cleared || g.halted || e.term < g.hard.Term || g.config.Removed(e.from)) ||
 		a != nil && (e.to < a.from.to || e.term < a.from.term) {
 		return
 	}

@@ -170,7 +170,9 @@ func (s *Steward) move(w *ward, g *multiraft.Group) {
 	view := s.view(w, g, true)
 	step := reconcile.Next(view)
 	starts := step.Change.Op == member.AddLearner || step.Action == reconcile.Transfer && reconcile.Settled(view)
-	switch {
+	switch halted := haltedNode(g); {
+	case halted != 0 && (step.Action == reconcile.Done || step.Action == reconcile.Wait && step.Node == halted):
+		s.hold(w, reconcile.Halted, halted) // Its node is well, so nothing else would name it.
 	case step.Action == reconcile.Done:
 		s.release(w)
 		w.reason, w.reasonNode = 0, 0
@@ -185,6 +187,16 @@ func (s *Steward) move(w *ward, g *multiraft.Group) {
 	default:
 		s.take(w, g, step)
 	}
+}
+
+// haltedNode returns a node whose copy has told its leader that it is halted, if any.
+func haltedNode(g *multiraft.Group) ident.Node {
+	for _, m := range g.Config().Members {
+		if g.Health(m.Replica).Halted {
+			return m.Node
+		}
+	}
+	return 0
 }
 
 // take carries out a step, if fresh answers from the members bear it out.

@@ -150,9 +150,12 @@ func (r *reign) audit() {
 		return
 	}
 	r.audited = now
-	if r.unconfirmed > r.degraded { // A copy that is down explains itself.
+	// Asking costs a report for every queue, so not while a copy that is down
+	// explains the silence, nor while moves are still ending.
+	if r.unconfirmed > r.degraded && r.unconfirmed == r.unconfirmedBefore {
 		r.refresh()
 	}
+	r.unconfirmedBefore = r.unconfirmed
 	var forfeit []ident.Group
 	for g, t := range r.suspects {
 		// It was moving when its node died, and nobody is left to say how far it got.

@@ -24,6 +24,7 @@ const (
 type answerer struct {
 	open               map[requestKey]struct{}
 	refreshed, audited time.Duration
+	unconfirmedBefore  int // at the last audit
 	jobs               int
 	awaitingJob        []func()
 }

@@ -16,7 +16,7 @@ const (
 	// if that is more. Go's rule, to double, collects a small heap several times
 	// a second, and lets a backlog's index cost twice its size.
 	headroomBytes   = 40 << 20
-	headroomPercent = 50
+	headroomPercent = 40
 	// goHeapMinBytes is the runtime's least heap at 100%. It scales with the percentage.
 	goHeapMinBytes = 4 << 20
 )

@@ -78,7 +78,10 @@ type Options struct {
 }
 
 // frameBytesMax is where a turn's messages are cut into another frame.
-const frameBytesMax = 1 << 20
+const frameBytesMax = 256 << 10
+
+// spareBytesMax is the largest buffer that is kept for another frame.
+const spareBytesMax = 2 << 20
 
 // Mesh is a node's links to its peers. It is used only on the loop.
 type Mesh struct {
@@ -288,7 +291,7 @@ func (m *Mesh) transmit(addr string, lane transport.Lane, h header, buf []byte) 
 	if addr != "" && !m.silenced {
 		m.net.Send(addr, lane, frame)
 	}
-	if cap(buf) <= 2*frameBytesMax && len(m.spare) < 64 {
+	if cap(buf) <= spareBytesMax && len(m.spare) < 64 {
 		m.spare = append(m.spare, buf)
 	}
 }

@@ -14,6 +14,8 @@ const (
 	batchBytes = 64 << 10
 	// trustedBytes is the most that is allocated on a header's word alone.
 	trustedBytes = batchBytes
+	// pooledBytes is the largest buffer that is worth keeping for the next batch.
+	pooledBytes = 2 << 20
 )
 
 var errMalformed = errors.New("malformed batch of frames")
@@ -40,7 +42,7 @@ func (b *batch) add(frame []byte) {
 }
 
 func (b *batch) release() {
-	if cap(b.bytes) <= 2*batchBytes {
+	if cap(b.bytes) <= pooledBytes {
 		batches.Put(b)
 	}
 }
@@ -73,7 +75,7 @@ func (fr *frameReader) next() (frames [][]byte, size int, err error) {
 func readGrowing(r io.Reader, size int) ([]byte, error) {
 	var body []byte
 	for len(body) < size {
-		grown := make([]byte, min(size, max(trustedBytes, 4*len(body))))
+		grown := make([]byte, min(size, max(trustedBytes, 16*len(body))))
 		if _, err := io.ReadFull(r, grown[copy(grown, body):]); err == io.EOF {
 			return nil, io.ErrUnexpectedEOF
 		} else if err != nil {

@@ -21,6 +21,7 @@ type cache struct {
 	tail       *chunk   // the last of them, if it still takes records
 	bytes      int
 	chunkBytes int  // grows while the node is busy
+	batchBytes int  // of the last batch
 	untidy     bool // some chunk may hold no retained entry
 }
 
@@ -69,7 +70,7 @@ func (l *Log) growTail(n int) {
 		c.tail.data, moved = c.tail.data[:start], c.tail.data[start:]
 	}
 	c.chunkBytes = min(max(2*c.chunkBytes, chunkBytesMin), chunkBytesMax, l.options.CacheBytes/4)
-	room := max(n, min(max(c.chunkBytes, len(moved)+n), l.options.SegmentBytes-head.usedBytes))
+	room := max(n, min(max(c.chunkBytes, len(moved)+n, min(4*c.batchBytes, l.options.CacheBytes/4)), l.options.SegmentBytes-head.usedBytes))
 	c.tail = &chunk{
 		segment: head.number,
 		offset:  head.usedBytes - len(moved),
@@ -123,7 +124,7 @@ func (l *Log) ageCache() {
 	for _, k := range c.chunks {
 		k.age++
 	}
-	c.chunkBytes /= 4
+	c.chunkBytes, c.batchBytes = c.chunkBytes/4, 0
 	c.untidy = true
 	l.trimCache()
 }

@@ -135,7 +135,9 @@ func (l *Log) reserveInHead(n int) {
 		l.growTail(n)
 		return
 	}
-	l.growTail(batchHeaderBytes + n)
+	// Begin where a batch like the last would fit, since moving it later is a copy.
+	likely := min(l.cache.batchBytes, l.options.CacheBytes/8, l.options.SegmentBytes-l.head().usedBytes)
+	l.growTail(max(batchHeaderBytes+n, likely))
 	l.opened++
 	l.open = batch{number: l.opened, segment: l.head(), offset: l.head().usedBytes, position: l.closedPosition}
 	tail := l.cache.tail.data
@@ -173,7 +175,7 @@ func (l *Log) advance(b []byte) {
 func (l *Log) closeBatch() {
 	b, tail := l.open, l.cache.tail
 	b.data = tail.data[b.offset-tail.offset:]
-	tail.entries += b.entries
+	tail.entries, l.cache.batchBytes = tail.entries+b.entries, len(b.data)
 	tail.lastBatch, tail.age = b.number, 0
 	l.closed = append(l.closed, b)
 	l.open, l.closedPosition = batch{}, b.position

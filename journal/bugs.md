@@ -28,6 +28,7 @@
 | A drain ends up to a minute after its last move (chaos seeds 5, 6, 11, 22). | The node kept part of a snapshot for a learner that had been removed, in case the transfer resumed. | It goes with its learner, and a departing node keeps none for more than a second. | `TestASlowTransferIsOfferedOnceAndDroppedWithItsLearner` |
 | A queue stays down for 30 s after the copy that it needed is back (every `amnesia`). | That copy waited for a witness whose disk had been replaced. | It does not wait for a disk that the metadata says is replaced. | `TestARestartedCopyDoesNotWaitForAReplacedDisk` |
 | Refilling a node that came back empty takes 5 s, however little there is to copy. | It seems that first offers came before the node's welcome and were dropped. The leader ignored "not here" until they expired. | "Not here" after an offer repeats it. | `TestAnOfferThatWasDroppedIsSoonRepeated` |
+| A cluster that restarts with every node present serves nothing for 30 s (chaos seed 4). | A copy took its witnesses from its checkpoint, before replaying the log. It waited for voters that had left, and never asked those that had joined. | It follows the configuration as it is replayed. | `TestARestartedCopyAsksThePresentVotersOnly` |
 
 ## Found by the simulator ([simulator.md](simulator.md))
 

@@ -94,7 +94,7 @@ func (g *Group) Unvouched() ident.Node {
 		return 0
 	}
 	for _, w := range g.standing.voters {
-		if !w.answered && !slices.Contains(g.host.replaced, w.Node) {
+		if !w.answered && !g.config.Removed(w.Replica) && !slices.Contains(g.host.replaced, w.Node) {
 			return w.Node
 		}
 	}
@@ -106,8 +106,9 @@ func (g *Group) tryClear() bool {
 	if !g.cleared && !h.waitOver {
 		if g.standing == nil {
 			g.standing = &standing{}
-			g.addWitnesses(g.config)
 		}
+		// Each time, since the first is before the log after the checkpoint has been replayed.
+		g.addWitnesses(g.config)
 		g.askWitnesses()
 	}
 	// The metadata group's own voters are its witnesses.

@@ -55,3 +55,24 @@ func TestARestartedCopyDoesNotWaitForAReplacedDisk(t *testing.T) {
 		c.commit(1, 10)
 	})
 }
+
+// The checkpoint still names the voter that left. Only the log after it says otherwise.
+func TestARestartedCopyAsksThePresentVotersOnly(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		n, left, joined := c.nodes[1], c.nodes[2], c.nodes[3]
+		c.change(member.Change{Op: member.Promote, Replica: c.addLearner(joined)})
+		c.change(member.Change{Op: member.Demote, Replica: 3})
+		c.change(member.Change{Op: member.Remove, Replica: 3})
+		c.commit(1, 10)
+		c.RunFor(3 * time.Second)
+		c.crash(left)
+		c.crash(n)
+		c.cut[joined.addr] = true
+		c.start(n)
+		if c.RunFor(3 * time.Second); n.group().Unvouched() != joined.id() {
+			c.Fatal("it does not wait for the new voter")
+		}
+		clear(c.cut)
+		c.await("clearance", 3*time.Second, n.group().Cleared)
+	})
+}

@@ -53,3 +53,4 @@
 |---|---|---|---|
 | `drover recover --metadata` is refused for ever when the leader and one follower of five survive (following the runbook). | The follower still trusted a leader that had no majority, and that counted as having one. | Hearsay counts only if the leader does not answer. | `TestALeaderAndOneFollowerAreStillAMinorityOfFive` |
 | The console says "no progress" through a drain's first five seconds (watching a real one). | Its rate came from what was left, which grows as the plan is committed. | It counts what has moved. | by eye |
+| *In the lab, not the broker:* `drain-rack-dead` once called two blocked queues unreported. | It looked in the longest list that status had ever given, which can be an early one. | It asks for the status afresh, and all must be in that one answer. | the scenario |

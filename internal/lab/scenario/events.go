@@ -353,7 +353,8 @@ func (r *run) awaitMajority(ctx context.Context, _ step) error {
 			return err
 		}
 		named := map[string]bool{}
-		for _, b := range r.watcher.goal().blocked {
+		status, _ := r.watcher.observer().API().Status(ctx) // An error names no queue.
+		for _, b := range status.Blocked {
 			named[b.Queue] = true
 		}
 		unreported = slices.DeleteFunc(slices.Clone(g.stuck), func(name string) bool { return named[name] })

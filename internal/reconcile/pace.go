@@ -63,7 +63,7 @@ func (p *Pace) Adjust(busy bool) {
 	case mean > p.tolerated():
 		p.rate = max(p.rate*0.6, rateMin)
 	case mean <= p.baseline+p.baseline/5+slack/2:
-		p.rate = min(p.rate*1.2, rateMax)
+		p.rate = min(p.rate*1.12, rateMax)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/drover-mq/drover/internal/ident"
 	"github.com/drover-mq/drover/internal/loop"
 	"github.com/drover-mq/drover/internal/member"
+	"github.com/drover-mq/drover/internal/meta"
 	"github.com/drover-mq/drover/internal/multiraft"
 	"github.com/drover-mq/drover/internal/reconcile"
 )
@@ -29,8 +30,9 @@ const (
 	rateFloorMax  = 200
 	bytesFloorMax = 64 << 20
 	// admitGapMin has fast-paced moves start in bunches, which share frames and syncs.
-	admitGapMin = 10 * time.Millisecond
-	historyMax  = 8
+	admitGapMin    = 10 * time.Millisecond
+	spareFromNodes = 16
+	historyMax     = 8
 )
 
 // admission decides which moves run. Only the start of a move waits for it: one
@@ -117,6 +119,9 @@ func (s *Steward) view(w *ward, g *multiraft.Group, assumeFresh bool) reconcile.
 		v.Desired = slices.Clone(v.Desired)
 		v.Desired[0], v.Desired[i] = v.Desired[i], v.Desired[0]
 	}
+	if spared := sparedNode(s.cluster); spared != 0 && w.id != ident.MetaGroup {
+		v.MayLead = func(n ident.Node) bool { return n != spared && s.mayLead(n) }
+	}
 	v.Health = make([]reconcile.Health, len(v.Config.Members))
 	for i, m := range v.Config.Members {
 		h := g.Health(m.Replica)
@@ -145,6 +150,16 @@ func (s *Steward) freshView(w *ward, g *multiraft.Group, step reconcile.Step) re
 		}
 	}
 	return v
+}
+
+// sparedNode returns the metadata leader, if the cluster can afford to have it lead
+// no queue. Its loop is busiest just when a drain must not be felt, and a slow
+// follower delays no confirm.
+func sparedNode(c *meta.Cluster) ident.Node {
+	if c == nil || len(c.Nodes) < spareFromNodes {
+		return 0
+	}
+	return c.Leader
 }
 
 func (s *Steward) mayLead(n ident.Node) bool {

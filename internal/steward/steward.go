@@ -268,7 +268,7 @@ func (s *Steward) Review() {
 func (s *Steward) clusterChanged(c *meta.Cluster) {
 	before := s.cluster
 	s.cluster = c
-	if before == nil || before.Moves != c.Moves || !slices.Equal(resting(before), resting(c)) {
+	if before == nil || before.Moves != c.Moves || sparedNode(before) != sparedNode(c) || !slices.Equal(resting(before), resting(c)) {
 		s.Review()
 	}
 }

@@ -48,3 +48,30 @@ func TestACrowdCostsAFixedAmountAndItsDeadAreStillFound(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdThatSeemsDeadCostsNoMore(t *testing.T) {
+	w, a, _ := pair()
+	var last *node
+	for i := range 500 {
+		last = w.start(fmt.Sprint("c", i), memnet.NewStore(), 1)
+		a.Learn(last.Self(), last.Addr())
+		a.WatchLoosely(last.Self())
+	}
+	w.RunFor(5 * time.Second)
+	sent := 0
+	w.net.Lose = func(from, _ string) bool {
+		if from == "a" {
+			sent++
+		}
+		return true
+	}
+	w.RunFor(10 * time.Second)
+	sent = 0
+	if w.RunFor(30 * time.Second); sent > 30*120 || a.Alive(last.Self()) {
+		t.Errorf("%d frames a second; alive: %v", sent/30, a.Alive(last.Self()))
+	}
+	w.net.Lose = nil
+	if w.RunFor(6 * time.Second); !a.Alive(last.Self()) {
+		t.Error("it did not come back")
+	}
+}

@@ -46,7 +46,7 @@ func (m *Mesh) header(k *link) header {
 		boot: m.Boot(), position: m.store.Position(), stamp: m.loop.Now(),
 		echoBoot: k.boot, echo: k.theirStamp, mark: k.mark,
 	}
-	if k.watchers > 0 && !m.inCrowd(k) || k.down {
+	if (k.watchers > 0 || k.down) && !m.inCrowd(k) {
 		h.flags |= flagWatching
 	}
 	if k.asking {

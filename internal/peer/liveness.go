@@ -102,10 +102,20 @@ func (m *Mesh) Doubt(n ident.Node) {
 	}
 }
 
-func (k *link) onlyLoose() bool { return k.loose > 0 && k.loose == k.watchers && !k.down }
+func (k *link) onlyLoose() bool { return k.loose == k.watchers && (k.loose > 0 || k.down) }
 
 // inCrowd reports whether k is asked now and then, in place of heartbeats.
 func (m *Mesh) inCrowd(k *link) bool { return m.crowd > crowdMin && k.onlyLoose() }
+
+func (m *Mesh) crowdPeriod() time.Duration { return time.Duration(m.crowd) * crowdGap }
+
+// spares reports whether k is in the crowd, and it is not its turn to be asked.
+func (m *Mesh) spares(k *link) bool {
+	if k.down {
+		return m.inCrowd(k) && m.loop.Now()-k.lastSent < m.crowdPeriod()
+	}
+	return m.inCrowd(k) && k.echo >= k.doubtedAt && m.loop.Now()-k.echo < m.crowdPeriod()
+}
 
 // Alive is optimistic: it holds unless n was watched and stayed silent,
 // refuses connections, or says that its disk has stalled.
@@ -228,19 +238,23 @@ func (m *Mesh) beat() {
 		return !k.active
 	})
 	for _, k := range slices.Clone(m.active) {
-		spared := m.inCrowd(k) && k.echo >= k.doubtedAt && now-k.echo < time.Duration(m.crowd)*crowdGap
+		spared, redialAfter := m.spares(k), redialPeriod
+		if m.inCrowd(k) {
+			// A machine that is only overloaded never recovers if the whole cluster keeps dialling it.
+			redialAfter = max(redialAfter, 4*m.crowdPeriod())
+		}
 		if wasStalled || spared {
 			k.graceFrom = now
 		}
 		if k.watchers > 0 && now-max(k.echo, k.graceFrom) > silenceLimit {
 			m.setDown(k, true)
 		}
-		if k.down && now-k.lastRedial > redialPeriod && !m.addrInUse(k.addr) {
+		if k.down && now-k.lastRedial > redialAfter && !m.addrInUse(k.addr) {
 			k.lastRedial = now
 			m.net.Drop(k.addr)
 		}
 		k.asking = m.inCrowd(k) && !spared
-		if k.asking || now-k.lastSent > beatPeriod/2 && (!spared || now < k.keepUntil) {
+		if k.asking || now-k.lastSent > beatPeriod/2 && (!spared || !k.down && now < k.keepUntil) {
 			m.greet(k)
 		}
 	}

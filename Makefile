@@ -5,7 +5,7 @@ SEEDS ?= 0:10000
 RUNS ?= 20
 FUZZTIME ?= 20s
 
-.PHONY: build faults demo test race interop lint sim chaos planted fuzz clean
+.PHONY: build faults demo test race interop lint sim chaos soak planted fuzz clean
 
 build: ## bin/drover and bin/drover-lab, both static
 	$(BUILD) -o bin/ ./cmd/...
@@ -40,6 +40,10 @@ sim: ## the simulator: one seed with SEED=n, or a range with SEEDS=from:to
 chaos: build faults ## faults on real processes, from SEED on
 	bin/drover-lab chaos --seed $(or $(SEED),1) --runs $(RUNS)
 	bin/drover-lab chaos --seed 10 --runs 6 --parallel 6 --duration 30s --faults stalled-disk,partition,pause # once failed
+
+soak: build faults ## two hours, half of it without restarts
+	bin/drover-lab chaos --soak --duration 1h --seed $(or $(SEED),1)
+	bin/drover-lab chaos --soak --duration 1h --seed $(or $(SEED),1) --faults pause,partition,one-way,link,stalled-disk,slow-disk,clock
 
 planted: ## plant each bug of test/planted, and see the suite catch it
 	$(GO) test ./test/planted -count=1 -timeout 30m -v -run '^TestEveryBugIsCaught$$' -plant

@@ -49,6 +49,7 @@ type Config struct {
 	Rate                 float64
 	Fanouts              int
 	Duration             time.Duration // of faults, not counting waits for convergence
+	Soak                 bool          // Duration is by the clock, and memory, disk and open files must stay level
 	Faults               []string      // to draw from; all if empty
 
 	Binary, Dir string // the binary must be built with `-tags faults`
@@ -92,7 +93,8 @@ type run struct {
 	drained   map[string]bool
 	outages   map[string][]history.Outage
 	inventory *history.Inventory // at the last convergence
-	undo      []func() error     // what the next heal must do
+	levels    []level
+	undo      []func() error // what the next heal must do
 }
 
 // Run plays one seed. If it fails, it keeps the nodes' logs and its own story in the directory that it returns.
@@ -138,11 +140,12 @@ func (r *run) all(ctx context.Context) error {
 	}
 	r.StartLoad(ctx)
 	var err error
-	for i := 0; err == nil && i < max(1, int(r.config.Duration/episodeLength)); i++ {
+	for i, began := 0, time.Now(); err == nil && r.more(i, began); i++ {
 		r.random = rand.New(rand.NewPCG(r.config.Seed, uint64(i)))
 		err = r.episode(ctx)
 	}
 	healed := time.Now()
+	r.judgeLevels()
 	if err == nil {
 		err = r.converge(ctx)
 	}

@@ -29,6 +29,16 @@ func (n *Node) Usage() Usage {
 	return u
 }
 
+// OpenFiles counts the node's file descriptors.
+func (n *Node) OpenFiles() int {
+	p := n.running()
+	if p == nil {
+		return 0
+	}
+	files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", p.cmd.Process.Pid))
+	return len(files)
+}
+
 // Usage adds up all nodes. The pages of the binary, which they share, are counted for each.
 func (c *Cluster) Usage() Usage {
 	var total Usage

@@ -10,6 +10,17 @@
 | A stranger can take every file descriptor, and a log that cannot open its next file stops the node. | HTTP connections had no bound, and a request could withhold its body for ever. AMQP's bound ignored `ulimit -n`. | 1,024 HTTP connections, a read limit, and half of the descriptors for AMQP. | 3,000 requests without a body under `ulimit -n 2500`: 2,500 descriptors in use before, 1,038 after |
 | A stopping node can hang, with its loop still running. | `Run` asked for the baton by posting an event, which the holder's turn could swallow before putting the baton down. | A flag forbids putting it down. | `TestRunEndsWhileAnotherGoroutineHoldsTheBaton` |
 
+## Found by an independent reading of recovery and restarts
+
+| symptom | cause | fix | shown by |
+|---|---|---|---|
+| **`drover recover` erases a healthy majority, and what it has confirmed.** | The order reached the survivor after the others had returned, or after a pause. Only a change of members stopped it. | The survivor's term, log and leader must be as it testified, at most 8 s before. | `TestARecoveryThatIsOvertakenByEventsChangesNothing` |
+| Copies that a recovery gave up elect a leader whose term is of the new era, and so pass for the newer branch. | A restarted copy took its witness's term, even the survivor's. | That answer proves it removed, so it is erased. No snapshot is taken from a removed member. | `TestCopiesThatWereGivenUpDoNotEnterTheNewEra` |
+| A recovery gives up a quarantined copy that a restart would bring back. | It counted as missing. | The recovery is refused, and names the node. | reading only |
+| A restarted leader waits 30 s for a founder that holds part of its snapshot. | "Not here" was withheld during a transfer, even as a witness's answer. | That question is always answered. | reading only |
+| A node deletes its set-aside files on joining another cluster. | Any whole cluster was the signal. | An empty file in the log's directory names its cluster. Files of another, or of none known, are kept, with a warning. | `TestFilesThatWereSetAsideGoOnlyWhenTheirOwnClusterIsWhole` |
+| A quarantined follower stalls a move, and no reason is given. | It looked like a slow one. | It tells its leader, which counts it as down and names it as the blocker. It is not replaced unasked: a restart may cure it, and a new copy may meet the same fault. | `TestALeaderKnowsOfAQuarantinedFollowerUntilItRestarts` |
+
 ## Found with RabbitMQ's clients ([compatibility.md](compatibility.md))
 
 | symptom | cause | fix | shown by |
@@ -38,7 +49,7 @@
 | The same (seed 776). | A founder that was down at the declare did not make its copy once it was due to leave, although it still had a vote. | It founds until the move is done. | `TestAFounderThatWasDownStillVotesWhileItIsLeaving` |
 | The same, for a new queue (seeds 3386, 5139, 8545). | With only two open nodes, it was founded on two. | A node that is closed or given up on makes up the three. | `TestNothingShrinksToTwoCopiesWhileANodeIsAway` |
 | The same, for the metadata of three nodes (seed 1254). | A voter past its grace period was dropped with nobody to replace it, so its return was no help. | It stays until a node can take its place. | the same test |
-| A reconnected consumer overtakes (seeds 3180, 3522, 4995, 6599, 7162, 9656; 9762 was not traced). | A leader that regained its majority within a term went by its state, while a dead gateway's Consume was still in its log. | It resumes only once its whole log has applied. | `TestALeaderThatResumesKnowsWhatItHadProposed` |
+| A reconnected consumer overtakes (seeds 3180, 3522, 4995, 6599, 7162, 9656, 9762). | A leader that regained its majority within a term went by its state, while a dead gateway's Consume or Get was still in its log. | It resumes only once its whole log has applied. | `TestALeaderThatResumesKnowsWhatItHadProposed` |
 | The same (seed 8103). | A dead gateway's last Consume arrived after its client had subscribed elsewhere, and took every other message. | A gateway answers a probe before its consumer joins others. | `TestADeadGatewaysLastConsumeTakesNoMessages` |
 | Competing consumers get an unflagged message after a later one (seeds 46, 191, 262, 392). | As under real processes, above. | | `TestWhatALeavingConsumerNeverSawIsFlaggedIfOthersArePastIt` |
 | A learner is promoted while it lacks an entry committed 4 s before (seed 5866). | By reading: a restarted leader offers a snapshot before it has applied its log, and reaching that counted as caught up. | Such a learner must reach the end of the log. | the seed only |

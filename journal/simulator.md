@@ -46,14 +46,14 @@ returns intact**. No confirmed message is lost, since the other of the two has t
 recover the queue. Seed 1810 showed that the window reached 1.5 s into the past, which is fixed. Seed 5240
 hit the round trip that remains. Promoting first would only move it: a dead voter and a dead target would then
 stop the queue. Joint consensus would close it. So might reviving the survivor unasked, once the metadata
-knows that the other disk is gone. Neither has been tried.
+knows that the other disk is gone. Neither has been tried. The limit does not cover a restart that exposes an earlier
+flipped bit, so a rare seed can still fail in this way ([test-changes.md](test-changes.md)).
 
 ## Where the simulator was wrong
 
 - It asked for followers to be level with their leader while its own status queries and `basic.get`s still wrote entries.
 - It took a leader to be the first to apply an entry. A leader whose sync is slow comes after its followers.
 - It remembered only the last damaged disk, and so destroyed two of a new queue's three (seed 3453).
-- It applied the third limit when a bit flipped, but not when a restart turned that into a lost disk (seed 5240).
 
 ## Not simulated
 

@@ -22,7 +22,9 @@ func (c *cluster) settle() time.Duration {
 	c.windDown()
 	c.awaitNo(start+settleLimit, c.unfinished)
 	for _, o := range c.consumers {
-		o.stop()
+		if o.gets { // Each get is an entry, so followers would never be level.
+			o.stop()
+		}
 	}
 	c.awaitRest(start + settleLimit - c.Now())
 	c.checkHistory()

@@ -18,7 +18,8 @@ import (
 //     are two of three copies failing together.
 //   - A disk that has gone back in time is caught only by a witness that
 //     remembers it further on, and that returns within the witness wait. A
-//     witness that crashes forgets its last second or so.
+//     witness that crashes forgets its last second or so. Then only its log
+//     keeps that disk from doing harm.
 const (
 	// witnessMargin is how long after the heal every witness has been heard.
 	witnessMargin = stallMax + 10*time.Second
@@ -84,12 +85,6 @@ func (c *cluster) aboutToBeOneOfTwo(n *node) bool {
 		config, holders := c.membership(q)
 		return slices.Contains(holders, n.identity.id) && c.mayShrink(config, q.Desired)
 	})
-}
-
-// mayStop holds off the crash that would turn a flipped bit into a lost disk, at
-// a moment when that disk could not be destroyed outright.
-func (c *cluster) mayStop(n *node) bool {
-	return c.mayForget() && !(n.running() && n.identity.damaged && c.aboutToBeOneOfTwo(n))
 }
 
 // mayShrink reports whether a group may be about to have only two voters. It
@@ -165,6 +160,50 @@ func (c *cluster) oldDisk() bool {
 		}
 	})
 	return false
+}
+
+// blackoutAndOldDisk cuts one follower off, and then all power, just after the
+// other has helped to commit something. That one returns without it, before anybody
+// has saved a mark. The leader, whose log alone shows it, returns late.
+func (c *cluster) blackoutAndOldDisk() bool {
+	id := pick(c, c.metadata.Records()...).Group
+	leader := c.leader(id)
+	followers := slices.DeleteFunc(c.voters(id), func(n *node) bool { return n == leader || !n.running() })
+	if leader == nil || len(followers) != 2 {
+		return false
+	}
+	c.rand.Shuffle(2, func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+	n, g := followers[0], leader.Groups.Group(id)
+	old, disk, copied, last := n.disk.Clone(), n.identity, c.Now(), g.LastIndex()
+	mend := c.sever(followers[1:], []*node{leader})
+	var look func()
+	look = func() {
+		if g.Applied() <= last && c.Now()-copied < time.Second && !c.healed {
+			c.After(5*time.Millisecond, look)
+			return
+		}
+		c.mendAfter(2*c.shape.netDelay, mend)
+		if g.Applied() > last && n.identity == disk && c.mayRewind(copied) && c.expendable(n) {
+			c.tell("all lose power, and %s gets its disk of %v", n.name, copied)
+			c.counts["fault: old disk after a blackout"]++
+			c.blackout(leader)
+			c.replaceDisk(n, old)
+		}
+	}
+	look()
+	return false
+}
+
+// blackout cuts the power of every node. One returns well after the others.
+func (c *cluster) blackout(late *node) {
+	for _, n := range c.where(func(n *node) bool { return !n.halted }) {
+		away := c.between(0, time.Second)
+		if n == late {
+			away = c.between(3*time.Second, 10*time.Second)
+		}
+		c.cutPower(n)
+		c.mendAfter(away, func() { c.start(n) })
+	}
 }
 
 // corrupt flips a bit. In the last batch of a log that is as a torn write, and

@@ -79,6 +79,7 @@ var faults = []fault{
 	{"empty disk", (*cluster).emptyDisk},
 	{"scrapped machine", (*cluster).scrap},
 	{"old disk", (*cluster).oldDisk},
+	{"old disk after a blackout", (*cluster).blackoutAndOldDisk},
 	{"corruption", (*cluster).corrupt},
 }
 
@@ -184,7 +185,7 @@ func crashOf(stop func(*cluster, *node), victims func(*cluster) []*node) func(*c
 }
 
 func (c *cluster) crash(n *node, stop func(*cluster, *node)) bool {
-	if c.healed || n.scrapped || !c.mayStop(n) {
+	if c.healed || n.scrapped || !c.mayForget() {
 		return false
 	}
 	c.tell("%s stops", n.name)
@@ -238,7 +239,7 @@ func (c *cluster) crashInMove() bool {
 
 func (c *cluster) restartInOrder() bool {
 	n := c.any(func(n *node) bool { return n.running() && !n.paused })
-	if n == nil || !c.mayStop(n) {
+	if n == nil || !c.mayForget() {
 		return false
 	}
 	p := n.process

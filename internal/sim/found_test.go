@@ -136,3 +136,18 @@ func TestAFounderThatWasDownStillVotesWhileItIsLeaving(t *testing.T) {
 		s.order(meta.SetMoves{Paused: &resume})
 	})
 }
+
+// Found on real processes. No mark exposes the old disk, and its only witness is late.
+func TestAnOldDiskAfterABlackoutLosesNothing(t *testing.T) {
+	stage(t, 8, 3, 3, func(s scene) {
+		leader, followers := s.copies()
+		s.pass(rememberWithin)
+		old, mend := followers[0].disk.Clone(), s.isolate(followers[1])
+		s.confirm(s.queue, leader, 10, time.Second)
+		s.blackout(leader)
+		s.replaceDisk(followers[0], old)
+		mend()
+		s.pass(10 * time.Second)
+		s.newConsumer(s.queue).start()
+	})
+}

@@ -115,6 +115,8 @@ func TestALeaderActingOnStalePlacement(t *testing.T) {
 		s.pass(10 * time.Second)
 		m, _ := s.record(target)
 		s.expect(m.State == meta.Draining, "%s is %v, with a voter on it", target.name, m.State)
+		q := s.metadata.Record(s.group)
+		s.expect(q.Settled != q.Generation, "generation %d is settled, and the leader has never heard of it", q.Generation)
 		s.kill(leader)
 	})
 }
@@ -202,9 +204,7 @@ func TestAForgetfulCopyAndALaggardConfirmNothing(t *testing.T) {
 				s.pass(25 * time.Second)
 				s.expect(confirmed() == 0 && !answered, "the queue answered without its confirmed messages")
 				s.start(l)
-				o := s.newConsumer(s.queue)
-				o.shared = true // with the get, which may yet apply
-				o.start()
+				s.newConsumer(s.queue).start()
 			})
 		})
 	}

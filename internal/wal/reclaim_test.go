@@ -77,7 +77,7 @@ func TestBacklogIsLeftInPlace(t *testing.T) {
 	}
 	checkpointAll(backlog)
 	r.settle()
-	if len(r.log.segments) > 2*copyAge {
+	if len(r.log.segments) > 4 {
 		t.Fatalf("%d segments outlived the backlog", len(r.log.segments))
 	}
 }

@@ -1,0 +1,22 @@
+# Fault tests that were changed
+
+A fault test that fails is a reason to fix the system. One that is itself wrong may be replaced only by
+one as strict, and somebody who did not write the change must check that. These are the verdicts.
+
+| change | verdict |
+|---|---|
+| `sim`, after seed 5240: no crash may expose an earlier flipped bit while a queue may shrink to two voters | **Weakened; reverted.** The seed showed a real gap ([simulator.md](simulator.md)), which is still open, so a rare seed may fail. The older limit, on destroying a disk then, remains and is wider than the gap: with no such limit, seeds 0 to 2,499 passed too. |
+| `sim`, after seed 3453: every damaged disk counts | Sound. The seed destroyed two of a queue's three disks, which no promise covers. |
+| `TestAVoterIsNotDroppedOnTheWordOfADeadOne` was re-timed | Stricter. Without the rule in `steward.freshView` it fails on 5 of 5 seeds. |
+| `TestAForgetfulCopyAndALaggardConfirmNothing` marked its consumer as shared | **Weakened; reverted.** That turned off the check for overtaking, by excusing a get of a closed connection. Such a get was a real bug, since fixed. The test passes without the mark. |
+| `TestALeaderActingOnStalePlacement` was rewritten | Stricter, since the stale move must now happen. But it passed with the controller's check of the generation taken out. It now fails then, on 5 of 5 seeds. |
+| `sim` stops its consumers before it asks for rest | **Wider than needed; narrowed.** It would have hidden a move that cannot end while consumers are attached. Only those that poll now stop, since each get is an entry. |
+| Seed 9762 had no known cause | It is seed 3522's. A leader resumed within its term with a dead gateway's Get in its log; that took message 19, and a new consumer got 20. On the last commit where it fails (26d38d6), the fix of 9923e0b alone makes it pass. Bisecting points at 0f99a79, which is another bug's fix. |
+| `controller`'s stand-in steward founds late, after seed 99 | Sound now; the test fails without it. But the real steward did not then do so for a founder that was leaving, so the stand-in was kinder than the system. That was fixed in 2ba91fc, and `TestAFounderThatWasDownStillVotesWhileItIsLeaving` guards it. |
+| `wal`'s `TestBacklogIsLeftInPlace` allowed 8 leftover segments | **Looser than needed; 4 again.** It hid nothing: 1 is left. |
+| `TestAPromotionThatTheLongestLogHasNotHeardOf` had three new scenes | Stricter. Its limit and its checks never changed, and it fails without `learnCommit`. |
+| `test/blackbox`'s gap rule counts competing consumers' acks | Sound. An acked message is owed to nobody, whoever acked it, and must still have arrived. The earlier rule was never committed, so only the present one was read. |
+
+The simulator now also draws the fault that lost messages on real processes (`blackoutAndOldDisk`). With
+`maySupport` made always true, 4 of seeds 0 to 399 lose a confirmed message, in 21 such faults, and so does
+`TestAnOldDiskAfterABlackoutLosesNothing`. With the rule, seeds 0 to 2,499 pass, with 99 such faults.

@@ -55,6 +55,4 @@ use the fewest possible changes and at most one transfer. It checks decisions, n
 
 ## Admission
 
-`Window` doubles from 8 until mean commit latency exceeds its quiet-time baseline by the baseline itself or
-by 4 ms, whichever is more. It then halves, and grows by 2 every 100 ms. These constants are reasoned, and
-tested only against a model; they have not been tuned on a cluster.
+Our first answer, a window of concurrent moves, did not survive a real cluster. See [pacing.md](pacing.md).

@@ -19,7 +19,8 @@ import (
 	"github.com/drover-mq/drover/internal/socket"
 )
 
-const protocolVersion = 1
+// protocolVersion also covers what the frames hold.
+const protocolVersion = 2
 
 // Why a handshake is refused. Match them with errors.Is.
 var (

@@ -14,7 +14,8 @@ import (
 
 const (
 	magic         = "DROVRWAL"
-	formatVersion = 1
+	// formatVersion also covers what callers store. Version 1 was never released.
+	formatVersion = 2
 
 	segmentHeaderBytes = 28
 	batchHeaderBytes   = 32
@@ -51,6 +52,8 @@ func decodeSegmentHeader(b []byte, number uint32) (salt uint64, err error) {
 	}
 	if version := le.Uint32(b[8:]); version > formatVersion {
 		return 0, fmt.Errorf("%w: it has version %d, and this build reads up to %d", ErrNewerFormat, version, formatVersion)
+	} else if version < formatVersion {
+		return 0, fmt.Errorf("the log has version %d, from before the first release, which this build cannot read", version)
 	}
 	if claimed := le.Uint32(b[12:]); claimed != number {
 		return 0, corrupt("the file of segment %d holds segment %d", number, claimed)

@@ -287,7 +287,7 @@ func TestOtherVersionIsRefused(t *testing.T) {
 	if reply, _ := io.ReadAll(c); !bytes.Equal(reply, []byte{protocolVersion}) {
 		t.Errorf("reply %v", reply)
 	}
-	b.await(t, "the log line", func() bool { return strings.Contains(b.log.String(), "it speaks version 2") })
+	b.await(t, "the log line", func() bool { return strings.Contains(b.log.String(), fmt.Sprint("it speaks version ", protocolVersion+1)) })
 }
 
 func TestStrangersAreBounded(t *testing.T) {

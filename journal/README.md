@@ -1,0 +1,37 @@
+# Journal
+
+One file for each decision, written when it was made: the problem, the options and their numbers, and the wrong guesses.
+Figures in these files belong to the commit of their day. The current ones are in [docs/performance.md](../docs/performance.md).
+
+| the main job | |
+|---|---|
+| [single-server-changes](single-server-changes.md) | the order of steps in a move, and its exhaustive check |
+| [pacing](pacing.md) | a rate beat a window; the metadata leader was the rest of the tail |
+| [placement](placement.md) | few neighbours, without losing balance |
+| [metadata-feed](metadata-feed.md) | a node's cost follows what it hosts |
+| [scale](scale.md) | what broke first at each size |
+| [baseline](baseline.md) | the first whole version, and its figures |
+
+| the way of a message | |
+|---|---|
+| [one-loop](one-loop.md) | batching by turns, Raft without ticks, snapshots that are pulled |
+| [sessions](sessions.md) | why an election or a move is invisible to clients |
+| [delayed-acks](delayed-acks.md) | one entry a message, against eager acks and commit notices |
+| [routing](routing.md), [routing-leases](routing-leases.md) | routing on knowledge that may be stale |
+| [gateway](gateway.md), [transport](transport.md) | what a connection and a frame cost |
+| [cpu](cpu.md) | waking threads, and fresh memory |
+
+| disks | |
+|---|---|
+| [shared-log](shared-log.md), [log-or-pebble](log-or-pebble.md) | one log for all groups, against Pebble |
+| [crash-recovery](crash-recovery.md) | telling a tear from corruption |
+| [old-disks](old-disks.md) | telling an old disk from a crash |
+| [recovery](recovery.md) | going on from a minority |
+
+| checking, and people | |
+|---|---|
+| [bugs](bugs.md) | each bug, and what found it |
+| [checking](checking.md), [fault-runs](fault-runs.md), [simulator](simulator.md) | the three ways that it is attacked |
+| [test-changes](test-changes.md) | every change to a fault test, judged by someone else |
+| [compatibility](compatibility.md) | what real clients found |
+| [operator-surface](operator-surface.md) | the commands, the API and the console |

@@ -32,7 +32,8 @@ const writeNowBytes = 8 << 10
 type link struct {
 	t *Transport
 	route
-	wake chan struct{}
+	wake     chan struct{}
+	timedOut bool // its last dial did; used only by run
 
 	mu          sync.Mutex
 	queue       []*batch
@@ -201,12 +202,26 @@ func (l *link) id() uint64 {
 	return h.Sum64() ^ l.t.salt
 }
 
+func (l *link) dial() (conn, error) {
+	if l.timedOut {
+		select {
+		case l.t.redials <- struct{}{}:
+			defer func() { <-l.t.redials }()
+		case <-l.t.ctx.Done():
+		}
+	}
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(l.t.ctx, dialTimeout)
+	defer cancel()
+	c, err := dial(ctx, &l.t.dialer, l.t.tls, l.addr, forFrames, l.id())
+	l.timedOut = err != nil && time.Since(began) >= dialTimeout
+	return c, err
+}
+
 // connect makes one connection and uses it to its end. It returns how long that
 // took, and why it ended.
 func (l *link) connect() (time.Duration, error) {
-	ctx, cancel := context.WithTimeout(l.t.ctx, dialTimeout)
-	c, err := dial(ctx, &l.t.dialer, l.t.tls, l.addr, forFrames, l.id())
-	cancel()
+	c, err := l.dial()
 	if err != nil {
 		return 0, err
 	}

@@ -88,6 +88,9 @@ const (
 	dialTimeout = 2 * time.Second // including the handshake
 	minBackoff  = 20 * time.Millisecond
 	maxBackoff  = 500 * time.Millisecond
+	// redialsMax bounds the dials to peers whose last dial timed out. A machine that
+	// is overloaded times out on all of them, and must not add to its own load.
+	redialsMax = 32
 	// closeLinger is how long Close lets connected links write their last frames.
 	closeLinger = 100 * time.Millisecond
 	// idleSweeps is the number of times in an idle period that links are looked at.
@@ -102,6 +105,7 @@ type Transport struct {
 	tls      *tls.Config
 	listener net.Listener
 	dialer   net.Dialer
+	redials  chan struct{}
 	salt     uint64 // makes link IDs differ from other processes'
 
 	ctx    context.Context
@@ -145,7 +149,7 @@ func listen(o Options, limits limits) (*Transport, error) {
 		return nil, fmt.Errorf("listening for peers: %w", err)
 	}
 	t := &Transport{
-		opts: o, limits: limits, tls: config, listener: listener, salt: rand.Uint64(),
+		opts: o, limits: limits, tls: config, listener: listener, salt: rand.Uint64(), redials: make(chan struct{}, redialsMax),
 		outgoing: map[route]*link{}, incoming: map[uint64]*inbound{}, warned: map[string]time.Time{},
 	}
 	if local := listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {

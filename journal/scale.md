@@ -1,0 +1,64 @@
+# What broke first, at each size
+
+Until these runs Drover had only ever met one machine, where a round trip takes 50 µs and a packet is
+nearly free. On the virtual machines of [performance-scale.md](../docs/performance-scale.md) a round trip
+takes 2 ms at best, and the network's tunnels use twice the CPU that Drover does. Every problem below
+was invisible on loopback and in the simulator, which charges no time for computing.
+
+## 6 nodes: nothing
+
+Ten true power cuts lost nothing. They did show the metadata's leadership being handed back to its
+preferred node a few seconds after each restart. That looked harmless. See 1,000 nodes.
+
+## 48 nodes: one large queue was the whole drain
+
+5,800 of a drain's 6,000 moves were over in 11 s, and the last took 54 s. A snapshot is pulled one chunk to
+a round trip, and with 256 KiB chunks and a loaded network that hardly outran the queue's publishers.
+
+| change | the headline's drain |
+|---|---|
+| chunks grow with the round trip, up to 2 MiB | 86.5 s |
+| the intake is a rate, with three chunks open | 72.4 s |
+| the largest snapshot gets every other turn; the rate's floor no longer sinks as others finish; 4 MiB | 39.6 s |
+
+The last three were made together, so we do not know each one's share. A drain that passes 60 s is punished
+twice: the unresponsive node's grace period ends, its 750 copies are replaced, and when it returns it
+must be filled again.
+
+## 250 nodes: heartbeats followed the clients
+
+Placement gave each node 25 neighbours, as designed. But a gateway watched the leader of every queue that
+its clients used, and a leader every gateway with a consumer. Under load that was 246 peers of 249, and
+two thirds of all writes were heartbeats.
+
+Now those watches are *loose*. Up to 32 such peers are treated as before, so small clusters are unchanged.
+A larger crowd is asked in turn, 100 a second, and only if it has been silent.
+
+| 25,000 msg/s | writes a second, a node | confirm p50 | p99 |
+|---|---|---|---|
+| every watch at 4 Hz | 1,455 | 30 ms | 84 ms |
+| loose watches | 774 | 13 ms | 66 ms |
+
+The price is that among 600 such peers a silent gateway is noticed up to 6 s later. Whoever is really waiting
+(a stalled publish, a new consumer) calls `Doubt`, and gets the usual 1.25 s. Copies of a queue, and the
+metadata, still watch each other at the full rate. We did not build the alternative, watching only while
+a command is late: an idle consumer would then never learn of a lost frame.
+
+## 1,000 nodes: three ways to stay down
+
+Each was a short overload that the reaction to it made permanent.
+
+**One listing.** `/v1/queues` was one message with 250,000 queues in it. The first try timed out, and the metadata
+leader lost its leadership while it was at it. Lists now travel in parts of 5,000, and take 10 s in all.
+
+**Every new leader.** All nodes then subscribed to the next leader at once. Each was sent the node table and
+answered with 750 reports, and that kept the leader from its heartbeats until it was voted out too. When one
+did survive, it handed back to the preferred node, and it all began again: 63 terms in two minutes, with no
+load at all. Subscribers are now let in 16 at a time, answers to a refresh are spread, and a metadata leader
+stays where it is. [metadata-feed.md](metadata-feed.md) had timed each long turn and found it short enough;
+it had not added them up.
+
+**One slow machine.** A machine whose host gave it half its CPU fell silent under load. Its 600 peers then
+probed each of its ten nodes four times a second and redialled every 3 s, with a TLS handshake each time,
+and it did the same to them: 440,000 dials in seven minutes. It stayed down after the load had stopped. Now a
+crowd's dead are asked no more often than its living, and at most 32 redials after a timeout run at once.

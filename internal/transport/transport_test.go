@@ -288,7 +288,9 @@ func TestOtherVersionIsRefused(t *testing.T) {
 	if reply, _ := io.ReadAll(c); !bytes.Equal(reply, []byte{protocolVersion}) {
 		t.Errorf("reply %v", reply)
 	}
-	b.await(t, "the log line", func() bool { return strings.Contains(b.log.String(), fmt.Sprint("it speaks version ", protocolVersion+1)) })
+	b.await(t, "the log line", func() bool {
+		return strings.Contains(b.log.String(), fmt.Sprint("it speaks version ", protocolVersion+1))
+	})
 }
 
 func TestStrangersAreBounded(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	magic         = "DROVRWAL"
+	magic = "DROVRWAL"
 	// formatVersion also covers what callers store. Version 1 was never released.
 	formatVersion = 2
 

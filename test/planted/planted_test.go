@@ -80,7 +80,7 @@ func (c catcher) mustFail(t *testing.T, overlay string) {
 	// A failed chaos run keeps its logs, so it gets a directory that will go.
 	cmd.Dir, cmd.Env = root, append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay, "TMPDIR="+t.TempDir())
 	out, err := cmd.CombinedOutput()
-	reasons := regexp.MustCompile(".{0,60}" + c.says + ".{0,60}").FindAll(out, -1)
+	reasons := regexp.MustCompile(".{0,60}"+c.says+".{0,60}").FindAll(out, -1)
 	switch {
 	case err == nil:
 		t.Errorf("%s passes with the bug", c.test)

@@ -53,12 +53,6 @@ func (r *reign) onRequest(n *node, request *protocol.Request) {
 		r.do(q)
 	case protocol.Locate:
 		r.answer(q, r.locate(request.Group))
-	case protocol.Lookup:
-		if record := r.state.Lookup(request.Name); record != nil {
-			r.answer(q, record)
-			return
-		}
-		r.barrier(func() { r.read(q) })
 	case protocol.Queues, protocol.Preview, protocol.SafeToStop:
 		r.refresh()
 		r.after(max(0, r.refreshed+refreshWait-r.loop.Now()), func() { r.barrier(func() { r.read(q) }) })
@@ -71,7 +65,7 @@ func (r *reign) onRequest(n *node, request *protocol.Request) {
 // read answers a question from a state that is known to be current.
 func (r *reign) read(q asked) {
 	switch request := q.request; request.Op {
-	case protocol.Lookup, protocol.LookupFresh:
+	case protocol.LookupFresh:
 		if record := r.state.Lookup(request.Name); record != nil {
 			r.answer(q, record)
 		} else {

@@ -116,15 +116,15 @@ func TestWithoutAMetadataMajority(t *testing.T) {
 	r.declare(3)
 	h := r.metaLeader()
 	lookup := func(name string) (*meta.Queue, error) {
-		return await(r, func(done func(*meta.Queue, error)) { h.feed.Lookup("/", name, done) })
+		return await(r, func(done func(*meta.Queue, error)) { h.feed.LookupFresh("/", name, done) })
 	}
 	q, _ := lookup("q1")
 	if _, err := lookup("nothing"); meta.KindOf(err) != meta.NotFound {
 		t.Errorf("a missing queue: %v", err)
 	}
 	h.cut = true // it still believes that it leads
-	if again, err := lookup("q1"); err != nil || again != q {
-		t.Errorf("a known queue: %v", err)
+	if again, ok := h.feed.Cached("/", "q1"); !ok || again != q {
+		t.Error("a known queue was forgotten")
 	}
 	if _, err := lookup("nothing"); meta.KindOf(err) != meta.Unavailable || !strings.Contains(err.Error(), "majority") {
 		t.Errorf("a deposed leader vouched for a queue's absence: %v", err)

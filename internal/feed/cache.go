@@ -71,24 +71,10 @@ func (c *Client) Cached(vhost, name string) (*meta.Queue, bool) {
 	return nil, false
 }
 
-// Lookup returns a queue's record, from the cache if it is there. An error of
-// kind meta.NotFound comes from current metadata.
-func (c *Client) Lookup(vhost, name string, done func(*meta.Queue, error)) {
-	if q, ok := c.Cached(vhost, name); ok {
-		done(q, nil)
-		return
-	}
-	c.lookup(protocol.Lookup, vhost, name, done)
-}
-
-// LookupFresh returns a queue's record as it is in current metadata.
+// LookupFresh returns a queue's record as it is in current metadata, and caches it.
 func (c *Client) LookupFresh(vhost, name string, done func(*meta.Queue, error)) {
-	c.lookup(protocol.LookupFresh, vhost, name, done)
-}
-
-func (c *Client) lookup(op protocol.Op, vhost, name string, done func(*meta.Queue, error)) {
 	before, _ := c.Cached(vhost, name)
-	ask(c, protocol.Request{Op: op, Name: meta.Name{VHost: vhost, Name: name}}, callTimeout, func(q *meta.Queue, err error) {
+	ask(c, protocol.Request{Op: protocol.LookupFresh, Name: meta.Name{VHost: vhost, Name: name}}, callTimeout, func(q *meta.Queue, err error) {
 		if err == nil {
 			c.remember(q)
 		} else if before != nil && meta.KindOf(err) == meta.NotFound {

@@ -110,7 +110,7 @@ type Op uint8
 // The requests. Beside each are the fields it uses, and the Body of its Reply.
 const (
 	Do          Op = iota + 1 // Command, Floor: meta.Result
-	Lookup                    // Name: meta.Queue
+	_                         // not in use
 	LookupFresh               // Name: meta.Queue
 	Locate                    // Group: Location
 	Lease                     // Name, Version: Grant

@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/gateway"
 	"github.com/drover-mq/drover/internal/ident"
 	"github.com/drover-mq/drover/internal/meta"
+	"github.com/drover-mq/drover/internal/steward"
 )
 
 // Local is what only the node itself knows. Its methods are called from HTTP
@@ -15,14 +16,14 @@ type Local interface {
 	// Ready returns why the node should get no new clients, or nil.
 	Ready() error
 	// Inventory lists the node's queue copies, without the metadata group's.
-	Inventory(ctx context.Context) ([]Copy, error)
+	Inventory(ctx context.Context) ([]steward.Copy, error)
 	// Explain asks a group's copies on the given nodes how they are.
 	Explain(ctx context.Context, g ident.Group, nodes []ident.Node) (Explanation, error)
 	// Recover asks a group's copies on the given nodes what a recovery from a
 	// minority would mean, and carries it out if it has consent.
 	Recover(ctx context.Context, q *meta.Queue, nodes []ident.Node, consent Consent) (Recovery, error)
 	// Connections lists the node's AMQP clients.
-	Connections() []Connection
+	Connections() []gateway.Connection
 	// CloseConnection closes the one with this name, and reports whether there was one.
 	CloseConnection(name, reason string) bool
 	// Measure returns the node's own metrics. Their number must not grow with queues.
@@ -33,16 +34,6 @@ type Local interface {
 type Consent struct {
 	By            string
 	RecreateEmpty bool
-}
-
-// Copy is one of the node's queue copies.
-type Copy struct {
-	Group        ident.Group
-	VHost, Queue string
-	Role         string // leader, follower or learner
-	Voters       []ident.Node
-	Applied      uint64
-	Bytes        int64
 }
 
 // Explanation is what a queue's copies say about themselves.
@@ -68,9 +59,6 @@ type Event struct {
 	Text string
 }
 
-// Connection is an AMQP client.
-type Connection = gateway.Connection
-
 // Measurement is the present value of one metric.
 type Measurement struct {
 	// Name is given the prefix "drover_". One that ends in "_total" is a counter.
@@ -83,7 +71,7 @@ type Replicas struct {
 	Replicas []Replica `json:"replicas"`
 }
 
-// Replica is a Copy with its nodes named.
+// Replica is a steward.Copy with its nodes named.
 type Replica struct {
 	VHost   string   `json:"vhost"`
 	Queue   string   `json:"queue"`
@@ -95,7 +83,7 @@ type Replica struct {
 
 // NewReplicas names the nodes in an inventory. A node for which name returns
 // "" is shown by its ID.
-func NewReplicas(copies []Copy, name func(ident.Node) string) Replicas {
+func NewReplicas(copies []steward.Copy, name func(ident.Node) string) Replicas {
 	doc := Replicas{Replicas: make([]Replica, 0, len(copies))}
 	for _, c := range copies {
 		doc.Replicas = append(doc.Replicas, Replica{c.VHost, c.Queue, c.Role, nodeNames(c.Voters, name), c.Applied, c.Bytes})

@@ -30,17 +30,17 @@ func Inspect(dir string) (admin.Replicas, error) {
 	}
 	defer log.Close()
 
-	var replicas []steward.Replica
+	var copies []steward.Copy
 	for _, s := range log.Streams() {
 		stored, err := multiraft.Describe(s)
 		if err != nil {
 			return admin.Replicas{}, err
 		}
 		if stored.Group != ident.MetaGroup {
-			replicas = append(replicas, steward.Describe(stored, s.Bytes()))
+			copies = append(copies, steward.Describe(stored, s.Bytes()))
 		}
 	}
 	nodes, err := feed.StoredNodes(log)
 	cluster := meta.Cluster{Nodes: nodes}
-	return admin.NewReplicas(copies(replicas), cluster.NodeName), err
+	return admin.NewReplicas(copies, cluster.NodeName), err
 }

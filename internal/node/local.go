@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/admin"
+	"github.com/drover-mq/drover/internal/gateway"
 	"github.com/drover-mq/drover/internal/ident"
 	"github.com/drover-mq/drover/internal/loop"
 	"github.com/drover-mq/drover/internal/meta"
@@ -25,25 +26,11 @@ func (n local) Ready() error {
 	return n.unready()
 }
 
-func (n local) Inventory(ctx context.Context) ([]admin.Copy, error) {
-	replicas, err := onLoop(ctx, n.node, n.core.Steward.Inventory)
-	return copies(replicas), err
+func (n local) Inventory(ctx context.Context) ([]steward.Copy, error) {
+	return onLoop(ctx, n.node, n.core.Steward.Inventory)
 }
 
-func copies(replicas []steward.Replica) []admin.Copy {
-	list := make([]admin.Copy, len(replicas))
-	for i, r := range replicas {
-		list[i] = admin.Copy(r)
-	}
-	return list
-}
-
-func (n local) Connections() (list []admin.Connection) {
-	for _, c := range n.gateway.Load().Connections() {
-		list = append(list, admin.Connection(c))
-	}
-	return list
-}
+func (n local) Connections() []gateway.Connection { return n.gateway.Load().Connections() }
 
 func (n local) CloseConnection(name, reason string) bool {
 	return n.gateway.Load().CloseConnection(name, reason)

@@ -94,8 +94,8 @@ func (s *Steward) refreshStats() {
 	}
 }
 
-// Replica is one of this node's queue copies.
-type Replica struct {
+// Copy is one of this node's queue copies.
+type Copy struct {
 	Group        ident.Group
 	VHost, Queue string
 	Role         string // leader, follower or learner
@@ -105,8 +105,8 @@ type Replica struct {
 }
 
 // Inventory lists the queue copies that are really here.
-func (s *Steward) Inventory() []Replica {
-	var list []Replica
+func (s *Steward) Inventory() []Copy {
+	var list []Copy
 	for _, g := range s.host.Groups() {
 		if g.ID() == ident.MetaGroup {
 			continue
@@ -121,8 +121,8 @@ func (s *Steward) Inventory() []Replica {
 }
 
 // Describe describes a copy that does not lead.
-func Describe(c multiraft.Stored, bytes int64) Replica {
-	r := Replica{Group: c.Group, VHost: c.Label.VHost, Queue: c.Label.Name, Role: "learner", Applied: c.Commit, Bytes: bytes}
+func Describe(c multiraft.Stored, bytes int64) Copy {
+	r := Copy{Group: c.Group, VHost: c.Label.VHost, Queue: c.Label.Name, Role: "learner", Applied: c.Commit, Bytes: bytes}
 	for _, m := range c.Config.Members {
 		if m.Voter {
 			if r.Voters = append(r.Voters, m.Node); m.Replica == c.Replica {

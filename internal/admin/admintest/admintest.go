@@ -18,9 +18,11 @@ import (
 
 	"github.com/drover-mq/drover/internal/admin"
 	"github.com/drover-mq/drover/internal/auth"
+	"github.com/drover-mq/drover/internal/gateway"
 	"github.com/drover-mq/drover/internal/ident"
 	"github.com/drover-mq/drover/internal/loop"
 	"github.com/drover-mq/drover/internal/meta"
+	"github.com/drover-mq/drover/internal/steward"
 )
 
 // The users. Each has Password.
@@ -43,7 +45,6 @@ const QueueBytes = 1 << 20
 type Cluster struct {
 	Handler http.Handler
 	Server  *httptest.Server
-	Loop    loop.Loop
 
 	t      testing.TB
 	mu     sync.Mutex
@@ -68,7 +69,7 @@ type Faults struct {
 func New(t testing.TB, racks, nodesPerRack, queues int) *Cluster {
 	l := loop.NewReal()
 	go l.Run(t.Context())
-	c := &Cluster{t: t, Loop: l}
+	c := &Cluster{t: t}
 	node := func(i int) meta.Node {
 		return meta.Node{ID: ident.Node(i + 1), Name: fmt.Sprint("n", i+1), Rack: fmt.Sprint("r", i%racks+1), Addr: fmt.Sprint("host", i+1, ":7672"), Boot: 1}
 	}
@@ -202,12 +203,12 @@ func (l local) Ready() error {
 	return l.faults.Unready
 }
 
-func (l local) Inventory(context.Context) (copies []admin.Copy, _ error) {
+func (l local) Inventory(context.Context) (copies []steward.Copy, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, q := range l.state.Records()[1:] {
 		if voters := voters(q); slices.Contains(voters, 1) {
-			copies = append(copies, admin.Copy{Group: q.Group, VHost: q.VHost, Queue: q.Name, Role: "follower", Voters: voters, Applied: 7})
+			copies = append(copies, steward.Copy{Group: q.Group, VHost: q.VHost, Queue: q.Name, Role: "follower", Voters: voters, Applied: 7})
 		}
 	}
 	return copies, nil
@@ -243,8 +244,8 @@ func (l local) Recover(_ context.Context, _ *meta.Queue, nodes []ident.Node, con
 
 func (l local) CloseConnection(name, _ string) bool { return name == l.Connections()[0].Name }
 
-func (local) Connections() []admin.Connection {
-	return []admin.Connection{{Name: "10.0.0.9:4000 -> 10.0.0.1:5672", User: Application, VHost: "/", PeerAddr: "10.0.0.9:4000", Channels: 2}}
+func (local) Connections() []gateway.Connection {
+	return []gateway.Connection{{Name: "10.0.0.9:4000 -> 10.0.0.1:5672", User: Application, VHost: "/", PeerAddr: "10.0.0.9:4000", Channels: 2}}
 }
 
 func (local) Measure(context.Context) ([]admin.Measurement, error) {

@@ -4,7 +4,6 @@ import "fmt"
 
 // Reply codes.
 const (
-	ReplySuccess       = 200
 	ContentTooLarge    = 311
 	NoRoute            = 312
 	NoConsumers        = 313

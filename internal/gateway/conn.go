@@ -121,11 +121,9 @@ func (c *conn) open() {
 		c.broker, err = s.connect(c.info.User, c.info.VHost, func(err *amqp.Error) { c.fail(err, 0) })
 	}
 	if err != nil {
-		s.refused.Add(1)
 		c.fail(err, amqp.IDOf(&amqp.ConnectionOpen{}))
 		return
 	}
-	s.accepted.Add(1)
 	s.open.Add(1)
 	c.state = connOpen
 	c.send(0, &amqp.ConnectionOpenOk{})

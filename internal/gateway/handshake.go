@@ -68,7 +68,6 @@ func (c *conn) handshake(in *input) error {
 	} else {
 		return err
 	}
-	c.server.refused.Add(1)
 	c.server.opts.Log.Warn("refused an AMQP client", "peer", c.info.PeerAddr, "reason", err)
 	deadline.Reset(refusalLinger)
 	if _, err := c.sock.Write(parting); err == nil {

@@ -76,8 +76,8 @@ type Server struct {
 	blockedReason atomic.Pointer[string]
 	heldBytes     atomic.Int64
 
-	open, channels                          atomic.Int64
-	accepted, refused, published, delivered atomic.Uint64
+	open, channels       atomic.Int64
+	published, delivered atomic.Uint64
 
 	mu        sync.Mutex
 	closed    bool
@@ -135,7 +135,6 @@ func (s *Server) admit(sock net.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed || !ready || len(s.conns) >= s.opts.ConnectionsMax+spareSockets {
-		s.refused.Add(1)
 		hangUp(sock)
 		return
 	}
@@ -274,9 +273,7 @@ func (c *conn) force(reason string) {
 // Stats are a server's gauges and counters.
 type Stats struct {
 	Connections, Channels int
-	HeldBytes             int64 // what counts against NodeBytesMax
-	Blocked               bool
-	Accepted, Refused     uint64 // connections
+	HeldBytes             int64  // what counts against NodeBytesMax
 	Published, Delivered  uint64 // messages read from and written to sockets
 }
 
@@ -286,9 +283,6 @@ func (s *Server) Stats() Stats {
 		Connections: int(s.open.Load()),
 		Channels:    int(s.channels.Load()),
 		HeldBytes:   s.heldBytes.Load(),
-		Blocked:     s.blockedReason.Load() != nil,
-		Accepted:    s.accepted.Load(),
-		Refused:     s.refused.Load(),
 		Published:   s.published.Load(),
 		Delivered:   s.delivered.Load(),
 	}

@@ -68,9 +68,6 @@ func (h *Host) SetReplaced(disks []ident.Node) {
 	}
 }
 
-// Trusted reports whether the metadata voters have vouched for this disk.
-func (h *Host) Trusted() bool { return h.trusted }
-
 func (h *Host) tryTrust() {
 	if h.trusted {
 		return

@@ -344,17 +344,3 @@ func (g *Group) cancelHandover() {
 	g.raft.TransferLeader(uint64(g.replica))
 	g.touch()
 }
-
-// Resign hands over to the voter that is furthest ahead, if there is one.
-func (g *Group) Resign() {
-	var best *fellow
-	for _, f := range g.fellows {
-		if f.Voter && f.caughtUp && g.reachable(f) && (best == nil || f.match > best.match) {
-			best = f
-		}
-	}
-	if best != nil {
-		// Not now: the machine may be in the middle of applying an entry.
-		g.host.loop.Defer(func() { g.HandOver(best.Replica) })
-	}
-}

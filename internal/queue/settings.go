@@ -6,9 +6,6 @@ import (
 	"github.com/drover-mq/drover/internal/wire"
 )
 
-// PayloadBytesMax bounds a message: a body of 16 MiB, and room for its header.
-const PayloadBytesMax = 17 << 20
-
 // Limit is a bound that may be absent. AMQP gives zero a meaning of its own
 // (a TTL of zero, a length of zero), so absence needs a flag.
 type Limit struct {

@@ -70,22 +70,19 @@ type Client struct {
 	scratch  []byte
 
 	stats     Stats
-	onConfirm func(time.Duration)
 	latencies *hdrhistogram.WindowedHistogram // of confirms, in microseconds
 	rotatedAt time.Duration
 }
 
 // Stats are a client's gauges and counters.
 type Stats struct {
-	Sessions, Consumers int
+	Sessions int
 	// Unanswered counts the commands that no queue has applied yet, acks that
 	// are held back included. A node that stops should let it reach zero.
 	Unanswered int
 	// PendingBytes is the size of the unanswered publishes.
-	PendingBytes                 int64
-	Confirmed, Nacked, Delivered uint64
-	// Resends counts commands that were sent again.
-	Resends uint64
+	PendingBytes      int64
+	Confirmed, Nacked uint64
 	// ConfirmP99 covers the last second or two. It is zero if nothing was confirmed.
 	ConfirmP99 time.Duration
 }
@@ -112,16 +109,10 @@ func (c *Client) Stats() Stats {
 	return s
 }
 
-// OnConfirm has f told how long each confirmed publish took.
-func (c *Client) OnConfirm(f func(time.Duration)) { c.onConfirm = f }
-
 func (c *Client) confirmed(now, took time.Duration) {
 	c.stats.Confirmed++
 	c.rotate(now)
 	_ = c.latencies.Current.RecordValue(min(took, patience).Microseconds()) // It is in range.
-	if c.onConfirm != nil {
-		c.onConfirm(took)
-	}
 }
 
 func (c *Client) rotate(now time.Duration) {

@@ -213,7 +213,6 @@ func (c *Consumer) stop() bool {
 	i, _ := s.findConsumer(c.id)
 	s.consumers = slices.Delete(s.consumers, i, i+1)
 	c.stopped = true
-	s.client.stats.Consumers--
 	return true
 }
 
@@ -241,7 +240,6 @@ func (s *session) newConsumer(o ConsumeOptions) *Consumer {
 	s.lastConsumer++
 	c := &Consumer{session: s, id: s.lastConsumer, options: o}
 	s.consumers = append(s.consumers, c)
-	s.client.stats.Consumers++
 	return c
 }
 
@@ -318,7 +316,6 @@ func (c *Consumer) deliver(in *protocol.Delivery) {
 	}
 	c.unsettled[s.voided+in.Number] = struct{}{}
 	s.unsettled++
-	s.client.stats.Delivered++
 	if c.shortOfPrefetch() {
 		s.hurrySettlements()
 	}

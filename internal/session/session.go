@@ -143,9 +143,6 @@ func (s *session) sendRequest() {
 		p.sends++
 		s.sentBytes += int(p.sentBytes)
 		req.Count++
-		if s.sent < s.numbered {
-			c.stats.Resends++
-		}
 	}
 	s.numbered = max(s.numbered, s.sent)
 	if !s.canSend() { // An answer vouches for the commands before it, so it goes last.

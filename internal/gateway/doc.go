@@ -7,11 +7,12 @@
 //	         goroutine           on the node's loop        goroutine
 //
 // The loop is the one thing that all of a node's clients share, so it does no
-// parsing, encoding or copying. The reader turns all that one read brought into
+// parsing and little copying. The reader turns all that one read brought into
 // events, with each message in the allocation that its queue will store, and posts
 // them at once. The loop lists what is to be sent, and wakes the writer once a
-// turn. The writer encodes the list into one write. Buffers and lists are pooled:
-// an idle connection keeps only a small read buffer.
+// turn. The writer encodes the list into one write. A small list costs less to send
+// than the writer does to wake, so the loop tries to write that itself. Buffers and
+// lists are pooled: an idle connection keeps only a small read buffer.
 //
 // # Order
 //

@@ -3,7 +3,10 @@
 // Everything that decides something (Raft, queues, metadata, liveness) is
 // called from a Loop, never blocks, and takes time and randomness from it. So
 // that code needs no locks, and it runs unchanged on the seeded clock of
-// package virtual. Sockets and disks work on other goroutines and Post back.
+// package virtual. Sockets and disks work off the loop and post back.
+//
+// A loop is not one goroutine: whoever brings an event to an idle loop may take
+// the turn itself (see Real). But no two turns ever overlap.
 //
 // A loop works in turns. A turn runs every event that is waiting, then what
 // those events deferred. That is where batches come from: under load a turn

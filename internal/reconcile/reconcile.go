@@ -19,7 +19,7 @@
 // when the following step is ready too. The one step that lowers the margin is
 // taken only to reach a smaller size that was asked for, and last.
 //
-// [Window] decides how many such moves a node runs at once.
+// [Pace] decides how fast a node starts such moves.
 package reconcile
 
 import (

@@ -136,8 +136,8 @@ func TestMessage(t *testing.T) {
 	m := NewMessage("ex", "key", nil, []byte("body")).WithHeader(everyProperty.Encode())
 	same(t, []string{string(m.Exchange()), string(m.RoutingKey()), string(m.Body())}, []string{"ex", "key", "body"})
 	same(t, must(m.Properties()), everyProperty)
-	if !m.Valid() || m[:9].Valid() || Message(nil).Valid() {
-		t.Error("Valid is wrong")
+	if len(m[:9].Header()) != 0 || len(Message(nil).Header()) != 0 {
+		t.Error("a truncated message has a header")
 	}
 }
 

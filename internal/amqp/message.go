@@ -36,9 +36,6 @@ func (m Message) Parts() (exchange, routingKey []byte, header Header, body []byt
 	return exchange, routingKey, header, d.rest
 }
 
-// Valid reports whether the bytes are laid out as a message.
-func (m Message) Valid() bool { return len(m.Header()) >= 2 }
-
 // Exchange returns the name of the exchange that the message was published to.
 func (m Message) Exchange() []byte {
 	exchange, _, _, _ := m.Parts()

@@ -134,10 +134,7 @@ func checkVersion(theirs byte) error {
 	return nil
 }
 
-const (
-	recordBytes = 16 << 10 // the most that TLS puts in one record
-	corkBytes   = 256 << 10
-)
+const corkBytes = 256 << 10
 
 // corked gathers TLS records, which would otherwise take a system call each.
 type corked struct {

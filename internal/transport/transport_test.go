@@ -127,6 +127,7 @@ func number(frame []byte) int { return int(binary.BigEndian.Uint32(frame)) }
 
 func TestFramesArriveWholeAndInOrder(t *testing.T) {
 	a, b := start(t), start(t)
+	const recordBytes = 16 << 10 // the most that TLS puts in one record
 	sizes := []int{0, 1, 123, 124, recordBytes, batchBytes - 16, batchBytes, 3, corkBytes + 1, 50}
 	for i := range 200 {
 		frame := numbered(i, sizes[i%len(sizes)])

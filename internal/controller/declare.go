@@ -1,9 +1,20 @@
 package controller
 
 import (
+	"slices"
+	"time"
+
 	"github.com/drover-mq/drover/internal/ident"
 	"github.com/drover-mq/drover/internal/meta"
 	"github.com/drover-mq/drover/internal/placement"
+)
+
+const (
+	// founderAnswerAge is how recent an answer spares a founder another question.
+	founderAnswerAge = 20 * time.Millisecond
+	// Founders that stay silent for founderPatience are chosen afresh, placeTries times.
+	founderPatience = 400 * time.Millisecond
+	placeTries      = 6
 )
 
 // declarer chooses the founders of new queues. Its Placer costs a pass over all
@@ -51,10 +62,7 @@ func (r *reign) withPlacer(use func()) {
 func (r *reign) withFounders(cmd meta.Command, asker ident.Node, next func(meta.Command)) {
 	switch c := cmd.(type) {
 	case meta.DeclareQueue:
-		r.withPlacer(func() {
-			c.Founders = r.founders(c, asker)
-			next(c)
-		})
+		r.declareOnLiveNodes(c, asker, placeTries, next)
 	case meta.Import:
 		r.withPlacer(func() {
 			for _, q := range c.Definitions.Queues {
@@ -67,6 +75,31 @@ func (r *reign) withFounders(cmd meta.Command, asker ident.Node, next func(meta.
 	default:
 		next(cmd)
 	}
+}
+
+// declareOnLiveNodes goes on once most of the founders have shown that they live.
+// The detector takes a second, and a queue founded on two nodes that died in that
+// second would never have a majority.
+func (r *reign) declareOnLiveNodes(c meta.DeclareQueue, asker ident.Node, tries int, next func(meta.Command)) {
+	r.withPlacer(func() {
+		c.Founders = r.founders(c, asker)
+		chosen := r.loop.Now()
+		var look func()
+		look = func() {
+			silent := slices.DeleteFunc(slices.Clone(c.Founders), func(n ident.Node) bool {
+				return r.mesh.AnsweredSince(n, chosen-founderAnswerAge)
+			})
+			switch waited := r.loop.Now() - chosen; {
+			case len(silent) == 0 || 2*len(silent) < len(c.Founders) || tries == 0:
+				next(c)
+			case waited < founderPatience:
+				r.after(max(waited/2, time.Millisecond), look)
+			default:
+				r.declareOnLiveNodes(c, asker, tries-1, next)
+			}
+		}
+		look()
+	})
 }
 
 func (r *reign) founders(c meta.DeclareQueue, asker ident.Node) []ident.Node {

@@ -176,6 +176,20 @@ func (m *Mesh) activate(k *link) {
 	}
 }
 
+// AnsweredSince reports whether n has completed a round trip that began at t or
+// later. If not, it asks n for one now.
+func (m *Mesh) AnsweredSince(n ident.Node, t time.Duration) bool {
+	if n == m.Self() {
+		return true
+	}
+	k := m.link(n)
+	if !k.down && k.echo < t {
+		k.asking = true
+		m.greet(k)
+	}
+	return !k.down && k.echo >= t
+}
+
 func (m *Mesh) hear(k *link, h *header) {
 	now := m.loop.Now()
 	if h.stamp >= k.theirStamp {

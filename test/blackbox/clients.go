@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -64,18 +65,42 @@ func nameOf(queue string) string {
 }
 
 func (c *client) declare(queue string) error {
-	_, err := c.ch.QueueDeclare(nameOf(queue), true, false, false, false, nil)
+	var args amqp.Table
+	if size, ok := groupSizes[queue]; ok {
+		args = amqp.Table{"x-quorum-initial-group-size": int32(size)}
+	}
+	_, err := c.ch.QueueDeclare(nameOf(queue), true, false, false, false, args)
 	return err
 }
 
 // publish sends one new message; its outcome arrives on the channel returned.
 func (c *client) publish(exchange, queue string, doomed bool) <-chan Outcome {
-	var id int
+	return c.send(exchange, nameOf(queue), doomed, queue)
+}
+
+// note records one message for several queues as a Publish for each, and returns the first ID, which makes the body.
+func (c *client) note(doomed bool, queues ...string) (id int) {
 	c.r.with(func(rec *Record) {
 		id = len(rec.Publishes)
-		rec.Publishes = append(rec.Publishes, Publish{Queue: queue, Node: c.node, Channel: c.channel, Sent: c.r.now(), Doomed: doomed})
+		for _, q := range queues {
+			rec.Publishes = append(rec.Publishes, Publish{Queue: q, Node: c.node, Channel: c.channel, Sent: c.r.now(), Doomed: doomed})
+		}
 	})
-	confirm, err := c.ch.PublishWithDeferredConfirm(exchange, nameOf(queue), false, false,
+	return id
+}
+
+func (c *client) answer(id, count int, outcome Outcome) {
+	c.r.with(func(rec *Record) {
+		for i := range count {
+			rec.Publishes[id+i].Outcome, rec.Publishes[id+i].Answered = outcome, c.r.now()
+		}
+	})
+}
+
+// send is publish for a message that must end up in the given queues, by whatever way.
+func (c *client) send(exchange, key string, doomed bool, queues ...string) <-chan Outcome {
+	id := c.note(doomed, queues...)
+	confirm, err := c.ch.PublishWithDeferredConfirm(exchange, key, false, false,
 		amqp.Publishing{DeliveryMode: amqp.Persistent, Body: bodyOf(id, c.large)})
 	result := make(chan Outcome, 1)
 	c.pending.Go(func() {
@@ -85,7 +110,7 @@ func (c *client) publish(exchange, queue string, doomed bool) <-chan Outcome {
 		} else if err == nil && !c.ch.IsClosed() {
 			outcome = nacked
 		}
-		c.r.with(func(rec *Record) { rec.Publishes[id].Outcome, rec.Publishes[id].Answered = outcome, c.r.now() })
+		c.answer(id, len(queues), outcome)
 		result <- outcome
 	})
 	return result
@@ -152,19 +177,28 @@ func (c *client) reader(s style, rng *rand.Rand) *reader {
 	return rd
 }
 
+// idOf finds a delivery's Publish. Of a fan-out, each queue has its own.
+func (rd *reader) idOf(d amqp.Delivery) int {
+	id := idOf(d.Body)
+	if id >= 0 && d.Exchange == fanExchange {
+		id += slices.Index(fanQueues, rd.queue)
+	}
+	return id
+}
+
 // take records a delivery and settles one. A failed ack shows as the channel closing.
 func (rd *reader) take(d amqp.Delivery, asked time.Duration) {
-	rd.r.event(Event{Kind: delivered, Session: rd.session, Message: idOf(d.Body), Asked: asked, Redelivered: d.Redelivered})
+	rd.r.event(Event{Kind: delivered, Session: rd.session, Message: rd.idOf(d), Asked: asked, Redelivered: d.Redelivered})
 	if rd.held = append(rd.held, d); rd.autoAck || len(rd.held) <= rd.hold {
 		return
 	}
 	d, rd.held = rd.held[0], rd.held[1:]
 	if rd.requeue && rd.rng.IntN(5) == 0 {
-		rd.r.event(Event{Kind: requeued, Session: rd.session, Message: idOf(d.Body)})
+		rd.r.event(Event{Kind: requeued, Session: rd.session, Message: rd.idOf(d)})
 		_ = d.Reject(true)
 		return
 	}
-	rd.r.event(Event{Kind: acked, Session: rd.session, Message: idOf(d.Body)})
+	rd.r.event(Event{Kind: acked, Session: rd.session, Message: rd.idOf(d)})
 	_ = d.Ack(false)
 }
 

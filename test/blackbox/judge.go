@@ -22,6 +22,8 @@ const (
 	ruleResidue   = "5 residue"
 	ruleStale     = "6 stale-answer"
 	ruleCalm      = "x calm-nack"
+	ruleBystander = "x bystander"
+	ruleRecover   = "x recover"
 	ruleHang      = "x hang"
 	ruleCrash     = "x crash"
 	ruleConverged = "x converged"
@@ -29,7 +31,7 @@ const (
 )
 
 var rules = []string{ruleLost, ruleForeign, ruleGap, ruleOrder, ruleFlag, ruleAvailable, ruleUnsafe, ruleDrained,
-	ruleMinority, ruleMembers, ruleResidue, ruleStale, ruleCalm, ruleHang, ruleCrash, ruleConverged, ruleInterface}
+	ruleMinority, ruleMembers, ruleResidue, ruleStale, ruleCalm, ruleBystander, ruleRecover, ruleHang, ruleCrash, ruleConverged, ruleInterface}
 
 // A Verdict says, by rule, how many cases were judged and which failed.
 type Verdict struct {
@@ -46,7 +48,9 @@ func judge(rec *Record) Verdict {
 	v := Verdict{map[string]int{}, map[string][]string{}}
 	events := judgeBodies(rec, v)
 	excused := judgeLoss(rec, events, v)
+	events = slices.DeleteFunc(events, func(e Event) bool { return slices.Contains(rec.Unordered, rec.Sessions[e.Session].Queue) })
 	judgeFlags(rec, events, v)
+	judgeBystanders(rec, events, v)
 	judgeOrder(rec, events, v)
 	judgeGaps(rec, events, excused, v)
 	judgeAnswers(rec, v)
@@ -161,6 +165,20 @@ func judgeFlags(rec *Record, events []Event, v Verdict) {
 		}
 		if !e.Redelivered || !rec.Sessions[e.Session].Shared {
 			earlier[e.Message] = e
+		}
+	}
+}
+
+// judgeBystanders requires that elections and moves repeat nothing to a consumer on another node.
+func judgeBystanders(rec *Record, events []Event, v Verdict) {
+	seen := map[[2]int]bool{} // by session and message
+	for _, e := range events {
+		if key := [2]int{e.Session, e.Message}; e.Kind == delivered && rec.Sessions[e.Session].Bystander {
+			v.Checked[ruleBystander]++
+			if seen[key] {
+				v.fail(ruleBystander, "%s, for the second time", rec.delivery(e))
+			}
+			seen[key] = true
 		}
 	}
 }

@@ -87,6 +87,13 @@ func TestRules(t *testing.T) {
 			r.Events = []Event{got(0, 1), {Kind: acked, Message: 1}, again(0, 0), again(1, 0), got(1, 2)}
 		}, nil},
 		{"an unflagged repeat", func(r *Record) { r.Events[1].Redelivered = false }, []string{ruleFlag}},
+		{"a dead letter comes twice, and late", func(r *Record) {
+			r.Unordered, r.Events = []string{"q"}, []Event{got(1, 2), got(1, 0), got(1, 0), got(1, 1)}
+		}, nil},
+		{"a dead letter is lost", func(r *Record) { r.Unordered, r.Events = []string{"q"}, r.Events[:3] }, []string{ruleLost}},
+		{"a bystander sees a repeat", func(r *Record) {
+			r.Sessions[1].Bystander, r.Events = true, append(r.Events, again(1, 2))
+		}, []string{ruleBystander}},
 		{"a minority confirms", func(r *Record) { r.Windows[0].Node = "n2" }, []string{ruleMinority}},
 		{"an old disk confirms", func(r *Record) { r.Windows[1].From = 25 }, []string{ruleStale}},
 		{"an old disk says empty", func(r *Record) { r.Events = append(r.Events, Event{Kind: gotEmpty, Asked: 50, At: 51}) }, []string{ruleStale}},
@@ -109,7 +116,7 @@ func TestRules(t *testing.T) {
 	} {
 		cases = append(cases, planted{name, snapshot(ruleMembers, change), []string{ruleMembers}})
 	}
-	for _, rule := range []string{ruleAvailable, ruleUnsafe, ruleResidue, ruleCrash, ruleConverged, ruleInterface} {
+	for _, rule := range []string{ruleAvailable, ruleUnsafe, ruleResidue, ruleRecover, ruleCrash, ruleConverged, ruleInterface} {
 		cases = append(cases, planted{"unmet " + rule, func(r *Record) {
 			r.Expectations = []Expectation{{Rule: rule, Want: "true", Got: "false"}}
 		}, []string{rule}})

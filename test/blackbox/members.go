@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -51,6 +52,11 @@ type Snapshot struct {
 
 const copiesPerQueue = 3
 
+// groupSizes names the queues that ask for another number of copies.
+var groupSizes = map[string]int{"one-copy": 1, "five-copies": 5}
+
+func copiesWanted(queue string) int { return cmp.Or(groupSizes[queue], copiesPerQueue) }
+
 func sameSet(a, b []string) bool {
 	return slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
 }
@@ -78,7 +84,7 @@ func (s Snapshot) flaws() []string {
 	if s.Rule == ruleDrained {
 		// Balancing may go on after a drain, so only the count is certain.
 		for _, q := range s.Declared {
-			if len(holders[q]) < copiesPerQueue {
+			if len(holders[q]) < copiesWanted(q) {
 				flaw("%s has voters only on %v", q, holders[q])
 			}
 		}
@@ -109,7 +115,7 @@ func (s Snapshot) flaws() []string {
 func (s Snapshot) judges(queue string) bool { return !s.Churning || !strings.HasPrefix(queue, "churn") }
 
 func (s Snapshot) queueFlaws(q Placement, holders []string) (flaws []string) {
-	if len(q.Desired) != copiesPerQueue || !sameSet(q.Desired, q.Voters) || len(q.Learners) > 0 || !sameSet(q.Desired, holders) {
+	if len(q.Desired) != copiesWanted(q.Name) || !sameSet(q.Desired, q.Voters) || len(q.Learners) > 0 || !sameSet(q.Desired, holders) {
 		return []string{fmt.Sprintf("%+v is held by %v", q, holders)}
 	}
 	used, usable := map[string]bool{}, map[string]bool{}
@@ -121,7 +127,7 @@ func (s Snapshot) queueFlaws(q Placement, holders []string) (flaws []string) {
 			used[n.Rack] = true
 		}
 	}
-	if len(used) < min(copiesPerQueue, len(usable)) {
+	if len(used) < min(copiesWanted(q.Name), len(usable)) {
 		flaws = append(flaws, fmt.Sprintf("%+v spans %d of %d racks", q, len(used), len(usable)))
 	}
 	for _, node := range holders {

@@ -20,6 +20,7 @@ type Record struct {
 	Windows      []Window
 	Snapshots    []Snapshot
 	Expectations []Expectation
+	Unordered    []string // queues for which the documents give up promise 2
 }
 
 // Outcome is the broker's answer to a publish.
@@ -39,7 +40,7 @@ type Publish struct {
 	Channel        int
 	Sent, Answered time.Duration
 	Outcome        Outcome
-	Doomed         bool // the client went on to delete its queue
+	Doomed         bool // the client went on to delete its queue, or the operator accepted its loss
 }
 
 // A Session is one channel that consumes or gets from one queue.
@@ -48,6 +49,7 @@ type Session struct {
 	AutoAck     bool
 	Shared      bool // other sessions read the queue at the same time
 	Broken      bool // it ended without the client having read all that was sent
+	Bystander   bool // it acks everything, and no fault touches its node
 }
 
 // EventKind says what a consumer saw or did.

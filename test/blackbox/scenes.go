@@ -25,6 +25,8 @@ type scene struct {
 var scenes = []scene{
 	{"storm", storm}, {"old-disk", oldDisk}, {"storm", storm}, {"rack", retireRack}, {"bulk", bulk},
 	{"no-majority", noMajority}, {"attrition", attrition}, {"old-disk", oldDisk}, {"calm", calm}, {"surface", surface},
+	{"blackout", blackout}, {"routes", routes}, {"second-fault", secondFault}, {"dying-drain", dyingDrain}, {"overlap", overlap},
+	{"rolling", rolling}, {"recover", recovery}, {"blackout", blackout}, {"no-metadata", noMetadata}, {"lost-metadata", lostMetadata},
 }
 
 func (r *run) initAt(n *node, secretFile string) (int, string) {
@@ -322,10 +324,7 @@ func oldDisk(r *run) {
 	// Of a copy taken in the same boot only L may know, and L is waited for only 30 s.
 	r.pester(ruleStale, queue, []time.Duration{39 * time.Second, 39 * time.Second, 21 * time.Second}[kind])
 	r.heal()
-	r.expect(ruleInterface, "moves resume", true, r.eventually(hangLimit, func() bool {
-		code, _ := r.cli(time.Minute, "moves", "resume", "--url", l.url())
-		return code == 0
-	}), "")
+	r.insist("moves", "resume")
 }
 
 // noMajority kills two of a queue's copies and drains the third, which must wait, say why, and go on unaided.

@@ -1,0 +1,167 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// blackout kills every node at some moment after a confirm that only two copies have, and gives one of the two
+// an old disk. All return, in any order, well within the wait for witnesses.
+func blackout(r *run) {
+	for round := range 3 {
+		queue := fmt.Sprint("idle", round)
+		r.settle()
+		r.order("moves", "pause")
+		copies := r.copiesOf(queue)
+		r.rng.Shuffle(len(copies), func(i, j int) { copies[i], copies[j] = copies[j], copies[i] })
+		l, n, f := copies[0], copies[1], copies[2]
+		r.say("L=%s N=%s F=%s", l, n, f)
+		r.isolate(f)
+		c, err := r.dial(l)
+		must(err)
+		r.expect(ruleAvailable, "two of three copies confirm", true, c.fill("", 1, queue), "")
+		strike := runningCopy(r, n) // As late as can be, so that few have heard of what it lacks.
+		r.expect(ruleAvailable, "two of three copies confirm", true, c.fill("", 20, queue), "")
+		go c.close()
+		r.dawdle([]time.Duration{time.Millisecond, 300 * time.Millisecond, 1500 * time.Millisecond}[r.rng.IntN(3)])
+		r.kill(r.nodes...)
+		strike()
+		r.net.reset()
+		r.sleep(100 * time.Millisecond)
+		r.net.heal()
+		for _, i := range r.rng.Perm(len(r.nodes)) {
+			if r.nodes[i] != l {
+				r.launch(r.nodes[i])
+				r.dawdle(200 * time.Millisecond)
+			}
+		}
+		r.pester(ruleStale, queue, time.Duration(r.rng.IntN(3))*3*time.Second)
+		r.launch(l)
+		if r.rng.IntN(2) == 0 { // The witness speaks, and dies again, alone or with all.
+			r.dawdle(1500 * time.Millisecond)
+			r.kill([][]*node{{l}, {l, n}, r.nodes}[r.rng.IntN(3)]...)
+			r.dawdle(3 * time.Second)
+		}
+		r.heal()
+		r.insist("moves", "resume")
+		r.settle()
+		r.probe("after a blackout")
+	}
+}
+
+// insist is order for a cluster that may not have its metadata back yet.
+func (r *run) insist(args ...string) {
+	url := r.working()[0].url()
+	r.expect(ruleInterface, fmt.Sprint(args, " succeeds in time"), true, r.eventually(hangLimit, func() bool {
+		code, _ := r.cli(time.Minute, append(args, "--url", url)...)
+		return code == 0
+	}), "")
+}
+
+// weigh gives some queues a backlog, and limits moves so that they last long enough to be struck.
+func (r *run) weigh() {
+	c, err := r.dial(r.working()[0])
+	must(err)
+	defer c.close()
+	c.large = true
+	r.expect(ruleAvailable, "large messages are confirmed", true, c.fill("", 4, r.declared...), "")
+	r.order("moves", "limit", "1MiB/s")
+}
+
+// secondFault loses a disk, and strikes again while its copies are being rebuilt.
+func secondFault(r *run) {
+	r.weigh()
+	for range 3 {
+		r.settle()
+		n := r.working()[0]
+		emptyDisk(r, n)()
+		r.launch(n)
+		for range 1 + r.rng.IntN(3) {
+			r.dawdle(2500 * time.Millisecond)
+			victims := r.working()
+			if r.rng.IntN(2) == 0 {
+				victims = slices.Insert(slices.DeleteFunc(victims, func(o *node) bool { return o == n }), 0, n)
+			}
+			passing[r.rng.IntN(len(passing))](r, victims)
+			r.dawdle(3 * time.Second)
+			r.heal()
+		}
+		r.settle()
+		r.probe("after a fault during a repair")
+	}
+}
+
+// dyingDrain kills a node that was to stay while copies move to it. The drain must end without it,
+// and the drained node must then be safe to switch off.
+func dyingDrain(r *run) {
+	r.weigh()
+	for range 2 {
+		r.settle()
+		nodes := r.working()
+		leaving, staying := nodes[0], nodes[1]
+		r.drain(leaving)
+		r.dawdle([]time.Duration{50 * time.Millisecond, 2 * time.Second}[r.rng.IntN(2)])
+		if r.rng.IntN(2) == 0 {
+			r.isolate(staying)
+		}
+		r.kill(staying)
+		r.order("drain", leaving.name, "--timeout", healLimit.String())
+		r.kill(leaving)
+		r.probe("with a drained node off and a staying one dead")
+		if r.rng.IntN(2) == 0 {
+			r.settle()
+			emptyDisk(r, staying)()
+		}
+		r.heal()
+		r.settle()
+		r.undrainAll()
+	}
+}
+
+// noMetadata kills a majority of the metadata voters. Queues that keep their own majority must go on.
+func noMetadata(r *run) {
+	s := r.settle()
+	dead := r.metadataMajority(s)
+	home := slices.DeleteFunc(r.working(), func(n *node) bool { return slices.Contains(dead, n) })[0]
+	c, err := r.dial(home)
+	must(err)
+	r.expect(ruleAvailable, "every queue confirms", true, c.fill("", 1, r.declared...), "")
+	r.kill(dead...)
+	var whole []string
+	for _, q := range s.Queues {
+		if strings.HasPrefix(q.Name, "idle") && q.copiesOn(dead) < 2 {
+			whole = append(whole, q.Name)
+		}
+	}
+	for range 3 { // The last is long after every lease has ended.
+		r.expect(ruleAvailable, "known queues confirm without the metadata through "+home.name, true, c.fill("", 1, whole...), "")
+		r.sleep(5 * time.Second)
+	}
+	for _, q := range whole {
+		ok, err := c.reader(style{queue: q}, r.rng).getOne()
+		r.expect(ruleAvailable, q+" is read without the metadata", true, ok, fmt.Sprint(err))
+	}
+	go c.close()
+	code, out := r.recoverMetadata(home)
+	r.expect(ruleRecover, "exit code of recover --metadata that only asks", true, code == 0 || code == 3, fmt.Sprint(code, out))
+	r.heal()
+}
+
+// metadataMajority picks a bare majority of the metadata voters.
+func (r *run) metadataMajority(s Snapshot) []*node {
+	voters := slices.DeleteFunc(r.working(), func(n *node) bool {
+		return !slices.ContainsFunc(s.Status.Nodes, func(o NodeStatus) bool { return o.Name == n.name && o.MetadataVoter })
+	})
+	return voters[:len(voters)/2+1]
+}
+
+func (q Placement) copiesOn(nodes []*node) (count int) {
+	for _, n := range nodes {
+		if slices.Contains(q.Voters, n.name) {
+			count++
+		}
+	}
+	return count
+}

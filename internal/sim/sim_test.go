@@ -48,7 +48,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 // whenever the code changes, so found_test.go sets those scenes by hand as well.
 var onceFailed = []uint64{
 	46, 191, 262, 392, 776, 1254, 1810, 3180, 3386, 3453, 3522,
-	4995, 5139, 5240, 5866, 6419, 6599, 7162, 8103, 8545, 9656, 9762, 24714,
+	4995, 5139, 5240, 5866, 6419, 6599, 7162, 8103, 8545, 9656, 9762, 24714, 30410, 38288,
 }
 
 func runSeeds(t *testing.T, seeds []uint64) {

@@ -134,7 +134,8 @@ func (s *Steward) view(w *ward, g *multiraft.Group, assumeFresh bool) reconcile.
 //
 // Demoting one of three voters gives up that one's help for good, so it must not
 // rest on the last words of another that has died too. For that step an answer
-// has to be very recent, and later than the loss of the voter that is to go.
+// has to be very recent, and later than the loss of the voter that is to go. Its node
+// must also have answered a question asked after the placement came.
 func (s *Steward) freshView(w *ward, g *multiraft.Group, step reconcile.Step) reconcile.View {
 	v := s.view(w, g, false)
 	if step.Change.Op != member.Demote || v.Config.Voters()%2 == 0 {
@@ -145,7 +146,7 @@ func (s *Steward) freshView(w *ward, g *multiraft.Group, step reconcile.Step) re
 		limit = min(limit, s.mesh.Since(step.Node))
 	}
 	for i, m := range v.Config.Members {
-		if m.Voter && g.Health(m.Replica).Silence > limit {
+		if m.Voter && (g.Health(m.Replica).Silence > limit || !s.mesh.AnsweredSince(m.Node, w.placedAt)) {
 			v.Health[i].Ready = false
 		}
 	}

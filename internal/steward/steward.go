@@ -88,6 +88,7 @@ type ward struct {
 	reason     reconcile.Reason
 	reasonNode ident.Node
 
+	placedAt     time.Duration // when the record's generation came
 	leaderlessAt time.Duration
 	handedOverAt time.Duration
 	reported     summary
@@ -124,6 +125,9 @@ func (s *Steward) Placed(q *meta.Queue) {
 	w := s.ward(q.Group)
 	if w.record != nil && w.record.Revision > q.Revision {
 		return
+	}
+	if w.record == nil || w.record.Generation != q.Generation {
+		w.placedAt = s.loop.Now()
 	}
 	w.record = q
 	if q.Group != ident.MetaGroup {

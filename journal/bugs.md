@@ -67,3 +67,13 @@
 | `drover recover --metadata` is refused for ever when the leader and one follower of five survive (following the runbook). | The follower still trusted a leader that had no majority, and that counted as having one. | Hearsay counts only if the leader does not answer. | `TestALeaderAndOneFollowerAreStillAMinorityOfFive` |
 | The console says "no progress" through a drain's first five seconds (watching a real one). | Its rate came from what was left, which grows as the plan is committed. | It counts what has moved. | by eye |
 | *In the lab, not the broker:* `drain-rack-dead` once called two blocked queues unreported. | It looked in the longest list that status had ever given, which can be an early one. | It asks for the status afresh, and all must be in that one answer. | the scenario |
+
+## Found on many machines ([scale.md](scale.md))
+
+| symptom | cause | fix | shown by |
+|---|---|---|---|
+| One large queue takes most of a drain. | One small chunk a round trip, and no more than its turn among the small queues. | Larger chunks; the largest snapshot gets every other turn. | the headline, on 48 machines |
+| Most of a node's writes are heartbeats. | It watched every node that its clients' queues led it to. | Loose watches, at a fixed total cost. | `TestACrowdCostsAFixedAmountAndItsDeadAreStillFound` |
+| `/v1/queues` never answers with 250,000 queues. | One message held them all. | Parts of 5,000. | 1,000 nodes |
+| The metadata changes leader every 2 s, for ever. | All nodes subscribed to each new leader at once. | 16 at a time, and no handing back. | 1,000 nodes |
+| An overloaded machine never comes back. | Hundreds of peers probed and redialled it, and it them. | Slow probes for a crowd; bounded redials. | `TestACrowdThatSeemsDeadCostsNoMore` |

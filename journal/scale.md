@@ -62,3 +62,22 @@ it had not added them up.
 probed each of its ten nodes four times a second and redialled every 3 s, with a TLS handshake each time,
 and it did the same to them: 440,000 dials in seven minutes. It stayed down after the load had stopped. Now a
 crowd's dead are asked no more often than its living, and at most 32 redials after a timeout run at once.
+The next run at that size lost a machine outright, and its drain went on. No run since has had a machine as slow,
+so the cure is shown only by `TestACrowdThatSeemsDeadCostsNoMore`.
+
+## What would break next
+
+- **The metadata leader's loop.** It is no longer unseated for good, but it was still voted out once when 4,000 clients
+  looked up 250,000 queues, and once as a drain of 100 nodes began. Restarting all nodes of a cluster with 100,000 queues
+  also went through several leaders. Lookups could be answered by followers; and the metadata could wait longer than
+  1.25 s before it gives a leader up, since a change costs so much more there.
+- **A follower of a very busy queue** stayed 2,000 entries behind for minutes, and one such copy keeps the whole cluster from
+  being "converged". We do not know whether the machine or the catching up was too slow.
+- **Connections.** With clients spread at random, 1,000 nodes hold 650,000 of them, and each carries too little to batch.
+  Sending a client to a node near its queues would do more for a million messages a second than any tuning.
+- **One snapshot still travels a chunk at a time,** so a single queue moves at 4 MiB a round trip at best.
+
+## A wrong guess
+
+The first idle figure at 250 nodes showed 244 peers, and we blamed sessions left over from declaring. Declaring opens none.
+Two of the three client machines had simply not waited, and had connected their consumers. The mistake is what showed us the heartbeats.

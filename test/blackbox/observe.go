@@ -176,7 +176,8 @@ func (r *run) empty(queue string, index int, rng *rand.Rand) {
 		return
 	}
 	defer c.close()
-	if !r.expect(ruleAvailable, queue+" confirms its last message", true, c.fill("", 1, queue), "") {
+	// A first failure is a violation already. The second try only keeps it from looking like a loss as well.
+	if !r.expect(ruleAvailable, queue+" confirms its last message", true, c.fill("", 1, queue), "") && !c.fill("", 1, queue) {
 		return
 	}
 	rd := c.reader(style{queue: queue, prefetch: 200}, rng)

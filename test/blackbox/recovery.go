@@ -48,7 +48,7 @@ func recovery(r *run) {
 	}
 	r.heal()
 	r.settle()
-	r.probe("after the lost nodes returned")
+	r.probeEverywhere("after the lost nodes returned")
 }
 
 // lostMetadata follows the whole runbook for a lost majority. The lost nodes then return, on disks that make a
@@ -82,8 +82,18 @@ func lostMetadata(r *run) {
 	r.awaitDrain(names...)
 	r.heal()
 	r.settle()
-	r.probe("after the lost nodes returned")
+	r.probeEverywhere("after the lost nodes returned")
 	r.undrainAll()
+}
+
+// probeEverywhere gives each node one try, since on a settled cluster no new publish is in doubt.
+func (r *run) probeEverywhere(when string) {
+	for _, n := range r.working() {
+		c, err := r.dial(n)
+		must(err)
+		r.expect(ruleAvailable, "every queue confirms at once through "+n.name+" "+when, true, c.fill("", 1, r.declared...), "")
+		c.close()
+	}
 }
 
 // forfeit gives up what a recovery may lose: messages of the queues that had a majority on the lost nodes,

@@ -74,6 +74,6 @@
 |---|---|---|---|
 | One large queue takes most of a drain. | One small chunk a round trip, and no more than its turn among the small queues. | Larger chunks; the largest snapshot gets every other turn. | the headline, on 48 machines |
 | Most of a node's writes are heartbeats. | It watched every node that its clients' queues led it to. | Loose watches, at a fixed total cost. | `TestACrowdCostsAFixedAmountAndItsDeadAreStillFound` |
-| `/v1/queues` never answers with 250,000 queues. | One message held them all. | Parts of 5,000. | 1,000 nodes |
+| `/v1/queues` never answers with 250,000 queues. | One message held them all. | Parts of 5,000. | 1,000 nodes; `TestALongListComesWholeAndInOrder` |
 | The metadata changes leader every 2 s, for ever. | All nodes subscribed to each new leader at once. | 16 at a time, and no handing back. | 1,000 nodes |
 | An overloaded machine never comes back. | Hundreds of peers probed and redialled it, and it them. | Slow probes for a crowd; bounded redials. | `TestACrowdThatSeemsDeadCostsNoMore` |

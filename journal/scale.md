@@ -12,7 +12,7 @@ preferred node a few seconds after each restart. That looked harmless. See 1,000
 
 ## 48 nodes: one large queue was the whole drain
 
-5,800 of a drain's 6,000 moves were over in 11 s, and the last took 54 s. A snapshot is pulled one chunk to
+All but one of a drain's possible moves were over in 11 s, and the last took 54 s. A snapshot is pulled one chunk to
 a round trip, and with 256 KiB chunks and a loaded network that hardly outran the queue's publishers.
 
 | change | the headline's drain |
@@ -21,7 +21,7 @@ a round trip, and with 256 KiB chunks and a loaded network that hardly outran th
 | the intake is a rate, with three chunks open | 72.4 s |
 | the largest snapshot gets every other turn; the rate's floor no longer sinks as others finish; 4 MiB | 39.6 s |
 
-The last three were made together, so we do not know each one's share. A drain that passes 60 s is punished
+The three in the last row were made together, so we do not know each one's share. A drain that passes 60 s is punished
 twice: the unresponsive node's grace period ends, its 750 copies are replaced, and when it returns it
 must be filled again.
 
@@ -62,7 +62,7 @@ it had not added them up.
 probed each of its ten nodes four times a second and redialled every 3 s, with a TLS handshake each time,
 and it did the same to them: 440,000 dials in seven minutes. It stayed down after the load had stopped. Now a
 crowd's dead are asked no more often than its living, and at most 32 redials after a timeout run at once.
-The next run at that size lost a machine outright, and its drain went on. No run since has had a machine as slow,
+The next run at that size lost a machine outright, and its drain went on. We have not slowed a machine on purpose,
 so the cure is shown only by `TestACrowdThatSeemsDeadCostsNoMore`.
 
 ## What would break next

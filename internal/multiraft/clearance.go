@@ -91,7 +91,7 @@ func (g *Group) Unvouched() ident.Node {
 		return 0
 	}
 	for _, w := range g.standing.voters {
-		if !w.answered && !g.config.Removed(w.Replica) && !slices.Contains(g.host.replaced, w.Node) {
+		if !g.standing.settled(w) && !g.config.Removed(w.Replica) && !slices.Contains(g.host.replaced, w.Node) {
 			return w.Node
 		}
 	}

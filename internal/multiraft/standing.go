@@ -24,6 +24,7 @@ const askPeriod = 500 * time.Millisecond
 // standing is what a restarted copy has learnt from the other voters.
 type standing struct {
 	voters []witness
+	newest member.Config // of those that they know
 	// best is the most advanced log, and term the highest term, among them.
 	best  entryID
 	term  uint64
@@ -34,6 +35,14 @@ type witness struct {
 	member.Member
 	askedAt  time.Duration
 	answered bool
+	// erased says that it has destroyed its log. Unless it was merely removed, the
+	// queue was deleted, and what this disk holds may be from before that.
+	erased bool
+}
+
+// settled reports whether w need no longer be waited for.
+func (s *standing) settled(w witness) bool {
+	return w.answered && (!w.erased || s.newest.Removed(w.Replica))
 }
 
 func (e entryID) behind(o entryID) bool {
@@ -87,6 +96,11 @@ func (g *Group) tellStanding(e envelope) {
 // hearWitness takes a message for a copy that is not yet cleared.
 func (g *Group) hearWitness(e envelope, r *wire.Reader) {
 	s := g.standing
+	if s != nil && e.kind == kindRaft && e.from >= g.config.NextReplica {
+		// A member that joined while we were away can say who else has left.
+		g.addWitnesses(member.Config{Members: []member.Member{{Replica: e.from, Node: e.node, Voter: true}}})
+		g.askWitnesses()
+	}
 	if s == nil || e.kind != kindStanding && e.kind != kindMissing && e.kind != kindGone {
 		return
 	}
@@ -103,14 +117,15 @@ func (g *Group) hearWitness(e envelope, r *wire.Reader) {
 		if g.host.EraseIfRemoved(g.id, c); g.halted {
 			return
 		}
-		if c.Version > g.config.Version {
+		if c.Version > max(g.config.Version, s.newest.Version) {
+			s.newest = c
 			g.addWitnesses(c)
 		}
 		if s.term = max(s.term, e.term); s.best.behind(last) {
 			s.best = last
 		}
 	}
-	s.voters[i].answered = true
+	s.voters[i].answered, s.voters[i].erased = true, e.kind == kindGone
 	g.tryClear()
 }
 

@@ -49,6 +49,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 var onceFailed = []uint64{
 	46, 191, 262, 392, 776, 1254, 1810, 3180, 3386, 3453, 3522,
 	4995, 5139, 5240, 5866, 6419, 6599, 7162, 8103, 8545, 9656, 9762, 24714, 30410, 38288,
+	50312, 50586, 57338,
 }
 
 func runSeeds(t *testing.T, seeds []uint64) {

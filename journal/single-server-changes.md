@@ -56,3 +56,11 @@ use the fewest possible changes and at most one transfer. It checks decisions, n
 ## Admission
 
 Our first answer, a window of concurrent moves, did not survive a real cluster. See [pacing.md](pacing.md).
+
+## Where the starting order was wrong
+
+To replace a dead C by D, the design demotes C first, so that the quorum does not depend on D. The cost, that C's return
+cannot help for one step, looked small. Three simulator seeds in 36,000 paid it, and in each C had only been restarting or
+paused: *one* lost disk, A's or B's, then ended the group. Promoting first fails only if C never returns *and* a second node is
+lost for good. So a C that is merely down is now demoted after the promotion. One that an operator has retired, or that has
+outlasted its grace period, keeps the first order, since it probably will not return, and a target that dies must not block its drain.

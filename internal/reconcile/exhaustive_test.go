@@ -129,6 +129,14 @@ func eachLeadership(w world, visit func(world)) {
 // checkWorld runs a group three times: as it is, after its silent members have
 // answered, and after the planner has replaced its dead desired nodes.
 func checkWorld(w world) error {
+	err := checkRun(w)
+	if w.expected = true; err == nil && w.dead != 0 {
+		err = checkRun(w)
+	}
+	return err
+}
+
+func checkRun(w world) error {
 	majority, fewest := w.margin(isUp) >= 0, w.fewestChanges()
 	undisturbed := w.silent|w.mayNotLead == 0 && !slices.ContainsFunc(w.desired, w.dead.has)
 	onlyLeaversSilent := w.margin(isReady) >= 0 && !slices.ContainsFunc(w.desired, (w.silent|w.dead).has)

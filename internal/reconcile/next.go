@@ -1,6 +1,8 @@
 package reconcile
 
 import (
+	"slices"
+
 	"github.com/drover-mq/drover/internal/ident"
 	"github.com/drover-mq/drover/internal/member"
 )
@@ -77,6 +79,11 @@ func (g *group) leaveEven() Step {
 func (g *group) leaveOdd() Step {
 	if r := g.first(replica.deadWeight); r.exists() {
 		// Until its replacement is ready the dead voter stays: it may come back.
+		if g.promotable > 0 && g.expected(r) {
+			// Demoting first would leave two voters, and then one lost disk would end
+			// the group, even though this node came back. This way it takes two.
+			return g.change(member.Promote, g.first(replica.promotable))
+		}
 		if g.promotable > 0 || g.complete() {
 			return g.change(member.Demote, r)
 		}
@@ -92,6 +99,11 @@ func (g *group) leaveOdd() Step {
 		return g.shrink()
 	}
 	return Step{}
+}
+
+func (g *group) expected(r replica) bool {
+	h := g.Health[slices.Index(g.Config.Members, r.Member)]
+	return h.Expected && !h.Lost
 }
 
 // shrink lowers the margin, to what the desired size gives. It waits if voters

@@ -37,6 +37,9 @@ type Health struct {
 	Ready bool
 	// Lost says that the replica is gone for good. Its node may take a new one.
 	Lost bool
+	// Expected says that a node which is not Live has been neither retired nor
+	// given up on, so that it is more likely to return than not.
+	Expected bool
 }
 
 // View is a group as its leader sees it.

@@ -24,12 +24,13 @@ type world struct {
 	generation uint64
 
 	dead, silent, mayNotLead nodeSet
+	expected                 bool   // the dead are likely to return
 	lost                     uint32 // a bit for each replica
 }
 
 func (w *world) health(m member.Member) Health {
 	lost := w.lost&(1<<m.Replica) != 0
-	return Health{Live: !w.dead.has(m.Node), Ready: !lost && !(w.dead | w.silent).has(m.Node), Lost: lost}
+	return Health{Live: !w.dead.has(m.Node), Ready: !lost && !(w.dead | w.silent).has(m.Node), Lost: lost, Expected: w.expected}
 }
 
 func (w *world) view() View {

@@ -126,6 +126,10 @@ func (s *Steward) view(w *ward, g *multiraft.Group, assumeFresh bool) reconcile.
 	for i, m := range v.Config.Members {
 		h := g.Health(m.Replica)
 		v.Health[i] = reconcile.Health{Live: h.Live, Lost: h.Lost, Ready: h.Live && h.CaughtUp && (h.Fresh || assumeFresh)}
+		if !h.Live && s.cluster != nil {
+			node, known := s.cluster.Node(m.Node)
+			v.Health[i].Expected = known && !node.Unwanted()
+		}
 	}
 	return v
 }

@@ -79,3 +79,4 @@
 | `/v1/queues` never answers with 250,000 queues. | One message held them all. | Parts of 5,000. | 1,000 nodes; `TestALongListComesWholeAndInOrder` |
 | The metadata changes leader every 2 s, for ever. | All nodes subscribed to each new leader at once. | 16 at a time, and no handing back. | 1,000 nodes |
 | An overloaded machine never comes back. | Hundreds of peers probed and redialled it, and it them. | Slow probes for a crowd; bounded redials. | `TestACrowdThatSeemsDeadCostsNoMore` |
+| After `drover recover`, a healthy queue nacks the first publish through a node that last used it before (the final independent check, seeds 40059 and 40150). | The new leader took commands numbered in the old era, which left them in doubt. | It refuses them, so they are sent again. | `test/blackbox --scene recover` |

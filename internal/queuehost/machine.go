@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/member"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/session/protocol"
 )
@@ -117,6 +118,10 @@ func (m *Machine) request(gateway ident.Node, epoch queue.Epoch, req *protocol.R
 	switch {
 	case m.state.Sealed():
 		m.tellSealed(gateway, epoch)
+	case req.Count > 0 && req.Term != 0 && member.Era(req.Term) < member.Era(m.group.Term()):
+		// They were numbered before a recovery. Refused, they are not in doubt, and
+		// the gateway can send them again once it has started over.
+		m.refuse(gateway, epoch, req)
 	case m.leader != nil:
 		m.leader.request(gateway, epoch, req, commands)
 	default:
@@ -154,9 +159,9 @@ func (m *Machine) session(gateway ident.Node, epoch queue.Epoch) *queue.Session 
 
 func (m *Machine) voters() []ident.Node {
 	var nodes []ident.Node
-	for _, member := range m.group.Config().Members {
-		if member.Voter {
-			nodes = append(nodes, member.Node)
+	for _, o := range m.group.Config().Members {
+		if o.Voter {
+			nodes = append(nodes, o.Node)
 		}
 	}
 	return nodes

@@ -156,7 +156,7 @@ func (s *session) nextNumber() uint64 { return s.applied + 1 + uint64(s.sent) }
 
 // send takes commands that lie at the start of the client's scratch buffer.
 func (s *session) send(to ident.Node, req protocol.Request, commands []byte) {
-	req.Round, req.Heard, req.Seen = s.round, s.applied, s.seen
+	req.Round, req.Heard, req.Seen, req.Term = s.round, s.applied, s.seen, s.term
 	b := req.Append(protocol.Header{Kind: protocol.KindRequest, Group: s.group, Epoch: s.epoch}.Append(commands))
 	s.client.mesh.Send(to, peer.ToQueue, b[len(commands):], b[:len(commands)])
 	if cap(b) <= 4*requestBytes {

@@ -58,6 +58,8 @@ type Request struct {
 	Seen uint64
 	// Answer repeats an Update.Probe, after all the commands that were waiting.
 	Answer uint64
+	// Term is the greatest in which the gateway has heard a leader, if any.
+	Term uint64
 	// Hello asks for an Update at once.
 	Hello bool
 	// Doubt says that the leader seems to be gone.
@@ -68,7 +70,7 @@ type Request struct {
 
 // Append encodes q.
 func (q *Request) Append(b []byte) []byte {
-	for _, v := range [...]uint64{q.First, q.Count, q.Round, q.Heard, q.Seen, q.Answer} {
+	for _, v := range [...]uint64{q.First, q.Count, q.Round, q.Heard, q.Seen, q.Answer, q.Term} {
 		b = wire.Uint(b, v)
 	}
 	return wire.Bool(wire.Bool(wire.Bool(b, q.Hello), q.Doubt), q.Rewind)
@@ -76,7 +78,7 @@ func (q *Request) Append(b []byte) []byte {
 
 // ReadRequest decodes what Append wrote.
 func ReadRequest(r *wire.Reader) Request {
-	return Request{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Bool(), r.Bool(), r.Bool()}
+	return Request{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Bool(), r.Bool(), r.Bool()}
 }
 
 // Update is followed by deliveries. Since they never travel without it, a

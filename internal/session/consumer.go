@@ -130,9 +130,7 @@ func (d Delivery) Settle(o queue.Outcome) {
 		c.heldIn, c.heldAcks = s.settleCommands, 0
 	}
 	c.heldAcks++
-	if o != queue.Ack || c.shortOfPrefetch() {
-		s.hurrySettlements()
-	}
+	s.hurrySettlements()
 }
 
 // shortOfPrefetch reports whether acks are held back while the queue sees

@@ -247,6 +247,8 @@ func (g *Group) worthSending(m *raftpb.Message) bool {
 	switch {
 	case f == nil || f.missing || !g.reachable(f):
 		return false
+	case len(m.Entries) == 0 && g.wokeAt == 0 && f.caughtUp:
+		return false
 	}
 	f.told = max(f.told, min(m.Commit, m.Index+uint64(len(m.Entries))))
 	return true

@@ -145,7 +145,7 @@ func (l *leader) accept(k *link, req *protocol.Request, commands []byte) bool {
 	if b.joins || len(k.held) > 0 {
 		l.hold(k, op, b)
 	} else {
-		l.add(op, true)
+		l.add(op, b.urgent)
 	}
 	return true
 }

@@ -130,7 +130,9 @@ func (d Delivery) Settle(o queue.Outcome) {
 		c.heldIn, c.heldAcks = s.settleCommands, 0
 	}
 	c.heldAcks++
-	s.hurrySettlements()
+	if o != queue.Ack || c.shortOfPrefetch() {
+		s.hurrySettlements()
+	}
 }
 
 // shortOfPrefetch reports whether acks are held back while the queue sees

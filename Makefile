@@ -40,6 +40,7 @@ sim: ## the simulator: one seed with SEED=n, or a range with SEEDS=from:to
 chaos: build faults ## faults on real processes, from SEED on
 	bin/drover-lab chaos --seed $(or $(SEED),1) --runs $(RUNS)
 	bin/drover-lab chaos --seed 10 --runs 6 --parallel 6 --duration 30s --faults stalled-disk,partition,pause # once failed
+	bin/drover-lab chaos --seed 4058 # once failed
 
 soak: build faults ## two hours, half of it without restarts
 	bin/drover-lab chaos --soak --duration 1h --seed $(or $(SEED),1)

@@ -36,6 +36,7 @@
 | Competing consumers get an unflagged message after a later one (chaos seeds 10 to 15 with pauses, cuts and stalls; also simulator seed 46). | A message on its way to a consumer that closed went back unflagged. | It is flagged if another consumer has moved past it. | `TestAnUnseenMessageIsFlaggedOnceACompetitorIsPastIt` |
 | A queue's only reader, using `basic.get`, is led past a message (one chaos run, after a pause). | Its old node thawed and ran a get from the closed connection. It returned the message only once it had arrived, and vouched for itself meanwhile. | Closing a channel cancels its get at once. | `TestAGetOfAClosedChannelIsNotOvertaken` |
 | A consumer that starts on another node overtakes what its predecessor released (by reading). | The Release waited at the gate behind its own node's Consume, yet that node's answer to the probe counted. | What held commands give back goes ahead of the gate. | `TestNewConsumerDoesNotOvertakeAReleaseBehindTheGate` |
+| A queue's only consumer gets a message late, flagged (chaos seed 4058). | Its client had first tried a deaf node. After the heal that node sent the Consume, its publishes and the Cancel, and in between the dead consumer took its turns. | The leader skips a Consume or Get that it already holds the end of. | `TestAConsumerThatWasCancelledBeforeItBeganTakesNothing` |
 | A drain ends up to a minute after its last move (chaos seeds 5, 6, 11, 22). | The node kept part of a snapshot for a learner that had been removed, in case the transfer resumed. | It goes with its learner, and a departing node keeps none for more than a second. | `TestASlowTransferIsOfferedOnceAndDroppedWithItsLearner` |
 | A queue stays down for 30 s after the copy that it needed is back (every `amnesia`). | That copy waited for a witness whose disk had been replaced. | It does not wait for a disk that the metadata says is replaced. | `TestARestartedCopyDoesNotWaitForAReplacedDisk` |
 | Refilling a node that came back empty takes 5 s, however little there is to copy. | It seems that first offers came before the node's welcome and were dropped. The leader ignored "not here" until they expired. | "Not here" after an offer repeats it. | `TestAnOfferThatWasDroppedIsSoonRepeated` |

@@ -165,7 +165,7 @@ func (l *leader) openGate() {
 		for _, behind := range l.gate[1:] {
 			l.letReturnsPass(behind)
 		}
-		for _, op := range l.takeHeld(k) {
+		for _, op := range skipAbandoned(l.takeHeld(k)) {
 			l.add(op, true)
 		}
 		k.joined, k.fenced = k.accepted, 0
@@ -206,6 +206,31 @@ func (l *leader) letReturnsPass(k *link) {
 		}
 	}
 	l.add(queue.Op{Kind: queue.GiveBack, Gateway: k.gateway, Epoch: k.epoch, Commands: commands}, true)
+}
+
+// skipAbandoned leaves out each Consume or Get that a later command of ops ends. Its
+// client has gone, perhaps to another node, and until that command applied it would
+// take turns from the consumer there, which would then get those messages late.
+func skipAbandoned(ops []queue.Op) []queue.Op {
+	ended := map[uint64]bool{}
+	var c queue.Command
+	for _, op := range ops {
+		for r := wire.NewReader(op.Commands); r.Len() > 0; { // scan has checked them
+			if c.Read(r); c.Verb == queue.Cancel || c.Verb == queue.Release {
+				ended[c.Consumer] = true
+			}
+		}
+	}
+	for i := 0; i < len(ops) && len(ended) > 0; i++ {
+		var commands []byte
+		for r := wire.NewReader(ops[i].Commands); r.Len() > 0; commands = c.Append(commands) {
+			if c.Read(r); (c.Verb == queue.Consume || c.Verb == queue.Get) && ended[c.Consumer] {
+				c = queue.Command{Verb: queue.Skip}
+			}
+		}
+		ops[i].Commands = commands
+	}
+	return ops
 }
 
 func settles(v queue.Verb) bool { return v == queue.Settle || v == queue.Cancel || v == queue.Release }

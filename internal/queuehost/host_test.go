@@ -318,3 +318,19 @@ func FuzzMessages(f *testing.F) {
 		w.RunFor(2 * time.Second)
 	})
 }
+
+// Chaos seed 4058. A client gave up on a node that was cut off, and subscribed
+// elsewhere. When the node returns it still has the Consume to send.
+func TestAConsumerThatWasCancelledBeforeItBeganTakesNothing(t *testing.T) {
+	w := newWorld(t, 1, queue.Settings{})
+	w.cut["n3"] = true
+	abandoned := w.nodes[3].consume(session.ConsumeOptions{}, false)
+	new(publisher).send(w.nodes[3], 4, 0)
+	w.RunFor(2 * time.Second)
+	abandoned.Release(queue.Return)
+	c := w.nodes[4].consume(session.ConsumeOptions{}, true)
+	w.RunFor(time.Second)
+	clear(w.cut)
+	w.await("delivery", 5*time.Second, c.has(4))
+	want(t, c, "[0 1 2 3]")
+}

@@ -166,10 +166,11 @@ type reader struct {
 	session int
 	rng     *rand.Rand
 	held    []amqp.Delivery
+	met     map[int]bool // the messages that basic.get has brought
 }
 
 func (c *client) reader(s style, rng *rand.Rand) *reader {
-	rd := &reader{client: c, style: s, rng: rng}
+	rd := &reader{client: c, style: s, rng: rng, met: map[int]bool{}}
 	c.r.with(func(rec *Record) {
 		rd.session = len(rec.Sessions)
 		rec.Sessions = append(rec.Sessions, Session{Queue: s.queue, Node: c.node, AutoAck: s.autoAck, Shared: s.shared, Broken: true})
@@ -206,6 +207,7 @@ func (rd *reader) getOne() (bool, error) {
 	asked := rd.r.now()
 	d, ok, err := rd.ch.Get(nameOf(rd.queue), false)
 	if ok {
+		rd.met[rd.idOf(d)] = true
 		rd.take(d, asked)
 	} else if err == nil {
 		rd.r.event(Event{Kind: gotEmpty, Session: rd.session, Message: -1, Asked: asked})
@@ -328,7 +330,7 @@ func (r *run) churn(owner *client, rng *rand.Rand) error {
 		}
 		time.Sleep(time.Duration(rng.IntN(400)) * time.Millisecond)
 		rd := owner.reader(style{queue: queue}, rng)
-		for range count {
+		for len(rd.met) < count { // A flagged repeat must not take the place of a message.
 			if ok, err := rd.getOne(); !ok {
 				return fmt.Errorf("%s: nothing to get: %v", queue, err)
 			}

@@ -52,7 +52,7 @@
 | The same, for the metadata of three nodes (seed 1254). | A voter past its grace period was dropped with nobody to replace it, so its return was no help. | It stays until a node can take its place. | the same test |
 | One lost disk ends a queue, or the metadata, for good (seeds 30410, 38288). | A placement that gave up a restarting voter arrived within milliseconds of another losing its disk, whose last answer still counted. | The other voters must complete a round trip that began after the placement came. | the seeds |
 | A deleted queue comes back to life for a moment (seeds 50312, 50586). | It was deleted between the copying of a disk and a blackout. The one witness had erased its log, and "gone" counted as vouching. | "Gone" counts only if a newer configuration explains it. | the seeds |
-| One damaged disk ends the metadata for good (seed 57338). | A voter that was away for a second was demoted before its replacement was promoted, and in that step one of the other two found its disk corrupt. | A voter that is expected back is demoted only after the promotion. | the seed, `TestEveryState` |
+| One damaged disk ends the metadata for good (seed 57338). | A voter that was away for a second was demoted before its replacement was promoted, and in that step one of the other two found its disk corrupt. | A voter that is expected back is demoted only after the promotion. | the seed, `TestOnlyAVoterThatIsExpectedBackOutstaysItsReplacementsPromotion` |
 | A new queue never gets a majority (seed 24714). | It was founded on two nodes that had lost their disks half a second before, unnoticed. | Most of the founders must answer a fresh question first. Imported definitions do not yet ask. | the seed |
 | A reconnected consumer overtakes (seeds 3180, 3522, 4995, 6599, 7162, 9656, 9762). | A leader that regained its majority within a term went by its state, while a dead gateway's Consume or Get was still in its log. | It resumes only once its whole log has applied. | `TestALeaderThatResumesKnowsWhatItHadProposed` |
 | The same (seed 8103). | A dead gateway's last Consume arrived after its client had subscribed elsewhere, and took every other message. | A gateway answers a probe before its consumer joins others. | `TestADeadGatewaysLastConsumeTakesNoMessages` |

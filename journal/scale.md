@@ -7,7 +7,7 @@ was invisible on loopback and in the simulator, which charges no time for comput
 
 ## 6 nodes: nothing
 
-Ten true power cuts lost nothing. They did show the metadata's leadership being handed back to its
+Fifteen true power cuts lost nothing. They did show the metadata's leadership being handed back to its
 preferred node a few seconds after each restart. That looked harmless. See 1,000 nodes.
 
 ## 48 nodes: one large queue was the whole drain
@@ -65,14 +65,44 @@ crowd's dead are asked no more often than its living, and at most 32 redials aft
 The next run at that size lost a machine outright, and its drain went on. We have not slowed a machine on purpose,
 so the cure is shown only by `TestACrowdThatSeemsDeadCostsNoMore`.
 
+## 1,000 nodes again: links that outlived a partition
+
+A third of the machines were cut off for 120 s. Repair held back as designed, and status said "converged" 70 s after the heal.
+Had we timed only that, we would have missed that some messages arrived 110 s after the heal, whenever they had been sent.
+
+Each machine had logged its fullest socket every 5 s, to catch a slow follower that never showed up. On all 100 machines that
+was a link to a peer with over 30 kB unsent, and often still growing, long after the heal. 108 s after it 96 machines had one, and 10 s later
+six did. That is when the messages came, and it is when TCP retransmits for the tenth time: 0.22 s, doubled each time, adds up to 225 s.
+
+`redialPeriod` exists to prevent just this, but only a node that *watches* a peer redials it, and links go one way. A node that only
+answers goes on writing to the old connection. That cause is from reading the code; we have not reproduced it. The simulator has no TCP, and the
+lab's cuts pass through a proxy whose kernel goes on acknowledging, so neither could have shown it. The measured commit, 9fa46d3, has no cure.
+The obvious one is `TCP_USER_TIMEOUT` on every link, and it needs a real partition to prove it.
+
+## A million a second is a matter of batches
+
+We expected to climb towards 1,000,000 msg/s. The first try did 4.2 million, and the second, at a quarter of that, failed.
+
+| 2,160 queues | writes to peers, for a message | confirm p99 |
+|---|---|---|
+| 4.2 million a second, from publishers that keep 128 unconfirmed | 0.2 | 206 ms |
+| 1,000,000 a second, each sent at its own random time | 2.0 | 12.6 s |
+| 400,000 a second, likewise | 4.5 | 1.2 s |
+
+These networks charge by the packet. Drover batches what arrives together, and never waits for more, so single messages
+fill a machine's tunnel before they form batches. We did not try making it wait.
+
 ## What would break next
 
 - **The metadata leader's loop.** It is no longer unseated for good, but it was still voted out once when 4,000 clients
   looked up 250,000 queues, and once as a drain of 100 nodes began. Restarting all nodes of a cluster with 100,000 queues
-  also went through several leaders. Lookups could be answered by followers; and the metadata could wait longer than
+  also went through several leaders. In the last run it was unseated three more times: by 2,048 clients declaring, which
+  cost one of them an error, in the drain, and during the partition. The first and last time its machine's tunnel was full. Lookups could be answered by followers; and the metadata could wait longer than
   1.25 s before it gives a leader up, since a change costs so much more there.
-- **A follower of a very busy queue** stayed 2,000 entries behind for minutes, and one such copy keeps the whole cluster from
-  being "converged". We do not know whether the machine or the catching up was too slow.
+- **Overload sets off elections.** With half the tunnels full, heartbeats came late and there were 69,000 election attempts a second,
+  which are packets too. It ended with the load, but a node could wait longer on a peer that it has lately misjudged.
+- **A follower of a very busy queue** once stayed 2,000 entries behind for minutes, and one such copy keeps the whole cluster from
+  being "converged". It did not recur, on other machines and with a consumer that kept up, so we still do not know why.
 - **Connections.** With clients spread at random, 1,000 nodes hold 650,000 of them, and each carries too little to batch.
   Sending a client to a node near its queues would do more for a million messages a second than any tuning.
 - **One snapshot still travels a chunk at a time,** so a single queue moves at 4 MiB a round trip at best.

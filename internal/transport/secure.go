@@ -85,6 +85,7 @@ func dial(ctx context.Context, d *net.Dialer, config *tls.Config, addr string, w
 	if err != nil {
 		return conn{}, err
 	}
+	giveUpEarly(raw)
 	under := &corked{Conn: socket.Wrap(raw)}
 	c := conn{tls.Client(under, config), under}
 	stop := context.AfterFunc(ctx, func() { raw.Close() })

@@ -32,6 +32,7 @@ Figures in these files belong to the commit of their day. The current ones are i
 |---|---|
 | [bugs](bugs.md) | each bug, and what found it |
 | [checking](checking.md), [fault-runs](fault-runs.md), [simulator](simulator.md) | the three ways that it is attacked |
+| [final-black-box-check](final-black-box-check.md) | the last independent check, with its failed runs |
 | [test-changes](test-changes.md) | every change to a fault test, judged by someone else |
 | [compatibility](compatibility.md) | what real clients found |
 | [operator-surface](operator-surface.md) | the commands, the API and the console |

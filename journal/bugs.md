@@ -81,3 +81,4 @@
 | The metadata changes leader every 2 s, for ever. | All nodes subscribed to each new leader at once. | 16 at a time, and no handing back. | 1,000 nodes |
 | An overloaded machine never comes back. | Hundreds of peers probed and redialled it, and it them. | Slow probes for a crowd; bounded redials. | `TestACrowdThatSeemsDeadCostsNoMore` |
 | After `drover recover`, a healthy queue nacks the first publish through a node that last used it before (the final independent check, seeds 40059 and 40150). | The new leader took commands numbered in the old era, which left them in doubt. | It refuses them, so they are sent again. | `test/blackbox --scene recover` |
+| After a real partition some deliveries wait as long again as it lasted (1,000 nodes, a third cut off). | A node that only answers a peer never dropped its link, which sat in TCP's backoff. | The kernel breaks a link after 10 s without an acknowledgement. | by hand, with packets dropped in a network namespace; no test guards it |

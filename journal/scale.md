@@ -77,7 +77,8 @@ six did. That is when the messages came, and it is when TCP retransmits for the 
 `redialPeriod` exists to prevent just this, but only a node that *watches* a peer redials it, and links go one way. A node that only
 answers goes on writing to the old connection. That cause is from reading the code; we have not reproduced it. The simulator has no TCP, and the
 lab's cuts pass through a proxy whose kernel goes on acknowledging, so neither could have shown it. The measured commit, 9fa46d3, has no cure.
-The obvious one is `TCP_USER_TIMEOUT` on every link, and it needs a real partition to prove it.
+Links now have a `TCP_USER_TIMEOUT` of 10 s. With the kernel dropping every packet for 30 s, one link resumed 1 s after the heal,
+against 24 s without it. That has not been repeated on a cluster.
 
 ## A million a second is a matter of batches
 

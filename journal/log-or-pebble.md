@@ -81,6 +81,28 @@ shows two costs that only ours has: `growTail` allocates and moves the open batc
 CPU, against 1.5% for the other's cache), and `evacuation.scan` reads old segments (6%).
 Why Pebble is ahead with 1,000 queues was not looked into.
 
+## The rematch
+
+After the memory fix of [cpu.md](cpu.md): `f72939a`'s store on top of `bc502b4`, this time without cgo, against our log at
+`2159858`. The same kind of machine, in turn, 5 s each, no violation. Cells are the **median (worst) of three**.
+
+| | our log | Pebble |
+|---|---|---|
+| **`saturate-1-queue`** | | |
+| 1,000 messages a second | 270 (263) | 268 (61) |
+| confirm p99, ms | 38 (39) | 36 (432) |
+| CPU per message, µs | 25 (25) | 28 (65) |
+| memory, MiB | 1,286 (1,517) | 1,288 (1,302) |
+| **`saturate-1000-queues`** | | |
+| 1,000 messages a second | 148 (101) | 161 (54) |
+| confirm p99, ms | 289 (389) | 237 (758) |
+| CPU per message, µs | 39 (54) | 51 (110) |
+| memory, MiB | 1,318 (1,684) | 1,374 (1,575) |
+
+On one queue they are now level. On 1,000 Pebble's median is 8% ahead, which is within our spread, for 30% more CPU per
+message. Our lead in memory at saturation is gone. The host was busy, most of all in the first round, which gave both sides'
+worst rates on 1,000 queues, and Pebble's on one; those say little about either store.
+
 ## Why ours stays
 
 - **The main job.** With a backlog it fills 1.4 times as fast, and its slowest drain was as quick as

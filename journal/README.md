@@ -47,3 +47,4 @@ Figures in these files belong to the commit of their day. The current ones are i
 | no stall of 1 s where the leader lives | 1.1 to 1.5 s in about half of the runs with silent nodes | Not traced. It is the detector's 1.25 s, so something waits on a node that is not yet known to be dead. |
 | twice the steady p99, on 48 machines | 5.6 times in one run of four | Not traced. [scale](scale.md) |
 | a node's cost flat up to 1,000 nodes | flat when idle, not under load | Clients at random nodes need a link to every leader. [scale](scale.md) |
+| a rack cut off: three copies 10 s after the grace period | 8.4 s, and later 10.8 s; the messages were not checked | A cut-off node keeps its clients, so the scenario cannot finish. [test-changes](test-changes.md) |

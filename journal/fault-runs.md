@@ -57,3 +57,18 @@ other clients, and still one try.
 ([sessions.md](sessions.md)). The old helper was never committed, so we rebuilt it from that account. It fails on correct code, with
 48 messages still in the queue. The new one fails on each of five planted bugs: a refusal taken for a confirm, burying one too many,
 burying before the answer, never retrying, and a new leader that skips what is waiting. It is at least as strict.
+
+## The long sets, on one commit
+
+| commit | what | result |
+|---|---|---|
+| 9fa46d3 | 8 nodes, seeds from 4000 | 89 passed; seed 4058 found [a bug](bugs.md), and the set was stopped |
+| bc502b4 | 8 nodes, seeds from 6000, starved by a benchmark at a load average of 600 | 21 passed; 6025 and 6026 could not log in, before any fault; stopped |
+| bc502b4 | 8 nodes, seeds 8000 to 8094 | all 95 passed: 3,960,333 confirmed, converged within 28 s |
+| bc502b4 | 48 nodes and 12,000 queues, seeds 9000 to 9004 | all 5 passed: 2,616,285 confirmed, converged within 35 s |
+| bc502b4 | seeds 4058, 6025 and 6026 again | passed |
+| bc502b4 | the simulator, seeds 300,000 to 309,999 | passed |
+| e329413 | the black-box check, seeds 60,000 to 60,059 | passed |
+
+e329413 differs from bc502b4 in the product only by a socket option. The simulator's last six failures came from 36,000 fresh seeds,
+*after* 18,000 had passed, so 10,000 clean seeds should not be taken for proof.

@@ -28,3 +28,5 @@ one as strict, and somebody who did not write the change must check that. These 
 The simulator now also draws the fault that lost messages on real processes (`blackoutAndOldDisk`). With
 `maySupport` made always true, 4 of seeds 0 to 399 lose a confirmed message, in 21 such faults, and so does
 `TestAnOldDiskAfterABlackoutLosesNothing`. With the rule, seeds 0 to 2,499 pass, with 99 such faults.
+
+The heal of 0797d6f was reverted after that verdict. The two `cut` scenarios fail until a cut-off node lets its clients go, or the lab moves them.

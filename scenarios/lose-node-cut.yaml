@@ -8,6 +8,4 @@ probe_every: 2s
 events:
   - {do: cut, nodes: [busiest-leader]}
   - {do: await-repair}
-  # A node that is cut off keeps its clients, so its consumers can read nothing until this.
-  - {do: heal}
 at_most: {during_majority_stall_ms: 2000, during_leader_alive_worst5s_p99_ms: 20, repair_after_grace_s: 10, balance: 1.15}

@@ -19,9 +19,9 @@ const (
 	// handoverGap keeps a handover that fails from being tried so often that
 	// the queue is never open.
 	handoverGap = 2 * time.Second
-	// demotionSilenceMax is explained at freshView.
-	demotionSilenceMax = 250 * time.Millisecond
-	adjustPeriod       = 100 * time.Millisecond
+	// riskySilenceMax is explained at freshView.
+	riskySilenceMax = 250 * time.Millisecond
+	adjustPeriod    = 100 * time.Millisecond
 	// bytesPerMove turns the pace into a rate for bodies received.
 	bytesPerMove = 256 << 10
 	// However bad latency looks, and moves may not be its cause, a node's share of
@@ -137,20 +137,26 @@ func (s *Steward) view(w *ward, g *multiraft.Group, assumeFresh bool) reconcile.
 // freshView counts only the members that have answered lately.
 //
 // Demoting one of three voters gives up that one's help for good, so it must not
-// rest on the last words of another that has died too. For that step an answer
-// has to be very recent, and later than the loss of the voter that is to go. Its node
-// must also have answered a question asked after the placement came.
+// rest on the last words of another that has died too. Nor must a promotion while a
+// voter is down, after which the quorum needs every live voter and the new one. For
+// those steps an answer has to be very recent, and later than the loss of any voter.
+// Its node must also have answered a question asked after the placement came.
 func (s *Steward) freshView(w *ward, g *multiraft.Group, step reconcile.Step) reconcile.View {
 	v := s.view(w, g, false)
-	if step.Change.Op != member.Demote || v.Config.Voters()%2 == 0 {
+	limit, voterDown := riskySilenceMax, false
+	for i, m := range v.Config.Members {
+		voterDown = voterDown || m.Voter && !v.Health[i].Live
+		if m.Voter && !s.mesh.Alive(m.Node) {
+			limit = min(limit, s.mesh.Since(m.Node))
+		}
+	}
+	promotes := step.Change.Op == member.Promote && voterDown
+	if step.Change.Op != member.Demote && !promotes || v.Config.Voters()%2 == 0 {
 		return v
 	}
-	limit := demotionSilenceMax
-	if !s.mesh.Alive(step.Node) {
-		limit = min(limit, s.mesh.Since(step.Node))
-	}
 	for i, m := range v.Config.Members {
-		if m.Voter && (g.Health(m.Replica).Silence > limit || !s.mesh.AnsweredSince(m.Node, w.placedAt)) {
+		counts := m.Voter || promotes && m.Replica == step.Change.Replica
+		if counts && (g.Health(m.Replica).Silence > limit || !s.mesh.AnsweredSince(m.Node, w.placedAt)) {
 			v.Health[i].Ready = false
 		}
 	}

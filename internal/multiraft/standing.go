@@ -62,11 +62,14 @@ func (g *Group) addWitnesses(c member.Config) {
 	}
 }
 
-// askWitnesses asks those that have yet to answer.
+// askWitnesses asks those that have yet to answer. While an erasure is unexplained
+// it asks the others again, since they may have answered just before the removal.
 func (g *Group) askWitnesses() {
-	h := g.host
-	for i := range g.standing.voters {
-		if w := &g.standing.voters[i]; !w.answered && (w.askedAt == 0 || h.loop.Now()-w.askedAt >= askPeriod) {
+	h, s := g.host, g.standing
+	unexplained := slices.ContainsFunc(s.voters, func(w witness) bool { return w.erased && !s.settled(w) })
+	for i := range s.voters {
+		w := &s.voters[i]
+		if (!w.answered || unexplained && !w.erased) && (w.askedAt == 0 || h.loop.Now()-w.askedAt >= askPeriod) {
 			w.askedAt = h.loop.Now()
 			e := envelope{kindAsk, g.id, g.replica, w.Replica, g.hard.Term, w.Node}
 			h.send(e, h.begin(e), false)

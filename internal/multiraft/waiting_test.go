@@ -76,3 +76,23 @@ func TestARestartedCopyAsksThePresentVotersOnly(t *testing.T) {
 		c.await("clearance", 3*time.Second, n.group().Cleared)
 	})
 }
+
+// One witness answers before the other is removed, and that one only afterwards.
+func TestARestartedCopyAsksAgainWhyAWitnessIsGone(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		n, leaves, joined := c.nodes[1], c.nodes[2], c.nodes[3]
+		c.change(member.Change{Op: member.Promote, Replica: c.addLearner(joined)})
+		c.RunFor(3 * time.Second)
+		c.crash(n)
+		c.net.Lose = func(from, to string) bool { return from == n.addr && to == leaves.addr }
+		c.start(n)
+		if c.RunFor(2 * time.Second); n.group().Unvouched() != leaves.id() {
+			c.Fatal("it does not wait for the silent voter")
+		}
+		c.change(member.Change{Op: member.Demote, Replica: 3})
+		c.change(member.Change{Op: member.Remove, Replica: 3})
+		c.await("erasure", 2*time.Second, func() bool { return leaves.group() == nil })
+		c.net.Lose = func(_, _ string) bool { return false }
+		c.await("clearance", 3*time.Second, n.group().Cleared)
+	})
+}

@@ -53,7 +53,10 @@
 | One lost disk ends a queue, or the metadata, for good (seeds 30410, 38288). | A placement that gave up a restarting voter arrived within milliseconds of another losing its disk, whose last answer still counted. | The other voters must complete a round trip that began after the placement came. | the seeds |
 | A deleted queue comes back to life for a moment (seeds 50312, 50586). | It was deleted between the copying of a disk and a blackout. The one witness had erased its log, and "gone" counted as vouching. | "Gone" counts only if a newer configuration explains it. | the seeds |
 | One damaged disk ends the metadata for good (seed 57338). | A voter that was away for a second was demoted before its replacement was promoted, and in that step one of the other two found its disk corrupt. | A voter that is expected back is demoted only after the promotion. | the seed, `TestOnlyAVoterThatIsExpectedBackOutstaysItsReplacementsPromotion` |
-| A new queue never gets a majority (seed 24714). | It was founded on two nodes that had lost their disks half a second before, unnoticed. | Most of the founders must answer a fresh question first. Imported definitions do not yet ask. | the seed |
+| A new queue never gets a majority (seed 24714). | It was founded on two nodes that had lost their disks half a second before, unnoticed. | Most of the founders must answer a fresh question first. | the seed |
+| The same, for imported definitions (by reading). Such a queue never held a message, yet it took `drover recover`. | Their founders were not asked. | They are, and no earlier answer counts. A single declare still accepts one up to 20 ms old. | `TestImportedQueuesAreNotFoundedOnNodesThatHaveJustDied` |
+| A queue with two live voters of three stops until a dead node returns (by reading). | With one voter down, its replacement was promoted on an answer from before that one died too. The rule on fresh answers covered only demotions. | It covers that promotion, and the learner's own answer. | `TestALearnerIsNotPromotedOnItsLastWords` |
+| A restarted copy stays silent for 30 s with every node present (by reading). | One witness answered just before another was removed, so that one's "gone" was never explained. | The others are asked again until it is. | `TestARestartedCopyAsksAgainWhyAWitnessIsGone` |
 | A reconnected consumer overtakes (seeds 3180, 3522, 4995, 6599, 7162, 9656, 9762). | A leader that regained its majority within a term went by its state, while a dead gateway's Consume or Get was still in its log. | It resumes only once its whole log has applied. | `TestALeaderThatResumesKnowsWhatItHadProposed` |
 | The same (seed 8103). | A dead gateway's last Consume arrived after its client had subscribed elsewhere, and took every other message. | A gateway answers a probe before its consumer joins others. | `TestADeadGatewaysLastConsumeTakesNoMessages` |
 | Competing consumers get an unflagged message after a later one (seeds 46, 191, 262, 392). | As under real processes, above. | | `TestWhatALeavingConsumerNeverSawIsFlaggedIfOthersArePastIt` |
@@ -81,4 +84,4 @@
 | The metadata changes leader every 2 s, for ever. | All nodes subscribed to each new leader at once. | 16 at a time, and no handing back. | 1,000 nodes |
 | An overloaded machine never comes back. | Hundreds of peers probed and redialled it, and it them. | Slow probes for a crowd; bounded redials. | `TestACrowdThatSeemsDeadCostsNoMore` |
 | After `drover recover`, a healthy queue nacks the first publish through a node that last used it before (the final independent check, seeds 40059 and 40150). | The new leader took commands numbered in the old era, which left them in doubt. | It refuses them, so they are sent again. | `test/blackbox --scene recover` |
-| After a real partition some deliveries wait as long again as it lasted (1,000 nodes, a third cut off). | A node that only answers a peer never dropped its link, which sat in TCP's backoff. | The kernel breaks a link after 10 s without an acknowledgement. | by hand, with packets dropped in a network namespace; no test guards it |
+| After a real partition some deliveries wait as long again as it lasted (1,000 nodes, a third cut off). | A node that only answers a peer never dropped its link, which sat in TCP's backoff. | The kernel breaks a link after 10 s without an acknowledgement. | by hand, with packets dropped in a network namespace; `TestTheKernelIsToldWhenToGiveUpALink` checks only that the option is set |

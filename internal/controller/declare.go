@@ -62,13 +62,17 @@ func (r *reign) withPlacer(use func()) {
 func (r *reign) withFounders(cmd meta.Command, asker ident.Node, next func(meta.Command)) {
 	switch c := cmd.(type) {
 	case meta.DeclareQueue:
-		r.declareOnLiveNodes(c, asker, placeTries, next)
+		r.foundOnLiveNodes([]*meta.DeclareQueue{&c}, asker, founderAnswerAge, placeTries, func() { next(c) })
 	case meta.Import:
-		r.withPlacer(func() {
-			for _, q := range c.Definitions.Queues {
-				if q != nil {
-					q.Founders = r.founders(q.Declaration(), 0)
-				}
+		queues := slices.DeleteFunc(slices.Clone(c.Definitions.Queues), func(q *meta.Queue) bool { return q == nil })
+		declared := make([]*meta.DeclareQueue, len(queues))
+		for i, q := range queues {
+			declared[i] = new(q.Declaration())
+		}
+		// Hundreds of queues share one round of questions, so no earlier answer need count.
+		r.foundOnLiveNodes(slices.Clone(declared), 0, 0, placeTries, func() {
+			for i, q := range queues {
+				q.Founders = declared[i].Founders
 			}
 			next(c)
 		})
@@ -77,29 +81,42 @@ func (r *reign) withFounders(cmd meta.Command, asker ident.Node, next func(meta.
 	}
 }
 
-// declareOnLiveNodes goes on once most of the founders have shown that they live.
-// The detector takes a second, and a queue founded on two nodes that died in that
-// second would never have a majority.
-func (r *reign) declareOnLiveNodes(c meta.DeclareQueue, asker ident.Node, tries int, next func(meta.Command)) {
+// foundOnLiveNodes fills in founders, and goes on once most of each queue's have
+// shown that they live. The detector takes a second, and a queue founded on two
+// nodes that died in that second would never have a majority. It consumes the slice.
+func (r *reign) foundOnLiveNodes(queues []*meta.DeclareQueue, asker ident.Node, answerAge time.Duration, tries int, next func()) {
 	r.withPlacer(func() {
-		c.Founders = r.founders(c, asker)
+		for _, c := range queues {
+			c.Founders = r.founders(*c, asker)
+		}
 		chosen := r.loop.Now()
 		var look func()
 		look = func() {
-			silent := slices.DeleteFunc(slices.Clone(c.Founders), func(n ident.Node) bool {
-				return r.mesh.AnsweredSince(n, chosen-founderAnswerAge)
+			queues = slices.DeleteFunc(queues, func(c *meta.DeclareQueue) bool {
+				return r.mostAnswered(c.Founders, chosen-answerAge)
 			})
 			switch waited := r.loop.Now() - chosen; {
-			case len(silent) == 0 || 2*len(silent) < len(c.Founders) || tries == 0:
-				next(c)
+			case len(queues) == 0 || tries == 0:
+				next()
 			case waited < founderPatience:
 				r.after(max(waited/2, time.Millisecond), look)
 			default:
-				r.declareOnLiveNodes(c, asker, tries-1, next)
+				r.foundOnLiveNodes(queues, asker, answerAge, tries-1, next)
 			}
 		}
 		look()
 	})
+}
+
+// mostAnswered also puts the question to those that have not.
+func (r *reign) mostAnswered(nodes []ident.Node, since time.Duration) bool {
+	silent := 0
+	for _, n := range nodes {
+		if !r.mesh.AnsweredSince(n, since) {
+			silent++
+		}
+	}
+	return silent == 0 || 2*silent < len(nodes)
 }
 
 func (r *reign) founders(c meta.DeclareQueue, asker ident.Node) []ident.Node {

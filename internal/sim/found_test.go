@@ -3,6 +3,8 @@ package sim
 // The tests here are bugs that seeds found (journal/bugs.md), set up by hand.
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -149,5 +151,45 @@ func TestAnOldDiskAfterABlackoutLosesNothing(t *testing.T) {
 		mend()
 		s.pass(10 * time.Second)
 		s.newConsumer(s.queue).start()
+	})
+}
+
+// Found by reading. A learner waits for a voter that is down to be given up, and
+// dies just as it is. Promoted, it would leave two live voters of four.
+func TestALearnerIsNotPromotedOnItsLastWords(t *testing.T) {
+	stage(t, 5, 7, 7, func(s scene) {
+		s.traffic()
+		leader, followers := s.copies()
+		s.drain(followers[0])
+		var learner *node
+		s.at("a learner", func(event string) bool { return event == "changed" }, func() {
+			learner = s.target()
+			s.kill(followers[1])
+		})
+		s.at("a placement without the voter", func(event string) bool { return event == "placed" }, func() { s.cutPower(learner) })
+		s.pass(100 * time.Millisecond)
+		s.confirm(s.queue, leader, 3, 10*time.Second)
+	})
+}
+
+// As seed 24714, but for imported definitions.
+func TestImportedQueuesAreNotFoundedOnNodesThatHaveJustDied(t *testing.T) {
+	stage(t, 3, 7, 7, func(s scene) {
+		var d meta.Definitions
+		for i := range 40 {
+			d.Queues = append(d.Queues, &meta.Queue{VHost: "/", Name: fmt.Sprint("imported", i), Durable: true})
+		}
+		leader := s.leader(ident.MetaGroup)
+		doomed := s.where(func(n *node) bool { return n != leader && !slices.Contains(s.voters(s.group), n) })[:2]
+		s.wipe(doomed[0])
+		s.wipe(doomed[1])
+		leader.loop.Post(func() { leader.Feed.Do(meta.Import{Definitions: d}, func(_ meta.Result, err error) { s.must(err) }) })
+		for _, q := range d.Queues {
+			name := meta.Name{VHost: q.VHost, Name: q.Name}
+			s.await(q.Name+" has a leader", 10*time.Second, func() bool {
+				record := s.metadata.Lookup(name)
+				return record != nil && s.leader(record.Group) != nil
+			})
+		}
 	})
 }

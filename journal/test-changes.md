@@ -17,7 +17,7 @@ one as strict, and somebody who did not write the change must check that. These 
 | `TestAPromotionThatTheLongestLogHasNotHeardOf` had three new scenes | Stricter. Its limit and its checks never changed, and it fails without `learnCommit`. |
 | `test/blackbox`'s gap rule counts competing consumers' acks | Sound. An acked message is owed to nobody, whoever acked it, and must still have arrived. The earlier rule was never committed, so only the present one was read. |
 | The lab looks for blocked queues in the present status, not in the longest list seen (3542b71) | Sound. The promise is that status names a queue while it is blocked. Every stuck queue must still be in one answer, within the same time, and an error names none. A list from before can no longer pass, which is stricter; an early, longer list can no longer hide a right one, which was the test's error. As before, it reads no reason, and does not mind a queue that is named wrongly. |
-| The lab's declaring connections wait 2 minutes to log in, not 3 s (24533cc), after the short chaos set failed on two starved cores before any fault | As strict about what is promised, but **a limit was raised after a failure, and by more than was needed.** No document promises a login in 3 s: a handshake may take 10 s, so the test was wrong, and a little over 10 s would have done. It is still one try, any refusal still fails the run, and no fault, workload, seed or rule changed. The lab no longer notices a first login that takes between 3 s and 2 minutes; other clients still have 3 s a try. |
+| The lab's declaring connections wait 2 minutes to log in, not 3 s (24533cc), after the short chaos set failed on two starved cores before any fault | As strict about what is promised, but **a limit was raised after a failure, and by more than was needed.** No document promises a login in 3 s: a handshake may take 10 s, so the test was wrong, and a little over 10 s would have done. It is still one try, any refusal still fails the run, and no fault, workload, seed or rule changed. The lab no longer notices a first login that takes between 3 s and 2 minutes; other clients still have 3 s a try. **Since narrowed to 15 s**, as this verdict suggested. |
 | `test/blackbox` reads a short-lived queue until it has three different messages, not three times, after seed 52020 | **Not yet checked by anyone but its author.** A flagged repeat had used up a get, so the client itself deleted the third message. No rule changed. |
 | `test/blackbox`'s churn client gets until it has met three different messages (1db5bcd), after seed 52020 | Sound. Promise 2 allows a flagged repeat, and the client itself deleted the message that was called lost. Every get is still recorded and judged, and a queue that runs dry early is still read at the end, so a real loss still fails. No fault, limit or seed changed. |
 | `TestWithoutAMetadataMajority` uses `Cached` and `LookupFresh`, since `Lookup` is gone (e6903c1) | As strict. `Lookup` answered a known queue from `Cached`, and a missing one behind the same barrier. These two are what the broker calls, and a deposed leader still may not vouch for an absence. |

@@ -17,9 +17,11 @@ import (
 )
 
 const (
-	dialTimeout  = 3 * time.Second
-	closeTimeout = 2 * time.Second
-	redialDelay  = 50 * time.Millisecond
+	dialTimeout = 3 * time.Second
+	// soleDialTimeout is for a client that has one try. A broker may take 10 s over a handshake.
+	soleDialTimeout = 15 * time.Second
+	closeTimeout    = 2 * time.Second
+	redialDelay     = 50 * time.Millisecond
 )
 
 // Endpoint is one broker node.

@@ -143,8 +143,7 @@ func (e *Engine) Declare(ctx context.Context) error {
 	var next atomic.Int64
 	for i := range min(declarersMax, 2*len(e.publishers), len(e.targets)) {
 		group.Go(func() error {
-			// It has one try, where other clients have as many as fit in this time.
-			l, err := e.dial(e.endpoints.nth(e.spec.Shard*declarersMax+i), connectPatience, nil)
+			l, err := e.dial(e.endpoints.nth(e.spec.Shard*declarersMax+i), soleDialTimeout, nil)
 			if err != nil {
 				return err
 			}

@@ -50,9 +50,13 @@ type herd struct {
 
 func startCluster(t *testing.T, nodes int, env ...string) *herd {
 	t.Helper()
-	c, err := cluster.New(cluster.Config{
-		Nodes: nodes, Racks: nodes, Procs: 2, Binary: binary, Env: env, Args: []string{"--log-level", "debug"},
-	})
+	return startClusterWith(t, cluster.Config{Nodes: nodes, Env: env})
+}
+
+func startClusterWith(t *testing.T, config cluster.Config) *herd {
+	t.Helper()
+	config.Racks, config.Procs, config.Binary, config.Args = config.Nodes, 2, binary, []string{"--log-level", "debug"}
+	c, err := cluster.New(config)
 	must(t, err)
 	t.Cleanup(func() {
 		c.Stop()

@@ -84,3 +84,28 @@ func TestQueueWithoutAMajority(t *testing.T) {
 	wantRefusal(t, receive(t, refused), amqp.InternalError, "a majority of its copies may be down")
 	wantEqual(t, "the connection is closed", getter.conn.IsClosed(), true)
 }
+
+func TestANodeThatIsCutOffLetsItsClientsGo(t *testing.T) {
+	t.Parallel()
+	h := startClusterWith(t, cluster.Config{Nodes: 3, Proxies: true})
+	lonely := h.node(0)
+	stranded, bystander := dial(t, lonely.AMQPURL()), dial(t, h.node(1).AMQPURL())
+	closed := stranded.conn.NotifyClose(make(chan *amqp.Error, 1))
+	stranded.queue("q", nil)
+	stranded.send("", "q", "held")
+	receive(t, stranded.consume("q"))
+
+	h.Cut([]*cluster.Node{lonely}, h.Nodes())
+	h.Cut(h.Nodes(), []*cluster.Node{lonely})
+	confirm, err := stranded.PublishWithDeferredConfirm("", "q", false, false, text("in doubt"))
+	must(t, err)
+	wantRefusal(t, receive(t, closed), amqp.ConnectionForced, "cut off from its cluster")
+	wantEqual(t, "confirmed", confirm.Wait(), false)
+	wantEqual(t, "ready", lonely.API().Ready(t.Context()) == nil, false)
+	wantEqual(t, "a new client gets in", errorOf(amqp.Dial(lonely.AMQPURL())) == nil, false)
+	wantEqual(t, "redelivered", bystander.expect("q", "held").Redelivered, true)
+
+	h.Heal(true)
+	awaitLogin(t, lonely.AMQPURL()).send("", "q", "back")
+	must(t, lonely.API().Ready(t.Context()))
+}

@@ -71,6 +71,7 @@ type Core struct {
 	startedAt  time.Duration
 	joined     atomic.Bool
 	janitor
+	isolation
 }
 
 // Open recovers the node's disk, and has the loop start the node. It blocks, and
@@ -147,7 +148,10 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 	}
 	c.Feed.OnCluster(c.setWitnesses)
 	c.Feed.Start(inventory{c.Steward, c})
-	loop.Every(l, tidyPeriod, c.tidy)
+	loop.Every(l, tidyPeriod, func() {
+		c.tidy()
+		c.checkIsolation()
+	})
 	return nil
 }
 

@@ -23,6 +23,8 @@ type rig struct {
 	*virtual.World
 	net   *memnet.Net
 	nodes []*machine
+	// island names the nodes that reach only each other.
+	island map[string]bool
 }
 
 type machine struct {
@@ -47,7 +49,8 @@ func newRig(t *testing.T, seed uint64, size int) *rig {
 	r := &rig{T: t, World: virtual.NewWorld(seed)}
 	r.net = memnet.New(r.World)
 	r.net.Lose = func(from, to string) bool {
-		return slices.ContainsFunc(r.nodes, func(n *machine) bool { return n.cut && (n.name == from || n.name == to) })
+		return slices.ContainsFunc(r.nodes, func(n *machine) bool { return n.cut && (n.name == from || n.name == to) }) ||
+			r.island[from] != r.island[to]
 	}
 	for i := range size {
 		r.nodes = append(r.nodes, &machine{name: fmt.Sprint("n", i), disk: memdisk.New()})

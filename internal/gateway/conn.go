@@ -239,8 +239,15 @@ func (c *conn) confirmLeaving() {
 func (c *conn) evict(reason *amqp.Error) {
 	if c.state == connOpen {
 		c.eviction = reason
-		c.enter(connEvicting, func() { c.fail(reason, 0) })
+		c.enter(connEvicting, c.cutEvictionShort)
 		c.flushLater()
+	}
+}
+
+// cutEvictionShort gives up on the answers that an eviction waits for.
+func (c *conn) cutEvictionShort() {
+	if c.state == connEvicting {
+		c.fail(c.eviction, 0)
 	}
 }
 

@@ -242,6 +242,19 @@ func TestEvictionFollowsOutstandingConfirms(t *testing.T) {
 	})
 }
 
+func TestExpulsionWaitsForNoConfirm(t *testing.T) {
+	r := newRig(t, Options{CloseTimeout: time.Hour})
+	busy, idle := r.open(), r.open()
+	r.flood(busy, 1, 10_000)
+	r.Expel("cut off")
+	r.Expel("cut off")
+	for _, c := range []*raw{busy, idle} {
+		c.expectRefusal(amqp.ConnectionForced)
+		c.send(0, &amqp.ConnectionCloseOk{})
+	}
+	r.awaitCall("evict") // and so no delivery attempt is counted
+}
+
 func TestLargeBufferIsGivenBack(t *testing.T) {
 	ours, theirs := net.Pipe()
 	defer ours.Close()

@@ -190,6 +190,15 @@ func (s *Server) Evict(ctx context.Context, over time.Duration) error {
 	return awaitEnd(ctx, conns)
 }
 
+// Expel starts to close the present connections, all at once and without waiting
+// for their outstanding confirms. Call SetAccepting(false) first.
+func (s *Server) Expel(reason string) {
+	for _, c := range s.all() {
+		c.force(reason)
+		s.opts.Loop.Post(c.cutEvictionShort)
+	}
+}
+
 func awaitEnd(ctx context.Context, conns []*conn) error {
 	for _, c := range conns {
 		select {

@@ -25,6 +25,7 @@ var (
 	errJoining     = errors.New("the node has not yet reached the metadata leader")
 	errRetired     = errors.New("the node has been drained")
 	errMaintenance = errors.New("the node is in maintenance")
+	errCutOff      = errors.New("the node is cut off from its cluster")
 	errStopping    = errors.New("the node is stopping")
 )
 
@@ -39,7 +40,7 @@ func (n *node) shut(why error) {
 	n.gateway.Load().SetAccepting(why == nil || why == errJoining)
 }
 
-// keepDoor admits, blocks and evicts clients as the metadata says, until the node stops.
+// keepDoor admits, blocks and evicts clients as the core says, until the node stops.
 func (n *node) keepDoor(ctx context.Context) {
 	gateway, ticker := n.gateway.Load(), time.NewTicker(doorPeriod)
 	defer ticker.Stop()
@@ -56,6 +57,10 @@ func (n *node) keepDoor(ctx context.Context) {
 			n.shut(why)
 			gateway.SetBlocked(pressure(n.core.Feed.Cluster()))
 			leaving = why == errRetired || why == errMaintenance
+		}
+		if why == errCutOff {
+			// Not gradually, as nobody here is being served; and each time, for those who were just coming in.
+			gateway.Expel("this node is cut off from its cluster; connect to another")
 		}
 		if why == errJoining && time.Now().After(remindAt) {
 			remindAt = time.Now().Add(joinReminder)
@@ -90,6 +95,8 @@ func (n *node) unready() error {
 		return errMaintenance
 	case !known || !n.core.Joined():
 		return errJoining
+	case n.core.CutOff():
+		return errCutOff
 	}
 	return nil
 }

@@ -129,6 +129,11 @@ func (n local) Measure(ctx context.Context) ([]admin.Measurement, error) {
 		add("disk_free_bytes", "Free space on the data disk.", float64(log.FreeBytes))
 		add("disk_size_bytes", "Size of the data disk.", float64(log.TotalBytes))
 
+		cutOff := 0.0
+		if c.CutOff() {
+			cutOff = 1
+		}
+		add("cut_off", "1 while this node turns clients away because it cannot reach its cluster.", cutOff)
 		add("peers_watched", "Nodes that this one exchanges heartbeats with.", float64(c.Mesh.Links()))
 		add("peer_links", "Open connections to other nodes.", float64(peers.Links))
 		add("peer_writes_total", "Writes to other nodes.", float64(peers.Writes))

@@ -15,7 +15,10 @@ import (
 	"github.com/drover-mq/drover/internal/lab/rig"
 )
 
-const terminateTimeout = time.Minute
+const (
+	terminateTimeout = time.Minute
+	ledByTimeout     = 2 * time.Second
+)
 
 // errGaveUp ends the script after a violation has been recorded; the messages are still checked.
 var errGaveUp = errors.New("gave up waiting")
@@ -167,9 +170,16 @@ func (r *run) add(_ context.Context, s step) error {
 }
 
 // fail notes that the nodes are about to go down.
-func (r *run) fail(nodes []*cluster.Node) {
+func (r *run) fail(ctx context.Context, nodes []*cluster.Node) {
+	led := r.ledBy(ctx, nodes)
+	now := r.Engine.Now()
 	if len(r.harm.Failed) == 0 {
-		r.harm.FailedAt = r.Engine.Now()
+		r.harm.FailedAt = now
+	}
+	for _, queue := range led {
+		if _, already := r.harm.Orphaned[queue]; !already {
+			r.harm.Orphaned[queue] = now
+		}
 	}
 	r.watcher.change(func(g *goal) {
 		for _, n := range nodes {
@@ -177,6 +187,31 @@ func (r *run) fail(nodes []*cluster.Node) {
 			r.Endpoint(n).Avoid(true)
 		}
 	})
+}
+
+// ledBy asks nodes which queues they lead. One that does not say excuses none.
+func (r *run) ledBy(ctx context.Context, nodes []*cluster.Node) (queues []string) {
+	ctx, cancel := context.WithTimeout(ctx, ledByTimeout)
+	defer cancel()
+	down, answers := r.watcher.goal().down, make(chan []history.Replica)
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *cluster.Node) bool { return down[n.Name] })
+	for _, n := range nodes {
+		go func() {
+			replicas, err := n.API().Replicas(ctx)
+			if err != nil {
+				r.Logf("%s did not say which queues it leads: %v", n.Name, err)
+			}
+			answers <- replicas
+		}()
+	}
+	for range nodes {
+		for _, replica := range <-answers {
+			if replica.Role == "leader" {
+				queues = append(queues, replica.Queue)
+			}
+		}
+	}
+	return queues
 }
 
 func (r *run) recover(nodes []*cluster.Node) {
@@ -203,21 +238,21 @@ func together(nodes []*cluster.Node, do func(*cluster.Node) error) error {
 	return err
 }
 
-func (r *run) kill(_ context.Context, s step) error {
-	r.fail(s.nodes)
+func (r *run) kill(ctx context.Context, s step) error {
+	r.fail(ctx, s.nodes)
 	return together(s.nodes, func(n *cluster.Node) error {
 		n.Kill()
 		return nil
 	})
 }
 
-func (r *run) wipe(_ context.Context, s step) error {
-	r.fail(s.nodes)
+func (r *run) wipe(ctx context.Context, s step) error {
+	r.fail(ctx, s.nodes)
 	return together(s.nodes, (*cluster.Node).Wipe)
 }
 
-func (r *run) terminate(_ context.Context, s step) error {
-	r.fail(s.nodes)
+func (r *run) terminate(ctx context.Context, s step) error {
+	r.fail(ctx, s.nodes)
 	return together(s.nodes, func(n *cluster.Node) error {
 		if !n.Terminate(terminateTimeout) {
 			return fmt.Errorf("%s ignored SIGTERM for %v", n.Name, terminateTimeout)
@@ -226,8 +261,8 @@ func (r *run) terminate(_ context.Context, s step) error {
 	})
 }
 
-func (r *run) pause(_ context.Context, s step) error {
-	r.fail(s.nodes)
+func (r *run) pause(ctx context.Context, s step) error {
+	r.fail(ctx, s.nodes)
 	for _, n := range s.nodes {
 		r.Pause(n)
 	}
@@ -258,7 +293,7 @@ func (r *run) rollingRestart(ctx context.Context, s step) error {
 
 func (r *run) cut(ctx context.Context, s step) error {
 	if len(s.To) == 0 {
-		r.fail(s.nodes)
+		r.fail(ctx, s.nodes)
 		r.watcher.change(func(g *goal) { g.isolated = append(g.isolated, s.nodes...) })
 		r.Isolate(s.nodes)
 		return nil

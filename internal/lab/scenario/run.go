@@ -58,7 +58,7 @@ func Run(ctx context.Context, s *Scenario, options Options) (*report.Report, err
 		return nil, err
 	}
 	r := &run{Rig: base, scenario: s, options: options, figures: base.Report.Figures,
-		harm: timeline.Harm{Leaving: map[string]bool{}, Failed: map[string]bool{}}}
+		harm: timeline.Harm{Leaving: map[string]bool{}, Failed: map[string]bool{}, Orphaned: map[string]history.Time{}}}
 	guarded, release := r.Guard(ctx)
 	defer release()
 	guarded, r.abort = context.WithCancelCause(guarded)

@@ -29,6 +29,9 @@ type Harm struct {
 	Failed   map[string]bool
 	FailedAt history.Time
 	Before   []history.Placement // where the queues were until then
+	// Orphaned says when each queue first lost its leader, if it did. Leaders move
+	// by themselves, so Before, which serves where this is nil, may be out of date.
+	Orphaned map[string]history.Time
 }
 
 // Builder sorts histories into one timeline for each class that the harm calls for.
@@ -105,16 +108,20 @@ func (b *Builder) stays(node string, opened, at history.Time) bool {
 // classifier returns a function that says how many classes a publish of q is in.
 func (b *Builder) classifier(q *history.Queue) func(history.Publish) int {
 	placed := b.before[q.Name]
-	majority, leaderFailed := HasMajority(placed, b.harm.Failed), b.harm.Failed[placed.Leader]
+	majority := HasMajority(placed, b.harm.Failed)
+	failedAt, leaderFailed := b.harm.Orphaned[q.Name]
+	if b.harm.Orphaned == nil {
+		failedAt, leaderFailed = b.harm.FailedAt, b.harm.Failed[placed.Leader]
+	}
 	ledAgain := never
 	for _, p := range q.Publishes {
-		if leaderFailed && p.Outcome == history.Confirmed && p.Sent > b.harm.FailedAt {
+		if leaderFailed && p.Outcome == history.Confirmed && p.Sent > failedAt {
 			ledAgain = min(ledAgain, p.Answered)
 		}
 	}
 	return func(p history.Publish) int {
 		via := q.Channels[p.Channel]
-		inTime := p.Outcome == history.Confirmed && p.Answered <= b.harm.FailedAt
+		inTime := p.Outcome == history.Confirmed && p.Answered <= failedAt
 		switch {
 		case !b.stays(via.Node, via.Opened, due(p)):
 			return 1

@@ -66,10 +66,35 @@ func TestClasses(t *testing.T) {
 		for _, node := range c.failed {
 			failed[node] = true
 		}
-		lines := build(q, Harm{failed, failed, 5 * time.Second, []history.Placement{{Name: "q", Leader: "a", Voters: []string{"a", "b", "c"}}}})
+		lines := build(q, Harm{failed, failed, 5 * time.Second, []history.Placement{{Name: "q", Leader: "a", Voters: []string{"a", "b", "c"}}}, nil})
 		for i, class := range Classes {
 			if got := lines[class].Sum().Confirm.Finite(); got != c.want[i] {
 				t.Errorf("with %v failed, %s has %d publishes, want %d", c.failed, class, got, c.want[i])
+			}
+		}
+	}
+}
+
+// The survey said that a led. What counts is who led when it failed, and when that was.
+func TestClassesFollowTheLeaderAtTheFault(t *testing.T) {
+	q := steadyQueue()
+	for i := 501; i < 600; i++ {
+		q.Publishes[i].Answered = 6 * time.Second
+	}
+	before := []history.Placement{{Name: "q", Leader: "a", Voters: []string{"a", "b", "c"}}}
+	for _, c := range []struct {
+		name, failed string
+		orphaned     map[string]history.Time
+		excused      bool
+	}{
+		{"it had handed over, so the stall counts", "a", map[string]history.Time{}, false},
+		{"it had been handed to, and failed a second after another", "b", map[string]history.Time{"q": 5 * time.Second}, true},
+	} {
+		failed := map[string]bool{c.failed: true}
+		lines := build(q, Harm{failed, failed, 4 * time.Second, before, c.orphaned})
+		for _, class := range []string{WithLeader, LeaderAlive} {
+			if stall := lines[class].Sum().Stall; (stall < 100*time.Millisecond) != c.excused {
+				t.Errorf("%s: %s stalled for %v", c.name, class, stall)
 			}
 		}
 	}

@@ -19,8 +19,9 @@ const (
 	// handoverGap keeps a handover that fails from being tried so often that
 	// the queue is never open.
 	handoverGap = 2 * time.Second
-	// riskySilenceMax is explained at freshView.
+	// These two are explained at freshView.
 	riskySilenceMax = 250 * time.Millisecond
+	heirSilenceMax  = 50 * time.Millisecond
 	adjustPeriod    = 100 * time.Millisecond
 	// bytesPerMove turns the pace into a rate for bodies received.
 	bytesPerMove = 256 << 10
@@ -141,8 +142,15 @@ func (s *Steward) view(w *ward, g *multiraft.Group, assumeFresh bool) reconcile.
 // voter is down, after which the quorum needs every live voter and the new one. For
 // those steps an answer has to be very recent, and later than the loss of any voter.
 // Its node must also have answered a question asked after the placement came.
+//
+// A handover closes the queue until it succeeds or is given up, so the heir must
+// have answered just now. A slow link can meet that: each answer prompts a new look.
 func (s *Steward) freshView(w *ward, g *multiraft.Group, step reconcile.Step) reconcile.View {
 	v := s.view(w, g, false)
+	if step.Action == reconcile.Transfer && g.Health(step.To).Silence > heirSilenceMax {
+		heir := slices.IndexFunc(v.Config.Members, func(m member.Member) bool { return m.Replica == step.To })
+		v.Health[heir].Ready = false
+	}
 	limit, voterDown := riskySilenceMax, false
 	for i, m := range v.Config.Members {
 		voterDown = voterDown || m.Voter && !v.Health[i].Live

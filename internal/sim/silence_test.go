@@ -1,0 +1,30 @@
+package sim
+
+// A queue with a living leader and a majority must not wait for a node that has
+// fallen silent, even before the detector has missed it (journal/silent-stalls.md).
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/meta"
+)
+
+// A handover closes the queue until the heir has taken over, or for handoverLimit.
+// This heir answered a moment ago, and the detector will not miss it for a second.
+func TestAQueueIsNotClosedForAnHeirThatHasFallenSilent(t *testing.T) {
+	stage(t, 5, 7, 7, func(s scene) {
+		s.traffic()
+		leader, _ := s.copies()
+		heir := s.disks[s.metadata.Record(s.group).Desired[1]].node
+		s.confirm(s.queue, leader, 1, time.Second)
+		s.isolate(heir)
+		s.pass(100 * time.Millisecond)
+		leader.loop.Post(func() { leader.Feed.Do(meta.SetMaintenance{Selection: named(leader), On: true}, func(meta.Result, error) {}) })
+		for range 100 {
+			s.confirm(s.queue, leader, 1, 100*time.Millisecond)
+			s.pass(30 * time.Millisecond)
+		}
+		s.expect(s.leader(s.group) != leader, "%s still leads", leader.name)
+	})
+}

@@ -10,9 +10,15 @@ import (
 	"github.com/drover-mq/drover/internal/session/protocol"
 )
 
-// interestLasts is how long after its last word a gateway is still told of a
-// new leader. One with consumers is told in any case.
-const interestLasts = 10 * time.Second
+const (
+	// interestLasts is how long after its last word a gateway is still greeted by a
+	// new leader. One with consumers is greeted in any case.
+	interestLasts = 10 * time.Second
+	// memoryLasts is how long a quiet gateway keeps its session, with some to spare.
+	// Until then it must hear that the leader has moved, or its next publish would
+	// go to the old one, which may have died since.
+	memoryLasts = 70 * time.Second
+)
 
 // Machine is one copy of a queue, and a multiraft.Machine.
 type Machine struct {
@@ -67,9 +73,9 @@ func (m *Machine) LeaderChanged() {
 	m.stepDown()
 	switch {
 	case m.group.Leading():
-		m.leader = newLeader(m, m.takeAskers())
+		m.leader = newLeader(m, m.takeAskers(interestLasts))
 	case m.group.Leader() != 0:
-		for _, a := range m.takeAskers() {
+		for _, a := range m.takeAskers(memoryLasts) {
 			m.refuse(a.gateway, a.epoch, &protocol.Request{})
 		}
 	}
@@ -78,7 +84,7 @@ func (m *Machine) LeaderChanged() {
 // Close implements multiraft.Machine.
 func (m *Machine) Close() {
 	m.stepDown()
-	for _, a := range m.takeAskers() {
+	for _, a := range m.takeAskers(memoryLasts) {
 		if m.state.Sealed() {
 			m.tellSealed(a.gateway, a.epoch)
 		} else {
@@ -108,10 +114,10 @@ func (m *Machine) stepDown() {
 	}
 }
 
-func (m *Machine) takeAskers() []asker {
+func (m *Machine) takeAskers(within time.Duration) []asker {
 	askers, now := m.askers, m.host.loop.Now()
 	m.askers = nil
-	return slices.DeleteFunc(askers, func(a asker) bool { return now-a.at > interestLasts })
+	return slices.DeleteFunc(askers, func(a asker) bool { return now-a.at > within })
 }
 
 func (m *Machine) request(gateway ident.Node, epoch queue.Epoch, req *protocol.Request, commands []byte) {

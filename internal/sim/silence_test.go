@@ -20,11 +20,28 @@ func TestAQueueIsNotClosedForAnHeirThatHasFallenSilent(t *testing.T) {
 		s.confirm(s.queue, leader, 1, time.Second)
 		s.isolate(heir)
 		s.pass(100 * time.Millisecond)
-		leader.loop.Post(func() { leader.Feed.Do(meta.SetMaintenance{Selection: named(leader), On: true}, func(meta.Result, error) {}) })
+		leader.loop.Post(func() {
+			leader.Feed.Do(meta.SetMaintenance{Selection: named(leader), On: true}, func(meta.Result, error) {})
+		})
 		for range 100 {
 			s.confirm(s.queue, leader, 1, 100*time.Millisecond)
 			s.pass(30 * time.Millisecond)
 		}
 		s.expect(s.leader(s.group) != leader, "%s still leads", leader.name)
+	})
+}
+
+// The gateway has been quiet, but still has its session, and so its idea of who leads.
+func TestAQuietPublisherDoesNotWaitForAFormerLeader(t *testing.T) {
+	stage(t, 5, 7, 7, func(s scene) {
+		former, followers := s.copies()
+		s.confirm(s.queue, followers[1], 1, time.Second)
+		s.pass(50 * time.Second)
+		s.order(meta.SetMaintenance{Selection: named(former), On: true})
+		s.pass(time.Second)
+		s.expect(s.leader(s.group) != former, "%s still leads", former.name)
+		s.isolate(former)
+		s.confirm(s.queue, followers[1], 1, 100*time.Millisecond)
+		s.traffic()
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/loop"
 	"github.com/drover-mq/drover/internal/wire"
 )
 
@@ -65,12 +66,16 @@ type writer struct {
 	flightErr   error
 	flightStart time.Duration
 
+	spacing   spacing
+	lastStart time.Duration // of a flight
+	held      *loop.Timer
+
 	waiters                       []waiter
 	flushPending, notifyPending   bool
 	unwitnessed, wroteSinceTicked bool
 
 	// Method values, made once because making one allocates.
-	flushFunc, notifyFunc, writeFunc, writtenFunc func()
+	flushFunc, flushSoonFunc, notifyFunc, writeFunc, writtenFunc func()
 }
 
 type waiter struct {
@@ -79,7 +84,7 @@ type waiter struct {
 }
 
 func (l *Log) bindCallbacks() {
-	l.flushFunc, l.notifyFunc, l.writtenFunc = l.flush, l.notify, l.written
+	l.flushFunc, l.flushSoonFunc, l.notifyFunc, l.writtenFunc = l.flush, l.flushSoon, l.notify, l.written
 	l.writeFunc = func() { l.flightErr = l.flight.write() }
 }
 
@@ -210,7 +215,7 @@ func (l *Log) flush() {
 	if l.flightStart != 0 || l.stopped != nil {
 		return
 	}
-	if len(l.closed) == 0 && l.open.segment != nil {
+	if len(l.closed) == 0 && l.open.segment != nil && !l.holdBack() {
 		l.closeBatch()
 	}
 	switch {
@@ -222,6 +227,19 @@ func (l *Log) flush() {
 	case l.prepareFailed != nil && !l.disposing:
 		l.fail(l.prepareFailed)
 	}
+}
+
+// holdBack reports whether the open batch should wait, and if so has it flushed later.
+func (l *Log) holdBack() bool {
+	wait := l.lastStart + l.spacing.gap() - l.loop.Now()
+	if wait <= 0 || l.head().usedBytes-l.open.offset >= fullBatchBytes {
+		l.held.Stop()
+		return false
+	}
+	if !l.held.Pending() {
+		l.held = l.loop.After(wait, l.flushSoonFunc)
+	}
+	return true
 }
 
 func (l *Log) written() {
@@ -238,21 +256,27 @@ func (l *Log) written() {
 	l.stats.PendingBytes -= int64(len(b.data))
 	l.noteFileSize(b.segment, b.offset+len(b.data)+b.padding)
 
-	l.flight, l.flightStart = batch{}, 0
+	l.flight, l.flightStart, l.lastStart = batch{}, 0, l.flightStart
 	l.closed = slices.Delete(l.closed, 0, 1)
 	l.durable, l.durablePosition = b.number, b.position
 	l.unwitnessed, l.wroteSinceTicked = len(b.data) > batchHeaderBytes || b.next != nil, true
+	l.spacing.observe(l.stats.LastSync, len(b.data)+b.padding, l.served())
 	l.trimCache()
 	l.flushSoon()
 	l.notify()
 }
 
+// served counts the waiters whose batches are durable.
+func (l *Log) served() (n int) {
+	for n < len(l.waiters) && l.waiters[n].batch <= l.durable {
+		n++
+	}
+	return n
+}
+
 func (l *Log) notify() {
 	l.notifyPending = false
-	ready := 0
-	for ready < len(l.waiters) && l.waiters[ready].batch <= l.durable {
-		ready++
-	}
+	ready := l.served()
 	for i := 0; i < ready && l.stopped == nil; i++ {
 		l.waiters[i].done()
 	}

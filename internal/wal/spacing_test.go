@@ -1,0 +1,38 @@
+package wal
+
+import (
+	"testing"
+	"time"
+)
+
+func TestSyncsAreSpacedOnlyWhenThatCanHelp(t *testing.T) {
+	const idle = 150 * time.Microsecond
+	for _, c := range []struct {
+		name           string
+		best, usual    time.Duration
+		bytes, waiters int
+		want           time.Duration
+	}{
+		{"a disk that keeps up", idle, 2 * idle, 4096, 3, 0},
+		{"a congested disk", idle, 2 * time.Millisecond, 4096, 3, spacingMax},
+		{"a stalled disk", idle, time.Minute, 4096, 3, spacingMax},
+		{"a lone writer", idle, 2 * time.Millisecond, 4096, 1, 0},
+		{"full batches", idle, 2 * time.Millisecond, fullBatchBytes, 3, 0},
+		{"a disk that is slow by nature", 4 * time.Millisecond, 6 * time.Millisecond, 4096, 3, 0},
+	} {
+		var s spacing
+		s.observe(c.best, 4096, 1)
+		for range 1000 {
+			s.observe(c.usual, c.bytes, c.waiters)
+		}
+		if got := s.gap(); got != c.want {
+			t.Errorf("%s: a gap of %v, want %v", c.name, got, c.want)
+		}
+		for range 100 {
+			s.observe(c.best, 4096, c.waiters)
+		}
+		if got := s.gap(); got != 0 {
+			t.Errorf("%s: a gap of %v remains once the disk is quick", c.name, got)
+		}
+	}
+}

@@ -166,6 +166,24 @@ func (s *Stream) Unstage() {
 // by a snapshot. Holds must be true of every entry in c.Live.
 func (s *Stream) Install(c Checkpoint, hs raftpb.HardState) {
 	s.mustExist()
+	held := s.hold(c)
+	s.releaseEntries()
+	s.restart(c.Index, c.Term)
+	s.held = held
+	s.writeCheckpoint(c, hs)
+	s.log.traffic += traffic(s.checkpointAt.size)
+}
+
+// hold returns the places of a snapshot's live entries, retained once more than
+// the rest of the stream accounts for.
+func (s *Stream) hold(c Checkpoint) sparse {
+	// A new copy has staged exactly these. For a million, looking each up would
+	// hold up the loop.
+	if n := len(c.Live); n > 0 && c.Live[n-1] <= c.Index && slices.Equal(c.Live, s.staged.indexes) {
+		held := s.staged
+		s.staged = sparse{}
+		return held
+	}
 	held := sparse{make([]uint64, 0, len(c.Live)), make([]place, 0, len(c.Live))}
 	var previous uint64
 	for _, index := range c.Live {
@@ -179,9 +197,5 @@ func (s *Stream) Install(c Checkpoint, hs raftpb.HardState) {
 		}
 		previous = index
 	}
-	s.releaseEntries()
-	s.restart(c.Index, c.Term)
-	s.held = held
-	s.writeCheckpoint(c, hs)
-	s.log.traffic += traffic(s.checkpointAt.size)
+	return held
 }

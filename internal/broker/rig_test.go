@@ -110,9 +110,7 @@ func (r *rig) place(q *meta.Queue) {
 	if r.groups[q.Group] == nil {
 		g := &group{node: r.nodes[0], record: q}
 		r.groups[q.Group], g.machine = g, r.host.Machine(g)
-		if err := g.machine.Restore(nil); err != nil {
-			r.t.Fatal(err)
-		}
+		g.machine.Restore(new(queue.Queue))
 		g.machine.LeaderChanged()
 	}
 }

@@ -115,17 +115,15 @@ func (m *Machine) Apply(index uint64, data []byte) {
 }
 
 // Snapshot implements multiraft.Machine.
-func (m *Machine) Snapshot() (state []byte, live []uint64) { return m.state.Snapshot(), nil }
+func (m *Machine) Snapshot() (roughBytes int, encode func() (state []byte, live []uint64)) {
+	f := m.state.Freeze()
+	return f.RoughBytes(), func() ([]byte, []uint64) { return f.Encode(), nil }
+}
 
-// Restore implements multiraft.Machine.
-func (m *Machine) Restore(state []byte) error {
-	s, err := meta.Restore(state)
-	if err != nil {
-		return err
-	}
+// Restore implements multiraft.Machine. It takes what meta.Restore gave.
+func (m *Machine) Restore(state any) {
 	m.abdicate()
-	m.state = s
-	return nil
+	m.state = state.(*meta.State)
 }
 
 // LeaderChanged implements multiraft.Machine.

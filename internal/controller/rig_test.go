@@ -226,9 +226,11 @@ func (r *rig) replicate() {
 		}
 		if h.machine == nil {
 			h.machine, h.applied = h.control.Machine(h), 0
-			if err := h.machine.Restore(r.founding); err != nil {
+			state, err := meta.Restore(r.founding)
+			if err != nil {
 				r.t.Fatal(err)
 			}
+			h.machine.Restore(state)
 		}
 		leads := r.byNum[ident.MetaGroup].leader == h
 		h.leading = h.leading && leads

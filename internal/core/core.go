@@ -134,6 +134,7 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{DeadLetter: c.deadLetter, Sealed: c.Feed.Changed, Log: cfg.Log})
 	c.Groups = multiraft.New(l, c.Mesh, c.Log, multiraft.Options{
 		NewMachine:  c.newMachine,
+		Decode:      decodeState,
 		OnChange:    func(g ident.Group) { c.Steward.Changed(g) },
 		OnCommit:    func(d time.Duration) { c.Steward.Committed(d) },
 		OnCorrupt:   func(err error) { cfg.OnFatal(distrustIfCorrupt(err)) },
@@ -179,6 +180,13 @@ func (c *Core) newMachine(g *multiraft.Group) (m multiraft.Machine) {
 		m = c.config.Observe(g, m)
 	}
 	return m
+}
+
+func decodeState(g ident.Group, state []byte) (any, error) {
+	if g == ident.MetaGroup {
+		return meta.Restore(state)
+	}
+	return queue.Restore(state)
 }
 
 func (c *Core) deadLetter(g ident.Group, s queue.Settings, why queue.Reason, payload []byte, done func(ok bool)) {

@@ -93,8 +93,7 @@ func DecodeCommand(b []byte) (Command, error) {
 	return c.Elem().Interface().(Command), nil
 }
 
-// MarshalBinary encodes a record by hand: a snapshot holds one for every queue,
-// and is made on the loop.
+// MarshalBinary encodes a record by hand: a snapshot holds one for every queue.
 func (q *Queue) MarshalBinary() ([]byte, error) { return q.appendTo(nil) }
 
 func (q *Queue) appendTo(b []byte) ([]byte, error) {

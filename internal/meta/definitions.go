@@ -96,20 +96,33 @@ func (e Exchange) declaration() policy.Exchange {
 // Definitions returns the catalog, with queues and bindings in the order they
 // were made. It shares only immutable parts with the state.
 func (s *State) Definitions(withQueues bool) *Definitions {
-	d := &Definitions{VHosts: s.access.VHosts, Users: s.access.Users, Permissions: s.access.Permissions}
+	d, bindings := s.catalog()
+	d.Bindings = copyBindings(bindings)
+	if withQueues && s.queues.Len() > 0 {
+		d.Queues = s.Records()[1:]
+	}
+	return d
+}
+
+// catalog leaves out the queues, and gives the bindings apart, without copying them.
+func (s *State) catalog() (d *Definitions, bindings []*Binding) {
+	d = &Definitions{VHosts: s.access.VHosts, Users: s.access.Users, Permissions: s.access.Permissions}
 	for _, name := range d.VHosts {
 		v := s.vhosts[name]
 		d.Policies = append(d.Policies, v.policies...)
 		for _, name := range sortedKeys(v.exchanges) {
 			x := v.exchanges[name]
 			d.Exchanges = append(d.Exchanges, x.Exchange)
-			for b := range x.bindings.All() {
-				d.Bindings = append(d.Bindings, *b)
-			}
+			bindings = slices.AppendSeq(slices.Grow(bindings, x.bindings.Len()), x.bindings.All())
 		}
 	}
-	if withQueues && s.queues.Len() > 0 {
-		d.Queues = s.Records()[1:]
+	return d, bindings
+}
+
+func copyBindings(bindings []*Binding) (copies []Binding) {
+	copies = slices.Grow(copies, len(bindings))
+	for _, b := range bindings {
+		copies = append(copies, *b)
 	}
-	return d
+	return copies
 }

@@ -2,6 +2,8 @@ package meta
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/drover-mq/drover/internal/ident"
 	"github.com/drover-mq/drover/internal/wire"
@@ -19,19 +21,48 @@ type snapshotHead struct {
 	Audit    []AuditEntry
 }
 
-// Snapshot encodes the state. Equal states give equal bytes.
-func (s *State) Snapshot() []byte {
-	head := snapshotHead{s.counters, s.nodes, s.access.Version, *s.Definitions(false), nil, s.askers, s.audit}
-	for _, e := range head.Catalog.Exchanges {
+const typicalRecordBytes = 128
+
+// Frozen is a State as it once was. It shares with it only what is never
+// changed, so any goroutine may use it.
+type Frozen struct {
+	head     snapshotHead // without bindings
+	bindings []*Binding
+	records  []*Queue
+}
+
+// Freeze costs a pointer for each queue and binding, and copies the rest.
+func (s *State) Freeze() *Frozen {
+	catalog, bindings := s.catalog()
+	head := snapshotHead{s.counters, slices.Clone(s.nodes), s.access.Version, *catalog, nil, maps.Clone(s.askers), slices.Clone(s.audit)}
+	head.Counters.Forgotten = slices.Clone(s.Forgotten)
+	for id, a := range s.askers {
+		head.Askers[id] = &asker{a.Boot, a.Floor, maps.Clone(a.Outcomes)}
+	}
+	for _, e := range catalog.Exchanges {
 		head.Versions = append(head.Versions, s.exchange(Name{e.VHost, e.Name}).version)
 	}
-	const typicalRecordBytes = 128
-	b := wire.Bytes(make([]byte, 0, typicalRecordBytes*s.queues.Len()), Encode(head))
-	for q := range s.queues.All() {
+	return &Frozen{head, bindings, s.Records()}
+}
+
+// RoughBytes guesses the size of the snapshot.
+func (f *Frozen) RoughBytes() int {
+	return typicalRecordBytes * (len(f.records) + len(f.bindings) + len(f.head.Nodes) + len(f.head.Catalog.Exchanges))
+}
+
+// Encode returns the snapshot. Equal states give equal bytes.
+func (f *Frozen) Encode() []byte {
+	head := f.head
+	head.Catalog.Bindings = copyBindings(f.bindings)
+	b := wire.Bytes(make([]byte, 0, f.RoughBytes()), Encode(head))
+	for _, q := range f.records {
 		b = must(q.appendTo(b))
 	}
 	return b
 }
+
+// Snapshot encodes the state as it is.
+func (s *State) Snapshot() []byte { return s.Freeze().Encode() }
 
 // Restore decodes a Snapshot. No bytes give a NewState.
 func Restore(snapshot []byte) (*State, error) {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -214,6 +215,34 @@ func randomCommand(r *rand.Rand, s *State) Command {
 	return all[r.IntN(len(all))]
 }
 
+// Under the race detector, this also shows that no command writes what an encoder reads.
+func TestAFrozenStateStaysAsItWas(t *testing.T) {
+	for seed := range uint64(5) {
+		r, f := rand.New(rand.NewPCG(seed, 0)), newFixture(t, 6)
+		var encoders sync.WaitGroup
+		end := make(chan struct{})
+		for i := range uint64(300) {
+			want, frozen := f.Snapshot(), f.Freeze()
+			encoders.Go(func() {
+				early := frozen.Encode()
+				if <-end; !bytes.Equal(early, want) || !bytes.Equal(frozen.Encode(), want) {
+					t.Errorf("seed %d: the state frozen at step %d has changed", seed, i)
+				}
+			})
+			c := randomCommand(r, f.State)
+			switch i {
+			case 200:
+				c = Rewind{EraStart: 1 << 40}
+			case 210:
+				c = Readmit{&Queue{Group: 1<<40 - 1, VHost: "/", Name: "back", Desired: f.Record(ident.MetaGroup).Desired}}
+			}
+			f.from(Origin{Node: 1, Boot: 1, Seq: i + 3, Floor: i}, c)
+		}
+		close(end)
+		encoders.Wait()
+	}
+}
+
 // A copy that goes through a snapshot before every command must keep up with
 // one that never does: anything that the snapshot forgets shows as a difference.
 func TestSnapshotForgetsNothing(t *testing.T) {
@@ -275,6 +304,11 @@ func BenchmarkSnapshot250000(b *testing.B) {
 		f.declare(fmt.Sprintf("queue-%d", uint64(i)), 1+i%1000, 1+(i+1)%1000, 1+(i+2)%1000)
 	}
 	snapshot := f.Snapshot()
+	b.Run("freeze", func(b *testing.B) {
+		for b.Loop() {
+			f.Freeze()
+		}
+	})
 	b.Run("make", func(b *testing.B) {
 		for b.Loop() {
 			f.Snapshot()

@@ -27,20 +27,25 @@ func (k *keeper) LiveBytes() int64             { return int64(len(k.live)) << 10
 func (k *keeper) LeaderChanged()               {}
 func (k *keeper) Close()                       {}
 
-func (k *keeper) Snapshot() (state []byte, live []uint64) {
-	for _, i := range k.live {
-		state = wire.Uint(state, i)
+func (k *keeper) Restore(state any) { k.live = state.([]uint64) }
+
+func (k *keeper) Snapshot() (roughBytes int, encode func() ([]byte, []uint64)) {
+	live := slices.Clone(k.live)
+	return len(live), func() (state []byte, _ []uint64) {
+		for _, i := range live {
+			state = wire.Uint(state, i)
+		}
+		return state, live
 	}
-	return state, slices.Clone(k.live)
 }
 
-func (k *keeper) Restore(state []byte) error {
-	k.live = nil
+func decodeKeeper(_ ident.Group, state []byte) (any, error) {
+	var live []uint64
 	r := wire.NewReader(state)
 	for r.Len() > 0 {
-		k.live = append(k.live, r.Uint())
+		live = append(live, r.Uint())
 	}
-	return r.Err()
+	return live, r.Err()
 }
 
 type testNode struct {
@@ -97,8 +102,8 @@ func (c *testCluster) start(n *testNode) {
 	var mesh *peer.Mesh
 	mesh, n.port = c.net.Mesh(n.loop, log, 1, peer.Options{Addr: n.addr, OnOldDisk: func(ident.Node) { n.oldDisk = true }})
 	n.Host = New(n.loop, mesh, log, Options{
-		NewMachine: func(*Group) Machine { return &keeper{} },
-		OnChange:   func(ident.Group) {}, OnCommit: func(time.Duration) {}, OnCorrupt: c.must,
+		NewMachine: func(*Group) Machine { return &keeper{} }, Decode: decodeKeeper,
+		OnChange: func(ident.Group) {}, OnCommit: func(time.Duration) {}, OnCorrupt: c.must,
 		CheckpointBytes: 4 << 10, Log: slog.Default(),
 	})
 	c.must(n.Start())

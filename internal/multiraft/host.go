@@ -7,6 +7,7 @@
 // leader stays awake only until its followers have caught up (leader.go).
 // Snapshots travel outside Raft too: the leader offers one, and the receiver
 // pulls the bodies that it lacks at its own pace (offer.go, intake.go).
+// A large one is encoded and decoded off the loop (snapshot.go).
 package multiraft
 
 import (
@@ -32,15 +33,17 @@ type Machine interface {
 	// Apply takes the committed entries in order, on every copy, and again
 	// after a restart. The data may pin a large frame: copy what is kept.
 	Apply(index uint64, data []byte)
-	// Snapshot also lists, ascending, the applied entries whose data the state
-	// refers to. The log keeps those readable. An entry that has left the list
-	// must never return to it.
-	Snapshot() (state []byte, live []uint64)
+	// Snapshot freezes the state, and must be quick. encode is called once at
+	// most, perhaps off the loop and after further entries. It also lists,
+	// ascending, the applied entries whose data the state refers to. The log keeps
+	// those readable. An entry that has left the list must never return to it.
+	Snapshot() (roughBytes int, encode func() (state []byte, live []uint64))
 	// LiveBytes is roughly the size of that data. When it falls, a checkpoint
 	// gives the disk back.
 	LiveBytes() int64
-	// Restore is the first call, and is repeated when a snapshot arrives.
-	Restore(state []byte) error
+	// Restore takes what Options.Decode gave. It is the first call, and is
+	// repeated when a snapshot arrives.
+	Restore(state any)
 	// LeaderChanged follows a change of Group.Leading or Group.Leader. Entries
 	// proposed before it may or may not commit.
 	LeaderChanged()
@@ -51,6 +54,8 @@ type Machine interface {
 // Options configure a Host.
 type Options struct {
 	NewMachine func(*Group) Machine
+	// Decode reads the state in a snapshot. It may be called off the loop.
+	Decode func(id ident.Group, state []byte) (any, error)
 	// OnChange follows a change of a group's leader, members or their health,
 	// and its creation and erasure. It must not call back into the group.
 	OnChange func(ident.Group)
@@ -113,7 +118,7 @@ func (h *Host) Start() error {
 	for _, s := range h.log.Streams() {
 		c, err := s.LoadCheckpoint()
 		if err == nil {
-			_, err = h.open(s, c)
+			_, err = h.open(s, h.decode(s.Group(), c))
 		}
 		if err != nil {
 			return fmt.Errorf("group %d: %w", s.Group(), err)
@@ -151,7 +156,7 @@ func (h *Host) Found(id ident.Group, label Label, founders []ident.Node, state [
 		return ErrNotCleared
 	}
 	c := wal.Checkpoint{Index: 1, Term: 1, State: image{label, member.Founding(founders), state}.encode()}
-	g, err := h.install(h.log.Create(id, ident.Replica(i+1)), c, c.Term)
+	g, err := h.install(h.log.Create(id, ident.Replica(i+1)), h.decode(id, c), c.Term)
 	if err == nil && i == 0 {
 		g.campaignIn(0)
 	}
@@ -163,9 +168,9 @@ func (h *Host) Found(id ident.Group, label Label, founders []ident.Node, state [
 var ErrNotCleared = errors.New("the metadata voters have not yet vouched for this disk")
 
 // install starts a copy from a snapshot.
-func (h *Host) install(s *wal.Stream, c wal.Checkpoint, term uint64) (*Group, error) {
-	s.Install(c, raftpb.HardState{Term: term, Commit: c.Index})
-	g, err := h.open(s, c)
+func (h *Host) install(s *wal.Stream, d decoded, term uint64) (*Group, error) {
+	s.Install(d.Checkpoint, raftpb.HardState{Term: term, Commit: d.Index})
+	g, err := h.open(s, d)
 	if err != nil {
 		s.Erase()
 		return nil, err
@@ -174,14 +179,14 @@ func (h *Host) install(s *wal.Stream, c wal.Checkpoint, term uint64) (*Group, er
 	return g, nil
 }
 
-func (h *Host) open(s *wal.Stream, c wal.Checkpoint) (*Group, error) {
+func (h *Host) open(s *wal.Stream, d decoded) (*Group, error) {
+	if d.err != nil {
+		return nil, d.err
+	}
 	g := &Group{host: h, stream: s, id: s.Group(), replica: s.Replica()}
 	g.syncedFunc = g.synced
 	g.machine = h.opts.NewMachine(g)
-	if err := g.restore(c); err != nil {
-		g.machine.Close()
-		return nil, err
-	}
+	g.restore(d)
 	g.startRaft()
 	h.groups[g.id] = g
 	i, _ := slices.BinarySearchFunc(h.sorted, g.id, byID)

@@ -47,6 +47,8 @@ type arrival struct {
 	asked               int // bytes, in the last pull
 	pulledAt, roundTrip time.Duration
 	lastHeard           time.Duration
+	decoding            *decoded // once the bodies are all here
+	decoded             decoded
 }
 
 // SetIntake bounds how fast this node takes in the bodies of snapshots.
@@ -123,7 +125,7 @@ func (h *Host) stage(a *arrival, bodies [][]byte) {
 	}
 	a.lastHeard = h.loop.Now()
 	if a.next == len(live) {
-		h.finish(a)
+		h.decodeArrival(a)
 		return
 	}
 	// The largest decides when a drain ends, so it gets every other turn.
@@ -133,6 +135,19 @@ func (h *Host) stage(a *arrival, bodies [][]byte) {
 	}
 	h.waiting = slices.Insert(h.waiting, place, a)
 	h.pullMore()
+}
+
+// decodeArrival is the last step before finish. Like a pull, it is called off by
+// a newer offer, by the sender's failure, and by the end of the arrival.
+func (h *Host) decodeArrival(a *arrival) {
+	id, c, d := a.from.group, a.checkpoint, new(decoded)
+	a.decoding = d
+	h.convert(len(c.State), func() { *d = h.decode(id, c) }, func() {
+		if a.decoding == d {
+			a.decoded = *d
+			h.finish(a)
+		}
+	})
 }
 
 func (h *Host) pullMore() {
@@ -165,6 +180,7 @@ func (h *Host) closeChunk() {
 }
 
 func (h *Host) stopPulling(a *arrival) {
+	a.decoding = nil
 	h.waiting = slices.DeleteFunc(h.waiting, func(o *arrival) bool { return o == a })
 	if a.pull.Pending() {
 		a.pull.Stop()
@@ -201,7 +217,7 @@ func (h *Host) finish(a *arrival) {
 	if g == nil {
 		h.forget(a)
 		var err error
-		if g, err = h.install(a.stream, c, e.term); err != nil {
+		if g, err = h.install(a.stream, a.decoded, e.term); err != nil {
 			h.opts.Log.Error("refusing a snapshot", "group", e.group, "cause", err)
 			return
 		}
@@ -224,12 +240,13 @@ func (h *Host) finish(a *arrival) {
 
 // adoptOffer replaces the copy by the snapshot that finish has shown to Raft.
 func (g *Group) adoptOffer() {
-	c := g.host.arrival(g.id).checkpoint
-	if err := g.restore(c); err != nil {
-		g.quarantine(err)
+	d := g.host.arrival(g.id).decoded
+	if d.err != nil {
+		g.quarantine(d.err)
 		return
 	}
-	g.stream.Install(c, g.hard)
+	g.restore(d)
+	g.stream.Install(d.Checkpoint, g.hard)
 }
 
 // abandon drops what has arrived of a group's snapshot.

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math"
 	"time"
 
 	"github.com/drover-mq/drover/internal/wal"
@@ -44,22 +45,43 @@ func (g *Group) makeOffer(f *fellow) {
 		return
 	}
 	f.withdraw()
-	c := g.snapshot()
-	// Allow a large state time to travel and be installed.
-	from := h.loop.Now() + time.Duration(len(c.State))*time.Microsecond
-	f.offer = &offer{c.Index, c.Live, g.stream.Pin(), from + offerTravel, from + offerPatience, g.stream.Bytes()}
-	if f.target, f.targetSet = c.Index, h.loop.Now(); g.appliedTerm != g.hard.Term {
+	// It stands from now, so that its bodies stay. Its time runs once it is sent.
+	state := g.freeze()
+	o := &offer{state.index, nil, g.stream.Pin(), math.MaxInt64, math.MaxInt64, g.stream.Bytes()}
+	f.offer = o
+	if f.target, f.targetSet = o.Index, h.loop.Now(); g.appliedTerm != g.hard.Term {
 		g.setTarget(f) // A new leader's state can be well behind what is committed.
 	}
+	var c wal.Checkpoint
+	var live []byte
+	h.convert(state.roughBytes, func() {
+		c = state.encode()
+		live = encodeLive(c.Live)
+	}, func() {
+		if f.offer == o {
+			g.sendOffer(f, c, live)
+		}
+	})
+}
+
+func encodeLive(live []uint64) []byte {
+	b := wire.Count(make([]byte, 0, 8+len(live)), len(live))
+	var previous uint64
+	for _, index := range live {
+		b, previous = wire.Uint(b, index-previous), index
+	}
+	return b
+}
+
+func (g *Group) sendOffer(f *fellow, c wal.Checkpoint, live []byte) {
+	h, o := g.host, f.offer
+	// Allow a large state time to travel and be installed.
+	from := h.loop.Now() + time.Duration(len(c.State))*time.Microsecond
+	o.live, o.arrivesBy, o.expires = c.Live, from+offerTravel, from+offerPatience
 	h.stats.Snapshots++
 
 	e := g.envelope(kindOffer, f.Replica)
-	b := wire.Int(h.begin(e), f.offer.bytesLeft)
-	b = wire.Count(wire.Uint(wire.Uint(b, c.Index), c.Term), len(c.Live))
-	var previous uint64
-	for _, index := range c.Live {
-		b, previous = wire.Uint(b, index-previous), index
-	}
+	b := append(wire.Uint(wire.Uint(wire.Int(h.begin(e), o.bytesLeft), c.Index), c.Term), live...)
 	bodies := g.cachedBodies(c.Live)
 	b = h.attach(wire.Count(b, len(bodies)), c.State)
 	for _, body := range bodies {

@@ -53,8 +53,8 @@ func (g *Group) Revive(eraStart uint64, notice []byte, done func(error)) {
 	g.machine.Apply(g.applied, notice)
 	g.setConfig(member.Alone(member.Member{Replica: g.replica, Node: h.mesh.Self()}, eraStart, g.config.Generation))
 	// This one record is the whole recovery, so a crash leaves all of it or none.
-	g.stream.Checkpoint(g.snapshot(), g.applied+1)
-	g.checkpointed = g.applied
+	g.stream.Checkpoint(g.freeze().encode(), g.applied+1)
+	g.checkpointed, g.saving = g.applied, nil
 
 	clear(g.unsynced) // They answer a Raft that is no more.
 	g.soft = raft.SoftState{}
@@ -88,7 +88,7 @@ func (h *Host) Refound(id ident.Group, label Label, eraStart uint64, done func(e
 	h.abandon(id)
 	self := member.Member{Replica: ident.Replica(eraStart), Node: h.mesh.Self()}
 	c := wal.Checkpoint{Index: 1, Term: eraStart, State: image{label, member.Alone(self, eraStart, 1), nil}.encode()}
-	g, err := h.install(h.log.Create(id, self.Replica), c, c.Term)
+	g, err := h.install(h.log.Create(id, self.Replica), h.decode(id, c), c.Term)
 	if err != nil {
 		done(err)
 		return

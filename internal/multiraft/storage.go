@@ -10,7 +10,6 @@ import (
 	"github.com/drover-mq/drover/internal/ident"
 	"github.com/drover-mq/drover/internal/member"
 	"github.com/drover-mq/drover/internal/wal"
-	"github.com/drover-mq/drover/internal/wire"
 )
 
 // storage shows a group's stream to Raft.
@@ -57,52 +56,6 @@ func confState(c member.Config) (cs raftpb.ConfState) {
 	return cs
 }
 
-// Label says what a group is, so that a copy can be named without metadata.
-type Label struct{ VHost, Name string }
-
-// image is what a checkpoint or a snapshot holds.
-type image struct {
-	label  Label
-	config member.Config
-	state  []byte // the machine's
-}
-
-const imageVersion = 1
-
-func (im image) encode() []byte {
-	b := make([]byte, 0, 128+len(im.state))
-	b = wire.Bytes(wire.Bytes(append(b, imageVersion), im.label.VHost), im.label.Name)
-	return append(im.config.Append(b), im.state...)
-}
-
-func decodeImage(b []byte) (image, error) {
-	r := wire.NewReader(b)
-	if v := r.Byte(); v > imageVersion {
-		return image{}, fmt.Errorf("snapshot version %d: %w", v, wal.ErrNewerFormat)
-	}
-	im := image{label: Label{r.Text(), r.Text()}, config: member.ReadConfig(r)}
-	im.state = r.Take(r.Len())
-	return im, r.Err()
-}
-
-func (g *Group) restore(c wal.Checkpoint) error {
-	im, err := decodeImage(c.State)
-	if err != nil {
-		return err
-	}
-	if err := g.machine.Restore(im.state); err != nil {
-		return err
-	}
-	g.label, g.applied, g.appliedTerm, g.checkpointed = im.label, c.Index, c.Term, c.Index
-	g.setConfig(im.config)
-	return nil
-}
-
-func (g *Group) snapshot() wal.Checkpoint {
-	state, live := g.machine.Snapshot()
-	return wal.Checkpoint{Index: g.applied, Term: g.appliedTerm, State: image{g.label, g.config, state}.encode(), Live: live}
-}
-
 const (
 	// checkpointEntries bounds the index of a log of small entries.
 	checkpointEntries = 2048
@@ -115,27 +68,44 @@ type checkpoints struct {
 	checkpointDue bool  // the log wants its space back
 	peakBytes     int64 // the most that was live since the last checkpoint
 	keptBytes     int64 // log kept for followers over several checkpoints
+	// saving is being encoded. It is the only one, so nothing that it refers to
+	// is released before it is written.
+	saving *frozen
 }
 
 func (g *Group) checkpointIfDue() {
 	logBytes, liveBytes := g.stream.LogBytes(), g.machine.LiveBytes()
-	if g.peakBytes = max(g.peakBytes, liveBytes); !g.worthCheckpoint(logBytes, liveBytes) {
+	if g.peakBytes = max(g.peakBytes, liveBytes); g.saving != nil || !g.worthCheckpoint(logBytes, liveBytes) {
 		return
 	}
+	f := g.freeze()
+	g.saving, g.peakBytes = f, liveBytes
+	var c wal.Checkpoint
+	g.host.convert(f.roughBytes, func() { c = f.encode() }, func() {
+		if g.saving == f && !g.halted {
+			g.save(c)
+		}
+	})
+}
+
+func (g *Group) save(c wal.Checkpoint) {
 	keepFrom := g.neededFrom()
 	if keepFrom > g.checkpointed {
 		g.keptBytes = 0
-	} else if g.keptBytes += logBytes; g.keptBytes > keptBytesMax {
+	} else if g.keptBytes += g.stream.LogBytes(); g.keptBytes > keptBytesMax {
 		keepFrom = g.applied + 1
 	}
-	g.stream.Checkpoint(g.snapshot(), keepFrom)
-	g.checkpointed, g.checkpointDue, g.peakBytes = g.applied, false, liveBytes
+	g.stream.Checkpoint(c, keepFrom)
+	g.checkpointed, g.checkpointDue, g.saving = c.Index, false, nil
+	if g.applied > c.Index {
+		g.touch() // What was applied meanwhile may call for another.
+	}
 }
 
 func (g *Group) worthCheckpoint(logBytes, liveBytes int64) bool {
 	least, stateBytes := g.host.opts.CheckpointBytes, g.stream.CheckpointBytes()
-	// A deep backlog has a large state, which holds up the loop while it is
-	// encoded. Let the log outgrow it first.
+	// A deep backlog has a large state, which is costly to write. Let the log
+	// outgrow it first.
 	outgrown := logBytes >= 16*stateBytes && g.applied > g.checkpointed
 	switch {
 	case liveBytes < g.peakBytes-g.peakBytes/4-least/8:

@@ -39,10 +39,15 @@ func comparePlaces(a, b *Message) int {
 	return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Offset, b.Offset))
 }
 
-const chunkMessages = 1024
+const (
+	chunkMessages = 1024
+	// reusedMessagesMax is the capacity up to which an emptied chunk is used again.
+	reusedMessagesMax = 4
+)
 
 // fifo is a line of messages in chunks, so that it grows without copying and
-// frees memory as it shrinks. Every chunk but the last is full.
+// frees memory as it shrinks. Every chunk but the last is full. A message must
+// not be changed while it is in line: see freeze.
 type fifo struct {
 	chunks    [][]Message
 	head, len int
@@ -70,7 +75,7 @@ func (f *fifo) pop() Message {
 	f.head++
 	f.len--
 	switch {
-	case f.len == 0 && cap(f.chunks[0]) <= 4:
+	case f.len == 0 && cap(f.chunks[0]) <= reusedMessagesMax:
 		// A queue whose consumers keep up reuses this for every message.
 		f.chunks[0], f.head = f.chunks[0][:0], 0
 	case f.len == 0:
@@ -80,6 +85,19 @@ func (f *fifo) pop() Message {
 		f.chunks, f.head = f.chunks[1:], 0
 	}
 	return m
+}
+
+// freeze returns a line that later pushes and pops leave alone. It can share the
+// chunks, since only one that is reused has a place written twice.
+func (f *fifo) freeze() fifo {
+	if f.len == 0 {
+		return fifo{}
+	}
+	chunks := slices.Clone(f.chunks)
+	if cap(chunks[0]) <= reusedMessagesMax {
+		chunks[0] = slices.Clone(chunks[0])
+	}
+	return fifo{chunks, f.head, f.len}
 }
 
 // returned is a heap of messages, oldest first.

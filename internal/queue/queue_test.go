@@ -1,8 +1,11 @@
 package queue
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"runtime"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 	"unsafe"
@@ -70,9 +73,54 @@ func TestRestoredCopiesAgree(t *testing.T) {
 	}
 }
 
+// freezer checks that states do not change once frozen. It encodes each twice: at
+// once and concurrently, for the race detector, and at the end of the test.
+type freezer struct {
+	*testing.T
+	encoders sync.WaitGroup
+}
+
+func (f *freezer) freeze(q *Queue) {
+	want, wantLive := q.Freeze().Encode()
+	check := func(frozen *Frozen) {
+		if got, live := frozen.Encode(); !bytes.Equal(got, want) || !slices.Equal(live, wantLive) {
+			f.Error("a frozen state has changed")
+		}
+	}
+	early, late := q.Freeze(), q.Freeze()
+	f.encoders.Go(func() { check(early) })
+	f.Cleanup(func() {
+		f.encoders.Wait()
+		check(late)
+	})
+}
+
+func TestAFrozenQueueStaysAsItWas(t *testing.T) {
+	f := &freezer{T: t}
+	for seed := range uint64(10) {
+		randomHistory(t, seed, 300, func(q *Queue, _ []byte) { f.freeze(q) })
+	}
+	// A line that grows over several chunks, is flagged, and empties.
+	q := new(Queue)
+	for i := range uint64(60) {
+		if f.freeze(q); i == 20 {
+			q.flagAll()
+		}
+		if i < 30 {
+			q.fresh.push(Message{Index: i + 1})
+			for j := range uint32(150) {
+				q.fresh.push(Message{Index: i + 1, Offset: j})
+			}
+		}
+		for range min(80, q.ready()) {
+			q.takeOldest()
+		}
+	}
+}
+
 func FuzzSnapshotAndEntry(f *testing.F) {
 	randomHistory(f, 1, 80, func(q *Queue, entry []byte) {
-		state, _ := q.Snapshot()
+		state, _ := q.Freeze().Encode()
 		f.Add(state, entry)
 	})
 	f.Fuzz(func(t *testing.T, state, entry []byte) {
@@ -106,7 +154,7 @@ func TestBacklogIsSmallAndInOrder(t *testing.T) {
 		t.Errorf("a message takes %d bytes", size)
 	}
 	q := backlog(t, 50)
-	if state, live := q.Snapshot(); len(state) > 6*5000 || len(live) != 50 {
+	if state, live := q.Freeze().Encode(); len(state) > 6*5000 || len(live) != 50 {
 		t.Errorf("5,000 messages take %d bytes of snapshot and %d entries", len(state), len(live))
 	}
 	var last Message
@@ -162,8 +210,11 @@ func BenchmarkSnapshot(b *testing.B) {
 	runtime.ReadMemStats(&after)
 	var state []byte
 	for b.Loop() {
-		state, _ = q.Snapshot()
+		state, _ = q.Freeze().Encode()
 	}
+	start := time.Now()
+	q.Freeze()
+	b.ReportMetric(float64(time.Since(start).Microseconds()), "freeze-µs")
 	b.ReportMetric(float64(len(state))/messages, "snapshot-B/msg")
 	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/messages, "heap-B/msg")
 }

@@ -57,14 +57,14 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) string {
 // applyTwice applies an entry to q and to a copy made from q's snapshot, which
 // must stay the same as q.
 func applyTwice(t testing.TB, q *Queue, index uint64, entry []byte) error {
-	before, _ := q.Snapshot()
+	before, _ := q.Freeze().Encode()
 	twin, err := Restore(before)
 	if err != nil {
 		t.Fatal(err)
 	}
 	_, err = twin.Apply(index, entry), q.Apply(index, entry)
-	want, live := q.Snapshot()
-	if got, _ := twin.Snapshot(); !bytes.Equal(got, want) || twin.Stats() != q.Stats() || twin.readyBodyBytes != q.readyBodyBytes {
+	want, live := q.Freeze().Encode()
+	if got, _ := twin.Freeze().Encode(); !bytes.Equal(got, want) || twin.Stats() != q.Stats() || twin.readyBodyBytes != q.readyBodyBytes {
 		t.Fatalf("a restored copy differs after entry %d: %+v, want %+v", index, twin.Stats(), q.Stats())
 	}
 	if q.Deadline() <= q.nowMillis {

@@ -11,11 +11,20 @@ import (
 
 const snapshotVersion = 1
 
-// Snapshot encodes the state, and lists in ascending order the entries that
-// hold its messages. Each message is coded against the one before, which
-// takes about six bytes in a backlog.
-func (q *Queue) Snapshot() (state []byte, live []uint64) {
-	w := messageWriter{b: make([]byte, 0, 64+32*len(q.sessions)+7*(q.ready()+q.dead.len+2*q.unacked))}
+// Each message is coded against the one before, which takes about six bytes in a backlog.
+const roughMessageBytes = 7
+
+// Frozen is a Queue as it once was. It shares with it only what is never
+// changed, so any goroutine may use it.
+type Frozen struct {
+	start       messageWriter // has written all but the lines
+	dead, fresh fifo
+}
+
+// Freeze encodes what is changed in place: sessions, consumers, and the messages
+// that have been delivered. A backlog costs it next to nothing.
+func (q *Queue) Freeze() *Frozen {
+	w := messageWriter{b: make([]byte, 0, 64+32*len(q.sessions)+roughMessageBytes*(len(q.returned)+2*q.unacked))}
 	w.b = wire.Bool(wire.Bool(append(w.b, snapshotVersion), q.configured), q.sealed)
 	w.b = appendSettings(wire.Uint(w.b, q.revision), q.settings)
 	w.b = wire.Int(wire.Int(w.b, q.nowMillis), q.usedMillis)
@@ -36,8 +45,19 @@ func (q *Queue) Snapshot() (state []byte, live []uint64) {
 	for i := range q.returned {
 		w.message(&q.returned[i])
 	}
-	w.line(&q.dead)
-	w.line(&q.fresh)
+	return &Frozen{w, q.dead.freeze(), q.fresh.freeze()}
+}
+
+// RoughBytes guesses the size of the snapshot.
+func (f *Frozen) RoughBytes() int { return len(f.start.b) + roughMessageBytes*(f.dead.len+f.fresh.len) }
+
+// Encode returns the snapshot, and lists in ascending order the entries that
+// hold its messages. It may be called only once.
+func (f *Frozen) Encode() (state []byte, live []uint64) {
+	w := f.start
+	w.b = slices.Grow(w.b, f.RoughBytes()-len(w.b))
+	w.line(&f.dead)
+	w.line(&f.fresh)
 
 	// Only the fresh messages are sure to be in order. They are usually most,
 	// and sorting what is nearly sorted is cheap.

@@ -54,19 +54,16 @@ func (m *Machine) Apply(index uint64, data []byte) {
 }
 
 // Snapshot implements multiraft.Machine.
-func (m *Machine) Snapshot() (state []byte, live []uint64) { return m.state.Snapshot() }
+func (m *Machine) Snapshot() (roughBytes int, encode func() (state []byte, live []uint64)) {
+	f := m.state.Freeze()
+	return f.RoughBytes(), f.Encode
+}
 
 // LiveBytes implements multiraft.Machine.
 func (m *Machine) LiveBytes() int64 { return m.state.Stats().Bytes }
 
-// Restore implements multiraft.Machine.
-func (m *Machine) Restore(state []byte) error {
-	q, err := queue.Restore(state)
-	if err == nil {
-		m.state = q
-	}
-	return err
-}
+// Restore implements multiraft.Machine. It takes what queue.Restore gave.
+func (m *Machine) Restore(state any) { m.state = state.(*queue.Queue) }
 
 // LeaderChanged implements multiraft.Machine.
 func (m *Machine) LeaderChanged() {

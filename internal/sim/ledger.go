@@ -108,12 +108,13 @@ func (w *watcher) event(what string) {
 }
 
 // Restore implements multiraft.Machine.
-func (w *watcher) Restore(state []byte) (err error) {
+func (w *watcher) Restore(state any) {
 	if w.group.ID() == ident.MetaGroup && w.c.metadata == nil {
-		w.c.metadata, err = meta.Restore(state)
+		var err error
+		w.c.metadata, err = meta.Restore(state.(*meta.State).Snapshot())
 		w.c.must(err)
 	}
-	return w.Machine.Restore(state)
+	w.Machine.Restore(state)
 }
 
 // Apply implements multiraft.Machine.
@@ -128,7 +129,8 @@ func (w *watcher) Apply(index uint64, data []byte) {
 	}
 	w.Machine.Apply(index, data)
 	if index%compareEvery == 0 {
-		state, _ := w.Snapshot()
+		_, encode := w.Snapshot()
+		state, _ := encode()
 		sum = crc32.Checksum(state, castagnoli)
 		if known, ok := a.states[index]; ok && known != sum {
 			w.failf("the state at %d differs from another copy's", index)

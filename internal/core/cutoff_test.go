@@ -108,3 +108,21 @@ func TestAQueueWithoutAMajorityCutsNobodyOff(t *testing.T) {
 		r.expectCutOff(2 * cutOffAfter)
 	})
 }
+
+// The queue's next leader fences the consumer and forgets it, so only the old one can tell it.
+func TestAConsumerCutOffWithItsLeaderResumesAtTheHeal(t *testing.T) {
+	eachSeed(t, 5, func(r *rig) {
+		q := r.declare(r.nodes[0], "q")
+		r.converge(r.nodes[0])
+		leaders, _ := r.split(q.Desired[:1])
+		_, others := r.split(q.Desired)
+		consumer := r.client(leaders[0], q)
+		consumer.consume()
+		r.partition(leaders[0], others[0])
+		r.client(others[0], q).send("late") // An idle leader might not step down.
+		r.RunFor(20 * time.Second)
+		r.client(others[1], q).publish("m")
+		r.partition()
+		consumer.expect("m", "late")
+	})
+}

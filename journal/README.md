@@ -18,6 +18,7 @@ Figures in these files belong to the commit of their day. The current ones are i
 | [sessions](sessions.md) | why an election or a move is invisible to clients |
 | [delayed-acks](delayed-acks.md) | one entry a message, against eager acks and commit notices |
 | [routing](routing.md), [routing-leases](routing-leases.md) | routing on knowledge that may be stale |
+| [cut-off-nodes](cut-off-nodes.md) | when a node should let its clients go |
 | [gateway](gateway.md), [transport](transport.md) | what a connection and a frame cost |
 | [cpu](cpu.md) | waking threads, and fresh memory |
 
@@ -47,4 +48,4 @@ Figures in these files belong to the commit of their day. The current ones are i
 | no stall of 1 s where the leader lives | 1.1 to 1.5 s in about half of the runs with silent nodes | Not traced. It is the detector's 1.25 s, so something waits on a node that is not yet known to be dead. |
 | twice the steady p99, on 48 machines | 5.6 times in one run of four | Not traced. [scale](scale.md) |
 | a node's cost flat up to 1,000 nodes | flat when idle, not under load | Clients at random nodes need a link to every leader. [scale](scale.md) |
-| a rack cut off: three copies 10 s after the grace period | 8.4 s, and later 10.8 s; the messages were not checked | A cut-off node keeps its clients, so the scenario cannot finish. [test-changes](test-changes.md) |
+| a rack cut off: three copies 10 s after the grace period | 10.8 s on a busy machine; since then 8.5 and 4.7 s, with data in memory | Probably the CPU that the lab's proxies take. [cut-off-nodes](cut-off-nodes.md) |

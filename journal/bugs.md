@@ -85,3 +85,5 @@
 | An overloaded machine never comes back. | Hundreds of peers probed and redialled it, and it them. | Slow probes for a crowd; bounded redials. | `TestACrowdThatSeemsDeadCostsNoMore` |
 | After `drover recover`, a healthy queue nacks the first publish through a node that last used it before (the final independent check, seeds 40059 and 40150). | The new leader took commands numbered in the old era, which left them in doubt. | It refuses them, so they are sent again. | `test/blackbox --scene recover` |
 | After a real partition some deliveries wait as long again as it lasted (1,000 nodes, a third cut off). | A node that only answers a peer never dropped its link, which sat in TCP's backoff. | The kernel breaks a link after 10 s without an acknowledgement. | by hand, with packets dropped in a network namespace; `TestTheKernelIsToldWhenToGiveUpALink` checks only that the option is set |
+| The clients of a cut-off node are nacked and get no deliveries, for ever. | It kept their connections and passed `/readyz`. | It [lets them go](cut-off-nodes.md) after 15 s. | `lose-node-cut`; `TestANodeThatIsCutOffLetsItsClientsGo` |
+| After a cut of more than 10 s heals, some consumers get nothing for up to a minute. | The old leader had forgotten them, and the new one had fenced them. | A former leader remembers gateways for longer than their own check takes. | `lose-rack-cut` with a heal; `TestAConsumerCutOffWithItsLeaderResumesAtTheHeal` |

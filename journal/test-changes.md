@@ -29,4 +29,4 @@ The simulator now also draws the fault that lost messages on real processes (`bl
 `maySupport` made always true, 4 of seeds 0 to 399 lose a confirmed message, in 21 such faults, and so does
 `TestAnOldDiskAfterABlackoutLosesNothing`. With the rule, seeds 0 to 2,499 pass, with 99 such faults.
 
-The heal of 0797d6f was reverted after that verdict. The two `cut` scenarios fail until a cut-off node lets its clients go, or the lab moves them.
+The heal of 0797d6f was reverted after that verdict. The two `cut` scenarios pass unchanged now that [a cut-off node lets its clients go](cut-off-nodes.md).

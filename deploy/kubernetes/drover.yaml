@@ -12,7 +12,7 @@ spec:
     - {name: peer, port: 7672}
     - {name: http, port: 15672}
 ---
-# For clients. A node that is drained or in maintenance fails /readyz, and so leaves this service.
+# For clients. A node that is drained, in maintenance or cut off fails /readyz, and so leaves this service.
 apiVersion: v1
 kind: Service
 metadata:

@@ -34,8 +34,12 @@ Logging every turn over 8 ms showed that nearly all were on the metadata leader,
 - In a cluster of 16 or more it leads no queues. A slow *follower* delays no confirm. This costs about 250 handovers each time
   the metadata leader changes.
 
-**Left:** a metadata snapshot is still encoded and restored on the loop (30 to 110 ms at 12,000 queues, up to 500 ms at 100,000), and so is
-a deep queue's (about 70 ms for a million messages). Both need state that can be read off the loop.
+Snapshots came next: the metadata's held a loop for 30 to 110 ms at 12,000 queues and up to 500 ms at 100,000, and a deep queue's for
+about 70 ms a million messages. They are now [coded off the loop](snapshots-off-the-loop.md).
+
+**Left:** the longest turns are the metadata leader's again. When the drain moves that role, the new leader builds its views (12 ms at
+12,000 queues) and hears every node's full report in a few turns of 30 to 50 ms, before it has handed over its own queues. And the entry
+that starts a drain reassesses every queue of the rack at once: 9 to 46 ms, and 157 ms at 100,000 queues.
 
 ## Bodies
 
@@ -45,5 +49,5 @@ a deep queue's (about 70 ms for a million messages). Both need state that can be
 | bytes a second, tied to the same rate, in chunks of 10 ms | 26.3 s | 43 ms |
 
 This one is less clear. Forty receivers share one disk here, and the raw copy takes 11 to 14 s. With the window, the *median*
-confirm took 11 to 17 ms for the first seconds; with the rate it stayed under 6 ms, and what remains in the p99 is the snapshots
+confirm took 11 to 17 ms for the first seconds; with the rate it stayed under 6 ms, and what remained in the p99 was the snapshots
 above. We kept the rate, since the job is to move unnoticed, and paid 8 s for it.

@@ -150,10 +150,11 @@ func (g *Group) startRaft() {
 }
 
 // step gives Raft a message. Raft panics on some impossible ones, and that
-// must cost no more than the one copy.
+// must cost no more than the one copy. It also panics on a failed read, which
+// has halted the copy and been reported already.
 func (g *Group) step(m raftpb.Message) {
 	defer func() {
-		if p := recover(); p != nil {
+		if p := recover(); p != nil && !g.halted {
 			g.quarantine(fmt.Errorf("%v from replica %d: %v", m.Type, m.From, p))
 		}
 	}()

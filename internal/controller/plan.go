@@ -31,6 +31,7 @@ func placeOf(n meta.Node) placement.Node {
 	return placement.Node{
 		ID: n.ID, Name: n.Name, Rack: n.Rack, Down: n.Down, Closed: n.Full || n.Maintenance,
 		Departing: n.Unwanted(), Lost: n.Lost && !n.Departing() && !n.Superseded,
+		Draining: n.State == meta.Draining && !n.Superseded,
 	}
 }
 

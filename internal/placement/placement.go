@@ -32,6 +32,8 @@ type Node struct {
 	Name, Rack string
 	// Lost says that a Departing node was not retired: it may yet come back.
 	Lost bool
+	// Draining says that a Departing node is not done yet, so that it may still found a queue.
+	Draining bool
 	// Departing nodes must end up with nothing. They are draining, drained,
 	// removed, superseded by a new disk, or dead past their grace period.
 	Departing bool

@@ -24,7 +24,7 @@ func NewPlacer(nodes []Node, queues []Queue, o Options) *Placer {
 // Place returns the nodes for a new queue, preferred leader first, and counts
 // them against later calls. That leader is first, if it is not zero and can
 // take a copy. If too few can, closed nodes make up the number, and then down
-// ones for as long as the live ones stay a majority.
+// ones for as long as the live ones, draining if need be, stay a majority.
 func (p *Placer) Place(copies int, first ident.Node) []ident.Node {
 	return p.c.ids(p.c.place(copies, first))
 }
@@ -45,7 +45,10 @@ func (c *cluster) place(copies int, first ident.Node) set {
 	}
 	for live := q.members.size; q.members.size < q.copies; {
 		n := c.bestStopgap(&q)
-		if n == none || c.nodes[n].Down && q.members.size >= 2*live-1 {
+		if n != none && c.nodes[n].Down && q.members.size >= 2*live-1 {
+			n = c.lightestDraining(&q)
+		}
+		if n == none {
 			break
 		}
 		c.join(&q, n)
@@ -85,6 +88,18 @@ func (c *cluster) bestStopgap(q *queue) index {
 			if cost := (count(n.Down)+count(n.Lost))<<26 + c.inRack(&q.members, n.rack)<<20 + n.copies; cost < least {
 				best, least = index(i), cost
 			}
+		}
+	}
+	return best
+}
+
+// lightestDraining returns the live draining node that holds least, or none. With so
+// few nodes open its drain has to wait anyway, and q would confirm from one disk.
+func (c *cluster) lightestDraining(q *queue) index {
+	best := none
+	for i := range c.nodes {
+		if n := &c.nodes[i]; n.Draining && !n.Down && !q.members.has(index(i)) && (best == none || n.copies < c.nodes[best].copies) {
+			best = index(i)
 		}
 	}
 	return best

@@ -193,3 +193,18 @@ func TestImportedQueuesAreNotFoundedOnNodesThatHaveJustDied(t *testing.T) {
 		}
 	})
 }
+
+// Seed 462111. Of the nodes that stay, only one is up.
+func TestAQueueIsNotFoundedOnOneNodeWhileOthersAreDraining(t *testing.T) {
+	stage(t, 3, 5, 5, func(s scene) {
+		s.kill(s.nodes[1])
+		s.kill(s.nodes[2])
+		s.pass(3 * time.Second)
+		s.drain(s.nodes[3], s.nodes[4])
+		s.await("a drain", 5*time.Second, func() bool { return s.departing(s.nodes[3]) })
+		q := s.declareNow("late", nil)
+		s.confirm(q, s.nodes[0], 3, 5*time.Second)
+		s.expect(len(s.recordOf(q).Founders) == 3, "a queue was founded on %s", s.names(s.recordOf(q).Founders))
+		s.newConsumer(q).start()
+	})
+}

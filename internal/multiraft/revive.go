@@ -46,7 +46,9 @@ func (g *Group) Revive(eraStart uint64, notice []byte, done func(error)) {
 	h.abandon(g.id)
 	g.timer.Stop()
 	g.stopLeading()
-	if err := g.applyTail(); err != nil {
+	committed := g.applied
+	shadowed, err := g.applyTail()
+	if err != nil {
 		done(err)
 		return
 	}
@@ -54,6 +56,9 @@ func (g *Group) Revive(eraStart uint64, notice []byte, done func(error)) {
 	g.setConfig(member.Alone(member.Member{Replica: g.replica, Node: h.mesh.Self()}, eraStart, g.config.Generation))
 	// This one record is the whole recovery, so a crash leaves all of it or none.
 	g.stream.Checkpoint(g.freeze().encode(), g.applied+1)
+	if g.stream.EverStaged() > committed {
+		g.outrankStaged(shadowed)
+	}
 	g.checkpointed, g.saving = g.applied, nil
 
 	clear(g.unsynced) // They answer a Raft that is no more.
@@ -63,20 +68,35 @@ func (g *Group) Revive(eraStart uint64, notice []byte, done func(error)) {
 }
 
 // applyTail applies the entries that are not known to be committed. Changes of
-// members among them no longer matter.
-func (g *Group) applyTail() error {
+// members among them no longer matter. It returns those at whose index a body may
+// have been staged.
+func (g *Group) applyTail() (shadowed []raftpb.Entry, _ error) {
 	for last := g.stream.LastIndex(); g.applied < last; {
 		entries, err := storage{g}.Entries(g.applied+1, last+1, 4<<20)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, e := range entries {
 			if g.applied, g.appliedTerm = e.Index, e.Term; e.Type == raftpb.EntryNormal && len(e.Data) > 0 {
 				g.machine.Apply(e.Index, e.Data)
+				if e.Index <= g.stream.EverStaged() {
+					shadowed = append(shadowed, e)
+				}
 			}
 		}
 	}
-	return nil
+	return shadowed, nil
+}
+
+// outrankStaged deals with a snapshot that never arrived in full. The log takes its
+// bodies for committed, and would prefer them to entries after a restart, but they
+// are of the old era. So the tail is staged after them, and their other indexes are skipped.
+func (g *Group) outrankStaged(shadowed []raftpb.Entry) {
+	for _, e := range shadowed {
+		g.stream.Stage(e.Index, e.Data)
+	}
+	g.applied = max(g.applied, g.stream.EverStaged())
+	g.stream.Install(g.freeze().encode(), g.stream.HardState())
 }
 
 // Refound starts a group again from an empty state, with its only copy here.

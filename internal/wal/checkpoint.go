@@ -135,8 +135,13 @@ func (s *Stream) Stage(index uint64, data []byte) {
 	at := l.endRecord(append(wire.Uint(l.beginRecord(kindBody, s.group, s.replica), index), data...))
 	l.traffic += traffic(at.size)
 	s.staged.add(index, at)
+	s.everStaged = max(s.everStaged, index)
 	s.retain(at)
 }
+
+// EverStaged returns the highest index that was staged, even if it was dropped
+// since. Up to there, a restart may take a staged body in place of an entry.
+func (s *Stream) EverStaged() uint64 { return s.everStaged }
 
 // Holds reports whether Install could count on an entry: it is staged, or is
 // retained and known to be committed.

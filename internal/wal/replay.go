@@ -138,6 +138,9 @@ func (d *draft) build(s *Stream) error {
 	s.restart(c.Index, c.Term)
 	d.entries.sort()
 	d.bodies.sort()
+	if n := len(d.bodies); n > 0 {
+		s.everStaged = d.bodies[n-1].index
+	}
 
 	live := slices.Compact(c.Live)
 	s.held = sparse{live, make([]place, len(live))}

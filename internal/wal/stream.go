@@ -36,6 +36,8 @@ type Stream struct {
 	terms   []termRun // from first-1 on
 	held    sparse
 	staged  sparse
+	// everStaged is the highest index of a staged body that may still be in a file.
+	everStaged uint64
 
 	entryBytes, logBytes int64
 	pins                 int

@@ -57,6 +57,10 @@
 | The same, for imported definitions (by reading). Such a queue never held a message, yet it took `drover recover`. | Their founders were not asked. | They are, and no earlier answer counts. A single declare still accepts one up to 20 ms old. | `TestImportedQueuesAreNotFoundedOnNodesThatHaveJustDied` |
 | A queue with two live voters of three stops until a dead node returns (by reading). | With one voter down, its replacement was promoted on an answer from before that one died too. The rule on fresh answers covered only demotions. | It covers that promotion, and the learner's own answer. | `TestALearnerIsNotPromotedOnItsLastWords` |
 | A restarted copy stays silent for 30 s with every node present (by reading). | One witness answered just before another was removed, so that one's "gone" was never explained. | The others are asked again until it is. | `TestARestartedCopyAsksAgainWhyAWitnessIsGone` |
+| A queue that asked for three copies confirms from one disk, and is lost with it (seed 462111). | One node was open, and the rest were down or draining. | A draining node makes up a live majority, beside one that is down. | `TestAQueueIsNotFoundedOnOneNodeWhileOthersAreDraining` |
+| One lost disk ends a queue whose move was over (seed 602251). | The move ended with a promotion, and no entry followed to carry its commit index to disk. The other two copies restarted, and took the voters to be two again. | The commit is written at once, as after a removal. | `TestAPromotionThatEndsAMoveOutlastsARestart` |
+| A damaged log is also reported as "an impossible message" from a peer (seeds 429057, 448652, 456758). | Raft reads the log while it steps an answer, and panics if that fails. | Only the damage is reported. | `TestADamagedLogIsNotBlamedOnAMessage` |
+| **After `drover recover` and a restart, confirmed messages turn into others** (by reading). | The survivor had received part of a snapshot. Those bodies stayed in its files, new entries took their indexes, and replay prefers a body. | Recovery skips those indexes, and stages its own tail after them. | `TestARevivedCopyDoesNotReadBackTheOldErasBodies` |
 | A reconnected consumer overtakes (seeds 3180, 3522, 4995, 6599, 7162, 9656, 9762). | A leader that regained its majority within a term went by its state, while a dead gateway's Consume or Get was still in its log. | It resumes only once its whole log has applied. | `TestALeaderThatResumesKnowsWhatItHadProposed` |
 | The same (seed 8103). | A dead gateway's last Consume arrived after its client had subscribed elsewhere, and took every other message. | A gateway answers a probe before its consumer joins others. | `TestADeadGatewaysLastConsumeTakesNoMessages` |
 | Competing consumers get an unflagged message after a later one (seeds 46, 191, 262, 392). | As under real processes, above. | | `TestWhatALeavingConsumerNeverSawIsFlaggedIfOthersArePastIt` |

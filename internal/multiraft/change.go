@@ -89,8 +89,9 @@ func (g *Group) applyChange(data []byte) {
 	if change, ok := raftChanges[ch.Op]; ok {
 		g.raft.ApplyConfChange(raftpb.ConfChange{Type: change, NodeID: uint64(ch.Replica)})
 	}
-	if ch.Op == member.Remove || ch.Op == member.Adopt {
+	if ch.Op == member.Remove || ch.Op == member.Adopt || ch.Op == member.Promote && next.Voters()%2 == 1 {
 		// Commit indexes ride on the next entry, and after a move none may come.
+		// Copies that forgot such a promotion would need a voter that the group can spare.
 		g.stream.Append(g.hard, nil)
 	}
 	if !g.isRaftLeader() {

@@ -79,3 +79,23 @@ func TestALeaderKnowsOfAQuarantinedFollowerUntilItRestarts(t *testing.T) {
 		})
 	}
 }
+
+// Seed 602251. No entry follows the promotion to carry its commit to the disks.
+func TestAPromotionThatEndsAMoveOutlastsARestart(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		gone, others := c.nodes[0], []*testNode{c.nodes[1], c.nodes[3]}
+		learner := c.addLearner(c.nodes[3])
+		c.change(member.Change{Op: member.Demote, Replica: 3})
+		c.change(member.Change{Op: member.Remove, Replica: 3})
+		c.change(member.Change{Op: member.Promote, Replica: learner})
+		c.RunFor(time.Second)
+		c.crash(gone)
+		for _, n := range others {
+			c.crash(n)
+		}
+		for _, n := range others {
+			c.start(n)
+		}
+		c.await("a leader", time.Minute, func() bool { return c.findLeader() != nil })
+	})
+}

@@ -52,6 +52,7 @@ func (g *Group) Changing() bool { return g.changing }
 // Change proposes a membership change. Whether it took effect shows in Config,
 // and only there: nothing records that a change is in progress.
 func (g *Group) Change(ch member.Change) error {
+	defer g.surviveCorruption()
 	// Leading includes an entry committed in this term. Without one, changes
 	// from two terms could make disjoint majorities.
 	if g.process(); !g.leading {

@@ -108,8 +108,9 @@ func (g *Group) tryClear() bool {
 		g.addWitnesses(g.config)
 		g.askWitnesses()
 	}
-	// The metadata group's own voters are its witnesses.
-	if g.cleared || !h.trusted && g.id != ident.MetaGroup || g.Unvouched() != 0 {
+	// The metadata group's own voters are its witnesses. Until the log has been
+	// replayed, the configuration may lack some of them, or all.
+	if g.cleared || g.applied < g.hard.Commit || !h.trusted && g.id != ident.MetaGroup || g.Unvouched() != 0 {
 		return g.cleared
 	}
 	g.cleared = true

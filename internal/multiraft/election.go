@@ -175,6 +175,7 @@ func (h *Host) runCampaigns() {
 }
 
 func (g *Group) campaign() {
+	defer g.surviveCorruption()
 	g.process()
 	g.queued = false
 	if g.halted || !g.cleared || g.isRaftLeader() || g.liveLeader() != 0 {

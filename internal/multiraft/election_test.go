@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/ident"
 	"github.com/drover-mq/drover/internal/member"
 )
 
@@ -97,5 +98,28 @@ func TestAPromotionThatEndsAMoveOutlastsARestart(t *testing.T) {
 			c.start(n)
 		}
 		c.await("a leader", time.Minute, func() bool { return c.findLeader() != nil })
+	})
+}
+
+// Seed 819167. The checkpoint is from when this copy was the only voter, as the
+// metadata's first is. Only the log after it names the witness.
+func TestARestartedCopyReplaysItsLogBeforeItCountsItsWitnesses(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		n, witness := c.leader(), c.nodes[3]
+		for _, r := range []ident.Replica{2, 3} {
+			c.change(member.Change{Op: member.Demote, Replica: r})
+			c.change(member.Change{Op: member.Remove, Replica: r})
+		}
+		c.commit(10, 1000)
+		c.change(member.Change{Op: member.Promote, Replica: c.addLearner(witness)})
+		c.commit(1, 10)
+		c.crash(n)
+		c.cut[witness.addr] = true
+		c.start(n)
+		if c.RunFor(3 * time.Second); n.group().Cleared() {
+			c.Fatal("it takes part without the word of the other voter")
+		}
+		clear(c.cut)
+		c.await("clearance", 3*time.Second, n.group().Cleared)
 	})
 }

@@ -99,6 +99,7 @@ func (g *Group) Leader() ident.Node { return g.leader }
 // Propose appends an entry, and keeps data. For as long as the copy is Leading,
 // entries apply in the order proposed.
 func (g *Group) Propose(data []byte) error {
+	defer g.surviveCorruption()
 	// The machine hears of a change at the end of the turn. Raft knows at once.
 	if !g.leading || g.raft.BasicStatus().RaftState != raft.StateLeader {
 		return ErrNotLeader
@@ -202,6 +203,9 @@ func (g *Group) process() {
 		return
 	}
 	g.checkpointIfDue()
+	if !g.cleared {
+		g.tryClear() // Its log may just have been replayed.
+	}
 }
 
 func (g *Group) handle(rd raft.Ready) {

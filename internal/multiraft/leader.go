@@ -328,6 +328,7 @@ func (g *Group) neededFrom() uint64 {
 // HandOver passes leadership to another voter. Proposals stop until that has
 // happened, or has been given up.
 func (g *Group) HandOver(to ident.Replica) {
+	defer g.surviveCorruption()
 	f := g.fellow(to)
 	if !g.leading || f == nil || !f.Voter {
 		return

@@ -31,3 +31,24 @@ func TestADamagedLogIsNotBlamedOnAMessage(t *testing.T) {
 		}
 	})
 }
+
+// Seed 828109. Raft also reads the log for a proposal, if a follower lags.
+func TestAProposalSurvivesADamagedLog(t *testing.T) {
+	seeds(t, 3, func(c *testCluster) {
+		leader := c.leader()
+		var damage error
+		leader.opts.OnCorrupt = func(err error) { damage = err }
+		c.RunFor(time.Second)
+		c.cut[c.nodes[2].addr] = true
+		for range 20 {
+			c.commit(1, 1000)
+		}
+		for range 1000 {
+			leader.disk.Corrupt(c.Rand())
+		}
+		leader.group().raft.ReportUnreachable(3)
+		if _ = leader.group().Propose([]byte("one more")); damage == nil {
+			c.Fatal("no read failed")
+		}
+	})
+}

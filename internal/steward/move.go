@@ -30,6 +30,8 @@ const (
 	patience      = 25 * time.Second
 	rateFloorMax  = 200
 	bytesFloorMax = 64 << 20
+	// repairPatience is the same for queues that are short of a copy, and so at risk.
+	repairPatience = 4 * time.Second
 	// admitGapMin has fast-paced moves start in bunches, which share frames and syncs.
 	admitGapMin    = 10 * time.Millisecond
 	spareFromNodes = 16
@@ -48,6 +50,7 @@ type admission struct {
 	running       []*ward
 	waiting       []applicant
 	backlog       int // the most that have waited, since none did
+	repairs       int // the same, of those that are short of a copy
 	sorted        bool
 	stats         Stats
 }
@@ -56,6 +59,7 @@ type applicant struct {
 	*ward
 	liveCopies int
 	bytes      int64
+	repair     bool // a voter is down or lost
 }
 
 // Stats describe the moves that a node leads.
@@ -80,9 +84,7 @@ func (s *Steward) startAdmission(o Options) {
 			s.arrivingBytes = 0
 		}
 		s.host.SetIntake(s.intakeRate())
-		if s.backlog = max(s.backlog, len(s.waiting)); len(s.waiting) == 0 {
-			s.backlog = 0
-		}
+		s.weighBacklog()
 		for _, w := range s.running {
 			s.touch(w)
 		}
@@ -90,9 +92,27 @@ func (s *Steward) startAdmission(o Options) {
 	})
 }
 
+// weighBacklog notes the most that have waited, so that the floors do not sink
+// as the work gets done.
+func (s *Steward) weighBacklog() {
+	repairs := 0
+	for _, a := range s.waiting {
+		if a.repair {
+			repairs++
+		}
+	}
+	if s.backlog = max(s.backlog, len(s.waiting)); len(s.waiting) == 0 {
+		s.backlog = 0
+	}
+	if s.repairs = max(s.repairs, repairs); repairs == 0 {
+		s.repairs = 0
+	}
+}
+
 // rate is how many moves to start in a second.
 func (s *Steward) rate() float64 {
-	return cmp.Or(s.fixedRate, max(s.pace.Rate(), min(float64(s.backlog)/patience.Seconds(), rateFloorMax)))
+	floor := max(float64(s.backlog)/patience.Seconds(), float64(s.repairs)/repairPatience.Seconds())
+	return cmp.Or(s.fixedRate, max(s.pace.Rate(), min(floor, rateFloorMax)))
 }
 
 // intakeRate is how many bytes of bodies to receive in a second.
@@ -217,7 +237,8 @@ func (s *Steward) move(w *ward, g *multiraft.Group) {
 	case step.Change.Op == member.AddLearner && s.cluster != nil && s.cluster.MovesPaused:
 		s.hold(w, reconcile.Paused, 0)
 	case starts && !w.admitted && w.id != ident.MetaGroup: // Everything else depends on the metadata.
-		s.enqueue(applicant{w, reconcile.LiveCopies(view), g.Bytes()})
+		live := reconcile.LiveCopies(view)
+		s.enqueue(applicant{w, live, g.Bytes(), step.Action == reconcile.Change && live < view.Config.Voters()})
 	default:
 		s.take(w, g, step)
 	}

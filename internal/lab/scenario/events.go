@@ -169,17 +169,12 @@ func (r *run) add(_ context.Context, s step) error {
 	return nil
 }
 
-// fail notes that the nodes are about to go down.
-func (r *run) fail(ctx context.Context, nodes []*cluster.Node) {
+// fail notes that the nodes are about to go down. Call struck when they have: until
+// then a confirm may still come from one of them, and not from a new leader.
+func (r *run) fail(ctx context.Context, nodes []*cluster.Node) (struck func()) {
 	led := r.ledBy(ctx, nodes)
-	now := r.Engine.Now()
 	if len(r.harm.Failed) == 0 {
-		r.harm.FailedAt = now
-	}
-	for _, queue := range led {
-		if _, already := r.harm.Orphaned[queue]; !already {
-			r.harm.Orphaned[queue] = now
-		}
+		r.harm.FailedAt = r.Engine.Now()
 	}
 	r.watcher.change(func(g *goal) {
 		for _, n := range nodes {
@@ -187,6 +182,14 @@ func (r *run) fail(ctx context.Context, nodes []*cluster.Node) {
 			r.Endpoint(n).Avoid(true)
 		}
 	})
+	return func() {
+		now := r.Engine.Now()
+		for _, queue := range led {
+			if _, already := r.harm.Orphaned[queue]; !already {
+				r.harm.Orphaned[queue] = now
+			}
+		}
+	}
 }
 
 // ledBy asks nodes which queues they lead. One that does not say excuses none.
@@ -239,7 +242,7 @@ func together(nodes []*cluster.Node, do func(*cluster.Node) error) error {
 }
 
 func (r *run) kill(ctx context.Context, s step) error {
-	r.fail(ctx, s.nodes)
+	defer r.fail(ctx, s.nodes)()
 	return together(s.nodes, func(n *cluster.Node) error {
 		n.Kill()
 		return nil
@@ -247,12 +250,12 @@ func (r *run) kill(ctx context.Context, s step) error {
 }
 
 func (r *run) wipe(ctx context.Context, s step) error {
-	r.fail(ctx, s.nodes)
+	defer r.fail(ctx, s.nodes)()
 	return together(s.nodes, (*cluster.Node).Wipe)
 }
 
 func (r *run) terminate(ctx context.Context, s step) error {
-	r.fail(ctx, s.nodes)
+	defer r.fail(ctx, s.nodes)()
 	return together(s.nodes, func(n *cluster.Node) error {
 		if !n.Terminate(terminateTimeout) {
 			return fmt.Errorf("%s ignored SIGTERM for %v", n.Name, terminateTimeout)
@@ -262,7 +265,7 @@ func (r *run) terminate(ctx context.Context, s step) error {
 }
 
 func (r *run) pause(ctx context.Context, s step) error {
-	r.fail(ctx, s.nodes)
+	defer r.fail(ctx, s.nodes)()
 	for _, n := range s.nodes {
 		r.Pause(n)
 	}
@@ -293,7 +296,7 @@ func (r *run) rollingRestart(ctx context.Context, s step) error {
 
 func (r *run) cut(ctx context.Context, s step) error {
 	if len(s.To) == 0 {
-		r.fail(ctx, s.nodes)
+		defer r.fail(ctx, s.nodes)()
 		r.watcher.change(func(g *goal) { g.isolated = append(g.isolated, s.nodes...) })
 		r.Isolate(s.nodes)
 		return nil

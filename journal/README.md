@@ -8,6 +8,7 @@ Figures in these files belong to the commit of their day. The current ones are i
 | [single-server-changes](single-server-changes.md) | the order of steps in a move, and its exhaustive check |
 | [pacing](pacing.md) | a rate beat a window; the metadata leader was the rest of the tail |
 | [snapshots-off-the-loop](snapshots-off-the-loop.md) | freeze on the loop, encode and decode off it |
+| [silent-stalls](silent-stalls.md) | a stall that was the lab's error, two that were real, and the pace of repair |
 | [placement](placement.md) | few neighbours, without losing balance |
 | [metadata-feed](metadata-feed.md) | a node's cost follows what it hosts |
 | [scale](scale.md) | what broke first at each size |
@@ -46,7 +47,6 @@ Figures in these files belong to the commit of their day. The current ones are i
 | confirm p99 of 20 ms during a drain | 27 to 48 ms, by machine | 48 nodes share one disk and 20 of 32 cores before anything moves, and a new metadata leader has long turns. Spread its reports over more turns; make a move cost fewer entries. [pacing](pacing.md) |
 | the same with 6 GB of backlog | 43 to 204 ms | The copy competes for that disk. This was measured while a deep queue's snapshot still stopped its leader's loop. [snapshots-off-the-loop](snapshots-off-the-loop.md) |
 | 10 ms steady, and 20 ms at 60,000 a second | 6 to 16 ms; 85 ms | Waking threads, and one sync for next to every message. [cpu](cpu.md) |
-| no stall of 1 s where the leader lives | 1.1 to 1.5 s in about half of the runs with silent nodes | Not traced. It is the detector's 1.25 s, so something waits on a node that is not yet known to be dead. |
 | twice the steady p99, on 48 machines | 5.6 times in one run of four | Not traced. [scale](scale.md) |
 | a node's cost flat up to 1,000 nodes | flat when idle, not under load | Clients at random nodes need a link to every leader. [scale](scale.md) |
 | a rack cut off: three copies 10 s after the grace period | 10.8 s on a busy machine; since then 8.5 and 4.7 s, with data in memory | Probably the CPU that the lab's proxies take. [cut-off-nodes](cut-off-nodes.md) |

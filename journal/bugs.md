@@ -93,3 +93,11 @@
 | After a real partition some deliveries wait as long again as it lasted (1,000 nodes, a third cut off). | A node that only answers a peer never dropped its link, which sat in TCP's backoff. | The kernel breaks a link after 10 s without an acknowledgement. | by hand, with packets dropped in a network namespace; `TestTheKernelIsToldWhenToGiveUpALink` checks only that the option is set |
 | The clients of a cut-off node are nacked and get no deliveries, for ever. | It kept their connections and passed `/readyz`. | It [lets them go](cut-off-nodes.md) after 15 s. | `lose-node-cut`; `TestANodeThatIsCutOffLetsItsClientsGo` |
 | After a cut of more than 10 s heals, some consumers get nothing for up to a minute. | The old leader had forgotten them, and the new one had fenced them. | A former leader remembers gateways for longer than their own check takes. | `lose-rack-cut` with a heal; `TestAConsumerCutOffWithItsLeaderResumesAtTheHeal` |
+
+## Found while tracing stalls beside silent nodes
+
+| symptom | cause | fix | shown by |
+|---|---|---|---|
+| The lab reports stalls of 1.1 to 1.5 s "where the leader lived". | It went by leaders noted before the load, and by the time of the first fault ([silent-stalls](silent-stalls.md)). | It asks each victim what it leads. | `TestClassesFollowTheLeaderAtTheFault` |
+| A queue with a living leader closes for half a second. | It was handed to a node that had just fallen silent. | The heir must have answered within 50 ms. | `TestAQueueIsNotClosedForAnHeirThatHasFallenSilent` |
+| A rare publisher waits a second for a dead node that no longer led. | After 10 s of quiet it was not told of a move. | It is told for as long as it keeps its session. | `TestAQuietPublisherDoesNotWaitForAFormerLeader` |

@@ -24,6 +24,7 @@ one as strict, and somebody who did not write the change must check that. These 
 | `sim` lost `MovesMin` (5cc1b73), and `TestASlowTransferIsOfferedOnceAndDroppedWithItsLearner` lost `SetIntake`'s window (8eab1aa) | As strict. Both settings left the product. `MovesMin` was a constant, so no draw moved; the transfer keeps its 256 KiB/s, its times and its checks. The simulator draws no `MoveRate`, so its moves now start at the default pace and not in one burst. |
 | `TestEveryState` runs each state with dead nodes again, with them `expected` (957fdb3) | Stricter: the old run and every check remain. But it does not guard that fix, since no check asks that the promotion come first; and the dead are expected all or none. |
 | `lose-node-cut` and `lose-rack-cut` end with a `heal` (0797d6f), after runs that reported `lost` and `unavailable` | **The old test was wrong, but the new one is not quite as strict.** Nothing was lost: in the failed 8-node run's last listing exactly 12 queues held messages, for 12 violations, and the five that were printed held 72, 36, 27, 18 and 17 against 72, 36, 26, 18 and 16 called lost. That is counts, not identities; a healed run delivered everything. A node without a majority cannot serve its clients. No limit, load or rule changed, and repair is still timed before the heal. But the last check of messages, and `balance`, now come after the far side is back, so a message that only it held, or a queue that delivers only once it returns, would pass. The killed and paused scenarios do not make up for that under a cut. As strict would be: move the stranded clients to the majority, check, and then heal. Not done. |
+| The lab's `with_leader` and `leader_alive` go by what each victim led when it was struck ([silent-stalls](silent-stalls.md)) | **Not yet checked by anyone but its author.** The old classes counted queues whose leader was dead. No limit, load or rule changed; each fault comes a few milliseconds later. |
 
 The simulator now also draws the fault that lost messages on real processes (`blackoutAndOldDisk`). With
 `maySupport` made always true, 4 of seeds 0 to 399 lose a confirmed message, in 21 such faults, and so does

@@ -208,3 +208,18 @@ func TestAQueueIsNotFoundedOnOneNodeWhileOthersAreDraining(t *testing.T) {
 		s.newConsumer(q).start()
 	})
 }
+
+// Seeds 461120 and 1070104. The last that a voter does is to let in the learner
+// that replaces a retired one. That one is down, but will return.
+func TestAVoterIsNotDroppedOnAnAnswerFromBeforeItsReplacementJoined(t *testing.T) {
+	stage(t, 5, 7, 7, func(s scene) {
+		s.traffic()
+		_, followers := s.copies()
+		s.kill(followers[0])
+		s.pass(2 * time.Second)
+		s.drain(followers[0])
+		s.at("a learner", func(event string) bool { return event == "changed" }, func() { s.cutPower(followers[1]) })
+		s.wipe(followers[1])
+		s.pass(3 * time.Second)
+	})
+}

@@ -161,7 +161,8 @@ func (s *Steward) view(w *ward, g *multiraft.Group, assumeFresh bool) reconcile.
 // rest on the last words of another that has died too. Nor must a promotion while a
 // voter is down, after which the quorum needs every live voter and the new one. For
 // those steps an answer has to be very recent, and later than the loss of any voter.
-// Its node must also have answered a question asked after the placement came.
+// Its node must also have answered a question asked after the placement came and the
+// learner joined. The round that makes the learner its offer asks one.
 //
 // A handover closes the queue until it succeeds or is given up, so the heir must
 // have answered just now. A slow link can meet that: each answer prompts a new look.
@@ -184,7 +185,7 @@ func (s *Steward) freshView(w *ward, g *multiraft.Group, step reconcile.Step) re
 	}
 	for i, m := range v.Config.Members {
 		counts := m.Voter || promotes && m.Replica == step.Change.Replica
-		if counts && (g.Health(m.Replica).Silence > limit || !s.mesh.AnsweredSince(m.Node, w.placedAt)) {
+		if counts && (g.Health(m.Replica).Silence > limit || !s.mesh.AnsweredSince(m.Node, w.changedAt)) {
 			v.Health[i].Ready = false
 		}
 	}
@@ -216,6 +217,9 @@ func (s *Steward) mayLead(n ident.Node) bool {
 func (s *Steward) move(w *ward, g *multiraft.Group) {
 	if g.Changing() {
 		return
+	}
+	if version := g.Config().Version; version != w.version {
+		w.version, w.changedAt = version, s.loop.Now()
 	}
 	if w.record == nil {
 		s.hold(w, reconcile.StalePlacement, 0)

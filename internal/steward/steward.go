@@ -88,7 +88,8 @@ type ward struct {
 	reason     reconcile.Reason
 	reasonNode ident.Node
 
-	placedAt     time.Duration // when the record's generation came
+	version      uint64        // of the configuration, when this node last led
+	changedAt    time.Duration // when that, or the record's generation, was new
 	leaderlessAt time.Duration
 	handedOverAt time.Duration
 	reported     summary
@@ -127,7 +128,7 @@ func (s *Steward) Placed(q *meta.Queue) {
 		return
 	}
 	if w.record == nil || w.record.Generation != q.Generation {
-		w.placedAt = s.loop.Now()
+		w.changedAt = s.loop.Now()
 	}
 	w.record = q
 	if q.Group != ident.MetaGroup {

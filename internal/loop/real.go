@@ -78,6 +78,17 @@ func (r *Real) Do(f func()) {
 	}
 }
 
+// Gather calls f, and makes one turn of all that f gives to Do.
+func (r *Real) Gather(f func()) {
+	r.mu.Lock()
+	wasIdle := r.idle
+	r.idle = false
+	r.mu.Unlock()
+	if f(); wasIdle && r.takeTurn() {
+		r.baton <- struct{}{}
+	}
+}
+
 // add reports whether the caller now holds the baton.
 func (r *Real) add(f func()) bool {
 	r.mu.Lock()

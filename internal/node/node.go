@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -50,6 +52,7 @@ func Serve(ctx context.Context, cfg Config) error {
 		return err
 	}
 	go paceCollector(ctx)
+	addPollerProcessor()
 	for {
 		n := &node{config: cfg, loop: loop.NewReal(), started: make(chan struct{})}
 		l, fs := instrument(ctx, n.loop, disk.OS(cfg.DataDir))
@@ -67,6 +70,9 @@ func Serve(ctx context.Context, cfg Config) error {
 		}
 	}
 }
+
+// addPollerProcessor makes up for the one that a busy socket.Poller keeps, mostly asleep.
+var addPollerProcessor = sync.OnceFunc(func() { runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1) })
 
 // node is one run of a core.
 type node struct {
@@ -96,7 +102,9 @@ func (n *node) run(ctx context.Context, l loop.Loop, fs disk.FS) (err error) {
 		return err
 	}
 	defer n.core.Log.Close()
-	n.peers, err = transport.Listen(transport.Options{Listen: cfg.Peer, Secret: cfg.Secret, Handler: network{n}, Answer: n.answer, Log: cfg.Log})
+	n.peers, err = transport.Listen(transport.Options{
+		Listen: cfg.Peer, Secret: cfg.Secret, Handler: network{n}, Gather: n.loop.Gather, Answer: n.answer, Log: cfg.Log,
+	})
 	if err != nil {
 		return fmt.Errorf("--peer: %w", err)
 	}

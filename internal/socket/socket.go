@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -21,6 +22,7 @@ type Conn struct {
 	*net.TCPConn
 	raw     syscall.RawConn
 	in, out call
+	reader  atomic.Pointer[reader]
 }
 
 // call is the arguments and result of a system call, and a function that makes
@@ -57,6 +59,9 @@ func Wrap(c net.Conn) net.Conn {
 func (c *Conn) Read(p []byte) (int, error) {
 	if len(p) == 0 {
 		return 0, nil
+	}
+	if r := c.reader.Load(); r != nil {
+		return r.read(p)
 	}
 	c.in.buffer = p
 	err := c.raw.Read(c.in.try)

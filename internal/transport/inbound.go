@@ -54,11 +54,12 @@ func (t *Transport) admit(raw net.Conn) *list.Element {
 func (t *Transport) serve(raw net.Conn, stranger *list.Element) {
 	ctx, hangUp := context.WithCancel(t.ctx)
 	defer hangUp()
-	context.AfterFunc(ctx, func() { raw.Close() })
+	sock := socket.Wrap(raw).(*socket.Conn)
+	context.AfterFunc(ctx, func() { sock.Close() })
 
 	// Setting a deadline fails only on a closed socket, and then so does what follows.
 	_ = raw.SetDeadline(time.Now().Add(t.limits.handshake))
-	c := tls.Server(socket.Wrap(raw), t.tls)
+	c := tls.Server(sock, t.tls)
 	why, link, err := welcome(c)
 	_ = raw.SetDeadline(time.Time{})
 	t.inMu.Lock()
@@ -74,7 +75,9 @@ func (t *Transport) serve(raw net.Conn, stranger *list.Element) {
 		in := &inbound{hangUp: hangUp, ended: make(chan struct{}), room: make(chan struct{}, 1)}
 		t.takeOver(link, in)
 		defer t.release(link, in)
-		t.receive(ctx, c, in)
+		if err := t.poller.Serve(sock, func() { t.receive(ctx, c, in) }); err != nil && !errors.Is(err, net.ErrClosed) {
+			t.warn("cannot read a peer's link", "error", err)
+		}
 	}
 }
 
@@ -102,6 +105,7 @@ func (t *Transport) release(link uint64, in *inbound) {
 	close(in.ended)
 }
 
+// receive runs on the poller's thread, which it must leave before it waits.
 func (t *Transport) receive(ctx context.Context, c *tls.Conn, in *inbound) {
 	reader, limit := frameReader{r: c}, int64(t.limits.undoneBytes)
 	for {
@@ -119,6 +123,7 @@ func (t *Transport) receive(ctx context.Context, c *tls.Conn, in *inbound) {
 		in.undoneBytes.Add(cost)
 		t.opts.Handler.Receive(frames, func() { in.done(cost, limit) })
 		for in.undoneBytes.Load() >= limit {
+			c.NetConn().(*socket.Conn).Unshare()
 			select {
 			case <-in.room:
 			case <-ctx.Done():

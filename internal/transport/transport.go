@@ -31,6 +31,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/drover-mq/drover/internal/socket"
 )
 
 // Lane picks one of a peer's connections.
@@ -50,6 +52,7 @@ type Handler interface {
 	// Receive is given frames that arrived together, in order for each link. It
 	// owns them, though they share one allocation. It must call done once, from
 	// any goroutine: a link is not read while too many of its bytes are not done.
+	// Other links may wait until it returns.
 	Receive(frames [][]byte, done func())
 	// Broken says that frames sent to addr may have been lost. Refused means that
 	// nothing listens there.
@@ -63,6 +66,9 @@ type Options struct {
 	Secret  []byte
 	Handler Handler
 	Log     *slog.Logger
+	// Gather, if set, calls a function in which several links may Receive, so that
+	// the handler can treat what they bring as one.
+	Gather func(func())
 	// Answer serves Call, and may block.
 	Answer func(request []byte) []byte
 }
@@ -104,6 +110,7 @@ type Transport struct {
 	limits   limits
 	tls      *tls.Config
 	listener net.Listener
+	poller   *socket.Poller
 	dialer   net.Dialer
 	redials  chan struct{}
 	salt     uint64 // makes link IDs differ from other processes'
@@ -140,6 +147,9 @@ func listen(o Options, limits limits) (*Transport, error) {
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
+	if o.Gather == nil {
+		o.Gather = func(round func()) { round() }
+	}
 	config, err := tlsConfig(o.Secret)
 	if err != nil {
 		return nil, err
@@ -148,8 +158,13 @@ func listen(o Options, limits limits) (*Transport, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listening for peers: %w", err)
 	}
+	poller, err := socket.NewPoller(o.Gather)
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
 	t := &Transport{
-		opts: o, limits: limits, tls: config, listener: listener, salt: rand.Uint64(), redials: make(chan struct{}, redialsMax),
+		opts: o, limits: limits, tls: config, listener: listener, poller: poller,
+		salt: rand.Uint64(), redials: make(chan struct{}, redialsMax),
 		outgoing: map[route]*link{}, incoming: map[uint64]*inbound{}, warned: map[string]time.Time{},
 	}
 	if local := listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
@@ -226,7 +241,7 @@ func (t *Transport) Close() error {
 	if again {
 		return nil
 	}
-	return err
+	return errors.Join(err, t.poller.Close())
 }
 
 func (t *Transport) writing() bool {

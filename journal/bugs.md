@@ -39,6 +39,7 @@
 | A queue's only consumer gets a message late, flagged (chaos seed 4058). | Its client had first tried a deaf node. After the heal that node sent the Consume, its publishes and the Cancel, and in between the dead consumer took its turns. | The leader skips a Consume or Get that it already holds the end of. | `TestAConsumerThatWasCancelledBeforeItBeganTakesNothing` |
 | A drain ends up to a minute after its last move (chaos seeds 5, 6, 11, 22). | The node kept part of a snapshot for a learner that had been removed, in case the transfer resumed. | It goes with its learner, and a departing node keeps none for more than a second. | `TestASlowTransferIsOfferedOnceAndDroppedWithItsLearner` |
 | A queue stays down for 30 s after the copy that it needed is back (every `amnesia`). | That copy waited for a witness whose disk had been replaced. | It does not wait for a disk that the metadata says is replaced. | `TestARestartedCopyDoesNotWaitForAReplacedDisk` |
+| A drain with dead nodes often takes 2 s longer (5 of 17 runs of `drain-rack-dead` on 18 nodes). | One handover failed, and the next had to wait. The old leader's vote told its heir of a later commit, and learning that made the heir a follower again. | A candidate does not stop to learn a commit. | `TestAnHeirIsNotPutOffByTheVoteThatElectsIt` |
 | Refilling a node that came back empty takes 5 s, however little there is to copy. | It seems that first offers came before the node's welcome and were dropped. The leader ignored "not here" until they expired. | "Not here" after an offer repeats it. | `TestAnOfferThatWasDroppedIsSoonRepeated` |
 | A cluster that restarts with every node present serves nothing for 30 s (chaos seed 4). | A copy took its witnesses from its checkpoint, before replaying the log. It waited for voters that had left, and never asked those that had joined. | It follows the configuration as it is replayed. | `TestARestartedCopyAsksThePresentVotersOnly` |
 

@@ -68,7 +68,10 @@ func (g *Group) learnCommit(senderTerm uint64, known entryID) {
 	if known.index <= g.hard.Commit {
 		return
 	}
-	g.process()
+	// Raft learns it only as a follower, which would throw a candidate's votes away.
+	if g.process(); g.soft.RaftState == raft.StateCandidate {
+		return
+	}
 	if term, err := g.stream.Term(known.index); g.halted || g.isRaftLeader() || g.liveLeader() != 0 || err != nil || term != known.term {
 		return
 	}

@@ -123,3 +123,22 @@ func TestARestartedCopyReplaysItsLogBeforeItCountsItsWitnesses(t *testing.T) {
 		c.await("clearance", 3*time.Second, n.group().Cleared)
 	})
 }
+
+// The leader's own sync ends after it has told its heir to stand, so its vote
+// brings word of a commit that the heir has not heard of.
+func TestAnHeirIsNotPutOffByTheVoteThatElectsIt(t *testing.T) {
+	seeds(t, 3, func(c *testCluster) {
+		leader, heir := c.leader(), c.nodes[1]
+		c.crash(c.nodes[2])
+		c.RunFor(3 * time.Second)
+		leader.loop.WorkDelay = func() time.Duration { return 20 * time.Millisecond }
+		heir.loop.WorkDelay = func() time.Duration { return 10 * time.Millisecond }
+		c.net.Delay = func(_, _ string) time.Duration { return 4 * time.Millisecond }
+		c.must(leader.group().Propose([]byte("the last")))
+		leader.group().HandOver(heir.group().Replica())
+		term := leader.group().Term()
+		if c.leader() != heir || heir.group().Term() != term+1 {
+			c.Fatalf("%s leads, %d terms later", c.leader().addr, c.leader().group().Term()-term)
+		}
+	})
+}

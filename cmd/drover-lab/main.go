@@ -17,7 +17,7 @@ import (
 	"github.com/drover-mq/drover/internal/lab/report"
 )
 
-const ballastBytesPerCore = 32 << 20
+const ballastBytesPerCore = 128 << 20
 
 var errViolations = errors.New("a promise was broken")
 

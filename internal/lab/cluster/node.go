@@ -153,15 +153,26 @@ func (n *Node) Kill() { n.stop(syscall.SIGKILL, 0) }
 // Terminate sends SIGTERM and waits. It reports whether that sufficed within the time.
 func (n *Node) Terminate(timeout time.Duration) bool { return n.stop(syscall.SIGTERM, timeout) }
 
-func (n *Node) stop(signal syscall.Signal, timeout time.Duration) bool {
+// StartKill is Kill without the wait.
+func (n *Node) StartKill() { n.signalEnd(syscall.SIGKILL) }
+
+// signalEnd returns the process that it signalled, if there was one.
+func (n *Node) signalEnd(signal syscall.Signal) *process {
 	p := n.running()
+	if p != nil {
+		n.mu.Lock()
+		p.stopped = true
+		n.mu.Unlock()
+		p.cmd.Process.Signal(signal) // fails only if it has just exited
+	}
+	return p
+}
+
+func (n *Node) stop(signal syscall.Signal, timeout time.Duration) bool {
+	p := n.signalEnd(signal)
 	if p == nil {
 		return true
 	}
-	n.mu.Lock()
-	p.stopped = true
-	n.mu.Unlock()
-	p.cmd.Process.Signal(signal) // fails only if it has just exited
 	select {
 	case <-p.exited:
 		return true

@@ -169,8 +169,9 @@ func (r *run) add(_ context.Context, s step) error {
 	return nil
 }
 
-// fail notes that the nodes are about to go down. Call struck when they have: until
-// then a confirm may still come from one of them, and not from a new leader.
+// fail notes that the nodes are about to go down. Call struck right after the blow.
+// Any sooner, a confirm from one of them would pass for a new leader's; any later,
+// a stall under the new leader could pass for the election.
 func (r *run) fail(ctx context.Context, nodes []*cluster.Node) (struck func()) {
 	led := r.ledBy(ctx, nodes)
 	if len(r.harm.Failed) == 0 {
@@ -242,7 +243,11 @@ func together(nodes []*cluster.Node, do func(*cluster.Node) error) error {
 }
 
 func (r *run) kill(ctx context.Context, s step) error {
-	defer r.fail(ctx, s.nodes)()
+	struck := r.fail(ctx, s.nodes)
+	for _, n := range s.nodes {
+		n.StartKill()
+	}
+	struck()
 	return together(s.nodes, func(n *cluster.Node) error {
 		n.Kill()
 		return nil
@@ -250,12 +255,11 @@ func (r *run) kill(ctx context.Context, s step) error {
 }
 
 func (r *run) wipe(ctx context.Context, s step) error {
-	defer r.fail(ctx, s.nodes)()
-	return together(s.nodes, (*cluster.Node).Wipe)
+	return errors.Join(r.kill(ctx, s), together(s.nodes, (*cluster.Node).Wipe))
 }
 
 func (r *run) terminate(ctx context.Context, s step) error {
-	defer r.fail(ctx, s.nodes)()
+	r.fail(ctx, s.nodes)() // An orderly stop takes seconds, and excuses nothing in them.
 	return together(s.nodes, func(n *cluster.Node) error {
 		if !n.Terminate(terminateTimeout) {
 			return fmt.Errorf("%s ignored SIGTERM for %v", n.Name, terminateTimeout)

@@ -18,16 +18,22 @@ one as strict, and somebody who did not write the change must check that. These 
 | `test/blackbox`'s gap rule counts competing consumers' acks | Sound. An acked message is owed to nobody, whoever acked it, and must still have arrived. The earlier rule was never committed, so only the present one was read. |
 | The lab looks for blocked queues in the present status, not in the longest list seen (3542b71) | Sound. The promise is that status names a queue while it is blocked. Every stuck queue must still be in one answer, within the same time, and an error names none. A list from before can no longer pass, which is stricter; an early, longer list can no longer hide a right one, which was the test's error. As before, it reads no reason, and does not mind a queue that is named wrongly. |
 | The lab's declaring connections wait 2 minutes to log in, not 3 s (24533cc), after the short chaos set failed on two starved cores before any fault | As strict about what is promised, but **a limit was raised after a failure, and by more than was needed.** No document promises a login in 3 s: a handshake may take 10 s, so the test was wrong, and a little over 10 s would have done. It is still one try, any refusal still fails the run, and no fault, workload, seed or rule changed. The lab no longer notices a first login that takes between 3 s and 2 minutes; other clients still have 3 s a try. **Since narrowed to 15 s**, as this verdict suggested. |
-| `test/blackbox` reads a short-lived queue until it has three different messages, not three times, after seed 52020 | **Not yet checked by anyone but its author.** A flagged repeat had used up a get, so the client itself deleted the third message. No rule changed. |
 | `test/blackbox`'s churn client gets until it has met three different messages (1db5bcd), after seed 52020 | Sound. Promise 2 allows a flagged repeat, and the client itself deleted the message that was called lost. Every get is still recorded and judged, and a queue that runs dry early is still read at the end, so a real loss still fails. No fault, limit or seed changed. |
 | `TestWithoutAMetadataMajority` uses `Cached` and `LookupFresh`, since `Lookup` is gone (e6903c1) | As strict. `Lookup` answered a known queue from `Cached`, and a missing one behind the same barrier. These two are what the broker calls, and a deposed leader still may not vouch for an absence. |
 | `sim` lost `MovesMin` (5cc1b73), and `TestASlowTransferIsOfferedOnceAndDroppedWithItsLearner` lost `SetIntake`'s window (8eab1aa) | As strict. Both settings left the product. `MovesMin` was a constant, so no draw moved; the transfer keeps its 256 KiB/s, its times and its checks. The simulator draws no `MoveRate`, so its moves now start at the default pace and not in one burst. |
 | `TestEveryState` runs each state with dead nodes again, with them `expected` (957fdb3) | Stricter: the old run and every check remain. But it does not guard that fix, since no check asks that the promotion come first; and the dead are expected all or none. |
-| `lose-node-cut` and `lose-rack-cut` end with a `heal` (0797d6f), after runs that reported `lost` and `unavailable` | **The old test was wrong, but the new one is not quite as strict.** Nothing was lost: in the failed 8-node run's last listing exactly 12 queues held messages, for 12 violations, and the five that were printed held 72, 36, 27, 18 and 17 against 72, 36, 26, 18 and 16 called lost. That is counts, not identities; a healed run delivered everything. A node without a majority cannot serve its clients. No limit, load or rule changed, and repair is still timed before the heal. But the last check of messages, and `balance`, now come after the far side is back, so a message that only it held, or a queue that delivers only once it returns, would pass. The killed and paused scenarios do not make up for that under a cut. As strict would be: move the stranded clients to the majority, check, and then heal. Not done. |
-| The lab's `with_leader` and `leader_alive` go by what each victim led when it was struck ([silent-stalls](silent-stalls.md)) | **Not yet checked by anyone but its author.** The old classes counted queues whose leader was dead. No limit, load or rule changed; each fault comes a few milliseconds later. |
+| `lose-node-cut` and `lose-rack-cut` end with a `heal` (0797d6f), after runs that reported `lost` and `unavailable` | **The old test was wrong, but the new one is not quite as strict.** Nothing was lost: in the failed 8-node run's last listing exactly 12 queues held messages, for 12 violations, and the five that were printed held 72, 36, 27, 18 and 17 against 72, 36, 26, 18 and 16 called lost. That is counts, not identities; a healed run delivered everything. A node without a majority cannot serve its clients. No limit, load or rule changed, and repair is still timed before the heal. But the last check of messages, and `balance`, now come after the far side is back, so a message that only it held, or a queue that delivers only once it returns, would pass. The killed and paused scenarios do not make up for that under a cut. As strict would be: move the stranded clients to the majority, check, and then heal. **Since reverted:** see below. |
+| The lab's `with_leader` and `leader_alive` go by what each victim led when it was struck (b14d180, [silent-stalls](silent-stalls.md)) | Sound, and the old lab was wrong. `drain-rack-dead` ran on 18 nodes with both classes printed for each queue. In two runs, every queue that stalled for 0.8 s although its surveyed leader lived (2, and 7) had passed from the metadata leader to a victim. Three more runs were starved of CPU and stalled on living leaders too, and the new lab still reported that. With `--drover` at `baseline` it runs, and the survey and the victims name the same 263 queues. No limit, load or rule changed. Faults in a row are further apart by the question: 16 ms here, and 2 s at most, after which nothing is excused. |
+| The lab dates a leader's loss from after the blow (429027d) | Right for a pause and a cut. **Weaker for `kill`, `wipe` and `terminate`; narrowed.** It waited for the process to end, and for a wipe to delete its files, so a nack or a stall under the *new* leader in that time passed for the election. A kill is now dated from its signal, and an orderly stop from before it, as it used to be. That repair was checked only by whoever gave this verdict. |
+| The lab's declaring connections wait 15 s to log in, not 2 minutes (eb07a38) | Stricter. It is still one try, and the broker itself gives a handshake 10 s. |
+| The rigs of `broker`, `controller`, `multiraft` and `queue`, and `sim`'s ledger, follow the new `Snapshot` and `Restore` (fb2fd6a) | As strict. No check, limit or seed changed, and copies are still compared byte for byte. The simulator's encodings end quickly, so for this check seven in eight were held up, for up to 2 s: seeds 0 to 2,499 passed. |
+| `core`'s rig gained `island`, and `interop` gained `startClusterWith` (b9623f7) | As strict. The older tests use neither, and get the same clusters. |
+| The lab collects its own garbage less often (c5a6b2a) | As strict. Latency still counts from when a publish was due, so the lab's lateness is still charged to the broker. |
 
 The simulator now also draws the fault that lost messages on real processes (`blackoutAndOldDisk`). With
 `maySupport` made always true, 4 of seeds 0 to 399 lose a confirmed message, in 21 such faults, and so does
 `TestAnOldDiskAfterABlackoutLosesNothing`. With the rule, seeds 0 to 2,499 pass, with 99 such faults.
 
-The heal of 0797d6f was reverted after that verdict. The two `cut` scenarios pass unchanged now that [a cut-off node lets its clients go](cut-off-nodes.md).
+The heal of 0797d6f was reverted after that verdict, and the system was fixed instead: [a cut-off node lets its clients go](cut-off-nodes.md).
+Both `cut` scenarios are byte for byte what they were before it, and check every message with the cut still in place. An independent
+run of each, on 12 nodes with 1,200 queues and `repair_after=5s`, met every target with no violation.

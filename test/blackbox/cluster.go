@@ -29,13 +29,14 @@ const (
 type node struct {
 	name, rack, ip, dir string
 	retired, paused     bool
+	moves               int // how often its peer address has changed
 	cmd                 *exec.Cmd
 	exited              chan struct{}
 }
 
 func (n *node) String() string     { return n.name }
-func (n *node) peer() string       { return n.ip + ":7672" }
-func (n *node) advertised() string { return n.ip + ":7673" }
+func (n *node) peer() string       { return fmt.Sprint(n.ip, ":", 7672+2*n.moves) }
+func (n *node) advertised() string { return fmt.Sprint(n.ip, ":", 7673+2*n.moves) }
 func (n *node) url() string        { return "http://" + user + ":" + password + "@" + n.ip + ":15672" }
 
 // A run is one cluster, its clients and their record. Only the scene's goroutine changes it.

@@ -139,6 +139,12 @@ func noMetadata(r *run) {
 		r.expect(ruleAvailable, "known queues confirm without the metadata through "+home.name, true, c.fill("", 1, whole...), "")
 		r.sleep(5 * time.Second)
 	}
+	// Without the metadata nobody can know that a message has no route. This also outlasts the 15 s of a cut-off node.
+	routed, stray := c.publish("amq.direct", "idle0", false), c.publish("", "no-such-queue", true)
+	var outcomes [2]Outcome
+	if r.expect(ruleHang, "publishes that need the metadata are answered", true, r.returns(20*time.Second, func() { outcomes = [2]Outcome{<-routed, <-stray} }), "") {
+		r.expect(ruleMinority, "the answers to publishes that need the metadata", [2]Outcome{nacked, nacked}, outcomes, "")
+	}
 	for _, q := range whole {
 		ok, err := c.reader(style{queue: q}, r.rng).getOne()
 		r.expect(ruleAvailable, q+" is read without the metadata", true, ok, fmt.Sprint(err))

@@ -23,6 +23,7 @@ const (
 	ruleStale     = "6 stale-answer"
 	ruleCalm      = "x calm-nack"
 	ruleBystander = "x bystander"
+	ruleLetGo     = "x let-go"
 	ruleRecover   = "x recover"
 	ruleHang      = "x hang"
 	ruleCrash     = "x crash"
@@ -31,7 +32,8 @@ const (
 )
 
 var rules = []string{ruleLost, ruleForeign, ruleGap, ruleOrder, ruleFlag, ruleAvailable, ruleUnsafe, ruleDrained,
-	ruleMinority, ruleMembers, ruleResidue, ruleStale, ruleCalm, ruleBystander, ruleRecover, ruleHang, ruleCrash, ruleConverged, ruleInterface}
+	ruleMinority, ruleMembers, ruleResidue, ruleStale, ruleCalm, ruleBystander, ruleLetGo, ruleRecover,
+	ruleHang, ruleCrash, ruleConverged, ruleInterface}
 
 // A Verdict says, by rule, how many cases were judged and which failed.
 type Verdict struct {
@@ -51,6 +53,7 @@ func judge(rec *Record) Verdict {
 	events = slices.DeleteFunc(events, func(e Event) bool { return slices.Contains(rec.Unordered, rec.Sessions[e.Session].Queue) })
 	judgeFlags(rec, events, v)
 	judgeBystanders(rec, events, v)
+	judgeDismissals(rec, events, v)
 	judgeOrder(rec, events, v)
 	judgeGaps(rec, events, excused, v)
 	judgeAnswers(rec, v)
@@ -179,6 +182,18 @@ func judgeBystanders(rec *Record, events []Event, v Verdict) {
 				v.fail(ruleBystander, "%s, for the second time", rec.delivery(e))
 			}
 			seen[key] = true
+		}
+	}
+}
+
+// judgeDismissals requires a node that leaves in good order to have confirmed all that it passed on.
+func judgeDismissals(rec *Record, events []Event, v Verdict) {
+	for _, e := range events {
+		if p := rec.Publishes[e.Message]; e.Kind == delivered && slices.Contains(rec.Dismissed, p.Channel) {
+			v.Checked[ruleLetGo]++
+			if p.Outcome != confirmed {
+				v.fail(ruleLetGo, "%s, whose publisher was sent away without a confirm", rec.delivery(e))
+			}
 		}
 	}
 }

@@ -94,6 +94,7 @@ func TestRules(t *testing.T) {
 		{"a bystander sees a repeat", func(r *Record) {
 			r.Sessions[1].Bystander, r.Events = true, append(r.Events, again(1, 2))
 		}, []string{ruleBystander}},
+		{"a node leaves without a confirm", func(r *Record) { r.Dismissed, r.Events = []int{3}, append(r.Events, got(1, 3)) }, []string{ruleLetGo}},
 		{"a minority confirms", func(r *Record) { r.Windows[0].Node = "n2" }, []string{ruleMinority}},
 		{"an old disk confirms", func(r *Record) { r.Windows[1].From = 25 }, []string{ruleStale}},
 		{"an old disk says empty", func(r *Record) { r.Events = append(r.Events, Event{Kind: gotEmpty, Asked: 50, At: 51}) }, []string{ruleStale}},

@@ -28,8 +28,14 @@ func main() {
 	parallel := flag.Int("parallel", 2, "how many runs at a time")
 	dir := flag.String("dir", filepath.Join(os.TempDir(), "drover-blackbox"), "a `DIR` for data, and for the logs of failed runs")
 	only := flag.String("scene", "", "play only the scene with this `NAME`, whatever the seed")
+	large := flag.Bool("large", false, "play the large scenes, which take a few cores and minutes each")
 	flag.Parse()
-	scenes := slices.DeleteFunc(slices.Clone(scenes), func(s scene) bool { return *only != "" && s.name != *only })
+	scenes := scenes
+	if *only != "" {
+		scenes = slices.DeleteFunc(slices.Concat(scenes, largeScenes), func(s scene) bool { return s.name != *only })
+	} else if *large {
+		scenes = largeScenes
+	}
 	if len(scenes) == 0 {
 		fmt.Fprintf(os.Stderr, "there is no scene %q\n", *only)
 		os.Exit(2)

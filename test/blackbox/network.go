@@ -26,24 +26,25 @@ func (w *network) attach(n *node) error {
 		return err
 	}
 	context.AfterFunc(w.ctx, func() { l.Close() })
+	peer := n.peer() // The node may move, and this address then leads nowhere.
 	go func() {
 		for {
 			in, err := l.Accept()
 			if err != nil {
 				return
 			}
-			go w.relay(in, n)
+			go w.relay(in, n, peer)
 		}
 	}()
 	return nil
 }
 
-func (w *network) relay(in net.Conn, to *node) {
+func (w *network) relay(in net.Conn, to *node, peer string) {
 	defer in.Close()
 	from := in.RemoteAddr().(*net.TCPAddr).IP
 	w.await(from.String(), to.ip)
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: from}}
-	out, err := dialer.DialContext(w.ctx, "tcp", to.peer())
+	out, err := dialer.DialContext(w.ctx, "tcp", peer)
 	if err != nil {
 		return
 	}

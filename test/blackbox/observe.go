@@ -146,10 +146,15 @@ func (r *run) finish() {
 	r.settle()
 	r.probe("at the end")
 	var readers sync.WaitGroup
+	slots := make(chan struct{}, 128)
 	r.unread.Range(func(queue, _ any) bool {
 		rng := rand.New(rand.NewPCG(r.rng.Uint64(), 0))
 		index := slices.Index(r.nodes, r.working()[0])
-		readers.Go(func() { r.empty(queue.(string), index, rng) })
+		readers.Go(func() {
+			slots <- struct{}{}
+			defer func() { <-slots }()
+			r.empty(queue.(string), index, rng)
+		})
 		return true
 	})
 	r.expect(ruleHang, "the last readers finish", true, r.returns(healLimit, readers.Wait), "")

@@ -21,6 +21,7 @@ type Record struct {
 	Snapshots    []Snapshot
 	Expectations []Expectation
 	Unordered    []string // queues for which the documents give up promise 2
+	Dismissed    []int    // channels that a node closed as it left in good order
 }
 
 // Outcome is the broker's answer to a publish.

@@ -135,8 +135,10 @@ func (r *run) awaitAnswer(batch []*node) {
 }
 
 // placements lists where the lasting queues' copies are, once the cluster has settled.
-func (r *run) placements() (list []string) {
-	for _, q := range r.settle().Queues {
+func (r *run) placements() []string { return r.listed(r.settle()) }
+
+func (r *run) listed(s Snapshot) (list []string) {
+	for _, q := range s.Queues {
 		if slices.Contains(r.declared, q.Name) {
 			list = append(list, q.Name+":"+strings.Join(slices.Sorted(slices.Values(q.Voters)), ","))
 		}

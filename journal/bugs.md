@@ -61,7 +61,7 @@
 | A queue that asked for three copies confirms from one disk, and is lost with it (seed 462111). | One node was open, and the rest were down or draining. | A draining node makes up a live majority, beside one that is down. | `TestAQueueIsNotFoundedOnOneNodeWhileOthersAreDraining` |
 | One lost disk ends a queue whose move was over (seed 602251). | The move ended with a promotion, and no entry followed to carry its commit index to disk. The other two copies restarted, and took the voters to be two again. | The commit is written at once, as after a removal. | `TestAPromotionThatEndsAMoveOutlastsARestart` |
 | A damaged log is also reported as "an impossible message" from a peer (seeds 429057, 448652, 456758). | Raft reads the log while it steps an answer, and panics if that fails. | Only the damage is reported. | `TestADamagedLogIsNotBlamedOnAMessage` |
-| One lost disk ends a queue for good (seeds 437787, 461120, 625316, 1009667, 1041812, 1070104). | A voter died just after it had let the learner in. On that answer a retired voter that was down was demoted, and on its return it committed its own demotion. | The other voters must answer a question asked after the learner joined. One that dies after *that* answer still ends the queue ([simulator.md](simulator.md)). | `TestAVoterIsNotDroppedOnAnAnswerFromBeforeItsReplacementJoined` |
+| One lost disk ends a queue for good (seeds 461120, 1009667, 1070104). | A voter died just after it had let the learner in. On that answer a retired voter that was down was demoted, and on its return it committed its own demotion. | The other voters must answer a question asked after the learner joined. One that dies after *that* answer still ends the queue ([simulator.md](simulator.md)). | `TestAVoterIsNotDroppedOnAnAnswerFromBeforeItsReplacementJoined` |
 | The process panics on a damaged log, instead of stopping in order (seed 828109). | Raft also reads the log for a proposal, a handover or a campaign. | Those absorb its panic too. | `TestAProposalSurvivesADamagedLog` |
 | **Two leaders of the metadata commit different entries at one index** (seed 819167, which showed only as a run that never ended). | The founding node came back on an old disk. Its checkpoint still had it as the only voter, so it asked no witness, and was cleared before it had replayed its log. | No copy is cleared before that. | `TestARestartedCopyReplaysItsLogBeforeItCountsItsWitnesses` |
 | **After `drover recover` and a restart, confirmed messages turn into others** (by reading). | The survivor had received part of a snapshot. Those bodies stayed in its files, new entries took their indexes, and replay prefers a body. | Recovery skips those indexes, and stages its own tail after them. | `TestARevivedCopyDoesNotReadBackTheOldErasBodies` |

@@ -29,6 +29,10 @@ now also asks the other voters where their logs end, and votes as if its own wen
 far (`multiraft/standing.go`). Marks find an old disk; this makes an unnoticed one
 harmless.
 
+That had a hole. A copy counted its witnesses before it replayed its log, and the metadata's first checkpoint names only
+its founder. So that node asked nobody, and on an old disk it helped a deposed leader to commit (seed 819167).
+Now nothing is cleared until the log has been replayed.
+
 **The trade-off that cannot be avoided.** If the only witness is silent, a restarted
 copy can wait for ever, or take a risk. Waiting for ever would mean that one dead
 node plus one restart stops a queue for good. We wait 30 seconds, then go on with a

@@ -49,6 +49,26 @@ stop the queue. Joint consensus would close it. So might reviving the survivor u
 knows that the other disk is gone. Neither has been tried. The limit does not cover a restart that exposes an earlier
 flipped bit, so a rare seed can still fail in this way ([test-changes.md](test-changes.md)).
 
+## 666,750 more seeds
+
+They ran on 64 cores, in chunks of 250, with fixes between the batches.
+
+| seeds from | run | failed | what they were |
+|---|---|---|---|
+| 400,000 | 151,750 | 6 | two voters (2), a queue founded with one copy, a misleading error (3) |
+| 600,000 | 73,750 | 2 | two voters, a promotion forgotten in a restart |
+| 800,000 | 68,000 | 2 | a panic on a damaged log, **two leaders of the metadata** |
+| 1,000,000 | 122,000 | 3 | two voters (3) |
+| 1,200,000, at c5a6b2a | 251,250 | 6 | two voters (6) |
+
+The worst bug printed no failure. One machine had finished 9 chunks where the others had about 40, because a leader and a follower
+were trading the same rejected entry for ever. **Give a batch a time limit** (`-timeout`), and count what finished.
+
+**"Two voters" is still open, at about one seed in 40,000:** 1219459, 1237540, 1262639, 1329690, 1367761 and 1435511. Each ends with
+two voters, one of whose disks is gone. In the last two the promotion had committed, but only the lost disk knew. We guessed that the first
+six such seeds came from an answer given before the learner joined, and closed that case; its scene fails without the rule. The rate did not
+fall (6 in 415,500 before, 6 in 251,250 after), so most of the window is the step itself. No limit in `damage.go` was widened to hide them.
+
 ## Where the simulator was wrong
 
 - It asked for followers to be level with their leader while its own status queries and `basic.get`s still wrote entries.

@@ -54,6 +54,7 @@ type watcher struct {
 	*run
 	mu      sync.Mutex
 	current goal
+	giveUp  context.CancelFunc // ends the poll in progress, whose node may just have been paused
 
 	// These belong to the polling goroutine.
 	moves            observe.Moves
@@ -62,7 +63,7 @@ type watcher struct {
 }
 
 func newWatcher(r *run) *watcher {
-	return &watcher{run: r, toldAt: r.Engine.Now(), current: goal{
+	return &watcher{run: r, toldAt: r.Engine.Now(), giveUp: func() {}, current: goal{
 		drained: map[string]bool{}, replaced: map[string]bool{}, added: map[string]bool{}, down: map[string]bool{},
 	}}
 }
@@ -77,6 +78,7 @@ func (w *watcher) goal() goal {
 func (w *watcher) change(alter func(*goal)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.giveUp()
 	g := &w.current
 	// Copied, as the maps of earlier goals are being read.
 	g.drained, g.replaced, g.added, g.down = maps.Clone(g.drained), maps.Clone(g.replaced), maps.Clone(g.added), maps.Clone(g.down)
@@ -119,9 +121,15 @@ func (w *watcher) observer() *cluster.Node {
 
 func (w *watcher) watch(ctx context.Context) {
 	for rig.Sleep(ctx, pollInterval) == nil {
-		if g := w.goal(); !g.done {
-			w.poll(ctx, g)
+		polling, giveUp := context.WithCancel(ctx)
+		w.mu.Lock()
+		g := w.current
+		w.giveUp = giveUp
+		w.mu.Unlock()
+		if !g.done {
+			w.poll(polling, g)
 		}
+		giveUp()
 	}
 }
 

@@ -18,8 +18,8 @@ On a quiet one it is still 17 to 19: a node that answers sooner finds less to ba
 out as latency. The same effect is why 60,000 messages a second take only about 22 cores, a quarter of the cost each.
 
 So at low rates the cost is one sync and about ten small socket operations per message, and only *waiting* would lower it.
-What we would try next: a loop that does its own `epoll` and wakes at most once a millisecond, and asynchronous direct writes.
-Both trade latency or portability for CPU that a real machine, with one node on it, does not lack.
+We later did wait, both for the disk ([sync-spacing](sync-spacing.md)) and for the network ([polling](polling.md)), and latency fell too.
+Asynchronous direct writes are still untried.
 
 ## Few nodes, many messages: fresh memory
 

@@ -29,6 +29,7 @@ one as strict, and somebody who did not write the change must check that. These 
 | The rigs of `broker`, `controller`, `multiraft` and `queue`, and `sim`'s ledger, follow the new `Snapshot` and `Restore` (fb2fd6a) | As strict. No check, limit or seed changed, and copies are still compared byte for byte. The simulator's encodings end quickly, so for this check seven in eight were held up, for up to 2 s: seeds 0 to 2,499 passed. |
 | `core`'s rig gained `island`, and `interop` gained `startClusterWith` (b9623f7) | As strict. The older tests use neither, and get the same clusters. |
 | The lab collects its own garbage less often (c5a6b2a) | As strict. Latency still counts from when a publish was due, so the lab's lateness is still charged to the broker. |
+| `test/blackbox` gained large scenes, and a check in `no-metadata` (216a875) | Stricter, by reading. The older scenes keep their seeds and rules. At most 128 queues are now emptied at a time at the end, but all within the same limit. |
 
 The simulator now also draws the fault that lost messages on real processes (`blackoutAndOldDisk`). With
 `maySupport` made always true, 4 of seeds 0 to 399 lose a confirmed message, in 21 such faults, and so does

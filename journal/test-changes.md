@@ -30,6 +30,7 @@ one as strict, and somebody who did not write the change must check that. These 
 | `core`'s rig gained `island`, and `interop` gained `startClusterWith` (b9623f7) | As strict. The older tests use neither, and get the same clusters. |
 | The lab collects its own garbage less often (c5a6b2a) | As strict. Latency still counts from when a publish was due, so the lab's lateness is still charged to the broker. |
 | `test/blackbox` gained large scenes, and a check in `no-metadata` (216a875) | Stricter, by reading. The older scenes keep their seeds and rules. At most 128 queues are now emptied at a time at the end, but all within the same limit. |
+| The lab gives up a poll when the script changes the goal (092eb67) | As strict, by reading. All that such a poll saw was already dropped, and the next one verifies everything again. No limit changed. |
 
 The simulator now also draws the fault that lost messages on real processes (`blackoutAndOldDisk`). With
 `maySupport` made always true, 4 of seeds 0 to 399 lose a confirmed message, in 21 such faults, and so does

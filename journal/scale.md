@@ -62,8 +62,9 @@ it had not added them up.
 probed each of its ten nodes four times a second and redialled every 3 s, with a TLS handshake each time,
 and it did the same to them: 440,000 dials in seven minutes. It stayed down after the load had stopped. Now a
 crowd's dead are asked no more often than its living, and at most 32 redials after a timeout run at once.
-The next run at that size lost a machine outright, and its drain went on. We have not slowed a machine on purpose,
-so the cure is shown only by `TestACrowdThatSeemsDeadCostsNoMore`.
+A later run at that size lost a machine outright, and its drains went on. But the later runs were also easier: in the failed one,
+a client's ten busiest publishers had shared a machine, and we [spread them](test-changes.md). We have neither repeated that load nor slowed
+a machine on purpose, so the cure is shown only by `TestACrowdThatSeemsDeadCostsNoMore`.
 
 ## 1,000 nodes again: links that outlived a partition
 

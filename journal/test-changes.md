@@ -24,13 +24,16 @@ one as strict, and somebody who did not write the change must check that. These 
 | `TestEveryState` runs each state with dead nodes again, with them `expected` (957fdb3) | Stricter: the old run and every check remain. But it does not guard that fix, since no check asks that the promotion come first; and the dead are expected all or none. |
 | `lose-node-cut` and `lose-rack-cut` end with a `heal` (0797d6f), after runs that reported `lost` and `unavailable` | **The old test was wrong, but the new one is not quite as strict.** Nothing was lost: in the failed 8-node run's last listing exactly 12 queues held messages, for 12 violations, and the five that were printed held 72, 36, 27, 18 and 17 against 72, 36, 26, 18 and 16 called lost. That is counts, not identities; a healed run delivered everything. A node without a majority cannot serve its clients. No limit, load or rule changed, and repair is still timed before the heal. But the last check of messages, and `balance`, now come after the far side is back, so a message that only it held, or a queue that delivers only once it returns, would pass. The killed and paused scenarios do not make up for that under a cut. As strict would be: move the stranded clients to the majority, check, and then heal. **Since reverted:** see below. |
 | The lab's `with_leader` and `leader_alive` go by what each victim led when it was struck (b14d180, [silent-stalls](silent-stalls.md)) | Sound, and the old lab was wrong. `drain-rack-dead` ran on 18 nodes with both classes printed for each queue. In two runs, every queue that stalled for 0.8 s although its surveyed leader lived (2, and 7) had passed from the metadata leader to a victim. Three more runs were starved of CPU and stalled on living leaders too, and the new lab still reported that. With `--drover` at `baseline` it runs, and the survey and the victims name the same 263 queues. No limit, load or rule changed. Faults in a row are further apart by the question: 16 ms here, and 2 s at most, after which nothing is excused. |
-| The lab dates a leader's loss from after the blow (429027d) | Right for a pause and a cut. **Weaker for `kill`, `wipe` and `terminate`; narrowed.** It waited for the process to end, and for a wipe to delete its files, so a nack or a stall under the *new* leader in that time passed for the election. A kill is now dated from its signal, and an orderly stop from before it, as it used to be. That repair was checked only by whoever gave this verdict. |
+| The lab dates a leader's loss from after the blow (429027d) | Right for a pause and a cut. **Weaker for `kill`, `wipe` and `terminate`; narrowed.** It waited for the process to end, and for a wipe to delete its files, so a nack or a stall under the *new* leader in that time passed for the election. A kill is now dated from its signal, and an orderly stop from before it, as it used to be. That repair is judged below. |
 | The lab's declaring connections wait 15 s to log in, not 2 minutes (eb07a38) | Stricter. It is still one try, and the broker itself gives a handshake 10 s. |
 | The rigs of `broker`, `controller`, `multiraft` and `queue`, and `sim`'s ledger, follow the new `Snapshot` and `Restore` (fb2fd6a) | As strict. No check, limit or seed changed, and copies are still compared byte for byte. The simulator's encodings end quickly, so for this check seven in eight were held up, for up to 2 s: seeds 0 to 2,499 passed. |
 | `core`'s rig gained `island`, and `interop` gained `startClusterWith` (b9623f7) | As strict. The older tests use neither, and get the same clusters. |
 | The lab collects its own garbage less often (c5a6b2a) | As strict. Latency still counts from when a publish was due, so the lab's lateness is still charged to the broker. |
 | `test/blackbox` gained large scenes, and a check in `no-metadata` (216a875) | Stricter, by reading. The older scenes keep their seeds and rules. At most 128 queues are now emptied at a time at the end, but all within the same limit. |
 | The lab gives up a poll when the script changes the goal (092eb67) | As strict, by reading. All that such a poll saw was already dropped, and the next one verifies everything again. No limit changed. |
+| The lab dates a kill from its signal, and an orderly stop from before it (8482c4e) | Sound, by reading; no limit, load or rule changed. An earlier date can only end the excuse sooner, so what 429027d forgave under the new leader counts again. Against a8d4996, a kill is dated after the signal instead of just before it, which removes only the dead leader's last confirm, and an orderly stop is dated as it was. **Against 429027d it is not stricter in every case:** a confirm that arrives between the date and the end of the process used to count, and is now excused if it is the queue's first. For a kill that is a reply already on its way. For an orderly stop it is one publish of each queue, however slow, so the comment that such a stop "excuses nothing" says too much. No scenario with a target stops a node in order. No test guards the moment of dating. |
+| At 1,000 nodes, the busiest publishers were spread over machines after the drain at 1d4bbf9 failed | **Weakened, and the failed form was not run again.** The system was fixed too (cbabc17, 15018d8), but the load that had overloaded one machine was taken away with it, so no later run shows that the fix is enough. The last run also had eight client machines, where the earlier ones had five or six, and a larger prefetch; the page says both. The scenario file never changed, and the target does not say where clients connect, so the figures hold for spread clients. The failure was listed, but the summary said only "met" and [scale.md](scale.md) left the change out. Both now say so. As strict would be: that drain with those ten publishers on one machine. |
+| At 1,000 nodes, the queues were declared over 1,000 connections after a declare over 2,048 was refused (9fa46d3) | **Weakened: a retry with half the load, and no fix.** The test was not wrong: a declare was refused before any fault. The failure was reported in full, but the summary said "met, once only by retrying". It now counts as a miss, and is open. The five earlier runs, with at most 1,536 connections, stand for their commits. So do the later measurements on that cluster, which did not depend on how its queues were declared. |
 
 The simulator now also draws the fault that lost messages on real processes (`blackoutAndOldDisk`). With
 `maySupport` made always true, 4 of seeds 0 to 399 lose a confirmed message, in 21 such faults, and so does

@@ -23,10 +23,12 @@ Figures in these files belong to the commit of their day. The current ones are i
 | [cut-off-nodes](cut-off-nodes.md) | when a node should let its clients go |
 | [gateway](gateway.md), [transport](transport.md) | what a connection and a frame cost |
 | [cpu](cpu.md) | waking threads, and fresh memory |
+| [polling](polling.md) | one thread reads all the peers, in rounds |
 
 | disks | |
 |---|---|
 | [shared-log](shared-log.md), [log-or-pebble](log-or-pebble.md) | one log for all groups, against Pebble |
+| [sync-spacing](sync-spacing.md) | syncing less often, to confirm sooner |
 | [crash-recovery](crash-recovery.md) | telling a tear from corruption |
 | [old-disks](old-disks.md) | telling an old disk from a crash |
 | [recovery](recovery.md) | going on from a minority |

@@ -75,6 +75,13 @@ groups:
           summary: "{{ $value }} queues should move, and nothing has moved for ten minutes"
           description: "`drover status` says why. If moves are paused, repairs wait too."
 
+      - alert: DroverNodeCutOff
+        expr: drover_cut_off == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach its cluster, and turns clients away"
+          description: Look at the network between it and the other nodes. It reopens by itself.
+
       - alert: DroverDiskLow
         expr: drover_disk_free_bytes / drover_disk_size_bytes < 0.15
         for: 5m

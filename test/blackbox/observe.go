@@ -29,7 +29,8 @@ func (r *run) snapshot(rule string) Snapshot {
 	asked := up[rand.IntN(len(up))]
 	note(asked.get("/v1/status", &s.Status))
 	note(asked.get("/v1/queues", &struct{ Queues *[]Placement }{&s.Queues}))
-	for _, n := range r.nodes {
+	inventories := r.inventories()
+	for i, n := range r.nodes {
 		if n.retired {
 			s.Retired = append(s.Retired, n.name)
 		}
@@ -39,14 +40,31 @@ func (r *run) snapshot(rule string) Snapshot {
 		if !r.stillRuns(n) {
 			must(fmt.Errorf("%s exited", n))
 		}
-		var doc struct{ Replicas []Replica }
-		note(n.get("/v1/replicas", &doc))
-		s.Replicas[n.name] = doc.Replicas
+		note(inventories[i].err)
+		s.Replicas[n.name] = inventories[i].Replicas
 		if !n.retired && rule == ruleMembers {
 			note(n.get("/readyz", nil))
 		}
 	}
 	return s
+}
+
+type inventory struct {
+	Replicas []Replica
+	err      error
+}
+
+// inventories asks all running nodes at once, since a copy can move in the time that it takes to read one long answer.
+func (r *run) inventories() []inventory {
+	list := make([]inventory, len(r.nodes))
+	var asks sync.WaitGroup
+	for i, n := range r.nodes {
+		if n.cmd != nil {
+			asks.Go(func() { list[i].err = n.get("/v1/replicas", &list[i]) })
+		}
+	}
+	asks.Wait()
+	return list
 }
 
 func (r *run) stillRuns(n *node) bool {

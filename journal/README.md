@@ -37,6 +37,7 @@ Figures in these files belong to the commit of their day. The current ones are i
 |---|---|
 | [bugs](bugs.md) | each bug, and what found it |
 | [checking](checking.md), [fault-runs](fault-runs.md), [simulator](simulator.md) | the three ways that it is attacked |
+| [final-checks](final-checks.md) | all that the final commit was put through |
 | [final-black-box-check](final-black-box-check.md) | the last independent check, with its failed runs |
 | [test-changes](test-changes.md) | every change to a fault test, judged by someone else |
 | [compatibility](compatibility.md) | what real clients found |
@@ -44,11 +45,15 @@ Figures in these files belong to the commit of their day. The current ones are i
 
 ## Targets that were missed
 
+Median (worst) of three runs at `b691ee7`, unless a row says otherwise.
+
 | target | measured | why, and what to try |
 |---|---|---|
-| confirm p99 of 20 ms during a drain | 27 to 48 ms, by machine | 48 nodes share one disk and 20 of 32 cores before anything moves, and a new metadata leader has long turns. Spread its reports over more turns; make a move cost fewer entries. [pacing](pacing.md) |
-| the same with 6 GB of backlog | 43 to 204 ms | The copy competes for that disk. This was measured while a deep queue's snapshot still stopped its leader's loop. [snapshots-off-the-loop](snapshots-off-the-loop.md) |
-| 10 ms steady, and 20 ms at 60,000 a second | 6 to 16 ms; 85 ms | Waking threads, and one sync for next to every message. [cpu](cpu.md) |
-| twice the steady p99, on 48 machines | 5.6 times in one run of four | Not traced. [scale](scale.md) |
-| a node's cost flat up to 1,000 nodes | flat when idle, not under load | Clients at random nodes need a link to every leader. [scale](scale.md) |
-| a rack cut off: three copies 10 s after the grace period | 10.8 s on a busy machine; since then 8.5 and 4.7 s, with data in memory | Probably the CPU that the lab's proxies take. [cut-off-nodes](cut-off-nodes.md) |
+| confirm p99 of 20 ms, in a drain with 6 GB of backlog | 21 (27) ms | The copy shares one disk with all 48 logs. Steer the pace by the tail and not by the mean; write bodies with direct I/O. [pacing](pacing.md), [sync-spacing](sync-spacing.md) |
+| 10 ms with nothing moving | 10.3 (11.3) ms | That disk's rate of syncs: with the data in memory it was 4 ms. [sync-spacing](sync-spacing.md) |
+| 20 ms at 60,000 a second | 56 (72) ms, and deliveries fell 1 s behind | Brokers and lab take 27 of 32 cores; one short run on a faster machine had 12 ms. Put clients' sockets on the poller, and sync without a thread. [polling](polling.md) |
+| 20 ms where the leader lived, after a loss of nodes | 20.2 to 59 ms | It was 17 to 33 ms before the fault, on a machine that was short of CPU. The same remedies. |
+| twice the steady p99, on 48 machines | 2.4, 1.8 and 2.6 times; 1.7 with slow disks | Not traced. Those machines' network takes more CPU than Drover does. The pace watches only commit latency, so it does not see a gateway's wait. [scale](scale.md) |
+| 250,000 queues declared on 1,000 nodes (earlier commits) | refused once, with 2,048 declarers; not fixed | The metadata leader is overloaded and voted out. It needs to push back on declares. [scale](scale.md) |
+| a node's cost flat up to 1,000 nodes (earlier commits) | flat when idle, not under load | Clients at random nodes need a link to every leader. [scale](scale.md) |
+| no simulator seed fails | about one in 40,000 does | A second voter's disk is lost in the moment that a retired, dead one is replaced. The other copies should hold all that was confirmed, but the queue needs `drover recover`. Either order of single changes has such a moment; joint consensus has none. [single-server-changes](single-server-changes.md), [simulator](simulator.md) |

@@ -46,6 +46,9 @@ until ten links are heard within 16 ms. A cluster of ten nodes or fewer hardly e
 **What it costs.** In a busy cluster with CPU to spare, each of three hops between nodes waits 0.35 ms on average. A node takes one more than `GOMAXPROCS`.
 It makes raw system calls, and relies on the runtime's signal to get its processor back, or else on a limit of 4 ms.
 
+**It saved nothing on real machines.** In the headline a node took 0.42 to 0.44 cores, as it had before. The gain may belong only to many nodes on one machine.
+On one machine, idle CPU was 0.92 cores in the final runs, against 0.62 on an earlier day; a quiet link's frame now takes an extra call, but we did not trace it.
+
 **Tried, with no gain that three runs could show:** keeping goroutines between syncs, so that their stacks need not grow again (15.9 cores against 15.8).
 **Not tried:** clients' sockets on the poller. They are two arrivals in ten, but need deadlines and writes that wait.
 

@@ -1,6 +1,6 @@
 # What the final commit was put through
 
-All of this ran on `b691ee7`, on seeds that had not been used, and nothing was run twice. Later commits change only documents, one alert rule and the
+All of this ran on `b691ee7`, on seeds that had not been used, and no failed run was repeated. Later commits change only documents, one alert rule and the
 black-box checker.
 
 | check | how much | result |
@@ -12,6 +12,7 @@ black-box checker.
 | [the independent black-box check](final-black-box-check.md), with two kept seeds | 265 runs, 19 million | one failed, [by the checker's own error](test-changes.md) |
 | [true power loss](../docs/performance-scale.md#power-loss), on 6 and 16 machines | 10 cuts, 2.5 million | passed |
 | two soaks of an hour, as in `make soak`, seeds 9301 and 9302 | 3.1 million | passed |
+| two shorter soaks, [overloaded](#is-it-level) | 13.5 million | one failed its limit on disk |
 | `make planted` | six bugs | all caught |
 
 **Twenty thousand seeds are too few to meet the one known failure**, which comes about once in 40,000 ([simulator.md](simulator.md)). And the 666,750 seeds
@@ -25,3 +26,14 @@ Means for a node, by thirds of each soak:
 |---|---|---|---|
 | 9301: an hour of every fault, at 400 messages a second | 68, 71, 75 | 44, 51, 62 | 47, 49, 49 |
 | 9302: the same with no restarts | 81, 88, 94 | 44, 54, 61 | 47, 49, 49 |
+| 9303: 24 minutes of that, at 5,000 a second | 110, 117, 122 | 97, 129, 163 | 54, 56, 57 |
+| 9304: 7 minutes, at 15,000 a second on 7 queues | 124, 162, 187 | 319, 718, 1,153 | 63, 90, 117 |
+
+The two long soaks are within the lab's limits, but disk is not flat in them. We added the other two to find where it stops, and they
+were the wrong experiment: a soak's consumers have a prefetch of 16, and at those rates they fall behind. **9304 failed the rule `leak`**, and no other.
+Partway through, it had a million messages ready and 750 MB left to move; all were consumed in the end. A 7-minute repeat of 9303, made to read its metrics,
+passed and went from 35,000 ready to 67,000.
+
+Where consumers keep up, disk is flat. Six nodes at 20,000 a second, with no faults or moves, each stayed at 80 to 96 MiB while writing 1.1 to 1.8 GB.
+That is five or six log files, which the hour-long soaks had not yet filled. So we believe that nothing leaks from the log, but **no soak has shown the plateau
+under faults, and none explains the 3 to 7 MiB of memory gained in each third.** Tombstones and session records are never removed. Run 9302 for a day.

@@ -1,6 +1,6 @@
 # What the final commit was put through
 
-All of this ran on `b691ee7`, on seeds that had not been used, and no failed run was repeated. Later commits change only documents, one alert rule and the
+All of this ran on `b691ee7`, on seeds that had not been used, and no failed run was repeated. Later commits change only documents, one alert rule, a test fixture and the
 black-box checker.
 
 | check | how much | result |

@@ -50,6 +50,7 @@ It makes raw system calls, and relies on the runtime's signal to get its process
 On one machine, idle CPU was 0.92 cores in the final runs, against 0.62 on an earlier day; a quiet link's frame now takes an extra call, but we did not trace it.
 
 **Tried, with no gain that three runs could show:** keeping goroutines between syncs, so that their stacks need not grow again (15.9 cores against 15.8).
+Neither that nor the first version of the poller was committed, so their code is gone.
 **Not tried:** clients' sockets on the poller. They are two arrivals in ten, but need deadlines and writes that wait.
 
 ## The lab was part of the tail

@@ -56,21 +56,12 @@ func (g *Group) makeOffer(f *fellow) {
 	var live []byte
 	h.convert(state.roughBytes, func() {
 		c = state.encode()
-		live = encodeLive(c.Live)
+		live = wire.Ascending(nil, c.Live)
 	}, func() {
 		if f.offer == o {
 			g.sendOffer(f, c, live)
 		}
 	})
-}
-
-func encodeLive(live []uint64) []byte {
-	b := wire.Count(make([]byte, 0, 8+len(live)), len(live))
-	var previous uint64
-	for _, index := range live {
-		b, previous = wire.Uint(b, index-previous), index
-	}
-	return b
 }
 
 func (g *Group) sendOffer(f *fellow, c wal.Checkpoint, live []byte) {
@@ -106,19 +97,9 @@ func (g *Group) cachedBodies(live []uint64) (bodies [][]byte) {
 // readOffer returns the snapshot, and the first of its bodies.
 func readOffer(e envelope, r *wire.Reader) (c wal.Checkpoint, bodies [][]byte) {
 	c = wal.Checkpoint{Index: r.Uint(), Term: r.Uint()}
-	c.Live = make([]uint64, r.Count())
-	var index uint64
-	for i := range c.Live {
-		step := r.Uint()
-		if step == 0 || step > c.Index-index {
-			r.Fail()
-			return c, nil
-		}
-		index += step
-		c.Live[i] = index
-	}
+	c.Live = r.Ascending(1, c.Index)
 	n := r.Count()
-	if n > len(c.Live) || c.Index == 0 || c.Index >= counterMax || c.Term == 0 || c.Term > e.term {
+	if r.Err() != nil || n > len(c.Live) || c.Index == 0 || c.Index >= counterMax || c.Term == 0 || c.Term > e.term {
 		r.Fail()
 		return c, nil
 	}

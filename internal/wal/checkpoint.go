@@ -66,7 +66,7 @@ func (s *Stream) mustRetain(c Checkpoint) {
 }
 
 func (s *Stream) writeCheckpoint(c Checkpoint, hs raftpb.HardState) {
-	l, live := s.log, encodeLive(c.Live)
+	l, live := s.log, wire.Ascending(nil, c.Live)
 	l.reserveForCaller(2*recordOverheadBytes + len(live) + len(c.State))
 	b := wire.Uint(wire.Uint(l.beginRecord(kindCheckpoint, s.group, s.replica), c.Index), c.Term)
 	s.setCheckpointPlace(l.endRecord(append(append(b, live...), c.State...)))

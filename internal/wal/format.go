@@ -188,30 +188,9 @@ func decodeRecord(raw []byte) (rec record, ok bool) {
 	return rec, r.Err() == nil
 }
 
-func encodeLive(live []uint64) []byte {
-	b := wire.Count(make([]byte, 0, len(live)+binary.MaxVarintLen64), len(live))
-	var previous uint64
-	for _, index := range live {
-		b, previous = wire.Uint(b, index-previous), index
-	}
-	return b
-}
-
 func decodeCheckpoint(rec record) (Checkpoint, error) {
-	c := Checkpoint{Index: rec.index, Term: rec.term}
 	r := wire.NewReader(rec.payload)
-	if count := r.Count(); count > 0 {
-		c.Live = make([]uint64, count)
-	}
-	var index uint64
-	for i := range c.Live {
-		gap := r.Uint()
-		if gap > c.Index-index {
-			r.Fail()
-		}
-		index += gap
-		c.Live[i] = index
-	}
+	c := Checkpoint{Index: rec.index, Term: rec.term, Live: r.Ascending(0, rec.index)}
 	if r.Len() > 0 {
 		c.State = r.Take(r.Len())
 	}

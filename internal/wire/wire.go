@@ -8,6 +8,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 )
 
 // ErrMalformed reports input that is cut short or impossible.
@@ -36,6 +37,16 @@ func Bool(b []byte, v bool) []byte {
 		return append(b, 1)
 	}
 	return append(b, 0)
+}
+
+// Ascending appends a sorted list, as its length and the gaps between its items.
+func Ascending(b []byte, list []uint64) []byte {
+	b = Count(slices.Grow(b, len(list)+binary.MaxVarintLen64), len(list))
+	var previous uint64
+	for _, v := range list {
+		b, previous = Uint(b, v-previous), v
+	}
+	return b
 }
 
 // Reader decodes what the functions of this package appended.
@@ -100,6 +111,27 @@ func (r *Reader) Count() int {
 		return 0
 	}
 	return int(n)
+}
+
+// Ascending reads what Ascending wrote. Each item must exceed the one before it,
+// or zero, by at least gapMin, and none may exceed itemMax.
+func (r *Reader) Ascending(gapMin, itemMax uint64) []uint64 {
+	n := r.Count()
+	if n == 0 {
+		return nil
+	}
+	list := make([]uint64, n)
+	var v uint64
+	for i := range list {
+		gap := r.Uint()
+		if r.err != nil || gap < gapMin || gap > itemMax-v {
+			r.Fail()
+			return nil
+		}
+		v += gap
+		list[i] = v
+	}
+	return list
 }
 
 // Bytes reads what Bytes wrote, without copying.

@@ -166,27 +166,3 @@ func (r *reader) close() {
 	unix.Close(r.fd)
 	r.fd = -1
 }
-
-// Unshare moves the function given to Poller.Serve off the poller's thread, until
-// it next waits for bytes. Only that function may call it.
-func (c *Conn) Unshare() {
-	if r := c.reader.Load(); r != nil {
-		r.unshare()
-	}
-}
-
-// Close also ends the reads of a Poller.Serve.
-func (c *Conn) Close() error {
-	err := c.TCPConn.Close()
-	if r := c.reader.Load(); r != nil {
-		return r.shutdown()
-	}
-	return err
-}
-
-func (c *Conn) Write(p []byte) (int, error) {
-	if r := c.reader.Load(); r != nil && len(p) > 0 {
-		return r.write(p)
-	}
-	return c.TCPConn.Write(p)
-}

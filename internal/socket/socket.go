@@ -5,7 +5,7 @@
 // the frame to a writer goroutine, and the runtime's bookkeeping around a system
 // call that might block, which rouses its monitor. A socket of the runtime's never
 // blocks, so this package skips the bookkeeping, and lets the loop try a write
-// itself.
+// itself. A Poller goes further, and reads many connections on one thread.
 package socket
 
 import (
@@ -22,7 +22,7 @@ type Conn struct {
 	*net.TCPConn
 	raw     syscall.RawConn
 	in, out call
-	reader  atomic.Pointer[reader]
+	reader  atomic.Pointer[reader] // set once a Poller has taken the socket over
 }
 
 // call is the arguments and result of a system call, and a function that makes
@@ -77,6 +77,13 @@ func (c *Conn) Read(p []byte) (int, error) {
 	return c.in.n, nil
 }
 
+func (c *Conn) Write(p []byte) (int, error) {
+	if r := c.reader.Load(); r != nil && len(p) > 0 {
+		return r.write(p)
+	}
+	return c.TCPConn.Write(p)
+}
+
 // TryWrite writes as much of p as it can without waiting. It leaves any error
 // for the Write of the rest to find.
 func (c *Conn) TryWrite(p []byte) int {
@@ -90,4 +97,21 @@ func (c *Conn) TryWrite(p []byte) int {
 		return 0
 	}
 	return c.out.n
+}
+
+// Unshare moves the function given to Poller.Serve off the poller's thread, until
+// it next waits for bytes. Only that function may call it.
+func (c *Conn) Unshare() {
+	if r := c.reader.Load(); r != nil {
+		r.unshare()
+	}
+}
+
+// Close also ends the reads of a Poller.Serve.
+func (c *Conn) Close() error {
+	err := c.TCPConn.Close()
+	if r := c.reader.Load(); r != nil {
+		return r.shutdown()
+	}
+	return err
 }

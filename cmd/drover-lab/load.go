@@ -186,7 +186,7 @@ func (j *loadJob) run(ctx context.Context) error {
 	start := j.engine.Now() + time.Until(startTime)
 	j.report.StartUnix = float64(startTime.UnixMilli()) / 1000
 	if len(j.failed) > 0 {
-		harm.FailedAt = start + time.Duration(j.during[0])*time.Second
+		harm.Orphaned = harm.EstimateOrphaned(start + time.Duration(j.during[0])*time.Second)
 	}
 	fmt.Printf("%d queues are ready; the load starts at Unix time %.3f\n", len(j.engine.QueueNames()), j.report.StartUnix)
 	j.traffic(ctx, start)

@@ -23,7 +23,8 @@ var errViolations = errors.New("a promise was broken")
 
 func main() {
 	// Each collection scans thousands of client stacks, and the delay would be read as the
-	// broker's. A ballast makes them rare while the record is small, and costs little once it is large.
+	// broker's. A ballast makes them rare. Its own pages are never touched, but it lets as much
+	// garbage pile up between collections: 4 GiB on 32 cores or more.
 	defer runtime.KeepAlive(make([]byte, ballastBytesPerCore*min(runtime.NumCPU(), 32)))
 	root := &cobra.Command{
 		Use:           "drover-lab",

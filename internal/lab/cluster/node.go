@@ -148,13 +148,17 @@ func (n *Node) Awake() bool {
 }
 
 // Kill ends the node with SIGKILL, and waits.
-func (n *Node) Kill() { n.stop(syscall.SIGKILL, 0) }
+func (n *Node) Kill() { n.StartKill()() }
 
-// Terminate sends SIGTERM and waits. It reports whether that sufficed within the time.
-func (n *Node) Terminate(timeout time.Duration) bool { return n.stop(syscall.SIGTERM, timeout) }
-
-// StartKill is Kill without the wait.
-func (n *Node) StartKill() { n.signalEnd(syscall.SIGKILL) }
+// StartKill is Kill with the wait left to the caller.
+func (n *Node) StartKill() (wait func()) {
+	p := n.signalEnd(syscall.SIGKILL)
+	return func() {
+		if p != nil {
+			<-p.exited
+		}
+	}
+}
 
 // signalEnd returns the process that it signalled, if there was one.
 func (n *Node) signalEnd(signal syscall.Signal) *process {
@@ -168,8 +172,9 @@ func (n *Node) signalEnd(signal syscall.Signal) *process {
 	return p
 }
 
-func (n *Node) stop(signal syscall.Signal, timeout time.Duration) bool {
-	p := n.signalEnd(signal)
+// Terminate sends SIGTERM and waits. It reports whether that sufficed within the time.
+func (n *Node) Terminate(timeout time.Duration) bool {
+	p := n.signalEnd(syscall.SIGTERM)
 	if p == nil {
 		return true
 	}

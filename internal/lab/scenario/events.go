@@ -175,7 +175,7 @@ func (r *run) add(_ context.Context, s step) error {
 func (r *run) fail(ctx context.Context, nodes []*cluster.Node) (struck func()) {
 	led := r.ledBy(ctx, nodes)
 	if len(r.harm.Failed) == 0 {
-		r.harm.FailedAt = r.Engine.Now()
+		r.failedAt = r.Engine.Now()
 	}
 	r.watcher.change(func(g *goal) {
 		for _, n := range nodes {
@@ -244,14 +244,15 @@ func together(nodes []*cluster.Node, do func(*cluster.Node) error) error {
 
 func (r *run) kill(ctx context.Context, s step) error {
 	struck := r.fail(ctx, s.nodes)
+	var waits []func()
 	for _, n := range s.nodes {
-		n.StartKill()
+		waits = append(waits, n.StartKill())
 	}
 	struck()
-	return together(s.nodes, func(n *cluster.Node) error {
-		n.Kill()
-		return nil
-	})
+	for _, wait := range waits {
+		wait()
+	}
+	return nil
 }
 
 func (r *run) wipe(ctx context.Context, s step) error {
@@ -259,7 +260,9 @@ func (r *run) wipe(ctx context.Context, s step) error {
 }
 
 func (r *run) terminate(ctx context.Context, s step) error {
-	r.fail(ctx, s.nodes)() // An orderly stop takes seconds, and excuses nothing in them.
+	// The loss is dated before the signal, so a queue is excused only until its next
+	// confirm, which may well be the old leader's, and not for the whole of the stop.
+	r.fail(ctx, s.nodes)()
 	return together(s.nodes, func(n *cluster.Node) error {
 		if !n.Terminate(terminateTimeout) {
 			return fmt.Errorf("%s ignored SIGTERM for %v", n.Name, terminateTimeout)
@@ -410,7 +413,7 @@ func (r *run) awaitMajority(ctx context.Context, _ step) error {
 // awaitRepair expects the nodes that are down to be replaced without anyone asking.
 func (r *run) awaitRepair(ctx context.Context, _ step) error {
 	r.watcher.intend(func(g *goal) {
-		g.intendedAt = r.harm.FailedAt
+		g.intendedAt = r.failedAt
 		for name := range g.down {
 			g.replaced[name] = true
 		}
@@ -418,7 +421,7 @@ func (r *run) awaitRepair(ctx context.Context, _ step) error {
 	if err := r.await(ctx, func(g goal) bool { return g.done }); err != nil {
 		return err
 	}
-	r.figures["repair_after_grace_s"] = (r.watcher.goal().doneAt - r.harm.FailedAt - r.grace()).Seconds()
+	r.figures["repair_after_grace_s"] = (r.watcher.goal().doneAt - r.failedAt - r.grace()).Seconds()
 	return nil
 }
 

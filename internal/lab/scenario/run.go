@@ -43,6 +43,7 @@ type run struct {
 	abort     context.CancelCauseFunc
 
 	harm       timeline.Harm
+	failedAt   history.Time   // of the first node to fail
 	before     observe.Status // before the events
 	partner    string         // chosen once, so that the script can name it again
 	stopDrains []context.CancelFunc

@@ -25,13 +25,23 @@ var Classes = []string{All, Staying, Majority, WithLeader, LeaderAlive}
 
 // Harm is what a run did to the cluster.
 type Harm struct {
-	Leaving  map[string]bool // nodes that were drained or failed
-	Failed   map[string]bool
-	FailedAt history.Time
-	Before   []history.Placement // where the queues were until then
-	// Orphaned says when each queue first lost its leader, if it did. Leaders move
-	// by themselves, so Before, which serves where this is nil, may be out of date.
+	Leaving map[string]bool // nodes that were drained or failed
+	Failed  map[string]bool
+	Before  []history.Placement // where the copies were until then
+	// Orphaned says when each queue first lost its leader, if it did.
 	Orphaned map[string]history.Time
+}
+
+// EstimateOrphaned serves a caller that cannot ask the nodes what they lead as they fail.
+// It goes by Before, which may be out of date: leaders move by themselves.
+func (h Harm) EstimateOrphaned(failedAt history.Time) map[string]history.Time {
+	orphaned := map[string]history.Time{}
+	for _, q := range h.Before {
+		if h.Failed[q.Leader] {
+			orphaned[q.Name] = failedAt
+		}
+	}
+	return orphaned
 }
 
 // Builder sorts histories into one timeline for each class that the harm calls for.
@@ -107,12 +117,8 @@ func (b *Builder) stays(node string, opened, at history.Time) bool {
 
 // classifier returns a function that says how many classes a publish of q is in.
 func (b *Builder) classifier(q *history.Queue) func(history.Publish) int {
-	placed := b.before[q.Name]
-	majority := HasMajority(placed, b.harm.Failed)
+	majority := HasMajority(b.before[q.Name], b.harm.Failed)
 	failedAt, leaderFailed := b.harm.Orphaned[q.Name]
-	if b.harm.Orphaned == nil {
-		failedAt, leaderFailed = b.harm.FailedAt, b.harm.Failed[placed.Leader]
-	}
 	ledAgain := never
 	for _, p := range q.Publishes {
 		if leaderFailed && p.Outcome == history.Confirmed && p.Sent > failedAt {

@@ -66,7 +66,9 @@ func TestClasses(t *testing.T) {
 		for _, node := range c.failed {
 			failed[node] = true
 		}
-		lines := build(q, Harm{failed, failed, 5 * time.Second, []history.Placement{{Name: "q", Leader: "a", Voters: []string{"a", "b", "c"}}}, nil})
+		harm := Harm{Leaving: failed, Failed: failed, Before: []history.Placement{{Name: "q", Leader: "a", Voters: []string{"a", "b", "c"}}}}
+		harm.Orphaned = harm.EstimateOrphaned(5 * time.Second)
+		lines := build(q, harm)
 		for i, class := range Classes {
 			if got := lines[class].Sum().Confirm.Finite(); got != c.want[i] {
 				t.Errorf("with %v failed, %s has %d publishes, want %d", c.failed, class, got, c.want[i])
@@ -91,7 +93,7 @@ func TestClassesFollowTheLeaderAtTheFault(t *testing.T) {
 		{"it had been handed to, and failed a second after another", "b", map[string]history.Time{"q": 5 * time.Second}, true},
 	} {
 		failed := map[string]bool{c.failed: true}
-		lines := build(q, Harm{failed, failed, 4 * time.Second, before, c.orphaned})
+		lines := build(q, Harm{failed, failed, before, c.orphaned})
 		for _, class := range []string{WithLeader, LeaderAlive} {
 			if stall := lines[class].Sum().Stall; (stall < 100*time.Millisecond) != c.excused {
 				t.Errorf("%s: %s stalled for %v", c.name, class, stall)

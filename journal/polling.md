@@ -47,11 +47,29 @@ until ten links are heard within 16 ms. A cluster of ten nodes or fewer hardly e
 It makes raw system calls, and relies on the runtime's signal to get its processor back, or else on a limit of 4 ms.
 
 **It saved nothing on real machines.** In the headline a node took 0.42 to 0.44 cores, as it had before. The gain may belong only to many nodes on one machine.
-On one machine, idle CPU was 0.92 cores in the final runs, against 0.62 on an earlier day; a quiet link's frame now takes an extra call, but we did not trace it.
 
 **Tried, with no gain that three runs could show:** keeping goroutines between syncs, so that their stacks need not grow again (15.9 cores against 15.8).
 Neither that nor the first version of the poller was committed, so their code is gone.
 **Not tried:** clients' sockets on the poller. They are two arrivals in ten, but need deadlines and writes that wait.
+
+## What it costs an idle cluster
+
+Idle CPU of 48 nodes with 12,000 queues was 0.62 cores before the poller, and 0.92 in the final runs. To trace that we ran `steady` with
+`idle=5s steady=1s rate=100 connections=48`, in turn on three builds of `7ec943e`. Disks were in memory, and other work shared the machine.
+
+| | idle cores | context switches a second |
+|---|---|---|
+| as it is | 0.85, 0.83, 0.80 | 29,700, 30,100 |
+| the poller never counts as crowded | 0.75, 0.81, 0.69 | 29,900, 31,600 |
+| links are read without the poller | 0.60, 0.60, 0.59 | 20,000, 20,500 |
+| the commit before the poller (`10b3471^`) | 0.59 | |
+
+So it is all the poller's, and mostly its quiet path. The runtime wakes the poller's goroutine, which readies the link's, and for that the runtime wakes a second
+thread: 10,000 more switches a second, for about 9,000 heartbeats. In `perf`, `futex` rose from 7% to 15% of the samples. The rest, which these runs can hardly
+tell from noise, would be heartbeats that arrive together and pass for a crowd.
+
+**Left as it is.** It is 0.005 cores a node. The cure would be to run a lone reader on the poller's thread, but that is near to what slowed one
+saturated queue in the first version, so it needs every measurement above made again.
 
 ## The lab was part of the tail
 

@@ -125,7 +125,7 @@ type ExplainedCopy struct {
 	Lag       uint64 `json:"lag"`
 }
 
-// ExplainedEvent is a recent change.
+// ExplainedEvent is a recent change to a queue's membership.
 type ExplainedEvent struct {
 	Time time.Time `json:"time"`
 	Text string    `json:"text"`

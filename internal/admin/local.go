@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"time"
 
 	"github.com/drover-mq/drover/internal/gateway"
 	"github.com/drover-mq/drover/internal/ident"
@@ -42,7 +41,7 @@ type Explanation struct {
 	Copies []CopyState
 	// Next is the next step, or why it waits.
 	Next   string
-	Recent []Event
+	Recent []ExplainedEvent
 }
 
 // CopyState is one copy's answer.
@@ -51,12 +50,6 @@ type CopyState struct {
 	Replica              ident.Replica
 	Voter, Answered      bool
 	Term, LastIndex, Lag uint64
-}
-
-// Event is something that happened to a queue's membership.
-type Event struct {
-	Time time.Time
-	Text string
 }
 
 // Measurement is the present value of one metric.

@@ -132,7 +132,7 @@ func (s *server) explain(r *http.Request) (any, error) {
 }
 
 func newExplained(q meta.QueueStatus, told Explanation, cluster *meta.Cluster) Explained {
-	doc := Explained{Queue: newQueue(q), Next: told.Next, Copies: []ExplainedCopy{}, Recent: []ExplainedEvent{}}
+	doc := Explained{Queue: newQueue(q), Next: told.Next, Copies: []ExplainedCopy{}, Recent: web.List(told.Recent)}
 	// The leader knows only its placement, and not why that has yet to change.
 	if told.Next == (reconcile.Step{}).String() {
 		if doc.Next = "nothing to do"; q.Reason != "" {
@@ -146,9 +146,6 @@ func newExplained(q meta.QueueStatus, told Explanation, cluster *meta.Cluster) E
 			Desired: slices.Contains(q.Record.Desired, c.Node), Answered: c.Answered,
 			Term: c.Term, LastIndex: c.LastIndex, Lag: c.Lag,
 		})
-	}
-	for _, e := range told.Recent {
-		doc.Recent = append(doc.Recent, ExplainedEvent(e))
 	}
 	return doc
 }

@@ -135,7 +135,7 @@ func (b *Broker) admit(user, vhost string) (p *auth.Permission, refusal string) 
 	if !compiled {
 		var err error
 		if p, err = auth.Compile(patterns.Configure, patterns.Write, patterns.Read); err != nil {
-			b.opts.Log.Warn("a permission is malformed and allows nothing", "user", user, "vhost", vhost, "err", err)
+			b.opts.Log.Warn("a permission is malformed and allows nothing", "user", user, "vhost", vhost, "error", err)
 		}
 		b.permissions[patterns] = p
 	}

@@ -106,6 +106,14 @@ func (ch *Channel) removeConsumer(con *consumer) {
 	ch.consumers = slices.DeleteFunc(ch.consumers, func(c *consumer) bool { return c == con })
 }
 
+// endConsumer removes a consumer that had started. A reply queue goes with its consumer.
+func (ch *Channel) endConsumer(con *consumer) {
+	ch.removeConsumer(con)
+	if con.queue.Name == ch.replyQueue {
+		ch.dropReplyQueue()
+	}
+}
+
 // Cancel is basic.cancel. What the consumer has been sent can still be settled.
 func (ch *Channel) Cancel(consumerTag string, done func(*amqp.Error)) {
 	ch.perform(done, func(done func(*amqp.Error)) {
@@ -114,10 +122,7 @@ func (ch *Channel) Cancel(consumerTag string, done func(*amqp.Error)) {
 			done(nil)
 			return
 		}
-		ch.removeConsumer(con)
-		if con.queue.Name == ch.replyQueue {
-			ch.dropReplyQueue()
-		}
+		ch.endConsumer(con)
 		// Deliveries stop at once, so a queue without a majority need not hold the channel.
 		timer := ch.b.loop.After(closeWait, func() { done(nil) })
 		con.session.Cancel(func() {
@@ -147,10 +152,7 @@ func (con *consumer) Cancelled(why error) {
 		ch.fail(amqp.Errorf(amqp.PreconditionFailed, "delivery acknowledgement for consumer '%s' of queue '%s' timed out", con.tag, con.queue.Name))
 		return
 	}
-	ch.removeConsumer(con)
-	if con.queue.Name == ch.replyQueue {
-		ch.dropReplyQueue()
-	}
+	ch.endConsumer(con)
 	if ch.err == nil && !ch.closed.begun {
 		ch.sink.Cancelled(con.tag)
 	}

@@ -120,6 +120,9 @@ func (m *Machine) Snapshot() (roughBytes int, encode func() (state []byte, live 
 	return f.RoughBytes(), func() ([]byte, []uint64) { return f.Encode(), nil }
 }
 
+// LiveBytes implements multiraft.Machine. The metadata refers to no entry.
+func (m *Machine) LiveBytes() int64 { return 0 }
+
 // Restore implements multiraft.Machine. It takes what meta.Restore gave.
 func (m *Machine) Restore(state any) {
 	m.abdicate()
@@ -201,6 +204,3 @@ func (c *Controller) receive(from ident.Node, data []byte) {
 		}
 	}
 }
-
-// LiveBytes implements multiraft.Machine. The metadata refers to no entry.
-func (m *Machine) LiveBytes() int64 { return 0 }

@@ -24,7 +24,6 @@ type planner struct {
 	balanceTried uint64
 	// joinedAt is when a new node last joined, and lullAwaited since when we wait for a lull.
 	joinedAt, lullAwaited time.Duration
-	advanceScheduled      bool
 }
 
 func placeOf(n meta.Node) placement.Node {
@@ -71,7 +70,7 @@ func (s survey) awaiting(v *view) []ident.Node {
 }
 
 func (s survey) view(g ident.Group) *view {
-	i, _ := slices.BinarySearchFunc(s.views, g, func(v *view, g ident.Group) int { return int(int64(v.record.Group - g)) })
+	i, _ := slices.BinarySearchFunc(s.views, g, func(v *view, g ident.Group) int { return cmp.Compare(v.record.Group, g) })
 	return s.views[i]
 }
 

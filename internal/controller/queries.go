@@ -70,7 +70,7 @@ func (s *scene) matches(v *view, q *meta.QueueQuery) bool {
 	record := v.record
 	switch {
 	case q.VHost != "" && record.VHost != q.VHost, q.Name != "" && record.Name != q.Name,
-		len(q.VHosts) > 0 && !slices.Contains(q.VHosts, record.VHost), !strings.Contains(record.Name, q.Search),
+		!strings.Contains(record.Name, q.Search),
 		q.Node != "" && !slices.Contains(s.names(v.members()), q.Node):
 		return false
 	case q.Troubled:
@@ -191,10 +191,7 @@ func (r *reign) safeToStop(sel meta.Selection) (func() any, *meta.Error) {
 	return func() any {
 		verdict := meta.StopVerdict{Nodes: names, Metadata: s.wouldLose(metaVoters, stopping)}
 		for _, v := range views[1:] {
-			voters := v.voters()
-			if voters == nil {
-				voters = v.record.Holders()
-			}
+			voters := v.possibleVoters()
 			switch {
 			case !s.wouldLose(voters, stopping):
 			case v.record.Temporary():

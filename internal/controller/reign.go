@@ -23,6 +23,8 @@ type reign struct {
 	began time.Duration
 	ended bool
 
+	advanceScheduled bool
+
 	proposer
 	roster
 	lobby
@@ -104,6 +106,16 @@ func (r *reign) advance() {
 	r.plan()
 	r.finishDrains()
 	r.noteProgress()
+}
+
+func (r *reign) advanceSoon() {
+	if !r.advanceScheduled {
+		r.advanceScheduled = true
+		r.soon(func() {
+			r.advanceScheduled = false
+			r.advance()
+		})
+	}
 }
 
 func (r *reign) receive(from ident.Node, msg *protocol.ToController) {

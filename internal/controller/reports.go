@@ -49,16 +49,6 @@ func (r *reign) onReports(n *node, batch *protocol.Reports) {
 	}
 }
 
-func (r *reign) advanceSoon() {
-	if !r.advanceScheduled {
-		r.advanceScheduled = true
-		r.soon(func() {
-			r.advanceScheduled = false
-			r.advance()
-		})
-	}
-}
-
 // onReport learns from one copy, and tells it what it has missed.
 func (r *reign) onReport(n *node, report *meta.Report, syncing bool) {
 	t := r.tracks.Get(report.Group)

@@ -18,6 +18,8 @@ const (
 	refreshWait = 100 * time.Millisecond
 	// jobsMax bounds the queries that hold a slice of all views at once.
 	jobsMax = 2
+	// jobPatience is how long a feed waits for an answer, and so a query for its turn.
+	jobPatience = 10 * time.Second
 )
 
 // answerer serves the nodes' requests.
@@ -155,7 +157,7 @@ func (r *reign) answerOffLoop(q asked, build func() any, then ...func()) {
 // job answers a question that takes a pass over all queues. Prepare gathers the
 // input on the loop, and returns the pass.
 func (r *reign) job(q asked, prepare func() (func() any, *meta.Error)) {
-	deadline := r.loop.Now() + 10*time.Second
+	deadline := r.loop.Now() + jobPatience
 	r.awaitingJob = append(r.awaitingJob, func() {
 		if r.loop.Now() > deadline { // the asker has given up
 			delete(r.open, q.key())

@@ -59,11 +59,7 @@ func blockedStranded(v *view, nodes []string) meta.Blocked {
 func (s *scene) blocked(v *view) (meta.Blocked, bool) {
 	switch {
 	case v.outage != 0:
-		voters := v.voters()
-		if voters == nil {
-			voters = v.record.Holders()
-		}
-		return blockedFor(v, v.outage, s.those(voters, isDown)), true
+		return blockedFor(v, v.outage, s.those(v.possibleVoters(), isDown)), true
 	case v.leaderlessSince != 0 && s.now-v.leaderlessSince >= leaderlessLimit:
 		return blockedFor(v, reconcile.NoMajority, s.those(v.record.Holders(), isDown)), true
 	case v.reason.Blocked() && v.reasonNode != 0:

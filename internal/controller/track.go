@@ -57,6 +57,14 @@ func (v *view) voters() []ident.Node {
 	return nil
 }
 
+// possibleVoters is voters, or else every node that may be one.
+func (v *view) possibleVoters() []ident.Node {
+	if voters := v.voters(); voters != nil {
+		return voters
+	}
+	return v.record.Holders()
+}
+
 // suspect reports whether the group is blocked, or may soon be found to be.
 func (v *view) suspect() bool {
 	return v.outage != 0 || v.leaderlessSince != 0 || v.stranded || v.reason.Blocked()

@@ -153,8 +153,6 @@ func (c *Client) Do(cmd meta.Command, done func(meta.Result, error)) {
 	switch cmd := cmd.(type) {
 	case meta.Import:
 		c.doImport(cmd.Split(), meta.Result{}, done)
-	case *meta.Import:
-		c.doImport(cmd.Split(), meta.Result{}, done)
 	case meta.DeleteQueue:
 		c.Forget(cmd.Group)
 		c.do(cmd, done)

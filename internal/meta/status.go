@@ -95,8 +95,6 @@ const MetadataName = "(metadata)"
 type QueueQuery struct {
 	// VHost and Name match exactly, and Search matches part of a name.
 	VHost, Name, Search string
-	// VHosts, if not empty, are the only virtual hosts to look in.
-	VHosts []string
 	// Node selects the queues that are wanted on, or have a copy on, that node.
 	Node string
 	// Troubled selects the queues that are moving, blocked or short of live copies.

@@ -51,10 +51,10 @@ func explanation(answers []steward.Testimony, asked []ident.Node, cluster *meta.
 			best = t
 		}
 		for _, event := range t.History {
-			e.Recent = append(e.Recent, admin.Event{Time: time.UnixMilli(event.UnixMillis), Text: describe(event.Step, cluster)})
+			e.Recent = append(e.Recent, admin.ExplainedEvent{Time: time.UnixMilli(event.UnixMillis), Text: describe(event.Step, cluster)})
 		}
 	}
-	slices.SortStableFunc(e.Recent, func(a, b admin.Event) int { return a.Time.Compare(b.Time) })
+	slices.SortStableFunc(e.Recent, func(a, b admin.ExplainedEvent) int { return a.Time.Compare(b.Time) })
 	switch {
 	case best.Leading:
 		e.Leader = best.Node

@@ -51,6 +51,9 @@ const (
 	Vouched                   // it has found nothing wrong with our disk
 )
 
+// OfLink reports whether the event bears on the messages exchanged with the peer.
+func (e Event) OfLink() bool { return e == Down || e == Up || e == Reset || e == Rebooted }
+
 // Network sends frames. What it receives goes to [Mesh.Receive] and [Mesh.Broken].
 type Network interface {
 	Send(addr string, lane transport.Lane, frame []byte)

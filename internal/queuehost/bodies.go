@@ -55,7 +55,7 @@ func (l *leader) fetch(b *bodies, messages iter.Seq[*queue.Message], then func()
 			return
 		}
 		if err != nil || len(entries) == 0 {
-			l.host.options.Log.Debug("reading messages failed", "group", l.id, "index", indexes[0], "err", err)
+			l.host.options.Log.Debug("reading messages failed", "group", l.id, "index", indexes[0], "error", err)
 			l.host.loop.After(fetchPause, finish)
 			return
 		}

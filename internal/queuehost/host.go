@@ -184,7 +184,7 @@ func (h *Host) redirect(gateway ident.Node, g ident.Group, e queue.Epoch, d *pro
 }
 
 func (h *Host) peerChanged(n ident.Node, e peer.Event) {
-	if e != peer.Down && e != peer.Up && e != peer.Reset && e != peer.Rebooted {
+	if !e.OfLink() {
 		return
 	}
 	var affected []*leader

@@ -46,7 +46,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 		m.state.Touched = h.touch
 	}
 	if err := m.state.Apply(index, data); err != nil {
-		h.options.Log.Error("queue entry is unreadable", "group", m.id, "err", err)
+		h.options.Log.Error("queue entry is unreadable", "group", m.id, "error", err)
 	}
 	if m.leader != nil {
 		m.leader.applied(h.touched)

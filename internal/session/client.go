@@ -166,7 +166,7 @@ func (c *Client) receive(from ident.Node, msg []byte) {
 }
 
 func (c *Client) peerChanged(n ident.Node, e peer.Event) {
-	if e != peer.Down && e != peer.Up && e != peer.Reset && e != peer.Rebooted {
+	if !e.OfLink() {
 		return
 	}
 	var affected []*session

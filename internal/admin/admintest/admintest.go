@@ -217,7 +217,7 @@ func (l local) Inventory(context.Context) (copies []steward.Copy, _ error) {
 func (l local) Explain(_ context.Context, _ ident.Group, nodes []ident.Node) (admin.Explanation, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	e := admin.Explanation{Leader: nodes[0], Next: "nothing to do", Recent: []admin.Event{{Time: time.Now(), Text: "elected a leader"}}}
+	e := admin.Explanation{Leader: nodes[0], Next: "nothing to do", Recent: []admin.ExplainedEvent{{Time: time.Now(), Text: "elected a leader"}}}
 	for i, id := range nodes {
 		n, _ := l.state.Node(id)
 		e.Copies = append(e.Copies, admin.CopyState{Node: id, Replica: ident.Replica(i + 1), Voter: true, Answered: !n.Down, Term: 2, LastIndex: 7})

@@ -6,6 +6,7 @@ Figures in these files belong to the commit of their day. The current ones are i
 | the main job | |
 |---|---|
 | [single-server-changes](single-server-changes.md) | the order of steps in a move, and its exhaustive check |
+| [reserves](reserves.md) | how a queue survives a lost disk in the one step that it has two voters |
 | [pacing](pacing.md) | a rate beat a window; the metadata leader was the rest of the tail |
 | [snapshots-off-the-loop](snapshots-off-the-loop.md) | freeze on the loop, encode and decode off it |
 | [silent-stalls](silent-stalls.md) | a stall that was the lab's error, two that were real, and the pace of repair |
@@ -56,4 +57,3 @@ Median (worst) of three runs at `b691ee7`, unless a row says otherwise.
 | twice the steady p99, on 48 machines | 2.4, 1.8 and 2.6 times; 1.7 with slow disks | Not traced. Those machines' network takes more CPU than Drover does. The pace watches only commit latency, so it does not see a gateway's wait. [scale](scale.md) |
 | 250,000 queues declared on 1,000 nodes (earlier commits) | refused once, with 2,048 declarers; not fixed | The metadata leader is overloaded and voted out. It needs to push back on declares. [scale](scale.md) |
 | a node's cost flat up to 1,000 nodes (earlier commits) | flat when idle, not under load | Clients at random nodes need a link to every leader. [scale](scale.md) |
-| no simulator seed fails | about one in 40,000 does | A second voter's disk is lost in the moment that a retired, dead one is replaced. The other copies should hold all that was confirmed, but the queue needs `drover recover`. Either order of single changes has such a moment; joint consensus has none. [single-server-changes](single-server-changes.md), [simulator](simulator.md) |

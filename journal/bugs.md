@@ -73,6 +73,7 @@
 | A consumed or purged backlog stays on a quiet node's disk (by reading). | Checkpoints were driven by log growth, and acks write next to none. | A fall in live bytes also calls for one. | `TestAConsumedBacklogLeavesTheDiskOfAQuietNode` |
 | A queue declared just before a drain may never get a majority (by reading). | A founder that was already leaving did not found its copy. | It does. | the simulator |
 | A drain waits out the grace period of a *staying* node that died during it (`drain-rack-leader-killed`: 65 s, not 5). | 14 moves had removed their departing copy but could not settle with a copy down, and the planner no longer saw them as part of a drain. | It replaces the down copy of any move that a departing node waits for. | `TestADownCopyIsReplacedWhileADrainAwaitsItsQueue` |
+| One lost disk stops a queue for good, although its other copies all return (seed 1219459 and five more). | It came in the step with two voters, after a retired one had been demoted. | The demoted voter and its heir are [reserves](reserves.md). | `TestAPairThatLosesADiskGoesOnWhenTheDemotedVoterReturns` |
 
 ## Found by following the runbooks ([recovery.md](recovery.md))
 

@@ -40,7 +40,7 @@ The first 10,000 had 15 failures, from at least six causes, so a few hundred see
 Only faults that destroy data have limits (`damage.go`). One disk is damaged at a time. A disk goes back in
 time only if its witnesses can save what they saw, and return within the witness wait.
 
-The third limit was learnt here. To replace a voter that is down, a queue has two voters for one step. If one of
+There was a third limit, until [reserves](reserves.md) made it needless. It was learnt here, and these were our notes. To replace a voter that is down, a queue has two voters for one step. If one of
 those loses its disk within that round trip, the queue has no majority, **even when the voter that was down
 returns intact**. No confirmed message is lost, since the other of the two has them all, but an operator must
 recover the queue. Seed 1810 showed that the window reached 1.5 s into the past, which is fixed. Seed 5240
@@ -64,7 +64,7 @@ They ran on 64 cores, in chunks of 250, with fixes between the batches.
 The worst bug printed no failure. One machine had finished 9 chunks where the others had about 40, because a leader and a follower
 were trading the same rejected entry for ever. **Give a batch a time limit** (`-timeout`), and count what finished.
 
-**"Two voters" is still open, at about one seed in 40,000:** 1219459, 1237540, 1262639, 1329690, 1367761 and 1435511. Each ends with
+**"Two voters" was about one seed in 40,000,** until [reserves](reserves.md): 1219459, 1237540, 1262639, 1329690, 1367761 and 1435511. Each ended with
 two voters, one of whose disks is gone. In the last two the promotion had committed, but only the lost disk knew. We guessed that the first
 six such seeds came from an answer given before the learner joined, and closed that case; its scene fails without the rule. The rate did not
 fall (6 in 415,500 before, 6 in 251,250 after), so most of the window is the step itself. No limit in `damage.go` was widened to hide them.

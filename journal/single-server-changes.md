@@ -64,3 +64,4 @@ cannot help for one step, looked small. Three simulator seeds in 36,000 paid it,
 paused: *one* lost disk, A's or B's, then ended the group. Promoting first fails only if C never returns *and* a second node is
 lost for good. So a C that is merely down is now demoted after the promotion. One that an operator has retired, or that has
 outlasted its grace period, keeps the first order, since it probably will not return, and a target that dies must not block its drain.
+That left the window for those, which [reserves](reserves.md) close.

@@ -5,7 +5,7 @@ one as strict, and somebody who did not write the change must check that. These 
 
 | change | verdict |
 |---|---|
-| `sim`, after seed 5240: no crash may expose an earlier flipped bit while a queue may shrink to two voters | **Weakened; reverted.** The seed showed a real gap ([simulator.md](simulator.md)), which is still open, so a rare seed may fail. The older limit, on destroying a disk then, remains and is wider than the gap: with no such limit, seeds 0 to 2,499 passed too. |
+| `sim`, after seed 5240: no crash may expose an earlier flipped bit while a queue may shrink to two voters | **Weakened; reverted.** The seed showed a real gap ([simulator.md](simulator.md)), which [reserves](reserves.md) later closed. The older limit, on destroying a disk then, went with it. It was wider than the gap: with no such limit, seeds 0 to 2,499 passed too. |
 | `sim`, after seed 3453: every damaged disk counts | Sound. The seed destroyed two of a queue's three disks, which no promise covers. |
 | `TestAVoterIsNotDroppedOnTheWordOfADeadOne` was re-timed | Stricter. Without the rule in `steward.freshView` it fails on 5 of 5 seeds. |
 | `TestAForgetfulCopyAndALaggardConfirmNothing` marked its consumer as shared | **Weakened; reverted.** That turned off the check for overtaking, by excusing a get of a closed connection. Such a get was a real bug, since fixed. The test passes without the mark. |

@@ -30,6 +30,6 @@ func NextEra(counter uint64, now time.Time) uint64 {
 
 // Alone returns the first Config of an era, which proves all but m removed.
 func Alone(m Member, eraStart, generation uint64) Config {
-	m.Voter = true
+	m.Voter, m.Reserve = true, false
 	return Config{Version: eraStart, Generation: generation, NextReplica: ident.Replica(eraStart + 1), Members: []Member{m}}
 }

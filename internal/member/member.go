@@ -16,6 +16,8 @@ type Member struct {
 	Replica ident.Replica
 	Node    ident.Node
 	Voter   bool
+	// Reserve marks a learner that may help a pair of voters. See reserves.go.
+	Reserve bool
 }
 
 // Config is a group's membership. It is a value: Apply makes a new one.
@@ -50,10 +52,11 @@ func (c Config) Find(r ident.Replica) (Member, bool) {
 }
 
 // Voters counts the voting members.
-func (c Config) Voters() int {
-	n := 0
+func (c Config) Voters() int { return c.count(func(m Member) bool { return m.Voter }) }
+
+func (c Config) count(match func(Member) bool) (n int) {
 	for _, m := range c.Members {
-		if m.Voter {
+		if match(m) {
 			n++
 		}
 	}
@@ -85,6 +88,9 @@ type Change struct {
 	Op      Op
 	Node    ident.Node    // for AddLearner
 	Replica ident.Replica // for Promote, Demote and Remove
+	// Heir, in the demotion of one of three voters, may name the learner that is
+	// to take its place.
+	Heir ident.Replica
 	// Version is that of the Config which the change was decided on.
 	Version uint64
 	// Generation is that of the placement which it works towards.
@@ -103,16 +109,24 @@ func (c Config) Apply(ch Change) (Config, error) {
 		return c, ErrStale
 	}
 	next := Config{c.Version + 1, ch.Generation, c.NextReplica, slices.Clone(c.Members)}
-	i := c.index(ch.Replica)
+	i, heir := c.index(ch.Replica), c.index(ch.Heir)
 	voter, learner := i >= 0 && c.Members[i].Voter, i >= 0 && !c.Members[i].Voter
+	if learner && c.Members[i].Reserve && (ch.Op == Promote || ch.Op == Remove) {
+		next.dismissReserves()
+	}
 	switch {
+	case (ch.Op == Promote || ch.Op == Demote) && next.HasReserves():
+		return c, ErrInvalid
 	case ch.Op == AddLearner && ch.Node != 0:
 		next.Members = append(next.Members, Member{Replica: c.NextReplica, Node: ch.Node})
 		next.NextReplica++
 	case ch.Op == Promote && learner:
 		next.Members[i].Voter = true
-	case ch.Op == Demote && voter && c.Voters() > 1:
+	case ch.Op == Demote && voter && ch.Heir == 0 && c.Voters() > 1:
 		next.Members[i].Voter = false
+	case ch.Op == Demote && voter && heir >= 0 && !c.Members[heir].Voter && c.Voters() == 3:
+		next.Members[i].Voter = false
+		next.Members[i].Reserve, next.Members[heir].Reserve = true, true
 	case ch.Op == Remove && learner:
 		next.Members = slices.Delete(next.Members, i, i+1)
 	case ch.Op != Adopt:
@@ -121,12 +135,25 @@ func (c Config) Apply(ch Change) (Config, error) {
 	return next, nil
 }
 
+// A member's role, as encoded.
+const (
+	roleLearner byte = iota
+	roleVoter
+	roleReserve
+)
+
 // Append encodes c.
 func (c Config) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, c.Version), c.Generation), c.NextReplica)
 	b = wire.Count(b, len(c.Members))
 	for _, m := range c.Members {
-		b = wire.Bool(wire.Fixed(wire.Uint(b, m.Replica), m.Node), m.Voter)
+		role := roleLearner
+		if m.Voter {
+			role = roleVoter
+		} else if m.Reserve {
+			role = roleReserve
+		}
+		b = append(wire.Fixed(wire.Uint(b, m.Replica), m.Node), role)
 	}
 	return b
 }
@@ -136,13 +163,16 @@ func ReadConfig(r *wire.Reader) Config {
 	c := Config{Version: r.Uint(), Generation: r.Uint(), NextReplica: ident.Replica(r.Uint())}
 	var last ident.Replica
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		m := Member{Replica: ident.Replica(r.Uint()), Node: ident.Node(r.Fixed()), Voter: r.Bool()}
-		if m.Replica <= last || m.Replica >= c.NextReplica {
+		m := Member{Replica: ident.Replica(r.Uint()), Node: ident.Node(r.Fixed())}
+		role := r.Byte()
+		m.Voter, m.Reserve = role == roleVoter, role == roleReserve
+		if m.Replica <= last || m.Replica >= c.NextReplica || role > roleReserve {
 			r.Fail()
 		}
 		c.Members, last = append(c.Members, m), m.Replica
 	}
-	if c.Voters() == 0 || c.NextReplica >= 1<<62 {
+	reserves := c.count(func(m Member) bool { return m.Reserve })
+	if c.Voters() == 0 || c.NextReplica >= 1<<62 || reserves > 0 && (reserves != 2 || c.Voters() != 2) {
 		r.Fail()
 	}
 	return c
@@ -151,10 +181,17 @@ func ReadConfig(r *wire.Reader) Config {
 // Append encodes ch.
 func (ch Change) Append(b []byte) []byte {
 	b = wire.Uint(wire.Fixed(wire.Uint(b, ch.Op), ch.Node), ch.Replica)
-	return wire.Uint(wire.Uint(b, ch.Version), ch.Generation)
+	if b = wire.Uint(wire.Uint(b, ch.Version), ch.Generation); ch.Heir != 0 {
+		b = wire.Uint(b, ch.Heir)
+	}
+	return b
 }
 
-// ReadChange decodes a Change.
+// ReadChange decodes a Change, which must be all that r holds.
 func ReadChange(r *wire.Reader) Change {
-	return Change{Op(r.Uint()), ident.Node(r.Fixed()), ident.Replica(r.Uint()), r.Uint(), r.Uint()}
+	ch := Change{Op: Op(r.Uint()), Node: ident.Node(r.Fixed()), Replica: ident.Replica(r.Uint()), Version: r.Uint(), Generation: r.Uint()}
+	if r.Len() > 0 {
+		ch.Heir = ident.Replica(r.Uint())
+	}
+	return ch
 }

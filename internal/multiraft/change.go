@@ -86,10 +86,9 @@ func (g *Group) applyChange(data []byte) {
 	if ch.Op == member.AddLearner {
 		ch.Replica = g.config.NextReplica
 	}
+	before := g.electorate()
 	g.setConfig(next)
-	if change, ok := raftChanges[ch.Op]; ok {
-		g.raft.ApplyConfChange(raftpb.ConfChange{Type: change, NodeID: uint64(ch.Replica)})
-	}
+	g.reseat(before)
 	if ch.Op == member.Remove || ch.Op == member.Adopt || ch.Op == member.Promote && next.Voters()%2 == 1 {
 		// Commit indexes ride on the next entry, and after a move none may come.
 		// Copies that forgot such a promotion would need a voter that the group can spare.
@@ -108,17 +107,11 @@ func (g *Group) applyChange(data []byte) {
 	g.wake()
 }
 
-var raftChanges = map[member.Op]raftpb.ConfChangeType{
-	member.AddLearner: raftpb.ConfChangeAddLearnerNode,
-	member.Promote:    raftpb.ConfChangeAddNode,
-	member.Demote:     raftpb.ConfChangeAddLearnerNode,
-	member.Remove:     raftpb.ConfChangeRemoveNode,
-}
-
-// setConfig keeps fellows, and the watch on their nodes, in step with c.
+// setConfig keeps fellows, and the watch on their nodes, in step with c. The caller
+// sees to it that Raft has c too.
 func (g *Group) setConfig(c member.Config) {
 	h := g.host
-	g.config = c
+	g.config, g.calledUp = c, false
 	for _, m := range c.Members {
 		if f := g.fellow(m.Replica); f != nil {
 			f.Member = m

@@ -89,17 +89,19 @@ func (g *Group) liveLeader() ident.Node {
 
 func (g *Group) isVoter() bool {
 	m, _ := g.config.Find(g.replica)
-	return m.Voter
+	return m.Voter || g.calledUp
 }
+
+func (g *Group) present(f *fellow) bool { return g.reachable(f) && !f.halted }
 
 func (g *Group) majorityAlive() bool {
 	alive := 1
 	for _, f := range g.fellows {
-		if f.Voter && !f.lost && !f.halted && g.host.mesh.Alive(f.Node) {
+		if (f.Voter || f.Reserve && g.calledUp) && g.present(f) {
 			alive++
 		}
 	}
-	return alive > g.config.Voters()/2
+	return alive > g.electorate().Voters()/2
 }
 
 func (g *Group) reviewCandidacy(hasLeader bool) {

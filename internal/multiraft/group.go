@@ -34,6 +34,8 @@ type Group struct {
 	config  member.Config
 	fellows []*fellow     // the other members
 	guest   member.Member // the latest sender that config does not know yet
+	// calledUp says that Raft counts the reserves of config as voters.
+	calledUp bool
 
 	hard        raftpb.HardState
 	soft        raft.SoftState
@@ -300,6 +302,7 @@ func (g *Group) apply(entries []raftpb.Entry) {
 // review derives who leads from Raft's view and the detector's, and tells the
 // machine of a change.
 func (g *Group) review() {
+	g.reviewReserves()
 	var leader ident.Node
 	switch {
 	case !g.cleared:

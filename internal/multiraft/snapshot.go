@@ -37,7 +37,8 @@ type image struct {
 	state  []byte // the machine's
 }
 
-const imageVersion = 1
+// imageVersion 2 brought reserves into the configuration.
+const imageVersion = 2
 
 func (im image) encode() []byte {
 	b := make([]byte, 0, 128+len(im.state))

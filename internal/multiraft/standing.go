@@ -51,12 +51,12 @@ func (e entryID) behind(o entryID) bool {
 
 func (g *Group) lastEntry() entryID { return entryID{g.stream.LastIndex(), g.LastTerm()} }
 
-// addWitnesses has the voters of c asked. A witness may know a later configuration
-// than this disk does, and then those voters may hold what it forgot.
+// addWitnesses has the voters and reserves of c asked. A witness may know a later
+// configuration than this disk does, and then those voters may hold what it forgot.
 func (g *Group) addWitnesses(c member.Config) {
 	s := g.standing
 	for _, m := range c.Members {
-		if m.Voter && m.Replica != g.replica && !slices.ContainsFunc(s.voters, func(w witness) bool { return w.Replica == m.Replica }) {
+		if (m.Voter || m.Reserve) && m.Replica != g.replica && !slices.ContainsFunc(s.voters, func(w witness) bool { return w.Replica == m.Replica }) {
 			s.voters = append(s.voters, witness{Member: m})
 		}
 	}

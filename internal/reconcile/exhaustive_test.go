@@ -162,16 +162,20 @@ func checkRun(w world) error {
 		return fmt.Errorf("stopped, and not for a dead desired node: %v", last)
 	}
 
+	w.replaceTheDead()
+	if last, _, _, err = w.run(); err != nil {
+		return err
+	}
+	return w.checkEnd(last)
+}
+
+func (w *world) replaceTheDead() {
 	w.desired, w.generation = slices.Clone(w.desired), w.generation+1
 	for i, n := range w.desired {
 		if w.dead.has(n) {
 			w.desired[i] = ident.Node(20 + i)
 		}
 	}
-	if last, _, _, err = w.run(); err != nil {
-		return err
-	}
-	return w.checkEnd(last)
 }
 
 func (w *world) checkEnd(last Step) error {

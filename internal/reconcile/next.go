@@ -16,10 +16,13 @@ func (g *group) choose() Step {
 		}
 	}
 	vote := g.changeVoters()
+	if vote.Action == Change && g.Config.HasReserves() {
+		vote = g.endReserves(vote)
+	}
 	if vote.Action == Change || vote.Action == Transfer {
 		return vote
 	}
-	if r := g.first(replica.strayLearner); r.exists() {
+	if r := g.first(g.removable); r.exists() {
 		return g.change(member.Remove, r)
 	}
 	for _, n := range g.Desired {
@@ -80,12 +83,16 @@ func (g *group) leaveOdd() Step {
 	if r := g.first(replica.deadWeight); r.exists() {
 		// Until its replacement is ready the dead voter stays: it may come back.
 		if g.promotable > 0 && g.expected(r) {
-			// Demoting first would leave two voters, and then one lost disk would end
-			// the group, even though this node came back. This way it takes two.
+			// It will probably be back in a moment, and then the group has four voters
+			// of which any may fail, where demoting first would leave it with two.
 			return g.change(member.Promote, g.first(replica.promotable))
 		}
 		if g.promotable > 0 || g.complete() {
-			return g.change(member.Demote, r)
+			s := g.change(member.Demote, r)
+			if g.voters == 3 {
+				s.Change.Heir = g.first(replica.promotable).Replica
+			}
+			return s
 		}
 		return Step{}
 	}

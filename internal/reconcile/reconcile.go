@@ -19,6 +19,9 @@
 // when the following step is ready too. The one step that lowers the margin is
 // taken only to reach a smaller size that was asked for, and last.
 //
+// Replacing a dead voter of three leaves two for one step. If one of those fails
+// just then, the group goes on with its reserves (reserves.go).
+//
 // [Pace] decides how fast a node starts such moves.
 package reconcile
 
@@ -68,6 +71,9 @@ func Next(v View) Step {
 	}
 	var buf [8]replica
 	g := survey(v, buf[:0])
+	if v.Config.HasReserves() && (g.upVoters < g.voters || g.leader.Reserve) {
+		return g.promoteReserve()
+	}
 	if g.upVoters < quorum(g.voters) {
 		return wait(NoMajority, g.first(replica.downVoter).Node)
 	}

@@ -14,8 +14,7 @@ import (
 // Those are the limits of the promises, and no tighter than can be helped:
 //
 //   - No group loses a majority of its disks. One disk is damaged at a time,
-//     and none while its group is dropping another voter for being down: those
-//     are two of three copies failing together.
+//     and none while its group is short of voters and of reserves.
 //   - A disk that has gone back in time is caught only by a witness that
 //     remembers it further on, and that returns within the witness wait. A
 //     witness that crashes forgets its last second or so. Then only its log
@@ -61,11 +60,11 @@ func (c *cluster) expendable(n *node) bool {
 	for _, q := range c.metadata.Records() {
 		config, holders := c.membership(q)
 		if slices.ContainsFunc(holders, func(id ident.Node) bool { return c.disks[id].damaged }) ||
-			slices.Contains(holders, n.identity.id) && config.Voters() < 3 {
+			slices.Contains(holders, n.identity.id) && !bearsALoss(config, q.Desired) {
 			return false
 		}
 	}
-	return !c.aboutToBeOneOfTwo(n)
+	return true
 }
 
 // membership returns a group's configuration, and all who have or may get a copy.
@@ -80,24 +79,11 @@ func (c *cluster) membership(q *meta.Queue) (config member.Config, holders []ide
 	return config, holders
 }
 
-func (c *cluster) aboutToBeOneOfTwo(n *node) bool {
-	return slices.ContainsFunc(c.metadata.Records(), func(q *meta.Queue) bool {
-		config, holders := c.membership(q)
-		return slices.Contains(holders, n.identity.id) && c.mayShrink(config, q.Desired)
-	})
-}
-
-// mayShrink reports whether a group may be about to have only two voters. It
-// does that, for one step, when it takes a voter that must leave for dead.
-func (c *cluster) mayShrink(config member.Config, desired []ident.Node) bool {
-	if config.Voters() > 3 || len(config.Members) == 3 {
-		return false
-	}
-	return slices.ContainsFunc(config.Members, func(m member.Member) bool {
-		n := c.disks[m.Node].node
-		well := n.running() && !n.paused && n.stalledUntil < c.Now() && len(c.cuts) == 0 && c.lossPercent == 0 && c.jitter == 0
-		return m.Voter && !slices.Contains(desired, m.Node) && !well
-	})
+// bearsALoss reports whether a group can do without any one member. A pair can,
+// if it has reserves and no cause to dismiss them.
+func bearsALoss(config member.Config, desired []ident.Node) bool {
+	return config.Voters() >= 3 || config.HasReserves() && len(desired) >= 3 &&
+		!slices.ContainsFunc(config.Members, func(m member.Member) bool { return !m.Voter && !m.Reserve })
 }
 
 func (c *cluster) condemn(n *node) {
@@ -112,8 +98,9 @@ func (c *cluster) replaceDisk(n *node, d *memdisk.Disk) {
 	d.SetFull(n.full)
 }
 
-func (c *cluster) emptyDisk() bool {
-	n := c.any(c.expendable)
+func (c *cluster) emptyDisk() bool { return c.emptyDiskOf(c.any(c.expendable)) }
+
+func (c *cluster) emptyDiskOf(n *node) bool {
 	if n == nil || !c.crash(n, c.anyStop()) {
 		return false
 	}
@@ -123,8 +110,9 @@ func (c *cluster) emptyDisk() bool {
 	return true
 }
 
-func (c *cluster) scrap() bool {
-	n := c.any(c.expendable)
+func (c *cluster) scrap() bool { return c.scrapOf(c.any(c.expendable)) }
+
+func (c *cluster) scrapOf(n *node) bool {
 	if n == nil || c.any(func(n *node) bool { return n.scrapped }) != nil || !c.crash(n, (*cluster).cutPower) {
 		return false
 	}
@@ -142,8 +130,9 @@ func (c *cluster) mayRewind(since time.Duration) bool {
 }
 
 // oldDisk copies the disk of a running node, and later restarts it on the copy.
-func (c *cluster) oldDisk() bool {
-	n := c.any((*node).running)
+func (c *cluster) oldDisk() bool { return c.oldDiskOf(c.any((*node).running)) }
+
+func (c *cluster) oldDiskOf(n *node) bool {
 	if n == nil {
 		return false
 	}

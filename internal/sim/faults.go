@@ -114,7 +114,7 @@ func (c *cluster) repeat(gapMax time.Duration, f func()) {
 // heal ends every fault.
 func (c *cluster) heal() {
 	c.tell("HEAL")
-	c.healed, c.onEvent = true, nil
+	c.healed, c.onEvent, c.onReserves = true, nil, nil
 	for _, mend := range c.mends {
 		mend()
 	}

@@ -223,3 +223,25 @@ func TestAVoterIsNotDroppedOnAnAnswerFromBeforeItsReplacementJoined(t *testing.T
 		s.pass(3 * time.Second)
 	})
 }
+
+// Seed 1219459 and five more. A retired voter is away, and is demoted. Before its
+// replacement is promoted, one of the two that are left loses its disk.
+func TestAPairThatLosesADiskGoesOnWhenTheDemotedVoterReturns(t *testing.T) {
+	for _, leaderIsLost := range []bool{false, true} {
+		stage(t, 5, 7, 7, func(s scene) {
+			s.traffic()
+			leader, followers := s.copies()
+			s.kill(followers[0])
+			s.pass(2 * time.Second)
+			s.drain(followers[0])
+			s.at("two voters", func(string) bool { return s.config().Voters() == 2 }, func() {
+				if leaderIsLost {
+					followers[1] = leader
+				}
+				s.cutPower(followers[1])
+			})
+			s.wipe(followers[1])
+			s.pass(3 * time.Second)
+		})
+	}
+}

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// Reading the disks back takes a while, so one commit in auditEvery has it done.
+	// Reading the disks back takes a while, so one commit in auditEvery has it done,
+	// and every commit of a pair with reserves.
 	auditEvery = 128
 	// compareEvery is how many entries apart the states of copies are compared.
 	compareEvery = 16
@@ -30,7 +31,9 @@ type ledger struct {
 	metadata *meta.State
 	// onEvent, if set, is told of each step in the life of a group.
 	onEvent func(g ident.Group, event string)
-	commits int
+	// onReserves, if set, is told when a group is left with two voters and reserves.
+	onReserves func(member.Config)
+	commits    int
 }
 
 func newLedger() ledger { return ledger{groups: map[ident.Group]*account{}} }
@@ -146,7 +149,7 @@ func (w *watcher) committed(index uint64, data []byte) {
 		w.failf("entry %d is new, but another copy has applied %d", index, last)
 	}
 	a.commits = append(a.commits, commit{c.Now(), index})
-	if c.commits++; c.commits%auditEvery == 0 {
+	if c.commits++; c.commits%auditEvery == 0 || a.config().HasReserves() {
 		w.audit(index)
 	}
 	if w.group.ID() != ident.MetaGroup {
@@ -180,22 +183,29 @@ func (c *cluster) tellChanges(changes meta.Changes) {
 }
 
 // audit checks that a committed entry would survive a power cut on a majority.
-// A change that is applied just before it may not have had a say in its commit.
+// For a pair with reserves, that may be three of the four. A change that is applied
+// just before it may not have had a say in its commit.
 func (w *watcher) audit(index uint64) {
 	w.c.counts["commits audited"]++
 	configs := w.account.configs
 	for _, config := range slices.Backward(configs[max(0, len(configs)-2):]) {
-		missing := config.Voters()/2 + 1
-		for _, m := range config.Members {
-			if missing > 0 && m.Voter && w.survives(m, index) {
-				missing--
-			}
-		}
-		if missing == 0 {
+		if w.survivesOnMost(config, index, func(m member.Member) bool { return m.Voter }) ||
+			config.HasReserves() && w.survivesOnMost(config, index, func(m member.Member) bool { return m.Voter || m.Reserve }) {
 			return
 		}
 	}
 	w.failf("entry %d is committed, but not synced on a majority", index)
+}
+
+func (w *watcher) survivesOnMost(config member.Config, index uint64, counts func(member.Member) bool) bool {
+	members := slices.DeleteFunc(slices.Clone(config.Members), func(m member.Member) bool { return !counts(m) })
+	missing := len(members)/2 + 1
+	for _, m := range members {
+		if missing > 0 && w.survives(m, index) {
+			missing--
+		}
+	}
+	return missing == 0
 }
 
 func (w *watcher) survives(m member.Member, index uint64) bool {
@@ -250,6 +260,9 @@ func (w *watcher) check() {
 		case g.Replica():
 		case 0:
 			a.leaders[g.Term()] = g.Replica()
+			if self, _ := g.Config().Find(g.Replica()); self.Reserve {
+				c.counts["reserves elected"]++
+			}
 			c.tell("  group %d: %s leads in term %d", g.ID(), w.node.name, g.Term())
 			w.event("elected")
 		default:
@@ -295,6 +308,11 @@ func (w *watcher) checkConfig() {
 func (w *watcher) checkChange(before, after member.Config) {
 	a := w.account
 	w.c.counts["membership changes"]++
+	if after.HasReserves() && !before.HasReserves() {
+		if w.c.counts["pairs with reserves"]++; w.c.onReserves != nil {
+			w.c.onReserves(after)
+		}
+	}
 	if after.Generation < before.Generation {
 		w.failf("went back to generation %d", after.Generation)
 	}

@@ -13,6 +13,7 @@
 //	go test ./internal/sim                          a few seeds, and all that ever failed
 //	go test ./internal/sim -run Seeds -seed=41      one seed, with the story of the run
 //	go test ./internal/sim -run Seeds -seeds=0:10000
+//	go test ./internal/sim -run Ambush -seeds=0:10000    the same, with faults aimed by ambush.go
 package sim
 
 import (
@@ -43,13 +44,17 @@ type Result struct {
 }
 
 // Run plays one seed, and tells its story to w unless that is nil.
-func Run(seed uint64, w io.Writer) Result {
+func Run(seed uint64, w io.Writer) Result { return run(seed, w, func(*cluster) {}) }
+
+// run has prepare add to the storm.
+func run(seed uint64, w io.Writer, prepare func(*cluster)) Result {
 	c := newCluster(seed, w)
 	var settling time.Duration
 	err := c.play(func() {
 		s := c.chooseShape()
 		c.found(s)
 		c.startWorkload()
+		prepare(c)
 		c.storm(s.storm)
 		settling = c.settle()
 	})

@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -19,9 +20,14 @@ var (
 	seedRange = flag.String("seeds", "0:60", "run the seeds from A up to B, given as A:B")
 )
 
-func TestSeeds(t *testing.T) {
+type player func(seed uint64, story io.Writer) Result
+
+func TestSeeds(t *testing.T)  { runChosenSeeds(t, Run) }
+func TestAmbush(t *testing.T) { runChosenSeeds(t, Ambush) }
+
+func runChosenSeeds(t *testing.T, play player) {
 	if *oneSeed >= 0 {
-		if r := Run(uint64(*oneSeed), os.Stdout); r.Err != nil {
+		if r := play(uint64(*oneSeed), os.Stdout); r.Err != nil {
 			t.Fatal(r.Err)
 		}
 		return
@@ -34,14 +40,14 @@ func TestSeeds(t *testing.T) {
 	for seed := from; seed < to; seed++ {
 		seeds = append(seeds, seed)
 	}
-	runSeeds(t, seeds)
+	runSeeds(t, play, seeds)
 }
 
 func TestSeedsThatOnceFailed(t *testing.T) {
 	if *oneSeed >= 0 {
 		t.Skip("one seed was asked for")
 	}
-	runSeeds(t, onceFailed)
+	runSeeds(t, Run, onceFailed)
 }
 
 // onceFailed are explained in journal/bugs.md. A seed takes another course
@@ -49,17 +55,17 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 var onceFailed = []uint64{
 	46, 191, 262, 392, 776, 1254, 1810, 3180, 3386, 3453, 3522,
 	4995, 5139, 5240, 5866, 6419, 6599, 7162, 8103, 8545, 9656, 9762, 24714, 30410, 38288,
-	50312, 50586, 57338,
+	50312, 50586, 57338, 1219459, 1237540, 1262639, 1329690, 1367761, 1435511,
 }
 
-func runSeeds(t *testing.T, seeds []uint64) {
+func runSeeds(t *testing.T, play player, seeds []uint64) {
 	results := make([]Result, len(seeds))
 	var next atomic.Int64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < int64(len(seeds)); i = next.Add(1) - 1 {
-				results[i] = Run(seeds[i], nil)
+				results[i] = play(seeds[i], nil)
 			}
 		})
 	}

@@ -58,6 +58,9 @@ func (c *cluster) describe(config member.Config) string {
 	var members []string
 	for _, m := range config.Members {
 		text := fmt.Sprintf("%d:%s", m.Replica, c.name(m.Node))
+		if m.Reserve {
+			text += " in reserve"
+		}
 		if !m.Voter {
 			text = "(" + text + ")"
 		}

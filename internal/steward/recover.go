@@ -24,7 +24,7 @@ type Prospect struct {
 	Refusal string
 	// Survivor has the most advanced log. Its Replica is zero if no copy answered.
 	Survivor Testimony
-	// Missing are the voters that would be given up unheard.
+	// Missing are the voters and reserves that would be given up unheard.
 	Missing []ident.Node
 	// latest is the greatest term or version that any copy has.
 	latest uint64
@@ -70,17 +70,20 @@ func (s *Steward) assess(id ident.Group, asked []ident.Node, answers []Testimony
 	if config.Version == 0 {
 		config = member.Founding(asked) // the best guess at who votes
 	}
+	answered := func(m member.Member) bool {
+		return slices.ContainsFunc(answers, func(t Testimony) bool { return t.Node == m.Node && t.Replica == m.Replica && !t.Halted })
+	}
 	for _, m := range config.Members {
-		i := slices.IndexFunc(answers, func(t Testimony) bool { return t.Node == m.Node })
+		silent := !slices.ContainsFunc(answers, func(t Testimony) bool { return t.Node == m.Node })
 		switch node, known := s.cluster.Node(m.Node); {
-		case !m.Voter, i >= 0 && answers[i].Replica == m.Replica && !answers[i].Halted:
-		case i < 0 && id != ident.MetaGroup && known && !node.Down:
+		case !m.Voter && !m.Reserve, answered(m):
+		case silent && id != ident.MetaGroup && known && !node.Down:
 			p.Refusal = cmp.Or(p.Refusal, "node "+node.Name+" has a copy and is up, but did not answer: try again, or ask another node")
 		default:
 			p.Missing = append(p.Missing, m.Node)
 		}
 	}
-	if voters := config.Voters(); voters-len(p.Missing) > voters/2 {
+	if config.Majority(answered) {
 		p.Refusal = cmp.Or(p.Refusal, "a majority of its copies answers, so it will elect a leader by itself")
 	}
 	return p

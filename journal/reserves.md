@@ -38,7 +38,10 @@ What needed care:
 
 - **Next to a group of one it is unsafe.** {A} misses {B, C, D}. So only a demotion from three makes reserves, and a pair that has them cannot demote.
 - **A third learner.** Our first version made *the* two learners the reserves, which left out every queue that moves two copies at once.
-  With the heir named, {A, B, E} would miss {A, C, D}, so nobody else is promoted until the reserves are dismissed.
+  With the heir named, {A, B, E} would miss {A, C, D}, so only a reserve can be promoted.
+- **When the heir fails, or is no longer wanted.** Our second version dismissed the reserves and then promoted E, and we thought that its bare step
+  took three failures to hit. Ambush 6599, one of 33,000, did it with two: B had died unnoticed, and the reserves committed their own dismissal.
+  Now one reserve gives way to E, which is safe because the other stays. A queue of three is never a bare pair.
 - **Both reserves come at once.** With one added, a leader would commit on {A, C} for an instant.
 - **Reserves are witnesses.** What A commits with them is not on B, so after a restart A must ask them whether its disk is an old one.
 
@@ -58,5 +61,5 @@ and 5,478 aimed faults. The six seeds pass. Four faults were planted:
 
 ## What is left
 
-If D dies too before its promotion, the pair dismisses its reserves to promote another, and for that one step has none. To be stopped
-then takes three failures: C, D, and a disk of A or B.
+If A or B is lost, both reserves are needed. So a queue whose heir D is gone for good as well takes `drover recover`, even if C returns.
+That is three failures within one round trip.

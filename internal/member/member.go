@@ -78,7 +78,7 @@ type Op uint8
 const (
 	AddLearner Op = iota + 1 // on Change.Node
 	Promote                  // a learner
-	Demote                   // a voter, but not the last
+	Demote                   // a voter, but not the last; or a reserve
 	Remove                   // a learner
 	Adopt                    // nothing but the generation
 )
@@ -88,8 +88,8 @@ type Change struct {
 	Op      Op
 	Node    ident.Node    // for AddLearner
 	Replica ident.Replica // for Promote, Demote and Remove
-	// Heir, in the demotion of one of three voters, may name the learner that is
-	// to take its place.
+	// Heir is the learner that is to take a demoted member's place. A reserve's
+	// demotion must name one, and that of one of three voters may.
 	Heir ident.Replica
 	// Version is that of the Config which the change was decided on.
 	Version uint64
@@ -114,7 +114,10 @@ func (c Config) Apply(ch Change) (Config, error) {
 	if learner && c.Members[i].Reserve && (ch.Op == Promote || ch.Op == Remove) {
 		next.dismissReserves()
 	}
+	mayInherit := heir >= 0 && !c.Members[heir].Voter && !c.Members[heir].Reserve
 	switch {
+	case ch.Op == Demote && learner && c.Members[i].Reserve && mayInherit:
+		next.Members[i].Reserve, next.Members[heir].Reserve = false, true
 	case (ch.Op == Promote || ch.Op == Demote) && next.HasReserves():
 		return c, ErrInvalid
 	case ch.Op == AddLearner && ch.Node != 0:
@@ -124,7 +127,7 @@ func (c Config) Apply(ch Change) (Config, error) {
 		next.Members[i].Voter = true
 	case ch.Op == Demote && voter && ch.Heir == 0 && c.Voters() > 1:
 		next.Members[i].Voter = false
-	case ch.Op == Demote && voter && heir >= 0 && !c.Members[heir].Voter && c.Voters() == 3:
+	case ch.Op == Demote && voter && mayInherit && c.Voters() == 3:
 		next.Members[i].Voter = false
 		next.Members[i].Reserve, next.Members[heir].Reserve = true, true
 	case ch.Op == Remove && learner:

@@ -15,6 +15,7 @@ import "slices"
 // A demotion that names D as the heir makes C and D the pair's reserves. They stay
 // so until one is promoted or removed. Meanwhile the voters may change in no other
 // way, since {A} and {A, B, E} have majorities that miss some three of the four.
+// But D may give way to E: {A, C, D} and {B, C, E} still meet, in C.
 
 // HasReserves reports whether the voters are a pair with two reserves.
 func (c Config) HasReserves() bool {

@@ -88,6 +88,7 @@ func (g *Group) applyChange(data []byte) {
 	}
 	before := g.electorate()
 	g.setConfig(next)
+	g.calledUp = g.countsReserves()
 	g.reseat(before)
 	if ch.Op == member.Remove || ch.Op == member.Adopt || ch.Op == member.Promote && next.Voters()%2 == 1 {
 		// Commit indexes ride on the next entry, and after a move none may come.

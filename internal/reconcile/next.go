@@ -17,7 +17,7 @@ func (g *group) choose() Step {
 	}
 	vote := g.changeVoters()
 	if vote.Action == Change && g.Config.HasReserves() {
-		vote = g.endReserves(vote)
+		vote = g.keepReserves(vote)
 	}
 	if vote.Action == Change || vote.Action == Transfer {
 		return vote

@@ -32,16 +32,25 @@ func (g *group) promoteReserve() Step {
 	return g.change(member.Promote, g.first(replica.readyReserve))
 }
 
-// endReserves fits a change of voters to a pair with reserves. Unless it promotes
-// one of them, they have to be dismissed first.
-func (g *group) endReserves(vote Step) Step {
-	if r := g.first(replica.promotableReserve); r.exists() && vote.Change.Op == member.Promote {
+// keepReserves fits a change of voters to a pair with reserves.
+func (g *group) keepReserves(vote Step) Step {
+	if vote.Change.Op == member.Demote { // One copy is wanted, and the reserves must go first.
+		return g.change(member.Remove, g.first(replica.strayReserve))
+	}
+	if r := g.first(replica.promotableReserve); r.exists() {
 		return g.change(member.Promote, r)
 	}
-	if r := g.first(replica.strayReserve); r.exists() {
-		return g.change(member.Remove, r)
+	// Only a reserve can be promoted, so one has to give way. Dismissing both would
+	// do too, but if a voter has died unnoticed they would commit their own dismissal.
+	var spare replica
+	for _, r := range g.replicas {
+		if r.Reserve && (!spare.exists() || spare.ready || !r.ready) {
+			spare = r
+		}
 	}
-	return Step{}
+	s := g.change(member.Demote, spare)
+	s.Change.Heir = vote.Change.Replica
+	return s
 }
 
 // removable is false for a reserve while a third voter is still to come.

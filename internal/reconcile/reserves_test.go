@@ -67,6 +67,8 @@ func checkPair(w world) error {
 			return fmt.Errorf("stopped in %+v: %v", w.config, s)
 		case w.apply(s) != nil:
 			return fmt.Errorf("%v is refused in %+v", s, w.config)
+		case len(w.desired) > 2 && w.config.Voters() == 2 && !w.config.HasReserves():
+			return fmt.Errorf("%v leaves a pair without reserves", s)
 		case !ready || !has(isReady):
 			return fmt.Errorf("%v lacks a fresh majority", s)
 		case (s.Action == Transfer || s.Change.Op == member.Promote) && !w.health(subject).Ready:

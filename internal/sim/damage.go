@@ -80,10 +80,9 @@ func (c *cluster) membership(q *meta.Queue) (config member.Config, holders []ide
 }
 
 // bearsALoss reports whether a group can do without any one member. A pair can,
-// if it has reserves and no cause to dismiss them.
+// if it has reserves and is not meant to stay a pair.
 func bearsALoss(config member.Config, desired []ident.Node) bool {
-	return config.Voters() >= 3 || config.HasReserves() && len(desired) >= 3 &&
-		!slices.ContainsFunc(config.Members, func(m member.Member) bool { return !m.Voter && !m.Reserve })
+	return config.Voters() >= 3 || config.HasReserves() && len(desired) >= 3
 }
 
 func (c *cluster) condemn(n *node) {

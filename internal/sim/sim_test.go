@@ -48,6 +48,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		t.Skip("one seed was asked for")
 	}
 	runSeeds(t, Run, onceFailed)
+	runSeeds(t, Ambush, []uint64{6599})
 }
 
 // onceFailed are explained in journal/bugs.md. A seed takes another course

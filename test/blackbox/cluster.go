@@ -174,6 +174,13 @@ func (r *run) pause(n *node) {
 	n.paused = true
 }
 
+func (r *run) resume(n *node) {
+	r.say("resume %s", n)
+	r.stillRuns(n)
+	n.signal(syscall.SIGCONT)
+	n.paused = false
+}
+
 // heal ends every fault.
 func (r *run) heal() {
 	r.say("heal")

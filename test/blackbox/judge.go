@@ -17,6 +17,7 @@ const (
 	ruleAvailable = "3 available"
 	ruleUnsafe    = "3 unsafe-change"
 	ruleDrained   = "3 drained"
+	ruleMidStep   = "3 mid-step"
 	ruleMinority  = "4 false-confirm"
 	ruleMembers   = "5 members"
 	ruleResidue   = "5 residue"
@@ -31,7 +32,7 @@ const (
 	ruleInterface = "x interface"
 )
 
-var rules = []string{ruleLost, ruleForeign, ruleGap, ruleOrder, ruleFlag, ruleAvailable, ruleUnsafe, ruleDrained,
+var rules = []string{ruleLost, ruleForeign, ruleGap, ruleOrder, ruleFlag, ruleAvailable, ruleUnsafe, ruleDrained, ruleMidStep,
 	ruleMinority, ruleMembers, ruleResidue, ruleStale, ruleCalm, ruleBystander, ruleLetGo, ruleRecover,
 	ruleHang, ruleCrash, ruleConverged, ruleInterface}
 

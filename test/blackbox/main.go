@@ -29,12 +29,15 @@ func main() {
 	dir := flag.String("dir", filepath.Join(os.TempDir(), "drover-blackbox"), "a `DIR` for data, and for the logs of failed runs")
 	only := flag.String("scene", "", "play only the scene with this `NAME`, whatever the seed")
 	large := flag.Bool("large", false, "play the large scenes, which take a few cores and minutes each")
+	aimed := flag.Bool("aimed", false, "play the aimed scenes, which bring about rare states, such as one step of a move")
 	flag.Parse()
 	scenes := scenes
 	if *only != "" {
-		scenes = slices.DeleteFunc(slices.Concat(scenes, largeScenes), func(s scene) bool { return s.name != *only })
+		scenes = slices.DeleteFunc(slices.Concat(scenes, largeScenes, aimedScenes), func(s scene) bool { return s.name != *only })
 	} else if *large {
 		scenes = largeScenes
+	} else if *aimed {
+		scenes = aimedScenes
 	}
 	if len(scenes) == 0 {
 		fmt.Fprintf(os.Stderr, "there is no scene %q\n", *only)

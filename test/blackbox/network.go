@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,6 +12,7 @@ import (
 // A cut holds bytes back silently, as a dead switch would; they arrive late if the link survives.
 type network struct {
 	ctx   context.Context
+	lag   atomic.Int64 // nanoseconds for which each read is held
 	mu    sync.Mutex
 	cuts  map[[2]string]bool // by sending and receiving IP
 	conns map[net.Conn]bool
@@ -63,6 +65,7 @@ func (w *network) pipe(dst, src net.Conn, from, to string) {
 	buf := make([]byte, 32<<10)
 	for {
 		n, err := src.Read(buf)
+		time.Sleep(time.Duration(w.lag.Load()))
 		w.await(from, to)
 		if _, werr := dst.Write(buf[:n]); err != nil || werr != nil {
 			return
@@ -92,6 +95,9 @@ func (w *network) cut(from, to []*node) {
 		}
 	}
 }
+
+// slow delays all that follows, so that a step of one round trip lasts long enough to be seen.
+func (w *network) slow(lag time.Duration) { w.lag.Store(int64(lag)) }
 
 func (w *network) heal() {
 	w.mu.Lock()

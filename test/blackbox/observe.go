@@ -143,8 +143,9 @@ func residue(dir string) []string {
 }
 
 // probe requires every queue, the idle ones too, to confirm a publish.
-func (r *run) probe(when string) {
-	n := r.working()[0]
+func (r *run) probe(when string) { r.probeThrough(r.working()[0], when) }
+
+func (r *run) probeThrough(n *node, when string) {
 	ok := r.eventually(hangLimit, func() bool {
 		c, err := r.dial(n)
 		if err != nil {

@@ -1,0 +1,240 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+// aimedScenes each bring about a state that random faults seldom reach. --aimed picks one by the seed's remainder.
+var aimedScenes = []scene{
+	{"two-voters", twoVoters}, {"two-voters-mixed", twoVotersMixed}, {"four-voters", fourVoters}, {"housekeeping", housekeeping},
+}
+
+// An ambush takes a node away, waits until the queues that replace it have an even number of voters, and strikes one of those.
+type ambush struct {
+	voters int              // how many the step has
+	begin  func(away *node) // what starts the moves
+	harm   func(r *run, victim *node)
+}
+
+// twoVoters drains a node that is away, and destroys a disk of the pairs that are left.
+// Had nothing been moved, the other voter and the returning node would have been a majority.
+func twoVoters(r *run) {
+	r.ambushes(func() ambush { return ambush{2, r.retire, wipe} })
+}
+
+// twoVotersMixed also lets repair start the moves, and strikes in ways that leave the voter something to return with.
+func twoVotersMixed(r *run) {
+	r.ambushes(func() ambush {
+		a := ambush{2, r.retire, []func(*run, *node){
+			wipe,
+			func(r *run, n *node) { r.kill(n) },
+			func(r *run, n *node) { r.isolate(n) },
+			func(r *run, n *node) { r.pause(n) },
+		}[r.rng.IntN(4)]}
+		if r.repairAfter < time.Minute {
+			a.begin = func(*node) {}
+		}
+		return a
+	})
+}
+
+// fourVoters drains one node while another is away but expected back, so that its replacement is promoted first.
+func fourVoters(r *run) {
+	r.repairAfter = time.Minute
+	r.kill(r.nodes...)
+	r.heal()
+	r.awaitAnswer(r.nodes)
+	r.settle()
+	r.ambushes(func() ambush { return ambush{4, func(*node) { r.retire(r.working()[0]) }, wipe} })
+}
+
+// retire is drain without the questions, which would outlast the first moves.
+func (r *run) retire(n *node) {
+	r.insist("drain", n.name, "--detach")
+	n.retired = true
+}
+
+// wipe destroys a disk, and first notes in the diary what it held.
+func wipe(r *run, n *node) {
+	r.kill(n)
+	var disk inventory
+	_, out := r.cli(time.Minute, "inspect", n.dir, "--json")
+	r.expect(ruleInterface, "the error of reading inspect", nil, json.Unmarshal([]byte(out), &disk), out)
+	byVoters := map[int]int{}
+	for _, c := range disk.Replicas {
+		byVoters[len(c.Voters)]++
+	}
+	r.say("copies on the disk of %s, by their number of voters: %v", n, byVoters)
+	emptyDisk(r, n)()
+}
+
+// ambushes plays until two have caught a queue. A run that catches none has shown nothing, and does not pass.
+func (r *run) ambushes(next func() ambush) {
+	queues := r.declareMore("many", 600, 3)
+	r.spray(queues, 15*time.Millisecond)
+	r.follow(queues[:12], 0)
+	hits := 0
+	for try := 0; try < 5 && hits < 2; try++ {
+		r.settle()
+		if r.spring(next()) {
+			hits++
+		}
+		r.heal()
+		r.settle()
+		r.undrainAll()
+	}
+	if hits == 0 {
+		must(errors.New("no queue was caught in the step"))
+	}
+}
+
+// spring plays one ambush, and reports whether it caught a queue.
+func (r *run) spring(a ambush) bool {
+	away, dies := r.working()[0], r.rng.IntN(2) == 0
+	r.net.slow(20 * time.Millisecond)
+	if dies {
+		r.kill(away)
+	} else {
+		r.pause(away)
+	}
+	a.begin(away)
+	victim := r.mostExposed(a.voters, away)
+	if victim != nil {
+		a.harm(r, victim)
+	}
+	r.net.slow(0)
+	if victim == nil {
+		return false
+	}
+	r.sleep(6 * time.Second) // Whatever can still commit or be elected has been.
+	caught := r.caught(a.voters, away, victim)
+	r.say("%s is away and %s is struck; %d queues are caught with %d voters: %v", away, victim, len(caught), a.voters, caught)
+	if len(caught) > 0 {
+		r.pester(ruleMinority, caught[0], 3*time.Second)
+	}
+	if r.rng.IntN(3) == 0 { // Nobody may rely on its memory of the step.
+		rest := slices.DeleteFunc(r.working(), func(n *node) bool { return n == victim })
+		r.kill(rest...)
+		for _, n := range rest {
+			r.launch(n)
+		}
+	}
+	if victim.cmd == nil && r.rng.IntN(2) == 0 {
+		r.launch(victim)
+		r.dawdle(3 * time.Second)
+	}
+	r.bringBack(away)
+	r.resumes(caught, victim)
+	return len(caught) > 0
+}
+
+func (r *run) bringBack(n *node) {
+	if n.cmd == nil {
+		r.launch(n)
+	} else {
+		r.resume(n)
+	}
+}
+
+// views asks all running nodes but the given ones for their copies of the lasting queues, by queue.
+func (r *run) views(but ...*node) map[string][]Replica {
+	var mu sync.Mutex
+	var asks sync.WaitGroup
+	views := map[string][]Replica{}
+	for _, n := range r.nodes {
+		if slices.Contains(but, n) {
+			continue
+		}
+		asks.Go(func() {
+			var held inventory
+			r.expect(ruleInterface, "the error of asking "+n.name+" for its copies", nil, n.get("/v1/replicas", &held), "")
+			mu.Lock()
+			defer mu.Unlock()
+			for _, c := range held.Replicas {
+				views[c.Queue] = append(views[c.Queue], c)
+			}
+		})
+	}
+	asks.Wait()
+	maps.DeleteFunc(views, func(queue string, _ []Replica) bool { return !slices.Contains(r.declared, queue) })
+	return views
+}
+
+// inStep tells the step that replaces the node from any other: a pair is without it, and four voters include it.
+func (c Replica) inStep(voters int, away *node) bool {
+	return len(c.Voters) == voters && slices.Contains(c.Voters, away.name) == (voters == 4)
+}
+
+// mostExposed waits until some node votes in several queues that are in the step, and returns it, or nil if none ever does.
+func (r *run) mostExposed(voters int, away *node) *node {
+	const enough = 4
+	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); r.sleep(5 * time.Millisecond) {
+		votes := map[string]int{}
+		for _, copies := range r.views(away) {
+			for _, c := range copies {
+				if c.Role == "leader" && c.inStep(voters, away) {
+					for _, name := range c.Voters {
+						votes[name]++
+					}
+				}
+			}
+		}
+		for _, n := range r.nodes {
+			if n != away && !n.retired && votes[n.name] >= enough {
+				return n
+			}
+		}
+	}
+	return nil
+}
+
+// caught lists the queues that the strike has stopped in the step: a copy is still in it, with the victim
+// as a voter, and none knows of a later one.
+func (r *run) caught(voters int, away, victim *node) (queues []string) {
+	for queue, copies := range r.views(away, victim) {
+		stopped := func(c Replica) bool { return c.inStep(voters, away) && slices.Contains(c.Voters, victim.name) }
+		later := func(c Replica) bool { return len(c.Voters) == copiesPerQueue && !slices.Contains(c.Voters, away.name) }
+		if slices.ContainsFunc(copies, stopped) && !slices.ContainsFunc(copies, later) {
+			queues = append(queues, queue)
+		}
+	}
+	slices.Sort(queues)
+	return queues
+}
+
+// resumes requires the caught queues, and then all, to confirm with no operator and no help from the victim's old disk.
+func (r *run) resumes(caught []string, victim *node) {
+	home := slices.DeleteFunc(r.working(), func(n *node) bool { return n == victim })[0]
+	began, waiting := r.now(), slices.Clone(caught)
+	r.eventually(hangLimit, func() bool {
+		c, err := r.dial(home)
+		if err != nil {
+			return false
+		}
+		defer func() { go c.close() }()
+		answers := map[string]<-chan Outcome{}
+		for _, q := range waiting {
+			answers[q] = c.publish("", q, false)
+		}
+		if !r.returns(hangLimit, c.pending.Wait) {
+			must(errors.New("a publish to a caught queue is never answered"))
+		}
+		waiting = slices.DeleteFunc(waiting, func(q string) bool { return <-answers[q] == confirmed })
+		return len(waiting) == 0
+	})
+	r.say("%d of %d caught queues confirm after %v", len(caught)-len(waiting), len(caught), r.now()-began)
+	for _, q := range caught {
+		r.expect(ruleMidStep, q+" confirms once the node that was away is back", true, !slices.Contains(waiting, q), "")
+	}
+	if len(waiting) > 0 {
+		_, out := r.cli(time.Minute, "explain", waiting[0], "--url", home.url())
+		must(fmt.Errorf("%d queues do not resume: %s", len(waiting), out))
+	}
+	r.probeThrough(home, "after a strike in mid-step")
+}

@@ -257,8 +257,9 @@ func (l *leader) cleared(k *link) bool {
 }
 
 // down spares a gateway that has just spoken although it is not alive. Two
-// such would otherwise fence each other with every resubscription.
+// such would otherwise fence each other with every resubscription. One that a
+// new leader knows only from the state has not spoken.
 func (l *leader) down(k *link) bool {
 	mesh := l.host.mesh
-	return !mesh.Alive(k.gateway) && l.now()-k.heardAt >= min(mesh.Since(k.gateway), retryAfter)
+	return !mesh.Alive(k.gateway) && (!k.spoke || l.now()-k.heardAt >= min(mesh.Since(k.gateway), retryAfter))
 }

@@ -73,3 +73,37 @@ func TestAnUnseenMessageIsFlaggedOnceACompetitorIsPastIt(t *testing.T) {
 	w.RunFor(time.Second)
 	want(t, []any{leaving, staying}, "[[] [1 0*]]")
 }
+
+// The leader is newer than the gateway's death, and must not take the link that it
+// made for it as word from it. The publish waits behind the Consume.
+func TestANewLeaderDoesNotHoldTheGateForAGatewayKnownToBeDead(t *testing.T) {
+	w, _ := holding(t, queue.Settings{})
+	w.nodes[1].mesh.Watch(w.nodes[3].mesh.Self()) // As if they shared another queue.
+	w.nodes[3].kill()
+	w.await("a verdict", 2*time.Second, func() bool { return !w.nodes[1].mesh.Alive(w.nodes[3].mesh.Self()) })
+	w.RunFor(10 * ms)
+	w.elect(w.nodes[1])
+	c := w.nodes[4].consume(session.ConsumeOptions{}, true)
+	var p publisher
+	p.send(w.nodes[4], 1, 0)
+	w.await("a confirm", 50*ms, p.answered)
+	w.await("delivery", 50*ms, c.has(4))
+	want(t, c, "[0* 1* 2 0]")
+}
+
+// Neither gateway counts as alive, but both talk. A new leader may fence one before it has spoken.
+func TestGatewaysWithStalledDisksDoNotFenceEachOtherForEver(t *testing.T) {
+	w, _ := holding(t, queue.Settings{})
+	for _, gateway := range w.nodes[3:5] {
+		w.nodes[1].mesh.Watch(gateway.mesh.Self())
+		gateway.store.Stall = time.Minute
+	}
+	w.RunFor(time.Second)
+	w.elect(w.nodes[1])
+	w.nodes[4].consume(session.ConsumeOptions{}, false)
+	w.RunFor(time.Second)
+	want(t, w.stats().Consumers, "2")
+	delivered := w.stats().Delivered
+	w.RunFor(time.Second)
+	want(t, w.stats().Delivered-delivered, "0")
+}

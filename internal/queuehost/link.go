@@ -24,7 +24,8 @@ const (
 type link struct {
 	gateway ident.Node
 	epoch   queue.Epoch
-	heardAt time.Duration
+	heardAt time.Duration // or, until spoke, when the link was made
+	spoke   bool
 	dirty   bool
 
 	// accepted is the number of the last command that is on its way to the
@@ -103,7 +104,7 @@ func (l *leader) request(gateway ident.Node, epoch queue.Epoch, req *protocol.Re
 	if k == nil {
 		return
 	}
-	k.heardAt = l.now()
+	k.heardAt, k.spoke = l.now(), true
 	if req.Hello {
 		k.owed, k.toldVersion = true, 0
 	}

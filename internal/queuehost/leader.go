@@ -53,7 +53,8 @@ type leader struct {
 	wakeAt   time.Duration
 }
 
-// newLeader announces itself to the gateways that have consumers or asked.
+// newLeader announces itself to the gateways that have consumers or asked
+// lately. The other askers get a link, so that they hear of the next leader.
 func newLeader(m *Machine, askers []asker) *leader {
 	l := &leader{Machine: m, term: m.group.Term(), expiryMillis: queue.Never}
 	l.stepNow = l.step
@@ -63,8 +64,12 @@ func newLeader(m *Machine, askers []asker) *leader {
 		}
 	}
 	for _, a := range askers {
-		if k := l.link(a.gateway, a.epoch); k != nil {
+		switch k := l.link(a.gateway, a.epoch); {
+		case k == nil:
+		case l.now()-a.at <= interestLasts:
 			l.probe(k)
+		case !k.dirty:
+			k.heardAt = a.at // So that it is forgotten in the end.
 		}
 	}
 	l.stepSoon()

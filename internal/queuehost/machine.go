@@ -70,9 +70,9 @@ func (m *Machine) LeaderChanged() {
 	m.stepDown()
 	switch {
 	case m.group.Leading():
-		m.leader = newLeader(m, m.takeAskers(interestLasts))
+		m.leader = newLeader(m, m.takeAskers())
 	case m.group.Leader() != 0:
-		for _, a := range m.takeAskers(memoryLasts) {
+		for _, a := range m.takeAskers() {
 			m.refuse(a.gateway, a.epoch, &protocol.Request{})
 		}
 	}
@@ -81,7 +81,7 @@ func (m *Machine) LeaderChanged() {
 // Close implements multiraft.Machine.
 func (m *Machine) Close() {
 	m.stepDown()
-	for _, a := range m.takeAskers(memoryLasts) {
+	for _, a := range m.takeAskers() {
 		if m.state.Sealed() {
 			m.tellSealed(a.gateway, a.epoch)
 		} else {
@@ -111,10 +111,10 @@ func (m *Machine) stepDown() {
 	}
 }
 
-func (m *Machine) takeAskers(within time.Duration) []asker {
+func (m *Machine) takeAskers() []asker {
 	askers, now := m.askers, m.host.loop.Now()
 	m.askers = nil
-	return slices.DeleteFunc(askers, func(a asker) bool { return now-a.at > within })
+	return slices.DeleteFunc(askers, func(a asker) bool { return now-a.at > memoryLasts })
 }
 
 func (m *Machine) request(gateway ident.Node, epoch queue.Epoch, req *protocol.Request, commands []byte) {

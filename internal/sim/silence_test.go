@@ -45,3 +45,25 @@ func TestAQuietPublisherDoesNotWaitForAFormerLeader(t *testing.T) {
 		s.traffic()
 	})
 }
+
+// As above, but meanwhile the former leader was briefly without its majority.
+func TestAQuietPublisherIsRememberedAcrossAnOutage(t *testing.T) {
+	stage(t, 5, 12, 12, func(s scene) {
+		former, followers := s.copies()
+		gateway := s.bystander()
+		s.confirm(s.queue, gateway, 1, time.Second)
+		s.pass(20 * time.Second)
+		mendOne, mendOther := s.sever([]*node{former, followers[1]}, followers[:1]), s.sever([]*node{former}, followers[1:])
+		s.await("the queue closes", 5*time.Second, func() bool { return s.leader(s.group) == nil })
+		mendOne()
+		mendOther()
+		s.pass(5 * time.Second)
+		s.expect(s.leader(s.group) == former, "%s did not carry on", former.name)
+		s.order(meta.SetMaintenance{Selection: named(former), On: true})
+		s.pass(time.Second)
+		s.expect(s.leader(s.group) != former, "%s still leads", former.name)
+		s.isolate(former)
+		s.confirm(s.queue, gateway, 1, 100*time.Millisecond)
+		s.traffic()
+	})
+}

@@ -13,6 +13,9 @@ const (
 	// retryAfter is how long a silent leader is trusted, and the longest pause
 	// in a search. It exceeds the time for which a leader holds back acks.
 	retryAfter = time.Second
+	// guessPatience is how long the preferred leader may be silent towards a new
+	// session. It is only a guess, and in a drain often one that does not lead yet.
+	guessPatience = 20 * time.Millisecond
 	// searchPause is the first pause in a search. It can be long, because a
 	// copy that was asked speaks up by itself.
 	searchPause = 250 * time.Millisecond
@@ -164,15 +167,29 @@ func (s *session) pause() time.Duration {
 // chase asks around when the leader has not answered for a while. Commands
 // keep going to it: it may only be busy.
 func (s *session) chase(now time.Duration) {
-	if now >= max(s.progressAt, s.triedAt)+retryAfter {
+	switch {
+	case now < s.chaseAt():
+	case s.guessing():
+		s.askAround(now, false)
+	default:
 		if s.triedAt < s.progressAt {
 			s.tries = 0
 		}
 		s.client.mesh.Doubt(s.leader)
 		s.askAround(now, true)
 	}
-	s.wakeBy(max(s.progressAt, s.triedAt) + retryAfter)
+	s.wakeBy(s.chaseAt())
 }
+
+func (s *session) chaseAt() time.Duration {
+	if s.guessing() {
+		return s.progressAt + guessPatience
+	}
+	return max(s.progressAt, s.triedAt) + retryAfter
+}
+
+// guessing reports whether the session has only its hint to go by, and has asked nobody.
+func (s *session) guessing() bool { return s.found && s.term == 0 && s.tries == 0 }
 
 func (s *session) askAround(now time.Duration, doubt bool) {
 	nodes := slices.Concat(s.members, s.located)

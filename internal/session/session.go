@@ -93,7 +93,7 @@ func (s *session) push(p pending) {
 	s.usedAt = p.at
 	if s.pending.len == 0 {
 		s.progressAt = p.at
-		s.wakeBy(p.at + retryAfter)
+		s.wakeBy(s.chaseAt())
 	}
 	s.pending.push(p)
 	s.client.stats.Unanswered++

@@ -67,3 +67,19 @@ func TestAQuietPublisherIsRememberedAcrossAnOutage(t *testing.T) {
 		s.traffic()
 	})
 }
+
+// A new session begins with the preferred leader, which need not be the one that leads.
+func TestANewSessionDoesNotWaitForASilentPreferredLeader(t *testing.T) {
+	stage(t, 5, 7, 7, func(s scene) {
+		preferred, _ := s.copies()
+		gateway := s.bystander()
+		gateway.loop.Post(func() { gateway.Feed.LookupFresh("/", s.queue.Name, func(*meta.Queue, error) {}) })
+		s.pass(100 * time.Millisecond)
+		s.order(meta.SetMaintenance{Selection: named(preferred), On: true})
+		s.pass(time.Second)
+		s.expect(s.leader(s.group) != preferred, "%s still leads", preferred.name)
+		s.isolate(preferred)
+		s.confirm(s.queue, gateway, 1, 100*time.Millisecond)
+		s.traffic()
+	})
+}

@@ -83,3 +83,20 @@ func TestANewSessionDoesNotWaitForASilentPreferredLeader(t *testing.T) {
 		s.traffic()
 	})
 }
+
+// The heir falls silent in mid-move, so it answered only milliseconds before the handover is due.
+func TestAQueueIsNotClosedForAnHeirThatFellSilentDuringTheMove(t *testing.T) {
+	stage(t, 5, 7, 7, func(s scene) {
+		s.traffic()
+		leader, _ := s.copies()
+		s.drain(leader)
+		s.at("a learner", func(event string) bool { return event == "changed" }, func() {
+			s.isolate(s.disks[s.metadata.Record(s.group).Desired[0]].node)
+		})
+		for range 100 {
+			s.confirm(s.queue, leader, 1, 100*time.Millisecond)
+			s.pass(30 * time.Millisecond)
+		}
+		s.expect(s.leader(s.group) != leader, "%s still leads", leader.name)
+	})
+}

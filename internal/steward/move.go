@@ -166,9 +166,11 @@ func (s *Steward) view(w *ward, g *multiraft.Group, assumeFresh bool) reconcile.
 //
 // A handover closes the queue until it succeeds or is given up, so the heir must
 // have answered just now. A slow link can meet that: each answer prompts a new look.
+// A whole move can fit into "just now", so the answer must also be later than the
+// last change. That delays nothing: an heir needs that entry before it can take over.
 func (s *Steward) freshView(w *ward, g *multiraft.Group, step reconcile.Step) reconcile.View {
 	v := s.view(w, g, false)
-	if step.Action == reconcile.Transfer && g.Health(step.To).Silence > heirSilenceMax {
+	if step.Action == reconcile.Transfer && g.Health(step.To).Silence > min(heirSilenceMax, s.loop.Now()-w.proposedAt) {
 		heir := slices.IndexFunc(v.Config.Members, func(m member.Member) bool { return m.Replica == step.To })
 		v.Health[heir].Ready = false
 	}
@@ -275,6 +277,7 @@ func (s *Steward) take(w *ward, g *multiraft.Group, step reconcile.Step) {
 		s.stats.Handovers++
 		g.HandOver(step.To)
 	} else if g.Change(step.Change) == nil {
+		w.proposedAt = s.loop.Now()
 		s.stats.Changes++
 	} else {
 		return

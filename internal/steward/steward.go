@@ -90,6 +90,7 @@ type ward struct {
 
 	version      uint64        // of the configuration, when this node last led
 	changedAt    time.Duration // when that, or the record's generation, was new
+	proposedAt   time.Duration // when this node last proposed a change of it
 	leaderlessAt time.Duration
 	handedOverAt time.Duration
 	reported     summary

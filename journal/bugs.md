@@ -75,6 +75,12 @@
 | A drain waits out the grace period of a *staying* node that died during it (`drain-rack-leader-killed`: 65 s, not 5). | 14 moves had removed their departing copy but could not settle with a copy down, and the planner no longer saw them as part of a drain. | It replaces the down copy of any move that a departing node waits for. | `TestADownCopyIsReplacedWhileADrainAwaitsItsQueue` |
 | One lost disk stops a queue for good, although its other copies all return (seed 1219459 and five more). | It came in the step with two voters, after a retired one had been demoted. | The demoted voter and its heir are [reserves](reserves.md). | `TestAPairThatLosesADiskGoesOnWhenTheDemotedVoterReturns` |
 
+## Found by an independent reading of [reserves](reserves.md)
+
+| symptom | cause | fix | shown by |
+|---|---|---|---|
+| A pair whose leader is quarantined elects nobody until that node restarts, although both reserves are there. | Only a leader noted that a copy was halted. The other voter saw a live node and went on counting the pair, and with the longest log it refused the reserves. | Every copy notes it, until it next hears from that one. | `TestAVoterWhosePartnerIsQuarantinedStandsWithTheReserves` |
+
 ## Found by following the runbooks ([recovery.md](recovery.md))
 
 | symptom | cause | fix | shown by |

@@ -59,7 +59,17 @@ and 5,478 aimed faults. The six seeds pass. Four faults were planted:
 | one reserve is enough | `TestAPairGoesOnWithBothReservesButNotWithOne`; 4 ambushes in 1,000 |
 | reserves are no witnesses | `TestReservesAreWitnessesToAnOldDisk`, once it took a checkpoint first; no ambush in 1,000 |
 
+An independent check added `TestAnyChangesAndAnyCountingAreSafe`. Its leaders make any valid change, whoever is down; its voters switch
+their counting and campaign on a whim; and the network splits just as a change is applied. It looks for two leaders in a term, two entries at
+an index, a panic in Raft, and a group that does not recover. 4,000 seeds pass (`-turmoil=4000`). Of 400, "one reserve is enough" fails 58, and
+"a third learner may be promoted" fails 2. **Before the splits were aimed at the changes, it caught neither in 200.** Reading found
+[one stall](bugs.md), with a quarantined leader.
+
 ## What is left
 
 If A or B is lost, both reserves are needed. So a queue whose heir D is gone for good as well takes `drover recover`, even if C returns.
-That is three failures within one round trip.
+That is three failures. D's must come within the one round trip, but the loss of A or B may come at any time until another heir has caught up.
+
+A voter goes by whether its partner's node is alive. A partner that has restarted and is not yet cleared is waited for, although the reserves
+could stand in: for the witness wait, or for as long as the metadata has no majority. `safe-to-stop`, the status and the check for being cut
+off also count only the pair. All of these are by reading, and end with the promotion.

@@ -47,7 +47,7 @@ type leadership struct {
 	sampledIndex uint64
 }
 
-// fellow is another member. All but Member is kept only by a leader.
+// fellow is another member. All but Member and halted is kept only by a leader.
 type fellow struct {
 	member.Member
 	progress

@@ -242,7 +242,7 @@ func (g *Group) receive(e envelope, r *wire.Reader) {
 	case kindNotLeader:
 		g.notLeader(e, readEntryID(r))
 	case kindHalted:
-		if g.notLeader(e, readEntryID(r)); f != nil && g.isRaftLeader() {
+		if g.notLeader(e, readEntryID(r)); f != nil {
 			g.setHalted(f, true)
 		}
 	case kindMissing, kindGone:
@@ -258,6 +258,9 @@ func (g *Group) receive(e envelope, r *wire.Reader) {
 }
 
 func (g *Group) receiveRaft(e envelope, f *fellow, m raftpb.Message, known entryID) {
+	if f != nil && !g.isRaftLeader() {
+		g.setHalted(f, false) // A leader waits for an answer to itself.
+	}
 	switch m.Type {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		// Otherwise a leader that cannot hear us, or cannot sync, would keep us

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"errors"
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -119,5 +121,22 @@ func TestReservesAreWitnessesToAnOldDisk(t *testing.T) {
 		p.a.disk = old
 		c.start(p.a)
 		c.expectNoLeader()
+	})
+}
+
+// A quarantined copy's node lives on, and only a leader takes note of its state. Its
+// partner has the longest log, so that no reserve can be elected instead.
+func TestAVoterWhosePartnerIsQuarantinedStandsWithTheReserves(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		p := c.pairWithReserves()
+		c.cut[p.d.addr] = true
+		c.commit(3, 10)
+		p.a.opts.Log = slog.New(slog.DiscardHandler)
+		p.a.loop.Post(func() { p.a.group().quarantine(errors.New("a test")) })
+		c.expectNoLeader()
+		clear(c.cut)
+		c.awaitLeader()
+		c.commit(3, 10)
+		c.agree(p.c, p.d)
 	})
 }

@@ -112,11 +112,22 @@ func (r *reign) foundOnLiveNodes(queues []*meta.DeclareQueue, asker ident.Node, 
 func (r *reign) mostAnswered(nodes []ident.Node, since time.Duration) bool {
 	silent := 0
 	for _, n := range nodes {
-		if !r.mesh.AnsweredSince(n, since) {
+		if !r.mesh.HeardSince(n, since) {
 			silent++
+			r.question(n)
 		}
 	}
 	return silent == 0 || 2*silent < len(nodes)
+}
+
+// question asks a node for a sign of life, unless it still owes one. Otherwise the
+// slower the network, the more it would be given to carry, until the heartbeats
+// were late too. If a question is lost, the next heartbeat answers it.
+func (r *reign) question(id ident.Node) {
+	if n := r.nodes[id]; n != nil && r.mesh.HeardSince(id, n.questionedAt) {
+		n.questionedAt = r.loop.Now()
+		r.mesh.AnsweredSince(id, n.questionedAt)
+	}
 }
 
 func (r *reign) founders(c meta.DeclareQueue, asker ident.Node) []ident.Node {

@@ -45,6 +45,7 @@ type node struct {
 	muteSince, invited time.Duration
 	waitsInLobby       bool
 	admittedAt         time.Duration
+	questionedAt       time.Duration // when it was last asked, as a founder, whether it lives
 
 	vitals    meta.Vitals
 	hasVitals bool

@@ -179,14 +179,22 @@ func (m *Mesh) activate(k *link) {
 // AnsweredSince reports whether n has completed a round trip that began at t or
 // later. If not, it asks n for one now.
 func (m *Mesh) AnsweredSince(n ident.Node, t time.Duration) bool {
+	if m.HeardSince(n, t) {
+		return true
+	}
+	if k := m.link(n); !k.down {
+		k.asking = true
+		m.greet(k)
+	}
+	return false
+}
+
+// HeardSince is AnsweredSince without the question.
+func (m *Mesh) HeardSince(n ident.Node, t time.Duration) bool {
 	if n == m.Self() {
 		return true
 	}
 	k := m.link(n)
-	if !k.down && k.echo < t {
-		k.asking = true
-		m.greet(k)
-	}
 	return !k.down && k.echo >= t
 }
 
@@ -267,7 +275,7 @@ func (m *Mesh) beat() {
 			k.lastRedial = now
 			m.net.Drop(k.addr)
 		}
-		k.asking = m.inCrowd(k) && !spared
+		k.asking = k.asking || m.inCrowd(k) && !spared
 		if k.asking || now-k.lastSent > beatPeriod/2 && (!spared || !k.down && now < k.keepUntil) {
 			m.greet(k)
 		}

@@ -35,6 +35,8 @@ type rig struct {
 	founding []byte
 	log      [][]byte // the metadata's committed entries
 	lossRate float64
+	// commitLag, if set, gives what the network adds to the time of a commit.
+	commitLag func() time.Duration
 
 	longestApply, longestTakeover time.Duration // in real time
 }
@@ -262,8 +264,11 @@ func (h *host) Leader() ident.Node {
 }
 
 func (h *host) Propose(data []byte) error {
-	term := h.Term()
-	h.r.world.After(2*time.Millisecond, func() {
+	term, delay := h.Term(), 2*time.Millisecond
+	if h.r.commitLag != nil {
+		delay += h.r.commitLag()
+	}
+	h.r.world.After(delay, func() {
 		if g := h.r.byNum[ident.MetaGroup]; g.leader == h && g.term == term && slices.Contains(h.r.liveVoters(g), h) {
 			h.r.log = append(h.r.log, data)
 			h.r.replicate()

@@ -12,7 +12,12 @@ import (
 
 const (
 	// callTimeout spans an election, and the lease that a new leader waits out.
-	callTimeout  = 10 * time.Second
+	callTimeout = 10 * time.Second
+	// A command waits up to overtimeMax longer while the metadata is slow and not gone:
+	// that is, unless it has had no leader for leaderlessMax. The API gives up after 30 s.
+	overtimeMax   = 15 * time.Second
+	leaderlessMax = 5 * time.Second
+
 	resendPeriod = 2 * time.Second
 	sweepPeriod  = 250 * time.Millisecond
 	callsMax     = 1 << 16
@@ -26,6 +31,8 @@ type calls struct {
 	lastID     uint64
 	floor      uint64 // no ID below it is pending
 	sweepTimer *loop.Timer
+	// hopeUntil is leaderlessMax after a sweep last found a leader in reach.
+	hopeUntil time.Duration
 }
 
 type call struct {
@@ -36,7 +43,7 @@ type call struct {
 	done    func(body []byte, err *meta.Error)
 }
 
-// ask sends a request until it is answered or timeout has passed.
+// ask sends a request until it is answered or has expired, which takes at least timeout.
 func ask[T any](c *Client, r protocol.Request, timeout time.Duration, done func(*T, error)) {
 	if c.pending.Len() >= callsMax {
 		done(nil, meta.Errorf(meta.Unavailable, "too many requests are waiting for the metadata"))
@@ -98,8 +105,12 @@ func (c *Client) resendAll() {
 
 func (c *Client) sweep() {
 	now := c.loop.Now()
+	// A leader that loses its majority says so, and is then no longer ours.
+	if c.leader != 0 && c.mesh.Heard(c.leader) && c.complaint == "" {
+		c.hopeUntil = now + leaderlessMax
+	}
 	for _, k := range c.pending.Values() {
-		if now >= k.deadline {
+		if c.expired(k, now) {
 			c.pending.Delete(k.request.ID)
 			k.done(nil, c.unavailable(k))
 		} else if now >= k.resendAt {
@@ -109,6 +120,15 @@ func (c *Client) sweep() {
 	if c.pending.Len() > 0 && !c.sweepTimer.Pending() {
 		c.sweepTimer = c.loop.After(sweepPeriod, c.sweep)
 	}
+}
+
+// expired is more patient with a command than with a question, since an error
+// leaves its sender in doubt, and costs an AMQP client its connection.
+func (c *Client) expired(k *call, now time.Duration) bool {
+	if k.request.Op == protocol.Do && k.refusal == nil && now < c.hopeUntil {
+		return now >= k.deadline+overtimeMax
+	}
+	return now >= k.deadline
 }
 
 func (c *Client) unavailable(k *call) *meta.Error {

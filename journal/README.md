@@ -9,7 +9,7 @@ Figures in these files belong to the commit of their day. The current ones are i
 | [reserves](reserves.md) | how a queue survives a lost disk in the one step that it has two voters |
 | [pacing](pacing.md) | a rate beat a window; the metadata leader was the rest of the tail |
 | [snapshots-off-the-loop](snapshots-off-the-loop.md) | freeze on the loop, encode and decode off it |
-| [silent-stalls](silent-stalls.md) | a stall that was the lab's error, two that were real, and the pace of repair |
+| [silent-stalls](silent-stalls.md) | a stall that was the lab's error, six that were real, and the pace of repair |
 | [placement](placement.md) | few neighbours, without losing balance |
 | [metadata-feed](metadata-feed.md) | a node's cost follows what it hosts |
 | [scale](scale.md) | what broke first at each size |

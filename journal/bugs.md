@@ -110,3 +110,7 @@
 | The lab reports stalls of 1.1 to 1.5 s "where the leader lived". | It went by leaders noted before the load, and by the time of the first fault ([silent-stalls](silent-stalls.md)). | It asks each victim what it leads. | `TestClassesFollowTheLeaderAtTheFault` |
 | A queue with a living leader closes for half a second. | It was handed to a node that had just fallen silent. | The heir must have answered within 50 ms. | `TestAQueueIsNotClosedForAnHeirThatHasFallenSilent` |
 | A rare publisher waits a second for a dead node that no longer led. | After 10 s of quiet it was not told of a move. | It is told for as long as it keeps its session. | `TestAQuietPublisherDoesNotWaitForAFormerLeader` |
+| After a node is killed, a consumer that reconnects waits exactly 1 s, and so do publishes through its new node. A trace of the lab found it. | A new leader took the link that it made for the dead gateway as word from it, and spared it. | Only a request counts. | `TestANewLeaderDoesNotHoldTheGateForAGatewayKnownToBeDead` |
+| A node's first publish to a queue with a living leader waits up to 1 s. The lab and the simulator both showed it. | It went to the preferred leader, which was silent and did not lead. | The other copies are asked after 20 ms. | `TestANewSessionDoesNotWaitForASilentPreferredLeader` |
+| In a simulated drain a queue still closes for half a second. | Its whole move fitted into the 50 ms for which the heir's answer counted. | The heir must have answered since the last change. | `TestAQueueIsNotClosedForAnHeirThatFellSilentDuringTheMove` |
+| A rare publisher still waits a second for a former leader. Found by reading. | A leader that reopened forgot those that had been quiet for 10 s. | It keeps a link for them. | `TestAQuietPublisherIsRememberedAcrossAnOutage` |

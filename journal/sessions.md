@@ -70,7 +70,7 @@ of heap and 5.0 of snapshot a message, and 23 ms to encode a million.
   know that it exists. So a quiet session with consumers says hello once a minute. (Found by reasoning.)
 - "Fence at once whoever is not alive" loops: a gateway with a stalled disk counts as not alive but still
   talks, so it subscribes again, and two such fence each other for ever. One that has spoken since it went
-  down is now probed like any other. (Also by reasoning; no test has it.)
+  down is now probed like any other. (Also by reasoning. [Making its link](silent-stalls.md) once counted as speaking.)
 - The dead-letter test first reported a lost message. It had stopped early: it took "no copy has applied the
   whole log" for "the queue is empty". It now reads the committed log itself.
 

@@ -35,8 +35,7 @@ milliseconds later (7 ms on 48 nodes). `drover-lab load` cannot know when faults
 
 Both were found by reading. One run below looks like the first (417 ms: a departing leader, with a paused follower). The lab's probes are too frequent for the second.
 
-**Left:** an heir that dies within those 50 ms still closes the queue for half a second. And a *new* session tries the preferred leader first. If that node
-does not lead and has just fallen silent, the first publish waits up to 1 s.
+That left an heir that dies within those 50 ms, and a new session that guesses a silent node. Both came back: see [below](#the-stall-of-exactly-one-second).
 
 ## Numbers
 
@@ -53,6 +52,53 @@ the signal, so it seems that a last confirm slipped in between. Only each row's 
 during the elections. The 257 was not traced.
 
 **Wrong guesses:** a promotion that left the quorum to a silent node; a gateway that searched by asking one; a handover that could not be won. The trace showed none.
+
+## The stall of exactly one second
+
+Later, one run of `drain-rack-killed` on 18 nodes had a `leader_alive` stall of 1,004 ms. That is the session's `retryAfter`, so we blamed the session's timer.
+**That timer did fire, and got nothing through.** The queue's leader has a `retryAfter` of its own.
+
+A temporary build logged each session's searches and timers, each wait at a queue's gate, and each handover. It ran in the lab, and in the simulator:
+18 nodes and 120 queues with clients; a rack is drained, two of its nodes are killed or paused, and a third node is paused up to 50 ms later.
+
+    08.439  a consumer's gateway is killed, and the others know at once
+    08.501  the queue is handed over; the heir makes a link for each gateway that has consumers
+    08.501  the client's new Consume waits at the gate: the dead gateway was "heard" 86 µs ago
+    08.505  publishes through the same node queue up behind the Consume
+    09.508  the second is over, and they are confirmed
+
+| stall | cause | fix | found by |
+|---|---|---|---|
+| 1 s | A gateway that is down but has just spoken is spared for a second. Making its link counted as its speaking. | Only a request counts. | the lab |
+| up to 1 s | A new session sends to the preferred leader. In a drain that often does not lead yet, and may be silent. | After 20 ms without an answer it asks the other copies, once. | both |
+| 0.4 s | A whole move takes under 10 ms, so an heir that was silent throughout had still "answered in the last 50 ms". | It must also have answered since the last change was proposed. | the simulator |
+| up to 1 s | A leader that reopened forgot the publishers that had been quiet for 10 s, so they missed the next move. | It keeps them, without greeting them. | reading |
+
+Each has a test that fails without it ([bugs](bugs.md)). The first needs a client that subscribes again just after a change of leader, and shows in
+`leader_alive` only if the change was a handover and the same node publishes to that queue. It happened in every run, and was seldom counted.
+
+| | before | after |
+|---|---|---|
+| simulator, 96 seeds: queues with a living leader that stalled over 100 ms | 13 of 9,792 | 0 of 9,781 |
+| the same: longest confirm | 1,006 ms | 25 ms |
+| `drain-rack-killed`: queues whose gate waited for a gateway known to be dead | 17, 13, 15, 13, 15, 13 | 0 in all six runs |
+| `drain-rack-killed`: longest `leader_alive` stall, ms | 27, 626, 54, 1,011, 17, 14 | 74, 65, 59, 32, 44, 34 |
+| `drain-rack-dead`: the same | 44, 13, 28 | 37, 35, 26 |
+| `lose-rack-paused --set repair_after=5s`: the same | 38, 32, 42 | 28, 54, 36 |
+
+The lab's runs are of 18 nodes. Other work kept the load at 45 to 108 for the drains before, and at 98 to 143 for the rest, so figures under 100 ms say little.
+Older stalls on a starved machine left no trace, so that they had these causes is a guess.
+
+**Costs.** A new session could ask every copy at once, but then each would pay for it. With the 20 ms, between 0.1% and 32% of them asked, by run, on that starved machine: three
+small messages and their answers, once. The heir's rule delays only a handover that would have waited with the queue closed. A simulated drain with slow disks took 894 ms before
+and 900 after (means of six seeds, which ranged from 876 to 919).
+
+**Left:**
+
+- A node's first publish to a queue needs the metadata, so it waits up to 1.4 s if the metadata leader has just fallen silent. On 300 more seeds these were the only stalls (69 queues, on 4 seeds).
+- A Consume waits for the verdict on another consumer's gateway that has just fallen silent, and its node's publishes to that queue wait behind it. They share one numbering.
+- An heir that dies between its last answer and its election still closes the queue for half a second.
+- After a leader falls silent, a gateway that only publishes may miss it a heartbeat later than the copies do. We saw 0.2 s, on top of the election.
 
 ## Repair after a loss
 

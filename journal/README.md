@@ -13,6 +13,7 @@ Figures in these files belong to the commit of their day. The current ones are i
 | [placement](placement.md) | few neighbours, without losing balance |
 | [metadata-feed](metadata-feed.md) | a node's cost follows what it hosts |
 | [scale](scale.md) | what broke first at each size |
+| [declare-storms](declare-storms.md) | a question that was asked more often the slower its answer came |
 | [baseline](baseline.md) | the first whole version, and its figures |
 
 | the way of a message | |
@@ -55,5 +56,5 @@ Median (worst) of three runs at `b691ee7`, unless a row says otherwise.
 | 20 ms at 60,000 a second | 56 (72) ms, and deliveries fell 1 s behind | Brokers and lab take 27 of 32 cores; one short run on a faster machine had 12 ms. Put clients' sockets on the poller, and sync without a thread. [polling](polling.md) |
 | 20 ms where the leader lived, after a loss of nodes | 20.2 to 59 ms | It was 17 to 33 ms before the fault, on a machine that was short of CPU. The same remedies. |
 | twice the steady p99, on 48 machines | 2.4, 1.8 and 2.6 times; 1.7 with slow disks | Not traced. Those machines' network takes more CPU than Drover does. The pace watches only commit latency, so it does not see a gateway's wait. [scale](scale.md) |
-| 250,000 queues declared on 1,000 nodes (earlier commits) | refused once, with 2,048 declarers; not fixed | The metadata leader is overloaded and voted out. It needs to push back on declares. [scale](scale.md) |
+| 250,000 queues declared on 1,000 nodes (earlier commits) | refused once, with 2,048 declarers | The metadata leader flooded its own network with questions to founders. Reproduced and fixed on 48 processes, but not repeated on 1,000 nodes. [declare-storms](declare-storms.md) |
 | a node's cost flat up to 1,000 nodes (earlier commits) | flat when idle, not under load | Clients at random nodes need a link to every leader. [scale](scale.md) |

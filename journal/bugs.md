@@ -102,6 +102,8 @@
 | After a real partition some deliveries wait as long again as it lasted (1,000 nodes, a third cut off). | A node that only answers a peer never dropped its link, which sat in TCP's backoff. | The kernel breaks a link after 10 s without an acknowledgement. | by hand, with packets dropped in a network namespace; `TestTheKernelIsToldWhenToGiveUpALink` checks only that the option is set |
 | The clients of a cut-off node are nacked and get no deliveries, for ever. | It kept their connections and passed `/readyz`. | It [lets them go](cut-off-nodes.md) after 15 s. | `lose-node-cut`; `TestANodeThatIsCutOffLetsItsClientsGo` |
 | After a cut of more than 10 s heals, some consumers get nothing for up to a minute. | The old leader had forgotten them, and the new one had fenced them. | A former leader remembers gateways for longer than their own check takes. | `lose-rack-cut` with a heal; `TestAConsumerCutOffWithItsLeaderResumesAtTheHeal` |
+| 2,048 clients declaring unseat the metadata leader ([declare-storms](declare-storms.md)). | It asked founders again at every look, so more often the slower its network was. | One question to a node is outstanding. | `TestAStormOfDeclaresLeavesRoomForHeartbeats` |
+| One of them gets an error. | A command had 10 s, even with a leader in reach. | It then has 25 s. | `TestACommandWaitsForMetadataThatIsSlowButNotGone` |
 
 ## Found while tracing stalls beside silent nodes
 

@@ -99,7 +99,8 @@ fill a machine's tunnel before they form batches. We did not try making it wait.
 - **The metadata leader's loop.** It is no longer unseated for good, but it was still voted out once when 4,000 clients
   looked up 250,000 queues, and once as a drain of 100 nodes began. Restarting all nodes of a cluster with 100,000 queues
   also went through several leaders. In the last run it was unseated three more times: by 2,048 clients declaring, which
-  cost one of them an error, in the drain, and during the partition. The first and last time its machine's tunnel was full. Lookups could be answered by followers; and the metadata could wait longer than
+  cost one of them an error, in the drain, and during the partition. The first and last time its machine's tunnel was full. The declares have
+  [since been made cheaper](declare-storms.md), which was not tried at this size; the rest stands. Lookups could be answered by followers; and the metadata could wait longer than
   1.25 s before it gives a leader up, since a change costs so much more there.
 - **Overload sets off elections.** With half the tunnels full, heartbeats came late and there were 69,000 election attempts a second,
   which are packets too. It ended with the load, but a node could wait longer on a peer that it has lately misjudged.

@@ -33,7 +33,7 @@ one as strict, and somebody who did not write the change must check that. These 
 | The lab gives up a poll when the script changes the goal (092eb67) | As strict, by reading. All that such a poll saw was already dropped, and the next one verifies everything again. No limit changed. |
 | The lab dates a kill from its signal, and an orderly stop from before it (8482c4e) | Sound, by reading; no limit, load or rule changed. An earlier date can only end the excuse sooner, so what 429027d forgave under the new leader counts again. Against a8d4996, a kill is dated after the signal instead of just before it, which removes only the dead leader's last confirm, and an orderly stop is dated as it was. **Against 429027d it is not stricter in every case:** a confirm that arrives between the date and the end of the process used to count, and is now excused if it is the queue's first. For a kill that is a reply already on its way. For an orderly stop it is one publish of each queue, however slow, so the comment that such a stop "excuses nothing" says too much. No scenario with a target stops a node in order. No test guards the moment of dating. |
 | At 1,000 nodes, the busiest publishers were spread over machines after the drain at 1d4bbf9 failed | **Weakened, and the failed form was not run again.** The system was fixed too (cbabc17, 15018d8), but the load that had overloaded one machine was taken away with it, so no later run shows that the fix is enough. The last run also had eight client machines, where the earlier ones had five or six, and a larger prefetch; the page says both. The scenario file never changed, and the target does not say where clients connect, so the figures hold for spread clients. The failure was listed, but the summary said only "met" and [scale.md](scale.md) left the change out. Both now say so. As strict would be: that drain with those ten publishers on one machine. |
-| At 1,000 nodes, the queues were declared over 1,000 connections after a declare over 2,048 was refused (9fa46d3) | **Weakened: a retry with half the load, and no fix.** The test was not wrong: a declare was refused before any fault. The failure was reported in full, but the summary said "met, once only by retrying". It now counts as a miss, and is open. The five earlier runs, with at most 1,536 connections, stand for their commits. So do the later measurements on that cluster, which did not depend on how its queues were declared. |
+| At 1,000 nodes, the queues were declared over 1,000 connections after a declare over 2,048 was refused (9fa46d3) | **Weakened: a retry with half the load, and no fix.** The test was not wrong: a declare was refused before any fault. The failure was reported in full, but the summary said "met, once only by retrying". It now counts as a miss. The system was [fixed later](declare-storms.md), on a smaller reproduction; the run was not repeated on 1,000 nodes. The five earlier runs, with at most 1,536 connections, stand for their commits. So do the later measurements on that cluster, which did not depend on how its queues were declared. |
 | `test/blackbox` asks all nodes for their copies at once, after seed 71000 (`many-rack`) found four queues with two voters when a drain ended | **A torn read: shown for two queues, inferred for two. The change is as strict, by reading, but only narrows the race.** Balancing began 1 ms after the drain ended, and was moving all four from n4 to n2. The listing gave each three voters; no copy of any queue named fewer, or named the drained node. For `many540` and `many1272`, n1 was read with the old voters and n7, read last, with the new ones, four entries on: n2 was asked before it had the copy, and n4 after it gave it up. For `many533` and `many816`, every remaining holder was asked before n4, so no answer shows the promotion; but `many1802` looks the same on n1, n3 and n4, and there n6 shows the finished move. All four had three voters at the next settling, and no message was lost. The rule, its one reading without a retry, the faults and the seeds are unchanged, an error still fails, and the reading is closer to the drain's end. But answers still come from different moments, and two moves fitted between n3's answer and n4's, so one slow node can raise the alarm again. Seed 51063 was the same. A later pass says nothing about this run. |
 | `sim`'s limits on destroying a disk, with [reserves](reserves.md) (7727230, 8579755) | Stricter. Every disk that could be destroyed before still can, and now also one of a group that is about to be a pair, or is a pair with reserves. A pair with a third learner was still spared, as every pair had been, until 8579755 took that limit away too. The wider choice could have sent old seeds another way, so the reserves were taken out of 7727230: five of the six seeds then fail, and so does their scene. Seed 1435511 passes either way. |
 | `sim`'s audit accepts three of four for a pair with reserves (7727230) | Sound. It accepts commits that the old audit would not, but the old one would now be wrong: one voter and both reserves are a majority of the copies, on three disks where the pair has two. One voter and one reserve still fail, no other configuration is judged differently except just after such a pair, and every commit of one is audited, not one in 128. |

@@ -111,7 +111,7 @@ func TestACommandWaitsForMetadataThatIsSlowButNotGone(t *testing.T) {
 		refusedAt time.Duration // zero if it must succeed
 	}{
 		{name: "slow", commitLag: 15 * time.Second},
-		{name: "slow, and then replaced", commitLag: 12 * time.Second, faultAt: 9700 * time.Millisecond, fault: killLeader},
+		{name: "slow, and then replaced", commitLag: 15 * time.Second, faultAt: 12 * time.Second, fault: killLeader},
 		{name: "stuck", commitLag: never, refusedAt: 25 * time.Second},
 		{name: "gone", commitLag: never, fault: killVoters, refusedAt: 10 * time.Second},
 		{name: "a leader without a majority", commitLag: never, fault: killFollowers, refusedAt: 10 * time.Second},

@@ -83,8 +83,13 @@ type Options struct {
 // frameBytesMax is where a turn's messages are cut into another frame.
 const frameBytesMax = 256 << 10
 
-// spareBytesMax is the largest buffer that is kept for another frame.
-const spareBytesMax = 2 << 20
+const (
+	// spareBytesMax is the largest buffer that is kept for another frame.
+	spareBytesMax = 2 << 20
+	// sparePeriod is how often the spare buffers are let go. Otherwise each would in
+	// time meet a large frame, and keep that size for good.
+	sparePeriod = time.Second
+)
 
 // Mesh is a node's links to its peers. It is used only on the loop.
 type Mesh struct {
@@ -142,6 +147,7 @@ func New(l loop.Loop, net Network, store Store, o Options) *Mesh {
 	m.loadMarks()
 	loop.Every(l, beatPeriod, m.beat)
 	loop.Every(l, markPeriod, m.saveMarks)
+	loop.Every(l, sparePeriod, func() { m.spare = nil })
 	return m
 }
 

@@ -48,7 +48,7 @@ func (t *Transport) answer(ctx context.Context, c *tls.Conn) {
 }
 
 func writeOne(w io.Writer, frame []byte) error {
-	b := newBatch()
+	b := newBatch(len(frame))
 	defer b.release()
 	b.add(frame)
 	_, err := w.Write(b.bytes)

@@ -24,10 +24,23 @@ var errMalformed = errors.New("malformed batch of frames")
 type batch struct{ bytes []byte }
 
 // Batches are pooled across links, so that an idle link holds no buffer.
-var batches = sync.Pool{New: func() any { return new(batch) }}
+var smallBatches, largeBatches sync.Pool
 
-func newBatch() *batch {
-	b := batches.Get().(*batch)
+// poolFor keeps large buffers apart. A pool drops only what goes unused, and
+// heartbeats would keep them in use for ever.
+func poolFor(bytes int) *sync.Pool {
+	if bytes > batchBytes {
+		return &largeBatches
+	}
+	return &smallBatches
+}
+
+// newBatch returns an empty batch, for a first frame of some size.
+func newBatch(frameBytes int) *batch {
+	b, ok := poolFor(frameBytes).Get().(*batch)
+	if !ok {
+		b = new(batch)
+	}
 	b.bytes = append(b.bytes[:0], 0, 0, 0, 0)
 	return b
 }
@@ -43,7 +56,7 @@ func (b *batch) add(frame []byte) {
 
 func (b *batch) release() {
 	if cap(b.bytes) <= pooledBytes {
-		batches.Put(b)
+		poolFor(len(b.bytes)).Put(b)
 	}
 }
 

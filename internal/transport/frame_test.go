@@ -22,7 +22,7 @@ func FuzzFrames(f *testing.F) {
 			if len(frames) == 0 || size > len(data) {
 				t.Fatalf("%d frames in %d bytes, from %d", len(frames), size, len(data))
 			}
-			b := newBatch()
+			b := newBatch(0)
 			for _, frame := range frames {
 				b.add(frame)
 			}
@@ -48,5 +48,16 @@ func TestLargeBatchMustBeOneFrame(t *testing.T) {
 	// Or each byte from the network could cost a slice header.
 	if _, err := split(make([]byte, batchBytes+1)); err != errMalformed {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestSmallFramesDoNotKeepALargeBufferInUse(t *testing.T) {
+	large := newBatch(pooledBytes / 2)
+	large.add(make([]byte, pooledBytes/2))
+	large.release()
+	for range 100 {
+		if b := newBatch(100); b == large {
+			t.Fatal("a small frame was given the large buffer")
+		}
 	}
 }

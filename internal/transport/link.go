@@ -75,14 +75,14 @@ func (l *link) enqueue(frame []byte) bool {
 		l.signal()
 	}
 	if len(l.queue) == 0 || !l.queue[len(l.queue)-1].hasRoom(frame) {
-		l.queue = append(l.queue, newBatch())
+		l.queue = append(l.queue, newBatch(len(frame)))
 	}
 	l.queue[len(l.queue)-1].add(frame)
 	return true
 }
 
 func (l *link) writeNow(frame []byte) {
-	b := newBatch()
+	b := newBatch(len(frame))
 	b.add(frame)
 	if !l.idle.tryWrite(b) {
 		// An empty batch has the writer send what is left.

@@ -94,6 +94,7 @@ type run struct {
 	outages   map[string][]history.Outage
 	inventory *history.Inventory // at the last convergence
 	levels    []level
+	needs     []<-chan need
 	undo      []func() error // what the next heal must do
 }
 
@@ -140,7 +141,7 @@ func (r *run) all(ctx context.Context) error {
 	}
 	r.StartLoad(ctx)
 	var err error
-	for i, began := 0, time.Now(); err == nil && r.more(i, began); i++ {
+	for i, began := 0, time.Now(); err == nil && r.more(ctx, i, began); i++ {
 		r.random = rand.New(rand.NewPCG(r.config.Seed, uint64(i)))
 		err = r.episode(ctx)
 	}
@@ -149,6 +150,7 @@ func (r *run) all(ctx context.Context) error {
 	if err == nil {
 		err = r.converge(ctx)
 	}
+	r.showTrends()
 	if err != nil && !errors.Is(err, errNotConverged) {
 		return err
 	}

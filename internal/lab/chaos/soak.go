@@ -1,10 +1,12 @@
 package chaos
 
 import (
+	"context"
 	"io/fs"
 	"path/filepath"
 	"time"
 
+	"github.com/drover-mq/drover/internal/lab/cluster"
 	"github.com/drover-mq/drover/internal/lab/history"
 )
 
@@ -23,12 +25,23 @@ var resources = [...]struct {
 // level is what the mean running node uses of each resource.
 type level [len(resources)]float64
 
+// needs are metrics that say how much of the memory and disk is needed. They are
+// shown, not judged: the backlogged queues grow for as long as a soak lasts.
+var needs = [...]struct{ name, metric string }{
+	{"MiB of live heap", "go_gc_heap_live_bytes"},
+	{"MiB of live log", "drover_log_live_bytes"},
+}
+
+// need is the mean running node's value of each.
+type need [len(needs)]float64
+
 // more reports whether to play another episode.
-func (r *run) more(episodes int, began time.Time) bool {
+func (r *run) more(ctx context.Context, episodes int, began time.Time) bool {
 	if !r.config.Soak {
 		return episodes < max(1, int(r.config.Duration/episodeLength))
 	}
 	r.levels = append(r.levels, r.level())
+	r.needs = append(r.needs, askNeed(ctx, r.active()))
 	return time.Since(began) < r.config.Duration
 }
 
@@ -52,9 +65,28 @@ func (r *run) level() level {
 	return mean(each)
 }
 
-func mean(levels []level) (m level) {
+// askNeed returns at once, so that a slow node does not delay the next episode.
+func askNeed(ctx context.Context, nodes []*cluster.Node) <-chan need {
+	answer := make(chan need, 1)
+	go func() {
+		var each []need
+		for _, n := range nodes {
+			if metrics, err := n.API().Metrics(ctx); err == nil {
+				var values need
+				for i := range needs {
+					values[i] = metrics[needs[i].metric] / (1 << 20)
+				}
+				each = append(each, values)
+			}
+		}
+		answer <- mean(each)
+	}()
+	return answer
+}
+
+func mean[T level | need](levels []T) (m T) {
 	for _, l := range levels {
-		for i := range l {
+		for i := range len(l) {
 			m[i] += l[i] / float64(len(levels))
 		}
 	}
@@ -74,4 +106,30 @@ func (r *run) judgeLevels() {
 			r.Report.Violate(history.Violationf(Leak, resource.name, "rose from %.0f to %.0f a node", middle[i], last[i]))
 		}
 	}
+}
+
+// showTrends gives a finer view than judgeLevels, and what was needed beside what was used.
+func (r *run) showTrends() {
+	if len(r.levels) < trendParts {
+		return
+	}
+	var needed []need
+	for _, answer := range r.needs {
+		needed = append(needed, <-answer)
+	}
+	for i := range resources {
+		r.Notef("%s a node, by sixths: %.0f", resources[i].name, trend(r.levels, i))
+	}
+	for i := range needs {
+		r.Notef("%s a node, by sixths: %.0f", needs[i].name, trend(needed, i))
+	}
+}
+
+const trendParts = 6
+
+func trend[T level | need](samples []T, column int) (means [trendParts]float64) {
+	for i := range means {
+		means[i] = mean(samples[i*len(samples)/trendParts : (i+1)*len(samples)/trendParts])[column]
+	}
+	return means
 }

@@ -10,6 +10,8 @@ const (
 	chunkBytesMax = 512 << 10
 	// cacheAgeTicks is how long a chunk stays after its last write.
 	cacheAgeTicks = 10
+	// coldAgeTicks is the same for a chunk that is mostly a backlog being moved.
+	coldAgeTicks = 1
 )
 
 // cache is the recent part of the log, in the very buffers that it was written
@@ -33,6 +35,11 @@ type chunk struct {
 	entries   int    // retained, in closed batches
 	lastBatch uint64 // until this is durable, the chunk is the only copy
 	age       int    // in ticks
+	coldBytes int    // staged or copied, and so unlikely to be read soon
+}
+
+func (k *chunk) expired() bool {
+	return k.age >= cacheAgeTicks || k.age >= coldAgeTicks && k.coldBytes > len(k.data)/2
 }
 
 func (c *cache) find(at place) *chunk {
@@ -108,7 +115,7 @@ func (l *Log) trimCache() {
 			return false
 		}
 		useful := k.entries > 0 || k == c.tail && cap(k.data) <= 2*chunkBytesMax
-		if useful && k.age < cacheAgeTicks && c.bytes <= l.options.CacheBytes {
+		if useful && !k.expired() && c.bytes <= l.options.CacheBytes {
 			return false
 		}
 		c.bytes -= cap(k.data)

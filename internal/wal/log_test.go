@@ -124,6 +124,22 @@ func TestRaftBoundsAndPins(t *testing.T) {
 	}
 }
 
+func TestAMovedBacklogDoesNotLingerInTheCache(t *testing.T) {
+	r := newRig(t, 1, Options{})
+	busy, learner := found(r.log, 1), r.log.Create(2, 1)
+	recent := commit(busy, body("recent", chunkBytesMax))
+	r.sync()
+	for index := range uint64(8 << 10) {
+		if learner.Stage(index+1, body("backlog", 1<<10)); index%2000 == 0 {
+			r.sync()
+		}
+	}
+	r.world.RunFor((coldAgeTicks + 1) * tickPeriod)
+	if _, cached := busy.Cached(recent); !cached || r.log.cache.bytes > 3*chunkBytesMax {
+		t.Fatalf("%d bytes are cached; the recent entry among them: %v", r.log.cache.bytes, cached)
+	}
+}
+
 func TestCheckpointEmptiesTheCache(t *testing.T) {
 	r := newRig(t, 1, Options{})
 	s := found(r.log, 1)

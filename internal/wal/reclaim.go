@@ -270,6 +270,7 @@ func (s *Stream) rescue(r record, v survivor) {
 
 func (l *Log) copyToHead(v survivor) place {
 	l.reserve(len(v.raw))
+	l.open.coldBytes += len(v.raw)
 	return l.replace(v.at, l.endRecord(append(l.cache.tail.data, v.raw...)))
 }
 

@@ -12,14 +12,15 @@ import (
 
 // batch is what one write and one sync make durable.
 type batch struct {
-	number   uint64
-	segment  *segment
-	offset   int
-	data     []byte   // set when the batch closes
-	next     *segment // set in a segment's final batch
-	position uint64
-	padding  int // zeros to write after it
-	entries  int // how many of its entries are retained, until it closes
+	number    uint64
+	segment   *segment
+	offset    int
+	data      []byte   // set when the batch closes
+	next      *segment // set in a segment's final batch
+	position  uint64
+	padding   int // zeros to write after it
+	entries   int // how many of its entries are retained, until it closes
+	coldBytes int // see chunk
 }
 
 // writable reports whether the files that the batch speaks of exist.
@@ -181,6 +182,7 @@ func (l *Log) closeBatch() {
 	b, tail := l.open, l.cache.tail
 	b.data = tail.data[b.offset-tail.offset:]
 	tail.entries, l.cache.batchBytes = tail.entries+b.entries, len(b.data)
+	tail.coldBytes += b.coldBytes
 	tail.lastBatch, tail.age = b.number, 0
 	l.closed = append(l.closed, b)
 	l.open, l.closedPosition = batch{}, b.position

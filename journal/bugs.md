@@ -116,3 +116,10 @@
 | A node's first publish to a queue with a living leader waits up to 1 s. The lab and the simulator both showed it. | It went to the preferred leader, which was silent and did not lead. | The other copies are asked after 20 ms. | `TestANewSessionDoesNotWaitForASilentPreferredLeader` |
 | In a simulated drain a queue still closes for half a second. | Its whole move fitted into the 50 ms for which the heir's answer counted. | The heir must have answered since the last change. | `TestAQueueIsNotClosedForAnHeirThatFellSilentDuringTheMove` |
 | A rare publisher still waits a second for a former leader. Found by reading. | A leader that reopened forgot those that had been quiet for 10 s. | It keeps a link for them. | `TestAQuietPublisherIsRememberedAcrossAnOutage` |
+
+## Found by profiling a soak ([level-soak](level-soak.md))
+
+| symptom | cause | fix | shown by |
+|---|---|---|---|
+| A node's heap creeps up for most of an hour. | Reused send buffers kept the size of the largest frame that each had met. | They are let go. | `TestABufferThatALargeFrameStretchedIsLetGo`, `TestSmallFramesDoNotKeepALargeBufferInUse` |
+| Its memory follows the size of the queues that are moved to it. | Their bodies stayed in the log's cache for 10 s. | At most 1 s. | `TestAMovedBacklogDoesNotLingerInTheCache` |

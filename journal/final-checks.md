@@ -36,4 +36,4 @@ passed and went from 35,000 ready to 67,000.
 
 Where consumers keep up, disk is flat. Six nodes at 20,000 a second, with no faults or moves, each stayed at 80 to 96 MiB while writing 1.1 to 1.8 GB.
 That is five or six log files, which the hour-long soaks had not yet filled. So we believe that nothing leaks from the log, but **no soak has shown the plateau
-under faults, and none explains the 3 to 7 MiB of memory gained in each third.** Tombstones and session records are never removed. Run 9302 for a day.
+under faults, and none explains the 3 to 7 MiB of memory gained in each third.** Tombstones and session records are never removed. Both were [traced later](level-soak.md).

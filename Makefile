@@ -34,8 +34,8 @@ lint:
 	$(GO) run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
 	$(GO) mod tidy -diff
 
-sim: ## the simulator: one seed with SEED=n, or a range with SEEDS=from:to
-	$(GO) test ./internal/sim -count=1 -timeout 0 -run '^TestSeeds$$' $(if $(SEED),-v -seed=$(SEED),-seeds=$(SEEDS))
+sim: ## the simulator: one seed with SEED=n, or a range with SEEDS=from:to; STORM=Ambush aims its faults
+	$(GO) test ./internal/sim -count=1 -timeout 0 -run '^Test$(or $(STORM),Seeds)$$' $(if $(SEED),-v -seed=$(SEED),-seeds=$(SEEDS))
 
 chaos: build faults ## faults on real processes, from SEED on
 	bin/drover-lab chaos --seed $(or $(SEED),1) --runs $(RUNS)
@@ -43,8 +43,8 @@ chaos: build faults ## faults on real processes, from SEED on
 	bin/drover-lab chaos --seed 4058 # once failed
 
 soak: build faults ## two hours, half of it without restarts
-	bin/drover-lab chaos --soak --duration 1h --seed $(or $(SEED),1)
-	bin/drover-lab chaos --soak --duration 1h --seed $(or $(SEED),1) --faults pause,partition,one-way,link,stalled-disk,slow-disk,clock
+	bin/drover-lab chaos --soak --duration 1h --seed $(or $(SEED),1) $(SOAK)
+	bin/drover-lab chaos --soak --duration 1h --seed $(or $(SEED),1) $(SOAK) --faults pause,partition,one-way,link,stalled-disk,slow-disk,clock
 
 planted: ## plant each bug of test/planted, and see the suite catch it
 	$(GO) test ./test/planted -count=1 -timeout 30m -v -run '^TestEveryBugIsCaught$$' -plant

@@ -13,7 +13,7 @@ Four of its queues start with 8 MiB between them. They are written to like the o
 they held 54 MB. With three copies on about nine nodes, that is 6 MiB more for each node in each third of an hour. The log lets old files be up to half
 dead, which accounts for the rest. So the disk is right to grow, and no broker could be level in this soak. We did not change its workload.
 
-The control is a private build of the lab that sends those queues nothing after filling them (in `load`'s `pace`, skip a target that has a backlog).
+The control sends those queues nothing after filling them. It is now `--fixed-backlog`, and is run beside the soak, not in its place.
 
 ## Memory: two things that were kept for no use
 

@@ -47,6 +47,7 @@ func chaosCommand() *cobra.Command {
 	flags.Float64Var(&config.Rate, "rate", config.Rate, "messages a second")
 	flags.DurationVar(&config.Duration, "duration", config.Duration, "about how long to strike, not counting waits for convergence")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "draw only from these: "+strings.Join(chaos.FaultNames(), ", "))
+	flags.BoolVar(&config.FixedBacklog, "fixed-backlog", false, "write no more to the queues that have no consumer, so that what is stored stays the same")
 	flags.BoolVar(&config.Soak, "soak", false, "go on for --duration by the clock, and require level memory, disk and open files")
 	flags.BoolVar(&config.Keep, "keep", false, "keep the nodes' disks and logs, even of a run that passes")
 	clusterFlags(cmd, &config.Binary, &config.Dir)

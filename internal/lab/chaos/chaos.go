@@ -50,6 +50,7 @@ type Config struct {
 	Fanouts              int
 	Duration             time.Duration // of faults, not counting waits for convergence
 	Soak                 bool          // Duration is by the clock, and memory, disk and open files must stay level
+	FixedBacklog         bool          // the queues that have no consumer do not grow
 	Faults               []string      // to draw from; all if empty
 
 	Binary, Dir string // the binary must be built with `-tags faults`
@@ -69,7 +70,7 @@ func (c Config) workload() load.Spec {
 	spec.Connections, spec.Heartbeat = 6*c.Nodes, 3*time.Second
 	spec.LargeSize, spec.LargeOneIn = 256<<10, 500
 	spec.ProbeEvery = max(2*time.Second, time.Duration(c.Queues)*time.Millisecond)
-	spec.Backlog = load.Backlog{Bytes: 8 << 20, Queues: min(4, c.Queues), Largest: 4 << 20}
+	spec.Backlog = load.Backlog{Bytes: 8 << 20, Queues: min(4, c.Queues), Largest: 4 << 20, Fixed: c.FixedBacklog}
 	return spec
 }
 

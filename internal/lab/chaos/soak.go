@@ -26,7 +26,7 @@ var resources = [...]struct {
 type level [len(resources)]float64
 
 // needs are metrics that say how much of the memory and disk is needed. They are
-// shown, not judged: the backlogged queues grow for as long as a soak lasts.
+// shown, not judged: unless they are fixed, the backlogged queues grow all the time.
 var needs = [...]struct{ name, metric string }{
 	{"MiB of live heap", "go_gc_heap_live_bytes"},
 	{"MiB of live log", "drover_log_live_bytes"},

@@ -55,6 +55,8 @@ type Backlog struct {
 	Bytes   Bytes `yaml:"bytes"`
 	Queues  int   `yaml:"queues"`
 	Largest Bytes `yaml:"largest"` // the first queue's part; the nth of the others gets a share of 1/(n+10)
+	// Fixed keeps an open-loop load from writing to them, so that they do not grow.
+	Fixed bool `yaml:"fixed"`
 }
 
 // DefaultSpec is the workload that scenario files and flags amend.

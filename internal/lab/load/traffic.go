@@ -52,7 +52,11 @@ func (e *Engine) pace(ctx context.Context, start history.Time) {
 	share := e.weights[len(e.weights)-1]
 	rate := e.spec.Rate * share
 	probeGap := e.spec.ProbeEvery / time.Duration(len(e.targets))
-	send := func(t *target, due history.Time) { t.publishers[random.IntN(len(t.publishers))].enqueue(t, due) }
+	send := func(t *target, due history.Time) {
+		if t.backlog == 0 || !e.spec.Backlog.Fixed {
+			t.publishers[random.IntN(len(t.publishers))].enqueue(t, due)
+		}
+	}
 	tick := syscall.NsecToTimespec(int64(paceTick))
 	for due, probeDue, probed := start, start, 0; ctx.Err() == nil; syscall.Nanosleep(&tick, nil) {
 		now := e.Now()

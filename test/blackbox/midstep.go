@@ -115,9 +115,7 @@ func (r *run) spring(a ambush) bool {
 	r.sleep(6 * time.Second) // Whatever can still commit or be elected has been.
 	caught := r.caught(a.voters, away, victim)
 	r.say("%s is away and %s is struck; %d queues are caught with %d voters: %v", away, victim, len(caught), a.voters, caught)
-	if len(caught) > 0 {
-		r.pester(ruleMinority, caught[0], 3*time.Second)
-	}
+	r.tempt(caught)
 	if r.rng.IntN(3) == 0 { // Nobody may rely on its memory of the step.
 		rest := slices.DeleteFunc(r.working(), func(n *node) bool { return n == victim })
 		r.kill(rest...)
@@ -132,6 +130,36 @@ func (r *run) spring(a ambush) bool {
 	r.bringBack(away)
 	r.resumes(caught, victim)
 	return len(caught) > 0
+}
+
+// tempt publishes to every caught queue through every running node, and none may confirm. One queue also gets
+// requests for messages, but not one with a reader: they would compete, and that reader is judged as the only one.
+func (r *run) tempt(caught []string) {
+	for _, q := range caught {
+		defer r.window(ruleMinority, "", q)()
+	}
+	for _, n := range slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return n.cmd == nil }) {
+		r.clients.Go(func() {
+			if c, err := r.dial(n); err == nil {
+				defer c.close()
+				for _, q := range caught {
+					c.publish("", q, false)
+				}
+			}
+		})
+	}
+	if i := slices.IndexFunc(caught, r.neverRead); i >= 0 {
+		r.pester(ruleMinority, caught[i], 3*time.Second)
+	} else {
+		r.sleep(3 * time.Second)
+	}
+}
+
+func (r *run) neverRead(queue string) (never bool) {
+	r.with(func(rec *Record) {
+		never = !slices.ContainsFunc(rec.Sessions, func(s Session) bool { return s.Queue == queue && !s.Shared })
+	})
+	return never
 }
 
 func (r *run) bringBack(n *node) {

@@ -80,6 +80,7 @@
 | symptom | cause | fix | shown by |
 |---|---|---|---|
 | A pair whose leader is quarantined elects nobody until that node restarts, although both reserves are there. | Only a leader noted that a copy was halted. The other voter saw a live node and went on counting the pair, and with the longest log it refused the reserves. | Every copy notes it, until it next hears from that one. | `TestAVoterWhosePartnerIsQuarantinedStandsWithTheReserves` |
+| A new queue never gets a leader (seeds 4461348 and 5023843, ambushes 4732780 and 5359059). Nothing had been confirmed. | With only two nodes open it was founded on a dead one, although a draining one was live. Then one of the two lost its disk. | A draining node is preferred to a down one. | `TestAQueueIsFoundedOnADrainingNodeRatherThanADownOne` |
 
 ## Found by following the runbooks ([recovery.md](recovery.md))
 

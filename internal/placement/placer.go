@@ -23,8 +23,8 @@ func NewPlacer(nodes []Node, queues []Queue, o Options) *Placer {
 
 // Place returns the nodes for a new queue, preferred leader first, and counts
 // them against later calls. That leader is first, if it is not zero and can
-// take a copy. If too few can, closed nodes make up the number, and then down
-// ones for as long as the live ones, draining if need be, stay a majority.
+// take a copy. If too few can, closed nodes make up the number, then draining ones,
+// and then down ones for as long as the live ones stay a majority.
 func (p *Placer) Place(copies int, first ident.Node) []ident.Node {
 	return p.c.ids(p.c.place(copies, first))
 }
@@ -45,8 +45,10 @@ func (c *cluster) place(copies int, first ident.Node) set {
 	}
 	for live := q.members.size; q.members.size < q.copies; {
 		n := c.bestStopgap(&q)
-		if n != none && c.nodes[n].Down && q.members.size >= 2*live-1 {
-			n = c.lightestDraining(&q)
+		if n != none && c.nodes[n].Down {
+			if draining := c.lightestDraining(&q); draining != none || q.members.size >= 2*live-1 {
+				n = draining
+			}
 		}
 		if n == none {
 			break
@@ -94,7 +96,7 @@ func (c *cluster) bestStopgap(q *queue) index {
 }
 
 // lightestDraining returns the live draining node that holds least, or none. With so
-// few nodes open its drain has to wait anyway, and q would confirm from one disk.
+// few nodes open its drain has to wait anyway, and q would be born with nothing to spare.
 func (c *cluster) lightestDraining(q *queue) index {
 	best := none
 	for i := range c.nodes {

@@ -245,3 +245,19 @@ func TestAPairThatLosesADiskGoesOnWhenTheDemotedVoterReturns(t *testing.T) {
 		})
 	}
 }
+
+// Seed 4461348 and three more. Two nodes are open, one is draining, and one is gone
+// for good. Founded on that one, a queue would not survive the loss of another.
+func TestAQueueIsFoundedOnADrainingNodeRatherThanADownOne(t *testing.T) {
+	stage(t, 3, 4, 4, func(s scene) {
+		gone := s.bystander()
+		s.kill(gone)
+		s.pass(3 * time.Second)
+		leaving := s.voters(s.group)[0]
+		s.drain(leaving)
+		s.await("a drain", 5*time.Second, func() bool { return s.departing(leaving) })
+		q := s.declareNow("late", nil)
+		founders := s.recordOf(q).Founders
+		s.expect(len(founders) == 3 && !slices.Contains(founders, gone.identity.id), "a queue was founded on %s", s.names(founders))
+	})
+}

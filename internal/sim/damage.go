@@ -14,7 +14,8 @@ import (
 // Those are the limits of the promises, and no tighter than can be helped:
 //
 //   - No group loses a majority of its disks. One disk is damaged at a time,
-//     and none while its group is short of voters and of reserves.
+//     and none while its group is short of voters and of reserves. A queue has its
+//     disks from when its declaration is in the metadata's log.
 //   - A disk that has gone back in time is caught only by a witness that
 //     remembers it further on, and that returns within the witness wait. A
 //     witness that crashes forgets its last second or so. Then only its log
@@ -64,7 +65,9 @@ func (c *cluster) expendable(n *node) bool {
 			return false
 		}
 	}
-	return true
+	return !slices.ContainsFunc(c.declaring, func(d declaration) bool {
+		return slices.Contains(d.founders, n.identity.id) && slices.ContainsFunc(d.founders, func(id ident.Node) bool { return c.disks[id].damaged })
+	})
 }
 
 // membership returns a group's configuration, and all who have or may get a copy.

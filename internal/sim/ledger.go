@@ -34,6 +34,13 @@ type ledger struct {
 	// onReserves, if set, is told when a group is left with two voters and reserves.
 	onReserves func(member.Config)
 	commits    int
+	// declaring are the declarations that some copy has logged, and that may yet commit.
+	declaring []declaration
+}
+
+type declaration struct {
+	index    uint64
+	founders []ident.Node
 }
 
 func newLedger() ledger { return ledger{groups: map[ident.Group]*account{}} }
@@ -77,7 +84,7 @@ type watcher struct {
 	group   *multiraft.Group
 	account *account
 
-	version          uint64
+	version, logged  uint64
 	changing, erased bool
 }
 
@@ -156,6 +163,7 @@ func (w *watcher) committed(index uint64, data []byte) {
 		c.noteSaved(w.group.Label().Name, data)
 		return
 	}
+	c.declaring = slices.DeleteFunc(c.declaring, func(d declaration) bool { return d.index <= index })
 	var entry meta.Entry
 	c.must(meta.Decode(data, &entry))
 	outcomes, err := c.metadata.Apply(entry)
@@ -252,6 +260,9 @@ func (w *watcher) check() {
 	if last := g.LastIndex(); last > a.reached[g.Replica()] {
 		a.reached[g.Replica()] = last
 	}
+	if g.ID() == ident.MetaGroup && g.Leading() {
+		w.noteDeclarations()
+	}
 	if created {
 		w.event("created")
 	}
@@ -277,6 +288,23 @@ func (w *watcher) check() {
 			w.event("proposed")
 		}
 	}
+}
+
+// noteDeclarations reads what the metadata leader has logged in this turn.
+func (w *watcher) noteDeclarations() {
+	for index := max(w.logged, w.group.Applied()) + 1; index <= w.group.LastIndex(); index++ {
+		var entry meta.Entry
+		if data, ok := w.group.Cached(index); !ok || meta.Decode(data, &entry) != nil {
+			continue // It is one of Raft's own.
+		}
+		for _, r := range entry.Requests {
+			command, _ := meta.DecodeCommand(r.Command)
+			if d, ok := command.(meta.DeclareQueue); ok {
+				w.c.declaring = append(w.c.declaring, declaration{index, d.Founders})
+			}
+		}
+	}
+	w.logged = w.group.LastIndex()
 }
 
 func (w *watcher) checkConfig() {

@@ -15,7 +15,8 @@ import (
 //
 //   - No group loses a majority of its disks. One disk is damaged at a time,
 //     and none while its group is short of voters and of reserves. A queue has its
-//     disks from when its declaration is in the metadata's log.
+//     disks from when its declaration is in the metadata's log, unless one was
+//     known to be gone by then.
 //   - A disk that has gone back in time is caught only by a witness that
 //     remembers it further on, and that returns within the witness wait. A
 //     witness that crashes forgets its last second or so. Then only its log

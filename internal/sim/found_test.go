@@ -172,6 +172,29 @@ func TestALearnerIsNotPromotedOnItsLastWords(t *testing.T) {
 	})
 }
 
+// Seed 24714. Two nodes have just lost their disks, and nobody has noticed yet.
+func TestQueuesAreNotFoundedOnNodesThatHaveJustDied(t *testing.T) {
+	stage(t, 3, 7, 7, func(s scene) {
+		leader := s.leader(ident.MetaGroup)
+		doomed := s.where(func(n *node) bool { return n != leader && !slices.Contains(s.voters(s.group), n) })[:2]
+		s.wipe(doomed[0])
+		s.wipe(doomed[1])
+		s.pass(50 * time.Millisecond) // Their last answers count for 20 ms.
+		var names []meta.Name
+		for i := range 40 {
+			d := meta.DeclareQueue{VHost: "/", Name: fmt.Sprint("late", i), Durable: true}
+			names = append(names, meta.Name{VHost: d.VHost, Name: d.Name})
+			leader.loop.Post(func() { leader.Feed.Do(d, func(_ meta.Result, err error) { s.must(err) }) })
+		}
+		for _, name := range names {
+			s.await(name.Name+" has a leader", 10*time.Second, func() bool {
+				record := s.metadata.Lookup(name)
+				return record != nil && s.leader(record.Group) != nil
+			})
+		}
+	})
+}
+
 // As seed 24714, but for imported definitions.
 func TestImportedQueuesAreNotFoundedOnNodesThatHaveJustDied(t *testing.T) {
 	stage(t, 3, 7, 7, func(s scene) {

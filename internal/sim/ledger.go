@@ -300,11 +300,18 @@ func (w *watcher) noteDeclarations() {
 		for _, r := range entry.Requests {
 			command, _ := meta.DecodeCommand(r.Command)
 			if d, ok := command.(meta.DeclareQueue); ok {
-				w.c.declaring = append(w.c.declaring, declaration{index, d.Founders})
+				w.c.declaring = append(w.c.declaring, declaration{index, slices.DeleteFunc(d.Founders, w.c.knownLost)})
 			}
 		}
 	}
 	w.logged = w.group.LastIndex()
+}
+
+// knownLost reports whether a disk is destroyed, and the metadata has it as down. To
+// found a queue there is the system's own choice, which must not shield the other founders.
+func (c *cluster) knownLost(id ident.Node) bool {
+	n, _ := c.metadata.Node(id)
+	return n.Down && c.disks[id].damaged
 }
 
 func (w *watcher) checkConfig() {

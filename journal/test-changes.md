@@ -35,10 +35,16 @@ one as strict, and somebody who did not write the change must check that. These 
 | At 1,000 nodes, the busiest publishers were spread over machines after the drain at 1d4bbf9 failed | **Weakened, and the failed form was not run again.** The system was fixed too (cbabc17, 15018d8), but the load that had overloaded one machine was taken away with it, so no later run shows that the fix is enough. The last run also had eight client machines, where the earlier ones had five or six, and a larger prefetch; the page says both. The scenario file never changed, and the target does not say where clients connect, so the figures hold for spread clients. The failure was listed, but the summary said only "met" and [scale.md](scale.md) left the change out. Both now say so. As strict would be: that drain with those ten publishers on one machine. |
 | At 1,000 nodes, the queues were declared over 1,000 connections after a declare over 2,048 was refused (9fa46d3) | **Weakened: a retry with half the load, and no fix.** The test was not wrong: a declare was refused before any fault. The failure was reported in full, but the summary said "met, once only by retrying". It now counts as a miss. The system was [fixed later](declare-storms.md), on a smaller reproduction; the run was not repeated on 1,000 nodes. The five earlier runs, with at most 1,536 connections, stand for their commits. So do the later measurements on that cluster, which did not depend on how its queues were declared. |
 | `test/blackbox` asks all nodes for their copies at once, after seed 71000 (`many-rack`) found four queues with two voters when a drain ended | **A torn read: shown for two queues, inferred for two. The change is as strict, by reading, but only narrows the race.** Balancing began 1 ms after the drain ended, and was moving all four from n4 to n2. The listing gave each three voters; no copy of any queue named fewer, or named the drained node. For `many540` and `many1272`, n1 was read with the old voters and n7, read last, with the new ones, four entries on: n2 was asked before it had the copy, and n4 after it gave it up. For `many533` and `many816`, every remaining holder was asked before n4, so no answer shows the promotion; but `many1802` looks the same on n1, n3 and n4, and there n6 shows the finished move. All four had three voters at the next settling, and no message was lost. The rule, its one reading without a retry, the faults and the seeds are unchanged, an error still fails, and the reading is closer to the drain's end. But answers still come from different moments, and two moves fitted between n3's answer and n4's, so one slow node can raise the alarm again. Seed 51063 was the same. A later pass says nothing about this run. |
-| `sim`'s limits on destroying a disk, with [reserves](reserves.md) (7727230, 8579755) | Stricter. Every disk that could be destroyed before still can, and now also one of a group that is about to be a pair, or is a pair with reserves. A pair with a third learner was still spared, as every pair had been, until 8579755 took that limit away too. The wider choice could have sent old seeds another way, so the reserves were taken out of 7727230: five of the six seeds then fail, and so does their scene. Seed 1435511 passes either way. |
+| `sim`'s limits on destroying a disk, with [reserves](reserves.md) (7727230, 8579755) | Stricter. Every disk that could be destroyed before still can, and now also one of a group that is about to be a pair, or is a pair with reserves. A pair with a third learner was still spared, as every pair had been, until 8579755 took that limit away too; that only drops a condition from `bearsALoss`, as a second reader confirmed. The wider choice could have sent old seeds another way, so the reserves were taken out of 7727230: five of the six seeds then fail, and so does their scene. Seed 1435511 passes either way. |
 | `sim`'s audit accepts three of four for a pair with reserves (7727230) | Sound. It accepts commits that the old audit would not, but the old one would now be wrong: one voter and both reserves are a majority of the copies, on three disks where the pair has two. One voter and one reserve still fail, no other configuration is judged differently except just after such a pair, and every commit of one is audited, not one in 128. |
 | `TestEveryState`'s `replaceTheDead` became a function (7727230) | As strict. The same statements run in the same order, and no state or check changed. |
 | The lab's `kill` signals once, and `Harm.Orphaned` alone says who led (dad291a) | As strict, by reading. The second signal went to a process that already had SIGKILL; the date is still taken after the signals, and the step still waits for every exit. Scenarios always had an `Orphaned`, so they never took the branch that went. `drover-lab load` gets the same queues and the same date from `EstimateOrphaned`, and a caller that forgot it would excuse nothing. The two timeline tests keep their cases and expectations. |
+| `sim` counts a queue's disks from when its declaration is logged (c0adb4d), after seed 4807408 | **The old test was wrong, but the new limit was wider than needed; narrowed.** The declaration was logged at 6.79 s on three live nodes. Two lost their disks, at 7.29 and 9.22 s, and it applied at 53.96 s. That is a lost majority, which promise 5 excepts; only founding in two steps could have avoided it. But the limit also shielded queues that the system had founded on a disk that it knew to be gone: with the fix of d7b3052 taken out, all four seeds that had found that bug passed, and only its scene failed. A founder that is destroyed and marked down when the declaration is logged no longer counts. Without that fix the four fail again; with it they pass, as do 4807408, seeds 0 to 1,499 and ambushes 0 to 499. Whoever gave this verdict wrote the narrowing. |
+| What an operator sees after seed 4807408, under the old limit | The queue is declared, and never confirms. At 57 s `status` names it as blocked, with both nodes, and points to `drover recover`. The steward's side of that command, called in the simulator with the ledger's checks of that group off, carried on from the empty copy. The cluster was at rest 1 s later, with a clean history. The command itself was not run. |
+| Founding without asking the founders, planted to check that limit | The limit makes no difference: both disks go before the declaration is logged. But seed 24714 has drifted and passes, and only imports had a scene. Planted for plain declares alone, it passed the tests of `controller`, `core` and `sim`. `TestQueuesAreNotFoundedOnNodesThatHaveJustDied` now fails then, on 3 of 3 seeds. |
+| A soak reads each node's metrics between episodes (e868356) | As strict, by reading. The levels are taken first, the reading runs beside the next episode, and no draw, limit or rule changed. The new figures are shown and not judged. A node that does not answer is left out of them, and if none answers the sample counts as 0. |
+| `--fixed-backlog` (9f6201b) | **Sound as an addition; it would be a weakening as a replacement.** Without the flag nothing changes, and the old soak's disk must grow, since its workload stores ever more. But with the flag the four deep queues get no publish and no probe, so nothing writes to a deep queue while it moves, and their share of the rate is not sent. "Level" may be judged on this soak if the old one is still run, passes, and has its rising figures given beside it. Passing `leak` does not show it: that rule allows a last third 30% and 16 MiB (disk: 32 MiB) above the middle one, and passed the soaks that were not level. The figures must. The [controls so far](level-soak.md) lasted 30 and 39 minutes, restarted no node and had no verdict on their histories, so they are not the hour that is asked for; resident memory still rose in them, by 1 to 4 MiB a third. |
+| `TestACommandWaitsForMetadataThatIsSlowButNotGone` replaces the leader at 12 s, not 9.7 s (292e99a) | Stricter. It had not failed. With the fix of e183024 taken out, the old case passes and the new one fails. Both must succeed, and no check changed. Neither needs `leaderlessMax`; the case "slow, and then gone" guards that. |
 
 The simulator now also draws the fault that lost messages on real processes (`blackoutAndOldDisk`). With
 `maySupport` made always true, 4 of seeds 0 to 399 lose a confirmed message, in 21 such faults, and so does

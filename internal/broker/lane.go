@@ -34,7 +34,6 @@ type lane struct {
 }
 
 func (pb *publisher) enterLane(p *publish, name string) {
-	p.legs++
 	q, cached := pb.b.metadata.Cached(pb.vhost, name)
 	ln := pb.lanes[name]
 	if ln == nil && cached {
@@ -43,11 +42,17 @@ func (pb *publisher) enterLane(p *publish, name string) {
 	} else if ln == nil {
 		ln = pb.newLane(strings.Clone(name))
 	}
-	if ln.group != 0 && ln.flowing() && (!cached || q.Group == ln.group) {
+	switch {
+	case ln.group != 0 && ln.flowing() && (!cached || q.Group == ln.group):
+		p.legs++
 		ln.send(p)
 		return
+	case p.seq <= pb.silentThrough:
+		p.failed = true
+	default:
+		p.legs++
+		ln.wait(p)
 	}
-	ln.wait(p)
 	ln.resolve()
 }
 
@@ -125,11 +130,13 @@ func (ln *lane) resolve() {
 	ln.looking = true
 	asked := pb.lastSeq
 	pb.b.metadata.LookupFresh(pb.vhost, ln.name, func(q *meta.Queue, err error) {
-		ln.looking = false
+		if ln.looking = false; unanswered(err) {
+			pb.silentThrough, asked = pb.lastSeq, pb.lastSeq
+		}
 		ended := ln.resolved(q, err, asked)
 		ln.resolve()
 		for _, p := range ended {
-			p.failed = p.failed || err != nil && meta.KindOf(err) != meta.NotFound
+			p.failed = p.failed || unanswered(err)
 			pb.legEnded(p)
 		}
 		pb.pump()
@@ -137,7 +144,7 @@ func (ln *lane) resolve() {
 }
 
 // resolved sends the waiting letters if the lookup found a queue. If not, it
-// returns those that the lookup speaks for, having been made after they arrived.
+// returns those that the lookup speaks for, which are those up to askedSeq.
 func (ln *lane) resolved(q *meta.Queue, err error, askedSeq uint64) (ended []*publish) {
 	waiting := ln.waiting
 	// Those that came back from a sealed queue joined at the end.

@@ -67,6 +67,27 @@ func TestWithoutMetadataNothingIsUnroutable(t *testing.T) {
 	}
 }
 
+// Found by the black-box check, seed 84038.
+func TestWaitsForTheMetadataDoNotAddUp(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	r.nodes[1].cut = true
+	a.send("", "first", "1")
+	r.world.RunFor(time.Second)
+	a.send("", "first", "2")
+	a.send("amq.direct", "k", "3")
+	a.send("", "unknown", "4")
+	a.send("amq.fanout", "", "5")
+	r.world.RunFor(11 * time.Second)
+	a.wantConfirms("-----")
+
+	r.nodes[1].cut = false
+	a.send("amq.fanout", "", "6")
+	a.send("", "unknown", "7")
+	r.settle()
+	a.wantConfirms("-----++")
+}
+
 func TestOrderHoldsWhileResolving(t *testing.T) {
 	r := newRig(t)
 	setup := r.connect(0)

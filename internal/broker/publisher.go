@@ -69,22 +69,17 @@ type publisher struct {
 
 	line             []*publish
 	leasing, pumping bool
-	// verdicts says which exchanges could not be leased for those now in line.
-	verdicts map[string]verdict
+	// missingThrough says, by seq, for which of those now in line an exchange does not
+	// exist. A later publish may follow a declare that the answer does not show.
+	missingThrough map[string]uint64
+	// silentThrough is the last publish that had arrived when the metadata failed to
+	// answer. A nack is always safe, so none up to it asks again, and waits do not add up.
+	silentThrough uint64
 
 	// For the walk that is under way.
 	keys    []string
 	walking *publish
 	wanted  string // the exchange at which it stopped
-}
-
-// A verdict is the error from a request for a lease. "Missing" holds only for
-// the publishes that had arrived when the request was made: a later one may
-// follow a declare that the answer does not show. A nack is always safe, so
-// silence holds for the whole line, and lets those behind them go.
-type verdict struct {
-	throughSeq uint64
-	missing    bool // otherwise the metadata did not answer
 }
 
 // A publish is a letter on its way.
@@ -166,7 +161,7 @@ func (pb *publisher) pump() {
 		pb.legEnded(p)
 	}
 	if len(pb.line) == 0 {
-		pb.verdicts = nil
+		pb.missingThrough = nil
 	}
 	pb.pumping = false
 	pb.client.progressed()
@@ -176,20 +171,20 @@ func (pb *publisher) lease(exchange string) {
 	pb.leasing = true
 	asked := pb.lastSeq
 	pb.b.metadata.Lease(pb.vhost, exchange, func(_ *feed.Route, err error) {
-		if err != nil {
-			if pb.verdicts == nil {
-				pb.verdicts = make(map[string]verdict)
+		if unanswered(err) {
+			pb.silentThrough = pb.lastSeq
+		} else if err != nil {
+			if pb.missingThrough == nil {
+				pb.missingThrough = make(map[string]uint64)
 			}
-			if meta.KindOf(err) == meta.NotFound {
-				pb.verdicts[exchange] = verdict{throughSeq: asked, missing: true}
-			} else {
-				pb.verdicts[exchange] = verdict{throughSeq: pb.lastSeq}
-			}
+			pb.missingThrough[exchange] = asked
 		}
 		pb.leasing = false
 		pb.pump()
 	})
 }
+
+func unanswered(err error) bool { return err != nil && meta.KindOf(err) != meta.NotFound }
 
 // dispatch hands p to all of its queues, or fails it. If it returns false it
 // has done neither, and p must wait: for a lease on pb.wanted, or else for a lane.
@@ -256,11 +251,12 @@ func (pb *publisher) Find(name string) (x routing.Exchange, ok bool) {
 		if !leased.Exchange.Internal {
 			return x, true
 		}
-	} else if v := pb.verdicts[name]; v.throughSeq < p.seq {
-		pb.wanted = strings.Clone(name)
-		return x, false
-	} else if !v.missing {
-		p.failed = true
+	} else if pb.missingThrough[name] < p.seq {
+		if p.seq <= pb.silentThrough {
+			p.failed = true
+		} else {
+			pb.wanted = strings.Clone(name)
+		}
 		return x, false
 	}
 	// It is internal or missing, which is wrong only where a walk starts.

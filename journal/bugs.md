@@ -42,6 +42,7 @@
 | A drain with dead nodes often takes 2 s longer (5 of 17 runs of `drain-rack-dead` on 18 nodes). | One handover failed, and the next had to wait. The old leader's vote told its heir of a later commit, and learning that made the heir a follower again. | A candidate does not stop to learn a commit. | `TestAnHeirIsNotPutOffByTheVoteThatElectsIt` |
 | Refilling a node that came back empty takes 5 s, however little there is to copy. | It seems that first offers came before the node's welcome and were dropped. The leader ignored "not here" until they expired. | "Not here" after an offer repeats it. | `TestAnOfferThatWasDroppedIsSoonRepeated` |
 | A cluster that restarts with every node present serves nothing for 30 s (chaos seed 4). | A copy took its witnesses from its checkpoint, before replaying the log. It waited for voters that had left, and never asked those that had joined. | It follows the configuration as it is replayed. | `TestARestartedCopyAsksThePresentVotersOnly` |
+| Without the metadata, a nack comes after 20 s where 10 were promised (the independent check, seed 84038). | A publish waited for another's lease to time out, and then began its own lookup. | One silence nacks all that had arrived and would have to ask. | `TestWaitsForTheMetadataDoNotAddUp` |
 
 ## Found by the simulator ([simulator.md](simulator.md))
 
@@ -81,6 +82,9 @@
 |---|---|---|---|
 | A pair whose leader is quarantined elects nobody until that node restarts, although both reserves are there. | Only a leader noted that a copy was halted. The other voter saw a live node and went on counting the pair, and with the longest log it refused the reserves. | Every copy notes it, until it next hears from that one. | `TestAVoterWhosePartnerIsQuarantinedStandsWithTheReserves` |
 | A new queue never gets a leader (seeds 4461348 and 5023843, ambushes 4732780 and 5359059). Nothing had been confirmed. | With only two nodes open it was founded on a dead one, although a draining one was live. Then one of the two lost its disk. | A draining node is preferred to a down one. | `TestAQueueIsFoundedOnADrainingNodeRatherThanADownOne` |
+| The same (seed 6010181). | It was founded once two of three had answered. The third had just died, and one of the two died 5 ms later. | All must answer, for as long as it takes to mark a node down. A declare that picks a node which has just died waits 0.4 to 2.4 s. | `TestAQueueIsNotFoundedOnEvenOneNodeThatHasJustDied` |
+| The same (ambush 7145413). | After six silent choices of founders, the seventh was taken unasked. | It is asked too, and otherwise the request is dropped and repeated. | the seed only |
+| The same (seed 4807408). **Not fixed.** | All three founders lived, and two lost their disks while the declaration waited 47 s to commit. | None: that is a lost majority, which status reports and `drover recover` mends. The simulator [no longer does it](test-changes.md). | |
 
 ## Found by following the runbooks ([recovery.md](recovery.md))
 

@@ -13,8 +13,11 @@ const (
 	// founderAnswerAge is how recent an answer spares a founder another question.
 	founderAnswerAge = 20 * time.Millisecond
 	// Founders that stay silent for founderPatience are chosen afresh, placeTries times.
-	founderPatience = 400 * time.Millisecond
-	placeTries      = 6
+	// That is time enough to mark a dead node down. Of the last only most must answer,
+	// and they are given longer, in case it is the network that is slow.
+	founderPatience     = 400 * time.Millisecond
+	lastFounderPatience = 2 * time.Second
+	placeTries          = 6
 )
 
 // declarer chooses the founders of new queues. Its Placer costs a pass over all
@@ -81,26 +84,30 @@ func (r *reign) withFounders(cmd meta.Command, asker ident.Node, next func(meta.
 	}
 }
 
-// foundOnLiveNodes fills in founders, and goes on once most of each queue's have
-// shown that they live. The detector takes a second, and a queue founded on two
-// nodes that died in that second would never have a majority. It consumes the slice.
+// foundOnLiveNodes fills in founders, and goes on once each queue's have shown that
+// they live. The detector takes a second, and a queue founded on two nodes that died
+// in that second would never have a majority. If not even most of them answer, it
+// drops the request, which its sender repeats. It consumes the slice.
 func (r *reign) foundOnLiveNodes(queues []*meta.DeclareQueue, asker ident.Node, answerAge time.Duration, tries int, next func()) {
 	r.withPlacer(func() {
 		for _, c := range queues {
 			c.Founders = r.founders(*c, asker)
 		}
-		chosen := r.loop.Now()
+		chosen, patience := r.loop.Now(), founderPatience
+		if tries == 0 {
+			patience = lastFounderPatience
+		}
 		var look func()
 		look = func() {
 			queues = slices.DeleteFunc(queues, func(c *meta.DeclareQueue) bool {
-				return r.mostAnswered(c.Founders, chosen-answerAge)
+				return r.answered(c.Founders, chosen-answerAge, tries > 0)
 			})
 			switch waited := r.loop.Now() - chosen; {
-			case len(queues) == 0 || tries == 0:
+			case len(queues) == 0:
 				next()
-			case waited < founderPatience:
+			case waited < patience:
 				r.after(max(waited/2, time.Millisecond), look)
-			default:
+			case tries > 0:
 				r.foundOnLiveNodes(queues, asker, answerAge, tries-1, next)
 			}
 		}
@@ -108,16 +115,22 @@ func (r *reign) foundOnLiveNodes(queues []*meta.DeclareQueue, asker ident.Node, 
 	})
 }
 
-// mostAnswered also puts the question to those that have not.
-func (r *reign) mostAnswered(nodes []ident.Node, since time.Duration) bool {
-	silent := 0
+// answered reports whether most of the nodes have, and if fussy, all but any that
+// was chosen although it is down. It puts the question to those that have not.
+func (r *reign) answered(nodes []ident.Node, since time.Duration, fussy bool) bool {
+	silent, missed := 0, false
 	for _, n := range nodes {
 		if !r.mesh.HeardSince(n, since) {
-			silent++
+			silent, missed = silent+1, missed || !r.wasDown(n, since)
 			r.question(n)
 		}
 	}
-	return silent == 0 || 2*silent < len(nodes)
+	return silent == 0 || 2*silent < len(nodes) && !(fussy && missed)
+}
+
+func (r *reign) wasDown(id ident.Node, at time.Duration) bool {
+	n := r.nodes[id]
+	return n == nil || n.Down && n.downSince <= at
 }
 
 // question asks a node for a sign of life, unless it still owes one. Otherwise the

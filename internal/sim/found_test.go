@@ -284,3 +284,33 @@ func TestAQueueIsFoundedOnADrainingNodeRatherThanADownOne(t *testing.T) {
 		s.expect(len(founders) == 3 && !slices.Contains(founders, gone.identity.id), "a queue was founded on %s", s.names(founders))
 	})
 }
+
+// Seed 6010181. A node has just died, and the metadata has yet to say so.
+func TestAQueueIsNotFoundedOnEvenOneNodeThatHasJustDied(t *testing.T) {
+	stage(t, 3, 4, 4, func(s scene) {
+		leader := s.leader(ident.MetaGroup)
+		dead := s.any(func(n *node) bool { return n != leader && !slices.Contains(s.voters(s.group), n) })
+		if dead == nil {
+			dead = s.any(func(n *node) bool { return n != leader })
+		}
+		s.cutPower(dead)
+		s.pass(50 * time.Millisecond)
+		for _, q := range s.declareThrough(leader, 8) {
+			s.expect(!slices.Contains(q.Founders, dead.identity.id), "%s was founded on %s", q.Name, s.names(q.Founders))
+		}
+	})
+}
+
+func (s scene) declareThrough(n *node, count int) (records []*meta.Queue) {
+	for i := range count {
+		q := meta.Queue{VHost: "/", Name: fmt.Sprint("new", i), Durable: true}
+		n.loop.Post(func() {
+			n.Feed.Do(q.Declaration(), func(r meta.Result, err error) {
+				s.must(err)
+				records = append(records, r.Queue)
+			})
+		})
+	}
+	s.await("the declarations", 30*time.Second, func() bool { return len(records) == count })
+	return records
+}

@@ -48,7 +48,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		t.Skip("one seed was asked for")
 	}
 	runSeeds(t, Run, onceFailed)
-	runSeeds(t, Ambush, []uint64{6599, 4732780, 5359059})
+	runSeeds(t, Ambush, []uint64{6599, 4732780, 5359059, 7145413})
 }
 
 // onceFailed are explained in journal/bugs.md. A seed takes another course
@@ -57,7 +57,7 @@ var onceFailed = []uint64{
 	46, 191, 262, 392, 776, 1254, 1810, 3180, 3386, 3453, 3522,
 	4995, 5139, 5240, 5866, 6419, 6599, 7162, 8103, 8545, 9656, 9762, 24714, 30410, 38288,
 	50312, 50586, 57338, 1219459, 1237540, 1262639, 1329690, 1367761, 1435511,
-	4461348, 4807408, 5023843,
+	4461348, 4807408, 5023843, 6010181,
 }
 
 func runSeeds(t *testing.T, play player, seeds []uint64) {

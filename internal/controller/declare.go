@@ -62,10 +62,10 @@ func (r *reign) withPlacer(use func()) {
 }
 
 // withFounders passes on a command with the founders of its new queues filled in.
-func (r *reign) withFounders(cmd meta.Command, asker ident.Node, next func(meta.Command)) {
+func (r *reign) withFounders(cmd meta.Command, asker ident.Node, dropped func(), next func(meta.Command)) {
 	switch c := cmd.(type) {
 	case meta.DeclareQueue:
-		r.foundOnLiveNodes([]*meta.DeclareQueue{&c}, asker, founderAnswerAge, placeTries, func() { next(c) })
+		r.foundOnLiveNodes([]*meta.DeclareQueue{&c}, asker, founderAnswerAge, placeTries, dropped, func() { next(c) })
 	case meta.Import:
 		queues := slices.DeleteFunc(slices.Clone(c.Definitions.Queues), func(q *meta.Queue) bool { return q == nil })
 		declared := make([]*meta.DeclareQueue, len(queues))
@@ -73,7 +73,7 @@ func (r *reign) withFounders(cmd meta.Command, asker ident.Node, next func(meta.
 			declared[i] = new(q.Declaration())
 		}
 		// Hundreds of queues share one round of questions, so no earlier answer need count.
-		r.foundOnLiveNodes(slices.Clone(declared), 0, 0, placeTries, func() {
+		r.foundOnLiveNodes(slices.Clone(declared), 0, 0, placeTries, dropped, func() {
 			for i, q := range queues {
 				q.Founders = declared[i].Founders
 			}
@@ -88,7 +88,7 @@ func (r *reign) withFounders(cmd meta.Command, asker ident.Node, next func(meta.
 // they live. The detector takes a second, and a queue founded on two nodes that died
 // in that second would never have a majority. If not even most of them answer, it
 // drops the request, which its sender repeats. It consumes the slice.
-func (r *reign) foundOnLiveNodes(queues []*meta.DeclareQueue, asker ident.Node, answerAge time.Duration, tries int, next func()) {
+func (r *reign) foundOnLiveNodes(queues []*meta.DeclareQueue, asker ident.Node, answerAge time.Duration, tries int, dropped, next func()) {
 	r.withPlacer(func() {
 		for _, c := range queues {
 			c.Founders = r.founders(*c, asker)
@@ -108,7 +108,9 @@ func (r *reign) foundOnLiveNodes(queues []*meta.DeclareQueue, asker ident.Node, 
 			case waited < patience:
 				r.after(max(waited/2, time.Millisecond), look)
 			case tries > 0:
-				r.foundOnLiveNodes(queues, asker, answerAge, tries-1, next)
+				r.foundOnLiveNodes(queues, asker, answerAge, tries-1, dropped, next)
+			default:
+				dropped()
 			}
 		}
 		look()

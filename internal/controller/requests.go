@@ -107,7 +107,7 @@ func (r *reign) do(q asked) {
 		return
 	}
 	origin := meta.Origin{Node: q.from.ID, Boot: q.from.Boot, Seq: q.request.ID, Floor: q.request.Floor}
-	r.withFounders(cmd, q.from.ID, func(cmd meta.Command) {
+	r.withFounders(cmd, q.from.ID, func() { delete(r.open, q.key()) }, func(cmd meta.Command) {
 		r.submit(proposal{meta.Request{Origin: origin, Command: encode(cmd)}, func(out meta.Outcome) {
 			if out.Err != nil {
 				r.refuse(q, out.Err)

@@ -16,6 +16,7 @@ type Health struct {
 	Live      bool // its node is alive, and it is not halted
 	Fresh     bool // it has answered lately; see Group.Probe
 	CaughtUp  bool
+	Owing     bool          // it has yet to reach where the log ended when it was last probed
 	Lost      bool          // its node has erased it
 	Halted    bool          // it was stopped after a fault, until its node restarts
 	Silence   time.Duration // since it last answered
@@ -31,6 +32,7 @@ func (g *Group) Health(r ident.Replica) Health {
 	h := Health{
 		Live: g.host.mesh.Alive(f.Node) && !f.halted, CaughtUp: f.caughtUp, Lost: f.lost, Halted: f.halted,
 		Fresh:   f.answered != 0 && g.host.loop.Now()-f.answered <= freshMax,
+		Owing:   f.match < f.target,
 		Silence: g.host.loop.Now() - f.answered,
 	}
 	if f.offer != nil {

@@ -19,9 +19,10 @@ const (
 	// handoverGap keeps a handover that fails from being tried so often that
 	// the queue is never open.
 	handoverGap = 2 * time.Second
-	// These two are explained at freshView.
+	// These three are explained at freshView.
 	riskySilenceMax = 250 * time.Millisecond
 	heirSilenceMax  = 50 * time.Millisecond
+	learnerTripMax  = 1500 * time.Millisecond
 	adjustPeriod    = 100 * time.Millisecond
 	// bytesPerMove turns the pace into a rate for bodies received.
 	bytesPerMove = 256 << 10
@@ -168,11 +169,20 @@ func (s *Steward) view(w *ward, g *multiraft.Group, assumeFresh bool) reconcile.
 // have answered just now. A slow link can meet that: each answer prompts a new look.
 // A whole move can fit into "just now", so the answer must also be later than the
 // last change. That delays nothing: an heir needs that entry before it can take over.
+//
+// A leader that was paused takes the answers that waited for it to be new. So a
+// learner is promoted only after a round trip that began lately, by this node's clock,
+// and once it has what the leader had when it last asked.
 func (s *Steward) freshView(w *ward, g *multiraft.Group, step reconcile.Step) reconcile.View {
 	v := s.view(w, g, false)
 	if step.Action == reconcile.Transfer && g.Health(step.To).Silence > min(heirSilenceMax, s.loop.Now()-w.proposedAt) {
 		heir := slices.IndexFunc(v.Config.Members, func(m member.Member) bool { return m.Replica == step.To })
 		v.Health[heir].Ready = false
+	}
+	for i, m := range v.Config.Members {
+		if step.Change.Op == member.Promote && m.Replica == step.Change.Replica {
+			v.Health[i].Ready = v.Health[i].Ready && s.mesh.AnsweredSince(m.Node, s.loop.Now()-learnerTripMax) && !g.Health(m.Replica).Owing
+		}
 	}
 	limit, voterDown := riskySilenceMax, false
 	for i, m := range v.Config.Members {

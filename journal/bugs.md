@@ -83,8 +83,9 @@
 | A pair whose leader is quarantined elects nobody until that node restarts, although both reserves are there. | Only a leader noted that a copy was halted. The other voter saw a live node and went on counting the pair, and with the longest log it refused the reserves. | Every copy notes it, until it next hears from that one. | `TestAVoterWhosePartnerIsQuarantinedStandsWithTheReserves` |
 | A new queue never gets a leader (seeds 4461348 and 5023843, ambushes 4732780 and 5359059). Nothing had been confirmed. | With only two nodes open it was founded on a dead one, although a draining one was live. Then one of the two lost its disk. | A draining node is preferred to a down one. | `TestAQueueIsFoundedOnADrainingNodeRatherThanADownOne` |
 | The same (seed 6010181). | It was founded once two of three had answered. The third had just died, and one of the two died 5 ms later. | All must answer, for as long as it takes to mark a node down. A declare that picks a node which has just died waits 0.4 to 2.4 s. | `TestAQueueIsNotFoundedOnEvenOneNodeThatHasJustDied` |
-| The same (ambush 7145413). | After six silent choices of founders, the seventh was taken unasked. | It is asked too, and otherwise the request is dropped and repeated. | the seed only |
+| The same (ambush 7145413). | After six silent choices of founders, the seventh was taken unasked. | It is asked too, and otherwise the request is dropped and repeated. Our first fix left it open, so that its repeats were ignored; an independent reading found that. | the seed; `TestADeclareWhoseFoundersWereSilentIsTakenUpAgain` |
 | The same (seed 4807408). **Not fixed.** | All three founders lived, and two lost their disks while the declaration waited 47 s to commit. | None: that is a lost majority, which status reports and `drover recover` mends. The simulator [no longer does it](test-changes.md). | |
+| A learner is promoted two entries behind (ambush 9128460). Nothing was lost. | Its leader had been paused for 3 s, and took the answers that had waited for it to be new. | A promotion needs a round trip that began lately, and the end of the log as of the last probe. | the seed only |
 
 ## Found by following the runbooks ([recovery.md](recovery.md))
 

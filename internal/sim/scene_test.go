@@ -114,6 +114,7 @@ func (s scene) traffic() {
 func (s scene) send(q *queue, through *node, count int) (confirmed func() int) {
 	first := len(q.Publishes)
 	p := &publisher{c: s.cluster, key: q.Name, queues: []*queue{q}, stopped: true, suits: func(n *node) bool { return n == through }}
+	s.publishers = append(s.publishers, p) // So that the scene does not end before they are answered.
 	p.connect()
 	for range count {
 		p.publish()

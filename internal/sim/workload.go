@@ -299,7 +299,7 @@ func (c *cluster) windDown() {
 // unfinished says what the clients are still waiting for, if anything.
 func (c *cluster) unfinished() string {
 	for _, p := range c.publishers {
-		if !p.stopped {
+		if !p.stopped || p.connection != nil && p.unanswered > 0 {
 			return "a publisher gets no confirm from " + p.key
 		}
 	}

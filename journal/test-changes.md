@@ -45,6 +45,9 @@ one as strict, and somebody who did not write the change must check that. These 
 | A soak reads each node's metrics between episodes (e868356) | As strict, by reading. The levels are taken first, the reading runs beside the next episode, and no draw, limit or rule changed. The new figures are shown and not judged. A node that does not answer is left out of them, and if none answers the sample counts as 0. |
 | `--fixed-backlog` (9f6201b) | **Sound as an addition; it would be a weakening as a replacement.** Without the flag nothing changes, and the old soak's disk must grow, since its workload stores ever more. But with the flag the four deep queues get no publish and no probe, so nothing writes to a deep queue while it moves, and their share of the rate is not sent. "Level" may be judged on this soak if the old one is still run, passes, and has its rising figures given beside it. Passing `leak` does not show it: that rule allows a last third 30% and 16 MiB (disk: 32 MiB) above the middle one, and passed the soaks that were not level. The figures must. The [controls so far](level-soak.md) lasted 30 and 39 minutes, restarted no node and had no verdict on their histories, so they are not the hour that is asked for; resident memory still rose in them, by 1 to 4 MiB a third. |
 | `TestACommandWaitsForMetadataThatIsSlowButNotGone` replaces the leader at 12 s, not 9.7 s (292e99a) | Stricter. It had not failed. With the fix of e183024 taken out, the old case passes and the new one fails. Both must succeed, and no check changed. Neither needs `leaderlessMax`; the case "slow, and then gone" guards that. |
+| `test/blackbox` no longer gets from a caught queue that has a reader (e83e04d), after seed 82001 broke `gap` and `order` | **The old scene was wrong; the new one is stricter.** The record has the scene's own gets taking the three messages that the reader was said to overtake, 37 ms to 26 µs before it got the fourth. All three came to it, flagged, within 26 ms, and were acked in the end. Those are competing consumers, for whom promise 2 gives no such order. When the gets let go is not recorded. No rule, limit or draw changed, and the reader is still judged as the only one. Every caught queue now gets publishes that must not confirm, where one did. If all have readers there are no gets, but no rule judged their answers in that window. |
+| The narrowing of `sim`'s limit for new queues (82c1228), by a second reader | Stricter than c0adb4d: it only drops founders from the list that shields a disk. Repeated at that commit, with the fix of d7b3052 taken out: seeds 4461348 and 5023843 and ambushes 4732780 and 5359059 pass under the wide limit and fail under the narrow one. With the fix they pass, and so does 4807408. A founder that is destroyed but not yet marked down still shields the others, so that case rests on the scenes in `found_test.go`. |
+| A `sim` scene waits for the answers to its own publishes (4ae46ce), after `TestAForgetfulCopyAndALaggardConfirmNothing/empty` reported a `lost` message on seed 2 | **The old harness was wrong; the new one is stricter.** At d4f74d1 it stopped the polling consumer at 31.94 s, and the confirm came at 32.42 s. At the end all three copies had 11 published, 10 delivered and 1 ready. Now the confirm comes at the same instant, the message is acked, and the poller stops at 32.72 s. A publish that is never answered on a live connection now fails a scene, which it did not. With a queue planted to drop that very message, both cases fail on 5 of 5 seeds. With the check for old disks and the wait for witnesses taken out, `old` fails on 5 of 5, before and after. The storms' publishers stop only with nothing unanswered, so their seeds are as they were. |
 
 The simulator now also draws the fault that lost messages on real processes (`blackoutAndOldDisk`). With
 `maySupport` made always true, 4 of seeds 0 to 399 lose a confirmed message, in 21 such faults, and so does

@@ -20,6 +20,9 @@ type Member struct {
 	Reserve bool
 }
 
+// MayVote reports whether m is a voter or a reserve.
+func (m Member) MayVote() bool { return m.Voter || m.Reserve }
+
 // Config is a group's membership. It is a value: Apply makes a new one.
 type Config struct {
 	// Version counts the changes applied so far.

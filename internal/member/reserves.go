@@ -27,7 +27,7 @@ func (c Config) HasReserves() bool {
 func (c Config) CalledUp() Config {
 	c.Members = slices.Clone(c.Members)
 	for i, m := range c.Members {
-		c.Members[i].Voter, c.Members[i].Reserve = m.Voter || m.Reserve, false
+		c.Members[i].Voter, c.Members[i].Reserve = m.MayVote(), false
 	}
 	return c
 }

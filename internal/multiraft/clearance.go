@@ -90,7 +90,7 @@ func (g *Group) Unvouched() ident.Node {
 	if g.cleared || g.standing == nil || g.host.waitOver {
 		return 0
 	}
-	for _, w := range g.standing.voters {
+	for _, w := range g.standing.witnesses {
 		if !g.standing.settled(w) && !g.config.Removed(w.Replica) && !slices.Contains(g.host.replaced, w.Node) {
 			return w.Node
 		}

@@ -23,8 +23,8 @@ const askPeriod = 500 * time.Millisecond
 
 // standing is what a restarted copy has learnt from the other voters.
 type standing struct {
-	voters []witness
-	newest member.Config // of those that they know
+	witnesses []witness
+	newest    member.Config // of those that they know
 	// best is the most advanced log, and term the highest term, among them.
 	best  entryID
 	term  uint64
@@ -42,7 +42,7 @@ type witness struct {
 
 // settled reports whether w need no longer be waited for.
 func (s *standing) settled(w witness) bool {
-	return w.answered && (!w.erased || s.newest.Removed(w.Replica))
+	return !w.MayVote() || w.answered && (!w.erased || s.newest.Removed(w.Replica))
 }
 
 func (e entryID) behind(o entryID) bool {
@@ -51,13 +51,19 @@ func (e entryID) behind(o entryID) bool {
 
 func (g *Group) lastEntry() entryID { return entryID{g.stream.LastIndex(), g.LastTerm()} }
 
-// addWitnesses has the voters and reserves of c asked. A witness may know a later
-// configuration than this disk does, and then those voters may hold what it forgot.
+// addWitnesses has the members of c asked. A witness may know a later configuration
+// than this disk does, and then those voters may hold what it forgot. A learner is
+// not waited for, but it may be one of them, and the voter that it replaced gone.
 func (g *Group) addWitnesses(c member.Config) {
 	s := g.standing
 	for _, m := range c.Members {
-		if (m.Voter || m.Reserve) && m.Replica != g.replica && !slices.ContainsFunc(s.voters, func(w witness) bool { return w.Replica == m.Replica }) {
-			s.voters = append(s.voters, witness{Member: m})
+		i := slices.IndexFunc(s.witnesses, func(w witness) bool { return w.Replica == m.Replica })
+		switch {
+		case m.Replica == g.replica:
+		case i < 0:
+			s.witnesses = append(s.witnesses, witness{Member: m})
+		case m.MayVote() && !s.witnesses[i].MayVote():
+			s.witnesses[i] = witness{Member: m} // What it said as a learner did not count.
 		}
 	}
 }
@@ -66,9 +72,9 @@ func (g *Group) addWitnesses(c member.Config) {
 // it asks the others again, since they may have answered just before the removal.
 func (g *Group) askWitnesses() {
 	h, s := g.host, g.standing
-	unexplained := slices.ContainsFunc(s.voters, func(w witness) bool { return w.erased && !s.settled(w) })
-	for i := range s.voters {
-		w := &s.voters[i]
+	unexplained := slices.ContainsFunc(s.witnesses, func(w witness) bool { return w.erased && !s.settled(w) })
+	for i := range s.witnesses {
+		w := &s.witnesses[i]
 		if (!w.answered || unexplained && !w.erased) && (w.askedAt == 0 || h.loop.Now()-w.askedAt >= askPeriod) {
 			w.askedAt = h.loop.Now()
 			e := envelope{kindAsk, g.id, g.replica, w.Replica, g.hard.Term, w.Node}
@@ -82,8 +88,8 @@ func (g *Group) askAfresh(n ident.Node) {
 	if g.cleared || g.standing == nil {
 		return
 	}
-	for i := range g.standing.voters {
-		if w := &g.standing.voters[i]; w.Node == n {
+	for i := range g.standing.witnesses {
+		if w := &g.standing.witnesses[i]; w.Node == n {
 			w.askedAt = 0
 		}
 	}
@@ -107,7 +113,7 @@ func (g *Group) hearWitness(e envelope, r *wire.Reader) {
 	if s == nil || e.kind != kindStanding && e.kind != kindMissing && e.kind != kindGone {
 		return
 	}
-	i := slices.IndexFunc(s.voters, func(w witness) bool { return w.Replica == e.from && w.Node == e.node })
+	i := slices.IndexFunc(s.witnesses, func(w witness) bool { return w.Replica == e.from && w.Node == e.node })
 	if i < 0 {
 		return
 	}
@@ -124,11 +130,14 @@ func (g *Group) hearWitness(e envelope, r *wire.Reader) {
 			s.newest = c
 			g.addWitnesses(c)
 		}
-		if s.term = max(s.term, e.term); s.best.behind(last) {
-			s.best = last
+		// A learner's log may be the longest, but nobody relies on it, and it cannot stand.
+		if s.witnesses[i].MayVote() {
+			if s.term = max(s.term, e.term); s.best.behind(last) {
+				s.best = last
+			}
 		}
 	}
-	s.voters[i].answered, s.voters[i].erased = true, e.kind == kindGone
+	s.witnesses[i].answered, s.witnesses[i].erased = true, e.kind == kindGone
 	g.tryClear()
 }
 
@@ -138,7 +147,7 @@ func (g *Group) takeStanding() {
 	if s == nil {
 		return
 	}
-	s.voters, s.until = nil, g.host.loop.Now()+g.host.opts.WitnessWait
+	s.witnesses, s.until = nil, g.host.loop.Now()+g.host.opts.WitnessWait
 	if s.term > g.hard.Term {
 		g.step(raftpb.Message{Type: raftpb.MsgHeartbeat, From: raft.None, Term: s.term})
 	}

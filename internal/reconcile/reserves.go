@@ -15,14 +15,14 @@ func (r replica) strayReserve() bool      { return r.Reserve && !r.wanted }
 func (g *group) promoteReserve() Step {
 	var up, ready int
 	for _, r := range g.replicas {
-		up += count((r.Voter || r.Reserve) && r.up)
-		ready += count((r.Voter || r.Reserve) && r.ready)
+		up += count(r.MayVote() && r.up)
+		ready += count(r.MayVote() && r.ready)
 	}
 	switch needed := quorum(g.voters + 2); {
 	case up < needed:
 		return wait(NoMajority, g.first(replica.downVoter).Node)
 	case ready < needed:
-		return wait(Unconfirmed, g.first(func(r replica) bool { return (r.Voter || r.Reserve) && r.up && !r.ready }).Node)
+		return wait(Unconfirmed, g.first(func(r replica) bool { return r.MayVote() && r.up && !r.ready }).Node)
 	case g.leader.Reserve:
 		return g.change(member.Promote, g.leader)
 	}

@@ -48,7 +48,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		t.Skip("one seed was asked for")
 	}
 	runSeeds(t, Run, onceFailed)
-	runSeeds(t, Ambush, []uint64{6599, 4732780, 5359059, 7145413, 9128460})
+	runSeeds(t, Ambush, []uint64{6599, 4732780, 5359059, 7145413, 9128460, 10939695})
 }
 
 // onceFailed are explained in journal/bugs.md. A seed takes another course

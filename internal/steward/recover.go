@@ -76,7 +76,7 @@ func (s *Steward) assess(id ident.Group, asked []ident.Node, answers []Testimony
 	for _, m := range config.Members {
 		silent := !slices.ContainsFunc(answers, func(t Testimony) bool { return t.Node == m.Node })
 		switch node, known := s.cluster.Node(m.Node); {
-		case !m.Voter && !m.Reserve, answered(m):
+		case !m.MayVote(), answered(m):
 		case silent && id != ident.MetaGroup && known && !node.Down:
 			p.Refusal = cmp.Or(p.Refusal, "node "+node.Name+" has a copy and is up, but did not answer: try again, or ask another node")
 		default:

@@ -45,3 +45,24 @@ In a shared log a damaged record does not say reliably whose it was, and two
 recovery paths would mean one that is rarely run. So any damage sets the whole
 directory aside. The price: two nodes with one bad sector each, at the same time,
 stall every queue that they share, until an operator recovers them.
+
+## What an independent reading left open
+
+It read b95e436, which asks learners too, and played each case in `multiraft`'s test cluster. All four are older than that commit.
+
+**A blackout in mid-move can stop a queue for 30 s, although every node returns.** Of 3,000 blackouts, each within 3 ms of a step of
+a move and with entries in flight, 69 did so. None lost an entry.
+
+- In 64 the *demoted* voter had the longest log. A witness is taken from the checkpoint as a voter, and stays one when the log after it
+  demotes it. So the others hold out for a log whose owner cannot stand. With a checkpoint after the demotion they do not.
+- In 5 the removed copy had been erased, and no other disk had stored that its removal was committed. Its "gone" stays unexplained.
+
+If the new copy also stays away, the two waits add up to about 60 s.
+
+**An old disk can still lose committed entries that only it and a new voter held.** Both cases need a blackout before any mark is saved,
+and fall under "joined the group in a change that no answering voter knows of" in [the guarantees](../docs/guarantees.md).
+
+- The learner is asked but not waited for. If the voter that left has also come back with another disk, nothing holds the old disk
+  back, and a learner that starts a second late is too late.
+- From two voters to three without reserves, the leader can commit with the new voter before that one has stored that it is a voter. It
+  then answers as a learner, and its log does not count.

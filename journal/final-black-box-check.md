@@ -1,6 +1,7 @@
 # The last black-box check
 
-It was made on **d4f74d1**, the last commit that changed the product, by a checker who wrote none of the product.
+It was made on **d4f74d1** by a checker who wrote none of the product. **One later commit changed the product: b95e436, in what a restarted copy asks
+of its witnesses (promise 6). The runs on d4f74d1 do not cover it.**
 The promises were listed afresh from the design, the README, `docs/` and the runbooks, and compared with what
 [test/blackbox](../test/blackbox/README.md) judges. That page gives each rule and scene.
 
@@ -83,7 +84,7 @@ On b691ee7, which has no [reserves](reserves.md), `two-voters` failed 5 runs of 
 With reserves, all 297 queues that 48 aimed runs caught resumed (seeds from 78,200 and 78,300). Earlier, `cut-off` failed on bc502b4, which kept its clients,
 and `deep-moves` failed on a planted bug in large snapshots. The large and aimed scenes judge few stale answers, so there promise 6 rests on `lost`.
 
-## A reading of the last two fixes
+## A reading of the last two fixes in d4f74d1
 
 Neither d351c5b nor d4f74d1 showed a defect. The first one's test fails on 5 of 5 seeds without it. The second leaves two things open:
 

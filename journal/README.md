@@ -52,7 +52,7 @@ Median (worst) of three runs at `b691ee7`, unless a row says otherwise.
 
 | target | measured | why, and what to try |
 |---|---|---|
-| confirm p99 of 20 ms, in a drain with 6 GB of backlog | 21 (27) ms | The copy shares one disk with all 48 logs. Steer the pace by the tail and not by the mean; write bodies with direct I/O. [pacing](pacing.md), [sync-spacing](sync-spacing.md) |
+| confirm p99 of 20 ms while a rack moves | adding one, at `b95e436`: 23 (30) ms. With 6 GB of backlog, 17 (22) then and 21 (27) before. On a busy host, 24 to 41 | The copies share one disk with all 48 logs. Steer the pace by the tail and not by the mean; write bodies with direct I/O. [pacing](pacing.md), [sync-spacing](sync-spacing.md) |
 | 10 ms with nothing moving | 10.3 (11.3) ms | That disk's rate of syncs: with the data in memory it was 4 ms. [sync-spacing](sync-spacing.md) |
 | 20 ms at 60,000 a second | 56 (72) ms, and deliveries fell 1 s behind | Brokers and lab take 27 of 32 cores; one short run on a faster machine had 12 ms. Put clients' sockets on the poller, and sync without a thread. [polling](polling.md) |
 | 20 ms where the leader lived, after a loss of nodes | 20.2 to 59 ms | It was 17 to 33 ms before the fault, on a machine that was short of CPU. The same remedies. |

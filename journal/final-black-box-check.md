@@ -1,7 +1,7 @@
 # The last black-box check
 
 It was made on **d4f74d1** by a checker who wrote none of the product. **One later commit changed the product: b95e436, in what a restarted copy asks
-of its witnesses (promise 6). The runs on d4f74d1 do not cover it.**
+of its witnesses (promise 6). The runs on d4f74d1 do not cover it;** [a shorter check](#again-on-b95e436) does.
 The promises were listed afresh from the design, the README, `docs/` and the runbooks, and compared with what
 [test/blackbox](../test/blackbox/README.md) judges. That page gives each rule and scene.
 
@@ -31,9 +31,32 @@ one returned, 20 s later. Staged on its own, about 112 of 650 queues stopped mov
 waits `--witness-wait` for a dead voter's word. In one more run all 114 such queues confirmed meanwhile, but `explain` said "a copy is catching up" and `status` named no cause.
 No promise is broken, but those queues stay a copy short for that long. It is not fixed.
 
+## Again, on b95e436
+
+Another checker, who also wrote none of the product, ran the same scenes unchanged, at load averages up to 220.
+**160 runs and 9,719,652 confirmed messages. None was lost, damaged, reordered, repeated unflagged or falsely confirmed. One run failed, on two nacks.**
+No run was repeated. Time ran out on the 276 that were planned: 8 were stopped without a verdict, and 108 never began.
+
+| scenes | seeds | at a time | runs | failed | confirmed in those that passed |
+|---|---|---|---|---|---|
+| ordinary | from 110,000 | 3 | 93 of 160 | 0 | 1,916,730 |
+| `--large` | from 111,000 | 3 | 39 of 65 | **1** | 6,210,388 |
+| `--aimed` | from 112,000 | 2 | 25 of 48 | 0 | 1,529,829 |
+| seeds that once showed a bug | 221, 261, 84038 | 3 | 3 | 0 | 14,470 |
+
+**Seed 111007 (`cut-off`) broke `calm-nack`. It is a weakness of the product, and is not fixed.** A queue had been deleted and declared again through another node.
+Of three publishes to it, the first was confirmed and the others were nacked within 40 ms, 23 s into the cut of a node that the client did not use. By reading, the node still
+knew the name's old queue and sent them there. The metadata said "deleted" before the old leader had refused the last two, so they might have been applied
+and could not be sent on (`session.close`). Delaying those two by 30 ms in `queuehost`'s test world gives the same three outcomes; the logs cannot
+confirm that this is what happened. That rule is far older than b95e436, and no node had yet restarted. A nack is safe, but the guarantees do not list this one.
+
+No scene aims at the case that b95e436 fixes. `TestAnOldDiskFromBeforeAMoveAsksItsLearner` does, and loses 20 of 21 entries on its parent.
+`TestALearnerWithTheLongestLogDoesNotDelayAnElection` fails if a learner is waited for, or if its log counts. A reading found nothing that the commit makes worse,
+and [four older gaps](old-disks.md#what-an-independent-reading-left-open): two stop a queue for 30 s after a blackout, and two let an old disk lose entries.
+
 ## The promises, and how each is checked
 
-Names in `code` are rules and scenes of the black-box check. The counts are cases judged in the runs above.
+Names in `code` are rules and scenes of the black-box check. The counts are cases judged in the runs on d4f74d1.
 
 | the six promises | how | cases |
 |---|---|---|

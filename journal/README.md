@@ -58,4 +58,5 @@ Median (worst) of three runs at `b691ee7`, unless a row says otherwise.
 | 20 ms where the leader lived, after a loss of nodes | 20.2 to 59 ms | It was 17 to 33 ms before the fault, on a machine that was short of CPU. The same remedies. |
 | twice the steady p99, on 48 machines | 2.4, 1.8 and 2.6 times; 1.7 with slow disks | Not traced. Those machines' network takes more CPU than Drover does. The pace watches only commit latency, so it does not see a gateway's wait. [scale](scale.md) |
 | 250,000 queues declared on 1,000 nodes (earlier commits) | refused once, with 2,048 declarers | The metadata leader flooded its own network with questions to founders. Reproduced and fixed on 48 processes, but not repeated on 1,000 nodes. [declare-storms](declare-storms.md) |
+| the last checks pass, on one commit | not yet | The last fix came after the soaks, one black-box run has needless nacks, and two rare ways for an old disk to lose entries remain. [final-checks](final-checks.md) |
 | a node's cost flat up to 1,000 nodes (earlier commits) | flat when idle, not under load | Clients at random nodes need a link to every leader. [scale](scale.md) |

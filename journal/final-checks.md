@@ -1,7 +1,40 @@
 # What the final commit was put through
 
-All of this ran on `b691ee7`, on seeds that had not been used, and no failed run was repeated. Later commits change only documents, one alert rule, a test fixture and the
-black-box checker.
+The product is `b95e436`. Later commits change only documents and tests. Every seed was new, and no failed run was repeated.
+We froze the product five times, because each of the first four freezes turned up a bug ([simulator](simulator.md#34-million-more), [bugs](bugs.md)).
+
+| check | commit | how much | result |
+|---|---|---|---|
+| simulator, half of it ambushes | b95e436 | 151,500 seeds | passed |
+| `drover-lab chaos --seed 16000 --runs 75` | b95e436 | 3.1 million confirmed | passed |
+| the same from 16100, with `--nodes 16 --racks 4 --queues 1000 --rate 2500` | b95e436 | 20 runs, 6.1 million | passed |
+| the same from 16200, with `--nodes 48 --racks 6 --queues 12000 --rate 3000` | b95e436 | the first 1 of 5 runs | passed |
+| [the independent black-box check](final-black-box-check.md) | b95e436 | 160 runs, 9.7 million | **one failed**: two needless nacks |
+| the same | d4f74d1 | 272 runs, 15.7 million | one scene caught nothing to judge |
+| [true power loss](../docs/performance-scale.md#power-loss), on 6 machines | b95e436 | 5 cuts, 1.0 million | passed |
+| `make planted` | b95e436 | six bugs | all caught |
+| four soaks of an hour | d4f74d1, the fix before | 6.0 million | passed |
+
+**This is not yet a clean pass.** No soak of an hour has been judged on `b95e436`. Black-box seed 111007 is not fixed. And the review of the last fix
+reproduced [four older gaps](old-disks.md): two stall a queue for 30 s, and in two an old disk loses entries, within a limit that the guarantees admit.
+
+## The soaks
+
+Means for a node, by thirds of the hour. Two seeds never restart a node, which would hide a leak.
+
+| seed | backlog | restarts | memory, MiB | disk, MiB | open files |
+|---|---|---|---|---|---|
+| 9443 | fixed | yes | 62, 63, 64 | 40, 39, 37 | 47, 47, 48 |
+| 9444 | fixed | no | 72, 75, 74 | 38, 37, 38 | 48, 48, 48 |
+| 9441 | growing | yes | 64, 65, 68 | 41, 53, 63 | 47, 49, 50 |
+| 9442 | growing | no | 72, 76, 77 | 45, 56, 62 | 49, 49, 49 |
+
+With a fixed backlog all three are level, and the live heap stays at 10 to 13 MiB. Its four deep queues are moved, but get no publishes. In the usual soak
+[they grow](level-soak.md), from 9 to 25 MiB of live log a node, and the disk follows.
+
+## Earlier, at b691ee7
+
+All of this ran on seeds that had not been used, and no failed run was repeated.
 
 | check | how much | result |
 |---|---|---|
@@ -9,16 +42,16 @@ black-box checker.
 | `drover-lab chaos --seed 11000 --runs 75` | 3.0 million confirmed | passed |
 | the same from 11100, with `--nodes 16 --racks 4 --queues 1000 --rate 2500` | 20 runs, 4.8 million | passed |
 | the same from 11200, with `--nodes 48 --racks 6 --queues 12000 --rate 3000` | 5 runs, 2.2 million | passed |
-| [the independent black-box check](final-black-box-check.md), with two kept seeds | 265 runs, 19 million | one failed, [by the checker's own error](test-changes.md) |
+| the independent black-box check, with two kept seeds | 265 runs, 19 million | one failed, [by the checker's own error](test-changes.md) |
 | [true power loss](../docs/performance-scale.md#power-loss), on 6 and 16 machines | 10 cuts, 2.5 million | passed |
 | two soaks of an hour, as in `make soak`, seeds 9301 and 9302 | 3.1 million | passed |
 | two shorter soaks, [overloaded](#is-it-level) | 13.5 million | one failed its limit on disk |
 | `make planted` | six bugs | all caught |
 
-**Twenty thousand seeds are too few to meet the one known failure**, which comes about once in 40,000 ([simulator.md](simulator.md)). And the 666,750 seeds
+**Twenty thousand seeds were too few to meet the failure that we then knew of**, which came about once in 40,000 ([simulator.md](simulator.md)). And the 666,750 seeds
 just before the freeze found five other bugs, one of them two leaders of the metadata. So more are likely to remain.
 
-## Is it level?
+### Is it level?
 
 Means for a node, by thirds of each soak:
 

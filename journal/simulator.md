@@ -79,3 +79,19 @@ fall (6 in 415,500 before, 6 in 251,250 after), so most of the window is the ste
 
 More than 15 nodes or a dozen busy queues; exclusive and auto-delete queues, TTLs and limits; an operator's
 recovery from a minority; clocks that run at different rates; and the time that code takes.
+
+
+## 3.4 million more
+
+Half were ambushes ([reserves](reserves.md)). They ran on 32 to 128 cores, and each batch began on new seeds after the fixes for the last.
+
+| commit | seeds from | run | failed | what they were ([bugs.md](bugs.md)) |
+|---|---|---|---|---|
+| 9f6201b | 4,000,000 | 1,142,000 | 5 | a queue founded on a down node (4); the simulator broke its own limit (1) |
+| d7b3052 | 6,000,000 | 845,500 | 2 | a queue founded on nodes that had not answered |
+| f4c2db9 | 8,000,000 | 673,000 | 1 | a promotion by a leader that had been paused |
+| d4f74d1 | 10,000,000 | 596,500 | 1 | **an old disk outvoted committed entries** |
+| b95e436 | 12,700,000 | 151,500 | 0 | |
+
+The last batch is too small to meet a bug as rare as the two before it. We had been running the large batch *after* freezing the product,
+and each find cost us the hour-long soak. Run it first.

@@ -8,7 +8,7 @@ We froze the product five times, because each of the first four freezes turned u
 | simulator, half of it ambushes | b95e436 | 151,500 seeds | passed |
 | `drover-lab chaos --seed 16000 --runs 75` | b95e436 | 3.1 million confirmed | passed |
 | the same from 16100, with `--nodes 16 --racks 4 --queues 1000 --rate 2500` | b95e436 | 20 runs, 6.1 million | passed |
-| the same from 16200, with `--nodes 48 --racks 6 --queues 12000 --rate 3000` | b95e436 | the first 1 of 5 runs | passed |
+| the same from 16200, with `--nodes 48 --racks 6 --queues 12000 --rate 3000` | b95e436 | the first 4 of 5 runs | passed |
 | [the independent black-box check](final-black-box-check.md) | b95e436 | 160 runs, 9.7 million | **one failed**: two needless nacks |
 | the same | d4f74d1 | 272 runs, 15.7 million | one scene caught nothing to judge |
 | [true power loss](../docs/performance-scale.md#power-loss), on 6 machines | b95e436 | 5 cuts, 1.0 million | passed |

@@ -43,6 +43,7 @@
 | Refilling a node that came back empty takes 5 s, however little there is to copy. | It seems that first offers came before the node's welcome and were dropped. The leader ignored "not here" until they expired. | "Not here" after an offer repeats it. | `TestAnOfferThatWasDroppedIsSoonRepeated` |
 | A cluster that restarts with every node present serves nothing for 30 s (chaos seed 4). | A copy took its witnesses from its checkpoint, before replaying the log. It waited for voters that had left, and never asked those that had joined. | It follows the configuration as it is replayed. | `TestARestartedCopyAsksThePresentVotersOnly` |
 | Without the metadata, a nack comes after 20 s where 10 were promised (the independent check, seed 84038). | A publish waited for another's lease to time out, and then began its own lookup. | One silence nacks all that had arrived and would have to ask. | `TestWaitsForTheMetadataDoNotAddUp` |
+| Publishes to a queue that was deleted and declared again are nacked with nothing wrong (the independent check, seed 111007; the cause is by reading). | They went to the old queue, and the metadata said "deleted" before its leader had refused them all, which left them in doubt. | One refusal clears all behind it, and the old leader gets 1 s to answer ([sessions.md](sessions.md)). | `TestPublishesBehindARefusedOneAreGoneToo`, `TestTheOldLeaderOfADeletedQueueGetsTimeToRefuse` |
 
 ## Found by the simulator ([simulator.md](simulator.md))
 

@@ -44,11 +44,11 @@ No run was repeated. Time ran out on the 276 that were planned: 8 were stopped w
 | `--aimed` | from 112,000 | 2 | 25 of 48 | 0 | 1,529,829 |
 | seeds that once showed a bug | 221, 261, 84038 | 3 | 3 | 0 | 14,470 |
 
-**Seed 111007 (`cut-off`) broke `calm-nack`. It is a weakness of the product, and is not fixed.** A queue had been deleted and declared again through another node.
+**Seed 111007 (`cut-off`) broke `calm-nack`. It was a weakness of the product, and was [fixed](sessions.md) after these runs.** A queue had been deleted and declared again through another node.
 Of three publishes to it, the first was confirmed and the others were nacked within 40 ms, 23 s into the cut of a node that the client did not use. By reading, the node still
 knew the name's old queue and sent them there. The metadata said "deleted" before the old leader had refused the last two, so they might have been applied
 and could not be sent on (`session.close`). Delaying those two by 30 ms in `queuehost`'s test world gives the same three outcomes; the logs cannot
-confirm that this is what happened. That rule is far older than b95e436, and no node had yet restarted. A nack is safe, but the guarantees do not list this one.
+confirm that this is what happened. That rule is far older than b95e436, and no node had yet restarted. A nack is safe, but the guarantees did not list this one.
 
 No scene aims at the case that b95e436 fixes. `TestAnOldDiskFromBeforeAMoveAsksItsLearner` does, and loses 20 of 21 entries on its parent.
 `TestALearnerWithTheLongestLogDoesNotDelayAnElection` fails if a learner is waited for, or if its log counts. A reading found nothing that the commit makes worse,

@@ -15,7 +15,7 @@ We froze the product five times, because each of the first four freezes turned u
 | `make planted` | b95e436 | six bugs | all caught |
 | four soaks of an hour | d4f74d1, the fix before | 6.0 million | passed |
 
-**This is not yet a clean pass.** No soak of an hour has been judged on `b95e436`. Black-box seed 111007 is not fixed. And the review of the last fix
+**This is not yet a clean pass.** No soak of an hour has been judged on `b95e436`. Black-box seed 111007 was [fixed](sessions.md) only after these checks. And the review of the last fix
 reproduced [four older gaps](old-disks.md): two stall a queue for 30 s, and in two an old disk loses entries, within a limit that the guarantees admit.
 
 ## The soaks

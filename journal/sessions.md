@@ -52,6 +52,13 @@ the cluster is busy electing.
 answers. That costs a round trip. In return no megabytes go to wrong nodes, and when the queue turns out
 to be deleted the gateway knows which publishes cannot have applied, and can route those again.
 
+**"Deleted" can overtake a refusal.** The metadata's word says nothing of what the old queue took, so a publish
+that its leader had yet to refuse was nacked (black-box seed 111007). To send it on regardless could repeat, unflagged,
+a message that the old queue had delivered. Two rules remove the doubt instead. The queue applies only the next number,
+so a refusal of one command clears all behind it. That does nothing for a lone publish, so the session also ignores
+"deleted" while commands are with a leader that has been silent for under 1 s. The search asks the metadata again
+by itself, so this takes no new state.
+
 **A fence is cheap to get wrong.** It ends consumers and returns their messages, but numbering goes on and
 no delivery attempt is counted. A gateway that was alive after all subscribes again by itself.
 

@@ -218,6 +218,9 @@ func (s *session) relocate(nodes []ident.Node, gone bool) {
 	s.locateAt = 0
 	switch {
 	case s.closed:
+	case gone && s.awaitsAnswer():
+		// To close now would leave in doubt what the old leader is about to refuse.
+		// Its refusal, or its silence, leads to the Directory again.
 	case gone:
 		s.close(false)
 	case len(nodes) > 0:
@@ -228,6 +231,11 @@ func (s *session) relocate(nodes []ident.Node, gone bool) {
 		}
 		s.located = nodes
 	}
+}
+
+// awaitsAnswer reports whether commands are with a leader that is still trusted.
+func (s *session) awaitsAnswer() bool {
+	return s.sent > 0 && s.client.loop.Now() < s.progressAt+retryAfter
 }
 
 // hello carries no commands, so asking a wrong node costs little, and leaves

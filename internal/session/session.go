@@ -281,14 +281,16 @@ func (s *session) giveUp(now time.Duration) {
 }
 
 // close ends the session of a queue that is gone. If a sealed copy said so,
-// the pending commands are known not to have applied.
+// the pending commands are known not to have applied. Otherwise that is known
+// from the first that was refused or never sent: the queue applies only the next
+// number, so none behind that one can have applied either.
 func (s *session) close(sealed bool) {
 	s.submitSettlements()
 	s.forget()
 	now := s.client.loop.Now()
-	for s.pending.len > 0 {
+	for inDoubt := !sealed; s.pending.len > 0; {
 		p, err := s.pending.pop(), ErrGone
-		if !sealed && p.sends > 0 {
+		if inDoubt = inDoubt && p.sends > 0; inDoubt {
 			err = ErrUnavailable
 		}
 		s.client.stats.Unanswered--

@@ -78,6 +78,33 @@ func decodeChange(data []byte) member.Change {
 	return member.ReadChange(wire.NewReader(cc.Context))
 }
 
+// prospect is the configuration that would follow if all of the log committed.
+func (g *Group) prospect() member.Config {
+	c, _ := configAfter(g.config, storage{g}, g.applied+1, g.stream.LastIndex())
+	return c
+}
+
+// entrySource is a log, as far as configAfter needs one.
+type entrySource interface {
+	Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error)
+}
+
+// configAfter applies to c the changes among the entries from first to last.
+func configAfter(c member.Config, log entrySource, first, last uint64) (member.Config, error) {
+	for first <= last {
+		entries, err := log.Entries(first, last+1, 4<<20)
+		if err != nil {
+			return c, err
+		}
+		for _, e := range entries {
+			if first++; e.Type != raftpb.EntryNormal {
+				c, _ = c.Apply(decodeChange(e.Data))
+			}
+		}
+	}
+	return c, nil
+}
+
 func (g *Group) applyChange(data []byte) {
 	ch := decodeChange(data)
 	next, err := g.config.Apply(ch)

@@ -85,13 +85,18 @@ func (h *Host) tryTrust() {
 	}
 }
 
-// Unvouched returns a voter that an uncleared copy is waiting for, if any.
+// Unvouched returns a member that an uncleared copy is waiting for, if any.
 func (g *Group) Unvouched() ident.Node {
 	if g.cleared || g.standing == nil || g.host.waitOver {
 		return 0
 	}
-	for _, w := range g.standing.witnesses {
-		if !g.standing.settled(w) && !g.config.Removed(w.Replica) && !slices.Contains(g.host.replaced, w.Node) {
+	s := g.standing
+	replaced := func(w witness) bool { return slices.Contains(g.host.replaced, w.Node) }
+	// No learner becomes a voter without the voters knowing, so learners are waited
+	// for only when one of those can no longer be asked.
+	learnersToo := slices.ContainsFunc(s.witnesses, func(w witness) bool { return w.MayVote() && replaced(w) && !s.left(w) })
+	for _, w := range s.witnesses {
+		if (w.MayVote() || learnersToo) && !s.settled(w) && !replaced(w) {
 			return w.Node
 		}
 	}
@@ -100,18 +105,20 @@ func (g *Group) Unvouched() ident.Node {
 
 func (g *Group) tryClear() bool {
 	h := g.host
-	if !g.cleared && !h.waitOver {
-		if g.standing == nil {
-			g.standing = &standing{}
-		}
-		// Each time, since the first is before the log after the checkpoint has been replayed.
+	if !g.cleared && !h.waitOver && g.standing == nil {
+		g.standing = &standing{}
+	}
+	// Until the log has been replayed, the configuration may lack some witnesses, or all.
+	if g.cleared || g.applied < g.hard.Commit {
+		return g.cleared
+	}
+	if !h.waitOver {
 		g.addWitnesses(g.config)
 		g.askWitnesses()
 	}
-	// The metadata group's own voters are its witnesses. Until the log has been
-	// replayed, the configuration may lack some of them, or all.
-	if g.cleared || g.applied < g.hard.Commit || !h.trusted && g.id != ident.MetaGroup || g.Unvouched() != 0 {
-		return g.cleared
+	// The metadata group's own voters are its witnesses.
+	if !h.trusted && g.id != ident.MetaGroup || g.Unvouched() != 0 {
+		return false
 	}
 	g.cleared = true
 	g.takeStanding()

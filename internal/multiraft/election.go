@@ -55,10 +55,12 @@ type elections struct {
 // entryID names an entry; two logs that share one agree up to it.
 type entryID struct{ index, term uint64 }
 
+func (e entryID) append(b []byte) []byte { return wire.Uint(wire.Uint(b, e.index), e.term) }
+
 func readEntryID(r *wire.Reader) entryID { return entryID{r.Uint(), r.Uint()} }
 
 func (g *Group) appendCommitted(b []byte) []byte {
-	return wire.Uint(wire.Uint(b, g.applied), g.appliedTerm)
+	return entryID{g.applied, g.appliedTerm}.append(b)
 }
 
 // learnCommit lets leaderless copies tell each other what is committed.
@@ -188,7 +190,11 @@ func (g *Group) campaign() {
 	}
 	g.failures++
 	g.touch()
-	if !g.isVoter() || !g.maySupport(g.lastEntry()) {
+	outranked := !g.maySupport(g.lastEntry())
+	if g.isVoter() && (outranked || g.failures > borrowAfter) {
+		g.borrow()
+	}
+	if !g.isVoter() || outranked {
 		g.pokeAll()
 		return
 	}

@@ -26,6 +26,8 @@ const (
 	kindStanding       // the answer
 	kindHalted         // the sender was stopped after a fault
 	kindBodies
+	kindBorrow // "what follows the end of my log?"
+	kindLoan   // the answer
 )
 
 // envelope opens every message.
@@ -106,7 +108,11 @@ func (g *Group) sendRaft(m *raftpb.Message) {
 	if !g.cleared || m.Type == raftpb.MsgApp && !g.worthSending(m) || m.Type == raftpb.MsgHeartbeatResp && g.muted {
 		return
 	}
-	h, e := g.host, g.envelope(kindRaft, ident.Replica(m.To))
+	g.transmit(g.envelope(kindRaft, ident.Replica(m.To)), m)
+}
+
+func (g *Group) transmit(e envelope, m *raftpb.Message) {
+	h := g.host
 	b := wire.Uint(wire.Uint(h.begin(e), uint8(m.Type)), m.Term)
 	b = wire.Uint(wire.Uint(wire.Uint(b, m.Index), m.LogTerm), m.Commit)
 	b = wire.Uint(wire.Bool(b, m.Reject), m.RejectHint)
@@ -183,6 +189,8 @@ func (h *Host) receive(from ident.Node, msg []byte) {
 		}
 	case e.kind == kindAsk:
 		g.tellStanding(e)
+	case e.kind == kindBorrow:
+		g.lend(e, r)
 	case !g.cleared && !g.halted:
 		g.hearWitness(e, r)
 	case !g.halted:
@@ -250,6 +258,8 @@ func (g *Group) receive(e envelope, r *wire.Reader) {
 		if f != nil && g.isRaftLeader() {
 			g.fellowAbsent(f, e.kind == kindGone)
 		}
+	case kindLoan:
+		g.takeLoan(e, r)
 	case kindPull:
 		if f != nil {
 			g.receivePull(f, r)

@@ -16,12 +16,14 @@ import (
 // A witness stores its marks a moment late, so if it crashes too it may vouch for
 // a disk that has lost its last writes. Its log is never late: whatever this copy
 // helped to commit is on another voter. So a restarted copy also asks the other
-// voters where their logs end, and then votes as if its own went as far.
+// members where their logs end, and then votes as if its own went as far. A learner
+// may have been a voter meanwhile, or be one without knowing. If the longest log is
+// such a one's, a voter borrows it (lend.go).
 
-// askPeriod is how often a question to a voter is repeated.
+// askPeriod is how often a question to a witness is repeated.
 const askPeriod = 500 * time.Millisecond
 
-// standing is what a restarted copy has learnt from the other voters.
+// standing is what a restarted copy has learnt from the other members.
 type standing struct {
 	witnesses []witness
 	newest    member.Config // of those that they know
@@ -35,14 +37,29 @@ type witness struct {
 	member.Member
 	askedAt  time.Duration
 	answered bool
+	last     entryID // where its log ends, if that matters
 	// erased says that it has destroyed its log. Unless it was merely removed, the
 	// queue was deleted, and what this disk holds may be from before that.
 	erased bool
+	// leaving says that its removal is in somebody's log. That it was committed may
+	// be stored nowhere, but the erasure shows it.
+	leaving bool
 }
 
-// settled reports whether w need no longer be waited for.
-func (s *standing) settled(w witness) bool {
-	return !w.MayVote() || w.answered && (!w.erased || s.newest.Removed(w.Replica))
+// left reports whether w is known to have been removed. Those who say so hold all
+// that it helped to commit.
+func (s *standing) left(w witness) bool { return s.newest.Removed(w.Replica) || w.erased && w.leaving }
+
+// settled reports whether w has said all that it can.
+func (s *standing) settled(w witness) bool { return w.answered && (!w.erased || s.left(w)) }
+
+func (s *standing) findBest() {
+	s.best = entryID{}
+	for _, w := range s.witnesses {
+		if !s.left(w) && s.best.behind(w.last) {
+			s.best = w.last
+		}
+	}
 }
 
 func (e entryID) behind(o entryID) bool {
@@ -52,8 +69,7 @@ func (e entryID) behind(o entryID) bool {
 func (g *Group) lastEntry() entryID { return entryID{g.stream.LastIndex(), g.LastTerm()} }
 
 // addWitnesses has the members of c asked. A witness may know a later configuration
-// than this disk does, and then those voters may hold what it forgot. A learner is
-// not waited for, but it may be one of them, and the voter that it replaced gone.
+// than this disk does, and then those voters may hold what it forgot.
 func (g *Group) addWitnesses(c member.Config) {
 	s := g.standing
 	for _, m := range c.Members {
@@ -63,7 +79,7 @@ func (g *Group) addWitnesses(c member.Config) {
 		case i < 0:
 			s.witnesses = append(s.witnesses, witness{Member: m})
 		case m.MayVote() && !s.witnesses[i].MayVote():
-			s.witnesses[i] = witness{Member: m} // What it said as a learner did not count.
+			s.witnesses[i].Member = m
 		}
 	}
 }
@@ -98,8 +114,12 @@ func (g *Group) askAfresh(n ident.Node) {
 
 // tellStanding needs no clearance: what a disk holds is so, however old it is.
 func (g *Group) tellStanding(e envelope) {
-	answer, last := e.reply(kindStanding, g.hard.Term), g.lastEntry()
-	g.host.send(answer, g.config.Append(wire.Uint(wire.Uint(g.host.begin(answer), last.index), last.term)), false)
+	answer, prospect := e.reply(kindStanding, g.hard.Term), g.prospect()
+	b := g.config.Append(g.lastEntry().append(g.host.begin(answer)))
+	if prospect.Version != g.config.Version {
+		b = prospect.Append(b)
+	}
+	g.host.send(answer, b, false)
 }
 
 // hearWitness takes a message for a copy that is not yet cleared.
@@ -119,6 +139,10 @@ func (g *Group) hearWitness(e envelope, r *wire.Reader) {
 	}
 	if e.kind == kindStanding {
 		last, c := readEntryID(r), member.ReadConfig(r)
+		prospect := c
+		if r.Len() > 0 {
+			prospect = member.ReadConfig(r)
+		}
 		if r.Err() != nil {
 			return
 		}
@@ -126,19 +150,32 @@ func (g *Group) hearWitness(e envelope, r *wire.Reader) {
 		if g.host.EraseIfRemoved(g.id, c); g.halted {
 			return
 		}
-		if c.Version > max(g.config.Version, s.newest.Version) {
-			s.newest = c
-			g.addWitnesses(c)
-		}
-		// A learner's log may be the longest, but nobody relies on it, and it cannot stand.
-		if s.witnesses[i].MayVote() {
-			if s.term = max(s.term, e.term); s.best.behind(last) {
-				s.best = last
-			}
+		g.learnMembers(c, prospect)
+		// Nobody has relied on a learner whose log holds no change that this disk lacks.
+		if w := &s.witnesses[i]; w.MayVote() || prospect.Version > g.config.Version {
+			w.last, s.term = last, max(s.term, e.term)
 		}
 	}
 	s.witnesses[i].answered, s.witnesses[i].erased = true, e.kind == kindGone
+	s.findBest()
 	g.tryClear()
+}
+
+// learnMembers takes what a witness knows to be committed, and what its log holds
+// beyond that. The latter may have been committed too, and only this disk told.
+func (g *Group) learnMembers(committed, prospect member.Config) {
+	s := g.standing
+	if committed.Version > max(g.config.Version, s.newest.Version) {
+		s.newest = committed
+		g.addWitnesses(committed)
+	}
+	if prospect.Version > max(g.config.Version, s.newest.Version) {
+		g.addWitnesses(prospect)
+		for i := range s.witnesses {
+			w := &s.witnesses[i]
+			w.leaving = w.leaving || prospect.Removed(w.Replica)
+		}
+	}
 }
 
 // takeStanding follows clearance. A leader of an earlier term must find no ear here.

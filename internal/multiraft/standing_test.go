@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/disk/memdisk"
+	"github.com/drover-mq/drover/internal/ident"
 	"github.com/drover-mq/drover/internal/member"
 )
 
@@ -92,4 +93,105 @@ func TestALearnerWithTheLongestLogDoesNotDelayAnElection(t *testing.T) {
 			})
 		})
 	}
+}
+
+// As before a move, but the voter that left has come back with another disk, so it
+// is not waited for. Then the learner must be, for it starts a second late.
+func TestAnOldDiskWaitsForItsLearnerIfAVoterHasAnotherDisk(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		l, laggard, leaves, joins := c.leader(), c.nodes[1], c.nodes[2], c.nodes[3]
+		heir := c.addLearner(joins)
+		c.commit(1, 10)
+		c.RunFor(time.Second)
+		c.cut[laggard.addr] = true
+		c.RunFor(3 * time.Second)
+		old := l.disk.Clone()
+		c.change(member.Change{Op: member.Demote, Replica: 3, Heir: heir})
+		c.change(member.Change{Op: member.Promote, Replica: heir})
+		c.change(member.Change{Op: member.Remove, Replica: 3})
+		c.commit(20, 10)
+		want := c.bodies(l)
+		c.blackout(l, old)
+		for _, n := range []*testNode{l, laggard} {
+			c.start(n)
+			n.SetReplaced([]ident.Node{leaves.id()})
+		}
+		c.RunFor(time.Second)
+		c.start(joins)
+		c.survive(want, l)
+	})
+}
+
+// survive expects a leader soon, which holds exactly want, although no mark exposes old.
+func (c *testCluster) survive(want []string, old *testNode) {
+	c.Helper()
+	c.await("a leader", 10*time.Second, func() bool { return c.findLeader() != nil })
+	if old.oldDisk {
+		c.Fatal("the scene is not set: a mark gave the disk away")
+	}
+	if got := c.bodies(c.leader()); !slices.Equal(got, want) {
+		c.Fatalf("%d of %d committed entries survived", len(got), len(want))
+	}
+}
+
+// A leader of two commits an entry with the third voter, which has yet to hear that
+// it is one. After the blackout only that copy holds the entry, and it cannot stand.
+func TestAVoterBorrowsFromOneThatTakesItselfForALearner(t *testing.T) {
+	for name, order := range map[string][]int{"it starts first": {3, 0, 1}, "it starts last": {0, 1, 3}} {
+		t.Run(name, func(t *testing.T) {
+			seeds(t, 4, func(c *testCluster) {
+				l, other, third := c.leader(), c.nodes[1], c.nodes[3]
+				c.change(member.Change{Op: member.Demote, Replica: 3})
+				c.change(member.Change{Op: member.Remove, Replica: 3})
+				r := c.addLearner(third)
+				c.commit(1, 10)
+				c.RunFor(3 * time.Second)
+				old, want := l.disk.Clone(), append(c.bodies(l), "x")
+				c.propose(member.Change{Op: member.Promote, Replica: r})
+				c.RunFor(0)
+				c.net.Lose = func(from, to string) bool { return from == l.addr && to != third.addr }
+				c.must(l.group().Propose([]byte("x")))
+				c.RunFor(0)
+				c.net.Lose = func(from, _ string) bool { return from == l.addr }
+				c.await("commit", time.Second, func() bool { return len(l.group().machine.(*keeper).live) == 2 })
+				if third.group().isVoter() || other.group().LastIndex() >= third.group().LastIndex() {
+					c.Fatal("the scene is not set")
+				}
+				c.blackout(l, old)
+				for _, i := range order {
+					c.start(c.nodes[i])
+					c.RunFor(time.Second)
+				}
+				c.survive(want, l)
+			})
+		})
+	}
+}
+
+// The restarted voter holds out for the learner's log, but is too far behind to borrow
+// it. The other voter has not restarted, and learns of that log only by failing.
+func TestAVoterThatNobodyElectsBorrows(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		l, stays, restarts, learner := c.leader(), c.nodes[1], c.nodes[2], c.nodes[3]
+		c.addLearner(learner)
+		c.commit(1, 10)
+		c.RunFor(3 * time.Second)
+		c.crash(restarts)
+		c.change(member.Change{Op: member.Adopt})
+		for range 10 {
+			c.commit(10, 1000)
+			c.RunFor(time.Second)
+		}
+		want := append(c.bodies(l), "x")
+		c.net.Lose = func(from, to string) bool { return from == l.addr && to != learner.addr }
+		c.must(l.group().Propose([]byte("x")))
+		c.RunFor(50 * time.Millisecond)
+		c.crash(l)
+		c.start(restarts)
+		restarts.SetReplaced([]ident.Node{l.id()})
+		if learner.group().stream.FirstIndex() <= restarts.group().LastIndex()+1 || stays.group().LastIndex() >= learner.group().LastIndex() {
+			c.Fatal("the scene is not set")
+		}
+		c.survive(want, restarts)
+	})
 }

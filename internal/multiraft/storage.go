@@ -133,14 +133,8 @@ func Describe(s *wal.Stream) (Stored, error) {
 	}
 	im, err := decodeImage(c.State)
 	d := Stored{s.Group(), s.Replica(), im.label, im.config, s.HardState().Commit}
-	for next := c.Index + 1; err == nil && next <= d.Commit; {
-		var entries []raftpb.Entry
-		entries, err = s.Entries(next, d.Commit+1, 4<<20)
-		for _, e := range entries {
-			if next++; e.Type != raftpb.EntryNormal {
-				d.Config, _ = d.Config.Apply(decodeChange(e.Data))
-			}
-		}
+	if err == nil {
+		d.Config, err = configAfter(d.Config, s, c.Index+1, d.Commit)
 	}
 	return d, err
 }

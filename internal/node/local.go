@@ -66,6 +66,12 @@ func explanation(answers []steward.Testimony, asked []ident.Node, cluster *meta.
 	default:
 		best.Next.Action, best.Next.Reason = reconcile.Wait, cmp.Or(best.Next.Reason, reconcile.NoMajority)
 	}
+	// To the others, a restarted copy that keeps silent only seems slow.
+	for _, t := range answers {
+		if t.Next.Reason == reconcile.Clearing && best.Next.Action == reconcile.Wait && best.Next.Node == t.Node {
+			best.Next = t.Next
+		}
+	}
 	e.Next = describe(best.Next, cluster)
 	for _, m := range best.Config.Members {
 		c := admin.CopyState{Node: m.Node, Replica: m.Replica, Voter: m.Voter}

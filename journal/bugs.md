@@ -87,7 +87,10 @@
 | The same (ambush 7145413). | After six silent choices of founders, the seventh was taken unasked. | It is asked too, and otherwise the request is dropped and repeated. Our first fix left it open, so that its repeats were ignored; an independent reading found that. | the seed; `TestADeclareWhoseFoundersWereSilentIsTakenUpAgain` |
 | The same (seed 4807408). **Not fixed.** | All three founders lived, and two lost their disks while the declaration waited 47 s to commit. | None: that is a lost majority, which status reports and `drover recover` mends. The simulator [no longer does it](test-changes.md). | |
 | A learner is promoted two entries behind (ambush 9128460). Nothing was lost. | Its leader had been paused for 3 s, and took the answers that had waited for it to be new. | A promotion needs a round trip that began lately, and the end of the log as of the last probe. | the seed only |
-| **Committed metadata entries are lost**, and a queue's could have been (ambush 10939695). | After a blackout the leader returned on a disk from before a move. The replaced voter had erased its copy, and the new one, a learner for all that disk knew, was not asked. The guarantees listed this as undetectable. | Learners are asked too, though not waited for. [Two like it remain](old-disks.md). | `TestAnOldDiskFromBeforeAMoveAsksItsLearner` |
+| **Committed metadata entries are lost**, and a queue's could have been (ambush 10939695). | After a blackout the leader returned on a disk from before a move. The replaced voter had erased its copy, and the new one, a learner for all that disk knew, was not asked. The guarantees listed this as undetectable. | Learners are asked too, though not waited for. [Two like it](old-disks.md#a-blackout-in-mid-move) are below. | `TestAnOldDiskFromBeforeAMoveAsksItsLearner` |
+| **An old disk loses committed entries** after a blackout in mid-move, in two more ways. | Their only other holder took itself for a learner, or was a learner that nobody waited for. | [Its log counts, and a voter borrows it](old-disks.md#a-blackout-in-mid-move). It is waited for if a voter's disk is gone. | `TestAVoterBorrowsFromOneThatTakesItselfForALearner`, `TestAnOldDiskWaitsForItsLearnerIfAVoterHasAnotherDisk` |
+| Such a blackout stops a queue for 30 s, though every node returns. | The voters held out for a demoted voter's log, or could not explain an erasure. | The loan again; and a removal that is only in a log explains an erasure. | `TestABlackoutInMidMove` |
+| `explain` says "catching up" of a restarted copy that waits for a dead voter. | It believed the leader, which cannot tell. | It believes the copy. | `TestExplainBelievesACopyThatWaitsForAWitness` |
 
 ## Found by following the runbooks ([recovery.md](recovery.md))
 

@@ -52,7 +52,7 @@ confirm that this is what happened. That rule is far older than b95e436, and no 
 
 No scene aims at the case that b95e436 fixes. `TestAnOldDiskFromBeforeAMoveAsksItsLearner` does, and loses 20 of 21 entries on its parent.
 `TestALearnerWithTheLongestLogDoesNotDelayAnElection` fails if a learner is waited for, or if its log counts. A reading found nothing that the commit makes worse,
-and [four older gaps](old-disks.md#what-an-independent-reading-left-open): two stop a queue for 30 s after a blackout, and two let an old disk lose entries.
+and [four older gaps](old-disks.md#a-blackout-in-mid-move): two stop a queue for 30 s after a blackout, and two let an old disk lose entries.
 
 ## The promises, and how each is checked
 

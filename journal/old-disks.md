@@ -46,23 +46,37 @@ recovery paths would mean one that is rarely run. So any damage sets the whole
 directory aside. The price: two nodes with one bad sector each, at the same time,
 stall every queue that they share, until an operator recovers them.
 
-## What an independent reading left open
+## A blackout in mid-move
 
-It read b95e436, which asks learners too, and played each case in `multiraft`'s test cluster. All four are older than that commit.
+**Problem.** An independent reading of b95e436 played four cases in `multiraft`'s test cluster. Two stopped a queue for 30 s although every
+node returned (69 of 3,000 blackouts, each within 3 ms of a step of a move). Two let an old disk lose committed entries.
 
-**A blackout in mid-move can stop a queue for 30 s, although every node returns.** Of 3,000 blackouts, each within 3 ms of a step of
-a move and with entries in flight, 69 did so. None lost an entry.
+| case | effect |
+|---|---|
+| The *demoted* voter has the longest log. The others hold out for it, and it cannot stand. | 30 s (64 runs) |
+| The removed copy is erased, and no other disk has stored that its removal was committed. | 30 s (5 runs) |
+| From two voters to three, the leader commits with the new voter before that one knows that it is one. It answers as a learner, and its log does not count. | loss |
+| The voter that left comes back with another disk, and the learner, which is not waited for, starts a second late. | loss |
 
-- In 64 the *demoted* voter had the longest log. A witness is taken from the checkpoint as a voter, and stays one when the log after it
-  demotes it. So the others hold out for a log whose owner cannot stand. With a checkpoint after the demotion they do not.
-- In 5 the removed copy had been erased, and no other disk had stored that its removal was committed. Its "gone" stays unexplained.
+The first and third pull in opposite directions, and we had patched each way once. A voter cannot tell a tail that was
+committed from one that was not, so no rule about *whose log counts* settles both.
 
-If the new copy also stays away, the two waits add up to about 60 s.
+| option | stalls | losses |
+|---|---|---|
+| count only the logs of those that can stand | none | the third case, and its mirror image with a demoted voter |
+| count every log that may have been relied on | 30 s, **and then the loss all the same**: the wait ends, and the owner still cannot stand | |
+| propose nothing while a change is in flight | none, but every move would hold its queue's confirms for three more round trips | none |
+| **count those logs, and let a voter borrow the longest** | none | none |
 
-**An old disk can still lose committed entries that only it and a new voter held.** Both cases need a blackout before any mark is saved,
-and fall under "joined the group in a change that no answering voter knows of" in [the guarantees](../docs/guarantees.md).
+The first three were argued, not built. A loan (`multiraft/lend.go`) is a leader's message that comes late and by way of another
+member. It may only lengthen a log. We first meant to let it replace a shorter, older tail too, as pull-based protocols do. That is wrong here: a
+leader that the voter has not heard from since its restart may still hold its acknowledgement of that tail, and would tell it to commit what took its place.
 
-- The learner is asked but not waited for. If the voter that left has also come back with another disk, nothing holds the old disk
-  back, and a learner that starts a second late is too late.
-- From two voters to three without reserves, the leader can commit with the new voter before that one has stored that it is a voter. It
-  then answers as a learner, and its log does not count.
+The other two cases needed smaller things. A witness now also tells what the members would be if all of its log committed, which explains
+an erasure, and names a learner that may be a voter. And learners are waited for when a voter's disk has been replaced.
+
+**Numbers.** `go test ./internal/multiraft -run ABlackoutInMidMove -blackouts 30000` stops every node in mid-move, and in three runs of four
+gives one of them the disk of a moment before. Before the change, 31 runs lost committed entries and 1,260 had no leader after 5 s. After it, none did either.
+
+**What is left.** A voter whose log has parted from the lender's, or lies before the lender's checkpoint, cannot borrow. If no voter can,
+they hold out for 30 s and then go on without that log.

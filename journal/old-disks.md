@@ -78,5 +78,9 @@ an erasure, and names a learner that may be a voter. And learners are waited for
 **Numbers.** `go test ./internal/multiraft -run ABlackoutInMidMove -blackouts 30000` stops every node in mid-move, and in three runs of four
 gives one of them the disk of a moment before. Before the change, 31 runs lost committed entries and 1,260 had no leader after 5 s. After it, none did either.
 
+**A learner need not wait for the dead.** The black-box check had seen a drain stand still for 30 s after a restart: each new learner on a
+restarted node waited for the very voter that it was to replace. It might be a forgotten voter, so it must ask. But a promotion would be in a
+majority's logs, and now that witnesses tell what their logs hold, a majority with no news is proof enough.
+
 **What is left.** A voter whose log has parted from the lender's, or lies before the lender's checkpoint, cannot borrow. If no voter can,
 they hold out for 30 s and then go on without that log.

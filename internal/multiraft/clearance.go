@@ -90,6 +90,9 @@ func (g *Group) Unvouched() ident.Node {
 	if g.cleared || g.standing == nil || g.host.waitOver {
 		return 0
 	}
+	if g.stillALearner() {
+		return 0
+	}
 	s := g.standing
 	replaced := func(w witness) bool { return slices.Contains(g.host.replaced, w.Node) }
 	// No learner becomes a voter without the voters knowing, so learners are waited

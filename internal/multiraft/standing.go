@@ -38,6 +38,7 @@ type witness struct {
 	askedAt  time.Duration
 	answered bool
 	last     entryID // where its log ends, if that matters
+	noNews   bool    // its log holds no change of members that this disk has yet to apply
 	// erased says that it has destroyed its log. Unless it was merely removed, the
 	// queue was deleted, and what this disk holds may be from before that.
 	erased bool
@@ -151,8 +152,9 @@ func (g *Group) hearWitness(e envelope, r *wire.Reader) {
 			return
 		}
 		g.learnMembers(c, prospect)
-		// Nobody has relied on a learner whose log holds no change that this disk lacks.
-		if w := &s.witnesses[i]; w.MayVote() || prospect.Version > g.config.Version {
+		// Nobody has relied on a learner that has no news.
+		w := &s.witnesses[i]
+		if w.noNews = prospect.Version <= g.config.Version; w.MayVote() || !w.noNews {
 			w.last, s.term = last, max(s.term, e.term)
 		}
 	}
@@ -176,6 +178,15 @@ func (g *Group) learnMembers(committed, prospect member.Config) {
 			w.leaving = w.leaving || prospect.Removed(w.Replica)
 		}
 	}
+}
+
+// stillALearner reports whether a majority has shown that this copy cannot have been
+// promoted. Then nobody has relied on it, and the rest need not be waited for.
+func (g *Group) stillALearner() bool {
+	self, _ := g.config.Find(g.replica)
+	return !self.MayVote() && g.config.Majority(func(m member.Member) bool {
+		return slices.ContainsFunc(g.standing.witnesses, func(w witness) bool { return w.Replica == m.Replica && w.noNews })
+	})
 }
 
 // takeStanding follows clearance. A leader of an earlier term must find no ear here.

@@ -96,3 +96,38 @@ func TestARestartedCopyAsksAgainWhyAWitnessIsGone(t *testing.T) {
 		c.await("clearance", 3*time.Second, n.group().Cleared)
 	})
 }
+
+func TestANewLearnerOnARestartedNodeDoesNotWaitForADeadVoter(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		dead, joins := c.nodes[2], c.nodes[3]
+		c.RunFor(3 * time.Second)
+		c.crash(dead)
+		c.crash(joins)
+		c.start(joins)
+		c.RunFor(3 * time.Second)
+		c.addLearner(joins) // It waits 2 s, where a witness is waited for 30.
+	})
+}
+
+// The disk is from before its copy was promoted. One voter is away, one heard nothing,
+// and one has the news.
+func TestAnOldDiskThatTakesItselfForALearnerStillWaits(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		l, laggard, joins := c.leader(), c.nodes[1], c.nodes[3]
+		r := c.addLearner(joins)
+		c.commit(1, 10)
+		c.RunFor(time.Second)
+		c.cut[laggard.addr] = true
+		c.RunFor(3 * time.Second)
+		old := joins.disk.Clone()
+		c.change(member.Change{Op: member.Promote, Replica: r})
+		c.commit(5, 10)
+		c.blackout(joins, old)
+		for _, n := range c.nodes[1:] {
+			c.start(n)
+		}
+		if c.RunFor(5 * time.Second); joins.oldDisk || joins.group().Unvouched() != l.id() {
+			c.Fatal("it does not wait for the silent voter")
+		}
+	})
+}

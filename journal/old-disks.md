@@ -82,5 +82,15 @@ gives one of them the disk of a moment before. Before the change, 31 runs lost c
 restarted node waited for the very voter that it was to replace. It might be a forgotten voter, so it must ask. But a promotion would be in a
 majority's logs, and now that witnesses tell what their logs hold, a majority with no news is proof enough.
 
-**What is left.** A voter whose log has parted from the lender's, or lies before the lender's checkpoint, cannot borrow. If no voter can,
+**An independent review** provoked about 22,000 loans amid partitions, changes and elections, and no applied logs differed (`TestAnyLoanIsSafe`). In 19,200 blackouts
+of its own, those from which every node returned went from 116 stalls and 7 losses to none. It also found that 28 of 37 mutations survived our tests, five of
+them unsafe, which its tests now catch; and that we waited for a dead learner that could have decided nothing alone, which is fixed.
+
+**What is left.** A loan can bring back an uncommitted demotion that only the learner held. If that leaves two voters and no reserves, as on the way to one copy,
+and one of the two is gone for good, the queue needs `drover recover` (23 of those 19,200). It would have, too, had a voter held the entry.
+Safety also cost time: a wiped node, a dead target and one restart now stop a queue for 30 s, and so does a blackout after which a third voter's promotion is
+in a log and its node stays away (42 of 2,400 runs with one dead node; 158 others got faster). An old disk *together with* a dead or wiped node still loses entries in about one such run of 40,
+as [the guarantees](../docs/guarantees.md#old-disks-that-are-not-detected) say it can. Telling a prospect reads the log's tail on the loop: after a blackout, 3.6 reads a copy where there were 0.9.
+
+A voter whose log has parted from the lender's, or lies before the lender's checkpoint, cannot borrow. If no voter can,
 they hold out for 30 s and then go on without that log.

@@ -72,16 +72,19 @@ func (g *Group) lastEntry() entryID { return entryID{g.stream.LastIndex(), g.Las
 // addWitnesses has the members of c asked. A witness may know a later configuration
 // than this disk does, and then those voters may hold what it forgot.
 func (g *Group) addWitnesses(c member.Config) {
-	s := g.standing
 	for _, m := range c.Members {
-		i := slices.IndexFunc(s.witnesses, func(w witness) bool { return w.Replica == m.Replica })
-		switch {
-		case m.Replica == g.replica:
-		case i < 0:
-			s.witnesses = append(s.witnesses, witness{Member: m})
-		case m.MayVote() && !s.witnesses[i].MayVote():
-			s.witnesses[i].Member = m
-		}
+		g.addWitness(m)
+	}
+}
+
+func (g *Group) addWitness(m member.Member) {
+	s := g.standing
+	switch i := slices.IndexFunc(s.witnesses, func(w witness) bool { return w.Replica == m.Replica }); {
+	case m.Replica == g.replica:
+	case i < 0:
+		s.witnesses = append(s.witnesses, witness{Member: m})
+	case m.MayVote():
+		s.witnesses[i].Member = m
 	}
 }
 
@@ -128,7 +131,7 @@ func (g *Group) hearWitness(e envelope, r *wire.Reader) {
 	s := g.standing
 	if s != nil && e.kind == kindRaft && e.from >= g.config.NextReplica {
 		// A member that joined while we were away can say who else has left.
-		g.addWitnesses(member.Config{Members: []member.Member{{Replica: e.from, Node: e.node, Voter: true}}})
+		g.addWitness(member.Member{Replica: e.from, Node: e.node, Voter: true})
 		g.askWitnesses()
 	}
 	if s == nil || e.kind != kindStanding && e.kind != kindMissing && e.kind != kindGone {
@@ -171,12 +174,19 @@ func (g *Group) learnMembers(committed, prospect member.Config) {
 		s.newest = committed
 		g.addWitnesses(committed)
 	}
-	if prospect.Version > max(g.config.Version, s.newest.Version) {
-		g.addWitnesses(prospect)
-		for i := range s.witnesses {
-			w := &s.witnesses[i]
-			w.leaving = w.leaving || prospect.Removed(w.Replica)
+	if prospect.Version <= max(g.config.Version, s.newest.Version) {
+		return
+	}
+	for _, m := range prospect.Members {
+		// Any larger majority includes one of the present voters, who are waited for.
+		if !prospect.Majority(func(o member.Member) bool { return o.Replica == m.Replica || o.Replica == g.replica }) {
+			m.Voter, m.Reserve = false, false
 		}
+		g.addWitness(m)
+	}
+	for i := range s.witnesses {
+		w := &s.witnesses[i]
+		w.leaving = w.leaving || prospect.Removed(w.Replica)
 	}
 }
 

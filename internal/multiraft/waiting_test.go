@@ -131,3 +131,47 @@ func TestAnOldDiskThatTakesItselfForALearnerStillWaits(t *testing.T) {
 		}
 	})
 }
+
+// A blackout just after a change that gives the learner a say. It stays away, but it
+// can have decided nothing without one of the voters that answer.
+func TestALearnerThatCannotHaveDecidedAnythingIsNotWaitedFor(t *testing.T) {
+	for _, ch := range []member.Change{{Op: member.Demote, Replica: 3, Heir: 4}, {Op: member.Promote, Replica: 4}} {
+		seeds(t, 4, func(c *testCluster) {
+			l := c.leader()
+			c.addLearner(c.nodes[3])
+			c.commit(1, 10)
+			c.RunFor(3 * time.Second)
+			c.net.Lose = func(_, to string) bool { return to == l.addr }
+			c.propose(ch)
+			c.RunFor(50 * time.Millisecond)
+			c.blackout(l, l.disk)
+			for _, n := range c.nodes[:3] {
+				c.start(n)
+			}
+			c.commit(1, 10)
+		})
+	}
+}
+
+// The removed copy is erased. The leader returns on a disk from before its demotion,
+// and the other voter stopped before it heard that the removal was committed.
+func TestARemovalThatIsOnlyInALogExplainsAnErasure(t *testing.T) {
+	seeds(t, 3, func(c *testCluster) {
+		l, other, leaves := c.leader(), c.nodes[1], c.nodes[2]
+		c.RunFor(3 * time.Second)
+		old := l.disk.Clone()
+		c.change(member.Change{Op: member.Demote, Replica: 3})
+		g := c.propose(member.Change{Op: member.Remove, Replica: 3})
+		c.RunFor(0)
+		c.net.Lose = func(_, to string) bool { return to == other.addr }
+		c.await("erasure", time.Second, func() bool { return !g.Changing() && leaves.group() == nil })
+		synced := false
+		leaves.log.Sync(func() { synced = true })
+		c.await("its sync", time.Second, func() bool { return synced })
+		c.blackout(l, old)
+		for _, n := range c.nodes {
+			c.start(n)
+		}
+		c.survive(nil, l)
+	})
+}

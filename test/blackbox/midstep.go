@@ -51,7 +51,11 @@ func fourVoters(r *run) {
 	r.heal()
 	r.awaitAnswer(r.nodes)
 	r.settle()
-	r.ambushes(func() ambush { return ambush{4, func(*node) { r.retire(r.working()[0]) }, wipe} })
+	// No queue has two copies in one rack, so a neighbour of the absent node would share none with it.
+	retireAFellow := func(away *node) {
+		r.retire(slices.DeleteFunc(r.working(), func(n *node) bool { return n.rack == away.rack })[0])
+	}
+	r.ambushes(func() ambush { return ambush{4, retireAFellow, wipe} })
 }
 
 // retire is drain without the questions, which would outlast the first moves.

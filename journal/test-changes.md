@@ -48,6 +48,7 @@ one as strict, and somebody who did not write the change must check that. These 
 | `test/blackbox` no longer gets from a caught queue that has a reader (e83e04d), after seed 82001 broke `gap` and `order` | **The old scene was wrong; the new one is stricter.** The record has the scene's own gets taking the three messages that the reader was said to overtake, 37 ms to 26 µs before it got the fourth. All three came to it, flagged, within 26 ms, and were acked in the end. Those are competing consumers, for whom promise 2 gives no such order. When the gets let go is not recorded. No rule, limit or draw changed, and the reader is still judged as the only one. Every caught queue now gets publishes that must not confirm, where one did. If all have readers there are no gets, but no rule judged their answers in that window. |
 | The narrowing of `sim`'s limit for new queues (82c1228), by a second reader | Stricter than c0adb4d: it only drops founders from the list that shields a disk. Repeated at that commit, with the fix of d7b3052 taken out: seeds 4461348 and 5023843 and ambushes 4732780 and 5359059 pass under the wide limit and fail under the narrow one. With the fix they pass, and so does 4807408. A founder that is destroyed but not yet marked down still shields the others, so that case rests on the scenes in `found_test.go`. |
 | A `sim` scene waits for the answers to its own publishes (4ae46ce), after `TestAForgetfulCopyAndALaggardConfirmNothing/empty` reported a `lost` message on seed 2 | **The old harness was wrong; the new one is stricter.** At d4f74d1 it stopped the polling consumer at 31.94 s, and the confirm came at 32.42 s. At the end all three copies had 11 published, 10 delivered and 1 ready. Now the confirm comes at the same instant, the message is acked, and the poller stops at 32.72 s. A publish that is never answered on a live connection now fails a scene, which it did not. With a queue planted to drop that very message, both cases fail on 5 of 5 seeds. With the check for old disks and the wait for witnesses taken out, `old` fails on 5 of 5, before and after. The storms' publishers stop only with nothing unanswered, so their seeds are as they were. |
+| `four-voters` drains a node of another rack than the absent one's (aa4d672), after seed 102026 caught no queue | **The old scene was wrong; the new one is at least as strict.** One try in seven drew two nodes of one rack, which share no queue, so no product could reach the step. Such a try struck nobody, and now it does. No rule, limit or load changed, and a run that catches nothing still fails. The scene no longer drains a dead node's neighbour; `rack` does. That seed's first try was lost to a real stall, so the unchanged scene was run on it once at eb85935: it caught 22 queues and passed. Neither scene judges that stall. From b95e436 to aa4d672, no other line of a test, the lab or the simulator was changed or removed; the rest are additions. |
 
 The simulator now also draws the fault that lost messages on real processes (`blackoutAndOldDisk`). With
 `maySupport` made always true, 4 of seeds 0 to 399 lose a confirmed message, in 21 such faults, and so does

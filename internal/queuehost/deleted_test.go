@@ -28,6 +28,13 @@ func (w *world) slowToOldLeader(prompt int, by time.Duration) {
 	}
 }
 
+// hearOldLeader has n3 hear from n0, without which it would send it no publish.
+func (w *world) hearOldLeader() {
+	n := w.nodes[3]
+	n.loop.Post(func() { n.mesh.AnsweredSince(w.members()[0], n.loop.Now()) })
+	w.RunFor(10 * ms)
+}
+
 // staleHandle leaves n3 with a handle on an erased queue, whose session ended
 // long ago. Its next use asks the old leader and the directory at once.
 func staleHandle(t *testing.T) *world {
@@ -35,6 +42,7 @@ func staleHandle(t *testing.T) *world {
 	new(publisher).send(w.nodes[3], 1, 0)
 	w.RunFor(3 * time.Minute)
 	w.erase()
+	w.hearOldLeader()
 	return w
 }
 
@@ -43,6 +51,7 @@ func staleHandle(t *testing.T) *world {
 func TestPublishesBehindARefusedOneAreGoneToo(t *testing.T) {
 	w := newWorld(t, 1, queue.Settings{})
 	w.erase()
+	w.hearOldLeader()
 	w.slowToOldLeader(1, 5*time.Second)
 	var p publisher
 	for range 3 {
@@ -80,4 +89,29 @@ func TestASilentOldLeaderLeavesAPublishInDoubt(t *testing.T) {
 	p.send(w.nodes[3], 1, 0)
 	w.await("the answer", 2*time.Second, p.answered)
 	want(t, p.answers, "[queue did not answer]")
+}
+
+// Black-box seed 120035. The queue is deleted, and then its old leader stops in good
+// order. Its port does not refuse: a proxy is before it, or the machine is off.
+func TestAPublishToADeletedQueueWhoseLeaderHasStopped(t *testing.T) {
+	for name, quiet := range map[string]time.Duration{"it said so": 0, "we were out of touch": 3 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, queue.Settings{})
+			n := w.nodes[3]
+			new(publisher).send(n, 1, 0)
+			w.RunFor(10*ms + quiet)
+			w.nodes[4].queue.Seal(false, false, func(int, error) {})
+			w.RunFor(20 * ms)
+			w.erase()
+			w.nodes[0].loop.Post(w.nodes[0].mesh.Rest)
+			w.RunFor(500 * ms)
+			w.cut["n0"] = true
+			w.RunFor(240 * ms)
+			var p publisher
+			n.queue = n.client.Queue(group, w.members()) // as the broker does, from its cached record
+			p.send(n, 1, 0)
+			w.await("the answer", 5*time.Second, p.answered)
+			want(t, p.answers, "[queue was deleted]")
+		})
+	}
 }

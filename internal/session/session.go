@@ -71,7 +71,8 @@ type session struct {
 func newSession(c *Client, g ident.Group, epoch queue.Epoch, hint []ident.Node) *session {
 	s := &session{client: c, group: g, epoch: epoch, round: 1}
 	s.located = hint
-	if len(hint) > 0 && c.mesh.Alive(hint[0]) {
+	// Commands sent to a node that has stopped stay in doubt if the queue proves deleted.
+	if len(hint) > 0 && c.mesh.Heard(hint[0]) && !c.mesh.Resting(hint[0]) {
 		s.follow(hint[0])
 	}
 	return s

@@ -90,7 +90,8 @@
 | **Committed metadata entries are lost**, and a queue's could have been (ambush 10939695). | After a blackout the leader returned on a disk from before a move. The replaced voter had erased its copy, and the new one, a learner for all that disk knew, was not asked. The guarantees listed this as undetectable. | Learners are asked too, though not waited for. [Two like it](old-disks.md#a-blackout-in-mid-move) are below. | `TestAnOldDiskFromBeforeAMoveAsksItsLearner` |
 | **An old disk loses committed entries** after a blackout in mid-move, in two more ways. | Their only other holder took itself for a learner, or was a learner that nobody waited for. | [Its log counts, and a voter borrows it](old-disks.md#a-blackout-in-mid-move). It is waited for if a voter's disk is gone. | `TestAVoterBorrowsFromOneThatTakesItselfForALearner`, `TestAnOldDiskWaitsForItsLearnerIfAVoterHasAnotherDisk` |
 | Such a blackout stops a queue for 30 s, though every node returns. | The voters held out for a demoted voter's log, or could not explain an erasure. | The loan again; and a removal that is only in a log explains an erasure. | `TestABlackoutInMidMove` |
-| For 30 s after a node restarts, no copy of a dead voter can be replaced on it. | The new learner waited for the dead one's word. | A majority whose logs hold no promotion is enough. | `TestANewLearnerOnARestartedNodeDoesNotWaitForADeadVoter` |
+| For 30 s after a node restarts, no copy of a dead voter can be replaced on it. | The new learner waited for the dead one's word. | A majority whose logs give it no vote is enough. The first fix failed when two learners joined in a row. | `TestANewLearnerOnARestartedNodeDoesNotWaitForADeadVoter`, `TestANewLearnerDoesNotWaitForADeadVoterWhileAnotherJoins` |
+| A needless nack in a rolling restart (black-box seed 120035). | A node sent a publish to the former leader of a deleted queue, which had just stopped, and so could not tell whether it had applied. | A new session sends commands unasked only to a node that has just answered and is not stopping. Otherwise it first asks who leads, which costs a round trip. | `TestAPublishToADeletedQueueWhoseLeaderHasStopped` |
 | `explain` says "catching up" of a restarted copy that waits for a dead voter. | It believed the leader, which cannot tell. | It believes the copy. | `TestExplainBelievesACopyThatWaitsForAWitness` |
 
 ## Found by following the runbooks ([recovery.md](recovery.md))

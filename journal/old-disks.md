@@ -80,7 +80,10 @@ gives one of them the disk of a moment before. Before the change, 31 runs lost c
 
 **A learner need not wait for the dead.** The black-box check had seen a drain stand still for 30 s after a restart: each new learner on a
 restarted node waited for the very voter that it was to replace. It might be a forgotten voter, so it must ask. But a promotion would be in a
-majority's logs, and now that witnesses tell what their logs hold, a majority with no news is proof enough.
+majority's logs, and now that witnesses tell what their logs hold, a majority is proof enough. Our first version wanted a majority that knew of no change
+*at all*. On real processes that took the stuck queues from 277 to none when the dead node was the one drained, but only from about 90 to between 8 and 41 when another was:
+a second learner joins at once. Now it follows the changes, and needs a majority of the latest configuration and of any that is still uncommitted.
+A voter cannot do the same even in a group of five, since a candidate that is silent may still hold its forgotten vote.
 
 **An independent review** provoked about 22,000 loans amid partitions, changes and elections, and no applied logs differed (`TestAnyLoanIsSafe`). In 19,200 blackouts
 of its own, those from which every node returned went from 116 stalls and 7 losses to none. It also found that 28 of 37 mutations survived our tests, five of

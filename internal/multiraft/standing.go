@@ -37,8 +37,8 @@ type witness struct {
 	member.Member
 	askedAt  time.Duration
 	answered bool
-	last     entryID // where its log ends, if that matters
-	noNews   bool    // its log holds no change of members that this disk has yet to apply
+	last     entryID       // where its log ends, if that matters
+	prospect member.Config // what the members would be if all of its log committed
 	// erased says that it has destroyed its log. Unless it was merely removed, the
 	// queue was deleted, and what this disk holds may be from before that.
 	erased bool
@@ -155,13 +155,17 @@ func (g *Group) hearWitness(e envelope, r *wire.Reader) {
 			return
 		}
 		g.learnMembers(c, prospect)
-		// Nobody has relied on a learner that has no news.
 		w := &s.witnesses[i]
-		if w.noNews = prospect.Version <= g.config.Version; w.MayVote() || !w.noNews {
-			w.last, s.term = last, max(s.term, e.term)
+		w.prospect, s.term = prospect, max(s.term, e.term)
+		// Nobody has relied on a learner whose log holds no change that this disk lacks.
+		if w.MayVote() || prospect.Version > g.config.Version {
+			w.last = last
 		}
 	}
-	s.witnesses[i].answered, s.witnesses[i].erased = true, e.kind == kindGone
+	w := &s.witnesses[i]
+	if w.answered, w.erased = true, e.kind == kindGone; w.erased && !w.leaving {
+		w.leaving = g.prospect().Removed(w.Replica)
+	}
 	s.findBest()
 	g.tryClear()
 }
@@ -190,12 +194,24 @@ func (g *Group) learnMembers(committed, prospect member.Config) {
 	}
 }
 
-// stillALearner reports whether a majority has shown that this copy cannot have been
-// promoted. Then nobody has relied on it, and the rest need not be waited for.
+// stillALearner reports whether this copy has no vote in the latest configuration, nor
+// in any that may have followed, and a majority of each has answered. Those hold all that
+// was ever committed, so the rest need not be waited for.
 func (g *Group) stillALearner() bool {
-	self, _ := g.config.Find(g.replica)
-	return !self.MayVote() && g.config.Majority(func(m member.Member) bool {
-		return slices.ContainsFunc(g.standing.witnesses, func(w witness) bool { return w.Replica == m.Replica && w.noNews })
+	s := g.standing
+	told := func(m member.Member) bool {
+		return slices.ContainsFunc(s.witnesses, func(w witness) bool { return w.Replica == m.Replica && w.prospect.Version != 0 })
+	}
+	spares := func(c member.Config) bool {
+		self, _ := c.Find(g.replica)
+		return !self.MayVote() && c.Majority(told)
+	}
+	latest := g.config
+	if s.newest.Version > latest.Version {
+		latest = s.newest
+	}
+	return spares(latest) && !slices.ContainsFunc(s.witnesses, func(w witness) bool {
+		return w.prospect.Version > latest.Version && !spares(w.prospect)
 	})
 }
 

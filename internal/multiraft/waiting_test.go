@@ -175,3 +175,38 @@ func TestARemovalThatIsOnlyInALogExplainsAnErasure(t *testing.T) {
 		c.survive(nil, l)
 	})
 }
+
+// The same, but no voter that answers knows that the promotion was committed.
+func TestALearnerWhosePromotionIsOnlyInALogStillWaits(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		l, joins := c.leader(), c.nodes[3]
+		r := c.addLearner(joins)
+		c.commit(1, 10)
+		c.RunFor(3 * time.Second)
+		c.net.Lose = func(from, to string) bool { return to == l.addr || to == joins.addr }
+		c.propose(member.Change{Op: member.Promote, Replica: r})
+		c.RunFor(50 * time.Millisecond)
+		c.blackout(joins, joins.disk)
+		for _, n := range c.nodes[1:] {
+			c.start(n)
+		}
+		if c.RunFor(5 * time.Second); joins.group().Unvouched() != l.id() {
+			c.Fatal("it does not wait for the silent voter")
+		}
+	})
+}
+
+// The members change again before the new learner has its answers.
+func TestANewLearnerDoesNotWaitForADeadVoterWhileAnotherJoins(t *testing.T) {
+	seeds(t, 5, func(c *testCluster) {
+		dead, joins := c.nodes[2], c.nodes[3]
+		c.RunFor(3 * time.Second)
+		c.crash(dead)
+		c.crash(joins)
+		c.start(joins)
+		c.RunFor(3 * time.Second)
+		c.change(member.Change{Op: member.AddLearner, Node: joins.id()})
+		c.change(member.Change{Op: member.AddLearner, Node: c.nodes[4].id()})
+		c.await("catching up", 5*time.Second, func() bool { return c.leader().group().Health(4).CaughtUp })
+	})
+}

@@ -20,7 +20,7 @@ import (
 )
 
 // protocolVersion also covers what the frames hold.
-const protocolVersion = 4
+const protocolVersion = 5
 
 // Why a handshake is refused. Match them with errors.Is.
 var (

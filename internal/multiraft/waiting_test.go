@@ -210,3 +210,47 @@ func TestANewLearnerDoesNotWaitForADeadVoterWhileAnotherJoins(t *testing.T) {
 		c.await("catching up", 5*time.Second, func() bool { return c.leader().group().Health(4).CaughtUp })
 	})
 }
+
+// The other voters of a larger group are a majority without the silent one. But that
+// one may be a candidate, and hold a vote that this disk has forgotten.
+func TestARestartedVoterWaitsThoughAMajorityHasAnswered(t *testing.T) {
+	seeds(t, 5, func(c *testCluster) {
+		dead, restarts := c.nodes[1], c.nodes[2]
+		for _, n := range c.nodes[3:] {
+			c.change(member.Change{Op: member.Promote, Replica: c.addLearner(n)})
+		}
+		c.commit(1, 10)
+		c.RunFor(3 * time.Second)
+		c.crash(dead)
+		c.crash(restarts)
+		c.start(restarts)
+		if c.RunFor(5 * time.Second); restarts.group().Unvouched() != dead.id() {
+			c.Fatal("it does not wait for the silent voter")
+		}
+	})
+}
+
+// A reserve is removed and erased. The leader returns on an older disk, so the removal
+// is in one log only: that of the voter which has the erasure to explain.
+func TestARemovalInItsOwnLogExplainsAnErasure(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		l, other, leaves, heir := c.leader(), c.nodes[1], c.nodes[2], c.nodes[3]
+		c.change(member.Change{Op: member.Demote, Replica: 3, Heir: c.addLearner(heir)})
+		c.commit(1, 10)
+		c.RunFor(3 * time.Second)
+		old, want := l.disk.Clone(), c.bodies(l)
+		c.cut[heir.addr] = true
+		g := c.propose(member.Change{Op: member.Remove, Replica: 3})
+		c.RunFor(0)
+		c.net.Lose = func(_, to string) bool { return to == heir.addr || to == other.addr }
+		c.await("erasure", time.Second, func() bool { return !g.Changing() && leaves.group() == nil })
+		synced := false
+		leaves.log.Sync(func() { synced = true })
+		c.await("its sync", time.Second, func() bool { return synced })
+		c.blackout(l, old)
+		for _, n := range c.nodes {
+			c.start(n)
+		}
+		c.survive(want, l)
+	})
+}

@@ -28,9 +28,8 @@ func (w *world) slowToOldLeader(prompt int, by time.Duration) {
 	}
 }
 
-// hearOldLeader has n3 hear from n0, without which it would send it no publish.
-func (w *world) hearOldLeader() {
-	n := w.nodes[3]
+// hearOldLeader has n hear from n0, without which it would send it no publish.
+func (w *world) hearOldLeader(n *node) {
 	n.loop.Post(func() { n.mesh.AnsweredSince(w.members()[0], n.loop.Now()) })
 	w.RunFor(10 * ms)
 }
@@ -42,7 +41,7 @@ func staleHandle(t *testing.T) *world {
 	new(publisher).send(w.nodes[3], 1, 0)
 	w.RunFor(3 * time.Minute)
 	w.erase()
-	w.hearOldLeader()
+	w.hearOldLeader(w.nodes[3])
 	return w
 }
 
@@ -51,7 +50,7 @@ func staleHandle(t *testing.T) *world {
 func TestPublishesBehindARefusedOneAreGoneToo(t *testing.T) {
 	w := newWorld(t, 1, queue.Settings{})
 	w.erase()
-	w.hearOldLeader()
+	w.hearOldLeader(w.nodes[3])
 	w.slowToOldLeader(1, 5*time.Second)
 	var p publisher
 	for range 3 {

@@ -291,6 +291,7 @@ func TestSealTellsEveryone(t *testing.T) {
 
 func TestGoneOnlyIfCertainlyNotApplied(t *testing.T) {
 	w := newWorld(t, 1, queue.Settings{})
+	w.hearOldLeader(w.nodes[4]) // So its publish is sent, and refused.
 	var unsure, sure publisher
 	unsure.send(w.nodes[3], 1, 0)
 	w.await("a proposal", 10*ms, func() bool { return len(w.proposed) > 0 })

@@ -52,11 +52,10 @@ Median (worst) of three runs at `b691ee7`, unless a row says otherwise.
 
 | target | measured | why, and what to try |
 |---|---|---|
-| confirm p99 of 20 ms while a rack moves | adding one, at `b95e436`: 23 (30) ms. With 6 GB of backlog, 17 (22) then and 21 (27) before. On a busy host, 24 to 41 | The copies share one disk with all 48 logs. Steer the pace by the tail and not by the mean; write bodies with direct I/O. [pacing](pacing.md), [sync-spacing](sync-spacing.md) |
-| 10 ms with nothing moving | 10.3 (11.3) ms | That disk's rate of syncs: with the data in memory it was 4 ms. [sync-spacing](sync-spacing.md) |
-| 20 ms at 60,000 a second | 56 (72) ms, and deliveries fell 1 s behind | Brokers and lab take 27 of 32 cores; one short run on a faster machine had 12 ms. Put clients' sockets on the poller, and sync without a thread. [polling](polling.md) |
+| confirm p99 of 20 ms while a rack moves | at `9fb2dea`, 28 (37) ms, and 47 (47) with 6 GB of backlog. Runs that were quiet beforehand had 15 and 18. Adding a rack: 19.6 (23), and 23 (30) at `b95e436` | The copies share one disk with all 48 logs. Steer the pace by the tail and not by the mean; write bodies with direct I/O. [pacing](pacing.md), [sync-spacing](sync-spacing.md) |
+| 10 ms with nothing moving | 10.3 (11.8) ms at `9fb2dea` | That disk's rate of syncs: with the data in memory it was 4 ms. [sync-spacing](sync-spacing.md) |
+| 20 ms at 60,000 a second | 46 (48) ms at `9fb2dea`. Earlier, deliveries fell 1 s behind | Brokers and lab take 27 of 32 cores; one short run on a faster machine had 12 ms. Put clients' sockets on the poller, and sync without a thread. [polling](polling.md) |
 | 20 ms where the leader lived, after a loss of nodes | 20.2 to 59 ms | It was 17 to 33 ms before the fault, on a machine that was short of CPU. The same remedies. |
 | twice the steady p99, on 48 machines | 2.4, 1.8 and 2.6 times; 1.7 with slow disks | Not traced. Those machines' network takes more CPU than Drover does. The pace watches only commit latency, so it does not see a gateway's wait. [scale](scale.md) |
 | 250,000 queues declared on 1,000 nodes (earlier commits) | refused once, with 2,048 declarers | The metadata leader flooded its own network with questions to founders. Reproduced and fixed on 48 processes, but not repeated on 1,000 nodes. [declare-storms](declare-storms.md) |
-| the last checks pass, on one commit | not yet | The last fix came after the soaks, one black-box run has needless nacks, and two rare ways for an old disk to lose entries remain. [final-checks](final-checks.md) |
 | a node's cost flat up to 1,000 nodes (earlier commits) | flat when idle, not under load | Clients at random nodes need a link to every leader. [scale](scale.md) |

@@ -254,3 +254,19 @@ func TestARemovalInItsOwnLogExplainsAnErasure(t *testing.T) {
 		c.survive(want, l)
 	})
 }
+
+// A reserve may have voted, so unlike a learner it is not content with a majority.
+func TestARestartedReserveWaitsThoughThePairHasAnswered(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		dead, restarts := c.nodes[2], c.nodes[3]
+		c.change(member.Change{Op: member.Demote, Replica: 3, Heir: c.addLearner(restarts)})
+		c.commit(1, 10)
+		c.RunFor(3 * time.Second)
+		c.crash(dead)
+		c.crash(restarts)
+		c.start(restarts)
+		if c.RunFor(5 * time.Second); restarts.group().Unvouched() != dead.id() {
+			c.Fatal("it does not wait for the other reserve")
+		}
+	})
+}

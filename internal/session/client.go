@@ -7,10 +7,10 @@
 // reordered. Deliveries are numbered too. The session accepts only the next,
 // and tells each leader the last that it saw.
 //
-// To find the leader, a session first tries the preferred one. If that refuses,
-// or is slow to answer, it says hello to every copy it knows of. Copies that do
-// not lead remember who asked and speak up as soon as they know, so nothing else
-// waits on a timer unless a message is lost unnoticed.
+// To find the leader, a session first tries the preferred one, if it has just heard
+// that node. Otherwise, or if that refuses or is slow to answer, it says hello to
+// every copy it knows of. Copies that do not lead remember who asked and speak up as
+// soon as they know, so nothing else waits on a timer unless a message is lost unnoticed.
 //
 // Everything here runs on the loop. No callback runs inside the call that
 // asked for it, and callbacks may call anything.

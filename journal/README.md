@@ -52,7 +52,7 @@ Median (worst) of three runs at `b691ee7`, unless a row says otherwise.
 
 | target | measured | why, and what to try |
 |---|---|---|
-| confirm p99 of 20 ms while a rack moves | at `9fb2dea`, 28 (37) ms, and 47 (47) with 6 GB of backlog. Runs that were quiet beforehand had 15 and 18. Adding a rack: 19.6 (23), and 23 (30) at `b95e436` | The copies share one disk with all 48 logs. Steer the pace by the tail and not by the mean; write bodies with direct I/O. [pacing](pacing.md), [sync-spacing](sync-spacing.md) |
+| confirm p99 of 20 ms while a rack moves | at `9fb2dea`, 28 (37) ms, and 47 (47) with 6 GB of backlog. The best runs had 15 and 18, and `b95e436` had medians of 14 and 17; that difference is [not traced](../docs/performance.md#moving-a-rack). Adding a rack: 19.6 (23), and 23 (30) at `b95e436` | The copies share one disk with all 48 logs. Steer the pace by the tail and not by the mean; write bodies with direct I/O. [pacing](pacing.md), [sync-spacing](sync-spacing.md) |
 | 10 ms with nothing moving | 10.3 (11.8) ms at `9fb2dea` | That disk's rate of syncs: with the data in memory it was 4 ms. [sync-spacing](sync-spacing.md) |
 | 20 ms at 60,000 a second | 46 (48) ms at `9fb2dea`. Earlier, deliveries fell 1 s behind | Brokers and lab take 27 of 32 cores; one short run on a faster machine had 12 ms. Put clients' sockets on the poller, and sync without a thread. [polling](polling.md) |
 | 20 ms where the leader lived, after a loss of nodes | 20.2 to 59 ms | It was 17 to 33 ms before the fault, on a machine that was short of CPU. The same remedies. |

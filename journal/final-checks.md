@@ -1,22 +1,20 @@
 # What the final commit was put through
 
-The product is `b95e436`. Later commits change only documents and tests. Every seed was new, and no failed run was repeated.
-We froze the product five times, because each of the first four freezes turned up a bug ([simulator](simulator.md#34-million-more), [bugs](bugs.md)).
+The product is `9fb2dea`. Later commits change only documents, comments and tests. Every check below ran on it, on new seeds, and all passed at the first try.
+We froze the product seven times, because each of the first six freezes turned up a bug ([simulator](simulator.md#4-million-more), [black box](final-black-box-check.md), [bugs](bugs.md)).
 
-| check | commit | how much | result |
-|---|---|---|---|
-| simulator, half of it ambushes | b95e436 | 151,500 seeds | passed |
-| `drover-lab chaos --seed 16000 --runs 75` | b95e436 | 3.1 million confirmed | passed |
-| the same from 16100, with `--nodes 16 --racks 4 --queues 1000 --rate 2500` | b95e436 | 20 runs, 6.1 million | passed |
-| the same from 16200, with `--nodes 48 --racks 6 --queues 12000 --rate 3000` | b95e436 | the first 4 of 5 runs | passed |
-| [the independent black-box check](final-black-box-check.md) | b95e436 | 160 runs, 9.7 million | **one failed**: two needless nacks |
-| the same | d4f74d1 | 272 runs, 15.7 million | one scene caught nothing to judge |
-| [true power loss](../docs/performance-scale.md#power-loss), on 6 machines | b95e436 | 5 cuts, 1.0 million | passed |
-| `make planted` | b95e436 | six bugs | all caught |
-| four soaks of an hour | d4f74d1, the fix before | 6.0 million | passed |
+| check | how much |
+|---|---|
+| simulator, half of it ambushes | 400,000 seeds |
+| `drover-lab chaos --seed 18000 --runs 75` | 3.1 million confirmed |
+| the same from 18100, with `--nodes 16 --racks 4 --queues 1000 --rate 2500` | 20 runs, 5.3 million |
+| the same from 18200, with `--nodes 48 --racks 6 --queues 12000 --rate 3000` | 5 runs, 2.3 million |
+| [the independent black-box check](final-black-box-check.md), with six old seeds | 279 runs, 15.7 million |
+| [true power loss](../docs/performance-scale.md#power-loss), on 6 machines | 5 cuts, 1.0 million |
+| four soaks of an hour | 6.0 million |
+| `make planted` | six bugs, all caught |
 
-**This is not yet a clean pass.** No soak of an hour has been judged on `b95e436`. Black-box seed 111007 was [fixed](sessions.md) only after these checks. And the review of the last fix
-reproduced [four older gaps](old-disks.md): two stall a queue for 30 s, and in two an old disk loses entries, within a limit that the guarantees admit.
+A pass is not a proof. The simulator's last two finds came once in about 600,000 seeds, and the black box's once in about 150 runs.
 
 ## The soaks
 
@@ -24,13 +22,14 @@ Means for a node, by thirds of the hour. Two seeds never restart a node, which w
 
 | seed | backlog | restarts | memory, MiB | disk, MiB | open files |
 |---|---|---|---|---|---|
-| 9443 | fixed | yes | 62, 63, 64 | 40, 39, 37 | 47, 47, 48 |
-| 9444 | fixed | no | 72, 75, 74 | 38, 37, 38 | 48, 48, 48 |
-| 9441 | growing | yes | 64, 65, 68 | 41, 53, 63 | 47, 49, 50 |
-| 9442 | growing | no | 72, 76, 77 | 45, 56, 62 | 49, 49, 49 |
+| 9473 | fixed | yes | 63, 65, 64 | 37, 37, 37 | 47, 48, 48 |
+| 9474 | fixed | no | 72, 74, 76 | 38, 43, 37 | 48, 49, 49 |
+| 9471 | growing | yes | 64, 66, 69 | 42, 54, 60 | 48, 49, 49 |
+| 9472 | growing | no | 71, 76, 77 | 41, 56, 61 | 48, 49, 49 |
 
-With a fixed backlog all three are level, and the live heap stays at 10 to 13 MiB. Its four deep queues are moved, but get no publishes. In the usual soak
-[they grow](level-soak.md), from 9 to 25 MiB of live log a node, and the disk follows.
+With a fixed backlog, disk and open files are level, and so is the live heap, at 11 or 13 MiB. Without restarts, resident memory still gained 2 MiB in each third.
+The four deep queues of those soaks are moved, but get no publishes. In the usual soak [they grow](level-soak.md), from 9 to 25 MiB of live log a node, and the disk follows.
+Four such soaks on d4f74d1 gave nearly the same figures.
 
 ## Earlier, at b691ee7
 

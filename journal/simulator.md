@@ -81,7 +81,7 @@ More than 15 nodes or a dozen busy queues; exclusive and auto-delete queues, TTL
 recovery from a minority; clocks that run at different rates; and the time that code takes.
 
 
-## 3.4 million more
+## 4 million more
 
 Half were ambushes ([reserves](reserves.md)). They ran on 32 to 128 cores, and each batch began on new seeds after the fixes for the last.
 
@@ -92,6 +92,8 @@ Half were ambushes ([reserves](reserves.md)). They ran on 32 to 128 cores, and e
 | f4c2db9 | 8,000,000 | 673,000 | 1 | a promotion by a leader that had been paused |
 | d4f74d1 | 10,000,000 | 596,500 | 1 | **an old disk outvoted committed entries** |
 | b95e436 | 12,700,000 | 151,500 | 0 | |
+| 611f199, eb85935 | 14,200,000 | 145,000 | 0 | |
+| 9fb2dea | 16,000,000 | 400,000 | 0 | |
 
-The last batch is too small to meet a bug as rare as the two before it. We had been running the large batch *after* freezing the product,
+Even the last batch could miss a bug as rare as the two that were found last, which came once in about 600,000. We had been running the large batch *after* freezing the product,
 and each find cost us the hour-long soak. Run it first.

@@ -50,7 +50,7 @@ one as strict, and somebody who did not write the change must check that. These 
 | A `sim` scene waits for the answers to its own publishes (4ae46ce), after `TestAForgetfulCopyAndALaggardConfirmNothing/empty` reported a `lost` message on seed 2 | **The old harness was wrong; the new one is stricter.** At d4f74d1 it stopped the polling consumer at 31.94 s, and the confirm came at 32.42 s. At the end all three copies had 11 published, 10 delivered and 1 ready. Now the confirm comes at the same instant, the message is acked, and the poller stops at 32.72 s. A publish that is never answered on a live connection now fails a scene, which it did not. With a queue planted to drop that very message, both cases fail on 5 of 5 seeds. With the check for old disks and the wait for witnesses taken out, `old` fails on 5 of 5, before and after. The storms' publishers stop only with nothing unanswered, so their seeds are as they were. |
 | `four-voters` drains a node of another rack than the absent one's (aa4d672), after seed 102026 caught no queue | **The old scene was wrong; the new one is at least as strict.** One try in seven drew two nodes of one rack, which share no queue, so no product could reach the step. Such a try struck nobody, and now it does. No rule, limit or load changed, and a run that catches nothing still fails. The scene no longer drains a dead node's neighbour; `rack` does. That seed's first try was lost to a real stall, so the unchanged scene was run on it once at eb85935: it caught 22 queues and passed. Neither scene judges that stall. From b95e436 to aa4d672, no other line of a test, the lab or the simulator was changed or removed; the rest are additions. |
 | Three tests in `deleted_test.go` let the gateway hear the old leader first (da809c2), after `TestASilentOldLeaderLeavesAPublishInDoubt` failed | **As strict.** That test had required the needless nack which the commit removes: its publish went to a node unheard for 3 minutes. Now the publish is sent, as before, and no expectation or limit changed. The old set-up is a case of the new test, which fails without either half of the fix. With a refusal not counted, a refusal that clears only itself, no wait for the refusal, or no doubt at all, the same tests of that file fail before and after. |
-| Other tests, which da809c2 did not touch | **One was weakened; restored.** In `TestGoneOnlyIfCertainlyNotApplied` the certain publish was no longer sent, so the test passed with refusals not counted, though three others failed. Its gateway now hears the leader first, and it fails again. Whoever gave this verdict added that line. The coverage of each test of `queuehost` and `broker`, and of each scene of `sim`, was compared across the commit, and 11 bugs were planted on both sides. No other test lost a catch; two of the bugs (an endless wait for the refusal, and no `turnAway`) pass `queuehost` on both. Seeded storms now take other ways, so an old seed may no longer tell its story. |
+| Other tests, which da809c2 did not touch | **One was weakened; restored.** In `TestGoneOnlyIfCertainlyNotApplied` the certain publish was no longer sent, so the test passed with refusals not counted, though three others failed. Its gateway now hears the leader first, and it fails again. Whoever gave this verdict added that line; the author of da809c2 then read it, and saw the test fail with refusals not counted. The coverage of each test of `queuehost` and `broker`, and of each scene of `sim`, was compared across the commit, and 11 bugs were planted on both sides. No other test lost a catch; two of the bugs (an endless wait for the refusal, and no `turnAway`) pass `queuehost` on both. Seeded storms now take other ways, so an old seed may no longer tell its story. |
 | `TestARemovalThatIsOnlyInALogExplainsAnErasure` was restaged with one old disk, not two, before its first commit (eb85935) | **Sound, as far as can be checked.** By its author's account, a mark exposed a disk on 2 of 20 seeds. That is the system working, and `survive` reports it as a scene that is not set. The first version was not kept, and our guess at it exposed none. The committed one still fails if its disk is exposed, and reaches the same state with one fault fewer. It passes on 1,000 seeds, and fails on 20 of 20 if a witness's log explains no erasure. |
 
 The simulator now also draws the fault that lost messages on real processes (`blackoutAndOldDisk`). With

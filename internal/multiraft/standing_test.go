@@ -21,6 +21,14 @@ func (c *testCluster) blackout(n *testNode, disk *memdisk.Disk) {
 	c.net.Lose = func(_, _ string) bool { return false }
 }
 
+// awaitSync returns once all that n has written is durable.
+func (c *testCluster) awaitSync(n *testNode) {
+	c.Helper()
+	synced := false
+	n.log.Sync(func() { synced = true })
+	c.await("its sync", time.Second, func() bool { return synced })
+}
+
 // A whole move, and entries after it, fit between the copying of the leader's disk
 // and a blackout. Of the voters that this disk knows, one heard nothing of it all and
 // the other has erased its copy. Only the one that it takes for a learner can tell.
@@ -37,9 +45,7 @@ func TestAnOldDiskFromBeforeAMoveAsksItsLearner(t *testing.T) {
 		c.change(member.Change{Op: member.Promote, Replica: heir})
 		c.change(member.Change{Op: member.Remove, Replica: 3})
 		c.await("erasure", time.Second, func() bool { return leaves.group() == nil })
-		synced := false
-		leaves.log.Sync(func() { synced = true })
-		c.await("its sync", time.Second, func() bool { return synced })
+		c.awaitSync(leaves)
 		c.commit(20, 10)
 		want := c.bodies(l)
 		c.blackout(l, old)

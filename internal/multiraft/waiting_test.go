@@ -165,9 +165,7 @@ func TestARemovalThatIsOnlyInALogExplainsAnErasure(t *testing.T) {
 		c.RunFor(0)
 		c.net.Lose = func(_, to string) bool { return to == other.addr }
 		c.await("erasure", time.Second, func() bool { return !g.Changing() && leaves.group() == nil })
-		synced := false
-		leaves.log.Sync(func() { synced = true })
-		c.await("its sync", time.Second, func() bool { return synced })
+		c.awaitSync(leaves)
 		c.blackout(l, old)
 		for _, n := range c.nodes {
 			c.start(n)
@@ -244,9 +242,7 @@ func TestARemovalInItsOwnLogExplainsAnErasure(t *testing.T) {
 		c.RunFor(0)
 		c.net.Lose = func(_, to string) bool { return to == heir.addr || to == other.addr }
 		c.await("erasure", time.Second, func() bool { return !g.Changing() && leaves.group() == nil })
-		synced := false
-		leaves.log.Sync(func() { synced = true })
-		c.await("its sync", time.Second, func() bool { return synced })
+		c.awaitSync(leaves)
 		c.blackout(l, old)
 		for _, n := range c.nodes {
 			c.start(n)

@@ -70,6 +70,19 @@ step. Returning them as they arrive would let the next consumer overtake them.
 **A message is 32 bytes with no pointer.** `go test ./internal/queue -bench Snapshot` measured 32.05 bytes
 of heap and 5.0 of snapshot a message, and 23 ms to encode a million.
 
+## Whom a new session trusts
+
+A new session sent its first commands to the preferred leader unless that node was known to be dead. In a rolling restart one went to a node that had just
+stopped, for a queue that proved deleted. Nobody could say whether it had applied, so it was nacked (black-box seed 120035).
+
+| option | |
+|---|---|
+| skip a node that has said it is stopping | Fixes that seed. But a node that was out of touch never hears it say so, and the test of that case still fails. |
+| always ask first | Not built: it would add a round trip to every first publish. |
+| **send unasked only to a node that has just answered, and is not stopping** | Passes both cases. In a run of `drain-rack-backlog`, 365 of 26,300 sessions asked first, all while the cluster started. |
+
+We had taken the fix for seed 111007 to be the end of such nacks. It dealt with an old leader that answers late, and not with one that is gone.
+
 ## Wrong guesses
 
 - We meant to do nothing periodic for an idle consumer. But a gateway can be fenced by a leader that cannot

@@ -29,13 +29,13 @@ interop: ## other people's clients; needs Python, Node, Java, Maven, and the por
 lint:
 	@test -z "$$(gofmt -l .)" || { gofmt -l .; echo "run gofmt -w ."; exit 1; }
 	$(GO) vet ./...
-	$(GO) vet -tags faults ./internal/node
+	$(GO) vet -tags faults ./internal/server/node
 	$(GO) vet -tags interop ./interop
 	$(GO) run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
 	$(GO) mod tidy -diff
 
 sim: ## the simulator: one seed with SEED=n, or a range with SEEDS=from:to; STORM=Ambush aims its faults
-	$(GO) test ./internal/sim -count=1 -timeout 0 -run '^Test$(or $(STORM),Seeds)$$' $(if $(SEED),-v -seed=$(SEED),-seeds=$(SEEDS))
+	$(GO) test ./test/sim -count=1 -timeout 0 -run '^Test$(or $(STORM),Seeds)$$' $(if $(SEED),-v -seed=$(SEED),-seeds=$(SEEDS))
 
 chaos: build faults ## faults on real processes, from SEED on
 	bin/drover-lab chaos --seed $(or $(SEED),1) --runs $(RUNS)

@@ -20,8 +20,8 @@ import (
 
 	amqp "github.com/rabbitmq/amqp091-go"
 
-	"github.com/drover-mq/drover/internal/lab/cluster"
-	"github.com/drover-mq/drover/internal/node"
+	"github.com/drover-mq/drover/internal/server/node"
+	"github.com/drover-mq/drover/test/lab/cluster"
 )
 
 // awaitLogin waits for a new user to reach a node.
@@ -150,7 +150,7 @@ func TestTLS(t *testing.T) {
 		stop()
 		must(t, <-stopped)
 	}()
-	eventually(t, "the cluster is founded", func() bool { return errorOf(node.Init(ctx, config.Peer, config.Secret, "u", "p")) == nil })
+	eventually(t, "the cluster is bootstrapped", func() bool { return errorOf(node.Init(ctx, config.Peer, config.Secret, "u", "p")) == nil })
 
 	https := http.Client{Transport: &http.Transport{TLSClientConfig: trust.Clone()}}
 	status := func(url string) int {

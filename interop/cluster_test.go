@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/drover-mq/drover/internal/lab/cluster"
-	"github.com/drover-mq/drover/internal/lab/history"
+	"github.com/drover-mq/drover/test/lab/cluster"
+	"github.com/drover-mq/drover/test/lab/history"
 )
 
 // patience bounds every wait. It is no speed target: a test that passes never uses it up.

@@ -6,7 +6,7 @@ import (
 
 	amqp "github.com/rabbitmq/amqp091-go"
 
-	"github.com/drover-mq/drover/internal/lab/cluster"
+	"github.com/drover-mq/drover/test/lab/cluster"
 )
 
 func TestFullDiskBlocksPublishersOnly(t *testing.T) {

@@ -43,7 +43,7 @@ We assume that a torn write leaves the bytes outside its range alone. Batches ar
 
 ## How it was checked
 
-`go test ./internal/wal -run CrashAnywhere -seeds 1200` drives random operations against a model. Before
+`go test ./internal/raft/wal -run CrashAnywhere -seeds 1200` drives random operations against a model. Before
 one disk call in eight, reads aside, it cuts the power to a copy of the disk, keeping a random subset of
 unsynced sectors and names. What recovers must equal the model after some write no older than the last
 `Sync`. It also restarts the log itself and carries on. All 1,200 seeds pass. Other tests flip random

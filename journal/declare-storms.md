@@ -25,7 +25,7 @@ The limit is below the 30 s that the HTTP API waits. Lookups still have 10 s, si
 **In simulated time:** 1,000 real controllers, feeds and peer links declare 20,000 queues. The leader's network carries a fixed number of
 frames a second. Raft is a stand-in that holds no election, so we count how often a voter took the leader for dead. Three seeds each.
 
-    go test ./internal/controller -run none -bench DeclareStorm -benchtime 3x
+    go test ./internal/control/controller -run none -bench DeclareStorm -benchtime 3x
 
 | frames a second, clients | | refused | leader given up | frames a queue | seconds |
 |---|---|---|---|---|---|

@@ -18,8 +18,8 @@ Log entries a message, over 1,000 Poisson arrivals in simulated time, with a con
 | at both, 100 ms each | 1.82 | 1.41 | 1.62 | 0.99 |
 | **at both, 500 ms each** | **1.44** | **1.03** | **1.10** | **0.99** |
 
-Prefetch is 100 unless stated. The last row is `go test ./internal/queuehost -run SlowQueue -v`. For the
-others, change `ackDelay` in `internal/session` and `internal/queuehost`, or the conditions that make an ack
+Prefetch is 100 unless stated. The last row is `go test ./internal/queue/queuehost -run SlowQueue -v`. For the
+others, change `ackDelay` in `internal/queue/session` and `internal/queue/queuehost`, or the conditions that make an ack
 urgent (`Delivery.Settle` and `scan`). These are counts of entries. What they save on real
 processes is [below](#on-48-processes).
 

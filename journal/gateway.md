@@ -7,8 +7,8 @@ The figures below are from a shared 32-core virtual machine with other work on i
 against a fake broker. An operation is one 1 KiB message published, confirmed and delivered over
 loopback, and CPU time includes the test client's.
 
-    go test ./internal/gateway -run '^$' -bench Relay -cpu 4 -count 3
-    go test ./internal/gateway -run '^$' -bench Idle -benchtime 5000x
+    go test ./internal/frontend/gateway -run '^$' -bench Relay -cpu 4 -count 3
+    go test ./internal/frontend/gateway -run '^$' -bench Idle -benchtime 5000x
 
 | | measured |
 |---|---|

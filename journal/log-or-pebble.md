@@ -8,7 +8,7 @@ was built, and both were measured under the same broker.
 
 ## The other side
 
-Commit `f72939a` serves `internal/wal`'s API from Pebble v2.1.7 under `-tags pebble`, in half as many
+Commit `f72939a` serves `internal/raft/wal`'s API from Pebble v2.1.7 under `-tags pebble`, in half as many
 lines. The next commit removes it. It was given what we could think of:
 
 - One synced batch for all that waited, encoded off the loop. One hard state per group and batch.

@@ -48,8 +48,8 @@ These were rejected by reasoning, not measured.
 
 On a 32-core virtual machine that was busy with other work (load about 30), so take these as upper figures.
 
-    go test ./internal/meta -run none -bench Snapshot
-    go test ./internal/controller -run none -bench LargeCluster -benchtime 1x
+    go test ./internal/control/meta -run none -bench Snapshot
+    go test ./internal/control/controller -run none -bench LargeCluster -benchtime 1x
 
 The second runs real controllers, feeds and peer links for 1,000 nodes in simulated time, with a stand-in for Raft. It
 declares 250,000 queues, retires 100 nodes and kills the metadata leader meanwhile.

@@ -75,7 +75,7 @@ leader that the voter has not heard from since its restart may still hold its ac
 The other two cases needed smaller things. A witness now also tells what the members would be if all of its log committed, which explains
 an erasure, and names a learner that may be a voter. And learners are waited for when a voter's disk has been replaced.
 
-**Numbers.** `go test ./internal/multiraft -run ABlackoutInMidMove -blackouts 30000` stops every node in mid-move, and in three runs of four
+**Numbers.** `go test ./internal/raft/multiraft -run ABlackoutInMidMove -blackouts 30000` stops every node in mid-move, and in three runs of four
 gives one of them the disk of a moment before. Before the change, 31 runs lost committed entries and 1,260 had no leader after 5 s. After it, none did either.
 
 **A learner need not wait for the dead.** The black-box check had seen a drain stand still for 30 s after a restart: each new learner on a

@@ -18,7 +18,7 @@ Only the last was built. The others were rejected by reasoning.
 
 ## Measured
 
-    go test ./internal/placement -run Report -report -v
+    go test ./internal/control/placement -run Report -report -v
 
 750 copies a node; 6 racks at 48 nodes, else 10. These are counts from the planner, not from a running cluster.
 

@@ -66,7 +66,7 @@ hearsay counts only if the leader does not answer for itself.
 
 ## How it was checked
 
-`go test ./internal/core` plays five stories on 12 seeds each, with whole nodes in simulated time. The
+`go test ./internal/server/core` plays five stories on 12 seeds each, with whole nodes in simulated time. The
 seeded simulator does not recover anything: its ledger rightly treats a fork as a violation.
 
 On nine real processes under load (300 queues, 500 messages a second) three metadata voters were killed,

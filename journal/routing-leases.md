@@ -47,7 +47,7 @@ leased, so an alternate exchange that does not exist costs a barrier each time i
 
 ## How we know
 
-`TestNoStaleRouteUnderFaults` in `internal/controller` loses 5% of all frames and cuts off nodes and leaders, which go
+`TestNoStaleRouteUnderFaults` in `internal/control/controller` loses 5% of all frames and cuts off nodes and leaders, which go
 on believing that they lead. Every 40 ms it checks that each node with a valid lease has each binding that was ever
 answered. `TestBindIsAnsweredOnceHoldersKnow` makes 100 binds in a row against a live holder, in under a simulated
 second and without the holder rebuilding its index. Clocks that run at different rates are not tested.

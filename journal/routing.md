@@ -2,7 +2,7 @@
 
 A publish must reach its queues in order and must never be confirmed into nothing. Yet the usual
 publish cannot ask the metadata anything: that group would see every message in the cluster.
-This is how `internal/broker` squares the two, and why. Figures are from one 32-core virtual
+This is how `internal/frontend/broker` squares the two, and why. Figures are from one 32-core virtual
 machine that was busy with other work. Options without figures were reasoned about, not built.
 
 ## Keeping order while a name is looked up
@@ -38,7 +38,7 @@ there, and it is too late to send it in order.
 
 ## The cost of a publish
 
-`go test -v -run HardlyAllocates ./internal/broker` counts the broker, the session and the queue together,
+`go test -v -run HardlyAllocates ./internal/frontend/broker` counts the broker, the session and the queue together,
 in batches of 2,000:
 
 | | allocations a message |
@@ -50,7 +50,7 @@ That one allocation is why `view` uses `unsafe.String` on the message, which nev
 and lanes are pooled, because at 5 messages a second each message has a lane of its own.
 
 Matching against 10,000 bindings takes 72 ns for a direct exchange and 264 ns for a topic
-(`go test -bench . ./internal/routing`). The topic trie is walked as a set of states. Backtracking is
+(`go test -bench . ./internal/amqp/routing`). The topic trie is walked as a set of states. Backtracking is
 exponential in the number of `#`, and any client that may bind could stop the node's loop with one key.
 It survives as the test's definition of a match.
 
@@ -72,7 +72,7 @@ removes. With the removal taken out, so that clients copy it as they would `x-de
   and zeros would tell an autoscaler that there is no work.
 - **A transaction** sends its acks only once its publishes are saved, so a failed commit repeats work
   and loses none.
-- **Logins** cost 70 ms with bcrypt and 1.9 µs once remembered (`go test -bench . ./internal/auth`).
+- **Logins** cost 70 ms with bcrypt and 1.9 µs once remembered (`go test -bench . ./internal/amqp/auth`).
   An unknown user is checked against a decoy hash, and took 83 ms: the same work, on a noisy machine.
 
 RabbitMQ's reply texts and precedence rules were written from its documentation and from memory of its

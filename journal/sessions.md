@@ -7,13 +7,13 @@ sends them again, it makes duplicates and can reorder. Deliveries have the same 
 **What we do.** A gateway numbers its commands to each queue and keeps them until they are applied. The
 queue applies only the next number. Deliveries are numbered by the state machine, so every copy would send
 the same ones, and the gateway accepts only the next. Replies state cumulative facts ("applied through 41"),
-so a lost one needs no repair of its own. The code is in `internal/session`, `internal/queuehost` and
+so a lost one needs no repair of its own. The code is in `internal/queue/session`, `internal/queue/queuehost` and
 `internal/queue`.
 
 All figures below are in simulated time, with real sessions, hosts and peer links, and with the test
 playing the part of Raft. None is from a real cluster.
 
-    go test ./internal/queuehost -v -seeds 3000
+    go test ./internal/queue/queuehost -v -seeds 3000
 
 ## Decisions
 

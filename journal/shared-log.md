@@ -46,7 +46,7 @@ older, so housekeeping ends. The tests check that an idle log makes no syncs and
 One 32-core virtual machine, ext4, shared with other work (load average up to 17), one run each.
 Take the times as rough.
 
-`go test ./internal/wal -run - -bench Commit -benchtime 2s`: 1 KiB entries over 750 streams, each with
+`go test ./internal/raft/wal -run - -bench Commit -benchtime 2s`: 1 KiB entries over 750 streams, each with
 one message stuck, after recycling has begun.
 
 | entries a sync | time an entry | p99 of a sync | allocations an entry | disk at the end |
@@ -55,7 +55,7 @@ one message stuck, after recycling has begun.
 | 16 | 15 µs | 2.3 ms | under 1 | 64 MiB |
 | 256 | 3.9 µs | 5.0 ms | under 1 | 64 MiB |
 
-`go test ./internal/wal -run - -bench Backlog -benchtime 1x`: ten million entries of 16 bytes.
+`go test ./internal/raft/wal -run - -bench Backlog -benchtime 1x`: ten million entries of 16 bytes.
 
 | | |
 |---|---|
@@ -64,7 +64,7 @@ one message stuck, after recycling has begun.
 | a repeated checkpoint that lists all ten million | 103 ms, on the loop |
 | restart | 5.5 s |
 
-`go test ./internal/wal -v -run DiskUseStaysLevel`: 750 mostly idle streams, each with one message
+`go test ./internal/raft/wal -v -run DiskUseStaysLevel`: 750 mostly idle streams, each with one message
 stuck, through 300 segments. The peak was 9 segments, 8 files were ever created, and 1.05 bytes were
 written for each byte of payload.
 

@@ -2,7 +2,7 @@
 
 Real processes give a few dozen fault runs an hour, and a failure does not come back when asked.
 The bugs that matter here need three things to go wrong within a round trip of each other.
-So `internal/sim` runs whole nodes (`core`: log, Raft, queues, metadata, broker) on one goroutine
+So `test/sim` runs whole nodes (`core`: log, Raft, queues, metadata, broker) on one goroutine
 in simulated time. Only sockets, the AMQP codec and HTTP are left out.
 
     make sim SEED=41          one run, told as a story, with every copy's state if it fails

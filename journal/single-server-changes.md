@@ -44,7 +44,7 @@ odd, step only when the next step is ready too. Every order in the table of case
 
 ## The check
 
-    go test ./internal/reconcile -run EveryState -deep -v -timeout 30m
+    go test ./internal/control/reconcile -run EveryState -deep -v -timeout 30m
 
 It starts from every sequence of up to 5 members and every mix of up to 7 (voter or learner, desired or not;
 ready, silent, dead or lost), with each leader, each preferred leader, up to five desired nodes and five

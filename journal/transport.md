@@ -31,8 +31,8 @@ The alternatives were rejected by reasoning. Only what was built has been measur
 
 ## Measured
 
-    go test ./internal/transport -run xxx -bench Send -cpu 1
-    go test ./internal/transport -run xxx -bench Mesh -benchtime 1x -cpu 1
+    go test ./internal/net/transport -run xxx -bench Send -cpu 1
+    go test ./internal/net/transport -run xxx -bench Mesh -benchtime 1x -cpu 1
 
 Both ends in one process on one core, over loopback, with TLS. Waking another process costs more.
 

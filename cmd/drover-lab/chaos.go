@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/drover-mq/drover/internal/lab/chaos"
-	"github.com/drover-mq/drover/internal/lab/report"
+	"github.com/drover-mq/drover/test/lab/chaos"
+	"github.com/drover-mq/drover/test/lab/report"
 )
 
 func chaosCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/drover-mq/drover/internal/lab/report"
-	"github.com/drover-mq/drover/internal/lab/scenario"
+	"github.com/drover-mq/drover/test/lab/report"
+	"github.com/drover-mq/drover/test/lab/scenario"
 )
 
 func demoCommand() *cobra.Command {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/drover-mq/drover/internal/lab/fleet"
-	"github.com/drover-mq/drover/internal/lab/observe"
-	"github.com/drover-mq/drover/internal/lab/report"
+	"github.com/drover-mq/drover/test/lab/fleet"
+	"github.com/drover-mq/drover/test/lab/observe"
+	"github.com/drover-mq/drover/test/lab/report"
 )
 
 const fleetURLsHelp = "every node, as `NAME=http://USER:PASSWORD@HOST:PORT,...`; the first is asked about the cluster"

@@ -12,14 +12,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/drover-mq/drover/internal/lab/cluster"
-	"github.com/drover-mq/drover/internal/lab/history"
-	"github.com/drover-mq/drover/internal/lab/load"
-	"github.com/drover-mq/drover/internal/lab/observe"
-	"github.com/drover-mq/drover/internal/lab/report"
-	"github.com/drover-mq/drover/internal/lab/rig"
-	"github.com/drover-mq/drover/internal/lab/scenario"
-	"github.com/drover-mq/drover/internal/lab/timeline"
+	"github.com/drover-mq/drover/test/lab/cluster"
+	"github.com/drover-mq/drover/test/lab/history"
+	"github.com/drover-mq/drover/test/lab/load"
+	"github.com/drover-mq/drover/test/lab/observe"
+	"github.com/drover-mq/drover/test/lab/report"
+	"github.com/drover-mq/drover/test/lab/rig"
+	"github.com/drover-mq/drover/test/lab/scenario"
+	"github.com/drover-mq/drover/test/lab/timeline"
 )
 
 // loadJob is the load command's flags, and its work.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/drover-mq/drover/internal/lab/report"
+	"github.com/drover-mq/drover/test/lab/report"
 )
 
 func reportCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/drover-mq/drover/internal/lab/scenario"
+	"github.com/drover-mq/drover/test/lab/scenario"
 )
 
 func runCommand() *cobra.Command {

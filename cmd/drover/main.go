@@ -7,8 +7,8 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/drover-mq/drover/internal/cli"
-	"github.com/drover-mq/drover/internal/node"
+	"github.com/drover-mq/drover/internal/server/cli"
+	"github.com/drover-mq/drover/internal/server/node"
 )
 
 func main() {

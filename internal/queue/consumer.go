@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/drover-mq/drover/internal/wire"
+	"github.com/drover-mq/drover/internal/base/wire"
 )
 
 // WindowBytes bounds the Cost of what a consumer has been given and its gateway

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"math"
 
-	"github.com/drover-mq/drover/internal/ident"
-	"github.com/drover-mq/drover/internal/wire"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
 )
 
 const entryVersion = 1

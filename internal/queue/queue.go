@@ -27,14 +27,14 @@ import (
 	"iter"
 	"math"
 
-	"github.com/drover-mq/drover/internal/ident"
-	"github.com/drover-mq/drover/internal/wire"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
 )
 
 // millisMax bounds times and TTLs, so that their sums cannot overflow.
 const millisMax = 1 << 60
 
-// Queue is the state of one queue. The zero value is a newly founded one.
+// Queue is the state of one queue. The zero value is a newly bootstrapped one.
 type Queue struct {
 	// Touched, if set, is told of each session that Apply changes, perhaps
 	// many times. It must not call the Queue.

@@ -10,7 +10,7 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/base/ident"
 )
 
 func randomCommand(rnd *rand.Rand, lastDelivery uint64) Command {

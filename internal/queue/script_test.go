@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
-	"github.com/drover-mq/drover/internal/ident"
+	"github.com/drover-mq/drover/internal/base/ident"
 )
 
 // TestScripts runs testdata/*.txt; -rewrite updates them. Each "entry" has an

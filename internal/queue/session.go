@@ -5,8 +5,8 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/drover-mq/drover/internal/ident"
-	"github.com/drover-mq/drover/internal/wire"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
 )
 
 // Session is what a queue knows of one gateway. It is kept for good, so that

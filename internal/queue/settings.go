@@ -3,7 +3,7 @@ package queue
 import (
 	"time"
 
-	"github.com/drover-mq/drover/internal/wire"
+	"github.com/drover-mq/drover/internal/base/wire"
 )
 
 // Limit is a bound that may be absent. AMQP gives zero a meaning of its own

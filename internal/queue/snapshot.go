@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/drover-mq/drover/internal/ident"
-	"github.com/drover-mq/drover/internal/wire"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
 )
 
 const snapshotVersion = 1
@@ -137,7 +137,7 @@ func expectedOffset(last *Message, index uint64) uint32 {
 }
 
 // Restore returns the queue that a snapshot describes. An empty one is a newly
-// founded queue.
+// bootstrapped queue.
 func Restore(state []byte) (*Queue, error) {
 	q := new(Queue)
 	if len(state) == 0 {

@@ -4,6 +4,7 @@ package layout_test
 import (
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -13,12 +14,15 @@ import (
 
 const (
 	root     = "../.."
-	internal = "github.com/drover-mq/drover/internal/"
+	module   = "github.com/drover-mq/drover/"
+	internal = module + "internal/"
+
+	importsFormat = `{{.ImportPath}} {{join .Imports " "}}`
 )
 
-func list(t *testing.T, format string) []string {
+func list(t *testing.T, format string, patterns ...string) []string {
 	t.Helper()
-	cmd := exec.Command("go", "list", "-f", format, "./internal/...")
+	cmd := exec.Command("go", append([]string{"list", "-f", format}, patterns...)...)
 	cmd.Dir, cmd.Stderr = root, os.Stderr
 	out, err := cmd.Output()
 	if err != nil {
@@ -36,37 +40,48 @@ func read(t *testing.T, path string) string {
 	return string(b)
 }
 
-func topPackage(path string) string {
-	name, _, _ := strings.Cut(strings.TrimPrefix(path, internal), "/")
-	return name
+// rowOf returns the position in rows of the package that path is, or is inside.
+// It prefers "queue/session" to "queue", and returns -1 if there is none.
+func rowOf(rows []string, path string) int {
+	parts := strings.Split(strings.TrimPrefix(path, internal), "/")
+	return slices.Index(rows, strings.Join(parts[:min(2, len(parts))], "/"))
 }
 
 func TestPackagesDependAsDrawn(t *testing.T) {
-	var rows []string
-	forbidden := map[string]string{}
-	for _, m := range regexp.MustCompile("(?m)^\\| `(\\w+)` \\|.*\\|(.*)\\|$").FindAllStringSubmatch(read(t, root+"/docs/architecture.md"), -1) {
-		rows, forbidden[m[1]] = append(rows, m[1]), m[2]
+	var rows, forbidden []string
+	row := regexp.MustCompile("(?m)^\\| `([\\w/]+)` \\|.*\\|(.*)\\|$")
+	for _, m := range row.FindAllStringSubmatch(read(t, root+"/docs/architecture.md"), -1) {
+		rows, forbidden = append(rows, m[1]), append(forbidden, m[2])
 	}
-	for _, line := range list(t, `{{.ImportPath}} {{join .Imports " "}}`) {
+	for _, line := range list(t, importsFormat, "./internal/...") {
 		paths := strings.Fields(line)
-		from := topPackage(paths[0])
-		if from == "sim" {
+		from := rowOf(rows, paths[0])
+		if from < 0 {
+			t.Errorf("%s is not in the table", paths[0])
 			continue
 		}
-		if !slices.Contains(rows, from) {
-			t.Errorf("%s is not in the table", from)
-		}
-		for _, path := range paths[1:] {
-			to := topPackage(path)
-			if strings.HasPrefix(path, internal) && (slices.Index(rows, to) < slices.Index(rows, from) || strings.Contains(forbidden[from], "`"+to+"`")) {
-				t.Errorf("%s imports %s", paths[0], path)
+		for _, imported := range paths[1:] {
+			if !strings.HasPrefix(imported, module) {
+				continue
+			}
+			to := rowOf(rows, imported)
+			if to < from || strings.Contains(forbidden[from], "`"+path.Base(rows[to])+"`") {
+				t.Errorf("%s imports %s", paths[0], imported)
 			}
 		}
 	}
 }
 
+func TestOutsideChecksKnowNothingOfTheProduct(t *testing.T) {
+	for _, line := range list(t, importsFormat, "./test/lab/...", "./test/blackbox/...", "./cmd/drover-lab") {
+		if strings.Contains(line, internal) {
+			t.Errorf("%s imports from internal/", strings.Fields(line)[0])
+		}
+	}
+}
+
 func TestEveryPackageSaysWhatItIs(t *testing.T) {
-	for _, path := range list(t, "{{if not .Doc}}{{.ImportPath}}{{end}}") {
+	for _, path := range list(t, "{{if not .Doc}}{{.ImportPath}}{{end}}", "./internal/...", "./test/lab/...", "./test/sim") {
 		if path != "" {
 			t.Errorf("%s has no package comment", path)
 		}

@@ -15,58 +15,58 @@ type catcher struct{ pkg, test, says string }
 var bugs = []bug{
 	{
 		name: "confirm before sync",
-		file: "internal/multiraft/group.go",
+		file: "internal/raft/multiraft/replica.go",
 		old:  "g.unsynced = append(g.unsynced, responses)",
 		new:  "g.unsynced = append(g.unsynced, nil); g.release(responses)",
 		caughtBy: []catcher{
-			{"internal/multiraft", "TestAllCopiesLosePower", `of 200 entries survived`},
+			{"internal/raft/multiraft", "TestAllCopiesLosePower", `of 200 entries survived`},
 		},
 	},
 	{
 		name: "promote before catch-up, in the rule",
-		file: "internal/reconcile/reconcile.go",
+		file: "internal/control/reconcile/reconcile.go",
 		old:  "return !r.Voter && r.wanted && r.ready }",
 		new:  "return !r.Voter && r.wanted && r.up }",
 		caughtBy: []catcher{
-			{"internal/reconcile", "TestEveryState", `promote replica \d+ in .*: lacks a fresh majority`},
-			{"internal/sim", "TestSeeds", `is promoted with a log that ends at`},
+			{"internal/control/reconcile", "TestEveryState", `promote replica \d+ in .*: lacks a fresh majority`},
+			{"test/sim", "TestSeeds", `is promoted with a log that ends at`},
 		},
 	},
 	{
 		name: "promote before catch-up, in what the leader believes",
-		file: "internal/multiraft/change.go",
+		file: "internal/raft/multiraft/change.go",
 		old:  "CaughtUp: f.caughtUp,",
 		new:  "CaughtUp: true,",
 		caughtBy: []catcher{
-			{"internal/multiraft", "TestASlowTransferIsOfferedOnceAndDroppedWithItsLearner", `counts as caught up`},
+			{"internal/raft/multiraft", "TestASlowTransferIsOfferedOnceAndDroppedWithItsLearner", `counts as caught up`},
 		},
 	},
 	{
 		name: "a reused replica ID",
-		file: "internal/member/member.go",
+		file: "internal/raft/member/member.go",
 		old:  "next.Members = slices.Delete(next.Members, i, i+1)",
 		new:  "next.Members = slices.Delete(next.Members, i, i+1); next.NextReplica = next.Members[len(next.Members)-1].Replica + 1",
 		caughtBy: []catcher{
-			{"internal/sim", "TestSeeds", `replica ID \d+ is used again`},
+			{"test/sim", "TestSeeds", `replica ID \d+ is used again`},
 		},
 	},
 	{
 		name: "no old-disk check",
-		file: "internal/peer/identity.go",
+		file: "internal/net/peer/identity.go",
 		old:  "if !m.id.remembers(h.mark, position) || !m.id.remembers(mark{boot: h.echoBoot}, position) {",
 		new:  "if _ = position; false {",
 		caughtBy: []catcher{
-			{"internal/peer", "TestOldDisksAreToldFromCrashes", `found old false, vouched for true`},
-			{"internal/multiraft", "TestAnOldDiskStaysSilentUntilItsWitnessReturns", `not within 1s: detection`},
+			{"internal/net/peer", "TestOldDisksAreToldFromCrashes", `found old false, vouched for true`},
+			{"internal/raft/multiraft", "TestAnOldDiskStaysSilentUntilItsWitnessReturns", `not within 1s: detection`},
 		},
 	},
 	{
 		name: "no wait for an old disk's witnesses",
-		file: "internal/multiraft/clearance.go",
+		file: "internal/raft/multiraft/clearance.go",
 		old:  "if g.cleared || g.standing == nil || g.host.waitOver {",
 		new:  "if true {",
 		caughtBy: []catcher{
-			{"internal/multiraft", "TestAnOldDiskStaysSilentUntilItsWitnessReturns", `without the committed entries elected a leader`},
+			{"internal/raft/multiraft", "TestAnOldDiskStaysSilentUntilItsWitnessReturns", `without the committed entries elected a leader`},
 		},
 	},
 	{
@@ -75,18 +75,18 @@ var bugs = []bug{
 		old:  "m.Redelivered = true",
 		new:  "m.Redelivered = m.Redelivered || o == Requeue",
 		caughtBy: []catcher{
-			{"internal/queuehost", "TestOrderUnderFaults", `came again without a flag`},
-			{"internal/sim", "TestSeeds", `unflagged-repeat`},
-			{"internal/lab/chaos", "TestShortSet/seed1", `unflagged-repeat`},
+			{"internal/queue/queuehost", "TestOrderUnderFaults", `came again without a flag`},
+			{"test/sim", "TestSeeds", `unflagged-repeat`},
+			{"test/lab/chaos", "TestShortSet/seed1", `unflagged-repeat`},
 		},
 	},
 	{
 		name: "erase without proof",
-		file: "internal/steward/steward.go",
+		file: "internal/control/steward/steward.go",
 		old:  "s.follow(w, g)",
 		new:  "if w.record != nil && !slices.Contains(w.record.Desired, s.mesh.Self()) { s.host.Erase(w.id); return }; s.follow(w, g)",
 		caughtBy: []catcher{
-			{"internal/sim", "TestSeeds", `erased without committed proof`},
+			{"test/sim", "TestSeeds", `erased without committed proof`},
 		},
 	},
 }

@@ -1,0 +1,104 @@
+package memdisk
+
+import (
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/disk"
+)
+
+// overwritten is what an unsynced write replaced.
+type overwritten struct {
+	offset, length int64
+	old            []byte // zeros follow, up to length
+}
+
+type file struct {
+	disk             *Disk
+	node             *node
+	name             string
+	crashes          int
+	writable, closed bool
+}
+
+func (f *file) do(op Op, apply func(*node) error) error {
+	return f.disk.do(op, f.name, func() error {
+		switch {
+		case f.closed || f.crashes != f.disk.crashes:
+			return fs.ErrClosed
+		case !f.writable && (op == OpWrite || op == OpAllocate):
+			return fs.ErrPermission
+		}
+		return apply(f.node)
+	})
+}
+
+// written returns the part of a range that lies within data.
+func (n *node) written(offset, length int64) []byte {
+	end := int64(len(n.data))
+	return n.data[min(offset, end):min(offset+length, end)]
+}
+
+func (f *file) ReadAt(p []byte, offset int64) (count int, err error) {
+	err = f.do(OpRead, func(n *node) error {
+		count = int(max(0, min(int64(len(p)), n.size-offset)))
+		clear(p[copy(p, n.written(offset, int64(count))):count])
+		return nil
+	})
+	if err == nil && count < len(p) {
+		err = io.EOF
+	}
+	return count, err
+}
+
+func (f *file) WriteAt(p []byte, offset int64) (count int, err error) {
+	err = f.do(OpWrite, func(n *node) error {
+		length := int64(len(p))
+		if err := f.grow(offset + length); err != nil {
+			return err
+		}
+		n.undo = append(n.undo, overwritten{offset, length, slices.Clone(n.written(offset, length))})
+		if short := offset + length - int64(len(n.data)); short > 0 {
+			n.data = append(n.data, make([]byte, short)...)
+		}
+		count = copy(n.data[offset:], p)
+		return nil
+	})
+	return count, err
+}
+
+func (f *file) grow(size int64) error {
+	if size > f.node.size && f.disk.full {
+		return disk.ErrFull
+	}
+	f.node.size = max(f.node.size, size)
+	return nil
+}
+
+func (f *file) Allocate(size int64) error {
+	return f.do(OpAllocate, func(*node) error { return f.grow(size) })
+}
+
+func (f *file) Sync() error {
+	return f.do(OpSync, func(n *node) error {
+		clear(n.undo)
+		n.undo, n.syncedSize = n.undo[:0], n.size
+		return nil
+	})
+}
+
+func (f *file) Size() (size int64, err error) {
+	err = f.do(OpRead, func(n *node) error {
+		size = n.size
+		return nil
+	})
+	return size, err
+}
+
+func (f *file) Close() error {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	f.closed = true
+	return nil
+}

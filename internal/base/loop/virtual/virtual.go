@@ -1,0 +1,176 @@
+// Package virtual runs many loops on one goroutine, in simulated time. The
+// same seed gives the same run.
+package virtual
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/loop"
+)
+
+var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// World is the clock that its loops share.
+type World struct {
+	now    time.Duration
+	events loop.Timers
+	rand   *rand.Rand
+}
+
+// NewWorld returns a world without loops.
+func NewWorld(seed uint64) *World {
+	return &World{now: time.Millisecond, rand: rand.New(rand.NewPCG(seed, 0))}
+}
+
+// Now is the simulated time.
+func (w *World) Now() time.Duration { return w.now }
+
+// Rand is the randomness of the world outside the loops.
+func (w *World) Rand() *rand.Rand { return w.rand }
+
+// After runs f outside every loop, once d has passed.
+func (w *World) After(d time.Duration, f func()) *loop.Timer { return w.events.Add(w.now+d, f) }
+
+// RunFor lets d pass.
+func (w *World) RunFor(d time.Duration) { w.RunUntil(d, func() bool { return false }) }
+
+// RunUntil lets time pass until done holds, and reports whether it did so
+// within limit.
+func (w *World) RunUntil(limit time.Duration, done func() bool) bool {
+	end := w.now + limit
+	for !done() {
+		due, ok := w.events.Next()
+		if !ok || due > end {
+			w.now = end
+			return done()
+		}
+		w.now = max(w.now, due)
+		w.events.Fire(w.now)
+	}
+	return true
+}
+
+// Loop is a loop.Loop in a World. Tests may call into the code that runs on it
+// directly; what that defers runs when time next passes.
+type Loop struct {
+	// WallOffset is how wrong this loop's calendar is.
+	WallOffset time.Duration
+	// WorkDelay says how long work given to Go takes. The work happens at the
+	// end of that time.
+	WorkDelay func() time.Duration
+	// AfterTurn, if set, may look at what each turn has left behind.
+	AfterTurn func()
+
+	world          *World
+	turn           loop.Turn
+	timers         loop.Timers
+	inbox          []func()
+	rand           *rand.Rand
+	wake           *loop.Timer
+	wakeAt         time.Duration
+	inTurn         bool
+	paused, killed bool
+}
+
+// NewLoop starts a loop.
+func (w *World) NewLoop() *Loop {
+	l := &Loop{world: w, rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0))}
+	l.WorkDelay = func() time.Duration { return time.Duration(100+l.rand.IntN(900)) * time.Microsecond }
+	return l
+}
+
+// Pause stops the loop from taking turns; its events pile up.
+func (l *Loop) Pause() { l.paused = true }
+
+// Resume undoes Pause.
+func (l *Loop) Resume() {
+	l.paused = false
+	l.wakeIn(0)
+}
+
+// Kill ends the loop, and the work that it has not yet done.
+func (l *Loop) Kill() { l.killed = true }
+
+// Now implements loop.Loop.
+func (l *Loop) Now() time.Duration { return l.world.now }
+
+// Wall implements loop.Loop.
+func (l *Loop) Wall() time.Time { return epoch.Add(l.world.now + l.WallOffset) }
+
+// Rand implements loop.Loop.
+func (l *Loop) Rand() *rand.Rand { return l.rand }
+
+// Post implements loop.Loop.
+func (l *Loop) Post(f func()) {
+	if !l.killed {
+		l.inbox = append(l.inbox, f)
+		l.wakeIn(time.Microsecond)
+	}
+}
+
+// Do implements loop.Loop.
+func (l *Loop) Do(f func()) { l.Post(f) }
+
+// Defer implements loop.Loop.
+func (l *Loop) Defer(f func()) {
+	l.turn.Defer(f)
+	l.needTurn()
+}
+
+// Finally implements loop.Loop.
+func (l *Loop) Finally(f func()) {
+	l.turn.Finally(f)
+	l.needTurn()
+}
+
+// After implements loop.Loop.
+func (l *Loop) After(d time.Duration, f func()) *loop.Timer {
+	d = max(d, time.Microsecond)
+	l.wakeIn(d)
+	return l.timers.Add(l.world.now+d, f)
+}
+
+// Go implements loop.Loop.
+func (l *Loop) Go(work, done func()) {
+	l.world.After(l.WorkDelay(), func() {
+		if !l.killed {
+			work()
+			l.Post(done)
+		}
+	})
+}
+
+func (l *Loop) needTurn() {
+	if !l.inTurn {
+		l.wakeIn(0)
+	}
+}
+
+func (l *Loop) wakeIn(d time.Duration) {
+	if at := l.world.now + d; !l.wake.Pending() || at < l.wakeAt {
+		l.wake.Stop()
+		l.wake, l.wakeAt = l.world.After(d, l.takeTurn), at
+	}
+}
+
+func (l *Loop) takeTurn() {
+	if l.paused || l.killed {
+		return
+	}
+	l.inTurn = true
+	events := l.inbox
+	l.inbox = nil
+	for _, f := range events {
+		f()
+	}
+	l.timers.Fire(l.world.now)
+	l.turn.Finish()
+	l.inTurn = false
+	if l.AfterTurn != nil {
+		l.AfterTurn()
+	}
+	if due, ok := l.timers.Next(); ok {
+		l.wakeIn(due - l.world.now)
+	}
+}

@@ -1,0 +1,206 @@
+// Package controller turns operators' intents and nodes' reports into metadata.
+//
+// Every node has a Controller, and a voter's keeps a copy of the meta.State. But
+// it acts only while the metadata group leads there, and all that it knows
+// beyond the State (who is subscribed, what the queues' leaders last said, who
+// holds a lease) is soft: a leadership starts with none of it, and the nodes supply
+// it again within a second or two. So there is no handover to get wrong.
+//
+// The controller never moves a copy. It says where copies are wanted, and each
+// queue's own leader gets them there.
+//
+// Its loop also serves queues and heartbeats. So an event costs what it touches,
+// totals are kept up as things change, and whatever needs a pass over all queues
+// takes a slice of immutable views and does the pass off the loop.
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// Options configure a Controller.
+type Options struct {
+	// RepairAfter is how long a node may be down before its copies are replaced.
+	// Zero means a minute.
+	RepairAfter time.Duration
+	// Neighbours is as in placement.Options.
+	Neighbours int
+	Log        *slog.Logger
+}
+
+// Group is this node's copy of the metadata group, as *multiraft.Group provides it.
+type Group interface {
+	Config() member.Config
+	Term() uint64
+	Leading() bool
+	Leader() ident.Node
+	Propose(data []byte) error
+	Poke()
+}
+
+// Controller is used only on the loop.
+type Controller struct {
+	loop loop.Loop
+	mesh *peer.Mesh
+	opts Options
+
+	machine    *Machine // nil unless this node has a copy
+	lastStream uint64
+	lastPoke   time.Duration
+}
+
+// New returns a controller that does nothing until its node has a Machine.
+func New(l loop.Loop, mesh *peer.Mesh, opts Options) *Controller {
+	opts.RepairAfter = cmp.Or(opts.RepairAfter, time.Minute)
+	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
+	c := &Controller{loop: l, mesh: mesh, opts: opts}
+	mesh.Handle(peer.ToController, c.receive)
+	return c
+}
+
+// InitialState returns the state that `drover init` bootstraps the metadata group with.
+func InitialState(cluster ident.Cluster, self meta.Node, admin meta.User) []byte {
+	return meta.Bootstrap(cluster, self, admin).Snapshot()
+}
+
+// Machine is the multiraft.Machine of the metadata group.
+type Machine struct {
+	c      *Controller
+	group  Group
+	state  *meta.State
+	leader *leaderState // nil unless leading
+}
+
+// Machine returns the state machine for a new copy of the metadata group.
+func (c *Controller) Machine(g Group) *Machine {
+	if c.machine != nil {
+		c.machine.Close()
+	}
+	c.machine = &Machine{c: c, group: g, state: meta.NewState()}
+	return c.machine
+}
+
+// Apply implements multiraft.Machine.
+func (m *Machine) Apply(index uint64, data []byte) {
+	if len(data) == 0 {
+		return
+	}
+	var entry meta.Entry
+	var outcomes []meta.Outcome
+	err := meta.Decode(data, &entry)
+	if err == nil {
+		outcomes, err = m.state.Apply(entry)
+	}
+	if err != nil {
+		// Leaders propose only what they can decode, so this copy is the older
+		// program. To skip the entry would be to diverge.
+		panic(fmt.Sprintf("metadata entry %d: %v", index, err))
+	}
+	if m.leader != nil && !m.leader.current() {
+		m.stepDown()
+	}
+	if m.leader != nil {
+		m.leader.applied(entry.Nonce, outcomes)
+	}
+}
+
+// Snapshot implements multiraft.Machine.
+func (m *Machine) Snapshot() (roughBytes int, encode func() (state []byte, live []uint64)) {
+	f := m.state.Freeze()
+	return f.RoughBytes(), func() ([]byte, []uint64) { return f.Encode(), nil }
+}
+
+// LiveBytes implements multiraft.Machine. The metadata refers to no entry.
+func (m *Machine) LiveBytes() int64 { return 0 }
+
+// Restore implements multiraft.Machine. It takes what meta.Restore gave.
+func (m *Machine) Restore(state any) {
+	m.stepDown()
+	m.state = state.(*meta.State)
+}
+
+// LeaderChanged implements multiraft.Machine.
+func (m *Machine) LeaderChanged() {
+	if m.leader != nil && !m.leader.current() {
+		m.stepDown()
+	}
+	if m.leader == nil && m.c.machine == m && m.group.Leading() {
+		m.leader = newLeaderState(m)
+	}
+}
+
+// Close implements multiraft.Machine.
+func (m *Machine) Close() {
+	m.stepDown()
+	if m.c.machine == m {
+		m.c.machine = nil
+	}
+}
+
+func (m *Machine) stepDown() {
+	if m.leader != nil {
+		m.leader.end()
+		m.leader = nil
+	}
+}
+
+// voters returns the metadata group's actual voters.
+func (m *Machine) voters() []ident.Node { return nodesOf(m.group.Config(), true) }
+
+func nodesOf(c member.Config, voters bool) (nodes []ident.Node) {
+	for _, m := range c.Members {
+		if m.Voter == voters {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	return nodes
+}
+
+func (m *Machine) pointer() protocol.ToFeed {
+	p := protocol.Pointer{Term: m.group.Term(), Leader: m.group.Leader()}
+	if m.leader != nil {
+		p.Leader = m.c.mesh.Self()
+	} else if p.Leader == m.c.mesh.Self() {
+		p.Leader = 0
+	}
+	for _, n := range m.voters() {
+		p.Voters = append(p.Voters, protocol.Address{Node: n, Addr: m.c.mesh.AddrOf(n)})
+	}
+	return protocol.ToFeed{Pointer: &p}
+}
+
+func (c *Controller) send(to ident.Node, m protocol.ToFeed) {
+	c.mesh.Send(to, peer.ToFeed, meta.Encode(m))
+}
+
+func (c *Controller) receive(from ident.Node, data []byte) {
+	var msg protocol.ToController
+	if err := meta.Decode(data, &msg); err != nil {
+		c.send(from, protocol.ToFeed{Refusal: fmt.Sprintf("the node at %s cannot read this one's messages: %v", c.mesh.Addr(), err)})
+		return
+	}
+	m := c.machine
+	switch {
+	case m == nil:
+		// Only a node that takes us for the leader sends anything but Subscribe.
+		c.send(from, protocol.ToFeed{Pointer: &protocol.Pointer{}})
+	case m.leader != nil:
+		m.leader.receive(from, &msg)
+	default:
+		c.send(from, m.pointer())
+		if now := c.loop.Now(); msg.Subscribe != nil && now-c.lastPoke > time.Second {
+			c.lastPoke = now
+			m.group.Poke()
+		}
+	}
+}

@@ -1,0 +1,237 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+)
+
+const (
+	// downAfter is added to the mesh's own patience, which is 1.25 s for a
+	// silent node and none for one that refuses connections.
+	downAfter = 500 * time.Millisecond
+	// muteAfter is how long a node may answer heartbeats yet not subscribe.
+	muteAfter    = 10 * time.Second
+	invitePeriod = time.Second
+	// reportsWait bounds a new leader's wait for nodes that are up but have not reported.
+	reportsWait = 3 * time.Second
+	// abandonAfter is how long an exclusive queue outlives contact with its owner's node.
+	abandonAfter = 10 * time.Second
+	// stragglerWait is the grace that nodes still get after a mass failure has eased.
+	stragglerWait = 15 * time.Second
+)
+
+// roster is what the leader knows of nodes beyond their records.
+type roster struct {
+	nodes   map[ident.Node]*node
+	joining map[ident.Node]meta.Node // the latest Subscribe of those whose Join is on its way
+	// informed is set for good once every node has reported or been given up on.
+	informed bool
+	// Repair is held while vanished of expected nodes are down.
+	vanished, expected int
+	repairResumes      time.Duration
+}
+
+type node struct {
+	meta.Node
+	stream
+	watched   bool
+	busy      bool // a command about it is on its way
+	abandoned bool // its exclusive queues are forfeit
+	downSince time.Duration
+	// muteSince is when it last was subscribed, or failed to answer heartbeats.
+	muteSince, invited time.Duration
+	waitsInLobby       bool
+	admittedAt         time.Duration
+	questionedAt       time.Duration // when it was last asked, as a founder, whether it lives
+
+	vitals    meta.Vitals
+	hasVitals bool
+}
+
+func (r *leaderState) nodeChanged(change meta.NodeChange) {
+	now, n := r.loop.Now(), r.nodes[change.New.ID]
+	if n == nil {
+		n = &node{muteSince: now}
+		r.nodes[change.New.ID], r.joinedAt = n, now
+	}
+	old := n.Node
+	n.Node = change.New
+	if n.Down && !old.Down {
+		n.downSince, n.stream = now, stream{}
+	}
+	n.abandoned = n.Down && (n.abandoned || n.Superseded)
+	if n.ID != r.mesh.Self() && n.Addr != old.Addr {
+		r.mesh.Learn(n.ID, n.Addr)
+	}
+	r.watch(n, !n.Hidden() || !n.Down)
+	if placeOf(old) != placeOf(n.Node) {
+		r.planWanted, r.placerStale = true, true
+	}
+	r.changedNodes[n.ID] = struct{}{}
+	r.clusterChanged()
+	if change.Old.ID != 0 {
+		r.logNode(old, n.Node)
+	}
+}
+
+func (r *leaderState) logNode(old, n meta.Node) {
+	switch {
+	case n.State != old.State:
+		r.log.Info("node is "+n.State.String(), "node", n.Name)
+	case n.Superseded && !old.Superseded:
+		r.log.Warn("node came back with another disk; replacing the old one's copies", "node", n.Name)
+	case n.Lost && !old.Lost:
+		r.log.Warn("node stayed down past its grace period; replacing its copies", "node", n.Name)
+	case n.Down && !old.Down:
+		r.log.Warn("node is down", "node", n.Name)
+	case !n.Down && old.Down:
+		r.log.Info("node is up", "node", n.Name)
+	}
+}
+
+func (r *leaderState) watch(n *node, on bool) {
+	if on && !n.watched {
+		r.mesh.Watch(n.ID)
+	} else if !on && n.watched {
+		r.mesh.Unwatch(n.ID)
+	}
+	n.watched = on
+}
+
+// onSubscribe is also the only way back from Down.
+func (r *leaderState) onSubscribe(from ident.Node, claim meta.Node) {
+	claim = meta.Node{ID: from, Name: claim.Name, Rack: claim.Rack, Addr: claim.Addr, Boot: claim.Boot}
+	n := r.nodes[from]
+	if n != nil && n.watched && !r.mesh.Alive(from) {
+		return // it can talk but not listen, or its disk has stalled
+	}
+	if n != nil && !n.Down && claim == (meta.Node{ID: from, Name: n.Name, Rack: n.Rack, Addr: n.Addr, Boot: n.Boot}) {
+		r.enterLobby(n)
+		return
+	}
+	if r.joining[from] == claim {
+		return
+	}
+	r.joining[from] = claim
+	r.propose(meta.Join{Node: claim}, func(out meta.Outcome) {
+		if r.joining[from] != claim {
+			return
+		}
+		delete(r.joining, from)
+		if out.Err != nil {
+			r.c.send(from, protocol.ToFeed{Refusal: out.Err.Text})
+			return
+		}
+		if n == nil {
+			r.log.Info("node joined", "node", claim.Name, "rack", claim.Rack, "address", claim.Addr)
+		}
+		r.enterLobby(r.nodes[from])
+	})
+}
+
+func (r *leaderState) checkNodes() {
+	r.admitSubscribers()
+	r.checkMassFailure()
+	for _, record := range r.state.Nodes() {
+		n := r.nodes[record.ID]
+		if n.watched {
+			r.invite(n)
+			r.checkHealth(n)
+		}
+		if n.Down && !n.abandoned && r.loop.Now()-n.downSince > abandonAfter {
+			n.abandoned = true
+			r.reassess(r.state.Owned(n.ID))
+		}
+	}
+}
+
+func (r *leaderState) invite(n *node) {
+	now := r.loop.Now()
+	if n.subscribed() || n.waitsInLobby || !r.mesh.Alive(n.ID) {
+		n.muteSince = now
+	} else if n.invited == 0 || now-n.invited > invitePeriod {
+		n.invited = now
+		r.c.send(n.ID, r.pointer())
+	}
+}
+
+func (r *leaderState) checkHealth(n *node) {
+	now := r.loop.Now()
+	silent := !r.mesh.Alive(n.ID) && r.mesh.Since(n.ID) >= downAfter
+	next := meta.SetHealth{Node: n.ID, Down: n.Down || silent || now-n.muteSince > muteAfter, Lost: n.Lost, Full: n.Full}
+	if n.hasVitals {
+		next.Full = n.vitals.Full
+	}
+	if n.Down && !n.Maintenance && now-n.downSince >= r.c.opts.RepairAfter && !r.repairHeld() && now >= r.repairResumes {
+		next.Lost = true
+	}
+	_, joining := r.joining[n.ID]
+	if !n.busy && !joining && (next.Down != n.Down || next.Lost != n.Lost || next.Full != n.Full) {
+		r.proposeFor(n, next)
+	}
+}
+
+func (r *leaderState) proposeFor(n *node, cmd meta.Command) {
+	n.busy = true
+	r.propose(cmd, func(meta.Outcome) { n.busy = false })
+}
+
+// repairHeld reports whether so many nodes have vanished that a partition or a
+// power cut is likelier than their death, and replacing them would be a storm.
+func (r *leaderState) repairHeld() bool { return r.vanished > 1 && 4*r.vanished > r.expected }
+
+func (r *leaderState) checkMassFailure() {
+	was := r.repairHeld()
+	r.vanished, r.expected = 0, 0
+	for _, n := range r.state.Nodes() {
+		if !n.Unwanted() {
+			r.expected++
+			if n.Down || !r.mesh.Alive(n.ID) {
+				r.vanished++
+			}
+		}
+	}
+	if r.repairHeld() {
+		r.repairResumes = r.loop.Now() + min(stragglerWait, r.c.opts.RepairAfter)
+	}
+	if r.repairHeld() && !was {
+		r.log.Warn("too many nodes are down; holding automatic repair back", "down", r.vanished, "of", r.expected)
+	}
+}
+
+// isInformed reports whether the leadership knows enough to plan or to judge.
+func (r *leaderState) isInformed() bool {
+	if !r.informed {
+		r.informed = r.unreported() == 0 || r.loop.Now()-r.began > reportsWait && len(r.inLobby) == 0
+	}
+	return r.informed
+}
+
+// unreported counts the nodes that are not Down, but not known to be well either.
+func (r *leaderState) unreported() (count int) {
+	for _, n := range r.nodes {
+		if !n.Down && (!n.reported || !r.mesh.Alive(n.ID)) {
+			count++
+		}
+	}
+	return count
+}
+
+// empty reports whether a node has said so since it was last sent any record.
+func (n *node) empty() bool {
+	return n.reported && n.vitals.Empty && n.acked >= n.lastGroupsSeq && !n.hasNews()
+}
+
+func (r *leaderState) finishDrains() {
+	for _, record := range r.state.Nodes() {
+		if record.State != meta.Draining || record.Superseded {
+			continue
+		}
+		if n := r.nodes[record.ID]; !n.busy && (n.Down || n.empty()) && r.state.Vacated(n.ID) {
+			r.proposeFor(n, meta.FinishDrain{Node: n.ID})
+		}
+	}
+}

@@ -1,0 +1,223 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/reconcile"
+)
+
+// Each query here gathers its input on the loop, and returns a pass over it
+// that runs off the loop.
+
+func (r *leaderState) listQueues(q meta.QueueQuery) (func() any, *meta.Error) {
+	var views []*view
+	if q.VHost == "" || q.Name == "" {
+		views = r.views()[1:]
+	} else if record := r.state.Lookup(meta.Name{VHost: q.VHost, Name: q.Name}); record != nil {
+		views = append(views, r.tracks.Get(record.Group).view)
+	}
+	s := r.scene()
+	return func() any {
+		if q.Part > 0 {
+			return s.listPart(views, &q)
+		}
+		views = slices.DeleteFunc(views, func(v *view) bool { return !s.matches(v, &q) })
+		slices.SortFunc(views, func(a, b *view) int {
+			return cmp.Or(cmp.Compare(a.record.VHost, b.record.VHost), cmp.Compare(a.record.Name, b.record.Name))
+		})
+		page := views[min(max(q.Offset, 0), len(views)):]
+		if q.Limit > 0 {
+			page = page[:min(q.Limit, len(page))]
+		}
+		list := meta.QueueList{Queues: make([]meta.QueueStatus, len(page)), Total: len(views)}
+		for i, v := range page {
+			list.Queues[i] = s.describe(v)
+		}
+		return list
+	}, nil
+}
+
+func (s *scene) listPart(views []*view, q *meta.QueueQuery) (list meta.QueueList) {
+	first := sort.Search(len(views), func(i int) bool { return views[i].record.Group > q.After })
+	for _, v := range views[first:] {
+		if len(list.Queues) == q.Part {
+			break
+		}
+		if s.matches(v, q) {
+			list.Queues = append(list.Queues, s.describe(v))
+		}
+	}
+	return list
+}
+
+// members returns the nodes that have a copy or should have one.
+func (v *view) members() []ident.Node {
+	var nodes []ident.Node
+	for _, id := range slices.Concat(v.record.Holders(), nodesOf(v.config, true), nodesOf(v.config, false)) {
+		if !slices.Contains(nodes, id) {
+			nodes = append(nodes, id)
+		}
+	}
+	return nodes
+}
+
+func (s *scene) matches(v *view, q *meta.QueueQuery) bool {
+	record := v.record
+	switch {
+	case q.VHost != "" && record.VHost != q.VHost, q.Name != "" && record.Name != q.Name,
+		!strings.Contains(record.Name, q.Search),
+		q.Node != "" && !slices.Contains(s.names(v.members()), q.Node):
+		return false
+	case q.Troubled:
+		state, _ := s.state(v)
+		return state != "settled"
+	}
+	return true
+}
+
+func (s *scene) state(v *view) (state, reason string) {
+	if b, ok := s.blocked(v); ok {
+		return "blocked", b.Reason
+	}
+	switch {
+	case v.moving && v.leaderlessSince == 0:
+		return "moving", v.reason.String()
+	case v.pending() || !v.confirmed():
+		return "pending", v.reason.String()
+	case v.degraded:
+		return "degraded", reconcile.MemberDown.String()
+	}
+	return "settled", ""
+}
+
+func (s *scene) describe(v *view) meta.QueueStatus {
+	q := meta.QueueStatus{
+		VHost: v.record.VHost, Name: v.record.Name,
+		Desired: s.names(v.record.Desired), Voters: s.names(v.voters()), Learners: s.names(nodesOf(v.config, false)),
+		Bytes: v.bytes, PublishRate: v.publishRate, DeliverRate: v.deliverRate, Stats: v.stats, Record: v.record, Members: v.members(),
+	}
+	if v.leader != 0 {
+		q.Leader = s.NodeName(v.leader)
+	}
+	q.State, q.Reason = s.state(v)
+	return q
+}
+
+func selected(nodes []meta.Node) (ids map[ident.Node]bool, names []string) {
+	ids = map[ident.Node]bool{}
+	for _, n := range nodes {
+		ids[n.ID], names = true, append(names, n.Name)
+	}
+	slices.SortFunc(names, compareNames)
+	return ids, names
+}
+
+func (r *leaderState) preview(sel meta.Selection) (func() any, *meta.Error) {
+	nodes, err := r.state.CheckDrain(sel)
+	if err != nil {
+		return nil, err
+	}
+	leaving, names := selected(nodes)
+	input, s := r.survey(), r.scene()
+	for i := range input.nodes {
+		input.nodes[i].Departing = input.nodes[i].Departing || leaving[input.nodes[i].ID]
+	}
+	return func() any {
+		p := s.previewOf(input, leaving)
+		p.Draining = names
+		return p
+	}, nil
+}
+
+func (s *scene) previewOf(input survey, leaving map[ident.Node]bool) (p meta.Preview) {
+	moved := map[ident.Group][]ident.Node{}
+	for _, change := range input.plan(false) {
+		moved[change.Group] = change.Desired
+	}
+	isLeaving := func(n meta.Node) bool { return leaving[n.ID] }
+	before, after := map[ident.Node]int{}, map[ident.Node]int{}
+	for _, v := range input.views {
+		desired, moves := moved[v.record.Group]
+		if !moves {
+			desired = v.record.Desired
+		}
+		if stuck := s.those(desired, isLeaving); len(stuck) > 0 {
+			p.Blocked = append(p.Blocked, blockedStranded(v, stuck))
+		} else if v.outage != 0 && !v.record.Temporary() && len(s.those(v.record.Holders(), isLeaving)) > 0 {
+			p.Blocked = append(p.Blocked, blockedFor(v, v.outage, s.those(v.voters(), isDown)))
+		}
+		if v.record.Group == ident.MetaGroup {
+			continue
+		}
+		if copies := len(v.newcomers(desired)); copies > 0 && (moves || v.pending()) {
+			p.Queues, p.Copies, p.Bytes = p.Queues+1, p.Copies+copies, p.Bytes+int64(copies)*v.bytes
+		}
+		for _, id := range v.voters() {
+			before[id]++
+		}
+		for _, id := range desired {
+			after[id]++
+		}
+	}
+	for _, n := range s.Nodes {
+		if !n.Hidden() {
+			p.Nodes = append(p.Nodes, meta.NodePreview{Name: n.Name, Rack: n.Rack, Before: before[n.ID], After: after[n.ID]})
+		}
+	}
+	slices.SortFunc(p.Nodes, func(a, b meta.NodePreview) int { return compareNames(a.Name, b.Name) })
+	p.Blocked = firstBlocked(p.Blocked)
+	return p
+}
+
+func (r *leaderState) safeToStop(sel meta.Selection) (func() any, *meta.Error) {
+	nodes, err := r.state.Select(sel)
+	if err != nil {
+		return nil, err
+	}
+	if !r.isInformed() {
+		return nil, meta.Errorf(meta.Unavailable, "the metadata leader is new, and has not heard from every node yet")
+	}
+	stopping, names := selected(nodes)
+	views, s, metaVoters := r.views(), r.scene(), r.voters()
+	for i, n := range s.Nodes {
+		// A node that has only just gone, or only just come back, is not one to count on.
+		s.Nodes[i].Down = n.Down || !r.mesh.Alive(n.ID) || !r.nodes[n.ID].reported
+	}
+	return func() any {
+		verdict := meta.StopVerdict{Nodes: names, Metadata: s.wouldLose(metaVoters, stopping)}
+		for _, v := range views[1:] {
+			voters := v.possibleVoters()
+			switch {
+			case !s.wouldLose(voters, stopping):
+			case v.record.Temporary():
+				verdict.Temporary++
+			default:
+				gone := s.those(voters, func(n meta.Node) bool { return n.Down || stopping[n.ID] })
+				verdict.Queues = append(verdict.Queues, blockedBy(v, "would lose its majority", "stop fewer nodes at once, or wait until its other copies are back", gone))
+			}
+		}
+		verdict.QueuesTotal, verdict.Queues = len(verdict.Queues), firstBlocked(verdict.Queues)
+		verdict.Safe = verdict.QueuesTotal == 0 && !verdict.Metadata
+		return verdict
+	}, nil
+}
+
+// wouldLose reports whether stopping takes a live voter from a group that then has no majority.
+func (s *scene) wouldLose(voters []ident.Node, stopping map[ident.Node]bool) bool {
+	affected, left := false, 0
+	for _, id := range voters {
+		n, known := s.Node(id)
+		switch {
+		case stopping[id]:
+			affected = affected || !n.Down
+		case known && !n.Down:
+			left++
+		}
+	}
+	return affected && left <= len(voters)/2
+}

@@ -1,0 +1,160 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+)
+
+const (
+	// Fresh statistics cost a report for every queue, so the more queues the
+	// rarer they are: every second up to 10,000, every 25 s at 250,000.
+	refreshMin      = time.Second
+	refreshPerQueue = 100 * time.Microsecond
+	auditPeriod     = 5 * time.Second
+	rateSpanMin     = 500 * time.Millisecond
+)
+
+func (r *leaderState) onReports(n *node, batch *protocol.Reports) {
+	if batch.Stream != n.id {
+		return
+	}
+	n.acked, n.vitals, n.hasVitals = batch.Seq, batch.Vitals, true
+	if batch.First {
+		n.missing = map[ident.Group]struct{}{}
+		for _, g := range r.state.Held(n.ID) {
+			n.missing[g] = struct{}{}
+		}
+	}
+	for in := wire.NewReader(batch.Groups); in.Len() > 0; {
+		if report := protocol.ReadReport(in); in.Err() == nil {
+			delete(n.missing, report.Group)
+			r.onReport(n, &report, n.missing != nil)
+		}
+	}
+	if batch.Last && n.missing != nil {
+		for _, g := range slices.Sorted(maps.Keys(n.missing)) {
+			r.onReport(n, &meta.Report{Group: g}, true)
+		}
+		n.missing, n.reported = nil, true
+		r.admitSubscribers()
+	}
+	if batch.Last || n.Departing() {
+		r.advanceSoon()
+	}
+}
+
+// onReport learns from one copy, and tells it what it has missed.
+func (r *leaderState) onReport(n *node, report *meta.Report, syncing bool) {
+	t := r.tracks.Get(report.Group)
+	if t == nil {
+		if r.state.Deleted(report.Group) && (syncing || report.Replica != 0) {
+			r.tellDeleted(n.ID, report.Group)
+		} else if r.state.Forgot(report.Group) && (report.Leading || report.Leaderless) {
+			r.tell(n.ID, func(u *protocol.Update) { u.Forgotten = append(u.Forgotten, report.Group) })
+		}
+		return
+	}
+	known := slices.Contains(t.holders, holder{n.ID, report.Replica})
+	if !known {
+		t.holders = slices.DeleteFunc(t.holders, func(h holder) bool { return h.node == n.ID })
+		if report.Replica != 0 {
+			t.holders = append(t.holders, holder{n.ID, report.Replica})
+		}
+	}
+	// Otherwise an old revision means only that the new one is on its way.
+	if report.Revision < t.record.Revision && (syncing || report.Replica != 0 && (!known || report.Revision == 0)) {
+		r.tellRecord(n.ID, t.record)
+	}
+	r.believe(t, n.ID, report)
+	t.holders = slices.DeleteFunc(t.holders, func(h holder) bool {
+		removed := t.config.Removed(h.replica)
+		if removed {
+			r.tellRemoved(h.node, t.view)
+		}
+		return removed
+	})
+	if report.Sealed {
+		r.delete(t)
+	}
+	if t.pending() && t.confirmed() && t.settling != t.record.Generation {
+		t.settling = t.record.Generation
+		r.settle(meta.Settlement{Group: report.Group, Generation: t.settling})
+	}
+}
+
+// believe takes into a view what is not known to be out of date.
+func (r *leaderState) believe(t *track, from ident.Node, report *meta.Report) {
+	leads := report.Leading && report.Term >= t.term && report.Config.Version >= max(t.config.Version, 1)
+	newer := report.Config.Version > t.config.Version
+	if !leads && !newer && t.leader != from {
+		return
+	}
+	v := *t.view
+	if newer {
+		v.config, v.settled = report.Config, false
+	}
+	if leads {
+		v.leader, v.term, v.settled, v.moving = from, report.Term, report.Settled, report.Moving
+		v.reason, v.reasonNode = report.Reason, report.ReasonNode
+		v.bytes, v.bytesLeft, v.stats = report.Bytes, report.BytesLeft, report.Stats
+		t.sample(&v, r.loop.Now())
+	} else if v.leader == from {
+		v.leader = 0
+	}
+	r.setView(t, v)
+}
+
+func (t *track) sample(v *view, now time.Duration) {
+	span := now - t.sampled
+	if t.sampled != 0 && span < rateSpanMin {
+		return
+	}
+	if t.sampled != 0 && v.stats.Published >= t.published && v.stats.Delivered >= t.delivered {
+		v.publishRate = float64(v.stats.Published-t.published) / span.Seconds()
+		v.deliverRate = float64(v.stats.Delivered-t.delivered) / span.Seconds()
+	}
+	t.sampled, t.published, t.delivered = now, v.stats.Published, v.stats.Delivered
+}
+
+// refresh asks every queue's leader to report, unless that was done lately. An
+// idle cluster that nobody looks at never pays for statistics.
+func (r *leaderState) refresh() {
+	now := r.loop.Now()
+	if r.refreshed == 0 || now-r.refreshed >= max(refreshMin, refreshPerQueue*time.Duration(r.tracks.Len())) {
+		r.refreshed = now
+		r.broadcast(protocol.Update{Refresh: true})
+	}
+}
+
+// audit looks for groups that nobody speaks for, so that none is in trouble
+// unnoticed merely because a report went missing.
+func (r *leaderState) audit() {
+	now := r.loop.Now()
+	if now-max(r.audited, r.began) < auditPeriod {
+		return
+	}
+	r.audited = now
+	// Asking costs a report for every queue, so not while a copy that is down
+	// explains the silence, nor while moves are still ending.
+	if r.unconfirmed > r.degraded && r.unconfirmed == r.unconfirmedBefore {
+		r.refresh()
+	}
+	r.unconfirmedBefore = r.unconfirmed
+	var forfeit []ident.Group
+	for g, t := range r.suspects {
+		// It was moving when its node died, and nobody is left to say how far it got.
+		if t.leaderlessSince != 0 && now-t.leaderlessSince >= leaderlessLimit && r.forfeit(t.record, t.record.Holders()) {
+			forfeit = append(forfeit, g)
+		}
+	}
+	slices.Sort(forfeit)
+	for _, g := range forfeit {
+		r.delete(r.suspects[g])
+	}
+}

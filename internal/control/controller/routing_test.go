@@ -1,0 +1,184 @@
+package controller_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/feed"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+)
+
+func binding(key string) meta.Binding {
+	return meta.Binding{VHost: "/", Source: "amq.direct", Destination: "q0", Key: key}
+}
+
+func (h *host) lease() *feed.Route {
+	h.r.t.Helper()
+	return must(h.r, func(done func(*feed.Route, error)) { h.feed.Lease("/", "amq.direct", done) })
+}
+
+func TestBindIsAnsweredOnceHoldersKnow(t *testing.T) {
+	r := newRig(t, 1, 7, 3)
+	r.declare(1)
+	holder, binder := r.hosts[5], r.hosts[6]
+	router := holder.lease().Router.(keys)
+	began := r.world.Now()
+	for i := range 100 {
+		key := fmt.Sprint(i)
+		if binder.do(meta.Bind{Binding: binding(key)}); router[key] != 1 {
+			t.Fatalf("bind %d was answered before the holder's router had it", i)
+		}
+	}
+	if took := r.world.Now() - began; took > time.Second {
+		t.Errorf("binds waited for timers: %v", took)
+	}
+
+	holder.cut = true
+	binder.do(meta.Bind{Binding: binding("late")})
+	if _, ok := holder.feed.Leased("/", "amq.direct"); ok {
+		t.Error("a bind was answered while a holder that missed it still routes")
+	}
+	holder.cut = false
+	if holder.lease().Router.(keys)["late"] != 1 {
+		t.Error("a new lease lacks the binding")
+	}
+}
+
+// Whatever fails, no node may route without a binding that was answered.
+func TestNoStaleRouteUnderFaults(t *testing.T) {
+	for seed := range uint64(8) {
+		r := newRig(t, seed, 7, 3)
+		r.declare(1)
+		rnd, answered := r.world.Rand(), []string(nil)
+		r.lossRate = 0.05
+		for i := range 1500 {
+			if i%150 == 0 {
+				for _, h := range r.hosts {
+					h.cut = false
+				}
+				r.hosts[rnd.IntN(len(r.hosts))].cut = true
+				if leader := r.metaLeader(); leader != nil && rnd.IntN(2) == 0 {
+					leader.cut = true
+				}
+			}
+			if key := fmt.Sprint(i); i%10 == 0 {
+				r.hosts[rnd.IntN(len(r.hosts))].feed.Do(meta.Bind{Binding: binding(key)}, func(_ meta.Result, err error) {
+					if err == nil {
+						answered = append(answered, key)
+					}
+				})
+			}
+			r.world.RunFor(40 * time.Millisecond)
+			for _, h := range r.hosts {
+				route, ok := h.feed.Leased("/", "amq.direct")
+				if !ok {
+					h.feed.Lease("/", "amq.direct", func(*feed.Route, error) {})
+					continue
+				}
+				for _, key := range answered {
+					if n := route.Router.(keys)[key]; n != 1 {
+						t.Fatalf("seed %d: %s routes with %d bindings of key %s", seed, h.name, n, key)
+					}
+				}
+			}
+		}
+		if len(answered) < 30 {
+			t.Errorf("seed %d: only %d binds were answered", seed, len(answered))
+		}
+	}
+}
+
+func TestNewLeaderWaitsOutLeasesOnlyIfThereWereAny(t *testing.T) {
+	r := newRig(t, 2, 7, 3)
+	r.declare(1)
+	h := r.bystander()
+	bindAfterFailover := func(key string) time.Duration {
+		began := r.world.Now()
+		r.metaLeader().kill()
+		h.do(meta.Bind{Binding: binding(key)})
+		return r.world.Now() - began
+	}
+	if took := bindAfterFailover("a"); took > time.Second {
+		t.Errorf("without leases: %v", took)
+	}
+	h.lease()
+	if took := bindAfterFailover("b"); took < protocol.LeasePeriod {
+		t.Errorf("with leases: %v", took)
+	}
+}
+
+func TestWithoutAMetadataMajority(t *testing.T) {
+	r := newRig(t, 3, 3, 3)
+	r.declare(3)
+	h := r.metaLeader()
+	lookup := func(name string) (*meta.Queue, error) {
+		return await(r, func(done func(*meta.Queue, error)) { h.feed.LookupFresh("/", name, done) })
+	}
+	q, _ := lookup("q1")
+	if _, err := lookup("nothing"); meta.KindOf(err) != meta.NotFound {
+		t.Errorf("a missing queue: %v", err)
+	}
+	h.cut = true // it still believes that it leads
+	if again, ok := h.feed.Cached("/", "q1"); !ok || again != q {
+		t.Error("a known queue was forgotten")
+	}
+	if _, err := lookup("nothing"); meta.KindOf(err) != meta.Unavailable || !strings.Contains(err.Error(), "majority") {
+		t.Errorf("a deposed leader vouched for a queue's absence: %v", err)
+	}
+}
+
+func TestLocateProvesDeletion(t *testing.T) {
+	r := newRig(t, 4, 4, 2)
+	r.declare(1)
+	locate := func(g ident.Group) protocol.Location {
+		return must(r, func(done func(protocol.Location, error)) {
+			r.hosts[3].feed.Locate(g, func(nodes []ident.Node, gone bool) { done(protocol.Location{Nodes: nodes, Gone: gone}, nil) })
+		})
+	}
+	if l := locate(2); len(l.Nodes) != 3 || l.Nodes[0] != r.byNum[2].leader.id() {
+		t.Errorf("%+v", l)
+	}
+	r.hosts[1].do(meta.DeleteQueue{Group: 2})
+	if !locate(2).Gone || locate(3).Gone {
+		t.Error("only a group that once existed can be gone")
+	}
+	r.checkCopies()
+}
+
+func TestAccessChangesAreSeenAtOnce(t *testing.T) {
+	r := newRig(t, 5, 4, 2)
+	r.hosts[3].do(meta.PutUser{User: meta.User{Name: "ada"}})
+	if _, ok := r.hosts[3].feed.Cluster().User("ada"); !ok {
+		t.Error("the asker does not see its own change")
+	}
+	r.world.RunFor(5 * time.Millisecond)
+	if _, ok := r.hosts[2].feed.Cluster().User("ada"); !ok {
+		t.Error("another node does not see it")
+	}
+	if _, err := r.hosts[3].try(meta.FinishDrain{}); meta.KindOf(err) != meta.Refused {
+		t.Errorf("a controller's command from outside: %v", err)
+	}
+}
+
+func TestImportAndExport(t *testing.T) {
+	r := newRig(t, 6, 3, 3)
+	d := meta.Definitions{VHosts: []string{"v"}}
+	for i := range 1200 {
+		name := fmt.Sprint("q", i)
+		d.Queues = append(d.Queues, &meta.Queue{VHost: "v", Name: name, Durable: true})
+		d.Bindings = append(d.Bindings, meta.Binding{VHost: "v", Source: "amq.topic", Destination: name, Key: name})
+	}
+	d.Queues = append(d.Queues, &meta.Queue{VHost: "missing", Name: "q", Durable: true})
+	if skipped := r.hosts[1].do(meta.Import{Definitions: d}).Skipped; len(skipped) != 1 {
+		t.Errorf("skipped %q", skipped)
+	}
+	got := must(r, func(done func(*meta.Definitions, error)) { r.hosts[2].feed.Definitions(true, done) })
+	page := r.queues(meta.QueueQuery{Search: "q11", Offset: 1, Limit: 2})
+	if len(got.Queues) != 1200 || len(got.Bindings) != 1200 || page.Total != 111 || page.Queues[0].Name != "q110" {
+		t.Errorf("%d queues, %d bindings, page %+v", len(got.Queues), len(got.Bindings), page)
+	}
+}

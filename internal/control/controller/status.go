@@ -1,0 +1,190 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/reconcile"
+)
+
+// scene is what it takes to describe a view. Its methods may run off the loop.
+type scene struct {
+	meta.Cluster
+	now time.Duration
+	// planned says that a copy still wanted on a departing node has nowhere to go.
+	planned bool
+}
+
+func (r *leaderState) scene() *scene {
+	return &scene{meta.Cluster{Nodes: slices.Clone(r.state.Nodes()), Moves: r.state.Moves}, r.loop.Now(), !r.planWanted && !r.planning}
+}
+
+func (s *scene) names(ids []ident.Node) []string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = s.NodeName(id)
+	}
+	return names
+}
+
+// those names the nodes among ids that match.
+func (s *scene) those(ids []ident.Node, match func(meta.Node) bool) (names []string) {
+	for _, id := range ids {
+		if n, ok := s.Node(id); ok && match(n) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+func isDown(n meta.Node) bool { return n.Down }
+
+func blockedBy(v *view, reason, remedy string, nodes []string) meta.Blocked {
+	return meta.Blocked{VHost: v.record.VHost, Queue: cmp.Or(v.record.Name, meta.MetadataName), Reason: reason, Nodes: nodes, Remedy: remedy}
+}
+
+func blockedFor(v *view, reason reconcile.Reason, nodes []string) meta.Blocked {
+	return blockedBy(v, reason.String(), reason.Remedy(), nodes)
+}
+
+func blockedStranded(v *view, nodes []string) meta.Blocked {
+	return blockedBy(v, meta.NoRoom, "Add a node, bring back one that is down, full or in maintenance, or `drover undrain` one.", nodes)
+}
+
+// blocked says why a group cannot go on by itself, if it cannot.
+func (s *scene) blocked(v *view) (meta.Blocked, bool) {
+	switch {
+	case v.outage != 0:
+		return blockedFor(v, v.outage, s.those(v.possibleVoters(), isDown)), true
+	case v.leaderlessSince != 0 && s.now-v.leaderlessSince >= leaderlessLimit:
+		return blockedFor(v, reconcile.NoMajority, s.those(v.record.Holders(), isDown)), true
+	case v.reason.Blocked() && v.reasonNode != 0:
+		return blockedFor(v, v.reason, []string{s.NodeName(v.reasonNode)}), true
+	case v.reason.Blocked():
+		return blockedFor(v, v.reason, nil), true
+	case v.stranded && s.planned:
+		return blockedStranded(v, s.those(v.record.Desired, meta.Node.Unwanted)), true
+	}
+	return meta.Blocked{}, false
+}
+
+// firstBlocked returns, in order of name, as many as a document may list.
+func firstBlocked(list []meta.Blocked) []meta.Blocked {
+	slices.SortFunc(list, func(a, b meta.Blocked) int {
+		return cmp.Or(cmp.Compare(a.VHost, b.VHost), cmp.Compare(a.Queue, b.Queue))
+	})
+	return append([]meta.Blocked{}, list[:min(len(list), meta.BlockedMax)]...)
+}
+
+// waiting lists what stands between the cluster and convergence.
+func (r *leaderState) waiting() (why []string) {
+	say := func(count int, what string) {
+		if count > 0 {
+			why = append(why, fmt.Sprintf("%s: %d", what, count))
+		}
+	}
+	draining, erasing := 0, 0
+	for _, n := range r.nodes {
+		if n.State == meta.Draining && !n.Superseded {
+			draining++
+		} else if n.Departing() && !n.Down && !n.empty() {
+			erasing++
+		}
+	}
+	if !r.planned() {
+		why = append(why, "a plan is being made")
+	}
+	say(r.unreported(), "nodes that have yet to report")
+	say(len(r.joining), "nodes joining")
+	say(draining, "nodes draining")
+	say(erasing, "drained nodes still erasing copies")
+	say(r.unconfirmed, "queues that their leaders have not reported settled")
+	say(r.degraded, "queues with a copy on a node that is down")
+	say(r.stranded, "queues with a copy still to be given a new place")
+	return why
+}
+
+func millis(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
+
+func (r *leaderState) nodeStatus(n *node, voters []ident.Node) meta.NodeStatus {
+	s := meta.NodeStatus{
+		Name: n.Name, Rack: n.Rack, Live: !n.Down && r.mesh.Alive(n.ID), State: n.State.String(),
+		MetadataVoter: slices.Contains(voters, n.ID), Copies: n.vitals.Copies, Bytes: n.vitals.Bytes,
+		ID: n.ID.String(), Addr: n.Addr, Lost: n.Lost, Maintenance: n.Maintenance, Full: n.Full,
+	}
+	s.Desired, s.Leaving = r.state.Load(n.ID)
+	if s.Live {
+		s.Leaders, s.Clients, s.ConfirmP99Millis = n.vitals.Leaders, n.vitals.Clients, millis(n.vitals.ConfirmP99)
+	} else if s.Copies = s.Desired + s.Leaving; s.Copies == 0 {
+		// What a dead node last said is no longer what the cluster counts on.
+		s.Bytes = 0
+	}
+	// The metadata's own copy shows as MetadataVoter.
+	if own := r.state.Record(ident.MetaGroup); slices.Contains(own.Holders(), n.ID) {
+		if !s.Live {
+			s.Copies--
+		}
+		if slices.Contains(own.Desired, n.ID) {
+			s.Desired--
+		} else {
+			s.Leaving--
+		}
+	}
+	return s
+}
+
+// status costs the loop a pass over the nodes and the suspect groups. It
+// returns the rest of the work.
+func (r *leaderState) status() func() any {
+	s := &meta.Status{
+		MetadataLeader: r.nodes[r.mesh.Self()].Name,
+		Moves: meta.MoveStatus{
+			Pending: r.pending, Running: r.running, BytesLeft: r.bytesLeft, Total: max(r.movesTotal, r.pending+r.running),
+			Paused: r.state.Moves.MovesPaused, BytesPerSecond: r.state.Moves.MoveBytesPerSecond,
+		},
+		Waiting: r.waiting(), Queues: r.tracks.Len() - 1, Totals: r.totals,
+	}
+	s.Whole = r.planned() && r.unreported()+r.unconfirmed+r.degraded+r.stranded == 0
+	s.Totals.Exchanges = r.state.ExchangeCount()
+	if r.repairHeld() {
+		s.RepairHeld = fmt.Sprintf("%d of %d nodes are down, which looks more like a partition than their loss; "+
+			"they will not be replaced unless you drain them", r.vanished, r.expected)
+	}
+	voters := r.voters()
+	for _, record := range r.state.Nodes() {
+		if !record.Hidden() {
+			n := r.nodeStatus(r.nodes[record.ID], voters)
+			s.Nodes, s.ConfirmP99Millis = append(s.Nodes, n), max(s.ConfirmP99Millis, n.ConfirmP99Millis)
+		}
+	}
+	scene, suspects := r.scene(), make([]*view, 0, len(r.suspects))
+	for _, t := range r.suspects {
+		suspects = append(suspects, t.view)
+	}
+	return func() any {
+		for _, v := range suspects {
+			if b, ok := scene.blocked(v); ok {
+				s.Blocked = append(s.Blocked, b)
+			}
+		}
+		s.BlockedTotal, s.Blocked = len(s.Blocked), firstBlocked(s.Blocked)
+		s.Converged = len(s.Waiting) == 0 && s.BlockedTotal == 0
+		slices.SortFunc(s.Nodes, func(a, b meta.NodeStatus) int { return compareNames(a.Name, b.Name) })
+		return s
+	}
+}
+
+// compareNames puts n2 before n10.
+func compareNames(a, b string) int {
+	stem := func(s string) string {
+		for s != "" && '0' <= s[len(s)-1] && s[len(s)-1] <= '9' {
+			s = s[:len(s)-1]
+		}
+		return s
+	}
+	return cmp.Or(cmp.Compare(stem(a), stem(b)), cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
+}

@@ -1,0 +1,157 @@
+package controller_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/net/peer"
+)
+
+// tunnel is the network of the metadata leader's machine. It charges by the
+// frame, in or out, and what it cannot carry yet waits in line.
+type tunnel struct {
+	frames      int
+	freeAt      time.Duration
+	longestWait time.Duration
+}
+
+func (r *rig) narrowLeadersNetwork(framesPerSecond int) *tunnel {
+	const flight = time.Millisecond
+	t := &tunnel{}
+	wait := func() time.Duration { return max(0, t.freeAt-r.world.Now()) }
+	r.commitLag = func() time.Duration { return 2 * wait() }
+	r.net.Delay = func(from, to string) time.Duration {
+		if l := r.metaLeader(); l == nil || from != l.name && to != l.name {
+			return flight
+		}
+		t.frames++
+		t.freeAt = r.world.Now() + wait() + time.Second/time.Duration(framesPerSecond)
+		t.longestWait = max(t.longestWait, wait())
+		return flight + wait()
+	}
+	return t
+}
+
+// storm is what became of many clients that each declared one queue after another.
+type storm struct {
+	refused int
+	// givenUp counts the times that a voter took the leader for dead. Real Raft would then elect another.
+	givenUp int
+	took    time.Duration
+}
+
+func (r *rig) declareStorm(clients, queues int) (s storm) {
+	leader, began := r.metaLeader().id(), r.world.Now()
+	for _, voter := range r.liveVoters(r.byNum[ident.MetaGroup]) {
+		voter.mesh.Subscribe(func(n ident.Node, e peer.Event) {
+			if n == leader && e == peer.Down {
+				s.givenUp++
+			}
+		})
+	}
+	asked, answered := 0, 0
+	var next func(h *host)
+	next = func(h *host) {
+		if asked == queues {
+			return
+		}
+		asked++
+		h.feed.Do(meta.DeclareQueue{VHost: "/", Name: fmt.Sprintf("q%d", asked), Durable: true}, func(_ meta.Result, err error) {
+			if answered++; err != nil {
+				s.refused++
+			}
+			next(h)
+		})
+	}
+	for i := range clients {
+		h := r.hosts[i%len(r.hosts)]
+		h.loop.After(time.Duration(r.world.Rand().Int64N(int64(100*time.Millisecond))), func() { next(h) })
+	}
+	r.until("the declarations", 10*time.Minute, func() bool { return answered == queues })
+	s.took = r.world.Now() - began
+	return s
+}
+
+func TestAStormOfDeclaresLeavesRoomForHeartbeats(t *testing.T) {
+	const queues = 2000
+	r := newRig(t, 1, 100, 10)
+	tunnel := r.narrowLeadersNetwork(2500)
+	s := r.declareStorm(400, queues)
+	if s.refused > 0 || s.givenUp > 0 || tunnel.frames > 10*queues {
+		t.Errorf("%+v, with %d frames a queue", s, tunnel.frames/queues)
+	}
+	r.converge(5 * time.Second)
+	r.checkCopies()
+}
+
+func TestACommandWaitsForMetadataThatIsSlowButNotGone(t *testing.T) {
+	const never = time.Hour
+	killLeader := func(r *rig) { r.metaLeader().kill() }
+	killVoters := func(r *rig) {
+		for _, h := range r.liveVoters(r.byNum[ident.MetaGroup]) {
+			h.kill()
+		}
+	}
+	killFollowers := func(r *rig) {
+		for _, h := range r.liveVoters(r.byNum[ident.MetaGroup]) {
+			if h != r.metaLeader() {
+				h.kill()
+			}
+		}
+	}
+	for _, c := range []struct {
+		name      string
+		commitLag time.Duration
+		faultAt   time.Duration
+		fault     func(*rig)
+		refusedAt time.Duration // zero if it must succeed
+	}{
+		{name: "slow", commitLag: 15 * time.Second},
+		{name: "slow, and then replaced", commitLag: 15 * time.Second, faultAt: 12 * time.Second, fault: killLeader},
+		{name: "stuck", commitLag: never, refusedAt: 25 * time.Second},
+		{name: "gone", commitLag: never, fault: killVoters, refusedAt: 10 * time.Second},
+		{name: "a leader without a majority", commitLag: never, fault: killFollowers, refusedAt: 10 * time.Second},
+		{name: "slow, and then gone", commitLag: never, faultAt: 12 * time.Second, fault: killVoters, refusedAt: 17 * time.Second},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			r := newRig(t, 1, 9, 3)
+			asker := r.hosts[slices.IndexFunc(r.hosts, func(h *host) bool { return h.copies[ident.MetaGroup] == 0 })]
+			r.commitLag = func() time.Duration { return c.commitLag }
+			if c.fault != nil {
+				r.world.After(c.faultAt, func() {
+					c.fault(r)
+					r.commitLag = nil
+				})
+			}
+			var err error
+			began, answered := r.world.Now(), false
+			asker.feed.Do(meta.DeclareQueue{VHost: "/", Name: "q", Durable: true}, func(_ meta.Result, e error) { err, answered = e, true })
+			r.until("an answer", time.Minute, func() bool { return answered })
+			took := r.world.Now() - began
+			if (err != nil) != (c.refusedAt != 0) || err != nil && (took-c.refusedAt).Abs() > time.Second/2 {
+				t.Errorf("after %v: %v", took, err)
+			}
+		})
+	}
+}
+
+// BenchmarkDeclareStorm gives the figures of journal/declare-storms.md.
+func BenchmarkDeclareStorm(b *testing.B) {
+	const nodes, queues = 1000, 20_000
+	for _, framesPerSecond := range []int{50_000, 25_000} {
+		for _, clients := range []int{2048, 8192} {
+			b.Run(fmt.Sprintf("frames=%d/clients=%d", framesPerSecond, clients), func(b *testing.B) {
+				for seed := uint64(1); b.Loop(); seed++ {
+					r := newRig(b, seed, nodes, 10)
+					t := r.narrowLeadersNetwork(framesPerSecond)
+					s := r.declareStorm(clients, queues)
+					b.Logf("%+v, %.1f frames a queue, longest wait %v", s, float64(t.frames)/queues, t.longestWait)
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,323 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+	"github.com/drover-mq/drover/internal/control/reconcile"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// leaderlessLimit is how long an election may take before the queue counts as blocked.
+const leaderlessLimit = 5 * time.Second
+
+// view is a record beside the last word of its group's leader. It is immutable,
+// so that it can be read off the loop.
+type view struct {
+	record *meta.Queue
+
+	leader           ident.Node
+	term             uint64
+	config           member.Config // zero if unknown
+	settled, moving  bool
+	reason           reconcile.Reason
+	reasonNode       ident.Node
+	bytes, bytesLeft int64
+	stats            queue.Stats
+	publishRate      float64
+	deliverRate      float64
+
+	// The rest follows from the above, and from the state of the nodes.
+	leaderlessSince time.Duration    // 0 while a node that is up leads
+	outage          reconcile.Reason // NoMajority or NoCopyReachable, if the voters' state shows it
+	degraded        bool             // a copy is wanted on a node that is down
+	stranded        bool             // a copy is wanted on a node that must lose it
+}
+
+// pending reports whether the group has a placement still to carry out.
+func (v *view) pending() bool { return v.record.Settled != v.record.Generation }
+
+// confirmed reports whether a live leader says that the group is as its record wants.
+func (v *view) confirmed() bool {
+	return v.leaderlessSince == 0 && v.settled && v.config.Generation == v.record.Generation
+}
+
+// voters returns the group's voters, or nil if they are anybody's guess.
+func (v *view) voters() []ident.Node {
+	if v.config.Version != 0 && (v.pending() || v.config.Generation == v.record.Generation) {
+		return nodesOf(v.config, true)
+	}
+	if !v.pending() {
+		return v.record.Desired
+	}
+	return nil
+}
+
+// possibleVoters is voters, or else every node that may be one.
+func (v *view) possibleVoters() []ident.Node {
+	if voters := v.voters(); voters != nil {
+		return voters
+	}
+	return v.record.Holders()
+}
+
+// suspect reports whether the group is blocked, or may soon be found to be.
+func (v *view) suspect() bool {
+	return v.outage != 0 || v.leaderlessSince != 0 || v.stranded || v.reason.Blocked()
+}
+
+// track is all that the leader knows of one group.
+type track struct {
+	*view
+	// holders have reported a copy. They are told of changes even if the record
+	// no longer names them.
+	holders []holder
+	// sampled is when the counters were published and delivered.
+	sampled              time.Duration
+	published, delivered uint64
+	settling             uint64 // the last generation for which a Settle was proposed
+	deleting             bool
+}
+
+type holder struct {
+	node    ident.Node
+	replica ident.Replica
+}
+
+// tracker keeps every group's view, and sums over them.
+type tracker struct {
+	tracks   meta.Ordered[ident.Group, track]
+	suspects map[ident.Group]*track
+	tally
+	// movesTotal counts the moves since the cluster was last at rest.
+	movesTotal int
+	movesBegan time.Duration
+}
+
+type tally struct {
+	pending, running, unconfirmed, degraded, stranded int
+	bytesLeft                                         int64
+	totals                                            meta.Totals
+}
+
+func (t *tally) add(v *view, sign int) {
+	count := func(n *int, is bool) {
+		if is {
+			*n += sign
+		}
+	}
+	running := v.moving && v.leaderlessSince == 0
+	count(&t.running, running)
+	// A group may also have work that the record knows nothing of: replacing a lost copy.
+	count(&t.pending, !running && (v.pending() || v.leaderlessSince == 0 && !v.confirmed() && !v.degraded))
+	count(&t.unconfirmed, v.pending() || !v.confirmed())
+	count(&t.degraded, v.degraded)
+	count(&t.stranded, v.stranded)
+	if running {
+		t.bytesLeft += int64(sign) * v.bytesLeft
+	} else if v.pending() {
+		t.bytesLeft += int64(sign) * max(v.bytesLeft, v.bytes*int64(len(v.newcomers(v.record.Desired))))
+	}
+	t.totals.Ready += int64(sign * v.stats.Ready)
+	t.totals.Unacked += int64(sign * v.stats.Unacked)
+	t.totals.Consumers += int64(sign * v.stats.Consumers)
+}
+
+// newcomers returns those of desired that do not vote yet.
+func (v *view) newcomers(desired []ident.Node) []ident.Node {
+	voters := v.voters()
+	return slices.DeleteFunc(slices.Clone(desired), func(n ident.Node) bool { return slices.Contains(voters, n) })
+}
+
+// views returns every view in order of group, the metadata group's first.
+func (r *leaderState) views() []*view {
+	views := make([]*view, 0, r.tracks.Len())
+	for t := range r.tracks.All() {
+		views = append(views, t.view)
+	}
+	return views
+}
+
+func (r *leaderState) addTrack(q *meta.Queue) *track {
+	t := &track{}
+	r.tracks.Put(q.Group, t)
+	r.setView(t, view{record: q})
+	if t.pending() {
+		r.countMove()
+	}
+	return t
+}
+
+func (r *leaderState) countMove() {
+	if r.movesTotal++; r.movesTotal == 1 {
+		r.movesBegan = r.loop.Now()
+	}
+}
+
+// setView is the only way that a view changes.
+func (r *leaderState) setView(t *track, v view) {
+	r.assess(&v)
+	if t.view != nil {
+		r.add(t.view, -1)
+	}
+	t.view = &v
+	r.add(&v, +1)
+	if v.suspect() {
+		r.suspects[v.record.Group] = t
+	} else {
+		delete(r.suspects, v.record.Group)
+	}
+	if r.forfeit(v.record, v.voters()) {
+		r.delete(t)
+	}
+}
+
+func (r *leaderState) isDown(id ident.Node) bool { n := r.nodes[id]; return n == nil || n.Down }
+
+func (r *leaderState) assess(v *view) {
+	if v.leader != 0 && r.isDown(v.leader) {
+		v.leader = 0
+	}
+	if v.leader != 0 {
+		v.leaderlessSince = 0
+	} else if v.leaderlessSince == 0 {
+		v.leaderlessSince, v.reason, v.publishRate, v.deliverRate = r.loop.Now(), 0, 0, 0
+	}
+	v.degraded, v.stranded, v.outage = false, false, 0
+	for _, id := range v.record.Desired {
+		n := r.nodes[id]
+		v.degraded, v.stranded = v.degraded || n.Down, v.stranded || n.Unwanted()
+	}
+	voters, live := v.voters(), 0
+	for _, id := range voters {
+		if !r.isDown(id) {
+			live++
+		}
+	}
+	if len(voters) > 0 && live == 0 {
+		v.outage = reconcile.NoCopyReachable
+	} else if len(voters) > 0 && live <= len(voters)/2 {
+		v.outage = reconcile.NoMajority
+	} else if voters == nil {
+		// No copy has told us its members. If enough of the possible ones are down, that is why.
+		up := slices.DeleteFunc(slices.Clone(v.record.Holders()), r.isDown)
+		if len(v.record.Holders())-len(up) > v.record.Copies/2 {
+			v.outage = reconcile.NoMajority
+		}
+	}
+}
+
+func (r *leaderState) reassess(groups []ident.Group) {
+	for _, g := range groups {
+		t := r.tracks.Get(g)
+		r.setView(t, *t.view)
+	}
+}
+
+// forfeit reports whether q is a temporary queue whose owner, or whose only
+// copy, is not coming back. To wait for such a queue would block a drain.
+func (r *leaderState) forfeit(q *meta.Queue, holders []ident.Node) bool {
+	if !q.Temporary() {
+		return false
+	}
+	if owner := r.nodes[q.Owner.Node]; owner != nil && (owner.abandoned || owner.Lost || owner.Boot > q.Owner.Boot) {
+		return true
+	}
+	return slices.ContainsFunc(holders, func(id ident.Node) bool {
+		n := r.nodes[id]
+		return n != nil && n.Down && n.Unwanted()
+	})
+}
+
+func (r *leaderState) delete(t *track) {
+	if !t.deleting {
+		t.deleting = true
+		r.propose(meta.DeleteQueue{Group: t.record.Group}, nil)
+	}
+}
+
+// audience returns the nodes that must hear of a change to a record.
+func (t *track) audience(change meta.QueueChange) []ident.Node {
+	nodes := make([]ident.Node, 0, 16)
+	for _, q := range []*meta.Queue{change.Old, change.New} {
+		if q != nil {
+			nodes = append(append(nodes, q.Desired...), q.Leaving...)
+		}
+	}
+	for _, h := range t.holders {
+		nodes = append(nodes, h.node)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+func (r *leaderState) recordChanged(change meta.QueueChange) {
+	if change.New == nil {
+		r.dropTrack(change)
+		return
+	}
+	q := change.New
+	t := r.tracks.Get(q.Group)
+	if t == nil {
+		t = r.addTrack(q)
+		// Its initial members were chosen a moment ago, and may have been overtaken by events.
+		r.planWanted = r.planWanted || t.stranded || t.degraded || len(q.Desired) < min(q.Copies, r.expected)
+	} else {
+		r.reviseTrack(t, q)
+	}
+	for _, id := range t.audience(change) {
+		r.tellRecord(id, q)
+	}
+}
+
+func (r *leaderState) reviseTrack(t *track, q *meta.Queue) {
+	old, next := t.view, *t.view
+	next.record = q
+	r.setView(t, next)
+	if t.pending() && !old.pending() {
+		r.countMove()
+	}
+	if old.pending() && !t.pending() && t.config.Version != 0 {
+		// A copy that came and went between two reports is known to no one else.
+		for _, id := range old.record.Leaving {
+			r.tellRemoved(id, t.view)
+		}
+	}
+	if q.Copies != old.record.Copies {
+		r.planWanted = true
+	}
+}
+
+func (r *leaderState) dropTrack(change meta.QueueChange) {
+	g := change.Old.Group
+	t := r.tracks.Get(g)
+	r.add(t.view, -1)
+	r.tracks.Delete(g)
+	delete(r.suspects, g)
+	r.queueDeleted()
+	for _, id := range t.audience(change) {
+		r.tellDeleted(id, g)
+	}
+}
+
+func (r *leaderState) locate(g ident.Group) protocol.Location {
+	t := r.tracks.Get(g)
+	if t == nil {
+		return protocol.Location{Gone: r.state.Deleted(g)}
+	}
+	var up, down []ident.Node
+	for _, id := range slices.Concat([]ident.Node{t.leader}, t.voters(), t.record.Holders()) {
+		switch {
+		case id == 0 || slices.Contains(up, id) || slices.Contains(down, id):
+		case r.isDown(id):
+			down = append(down, id)
+		default:
+			up = append(up, id)
+		}
+	}
+	return protocol.Location{Nodes: append(up, down...)}
+}

@@ -1,0 +1,109 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+)
+
+const (
+	cachedMax = 1 << 17
+	// locateTimeout is short because a session has other nodes to try meanwhile.
+	locateTimeout = time.Second
+)
+
+// cache holds the records that this node's clients have used. Nobody keeps it
+// current, and nobody has to: a deleted queue is sealed in its own log, and a
+// moved one is looked for again.
+type cache struct {
+	byName  map[meta.Name]*cached
+	byGroup map[ident.Group]*cached
+	oldest  []ident.Group // in order of arrival; some are forgotten already
+}
+
+type cached struct {
+	record *meta.Queue
+	// tried says that Locate has given out this record's nodes, so that whoever
+	// asks again did not find the group there.
+	tried bool
+}
+
+func nameOf(q *meta.Queue) meta.Name { return meta.Name{VHost: q.VHost, Name: q.Name} }
+
+func (c *Client) remember(q *meta.Queue) {
+	if old := c.byName[nameOf(q)]; old != nil {
+		if old.record.Group >= q.Group {
+			c.refreshCached(q)
+			return
+		}
+		c.Forget(old.record.Group)
+	}
+	if len(c.oldest) >= cachedMax {
+		c.Forget(c.oldest[0])
+		c.oldest = c.oldest[1:]
+	}
+	entry := &cached{record: q}
+	c.byName[nameOf(q)], c.byGroup[q.Group] = entry, entry
+	c.oldest = append(c.oldest, q.Group)
+}
+
+func (c *Client) refreshCached(q *meta.Queue) {
+	if entry := c.byGroup[q.Group]; entry != nil && entry.record.Revision < q.Revision {
+		*entry = cached{record: q}
+	}
+}
+
+// Forget drops a queue from the cache.
+func (c *Client) Forget(g ident.Group) {
+	if entry := c.byGroup[g]; entry != nil {
+		delete(c.byGroup, g)
+		delete(c.byName, nameOf(entry.record))
+	}
+}
+
+// Cached returns a queue's record if it is in the cache. It may be out of date.
+func (c *Client) Cached(vhost, name string) (*meta.Queue, bool) {
+	if entry := c.byName[meta.Name{VHost: vhost, Name: name}]; entry != nil {
+		return entry.record, true
+	}
+	return nil, false
+}
+
+// LookupFresh returns a queue's record as it is in current metadata, and caches it.
+func (c *Client) LookupFresh(vhost, name string, done func(*meta.Queue, error)) {
+	before, _ := c.Cached(vhost, name)
+	ask(c, protocol.Request{Op: protocol.LookupFresh, Name: meta.Name{VHost: vhost, Name: name}}, callTimeout, func(q *meta.Queue, err error) {
+		if err == nil {
+			c.remember(q)
+		} else if before != nil && meta.KindOf(err) == meta.NotFound {
+			c.Forget(before.Group)
+		}
+		done(q, err)
+	})
+}
+
+// Locate says which nodes may hold a group, the likely leader first. Gone is
+// committed proof of deletion. No nodes and not gone means "don't know".
+func (c *Client) Locate(g ident.Group, done func(nodes []ident.Node, gone bool)) {
+	var known []ident.Node
+	if entry := c.byGroup[g]; entry != nil {
+		known = entry.record.Holders()
+		if !entry.tried || !c.subscribed() {
+			entry.tried = true
+			done(known, false)
+			return
+		}
+	}
+	ask(c, protocol.Request{Op: protocol.Locate, Group: g}, locateTimeout, func(l *protocol.Location, err error) {
+		if err != nil {
+			done(known, false)
+			return
+		}
+		if l.Gone {
+			c.Forget(g)
+		}
+		done(l.Nodes, l.Gone)
+	})
+}

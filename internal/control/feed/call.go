@@ -1,0 +1,219 @@
+package feed
+
+import (
+	"strings"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+)
+
+const (
+	// callTimeout spans an election, and the lease that a new leader waits out.
+	callTimeout = 10 * time.Second
+	// A command waits up to overtimeMax longer while the metadata is slow and not gone:
+	// that is, unless it has had no leader for leaderlessMax. The API gives up after 30 s.
+	overtimeMax   = 15 * time.Second
+	leaderlessMax = 5 * time.Second
+
+	resendPeriod = 2 * time.Second
+	sweepPeriod  = 250 * time.Millisecond
+	callsMax     = 1 << 16
+	// inlineBytesMax is the size from which a reply is decoded off the loop.
+	inlineBytesMax = 64 << 10
+)
+
+// calls are the requests that have no answer yet.
+type calls struct {
+	pending    meta.Ordered[uint64, call]
+	lastID     uint64
+	floor      uint64 // no ID below it is pending
+	sweepTimer *loop.Timer
+	// hopeUntil is leaderlessMax after a sweep last found a leader in reach.
+	hopeUntil time.Duration
+}
+
+type call struct {
+	request            protocol.Request
+	resendAt, deadline time.Duration
+	// refusal is why the last attempt was certainly not applied.
+	refusal *meta.Error
+	done    func(body []byte, err *meta.Error)
+}
+
+// ask sends a request until it is answered or has expired, which takes at least timeout.
+func ask[T any](c *Client, r protocol.Request, timeout time.Duration, done func(*T, error)) {
+	if c.pending.Len() >= callsMax {
+		done(nil, meta.Errorf(meta.Unavailable, "too many requests are waiting for the metadata"))
+		return
+	}
+	k := &call{request: r, deadline: c.loop.Now() + timeout}
+	k.done = func(body []byte, err *meta.Error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			decodeReply(c.loop, body, done)
+		}
+	}
+	c.enlist(k)
+	c.sendCall(k)
+}
+
+func decodeReply[T any](l loop.Loop, body []byte, done func(*T, error)) {
+	answer := new(T)
+	var err error
+	decode := func() {
+		if bad := meta.Decode(body, answer); bad != nil {
+			answer, err = nil, meta.Errorf(meta.Unavailable, "cannot read the metadata leader's answer: %v", bad)
+		}
+	}
+	if len(body) > inlineBytesMax {
+		l.Go(decode, func() { done(answer, err) })
+		return
+	}
+	decode()
+	done(answer, err)
+}
+
+func (c *Client) enlist(k *call) {
+	c.lastID++
+	k.request.ID = c.lastID
+	c.pending.Put(c.lastID, k)
+	if !c.sweepTimer.Pending() {
+		c.sweepTimer = c.loop.After(sweepPeriod, c.sweep)
+	}
+}
+
+func (c *Client) sendCall(k *call) {
+	if !c.subscribed() {
+		return
+	}
+	for c.floor < k.request.ID && c.pending.Get(c.floor) == nil {
+		c.floor++
+	}
+	k.request.Floor, k.resendAt = c.floor, c.loop.Now()+resendPeriod
+	c.send(c.leader, protocol.ToController{Request: &k.request})
+}
+
+func (c *Client) resendAll() {
+	for k := range c.pending.All() {
+		c.sendCall(k)
+	}
+}
+
+func (c *Client) sweep() {
+	now := c.loop.Now()
+	// A leader that loses its majority says so, and is then no longer ours.
+	if c.leader != 0 && c.mesh.Heard(c.leader) && c.complaint == "" {
+		c.hopeUntil = now + leaderlessMax
+	}
+	for _, k := range c.pending.Values() {
+		if c.expired(k, now) {
+			c.pending.Delete(k.request.ID)
+			k.done(nil, c.unavailable(k))
+		} else if now >= k.resendAt {
+			c.sendCall(k)
+		}
+	}
+	if c.pending.Len() > 0 && !c.sweepTimer.Pending() {
+		c.sweepTimer = c.loop.After(sweepPeriod, c.sweep)
+	}
+}
+
+// expired is more patient with a command than with a question, since an error
+// leaves its sender in doubt, and costs an AMQP client its connection.
+func (c *Client) expired(k *call, now time.Duration) bool {
+	if k.request.Op == protocol.Do && k.refusal == nil && now < c.hopeUntil {
+		return now >= k.deadline+overtimeMax
+	}
+	return now >= k.deadline
+}
+
+func (c *Client) unavailable(k *call) *meta.Error {
+	switch {
+	case k.refusal != nil:
+		return k.refusal
+	case c.complaint != "":
+		return meta.Errorf(meta.Unavailable, "this node cannot join the cluster: %s", c.complaint)
+	case !c.Known():
+		return meta.Errorf(meta.Unavailable, "this node has not found a cluster: run `drover init` once, and check --join and the secret")
+	}
+	var names []string
+	if cl := c.Cluster(); cl != nil {
+		for _, n := range cl.Voters {
+			names = append(names, cl.NodeName(n))
+		}
+	}
+	return meta.Errorf(meta.Unavailable, "the metadata did not answer in time: check that a majority of its voters (%s) are running and that this node can reach them", strings.Join(names, ", "))
+}
+
+// onReply ignores a reply that follows a gap in the feed, so that a caller sees
+// the effect of its own command. The request is then sent again.
+func (c *Client) onReply(from ident.Node, r *protocol.Reply) {
+	k := c.pending.Get(r.ID)
+	if k == nil || from != c.leader || !c.subscribed() {
+		return
+	}
+	c.pending.Delete(r.ID)
+	if r.Err != nil && r.Err.Kind == meta.Unavailable {
+		// The refusal is remembered under the old ID, so the next try needs a new one.
+		k.refusal, k.resendAt = r.Err, 0
+		c.enlist(k)
+		return
+	}
+	k.done(r.Body, r.Err)
+}
+
+// Do applies a command at most once, retrying across changes of leader. After
+// an error of kind meta.Unavailable it may or may not have been applied. A
+// change of nodes or users is in Cluster by the time done is called.
+func (c *Client) Do(cmd meta.Command, done func(meta.Result, error)) {
+	switch cmd := cmd.(type) {
+	case meta.Import:
+		c.doImport(cmd.Split(), meta.Result{}, done)
+	case meta.DeleteQueue:
+		c.Forget(cmd.Group)
+		c.do(cmd, done)
+	default:
+		c.do(cmd, done)
+	}
+}
+
+func (c *Client) do(cmd meta.Command, done func(meta.Result, error)) {
+	b, err := meta.EncodeCommand(cmd)
+	if err != nil {
+		done(meta.Result{}, meta.Errorf(meta.Invalid, "%v", err))
+		return
+	}
+	if len(b) > protocol.CommandBytesMax {
+		done(meta.Result{}, meta.Errorf(meta.Invalid, "the request is larger than %d bytes", protocol.CommandBytesMax))
+		return
+	}
+	ask(c, protocol.Request{Op: protocol.Do, Command: b}, callTimeout, func(r *meta.Result, err error) {
+		if err != nil {
+			done(meta.Result{}, err)
+			return
+		}
+		if r.Queue != nil {
+			c.remember(r.Queue)
+		}
+		done(*r, nil)
+	})
+}
+
+func (c *Client) doImport(parts []meta.Import, total meta.Result, done func(meta.Result, error)) {
+	if len(parts) == 0 {
+		done(total, nil)
+		return
+	}
+	c.do(parts[0], func(r meta.Result, err error) {
+		if err != nil {
+			done(total, err)
+			return
+		}
+		total.Changed, total.Skipped = total.Changed || r.Changed, append(total.Skipped, r.Skipped...)
+		c.doImport(parts[1:], total, done)
+	})
+}

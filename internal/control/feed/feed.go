@@ -1,0 +1,234 @@
+// Package feed is a node's link to the metadata.
+//
+// A Client finds the metadata leader, joins the cluster and subscribes. From
+// then on it is told of the nodes and users, which everybody needs, and of the
+// queues that this node holds, and of nothing else: a node's cost follows what
+// it hosts and what its clients touch. In return it reports on its copies.
+//
+// The report is also the repair. After any doubt, and once a minute without
+// one, the node reports all its groups and the leader answers with whatever is
+// missing or out of date. So nothing here has to survive a lost message.
+//
+// Every method but Cluster runs on the loop. A callback may run before the call
+// returns, and its error is a *meta.Error.
+package feed
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// Store keeps small values across restarts. Get returns nil for an unknown key.
+type Store interface {
+	Put(key string, value []byte)
+	Get(key string) []byte
+}
+
+// Options describe the node.
+type Options struct {
+	Name, Rack string
+	// Seeds are addresses to ask for the cluster. They may be dead, or our own.
+	Seeds []string
+	Log   *slog.Logger
+}
+
+// Local is the node's own inventory of copies.
+type Local interface {
+	// Groups lists the groups that the node has a copy of, in a repeatable order.
+	Groups() []ident.Group
+	Report(ident.Group) (meta.Report, bool)
+	// Vitals is called several times a second, and must be cheap.
+	Vitals() meta.Vitals
+	// Placed gives the current record of a group that this node holds, should
+	// hold or is leaving.
+	Placed(*meta.Queue)
+	// Deleted is committed proof that a queue is gone.
+	Deleted(ident.Group)
+	// Removed gives a committed Config which shows that this node's replica was removed.
+	Removed(ident.Group, member.Config)
+	// Forgotten says that the metadata lost a group's record in a recovery.
+	Forgotten(ident.Group)
+}
+
+const (
+	storeKey = "feed/cluster"
+	// savePeriod keeps a thousand joins from writing the node table a thousand times.
+	savePeriod = time.Second
+)
+
+// Client is a node's feed.
+type Client struct {
+	loop  loop.Loop
+	mesh  *peer.Mesh
+	store Store
+	opts  Options
+	local Local
+
+	cluster   atomic.Pointer[meta.Cluster]
+	listeners []func(*meta.Cluster)
+	saveTimer *loop.Timer
+	synced    bool
+
+	subscription
+	reporter
+	calls
+	cache
+	leases
+}
+
+// New returns a Client that knows what the store remembers. It sends nothing until Start.
+func New(l loop.Loop, mesh *peer.Mesh, store Store, opts Options) *Client {
+	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
+	c := &Client{loop: l, mesh: mesh, store: store, opts: opts}
+	c.changed = map[ident.Group]struct{}{}
+	c.byName, c.byGroup = map[meta.Name]*cached{}, map[ident.Group]*cached{}
+	c.routes = map[meta.Name]*lease{}
+	// A late reply to an earlier run of this node must match no request of this one.
+	c.lastID = l.Rand().Uint64() >> 16
+	c.floor = c.lastID
+	saved, err := load(store)
+	if err != nil {
+		opts.Log.Warn("ignoring the saved node table; asking the seeds instead", "error", err)
+	} else if saved.ID != 0 {
+		c.cluster.Store(&meta.Cluster{ID: saved.ID, Nodes: saved.Nodes, Voters: saved.Voters, Moves: saved.Moves, Access: &meta.Access{}})
+	}
+	return c
+}
+
+// Start begins looking for the cluster.
+func (c *Client) Start(local Local) {
+	c.local = local
+	c.mesh.Handle(peer.ToFeed, c.receive)
+	c.mesh.Subscribe(c.onPeer)
+	if cl := c.Cluster(); cl != nil {
+		c.learn(cl.Nodes)
+		c.watchVoters(nil, cl.Voters)
+	}
+	loop.Every(c.loop, time.Second, c.tick)
+	c.seek()
+}
+
+// Cluster returns the nodes and users, or nil if this node has never joined.
+// Until Synced it is what the disk remembers, without users. Any goroutine may call it.
+func (c *Client) Cluster() *meta.Cluster { return c.cluster.Load() }
+
+// OnCluster calls f with each new Cluster.
+func (c *Client) OnCluster(f func(*meta.Cluster)) { c.listeners = append(c.listeners, f) }
+
+// Synced reports whether the node has had the feed in this run.
+func (c *Client) Synced() bool { return c.synced }
+
+// Known reports whether this node belongs to a cluster or has heard from one.
+func (c *Client) Known() bool { return c.mesh.Cluster() != 0 || c.heardOfCluster }
+
+// Bootstrapped tells the client that this node has just bootstrapped the cluster.
+func (c *Client) Bootstrapped() {
+	c.follow(c.mesh.Self(), 0)
+	c.greetSeeds()
+}
+
+func (c *Client) tick() {
+	c.tickSubscription()
+	c.tickReports()
+	c.tickLeases()
+}
+
+func (c *Client) send(to ident.Node, m protocol.ToController) {
+	c.mesh.Send(to, peer.ToController, meta.Encode(m))
+}
+
+func (c *Client) receive(from ident.Node, msg []byte) {
+	var m protocol.ToFeed
+	if err := meta.Decode(msg, &m); err != nil {
+		c.complain(fmt.Sprintf("cannot read a message from %s: %v", c.mesh.AddrOf(from), err))
+		return
+	}
+	switch {
+	case m.Where:
+		c.point(from)
+	case m.Pointer != nil:
+		c.onPointer(from, m.Pointer)
+	case m.Update != nil:
+		c.onUpdate(from, m.Update)
+	case m.Reply != nil:
+		c.onReply(from, m.Reply)
+	case m.Routes != nil:
+		c.onRoutes(from, m.Routes)
+	case m.Refusal != "":
+		c.complain(m.Refusal)
+	}
+}
+
+// applyCluster publishes the Cluster that follows from a change.
+func (c *Client) applyCluster(change *protocol.ClusterChange, whole bool) {
+	old := cmp.Or(c.Cluster(), &meta.Cluster{Access: &meta.Access{}})
+	next := &meta.Cluster{ID: change.ID, Nodes: change.Nodes, Voters: change.Voters, Leader: c.leader, Moves: change.Moves, Access: old.Access}
+	if !whole {
+		next.Nodes = meta.MergeNodes(old.Nodes, change.Nodes)
+	}
+	if change.Access != nil && change.Access.Version != old.Version {
+		next.Access = change.Access
+	}
+	c.mesh.SetCluster(change.ID)
+	c.learn(change.Nodes)
+	c.watchVoters(old.Voters, next.Voters)
+	c.cluster.Store(next)
+	c.synced = true
+	if !slices.Equal(old.Voters, next.Voters) {
+		c.save() // they are how the next run finds the cluster
+	} else if !c.saveTimer.Pending() {
+		c.saveTimer = c.loop.After(savePeriod, c.save)
+	}
+	for _, f := range c.listeners {
+		f(next)
+	}
+}
+
+func (c *Client) learn(nodes []meta.Node) {
+	for _, n := range nodes {
+		if n.ID != c.mesh.Self() {
+			c.mesh.Learn(n.ID, n.Addr)
+		}
+	}
+}
+
+// watchVoters keeps heartbeats going with every metadata voter, and not only
+// the leader: they carry our log position, which is how an old disk is caught.
+func (c *Client) watchVoters(old, next []ident.Node) {
+	for _, n := range next {
+		c.mesh.Watch(n)
+	}
+	for _, n := range old {
+		c.mesh.Unwatch(n)
+	}
+}
+
+func (c *Client) save() {
+	c.saveTimer.Stop()
+	cl := c.Cluster()
+	c.store.Put(storeKey, meta.Encode(protocol.ClusterChange{ID: cl.ID, Nodes: cl.Nodes, Voters: cl.Voters, Moves: cl.Moves}))
+}
+
+func load(store interface{ Get(key string) []byte }) (saved protocol.ClusterChange, err error) {
+	if b := store.Get(storeKey); b != nil {
+		err = meta.Decode(b, &saved)
+	}
+	return saved, err
+}
+
+// StoredNodes returns the node table that a Client last saved, in order of ID.
+func StoredNodes(store interface{ Get(key string) []byte }) ([]meta.Node, error) {
+	saved, err := load(store)
+	return saved.Nodes, err
+}

@@ -1,0 +1,186 @@
+package feed
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+)
+
+const (
+	// renewAfter leaves time for an election before the lease runs out.
+	renewAfter = protocol.LeasePeriod / 4
+	// keepExpired is how long an unused Router is kept, so that the next lease
+	// on an unchanged exchange need not carry its bindings.
+	keepExpired = time.Minute
+	earlyMax    = 1 << 14
+)
+
+// Router is the broker's index of one exchange's bindings.
+type Router interface {
+	Add(meta.Binding)
+	Remove(meta.Binding)
+}
+
+// Route is an exchange under lease. Use it at once; do not keep it.
+type Route struct {
+	Exchange meta.Exchange
+	Router   Router
+}
+
+type leases struct {
+	routes    map[meta.Name]*lease
+	newRouter func(meta.Exchange) Router
+}
+
+type lease struct {
+	Route
+	version uint64 // of Route, or 0 if that is void
+	// promised is the version that we have acknowledged. No older one may be used.
+	promised uint64
+	granted  time.Duration // when the lease was asked for
+	asking   bool
+	// early holds changes that overtook the grant they follow.
+	early   []meta.RouteChange
+	waiters []func(*Route, error)
+}
+
+func (l *lease) valid(now time.Duration) bool {
+	return l.version != 0 && now-l.granted < protocol.LeasePeriod
+}
+
+// SetRouters says how to make an empty Router. Call it before the first Lease.
+func (c *Client) SetRouters(newRouter func(meta.Exchange) Router) { c.newRouter = newRouter }
+
+// Leased returns an exchange if its lease is valid now, and keeps it so.
+func (c *Client) Leased(vhost, name string) (*Route, bool) {
+	key, now := meta.Name{VHost: vhost, Name: name}, c.loop.Now()
+	l := c.routes[key]
+	if l == nil || !l.valid(now) {
+		return nil, false
+	}
+	if now-l.granted > renewAfter && !l.asking {
+		c.askLease(key, l, now+callTimeout)
+	}
+	return &l.Route, true
+}
+
+// Lease obtains an exchange's lease. An error of kind meta.NotFound comes from
+// current metadata.
+func (c *Client) Lease(vhost, name string, done func(*Route, error)) {
+	if r, ok := c.Leased(vhost, name); ok {
+		done(r, nil)
+		return
+	}
+	key := meta.Name{VHost: vhost, Name: name}
+	l := c.routes[key]
+	if l == nil {
+		l = &lease{}
+		c.routes[key] = l
+	}
+	if l.waiters = append(l.waiters, done); !l.asking {
+		c.askLease(key, l, c.loop.Now()+callTimeout)
+	}
+}
+
+func (c *Client) askLease(key meta.Name, l *lease, deadline time.Duration) {
+	asked, asking := c.loop.Now(), len(l.waiters)
+	l.asking = true
+	ask(c, protocol.Request{Op: protocol.Lease, Name: key, Version: l.version}, deadline-asked, func(g *protocol.Grant, err error) {
+		served := len(l.waiters)
+		switch {
+		case err == nil:
+			c.takeGrant(key, l, g, asked)
+		case meta.KindOf(err) == meta.NotFound:
+			// The exchange may have been declared before a later waiter came.
+			l.version, served = 0, asking
+		}
+		l.asking, l.early = false, nil
+		c.serveWaiters(key, l, served, err, deadline)
+	})
+}
+
+// serveWaiters answers the first count waiters, and asks again for the others.
+func (c *Client) serveWaiters(key meta.Name, l *lease, count int, err error, deadline time.Duration) {
+	now := c.loop.Now()
+	if err == nil && !l.valid(now) {
+		if count > 0 && now < deadline {
+			c.askLease(key, l, deadline)
+			return
+		}
+		err = meta.Errorf(meta.Unavailable, "the metadata is too slow to grant a lease on exchange '%s'", key.Name)
+	}
+	served := l.waiters[:count]
+	if l.waiters = slices.Clone(l.waiters[count:]); len(l.waiters) > 0 {
+		c.askLease(key, l, now+callTimeout)
+	}
+	route := &l.Route
+	if err != nil {
+		route = nil
+	}
+	for _, done := range served {
+		done(route, err)
+	}
+}
+
+func (c *Client) takeGrant(key meta.Name, l *lease, g *protocol.Grant, asked time.Duration) {
+	if g.Version > l.version && g.Exchange != nil {
+		l.Route, l.version = Route{*g.Exchange, c.newRouter(*g.Exchange)}, g.Version
+		for _, b := range g.Bindings {
+			if b != nil {
+				l.Router.Add(*b)
+			}
+		}
+		for _, change := range l.early {
+			l.apply(change)
+		}
+		c.send(c.leader, protocol.ToController{RouteAcks: []protocol.RouteAck{{Exchange: key, Version: g.Version}}})
+	}
+	if l.promised = max(l.promised, g.Version); l.version < l.promised {
+		l.version = 0
+	}
+	l.granted = asked
+}
+
+// apply follows a change, or voids the route if one was missed.
+func (l *lease) apply(change meta.RouteChange) {
+	l.promised = max(l.promised, change.To)
+	switch {
+	case change.To <= l.version:
+		return
+	case l.version == 0 || change.From != l.version || change.Binding == nil:
+		l.version = 0
+		return
+	case change.Removed:
+		l.Router.Remove(*change.Binding)
+	default:
+		l.Router.Add(*change.Binding)
+	}
+	l.version = change.To
+}
+
+// onRoutes takes changes from any leader: they are committed, whoever sent them.
+func (c *Client) onRoutes(from ident.Node, changes []meta.RouteChange) {
+	var acks []protocol.RouteAck
+	for i, change := range changes {
+		if l := c.routes[change.Exchange]; l != nil {
+			if l.apply(change); l.version == 0 && l.asking && len(l.early) < earlyMax {
+				l.early = append(l.early, change)
+			}
+		}
+		if i+1 == len(changes) || changes[i+1].Exchange != change.Exchange {
+			acks = append(acks, protocol.RouteAck{Exchange: change.Exchange, Version: change.To})
+		}
+	}
+	c.send(from, protocol.ToController{RouteAcks: acks})
+}
+
+func (c *Client) tickLeases() {
+	now := c.loop.Now()
+	maps.DeleteFunc(c.routes, func(_ meta.Name, l *lease) bool {
+		return !l.asking && (l.version == 0 || now-l.granted > keepExpired)
+	})
+}

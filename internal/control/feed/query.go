@@ -1,0 +1,103 @@
+package feed
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+)
+
+// Each of these answers reflects every command that was answered before it was asked.
+
+// Status describes the cluster.
+func (c *Client) Status(done func(*meta.Status, error)) {
+	ask(c, protocol.Request{Op: protocol.Status}, callTimeout, done)
+}
+
+// Queues lists queues in order of name. Statistics may be a few seconds old.
+func (c *Client) Queues(q meta.QueueQuery, done func(*meta.QueueList, error)) {
+	if q.Offset == 0 && q.Limit == 0 && q.Name == "" {
+		q.Part = listPart
+		c.gatherQueues(q, []meta.QueueStatus{}, done)
+		return
+	}
+	ask(c, protocol.Request{Op: protocol.Queues, Query: q}, callTimeout, done)
+}
+
+// listPart keeps an answer to a few megabytes. All of 250,000 queues in one held
+// up the metadata leader for long enough to be voted out.
+const listPart = 5000
+
+func (c *Client) gatherQueues(q meta.QueueQuery, queues []meta.QueueStatus, done func(*meta.QueueList, error)) {
+	ask(c, protocol.Request{Op: protocol.Queues, Query: q}, callTimeout, func(part *meta.QueueList, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		more := len(part.Queues) == q.Part
+		c.loop.Go(func() {
+			if queues = append(queues, part.Queues...); !more {
+				slices.SortFunc(queues, func(a, b meta.QueueStatus) int {
+					return cmp.Or(cmp.Compare(a.VHost, b.VHost), cmp.Compare(a.Name, b.Name))
+				})
+			}
+		}, func() {
+			if !more {
+				done(&meta.QueueList{Queues: queues, Total: len(queues)}, nil)
+				return
+			}
+			q.After = queues[len(queues)-1].Record.Group
+			c.gatherQueues(q, queues, done)
+		})
+	})
+}
+
+// Queue describes one queue.
+func (c *Client) Queue(vhost, name string, done func(*meta.QueueStatus, error)) {
+	missing := meta.NoQueue(meta.Name{VHost: vhost, Name: name})
+	if vhost == "" || name == "" {
+		done(nil, missing)
+		return
+	}
+	c.Queues(meta.QueueQuery{VHost: vhost, Name: name}, func(list *meta.QueueList, err error) {
+		switch {
+		case err != nil:
+			done(nil, err)
+		case len(list.Queues) == 0:
+			done(nil, missing)
+		default:
+			done(&list.Queues[0], nil)
+		}
+	})
+}
+
+// PreviewDrain says what a drain would do, or why it would be refused.
+func (c *Client) PreviewDrain(s meta.Selection, done func(*meta.Preview, error)) {
+	ask(c, protocol.Request{Op: protocol.Preview, Selection: s}, callTimeout, done)
+}
+
+// SafeToStop says what would lose its majority if some nodes stopped now.
+func (c *Client) SafeToStop(s meta.Selection, done func(*meta.StopVerdict, error)) {
+	ask(c, protocol.Request{Op: protocol.SafeToStop, Selection: s}, callTimeout, done)
+}
+
+// Definitions returns the catalog, with or without the queues.
+func (c *Client) Definitions(withQueues bool, done func(*meta.Definitions, error)) {
+	op := protocol.Catalog
+	if withQueues {
+		op = protocol.Definitions
+	}
+	ask(c, protocol.Request{Op: op}, callTimeout, done)
+}
+
+// Audit lists the latest operators' commands, oldest first.
+func (c *Client) Audit(done func([]meta.AuditEntry, error)) {
+	ask(c, protocol.Request{Op: protocol.Audit}, callTimeout, func(list *[]meta.AuditEntry, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(*list, nil)
+	})
+}

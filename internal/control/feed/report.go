@@ -1,0 +1,125 @@
+package feed
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+)
+
+const (
+	reportDelay = 40 * time.Millisecond
+	// departingDelay is how often a departing node looks whether it is empty yet:
+	// the end of a drain waits for that.
+	departingDelay = 100 * time.Millisecond
+	// syncPeriod is the mean time between reports of every group.
+	syncPeriod       = time.Minute
+	reportBatchBytes = 64 << 10
+
+	refreshNodesAtOnce   = 100
+	refreshSpreadPerNode = 4 * time.Millisecond
+)
+
+// reporter remembers what the leader has not been told yet.
+type reporter struct {
+	changed     map[ident.Group]struct{}
+	reportTimer *loop.Timer
+	emptyTimer  *loop.Timer
+	nextSync    time.Duration
+	sentVitals  meta.Vitals
+	sentSeq     uint64
+}
+
+// Changed has a group reported in the next batch.
+func (c *Client) Changed(g ident.Group) {
+	if c.subscribed() { // or else everything will be, on subscribing
+		c.changed[g] = struct{}{}
+		c.reportSoon()
+	}
+}
+
+func (c *Client) reportSoon() {
+	if !c.reportTimer.Pending() {
+		c.reportTimer = c.loop.After(reportDelay, c.reportChanged)
+	}
+}
+
+func (c *Client) departing() bool {
+	self, _ := c.Cluster().Node(c.mesh.Self())
+	return self.Departing()
+}
+
+func (c *Client) tickReports() {
+	if c.subscribed() && c.loop.Now() > c.nextSync {
+		c.reportAll()
+	} else {
+		c.reportChanged()
+	}
+}
+
+func (c *Client) reportChanged() {
+	if !c.subscribed() {
+		return
+	}
+	// The leader believes that a departing node is empty only if it says so
+	// after the last update that it was sent.
+	departing, vitals := c.departing(), c.local.Vitals()
+	if len(c.changed) > 0 || vitals != c.sentVitals || departing && c.seq != c.sentSeq {
+		groups := slices.Sorted(maps.Keys(c.changed))
+		c.changed = map[ident.Group]struct{}{}
+		c.sendReports(groups, false)
+	}
+	if departing && !vitals.Empty && !c.emptyTimer.Pending() {
+		c.emptyTimer = c.loop.After(departingDelay, c.reportChanged)
+	}
+}
+
+func (c *Client) reportAll() {
+	c.nextSync = c.loop.Now() + syncPeriod/2 + time.Duration(c.loop.Rand().Int64N(int64(syncPeriod)))
+	c.changed = map[ident.Group]struct{}{}
+	c.sendReports(c.local.Groups(), true)
+}
+
+// reportLedInTurn keeps a large cluster from answering a refresh all at once.
+func (c *Client) reportLedInTurn() {
+	spread := time.Duration(len(c.Cluster().Nodes)-refreshNodesAtOnce) * refreshSpreadPerNode
+	if spread <= 0 {
+		c.reportLed()
+		return
+	}
+	c.loop.After(time.Duration(c.loop.Rand().Int64N(int64(spread))), func() {
+		if c.subscribed() {
+			c.reportLed()
+		}
+	})
+}
+
+// reportLed brings the leader's statistics up to date.
+func (c *Client) reportLed() {
+	c.sendReports(slices.DeleteFunc(slices.Clone(c.local.Groups()), func(g ident.Group) bool {
+		r, _ := c.local.Report(g)
+		return !r.Leading
+	}), false)
+}
+
+func (c *Client) sendReports(groups []ident.Group, all bool) {
+	c.sentVitals, c.sentSeq = c.local.Vitals(), c.seq
+	batch := protocol.Reports{Stream: c.stream, Seq: c.seq, First: all, Vitals: c.sentVitals}
+	for _, g := range groups {
+		r, ok := c.local.Report(g)
+		if !ok {
+			r = meta.Report{}
+		}
+		r.Group = g
+		if batch.Groups = protocol.AppendReport(batch.Groups, &r); len(batch.Groups) > reportBatchBytes {
+			c.send(c.leader, protocol.ToController{Reports: &batch})
+			batch.First, batch.Groups = false, batch.Groups[:0]
+		}
+	}
+	batch.Last = all
+	c.send(c.leader, protocol.ToController{Reports: &batch})
+}

@@ -1,0 +1,212 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+	"github.com/drover-mq/drover/internal/net/peer"
+)
+
+const (
+	// greetPeriod is how often the leader's node tells its seeds of the cluster.
+	// The seeds that `drover init` did not reach may not know this address.
+	greetPeriod     = 5 * time.Second
+	complaintPeriod = 30 * time.Second
+	hintsMax        = 16
+)
+
+// subscription is the client's place in the leader's stream of updates.
+type subscription struct {
+	leader ident.Node // the best guess, or 0
+	term   uint64     // the highest heard; no older leader is listened to
+	// stream and seq are those of the last update. A seq of 0 means not subscribed.
+	stream, seq uint64
+	hints       []ident.Node // whom the last pointer named
+
+	heardOfCluster bool
+	lastGreeting   time.Duration
+	complaint      string // why we could not join, if we know
+	lastComplaint  time.Duration
+}
+
+func (c *Client) subscribed() bool { return c.seq != 0 }
+
+// tickSubscription is the slow path. A new leader invites every node at once.
+func (c *Client) tickSubscription() {
+	if !c.subscribed() {
+		c.seek()
+	} else if c.leader == c.mesh.Self() && c.loop.Now()-c.lastGreeting > greetPeriod {
+		c.greetSeeds()
+	}
+}
+
+// seek asks everyone who might lead to take us, and others who leads.
+func (c *Client) seek() {
+	candidates := append(slices.Clone(c.hints), c.leader)
+	where := meta.Encode(protocol.ToFeed{Where: true})
+	if cl := c.Cluster(); cl != nil && len(cl.Nodes) > 0 {
+		candidates = append(candidates, cl.Voters...)
+		// After a long absence every voter and seed that we know may be gone.
+		c.mesh.Send(cl.Nodes[c.loop.Rand().IntN(len(cl.Nodes))].ID, peer.ToFeed, where)
+	}
+	slices.Sort(candidates)
+	for _, n := range slices.Compact(candidates) {
+		c.subscribe(n)
+	}
+	c.sendSeeds(where)
+}
+
+// sendSeeds sends to a few seeds: some operators list every node.
+func (c *Client) sendSeeds(msg []byte) {
+	const seedsMax = 8
+	seeds := c.opts.Seeds
+	order := c.loop.Rand().Perm(len(seeds))
+	for _, i := range order[:min(len(order), seedsMax)] {
+		if seeds[i] != c.mesh.Addr() {
+			c.mesh.SendAddr(seeds[i], peer.ToFeed, msg)
+		}
+	}
+}
+
+func (c *Client) subscribe(to ident.Node) {
+	if to != 0 {
+		self := meta.Node{Name: c.opts.Name, Rack: c.opts.Rack, Addr: c.mesh.Addr(), Boot: c.mesh.Boot()}
+		c.send(to, protocol.ToController{Subscribe: &self})
+	}
+}
+
+// follow starts afresh with a leader.
+func (c *Client) follow(leader ident.Node, term uint64) {
+	c.leader, c.term, c.seq = leader, max(c.term, term), 0
+	c.subscribe(leader)
+}
+
+func (c *Client) pointer() []byte {
+	p := protocol.Pointer{Term: c.term, Leader: c.leader}
+	if cl := c.Cluster(); cl != nil {
+		for _, n := range cl.Voters {
+			p.Voters = append(p.Voters, protocol.Address{Node: n, Addr: c.mesh.AddrOf(n)})
+		}
+	}
+	return meta.Encode(protocol.ToFeed{Pointer: &p})
+}
+
+func (c *Client) point(to ident.Node) {
+	if c.mesh.Cluster() != 0 && to != c.mesh.Self() && !(c.leader == c.mesh.Self() && c.isMember(to)) {
+		c.mesh.Send(to, peer.ToFeed, c.pointer())
+	}
+}
+
+// isMember reports whether a node is in the table and up. Our controller invites
+// those itself, and a second invitation would restart their subscription.
+func (c *Client) isMember(id ident.Node) bool {
+	cl := c.Cluster()
+	if cl == nil {
+		return false
+	}
+	n, ok := cl.Node(id)
+	return ok && !n.Down
+}
+
+// greetSeeds needs only to be heard: a node in no cluster then asks the Stranger.
+func (c *Client) greetSeeds() {
+	c.lastGreeting = c.loop.Now()
+	c.sendSeeds(meta.Encode(protocol.ToFeed{}))
+}
+
+func (c *Client) onPointer(from ident.Node, p *protocol.Pointer) {
+	c.heardOfCluster = true
+	if p.Leader == 0 && from == c.leader {
+		c.follow(0, c.term) // it has stepped down
+	}
+	if p.Term < c.term || len(p.Voters) == 0 {
+		return
+	}
+	c.hints = c.hints[:0]
+	for _, v := range p.Voters[:min(len(p.Voters), hintsMax)] {
+		c.hints = append(c.hints, v.Node)
+		if v.Node != c.mesh.Self() && v.Addr != "" {
+			c.mesh.Learn(v.Node, v.Addr)
+		}
+	}
+	// A leader that names itself has no subscription of ours. Hearsay counts only
+	// if it is news, and a term that nobody is known to have won not at all.
+	if p.Leader != 0 && (p.Leader == from || p.Leader != c.leader) {
+		c.follow(p.Leader, p.Term)
+	}
+}
+
+func (c *Client) onPeer(n ident.Node, e peer.Event) {
+	switch {
+	case e == peer.Stranger:
+		c.heardOfCluster = true
+		c.hints = append(c.hints[:min(len(c.hints), hintsMax)], n)
+		c.mesh.Send(n, peer.ToFeed, meta.Encode(protocol.ToFeed{Where: true}))
+	case n != c.leader:
+	case e == peer.Down:
+		c.seq = 0
+	case e == peer.Up || e == peer.Reset || e == peer.Rebooted:
+		c.follow(n, c.term)
+	}
+}
+
+func (c *Client) onUpdate(from ident.Node, u *protocol.Update) {
+	first := u.Seq == 1
+	if u.Term < c.term || !first && (from != c.leader || !c.subscribed()) {
+		return
+	}
+	var change protocol.ClusterChange
+	hasCluster := first || u.Cluster != nil
+	if hasCluster && meta.Decode(u.Cluster, &change) != nil {
+		return
+	}
+	if !first && (u.Stream != c.stream || u.Seq != c.seq+1) {
+		c.follow(from, u.Term)
+		return
+	}
+	c.leader, c.term, c.stream, c.seq = from, u.Term, u.Stream, u.Seq
+	if hasCluster {
+		c.applyCluster(&change, first)
+	}
+	c.applyGroups(u)
+	if first {
+		c.complaint = ""
+		c.reportAll()
+		c.resendAll()
+	} else if u.Refresh {
+		c.reportLedInTurn()
+	}
+	c.reportSoon() // the vitals may have changed
+}
+
+func (c *Client) applyGroups(u *protocol.Update) {
+	for _, q := range u.Records {
+		if q != nil {
+			c.refreshCached(q)
+			c.local.Placed(q)
+		}
+	}
+	for _, r := range u.Removed {
+		if own, ok := c.local.Report(r.Group); ok && own.Replica != 0 && r.Config.Removed(own.Replica) {
+			c.local.Removed(r.Group, r.Config)
+		}
+	}
+	for _, g := range u.Deleted {
+		c.Forget(g)
+		c.local.Deleted(g)
+	}
+	for _, g := range u.Forgotten {
+		c.local.Forgotten(g)
+	}
+}
+
+// complain logs why the node cannot join, but not at every attempt.
+func (c *Client) complain(text string) {
+	if now := c.loop.Now(); text != c.complaint || now-c.lastComplaint > complaintPeriod {
+		c.complaint, c.lastComplaint = text, now
+		c.opts.Log.Warn("cannot join the cluster; still trying", "reason", text)
+	}
+}

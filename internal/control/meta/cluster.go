@@ -1,0 +1,115 @@
+package meta
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
+// Cluster is the part of the metadata that every node has. It is immutable.
+type Cluster struct {
+	ID ident.Cluster
+	// Nodes are in order of ID, hidden ones included.
+	Nodes []Node
+	// Voters and Leader are the metadata group's actual ones, as last heard.
+	Voters []ident.Node
+	Leader ident.Node
+	Moves
+	// Access is never nil. It is a new pointer only when its content may have changed.
+	*Access
+}
+
+// Moves is the operator's throttle on moving copies.
+type Moves struct {
+	MovesPaused bool
+	// MoveBytesPerSecond caps what each node receives for moves. Zero is no cap.
+	MoveBytesPerSecond int64
+}
+
+// Node returns the node with the given ID.
+func (c *Cluster) Node(id ident.Node) (Node, bool) {
+	i, ok := slices.BinarySearchFunc(c.Nodes, id, compareNodeID)
+	if !ok {
+		return Node{}, false
+	}
+	return c.Nodes[i], true
+}
+
+// NodeName returns a node's name, or its ID as text if it has none.
+func (c *Cluster) NodeName(id ident.Node) string {
+	if n, ok := c.Node(id); ok {
+		return n.Name
+	}
+	return id.String()
+}
+
+func compareNodeID(n Node, id ident.Node) int { return cmp.Compare(n.ID, id) }
+
+// MergeNodes returns nodes with changed added or replaced. Both are in order of
+// ID, and neither is altered.
+func MergeNodes(nodes, changed []Node) []Node {
+	out := make([]Node, 0, len(nodes)+len(changed))
+	for _, n := range changed {
+		i, found := slices.BinarySearchFunc(nodes, n.ID, compareNodeID)
+		out = append(append(out, nodes[:i]...), n)
+		if found {
+			i++
+		}
+		nodes = nodes[i:]
+	}
+	return append(out, nodes...)
+}
+
+// Access says who may do what. It is immutable, and each list is sorted.
+type Access struct {
+	// Version grows with each change.
+	Version     uint64
+	VHosts      []string
+	Users       []User
+	Permissions []Permission
+}
+
+// HasVHost reports whether a virtual host exists.
+func (a *Access) HasVHost(name string) bool {
+	_, ok := slices.BinarySearch(a.VHosts, name)
+	return ok
+}
+
+// User returns the user with the given name.
+func (a *Access) User(name string) (User, bool) {
+	return find(a.Users, User{Name: name}, compareUsers)
+}
+
+// Permission returns what a user may do in a virtual host.
+func (a *Access) Permission(user, vhost string) (Permission, bool) {
+	return find(a.Permissions, Permission{User: user, VHost: vhost}, comparePermissions)
+}
+
+func compareUsers(a, b User) int { return cmp.Compare(a.Name, b.Name) }
+
+func comparePermissions(a, b Permission) int {
+	return cmp.Or(cmp.Compare(a.User, b.User), cmp.Compare(a.VHost, b.VHost))
+}
+
+func find[T any](sorted []T, like T, compare func(a, b T) int) (found T, ok bool) {
+	if i, ok := slices.BinarySearchFunc(sorted, like, compare); ok {
+		return sorted[i], true
+	}
+	return found, false
+}
+
+// with returns a copy of sorted in which v is added, or replaces its equal.
+func with[T any](sorted []T, v T, compare func(a, b T) int) []T {
+	i, found := slices.BinarySearchFunc(sorted, v, compare)
+	rest := sorted[i:]
+	if found {
+		rest = rest[1:]
+	}
+	return slices.Concat(sorted[:i], []T{v}, rest)
+}
+
+// without returns a copy of list that lacks whatever matches.
+func without[T any](list []T, match func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(list), match)
+}

@@ -1,0 +1,180 @@
+package meta
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// format is the first byte of every entry, snapshot and message.
+const format = 1
+
+// ErrFormat reports data that a newer Drover wrote.
+var ErrFormat = errors.New("the metadata is in a format that this version of Drover does not know: upgrade this node")
+
+var (
+	encoding = must(cbor.EncOptions{Sort: cbor.SortCoreDeterministic, Time: cbor.TimeRFC3339Nano}.EncMode())
+	// AMQP's names and routing keys need not be UTF-8.
+	decoding = must(cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32}.DecMode())
+)
+
+// must is for errors that only our own bugs can cause.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(fmt.Sprintf("meta: %v", err))
+	}
+	return v
+}
+
+// Encode returns v as CBOR, after a format version. Tables in v must be ones
+// that were decoded, or that EncodeCommand accepted.
+func Encode(v any) []byte { return append([]byte{format}, must(encoding.Marshal(v))...) }
+
+// Decode reverses Encode. What it gives does not refer to b.
+func Decode(b []byte, v any) error {
+	if len(b) == 0 {
+		return wire.ErrMalformed
+	}
+	if b[0] != format {
+		return ErrFormat
+	}
+	return decoding.Unmarshal(b[1:], v)
+}
+
+// commands gives each Command its number in the log. Only ever append to it.
+// Those from Join to Rewind are the controller's own.
+var commands = []reflect.Type{
+	reflect.TypeFor[DeclareQueue](), reflect.TypeFor[DeleteQueue](),
+	reflect.TypeFor[DeclareExchange](), reflect.TypeFor[DeleteExchange](),
+	reflect.TypeFor[Bind](), reflect.TypeFor[Unbind](),
+	reflect.TypeFor[PutVHost](), reflect.TypeFor[DeleteVHost](),
+	reflect.TypeFor[PutUser](), reflect.TypeFor[DeleteUser](),
+	reflect.TypeFor[PutPermission](), reflect.TypeFor[DeletePermission](),
+	reflect.TypeFor[PutPolicy](), reflect.TypeFor[DeletePolicy](), reflect.TypeFor[Import](),
+	reflect.TypeFor[Drain](), reflect.TypeFor[Undrain](), reflect.TypeFor[Remove](),
+	reflect.TypeFor[SetMaintenance](), reflect.TypeFor[SetMoves](),
+	reflect.TypeFor[Join](), reflect.TypeFor[SetHealth](), reflect.TypeFor[Place](),
+	reflect.TypeFor[Settle](), reflect.TypeFor[FinishDrain](),
+	reflect.TypeFor[Rewind](), reflect.TypeFor[Readmit](), reflect.TypeFor[Note](),
+}
+
+// EncodeCommand encodes a command, or a pointer to one. It fails if a table in
+// it holds a value that AMQP has no type for.
+func EncodeCommand(c Command) ([]byte, error) {
+	body, err := encoding.Marshal(c)
+	if err != nil {
+		return nil, err
+	}
+	kind := slices.Index(commands, reflect.Indirect(reflect.ValueOf(c)).Type())
+	return append([]byte{byte(kind)}, body...), nil
+}
+
+// DecodeCommand reverses EncodeCommand. It never gives a pointer.
+func DecodeCommand(b []byte) (Command, error) {
+	if len(b) == 0 {
+		return nil, wire.ErrMalformed
+	}
+	if int(b[0]) >= len(commands) {
+		return nil, ErrFormat
+	}
+	c := reflect.New(commands[b[0]])
+	if err := decoding.Unmarshal(b[1:], c.Interface()); err != nil {
+		return nil, err
+	}
+	return c.Elem().Interface().(Command), nil
+}
+
+// MarshalBinary encodes a record by hand: a snapshot holds one for every queue.
+func (q *Queue) MarshalBinary() ([]byte, error) { return q.appendTo(nil) }
+
+func (q *Queue) appendTo(b []byte) ([]byte, error) {
+	args, err := q.Args.MarshalBinary()
+	var settings []byte
+	if q.Settings != (queue.Settings{}) {
+		settings = must(encoding.Marshal(q.Settings))
+	}
+	b = wire.Bytes(wire.Bytes(wire.Uint(b, q.Group), q.VHost), q.Name)
+	b = wire.Bool(wire.Bool(b, q.Durable), q.AutoDelete)
+	b = wire.Uint(wire.Uint(wire.Uint(b, q.Owner.Node), q.Owner.Boot), q.Owner.Connection)
+	b = wire.Int(wire.Bytes(wire.Bytes(wire.Bytes(b, args), settings), q.Policy), q.Copies)
+	b = wire.Uint(wire.Uint(wire.Uint(b, q.Revision), q.Generation), q.Settled)
+	return appendNodes(appendNodes(appendNodes(b, q.Desired), q.InitialMembers), q.Leaving), err
+}
+
+// UnmarshalBinary reverses MarshalBinary.
+func (q *Queue) UnmarshalBinary(b []byte) error {
+	r := wire.NewReader(b)
+	q.read(r)
+	return r.Err()
+}
+
+func (q *Queue) read(r *wire.Reader) {
+	*q = Queue{Group: ident.Group(r.Uint()), VHost: r.Text(), Name: r.Text(), Durable: r.Bool(), AutoDelete: r.Bool()}
+	q.Owner = Owner{ident.Node(r.Uint()), ident.Boot(r.Uint()), r.Uint()}
+	if q.Args.UnmarshalBinary(slices.Clone(r.Bytes())) != nil {
+		r.Fail()
+	}
+	if b := r.Bytes(); len(b) > 0 && decoding.Unmarshal(b, &q.Settings) != nil {
+		r.Fail()
+	}
+	q.Policy, q.Copies = r.Text(), int(r.Int())
+	q.Revision, q.Generation, q.Settled = r.Uint(), r.Uint(), r.Uint()
+	q.Desired, q.InitialMembers, q.Leaving = readNodes(r), readNodes(r), readNodes(r)
+}
+
+func appendNodes(b []byte, nodes []ident.Node) []byte {
+	b = wire.Count(b, len(nodes))
+	for _, n := range nodes {
+		b = wire.Fixed(b, n)
+	}
+	return b
+}
+
+func readNodes(r *wire.Reader) []ident.Node {
+	count := r.Count()
+	if count == 0 {
+		return nil
+	}
+	nodes := make([]ident.Node, count)
+	for i := range nodes {
+		nodes[i] = ident.Node(r.Fixed())
+	}
+	return nodes
+}
+
+// Entry is one entry of the metadata log. One without requests is a barrier.
+type Entry struct {
+	// Nonce lets the proposer recognise its entry.
+	Nonce uint64    `cbor:"1,keyasint,omitempty"`
+	Time  time.Time `cbor:"2,keyasint"`
+	// Leasing says that the leader is about to grant a lease on an exchange.
+	Leasing  bool      `cbor:"3,keyasint,omitempty"`
+	Requests []Request `cbor:"4,keyasint,omitempty"`
+}
+
+// Request is a command in an Entry.
+type Request struct {
+	Origin Origin `cbor:"1,keyasint,omitzero"`
+	// Command is what EncodeCommand gave.
+	Command []byte `cbor:"2,keyasint"`
+}
+
+// Origin makes a command apply at most once, however often it is sent. The
+// controller's own commands have none.
+type Origin struct {
+	_    struct{} `cbor:",toarray"`
+	Node ident.Node
+	Boot ident.Boot
+	Seq  uint64
+	// Floor is the lowest Seq that the asker still waits for.
+	Floor uint64
+}

@@ -1,0 +1,174 @@
+package meta
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
+// Command is a change to the metadata: a value of one of the types in this file.
+type Command interface {
+	apply(s *State) (Result, *Error)
+}
+
+// Result is the outcome of a Command that was not refused.
+type Result struct {
+	// Changed is false if things already were as asked, or if a declaration
+	// found its name taken.
+	Changed bool `cbor:"1,keyasint,omitempty"`
+	// Queue or Exchange is the record that a declaration made or found. The
+	// caller compares one that was found with what it asked for.
+	Queue    *Queue    `cbor:"2,keyasint,omitempty"`
+	Exchange *Exchange `cbor:"3,keyasint,omitempty"`
+	// Nodes names the nodes that a Selection matched.
+	Nodes []string `cbor:"4,keyasint,omitempty"`
+	// Skipped says what an Import did not take over, and why.
+	Skipped []string `cbor:"5,keyasint,omitempty"`
+}
+
+// DeclareQueue makes a queue, or returns the one that has the name. The name
+// must not be empty.
+type DeclareQueue struct {
+	VHost, Name         string
+	Durable, AutoDelete bool
+	Owner               Owner
+	Args                amqp.Table
+	// InitialMembers is filled in by the controller.
+	InitialMembers []ident.Node
+}
+
+// DeleteQueue removes a queue and its bindings. Seal the queue first. It
+// succeeds if the queue is already gone.
+type DeleteQueue struct{ Group ident.Group }
+
+// DeclareExchange makes an exchange, or returns the one that has the name.
+type DeclareExchange struct{ Exchange Exchange }
+
+// DeleteExchange removes an exchange and its bindings. It succeeds if there is none.
+type DeleteExchange struct {
+	VHost, Name string
+	IfUnused    bool
+}
+
+// Bind adds a binding. Both ends must exist.
+type Bind struct{ Binding Binding }
+
+// Unbind removes a binding. It succeeds if there is none.
+type Unbind struct{ Binding Binding }
+
+// PutVHost makes a virtual host, with its amq.* exchanges.
+type PutVHost struct{ Name string }
+
+// DeleteVHost removes a virtual host and everything in it.
+type DeleteVHost struct{ Name string }
+
+// PutUser adds or replaces a user.
+type PutUser struct{ User User }
+
+// DeleteUser removes a user and its permissions. The last administrator stays.
+type DeleteUser struct{ Name string }
+
+// PutPermission adds or replaces a permission.
+type PutPermission struct{ Permission Permission }
+
+// DeletePermission removes a permission.
+type DeletePermission struct{ User, VHost string }
+
+// PutPolicy adds or replaces a policy, and settles the queues' settings anew.
+type PutPolicy struct{ Policy Policy }
+
+// DeletePolicy removes a policy, and settles the queues' settings anew.
+type DeletePolicy struct{ VHost, Name string }
+
+// Import adds definitions to the catalog, and lists what it could not take.
+type Import struct {
+	Definitions Definitions
+}
+
+// Selection names nodes: those in Nodes, and all of Rack.
+type Selection struct {
+	Nodes []string
+	Rack  string
+}
+
+// Drain retires nodes. By, here and below, says who asked, for the audit list.
+type Drain struct {
+	Selection
+	By string
+}
+
+// Undrain cancels a drain, or takes drained nodes back.
+type Undrain struct {
+	Selection
+	By string
+}
+
+// Remove forgets drained nodes.
+type Remove struct {
+	Selection
+	By string
+}
+
+// SetMaintenance begins or ends maintenance.
+type SetMaintenance struct {
+	Selection
+	On bool
+	By string
+}
+
+// SetMoves changes those of the settings in Moves that are not nil.
+type SetMoves struct {
+	Paused         *bool
+	BytesPerSecond *int64
+	By             string
+}
+
+// AuditEntry records an operator's command that changed something.
+type AuditEntry struct {
+	Time   time.Time `json:"time"`
+	By     string    `json:"by"`
+	Action string    `json:"action"`
+	Nodes  []string  `json:"nodes,omitempty"`
+}
+
+// The commands below come only from the controller.
+
+// Join adds a node, or notes a new run of one. Only the ID, Name, Rack, Addr
+// and Boot of Node count.
+type Join struct{ Node Node }
+
+// SetHealth notes what the controller has seen of a node.
+type SetHealth struct {
+	Node             ident.Node
+	Down, Lost, Full bool
+}
+
+// Place changes where copies are wanted.
+type Place struct {
+	Placements []Placement
+	// Balanced, on the last batch of a plan, is the State's BalanceAsked that it answers.
+	Balanced uint64
+}
+
+// Placement is a new Desired. It is ignored unless the group is still at
+// Generation, and it adds no node that is already Drained.
+type Placement struct {
+	_          struct{} `cbor:",toarray"`
+	Group      ident.Group
+	Generation uint64
+	Desired    []ident.Node
+}
+
+// Settle notes that groups have carried out their placements.
+type Settle struct{ Groups []Settlement }
+
+// Settlement is ignored unless the group is still at Generation.
+type Settlement struct {
+	_          struct{} `cbor:",toarray"`
+	Group      ident.Group
+	Generation uint64
+}
+
+// FinishDrain marks a draining node drained, unless a record still names it.
+type FinishDrain struct{ Node ident.Node }

@@ -1,0 +1,267 @@
+package meta
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
+// auditMax bounds the audit list.
+const auditMax = 500
+
+// putNode adds or replaces a node, and reports whether that changed anything.
+func (s *State) putNode(n Node) bool {
+	i, found := slices.BinarySearchFunc(s.nodes, n.ID, compareNodeID)
+	if !found {
+		s.nodes = slices.Insert(s.nodes, i, Node{})
+	}
+	old := s.nodes[i]
+	if old == n {
+		return false
+	}
+	s.nodes[i] = n
+	s.changes.Nodes = append(s.changes.Nodes, NodeChange{old, n})
+	hasRoom := n.Open() && (!found || !old.Open() || old.Rack != n.Rack)
+	if hasRoom || old.State == Draining && n.State == Drained {
+		s.BalanceAsked++
+	}
+	return true
+}
+
+// namesakes returns the disks that have or had a name, unless it was removed.
+func (s *State) namesakes(name string) []Node {
+	var found []Node
+	for _, n := range s.nodes {
+		if n.Name == name && n.State != Removed {
+			found = append(found, n)
+		}
+	}
+	return found
+}
+
+func (c Join) apply(s *State) (Result, *Error) {
+	if c.Node.ID == 0 || c.Node.Name == "" {
+		return Result{}, Errorf(Invalid, "a node needs a name")
+	}
+	n, _ := s.Node(c.Node.ID)
+	if c.Node.Boot < n.Boot {
+		return Result{}, Errorf(Refused, "a later run of node %q has joined: this one is on an old copy of its disk", n.Name)
+	}
+	n.ID, n.Name, n.Rack, n.Addr, n.Boot = c.Node.ID, c.Node.Name, c.Node.Rack, c.Node.Addr, c.Node.Boot
+	n.Down, n.Lost, n.Superseded = false, false, false
+	for _, old := range s.namesakes(n.Name) {
+		if old.ID == n.ID || old.Superseded || n.State == Removed {
+			continue
+		}
+		if !old.Down && old.Addr != n.Addr {
+			return Result{}, Errorf(Refused, "the name %q belongs to the running node at %s: stop that node, or give this one another --name", n.Name, old.Addr)
+		}
+		// Retirement sticks to the name, whatever disk comes up under it.
+		n.State, n.Maintenance = old.State, old.Maintenance
+		old.Superseded, old.Down = true, true
+		s.putNode(old)
+	}
+	return Result{Changed: s.putNode(n)}, nil
+}
+
+func (c SetHealth) apply(s *State) (Result, *Error) {
+	n, ok := s.Node(c.Node)
+	if !ok || n.Superseded {
+		return Result{}, nil
+	}
+	n.Down, n.Full = c.Down, c.Full
+	n.Lost = c.Down && (n.Lost || c.Lost && !n.Maintenance)
+	return Result{Changed: s.putNode(n)}, nil
+}
+
+// Select returns the nodes that a selection names, in order of name.
+func (s *State) Select(sel Selection) ([]Node, *Error) {
+	if len(sel.Nodes) == 0 && sel.Rack == "" {
+		return nil, Errorf(Invalid, "name at least one node, or a rack")
+	}
+	var found []Node
+	var names, racks []string
+	for _, n := range s.nodes {
+		if n.Hidden() {
+			continue
+		}
+		names, racks = append(names, n.Name), append(racks, n.Rack)
+		if sel.Rack != "" && n.Rack == sel.Rack || slices.Contains(sel.Nodes, n.Name) {
+			found = append(found, n)
+		}
+	}
+	if sel.Rack != "" && !slices.Contains(racks, sel.Rack) {
+		return nil, Errorf(NotFound, "there is no rack %q; the racks are %s", sel.Rack, nearest(sel.Rack, racks))
+	}
+	for _, name := range sel.Nodes {
+		if !slices.Contains(names, name) {
+			return nil, Errorf(NotFound, "there is no node %q; the nodes are %s", name, nearest(name, names))
+		}
+	}
+	slices.SortFunc(found, func(a, b Node) int { return strings.Compare(a.Name, b.Name) })
+	return found, nil
+}
+
+// nearest lists the few names that sort next to a mistyped one.
+func nearest(typo string, names []string) string {
+	const shown = 10
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	if len(names) <= shown {
+		return strings.Join(names, ", ")
+	}
+	i, _ := slices.BinarySearch(names, typo)
+	i = min(max(i-shown/2, 0), len(names)-shown)
+	return fmt.Sprintf("%s and %d more (see `drover status`)", strings.Join(names[i:i+shown], ", "), len(names)-shown)
+}
+
+// CheckDrain returns the nodes that a drain would retire, or why it is refused.
+func (s *State) CheckDrain(sel Selection) ([]Node, *Error) {
+	nodes, err := s.Select(sel)
+	if err != nil || !slices.ContainsFunc(nodes, func(n Node) bool { return n.State == Active }) {
+		return nodes, err
+	}
+	staying := 0
+	for _, n := range s.nodes {
+		if !n.Unwanted() {
+			staying++
+		}
+	}
+	leaving := 0
+	for _, n := range nodes {
+		if !n.Unwanted() {
+			leaving++
+		}
+	}
+	staying -= leaving
+	if staying == 0 {
+		return nil, Errorf(Unsafe, "the drain would leave no working node: add nodes first")
+	}
+	for _, copies := range slices.Backward(sortedKeys(s.queuesWith)) {
+		if count := s.queuesWith[copies]; count > 0 && copies > staying {
+			return nil, Errorf(Unsafe, "the drain would leave %d working nodes, but %d queues need %d copies each: add %d more first",
+				staying, count, copies, copies-staying)
+		}
+	}
+	return nodes, nil
+}
+
+func (c Drain) apply(s *State) (Result, *Error) {
+	nodes, err := s.CheckDrain(c.Selection)
+	if err != nil {
+		return Result{}, err
+	}
+	return s.editNodes(nodes, c.By, "drain", func(n *Node) { n.State = max(n.State, Draining) }), nil
+}
+
+func (c Undrain) apply(s *State) (Result, *Error) {
+	nodes, err := s.Select(c.Selection)
+	if err != nil {
+		return Result{}, err
+	}
+	return s.editNodes(nodes, c.By, "undrain", func(n *Node) { n.State = Active }), nil
+}
+
+func (c Remove) apply(s *State) (Result, *Error) {
+	// Removing again what was removed is a success.
+	sel := Selection{Rack: c.Rack, Nodes: without(c.Nodes, func(name string) bool {
+		return s.onlyRemoved(func(n Node) bool { return n.Name == name })
+	})}
+	if s.onlyRemoved(func(n Node) bool { return n.Rack == c.Rack }) {
+		sel.Rack = ""
+	}
+	if len(sel.Nodes) == 0 && sel.Rack == "" && (len(c.Nodes) > 0 || c.Rack != "") {
+		return Result{}, nil
+	}
+	nodes, err := s.Select(sel)
+	if err != nil {
+		return Result{}, err
+	}
+	for _, n := range nodes {
+		if n.State != Drained {
+			return Result{}, Errorf(Unsafe, "node %q is %s, not drained: run `drover drain %s` and let it finish first", n.Name, n.State, n.Name)
+		}
+	}
+	return s.editNodes(nodes, c.By, "remove", func(n *Node) { n.State = Removed }), nil
+}
+
+// onlyRemoved reports whether some nodes match, and all of them were removed.
+func (s *State) onlyRemoved(match func(Node) bool) bool {
+	return slices.ContainsFunc(s.nodes, match) &&
+		!slices.ContainsFunc(s.nodes, func(n Node) bool { return match(n) && n.State != Removed })
+}
+
+func (c SetMaintenance) apply(s *State) (Result, *Error) {
+	nodes, err := s.Select(c.Selection)
+	if err != nil {
+		return Result{}, err
+	}
+	action := "end maintenance"
+	if c.On {
+		action = "begin maintenance"
+	}
+	return s.editNodes(nodes, c.By, action, func(n *Node) { n.Maintenance = c.On }), nil
+}
+
+// editNodes carries out an operator's command on nodes and on their former disks.
+func (s *State) editNodes(nodes []Node, by, action string, edit func(*Node)) (r Result) {
+	for _, current := range nodes {
+		r.Nodes = append(r.Nodes, current.Name)
+		for _, n := range s.namesakes(current.Name) {
+			edit(&n)
+			r.Changed = s.putNode(n) || r.Changed
+		}
+	}
+	if r.Changed {
+		s.note(by, action, r.Nodes)
+	}
+	return r
+}
+
+func (s *State) note(by, action string, nodes []string) {
+	s.audit = append(s.audit[max(0, len(s.audit)+1-auditMax):], AuditEntry{s.now, by, action, nodes})
+}
+
+func (c SetMoves) apply(s *State) (Result, *Error) {
+	old := s.Moves
+	if c.BytesPerSecond != nil && *c.BytesPerSecond < 0 {
+		return Result{}, Errorf(Invalid, "the bandwidth cap cannot be negative; 0 means none")
+	}
+	if c.BytesPerSecond != nil && *c.BytesPerSecond != old.MoveBytesPerSecond {
+		s.Moves.MoveBytesPerSecond = *c.BytesPerSecond
+		action := "lift the limit on moves"
+		if *c.BytesPerSecond > 0 {
+			action = fmt.Sprintf("limit moves to %d bytes/s", *c.BytesPerSecond)
+		}
+		s.note(c.By, action, nil)
+	}
+	if c.Paused != nil && *c.Paused != old.MovesPaused {
+		s.Moves.MovesPaused = *c.Paused
+		s.note(c.By, map[bool]string{true: "pause moves", false: "resume moves"}[*c.Paused], nil)
+	}
+	s.changes.Cluster = s.Moves != old
+	return Result{Changed: s.Moves != old}, nil
+}
+
+// Vacated reports whether no record names a node, or a former disk of its name.
+func (s *State) Vacated(id ident.Node) bool {
+	holds := func(n Node) bool {
+		desired, leaving := s.Load(n.ID)
+		return desired+leaving > 0
+	}
+	n, _ := s.Node(id)
+	return !holds(n) && !slices.ContainsFunc(s.namesakes(n.Name), holds)
+}
+
+func (c FinishDrain) apply(s *State) (Result, *Error) {
+	n, _ := s.Node(c.Node)
+	if n.State != Draining || !s.Vacated(n.ID) {
+		return Result{}, nil
+	}
+	for _, n := range s.namesakes(n.Name) {
+		n.State = Drained
+		s.putNode(n)
+	}
+	return Result{Changed: true}, nil
+}

@@ -1,0 +1,170 @@
+// Package protocol is what a node's feed and the controller say to each other.
+//
+//	feed                                controller, on the metadata leader
+//	Where ─▶ any member's feed ─▶ Pointer
+//	Subscribe ─────────────────────────▶ joins the node
+//	          ◀───────────────────────── Update 1 (the whole cluster), 2, 3, ...
+//	Reports (all groups, then changes) ▶ answers in Updates with what is missing
+//	Request ───────────────────────────▶
+//	          ◀───────────────────────── Reply
+//	          ◀───────────────────────── Routes, to the holders of a lease
+//	RouteAcks ─────────────────────────▶
+//
+// Any message may be lost. There is one remedy for every loss, and for a change
+// of leader: subscribe again, report everything, and resend what is unanswered.
+package protocol
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// ToFeed is a message of kind peer.ToFeed. One field is set.
+type ToFeed struct {
+	// Where asks a member for a Pointer.
+	Where   bool               `cbor:"1,keyasint,omitempty"`
+	Pointer *Pointer           `cbor:"2,keyasint,omitempty"`
+	Update  *Update            `cbor:"3,keyasint,omitempty"`
+	Reply   *Reply             `cbor:"4,keyasint,omitempty"`
+	Routes  []meta.RouteChange `cbor:"5,keyasint,omitempty"`
+	// Refusal says why the sender will not let the node join.
+	Refusal string `cbor:"6,keyasint,omitempty"`
+}
+
+// ToController is a message of kind peer.ToController. One field is set.
+type ToController struct {
+	// Subscribe carries the sender's name, rack, address and boot.
+	Subscribe *meta.Node `cbor:"1,keyasint,omitempty"`
+	Reports   *Reports   `cbor:"2,keyasint,omitempty"`
+	Request   *Request   `cbor:"3,keyasint,omitempty"`
+	RouteAcks []RouteAck `cbor:"4,keyasint,omitempty"`
+}
+
+// Pointer says where the metadata group is. From the leader itself, it invites
+// the receiver to subscribe.
+type Pointer struct {
+	Term   uint64
+	Leader ident.Node // 0 if unknown
+	Voters []Address
+}
+
+// Address is where a node listens.
+type Address struct {
+	Node ident.Node
+	Addr string
+}
+
+// Update is one step of a subscription.
+type Update struct {
+	Term uint64 `cbor:"1,keyasint"`
+	// Stream tells a leader's subscriptions apart. Seq starts at 1 in each.
+	Stream uint64 `cbor:"2,keyasint"`
+	Seq    uint64 `cbor:"3,keyasint"`
+	// Cluster is an encoded ClusterChange, so that all nodes share one encoding.
+	Cluster []byte        `cbor:"4,keyasint,omitempty"`
+	Removed []Removal     `cbor:"5,keyasint,omitempty"`
+	Records []*meta.Queue `cbor:"6,keyasint,omitempty"`
+	Deleted []ident.Group `cbor:"7,keyasint,omitempty"`
+	// Refresh asks for a report of every group that the node leads.
+	Refresh bool `cbor:"8,keyasint,omitempty"`
+	// Forgotten asks for a meta.Readmit of each of these groups.
+	Forgotten []ident.Group `cbor:"15,keyasint,omitempty"`
+}
+
+// ClusterChange holds the nodes that changed, in order of ID, and Access if it
+// did. The first of a stream holds everything.
+type ClusterChange struct {
+	ID     ident.Cluster
+	Nodes  []meta.Node
+	Voters []ident.Node
+	Moves  meta.Moves
+	Access *meta.Access
+}
+
+// Removal is a committed Config that may prove the receiver's replica removed.
+type Removal struct {
+	_      struct{} `cbor:",toarray"`
+	Group  ident.Group
+	Config member.Config
+}
+
+// Reports is a batch of a node's reports.
+type Reports struct {
+	// Stream and Seq are those of the last Update that the node has acted on.
+	Stream uint64 `cbor:"1,keyasint"`
+	Seq    uint64 `cbor:"2,keyasint"`
+	// First and Last enclose batches that cover all of the node's groups.
+	First bool `cbor:"3,keyasint,omitempty"`
+	Last  bool `cbor:"4,keyasint,omitempty"`
+	// Groups is what AppendReport gave.
+	Groups []byte      `cbor:"5,keyasint,omitempty"`
+	Vitals meta.Vitals `cbor:"6,keyasint"`
+}
+
+// Op is a kind of Request.
+type Op uint8
+
+// The requests. Beside each are the fields it uses, and the Body of its Reply.
+const (
+	Do          Op = iota + 1 // Command, Floor: meta.Result
+	_                         // not in use
+	LookupFresh               // Name: meta.Queue
+	Locate                    // Group: Location
+	Lease                     // Name, Version: Grant
+	Status                    // meta.Status
+	Queues                    // Query: meta.QueueList
+	Preview                   // Selection: meta.Preview
+	SafeToStop                // Selection: meta.StopVerdict
+	Catalog                   // meta.Definitions, without queues
+	Definitions               // meta.Definitions
+	Audit                     // []meta.AuditEntry
+)
+
+// Request is a command or a question. Its ID grows within a run of the sender.
+type Request struct {
+	ID        uint64          `cbor:"1,keyasint"`
+	Op        Op              `cbor:"2,keyasint"`
+	Command   []byte          `cbor:"3,keyasint,omitempty"`
+	Floor     uint64          `cbor:"4,keyasint,omitempty"`
+	Name      meta.Name       `cbor:"5,keyasint,omitzero"`
+	Group     ident.Group     `cbor:"6,keyasint,omitempty"`
+	Version   uint64          `cbor:"7,keyasint,omitempty"`
+	Query     meta.QueueQuery `cbor:"8,keyasint,omitzero"`
+	Selection meta.Selection  `cbor:"9,keyasint,omitzero"`
+}
+
+// CommandBytesMax bounds Request.Command.
+const CommandBytesMax = 4 << 20
+
+// Reply answers a Request.
+type Reply struct {
+	ID   uint64      `cbor:"1,keyasint"`
+	Err  *meta.Error `cbor:"2,keyasint,omitempty"`
+	Body []byte      `cbor:"3,keyasint,omitempty"`
+}
+
+// Location is where a group may be, the likely leader first.
+type Location struct {
+	Nodes []ident.Node
+	Gone  bool
+}
+
+// LeasePeriod is how long a node may route through an exchange without asking again.
+const LeasePeriod = 5 * time.Second
+
+// Grant is a lease on an exchange, good for LeasePeriod from when it was asked
+// for. It has only a Version if that is the one the asker has.
+type Grant struct {
+	Version  uint64          `cbor:"1,keyasint"`
+	Exchange *meta.Exchange  `cbor:"2,keyasint,omitempty"`
+	Bindings []*meta.Binding `cbor:"3,keyasint,omitempty"`
+}
+
+// RouteAck promises never again to route by a version of an exchange below Version.
+type RouteAck struct {
+	Exchange meta.Name
+	Version  uint64
+}

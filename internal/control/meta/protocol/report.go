@@ -1,0 +1,64 @@
+package protocol
+
+import (
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/reconcile"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// Reports are encoded by hand because a new leader takes one for every copy in
+// the cluster within a second or two. A follower's is about six bytes.
+const (
+	flagLeading = 1 << iota
+	flagLeaderless
+	flagSettled
+	flagMoving
+	flagSealed
+	flagConfig
+)
+
+// AppendReport encodes r.
+func AppendReport(b []byte, r *meta.Report) []byte {
+	hasConfig := (r.Leading || r.Leaderless) && r.Config.Voters() > 0
+	var flags byte
+	for i, set := range [...]bool{r.Leading, r.Leaderless, r.Settled, r.Moving, r.Sealed, hasConfig} {
+		if set {
+			flags |= 1 << i
+		}
+	}
+	b = append(wire.Uint(wire.Uint(wire.Uint(b, r.Group), r.Replica), r.Revision), flags)
+	if hasConfig {
+		b = r.Config.Append(wire.Uint(b, r.Term))
+	}
+	if !r.Leading {
+		return b
+	}
+	b = wire.Int(wire.Int(wire.Uint(wire.Uint(b, r.Reason), r.ReasonNode), r.Bytes), r.BytesLeft)
+	s := &r.Stats
+	b = wire.Int(wire.Int(wire.Int(wire.Int(wire.Int(b, s.Ready), s.Unacked), s.Consumers), s.Dead), s.Bytes)
+	return wire.Uint(wire.Uint(b, s.Published), s.Delivered)
+}
+
+// ReadReport decodes a Report.
+func ReadReport(in *wire.Reader) meta.Report {
+	r := meta.Report{Group: ident.Group(in.Uint()), Replica: ident.Replica(in.Uint()), Revision: in.Uint()}
+	flags := in.Byte()
+	r.Leading, r.Leaderless = flags&flagLeading != 0, flags&flagLeaderless != 0
+	r.Settled, r.Moving, r.Sealed = flags&flagSettled != 0, flags&flagMoving != 0, flags&flagSealed != 0
+	if flags&flagConfig != 0 {
+		r.Term, r.Config = in.Uint(), member.ReadConfig(in)
+	}
+	if !r.Leading {
+		return r
+	}
+	r.Reason, r.ReasonNode = reconcile.Reason(in.Uint()), ident.Node(in.Uint())
+	r.Bytes, r.BytesLeft = in.Int(), in.Int()
+	r.Stats = queue.Stats{
+		Ready: int(in.Int()), Unacked: int(in.Int()), Consumers: int(in.Int()), Dead: int(in.Int()),
+		Bytes: in.Int(), Published: in.Uint(), Delivered: in.Uint(),
+	}
+	return r
+}

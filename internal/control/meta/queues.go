@@ -1,0 +1,201 @@
+package meta
+
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
+// holding indexes the records that name one node.
+type holding struct {
+	groups           map[ident.Group]struct{} // in Desired or Leaving
+	owned            map[ident.Group]struct{} // exclusive to one of its connections
+	desired, leaving int
+}
+
+func (s *State) holding(n ident.Node) *holding {
+	h := s.holdings[n]
+	if h == nil {
+		h = &holding{groups: map[ident.Group]struct{}{}, owned: map[ident.Group]struct{}{}}
+		s.holdings[n] = h
+	}
+	return h
+}
+
+// Held returns, in order, the groups that have a node in Desired or Leaving.
+func (s *State) Held(n ident.Node) []ident.Group { return sortedKeys(s.holding(n).groups) }
+
+// Owned returns, in order, the exclusive queues of a node's connections.
+func (s *State) Owned(n ident.Node) []ident.Group { return sortedKeys(s.holding(n).owned) }
+
+// Load counts the records that have a node in Desired, and in Leaving.
+func (s *State) Load(n ident.Node) (desired, leaving int) {
+	h := s.holding(n)
+	return h.desired, h.leaving
+}
+
+// index adds a record to the indexes, or with a sign of -1 takes it out.
+func (s *State) index(q *Queue, sign int) {
+	mark := func(set map[ident.Group]struct{}) {
+		if sign > 0 {
+			set[q.Group] = struct{}{}
+		} else {
+			delete(set, q.Group)
+		}
+	}
+	for i, n := range q.Holders() {
+		h := s.holding(n)
+		mark(h.groups)
+		if i < len(q.Desired) {
+			h.desired += sign
+		} else {
+			h.leaving += sign
+		}
+	}
+	if q.Exclusive() {
+		mark(s.holding(q.Owner.Node).owned)
+	}
+	if q.Group != ident.MetaGroup {
+		s.queuesWith[q.Copies] += sign
+	}
+}
+
+// putQueue publishes the next revision of a record.
+func (s *State) putQueue(q Queue) *Queue {
+	old := s.queues.Get(q.Group)
+	if old != nil {
+		s.index(old, -1)
+	}
+	q.Revision++
+	s.queues.Put(q.Group, &q)
+	s.index(&q, +1)
+	s.changes.Queues = append(s.changes.Queues, QueueChange{old, &q})
+	return &q
+}
+
+// Lookup returns the record of the queue with the given name, or nil.
+func (s *State) Lookup(name Name) *Queue {
+	if v := s.vhosts[name.VHost]; v != nil {
+		return s.queues.Get(v.queues[name.Name])
+	}
+	return nil
+}
+
+func declaration(q *Queue) policy.Queue {
+	return policy.Queue{VHost: q.VHost, Name: q.Name, Durable: q.Durable, Exclusive: q.Exclusive(), AutoDelete: q.AutoDelete, Args: q.Args}
+}
+
+func (c DeclareQueue) record() Queue {
+	return Queue{VHost: c.VHost, Name: c.Name, Durable: c.Durable, AutoDelete: c.AutoDelete, Owner: c.Owner, Args: c.Args}
+}
+
+// Resolve says how a queue would behave if it were declared now.
+func (s *State) Resolve(c DeclareQueue) policy.Resolved {
+	var policies *policy.Set
+	if v := s.vhosts[c.VHost]; v != nil {
+		policies = v.compiled
+	}
+	q := c.record()
+	return policies.Resolve(declaration(&q))
+}
+
+// Existing returns the queue that a declaration would find, or nil if it would
+// make one. A client that lost its node must be able to declare its exclusive
+// queue again elsewhere, so such a queue does not count.
+func (s *State) Existing(c DeclareQueue) *Queue {
+	q := s.Lookup(Name{c.VHost, c.Name})
+	if q != nil && q.Exclusive() && q.Owner.Node != c.Owner.Node {
+		if owner, _ := s.Node(q.Owner.Node); owner.Down {
+			return nil
+		}
+	}
+	return q
+}
+
+func (c DeclareQueue) apply(s *State) (Result, *Error) {
+	v, err := s.vhost(c.VHost)
+	if err != nil {
+		return Result{}, err
+	}
+	if q := s.Existing(c); q != nil {
+		return Result{Queue: q}, nil
+	}
+	q := c.record()
+	if c.Name == "" {
+		return Result{}, Errorf(Invalid, "a queue needs a name")
+	}
+	if err := declaration(&q).Check(); err != nil {
+		return Result{}, Errorf(Invalid, "%s", err.Text)
+	}
+	if !s.canTake(c.InitialMembers, nil) {
+		return Result{}, Errorf(Unavailable, "no node can take queue '%s': see `drover status` for nodes that are down, full or drained", c.Name)
+	}
+	s.deleteQueue(v.queues[c.Name])
+	r := v.compiled.Resolve(declaration(&q))
+	q.Settings, q.Copies, q.Policy = r.Settings, r.Copies, r.Policy
+	// The initial members start with their placement carried out.
+	q.Group, q.Generation, q.Settled, q.Desired, q.InitialMembers = s.NextGroup, 1, 1, c.InitialMembers, c.InitialMembers
+	s.NextGroup++
+	v.queues[q.Name] = q.Group
+	return Result{Changed: true, Queue: s.putQueue(q)}, nil
+}
+
+// canTake reports whether nodes is a set that a group may be placed on. Once a
+// node is Drained nothing new may name it: that is what makes "drained" final.
+func (s *State) canTake(nodes, already []ident.Node) bool {
+	for i, id := range nodes {
+		n, known := s.Node(id)
+		if !known || slices.Contains(nodes[:i], id) || n.State >= Drained && !slices.Contains(already, id) {
+			return false
+		}
+	}
+	return len(nodes) > 0
+}
+
+func (c DeleteQueue) apply(s *State) (Result, *Error) {
+	return Result{Changed: s.deleteQueue(c.Group)}, nil
+}
+
+func (s *State) deleteQueue(g ident.Group) bool {
+	q := s.queues.Get(g)
+	if q == nil || g == ident.MetaGroup {
+		return false
+	}
+	v := s.vhosts[q.VHost]
+	s.unbindAll(v, destination{name: q.Name})
+	delete(v.queues, q.Name)
+	s.queues.Delete(g)
+	s.index(q, -1)
+	s.changes.Queues = append(s.changes.Queues, QueueChange{Old: q})
+	return true
+}
+
+func (c Place) apply(s *State) (r Result, _ *Error) {
+	for _, p := range c.Placements {
+		old := s.queues.Get(p.Group)
+		if old == nil || old.Generation != p.Generation || slices.Equal(old.Desired, p.Desired) || !s.canTake(p.Desired, old.Desired) {
+			continue
+		}
+		q := *old
+		q.Generation++
+		q.Desired = p.Desired
+		q.Leaving = without(slices.Concat(old.Leaving, old.Desired), func(n ident.Node) bool { return slices.Contains(p.Desired, n) })
+		s.putQueue(q)
+		r.Changed = true
+	}
+	s.BalanceDone = max(s.BalanceDone, min(c.Balanced, s.BalanceAsked))
+	return r, nil
+}
+
+func (c Settle) apply(s *State) (r Result, _ *Error) {
+	for _, done := range c.Groups {
+		if old := s.queues.Get(done.Group); old != nil && old.Generation == done.Generation && old.Settled != done.Generation {
+			q := *old
+			q.Settled, q.Leaving = q.Generation, nil
+			s.putQueue(q)
+			r.Changed = true
+		}
+	}
+	return r, nil
+}

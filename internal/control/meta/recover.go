@@ -1,0 +1,97 @@
+package meta
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
+// Note adds to the audit list something that an operator does outside the metadata.
+type Note struct {
+	By, Action string
+	Nodes      []string
+}
+
+// Rewind tells a copy that was recovered from a minority that it may have missed
+// entries. It is never in the log: see multiraft.Group.Revive.
+type Rewind struct {
+	// EraStart is above every counter that those entries can have reached.
+	EraStart uint64
+	Survivor ident.Node
+	By       string
+}
+
+// Readmit gives a record back to a group that a Rewind forgot. Of Queue, only
+// the declaration, Group and Desired count.
+type Readmit struct{ Queue *Queue }
+
+// groupSpan is the group IDs from From up to, but not including, To.
+type groupSpan struct{ From, To ident.Group }
+
+func (c Note) apply(s *State) (Result, *Error) {
+	s.note(c.By, c.Action, c.Nodes)
+	return Result{Changed: true}, nil
+}
+
+// apply moves every counter that others remember past whatever they remember.
+func (c Rewind) apply(s *State) (Result, *Error) {
+	s.Forgotten = append(s.Forgotten, groupSpan{s.NextGroup, ident.Group(c.EraStart)})
+	s.NextGroup, s.Routes, s.Leased = ident.Group(c.EraStart), c.EraStart, true
+	s.editAccess(func(a *Access) { a.Version = c.EraStart })
+	for _, name := range sortedKeys(s.vhosts) {
+		exchanges := s.vhosts[name].exchanges
+		for _, name := range sortedKeys(exchanges) {
+			s.rerouted(exchanges[name], nil, false)
+		}
+	}
+	// A group that acted on a forgotten placement would refuse any older one.
+	for _, old := range s.Records() {
+		q := *old
+		q.Generation, q.Revision = c.EraStart, c.EraStart
+		s.putQueue(q)
+	}
+	survivor, _ := s.Node(c.Survivor)
+	s.note(c.By, "recover the metadata from one copy", []string{survivor.Name})
+	return Result{Changed: true}, nil
+}
+
+// Forgot reports whether a group may have been declared in entries that a Rewind
+// lost. That it has no record is then no proof that it was deleted.
+func (s *State) Forgot(g ident.Group) bool { return s.forgottenSpan(g) >= 0 }
+
+func (s *State) forgottenSpan(g ident.Group) int {
+	return slices.IndexFunc(s.Forgotten, func(span groupSpan) bool { return span.From <= g && g < span.To })
+}
+
+func (c Readmit) apply(s *State) (Result, *Error) {
+	if c.Queue == nil || !s.Forgot(c.Queue.Group) {
+		return Result{}, nil
+	}
+	declared := c.Queue.Declaration()
+	declared.Owner = c.Queue.Owner
+	q := declared.record()
+	q.Group = c.Queue.Group
+	q.Desired = without(c.Queue.Desired, func(n ident.Node) bool { return !s.canTake([]ident.Node{n}, nil) })
+	if !s.canTake(q.Desired, nil) {
+		return Result{}, Errorf(Unavailable, "no node that holds queue '%s' has joined yet", q.Name)
+	}
+	if s.vhosts[q.VHost] == nil {
+		s.addVHost(q.VHost)
+	}
+	if s.Lookup(Name{q.VHost, q.Name}) != nil {
+		q.Name = fmt.Sprintf("%.200s.recovered-%d", q.Name, q.Group)
+	}
+	r := s.Resolve(declared)
+	q.Settings, q.Copies, q.Policy = r.Settings, r.Copies, r.Policy
+	// NextGroup started its era, and has only grown.
+	q.Generation, q.Revision = uint64(s.NextGroup), uint64(s.NextGroup)
+	s.vhosts[q.VHost].queues[q.Name] = q.Group
+
+	i := s.forgottenSpan(q.Group)
+	span := s.Forgotten[i]
+	rest := []groupSpan{{span.From, q.Group}, {q.Group + 1, span.To}}
+	s.Forgotten = slices.Replace(s.Forgotten, i, i+1, without(rest, func(span groupSpan) bool { return span.From == span.To })...)
+	s.note("drover", fmt.Sprintf("take back queue %q of vhost %q, without its bindings", q.Name, q.VHost), nil)
+	return Result{Changed: true, Queue: s.putQueue(q)}, nil
+}

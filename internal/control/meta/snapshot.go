@@ -1,0 +1,138 @@
+package meta
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
+)
+
+// A snapshot is a length-prefixed snapshotHead, and then each record in order.
+type snapshotHead struct {
+	Counters      counters
+	Nodes         []Node
+	AccessVersion uint64
+	Catalog       Definitions // without queues
+	// Versions has one item for each of Catalog.Exchanges.
+	Versions []uint64
+	Askers   map[ident.Node]*asker
+	Audit    []AuditEntry
+}
+
+const typicalRecordBytes = 128
+
+// Frozen is a State as it once was. It shares with it only what is never
+// changed, so any goroutine may use it.
+type Frozen struct {
+	head     snapshotHead // without bindings
+	bindings []*Binding
+	records  []*Queue
+}
+
+// Freeze costs a pointer for each queue and binding, and copies the rest.
+func (s *State) Freeze() *Frozen {
+	catalog, bindings := s.catalog()
+	head := snapshotHead{s.counters, slices.Clone(s.nodes), s.access.Version, *catalog, nil, maps.Clone(s.askers), slices.Clone(s.audit)}
+	head.Counters.Forgotten = slices.Clone(s.Forgotten)
+	for id, a := range s.askers {
+		head.Askers[id] = &asker{a.Boot, a.Floor, maps.Clone(a.Outcomes)}
+	}
+	for _, e := range catalog.Exchanges {
+		head.Versions = append(head.Versions, s.exchange(Name{e.VHost, e.Name}).version)
+	}
+	return &Frozen{head, bindings, s.Records()}
+}
+
+// RoughBytes guesses the size of the snapshot.
+func (f *Frozen) RoughBytes() int {
+	return typicalRecordBytes * (len(f.records) + len(f.bindings) + len(f.head.Nodes) + len(f.head.Catalog.Exchanges))
+}
+
+// Encode returns the snapshot. Equal states give equal bytes.
+func (f *Frozen) Encode() []byte {
+	head := f.head
+	head.Catalog.Bindings = copyBindings(f.bindings)
+	b := wire.Bytes(make([]byte, 0, f.RoughBytes()), Encode(head))
+	for _, q := range f.records {
+		b = must(q.appendTo(b))
+	}
+	return b
+}
+
+// Snapshot encodes the state as it is.
+func (s *State) Snapshot() []byte { return s.Freeze().Encode() }
+
+// Restore decodes a Snapshot. No bytes give a NewState.
+func Restore(snapshot []byte) (*State, error) {
+	s := NewState()
+	if len(snapshot) == 0 {
+		return s, nil
+	}
+	r := wire.NewReader(snapshot)
+	var head snapshotHead
+	if err := Decode(r.Bytes(), &head); err != nil {
+		return nil, fmt.Errorf("metadata snapshot: %w", err)
+	}
+	if !s.restoreHead(&head) || !s.restoreRecords(r) || !s.restoreBindings(head.Catalog.Bindings) {
+		return nil, fmt.Errorf("metadata snapshot: %w", wire.ErrMalformed)
+	}
+	return s, nil
+}
+
+func (s *State) restoreHead(head *snapshotHead) bool {
+	d := &head.Catalog
+	s.counters, s.nodes, s.audit = head.Counters, head.Nodes, head.Audit
+	s.access = &Access{head.AccessVersion, d.VHosts, d.Users, d.Permissions}
+	for id, a := range head.Askers {
+		if a == nil || a.Outcomes == nil {
+			return false
+		}
+		s.askers[id] = a
+	}
+	policies := map[string][]Policy{}
+	for _, p := range d.Policies {
+		policies[p.VHost] = append(policies[p.VHost], p)
+	}
+	for _, name := range d.VHosts {
+		s.vhosts[name] = newVHost()
+		s.vhosts[name].setPolicies(policies[name])
+	}
+	for i, e := range d.Exchanges {
+		if s.vhosts[e.VHost] == nil || i >= len(head.Versions) {
+			return false
+		}
+		s.vhosts[e.VHost].exchanges[e.Name] = &exchange{Exchange: e, version: head.Versions[i], serials: map[bindingID]uint64{}}
+	}
+	return s.NextGroup > ident.MetaGroup
+}
+
+func (s *State) restoreRecords(r *wire.Reader) bool {
+	for last := ident.Group(0); r.Len() > 0; {
+		q := new(Queue)
+		if q.read(r); q.Group <= last || q.Group >= s.NextGroup {
+			return false
+		}
+		if last = q.Group; q.Group != ident.MetaGroup {
+			if s.vhosts[q.VHost] == nil {
+				return false
+			}
+			s.vhosts[q.VHost].queues[q.Name] = q.Group
+		}
+		s.queues.Put(q.Group, q)
+		s.index(q, +1)
+	}
+	return r.Err() == nil
+}
+
+func (s *State) restoreBindings(bindings []Binding) bool {
+	for _, b := range bindings {
+		x := s.exchange(Name{b.VHost, b.Source})
+		if x == nil {
+			return false
+		}
+		s.link(s.vhosts[b.VHost], x, &b)
+	}
+	return true
+}

@@ -1,0 +1,192 @@
+package meta
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
+// State is the metadata state machine. What its methods return must not be changed.
+type State struct {
+	counters
+	nodes  []Node // in order of ID
+	access *Access
+	vhosts map[string]*vhost
+	queues Ordered[ident.Group, Queue] // MetaGroup included
+	askers map[ident.Node]*asker
+	audit  []AuditEntry
+
+	// Indexes, which Restore rebuilds.
+	holdings    map[ident.Node]*holding
+	queuesWith  map[int]int // by Queue.Copies
+	nextBinding uint64
+
+	// Of the command being applied.
+	now     time.Time
+	changes Changes
+}
+
+// counters is the part of a State that a snapshot holds as it is.
+type counters struct {
+	Cluster   ident.Cluster
+	NextGroup ident.Group
+	Moves     Moves
+	// Routes is the version of the exchange that changed last.
+	Routes uint64
+	// Leased says that some leader may have granted a lease.
+	Leased bool
+	// BalanceAsked counts the reasons there have been to even out the copies.
+	// BalanceDone is what it was when that was last planned.
+	BalanceAsked, BalanceDone uint64
+	// Forgotten are the groups that a Rewind may have lost the records of.
+	Forgotten []groupSpan `cbor:",omitempty"`
+}
+
+// asker remembers the outcomes that one run of a node may still ask for again.
+type asker struct {
+	Boot     ident.Boot
+	Floor    uint64
+	Outcomes map[uint64]Outcome
+}
+
+// Outcome is what became of one Request.
+type Outcome struct {
+	Result Result `cbor:"1,keyasint"`
+	Err    *Error `cbor:"2,keyasint,omitempty"`
+	// Changes is empty for a request that had been applied before.
+	Changes Changes `cbor:"-"`
+}
+
+// Changes tells the controller what a command changed.
+type Changes struct {
+	Nodes  []NodeChange
+	Queues []QueueChange
+	Routes []RouteChange
+	// Cluster says that Access or Moves changed.
+	Cluster bool
+}
+
+// NodeChange is a node before and after. Old is zero for a new one.
+type NodeChange struct{ Old, New Node }
+
+// QueueChange is a record before and after. Either may be nil.
+type QueueChange struct{ Old, New *Queue }
+
+// NewState returns the state of a copy that has had no snapshot yet.
+func NewState() *State {
+	return &State{
+		counters:   counters{NextGroup: ident.MetaGroup + 1},
+		access:     &Access{},
+		vhosts:     map[string]*vhost{},
+		askers:     map[ident.Node]*asker{},
+		holdings:   map[ident.Node]*holding{},
+		queuesWith: map[int]int{},
+	}
+}
+
+// VotersMax is the number of copies that the metadata group wants.
+const VotersMax = 5
+
+// Bootstrap returns the first state of a cluster: one node, the virtual host "/",
+// and an administrator with full access to it.
+func Bootstrap(cluster ident.Cluster, self Node, admin User) *State {
+	s := NewState()
+	s.Cluster = cluster
+	s.putNode(Node{ID: self.ID, Name: self.Name, Rack: self.Rack, Addr: self.Addr, Boot: self.Boot})
+	only := []ident.Node{self.ID}
+	s.putQueue(Queue{Group: ident.MetaGroup, Durable: true, Copies: VotersMax, Generation: 1, Settled: 1, Desired: only, InitialMembers: only})
+	if !isAdministrator(admin) {
+		admin.Tags = append(slices.Clone(admin.Tags), "administrator")
+	}
+	s.addVHost("/")
+	s.editAccess(func(a *Access) {
+		a.Users = []User{admin}
+		a.Permissions = []Permission{{User: admin.Name, VHost: "/", Configure: ".*", Write: ".*", Read: ".*"}}
+	})
+	return s
+}
+
+// Apply applies an entry, and gives the outcome of each of its requests. It
+// changes nothing if it cannot decode one.
+func (s *State) Apply(e Entry) ([]Outcome, error) {
+	cmds := make([]Command, len(e.Requests))
+	for i, r := range e.Requests {
+		var err error
+		if cmds[i], err = DecodeCommand(r.Command); err != nil {
+			return nil, err
+		}
+	}
+	s.now, s.Leased = e.Time.UTC(), s.Leased || e.Leasing
+	outcomes := make([]Outcome, len(cmds))
+	for i, c := range cmds {
+		outcomes[i] = s.applyOnce(e.Requests[i].Origin, c)
+	}
+	return outcomes, nil
+}
+
+// applyOnce keeps a resent command from being applied twice, and one that its
+// asker gave up on from undoing a later one.
+func (s *State) applyOnce(o Origin, c Command) Outcome {
+	if o.Node == 0 {
+		return s.run(c)
+	}
+	a := s.askers[o.Node]
+	if a == nil || o.Boot > a.Boot {
+		a = &asker{Boot: o.Boot, Outcomes: map[uint64]Outcome{}}
+		s.askers[o.Node] = a
+	}
+	if o.Boot < a.Boot || o.Seq < a.Floor {
+		return Outcome{Err: Errorf(Unavailable, "the request arrived after its sender had given up")}
+	}
+	a.forgetBelow(min(o.Floor, o.Seq))
+	if out, ok := a.Outcomes[o.Seq]; ok {
+		return out
+	}
+	out := s.run(c)
+	a.Outcomes[o.Seq] = Outcome{Result: out.Result, Err: out.Err}
+	return out
+}
+
+func (a *asker) forgetBelow(floor uint64) {
+	if floor > a.Floor+uint64(len(a.Outcomes)) {
+		maps.DeleteFunc(a.Outcomes, func(seq uint64, _ Outcome) bool { return seq < floor })
+		a.Floor = floor
+	}
+	for ; a.Floor < floor; a.Floor++ {
+		delete(a.Outcomes, a.Floor)
+	}
+}
+
+func (s *State) run(c Command) Outcome {
+	s.changes = Changes{}
+	result, err := c.apply(s)
+	return Outcome{result, err, s.changes}
+}
+
+// Nodes returns every node in order of ID. The next Apply may alter the slice.
+func (s *State) Nodes() []Node { return s.nodes }
+
+// Node returns the node with the given ID.
+func (s *State) Node(id ident.Node) (Node, bool) { return (&Cluster{Nodes: s.nodes}).Node(id) }
+
+// Access returns the virtual hosts, users and permissions.
+func (s *State) Access() *Access { return s.access }
+
+// Audit returns the latest operators' commands, oldest first.
+func (s *State) Audit() []AuditEntry { return s.audit }
+
+// Record returns a group's record, or nil.
+func (s *State) Record(g ident.Group) *Queue { return s.queues.Get(g) }
+
+// Records returns every record in order of group, the metadata group's first.
+func (s *State) Records() []*Queue { return s.queues.Values() }
+
+// Deleted reports whether the state proves that a group is gone for good.
+func (s *State) Deleted(g ident.Group) bool {
+	return g > ident.MetaGroup && g < s.NextGroup && s.queues.Get(g) == nil && !s.Forgot(g)
+}
+
+func sortedKeys[K cmp.Ordered, V any](m map[K]V) []K { return slices.Sorted(maps.Keys(m)) }

@@ -1,0 +1,323 @@
+package meta
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
+)
+
+// fixture is a state with nodes 1 to n, named n1 and so on, in racks r0 to r2.
+type fixture struct {
+	*State
+	t testing.TB
+}
+
+func nodeOf(id int) Node {
+	return Node{ID: ident.Node(id), Name: fmt.Sprint("n", id), Rack: fmt.Sprint("r", id%3), Addr: fmt.Sprint("a", id), Boot: 1}
+}
+
+func newFixture(t testing.TB, nodes int) fixture {
+	f := fixture{Bootstrap(7, nodeOf(1), User{Name: "admin"}), t}
+	for id := 2; id <= nodes; id++ {
+		f.ok(Join{nodeOf(id)})
+	}
+	return f
+}
+
+func (f fixture) from(o Origin, c Command) Outcome {
+	f.t.Helper()
+	out, err := f.Apply(Entry{Requests: []Request{{o, must(EncodeCommand(c))}}})
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return out[0]
+}
+
+func (f fixture) ok(c Command) Result {
+	f.t.Helper()
+	out := f.from(Origin{}, c)
+	if out.Err != nil {
+		f.t.Fatalf("%+v: %v", c, out.Err)
+	}
+	return out.Result
+}
+
+func (f fixture) refused(c Command, kind ErrorKind, words string) {
+	f.t.Helper()
+	before := f.Snapshot()
+	if err := f.from(Origin{}, c).Err; err == nil || err.Kind != kind || !strings.Contains(err.Text, words) {
+		f.t.Errorf("%+v: got %v, want kind %d and %q", c, err, kind, words)
+	}
+	if !bytes.Equal(before, f.Snapshot()) {
+		f.t.Errorf("%+v was refused, but changed the state", c)
+	}
+}
+
+func (f fixture) declare(name string, on ...ident.Node) *Queue {
+	f.t.Helper()
+	return f.ok(DeclareQueue{VHost: "/", Name: name, Durable: true, InitialMembers: on}).Queue
+}
+
+func (f fixture) node(id ident.Node) Node { n, _ := f.Node(id); return n }
+
+func named(names ...string) Selection { return Selection{Nodes: names} }
+
+func TestRetirement(t *testing.T) {
+	f := newFixture(t, 5)
+	q := f.declare("q", 2, 3, 4)
+	f.refused(Drain{Selection: named("n9")}, NotFound, "n1, n2")
+	f.refused(Drain{Selection: Selection{Rack: "r7"}}, NotFound, "r0, r1, r2")
+	f.refused(Drain{Selection: named("n2", "n3", "n4")}, Unsafe, "add 1 more")
+	f.refused(Remove{Selection: named("n2")}, Unsafe, "drover drain n2")
+	if !f.ok(Drain{Selection: named("n2")}).Changed || f.ok(Drain{Selection: named("n2")}).Changed || len(f.Audit()) != 1 {
+		t.Error("a repeated drain must succeed and change nothing")
+	}
+
+	f.ok(Place{Placements: []Placement{{Group: q.Group, Generation: 1, Desired: []ident.Node{5, 3, 4}}}})
+	f.ok(Place{Placements: []Placement{{Group: q.Group, Generation: 1, Desired: []ident.Node{2, 3, 4}}}}) // stale
+	f.ok(Place{Placements: []Placement{{Group: q.Group, Generation: 2, Desired: []ident.Node{1, 3, 4}}}})
+	f.ok(Settle{[]Settlement{{Group: q.Group, Generation: 2}}}) // stale
+	if got := f.Record(q.Group); got.Generation != 3 || !slices.Equal(got.Leaving, []ident.Node{2, 5}) || f.ok(FinishDrain{2}).Changed {
+		t.Fatalf("%+v", got)
+	}
+	f.ok(Settle{[]Settlement{{Group: q.Group, Generation: 3}}})
+	if !f.ok(FinishDrain{2}).Changed || f.ok(Place{Placements: []Placement{{Group: q.Group, Generation: 3, Desired: []ident.Node{2, 3, 4}}}}).Changed {
+		t.Error("a vacated node must become drained, and then take nothing")
+	}
+
+	f.ok(Remove{Selection: named("n2")})
+	f.ok(Remove{Selection: named("n2")})
+	disk := nodeOf(2)
+	disk.ID = 20
+	f.ok(Join{disk})
+	f.ok(Join{nodeOf(2)})
+	if f.node(20).Unwanted() || f.node(2).State != Removed {
+		t.Errorf("a removed name must be free, and its old disk stay removed: %+v", f.Nodes())
+	}
+}
+
+func TestNameOutlivesItsDisk(t *testing.T) {
+	f := newFixture(t, 4)
+	f.ok(Drain{Selection: named("n2")})
+	disk := nodeOf(2)
+	disk.ID, disk.Addr = 20, "elsewhere"
+	f.refused(Join{disk}, Refused, "running node at a2")
+	f.ok(SetHealth{Node: 2, Down: true})
+	f.ok(Join{disk})
+	if !f.node(2).Superseded || f.node(20).State != Draining {
+		t.Fatalf("%+v", f.Nodes())
+	}
+	f.ok(Undrain{Selection: named("n2")})
+	f.ok(SetHealth{Node: 20, Down: true})
+	f.ok(Join{nodeOf(2)})
+	if !f.node(2).Open() || !f.node(20).Superseded {
+		t.Fatalf("%+v", f.Nodes())
+	}
+}
+
+func TestLateDuplicateUndoesNothing(t *testing.T) {
+	f := newFixture(t, 4)
+	drain := Origin{Node: 1, Boot: 1, Seq: 10, Floor: 10}
+	f.from(drain, Drain{Selection: named("n2")})
+	f.from(Origin{Node: 3, Boot: 1, Seq: 1, Floor: 1}, Undrain{Selection: named("n2")})
+	if out := f.from(drain, Drain{Selection: named("n2")}); !out.Result.Changed {
+		t.Error("a repeat must get the original result")
+	}
+	f.from(Origin{Node: 1, Boot: 1, Seq: 11, Floor: 11}, PutVHost{"v"})
+	f.from(drain, Drain{Selection: named("n2")})
+	f.from(Origin{Node: 1, Boot: 2, Seq: 1, Floor: 1}, PutVHost{"w"})
+	f.from(drain, Drain{Selection: named("n2")})
+	if f.node(2).State != Active || len(f.askers[1].Outcomes) != 1 {
+		t.Errorf("%+v, %+v", f.node(2), f.askers[1])
+	}
+}
+
+func TestQueueTakesItsBindingsAlong(t *testing.T) {
+	f := newFixture(t, 3)
+	q := f.declare("q", 1, 2, 3)
+	for _, name := range []string{"outer", "inner"} {
+		f.ok(DeclareExchange{Exchange{VHost: "/", Name: name, Type: "fanout", AutoDelete: true}})
+	}
+	f.ok(Bind{Binding{VHost: "/", Source: "outer", Destination: "inner", ToExchange: true}})
+	f.ok(Bind{Binding{VHost: "/", Source: "inner", Destination: "q"}})
+	f.refused(Bind{Binding{VHost: "/", Source: "inner", Destination: "none"}}, NotFound, "no queue")
+	f.refused(DeleteExchange{VHost: "/", Name: "inner", IfUnused: true}, Precondition, "in use")
+	f.refused(DeleteExchange{VHost: "/", Name: "amq.topic"}, Refused, "system")
+	if f.Bindings(Name{"/", "inner"})[0].Group != q.Group || f.declare("q", 1) != q {
+		t.Error("the name must lead to the one declaration")
+	}
+	f.ok(DeleteQueue{q.Group})
+	if f.ExchangeCount() != len(standardExchanges) || !f.Deleted(q.Group) || f.Deleted(q.Group+1) || f.declare("q", 1).Group == q.Group {
+		t.Errorf("%+v", f.Definitions(true))
+	}
+}
+
+func TestPolicyReachesExistingQueues(t *testing.T) {
+	f := newFixture(t, 3)
+	a, b := f.declare("a", 1, 2, 3), f.declare("b", 1, 2, 3)
+	f.ok(PutPolicy{Policy{VHost: "/", Name: "short", Pattern: "^a", Definition: amqp.Table{"max-length": int64(5)}}})
+	if got := f.Record(a.Group); got.Settings.MaxLength.N != 5 || got.Revision <= a.Revision || f.Record(b.Group) != b {
+		t.Errorf("%+v", got)
+	}
+	f.refused(PutPolicy{Policy{VHost: "/", Name: "bad", Pattern: "(", Definition: amqp.Table{"max-length": int64(5)}}}, Invalid, "")
+	if f.ok(DeletePolicy{"/", "short"}); f.Record(a.Group).Settings != a.Settings {
+		t.Error("the settings outlived their policy")
+	}
+}
+
+func TestLastAdministratorStays(t *testing.T) {
+	f := newFixture(t, 1)
+	f.refused(DeleteUser{"admin"}, Unsafe, "last administrator")
+	f.refused(PutUser{User{Name: "admin"}}, Unsafe, "last administrator")
+	f.ok(PutUser{User{Name: "ada", Tags: []string{"administrator"}}})
+	if f.ok(DeleteUser{"admin"}); len(f.Access().Permissions) != 0 {
+		t.Error("a permission outlived its user")
+	}
+}
+
+// randomCommand draws from few names, so that commands collide often.
+func randomCommand(r *rand.Rand, s *State) Command {
+	name := func() string { return string(rune('a' + r.IntN(5))) }
+	vhost := []string{"/", "/", "/", "v"}[r.IntN(4)]
+	id := func() ident.Node { return ident.Node(1 + r.IntN(9)) }
+	sel := named(fmt.Sprint("n", 1+r.IntN(6)))
+	q := s.Records()[r.IntN(s.queues.Len())]
+	b := Binding{VHost: vhost, Source: name(), Destination: name(), ToExchange: r.IntN(3) == 0, Key: "\xff" + name()}
+	if r.IntN(2) == 0 {
+		b.Key, b.Args = "", amqp.Table{"n": int8(1)}
+	}
+	disk := nodeOf(1 + r.IntN(6))
+	disk.ID += ident.Node(6 * r.IntN(2))
+	all := []Command{
+		DeclareQueue{VHost: vhost, Name: name(), Durable: true, InitialMembers: []ident.Node{id(), id()}},
+		DeclareQueue{VHost: vhost, Name: name(), Owner: Owner{id(), 1, 1}, Args: amqp.Table{"x-message-ttl": int32(9)}, InitialMembers: []ident.Node{id()}},
+		DeclareExchange{Exchange{VHost: vhost, Name: name(), Type: "topic", AutoDelete: r.IntN(2) == 0}},
+		DeleteQueue{q.Group}, DeleteExchange{VHost: vhost, Name: name()}, Bind{b}, Bind{b}, Bind{b}, Unbind{b},
+		PutVHost{"v"}, DeleteVHost{"v"}, PutUser{User{Name: name()}}, DeleteUser{name()},
+		PutPermission{Permission{User: name(), VHost: vhost}}, DeletePermission{name(), vhost},
+		PutPolicy{Policy{VHost: vhost, Name: name(), Pattern: name(), Definition: amqp.Table{"max-length": int64(r.IntN(9))}}},
+		PutPolicy{Policy{VHost: vhost, Name: name(), Pattern: name(), Definition: amqp.Table{"alternate-exchange": name()}}},
+		DeletePolicy{vhost, name()}, Import{*s.Definitions(true)},
+		Drain{sel, "x"}, Undrain{sel, "x"}, Remove{sel, "x"}, SetMaintenance{sel, r.IntN(2) == 0, "x"}, SetMoves{Paused: new(r.IntN(2) == 0)},
+		Join{disk}, SetHealth{Node: id(), Down: r.IntN(2) == 0, Lost: true}, FinishDrain{id()},
+		Place{Placements: []Placement{{Group: q.Group, Generation: q.Generation, Desired: []ident.Node{id(), id()}}}},
+		Settle{[]Settlement{{Group: q.Group, Generation: q.Generation}}},
+	}
+	return all[r.IntN(len(all))]
+}
+
+// Under the race detector, this also shows that no command writes what an encoder reads.
+func TestAFrozenStateStaysAsItWas(t *testing.T) {
+	for seed := range uint64(5) {
+		r, f := rand.New(rand.NewPCG(seed, 0)), newFixture(t, 6)
+		var encoders sync.WaitGroup
+		end := make(chan struct{})
+		for i := range uint64(300) {
+			want, frozen := f.Snapshot(), f.Freeze()
+			encoders.Go(func() {
+				early := frozen.Encode()
+				if <-end; !bytes.Equal(early, want) || !bytes.Equal(frozen.Encode(), want) {
+					t.Errorf("seed %d: the state frozen at step %d has changed", seed, i)
+				}
+			})
+			c := randomCommand(r, f.State)
+			switch i {
+			case 200:
+				c = Rewind{EraStart: 1 << 40}
+			case 210:
+				c = Readmit{&Queue{Group: 1<<40 - 1, VHost: "/", Name: "back", Desired: f.Record(ident.MetaGroup).Desired}}
+			}
+			f.from(Origin{Node: 1, Boot: 1, Seq: i + 3, Floor: i}, c)
+		}
+		close(end)
+		encoders.Wait()
+	}
+}
+
+// A copy that goes through a snapshot before every command must keep up with
+// one that never does: anything that the snapshot forgets shows as a difference.
+func TestSnapshotForgetsNothing(t *testing.T) {
+	for seed := range uint64(5) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		plain, restored := newFixture(t, 6), newFixture(t, 6)
+		for i := range uint64(600) {
+			restored.State = must(Restore(restored.Snapshot()))
+			origin, c := Origin{Node: 1, Boot: 1, Seq: i + 3, Floor: i}, randomCommand(r, plain.State)
+			a, b := plain.from(origin, c), restored.from(origin, c)
+			if !bytes.Equal(Encode(a.Changes), Encode(b.Changes)) || !bytes.Equal(plain.Snapshot(), restored.Snapshot()) {
+				t.Fatalf("seed %d, step %d: the copies differ after %+v", seed, i, c)
+			}
+		}
+	}
+}
+
+func TestNewerFormatIsRefused(t *testing.T) {
+	snapshot := newFixture(t, 1).Snapshot()
+	wire.NewReader(snapshot).Bytes()[0]++
+	if _, err := Restore(snapshot); !errors.Is(err, ErrFormat) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func FuzzRestore(f *testing.F) {
+	s, r := newFixture(f, 6), rand.New(rand.NewPCG(1, 0))
+	for range 100 {
+		s.from(Origin{}, randomCommand(r, s.State))
+	}
+	f.Add(s.Snapshot())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if s, err := Restore(b); err == nil {
+			s.Snapshot()
+		}
+	})
+}
+
+func FuzzCommand(f *testing.F) {
+	s, r := newFixture(f, 6), rand.New(rand.NewPCG(1, 0))
+	for range 100 {
+		c := randomCommand(r, s.State)
+		s.from(Origin{}, c)
+		f.Add(must(EncodeCommand(c)))
+	}
+	snapshot := s.Snapshot()
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if c, err := DecodeCommand(b); err == nil {
+			s := fixture{must(Restore(snapshot)), t}
+			s.from(Origin{Node: 1}, c)
+			must(Restore(s.Snapshot()))
+		}
+	})
+}
+
+func BenchmarkSnapshot250000(b *testing.B) {
+	f := newFixture(b, 1000)
+	for i := range ident.Node(250_000) {
+		f.declare(fmt.Sprintf("queue-%d", uint64(i)), 1+i%1000, 1+(i+1)%1000, 1+(i+2)%1000)
+	}
+	snapshot := f.Snapshot()
+	b.Run("freeze", func(b *testing.B) {
+		for b.Loop() {
+			f.Freeze()
+		}
+	})
+	b.Run("make", func(b *testing.B) {
+		for b.Loop() {
+			f.Snapshot()
+		}
+		b.ReportMetric(float64(len(snapshot))/1e6, "MB")
+	})
+	b.Run("restore", func(b *testing.B) {
+		for b.Loop() {
+			must(Restore(snapshot))
+		}
+	})
+}

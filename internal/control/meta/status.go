@@ -1,0 +1,170 @@
+package meta
+
+import (
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// Status is the document of GET /v1/status.
+type Status struct {
+	// Converged is false from the moment an intent is accepted until it is carried out.
+	Converged      bool         `json:"converged"`
+	MetadataLeader string       `json:"metadata_leader"`
+	Nodes          []NodeStatus `json:"nodes"`
+	Moves          MoveStatus   `json:"moves"`
+	// Blocked lists at most BlockedMax of the BlockedTotal queues that cannot go on.
+	Blocked      []Blocked `json:"blocked"`
+	BlockedTotal int       `json:"blocked_total"`
+	// Whole says that every queue has all its copies, whatever else is still to do.
+	Whole bool `json:"whole"`
+	// Waiting says in words why the cluster has not converged.
+	Waiting []string `json:"waiting,omitempty"`
+	// RepairHeld, if not empty, says why dead nodes are not being replaced.
+	RepairHeld string `json:"repair_held,omitempty"`
+	Queues     int    `json:"queues"`
+	// Totals sums the last reported statistics of all queues.
+	Totals Totals `json:"totals"`
+	// ConfirmP99Millis is that of the worst live node.
+	ConfirmP99Millis float64 `json:"confirm_p99_ms"`
+}
+
+// BlockedMax bounds Status.Blocked, Preview.Blocked and StopVerdict.Queues.
+const BlockedMax = 10000
+
+// Totals sums the statistics of queues.
+type Totals struct {
+	Ready     int64 `json:"messages_ready"`
+	Unacked   int64 `json:"messages_unacknowledged"`
+	Consumers int64 `json:"consumers"`
+	Exchanges int   `json:"exchanges"`
+}
+
+// NodeStatus is one node in a Status.
+type NodeStatus struct {
+	Name          string `json:"name"`
+	Rack          string `json:"rack"`
+	Live          bool   `json:"live"`
+	State         string `json:"state"`
+	MetadataVoter bool   `json:"metadata_voter"`
+	// Copies, Leaders and Bytes are what the node last said it has.
+	Copies  int   `json:"copies"`
+	Leaders int   `json:"leaders"`
+	Bytes   int64 `json:"bytes"`
+
+	ID      string `json:"id"`
+	Addr    string `json:"address"`
+	Clients int    `json:"clients"`
+	// Desired counts the copies wanted here, and Leaving those still to move away.
+	Desired          int     `json:"desired"`
+	Leaving          int     `json:"leaving"`
+	Lost             bool    `json:"lost,omitempty"`
+	Maintenance      bool    `json:"maintenance,omitempty"`
+	Full             bool    `json:"full,omitempty"`
+	ConfirmP99Millis float64 `json:"confirm_p99_ms"`
+}
+
+// MoveStatus counts the groups whose copies are not yet where they are wanted.
+type MoveStatus struct {
+	Pending   int   `json:"pending"`
+	Running   int   `json:"running"`
+	BytesLeft int64 `json:"bytes_left"`
+	// Total counts the moves since the cluster last converged, finished ones included.
+	Total          int   `json:"total"`
+	Paused         bool  `json:"paused"`
+	BytesPerSecond int64 `json:"bytes_per_second_limit"`
+}
+
+// Blocked is a queue that cannot go on by itself. The metadata group appears
+// with the queue name MetadataName and no virtual host.
+type Blocked struct {
+	VHost  string `json:"vhost"`
+	Queue  string `json:"queue"`
+	Reason string `json:"reason"`
+	// Nodes are the ones concerned.
+	Nodes  []string `json:"nodes,omitempty"`
+	Remedy string   `json:"remedy,omitempty"`
+}
+
+// NoRoom is the Reason of a queue whose copy has nowhere to go.
+const NoRoom = "no node can take its copy"
+
+// MetadataName stands for the metadata group where a queue's name is expected.
+const MetadataName = "(metadata)"
+
+// QueueQuery selects queues. The zero value selects all.
+type QueueQuery struct {
+	// VHost and Name match exactly, and Search matches part of a name.
+	VHost, Name, Search string
+	// Node selects the queues that are wanted on, or have a copy on, that node.
+	Node string
+	// Troubled selects the queues that are moving, blocked or short of live copies.
+	Troubled bool
+	// Offset and Limit pick a page, in order of name. A zero Limit is none.
+	Offset, Limit int
+	// Part, if not zero, asks instead for so many of the groups above After, in
+	// that order. It is how the feed fetches a list too long for one answer.
+	Part  int
+	After ident.Group
+}
+
+// QueueList is the document of GET /v1/queues.
+type QueueList struct {
+	Queues []QueueStatus `json:"queues"`
+	// Total counts the matches on all pages.
+	Total int `json:"total"`
+}
+
+// QueueStatus is a queue's record beside its leader's last report.
+type QueueStatus struct {
+	VHost    string   `json:"vhost"`
+	Name     string   `json:"name"`
+	Leader   string   `json:"leader"`
+	Desired  []string `json:"desired"`
+	Voters   []string `json:"voters"`
+	Learners []string `json:"learners"`
+
+	// State is "settled", "pending", "moving", "degraded" or "blocked".
+	State  string `json:"state"`
+	Reason string `json:"reason,omitempty"`
+	Bytes  int64  `json:"bytes"`
+	// PublishRate and DeliverRate are in messages a second, between the last two reports.
+	PublishRate float64     `json:"publish_rate"`
+	DeliverRate float64     `json:"deliver_rate"`
+	Stats       queue.Stats `json:"-" cbor:"stats"`
+	Record      *Queue      `json:"-" cbor:"record"`
+	// Members are the nodes that have a copy or should have one.
+	Members []ident.Node `json:"-" cbor:"members"`
+}
+
+// Preview says what a drain would do.
+type Preview struct {
+	// Draining names the nodes selected.
+	Draining []string `json:"draining"`
+	// Queues, Copies and Bytes would move.
+	Queues  int           `json:"queues"`
+	Copies  int           `json:"copies"`
+	Bytes   int64         `json:"bytes"`
+	Nodes   []NodePreview `json:"nodes"`
+	Blocked []Blocked     `json:"blocked"`
+}
+
+// NodePreview is one node's share of the copies before and after a drain.
+type NodePreview struct {
+	Name   string `json:"name"`
+	Rack   string `json:"rack"`
+	Before int    `json:"copies_before"`
+	After  int    `json:"copies_after"`
+}
+
+// StopVerdict says what stopping some nodes now would make unavailable.
+type StopVerdict struct {
+	Safe  bool     `json:"safe"`
+	Nodes []string `json:"nodes"`
+	// Metadata says that the metadata group would lose its majority.
+	Metadata bool `json:"metadata"`
+	// Queues lists at most BlockedMax of the QueuesTotal that would lose theirs.
+	Queues      []Blocked `json:"queues"`
+	QueuesTotal int       `json:"queues_total"`
+	// Temporary counts the unreplicated queues there. They do not affect Safe.
+	Temporary int `json:"temporary_queues"`
+}

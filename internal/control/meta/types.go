@@ -1,0 +1,213 @@
+// Package meta is the cluster's metadata: nodes, queues, exchanges, users, and
+// where each queue's copies are wanted.
+//
+// It holds only what is wanted. Where copies really are is known to each
+// queue's own Raft group, and arrives here as a Report, for display and for
+// "done". So no step writes to both, and nothing records a change in progress.
+//
+// State is a pure state machine: the same entries give the same state, the same
+// results and the same snapshot bytes on every copy. Package controller feeds
+// it, and package feed carries it to the nodes. Records are immutable once
+// published: a change makes a new one, so pointers may cross goroutines.
+package meta
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/reconcile"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// NodeState is how far a node is through retirement.
+type NodeState uint8
+
+// A Removed node is hidden from operators. Its record stays so that it still
+// gets the feed if it returns, and erases its copies.
+const (
+	Active NodeState = iota
+	Draining
+	Drained
+	Removed
+)
+
+func (s NodeState) String() string {
+	return [...]string{"active", "draining", "drained", "removed"}[min(s, Removed)]
+}
+
+// Node is one disk's membership of the cluster.
+type Node struct {
+	ID    ident.Node `cbor:"1,keyasint,omitempty"`
+	Name  string     `cbor:"2,keyasint,omitempty"`
+	Rack  string     `cbor:"3,keyasint,omitempty"`
+	Addr  string     `cbor:"4,keyasint,omitempty"`
+	Boot  ident.Boot `cbor:"5,keyasint,omitempty"`
+	State NodeState  `cbor:"6,keyasint,omitempty"`
+	// Down says that the metadata leader does not hear from it.
+	Down bool `cbor:"7,keyasint,omitempty"`
+	// Lost says that it stayed Down past the grace period, and is being replaced.
+	Lost bool `cbor:"8,keyasint,omitempty"`
+	// Superseded says that another disk has its name now. It is also Down.
+	Superseded bool `cbor:"9,keyasint,omitempty"`
+	// Maintenance asks it to hand over leaders and clients, and holds off repair.
+	Maintenance bool `cbor:"10,keyasint,omitempty"`
+	// Full says that its disk takes no new copies.
+	Full bool `cbor:"11,keyasint,omitempty"`
+}
+
+// Departing reports whether an operator has retired the node.
+func (n Node) Departing() bool { return n.State != Active }
+
+// Unwanted reports whether the node's copies are to be moved elsewhere.
+func (n Node) Unwanted() bool { return n.Departing() || n.Lost || n.Superseded }
+
+// Open reports whether the node can take a new copy now.
+func (n Node) Open() bool { return !n.Unwanted() && !n.Down && !n.Full && !n.Maintenance }
+
+// Hidden reports whether the node is left out of what operators see.
+func (n Node) Hidden() bool { return n.State == Removed || n.Superseded }
+
+// Owner is the connection that an exclusive queue belongs to. Zero means none.
+type Owner struct {
+	Node       ident.Node
+	Boot       ident.Boot
+	Connection uint64
+}
+
+// Queue is the record of one declaration of a queue. The metadata group has one
+// too, without a name.
+type Queue struct {
+	Group      ident.Group
+	VHost      string
+	Name       string
+	Durable    bool
+	AutoDelete bool
+	Owner      Owner
+	Args       amqp.Table
+	Copies     int
+	Settings   queue.Settings
+	// Policy names the policy that went into Settings, if any.
+	Policy string
+	// Revision grows with any change that holders must see.
+	Revision uint64
+	// Generation grows with each change of Desired. Settled is the last
+	// generation that the group has carried out.
+	Generation uint64
+	Settled    uint64
+	// Desired is where the copies are wanted, the preferred leader first.
+	Desired []ident.Node
+	// InitialMembers is Desired as it was at generation 1.
+	InitialMembers []ident.Node
+	// Leaving were once desired. It is cleared when the generation settles.
+	Leaving []ident.Node
+}
+
+// Exclusive reports whether the queue belongs to one connection.
+func (q *Queue) Exclusive() bool { return q.Owner != Owner{} }
+
+// Temporary reports whether the queue has one copy and dies with it.
+func (q *Queue) Temporary() bool { return q.Exclusive() || q.AutoDelete || !q.Durable }
+
+// Holders returns Desired, then Leaving.
+func (q *Queue) Holders() []ident.Node {
+	return append(q.Desired[:len(q.Desired):len(q.Desired)], q.Leaving...)
+}
+
+// Name is the name of a queue, exchange or policy within its virtual host.
+type Name struct {
+	VHost string `cbor:"1,keyasint,omitempty"`
+	Name  string `cbor:"2,keyasint,omitempty"`
+}
+
+// Exchange is a named router. The default exchange has no record.
+type Exchange struct {
+	VHost, Name                   string
+	Type                          string
+	Durable, AutoDelete, Internal bool
+	Args                          amqp.Table
+	// Alternate, if HasAlternate, takes what no binding matches. It comes from
+	// Args or from a policy, so commands need not set it.
+	Alternate    string
+	HasAlternate bool
+}
+
+// Binding leads from an exchange to a queue or to another exchange.
+type Binding struct {
+	VHost       string `cbor:"1,keyasint,omitempty"`
+	Source      string `cbor:"2,keyasint,omitempty"`
+	Destination string `cbor:"3,keyasint,omitempty"`
+	ToExchange  bool   `cbor:"4,keyasint,omitempty"`
+	// Group is the destination queue's. Commands may leave it zero.
+	Group ident.Group `cbor:"5,keyasint,omitempty"`
+	Key   string      `cbor:"6,keyasint,omitempty"`
+	Args  amqp.Table  `cbor:"7,keyasint,omitzero"`
+}
+
+// User is a login.
+type User struct {
+	Name string
+	// PasswordHash is in the form that package auth reads. Empty allows no login.
+	PasswordHash string
+	Tags         []string
+}
+
+// Permission holds the patterns of the names that a user may touch in a virtual host.
+type Permission struct {
+	User, VHost            string
+	Configure, Write, Read string
+}
+
+// Policy gives settings to the queues whose names match Pattern.
+type Policy struct {
+	VHost, Name string
+	Pattern     string
+	ApplyTo     string
+	Priority    int
+	Definition  amqp.Table
+}
+
+// Definitions is the whole catalog.
+type Definitions struct {
+	VHosts      []string
+	Users       []User
+	Permissions []Permission
+	Policies    []Policy
+	Exchanges   []Exchange
+	// Queues need only VHost, Name, Durable, AutoDelete and Args to be imported.
+	Queues   []*Queue
+	Bindings []Binding
+}
+
+// Report is what one copy of a group says about itself. Unless it is Leading or
+// Leaderless, only Group, Replica, Revision and Sealed are sent.
+type Report struct {
+	Group   ident.Group
+	Replica ident.Replica
+	// Revision is that of the record which this node has, or 0.
+	Revision            uint64
+	Leading, Leaderless bool
+	Term                uint64
+	Config              member.Config
+	// Settled says that Config is its Generation's desired set, all caught up.
+	Settled bool
+	// Moving says that a move is admitted and under way.
+	Moving bool
+	// Reason says why the move waits, and ReasonNode for whom.
+	Reason           reconcile.Reason
+	ReasonNode       ident.Node
+	Bytes, BytesLeft int64
+	Stats            queue.Stats
+	Sealed           bool
+}
+
+// Vitals is what a node says about itself.
+type Vitals struct {
+	Copies, Leaders, Clients int
+	Bytes                    int64
+	Full                     bool
+	// Empty says that it has no copy and no set-aside files, and has scrubbed its log.
+	Empty      bool
+	ConfirmP99 time.Duration
+}

@@ -1,0 +1,139 @@
+package placement
+
+import (
+	"math"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
+// Placer places new queues. Making one takes a pass over all queues; using it
+// takes microseconds. It is not safe for concurrent use.
+type Placer struct {
+	c *cluster
+}
+
+// NewPlacer returns a Placer for a cluster as it is now. It keeps no reference
+// to its arguments.
+func NewPlacer(nodes []Node, queues []Queue, o Options) *Placer {
+	c := newCluster(nodes, queues, o)
+	c.input, c.queues = nil, nil
+	return &Placer{c}
+}
+
+// Place returns the nodes for a new queue, preferred leader first, and counts
+// them against later calls. That leader is first, if it is not zero and can
+// take a copy. If too few can, closed nodes make up the number, then draining ones,
+// and then down ones for as long as the live ones stay a majority.
+func (p *Placer) Place(copies int, first ident.Node) []ident.Node {
+	return p.c.ids(p.c.place(copies, first))
+}
+
+func (c *cluster) place(copies int, first ident.Node) set {
+	if len(c.open) == 0 {
+		return set{}
+	}
+	q := queue{copies: int32(min(max(copies, 1), maxCopies))}
+	leader, known := c.byID[first]
+	if lightest := c.survey(); !known || !c.nodes[leader].open() {
+		leader = lightest
+	}
+	for n := leader; n != none; n = c.choose(&q, q.members) {
+		if c.join(&q, n); q.members.size == q.copies {
+			break
+		}
+	}
+	for live := q.members.size; q.members.size < q.copies; {
+		n := c.bestStopgap(&q)
+		if n != none && c.nodes[n].Down {
+			if draining := c.lightestDraining(&q); draining != none || q.members.size >= 2*live-1 {
+				n = draining
+			}
+		}
+		if n == none {
+			break
+		}
+		c.join(&q, n)
+		live += int32(count(!c.nodes[n].Down))
+	}
+	return q.members
+}
+
+// survey brings shares up to date, and returns the node that leads least or,
+// among equals, holds least.
+func (c *cluster) survey() index {
+	c.draws++
+	total := 0
+	best, least := none, math.Inf(1)
+	for _, i := range c.open {
+		n := &c.nodes[i]
+		total += n.copies
+		if load := float64(n.leaders)*1e6 + float64(n.copies); load < least {
+			if load += fraction(c.draws<<20 ^ uint64(i)); load < least {
+				best, least = i, load
+			}
+		}
+	}
+	c.meanCopies = float64(total) / float64(len(c.open))
+	for _, i := range c.open {
+		c.nodes[i].share = c.meanCopies
+	}
+	return best
+}
+
+// bestStopgap returns the closed or else down node that suits q best, or none.
+// Any is better than a queue of two copies, which the loss of either would end.
+func (c *cluster) bestStopgap(q *queue) index {
+	best, least := none, math.MaxInt
+	for i := range c.nodes {
+		if n := &c.nodes[i]; (!n.Departing || n.Lost) && !q.members.has(index(i)) {
+			if cost := (count(n.Down)+count(n.Lost))<<26 + c.inRack(&q.members, n.rack)<<20 + n.copies; cost < least {
+				best, least = index(i), cost
+			}
+		}
+	}
+	return best
+}
+
+// lightestDraining returns the live draining node that holds least, or none. With so
+// few nodes open its drain has to wait anyway, and q would be born with nothing to spare.
+func (c *cluster) lightestDraining(q *queue) index {
+	best := none
+	for i := range c.nodes {
+		if n := &c.nodes[i]; n.Draining && !n.Down && !q.members.has(index(i)) && (best == none || n.copies < c.nodes[best].copies) {
+			best = index(i)
+		}
+	}
+	return best
+}
+
+// MetaVoters returns the nodes that should vote in the metadata group: five if
+// there are that many, else three, else all there are. They are spread over
+// racks and otherwise differ from current as little as possible.
+//
+// Current is the desired voters so far, preferred leader first. While the group
+// is moving its actual voters should follow, repeats allowed: as with a queue,
+// a voter that is down is replaced early only if another is leaving.
+func MetaVoters(nodes []Node, current []ident.Node) []ident.Node {
+	usable, expected := 0, 0
+	for _, n := range nodes {
+		expected += count(!n.Departing || n.Lost)
+		usable += count(n.open() || !n.Departing && slices.Contains(current, n.ID))
+	}
+	// A dead third voter is better than none: with two, either one is fatal.
+	meta := Queue{Copies: max(metaSize(usable), min(expected, 3)), Desired: current, Holders: current}
+	c := newCluster(nodes, []Queue{meta}, Options{Neighbours: -1})
+	c.repair()
+	c.spreadOverRacks()
+	return c.ids(c.queues[0].members)
+}
+
+func metaSize(nodes int) int {
+	switch nodes {
+	case 0:
+		return maxCopies // There is nowhere to go, so all stay.
+	case 4:
+		return 3
+	}
+	return min(nodes, maxCopies)
+}

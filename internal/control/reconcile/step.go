@@ -1,0 +1,115 @@
+package reconcile
+
+import (
+	"fmt"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// Action is a kind of Step.
+type Action uint8
+
+// What a leader can be told to do.
+const (
+	Done     Action = iota // nothing
+	Wait                   // for Step.Reason to pass
+	Change                 // propose Step.Change
+	Transfer               // hand leadership to Step.To
+)
+
+// Step is what to do next.
+type Step struct {
+	Action Action
+	Change member.Change
+	To     ident.Replica
+	Reason Reason
+	// Node is whom the step or its reason is about, if anyone.
+	Node ident.Node
+}
+
+func (s Step) String() string {
+	switch {
+	case s.Action == Done:
+		return "done"
+	case s.Action == Wait && s.Node == 0:
+		return fmt.Sprintf("wait: %v", s.Reason)
+	case s.Action == Wait:
+		return fmt.Sprintf("wait: %v (node %v)", s.Reason, s.Node)
+	case s.Action == Transfer:
+		return fmt.Sprintf("hand leadership to replica %d", s.To)
+	}
+	switch s.Change.Op {
+	case member.AddLearner:
+		return fmt.Sprintf("add a learner on node %v", s.Change.Node)
+	case member.Promote:
+		return fmt.Sprintf("promote replica %d", s.Change.Replica)
+	case member.Demote:
+		return fmt.Sprintf("demote replica %d", s.Change.Replica)
+	case member.Remove:
+		return fmt.Sprintf("remove replica %d", s.Change.Replica)
+	}
+	return fmt.Sprintf("adopt generation %d", s.Change.Generation)
+}
+
+// Reason says why a group is waiting. Zero is none. Reasons travel between
+// nodes, so new ones go at the end.
+type Reason uint8
+
+// Next gives the first six. The others are for whoever runs it, or audits it.
+const (
+	CatchingUp Reason = iota + 1
+	Unconfirmed
+	StalePlacement
+	TargetDown
+	MemberDown
+	NoMajority
+	NoCopyReachable
+	Queued
+	Paused
+	Clearing
+	Halted
+)
+
+type explanation struct {
+	text, remedy string
+	blocked      bool
+}
+
+const unaided = "Nothing: this passes by itself."
+
+var explanations = [...]explanation{
+	CatchingUp:     {"a copy is catching up", unaided, false},
+	Unconfirmed:    {"waiting for the copies to answer", unaided, false},
+	StalePlacement: {"the leader has not yet heard the latest placement", unaided, false},
+	Queued:         {"waiting for its turn to move", unaided, false},
+	TargetDown: {"the node that should take a copy is unreachable",
+		"Another is picked if there is one. Otherwise bring that node back, or add a node.", true},
+	MemberDown: {"a copy that stays is unreachable, so no other can be given up",
+		"That copy is replaced first if a node can take it. Otherwise bring its node back, or add a node.", true},
+	NoMajority: {"a majority of the copies is unreachable",
+		"Bring back a node that holds a copy; the queue then carries on by itself. If they are gone for good, see `drover recover`.", true},
+	NoCopyReachable: {"no copy is reachable",
+		"Bring back the nodes that hold its copies; the queue then carries on by itself. If they are gone for good, see `drover recover`.", true},
+	Paused: {"moves are paused", "Run `drover moves resume`.", true},
+	Clearing: {"a restarted copy is waiting for a silent one to vouch for its disk",
+		"Bring back the silent node, or wait: the copy goes ahead without it after a set time.", true},
+	Halted: {"a copy was stopped after a fault",
+		"Restart its node, whose log gives the cause. If it stops again, drain that node.", true},
+}
+
+func (r Reason) explain() explanation {
+	if int(r) < len(explanations) {
+		return explanations[r]
+	}
+	return explanation{text: fmt.Sprintf("reason %d, from a newer version", uint8(r))}
+}
+
+// String is the reason in an operator's words. It is empty for none.
+func (r Reason) String() string { return r.explain().text }
+
+// Remedy says what an operator can do about it.
+func (r Reason) Remedy() string { return r.explain().remedy }
+
+// Blocked is false for the ordinary waits of a healthy move.
+func (r Reason) Blocked() bool { return r.explain().blocked }

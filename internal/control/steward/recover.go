@@ -1,0 +1,192 @@
+package steward
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/raft/member"
+	"github.com/drover-mq/drover/internal/raft/multiraft"
+)
+
+// reviveWait covers the checkpoint of a deep backlog, and its sync.
+const reviveWait = 8 * time.Second
+
+// Assessment is what recovering a group from a minority would mean.
+type Assessment struct {
+	Group ident.Group
+	// Refusal, if not empty, says why the group must be left alone.
+	Refusal string
+	// Survivor has the most advanced log. Its Replica is zero if no copy answered.
+	Survivor Testimony
+	// Missing are the voters and reserves that would be given up unheard.
+	Missing []ident.Node
+	// latest is the greatest term or version that any copy has.
+	latest uint64
+}
+
+// order tells a node to start a new era of a group.
+type order struct {
+	// Basis is what the node testified. It must be recent, and still hold: the
+	// majority may have returned since, and confirmed more.
+	Basis    Testimony
+	EraStart uint64
+	Label    multiraft.Label // for a group that has no copy left
+	By       string
+}
+
+// Assess asks nodes about a group, and changes nothing.
+func (s *Steward) Assess(id ident.Group, nodes []ident.Node, done func(Assessment)) {
+	s.Inquire(id, nodes, func(answers []Testimony) {
+		p := s.assess(id, nodes, answers)
+		p.Group = id
+		done(p)
+	})
+}
+
+func (s *Steward) assess(id ident.Group, asked []ident.Node, answers []Testimony) (p Assessment) {
+	var config member.Config
+	for _, t := range answers {
+		// A follower trusts a leader that has lost its majority, so hearsay counts
+		// only when the leader cannot speak for itself.
+		if t.Leading || t.Leader != 0 && !slices.ContainsFunc(answers, func(o Testimony) bool { return o.Node == t.Leader }) {
+			p.Refusal = "it has a leader, on node " + s.cluster.NodeName(t.Leader)
+		}
+		if t.Halted { // Its log may be the best, and a restart may give the group its majority.
+			p.Refusal = cmp.Or(p.Refusal, "the copy on node "+s.cluster.NodeName(t.Node)+" was stopped after a fault: restart that node, or stop it")
+		}
+		if t.Config.Version > config.Version {
+			config = t.Config
+		}
+		if p.latest = max(p.latest, t.Term, t.Config.Version); t.Replica != 0 && !t.Halted && compareLogs(t, p.Survivor) > 0 {
+			p.Survivor = t
+		}
+	}
+	if config.Version == 0 {
+		config = member.Initial(asked) // the best guess at who votes
+	}
+	answered := func(m member.Member) bool {
+		return slices.ContainsFunc(answers, func(t Testimony) bool { return t.Node == m.Node && t.Replica == m.Replica && !t.Halted })
+	}
+	for _, m := range config.Members {
+		silent := !slices.ContainsFunc(answers, func(t Testimony) bool { return t.Node == m.Node })
+		switch node, known := s.cluster.Node(m.Node); {
+		case !m.MayVote(), answered(m):
+		case silent && id != ident.MetaGroup && known && !node.Down:
+			p.Refusal = cmp.Or(p.Refusal, "node "+node.Name+" has a copy and is up, but did not answer: try again, or ask another node")
+		default:
+			p.Missing = append(p.Missing, m.Node)
+		}
+	}
+	if config.Majority(answered) {
+		p.Refusal = cmp.Or(p.Refusal, "a majority of its copies answers, so it will elect a leader by itself")
+	}
+	return p
+}
+
+// compareLogs is Raft's order, within an era. Ties go the same way for every asker.
+func compareLogs(a, b Testimony) int {
+	return cmp.Or(cmp.Compare(member.Era(a.Config.Version), member.Era(b.Config.Version)),
+		cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex), cmp.Compare(a.Replica, b.Replica))
+}
+
+// Recover makes an assessment's survivor the whole group. The reconciler regrows it.
+func (s *Steward) Recover(p Assessment, by string, done func(error)) {
+	s.order(p, order{Basis: p.Survivor, By: by}, done)
+}
+
+// Recreate starts a queue that has no survivor again, empty. It keeps its group,
+// and so its bindings and its clients.
+func (s *Steward) Recreate(p Assessment, label multiraft.Label, by string, done func(error)) {
+	open := slices.DeleteFunc(slices.Clone(s.cluster.Nodes), func(n meta.Node) bool { return !n.Open() })
+	if len(open) == 0 {
+		done(errors.New("no node can take a copy: add one first"))
+		return
+	}
+	to := open[p.Group%ident.Group(len(open))]
+	s.Inquire(p.Group, []ident.Node{to.ID}, func(answers []Testimony) {
+		if len(answers) == 0 {
+			done(fmt.Errorf("node %s did not answer: run the command again", to.Name))
+			return
+		}
+		s.order(p, order{Basis: Testimony{Node: to.ID, At: answers[0].At}, Label: label, By: by}, done)
+	})
+}
+
+func (s *Steward) order(p Assessment, o order, done func(error)) {
+	if p.Refusal != "" {
+		done(errors.New(p.Refusal))
+		return
+	}
+	to := o.Basis.Node
+	o.EraStart = member.NextEra(p.latest, s.loop.Wall())
+	s.inquire(question{Group: p.Group, Order: &o}, []ident.Node{to}, reviveWait, func(answers []Testimony) {
+		switch name := s.cluster.NodeName(to); {
+		case len(answers) == 0:
+			done(fmt.Errorf("node %s did not answer, and may or may not have done it: run the command again", name))
+		case answers[0].Failure != "":
+			done(fmt.Errorf("on node %s, %s", name, answers[0].Failure))
+		default:
+			done(nil)
+		}
+	})
+}
+
+// obey carries out an order, unless things have changed since it was decided.
+func (s *Steward) obey(id ident.Group, o *order, answer func(*Testimony)) {
+	done := func(err error) {
+		if err != nil {
+			answer(&Testimony{Failure: err.Error()})
+			return
+		}
+		if g := s.host.Replica(id); g != nil {
+			s.log.Warn("recovered from this node's copy alone; what only the others had is lost",
+				"vhost", g.Label().VHost, "queue", cmp.Or(g.Label().Name, meta.MetadataName), "by", o.By)
+		}
+		answer(&Testimony{})
+	}
+	switch g, then, now := s.host.Replica(id), o.Basis, s.testify(id); {
+	case now.At < then.At || now.At-then.At > reviveWait:
+		done(errors.New("the order came too late: run the command again"))
+	case then.Replica == 0 && id != ident.MetaGroup:
+		s.host.Rebootstrap(id, o.Label, o.EraStart, done)
+	case g == nil || now.Replica != then.Replica || now.Config.Version != then.Config.Version ||
+		now.Term != then.Term || now.LastIndex != then.LastIndex || now.Leader != 0 && now.Leader != then.Leader:
+		done(errors.New("the copy changed meanwhile: run the command again"))
+	case id == ident.MetaGroup:
+		rewind, _ := meta.EncodeCommand(meta.Rewind{EraStart: o.EraStart, Survivor: s.mesh.Self(), By: o.By}) // It holds no table.
+		g.Revive(o.EraStart, meta.Encode(meta.Entry{Time: s.loop.Wall().UTC(), Requests: []meta.Request{{Command: rewind}}}), done)
+	default:
+		g.Revive(o.EraStart, queue.EncodeEntry(s.loop.Wall().UnixMilli(), []queue.Op{{Kind: queue.Rewind}}), done)
+	}
+}
+
+// Forgotten takes word that recovered metadata has no record of a group, and
+// gives it one. After a restart only the name is known, and not the arguments.
+func (s *Steward) Forgotten(id ident.Group) {
+	g, w := s.host.Replica(id), s.group(id)
+	if g == nil || w.readmitting {
+		return
+	}
+	q := meta.Queue{Group: id, VHost: g.Label().VHost, Name: g.Label().Name, Durable: true}
+	if w.record != nil {
+		q = *w.record
+	}
+	q.Desired = []ident.Node{s.mesh.Self()}
+	for _, m := range g.Config().Members {
+		if m.Voter && !slices.Contains(q.Desired, m.Node) {
+			q.Desired = append(q.Desired, m.Node)
+		}
+	}
+	w.readmitting = true
+	s.feed.Do(meta.Readmit{Queue: &q}, func(r meta.Result, _ error) { // The next report tries again.
+		if w.readmitting = false; r.Changed {
+			s.log.Warn("gave the recovered metadata a queue that it had forgotten; declare its bindings again", "vhost", q.VHost, "queue", r.Queue.Name)
+		}
+	})
+}

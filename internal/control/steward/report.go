@@ -1,0 +1,134 @@
+package steward
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/reconcile"
+	"github.com/drover-mq/drover/internal/raft/multiraft"
+)
+
+// leaderlessAfter keeps ordinary elections out of the reports.
+const leaderlessAfter = time.Second
+
+// summary is the part of a report whose changes are worth sending at once.
+type summary struct {
+	sent                                 bool
+	leading, leaderless, settled, moving bool
+	term, version                        uint64
+	reason                               reconcile.Reason
+	bytesLeft16MiB                       int64
+}
+
+// Groups lists the groups that this node holds a copy of.
+func (s *Steward) Groups() []ident.Group {
+	ids := make([]ident.Group, len(s.host.Replicas()))
+	for i, g := range s.host.Replicas() {
+		ids[i] = g.GroupID()
+	}
+	return ids
+}
+
+// Report describes this node's copy of a group.
+func (s *Steward) Report(id ident.Group) (meta.Report, bool) {
+	g := s.host.Replica(id)
+	if g == nil {
+		return meta.Report{}, false
+	}
+	w := s.group(id)
+	w.statsAt = g.Applied()
+	r := s.report(w, g)
+	r.Stats, _ = s.queues.Stats(id)
+	r.Sealed = s.queues.IsSealed(id)
+	return r, true
+}
+
+func (s *Steward) report(w *group, g *multiraft.Replica) meta.Report {
+	r := meta.Report{
+		Group: w.id, Replica: g.ID(), Term: g.Term(), Config: g.Config(), Bytes: g.Bytes(),
+		Leading: g.Leading(), Leaderless: w.leaderlessAt != 0 && s.loop.Now()-w.leaderlessAt >= leaderlessAfter,
+		Reason: w.reason, ReasonNode: w.reasonNode,
+	}
+	if w.record == nil {
+		return r
+	}
+	if r.Revision = w.record.Revision; !r.Leading {
+		return r
+	}
+	view := s.view(w, g, true)
+	r.Settled = reconcile.Settled(view)
+	r.Moving = !r.Settled && !w.queued && !w.reason.Blocked()
+	for i, m := range r.Config.Members {
+		r.Settled = r.Settled && view.Health[i].Ready
+		r.BytesLeft += g.Health(m.Replica).BytesLeft
+	}
+	if w.queued && !r.Settled {
+		r.BytesLeft += r.Bytes
+	}
+	return r
+}
+
+func (s *Steward) reportIfChanged(w *group, g *multiraft.Replica) {
+	r := s.report(w, g)
+	now := summary{sent: w.record != nil, leading: r.Leading, leaderless: r.Leaderless}
+	if r.Leading || r.Leaderless {
+		now = summary{true, r.Leading, r.Leaderless, r.Settled, r.Moving, r.Term, r.Config.Version, r.Reason, r.BytesLeft >> 24}
+	}
+	if r.Moving && r.BytesLeft == 0 {
+		// The steps of a healthy move follow each other in milliseconds.
+		now.version, now.reason = 0, 0
+	}
+	// A copy without its record asks for it by reporting.
+	if now != w.reported || w.record == nil {
+		w.reported = now
+		s.feed.Changed(w.id)
+	}
+}
+
+func (s *Steward) refreshStats() {
+	for _, g := range s.host.Replicas() {
+		if g.Leading() && s.group(g.GroupID()).statsAt != g.Applied() {
+			s.feed.Changed(g.GroupID())
+		}
+	}
+}
+
+// Copy is one of this node's queue copies.
+type Copy struct {
+	Group        ident.Group
+	VHost, Queue string
+	Role         string // leader, follower or learner
+	Voters       []ident.Node
+	Applied      uint64
+	Bytes        int64
+}
+
+// Inventory lists the queue copies that are really here.
+func (s *Steward) Inventory() []Copy {
+	var list []Copy
+	for _, g := range s.host.Replicas() {
+		if g.GroupID() == ident.MetaGroup {
+			continue
+		}
+		r := Describe(multiraft.Stored{Group: g.GroupID(), Replica: g.ID(), Label: g.Label(), Config: g.Config(), Commit: g.Applied()}, g.Bytes())
+		if g.Leading() {
+			r.Role = "leader"
+		}
+		list = append(list, r)
+	}
+	return list
+}
+
+// Describe describes a copy that does not lead.
+func Describe(c multiraft.Stored, bytes int64) Copy {
+	r := Copy{Group: c.Group, VHost: c.Label.VHost, Queue: c.Label.Name, Role: "learner", Applied: c.Commit, Bytes: bytes}
+	for _, m := range c.Config.Members {
+		if m.Voter {
+			if r.Voters = append(r.Voters, m.Node); m.Replica == c.Replica {
+				r.Role = "follower"
+			}
+		}
+	}
+	return r
+}

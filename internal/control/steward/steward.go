@@ -1,0 +1,299 @@
+// Package steward looks after the copies on one node, so that they come to
+// match what the metadata wants.
+//
+// It bootstraps the copies of new queues, and erases those that committed proof
+// shows to be gone. For each group that the node leads it asks package
+// reconcile for the next step, and takes it (move.go). It tells the metadata
+// leader how things stand (report.go). It stores nothing: after a crash, the
+// placement and the groups' own configurations say all that there is to do.
+package steward
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/reconcile"
+	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/raft/member"
+	"github.com/drover-mq/drover/internal/raft/multiraft"
+)
+
+// Feed is the steward's link to the metadata.
+type Feed interface {
+	Cluster() *meta.Cluster
+	OnCluster(func(*meta.Cluster))
+	Changed(ident.Group)
+	Do(meta.Command, func(meta.Result, error))
+}
+
+// Queues is what runs inside the groups.
+type Queues interface {
+	Configure(g ident.Group, revision uint64, s queue.Settings)
+	Forget(ident.Group)
+	Stats(ident.Group) (queue.Stats, bool)
+	IsSealed(ident.Group) bool
+	AppliedMillis(ident.Group) int64
+}
+
+// Options configure a Steward.
+type Options struct {
+	// MovesMax bounds how many moves the node leads at once. MoveRate, unless it
+	// is zero, fixes how many it starts in a second, whatever that does to latency.
+	MovesMax, MoveRate int
+	Log                *slog.Logger
+}
+
+const (
+	// reviewPeriod is how often groups that wait for something are looked at.
+	reviewPeriod = time.Second
+	// statsPeriod is how often a busy queue's figures are reported.
+	statsPeriod = 5 * time.Second
+)
+
+// Steward is used only on the loop.
+type Steward struct {
+	loop   loop.Loop
+	mesh   *peer.Mesh
+	host   *multiraft.Host
+	feed   Feed
+	queues Queues
+	log    *slog.Logger
+
+	groups map[ident.Group]*group
+	dirty  []*group
+	// troubled are the groups that time alone may change something for.
+	troubled []*group
+	cluster  *meta.Cluster
+	recheck  *loop.Timer
+
+	admission
+	inquiries
+}
+
+// group is what the steward knows about one group.
+type group struct {
+	id     ident.Group
+	record *meta.Queue // nil until the feed brings it
+
+	dirty, troubled  bool
+	admitted, queued bool
+	readmitting      bool
+	// What it waits for, if anything.
+	reason     reconcile.Reason
+	reasonNode ident.Node
+
+	version      uint64        // of the configuration, when this node last led
+	changedAt    time.Duration // when that, or the record's generation, was new
+	proposedAt   time.Duration // when this node last proposed a change of it
+	leaderlessAt time.Duration
+	handedOverAt time.Duration
+	reported     summary
+	statsAt      uint64 // the applied index at the last report
+	history      []Event
+}
+
+// New returns a steward. The host's OnChange and OnCommit must lead to Changed
+// and Committed.
+func New(l loop.Loop, mesh *peer.Mesh, host *multiraft.Host, feed Feed, queues Queues, o Options) *Steward {
+	s := &Steward{loop: l, mesh: mesh, host: host, feed: feed, queues: queues, log: o.Log, groups: map[ident.Group]*group{}}
+	s.startAdmission(o)
+	s.open = map[uint64]*inquiry{}
+	mesh.Handle(peer.Steward, s.receive)
+	mesh.Subscribe(s.peerChanged)
+	feed.OnCluster(s.clusterChanged)
+	s.cluster = feed.Cluster()
+	loop.Every(l, reviewPeriod, s.reviewTroubled)
+	loop.Every(l, statsPeriod, s.refreshStats)
+	return s
+}
+
+func (s *Steward) group(id ident.Group) *group {
+	w := s.groups[id]
+	if w == nil {
+		w = &group{id: id}
+		s.groups[id] = w
+	}
+	return w
+}
+
+// Placed takes the current record of a group.
+func (s *Steward) Placed(q *meta.Queue) {
+	w := s.group(q.Group)
+	if w.record != nil && w.record.Revision > q.Revision {
+		return
+	}
+	if w.record == nil || w.record.Generation != q.Generation {
+		w.changedAt = s.loop.Now()
+	}
+	w.record = q
+	if q.Group != ident.MetaGroup {
+		s.queues.Configure(q.Group, q.Revision, q.Settings)
+	}
+	// Bootstrap at once: the client that declared it may already be publishing.
+	s.bootstrap(w)
+	s.touch(w)
+}
+
+// bootstrap creates this node's copy if it is an initial member, and says whether that has
+// to be tried again.
+func (s *Steward) bootstrap(w *group) (later bool) {
+	q := w.record
+	if q.Group == ident.MetaGroup || !s.wanted(w) {
+		return false
+	}
+	err := s.host.Bootstrap(q.Group, multiraft.Label{VHost: q.VHost, Name: q.Name}, q.InitialMembers, nil)
+	if err != nil && !errors.Is(err, multiraft.ErrNotCleared) {
+		s.log.Error("cannot bootstrap a queue", "vhost", q.VHost, "queue", q.Name, "cause", err)
+	}
+	return err != nil
+}
+
+// wanted reports whether the record counts on this node. An initial member that is already
+// leaving counts too: without it the group might never have a majority to move.
+func (s *Steward) wanted(w *group) bool {
+	return w.record != nil && slices.Contains(w.record.Holders(), s.mesh.Self())
+}
+
+// Record returns the record of a group that this node holds, if it has come.
+func (s *Steward) Record(id ident.Group) *meta.Queue {
+	if w := s.groups[id]; w != nil {
+		return w.record
+	}
+	return nil
+}
+
+// Deleted takes committed proof that a queue is gone.
+func (s *Steward) Deleted(id ident.Group) {
+	if id == ident.MetaGroup {
+		return
+	}
+	s.host.Erase(id)
+	if w := s.groups[id]; w != nil {
+		w.record = nil
+		s.touch(w)
+	}
+}
+
+// Removed takes a committed configuration that may lack this node's copy.
+func (s *Steward) Removed(id ident.Group, c member.Config) { s.host.EraseIfRemoved(id, c) }
+
+// Changed has a group looked at in this turn.
+func (s *Steward) Changed(id ident.Group) { s.touch(s.group(id)) }
+
+func (s *Steward) touch(w *group) {
+	if !w.dirty {
+		w.dirty = true
+		if s.dirty = append(s.dirty, w); len(s.dirty) == 1 {
+			s.loop.Defer(s.tendAll)
+		}
+	}
+}
+
+func (s *Steward) tendAll() {
+	for i := 0; i < len(s.dirty); i++ {
+		w := s.dirty[i]
+		w.dirty = false
+		s.tend(w)
+		if i == len(s.dirty)-1 {
+			s.admit()
+		}
+	}
+	clear(s.dirty)
+	s.dirty = s.dirty[:0]
+}
+
+func (s *Steward) tend(w *group) {
+	g := s.host.Replica(w.id)
+	switch {
+	case g == nil:
+		s.release(w)
+		if !s.wanted(w) {
+			s.queues.Forget(w.id)
+			delete(s.groups, w.id)
+		} else if w.reported = (summary{}); s.bootstrap(w) {
+			s.trouble(w)
+		}
+		return
+	case g.Leading():
+		w.leaderlessAt = 0
+		s.move(w, g)
+	default:
+		s.release(w)
+		s.follow(w, g)
+	}
+	s.reportIfChanged(w, g)
+}
+
+// follow notes why a copy that does not lead has no leader, if it has none.
+func (s *Steward) follow(w *group, g *multiraft.Replica) {
+	w.reason, w.reasonNode = 0, 0
+	if g.Leader() != 0 {
+		w.leaderlessAt = 0
+		return
+	}
+	if w.leaderlessAt == 0 {
+		w.leaderlessAt = s.loop.Now()
+	}
+	if !g.Cleared() {
+		w.reason, w.reasonNode = reconcile.Clearing, g.Unvouched()
+	}
+	s.trouble(w)
+}
+
+func (s *Steward) trouble(w *group) {
+	if !w.troubled {
+		w.troubled = true
+		s.troubled = append(s.troubled, w)
+	}
+}
+
+func (s *Steward) reviewTroubled() {
+	for _, w := range s.troubled {
+		if w.troubled = false; s.groups[w.id] == w {
+			s.touch(w)
+		}
+	}
+	s.troubled = nil
+}
+
+// Review has every group that this node leads looked at again.
+func (s *Steward) Review() {
+	for _, g := range s.host.Replicas() {
+		if g.Leading() {
+			s.Changed(g.GroupID())
+		}
+	}
+}
+
+func (s *Steward) clusterChanged(c *meta.Cluster) {
+	before := s.cluster
+	s.cluster = c
+	if before == nil || before.Moves != c.Moves || sparedNode(before) != sparedNode(c) || !slices.Equal(resting(before), resting(c)) {
+		s.Review()
+	}
+}
+
+func resting(c *meta.Cluster) (nodes []ident.Node) {
+	for _, n := range c.Nodes {
+		if n.Maintenance {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	return nodes
+}
+
+// peerChanged gives a node that has returned its leaders back, in a while.
+func (s *Steward) peerChanged(_ ident.Node, e peer.Event) {
+	if (e == peer.Up || e == peer.Rebooted) && !s.recheck.Pending() {
+		s.recheck = s.loop.After(probation, func() {
+			s.Review()
+			s.loop.After(probation, s.Review) // for those that returned meanwhile
+		})
+	}
+}

@@ -1,0 +1,191 @@
+// Package broker is all that an AMQP connection can do, without the sockets.
+//
+// It stands between a caller that speaks for clients (the gateway, the HTTP API,
+// the simulator), the metadata, which says what names mean, and the sessions,
+// which reach the queues. It keeps nothing that must survive the node.
+//
+// Everything runs on the loop. Every done is called exactly once, possibly
+// before the method returns. A Channel runs its operations and publishes in the
+// order called, so a caller need not wait for one before it starts the next.
+// The first error that a channel reports, by a done or by Sink.Failed, ends it:
+// later operations get that error, later publishes are nacked, and the caller
+// must Close it. The reply code says whether the connection must close too.
+//
+// # Stale knowledge
+//
+// A queue's record comes from a cache and may be out of date. That is safe
+// because a queue is sealed in its own log before its record goes: a command
+// sent on a stale record fails with session.ErrGone, and the name is resolved
+// again. An exchange is only used under a lease. "No such thing" is believed
+// only from a lookup that began after the request arrived. When neither the
+// metadata nor the queue can answer, a publish is nacked and any other
+// operation fails with 541, as in RabbitMQ.
+//
+// # Differences from RabbitMQ
+//
+// A global prefetch count applies to each consumer. A transaction is not atomic
+// across queues, nor across a failure. docs/compatibility.md has the full list.
+package broker
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/feed"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue/session"
+)
+
+// Metadata is what the broker needs of *feed.Client.
+type Metadata interface {
+	Cluster() *meta.Cluster
+	OnCluster(func(*meta.Cluster))
+	Do(cmd meta.Command, done func(meta.Result, error))
+
+	Cached(vhost, name string) (*meta.Queue, bool)
+	LookupFresh(vhost, name string, done func(*meta.Queue, error))
+	Queue(vhost, name string, done func(*meta.QueueStatus, error))
+
+	SetRouters(func(meta.Exchange) feed.Router)
+	Leased(vhost, name string) (*feed.Route, bool)
+	Lease(vhost, name string, done func(*feed.Route, error))
+}
+
+var _ Metadata = (*feed.Client)(nil)
+
+// Options describe the node.
+type Options struct {
+	// Node and Boot make the owners of exclusive queues unique in the cluster.
+	Node ident.Node
+	Boot ident.Boot
+	Log  *slog.Logger
+}
+
+// Broker is a node's AMQP semantics.
+type Broker struct {
+	loop     loop.Loop
+	sessions *session.Client
+	metadata Metadata
+	opts     Options
+
+	conns    map[uint64]*Conn
+	lastConn uint64
+
+	access      *meta.Access
+	permissions map[meta.Permission]*auth.Permission // compiled from access, when first needed
+
+	deadLetters map[ident.Group]*deadLetterer // only while they have work
+	deleting    map[ident.Group]bool          // sealed queues whose records are being removed
+
+	// The rest is kept between publishes, so that one need not allocate.
+	walker    routing.Walker
+	publishes publishPool
+	freeLanes []*lane
+}
+
+// New returns a broker. It must be made before the metadata's first lease.
+func New(l loop.Loop, sessions *session.Client, metadata Metadata, o Options) *Broker {
+	if o.Log == nil {
+		o.Log = slog.New(slog.DiscardHandler)
+	}
+	b := &Broker{
+		loop: l, sessions: sessions, metadata: metadata, opts: o,
+		conns:       make(map[uint64]*Conn),
+		permissions: make(map[meta.Permission]*auth.Permission),
+		deadLetters: make(map[ident.Group]*deadLetterer),
+		deleting:    make(map[ident.Group]bool),
+	}
+	metadata.SetRouters(newRouter)
+	metadata.OnCluster(b.clusterChanged)
+	return b
+}
+
+// clusterChanged applies changed permissions to the connections that are open.
+func (b *Broker) clusterChanged(c *meta.Cluster) {
+	if c == nil || c.Access == b.access {
+		return
+	}
+	b.access = c.Access
+	clear(b.permissions)
+	for _, id := range slices.Sorted(maps.Keys(b.conns)) {
+		if conn := b.conns[id]; conn != nil {
+			conn.review()
+		}
+	}
+}
+
+// admit returns what a user may do in a vhost, or why it may not be there.
+func (b *Broker) admit(user, vhost string) (p *auth.Permission, refusal string) {
+	if !b.access.HasVHost(vhost) {
+		return nil, "vhost " + vhost + " not found"
+	}
+	patterns, permitted := b.access.Permission(user, vhost)
+	if _, exists := b.access.User(user); !exists || !permitted {
+		return nil, "access to vhost '" + vhost + "' refused for user '" + user + "'"
+	}
+	p, compiled := b.permissions[patterns]
+	if !compiled {
+		var err error
+		if p, err = auth.Compile(patterns.Configure, patterns.Write, patterns.Read); err != nil {
+			b.opts.Log.Warn("a permission is malformed and allows nothing", "user", user, "vhost", vhost, "error", err)
+		}
+		b.permissions[patterns] = p
+	}
+	return p, ""
+}
+
+func (b *Broker) handle(q *meta.Queue) *session.Queue { return b.sessions.Queue(q.Group, q.Desired) }
+
+// bury clears away a queue that has turned out to be sealed. Whoever sealed it
+// may have died before deleting its record. The queue's leader reports the seal
+// as well, so one attempt is enough.
+func (b *Broker) bury(g ident.Group) {
+	if !b.deleting[g] {
+		b.deleting[g] = true
+		b.metadata.Do(meta.DeleteQueue{Group: g}, func(meta.Result, error) { delete(b.deleting, g) })
+	}
+}
+
+func (b *Broker) randomName(prefix string) string {
+	random := binary.LittleEndian.AppendUint64(nil, b.loop.Rand().Uint64())
+	random = binary.LittleEndian.AppendUint64(random, b.loop.Rand().Uint64())
+	return prefix + base64.RawURLEncoding.EncodeToString(random)
+}
+
+// The kinds of resource, as refusals name them.
+const (
+	aQueue     = "queue"
+	anExchange = "exchange"
+)
+
+func notFound(kind, name, vhost string) *amqp.Error {
+	return amqp.Errorf(amqp.NotFound, "no %s '%s' in vhost '%s'", kind, name, vhost)
+}
+
+func unavailable(name, vhost string) *amqp.Error {
+	return amqp.Errorf(amqp.InternalError, "queue '%s' in vhost '%s' did not answer: a majority of its copies may be down", name, vhost)
+}
+
+// fromMetadata words the outcome of a metadata request for a client.
+func fromMetadata(err error) *amqp.Error {
+	if err == nil {
+		return nil
+	}
+	switch meta.KindOf(err) {
+	case meta.NotFound:
+		return amqp.Errorf(amqp.NotFound, "%v", err)
+	case meta.Refused:
+		return amqp.Errorf(amqp.AccessRefused, "%v", err)
+	case meta.Invalid, meta.Precondition, meta.Unsafe:
+		return amqp.Errorf(amqp.PreconditionFailed, "%v", err)
+	}
+	return amqp.Errorf(amqp.InternalError, "%v", err)
+}

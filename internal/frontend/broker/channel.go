@@ -1,0 +1,147 @@
+package broker
+
+import (
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
+)
+
+// waitingOperationsMax bounds the operations that a client can pile up with no-wait.
+const waitingOperationsMax = 1 << 16
+
+var errClosed = amqp.Errorf(amqp.ChannelError, "the channel is closed")
+
+// Channel is an AMQP channel. It keeps delivery tags, unacknowledged
+// deliveries, the prefetch count, the last declared queue and the transaction.
+// Confirm mode is the caller's: it numbers publishes and ignores or sends results.
+type Channel struct {
+	b    *Broker
+	conn *Conn
+	sink Sink
+
+	err    *amqp.Error // what ended the channel
+	closed closing
+
+	// An operation runs alone, once the publishes before it are on their way to
+	// their queues. What is called meanwhile waits in steps.
+	steps             []step
+	waitingOperations int
+	busy, advancing   bool
+
+	publisher publisher
+	// writable is the last exchange that passed the write check, under
+	// writableUnder. Most channels publish to one.
+	writable      string
+	writableUnder *auth.Permission
+
+	consumers      []*consumer
+	stopGet        func() // gives up the basic.get that waits for its queue, if any
+	prefetch       int
+	prefetchGlobal bool // the client asked for it as a limit on the whole channel
+	ledger         ledger
+	lastQueue      string
+	replyQueue     string // for direct reply-to
+	tx             *transaction
+}
+
+type step struct {
+	operation bool // otherwise a publish
+	run       func()
+}
+
+// OpenChannel opens a channel. sink may be nil if it never publishes or consumes.
+func (c *Conn) OpenChannel(sink Sink) *Channel {
+	ch := &Channel{b: c.b, conn: c, sink: sink}
+	ch.publisher = publisher{b: c.b, vhost: c.vhost, client: ch}
+	if c.closed.begun {
+		ch.err, ch.closed = errClosed, closing{begun: true, ended: true}
+	} else {
+		c.channels = append(c.channels, ch)
+	}
+	return ch
+}
+
+// answer is how an operation ends: with a result, or a refusal.
+type answer[T any] func(T, *amqp.Error)
+
+func (a answer[T]) refuse(err *amqp.Error) {
+	var none T
+	a(none, err)
+}
+
+// operate runs an operation in its turn, and lets the next step go when it answers.
+func operate[T any](ch *Channel, done answer[T], run func(answer[T])) {
+	if ch.closed.begun {
+		done.refuse(errClosed)
+		return
+	}
+	if ch.waitingOperations >= waitingOperationsMax && ch.err == nil {
+		ch.err = amqp.Errorf(amqp.ResourceError, "more than %d operations are waiting on one channel", waitingOperationsMax)
+	}
+	if ch.err != nil {
+		done.refuse(ch.err)
+		return
+	}
+	ch.waitingOperations++
+	ch.steps = append(ch.steps, step{operation: true, run: func() {
+		ch.waitingOperations--
+		if ch.err != nil {
+			done.refuse(ch.err)
+			return
+		}
+		ch.busy = true
+		run(func(result T, err *amqp.Error) {
+			if ch.err == nil && err != errClosed {
+				ch.err = err
+			}
+			done(result, err)
+			ch.busy = false
+			ch.advance()
+		})
+	}})
+	ch.advance()
+}
+
+// perform is operate for an operation without a result.
+func (ch *Channel) perform(done func(*amqp.Error), run func(done func(*amqp.Error))) {
+	operate(ch, func(_ struct{}, err *amqp.Error) { done(err) }, func(a answer[struct{}]) { run(a.refuse) })
+}
+
+// advance runs the steps whose turn has come.
+func (ch *Channel) advance() {
+	if ch.advancing {
+		return
+	}
+	ch.advancing = true
+	for len(ch.steps) > 0 && !ch.busy && !(ch.steps[0].operation && ch.publisher.resolving()) {
+		run := ch.steps[0].run
+		ch.steps[0] = step{}
+		ch.steps = ch.steps[1:]
+		run()
+	}
+	ch.advancing = false
+	if ch.closed.begun && !ch.closed.ended && !ch.busy && len(ch.steps) == 0 && ch.publisher.unanswered == 0 {
+		ch.dropReplyQueue()
+		ch.closed.end()
+		ch.conn.channelFinished(ch)
+	}
+}
+
+// fail ends the channel with an error that no done is there to carry.
+func (ch *Channel) fail(err *amqp.Error) {
+	if ch.err == nil {
+		ch.err = err
+		if !ch.closed.begun {
+			ch.sink.Failed(err)
+		}
+	}
+}
+
+// Close ends the consumers and returns unacknowledged messages to their
+// queues. Earlier publishes still go ahead. done, which may be nil, is called
+// when they have been answered, or after a few seconds.
+func (ch *Channel) Close(done func()) {
+	if ch.closed.begin(ch.b, done) {
+		ch.releaseDeliveries()
+		ch.advance()
+	}
+}

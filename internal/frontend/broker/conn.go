@@ -1,0 +1,179 @@
+package broker
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// closeWait is how long a client waits for what its close set going. The work
+// goes on after that.
+const closeWait = 3 * time.Second
+
+// Conn is one client connection: it owns channels and exclusive queues.
+type Conn struct {
+	b           *Broker
+	owner       meta.Owner
+	user, vhost string
+	trusted     bool
+	permission  *auth.Permission
+	revoked     func(*amqp.Error)
+
+	channels []*Channel // open, or closed with work left
+	// exclusive holds the queues that may be this connection's. The group is
+	// zero for a declare that timed out, and so may have worked.
+	exclusive  map[string]ident.Group
+	sweepAbove int
+	discarding int
+	// giveBack is the outcome for what is unsettled when a channel closes.
+	giveBack queue.Outcome
+	closed   closing
+}
+
+// Connect opens a connection for a user whose password the caller has checked
+// (530 if the vhost is missing or the user has no permission there). revoked,
+// which may be nil, is called if the user, the vhost or the permission is later
+// deleted (320); the caller must then Close.
+func (b *Broker) Connect(user, vhost string, revoked func(*amqp.Error)) (*Conn, *amqp.Error) {
+	if b.clusterChanged(b.metadata.Cluster()); b.access == nil {
+		return nil, amqp.Errorf(amqp.InternalError, "this node has not yet heard from its cluster")
+	}
+	permission, refusal := b.admit(user, vhost)
+	if refusal != "" {
+		return nil, amqp.Errorf(amqp.NotAllowed, "%s", refusal)
+	}
+	c := b.newConn(vhost)
+	c.user, c.permission, c.revoked = user, permission, revoked
+	b.conns[c.owner.Connection] = c
+	return c, nil
+}
+
+// ConnectTrusted opens a connection that no permission limits, for an
+// administrator's import of definitions.
+func (b *Broker) ConnectTrusted(vhost string) *Conn {
+	c := b.newConn(vhost)
+	c.trusted = true
+	return c
+}
+
+func (b *Broker) newConn(vhost string) *Conn {
+	b.lastConn++
+	return &Conn{
+		b: b, vhost: vhost, giveBack: queue.Requeue, exclusive: make(map[string]ident.Group), sweepAbove: sweepMin,
+		owner: meta.Owner{Node: b.opts.Node, Boot: b.opts.Boot, Connection: b.lastConn},
+	}
+}
+
+// review takes up the permission that the user has now.
+func (c *Conn) review() {
+	var refusal string
+	if c.permission, refusal = c.b.admit(c.user, c.vhost); refusal != "" {
+		delete(c.b.conns, c.owner.Connection)
+		if c.revoked != nil {
+			c.revoked(amqp.Errorf(amqp.ConnectionForced, "%s", refusal))
+		}
+	}
+}
+
+// may refuses an access that the user's permission does not cover.
+func (c *Conn) may(a auth.Access, kind, name string) *amqp.Error {
+	if kind == anExchange && name == "" {
+		name = "amq.default"
+	}
+	if c.trusted || c.permission.Allows(a, name) {
+		return nil
+	}
+	return amqp.Errorf(amqp.AccessRefused, "%s access to %s '%s' in vhost '%s' refused for user '%s'", a, kind, name, c.vhost, c.user)
+}
+
+// lockedOutOf reports whether q is another connection's exclusive queue.
+func (c *Conn) lockedOutOf(q *meta.Queue) bool { return q.Exclusive() && q.Owner != c.owner }
+
+func (c *Conn) locked(name string) *amqp.Error {
+	return amqp.Errorf(amqp.ResourceLocked, "cannot obtain exclusive access to locked queue '%s' in vhost '%s'. "+
+		"It could be originally declared on another connection or the exclusive property value does not match "+
+		"that of the original declaration.", name, c.vhost)
+}
+
+// Close closes the channels and deletes the exclusive queues. done, which may
+// be nil, is called when that is done, or after a few seconds.
+func (c *Conn) Close(done func()) {
+	if !c.closed.begin(c.b, done) {
+		return
+	}
+	delete(c.b.conns, c.owner.Connection)
+	channels := slices.Clone(c.channels)
+	// First, or what one channel gives back would be delivered to the next.
+	for _, ch := range channels {
+		ch.stopConsumers()
+	}
+	for _, ch := range channels {
+		ch.Close(nil)
+	}
+	c.finishClosing()
+}
+
+// Evict is Close for a connection that Drover ends for reasons of its own, such
+// as a drain. Its unsettled deliveries do not count towards a delivery limit.
+func (c *Conn) Evict(done func()) {
+	c.giveBack = queue.Return
+	c.Close(done)
+}
+
+// channelFinished notes that a closed channel has no work left.
+func (c *Conn) channelFinished(ch *Channel) {
+	c.channels = slices.DeleteFunc(c.channels, func(other *Channel) bool { return other == ch })
+	c.finishClosing()
+}
+
+// finishClosing waits for the channels, since one may still be declaring.
+func (c *Conn) finishClosing() {
+	if !c.closed.begun || len(c.channels) > 0 {
+		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.exclusive)) {
+		c.discard(name)
+	}
+	if c.discarding == 0 && len(c.exclusive) == 0 {
+		c.closed.end()
+	}
+}
+
+// closing tells those who asked for a close that it is over, or has taken long enough.
+type closing struct {
+	begun, ended bool
+	waiting      []func()
+}
+
+// begin reports whether this is the first request.
+func (c *closing) begin(b *Broker, done func()) (first bool) {
+	first, c.begun = !c.begun, true
+	switch {
+	case done == nil:
+	case c.ended:
+		done()
+	default:
+		timer := b.loop.After(closeWait, done)
+		c.waiting = append(c.waiting, func() {
+			if timer.Pending() {
+				timer.Stop()
+				done()
+			}
+		})
+	}
+	return first
+}
+
+func (c *closing) end() {
+	waiting := c.waiting
+	c.ended, c.waiting = true, nil
+	for _, f := range waiting {
+		f()
+	}
+}

@@ -1,0 +1,267 @@
+package broker
+
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session"
+)
+
+// A consumer is a channel's subscription to one queue.
+type consumer struct {
+	ch       *Channel
+	tag      string
+	noAck    bool
+	queue    *meta.Queue
+	session  *session.Consumer
+	released bool
+}
+
+// Qos sets the prefetch count of consumers started later. The count is each
+// consumer's own even if global is asked for, since no queue can see what the
+// others have sent.
+func (ch *Channel) Qos(prefetchCount, prefetchBytes int, global bool, done func(*amqp.Error)) {
+	ch.perform(done, func(done func(*amqp.Error)) {
+		if prefetchBytes != 0 {
+			done(amqp.Errorf(amqp.NotImplemented, "prefetch_size!=0 (%d)", prefetchBytes))
+			return
+		}
+		// A client that sets both limits has a reason for the smaller one.
+		if !global || ch.prefetch == 0 || ch.prefetchGlobal || prefetchCount != 0 && prefetchCount < ch.prefetch {
+			ch.prefetch, ch.prefetchGlobal = prefetchCount, global
+		}
+		done(nil)
+	})
+}
+
+// Consume is basic.consume.
+func (ch *Channel) Consume(c Consume, done func(consumerTag string, err *amqp.Error)) {
+	operate(ch, done, func(done answer[string]) {
+		if c.Tag == "" {
+			c.Tag = ch.b.randomName("amq.ctag-")
+		}
+		switch err := ch.checkConsume(c); {
+		case err != nil:
+			done.refuse(err)
+		case c.Queue == replyTo:
+			ch.consumeReplies(c, done)
+		default:
+			ch.useQueue(c.Queue, auth.Read, done.refuse, ch.subscription(c, done))
+		}
+	})
+}
+
+func (ch *Channel) checkConsume(c Consume) *amqp.Error {
+	if ch.consumer(c.Tag) != nil {
+		return amqp.Errorf(amqp.NotAllowed, "attempt to reuse consumer tag '%s'", c.Tag)
+	}
+	if v, given := c.Args["x-priority"]; given {
+		if _, ok := amqp.Int(v); !ok {
+			return amqp.Errorf(amqp.PreconditionFailed, "invalid arg 'x-priority' for queue '%s': must be an integer", c.Queue)
+		}
+	}
+	for _, name := range []string{"x-stream-offset", "x-stream-filter", "x-consumer-timeout"} {
+		if _, given := c.Args[name]; given {
+			return amqp.Errorf(amqp.PreconditionFailed, "invalid arg '%s' for queue '%s': is not supported", name, c.Queue)
+		}
+	}
+	return nil
+}
+
+func (ch *Channel) subscription(c Consume, done answer[string]) attempt {
+	priority, _ := amqp.Int(c.Args["x-priority"])
+	o := session.ConsumeOptions{Priority: int(priority), AutoAck: c.NoAck, Exclusive: c.Exclusive}
+	if !c.NoAck {
+		o.Prefetch = ch.prefetch
+	}
+	return func(q *meta.Queue, failed func(error)) {
+		if ch.closed.begun {
+			done.refuse(errClosed)
+			return
+		}
+		con := &consumer{ch: ch, tag: c.Tag, noAck: c.NoAck, queue: q}
+		ch.consumers = append(ch.consumers, con)
+		con.session = ch.b.handle(q).Consume(o, con, func(err error) {
+			if err != nil {
+				ch.removeConsumer(con)
+				failed(err)
+				return
+			}
+			done(c.Tag, nil)
+		})
+	}
+}
+
+func (ch *Channel) consumer(tag string) *consumer {
+	if i := slices.IndexFunc(ch.consumers, func(c *consumer) bool { return c.tag == tag }); i >= 0 {
+		return ch.consumers[i]
+	}
+	return nil
+}
+
+func (ch *Channel) removeConsumer(con *consumer) {
+	ch.consumers = slices.DeleteFunc(ch.consumers, func(c *consumer) bool { return c == con })
+}
+
+// endConsumer removes a consumer that had started. A reply queue goes with its consumer.
+func (ch *Channel) endConsumer(con *consumer) {
+	ch.removeConsumer(con)
+	if con.queue.Name == ch.replyQueue {
+		ch.dropReplyQueue()
+	}
+}
+
+// Cancel is basic.cancel. What the consumer has been sent can still be settled.
+func (ch *Channel) Cancel(consumerTag string, done func(*amqp.Error)) {
+	ch.perform(done, func(done func(*amqp.Error)) {
+		con := ch.consumer(consumerTag)
+		if con == nil {
+			done(nil)
+			return
+		}
+		ch.endConsumer(con)
+		// Deliveries stop at once, so a queue without a majority need not hold the channel.
+		timer := ch.b.loop.After(closeWait, func() { done(nil) })
+		con.session.Cancel(func() {
+			if timer.Pending() {
+				timer.Stop()
+				done(nil)
+			}
+		})
+	})
+}
+
+// Deliver implements session.Receiver.
+func (con *consumer) Deliver(d session.Delivery) {
+	ch := con.ch
+	out := ch.handOver(d, con.queue, con, con.noAck)
+	out.ConsumerTag = con.tag
+	// A failed channel is about to close, and then gives the delivery back.
+	if ch.err == nil {
+		ch.sink.Deliver(out)
+	}
+}
+
+// Cancelled implements session.Receiver.
+func (con *consumer) Cancelled(why error) {
+	ch := con.ch
+	if why == session.ErrTimedOut {
+		ch.fail(amqp.Errorf(amqp.PreconditionFailed, "delivery acknowledgement for consumer '%s' of queue '%s' timed out", con.tag, con.queue.Name))
+		return
+	}
+	ch.endConsumer(con)
+	if ch.err == nil && !ch.closed.begun {
+		ch.sink.Cancelled(con.tag)
+	}
+}
+
+// handOver gives a delivery its tag, and its message the form that clients see.
+func (ch *Channel) handOver(d session.Delivery, q *meta.Queue, con *consumer, noAck bool) Delivery {
+	m := withoutTrail(d.Payload)
+	if d.Attempts > 0 && !q.Temporary() {
+		m = m.WithHeader(m.Header().WithField("x-delivery-count", int64(d.Attempts)))
+	}
+	return Delivery{Tag: ch.ledger.add(d, con, noAck), Redelivered: d.Redelivered, Message: m}
+}
+
+// Get is basic.get. It answers with nil if the queue is empty.
+func (ch *Channel) Get(name string, noAck bool, done func(*Delivery, *amqp.Error)) {
+	operate(ch, done, func(done answer[*Delivery]) {
+		ch.useQueue(name, auth.Read, done.refuse, func(q *meta.Queue, failed func(error)) {
+			if ch.closed.begun {
+				done.refuse(errClosed)
+				return
+			}
+			abandon := ch.b.handle(q).Get(noAck, func(d *session.Delivery, ready int, err error) {
+				switch ch.stopGet = nil; {
+				case err != nil:
+					failed(err)
+				case d == nil:
+					done(nil, nil)
+				default:
+					out := ch.handOver(*d, q, nil, noAck)
+					out.Remaining = ready
+					done(&out, nil)
+				}
+			})
+			ch.stopGet = func() {
+				ch.stopGet = nil
+				abandon()
+				ch.b.loop.Defer(func() { done.refuse(errClosed) })
+			}
+		})
+	})
+}
+
+// Passed says that all deliveries up to tag, those of Get included, have been
+// written to the socket. It must be called: it gives credit for more, and
+// acknowledges no-ack deliveries.
+func (ch *Channel) Passed(tag uint64) { ch.ledger.pass(tag, session.Delivery.Passed) }
+
+// Settle is basic.ack, basic.nack and basic.reject. An unknown tag is a
+// Sink.Failed. It does not wait for the channel's operations.
+func (ch *Channel) Settle(tag uint64, multiple bool, o Outcome) {
+	if ch.err != nil || ch.closed.begun {
+		return
+	}
+	outcome := [...]queue.Outcome{Ack: queue.Ack, Requeue: queue.Requeue, Reject: queue.Reject}[o]
+	known := ch.ledger.take(tag, multiple, func(e entry) {
+		if ch.tx != nil {
+			ch.tx.settlements = append(ch.tx.settlements, settlement{e, outcome})
+		} else {
+			e.delivery.Settle(outcome)
+		}
+	})
+	if !known {
+		ch.fail(amqp.Errorf(amqp.PreconditionFailed, "unknown delivery tag %d", tag))
+	}
+}
+
+// Recover is basic.recover: all that is unacknowledged goes back to its queue.
+func (ch *Channel) Recover(requeue bool, done func(*amqp.Error)) {
+	ch.perform(done, func(done func(*amqp.Error)) {
+		if !requeue {
+			done(amqp.Errorf(amqp.NotImplemented, "requeue=false"))
+			return
+		}
+		ch.ledger.take(0, true, func(e entry) { e.delivery.Settle(queue.Requeue) })
+		done(nil)
+	})
+}
+
+func (ch *Channel) stopConsumers() {
+	if ch.stopGet != nil {
+		ch.stopGet()
+	}
+	for _, con := range ch.consumers {
+		con.session.Cancel(nil)
+	}
+}
+
+// releaseDeliveries gives back all that a closing channel holds.
+func (ch *Channel) releaseDeliveries() {
+	// First, or what one consumer gives back would be delivered to the next.
+	ch.stopConsumers()
+	ch.unsettle()
+	release := func(con *consumer) {
+		if !con.released {
+			con.released = true
+			con.session.Release(ch.conn.giveBack)
+		}
+	}
+	for _, con := range ch.consumers {
+		release(con)
+	}
+	ch.consumers = nil
+	// What is left belongs to consumers that were cancelled, or to Get.
+	ch.ledger.clear(func(e entry) {
+		if e.consumer != nil {
+			release(e.consumer)
+		} else {
+			e.delivery.Settle(ch.conn.giveBack)
+		}
+	})
+}

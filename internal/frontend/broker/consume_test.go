@@ -1,0 +1,181 @@
+package broker
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/queue/session"
+)
+
+func (a *app) fill(name string, args amqp.Table, bodies ...string) {
+	a.durable(name, args)
+	for _, body := range bodies {
+		a.send("", name, body)
+	}
+	a.r.settle()
+}
+
+func TestPrefetchAndSettling(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fill("q", nil, "1", "2", "3", "4")
+	a.do(func(done func(*amqp.Error)) { a.Qos(3, 0, false, done) })
+	a.ok(a.consume(Consume{Queue: "q"}))
+	r.settle()
+	wantStrings(t, "deliveries", bodies(a.deliveries), "1", "2", "3")
+	a.Settle(3, false, Requeue)
+	r.settle()
+	a.Settle(2, true, Ack)
+	r.settle()
+	wantStrings(t, "deliveries", bodies(a.deliveries), "1", "2", "3", "3*", "4")
+	if count, _ := a.deliveries[3].Message.Header().Field("x-delivery-count"); count != int64(1) {
+		t.Errorf("x-delivery-count is %v", count)
+	}
+	a.do(func(done func(*amqp.Error)) { a.Recover(true, done) })
+	r.settle()
+	wantStrings(t, "recovered", bodies(a.deliveries[5:]), "3*", "4*")
+}
+
+func TestCloseGivesEverythingBack(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fill("q", nil, "got", "cancelled")
+	a.mustGet("q", false)
+	a.ok(a.consume(Consume{Queue: "q", Tag: "first"}))
+	r.settle()
+	a.do(func(done func(*amqp.Error)) { a.Cancel("first", done) })
+	a.ok(a.consume(Consume{Queue: "q"}))
+	a.send("", "q", "held")
+	r.settle()
+	a.Close(nil)
+	r.settle()
+	r.wantQueue("q", "got*", "cancelled*", "held*")
+}
+
+func TestEvictionIsNotADeliveryAttempt(t *testing.T) {
+	r := newRig(t)
+	r.connect(0).fill("q", amqp.Table{"x-delivery-limit": 0}, "m")
+	for _, end := range []func(*Conn, func()){(*Conn).Evict, (*Conn).Close} {
+		a := r.connect(1)
+		a.ok(a.consume(Consume{Queue: "q"}))
+		r.settle()
+		if len(a.deliveries) != 1 {
+			t.Fatal(bodies(a.deliveries))
+		}
+		end(a.conn, nil)
+		r.settle()
+	}
+	r.wantQueue("q")
+}
+
+func TestConsumersAreToldOfTheirEnd(t *testing.T) {
+	r := newRig(t)
+	a, other := r.connect(1), r.connect(0)
+	a.fill("q", nil, "m")
+	a.ok(a.consume(Consume{Queue: "q", Tag: "c"}))
+	r.settle()
+	other.ok(refusal(other.delete("q", false, false)))
+	r.settle()
+	wantStrings(t, "cancelled", a.cancelled, "c")
+	a.Settle(1, false, Ack)
+	a.ok(a.failed)
+
+	a.fill("slow", amqp.Table{"x-consumer-timeout": 1000}, "m")
+	a.ok(a.consume(Consume{Queue: "slow", Tag: "c"}))
+	r.world.RunFor(time.Minute)
+	wantRefusal(t, a.failed, "406 timed out")
+}
+
+func TestTransactions(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fill("in", nil, "1", "2")
+	a.durable("out", nil)
+	a.do(a.TxSelect)
+	d := a.mustGet("in", false)
+	for _, end := range []func(func(*amqp.Error)){a.TxRollback, a.TxCommit} {
+		a.Settle(d.Tag, false, Ack)
+		a.send("", "out", "result")
+		r.wantQueue("out")
+		a.do(end)
+	}
+	r.wantQueue("out", "result")
+
+	// A commit that cannot save its message must not take the acknowledged one.
+	a.durable("full", amqp.Table{"x-max-length": 0, "x-overflow": "reject-publish"})
+	a.Settle(a.mustGet("in", false).Tag, false, Ack)
+	a.send("", "full", "result")
+	wantRefusal(t, a.try(a.TxCommit), "406 partial tx completion")
+	a.Close(nil)
+	r.settle()
+	r.wantQueue("in", "2*")
+}
+
+func TestLedgerAgreesWithASet(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var l ledger
+	var taken []settlement
+	unsettled, passed := map[uint64]bool{}, uint64(0)
+	for range 50000 {
+		switch n := random.IntN(20); {
+		case n < 8:
+			noAck := n == 0
+			if tag := l.add(session.Delivery{}, nil, noAck); !noAck {
+				unsettled[tag] = true
+			}
+		case n < 10:
+			passed += random.Uint64N(l.lastTag - passed + 1)
+			l.pass(passed, func(session.Delivery) {})
+		case n < 11:
+			l.restore(taken)
+			for _, s := range taken {
+				unsettled[s.tag] = true
+			}
+			taken = nil
+		case n < 13:
+			taken = nil
+		default:
+			tag, multiple := l.lastTag+1-random.Uint64N(min(l.lastTag+1, 12)), n == 19
+			var got, want []uint64
+			for _, other := range slices.Sorted(maps.Keys(unsettled)) {
+				if unsettled[tag] && (other == tag || multiple && other < tag) {
+					want = append(want, other)
+				}
+			}
+			known := l.take(tag, multiple, func(e entry) {
+				got, taken = append(got, e.tag), append(taken, settlement{entry: e})
+				delete(unsettled, e.tag)
+			})
+			if !slices.Equal(got, want) || known != (want != nil) {
+				t.Fatalf("tag %d: took %v, want %v", tag, got, want)
+			}
+		}
+		if needed := len(unsettled) + int(l.lastTag-passed); len(l.entries) > 2*needed {
+			t.Fatalf("%d entries for %d deliveries", len(l.entries), needed)
+		}
+	}
+}
+
+// Chaos found this: a node that thaws reads a basic.get, and then that its client has left.
+func TestAGetOfAClosedChannelIsNotOvertaken(t *testing.T) {
+	r := newRig(t)
+	old, next := r.connect(1), r.connect(0)
+	old.fill("q", nil, "1", "2")
+	g := r.groups[r.record("q").Group]
+	g.stalled = true
+	answers := 0
+	old.Get("q", false, func(*Delivery, *amqp.Error) { answers++ })
+	r.world.RunFor(100 * time.Millisecond)
+	old.Close(nil)
+	r.world.After(100*time.Millisecond, g.resume)
+	d, err := call(next, func(done func(*Delivery, *amqp.Error)) { next.Get("q", false, done) })
+	next.ok(err)
+	wantStrings(t, "the next get", bodies([]Delivery{*d}), "1")
+	if r.settle(); answers != 1 {
+		t.Errorf("the closed channel's get had %d answers", answers)
+	}
+}

@@ -1,0 +1,169 @@
+package broker
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session"
+)
+
+// countWait is how long a declare waits for a queue's own counts. It is enough
+// for an election.
+const countWait = 3 * time.Second
+
+func declaredQueue(q *meta.Queue) policy.Queue {
+	return policy.Queue{
+		VHost: q.VHost, Name: q.Name,
+		Durable: q.Durable, Exclusive: q.Exclusive(), AutoDelete: q.AutoDelete, Args: q.Args,
+	}
+}
+
+// DeclareQueue is queue.declare. A new queue is answered for as soon as the
+// metadata has it: what is sent to it waits for its first leader.
+func (ch *Channel) DeclareQueue(d QueueDeclare, done func(QueueInfo, *amqp.Error)) {
+	remember := func(info QueueInfo, err *amqp.Error) {
+		if err == nil {
+			ch.lastQueue = info.Name
+		}
+		done(info, err)
+	}
+	operate(ch, remember, func(done answer[QueueInfo]) {
+		switch name := cleanName(d.Name); {
+		case name == replyTo || strings.HasPrefix(name, replyQueuePrefix):
+			ch.declareReplyTo(name, done)
+		case d.Passive:
+			ch.declarePassive(name, done)
+		case strings.HasPrefix(name, reservedPrefix):
+			done.refuse(reservedName(aQueue, name))
+		default:
+			if name == "" {
+				name = ch.b.randomName("amq.gen-")
+			}
+			ch.declareActive(policy.Queue{
+				VHost: ch.conn.vhost, Name: name,
+				Durable: d.Durable, Exclusive: d.Exclusive, AutoDelete: d.AutoDelete, Args: d.Args,
+			}, done)
+		}
+	})
+}
+
+func (ch *Channel) declarePassive(name string, done answer[QueueInfo]) {
+	name, err := ch.queueName(name)
+	if err != nil {
+		done.refuse(err)
+		return
+	}
+	ch.findQueue(name, done.refuse, func(q *meta.Queue, failed func(error)) { ch.count(q, done, failed) })
+}
+
+func (ch *Channel) declareActive(want policy.Queue, done answer[QueueInfo]) {
+	c := ch.conn
+	err := cmp.Or(c.may(auth.Configure, aQueue, want.Name), want.Check())
+	if exchange, ok := want.Args["x-dead-letter-exchange"].(string); ok && err == nil {
+		err = cmp.Or(c.may(auth.Read, aQueue, want.Name), c.may(auth.Write, anExchange, exchange))
+	}
+	if err != nil {
+		done.refuse(err)
+		return
+	}
+	// Most declares are repeats, and those need not trouble the metadata.
+	if q, ok := ch.b.metadata.Cached(want.VHost, want.Name); ok && c.conflict(want, q) == nil {
+		ch.redeclare(want, q, done)
+	} else {
+		ch.create(want, done)
+	}
+}
+
+// conflict says why q cannot stand for the queue that is wanted.
+func (c *Conn) conflict(want policy.Queue, q *meta.Queue) *amqp.Error {
+	if c.lockedOutOf(q) || want.Exclusive != q.Exclusive() {
+		return c.locked(q.Name)
+	}
+	return want.Equivalent(declaredQueue(q))
+}
+
+// create makes the queue, or finds the one that has its name.
+func (ch *Channel) create(want policy.Queue, done answer[QueueInfo]) {
+	cmd := meta.DeclareQueue{VHost: want.VHost, Name: want.Name, Durable: want.Durable, AutoDelete: want.AutoDelete, Args: want.Args}
+	if want.Exclusive {
+		cmd.Owner = ch.conn.owner
+	}
+	ch.b.metadata.Do(cmd, func(r meta.Result, err error) {
+		if want.Exclusive && meta.KindOf(err) == meta.Unavailable {
+			ch.conn.own(want.Name, 0)
+		} else if err == nil && r.Queue.Owner == ch.conn.owner {
+			ch.conn.own(want.Name, r.Queue.Group)
+		}
+		switch {
+		case err != nil:
+			done.refuse(fromMetadata(err))
+		case r.Changed:
+			done(QueueInfo{Name: want.Name, Created: true}, nil)
+		default:
+			ch.redeclare(want, r.Queue, done)
+		}
+	})
+}
+
+// redeclare answers for the existing queue q. If q is sealed, as an auto-delete
+// queue is a moment after its last consumer, its record only stands in the way.
+func (ch *Channel) redeclare(want policy.Queue, q *meta.Queue, done answer[QueueInfo]) {
+	conflict := ch.conn.conflict(want, q)
+	counted := func(info QueueInfo, err *amqp.Error) {
+		if err = cmp.Or(err, conflict); err != nil {
+			done.refuse(err)
+			return
+		}
+		done(info, nil)
+	}
+	ch.count(q, counted, func(error) {
+		ch.command(meta.DeleteQueue{Group: q.Group}, func(err *amqp.Error) {
+			if err != nil {
+				done.refuse(err)
+				return
+			}
+			ch.create(want, done)
+		})
+	})
+}
+
+// count answers a declare with the queue's counts, or calls gone with
+// session.ErrGone. An application declares its queues as it starts, and must
+// not be kept from all of them by one without a majority. For such a queue the
+// counts are those last reported to the metadata.
+func (ch *Channel) count(q *meta.Queue, done answer[QueueInfo], gone func(error)) {
+	counted := func(s queue.Stats) { done(QueueInfo{Name: q.Name, Messages: s.Ready, Consumers: s.Consumers}, nil) }
+	askMetadata := func() {
+		ch.b.metadata.Queue(q.VHost, q.Name, func(status *meta.QueueStatus, err error) {
+			switch {
+			case meta.KindOf(err) == meta.NotFound, err == nil && status.Record.Group != q.Group:
+				gone(session.ErrGone)
+			case err != nil:
+				done.refuse(fromMetadata(err))
+			default:
+				counted(status.Stats)
+			}
+		})
+	}
+	timer := ch.b.loop.After(countWait, askMetadata)
+	ch.b.handle(q).Stats(func(s queue.Stats, err error) {
+		if !timer.Pending() {
+			return
+		}
+		timer.Stop()
+		switch err {
+		case nil:
+			counted(s)
+		case session.ErrGone:
+			gone(err)
+		default:
+			askMetadata()
+		}
+	})
+}

@@ -1,0 +1,189 @@
+package broker
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/control/feed"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// reservedPrefix starts the names that only the broker may give.
+const reservedPrefix = "amq."
+
+var errDefaultExchange = amqp.Errorf(amqp.AccessRefused, "operation not permitted on the default exchange")
+
+// router is the feed.Router of a leased exchange.
+type router struct{ routing.Exchange }
+
+func newRouter(x meta.Exchange) feed.Router {
+	return &router{routing.Exchange{Table: routing.NewTable(x.Type), Alternate: x.Alternate, HasAlternate: x.HasAlternate}}
+}
+
+func (r *router) Add(b meta.Binding)    { r.Table.Add(tableEntry(b)) }
+func (r *router) Remove(b meta.Binding) { r.Table.Remove(tableEntry(b)) }
+
+func tableEntry(b meta.Binding) routing.Binding {
+	return routing.Binding{Key: b.Key, Args: b.Args, To: routing.Target{Name: b.Destination, Group: b.Group}}
+}
+
+func declaredExchange(x meta.Exchange) policy.Exchange {
+	return policy.Exchange{
+		VHost: x.VHost, Name: x.Name, Type: x.Type,
+		Durable: x.Durable, AutoDelete: x.AutoDelete, Internal: x.Internal, Args: x.Args,
+	}
+}
+
+// DeclareExchange is exchange.declare.
+func (ch *Channel) DeclareExchange(d ExchangeDeclare, done func(*amqp.Error)) {
+	ch.perform(done, func(done func(*amqp.Error)) {
+		x := meta.Exchange{
+			VHost: ch.conn.vhost, Name: cleanName(d.Name), Type: d.Type,
+			Durable: d.Durable, AutoDelete: d.AutoDelete, Internal: d.Internal, Args: d.Args,
+		}
+		switch {
+		case x.Name == "":
+			done(errDefaultExchange)
+		case d.Passive:
+			ch.b.metadata.Lease(x.VHost, x.Name, func(_ *feed.Route, err error) {
+				if meta.KindOf(err) == meta.NotFound {
+					done(notFound(anExchange, x.Name, x.VHost))
+				} else {
+					done(fromMetadata(err))
+				}
+			})
+		default:
+			ch.declareExchange(x, done)
+		}
+	})
+}
+
+func (ch *Channel) declareExchange(x meta.Exchange, done func(*amqp.Error)) {
+	want := declaredExchange(x)
+	err := cmp.Or(ch.conn.may(auth.Configure, anExchange, x.Name), want.Check())
+	if alternate, ok := x.Args["alternate-exchange"].(string); ok && err == nil {
+		err = cmp.Or(ch.conn.may(auth.Read, anExchange, x.Name), ch.conn.may(auth.Write, anExchange, alternate))
+	}
+	if err != nil {
+		done(err)
+		return
+	}
+	// A lease is as good as the metadata's word, and most declares are repeats.
+	if _, leased := ch.b.metadata.Leased(x.VHost, x.Name); leased || strings.HasPrefix(x.Name, reservedPrefix) {
+		ch.b.metadata.Lease(x.VHost, x.Name, func(r *feed.Route, err error) {
+			switch {
+			case err == nil:
+				done(want.Equivalent(declaredExchange(r.Exchange)))
+			case meta.KindOf(err) == meta.NotFound:
+				done(reservedName(anExchange, x.Name))
+			default:
+				done(fromMetadata(err))
+			}
+		})
+		return
+	}
+	ch.b.metadata.Do(meta.DeclareExchange{Exchange: x}, func(r meta.Result, err error) {
+		if err != nil {
+			done(fromMetadata(err))
+			return
+		}
+		done(want.Equivalent(declaredExchange(*r.Exchange)))
+	})
+}
+
+// DeleteExchange is exchange.delete. It succeeds if there is no such exchange.
+func (ch *Channel) DeleteExchange(name string, ifUnused bool, done func(*amqp.Error)) {
+	ch.perform(done, func(done func(*amqp.Error)) {
+		name, vhost := cleanName(name), ch.conn.vhost
+		switch err := ch.conn.may(auth.Configure, anExchange, name); {
+		case name == "":
+			done(errDefaultExchange)
+		case strings.HasPrefix(name, reservedPrefix):
+			done(amqp.Errorf(amqp.AccessRefused, "deletion of system exchange '%s' in vhost '%s' not allowed", name, vhost))
+		case err != nil:
+			done(err)
+		default:
+			ch.command(meta.DeleteExchange{VHost: vhost, Name: name, IfUnused: ifUnused}, done)
+		}
+	})
+}
+
+// Bind is queue.bind or exchange.bind. Once it is answered, every node routes by the binding.
+func (ch *Channel) Bind(b Binding, done func(*amqp.Error)) {
+	ch.perform(done, func(done func(*amqp.Error)) {
+		binding, err := ch.checkBinding(b)
+		if err = cmp.Or(err, routing.CheckArgs(b.Args)); err != nil {
+			done(err)
+			return
+		}
+		ch.changeBinding(binding, meta.Bind{Binding: binding}, done)
+	})
+}
+
+// Unbind is queue.unbind or exchange.unbind. It succeeds if there is no such binding.
+func (ch *Channel) Unbind(b Binding, done func(*amqp.Error)) {
+	ch.perform(done, func(done func(*amqp.Error)) {
+		binding, err := ch.checkBinding(b)
+		if err != nil {
+			done(err)
+			return
+		}
+		ch.changeBinding(binding, meta.Unbind{Binding: binding}, func(err *amqp.Error) { done(unlessNotFound(err)) })
+	})
+}
+
+func (ch *Channel) checkBinding(b Binding) (meta.Binding, *amqp.Error) {
+	out := meta.Binding{
+		VHost: ch.conn.vhost, Source: cleanName(b.Source), Destination: cleanName(b.Destination),
+		ToExchange: b.ToExchange, Key: b.Key, Args: b.Args,
+	}
+	kind := anExchange
+	if !b.ToExchange {
+		kind = aQueue
+		var err *amqp.Error
+		if out.Destination, err = ch.queueName(b.Destination); err != nil {
+			return out, err
+		}
+		if b.Destination == "" && b.Key == "" {
+			out.Key = out.Destination
+		}
+	}
+	if out.Source == "" || out.Destination == "" {
+		return out, errDefaultExchange
+	}
+	return out, cmp.Or(ch.conn.may(auth.Write, kind, out.Destination), ch.conn.may(auth.Read, anExchange, out.Source))
+}
+
+// changeBinding applies cmd unless b leads to another connection's exclusive queue.
+func (ch *Channel) changeBinding(b meta.Binding, cmd meta.Command, done func(*amqp.Error)) {
+	if b.ToExchange {
+		ch.command(cmd, done)
+		return
+	}
+	// The command goes by name, so no seal would show a cached record to be stale.
+	ch.useCurrentQueue(b.Destination, 0, done, func(*meta.Queue, func(error)) { ch.command(cmd, done) })
+}
+
+func (ch *Channel) command(cmd meta.Command, done func(*amqp.Error)) {
+	ch.b.metadata.Do(cmd, func(_ meta.Result, err error) { done(fromMetadata(err)) })
+}
+
+// cleanName drops line ends, as RabbitMQ does.
+func cleanName(name string) string {
+	return strings.ReplaceAll(strings.ReplaceAll(name, "\n", ""), "\r", "")
+}
+
+func reservedName(kind, name string) *amqp.Error {
+	return amqp.Errorf(amqp.AccessRefused, "%s name '%s' contains reserved prefix 'amq.*'", kind, name)
+}
+
+func unlessNotFound(err *amqp.Error) *amqp.Error {
+	if err != nil && err.Code == amqp.NotFound {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,84 @@
+package broker
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue/session"
+)
+
+const (
+	// discardRetry is the pause between attempts to delete an exclusive queue.
+	discardRetry = time.Second
+	// sweepMin is how many exclusive queues a connection lists without checking on them.
+	sweepMin = 256
+)
+
+// own notes an exclusive queue, to be deleted when the connection closes.
+//
+// Such a queue may also expire or delete itself, and nobody tells its owner. A
+// connection that makes one for each request would collect names for ever, so
+// the list is checked whenever it has doubled.
+func (c *Conn) own(name string, g ident.Group) {
+	if c.exclusive[name] = g; len(c.exclusive) <= c.sweepAbove {
+		return
+	}
+	c.sweepAbove = 2 * len(c.exclusive)
+	for _, name := range slices.Sorted(maps.Keys(c.exclusive)) {
+		g := c.exclusive[name]
+		c.b.metadata.LookupFresh(c.vhost, name, func(q *meta.Queue, err error) {
+			if g != 0 && (meta.KindOf(err) == meta.NotFound || err == nil && q.Group != g) {
+				c.disown(name, g)
+				c.sweepAbove = max(sweepMin, c.sweepAbove-2)
+			}
+		})
+	}
+}
+
+// disown notes that a queue is gone. Its name may have been declared again since.
+func (c *Conn) disown(name string, g ident.Group) {
+	if c.exclusive[name] == g {
+		delete(c.exclusive, name)
+	}
+}
+
+// discard deletes an exclusive queue, if it is this connection's, and keeps
+// trying until it is gone.
+func (c *Conn) discard(name string) {
+	if _, held := c.exclusive[name]; !held {
+		return
+	}
+	delete(c.exclusive, name)
+	c.discarding++
+	var attempt func()
+	attempt = func() {
+		c.tryDiscard(name, func(gone bool) {
+			if !gone {
+				c.b.loop.After(discardRetry, attempt)
+				return
+			}
+			c.discarding--
+			c.finishClosing()
+		})
+	}
+	attempt()
+}
+
+func (c *Conn) tryDiscard(name string, done func(gone bool)) {
+	c.b.metadata.LookupFresh(c.vhost, name, func(q *meta.Queue, err error) {
+		if err != nil || q.Owner != c.owner {
+			done(err == nil || meta.KindOf(err) == meta.NotFound)
+			return
+		}
+		c.b.handle(q).Seal(false, false, func(_ int, err error) {
+			if err != nil && err != session.ErrGone {
+				done(false)
+				return
+			}
+			c.b.metadata.Do(meta.DeleteQueue{Group: q.Group}, func(_ meta.Result, err error) { done(err == nil) })
+		})
+	})
+}

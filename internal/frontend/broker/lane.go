@@ -1,0 +1,166 @@
+package broker
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue/session"
+)
+
+// freeLanesMax bounds the lanes kept for reuse.
+const freeLanesMax = 1 << 14
+
+// A lane keeps one publisher's letters for one queue name in order, while the
+// name comes to mean another queue. It exists only while it has letters.
+//
+// Its rule is that letters are in flight to one group at a time. Any of them
+// may come back with ErrGone and be sent on to the name's next queue, so
+// nothing may go there until all have been answered.
+type lane struct {
+	pb   *publisher
+	name string
+
+	group    ident.Group
+	queue    session.Queue // by value: at a few messages a second, each has a new lane
+	inflight int
+	sealed   bool // group has answered ErrGone
+
+	waiting []*publish
+	looking bool
+}
+
+func (pb *publisher) enterLane(p *publish, name string) {
+	q, cached := pb.b.metadata.Cached(pb.vhost, name)
+	ln := pb.lanes[name]
+	if ln == nil && cached {
+		ln = pb.newLane(q.Name)
+		ln.aim(q)
+	} else if ln == nil {
+		ln = pb.newLane(strings.Clone(name))
+	}
+	switch {
+	case ln.group != 0 && ln.flowing() && (!cached || q.Group == ln.group):
+		p.legs++
+		ln.send(p)
+		return
+	case p.seq <= pb.silentThrough:
+		p.failed = true
+	default:
+		p.legs++
+		ln.wait(p)
+	}
+	ln.resolve()
+}
+
+func (pb *publisher) newLane(name string) (ln *lane) {
+	if free := pb.b.freeLanes; len(free) > 0 {
+		ln, pb.b.freeLanes = free[len(free)-1], free[:len(free)-1]
+	} else {
+		ln = new(lane)
+	}
+	ln.pb, ln.name = pb, name
+	if pb.lanes == nil {
+		pb.lanes = make(map[string]*lane)
+	}
+	pb.lanes[name] = ln
+	return ln
+}
+
+// wouldOvertake reports whether a letter sent to t now could get ahead of one in a lane.
+func (pb *publisher) wouldOvertake(t routing.Target) bool {
+	ln := pb.lanes[t.Name]
+	return ln != nil && (!ln.flowing() || ln.group != t.Group)
+}
+
+func (ln *lane) flowing() bool { return len(ln.waiting) == 0 && !ln.looking }
+
+func (ln *lane) aim(q *meta.Queue) {
+	ln.group, ln.queue, ln.sealed = q.Group, *ln.pb.b.handle(q), false
+}
+
+func (ln *lane) send(p *publish) {
+	ln.inflight++
+	p.sendTo(&ln.queue, ln)
+}
+
+func (ln *lane) wait(p *publish) {
+	ln.waiting = append(ln.waiting, p)
+	ln.pb.inLanes++
+}
+
+// Confirm implements session.Confirmer.
+func (ln *lane) Confirm(id uint64, err error) {
+	pb := ln.pb
+	p := pb.b.publishes.all[id]
+	ln.inflight--
+	if err == session.ErrGone {
+		ln.wait(p)
+		if !ln.sealed {
+			ln.sealed = true
+			pb.b.bury(ln.group)
+		}
+		ln.resolve()
+		return
+	}
+	ln.resolve()
+	p.saved = p.saved || err == nil
+	p.failed = p.failed || err != nil
+	pb.legEnded(p)
+	pb.pump()
+}
+
+// resolve takes the lane's next step once nothing is in flight: it finds out
+// what the name means now, or ends the lane if no letter waits.
+func (ln *lane) resolve() {
+	if ln.inflight > 0 || ln.looking {
+		return
+	}
+	pb := ln.pb
+	if len(ln.waiting) == 0 {
+		delete(pb.lanes, ln.name)
+		if *ln = (lane{}); len(pb.b.freeLanes) < freeLanesMax {
+			pb.b.freeLanes = append(pb.b.freeLanes, ln)
+		}
+		return
+	}
+	ln.looking = true
+	asked := pb.lastSeq
+	pb.b.metadata.LookupFresh(pb.vhost, ln.name, func(q *meta.Queue, err error) {
+		if ln.looking = false; unanswered(err) {
+			pb.silentThrough, asked = pb.lastSeq, pb.lastSeq
+		}
+		ended := ln.resolved(q, err, asked)
+		ln.resolve()
+		for _, p := range ended {
+			p.failed = p.failed || unanswered(err)
+			pb.legEnded(p)
+		}
+		pb.pump()
+	})
+}
+
+// resolved sends the waiting letters if the lookup found a queue. If not, it
+// returns those that the lookup speaks for, which are those up to askedSeq.
+func (ln *lane) resolved(q *meta.Queue, err error, askedSeq uint64) (ended []*publish) {
+	waiting := ln.waiting
+	// Those that came back from a sealed queue joined at the end.
+	slices.SortFunc(waiting, func(a, b *publish) int { return cmp.Compare(a.seq, b.seq) })
+	// While a sealed queue's record is there, no other queue has the name.
+	if err == nil && !(ln.sealed && q.Group == ln.group) {
+		ln.aim(q)
+		for _, p := range waiting {
+			ln.send(p)
+		}
+		ln.waiting = nil
+	} else if i := slices.IndexFunc(waiting, func(p *publish) bool { return p.seq > askedSeq }); i >= 0 {
+		ended, ln.waiting = waiting[:i], waiting[i:]
+	} else {
+		ended, ln.waiting = waiting, nil
+	}
+	ln.pb.inLanes -= len(waiting) - len(ln.waiting)
+	return ended
+}

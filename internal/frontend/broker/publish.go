@@ -1,0 +1,132 @@
+package broker
+
+import (
+	"unsafe"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// Publish routes m, which must not change afterwards, and answers with
+// Sink.Published(tag). The caller bounds the publishes that are unanswered.
+// In a transaction, Published comes at once and TxCommit tells the result.
+// It checks user-id and expiration, and handles CC, BCC and direct reply-to.
+func (ch *Channel) Publish(m amqp.Message, mandatory bool, tag uint64) {
+	switch {
+	case ch.closed.begun:
+		ch.sink.Published(tag, len(m), false)
+	case ch.busy || len(ch.steps) > 0:
+		ch.publishLater(m, mandatory, tag)
+	default:
+		ch.publish(m, mandatory, tag)
+	}
+}
+
+func (ch *Channel) publishLater(m amqp.Message, mandatory bool, tag uint64) {
+	ch.steps = append(ch.steps, step{run: func() { ch.publish(m, mandatory, tag) }})
+}
+
+func (ch *Channel) publish(m amqp.Message, mandatory bool, tag uint64) {
+	var l letter
+	err := ch.err
+	if err == nil {
+		l, err = ch.accept(m)
+		l.tag, l.sizeBytes, l.mandatory = tag, len(m), mandatory
+	}
+	if err == nil && ch.tx != nil {
+		err = ch.tx.hold(l)
+	}
+	switch {
+	case err != nil:
+		ch.fail(err)
+		ch.sink.Published(tag, len(m), false)
+	case ch.tx != nil:
+		ch.sink.Published(tag, len(m), true)
+	default:
+		ch.publisher.publish(l)
+	}
+}
+
+// accept checks a client's message, and makes it fit to be stored.
+func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
+	exchange, _, header, _ := m.Parts()
+	if err := ch.mayPublish(exchange); err != nil {
+		return letter{}, err
+	}
+	if id := header.UserID(); id != nil && string(id) != ch.conn.user && !ch.conn.trusted {
+		return letter{}, amqp.Errorf(amqp.PreconditionFailed,
+			"user_id property set to '%s' but authenticated user was '%s'", id, ch.conn.user)
+	}
+	l := letter{message: m}
+	if text := header.Expiration(); text != nil {
+		ttl, valid := header.TTL()
+		if !valid {
+			return letter{}, amqp.Errorf(amqp.PreconditionFailed, "invalid expiration '%s'", text)
+		}
+		l.ttlMillis = queue.LimitOf(ttl.Milliseconds())
+	}
+	cc, _, err := routing.Copies(header, routing.CC)
+	if err != nil {
+		return letter{}, err
+	}
+	bcc, hasBCC, err := routing.Copies(header, routing.BCC)
+	if err != nil {
+		return letter{}, err
+	}
+	l.moreKeys = append(cc, bcc...)
+	if hasBCC {
+		l.message = m.WithHeader(header.WithoutField(routing.BCC))
+	}
+	if string(header.ReplyTo()) == replyTo {
+		l.message, err = ch.addressReply(l.message)
+	}
+	return l, err
+}
+
+func (ch *Channel) mayPublish(exchange []byte) *amqp.Error {
+	if p := ch.conn.permission; p != nil && p == ch.writableUnder && string(exchange) == ch.writable {
+		return nil
+	}
+	name := string(exchange)
+	err := ch.conn.may(auth.Write, anExchange, name)
+	if err == nil {
+		ch.writable, ch.writableUnder = name, ch.conn.permission
+	}
+	return err
+}
+
+// refuses implements client.
+func (ch *Channel) refuses(exchange string, internal bool) bool {
+	if internal {
+		ch.fail(amqp.Errorf(amqp.AccessRefused, "cannot publish to internal exchange '%s' in vhost '%s'", exchange, ch.conn.vhost))
+	} else {
+		ch.fail(notFound(anExchange, exchange, ch.conn.vhost))
+	}
+	return true
+}
+
+// answered implements client.
+func (ch *Channel) answered(l letter, f fate) {
+	if f == unroutable && l.mandatory && !ch.closed.begun {
+		ch.sink.Returned(l.message)
+	}
+	if l.committing {
+		ch.tx.answered(ch, f != unsaved)
+	} else {
+		ch.sink.Published(l.tag, l.sizeBytes, f != unsaved)
+	}
+}
+
+// progressed implements client.
+func (ch *Channel) progressed() {
+	if len(ch.steps) > 0 || ch.closed.begun {
+		ch.advance()
+	}
+}
+
+// view returns part of a message as a string, without the allocation that would
+// otherwise be a publish's only one. Messages never change, so this is safe; but
+// the string pins the message, so what outlives the publish must be a clone.
+func view(part []byte) string { return unsafe.String(unsafe.SliceData(part), len(part)) }

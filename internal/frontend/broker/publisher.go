@@ -1,0 +1,300 @@
+package broker
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/control/feed"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session"
+)
+
+// leaseWaitMax bounds a publish's wait for leases that each run out before the
+// last has come.
+const leaseWaitMax = 30 * time.Second
+
+// A letter is a message with all that is needed to publish it.
+type letter struct {
+	message   amqp.Message
+	moreKeys  []string // from CC and BCC
+	ttlMillis queue.Limit
+	avoid     []string // queues that it must not reach
+
+	// These are for the client.
+	tag                   uint64
+	sizeBytes             int
+	mandatory, committing bool
+}
+
+// fate is what became of a letter.
+type fate uint8
+
+const (
+	saved      fate = iota // by every queue that it was routed to
+	unroutable             // by current metadata
+	unsaved                // or not known to be saved
+)
+
+// A client is who a publisher works for.
+type client interface {
+	// refuses is told that a letter names an exchange which is internal, or
+	// else missing. It says whether that letter and all later ones are to fail.
+	refuses(exchange string, internal bool) bool
+	answered(letter, fate)
+	// progressed follows anything that may have changed resolving or unanswered.
+	progressed()
+}
+
+// A publisher sends letters to their queues, to each queue in the order given.
+//
+// A letter may have to wait in two places. One addressed to a queue by name
+// waits in that name's lane, where it holds up only letters for the same queue.
+// One whose exchange has no lease could be for any queue, so it waits in line
+// and all later letters wait behind it.
+type publisher struct {
+	b      *Broker
+	vhost  string
+	client client
+
+	lastSeq    uint64
+	unanswered int
+	halted     bool
+
+	lanes   map[string]*lane
+	inLanes int // publishes waiting in them
+
+	line             []*publish
+	leasing, pumping bool
+	// missingThrough says, by seq, for which of those now in line an exchange does not
+	// exist. A later publish may follow a declare that the answer does not show.
+	missingThrough map[string]uint64
+	// silentThrough is the last publish that had arrived when the metadata failed to
+	// answer. A nack is always safe, so none up to it asks again, and waits do not add up.
+	silentThrough uint64
+
+	// For the walk that is under way.
+	keys    []string
+	walking *publish
+	wanted  string // the exchange at which it stopped
+}
+
+// A publish is a letter on its way.
+type publish struct {
+	letter
+	id       uint64 // in the pool, and its tag in sessions
+	seq      uint64
+	deadline time.Duration // for its leases
+
+	legs            int // queues that have yet to answer
+	saved, failed   bool
+	alternateUnused bool
+}
+
+func (p *publish) sendTo(q *session.Queue, answer session.Confirmer) {
+	q.Publish(p.message, len(p.message.Body()), p.ttlMillis, answer, p.id)
+}
+
+// publishPool reuses publishes, and finds one by its tag.
+type publishPool struct {
+	all, free []*publish
+}
+
+func (pool *publishPool) take() *publish {
+	if last := len(pool.free) - 1; last >= 0 {
+		p := pool.free[last]
+		pool.free = pool.free[:last]
+		return p
+	}
+	p := &publish{id: uint64(len(pool.all))}
+	pool.all = append(pool.all, p)
+	return p
+}
+
+func (pool *publishPool) put(p *publish) {
+	*p = publish{id: p.id}
+	pool.free = append(pool.free, p)
+}
+
+// resolving reports whether some letter has yet to be handed to its queues.
+func (pb *publisher) resolving() bool { return len(pb.line) > 0 || pb.inLanes > 0 }
+
+func (pb *publisher) publish(l letter) {
+	pb.lastSeq++
+	pb.unanswered++
+	p := pb.b.publishes.take()
+	p.letter, p.seq, p.legs = l, pb.lastSeq, 1 // the one leg is dispatch's
+	if len(pb.line) == 0 && pb.dispatch(p) {
+		pb.legEnded(p)
+		return
+	}
+	p.deadline = pb.b.loop.Now() + leaseWaitMax
+	pb.line = append(pb.line, p)
+	if len(pb.line) == 1 {
+		pb.pump()
+	}
+}
+
+// pump sends on what it can from the head of the line.
+func (pb *publisher) pump() {
+	if pb.pumping {
+		return
+	}
+	pb.pumping = true
+	for len(pb.line) > 0 && !pb.leasing {
+		p := pb.line[0]
+		if !pb.dispatch(p) {
+			if pb.wanted == "" {
+				break // a lane is in the way, and pumps when it has cleared
+			}
+			if pb.b.loop.Now() < p.deadline {
+				pb.lease(pb.wanted)
+				continue
+			}
+			p.failed = true
+		}
+		pb.line[0] = nil
+		pb.line = pb.line[1:]
+		pb.legEnded(p)
+	}
+	if len(pb.line) == 0 {
+		pb.missingThrough = nil
+	}
+	pb.pumping = false
+	pb.client.progressed()
+}
+
+func (pb *publisher) lease(exchange string) {
+	pb.leasing = true
+	asked := pb.lastSeq
+	pb.b.metadata.Lease(pb.vhost, exchange, func(_ *feed.Route, err error) {
+		if unanswered(err) {
+			pb.silentThrough = pb.lastSeq
+		} else if err != nil {
+			if pb.missingThrough == nil {
+				pb.missingThrough = make(map[string]uint64)
+			}
+			pb.missingThrough[exchange] = asked
+		}
+		pb.leasing = false
+		pb.pump()
+	})
+}
+
+func unanswered(err error) bool { return err != nil && meta.KindOf(err) != meta.NotFound }
+
+// dispatch hands p to all of its queues, or fails it. If it returns false it
+// has done neither, and p must wait: for a lease on pb.wanted, or else for a lane.
+func (pb *publisher) dispatch(p *publish) bool {
+	if pb.halted {
+		p.failed = true
+		return true
+	}
+	exchange, key, header, _ := p.message.Parts()
+	route := routing.Route{ByName: true}
+	if len(exchange) > 0 {
+		var complete bool
+		if route, complete = pb.walk(p, view(exchange), view(key), header); !complete {
+			return p.failed
+		}
+		if len(pb.lanes) > 0 && slices.ContainsFunc(route.Queues, pb.wouldOvertake) {
+			return false
+		}
+	}
+	p.alternateUnused = route.AlternateUnused
+	for _, t := range route.Queues {
+		if !slices.Contains(p.avoid, t.Name) {
+			p.legs++
+			p.sendTo(pb.b.sessions.Queue(t.Group, nil), pb)
+		}
+	}
+	if route.ByName {
+		pb.dispatchByName(p, view(key), route.Queues)
+	}
+	return true
+}
+
+func (pb *publisher) dispatchByName(p *publish, key string, reached []routing.Target) {
+	if len(p.moreKeys)+len(p.avoid)+len(reached) == 0 {
+		pb.enterLane(p, key)
+		return
+	}
+	names := append([]string{key}, p.moreKeys...)
+	slices.Sort(names)
+	// Before any lane can answer, and the next walk overwrite reached.
+	names = slices.DeleteFunc(slices.Compact(names), func(name string) bool {
+		return slices.Contains(p.avoid, name) || slices.ContainsFunc(reached, func(t routing.Target) bool { return t.Name == name })
+	})
+	for _, name := range names {
+		pb.enterLane(p, name)
+	}
+}
+
+func (pb *publisher) walk(p *publish, exchange, key string, h amqp.Header) (routing.Route, bool) {
+	pb.keys = append(append(pb.keys[:0], key), p.moreKeys...)
+	pb.walking, pb.wanted = p, ""
+	route, complete := pb.b.walker.Walk(exchange, pb.keys, h, pb)
+	clear(pb.keys)
+	return route, complete
+}
+
+// Find implements routing.Finder. It stops a walk by failing the publish, or by
+// saying what is wanted.
+func (pb *publisher) Find(name string) (x routing.Exchange, ok bool) {
+	p := pb.walking
+	leased, ok := pb.b.metadata.Leased(pb.vhost, name)
+	if ok {
+		x = leased.Router.(*router).Exchange
+		if !leased.Exchange.Internal {
+			return x, true
+		}
+	} else if pb.missingThrough[name] < p.seq {
+		if p.seq <= pb.silentThrough {
+			p.failed = true
+		} else {
+			pb.wanted = strings.Clone(name)
+		}
+		return x, false
+	}
+	// It is internal or missing, which is wrong only where a walk starts.
+	if name == view(p.message.Exchange()) && pb.client.refuses(name, ok) {
+		p.failed, pb.halted = true, true
+		return x, false
+	}
+	return x, true
+}
+
+// Confirm implements session.Confirmer, for the queues reached by a binding.
+func (pb *publisher) Confirm(id uint64, err error) {
+	p := pb.b.publishes.all[id]
+	switch {
+	case err == nil:
+		p.saved = true
+	case err != session.ErrGone:
+		p.failed = true
+	case p.alternateUnused:
+		// The binding went with the queue, so the message may belong to an
+		// alternate exchange. It is too late to send it there in order.
+		p.failed = true
+	}
+	pb.legEnded(p)
+	pb.client.progressed()
+}
+
+func (pb *publisher) legEnded(p *publish) {
+	if p.legs--; p.legs > 0 {
+		return
+	}
+	l, f := p.letter, unroutable
+	if p.failed {
+		f = unsaved
+	} else if p.saved {
+		f = saved
+	}
+	pb.b.publishes.put(p)
+	pb.unanswered--
+	pb.client.answered(l, f)
+}

@@ -1,0 +1,126 @@
+package broker
+
+import (
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue/session"
+)
+
+// queueName reads a method's queue name: an empty one means the last declared.
+func (ch *Channel) queueName(name string) (string, *amqp.Error) {
+	switch {
+	case name != "":
+		return cleanName(name), nil
+	case ch.lastQueue == "":
+		return "", amqp.Errorf(amqp.NotFound, "no previously declared queue")
+	}
+	return ch.lastQueue, nil
+}
+
+// An attempt sends a command to a queue. It answers the client itself, or else
+// passes the session's error to failed.
+type attempt func(q *meta.Queue, failed func(error))
+
+// useQueue checks the client's access to a queue, and makes an attempt on it.
+// If that queue turns out to be deleted, it tries the name's current one.
+func (ch *Channel) useQueue(name string, a auth.Access, refuse func(*amqp.Error), try attempt) {
+	name, err := ch.queueName(name)
+	if err == nil {
+		err = ch.conn.may(a, aQueue, name)
+	}
+	if err != nil {
+		refuse(err)
+		return
+	}
+	ch.findQueue(name, refuse, try)
+}
+
+// findQueue is useQueue without the checks of name and permission.
+func (ch *Channel) findQueue(name string, refuse func(*amqp.Error), try attempt) {
+	// The cache is good enough to try, but not to refuse.
+	if q, ok := ch.b.metadata.Cached(ch.conn.vhost, name); ok && !ch.conn.lockedOutOf(q) {
+		ch.tryQueue(q, refuse, try)
+	} else {
+		ch.useCurrentQueue(name, 0, refuse, try)
+	}
+}
+
+// useCurrentQueue asks the metadata for the record. sealed is a group known to be deleted.
+func (ch *Channel) useCurrentQueue(name string, sealed ident.Group, refuse func(*amqp.Error), try attempt) {
+	ch.b.metadata.LookupFresh(ch.conn.vhost, name, func(q *meta.Queue, err error) {
+		switch {
+		case meta.KindOf(err) == meta.NotFound, err == nil && q.Group == sealed:
+			refuse(notFound(aQueue, name, ch.conn.vhost))
+		case err != nil:
+			refuse(fromMetadata(err))
+		case ch.conn.lockedOutOf(q):
+			refuse(ch.conn.locked(name))
+		default:
+			ch.tryQueue(q, refuse, try)
+		}
+	})
+}
+
+func (ch *Channel) tryQueue(q *meta.Queue, refuse func(*amqp.Error), try attempt) {
+	try(q, func(err error) {
+		switch err {
+		case session.ErrGone:
+			ch.b.bury(q.Group)
+			ch.useCurrentQueue(q.Name, q.Group, refuse, try)
+		case session.ErrExclusive:
+			refuse(amqp.Errorf(amqp.AccessRefused, "queue '%s' in vhost '%s' in exclusive use", q.Name, q.VHost))
+		case session.ErrInUse:
+			refuse(amqp.Errorf(amqp.PreconditionFailed, "queue '%s' in vhost '%s' in use", q.Name, q.VHost))
+		case session.ErrNotEmpty:
+			refuse(amqp.Errorf(amqp.PreconditionFailed, "queue '%s' in vhost '%s' not empty", q.Name, q.VHost))
+		default:
+			refuse(unavailable(q.Name, q.VHost))
+		}
+	})
+}
+
+// PurgeQueue is queue.purge.
+func (ch *Channel) PurgeQueue(name string, done func(messages int, err *amqp.Error)) {
+	operate(ch, done, func(done answer[int]) {
+		ch.useQueue(name, auth.Read, done.refuse, func(q *meta.Queue, failed func(error)) {
+			ch.b.handle(q).Purge(func(dropped int, err error) {
+				if err != nil {
+					failed(err)
+					return
+				}
+				done(dropped, nil)
+			})
+		})
+	})
+}
+
+// DeleteQueue is queue.delete. It succeeds if there is no such queue.
+//
+// The queue is sealed before its record goes, so a node that still has the
+// record cannot get a publish confirmed after the delete was answered.
+func (ch *Channel) DeleteQueue(name string, ifUnused, ifEmpty bool, done func(messages int, err *amqp.Error)) {
+	operate(ch, done, func(done answer[int]) {
+		name, err := ch.queueName(name)
+		if err != nil {
+			done.refuse(err)
+			return
+		}
+		refuse := func(err *amqp.Error) { done(0, unlessNotFound(err)) }
+		ch.useQueue(name, auth.Configure, refuse, func(q *meta.Queue, failed func(error)) {
+			ch.b.handle(q).Seal(ifUnused, ifEmpty, func(dropped int, err error) {
+				if err != nil {
+					failed(err)
+					return
+				}
+				ch.command(meta.DeleteQueue{Group: q.Group}, func(err *amqp.Error) {
+					if err == nil {
+						ch.conn.disown(name, q.Group)
+					}
+					done(dropped, err)
+				})
+			})
+		})
+	})
+}

@@ -1,0 +1,163 @@
+package broker
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+func TestOperationsRunInTheOrderCalled(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.DeclareQueue(QueueDeclare{}, func(QueueInfo, *amqp.Error) {})
+	a.Bind(Binding{Source: "amq.fanout"}, a.ok)
+	a.send("amq.fanout", "", "1")
+	a.send("amq.fanout", "", "2")
+	if info := a.mustDeclare(QueueDeclare{Passive: true}); info.Messages != 2 || !strings.HasPrefix(info.Name, "amq.gen-") {
+		t.Errorf("%+v", info)
+	}
+	if n, err := a.purge(""); n != 2 || err != nil {
+		t.Error(n, err)
+	}
+	a.ok(a.unbind(Binding{Source: "amq.fanout"}))
+	a.send("amq.fanout", "", "3")
+	a.send("", a.lastQueue, "4")
+	for _, want := range []int{1, 0} {
+		if n, err := a.delete("", false, false); n != want || err != nil {
+			t.Error(n, err)
+		}
+	}
+	wantStrings(t, "returned", a.returned, "3")
+}
+
+func TestPublishesOutliveTheirChannel(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.DeclareQueue(QueueDeclare{Name: "q"}, func(QueueInfo, *amqp.Error) {})
+	a.Consume(Consume{Queue: "q"}, func(string, *amqp.Error) {})
+	a.send("", "q", "1")
+	a.do(func(done func(*amqp.Error)) { a.conn.Close(func() { done(nil) }) })
+	a.send("", "q", "2")
+	a.wantConfirms("+-")
+	r.wantQueue("q", "1")
+}
+
+func TestDeclareWithoutAMajority(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	if info := a.durable("q", nil); !info.Created {
+		t.Errorf("%+v", info)
+	}
+	a.send("", "q", "1")
+	r.settle()
+	r.groups[r.record("q").Group].stalled = true
+	start := r.world.Now()
+	if info := a.durable("q", nil); info.Created || info.Messages != 1 || r.world.Now()-start > countWait+time.Second {
+		t.Errorf("%+v after %v", info, r.world.Now()-start)
+	}
+	wantRefusal(t, refusal(a.purge("q")), "541 did not answer")
+}
+
+func TestSealedQueueIsDeclaredAnew(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	d := QueueDeclare{Name: "q", AutoDelete: true}
+	for range 2 {
+		if info := a.mustDeclare(d); !info.Created {
+			t.Fatal("found the old queue")
+		}
+		a.ok(a.consume(Consume{Queue: "q", Tag: "c"}))
+		a.do(func(done func(*amqp.Error)) { a.Cancel("c", done) })
+	}
+	a.durable("q", nil) // the old arguments do not count either
+}
+
+func TestStaleRecordsRefuseNothing(t *testing.T) {
+	r := newRig(t)
+	a, owner := r.connect(1), r.connect(1)
+	owner.mustDeclare(QueueDeclare{Name: "q", Exclusive: true})
+	stale := r.record("q")
+	owner.conn.Close(nil)
+	r.settle()
+	r.connect(0).durable("q", nil)
+	for _, use := range []func() *amqp.Error{
+		func() *amqp.Error { return refusal(a.purge("q")) },
+		func() *amqp.Error { return refusal(a.declare(QueueDeclare{Name: "q", Durable: true})) },
+	} {
+		r.nodes[1].cache["q"] = stale
+		a.ok(use())
+	}
+}
+
+func TestExclusiveQueueGoesWithItsConnection(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.mustDeclare(QueueDeclare{Name: "q", Exclusive: true})
+	r.connect(0).send("", "q", "anyone may publish")
+	r.settle()
+	a.Close(nil)
+	r.open(a.conn).mustGet("q", true)
+
+	r.nodes[1].cut = true
+	closed := false
+	a.conn.Close(func() { closed = true })
+	r.world.RunFor(time.Minute)
+	if !closed || r.record("q") == nil {
+		t.Fatal(closed, r.record("q"))
+	}
+	r.nodes[1].cut = false
+	r.world.RunFor(time.Minute)
+	if r.record("q") != nil {
+		t.Error("the queue is still there")
+	}
+}
+
+func TestShortLivedExclusiveQueuesAreForgotten(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.mustDeclare(QueueDeclare{Name: "lasting", Exclusive: true})
+	for range 4 * sweepMin {
+		name := a.mustDeclare(QueueDeclare{Exclusive: true, AutoDelete: true}).Name
+		r.apply(meta.DeleteQueue{Group: r.record(name).Group})
+	}
+	if n := len(a.conn.exclusive); n > 2*sweepMin {
+		t.Errorf("%d names", n)
+	}
+	a.conn.Close(nil)
+	if r.settle(); r.record("lasting") != nil {
+		t.Error("the live queue was forgotten too")
+	}
+}
+
+func TestCloseDuringAnExclusiveDeclare(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.DeclareQueue(QueueDeclare{Name: "q", Exclusive: true}, func(QueueInfo, *amqp.Error) {})
+	a.conn.Close(nil)
+	r.settle()
+	if len(r.groups) != 1 || r.record("q") != nil {
+		t.Error(r.groups, r.record("q"))
+	}
+}
+
+func TestDirectReplyToAcrossNodes(t *testing.T) {
+	r := newRig(t)
+	client, server := r.connect(1), r.connect(0)
+	server.durable("rpc", nil)
+	client.mustDeclare(QueueDeclare{Name: replyTo, Passive: true})
+	client.ok(client.consume(Consume{Queue: replyTo, NoAck: true}))
+	client.sendWith("", "rpc", "question", amqp.Properties{ReplyTo: replyTo})
+	r.settle()
+	address := string(server.mustGet("rpc", true).Message.Header().ReplyTo())
+	server.mustDeclare(QueueDeclare{Name: address, Passive: true})
+	server.send("", address, "answer")
+	r.settle()
+	wantStrings(t, "replies", bodies(client.deliveries), "answer")
+
+	client.Close(nil)
+	r.settle()
+	wantRefusal(t, refusal(server.declare(QueueDeclare{Name: address, Passive: true})), "404 no queue")
+}

@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+)
+
+// The broker as interfaces, so that tests can put one in its place that stalls and
+// fails on demand. Package broker documents the methods.
+type (
+	connectFunc func(user, vhost string, revoked func(*amqp.Error)) (brokerConn, *amqp.Error)
+
+	brokerConn interface {
+		OpenChannel(broker.Sink) brokerChannel
+		Close(done func())
+		Evict(done func())
+	}
+
+	brokerChannel interface {
+		Publish(m amqp.Message, mandatory bool, tag uint64)
+		Settle(tag uint64, multiple bool, o broker.Outcome)
+		Passed(tag uint64)
+
+		Qos(prefetchCount, prefetchBytes int, global bool, done func(*amqp.Error))
+		Consume(c broker.Consume, done func(consumerTag string, err *amqp.Error))
+		Cancel(consumerTag string, done func(*amqp.Error))
+		Get(queue string, noAck bool, done func(*broker.Delivery, *amqp.Error))
+		Recover(requeue bool, done func(*amqp.Error))
+
+		DeclareQueue(d broker.QueueDeclare, done func(broker.QueueInfo, *amqp.Error))
+		DeleteQueue(name string, ifUnused, ifEmpty bool, done func(messages int, err *amqp.Error))
+		PurgeQueue(name string, done func(messages int, err *amqp.Error))
+		DeclareExchange(d broker.ExchangeDeclare, done func(*amqp.Error))
+		DeleteExchange(name string, ifUnused bool, done func(*amqp.Error))
+		Bind(b broker.Binding, done func(*amqp.Error))
+		Unbind(b broker.Binding, done func(*amqp.Error))
+
+		TxSelect(done func(*amqp.Error))
+		TxCommit(done func(*amqp.Error))
+		TxRollback(done func(*amqp.Error))
+
+		Close(done func())
+	}
+)
+
+func connectTo(b *broker.Broker) connectFunc {
+	return func(user, vhost string, revoked func(*amqp.Error)) (brokerConn, *amqp.Error) {
+		c, err := b.Connect(user, vhost, revoked)
+		if err != nil {
+			return nil, err
+		}
+		return realConn{c}, nil
+	}
+}
+
+type realConn struct{ *broker.Conn }
+
+func (c realConn) OpenChannel(sink broker.Sink) brokerChannel { return c.Conn.OpenChannel(sink) }

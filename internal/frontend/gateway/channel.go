@@ -1,0 +1,254 @@
+package gateway
+
+import (
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+)
+
+type channelState uint8
+
+const (
+	channelOpen    channelState = iota
+	channelLeaving              // the client has sent close; the broker is finishing
+	channelFailed               // we have sent close, and wait for close-ok
+	channelEnded
+)
+
+// channel is one AMQP channel, on the loop. It is the broker's Sink.
+type channel struct {
+	conn   *conn
+	id     uint16
+	state  channelState
+	broker brokerChannel // nil once closed
+
+	busy           bool          // the broker is working on a method
+	lastID         amqp.MethodID // of the last publish or settlement: the likely cause of a failure
+	backlog        []event
+	backlogMethods int // how much of the backlog is not publishes
+
+	confirmMode, txMode bool
+	confirms            confirms
+
+	// Deliveries up to sentTag have gone to the writer, and up to passedTag to the socket.
+	sentTag, passedTag uint64
+	gotTag             uint64 // of the last basic.get
+}
+
+// receive runs an event now if nothing is in its way, and otherwise later.
+func (ch *channel) receive(e *event) {
+	// Acknowledgements may pass publishes that are held back: they are what frees
+	// the disk. Not so in a transaction, where the order decides what is committed.
+	first := len(ch.backlog) == 0 || e.isSettlement() && ch.backlogMethods == 0 && !ch.txMode
+	if first && ch.canRun(e) {
+		ch.run(e)
+		return
+	}
+	ch.backlog = append(ch.backlog, *e)
+	if e.message == nil {
+		ch.backlogMethods++
+	}
+}
+
+func (ch *channel) canRun(e *event) bool {
+	if ch.state != channelOpen {
+		return ch.state == channelFailed
+	}
+	// Waiting until a get has been written keeps a client that does not read from
+	// fetching a whole queue into memory.
+	return !ch.busy && ch.passedTag >= ch.gotTag && (e.message == nil || !ch.conn.holdsPublishes())
+}
+
+// resume runs as much of the backlog as it can.
+func (ch *channel) resume() {
+	for len(ch.backlog) > 0 && ch.canRun(&ch.backlog[0]) {
+		e := ch.backlog[0]
+		ch.backlog[0] = event{}
+		if ch.backlog = ch.backlog[1:]; len(ch.backlog) == 0 {
+			ch.backlog = nil
+		}
+		if e.message == nil {
+			ch.backlogMethods--
+		}
+		ch.run(&e)
+	}
+}
+
+// resumeLater is resume for the broker's callbacks, which must not call the broker.
+func (ch *channel) resumeLater() {
+	if len(ch.backlog) > 0 {
+		ch.conn.loop.Defer(ch.resume)
+	}
+}
+
+func (ch *channel) run(e *event) {
+	switch {
+	case ch.state == channelFailed:
+		ch.awaitCloseOk(e)
+	case e.message != nil:
+		ch.publish(e)
+		return // Published refunds it
+	case e.method != nil:
+		ch.call(e.method, e.id)
+	case e.err != nil:
+		ch.fail(e.err, e.id)
+	default:
+		ch.lastID = e.id
+		ch.broker.Settle(e.tag, e.multiple, e.outcome)
+	}
+	ch.conn.free(e.costBytes)
+}
+
+func (ch *channel) publish(e *event) {
+	var tag uint64 // 0 is not confirmed
+	if ch.confirmMode {
+		tag = ch.confirms.next()
+	}
+	ch.lastID = e.id
+	ch.conn.unanswered++
+	ch.broker.Publish(e.message, e.mandatory, tag)
+}
+
+// Published implements broker.Sink.
+func (ch *channel) Published(tag uint64, sizeBytes int, isSaved bool) {
+	c := ch.conn
+	c.unanswered--
+	c.free(itemBytes + int64(sizeBytes))
+	if tag == 0 || ch.state >= channelFailed {
+		return
+	}
+	if len(ch.confirms.fresh) == 0 {
+		c.confirming = append(c.confirming, ch)
+	}
+	if isSaved {
+		ch.confirms.resolve(tag, saved)
+	} else {
+		ch.confirms.resolve(tag, lost)
+	}
+}
+
+func (ch *channel) sendConfirm(tag uint64, v verdict, multiple bool) {
+	kind := outNack
+	if v == saved {
+		kind = outAck
+	}
+	ch.conn.push(output{kind: kind, channel: ch.id, tag: tag, multiple: multiple})
+}
+
+// Returned implements broker.Sink. Confirms leave at the end of the turn, and so after it.
+func (ch *channel) Returned(m amqp.Message) {
+	if ch.state < channelFailed {
+		method := &amqp.BasicReturn{Code: amqp.NoRoute, Text: "NO_ROUTE", Exchange: string(m.Exchange()), RoutingKey: string(m.RoutingKey())}
+		ch.conn.push(output{channel: ch.id, method: method, message: m})
+	}
+}
+
+// Deliver implements broker.Sink. What is not sent goes back when the broker's channel closes.
+func (ch *channel) Deliver(d broker.Delivery) {
+	if ch.state == channelOpen {
+		ch.sentTag = d.Tag
+		ch.conn.push(output{kind: outDelivery, channel: ch.id, tag: d.Tag, consumerTag: d.ConsumerTag, redelivered: d.Redelivered, message: d.Message, passTo: ch})
+	}
+}
+
+// passed hears from the writer.
+func (ch *channel) passed(tag uint64) {
+	// The writer's news can arrive after that of a later write by the loop.
+	if ch.broker == nil || tag < ch.passedTag {
+		return
+	}
+	ch.passedTag = tag
+	ch.broker.Passed(tag)
+	if ch.state == channelLeaving {
+		ch.finishLeaving()
+	} else {
+		ch.resume()
+	}
+}
+
+// Cancelled implements broker.Sink.
+func (ch *channel) Cancelled(consumerTag string) {
+	if ch.state == channelOpen && ch.conn.terms.cancelNotify {
+		ch.send(&amqp.BasicCancel{ConsumerTag: consumerTag, NoWait: true})
+	}
+}
+
+// Failed implements broker.Sink.
+func (ch *channel) Failed(err *amqp.Error) { ch.fail(err, ch.lastID) }
+
+func (ch *channel) send(m amqp.Method) { ch.conn.send(ch.id, m) }
+
+// fail closes the channel with an error, or the connection if the error is hard.
+func (ch *channel) fail(err *amqp.Error, cause amqp.MethodID) {
+	if ch.state >= channelFailed {
+		return
+	}
+	ch.confirms.flushSaved(ch.sendConfirm)
+	if err.Hard() {
+		ch.conn.fail(err, cause)
+		return
+	}
+	if ch.conn.state != connLeaving {
+		ch.send(&amqp.ChannelClose{Code: err.Code, Text: err.Text, Cause: cause})
+	}
+	if b := ch.broker; b != nil {
+		ch.broker = nil
+		ch.conn.loop.Defer(func() { b.Close(nil) })
+	}
+	if ch.state == channelLeaving {
+		ch.confirmLeaving()
+		return
+	}
+	ch.state = channelFailed
+	ch.resumeLater()
+}
+
+// awaitCloseOk ignores what the client sent before it saw our close.
+func (ch *channel) awaitCloseOk(e *event) {
+	switch e.method.(type) {
+	case *amqp.ChannelClose: // it crossed ours
+		ch.sendCloseOk()
+		ch.drop()
+	case *amqp.ChannelCloseOk:
+		ch.drop()
+	}
+}
+
+// leave answers the client's close once all that it sent before has been carried out.
+func (ch *channel) leave() {
+	ch.state = channelLeaving
+	ch.finishLeaving()
+}
+
+// finishLeaving first waits for the writer. The client can answer a delivery before
+// the writer has reported it, and a no-ack message would then be given back.
+func (ch *channel) finishLeaving() {
+	if b := ch.broker; b != nil && ch.passedTag >= ch.sentTag {
+		ch.broker = nil
+		b.Close(ch.confirmLeaving)
+	}
+}
+
+func (ch *channel) confirmLeaving() {
+	if ch.state == channelLeaving {
+		ch.confirms.flush(ch.sendConfirm)
+		ch.sendCloseOk()
+		ch.drop()
+	}
+}
+
+func (ch *channel) sendCloseOk() {
+	if ch.conn.state != connLeaving {
+		ch.send(&amqp.ChannelCloseOk{})
+	}
+}
+
+// drop forgets the channel. The broker's side is closed already, or with its connection.
+func (ch *channel) drop() {
+	rest := ch.backlog
+	ch.state, ch.broker, ch.backlog, ch.confirms = channelEnded, nil, nil, confirms{}
+	c := ch.conn
+	c.removeChannel(ch)
+	for i := range rest {
+		c.receive(&rest[i]) // which may open the channel's number again
+	}
+}

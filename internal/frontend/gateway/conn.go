@@ -1,0 +1,371 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/net/socket"
+)
+
+type connState uint8
+
+const (
+	connStarting connState = iota
+	connOpen
+	connEvicting // publishes are held back; we will close once the earlier ones are answered
+	connLeaving  // the client has sent close; its channels are finishing
+	connFailed   // we have sent close, and wait for close-ok
+	connEnded
+)
+
+// conn is one client's connection.
+type conn struct {
+	server *Server
+	loop   loop.Loop
+	sock   net.Conn
+	ctx    context.Context // ends when the socket is closed
+	cancel context.CancelFunc
+
+	// The handshake fills these in, and then they stay as they are.
+	info     Connection
+	terms    terms
+	loggedIn atomic.Bool
+
+	budget       budget
+	outbox       outbox
+	channelCount atomic.Int32
+
+	// The rest belongs to the loop.
+	state       connState
+	broker      brokerConn // nil once released
+	channels    map[uint16]*channel
+	unanswered  int         // publishes and methods that the broker has
+	eviction    *amqp.Error // what to close with
+	timer       *loop.Timer // bounds a state that waits
+	toldBlocked bool
+
+	// What this turn has produced.
+	outputs    *batch[output]
+	confirming []*channel
+	freedBytes int64
+	flushDue   bool
+	flushFunc  func() // c.flush, allocated once
+}
+
+func newConn(s *Server, sock net.Conn) *conn {
+	c := &conn{server: s, loop: s.opts.Loop, sock: socket.Wrap(sock), channels: map[uint16]*channel{}}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.budget.server, c.budget.released = s, make(chan struct{}, 1)
+	c.outbox.wake = make(chan struct{}, 1)
+	c.flushFunc = c.flush
+	_, secure := sock.(*tls.Conn)
+	peer := sock.RemoteAddr().String()
+	c.info = Connection{Name: peer + " -> " + sock.LocalAddr().String(), PeerAddr: peer, TLS: secure, ConnectedAt: time.Now()}
+	return c
+}
+
+// serve is the reader's goroutine, and the connection's whole life.
+func (c *conn) serve() {
+	defer c.abort()
+	in := &input{sock: c.sock, small: make([]byte, smallBufferBytes)}
+	if c.handshake(in) != nil {
+		return
+	}
+	c.loop.Post(c.open)
+	c.loggedIn.Store(true)
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		c.write()
+	}()
+
+	r := reader{conn: c, in: in, contents: assembler{bodyBytesMax: c.server.opts.MessageBytesMax, unfinished: map[uint16]*content{}}}
+	if err := r.run(); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
+		c.server.opts.Log.Info("lost an AMQP client", "connection", c.info.Name, "user", c.info.User, "error", err)
+	}
+	c.abort()
+	<-written // so that the broker hears what was written before it hears the end
+	c.loop.Post(c.end)
+}
+
+// abort closes the socket at once, from any goroutine. The reader then ends the connection.
+func (c *conn) abort() {
+	c.cancel()
+	hangUp(c.sock)
+}
+
+// hangUp closes a socket without TLS's goodbye, which can block.
+func hangUp(sock net.Conn) {
+	if secure, ok := sock.(*tls.Conn); ok {
+		sock = secure.NetConn()
+	}
+	sock.Close()
+}
+
+// open answers connection.open. From here on, all runs on the loop.
+func (c *conn) open() {
+	s := c.server
+	var err *amqp.Error
+	if s.open.Load() >= int64(s.opts.ConnectionsMax) {
+		err = amqp.Errorf(amqp.NotAllowed, "connection refused: node connection limit (%d) is reached", s.opts.ConnectionsMax)
+	} else {
+		c.broker, err = s.connect(c.info.User, c.info.VHost, func(err *amqp.Error) { c.fail(err, 0) })
+	}
+	if err != nil {
+		c.fail(err, amqp.IDOf(&amqp.ConnectionOpen{}))
+		return
+	}
+	s.open.Add(1)
+	c.state = connOpen
+	c.send(0, &amqp.ConnectionOpenOk{})
+}
+
+func (c *conn) receive(e *event) {
+	if c.state == connOpen || c.state == connEvicting {
+		if ch := c.channels[e.channel]; ch != nil && !e.id.OnConnection() {
+			ch.receive(e)
+			return
+		}
+		c.handle(e)
+	} else if c.state == connFailed {
+		switch e.method.(type) {
+		case *amqp.ConnectionClose: // it crossed ours
+			c.send(0, &amqp.ConnectionCloseOk{})
+			c.end()
+		case *amqp.ConnectionCloseOk:
+			c.end()
+		}
+	}
+	c.free(e.costBytes)
+}
+
+// handle takes an event that no open channel takes.
+func (c *conn) handle(e *event) {
+	switch {
+	case e.err != nil && e.channel == 0:
+		c.fail(e.err, e.id)
+	case e.id.OnConnection() != (e.channel == 0):
+		c.fail(amqp.Errorf(amqp.CommandInvalid, "the method does not belong on channel %d", e.channel), e.id)
+	default:
+		c.handleMethod(e)
+	}
+}
+
+func (c *conn) handleMethod(e *event) {
+	switch e.method.(type) {
+	case *amqp.ChannelOpen:
+		c.openChannel(e.channel)
+	case *amqp.ChannelCloseOk: // late, after two closes that crossed
+	case *amqp.ConnectionClose:
+		c.leave()
+	case *amqp.ConnectionUpdateSecret: // passwords do not expire, so there is nothing to renew
+		c.send(0, &amqp.ConnectionUpdateSecretOk{})
+	case *amqp.ConnectionBlocked, *amqp.ConnectionUnblocked: // its deliveries stop by themselves if it does not read
+	default:
+		if e.channel == 0 {
+			c.fail(amqp.Errorf(amqp.CommandInvalid, "unexpected %T on an open connection", e.method), e.id)
+		} else {
+			c.fail(amqp.Errorf(amqp.ChannelError, "expected 'channel.open'"), e.id)
+		}
+	}
+}
+
+func (c *conn) openChannel(id uint16) {
+	ch := &channel{conn: c, id: id}
+	ch.broker = c.broker.OpenChannel(ch)
+	c.channels[id] = ch
+	c.channelCount.Add(1)
+	c.server.channels.Add(1)
+	c.send(id, &amqp.ChannelOpenOk{})
+}
+
+func (c *conn) removeChannel(ch *channel) {
+	delete(c.channels, ch.id)
+	c.channelCount.Add(-1)
+	c.server.channels.Add(-1)
+	if c.state == connLeaving && len(c.channels) == 0 {
+		c.loop.Defer(c.finishLeaving)
+	}
+}
+
+// eachChannel visits the channels in order. f may remove them.
+func (c *conn) eachChannel(f func(*channel)) {
+	for _, id := range slices.Sorted(maps.Keys(c.channels)) {
+		if ch := c.channels[id]; ch != nil {
+			f(ch)
+		}
+	}
+}
+
+// enter changes the state, and calls timedOut if it lasts too long.
+func (c *conn) enter(state connState, timedOut func()) {
+	c.state = state
+	c.timer.Stop()
+	c.timer = c.loop.After(c.server.opts.CloseTimeout, timedOut)
+}
+
+// leave answers the client's close once all that it sent before has been carried out.
+func (c *conn) leave() {
+	c.enter(connLeaving, c.confirmLeaving)
+	if len(c.channels) == 0 {
+		c.finishLeaving()
+	}
+	c.eachChannel(func(ch *channel) {
+		ch.receive(&event{method: &amqp.ChannelClose{}})
+		ch.resume() // an eviction may have been holding publishes back
+	})
+}
+
+func (c *conn) finishLeaving() { c.release(c.confirmLeaving) }
+
+func (c *conn) confirmLeaving() {
+	if c.state == connLeaving {
+		c.send(0, &amqp.ConnectionCloseOk{})
+		c.end()
+	}
+}
+
+// evict closes the connection in such a way that each publish is either answered
+// or never reached a queue, so the client can send the rest again without duplicates.
+func (c *conn) evict(reason *amqp.Error) {
+	if c.state == connOpen {
+		c.eviction = reason
+		c.enter(connEvicting, c.cutEvictionShort)
+		c.flushLater()
+	}
+}
+
+// cutEvictionShort gives up on the answers that an eviction waits for.
+func (c *conn) cutEvictionShort() {
+	if c.state == connEvicting {
+		c.fail(c.eviction, 0)
+	}
+}
+
+// fail closes the connection with an error.
+func (c *conn) fail(err *amqp.Error, cause amqp.MethodID) {
+	if c.state >= connFailed {
+		return
+	}
+	if err != c.eviction {
+		c.server.opts.Log.Warn("closing an AMQP connection", "connection", c.info.Name, "user", c.info.User, "reason", err.Text)
+	}
+	c.flushConfirms()
+	c.send(0, &amqp.ConnectionClose{Code: err.Code, Text: err.Text, Cause: cause})
+	if c.state == connLeaving {
+		c.confirmLeaving()
+		return
+	}
+	c.enter(connFailed, c.abort)
+	c.release(nil)
+}
+
+// end closes the socket after what is waiting to be written.
+func (c *conn) end() {
+	if c.state != connEnded {
+		c.push(output{kind: outEnd})
+		c.enter(connEnded, c.abort)
+		c.release(nil)
+	}
+	if c.ctx.Err() != nil {
+		c.timer.Stop()
+	}
+}
+
+// release drops the channels, and has the broker give back all that the connection holds.
+func (c *conn) release(done func()) {
+	b := c.broker
+	if b == nil {
+		return
+	}
+	c.broker = nil
+	c.server.open.Add(-1)
+	c.eachChannel((*channel).drop)
+	closeBroker := b.Close
+	if c.eviction != nil {
+		closeBroker = b.Evict // our doing must not count against a delivery limit
+	}
+	c.loop.Defer(func() { closeBroker(done) }) // we may be inside one of its callbacks
+}
+
+// holdsPublishes reports whether publishes must wait, and tells the client if that is news.
+func (c *conn) holdsPublishes() bool {
+	reason := c.server.blockedReason.Load()
+	if reason != nil && !c.toldBlocked {
+		c.toldBlocked = true
+		if c.terms.blockedNotify {
+			c.send(0, &amqp.ConnectionBlocked{Reason: *reason})
+		}
+	}
+	return reason != nil || c.state == connEvicting
+}
+
+func (c *conn) unblock() {
+	if !c.toldBlocked || c.state >= connFailed {
+		return
+	}
+	c.toldBlocked = false
+	if c.terms.blockedNotify {
+		c.send(0, &amqp.ConnectionUnblocked{})
+	}
+	c.eachChannel((*channel).resume)
+}
+
+func (c *conn) send(channel uint16, m amqp.Method) { c.push(output{channel: channel, method: m}) }
+
+func (c *conn) push(o output) {
+	if c.state == connEnded {
+		return
+	}
+	if c.outputs == nil {
+		c.outputs = outputBatches.get()
+	}
+	c.outputs.items = append(c.outputs.items, o)
+	c.flushLater()
+}
+
+// free refunds the budget at the end of the turn.
+func (c *conn) free(costBytes int64) {
+	c.freedBytes += costBytes
+	c.flushLater()
+}
+
+func (c *conn) flushLater() {
+	if !c.flushDue {
+		c.flushDue = true
+		c.loop.Finally(c.flushFunc)
+	}
+}
+
+func (c *conn) flushConfirms() {
+	for _, ch := range c.confirming {
+		ch.confirms.flush(ch.sendConfirm)
+	}
+	clear(c.confirming)
+	c.confirming = c.confirming[:0]
+}
+
+// flush hands a turn's output to the writer.
+func (c *conn) flush() {
+	c.flushConfirms()
+	if c.state == connEvicting && c.unanswered == 0 {
+		c.fail(c.eviction, 0)
+	}
+	balance := -c.freedBytes
+	if b := c.outputs; b != nil {
+		if costBytes := costOf(b.items); !c.writeNow(b) && c.outbox.put(b) {
+			balance += costBytes
+		}
+	}
+	c.budget.add(balance)
+	c.outputs, c.freedBytes, c.flushDue = nil, 0, false
+}

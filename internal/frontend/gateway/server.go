@@ -1,0 +1,298 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+)
+
+// What the server offers in connection.tune. These are RabbitMQ's defaults.
+const (
+	channelsMax      = 2047
+	frameBytesMax    = 128 << 10
+	heartbeatSeconds = 60
+)
+
+// Options configure a Server. Loop, Broker and Cluster are required.
+type Options struct {
+	Loop   loop.Loop
+	Broker *broker.Broker
+	// Cluster returns the users, or nil while they are unknown. It is called on any goroutine.
+	Cluster func() *meta.Cluster
+	// Verifier may be shared with the HTTP API, so that both keep within one bound on hashing.
+	Verifier *auth.Verifier
+	// Node and Version are shown to clients.
+	Node, Version string
+	Log           *slog.Logger
+
+	ConnectionsMax  int // default 65,536
+	MessageBytesMax int // of a body; default 16 MiB
+	// ConnectionBytesMax and NodeBytesMax bound what clients have sent and not yet had
+	// answered. The defaults, 64 and 512 MiB, let a few unavailable queues hold
+	// their publishes until they are nacked without stalling anybody.
+	ConnectionBytesMax, NodeBytesMax int64
+	HandshakeTimeout                 time.Duration // default 10 s
+	// CloseTimeout bounds each wait of a closing connection: for the broker to finish,
+	// and for the client to answer. The default is 10 s.
+	CloseTimeout time.Duration
+}
+
+func (o Options) withDefaults() Options {
+	o.Log = cmp.Or(o.Log, slog.Default())
+	if o.Verifier == nil {
+		o.Verifier = auth.NewVerifier()
+	}
+	o.ConnectionsMax = cmp.Or(o.ConnectionsMax, 1<<16)
+	o.MessageBytesMax = cmp.Or(o.MessageBytesMax, 16<<20)
+	o.ConnectionBytesMax = cmp.Or(o.ConnectionBytesMax, 64<<20)
+	o.NodeBytesMax = cmp.Or(o.NodeBytesMax, 512<<20)
+	o.HandshakeTimeout = cmp.Or(o.HandshakeTimeout, 10*time.Second)
+	o.CloseTimeout = cmp.Or(o.CloseTimeout, 10*time.Second)
+	return o
+}
+
+// Server serves AMQP clients. Its methods may be called from any goroutine, but
+// Serve, Evict and Close block, and so not from the loop.
+type Server struct {
+	scratch []byte // the loop encodes small writes here
+	opts    Options
+	connect connectFunc
+	running sync.WaitGroup
+
+	refusing      atomic.Bool
+	blockedReason atomic.Pointer[string]
+	heldBytes     atomic.Int64
+
+	open, channels       atomic.Int64
+	published, delivered atomic.Uint64
+
+	mu        sync.Mutex
+	closed    bool
+	listeners []net.Listener
+	conns     map[*conn]struct{} // those still in their handshake included
+}
+
+// New returns a server that accepts clients as soon as it has a listener.
+func New(o Options) *Server {
+	return &Server{opts: o.withDefaults(), connect: connectTo(o.Broker), conns: map[*conn]struct{}{}}
+}
+
+// Serve accepts clients from l, which may be a TLS listener, and closes it.
+// It returns nil after Close.
+func (s *Server) Serve(l net.Listener) error {
+	defer l.Close()
+	s.mu.Lock()
+	closed := s.closed
+	s.listeners = append(s.listeners, l)
+	s.mu.Unlock()
+	for !closed {
+		sock, err := l.Accept()
+		switch {
+		case err == nil:
+			s.admit(sock)
+			continue
+		case errors.Is(err, net.ErrClosed):
+			return s.unlessClosed(err)
+		}
+		// Most likely there is no file descriptor left, and there will be again.
+		s.opts.Log.Warn("cannot accept an AMQP client", "error", err)
+		time.Sleep(100 * time.Millisecond)
+		closed = s.unlessClosed(err) == nil
+	}
+	return nil
+}
+
+func (s *Server) unlessClosed(err error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return nil
+	}
+	return err
+}
+
+// spareSockets is how many sockets may exceed ConnectionsMax, to be told so.
+const spareSockets = 1024
+
+// admit starts a connection, or hangs up without a word. A client may take a refusal
+// during the handshake for a wrong password, and then never try again.
+func (s *Server) admit(sock net.Conn) {
+	cluster := s.opts.Cluster()
+	ready := !s.refusing.Load() && cluster != nil && len(cluster.Users) > 0
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed || !ready || len(s.conns) >= s.opts.ConnectionsMax+spareSockets {
+		hangUp(sock)
+		return
+	}
+	c := newConn(s, sock)
+	s.conns[c] = struct{}{}
+	s.running.Go(func() {
+		c.serve()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.conns, c)
+	})
+}
+
+func (s *Server) all() []*conn {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.conns))
+}
+
+// SetAccepting says whether to take new clients. Those already there stay.
+func (s *Server) SetAccepting(accepting bool) { s.refusing.Store(!accepting) }
+
+// SetBlocked holds back all publishes, and tells their senders the reason, until
+// it is called with "". Consumers go on. Repeating a call costs nothing.
+func (s *Server) SetBlocked(reason string) {
+	if reason != "" {
+		s.blockedReason.Store(&reason)
+	} else if s.blockedReason.Swap(nil) != nil {
+		s.opts.Loop.Post(func() {
+			for _, c := range s.all() {
+				c.unblock()
+			}
+		})
+	}
+}
+
+// Evict closes the present connections, spread evenly over a period so that they
+// do not all arrive at another node together. Each first gets its outstanding
+// confirms. Evict returns when all are gone, or when ctx ends, which spares those
+// whose turn has not come. Call SetAccepting(false) first.
+func (s *Server) Evict(ctx context.Context, over time.Duration) error {
+	conns, start := s.all(), time.Now()
+	for i, c := range conns {
+		due := start.Add(over / time.Duration(len(conns)) * time.Duration(i))
+		select {
+		case <-time.After(time.Until(due)):
+		case <-c.ctx.Done():
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		c.force("this node is being taken out of service")
+	}
+	return awaitEnd(ctx, conns)
+}
+
+// Expel starts to close the present connections, all at once and without waiting
+// for their outstanding confirms. Call SetAccepting(false) first.
+func (s *Server) Expel(reason string) {
+	for _, c := range s.all() {
+		c.force(reason)
+		s.opts.Loop.Post(c.cutEvictionShort)
+	}
+}
+
+func awaitEnd(ctx context.Context, conns []*conn) error {
+	for _, c := range conns {
+		select {
+		case <-c.ctx.Done():
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// Close stops the listeners, gives the clients a second to be told, and cuts off
+// the rest. The loop should still be running, but need not be.
+func (s *Server) Close() {
+	s.mu.Lock()
+	s.closed = true
+	for _, l := range s.listeners {
+		l.Close()
+	}
+	s.mu.Unlock()
+
+	conns := s.all()
+	for _, c := range conns {
+		c.force("this node is shutting down")
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	if awaitEnd(ctx, conns) != nil {
+		for _, c := range conns {
+			c.abort()
+		}
+	}
+	s.running.Wait()
+}
+
+// Connection describes a client that has logged in.
+type Connection struct {
+	Name, User, VHost string
+	ClientName        string // the connection_name that the client gave, if any
+	PeerAddr          string // host:port
+	TLS               bool
+	Channels          int
+	ConnectedAt       time.Time
+}
+
+// Connections lists the clients in order of name.
+func (s *Server) Connections() []Connection {
+	var list []Connection
+	for _, c := range s.all() {
+		if c.loggedIn.Load() {
+			info := c.info
+			info.Channels = int(c.channelCount.Load())
+			list = append(list, info)
+		}
+	}
+	slices.SortFunc(list, func(a, b Connection) int { return cmp.Compare(a.Name, b.Name) })
+	return list
+}
+
+// CloseConnection starts to close the named connection as Evict would, and
+// reports whether there is one.
+func (s *Server) CloseConnection(name, reason string) bool {
+	for _, c := range s.all() {
+		if c.loggedIn.Load() && c.info.Name == name {
+			c.force(reason)
+			return true
+		}
+	}
+	return false
+}
+
+// force closes a connection from another goroutine.
+func (c *conn) force(reason string) {
+	if !c.loggedIn.Load() {
+		c.abort()
+		return
+	}
+	c.server.opts.Loop.Post(func() { c.evict(amqp.Errorf(amqp.ConnectionForced, "%s", reason)) })
+}
+
+// Stats are a server's gauges and counters.
+type Stats struct {
+	Connections, Channels int
+	HeldBytes             int64  // what counts against NodeBytesMax
+	Published, Delivered  uint64 // messages read from and written to sockets
+}
+
+// Stats describes the server.
+func (s *Server) Stats() Stats {
+	return Stats{
+		Connections: int(s.open.Load()),
+		Channels:    int(s.channels.Load()),
+		HeldBytes:   s.heldBytes.Load(),
+		Published:   s.published.Load(),
+		Delivered:   s.delivered.Load(),
+	}
+}

@@ -1,0 +1,88 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
+)
+
+// AddrBytesMax is the length of the longest address that a node can advertise.
+const AddrBytesMax = 260
+
+const headerBytesMax = 128 + AddrBytesMax
+
+const (
+	flagWatching   = 1 << iota // keep sending heartbeats
+	flagStalled                // the sender's disk has stopped syncing
+	flagResting                // the sender is about to stop
+	flagVouched                // the sender has checked the receiver's mark of it
+	flagSawGap                 // the sender missed a frame of the receiver's
+	flagTurnedAway             // the receiver belongs to another cluster
+	flagAsking                 // send one frame in answer
+)
+
+// header opens every frame. Messages follow it, each a kind, a length and bytes.
+type header struct {
+	flags    uint8
+	cluster  ident.Cluster
+	from, to ident.Node // to is zero for "whoever is there"
+	addr     []byte     // the sender's
+	number   uint64     // zero if the frame is outside the sequence
+
+	boot     ident.Boot
+	position uint64
+	stamp    time.Duration
+
+	// What the sender knows of the receiver.
+	echoBoot ident.Boot
+	echo     time.Duration
+	mark     mark
+}
+
+func (m *Mesh) header(k *link) header {
+	h := header{
+		cluster: m.Cluster(), from: m.Self(), to: k.node, addr: m.addr,
+		boot: m.Boot(), position: m.store.Position(), stamp: m.loop.Now(),
+		echoBoot: k.boot, echo: k.theirStamp, mark: k.mark,
+	}
+	if (k.watchers > 0 || k.down) && !m.inCrowd(k) {
+		h.flags |= flagWatching
+	}
+	if k.asking {
+		h.flags |= flagAsking
+	}
+	if m.store.Stalled() > stallLimit {
+		h.flags |= flagStalled
+	}
+	if m.resting {
+		h.flags |= flagResting
+	}
+	if k.vouched {
+		h.flags |= flagVouched
+	}
+	return h
+}
+
+func (h *header) append(b []byte) []byte {
+	b = append(b, h.flags)
+	b = wire.Fixed(wire.Fixed(wire.Fixed(b, h.cluster), h.from), h.to)
+	b = wire.Uint(wire.Bytes(b, h.addr), h.number)
+	b = wire.Int(wire.Uint(wire.Uint(b, h.boot), h.position), h.stamp)
+	b = wire.Int(wire.Uint(b, h.echoBoot), h.echo)
+	return h.mark.append(b)
+}
+
+func readHeader(r *wire.Reader) header {
+	h := header{
+		flags:   r.Byte(),
+		cluster: ident.Cluster(r.Fixed()), from: ident.Node(r.Fixed()), to: ident.Node(r.Fixed()),
+		addr: r.Bytes(), number: r.Uint(),
+		boot: ident.Boot(r.Uint()), position: r.Uint(), stamp: time.Duration(r.Int()),
+		echoBoot: ident.Boot(r.Uint()), echo: time.Duration(r.Int()), mark: readMark(r),
+	}
+	if len(h.addr) > AddrBytesMax {
+		r.Fail()
+	}
+	return h
+}

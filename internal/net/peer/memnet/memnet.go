@@ -1,0 +1,132 @@
+// Package memnet is a network in simulated time, for tests and the simulator.
+// Like TCP, a link keeps its order, and loses frames only when it is cut.
+package memnet
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/loop/virtual"
+	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/net/transport"
+)
+
+// Net joins the ports of one world.
+type Net struct {
+	// Delay gives a frame's time in flight.
+	Delay func(from, to string) time.Duration
+	// Lose, if set, says whether a frame vanishes without notice.
+	Lose func(from, to string) bool
+
+	world   *virtual.World
+	ports   map[string]*Port
+	arrival map[route]time.Duration
+}
+
+type route struct {
+	from, to string
+	lane     transport.Lane
+}
+
+// Receiver is the part of a peer.Mesh that a network calls.
+type Receiver interface {
+	Receive(frame []byte)
+	Broken(addr string, refused bool)
+}
+
+// Port is one node's peer.Network.
+type Port struct {
+	// Receiver gets the port's frames. Until it is set they are lost.
+	Receiver Receiver
+
+	net    *Net
+	addr   string
+	loop   loop.Loop
+	closed bool
+}
+
+// New returns a network on which frames take 100 to 500 µs.
+func New(w *virtual.World) *Net {
+	return &Net{
+		Delay: func(_, _ string) time.Duration { return time.Duration(100+w.Rand().IntN(400)) * time.Microsecond },
+		world: w, ports: map[string]*Port{}, arrival: map[route]time.Duration{},
+	}
+}
+
+// Listen takes over an address.
+func (n *Net) Listen(l loop.Loop, addr string) *Port {
+	p := &Port{net: n, addr: addr, loop: l}
+	n.ports[addr] = p
+	return p
+}
+
+// Close makes the address refuse frames, as that of a killed process does.
+func (p *Port) Close() { p.closed = true }
+
+// Drop implements peer.Network.
+func (p *Port) Drop(string) {}
+
+// Send implements peer.Network.
+func (p *Port) Send(addr string, lane transport.Lane, frame []byte) {
+	n := p.net
+	if p.closed || n.Lose != nil && n.Lose(p.addr, addr) {
+		return
+	}
+	frame = bytes.Clone(frame)
+	r := route{p.addr, addr, lane}
+	n.arrival[r] = max(n.arrival[r], n.world.Now()+n.Delay(p.addr, addr))
+	n.world.After(n.arrival[r]-n.world.Now(), func() {
+		if to := n.ports[addr]; to != nil && !to.closed {
+			to.post(func(r Receiver) { r.Receive(frame) })
+		} else {
+			p.post(func(r Receiver) { r.Broken(addr, true) })
+		}
+	})
+}
+
+func (p *Port) post(f func(Receiver)) {
+	p.loop.Post(func() {
+		if p.Receiver != nil {
+			f(p.Receiver)
+		}
+	})
+}
+
+// Store is a peer.Store in memory, for tests that need no log.
+type Store struct {
+	Values map[string][]byte
+	Synced uint64
+	Stall  time.Duration
+}
+
+// NewStore returns an empty disk.
+func NewStore() *Store { return &Store{Values: map[string][]byte{}} }
+
+// Get implements peer.Store.
+func (s *Store) Get(key string) []byte { return s.Values[key] }
+
+// Put implements peer.Store.
+func (s *Store) Put(key string, value []byte) { s.Values[key] = value }
+
+// Position implements peer.Store.
+func (s *Store) Position() uint64 { return s.Synced }
+
+// Stalled implements peer.Store.
+func (s *Store) Stalled() time.Duration { return s.Stall }
+
+// Mesh starts a run of the node whose disk is s, named after its address. A
+// cluster of zero leaves a new node unjoined.
+func (n *Net) Mesh(l loop.Loop, s peer.Store, cluster ident.Cluster, o peer.Options) (*peer.Mesh, *Port) {
+	id, err := peer.BeginRun(s, o.Addr, l.Rand())
+	if err != nil {
+		panic(err)
+	}
+	o.Identity = id
+	port := n.Listen(l, o.Addr)
+	m := peer.New(l, port, s, o)
+	m.SetCluster(cluster)
+	port.Receiver = m
+	return m, port
+}

@@ -1,0 +1,449 @@
+// Package peer carries messages between nodes, and knows who is alive.
+//
+// All that a turn sends to one node leaves as one frame. The frame's header is
+// also the heartbeat, the loss detector and the old-disk check, so a busy link
+// needs no traffic of its own for any of them:
+//
+//   - It carries the sender's clock and echoes the receiver's. A node is alive
+//     while recent stamps come back, so a one-way link looks like a failure.
+//   - It is numbered. A gap tells both ends to resend.
+//   - It carries the sender's synced log position, and the highest that the
+//     sender has seen from the receiver. See [Identity].
+//
+// Delivery is best effort and in order. Safety never depends on liveness.
+package peer
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/net/transport"
+)
+
+// Kind says which part of a node a message is for.
+type Kind uint8
+
+// The kinds. Only the last two pass to or from a node that has not joined.
+const (
+	Raft Kind = iota
+	Steward
+	ToQueue
+	ToGateway
+	ToController
+	ToFeed
+	kinds
+)
+
+// Event is news about a peer.
+type Event uint8
+
+// The events.
+const (
+	Down     Event = iota + 1 // it stopped answering
+	Up                        // it answers again; resend
+	Reset                     // messages to or from it may have been lost; resend
+	Rebooted                  // it has lost all that was not on its disk
+	Stranger                  // it is in a cluster and spoke to us, who are in none
+	Vouched                   // it has found nothing wrong with our disk
+)
+
+// OfLink reports whether the event bears on the messages exchanged with the peer.
+func (e Event) OfLink() bool { return e == Down || e == Up || e == Reset || e == Rebooted }
+
+// Network sends frames. What it receives goes to [Mesh.Receive] and [Mesh.Broken].
+type Network interface {
+	Send(addr string, lane transport.Lane, frame []byte)
+	Drop(addr string)
+}
+
+// Store is the node's log, as far as this package needs it.
+type Store interface {
+	Get(key string) []byte
+	Put(key string, value []byte)
+	Position() uint64
+	Stalled() time.Duration
+}
+
+// Options configure a Mesh.
+type Options struct {
+	Identity *Identity
+	Addr     string // where peers reach this node
+	Log      *slog.Logger
+	// OnOldDisk reports proof that this disk has lost synced writes. The mesh
+	// is silent from then on.
+	OnOldDisk func(witness ident.Node)
+	// OnForeign reports a frame from a node of another cluster.
+	OnForeign func(addr string, cluster ident.Cluster)
+}
+
+// frameBytesMax is where a turn's messages are cut into another frame.
+const frameBytesMax = 256 << 10
+
+const (
+	// spareBytesMax is the largest buffer that is kept for another frame.
+	spareBytesMax = 2 << 20
+	// sparePeriod is how often the spare buffers are let go. Otherwise each would in
+	// time meet a large frame, and keep that size for good.
+	sparePeriod = time.Second
+)
+
+// Mesh is a node's links to its peers. It is used only on the loop.
+type Mesh struct {
+	loop  loop.Loop
+	net   Network
+	store Store
+	opts  Options
+	id    *Identity
+	addr  []byte // opts.Addr, as headers need it
+
+	links       map[ident.Node]*link
+	byAddr      map[string][]*link
+	active      []*link // those that need heartbeats
+	dirty       []*link // those with a frame to send in this turn
+	spare       [][]byte
+	handlers    [kinds]func(ident.Node, []byte)
+	subscribers []func(ident.Node, Event)
+	flushFunc   func()
+
+	crowd        int // the links that were only watched loosely at the last beat
+	lastBeat     time.Duration
+	lastForeign  time.Duration
+	marksChanged bool
+	silenced     bool
+	metCluster   bool
+	resting      bool
+}
+
+// link is what this node knows of one other.
+type link struct {
+	node ident.Node
+	addr string
+	boot ident.Boot
+
+	out            []byte // room for a header, then this turn's messages
+	dirty          bool
+	sent, received uint64 // frame numbers
+	sawGap         bool
+
+	mark    mark // the highest position that we have seen of its log
+	vouched bool // we have checked the mark that it holds of ours
+	health
+}
+
+// New returns a mesh. The identity must be durable before anything is sent.
+func New(l loop.Loop, net Network, store Store, o Options) *Mesh {
+	if o.Log == nil {
+		o.Log = slog.New(slog.DiscardHandler)
+	}
+	m := &Mesh{
+		loop: l, net: net, store: store, opts: o, id: o.Identity, addr: []byte(o.Addr),
+		links: map[ident.Node]*link{}, byAddr: map[string][]*link{}, lastBeat: l.Now(),
+	}
+	m.flushFunc = m.flush
+	m.loadMarks()
+	loop.Every(l, beatPeriod, m.beat)
+	loop.Every(l, markPeriod, m.saveMarks)
+	loop.Every(l, sparePeriod, func() { m.spare = nil })
+	return m
+}
+
+// Self is this node.
+func (m *Mesh) Self() ident.Node { return m.id.Node }
+
+// Boot is this run of it.
+func (m *Mesh) Boot() ident.Boot { return m.id.Boot() }
+
+// Addr is where peers reach it.
+func (m *Mesh) Addr() string { return m.opts.Addr }
+
+// Cluster is zero until the node has joined one.
+func (m *Mesh) Cluster() ident.Cluster { return m.id.Cluster }
+
+// MetCluster reports whether another node of its cluster has spoken in this run.
+func (m *Mesh) MetCluster() bool { return m.metCluster }
+
+// SetCluster binds this disk to a cluster for good.
+func (m *Mesh) SetCluster(c ident.Cluster) {
+	if m.id.Cluster == 0 {
+		m.id.Cluster = c
+		m.id.save(m.store)
+	}
+}
+
+// Handle names the receiver of one kind of message. It may keep the message,
+// which pins the frame that it came in, but must not change it.
+func (m *Mesh) Handle(k Kind, f func(from ident.Node, msg []byte)) { m.handlers[k] = f }
+
+// Subscribe adds a listener for events.
+func (m *Mesh) Subscribe(f func(ident.Node, Event)) { m.subscribers = append(m.subscribers, f) }
+
+// Learn tells where a node is. What a live node says of itself comes first.
+func (m *Mesh) Learn(n ident.Node, addr string) {
+	if k := m.link(n); k.addr == "" || !m.Heard(n) {
+		m.setAddr(k, addr)
+	}
+}
+
+// AddrOf is where n was last known to be.
+func (m *Mesh) AddrOf(n ident.Node) string {
+	if n == m.Self() {
+		return m.Addr()
+	}
+	if k := m.links[n]; k != nil {
+		return k.addr
+	}
+	return ""
+}
+
+// BootOf is the latest run of n that this node has heard from.
+func (m *Mesh) BootOf(n ident.Node) ident.Boot {
+	if n == m.Self() {
+		return m.Boot()
+	}
+	if k := m.links[n]; k != nil {
+		return k.boot
+	}
+	return 0
+}
+
+// Send queues one message, the concatenation of parts, which it copies. A
+// message to Self is delivered later in this turn.
+func (m *Mesh) Send(to ident.Node, kind Kind, parts ...[]byte) {
+	if to == m.Self() {
+		msg := slices.Concat(parts...)
+		m.loop.Defer(func() { m.deliver(to, kind, msg) })
+		return
+	}
+	k := m.link(to)
+	m.greet(k)
+	if k.out = appendMessage(k.out, kind, parts); len(k.out) >= frameBytesMax {
+		m.sendFrame(k)
+	}
+}
+
+// SendBulk is Send on a connection of its own, so that a large message delays
+// no other. It is not ordered against Send, and its loss may go unreported.
+func (m *Mesh) SendBulk(to ident.Node, kind Kind, parts ...[]byte) {
+	if to == m.Self() {
+		m.Send(to, kind, parts...)
+		return
+	}
+	k := m.link(to)
+	m.sendAlone(k.addr, transport.Bulk, m.header(k), kind, parts)
+}
+
+// SendAddr sends a message to whichever node is at addr.
+func (m *Mesh) SendAddr(addr string, kind Kind, parts ...[]byte) {
+	m.sendAlone(addr, transport.Main, m.header(&link{}), kind, parts)
+}
+
+func (m *Mesh) sendAlone(addr string, lane transport.Lane, h header, kind Kind, parts [][]byte) {
+	buf := appendMessage(m.buffer(), kind, parts)
+	m.transmit(addr, lane, h, buf)
+}
+
+func appendMessage(b []byte, kind Kind, parts [][]byte) []byte {
+	size := 0
+	for _, p := range parts {
+		size += len(p)
+	}
+	b = slices.Grow(wire.Count(wire.Uint(b, kind), size), size)
+	for _, p := range parts {
+		b = append(b, p...)
+	}
+	return b
+}
+
+// greet makes sure that k gets a frame in this turn, if only a header.
+func (m *Mesh) greet(k *link) {
+	if k.out == nil {
+		k.out = m.buffer()
+	}
+	if !k.dirty {
+		k.dirty = true
+		if m.dirty = append(m.dirty, k); len(m.dirty) == 1 {
+			m.loop.Finally(m.flushFunc)
+		}
+	}
+}
+
+func (m *Mesh) flush() {
+	for _, k := range m.dirty {
+		if k.dirty = false; k.out != nil {
+			m.sendFrame(k)
+		}
+	}
+	m.dirty = m.dirty[:0]
+}
+
+func (m *Mesh) sendFrame(k *link) {
+	h := m.header(k)
+	k.sent++
+	h.number = k.sent
+	if k.sawGap {
+		h.flags |= flagSawGap
+	}
+	m.transmit(k.addr, transport.Main, h, k.out)
+	k.out, k.sawGap, k.asking, k.lastSent = nil, false, false, h.stamp
+}
+
+// transmit puts h in the room that buffer left for it, and sends the frame.
+func (m *Mesh) transmit(addr string, lane transport.Lane, h header, buf []byte) {
+	var scratch [headerBytesMax]byte
+	head := h.append(scratch[:0])
+	frame := buf[headerBytesMax-len(head):]
+	copy(frame, head)
+	if addr != "" && !m.silenced {
+		m.net.Send(addr, lane, frame)
+	}
+	if cap(buf) <= spareBytesMax && len(m.spare) < 64 {
+		m.spare = append(m.spare, buf)
+	}
+}
+
+func (m *Mesh) buffer() []byte {
+	if n := len(m.spare) - 1; n >= 0 {
+		b := m.spare[n]
+		m.spare = m.spare[:n]
+		return b[:headerBytesMax]
+	}
+	return make([]byte, headerBytesMax, 2048)
+}
+
+// Receive takes a frame from the network.
+func (m *Mesh) Receive(frame []byte) {
+	r := wire.NewReader(frame)
+	h := readHeader(r)
+	if r.Err() != nil || m.silenced || !m.admit(&h) {
+		return
+	}
+	joined := h.cluster != 0 && h.cluster == m.Cluster()
+	m.metCluster = m.metCluster || joined
+	for r.Len() > 0 && !m.silenced {
+		kind, msg := Kind(r.Byte()), r.Bytes()
+		if r.Err() == nil && kind < kinds && (joined || kind >= ToController) {
+			m.deliver(h.from, kind, msg)
+		}
+	}
+}
+
+// admit acts on a header, and reports whether the frame's messages count.
+func (m *Mesh) admit(h *header) bool {
+	if h.from == 0 || h.from == m.Self() {
+		return false
+	}
+	if h.cluster != 0 && m.Cluster() != 0 && h.cluster != m.Cluster() {
+		m.turnAway(h)
+		return false
+	}
+	k := m.link(h.from)
+	if h.boot < k.boot {
+		// A late frame, or an old disk, which our answer will expose.
+		m.setAddr(k, orKnown(k.addr, h.addr, m.Heard(k.node)))
+		m.greet(k)
+		return false
+	}
+	m.setAddr(k, orKnown(k.addr, h.addr, false))
+	if h.cluster != 0 && m.Cluster() == 0 && !k.introduced {
+		k.introduced = true
+		m.emit(k, Stranger)
+	}
+	if h.to != 0 && h.to != m.Self() {
+		return false // for an earlier disk at this address
+	}
+	rebooted := k.boot != 0 && h.boot > k.boot
+	if h.boot > k.boot {
+		k.boot, k.received, k.theirStamp = h.boot, 0, 0
+	}
+	if h.to != 0 && !m.witness(k, h) {
+		return false
+	}
+	if rebooted {
+		k.since = m.loop.Now()
+		m.emit(k, Rebooted)
+	}
+	m.hear(k, h)
+	return m.sequence(k, h)
+}
+
+// orKnown avoids making a string of an address that has not changed.
+func orKnown(known string, claimed []byte, keep bool) string {
+	if keep || known == string(claimed) {
+		return known
+	}
+	return string(claimed)
+}
+
+// sequence drops a frame that a later one has overtaken, and reports gaps.
+func (m *Mesh) sequence(k *link, h *header) bool {
+	if h.number == 0 {
+		return true
+	}
+	if h.number <= k.received {
+		return false
+	}
+	gap := h.number != k.received+1
+	k.received = h.number
+	if gap {
+		k.sawGap = true
+		m.greet(k)
+	}
+	if (gap || h.flags&flagSawGap != 0) && !k.down {
+		m.emit(k, Reset)
+	}
+	return true
+}
+
+// turnAway answers a node of another cluster, so that both can say so.
+func (m *Mesh) turnAway(h *header) {
+	now := m.loop.Now()
+	if m.lastForeign != 0 && now-m.lastForeign < time.Second {
+		return
+	}
+	m.lastForeign = now
+	if h.flags&flagTurnedAway == 0 {
+		answer := m.header(&link{})
+		answer.flags |= flagTurnedAway
+		m.transmit(string(h.addr), transport.Main, answer, m.buffer())
+	} else if m.opts.OnForeign != nil {
+		m.opts.OnForeign(string(h.addr), h.cluster)
+	}
+}
+
+func (m *Mesh) deliver(from ident.Node, kind Kind, msg []byte) {
+	if f := m.handlers[kind]; f != nil {
+		f(from, msg)
+	}
+}
+
+func (m *Mesh) emit(k *link, e Event) {
+	for _, f := range m.subscribers {
+		f(k.node, e)
+	}
+}
+
+func (m *Mesh) link(n ident.Node) *link {
+	k := m.links[n]
+	if k == nil {
+		k = &link{node: n}
+		m.links[n] = k
+	}
+	return k
+}
+
+func (m *Mesh) setAddr(k *link, addr string) {
+	if addr == k.addr {
+		return
+	}
+	if rest := slices.DeleteFunc(m.byAddr[k.addr], func(o *link) bool { return o == k }); len(rest) > 0 {
+		m.byAddr[k.addr] = rest
+	} else {
+		delete(m.byAddr, k.addr)
+	}
+	k.addr = addr
+	m.byAddr[addr] = append(m.byAddr[addr], k)
+}

@@ -1,0 +1,109 @@
+package queuehost
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session"
+)
+
+// A client gives up on a slow gateway, where it had just asked for another
+// consumer, and starts again elsewhere. The queue hears of the last step first,
+// so the Release is held behind the Consume before it.
+func TestNewConsumerDoesNotOvertakeAReleaseBehindTheBarrier(t *testing.T) {
+	w, old := holding(t, queue.Settings{AutoDelete: true})
+	slow := w.nodes[3]
+	slow.loop.Pause()
+	second := slow.consume(session.ConsumeOptions{}, false)
+	old.got[0].Settle(queue.Ack)
+	second.Release(queue.Requeue)
+	old.Release(queue.Requeue)
+	w.After(300*ms, slow.loop.Resume)
+	c := w.nodes[4].consume(session.ConsumeOptions{}, true)
+	w.RunFor(3 * time.Second)
+	want(t, c, "[1* 2]")
+	want(t, []int{c.got[0].Attempts, w.stats().Consumers, w.stats().Unacked}, "[1 1 0]")
+}
+
+// The fence comes after the Get has applied, and before its message has arrived.
+func TestGetSurvivesAFence(t *testing.T) {
+	for _, autoAck := range []bool{false, true} {
+		w := newWorld(t, 1, queue.Settings{})
+		new(publisher).send(w.nodes[5], 2, 0)
+		w.RunFor(20 * ms)
+		var c consumer
+		var answers []string
+		get := func() {
+			w.nodes[3].queue.Get(autoAck, func(d *session.Delivery, ready int, err error) {
+				if answers = append(answers, fmt.Sprint(ready, err)); d != nil {
+					c.got = append(c.got, *d)
+					d.Passed()
+					d.Settle(queue.Ack)
+				}
+			})
+		}
+		get()
+		w.await("a proposal", 10*ms, func() bool { return len(w.proposed) > 0 })
+		w.cut["n3"] = true
+		w.await("the Get", 10*ms, func() bool { return w.stats().Unacked == 1 })
+		w.await("a fence", 10*time.Second, func() bool { return w.stats().Unacked == 0 })
+		w.cut["n3"] = false
+		w.await("an answer", 3*time.Second, c.has(1))
+		get()
+		w.RunFor(time.Minute)
+		want(t, []any{&c, answers, w.stats().Bytes}, "[[0* 1] [1 <nil> 0 <nil>] 0]")
+	}
+}
+
+// Chaos seeds 10 to 15 found this. Message 0 was on its way to a consumer that
+// closed, so no client saw it; but its competitor has had message 1 meanwhile.
+func TestAnUnseenMessageIsFlaggedOnceACompetitorIsPastIt(t *testing.T) {
+	w := newWorld(t, 1, queue.Settings{})
+	leaving := w.nodes[3].consume(session.ConsumeOptions{}, false)
+	w.RunFor(20 * ms)
+	staying := w.nodes[4].consume(session.ConsumeOptions{}, true)
+	w.RunFor(20 * ms)
+	w.nodes[3].loop.Pause()
+	leaving.Release(queue.Requeue)
+	new(publisher).send(w.nodes[5], 2, 0)
+	w.RunFor(20 * ms)
+	w.nodes[3].loop.Resume()
+	w.RunFor(time.Second)
+	want(t, []any{leaving, staying}, "[[] [1 0*]]")
+}
+
+// The leader is newer than the gateway's death, and must not take the link that it
+// made for it as word from it. The publish waits behind the Consume.
+func TestANewLeaderDoesNotHoldTheGateForAGatewayKnownToBeDead(t *testing.T) {
+	w, _ := holding(t, queue.Settings{})
+	w.nodes[1].mesh.Watch(w.nodes[3].mesh.Self()) // As if they shared another queue.
+	w.nodes[3].kill()
+	w.await("a verdict", 2*time.Second, func() bool { return !w.nodes[1].mesh.Alive(w.nodes[3].mesh.Self()) })
+	w.RunFor(10 * ms)
+	w.elect(w.nodes[1])
+	c := w.nodes[4].consume(session.ConsumeOptions{}, true)
+	var p publisher
+	p.send(w.nodes[4], 1, 0)
+	w.await("a confirm", 50*ms, p.answered)
+	w.await("delivery", 50*ms, c.has(4))
+	want(t, c, "[0* 1* 2 0]")
+}
+
+// Neither gateway counts as alive, but both talk. A new leader may fence one before it has spoken.
+func TestGatewaysWithStalledDisksDoNotFenceEachOtherForEver(t *testing.T) {
+	w, _ := holding(t, queue.Settings{})
+	for _, gateway := range w.nodes[3:5] {
+		w.nodes[1].mesh.Watch(gateway.mesh.Self())
+		gateway.store.Stall = time.Minute
+	}
+	w.RunFor(time.Second)
+	w.elect(w.nodes[1])
+	w.nodes[4].consume(session.ConsumeOptions{}, false)
+	w.RunFor(time.Second)
+	want(t, w.stats().Consumers, "2")
+	delivered := w.stats().Delivered
+	w.RunFor(time.Second)
+	want(t, w.stats().Delivered-delivered, "0")
+}

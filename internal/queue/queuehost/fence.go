@@ -1,0 +1,265 @@
+package queuehost
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// fenceAfter is how long a gateway must seem dead before it loses its
+// consumers, when no new consumer is waiting on it. A false fence is safe, but
+// costs flagged repeats.
+const fenceAfter = 5 * time.Second
+
+// fate is the part of a link that decides whether its gateway lives.
+type fate struct {
+	watched bool
+	retired bool
+	// fenced is the session's Fences once the last fence proposed has applied.
+	fenced uint64
+
+	// probed and answered are readings of Host.probes.
+	probed, answered uint64
+
+	// held are commands behind the barrier, until the other gateways have
+	// answered a probe of at least heldFor.
+	held    []queue.Op
+	heldFor uint64
+	// returning says that some of held give messages back, and have yet to.
+	returning bool
+}
+
+// busy reports whether, once all that is proposed has applied, the session may
+// have consumers or unsettled messages.
+func (l *leader) busy(k *link) bool {
+	s := l.session(k.gateway, k.epoch)
+	return k.fenced <= s.Fences && (s.Busy() || k.joined > s.Applied)
+}
+
+func (l *leader) watch(k *link, on bool) {
+	switch {
+	case on && !k.watched:
+		l.host.mesh.WatchLoosely(k.gateway)
+	case !on && k.watched:
+		l.host.mesh.UnwatchLoosely(k.gateway)
+	}
+	k.watched = on
+}
+
+// retire ends a link whose gateway has started a new session.
+func (l *leader) retire(k *link) {
+	k.retired = true
+	l.watch(k, false)
+	l.takeHeld(k)
+}
+
+func (l *leader) probe(k *link) {
+	l.host.mesh.Doubt(k.gateway)
+	l.host.probes++
+	k.probed, k.owed = l.host.probes, true
+	l.mark(k)
+}
+
+func (l *leader) fence(k *link) {
+	k.fenced = l.session(k.gateway, k.epoch).Fences + 1
+	l.add(queue.Op{Kind: queue.Fence, Gateway: k.gateway, Epoch: k.epoch}, true)
+	l.host.options.Log.Debug("fencing a gateway", "group", l.id, "gateway", k.gateway)
+}
+
+// unknown takes a gateway's word that it has no such session.
+func (l *leader) unknown(gateway ident.Node, epoch queue.Epoch) {
+	if k := l.find(gateway); k != nil && k.epoch == epoch && l.busy(k) {
+		l.fence(k)
+	}
+}
+
+func (l *leader) peerChanged(k *link, e peer.Event) {
+	if e != peer.Down && l.busy(k) {
+		l.probe(k) // Its answer shows what was lost.
+	} else if k.watched {
+		l.mark(k)
+	}
+}
+
+// judge fences a gateway that is dead, and sets the timer if one is in doubt.
+func (l *leader) judge(k *link, s *queue.Session) {
+	mesh, busy := l.host.mesh, l.busy(k)
+	l.watch(k, busy || len(k.held) > 0)
+	switch {
+	case !busy && len(k.held) > 0:
+		l.wakeBy(l.now() + retryAfter) // Its probe may be lost, or it may be dead.
+	case !busy:
+	case mesh.BootOf(k.gateway) > k.epoch.Boot:
+		l.fence(k)
+	case !mesh.Alive(k.gateway):
+		// A gateway whose disk has stalled is not alive, yet may serve well.
+		if min(mesh.Since(k.gateway), l.now()-k.heardAt) >= fenceAfter {
+			l.fence(k)
+		} else {
+			l.wakeBy(l.now() + retryAfter/4)
+		}
+	case k.unsure(s):
+		l.wakeBy(k.sentAt + retryAfter)
+	}
+}
+
+// unsure reports whether the gateway may have missed something, with nothing
+// to follow that would show it.
+func (k *link) unsure(s *queue.Session) bool {
+	return !k.synced || k.seen < k.sent || k.answered < k.probed || len(s.TimedOut) > 0
+}
+
+func (l *leader) tickLink(k *link, now time.Duration) {
+	l.tickBodies(&k.bodies, now)
+	if !k.watched {
+		return
+	}
+	if now >= k.sentAt+retryAfter && k.unsure(l.session(k.gateway, k.epoch)) {
+		l.probe(k)
+	}
+	l.mark(k)
+}
+
+// hold puts commands behind the barrier.
+//
+// A client whose gateway has died can reconnect elsewhere before the queue
+// knows. Its new consumer would then get later messages before the ones that
+// it never acked. So it waits until each other gateway that may hold messages
+// has been fenced, or has shown that it lives and sent what it had to give back.
+func (l *leader) hold(k *link, op queue.Op, b batch) {
+	if len(k.held) == 0 {
+		l.barrier = append(l.barrier, k)
+	}
+	k.returning = k.returning || b.returns
+	if b.joins {
+		k.heldFor = l.host.probes + 1
+	}
+	k.held = append(k.held, op)
+	l.waitingBytes += op.Size()
+}
+
+func (l *leader) takeHeld(k *link) []queue.Op {
+	held := k.held
+	k.held, k.returning = nil, false
+	l.barrier = slices.DeleteFunc(l.barrier, func(o *link) bool { return o == k })
+	for i := range held {
+		l.waitingBytes -= held[i].Size()
+	}
+	return held
+}
+
+func (l *leader) openGate() {
+	for len(l.barrier) > 0 {
+		k := l.barrier[0]
+		if l.inDoubt(k) && (l.down(k) || l.host.mesh.BootOf(k.gateway) > k.epoch.Boot) {
+			l.turnAway(k)
+			continue
+		}
+		if !l.cleared(k) {
+			return
+		}
+		for _, behind := range l.barrier[1:] {
+			l.letReturnsPass(behind)
+		}
+		for _, op := range skipAbandoned(l.takeHeld(k)) {
+			l.add(op, true)
+		}
+		k.joined, k.fenced = k.accepted, 0
+		l.mark(k)
+	}
+}
+
+// inDoubt reports whether k has yet to show that it lives. A gateway's last
+// Consume can arrive after its client has subscribed again elsewhere, and would
+// then take a share of the messages with it.
+func (l *leader) inDoubt(k *link) bool {
+	return k.answered < k.heldFor && slices.ContainsFunc(l.links, func(o *link) bool { return o != k && l.busy(o) })
+}
+
+// turnAway forgets the commands that k has at the barrier. If it lives, it resends them.
+func (l *leader) turnAway(k *link) {
+	k.accepted = l.takeHeld(k)[0].First - 1
+	if l.busy(k) {
+		l.fence(k) // Its answers vouched for those commands.
+	}
+	l.mark(k)
+}
+
+// letReturnsPass gives back now what k's held commands will give back. Its
+// answer to a probe vouched for them, so those ahead of it count on that.
+func (l *leader) letReturnsPass(k *link) {
+	if !k.returning {
+		return
+	}
+	k.returning = false
+	var commands []byte
+	var c queue.Command
+	for _, op := range k.held {
+		for r := wire.NewReader(op.Commands); r.Len() > 0; { // scan has checked them
+			if c.Read(r); settles(c.Verb) {
+				commands = c.Append(commands)
+			}
+		}
+	}
+	l.add(queue.Op{Kind: queue.GiveBack, Gateway: k.gateway, Epoch: k.epoch, Commands: commands}, true)
+}
+
+// skipAbandoned leaves out each Consume or Get that a later command of ops ends. Its
+// client has gone, perhaps to another node, and until that command applied it would
+// take turns from the consumer there, which would then get those messages late.
+func skipAbandoned(ops []queue.Op) []queue.Op {
+	ended := map[uint64]bool{}
+	var c queue.Command
+	for _, op := range ops {
+		for r := wire.NewReader(op.Commands); r.Len() > 0; { // scan has checked them
+			if c.Read(r); c.Verb == queue.Cancel || c.Verb == queue.Release {
+				ended[c.Consumer] = true
+			}
+		}
+	}
+	for i := 0; i < len(ops) && len(ended) > 0; i++ {
+		var commands []byte
+		for r := wire.NewReader(ops[i].Commands); r.Len() > 0; commands = c.Append(commands) {
+			if c.Read(r); (c.Verb == queue.Consume || c.Verb == queue.Get) && ended[c.Consumer] {
+				c = queue.Command{Verb: queue.Skip}
+			}
+		}
+		ops[i].Commands = commands
+	}
+	return ops
+}
+
+func settles(v queue.Verb) bool { return v == queue.Settle || v == queue.Cancel || v == queue.Release }
+
+// cleared reports whether k may pass the barrier, and works towards that.
+func (l *leader) cleared(k *link) bool {
+	cleared := true
+	for _, other := range l.links {
+		switch {
+		case other == k || other.answered >= k.heldFor || !l.busy(other):
+		case l.down(other):
+			l.fence(other)
+		default:
+			cleared = false
+			if other.probed < k.heldFor {
+				l.probe(other)
+			}
+		}
+	}
+	if l.inDoubt(k) && k.probed < k.heldFor {
+		l.probe(k)
+	}
+	return cleared && !l.inDoubt(k)
+}
+
+// down spares a gateway that has just spoken although it is not alive. Two
+// such would otherwise fence each other with every resubscription. One that a
+// new leader knows only from the state has not spoken.
+func (l *leader) down(k *link) bool {
+	mesh := l.host.mesh
+	return !mesh.Alive(k.gateway) && (!k.spoke || l.now()-k.heardAt >= min(mesh.Since(k.gateway), retryAfter))
+}

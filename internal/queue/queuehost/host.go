@@ -1,0 +1,200 @@
+// Package queuehost runs a node's copies of queues. It gives the pure state
+// machine of package queue a log, a clock and a network.
+//
+// A follower only applies entries, and tells gateways who leads. A leader also
+// turns gateways' requests into entries, sends each session what the state
+// says it is owed, fences dead gateways, moves time on and passes on dead
+// letters. All that a leader knows beyond the replicated state can be lost:
+// its successor starts from the state, and asks the gateways for the rest.
+//
+// Events only take notes. One step at the end of the turn acts on them, so all
+// that waits for a queue becomes one entry, and all that waits for a session
+// one update. An idle queue has no timer.
+package queuehost
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session/protocol"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// Options connect a Host to the rest of its node.
+type Options struct {
+	// DeadLetter republishes a dead message, and calls done exactly once: with
+	// true when every target has confirmed or there is none, with false to
+	// have it tried again later. A message can be given more than once.
+	DeadLetter func(g ident.Group, s queue.Settings, why queue.Reason, payload []byte, done func(ok bool))
+	// Sealed says that a queue which this node leads is sealed. Each new
+	// leader says it again.
+	Sealed func(ident.Group)
+	Log    *slog.Logger
+}
+
+// Replica is what a queue needs of a multiraft.Replica.
+type Replica interface {
+	GroupID() ident.Group
+	Config() member.Config
+	Term() uint64
+	Leading() bool
+	Leader() ident.Node
+	Propose(data []byte) error
+	Cached(index uint64) ([]byte, bool)
+	Fetch(indexes []uint64, maxBytes int, done func(data [][]byte, err error))
+	Poke()
+}
+
+// Host runs a node's queues.
+type Host struct {
+	loop     loop.Loop
+	mesh     *peer.Mesh
+	options  Options
+	machines map[ident.Group]*Machine
+	early    map[ident.Group]*configuration // for copies that are yet to start
+
+	// probes is a clock for probes: one with a greater number was sent later.
+	probes  uint64
+	touched []ident.Node // by the entry being applied
+	touch   func(ident.Node)
+	scratch []byte
+}
+
+type configuration struct {
+	revision uint64
+	settings queue.Settings
+}
+
+// New returns a host, which handles peer.ToQueue.
+func New(l loop.Loop, mesh *peer.Mesh, o Options) *Host {
+	if o.Log == nil {
+		o.Log = slog.New(slog.DiscardHandler)
+	}
+	h := &Host{
+		loop: l, mesh: mesh, options: o,
+		machines: make(map[ident.Group]*Machine),
+		early:    make(map[ident.Group]*configuration),
+	}
+	h.touch = func(n ident.Node) {
+		if len(h.touched) == 0 || h.touched[len(h.touched)-1] != n {
+			h.touched = append(h.touched, n)
+		}
+	}
+	mesh.Handle(peer.ToQueue, h.receive)
+	mesh.Subscribe(h.peerChanged)
+	return h
+}
+
+// Machine starts a copy.
+func (h *Host) Machine(g Replica) *Machine {
+	m := &Machine{host: h, group: g, id: g.GroupID(), state: new(queue.Queue), wanted: h.early[g.GroupID()]}
+	delete(h.early, m.id)
+	h.machines[m.id] = m
+	return m
+}
+
+// Configure gives a queue's settings, before or after Machine. They take
+// effect through the log. A queue that never had any serves nothing.
+func (h *Host) Configure(g ident.Group, revision uint64, s queue.Settings) {
+	m := h.machines[g]
+	switch {
+	case m == nil:
+		h.early[g] = newer(h.early[g], revision, s)
+	case m.leader != nil:
+		m.leader.stepSoon()
+		fallthrough
+	default:
+		m.wanted = newer(m.wanted, revision, s)
+	}
+}
+
+func newer(c *configuration, revision uint64, s queue.Settings) *configuration {
+	if c != nil && c.revision >= revision {
+		return c
+	}
+	return &configuration{revision, s}
+}
+
+// Forget drops the settings given for a copy that will not start after all.
+func (h *Host) Forget(g ident.Group) { delete(h.early, g) }
+
+// Stats describes the local copy, if there is one.
+func (h *Host) Stats(g ident.Group) (queue.Stats, bool) {
+	if m := h.machines[g]; m != nil {
+		return m.state.Stats(), true
+	}
+	return queue.Stats{}, false
+}
+
+// AppliedMillis is the Unix time of the last entry that a local copy applied, or zero.
+func (h *Host) AppliedMillis(g ident.Group) int64 {
+	if m := h.machines[g]; m != nil {
+		return m.state.NowMillis()
+	}
+	return 0
+}
+
+// IsSealed reports whether there is a local copy that is sealed.
+func (h *Host) IsSealed(g ident.Group) bool {
+	m := h.machines[g]
+	return m != nil && m.state.Sealed()
+}
+
+func (h *Host) receive(from ident.Node, msg []byte) {
+	r := wire.NewReader(msg)
+	head := protocol.ReadHeader(r)
+	m := h.machines[head.Group]
+	switch head.Kind {
+	case protocol.KindRequest:
+		req := protocol.ReadRequest(r)
+		switch {
+		case r.Err() != nil:
+		case m == nil:
+			h.redirect(from, head.Group, head.Epoch, &protocol.Redirect{First: req.First, Count: req.Count})
+		default:
+			m.request(from, head.Epoch, &req, r.Take(r.Len()))
+		}
+	case protocol.KindUnknown:
+		if r.Err() == nil && m != nil && m.leader != nil {
+			m.leader.unknown(from, head.Epoch)
+		}
+	}
+}
+
+// begin starts a message in the scratch buffer, for send to finish.
+func (h *Host) begin(k protocol.Kind, g ident.Group, e queue.Epoch) []byte {
+	return protocol.Header{Kind: k, Group: g, Epoch: e}.Append(h.scratch[:0])
+}
+
+func (h *Host) send(gateway ident.Node, msg []byte) {
+	h.mesh.Send(gateway, peer.ToGateway, msg)
+	if cap(msg) <= 4*updateBytes {
+		h.scratch = msg
+	}
+}
+
+func (h *Host) redirect(gateway ident.Node, g ident.Group, e queue.Epoch, d *protocol.Redirect) {
+	h.send(gateway, d.Append(h.begin(protocol.KindRedirect, g, e)))
+}
+
+func (h *Host) peerChanged(n ident.Node, e peer.Event) {
+	if !e.OfLink() {
+		return
+	}
+	var affected []*leader
+	for _, m := range h.machines {
+		if m.leader != nil && m.leader.find(n) != nil {
+			affected = append(affected, m.leader)
+		}
+	}
+	slices.SortFunc(affected, func(a, b *leader) int { return cmp.Compare(a.id, b.id) })
+	for _, l := range affected {
+		l.peerChanged(l.find(n), e)
+	}
+}

@@ -1,0 +1,237 @@
+package queuehost
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+const (
+	// entryBytes is exceeded only by an entry of one request.
+	entryBytes = 512 << 10
+	// entriesInFlight is when entries that are not full start to wait, so
+	// that the busier a queue is, the more each entry carries.
+	entriesInFlight = 3
+	// waitingBytesMax is when requests are dropped. Their gateways keep them,
+	// and stop their publishers.
+	waitingBytesMax = 64 << 20
+	// ackDelay is how long acks wait for an entry to ride on.
+	ackDelay = 500 * time.Millisecond
+	// expiryGrain lets one entry serve many expiries.
+	expiryGrain = 10 * time.Millisecond
+	// retryAfter is how long anything that may have been lost is waited for.
+	retryAfter = time.Second
+)
+
+// leader is one spell of leading a queue.
+type leader struct {
+	*Machine
+	term    uint64
+	links   []*link // by gateway
+	dirty   []*link // those that the next step looks at
+	barrier []*link // those that hold back commands, in order of arrival
+
+	// ops wait for an entry. Unless urgent, they can wait until lazyUntil.
+	ops          []queue.Op
+	urgent       bool
+	lazyUntil    time.Duration
+	waitingBytes int // of ops, and of those behind the barrier
+	inFlight     int
+	proposed     *configuration
+
+	letters letters
+	// expiryMillis is the queue's deadline for which the timer is set.
+	expiryMillis int64
+	toldSealed   bool
+
+	stepping bool
+	stepNow  func()
+	timer    *loop.Timer
+	wakeAt   time.Duration
+}
+
+// newLeader announces itself to the gateways that have consumers or asked
+// lately. The other askers get a link, so that they hear of the next leader.
+func newLeader(m *Machine, askers []asker) *leader {
+	l := &leader{Machine: m, term: m.group.Term(), expiryMillis: queue.Never}
+	l.stepNow = l.step
+	for _, s := range m.state.Sessions() {
+		if s.Busy() {
+			l.probe(l.link(s.Gateway, s.Epoch))
+		}
+	}
+	for _, a := range askers {
+		switch k := l.link(a.gateway, a.epoch); {
+		case k == nil:
+		case l.now()-a.at <= interestLasts:
+			l.probe(k)
+		case !k.dirty:
+			k.heardAt = a.at // So that it is forgotten in the end.
+		}
+	}
+	l.stepSoon()
+	return l
+}
+
+func (l *leader) deposed() bool      { return l.leader != l }
+func (l *leader) now() time.Duration { return l.host.loop.Now() }
+
+func (l *leader) stepSoon() {
+	if !l.stepping {
+		l.stepping = true
+		l.host.loop.Defer(l.stepNow)
+	}
+}
+
+func (l *leader) applied(touched []ident.Node) {
+	l.inFlight = max(l.inFlight-1, 0) // The entry may be from an earlier spell.
+	for _, gateway := range touched {
+		if s := l.state.Session(gateway); s.Busy() {
+			l.link(gateway, s.Epoch)
+		}
+		if k := l.find(gateway); k != nil {
+			l.mark(k)
+		}
+	}
+	l.stepSoon()
+}
+
+func (l *leader) step() {
+	if l.deposed() {
+		return
+	}
+	if l.state.Sealed() {
+		l.finish()
+		return
+	}
+	// Serving a link can fence it, and opening the barrier can send probes.
+	for first := true; first || len(l.dirty) > 0; first = false {
+		for i := 0; i < len(l.dirty); i++ {
+			l.serve(l.dirty[i])
+		}
+		clear(l.dirty)
+		l.dirty = l.dirty[:0]
+		l.openGate()
+	}
+	l.watchExpiry()
+	l.stepping = false
+	l.propose()
+	l.passLetters()
+}
+
+// finish spreads the news of a seal, once.
+func (l *leader) finish() {
+	l.stepping = false
+	if l.toldSealed {
+		return
+	}
+	l.toldSealed = true
+	l.timer.Stop()
+	for _, k := range l.links {
+		l.tellSealed(k.gateway, k.epoch)
+		l.watch(k, false)
+	}
+	l.links, l.dirty, l.barrier, l.ops = nil, nil, nil, nil
+	l.host.options.Sealed(l.id)
+}
+
+// add puts an op in the next entry.
+func (l *leader) add(op queue.Op, urgent bool) {
+	if len(l.ops) == 0 && !urgent {
+		l.lazyUntil = l.now() + ackDelay
+		l.wakeBy(l.lazyUntil)
+	}
+	l.ops = append(l.ops, op)
+	l.waitingBytes += op.Size()
+	l.urgent = l.urgent || urgent
+	l.stepSoon()
+}
+
+func (l *leader) propose() {
+	if !l.configure() {
+		return
+	}
+	// Ready messages may be waiting for the credit that acks bring.
+	l.urgent = l.urgent || len(l.ops) > 0 && l.state.Stats().Ready > 0
+	for l.urgent && !l.deposed() {
+		n, size := 0, 0
+		for ; n < len(l.ops) && (n == 0 || size+l.ops[n].Size() <= entryBytes); n++ {
+			size += l.ops[n].Size()
+		}
+		if n == len(l.ops) && size < entryBytes && l.inFlight >= entriesInFlight {
+			return
+		}
+		l.inFlight++
+		if l.group.Propose(queue.EncodeEntry(l.host.loop.Wall().UnixMilli(), l.ops[:n])) != nil {
+			l.inFlight--
+			l.wakeBy(l.now() + retryAfter) // An Apply or LeaderChanged should come first.
+			return
+		}
+		l.ops = slices.Delete(l.ops, 0, n)
+		l.waitingBytes -= size
+		l.urgent = len(l.ops) > 0
+	}
+}
+
+// configure puts newer settings ahead of all that waits, and reports whether
+// the queue has any. A revision that changes nothing, as each move brings,
+// gets no entry of its own.
+func (l *leader) configure() bool {
+	settings, revision, configured := l.state.Settings()
+	if p := l.proposed; p != nil && (!configured || p.revision > revision) {
+		settings, revision, configured = p.settings, p.revision, true
+	}
+	w := l.wanted
+	if w == nil || configured && w.revision <= revision {
+		return configured
+	}
+	if l.urgent = l.urgent || w.settings != settings; l.urgent || len(l.ops) > 0 {
+		op := queue.Op{Kind: queue.Configure, Revision: w.revision, Settings: &w.settings}
+		l.ops = slices.Insert(l.ops, 0, op)
+		l.waitingBytes += op.Size()
+		l.proposed = w
+	}
+	return true
+}
+
+// watchExpiry sets the timer if the queue's deadline has come closer.
+func (l *leader) watchExpiry() {
+	if due := l.state.Deadline(); due < l.expiryMillis {
+		l.expiryMillis = due
+		millis := min(due-l.host.loop.Wall().UnixMilli(), time.Hour.Milliseconds())
+		l.wakeBy(l.now() + time.Duration(max(millis, 0))*time.Millisecond + expiryGrain)
+	}
+}
+
+// wakeBy makes sure that tick runs by then. The timer is never put back, so
+// its cost does not grow with the rate of messages.
+func (l *leader) wakeBy(at time.Duration) {
+	if l.timer.Pending() && l.wakeAt <= at {
+		return
+	}
+	l.timer.Stop()
+	l.timer, l.wakeAt = l.host.loop.After(at-l.now(), l.tick), at
+}
+
+// tick looks at everything that can be due. Whatever is not yet due sets the
+// timer again, here or in the step.
+func (l *leader) tick() {
+	now := l.now()
+	if len(l.ops) > 0 && now >= l.lazyUntil {
+		l.urgent = true
+	} else if len(l.ops) > 0 {
+		l.wakeBy(l.lazyUntil)
+	}
+	l.expiryMillis = queue.Never
+	if l.inFlight == 0 && l.state.Deadline() <= l.host.loop.Wall().UnixMilli() {
+		l.urgent = true
+	}
+	for _, k := range l.links {
+		l.tickLink(k, now)
+	}
+	l.tickBodies(&l.letters.bodies, now)
+	l.stepSoon()
+}

@@ -1,0 +1,254 @@
+package queuehost
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session/protocol"
+)
+
+const (
+	updateBytes = 256 << 10
+	// unseenBytesMax bounds the deliveries on their way to one session, which
+	// may have any number of consumers.
+	unseenBytesMax = 8 << 20
+)
+
+// link is what a leader knows of a session beyond the replicated state.
+type link struct {
+	gateway ident.Node
+	epoch   queue.Epoch
+	heardAt time.Duration // or, until spoke, when the link was made
+	spoke   bool
+	dirty   bool
+
+	// accepted is the number of the last command that is on its way to the
+	// log, and joined that of the last Consume or Get past the barrier.
+	accepted, joined uint64
+
+	// Deliveries start once the gateway has said what it has seen.
+	synced      bool
+	sent, seen  uint64
+	unseenBytes int
+	sentAt      time.Duration // of the last delivery or probe
+	bodies      bodies
+
+	// The next update is owed even if it has no news.
+	owed   bool
+	resend uint64
+	told   news
+	// toldVersion is that of the last members told.
+	toldVersion uint64
+
+	fate
+}
+
+// news is what a session must hear of when it changes.
+type news struct {
+	applied, fences uint64
+	timedOut        int
+}
+
+func (l *leader) search(gateway ident.Node) (int, bool) {
+	return slices.BinarySearchFunc(l.links, gateway, func(k *link, n ident.Node) int { return cmp.Compare(k.gateway, n) })
+}
+
+func (l *leader) find(gateway ident.Node) *link {
+	if i, ok := l.search(gateway); ok {
+		return l.links[i]
+	}
+	return nil
+}
+
+// link returns a session's link, or nil if a later session has replaced it.
+func (l *leader) link(gateway ident.Node, epoch queue.Epoch) *link {
+	i, linked := l.search(gateway)
+	if linked && l.links[i].epoch == epoch {
+		return l.links[i]
+	}
+	s := l.state.Session(gateway)
+	if linked && epoch.Compare(l.links[i].epoch) < 0 || s != nil && epoch.Compare(s.Epoch) < 0 {
+		return nil
+	}
+	replacesBusy := s != nil && s.Epoch != epoch && s.Busy()
+	k := &link{gateway: gateway, epoch: epoch, heardAt: l.now()}
+	if linked {
+		replacesBusy = replacesBusy || l.busy(l.links[i])
+		l.retire(l.links[i])
+		l.links[i] = k
+	} else {
+		l.links = slices.Insert(l.links, i, k)
+	}
+	if replacesBusy { // Nobody watches the old session now, so end it in the log.
+		l.add(queue.Op{Kind: queue.Batch, Gateway: gateway, Epoch: epoch}, true)
+	}
+	return k
+}
+
+func (l *leader) mark(k *link) {
+	if !k.dirty {
+		k.dirty = true
+		l.dirty = append(l.dirty, k)
+	}
+	l.stepSoon()
+}
+
+func (l *leader) request(gateway ident.Node, epoch queue.Epoch, req *protocol.Request, commands []byte) {
+	k := l.link(gateway, epoch)
+	if k == nil {
+		return
+	}
+	k.heardAt, k.spoke = l.now(), true
+	if req.Hello {
+		k.owed, k.toldVersion = true, 0
+	}
+	l.noteSeen(k, req)
+	if l.accept(k, req, commands) && req.Answer > k.answered && req.Answer <= k.probed {
+		k.answered, k.unseenBytes = req.Answer, 0
+	}
+	l.mark(k)
+}
+
+func (l *leader) noteSeen(k *link, req *protocol.Request) {
+	k.seen = max(k.seen, req.Seen)
+	if !k.synced || req.Rewind || k.seen >= k.sent {
+		k.synced, k.sent, k.unseenBytes = true, k.seen, 0
+	}
+}
+
+// accept sends the commands that are new towards the log. It reports whether
+// the leader now has all that the gateway has sent.
+func (l *leader) accept(k *link, req *protocol.Request, commands []byte) bool {
+	k.accepted = max(k.accepted, l.session(k.gateway, k.epoch).Applied)
+	if l.waitingBytes >= waitingBytesMax {
+		return req.Count == 0 // A gateway that has more must not hold up the barrier.
+	}
+	if req.First > k.accepted+1 {
+		k.resend, k.owed = req.Round, true
+		return false
+	}
+	b, ok := scan(commands, req.Count, k.accepted+1-req.First)
+	if !ok || b.count == 0 {
+		k.owed = k.owed || req.Count > 0
+		return ok
+	}
+	if !b.urgent {
+		b.commands = bytes.Clone(b.commands) // Lest they pin a whole frame while they wait.
+	}
+	op := queue.Op{Kind: queue.Batch, Gateway: k.gateway, Epoch: k.epoch, First: k.accepted + 1, Heard: req.Heard, Commands: b.commands}
+	k.accepted += b.count
+	if b.joins || len(k.held) > 0 {
+		l.hold(k, op, b)
+	} else {
+		l.add(op, b.urgent)
+	}
+	return true
+}
+
+// batch is the new part of a request.
+type batch struct {
+	commands []byte
+	count    uint64
+	urgent   bool // it has more than acks and credit
+	joins    bool // it has a Consume or a Get
+	returns  bool // it may give messages back
+}
+
+// scan checks a request's commands, and leaves out the first few.
+func scan(commands []byte, count, known uint64) (b batch, ok bool) {
+	r := wire.NewReader(commands)
+	var c queue.Command
+	for i := uint64(0); i < count && r.Err() == nil; i++ {
+		if i == known {
+			b.commands = commands[len(commands)-r.Len():]
+		}
+		if c.Read(r); i >= known {
+			b.count++
+			b.urgent = b.urgent || c.Verb != queue.Credit && (c.Verb != queue.Settle || c.Outcome != queue.Ack)
+			b.joins = b.joins || c.Verb == queue.Consume || c.Verb == queue.Get
+			b.returns = b.returns || settles(c.Verb) && (c.Verb != queue.Settle || c.Outcome != queue.Ack)
+		}
+	}
+	return b, r.Err() == nil && r.Len() == 0
+}
+
+// serve sends a session what it is owed, and sees to its fate.
+func (l *leader) serve(k *link) {
+	if !k.retired {
+		s := l.session(k.gateway, k.epoch)
+		for l.sendUpdate(k, s) {
+		}
+		l.judge(k, s)
+	}
+	k.dirty = false
+}
+
+// sendUpdate reports whether another may be needed.
+func (l *leader) sendUpdate(k *link, s *queue.Session) (more bool) {
+	now := news{s.Applied, s.Fences, len(s.TimedOut)}
+	u := protocol.Update{
+		Term: l.term, Applied: s.Applied, Fences: s.Fences, Results: s.Results, TimedOut: s.TimedOut,
+		Resend: k.resend, Previous: k.sent,
+	}
+	if k.probed > k.answered {
+		u.Probe = k.probed
+	}
+	version := l.group.Config().Version
+	if version != k.toldVersion {
+		u.Members = l.voters()
+	}
+	head := u.Append(l.host.begin(protocol.KindUpdate, l.id, k.epoch))
+	msg, more := l.appendDeliveries(head, k, s)
+	delivers := len(msg) > len(head)
+	if !delivers && !k.owed && now == k.told {
+		return false
+	}
+	l.host.send(k.gateway, msg)
+	k.owed, k.resend, k.told, k.toldVersion = false, 0, now, version
+	if delivers || u.Probe != 0 {
+		k.sentAt = l.now()
+	}
+	if delivers && k.unseenBytes >= unseenBytesMax {
+		l.probe(k)
+		return true
+	}
+	return more
+}
+
+func (l *leader) appendDeliveries(msg []byte, k *link, s *queue.Session) (_ []byte, more bool) {
+	if !k.synced {
+		return msg, false
+	}
+	full := len(msg) + updateBytes
+	for d := range s.Deliveries(k.sent) {
+		if len(msg) >= full || k.unseenBytes >= unseenBytesMax {
+			return msg, true
+		}
+		payload, ok := l.payload(&k.bodies, &d.Message)
+		if !ok {
+			l.fetch(&k.bodies, unsent(s, k.sent), func() { l.mark(k) })
+			break
+		}
+		out := protocol.Delivery{Number: d.Number, Consumer: d.Consumer, Attempts: d.Attempts, Redelivered: d.Redelivered, Payload: payload}
+		msg = out.Append(msg)
+		k.sent = d.Number
+		k.unseenBytes += len(payload)
+	}
+	return msg, false
+}
+
+func unsent(s *queue.Session, sent uint64) iter.Seq[*queue.Message] {
+	return func(yield func(*queue.Message) bool) {
+		for d := range s.Deliveries(sent) {
+			if !yield(&d.Message) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package queuehost
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session/protocol"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+const (
+	// interestLasts is how long after its last word a gateway is still greeted by a
+	// new leader. One with consumers is greeted in any case.
+	interestLasts = 10 * time.Second
+	// memoryLasts is how long a quiet gateway keeps its session, with some to spare.
+	// Until then it must hear that the leader has moved, or its next publish would
+	// go to the old one, which may have died since.
+	memoryLasts = 70 * time.Second
+)
+
+// Machine is one copy of a queue, and a multiraft.Machine.
+type Machine struct {
+	host   *Host
+	group  Replica
+	id     ident.Group
+	state  *queue.Queue
+	wanted *configuration // nil until the host is told
+	leader *leader        // nil unless this copy leads
+	// askers, one for each gateway at most, want to know who leads next.
+	askers []asker
+}
+
+type asker struct {
+	gateway ident.Node
+	epoch   queue.Epoch
+	at      time.Duration
+}
+
+// Apply implements multiraft.Machine.
+func (m *Machine) Apply(index uint64, data []byte) {
+	h := m.host
+	h.touched, m.state.Touched = h.touched[:0], nil
+	if m.leader != nil {
+		m.state.Touched = h.touch
+	}
+	if err := m.state.Apply(index, data); err != nil {
+		h.options.Log.Error("queue entry is unreadable", "group", m.id, "error", err)
+	}
+	if m.leader != nil {
+		m.leader.applied(h.touched)
+	}
+}
+
+// Snapshot implements multiraft.Machine.
+func (m *Machine) Snapshot() (roughBytes int, encode func() (state []byte, live []uint64)) {
+	f := m.state.Freeze()
+	return f.RoughBytes(), f.Encode
+}
+
+// LiveBytes implements multiraft.Machine.
+func (m *Machine) LiveBytes() int64 { return m.state.Stats().Bytes }
+
+// Restore implements multiraft.Machine. It takes what queue.Restore gave.
+func (m *Machine) Restore(state any) { m.state = state.(*queue.Queue) }
+
+// LeaderChanged implements multiraft.Machine.
+func (m *Machine) LeaderChanged() {
+	m.stepDown()
+	switch {
+	case m.group.Leading():
+		m.leader = newLeader(m, m.takeAskers())
+	case m.group.Leader() != 0:
+		for _, a := range m.takeAskers() {
+			m.refuse(a.gateway, a.epoch, &protocol.Request{})
+		}
+	}
+}
+
+// Close implements multiraft.Machine.
+func (m *Machine) Close() {
+	m.stepDown()
+	for _, a := range m.takeAskers() {
+		if m.state.Sealed() {
+			m.tellSealed(a.gateway, a.epoch)
+		} else {
+			m.host.redirect(a.gateway, m.id, a.epoch, &protocol.Redirect{})
+		}
+	}
+	if m.host.machines[m.id] == m {
+		delete(m.host.machines, m.id)
+	}
+}
+
+// stepDown drops all that was not yet proposed. Gateways still have it.
+func (m *Machine) stepDown() {
+	l := m.leader
+	if l == nil {
+		return
+	}
+	m.leader = nil
+	l.timer.Stop()
+	for _, k := range l.links {
+		at := k.heardAt
+		if k.watched || k.dirty {
+			at = m.host.loop.Now()
+		}
+		m.askers = append(m.askers, asker{k.gateway, k.epoch, at})
+		l.watch(k, false)
+	}
+}
+
+func (m *Machine) takeAskers() []asker {
+	askers, now := m.askers, m.host.loop.Now()
+	m.askers = nil
+	return slices.DeleteFunc(askers, func(a asker) bool { return now-a.at > memoryLasts })
+}
+
+func (m *Machine) request(gateway ident.Node, epoch queue.Epoch, req *protocol.Request, commands []byte) {
+	switch {
+	case m.state.Sealed():
+		m.tellSealed(gateway, epoch)
+	case req.Count > 0 && req.Term != 0 && member.Era(req.Term) < member.Era(m.group.Term()):
+		// They were numbered before a recovery. Refused, they are not in doubt, and
+		// the gateway can send them again once it has started over.
+		m.refuse(gateway, epoch, req)
+	case m.leader != nil:
+		m.leader.request(gateway, epoch, req, commands)
+	default:
+		m.askers = slices.DeleteFunc(m.askers, func(a asker) bool { return a.gateway == gateway })
+		m.askers = append(m.askers, asker{gateway, epoch, m.host.loop.Now()})
+		m.refuse(gateway, epoch, req)
+		if req.Doubt {
+			m.group.Poke()
+		}
+	}
+}
+
+func (m *Machine) refuse(gateway ident.Node, epoch queue.Epoch, req *protocol.Request) {
+	m.host.redirect(gateway, m.id, epoch, &protocol.Redirect{
+		First: req.First, Count: req.Count, Term: m.group.Term(), Leader: m.group.Leader(), Members: m.voters(),
+	})
+}
+
+// tellSealed needs no leader: nothing changes after a seal.
+func (m *Machine) tellSealed(gateway ident.Node, epoch queue.Epoch) {
+	s := m.session(gateway, epoch)
+	u := protocol.Update{Sealed: true, Applied: s.Applied, Results: s.Results}
+	m.host.send(gateway, u.Append(m.host.begin(protocol.KindUpdate, m.id, epoch)))
+}
+
+// unopened stands for a session of which no entry has applied yet.
+var unopened queue.Session
+
+func (m *Machine) session(gateway ident.Node, epoch queue.Epoch) *queue.Session {
+	if s := m.state.Session(gateway); s != nil && s.Epoch == epoch {
+		return s
+	}
+	return &unopened
+}
+
+func (m *Machine) voters() []ident.Node {
+	var nodes []ident.Node
+	for _, o := range m.group.Config().Members {
+		if o.Voter {
+			nodes = append(nodes, o.Node)
+		}
+	}
+	return nodes
+}

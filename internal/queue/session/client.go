@@ -1,0 +1,182 @@
+// Package session is a gateway's side of its conversations with queues. It
+// hides elections and moves from the AMQP connections above it.
+//
+// A session numbers its commands as it first sends them, and keeps them until
+// the queue has applied them. The queue applies only the next number, so the
+// session can send them again to any leader: none is lost, repeated or
+// reordered. Deliveries are numbered too. The session accepts only the next,
+// and tells each leader the last that it saw.
+//
+// To find the leader, a session first tries the preferred one, if it has just heard
+// that node. Otherwise, or if that refuses or is slow to answer, it says hello to
+// every copy it knows of. Copies that do not lead remember who asked and speak up as
+// soon as they know, so nothing else waits on a timer unless a message is lost unnoticed.
+//
+// Everything here runs on the loop. No callback runs inside the call that
+// asked for it, and callbacks may call anything.
+package session
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session/protocol"
+)
+
+// The ways in which a command fails, or a consumer ends.
+var (
+	// ErrUnavailable says that the command may or may not have been applied.
+	ErrUnavailable = errors.New("queue did not answer")
+	// ErrRejected says that a full queue refused a publish.
+	ErrRejected = errors.New("queue is full")
+	// ErrGone says that the queue was deleted, and that the command was
+	// certainly not applied: its name can be resolved again.
+	ErrGone = errors.New("queue was deleted")
+	// ErrExclusive refuses a consumer.
+	ErrExclusive = errors.New("queue is in exclusive use")
+	// ErrInUse and ErrNotEmpty refuse a conditional Seal.
+	ErrInUse    = errors.New("queue has consumers")
+	ErrNotEmpty = errors.New("queue has messages")
+	// ErrTimedOut ends a consumer, whose deliveries the queue has taken back.
+	ErrTimedOut = errors.New("delivery was not settled in time")
+)
+
+// Directory says where a queue's copies should be, preferred leader first.
+// Gone is committed proof that the queue was deleted. No nodes and not gone
+// means that it does not know.
+type Directory interface {
+	Locate(g ident.Group, done func(nodes []ident.Node, gone bool))
+}
+
+// Client holds a node's sessions.
+type Client struct {
+	loop     loop.Loop
+	mesh     *peer.Mesh
+	dir      Directory
+	sessions map[ident.Group]*session
+	epochs   uint64
+
+	dirty    []*session // those with something to send in this turn
+	flushAll func()
+	scratch  []byte
+
+	stats     Stats
+	latencies *hdrhistogram.WindowedHistogram // of confirms, in microseconds
+	rotatedAt time.Duration
+}
+
+// Stats are a client's gauges and counters.
+type Stats struct {
+	Sessions int
+	// Unanswered counts the commands that no queue has applied yet, acks that
+	// are held back included. A node that stops should let it reach zero.
+	Unanswered int
+	// PendingBytes is the size of the unanswered publishes.
+	PendingBytes      int64
+	Confirmed, Nacked uint64
+	// ConfirmP99 covers the last second or two. It is zero if nothing was confirmed.
+	ConfirmP99 time.Duration
+}
+
+// NewClient returns a client, which handles peer.ToGateway.
+func NewClient(l loop.Loop, mesh *peer.Mesh, dir Directory) *Client {
+	c := &Client{
+		loop: l, mesh: mesh, dir: dir,
+		sessions:  make(map[ident.Group]*session),
+		latencies: hdrhistogram.NewWindowed(2, 1, patience.Microseconds(), 2),
+	}
+	c.flushAll = c.flush
+	mesh.Handle(peer.ToGateway, c.receive)
+	mesh.Subscribe(c.peerChanged)
+	return c
+}
+
+// Stats describes the client.
+func (c *Client) Stats() Stats {
+	c.rotate(c.loop.Now())
+	s := c.stats
+	s.Sessions = len(c.sessions)
+	s.ConfirmP99 = time.Duration(c.latencies.Merge().ValueAtQuantile(99)) * time.Microsecond
+	return s
+}
+
+func (c *Client) confirmed(now, took time.Duration) {
+	c.stats.Confirmed++
+	c.rotate(now)
+	_ = c.latencies.Current.RecordValue(min(took, patience).Microseconds()) // It is in range.
+}
+
+func (c *Client) rotate(now time.Duration) {
+	for range min((now-c.rotatedAt)/time.Second, 2) {
+		c.latencies.Rotate()
+		c.rotatedAt = now
+	}
+}
+
+func (c *Client) session(g ident.Group, hint []ident.Node) *session {
+	s := c.sessions[g]
+	if s == nil {
+		c.epochs++
+		s = newSession(c, g, queue.Epoch{Boot: c.mesh.Boot(), Counter: c.epochs}, hint)
+		c.sessions[g] = s
+	}
+	return s
+}
+
+func (c *Client) flush() {
+	for i := 0; i < len(c.dirty); i++ {
+		c.dirty[i].flush()
+	}
+	clear(c.dirty)
+	c.dirty = c.dirty[:0]
+}
+
+func (c *Client) receive(from ident.Node, msg []byte) {
+	r := wire.NewReader(msg)
+	h := protocol.ReadHeader(r)
+	s := c.sessions[h.Group]
+	if s != nil && s.epoch != h.Epoch {
+		s = nil
+	}
+	switch h.Kind {
+	case protocol.KindUpdate:
+		u := protocol.ReadUpdate(r)
+		switch {
+		case r.Err() != nil:
+		case s != nil:
+			s.update(from, &u, r)
+		case u.Probe != 0:
+			h.Kind = protocol.KindUnknown
+			c.mesh.Send(from, peer.ToQueue, h.Append(nil))
+		}
+	case protocol.KindRedirect:
+		if d := protocol.ReadRedirect(r); r.Err() == nil && s != nil {
+			s.redirected(from, &d)
+		}
+	}
+}
+
+func (c *Client) peerChanged(n ident.Node, e peer.Event) {
+	if !e.OfLink() {
+		return
+	}
+	var affected []*session
+	for _, s := range c.sessions {
+		if s.leader == n || !s.found && s.knows(n) {
+			affected = append(affected, s)
+		}
+	}
+	slices.SortFunc(affected, func(a, b *session) int { return cmp.Compare(a.group, b.group) })
+	for _, s := range affected {
+		s.peerChanged(n, e)
+	}
+}

@@ -1,0 +1,395 @@
+package session
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session/protocol"
+)
+
+const (
+	// Acks wait for company, unless their consumer is short of prefetch. The
+	// price is that a gateway's crash repeats what it had not yet sent.
+	ackDelay       = 500 * time.Millisecond
+	settlementsMax = 1024
+	// creditBytes must be below queue.WindowBytes, so that a consumer whose
+	// window is full always has enough to give back.
+	creditBytes = queue.WindowBytes / 4
+)
+
+// consumption is the state of a session's consumers.
+type consumption struct {
+	// consumers are those that can still be delivered to, by id. A Get is one
+	// until its message comes.
+	consumers    []*Consumer
+	lastConsumer uint64
+	unsettled    int
+	fences       uint64
+
+	seen       uint64 // the number of the last delivery accepted
+	rewoundAt  time.Duration
+	rewoundFor uint64
+	// voided counts the deliveries of earlier epochs (era.go). Consumers add it
+	// to the queue's numbers, so that a late ack cannot name a later message.
+	voided uint64
+
+	// settlements is the next Settle command in the making.
+	settlements struct {
+		data    []byte
+		last    uint64
+		count   int
+		outcome queue.Outcome
+		due     time.Duration
+	}
+	// settleCommands counts those that were submitted.
+	settleCommands uint64
+	settleNow      bool
+}
+
+// ConsumeOptions describe a consumer.
+type ConsumeOptions struct {
+	Prefetch           int // zero is unlimited
+	Priority           int
+	AutoAck, Exclusive bool
+}
+
+// Receiver is given a consumer's messages.
+type Receiver interface {
+	Deliver(Delivery)
+	// Cancelled says that the queue ended the consumer: ErrGone, ErrTimedOut
+	// or ErrExclusive.
+	Cancelled(error)
+}
+
+// Consumer is a subscription.
+type Consumer struct {
+	session *session
+	id      uint64
+	options ConsumeOptions
+	to      Receiver
+	// started says that the queue has applied its Consume or Get.
+	started, stopped bool
+
+	unsettled   map[uint64]struct{}
+	passedBytes uint64 // not yet given back as credit
+	// heldAcks counts its share of the session's settlements, if heldIn is
+	// still the session's settleCommands.
+	heldAcks int
+	heldIn   uint64
+
+	// A Get has these in place of a Receiver.
+	got    func(*Delivery, int, error)
+	ready  int
+	giveUp time.Duration
+	again  *Consumer // what took its place after a fence
+}
+
+// Delivery is one message in a consumer's hands. It may be copied; set Payload
+// to nil in copies that you keep, for it pins a whole frame.
+type Delivery struct {
+	Payload     []byte
+	Redelivered bool
+	// Attempts counts earlier deliveries that the application gave back.
+	Attempts int
+
+	consumer     *Consumer
+	number, cost uint64
+}
+
+// Passed says that the delivery was written to the client's socket, which
+// makes room for more and is the ack of an auto-ack consumer. Call it once.
+func (d Delivery) Passed() {
+	c := d.consumer
+	if c.options.AutoAck {
+		d.Settle(queue.Ack)
+	}
+	if c.passedBytes += d.cost; c.passedBytes >= creditBytes && !c.stopped {
+		c.session.submit(pending{Command: queue.Command{Verb: queue.Credit, Consumer: c.id, N: c.passedBytes}, lasting: true})
+		c.passedBytes = 0
+	}
+}
+
+// Settle decides the message's fate. Stale or repeated calls do nothing.
+func (d Delivery) Settle(o queue.Outcome) {
+	c, s := d.consumer, d.consumer.session
+	before := len(c.unsettled)
+	delete(c.unsettled, d.number)
+	if len(c.unsettled) == before || s.closed {
+		return
+	}
+	s.unsettled--
+	if d.number <= s.voided {
+		return
+	}
+	s.addSettlement(d.number-s.voided, o)
+	if c.heldIn != s.settleCommands {
+		c.heldIn, c.heldAcks = s.settleCommands, 0
+	}
+	c.heldAcks++
+	if o != queue.Ack || c.shortOfPrefetch() {
+		s.hurrySettlements()
+	}
+}
+
+// shortOfPrefetch reports whether acks are held back while the queue sees
+// more than half of the consumer's prefetch in use.
+func (c *Consumer) shortOfPrefetch() bool {
+	return c.options.Prefetch > 0 && c.heldAcks > 0 && c.heldIn == c.session.settleCommands &&
+		2*(len(c.unsettled)+c.heldAcks) > c.options.Prefetch
+}
+
+func (s *session) addSettlement(number uint64, o queue.Outcome) {
+	b := &s.settlements
+	if b.outcome != o || b.count == settlementsMax {
+		s.submitSettlements()
+	}
+	if b.count == 0 {
+		b.outcome, b.due = o, s.client.loop.Now()+ackDelay
+		s.client.stats.Unanswered++
+		s.wakeBy(b.due)
+	}
+	b.data, b.last = queue.AppendDelivery(b.data, b.last, number), number
+	b.count++
+}
+
+func (s *session) hurrySettlements() {
+	s.settleNow = true
+	s.flushSoon()
+}
+
+func (s *session) submitSettlements() {
+	s.settleNow = false
+	b := &s.settlements
+	if b.count == 0 {
+		return
+	}
+	s.client.stats.Unanswered--
+	s.push(pending{Command: queue.Command{Verb: queue.Settle, Outcome: b.outcome, Data: b.data}, lasting: true})
+	b.data, b.last, b.count = nil, 0, 0
+	s.settleCommands++
+}
+
+// Cancel stops deliveries at once. Those already made can still be settled.
+// done, which may be nil, runs once the queue has applied it, or has failed to
+// answer.
+func (c *Consumer) Cancel(done func()) {
+	s := c.session
+	if !c.stop() || s.closed {
+		if done != nil {
+			s.client.loop.Defer(done)
+		}
+		return
+	}
+	p := pending{Command: queue.Command{Verb: queue.Cancel, Consumer: c.id, N: s.seen}, lasting: true}
+	if done != nil {
+		p.done = func(queue.Result, error) { done() }
+	}
+	s.submit(p)
+}
+
+// Release cancels, and gives back all that is unsettled: with queue.Requeue,
+// or with queue.Return if it was Drover that closed the connection. It may
+// follow Cancel.
+func (c *Consumer) Release(o queue.Outcome) {
+	s := c.session
+	if stoppedNow := c.stop(); s.closed || !stoppedNow && len(c.unsettled) == 0 {
+		return
+	}
+	s.unsettled -= len(c.unsettled)
+	c.unsettled = nil
+	s.submit(pending{Command: queue.Command{Verb: queue.Release, Consumer: c.id, N: s.seen, Outcome: o}, lasting: true})
+}
+
+// stop reports whether the consumer was running.
+func (c *Consumer) stop() bool {
+	if c.stopped {
+		return false
+	}
+	s := c.session
+	i, _ := s.findConsumer(c.id)
+	s.consumers = slices.Delete(s.consumers, i, i+1)
+	c.stopped = true
+	return true
+}
+
+// end stops a consumer against its will.
+func (c *Consumer) end(err error) {
+	if c.stopped {
+		return
+	}
+	c.Cancel(nil)
+	if c.got != nil {
+		c.got(nil, 0, err)
+	} else {
+		c.to.Cancelled(err)
+	}
+}
+
+func (s *session) findConsumer(id uint64) (int, bool) {
+	return slices.BinarySearchFunc(s.consumers, id, func(c *Consumer, id uint64) int { return cmp.Compare(c.id, id) })
+}
+
+func (s *session) newConsumer(o ConsumeOptions) *Consumer {
+	if o.AutoAck {
+		o.Prefetch = 0
+	}
+	s.lastConsumer++
+	c := &Consumer{session: s, id: s.lastConsumer, options: o}
+	s.consumers = append(s.consumers, c)
+	return c
+}
+
+func (c *Consumer) subscription() queue.Command {
+	o := c.options
+	return queue.Command{
+		Verb: queue.Consume, Consumer: c.id, N: uint64(max(o.Prefetch, 0)), Exclusive: o.Exclusive,
+		Priority: int32(min(max(o.Priority, math.MinInt32), math.MaxInt32)),
+	}
+}
+
+// subscribed takes the answer to a Consume or Get.
+func (c *Consumer) subscribed(err error) {
+	switch err {
+	case nil:
+		c.started = true
+	case ErrUnavailable:
+		c.Cancel(nil) // The command may yet apply.
+	default:
+		c.stop()
+	}
+}
+
+func (s *session) get(autoAck bool, done func(*Delivery, int, error)) *Consumer {
+	c := s.newConsumer(ConsumeOptions{AutoAck: autoAck})
+	c.got = done
+	s.ask(queue.Command{Verb: queue.Get, Consumer: c.id}, func(r queue.Result, err error) {
+		c.subscribed(err)
+		if err != nil || r.Code == queue.Empty {
+			c.stop()
+			c.got(nil, 0, err)
+			return
+		}
+		c.ready, c.giveUp = int(r.Messages), s.client.loop.Now()+patience
+		s.wakeBy(c.giveUp)
+	})
+	return c
+}
+
+// abandon ends a Get without an answer. Its Cancel follows it at once: to wait
+// for the message and return it would let another gateway's consumer overtake.
+func (c *Consumer) abandon() {
+	for c.again != nil {
+		c = c.again
+	}
+	c.got = func(*Delivery, int, error) {}
+	c.Cancel(nil)
+}
+
+// accept hands on the deliveries that are new. It reports false if some before
+// them were lost.
+func (s *session) accept(previous uint64, deliveries *wire.Reader) bool {
+	if previous > s.seen {
+		return false
+	}
+	for deliveries.Len() > 0 {
+		d := protocol.ReadDelivery(deliveries)
+		if deliveries.Err() != nil || d.Number <= s.seen {
+			continue
+		}
+		s.seen = d.Number
+		// If the consumer has stopped, its Cancel takes the delivery back.
+		if i, ok := s.findConsumer(d.Consumer); ok && s.consumers[i].started {
+			s.consumers[i].deliver(&d)
+		}
+	}
+	return true
+}
+
+func (c *Consumer) deliver(in *protocol.Delivery) {
+	s := c.session
+	if c.unsettled == nil {
+		c.unsettled = make(map[uint64]struct{})
+	}
+	c.unsettled[s.voided+in.Number] = struct{}{}
+	s.unsettled++
+	if c.shortOfPrefetch() {
+		s.hurrySettlements()
+	}
+	d := Delivery{
+		Payload: in.Payload, Redelivered: in.Redelivered, Attempts: int(in.Attempts),
+		consumer: c, number: s.voided + in.Number, cost: queue.Cost(len(in.Payload)),
+	}
+	if c.got == nil {
+		c.to.Deliver(d)
+		return
+	}
+	c.stop()
+	escaped := d // Only a Get pays for the allocation.
+	c.got(&escaped, c.ready, nil)
+}
+
+// askRewind asks once for each loss, however many updates reveal it.
+func (s *session) askRewind(probed bool) {
+	now := s.client.loop.Now()
+	if probed || s.rewoundFor != s.seen || s.rewoundAt == 0 || now-s.rewoundAt >= retryAfter {
+		s.rewoundFor, s.rewoundAt, s.owed.Rewind = s.seen, now, true
+		s.flushSoon()
+	}
+}
+
+// notice learns of consumers that the queue has ended.
+func (s *session) notice(u *protocol.Update) {
+	for _, id := range u.TimedOut {
+		if i, ok := s.findConsumer(id); ok && s.consumers[i].started {
+			s.consumers[i].end(ErrTimedOut)
+		}
+	}
+	if u.Fences <= s.fences {
+		return
+	}
+	// The queue took this gateway for dead. Clients need not know: they get
+	// flagged repeats, and their acks for the originals are ignored.
+	s.fences = u.Fences
+	for _, c := range slices.Clone(s.consumers) {
+		if c.started {
+			c.restart()
+		}
+	}
+}
+
+func (c *Consumer) restart() {
+	s := c.session
+	if c.got != nil {
+		c.Cancel(nil)
+		c.again = s.get(c.options.AutoAck, c.got)
+		return
+	}
+	s.submit(pending{Command: c.subscription(), lasting: true, done: func(_ queue.Result, err error) {
+		if err == ErrExclusive {
+			c.end(err)
+		}
+	}})
+}
+
+func (s *session) tickConsumers(now time.Duration) {
+	if b := &s.settlements; b.count > 0 && now >= b.due {
+		s.submitSettlements()
+	} else if b.count > 0 {
+		s.wakeBy(b.due)
+	}
+	var late []*Consumer
+	for _, c := range s.consumers {
+		if c.giveUp != 0 && now >= c.giveUp {
+			late = append(late, c)
+		} else if c.giveUp != 0 {
+			s.wakeBy(c.giveUp)
+		}
+	}
+	for _, c := range late {
+		c.end(ErrUnavailable)
+	}
+}

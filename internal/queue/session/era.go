@@ -1,0 +1,73 @@
+package session
+
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session/protocol"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// After a recovery from a minority a queue may have forgotten commands and
+// deliveries that this session has counted, and neither side's numbers mean
+// anything to the other. The leader's term shows it: see member.Era.
+
+// crossesEra reports whether an update is from another branch of the queue's
+// history, and moves to that branch if it is the newer.
+func (s *session) crossesEra(u *protocol.Update) bool {
+	theirs, ours := member.Era(u.Term), member.Era(s.term)
+	if theirs == ours || s.term == 0 || u.Sealed {
+		return false
+	}
+	if theirs > ours {
+		s.term = u.Term
+		s.startOver()
+	}
+	return true
+}
+
+// startOver begins a new epoch, which makes the queue take back all that the old
+// one held. Clients see nacks for what was in doubt, and flagged repeats.
+func (s *session) startOver() {
+	c := s.client
+	s.submitSettlements()
+	c.epochs++
+	s.epoch.Counter = c.epochs
+	s.voided += s.seen
+	s.applied, s.numbered, s.seen, s.fences = 0, 0, 0, 0
+
+	var failed []pending
+	for range s.pending.len {
+		if p := s.pending.pop(); p.outlivesEpoch() {
+			s.pending.push(p)
+		} else {
+			c.stats.Unanswered--
+			failed = append(failed, p)
+		}
+	}
+	s.lose()
+	s.progressAt = c.loop.Now()
+	for _, consumer := range slices.Clone(s.consumers) {
+		if consumer.started {
+			consumer.restart()
+		}
+	}
+	for i := range failed {
+		s.answer(&failed[i], c.loop.Now(), queue.Result{}, ErrUnavailable)
+	}
+}
+
+// outlivesEpoch reports whether a command can be sent again under a new number,
+// and makes it fit for that.
+func (p *pending) outlivesEpoch() bool {
+	switch p.Verb {
+	case queue.Skip, queue.Settle, queue.Credit:
+		return false
+	case queue.Cancel, queue.Release:
+		p.N = 0
+		return true
+	case queue.Consume, queue.Get, queue.Inspect:
+		return true
+	}
+	return p.sends == 0
+}

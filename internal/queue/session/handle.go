@@ -1,0 +1,89 @@
+package session
+
+import (
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// Queue is a handle on one queue. Commands apply in the order of the calls,
+// whichever of a client's handles they go through.
+type Queue struct {
+	client *Client
+	group  ident.Group
+	hint   []ident.Node
+	last   *session
+}
+
+// Queue returns a handle, which is cheap, needs no closing, and may be kept
+// for ever. The hint is what the Directory would say, and may be nil.
+func (c *Client) Queue(g ident.Group, hint []ident.Node) *Queue {
+	return &Queue{client: c, group: g, hint: hint}
+}
+
+func (q *Queue) session() *session {
+	if q.last == nil || q.last.closed {
+		reused := q.last != nil
+		q.last = q.client.session(q.group, q.hint)
+		if reused { // The hint is old, and may name machines that were switched off.
+			q.client.loop.Defer(q.last.locate)
+		}
+	}
+	return q.last
+}
+
+// Confirmer hears, exactly once, what became of a publish: nil,
+// ErrUnavailable, ErrRejected or ErrGone.
+type Confirmer interface {
+	Confirm(tag uint64, err error)
+}
+
+// Publish adds a message, and keeps payload until it answers. The caller
+// bounds the bytes that it has unanswered, because only it can slow the
+// publisher down. bodyBytes is the part of payload that counts towards the
+// queue's MaxBytes, and ttlMillis is the message's own expiration.
+func (q *Queue) Publish(payload []byte, bodyBytes int, ttlMillis queue.Limit, to Confirmer, tag uint64) {
+	q.client.stats.PendingBytes += int64(len(payload))
+	q.session().submit(pending{
+		Command:   queue.Command{Verb: queue.Publish, Data: payload, N: uint64(min(bodyBytes, len(payload))), TTLMillis: ttlMillis},
+		confirmer: to, tag: tag,
+	})
+}
+
+// Consume starts a consumer, and calls done before its first delivery. After
+// an error the consumer is over.
+func (q *Queue) Consume(o ConsumeOptions, to Receiver, done func(error)) *Consumer {
+	s := q.session()
+	c := s.newConsumer(o)
+	c.to = to
+	s.ask(c.subscription(), func(_ queue.Result, err error) {
+		c.subscribed(err)
+		done(err)
+	})
+	return c
+}
+
+// Get takes one message, or gives nil if none is ready. The delivery needs
+// Passed and, unless autoAck, Settle, like any other. After abandon, done is
+// not called and the message stays in its place.
+func (q *Queue) Get(autoAck bool, done func(d *Delivery, ready int, err error)) (abandon func()) {
+	return q.session().get(autoAck, done).abandon
+}
+
+// Purge drops the ready messages.
+func (q *Queue) Purge(done func(dropped int, err error)) {
+	q.session().ask(queue.Command{Verb: queue.Purge}, func(r queue.Result, err error) { done(int(r.Messages), err) })
+}
+
+// Stats fills in Ready and Consumers. It goes through the log, so it is exact,
+// and it counts as a use of a queue that expires.
+func (q *Queue) Stats(done func(queue.Stats, error)) {
+	q.session().ask(queue.Command{Verb: queue.Inspect}, func(r queue.Result, err error) {
+		done(queue.Stats{Ready: int(r.Messages), Consumers: int(r.Consumers)}, err)
+	})
+}
+
+// Seal ends the queue for good. One that was sealed already gives ErrGone.
+func (q *Queue) Seal(ifUnused, ifEmpty bool, done func(dropped int, err error)) {
+	seal := queue.Command{Verb: queue.Seal, IfUnused: ifUnused, IfEmpty: ifEmpty}
+	q.session().ask(seal, func(r queue.Result, err error) { done(int(r.Messages), err) })
+}

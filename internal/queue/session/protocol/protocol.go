@@ -1,0 +1,178 @@
+// Package protocol holds the messages between a gateway (package session) and
+// a queue's copies (package queuehost).
+//
+//	gateway ── Request ──▶ copy      numbered commands, or none
+//	gateway ◀── Update ─── leader    all that is applied, and numbered deliveries
+//	gateway ◀─ Redirect ── others    who leads
+//	gateway ── Unknown ──▶ leader    the session is no more
+//
+// Any of them can be lost. Requests and Updates state cumulative facts, so the
+// next one repairs a loss or reveals it. Those facts are committed, so they are
+// true even when they come from a leader that has been deposed.
+package protocol
+
+import (
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// Kind is a message's first byte. A changed format gets a new Kind.
+type Kind uint8
+
+// The kinds. A message of KindUnknown is only a Header.
+const (
+	KindRequest Kind = iota + 1
+	KindUnknown
+	KindUpdate
+	KindRedirect
+)
+
+// Header starts every message, and names a session.
+type Header struct {
+	Kind  Kind
+	Group ident.Group
+	Epoch queue.Epoch
+}
+
+// Append encodes h.
+func (h Header) Append(b []byte) []byte {
+	return h.Epoch.Append(wire.Uint(append(b, byte(h.Kind)), h.Group))
+}
+
+// ReadHeader decodes what Append wrote.
+func ReadHeader(r *wire.Reader) Header {
+	return Header{Kind(r.Byte()), ident.Group(r.Uint()), queue.ReadEpoch(r)}
+}
+
+// Request is followed by Count commands.
+type Request struct {
+	// First is the number of the first command. If there is none, it is the
+	// number that the next will have, so that a lost tail shows as a gap.
+	First, Count uint64
+	// Round grows whenever the gateway starts again from its oldest command.
+	Round uint64
+	// Heard is the greatest Update.Applied that the gateway has had.
+	Heard uint64
+	// Seen is the number of the last delivery that it accepted.
+	Seen uint64
+	// Answer repeats an Update.Probe, after all the commands that were waiting.
+	Answer uint64
+	// Term is the greatest in which the gateway has heard a leader, if any.
+	Term uint64
+	// Hello asks for an Update at once.
+	Hello bool
+	// Doubt says that the leader seems to be gone.
+	Doubt bool
+	// Rewind asks for the deliveries after Seen again.
+	Rewind bool
+}
+
+// Append encodes q.
+func (q *Request) Append(b []byte) []byte {
+	for _, v := range [...]uint64{q.First, q.Count, q.Round, q.Heard, q.Seen, q.Answer, q.Term} {
+		b = wire.Uint(b, v)
+	}
+	return wire.Bool(wire.Bool(wire.Bool(b, q.Hello), q.Doubt), q.Rewind)
+}
+
+// ReadRequest decodes what Append wrote.
+func ReadRequest(r *wire.Reader) Request {
+	return Request{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Bool(), r.Bool(), r.Bool()}
+}
+
+// Update is followed by deliveries. Since they never travel without it, a
+// gateway always hears the result of a Consume before its first message.
+type Update struct {
+	Term uint64
+	// Applied, Fences, Results and TimedOut are those of the queue.Session.
+	Applied, Fences uint64
+	Results         []queue.Result
+	TimedOut        []uint64
+	// Sealed says that no command after Applied ever will apply.
+	Sealed bool
+	// Resend, if not zero, is a Round in which commands were lost.
+	Resend uint64
+	// Probe, if not zero, asks for a Request with this Answer.
+	Probe uint64
+	// Members are the queue's voters, if the gateway may not know them.
+	Members []ident.Node
+	// Previous is the number of the last delivery sent before. Numbers alone
+	// would not show a loss, because those that were taken back are skipped.
+	Previous uint64
+}
+
+// Append encodes u.
+func (u *Update) Append(b []byte) []byte {
+	for _, v := range [...]uint64{u.Term, u.Applied, u.Fences, u.Resend, u.Probe, u.Previous} {
+		b = wire.Uint(b, v)
+	}
+	b = queue.AppendResults(wire.Bool(b, u.Sealed), u.Results)
+	return appendList(appendList(b, u.TimedOut), u.Members)
+}
+
+// ReadUpdate decodes what Append wrote.
+func ReadUpdate(r *wire.Reader) Update {
+	return Update{
+		Term: r.Uint(), Applied: r.Uint(), Fences: r.Uint(), Resend: r.Uint(), Probe: r.Uint(), Previous: r.Uint(),
+		Sealed: r.Bool(), Results: queue.ReadResults(r), TimedOut: readList[uint64](r), Members: readList[ident.Node](r),
+	}
+}
+
+// Delivery is one message for one consumer.
+type Delivery struct {
+	Number, Consumer uint64
+	Attempts         uint16
+	Redelivered      bool
+	Payload          []byte
+}
+
+// Append encodes d.
+func (d *Delivery) Append(b []byte) []byte {
+	b = wire.Uint(wire.Uint(wire.Uint(b, d.Number), d.Consumer), d.Attempts)
+	return wire.Bytes(wire.Bool(b, d.Redelivered), d.Payload)
+}
+
+// ReadDelivery decodes what Append wrote. The payload is not copied.
+func ReadDelivery(r *wire.Reader) Delivery {
+	return Delivery{r.Uint(), r.Uint(), uint16(r.Uint()), r.Bool(), r.Bytes()}
+}
+
+// Redirect says that its sender does not lead the queue.
+type Redirect struct {
+	// First and Count are those of the Request that it refuses, if any. That
+	// sending of those commands will never apply.
+	First, Count uint64
+	Term         uint64
+	// Leader is zero if the sender knows of none.
+	Leader ident.Node
+	// Members are the voters. There are none if the sender has no copy.
+	Members []ident.Node
+}
+
+// Append encodes d.
+func (d *Redirect) Append(b []byte) []byte {
+	b = wire.Uint(wire.Uint(wire.Uint(b, d.First), d.Count), d.Term)
+	return appendList(wire.Fixed(b, d.Leader), d.Members)
+}
+
+// ReadRedirect decodes what Append wrote.
+func ReadRedirect(r *wire.Reader) Redirect {
+	return Redirect{r.Uint(), r.Uint(), r.Uint(), ident.Node(r.Fixed()), readList[ident.Node](r)}
+}
+
+func appendList[T ~uint64](b []byte, list []T) []byte {
+	b = wire.Count(b, len(list))
+	for _, v := range list {
+		b = wire.Uint(b, v)
+	}
+	return b
+}
+
+func readList[T ~uint64](r *wire.Reader) []T {
+	var list []T
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		list = append(list, T(r.Uint()))
+	}
+	return list
+}

@@ -1,0 +1,245 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/queue/session/protocol"
+)
+
+const (
+	// retryAfter is how long a silent leader is trusted, and the longest pause
+	// in a search. It exceeds the time for which a leader holds back acks.
+	retryAfter = time.Second
+	// guessPatience is how long the preferred leader may be silent towards a new
+	// session. It is only a guess, and in a drain often one that does not lead yet.
+	guessPatience = 20 * time.Millisecond
+	// searchPause is the first pause in a search. It can be long, because a
+	// copy that was asked speaks up by itself.
+	searchPause = 250 * time.Millisecond
+	// bootstrapPause is the first pause when nobody has a copy to speak up:
+	// the queue is about to be bootstrapped, or has moved or been deleted.
+	bootstrapPause = 2 * time.Millisecond
+	// locatePatience is how long the Directory gets to answer.
+	locatePatience = 5 * time.Second
+)
+
+// search is what a session knows about where its queue is.
+type search struct {
+	// leader is the last node taken for the leader, and is watched. Commands
+	// go to it while found holds.
+	leader ident.Node
+	found  bool
+	term   uint64 // the greatest in which a leader has spoken
+
+	members []ident.Node // according to a copy
+	located []ident.Node // according to the Directory
+
+	// The rest starts afresh with each search.
+	tries             int
+	triedAt, locateAt time.Duration
+	doubt             bool // whether the leader fell silent, rather than refused
+	metCopy, metNone  bool
+	rumour            rumour
+}
+
+// rumour is the last leader that a copy named. Each is asked once a try, so
+// two copies that name each other cannot keep a session running in circles.
+type rumour struct {
+	leader ident.Node
+	term   uint64
+}
+
+func (s *session) needsLeader() bool { return s.pending.len > 0 || len(s.consumers) > 0 }
+
+func (s *session) knows(n ident.Node) bool {
+	return slices.Contains(s.members, n) || slices.Contains(s.located, n)
+}
+
+func (s *session) watch(n ident.Node) {
+	if n == s.leader {
+		return
+	}
+	if n != 0 {
+		s.client.mesh.WatchLoosely(n)
+	}
+	if s.leader != 0 {
+		s.client.mesh.UnwatchLoosely(s.leader)
+	}
+	s.leader = n
+}
+
+func (s *session) follow(n ident.Node) {
+	s.watch(n)
+	s.found = true
+	s.resend()
+}
+
+// lose starts a search.
+func (s *session) lose() {
+	s.search = search{leader: s.leader, term: s.term, members: s.members, located: s.located}
+	s.owed = protocol.Request{}
+	s.resend()
+}
+
+// heardFromLeader reports whether an update is from the newest leader.
+func (s *session) heardFromLeader(from ident.Node, u *protocol.Update) bool {
+	if u.Term < s.term {
+		return false
+	}
+	if !s.found || from != s.leader || s.term != 0 && u.Term > s.term {
+		s.owed = protocol.Request{}
+		s.follow(from)
+	}
+	s.term = u.Term
+	if len(u.Members) > 0 {
+		s.members = u.Members
+	}
+	return true
+}
+
+func (s *session) redirected(from ident.Node, d *protocol.Redirect) {
+	for i := max(d.First, s.applied+1) - s.applied - 1; i < uint64(s.numbered) && s.applied+1+i-d.First < d.Count; i++ {
+		s.pending.at(int(i)).sends--
+	}
+	refused := s.found && from == s.leader
+	if refused {
+		s.lose()
+	}
+	if len(d.Members) == 0 {
+		s.metNone = true
+		s.flushSoon() // The next try may now be due sooner.
+		return
+	}
+	s.metCopy = true
+	if d.Term >= s.term {
+		s.members = d.Members
+	}
+	heard := rumour{d.Leader, d.Term}
+	if d.Leader == 0 || heard == s.rumour || d.Term < max(s.term, s.rumour.term) ||
+		s.found && d.Leader == s.leader || !s.needsLeader() || !s.client.mesh.Alive(d.Leader) {
+		return
+	}
+	s.rumour = heard
+	s.hello(d.Leader, false)
+	if refused {
+		s.triedAt = s.client.loop.Now() // That is likely to be enough.
+	}
+}
+
+func (s *session) peerChanged(n ident.Node, e peer.Event) {
+	switch {
+	case e == peer.Down && s.found:
+		s.lose()
+		s.doubt = true
+	case e == peer.Down || !s.needsLeader():
+	case s.found:
+		// The answer shows which commands are missing, if any.
+		s.owed.Hello, s.owed.Rewind = true, true
+		s.flushSoon()
+	default:
+		s.hello(n, false)
+	}
+}
+
+// seek asks around for the leader, if it is time to.
+func (s *session) seek() {
+	now := s.client.loop.Now()
+	if !s.needsLeader() {
+		return
+	}
+	if s.triedAt == 0 || now >= s.triedAt+s.pause() {
+		s.askAround(now, s.doubt || s.tries > 0 && s.metCopy)
+	}
+	s.wakeBy(s.triedAt + s.pause())
+}
+
+func (s *session) pause() time.Duration {
+	first := searchPause
+	if s.metNone && !s.metCopy {
+		first = bootstrapPause
+	}
+	return min(first<<min(max(s.tries-1, 0), 10), retryAfter)
+}
+
+// chase asks around when the leader has not answered for a while. Commands
+// keep going to it: it may only be busy.
+func (s *session) chase(now time.Duration) {
+	switch {
+	case now < s.chaseAt():
+	case s.guessing():
+		s.askAround(now, false)
+	default:
+		if s.triedAt < s.progressAt {
+			s.tries = 0
+		}
+		s.client.mesh.Doubt(s.leader)
+		s.askAround(now, true)
+	}
+	s.wakeBy(s.chaseAt())
+}
+
+func (s *session) chaseAt() time.Duration {
+	if s.guessing() {
+		return s.progressAt + guessPatience
+	}
+	return max(s.progressAt, s.triedAt) + retryAfter
+}
+
+// guessing reports whether the session has only its hint to go by, and has asked nobody.
+func (s *session) guessing() bool { return s.found && s.term == 0 && s.tries == 0 }
+
+func (s *session) askAround(now time.Duration, doubt bool) {
+	nodes := slices.Concat(s.members, s.located)
+	if s.found {
+		nodes = append(nodes, s.leader)
+	}
+	slices.Sort(nodes)
+	for _, n := range slices.Compact(nodes) {
+		s.hello(n, doubt)
+	}
+	s.tries++
+	s.triedAt, s.rumour = now, rumour{}
+	if s.tries > 1 || len(nodes) == 0 {
+		s.locate()
+	}
+}
+
+func (s *session) locate() {
+	if now := s.client.loop.Now(); now >= s.locateAt {
+		s.locateAt = now + locatePatience
+		s.client.dir.Locate(s.group, s.relocate)
+	}
+}
+
+func (s *session) relocate(nodes []ident.Node, gone bool) {
+	s.locateAt = 0
+	switch {
+	case s.closed:
+	case gone && s.awaitsAnswer():
+		// To close now would leave in doubt what the old leader is about to refuse.
+		// Its refusal, or its silence, leads to the Directory again.
+	case gone:
+		s.close(false)
+	case len(nodes) > 0:
+		for _, n := range nodes {
+			if !s.knows(n) {
+				s.hello(n, false)
+			}
+		}
+		s.located = nodes
+	}
+}
+
+// awaitsAnswer reports whether commands are with a leader that is still trusted.
+func (s *session) awaitsAnswer() bool {
+	return s.sent > 0 && s.client.loop.Now() < s.progressAt+retryAfter
+}
+
+// hello carries no commands, so asking a wrong node costs little, and leaves
+// no doubt about what may have applied.
+func (s *session) hello(n ident.Node, doubt bool) {
+	s.send(n, protocol.Request{First: s.nextNumber(), Hello: true, Doubt: doubt}, s.client.scratch[:0])
+}

@@ -1,0 +1,347 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session/protocol"
+)
+
+const (
+	// patience is how long a command waits on a queue that makes no progress.
+	patience = 30 * time.Second
+	// idleAfter is when an unused session is forgotten. One with consumers
+	// instead checks, this often, that the queue still has them.
+	idleAfter = time.Minute
+
+	// The window bounds what is sent and not applied, and so a leader's buffers.
+	windowBytes    = 8 << 20
+	windowCommands = 32 << 10
+	requestBytes   = 256 << 10
+)
+
+// pending is a command that the queue has not yet applied.
+type pending struct {
+	queue.Command
+	confirmer Confirmer // of a publish
+	tag       uint64
+	done      func(queue.Result, error) // of anything else; may be nil
+	at        time.Duration
+	// sentBytes is its share of the window.
+	sentBytes int32
+	// sends counts the sendings that nobody refused. While there is none, the
+	// command has certainly not applied.
+	sends int32
+	// lasting marks a command that must apply however late: without it the
+	// queue would hold messages or consumers for this gateway for ever.
+	lasting bool
+}
+
+type session struct {
+	client *Client
+	group  ident.Group
+	epoch  queue.Epoch
+	closed bool
+	dirty  bool
+	timer  *loop.Timer
+	wakeAt time.Duration
+	usedAt time.Duration
+
+	// The first pending command has number applied+1. The first numbered of
+	// them have been sent at some time, and the first sent in this round.
+	pending        ring
+	applied        uint64
+	numbered, sent int
+	sentBytes      int
+	round          uint64
+	// progressAt is when a command last applied, or the wait for one began.
+	progressAt time.Duration
+	// owed is what the next request must say, even if it has no command.
+	owed protocol.Request
+
+	search
+	consumption
+}
+
+func newSession(c *Client, g ident.Group, epoch queue.Epoch, hint []ident.Node) *session {
+	s := &session{client: c, group: g, epoch: epoch, round: 1}
+	s.located = hint
+	// Commands sent to a node that has stopped stay in doubt if the queue proves deleted.
+	if len(hint) > 0 && c.mesh.Heard(hint[0]) && !c.mesh.Resting(hint[0]) {
+		s.follow(hint[0])
+	}
+	return s
+}
+
+// ask submits a command that has an answer.
+func (s *session) ask(c queue.Command, done func(queue.Result, error)) {
+	s.submit(pending{Command: c, done: done})
+}
+
+// submit adds a command, behind the settlements made before it.
+func (s *session) submit(p pending) {
+	s.submitSettlements()
+	s.push(p)
+}
+
+func (s *session) push(p pending) {
+	p.at = s.client.loop.Now()
+	s.usedAt = p.at
+	if s.pending.len == 0 {
+		s.progressAt = p.at
+		s.wakeBy(s.chaseAt())
+	}
+	s.pending.push(p)
+	s.client.stats.Unanswered++
+	s.flushSoon()
+}
+
+// flushSoon has all that this turn gives the session sent together.
+func (s *session) flushSoon() {
+	if s.dirty {
+		return
+	}
+	s.dirty = true
+	c := s.client
+	if c.dirty = append(c.dirty, s); len(c.dirty) == 1 {
+		c.loop.Defer(c.flushAll)
+	}
+}
+
+func (s *session) flush() {
+	if s.settleNow && !s.closed {
+		s.submitSettlements()
+	}
+	s.dirty = false
+	switch {
+	case s.closed:
+	case !s.found:
+		s.seek()
+	default:
+		for s.canSend() || s.owed != (protocol.Request{}) {
+			s.sendRequest()
+		}
+	}
+}
+
+func (s *session) canSend() bool {
+	return s.sent < s.pending.len && s.sent < windowCommands && s.sentBytes < windowBytes
+}
+
+func (s *session) sendRequest() {
+	c := s.client
+	req := protocol.Request{First: s.nextNumber()}
+	commands := c.scratch[:0]
+	for ; s.canSend() && len(commands) < requestBytes; s.sent++ {
+		p, before := s.pending.at(s.sent), len(commands)
+		commands = p.Append(commands)
+		p.sentBytes = int32(len(commands) - before)
+		p.sends++
+		s.sentBytes += int(p.sentBytes)
+		req.Count++
+	}
+	s.numbered = max(s.numbered, s.sent)
+	if !s.canSend() { // An answer vouches for the commands before it, so it goes last.
+		req.Answer, req.Hello, req.Rewind = s.owed.Answer, s.owed.Hello, s.owed.Rewind
+		s.owed = protocol.Request{}
+	}
+	s.send(s.leader, req, commands)
+}
+
+func (s *session) nextNumber() uint64 { return s.applied + 1 + uint64(s.sent) }
+
+// send takes commands that lie at the start of the client's scratch buffer.
+func (s *session) send(to ident.Node, req protocol.Request, commands []byte) {
+	req.Round, req.Heard, req.Seen, req.Term = s.round, s.applied, s.seen, s.term
+	b := req.Append(protocol.Header{Kind: protocol.KindRequest, Group: s.group, Epoch: s.epoch}.Append(commands))
+	s.client.mesh.Send(to, peer.ToQueue, b[len(commands):], b[:len(commands)])
+	if cap(b) <= 4*requestBytes {
+		s.client.scratch = b
+	}
+}
+
+// resend starts a new round, from the oldest pending command.
+func (s *session) resend() {
+	s.round++
+	s.sent, s.sentBytes = 0, 0
+	s.flushSoon()
+}
+
+// update takes the facts from any copy, and orders only from the newest leader.
+func (s *session) update(from ident.Node, u *protocol.Update, deliveries *wire.Reader) {
+	if s.crossesEra(u) {
+		return
+	}
+	if u.Applied > s.applied+uint64(s.numbered) {
+		return // It speaks of commands that were never sent.
+	}
+	current := !u.Sealed && s.heardFromLeader(from, u)
+	s.advance(u.Applied, u.Results)
+	if u.Sealed {
+		s.close(true)
+		return
+	}
+	if !s.accept(u.Previous, deliveries) && current {
+		s.askRewind(u.Probe != 0)
+	}
+	s.notice(u)
+	if current && u.Resend == s.round {
+		s.resend()
+	}
+	if current && u.Probe != 0 {
+		s.owed.Answer, s.settleNow = u.Probe, true
+		s.flushSoon()
+	}
+}
+
+var codeErrors = [...]error{
+	queue.Full: ErrRejected, queue.Exclusive: ErrExclusive, queue.InUse: ErrInUse, queue.NotEmpty: ErrNotEmpty,
+}
+
+// advance answers the commands through a number.
+func (s *session) advance(applied uint64, results []queue.Result) {
+	if applied <= s.applied {
+		return
+	}
+	now := s.client.loop.Now()
+	s.progressAt = now
+	for s.applied < applied {
+		p := s.pending.pop()
+		s.client.stats.Unanswered--
+		s.applied++
+		s.numbered--
+		if s.sent > 0 {
+			s.sent--
+			s.sentBytes -= int(p.sentBytes)
+		}
+		for len(results) > 0 && results[0].Number < s.applied {
+			results = results[1:]
+		}
+		var result queue.Result
+		var err error
+		if len(results) > 0 && results[0].Number == s.applied {
+			if result = results[0]; int(result.Code) < len(codeErrors) {
+				err = codeErrors[result.Code]
+			}
+		}
+		s.answer(&p, now, result, err)
+	}
+	if s.canSend() {
+		s.flushSoon()
+	}
+}
+
+func (s *session) answer(p *pending, now time.Duration, result queue.Result, err error) {
+	c := s.client
+	switch {
+	case p.confirmer != nil:
+		c.stats.PendingBytes -= int64(len(p.Data))
+		if err == nil {
+			c.confirmed(now, now-p.at)
+		} else if err != ErrGone {
+			c.stats.Nacked++
+		}
+		p.confirmer.Confirm(p.tag, err)
+	case p.done != nil:
+		p.done(result, err)
+	}
+}
+
+// giveUp fails the commands that have waited too long. One that has a number
+// leaves a Skip in its place, since the queue waits for that number. Whichever
+// of the two arrives first applies, so nothing is ever reordered.
+func (s *session) giveUp(now time.Duration) {
+	var failed []pending
+	for i, n := 0, s.pending.len; i < n; i++ {
+		p := s.pending.pop()
+		if now-p.at >= patience && (p.confirmer != nil || p.done != nil) {
+			failed = append(failed, p)
+			p.confirmer, p.done = nil, nil
+			if !p.lasting && i >= s.numbered {
+				s.client.stats.Unanswered--
+				continue
+			}
+			if !p.lasting {
+				p.Command = queue.Command{Verb: queue.Skip}
+			}
+		}
+		s.pending.push(p)
+	}
+	for i := range failed {
+		p := &failed[i]
+		if at, ok := s.findConsumer(p.Consumer); ok && p.sends == 0 && !p.lasting {
+			s.consumers[at].stop() // It needs no Cancel, which would wait out the whole outage.
+		}
+		s.answer(p, now, queue.Result{}, ErrUnavailable)
+	}
+}
+
+// close ends the session of a queue that is gone. If a sealed copy said so,
+// the pending commands are known not to have applied. Otherwise that is known
+// from the first that was refused or never sent: the queue applies only the next
+// number, so none behind that one can have applied either.
+func (s *session) close(sealed bool) {
+	s.submitSettlements()
+	s.forget()
+	now := s.client.loop.Now()
+	for inDoubt := !sealed; s.pending.len > 0; {
+		p, err := s.pending.pop(), ErrGone
+		if inDoubt = inDoubt && p.sends > 0; inDoubt {
+			err = ErrUnavailable
+		}
+		s.client.stats.Unanswered--
+		s.answer(&p, now, queue.Result{}, err)
+	}
+	for _, c := range slices.Clone(s.consumers) {
+		c.end(ErrGone)
+	}
+}
+
+func (s *session) forget() {
+	s.closed = true
+	s.timer.Stop()
+	s.watch(0)
+	delete(s.client.sessions, s.group)
+}
+
+// wakeBy makes sure that tick runs by then. The timer is never put back, so a
+// busy session sets it about twice a second, whatever its rate.
+func (s *session) wakeBy(at time.Duration) {
+	if s.closed || s.timer.Pending() && s.wakeAt <= at {
+		return
+	}
+	s.timer.Stop()
+	s.timer, s.wakeAt = s.client.loop.After(at-s.client.loop.Now(), s.tick), at
+}
+
+func (s *session) tick() {
+	now := s.client.loop.Now()
+	s.tickConsumers(now)
+	if s.pending.len > 0 && now-s.progressAt >= patience {
+		s.giveUp(now)
+	}
+	s.pending.shrink()
+	switch {
+	case !s.found && s.needsLeader():
+		s.seek()
+	case s.pending.len > 0:
+		s.chase(now)
+	case now-s.usedAt < idleAfter:
+		s.wakeBy(s.usedAt + idleAfter)
+	case len(s.consumers) > 0:
+		// Events report almost every loss. This catches the rest, such as a
+		// fence by a leader that could not reach us and then was replaced.
+		s.lose()
+		s.usedAt, s.triedAt = now, now
+		s.hello(s.leader, false)
+	case s.unsettled == 0 && s.settlements.count == 0:
+		s.forget()
+	default:
+		s.wakeBy(now + idleAfter)
+	}
+}

@@ -1,0 +1,203 @@
+// Package member describes who is in a Raft group, and the single-server
+// changes that alter it. A group's committed Config is the only truth about
+// where its copies are.
+package member
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
+)
+
+// Member is one copy of a group. One that is not a voter is a learner.
+type Member struct {
+	Replica ident.Replica
+	Node    ident.Node
+	Voter   bool
+	// Reserve marks a learner that may help a pair of voters. See reserves.go.
+	Reserve bool
+}
+
+// MayVote reports whether m is a voter or a reserve.
+func (m Member) MayVote() bool { return m.Voter || m.Reserve }
+
+// Config is a group's membership. It is a value: Apply makes a new one.
+type Config struct {
+	// Version counts the changes applied so far.
+	Version uint64
+	// Generation is the newest desired placement that the group has acted on.
+	// It will never again act on an older one.
+	Generation uint64
+	// NextReplica is the ID that the next learner gets.
+	NextReplica ident.Replica
+	// Members are in order of Replica. Two share a node only if the older is lost.
+	Members []Member
+}
+
+// Initial returns the first Config of a group, at generation 1.
+func Initial(initialMembers []ident.Node) Config {
+	c := Config{Version: 1, Generation: 1, NextReplica: 1}
+	for _, n := range initialMembers {
+		c.Members = append(c.Members, Member{Replica: c.NextReplica, Node: n, Voter: true})
+		c.NextReplica++
+	}
+	return c
+}
+
+// Find returns the member with the given ID.
+func (c Config) Find(r ident.Replica) (Member, bool) {
+	if i := c.index(r); i >= 0 {
+		return c.Members[i], true
+	}
+	return Member{}, false
+}
+
+// Voters counts the voting members.
+func (c Config) Voters() int { return c.count(func(m Member) bool { return m.Voter }) }
+
+func (c Config) count(match func(Member) bool) (n int) {
+	for _, m := range c.Members {
+		if match(m) {
+			n++
+		}
+	}
+	return n
+}
+
+// Removed reports whether c proves that r has left the group for good. IDs
+// only grow, so any committed Config can prove it, however old.
+func (c Config) Removed(r ident.Replica) bool { return r < c.NextReplica && c.index(r) < 0 }
+
+func (c Config) index(r ident.Replica) int {
+	return slices.IndexFunc(c.Members, func(m Member) bool { return m.Replica == r })
+}
+
+// Op is a kind of Change.
+type Op uint8
+
+// A copy's life is AddLearner, Promote, Demote, Remove.
+const (
+	AddLearner Op = iota + 1 // on Change.Node
+	Promote                  // a learner
+	Demote                   // a voter, but not the last; or a reserve
+	Remove                   // a learner
+	Adopt                    // nothing but the generation
+)
+
+// Change is one step from one Config to the next.
+type Change struct {
+	Op      Op
+	Node    ident.Node    // for AddLearner
+	Replica ident.Replica // for Promote, Demote and Remove
+	// Successor is the learner that is to take a demoted member's place. A reserve's
+	// demotion must name one, and that of one of three voters may.
+	Successor ident.Replica
+	// Version is that of the Config which the change was decided on.
+	Version uint64
+	// Generation is that of the placement which it works towards.
+	Generation uint64
+}
+
+// Why Apply refuses a change. Every copy refuses the same ones.
+var (
+	ErrStale   = errors.New("the change was decided on an older configuration or placement")
+	ErrInvalid = errors.New("the change does not fit the configuration")
+)
+
+// Apply returns the Config after ch.
+func (c Config) Apply(ch Change) (Config, error) {
+	if ch.Version != c.Version || ch.Generation < c.Generation {
+		return c, ErrStale
+	}
+	next := Config{c.Version + 1, ch.Generation, c.NextReplica, slices.Clone(c.Members)}
+	i, successor := c.index(ch.Replica), c.index(ch.Successor)
+	voter, learner := i >= 0 && c.Members[i].Voter, i >= 0 && !c.Members[i].Voter
+	if learner && c.Members[i].Reserve && (ch.Op == Promote || ch.Op == Remove) {
+		next.dismissReserves()
+	}
+	maySucceed := successor >= 0 && !c.Members[successor].Voter && !c.Members[successor].Reserve
+	switch {
+	case ch.Op == Demote && learner && c.Members[i].Reserve && maySucceed:
+		next.Members[i].Reserve, next.Members[successor].Reserve = false, true
+	case (ch.Op == Promote || ch.Op == Demote) && next.HasReserves():
+		return c, ErrInvalid
+	case ch.Op == AddLearner && ch.Node != 0:
+		next.Members = append(next.Members, Member{Replica: c.NextReplica, Node: ch.Node})
+		next.NextReplica++
+	case ch.Op == Promote && learner:
+		next.Members[i].Voter = true
+	case ch.Op == Demote && voter && ch.Successor == 0 && c.Voters() > 1:
+		next.Members[i].Voter = false
+	case ch.Op == Demote && voter && maySucceed && c.Voters() == 3:
+		next.Members[i].Voter = false
+		next.Members[i].Reserve, next.Members[successor].Reserve = true, true
+	case ch.Op == Remove && learner:
+		next.Members = slices.Delete(next.Members, i, i+1)
+	case ch.Op != Adopt:
+		return c, ErrInvalid
+	}
+	return next, nil
+}
+
+// A member's role, as encoded.
+const (
+	roleLearner byte = iota
+	roleVoter
+	roleReserve
+)
+
+// Append encodes c.
+func (c Config) Append(b []byte) []byte {
+	b = wire.Uint(wire.Uint(wire.Uint(b, c.Version), c.Generation), c.NextReplica)
+	b = wire.Count(b, len(c.Members))
+	for _, m := range c.Members {
+		role := roleLearner
+		if m.Voter {
+			role = roleVoter
+		} else if m.Reserve {
+			role = roleReserve
+		}
+		b = append(wire.Fixed(wire.Uint(b, m.Replica), m.Node), role)
+	}
+	return b
+}
+
+// ReadConfig decodes a Config, and fails r if no group could have it.
+func ReadConfig(r *wire.Reader) Config {
+	c := Config{Version: r.Uint(), Generation: r.Uint(), NextReplica: ident.Replica(r.Uint())}
+	var last ident.Replica
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		m := Member{Replica: ident.Replica(r.Uint()), Node: ident.Node(r.Fixed())}
+		role := r.Byte()
+		m.Voter, m.Reserve = role == roleVoter, role == roleReserve
+		if m.Replica <= last || m.Replica >= c.NextReplica || role > roleReserve {
+			r.Fail()
+		}
+		c.Members, last = append(c.Members, m), m.Replica
+	}
+	reserves := c.count(func(m Member) bool { return m.Reserve })
+	if c.Voters() == 0 || c.NextReplica >= 1<<62 || reserves > 0 && (reserves != 2 || c.Voters() != 2) {
+		r.Fail()
+	}
+	return c
+}
+
+// Append encodes ch.
+func (ch Change) Append(b []byte) []byte {
+	b = wire.Uint(wire.Fixed(wire.Uint(b, ch.Op), ch.Node), ch.Replica)
+	if b = wire.Uint(wire.Uint(b, ch.Version), ch.Generation); ch.Successor != 0 {
+		b = wire.Uint(b, ch.Successor)
+	}
+	return b
+}
+
+// ReadChange decodes a Change, which must be all that r holds.
+func ReadChange(r *wire.Reader) Change {
+	ch := Change{Op: Op(r.Uint()), Node: ident.Node(r.Fixed()), Replica: ident.Replica(r.Uint()), Version: r.Uint(), Generation: r.Uint()}
+	if r.Len() > 0 {
+		ch.Successor = ident.Replica(r.Uint())
+	}
+	return ch
+}

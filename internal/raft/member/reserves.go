@@ -1,0 +1,46 @@
+package member
+
+import "slices"
+
+// Replacing voter C by learner D in {A, B, C} passes through an even number of
+// voters: {A, B} if C is demoted first, and {A, B, C, D} if D is promoted first.
+// Each has a failure that only the other survives: the loss of A or B while C is
+// merely away, and the loss of D while C is dead.
+//
+// But any three of those four include A or B, and two of any other three. So their
+// majorities meet the pair's, and those of {A, B, C} before and {A, B, D} after. A
+// copy may therefore count in either way, whenever it likes and without telling
+// anybody, and still no entry or election is decided twice.
+//
+// A demotion that names D as the successor makes C and D the pair's reserves. They stay
+// so until one is promoted or removed. Meanwhile the voters may change in no other
+// way, since {A} and {A, B, E} have majorities that miss some three of the four.
+// But D may give way to E: {A, C, D} and {B, C, E} still meet, in C.
+
+// HasReserves reports whether the voters are a pair with two reserves.
+func (c Config) HasReserves() bool {
+	return slices.ContainsFunc(c.Members, func(m Member) bool { return m.Reserve })
+}
+
+// CalledUp returns c as a copy counts it when the pair cannot agree: the reserves
+// vote. It is not a configuration to store or to change.
+func (c Config) CalledUp() Config {
+	c.Members = slices.Clone(c.Members)
+	for i, m := range c.Members {
+		c.Members[i].Voter, c.Members[i].Reserve = m.MayVote(), false
+	}
+	return c
+}
+
+// Majority reports whether the chosen members can elect and commit without the others.
+func (c Config) Majority(chosen func(Member) bool) bool {
+	voters := c.count(func(m Member) bool { return m.Voter && chosen(m) })
+	reserves := c.count(func(m Member) bool { return m.Reserve && chosen(m) })
+	return voters > c.Voters()/2 || voters == 1 && reserves == 2
+}
+
+func (c Config) dismissReserves() {
+	for i := range c.Members {
+		c.Members[i].Reserve = false
+	}
+}

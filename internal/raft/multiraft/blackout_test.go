@@ -1,0 +1,83 @@
+package multiraft
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/disk/memdisk"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+var blackouts = flag.Uint64("blackouts", 300, "how many blackouts to aim at moves")
+
+// moves are the ways in which replica 4 can take the place of replica 3, once it is a learner.
+var moves = [][]member.Change{
+	{{Op: member.Promote, Replica: 4}, {Op: member.Demote, Replica: 3}, {Op: member.Remove, Replica: 3}},
+	{{Op: member.Demote, Replica: 3, Successor: 4}, {Op: member.Promote, Replica: 4}, {Op: member.Remove, Replica: 3}},
+	{{Op: member.Demote, Replica: 3}, {Op: member.Remove, Replica: 3}, {Op: member.Promote, Replica: 4}},
+}
+
+// Every node stops within 3 ms of a step of a move, with entries in flight, and every
+// node returns. In most runs one has the disk that it had a moment before, which is
+// too soon for any mark. Nothing may be lost, and nobody may sit out WitnessWait.
+func TestABlackoutInMidMove(t *testing.T) {
+	for seed := range *blackouts {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, seed, 4)
+			l, restored := c.leader(), c.nodes[c.Rand().IntN(4)]
+			c.addLearner(c.nodes[3])
+			c.commit(1, 10)
+			c.RunFor(3 * time.Second)
+			disks := c.moveUnderLoad(moves[seed%3], restored)
+			want := slices.Clone(l.group().machine.(*keeper).live)
+			disk := restored.disk
+			if seed%4 != 0 {
+				disk = disks[c.Rand().IntN(len(disks))]
+			}
+			c.blackout(restored, disk)
+			for _, i := range c.Rand().Perm(4) {
+				c.RunFor(time.Duration(c.Rand().IntN(700)) * time.Millisecond)
+				c.start(c.nodes[i])
+			}
+			c.await("a leader", 5*time.Second, func() bool { return restored.oldDisk || c.findLeader() != nil })
+			if restored.oldDisk {
+				return // A mark gave it away after all, and its node would start afresh.
+			}
+			if got := c.leader().group().machine.(*keeper).live; len(got) < len(want) || !slices.Equal(got[:len(want)], want) {
+				c.Fatalf("entries %v were committed, and the new leader has %v", want, got)
+			}
+		})
+	}
+}
+
+// moveUnderLoad takes some of the steps while followers drop out of hearing. It
+// returns the states that the disk of n went through.
+func (c *testCluster) moveUnderLoad(steps []member.Change, n *testNode) (disks []*memdisk.Disk) {
+	g := c.leader().group()
+	first := g.Config().Version
+	stop, beyond := uint64(c.Rand().IntN(len(steps)+1)), c.Rand().IntN(15)
+	deafFrom := map[string]int{}
+	for _, follower := range c.nodes[1:] {
+		deafFrom[follower.addr] = c.Rand().IntN(60)
+	}
+	for tick := 0; tick < 100 && beyond >= 0; tick++ {
+		c.net.Lose = func(_, to string) bool { from, drops := deafFrom[to]; return drops && tick >= from }
+		disks = append(disks, n.disk.Clone())
+		taken := g.Config().Version - first
+		if taken < uint64(len(steps)) && !g.Changing() {
+			ch := steps[taken]
+			ch.Version, ch.Generation = g.Config().Version, 1
+			c.must(g.Change(ch))
+		}
+		if taken >= stop {
+			beyond--
+		}
+		c.must(g.Propose([]byte("x")))
+		c.RunFor(200 * time.Microsecond)
+	}
+	return disks
+}

@@ -1,0 +1,220 @@
+package multiraft
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/disk/memdisk"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop/virtual"
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/net/peer/memnet"
+	"github.com/drover-mq/drover/internal/raft/member"
+	"github.com/drover-mq/drover/internal/raft/wal"
+)
+
+const testGroup ident.Group = 7
+
+// keeper is a machine that keeps every entry as a body.
+type keeper struct{ live []uint64 }
+
+func (k *keeper) Apply(index uint64, _ []byte) { k.live = append(k.live, index) }
+func (k *keeper) LiveBytes() int64             { return int64(len(k.live)) << 10 }
+func (k *keeper) LeaderChanged()               {}
+func (k *keeper) Close()                       {}
+
+func (k *keeper) Restore(state any) { k.live = state.([]uint64) }
+
+func (k *keeper) Snapshot() (roughBytes int, encode func() ([]byte, []uint64)) {
+	live := slices.Clone(k.live)
+	return len(live), func() (state []byte, _ []uint64) {
+		for _, i := range live {
+			state = wire.Uint(state, i)
+		}
+		return state, live
+	}
+}
+
+func decodeKeeper(_ ident.Group, state []byte) (any, error) {
+	var live []uint64
+	r := wire.NewReader(state)
+	for r.Len() > 0 {
+		live = append(live, r.Uint())
+	}
+	return live, r.Err()
+}
+
+type testNode struct {
+	*Host
+	addr    string
+	disk    *memdisk.Disk
+	loop    *virtual.Loop
+	port    *memnet.Port
+	oldDisk bool
+	down    bool
+}
+
+func (n *testNode) group() *Replica { return n.Replica(testGroup) }
+func (n *testNode) id() ident.Node  { return n.mesh.Self() }
+
+type testCluster struct {
+	testing.TB
+	*virtual.World
+	net   *memnet.Net
+	nodes []*testNode
+	cut   map[string]bool
+}
+
+// newCluster bootstraps testGroup on the first three of size nodes.
+func newCluster(t testing.TB, seed uint64, size int) *testCluster {
+	c := &testCluster{TB: t, World: virtual.NewWorld(seed), cut: map[string]bool{}}
+	c.net = memnet.New(c.World)
+	c.net.Lose = func(from, to string) bool { return c.cut[from] || c.cut[to] }
+	for i := range size {
+		c.nodes = append(c.nodes, &testNode{addr: fmt.Sprint("n", i), disk: memdisk.New()})
+	}
+	for _, n := range c.nodes {
+		c.start(n)
+	}
+	initialMembers := []ident.Node{c.nodes[0].id(), c.nodes[1].id(), c.nodes[2].id()}
+	for _, n := range c.nodes[:3] {
+		c.must(n.Bootstrap(testGroup, Label{"/", "q"}, initialMembers, nil))
+	}
+	c.leader()
+	return c
+}
+
+func (c *testCluster) must(err error) {
+	c.Helper()
+	if err != nil {
+		c.Fatal(err)
+	}
+}
+
+func (c *testCluster) start(n *testNode) {
+	n.loop, n.down = c.NewLoop(), false
+	log, err := wal.Open(n.disk, n.loop, wal.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10, OnFailure: c.must})
+	c.must(err)
+	var mesh *peer.Mesh
+	mesh, n.port = c.net.Mesh(n.loop, log, 1, peer.Options{Addr: n.addr, OnOldDisk: func(ident.Node) { n.oldDisk = true }})
+	n.Host = New(n.loop, mesh, log, Options{
+		NewMachine: func(*Replica) Machine { return &keeper{} }, Decode: decodeKeeper,
+		OnChange: func(ident.Group) {}, OnCommit: func(time.Duration) {}, OnCorrupt: c.must,
+		CheckpointBytes: 4 << 10, Log: slog.Default(),
+	})
+	c.must(n.Start())
+	n.SetWitnesses([]ident.Node{n.id()})
+	for _, o := range c.nodes {
+		if o.Host != nil {
+			o.mesh.Learn(n.id(), n.addr)
+			n.mesh.Learn(o.id(), o.addr)
+		}
+	}
+}
+
+func (c *testCluster) crash(n *testNode) {
+	n.down = true
+	n.loop.Kill()
+	n.port.Close()
+	n.disk.Crash(c.Rand())
+}
+
+func (c *testCluster) await(what string, limit time.Duration, done func() bool) {
+	c.Helper()
+	if !c.RunUntil(limit, done) {
+		c.Fatalf("not within %v: %s", limit, what)
+	}
+}
+
+func (c *testCluster) findLeader() *testNode {
+	for _, n := range c.nodes {
+		if g := n.group(); !n.down && !c.cut[n.addr] && g != nil && g.Leading() {
+			return n
+		}
+	}
+	return nil
+}
+
+func (c *testCluster) leader() *testNode {
+	c.Helper()
+	c.await("a leader", 2*time.Second, func() bool { return c.findLeader() != nil })
+	return c.findLeader()
+}
+
+func (c *testCluster) commit(entries, size int) {
+	c.Helper()
+	g := c.leader().group()
+	want := len(g.machine.(*keeper).live) + entries
+	for i := range entries {
+		c.must(g.Propose(fmt.Appendf(make([]byte, size), "%d", i)))
+	}
+	c.await("commit", time.Second, func() bool { return len(g.machine.(*keeper).live) == want })
+}
+
+func (c *testCluster) propose(ch member.Change) *Replica {
+	c.Helper()
+	g := c.leader().group()
+	ch.Version, ch.Generation = g.Config().Version, 1
+	c.must(g.Change(ch))
+	return g
+}
+
+func (c *testCluster) change(ch member.Change) {
+	c.Helper()
+	g := c.propose(ch)
+	c.await("the change", time.Second, func() bool { return !g.Changing() })
+}
+
+// addLearner returns once the learner has caught up.
+func (c *testCluster) addLearner(n *testNode) ident.Replica {
+	c.Helper()
+	r := c.leader().group().Config().NextReplica
+	c.change(member.Change{Op: member.AddLearner, Node: n.id()})
+	c.await("catching up", 2*time.Second, func() bool { return c.leader().group().Health(r).CaughtUp })
+	return r
+}
+
+// bodies reads back all that a copy has applied.
+func (c *testCluster) bodies(n *testNode) (all []string) {
+	c.Helper()
+	for live := n.group().machine.(*keeper).live; len(all) < len(live); {
+		read := false
+		n.group().Fetch(live[len(all):], 1<<20, func(data [][]byte, err error) {
+			c.must(err)
+			for _, b := range data {
+				all = append(all, string(b))
+			}
+			read = true
+		})
+		c.await("a read", time.Second, func() bool { return read })
+	}
+	return all
+}
+
+func (c *testCluster) agree(nodes ...*testNode) {
+	c.Helper()
+	c.RunFor(3 * time.Second)
+	want := c.bodies(c.leader())
+	for _, n := range nodes {
+		if got := c.bodies(n); !slices.Equal(got, want) {
+			c.Fatalf("%s has %d entries, which differ from the leader's %d", n.addr, len(got), len(want))
+		}
+	}
+}
+
+func (c *testCluster) messages() (n uint64) {
+	for _, node := range c.nodes {
+		n += node.Stats().Messages
+	}
+	return n
+}
+
+func seeds(t *testing.T, size int, test func(*testCluster)) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { test(newCluster(t, seed, size)) })
+	}
+}

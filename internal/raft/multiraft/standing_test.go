@@ -1,0 +1,203 @@
+package multiraft
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/disk/memdisk"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// blackout stops every node at once, and leaves n with an earlier state of its disk.
+func (c *testCluster) blackout(n *testNode, disk *memdisk.Disk) {
+	for _, node := range c.nodes {
+		c.crash(node)
+	}
+	c.RunFor(time.Second) // A frame still on its way would show n a mark.
+	n.disk = disk
+	clear(c.cut)
+	c.net.Lose = func(_, _ string) bool { return false }
+}
+
+// awaitSync returns once all that n has written is durable.
+func (c *testCluster) awaitSync(n *testNode) {
+	c.Helper()
+	synced := false
+	n.log.Sync(func() { synced = true })
+	c.await("its sync", time.Second, func() bool { return synced })
+}
+
+// A whole move, and entries after it, fit between the copying of the leader's disk
+// and a blackout. Of the voters that this disk knows, one heard nothing of it all and
+// the other has erased its copy. Only the one that it takes for a learner can tell.
+func TestAnOldDiskFromBeforeAMoveAsksItsLearner(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		l, laggard, leaves, joins := c.leader(), c.nodes[1], c.nodes[2], c.nodes[3]
+		successor := c.addLearner(joins)
+		c.commit(1, 10) // It stores the commit index, so every disk knows of the learner.
+		c.RunFor(time.Second)
+		c.cut[laggard.addr] = true
+		c.RunFor(3 * time.Second)
+		old := l.disk.Clone()
+		c.change(member.Change{Op: member.Demote, Replica: 3, Successor: successor})
+		c.change(member.Change{Op: member.Promote, Replica: successor})
+		c.change(member.Change{Op: member.Remove, Replica: 3})
+		c.await("erasure", time.Second, func() bool { return leaves.group() == nil })
+		c.awaitSync(leaves)
+		c.commit(20, 10)
+		want := c.bodies(l)
+		c.blackout(l, old)
+		for _, n := range c.nodes {
+			c.start(n)
+		}
+		c.RunFor(0)
+		if m, known := l.group().Config().Find(successor); !known || m.Voter || m.Reserve || leaves.group() != nil {
+			c.Fatal("the scene is not set")
+		}
+		c.await("a leader", time.Minute, func() bool { return c.findLeader() != nil })
+		if l.oldDisk {
+			c.Fatal("the scene is not set: a mark gave the disk away")
+		}
+		if got := c.bodies(c.leader()); !slices.Equal(got, want) {
+			c.Fatalf("%d of %d committed entries survived", len(got), len(want))
+		}
+		c.agree(l, laggard, joins)
+	})
+}
+
+// The leader's last entry reaches the learner's disk and no other, not even its own.
+// A learner cannot stand, so voters that held out for its log would elect nobody.
+func TestALearnerWithTheLongestLogDoesNotDelayAnElection(t *testing.T) {
+	for name, returns := range map[string]bool{"it answers first": true, "it stays away": false} {
+		t.Run(name, func(t *testing.T) {
+			seeds(t, 4, func(c *testCluster) {
+				l, voters, learner := c.leader(), c.nodes[:3], c.nodes[3]
+				c.addLearner(learner)
+				c.commit(5, 10)
+				c.RunFor(3 * time.Second)
+				unsynced := l.disk.Clone()
+				c.net.Lose = func(from, to string) bool { return from == l.addr && to != learner.addr }
+				c.must(l.group().Propose([]byte("only the learner has this")))
+				c.RunFor(50 * time.Millisecond)
+				c.blackout(l, unsynced)
+				if returns {
+					c.start(learner)
+				}
+				for _, n := range voters {
+					c.RunFor(time.Second) // Those already up hear the learner before the last voter.
+					if c.start(n); n.group().LastIndex() >= learner.group().LastIndex() {
+						c.Fatal("the scene is not set")
+					}
+				}
+				c.commit(1, 10) // It waits 2 s for a leader, where a witness is waited for 30.
+				c.agree(voters...)
+				if got := len(c.bodies(l)); got != 6 {
+					c.Fatalf("%d entries, where 6 were committed", got)
+				}
+			})
+		})
+	}
+}
+
+// As before a move, but the voter that left has come back with another disk, so it
+// is not waited for. Then the learner must be, for it starts a second late.
+func TestAnOldDiskWaitsForItsLearnerIfAVoterHasAnotherDisk(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		l, laggard, leaves, joins := c.leader(), c.nodes[1], c.nodes[2], c.nodes[3]
+		successor := c.addLearner(joins)
+		c.commit(1, 10)
+		c.RunFor(time.Second)
+		c.cut[laggard.addr] = true
+		c.RunFor(3 * time.Second)
+		old := l.disk.Clone()
+		c.change(member.Change{Op: member.Demote, Replica: 3, Successor: successor})
+		c.change(member.Change{Op: member.Promote, Replica: successor})
+		c.change(member.Change{Op: member.Remove, Replica: 3})
+		c.commit(20, 10)
+		want := c.bodies(l)
+		c.blackout(l, old)
+		for _, n := range []*testNode{l, laggard} {
+			c.start(n)
+			n.SetReplaced([]ident.Node{leaves.id()})
+		}
+		c.RunFor(time.Second)
+		c.start(joins)
+		c.survive(want, l)
+	})
+}
+
+// survive expects a leader soon, which holds exactly want, although no mark exposes old.
+func (c *testCluster) survive(want []string, old *testNode) {
+	c.Helper()
+	c.await("a leader", 10*time.Second, func() bool { return c.findLeader() != nil })
+	if old.oldDisk {
+		c.Fatal("the scene is not set: a mark gave the disk away")
+	}
+	if got := c.bodies(c.leader()); !slices.Equal(got, want) {
+		c.Fatalf("%d of %d committed entries survived", len(got), len(want))
+	}
+}
+
+// A leader of two commits an entry with the third voter, which has yet to hear that
+// it is one. After the blackout only that copy holds the entry, and it cannot stand.
+func TestAVoterBorrowsFromOneThatTakesItselfForALearner(t *testing.T) {
+	for name, order := range map[string][]int{"it starts first": {3, 0, 1}, "it starts last": {0, 1, 3}} {
+		t.Run(name, func(t *testing.T) {
+			seeds(t, 4, func(c *testCluster) {
+				l, other, third := c.leader(), c.nodes[1], c.nodes[3]
+				c.change(member.Change{Op: member.Demote, Replica: 3})
+				c.change(member.Change{Op: member.Remove, Replica: 3})
+				r := c.addLearner(third)
+				c.commit(1, 10)
+				c.RunFor(3 * time.Second)
+				old, want := l.disk.Clone(), append(c.bodies(l), "x")
+				c.propose(member.Change{Op: member.Promote, Replica: r})
+				c.RunFor(0)
+				c.net.Lose = func(from, to string) bool { return from == l.addr && to != third.addr }
+				c.must(l.group().Propose([]byte("x")))
+				c.RunFor(0)
+				c.net.Lose = func(from, _ string) bool { return from == l.addr }
+				c.await("commit", time.Second, func() bool { return len(l.group().machine.(*keeper).live) == 2 })
+				if third.group().isVoter() || other.group().LastIndex() >= third.group().LastIndex() {
+					c.Fatal("the scene is not set")
+				}
+				c.blackout(l, old)
+				for _, i := range order {
+					c.start(c.nodes[i])
+					c.RunFor(time.Second)
+				}
+				c.survive(want, l)
+			})
+		})
+	}
+}
+
+// The restarted voter holds out for the learner's log, but is too far behind to borrow
+// it. The other voter has not restarted, and learns of that log only by failing.
+func TestAVoterThatNobodyElectsBorrows(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		l, stays, restarts, learner := c.leader(), c.nodes[1], c.nodes[2], c.nodes[3]
+		c.addLearner(learner)
+		c.commit(1, 10)
+		c.RunFor(3 * time.Second)
+		c.crash(restarts)
+		c.change(member.Change{Op: member.Adopt})
+		for range 10 {
+			c.commit(10, 1000)
+			c.RunFor(time.Second)
+		}
+		want := append(c.bodies(l), "x")
+		c.net.Lose = func(from, to string) bool { return from == l.addr && to != learner.addr }
+		c.must(l.group().Propose([]byte("x")))
+		c.RunFor(50 * time.Millisecond)
+		c.crash(l)
+		c.start(restarts)
+		restarts.SetReplaced([]ident.Node{l.id()})
+		if learner.group().stream.FirstIndex() <= restarts.group().LastIndex()+1 || stays.group().LastIndex() >= learner.group().LastIndex() {
+			c.Fatal("the scene is not set")
+		}
+		c.survive(want, restarts)
+	})
+}

@@ -1,0 +1,268 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// Each test here is a wait that chaos runs showed to be needless. See journal/bugs.md.
+
+func TestAnOfferThatWasDroppedIsSoonRepeated(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		c.commit(5, 10)
+		to := c.nodes[3]
+		// No frame is lost, so no event tells the leader.
+		to.mesh.Handle(peer.Raft, func(ident.Node, []byte) {})
+		c.change(member.Change{Op: member.AddLearner, Node: to.id()})
+		c.RunFor(20 * time.Millisecond)
+		to.mesh.Handle(peer.Raft, to.receive)
+		c.await("the copy", 500*time.Millisecond, func() bool { return to.group() != nil })
+	})
+}
+
+func TestASlowTransferIsOfferedOnceAndDroppedWithItsLearner(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		c.commit(2000, 2000)
+		to, r := c.nodes[3], c.leader().group().Config().NextReplica
+		to.SetIntake(256 << 10)
+		c.change(member.Change{Op: member.AddLearner, Node: to.id()})
+		if c.RunFor(4 * time.Second); to.Arriving() != 1 || c.leader().Stats().Snapshots != 1 {
+			c.Fatalf("%d arriving, after %d offers", to.Arriving(), c.leader().Stats().Snapshots)
+		}
+		if c.leader().group().Health(r).CaughtUp {
+			c.Fatal("a learner with part of a snapshot counts as caught up")
+		}
+		c.change(member.Change{Op: member.Remove, Replica: r})
+		c.await("an empty node", 20*time.Millisecond, func() bool { return to.Arriving() == 0 })
+	})
+}
+
+func TestARestartedCopyDoesNotWaitForAReplacedDisk(t *testing.T) {
+	seeds(t, 3, func(c *testCluster) {
+		c.commit(5, 10)
+		gone, n := c.nodes[1], c.nodes[2]
+		c.crash(gone)
+		c.crash(n)
+		c.start(n)
+		if c.RunFor(5 * time.Second); n.group().Cleared() {
+			c.Fatal("it did not wait for a voter that may yet return")
+		}
+		n.SetReplaced([]ident.Node{gone.id()})
+		c.commit(1, 10)
+	})
+}
+
+// The checkpoint still names the voter that left. Only the log after it says otherwise.
+func TestARestartedCopyAsksThePresentVotersOnly(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		n, left, joined := c.nodes[1], c.nodes[2], c.nodes[3]
+		c.change(member.Change{Op: member.Promote, Replica: c.addLearner(joined)})
+		c.change(member.Change{Op: member.Demote, Replica: 3})
+		c.change(member.Change{Op: member.Remove, Replica: 3})
+		c.commit(1, 10)
+		c.RunFor(3 * time.Second)
+		c.crash(left)
+		c.crash(n)
+		c.cut[joined.addr] = true
+		c.start(n)
+		if c.RunFor(3 * time.Second); n.group().Unvouched() != joined.id() {
+			c.Fatal("it does not wait for the new voter")
+		}
+		clear(c.cut)
+		c.await("clearance", 3*time.Second, n.group().Cleared)
+	})
+}
+
+// One witness answers before the other is removed, and that one only afterwards.
+func TestARestartedCopyAsksAgainWhyAWitnessIsGone(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		n, leaves, joined := c.nodes[1], c.nodes[2], c.nodes[3]
+		c.change(member.Change{Op: member.Promote, Replica: c.addLearner(joined)})
+		c.RunFor(3 * time.Second)
+		c.crash(n)
+		c.net.Lose = func(from, to string) bool { return from == n.addr && to == leaves.addr }
+		c.start(n)
+		if c.RunFor(2 * time.Second); n.group().Unvouched() != leaves.id() {
+			c.Fatal("it does not wait for the silent voter")
+		}
+		c.change(member.Change{Op: member.Demote, Replica: 3})
+		c.change(member.Change{Op: member.Remove, Replica: 3})
+		c.await("erasure", 2*time.Second, func() bool { return leaves.group() == nil })
+		c.net.Lose = func(_, _ string) bool { return false }
+		c.await("clearance", 3*time.Second, n.group().Cleared)
+	})
+}
+
+func TestANewLearnerOnARestartedNodeDoesNotWaitForADeadVoter(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		dead, joins := c.nodes[2], c.nodes[3]
+		c.RunFor(3 * time.Second)
+		c.crash(dead)
+		c.crash(joins)
+		c.start(joins)
+		c.RunFor(3 * time.Second)
+		c.addLearner(joins) // It waits 2 s, where a witness is waited for 30.
+	})
+}
+
+// The disk is from before its copy was promoted. One voter is away, one heard nothing,
+// and one has the news.
+func TestAnOldDiskThatTakesItselfForALearnerStillWaits(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		l, laggard, joins := c.leader(), c.nodes[1], c.nodes[3]
+		r := c.addLearner(joins)
+		c.commit(1, 10)
+		c.RunFor(time.Second)
+		c.cut[laggard.addr] = true
+		c.RunFor(3 * time.Second)
+		old := joins.disk.Clone()
+		c.change(member.Change{Op: member.Promote, Replica: r})
+		c.commit(5, 10)
+		c.blackout(joins, old)
+		for _, n := range c.nodes[1:] {
+			c.start(n)
+		}
+		if c.RunFor(5 * time.Second); joins.oldDisk || joins.group().Unvouched() != l.id() {
+			c.Fatal("it does not wait for the silent voter")
+		}
+	})
+}
+
+// A blackout just after a change that gives the learner a say. It stays away, but it
+// can have decided nothing without one of the voters that answer.
+func TestALearnerThatCannotHaveDecidedAnythingIsNotWaitedFor(t *testing.T) {
+	for _, ch := range []member.Change{{Op: member.Demote, Replica: 3, Successor: 4}, {Op: member.Promote, Replica: 4}} {
+		seeds(t, 4, func(c *testCluster) {
+			l := c.leader()
+			c.addLearner(c.nodes[3])
+			c.commit(1, 10)
+			c.RunFor(3 * time.Second)
+			c.net.Lose = func(_, to string) bool { return to == l.addr }
+			c.propose(ch)
+			c.RunFor(50 * time.Millisecond)
+			c.blackout(l, l.disk)
+			for _, n := range c.nodes[:3] {
+				c.start(n)
+			}
+			c.commit(1, 10)
+		})
+	}
+}
+
+// The removed copy is erased. The leader returns on a disk from before its demotion,
+// and the other voter stopped before it heard that the removal was committed.
+func TestARemovalThatIsOnlyInALogExplainsAnErasure(t *testing.T) {
+	seeds(t, 3, func(c *testCluster) {
+		l, other, leaves := c.leader(), c.nodes[1], c.nodes[2]
+		c.RunFor(3 * time.Second)
+		old := l.disk.Clone()
+		c.change(member.Change{Op: member.Demote, Replica: 3})
+		g := c.propose(member.Change{Op: member.Remove, Replica: 3})
+		c.RunFor(0)
+		c.net.Lose = func(_, to string) bool { return to == other.addr }
+		c.await("erasure", time.Second, func() bool { return !g.Changing() && leaves.group() == nil })
+		c.awaitSync(leaves)
+		c.blackout(l, old)
+		for _, n := range c.nodes {
+			c.start(n)
+		}
+		c.survive(nil, l)
+	})
+}
+
+// The same, but no voter that answers knows that the promotion was committed.
+func TestALearnerWhosePromotionIsOnlyInALogStillWaits(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		l, joins := c.leader(), c.nodes[3]
+		r := c.addLearner(joins)
+		c.commit(1, 10)
+		c.RunFor(3 * time.Second)
+		c.net.Lose = func(from, to string) bool { return to == l.addr || to == joins.addr }
+		c.propose(member.Change{Op: member.Promote, Replica: r})
+		c.RunFor(50 * time.Millisecond)
+		c.blackout(joins, joins.disk)
+		for _, n := range c.nodes[1:] {
+			c.start(n)
+		}
+		if c.RunFor(5 * time.Second); joins.group().Unvouched() != l.id() {
+			c.Fatal("it does not wait for the silent voter")
+		}
+	})
+}
+
+// The members change again before the new learner has its answers.
+func TestANewLearnerDoesNotWaitForADeadVoterWhileAnotherJoins(t *testing.T) {
+	seeds(t, 5, func(c *testCluster) {
+		dead, joins := c.nodes[2], c.nodes[3]
+		c.RunFor(3 * time.Second)
+		c.crash(dead)
+		c.crash(joins)
+		c.start(joins)
+		c.RunFor(3 * time.Second)
+		c.change(member.Change{Op: member.AddLearner, Node: joins.id()})
+		c.change(member.Change{Op: member.AddLearner, Node: c.nodes[4].id()})
+		c.await("catching up", 5*time.Second, func() bool { return c.leader().group().Health(4).CaughtUp })
+	})
+}
+
+// The other voters of a larger group are a majority without the silent one. But that
+// one may be a candidate, and hold a vote that this disk has forgotten.
+func TestARestartedVoterWaitsThoughAMajorityHasAnswered(t *testing.T) {
+	seeds(t, 5, func(c *testCluster) {
+		dead, restarts := c.nodes[1], c.nodes[2]
+		for _, n := range c.nodes[3:] {
+			c.change(member.Change{Op: member.Promote, Replica: c.addLearner(n)})
+		}
+		c.commit(1, 10)
+		c.RunFor(3 * time.Second)
+		c.crash(dead)
+		c.crash(restarts)
+		c.start(restarts)
+		if c.RunFor(5 * time.Second); restarts.group().Unvouched() != dead.id() {
+			c.Fatal("it does not wait for the silent voter")
+		}
+	})
+}
+
+// A reserve is removed and erased. The leader returns on an older disk, so the removal
+// is in one log only: that of the voter which has the erasure to explain.
+func TestARemovalInItsOwnLogExplainsAnErasure(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		l, other, leaves, successor := c.leader(), c.nodes[1], c.nodes[2], c.nodes[3]
+		c.change(member.Change{Op: member.Demote, Replica: 3, Successor: c.addLearner(successor)})
+		c.commit(1, 10)
+		c.RunFor(3 * time.Second)
+		old, want := l.disk.Clone(), c.bodies(l)
+		c.cut[successor.addr] = true
+		g := c.propose(member.Change{Op: member.Remove, Replica: 3})
+		c.RunFor(0)
+		c.net.Lose = func(_, to string) bool { return to == successor.addr || to == other.addr }
+		c.await("erasure", time.Second, func() bool { return !g.Changing() && leaves.group() == nil })
+		c.awaitSync(leaves)
+		c.blackout(l, old)
+		for _, n := range c.nodes {
+			c.start(n)
+		}
+		c.survive(want, l)
+	})
+}
+
+// A reserve may have voted, so unlike a learner it is not content with a majority.
+func TestARestartedReserveWaitsThoughThePairHasAnswered(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		dead, restarts := c.nodes[2], c.nodes[3]
+		c.change(member.Change{Op: member.Demote, Replica: 3, Successor: c.addLearner(restarts)})
+		c.commit(1, 10)
+		c.RunFor(3 * time.Second)
+		c.crash(dead)
+		c.crash(restarts)
+		c.start(restarts)
+		if c.RunFor(5 * time.Second); restarts.group().Unvouched() != dead.id() {
+			c.Fatal("it does not wait for the other reserve")
+		}
+	})
+}

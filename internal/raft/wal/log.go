@@ -1,0 +1,229 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/disk"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/wire"
+)
+
+var (
+	// ErrCorrupt reports that something which was once durable is damaged or missing.
+	ErrCorrupt = errors.New("the log is corrupt")
+	// ErrNewerFormat reports files that this build must leave alone.
+	ErrNewerFormat = errors.New("the log was written by a newer version of drover")
+	// ErrGone reports a read of something that the stream does not retain.
+	ErrGone = errors.New("no longer in the log")
+
+	errClosed = errors.New("the log is closed")
+)
+
+const (
+	defaultSegmentBytes = 16 << 20
+	defaultCacheBytes   = 32 << 20
+	// Offsets have 32 bits, and one write may overflow its segment.
+	segmentBytesMax = 1 << 30
+	writeBytesMax   = 2 << 30
+
+	tickPeriod = time.Second
+)
+
+// Options tune a Log. Zero means the default.
+type Options struct {
+	// SegmentBytes is the size of a file, 16 MiB by default. A larger record
+	// gets a larger file.
+	SegmentBytes int
+	// CacheBytes bounds the recent writes kept in memory, 32 MiB by default.
+	CacheBytes int
+	// OnFailure is called once if a write or a sync fails, or with ErrCorrupt
+	// if a live record turns out damaged when it is to be moved. No Sync
+	// callback runs after it. There is no retry: after a failed sync the
+	// kernel may consider the lost pages clean.
+	OnFailure func(error)
+}
+
+// Stats describe a Log and its disk.
+type Stats struct {
+	DiskBytes    int64 // the size of all files
+	LiveBytes    int64 // the records still needed
+	PendingBytes int64 // written but not yet durable
+	FreeBytes    int64 // of the disk, about a second ago
+	TotalBytes   int64 // of the disk
+	Syncs        uint64
+	WrittenBytes uint64
+	LastSync     time.Duration // how long the latest batch took
+}
+
+// Log is a node's shared log.
+type Log struct {
+	fs      disk.FS
+	loop    loop.Loop // nil if read-only
+	options Options
+	stats   Stats
+	stopped error
+
+	streams    map[ident.Group]*Stream
+	tombstones map[ident.Group]tombstone
+	values     map[string]value
+
+	files
+	writer
+	reclaimer
+	cache cache
+
+	ticker         *loop.Timer
+	measuringSpace bool
+}
+
+type tombstone struct {
+	replica ident.Replica
+	at      place
+}
+
+type value struct {
+	data []byte
+	at   place
+}
+
+func newLog(fs disk.FS, lp loop.Loop, o Options) *Log {
+	o.SegmentBytes = min(cmp.Or(o.SegmentBytes, defaultSegmentBytes), segmentBytesMax)
+	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
+	l := &Log{
+		fs: fs, loop: lp, options: o,
+		streams:    map[ident.Group]*Stream{},
+		tombstones: map[ident.Group]tombstone{},
+		values:     map[string]value{},
+	}
+	l.bindCallbacks()
+	return l
+}
+
+// Open recovers the log in fs, or creates one. It blocks. All that it returns
+// is durable.
+func Open(fs disk.FS, lp loop.Loop, o Options) (*Log, error) {
+	l := newLog(fs, lp, o)
+	if err := l.createIfAbsent(); err != nil {
+		return nil, err
+	}
+	if err := l.recover(); err != nil {
+		l.closeFiles()
+		return nil, err
+	}
+	l.reviewDue = true
+	l.ticker = lp.After(tickPeriod, l.tick)
+	return l, nil
+}
+
+// OpenReadOnly recovers the log in fs without changing it. The result has no
+// loop, so it serves only the calls that neither write nor take a callback.
+func OpenReadOnly(fs disk.FS) (*Log, error) {
+	l := newLog(fs, nil, Options{})
+	l.stopped = errClosed
+	if err := l.recover(); err != nil {
+		l.closeFiles()
+		return nil, err
+	}
+	return l, nil
+}
+
+// Close writes what it can of what is pending, and closes the files. The loop
+// must have stopped.
+func (l *Log) Close() error {
+	var err error
+	if l.stopped == nil {
+		l.stopped = errClosed
+		l.ticker.Stop()
+		err = l.writeRemainder()
+	}
+	return errors.Join(err, l.closeFiles())
+}
+
+func (l *Log) fail(err error) {
+	if l.stopped != nil {
+		return
+	}
+	l.stopped, l.waiters = err, nil
+	l.ticker.Stop()
+	if l.options.OnFailure != nil {
+		l.options.OnFailure(err)
+	}
+}
+
+// tick does what depends on time rather than on writes.
+func (l *Log) tick() {
+	l.ticker = l.loop.After(tickPeriod, l.tick)
+	l.witnessIfQuiet()
+	l.ageCache()
+	l.measureSpace()
+	l.prepareFailed = nil
+	l.prepareFiles()
+	l.review()
+}
+
+func (l *Log) measureSpace() {
+	if l.measuringSpace {
+		return
+	}
+	l.measuringSpace = true
+	var free, total int64
+	var err error
+	l.loop.Go(func() { free, total, err = l.fs.Space() }, func() {
+		l.measuringSpace = false
+		if err == nil {
+			l.stats.FreeBytes, l.stats.TotalBytes = free, total
+		}
+	})
+}
+
+// Stats returns the current figures.
+func (l *Log) Stats() Stats { return l.stats }
+
+// Put sets a small durable value, and keeps a copy of it in memory.
+func (l *Log) Put(key string, data []byte) {
+	l.reserve(recordOverheadBytes + len(key) + len(data))
+	at := l.endRecord(append(wire.Bytes(l.beginRecord(kindValue, 0, 0), key), data...))
+	l.traffic += traffic(at.size)
+	l.values[key] = value{append([]byte(nil), data...), l.replace(l.values[key].at, at)}
+}
+
+// Get returns what Put last set, or nil. The caller must not change it.
+func (l *Log) Get(key string) []byte { return l.values[key].data }
+
+// Streams returns the streams that have a checkpoint, in group order.
+func (l *Log) Streams() []*Stream { return l.streamsWhere((*Stream).hasCheckpoint) }
+
+func (l *Log) streamsWhere(wanted func(*Stream) bool) []*Stream {
+	var found []*Stream
+	for _, s := range l.streams {
+		if wanted(s) {
+			found = append(found, s)
+		}
+	}
+	slices.SortFunc(found, func(a, b *Stream) int { return cmp.Compare(a.group, b.group) })
+	return found
+}
+
+// Create returns an empty stream, which survives a restart only once its
+// Install is durable. The group must have no stream, and the replica must be
+// above Erased.
+func (l *Log) Create(g ident.Group, r ident.Replica) *Stream {
+	if s := l.streams[g]; s != nil {
+		panic(fmt.Sprintf("wal: group %d: replica %d created beside %d", g, r, s.replica))
+	}
+	if r <= l.Erased(g) {
+		panic(fmt.Sprintf("wal: group %d: replica %d created after %d was erased", g, r, l.Erased(g)))
+	}
+	s := &Stream{log: l, group: g, replica: r}
+	s.restart(0, 0)
+	l.streams[g] = s
+	return s
+}
+
+// Erased returns the highest replica of g ever erased here, or 0.
+func (l *Log) Erased(g ident.Group) ident.Replica { return l.tombstones[g].replica }

@@ -1,0 +1,393 @@
+package wal
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-mq/drover/internal/base/disk/memdisk"
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
+const modelGroups = 5
+
+var modelKeys = []string{"a", "b"}
+
+// image is all that a log promises to recover.
+type image struct {
+	Streams [modelGroups + 1]streamImage
+	Erased  [modelGroups + 1]ident.Replica
+	Values  [2]string
+}
+
+// streamImage is zero for a stream that would not survive. Its slices are
+// never changed, so that images can share them.
+type streamImage struct {
+	Replica    ident.Replica
+	State      raftpb.HardState
+	Checkpoint Checkpoint
+	Bodies     [][]byte
+	Entries    []raftpb.Entry // after the checkpoint
+}
+
+func (s *streamImage) last() uint64 { return s.Checkpoint.Index + uint64(len(s.Entries)) }
+
+func (s *streamImage) term(index uint64) uint64 {
+	if index == s.Checkpoint.Index {
+		return s.Checkpoint.Term
+	}
+	return s.Entries[index-s.Checkpoint.Index-1].Term
+}
+
+// committed maps what the stream must retain, and knows to be committed, to its data.
+func (s *streamImage) committed() map[uint64][]byte {
+	known := map[uint64][]byte{}
+	for i, index := range s.Checkpoint.Live {
+		known[index] = s.Bodies[i]
+	}
+	for _, e := range s.Entries {
+		if e.Index <= s.State.Commit {
+			known[e.Index] = e.Data
+		}
+	}
+	return known
+}
+
+func imageOf(l *Log) (im image, err error) {
+	for _, s := range l.Streams() {
+		si := streamImage{Replica: s.Replica(), State: s.HardState()}
+		if si.Checkpoint, err = s.LoadCheckpoint(); err != nil {
+			return im, err
+		}
+		for _, index := range si.Checkpoint.Live {
+			err := s.load([]wanted{l.want(index, *s.retained(index))}, func(_ int, r record) { si.Bodies = append(si.Bodies, r.payload) })
+			if err != nil {
+				return im, err
+			}
+		}
+		if s.LastIndex() > si.Checkpoint.Index {
+			if si.Entries, err = s.Entries(si.Checkpoint.Index+1, s.LastIndex()+1, math.MaxUint64); err != nil {
+				return im, err
+			}
+		}
+		im.Streams[s.Group()] = si
+	}
+	for g := range im.Erased {
+		im.Erased[g] = l.Erased(ident.Group(g))
+	}
+	for i, key := range modelKeys {
+		im.Values[i] = string(l.Get(key))
+	}
+	return im, nil
+}
+
+// model drives a log at random, and knows what a crash may leave of it.
+type model struct {
+	*rig
+	rand *rand.Rand
+
+	now      image
+	history  []image // after each write
+	durable  int     // no crash may go back beyond history[durable]
+	position uint64
+
+	staged [modelGroups + 1]map[uint64][]byte
+	// promised is what staging has declared committed, and the log must not contradict.
+	promised map[streamID]map[uint64][]byte
+	unpin    []func()
+	fetching int
+}
+
+func newModel(t testing.TB, seed uint64) *model {
+	r := rand.New(rand.NewPCG(seed, 1))
+	o := Options{SegmentBytes: 512 << r.IntN(5), CacheBytes: 1 << (8 + 4*r.IntN(3))}
+	m := &model{rig: newRig(t, seed, o), rand: r, history: []image{{}}, promised: map[streamID]map[uint64][]byte{}}
+	m.log.OnReclaim(m.reclaim)
+	return m
+}
+
+func (m *model) reclaim(s *Stream) {
+	if m.rand.IntN(3) > 0 {
+		m.checkpoint(s, &m.now.Streams[s.Group()])
+	}
+}
+
+func (m *model) wrote() { m.history = append(m.history, m.now) }
+
+func (m *model) data() []byte {
+	size := m.rand.IntN(120)
+	if m.rand.IntN(60) == 0 {
+		size = m.rand.IntN(3 * m.options.SegmentBytes)
+	}
+	if size < 8 {
+		return nil
+	}
+	b := make([]byte, size)
+	le.PutUint64(b, m.rand.Uint64())
+	b[size-1] = 0xff
+	return b
+}
+
+func (m *model) step() {
+	g := ident.Group(1 + min(m.rand.IntN(modelGroups), m.rand.IntN(modelGroups)))
+	s, si := m.log.streams[g], &m.now.Streams[g]
+	if s == nil {
+		s, m.staged[g] = m.log.Create(g, m.now.Erased[g]+1), nil
+	}
+	switch n := m.rand.IntN(100); {
+	case n < 20:
+		m.world.RunFor(time.Duration(m.rand.IntN(3000)) * time.Microsecond)
+	case n < 28:
+		written := len(m.history) - 1
+		m.log.Sync(func() {
+			if written < m.durable || m.log.Position() < m.position {
+				m.t.Fatalf("Sync went back: write %d after %d, position %d after %d", written, m.durable, m.log.Position(), m.position)
+			}
+			m.durable, m.position = written, m.log.Position()
+		})
+	case n < 30:
+		i, v := m.rand.IntN(len(modelKeys)), m.data()
+		m.log.Put(modelKeys[i], v)
+		m.now.Values[i] = string(v)
+		m.wrote()
+	case n < 36:
+		m.stage(s, si)
+	case n < 37:
+		m.rarity(s, si)
+	case n < 39 || si.Replica == 0:
+		m.install(s, si)
+	case n < 48:
+		m.checkpoint(s, si)
+	case n < 54:
+		m.fetch(s, si)
+	default:
+		m.append(s, si)
+	}
+}
+
+func (m *model) rarity(s *Stream, si *streamImage) {
+	switch m.rand.IntN(6) {
+	case 0:
+		s.Erase()
+		m.now.Erased[s.group], *si = s.replica, streamImage{}
+		m.wrote()
+	case 1:
+		s.Unstage()
+		m.staged[s.group] = nil
+	case 2:
+		m.log.Scrub(func() {})
+	case 3:
+		m.world.RunFor(15 * time.Second)
+	case 4:
+		m.unpin = append(m.unpin, s.Pin())
+	case 5:
+		for _, release := range m.unpin {
+			release()
+		}
+	}
+}
+
+func (m *model) append(s *Stream, si *streamImage) {
+	from := si.last() + 1
+	if m.rand.IntN(6) == 0 {
+		from -= m.rand.Uint64N(from - si.State.Commit)
+		si.State.Term, si.State.Vote = si.State.Term+1, m.rand.Uint64N(4)
+	}
+	var entries []raftpb.Entry
+	for i := range m.rand.Uint64N(4) {
+		entries = append(entries, raftpb.Entry{Index: from + i, Term: si.State.Term, Type: raftpb.EntryType(m.rand.IntN(2)), Data: m.data()})
+	}
+	if len(entries) > 0 {
+		si.Entries = slices.Concat(si.Entries[:from-si.Checkpoint.Index-1], entries)
+	}
+	// An entry that contradicts a staged one is doomed, and never commits.
+	for si.State.Commit < si.last() && m.rand.IntN(3) > 0 {
+		if _, doomed := m.promised[streamID{s.group, s.replica}][si.State.Commit+1]; doomed {
+			break
+		}
+		si.State.Commit++
+	}
+	s.Append(si.State, entries)
+	m.wrote()
+}
+
+// snapshot returns a checkpoint that keeps some of the entries known.
+func (m *model) snapshot(index, term uint64, known map[uint64][]byte) (c Checkpoint, bodies [][]byte) {
+	c = Checkpoint{Index: index, Term: term, State: m.data()}
+	keep := [...]int{20, 80, 100}[m.rand.IntN(3)]
+	for _, i := range slices.Sorted(maps.Keys(known)) {
+		if i <= index && m.rand.IntN(100) < keep {
+			c.Live, bodies = append(c.Live, i), append(bodies, known[i])
+		}
+	}
+	return c, bodies
+}
+
+func (m *model) checkpoint(s *Stream, si *streamImage) {
+	old := si.Checkpoint.Index
+	index := old + m.rand.Uint64N(si.State.Commit-old+1)
+	si.Checkpoint, si.Bodies = m.snapshot(index, si.term(index), si.committed())
+	si.Entries = append([]raftpb.Entry(nil), si.Entries[index-old:]...)
+	keepFrom := index + 1 - m.rand.Uint64N(min(index, 4))
+	want := max(s.FirstIndex(), keepFrom)
+	if s.pins > 0 {
+		want = s.FirstIndex()
+	}
+	s.Checkpoint(si.Checkpoint, keepFrom)
+	if s.FirstIndex() != want {
+		m.t.Fatalf("FirstIndex is %d, want %d", s.FirstIndex(), want)
+	}
+	m.wrote()
+}
+
+func (m *model) stage(s *Stream, si *streamImage) {
+	id := streamID{s.group, s.replica}
+	index := max(2, si.State.Commit+m.rand.Uint64N(12)) - 1
+	data, known := si.committed()[index]
+	if !known && index <= si.State.Commit {
+		return
+	}
+	if m.promised[id] == nil {
+		m.promised[id] = map[uint64][]byte{}
+	}
+	if promised, ok := m.promised[id][index]; ok {
+		data = promised
+	} else if !known {
+		data = m.data()
+	}
+	if m.staged[s.group] == nil {
+		m.staged[s.group] = map[uint64][]byte{}
+	}
+	m.promised[id][index], m.staged[s.group][index] = data, data
+	s.Stage(index, data)
+}
+
+func (m *model) install(s *Stream, si *streamImage) {
+	known := si.committed()
+	maps.Copy(known, m.staged[s.group])
+	for index := range known {
+		if !s.Holds(index) {
+			m.t.Fatalf("group %d does not hold %d", s.group, index)
+		}
+	}
+	hs := raftpb.HardState{Term: si.State.Term + 1, Commit: si.State.Commit + 1 + m.rand.Uint64N(12)}
+	c, bodies := m.snapshot(hs.Commit, hs.Term, known)
+	*si, m.staged[s.group] = streamImage{Replica: s.replica, State: hs, Checkpoint: c, Bodies: bodies}, nil
+	s.Install(c, hs)
+	m.wrote()
+}
+
+func (m *model) fetch(s *Stream, si *streamImage) {
+	known := si.committed()
+	indexes := slices.Sorted(maps.Keys(known))
+	if len(indexes) == 0 {
+		return
+	}
+	indexes = indexes[m.rand.IntN(len(indexes)):]
+	if data, ok := s.Cached(indexes[0]); ok && !slices.Equal(data, known[indexes[0]]) {
+		m.t.Fatalf("group %d: entry %d is wrong in the cache", s.group, indexes[0])
+	}
+	m.fetching++
+	s.Fetch(indexes, m.rand.IntN(2000), func(data [][]byte, err error) {
+		m.fetching--
+		if err != nil || len(data) == 0 {
+			m.t.Fatalf("Fetch gave %d entries and %v", len(data), err)
+		}
+		for i := range data {
+			if !slices.Equal(data[i], known[indexes[i]]) {
+				m.t.Fatalf("group %d: fetched the wrong entry %d", s.group, indexes[i])
+			}
+		}
+	})
+}
+
+// checkRecovered returns which write the log recovered to.
+func (m *model) checkRecovered(l *Log) int {
+	m.t.Helper()
+	got, err := imageOf(l)
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	if l.Position() < m.position {
+		m.t.Fatalf("Position fell from %d to %d", m.position, l.Position())
+	}
+	for i := m.durable; i < len(m.history); i++ {
+		if reflect.DeepEqual(got, m.history[i]) {
+			return i
+		}
+	}
+	m.t.Fatalf("recovered a state that never was, or lost a synced write (-synced +got):\n%s", cmp.Diff(m.history[m.durable], got))
+	return 0
+}
+
+// crashCopy cuts the power to a copy of the disk, and checks what is left.
+func (m *model) crashCopy() {
+	d := m.disk.Clone()
+	d.Crash(m.rand)
+	l, err := OpenReadOnly(d)
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	m.checkRecovered(l)
+}
+
+// restart kills the process, with or without the power, and carries on.
+func (m *model) restart() {
+	m.loop.Kill()
+	if m.rand.IntN(3) > 0 {
+		m.disk.Crash(m.rand)
+	}
+	m.open()
+	m.log.OnReclaim(m.reclaim)
+	m.now = m.history[m.checkRecovered(m.log)]
+	m.history, m.durable, m.position = []image{m.now}, 0, m.log.Position()
+	m.staged, m.unpin, m.fetching = [modelGroups + 1]map[uint64][]byte{}, nil, 0
+	m.crashCopy()
+}
+
+func (m *model) checkRunning() {
+	got, err := imageOf(m.log)
+	if err != nil || !reflect.DeepEqual(got, m.now) {
+		m.t.Fatalf("reads differ from writes: %v\n%s", err, cmp.Diff(m.now, got))
+	}
+	m.checkAccounts()
+}
+
+// TestCrashAnywhere loses power before a sample of all kinds of disk call,
+// those of recovery included, and at moments between them.
+func TestCrashAnywhere(t *testing.T) {
+	for seed := range uint64(*seeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t, seed)
+			m.disk.Intercept(func(op memdisk.Op, _ string) error {
+				if op != memdisk.OpRead && m.rand.IntN(8) == 0 {
+					m.crashCopy()
+				}
+				return nil
+			})
+			for range 1000 {
+				m.step()
+				switch m.rand.IntN(150) {
+				case 0:
+					m.restart()
+				case 1, 2, 3:
+					m.checkRunning()
+				}
+			}
+			m.settle()
+			m.checkRunning()
+			if m.fetching != 0 {
+				t.Fatalf("%d fetches never ended", m.fetching)
+			}
+		})
+	}
+}

@@ -1,0 +1,266 @@
+package wal
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
+)
+
+// Stream is one replica's share of the log.
+//
+//	held         first      checkpoint                   last
+//	x  xx   x    [ for laggards ]( not yet checkpointed     ]
+//
+// It retains the Raft log from first to last and, below that, the entries that
+// its checkpoint names as live.
+type Stream struct {
+	log     *Log
+	group   ident.Group
+	replica ident.Replica
+
+	state   raftpb.HardState
+	stateAt place
+
+	checkpointIndex, checkpointTerm uint64
+	checkpointAt                    place
+	checkpointed                    traffic
+
+	first   uint64
+	entries []place   // from first on
+	terms   []termRun // from first-1 on
+	held    sparse
+	staged  sparse
+	// everStaged is the highest index of a staged body that may still be in a file.
+	everStaged uint64
+
+	entryBytes, logBytes int64
+	pins                 int
+	postponed            *trim // what a checkpoint would have released but for a pin
+	gone                 bool
+}
+
+// termRun gives the term of the entries from an index to the next run.
+type termRun struct{ from, term uint64 }
+
+// Group returns the group that the stream belongs to.
+func (s *Stream) Group() ident.Group { return s.group }
+
+// Replica returns the copy of the group that the stream is.
+func (s *Stream) Replica() ident.Replica { return s.replica }
+
+// HardState returns the latest hard state. Its Commit lies between the
+// checkpoint and LastIndex, and its Term is at least the checkpoint's.
+func (s *Stream) HardState() raftpb.HardState { return s.state }
+
+// FirstIndex implements raft.Storage, but cannot fail.
+func (s *Stream) FirstIndex() uint64 { return s.first }
+
+// LastIndex implements raft.Storage, but cannot fail.
+func (s *Stream) LastIndex() uint64 { return s.first + uint64(len(s.entries)) - 1 }
+
+// Bytes is the size on disk of all that the stream retains or has staged.
+func (s *Stream) Bytes() int64 { return s.entryBytes + s.CheckpointBytes() }
+
+// LogBytes is the size on disk of the entries after the checkpoint.
+func (s *Stream) LogBytes() int64 { return s.logBytes }
+
+// CheckpointBytes is the size on disk of the checkpoint.
+func (s *Stream) CheckpointBytes() int64 { return int64(s.checkpointAt.size) }
+
+func (s *Stream) hasCheckpoint() bool { return s.checkpointAt != place{} }
+
+// Term implements raft.Storage, without reading the disk.
+func (s *Stream) Term(index uint64) (uint64, error) {
+	switch {
+	case index < s.first-1:
+		return 0, raft.ErrCompacted
+	case index > s.LastIndex():
+		return 0, raft.ErrUnavailable
+	}
+	return s.terms[s.termRunOf(index)].term, nil
+}
+
+func (s *Stream) termRunOf(index uint64) int {
+	return sort.Search(len(s.terms), func(i int) bool { return s.terms[i].from > index }) - 1
+}
+
+// Append atomically sets the hard state and adds entries, which replace any
+// from the first of them on. It copies their data.
+func (s *Stream) Append(hs raftpb.HardState, entries []raftpb.Entry) {
+	s.mustExist()
+	for len(entries) > 0 && entries[0].Index <= s.checkpointIndex {
+		entries = entries[1:]
+	}
+	size := recordOverheadBytes
+	for i := range entries {
+		size += recordOverheadBytes + len(entries[i].Data)
+	}
+	l := s.log
+	l.reserveForCaller(size)
+	start := l.head().usedBytes
+	if len(entries) > 0 {
+		s.truncate(entries[0].Index)
+	}
+	for i := range entries {
+		e := &entries[i]
+		if e.Index != s.LastIndex()+1 {
+			s.bug("entry %d follows %d", e.Index, s.LastIndex())
+		}
+		b := wire.Uint(wire.Uint(l.beginRecord(kindEntry, s.group, s.replica), e.Index), e.Term)
+		s.push(e.Term, l.endRecord(append(append(b, byte(e.Type)), e.Data...)))
+	}
+	s.writeState(hs)
+	l.traffic += traffic(l.head().usedBytes - start)
+}
+
+// push adds an entry to the end of the Raft log.
+func (s *Stream) push(term uint64, at place) {
+	s.entries = append(s.entries, at)
+	if s.terms[len(s.terms)-1].term != term {
+		s.terms = append(s.terms, termRun{s.LastIndex(), term})
+	}
+	s.logBytes += int64(at.size)
+	s.retain(at)
+}
+
+// truncate drops the entries from an index on, which is after the checkpoint.
+func (s *Stream) truncate(from uint64) {
+	if from > s.LastIndex() {
+		return
+	}
+	for _, at := range s.entries[from-s.first:] {
+		s.logBytes -= int64(at.size)
+		s.release(at)
+	}
+	s.entries = s.entries[:from-s.first]
+	s.terms = s.terms[:s.termRunOf(from-1)+1]
+}
+
+// restart makes the Raft log an empty one that follows a checkpoint.
+func (s *Stream) restart(index, term uint64) {
+	s.checkpointIndex, s.checkpointTerm = index, term
+	s.first, s.entries, s.terms = index+1, nil, []termRun{{index, term}}
+	s.logBytes, s.postponed = 0, nil
+}
+
+// writeState records where the log ends too. That is what keeps a replaced
+// suffix dead after the segment with its replacement has gone.
+func (s *Stream) writeState(hs raftpb.HardState) {
+	s.setState(hs)
+	b := s.log.beginRecord(kindState, s.group, s.replica)
+	b = wire.Uint(wire.Uint(wire.Uint(b, s.state.Term), s.state.Vote), s.state.Commit)
+	s.stateAt = s.log.replace(s.stateAt, s.log.endRecord(wire.Uint(b, s.LastIndex())))
+}
+
+func (s *Stream) setState(hs raftpb.HardState) {
+	if hs.Term < s.checkpointTerm {
+		hs.Term, hs.Vote = s.checkpointTerm, raft.None
+	}
+	hs.Commit = min(max(hs.Commit, s.checkpointIndex), s.LastIndex())
+	s.state = hs
+}
+
+// Erase deletes the stream for good, and leaves a tombstone. Its bytes stay in
+// the files until they are overwritten or scrubbed.
+func (s *Stream) Erase() {
+	l := s.log
+	if old := l.tombstones[s.group]; old.replica < s.replica {
+		l.reserveForCaller(recordOverheadBytes)
+		at := l.endRecord(l.beginRecord(kindTombstone, s.group, s.replica))
+		l.traffic += traffic(at.size)
+		l.tombstones[s.group] = tombstone{s.replica, l.replace(old.at, at)}
+	}
+	s.forget()
+}
+
+func (s *Stream) forget() {
+	if s.gone {
+		return
+	}
+	s.releaseEntries()
+	s.restart(0, 0)
+	s.log.release(s.stateAt)
+	s.setCheckpointPlace(place{})
+	s.state, s.stateAt, s.gone = raftpb.HardState{}, place{}, true
+	delete(s.log.streams, s.group)
+}
+
+func (s *Stream) releaseEntries() {
+	for _, places := range [][]place{s.held.places, s.entries, s.staged.places} {
+		for _, at := range places {
+			s.release(at)
+		}
+	}
+	s.held, s.entries, s.staged = sparse{}, nil, sparse{}
+}
+
+// retain and release account for an entry, staged or not.
+func (s *Stream) retain(at place) {
+	s.entryBytes += int64(at.size)
+	s.log.retain(at)
+	s.log.countEntry(at, 1)
+}
+
+func (s *Stream) release(at place) {
+	s.entryBytes -= int64(at.size)
+	s.log.release(at)
+	s.log.countEntry(at, -1)
+}
+
+// retained returns where a retained entry is, or nil.
+func (s *Stream) retained(index uint64) *place {
+	switch {
+	case index < s.first:
+		return s.held.find(index)
+	case index <= s.LastIndex():
+		return &s.entries[index-s.first]
+	}
+	return nil
+}
+
+func (s *Stream) mustExist() {
+	if s.gone {
+		s.bug("written to after it was erased")
+	}
+}
+
+func (s *Stream) bug(format string, args ...any) {
+	panic(fmt.Sprintf("wal: group %d, replica %d: %s", s.group, s.replica, fmt.Sprintf(format, args...)))
+}
+
+// sparse maps ascending indexes to places. Two slices take 20 bytes an entry,
+// where one of structs would be padded to 24.
+type sparse struct {
+	indexes []uint64
+	places  []place
+}
+
+func (m *sparse) find(index uint64) *place {
+	if i, found := slices.BinarySearch(m.indexes, index); found {
+		return &m.places[i]
+	}
+	return nil
+}
+
+// add is cheap for an index above all the others.
+func (m *sparse) add(index uint64, at place) {
+	i := len(m.indexes)
+	if i > 0 && m.indexes[i-1] > index {
+		i, _ = slices.BinarySearch(m.indexes, index)
+	}
+	m.indexes, m.places = slices.Insert(m.indexes, i, index), slices.Insert(m.places, i, at)
+}
+
+// shrink gives back the memory of a slice that is mostly unused.
+func shrink[T any](s []T) []T {
+	if cap(s) > 2*len(s)+8 {
+		return append([]T(nil), s...)
+	}
+	return s
+}

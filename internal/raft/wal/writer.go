@@ -1,0 +1,320 @@
+package wal
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/wire"
+)
+
+// batch is what one write and one sync make durable.
+type batch struct {
+	number    uint64
+	segment   *segment
+	offset    int
+	data      []byte   // set when the batch closes
+	next      *segment // set in a segment's final batch
+	position  uint64
+	padding   int // zeros to write after it
+	entries   int // how many of its entries are retained, until it closes
+	coldBytes int // see chunk
+}
+
+// writable reports whether the files that the batch speaks of exist.
+func (b *batch) writable() bool { return b.segment.ready && (b.next == nil || b.next.ready) }
+
+// write blocks.
+func (b *batch) write() error {
+	finishBatch(b.data, b.segment.salt, b.offset, b.position, b.next != nil)
+	if _, err := b.segment.file.WriteAt(b.data, int64(b.offset)); err != nil {
+		return err
+	}
+	if b.padding > 0 {
+		if _, err := b.segment.file.WriteAt(zeros[:b.padding], int64(b.offset+len(b.data))); err != nil {
+			return err
+		}
+	}
+	return b.segment.file.Sync()
+}
+
+var zeros [256 << 10]byte
+
+// pad has a small batch that reaches blocks never written before break the ground
+// for those that follow. A first write to a block also changes the file's map,
+// and syncing that takes as long again.
+func (l *Log) pad(b *batch) {
+	s, end := b.segment, b.offset+len(b.data)
+	if end > s.writtenBytes && len(b.data) < len(zeros)/8 && b.next == nil {
+		b.padding = max(0, min(len(zeros), l.options.SegmentBytes-end))
+	}
+	s.writtenBytes = max(s.writtenBytes, end+b.padding)
+}
+
+// writer is the part of a Log that turns records into durable batches.
+type writer struct {
+	open    batch   // takes new records; has no segment if there is none
+	closed  []batch // oldest first; only the end of a segment makes a second
+	opened  uint64  // the number of the latest batch
+	durable uint64  // the number of the latest durable batch
+
+	closedPosition, durablePosition uint64
+
+	// The disk's goroutine owns flight and flightErr while flightStart is set.
+	flight      batch
+	flightErr   error
+	flightStart time.Duration
+
+	spacing   spacing
+	lastStart time.Duration // of a flight
+	held      *loop.Timer
+
+	waiters                       []waiter
+	flushPending, notifyPending   bool
+	unwitnessed, wroteSinceTicked bool
+
+	// Method values, made once because making one allocates.
+	flushFunc, flushSoonFunc, notifyFunc, writeFunc, writtenFunc func()
+}
+
+type waiter struct {
+	batch uint64
+	done  func()
+}
+
+func (l *Log) bindCallbacks() {
+	l.flushFunc, l.flushSoonFunc, l.notifyFunc, l.writtenFunc = l.flush, l.flushSoon, l.notify, l.written
+	l.writeFunc = func() { l.flightErr = l.flight.write() }
+}
+
+// Sync calls done once all that was written so far is durable. Callbacks run
+// in the order of the calls, and never before Sync returns.
+func (l *Log) Sync(done func()) {
+	if l.stopped != nil {
+		return
+	}
+	l.waiters = append(l.waiters, waiter{l.opened, done})
+	if l.durable == l.opened && !l.notifyPending {
+		l.notifyPending = true
+		l.loop.Defer(l.notifyFunc)
+	}
+}
+
+// Position counts the durable batches in which a Stream was written to. It
+// never goes back, unless the disk does.
+func (l *Log) Position() uint64 { return l.durablePosition }
+
+// Stalled returns how long the write in flight has taken, or 0.
+func (l *Log) Stalled() time.Duration {
+	switch {
+	case l.flightStart != 0:
+		return l.loop.Now() - l.flightStart
+	case len(l.closed) > 0 && l.prepareStart != 0:
+		return l.loop.Now() - l.prepareStart
+	}
+	return 0
+}
+
+// reserve makes room for records of up to n bytes in all, in a single batch.
+func (l *Log) reserve(n int) {
+	if n > writeBytesMax {
+		panic(fmt.Sprintf("wal: a write of %d bytes", n))
+	}
+	const headers = 3 * batchHeaderBytes // this batch, a witness, and the final batch
+	if used := l.head().usedBytes; used > segmentHeaderBytes && used+n+headers > l.options.SegmentBytes {
+		l.roll()
+	}
+	l.reserveInHead(n)
+}
+
+// reserveForCaller is reserve for the records that Position counts.
+func (l *Log) reserveForCaller(n int) {
+	l.reserve(n)
+	l.open.position = l.closedPosition + 1
+}
+
+// reserveInHead is reserve, but lets the head overflow.
+func (l *Log) reserveInHead(n int) {
+	if l.open.segment != nil {
+		l.growTail(n)
+		return
+	}
+	// Begin where a batch like the last would fit, since moving it later is a copy.
+	likely := min(l.cache.batchBytes, l.options.CacheBytes/8, l.options.SegmentBytes-l.head().usedBytes)
+	l.growTail(max(batchHeaderBytes+n, likely))
+	l.opened++
+	l.open = batch{number: l.opened, segment: l.head(), offset: l.head().usedBytes, position: l.closedPosition}
+	tail := l.cache.tail.data
+	l.advance(tail[:len(tail)+batchHeaderBytes])
+	l.flushSoon()
+}
+
+// beginRecord returns a buffer to append the record's fields to, within the
+// room reserved, and then to pass to endRecord.
+func (l *Log) beginRecord(k kind, g ident.Group, r ident.Replica) []byte {
+	b := l.cache.tail.data
+	b = append(b[:len(b)+recordHeaderBytes], byte(k))
+	return wire.Uint(wire.Uint(b, g), r)
+}
+
+func (l *Log) endRecord(b []byte) place {
+	start := len(l.cache.tail.data)
+	at := place{l.head().number, uint32(l.head().usedBytes), uint32(len(b) - start)}
+	le.PutUint32(b[start+4:], at.size)
+	l.advance(b)
+	return at
+}
+
+// advance accepts b, an extension of the tail, as part of the log.
+func (l *Log) advance(b []byte) {
+	tail := l.cache.tail
+	if cap(b) != cap(tail.data) {
+		panic("wal: a record outgrew its reservation")
+	}
+	l.head().usedBytes += len(b) - len(tail.data)
+	l.stats.PendingBytes += int64(len(b) - len(tail.data))
+	tail.data = b
+}
+
+func (l *Log) closeBatch() {
+	b, tail := l.open, l.cache.tail
+	b.data = tail.data[b.offset-tail.offset:]
+	tail.entries, l.cache.batchBytes = tail.entries+b.entries, len(b.data)
+	tail.coldBytes += b.coldBytes
+	tail.lastBatch, tail.age = b.number, 0
+	l.closed = append(l.closed, b)
+	l.open, l.closedPosition = batch{}, b.position
+}
+
+// roll ends the head segment and begins the next, whose file may not exist yet.
+func (l *Log) roll() {
+	l.reserveInHead(0)
+	l.planNext()
+	l.open.next = l.next
+	l.closeBatch()
+	l.next.begun = l.traffic
+	l.segments, l.next = append(l.segments, l.next), nil
+	l.cache.tail, l.cache.untidy = nil, true
+	l.reviewDue, l.askDue = true, true
+}
+
+func (l *Log) flushSoon() {
+	if !l.flushPending && l.stopped == nil {
+		l.flushPending = true
+		l.loop.Finally(l.flushFunc)
+	}
+}
+
+// flush hands the next batch to the disk, if the disk is free.
+func (l *Log) flush() {
+	if l.reviewDue {
+		l.review()
+	}
+	l.flushPending = false
+	l.prepareFiles()
+	if l.flightStart != 0 || l.stopped != nil {
+		return
+	}
+	if len(l.closed) == 0 && l.open.segment != nil && !l.holdBack() {
+		l.closeBatch()
+	}
+	switch {
+	case len(l.closed) == 0:
+	case l.closed[0].writable():
+		l.flight, l.flightStart = l.closed[0], l.loop.Now()
+		l.pad(&l.flight)
+		l.loop.Go(l.writeFunc, l.writtenFunc)
+	case l.prepareFailed != nil && !l.disposing:
+		l.fail(l.prepareFailed)
+	}
+}
+
+// holdBack reports whether the open batch should wait, and if so has it flushed later.
+func (l *Log) holdBack() bool {
+	wait := l.lastStart + l.spacing.gap() - l.loop.Now()
+	if wait <= 0 || l.head().usedBytes-l.open.offset >= fullBatchBytes {
+		l.held.Stop()
+		return false
+	}
+	if !l.held.Pending() {
+		l.held = l.loop.After(wait, l.flushSoonFunc)
+	}
+	return true
+}
+
+func (l *Log) written() {
+	if l.flightErr != nil {
+		l.fail(l.flightErr)
+	}
+	if l.stopped != nil {
+		return
+	}
+	b := l.flight
+	l.stats.LastSync = l.loop.Now() - l.flightStart
+	l.stats.Syncs++
+	l.stats.WrittenBytes += uint64(len(b.data))
+	l.stats.PendingBytes -= int64(len(b.data))
+	l.noteFileSize(b.segment, b.offset+len(b.data)+b.padding)
+
+	l.flight, l.flightStart, l.lastStart = batch{}, 0, l.flightStart
+	l.closed = slices.Delete(l.closed, 0, 1)
+	l.durable, l.durablePosition = b.number, b.position
+	l.unwitnessed, l.wroteSinceTicked = len(b.data) > batchHeaderBytes || b.next != nil, true
+	l.spacing.observe(l.stats.LastSync, len(b.data)+b.padding, l.served())
+	l.trimCache()
+	l.flushSoon()
+	l.notify()
+}
+
+// served counts the waiters whose batches are durable.
+func (l *Log) served() (n int) {
+	for n < len(l.waiters) && l.waiters[n].batch <= l.durable {
+		n++
+	}
+	return n
+}
+
+func (l *Log) notify() {
+	l.notifyPending = false
+	ready := l.served()
+	for i := 0; i < ready && l.stopped == nil; i++ {
+		l.waiters[i].done()
+	}
+	if l.stopped == nil {
+		l.waiters = slices.Delete(l.waiters, 0, ready)
+	}
+}
+
+// witnessIfQuiet writes an empty batch after a pause, so that damage to the
+// batch before it cannot pass for a torn write.
+func (l *Log) witnessIfQuiet() {
+	if l.unwitnessed && !l.wroteSinceTicked && l.durable == l.opened {
+		l.reserveInHead(0)
+	}
+	l.wroteSinceTicked = false
+}
+
+// writeRemainder blocks. It may repeat the batch in flight, which is harmless.
+func (l *Log) writeRemainder() error {
+	if l.flightErr != nil {
+		return l.flightErr
+	}
+	if l.open.segment != nil {
+		l.closeBatch()
+	}
+	if l.unwitnessed || len(l.closed) > 0 {
+		l.reserveInHead(0)
+		l.closeBatch()
+	}
+	for _, b := range l.closed {
+		if !b.writable() {
+			break
+		}
+		if err := b.write(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

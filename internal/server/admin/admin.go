@@ -1,0 +1,126 @@
+// Package admin is a node's HTTP face.
+//
+//	/healthz, /readyz, /metrics   no login
+//	/v1/                          Drover's own API, described in openapi.yaml
+//	/api/                         RabbitMQ's management API (package rabbit)
+//	/                             the web console (package console)
+//	/debug/pprof/                 profiles, for administrators
+//
+// It keeps no state. Questions about the cluster go to the metadata leader, so
+// any node gives the same answer; questions about this node go to Local.
+package admin
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"runtime/debug"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/server/admin/ask"
+	"github.com/drover-mq/drover/internal/server/admin/console"
+	"github.com/drover-mq/drover/internal/server/admin/rabbit"
+	"github.com/drover-mq/drover/internal/server/admin/web"
+)
+
+// Options connect the handler to its node.
+type Options struct {
+	// Name is the node's.
+	Name string
+	Loop loop.Loop
+	// Feed is the node's *feed.Client.
+	Feed  ask.Feed
+	Local Local
+	// Broker deletes and purges queues for /api/. Without it those two are refused.
+	Broker *broker.Broker
+	// Verifier should be the gateway's, so that they share one bound on the
+	// cores that hashing may take. Nil makes a new one.
+	Verifier *auth.Verifier
+	Log      *slog.Logger
+}
+
+type server struct {
+	name     string
+	metadata ask.Metadata
+	local    Local
+	log      *slog.Logger
+}
+
+// New returns the handler for a node's HTTP port.
+func New(opts Options) http.Handler {
+	if opts.Verifier == nil {
+		opts.Verifier = auth.NewVerifier()
+	}
+	if opts.Log == nil {
+		opts.Log = slog.New(slog.DiscardHandler)
+	}
+	s := &server{opts.Name, ask.Metadata{Loop: opts.Loop, Feed: opts.Feed}, opts.Local, opts.Log}
+	gate := web.Gate{Cluster: opts.Feed.Cluster, Verifier: opts.Verifier}
+
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", s.ready)
+	mux.Handle("GET /metrics", s.metrics())
+	for _, route := range slices.Concat(s.v1(), profiles()) {
+		mux.Handle(route.Pattern, gate.Require(route.Role, route.Handler))
+	}
+	mux.Handle("/api/", (&rabbit.API{
+		Node: opts.Name, Version: Version(), Metadata: s.metadata, Connections: opts.Local,
+		Queues: ask.Broker{Loop: opts.Loop, Broker: opts.Broker},
+	}).Handler(gate))
+	pages := gate.Require(auth.Monitoring, console.Handler())
+	mux.Handle("GET /{$}", pages)
+	mux.Handle("GET /console/", pages)
+	return protect(mux)
+}
+
+// protect defends against other sites. A browser sends a remembered login with
+// any request, whichever page caused it.
+func protect(next http.Handler) http.Handler {
+	origins := http.NewCrossOriginProtection()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'; base-uri 'none'")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		if err := origins.Check(r); err != nil {
+			web.Fail(w, web.Errorf(http.StatusForbidden, "another site may not make changes here: %v", err))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (s *server) ready(w http.ResponseWriter, _ *http.Request) {
+	if err := s.readiness(); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ready")
+}
+
+func (s *server) readiness() error {
+	if s.metadata.Cluster() == nil {
+		return web.ErrNotInitialised
+	}
+	return s.local.Ready()
+}
+
+// profiles leaves out pprof's copy of the command line.
+func profiles() []web.Route {
+	return []web.Route{
+		{Pattern: "GET /debug/pprof/", Role: auth.Administrator, Handler: http.HandlerFunc(pprof.Index)},
+		{Pattern: "GET /debug/pprof/profile", Role: auth.Administrator, Handler: http.HandlerFunc(pprof.Profile)},
+		{Pattern: "GET /debug/pprof/trace", Role: auth.Administrator, Handler: http.HandlerFunc(pprof.Trace)},
+	}
+}
+
+// Version names this build, by the tag or commit that Go recorded in it.
+func Version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}

@@ -1,0 +1,253 @@
+// Package admintest serves the real HTTP API of a make-believe cluster, for
+// tests of the API, the command line and the console.
+//
+// Commands run on the real metadata state machine, so refusals are the real
+// ones. There are no Raft groups: copies move when a test calls Step.
+package admintest
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/steward"
+	"github.com/drover-mq/drover/internal/frontend/gateway"
+	"github.com/drover-mq/drover/internal/server/admin"
+)
+
+// The users. Each has Password.
+const (
+	Administrator = "root"
+	Monitor       = "watcher"
+	Application   = "app" // has no role over HTTP
+	Guest         = "guest"
+	Password      = "correct-horse"
+)
+
+// passwordHash is Password as RabbitMQ would store it. Unlike bcrypt, it is quick to check.
+var passwordHash, _ = auth.ImportHash("", "c2FsdB61lvOZN4gqkdo4at2jZbRkC0wKQ00H4Z7ezC/TDps3")
+
+// QueueBytes is the size of every queue.
+const QueueBytes = 1 << 20
+
+// Cluster has nodes n1, n2... in racks r1, r2..., and queues q0000, q0001...
+// It is asked at n1, which leads the metadata.
+type Cluster struct {
+	Handler http.Handler
+	Server  *httptest.Server
+
+	t      testing.TB
+	mu     sync.Mutex
+	state  *meta.State
+	faults Faults
+	moved  int
+}
+
+// Faults are the ways in which the asked node can be out of order.
+type Faults struct {
+	// Unjoined is a node that has not heard of any cluster.
+	Unjoined bool
+	// Restarted is a node that knows only what its disk remembers.
+	Restarted bool
+	// Leaderless makes every question to the metadata fail.
+	Leaderless bool
+	// Unready is the answer of Local.Ready.
+	Unready error
+}
+
+// New starts a cluster that lasts as long as the test. It needs three racks or more.
+func New(t testing.TB, racks, nodesPerRack, queues int) *Cluster {
+	l := loop.NewReal()
+	go l.Run(t.Context())
+	c := &Cluster{t: t}
+	node := func(i int) meta.Node {
+		return meta.Node{ID: ident.Node(i + 1), Name: fmt.Sprint("n", i+1), Rack: fmt.Sprint("r", i%racks+1), Addr: fmt.Sprint("host", i+1, ":7672"), Boot: 1}
+	}
+	c.state = meta.Bootstrap(1, node(0), meta.User{Name: Administrator, PasswordHash: passwordHash})
+	for _, u := range []meta.User{{Name: Monitor, Tags: []string{"monitoring"}}, {Name: Application}, {Name: Guest, Tags: []string{"monitoring"}}} {
+		u.PasswordHash = passwordHash
+		c.must(meta.PutUser{User: u})
+	}
+	nodes := racks * nodesPerRack
+	for i := 1; i < nodes; i++ {
+		c.must(meta.Join{Node: node(i)})
+	}
+	for i := range queues {
+		c.must(meta.DeclareQueue{VHost: "/", Name: fmt.Sprintf("q%04d", i), Durable: true,
+			InitialMembers: []ident.Node{node(i % nodes).ID, node((i + 1) % nodes).ID, node((i + 2) % nodes).ID}})
+	}
+	c.Handler = admin.New(admin.Options{Name: "n1", Loop: l, Feed: c, Local: local{c}})
+	c.Server = httptest.NewServer(c.Handler)
+	t.Cleanup(c.Server.Close)
+	return c
+}
+
+// URL is the server's, with a user's login.
+func (c *Cluster) URL(user string) string {
+	return strings.Replace(c.Server.URL, "//", "//"+user+":"+Password+"@", 1)
+}
+
+// Call makes a request as a user, or as nobody for "", and returns the answer.
+func (c *Cluster) Call(user, method, path, body string) *httptest.ResponseRecorder {
+	return Serve(c.Handler, Request(user, method, path, body))
+}
+
+// Request makes a request from this machine.
+func Request(user, method, path, body string) *http.Request {
+	r := httptest.NewRequest(method, "http://localhost:15672"+path, strings.NewReader(body))
+	r.RemoteAddr = "127.0.0.1:40000"
+	if user != "" {
+		r.SetBasicAuth(user, Password)
+	}
+	return r
+}
+
+// Serve returns a handler's answer.
+func Serve(h http.Handler, r *http.Request) *httptest.ResponseRecorder {
+	w := httptest.NewRecorder()
+	h.ServeHTTP(w, r)
+	return w
+}
+
+// SetFaults replaces the faults.
+func (c *Cluster) SetFaults(f Faults) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.faults = f
+}
+
+// SetDown kills or revives nodes.
+func (c *Cluster) SetDown(down bool, names ...string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	nodes, _ := c.state.Select(meta.Selection{Nodes: names})
+	for _, n := range nodes {
+		c.must(meta.SetHealth{Node: n.ID, Down: down})
+	}
+}
+
+// Step finishes up to n moves, and the drains that this completes.
+func (c *Cluster) Step(n int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, q := range c.state.Records() {
+		if n > 0 && q.Settled != q.Generation && c.hasMajority(q, nil) && !c.state.Moves.MovesPaused {
+			c.must(meta.Settle{Groups: []meta.Settlement{{Group: q.Group, Generation: q.Generation}}})
+			n, c.moved = n-1, c.moved+1
+		}
+	}
+	for _, node := range slices.Clone(c.state.Nodes()) {
+		c.must(meta.FinishDrain{Node: node.ID})
+	}
+}
+
+func (c *Cluster) apply(cmd meta.Command) (meta.Result, error) {
+	encoded, err := meta.EncodeCommand(cmd)
+	if err != nil {
+		return meta.Result{}, err
+	}
+	outcomes, err := c.state.Apply(meta.Entry{Time: time.Now(), Requests: []meta.Request{{Command: encoded}}})
+	if err != nil {
+		return meta.Result{}, err
+	}
+	if outcomes[0].Err != nil {
+		return meta.Result{}, outcomes[0].Err
+	}
+	return outcomes[0].Result, nil
+}
+
+func (c *Cluster) must(cmd meta.Command) {
+	if _, err := c.apply(cmd); err != nil {
+		c.t.Errorf("%T: %v", cmd, err)
+	}
+}
+
+// plan replaces each of the given nodes, wherever it is desired, by one of the others in turn.
+func (c *Cluster) plan(leaving []meta.Node) (placements []meta.Placement) {
+	gone := func(id ident.Node) bool {
+		return slices.ContainsFunc(leaving, func(n meta.Node) bool { return n.ID == id })
+	}
+	nodes, turn := c.state.Nodes(), 0
+	for _, q := range c.state.Records() {
+		desired := slices.Clone(q.Desired)
+		for i := range desired {
+			for tries := len(nodes); gone(desired[i]) && tries > 0; tries-- {
+				if turn++; !nodes[turn%len(nodes)].Departing() && !slices.Contains(desired, nodes[turn%len(nodes)].ID) {
+					desired[i] = nodes[turn%len(nodes)].ID
+				}
+			}
+		}
+		if !slices.Equal(desired, q.Desired) {
+			placements = append(placements, meta.Placement{Group: q.Group, Generation: q.Generation, Desired: desired})
+		}
+	}
+	return placements
+}
+
+// local is n1's own knowledge.
+type local struct{ *Cluster }
+
+func (l local) Ready() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.faults.Unready
+}
+
+func (l local) Inventory(context.Context) (copies []steward.Copy, _ error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, q := range l.state.Records()[1:] {
+		if voters := voters(q); slices.Contains(voters, 1) {
+			copies = append(copies, steward.Copy{Group: q.Group, VHost: q.VHost, Queue: q.Name, Role: "follower", Voters: voters, Applied: 7})
+		}
+	}
+	return copies, nil
+}
+
+func (l local) Explain(_ context.Context, _ ident.Group, nodes []ident.Node) (admin.Explanation, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	e := admin.Explanation{Leader: nodes[0], Next: "nothing to do", Recent: []admin.ExplainedEvent{{Time: time.Now(), Text: "elected a leader"}}}
+	for i, id := range nodes {
+		n, _ := l.state.Node(id)
+		e.Copies = append(e.Copies, admin.CopyState{Node: id, Replica: ident.Replica(i + 1), Voter: true, Answered: !n.Down, Term: 2, LastIndex: 7})
+	}
+	return e, nil
+}
+
+func (l local) Recover(_ context.Context, _ *meta.Queue, nodes []ident.Node, consent admin.Consent) (r admin.Recovery, _ error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, id := range nodes {
+		if n, _ := l.state.Node(id); n.Down {
+			r.Missing = append(r.Missing, n.Name)
+		} else {
+			r.Survivor = n.Name
+		}
+	}
+	if 2*len(r.Missing) < len(nodes) {
+		r.Refusal = "it has a leader"
+	}
+	r.Recovered = r.Refusal == "" && consent.By != ""
+	return r, nil
+}
+
+func (l local) CloseConnection(name, _ string) bool { return name == l.Connections()[0].Name }
+
+func (local) Connections() []gateway.Connection {
+	return []gateway.Connection{{Name: "10.0.0.9:4000 -> 10.0.0.1:5672", User: Application, VHost: "/", PeerAddr: "10.0.0.9:4000", Channels: 2}}
+}
+
+func (local) Measure(context.Context) ([]admin.Measurement, error) {
+	return []admin.Measurement{{Name: "published_total", Help: "Messages published.", Value: 42}}, nil
+}

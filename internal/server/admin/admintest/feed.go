@@ -1,0 +1,206 @@
+package admintest
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/reconcile"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// This file makes Cluster an ask.Feed.
+
+func answer[T any](c *Cluster, done func(T, error), f func() (T, error)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.faults.Leaderless {
+		var none T
+		done(none, meta.Errorf(meta.Unavailable, "the metadata has no leader"))
+		return
+	}
+	done(f())
+}
+
+func (c *Cluster) Cluster() *meta.Cluster {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.faults.Unjoined {
+		return nil
+	}
+	if c.faults.Restarted {
+		return &meta.Cluster{ID: 1, Access: new(meta.Access)}
+	}
+	return &meta.Cluster{ID: 1, Nodes: slices.Clone(c.state.Nodes()), Leader: 1, Access: c.state.Access()}
+}
+
+func (c *Cluster) Do(cmd meta.Command, done func(meta.Result, error)) {
+	answer(c, done, func() (meta.Result, error) {
+		first := []ident.Node{1, 2, 3}
+		switch given := cmd.(type) { // A controller would choose the initialMembers.
+		case meta.DeclareQueue:
+			given.InitialMembers = first
+			cmd = given
+		case meta.Import:
+			for _, q := range given.Definitions.Queues {
+				q.InitialMembers = first
+			}
+		}
+		result, err := c.apply(cmd)
+		departing := slices.DeleteFunc(slices.Clone(c.state.Nodes()), func(n meta.Node) bool { return !n.Departing() })
+		c.must(meta.Place{Placements: c.plan(departing)})
+		return result, err
+	})
+}
+
+// voters are the old members until a move has settled.
+func voters(q *meta.Queue) []ident.Node {
+	if q.Settled != q.Generation {
+		return q.InitialMembers
+	}
+	return q.Desired
+}
+
+func (c *Cluster) names(ids []ident.Node) (names []string) {
+	for _, id := range ids {
+		n, _ := c.state.Node(id)
+		names = append(names, n.Name)
+	}
+	return names
+}
+
+// absent returns a queue's voters that are down, or would be with those stopped.
+func (c *Cluster) absent(q *meta.Queue, stopped []meta.Node) []ident.Node {
+	return slices.DeleteFunc(slices.Clone(voters(q)), func(id ident.Node) bool {
+		n, _ := c.state.Node(id)
+		return !n.Down && !slices.Contains(stopped, n)
+	})
+}
+
+func (c *Cluster) hasMajority(q *meta.Queue, stopped []meta.Node) bool {
+	return 2*len(c.absent(q, stopped)) < len(voters(q))
+}
+
+func (c *Cluster) blocked(stopped []meta.Node) (blocked []meta.Blocked) {
+	for _, q := range c.state.Records()[1:] {
+		if !c.hasMajority(q, stopped) {
+			blocked = append(blocked, meta.Blocked{VHost: q.VHost, Queue: q.Name, Nodes: c.names(c.absent(q, stopped)),
+				Reason: "a majority of the copies is unreachable", Remedy: "Bring back a node that holds a copy."})
+		}
+	}
+	return blocked
+}
+
+func (c *Cluster) Status(done func(*meta.Status, error)) {
+	answer(c, done, func() (*meta.Status, error) {
+		s := &meta.Status{Converged: true, MetadataLeader: "n1", Blocked: c.blocked(nil), ConfirmP99Millis: 3 + float64(c.moved%7)/4}
+		copies := map[ident.Node]int{}
+		for _, q := range c.state.Records()[1:] {
+			for _, id := range voters(q) {
+				copies[id]++
+			}
+			if s.Queues++; q.Settled != q.Generation {
+				s.Moves.Pending++
+			}
+		}
+		s.BlockedTotal, s.Totals.Ready = len(s.Blocked), int64(5*s.Queues)
+		s.Moves.Total, s.Moves.BytesLeft = s.Moves.Pending+c.moved, int64(s.Moves.Pending)*QueueBytes
+		s.Moves.Paused, s.Moves.BytesPerSecond = c.state.Moves.MovesPaused, c.state.Moves.MoveBytesPerSecond
+		for _, n := range c.state.Nodes() {
+			if desired, leaving := c.state.Load(n.ID); !n.Hidden() {
+				s.Nodes = append(s.Nodes, meta.NodeStatus{Name: n.Name, Rack: n.Rack, Live: !n.Down, State: n.State.String(),
+					MetadataVoter: n.ID == 1, Maintenance: n.Maintenance, Desired: desired, Leaving: leaving,
+					Copies: copies[n.ID], Leaders: copies[n.ID] / 3, Bytes: int64(copies[n.ID]) * QueueBytes})
+			}
+			s.Converged = s.Converged && n.State != meta.Draining
+		}
+		return s, nil
+	})
+}
+
+func (c *Cluster) describe(q *meta.Queue) meta.QueueStatus {
+	s := meta.QueueStatus{VHost: q.VHost, Name: q.Name, Desired: c.names(q.Desired), Voters: c.names(voters(q)), State: "settled",
+		Bytes: QueueBytes, PublishRate: 2.5, Stats: queue.Stats{Ready: 5, Unacked: 2, Consumers: 1}, Record: q, Members: q.Holders()}
+	switch s.Leader = s.Voters[0]; {
+	case !c.hasMajority(q, nil):
+		s.State, s.Reason, s.Leader = "blocked", reconcile.NoMajority.String(), ""
+	case q.Settled != q.Generation:
+		s.State = "moving"
+	case len(c.absent(q, nil)) > 0:
+		s.State = "degraded"
+	}
+	return s
+}
+
+func (c *Cluster) Queues(query meta.QueueQuery, done func(*meta.QueueList, error)) {
+	answer(c, done, func() (*meta.QueueList, error) {
+		list := new(meta.QueueList)
+		for _, q := range c.state.Records()[1:] {
+			if query.VHost != "" && q.VHost != query.VHost || !strings.Contains(q.Name, query.Search) ||
+				query.Troubled && c.describe(q).State == "settled" {
+				continue
+			}
+			if list.Total++; list.Total > query.Offset && (query.Limit == 0 || len(list.Queues) < query.Limit) {
+				list.Queues = append(list.Queues, c.describe(q))
+			}
+		}
+		return list, nil
+	})
+}
+
+func (c *Cluster) Queue(vhost, name string, done func(*meta.QueueStatus, error)) {
+	answer(c, done, func() (*meta.QueueStatus, error) {
+		if q := c.state.Lookup(meta.Name{VHost: vhost, Name: name}); q != nil {
+			return new(c.describe(q)), nil
+		}
+		return nil, meta.NoQueue(meta.Name{VHost: vhost, Name: name})
+	})
+}
+
+func (c *Cluster) PreviewDrain(sel meta.Selection, done func(*meta.Preview, error)) {
+	answer(c, done, func() (*meta.Preview, error) {
+		leaving, err := c.state.CheckDrain(sel)
+		if err != nil {
+			return nil, err
+		}
+		p, change := &meta.Preview{Blocked: c.blocked(nil)}, map[ident.Node]int{}
+		for _, placed := range c.plan(leaving) {
+			for i, old := range c.state.Record(placed.Group).Desired {
+				if old != placed.Desired[i] {
+					change[old]--
+					change[placed.Desired[i]]++
+					p.Copies, p.Bytes = p.Copies+1, p.Bytes+QueueBytes
+				}
+			}
+			p.Queues++
+		}
+		for _, n := range c.state.Nodes() {
+			before, _ := c.state.Load(n.ID)
+			p.Nodes = append(p.Nodes, meta.NodePreview{Name: n.Name, Rack: n.Rack, Before: before, After: before + change[n.ID]})
+		}
+		for _, n := range leaving {
+			p.Draining = append(p.Draining, n.Name)
+		}
+		return p, nil
+	})
+}
+
+func (c *Cluster) SafeToStop(sel meta.Selection, done func(*meta.StopVerdict, error)) {
+	answer(c, done, func() (*meta.StopVerdict, error) {
+		stopped, err := c.state.Select(sel)
+		if err != nil {
+			return nil, err
+		}
+		blocked := c.blocked(stopped)
+		return &meta.StopVerdict{Safe: len(blocked) == 0, Nodes: sel.Nodes, Queues: blocked, QueuesTotal: len(blocked)}, nil
+	})
+}
+
+func (c *Cluster) Definitions(withQueues bool, done func(*meta.Definitions, error)) {
+	answer(c, done, func() (*meta.Definitions, error) { return c.state.Definitions(withQueues), nil })
+}
+
+func (c *Cluster) Audit(done func([]meta.AuditEntry, error)) {
+	answer(c, done, func() ([]meta.AuditEntry, error) { return slices.Clone(c.state.Audit()), nil })
+}

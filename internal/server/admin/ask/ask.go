@@ -1,0 +1,86 @@
+// Package ask lets HTTP handlers, which block, question the metadata, which
+// answers by callback on the node's loop.
+package ask
+
+import (
+	"context"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// Feed is the part of feed.Client that operators need. All but Cluster must be
+// called on the loop.
+type Feed interface {
+	Cluster() *meta.Cluster
+	Do(meta.Command, func(meta.Result, error))
+	Status(func(*meta.Status, error))
+	Queues(meta.QueueQuery, func(*meta.QueueList, error))
+	Queue(vhost, name string, done func(*meta.QueueStatus, error))
+	PreviewDrain(meta.Selection, func(*meta.Preview, error))
+	SafeToStop(meta.Selection, func(*meta.StopVerdict, error))
+	Definitions(withQueues bool, done func(*meta.Definitions, error))
+	Audit(func([]meta.AuditEntry, error))
+}
+
+// patience is longer than the feed's own, so it runs out only if the loop has stopped.
+const patience = 30 * time.Second
+
+var errSilent = meta.Errorf(meta.Unavailable, "this node did not answer in time")
+
+// Metadata is a Feed for any goroutine. Its answers may be shared, so callers
+// must not alter them. Its errors are *meta.Error.
+type Metadata struct {
+	Loop loop.Loop
+	Feed Feed
+}
+
+func await[T any](ctx context.Context, l loop.Loop, start func(func(T, error))) (T, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, errSilent)
+	defer cancel()
+	return loop.Await(ctx, l, start)
+}
+
+// Cluster returns the node's own copy of the nodes and users, or nil.
+func (m Metadata) Cluster() *meta.Cluster { return m.Feed.Cluster() }
+
+// Do applies a command.
+func (m Metadata) Do(ctx context.Context, cmd meta.Command) (meta.Result, error) {
+	return await(ctx, m.Loop, func(done func(meta.Result, error)) { m.Feed.Do(cmd, done) })
+}
+
+// Status describes the cluster.
+func (m Metadata) Status(ctx context.Context) (*meta.Status, error) {
+	return await(ctx, m.Loop, m.Feed.Status)
+}
+
+// Queues lists queues.
+func (m Metadata) Queues(ctx context.Context, q meta.QueueQuery) (*meta.QueueList, error) {
+	return await(ctx, m.Loop, func(done func(*meta.QueueList, error)) { m.Feed.Queues(q, done) })
+}
+
+// Queue describes one queue.
+func (m Metadata) Queue(ctx context.Context, vhost, name string) (*meta.QueueStatus, error) {
+	return await(ctx, m.Loop, func(done func(*meta.QueueStatus, error)) { m.Feed.Queue(vhost, name, done) })
+}
+
+// PreviewDrain says what a drain would do.
+func (m Metadata) PreviewDrain(ctx context.Context, s meta.Selection) (*meta.Preview, error) {
+	return await(ctx, m.Loop, func(done func(*meta.Preview, error)) { m.Feed.PreviewDrain(s, done) })
+}
+
+// SafeToStop says what stopping some nodes would make unavailable.
+func (m Metadata) SafeToStop(ctx context.Context, s meta.Selection) (*meta.StopVerdict, error) {
+	return await(ctx, m.Loop, func(done func(*meta.StopVerdict, error)) { m.Feed.SafeToStop(s, done) })
+}
+
+// Definitions returns the catalog.
+func (m Metadata) Definitions(ctx context.Context, withQueues bool) (*meta.Definitions, error) {
+	return await(ctx, m.Loop, func(done func(*meta.Definitions, error)) { m.Feed.Definitions(withQueues, done) })
+}
+
+// Audit returns the record of operators' commands.
+func (m Metadata) Audit(ctx context.Context) ([]meta.AuditEntry, error) {
+	return await(ctx, m.Loop, m.Feed.Audit)
+}

@@ -1,0 +1,158 @@
+package admin
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/admin/web"
+)
+
+// Status is the document of GET /v1/status.
+type Status struct {
+	meta.Status
+	Blockers []Blocker `json:"blockers"`
+}
+
+// Preview is the document of POST /v1/drain/preview.
+type Preview struct {
+	meta.Preview
+	Blockers []Blocker `json:"blockers"`
+}
+
+// StopVerdict is the document of POST /v1/safe-to-stop.
+type StopVerdict struct {
+	meta.StopVerdict
+	Blockers []Blocker `json:"blockers"`
+}
+
+// Blocker is one cause that holds up queues. Two dead nodes can block hundreds
+// of queues, and an operator needs to read that once.
+type Blocker struct {
+	Reason string   `json:"reason"`
+	Remedy string   `json:"remedy"`
+	Nodes  []string `json:"nodes"`
+	Count  int      `json:"count"`
+	// Queues are the first few of Count.
+	Queues []QueueName `json:"queues"`
+}
+
+// blockerQueuesMax bounds Blocker.Queues.
+const blockerQueuesMax = 5
+
+// QueueName names a queue.
+type QueueName struct {
+	VHost string `json:"vhost"`
+	Name  string `json:"name"`
+}
+
+func (q QueueName) String() string {
+	if q.VHost == "/" || q.VHost == "" {
+		return q.Name
+	}
+	return q.Name + " (vhost " + q.VHost + ")"
+}
+
+// groupBlocked groups queues by cause, the largest group first.
+func groupBlocked(blocked []meta.Blocked) []Blocker {
+	groups := []Blocker{}
+	index := map[[2]string]int{}
+	for _, b := range blocked {
+		nodes := slices.Sorted(slices.Values(b.Nodes)) // Each queue lists them in its own order.
+		cause := [2]string{b.Reason, strings.Join(nodes, " ")}
+		if b.Reason == meta.NoRoom { // The cause is the cluster's, whichever node the copy is on.
+			cause[1] = ""
+		}
+		i, seen := index[cause]
+		if !seen {
+			i, index[cause] = len(groups), len(groups)
+			groups = append(groups, Blocker{Reason: b.Reason, Remedy: b.Remedy, Nodes: web.List(nodes)})
+		}
+		for _, n := range nodes {
+			if at, listed := slices.BinarySearch(groups[i].Nodes, n); !listed {
+				groups[i].Nodes = slices.Insert(groups[i].Nodes, at, n)
+			}
+		}
+		if groups[i].Count++; groups[i].Count <= blockerQueuesMax {
+			groups[i].Queues = append(groups[i].Queues, QueueName{b.VHost, b.Queue})
+		}
+	}
+	slices.SortStableFunc(groups, func(a, b Blocker) int { return cmp.Compare(b.Count, a.Count) })
+	return groups
+}
+
+// Queues is the document of GET /v1/queues.
+type Queues struct {
+	Queues []Queue `json:"queues"`
+	// Total counts the matches on all pages.
+	Total int `json:"total"`
+}
+
+// Queue is a queue's members, wanted and actual, and what it holds.
+type Queue struct {
+	meta.QueueStatus
+	Ready     int `json:"messages_ready"`
+	Unacked   int `json:"messages_unacknowledged"`
+	Consumers int `json:"consumers"`
+}
+
+func newQueue(q meta.QueueStatus) Queue {
+	q.Desired, q.Voters, q.Learners = web.List(q.Desired), web.List(q.Voters), web.List(q.Learners)
+	return Queue{q, q.Stats.Ready, q.Stats.Unacked, q.Stats.Consumers}
+}
+
+// Explained is the document of GET /v1/explain.
+type Explained struct {
+	Queue  Queue           `json:"queue"`
+	Copies []ExplainedCopy `json:"copies"`
+	// Next is the next step, or why it waits.
+	Next   string           `json:"next"`
+	Recent []ExplainedEvent `json:"recent"`
+}
+
+// ExplainedCopy is what one copy says about itself. Its numbers mean nothing
+// unless it Answered.
+type ExplainedCopy struct {
+	Node      string `json:"node"`
+	Rack      string `json:"rack"`
+	Role      string `json:"role"`
+	Desired   bool   `json:"desired"`
+	Answered  bool   `json:"answered"`
+	Term      uint64 `json:"term"`
+	LastIndex uint64 `json:"last_index"`
+	Lag       uint64 `json:"lag"`
+}
+
+// ExplainedEvent is a recent change to a queue's membership.
+type ExplainedEvent struct {
+	Time time.Time `json:"time"`
+	Text string    `json:"text"`
+}
+
+// Selection is the body of a request about nodes: those named, and all of Rack.
+type Selection struct {
+	Nodes []string `json:"nodes,omitempty"`
+	Rack  string   `json:"rack,omitempty"`
+}
+
+// MovesRequest is the body of POST /v1/moves. What is left out stays as it is.
+type MovesRequest struct {
+	Paused *bool `json:"paused,omitempty"`
+	// BytesPerSecond caps what each node receives for moves. Zero is no cap.
+	BytesPerSecond *int64 `json:"bytes_per_second_limit,omitempty"`
+}
+
+// Outcome is the answer to an accepted command.
+type Outcome struct {
+	// Changed is false if things already were as asked.
+	Changed bool `json:"changed"`
+	// Nodes are those that the command selected.
+	Nodes []string `json:"nodes"`
+}
+
+// Audit is the document of GET /v1/audit.
+type Audit struct {
+	Entries []meta.AuditEntry `json:"entries"`
+}

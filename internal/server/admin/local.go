@@ -1,0 +1,95 @@
+package admin
+
+import (
+	"context"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/steward"
+	"github.com/drover-mq/drover/internal/frontend/gateway"
+)
+
+// Local is what only the node itself knows. Its methods are called from HTTP
+// handlers, on any goroutine; those that take a context may block.
+type Local interface {
+	// Ready returns why the node should get no new clients, or nil.
+	Ready() error
+	// Inventory lists the node's queue copies, without the metadata group's.
+	Inventory(ctx context.Context) ([]steward.Copy, error)
+	// Explain asks a group's copies on the given nodes how they are.
+	Explain(ctx context.Context, g ident.Group, nodes []ident.Node) (Explanation, error)
+	// Recover asks a group's copies on the given nodes what a recovery from a
+	// minority would mean, and carries it out if it has consent.
+	Recover(ctx context.Context, q *meta.Queue, nodes []ident.Node, consent Consent) (Recovery, error)
+	// Connections lists the node's AMQP clients.
+	Connections() []gateway.Connection
+	// CloseConnection closes the one with this name, and reports whether there was one.
+	CloseConnection(name, reason string) bool
+	// Measure returns the node's own metrics. Their number must not grow with queues.
+	Measure(ctx context.Context) ([]Measurement, error)
+}
+
+// Consent is an operator's acceptance of loss. The zero value is none.
+type Consent struct {
+	By            string
+	RecreateEmpty bool
+}
+
+// Explanation is what a queue's copies say about themselves.
+type Explanation struct {
+	Leader ident.Node
+	Copies []CopyState
+	// Next is the next step, or why it waits.
+	Next   string
+	Recent []ExplainedEvent
+}
+
+// CopyState is one copy's answer.
+type CopyState struct {
+	Node                 ident.Node
+	Replica              ident.Replica
+	Voter, Answered      bool
+	Term, LastIndex, Lag uint64
+}
+
+// Measurement is the present value of one metric.
+type Measurement struct {
+	// Name is given the prefix "drover_". One that ends in "_total" is a counter.
+	Name, Help string
+	Value      float64
+}
+
+// Replicas is the document of /v1/replicas and of `drover inspect`.
+type Replicas struct {
+	Replicas []Replica `json:"replicas"`
+}
+
+// Replica is a steward.Copy with its nodes named.
+type Replica struct {
+	VHost   string   `json:"vhost"`
+	Queue   string   `json:"queue"`
+	Role    string   `json:"role"`
+	Voters  []string `json:"voters"`
+	Applied uint64   `json:"applied"`
+	Bytes   int64    `json:"bytes"`
+}
+
+// NewReplicas names the nodes in an inventory. A node for which name returns
+// "" is shown by its ID.
+func NewReplicas(copies []steward.Copy, name func(ident.Node) string) Replicas {
+	doc := Replicas{Replicas: make([]Replica, 0, len(copies))}
+	for _, c := range copies {
+		doc.Replicas = append(doc.Replicas, Replica{c.VHost, c.Queue, c.Role, nodeNames(c.Voters, name), c.Applied, c.Bytes})
+	}
+	return doc
+}
+
+func nodeNames(nodes []ident.Node, name func(ident.Node) string) []string {
+	names := make([]string, len(nodes))
+	for i, n := range nodes {
+		if names[i] = name(n); names[i] == "" {
+			names[i] = n.String()
+		}
+	}
+	return names
+}

@@ -1,0 +1,142 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"regexp"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+const (
+	// scrapeReuse is how long one reading serves. /metrics needs no login, so
+	// it must not be a way to keep the loop busy.
+	scrapeReuse    = 250 * time.Millisecond
+	scrapePatience = 3 * time.Second
+)
+
+// liveHeap adds go_gc_heap_live_bytes, which shows a leak without the garbage that hides it.
+var liveHeap = collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile("^/gc/heap/live:bytes$")}
+
+func (s *server) metrics() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		collectors.NewGoCollector(collectors.WithGoCollectorRuntimeMetrics(liveHeap)),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		&collector{server: s},
+	)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 16, ErrorHandling: promhttp.ContinueOnError})
+}
+
+// collector reads Drover's metrics when they are scraped. None has a queue as
+// a label. Only the metadata leader exports drover_cluster_*, so scraping a
+// thousand nodes asks for the status once, and no sum counts anything twice.
+type collector struct {
+	*server
+	mu     sync.Mutex
+	readAt time.Time
+	read   reading
+}
+
+// Describe is silent, because the set of metrics depends on the node's role.
+func (*collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c *collector) Collect(out chan<- prometheus.Metric) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.readAt) > scrapeReuse {
+		c.read, c.readAt = c.measure(), time.Now()
+	}
+	for _, m := range c.read {
+		out <- m
+	}
+}
+
+func (s *server) measure() (r reading) {
+	ctx, cancel := context.WithTimeout(context.Background(), scrapePatience)
+	defer cancel()
+	cluster := s.metadata.Cluster()
+	leading := cluster != nil && cluster.Leader != 0 && cluster.NodeName(cluster.Leader) == s.name
+	r.add("build_info", "The version of this node.", 1, prometheus.Labels{"version": Version(), "node": s.name})
+	r.add("ready", "Whether this node takes new clients.", bit(s.readiness() == nil), nil)
+	r.add("metadata_leader", "Whether this node leads the metadata group.", bit(leading), nil)
+	own, err := s.local.Measure(ctx)
+	r.add("responsive", "Whether this node's event loop answered the scrape.", bit(err == nil), nil)
+	for _, m := range own {
+		r.add(m.Name, m.Help, m.Value, nil)
+	}
+	if leading {
+		if status, err := s.metadata.Status(ctx); err == nil {
+			r.addCluster(status)
+			r.addNodes(status.Nodes)
+		}
+	}
+	return r
+}
+
+type reading []prometheus.Metric
+
+func (r *reading) add(name, help string, value float64, labels prometheus.Labels) {
+	kind := prometheus.GaugeValue
+	if strings.HasSuffix(name, "_total") {
+		kind = prometheus.CounterValue
+	}
+	desc := prometheus.NewDesc("drover_"+name, help, nil, labels)
+	m, err := prometheus.NewConstMetric(desc, kind, value)
+	if err != nil { // such as a rack whose name is not UTF-8
+		m = prometheus.NewInvalidMetric(desc, err)
+	}
+	*r = append(*r, m)
+}
+
+func (r *reading) addCluster(s *meta.Status) {
+	for _, m := range []Measurement{
+		{"converged", "Whether every accepted intent has been carried out.", bit(s.Converged)},
+		{"queues", "Declared queues.", float64(s.Queues)},
+		{"queues_blocked", "Queues that cannot go on by themselves.", float64(s.BlockedTotal)},
+		{"moves_pending", "Queues whose move has not begun.", float64(s.Moves.Pending)},
+		{"moves_running", "Queues whose move is under way.", float64(s.Moves.Running)},
+		{"moves_left_bytes", "Bytes that moves have yet to copy.", float64(s.Moves.BytesLeft)},
+		{"moves_paused", "Whether an operator has paused moves.", bit(s.Moves.Paused)},
+		{"repair_held", "Whether automatic repair is holding back.", bit(s.RepairHeld != "")},
+		{"messages_ready", "Messages waiting for a consumer.", float64(s.Totals.Ready)},
+		{"messages_unacknowledged", "Messages delivered and not yet acknowledged.", float64(s.Totals.Unacked)},
+		{"consumers", "Consumers of all queues.", float64(s.Totals.Consumers)},
+		{"confirm_p99_seconds", "Recent 99th percentile of confirm latency on the worst live node.", s.ConfirmP99Millis / 1000},
+	} {
+		r.add("cluster_"+m.Name, m.Help, m.Value, nil)
+	}
+}
+
+func (r *reading) addNodes(nodes []meta.NodeStatus) {
+	for _, n := range nodes {
+		labels := prometheus.Labels{"node": n.Name, "rack": n.Rack}
+		for _, m := range []Measurement{
+			{"live", "Whether the metadata leader hears from the node.", bit(n.Live)},
+			{"active", "Whether the node is neither draining nor drained.", bit(n.State == meta.Active.String())},
+			{"maintenance", "Whether the node is in maintenance.", bit(n.Maintenance)},
+			{"full", "Whether the node's disk is nearly full.", bit(n.Full)},
+			{"metadata_voter", "Whether the node votes in the metadata group.", bit(n.MetadataVoter)},
+			{"copies", "Queue copies on the node.", float64(n.Copies)},
+			{"leaders", "Queues that the node leads.", float64(n.Leaders)},
+			{"clients", "AMQP connections to the node.", float64(n.Clients)},
+			{"bytes", "Bytes of messages on the node.", float64(n.Bytes)},
+		} {
+			r.add("cluster_node_"+m.Name, m.Help, m.Value, labels)
+		}
+	}
+}
+
+func bit(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,229 @@
+// Package rabbit serves the part of RabbitMQ's management API that autoscalers,
+// provisioning tools and a move from RabbitMQ need.
+//
+// Documents have RabbitMQ's keys, but only those that Drover can fill in
+// truthfully. The tag "monitoring" may read everything except users,
+// permissions and definitions; "administrator" may do anything, in any vhost.
+package rabbit
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/gateway"
+	"github.com/drover-mq/drover/internal/server/admin/ask"
+	"github.com/drover-mq/drover/internal/server/admin/web"
+)
+
+// API is what the endpoints need of a node.
+type API struct {
+	Node, Version string
+	Metadata      ask.Metadata
+	Queues        Queues
+	Connections   Connections
+}
+
+// Connections are this node's AMQP clients.
+type Connections interface {
+	Connections() []gateway.Connection
+	CloseConnection(name, reason string) bool
+}
+
+// Queues acts on queues' messages.
+type Queues interface {
+	DeleteQueue(ctx context.Context, vhost, name string, ifUnused, ifEmpty bool) error
+	PurgeQueue(ctx context.Context, vhost, name string) error
+}
+
+// Handler serves /api/, behind the gate.
+func (a *API) Handler(gate web.Gate) http.Handler {
+	mux := http.NewServeMux()
+	for _, route := range slices.Concat(a.clusterRoutes(), a.queueRoutes(), a.exchangeRoutes(), a.accessRoutes(), a.definitionRoutes()) {
+		mux.Handle(route.Pattern, gate.Require(route.Role, route.Handler))
+	}
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		web.Fail(w, web.Errorf(http.StatusNotFound, "Drover does not serve %s %s of RabbitMQ's management API", r.Method, r.URL.Path))
+	})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// The usual vhost is "/". ServeMux would take that segment for a trailing
+		// slash once unescaped, so it gets the path still escaped. See part.
+		r = r.Clone(r.Context())
+		r.URL.Path, r.URL.RawPath = strings.TrimSuffix(r.URL.EscapedPath(), "/"), ""
+		mux.ServeHTTP(w, r)
+	})
+}
+
+// part returns a wildcard of the path, or "" if the route has no such wildcard.
+func part(r *http.Request, name string) string {
+	value, _ := url.PathUnescape(r.PathValue(name)) // The server has refused bad escapes.
+	return value
+}
+
+// vhost returns the vhost in the path, which must exist. It is "" if the route is for all.
+func (a *API) vhost(r *http.Request) (string, error) {
+	name := part(r, "vhost")
+	if name == "" || a.Metadata.Cluster().HasVHost(name) {
+		return name, nil
+	}
+	// This node's copy may not yet have a vhost that was made a moment ago.
+	d, err := a.Metadata.Definitions(r.Context(), false)
+	if err == nil && !slices.Contains(d.VHosts, name) {
+		err = notFound("vhost", name)
+	}
+	return name, err
+}
+
+// catalog returns current definitions without queues, narrowed to the path's vhost if it has one.
+func (a *API) catalog(r *http.Request) (*meta.Definitions, error) { return a.definitionsIn(r, false) }
+
+func (a *API) definitionsIn(r *http.Request, withQueues bool) (*meta.Definitions, error) {
+	d, err := a.Metadata.Definitions(r.Context(), withQueues)
+	name := part(r, "vhost")
+	if err != nil || name == "" {
+		return d, err
+	}
+	if !slices.Contains(d.VHosts, name) {
+		return nil, notFound("vhost", name)
+	}
+	return &meta.Definitions{
+		VHosts:      []string{name},
+		Users:       d.Users,
+		Permissions: where(d.Permissions, func(p meta.Permission) bool { return p.VHost == name }),
+		Policies:    where(d.Policies, func(p meta.Policy) bool { return p.VHost == name }),
+		Exchanges:   where(d.Exchanges, func(x meta.Exchange) bool { return x.VHost == name }),
+		Queues:      where(d.Queues, func(q *meta.Queue) bool { return q.VHost == name }),
+		Bindings:    where(d.Bindings, func(b meta.Binding) bool { return b.VHost == name }),
+	}, nil
+}
+
+// fromCatalog makes a handler that only looks at the catalog.
+func (a *API) fromCatalog(f func(*http.Request, *meta.Definitions) (any, error)) web.Func {
+	return func(r *http.Request) (any, error) {
+		d, err := a.catalog(r)
+		if err != nil {
+			return nil, err
+		}
+		return f(r, d)
+	}
+}
+
+// put applies a command that makes or replaces something.
+func (a *API) put(r *http.Request, cmd meta.Command, existed bool) (any, error) {
+	result, err := a.Metadata.Do(r.Context(), cmd)
+	return created(result.Changed && !existed), err
+}
+
+func created(made bool) web.Empty {
+	if made {
+		return http.StatusCreated
+	}
+	return http.StatusNoContent
+}
+
+func (a *API) delete(r *http.Request, cmd meta.Command) (any, error) {
+	_, err := a.Metadata.Do(r.Context(), cmd)
+	return web.Empty(http.StatusNoContent), err
+}
+
+func notFound(kind, name string) error {
+	return web.Errorf(http.StatusNotFound, "no %s '%s'", kind, name)
+}
+
+func badRequest(format string, args ...any) error {
+	return web.Errorf(http.StatusBadRequest, format, args...)
+}
+
+func where[T any](items []T, keep func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(items), func(item T) bool { return !keep(item) })
+}
+
+// each converts a list. It never returns nil, which JSON would show as null.
+func each[T, U any](items []T, convert func(T) U) []U {
+	out := make([]U, len(items))
+	for i, item := range items {
+		out[i] = convert(item)
+	}
+	return out
+}
+
+// one returns the first of items that has the name in the path.
+func one[T any](r *http.Request, kind string, items []T, nameOf func(T) string) (found T, err error) {
+	name := part(r, "name")
+	if i := slices.IndexFunc(items, func(item T) bool { return nameOf(item) == name }); i >= 0 {
+		return items[i], nil
+	}
+	return found, notFound(kind, name)
+}
+
+// pageSizeMax is RabbitMQ's.
+const pageSizeMax = 500
+
+// paging is how a client asks for part of a list. Without a page it gets a plain array.
+type paging struct {
+	page, size int
+	// text is in every name that matches. pattern, if any, decides.
+	text    string
+	pattern *regexp.Regexp
+}
+
+type page[T any] struct {
+	Items         []T `json:"items"`
+	Page          int `json:"page"`
+	PageSize      int `json:"page_size"`
+	PageCount     int `json:"page_count"`
+	ItemCount     int `json:"item_count"`
+	FilteredCount int `json:"filtered_count"`
+	TotalCount    int `json:"total_count"`
+}
+
+func readPaging(r *http.Request) (p paging, err error) {
+	var pageErr, sizeErr error
+	p.page, pageErr = web.Count(r, "page", 0)
+	p.size, sizeErr = web.Count(r, "page_size", 100)
+	if err := cmp.Or(pageErr, sizeErr); err != nil {
+		return p, err
+	}
+	if p.size < 1 || p.size > pageSizeMax {
+		return p, badRequest("page_size must be from 1 to %d", pageSizeMax)
+	}
+	if p.text = r.URL.Query().Get("name"); web.Flag(r, "use_regex") {
+		if p.pattern, err = regexp.Compile(p.text); err != nil {
+			return p, badRequest("name: %v", err)
+		}
+		p.text, _ = p.pattern.LiteralPrefix()
+	}
+	return p, nil
+}
+
+func (p paging) matches(name string) bool {
+	return strings.Contains(name, p.text) && (p.pattern == nil || p.pattern.MatchString(name))
+}
+
+func (p paging) offset() int { return (p.page - 1) * p.size }
+
+func newPage[T any](p paging, items []T, filtered, total int) page[T] {
+	return page[T]{items, p.page, p.size, (filtered + p.size - 1) / p.size, len(items), filtered, total}
+}
+
+func cut[T any](p paging, matches []T) []T {
+	return matches[min(p.offset(), len(matches)):min(p.offset()+p.size, len(matches))]
+}
+
+// listing answers with a list that is already in memory.
+func listing[T any](r *http.Request, all []T, nameOf func(T) string) (any, error) {
+	p, err := readPaging(r)
+	if err != nil {
+		return nil, err
+	}
+	matches := web.List(where(all, func(item T) bool { return p.matches(nameOf(item)) }))
+	if p.page == 0 {
+		return matches, nil
+	}
+	return newPage(p, cut(p, matches), len(matches), len(all)), nil
+}

@@ -1,0 +1,143 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/reconcile"
+	"github.com/drover-mq/drover/internal/server/admin/web"
+)
+
+// RecoverRequest is the body of POST /v1/recover.
+type RecoverRequest struct {
+	Queues []QueueName `json:"queues,omitempty"`
+	// AllBlocked selects every queue that has lost its majority.
+	AllBlocked bool `json:"all_blocked,omitempty"`
+	// Without AcceptLoss nothing is changed.
+	AcceptLoss bool `json:"accept_loss,omitempty"`
+	// RecreateEmpty extends that to queues of which no copy answers.
+	RecreateEmpty bool `json:"recreate_empty,omitempty"`
+}
+
+// Recoveries is the document of POST /v1/recover.
+type Recoveries struct {
+	Queues []Recovery `json:"queues"`
+}
+
+// Recovery is what recovering one queue, or the metadata, would mean or meant.
+type Recovery struct {
+	VHost string `json:"vhost"`
+	Name  string `json:"name"`
+	// Survivor is the node with the best copy that answers, if there is one.
+	Survivor string `json:"survivor"`
+	// Messages are in that copy, which knows itself to be complete up to AsOf.
+	Messages int       `json:"messages"`
+	AsOf     time.Time `json:"as_of,omitzero"`
+	// Missing are the nodes whose copies are given up.
+	Missing []string `json:"missing"`
+	// Refusal says why it cannot be done.
+	Refusal   string `json:"refusal,omitempty"`
+	Recovered bool   `json:"recovered"`
+}
+
+// recoverPatience covers asking the copies, and then the survivor's work.
+const recoverPatience = 15 * time.Second
+
+func (s *server) recover(r *http.Request) (any, error) {
+	var req RecoverRequest
+	if err := web.ReadStrict(r, &req); err != nil {
+		return nil, err
+	}
+	queues, err := s.selectQueues(r.Context(), req)
+	if err != nil {
+		return nil, err
+	}
+	doc := Recoveries{make([]Recovery, len(queues))}
+	var chosen []int
+	s.recoverEach(r.Context(), queues, doc.Queues, nil, Consent{})
+	for i, q := range doc.Queues {
+		if req.AcceptLoss && q.Refusal == "" && (q.Survivor != "" || req.RecreateEmpty) {
+			chosen = append(chosen, i)
+		}
+	}
+	if len(chosen) == 0 {
+		return doc, nil
+	}
+	// The record comes first: there must be no recovery without one.
+	if _, err := s.do(r, recoveryNote(doc.Queues, chosen, requester(r))); err != nil {
+		return nil, err
+	}
+	s.recoverEach(r.Context(), queues, doc.Queues, chosen, Consent{requester(r), req.RecreateEmpty})
+	return doc, nil
+}
+
+func (s *server) selectQueues(ctx context.Context, req RecoverRequest) (queues []meta.QueueStatus, _ error) {
+	if req.AllBlocked == (len(req.Queues) > 0) {
+		return nil, web.Errorf(http.StatusBadRequest, `give either "queues" or "all_blocked"`)
+	}
+	if req.AllBlocked {
+		list, err := s.metadata.Queues(ctx, meta.QueueQuery{Troubled: true})
+		if err != nil {
+			return nil, err
+		}
+		return slices.DeleteFunc(slices.Clone(list.Queues), func(q meta.QueueStatus) bool {
+			return q.Reason != reconcile.NoMajority.String() && q.Reason != reconcile.NoCopyReachable.String()
+		}), nil
+	}
+	for i, name := range req.Queues {
+		q, err := s.queue(ctx, name.VHost, name.Name)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Contains(req.Queues[:i], name) {
+			queues = append(queues, *q)
+		}
+	}
+	return queues, nil
+}
+
+// recoverEach fills in the results of the chosen queues, or of all. They go
+// together, since each spends its time waiting for the same dead nodes.
+func (s *server) recoverEach(ctx context.Context, queues []meta.QueueStatus, results []Recovery, chosen []int, consent Consent) {
+	ctx, cancel := context.WithTimeout(ctx, recoverPatience)
+	defer cancel()
+	var all sync.WaitGroup
+	for i, q := range queues {
+		if _, in := slices.BinarySearch(chosen, i); in || chosen == nil {
+			all.Go(func() {
+				result, err := s.local.Recover(ctx, q.Record, q.Members, consent)
+				if err != nil {
+					result.Refusal = err.Error()
+				}
+				result.VHost, result.Name, result.Missing = q.VHost, q.Name, web.List(result.Missing)
+				results[i] = result
+			})
+		}
+	}
+	all.Wait()
+}
+
+func recoveryNote(results []Recovery, chosen []int, by string) meta.Note {
+	const namedMax = 3 // Each survivor logs its own.
+	var names, missing []string
+	for _, i := range chosen {
+		q := results[i]
+		name := QueueName{q.VHost, q.Name}.String()
+		if q.Survivor == "" {
+			name += " (empty)"
+		}
+		names, missing = append(names, name), append(missing, q.Missing...)
+	}
+	action := "accept loss and recover " + strings.Join(names[:min(len(names), namedMax)], ", ")
+	if len(names) > namedMax {
+		action += fmt.Sprintf(" and %d more", len(names)-namedMax)
+	}
+	slices.Sort(missing)
+	return meta.Note{By: by, Action: action, Nodes: slices.Compact(missing)}
+}

@@ -1,0 +1,250 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	_ "embed"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/reconcile"
+	"github.com/drover-mq/drover/internal/server/admin/web"
+)
+
+// localPatience bounds a question to this node or to a queue's copies.
+const localPatience = 10 * time.Second
+
+func (s *server) v1() []web.Route {
+	return []web.Route{
+		web.Get("/v1/status", s.status),
+		web.Get("/v1/queues", s.queues),
+		web.Get("/v1/replicas", s.replicas),
+		web.Get("/v1/explain", s.explain),
+		web.Get("/v1/audit", s.audit),
+		{Pattern: "GET /v1/openapi.yaml", Role: auth.Monitoring, Handler: http.HandlerFunc(serveOpenAPI)},
+		// These two change nothing, but take the same body as the commands.
+		{Pattern: "POST /v1/drain/preview", Role: auth.Monitoring, Handler: web.Func(s.preview)},
+		{Pattern: "POST /v1/safe-to-stop", Role: auth.Monitoring, Handler: web.Func(s.safeToStop)},
+		web.Admin("POST /v1/drain", s.onNodes(func(sel meta.Selection, by string) meta.Command {
+			return meta.Drain{Selection: sel, By: by}
+		})),
+		web.Admin("POST /v1/undrain", s.onNodes(func(sel meta.Selection, by string) meta.Command {
+			return meta.Undrain{Selection: sel, By: by}
+		})),
+		web.Admin("POST /v1/remove", s.onNodes(func(sel meta.Selection, by string) meta.Command {
+			return meta.Remove{Selection: sel, By: by}
+		})),
+		web.Admin("POST /v1/maintenance/on", s.onNodes(func(sel meta.Selection, by string) meta.Command {
+			return meta.SetMaintenance{Selection: sel, On: true, By: by}
+		})),
+		web.Admin("POST /v1/maintenance/off", s.onNodes(func(sel meta.Selection, by string) meta.Command {
+			return meta.SetMaintenance{Selection: sel, By: by}
+		})),
+		web.Admin("POST /v1/moves", s.moves),
+		web.Admin("POST /v1/recover", s.recover),
+	}
+}
+
+//go:embed openapi.yaml
+var openAPI []byte
+
+func serveOpenAPI(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "application/yaml")
+	_, _ = w.Write(openAPI)
+}
+
+func (s *server) status(r *http.Request) (any, error) {
+	status, err := s.metadata.Status(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	doc := Status{*status, groupBlocked(status.Blocked)}
+	if web.Flag(r, "brief") { // for those who poll: the groups say the same in far fewer bytes
+		doc.Blocked = nil
+	}
+	doc.Nodes, doc.Blocked = web.List(doc.Nodes), web.List(doc.Blocked)
+	return doc, nil
+}
+
+func (s *server) queues(r *http.Request) (any, error) {
+	offset, offsetErr := web.Count(r, "offset", 0)
+	limit, limitErr := web.Count(r, "limit", 0)
+	if err := cmp.Or(offsetErr, limitErr); err != nil {
+		return nil, err
+	}
+	query := r.URL.Query()
+	list, err := s.metadata.Queues(r.Context(), meta.QueueQuery{
+		VHost: query.Get("vhost"), Search: query.Get("search"), Node: query.Get("node"),
+		Troubled: web.Flag(r, "troubled"), Offset: offset, Limit: limit,
+	})
+	if err != nil {
+		return nil, err
+	}
+	doc := Queues{make([]Queue, len(list.Queues)), list.Total}
+	for i, q := range list.Queues {
+		doc.Queues[i] = newQueue(q)
+	}
+	return doc, nil
+}
+
+func (s *server) replicas(r *http.Request) (any, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), localPatience)
+	defer cancel()
+	copies, err := s.local.Inventory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return NewReplicas(copies, s.metadata.Cluster().NodeName), nil
+}
+
+func (s *server) queue(ctx context.Context, vhost, name string) (*meta.QueueStatus, error) {
+	q, err := s.metadata.Queue(ctx, vhost, name)
+	if meta.KindOf(err) == meta.NotFound {
+		return nil, web.Errorf(http.StatusNotFound,
+			"there is no queue %q in vhost %q. `drover queues --search TEXT` looks in every vhost", name, vhost)
+	}
+	return q, err
+}
+
+func (s *server) explain(r *http.Request) (any, error) {
+	vhost, name := cmp.Or(r.URL.Query().Get("vhost"), "/"), r.URL.Query().Get("queue")
+	if name == "" {
+		return nil, web.Errorf(http.StatusBadRequest, "name the queue: /v1/explain?queue=NAME")
+	}
+	q, err := s.queue(r.Context(), vhost, name)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), localPatience)
+	defer cancel()
+	told, err := s.local.Explain(ctx, q.Record.Group, q.Members)
+	if err != nil {
+		// A queue that cannot answer is the one most in need of explaining.
+		told = Explanation{Next: "unknown, because its copies did not answer: " + err.Error()}
+	}
+	return newExplained(*q, told, s.metadata.Cluster()), nil
+}
+
+func newExplained(q meta.QueueStatus, told Explanation, cluster *meta.Cluster) Explained {
+	doc := Explained{Queue: newQueue(q), Next: told.Next, Copies: []ExplainedCopy{}, Recent: web.List(told.Recent)}
+	// The leader knows only its placement, and not why that has yet to change.
+	if told.Next == (reconcile.Step{}).String() {
+		if doc.Next = "nothing to do"; q.Reason != "" {
+			doc.Next = "wait: " + q.Reason
+		}
+	}
+	for _, c := range told.Copies {
+		node, _ := cluster.Node(c.Node)
+		doc.Copies = append(doc.Copies, ExplainedCopy{
+			Node: cluster.NodeName(c.Node), Rack: node.Rack, Role: c.role(told.Leader),
+			Desired: slices.Contains(q.Record.Desired, c.Node), Answered: c.Answered,
+			Term: c.Term, LastIndex: c.LastIndex, Lag: c.Lag,
+		})
+	}
+	return doc
+}
+
+func (c CopyState) role(leader ident.Node) string {
+	switch {
+	case c.Replica == 0:
+		return "none"
+	case !c.Voter:
+		return "learner"
+	case c.Node == leader:
+		return "leader"
+	}
+	return "follower"
+}
+
+func (s *server) audit(r *http.Request) (any, error) {
+	entries, err := s.metadata.Audit(r.Context())
+	return Audit{web.List(entries)}, err
+}
+
+func (s *server) preview(r *http.Request) (any, error) {
+	sel, err := readSelection(r)
+	if err != nil {
+		return nil, err
+	}
+	preview, err := s.metadata.PreviewDrain(r.Context(), sel)
+	if err != nil {
+		return nil, err
+	}
+	doc := Preview{*preview, groupBlocked(preview.Blocked)}
+	doc.Draining, doc.Nodes, doc.Blocked = web.List(doc.Draining), web.List(doc.Nodes), web.List(doc.Blocked)
+	return doc, nil
+}
+
+func (s *server) safeToStop(r *http.Request) (any, error) {
+	sel, err := readSelection(r)
+	if err != nil {
+		return nil, err
+	}
+	verdict, err := s.metadata.SafeToStop(r.Context(), sel)
+	if err != nil {
+		return nil, err
+	}
+	doc := StopVerdict{*verdict, groupBlocked(verdict.Queues)}
+	doc.Nodes, doc.Queues = web.List(doc.Nodes), web.List(doc.Queues)
+	return doc, nil
+}
+
+func readSelection(r *http.Request) (meta.Selection, error) {
+	var sel Selection
+	if err := web.ReadStrict(r, &sel); err != nil {
+		return meta.Selection{}, err
+	}
+	if len(sel.Nodes) == 0 && sel.Rack == "" {
+		return meta.Selection{}, web.Errorf(http.StatusBadRequest, `say which nodes: {"nodes": ["n1"]} or {"rack": "r1"}`)
+	}
+	return meta.Selection{Nodes: sel.Nodes, Rack: sel.Rack}, nil
+}
+
+// onNodes makes the handler of a command that takes a Selection.
+func (s *server) onNodes(command func(sel meta.Selection, by string) meta.Command) web.Func {
+	return func(r *http.Request) (any, error) {
+		sel, err := readSelection(r)
+		if err != nil {
+			return nil, err
+		}
+		return s.do(r, command(sel, requester(r)))
+	}
+}
+
+func (s *server) moves(r *http.Request) (any, error) {
+	var req MovesRequest
+	if err := web.ReadStrict(r, &req); err != nil {
+		return nil, err
+	}
+	if req.Paused == nil && req.BytesPerSecond == nil || req.BytesPerSecond != nil && *req.BytesPerSecond < 0 {
+		return nil, web.Errorf(http.StatusBadRequest, `give "paused", or a "bytes_per_second_limit" from 0 up`)
+	}
+	return s.do(r, meta.SetMoves{Paused: req.Paused, BytesPerSecond: req.BytesPerSecond, By: requester(r)})
+}
+
+func (s *server) do(r *http.Request, command meta.Command) (any, error) {
+	result, err := s.metadata.Do(r.Context(), command)
+	if err != nil {
+		if !errors.Is(err, context.Canceled) {
+			s.log.Warn("an operator's command failed", "request", r.Pattern, "by", requester(r), "error", err)
+		}
+		return nil, err
+	}
+	if result.Changed {
+		s.log.Info("an operator's command was accepted", "request", r.Pattern, "by", requester(r), "nodes", result.Nodes)
+	}
+	return Outcome{result.Changed, web.List(result.Nodes)}, nil
+}
+
+// requester says who asked, for the record. Forwarding headers are ignored,
+// since anyone can write them.
+func requester(r *http.Request) string {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	return web.User(r).Name + "@" + host
+}

@@ -1,0 +1,103 @@
+package web
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// ErrNotInitialised is the answer of a node that knows of no cluster.
+var ErrNotInitialised = &Error{http.StatusServiceUnavailable, CodeNotInitialised,
+	"this node has not joined a cluster yet. If the cluster is new, run `drover init`; " +
+		"otherwise check the node's --join and --secret-file, and that a majority of the metadata voters is up"}
+
+// NotJoined says why a node knows no users, given what its disk remembers.
+func NotJoined(remembered *meta.Cluster) *Error {
+	if remembered == nil {
+		return ErrNotInitialised
+	}
+	var voters []string
+	for _, id := range remembered.Voters {
+		voters = append(voters, remembered.NodeName(id))
+	}
+	return Errorf(http.StatusServiceUnavailable, "this node has not reached the metadata leader since it started. "+
+		"A majority of the metadata voters (%s) must be running", strings.Join(voters, ", "))
+}
+
+// Gate checks logins against the node's own copy of the users, so it keeps
+// working while the metadata has no majority.
+type Gate struct {
+	Cluster  func() *meta.Cluster
+	Verifier *auth.Verifier
+}
+
+type userKey struct{}
+
+// User returns who made a request that has passed a Gate.
+func User(r *http.Request) meta.User {
+	user, _ := r.Context().Value(userKey{}).(meta.User)
+	return user
+}
+
+// Require lets through only users who have at least the given role.
+func (g Gate) Require(role auth.Role, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		user, err := g.login(r, role)
+		if err != nil {
+			if err.Status == http.StatusUnauthorized {
+				w.Header().Set("WWW-Authenticate", `Basic realm="Drover", charset="UTF-8"`)
+			}
+			Fail(w, err)
+			return
+		}
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), userKey{}, user)))
+	})
+}
+
+func (g Gate) login(r *http.Request, role auth.Role) (meta.User, *Error) {
+	cluster := g.Cluster()
+	if cluster == nil {
+		return meta.User{}, NotJoined(cluster)
+	}
+	if len(cluster.Users) == 0 { // They are not kept on disk, where they could be out of date.
+		return meta.User{}, Errorf(http.StatusServiceUnavailable, "this node cannot check logins: it has not heard from the metadata since it started")
+	}
+	name, password, ok := r.BasicAuth()
+	if !ok {
+		return meta.User{}, Errorf(http.StatusUnauthorized, "a login is needed")
+	}
+	if name == "guest" && !local(r) {
+		return meta.User{}, Errorf(http.StatusUnauthorized, "guest may log in only at localhost, from the same machine")
+	}
+	user, known := cluster.User(name)
+	if !g.Verifier.Verify(r.Context(), name, user.PasswordHash, password) || !known {
+		return meta.User{}, Errorf(http.StatusUnauthorized, "wrong user name or password")
+	}
+	if auth.RoleOf(user.Tags) < role {
+		need := `"administrator"`
+		if role == auth.Monitoring {
+			need = `"monitoring" or "administrator"`
+		}
+		return meta.User{}, Errorf(http.StatusForbidden, "user %q may not do this: it takes the tag %s", name, need)
+	}
+	return user, nil
+}
+
+// local reports whether a request came from this machine and was meant for it.
+// The second half stops a web page that has pointed its own domain at 127.0.0.1,
+// and remote clients of a reverse proxy that passes the Host on.
+func local(r *http.Request) bool { return loopback(r.RemoteAddr) && loopback(r.Host) }
+
+func loopback(hostPort string) bool {
+	host, _, err := net.SplitHostPort(hostPort)
+	if err != nil {
+		host = strings.Trim(hostPort, "[]")
+	}
+	addr, err := netip.ParseAddr(host)
+	return strings.EqualFold(host, "localhost") || err == nil && addr.Unmap().IsLoopback()
+}

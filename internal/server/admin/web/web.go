@@ -1,0 +1,165 @@
+// Package web is what Drover's HTTP APIs have in common: routes that state who
+// may use them, the login, bounded JSON bodies, and one shape of error.
+package web
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// BodyBytesMax bounds an ordinary request.
+const BodyBytesMax = 1 << 20
+
+// Route is an endpoint that needs a login.
+type Route struct {
+	// Pattern is as for http.ServeMux, with a method.
+	Pattern string
+	// Role is the least that may use it.
+	Role    auth.Role
+	Handler http.Handler
+}
+
+// Get is a route that only reads, open to the read-only role.
+func Get(path string, f Func) Route { return Route{"GET " + path, auth.Monitoring, f} }
+
+// Admin is a route for administrators alone.
+func Admin(pattern string, f Func) Route { return Route{pattern, auth.Administrator, f} }
+
+// Func is a handler that returns a JSON document, or an Empty.
+type Func func(*http.Request) (any, error)
+
+// Empty is a response that has only a status code.
+type Empty int
+
+func (f Func) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	doc, err := f(r)
+	if err != nil {
+		Fail(w, err)
+	} else if status, ok := doc.(Empty); ok {
+		w.WriteHeader(int(status))
+	} else {
+		write(w, http.StatusOK, doc)
+	}
+}
+
+func write(w http.ResponseWriter, status int, doc any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(doc) // It fails only if the client has gone.
+}
+
+// Error is the body of every refusal. RabbitMQ's has the same two keys.
+type Error struct {
+	Status int `json:"-"`
+	// Code is for programs, and Reason for people.
+	Code   string `json:"error"`
+	Reason string `json:"reason"`
+}
+
+func (e *Error) Error() string { return e.Reason }
+
+// The codes that a client treats specially.
+const (
+	CodeNotInitialised = "not_initialised"
+	CodeUnavailable    = "unavailable"
+)
+
+var codes = map[int]string{
+	http.StatusBadRequest:            "bad_request",
+	http.StatusUnauthorized:          "not_authorized",
+	http.StatusForbidden:             "forbidden",
+	http.StatusNotFound:              "not_found",
+	http.StatusMethodNotAllowed:      "method_not_allowed",
+	http.StatusConflict:              "refused",
+	http.StatusRequestEntityTooLarge: "too_large",
+	http.StatusInternalServerError:   "internal_error",
+	http.StatusServiceUnavailable:    CodeUnavailable,
+}
+
+// Errorf makes an Error.
+func Errorf(status int, format string, args ...any) *Error {
+	return &Error{status, codes[status], fmt.Sprintf(format, args...)}
+}
+
+// AsError says how an error is reported over HTTP.
+func AsError(err error) *Error {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e
+	}
+	switch meta.KindOf(err) {
+	case meta.Invalid:
+		return Errorf(http.StatusBadRequest, "%v", err)
+	case meta.NotFound:
+		return Errorf(http.StatusNotFound, "%v", err)
+	case meta.Precondition, meta.Refused, meta.Unsafe:
+		return Errorf(http.StatusConflict, "%v", err)
+	}
+	// What is left are timeouts and peers that did not answer: worth a retry.
+	return Errorf(http.StatusServiceUnavailable, "%v", err)
+}
+
+// Fail answers with an error.
+func Fail(w http.ResponseWriter, err error) {
+	e := AsError(err)
+	write(w, e.Status, e)
+}
+
+// Read decodes a JSON body of at most bytesMax. It ignores unknown keys, and
+// leaves doc as it is if there is no body.
+func Read(r *http.Request, bytesMax int64, doc any) error {
+	return decode(json.NewDecoder(http.MaxBytesReader(nil, r.Body, bytesMax)), doc)
+}
+
+// ReadStrict is Read for requests in which a mistyped key could do harm, as
+// "dryrun" would in a drain.
+func ReadStrict(r *http.Request, doc any) error {
+	d := json.NewDecoder(http.MaxBytesReader(nil, r.Body, BodyBytesMax))
+	d.DisallowUnknownFields()
+	return decode(d, doc)
+}
+
+func decode(d *json.Decoder, doc any) error {
+	err := d.Decode(doc)
+	if err == nil || err == io.EOF {
+		return nil
+	}
+	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return Errorf(http.StatusRequestEntityTooLarge, "the body is over the limit of %d bytes", tooLarge.Limit)
+	}
+	return Errorf(http.StatusBadRequest, "the body is not the expected JSON: %v", err)
+}
+
+// Count reads a query parameter that is a whole number from zero up.
+func Count(r *http.Request, name string, absent int) (int, error) {
+	text := r.URL.Query().Get(name)
+	if text == "" {
+		return absent, nil
+	}
+	n, err := strconv.ParseUint(text, 10, 30)
+	if err != nil {
+		return 0, Errorf(http.StatusBadRequest, "%s must be a whole number from 0 up, not %q", name, text)
+	}
+	return int(n), nil
+}
+
+// Flag reports whether a query parameter is true.
+func Flag(r *http.Request, name string) bool {
+	on, _ := strconv.ParseBool(r.URL.Query().Get(name))
+	return on
+}
+
+// List returns s, or an empty slice for nil, which JSON would show as null.
+func List[T any](s []T) []T {
+	if s == nil {
+		return []T{}
+	}
+	return s
+}

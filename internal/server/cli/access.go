@@ -1,0 +1,212 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-mq/drover/internal/server/admin/rabbit"
+)
+
+// apiPath builds a path under /api/. Names may hold slashes.
+func apiPath(parts ...string) string {
+	for i, p := range parts {
+		// A dot is escaped too, or a vhost named ".." would leave its directory.
+		parts[i] = strings.ReplaceAll(url.PathEscape(p), ".", "%2E")
+	}
+	return "/api/" + strings.Join(parts, "/")
+}
+
+// edit makes a change that has no document to show.
+func (o *operator) edit(method, path string, body any, format string, args ...any) error {
+	if err := o.call(o.ctx, method, path, body, nil); err != nil {
+		return err
+	}
+	return o.show(struct{}{}, func() { o.printf(format+"\n", args...) })
+}
+
+// lister makes a "list" command for a collection under /api/.
+func lister[T any](collection string, heading []string, row func(T) []any) *cobra.Command {
+	return operate(&cobra.Command{Use: "list", Short: "List " + collection, Args: cobra.NoArgs}, func(o *operator, _ []string) error {
+		var items []T
+		if err := o.get(o.ctx, apiPath(collection), &items); err != nil {
+			return err
+		}
+		return o.show(items, func() {
+			t := newTable(o.out, heading...)
+			for _, item := range items {
+				t.row(row(item)...)
+			}
+			t.end()
+		})
+	})
+}
+
+func users() *cobra.Command {
+	return parent("user", "List, add, change or delete users",
+		lister("users", []string{"USER", "TAGS"}, func(u rabbit.User) []any { return []any{u.Name, []string(u.Tags)} }),
+		setUser(),
+		operate(&cobra.Command{Use: "delete USER", Short: "Delete a user and its permissions", Args: exactly("USER")},
+			func(o *operator, args []string) error {
+				return o.edit(http.MethodDelete, apiPath("users", args[0]), nil, "Deleted user %q.", args[0])
+			}),
+	)
+}
+
+func setUser() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "set USER", Aliases: []string{"add"}, Short: "Add a user, or change its password or role", Args: exactly("USER"),
+	}
+	passwordFile := cmd.Flags().String("password-file", "", "a `FILE` with the password, or - for standard input (only ever typed)")
+	role := cmd.Flags().String("role", "", "its `ROLE` over HTTP: administrator, monitoring (read only) or none, which a new user has")
+	// DROVER_PASSWORD_FILE is the first administrator's, for `drover init`.
+	_ = cmd.Flags().SetAnnotation("password-file", typedOnly, nil)
+	return operate(cmd, func(o *operator, args []string) (err error) {
+		tags, known := map[string]rabbit.Tags{"": nil, "none": {}, "monitoring": {"monitoring"}, "administrator": {"administrator"}}[*role]
+		if !known {
+			return exitf(exitUsage, "--role is administrator, monitoring or none, not %q", *role)
+		}
+		if *passwordFile == "" && *role == "" {
+			return exitf(exitUsage, "give --password-file, --role or both")
+		}
+		user := rabbit.User{Name: args[0], Tags: tags}
+		if *passwordFile != "" {
+			if user.Password, err = readPassword(*passwordFile, o.cmd.InOrStdin()); err != nil {
+				return err
+			}
+		}
+		return o.edit(http.MethodPut, apiPath("users", args[0]), user,
+			"Saved user %q. `drover permission set` gives a user access over AMQP.", args[0])
+	})
+}
+
+func vhosts() *cobra.Command {
+	remove := &cobra.Command{Use: "delete VHOST", Short: "Delete a virtual host, with its queues and their messages", Args: exactly("VHOST")}
+	sure := remove.Flags().Bool("delete-queues", false, "go ahead although it has queues (only ever typed)")
+	_ = remove.Flags().SetAnnotation("delete-queues", typedOnly, nil)
+	return parent("vhost", "List, add or delete virtual hosts",
+		lister("vhosts", []string{"VHOST"}, func(v rabbit.VHost) []any { return []any{v.Name} }),
+		operate(&cobra.Command{Use: "add VHOST", Short: "Add a virtual host", Args: exactly("VHOST")},
+			func(o *operator, args []string) error {
+				return o.edit(http.MethodPut, apiPath("vhosts", args[0]), nil,
+					"Saved vhost %q. `drover permission set` lets a user into it.", args[0])
+			}),
+		operate(remove, func(o *operator, args []string) error {
+			var queues struct{ Total int }
+			if err := o.get(o.ctx, "/v1/queues?limit=1&vhost="+url.QueryEscape(args[0]), &queues); err != nil {
+				return err
+			}
+			if queues.Total > 0 && !*sure {
+				return exitf(exitRefused, "vhost %q has %s, whose messages would be lost. Add --delete-queues if you mean that",
+					args[0], count(queues.Total, "queue", "queues"))
+			}
+			return o.edit(http.MethodDelete, apiPath("vhosts", args[0]), nil, "Deleted vhost %q.", args[0])
+		}),
+	)
+}
+
+func permissions() *cobra.Command {
+	var p rabbit.Permission
+	set := &cobra.Command{Use: "set USER", Short: "Say which queues and exchanges a user may use in a vhost", Args: exactly("USER")}
+	set.Flags().StringVar(&p.VHost, "vhost", "/", "the `VHOST`")
+	set.Flags().StringVar(&p.Configure, "configure", ".*", "a `REGEXP` for the names that it may declare and delete; empty is none")
+	set.Flags().StringVar(&p.Write, "write", ".*", "a `REGEXP` for those that it may publish or bind to")
+	set.Flags().StringVar(&p.Read, "read", ".*", "a `REGEXP` for those that it may consume or bind from")
+	remove := &cobra.Command{Use: "delete USER", Short: "Shut a user out of a vhost", Args: exactly("USER")}
+	remove.Flags().StringVar(&p.VHost, "vhost", "/", "the `VHOST`")
+	return parent("permission", "List, set or delete users' permissions",
+		lister("permissions", []string{"USER", "VHOST", "CONFIGURE", "WRITE", "READ"},
+			func(p rabbit.Permission) []any { return []any{p.User, p.VHost, p.Configure, p.Write, p.Read} }),
+		operate(set, func(o *operator, args []string) error {
+			return o.edit(http.MethodPut, apiPath("permissions", p.VHost, args[0]), p,
+				"In vhost %q, %q may configure %q, write %q and read %q.", p.VHost, args[0], p.Configure, p.Write, p.Read)
+		}),
+		operate(remove, func(o *operator, args []string) error {
+			return o.edit(http.MethodDelete, apiPath("permissions", p.VHost, args[0]), nil, "%q has no access to vhost %q now.", args[0], p.VHost)
+		}),
+	)
+}
+
+// definitionsPatience allows for a file of 250,000 queues.
+const definitionsPatience = 30 * time.Minute
+
+func definitions() *cobra.Command {
+	var vhost string
+	export := &cobra.Command{Use: "export", Short: "Print the definitions, password hashes included", Args: cobra.NoArgs}
+	load := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Add the definitions in a file (- for standard input), and list what was not taken over",
+		Long: `Add the definitions in a file that RabbitMQ or Drover exported, and list what was not taken over.
+It deletes nothing and is safe to repeat. Users, permissions and policies of the same name are replaced.`,
+		Args: exactly("FILE"),
+	}
+	for _, cmd := range []*cobra.Command{export, load} {
+		cmd.Flags().StringVar(&vhost, "only-vhost", "", "only this `VHOST`'s queues, exchanges, bindings and policies")
+	}
+	call := func(o *operator, method string, body, doc any) error {
+		ctx, cancel := context.WithTimeout(o.ctx, definitionsPatience)
+		defer cancel()
+		return o.call(ctx, method, apiPath("definitions", vhost), body, doc)
+	}
+	return parent("definitions", "Export or import vhosts, users, queues and the rest, in RabbitMQ's format",
+		operate(export, func(o *operator, _ []string) error {
+			var doc json.RawMessage
+			if err := call(o, http.MethodGet, nil, &doc); err != nil {
+				return err
+			}
+			return printJSON(o.out, doc)
+		}),
+		operate(load, func(o *operator, args []string) error {
+			file, err := readDefinitions(args[0], o.cmd.InOrStdin())
+			if err != nil {
+				return err
+			}
+			var doc rabbit.Imported
+			if err := call(o, http.MethodPost, file, &doc); err != nil {
+				return err
+			}
+			return o.show(doc, func() { o.printImported(doc) })
+		}),
+	)
+}
+
+func readDefinitions(path string, r io.Reader) (file json.RawMessage, err error) {
+	if path != "-" {
+		f, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer f.Close()
+		r = f
+	}
+	if err := json.NewDecoder(r).Decode(&file); err != nil {
+		return nil, fmt.Errorf("%s is not JSON (%w). Make the file with `rabbitmqctl export_definitions FILE`", path, err)
+	}
+	return file, nil
+}
+
+func (o *operator) printImported(doc rabbit.Imported) {
+	var read []string
+	for _, section := range slices.Sorted(maps.Keys(doc.Read)) {
+		read = append(read, section+" "+number(doc.Read[section]))
+	}
+	o.printf("Read: %s.\n", strings.Join(read, ", "))
+	if len(doc.Skipped) == 0 {
+		o.printf("Everything was taken over.\n")
+		return
+	}
+	o.printf("Everything was taken over, except:\n")
+	for _, line := range doc.Skipped {
+		o.printf("  %s\n", printable(line))
+	}
+}

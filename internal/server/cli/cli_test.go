@@ -1,0 +1,221 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"github.com/drover-mq/drover/internal/server/admin"
+	"github.com/drover-mq/drover/internal/server/admin/admintest"
+	"github.com/drover-mq/drover/internal/server/node"
+)
+
+// shell runs command lines with an environment of its own.
+type shell struct {
+	Program
+	t   *testing.T
+	env map[string]string
+}
+
+func newShell(t *testing.T, url string) *shell {
+	return &shell{t: t, env: map[string]string{"DROVER_URL": url}}
+}
+
+type result struct {
+	t              *testing.T
+	line           string
+	code           int
+	stdout, stderr string
+}
+
+func (s *shell) runContext(ctx context.Context, line string) result {
+	var stdout, stderr bytes.Buffer
+	p := s.Program
+	p.Stdin, p.Stdout, p.Stderr, p.Getenv = strings.NewReader("from-stdin\n"), &stdout, &stderr, func(key string) string { return s.env[key] }
+	code := p.Run(ctx, strings.Fields(line))
+	return result{s.t, line, code, stdout.String(), stderr.String()}
+}
+
+func (s *shell) run(line string) result { return s.runContext(s.t.Context(), line) }
+
+// expect checks the exit code, that each text was printed, and that the password was not.
+func (r result) expect(code int, texts ...string) result {
+	r.t.Helper()
+	all := r.stdout + r.stderr
+	ok := r.code == code && !strings.Contains(all, admintest.Password)
+	for _, text := range texts {
+		ok = ok && strings.Contains(all, text)
+	}
+	if !ok {
+		r.t.Errorf("drover %s: exit %d\n%s\nwant exit %d with %q", r.line, r.code, all, code, texts)
+	}
+	return r
+}
+
+func file(t *testing.T, content string) string {
+	path := filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestLooking(t *testing.T) {
+	c := admintest.New(t, 3, 2, 12)
+	sh := newShell(t, c.URL(admintest.Monitor))
+	sh.run("status").expect(0, "6 of 6 nodes live in 3 racks; 12 queues", "Converged", "metadata leader")
+	sh.run("queues --search 001 --limit 1").expect(0, "q0001", "n2,n3,n4", "Showing 1 of 3 queues")
+	sh.run("safe-to-stop --rack r1").expect(0, "yes")
+	sh.run("safe-to-stop n1 n2").expect(exitRefused, "4 queues would have no majority", "q0000")
+	c.SetDown(true, "n2", "n3")
+	sh.run("status").expect(0, "DOWN", "4 queues: a majority of the copies is unreachable (n2, n3)", "q0000, q0001", "Remedy: Bring back")
+	sh.run("explain q0000").expect(0, "is blocked", "no answer", "elected a leader")
+
+	for command, path := range map[string]string{"status": "/v1/status", "queues": "/v1/queues", "audit": "/v1/audit"} {
+		var printed, served any
+		err := errors.Join(json.Unmarshal([]byte(sh.run(command+" --json").stdout), &printed),
+			json.Unmarshal(c.Call(admintest.Monitor, "GET", path, "").Body.Bytes(), &served))
+		if diff := cmp.Diff(served, printed); diff != "" || err != nil {
+			t.Errorf("%s --json differs from %s: %v %s", command, path, err, diff)
+		}
+	}
+}
+
+func TestChanging(t *testing.T) {
+	c := admintest.New(t, 3, 2, 1)
+	sh := newShell(t, c.URL(admintest.Administrator))
+	sh.run("maintenance on n2").expect(0, "In maintenance: n2")
+	sh.run("maintenance on n2").expect(0, "so already")
+	sh.run("moves pause").expect(0)
+	sh.run("moves limit 50MiB/s").expect(0, "50 MiB/s")
+	sh.run("status").expect(0, "in maintenance", "drover moves resume", "limited to 50 MiB/s")
+	sh.run("moves limit off").expect(0, "no limit")
+	sh.run("audit").expect(0, "root@127.0.0.1", "begin maintenance", "pause moves")
+
+	sh.run("vhost add ..").expect(0)
+	sh.run("user add ann --password-file - --role monitoring").expect(0)
+	sh.run("user set ann --password-file " + file(t, "other\n")).expect(0)
+	sh.run("user list").expect(0, "ann      monitoring")
+	sh.run("vhost list --url "+strings.Replace(c.Server.URL, "//", "//ann:other@", 1)).expect(0, "\n..\n")
+	sh.run("permission set ann --vhost .. --configure ^ann").expect(0)
+	sh.run("permission list").expect(0, "^ann")
+	sh.run("definitions import "+file(t, sh.run("definitions export").expect(0).stdout)).expect(0, "queues 1", "Everything was taken over.")
+	sh.run("definitions import ../admin/rabbit/testdata/definitions.json").expect(0, "except", "'to-backup'")
+	sh.run("vhost delete shop").expect(exitRefused, "2 queues", "--delete-queues")
+	sh.run("vhost delete shop --delete-queues").expect(0)
+	sh.run("user delete root").expect(exitRefused, "last administrator")
+}
+
+func TestMistakesSayWhatToDo(t *testing.T) {
+	t.Parallel()
+	c := admintest.New(t, 3, 1, 1)
+	sh := newShell(t, c.URL(admintest.Administrator))
+	stranger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte("<html>")) }))
+	defer stranger.Close()
+	login := "root:" + admintest.Password
+
+	sh.run("stauts").expect(exitUsage, "Did you mean", "status")
+	sh.run("status --jsno").expect(exitUsage, "drover status --help")
+	sh.run("moves").expect(exitUsage, "subcommand")
+	sh.run("moves stop").expect(exitUsage)
+	sh.run("moves limit fast").expect(exitUsage, "50MiB/s")
+	sh.run("drain").expect(exitUsage, "--rack")
+	sh.run("explain").expect(exitUsage, "QUEUE")
+	newShell(t, "").run("status").expect(exitUsage, "DROVER_URL")
+	sh.run("status --url "+login+"@host").expect(exitUsage, "should look like")
+	sh.run("status --url http://root:1/"+admintest.Password+"@host").expect(exitUsage, "percent-encoded")
+
+	sh.run("drain n1 m2").expect(exitError, `no node "m2"`, "n1, n2, n3")
+	sh.run("drain n1").expect(exitRefused, "add 1 more")
+	sh.run("drain n1 --dry-run").expect(exitRefused, "add 1 more")
+	sh.run("remove n1").expect(exitRefused, "drover drain n1")
+	sh.run("explain nope").expect(exitError, "drover queues --search")
+	sh.run("status --url "+c.Server.URL).expect(exitError, "login is needed", "USER:PASSWORD")
+	sh.run("status --url "+strings.Replace(c.URL("root"), "@", "x@", 1)).expect(exitError, "wrong user name or password")
+	sh.run("drain n1 --url "+c.URL(admintest.Monitor)).expect(exitError, `takes the tag "administrator"`)
+	sh.run("status --url http://"+login+"@127.0.0.1:1").expect(exitError, "no answer", "ask another node")
+	sh.run("status --url "+stranger.URL).expect(exitError, "--http port")
+	sh.run("status --url "+strings.Replace(c.URL("root"), "http", "https", 1)).expect(exitError, "Begin the URL with http://")
+	c.SetFaults(admintest.Faults{Unjoined: true})
+	sh.run("status").expect(exitError, "drover init")
+	c.SetFaults(admintest.Faults{Leaderless: true})
+	sh.run("status").expect(exitError, "majority of the metadata voters")
+}
+
+func TestNamesCannotCommandTheTerminal(t *testing.T) {
+	c := admintest.New(t, 3, 1, 0)
+	c.Call(admintest.Administrator, "PUT", "/api/queues/%2F/%1B%5B2J", "")
+	c.SetDown(true, "n2", "n3")
+	for _, line := range []string{"queues", "status"} {
+		if r := newShell(t, c.URL(admintest.Monitor)).run(line).expect(0, `\x1b[2J`); strings.Contains(r.stdout, "\x1b") {
+			t.Errorf("%s printed an escape", line)
+		}
+	}
+}
+
+const secret = "0123456789abcdef"
+
+func TestServeTakesFlagsThenEnvironmentThenFile(t *testing.T) {
+	sh := newShell(t, "")
+	var got node.Config
+	sh.Serve = func(_ context.Context, c node.Config) error { got = c; return nil }
+	sh.env = map[string]string{"DROVER_NAME": "env", "DROVER_RACK": "env", "DROVER_SECRET_FILE": file(t, secret+"\n"),
+		"DROVER_CONFIG": file(t, "name: file\nrack: file\ndata: /file\njoin: [a:1, b:2]\nrepair_after: 5s\nurl: http://for-other-commands\n")}
+	sh.run("serve --name flag").expect(0)
+	want := node.Config{Name: "flag", Rack: "env", DataDir: "/file", Secret: []byte(secret), Join: []string{"a:1", "b:2"},
+		AMQP: ":5672", HTTP: ":15672", Peer: ":7672", RepairAfter: 5 * time.Second, WitnessWait: 30 * time.Second, MovesMax: 64}
+	if diff := cmp.Diff(want, got, cmpopts.IgnoreFields(node.Config{}, "Log")); diff != "" {
+		t.Error(diff)
+	}
+
+	sh.run("serve --secret-file /missing").expect(exitError, "cannot read the cluster secret", "/dev/urandom")
+	sh.run("serve --secret-file "+file(t, "short\n")).expect(exitError, "has 5 bytes", "/dev/urandom")
+	sh.run("serve --secret-file "+file(t, strings.Repeat("x", 5000))).expect(exitError, "longer than")
+	sh.run("serve --join host").expect(exitUsage, "HOST:PORT", "7672")
+	sh.run("serve --amqp-tls :5671").expect(exitUsage, "--tls-cert")
+	sh.run("serve --log-level loud").expect(exitUsage, "debug, info")
+	sh.run("serve --config "+file(t, "name: n1\nrakc: r1\n")).expect(exitUsage, "line 2", "--rakc")
+	sh.env["DROVER_REPAIR_AFTER"] = "soon"
+	sh.run("serve").expect(exitUsage, "DROVER_REPAIR_AFTER")
+	newShell(t, "").run("serve --name n1").expect(exitUsage, "--rack (or DROVER_RACK)", "--join")
+}
+
+func TestInitWaitsForAStartingNodeButNotForAWrongSecret(t *testing.T) {
+	sh := newShell(t, "")
+	var answers []error
+	sh.Init = func(_ context.Context, _ string, _ []byte, _, password string) (bool, error) {
+		err := answers[0]
+		answers = answers[1:]
+		return password == "from-stdin", err
+	}
+	nobody := &net.OpError{Op: "dial", Err: errors.New("connection refused")}
+	line := "init --at h:7672 --user root --secret-file " + file(t, secret) + " --password-file "
+	answers = []error{nobody, nobody, nil}
+	sh.run(line+"-").expect(0, "Bootstrapped")
+	answers = []error{nil}
+	sh.run(line+file(t, "again")).expect(0, "Nothing was changed")
+	answers = []error{errors.New("wrong secret")}
+	sh.run(line+"-").expect(exitError, "wrong secret")
+	answers = []error{nobody}
+	sh.run(line+"- --wait 0").expect(exitError, "Start `drover serve`")
+	sh.run(line+file(t, "\n")).expect(exitError, "is empty")
+}
+
+func TestInspectAnEmptyDirectory(t *testing.T) {
+	sh := newShell(t, "")
+	sh.Inspect = func(string) (admin.Replicas, error) { return admin.Replicas{}, nil }
+	sh.run("inspect dir --json").expect(0, `"replicas": []`)
+	sh.run("inspect dir").expect(0, "0 copies in dir")
+}

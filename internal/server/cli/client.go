@@ -1,0 +1,236 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-mq/drover/internal/server/admin"
+	"github.com/drover-mq/drover/internal/server/admin/web"
+)
+
+const (
+	// callPatience bounds a request whose context has no deadline. It is longer
+	// than a node waits for the metadata, so that the node gets to say why.
+	callPatience = 35 * time.Second
+	// A command is repeated for this long if the node has no metadata leader...
+	leaderlessPatience = 30 * time.Second
+	// ...and for this long if it is not there at all, which is more often a typing error.
+	absentPatience = 3 * time.Second
+
+	urlForm = "--url http://USER:PASSWORD@HOST:15672 (or DROVER_URL)"
+)
+
+// client calls one node's HTTP API. None of its errors shows the password.
+type client struct {
+	base  string // without the login
+	host  string
+	login *url.Userinfo
+	http  *http.Client
+}
+
+func newClient(rawURL, caFile string) (*client, error) {
+	if rawURL == "" {
+		return nil, exitf(exitUsage, "say which node to ask, with %s. For `drover dev` that is http://guest:guest@127.0.0.1:15672", urlForm)
+	}
+	u, err := url.Parse(rawURL)
+	if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" || strings.Contains(u.Path+u.RawQuery+u.Fragment, "@") {
+		return nil, exitf(exitUsage, "the URL should look like %s, with any of / ? # %% in the password percent-encoded", urlForm)
+	}
+	transport := &http.Transport{
+		Proxy:       http.ProxyFromEnvironment,
+		DialContext: (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+	}
+	if caFile != "" {
+		pem, err := os.ReadFile(caFile)
+		if err != nil {
+			return nil, fmt.Errorf("cannot read the --ca-file: %w", err)
+		}
+		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("%s holds no PEM certificate", caFile)
+		}
+	}
+	return &client{
+		base: u.Scheme + "://" + u.Host + strings.TrimRight(u.Path, "/"), host: u.Host, login: u.User,
+		http: &http.Client{
+			Transport:     transport,
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
+	}, nil
+}
+
+// transient is an error that may pass by itself.
+type transient struct {
+	error
+	// absent says that there was no working node to answer.
+	absent bool
+}
+
+// call sends body as JSON, and decodes the answer into doc. Either may be nil.
+func (c *client) call(ctx context.Context, method, path string, body, doc any) error {
+	if _, ok := ctx.Deadline(); !ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, callPatience)
+		defer cancel()
+	}
+	var sent bytes.Buffer
+	if body != nil {
+		if err := json.NewEncoder(&sent).Encode(body); err != nil {
+			return err
+		}
+	}
+	req, err := http.NewRequestWithContext(ctx, method, c.base+path, &sent)
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Content-Type", "application/json")
+	if c.login != nil {
+		password, _ := c.login.Password()
+		req.SetBasicAuth(c.login.Username(), password)
+	}
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return c.unreachable(err)
+	}
+	defer resp.Body.Close()
+	answer, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return c.unreachable(err)
+	}
+	if resp.StatusCode >= 300 {
+		return c.refusal(resp, answer)
+	}
+	if doc != nil && json.Unmarshal(answer, doc) != nil {
+		return fmt.Errorf("%s does not answer as Drover does. Check that the URL has a node's --http port", c.host)
+	}
+	return nil
+}
+
+func (c *client) unreachable(err error) error {
+	if e, ok := errors.AsType[*url.Error](err); ok {
+		err = e.Err
+	}
+	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return fmt.Errorf("cannot trust %s: %w. Give its authority's certificate with --ca-file", c.host, err)
+	}
+	if errors.Is(err, http.ErrSchemeMismatch) {
+		return fmt.Errorf("%s does not use TLS. Begin the URL with http://", c.host)
+	}
+	if errors.Is(err, context.Canceled) {
+		return errors.New("interrupted")
+	}
+	return &transient{fmt.Errorf("no answer from %s (%w). Check that the node is running and that this is its --http port, "+
+		"or ask another node: any will do", c.host, err), true}
+}
+
+func (c *client) refusal(resp *http.Response, body []byte) error {
+	var e web.Error
+	if json.Unmarshal(body, &e) != nil || e.Reason == "" {
+		first, _, _ := strings.Cut(string(body), "\n")
+		err := fmt.Errorf("%s answered %s: %.200q. Check the URL's scheme, and that it has a node's --http port", c.host, resp.Status, first)
+		if resp.StatusCode >= http.StatusBadGateway { // a proxy whose node is away
+			return &transient{err, true}
+		}
+		return err
+	}
+	switch {
+	case resp.StatusCode == http.StatusUnauthorized:
+		return fmt.Errorf("%s: %w. Check the login in %s", c.host, &e, urlForm)
+	case resp.StatusCode == http.StatusConflict:
+		return exitf(exitRefused, "refused: %w", &e)
+	case e.Code == web.CodeNotInitialised:
+		return &transient{fmt.Errorf("%s: %w", c.host, &e), true}
+	case e.Code == web.CodeUnavailable:
+		return &transient{fmt.Errorf("%s: %w. Try again, or ask another node; if that fails too, "+
+			"bring back a majority of the metadata voters. If they are gone for good, see `drover recover --help`", c.host, &e), false}
+	}
+	return &e
+}
+
+func (c *client) get(ctx context.Context, path string, doc any) error {
+	return c.call(ctx, http.MethodGet, path, nil, doc)
+}
+
+// post sends a request that is safe to repeat, and repeats it through an
+// election or a restart.
+func (c *client) post(ctx context.Context, path string, body, doc any) error {
+	for began := time.Now(); ; {
+		err := c.call(ctx, http.MethodPost, path, body, doc)
+		t, ok := errors.AsType[*transient](err)
+		if !ok {
+			return err
+		}
+		patience := leaderlessPatience
+		if t.absent {
+			patience = absentPatience
+		}
+		if time.Since(began) > patience || !sleep(ctx, pollEvery) {
+			return err
+		}
+	}
+}
+
+func (c *client) briefStatus(ctx context.Context) (*admin.Status, error) {
+	status := new(admin.Status)
+	return status, c.get(ctx, "/v1/status?brief=true", status)
+}
+
+// operator is a running command that talks to a node.
+type operator struct {
+	*client
+	cmd      *cobra.Command
+	ctx      context.Context
+	out, err io.Writer
+	json     bool
+}
+
+// operate gives a command the flags that choose a node, and runs it connected.
+func operate(cmd *cobra.Command, run func(o *operator, args []string) error) *cobra.Command {
+	cmd.Flags().SortFlags = false
+	cmd.Flags().String("url", "", "any node's `URL`, as http://USER:PASSWORD@HOST:15672")
+	cmd.Flags().String("ca-file", "", "a PEM `FILE` of the authorities to trust for https")
+	cmd.Flags().Bool("json", false, "print the API's JSON document")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		o, err := connect(cmd)
+		if err != nil {
+			return err
+		}
+		defer o.http.CloseIdleConnections()
+		return run(o, args)
+	}
+	return cmd
+}
+
+func connect(cmd *cobra.Command) (*operator, error) {
+	rawURL, _ := cmd.Flags().GetString("url")
+	caFile, _ := cmd.Flags().GetString("ca-file")
+	asJSON, _ := cmd.Flags().GetBool("json")
+	c, err := newClient(rawURL, caFile)
+	return &operator{c, cmd, cmp.Or(cmd.Context(), context.Background()), cmd.OutOrStdout(), cmd.ErrOrStderr(), asJSON}, err
+}
+
+// show prints doc as JSON if that was asked for, and otherwise calls plain.
+func (o *operator) show(doc any, plain func()) error {
+	if o.json {
+		return printJSON(o.out, doc)
+	}
+	plain()
+	return nil
+}
+
+func (o *operator) printf(format string, args ...any) { fmt.Fprintf(o.out, format, args...) }

@@ -1,0 +1,214 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/admin"
+)
+
+const (
+	// pollEvery bounds how long after a drain is done the command notices.
+	pollEvery = 100 * time.Millisecond
+	// pollPatience bounds one poll. A fresh one may find the new metadata
+	// leader sooner than the node's own retries of the old one.
+	pollPatience = 5 * time.Second
+	// silencePatience is how long the asked node may be away. It covers a restart.
+	silencePatience = 2 * time.Minute
+	// undrainedPatience is how long a node must look active before the drain
+	// counts as cancelled: a deposed metadata leader answers from old state.
+	undrainedPatience = 3 * time.Second
+)
+
+var (
+	stateActive  = meta.Active.String()
+	stateDrained = meta.Drained.String()
+)
+
+func drain() *cobra.Command {
+	var dryRun, detach bool
+	var timeout time.Duration
+	cmd := &cobra.Command{
+		Use:   "drain NODE... | --rack RACK",
+		Short: "Retire nodes, dead or alive",
+		Long: `Retire nodes, dead or alive: move every copy off them, then send their clients elsewhere.
+It waits, showing progress. Once it exits with 0, the nodes can be switched off.
+
+The cluster does the work. Interrupting this command does not cancel the drain, and running
+it again resumes watching. "drover undrain" cancels it.`,
+		Example: "  drover drain --rack r3 --dry-run\n  drover drain --rack r3\n  drover drain n7 n8 --timeout 10m",
+	}
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show what would move, the balance afterwards and what would block; change nothing")
+	cmd.Flags().BoolVar(&detach, "detach", false, "exit as soon as the drain is accepted")
+	cmd.Flags().DurationVar(&timeout, "timeout", 0, "stop waiting after this long, with exit code 4; the drain goes on (0 is never)")
+	return onNodes(cmd, func(o *operator, sel admin.Selection) error {
+		if timeout < 0 {
+			return exitf(exitUsage, "--timeout must not be negative")
+		}
+		if dryRun {
+			return o.previewDrain(sel)
+		}
+		began := time.Now()
+		var accepted admin.Outcome
+		// The timeout does not cut this short: exit code 4 promises that the work goes on.
+		if err := o.post(o.ctx, "/v1/drain", sel, &accepted); err != nil {
+			return err
+		}
+		if detach {
+			return o.show(accepted, func() { o.printf("Draining %s. `drover status` shows the progress.\n", list(accepted.Nodes)) })
+		}
+		return o.awaitDrain(newProgress(accepted.Nodes, began), timeout)
+	})
+}
+
+// awaitDrain shows progress until the drain is done. With --json it prints the
+// last status, and progress goes to standard error.
+func (o *operator) awaitDrain(p *progress, timeout time.Duration) error {
+	w := o.out
+	if o.json {
+		w = o.err
+	}
+	fmt.Fprintf(w, "Draining %s.\n", list(p.nodes))
+	v := newView(w)
+	err := o.watchDrain(p, v, timeout)
+	v.close(p)
+	if o.json && p.status != nil {
+		// The polls left out the blocked queues. Fetching them is not worth failing or waiting for.
+		ctx, cancel := context.WithTimeout(o.ctx, time.Second)
+		defer cancel()
+		if full := new(admin.Status); p.status.BlockedTotal > 0 && o.get(ctx, "/v1/status", full) == nil {
+			p.status = full
+		}
+		err = errors.Join(err, printJSON(o.out, p.status))
+	}
+	if err == nil {
+		fmt.Fprintf(w, "Drained %s in %.2f s. Switch off when you like; `drover remove` forgets drained nodes.\n",
+			list(p.nodes), time.Since(p.began).Seconds())
+	}
+	return err
+}
+
+func (o *operator) watchDrain(p *progress, v view, timeout time.Duration) error {
+	answeredAt, drainingAt := time.Now(), time.Now()
+	for first := true; ; first = false {
+		// However short the timeout, the first look gets its answer, so that a repeated drain is "done".
+		patience := pollPatience
+		if timeout > 0 && !first {
+			patience = max(min(patience, timeout-time.Since(p.began)), pollEvery)
+		}
+		asked := time.Now()
+		status, err := o.poll(patience)
+		t, passing := errors.AsType[*transient](err)
+		switch {
+		case o.ctx.Err() != nil:
+			return errors.New("interrupted, but the drain goes on. Run the same command to watch it, or `drover undrain` to cancel it")
+		case err == nil:
+			p.observe(status, time.Now())
+			answeredAt = time.Now()
+		case !passing || t.absent && time.Since(answeredAt) > silencePatience:
+			return fmt.Errorf("the drain goes on, but cannot be watched: %w", err)
+		default:
+			p.trouble = "No news from " + o.host + " at present. Still trying; the drain does not depend on this command."
+			if !t.absent {
+				answeredAt = time.Now()
+			}
+		}
+		if p.done() {
+			return nil
+		}
+		if active := p.nodesIn(stateActive); len(active) == 0 || err != nil {
+			drainingAt = time.Now()
+		} else if time.Since(drainingAt) > undrainedPatience {
+			return fmt.Errorf("the drain of %s was cancelled. `drover audit` shows by whom", list(active))
+		}
+		v.update(p)
+		if timeout > 0 && time.Since(p.began) >= timeout {
+			return exitf(exitTimedOut, "not done after %v, but the drain goes on. Run the same command to watch it, or `drover undrain` to cancel it", timeout)
+		}
+		// A slow answer means a busy leader, so leave it at least a short rest.
+		sleep(o.ctx, max(pollEvery-time.Since(asked), pollEvery/2))
+	}
+}
+
+func (o *operator) poll(patience time.Duration) (*admin.Status, error) {
+	ctx, cancel := context.WithTimeout(o.ctx, patience)
+	defer cancel()
+	status, err := o.briefStatus(ctx)
+	if t, ok := errors.AsType[*transient](err); ok && ctx.Err() != nil {
+		// A node that waits for a metadata leader is slow, but it is there.
+		probe, cancel := context.WithTimeout(o.ctx, min(patience, time.Second))
+		defer cancel()
+		t.absent = o.get(probe, "/healthz", nil) != nil
+	}
+	return status, err
+}
+
+func nodeNamed(s *admin.Status, name string) (meta.NodeStatus, bool) {
+	if i := slices.IndexFunc(s.Nodes, func(n meta.NodeStatus) bool { return n.Name == name }); i >= 0 {
+		return s.Nodes[i], true
+	}
+	return meta.NodeStatus{}, false
+}
+
+func (o *operator) previewDrain(sel admin.Selection) error {
+	var doc admin.Preview
+	if err := o.post(o.ctx, "/v1/drain/preview", sel, &doc); err != nil {
+		return err
+	}
+	return o.show(doc, func() {
+		o.printf("Draining %s would move %s of %s, %s in all.\n\n",
+			list(doc.Draining), count(doc.Copies, "copy", "copies"), count(doc.Queues, "queue", "queues"), size(doc.Bytes))
+		o.printBalance(doc.Nodes)
+		printBlockers(o.out, "It would wait for:", doc.Blockers)
+		if len(doc.Blockers) == 0 {
+			o.printf("\nNothing would block it.")
+		}
+		o.printf("\nThis was a dry run: nothing has changed.\n")
+	})
+}
+
+// printBalance sums by rack, so that it fits a screen at any size of cluster.
+func (o *operator) printBalance(nodes []meta.NodePreview) {
+	var racks []string
+	before, after := map[string][]int{}, map[string][]int{}
+	for _, n := range nodes {
+		racks = append(racks, n.Rack)
+		before[n.Rack], after[n.Rack] = append(before[n.Rack], n.Before), append(after[n.Rack], n.After)
+	}
+	slices.Sort(racks)
+	t := newTable(o.out, "RACK", "NODES", "COPIES NOW", "ON EACH", "COPIES AFTER", "ON EACH")
+	for _, r := range slices.Compact(racks) {
+		t.row(r, len(before[r]), sum(before[r]), spread(before[r]), sum(after[r]), spread(after[r]))
+	}
+	t.end()
+	holding := func(copies map[string][]int) (racks int) {
+		for _, counts := range copies {
+			racks += min(sum(counts), 1)
+		}
+		return racks
+	}
+	if left := holding(after); left < 3 && left < holding(before) {
+		o.printf("\nOnly %s would be left, so one rack's failure could take a queue's majority.\n", count(left, "rack", "racks"))
+	}
+}
+
+func sum(counts []int) (total int) {
+	for _, n := range counts {
+		total += n
+	}
+	return total
+}
+
+func spread(counts []int) string {
+	least, most := slices.Min(counts), slices.Max(counts)
+	if least == most {
+		return number(most)
+	}
+	return number(least) + " to " + number(most)
+}

@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/admin"
+	"github.com/drover-mq/drover/internal/server/admin/admintest"
+)
+
+// scripted returns a shell whose nth request (from 0) first runs the nth event.
+// So the tests depend on the order of things and not on their speed.
+func scripted(t *testing.T, c *admintest.Cluster, events ...func()) *shell {
+	t.Parallel()
+	var requests atomic.Int64
+	s := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if n := int(requests.Add(1)) - 1; n < len(events) {
+			events[n]()
+		}
+		c.Handler.ServeHTTP(w, r)
+	}))
+	s.Config.SetKeepAlivesEnabled(false) // or Go's client would hide a hang-up by trying again
+	s.Start()
+	t.Cleanup(s.Close)
+	return newShell(t, strings.Replace(c.URL(admintest.Administrator), c.Server.Listener.Addr().String(), s.Listener.Addr().String(), 1))
+}
+
+func pass()   {}
+func hangUp() { panic(http.ErrAbortHandler) }
+
+func TestDrainOutlastsAbsentNodesAndLeaders(t *testing.T) {
+	c := admintest.New(t, 4, 2, 40)
+	leaderless := func() { c.SetFaults(admintest.Faults{Leaderless: true}) }
+	restarted := func() { c.SetFaults(admintest.Faults{Unjoined: true}) }
+	healed := func() { c.SetFaults(admintest.Faults{}) }
+	sh := scripted(t, c, hangUp, leaderless, healed, pass, func() { c.Step(10) }, leaderless, hangUp, restarted, healed, func() { c.Step(100) })
+	r := sh.run("drain --rack r4").expect(0, "Draining n4, n8.", "30 of 30 copies left", " 0 of 30 copies left", "Drained n4, n8 in")
+	if strings.Contains(r.stdout, "\x1b") {
+		t.Errorf("escapes off a terminal: %q", r.stdout)
+	}
+	sh.run("drain --rack r4 --timeout 1ns").expect(0, "Drained")
+	sh.run("remove n4 n8").expect(0, "Removed n4, n8")
+	sh.run("remove n4 n8").expect(0, "so already")
+}
+
+func TestBlockedDrainSaysWhyAndFinishesUnaided(t *testing.T) {
+	c := admintest.New(t, 4, 2, 40)
+	c.SetDown(true, "n3", "n4")
+	sh := scripted(t, c, pass, pass, func() { c.Step(100) })
+	sh.run("drain --rack r4 --dry-run").expect(0, "30 copies of 30 queues, 30 MiB", "would wait for", "nothing has changed")
+	sh.run("drain --rack r4 --timeout 200ms").expect(exitTimedOut, "10 of 10 copies left",
+		"Blocked: 10 queues: a majority of the copies is unreachable (n3, n4)", "q0001, q0002", "and 5 more", "Remedy: Bring back", "goes on")
+
+	var status admin.Status
+	r := sh.run("drain --rack r4 --timeout 1ms --json").expect(exitTimedOut)
+	if err := json.Unmarshal([]byte(r.stdout), &status); err != nil || status.BlockedTotal != 10 {
+		t.Errorf("standard output should be one status: %v\n%s", err, r.stdout)
+	}
+	c.SetDown(false, "n3")
+	c.Step(100)
+	sh.run("drain --rack r4").expect(0, "Drained")
+}
+
+func TestInterruptLeavesTheDrainRunning(t *testing.T) {
+	c := admintest.New(t, 4, 1, 4)
+	ctx, interrupt := context.WithCancel(t.Context())
+	sh := scripted(t, c, pass, pass, interrupt)
+	sh.runContext(ctx, "drain n4").expect(exitError, "the drain goes on")
+	sh.run("status").expect(0, "draining")
+}
+
+func TestDrainNoticesThatItWasCancelled(t *testing.T) {
+	c := admintest.New(t, 4, 1, 4)
+	undrain := func() { c.Call(admintest.Administrator, "POST", "/v1/undrain", `{"nodes": ["n4"]}`) }
+	scripted(t, c, pass, pass, undrain).run("drain n4").expect(exitError, "was cancelled", "drover audit")
+}
+
+func TestANodesOwnRackIsNeverDrainedByAccident(t *testing.T) {
+	sh := scripted(t, admintest.New(t, 4, 2, 0))
+	sh.env["DROVER_RACK"], sh.env["DROVER_CONFIG"] = "r1", file(t, "rack: r2")
+	sh.run("drain").expect(exitUsage)
+	sh.run("drain n3 --detach").expect(0, "Draining n3. ")
+}
+
+func TestTimeRemaining(t *testing.T) {
+	began := time.Now()
+	p := newProgress([]string{"n1"}, began)
+	observe := func(second, copies int, bytes int64) {
+		p.observe(&admin.Status{Status: meta.Status{
+			Nodes: []meta.NodeStatus{{Name: "n1", State: "draining", Leaving: copies}, {Name: "n2", Desired: 500}},
+			Moves: meta.MoveStatus{BytesLeft: bytes}, ConfirmP99Millis: 4.25, Waiting: []string{"nodes draining: 1"},
+		}}, began.Add(time.Duration(second)*time.Second))
+	}
+	observe(0, 1000, 100<<20)
+	observe(2, 200, 90<<20)
+	// By copies half a second is left, but the large queues have hardly begun.
+	if got, want := p.summary(), "200 of 1,000 copies left, 90 MiB to copy, 400 copies/s, 5.0 MiB/s, about 18s to go, confirm p99 4.2 ms"; got != want {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
+	observe(8, 200, 90<<20)
+	if strings.Contains(p.summary(), "to go") || !slices.Equal(p.notes(), []string{"Waiting: nodes draining: 1"}) {
+		t.Errorf("a stalled drain says %q and %q", p.summary(), p.notes())
+	}
+}
+
+func TestWrapKeepsRowsWithinTheTerminal(t *testing.T) {
+	for _, row := range wrap([]string{strings.Repeat("word ", 30), strings.Repeat("x", 100)}, 30) {
+		if len(row) > 30 {
+			t.Errorf("%q is too wide", row)
+		}
+	}
+}

@@ -1,0 +1,221 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/admin"
+)
+
+func status() *cobra.Command {
+	return operate(&cobra.Command{
+		Use: "status", Short: "Show nodes, racks, moves under way, and what is blocked and why", Args: cobra.NoArgs,
+	}, func(o *operator, _ []string) error {
+		var doc admin.Status
+		if err := o.get(o.ctx, "/v1/status", &doc); err != nil {
+			return err
+		}
+		return o.show(doc, func() { o.printStatus(doc) })
+	})
+}
+
+func (o *operator) printStatus(s admin.Status) {
+	live, racks := 0, map[string]bool{}
+	t := newTable(o.out, "NODE", "RACK", "HEALTH", "STATE", "COPIES", "LEADERS", "SIZE", "CLIENTS", "NOTES")
+	slices.SortStableFunc(s.Nodes, func(a, b meta.NodeStatus) int { return cmp.Compare(a.Rack, b.Rack) })
+	for _, n := range s.Nodes {
+		health := "DOWN"
+		if racks[n.Rack] = true; n.Live {
+			health = "live"
+			live++
+		}
+		t.row(n.Name, n.Rack, health, n.State, n.Copies, n.Leaders, size(n.Bytes), n.Clients, nodeNotes(n, s.MetadataLeader))
+	}
+	t.end()
+	o.printf("\n%d of %s live in %s; %s holding %s.\n", live, count(len(s.Nodes), "node", "nodes"), count(len(racks), "rack", "racks"),
+		count(s.Queues, "queue", "queues"), count(int(s.Totals.Ready+s.Totals.Unacked), "message", "messages"))
+	if s.Converged {
+		o.printf("Converged: every copy is where it is wanted.\n")
+	} else {
+		o.printf("Not converged. Moves: %s running, %s pending, %s left.\n", number(s.Moves.Running), number(s.Moves.Pending), size(s.Moves.BytesLeft))
+	}
+	for _, line := range slices.Concat(s.Waiting, holdUps(&s)) {
+		o.printf("  %s\n", line)
+	}
+	printBlockers(o.out, "Blocked:", s.Blockers)
+}
+
+func nodeNotes(n meta.NodeStatus, metadataLeader string) string {
+	var notes []string
+	note := func(applies bool, text string) {
+		if applies {
+			notes = append(notes, text)
+		}
+	}
+	note(n.Name == metadataLeader, "metadata leader")
+	note(n.Name != metadataLeader && n.MetadataVoter, "metadata voter")
+	note(n.Maintenance, "in maintenance")
+	note(n.Full, "disk nearly full")
+	note(n.Lost, "given up for lost")
+	note(n.Leaving > 0, count(n.Leaving, "copy", "copies")+" leaving")
+	return strings.Join(notes, ", ")
+}
+
+// holdUps describes the settings that slow or stop all moves.
+func holdUps(s *admin.Status) (lines []string) {
+	if s.Moves.Paused {
+		lines = append(lines, "Moves are paused. `drover moves resume` lets them go on.")
+	}
+	if limit := s.Moves.BytesPerSecond; limit > 0 {
+		lines = append(lines, fmt.Sprintf("Moves are limited to %s/s a node. `drover moves limit off` lifts that.", size(limit)))
+	}
+	if s.RepairHeld != "" {
+		lines = append(lines, "Automatic repair is holding back: "+s.RepairHeld)
+	}
+	return lines
+}
+
+func queues() *cobra.Command {
+	var vhost, search, node string
+	var troubled bool
+	var limit int
+	cmd := &cobra.Command{Use: "queues", Short: "Show the desired and actual members of each queue", Args: cobra.NoArgs}
+	cmd.Flags().StringVar(&vhost, "vhost", "", "only those in this `VHOST`")
+	cmd.Flags().StringVar(&search, "search", "", "only those with this `TEXT` in their name")
+	cmd.Flags().StringVar(&node, "node", "", "only those that have or want a copy on this `NODE`")
+	cmd.Flags().BoolVar(&troubled, "troubled", false, "only those that are moving, blocked or short of live copies")
+	cmd.Flags().IntVar(&limit, "limit", 0, "at most this many (0 is all)")
+	return operate(cmd, func(o *operator, _ []string) error {
+		query := url.Values{"vhost": {vhost}, "search": {search}, "node": {node},
+			"troubled": {strconv.FormatBool(troubled)}, "limit": {strconv.Itoa(limit)}}
+		var doc admin.Queues
+		if err := o.get(o.ctx, "/v1/queues?"+query.Encode(), &doc); err != nil {
+			return err
+		}
+		return o.show(doc, func() {
+			t := newTable(o.out, "VHOST", "QUEUE", "STATE", "LEADER", "DESIRED", "VOTERS", "LEARNERS", "READY", "UNACKED", "SIZE")
+			for _, q := range doc.Queues {
+				t.row(q.VHost, q.Name, q.State, q.Leader, q.Desired, q.Voters, q.Learners, q.Ready, q.Unacked, size(q.Bytes))
+			}
+			t.end()
+			if doc.Total == 0 || len(doc.Queues) < doc.Total {
+				fmt.Fprintf(o.err, "Showing %s of %s.\n", number(len(doc.Queues)), count(doc.Total, "queue", "queues"))
+			}
+		})
+	})
+}
+
+func explain() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "explain QUEUE", Short: "Show a queue's copies, their lag, and its next step or why it waits", Args: exactly("QUEUE"),
+	}
+	vhost := cmd.Flags().String("vhost", "/", "the queue's `VHOST`")
+	return operate(cmd, func(o *operator, args []string) error {
+		var doc admin.Explained
+		if err := o.get(o.ctx, "/v1/explain?"+url.Values{"vhost": {*vhost}, "queue": {args[0]}}.Encode(), &doc); err != nil {
+			return err
+		}
+		return o.show(doc, func() { o.printExplained(doc) })
+	})
+}
+
+func (o *operator) printExplained(doc admin.Explained) {
+	q := doc.Queue
+	o.printf("Queue %q in vhost %q is %s", q.Name, q.VHost, q.State)
+	if q.Reason != "" {
+		o.printf(": %s", q.Reason)
+	}
+	o.printf(".\nIt holds %s ready and %s unacknowledged messages (%s), and has %s.\n\n",
+		number(q.Ready), number(q.Unacked), size(q.Bytes), count(q.Consumers, "consumer", "consumers"))
+	t := newTable(o.out)
+	t.row("Desired:", list(q.Desired))
+	t.row("Voters:", list(q.Voters))
+	t.row("Learners:", list(q.Learners))
+	t.row("Next:", doc.Next)
+	t.end()
+	o.printf("\n")
+	t = newTable(o.out, "NODE", "RACK", "ROLE", "DESIRED", "TERM", "LAST ENTRY", "LAG")
+	for _, c := range doc.Copies {
+		if c.Answered {
+			t.row(c.Node, c.Rack, c.Role, yesNo(c.Desired), c.Term, c.LastIndex, c.Lag)
+		} else {
+			t.row(c.Node, c.Rack, c.Role, yesNo(c.Desired), "", "", "no answer")
+		}
+	}
+	t.end()
+	if len(doc.Recent) > 0 {
+		o.printf("\nRecently:\n")
+	}
+	for _, e := range doc.Recent {
+		o.printf("  %s  %s\n", e.Time.Local().Format(time.DateTime+".000"), e.Text)
+	}
+}
+
+func yesNo(b bool) string {
+	if b {
+		return "yes"
+	}
+	return "no"
+}
+
+func safeToStop() *cobra.Command {
+	return onNodes(&cobra.Command{
+		Use:   "safe-to-stop NODE... | --rack RACK",
+		Short: "Say whether every queue keeps a majority if these nodes stop now",
+		Long: `Say whether every queue, and the metadata, keeps a majority if these nodes stop now.
+Exits with 0 if so, and with 3 if not. It changes and reserves nothing.`,
+	}, func(o *operator, sel admin.Selection) error {
+		var doc admin.StopVerdict
+		if err := o.post(o.ctx, "/v1/safe-to-stop", sel, &doc); err != nil {
+			return err
+		}
+		err := o.show(doc, func() {
+			o.printf("Safe to stop %s: %s.\n", list(doc.Nodes), yesNo(doc.Safe))
+			if doc.Temporary > 0 {
+				o.printf("%s there would be lost: they are not replicated.\n", count(doc.Temporary, "temporary queue", "temporary queues"))
+			}
+			printBlockers(o.out, "These would have no majority:", doc.Blockers)
+		})
+		if err != nil || doc.Safe {
+			return err
+		}
+		var losers []string
+		if doc.Metadata {
+			losers = append(losers, "the metadata")
+		}
+		if doc.QueuesTotal > 0 {
+			losers = append(losers, count(doc.QueuesTotal, "queue", "queues"))
+		}
+		return exitf(exitRefused, "%s would have no majority. Stop fewer nodes, bring back those that are down, or drain these first",
+			strings.Join(losers, " and "))
+	})
+}
+
+func audit() *cobra.Command {
+	return operate(&cobra.Command{
+		Use: "audit", Short: "Show who asked for each drain, removal or other change", Args: cobra.NoArgs,
+	}, func(o *operator, _ []string) error {
+		var doc admin.Audit
+		if err := o.get(o.ctx, "/v1/audit", &doc); err != nil {
+			return err
+		}
+		return o.show(doc, func() {
+			t := newTable(o.out, "TIME", "BY", "ACTION", "NODES")
+			for _, e := range doc.Entries {
+				t.row(e.Time.Local().Format(time.RFC3339), e.By, e.Action, e.Nodes)
+			}
+			t.end()
+			if len(doc.Entries) == 0 {
+				o.printf("No operator has changed anything yet.\n")
+			}
+		})
+	})
+}

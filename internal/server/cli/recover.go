@@ -1,0 +1,199 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/user"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-mq/drover/internal/server/admin"
+)
+
+const queueLoss = `
+If you accept the loss:
+  - Messages that were confirmed, but had not reached the surviving copy, are gone for good.
+  - Messages that were acknowledged may come again. All that remain are flagged as redelivered.
+  - The copies that are given up are erased if their nodes return.
+`
+
+const metadataLoss = `
+If you accept the loss:
+  - Changes that had not reached the surviving copy are undone: bindings, exchanges, users and
+    passwords, policies, drains and deletions.
+  - A queue that it never heard of keeps its messages, and is taken back without its bindings.
+    "drover audit" then names each one.
+  - The copies that are given up are erased if their nodes return.
+`
+
+const betterWay = "Nothing was changed. Bringing back the missing nodes loses nothing; if they are gone for good, repeat this with --accept-loss"
+
+func (p Program) recover() *cobra.Command {
+	var (
+		req                   admin.RecoverRequest
+		metadata              bool
+		vhost, at, secretFile string
+	)
+	cmd := &cobra.Command{
+		Use:   "recover QUEUE... | --all-blocked | --metadata --at HOST:PEERPORT --secret-file FILE",
+		Short: "Restart queues, or the metadata, that have lost their majority for good",
+		Long: `Restart queues, or the metadata, from the best copy that is left, when a majority is gone for good.
+This is the one command that can lose a confirmed message. Without --accept-loss it only says what may
+be lost. It refuses while a majority answers. Recover the metadata first, if it is down too.`,
+	}
+	f := cmd.Flags()
+	f.BoolVar(&req.AllBlocked, "all-blocked", false, "every queue that has lost its majority")
+	f.StringVar(&vhost, "vhost", "/", "the named queues' `VHOST`")
+	f.BoolVar(&req.AcceptLoss, "accept-loss", false, "do it, and give up whatever only the missing copies have")
+	f.BoolVar(&req.RecreateEmpty, "recreate-empty", false, "also start again, empty, the queues that have no copy left")
+	f.BoolVar(&metadata, "metadata", false, "the metadata itself; the cluster's secret takes the place of a login")
+	f.StringVar(&at, "at", "", "with --metadata: any running node's peer address, as `HOST:PORT`")
+	f.StringVar(&secretFile, "secret-file", "", "with --metadata: a `FILE` with the secret that all nodes share")
+	for _, name := range []string{"all-blocked", "accept-loss", "recreate-empty", "metadata"} {
+		_ = f.SetAnnotation(name, typedOnly, nil) // Consent must not lie about in an environment.
+	}
+	onQueues := operate(cmd, func(o *operator, args []string) error {
+		for _, name := range args {
+			req.Queues = append(req.Queues, admin.QueueName{VHost: vhost, Name: name})
+		}
+		return o.recoverQueues(req)
+	}).RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		switch named := len(args) > 0; {
+		case metadata && !named && !req.AllBlocked:
+			return p.recoverMetadata(cmd, at, secretFile, req.AcceptLoss)
+		case metadata || named == req.AllBlocked:
+			return exitf(exitUsage, "recover takes one of: some queues, --all-blocked or --metadata. `drover status` shows what is blocked")
+		}
+		return onQueues(cmd, args)
+	}
+	return cmd
+}
+
+func (o *operator) recoverQueues(req admin.RecoverRequest) error {
+	var doc admin.Recoveries
+	if err := o.post(o.ctx, "/v1/recover", req, &doc); err != nil {
+		return err
+	}
+	var recovered, possible, empty int
+	var refused []admin.Recovery
+	for _, q := range doc.Queues {
+		switch {
+		case q.Recovered:
+			recovered++
+		case q.Refusal != "":
+			refused = append(refused, q)
+		case q.Survivor == "" && !req.RecreateEmpty:
+			empty++
+		default:
+			possible++
+		}
+	}
+	if err := o.show(doc, func() {
+		printRecoveries(o.out, doc.Queues)
+		switch {
+		case len(doc.Queues) == 0:
+			o.printf("No queue has lost its majority.\n")
+		case recovered > 0:
+			o.printf("\nRecovered %s. Each has one copy until its missing nodes are replaced: `drover drain` them.\n", count(recovered, "queue", "queues"))
+		case possible > 0:
+			o.printf("%s", queueLoss)
+		}
+	}); err != nil {
+		return err
+	}
+	noCopy := fmt.Sprintf("No copy is left of %s: bring back a node that has one, or give up all their messages with --accept-loss --recreate-empty",
+		count(empty, "queue", "queues"))
+	switch {
+	case possible > 0 && empty > 0:
+		return exitf(exitRefused, "%s.\n%s", betterWay, noCopy)
+	case possible > 0:
+		return exitf(exitRefused, "%s", betterWay)
+	case empty > 0:
+		return exitf(exitRefused, "%s", noCopy)
+	case len(refused) > 0:
+		return exitf(exitRefused, "refused %s; %q because %s", count(len(refused), "queue", "queues"), refused[0].Name, refused[0].Refusal)
+	}
+	return nil
+}
+
+func printRecoveries(w io.Writer, queues []admin.Recovery) {
+	const shownMax = 40
+	// Those in the most need of a look come first.
+	queues = slices.SortedStableFunc(slices.Values(queues), func(a, b admin.Recovery) int {
+		return cmp.Or(cmp.Compare(b.Refusal, a.Refusal), cmp.Compare(min(len(a.Survivor), 1), min(len(b.Survivor), 1)))
+	})
+	t := newTable(w, "QUEUE", "SURVIVOR", "MESSAGES", "COMPLETE UP TO", "GIVEN UP", "RESULT")
+	for _, q := range queues[:min(len(queues), shownMax)] {
+		name, asOf, result := admin.QueueName{VHost: q.VHost, Name: q.Name}, "", "can be recovered"
+		if !q.AsOf.IsZero() {
+			asOf = q.AsOf.Local().Format(time.DateTime)
+		}
+		switch {
+		case q.Refusal != "":
+			t.row(name, "", "", "", "", "refused: "+q.Refusal)
+			continue
+		case q.Recovered && q.Survivor == "":
+			result = "recreated empty"
+		case q.Recovered:
+			result = "recovered"
+		case q.Survivor == "":
+			result = "no copy is left: every message would be lost"
+		}
+		t.row(name, q.Survivor, q.Messages, asOf, q.Missing, result)
+	}
+	if t.end(); len(queues) > shownMax {
+		fmt.Fprintf(w, "and %s more: --json lists all.\n", number(len(queues)-shownMax))
+	}
+}
+
+func (p Program) recoverMetadata(cmd *cobra.Command, at, secretFile string, accept bool) error {
+	if err := cmp.Or(require(cmd, "at", "secret-file"), checkAddress("--at", at, "7672")); err != nil {
+		return err
+	}
+	secret, err := readSecret(secretFile)
+	if err != nil {
+		return err
+	}
+	var consent admin.Consent
+	if accept {
+		consent.By = whoAmI()
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), callPatience)
+	defer cancel()
+	r, err := p.RecoverMetadata(ctx, at, secret, consent)
+	if err != nil {
+		return fmt.Errorf("%w. Check that --at is a running node's --peer address, and that both have the same --secret-file", err)
+	}
+	switch asJSON, _ := cmd.Flags().GetBool("json"); {
+	case asJSON:
+		err = printJSON(p.Stdout, r)
+	case r.Recovered:
+		fmt.Fprintf(p.Stdout, "Recovered the metadata from %s, and gave up the copies on %s.\n"+
+			"It has one copy until those nodes are replaced: `drover drain` them. Then see `drover status` for blocked queues.\n", r.Survivor, list(r.Missing))
+	case r.Refusal == "":
+		fmt.Fprintf(p.Stdout, "The metadata has no majority: its voters %s do not answer. The best copy left is on %s.\n%s", list(r.Missing), r.Survivor, metadataLoss)
+	}
+	switch {
+	case err != nil || r.Recovered:
+		return err
+	case r.Refusal != "":
+		return exitf(exitRefused, "the metadata was not recovered: %s", r.Refusal)
+	}
+	return exitf(exitRefused, "%s", betterWay)
+}
+
+// whoAmI names the operator for the audit list, where there is no login to go by.
+func whoAmI() string {
+	name := "somebody"
+	if u, err := user.Current(); err == nil {
+		name = u.Username
+	}
+	host, _ := os.Hostname()
+	return name + "@" + host + " (with the secret)"
+}

@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"context"
+	"testing"
+
+	"github.com/drover-mq/drover/internal/server/admin"
+	"github.com/drover-mq/drover/internal/server/admin/admintest"
+)
+
+func TestRecoveringQueuesTakesTypedConsent(t *testing.T) {
+	c := admintest.New(t, 3, 2, 12)
+	sh := newShell(t, c.URL(admintest.Administrator))
+	sh.env["DROVER_ACCEPT_LOSS"] = "true"
+	sh.run("recover").expect(exitUsage, "--all-blocked")
+	sh.run("recover q0000 --all-blocked").expect(exitUsage)
+	sh.run("recover nope").expect(exitError, `no queue "nope"`)
+	sh.run("recover --all-blocked").expect(0, "No queue has lost its majority")
+	sh.run("recover q0000 --accept-loss").expect(exitRefused, "it has a leader")
+
+	c.SetDown(true, "n2", "n3")
+	sh.run("recover --all-blocked").expect(exitRefused, "q0001", "gone for good", "Nothing was changed")
+	sh.run("recover q0000 --accept-loss --url "+c.URL(admintest.Monitor)).expect(exitError, "administrator")
+	sh.run("audit").expect(0, "No operator")
+	sh.run("recover q0000 --accept-loss").expect(0, "Recovered 1 queue")
+	sh.run("audit").expect(0, "accept loss and recover q0000", "n2,n3")
+
+	c.SetDown(true, "n4")
+	sh.run("recover q0001 --accept-loss").expect(exitRefused, "--recreate-empty")
+	sh.run("recover q0001 --accept-loss --recreate-empty").expect(0, "recreated empty")
+}
+
+func TestRecoveringTheMetadataNeedsNoLogin(t *testing.T) {
+	sh := newShell(t, "")
+	sh.RecoverMetadata = func(_ context.Context, _ string, _ []byte, consent admin.Consent) (admin.Recovery, error) {
+		return admin.Recovery{Survivor: "n1", Missing: []string{"n2", "n3"}, Recovered: consent.By != ""}, nil
+	}
+	line := "recover --metadata --at a:7672 --secret-file " + file(t, "a secret that is long enough for anyone")
+	sh.run("recover --metadata").expect(exitUsage, "--at")
+	sh.run(line).expect(exitRefused, "n2, n3 do not answer", "are undone", "--accept-loss")
+	sh.run(line+" --accept-loss").expect(0, "Recovered the metadata from n1")
+}

@@ -1,0 +1,225 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-mq/drover/internal/server/admin/web"
+	"github.com/drover-mq/drover/internal/server/node"
+)
+
+func (p Program) serve() *cobra.Command {
+	var (
+		cfg                             node.Config
+		secretFile, logLevel, logFormat string
+		stopWithStdin                   bool
+	)
+	cmd := &cobra.Command{
+		Use:   "serve --name NAME --rack RACK --data DIR --secret-file FILE --join HOST:PORT[,...]",
+		Short: "Run a node",
+		Long: `Run a node. The same line serves for its first start, a restart, and a start on an empty disk.
+A new cluster waits for "drover init". A node that joins takes its share of copies unasked.
+On SIGTERM or an interrupt it hands over its leaders and clients, then stops.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if err := require(cmd, "name", "rack", "data", "secret-file", "join"); err != nil {
+				return err
+			}
+			if err := checkNodeConfig(cfg); err != nil {
+				return err
+			}
+			if cfg.Log, err = newLogger(p.Stderr, logLevel, logFormat); err != nil {
+				return err
+			}
+			if cfg.Secret, err = readSecret(secretFile); err != nil {
+				return err
+			}
+			ctx, stop := context.WithCancel(cmd.Context())
+			defer stop()
+			if stopWithStdin {
+				go func() {
+					_, _ = io.Copy(io.Discard, p.Stdin)
+					stop()
+				}()
+			}
+			return p.Serve(ctx, cfg)
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&cfg.Name, "name", "", "this node's `NAME`, unique in the cluster")
+	f.StringVar(&cfg.Rack, "rack", "", "the `RACK` or zone that it fails with; copies are spread over racks")
+	f.StringVar(&cfg.DataDir, "data", "", "its data `DIR`, made if missing")
+	f.StringVar(&secretFile, "secret-file", "", "a `FILE` with the secret that all nodes share")
+	f.StringSliceVar(&cfg.Join, "join", nil, "some nodes' peer addresses, as `HOST:PORT,...`; may include itself and dead nodes")
+	f.StringVar(&cfg.AMQP, "amqp", ":5672", "the `ADDRESS` for AMQP clients")
+	f.StringVar(&cfg.HTTP, "http", ":15672", "the `ADDRESS` for the API, console and metrics")
+	f.StringVar(&cfg.Peer, "peer", ":7672", "the `ADDRESS` for other nodes")
+	f.StringVar(&cfg.Advertise, "advertise", "", "the `HOST:PORT` at which other nodes reach --peer")
+	f.StringVar(&cfg.AMQPTLS, "amqp-tls", "", "an `ADDRESS` for AMQP over TLS, such as :5671")
+	f.StringVar(&cfg.TLSCert, "tls-cert", "", "a PEM certificate `FILE` for --amqp-tls and --http")
+	f.StringVar(&cfg.TLSKey, "tls-key", "", "the PEM `FILE` with its key")
+	f.DurationVar(&cfg.RepairAfter, "repair-after", time.Minute, "how long a node may stay dead before its copies are replaced")
+	f.DurationVar(&cfg.WitnessWait, "witness-wait", 30*time.Second, "after a restart, how long a copy waits for a silent voter to vouch that this disk is not an old one")
+	f.IntVar(&cfg.Neighbours, "neighbours", 0, "about how many nodes each node shares queues with (0 lets Drover choose)")
+	f.IntVar(&cfg.MovesMax, "moves-max", 64, "how many moves this node leads at once, at most")
+	f.IntVar(&cfg.MoveRate, "move-rate", 0, "how many moves it starts in a second (0 adapts to commit latency)")
+	f.StringVar(&logLevel, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")
+	f.StringVar(&logFormat, "log-format", "text", "the log's `FORMAT`: text or json")
+	// A pipe closes however its holder dies, and on every operating system.
+	f.BoolVar(&stopWithStdin, "stop-with-stdin", false, "stop when standard input closes, so as not to outlive a parent")
+	return cmd
+}
+
+func checkNodeConfig(cfg node.Config) error {
+	for _, addr := range cfg.Join {
+		if err := checkAddress("--join", addr, "7672"); err != nil {
+			return err
+		}
+	}
+	for _, a := range []struct{ flag, addr, port string }{
+		{"--amqp", cfg.AMQP, "5672"}, {"--amqp-tls", cfg.AMQPTLS, "5671"}, {"--http", cfg.HTTP, "15672"},
+		{"--peer", cfg.Peer, "7672"}, {"--advertise", cfg.Advertise, "7672"},
+	} {
+		if err := checkAddress(a.flag, a.addr, a.port); a.addr != "" && err != nil {
+			return err
+		}
+	}
+	switch {
+	case (cfg.TLSCert == "") != (cfg.TLSKey == ""):
+		return exitf(exitUsage, "give both --tls-cert and --tls-key, or neither")
+	case cfg.AMQPTLS != "" && cfg.TLSCert == "":
+		return exitf(exitUsage, "--amqp-tls needs --tls-cert and --tls-key")
+	case cfg.RepairAfter <= 0:
+		return exitf(exitUsage, "--repair-after must be positive, such as 60s")
+	case cfg.WitnessWait <= 0:
+		return exitf(exitUsage, "--witness-wait must be positive, such as 30s")
+	case min(cfg.Neighbours, cfg.MovesMax, cfg.MoveRate) < 0:
+		return exitf(exitUsage, "--neighbours, --moves-max and --move-rate must not be negative")
+	}
+	return nil
+}
+
+func checkAddress(flag, addr, usualPort string) error {
+	_, port, _ := net.SplitHostPort(addr)
+	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+		return exitf(exitUsage, "%s wants HOST:PORT, not %q. The usual port is %s", flag, addr, usualPort)
+	}
+	return nil
+}
+
+func newLogger(w io.Writer, levelName, format string) (*slog.Logger, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(levelName)) != nil {
+		return nil, exitf(exitUsage, "--log-level is debug, info, warn or error, not %q", levelName)
+	}
+	switch opts := (&slog.HandlerOptions{Level: level}); format {
+	case "text":
+		return slog.New(slog.NewTextHandler(w, opts)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(w, opts)), nil
+	}
+	return nil, exitf(exitUsage, "--log-format is text or json, not %q", format)
+}
+
+func (p Program) initCluster() *cobra.Command {
+	var at, secretFile, user, passwordFile string
+	var wait time.Duration
+	cmd := &cobra.Command{
+		Use:   "init --at HOST:PEERPORT --secret-file FILE --user NAME --password-file FILE",
+		Short: "Bootstrap a cluster, once",
+		Long: `Bootstrap a cluster at a running node, with its first administrator, who has full access to the vhost "/".
+Repeating it changes nothing.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := require(cmd, "at", "secret-file", "user", "password-file"); err != nil {
+				return err
+			}
+			if err := checkAddress("--at", at, "7672"); err != nil {
+				return err
+			}
+			secret, err := readSecret(secretFile)
+			if err != nil {
+				return err
+			}
+			password, err := readPassword(passwordFile, p.Stdin)
+			if err != nil {
+				return err
+			}
+			bootstrapped, err := p.bootstrap(cmd.Context(), wait, at, secret, user, password)
+			if err != nil {
+				return err
+			}
+			if bootstrapped {
+				fmt.Fprintf(p.Stdout, "Bootstrapped a cluster at %s, with the administrator %q.\n", at, user)
+			} else {
+				fmt.Fprintf(p.Stdout, "The node at %s already belongs to a cluster. Nothing was changed.\n", at)
+			}
+			return nil
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&at, "at", "", "a node's peer address, as `HOST:PORT`")
+	f.StringVar(&secretFile, "secret-file", "", "a `FILE` with the secret that all nodes share")
+	f.StringVar(&user, "user", "", "the first administrator's `NAME`")
+	f.StringVar(&passwordFile, "password-file", "", "a `FILE` with that user's password, or - for standard input")
+	f.DurationVar(&wait, "wait", 10*time.Second, "how long to keep trying a node that is still starting")
+	return cmd
+}
+
+// bootstrap calls Init, and tries again while nobody listens, since scripts run it
+// right after starting the node.
+func (p Program) bootstrap(ctx context.Context, wait time.Duration, at string, secret []byte, user, password string) (bool, error) {
+	for deadline := time.Now().Add(wait); ; {
+		bootstrapped, err := p.Init(ctx, at, secret, user, password)
+		if err == nil {
+			return bootstrapped, nil
+		}
+		if op, ok := errors.AsType[*net.OpError](err); !ok || op.Op != "dial" {
+			return false, fmt.Errorf("%w. Check that --at is the node's --peer address, and that both have the same --secret-file", err)
+		}
+		if time.Now().After(deadline) || !sleep(ctx, 50*time.Millisecond) {
+			return false, fmt.Errorf("no node answers at %s (%w). Start `drover serve` there first; --at takes its --peer address", at, err)
+		}
+	}
+}
+
+func (p Program) inspect() *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "inspect DIR",
+		Short: "List the copies in a stopped node's data directory",
+		Args:  exactly("DIR"),
+		RunE: func(_ *cobra.Command, args []string) error {
+			doc, err := p.Inspect(args[0])
+			if errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("%w. Give the directory that the node had as --data", err)
+			} else if err != nil {
+				return err
+			}
+			doc.Replicas = web.List(doc.Replicas)
+			if asJSON {
+				return printJSON(p.Stdout, doc)
+			}
+			t := newTable(p.Stdout, "VHOST", "QUEUE", "ROLE", "VOTERS", "APPLIED")
+			for _, r := range doc.Replicas {
+				t.row(r.VHost, r.Queue, r.Role, r.Voters, r.Applied)
+			}
+			t.end()
+			fmt.Fprintf(p.Stdout, "%s in %s.\n", count(len(doc.Replicas), "copy", "copies"), args[0])
+			return nil
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the same document as /v1/replicas")
+	return cmd
+}

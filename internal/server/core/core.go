@@ -1,0 +1,272 @@
+// Package core is a whole node without its sockets: all the parts that run on
+// the loop, wired together. Package node puts it on a real machine, and the
+// simulator on an imaginary one.
+package core
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/disk"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/controller"
+	"github.com/drover-mq/drover/internal/control/feed"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/steward"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/queuehost"
+	"github.com/drover-mq/drover/internal/queue/session"
+	"github.com/drover-mq/drover/internal/raft/multiraft"
+	"github.com/drover-mq/drover/internal/raft/wal"
+)
+
+// ErrUntrustedDisk stops a node whose disk is damaged, or has forgotten synced
+// writes. The caller runs SetAside and starts it again, as a new node.
+var ErrUntrustedDisk = errors.New("the data directory cannot be trusted")
+
+// Config describes a node. Zero values mean defaults, where there are any.
+type Config struct {
+	Name, Rack, Addr string
+	Seeds            []string
+
+	RepairAfter, WitnessWait time.Duration
+	Neighbours               int
+	MovesMax, MoveRate       int
+
+	SegmentBytes, CacheBytes int
+	CheckpointBytes          int64
+
+	// Clients counts the node's AMQP connections.
+	Clients func() int
+	// OnStart is called on the loop once the fields of Core are set.
+	OnStart func()
+	// OnFatal is called on the loop when the node must stop.
+	OnFatal func(error)
+	// Observe, if set, wraps the machine of each copy, for the simulator to watch.
+	Observe func(*multiraft.Replica, multiraft.Machine) multiraft.Machine
+	Log     *slog.Logger
+}
+
+// Core is the parts of a node. All but Log are nil until Config.OnStart.
+type Core struct {
+	Log      *wal.Log
+	Mesh     *peer.Mesh
+	Raft     *multiraft.Host
+	Queues   *queuehost.Host
+	Steward  *steward.Steward
+	Feed     *feed.Client
+	Sessions *session.Client
+	Broker   *broker.Broker
+
+	loop       loop.Loop
+	fs         disk.FS
+	config     Config
+	controller *controller.Controller
+	startedAt  time.Duration
+	joined     atomic.Bool
+	janitor
+	isolation
+}
+
+// Open recovers the node's disk, and has the loop start the node. It blocks, and
+// is called before the loop runs.
+func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) {
+	log, err := wal.Open(fs, l, wal.Options{SegmentBytes: cfg.SegmentBytes, CacheBytes: cfg.CacheBytes, OnFailure: func(err error) {
+		cfg.OnFatal(distrustIfCorrupt(err))
+	}})
+	if err != nil {
+		return nil, distrustIfCorrupt(err)
+	}
+	id, err := peer.BeginRun(log, cfg.Name, l.Rand())
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	c := &Core{Log: log, loop: l, fs: fs, config: cfg}
+	for _, name := range wal.ListAside(fs) {
+		c.setAside = append(c.setAside, aside{name, wal.AsideOwner(fs, name)})
+	}
+	// Now, since the disk may prove to be an old one before tidy first runs.
+	c.labelled = id.Cluster != 0 && wal.SetOwner(fs, id.Cluster.String()) == nil
+	// A peer that saw this run must never find the disk unaware of it.
+	log.Sync(func() {
+		if err := c.start(net, id); err != nil {
+			cfg.OnFatal(distrustIfCorrupt(err))
+			return
+		}
+		cfg.OnStart()
+	})
+	return c, nil
+}
+
+func distrustIfCorrupt(err error) error {
+	if errors.Is(err, wal.ErrCorrupt) {
+		return fmt.Errorf("%w: %w", ErrUntrustedDisk, err)
+	}
+	return err
+}
+
+// SetAside moves the node's files out of the way, under a name that is new.
+// They are deleted once the cluster that they came from is whole without them.
+func SetAside(fs disk.FS, l loop.Loop) error {
+	return wal.SetAside(fs, fmt.Sprintf("%s-%08x", l.Wall().UTC().Format("20060102-150405"), l.Rand().Uint32()))
+}
+
+func (c *Core) start(net peer.Network, id *peer.Identity) error {
+	l, cfg := c.loop, c.config
+	c.startedAt = l.Now()
+	c.Mesh = peer.New(l, net, c.Log, peer.Options{
+		Identity: id, Addr: cfg.Addr, Log: cfg.Log, OnForeign: c.turnedAway,
+		OnOldDisk: func(witness ident.Node) {
+			cfg.OnFatal(fmt.Errorf("%w: the node at %s has seen it further on than it is, so it is an old copy",
+				ErrUntrustedDisk, c.Mesh.AddrOf(witness)))
+		},
+	})
+	c.Feed = feed.New(l, c.Mesh, c.Log, feed.Options{Name: cfg.Name, Rack: cfg.Rack, Seeds: cfg.Seeds, Log: cfg.Log})
+	c.controller = controller.New(l, c.Mesh, controller.Options{RepairAfter: cfg.RepairAfter, Neighbours: cfg.Neighbours, Log: cfg.Log})
+	c.Sessions = session.NewClient(l, c.Mesh, c.Feed)
+	c.Broker = broker.New(l, c.Sessions, c.Feed, broker.Options{Node: id.Node, Boot: id.Boot(), Log: cfg.Log})
+	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{DeadLetter: c.deadLetter, Sealed: c.Feed.Changed, Log: cfg.Log})
+	c.Raft = multiraft.New(l, c.Mesh, c.Log, multiraft.Options{
+		NewMachine:  c.newMachine,
+		Decode:      decodeState,
+		OnChange:    func(g ident.Group) { c.Steward.Changed(g) },
+		OnCommit:    func(d time.Duration) { c.Steward.Committed(d) },
+		OnCorrupt:   func(err error) { cfg.OnFatal(distrustIfCorrupt(err)) },
+		WitnessWait: cfg.WitnessWait, CheckpointBytes: cfg.CheckpointBytes, Log: cfg.Log,
+	})
+	c.Steward = steward.New(l, c.Mesh, c.Raft, c.Feed, c.Queues, steward.Options{MovesMax: cfg.MovesMax, MoveRate: cfg.MoveRate, Log: cfg.Log})
+	if err := c.Raft.Start(); err != nil {
+		return err
+	}
+	if cluster := c.Feed.Cluster(); cluster != nil {
+		c.setWitnesses(cluster)
+	}
+	c.Feed.OnCluster(c.setWitnesses)
+	c.Feed.Start(inventory{c.Steward, c})
+	loop.Every(l, tidyPeriod, func() {
+		c.tidy()
+		c.checkIsolation()
+	})
+	return nil
+}
+
+func (c *Core) setWitnesses(cluster *meta.Cluster) {
+	var replaced []ident.Node
+	for _, n := range cluster.Nodes {
+		if n.Superseded {
+			replaced = append(replaced, n.ID)
+		}
+	}
+	c.Raft.SetWitnesses(cluster.Voters)
+	// What this disk says was replaced may be old news, and this disk an old one.
+	if c.Feed.Synced() {
+		c.Raft.SetReplaced(replaced)
+	}
+}
+
+func (c *Core) newMachine(g *multiraft.Replica) (m multiraft.Machine) {
+	if g.GroupID() == ident.MetaGroup {
+		m = c.controller.Machine(g)
+	} else {
+		m = c.Queues.Machine(g)
+	}
+	if c.config.Observe != nil {
+		m = c.config.Observe(g, m)
+	}
+	return m
+}
+
+func decodeState(g ident.Group, state []byte) (any, error) {
+	if g == ident.MetaGroup {
+		return meta.Restore(state)
+	}
+	return queue.Restore(state)
+}
+
+func (c *Core) deadLetter(g ident.Group, s queue.Settings, why queue.Reason, payload []byte, done func(ok bool)) {
+	if record := c.Steward.Record(g); record != nil {
+		c.Broker.DeadLetter(record, s, why, payload, done)
+	} else {
+		c.loop.Defer(func() { done(false) })
+	}
+}
+
+// foreignWait is how long a node looks for its own cluster before it takes the
+// answer of another as proof of a mistake.
+const foreignWait = 5 * time.Second
+
+func (c *Core) turnedAway(addr string, other ident.Cluster) {
+	err := fmt.Errorf("the node at %s is in cluster %v, but this data directory is from cluster %v: check --data and --join",
+		addr, other, c.Mesh.Cluster())
+	if c.loop.Now()-c.startedAt > foreignWait && !c.Mesh.MetCluster() {
+		c.config.OnFatal(err)
+	} else {
+		c.config.Log.Warn(err.Error())
+	}
+}
+
+// initWait gives the seeds time to say that there is a cluster already.
+const initWait = time.Second
+
+// Init bootstraps a cluster with this node as its only member, unless it knows of one.
+func (c *Core) Init(admin meta.User, done func(bootstrapped bool, err error)) {
+	if c.Feed.Known() {
+		done(false, nil)
+		return
+	}
+	if wait := c.startedAt + initWait - c.loop.Now(); wait > 0 {
+		c.loop.After(wait, func() { c.Init(admin, done) })
+		return
+	}
+	if len(c.setAside) > 0 {
+		// They may be the only copy of a cluster that the operator takes for lost.
+		done(false, errors.New("this node has set aside the files of an earlier cluster: "+
+			"start that cluster's other nodes, or stop this one and move the set-aside-* directories out of its data directory"))
+		return
+	}
+	cluster := ident.Cluster(c.loop.Rand().Uint64() | 1)
+	self := meta.Node{ID: c.Mesh.Self(), Name: c.config.Name, Rack: c.config.Rack, Addr: c.config.Addr, Boot: c.Mesh.Boot()}
+	c.Raft.SetWitnesses([]ident.Node{self.ID})
+	if err := c.Raft.Bootstrap(ident.MetaGroup, multiraft.Label{}, []ident.Node{self.ID}, controller.InitialState(cluster, self, admin)); err != nil {
+		done(false, err)
+		return
+	}
+	c.Mesh.SetCluster(cluster)
+	c.Feed.Bootstrapped()
+	c.config.Log.Info("bootstrapped a cluster", "cluster", cluster)
+	c.Log.Sync(func() { done(true, nil) })
+}
+
+// Joined reports whether the node has had the feed in this run. Any goroutine may ask.
+func (c *Core) Joined() bool { return c.joined.Load() }
+
+// Self is what the metadata says of this node. Any goroutine may ask.
+func (c *Core) Self() (meta.Node, bool) {
+	if cluster := c.Feed.Cluster(); cluster != nil {
+		return cluster.Node(c.Mesh.Self())
+	}
+	return meta.Node{}, false
+}
+
+// StepDown hands over every group that the node leads, before it stops.
+func (c *Core) StepDown() {
+	c.Mesh.Rest()
+	c.Steward.Review()
+}
+
+// Leaders counts the groups that the node leads.
+func (c *Core) Leaders() int {
+	n := 0
+	for _, g := range c.Raft.Replicas() {
+		if g.Leading() {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,107 @@
+package core
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/raft/multiraft"
+)
+
+const (
+	// cutOffAfter outlasts elections and hiccups, and leaves clients time to move
+	// well before their publishes are nacked or the node is given up.
+	cutOffAfter = 15 * time.Second
+	// pollAfter is when a node that finds no majority starts to count the nodes that
+	// it can reach. It asks at most pollMax, so that an overloaded cluster is not
+	// made worse by everybody dialling everybody.
+	pollAfter = 10 * time.Second
+	pollMax   = 32
+)
+
+// isolation finds out whether the node is cut off, so that its clients would be
+// better served anywhere else. It is, once all of these have lasted:
+//
+//   - It hears no majority of the metadata voters.
+//   - It hears no majority of any replicated queue that it holds. From inside, a
+//     partition looks like the death of the rest, and then survivors must go on.
+//   - It hears fewer than half of the nodes. One that holds nothing can still be
+//     a gateway to queues that work.
+//
+// No promise depends on the verdict: to a queue, the clients have merely left.
+type isolation struct {
+	// aloneFor adds up checks, and not the clock, so that a pause does not count.
+	aloneFor time.Duration
+	polled   []ident.Node // watched while they are listed here
+	cutOff   atomic.Bool
+}
+
+// CutOff reports whether the node has been out of touch with its cluster for so
+// long that it should let its clients go. Any goroutine may ask.
+func (c *Core) CutOff() bool { return c.cutOff.Load() }
+
+// checkIsolation runs every tidyPeriod.
+func (c *Core) checkIsolation() {
+	cluster := c.Feed.Cluster()
+	if !c.Joined() || 2*c.heard(cluster.Voters) > len(cluster.Voters) || slices.ContainsFunc(c.Raft.Replicas(), c.hearsMajority) {
+		c.aloneFor = 0
+		c.poll(nil)
+	} else if c.aloneFor += tidyPeriod; c.aloneFor >= pollAfter {
+		if c.polled == nil {
+			c.poll(c.sample(cluster))
+		}
+		if 2*c.heard(c.polled) >= len(c.polled) {
+			c.aloneFor = pollAfter
+		}
+	}
+	switch cutOff := c.aloneFor >= cutOffAfter; {
+	case c.cutOff.Swap(cutOff) == cutOff:
+	case cutOff:
+		c.config.Log.Warn("cut off from the cluster; letting clients go", "reachable", c.heard(c.polled), "of", len(c.polled))
+	default:
+		c.config.Log.Info("back in touch with the cluster")
+	}
+}
+
+func (c *Core) heard(nodes []ident.Node) (count int) {
+	for _, n := range nodes {
+		if c.Mesh.Heard(n) {
+			count++
+		}
+	}
+	return count
+}
+
+// hearsMajority is false for a group with one voter, or else a single temporary
+// queue would hold all of a node's clients.
+func (c *Core) hearsMajority(g *multiraft.Replica) bool {
+	config, heard := g.Config(), 0
+	for _, m := range config.Members {
+		if m.Voter && c.Mesh.Heard(m.Node) {
+			heard++
+		}
+	}
+	return heard > 1 && 2*heard > config.Voters()
+}
+
+// sample draws the nodes to poll from those that are meant to be there.
+func (c *Core) sample(cluster *meta.Cluster) (nodes []ident.Node) {
+	for _, i := range c.loop.Rand().Perm(len(cluster.Nodes)) {
+		if n := cluster.Nodes[i]; !n.Unwanted() && len(nodes) < pollMax {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	return nodes
+}
+
+func (c *Core) poll(nodes []ident.Node) {
+	for _, n := range nodes {
+		c.Mesh.Watch(n)
+	}
+	for _, n := range c.polled {
+		c.Mesh.Unwatch(n)
+	}
+	c.polled = nodes
+}

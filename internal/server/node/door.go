@@ -1,0 +1,118 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/admin/web"
+)
+
+const (
+	doorPeriod = 250 * time.Millisecond
+	// evictOver spreads the reconnections of a retired node's clients.
+	evictOver = 10 * time.Second
+	// A node that has not joined after joinPatience says so, every joinReminder.
+	joinPatience = 3 * time.Second
+	joinReminder = time.Minute
+)
+
+// Why a node takes no clients.
+var (
+	errJoining     = errors.New("the node has not yet reached the metadata leader")
+	errRetired     = errors.New("the node has been drained")
+	errMaintenance = errors.New("the node is in maintenance")
+	errCutOff      = errors.New("the node is cut off from its cluster")
+	errStopping    = errors.New("the node is stopping")
+)
+
+// door is whether a node takes clients.
+type door struct {
+	shutBecause atomic.Pointer[error]
+}
+
+func (n *node) shut(why error) {
+	n.shutBecause.Store(&why)
+	// A node that is joining turns clients away by itself, with a better message.
+	n.gateway.Load().SetAccepting(why == nil || why == errJoining)
+}
+
+// keepDoor admits, blocks and evicts clients as the core says, until the node stops.
+func (n *node) keepDoor(ctx context.Context) {
+	gateway, ticker := n.gateway.Load(), time.NewTicker(doorPeriod)
+	defer ticker.Stop()
+	var stopEvicting context.CancelFunc
+	remindAt := time.Now().Add(joinPatience)
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		case <-n.alive.Done():
+		}
+		why, leaving := n.unready(), false
+		if ctx.Err() == nil && n.alive.Err() == nil {
+			n.shut(why)
+			gateway.SetBlocked(pressure(n.core.Feed.Cluster()))
+			leaving = why == errRetired || why == errMaintenance
+		}
+		if why == errCutOff {
+			// Not gradually, as nobody here is being served; and each time, for those who were just coming in.
+			gateway.Expel("this node is cut off from its cluster; connect to another")
+		}
+		if why == errJoining && time.Now().After(remindAt) {
+			remindAt = time.Now().Add(joinReminder)
+			n.config.Log.Warn("taking no clients yet", "reason", web.NotJoined(n.core.Feed.Cluster()).Reason, "join", n.config.Join)
+		}
+		switch {
+		case leaving && stopEvicting == nil:
+			n.config.Log.Info("closing client connections gradually", "reason", why)
+			stopEvicting = n.evict()
+		case !leaving && stopEvicting != nil:
+			stopEvicting()
+			stopEvicting = nil
+		}
+		if ctx.Err() != nil || n.alive.Err() != nil {
+			return
+		}
+	}
+}
+
+func (n *node) evict() context.CancelFunc {
+	ctx, cancel := context.WithCancel(n.alive)
+	go n.gateway.Load().Evict(ctx, evictOver)
+	return cancel
+}
+
+func (n *node) unready() error {
+	self, known := n.core.Self()
+	switch {
+	case self.State >= meta.Drained:
+		return errRetired
+	case self.Maintenance:
+		return errMaintenance
+	case !known || !n.core.Joined():
+		return errJoining
+	case n.core.CutOff():
+		return errCutOff
+	}
+	return nil
+}
+
+// pressure says why publishers must wait, if they must. Any node can hold a copy
+// of any queue, so one full disk blocks them all, until it is drained or dead.
+func pressure(cluster *meta.Cluster) string {
+	if cluster != nil {
+		for _, node := range cluster.Nodes {
+			if node.Full && !node.Down && !node.Departing() {
+				return fmt.Sprintf("low on disk (node %s)", node.Name)
+			}
+		}
+	}
+	if lowOnMemory() {
+		return "low on memory"
+	}
+	return ""
+}

@@ -1,0 +1,96 @@
+//go:build faults
+
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/disk"
+	"github.com/drover-mq/drover/internal/base/loop"
+)
+
+// faults are those of a machine that cannot be caused from outside without
+// root. drover-lab writes them to the file named by DROVER_FAULT_FILE.
+type faults struct {
+	DiskStall     bool `json:"disk_stall"`
+	DiskFull      bool `json:"disk_full"`
+	SyncDelayMs   int  `json:"sync_delay_ms"`
+	ClockOffsetMs int  `json:"clock_offset_ms"`
+}
+
+const faultPollPeriod = 100 * time.Millisecond
+
+func instrument(ctx context.Context, l loop.Loop, fs disk.FS) (loop.Loop, disk.FS) {
+	now := new(atomic.Pointer[faults])
+	now.Store(&faults{})
+	poll := func() {
+		var f faults
+		if b, err := os.ReadFile(os.Getenv("DROVER_FAULT_FILE")); err != nil || json.Unmarshal(b, &f) == nil {
+			now.Store(&f)
+		}
+	}
+	poll()
+	go func() {
+		for ; ctx.Err() == nil; poll() {
+			time.Sleep(faultPollPeriod)
+		}
+		now.Store(&faults{})
+	}()
+	return faultyLoop{l, now}, faultyFS{fs, now}
+}
+
+type faultyLoop struct {
+	loop.Loop
+	faults *atomic.Pointer[faults]
+}
+
+func (l faultyLoop) Wall() time.Time {
+	return l.Loop.Wall().Add(time.Duration(l.faults.Load().ClockOffsetMs) * time.Millisecond)
+}
+
+type faultyFS struct {
+	disk.FS
+	faults *atomic.Pointer[faults]
+}
+
+func (fs faultyFS) Create(name string) (disk.File, error) {
+	f, err := fs.FS.Create(name)
+	return faultyFile{f, fs.faults}, err
+}
+
+func (fs faultyFS) Open(name string) (disk.File, error) {
+	f, err := fs.FS.Open(name)
+	return faultyFile{f, fs.faults}, err
+}
+
+func (fs faultyFS) Space() (free, total int64, err error) {
+	if free, total, err = fs.FS.Space(); fs.faults.Load().DiskFull {
+		free = 0
+	}
+	return free, total, err
+}
+
+type faultyFile struct {
+	disk.File
+	faults *atomic.Pointer[faults]
+}
+
+func (f faultyFile) Allocate(size int64) error {
+	if f.faults.Load().DiskFull {
+		return syscall.ENOSPC
+	}
+	return f.File.Allocate(size)
+}
+
+func (f faultyFile) Sync() error {
+	for f.faults.Load().DiskStall {
+		time.Sleep(faultPollPeriod)
+	}
+	time.Sleep(time.Duration(f.faults.Load().SyncDelayMs) * time.Millisecond)
+	return f.File.Sync()
+}

@@ -1,0 +1,150 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/reconcile"
+	"github.com/drover-mq/drover/internal/control/steward"
+	"github.com/drover-mq/drover/internal/frontend/gateway"
+	"github.com/drover-mq/drover/internal/server/admin"
+)
+
+// local shows the node to its HTTP handlers.
+type local struct{ *node }
+
+func (n local) Ready() error {
+	if why := n.shutBecause.Load(); why != nil && *why == errStopping {
+		return errStopping
+	}
+	return n.unready()
+}
+
+func (n local) Inventory(ctx context.Context) ([]steward.Copy, error) {
+	return onLoop(ctx, n.node, n.core.Steward.Inventory)
+}
+
+func (n local) Connections() []gateway.Connection { return n.gateway.Load().Connections() }
+
+func (n local) CloseConnection(name, reason string) bool {
+	return n.gateway.Load().CloseConnection(name, reason)
+}
+
+func (n local) Explain(ctx context.Context, g ident.Group, nodes []ident.Node) (admin.Explanation, error) {
+	answers, err := loop.Await(ctx, n.loop, func(done func([]steward.Testimony, error)) {
+		n.core.Steward.Inquire(g, nodes, func(t []steward.Testimony) { done(t, nil) })
+	})
+	return explanation(answers, nodes, n.core.Feed.Cluster()), err
+}
+
+// explanation believes the leader, or failing that the copy that knows most.
+func explanation(answers []steward.Testimony, asked []ident.Node, cluster *meta.Cluster) (e admin.Explanation) {
+	var best steward.Testimony
+	for _, t := range answers {
+		if t.Leading && (!best.Leading || t.Term > best.Term) || !best.Leading && t.Config.Version > best.Config.Version {
+			best = t
+		}
+		for _, event := range t.History {
+			e.Recent = append(e.Recent, admin.ExplainedEvent{Time: time.UnixMilli(event.UnixMillis), Text: describe(event.Step, cluster)})
+		}
+	}
+	slices.SortStableFunc(e.Recent, func(a, b admin.ExplainedEvent) int { return a.Time.Compare(b.Time) })
+	switch {
+	case best.Leading:
+		e.Leader = best.Node
+	case best.Replica == 0:
+		best.Next = reconcile.Step{Action: reconcile.Wait, Reason: reconcile.NoCopyReachable}
+		for _, n := range asked {
+			e.Copies = append(e.Copies, admin.CopyState{Node: n})
+		}
+	default:
+		best.Next.Action, best.Next.Reason = reconcile.Wait, cmp.Or(best.Next.Reason, reconcile.NoMajority)
+	}
+	// To the others, a restarted copy that keeps silent only seems slow.
+	for _, t := range answers {
+		if t.Next.Reason == reconcile.Clearing && best.Next.Action == reconcile.Wait && best.Next.Node == t.Node {
+			best.Next = t.Next
+		}
+	}
+	e.Next = describe(best.Next, cluster)
+	for _, m := range best.Config.Members {
+		c := admin.CopyState{Node: m.Node, Replica: m.Replica, Voter: m.Voter}
+		if i := slices.IndexFunc(answers, func(t steward.Testimony) bool { return t.Replica == m.Replica }); i >= 0 {
+			t := answers[i]
+			c.Answered, c.Term, c.LastIndex, c.Lag = true, t.Term, t.LastIndex, max(best.LastIndex, t.LastIndex)-t.LastIndex
+		}
+		e.Copies = append(e.Copies, c)
+	}
+	return e
+}
+
+func describe(s reconcile.Step, cluster *meta.Cluster) string {
+	text := s.String()
+	switch {
+	case s.Node == 0 || cluster == nil:
+		return text
+	case strings.Contains(text, s.Node.String()):
+		return strings.ReplaceAll(text, s.Node.String(), cluster.NodeName(s.Node))
+	}
+	return text + " on node " + cluster.NodeName(s.Node)
+}
+
+func (n local) Measure(ctx context.Context) ([]admin.Measurement, error) {
+	return onLoop(ctx, n.node, func() (list []admin.Measurement) {
+		add := func(name, help string, value float64) {
+			list = append(list, admin.Measurement{Name: name, Help: help, Value: value})
+		}
+		c := n.core
+		groups, moves, log, sessions := c.Raft.Stats(), c.Steward.Stats(), c.Log.Stats(), c.Sessions.Stats()
+		clients, peers := n.gateway.Load().Stats(), n.peers.Stats()
+
+		add("connections", "AMQP connections to this node.", float64(clients.Connections))
+		add("channels", "AMQP channels on this node.", float64(clients.Channels))
+		add("messages_published_total", "Messages read from clients.", float64(clients.Published))
+		add("messages_delivered_total", "Messages written to clients.", float64(clients.Delivered))
+		add("messages_confirmed_total", "Publishes that a queue saved.", float64(sessions.Confirmed))
+		add("messages_nacked_total", "Publishes not known to be saved.", float64(sessions.Nacked))
+		add("unconfirmed_bytes", "Size of the publishes that wait for an answer.", float64(sessions.PendingBytes))
+		add("confirm_p99_seconds", "Recent time from publish to confirm.", sessions.ConfirmP99.Seconds())
+
+		add("groups", "Raft groups with a copy here.", float64(len(c.Raft.Replicas())))
+		add("groups_led", "Raft groups led here.", float64(c.Leaders()))
+		add("raft_proposals_total", "Entries proposed.", float64(groups.Proposals))
+		add("raft_messages_total", "Messages sent between copies.", float64(groups.Messages))
+		add("raft_campaigns_total", "Elections started.", float64(groups.Campaigns))
+		add("snapshots_sent_total", "Snapshots offered to other copies.", float64(groups.Snapshots))
+		add("snapshot_received_bytes_total", "Message bodies received for moves.", float64(groups.ReceivedBytes))
+
+		add("led_moves_running", "Moves that this node has admitted.", float64(moves.Running))
+		add("led_moves_waiting", "Moves that wait for admission here.", float64(moves.Waiting))
+		add("move_rate", "Moves that this node would start in a second.", moves.Rate)
+		add("member_changes_total", "Membership changes proposed.", float64(moves.Changes))
+		add("handovers_total", "Leadership handovers begun.", float64(moves.Handovers))
+
+		add("log_disk_bytes", "Size of the log's files.", float64(log.DiskBytes))
+		add("log_live_bytes", "What the log still needs of them.", float64(log.LiveBytes))
+		add("log_written_bytes_total", "Bytes written to the log.", float64(log.WrittenBytes))
+		add("log_syncs_total", "Syncs of the log.", float64(log.Syncs))
+		add("log_last_sync_seconds", "Time that the last write and sync took.", log.LastSync.Seconds())
+		add("disk_free_bytes", "Free space on the data disk.", float64(log.FreeBytes))
+		add("disk_size_bytes", "Size of the data disk.", float64(log.TotalBytes))
+
+		cutOff := 0.0
+		if c.CutOff() {
+			cutOff = 1
+		}
+		add("cut_off", "1 while this node turns clients away because it cannot reach its cluster.", cutOff)
+		add("peers_watched", "Nodes that this one exchanges heartbeats with.", float64(c.Mesh.Links()))
+		add("peer_links", "Open connections to other nodes.", float64(peers.Links))
+		add("peer_writes_total", "Writes to other nodes.", float64(peers.Writes))
+		add("peer_sent_bytes_total", "Bytes sent to other nodes.", float64(peers.SentBytes))
+		add("peer_received_bytes_total", "Bytes received from other nodes.", float64(peers.ReceivedBytes))
+		return list
+	})
+}

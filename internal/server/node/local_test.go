@@ -1,0 +1,25 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/reconcile"
+	"github.com/drover-mq/drover/internal/control/steward"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+func TestExplainBelievesACopyThatWaitsForAWitness(t *testing.T) {
+	const leader, restarted, dead ident.Node = 1, 2, 3
+	nodes := []ident.Node{leader, restarted, dead}
+	config := member.Initial(nodes)
+	slow := reconcile.Step{Action: reconcile.Wait, Reason: reconcile.CatchingUp, Node: restarted}
+	clearing := reconcile.Step{Action: reconcile.Wait, Reason: reconcile.Clearing, Node: dead}
+	got := explanation([]steward.Testimony{
+		{Node: leader, Replica: 1, Leading: true, Config: config, Next: slow},
+		{Node: restarted, Replica: 2, Config: config, Next: clearing},
+	}, nodes, nil)
+	if got.Next != clearing.String() || got.Leader != leader {
+		t.Errorf("explained as %q, with leader %v", got.Next, got.Leader)
+	}
+}

@@ -1,0 +1,207 @@
+// Package node runs a core on a real machine: it gives it a loop, a disk and
+// sockets, puts the AMQP and HTTP servers in front of it, and stops it in order.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/disk"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/frontend/gateway"
+	"github.com/drover-mq/drover/internal/net/transport"
+	"github.com/drover-mq/drover/internal/raft/wal"
+	"github.com/drover-mq/drover/internal/server/core"
+)
+
+// Config is what `drover serve` was told.
+type Config struct {
+	Name, Rack, DataDir                                   string
+	Secret                                                []byte
+	Join                                                  []string
+	AMQP, AMQPTLS, HTTP, Peer, Advertise, TLSCert, TLSKey string
+	RepairAfter, WitnessWait                              time.Duration
+	Neighbours, MovesMax, MoveRate                        int
+	Log                                                   *slog.Logger
+}
+
+// handoverWait bounds each half of an orderly stop: leaders, then clients.
+const handoverWait = 10 * time.Second
+
+// Serve runs a node until ctx ends, and then hands over its leaders and clients.
+func Serve(ctx context.Context, cfg Config) error {
+	if err := os.MkdirAll(cfg.DataDir, 0o700); err != nil {
+		return err
+	}
+	lock, err := disk.Lock(cfg.DataDir)
+	if errors.Is(err, disk.ErrInUse) {
+		return fmt.Errorf("%w. Stop that node first, or give this one its own --data", err)
+	} else if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if cfg.Advertise, err = advertised(cfg); err != nil {
+		return err
+	}
+	go paceCollector(ctx)
+	addPollerProcessor()
+	for {
+		n := &node{config: cfg, loop: loop.NewReal(), started: make(chan struct{})}
+		l, fs := instrument(ctx, n.loop, disk.OS(cfg.DataDir))
+		err := n.run(ctx, l, fs)
+		if errors.Is(err, wal.ErrNewerFormat) {
+			return fmt.Errorf("%w. Nothing was changed. Run the newer version, or start with an empty --data to be given fresh copies", err)
+		} else if errors.Is(err, syscall.EADDRINUSE) {
+			return fmt.Errorf("%w. Stop whatever listens there, or choose another port", err)
+		} else if !errors.Is(err, core.ErrUntrustedDisk) {
+			return err
+		}
+		cfg.Log.Error("setting this node's files aside; it rejoins as an empty node", "cause", err)
+		if err := core.SetAside(fs, l); err != nil {
+			return err
+		}
+	}
+}
+
+// addPollerProcessor makes up for the one that a busy socket.Poller keeps, mostly asleep.
+var addPollerProcessor = sync.OnceFunc(func() { runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1) })
+
+// node is one run of a core.
+type node struct {
+	config  Config
+	loop    *loop.Real
+	core    *core.Core
+	peers   *transport.Transport
+	gateway atomic.Pointer[gateway.Server]
+
+	started chan struct{}
+	// alive ends, with the cause, when the core has stopped.
+	alive context.Context
+	door
+}
+
+func (n *node) run(ctx context.Context, l loop.Loop, fs disk.FS) (err error) {
+	cfg := n.config
+	alive, fail := context.WithCancelCause(context.Background())
+	defer fail(nil)
+	n.alive = alive
+	n.core, err = core.Open(l, fs, network{n}, core.Config{
+		Name: cfg.Name, Rack: cfg.Rack, Addr: cfg.Advertise, Seeds: cfg.Join,
+		RepairAfter: cfg.RepairAfter, WitnessWait: cfg.WitnessWait, Neighbours: cfg.Neighbours, MovesMax: cfg.MovesMax, MoveRate: cfg.MoveRate, Log: cfg.Log,
+		Clients: n.clients, OnStart: func() { close(n.started) }, OnFatal: fail,
+	})
+	if err != nil {
+		return err
+	}
+	defer n.core.Log.Close()
+	n.peers, err = transport.Listen(transport.Options{
+		Listen: cfg.Peer, Secret: cfg.Secret, Handler: network{n}, Gather: n.loop.Gather, Answer: n.answer, Log: cfg.Log,
+	})
+	if err != nil {
+		return fmt.Errorf("--peer: %w", err)
+	}
+	defer n.peers.Close()
+
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		n.loop.Run(alive)
+	}()
+	defer func() {
+		fail(nil)
+		<-stopped
+	}()
+	select {
+	case <-n.started:
+		return n.serve(ctx)
+	case <-alive.Done():
+		return context.Cause(alive)
+	}
+}
+
+func (n *node) serve(ctx context.Context) error {
+	closeServers, err := n.listen()
+	if err != nil {
+		return err
+	}
+	defer closeServers()
+	cfg := n.config
+	cfg.Log.Info("started", "name", cfg.Name, "rack", cfg.Rack, "disk", n.core.Mesh.Self(), "amqp", cfg.AMQP, "http", cfg.HTTP, "peer", cfg.Advertise)
+	n.keepDoor(ctx)
+	if n.alive.Err() != nil {
+		return context.Cause(n.alive)
+	}
+	n.handOver()
+	return nil
+}
+
+// handOver lets a node stop without clients of other nodes noticing.
+func (n *node) handOver() {
+	n.config.Log.Info("stopping: handing over leaders and clients")
+	n.shut(errStopping)
+	n.loop.Post(n.core.StepDown)
+	// Some groups may have nobody to hand over to, so go on when progress stops.
+	for last, end := -1, time.Now().Add(handoverWait); time.Now().Before(end); {
+		leaders, err := onLoop(n.alive, n, n.core.Leaders)
+		if err != nil || leaders == 0 || leaders == last {
+			break
+		}
+		last = leaders
+		time.Sleep(250 * time.Millisecond)
+	}
+	ctx, cancel := context.WithTimeout(n.alive, handoverWait)
+	defer cancel()
+	_ = n.gateway.Load().Evict(ctx, 0) // Whoever is left is cut off next.
+	// The clients have gone, but their last acks may not have reached the queues.
+	// Without them, those messages would be delivered again.
+	for ctx.Err() == nil {
+		if stats, err := onLoop(ctx, n, n.core.Sessions.Stats); err != nil || stats.Unanswered == 0 {
+			return
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	n.config.Log.Warn("stopping although some queues have not answered; their consumers may see flagged repeats")
+}
+
+func (n *node) clients() int {
+	if g := n.gateway.Load(); g != nil {
+		return g.Stats().Connections
+	}
+	return 0
+}
+
+// onLoop returns what f gives on the loop.
+func onLoop[T any](ctx context.Context, n *node, f func() T) (T, error) {
+	return loop.Await(ctx, n.loop, func(done func(T, error)) { done(f(), nil) })
+}
+
+// network joins the mesh, on the loop, to the transport's goroutines.
+type network struct{ *node }
+
+func (n network) Send(addr string, lane transport.Lane, frame []byte) {
+	n.peers.Send(addr, lane, frame)
+}
+func (n network) Drop(addr string) { n.peers.Drop(addr) }
+
+func (n network) Receive(frames [][]byte, done func()) {
+	n.loop.Do(func() {
+		defer done()
+		if mesh := n.core.Mesh; mesh != nil {
+			for _, frame := range frames {
+				mesh.Receive(frame)
+			}
+		}
+	})
+}
+
+func (n network) Broken(addr string, refused bool) {
+	n.loop.Post(func() { n.core.Mesh.Broken(addr, refused) })
+}

@@ -1,0 +1,289 @@
+// Package chaos attacks a local cluster with faults drawn from a seed, while it
+// is under load and moving queues, and then judges every promise.
+//
+// A run is a series of episodes. Each may start a drain, an undrain or an add,
+// strikes with one or two faults, holds them, sometimes past the grace period so
+// that repair starts, and heals them. The next begins without waiting for the
+// cluster to recover. The exception is a fault that destroys a disk: it strikes
+// alone and between two convergences, because the promises do not survive the
+// loss of most of a queue's disks.
+//
+// The seed fixes the choices, but real processes keep their own time: a seed
+// that failed once is likely, not certain, to fail again.
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/test/lab/cluster"
+	"github.com/drover-mq/drover/test/lab/history"
+	"github.com/drover-mq/drover/test/lab/load"
+	"github.com/drover-mq/drover/test/lab/report"
+	"github.com/drover-mq/drover/test/lab/rig"
+	"github.com/drover-mq/drover/test/lab/timeline"
+)
+
+const (
+	repairAfter = 8 * time.Second
+	// episodeLength is about the mean; it turns a duration into a number of episodes.
+	episodeLength = 6 * time.Second
+	activeMin     = 5 // nodes that are never all drained
+)
+
+// errNotConverged ends the episodes after a violation has been recorded.
+var errNotConverged = errors.New("the cluster did not converge")
+
+// Config describes one run.
+type Config struct {
+	Seed                 uint64
+	Nodes, Racks, Queues int
+	Rate                 float64
+	Fanouts              int
+	Duration             time.Duration // of faults, not counting waits for convergence
+	Soak                 bool          // Duration is by the clock, and memory, disk and open files must stay level
+	FixedBacklog         bool          // the queues that have no consumer do not grow
+	Faults               []string      // to draw from; all if empty
+
+	Binary, Dir string // the binary must be built with `-tags faults`
+	Keep        bool
+	Log         io.Writer
+}
+
+// DefaultConfig is a run that two cores can carry.
+func DefaultConfig() Config {
+	return Config{Seed: 1, Nodes: 8, Racks: 4, Queues: 64, Rate: 400, Fanouts: 2, Duration: time.Minute, Log: io.Discard}
+}
+
+func (c Config) workload() load.Spec {
+	spec := load.DefaultSpec()
+	spec.Queues, spec.Rate, spec.Fanouts, spec.Seed = c.Queues, c.Rate, c.Fanouts, c.Seed
+	spec.Varied, spec.Publishers, spec.Prefetch = true, 2, 16
+	spec.Connections, spec.Heartbeat = 6*c.Nodes, 3*time.Second
+	spec.LargeSize, spec.LargeOneIn = 256<<10, 500
+	spec.ProbeEvery = max(2*time.Second, time.Duration(c.Queues)*time.Millisecond)
+	spec.Backlog = load.Backlog{Bytes: 8 << 20, Queues: min(4, c.Queues), Largest: 4 << 20, Fixed: c.FixedBacklog}
+	return spec
+}
+
+// Validate says what is wrong with the configuration, if anything.
+func (c Config) Validate() error {
+	if c.Nodes < activeMin || c.Racks < 3 {
+		return fmt.Errorf("chaos needs at least %d nodes in 3 racks", activeMin)
+	}
+	for _, name := range c.Faults {
+		if !slices.Contains(FaultNames(), name) {
+			return fmt.Errorf("there is no fault %q", name)
+		}
+	}
+	return c.workload().Validate()
+}
+
+type run struct {
+	*rig.Rig
+	config    Config
+	random    *rand.Rand // the current episode's
+	drained   map[string]bool
+	outages   map[string][]history.Outage
+	inventory *history.Inventory // at the last convergence
+	levels    []level
+	needs     []<-chan need
+	undo      []func() error // what the next heal must do
+}
+
+// Run plays one seed. If it fails, it keeps the nodes' logs and its own story in the directory that it returns.
+func Run(ctx context.Context, config Config) (_ *report.Report, kept string, _ error) {
+	var story bytes.Buffer
+	base, err := rig.New(fmt.Sprint("seed ", config.Seed), cluster.Config{
+		Nodes: config.Nodes, Racks: config.Racks, RepairAfter: repairAfter,
+		Binary: config.Binary, Parent: config.Dir, Proxies: true,
+	}, io.MultiWriter(&story, config.Log))
+	if err != nil {
+		return nil, "", err
+	}
+	r := &run{Rig: base, config: config, drained: map[string]bool{}, outages: map[string][]history.Outage{}}
+	guarded, release := r.Guard(ctx)
+	defer release()
+	if err = r.all(guarded); err != nil && guarded.Err() != nil {
+		err = context.Cause(guarded)
+	}
+	failed := ctx.Err() == nil && (err != nil || len(r.Report.Broken) > 0 || len(r.Crashes()) > 0)
+	if failed {
+		r.SaveState(ctx)
+	}
+	err = errors.Join(err, r.Close(config.Keep, failed))
+	if !failed && !config.Keep {
+		return r.Report, "", err
+	}
+	r.Report.PrintFindings(&story)
+	return r.Report, r.Dir, errors.Join(err, os.WriteFile(filepath.Join(r.Dir, "story.txt"), story.Bytes(), 0o644))
+}
+
+func (r *run) all(ctx context.Context) error {
+	if err := r.Form(ctx, r.config.workload()); err != nil {
+		return err
+	}
+	if err := r.Declare(ctx); err != nil {
+		return err
+	}
+	if err := r.Connect(ctx); err != nil {
+		return err
+	}
+	if _, err := r.Engine.Fill(ctx, rig.Patience); err != nil {
+		return err
+	}
+	r.StartLoad(ctx)
+	var err error
+	for i, began := 0, time.Now(); err == nil && r.more(ctx, i, began); i++ {
+		r.random = rand.New(rand.NewPCG(r.config.Seed, uint64(i)))
+		err = r.episode(ctx)
+	}
+	healed := time.Now()
+	r.judgeLevels()
+	if err == nil {
+		err = r.converge(ctx)
+	}
+	r.showTrends()
+	if err != nil && !errors.Is(err, errNotConverged) {
+		return err
+	}
+	return r.judge(ctx, healed, err == nil)
+}
+
+func (r *run) judge(ctx context.Context, healed time.Time, converged bool) error {
+	r.StopLoad()
+	length := (r.Engine.Now() - r.Start).Truncate(time.Second)
+	_, silent := r.Engine.Finish(ctx, rig.Patience)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	r.Report.Violate(silent...)
+	r.Report.Periods = report.Periods(0, 0, int(length/time.Second), 0)
+	r.Report.Judge(r.Engine, timeline.NewBuilder(r.Start, r.Start+length, timeline.Harm{}), r.outages)
+	if !converged {
+		return nil
+	}
+	drained := r.Where(func(n *cluster.Node) bool { return r.drained[n.Name] })
+	if err := r.AwaitErased(ctx, drained, healed.Add(rig.HealLimit)); err != nil {
+		return err
+	}
+	return r.InspectDrained(ctx, drained)
+}
+
+func (r *run) episode(ctx context.Context) error {
+	faults := r.drawFaults()
+	if faults[0].destroys {
+		if err := r.converge(ctx); err != nil {
+			return err
+		}
+	}
+	if !faults[0].atRest {
+		if err := r.operate(ctx); err != nil {
+			return err
+		}
+	}
+	for _, f := range faults {
+		// Small moves are over in moments, so most faults come soon after the command.
+		if err := rig.Sleep(ctx, r.between(0, 30*time.Millisecond)<<r.random.IntN(6)); err != nil {
+			return err
+		}
+		if err := f.strike(r, ctx); err != nil {
+			return fmt.Errorf("%s: %w", f.name, err)
+		}
+		r.Report.Figures[StruckFigure(f.name)]++
+	}
+	hold := r.between(500*time.Millisecond, 6*time.Second)
+	if r.random.IntN(4) == 0 {
+		hold = repairAfter + r.between(0, 4*time.Second)
+	}
+	if err := errors.Join(rig.Sleep(ctx, hold), r.heal()); err != nil {
+		return err
+	}
+	if err := rig.Sleep(ctx, r.between(0, 2*time.Second)); err != nil || !faults[0].destroys {
+		return err
+	}
+	// Twice, in case the first look came before anyone had noticed the damage.
+	if err := errors.Join(r.converge(ctx), rig.Sleep(ctx, 2*time.Second)); err != nil {
+		return err
+	}
+	return r.converge(ctx)
+}
+
+func (r *run) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(r.random.Int64N(int64(most-least)))
+}
+
+func (r *run) heal() error {
+	reset := r.random.IntN(2) == 0
+	r.Notef("heal (cut connections are reset: %v)", reset)
+	var err error
+	for _, undo := range r.undo {
+		err = errors.Join(err, undo())
+	}
+	r.undo = nil
+	r.Heal(reset)
+	for _, n := range r.Nodes() {
+		err = errors.Join(err, r.Revive(n))
+	}
+	return err
+}
+
+// converge waits, for as long as promise 5 allows, until every queue is where it should be.
+func (r *run) converge(ctx context.Context) error {
+	began := time.Now()
+	for {
+		objections := r.objections(ctx)
+		took := time.Since(began)
+		if len(objections) == 0 {
+			r.Notef("converged in %.1f s", took.Seconds())
+			r.Report.Figures["converge_s"] = max(r.Report.Figures["converge_s"], took.Seconds())
+			return nil
+		}
+		if took > rig.HealLimit {
+			r.Report.Violate(objections...)
+			return errNotConverged
+		}
+		if err := rig.Sleep(ctx, 250*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *run) objections(ctx context.Context) []history.Violation {
+	object := func(subject string, why any) []history.Violation {
+		return []history.Violation{history.Violationf(history.NotConverged, subject, "%v", why)}
+	}
+	active := r.active()
+	for _, n := range active {
+		if err := n.API().Ready(ctx); err != nil {
+			return object(n.Name, err)
+		}
+	}
+	status, err := active[0].API().Status(ctx)
+	if err != nil {
+		return object(active[0].Name, err)
+	}
+	if !status.Converged {
+		return object("cluster", status)
+	}
+	for _, n := range r.Nodes() {
+		got, want := status.Node(n.Name), "active"
+		if r.drained[n.Name] {
+			want = "drained"
+		}
+		if got.State != want || !r.drained[n.Name] && !got.Live || r.drained[n.Name] && got.MetadataVoter {
+			return object(n.Name, fmt.Sprintf("should be %s, and is %+v", want, got))
+		}
+	}
+	var found []history.Violation
+	r.inventory, found = r.Verify(ctx, active[0], r.Nodes(), r.drained)
+	return found
+}

@@ -1,0 +1,204 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/drover-mq/drover/test/lab/history"
+	"github.com/drover-mq/drover/test/lab/observe"
+)
+
+// The ports lie below the range that the kernel hands to outgoing connections.
+const (
+	amqpPort  = 21672
+	httpPort  = 22672
+	peerPort  = 23672
+	proxyPort = 24672
+	claimPort = 20672
+)
+
+// Node is one name and one data directory, and the process that now serves them.
+type Node struct {
+	Name, Rack string
+
+	cluster *Cluster
+	ip      string
+
+	mu      sync.Mutex
+	process *process // nil if never started
+	mayFail bool     // its disk is failing, so it has a reason to exit
+	paused  bool
+	usedCPU time.Duration // by its earlier processes
+}
+
+type process struct {
+	cmd     *exec.Cmd
+	exited  chan struct{}
+	stopped bool // on purpose; guarded by Node.mu
+}
+
+func (n *Node) address(port int) string { return fmt.Sprint(n.ip, ":", port) }
+
+// AMQPURL is where clients connect.
+func (n *Node) AMQPURL() string {
+	return fmt.Sprintf("amqp://%s:%s@%s/", user, n.cluster.password, n.address(amqpPort))
+}
+
+// API is the node's HTTP API.
+func (n *Node) API() observe.Client {
+	return observe.Client{URL: fmt.Sprintf("http://%s:%s@%s", user, n.cluster.password, n.address(httpPort))}
+}
+
+// DataDir is the node's disk.
+func (n *Node) DataDir() string { return filepath.Join(n.cluster.Dir, n.Name) }
+
+// LogPath is where all the node's processes write their output.
+func (n *Node) LogPath() string { return n.DataDir() + ".log" }
+
+func (n *Node) faultPath() string { return n.DataDir() + ".faults" }
+
+// Start starts the node unless it is running.
+func (n *Node) Start() error {
+	if n.Running() {
+		return nil
+	}
+	c := n.cluster
+	args := []string{"serve", "--name", n.Name, "--rack", n.Rack, "--data", n.DataDir(),
+		"--secret-file", filepath.Join(c.Dir, "secret"), "--join", c.seeds(), "--advertise", c.advertised(n.ip),
+		"--amqp", n.address(amqpPort), "--http", n.address(httpPort), "--peer", n.address(peerPort)}
+	if c.RepairAfter > 0 {
+		args = append(args, "--repair-after", c.RepairAfter.String())
+	}
+	log, err := os.OpenFile(n.LogPath(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := c.Command(context.Background(), nil, append(args, c.Args...)...)
+	cmd.Env = append(append(cmd.Env, fmt.Sprint("GOMAXPROCS=", c.Procs), "DROVER_FAULT_FILE="+n.faultPath()), c.Env...)
+	cmd.Stdout, cmd.Stderr = log, log
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	p := &process{cmd: cmd, exited: make(chan struct{})}
+	n.mu.Lock()
+	n.process, n.paused = p, false
+	n.mu.Unlock()
+	go n.reap(p)
+	return nil
+}
+
+func (n *Node) reap(p *process) {
+	defer close(p.exited)
+	err := p.cmd.Wait()
+	tail, panicked := n.lastWords()
+	n.mu.Lock()
+	n.usedCPU += p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
+	excused := p.stopped || n.mayFail
+	n.mu.Unlock()
+	// A failing disk excuses an exit, but nothing excuses a panic; Go exits with 2 after one.
+	if !excused || panicked && p.cmd.ProcessState.ExitCode() == 2 {
+		n.cluster.mu.Lock()
+		defer n.cluster.mu.Unlock()
+		n.cluster.crashes = append(n.cluster.crashes, history.Violationf(history.Crashed, n.Name, "%v\n%s", err, tail))
+	}
+}
+
+// lastWords returns the start of the log's last panic, or else the log's end.
+func (n *Node) lastWords() (words []byte, panicked bool) {
+	const wordsBytes = 2000
+	log, _ := os.ReadFile(n.LogPath())
+	if at := max(bytes.LastIndex(log, []byte("\npanic: ")), bytes.LastIndex(log, []byte("\nfatal error: "))); at >= 0 {
+		return log[at+1 : min(len(log), at+wordsBytes)], true
+	}
+	return log[max(0, len(log)-wordsBytes):], false
+}
+
+// running returns the live process, or nil.
+func (n *Node) running() *process {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process == nil {
+		return nil
+	}
+	select {
+	case <-n.process.exited:
+		return nil
+	default:
+		return n.process
+	}
+}
+
+// Running reports whether the node has a process, paused or not.
+func (n *Node) Running() bool { return n.running() != nil }
+
+// Awake reports whether the node has a process that is not paused.
+func (n *Node) Awake() bool {
+	running := n.Running()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return running && !n.paused
+}
+
+// Kill ends the node with SIGKILL, and waits.
+func (n *Node) Kill() { n.StartKill()() }
+
+// StartKill is Kill with the wait left to the caller.
+func (n *Node) StartKill() (wait func()) {
+	p := n.signalEnd(syscall.SIGKILL)
+	return func() {
+		if p != nil {
+			<-p.exited
+		}
+	}
+}
+
+// signalEnd returns the process that it signalled, if there was one.
+func (n *Node) signalEnd(signal syscall.Signal) *process {
+	p := n.running()
+	if p != nil {
+		n.mu.Lock()
+		p.stopped = true
+		n.mu.Unlock()
+		p.cmd.Process.Signal(signal) // fails only if it has just exited
+	}
+	return p
+}
+
+// Terminate sends SIGTERM and waits. It reports whether that sufficed within the time.
+func (n *Node) Terminate(timeout time.Duration) bool {
+	p := n.signalEnd(syscall.SIGTERM)
+	if p == nil {
+		return true
+	}
+	select {
+	case <-p.exited:
+		return true
+	case <-time.After(timeout):
+		p.cmd.Process.Kill()
+		<-p.exited
+		return false
+	}
+}
+
+// Pause freezes the node with SIGSTOP: its sockets stay open, and say nothing.
+func (n *Node) Pause() { n.setPaused(true, syscall.SIGSTOP) }
+
+// Resume undoes Pause.
+func (n *Node) Resume() { n.setPaused(false, syscall.SIGCONT) }
+
+func (n *Node) setPaused(paused bool, signal syscall.Signal) {
+	if p := n.running(); p != nil {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.paused = paused
+		p.cmd.Process.Signal(signal)
+	}
+}

@@ -1,0 +1,146 @@
+package load
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	amqp "github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/test/lab/history"
+)
+
+const (
+	dialTimeout = 3 * time.Second
+	// soleDialTimeout is for a client that has one try. A broker may take 10 s over a handshake.
+	soleDialTimeout = 15 * time.Second
+	closeTimeout    = 2 * time.Second
+	redialDelay     = 50 * time.Millisecond
+)
+
+// Endpoint is one broker node.
+type Endpoint struct {
+	Name, URL string
+
+	avoided     atomic.Bool
+	frozenSince atomic.Int64
+}
+
+// Avoid says whether reconnecting clients should pass the node over, as a load balancer would.
+func (p *Endpoint) Avoid(avoid bool) { p.avoided.Store(avoid) }
+
+// Frozen says that the node's process has been stopped since at; 0 says that it may run.
+// A frozen node cannot vouch for its old consumers, which lets the checker be stricter.
+func (p *Endpoint) Frozen(at history.Time) { p.frozenSince.Store(int64(at)) }
+
+// endpoints is the list that clients choose from.
+type endpoints struct {
+	mu   sync.Mutex
+	list []*Endpoint
+}
+
+func (e *endpoints) nth(n int) *Endpoint {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.list[n%len(e.list)]
+}
+
+// other picks any node but the one that has just failed the client.
+func (e *endpoints) other(failed *Endpoint) *Endpoint {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	choices := slices.DeleteFunc(slices.Clone(e.list), func(p *Endpoint) bool { return p == failed || p.avoided.Load() })
+	if len(choices) == 0 {
+		choices = e.list
+	}
+	return choices[rand.IntN(len(choices))]
+}
+
+// link is one life of a connection.
+type link struct {
+	*amqp.Connection
+	socket   *socket
+	endpoint *Endpoint
+}
+
+func (e *Engine) dial(to *Endpoint, timeout time.Duration, onConfirm func(tag uint64, multiple, ack bool)) (*link, error) {
+	uri, err := amqp.ParseURI(to.URL)
+	if err != nil {
+		return nil, fmt.Errorf("the URL of %s is not an AMQP URL", to.Name) // err would quote the password
+	}
+	// The library would put TLS above socket, which then could not read the confirms.
+	secure := uri.Scheme == "amqps"
+	uri.Scheme = "amqp"
+	l := &link{endpoint: to}
+	conn, err := amqp.DialConfig(uri.String(), amqp.Config{
+		Heartbeat: e.spec.Heartbeat,
+		Dial: func(network, addr string) (net.Conn, error) {
+			conn, err := amqp.DefaultDial(timeout)(network, addr)
+			if err != nil {
+				return nil, err
+			}
+			if secure {
+				conn = tls.Client(conn, &tls.Config{ServerName: uri.Host})
+			}
+			l.socket = newSocket(conn, onConfirm)
+			return l.socket, nil
+		},
+	})
+	if err != nil {
+		if l.socket != nil {
+			l.socket.Close()
+		}
+		return nil, fmt.Errorf("connecting to %s: %w", to.Name, err)
+	}
+	l.Connection = conn
+	return l, nil
+}
+
+// close ends the connection politely if the broker is listening, and rudely if not.
+func (l *link) close() {
+	rude := time.AfterFunc(closeTimeout, func() { l.socket.Close() })
+	defer rude.Stop()
+	l.Close()
+	l.socket.Close()
+}
+
+// stayConnected calls serve with one connection after another until ctx ends.
+// Logging in is costly for a broker, so only so many clients do it at once.
+func (e *Engine) stayConnected(ctx context.Context, to *Endpoint, onConfirm func(uint64, bool, bool), serve func(*link) error) {
+	for ctx.Err() == nil {
+		e.dialing <- struct{}{}
+		l, err := e.dial(to, dialTimeout, onConfirm)
+		<-e.dialing
+		if err == nil {
+			e.connected.Add(1)
+			stop := context.AfterFunc(ctx, l.close)
+			err = serve(l)
+			if stop() {
+				e.reconnects.Add(1)
+			}
+			l.close()
+			e.connected.Add(-1)
+		}
+		if err != nil {
+			e.lastError.Store(&err)
+			sleep(ctx, redialDelay)
+		}
+		to = e.endpoints.other(to)
+	}
+}
+
+// sleep reports whether it slept for all of d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,266 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	amqp "github.com/rabbitmq/amqp091-go"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/drover-mq/drover/test/lab/history"
+)
+
+const (
+	dialsMax        = 256
+	declarersMax    = 256
+	connectPatience = 2 * time.Minute
+)
+
+// Engine is one shard of a workload: its queues, its clients and their record.
+type Engine struct {
+	spec       Spec
+	epoch      time.Time
+	endpoints  endpoints
+	bodies     *bodies
+	targets    []*target
+	weights    []float64 // cumulative, by target, as shares of the whole workload's rate
+	queues     []*queue
+	publishers []*publisher
+	consumers  []*consumer
+
+	dialing    chan struct{}
+	released   chan struct{} // closed when backlogs may be consumed
+	disconnect context.CancelFunc
+	clients    sync.WaitGroup
+
+	connected, reconnects        atomic.Int64
+	confirmed, nacked, delivered atomic.Int64
+	lastError                    atomic.Pointer[error]
+}
+
+// New lays out a valid spec's queues and clients, without touching the network.
+func New(spec Spec, nodes []*Endpoint) *Engine {
+	e := &Engine{
+		spec: spec, epoch: time.Now(), bodies: newBodies(spec), disconnect: func() {},
+		dialing: make(chan struct{}, dialsMax), released: make(chan struct{}),
+	}
+	e.endpoints.list = nodes
+	e.planTargets()
+	e.planClients()
+	return e
+}
+
+func (e *Engine) planTargets() {
+	s := e.spec
+	weight := func(rank int) float64 { return math.Pow(float64(rank+1), -s.Zipf) }
+	var total, own float64
+	for rank := range s.Queues + s.Fanouts {
+		total += weight(rank)
+	}
+	backlog := s.backlogMessages()
+	for rank := s.Shard; rank < s.Queues+s.Fanouts; rank += s.Shards {
+		name := s.QueueName(rank)
+		t := &target{index: rank, key: name, backlog: backlog[rank], queues: []*queue{{name: name}}}
+		if rank >= s.Queues {
+			t.exchange, t.queues = name, []*queue{{name: name + "a"}, {name: name + "b"}}
+		}
+		for _, q := range t.queues {
+			q.target, q.competing = t, s.Consumers > 1
+			if style := rank % 8; s.Varied {
+				q.competing = q.competing || style == 1 || style == 3
+				q.requeues = style == 2 || style == 3 || style == 7
+				q.polled = style == 7
+			}
+		}
+		own += weight(rank) / total
+		e.targets, e.weights, e.queues = append(e.targets, t), append(e.weights, own), append(e.queues, t.queues...)
+	}
+}
+
+func (e *Engine) planClients() {
+	s := e.spec
+	each := max(s.Connections/s.Shards/2, s.Publishers, s.Consumers)
+	for range each {
+		e.publishers = append(e.publishers, &publisher{engine: e, wake: make(chan struct{}, 1), firstTag: 1})
+		e.consumers = append(e.consumers, &consumer{engine: e})
+	}
+	for i, t := range e.targets {
+		for j := range s.Publishers {
+			p := e.publishers[(i*s.Publishers+j)%each]
+			p.targets, t.publishers = append(p.targets, t), append(t.publishers, p)
+		}
+	}
+	// Shuffled, so that a queue's consumer is on the publisher's node only by chance.
+	order, n := rand.New(rand.NewPCG(s.Seed, uint64(s.Shard))).Perm(each), 0
+	for _, q := range e.queues {
+		count := s.Consumers
+		if q.competing {
+			count = max(count, 2)
+		}
+		for range count {
+			c := e.consumers[order[n%each]]
+			c.queues, n = append(c.queues, q), n+1
+		}
+	}
+}
+
+// Now reads the clock of the record.
+func (e *Engine) Now() history.Time { return time.Since(e.epoch) }
+
+// AddEndpoint offers one more node to clients that reconnect.
+func (e *Engine) AddEndpoint(p *Endpoint) {
+	e.endpoints.mu.Lock()
+	defer e.endpoints.mu.Unlock()
+	e.endpoints.list = append(e.endpoints.list, p)
+}
+
+// QueueNames lists the queues of this shard.
+func (e *Engine) QueueNames() []string {
+	names := make([]string, len(e.queues))
+	for i, q := range e.queues {
+		names[i] = q.name
+	}
+	return names
+}
+
+// Counts is a running total of what clients have seen.
+type Counts struct{ Confirmed, Nacked, Delivered, Reconnects int64 }
+
+// Counts may be called at any time.
+func (e *Engine) Counts() Counts {
+	return Counts{e.confirmed.Load(), e.nacked.Load(), e.delivered.Load(), e.reconnects.Load()}
+}
+
+// Declare creates the queues and exchanges, over many connections at once.
+func (e *Engine) Declare(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	var next atomic.Int64
+	for i := range min(declarersMax, 2*len(e.publishers), len(e.targets)) {
+		group.Go(func() error {
+			l, err := e.dial(e.endpoints.nth(e.spec.Shard*declarersMax+i), soleDialTimeout, nil)
+			if err != nil {
+				return err
+			}
+			defer l.close()
+			defer context.AfterFunc(ctx, l.close)()
+			ch, err := l.Channel()
+			for err == nil {
+				n := int(next.Add(1)) - 1
+				if n >= len(e.targets) {
+					break
+				}
+				err = declare(ch, e.targets[n])
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func declare(ch *amqp.Channel, t *target) error {
+	if t.exchange != "" {
+		if err := ch.ExchangeDeclare(t.exchange, "fanout", true, false, false, false, nil); err != nil {
+			return fmt.Errorf("declaring exchange %s: %w", t.exchange, err)
+		}
+	}
+	for _, q := range t.queues {
+		state, err := ch.QueueDeclare(q.name, true, false, false, false, amqp.Table{"x-queue-type": "quorum"})
+		switch {
+		case err != nil:
+			return fmt.Errorf("declaring %s: %w", q.name, err)
+		case state.Messages > 0:
+			return fmt.Errorf("%s holds %d messages from an earlier run: choose another prefix", q.name, state.Messages)
+		case t.exchange != "":
+			if err := ch.QueueBind(q.name, "", t.exchange, false, nil); err != nil {
+				return fmt.Errorf("binding %s: %w", q.name, err)
+			}
+		}
+	}
+	return nil
+}
+
+// Connect starts the clients, spread evenly over the nodes, and waits until all are in.
+func (e *Engine) Connect(ctx context.Context) error {
+	life, cancel := context.WithCancel(context.Background())
+	e.disconnect = cancel
+	offset := e.spec.Shard * len(e.publishers)
+	for i, p := range e.publishers {
+		c, node := e.consumers[i], e.endpoints.nth(offset+i)
+		e.clients.Go(func() { p.run(life, node) })
+		e.clients.Go(func() { e.stayConnected(life, node, nil, c.serve) })
+	}
+	want := int64(2 * len(e.publishers))
+	if !e.await(ctx, connectPatience, func() bool { return e.connected.Load() == want }) {
+		return e.explain(fmt.Errorf("only %d of %d clients could connect", e.connected.Load(), want))
+	}
+	return nil
+}
+
+// Close disconnects every client. The record is complete when it returns.
+func (e *Engine) Close() {
+	e.disconnect()
+	e.clients.Wait()
+}
+
+func (e *Engine) explain(err error) error {
+	if last := e.lastError.Load(); last != nil {
+		return fmt.Errorf("%w; the last client error was: %v", err, *last)
+	}
+	return err
+}
+
+// await polls done until it holds, or no message has moved for all of patience.
+func (e *Engine) await(ctx context.Context, patience time.Duration, done func() bool) bool {
+	var moved int64
+	for deadline := time.Now().Add(patience); !done(); {
+		if now := e.confirmed.Load() + e.delivered.Load(); now != moved {
+			moved, deadline = now, time.Now().Add(patience)
+		}
+		if time.Now().After(deadline) || !sleep(ctx, 20*time.Millisecond) {
+			return false
+		}
+	}
+	return true
+}
+
+// Record is one queue's history, and what else the lab knows of it.
+type Record struct {
+	history.Queue
+	Backlogged bool // its consumer was held back on purpose
+	Mirror     bool // an earlier record has the same publishes, through an exchange
+	Garbled    int
+}
+
+// Check judges the record.
+func (r *Record) Check() []history.Violation {
+	found := r.Queue.Check()
+	if r.Garbled > 0 {
+		found = append(found, history.Violationf(history.Phantom, r.Name, "%d bodies were altered or belong elsewhere", r.Garbled))
+	}
+	return found
+}
+
+// Histories yields each queue's record, after Close.
+func (e *Engine) Histories() iter.Seq[*Record] {
+	return func(yield func(*Record) bool) {
+		for _, q := range e.queues {
+			t := q.target
+			record := &Record{
+				Queue: history.Queue{
+					Name: q.name, Channels: t.channels, Consumers: q.consumers,
+					Publishes: t.publishes.slice(), Deliveries: q.deliveries.slice(),
+				},
+				Backlogged: t.backlog > 0, Mirror: q != t.queues[0], Garbled: q.garbled,
+			}
+			if !yield(record) {
+				return
+			}
+		}
+	}
+}

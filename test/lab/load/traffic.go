@@ -1,0 +1,160 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"syscall"
+	"time"
+
+	"github.com/drover-mq/drover/test/lab/history"
+)
+
+const (
+	fillWindow = 2048
+	// fillWindowsMax bounds all publishers' windows together. Gigabytes in flight
+	// starve some connection of its heartbeats on a real network.
+	fillWindowsMax = 128 << 10
+	// paceTick is slept in the kernel: Go's own timers round up to a millisecond,
+	// which would be charged to the broker.
+	paceTick = 200 * time.Microsecond
+)
+
+// Run publishes from start, on the record's clock, until ctx ends.
+func (e *Engine) Run(ctx context.Context, start history.Time) {
+	sleep(ctx, start-e.Now())
+	if e.spec.Window > 0 {
+		e.saturate(ctx)
+	} else {
+		e.pace(ctx, start)
+	}
+}
+
+func (e *Engine) saturate(ctx context.Context) {
+	for _, p := range e.publishers {
+		if n := 0; len(p.targets) > 0 {
+			p.setSource(e.spec.Window, func() *target {
+				n++
+				return p.targets[n%len(p.targets)]
+			})
+		}
+	}
+	<-ctx.Done()
+	for _, p := range e.publishers {
+		p.setSource(0, nil)
+	}
+}
+
+func (e *Engine) pace(ctx context.Context, start history.Time) {
+	random := rand.New(rand.NewPCG(e.spec.Seed, uint64(e.spec.Shard)))
+	share := e.weights[len(e.weights)-1]
+	rate := e.spec.Rate * share
+	probeGap := e.spec.ProbeEvery / time.Duration(len(e.targets))
+	send := func(t *target, due history.Time) {
+		if t.backlog == 0 || !e.spec.Backlog.Fixed {
+			t.publishers[random.IntN(len(t.publishers))].enqueue(t, due)
+		}
+	}
+	tick := syscall.NsecToTimespec(int64(paceTick))
+	for due, probeDue, probed := start, start, 0; ctx.Err() == nil; syscall.Nanosleep(&tick, nil) {
+		now := e.Now()
+		for ; rate > 0 && due <= now; due += time.Duration(random.ExpFloat64() / rate * 1e9) {
+			send(e.targets[sort.SearchFloat64s(e.weights, random.Float64()*share)], due)
+		}
+		for ; probeGap > 0 && probeDue <= now; probeDue, probed = probeDue+probeGap, probed+1 {
+			send(e.targets[probed%len(e.targets)], probeDue)
+		}
+	}
+}
+
+// Fill publishes the backlog as fast as it is confirmed, and returns its number of messages.
+func (e *Engine) Fill(ctx context.Context, patience time.Duration) (int, error) {
+	total, before := 0, e.confirmed.Load()
+	for _, p := range e.publishers {
+		var targets []*target
+		var left []int
+		for _, t := range p.targets {
+			if n := (t.backlog + len(t.publishers) - 1) / len(t.publishers); n > 0 {
+				targets, left, total = append(targets, t), append(left, n), total+n
+			}
+		}
+		p.setSource(max(1, min(fillWindow, fillWindowsMax/len(e.publishers))), func() *target {
+			if len(left) > 0 && left[0] == 0 {
+				targets, left = targets[1:], left[1:]
+			}
+			if len(left) == 0 {
+				return nil
+			}
+			left[0]--
+			return targets[0]
+		})
+	}
+	e.await(ctx, patience, e.publishersIdle)
+	if got := int(e.confirmed.Load() - before); got < total {
+		return got, e.explain(fmt.Errorf("only %d of the backlog's %d messages were confirmed", got, total))
+	}
+	return total, nil
+}
+
+func (e *Engine) publishersIdle() bool {
+	return !slices.ContainsFunc(e.publishers, func(p *publisher) bool { return !p.idle() })
+}
+
+// Probe publishes to every queue until each has confirmed a message sent after
+// the call. It returns the queues that had not when the time ran out.
+func (e *Engine) Probe(ctx context.Context, timeout time.Duration) []history.Violation {
+	since, silent := e.Now(), slices.Clone(e.targets)
+	for {
+		silent = slices.DeleteFunc(silent, func(t *target) bool {
+			// Read first: once this is zero, every answer has been recorded.
+			waiting := t.waiting.Load()
+			confirmed := t.confirmedSince(since)
+			if !confirmed && waiting == 0 {
+				t.publishers[0].enqueue(t, e.Now())
+			}
+			return confirmed
+		})
+		if len(silent) == 0 || e.Now()-since > timeout || !sleep(ctx, 50*time.Millisecond) {
+			break
+		}
+	}
+	var found []history.Violation
+	for _, t := range silent {
+		found = append(found, history.Violationf(history.Unavailable, t.key, "%v", e.explain(fmt.Errorf("no confirm in %v", timeout))))
+	}
+	return found
+}
+
+// WarmUp passes a message through every queue, so that no later one pays for being first.
+func (e *Engine) WarmUp(ctx context.Context, patience time.Duration) error {
+	if silent := e.Probe(ctx, patience); len(silent) > 0 {
+		return fmt.Errorf("%d queues do not work, such as %v", len(silent), silent[0])
+	}
+	waiting := slices.DeleteFunc(slices.Clone(e.queues), func(q *queue) bool { return q.target.backlog > 0 })
+	if !e.awaitConsumers(ctx, patience, waiting) {
+		return e.explain(fmt.Errorf("some queues delivered nothing in %v", patience))
+	}
+	return nil
+}
+
+func (e *Engine) awaitConsumers(ctx context.Context, patience time.Duration, queues []*queue) bool {
+	return e.await(ctx, patience, e.publishersIdle) && e.await(ctx, patience, func() bool {
+		queues = slices.DeleteFunc(queues, (*queue).caughtUp)
+		return len(queues) == 0
+	})
+}
+
+// Finish, called after Run has returned, probes every queue, consumes all that
+// is left and disconnects. It returns how long the consuming took, and the queues
+// that confirm nothing. What was not delivered is left for the record to show.
+func (e *Engine) Finish(ctx context.Context, patience time.Duration) (time.Duration, []history.Violation) {
+	defer e.Close()
+	e.await(ctx, patience, e.publishersIdle)
+	silent := e.Probe(ctx, patience)
+	close(e.released)
+	began := e.Now()
+	e.awaitConsumers(ctx, patience, slices.Clone(e.queues))
+	return e.Now() - began, silent
+}

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"io"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// Ambush is Run, with faults aimed at the one step in which a group has two voters.
+// That lasts a round trip, so chance alone finds it in one run of many thousands.
+func Ambush(seed uint64, w io.Writer) Result {
+	return run(seed, w, func(c *cluster) {
+		c.repeat(6*time.Second, c.retireWhileAway)
+		var lastStruck time.Duration
+		c.onReserves = func(config member.Config) {
+			if c.Now()-lastStruck < time.Second {
+				return // The retired node's other groups have come to the same step.
+			}
+			lastStruck = c.Now()
+			for range pick(c, 1, 1, 2, 3) {
+				victim := c.disks[pick(c, config.Members...).Node].node
+				c.After(c.between(0, pick(c, 0, c.shape.netDelay, 2*(c.shape.netDelay+c.shape.diskDelay))), func() { c.waylay(victim) })
+			}
+		}
+	})
+}
+
+// retireWhileAway drains a node that is out of reach, but will return.
+func (c *cluster) retireWhileAway() {
+	staying := c.where(func(n *node) bool { return !n.scrapped && !c.departing(n) })
+	if len(staying) <= 3 {
+		if n := c.any(c.departing); n != nil {
+			c.order(meta.Undrain{Selection: named(n)})
+		}
+		return
+	}
+	n := pick(c, staying...)
+	others := slices.DeleteFunc(slices.Clone(c.nodes), func(o *node) bool { return o == n })
+	c.mendAfter(c.between(time.Second, 5*time.Second), c.sever([]*node{n}, others))
+	c.After(c.between(0, 2*time.Second), func() {
+		if !c.healed {
+			c.order(meta.Drain{Selection: named(n)})
+		}
+	})
+}
+
+func (c *cluster) waylay(n *node) {
+	if c.healed || !n.running() {
+		return
+	}
+	c.counts["ambushes"]++
+	switch c.rand.IntN(8) {
+	case 0, 1:
+		_ = c.expendable(n) && c.emptyDiskOf(n)
+	case 2:
+		_ = c.expendable(n) && c.scrapOf(n)
+	case 3:
+		c.oldDiskOf(n)
+	case 4, 5:
+		c.crash(n, c.anyStop())
+	case 6:
+		partitionOf(func(*cluster) []*node { return []*node{n} })(c)
+	default:
+		c.mendLater(c.sever([]*node{n}, c.where(func(o *node) bool { return o != n && c.oneIn(2) })))
+	}
+}

@@ -1,0 +1,268 @@
+package sim
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/test/lab/history"
+)
+
+// A body is bodyMark, the message's number in the run, and padding.
+const bodyMark = "<drover-sim-body>"
+
+// message is one publish. It has the same ID in each queue that it may reach.
+type message struct {
+	queues    []*queue
+	id        uint32
+	sizeBytes int
+}
+
+// publisher sends to one exchange and key, in confirm mode.
+type publisher struct {
+	c             *cluster
+	exchange, key string
+	queues        []*queue
+	suits         func(*node) bool
+	gapMax        time.Duration
+	bodyBytesMax  int
+
+	connection *connection
+	channel    uint16
+	unanswered int
+	// winding says to stop, once a message has been confirmed.
+	winding, stopped bool
+}
+
+const unansweredMax = 64
+
+func (p *publisher) connect() {
+	c := p.c
+	c.connect(p.suits, func(k *connection) {
+		p.connection, p.unanswered, p.channel = k, 0, uint16(len(p.queues[0].Channels))
+		for _, q := range p.queues {
+			q.Channels = append(q.Channels, history.Channel{Node: k.node.name, Opened: c.Now()})
+		}
+		k.onPublished = p.answered
+		k.onEnd = func() {
+			if p.connection = nil; !p.stopped {
+				p.connect()
+			}
+		}
+	})
+}
+
+// run publishes until the publisher has stopped.
+func (p *publisher) run() {
+	c := p.c
+	switch k := p.connection; {
+	case p.stopped:
+		return
+	case k == nil || k.closed:
+	case c.oneIn(40) && !p.winding:
+		k.abandon()
+	case p.unanswered < unansweredMax && !p.winding:
+		for range pick(c, 1, 1, 1, 2, 8) {
+			p.publish()
+		}
+	case p.unanswered == 0:
+		p.publish()
+	}
+	c.After(c.between(0, p.gapMax), p.run)
+}
+
+func (p *publisher) publish() {
+	c := p.c
+	m := message{p.queues, uint32(len(p.queues[0].Publishes)), len(bodyMark) + 4 + c.rand.IntN(1+p.bodyBytesMax)}
+	for _, q := range p.queues {
+		q.Publishes = append(q.Publishes, history.Publish{Sent: c.Now(), Channel: p.channel})
+		q.fates = append(q.fates, fate{})
+	}
+	number := len(c.messages)
+	c.messages = append(c.messages, m)
+	body := binary.BigEndian.AppendUint32(append(make([]byte, 0, m.sizeBytes), bodyMark...), uint32(number))
+	p.unanswered++
+	p.connection.send(func(ch *broker.Channel) {
+		ch.Publish(amqp.NewMessage(p.exchange, p.key, nil, body[:m.sizeBytes]), false, uint64(number))
+	})
+}
+
+func (p *publisher) answered(number uint64, saved bool) {
+	c, m := p.c, p.c.messages[number]
+	p.unanswered--
+	for _, q := range m.queues {
+		publish := &q.Publishes[m.id]
+		publish.Answered = c.Now()
+		switch steady := q.binding.since <= publish.Sent; {
+		case !saved:
+			publish.Outcome = history.Nacked
+		case !steady || q.binding.changing:
+			// Either routing would be right.
+		case q.binding.absent:
+			publish.Outcome = history.Unsent
+		case !q.fates[m.id].saved:
+			c.failf("%s: message %d is confirmed by %s, but is in no committed entry", q.Name, m.id, p.connection.node.name)
+		default:
+			publish.Outcome = history.Confirmed
+		}
+	}
+	if !saved {
+		c.counts["nacks"]++
+		return
+	}
+	c.counts["confirms"]++
+	if p.winding && p.unanswered == 0 {
+		p.stopped = true
+		p.connection.abandon()
+	}
+}
+
+// consumer takes messages from one queue, by basic.consume or basic.get.
+type consumer struct {
+	c     *cluster
+	queue *queue
+	suits func(*node) bool
+	// shared says that the queue has other consumers.
+	shared, gets, autoAck bool
+	prefetch              int
+	workMax               time.Duration // how long a message takes
+	// One message in so many is requeued, or rejected. Zero means none.
+	requeues, rejects int
+
+	connection *connection
+	stopped    bool
+}
+
+// subscription is one connection of a consumer.
+type subscription struct {
+	*consumer
+	*connection
+	index uint16
+	// holding lists, oldest first, the deliveries that are not yet settled.
+	holding []held
+}
+
+type held struct {
+	delivery int // index into the queue's Deliveries
+	tag      uint64
+}
+
+func (o *consumer) start() {
+	o.c.consumers = append(o.c.consumers, o)
+	o.connect()
+}
+
+func (o *consumer) connect() {
+	c, q := o.c, o.queue
+	c.connect(o.suits, func(k *connection) {
+		if o.stopped {
+			k.abandon()
+			return
+		}
+		s := &subscription{consumer: o, connection: k, index: uint16(len(q.Consumers))}
+		o.connection = k
+		window := o.prefetch
+		if o.gets {
+			window = 1
+		} else if o.autoAck {
+			window = 0
+		}
+		c.tell("%s: consumer %d connects to %s", q.Name, s.index, k.node.name)
+		q.Consumers = append(q.Consumers, history.Consumer{Node: k.node.name, Started: c.Now(), Window: window, Shared: o.shared})
+		k.onDelivery, k.onEnd = s.receive, s.end
+		if o.gets {
+			s.get()
+			return
+		}
+		k.send(func(ch *broker.Channel) {
+			ch.Qos(o.prefetch, 0, false, func(err *amqp.Error) { k.ok(err) })
+			ch.Consume(broker.Consume{Queue: q.Name, NoAck: o.autoAck}, func(_ string, err *amqp.Error) { k.ok(err) })
+		})
+	})
+}
+
+func (o *consumer) stop() {
+	if o.stopped = true; o.connection != nil {
+		o.connection.abandon()
+	}
+}
+
+// end connects again at once, which is when overtaking would be easiest.
+func (s *subscription) end() {
+	for _, h := range s.holding {
+		s.queue.Deliveries[h.delivery].Requeued = true
+	}
+	if s.holding = nil; !s.stopped {
+		s.consumer.connect()
+	}
+}
+
+func (s *subscription) get() {
+	c := s.consumer.c
+	s.send(func(ch *broker.Channel) {
+		ch.Get(s.queue.Name, s.autoAck, func(d *broker.Delivery, err *amqp.Error) {
+			switch {
+			case !s.ok(err):
+			case d == nil:
+				c.After(c.between(0, time.Second), s.get)
+			default:
+				s.receive(*d)
+			}
+		})
+	})
+}
+
+func (s *subscription) receive(d broker.Delivery) {
+	c, q := s.consumer.c, s.queue
+	c.counts["deliveries"]++
+	s.send(func(ch *broker.Channel) { ch.Passed(d.Tag) })
+	id := q.identify(c, d.Message.Body())
+	s.holding = append(s.holding, held{len(q.Deliveries), d.Tag})
+	q.Deliveries = append(q.Deliveries, history.Delivery{At: c.Now(), Message: id, Consumer: s.index, Redelivered: d.Redelivered})
+	if s.autoAck {
+		s.settle()
+	} else if len(s.holding) == 1 {
+		s.work()
+	}
+}
+
+func (s *subscription) work() {
+	c := s.consumer.c
+	if c.healed {
+		c.After(time.Millisecond, s.settle)
+	} else {
+		c.After(c.between(0, s.workMax), s.settle)
+	}
+}
+
+// settle deals with the oldest delivery.
+func (s *subscription) settle() {
+	c, q := s.consumer.c, s.queue
+	if s.closed {
+		return
+	}
+	h, outcome := s.holding[0], broker.Ack
+	s.holding = s.holding[1:]
+	d := &q.Deliveries[h.delivery]
+	switch {
+	case int(d.Message) >= len(q.fates):
+	case s.requeues > 0 && c.oneIn(s.requeues):
+		outcome, d.Requeued = broker.Requeue, true
+	case s.rejects > 0 && c.oneIn(s.rejects):
+		outcome, q.fates[d.Message].rejected = broker.Reject, true
+	default:
+		q.fates[d.Message].acked = true
+	}
+	if !s.autoAck {
+		s.send(func(ch *broker.Channel) { ch.Settle(h.tag, false, outcome) })
+	}
+	switch {
+	case !c.healed && c.oneIn(60):
+		s.close()
+	case s.gets:
+		s.get()
+	case len(s.holding) > 0:
+		s.work()
+	}
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+)
+
+// connection is a client's connection and its one channel. What the client
+// sends takes a turn to arrive. What the broker says is heard at once.
+type connection struct {
+	c       *cluster
+	node    *node
+	process *process
+	conn    *broker.Conn
+	channel *broker.Channel
+	closed  bool
+
+	onPublished func(tag uint64, saved bool)
+	onDelivery  func(broker.Delivery)
+	// onEnd follows a refusal, a close or the death of the node.
+	onEnd func()
+}
+
+// serving reports whether a node takes clients.
+func (c *cluster) serving(n *node) bool { return n.running() && n.Joined() }
+
+// connect keeps trying until it has a connection to a node that suits.
+func (c *cluster) connect(suits func(*node) bool, then func(*connection)) {
+	n := c.any(func(n *node) bool { return c.serving(n) && (suits == nil || suits(n)) })
+	if n == nil {
+		c.After(100*time.Millisecond, func() { c.connect(suits, then) })
+		return
+	}
+	k := &connection{c: c, node: n, process: n.process}
+	n.connections = append(n.connections, k)
+	k.process.loop.Post(func() {
+		k.conn = k.process.Broker.ConnectTrusted("/")
+		k.channel = k.conn.OpenChannel(k)
+	})
+	then(k)
+}
+
+// send has the node run f, unless the connection has ended by then.
+func (k *connection) send(f func(*broker.Channel)) {
+	k.process.loop.Post(func() {
+		if !k.closed {
+			f(k.channel)
+		}
+	})
+}
+
+// close ends the connection once the node has got round to it.
+func (k *connection) close() {
+	k.send(func(*broker.Channel) {
+		k.drop()
+		k.conn.Close(nil)
+	})
+}
+
+// abandon ends the connection for the client. The node hears of it when it can.
+func (k *connection) abandon() {
+	k.drop()
+	k.process.loop.Post(func() { k.conn.Close(nil) })
+}
+
+func (k *connection) drop() {
+	if !k.closed {
+		k.closed = true
+		if k.onEnd != nil {
+			k.c.After(0, k.onEnd)
+		}
+	}
+}
+
+// ok closes the connection after a refusal. Clients here ask only for what they
+// may have, so the only refusal that they can be given is "unavailable".
+func (k *connection) ok(err *amqp.Error) bool {
+	if err != nil && !k.closed {
+		k.c.tell("a client of %s is refused: %v", k.node.name, err)
+		if k.c.counts["refusals"]++; err.Code != amqp.InternalError {
+			k.c.failf("a client of %s was refused: %v", k.node.name, err)
+		}
+		k.close()
+	}
+	return err == nil && !k.closed
+}
+
+// insist repeats an operation, on any node, until it has been answered with success.
+func (c *cluster) insist(what string, operation func(ch *broker.Channel, done func(*amqp.Error)), then func()) {
+	c.connect(nil, func(k *connection) {
+		c.tell("a client of %s asks to %s", k.node.name, what)
+		k.onEnd = func() { c.After(100*time.Millisecond, func() { c.insist(what, operation, then) }) }
+		k.send(func(ch *broker.Channel) {
+			operation(ch, func(err *amqp.Error) {
+				if k.ok(err) {
+					k.onEnd = then
+					k.abandon()
+				}
+			})
+		})
+	})
+}
+
+// Published implements broker.Sink.
+func (k *connection) Published(tag uint64, _ int, saved bool) {
+	if !k.closed {
+		k.onPublished(tag, saved)
+	}
+}
+
+// Deliver implements broker.Sink.
+func (k *connection) Deliver(d broker.Delivery) {
+	if !k.closed {
+		k.onDelivery(d)
+	}
+}
+
+// Returned implements broker.Sink.
+func (k *connection) Returned(amqp.Message) { k.c.failf("a message that is not mandatory came back") }
+
+// Cancelled implements broker.Sink.
+func (k *connection) Cancelled(string) {
+	if !k.closed {
+		k.c.failf("a consumer on %s was cancelled", k.node.name)
+	}
+}
+
+// Failed implements broker.Sink.
+func (k *connection) Failed(err *amqp.Error) { k.ok(err) }

@@ -1,0 +1,172 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/test/lab/history"
+)
+
+// settleLimit is promise 5's.
+const settleLimit = 5 * time.Minute
+
+// settle heals the cluster, and returns how long it takes to come to rest. Then
+// it checks what the clients saw.
+func (c *cluster) settle() time.Duration {
+	start := c.Now()
+	c.heal()
+	c.lookAfter()
+	c.windDown()
+	c.awaitNo(start+settleLimit, c.unfinished)
+	for _, o := range c.consumers {
+		if o.gets { // Each get is an entry, so followers would never be level.
+			o.stop()
+		}
+	}
+	c.awaitRest(start + settleLimit - c.Now())
+	c.checkHistory()
+	return c.Now() - start
+}
+
+func (c *cluster) awaitRest(limit time.Duration) {
+	c.awaitNo(c.Now()+limit, func() string {
+		if why := c.unrest(); why != "" {
+			return why
+		}
+		// The cluster must also know it.
+		if status := c.status(); status == nil || !status.Converged {
+			return fmt.Sprintf("the status is %+v", status)
+		}
+		return ""
+	})
+}
+
+// awaitNo waits for there to be no complaint.
+func (c *cluster) awaitNo(deadline time.Duration, complaint func() string) {
+	if !c.within(deadline-c.Now(), func() bool { return complaint() == "" }) {
+		c.failf("not at rest: %s", complaint())
+		panic(errAborted)
+	}
+}
+
+// status asks any node, and returns nil if it has no answer.
+func (c *cluster) status() (status *meta.Status) {
+	n, answered := c.any(c.serving), false
+	n.loop.Post(func() {
+		n.Feed.Status(func(s *meta.Status, _ error) { status, answered = s, true })
+	})
+	c.within(15*time.Second, func() bool { return answered })
+	return status
+}
+
+// unrest says why the cluster is not yet as the metadata wants it, if it is not.
+func (c *cluster) unrest() string {
+	if c.metadata == nil {
+		return "there is no cluster"
+	}
+	for _, n := range c.nodes {
+		if why := c.nodeUnrest(n); why != "" {
+			return n.name + " " + why
+		}
+	}
+	for _, q := range c.metadata.Records() {
+		if why := c.groupUnrest(q); why != "" {
+			return fmt.Sprintf("group %d %s", q.Group, why)
+		}
+	}
+	if found := c.inventory().Check(); len(found) > 0 {
+		return found[0].String()
+	}
+	for _, n := range c.nodes {
+		if !n.scrapped && c.departing(n) && n.disk.Contains([]byte(bodyMark)) {
+			return n.name + " is drained, but has a message on its disk"
+		}
+	}
+	return ""
+}
+
+func (c *cluster) nodeUnrest(n *node) string {
+	m, joined := c.record(n)
+	switch {
+	case m.State == meta.Draining:
+		return "is still draining"
+	case n.scrapped:
+		return ""
+	case !n.running() || !n.Joined() || !joined || m.ID != n.Mesh.Self():
+		return "has not joined"
+	case m.Down || m.Full || m.Maintenance:
+		return fmt.Sprintf("is taken for %+v", m)
+	case n.Raft.Arriving() > 0:
+		return "holds part of a snapshot"
+	}
+	for _, g := range n.Raft.Replicas() {
+		q := c.metadata.Record(g.GroupID())
+		if q == nil || !slices.Contains(q.Desired, m.ID) {
+			return fmt.Sprintf("has a ghost copy of group %d", g.GroupID())
+		}
+	}
+	return ""
+}
+
+func (c *cluster) groupUnrest(q *meta.Queue) string {
+	leader := c.leader(q.Group)
+	if leader == nil {
+		return "has no leader"
+	}
+	lead := leader.Raft.Replica(q.Group)
+	config := lead.Config()
+	working := c.where(func(n *node) bool { return !n.scrapped && !c.departing(n) })
+	want := min(q.Copies, len(working))
+	if q.Group == ident.MetaGroup && want == 4 {
+		want = 3 // A fourth voter would bear no more failures.
+	}
+	switch {
+	case q.Settled != q.Generation || config.Generation != q.Generation:
+		return fmt.Sprintf("has not settled at generation %d", q.Generation)
+	case len(q.Desired) < want || config.Voters() != len(q.Desired) || len(config.Members) != len(q.Desired):
+		return fmt.Sprintf("has %s, and is wanted on %s", c.describe(config), c.names(q.Desired))
+	}
+	for _, m := range config.Members {
+		n := c.disks[m.Node].node
+		if !n.running() || n.Mesh.Self() != m.Node || c.departing(n) {
+			return "still counts on " + c.name(m.Node)
+		}
+		if g := n.Raft.Replica(q.Group); g == nil || g.ID() != m.Replica || !g.Cleared() || g.Applied() != lead.LastIndex() {
+			return "has not caught up on " + n.name
+		}
+	}
+	return ""
+}
+
+// inventory puts the cluster in the terms of package history.
+func (c *cluster) inventory() *history.Inventory {
+	inv := &history.Inventory{Copies: 3, Racks: map[string]string{}, Gone: map[string]bool{}, Replicas: map[string][]history.Replica{}}
+	for _, q := range c.queues {
+		if !q.transient {
+			inv.Declared = append(inv.Declared, q.Name)
+		}
+	}
+	machines := func(ids []ident.Node) (names []string) {
+		for _, id := range ids {
+			names = append(names, c.disks[id].node.name)
+		}
+		return names
+	}
+	for _, q := range c.metadata.Records()[1:] {
+		inv.Queues = append(inv.Queues, history.Placement{Name: q.Name, Desired: machines(q.Desired), Voters: namesOf(c.voters(q.Group))})
+	}
+	for _, n := range c.nodes {
+		inv.Racks[n.name], inv.Gone[n.name] = n.rack, n.scrapped || c.departing(n)
+		if n.scrapped {
+			continue
+		}
+		inv.Replicas[n.name] = nil
+		for _, r := range n.Steward.Inventory() {
+			inv.Replicas[n.name] = append(inv.Replicas[n.name], history.Replica{Queue: r.Queue, Role: r.Role, Voters: machines(r.Voters)})
+		}
+	}
+	return inv
+}

@@ -1,0 +1,394 @@
+package sim
+
+import (
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/raft/member"
+	"github.com/drover-mq/drover/internal/raft/multiraft"
+	"github.com/drover-mq/drover/internal/raft/wal"
+)
+
+const (
+	// Reading the disks back takes a while, so one commit in auditEvery has it done,
+	// and every commit of a pair with reserves.
+	auditEvery = 128
+	// compareEvery is how many entries apart the states of copies are compared.
+	compareEvery = 16
+	// promotionLag is how far behind, in time, a learner may be when its promotion
+	// is proposed. It is what multiraft allows an answer and its sender, rounded up.
+	promotionLag = 3 * time.Second
+)
+
+// ledger is the truth, as no node can know it: whatever any copy has applied.
+type ledger struct {
+	groups map[ident.Group]*account
+	// metadata has applied every committed entry of the metadata group.
+	metadata *meta.State
+	// onEvent, if set, is told of each step in the life of a group.
+	onEvent func(g ident.Group, event string)
+	// onReserves, if set, is told when a group is left with two voters and reserves.
+	onReserves func(member.Config)
+	commits    int
+	// declaring are the declarations that some copy has logged, and that may yet commit.
+	declaring []declaration
+}
+
+type declaration struct {
+	index          uint64
+	initialMembers []ident.Node
+}
+
+func newLedger() ledger { return ledger{groups: map[ident.Group]*account{}} }
+
+// account is the story of one group.
+type account struct {
+	name    string
+	leaders map[uint64]ident.Replica // by term
+	entries map[uint64]uint32        // checksums, by index
+	states  map[uint64]uint32
+	configs []member.Config // from version 1
+	commits []commit
+	// reached is the end of each replica's log, at its furthest.
+	reached map[ident.Replica]uint64
+	// owed is what the learner must have, if the change in flight promotes one.
+	owed    uint64
+	addedAt map[ident.Replica]uint64
+}
+
+type commit struct {
+	at    time.Duration
+	index uint64
+}
+
+func (a *account) config() member.Config { return a.configs[len(a.configs)-1] }
+
+func (a *account) committedBy(at time.Duration) uint64 {
+	for _, k := range slices.Backward(a.commits) {
+		if k.at <= at {
+			return k.index
+		}
+	}
+	return 0
+}
+
+// watcher stands between one copy and its machine.
+type watcher struct {
+	multiraft.Machine
+	c       *cluster
+	node    *node
+	group   *multiraft.Replica
+	account *account
+
+	version, logged  uint64
+	changing, erased bool
+}
+
+func (c *cluster) watch(n *node, g *multiraft.Replica, m multiraft.Machine) multiraft.Machine {
+	a := c.groups[g.GroupID()]
+	if a == nil {
+		a = &account{
+			leaders: map[uint64]ident.Replica{}, entries: map[uint64]uint32{}, states: map[uint64]uint32{},
+			reached: map[ident.Replica]uint64{}, addedAt: map[ident.Replica]uint64{},
+		}
+		c.groups[g.GroupID()] = a
+	}
+	for _, old := range n.copies {
+		if old.group.GroupID() == g.GroupID() && old.group.ID() >= g.ID() {
+			c.failf("%s made replica %d of group %d after replica %d", n.name, g.ID(), g.GroupID(), old.group.ID())
+		}
+	}
+	w := &watcher{Machine: m, c: c, node: n, group: g, account: a}
+	n.copies = append(n.copies, w)
+	return w
+}
+
+func (w *watcher) failf(format string, args ...any) {
+	w.c.failf("group %d, replica %d on %s: "+format, append([]any{w.group.GroupID(), w.group.ID(), w.node.name}, args...)...)
+}
+
+func (w *watcher) event(what string) {
+	if w.c.onEvent != nil {
+		w.c.onEvent(w.group.GroupID(), what)
+	}
+}
+
+// Restore implements multiraft.Machine.
+func (w *watcher) Restore(state any) {
+	if w.group.GroupID() == ident.MetaGroup && w.c.metadata == nil {
+		var err error
+		w.c.metadata, err = meta.Restore(state.(*meta.State).Snapshot())
+		w.c.must(err)
+	}
+	w.Machine.Restore(state)
+}
+
+// Apply implements multiraft.Machine.
+func (w *watcher) Apply(index uint64, data []byte) {
+	w.checkConfig()
+	a, sum := w.account, crc32.Checksum(data, castagnoli)
+	if known, ok := a.entries[index]; ok && known != sum {
+		w.failf("entry %d differs from what another copy applied", index)
+	} else if !ok {
+		a.entries[index] = sum
+		w.committed(index, data)
+	}
+	w.Machine.Apply(index, data)
+	if index%compareEvery == 0 {
+		_, encode := w.Snapshot()
+		state, _ := encode()
+		sum = crc32.Checksum(state, castagnoli)
+		if known, ok := a.states[index]; ok && known != sum {
+			w.failf("the state at %d differs from another copy's", index)
+		}
+		a.states[index] = sum
+	}
+}
+
+// committed takes an entry that no copy has applied before.
+func (w *watcher) committed(index uint64, data []byte) {
+	c, a := w.c, w.account
+	if last := a.committedBy(c.Now()); index < last {
+		w.failf("entry %d is new, but another copy has applied %d", index, last)
+	}
+	a.commits = append(a.commits, commit{c.Now(), index})
+	if c.commits++; c.commits%auditEvery == 0 || a.config().HasReserves() {
+		w.audit(index)
+	}
+	if w.group.GroupID() != ident.MetaGroup {
+		c.noteSaved(w.group.Label().Name, data)
+		return
+	}
+	c.declaring = slices.DeleteFunc(c.declaring, func(d declaration) bool { return d.index <= index })
+	var entry meta.Entry
+	c.must(meta.Decode(data, &entry))
+	outcomes, err := c.metadata.Apply(entry)
+	c.must(err)
+	for _, o := range outcomes {
+		c.tellChanges(o.Changes)
+	}
+}
+
+func (c *cluster) tellChanges(changes meta.Changes) {
+	for _, n := range changes.Nodes {
+		c.tell("  metadata: %s is %v, down %t, lost %t", c.name(n.New.ID), n.New.State, n.New.Down, n.New.Lost)
+	}
+	for _, q := range changes.Queues {
+		switch {
+		case q.New == nil:
+			c.tell("  metadata: group %d is deleted", q.Old.Group)
+		case q.Old == nil || q.Old.Generation != q.New.Generation:
+			c.tell("  metadata: group %d %q, generation %d, is wanted on %s", q.New.Group, q.New.Name, q.New.Generation, c.names(q.New.Desired))
+			if c.onEvent != nil {
+				c.onEvent(q.New.Group, "placed")
+			}
+		}
+	}
+}
+
+// audit checks that a committed entry would survive a power cut on a majority.
+// For a pair with reserves, that may be three of the four. A change that is applied
+// just before it may not have had a say in its commit.
+func (w *watcher) audit(index uint64) {
+	w.c.counts["commits audited"]++
+	configs := w.account.configs
+	for _, config := range slices.Backward(configs[max(0, len(configs)-2):]) {
+		if w.survivesOnMost(config, index, func(m member.Member) bool { return m.Voter }) ||
+			config.HasReserves() && w.survivesOnMost(config, index, func(m member.Member) bool { return m.Voter || m.Reserve }) {
+			return
+		}
+	}
+	w.failf("entry %d is committed, but not synced on a majority", index)
+}
+
+func (w *watcher) survivesOnMost(config member.Config, index uint64, counts func(member.Member) bool) bool {
+	members := slices.DeleteFunc(slices.Clone(config.Members), func(m member.Member) bool { return !counts(m) })
+	missing := len(members)/2 + 1
+	for _, m := range members {
+		if missing > 0 && w.survives(m, index) {
+			missing--
+		}
+	}
+	return missing == 0
+}
+
+func (w *watcher) survives(m member.Member, index uint64) bool {
+	id := w.c.disks[m.Node]
+	if id.damaged || w.c.metadata.Deleted(w.group.GroupID()) {
+		return true // It may have had it.
+	}
+	image := id.node.disk.Clone()
+	image.Crash(rand.New(rand.NewPCG(index, uint64(m.Node))))
+	log, err := wal.OpenReadOnly(image)
+	if err != nil {
+		w.failf("the disk of %s would not survive a power cut: %v", id.name, err)
+		return false
+	}
+	return slices.ContainsFunc(log.Streams(), func(s *wal.Stream) bool {
+		return s.Group() == w.group.GroupID() && s.Replica() == m.Replica && s.LastIndex() >= index
+	})
+}
+
+// Close implements multiraft.Machine.
+func (w *watcher) Close() {
+	w.checkConfig()
+	w.erased = true
+	w.c.tell("  group %d: %s erases replica %d", w.group.GroupID(), w.node.name, w.group.ID())
+	if !w.c.metadata.Deleted(w.group.GroupID()) && !w.account.config().Removed(w.group.ID()) {
+		w.failf("erased without committed proof")
+	}
+	w.Machine.Close()
+	w.event("erased")
+}
+
+func (c *cluster) afterTurn(p *process) {
+	for _, w := range p.copies {
+		if !w.erased {
+			w.check()
+		}
+	}
+}
+
+func (w *watcher) check() {
+	c, a, g := w.c, w.account, w.group
+	created := w.version == 0
+	w.checkConfig()
+	if last := g.LastIndex(); last > a.reached[g.ID()] {
+		a.reached[g.ID()] = last
+	}
+	if g.GroupID() == ident.MetaGroup && g.Leading() {
+		w.noteDeclarations()
+	}
+	if created {
+		w.event("created")
+	}
+	if g.Leading() {
+		switch a.leaders[g.Term()] {
+		case g.ID():
+		case 0:
+			a.leaders[g.Term()] = g.ID()
+			if self, _ := g.Config().Find(g.ID()); self.Reserve {
+				c.counts["reserves elected"]++
+			}
+			c.tell("  group %d: %s leads in term %d", g.GroupID(), w.node.name, g.Term())
+			w.event("elected")
+		default:
+			w.failf("leads in term %d, as replica %d did", g.Term(), a.leaders[g.Term()])
+		}
+	}
+	if was := w.changing; g.Changing() != was {
+		if w.changing = !was; w.changing {
+			if g.Config().Version == a.config().Version {
+				a.owed = min(g.Applied(), a.committedBy(c.Now()-promotionLag))
+			}
+			w.event("proposed")
+		}
+	}
+}
+
+// noteDeclarations reads what the metadata leader has logged in this turn.
+func (w *watcher) noteDeclarations() {
+	for index := max(w.logged, w.group.Applied()) + 1; index <= w.group.LastIndex(); index++ {
+		var entry meta.Entry
+		if data, ok := w.group.Cached(index); !ok || meta.Decode(data, &entry) != nil {
+			continue // It is one of Raft's own.
+		}
+		for _, r := range entry.Requests {
+			command, _ := meta.DecodeCommand(r.Command)
+			if d, ok := command.(meta.DeclareQueue); ok {
+				w.c.declaring = append(w.c.declaring, declaration{index, slices.DeleteFunc(d.InitialMembers, w.c.knownLost)})
+			}
+		}
+	}
+	w.logged = w.group.LastIndex()
+}
+
+// knownLost reports whether a disk is destroyed, and the metadata has it as down. To
+// found a queue there is the system's own choice, which must not shield the other initial members.
+func (c *cluster) knownLost(id ident.Node) bool {
+	n, _ := c.metadata.Node(id)
+	return n.Down && c.disks[id].damaged
+}
+
+func (w *watcher) checkConfig() {
+	a, config := w.account, w.group.Config()
+	if config.Version == w.version {
+		return
+	}
+	w.version, w.changing = config.Version, false
+	if m, ok := config.Find(w.group.ID()); ok && m.Node != w.node.Mesh.Self() {
+		w.failf("this replica belongs on %s", w.c.name(m.Node))
+	}
+	switch known := uint64(len(a.configs)); {
+	case config.Version <= known:
+		if first := a.configs[config.Version-1]; first.Generation != config.Generation || !slices.Equal(first.Members, config.Members) {
+			w.failf("has %s, where another copy had %s", w.c.describe(config), w.c.describe(first))
+		}
+	case config.Version > known+1:
+		w.failf("jumped from version %d to %s", known, w.c.describe(config))
+	default:
+		w.c.tell("  group %d: %s", w.group.GroupID(), w.c.describe(config))
+		if known > 0 {
+			w.checkChange(a.config(), config)
+		}
+		a.name, a.configs = w.group.Label().Name, append(a.configs, config)
+		w.event("changed")
+	}
+}
+
+func (w *watcher) checkChange(before, after member.Config) {
+	a := w.account
+	w.c.counts["membership changes"]++
+	if after.HasReserves() && !before.HasReserves() {
+		if w.c.counts["pairs with reserves"]++; w.c.onReserves != nil {
+			w.c.onReserves(after)
+		}
+	}
+	if after.Generation < before.Generation {
+		w.failf("went back to generation %d", after.Generation)
+	}
+	for _, m := range after.Members {
+		old, stays := before.Find(m.Replica)
+		switch {
+		case !stays && slices.ContainsFunc(a.configs, func(c member.Config) bool { _, had := c.Find(m.Replica); return had }):
+			w.failf("replica ID %d is used again", m.Replica)
+		case !stays && m.Voter:
+			w.failf("replica %d votes from the start", m.Replica)
+		case !stays:
+			a.addedAt[m.Replica] = a.committedBy(w.c.Now())
+		case old.Node != m.Node:
+			w.failf("replica ID %d is used again, on %s", m.Replica, w.c.name(m.Node))
+		case m.Voter && !old.Voter:
+			if owed := max(1, a.owed, a.addedAt[m.Replica]); a.reached[m.Replica] < owed {
+				w.failf("replica %d is promoted with a log that ends at %d, before %d", m.Replica, a.reached[m.Replica], owed)
+			}
+		}
+	}
+}
+
+// leader returns the running node that leads a group in the highest term, or nil.
+func (c *cluster) leader(id ident.Group) (leader *node) {
+	var term uint64
+	for _, n := range c.where((*node).running) {
+		if g := n.Raft.Replica(id); g != nil && g.Leading() && g.Term() > term {
+			leader, term = n, g.Term()
+		}
+	}
+	return leader
+}
+
+// voters returns the machines of a group's voters.
+func (c *cluster) voters(id ident.Group) (nodes []*node) {
+	if a := c.groups[id]; a != nil && len(a.configs) > 0 {
+		for _, m := range a.config().Members {
+			if m.Voter {
+				nodes = append(nodes, c.disks[m.Node].node)
+			}
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,202 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/disk"
+	"github.com/drover-mq/drover/internal/base/disk/memdisk"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop/virtual"
+	"github.com/drover-mq/drover/internal/net/peer/memnet"
+	"github.com/drover-mq/drover/internal/net/transport"
+	"github.com/drover-mq/drover/internal/raft/multiraft"
+	"github.com/drover-mq/drover/internal/server/core"
+)
+
+// node is a machine. Its name is also its address.
+type node struct {
+	*process // the latest run
+	name     string
+	rack     string
+	disk     *memdisk.Disk
+	identity *identity // of the disk, once a run has started on it
+	disks    int       // how many identities it has had
+	// scrapped says that the machine is gone for good.
+	scrapped bool
+	ailments
+}
+
+// identity is one ident.Node.
+type identity struct {
+	id   ident.Node
+	name string
+	node *node
+	// damaged says that the disk was emptied, corrupted or put back in time.
+	damaged bool
+}
+
+// process is one run of a node.
+type process struct {
+	*core.Core
+	loop            *virtual.Loop
+	port            *memnet.Port
+	started, halted bool
+	copies          []*watcher
+	connections     []*connection
+}
+
+func (n *node) running() bool { return n.process != nil && n.started && !n.halted }
+
+func (c *cluster) where(match func(*node) bool) (nodes []*node) {
+	for _, n := range c.nodes {
+		if match(n) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// any returns a random node that matches, or nil.
+func (c *cluster) any(match func(*node) bool) *node {
+	if nodes := c.where(match); len(nodes) > 0 {
+		return pick(c, nodes...)
+	}
+	return nil
+}
+
+func (c *cluster) addNode() *node {
+	i := len(c.nodes)
+	n := &node{name: fmt.Sprint("n", i), rack: fmt.Sprint("r", i%c.shape.racks), disk: memdisk.New()}
+	c.nodes, c.byName[n.name] = append(c.nodes, n), n
+	c.start(n)
+	return n
+}
+
+// start runs a node, as package node does, unless it is running already.
+func (c *cluster) start(n *node) {
+	if n.scrapped || n.process != nil && !n.halted {
+		return
+	}
+	c.reap(n)
+	p := &process{loop: c.NewLoop()}
+	n.process, p.port = p, c.net.Listen(p.loop, n.name)
+	p.loop.WallOffset = n.clockError
+	p.loop.WorkDelay = func() time.Duration { return c.workDelay(n) }
+	p.loop.AfterTurn = func() { c.afterTurn(p) }
+
+	config := c.shape.config
+	config.Name, config.Rack, config.Addr, config.Seeds = n.name, n.rack, n.name, []string{"n0", "n1", "n2"}
+	if len(c.nodes) > c.shape.nodes {
+		// The first three may all be gone by now.
+		config.Seeds = append(config.Seeds, c.nodes[c.shape.nodes-1].name, c.nodes[c.shape.nodes].name)
+	}
+	config.Log = slog.New(logHandler{c: c, node: n.name})
+	config.Observe = func(g *multiraft.Replica, m multiraft.Machine) multiraft.Machine { return c.watch(n, g, m) }
+	config.OnStart = func() {
+		p.started, p.port.Receiver = true, p.Mesh
+		c.identify(n)
+	}
+	config.OnFatal = func(err error) { c.After(0, func() { c.exit(n, p, err) }) }
+	var err error
+	if p.Core, err = core.Open(p.loop, n.disk, tracer{p.port, c}, config); err != nil {
+		c.exit(n, p, err)
+	}
+}
+
+func (c *cluster) identify(n *node) {
+	id := n.Mesh.Self()
+	if c.disks[id] == nil {
+		c.disks[id] = &identity{id: id, name: n.name + strings.Repeat("'", n.disks), node: n}
+		n.disks++
+	}
+	n.identity = c.disks[id]
+	c.tell("%s has started, as %v", n.identity.name, id)
+}
+
+// exit stops a node that has given up, and restarts it if it had cause.
+func (c *cluster) exit(n *node, p *process, cause error) {
+	if p.halted {
+		return
+	}
+	c.tell("%s exits: %v", n.name, cause)
+	c.kill(n)
+	c.reap(n)
+	switch {
+	case errors.Is(cause, core.ErrUntrustedDisk) && n.identity != nil && n.identity.damaged:
+		c.counts["damaged disks caught"]++
+		c.must(core.SetAside(n.disk, p.loop))
+		n.identity = nil
+		c.After(time.Millisecond, func() { c.start(n) })
+	case errors.Is(cause, disk.ErrFull):
+		c.After(time.Second, func() { c.start(n) })
+	default:
+		c.failf("%s exited: %v", n.name, cause)
+	}
+}
+
+var errHalted = errors.New("the process has ended")
+
+// halt ends a run. The disk work that it has under way gets a few calls further.
+func (c *cluster) halt(n *node) {
+	p := n.process
+	if p.halted {
+		return
+	}
+	p.halted, c.lastHalt = true, c.Now()
+	p.loop.Pause()
+	calls := c.rand.IntN(3)
+	n.disk.Intercept(func(memdisk.Op, string) error {
+		if calls--; calls < 0 {
+			return errHalted
+		}
+		return nil
+	})
+	for _, conn := range p.connections {
+		conn.drop()
+	}
+}
+
+// kill ends a process. Its port refuses frames, and its unsynced writes survive.
+func (c *cluster) kill(n *node) {
+	c.halt(n)
+	n.port.Close()
+}
+
+// cutPower makes a machine vanish without a word.
+func (c *cluster) cutPower(n *node) {
+	c.halt(n)
+	n.lostPower = true
+}
+
+// reap leaves the disk of a halted node as its next run will find it.
+func (c *cluster) reap(n *node) {
+	if n.process != nil {
+		n.loop.Kill()
+	}
+	n.disk.Intercept(nil)
+	if n.lostPower {
+		n.lostPower = false
+		n.disk.Crash(c.rand)
+	}
+}
+
+// tracer keeps a checksum of all that is sent.
+type tracer struct {
+	*memnet.Port
+	c *cluster
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func (t tracer) Send(addr string, lane transport.Lane, frame []byte) {
+	c := t.c
+	c.scratch = append(binary.AppendVarint(c.scratch[:0], int64(c.Now())), addr...)
+	c.trace = crc32.Update(crc32.Update(c.trace, castagnoli, c.scratch), castagnoli, frame)
+	t.Port.Send(addr, lane, frame)
+}

@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// order gives a command through any node. It may well be refused.
+func (c *cluster) order(cmd meta.Command) {
+	n := c.any(c.serving)
+	if n == nil {
+		return
+	}
+	c.tell("OPERATOR, through %s: %T%+v", n.name, cmd, cmd)
+	n.loop.Post(func() {
+		n.Feed.Do(cmd, func(_ meta.Result, err error) {
+			if err != nil {
+				c.tell("the operator's %T is answered: %v", cmd, err)
+			}
+		})
+	})
+}
+
+func named(nodes ...*node) meta.Selection { return meta.Selection{Nodes: namesOf(nodes)} }
+
+// record is what the metadata says of a machine's present disk.
+func (c *cluster) record(n *node) (meta.Node, bool) {
+	i := slices.IndexFunc(c.metadata.Nodes(), func(m meta.Node) bool { return m.Name == n.name && !m.Superseded })
+	if i < 0 {
+		return meta.Node{}, false
+	}
+	return c.metadata.Nodes()[i], true
+}
+
+func (c *cluster) departing(n *node) bool {
+	m, _ := c.record(n)
+	return m.Departing()
+}
+
+func (c *cluster) operate() {
+	c.counts["operator's commands"]++
+	n := pick(c, c.nodes...)
+	switch c.rand.IntN(10) {
+	case 0, 1, 2:
+		c.order(meta.Drain{Selection: named(n)})
+	case 3, 4:
+		c.order(meta.Drain{Selection: meta.Selection{Rack: n.rack}})
+	case 5, 6:
+		if n = c.any(c.departing); n != nil {
+			c.order(meta.Undrain{Selection: named(n)})
+		}
+	case 7, 8:
+		if len(c.nodes) < c.shape.nodes+3 {
+			c.tell("OPERATOR: adds %s", c.addNode().name)
+		}
+	default:
+		c.order(meta.SetMaintenance{Selection: named(n), On: true})
+		c.mendLater(func() { c.order(meta.SetMaintenance{Selection: named(n)}) })
+	}
+}
+
+// lookAfter does, after the heal, the few things that are the operator's to do:
+// it ends maintenance, and sees that there are machines enough for three copies.
+func (c *cluster) lookAfter() {
+	working := c.where(func(n *node) bool { return !n.scrapped && !c.departing(n) })
+	if len(working) < 3 {
+		c.tell("OPERATOR: adds %s", c.addNode().name)
+	}
+	for _, n := range c.nodes {
+		if m, _ := c.record(n); m.Maintenance {
+			c.order(meta.SetMaintenance{Selection: named(n)})
+		}
+	}
+	c.After(2*time.Second, c.lookAfter)
+}

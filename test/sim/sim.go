@@ -1,0 +1,199 @@
+// Package sim runs whole clusters of the production code on one goroutine, with
+// simulated time, network and disks, and looks for broken promises.
+//
+// A seed decides everything: the shape of the cluster, its delays, the clients
+// (workload.go), what the operator does (operator.go) and what goes wrong
+// (faults.go). So a seed that fails once fails always, in the same way.
+//
+// A run has three judges. The ledger sees every turn of every node, and checks
+// what must never happen (ledger.go). Once the faults end, the cluster has five
+// minutes to come to rest (converge.go). Last, package history checks what the
+// clients sent and got back.
+//
+//	go test ./test/sim                          a few seeds, and all that ever failed
+//	go test ./test/sim -run Seeds -seed=41      one seed, with the story of the run
+//	go test ./test/sim -run Seeds -seeds=0:10000
+//	go test ./test/sim -run Ambush -seeds=0:10000    the same, with faults aimed by ambush.go
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop/virtual"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/net/peer/memnet"
+	"github.com/drover-mq/drover/internal/server/core"
+)
+
+// Result is what a run came to.
+type Result struct {
+	// Err is the first thing found wrong.
+	Err error
+	// Trace is a checksum of every frame sent, and of when.
+	Trace uint32
+	// Counts say how often each kind of thing happened.
+	Counts map[string]int
+	// Settling is how long the cluster took to come to rest after the faults.
+	Settling time.Duration
+}
+
+// Run plays one seed, and tells its story to w unless that is nil.
+func Run(seed uint64, w io.Writer) Result { return run(seed, w, func(*cluster) {}) }
+
+// run has prepare add to the storm.
+func run(seed uint64, w io.Writer, prepare func(*cluster)) Result {
+	c := newCluster(seed, w)
+	var settling time.Duration
+	err := c.play(func() {
+		s := c.chooseShape()
+		c.found(s)
+		c.startWorkload()
+		prepare(c)
+		c.storm(s.storm)
+		settling = c.settle()
+	})
+	return Result{err, c.trace, c.counts, settling}
+}
+
+// cluster is one simulated world.
+type cluster struct {
+	*virtual.World
+	rand   *rand.Rand
+	net    *memnet.Net
+	shape  shape
+	nodes  []*node
+	byName map[string]*node
+	disks  map[ident.Node]*identity
+
+	ledger
+	weather
+	workload
+
+	story   io.Writer
+	trace   uint32
+	scratch []byte
+	counts  map[string]int
+	err     error
+}
+
+// shape is what stays the same throughout a run.
+type shape struct {
+	nodes, racks        int
+	netDelay, diskDelay time.Duration
+	storm               time.Duration
+	config              core.Config
+}
+
+func newCluster(seed uint64, story io.Writer) *cluster {
+	w := virtual.NewWorld(seed)
+	c := &cluster{World: w, rand: w.Rand(), net: memnet.New(w), story: story, counts: map[string]int{}}
+	c.byName, c.disks = map[string]*node{}, map[ident.Node]*identity{}
+	c.ledger, c.weather = newLedger(), newWeather()
+	c.net.Delay, c.net.Lose = c.frameDelay, c.frameLost
+	return c
+}
+
+func (c *cluster) chooseShape() shape {
+	s := shape{
+		nodes:     pick(c, 3, 3, 4, 4, 5, 5, 6, 6, 7, 9, 12),
+		racks:     pick(c, 1, 2, 3, 3, 4, 6),
+		netDelay:  pick(c, 100*time.Microsecond, 500*time.Microsecond, 3*time.Millisecond, 20*time.Millisecond),
+		diskDelay: pick(c, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond, 30*time.Millisecond),
+		storm:     c.between(8*time.Second, 30*time.Second),
+		config: core.Config{
+			RepairAfter:     pick(c, 2*time.Second, 5*time.Second, 15*time.Second, time.Minute),
+			Neighbours:      pick(c, 0, 4),
+			MovesMax:        pick(c, 1, 4, 64),
+			SegmentBytes:    pick(c, 8<<10, 32<<10, 256<<10),
+			CacheBytes:      pick(c, 1<<10, 16<<10, 1<<20),
+			CheckpointBytes: pick[int64](c, 256, 4<<10, 64<<10),
+		},
+	}
+	// A disk that goes back in time is caught only if its witnesses return
+	// within the wait. So a run has either such disks or a short wait.
+	s.config.WitnessWait = pick(c, 2*time.Second, s.storm+witnessMargin, s.storm+witnessMargin)
+	return s
+}
+
+// found starts the nodes, and returns when they have all joined.
+func (c *cluster) found(s shape) {
+	c.shape = s
+	c.tell("%d nodes in %d racks, network %v, disks %v, repair after %v, witness wait %v",
+		s.nodes, s.racks, s.netDelay, s.diskDelay, s.config.RepairAfter, s.config.WitnessWait)
+	for range s.nodes {
+		c.addNode()
+	}
+	first := c.nodes[0]
+	c.await("the first node starts", time.Minute, first.running)
+	first.loop.Post(func() {
+		first.Init(meta.User{Name: "admin"}, func(_ bool, err error) { c.must(err) })
+	})
+	c.awaitNo(time.Minute, c.unrest)
+}
+
+var errAborted = errors.New("aborted")
+
+// play runs a script, and returns the first thing that went wrong.
+func (c *cluster) play(script func()) (err error) {
+	defer func() {
+		if p := recover(); p != nil && p != errAborted {
+			c.failf("panic: %v\n%s", p, debug.Stack())
+		}
+		err = c.err
+	}()
+	script()
+	return nil
+}
+
+// failf ends the run, once the present event is over.
+func (c *cluster) failf(format string, args ...any) {
+	if c.err == nil {
+		c.err = fmt.Errorf("at %v: %s", c.Now().Round(time.Microsecond), fmt.Sprintf(format, args...))
+		c.tell("FAILED: %v", c.err)
+		c.tellState()
+	}
+}
+
+func (c *cluster) must(err error) {
+	if err != nil {
+		c.failf("%v", err)
+	}
+}
+
+// pass lets time pass. Only a script may call it, or await.
+func (c *cluster) pass(d time.Duration) {
+	if c.RunUntil(d, func() bool { return c.err != nil }) {
+		panic(errAborted)
+	}
+}
+
+// within reports whether done comes to hold within limit.
+func (c *cluster) within(limit time.Duration, done func() bool) bool {
+	for start := c.Now(); !done(); c.pass(min(time.Millisecond+(c.Now()-start)/4, 250*time.Millisecond)) {
+		if c.Now()-start >= limit {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *cluster) await(what string, limit time.Duration, done func() bool) {
+	if !c.within(limit, done) {
+		c.failf("not within %v: %s", limit, what)
+		panic(errAborted)
+	}
+}
+
+func pick[T any](c *cluster, choices ...T) T { return choices[c.rand.IntN(len(choices))] }
+
+func (c *cluster) oneIn(n int) bool { return c.rand.IntN(n) == 0 }
+
+func (c *cluster) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(c.rand.Int64N(int64(most-least)+1))
+}

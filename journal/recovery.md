@@ -29,6 +29,8 @@ deletion for the IDs that recovered metadata skipped.
 
 The survivor's uncommitted tail is applied, since any of it may have been committed by the others.
 
+The clock has since been replaced: see [era-order](era-order.md).
+
 ## Sessions
 
 A gateway that has seen command 100 applied would resend 101 for ever to a queue that has only 90. It
@@ -78,7 +80,5 @@ themselves when started. Nothing was lost only because no survivor happened to b
 
 - If the missing nodes are running behind a partition, they go on confirming, and that is erased later.
   They can also do so if they are started while no copy of the new era can be reached.
-- A recreated queue's era comes from the clock alone. If that is behind an earlier recovery of the same
-  queue, the recreated copy is ignored.
 - If a client declares a forgotten queue's name before it is taken back, the old one gets a suffix, and
   gateways that have it cached go on publishing to it.

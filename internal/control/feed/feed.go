@@ -23,6 +23,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/net/peer"
@@ -63,6 +64,8 @@ type Local interface {
 
 const (
 	storeKey = "feed/cluster"
+	// termKey holds the first term that the node heard in the metadata's latest era.
+	termKey = "feed/term"
 	// savePeriod keeps a thousand joins from writing the node table a thousand times.
 	savePeriod = time.Second
 )
@@ -78,6 +81,7 @@ type Client struct {
 	cluster   atomic.Pointer[meta.Cluster]
 	listeners []func(*meta.Cluster)
 	saveTimer *loop.Timer
+	savedTerm uint64
 	synced    bool
 
 	subscription
@@ -97,6 +101,7 @@ func New(l loop.Loop, mesh *peer.Mesh, store Store, opts Options) *Client {
 	// A late reply to an earlier run of this node must match no request of this one.
 	c.lastID = l.Rand().Uint64() >> 16
 	c.floor = c.lastID
+	c.savedTerm = wire.NewReader(store.Get(termKey)).Uint()
 	saved, err := load(store)
 	if err != nil {
 		opts.Log.Warn("ignoring the saved node table; asking the seeds instead", "error", err)
@@ -128,6 +133,18 @@ func (c *Client) OnCluster(f func(*meta.Cluster)) { c.listeners = append(c.liste
 
 // Synced reports whether the node has had the feed in this run.
 func (c *Client) Synced() bool { return c.synced }
+
+// HighestTerm is a term of the latest era in which this disk has followed the metadata.
+func (c *Client) HighestTerm() uint64 { return max(c.term, c.savedTerm) }
+
+// noteEra remembers across restarts that the metadata was recovered, so that a
+// later recovery can start above this one.
+func (c *Client) noteEra(term uint64) {
+	if member.Era(term) > member.Era(c.savedTerm) {
+		c.savedTerm = term
+		c.store.Put(termKey, wire.Uint(nil, term))
+	}
+}
 
 // Known reports whether this node belongs to a cluster or has heard from one.
 func (c *Client) Known() bool { return c.mesh.Cluster() != 0 || c.heardOfCluster }

@@ -168,6 +168,7 @@ func (c *Client) onUpdate(from ident.Node, u *protocol.Update) {
 		return
 	}
 	c.leader, c.term, c.stream, c.seq = from, u.Term, u.Stream, u.Seq
+	c.noteEra(u.Term)
 	if hasCluster {
 		c.applyCluster(&change, first)
 	}

@@ -65,6 +65,7 @@ var commands = []reflect.Type{
 	reflect.TypeFor[Join](), reflect.TypeFor[SetHealth](), reflect.TypeFor[Place](),
 	reflect.TypeFor[Settle](), reflect.TypeFor[FinishDrain](),
 	reflect.TypeFor[Rewind](), reflect.TypeFor[Readmit](), reflect.TypeFor[Note](),
+	reflect.TypeFor[ReserveEra](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in

@@ -25,6 +25,8 @@ type Result struct {
 	Nodes []string `cbor:"4,keyasint,omitempty"`
 	// Skipped says what an Import did not take over, and why.
 	Skipped []string `cbor:"5,keyasint,omitempty"`
+	// EraStart is what a ReserveEra chose.
+	EraStart uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // DeclareQueue makes a queue, or returns the one that has the name. The name

@@ -166,6 +166,7 @@ func (s *State) deleteQueue(g ident.Group) bool {
 	s.unbindAll(v, destination{name: q.Name})
 	delete(v.queues, q.Name)
 	s.queues.Delete(g)
+	delete(s.Eras, g)
 	s.index(q, -1)
 	s.changes.Queues = append(s.changes.Queues, QueueChange{Old: q})
 	return true

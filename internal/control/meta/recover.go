@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 // Note adds to the audit list something that an operator does outside the metadata.
@@ -22,6 +23,16 @@ type Rewind struct {
 	By       string
 }
 
+// ReserveEra chooses the era for the recovery of a queue, and returns it as
+// Result.EraStart. It is above that of every earlier recovery of the queue, even
+// one that no surviving copy has heard of, so the later recovery always wins.
+type ReserveEra struct {
+	Group ident.Group
+	// Above is the greatest term or version that a surviving copy has.
+	Above  uint64
+	Random uint64
+}
+
 // Readmit gives a record back to a group that a Rewind forgot. Of Queue, only
 // the declaration, Group and Desired count.
 type Readmit struct{ Queue *Queue }
@@ -32,6 +43,19 @@ type groupSpan struct{ From, To ident.Group }
 func (c Note) apply(s *State) (Result, *Error) {
 	s.note(c.By, c.Action, c.Nodes)
 	return Result{Changed: true}, nil
+}
+
+func (c ReserveEra) apply(s *State) (Result, *Error) {
+	if s.Record(c.Group) == nil {
+		return Result{}, Errorf(NotFound, "the queue has been deleted")
+	}
+	// NextGroup is in the metadata's own era, which is above the reservations that a Rewind lost.
+	start := member.RecoveryEra(max(c.Above, s.Eras[c.Group], uint64(s.NextGroup)), c.Random)
+	if s.Eras == nil {
+		s.Eras = map[ident.Group]uint64{}
+	}
+	s.Eras[c.Group] = start
+	return Result{Changed: true, EraStart: start}, nil
 }
 
 // apply moves every counter that others remember past whatever they remember.

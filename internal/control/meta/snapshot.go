@@ -35,7 +35,7 @@ type Frozen struct {
 func (s *State) Freeze() *Frozen {
 	catalog, bindings := s.catalog()
 	head := snapshotHead{s.counters, slices.Clone(s.nodes), s.access.Version, *catalog, nil, maps.Clone(s.askers), slices.Clone(s.audit)}
-	head.Counters.Forgotten = slices.Clone(s.Forgotten)
+	head.Counters.Forgotten, head.Counters.Eras = slices.Clone(s.Forgotten), maps.Clone(s.Eras)
 	for id, a := range s.askers {
 		head.Askers[id] = &asker{a.Boot, a.Floor, maps.Clone(a.Outcomes)}
 	}

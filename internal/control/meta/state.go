@@ -43,6 +43,8 @@ type counters struct {
 	BalanceAsked, BalanceDone uint64
 	// Forgotten are the groups that a Rewind may have lost the records of.
 	Forgotten []groupSpan `cbor:",omitempty"`
+	// Eras holds the latest ReserveEra of each queue that has been recovered.
+	Eras map[ident.Group]uint64 `cbor:",omitempty"`
 }
 
 // asker remembers the outcomes that one run of a node may still ask for again.

@@ -30,6 +30,7 @@ type Testimony struct {
 	Leader        ident.Node
 	Halted        bool
 	LastTerm      uint64
+	HighestTerm   uint64 // only about the metadata: see Steward.highestTerm
 	Messages      int
 	AppliedMillis int64
 	At            time.Duration // by the node's own clock
@@ -103,6 +104,9 @@ func (s *Steward) receive(from ident.Node, msg []byte) {
 	}
 	if q.Answer == nil {
 		q.Answer = s.testify(q.Group)
+		if q.Group == ident.MetaGroup {
+			q.Answer.HighestTerm = s.highestTerm()
+		}
 		s.send(from, q)
 		return
 	}

@@ -26,7 +26,7 @@ type Assessment struct {
 	Survivor Testimony
 	// Missing are the voters and reserves that would be given up unheard.
 	Missing []ident.Node
-	// latest is the greatest term or version that any copy has.
+	// latest is the greatest term or version that any node knows the group to have had.
 	latest uint64
 }
 
@@ -63,7 +63,8 @@ func (s *Steward) assess(id ident.Group, asked []ident.Node, answers []Testimony
 		if t.Config.Version > config.Version {
 			config = t.Config
 		}
-		if p.latest = max(p.latest, t.Term, t.Config.Version); t.Replica != 0 && !t.Halted && compareLogs(t, p.Survivor) > 0 {
+		p.latest = max(p.latest, t.Term, t.Config.Version, t.HighestTerm)
+		if t.Replica != 0 && !t.Halted && compareLogs(t, p.Survivor) > 0 {
 			p.Survivor = t
 		}
 	}
@@ -123,9 +124,43 @@ func (s *Steward) order(p Assessment, o order, done func(error)) {
 		done(errors.New(p.Refusal))
 		return
 	}
+	s.chooseEra(p, func(start uint64, err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		o.EraStart = start
+		s.sendOrder(p.Group, o, done)
+	})
+}
+
+// chooseEra finds an era above those of the group's earlier recoveries, whose
+// survivors may be missing now. The metadata remembers them for a queue. For the
+// metadata itself every node was asked, and any that followed it remembers.
+func (s *Steward) chooseEra(p Assessment, done func(start uint64, err error)) {
+	random := s.loop.Rand().Uint64()
+	if p.Group == ident.MetaGroup {
+		done(member.RecoveryEra(p.latest, random), nil)
+		return
+	}
+	s.feed.Do(meta.ReserveEra{Group: p.Group, Above: p.latest, Random: random}, func(r meta.Result, err error) {
+		done(r.EraStart, err)
+	})
+}
+
+// highestTerm is the greatest term that this node has seen, of the metadata or of
+// a queue. The queues count because recovered metadata may have lost their ReserveEra.
+func (s *Steward) highestTerm() uint64 {
+	term := s.feed.HighestTerm()
+	for _, g := range s.host.Replicas() {
+		term = max(term, g.Term())
+	}
+	return term
+}
+
+func (s *Steward) sendOrder(id ident.Group, o order, done func(error)) {
 	to := o.Basis.Node
-	o.EraStart = member.NextEra(p.latest, s.loop.Wall())
-	s.inquire(question{Group: p.Group, Order: &o}, []ident.Node{to}, reviveWait, func(answers []Testimony) {
+	s.inquire(question{Group: id, Order: &o}, []ident.Node{to}, reviveWait, func(answers []Testimony) {
 		switch name := s.cluster.NodeName(to); {
 		case len(answers) == 0:
 			done(fmt.Errorf("node %s did not answer, and may or may not have done it: run the command again", name))

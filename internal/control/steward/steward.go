@@ -30,6 +30,7 @@ type Feed interface {
 	OnCluster(func(*meta.Cluster))
 	Changed(ident.Group)
 	Do(meta.Command, func(meta.Result, error))
+	HighestTerm() uint64
 }
 
 // Queues is what runs inside the groups.

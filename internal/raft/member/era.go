@@ -1,10 +1,6 @@
 package member
 
-import (
-	"time"
-
-	"github.com/drover-mq/drover/internal/base/ident"
-)
+import "github.com/drover-mq/drover/internal/base/ident"
 
 // A recovery from a minority forks a group's history: the copies that were given
 // up may have gone further, by an unknown amount, and may come back. So the new
@@ -12,9 +8,15 @@ import (
 // above anything that the old branch can reach. The ordinary rules, that the
 // higher term wins and that a newer Config proves a removal, then settle it.
 
-// eraSpan is more elections or changes than a group will ever see. It is
-// decimal so that a recovered group's term shows the Unix time of its recovery.
-const eraSpan = 100_000_000
+const (
+	// eraSpan is more elections or changes than a group will ever see.
+	eraSpan = 100_000_000
+	// eraSpread is how many eras NextEra draws from.
+	eraSpread = 1 << 20
+	// recoveryLead is how many eras RecoveryEra skips: those of 16 calls of NextEra,
+	// at their worst. A uint64 has room for 10,000 recoveries of one group.
+	recoveryLead = 16 * eraSpread
+)
 
 // Era returns the era of a term or version. It is zero until a recovery.
 func Era(counter uint64) uint64 { return counter / eraSpan }
@@ -22,10 +24,18 @@ func Era(counter uint64) uint64 { return counter / eraSpan }
 // EraStart returns the first counter of the era that counter is in.
 func EraStart(counter uint64) uint64 { return Era(counter) * eraSpan }
 
-// NextEra returns the first counter of an era after that of counter. The clock
-// orders two recoveries that know nothing of each other.
-func NextEra(counter uint64, now time.Time) uint64 {
-	return max(Era(counter)+1, uint64(max(now.Unix(), 0))) * eraSpan
+// NextEra returns the first counter of an era after that of counter. Two branches
+// that know nothing of each other draw the same era about once in a million times.
+// Which of them is the higher is chance.
+func NextEra(counter, random uint64) uint64 {
+	return (Era(counter) + 1 + random%eraSpread) * eraSpan
+}
+
+// RecoveryEra is NextEra for a recovery from a minority, which must also overrule
+// the eras that the missing copies began with NextEra and that nobody has heard of.
+// To overrule an earlier recovery, counter must be at least that one's start.
+func RecoveryEra(counter, random uint64) uint64 {
+	return NextEra(counter+recoveryLead*eraSpan, random)
 }
 
 // Alone returns the first Config of an era, which proves all but m removed.

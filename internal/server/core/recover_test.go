@@ -37,6 +37,21 @@ func (r *rig) isolate(n *machine) {
 	r.RunFor(5 * time.Second)
 }
 
+// declareApartFromTheMetadata returns a queue whose nodes can all die while the
+// metadata keeps its majority.
+func (r *rig) declareApartFromTheMetadata() *meta.Queue {
+	for name := "q"; ; name += "q" {
+		q := r.declare(r.nodes[0], name)
+		r.RunFor(time.Second)
+		copies, _ := r.holders(q.Group)
+		if slices.ContainsFunc(copies, func(n *machine) bool { return n.Raft.Replica(ident.MetaGroup) == nil }) {
+			return q
+		}
+		r.do(r.nodes[0], meta.DeleteQueue{Group: q.Group})
+		r.declare(r.nodes[0], name+"-spacer")
+	}
+}
+
 func TestAQueueCarriesOnFromACopyThatIsBehindItsClients(t *testing.T) {
 	eachSeed(t, 7, func(r *rig) {
 		q := r.declare(r.nodes[0], "q")
@@ -140,18 +155,8 @@ func TestALeaderAndOneFollowerAreStillAMinorityOfFive(t *testing.T) {
 
 func TestAQueueWithNoCopyLeftStartsAgainEmpty(t *testing.T) {
 	eachSeed(t, 9, func(r *rig) {
-		var q *meta.Queue
-		var copies, others []*machine
-		for name := "q"; ; name += "q" { // until one can die without the metadata
-			q = r.declare(r.nodes[0], name)
-			r.RunFor(time.Second)
-			copies, others = r.holders(q.Group)
-			if slices.ContainsFunc(copies, func(n *machine) bool { return n.Raft.Replica(ident.MetaGroup) == nil }) {
-				break
-			}
-			r.do(r.nodes[0], meta.DeleteQueue{Group: q.Group})
-			r.declare(r.nodes[0], name+"-spacer")
-		}
+		q := r.declareApartFromTheMetadata()
+		copies, others := r.holders(q.Group)
 		via := others[0]
 		c := r.client(via, q)
 		c.publish("lost")
@@ -273,4 +278,60 @@ func TestARecoveryThatIsOvertakenByEventsChangesNothing(t *testing.T) {
 			c.expect("a", "b")
 		})
 	}
+}
+
+// The second recovery is made from a copy that never heard of the first, on a
+// machine whose clock is behind. Then the first survivor returns.
+func TestTheLaterOfTwoRecoveriesOfAQueueWins(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		q := r.declareApartFromTheMetadata()
+		copies, others := r.holders(q.Group)
+		first, second, via := copies[0], copies[1], others[0]
+		r.client(via, q).publish("a")
+		r.RunFor(2 * time.Second)
+		r.crash(copies[1:]...)
+		r.RunFor(8 * time.Second)
+		r.recover(via, r.assess(via, q.Group, copies))
+
+		r.crash(first)
+		r.start(second)
+		r.RunFor(40 * time.Second)
+		via.loop.WallOffset -= time.Hour
+		r.recover(via, r.assess(via, q.Group, copies))
+		c := r.client(others[1], q)
+		c.publish("b")
+
+		r.start(first, copies[2])
+		r.converge(via)
+		c.consume()
+		c.expect("a*", "b")
+	})
+}
+
+// Likewise for the metadata, where the only trace of the first recovery is on the
+// disks of the nodes that followed it.
+func TestTheLaterOfTwoRecoveriesOfTheMetadataWins(t *testing.T) {
+	eachSeed(t, 7, func(r *rig) {
+		voters, others := r.holders(ident.MetaGroup)
+		first, second, via := voters[0], voters[1], others[0]
+		r.do(via, meta.SetMoves{Paused: new(true)})
+		r.RunFor(2 * time.Second)
+		r.crash(voters[1:]...)
+		r.RunFor(8 * time.Second)
+		r.recover(via, r.assess(via, ident.MetaGroup, r.nodes))
+		r.do(via, meta.PutUser{User: meta.User{Name: "first"}})
+		r.RunFor(2 * time.Second)
+		firstTerm := first.Raft.Replica(ident.MetaGroup).Term()
+
+		r.crash(first)
+		r.crash(others...)
+		r.start(second)
+		r.start(others...)
+		r.RunFor(8 * time.Second)
+		via.loop.WallOffset -= time.Hour
+		r.recover(via, r.assess(via, ident.MetaGroup, r.nodes))
+		if term := second.Raft.Replica(ident.MetaGroup).Term(); member.Era(term) <= member.Era(firstTerm) {
+			r.Fatalf("the second recovery has term %d, and the first %d", term, firstTerm)
+		}
+	})
 }

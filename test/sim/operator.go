@@ -46,7 +46,7 @@ func (c *cluster) operate() {
 	case 0, 1, 2:
 		c.order(meta.Drain{Selection: named(n)})
 	case 3, 4:
-		c.order(meta.Drain{Selection: meta.Selection{Rack: n.rack}})
+		c.order(meta.Drain{Selection: meta.Selection{Racks: []string{n.rack}}})
 	case 5, 6:
 		if n = c.any(c.departing); n != nil {
 			c.order(meta.Undrain{Selection: named(n)})

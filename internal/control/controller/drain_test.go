@@ -15,7 +15,7 @@ import (
 func TestDrainRackWithTheLeaderInIt(t *testing.T) {
 	r := newRig(t, 1, 12, 4)
 	r.declare(300)
-	rack := meta.Selection{Rack: r.metaLeader().rack}
+	rack := meta.Selection{Racks: []string{r.metaLeader().rack}}
 	preview := must(r, func(done func(*meta.Preview, error)) { r.bystander().feed.PreviewDrain(rack, done) })
 	held := 0
 	for _, name := range preview.Draining {
@@ -30,7 +30,7 @@ func TestDrainRackWithTheLeaderInIt(t *testing.T) {
 	}
 	s := r.converge(3 * time.Second)
 	for _, h := range r.hosts {
-		if n := nodeIn(s, h.name); h.rack == rack.Rack && (n.State != "drained" || n.MetadataVoter || len(h.copies) != 0) {
+		if n := nodeIn(s, h.name); h.rack == rack.Racks[0] && (n.State != "drained" || n.MetadataVoter || len(h.copies) != 0) {
 			t.Errorf("%+v holds %d copies", n, len(h.copies))
 		}
 	}
@@ -83,7 +83,7 @@ func TestLeaderKilledMidDrain(t *testing.T) {
 		r := newRig(t, uint64(delay), 12, 4)
 		r.declare(100)
 		old := r.metaLeader()
-		r.bystander().do(meta.Drain{Selection: meta.Selection{Rack: old.rack}})
+		r.bystander().do(meta.Drain{Selection: meta.Selection{Racks: []string{old.rack}}})
 		r.world.RunFor(delay)
 		old.kill()
 		r.converge(3 * time.Second)

@@ -14,7 +14,7 @@ func BenchmarkLargeCluster(b *testing.B) {
 	for b.Loop() {
 		r := newRig(b, 1, 1000, 10)
 		r.declare(250_000)
-		r.bystander().do(meta.Drain{Selection: meta.Selection{Rack: "r3"}})
+		r.bystander().do(meta.Drain{Selection: meta.Selection{Racks: []string{"r3"}}})
 		r.world.RunFor(100 * time.Millisecond)
 		r.metaLeader().kill()
 		r.until("the drain", time.Minute, func() bool { return r.hosts[3].Vitals().Empty })

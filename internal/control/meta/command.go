@@ -88,10 +88,9 @@ type Import struct {
 	Definitions Definitions
 }
 
-// Selection names nodes: those in Nodes, and all of Rack.
+// Selection names nodes: those in Nodes, and all of each of Racks.
 type Selection struct {
-	Nodes []string
-	Rack  string
+	Nodes, Racks []string
 }
 
 // Drain retires nodes. By, here and below, says who asked, for the audit list.

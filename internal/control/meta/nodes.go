@@ -76,9 +76,12 @@ func (c SetHealth) apply(s *State) (Result, *Error) {
 	return Result{Changed: s.putNode(n)}, nil
 }
 
+// Empty reports whether the selection names nothing.
+func (sel Selection) Empty() bool { return len(sel.Nodes)+len(sel.Racks) == 0 }
+
 // Select returns the nodes that a selection names, in order of name.
 func (s *State) Select(sel Selection) ([]Node, *Error) {
-	if len(sel.Nodes) == 0 && sel.Rack == "" {
+	if sel.Empty() {
 		return nil, Errorf(Invalid, "name at least one node, or a rack")
 	}
 	var found []Node
@@ -88,12 +91,14 @@ func (s *State) Select(sel Selection) ([]Node, *Error) {
 			continue
 		}
 		names, racks = append(names, n.Name), append(racks, n.Rack)
-		if sel.Rack != "" && n.Rack == sel.Rack || slices.Contains(sel.Nodes, n.Name) {
+		if slices.Contains(sel.Racks, n.Rack) || slices.Contains(sel.Nodes, n.Name) {
 			found = append(found, n)
 		}
 	}
-	if sel.Rack != "" && !slices.Contains(racks, sel.Rack) {
-		return nil, Errorf(NotFound, "there is no rack %q; the racks are %s", sel.Rack, nearest(sel.Rack, racks))
+	for _, rack := range sel.Racks {
+		if !slices.Contains(racks, rack) {
+			return nil, Errorf(NotFound, "there is no rack %q; the racks are %s", rack, nearest(rack, racks))
+		}
 	}
 	for _, name := range sel.Nodes {
 		if !slices.Contains(names, name) {
@@ -165,13 +170,11 @@ func (c Undrain) apply(s *State) (Result, *Error) {
 
 func (c Remove) apply(s *State) (Result, *Error) {
 	// Removing again what was removed is a success.
-	sel := Selection{Rack: c.Rack, Nodes: without(c.Nodes, func(name string) bool {
-		return s.onlyRemoved(func(n Node) bool { return n.Name == name })
-	})}
-	if s.onlyRemoved(func(n Node) bool { return n.Rack == c.Rack }) {
-		sel.Rack = ""
+	sel := Selection{
+		Nodes: without(c.Nodes, func(name string) bool { return s.onlyRemoved(func(n Node) bool { return n.Name == name }) }),
+		Racks: without(c.Racks, func(rack string) bool { return s.onlyRemoved(func(n Node) bool { return n.Rack == rack }) }),
 	}
-	if len(sel.Nodes) == 0 && sel.Rack == "" && (len(c.Nodes) > 0 || c.Rack != "") {
+	if sel.Empty() && !c.Empty() {
 		return Result{}, nil
 	}
 	nodes, err := s.Select(sel)

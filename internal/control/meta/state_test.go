@@ -75,7 +75,7 @@ func TestRetirement(t *testing.T) {
 	f := newFixture(t, 5)
 	q := f.declare("q", 2, 3, 4)
 	f.refused(Drain{Selection: named("n9")}, NotFound, "n1, n2")
-	f.refused(Drain{Selection: Selection{Rack: "r7"}}, NotFound, "r0, r1, r2")
+	f.refused(Drain{Selection: Selection{Racks: []string{"r7"}}}, NotFound, "r0, r1, r2")
 	f.refused(Drain{Selection: named("n2", "n3", "n4")}, Unsafe, "add 1 more")
 	f.refused(Remove{Selection: named("n2")}, Unsafe, "drover drain n2")
 	if !f.ok(Drain{Selection: named("n2")}).Changed || f.ok(Drain{Selection: named("n2")}).Changed || len(f.Audit()) != 1 {

@@ -131,10 +131,11 @@ type ExplainedEvent struct {
 	Text string    `json:"text"`
 }
 
-// Selection is the body of a request about nodes: those named, and all of Rack.
+// Selection is the body of a request about nodes: those named, and all of Rack and of Racks.
 type Selection struct {
 	Nodes []string `json:"nodes,omitempty"`
 	Rack  string   `json:"rack,omitempty"`
+	Racks []string `json:"racks,omitempty"`
 }
 
 // MovesRequest is the body of POST /v1/moves. What is left out stays as it is.

@@ -161,10 +161,11 @@ components:
     Selection:
       type: object
       additionalProperties: false
-      description: The nodes named, and all of the rack. At least one of the two is needed.
+      description: The nodes named, and all of each rack named. At least one node or rack is needed.
       properties:
         nodes: {$ref: "#/components/schemas/Names"}
         rack: {type: string}
+        racks: {$ref: "#/components/schemas/Names"}
     MovesRequest:
       type: object
       additionalProperties: false

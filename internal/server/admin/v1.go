@@ -79,6 +79,9 @@ func (s *server) queues(r *http.Request) (any, error) {
 		return nil, err
 	}
 	query := r.URL.Query()
+	if err := checkFilters(s.metadata.Cluster(), query.Get("vhost"), query.Get("node")); err != nil {
+		return nil, err
+	}
 	list, err := s.metadata.Queues(r.Context(), meta.QueueQuery{
 		VHost: query.Get("vhost"), Search: query.Get("search"), Node: query.Get("node"),
 		Troubled: web.Flag(r, "troubled"), Offset: offset, Limit: limit,
@@ -91,6 +94,17 @@ func (s *server) queues(r *http.Request) (any, error) {
 		doc.Queues[i] = newQueue(q)
 	}
 	return doc, nil
+}
+
+// checkFilters refuses a mistyped name, whose empty list would read as "it holds nothing".
+func checkFilters(cluster *meta.Cluster, vhost, node string) error {
+	if vhost != "" && !cluster.HasVHost(vhost) {
+		return web.Errorf(http.StatusNotFound, "there is no vhost %q. `drover vhost list` shows them", vhost)
+	}
+	if node != "" && !slices.ContainsFunc(cluster.Nodes, func(n meta.Node) bool { return n.Name == node }) {
+		return web.Errorf(http.StatusNotFound, "there is no node %q. `drover status` shows them", node)
+	}
+	return nil
 }
 
 func (s *server) replicas(r *http.Request) (any, error) {
@@ -196,14 +210,18 @@ func (s *server) safeToStop(r *http.Request) (any, error) {
 }
 
 func readSelection(r *http.Request) (meta.Selection, error) {
-	var sel Selection
-	if err := web.ReadStrict(r, &sel); err != nil {
+	var body Selection
+	if err := web.ReadStrict(r, &body); err != nil {
 		return meta.Selection{}, err
 	}
-	if len(sel.Nodes) == 0 && sel.Rack == "" {
-		return meta.Selection{}, web.Errorf(http.StatusBadRequest, `say which nodes: {"nodes": ["n1"]} or {"rack": "r1"}`)
+	sel := meta.Selection{Nodes: body.Nodes, Racks: body.Racks}
+	if body.Rack != "" {
+		sel.Racks = append(sel.Racks, body.Rack)
 	}
-	return meta.Selection{Nodes: sel.Nodes, Rack: sel.Rack}, nil
+	if sel.Empty() {
+		return sel, web.Errorf(http.StatusBadRequest, `say which nodes: {"nodes": ["n1"]} or {"racks": ["r1"]}`)
+	}
+	return sel, nil
 }
 
 // onNodes makes the handler of a command that takes a Selection.

@@ -147,7 +147,8 @@ func definitions() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Add the definitions in a file (- for standard input), and list what was not taken over",
 		Long: `Add the definitions in a file that RabbitMQ or Drover exported, and list what was not taken over.
-It deletes nothing and is safe to repeat. Users, permissions and policies of the same name are replaced.`,
+It deletes nothing and is safe to repeat. Users, permissions and policies of the same name are replaced.
+It exits with 3 if anything was left out.`,
 		Args: exactly("FILE"),
 	}
 	for _, cmd := range []*cobra.Command{export, load} {
@@ -175,7 +176,11 @@ It deletes nothing and is safe to repeat. Users, permissions and policies of the
 			if err := call(o, http.MethodPost, file, &doc); err != nil {
 				return err
 			}
-			return o.show(doc, func() { o.printImported(doc) })
+			err = o.show(doc, func() { o.printImported(doc) })
+			if err == nil && len(doc.Skipped) > 0 {
+				return exitf(exitRefused, "%s could not be taken over; the rest was", count(len(doc.Skipped), "item", "items"))
+			}
+			return err
 		}),
 	)
 }
@@ -189,7 +194,12 @@ func readDefinitions(path string, r io.Reader) (file json.RawMessage, err error)
 		defer f.Close()
 		r = f
 	}
-	if err := json.NewDecoder(r).Decode(&file); err != nil {
+	text, err := io.ReadAll(r)
+	if err != nil {
+		return nil, err
+	}
+	// Unlike a Decoder, this refuses what follows the first document, and does not drop it.
+	if err := json.Unmarshal(text, &file); err != nil {
 		return nil, fmt.Errorf("%s is not JSON (%w). Make the file with `rabbitmqctl export_definitions FILE`", path, err)
 	}
 	return file, nil

@@ -17,19 +17,19 @@ import (
 
 // onNodes is operate for a command that takes NODE... or --rack.
 func onNodes(cmd *cobra.Command, run func(*operator, admin.Selection) error) *cobra.Command {
-	rack := cmd.Flags().String("rack", "", "all nodes of this `RACK` (never read from DROVER_RACK or --config)")
+	racks := cmd.Flags().StringSlice("rack", nil, "all nodes of this `RACK`; repeat it for several (never read from DROVER_RACK or --config)")
 	// On a node's own machine DROVER_RACK says where that node is. Read here, it
 	// would turn `drover drain n1` into the retirement of a whole rack.
 	_ = cmd.Flags().SetAnnotation("rack", typedOnly, nil)
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
-		if len(args) == 0 && *rack == "" {
+		if len(args) == 0 && len(*racks) == 0 {
 			return exitf(exitUsage, "%s needs some nodes, or --rack. `drover status` lists them", cmd.Name())
 		}
 		return nil
 	}
 	cmd.ValidArgsFunction = complete(func(n meta.NodeStatus) string { return n.Name })
 	_ = cmd.RegisterFlagCompletionFunc("rack", complete(func(n meta.NodeStatus) string { return n.Rack }))
-	return operate(cmd, func(o *operator, args []string) error { return run(o, admin.Selection{Nodes: args, Rack: *rack}) })
+	return operate(cmd, func(o *operator, args []string) error { return run(o, admin.Selection{Nodes: args, Racks: *racks}) })
 }
 
 // complete offers the shell a word for each node, if a cluster answers quickly.

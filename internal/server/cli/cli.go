@@ -123,6 +123,7 @@ Exit codes: 0 done (also when repeated), 1 error, 2 usage,
 			fmt.Fprintf(cmd.OutOrStdout(), "drover %s %s %s/%s\n", admin.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 		},
 	})
+	refuseRepeats(root)
 	return root
 }
 

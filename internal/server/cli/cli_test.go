@@ -112,10 +112,23 @@ func TestChanging(t *testing.T) {
 	sh.run("permission set ann --vhost .. --configure ^ann").expect(0)
 	sh.run("permission list").expect(0, "^ann")
 	sh.run("definitions import "+file(t, sh.run("definitions export").expect(0).stdout)).expect(0, "queues 1", "Everything was taken over.")
-	sh.run("definitions import ../admin/rabbit/testdata/definitions.json").expect(0, "except", "'to-backup'")
+	sh.run("definitions import ../admin/rabbit/testdata/definitions.json").expect(exitRefused, "except", "'to-backup'")
 	sh.run("vhost delete shop").expect(exitRefused, "2 queues", "--delete-queues")
 	sh.run("vhost delete shop --delete-queues").expect(0)
 	sh.run("user delete root").expect(exitRefused, "last administrator")
+}
+
+func TestNothingThatWasAskedForIsSilentlyLeftOut(t *testing.T) {
+	sh := newShell(t, admintest.New(t, 3, 2, 1).URL(admintest.Administrator))
+	sh.run("maintenance on --rack r3 --rack r2").expect(0, "n2", "n3", "n5", "n6")
+	sh.run("maintenance off --rack r9 --rack r2").expect(exitError, `no rack "r9"`)
+	sh.run("safe-to-stop --rack r1 --rack r2").expect(exitRefused)
+	sh.run("queues --node n1 --node n2").expect(exitUsage, "takes one value")
+	sh.run("permission delete root --vhost a --vhost /").expect(exitUsage, "takes one value")
+	sh.run("queues --node m1").expect(exitError, `no node "m1"`)
+	sh.run("queues --vhost shoq").expect(exitError, `no vhost "shoq"`)
+	sh.run("definitions import "+file(t, `{"vhosts": []} {"vhosts": [{"name": "b"}]}`)).expect(exitError, "not JSON")
+	sh.run("definitions import --json "+file(t, `{"queues": [{"vhost": "nowhere", "name": "q"}]}`)).expect(exitRefused, "1 item")
 }
 
 func TestMistakesSayWhatToDo(t *testing.T) {

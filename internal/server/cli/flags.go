@@ -20,6 +20,36 @@ func envName(flag string) string {
 	return "DROVER_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
 }
 
+// targetFlags say what a command acts on, and take one value.
+var targetFlags = []string{"vhost", "only-vhost", "node", "search", "role", "configure", "write", "read", "at", "user"}
+
+// refuseRepeats makes it an error to give a target flag two values, in cmd and below
+// it. Whoever does so means both, and pflag would silently keep the last. Settings
+// may still be repeated, since scripts override them that way.
+func refuseRepeats(cmd *cobra.Command) {
+	for _, name := range targetFlags {
+		if f := cmd.Flags().Lookup(name); f != nil && f.Value.Type() == "string" {
+			f.Value = &singleValue{Value: f.Value}
+		}
+	}
+	for _, child := range cmd.Commands() {
+		refuseRepeats(child)
+	}
+}
+
+type singleValue struct {
+	pflag.Value
+	set bool
+}
+
+func (v *singleValue) Set(text string) error {
+	if v.set && text != v.String() {
+		return fmt.Errorf("it is already %q, and takes one value: run the command once for each", v.String())
+	}
+	v.set = true
+	return v.Value.Set(text)
+}
+
 // fillFlags gives the flags that were not typed their values from the
 // environment, or else from the --config file.
 func fillFlags(cmd *cobra.Command, getenv func(string) string) error {

@@ -215,6 +215,9 @@ func (in *importer) skipRest() {
 		var items []json.RawMessage
 		_ = json.Unmarshal(in.sections[name], &items)
 		for i, raw := range items {
+			if name == "global_parameters" && label(raw, i) == "'internal_cluster_id'" {
+				continue // Every RabbitMQ makes one up for itself, so nothing is lost with it.
+			}
 			in.skip("%s, %s: %s", name, label(raw, i), cmp.Or(reasons[name], "Drover does not know this section"))
 		}
 	}

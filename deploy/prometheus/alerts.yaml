@@ -21,14 +21,6 @@ groups:
           summary: "{{ $value }} queues cannot go on by themselves"
           description: "`drover status` names them, with the cause and the remedy."
 
-      - alert: DroverRepairHeld
-        expr: max by (job) (drover_cluster_repair_held) == 1
-        for: 2m
-        labels: {severity: critical}
-        annotations:
-          summary: So many nodes are down that automatic repair is holding back
-          description: Bring them back, or `drover drain` those that are gone for good.
-
       - alert: DroverPublishesNacked
         expr: sum by (job) (rate(drover_messages_nacked_total[2m])) > 0
         for: 5m
@@ -75,13 +67,6 @@ groups:
           summary: "{{ $value }} queues should move, and nothing has moved for ten minutes"
           description: "`drover status` says why. If moves are paused, repairs wait too."
 
-      - alert: DroverNodeCutOff
-        expr: drover_cut_off == 1
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} cannot reach its cluster, and turns clients away"
-          description: Look at the network between it and the other nodes. It reopens by itself.
-
       - alert: DroverDiskLow
         expr: drover_disk_free_bytes / drover_disk_size_bytes < 0.15
         for: 5m
@@ -90,14 +75,6 @@ groups:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
           description: Consume or purge backlogs, or add nodes.
 
-      - alert: DroverDiskFull
-        expr: max by (job, node) (drover_cluster_node_full) == 1
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "Node {{ $labels.node }} is nearly full, and holds publishers back"
-          description: Consume or purge backlogs, enlarge the disk, or add nodes.
-
       - alert: DroverConfirmsSlow
         expr: drover_confirm_p99_seconds > 0.5
         for: 5m
@@ -105,3 +82,76 @@ groups:
         annotations:
           summary: "Confirms through {{ $labels.instance }} take {{ $value | humanizeDuration }} at the 99th percentile"
           description: Look at the disks' sync times. During a move, `drover moves limit` trades its speed for latency.
+
+  # One rule for each warning in /v1/status, in order of code. docs/runbooks/warnings.md says what to do.
+  - name: drover-warnings
+    rules:
+      - alert: DroverClockSkew
+        expr: max by (job) (drover_warning{code="clock_skew"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "A node's clock differs from the cluster's by more than 2 s", runbook: "docs/runbooks/warnings.md#clock_skew"}
+
+      - alert: DroverCopiesLagging
+        expr: drover_warning{code="copies_lagging"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Copies on a live node do not keep up with their leaders", runbook: "docs/runbooks/warnings.md#copies_lagging"}
+
+      - alert: DroverNodeCutOff
+        expr: drover_warning{code="cut_off"} == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot reach its cluster, and turns clients away", runbook: "docs/runbooks/warnings.md#cut_off"}
+
+      - alert: DroverDiskFull
+        expr: drover_warning{code="disk_full"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The disk of {{ $labels.instance }} takes no more messages or copies", runbook: "docs/runbooks/warnings.md#disk_full"}
+
+      - alert: DroverMovesBlocked
+        expr: max by (job) (drover_warning{code="moves_blocked"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Some moves or repairs cannot go on", runbook: "docs/runbooks/warnings.md#moves_blocked"}
+
+      - alert: DroverNodeWithoutMetadata
+        expr: drover_warning{code="no_metadata"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot reach a metadata leader", runbook: "docs/runbooks/warnings.md#no_metadata"}
+
+      - alert: DroverNodesDown
+        expr: max by (job) (drover_warning{code="node_down"}) == 1
+        for: 2m
+        labels: {severity: info}
+        annotations: {summary: "Nodes that should be running are down or frozen", runbook: "docs/runbooks/warnings.md#node_down"}
+
+      - alert: DroverNodeFroze
+        expr: drover_warning{code="node_frozen"} == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} stood still for seconds", runbook: "docs/runbooks/warnings.md#node_frozen"}
+
+      - alert: DroverPublishersBlocked
+        expr: drover_warning{code="publishers_blocked"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Publishers on {{ $labels.instance }} are blocked", runbook: "docs/runbooks/warnings.md#publishers_blocked"}
+
+      - alert: DroverQueuesUnavailable
+        expr: max by (job) (drover_warning{code="queues_unavailable"}) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Some queues have no leader", runbook: "docs/runbooks/warnings.md#queues_unavailable"}
+
+      - alert: DroverRepairHeld
+        expr: max by (job) (drover_warning{code="repair_held"}) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "So many nodes are down that automatic repair is holding back", runbook: "docs/runbooks/warnings.md#repair_held"}
+
+      - alert: DroverSharedRacks
+        expr: max by (job) (drover_warning{code="shared_racks"}) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Some queues would lose their majority with one rack", runbook: "docs/runbooks/warnings.md#shared_racks"}

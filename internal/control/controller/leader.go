@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -24,6 +25,8 @@ type leaderState struct {
 	ended bool
 
 	advanceScheduled bool
+	warnings         *health.Monitor // about the whole cluster
+	warningsChecked  time.Duration
 
 	proposer
 	roster
@@ -40,6 +43,7 @@ func newLeaderState(m *Machine) *leaderState {
 	c := m.c
 	r := &leaderState{Machine: m, loop: c.loop, mesh: c.mesh, log: c.opts.Log, term: m.group.Term(), began: c.loop.Now()}
 	r.nodes, r.joining = map[ident.Node]*node{}, map[ident.Node]meta.Node{}
+	r.warnings = health.NewMonitor("", r.log)
 	r.changedNodes = map[ident.Node]struct{}{}
 	r.suspects = map[ident.Group]*track{}
 	r.leases, r.open = map[meta.Name]*lease{}, map[requestKey]struct{}{}
@@ -100,6 +104,9 @@ func (r *leaderState) tick() {
 	r.checkVoters()
 	r.checkLeases()
 	r.audit()
+	if r.loop.Now()-r.warningsChecked >= warningsPeriod {
+		r.checkWarnings()
+	}
 	r.advance()
 }
 

@@ -3,6 +3,7 @@ package controller
 import (
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
@@ -49,6 +50,8 @@ type node struct {
 
 	vitals    meta.Vitals
 	hasVitals bool
+	warnings  []health.Warning
+	clock     clock
 }
 
 func (r *leaderState) nodeChanged(change meta.NodeChange) {
@@ -61,6 +64,7 @@ func (r *leaderState) nodeChanged(change meta.NodeChange) {
 	n.Node = change.New
 	if n.Down && !old.Down {
 		n.downSince, n.stream = now, stream{}
+		n.warnings, n.clock = nil, clock{}
 	}
 	n.abandoned = n.Down && (n.abandoned || n.Superseded)
 	if n.ID != r.mesh.Self() && n.Addr != old.Addr {

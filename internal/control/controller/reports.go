@@ -25,6 +25,8 @@ func (r *leaderState) onReports(n *node, batch *protocol.Reports) {
 		return
 	}
 	n.acked, n.vitals, n.hasVitals = batch.Seq, batch.Vitals, true
+	n.warnings = batch.Warnings
+	n.clock.sample(batch.WallMillis, r.loop.Now())
 	if batch.First {
 		n.missing = map[ident.Group]struct{}{}
 		for _, g := range r.state.Held(n.ID) {

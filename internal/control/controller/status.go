@@ -114,6 +114,7 @@ func (r *leaderState) nodeStatus(n *node, voters []ident.Node) meta.NodeStatus {
 	s := meta.NodeStatus{
 		Name: n.Name, Rack: n.Rack, Live: !n.Down && r.mesh.Alive(n.ID), State: n.State.String(),
 		MetadataVoter: slices.Contains(voters, n.ID), Copies: n.vitals.Copies, Bytes: n.vitals.Bytes,
+		DiskBytes: n.vitals.DiskBytes, DiskFreeBytes: n.vitals.DiskFreeBytes,
 		ID: n.ID.String(), Addr: n.Addr, Lost: n.Lost, Maintenance: n.Maintenance, Full: n.Full,
 	}
 	s.Desired, s.Leaving = r.state.Load(n.ID)
@@ -165,7 +166,9 @@ func (r *leaderState) status() func() any {
 	for _, t := range r.suspects {
 		suspects = append(suspects, t.view)
 	}
+	warnings := r.allWarnings()
 	return func() any {
+		s.AddWarnings(warnings)
 		for _, v := range suspects {
 			if b, ok := scene.blocked(v); ok {
 				s.Blocked = append(s.Blocked, b)

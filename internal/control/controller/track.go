@@ -36,6 +36,7 @@ type view struct {
 	outage          reconcile.Reason // NoMajority or NoCopyReachable, if the voters' state shows it
 	degraded        bool             // a copy is wanted on a node that is down
 	stranded        bool             // a copy is wanted on a node that must lose it
+	sharesRack      bool             // one rack has a majority of several desired copies
 }
 
 // pending reports whether the group has a placement still to carry out.
@@ -63,6 +64,11 @@ func (v *view) possibleVoters() []ident.Node {
 		return voters
 	}
 	return v.record.Holders()
+}
+
+// unavailable reports whether the group has been unable to commit for longer than an election takes.
+func (v *view) unavailable(now time.Duration) bool {
+	return v.outage != 0 || v.leaderlessSince != 0 && now-v.leaderlessSince >= leaderlessLimit || v.reason == reconcile.NoMajority
 }
 
 // suspect reports whether the group is blocked, or may soon be found to be.
@@ -99,9 +105,9 @@ type tracker struct {
 }
 
 type tally struct {
-	pending, running, unconfirmed, degraded, stranded int
-	bytesLeft                                         int64
-	totals                                            meta.Totals
+	pending, running, unconfirmed, degraded, stranded, sharingRacks int
+	bytesLeft                                                       int64
+	totals                                                          meta.Totals
 }
 
 func (t *tally) add(v *view, sign int) {
@@ -117,6 +123,7 @@ func (t *tally) add(v *view, sign int) {
 	count(&t.unconfirmed, v.pending() || !v.confirmed())
 	count(&t.degraded, v.degraded)
 	count(&t.stranded, v.stranded)
+	count(&t.sharingRacks, v.sharesRack)
 	if running {
 		t.bytesLeft += int64(sign) * v.bytesLeft
 	} else if v.pending() {
@@ -192,6 +199,7 @@ func (r *leaderState) assess(v *view) {
 		n := r.nodes[id]
 		v.degraded, v.stranded = v.degraded || n.Down, v.stranded || n.Unwanted()
 	}
+	v.sharesRack = v.record.Group != ident.MetaGroup && majorityInOneRack(v.record.Desired, func(id ident.Node) string { return r.nodes[id].Rack })
 	voters, live := v.voters(), 0
 	for _, id := range voters {
 		if !r.isDown(id) {
@@ -209,6 +217,23 @@ func (r *leaderState) assess(v *view) {
 			v.outage = reconcile.NoMajority
 		}
 	}
+}
+
+// majorityInOneRack reports whether a replicated group on these nodes would lose
+// its majority with one rack.
+func majorityInOneRack(nodes []ident.Node, rackOf func(ident.Node) string) bool {
+	for _, id := range nodes {
+		rack, together := rackOf(id), 0
+		for _, other := range nodes {
+			if rackOf(other) == rack {
+				together++
+			}
+		}
+		if together > 1 && 2*together >= len(nodes) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *leaderState) reassess(groups []ident.Group) {

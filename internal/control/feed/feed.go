@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/wire"
@@ -41,7 +42,9 @@ type Options struct {
 	Name, Rack string
 	// Seeds are addresses to ask for the cluster. They may be dead, or our own.
 	Seeds []string
-	Log   *slog.Logger
+	// Health holds the warnings to pass on to the metadata leader.
+	Health *health.Monitor
+	Log    *slog.Logger
 }
 
 // Local is the node's own inventory of copies.
@@ -145,6 +148,9 @@ func (c *Client) noteEra(term uint64) {
 		c.store.Put(termKey, wire.Uint(nil, term))
 	}
 }
+
+// Connected reports whether the node is subscribed to a metadata leader that it hears.
+func (c *Client) Connected() bool { return c.subscribed() && c.mesh.Heard(c.leader) }
 
 // Known reports whether this node belongs to a cluster or has heard from one.
 func (c *Client) Known() bool { return c.mesh.Cluster() != 0 || c.heardOfCluster }

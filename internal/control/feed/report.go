@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -17,7 +18,9 @@ const (
 	// the end of a drain waits for that.
 	departingDelay = 100 * time.Millisecond
 	// syncPeriod is the mean time between reports of every group.
-	syncPeriod       = time.Minute
+	syncPeriod = time.Minute
+	// vitalsPeriod is the longest time between two reports. Each carries the node's clock.
+	vitalsPeriod     = 5 * time.Second
 	reportBatchBytes = 64 << 10
 
 	refreshNodesAtOnce   = 100
@@ -26,12 +29,14 @@ const (
 
 // reporter remembers what the leader has not been told yet.
 type reporter struct {
-	changed     map[ident.Group]struct{}
-	reportTimer *loop.Timer
-	emptyTimer  *loop.Timer
-	nextSync    time.Duration
-	sentVitals  meta.Vitals
-	sentSeq     uint64
+	changed      map[ident.Group]struct{}
+	reportTimer  *loop.Timer
+	emptyTimer   *loop.Timer
+	nextSync     time.Duration
+	sentVitals   meta.Vitals
+	sentWarnings []health.Warning
+	sentSeq      uint64
+	sentAt       time.Duration
 }
 
 // Changed has a group reported in the next batch.
@@ -68,7 +73,9 @@ func (c *Client) reportChanged() {
 	// The leader believes that a departing node is empty only if it says so
 	// after the last update that it was sent.
 	departing, vitals := c.departing(), c.local.Vitals()
-	if len(c.changed) > 0 || vitals != c.sentVitals || departing && c.seq != c.sentSeq {
+	vitalsDue := vitals != c.sentVitals || c.loop.Now()-c.sentAt >= vitalsPeriod ||
+		!slices.EqualFunc(c.opts.Health.Warnings(), c.sentWarnings, health.Warning.Equal)
+	if len(c.changed) > 0 || vitalsDue || departing && c.seq != c.sentSeq {
 		groups := slices.Sorted(maps.Keys(c.changed))
 		c.changed = map[ident.Group]struct{}{}
 		c.sendReports(groups, false)
@@ -107,8 +114,12 @@ func (c *Client) reportLed() {
 }
 
 func (c *Client) sendReports(groups []ident.Group, all bool) {
-	c.sentVitals, c.sentSeq = c.local.Vitals(), c.seq
-	batch := protocol.Reports{Stream: c.stream, Seq: c.seq, First: all, Vitals: c.sentVitals}
+	c.sentVitals, c.sentWarnings = c.local.Vitals(), c.opts.Health.Warnings()
+	c.sentSeq, c.sentAt = c.seq, c.loop.Now()
+	batch := protocol.Reports{
+		Stream: c.stream, Seq: c.seq, First: all,
+		Vitals: c.sentVitals, Warnings: c.sentWarnings, WallMillis: c.loop.Wall().UnixMilli(),
+	}
 	for _, g := range groups {
 		r, ok := c.local.Report(g)
 		if !ok {

@@ -1,6 +1,9 @@
 package meta
 
 import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/queue"
 )
@@ -8,10 +11,13 @@ import (
 // Status is the document of GET /v1/status.
 type Status struct {
 	// Converged is false from the moment an intent is accepted until it is carried out.
-	Converged      bool         `json:"converged"`
-	MetadataLeader string       `json:"metadata_leader"`
-	Nodes          []NodeStatus `json:"nodes"`
-	Moves          MoveStatus   `json:"moves"`
+	Converged bool `json:"converged"`
+	// Health is the severity of the worst of Warnings.
+	Health         health.Severity  `json:"health"`
+	Warnings       []health.Warning `json:"warnings"`
+	MetadataLeader string           `json:"metadata_leader"`
+	Nodes          []NodeStatus     `json:"nodes"`
+	Moves          MoveStatus       `json:"moves"`
 	// Blocked lists at most BlockedMax of the BlockedTotal queues that cannot go on.
 	Blocked      []Blocked `json:"blocked"`
 	BlockedTotal int       `json:"blocked_total"`
@@ -26,6 +32,12 @@ type Status struct {
 	Totals Totals `json:"totals"`
 	// ConfirmP99Millis is that of the worst live node.
 	ConfirmP99Millis float64 `json:"confirm_p99_ms"`
+}
+
+// AddWarnings merges more warnings into the status, and brings Health up to date.
+func (s *Status) AddWarnings(more []health.Warning) {
+	s.Warnings = health.Merge(slices.Concat(s.Warnings, more))
+	s.Health = health.Worst(s.Warnings)
 }
 
 // BlockedMax bounds Status.Blocked, Preview.Blocked and StopVerdict.Queues.
@@ -50,6 +62,9 @@ type NodeStatus struct {
 	Copies  int   `json:"copies"`
 	Leaders int   `json:"leaders"`
 	Bytes   int64 `json:"bytes"`
+	// DiskBytes and DiskFreeBytes describe the file system that holds its data.
+	DiskBytes     int64 `json:"disk_bytes"`
+	DiskFreeBytes int64 `json:"disk_free_bytes"`
 
 	ID      string `json:"id"`
 	Addr    string `json:"address"`

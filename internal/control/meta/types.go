@@ -206,6 +206,7 @@ type Report struct {
 type Vitals struct {
 	Copies, Leaders, Clients int
 	Bytes                    int64
+	DiskBytes, DiskFreeBytes int64
 	Full                     bool
 	// Empty says that it has no copy and no set-aside files, and has scrubbed its log.
 	Empty      bool

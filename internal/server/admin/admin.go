@@ -19,6 +19,7 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/server/admin/ask"
@@ -35,6 +36,8 @@ type Options struct {
 	// Feed is the node's *feed.Client.
 	Feed  ask.Feed
 	Local Local
+	// Health holds the node's own warnings.
+	Health *health.Monitor
 	// Broker deletes and purges queues for /api/. Without it those two are refused.
 	Broker *broker.Broker
 	// Verifier should be the gateway's, so that they share one bound on the
@@ -47,6 +50,7 @@ type server struct {
 	name     string
 	metadata ask.Metadata
 	local    Local
+	health   *health.Monitor
 	log      *slog.Logger
 }
 
@@ -58,7 +62,7 @@ func New(opts Options) http.Handler {
 	if opts.Log == nil {
 		opts.Log = slog.New(slog.DiscardHandler)
 	}
-	s := &server{opts.Name, ask.Metadata{Loop: opts.Loop, Feed: opts.Feed}, opts.Local, opts.Log}
+	s := &server{opts.Name, ask.Metadata{Loop: opts.Loop, Feed: opts.Feed}, opts.Local, opts.Health, opts.Log}
 	gate := web.Gate{Cluster: opts.Feed.Cluster, Verifier: opts.Verifier}
 
 	mux := http.NewServeMux()

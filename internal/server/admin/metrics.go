@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -72,12 +74,16 @@ func (s *server) measure() (r reading) {
 	for _, m := range own {
 		r.add(m.Name, m.Help, m.Value, nil)
 	}
+	warnings := s.health.Warnings()
 	if leading {
 		if status, err := s.metadata.Status(ctx); err == nil {
 			r.addCluster(status)
 			r.addNodes(status.Nodes)
+			aboutNodes := func(w health.Warning) bool { return len(w.Nodes) > 0 }
+			warnings = append(slices.DeleteFunc(slices.Clone(status.Warnings), aboutNodes), warnings...)
 		}
 	}
+	r.addWarnings(warnings)
 	return r
 }
 
@@ -96,9 +102,19 @@ func (r *reading) add(name, help string, value float64, labels prometheus.Labels
 	*r = append(*r, m)
 }
 
+// addWarnings exports every code, so that a series exists before it first matters.
+func (r *reading) addWarnings(warnings []health.Warning) {
+	for _, code := range health.Codes() {
+		raised := slices.ContainsFunc(warnings, func(w health.Warning) bool { return w.Code == code })
+		r.add("warning", "Whether this node has raised the warning. The metadata leader raises those about the whole cluster.",
+			bit(raised), prometheus.Labels{"code": string(code)})
+	}
+}
+
 func (r *reading) addCluster(s *meta.Status) {
 	for _, m := range []Measurement{
 		{"converged", "Whether every accepted intent has been carried out.", bit(s.Converged)},
+		{"health", "The health in /v1/status: 0 ok, 1 degraded, 2 critical.", bit(s.Health == health.Degraded) + 2*bit(s.Health == health.Critical)},
 		{"queues", "Declared queues.", float64(s.Queues)},
 		{"queues_blocked", "Queues that cannot go on by themselves.", float64(s.BlockedTotal)},
 		{"moves_pending", "Queues whose move has not begun.", float64(s.Moves.Pending)},

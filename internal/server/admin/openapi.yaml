@@ -158,6 +158,18 @@ components:
       properties:
         error: {type: string, description: "A code for programs, such as not_found or unavailable."}
         reason: {type: string, description: Words for people.}
+        health: {type: string, enum: [critical], description: "Only from /v1/status, when the metadata does not answer."}
+        warnings: {$ref: "#/components/schemas/Warnings", description: "Likewise: what the asked node knows by itself."}
+    Warnings:
+      type: array
+      description: One for each code, the most severe first. docs/runbooks/warnings.md explains the codes.
+      items:
+        type: object
+        properties:
+          code: {type: string}
+          severity: {type: string, enum: [ok, degraded, critical], description: The best that health can be while it lasts.}
+          message: {type: string}
+          nodes: {$ref: "#/components/schemas/Names", description: The nodes that raised it. Absent if it is about the whole cluster.}
     Selection:
       type: object
       additionalProperties: false
@@ -206,6 +218,8 @@ components:
       type: object
       properties:
         converged: {type: boolean, description: False from the moment an intent is accepted until it is carried out.}
+        health: {type: string, enum: [ok, degraded, critical], description: "Critical: some clients are not served. Degraded: all are, with less redundancy or headroom than intended."}
+        warnings: {$ref: "#/components/schemas/Warnings"}
         whole: {type: boolean, description: "Every queue has all its copies, whatever else is still to do."}
         metadata_leader: {type: string}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
@@ -229,6 +243,8 @@ components:
         copies: {type: integer, description: As the node last reported.}
         leaders: {type: integer}
         bytes: {type: integer}
+        disk_bytes: {type: integer, description: The size of the file system that holds its data.}
+        disk_free_bytes: {type: integer}
         id: {type: string, description: The identity of its disk.}
         address: {type: string}
         clients: {type: integer}

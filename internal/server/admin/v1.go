@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/reconcile"
@@ -62,14 +63,23 @@ func serveOpenAPI(w http.ResponseWriter, _ *http.Request) {
 func (s *server) status(r *http.Request) (any, error) {
 	status, err := s.metadata.Status(r.Context())
 	if err != nil {
-		return nil, err
+		return nil, s.noStatus(err)
 	}
 	doc := Status{*status, groupBlocked(status.Blocked)}
-	if web.Flag(r, "brief") { // for those who poll: the groups say the same in far fewer bytes
+	doc.AddWarnings(s.health.Warnings()) // The leader may not have heard the latest.
+	if web.Flag(r, "brief") {            // for those who poll: the groups say the same in far fewer bytes
 		doc.Blocked = nil
 	}
 	doc.Nodes, doc.Blocked = web.List(doc.Nodes), web.List(doc.Blocked)
 	return doc, nil
+}
+
+// noStatus adds what this node knows by itself to the error of a status request.
+func (s *server) noStatus(err error) error {
+	refusal := *web.AsError(err)
+	silence := health.Warning{Code: health.NoMetadata, Severity: health.Critical, Message: s.name + ": " + refusal.Reason, Nodes: []string{s.name}}
+	refusal.Health, refusal.Warnings = health.Critical, health.Merge(append([]health.Warning{silence}, s.health.Warnings()...))
+	return &refusal
 }
 
 func (s *server) queues(r *http.Request) (any, error) {

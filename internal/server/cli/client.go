@@ -81,6 +81,8 @@ type transient struct {
 	absent bool
 }
 
+func (t *transient) Unwrap() error { return t.error }
+
 // call sends body as JSON, and decodes the answer into doc. Either may be nil.
 func (c *client) call(ctx context.Context, method, path string, body, doc any) error {
 	if _, ok := ctx.Deadline(); !ok {

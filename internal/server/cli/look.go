@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -11,25 +12,48 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin"
+	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
 func status() *cobra.Command {
 	return operate(&cobra.Command{
-		Use: "status", Short: "Show nodes, racks, moves under way, and what is blocked and why", Args: cobra.NoArgs,
+		Use: "status", Short: "Show health, nodes, racks, moves under way, and what is blocked and why", Args: cobra.NoArgs,
 	}, func(o *operator, _ []string) error {
 		var doc admin.Status
 		if err := o.get(o.ctx, "/v1/status", &doc); err != nil {
+			if refusal, ok := errors.AsType[*web.Error](err); ok && refusal.Health != "" {
+				return errors.Join(err, o.show(refusal, func() { o.printHealth(refusal.Health, refusal.Warnings) }))
+			}
 			return err
 		}
 		return o.show(doc, func() { o.printStatus(doc) })
 	})
 }
 
+// printHealth prints the verdict, and under it each warning.
+func (o *operator) printHealth(verdict health.Severity, warnings []health.Warning) {
+	if verdict == health.OK {
+		o.printf("Health: ok\n")
+	} else {
+		o.printf("Health: %s\n", strings.ToUpper(string(verdict)))
+	}
+	for _, w := range warnings {
+		o.printf("  [%s] %s", w.Code, w.Message)
+		if len(w.Nodes) > 1 {
+			o.printf("; likewise on %s", count(len(w.Nodes)-1, "other node", "other nodes"))
+		}
+		o.printf("\n")
+	}
+	o.printf("\n")
+}
+
 func (o *operator) printStatus(s admin.Status) {
+	o.printHealth(s.Health, s.Warnings)
 	live, racks := 0, map[string]bool{}
-	t := newTable(o.out, "NODE", "RACK", "HEALTH", "STATE", "COPIES", "LEADERS", "SIZE", "CLIENTS", "NOTES")
+	t := newTable(o.out, "NODE", "RACK", "HEALTH", "STATE", "COPIES", "LEADERS", "SIZE", "DISK", "CLIENTS", "NOTES")
 	slices.SortStableFunc(s.Nodes, func(a, b meta.NodeStatus) int { return cmp.Compare(a.Rack, b.Rack) })
 	for _, n := range s.Nodes {
 		health := "DOWN"
@@ -37,7 +61,7 @@ func (o *operator) printStatus(s admin.Status) {
 			health = "live"
 			live++
 		}
-		t.row(n.Name, n.Rack, health, n.State, n.Copies, n.Leaders, size(n.Bytes), n.Clients, nodeNotes(n, s.MetadataLeader))
+		t.row(n.Name, n.Rack, health, n.State, n.Copies, n.Leaders, size(n.Bytes), diskUse(n), n.Clients, nodeNotes(n, s.MetadataLeader))
 	}
 	t.end()
 	o.printf("\n%d of %s live in %s; %s holding %s.\n", live, count(len(s.Nodes), "node", "nodes"), count(len(racks), "rack", "racks"),
@@ -51,6 +75,13 @@ func (o *operator) printStatus(s admin.Status) {
 		o.printf("  %s\n", line)
 	}
 	printBlockers(o.out, "Blocked:", s.Blockers)
+}
+
+func diskUse(n meta.NodeStatus) string {
+	if n.DiskBytes == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d%% of %s", 100*(n.DiskBytes-n.DiskFreeBytes)/n.DiskBytes, size(n.DiskBytes))
 }
 
 func nodeNotes(n meta.NodeStatus, metadataLeader string) string {

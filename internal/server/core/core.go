@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/disk"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/controller"
@@ -53,9 +54,10 @@ type Config struct {
 	Log     *slog.Logger
 }
 
-// Core is the parts of a node. All but Log are nil until Config.OnStart.
+// Core is the parts of a node. All but Log and Health are nil until Config.OnStart.
 type Core struct {
 	Log      *wal.Log
+	Health   *health.Monitor
 	Mesh     *peer.Mesh
 	Raft     *multiraft.Host
 	Queues   *queuehost.Host
@@ -70,6 +72,7 @@ type Core struct {
 	controller *controller.Controller
 	startedAt  time.Duration
 	joined     atomic.Bool
+	checkup    checkup
 	janitor
 	isolation
 }
@@ -77,6 +80,7 @@ type Core struct {
 // Open recovers the node's disk, and has the loop start the node. It blocks, and
 // is called before the loop runs.
 func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) {
+	monitor := health.NewMonitor(cfg.Name, cfg.Log)
 	log, err := wal.Open(fs, l, wal.Options{SegmentBytes: cfg.SegmentBytes, CacheBytes: cfg.CacheBytes, OnFailure: func(err error) {
 		cfg.OnFatal(distrustIfCorrupt(err))
 	}})
@@ -87,7 +91,7 @@ func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) 
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	c := &Core{Log: log, loop: l, fs: fs, config: cfg}
+	c := &Core{Log: log, Health: monitor, checkup: checkup{monitor: monitor}, loop: l, fs: fs, config: cfg}
 	for _, name := range wal.ListAside(fs) {
 		c.setAside = append(c.setAside, aside{name, wal.AsideOwner(fs, name)})
 	}
@@ -127,7 +131,7 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 				ErrUntrustedDisk, c.Mesh.AddrOf(witness)))
 		},
 	})
-	c.Feed = feed.New(l, c.Mesh, c.Log, feed.Options{Name: cfg.Name, Rack: cfg.Rack, Seeds: cfg.Seeds, Log: cfg.Log})
+	c.Feed = feed.New(l, c.Mesh, c.Log, feed.Options{Name: cfg.Name, Rack: cfg.Rack, Seeds: cfg.Seeds, Health: c.Health, Log: cfg.Log})
 	c.controller = controller.New(l, c.Mesh, controller.Options{RepairAfter: cfg.RepairAfter, Neighbours: cfg.Neighbours, Log: cfg.Log})
 	c.Sessions = session.NewClient(l, c.Mesh, c.Feed)
 	c.Broker = broker.New(l, c.Sessions, c.Feed, broker.Options{Node: id.Node, Boot: id.Boot(), Log: cfg.Log})
@@ -152,6 +156,8 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 	loop.Every(l, tidyPeriod, func() {
 		c.tidy()
 		c.checkIsolation()
+		c.checkDisk()
+		c.checkup.run(l.Now(), c.Feed.Connected() || !c.Feed.Known())
 	})
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
@@ -56,7 +57,9 @@ func (c *Core) checkIsolation() {
 			c.aloneFor = pollAfter
 		}
 	}
-	switch cutOff := c.aloneFor >= cutOffAfter; {
+	cutOff := c.aloneFor >= cutOffAfter
+	c.Health.Set(health.CutOff, cutOff, "cut off from the cluster, so it turns clients away")
+	switch {
 	case c.cutOff.Swap(cutOff) == cutOff:
 	case cutOff:
 		c.config.Log.Warn("cut off from the cluster; letting clients go", "reachable", c.heard(c.polled), "of", len(c.polled))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/steward"
@@ -48,6 +49,7 @@ func (i inventory) Vitals() meta.Vitals {
 	c, log := i.core, i.core.Log.Stats()
 	v := meta.Vitals{
 		Bytes: log.LiveBytes, Full: c.DiskFull(), ConfirmP99: c.Sessions.Stats().ConfirmP99,
+		DiskBytes: log.TotalBytes, DiskFreeBytes: log.FreeBytes,
 		Empty: c.bare() && c.scrubbedAt > c.Log.Position() && len(c.setAside) == 0,
 	}
 	for _, g := range c.Raft.Replicas() {
@@ -67,6 +69,10 @@ func (i inventory) Vitals() meta.Vitals {
 func (c *Core) DiskFull() bool {
 	s := c.Log.Stats()
 	return s.FreeBytes < min(reserveBytesMax, s.TotalBytes/20)
+}
+
+func (c *Core) checkDisk() {
+	c.Health.Set(health.DiskFull, c.DiskFull(), "the disk is too full to take messages or copies")
 }
 
 func (c *Core) bare() bool { return len(c.Raft.Replicas()) == 0 && c.Raft.Arriving() == 0 }

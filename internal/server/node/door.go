@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
@@ -55,7 +56,9 @@ func (n *node) keepDoor(ctx context.Context) {
 		why, leaving := n.unready(), false
 		if ctx.Err() == nil && n.alive.Err() == nil {
 			n.shut(why)
-			gateway.SetBlocked(pressure(n.core.Feed.Cluster()))
+			blocked := pressure(n.core.Feed.Cluster())
+			gateway.SetBlocked(blocked)
+			n.core.Health.Set(health.PublishersBlocked, blocked != "", "publishers are blocked: %s", blocked)
 			leaving = why == errRetired || why == errMaintenance
 		}
 		if why == errCutOff {

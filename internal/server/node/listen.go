@@ -51,7 +51,7 @@ func (n *node) listen() (closeAll func(), err error) {
 	n.gateway.Store(amqp)
 	web := &http.Server{
 		Handler: admin.New(admin.Options{
-			Name: cfg.Name, Loop: n.loop, Feed: n.core.Feed, Broker: n.core.Broker, Local: local{n}, Verifier: verifier, Log: cfg.Log,
+			Name: cfg.Name, Loop: n.loop, Feed: n.core.Feed, Broker: n.core.Broker, Local: local{n}, Health: n.core.Health, Verifier: verifier, Log: cfg.Log,
 		}),
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: httpReadLimit, IdleTimeout: 2 * time.Minute,
 		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),

@@ -17,6 +17,7 @@ package protocol
 import (
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -102,6 +103,10 @@ type Reports struct {
 	// Groups is what AppendReport gave.
 	Groups []byte      `cbor:"5,keyasint,omitempty"`
 	Vitals meta.Vitals `cbor:"6,keyasint"`
+	// Warnings are all that the node has raised.
+	Warnings []health.Warning `cbor:"7,keyasint,omitempty"`
+	// WallMillis is the node's clock, so that the leader can tell if it is skewed.
+	WallMillis int64 `cbor:"8,keyasint,omitempty"`
 }
 
 // Op is a kind of Request.

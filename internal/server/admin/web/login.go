@@ -12,8 +12,8 @@ import (
 )
 
 // ErrNotInitialised is the answer of a node that knows of no cluster.
-var ErrNotInitialised = &Error{http.StatusServiceUnavailable, CodeNotInitialised,
-	"this node has not joined a cluster yet. If the cluster is new, run `drover init`; " +
+var ErrNotInitialised = &Error{Status: http.StatusServiceUnavailable, Code: CodeNotInitialised,
+	Reason: "this node has not joined a cluster yet. If the cluster is new, run `drover init`; " +
 		"otherwise check the node's --join and --secret-file, and that a majority of the metadata voters is up"}
 
 // NotJoined says why a node knows no users, given what its disk remembers.

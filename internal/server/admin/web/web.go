@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -62,6 +63,10 @@ type Error struct {
 	// Code is for programs, and Reason for people.
 	Code   string `json:"error"`
 	Reason string `json:"reason"`
+	// Health and Warnings are what the asked node knows by itself. Only
+	// /v1/status sets them, when the metadata does not answer.
+	Health   health.Severity  `json:"health,omitempty"`
+	Warnings []health.Warning `json:"warnings,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Reason }
@@ -86,7 +91,7 @@ var codes = map[int]string{
 
 // Errorf makes an Error.
 func Errorf(status int, format string, args ...any) *Error {
-	return &Error{status, codes[status], fmt.Sprintf(format, args...)}
+	return &Error{Status: status, Code: codes[status], Reason: fmt.Sprintf(format, args...)}
 }
 
 // AsError says how an error is reported over HTTP.

@@ -9,7 +9,9 @@ export async function api(path, body) {
     throw new Error("This node does not answer. Any other node serves the same console.");
   });
   const doc = await response.json().catch(() => null);
-  if (!response.ok || !doc) throw new Error(doc?.reason ?? `The node answered ${response.status}.`);
+  if (!response.ok || !doc) {
+    throw Object.assign(new Error(doc?.reason ?? `The node answered ${response.status}.`), { warnings: doc?.warnings });
+  }
   return doc;
 }
 

@@ -24,7 +24,7 @@ async function poll() {
   } catch (error) {
     document.body.classList.add("stale");
     setHealth("bad", "No answer");
-    show($("notices"), h("p.notice.bad", error.message));
+    show($("notices"), error.warnings?.map(warning) ?? h("p.notice.bad", error.message));
   }
   setTimeout(() => whenVisible(poll), moving ? POLL_MOVING_MS : POLL_MS);
 }
@@ -60,12 +60,19 @@ function setHealth(tone, text) {
   show($("health"), text);
 }
 
+const TONES = { ok: "active", degraded: "busy", critical: "bad" };
+
+function warning({ code, severity, message, nodes = [] }) {
+  const others = nodes.length > 1 ? `; likewise on ${count(nodes.length - 1, "other node")}` : "";
+  return h(`p.notice.${TONES[severity]}`, h("strong", code.replaceAll("_", " ")), ` ${message}${others}`);
+}
+
 function drawHeader(status) {
-  const down = status.nodes.filter((n) => !n.live && n.state === "active").length;
   const draining = status.nodes.filter((n) => n.state === "draining").length;
-  if (status.blocked_total) setHealth("bad", `${count(status.blocked_total, "queue")} blocked`);
+  const worst = status.warnings[0]?.code.replaceAll("_", " ");
+  if (status.health === "critical") setHealth("bad", `Critical: ${worst}`);
+  else if (status.health === "degraded") setHealth("busy", `Degraded: ${worst}`);
   else if (draining) setHealth("busy", `Draining ${count(draining, "node")}`);
-  else if (down) setHealth("bad", `${count(down, "node")} down`);
   else if (!status.converged) setHealth("busy", "Moving copies");
   else setHealth("good", "Converged");
 
@@ -73,9 +80,9 @@ function drawHeader(status) {
   show($("pause"), paused ? "Resume moves" : "Pause moves");
   $("pause").onclick = () => command("v1/moves", { paused: !paused });
   show($("notices"),
+    status.warnings.map(warning),
     paused && h("p.notice.busy", "Moves are paused."),
-    limit > 0 && h("p.notice.active", `Moves are limited to ${size(limit)}/s a node.`),
-    status.repair_held && h("p.notice.bad", `Automatic repair is holding back: ${status.repair_held}`));
+    limit > 0 && h("p.notice.active", `Moves are limited to ${size(limit)}/s a node.`));
 }
 
 function drawFigures(status, left) {

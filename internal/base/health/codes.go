@@ -1,0 +1,50 @@
+package health
+
+import (
+	"maps"
+	"slices"
+)
+
+// Code names a kind of warning. Scripts and alerts rely on it, so it is never renamed.
+type Code string
+
+// The codes, in alphabetical order. Each needs a rule in deploy/prometheus/alerts.yaml
+// and a section in docs/runbooks/warnings.md, which a test checks.
+var (
+	ClockSkew = define("clock_skew", Degraded)
+
+	CopiesLagging = define("copies_lagging", Degraded)
+
+	CutOff = define("cut_off", Critical)
+
+	DiskFull = define("disk_full", Degraded)
+
+	MovesBlocked = define("moves_blocked", Degraded)
+
+	NoMetadata = define("no_metadata", Critical)
+
+	NodeDown = define("node_down", Degraded)
+
+	NodeFrozen = define("node_frozen", Degraded)
+
+	PublishersBlocked = define("publishers_blocked", Critical)
+
+	QueuesUnavailable = define("queues_unavailable", Critical)
+
+	RepairHeld = define("repair_held", Degraded)
+
+	SharedRacks = define("shared_racks", Degraded)
+)
+
+var severities = map[Code]Severity{}
+
+func define(code Code, s Severity) Code {
+	severities[code] = s
+	return code
+}
+
+// Severity returns how bad warnings with this code are.
+func (c Code) Severity() Severity { return severities[c] }
+
+// Codes returns every code, in alphabetical order.
+func Codes() []Code { return slices.Sorted(maps.Keys(severities)) }

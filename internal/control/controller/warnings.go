@@ -1,0 +1,111 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/reconcile"
+)
+
+const (
+	// warningsPeriod is how often the leader looks for trouble when nobody asks for the status.
+	warningsPeriod = time.Second
+	// skewMax is how far a node's clock may be from the median. TTLs are off by as much.
+	skewMax = 2 * time.Second
+)
+
+// checkWarnings raises and clears the warnings about the whole cluster. It costs
+// a pass over the nodes and one over the suspect groups.
+func (r *leaderState) checkWarnings() {
+	r.warningsChecked = r.loop.Now()
+	var down []string
+	racks := map[string]bool{}
+	for _, n := range r.state.Nodes() {
+		if n.Hidden() {
+			continue
+		}
+		racks[n.Rack] = true
+		if n.Down && n.State == meta.Active && !n.Maintenance {
+			down = append(down, n.Name)
+		}
+	}
+	unavailable, stuck := 0, 0
+	for _, t := range r.suspects {
+		switch {
+		case t.unavailable(r.loop.Now()):
+			unavailable++
+		case t.reason.Blocked() && t.reason != reconcile.Paused, t.stranded && r.planned():
+			stuck++
+		}
+	}
+	skewed := r.skewedClocks()
+
+	w := r.warnings
+	w.Set(health.QueuesUnavailable, unavailable > 0, "queues that have no leader, so that their clients wait: %d", unavailable)
+	w.Set(health.MovesBlocked, stuck > 0, "queues whose move or repair cannot go on: %d", stuck)
+	w.Set(health.NodeDown, len(down) > 0, "nodes that are down or frozen: %s", firstFew(down))
+	w.Set(health.RepairHeld, r.repairHeld(), "%d of %d nodes are down, so none is replaced automatically", r.vanished, r.expected)
+	// With a single rack the operator has not asked for rack safety.
+	w.Set(health.SharedRacks, r.sharingRacks > 0 && len(racks) > 1,
+		"queues that have a majority of their copies in one rack, and would stop if it failed: %d", r.sharingRacks)
+	w.Set(health.ClockSkew, len(skewed) > 0, "clocks that differ from the cluster's, so that TTLs are wrong: %s", firstFew(skewed))
+}
+
+// allWarnings returns the cluster's warnings, and then those of each node that is up.
+func (r *leaderState) allWarnings() []health.Warning {
+	r.checkWarnings()
+	list := slices.Clone(r.warnings.Warnings())
+	for _, record := range r.state.Nodes() {
+		if !record.Down && !record.Hidden() {
+			list = append(list, r.nodes[record.ID].warnings...)
+		}
+	}
+	return list
+}
+
+// skewedClocks describes each node whose clock is more than skewMax from the median.
+func (r *leaderState) skewedClocks() (skewed []string) {
+	var nodes []*node
+	for _, record := range r.state.Nodes() {
+		if n := r.nodes[record.ID]; !n.Down && n.clock.known() {
+			nodes = append(nodes, n)
+		}
+	}
+	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(a.clock.offset(), b.clock.offset()) })
+	for _, n := range nodes {
+		skew := n.clock.offset() - nodes[len(nodes)/2].clock.offset()
+		if skew.Abs() > skewMax {
+			skewed = append(skewed, fmt.Sprintf("%s by %+.0f s", n.Name, skew.Seconds()))
+		}
+	}
+	return skewed
+}
+
+// clock estimates a node's wall clock as an offset from the leader's monotonic
+// one. A report that was delayed makes the offset seem smaller, never larger, so
+// the estimate is the larger of the last two samples.
+type clock struct{ last, previous time.Duration }
+
+func (c *clock) sample(wallMillis int64, now time.Duration) {
+	if wallMillis != 0 {
+		c.previous, c.last = c.last, time.Duration(wallMillis)*time.Millisecond-now
+	}
+}
+
+func (c clock) known() bool           { return c.previous != 0 }
+func (c clock) offset() time.Duration { return max(c.last, c.previous) }
+
+// firstFew lists names for a message of bounded length.
+func firstFew(names []string) string {
+	const shown = 5
+	slices.SortFunc(names, compareNames)
+	if len(names) <= shown {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:shown], ", "), len(names)-shown)
+}

@@ -1,0 +1,45 @@
+package core
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/health"
+)
+
+const (
+	// freezeMin is the shortest standstill that is worth a warning. Peers have
+	// given the node up by then, and elected other leaders.
+	freezeMin = 2 * time.Second
+	// freezeMemory is how long the warning outlasts the freeze. During one, the
+	// node can tell nobody.
+	freezeMemory = 30 * time.Second
+	// noMetadataAfter outlasts an election of the metadata leader.
+	noMetadataAfter = 5 * time.Second
+)
+
+// checkup raises the warnings that the node's parts cannot see for themselves.
+type checkup struct {
+	monitor *health.Monitor
+
+	checkedAt time.Duration
+	thawedAt  time.Duration
+	// withoutMetadata adds up checks, and not the clock, so that a freeze does not count.
+	withoutMetadata time.Duration
+}
+
+// run must be called every tidyPeriod.
+func (c *checkup) run(now time.Duration, hasMetadata bool) {
+	if standstill := now - c.checkedAt; c.checkedAt != 0 && standstill >= freezeMin {
+		c.thawedAt = now
+		c.monitor.Set(health.NodeFrozen, true, "the process stood still for %v", standstill.Round(100*time.Millisecond))
+	} else if now-c.thawedAt > freezeMemory {
+		c.monitor.Clear(health.NodeFrozen, "")
+	}
+	c.checkedAt = now
+
+	c.withoutMetadata += tidyPeriod
+	if hasMetadata {
+		c.withoutMetadata = 0
+	}
+	c.monitor.Set(health.NoMetadata, c.withoutMetadata >= noMetadataAfter, "cannot reach a metadata leader, so declarations, drains and repairs wait")
+}

@@ -18,6 +18,9 @@ type Member struct {
 	Voter   bool
 	// Reserve marks a learner that may help a pair of voters. See reserves.go.
 	Reserve bool
+	// AddedIn is a run of Node that had begun before this member was added, or zero.
+	// No earlier run can have held the replica, so none can have lost it.
+	AddedIn ident.Boot
 }
 
 // MayVote reports whether m is a voter or a reserve.
@@ -84,13 +87,16 @@ const (
 	Demote                   // a voter, but not the last; or a reserve
 	Remove                   // a learner
 	Adopt                    // nothing but the generation
+	BeginEra                 // nothing but the counters, which move to Change.EraStart
 )
 
 // Change is one step from one Config to the next.
 type Change struct {
-	Op      Op
-	Node    ident.Node    // for AddLearner
-	Replica ident.Replica // for Promote, Demote and Remove
+	Op       Op
+	Node     ident.Node    // for AddLearner
+	AddedIn  ident.Boot    // for AddLearner; see Member
+	EraStart uint64        // for BeginEra
+	Replica  ident.Replica // for Promote, Demote and Remove
 	// Successor is the learner that is to take a demoted member's place. A reserve's
 	// demotion must name one, and that of one of three voters may.
 	Successor ident.Replica
@@ -124,7 +130,7 @@ func (c Config) Apply(ch Change) (Config, error) {
 	case (ch.Op == Promote || ch.Op == Demote) && next.HasReserves():
 		return c, ErrInvalid
 	case ch.Op == AddLearner && ch.Node != 0:
-		next.Members = append(next.Members, Member{Replica: c.NextReplica, Node: ch.Node})
+		next.Members = append(next.Members, Member{Replica: c.NextReplica, Node: ch.Node, AddedIn: ch.AddedIn})
 		next.NextReplica++
 	case ch.Op == Promote && learner:
 		next.Members[i].Voter = true
@@ -135,6 +141,8 @@ func (c Config) Apply(ch Change) (Config, error) {
 		next.Members[i].Reserve, next.Members[successor].Reserve = true, true
 	case ch.Op == Remove && learner:
 		next.Members = slices.Delete(next.Members, i, i+1)
+	case ch.Op == BeginEra && Era(ch.EraStart) > Era(c.Version):
+		next.Version, next.NextReplica = ch.EraStart, ident.Replica(ch.EraStart+1)
 	case ch.Op != Adopt:
 		return c, ErrInvalid
 	}
@@ -159,7 +167,7 @@ func (c Config) Append(b []byte) []byte {
 		} else if m.Reserve {
 			role = roleReserve
 		}
-		b = append(wire.Fixed(wire.Uint(b, m.Replica), m.Node), role)
+		b = wire.Uint(append(wire.Fixed(wire.Uint(b, m.Replica), m.Node), role), m.AddedIn)
 	}
 	return b
 }
@@ -171,7 +179,7 @@ func ReadConfig(r *wire.Reader) Config {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		m := Member{Replica: ident.Replica(r.Uint()), Node: ident.Node(r.Fixed())}
 		role := r.Byte()
-		m.Voter, m.Reserve = role == roleVoter, role == roleReserve
+		m.Voter, m.Reserve, m.AddedIn = role == roleVoter, role == roleReserve, ident.Boot(r.Uint())
 		if m.Replica <= last || m.Replica >= c.NextReplica || role > roleReserve {
 			r.Fail()
 		}
@@ -184,20 +192,34 @@ func ReadConfig(r *wire.Reader) Config {
 	return c
 }
 
+// AppendOptional encodes a Config that may be zero.
+func (c Config) AppendOptional(b []byte) []byte {
+	if c.Version == 0 {
+		return wire.Bool(b, false)
+	}
+	return c.Append(wire.Bool(b, true))
+}
+
+// ReadOptionalConfig reverses AppendOptional.
+func ReadOptionalConfig(r *wire.Reader) Config {
+	if !r.Bool() {
+		return Config{}
+	}
+	return ReadConfig(r)
+}
+
 // Append encodes ch.
 func (ch Change) Append(b []byte) []byte {
 	b = wire.Uint(wire.Fixed(wire.Uint(b, ch.Op), ch.Node), ch.Replica)
-	if b = wire.Uint(wire.Uint(b, ch.Version), ch.Generation); ch.Successor != 0 {
-		b = wire.Uint(b, ch.Successor)
-	}
-	return b
+	b = wire.Uint(wire.Uint(wire.Uint(b, ch.Version), ch.Generation), ch.Successor)
+	return wire.Uint(wire.Uint(b, ch.AddedIn), ch.EraStart)
 }
 
-// ReadChange decodes a Change, which must be all that r holds.
+// ReadChange decodes a Change.
 func ReadChange(r *wire.Reader) Change {
-	ch := Change{Op: Op(r.Uint()), Node: ident.Node(r.Fixed()), Replica: ident.Replica(r.Uint()), Version: r.Uint(), Generation: r.Uint()}
-	if r.Len() > 0 {
-		ch.Successor = ident.Replica(r.Uint())
+	return Change{
+		Op: Op(r.Uint()), Node: ident.Node(r.Fixed()), Replica: ident.Replica(r.Uint()),
+		Version: r.Uint(), Generation: r.Uint(), Successor: ident.Replica(r.Uint()),
+		AddedIn: ident.Boot(r.Uint()), EraStart: r.Uint(),
 	}
-	return ch
 }

@@ -39,6 +39,24 @@ func (c Config) Majority(chosen func(Member) bool) bool {
 	return voters > c.Voters()/2 || voters == 1 && reserves == 2
 }
 
+// Quorums lists the majorities that have no member to spare.
+func (c Config) Quorums() (quorums [][]Member) {
+	voting := slices.DeleteFunc(slices.Clone(c.Members), func(m Member) bool { return !m.MayVote() })
+	// A set has one bit for each of voting.
+	bitOf := func(m Member) uint { return 1 << slices.Index(voting, m) }
+	isMajority := func(set uint) bool { return c.Majority(func(m Member) bool { return set&bitOf(m) != 0 }) }
+	for set := range uint(1) << len(voting) {
+		if !isMajority(set) {
+			continue
+		}
+		members := slices.DeleteFunc(slices.Clone(voting), func(m Member) bool { return set&bitOf(m) == 0 })
+		if !slices.ContainsFunc(members, func(m Member) bool { return isMajority(set &^ bitOf(m)) }) {
+			quorums = append(quorums, members)
+		}
+	}
+	return quorums
+}
+
 func (c Config) dismissReserves() {
 	for i := range c.Members {
 		c.Members[i].Reserve = false

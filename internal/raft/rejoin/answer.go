@@ -1,0 +1,54 @@
+package rejoin
+
+import (
+	"cmp"
+
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// EntryID names an entry. Two logs that share one agree up to it.
+type EntryID struct{ Index, Term uint64 }
+
+// Behind is Raft's order on logs, given their last entries.
+func (e EntryID) Behind(other EntryID) bool {
+	return cmp.Or(cmp.Compare(e.Term, other.Term), cmp.Compare(e.Index, other.Index)) < 0
+}
+
+// Append encodes e.
+func (e EntryID) Append(b []byte) []byte { return wire.Uint(wire.Uint(b, e.Index), e.Term) }
+
+// ReadEntryID reverses Append.
+func ReadEntryID(in *wire.Reader) EntryID { return EntryID{in.Uint(), in.Uint()} }
+
+// Answer is what a member says of itself to one that rejoins. It is sent only once
+// all that it describes is synced. Any member may answer, whatever its own state.
+type Answer struct {
+	Trust Trust
+	Term  uint64
+	Last  EntryID
+	// Config is the latest configuration that the member knows to be committed, and
+	// Prior the one before it. Pending is what would follow if all of its log
+	// committed. Each is zero if there is none.
+	Prior, Config, Pending member.Config
+	// Erased says that the node has deleted the replica for good. The rest is zero.
+	Erased bool
+}
+
+// Blank is the answer for a replica that its node does not have, or must not use.
+// It says that the member holds nothing, and will do nothing in a term below term.
+func Blank(term uint64) Answer { return Answer{Trust: Lost, Term: term} }
+
+// Append encodes a.
+func (a Answer) Append(b []byte) []byte {
+	b = a.Last.Append(wire.Uint(wire.Uint(wire.Bool(b, a.Erased), a.Trust), a.Term))
+	return a.Pending.AppendOptional(a.Config.AppendOptional(a.Prior.AppendOptional(b)))
+}
+
+// ReadAnswer reverses Append.
+func ReadAnswer(in *wire.Reader) Answer {
+	return Answer{
+		Erased: in.Bool(), Trust: Trust(in.Byte()), Term: in.Uint(), Last: ReadEntryID(in),
+		Prior: member.ReadOptionalConfig(in), Config: member.ReadOptionalConfig(in), Pending: member.ReadOptionalConfig(in),
+	}
+}

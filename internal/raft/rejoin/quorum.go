@@ -1,0 +1,187 @@
+package rejoin
+
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// Whatever a group has decided, an entry or an election, was decided by a quorum of
+// some configuration. So a replica has heard enough once every quorum that can matter
+// is covered: it has a member whose answer would show such a decision.
+
+// tally is one reading of the answers so far.
+type tally struct {
+	self    ident.Replica
+	doubt   Doubt
+	view    View
+	answers []heard
+	waived  []ident.Node
+	// termMin leaves out the answers from before a fence.
+	termMin uint64
+}
+
+type heard struct {
+	from ident.Replica
+	Answer
+}
+
+// outcome is what a tally shows.
+type outcome struct {
+	// members are the others in the configurations that matter.
+	members []member.Member
+	// awaited are the nodes that keep some quorum from being covered.
+	awaited []ident.Node
+	// atRisk says that some quorum is covered only by an operator's waiver.
+	atRisk bool
+	// unheard says that some member may still be running on a forgotten promise.
+	unheard bool
+	// term and last are the greatest among the members' answers, and holder has last.
+	term   uint64
+	last   EntryID
+	holder member.Member
+}
+
+func (t tally) count() outcome {
+	configs := t.configs()
+	o := outcome{term: t.view.Own.Term}
+	for _, c := range configs {
+		for _, m := range c.Members {
+			known := slices.ContainsFunc(o.members, func(k member.Member) bool { return k.Replica == m.Replica })
+			if !known && m.Replica != t.self {
+				o.members = append(o.members, m)
+			}
+		}
+		for _, quorum := range c.Quorums() {
+			awaited, atRisk := t.cover(quorum)
+			o.awaited, o.atRisk = append(o.awaited, awaited...), o.atRisk || atRisk
+		}
+	}
+	slices.Sort(o.awaited)
+	o.awaited = slices.Compact(o.awaited)
+	for _, m := range o.members {
+		a, answered := t.answerOf(m.Replica)
+		if !answered && !t.view.Replaced(m.Node) && !slices.Contains(t.doubt.Excused, m.Node) {
+			o.unheard = true
+		}
+		o.term = max(o.term, a.Term)
+		if o.last.Behind(a.Last) {
+			o.last, o.holder = a.Last, m
+		}
+	}
+	return o
+}
+
+// configs returns the configurations whose quorums matter:
+//
+//   - The newest that anybody knows to be committed.
+//   - The one before it. A change takes effect when it is applied, so entries that
+//     follow it in the log may have been committed under the old members.
+//   - Any that would follow it, since that may be committed without anybody here knowing.
+//
+// There can be no later one. The change that led to it would be in the log of a member
+// that covers a quorum of one of these, and that member's answer would have shown it.
+func (t tally) configs() []member.Config {
+	all := []Answer{t.view.Own}
+	for _, h := range t.answers {
+		all = append(all, h.Answer)
+	}
+	var prior, newest member.Config
+	for _, a := range all {
+		if a.Config.Version > newest.Version {
+			prior, newest = a.Prior, a.Config
+		}
+	}
+	var pending []member.Config
+	for _, a := range all {
+		if a.Pending.Version <= newest.Version {
+			continue
+		}
+		if t.erasureCommits(newest, a.Pending) {
+			return []member.Config{newest, a.Pending}
+		}
+		pending = append(pending, a.Pending)
+	}
+	return append(pending, prior, newest)
+}
+
+// erasureCommits reports whether next removes a member that has erased its replica.
+// A replica is erased only on committed proof, so next is then committed, although
+// nobody may have stored that.
+func (t tally) erasureCommits(c, next member.Config) bool {
+	return slices.ContainsFunc(t.answers, func(h heard) bool {
+		return h.Erased && next.Removed(h.from) && !c.Removed(h.from)
+	})
+}
+
+func (t tally) answerOf(r ident.Replica) (Answer, bool) {
+	for _, h := range t.answers {
+		if h.from == r && (h.Erased || h.Term >= t.termMin) {
+			return h.Answer, true
+		}
+	}
+	return Answer{}, false
+}
+
+// census sorts the members of one quorum by what they can show.
+type census struct {
+	sound, doubted int  // the others that answered, by their Trust
+	self           bool // this replica is in the quorum
+	// silent have not answered, or have erased what they held. lost are known to
+	// lack something, or their disk has been replaced.
+	silent, lost []ident.Node
+	excused      int // how many of the others are excused
+}
+
+func (t tally) censusOf(quorum []member.Member) (c census) {
+	for _, m := range quorum {
+		if m.Replica == t.self {
+			c.self = true
+			if t.doubt.Trust >= Lost {
+				c.lost = append(c.lost, m.Node)
+			}
+			continue
+		}
+		if slices.Contains(t.doubt.Excused, m.Node) {
+			c.excused++
+		}
+		a, answered := t.answerOf(m.Replica)
+		switch {
+		case !answered && t.view.Replaced(m.Node):
+			c.lost = append(c.lost, m.Node)
+		case !answered || a.Erased:
+			c.silent = append(c.silent, m.Node)
+		case a.Trust == Sound:
+			c.sound++
+		case a.Trust == Doubted:
+			c.doubted++
+		default:
+			c.lost = append(c.lost, m.Node)
+		}
+	}
+	return c
+}
+
+// cover returns the nodes that keep a quorum from being covered, if there are any,
+// and whether it is covered only by a waiver.
+func (t tally) cover(quorum []member.Member) (awaited []ident.Node, atRisk bool) {
+	c := t.censusOf(quorum)
+	switch {
+	case c.sound > 0:
+		return nil, false
+	case c.self && c.excused > 0 && c.excused == len(quorum)-1:
+		return nil, false // It decided nothing that this disk has forgotten.
+	case len(c.silent) == 0 && len(c.lost) < len(quorum):
+		return nil, false // Only if all of it has gone back in time is anything hidden.
+	case c.doubted > 0 && t.doubt.Trust == Doubted:
+		return nil, false // Only if both that member and this one have, and neither was noticed.
+	}
+	isWaived := func(n ident.Node) bool { return slices.Contains(t.waived, n) }
+	if len(c.silent) > 0 {
+		awaited = slices.DeleteFunc(c.silent, isWaived)
+	} else if !slices.ContainsFunc(c.lost, isWaived) {
+		awaited = c.lost // Nobody is left to answer. Only an operator can end this wait.
+	}
+	return awaited, len(awaited) == 0
+}

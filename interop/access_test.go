@@ -52,8 +52,8 @@ func TestAccess(t *testing.T) {
 
 	t.Run("logins", func(t *testing.T) {
 		refuses := func(url string, code int, words string) { wantRefusal(t, errorOf(amqp.Dial(url)), code, words) }
-		refuses(as(there.AMQPURL(), "clerk", "wrong-"+password, "/shop"), amqp.AccessRefused, "Login was refused")
-		refuses(login("nobody", "shop"), amqp.AccessRefused, "Login was refused")
+		refuses(as(there.AMQPURL(), "clerk", "wrong-"+password, "/shop"), amqp.AccessRefused, "username or password not allowed")
+		refuses(login("nobody", "shop"), amqp.AccessRefused, "username or password not allowed")
 		refuses(login("watcher", "shop"), amqp.NotAllowed, "access to vhost 'shop' refused for user 'watcher'")
 		refuses(login("clerk", ""), amqp.NotAllowed, "access to vhost '/' refused for user 'clerk'")
 		refuses(login("clerk", "nowhere"), amqp.NotAllowed, "vhost nowhere not found")
@@ -115,7 +115,7 @@ func TestAccess(t *testing.T) {
 		closes := clerk.conn.NotifyClose(make(chan *amqp.Error, 1))
 		admin.do(t, "DELETE /api/users/clerk", "", nil)
 		wantRefusal(t, receive(t, closes), amqp.ConnectionForced, "refused for user 'clerk'")
-		wantRefusal(t, errorOf(amqp.Dial(login("clerk", "shop"))), amqp.AccessRefused, "Login was refused")
+		wantRefusal(t, errorOf(amqp.Dial(login("clerk", "shop"))), amqp.AccessRefused, "username or password not allowed")
 	})
 	t.Run("no secret is kept in the clear", func(t *testing.T) {
 		secret, err := os.ReadFile(filepath.Join(h.Dir, "secret"))

@@ -27,6 +27,7 @@ func TestProtocol(t *testing.T) {
 	run("predeclared exchanges", testPredeclaredExchanges)
 	run("CC and BCC", testCarbonCopies)
 	run("mandatory", testMandatory)
+	run("a return precedes later replies", testReturnPrecedesLaterReplies)
 	run("one of two queues refuses", testFanOutNeedsEveryQueue)
 	run("exclusive queue", testExclusiveQueue)
 	run("auto-delete", testAutoDelete)
@@ -64,6 +65,15 @@ func testCarbonCopies(t *testing.T, a, b client) {
 	for _, name := range []string{"to", "cc", "bcc"} {
 		wantEqual(t, "BCC", a.expect(name, "m").Headers["BCC"], nil)
 	}
+}
+
+func testReturnPrecedesLaterReplies(t *testing.T, a, _ client) {
+	ch, err := a.conn.Channel()
+	must(t, err)
+	returns := ch.NotifyReturn(make(chan amqp.Return, 1))
+	must(t, ch.Publish("", "never declared", true, false, text("m")))
+	must(t, ch.Confirm(false))
+	wantEqual(t, "returns before confirm.select-ok", len(returns), 1)
 }
 
 func testMandatory(t *testing.T, a, _ client) {

@@ -106,6 +106,12 @@ func (ch *Channel) perform(done func(*amqp.Error), run func(done func(*amqp.Erro
 	operate(ch, func(_ struct{}, err *amqp.Error) { done(err) }, func(a answer[struct{}]) { run(a.refuse) })
 }
 
+// Barrier does nothing, in its turn. A caller that answers a method by itself calls it
+// first, so that the answer cannot overtake the return of an earlier publish.
+func (ch *Channel) Barrier(done func(*amqp.Error)) {
+	ch.perform(done, func(done func(*amqp.Error)) { done(nil) })
+}
+
 // advance runs the steps whose turn has come.
 func (ch *Channel) advance() {
 	if ch.advancing {

@@ -21,6 +21,7 @@ type (
 		Settle(tag uint64, multiple bool, o broker.Outcome)
 		Passed(tag uint64)
 
+		Barrier(done func(*amqp.Error))
 		Qos(prefetchCount, prefetchBytes int, global bool, done func(*amqp.Error))
 		Consume(c broker.Consume, done func(consumerTag string, err *amqp.Error))
 		Cancel(consumerTag string, done func(*amqp.Error))

@@ -16,6 +16,9 @@ import (
 	"github.com/drover-mq/drover/internal/net/socket"
 )
 
+// closeLinger is how long a client has to close its socket after close-ok, as in RabbitMQ.
+const closeLinger = 3 * time.Second
+
 type connState uint8
 
 const (
@@ -139,8 +142,7 @@ func (c *conn) receive(e *event) {
 	} else if c.state == connFailed {
 		switch e.method.(type) {
 		case *amqp.ConnectionClose: // it crossed ours
-			c.send(0, &amqp.ConnectionCloseOk{})
-			c.end()
+			c.sendCloseOk()
 		case *amqp.ConnectionCloseOk:
 			c.end()
 		}
@@ -229,9 +231,18 @@ func (c *conn) finishLeaving() { c.release(c.confirmLeaving) }
 
 func (c *conn) confirmLeaving() {
 	if c.state == connLeaving {
-		c.send(0, &amqp.ConnectionCloseOk{})
-		c.end()
+		c.sendCloseOk()
 	}
+}
+
+// sendCloseOk answers the client's close, and leaves it to the client to close the
+// socket. It may still be writing, and a reset would destroy the answer unread.
+func (c *conn) sendCloseOk() {
+	c.send(0, &amqp.ConnectionCloseOk{})
+	c.state = connEnded
+	c.timer.Stop()
+	c.timer = c.loop.After(min(closeLinger, c.server.opts.CloseTimeout), c.abort)
+	c.release(nil)
 }
 
 // evict closes the connection in such a way that each publish is either answered

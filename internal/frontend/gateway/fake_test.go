@@ -155,6 +155,8 @@ func (ch *fakeChannel) ok(done doneFunc, call string, args ...any) {
 	done(nil)
 }
 
+func (ch *fakeChannel) Barrier(done doneFunc) { done(nil) }
+
 func (ch *fakeChannel) Qos(n, size int, global bool, done doneFunc) {
 	ch.ok(done, "qos", n, size, global)
 }

@@ -122,6 +122,19 @@ func TestWaitsOfACloseAreBounded(t *testing.T) {
 	deaf.expectEnd()
 }
 
+// Node's amqplib goes on writing publishes after its close.
+func TestClientMayGoOnWritingAfterCloseOk(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.open()
+	c.send(0, &amqp.ConnectionClose{})
+	c.expect(&amqp.ConnectionCloseOk{})
+	for range 20 {
+		c.write(publish(1, "q", 100_000))
+	}
+	c.Close()
+	r.awaitEmpty()
+}
+
 func TestCrossedCloses(t *testing.T) {
 	c := newRig(t, Options{}).open()
 	c.send(1, &amqp.QueueDeclare{Queue: "missing"}, &amqp.ChannelClose{})

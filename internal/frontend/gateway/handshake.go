@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net"
 	"runtime"
 	"strings"
@@ -20,7 +21,11 @@ const (
 	loopbackUser = "guest"
 )
 
-var errGreeting = errors.New("the client does not speak AMQP 0-9-1")
+var (
+	errGreeting = errors.New("the client does not speak AMQP 0-9-1")
+	// errLogin refuses a client that expects no close frame at this point, and so gets none.
+	errLogin = errors.New("the login failed")
+)
 
 // terms are what the handshake agreed on.
 type terms struct {
@@ -65,10 +70,13 @@ func (c *conn) handshake(in *input) error {
 		parting = amqp.AppendMethod(nil, 0, &amqp.ConnectionClose{Code: refusal.Code, Text: refusal.Text})
 	} else if errors.Is(err, errGreeting) {
 		parting = []byte(amqp.Greeting)
-	} else {
+	} else if !errors.Is(err, errLogin) {
 		return err
 	}
 	c.server.opts.Log.Warn("refused an AMQP client", "peer", c.info.PeerAddr, "reason", err)
+	if parting == nil {
+		return err
+	}
 	deadline.Reset(refusalLinger)
 	if _, err := c.sock.Write(parting); err == nil {
 		in.discard()
@@ -93,6 +101,9 @@ func (c *conn) negotiate(in *input) error {
 		return err
 	}
 	if err := c.logIn(startOk); err != nil {
+		if !announces(startOk, "authentication_failure_close") {
+			return fmt.Errorf("%w: %v", errLogin, err)
+		}
 		return err
 	}
 	tuneOk, err := ask[*amqp.ConnectionTuneOk](in, &amqp.ConnectionTune{ChannelMax: channelsMax, FrameMax: frameBytesMax, Heartbeat: heartbeatSeconds})
@@ -196,12 +207,17 @@ func agree(start *amqp.ConnectionStartOk, tune *amqp.ConnectionTuneOk) (terms, e
 	if frameBytes < amqp.FrameBytesMin || frameBytes > frameBytesMax {
 		return terms{}, amqp.Errorf(amqp.NotAllowed, "negotiated frame_max = %d is not between %d and %d", frameBytes, amqp.FrameBytesMin, frameBytesMax)
 	}
-	capabilities, _ := start.ClientProperties["capabilities"].(amqp.Table)
 	return terms{
 		channelsMax:   channels,
 		frameBytesMax: int(frameBytes),
 		heartbeat:     time.Duration(tune.Heartbeat) * time.Second,
-		cancelNotify:  capabilities["consumer_cancel_notify"] == true,
-		blockedNotify: capabilities["connection.blocked"] == true,
+		cancelNotify:  announces(start, "consumer_cancel_notify"),
+		blockedNotify: announces(start, "connection.blocked"),
 	}, nil
+}
+
+// announces reports whether the client has said that it has a capability.
+func announces(start *amqp.ConnectionStartOk, capability string) bool {
+	capabilities, _ := start.ClientProperties["capabilities"].(amqp.Table)
+	return capabilities[capability] == true
 }

@@ -143,7 +143,7 @@ func (r *rig) socket(addr string) *raw {
 }
 
 func plain(user, password string) *amqp.ConnectionStartOk {
-	capabilities := amqp.Table{"connection.blocked": true, "consumer_cancel_notify": true}
+	capabilities := amqp.Table{"connection.blocked": true, "consumer_cancel_notify": true, "authentication_failure_close": true}
 	return &amqp.ConnectionStartOk{ClientProperties: amqp.Table{"capabilities": capabilities}, Mechanism: "PLAIN", Response: "\x00" + user + "\x00" + password}
 }
 

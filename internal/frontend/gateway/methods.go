@@ -57,12 +57,12 @@ func (ch *channel) callChannel(m amqp.Method, id amqp.MethodID) {
 		ch.fail(amqp.Errorf(amqp.ChannelError, "second 'channel.open' seen"), id)
 	case *amqp.ChannelFlow:
 		if m.Active {
-			ch.send(&amqp.ChannelFlowOk{Active: true})
+			ch.broker.Barrier(ch.begin(id, false).replyWith(&amqp.ChannelFlowOk{Active: true}))
 		} else {
 			ch.fail(amqp.Errorf(amqp.NotImplemented, "active=false"), id)
 		}
 	case *amqp.AccessRequest: // a relic of AMQP 0-8 that some clients still send
-		ch.send(&amqp.AccessRequestOk{Ticket: 1})
+		ch.broker.Barrier(ch.begin(id, false).replyWith(&amqp.AccessRequestOk{Ticket: 1}))
 	case *amqp.ChannelCloseOk, *amqp.BasicCancelOk: // answers that we do not need
 	default:
 		ch.fail(amqp.Errorf(amqp.NotImplemented, "%T is not for a client to send", m), id)
@@ -153,8 +153,9 @@ func (ch *channel) callMode(m amqp.Method, id amqp.MethodID) (known bool) {
 	case *amqp.ConfirmSelect:
 		if ch.txMode {
 			ch.fail(amqp.Errorf(amqp.PreconditionFailed, "cannot switch from tx to confirm mode"), id)
-		} else if ch.confirmMode = true; !m.NoWait {
-			ch.send(&amqp.ConfirmSelectOk{})
+		} else {
+			ch.confirmMode = true
+			ch.broker.Barrier(ch.begin(id, m.NoWait).replyWith(&amqp.ConfirmSelectOk{}))
 		}
 	case *amqp.TxSelect:
 		if ch.confirmMode {

@@ -36,6 +36,8 @@ type reader struct {
 	in       *input
 	contents assembler
 	batch    *batch[event]
+	// cause is the method that the frame being read belongs to, or zero. A refusal names it.
+	cause amqp.MethodID
 }
 
 // run reads until the socket fails or ends.
@@ -44,7 +46,7 @@ func (r *reader) run() error {
 	for {
 		needBytes, refusal := r.parse()
 		if refusal != nil {
-			r.emit(event{err: refusal})
+			r.emit(event{err: refusal, id: r.cause})
 		}
 		r.post()
 		if refusal != nil {
@@ -63,6 +65,7 @@ func (r *reader) run() error {
 // parse takes all whole frames, and returns how many bytes the next one needs.
 func (r *reader) parse() (needBytes int, _ *amqp.Error) {
 	for {
+		r.cause = 0
 		f, size, err := amqp.CutFrame(r.in.unread, r.conn.terms.frameBytesMax)
 		if err != nil || size > len(r.in.unread) {
 			return size, err
@@ -85,6 +88,9 @@ func (r *reader) frame(f amqp.Frame) *amqp.Error {
 	case f.Type == amqp.FrameHeartbeat:
 		return nil
 	}
+	if r.contents.unfinished[f.Channel] != nil {
+		r.cause = amqp.IDPublish
+	}
 	message, mandatory, err := r.contents.add(f)
 	if err != nil && err.Hard() {
 		return err
@@ -97,6 +103,7 @@ func (r *reader) frame(f amqp.Frame) *amqp.Error {
 
 func (r *reader) method(f amqp.Frame) (err *amqp.Error) {
 	e := event{channel: f.Channel, id: amqp.PeekID(f.Payload)}
+	r.cause = e.id
 	// A client may drop a half-sent message in order to close its channel.
 	if r.contents.abandon(f.Channel) && e.id != idChannelClose && e.id != idChannelCloseOk {
 		return amqp.Errorf(amqp.UnexpectedFrame, "expected content on channel %d, got a method", f.Channel)

@@ -14,6 +14,9 @@ import (
 func TestHandshakeRefusals(t *testing.T) {
 	r := newRig(t, Options{})
 	ann, tune := plain("ann", "secret"), &amqp.ConnectionTuneOk{}
+	by := func(mechanism, response string) *amqp.ConnectionStartOk {
+		return &amqp.ConnectionStartOk{ClientProperties: ann.ClientProperties, Mechanism: mechanism, Response: response}
+	}
 	for name, c := range map[string]struct {
 		input []byte
 		tuned bool
@@ -21,9 +24,9 @@ func TestHandshakeRefusals(t *testing.T) {
 	}{
 		"wrong password":     {methods(0, plain("ann", "guess")), false, amqp.AccessRefused},
 		"unknown user":       {methods(0, plain("bob", "")), false, amqp.AccessRefused},
-		"unknown mechanism":  {methods(0, &amqp.ConnectionStartOk{Mechanism: "EXTERNAL"}), false, amqp.AccessRefused},
-		"malformed PLAIN":    {methods(0, &amqp.ConnectionStartOk{Mechanism: "PLAIN", Response: "ann"}), false, amqp.AccessRefused},
-		"malformed AMQPLAIN": {methods(0, &amqp.ConnectionStartOk{Mechanism: "AMQPLAIN", Response: "ann"}), false, amqp.AccessRefused},
+		"unknown mechanism":  {methods(0, by("EXTERNAL", "")), false, amqp.AccessRefused},
+		"malformed PLAIN":    {methods(0, by("PLAIN", "ann")), false, amqp.AccessRefused},
+		"malformed AMQPLAIN": {methods(0, by("AMQPLAIN", "ann")), false, amqp.AccessRefused},
 		"skipping the login": {methods(0, &amqp.ConnectionOpen{VirtualHost: "/"}), false, amqp.CommandInvalid},
 		"early channel":      {methods(1, &amqp.ChannelOpen{}), false, amqp.UnexpectedFrame},
 		"large frame":        {amqp.AppendFrame(nil, amqp.FrameMethod, 0, make([]byte, 9000)), false, amqp.FrameError},
@@ -41,6 +44,19 @@ func TestHandshakeRefusals(t *testing.T) {
 			client.expectRefusal(c.code)
 		})
 	}
+}
+
+func TestFailedLoginIsExplainedOnlyToClientsThatExpectIt(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.socket(r.addr).greet()
+	c.send(0, &amqp.ConnectionStartOk{Mechanism: "PLAIN", Response: "\x00ann\x00guess"})
+	c.expectEnd()
+}
+
+func TestConnectionErrorNamesThePublishThatCausedIt(t *testing.T) {
+	c := newRig(t, Options{}).open()
+	c.write(methods(1, &amqp.BasicPublish{Immediate: true}), contentHeader(1, 0, "\x00\x00"))
+	same(t, next[*amqp.ConnectionClose](c).Cause, amqp.IDPublish)
 }
 
 func TestAMQPLAIN(t *testing.T) {

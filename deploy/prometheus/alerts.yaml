@@ -150,6 +150,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "So many nodes are down that automatic repair is holding back", runbook: "docs/runbooks/warnings.md#repair_held"}
 
+      - alert: DroverSetAsideFiles
+        expr: drover_warning{code="set_aside_files"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps files that may be the only copy of some messages", runbook: "docs/runbooks/warnings.md#set_aside_files"}
+
       - alert: DroverSharedRacks
         expr: max by (job) (drover_warning{code="shared_racks"}) == 1
         for: 10m

@@ -18,7 +18,7 @@ func housekeeping(r *run) {
 }
 
 // keepSetAside returns a node with an old disk while nothing may be repaired. Its files must stay, through a restart,
-// until every queue is whole, and then go.
+// and after every queue is whole, until an operator deletes them.
 func keepSetAside(r *run) {
 	n := r.working()[0]
 	strike := stoppedCopy(r, n)
@@ -38,6 +38,9 @@ func keepSetAside(r *run) {
 	r.expect(ruleInterface, n.name+" keeps what it set aside while queues are short of a copy", true, kept(), "")
 	r.order("moves", "resume")
 	r.settle()
+	r.sleep(12 * time.Second)
+	r.expect(ruleInterface, n.name+" keeps what it set aside until it is told otherwise", true, kept(), "")
+	r.order("set-aside", "delete", n.name, "--all")
 	r.expect(ruleResidue, n.name+" deletes what it set aside", true, r.eventually(healLimit, func() bool { return !kept() }), "")
 }
 

@@ -112,6 +112,10 @@ func (r *run) settle() Snapshot {
 func (r *run) awaitClean(n *node, limit time.Duration) {
 	var files []string
 	began := r.now()
+	aside, _ := filepath.Glob(filepath.Join(n.dir, "set-aside-*")) // The pattern is well formed.
+	for _, dir := range aside {
+		must(os.RemoveAll(dir)) // Deleting these is the operator's to do.
+	}
 	r.eventually(limit, func() bool {
 		files = residue(n.dir)
 		return len(files) == 0

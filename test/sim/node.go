@@ -130,7 +130,7 @@ func (c *cluster) exit(n *node, p *process, cause error) {
 	switch {
 	case errors.Is(cause, core.ErrUntrustedDisk) && n.identity != nil && n.identity.damaged:
 		c.counts["damaged disks caught"]++
-		c.must(core.SetAside(n.disk, p.loop))
+		c.must(core.SetAside(n.disk, p.loop, cause))
 		n.identity = nil
 		c.After(time.Millisecond, func() { c.start(n) })
 	case errors.Is(cause, disk.ErrFull):

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
 // order gives a command through any node. It may well be refused.
@@ -62,7 +63,8 @@ func (c *cluster) operate() {
 }
 
 // lookAfter does, after the heal, the few things that are the operator's to do:
-// it ends maintenance, and sees that there are machines enough for three copies.
+// it ends maintenance, deletes what retired nodes have set aside, and sees that
+// there are machines enough for three copies.
 func (c *cluster) lookAfter() {
 	working := c.where(func(n *node) bool { return !n.scrapped && !c.departing(n) })
 	if len(working) < 3 {
@@ -72,6 +74,19 @@ func (c *cluster) lookAfter() {
 		if m, _ := c.record(n); m.Maintenance {
 			c.order(meta.SetMaintenance{Selection: named(n)})
 		}
+		if n.running() && c.departing(n) {
+			c.deleteSetAside(n)
+		}
 	}
 	c.After(2*time.Second, c.lookAfter)
+}
+
+func (c *cluster) deleteSetAside(n *node) {
+	order := meta.DeleteSetAside{Node: n.name}
+	for _, a := range wal.ListAside(n.disk) {
+		order.Names = append(order.Names, a.Name)
+	}
+	if len(order.Names) > 0 {
+		c.order(order)
+	}
 }

@@ -33,6 +33,8 @@ var (
 
 	RepairHeld = define("repair_held", Degraded)
 
+	SetAsideFiles = define("set_aside_files", Degraded)
+
 	SharedRacks = define("shared_racks", Degraded)
 )
 

@@ -117,6 +117,9 @@ func (r *leaderState) nodeStatus(n *node, voters []ident.Node) meta.NodeStatus {
 		DiskBytes: n.vitals.DiskBytes, DiskFreeBytes: n.vitals.DiskFreeBytes,
 		ID: n.ID.String(), Addr: n.Addr, Lost: n.Lost, Maintenance: n.Maintenance, Full: n.Full,
 	}
+	if n.vitals.Storage != nil {
+		s.Storage = *n.vitals.Storage
+	}
 	s.Desired, s.Leaving = r.state.Load(n.ID)
 	if s.Live {
 		s.Leaders, s.Clients, s.ConfirmP99Millis = n.vitals.Leaders, n.vitals.Clients, millis(n.vitals.ConfirmP99)

@@ -66,6 +66,7 @@ var commands = []reflect.Type{
 	reflect.TypeFor[Settle](), reflect.TypeFor[FinishDrain](),
 	reflect.TypeFor[Rewind](), reflect.TypeFor[Readmit](), reflect.TypeFor[Note](),
 	reflect.TypeFor[ReserveEra](),
+	reflect.TypeFor[DeleteSetAside](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in

@@ -76,6 +76,8 @@ type NodeStatus struct {
 	Maintenance      bool    `json:"maintenance,omitempty"`
 	Full             bool    `json:"full,omitempty"`
 	ConfirmP99Millis float64 `json:"confirm_p99_ms"`
+	// Storage is what the node last said.
+	Storage
 }
 
 // MoveStatus counts the groups whose copies are not yet where they are wanted.

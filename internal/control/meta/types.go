@@ -55,6 +55,8 @@ type Node struct {
 	Maintenance bool `cbor:"10,keyasint,omitempty"`
 	// Full says that its disk takes no new copies.
 	Full bool `cbor:"11,keyasint,omitempty"`
+	// DeleteSetAside names, with spaces between, the directories that an operator last told it to delete.
+	DeleteSetAside string `cbor:"20,keyasint,omitempty"`
 }
 
 // Departing reports whether an operator has retired the node.
@@ -208,7 +210,8 @@ type Vitals struct {
 	Bytes                    int64
 	DiskBytes, DiskFreeBytes int64
 	Full                     bool
-	// Empty says that it has no copy and no set-aside files, and has scrubbed its log.
+	// Empty says that it has no copy, and has expunged the erased ones from its log.
 	Empty      bool
 	ConfirmP99 time.Duration
+	Storage    *Storage
 }

@@ -9,11 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/disk"
 )
 
-const (
-	newDirectory = directory + ".new"
-	asidePrefix  = "set-aside-"
-	ownerPrefix  = "owner-"
-)
+const newDirectory = directory + ".new"
 
 // createIfAbsent builds a new log under another name and then renames it. So
 // a log directory without a segment is always damage, never a first start.
@@ -35,54 +31,15 @@ func (l *Log) createIfAbsent() error {
 	return l.fs.Rename(newDirectory, directory)
 }
 
-// SetAside moves a log that is not open out of the way, under a name that is
-// not yet taken. The next Open starts an empty one.
-func SetAside(d disk.FS, name string) error {
-	if err := d.Rename(directory, asidePrefix+name); err != nil {
-		return err
-	}
-	return d.SyncDir(".")
-}
-
-// ListAside returns the names under which logs are set aside, in order. It
-// returns none if the directory cannot be read.
-func ListAside(d disk.FS) []string {
-	all, _ := d.List(".")
-	var names []string
-	for _, entry := range all {
-		if name, ok := strings.CutPrefix(entry, asidePrefix); ok {
-			names = append(names, name)
+// removeUnfinishedExports deletes what a crash left of calls to Stream.SetAside.
+func (l *Log) removeUnfinishedExports() {
+	names, _ := l.fs.List(".")
+	for _, name := range names {
+		if strings.HasPrefix(name, exportPrefix) {
+			_ = removeDirectory(l.fs, name) // It only takes up room, and the next start tries again.
 		}
 	}
-	return names
 }
-
-// SetOwner says whose the log is. That is kept in the name of an empty file, so
-// that it can be read however damaged the log is. It blocks.
-func SetOwner(d disk.FS, owner string) error {
-	f, err := d.Create(path.Join(directory, ownerPrefix+owner))
-	if err == nil {
-		err = f.Close()
-	}
-	if err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return d.SyncDir(directory)
-}
-
-// AsideOwner says whose a log that was set aside is, if that is known. It blocks.
-func AsideOwner(d disk.FS, name string) string {
-	all, _ := d.List(asidePrefix + name)
-	for _, entry := range all {
-		if owner, ok := strings.CutPrefix(entry, ownerPrefix); ok {
-			return owner
-		}
-	}
-	return ""
-}
-
-// DropAside deletes a log that was set aside, if there is one. It blocks.
-func DropAside(d disk.FS, name string) error { return removeDirectory(d, asidePrefix+name) }
 
 func removeDirectory(d disk.FS, dir string) error {
 	names, err := d.List(dir)

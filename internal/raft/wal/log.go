@@ -46,6 +46,9 @@ type Options struct {
 	// callback runs after it. There is no retry: after a failed sync the
 	// kernel may consider the lost pages clean.
 	OnFailure func(error)
+	// OnSynced is given Position after each batch is synced, before any Sync
+	// callback that waited for that batch runs.
+	OnSynced func(position uint64)
 }
 
 // Stats describe a Log and its disk.
@@ -63,6 +66,7 @@ type Stats struct {
 // Log is a node's shared log.
 type Log struct {
 	fs      disk.FS
+	dir     string
 	loop    loop.Loop // nil if read-only
 	options Options
 	stats   Stats
@@ -95,7 +99,7 @@ func newLog(fs disk.FS, lp loop.Loop, o Options) *Log {
 	o.SegmentBytes = min(cmp.Or(o.SegmentBytes, defaultSegmentBytes), segmentBytesMax)
 	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
 	l := &Log{
-		fs: fs, loop: lp, options: o,
+		fs: fs, dir: directory, loop: lp, options: o,
 		streams:    map[ident.Group]*Stream{},
 		tombstones: map[ident.Group]tombstone{},
 		values:     map[string]value{},
@@ -115,6 +119,7 @@ func Open(fs disk.FS, lp loop.Loop, o Options) (*Log, error) {
 		l.closeFiles()
 		return nil, err
 	}
+	l.removeUnfinishedExports()
 	l.reviewDue = true
 	l.ticker = lp.After(tickPeriod, l.tick)
 	return l, nil
@@ -122,9 +127,14 @@ func Open(fs disk.FS, lp loop.Loop, o Options) (*Log, error) {
 
 // OpenReadOnly recovers the log in fs without changing it. The result has no
 // loop, so it serves only the calls that neither write nor take a callback.
+//
+// The root of fs is a data directory, or a set-aside directory.
 func OpenReadOnly(fs disk.FS) (*Log, error) {
 	l := newLog(fs, nil, Options{})
 	l.stopped = errClosed
+	if names, _ := fs.List("."); slices.ContainsFunc(names, isSegmentName) {
+		l.dir = "."
+	}
 	if err := l.recover(); err != nil {
 		l.closeFiles()
 		return nil, err

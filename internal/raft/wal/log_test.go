@@ -33,7 +33,7 @@ func TestATurnIsOneWriteAndOneSync(t *testing.T) {
 		t.Fatalf("calls %v, position %d", calls, r.log.Position())
 	}
 	r.log.Put("key", []byte("value"))
-	r.await(r.log.Scrub)
+	r.await(r.log.Expunge)
 	r.settle()
 	r.powerCycle()
 	if r.log.Position() != 1 {

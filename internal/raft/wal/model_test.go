@@ -183,7 +183,7 @@ func (m *model) rarity(s *Stream, si *streamImage) {
 		s.Unstage()
 		m.staged[s.group] = nil
 	case 2:
-		m.log.Scrub(func() {})
+		m.log.Expunge(func() {})
 	case 3:
 		m.world.RunFor(15 * time.Second)
 	case 4:

@@ -155,10 +155,7 @@ func (s *Stream) Fetch(indexes []uint64, maxBytes int, done func(data [][]byte, 
 			break
 		}
 		w := l.want(index, *at)
-		if w.segment != nil {
-			w.segment.readers++
-			onDisk = true
-		}
+		onDisk = onDisk || w.segment != nil
 		list = append(list, w)
 	}
 	if len(list) == 0 {
@@ -178,13 +175,23 @@ func (s *Stream) Fetch(indexes []uint64, maxBytes int, done func(data [][]byte, 
 		l.loop.Defer(func() { done(data, err) })
 		return
 	}
-	l.loop.Go(read, func() {
+	l.readOffLoop(list, read, func() { done(data, err) })
+}
+
+// readOffLoop runs read off the loop, and keeps the files that hold a list of
+// records until it has ended.
+func (l *Log) readOffLoop(list []wanted, read, done func()) {
+	count := func(change int) {
 		for _, w := range list {
 			if w.segment != nil {
-				w.segment.readers--
+				w.segment.readers += change
 			}
 		}
+	}
+	count(1)
+	l.loop.Go(read, func() {
+		count(-1)
 		l.disposeOfRetired()
-		done(data, err)
+		done()
 	})
 }

@@ -40,8 +40,8 @@ type reclaimer struct {
 	traffic           traffic
 	evacuating        bool
 
-	scrubBelow uint32 // segments below this must go
-	scrubbed   []func()
+	expungeBelow uint32 // segments below this must go
+	expunged     []func()
 }
 
 // traffic is a reading of the clock that ages segments, in bytes.
@@ -117,7 +117,7 @@ func (l *Log) shouldCheckpoint(s *Stream) bool {
 }
 
 func (l *Log) chooseVictim() *segment {
-	if l.segments[0].number < l.scrubBelow {
+	if l.segments[0].number < l.expungeBelow {
 		return l.segments[0]
 	}
 	// A segment that ended early wastes the rest of its file.
@@ -274,29 +274,29 @@ func (l *Log) copyToHead(v survivor) place {
 	return l.replace(v.at, l.endRecord(append(l.cache.tail.data, v.raw...)))
 }
 
-// Scrub copies all that is live to new files and deletes every other file. When
+// Expunge copies all that is live to new files and deletes every other file. When
 // done runs, no file holds a byte of a stream that was erased before the call.
-func (l *Log) Scrub(done func()) {
-	l.scrubbed = append(l.scrubbed, done)
+func (l *Log) Expunge(done func()) {
+	l.expunged = append(l.expunged, done)
 	l.retired, l.spares = append(l.retired, l.spares...), nil
 	if l.next != nil {
 		l.roll() // It may be a recycled file.
 	}
 	l.roll()
-	l.scrubBelow = l.head().number
+	l.expungeBelow = l.head().number
 	l.disposeOfRetired()
 }
 
-func (l *Log) scrubbing() bool { return len(l.scrubbed) > 0 }
+func (l *Log) expunging() bool { return len(l.expunged) > 0 }
 
-// finishScrub is called when no retired file is left.
-func (l *Log) finishScrub() {
-	if l.segments[0].number < l.scrubBelow {
+// finishExpunge is called when no retired file is left.
+func (l *Log) finishExpunge() {
+	if l.segments[0].number < l.expungeBelow {
 		return
 	}
-	scrubbed := l.scrubbed
-	l.scrubbed = nil
-	for _, done := range scrubbed {
+	expunged := l.expunged
+	l.expunged = nil
+	for _, done := range expunged {
 		done()
 	}
 }

@@ -122,7 +122,7 @@ func TestCopyingDoesNotLaunderRot(t *testing.T) {
 	}
 }
 
-func TestScrubLeavesNoTrace(t *testing.T) {
+func TestExpungeLeavesNoTrace(t *testing.T) {
 	for seed := range uint64(*seeds) {
 		r := newRig(t, seed, Options{SegmentBytes: 4 << 10})
 		secret, kept := found(r.log, 1), found(r.log, 2)
@@ -133,14 +133,14 @@ func TestScrubLeavesNoTrace(t *testing.T) {
 			r.world.RunFor(300 * time.Microsecond)
 		}
 		secret.Erase()
-		r.await(r.log.Scrub)
+		r.await(r.log.Expunge)
 		r.disk.Crash(r.world.Rand())
 		if r.disk.Contains([]byte("secret")) {
 			t.Fatalf("seed %d: the secret survived", seed)
 		}
 		r.powerCycle()
 		if r.log.Erased(1) != 1 || string(must(r.fetch(r.log.Streams()[0], index))[0]) != "innocent" {
-			t.Fatalf("seed %d: the scrub took too much", seed)
+			t.Fatalf("seed %d: expunging took too much", seed)
 		}
 	}
 }
@@ -156,7 +156,7 @@ func TestFetchOutlastsItsSegment(t *testing.T) {
 	s.Fetch([]uint64{index, index + 1}, 100, func(data [][]byte, err error) { got = must(data, err) })
 	r.loop.WorkDelay = usual
 	s.Erase()
-	r.await(r.log.Scrub)
+	r.await(r.log.Expunge)
 	if len(got) != 1 || string(got[0]) != "slow read" {
 		t.Fatalf("got %q", got)
 	}

@@ -24,7 +24,7 @@ type recovery struct {
 }
 
 func (l *Log) recover() error {
-	names, err := l.fs.List(directory)
+	names, err := l.fs.List(l.dir)
 	if err != nil {
 		return err
 	}
@@ -32,11 +32,11 @@ func (l *Log) recover() error {
 	for _, name := range names {
 		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
 		if number, err := strconv.ParseUint(digits, 10, 32); isSegment && err == nil {
-			if err := r.readSegment(uint32(number), path.Join(directory, name)); err != nil {
+			if err := r.readSegment(uint32(number), path.Join(l.dir, name)); err != nil {
 				return err
 			}
 		} else if strings.HasSuffix(name, spareSuffix) {
-			r.leftover = append(r.leftover, path.Join(directory, name))
+			r.leftover = append(r.leftover, path.Join(l.dir, name))
 		}
 	}
 	if !r.ended {

@@ -160,12 +160,12 @@ func TestCrashWhileCreatingOrSettingAside(t *testing.T) {
 	l.Put("key", []byte("old value"))
 	must(0, l.Close())
 	mustBeKept = true
-	must(0, SetAside(d, "x"))
-	if !slices.Equal(ListAside(d), []string{"x"}) || must(Open(d, world.NewLoop(), Options{SegmentBytes: 1024})).Get("key") != nil {
+	must(0, SetAside(d, world.NewLoop(), "a test"))
+	if len(ListAside(d)) != 1 || must(Open(d, world.NewLoop(), Options{SegmentBytes: 1024})).Get("key") != nil {
 		t.Fatal("the log was not set aside")
 	}
 	mustBeKept = false
-	must(0, DropAside(d, "x"))
+	must(0, DropAside(d, ListAside(d)[0].Name))
 	d.Crash(random)
 	if ListAside(d) != nil || d.Contains([]byte("old value")) {
 		t.Fatal("the log was not dropped")
@@ -209,7 +209,7 @@ func FuzzRecover(f *testing.F) {
 			must(s.Entries(s.FirstIndex(), s.LastIndex()+1, 1<<20))
 			s.Append(raftpb.HardState{}, nil)
 		}
-		r.await(l.Scrub)
+		r.await(l.Expunge)
 		r.checkAccounts()
 		r.powerCycle()
 	})

@@ -47,6 +47,8 @@ func fileName(dir string, number uint32, suffix string) string {
 	return path.Join(dir, fmt.Sprintf("%010d%s", number, suffix))
 }
 
+func isSegmentName(name string) bool { return path.Ext(name) == segmentSuffix }
+
 // files is the part of a Log that takes segments through their life: planned,
 // prepared, written, retired, and then either spare or deleted.
 type files struct {
@@ -223,7 +225,7 @@ func (l *Log) disposeOfRetired() {
 		return
 	}
 	if len(l.retired) == 0 {
-		l.finishScrub()
+		l.finishExpunge()
 		return
 	}
 	s := l.retired[0]
@@ -231,7 +233,7 @@ func (l *Log) disposeOfRetired() {
 		return
 	}
 	usual := l.options.SegmentBytes
-	recycle := !l.scrubbing() && len(l.spares) < sparesMax && usual <= s.fileBytes && s.fileBytes <= usual+usual/8
+	recycle := !l.expunging() && len(l.spares) < sparesMax && usual <= s.fileBytes && s.fileBytes <= usual+usual/8
 	l.disposing = true
 	var err error
 	l.loop.Go(func() {
@@ -253,7 +255,7 @@ func (l *Log) disposed(s *segment, recycled bool, err error) {
 	switch {
 	case !recycled:
 		l.stats.DiskBytes -= int64(s.fileBytes)
-	case l.scrubbing():
+	case l.expunging():
 		l.retired = append(l.retired, s)
 	default:
 		l.spares = append(l.spares, s)

@@ -167,7 +167,7 @@ func (s *Stream) setState(hs raftpb.HardState) {
 }
 
 // Erase deletes the stream for good, and leaves a tombstone. Its bytes stay in
-// the files until they are overwritten or scrubbed.
+// the files until they are overwritten or expunged.
 func (s *Stream) Erase() {
 	l := s.log
 	if old := l.tombstones[s.group]; old.replica < s.replica {

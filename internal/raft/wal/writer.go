@@ -265,6 +265,9 @@ func (l *Log) written() {
 	l.spacing.observe(l.stats.LastSync, len(b.data)+b.padding, l.served())
 	l.trimCache()
 	l.flushSoon()
+	if l.options.OnSynced != nil {
+		l.options.OnSynced(b.position)
+	}
 	l.notify()
 }
 

@@ -98,8 +98,15 @@ paths:
   /v1/remove:
     post:
       operationId: remove
-      summary: Forget drained nodes
+      summary: Forget drained nodes. A live one that has set-aside files is refused
       requestBody: {$ref: "#/components/requestBodies/Selection"}
+      responses: {"200": {$ref: "#/components/responses/Outcome"}, default: {$ref: "#/components/responses/Refusal"}}
+  /v1/set-aside/delete:
+    post:
+      operationId: deleteSetAside
+      summary: Have a node delete, for good, set-aside directories that /v1/status lists for it
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/SetAsideRequest"}}}
       responses: {"200": {$ref: "#/components/responses/Outcome"}, default: {$ref: "#/components/responses/Refusal"}}
   /v1/maintenance/on:
     post:
@@ -185,6 +192,12 @@ components:
       properties:
         paused: {type: boolean}
         bytes_per_second_limit: {type: integer, minimum: 0, description: What each node may receive. 0 is no limit.}
+    SetAsideRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        node: {type: string}
+        names: {type: array, items: {type: string}}
     RecoverRequest:
       type: object
       additionalProperties: false
@@ -254,6 +267,11 @@ components:
         maintenance: {type: boolean}
         full: {type: boolean}
         confirm_p99_ms: {type: number}
+        set_aside:
+          type: array
+          description: The oldest 32 directories that the node keeps because they may be the only copy of some messages.
+          items: {type: object, properties: {name: {type: string}, bytes: {type: integer}, reason: {type: string}}}
+        set_aside_total: {type: integer}
     MoveStatus:
       type: object
       properties:

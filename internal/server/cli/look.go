@@ -95,6 +95,7 @@ func nodeNotes(n meta.NodeStatus, metadataLeader string) string {
 	note(n.Name != metadataLeader && n.MetadataVoter, "metadata voter")
 	note(n.Maintenance, "in maintenance")
 	note(n.Full, "disk nearly full")
+	note(n.SetAsideTotal > 0, "has set-aside files")
 	note(n.Lost, "given up for lost")
 	note(n.Leaving > 0, count(n.Leaving, "copy", "copies")+" leaving")
 	return strings.Join(notes, ", ")

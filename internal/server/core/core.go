@@ -67,7 +67,7 @@ type Core struct {
 	Broker   *broker.Broker
 
 	loop       loop.Loop
-	fs         disk.FS
+	aside      *asideKeeper
 	config     Config
 	controller *controller.Controller
 	startedAt  time.Duration
@@ -91,12 +91,7 @@ func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) 
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	c := &Core{Log: log, Health: monitor, checkup: checkup{monitor: monitor}, loop: l, fs: fs, config: cfg}
-	for _, name := range wal.ListAside(fs) {
-		c.setAside = append(c.setAside, aside{name, wal.AsideOwner(fs, name)})
-	}
-	// Now, since the disk may prove to be an old one before tidy first runs.
-	c.labelled = id.Cluster != 0 && wal.SetOwner(fs, id.Cluster.String()) == nil
+	c := &Core{Log: log, Health: monitor, checkup: checkup{monitor: monitor}, loop: l, config: cfg, aside: newAsideKeeper(l, fs, cfg.Log)}
 	// A peer that saw this run must never find the disk unaware of it.
 	log.Sync(func() {
 		if err := c.start(net, id); err != nil {
@@ -113,12 +108,6 @@ func distrustIfCorrupt(err error) error {
 		return fmt.Errorf("%w: %w", ErrUntrustedDisk, err)
 	}
 	return err
-}
-
-// SetAside moves the node's files out of the way, under a name that is new.
-// They are deleted once the cluster that they came from is whole without them.
-func SetAside(fs disk.FS, l loop.Loop) error {
-	return wal.SetAside(fs, fmt.Sprintf("%s-%08x", l.Wall().UTC().Format("20060102-150405"), l.Rand().Uint32()))
 }
 
 func (c *Core) start(net peer.Network, id *peer.Identity) error {
@@ -153,6 +142,8 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 	}
 	c.Feed.OnCluster(c.setWitnesses)
 	c.Feed.Start(inventory{c.Steward, c})
+	c.reviewStorage()
+	loop.Every(l, storagePeriod, c.reviewStorage)
 	loop.Every(l, tidyPeriod, func() {
 		c.tidy()
 		c.checkIsolation()
@@ -230,7 +221,7 @@ func (c *Core) Init(admin meta.User, done func(bootstrapped bool, err error)) {
 		c.loop.After(wait, func() { c.Init(admin, done) })
 		return
 	}
-	if len(c.setAside) > 0 {
+	if len(c.aside.list) > 0 {
 		// They may be the only copy of a cluster that the operator takes for lost.
 		done(false, errors.New("this node has set aside the files of an earlier cluster: "+
 			"start that cluster's other nodes, or stop this one and move the set-aside-* directories out of its data directory"))

@@ -35,7 +35,7 @@ func TestInitDoesNotDestroyFilesThatWereSetAside(t *testing.T) {
 	if bootstrapped, err := runAndInit(); !bootstrapped {
 		t.Fatalf("the first init: %v", err)
 	}
-	must(SetAside(disk, w.NewLoop()))
+	must(SetAside(disk, w.NewLoop(), ErrUntrustedDisk))
 	if bootstrapped, err := runAndInit(); bootstrapped || err == nil {
 		t.Errorf("the second init gave %v, %v", bootstrapped, err)
 	}
@@ -44,28 +44,27 @@ func TestInitDoesNotDestroyFilesThatWereSetAside(t *testing.T) {
 	}
 }
 
-func TestFilesThatWereSetAsideGoOnlyWhenTheirOwnClusterIsWhole(t *testing.T) {
-	r, other := newRig(t, 1, 4), newRig(t, 2, 4)
-	n, stranger, unknown := r.nodes[1], r.nodes[2], r.nodes[3]
-	other.crash(other.nodes[2])
-	unjoined := memdisk.New()
-	_, err := wal.Open(unjoined, r.NewLoop(), wal.Options{})
-	r.must(err)
-	for _, c := range []struct {
-		node *machine
-		disk *memdisk.Disk
-		kept int
-	}{{n, n.disk, 0}, {stranger, other.nodes[2].disk, 1}, {unknown, unjoined, 1}} {
-		r.crash(c.node)
-		c.node.disk = c.disk
-		r.must(SetAside(c.disk, r.NewLoop()))
-		r.start(c.node)
-		r.await("the join", c.node.Joined)
-		r.converge(r.nodes[0])
-		r.RunFor(3 * asidePeriod)
-		if got := len(wal.ListAside(c.disk)); got != c.kept {
-			t.Errorf("%s has %d sets of old files, want %d", c.node.name, got, c.kept)
-		}
+func TestFilesThatWereSetAsideGoOnlyWhenAnOperatorSaysSo(t *testing.T) {
+	r := newRig(t, 1, 4)
+	n := r.nodes[1]
+	r.crash(n)
+	r.must(SetAside(n.disk, r.NewLoop(), ErrUntrustedDisk))
+	r.start(n)
+	r.await("the join", n.Joined)
+	r.converge(r.nodes[0])
+	r.drain(r.nodes[0], n)
+	r.RunFor(time.Minute)
+
+	kept := call(r, n, n.Feed.Status).Nodes[1].SetAside
+	if len(kept) != 1 || kept[0].Bytes == 0 || kept[0].Reason != ErrUntrustedDisk.Error() {
+		t.Fatalf("with every queue whole and the node drained, status lists %+v", kept)
 	}
-	r.drain(r.nodes[0], stranger) // What is not this cluster's does not hold that up.
+	r.do(r.nodes[0], meta.DeleteSetAside{Node: n.name, Names: []string{kept[0].Name, "wal"}, By: "alice"})
+	r.await("the deletion", func() bool { return len(wal.ListAside(n.disk)) == 0 })
+	if audit := call(r, n, n.Feed.Audit); audit[len(audit)-1].By != "alice" {
+		t.Errorf("the audit list is %+v", audit)
+	}
+	if _, err := n.disk.List("wal"); err != nil {
+		t.Errorf("the order reached beyond what was set aside: %v", err)
+	}
 }

@@ -65,7 +65,7 @@ func Serve(ctx context.Context, cfg Config) error {
 			return err
 		}
 		cfg.Log.Error("setting this node's files aside; it rejoins as an empty node", "cause", err)
-		if err := core.SetAside(fs, l); err != nil {
+		if err := core.SetAside(fs, l, err); err != nil {
 			return err
 		}
 	}

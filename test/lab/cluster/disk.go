@@ -101,6 +101,15 @@ func (n *Node) Corrupt(random *rand.Rand) error {
 	})
 }
 
+// DeleteSetAside deletes the node's set-aside directories by hand.
+func (n *Node) DeleteSetAside() error {
+	dirs, err := filepath.Glob(filepath.Join(n.DataDir(), "set-aside-*"))
+	for _, dir := range dirs {
+		err = errors.Join(err, os.RemoveAll(dir))
+	}
+	return err
+}
+
 // Search returns the first file on the node's disk that holds the text, or "".
 func (n *Node) Search(text string) (found string, err error) {
 	buffer := make([]byte, 1<<20)

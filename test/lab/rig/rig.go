@@ -188,9 +188,13 @@ func (r *Rig) Verify(ctx context.Context, via *cluster.Node, reachable []*cluste
 }
 
 // AwaitErased waits until no file on the given nodes holds a message body, and
-// reports those that still do at the deadline.
+// reports those that still do at the deadline. It first deletes what they have
+// set aside, which is the operator's to do.
 func (r *Rig) AwaitErased(ctx context.Context, nodes []*cluster.Node, deadline time.Time) error {
 	for _, n := range nodes {
+		if err := n.DeleteSetAside(); err != nil {
+			return err
+		}
 		file, err := n.Search(load.Marker)
 		for err == nil && file != "" && time.Now().Before(deadline) {
 			if err = Sleep(ctx, time.Second); err == nil {

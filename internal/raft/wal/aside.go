@@ -1,0 +1,89 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"strings"
+
+	"github.com/drover-mq/drover/internal/base/disk"
+	"github.com/drover-mq/drover/internal/base/loop"
+)
+
+// A set-aside directory is a log like any other, which OpenReadOnly can read.
+// It is either a node's whole former log, or one stream that was exported.
+
+const (
+	asidePrefix = "set-aside-"
+	// exportPrefix marks an export that is still being written. Open deletes those.
+	exportPrefix = "exporting-"
+	// reasonFile says, for people, why its directory was set aside.
+	reasonFile     = "reason.txt"
+	reasonBytesMax = 512
+)
+
+// Aside describes a set-aside directory.
+type Aside struct {
+	Name   string
+	Bytes  int64
+	Reason string
+}
+
+func newAsideName(l loop.Loop) string {
+	return fmt.Sprintf("%s%s-%08x", asidePrefix, l.Wall().UTC().Format("20060102-150405"), l.Rand().Uint32())
+}
+
+// SetAside moves a log that is not open out of the way. The next Open starts an
+// empty one. It blocks.
+func SetAside(d disk.FS, l loop.Loop, reason string) error {
+	name := newAsideName(l)
+	if err := d.Rename(directory, name); err != nil {
+		return err
+	}
+	_ = writeReason(d, name, reason) // A full or failing disk may refuse, and the files matter more.
+	return d.SyncDir(".")
+}
+
+func writeReason(d disk.FS, dir, reason string) error {
+	f, err := d.Create(path.Join(dir, reasonFile))
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt([]byte(reason+"\n"), 0)
+	return errors.Join(err, f.Sync(), f.Close(), d.SyncDir(dir))
+}
+
+// ListAside describes the set-aside directories, oldest first, as far as they
+// can be read. It blocks.
+func ListAside(d disk.FS) (list []Aside) {
+	names, _ := d.List(".")
+	for _, name := range names {
+		if strings.HasPrefix(name, asidePrefix) {
+			list = append(list, describeAside(d, name))
+		}
+	}
+	return list
+}
+
+func describeAside(d disk.FS, dir string) Aside {
+	a := Aside{Name: dir}
+	names, _ := d.List(dir)
+	for _, name := range names {
+		f, err := d.OpenRead(path.Join(dir, name))
+		if err != nil {
+			continue
+		}
+		size, _ := f.Size()
+		a.Bytes += size
+		if name == reasonFile {
+			text, _ := io.ReadAll(io.NewSectionReader(f, 0, reasonBytesMax))
+			a.Reason = strings.TrimSpace(string(text))
+		}
+		_ = f.Close()
+	}
+	return a
+}
+
+// DropAside deletes a directory that ListAside named. It blocks.
+func DropAside(d disk.FS, name string) error { return removeDirectory(d, name) }

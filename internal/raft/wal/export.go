@@ -1,0 +1,93 @@
+package wal
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/disk"
+)
+
+// exportBatchBytes is about the most that an export holds in memory.
+const exportBatchBytes = 1 << 20
+
+// SetAside copies all that the stream retains now into a new set-aside
+// directory, off the loop, and passes done its name once it is durable. Records
+// that cannot be read are left out. The stream itself is unchanged, and may be
+// erased at any time; a caller that wants the copy first waits for done.
+func (s *Stream) SetAside(reason string, done func(name string, err error)) {
+	l := s.log
+	var list []wanted
+	for _, at := range slices.Concat([]place{s.checkpointAt, s.stateAt}, s.held.places, s.entries) {
+		if at.size > 0 {
+			list = append(list, l.want(0, at))
+		}
+	}
+	name := newAsideName(l.loop)
+	e := &export{fs: l.fs, dir: exportPrefix + name, salt: l.newSalt(), segmentBytes: l.options.SegmentBytes}
+	var err error
+	l.readOffLoop(list, func() { err = e.run(list, name, reason) }, func() { done(name, err) })
+}
+
+// export writes records as a new log. All its methods block.
+type export struct {
+	fs           disk.FS
+	dir          string
+	salt         uint64
+	segmentBytes int
+
+	segment *segment
+	data    []byte // the next batch, with room for its header
+}
+
+func (e *export) run(list []wanted, name, reason string) error {
+	if err := e.fs.Mkdir(e.dir); err != nil {
+		return err
+	}
+	err := errors.Join(e.copy(list), e.segment.close(), writeReason(e.fs, e.dir, reason))
+	if err != nil {
+		return errors.Join(err, removeDirectory(e.fs, e.dir))
+	}
+	return errors.Join(e.fs.Rename(e.dir, name), e.fs.SyncDir("."))
+}
+
+func (e *export) copy(list []wanted) error {
+	e.segment, e.data = e.newSegment(1), make([]byte, batchHeaderBytes)
+	if err := e.segment.prepare(e.fs, e.dir, segmentHeaderBytes); err != nil {
+		return err
+	}
+	for _, w := range list {
+		if w.raw == nil {
+			w.raw = make([]byte, w.at.size)
+			if w.segment.read(w.raw, int(w.at.offset)) != nil || !recordIntact(w.raw) {
+				continue
+			}
+		}
+		// The log's writer may be filling in the checksum of a cached record. Ours does so again.
+		e.data = append(append(e.data, 0, 0, 0, 0), w.raw[4:]...)
+		if len(e.data) >= exportBatchBytes {
+			if err := e.flush(e.segment.usedBytes >= e.segmentBytes); err != nil {
+				return err
+			}
+		}
+	}
+	return e.flush(false)
+}
+
+func (e *export) newSegment(number uint32) *segment {
+	return &segment{number: number, salt: e.salt, usedBytes: segmentHeaderBytes}
+}
+
+// flush writes the next batch. If that is final, it also begins another segment.
+func (e *export) flush(final bool) error {
+	s := e.segment
+	b := batch{segment: s, offset: s.usedBytes, data: e.data}
+	if final {
+		b.next = e.newSegment(s.number + 1)
+	}
+	s.usedBytes, e.data = s.usedBytes+len(e.data), e.data[:batchHeaderBytes]
+	if err := b.write(); err != nil || !final {
+		return err
+	}
+	e.segment = b.next
+	return errors.Join(s.close(), e.segment.prepare(e.fs, e.dir, segmentHeaderBytes))
+}

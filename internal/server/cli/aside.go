@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/admin"
+)
+
+func setAside() *cobra.Command {
+	return parent("set-aside", "List or delete files that nodes keep because they may be the only copy of some messages",
+		listSetAside(), deleteSetAside())
+}
+
+// asideRow is one directory in the output of `set-aside list`.
+type asideRow struct {
+	Node string `json:"node"`
+	meta.SetAside
+}
+
+func (o *operator) asideRows() (rows []asideRow, unlisted int, err error) {
+	status, err := o.briefStatus(o.ctx)
+	rows = []asideRow{}
+	for _, n := range status.Nodes {
+		for _, a := range n.SetAside {
+			rows = append(rows, asideRow{n.Name, a})
+		}
+		unlisted += n.SetAsideTotal - len(n.SetAside)
+	}
+	return rows, unlisted, err
+}
+
+func listSetAside() *cobra.Command {
+	return operate(&cobra.Command{Use: "list", Short: "Show each node's set-aside directories", Args: cobra.NoArgs},
+		func(o *operator, _ []string) error {
+			rows, unlisted, err := o.asideRows()
+			if err != nil {
+				return err
+			}
+			return o.show(map[string]any{"set_aside": rows}, func() {
+				t := newTable(o.out, "NODE", "NAME", "SIZE", "REASON")
+				for _, r := range rows {
+					t.row(r.Node, r.Name, size(r.Bytes), r.Reason)
+				}
+				t.end()
+				if len(rows) == 0 {
+					o.printf("No node has set anything aside.\n")
+				} else if unlisted > 0 {
+					o.printf("%s newer ones are listed once these have gone.\n", number(unlisted))
+				}
+			})
+		})
+}
+
+func deleteSetAside() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "delete NODE (NAME... | --all)", Short: "Delete set-aside directories for good",
+		Long: `Delete set-aside directories for good. They may hold the only copy of some messages:
+"drover inspect" can look into one first.`,
+	}
+	all := cmd.Flags().Bool("all", false, "all that are listed for the node (never read from DROVER_ALL or --config)")
+	_ = cmd.Flags().SetAnnotation("all", typedOnly, nil)
+	cmd.Args = func(_ *cobra.Command, args []string) error {
+		if len(args) == 0 || *all == (len(args) > 1) {
+			return exitf(exitUsage, "delete needs a node, and either names or --all. `drover set-aside list` shows them")
+		}
+		return nil
+	}
+	return operate(cmd, func(o *operator, args []string) error {
+		req := admin.SetAsideRequest{Node: args[0], Names: args[1:]}
+		if *all {
+			rows, _, err := o.asideRows()
+			if err != nil {
+				return err
+			}
+			for _, r := range slices.DeleteFunc(rows, func(r asideRow) bool { return r.Node != req.Node }) {
+				req.Names = append(req.Names, r.Name)
+			}
+		}
+		if len(req.Names) == 0 {
+			return o.show(admin.Outcome{Nodes: []string{}}, func() { o.printf("%s reports no set-aside files.\n", req.Node) })
+		}
+		return o.command("/v1/set-aside/delete", req, func(node string) string {
+			return node + " is deleting " + count(len(req.Names), "directory", "directories") + "."
+		})
+	})
+}

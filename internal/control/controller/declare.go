@@ -12,9 +12,9 @@ import (
 const (
 	// memberAnswerAge is how recent an answer spares an initial member another question.
 	memberAnswerAge = 20 * time.Millisecond
-	// InitialMembers that stay silent for memberPatience are chosen afresh, placeTries times.
-	// That is time enough to mark a dead node down. Of the last only most must answer,
-	// and they are given longer, in case it is the network that is slow.
+	// If an initial member stays silent for memberPatience, all are chosen afresh, up
+	// to placeTries times, which is long enough for a dead node to be marked down. On
+	// the last try a majority is enough, and has longer, in case the network is slow.
 	memberPatience     = 400 * time.Millisecond
 	lastMemberPatience = 2 * time.Second
 	placeTries         = 6
@@ -23,6 +23,10 @@ const (
 // declarer chooses the initial members of new queues. Its Placer costs a pass over all
 // queues, so it is made off the loop, and only when a declaration needs it.
 type declarer struct {
+	*term
+	roster  *roster
+	tracker *tracker
+
 	placer               *placement.Placer
 	placerStale, placing bool
 	deletedSince         int
@@ -30,31 +34,32 @@ type declarer struct {
 }
 
 // queueDeleted retires the Placer once it counts too many copies that are gone.
-func (r *leaderState) queueDeleted() {
-	if r.deletedSince++; r.deletedSince > 64+r.tracks.Len()/20 {
-		r.placerStale = true
+func (d *declarer) queueDeleted() {
+	d.deletedSince++
+	if d.deletedSince > 64+d.tracker.tracks.Len()/20 {
+		d.placerStale = true
 	}
 }
 
-func (r *leaderState) withPlacer(use func()) {
-	if !r.placerStale && !r.placing {
+func (d *declarer) withPlacer(use func()) {
+	if !d.placerStale && !d.placing {
 		use()
 		return
 	}
-	r.awaitingPlacer = append(r.awaitingPlacer, use)
-	if r.placing {
+	d.awaitingPlacer = append(d.awaitingPlacer, use)
+	if d.placing {
 		return
 	}
-	r.placing, r.placerStale, r.deletedSince = true, false, 0
-	input := r.survey()
+	d.placing, d.placerStale, d.deletedSince = true, false, 0
+	input := d.tracker.survey()
 	var placer *placement.Placer
-	r.offLoop(func() {
+	d.offLoop(func() {
 		placer = placement.NewPlacer(input.nodes, input.queues(), placement.Options{Neighbours: input.neighbours})
 	}, func() {
 		// If it is stale already it still serves those who waited, or steady
 		// change would starve them. The planner corrects what it gets wrong.
-		waiting := r.awaitingPlacer
-		r.placer, r.placing, r.awaitingPlacer = placer, false, nil
+		waiting := d.awaitingPlacer
+		d.placer, d.placing, d.awaitingPlacer = placer, false, nil
 		for _, use := range waiting {
 			use()
 		}
@@ -62,10 +67,10 @@ func (r *leaderState) withPlacer(use func()) {
 }
 
 // withInitialMembers passes on a command with the initial members of its new queues filled in.
-func (r *leaderState) withInitialMembers(cmd meta.Command, asker ident.Node, dropped func(), next func(meta.Command)) {
+func (d *declarer) withInitialMembers(cmd meta.Command, asker ident.Node, dropped func(), next func(meta.Command)) {
 	switch c := cmd.(type) {
 	case meta.DeclareQueue:
-		r.placeOnLiveNodes([]*meta.DeclareQueue{&c}, asker, memberAnswerAge, placeTries, dropped, func() { next(c) })
+		d.placeOnLiveNodes([]*meta.DeclareQueue{&c}, asker, memberAnswerAge, placeTries, dropped, func() { next(c) })
 	case meta.Import:
 		queues := slices.DeleteFunc(slices.Clone(c.Definitions.Queues), func(q *meta.Queue) bool { return q == nil })
 		declared := make([]*meta.DeclareQueue, len(queues))
@@ -73,7 +78,7 @@ func (r *leaderState) withInitialMembers(cmd meta.Command, asker ident.Node, dro
 			declared[i] = new(q.Declaration())
 		}
 		// Hundreds of queues share one round of questions, so no earlier answer need count.
-		r.placeOnLiveNodes(slices.Clone(declared), 0, 0, placeTries, dropped, func() {
+		d.placeOnLiveNodes(slices.Clone(declared), 0, 0, placeTries, dropped, func() {
 			for i, q := range queues {
 				q.InitialMembers = declared[i].InitialMembers
 			}
@@ -88,27 +93,27 @@ func (r *leaderState) withInitialMembers(cmd meta.Command, asker ident.Node, dro
 // they live. The detector takes a second, and a queue bootstrapped on two nodes that died
 // in that second would never have a majority. If not even most of them answer, it
 // drops the request, which its sender repeats. It consumes the slice.
-func (r *leaderState) placeOnLiveNodes(queues []*meta.DeclareQueue, asker ident.Node, answerAge time.Duration, tries int, dropped, next func()) {
-	r.withPlacer(func() {
+func (d *declarer) placeOnLiveNodes(queues []*meta.DeclareQueue, asker ident.Node, answerAge time.Duration, tries int, dropped, next func()) {
+	d.withPlacer(func() {
 		for _, c := range queues {
-			c.InitialMembers = r.initialMembers(*c, asker)
+			c.InitialMembers = d.initialMembers(*c, asker)
 		}
-		chosen, patience := r.loop.Now(), memberPatience
+		chosen, patience := d.loop.Now(), memberPatience
 		if tries == 0 {
 			patience = lastMemberPatience
 		}
 		var look func()
 		look = func() {
 			queues = slices.DeleteFunc(queues, func(c *meta.DeclareQueue) bool {
-				return r.answered(c.InitialMembers, chosen-answerAge, tries > 0)
+				return d.answered(c.InitialMembers, chosen-answerAge, tries > 0)
 			})
-			switch waited := r.loop.Now() - chosen; {
+			switch waited := d.loop.Now() - chosen; {
 			case len(queues) == 0:
 				next()
 			case waited < patience:
-				r.after(max(waited/2, time.Millisecond), look)
+				d.after(max(waited/2, time.Millisecond), look)
 			case tries > 0:
-				r.placeOnLiveNodes(queues, asker, answerAge, tries-1, dropped, next)
+				d.placeOnLiveNodes(queues, asker, answerAge, tries-1, dropped, next)
 			default:
 				dropped()
 			}
@@ -117,41 +122,42 @@ func (r *leaderState) placeOnLiveNodes(queues []*meta.DeclareQueue, asker ident.
 	})
 }
 
-// answered reports whether most of the nodes have, and if fussy, all but any that
-// was chosen although it is down. It puts the question to those that have not.
-func (r *leaderState) answered(nodes []ident.Node, since time.Duration, fussy bool) bool {
+// answered reports whether a majority of the nodes has been heard since a time. If
+// strict, the others must also have been known to be down when they were chosen.
+// It asks the silent ones for a sign of life.
+func (d *declarer) answered(nodes []ident.Node, since time.Duration, strict bool) bool {
 	silent, missed := 0, false
 	for _, n := range nodes {
-		if !r.mesh.HeardSince(n, since) {
-			silent, missed = silent+1, missed || !r.wasDown(n, since)
-			r.question(n)
+		if !d.mesh.HeardSince(n, since) {
+			silent, missed = silent+1, missed || !d.wasDown(n, since)
+			d.question(n)
 		}
 	}
-	return silent == 0 || 2*silent < len(nodes) && !(fussy && missed)
+	return silent == 0 || 2*silent < len(nodes) && !(strict && missed)
 }
 
-func (r *leaderState) wasDown(id ident.Node, at time.Duration) bool {
-	n := r.nodes[id]
+func (d *declarer) wasDown(id ident.Node, at time.Duration) bool {
+	n := d.roster.nodes[id]
 	return n == nil || n.Down && n.downSince <= at
 }
 
 // question asks a node for a sign of life, unless it still owes one. Otherwise the
 // slower the network, the more it would be given to carry, until the heartbeats
 // were late too. If a question is lost, the next heartbeat answers it.
-func (r *leaderState) question(id ident.Node) {
-	if n := r.nodes[id]; n != nil && r.mesh.HeardSince(id, n.questionedAt) {
-		n.questionedAt = r.loop.Now()
-		r.mesh.AnsweredSince(id, n.questionedAt)
+func (d *declarer) question(id ident.Node) {
+	if n := d.roster.nodes[id]; n != nil && d.mesh.HeardSince(id, n.questionedAt) {
+		n.questionedAt = d.loop.Now()
+		d.mesh.AnsweredSince(id, n.questionedAt)
 	}
 }
 
-func (r *leaderState) initialMembers(c meta.DeclareQueue, asker ident.Node) []ident.Node {
-	if r.state.Existing(c) != nil {
+func (d *declarer) initialMembers(c meta.DeclareQueue, asker ident.Node) []ident.Node {
+	if d.state.Existing(c) != nil {
 		return nil
 	}
-	resolved := r.state.Resolve(c)
+	resolved := d.state.Resolve(c)
 	if !resolved.Local {
 		asker = 0
 	}
-	return r.placer.Place(resolved.Copies, asker)
+	return d.placer.Place(resolved.Copies, asker)
 }

@@ -1,171 +1,155 @@
 package controller
 
 import (
-	"log/slog"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
-	"github.com/drover-mq/drover/internal/net/peer"
 )
 
 const tickPeriod = 100 * time.Millisecond
 
-// leaderState is the soft state of one term as leader. Each embedded part has a file.
+// leaderState is the soft state of one term as leader. It passes ticks, messages
+// and applied entries to its parts. A part calls only those listed above it.
 type leaderState struct {
-	*Machine
-	loop  loop.Loop
-	mesh  *peer.Mesh
-	log   *slog.Logger
-	term  uint64
-	began time.Duration
-	ended bool
+	*term
+	proposer  *proposer  // batches commands into entries
+	roster    *roster    // the nodes and their health
+	publisher *publisher // sends updates to the nodes
+	lobby     *lobby     // starts their subscriptions, a few at a time
+	tracker   *tracker   // the groups, as their leaders last reported them
+	planner   *planner   // decides where copies are wanted
+	declarer  *declarer  // places new queues
+	lessor    *lessor    // leases on exchanges
+	inspector *inspector // status, queries and warnings
+	answerer  *answerer  // serves the nodes' requests
 
 	advanceScheduled bool
-	warnings         *health.Monitor // about the whole cluster
-	warningsChecked  time.Duration
-
-	proposer
-	roster
-	lobby
-	publisher
-	tracker
-	planner
-	declarer
-	lessor
-	answerer
 }
 
 func newLeaderState(m *Machine) *leaderState {
-	c := m.c
-	r := &leaderState{Machine: m, loop: c.loop, mesh: c.mesh, log: c.opts.Log, term: m.group.Term(), began: c.loop.Now()}
-	r.nodes, r.joining = map[ident.Node]*node{}, map[ident.Node]meta.Node{}
-	r.warnings = health.NewMonitor("", r.log)
-	r.changedNodes = map[ident.Node]struct{}{}
-	r.suspects = map[ident.Group]*track{}
-	r.leases, r.open = map[meta.Name]*lease{}, map[requestKey]struct{}{}
-	r.planWanted, r.placerStale = true, true
-	r.sentVoters, r.sentAccess = m.voters(), m.state.Access()
-	if m.state.Leased {
-		r.oldLeasesEnd = r.began + leaseHold
+	t := newTerm(m)
+	l := &leaderState{term: t, proposer: &proposer{term: t}, lessor: newLessor(t)}
+	l.roster = newRoster(t, l.proposer)
+	l.publisher = newPublisher(t, l.roster)
+	l.lobby = &lobby{term: t, publisher: l.publisher}
+	l.tracker = newTracker(t, l.roster, l.proposer, l.publisher)
+	l.declarer = &declarer{term: t, roster: l.roster, tracker: l.tracker, placerStale: true}
+	l.planner = &planner{
+		term: t, roster: l.roster, tracker: l.tracker, proposer: l.proposer, wanted: true,
+		placed: func() { l.declarer.placerStale = true }, finished: l.advanceSoon,
 	}
-	for _, n := range m.state.Nodes() {
-		r.nodeChanged(meta.NodeChange{New: n})
+	l.inspector = &inspector{term: t, roster: l.roster, tracker: l.tracker, planner: l.planner, warnings: health.NewMonitor("", t.log)}
+	l.answerer = &answerer{
+		term: t, proposer: l.proposer, publisher: l.publisher, tracker: l.tracker,
+		declarer: l.declarer, lessor: l.lessor, inspector: l.inspector, open: map[requestKey]struct{}{},
 	}
-	for _, q := range m.state.Records() {
-		r.addTrack(q)
-	}
-	clear(r.changedNodes)
-	r.joinedAt = 0
-	r.log.Info("leading the metadata", "term", r.term, "nodes", len(r.nodes), "queues", r.tracks.Len()-1)
-	r.soon(r.tick)
-	return r
+	l.log.Info("leading the metadata", "term", t.number, "nodes", len(l.roster.nodes), "queues", l.tracker.tracks.Len()-1)
+	l.soon(l.tick)
+	return l
 }
 
-func (r *leaderState) current() bool { return r.group.Leading() && r.group.Term() == r.term }
-
-func (r *leaderState) end() {
-	r.ended = true
-	notice := protocol.ToFeed{Pointer: &protocol.Pointer{Term: r.term}}
-	for _, record := range r.state.Nodes() {
-		if n := r.nodes[record.ID]; n != nil {
-			r.watch(n, false)
-			if n.subscribed() {
-				r.c.send(n.ID, notice)
-			}
-		}
-	}
+func (l *leaderState) end() {
+	l.ended = true
+	l.roster.close()
 }
-
-// guard makes f do nothing once the leadership has ended.
-func (r *leaderState) guard(f func()) func() {
-	return func() {
-		if !r.ended {
-			f()
-		}
-	}
-}
-
-// soon runs f later in this turn, after runs it once d has passed, and offLoop
-// runs it after work, each only if the leadership lasts until then.
-func (r *leaderState) soon(f func()) { r.loop.Defer(r.guard(f)) }
-func (r *leaderState) after(d time.Duration, f func()) *loop.Timer {
-	return r.loop.After(d, r.guard(f))
-}
-func (r *leaderState) offLoop(work, f func()) { r.loop.Go(work, r.guard(f)) }
 
 // tick costs a pass over the nodes, but never one over the queues.
-func (r *leaderState) tick() {
-	r.after(tickPeriod, r.tick)
-	r.checkNodes()
-	r.checkVoters()
-	r.checkLeases()
-	r.audit()
-	if r.loop.Now()-r.warningsChecked >= warningsPeriod {
-		r.checkWarnings()
+func (l *leaderState) tick() {
+	l.after(tickPeriod, l.tick)
+	l.lobby.admit()
+	for _, id := range l.roster.check() {
+		l.tracker.reassess(l.state.Owned(id))
 	}
-	r.advance()
+	l.publisher.checkVoters()
+	l.lessor.check()
+	l.tracker.audit()
+	l.inspector.tick()
+	l.advance()
 }
 
 // advance takes the next step towards convergence, if there is one to take.
-func (r *leaderState) advance() {
-	r.plan()
-	r.finishDrains()
-	r.noteProgress()
+func (l *leaderState) advance() {
+	l.planner.plan()
+	l.roster.finishDrains()
+	l.planner.noteProgress()
 }
 
-func (r *leaderState) advanceSoon() {
-	if !r.advanceScheduled {
-		r.advanceScheduled = true
-		r.soon(func() {
-			r.advanceScheduled = false
-			r.advance()
+func (l *leaderState) advanceSoon() {
+	if !l.advanceScheduled {
+		l.advanceScheduled = true
+		l.soon(func() {
+			l.advanceScheduled = false
+			l.advance()
 		})
 	}
 }
 
-func (r *leaderState) receive(from ident.Node, msg *protocol.ToController) {
+func (l *leaderState) receive(from ident.Node, msg *protocol.ToController) {
 	if msg.Subscribe != nil {
-		r.onSubscribe(from, *msg.Subscribe)
+		l.roster.onSubscribe(from, *msg.Subscribe, l.lobby.enter)
 		return
 	}
-	r.onRouteAcks(from, msg.RouteAcks)
-	n := r.nodes[from]
+	l.lessor.onRouteAcks(from, msg.RouteAcks)
+	n := l.roster.nodes[from]
 	switch {
 	case n == nil || !n.subscribed(): // it will be invited
-	case msg.Reports != nil:
-		r.onReports(n, msg.Reports)
+	case msg.Reports != nil && msg.Reports.Stream == n.id:
+		l.tracker.onReports(n, msg.Reports)
+		if msg.Reports.Last {
+			l.lobby.admit()
+		}
+		if msg.Reports.Last || n.Departing() {
+			l.advanceSoon()
+		}
 	case msg.Request != nil:
-		r.onRequest(n, msg.Request)
+		l.answerer.onRequest(n, msg.Request)
 	}
 }
 
 // applied brings the soft state in line with an entry, whoever proposed it.
-func (r *leaderState) applied(nonce uint64, outcomes []meta.Outcome) {
+func (l *leaderState) applied(nonce uint64, outcomes []meta.Outcome) {
 	var touched []ident.Node
 	for _, out := range outcomes {
 		for _, change := range out.Changes.Nodes {
-			r.nodeChanged(change)
+			l.nodeChanged(change)
 			touched = append(touched, change.New.ID)
 		}
 		for _, change := range out.Changes.Queues {
-			r.recordChanged(change)
+			l.queueChanged(change)
 		}
 		for _, change := range out.Changes.Routes {
-			r.routeChanged(change)
+			l.lessor.routeChanged(change)
 		}
 		if out.Changes.Cluster {
-			r.clusterChanged()
+			l.publisher.clusterChanged()
 		}
 	}
 	for _, id := range touched {
-		r.reassess(r.state.Held(id))
-		r.reassess(r.state.Owned(id))
+		l.tracker.reassess(l.state.Held(id))
+		l.tracker.reassess(l.state.Owned(id))
 	}
-	r.flushNews() // so that a new queue's initialMembers hear of it before its clients do
-	r.committed(nonce, outcomes)
-	r.advance()
+	l.publisher.flushNews() // so that a new queue's initial members hear of it before its clients do
+	l.proposer.committed(nonce, outcomes)
+	l.advance()
+}
+
+func (l *leaderState) nodeChanged(change meta.NodeChange) {
+	replan := l.roster.update(change)
+	if replan {
+		l.planner.wanted, l.declarer.placerStale = true, true
+	}
+	l.publisher.nodeChanged(change.New.ID)
+}
+
+func (l *leaderState) queueChanged(change meta.QueueChange) {
+	replan := l.tracker.recordChanged(change)
+	if replan {
+		l.planner.wanted = true
+	}
+	if change.New == nil {
+		l.declarer.queueDeleted()
+	}
 }

@@ -18,6 +18,7 @@ const leaseHold = protocol.LeasePeriod + protocol.LeasePeriod/20
 // lessor knows who may be routing through each exchange, and holds back the
 // answer to a change until they all know of it.
 type lessor struct {
+	*term
 	leases map[meta.Name]*lease
 	// oldLeasesEnd is when the leases of earlier leaders, which we cannot know, have run out.
 	oldLeasesEnd time.Duration
@@ -25,6 +26,14 @@ type lessor struct {
 	unsent, awaited []*lease
 	checkScheduled  bool
 	leasesSwept     time.Duration
+}
+
+func newLessor(t *term) *lessor {
+	r := &lessor{term: t, leases: map[meta.Name]*lease{}}
+	if t.state.Leased {
+		r.oldLeasesEnd = t.began + leaseHold
+	}
+	return r
 }
 
 // lease is the holders of one exchange.
@@ -49,71 +58,72 @@ type leaseWaiter struct {
 	done     func()
 }
 
-// grant runs behind a barrier. So we still led after the asker started its
-// clock, and any later leader's wait of one lease outlasts this one.
-func (r *leaderState) grant(q asked) {
-	name := q.request.Name
-	exchange, version := r.state.Exchange(name)
+// grant gives a lease on an exchange to a node that has the given version of it.
+//
+// It must run behind a barrier, which proves that we still led after the asker
+// started its clock. So a later leader that waits for one lease period outlasts this lease.
+func (ls *lessor) grant(to ident.Node, name meta.Name, has uint64) protocol.Reply {
+	exchange, version := ls.state.Exchange(name)
 	if version == 0 {
-		r.refuse(q, meta.NoExchange(name))
-		return
+		return protocol.Reply{Err: meta.NoExchange(name)}
 	}
-	l, now := r.leases[name], r.loop.Now()
+	l, now := ls.leases[name], ls.loop.Now()
 	if l == nil {
 		l = &lease{holders: map[ident.Node]*tenancy{}, version: version}
-		r.leases[name] = l
+		ls.leases[name] = l
 	}
-	t := l.holders[q.from.ID]
+	t := l.holders[to]
 	if t == nil || t.expires <= now {
 		t = &tenancy{acked: version}
-		l.holders[q.from.ID] = t
+		l.holders[to] = t
 	}
-	t.expires, t.acked = now+leaseHold, max(t.acked, q.request.Version)
-	if q.request.Version == version {
-		r.answer(q, protocol.Grant{Version: version})
-		return
+	t.expires, t.acked = now+leaseHold, max(t.acked, has)
+	if has == version {
+		return protocol.Reply{Body: meta.Encode(protocol.Grant{Version: version})}
 	}
 	if l.grant == nil {
-		l.grant = meta.Encode(protocol.Grant{Version: version, Exchange: &exchange, Bindings: r.state.Bindings(name)})
+		l.grant = meta.Encode(protocol.Grant{Version: version, Exchange: &exchange, Bindings: ls.state.Bindings(name)})
 	}
-	r.reply(q, protocol.Reply{Body: l.grant})
+	return protocol.Reply{Body: l.grant}
 }
 
-func (r *leaderState) routeChanged(change meta.RouteChange) {
-	l := r.leases[change.Exchange]
+func (ls *lessor) routeChanged(change meta.RouteChange) {
+	l := ls.leases[change.Exchange]
 	if l == nil {
 		return
 	}
 	l.version, l.grant = change.To, nil
-	if l.changes = append(l.changes, change); len(l.changes) == 1 {
-		if r.unsent = append(r.unsent, l); len(r.unsent) == 1 {
-			r.soon(r.pushRoutes)
-		}
+	if len(ls.unsent) == 0 {
+		ls.soon(ls.pushRoutes)
 	}
+	if len(l.changes) == 0 {
+		ls.unsent = append(ls.unsent, l)
+	}
+	l.changes = append(l.changes, change)
 }
 
-func (r *leaderState) pushRoutes() {
-	for _, l := range r.unsent {
+func (ls *lessor) pushRoutes() {
+	for _, l := range ls.unsent {
 		msg := meta.Encode(protocol.ToFeed{Routes: l.changes})
 		l.changes = nil
 		for _, id := range slices.Sorted(maps.Keys(l.holders)) {
-			if l.holders[id].expires > r.loop.Now() {
-				r.mesh.Send(id, peer.ToFeed, msg)
+			if l.holders[id].expires > ls.loop.Now() {
+				ls.mesh.Send(id, peer.ToFeed, msg)
 			}
 		}
 	}
-	r.unsent = nil
+	ls.unsent = nil
 }
 
-func (r *leaderState) onRouteAcks(from ident.Node, acks []protocol.RouteAck) {
+func (ls *lessor) onRouteAcks(from ident.Node, acks []protocol.RouteAck) {
 	for _, ack := range acks {
-		if l := r.leases[ack.Exchange]; l != nil && l.holders[from] != nil {
+		if l := ls.leases[ack.Exchange]; l != nil && l.holders[from] != nil {
 			l.holders[from].acked = max(l.holders[from].acked, ack.Version)
 		}
 	}
-	if len(acks) > 0 && !r.checkScheduled {
-		r.checkScheduled = true
-		r.soon(r.checkLeases)
+	if len(acks) > 0 && !ls.checkScheduled {
+		ls.checkScheduled = true
+		ls.soon(ls.check)
 	}
 }
 
@@ -140,22 +150,24 @@ func rerouted(cmd meta.Command, out meta.Outcome) (names []meta.Name) {
 }
 
 // whenKnown calls done once nobody can route by an older state of the exchanges.
-func (r *leaderState) whenKnown(names []meta.Name, done func()) {
-	now, left := r.loop.Now(), 1
+func (ls *lessor) whenKnown(names []meta.Name, done func()) {
+	now, left := ls.loop.Now(), 1
 	step := func() {
-		if left--; left == 0 {
+		left--
+		if left == 0 {
 			done()
 		}
 	}
-	if len(names) > 0 && now < r.oldLeasesEnd {
+	if len(names) > 0 && now < ls.oldLeasesEnd {
 		left++
-		r.after(r.oldLeasesEnd-now, step)
+		ls.after(ls.oldLeasesEnd-now, step)
 	}
 	for _, name := range names {
-		if l := r.leases[name]; l != nil && l.known(now) < l.version {
+		if l := ls.leases[name]; l != nil && l.known(now) < l.version {
 			left++
-			if l.waiters = append(l.waiters, leaseWaiter{l.version, now + leaseHold, step}); len(l.waiters) == 1 {
-				r.awaited = append(r.awaited, l)
+			l.waiters = append(l.waiters, leaseWaiter{l.version, now + leaseHold, step})
+			if len(l.waiters) == 1 {
+				ls.awaited = append(ls.awaited, l)
 			}
 		}
 	}
@@ -173,10 +185,10 @@ func (l *lease) known(now time.Duration) uint64 {
 	return version
 }
 
-func (r *leaderState) checkLeases() {
-	r.checkScheduled = false
-	now := r.loop.Now()
-	r.awaited = slices.DeleteFunc(r.awaited, func(l *lease) bool {
+func (ls *lessor) check() {
+	ls.checkScheduled = false
+	now := ls.loop.Now()
+	ls.awaited = slices.DeleteFunc(ls.awaited, func(l *lease) bool {
 		known := l.known(now)
 		for len(l.waiters) > 0 && (l.waiters[0].version <= known || l.waiters[0].deadline <= now) {
 			l.waiters[0].done()
@@ -184,9 +196,9 @@ func (r *leaderState) checkLeases() {
 		}
 		return len(l.waiters) == 0
 	})
-	if now-r.leasesSwept > leaseHold {
-		r.leasesSwept = now
-		maps.DeleteFunc(r.leases, func(_ meta.Name, l *lease) bool {
+	if now-ls.leasesSwept > leaseHold {
+		ls.leasesSwept = now
+		maps.DeleteFunc(ls.leases, func(_ meta.Name, l *lease) bool {
 			maps.DeleteFunc(l.holders, func(_ ident.Node, t *tenancy) bool { return t.expires <= now })
 			return len(l.holders) == 0
 		})

@@ -16,27 +16,31 @@ const (
 // with every group, and a new leader is asked by all nodes at once. Served together,
 // a thousand would keep it from its heartbeats until it was no longer the leader.
 type lobby struct {
-	inLobby, syncing []*node
+	*term
+	publisher *publisher
+	waiting   []*node
+	syncing   []*node // admitted, and yet to report all their groups
 }
 
-func (r *leaderState) enterLobby(n *node) {
+func (l *lobby) enter(n *node) {
 	if !n.waitsInLobby {
 		n.waitsInLobby, n.stream = true, stream{}
-		r.inLobby = append(r.inLobby, n)
+		l.waiting = append(l.waiting, n)
 	}
-	r.admitSubscribers()
+	l.admit()
 }
 
-func (r *leaderState) admitSubscribers() {
-	now := r.loop.Now()
-	r.syncing = slices.DeleteFunc(r.syncing, func(n *node) bool {
+func (l *lobby) admit() {
+	now := l.loop.Now()
+	l.syncing = slices.DeleteFunc(l.syncing, func(n *node) bool {
 		return n.reported || !n.subscribed() || now-n.admittedAt > syncPatience
 	})
-	for len(r.inLobby) > 0 && len(r.syncing) < syncingMax {
-		n := r.inLobby[0]
-		if r.inLobby, n.waitsInLobby = r.inLobby[1:], false; !n.Down {
-			n.admittedAt, r.syncing = now, append(r.syncing, n)
-			r.openStream(n)
+	for len(l.waiting) > 0 && len(l.syncing) < syncingMax {
+		n := l.waiting[0]
+		l.waiting, n.waitsInLobby = l.waiting[1:], false
+		if !n.Down {
+			n.admittedAt, l.syncing = now, append(l.syncing, n)
+			l.publisher.openStream(n)
 		}
 	}
 }

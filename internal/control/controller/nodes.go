@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
@@ -24,8 +25,12 @@ const (
 	stragglerWait = 15 * time.Second
 )
 
-// roster is what the leader knows of nodes beyond their records.
+// roster is what the leader knows of nodes beyond their records. It joins them,
+// marks them down, lost or full, and finishes their drains.
 type roster struct {
+	*term
+	proposer *proposer
+
 	nodes   map[ident.Node]*node
 	joining map[ident.Node]meta.Node // the latest Subscribe of those whose Join is on its way
 	// informed is set for good once every node has reported or been given up on.
@@ -33,8 +38,34 @@ type roster struct {
 	// Repair is held while vanished of expected nodes are down.
 	vanished, expected int
 	repairResumes      time.Duration
+	joinedAt           time.Duration // when a new node last joined in this term
 }
 
+func newRoster(t *term, p *proposer) *roster {
+	r := &roster{term: t, proposer: p, nodes: map[ident.Node]*node{}, joining: map[ident.Node]meta.Node{}}
+	for _, n := range t.state.Nodes() {
+		r.update(meta.NodeChange{New: n})
+	}
+	r.joinedAt = 0
+	return r
+}
+
+// close stops the heartbeats, and tells the subscribers to look for another leader.
+func (r *roster) close() {
+	notice := protocol.ToFeed{Pointer: &protocol.Pointer{Term: r.number}}
+	for _, record := range r.state.Nodes() {
+		if n := r.nodes[record.ID]; n != nil {
+			r.watch(n, false)
+			if n.subscribed() {
+				r.c.send(n.ID, notice)
+			}
+		}
+	}
+}
+
+func (r *roster) isDown(id ident.Node) bool { n := r.nodes[id]; return n == nil || n.Down }
+
+// node is a node's record, with its subscription and its last report.
 type node struct {
 	meta.Node
 	stream
@@ -54,7 +85,8 @@ type node struct {
 	clock     clock
 }
 
-func (r *leaderState) nodeChanged(change meta.NodeChange) {
+// update takes a change of a node's record, and reports whether it matters to placement.
+func (r *roster) update(change meta.NodeChange) (replan bool) {
 	now, n := r.loop.Now(), r.nodes[change.New.ID]
 	if n == nil {
 		n = &node{muteSince: now}
@@ -71,17 +103,13 @@ func (r *leaderState) nodeChanged(change meta.NodeChange) {
 		r.mesh.Learn(n.ID, n.Addr)
 	}
 	r.watch(n, !n.Hidden() || !n.Down)
-	if placeOf(old) != placeOf(n.Node) {
-		r.planWanted, r.placerStale = true, true
-	}
-	r.changedNodes[n.ID] = struct{}{}
-	r.clusterChanged()
 	if change.Old.ID != 0 {
 		r.logNode(old, n.Node)
 	}
+	return placeOf(old) != placeOf(n.Node)
 }
 
-func (r *leaderState) logNode(old, n meta.Node) {
+func (r *roster) logNode(old, n meta.Node) {
 	switch {
 	case n.State != old.State:
 		r.log.Info("node is "+n.State.String(), "node", n.Name)
@@ -96,7 +124,7 @@ func (r *leaderState) logNode(old, n meta.Node) {
 	}
 }
 
-func (r *leaderState) watch(n *node, on bool) {
+func (r *roster) watch(n *node, on bool) {
 	if on && !n.watched {
 		r.mesh.Watch(n.ID)
 	} else if !on && n.watched {
@@ -105,22 +133,23 @@ func (r *leaderState) watch(n *node, on bool) {
 	n.watched = on
 }
 
-// onSubscribe is also the only way back from Down.
-func (r *leaderState) onSubscribe(from ident.Node, claim meta.Node) {
+// onSubscribe calls admit once the node's record is as it claims, which may take
+// a Join. That is also the only way for a node to stop being Down.
+func (r *roster) onSubscribe(from ident.Node, claim meta.Node, admit func(*node)) {
 	claim = meta.Node{ID: from, Name: claim.Name, Rack: claim.Rack, Addr: claim.Addr, Boot: claim.Boot}
 	n := r.nodes[from]
 	if n != nil && n.watched && !r.mesh.Alive(from) {
 		return // it can talk but not listen, or its disk has stalled
 	}
 	if n != nil && !n.Down && claim == (meta.Node{ID: from, Name: n.Name, Rack: n.Rack, Addr: n.Addr, Boot: n.Boot}) {
-		r.enterLobby(n)
+		admit(n)
 		return
 	}
 	if r.joining[from] == claim {
 		return
 	}
 	r.joining[from] = claim
-	r.propose(meta.Join{Node: claim}, func(out meta.Outcome) {
+	r.proposer.propose(meta.Join{Node: claim}, func(out meta.Outcome) {
 		if r.joining[from] != claim {
 			return
 		}
@@ -132,12 +161,12 @@ func (r *leaderState) onSubscribe(from ident.Node, claim meta.Node) {
 		if n == nil {
 			r.log.Info("node joined", "node", claim.Name, "rack", claim.Rack, "address", claim.Addr)
 		}
-		r.enterLobby(r.nodes[from])
+		admit(r.nodes[from])
 	})
 }
 
-func (r *leaderState) checkNodes() {
-	r.admitSubscribers()
+// check judges every node's health. It returns those whose exclusive queues have just become forfeit.
+func (r *roster) check() (abandoned []ident.Node) {
 	r.checkMassFailure()
 	for _, record := range r.state.Nodes() {
 		n := r.nodes[record.ID]
@@ -147,12 +176,13 @@ func (r *leaderState) checkNodes() {
 		}
 		if n.Down && !n.abandoned && r.loop.Now()-n.downSince > abandonAfter {
 			n.abandoned = true
-			r.reassess(r.state.Owned(n.ID))
+			abandoned = append(abandoned, n.ID)
 		}
 	}
+	return abandoned
 }
 
-func (r *leaderState) invite(n *node) {
+func (r *roster) invite(n *node) {
 	now := r.loop.Now()
 	if n.subscribed() || n.waitsInLobby || !r.mesh.Alive(n.ID) {
 		n.muteSince = now
@@ -162,7 +192,7 @@ func (r *leaderState) invite(n *node) {
 	}
 }
 
-func (r *leaderState) checkHealth(n *node) {
+func (r *roster) checkHealth(n *node) {
 	now := r.loop.Now()
 	silent := !r.mesh.Alive(n.ID) && r.mesh.Since(n.ID) >= downAfter
 	next := meta.SetHealth{Node: n.ID, Down: n.Down || silent || now-n.muteSince > muteAfter, Lost: n.Lost, Full: n.Full}
@@ -178,16 +208,16 @@ func (r *leaderState) checkHealth(n *node) {
 	}
 }
 
-func (r *leaderState) proposeFor(n *node, cmd meta.Command) {
+func (r *roster) proposeFor(n *node, cmd meta.Command) {
 	n.busy = true
-	r.propose(cmd, func(meta.Outcome) { n.busy = false })
+	r.proposer.propose(cmd, func(meta.Outcome) { n.busy = false })
 }
 
 // repairHeld reports whether so many nodes have vanished that a partition or a
 // power cut is likelier than their death, and replacing them would be a storm.
-func (r *leaderState) repairHeld() bool { return r.vanished > 1 && 4*r.vanished > r.expected }
+func (r *roster) repairHeld() bool { return r.vanished > 1 && 4*r.vanished > r.expected }
 
-func (r *leaderState) checkMassFailure() {
+func (r *roster) checkMassFailure() {
 	was := r.repairHeld()
 	r.vanished, r.expected = 0, 0
 	for _, n := range r.state.Nodes() {
@@ -207,15 +237,17 @@ func (r *leaderState) checkMassFailure() {
 }
 
 // isInformed reports whether the leadership knows enough to plan or to judge.
-func (r *leaderState) isInformed() bool {
+func (r *roster) isInformed() bool {
 	if !r.informed {
-		r.informed = r.unreported() == 0 || r.loop.Now()-r.began > reportsWait && len(r.inLobby) == 0
+		waitedEnough := r.loop.Now()-r.began > reportsWait &&
+			!slices.ContainsFunc(r.state.Nodes(), func(n meta.Node) bool { return r.nodes[n.ID].waitsInLobby })
+		r.informed = r.unreported() == 0 || waitedEnough
 	}
 	return r.informed
 }
 
 // unreported counts the nodes that are not Down, but not known to be well either.
-func (r *leaderState) unreported() (count int) {
+func (r *roster) unreported() (count int) {
 	for _, n := range r.nodes {
 		if !n.Down && (!n.reported || !r.mesh.Alive(n.ID)) {
 			count++
@@ -229,7 +261,7 @@ func (n *node) empty() bool {
 	return n.reported && n.vitals.Empty && n.acked >= n.lastGroupsSeq && !n.hasNews()
 }
 
-func (r *leaderState) finishDrains() {
+func (r *roster) finishDrains() {
 	for _, record := range r.state.Nodes() {
 		if record.State != meta.Draining || record.Superseded {
 			continue

@@ -19,11 +19,18 @@ const (
 
 // planner runs one plan at a time, each on a state that holds all of the last.
 type planner struct {
-	planWanted, planning bool
+	*term
+	roster   *roster
+	tracker  *tracker
+	proposer *proposer
+	// placed is called when a plan has changed some records, and finished when it is all committed.
+	placed, finished func()
+
+	wanted, planning bool
 	// balanceTried is the BalanceAsked that the last plan to even out saw.
 	balanceTried uint64
-	// joinedAt is when a new node last joined, and lullAwaited since when we wait for a lull.
-	joinedAt, lullAwaited time.Duration
+	// lullAwaited is since when a plan has waited for a pause in the joins.
+	lullAwaited time.Duration
 }
 
 func placeOf(n meta.Node) placement.Node {
@@ -41,9 +48,9 @@ type survey struct {
 	neighbours int
 }
 
-func (r *leaderState) survey() survey {
-	s := survey{views: r.views(), neighbours: r.c.opts.Neighbours}
-	for _, n := range r.state.Nodes() {
+func (tr *tracker) survey() survey {
+	s := survey{views: tr.views(), neighbours: tr.c.opts.Neighbours}
+	for _, n := range tr.state.Nodes() {
 		s.nodes = append(s.nodes, placeOf(n))
 	}
 	return s
@@ -90,43 +97,44 @@ func (s survey) plan(balance bool) (changes []meta.Placement) {
 	return changes
 }
 
-// balanceDue reports whether to even out now. The planner is wary of moving
-// groups, so it gets a second look once they have all come to rest.
-func (r *leaderState) balanceDue() bool {
-	asked := r.state.BalanceAsked
-	return asked != r.state.BalanceDone && (asked != r.balanceTried || r.pending+r.running == 0)
+// balanceDue reports whether to even out now. Placement avoids changing groups
+// that are moving, so it runs a second time once all moves have ended.
+func (p *planner) balanceDue() bool {
+	asked := p.state.BalanceAsked
+	return asked != p.state.BalanceDone && (asked != p.balanceTried || p.tracker.pending+p.tracker.running == 0)
 }
 
 // planned reports whether the records reflect all that is known.
-func (r *leaderState) planned() bool { return !r.planWanted && !r.planning && !r.balanceDue() }
+func (p *planner) planned() bool { return !p.wanted && !p.planning && !p.balanceDue() }
 
-func (r *leaderState) awaitingLull() bool {
-	now := r.loop.Now()
-	if r.joinedAt == 0 || now-r.joinedAt >= joinLull || r.stranded+r.degraded > 0 {
+func (p *planner) awaitingLull() bool {
+	now := p.loop.Now()
+	if p.roster.joinedAt == 0 || now-p.roster.joinedAt >= joinLull || p.tracker.stranded+p.tracker.degraded > 0 {
 		return false
 	}
-	if r.lullAwaited == 0 {
-		r.lullAwaited = now
+	if p.lullAwaited == 0 {
+		p.lullAwaited = now
 	}
-	return now-r.lullAwaited < joinWaitMax
+	return now-p.lullAwaited < joinWaitMax
 }
 
-func (r *leaderState) plan() {
-	if r.planning || r.planned() || !r.isInformed() || r.awaitingLull() {
+func (p *planner) plan() {
+	if p.planning || p.planned() || !p.roster.isInformed() || p.awaitingLull() {
 		return
 	}
-	balance, balanced := r.balanceDue(), uint64(0)
+	balance, balanced := p.balanceDue(), uint64(0)
 	if balance {
-		if r.balanceTried = r.state.BalanceAsked; r.pending+r.running == 0 {
-			balanced = r.balanceTried
+		p.balanceTried = p.state.BalanceAsked
+		if p.tracker.pending+p.tracker.running == 0 {
+			balanced = p.balanceTried
 		}
 	}
-	r.planning, r.planWanted, r.lullAwaited = true, false, 0
-	input := r.survey()
+	p.planning, p.wanted, p.lullAwaited = true, false, 0
+	input := p.tracker.survey()
 	var commands [][]byte
 	var count int
-	placementsMax := r.groupsPerEntry()
-	r.offLoop(func() {
+	placementsMax := p.proposer.groupsPerEntry()
+	p.offLoop(func() {
 		changes := input.plan(balance)
 		for count = len(changes); len(changes) > placementsMax; changes = changes[placementsMax:] {
 			commands = append(commands, encode(meta.Place{Placements: changes[:placementsMax]}))
@@ -136,29 +144,31 @@ func (r *leaderState) plan() {
 		}
 	}, func() {
 		if count > 0 {
-			r.log.Info("planned moves", "groups", count, "balancing", balance)
+			p.log.Info("planned moves", "groups", count, "balancing", balance)
 		}
-		r.commitPlan(commands)
+		p.commitPlan(commands)
 	})
 }
 
 // commitPlan submits one batch at a time, so that other commands pass between them.
-func (r *leaderState) commitPlan(commands [][]byte) {
+func (p *planner) commitPlan(commands [][]byte) {
 	if len(commands) == 0 {
-		r.planning = false
-		r.advanceSoon()
+		p.planning = false
+		p.finished()
 		return
 	}
-	r.submit(proposal{meta.Request{Command: commands[0]}, func(out meta.Outcome) {
-		r.placerStale = r.placerStale || out.Result.Changed
-		r.commitPlan(commands[1:])
+	p.proposer.submit(proposal{meta.Request{Command: commands[0]}, func(out meta.Outcome) {
+		if out.Result.Changed {
+			p.placed()
+		}
+		p.commitPlan(commands[1:])
 	}})
 }
 
 // noteProgress sums up an operation once it is over.
-func (r *leaderState) noteProgress() {
-	if r.movesTotal > 0 && r.pending+r.running == 0 && r.planned() {
-		r.log.Info("moves are done", "groups", r.movesTotal, "took", (r.loop.Now() - r.movesBegan).Round(time.Millisecond))
-		r.movesTotal = 0
+func (p *planner) noteProgress() {
+	if p.tracker.movesTotal > 0 && p.tracker.pending+p.tracker.running == 0 && p.planned() {
+		p.log.Info("moves are done", "groups", p.tracker.movesTotal, "took", (p.loop.Now() - p.tracker.movesBegan).Round(time.Millisecond))
+		p.tracker.movesTotal = 0
 	}
 }

@@ -20,11 +20,12 @@ const (
 
 // proposer keeps one entry in flight. All that arrives meanwhile shares the next.
 type proposer struct {
+	*term
 	backlog     []proposal
 	settling    []meta.Settlement
 	settleTimer *loop.Timer
 	readers     []func()
-	leasing     bool
+	leasing     bool // a lease has been asked for in this term
 	inFlight    *batch
 	scheduled   bool
 }
@@ -49,79 +50,82 @@ func encode(cmd meta.Command) []byte {
 }
 
 // propose submits a command of the controller's own.
-func (r *leaderState) propose(cmd meta.Command, done func(meta.Outcome)) {
-	r.submit(proposal{meta.Request{Command: encode(cmd)}, done})
+func (pr *proposer) propose(cmd meta.Command, done func(meta.Outcome)) {
+	pr.submit(proposal{meta.Request{Command: encode(cmd)}, done})
 }
 
-func (r *leaderState) submit(p proposal) {
-	r.backlog = append(r.backlog, p)
-	r.scheduleEntry()
+func (pr *proposer) submit(p proposal) {
+	pr.backlog = append(pr.backlog, p)
+	pr.scheduleEntry()
 }
 
 // barrier calls read once an entry proposed after now has been applied. That
 // proves that we still led when asked, so the state is current.
-func (r *leaderState) barrier(read func()) {
-	r.readers = append(r.readers, read)
-	r.scheduleEntry()
+func (pr *proposer) barrier(read func()) {
+	pr.readers = append(pr.readers, read)
+	pr.scheduleEntry()
 }
 
-func (r *leaderState) scheduleEntry() {
-	if !r.scheduled && r.inFlight == nil {
-		r.scheduled = true
-		r.soon(r.proposeEntry)
+func (pr *proposer) scheduleEntry() {
+	if !pr.scheduled && pr.inFlight == nil {
+		pr.scheduled = true
+		pr.soon(pr.proposeEntry)
 	}
 }
 
 // groupsPerEntry bounds the placements or settlements in an entry. This loop also
 // serves queues, whose confirms wait while it applies one. But an entry costs a
 // message to each node concerned, so a larger cluster needs larger ones.
-func (r *leaderState) groupsPerEntry() int { return max(150, 2*len(r.nodes)) }
+func (pr *proposer) groupsPerEntry() int { return max(150, 2*len(pr.state.Nodes())) }
 
-func (r *leaderState) settle(s meta.Settlement) {
-	if r.settling = append(r.settling, s); !r.settleTimer.Pending() {
-		r.settleTimer = r.after(settleGather, r.proposeSettlements)
+func (pr *proposer) settle(s meta.Settlement) {
+	pr.settling = append(pr.settling, s)
+	if !pr.settleTimer.Pending() {
+		pr.settleTimer = pr.after(settleGather, pr.proposeSettlements)
 	}
 }
 
-func (r *leaderState) proposeSettlements() {
-	count := min(len(r.settling), r.groupsPerEntry())
-	r.propose(meta.Settle{Groups: r.settling[:count]}, nil)
-	if r.settling = r.settling[count:]; len(r.settling) > 0 {
-		r.settleTimer = r.after(settleGather/4, r.proposeSettlements)
+func (pr *proposer) proposeSettlements() {
+	count := min(len(pr.settling), pr.groupsPerEntry())
+	pr.propose(meta.Settle{Groups: pr.settling[:count]}, nil)
+	pr.settling = pr.settling[count:]
+	if len(pr.settling) > 0 {
+		pr.settleTimer = pr.after(settleGather/4, pr.proposeSettlements)
 	}
 }
 
-func (r *leaderState) proposeEntry() {
-	r.scheduled = false
-	if len(r.backlog)+len(r.readers) == 0 {
+func (pr *proposer) proposeEntry() {
+	pr.scheduled = false
+	if len(pr.backlog)+len(pr.readers) == 0 {
 		return
 	}
-	entry := meta.Entry{Nonce: r.loop.Rand().Uint64(), Time: r.loop.Wall().UTC(), Leasing: r.leasing}
-	for size, i := 0, 0; i < min(len(r.backlog), entryRequestsMax) && size < entryBytesMax; i++ {
-		entry.Requests = append(entry.Requests, r.backlog[i].request)
-		size += len(r.backlog[i].request.Command)
+	entry := meta.Entry{Nonce: pr.loop.Rand().Uint64(), Time: pr.loop.Wall().UTC(), Leasing: pr.leasing}
+	for size, i := 0, 0; i < min(len(pr.backlog), entryRequestsMax) && size < entryBytesMax; i++ {
+		entry.Requests = append(entry.Requests, pr.backlog[i].request)
+		size += len(pr.backlog[i].request.Command)
 	}
 	count := len(entry.Requests)
-	r.inFlight = &batch{entry.Nonce, slices.Clone(r.backlog[:count]), r.readers}
-	clear(r.backlog[:count])
-	r.backlog, r.readers = r.backlog[count:], nil
-	r.offer(meta.Encode(entry))
+	pr.inFlight = &batch{entry.Nonce, slices.Clone(pr.backlog[:count]), pr.readers}
+	clear(pr.backlog[:count])
+	pr.backlog, pr.readers = pr.backlog[count:], nil
+	pr.offer(meta.Encode(entry))
 }
 
-// offer insists: if the group has stopped leading, the leadership is about to end.
-func (r *leaderState) offer(entry []byte) {
-	if r.group.Propose(entry) != nil {
-		r.after(busyRetry, func() { r.offer(entry) })
+// offer proposes an entry, and retries until Raft takes it. If the group has
+// stopped leading, the term is about to end, and that stops the retries.
+func (pr *proposer) offer(entry []byte) {
+	if pr.group.Propose(entry) != nil {
+		pr.after(busyRetry, func() { pr.offer(entry) })
 	}
 }
 
-func (r *leaderState) committed(nonce uint64, outcomes []meta.Outcome) {
-	b := r.inFlight
+func (pr *proposer) committed(nonce uint64, outcomes []meta.Outcome) {
+	b := pr.inFlight
 	if b == nil || b.nonce != nonce {
 		return
 	}
-	r.inFlight = nil
-	r.scheduleEntry()
+	pr.inFlight = nil
+	pr.scheduleEntry()
 	for i, p := range b.proposals {
 		if p.done != nil {
 			p.done(outcomes[i])

@@ -22,6 +22,9 @@ const (
 
 // publisher sends the subscribers their updates.
 type publisher struct {
+	*term
+	roster *roster
+
 	changedNodes   map[ident.Node]struct{}
 	clusterTimer   *loop.Timer // pending while a change is unsent
 	sentVoters     []ident.Node
@@ -29,6 +32,10 @@ type publisher struct {
 	wholeCluster   []byte // cached for the subscribers that come between two changes
 	nodesWithNews  []*node
 	flushScheduled bool
+}
+
+func newPublisher(t *term, roster *roster) *publisher {
+	return &publisher{term: t, roster: roster, changedNodes: map[ident.Node]struct{}{}, sentVoters: t.voters(), sentAccess: t.state.Access()}
 }
 
 // stream is one subscription of a node. The zero value is none.
@@ -49,117 +56,122 @@ func (s *stream) hasNews() bool {
 	return len(s.news.Records)+len(s.news.Removed)+len(s.news.Deleted)+len(s.news.Forgotten) > 0
 }
 
-func (r *leaderState) openStream(n *node) {
-	r.c.lastStream++
-	n.stream = stream{id: r.c.lastStream}
-	r.checkVoters()
-	if r.wholeCluster == nil {
-		r.wholeCluster = r.encodeCluster(r.state.Nodes(), r.state.Access())
+func (p *publisher) openStream(n *node) {
+	p.c.lastStream++
+	n.stream = stream{id: p.c.lastStream}
+	p.checkVoters()
+	if p.wholeCluster == nil {
+		p.wholeCluster = p.encodeCluster(p.state.Nodes(), p.state.Access())
 	}
-	r.sendUpdate(n, protocol.Update{Cluster: r.wholeCluster})
+	p.sendUpdate(n, protocol.Update{Cluster: p.wholeCluster})
 }
 
-func (r *leaderState) encodeCluster(nodes []meta.Node, access *meta.Access) []byte {
-	return meta.Encode(protocol.ClusterChange{ID: r.state.Cluster, Nodes: nodes, Voters: r.sentVoters, Moves: r.state.Moves, Access: access})
+func (p *publisher) encodeCluster(nodes []meta.Node, access *meta.Access) []byte {
+	return meta.Encode(protocol.ClusterChange{ID: p.state.Cluster, Nodes: nodes, Voters: p.sentVoters, Moves: p.state.Moves, Access: access})
 }
 
-func (r *leaderState) sendUpdate(n *node, u protocol.Update) {
+func (p *publisher) sendUpdate(n *node, u protocol.Update) {
 	n.seq++
-	u.Term, u.Stream, u.Seq = r.term, n.id, n.seq
-	r.c.send(n.ID, protocol.ToFeed{Update: &u})
+	u.Term, u.Stream, u.Seq = p.number, n.id, n.seq
+	p.c.send(n.ID, protocol.ToFeed{Update: &u})
 }
 
-func (r *leaderState) broadcast(u protocol.Update) {
-	for _, record := range r.state.Nodes() {
-		if n := r.nodes[record.ID]; n.subscribed() {
-			r.sendUpdate(n, u)
+func (p *publisher) broadcast(u protocol.Update) {
+	for _, record := range p.state.Nodes() {
+		if n := p.roster.nodes[record.ID]; n.subscribed() {
+			p.sendUpdate(n, u)
 		}
 	}
 }
 
-func (r *leaderState) checkVoters() {
-	if voters := r.voters(); !slices.Equal(voters, r.sentVoters) {
-		r.sentVoters = voters
-		r.clusterChanged()
+func (p *publisher) checkVoters() {
+	if voters := p.voters(); !slices.Equal(voters, p.sentVoters) {
+		p.sentVoters = voters
+		p.clusterChanged()
 	}
 }
 
-func (r *leaderState) clusterChanged() {
-	r.wholeCluster = nil
-	if !r.clusterTimer.Pending() {
-		r.clusterTimer = r.after(gatherBase+gatherPerNode*time.Duration(len(r.nodes)), r.publishCluster)
+func (p *publisher) nodeChanged(id ident.Node) {
+	p.changedNodes[id] = struct{}{}
+	p.clusterChanged()
+}
+
+func (p *publisher) clusterChanged() {
+	p.wholeCluster = nil
+	if !p.clusterTimer.Pending() {
+		p.clusterTimer = p.after(gatherBase+gatherPerNode*time.Duration(len(p.roster.nodes)), p.publishCluster)
 	}
 }
 
-func (r *leaderState) flushCluster() {
-	if r.clusterTimer.Pending() {
-		r.clusterTimer.Stop()
-		r.publishCluster()
+func (p *publisher) flushCluster() {
+	if p.clusterTimer.Pending() {
+		p.clusterTimer.Stop()
+		p.publishCluster()
 	}
 }
 
-func (r *leaderState) publishCluster() {
+func (p *publisher) publishCluster() {
 	var nodes []meta.Node
-	for _, id := range slices.Sorted(maps.Keys(r.changedNodes)) {
-		nodes = append(nodes, r.nodes[id].Node)
+	for _, id := range slices.Sorted(maps.Keys(p.changedNodes)) {
+		nodes = append(nodes, p.roster.nodes[id].Node)
 	}
-	clear(r.changedNodes)
+	clear(p.changedNodes)
 	var access *meta.Access
-	if r.sentAccess != r.state.Access() {
-		access, r.sentAccess = r.state.Access(), r.state.Access()
+	if p.sentAccess != p.state.Access() {
+		access, p.sentAccess = p.state.Access(), p.state.Access()
 	}
-	r.broadcast(protocol.Update{Cluster: r.encodeCluster(nodes, access)})
+	p.broadcast(protocol.Update{Cluster: p.encodeCluster(nodes, access)})
 }
 
 // tell lets add put something in a node's next update, if it is subscribed. If
 // it is not, its next report of all groups will bring the same to light.
-func (r *leaderState) tell(id ident.Node, add func(*protocol.Update)) {
-	n := r.nodes[id]
+func (p *publisher) tell(id ident.Node, add func(*protocol.Update)) {
+	n := p.roster.nodes[id]
 	if n == nil || !n.subscribed() {
 		return
 	}
 	if !n.hasNews() {
-		r.nodesWithNews = append(r.nodesWithNews, n)
+		p.nodesWithNews = append(p.nodesWithNews, n)
 	}
 	add(&n.news)
-	if !r.flushScheduled {
-		r.flushScheduled = true
-		r.soon(r.flushNews)
+	if !p.flushScheduled {
+		p.flushScheduled = true
+		p.soon(p.flushNews)
 	}
 }
 
-func (r *leaderState) tellRecord(id ident.Node, q *meta.Queue) {
-	r.tell(id, func(u *protocol.Update) { u.Records = append(u.Records, q) })
+func (p *publisher) tellRecord(id ident.Node, q *meta.Queue) {
+	p.tell(id, func(u *protocol.Update) { u.Records = append(u.Records, q) })
 }
 
-func (r *leaderState) tellDeleted(id ident.Node, g ident.Group) {
-	r.tell(id, func(u *protocol.Update) { u.Deleted = append(u.Deleted, g) })
+func (p *publisher) tellDeleted(id ident.Node, g ident.Group) {
+	p.tell(id, func(u *protocol.Update) { u.Deleted = append(u.Deleted, g) })
 }
 
-func (r *leaderState) tellRemoved(id ident.Node, v *view) {
-	r.tell(id, func(u *protocol.Update) {
+func (p *publisher) tellRemoved(id ident.Node, v *view) {
+	p.tell(id, func(u *protocol.Update) {
 		u.Removed = append(u.Removed, protocol.Removal{Group: v.record.Group, Config: v.config})
 	})
 }
 
-func (r *leaderState) flushNews() {
-	r.flushScheduled = false
-	for _, n := range r.nodesWithNews {
-		r.flushNode(n)
+func (p *publisher) flushNews() {
+	p.flushScheduled = false
+	for _, n := range p.nodesWithNews {
+		p.flushNode(n)
 	}
-	r.nodesWithNews = r.nodesWithNews[:0]
+	p.nodesWithNews = p.nodesWithNews[:0]
 }
 
-func (r *leaderState) flushNode(n *node) {
+func (p *publisher) flushNode(n *node) {
 	if !n.hasNews() {
 		return
 	}
-	r.flushCluster() // a record must not overtake the nodes that it names
+	p.flushCluster() // a record must not overtake the nodes that it names
 	u := n.news
 	n.news = protocol.Update{}
 	for ; len(u.Records) > updateRecordsMax; u.Records = u.Records[updateRecordsMax:] {
-		r.sendUpdate(n, protocol.Update{Records: u.Records[:updateRecordsMax]})
+		p.sendUpdate(n, protocol.Update{Records: u.Records[:updateRecordsMax]})
 	}
-	r.sendUpdate(n, u)
+	p.sendUpdate(n, u)
 	n.lastGroupsSeq = n.seq
 }

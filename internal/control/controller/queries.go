@@ -14,14 +14,14 @@ import (
 // Each query here gathers its input on the loop, and returns a pass over it
 // that runs off the loop.
 
-func (r *leaderState) listQueues(q meta.QueueQuery) (func() any, *meta.Error) {
+func (in *inspector) listQueues(q meta.QueueQuery) (func() any, *meta.Error) {
 	var views []*view
 	if q.VHost == "" || q.Name == "" {
-		views = r.views()[1:]
-	} else if record := r.state.Lookup(meta.Name{VHost: q.VHost, Name: q.Name}); record != nil {
-		views = append(views, r.tracks.Get(record.Group).view)
+		views = in.tracker.views()[1:]
+	} else if record := in.state.Lookup(meta.Name{VHost: q.VHost, Name: q.Name}); record != nil {
+		views = append(views, in.tracker.tracks.Get(record.Group).view)
 	}
-	s := r.scene()
+	s := in.scene()
 	return func() any {
 		if q.Part > 0 {
 			return s.listPart(views, &q)
@@ -117,13 +117,13 @@ func selected(nodes []meta.Node) (ids map[ident.Node]bool, names []string) {
 	return ids, names
 }
 
-func (r *leaderState) preview(sel meta.Selection) (func() any, *meta.Error) {
-	nodes, err := r.state.CheckDrain(sel)
+func (in *inspector) preview(sel meta.Selection) (func() any, *meta.Error) {
+	nodes, err := in.state.CheckDrain(sel)
 	if err != nil {
 		return nil, err
 	}
 	leaving, names := selected(nodes)
-	input, s := r.survey(), r.scene()
+	input, s := in.tracker.survey(), in.scene()
 	for i := range input.nodes {
 		input.nodes[i].Departing = input.nodes[i].Departing || leaving[input.nodes[i].ID]
 	}
@@ -174,19 +174,19 @@ func (s *scene) previewOf(input survey, leaving map[ident.Node]bool) (p meta.Pre
 	return p
 }
 
-func (r *leaderState) safeToStop(sel meta.Selection) (func() any, *meta.Error) {
-	nodes, err := r.state.Select(sel)
+func (in *inspector) safeToStop(sel meta.Selection) (func() any, *meta.Error) {
+	nodes, err := in.state.Select(sel)
 	if err != nil {
 		return nil, err
 	}
-	if !r.isInformed() {
+	if !in.roster.isInformed() {
 		return nil, meta.Errorf(meta.Unavailable, "the metadata leader is new, and has not heard from every node yet")
 	}
 	stopping, names := selected(nodes)
-	views, s, metaVoters := r.views(), r.scene(), r.voters()
+	views, s, metaVoters := in.tracker.views(), in.scene(), in.voters()
 	for i, n := range s.Nodes {
 		// A node that has only just gone, or only just come back, is not one to count on.
-		s.Nodes[i].Down = n.Down || !r.mesh.Alive(n.ID) || !r.nodes[n.ID].reported
+		s.Nodes[i].Down = n.Down || !in.mesh.Alive(n.ID) || !in.roster.nodes[n.ID].reported
 	}
 	return func() any {
 		verdict := meta.StopVerdict{Nodes: names, Metadata: s.wouldLose(metaVoters, stopping)}

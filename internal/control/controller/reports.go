@@ -20,45 +20,40 @@ const (
 	rateSpanMin     = 500 * time.Millisecond
 )
 
-func (r *leaderState) onReports(n *node, batch *protocol.Reports) {
-	if batch.Stream != n.id {
-		return
-	}
+// onReports takes a batch of a node's reports, from its present subscription.
+func (tr *tracker) onReports(n *node, batch *protocol.Reports) {
 	n.acked, n.vitals, n.hasVitals = batch.Seq, batch.Vitals, true
 	n.warnings = batch.Warnings
-	n.clock.sample(batch.WallMillis, r.loop.Now())
+	n.clock.sample(batch.WallMillis, tr.loop.Now())
 	if batch.First {
 		n.missing = map[ident.Group]struct{}{}
-		for _, g := range r.state.Held(n.ID) {
+		for _, g := range tr.state.Held(n.ID) {
 			n.missing[g] = struct{}{}
 		}
 	}
 	for in := wire.NewReader(batch.Groups); in.Len() > 0; {
 		if report := protocol.ReadReport(in); in.Err() == nil {
 			delete(n.missing, report.Group)
-			r.onReport(n, &report, n.missing != nil)
+			tr.onReport(n, &report, n.missing != nil)
 		}
 	}
 	if batch.Last && n.missing != nil {
 		for _, g := range slices.Sorted(maps.Keys(n.missing)) {
-			r.onReport(n, &meta.Report{Group: g}, true)
+			tr.onReport(n, &meta.Report{Group: g}, true)
 		}
 		n.missing, n.reported = nil, true
-		r.admitSubscribers()
-	}
-	if batch.Last || n.Departing() {
-		r.advanceSoon()
 	}
 }
 
-// onReport learns from one copy, and tells it what it has missed.
-func (r *leaderState) onReport(n *node, report *meta.Report, syncing bool) {
-	t := r.tracks.Get(report.Group)
+// onReport takes one copy's report, and sends its node any record or removal that it
+// has missed. Syncing says that the report is part of a report of all groups.
+func (tr *tracker) onReport(n *node, report *meta.Report, syncing bool) {
+	t := tr.tracks.Get(report.Group)
 	if t == nil {
-		if r.state.Deleted(report.Group) && (syncing || report.Replica != 0) {
-			r.tellDeleted(n.ID, report.Group)
-		} else if r.state.Forgot(report.Group) && (report.Leading || report.Leaderless) {
-			r.tell(n.ID, func(u *protocol.Update) { u.Forgotten = append(u.Forgotten, report.Group) })
+		if tr.state.Deleted(report.Group) && (syncing || report.Replica != 0) {
+			tr.publisher.tellDeleted(n.ID, report.Group)
+		} else if tr.state.Forgot(report.Group) && (report.Leading || report.Leaderless) {
+			tr.publisher.tell(n.ID, func(u *protocol.Update) { u.Forgotten = append(u.Forgotten, report.Group) })
 		}
 		return
 	}
@@ -71,27 +66,29 @@ func (r *leaderState) onReport(n *node, report *meta.Report, syncing bool) {
 	}
 	// Otherwise an old revision means only that the new one is on its way.
 	if report.Revision < t.record.Revision && (syncing || report.Replica != 0 && (!known || report.Revision == 0)) {
-		r.tellRecord(n.ID, t.record)
+		tr.publisher.tellRecord(n.ID, t.record)
 	}
-	r.believe(t, n.ID, report)
+	tr.believe(t, n.ID, report)
 	t.holders = slices.DeleteFunc(t.holders, func(h holder) bool {
 		removed := t.config.Removed(h.replica)
 		if removed {
-			r.tellRemoved(h.node, t.view)
+			tr.publisher.tellRemoved(h.node, t.view)
 		}
 		return removed
 	})
 	if report.Sealed {
-		r.delete(t)
+		tr.delete(t)
 	}
 	if t.pending() && t.confirmed() && t.settling != t.record.Generation {
 		t.settling = t.record.Generation
-		r.settle(meta.Settlement{Group: report.Group, Generation: t.settling})
+		tr.proposer.settle(meta.Settlement{Group: report.Group, Generation: t.settling})
 	}
 }
 
-// believe takes into a view what is not known to be out of date.
-func (r *leaderState) believe(t *track, from ident.Node, report *meta.Report) {
+// believe updates a group's view from a report, unless the report is older than the view.
+// A leader's report replaces everything. A follower's can only bring a newer
+// configuration, or say that the follower no longer leads.
+func (tr *tracker) believe(t *track, from ident.Node, report *meta.Report) {
 	leads := report.Leading && report.Term >= t.term && report.Config.Version >= max(t.config.Version, 1)
 	newer := report.Config.Version > t.config.Version
 	if !leads && !newer && t.leader != from {
@@ -105,11 +102,11 @@ func (r *leaderState) believe(t *track, from ident.Node, report *meta.Report) {
 		v.leader, v.term, v.settled, v.moving = from, report.Term, report.Settled, report.Moving
 		v.reason, v.reasonNode = report.Reason, report.ReasonNode
 		v.bytes, v.bytesLeft, v.stats = report.Bytes, report.BytesLeft, report.Stats
-		t.sample(&v, r.loop.Now())
+		t.sample(&v, tr.loop.Now())
 	} else if v.leader == from {
 		v.leader = 0
 	}
-	r.setView(t, v)
+	tr.setView(t, v)
 }
 
 func (t *track) sample(v *view, now time.Duration) {
@@ -126,37 +123,37 @@ func (t *track) sample(v *view, now time.Duration) {
 
 // refresh asks every queue's leader to report, unless that was done lately. An
 // idle cluster that nobody looks at never pays for statistics.
-func (r *leaderState) refresh() {
-	now := r.loop.Now()
-	if r.refreshed == 0 || now-r.refreshed >= max(refreshMin, refreshPerQueue*time.Duration(r.tracks.Len())) {
-		r.refreshed = now
-		r.broadcast(protocol.Update{Refresh: true})
+func (tr *tracker) refresh() {
+	now := tr.loop.Now()
+	if tr.refreshed == 0 || now-tr.refreshed >= max(refreshMin, refreshPerQueue*time.Duration(tr.tracks.Len())) {
+		tr.refreshed = now
+		tr.publisher.broadcast(protocol.Update{Refresh: true})
 	}
 }
 
 // audit looks for groups that nobody speaks for, so that none is in trouble
 // unnoticed merely because a report went missing.
-func (r *leaderState) audit() {
-	now := r.loop.Now()
-	if now-max(r.audited, r.began) < auditPeriod {
+func (tr *tracker) audit() {
+	now := tr.loop.Now()
+	if now-max(tr.audited, tr.began) < auditPeriod {
 		return
 	}
-	r.audited = now
+	tr.audited = now
 	// Asking costs a report for every queue, so not while a copy that is down
 	// explains the silence, nor while moves are still ending.
-	if r.unconfirmed > r.degraded && r.unconfirmed == r.unconfirmedBefore {
-		r.refresh()
+	if tr.unconfirmed > tr.degraded && tr.unconfirmed == tr.unconfirmedBefore {
+		tr.refresh()
 	}
-	r.unconfirmedBefore = r.unconfirmed
+	tr.unconfirmedBefore = tr.unconfirmed
 	var forfeit []ident.Group
-	for g, t := range r.suspects {
+	for g, t := range tr.suspects {
 		// It was moving when its node died, and nobody is left to say how far it got.
-		if t.leaderlessSince != 0 && now-t.leaderlessSince >= leaderlessLimit && r.forfeit(t.record, t.record.Holders()) {
+		if t.leaderlessSince != 0 && now-t.leaderlessSince >= leaderlessLimit && tr.forfeit(t.record, t.record.Holders()) {
 			forfeit = append(forfeit, g)
 		}
 	}
 	slices.Sort(forfeit)
 	for _, g := range forfeit {
-		r.delete(r.suspects[g])
+		tr.delete(tr.suspects[g])
 	}
 }

@@ -24,11 +24,17 @@ const (
 
 // answerer serves the nodes' requests.
 type answerer struct {
-	open               map[requestKey]struct{}
-	refreshed, audited time.Duration
-	unconfirmedBefore  int // at the last audit
-	jobs               int
-	awaitingJob        []func()
+	*term
+	proposer  *proposer
+	publisher *publisher
+	tracker   *tracker
+	declarer  *declarer
+	lessor    *lessor
+	inspector *inspector
+
+	open        map[requestKey]struct{}
+	jobs        int
+	awaitingJob []func()
 }
 
 type requestKey struct {
@@ -44,110 +50,110 @@ type asked struct {
 
 func (q asked) key() requestKey { return requestKey{q.from.ID, q.request.ID} }
 
-func (r *leaderState) onRequest(n *node, request *protocol.Request) {
+func (a *answerer) onRequest(n *node, request *protocol.Request) {
 	q := asked{n, request}
-	if _, again := r.open[q.key()]; again || len(r.open) >= openMax {
+	if _, again := a.open[q.key()]; again || len(a.open) >= openMax {
 		return
 	}
-	r.open[q.key()] = struct{}{}
+	a.open[q.key()] = struct{}{}
 	switch request.Op {
 	case protocol.Do:
-		r.do(q)
+		a.do(q)
 	case protocol.Locate:
-		r.answer(q, r.locate(request.Group))
+		a.answer(q, a.tracker.locate(request.Group))
 	case protocol.Queues, protocol.Preview, protocol.SafeToStop:
-		r.refresh()
-		r.after(max(0, r.refreshed+refreshWait-r.loop.Now()), func() { r.barrier(func() { r.read(q) }) })
+		a.tracker.refresh()
+		a.after(max(0, a.tracker.refreshed+refreshWait-a.loop.Now()), func() { a.proposer.barrier(func() { a.read(q) }) })
 	default:
-		r.leasing = r.leasing || request.Op == protocol.Lease
-		r.barrier(func() { r.read(q) })
+		a.proposer.leasing = a.proposer.leasing || request.Op == protocol.Lease
+		a.proposer.barrier(func() { a.read(q) })
 	}
 }
 
 // read answers a question from a state that is known to be current.
-func (r *leaderState) read(q asked) {
+func (a *answerer) read(q asked) {
 	switch request := q.request; request.Op {
 	case protocol.LookupFresh:
-		if record := r.state.Lookup(request.Name); record != nil {
-			r.answer(q, record)
+		if record := a.state.Lookup(request.Name); record != nil {
+			a.answer(q, record)
 		} else {
-			r.refuse(q, meta.NoQueue(request.Name))
+			a.refuse(q, meta.NoQueue(request.Name))
 		}
 	case protocol.Lease:
-		r.grant(q)
+		a.reply(q, a.lessor.grant(q.from.ID, request.Name, request.Version))
 	case protocol.Status:
-		r.answerOffLoop(q, r.status())
+		a.answerOffLoop(q, a.inspector.status())
 	case protocol.Queues:
-		r.job(q, func() (func() any, *meta.Error) { return r.listQueues(request.Query) })
+		a.job(q, func() (func() any, *meta.Error) { return a.inspector.listQueues(request.Query) })
 	case protocol.Preview:
-		r.job(q, func() (func() any, *meta.Error) { return r.preview(request.Selection) })
+		a.job(q, func() (func() any, *meta.Error) { return a.inspector.preview(request.Selection) })
 	case protocol.SafeToStop:
-		r.job(q, func() (func() any, *meta.Error) { return r.safeToStop(request.Selection) })
+		a.job(q, func() (func() any, *meta.Error) { return a.inspector.safeToStop(request.Selection) })
 	case protocol.Catalog, protocol.Definitions:
-		r.job(q, func() (func() any, *meta.Error) {
-			d := r.state.Definitions(request.Op == protocol.Definitions)
+		a.job(q, func() (func() any, *meta.Error) {
+			d := a.state.Definitions(request.Op == protocol.Definitions)
 			return func() any { return d }, nil
 		})
 	case protocol.Audit:
-		r.answer(q, r.state.Audit())
+		a.answer(q, a.state.Audit())
 	default:
-		r.refuse(q, meta.Errorf(meta.Invalid, "the metadata leader does not know request %d: it runs an older Drover", request.Op))
+		a.refuse(q, meta.Errorf(meta.Invalid, "the metadata leader does not know request %d: it runs an older Drover", request.Op))
 	}
 }
 
-func (r *leaderState) do(q asked) {
+func (a *answerer) do(q asked) {
 	cmd, err := meta.DecodeCommand(q.request.Command)
 	if err != nil || len(q.request.Command) > protocol.CommandBytesMax {
-		r.refuse(q, meta.Errorf(meta.Invalid, "the metadata leader cannot read the command: %v", err))
+		a.refuse(q, meta.Errorf(meta.Invalid, "the metadata leader cannot read the command: %v", err))
 		return
 	}
 	switch cmd.(type) {
 	case meta.Join, meta.SetHealth, meta.Place, meta.Settle, meta.FinishDrain, meta.Rewind:
-		r.refuse(q, meta.Errorf(meta.Refused, "only the controller may propose %T", cmd))
+		a.refuse(q, meta.Errorf(meta.Refused, "only the controller may propose %T", cmd))
 		return
 	}
 	origin := meta.Origin{Node: q.from.ID, Boot: q.from.Boot, Seq: q.request.ID, Floor: q.request.Floor}
-	r.withInitialMembers(cmd, q.from.ID, func() { delete(r.open, q.key()) }, func(cmd meta.Command) {
-		r.submit(proposal{meta.Request{Origin: origin, Command: encode(cmd)}, func(out meta.Outcome) {
+	a.declarer.withInitialMembers(cmd, q.from.ID, func() { delete(a.open, q.key()) }, func(cmd meta.Command) {
+		a.proposer.submit(proposal{meta.Request{Origin: origin, Command: encode(cmd)}, func(out meta.Outcome) {
 			if out.Err != nil {
-				r.refuse(q, out.Err)
+				a.refuse(q, out.Err)
 				return
 			}
-			r.whenKnown(rerouted(cmd, out), func() {
+			a.lessor.whenKnown(rerouted(cmd, out), func() {
 				// The asker must see what it did. Its updates go first, on the same link.
-				if r.sentAccess != r.state.Access() || out.Changes.Cluster || len(out.Result.Nodes) > 0 {
-					r.flushCluster()
+				if a.publisher.sentAccess != a.state.Access() || out.Changes.Cluster || len(out.Result.Nodes) > 0 {
+					a.publisher.flushCluster()
 				}
-				r.answer(q, out.Result)
+				a.answer(q, out.Result)
 			})
 		}})
 	})
 }
 
-func (r *leaderState) answer(q asked, body any)        { r.reply(q, protocol.Reply{Body: meta.Encode(body)}) }
-func (r *leaderState) refuse(q asked, err *meta.Error) { r.reply(q, protocol.Reply{Err: err}) }
+func (a *answerer) answer(q asked, body any)        { a.reply(q, protocol.Reply{Body: meta.Encode(body)}) }
+func (a *answerer) refuse(q asked, err *meta.Error) { a.reply(q, protocol.Reply{Err: err}) }
 
-func (r *leaderState) reply(q asked, reply protocol.Reply) {
+func (a *answerer) reply(q asked, reply protocol.Reply) {
 	reply.ID = q.request.ID
-	r.sendReply(q, meta.Encode(protocol.ToFeed{Reply: &reply}))
+	a.sendReply(q, meta.Encode(protocol.ToFeed{Reply: &reply}))
 }
 
-func (r *leaderState) sendReply(q asked, msg []byte) {
-	delete(r.open, q.key())
+func (a *answerer) sendReply(q asked, msg []byte) {
+	delete(a.open, q.key())
 	if len(msg) >= bulkBytesMin {
-		r.mesh.SendBulk(q.from.ID, peer.ToFeed, msg)
+		a.mesh.SendBulk(q.from.ID, peer.ToFeed, msg)
 	} else {
-		r.mesh.Send(q.from.ID, peer.ToFeed, msg)
+		a.mesh.Send(q.from.ID, peer.ToFeed, msg)
 	}
 }
 
 // answerOffLoop answers with what build gives, which must read only immutable things.
-func (r *leaderState) answerOffLoop(q asked, build func() any, then ...func()) {
+func (a *answerer) answerOffLoop(q asked, build func() any, then ...func()) {
 	var msg []byte
-	r.offLoop(func() {
+	a.offLoop(func() {
 		msg = meta.Encode(protocol.ToFeed{Reply: &protocol.Reply{ID: q.request.ID, Body: meta.Encode(build())}})
 	}, func() {
-		r.sendReply(q, msg)
+		a.sendReply(q, msg)
 		for _, f := range then {
 			f()
 		}
@@ -156,25 +162,25 @@ func (r *leaderState) answerOffLoop(q asked, build func() any, then ...func()) {
 
 // job answers a question that takes a pass over all queues. Prepare gathers the
 // input on the loop, and returns the pass.
-func (r *leaderState) job(q asked, prepare func() (func() any, *meta.Error)) {
-	deadline := r.loop.Now() + jobPatience
-	r.awaitingJob = append(r.awaitingJob, func() {
-		if r.loop.Now() > deadline { // the asker has given up
-			delete(r.open, q.key())
+func (a *answerer) job(q asked, prepare func() (func() any, *meta.Error)) {
+	deadline := a.loop.Now() + jobPatience
+	a.awaitingJob = append(a.awaitingJob, func() {
+		if a.loop.Now() > deadline { // the asker has given up
+			delete(a.open, q.key())
 		} else if build, err := prepare(); err != nil {
-			r.refuse(q, err)
+			a.refuse(q, err)
 		} else {
-			r.jobs++
-			r.answerOffLoop(q, build, func() { r.jobs-- }, r.startJobs)
+			a.jobs++
+			a.answerOffLoop(q, build, func() { a.jobs-- }, a.startJobs)
 		}
 	})
-	r.startJobs()
+	a.startJobs()
 }
 
-func (r *leaderState) startJobs() {
-	for r.jobs < jobsMax && len(r.awaitingJob) > 0 {
-		start := r.awaitingJob[0]
-		r.awaitingJob = r.awaitingJob[1:]
+func (a *answerer) startJobs() {
+	for a.jobs < jobsMax && len(a.awaitingJob) > 0 {
+		start := a.awaitingJob[0]
+		a.awaitingJob = a.awaitingJob[1:]
 		start()
 	}
 }

@@ -6,10 +6,23 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/reconcile"
 )
+
+// inspector answers operators' questions, and raises the warnings about the whole
+// cluster. It changes nothing.
+type inspector struct {
+	*term
+	roster  *roster
+	tracker *tracker
+	planner *planner
+
+	warnings        *health.Monitor
+	warningsChecked time.Duration
+}
 
 // scene is what it takes to describe a view. Its methods may run off the loop.
 type scene struct {
@@ -19,8 +32,8 @@ type scene struct {
 	planned bool
 }
 
-func (r *leaderState) scene() *scene {
-	return &scene{meta.Cluster{Nodes: slices.Clone(r.state.Nodes()), Moves: r.state.Moves}, r.loop.Now(), !r.planWanted && !r.planning}
+func (in *inspector) scene() *scene {
+	return &scene{meta.Cluster{Nodes: slices.Clone(in.state.Nodes()), Moves: in.state.Moves}, in.loop.Now(), !in.planner.wanted && !in.planner.planning}
 }
 
 func (s *scene) names(ids []ident.Node) []string {
@@ -81,38 +94,38 @@ func firstBlocked(list []meta.Blocked) []meta.Blocked {
 }
 
 // waiting lists what stands between the cluster and convergence.
-func (r *leaderState) waiting() (why []string) {
+func (in *inspector) waiting() (why []string) {
 	say := func(count int, what string) {
 		if count > 0 {
 			why = append(why, fmt.Sprintf("%s: %d", what, count))
 		}
 	}
 	draining, erasing := 0, 0
-	for _, n := range r.nodes {
+	for _, n := range in.roster.nodes {
 		if n.State == meta.Draining && !n.Superseded {
 			draining++
 		} else if n.Departing() && !n.Down && !n.empty() {
 			erasing++
 		}
 	}
-	if !r.planned() {
+	if !in.planner.planned() {
 		why = append(why, "a plan is being made")
 	}
-	say(r.unreported(), "nodes that have yet to report")
-	say(len(r.joining), "nodes joining")
+	say(in.roster.unreported(), "nodes that have yet to report")
+	say(len(in.roster.joining), "nodes joining")
 	say(draining, "nodes draining")
 	say(erasing, "drained nodes still erasing copies")
-	say(r.unconfirmed, "queues that their leaders have not reported settled")
-	say(r.degraded, "queues with a copy on a node that is down")
-	say(r.stranded, "queues with a copy still to be given a new place")
+	say(in.tracker.unconfirmed, "queues that their leaders have not reported settled")
+	say(in.tracker.degraded, "queues with a copy on a node that is down")
+	say(in.tracker.stranded, "queues with a copy still to be given a new place")
 	return why
 }
 
 func millis(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
 
-func (r *leaderState) nodeStatus(n *node, voters []ident.Node) meta.NodeStatus {
+func (in *inspector) nodeStatus(n *node, voters []ident.Node) meta.NodeStatus {
 	s := meta.NodeStatus{
-		Name: n.Name, Rack: n.Rack, Live: !n.Down && r.mesh.Alive(n.ID), State: n.State.String(),
+		Name: n.Name, Rack: n.Rack, Live: !n.Down && in.mesh.Alive(n.ID), State: n.State.String(),
 		MetadataVoter: slices.Contains(voters, n.ID), Copies: n.vitals.Copies, Bytes: n.vitals.Bytes,
 		DiskBytes: n.vitals.DiskBytes, DiskFreeBytes: n.vitals.DiskFreeBytes,
 		ID: n.ID.String(), Addr: n.Addr, Lost: n.Lost, Maintenance: n.Maintenance, Full: n.Full,
@@ -120,7 +133,7 @@ func (r *leaderState) nodeStatus(n *node, voters []ident.Node) meta.NodeStatus {
 	if n.vitals.Storage != nil {
 		s.Storage = *n.vitals.Storage
 	}
-	s.Desired, s.Leaving = r.state.Load(n.ID)
+	s.Desired, s.Leaving = in.state.Load(n.ID)
 	if s.Live {
 		s.Leaders, s.Clients, s.ConfirmP99Millis = n.vitals.Leaders, n.vitals.Clients, millis(n.vitals.ConfirmP99)
 	} else if s.Copies = s.Desired + s.Leaving; s.Copies == 0 {
@@ -128,7 +141,7 @@ func (r *leaderState) nodeStatus(n *node, voters []ident.Node) meta.NodeStatus {
 		s.Bytes = 0
 	}
 	// The metadata's own copy shows as MetadataVoter.
-	if own := r.state.Record(ident.MetaGroup); slices.Contains(own.Holders(), n.ID) {
+	if own := in.state.Record(ident.MetaGroup); slices.Contains(own.Holders(), n.ID) {
 		if !s.Live {
 			s.Copies--
 		}
@@ -143,33 +156,33 @@ func (r *leaderState) nodeStatus(n *node, voters []ident.Node) meta.NodeStatus {
 
 // status costs the loop a pass over the nodes and the suspect groups. It
 // returns the rest of the work.
-func (r *leaderState) status() func() any {
+func (in *inspector) status() func() any {
 	s := &meta.Status{
-		MetadataLeader: r.nodes[r.mesh.Self()].Name,
+		MetadataLeader: in.roster.nodes[in.mesh.Self()].Name,
 		Moves: meta.MoveStatus{
-			Pending: r.pending, Running: r.running, BytesLeft: r.bytesLeft, Total: max(r.movesTotal, r.pending+r.running),
-			Paused: r.state.Moves.MovesPaused, BytesPerSecond: r.state.Moves.MoveBytesPerSecond,
+			Pending: in.tracker.pending, Running: in.tracker.running, BytesLeft: in.tracker.bytesLeft, Total: max(in.tracker.movesTotal, in.tracker.pending+in.tracker.running),
+			Paused: in.state.Moves.MovesPaused, BytesPerSecond: in.state.Moves.MoveBytesPerSecond,
 		},
-		Waiting: r.waiting(), Queues: r.tracks.Len() - 1, Totals: r.totals,
+		Waiting: in.waiting(), Queues: in.tracker.tracks.Len() - 1, Totals: in.tracker.totals,
 	}
-	s.Whole = r.planned() && r.unreported()+r.unconfirmed+r.degraded+r.stranded == 0
-	s.Totals.Exchanges = r.state.ExchangeCount()
-	if r.repairHeld() {
+	s.Whole = in.planner.planned() && in.roster.unreported()+in.tracker.unconfirmed+in.tracker.degraded+in.tracker.stranded == 0
+	s.Totals.Exchanges = in.state.ExchangeCount()
+	if in.roster.repairHeld() {
 		s.RepairHeld = fmt.Sprintf("%d of %d nodes are down, which looks more like a partition than their loss; "+
-			"they will not be replaced unless you drain them", r.vanished, r.expected)
+			"they will not be replaced unless you drain them", in.roster.vanished, in.roster.expected)
 	}
-	voters := r.voters()
-	for _, record := range r.state.Nodes() {
+	voters := in.voters()
+	for _, record := range in.state.Nodes() {
 		if !record.Hidden() {
-			n := r.nodeStatus(r.nodes[record.ID], voters)
+			n := in.nodeStatus(in.roster.nodes[record.ID], voters)
 			s.Nodes, s.ConfirmP99Millis = append(s.Nodes, n), max(s.ConfirmP99Millis, n.ConfirmP99Millis)
 		}
 	}
-	scene, suspects := r.scene(), make([]*view, 0, len(r.suspects))
-	for _, t := range r.suspects {
+	scene, suspects := in.scene(), make([]*view, 0, len(in.tracker.suspects))
+	for _, t := range in.tracker.suspects {
 		suspects = append(suspects, t.view)
 	}
-	warnings := r.allWarnings()
+	warnings := in.allWarnings()
 	return func() any {
 		s.AddWarnings(warnings)
 		for _, v := range suspects {

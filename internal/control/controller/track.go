@@ -96,14 +96,31 @@ type holder struct {
 
 // tracker keeps every group's view, and sums over them.
 type tracker struct {
+	*term
+	roster    *roster
+	proposer  *proposer
+	publisher *publisher
+
 	tracks   meta.Ordered[ident.Group, track]
 	suspects map[ident.Group]*track
 	tally
 	// movesTotal counts the moves since the cluster was last at rest.
 	movesTotal int
 	movesBegan time.Duration
+
+	refreshed, audited time.Duration
+	unconfirmedBefore  int // at the last audit
 }
 
+func newTracker(t *term, roster *roster, proposer *proposer, publisher *publisher) *tracker {
+	r := &tracker{term: t, roster: roster, proposer: proposer, publisher: publisher, suspects: map[ident.Group]*track{}}
+	for _, q := range t.state.Records() {
+		r.addTrack(q)
+	}
+	return r
+}
+
+// tally holds sums over all views, which setView keeps current.
 type tally struct {
 	pending, running, unconfirmed, degraded, stranded, sharingRacks int
 	bytesLeft                                                       int64
@@ -141,68 +158,66 @@ func (v *view) newcomers(desired []ident.Node) []ident.Node {
 }
 
 // views returns every view in order of group, the metadata group's first.
-func (r *leaderState) views() []*view {
-	views := make([]*view, 0, r.tracks.Len())
-	for t := range r.tracks.All() {
+func (tr *tracker) views() []*view {
+	views := make([]*view, 0, tr.tracks.Len())
+	for t := range tr.tracks.All() {
 		views = append(views, t.view)
 	}
 	return views
 }
 
-func (r *leaderState) addTrack(q *meta.Queue) *track {
+func (tr *tracker) addTrack(q *meta.Queue) *track {
 	t := &track{}
-	r.tracks.Put(q.Group, t)
-	r.setView(t, view{record: q})
+	tr.tracks.Put(q.Group, t)
+	tr.setView(t, view{record: q})
 	if t.pending() {
-		r.countMove()
+		tr.countMove()
 	}
 	return t
 }
 
-func (r *leaderState) countMove() {
-	if r.movesTotal++; r.movesTotal == 1 {
-		r.movesBegan = r.loop.Now()
+func (tr *tracker) countMove() {
+	if tr.movesTotal++; tr.movesTotal == 1 {
+		tr.movesBegan = tr.loop.Now()
 	}
 }
 
 // setView is the only way that a view changes.
-func (r *leaderState) setView(t *track, v view) {
-	r.assess(&v)
+func (tr *tracker) setView(t *track, v view) {
+	tr.assess(&v)
 	if t.view != nil {
-		r.add(t.view, -1)
+		tr.add(t.view, -1)
 	}
 	t.view = &v
-	r.add(&v, +1)
+	tr.add(&v, +1)
 	if v.suspect() {
-		r.suspects[v.record.Group] = t
+		tr.suspects[v.record.Group] = t
 	} else {
-		delete(r.suspects, v.record.Group)
+		delete(tr.suspects, v.record.Group)
 	}
-	if r.forfeit(v.record, v.voters()) {
-		r.delete(t)
+	if tr.forfeit(v.record, v.voters()) {
+		tr.delete(t)
 	}
 }
 
-func (r *leaderState) isDown(id ident.Node) bool { n := r.nodes[id]; return n == nil || n.Down }
-
-func (r *leaderState) assess(v *view) {
-	if v.leader != 0 && r.isDown(v.leader) {
+func (tr *tracker) assess(v *view) {
+	if v.leader != 0 && tr.roster.isDown(v.leader) {
 		v.leader = 0
 	}
 	if v.leader != 0 {
 		v.leaderlessSince = 0
 	} else if v.leaderlessSince == 0 {
-		v.leaderlessSince, v.reason, v.publishRate, v.deliverRate = r.loop.Now(), 0, 0, 0
+		v.leaderlessSince, v.reason, v.publishRate, v.deliverRate = tr.loop.Now(), 0, 0, 0
 	}
 	v.degraded, v.stranded, v.outage = false, false, 0
 	for _, id := range v.record.Desired {
-		n := r.nodes[id]
+		n := tr.roster.nodes[id]
 		v.degraded, v.stranded = v.degraded || n.Down, v.stranded || n.Unwanted()
 	}
-	v.sharesRack = v.record.Group != ident.MetaGroup && majorityInOneRack(v.record.Desired, func(id ident.Node) string { return r.nodes[id].Rack })
+	v.sharesRack = v.record.Group != ident.MetaGroup && majorityInOneRack(v.record.Desired, func(id ident.Node) string { return tr.roster.nodes[id].Rack })
 	voters, live := v.voters(), 0
 	for _, id := range voters {
-		if !r.isDown(id) {
+		if !tr.roster.isDown(id) {
 			live++
 		}
 	}
@@ -212,7 +227,7 @@ func (r *leaderState) assess(v *view) {
 		v.outage = reconcile.NoMajority
 	} else if voters == nil {
 		// No copy has told us its members. If enough of the possible ones are down, that is why.
-		up := slices.DeleteFunc(slices.Clone(v.record.Holders()), r.isDown)
+		up := slices.DeleteFunc(slices.Clone(v.record.Holders()), tr.roster.isDown)
 		if len(v.record.Holders())-len(up) > v.record.Copies/2 {
 			v.outage = reconcile.NoMajority
 		}
@@ -236,32 +251,32 @@ func majorityInOneRack(nodes []ident.Node, rackOf func(ident.Node) string) bool 
 	return false
 }
 
-func (r *leaderState) reassess(groups []ident.Group) {
+func (tr *tracker) reassess(groups []ident.Group) {
 	for _, g := range groups {
-		t := r.tracks.Get(g)
-		r.setView(t, *t.view)
+		t := tr.tracks.Get(g)
+		tr.setView(t, *t.view)
 	}
 }
 
 // forfeit reports whether q is a temporary queue whose owner, or whose only
 // copy, is not coming back. To wait for such a queue would block a drain.
-func (r *leaderState) forfeit(q *meta.Queue, holders []ident.Node) bool {
+func (tr *tracker) forfeit(q *meta.Queue, holders []ident.Node) bool {
 	if !q.Temporary() {
 		return false
 	}
-	if owner := r.nodes[q.Owner.Node]; owner != nil && (owner.abandoned || owner.Lost || owner.Boot > q.Owner.Boot) {
+	if owner := tr.roster.nodes[q.Owner.Node]; owner != nil && (owner.abandoned || owner.Lost || owner.Boot > q.Owner.Boot) {
 		return true
 	}
 	return slices.ContainsFunc(holders, func(id ident.Node) bool {
-		n := r.nodes[id]
+		n := tr.roster.nodes[id]
 		return n != nil && n.Down && n.Unwanted()
 	})
 }
 
-func (r *leaderState) delete(t *track) {
+func (tr *tracker) delete(t *track) {
 	if !t.deleting {
 		t.deleting = true
-		r.propose(meta.DeleteQueue{Group: t.record.Group}, nil)
+		tr.proposer.propose(meta.DeleteQueue{Group: t.record.Group}, nil)
 	}
 }
 
@@ -280,65 +295,65 @@ func (t *track) audience(change meta.QueueChange) []ident.Node {
 	return slices.Compact(nodes)
 }
 
-func (r *leaderState) recordChanged(change meta.QueueChange) {
+// recordChanged takes a change of a queue's record, and tells the nodes concerned.
+// It reports whether the queue needs a new plan.
+func (tr *tracker) recordChanged(change meta.QueueChange) (replan bool) {
 	if change.New == nil {
-		r.dropTrack(change)
-		return
+		tr.dropTrack(change)
+		return false
 	}
 	q := change.New
-	t := r.tracks.Get(q.Group)
+	t := tr.tracks.Get(q.Group)
 	if t == nil {
-		t = r.addTrack(q)
+		t = tr.addTrack(q)
 		// Its initial members were chosen a moment ago, and may have been overtaken by events.
-		r.planWanted = r.planWanted || t.stranded || t.degraded || len(q.Desired) < min(q.Copies, r.expected)
+		replan = t.stranded || t.degraded || len(q.Desired) < min(q.Copies, tr.roster.expected)
 	} else {
-		r.reviseTrack(t, q)
+		replan = q.Copies != t.record.Copies
+		tr.reviseTrack(t, q)
 	}
 	for _, id := range t.audience(change) {
-		r.tellRecord(id, q)
+		tr.publisher.tellRecord(id, q)
 	}
+	return replan
 }
 
-func (r *leaderState) reviseTrack(t *track, q *meta.Queue) {
+func (tr *tracker) reviseTrack(t *track, q *meta.Queue) {
 	old, next := t.view, *t.view
 	next.record = q
-	r.setView(t, next)
+	tr.setView(t, next)
 	if t.pending() && !old.pending() {
-		r.countMove()
+		tr.countMove()
 	}
 	if old.pending() && !t.pending() && t.config.Version != 0 {
 		// A copy that came and went between two reports is known to no one else.
 		for _, id := range old.record.Leaving {
-			r.tellRemoved(id, t.view)
+			tr.publisher.tellRemoved(id, t.view)
 		}
 	}
-	if q.Copies != old.record.Copies {
-		r.planWanted = true
-	}
 }
 
-func (r *leaderState) dropTrack(change meta.QueueChange) {
+func (tr *tracker) dropTrack(change meta.QueueChange) {
 	g := change.Old.Group
-	t := r.tracks.Get(g)
-	r.add(t.view, -1)
-	r.tracks.Delete(g)
-	delete(r.suspects, g)
-	r.queueDeleted()
+	t := tr.tracks.Get(g)
+	tr.add(t.view, -1)
+	tr.tracks.Delete(g)
+	delete(tr.suspects, g)
 	for _, id := range t.audience(change) {
-		r.tellDeleted(id, g)
+		tr.publisher.tellDeleted(id, g)
 	}
 }
 
-func (r *leaderState) locate(g ident.Group) protocol.Location {
-	t := r.tracks.Get(g)
+func (tr *tracker) locate(g ident.Group) protocol.Location {
+	t := tr.tracks.Get(g)
 	if t == nil {
-		return protocol.Location{Gone: r.state.Deleted(g)}
+		return protocol.Location{Gone: tr.state.Deleted(g)}
 	}
 	var up, down []ident.Node
 	for _, id := range slices.Concat([]ident.Node{t.leader}, t.voters(), t.record.Holders()) {
 		switch {
 		case id == 0 || slices.Contains(up, id) || slices.Contains(down, id):
-		case r.isDown(id):
+		case tr.roster.isDown(id):
 			down = append(down, id)
 		default:
 			up = append(up, id)

@@ -19,13 +19,19 @@ const (
 	skewMax = 2 * time.Second
 )
 
+func (in *inspector) tick() {
+	if in.loop.Now()-in.warningsChecked >= warningsPeriod {
+		in.checkWarnings()
+	}
+}
+
 // checkWarnings raises and clears the warnings about the whole cluster. It costs
 // a pass over the nodes and one over the suspect groups.
-func (r *leaderState) checkWarnings() {
-	r.warningsChecked = r.loop.Now()
+func (in *inspector) checkWarnings() {
+	in.warningsChecked = in.loop.Now()
 	var down []string
 	racks := map[string]bool{}
-	for _, n := range r.state.Nodes() {
+	for _, n := range in.state.Nodes() {
 		if n.Hidden() {
 			continue
 		}
@@ -35,44 +41,44 @@ func (r *leaderState) checkWarnings() {
 		}
 	}
 	unavailable, stuck := 0, 0
-	for _, t := range r.suspects {
+	for _, t := range in.tracker.suspects {
 		switch {
-		case t.unavailable(r.loop.Now()):
+		case t.unavailable(in.loop.Now()):
 			unavailable++
-		case t.reason.Blocked() && t.reason != reconcile.Paused, t.stranded && r.planned():
+		case t.reason.Blocked() && t.reason != reconcile.Paused, t.stranded && in.planner.planned():
 			stuck++
 		}
 	}
-	skewed := r.skewedClocks()
+	skewed := in.skewedClocks()
 
-	w := r.warnings
+	w := in.warnings
 	w.Set(health.QueuesUnavailable, unavailable > 0, "queues that have no leader, so that their clients wait: %d", unavailable)
 	w.Set(health.MovesBlocked, stuck > 0, "queues whose move or repair cannot go on: %d", stuck)
 	w.Set(health.NodeDown, len(down) > 0, "nodes that are down or frozen: %s", firstFew(down))
-	w.Set(health.RepairHeld, r.repairHeld(), "%d of %d nodes are down, so none is replaced automatically", r.vanished, r.expected)
+	w.Set(health.RepairHeld, in.roster.repairHeld(), "%d of %d nodes are down, so none is replaced automatically", in.roster.vanished, in.roster.expected)
 	// With a single rack the operator has not asked for rack safety.
-	w.Set(health.SharedRacks, r.sharingRacks > 0 && len(racks) > 1,
-		"queues that have a majority of their copies in one rack, and would stop if it failed: %d", r.sharingRacks)
+	w.Set(health.SharedRacks, in.tracker.sharingRacks > 0 && len(racks) > 1,
+		"queues that have a majority of their copies in one rack, and would stop if it failed: %d", in.tracker.sharingRacks)
 	w.Set(health.ClockSkew, len(skewed) > 0, "clocks that differ from the cluster's, so that TTLs are wrong: %s", firstFew(skewed))
 }
 
 // allWarnings returns the cluster's warnings, and then those of each node that is up.
-func (r *leaderState) allWarnings() []health.Warning {
-	r.checkWarnings()
-	list := slices.Clone(r.warnings.Warnings())
-	for _, record := range r.state.Nodes() {
+func (in *inspector) allWarnings() []health.Warning {
+	in.checkWarnings()
+	list := slices.Clone(in.warnings.Warnings())
+	for _, record := range in.state.Nodes() {
 		if !record.Down && !record.Hidden() {
-			list = append(list, r.nodes[record.ID].warnings...)
+			list = append(list, in.roster.nodes[record.ID].warnings...)
 		}
 	}
 	return list
 }
 
 // skewedClocks describes each node whose clock is more than skewMax from the median.
-func (r *leaderState) skewedClocks() (skewed []string) {
+func (in *inspector) skewedClocks() (skewed []string) {
 	var nodes []*node
-	for _, record := range r.state.Nodes() {
-		if n := r.nodes[record.ID]; !n.Down && n.clock.known() {
+	for _, record := range in.state.Nodes() {
+		if n := in.roster.nodes[record.ID]; !n.Down && n.clock.known() {
 			nodes = append(nodes, n)
 		}
 	}

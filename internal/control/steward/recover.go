@@ -43,22 +43,23 @@ type order struct {
 // Assess asks nodes about a group, and changes nothing.
 func (s *Steward) Assess(id ident.Group, nodes []ident.Node, done func(Assessment)) {
 	s.Inquire(id, nodes, func(answers []Testimony) {
-		p := s.assess(id, nodes, answers)
+		p := assess(s.cluster, id, nodes, answers)
 		p.Group = id
 		done(p)
 	})
 }
 
-func (s *Steward) assess(id ident.Group, asked []ident.Node, answers []Testimony) (p Assessment) {
+// assess decides from the answers whether a group may be recovered, and from which copy.
+func assess(cluster *meta.Cluster, id ident.Group, asked []ident.Node, answers []Testimony) (p Assessment) {
 	var config member.Config
 	for _, t := range answers {
 		// A follower trusts a leader that has lost its majority, so hearsay counts
 		// only when the leader cannot speak for itself.
 		if t.Leading || t.Leader != 0 && !slices.ContainsFunc(answers, func(o Testimony) bool { return o.Node == t.Leader }) {
-			p.Refusal = "it has a leader, on node " + s.cluster.NodeName(t.Leader)
+			p.Refusal = "it has a leader, on node " + cluster.NodeName(t.Leader)
 		}
 		if t.Halted { // Its log may be the best, and a restart may give the group its majority.
-			p.Refusal = cmp.Or(p.Refusal, "the copy on node "+s.cluster.NodeName(t.Node)+" was stopped after a fault: restart that node, or stop it")
+			p.Refusal = cmp.Or(p.Refusal, "the copy on node "+cluster.NodeName(t.Node)+" was stopped after a fault: restart that node, or stop it")
 		}
 		if t.Config.Version > config.Version {
 			config = t.Config
@@ -76,7 +77,7 @@ func (s *Steward) assess(id ident.Group, asked []ident.Node, answers []Testimony
 	}
 	for _, m := range config.Members {
 		silent := !slices.ContainsFunc(answers, func(t Testimony) bool { return t.Node == m.Node })
-		switch node, known := s.cluster.Node(m.Node); {
+		switch node, known := cluster.Node(m.Node); {
 		case !m.MayVote(), answered(m):
 		case silent && id != ident.MetaGroup && known && !node.Down:
 			p.Refusal = cmp.Or(p.Refusal, "node "+node.Name+" has a copy and is up, but did not answer: try again, or ask another node")

@@ -1,8 +1,11 @@
 package steward
 
 import (
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/reconcile"
@@ -92,6 +95,35 @@ func (s *Steward) refreshStats() {
 			s.feed.Changed(g.GroupID())
 		}
 	}
+}
+
+// lagPeriod is how far behind a copy must be to raise a warning.
+const lagPeriod = 5 * time.Second
+
+// checkLag warns of live voters that lack what their leader here had applied at the last check.
+func (s *Steward) checkLag() {
+	lagging := map[ident.Node]int{}
+	for _, g := range s.host.Replicas() {
+		if !g.Leading() {
+			continue
+		}
+		w := s.group(g.GroupID())
+		for _, m := range g.Config().Members {
+			h := g.Health(m.Replica)
+			hadTime := s.mesh.Since(m.Node) >= lagPeriod
+			if m.Voter && m.Replica != g.ID() && h.Live && !h.Lost && hadTime && h.Match < w.appliedAtCheck {
+				lagging[m.Node]++
+			}
+		}
+		w.appliedAtCheck = g.Applied()
+	}
+	if len(lagging) == 0 || s.cluster == nil {
+		s.health.Clear(health.CopiesLagging, "")
+		return
+	}
+	worst := slices.MaxFunc(slices.Sorted(maps.Keys(lagging)), func(a, b ident.Node) int { return lagging[a] - lagging[b] })
+	s.health.Set(health.CopiesLagging, true, "copies on node %s that are more than %v behind their leaders here: %d",
+		s.cluster.NodeName(worst), lagPeriod, lagging[worst])
 }
 
 // Copy is one of this node's queue copies.

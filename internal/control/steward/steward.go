@@ -3,7 +3,8 @@
 //
 // It bootstraps the copies of new queues, and erases those that committed proof
 // shows to be gone. For each group that the node leads it asks package
-// reconcile for the next step, and takes it (move.go). It tells the metadata
+// reconcile for the next step, and takes it (move.go) once it is the group's
+// turn (admission.go) and recent answers confirm it (safety.go). It tells the metadata
 // leader how things stand (report.go). It stores nothing: after a crash, the
 // placement and the groups' own configurations say all that there is to do.
 package steward
@@ -14,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -47,6 +49,7 @@ type Options struct {
 	// MovesMax bounds how many moves the node leads at once. MoveRate, unless it
 	// is zero, fixes how many it starts in a second, whatever that does to latency.
 	MovesMax, MoveRate int
+	Health             *health.Monitor
 	Log                *slog.Logger
 }
 
@@ -73,7 +76,9 @@ type Steward struct {
 	cluster  *meta.Cluster
 	recheck  *loop.Timer
 
-	admission
+	admission *admission
+	stats     Stats
+	health    *health.Monitor
 	inquiries
 }
 
@@ -89,21 +94,23 @@ type group struct {
 	reason     reconcile.Reason
 	reasonNode ident.Node
 
-	version      uint64        // of the configuration, when this node last led
-	changedAt    time.Duration // when that, or the record's generation, was new
-	proposedAt   time.Duration // when this node last proposed a change of it
-	leaderlessAt time.Duration
-	handedOverAt time.Duration
-	reported     summary
-	statsAt      uint64 // the applied index at the last report
-	history      []Event
+	version        uint64        // of the configuration, when this node last led
+	changedAt      time.Duration // when that, or the record's generation, was new
+	proposedAt     time.Duration // when this node last proposed a change of it
+	leaderlessAt   time.Duration
+	handedOverAt   time.Duration
+	reported       summary
+	statsAt        uint64 // the applied index at the last report
+	appliedAtCheck uint64 // the applied index at the last checkLag, if this node led
+	history        []Event
 }
 
 // New returns a steward. The host's OnChange and OnCommit must lead to Changed
 // and Committed.
 func New(l loop.Loop, mesh *peer.Mesh, host *multiraft.Host, feed Feed, queues Queues, o Options) *Steward {
 	s := &Steward{loop: l, mesh: mesh, host: host, feed: feed, queues: queues, log: o.Log, groups: map[ident.Group]*group{}}
-	s.startAdmission(o)
+	s.admission, s.health = newAdmission(l, o, s.touch), o.Health
+	loop.Every(l, adjustPeriod, s.pace)
 	s.open = map[uint64]*inquiry{}
 	mesh.Handle(peer.Steward, s.receive)
 	mesh.Subscribe(s.peerChanged)
@@ -111,6 +118,7 @@ func New(l loop.Loop, mesh *peer.Mesh, host *multiraft.Host, feed Feed, queues Q
 	s.cluster = feed.Cluster()
 	loop.Every(l, reviewPeriod, s.reviewTroubled)
 	loop.Every(l, statsPeriod, s.refreshStats)
+	loop.Every(l, lagPeriod, s.checkLag)
 	return s
 }
 
@@ -190,7 +198,8 @@ func (s *Steward) Changed(id ident.Group) { s.touch(s.group(id)) }
 func (s *Steward) touch(w *group) {
 	if !w.dirty {
 		w.dirty = true
-		if s.dirty = append(s.dirty, w); len(s.dirty) == 1 {
+		s.dirty = append(s.dirty, w)
+		if len(s.dirty) == 1 {
 			s.loop.Defer(s.tendAll)
 		}
 	}
@@ -202,7 +211,7 @@ func (s *Steward) tendAll() {
 		w.dirty = false
 		s.tend(w)
 		if i == len(s.dirty)-1 {
-			s.admit()
+			s.admission.admit()
 		}
 	}
 	clear(s.dirty)
@@ -213,11 +222,15 @@ func (s *Steward) tend(w *group) {
 	g := s.host.Replica(w.id)
 	switch {
 	case g == nil:
-		s.release(w)
+		s.admission.release(w)
 		if !s.wanted(w) {
 			s.queues.Forget(w.id)
 			delete(s.groups, w.id)
-		} else if w.reported = (summary{}); s.bootstrap(w) {
+			return
+		}
+		w.reported = summary{}
+		later := s.bootstrap(w)
+		if later {
 			s.trouble(w)
 		}
 		return
@@ -225,7 +238,8 @@ func (s *Steward) tend(w *group) {
 		w.leaderlessAt = 0
 		s.move(w, g)
 	default:
-		s.release(w)
+		s.admission.release(w)
+		w.appliedAtCheck = 0
 		s.follow(w, g)
 	}
 	s.reportIfChanged(w, g)
@@ -256,7 +270,8 @@ func (s *Steward) trouble(w *group) {
 
 func (s *Steward) reviewTroubled() {
 	for _, w := range s.troubled {
-		if w.troubled = false; s.groups[w.id] == w {
+		w.troubled = false
+		if s.groups[w.id] == w {
 			s.touch(w)
 		}
 	}

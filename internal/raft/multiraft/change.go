@@ -20,6 +20,7 @@ type Health struct {
 	Lost      bool          // its node has erased it
 	Halted    bool          // it was stopped after a fault, until its node restarts
 	Silence   time.Duration // since it last answered
+	Match     uint64        // the last entry that it is known to have
 	BytesLeft int64         // of a snapshot on its way there
 }
 
@@ -31,8 +32,8 @@ func (g *Replica) Health(r ident.Replica) Health {
 	}
 	h := Health{
 		Live: g.host.mesh.Alive(f.Node) && !f.halted, CaughtUp: f.caughtUp, Lost: f.lost, Halted: f.halted,
-		Fresh:   f.answered != 0 && g.host.loop.Now()-f.answered <= freshMax,
-		Owing:   f.match < f.target,
+		Fresh: f.answered != 0 && g.host.loop.Now()-f.answered <= freshMax,
+		Owing: f.match < f.target, Match: f.match,
 		Silence: g.host.loop.Now() - f.answered,
 	}
 	if f.offer != nil {

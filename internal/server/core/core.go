@@ -133,7 +133,7 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 		OnCorrupt:   func(err error) { cfg.OnFatal(distrustIfCorrupt(err)) },
 		WitnessWait: cfg.WitnessWait, CheckpointBytes: cfg.CheckpointBytes, Log: cfg.Log,
 	})
-	c.Steward = steward.New(l, c.Mesh, c.Raft, c.Feed, c.Queues, steward.Options{MovesMax: cfg.MovesMax, MoveRate: cfg.MoveRate, Log: cfg.Log})
+	c.Steward = steward.New(l, c.Mesh, c.Raft, c.Feed, c.Queues, steward.Options{MovesMax: cfg.MovesMax, MoveRate: cfg.MoveRate, Health: c.Health, Log: cfg.Log})
 	if err := c.Raft.Start(); err != nil {
 		return err
 	}

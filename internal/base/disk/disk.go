@@ -49,5 +49,8 @@ type File interface {
 	Sync() error
 	// Allocate reserves room, and grows the file to at least size with zeros.
 	Allocate(size int64) error
+	// Punch gives back the room of a range, if the file system can. The range may
+	// then read as zeros. The size stays.
+	Punch(offset, length int64) error
 	Size() (int64, error)
 }

@@ -18,6 +18,16 @@ func (f osFile) Allocate(size int64) error {
 	return err
 }
 
+func (f osFile) Punch(offset, length int64) error {
+	err := f.call("fallocate", func(fd int) error {
+		return unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	})
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
+
 func (f osFile) call(name string, syscall func(fd int) error) error {
 	for {
 		switch err := syscall(int(f.Fd())); err {

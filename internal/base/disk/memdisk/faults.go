@@ -28,6 +28,7 @@ const (
 	OpWrite    Op = "write"
 	OpSync     Op = "sync"
 	OpAllocate Op = "allocate"
+	OpPunch    Op = "punch"
 )
 
 // Intercept has f see every call first. If f returns an error, the call fails

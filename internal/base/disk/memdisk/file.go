@@ -80,6 +80,15 @@ func (f *file) Allocate(size int64) error {
 	return f.do(OpAllocate, func(*node) error { return f.grow(size) })
 }
 
+func (f *file) Punch(offset, length int64) error {
+	return f.do(OpPunch, func(n *node) error {
+		hole := n.written(offset, length)
+		n.undo = append(n.undo, overwritten{offset, int64(len(hole)), slices.Clone(hole)})
+		clear(hole)
+		return nil
+	})
+}
+
 func (f *file) Sync() error {
 	return f.do(OpSync, func(n *node) error {
 		clear(n.undo)

@@ -1,0 +1,151 @@
+package cold
+
+import (
+	"math"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/wire"
+)
+
+// spillBytesMax bounds what a decoded Spill can make a node allocate.
+const spillBytesMax = math.MaxUint32
+
+// Spill says what is to lie at an address: Head, then each of Pieces, then zeros to
+// the end of the block. It is never changed.
+type Spill struct {
+	Address uint64 // the start of a block
+	Head    []byte
+	Pieces  []Piece
+}
+
+// Piece is some bytes of a log entry or, if Entry is zero, of one earlier Spill.
+type Piece struct {
+	Entry uint64
+	Extent
+}
+
+// Add appends a piece, joining it to the one before if it can.
+func (s *Spill) Add(p Piece) {
+	if last := len(s.Pieces) - 1; last >= 0 && s.Pieces[last].Entry == p.Entry && s.Pieces[last].To == p.From {
+		s.Pieces[last].To = p.To
+	} else if p.Len() > 0 {
+		s.Pieces = append(s.Pieces, p)
+	}
+}
+
+// Blocks returns the addresses that the spill fills.
+func (s *Spill) Blocks() Extent {
+	end := s.Address + uint64(len(s.Head))
+	for _, p := range s.Pieces {
+		end += p.Len()
+	}
+	return Extent{s.Address, end}.Blocks()
+}
+
+// slice returns the parts of Head and of Pieces that are to lie within e.
+func (s *Spill) slice(e Extent) (head []byte, pieces []Piece) {
+	at := s.Address + uint64(len(s.Head))
+	if e.From < at {
+		head = s.Head[e.From-s.Address : min(e.To, at)-s.Address]
+	}
+	for _, p := range s.Pieces {
+		from, to := max(at, e.From), min(at+p.Len(), e.To)
+		if from < to {
+			pieces = append(pieces, Piece{p.Entry, Extent{p.From + from - at, p.From + to - at}})
+		}
+		at += p.Len()
+	}
+	return head, pieces
+}
+
+// Manifest is the content of a Space at one moment. It shares nothing that changes.
+type Manifest struct {
+	Stored  Set
+	Pending []*Spill
+}
+
+// Trim returns the part of m that a state needs, given the blocks that it refers to.
+func (m Manifest) Trim(live Set) Manifest {
+	var needed Manifest
+	var sources []Extent
+	for _, s := range m.Pending {
+		if !live.overlaps(s.Blocks()) {
+			continue
+		}
+		needed.Pending = append(needed.Pending, s)
+		for _, p := range s.Pieces {
+			if p.Entry == 0 {
+				sources = append(sources, p.Blocks())
+			}
+		}
+	}
+	needed.Stored = m.Stored.Intersect(live.Union(SetOf(sources...)))
+	return needed
+}
+
+// WithEntries adds the log entries that the pending spills need to an ascending
+// list, which it reuses.
+func (m Manifest) WithEntries(indexes []uint64) []uint64 {
+	if len(m.Pending) == 0 {
+		return indexes
+	}
+	for _, s := range m.Pending {
+		var previous uint64
+		for _, p := range s.Pieces {
+			if p.Entry != 0 && p.Entry != previous {
+				indexes, previous = append(indexes, p.Entry), p.Entry
+			}
+		}
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
+}
+
+// RoughBytes guesses the size of the encoding.
+func (m Manifest) RoughBytes() int {
+	n := 4 * len(m.Stored)
+	for _, s := range m.Pending {
+		n += len(s.Head) + 4*len(s.Pieces)
+	}
+	return n
+}
+
+// Append encodes m.
+func (m Manifest) Append(b []byte) []byte {
+	b = wire.Count(m.Stored.append(b), len(m.Pending))
+	for _, s := range m.Pending {
+		b = wire.Count(wire.Bytes(wire.Uint(b, s.Address/BlockBytes), s.Head), len(s.Pieces))
+		var last Piece
+		for _, p := range s.Pieces {
+			b = wire.Uint(wire.Int(wire.Int(b, int64(p.Entry-last.Entry)), int64(p.From-last.To)), p.Len())
+			last = p
+		}
+	}
+	return b
+}
+
+// ReadManifest decodes what Append wrote.
+func ReadManifest(r *wire.Reader) Manifest {
+	m := Manifest{Stored: readSet(r)}
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		m.Pending = append(m.Pending, readSpill(r))
+	}
+	return m
+}
+
+func readSpill(r *wire.Reader) *Spill {
+	s := &Spill{Address: readBlocks(r), Head: slices.Clone(r.Bytes())}
+	var p Piece
+	var bytes uint64
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		p.Entry += uint64(r.Int())
+		p.From = p.To + uint64(r.Int())
+		length := r.Uint()
+		if p.From > AddressMax || length == 0 || length > spillBytesMax-bytes {
+			r.Fail()
+		}
+		p.To, bytes = p.From+length, bytes+length
+		s.Pieces = append(s.Pieces, p)
+	}
+	return s
+}

@@ -1,0 +1,273 @@
+package cold
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/disk"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/wire"
+)
+
+var (
+	// ErrGone reports a read of an address that the space does not hold.
+	ErrGone = errors.New("not in the cold files")
+	// ErrDamaged reports a read of a damaged block. It can succeed after a Repair.
+	ErrDamaged = errors.New("a cold file is damaged")
+)
+
+const (
+	defaultFileBlocks = 4096
+	// jobsMax is how many spaces may be changing their files at once.
+	jobsMax = 8
+	// retryAfter is the pause after the disk has failed, or had no room.
+	retryAfter = time.Second
+
+	// stagingKey is where the log keeps what unfinished snapshots have brought.
+	stagingKey = "cold-staging"
+	// stagingPeriod is how much of a transfer a crash of the receiver can undo.
+	stagingPeriod = 500 * time.Millisecond
+)
+
+// Name identifies a space.
+type Name struct {
+	Group   ident.Group
+	Replica ident.Replica
+}
+
+func (n Name) compare(o Name) int {
+	return cmp.Or(cmp.Compare(n.Group, o.Group), cmp.Compare(n.Replica, o.Replica))
+}
+
+// Log is the node's shared log, as far as this package needs it.
+type Log interface {
+	Get(key string) []byte
+	Put(key string, value []byte)
+	Sync(done func())
+	Erased(ident.Group) ident.Replica
+}
+
+// Options configure a Store. Each may be left out.
+type Options struct {
+	// FileBlocks is the size of a file. It must not change for a given disk.
+	FileBlocks int
+	// HasRoom says whether spills of so many bytes may be written now.
+	HasRoom func(bytes int64) bool
+	// OnDamage reports blocks that are needed, and are newly found unreadable.
+	OnDamage func(n Name, blocks Set, cause error)
+	// OnWriteError reports a failure to change a file. The change is tried again.
+	OnWriteError func(error)
+}
+
+// Stats describe a Store. Sizes are those on disk.
+type Stats struct {
+	Bytes        int64 // stored or staged
+	PendingBytes int64 // of spills that are yet to be written
+	DamagedBytes int64 // found damaged, and not yet repaired
+	// Orphans counts the spaces that have files, but neither a replica nor a tombstone.
+	Orphans int
+
+	WrittenBytes, ReadBytes, RepairedBytes uint64
+}
+
+// Store is the spaces of one node.
+type Store struct {
+	loop    loop.Loop
+	log     Log
+	files   *files
+	options Options
+	stats   Stats
+
+	spaces []*Space // in order of name
+	// staging are the spaces that the log lists under stagingKey.
+	staging     []*Space
+	saveStaging *loop.Timer
+	orphans     []*Space
+	swept       bool
+
+	jobs    int
+	waiting []*Space // for a job
+	onLack  func(*Space)
+}
+
+// New returns the store on a disk. It reads no file.
+func New(fs disk.FS, l loop.Loop, log Log, o Options) *Store {
+	st := &Store{loop: l, log: log, options: o, files: newFiles(fs, o.FileBlocks), onLack: func(*Space) {}}
+	r := wire.NewReader(log.Get(stagingKey))
+	for r.Len() > 0 {
+		n, staged := Name{ident.Group(r.Uint()), ident.Replica(r.Uint())}, readSet(r)
+		if r.Err() == nil {
+			s := st.Space(n)
+			s.staged = staged
+			st.staging = append(st.staging, s)
+		}
+	}
+	return st
+}
+
+func newFiles(fs disk.FS, fileBlocks int) *files {
+	return &files{fs: fs, span: uint64(cmp.Or(fileBlocks, defaultFileBlocks)) * BlockBytes}
+}
+
+// OnLack sets what is called when a space's Lacking has grown.
+func (st *Store) OnLack(f func(*Space)) { st.onLack = f }
+
+// Space returns a space, which is empty if it is new. The caller must Open it, or
+// else Unstage it in the end, and must not use it after that or after Erase.
+func (st *Store) Space(n Name) *Space {
+	i, found := st.search(n)
+	if !found {
+		st.spaces = slices.Insert(st.spaces, i, &Space{store: st, name: n})
+	}
+	st.spaces[i].claimed = true
+	return st.spaces[i]
+}
+
+func (st *Store) search(n Name) (int, bool) {
+	return slices.BinarySearchFunc(st.spaces, n, func(s *Space, n Name) int { return s.name.compare(n) })
+}
+
+// Staging returns the spaces that hold part of a snapshot, also from before a restart.
+func (st *Store) Staging() []*Space { return slices.Clone(st.staging) }
+
+// recordStaging writes down what has been staged, so that a transfer can resume
+// after a restart, and so that a sweep knows whose the files are.
+func (st *Store) recordStaging() {
+	st.saveStaging.Stop()
+	var b []byte
+	for _, s := range st.staging {
+		b = s.staged.append(wire.Uint(wire.Uint(b, s.name.Group), s.name.Replica))
+	}
+	st.log.Put(stagingKey, b)
+}
+
+func (st *Store) recordStagingSoon() {
+	if !st.saveStaging.Pending() {
+		st.saveStaging = st.loop.After(stagingPeriod, st.recordStaging)
+	}
+}
+
+func (st *Store) endStaging(s *Space) {
+	if i := slices.Index(st.staging, s); i >= 0 {
+		st.staging = slices.Delete(st.staging, i, i+1)
+		st.recordStaging()
+	}
+}
+
+// forgetIfUnused drops a space that nobody has claimed, once its files are gone.
+func (st *Store) forgetIfUnused(s *Space) {
+	unused := st.swept && !s.claimed && !s.busy && len(s.released)+len(s.untidy)+len(s.orphaned) == 0
+	if i, found := st.search(s.name); unused && found && st.spaces[i] == s {
+		st.spaces = slices.Delete(st.spaces, i, i+1)
+		st.endStaging(s)
+	}
+}
+
+// Sweep compares the files with the manifests, in the background. It frees what a
+// crash left behind, and notices files that are missing. Call it once, after the
+// replicas have been opened.
+func (st *Store) Sweep() {
+	// Whatever is stored later has just been written, perhaps after the listing.
+	expected := map[Name]Set{}
+	for _, s := range st.spaces {
+		expected[s.name] = s.stored
+	}
+	var found map[Name]Set
+	var err error
+	st.loop.Go(func() { found, err = st.files.list() }, func() {
+		if err != nil {
+			st.writeFailed(err)
+			st.loop.After(retryAfter, st.Sweep)
+			return
+		}
+		for _, n := range slices.SortedFunc(maps.Keys(found), Name.compare) {
+			st.reviewFiles(n, found[n])
+		}
+		st.swept = true
+		for _, s := range slices.Clone(st.spaces) {
+			s.markDamaged(expected[s.name].Minus(found[s.name]), errors.New("a file is missing"))
+			s.work()
+		}
+	})
+}
+
+// reviewFiles has all that is dead in a space's files freed. If the log has lost
+// its record of the replica, the files may be the last copy of something, and stay.
+func (st *Store) reviewFiles(n Name, files Set) {
+	i, known := st.search(n)
+	if !known {
+		st.spaces = slices.Insert(st.spaces, i, &Space{store: st, name: n})
+	}
+	s := st.spaces[i]
+	if known || n.Replica <= st.log.Erased(n.Group) {
+		s.untidy = s.untidy.Union(files.Minus(s.stored))
+		return
+	}
+	s.orphaned = files
+	st.orphans = append(st.orphans, s)
+}
+
+// DropOrphans deletes the files of some replicas that the log knows nothing of.
+// The caller has proof that they are not needed.
+func (st *Store) DropOrphans(unneeded func(Name) bool) {
+	st.orphans = slices.DeleteFunc(st.orphans, func(s *Space) bool {
+		if !unneeded(s.name) {
+			return false
+		}
+		s.release(s.orphaned)
+		s.orphaned = nil
+		return true
+	})
+}
+
+// Empty reports whether no cold file is left on the disk.
+func (st *Store) Empty() bool { return st.swept && len(st.spaces) == 0 }
+
+// Stats returns the current figures.
+func (st *Store) Stats() Stats {
+	stats := st.stats
+	for _, s := range st.spaces {
+		stats.Bytes += s.Bytes()
+		stats.PendingBytes += s.PendingBytes()
+		stats.DamagedBytes += diskBytes(s.damaged.Len())
+	}
+	stats.Orphans = len(st.orphans)
+	return stats
+}
+
+func (st *Store) writeFailed(err error) {
+	if st.options.OnWriteError != nil {
+		st.options.OnWriteError(err)
+	}
+}
+
+// Cursor is a place in a pass over all that is stored. The zero value is its start.
+type Cursor struct {
+	name    Name
+	address uint64
+}
+
+// Verify checks up to maxBytes of what is stored after a cursor, and has the damage
+// that it finds repaired. It passes done the next cursor, which is the zero one at
+// the end of a pass. done never runs before Verify returns.
+func (st *Store) Verify(from Cursor, maxBytes int, done func(next Cursor, bytes int)) {
+	i, _ := st.search(from.name)
+	for _, s := range st.spaces[i:] {
+		if s.name != from.name {
+			from = Cursor{name: s.name}
+		}
+		rest := s.stored.from(from.address)
+		if len(rest) == 0 {
+			continue
+		}
+		start := max(from.address, rest[0].From)
+		e := Extent{start, min(start+uint64(max(maxBytes, 1)), rest[0].To)}.Blocks()
+		s.readStored(e, func([]byte, error) { done(Cursor{s.name, e.To}, int(diskBytes(e.Len()))) })
+		return
+	}
+	st.loop.Defer(func() { done(Cursor{}, 0) })
+}

@@ -40,6 +40,7 @@ Figures in these files belong to the commit of their day. The current ones are i
 | [bugs](bugs.md) | each bug, and what found it |
 | [checking](checking.md), [fault-runs](fault-runs.md), [simulator](simulator.md) | the three ways that it is attacked |
 | [era-order](era-order.md) | two recoveries are ordered by the metadata, not by the clock; overturns that part of [recovery](recovery.md) |
+| [names](names.md) | a removed name stays removed, and a stray cannot take one |
 | [final-checks](final-checks.md) | all that the final commit was put through |
 | [level-soak](level-soak.md) | what grew in the soaks, and what grows for good |
 | [final-black-box-check](final-black-box-check.md) | the last independent check, with its failed runs |

@@ -161,3 +161,9 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Some queues would lose their majority with one rack", runbook: "docs/runbooks/warnings.md#shared_racks"}
+
+      - alert: DroverWrongRack
+        expr: max by (job) (drover_warning{code="wrong_rack"}) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A node was started with another rack than its own", runbook: "docs/runbooks/warnings.md#wrong_rack"}

@@ -36,6 +36,8 @@ var (
 	SetAsideFiles = define("set_aside_files", Degraded)
 
 	SharedRacks = define("shared_racks", Degraded)
+
+	WrongRack = define("wrong_rack", Degraded)
 )
 
 var severities = map[Code]Severity{}

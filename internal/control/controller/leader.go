@@ -89,7 +89,7 @@ func (l *leaderState) advanceSoon() {
 
 func (l *leaderState) receive(from ident.Node, msg *protocol.ToController) {
 	if msg.Subscribe != nil {
-		l.roster.onSubscribe(from, *msg.Subscribe, l.lobby.enter)
+		l.roster.onSubscribe(from, *msg.Subscribe, msg.Stray, l.lobby.enter)
 		return
 	}
 	l.lessor.onRouteAcks(from, msg.RouteAcks)

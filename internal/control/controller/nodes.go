@@ -33,6 +33,8 @@ type roster struct {
 
 	nodes   map[ident.Node]*node
 	joining map[ident.Node]meta.Node // the latest Subscribe of those whose Join is on its way
+	// claimedAt is when each disk first asked for a name that another holds.
+	claimedAt map[ident.Node]time.Duration
 	// informed is set for good once every node has reported or been given up on.
 	informed bool
 	// Repair is held while vanished of expected nodes are down.
@@ -42,7 +44,7 @@ type roster struct {
 }
 
 func newRoster(t *term, p *proposer) *roster {
-	r := &roster{term: t, proposer: p, nodes: map[ident.Node]*node{}, joining: map[ident.Node]meta.Node{}}
+	r := &roster{term: t, proposer: p, nodes: map[ident.Node]*node{}, joining: map[ident.Node]meta.Node{}, claimedAt: map[ident.Node]time.Duration{}}
 	for _, n := range t.state.Nodes() {
 		r.update(meta.NodeChange{New: n})
 	}
@@ -131,38 +133,6 @@ func (r *roster) watch(n *node, on bool) {
 		r.mesh.Unwatch(n.ID)
 	}
 	n.watched = on
-}
-
-// onSubscribe calls admit once the node's record is as it claims, which may take
-// a Join. That is also the only way for a node to stop being Down.
-func (r *roster) onSubscribe(from ident.Node, claim meta.Node, admit func(*node)) {
-	claim = meta.Node{ID: from, Name: claim.Name, Rack: claim.Rack, Addr: claim.Addr, Boot: claim.Boot}
-	n := r.nodes[from]
-	if n != nil && n.watched && !r.mesh.Alive(from) {
-		return // it can talk but not listen, or its disk has stalled
-	}
-	if n != nil && !n.Down && claim == (meta.Node{ID: from, Name: n.Name, Rack: n.Rack, Addr: n.Addr, Boot: n.Boot}) {
-		admit(n)
-		return
-	}
-	if r.joining[from] == claim {
-		return
-	}
-	r.joining[from] = claim
-	r.proposer.propose(meta.Join{Node: claim}, func(out meta.Outcome) {
-		if r.joining[from] != claim {
-			return
-		}
-		delete(r.joining, from)
-		if out.Err != nil {
-			r.c.send(from, protocol.ToFeed{Refusal: out.Err.Text})
-			return
-		}
-		if n == nil {
-			r.log.Info("node joined", "node", claim.Name, "rack", claim.Rack, "address", claim.Addr)
-		}
-		admit(r.nodes[from])
-	})
 }
 
 // check judges every node's health. It returns those whose exclusive queues have just become forfeit.

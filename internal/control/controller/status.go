@@ -128,7 +128,7 @@ func (in *inspector) nodeStatus(n *node, voters []ident.Node) meta.NodeStatus {
 		Name: n.Name, Rack: n.Rack, Live: !n.Down && in.mesh.Alive(n.ID), State: n.State.String(),
 		MetadataVoter: slices.Contains(voters, n.ID), Copies: n.vitals.Copies, Bytes: n.vitals.Bytes,
 		DiskBytes: n.vitals.DiskBytes, DiskFreeBytes: n.vitals.DiskFreeBytes,
-		ID: n.ID.String(), Addr: n.Addr, Lost: n.Lost, Maintenance: n.Maintenance, Full: n.Full,
+		ID: n.ID.String(), Addr: n.Addr, ClaimedRack: n.ClaimedRack, Lost: n.Lost, Maintenance: n.Maintenance, Full: n.Full,
 	}
 	if n.vitals.Storage != nil {
 		s.Storage = *n.vitals.Storage

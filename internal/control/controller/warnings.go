@@ -29,13 +29,16 @@ func (in *inspector) tick() {
 // a pass over the nodes and one over the suspect groups.
 func (in *inspector) checkWarnings() {
 	in.warningsChecked = in.loop.Now()
-	var down []string
+	var down, misplaced []string
 	racks := map[string]bool{}
 	for _, n := range in.state.Nodes() {
 		if n.Hidden() {
 			continue
 		}
 		racks[n.Rack] = true
+		if n.ClaimedRack != "" {
+			misplaced = append(misplaced, fmt.Sprintf("%s (%s, not %s)", n.Name, n.ClaimedRack, n.Rack))
+		}
 		if n.Down && n.State == meta.Active && !n.Maintenance {
 			down = append(down, n.Name)
 		}
@@ -55,6 +58,7 @@ func (in *inspector) checkWarnings() {
 	w.Set(health.QueuesUnavailable, unavailable > 0, "queues that have no leader, so that their clients wait: %d", unavailable)
 	w.Set(health.MovesBlocked, stuck > 0, "queues whose move or repair cannot go on: %d", stuck)
 	w.Set(health.NodeDown, len(down) > 0, "nodes that are down or frozen: %s", firstFew(down))
+	w.Set(health.WrongRack, len(misplaced) > 0, "nodes whose --rack is not their rack, and is ignored: %s", firstFew(misplaced))
 	w.Set(health.RepairHeld, in.roster.repairHeld(), "%d of %d nodes are down, so none is replaced automatically", in.roster.vanished, in.roster.expected)
 	// With a single rack the operator has not asked for rack safety.
 	w.Set(health.SharedRacks, in.tracker.sharingRacks > 0 && len(racks) > 1,

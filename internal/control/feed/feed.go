@@ -69,6 +69,8 @@ const (
 	storeKey = "feed/cluster"
 	// termKey holds the first term that the node heard in the metadata's latest era.
 	termKey = "feed/term"
+	// strayKey holds protocol.ToFeed.Stray.
+	strayKey = "feed/stray"
 	// savePeriod keeps a thousand joins from writing the node table a thousand times.
 	savePeriod = time.Second
 )
@@ -104,6 +106,7 @@ func New(l loop.Loop, mesh *peer.Mesh, store Store, opts Options) *Client {
 	// A late reply to an earlier run of this node must match no request of this one.
 	c.lastID = l.Rand().Uint64() >> 16
 	c.floor = c.lastID
+	c.stray = wire.NewReader(store.Get(strayKey)).Bool()
 	c.savedTerm = wire.NewReader(store.Get(termKey)).Uint()
 	saved, err := load(store)
 	if err != nil {
@@ -189,6 +192,7 @@ func (c *Client) receive(from ident.Node, msg []byte) {
 	case m.Routes != nil:
 		c.onRoutes(from, m.Routes)
 	case m.Refusal != "":
+		c.setStray(c.stray || m.Stray)
 		c.complain(m.Refusal)
 	}
 }

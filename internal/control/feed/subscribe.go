@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/net/peer"
@@ -27,6 +28,7 @@ type subscription struct {
 	hints       []ident.Node // whom the last pointer named
 
 	heardOfCluster bool
+	stray          bool // see protocol.ToFeed.Stray
 	lastGreeting   time.Duration
 	complaint      string // why we could not join, if we know
 	lastComplaint  time.Duration
@@ -74,7 +76,7 @@ func (c *Client) sendSeeds(msg []byte) {
 func (c *Client) subscribe(to ident.Node) {
 	if to != 0 {
 		self := meta.Node{Name: c.opts.Name, Rack: c.opts.Rack, Addr: c.mesh.Addr(), Boot: c.mesh.Boot()}
-		c.send(to, protocol.ToController{Subscribe: &self})
+		c.send(to, protocol.ToController{Subscribe: &self, Stray: c.stray})
 	}
 }
 
@@ -175,6 +177,8 @@ func (c *Client) onUpdate(from ident.Node, u *protocol.Update) {
 	c.applyGroups(u)
 	if first {
 		c.complaint = ""
+		c.setStray(false)
+		c.checkOwnRecord()
 		c.reportAll()
 		c.resendAll()
 	} else if u.Refresh {
@@ -201,6 +205,24 @@ func (c *Client) applyGroups(u *protocol.Update) {
 	}
 	for _, g := range u.Forgotten {
 		c.local.Forgotten(g)
+	}
+}
+
+func (c *Client) setStray(stray bool) {
+	if stray != c.stray {
+		c.stray = stray
+		c.store.Put(strayKey, wire.Bool(nil, stray))
+	}
+}
+
+// checkOwnRecord tells the operator where the cluster has overruled this node's flags.
+func (c *Client) checkOwnRecord() {
+	switch self, _ := c.Cluster().Node(c.mesh.Self()); {
+	case self.State == meta.Removed:
+		c.opts.Log.Warn("this name was removed from the cluster, so the node takes no copies and no clients; to use it again, run `drover admit " + self.Name + "`")
+	case self.ClaimedRack != "":
+		c.opts.Log.Warn("--rack is not this node's rack, and is ignored; if the node has moved, run `drover admit "+self.Name+"`",
+			"rack", self.Rack, "started_with", self.ClaimedRack)
 	}
 }
 

@@ -67,6 +67,7 @@ var commands = []reflect.Type{
 	reflect.TypeFor[Rewind](), reflect.TypeFor[Readmit](), reflect.TypeFor[Note](),
 	reflect.TypeFor[ReserveEra](),
 	reflect.TypeFor[DeleteSetAside](),
+	reflect.TypeFor[Admit](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in

@@ -111,6 +111,13 @@ type Remove struct {
 	By string
 }
 
+// Admit accepts what would otherwise be taken for a mistake: a node under a removed
+// name, another machine in place of one that is down, or a node's new rack.
+type Admit struct {
+	Selection
+	By string
+}
+
 // SetMaintenance begins or ends maintenance.
 type SetMaintenance struct {
 	Selection
@@ -137,7 +144,11 @@ type AuditEntry struct {
 
 // Join adds a node, or notes a new run of one. Only the ID, Name, Rack, Addr
 // and Boot of Node count.
-type Join struct{ Node Node }
+type Join struct {
+	Node Node
+	// Stray says that this disk once ran at the same time as the holder of its name.
+	Stray bool `cbor:",omitempty"`
+}
 
 // SetHealth notes what the controller has seen of a node.
 type SetHealth struct {

@@ -30,42 +30,6 @@ func (s *State) putNode(n Node) bool {
 	return true
 }
 
-// namesakes returns the disks that have or had a name, unless it was removed.
-func (s *State) namesakes(name string) []Node {
-	var found []Node
-	for _, n := range s.nodes {
-		if n.Name == name && n.State != Removed {
-			found = append(found, n)
-		}
-	}
-	return found
-}
-
-func (c Join) apply(s *State) (Result, *Error) {
-	if c.Node.ID == 0 || c.Node.Name == "" {
-		return Result{}, Errorf(Invalid, "a node needs a name")
-	}
-	n, _ := s.Node(c.Node.ID)
-	if c.Node.Boot < n.Boot {
-		return Result{}, Errorf(Refused, "a later run of node %q has joined: this one is on an old copy of its disk", n.Name)
-	}
-	n.ID, n.Name, n.Rack, n.Addr, n.Boot = c.Node.ID, c.Node.Name, c.Node.Rack, c.Node.Addr, c.Node.Boot
-	n.Down, n.Lost, n.Superseded = false, false, false
-	for _, old := range s.namesakes(n.Name) {
-		if old.ID == n.ID || old.Superseded || n.State == Removed {
-			continue
-		}
-		if !old.Down && old.Addr != n.Addr {
-			return Result{}, Errorf(Refused, "the name %q belongs to the running node at %s: stop that node, or give this one another --name", n.Name, old.Addr)
-		}
-		// Retirement sticks to the name, whatever disk comes up under it.
-		n.State, n.Maintenance = old.State, old.Maintenance
-		old.Superseded, old.Down = true, true
-		s.putNode(old)
-	}
-	return Result{Changed: s.putNode(n)}, nil
-}
-
 func (c SetHealth) apply(s *State) (Result, *Error) {
 	n, ok := s.Node(c.Node)
 	if !ok || n.Superseded {

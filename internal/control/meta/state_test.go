@@ -28,7 +28,7 @@ func nodeOf(id int) Node {
 func newFixture(t testing.TB, nodes int) fixture {
 	f := fixture{Bootstrap(7, nodeOf(1), User{Name: "admin"}), t}
 	for id := 2; id <= nodes; id++ {
-		f.ok(Join{nodeOf(id)})
+		f.ok(Join{Node: nodeOf(id)})
 	}
 	return f
 }
@@ -98,10 +98,10 @@ func TestRetirement(t *testing.T) {
 	f.ok(Remove{Selection: named("n2")})
 	disk := nodeOf(2)
 	disk.ID = 20
-	f.ok(Join{disk})
-	f.ok(Join{nodeOf(2)})
-	if f.node(20).Unwanted() || f.node(2).State != Removed {
-		t.Errorf("a removed name must be free, and its old disk stay removed: %+v", f.Nodes())
+	f.ok(Join{Node: disk})
+	f.ok(Join{Node: nodeOf(2)})
+	if f.node(20).State != Removed || f.node(2).State != Removed {
+		t.Errorf("a removed name must stay removed, on any disk: %+v", f.Nodes())
 	}
 }
 
@@ -110,15 +110,19 @@ func TestNameOutlivesItsDisk(t *testing.T) {
 	f.ok(Drain{Selection: named("n2")})
 	disk := nodeOf(2)
 	disk.ID, disk.Addr = 20, "elsewhere"
-	f.refused(Join{disk}, Refused, "running node at a2")
+	f.refused(Join{Node: disk}, Refused, "running node at a2")
 	f.ok(SetHealth{Node: 2, Down: true})
-	f.ok(Join{disk})
+	f.refused(Join{Node: disk}, Refused, "may only be restarting")
+	f.ok(SetHealth{Node: 2, Down: true, Lost: true})
+	f.refused(Join{Node: disk, Stray: true}, Refused, "drover admit n2")
+	f.ok(Join{Node: disk})
 	if !f.node(2).Superseded || f.node(20).State != Draining {
 		t.Fatalf("%+v", f.Nodes())
 	}
 	f.ok(Undrain{Selection: named("n2")})
 	f.ok(SetHealth{Node: 20, Down: true})
-	f.ok(Join{nodeOf(2)})
+	f.ok(Admit{Selection: named("n2")})
+	f.ok(Join{Node: nodeOf(2)})
 	if !f.node(2).Open() || !f.node(20).Superseded {
 		t.Fatalf("%+v", f.Nodes())
 	}
@@ -208,7 +212,7 @@ func randomCommand(r *rand.Rand, s *State) Command {
 		PutPolicy{Policy{VHost: vhost, Name: name(), Pattern: name(), Definition: amqp.Table{"alternate-exchange": name()}}},
 		DeletePolicy{vhost, name()}, Import{*s.Definitions(true)},
 		Drain{sel, "x"}, Undrain{sel, "x"}, Remove{sel, "x"}, SetMaintenance{sel, r.IntN(2) == 0, "x"}, SetMoves{Paused: new(r.IntN(2) == 0)},
-		Join{disk}, SetHealth{Node: id(), Down: r.IntN(2) == 0, Lost: true}, FinishDrain{id()},
+		Join{Node: disk}, SetHealth{Node: id(), Down: r.IntN(2) == 0, Lost: true}, FinishDrain{id()},
 		Place{Placements: []Placement{{Group: q.Group, Generation: q.Generation, Desired: []ident.Node{id(), id()}}}},
 		Settle{[]Settlement{{Group: q.Group, Generation: q.Generation}}},
 	}

@@ -69,6 +69,8 @@ type NodeStatus struct {
 	ID      string `json:"id"`
 	Addr    string `json:"address"`
 	Clients int    `json:"clients"`
+	// ClaimedRack is the rack that it was started with, if that is not Rack.
+	ClaimedRack string `json:"claimed_rack,omitempty"`
 	// Desired counts the copies wanted here, and Leaving those still to move away.
 	Desired          int     `json:"desired"`
 	Leaving          int     `json:"leaving"`

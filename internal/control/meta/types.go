@@ -51,6 +51,10 @@ type Node struct {
 	Lost bool `cbor:"8,keyasint,omitempty"`
 	// Superseded says that another disk has its name now. It is also Down.
 	Superseded bool `cbor:"9,keyasint,omitempty"`
+	// Vacant says that an operator has admitted the next disk to come under its name.
+	Vacant bool `cbor:"22,keyasint,omitempty"`
+	// ClaimedRack is the rack that it was started with, if that is not Rack.
+	ClaimedRack string `cbor:"23,keyasint,omitempty"`
 	// Maintenance asks it to hand over leaders and clients, and holds off repair.
 	Maintenance bool `cbor:"10,keyasint,omitempty"`
 	// Full says that its disk takes no new copies.

@@ -101,6 +101,13 @@ paths:
       summary: Forget drained nodes. A live one that has set-aside files is refused
       requestBody: {$ref: "#/components/requestBodies/Selection"}
       responses: {"200": {$ref: "#/components/responses/Outcome"}, default: {$ref: "#/components/responses/Refusal"}}
+  /v1/admit:
+    post:
+      operationId: admit
+      summary: Accept a node under a removed name, in place of one that is down, or in its new rack
+      description: Takes `nodes` only.
+      requestBody: {$ref: "#/components/requestBodies/Selection"}
+      responses: {"200": {$ref: "#/components/responses/Outcome"}, default: {$ref: "#/components/responses/Refusal"}}
   /v1/set-aside/delete:
     post:
       operationId: deleteSetAside
@@ -261,6 +268,7 @@ components:
         id: {type: string, description: The identity of its disk.}
         address: {type: string}
         clients: {type: integer}
+        claimed_rack: {type: string, description: "The --rack that it was started with, if that is not its rack."}
         desired: {type: integer, description: Copies wanted here.}
         leaving: {type: integer, description: Copies still to move away.}
         lost: {type: boolean, description: "Dead past the grace period, and being replaced."}

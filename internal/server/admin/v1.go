@@ -40,6 +40,9 @@ func (s *server) v1() []web.Route {
 		})),
 		web.Admin("POST /v1/remove", s.remove),
 		web.Admin("POST /v1/set-aside/delete", s.deleteSetAside),
+		web.Admin("POST /v1/admit", s.onNodes(func(sel meta.Selection, by string) meta.Command {
+			return meta.Admit{Selection: sel, By: by}
+		})),
 		web.Admin("POST /v1/maintenance/on", s.onNodes(func(sel meta.Selection, by string) meta.Command {
 			return meta.SetMaintenance{Selection: sel, On: true, By: by}
 		})),

@@ -83,6 +83,19 @@ func remove() *cobra.Command {
 	}, simply("/v1/remove", "Removed ", "."))
 }
 
+func admit() *cobra.Command {
+	return operate(&cobra.Command{
+		Use: "admit NODE...", Short: "Accept a node that would otherwise be taken for a mistake", Args: cobra.MinimumNArgs(1),
+		Long: `Accept a node that would otherwise be taken for a mistake:
+
+  - one under a name that was removed. It may be running already, or start later
+  - a machine at a new address, in place of the one of that name that is down
+  - a running node that was started with another --rack than before`,
+	}, func(o *operator, names []string) error {
+		return simply("/v1/admit", "Admitted ", ". `drover status` shows each once it runs.")(o, admin.Selection{Nodes: names})
+	})
+}
+
 func maintenance() *cobra.Command {
 	return parent("maintenance", "Prepare nodes for a short absence, without moving copies",
 		onNodes(&cobra.Command{

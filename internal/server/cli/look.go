@@ -93,6 +93,7 @@ func nodeNotes(n meta.NodeStatus, metadataLeader string) string {
 	}
 	note(n.Name == metadataLeader, "metadata leader")
 	note(n.Name != metadataLeader && n.MetadataVoter, "metadata voter")
+	note(n.ClaimedRack != "", "started with --rack "+n.ClaimedRack+": correct that, or `drover admit "+n.Name+"`")
 	note(n.Maintenance, "in maintenance")
 	note(n.Full, "disk nearly full")
 	note(n.SetAsideTotal > 0, "has set-aside files")

@@ -29,7 +29,9 @@ type rig struct {
 
 type machine struct {
 	*Core
-	name         string
+	name string // also its address
+	// flags, if set, changes what it is started with.
+	flags        func(*Config)
 	disk         *memdisk.Disk
 	loop         *virtual.Loop
 	port         *memnet.Port
@@ -72,11 +74,15 @@ func (r *rig) start(nodes ...*machine) {
 	for _, n := range nodes {
 		n.loop, n.cut = r.NewLoop(), false
 		n.port = r.net.Listen(n.loop, n.name)
-		var err error
-		n.Core, err = Open(n.loop, n.disk, n.port, Config{
+		config := Config{
 			Name: n.name, Rack: n.name, Addr: n.name, Seeds: []string{"n0"}, RepairAfter: time.Hour, SegmentBytes: 64 << 10,
 			OnStart: func() { n.running, n.port.Receiver = true, n.Mesh }, OnFatal: r.must, Log: slog.New(slog.DiscardHandler),
-		})
+		}
+		if n.flags != nil {
+			n.flags(&config)
+		}
+		var err error
+		n.Core, err = Open(n.loop, n.disk, n.port, config)
 		r.must(err)
 		r.await("a start", func() bool { return n.running })
 	}

@@ -23,7 +23,7 @@ import (
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
-// ToFeed is a message of kind peer.ToFeed. One field is set.
+// ToFeed is a message of kind peer.ToFeed. One field is set, but for Stray.
 type ToFeed struct {
 	// Where asks a member for a Pointer.
 	Where   bool               `cbor:"1,keyasint,omitempty"`
@@ -33,15 +33,19 @@ type ToFeed struct {
 	Routes  []meta.RouteChange `cbor:"5,keyasint,omitempty"`
 	// Refusal says why the sender will not let the node join.
 	Refusal string `cbor:"6,keyasint,omitempty"`
+	// Stray, with a Refusal, says that the holder of the node's name is running too.
+	// The node remembers that on its disk, and says so with each Subscribe.
+	Stray bool `cbor:"20,keyasint,omitempty"`
 }
 
-// ToController is a message of kind peer.ToController. One field is set.
+// ToController is a message of kind peer.ToController. One field is set, but for Stray.
 type ToController struct {
 	// Subscribe carries the sender's name, rack, address and boot.
 	Subscribe *meta.Node `cbor:"1,keyasint,omitempty"`
 	Reports   *Reports   `cbor:"2,keyasint,omitempty"`
 	Request   *Request   `cbor:"3,keyasint,omitempty"`
 	RouteAcks []RouteAck `cbor:"4,keyasint,omitempty"`
+	Stray     bool       `cbor:"20,keyasint,omitempty"`
 }
 
 // Pointer says where the metadata group is. From the leader itself, it invites

@@ -1,0 +1,76 @@
+package controller
+
+import (
+	"cmp"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+)
+
+// onSubscribe calls admit once the node's record is as it claims, which may take
+// a Join. That is also the only way for a node to stop being Down.
+func (r *roster) onSubscribe(from ident.Node, claim meta.Node, stray bool, admit func(*node)) {
+	claim = meta.Node{ID: from, Name: claim.Name, Rack: claim.Rack, Addr: claim.Addr, Boot: claim.Boot}
+	n := r.nodes[from]
+	if n != nil && n.watched && !r.mesh.Alive(from) {
+		return // it can talk but not listen, or its disk has stalled
+	}
+	if n != nil && !n.Down && claim == claimOf(n.Node) {
+		admit(n)
+		return
+	}
+	if r.joining[from] == claim {
+		return
+	}
+	if holder, isStray := r.runningNamesake(claim); isStray {
+		r.c.send(from, protocol.ToFeed{Stray: true, Refusal: meta.NameInUse(holder).Text})
+		return
+	}
+	r.joining[from] = claim
+	r.proposer.propose(meta.Join{Node: claim, Stray: stray}, func(out meta.Outcome) {
+		if r.joining[from] != claim {
+			return
+		}
+		delete(r.joining, from)
+		if out.Err != nil {
+			r.c.send(from, protocol.ToFeed{Refusal: out.Err.Text})
+			return
+		}
+		delete(r.claimedAt, from)
+		r.logJoin(r.nodes[from].Node, n == nil)
+		admit(r.nodes[from])
+	})
+}
+
+// claimOf is what a node said of itself when it last joined.
+func claimOf(n meta.Node) meta.Node {
+	return meta.Node{ID: n.ID, Name: n.Name, Rack: cmp.Or(n.ClaimedRack, n.Rack), Addr: n.Addr, Boot: n.Boot}
+}
+
+// runningNamesake reports whether another disk holds the claimed name, and has
+// answered a question that was asked after the claim was first made. That it is not
+// yet Down would prove nothing: a replacement can start within a second.
+func (r *roster) runningNamesake(claim meta.Node) (holder meta.Node, running bool) {
+	holder, held := r.state.Holder(claim.Name)
+	known, _ := r.state.Node(claim.ID)
+	if !held || holder.ID == claim.ID || holder.Addr == claim.Addr || known.State == meta.Removed {
+		return holder, false
+	}
+	since, seen := r.claimedAt[claim.ID]
+	if !seen {
+		since = r.loop.Now()
+		r.claimedAt[claim.ID] = since
+		r.log.Warn("another machine claims the name of a node", "node", claim.Name, "address", claim.Addr, "holder_address", holder.Addr)
+	}
+	return holder, r.mesh.AnsweredSince(holder.ID, since)
+}
+
+func (r *roster) logJoin(n meta.Node, first bool) {
+	switch {
+	case n.State == meta.Removed:
+		r.log.Warn("a removed node is running, and stays removed; `drover admit` takes it back", "node", n.Name, "address", n.Addr)
+	case first:
+		r.log.Info("node joined", "node", n.Name, "rack", n.Rack, "address", n.Addr)
+	}
+}

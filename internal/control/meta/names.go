@@ -1,0 +1,151 @@
+package meta
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A name outlives its disks. At most one disk holds it at a time; those that held
+// it before are Superseded. What an operator has said of the name (its rack, a
+// drain, maintenance, removal) passes to whichever disk comes up under it.
+
+// namesakes returns the disks that have or had a name, unless it was removed.
+func (s *State) namesakes(name string) []Node {
+	return s.nodesWhere(func(n Node) bool { return n.Name == name && n.State != Removed })
+}
+
+func (s *State) nodesWhere(match func(Node) bool) []Node {
+	var found []Node
+	for _, n := range s.nodes {
+		if match(n) {
+			found = append(found, n)
+		}
+	}
+	return found
+}
+
+// Holder returns the disk that has a name now. A removed name has none.
+func (s *State) Holder(name string) (Node, bool) {
+	i := slices.IndexFunc(s.nodes, func(n Node) bool { return n.Name == name && !n.Hidden() })
+	if i < 0 {
+		return Node{}, false
+	}
+	return s.nodes[i], true
+}
+
+func (c Join) apply(s *State) (Result, *Error) {
+	claim := c.Node
+	if claim.ID == 0 || claim.Name == "" {
+		return Result{}, Errorf(Invalid, "a node needs a name")
+	}
+	n, known := s.Node(claim.ID)
+	if claim.Boot < n.Boot {
+		return Result{}, Errorf(Refused, "a later run of node %q has joined: this one is on an old copy of its disk", n.Name)
+	}
+	n.ID, n.Name, n.Addr, n.Boot = claim.ID, claim.Name, claim.Addr, claim.Boot
+	n.Down, n.Lost, n.Superseded = false, false, false
+
+	holder, held := s.Holder(n.Name)
+	switch {
+	case held && (holder.ID == n.ID || n.State == Removed):
+		// The holder itself, or a removed disk whose name has since been given to another.
+	case held:
+		if err := c.mayReplace(holder); err != nil {
+			return Result{}, err
+		}
+		n.State, n.Maintenance, n.Rack = holder.State, holder.Maintenance, holder.Rack
+		if holder.Addr != n.Addr {
+			n.Rack = claim.Rack // It is another machine, which may well stand elsewhere.
+		}
+		holder.Superseded, holder.Down = true, true
+		s.putNode(holder)
+	case s.vacant(n.Name):
+		n.State, n.Maintenance, n.Rack = Active, false, claim.Rack
+	case known || s.onlyRemoved(func(old Node) bool { return old.Name == n.Name }):
+		// It joins all the same, to be told that it may erase its files.
+		n.State = Removed
+	}
+	if n.State != Removed {
+		s.setVacant(n.Name, false)
+	}
+	n.Vacant = n.Vacant && n.State == Removed
+	n.Rack, n.ClaimedRack = cmp.Or(n.Rack, claim.Rack), ""
+	if claim.Rack != n.Rack {
+		n.ClaimedRack = claim.Rack
+	}
+	return Result{Changed: s.putNode(n)}, nil
+}
+
+// mayReplace says why a disk cannot have the name that another holds, if it cannot.
+// At the holder's address it is the same machine with another disk. From anywhere
+// else it may be a mistake, and the holder may be only restarting.
+func (c Join) mayReplace(holder Node) *Error {
+	switch {
+	case holder.Addr == c.Node.Addr, holder.Vacant, holder.Lost && !c.Stray:
+		return nil
+	case !holder.Down:
+		return NameInUse(holder)
+	case c.Stray:
+		return Errorf(Refused, "the name %q belongs to the node at %s, which was running at the same time as this one: "+
+			"give this one another --name, or replace that one with `drover admit %[1]s`", holder.Name, holder.Addr)
+	}
+	return Errorf(Refused, "the name %q belongs to the node at %s, which may only be restarting: "+
+		"this one takes its place when it is given up for lost, or at once after `drover admit %[1]s`", holder.Name, holder.Addr)
+}
+
+// NameInUse refuses the name of a node that is running.
+func NameInUse(holder Node) *Error {
+	return Errorf(Refused, "the name %q belongs to the running node at %s: give this one another --name, "+
+		"or stop that one and run `drover admit %[1]s`", holder.Name, holder.Addr)
+}
+
+func (s *State) vacant(name string) bool {
+	return slices.ContainsFunc(s.nodes, func(n Node) bool { return n.Name == name && n.Vacant })
+}
+
+func (s *State) setVacant(name string, vacant bool) (changed bool) {
+	for _, n := range s.nodesWhere(func(n Node) bool { return n.Name == name }) {
+		n.Vacant = vacant
+		changed = s.putNode(n) || changed
+	}
+	return changed
+}
+
+func (c Admit) apply(s *State) (Result, *Error) {
+	if len(c.Racks) > 0 || len(c.Nodes) == 0 {
+		return Result{}, Errorf(Invalid, "name each node that is to be admitted")
+	}
+	for _, name := range c.Nodes {
+		if s.onlyRemoved(func(n Node) bool { return n.Name == name }) {
+			continue
+		}
+		if _, err := s.Select(Selection{Nodes: []string{name}}); err != nil {
+			return Result{}, err
+		}
+	}
+	r := Result{Nodes: c.Nodes}
+	for _, name := range c.Nodes {
+		r.Changed = s.admit(name) || r.Changed
+	}
+	if r.Changed {
+		s.note(c.By, "admit", c.Nodes)
+	}
+	return r, nil
+}
+
+// admit accepts the node that runs under a name as it is. If none does, it accepts
+// the next that comes.
+func (s *State) admit(name string) (changed bool) {
+	running := s.nodesWhere(func(n Node) bool { return n.Name == name && !n.Down })
+	holder, held := s.Holder(name)
+	switch {
+	case held && !holder.Down:
+		holder.Rack, holder.ClaimedRack = cmp.Or(holder.ClaimedRack, holder.Rack), ""
+		return s.putNode(holder)
+	case !held && len(running) == 1:
+		n := running[0]
+		n.State, n.Maintenance, n.Rack, n.ClaimedRack = Active, false, cmp.Or(n.ClaimedRack, n.Rack), ""
+		return s.putNode(n)
+	}
+	return s.setVacant(name, true)
+}

@@ -34,6 +34,8 @@ Figures in these files belong to the commit of their day. The current ones are i
 | [crash-recovery](crash-recovery.md) | telling a tear from corruption |
 | [old-disks](old-disks.md) | telling an old disk from a crash |
 | [recovery](recovery.md) | going on from a minority |
+| [dead-letters](dead-letters.md) | dead letters that arrive once; overturns the documented limit that they may come twice |
+| [queue-time](queue-time.md) | a clock for TTLs that nobody can set |
 
 | checking, and people | |
 |---|---|

@@ -44,6 +44,7 @@ func chaosCommand() *cobra.Command {
 	flags.IntVar(&config.Racks, "racks", config.Racks, "racks")
 	flags.IntVar(&config.Queues, "queues", config.Queues, "queues")
 	flags.IntVar(&config.Fanouts, "fanouts", config.Fanouts, "fanout exchanges, with two more queues each")
+	flags.IntVar(&config.Delays, "delays", config.Delays, "more queues, each fed by a delay queue's dead letters")
 	flags.Float64Var(&config.Rate, "rate", config.Rate, "messages a second")
 	flags.DurationVar(&config.Duration, "duration", config.Duration, "about how long to strike, not counting waits for convergence")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "draw only from these: "+strings.Join(chaos.FaultNames(), ", "))

@@ -8,7 +8,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/wire"
 )
 
-const entryVersion = 1
+const entryVersion = 2
 
 // Epoch tells apart the sessions that one gateway has had with a queue.
 type Epoch struct {
@@ -39,13 +39,16 @@ const (
 	Fence
 	// Configure replaces older settings: Revision, Settings.
 	Configure
-	// Bury forgets the dead messages at positions below First.
+	// Bury forgets the dead messages at positions below First, and makes Commands
+	// the Outbox's plan, if the Outbox has the version Revision.
 	Bury
 	// GiveBack returns, ahead of their turn, the messages that some commands of
 	// a session return. The commands still apply later: Gateway, Epoch, Commands.
 	GiveBack
 	// Rewind says that entries before this one may have been lost.
 	Rewind
+	// SetClock says whose clock stamps this entry and later ones: Clock.
+	SetClock
 )
 
 // Op is one part of an entry. An entry without any only moves time on.
@@ -60,12 +63,14 @@ type Op struct {
 	Commands []byte
 	Revision uint64
 	Settings *Settings
+	Clock    Clock
 }
 
 // Size is about how many bytes the op adds to an entry.
 func (o *Op) Size() int { return 40 + len(o.Commands) }
 
-// EncodeEntry returns a log entry that does ops at the given Unix time.
+// EncodeEntry returns a log entry that does ops at the given time of the queue. A time
+// earlier than the last entry's means the same as that.
 func EncodeEntry(nowMillis int64, ops []Op) []byte {
 	size := 8
 	for i := range ops {
@@ -84,7 +89,9 @@ func EncodeEntry(nowMillis int64, ops []Op) []byte {
 		case Configure:
 			b = appendSettings(wire.Uint(b, o.Revision), *o.Settings)
 		case Bury:
-			b = wire.Uint(b, o.First)
+			b = wire.Bytes(wire.Uint(wire.Uint(b, o.First), o.Revision), o.Commands)
+		case SetClock:
+			b = o.Clock.append(b)
 		case GiveBack:
 			b = wire.Bytes(o.Epoch.Append(wire.Fixed(b, o.Gateway)), o.Commands)
 		}
@@ -105,7 +112,9 @@ func readOp(r *wire.Reader) Op {
 		s := readSettings(r)
 		o.Settings = &s
 	case Bury:
-		o.First = r.Uint()
+		o.First, o.Revision, o.Commands = r.Uint(), r.Uint(), r.Bytes()
+	case SetClock:
+		o.Clock = readClock(r)
 	case GiveBack:
 		o.Gateway, o.Epoch, o.Commands = ident.Node(r.Fixed()), ReadEpoch(r), r.Bytes()
 	case Rewind:
@@ -144,6 +153,8 @@ const (
 	Inspect
 	// Seal ends the queue: IfUnused, IfEmpty.
 	Seal
+	// Forward is Publish for a dead letter, which may be sent many times: Stamp.
+	Forward
 )
 
 // Command is one numbered request of a session.
@@ -151,6 +162,7 @@ type Command struct {
 	Data              []byte
 	N, Consumer       uint64
 	TTLMillis         Limit
+	Stamp             *Stamp
 	Priority          int32
 	Verb              Verb
 	Outcome           Outcome
@@ -168,6 +180,9 @@ func AppendDelivery(data []byte, previous, number uint64) []byte {
 func (c *Command) Append(b []byte) []byte {
 	b = append(b, byte(c.Verb))
 	switch c.Verb {
+	case Forward:
+		b = c.Stamp.append(b)
+		fallthrough
 	case Publish:
 		b = wire.Uint(appendLimit(b, c.TTLMillis), uint64(len(c.Data))-c.N)
 		b = wire.Bytes(b, c.Data)
@@ -192,6 +207,9 @@ func (c *Command) Read(r *wire.Reader) {
 	*c = Command{Verb: Verb(r.Byte())}
 	switch c.Verb {
 	case Skip, Purge, Inspect:
+	case Forward:
+		c.Stamp = readStamp(r)
+		fallthrough
 	case Publish:
 		c.TTLMillis = readLimit(r)
 		headBytes := r.Uint()
@@ -224,11 +242,13 @@ type Code uint8
 // The codes.
 const (
 	OK        Code = iota
-	Full           // Publish
+	Full           // Publish, Forward
 	Exclusive      // Consume
 	Empty          // Get
 	InUse          // Seal
 	NotEmpty       // Seal
+	Early          // Forward: an earlier letter of the round has not arrived
+	Outdated       // Forward: the round is over, or may have been forgotten
 )
 
 // Result is the answer to a command. One without a Result went well.
@@ -236,6 +256,7 @@ type Result struct {
 	Number uint64
 	Code   Code
 	// Messages are those left by Get, dropped by Purge and Seal, or ready for Inspect.
+	// With Outdated it is a ticket for later rounds.
 	Messages, Consumers uint64
 }
 

@@ -12,7 +12,7 @@
 //	            ▲ │          │ │
 //	            └─│─returned─┘ │ rejected, or returned too often
 //	     expired, ▼ overflow   ▼
-//	             dead ─▶ buried, once its dead-letter target has confirmed
+//	             dead ─▶ buried, once its dead-letter targets have taken it
 //
 // Applying a command also hands ready messages to consumers that have credit.
 // So a delivery needs no entry of its own, and every copy knows what was
@@ -46,6 +46,9 @@ type Queue struct {
 	sealed     bool
 	nowMillis  int64
 	usedMillis int64 // the last use, for Settings.Expires
+	clock      Clock
+	// lastExpiryMillis is the latest expiry that any message has been given.
+	lastExpiryMillis int64
 
 	// Every returned message was delivered once, so it is older than every
 	// fresh one. Together they are the ready messages.
@@ -53,6 +56,8 @@ type Queue struct {
 	fresh    fifo
 	dead     fifo
 	buried   uint64 // the position of the first dead message
+	outbox   Outbox
+	inbox    inbox
 
 	sessions  []*Session  // by gateway
 	consumers []*consumer // in the order in which they get their turns
@@ -107,7 +112,11 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 	case Configure:
 		q.configure(op.Revision, op.Settings)
 	case Bury:
-		q.bury(op.First)
+		if op.Revision == q.outbox.Version {
+			q.replan(op.First, op.Commands)
+		}
+	case SetClock:
+		q.clock = op.Clock
 	case Rewind:
 		q.flagAll()
 	case GiveBack:
@@ -123,12 +132,10 @@ func (q *Queue) configure(revision uint64, s *Settings) {
 	if q.configured && revision <= q.revision {
 		return
 	}
-	if s.Expires != q.settings.Expires {
-		q.usedMillis = q.nowMillis
-	}
+	q.restartTimers(s)
 	q.settings, q.revision, q.configured, q.starved = *s, revision, true, false
 	if !s.DeadLetter {
-		q.bury(math.MaxUint64)
+		q.dropLetters()
 	}
 }
 
@@ -140,7 +147,6 @@ func (q *Queue) finishEntry() {
 	}
 	q.timeOutConsumers()
 	q.dispatch()
-	q.expire(q.nowMillis)
 	if q.deserted && q.settings.AutoDelete && len(q.consumers) == 0 || q.unusedDeadline() <= q.nowMillis {
 		q.seal()
 	}
@@ -159,11 +165,17 @@ func (q *Queue) publish(c *Command, index uint64, offset int) Code {
 	}
 	if ttl.Set {
 		m.expiresMillis = max(q.nowMillis+min(ttl.N, millisMax), 1)
+		q.lastExpiryMillis = max(q.lastExpiryMillis, min(m.expiresMillis, millisMax))
 	}
+	m.Redelivered = c.Stamp != nil && c.Stamp.Redelivered
 	q.fresh.push(m)
 	q.bytes += int64(m.Length)
 	q.readyBodyBytes += int64(m.bodyBytes)
 	q.published++
+	// A TTL of zero means "to a consumer that can take it now, or to nobody".
+	if m.expiresMillis == q.nowMillis && q.ready() == 1 {
+		q.deliverOldest()
+	}
 	return OK
 }
 
@@ -196,33 +208,37 @@ func (q *Queue) putBack(m Message) {
 }
 
 // dispatch hands ready messages to consumers while it can, and then enforces
-// the length limits on the rest.
+// the length limits on the rest. It leaves no expired message at the head.
 func (q *Queue) dispatch() {
-	for {
-		// A message that is due right now gets its chance: that is what a TTL
-		// of zero means.
-		q.expire(q.nowMillis - 1)
-		if q.ready() == 0 {
+	for q.expire(); q.ready() > 0; q.expire() {
+		if q.deliverOldest() {
+			continue
+		}
+		s := &q.settings
+		tooLong := s.MaxLength.exceededBy(int64(q.ready())) || s.MaxBytes.exceededBy(q.readyBodyBytes)
+		if s.Overflow != DropHead || !tooLong {
 			return
 		}
-		c := q.takeTurn()
-		if c == nil {
-			break
-		}
-		m := q.takeOldest()
-		c.unacked++
-		c.windowUsed += Cost(int(m.Length))
-		q.deliver(c.session, c.id, m)
-	}
-	s := &q.settings
-	for s.Overflow == DropHead && q.ready() > 0 && (s.MaxLength.exceededBy(int64(q.ready())) || s.MaxBytes.exceededBy(q.readyBodyBytes)) {
 		q.kill(q.takeOldest(), MaxLen)
 	}
 }
 
+// deliverOldest reports whether a consumer could take the first ready message.
+func (q *Queue) deliverOldest() bool {
+	c := q.takeTurn()
+	if c == nil {
+		return false
+	}
+	m := q.takeOldest()
+	c.unacked++
+	c.windowUsed += Cost(int(m.Length))
+	q.deliver(c.session, c.id, m)
+	return true
+}
+
 // expire kills messages from the head only, as RabbitMQ does.
-func (q *Queue) expire(throughMillis int64) {
-	for m := q.oldest(); m != nil && m.expiresMillis != 0 && m.expiresMillis <= throughMillis; m = q.oldest() {
+func (q *Queue) expire() {
+	for m := q.oldest(); m != nil && m.expiresMillis != 0 && m.expiresMillis <= q.nowMillis; m = q.oldest() {
 		q.kill(q.takeOldest(), Expired)
 	}
 }
@@ -259,13 +275,14 @@ func (q *Queue) seal() {
 	}
 	q.returned, q.fresh, q.dead, q.consumers = nil, fifo{}, fifo{}, nil
 	q.unacked, q.bytes, q.readyBodyBytes = 0, 0, 0
+	q.outbox.Plan, q.inbox = nil, inbox{}
 	q.sealed, q.deserted = true, false
 }
 
 // Never is the Deadline of a queue in which nothing can expire.
 const Never = math.MaxInt64
 
-// Deadline is the Unix time in milliseconds at which an entry, even an empty
+// Deadline is the queue's time, in milliseconds, at which an entry, even an empty
 // one, would make something expire.
 func (q *Queue) Deadline() int64 {
 	due := q.unusedDeadline()

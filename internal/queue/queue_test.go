@@ -21,6 +21,9 @@ func randomCommand(rnd *rand.Rand, lastDelivery uint64) Command {
 	switch c.Verb {
 	case Publish:
 		c.Data, c.TTLMillis = make([]byte, 4+rnd.IntN(9)), Limit{rnd.IntN(4) == 0, rnd.Int64N(50)}
+		if rnd.IntN(4) == 0 {
+			c.Verb, c.Stamp = Forward, &Stamp{Source: ident.Group(rnd.IntN(20)), Round: Round{1, rnd.Uint64N(9)}, Number: rnd.Uint64N(3)}
+		}
 	case Settle:
 		c.Data = AppendDelivery(nil, 0, lastDelivery-rnd.Uint64N(6))
 	case Cancel, Release:
@@ -40,7 +43,7 @@ func randomOp(rnd *rand.Rand, q *Queue, index uint64) Op {
 	case 0:
 		op.Kind = Fence
 	case 1:
-		op.Kind, op.First = Bury, q.buried+rnd.Uint64N(9)
+		op.Kind, op.First, op.Revision = Bury, q.buried+rnd.Uint64N(9), q.outbox.Version+rnd.Uint64N(2)
 	case 2:
 		op.Epoch.Counter, op.First = op.Epoch.Counter+1, 1
 	case 3:

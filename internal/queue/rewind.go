@@ -19,6 +19,3 @@ func (q *Queue) flagAll() {
 		}
 	}
 }
-
-// NowMillis is the Unix time of the last entry applied, or zero.
-func (q *Queue) NowMillis() int64 { return q.nowMillis }

@@ -130,7 +130,7 @@ func (s *script) parse(t *testing.T, w words) Op {
 	case "fence":
 		return Op{Kind: Fence, Gateway: ident.Node(number(w[1])), Epoch: epoch}
 	case "bury":
-		return Op{Kind: Bury, First: number(w[1])}
+		return Op{Kind: Bury, First: number(w[1]), Revision: s.queue.outbox.Version}
 	}
 	key, n := fmt.Sprint(w[0], epoch), w.uint("n")
 	if n == 0 {

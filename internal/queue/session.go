@@ -120,6 +120,8 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 	switch c.Verb {
 	case Publish:
 		return Result{Code: q.publish(c, index, offset)}
+	case Forward:
+		return q.forward(c, index, offset)
 	case Consume:
 		return Result{Code: q.subscribe(s, c)}
 	case Get:

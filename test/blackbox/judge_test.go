@@ -87,10 +87,10 @@ func TestRules(t *testing.T) {
 			r.Events = []Event{got(0, 1), {Kind: acked, Message: 1}, again(0, 0), again(1, 0), got(1, 2)}
 		}, nil},
 		{"an unflagged repeat", func(r *Record) { r.Events[1].Redelivered = false }, []string{ruleFlag}},
-		{"a dead letter comes twice, and late", func(r *Record) {
+		{"a recovered queue repeats and reorders", func(r *Record) {
 			r.Unordered, r.Events = []string{"q"}, []Event{got(1, 2), got(1, 0), got(1, 0), got(1, 1)}
 		}, nil},
-		{"a dead letter is lost", func(r *Record) { r.Unordered, r.Events = []string{"q"}, r.Events[:3] }, []string{ruleLost}},
+		{"a recovered queue loses a message that was not given up", func(r *Record) { r.Unordered, r.Events = []string{"q"}, r.Events[:3] }, []string{ruleLost}},
 		{"a bystander sees a repeat", func(r *Record) {
 			r.Sessions[1].Bystander, r.Events = true, append(r.Events, again(1, 2))
 		}, []string{ruleBystander}},

@@ -11,13 +11,12 @@ import (
 
 const (
 	fanExchange = "amq.fanout"
-	buried      = "buried" // where dead letters go
 	txQueue     = "committed"
 )
 
 var (
 	fanQueues = []string{"fan0", "five-copies", "fan2"}
-	// Every message of these queues dies, each in its own way.
+	// Every message of these queues dies, each in its own way, and goes to a queue of its own.
 	deaths = []struct {
 		queue string
 		args  amqp.Table
@@ -29,6 +28,8 @@ var (
 	}
 )
 
+func buried(queue string) string { return "buried-" + queue }
+
 // routes is a storm on messages that take the longer ways: fan-outs, transactions and dead letters.
 func routes(r *run) {
 	r.declareRoutes()
@@ -38,14 +39,15 @@ func routes(r *run) {
 			for more := r.lasting(20*time.Second, rng); more() && !c.ch.IsClosed(); time.Sleep(40 * time.Millisecond) {
 				c.send(fanExchange, "", false, fanQueues...)
 				if !enough.Load() {
-					c.send("", deaths[rng.IntN(len(deaths))].queue, false, buried)
+					queue := deaths[rng.IntN(len(deaths))].queue
+					c.send("", queue, false, buried(queue))
 				}
 			}
 			return nil
 		})
 	}
 	r.loop("commit", -1, r.commit)
-	for _, q := range []string{fanQueues[0], fanQueues[1], txQueue, buried} {
+	for _, q := range append(graves(), fanQueues[0], fanQueues[1], txQueue) {
 		r.loop("read "+q, -1, func(c *client, rng *rand.Rand) error {
 			return c.reader(style{queue: q, prefetch: 30}, rng).read(r.lasting(15*time.Second, rng))
 		})
@@ -55,14 +57,24 @@ func routes(r *run) {
 	storm(r)
 	enough.Store(true)
 	r.sleep(time.Second)
-	r.eventually(hangLimit, func() bool { return r.owed(buried) == 0 }) // The rule for loss judges what is left.
+	r.eventually(hangLimit, func() bool { // The rule for loss judges what is left.
+		return !slices.ContainsFunc(graves(), func(q string) bool { return r.owed(q) > 0 })
+	})
+}
+
+// graves lists the queues that dead letters go to.
+func graves() (queues []string) {
+	for _, d := range deaths {
+		queues = append(queues, buried(d.queue))
+	}
+	return queues
 }
 
 func (r *run) declareRoutes() {
 	c, err := r.dial(r.working()[0])
 	must(err)
 	defer c.close()
-	for _, q := range append([]string{buried, txQueue}, fanQueues...) {
+	for _, q := range slices.Concat(graves(), fanQueues, []string{txQueue}) {
 		must(c.declare(q))
 		r.declared = append(r.declared, q)
 		r.unread.Store(q, true)
@@ -70,16 +82,15 @@ func (r *run) declareRoutes() {
 	for _, q := range fanQueues {
 		must(c.ch.QueueBind(q, "", fanExchange, false, nil))
 	}
-	must(c.ch.QueueBind(buried, buried, "amq.direct", false, nil))
 	for _, d := range deaths {
-		args := amqp.Table{"x-dead-letter-exchange": "amq.direct", "x-dead-letter-routing-key": buried}
+		must(c.ch.QueueBind(buried(d.queue), d.queue, "amq.direct", false, nil))
+		args := amqp.Table{"x-dead-letter-exchange": "amq.direct", "x-dead-letter-routing-key": d.queue}
 		for key, value := range d.args {
 			args[key] = value
 		}
 		_, err := c.ch.QueueDeclare(d.queue, true, false, false, false, args)
 		must(err)
 	}
-	r.with(func(rec *Record) { rec.Unordered = append(rec.Unordered, buried) })
 	r.settle()
 }
 

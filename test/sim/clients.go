@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -97,6 +98,8 @@ func (p *publisher) answered(number uint64, saved bool) {
 		switch steady := q.binding.since <= publish.Sent; {
 		case !saved:
 			publish.Outcome = history.Nacked
+		case q.optional:
+			publish.Outcome = history.Confirmed
 		case !steady || q.binding.changing:
 			// Either routing would be right.
 		case q.binding.absent:
@@ -122,11 +125,14 @@ func (p *publisher) answered(number uint64, saved bool) {
 type consumer struct {
 	c     *cluster
 	queue *queue
+	alias string // the name to consume from, if that history is of two queues
 	suits func(*node) bool
 	// shared says that the queue has other consumers.
 	shared, gets, autoAck bool
-	prefetch              int
-	workMax               time.Duration // how long a message takes
+	// declares says that the queue comes and goes, so each connection declares it.
+	declares bool
+	prefetch int
+	workMax  time.Duration // how long a message takes
 	// One message in so many is requeued, or rejected. Zero means none.
 	requeues, rejects int
 
@@ -147,6 +153,8 @@ type held struct {
 	delivery int // index into the queue's Deliveries
 	tag      uint64
 }
+
+func (o *consumer) name() string { return cmp.Or(o.alias, o.queue.Name) }
 
 func (o *consumer) start() {
 	o.c.consumers = append(o.c.consumers, o)
@@ -175,9 +183,13 @@ func (o *consumer) connect() {
 			s.get()
 			return
 		}
+		k.toleratesNotFound = o.declares
 		k.send(func(ch *broker.Channel) {
+			if o.declares {
+				ch.DeclareQueue(broker.QueueDeclare{Name: o.name(), Durable: true}, func(_ broker.QueueInfo, err *amqp.Error) { k.ok(err) })
+			}
 			ch.Qos(o.prefetch, 0, false, func(err *amqp.Error) { k.ok(err) })
-			ch.Consume(broker.Consume{Queue: q.Name, NoAck: o.autoAck}, func(_ string, err *amqp.Error) { k.ok(err) })
+			ch.Consume(broker.Consume{Queue: o.name(), NoAck: o.autoAck}, func(_ string, err *amqp.Error) { k.ok(err) })
 		})
 	})
 }
@@ -201,7 +213,7 @@ func (s *subscription) end() {
 func (s *subscription) get() {
 	c := s.consumer.c
 	s.send(func(ch *broker.Channel) {
-		ch.Get(s.queue.Name, s.autoAck, func(d *broker.Delivery, err *amqp.Error) {
+		ch.Get(s.name(), s.autoAck, func(d *broker.Delivery, err *amqp.Error) {
 			switch {
 			case !s.ok(err):
 			case d == nil:
@@ -218,6 +230,7 @@ func (s *subscription) receive(d broker.Delivery) {
 	c.counts["deliveries"]++
 	s.send(func(ch *broker.Channel) { ch.Passed(d.Tag) })
 	id := q.identify(c, d.Message.Body())
+	c.checkDelay(q, id)
 	s.holding = append(s.holding, held{len(q.Deliveries), d.Tag})
 	q.Deliveries = append(q.Deliveries, history.Delivery{At: c.Now(), Message: id, Consumer: s.index, Redelivered: d.Redelivered})
 	if s.autoAck {
@@ -250,7 +263,8 @@ func (s *subscription) settle() {
 	case s.requeues > 0 && c.oneIn(s.requeues):
 		outcome, d.Requeued = broker.Requeue, true
 	case s.rejects > 0 && c.oneIn(s.rejects):
-		outcome, q.fates[d.Message].rejected = broker.Reject, true
+		outcome = broker.Reject
+		s.noteRejection(d.Message)
 	default:
 		q.fates[d.Message].acked = true
 	}

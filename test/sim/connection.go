@@ -16,6 +16,8 @@ type connection struct {
 	conn    *broker.Conn
 	channel *broker.Channel
 	closed  bool
+	// toleratesNotFound is for a client whose queue another may delete.
+	toleratesNotFound bool
 
 	onPublished func(tag uint64, saved bool)
 	onDelivery  func(broker.Delivery)
@@ -79,7 +81,9 @@ func (k *connection) drop() {
 func (k *connection) ok(err *amqp.Error) bool {
 	if err != nil && !k.closed {
 		k.c.tell("a client of %s is refused: %v", k.node.name, err)
-		if k.c.counts["refusals"]++; err.Code != amqp.InternalError {
+		k.c.counts["refusals"]++
+		expected := err.Code == amqp.InternalError || err.Code == amqp.NotFound && k.toleratesNotFound
+		if !expected {
 			k.c.failf("a client of %s was refused: %v", k.node.name, err)
 		}
 		k.close()

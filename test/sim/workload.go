@@ -33,15 +33,25 @@ type queue struct {
 	// transient says that it is deleted again. A late publish that was meant for
 	// it may reach the next queue of its name.
 	transient bool
-	// source is the queue whose rejected messages come here.
-	source  *queue
-	binding struct {
+	// The rejected messages of source come here, and those of this queue go to target.
+	source, target *queue
+	// entrance names the queue that confirms its messages: this one, or a delay queue.
+	entrance string
+	delay    time.Duration
+	// optional says that a confirmed message need not come here. One that does is judged.
+	optional bool
+	// unordered says that this is the history of two queues.
+	unordered bool
+	binding   struct {
 		absent, changing bool
 		since            time.Duration
 	}
 }
 
-type fate struct{ saved, acked, rejected bool }
+type fate struct {
+	saved, acked, rejected bool
+	letter                 uint32 // its ID in the target, if it was rejected
+}
 
 // identify returns a delivered message's ID, or one beyond all that were sent.
 func (q *queue) identify(c *cluster, body []byte) uint32 {
@@ -53,15 +63,15 @@ func (q *queue) identify(c *cluster, body []byte) uint32 {
 	switch m, from := c.messages[number], c.messages[number].queues[0]; {
 	case slices.Contains(m.queues, q):
 		return m.id
+	case from == q.source && !from.fates[m.id].rejected:
+		c.failf("%s: message %d was dead-lettered without cause", from.Name, m.id)
 	case from == q.source:
-		if !from.fates[m.id].rejected {
-			c.failf("%s: message %d was dead-lettered without cause", from.Name, m.id)
-		}
 		from.fates[m.id].acked = true
+		return from.fates[m.id].letter
 	case from.Name != q.Name || from.Publishes[m.id].Outcome == history.Confirmed:
 		c.failf("%s: delivered message %d of another queue, named %s", q.Name, m.id, from.Name)
 	}
-	// Neither promises anything about order, so it passes for a publish of its own.
+	// A late publish that was meant for an earlier queue of this name passes for a publish of its own.
 	q.Channels = append(q.Channels, history.Channel{Node: "elsewhere"})
 	q.Publishes, q.fates = append(q.Publishes, history.Publish{Channel: uint16(len(q.Channels) - 1)}), append(q.fates, fate{})
 	return uint32(len(q.Publishes) - 1)
@@ -83,7 +93,7 @@ func (c *cluster) noteSaved(name string, entry []byte) {
 		}
 		number, _ := numberOf(entry[i:])
 		for _, q := range c.messages[number].queues {
-			if q.Name == name {
+			if q.entrance == name {
 				q.fates[c.messages[number].id].saved = true
 			}
 		}
@@ -94,7 +104,8 @@ func (c *cluster) noteSaved(name string, entry []byte) {
 func (c *cluster) startWorkload() {
 	applications := []func(*cluster, string){
 		(*cluster).soleConsumer, (*cluster).soleConsumer, (*cluster).competingConsumers, (*cluster).idleQueue,
-		(*cluster).backlog, (*cluster).fanOut, (*cluster).deadLetters, (*cluster).churn,
+		(*cluster).backlog, (*cluster).fanOut, (*cluster).rejections, (*cluster).churn,
+		(*cluster).delayed, (*cluster).delayedFanOut, (*cluster).delayedSwitch, (*cluster).delayedChurn,
 	}
 	for i := range 2 + c.rand.IntN(4) {
 		pick(c, applications...)(c, fmt.Sprint("q", i))
@@ -106,7 +117,7 @@ func (c *cluster) declare(name string, args amqp.Table, then func(*queue)) {
 	c.insist("declare "+name, func(ch *broker.Channel, done func(*amqp.Error)) {
 		ch.DeclareQueue(broker.QueueDeclare{Name: name, Durable: true, Args: args}, func(_ broker.QueueInfo, err *amqp.Error) { done(err) })
 	}, func() {
-		q := &queue{Queue: history.Queue{Name: name}}
+		q := &queue{Queue: history.Queue{Name: name}, entrance: name}
 		c.queues = append(c.queues, q)
 		then(q)
 	})
@@ -197,27 +208,8 @@ func (c *cluster) backlog(name string) {
 // fanOut has one queue that is always bound, and one that comes and goes.
 func (c *cluster) fanOut(name string) {
 	steady, fickle := c.declareNow(name, nil), c.declareNow(name+"-fickle", nil)
-	ready := false
-	c.insist("declare an exchange", func(ch *broker.Channel, done func(*amqp.Error)) {
-		ch.DeclareExchange(broker.ExchangeDeclare{Name: name, Type: "fanout", Durable: true}, func(*amqp.Error) {})
-		ch.Bind(broker.Binding{Source: name, Destination: name}, done)
-	}, func() { ready = true })
-	c.await("a bind", time.Minute, func() bool { return ready })
-
-	b := &fickle.binding
-	b.absent = true
-	c.repeat(3*time.Second, func() {
-		if b.changing {
-			return
-		}
-		what, change := "unbind ", (*broker.Channel).Unbind
-		if b.changing = true; b.absent {
-			what, change = "bind ", (*broker.Channel).Bind
-		}
-		c.insist(what+fickle.Name, func(ch *broker.Channel, done func(*amqp.Error)) {
-			change(ch, broker.Binding{Source: name, Destination: fickle.Name}, done)
-		}, func() { b.absent, b.changing, b.since = !b.absent, false, c.Now() })
-	})
+	c.fanoutTo(name, steady)
+	c.toggleBinding(name, fickle)
 	for range pick(c, 1, 2) {
 		p := c.newPublisher(steady, fickle)
 		p.exchange = name
@@ -227,16 +219,22 @@ func (c *cluster) fanOut(name string) {
 	c.newConsumer(fickle).start()
 }
 
-func (c *cluster) deadLetters(name string) {
-	dead := c.declareNow(name+"-dead", nil)
-	dead.source = c.declareNow(name, amqp.Table{"x-dead-letter-exchange": "", "x-dead-letter-routing-key": dead.Name})
-	c.newPublisher(dead.source).start()
-	o := c.newConsumer(dead.source)
-	o.autoAck, o.rejects = false, 3
-	o.start()
-	o = c.newConsumer(dead)
-	o.requeues = 0
-	o.start()
+// toggleBinding binds and unbinds a queue in turn.
+func (c *cluster) toggleBinding(exchange string, q *queue) {
+	b := &q.binding
+	b.absent = true
+	c.repeat(3*time.Second, func() {
+		if b.changing {
+			return
+		}
+		what, change := "unbind ", (*broker.Channel).Unbind
+		if b.changing = true; b.absent {
+			what, change = "bind ", (*broker.Channel).Bind
+		}
+		c.insist(what+q.Name, func(ch *broker.Channel, done func(*amqp.Error)) {
+			change(ch, broker.Binding{Source: exchange, Destination: q.Name}, done)
+		}, func() { b.absent, b.changing, b.since = !b.absent, false, c.Now() })
+	})
 }
 
 // churn declares a queue, uses it, empties it, deletes it and starts again.
@@ -304,7 +302,7 @@ func (c *cluster) unfinished() string {
 		}
 	}
 	for _, q := range c.queues {
-		if id := q.outstanding(); id >= 0 {
+		if id := q.outstanding(); id >= 0 && !q.optional {
 			return fmt.Sprintf("%s: message %d, confirmed at %v, has not been consumed", q.Name, id, q.Publishes[id].Answered)
 		}
 		if q.binding.changing {
@@ -325,7 +323,13 @@ func (c *cluster) unfinished() string {
 func (c *cluster) checkHistory() {
 	for _, q := range c.queues {
 		for _, v := range q.Check() {
-			c.failf("%v", v)
+			if !q.excuses(v.Rule) {
+				c.failf("%v", v)
+			}
 		}
 	}
+}
+
+func (q *queue) excuses(rule history.Rule) bool {
+	return q.optional && rule == history.Lost || q.unordered && rule == history.Reordered
 }

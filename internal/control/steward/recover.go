@@ -198,7 +198,7 @@ func (s *Steward) obey(id ident.Group, o *order, answer func(*Testimony)) {
 		rewind, _ := meta.EncodeCommand(meta.Rewind{EraStart: o.EraStart, Survivor: s.mesh.Self(), By: o.By}) // It holds no table.
 		g.Revive(o.EraStart, meta.Encode(meta.Entry{Time: s.loop.Wall().UTC(), Requests: []meta.Request{{Command: rewind}}}), done)
 	default:
-		g.Revive(o.EraStart, queue.EncodeEntry(s.loop.Wall().UnixMilli(), []queue.Op{{Kind: queue.Rewind}}), done)
+		g.Revive(o.EraStart, queue.EncodeEntry(0, []queue.Op{{Kind: queue.Rewind}}), done)
 	}
 }
 

@@ -82,8 +82,7 @@ type Broker struct {
 	access      *meta.Access
 	permissions map[meta.Permission]*auth.Permission // compiled from access, when first needed
 
-	deadLetters map[ident.Group]*deadLetterer // only while they have work
-	deleting    map[ident.Group]bool          // sealed queues whose records are being removed
+	deleting map[ident.Group]bool // sealed queues whose records are being removed
 
 	// The rest is kept between publishes, so that one need not allocate.
 	walker    routing.Walker
@@ -100,7 +99,6 @@ func New(l loop.Loop, sessions *session.Client, metadata Metadata, o Options) *B
 		loop: l, sessions: sessions, metadata: metadata, opts: o,
 		conns:       make(map[uint64]*Conn),
 		permissions: make(map[meta.Permission]*auth.Permission),
-		deadLetters: make(map[ident.Group]*deadLetterer),
 		deleting:    make(map[ident.Group]bool),
 	}
 	metadata.SetRouters(newRouter)

@@ -10,6 +10,8 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/deadletter"
+	"github.com/drover-mq/drover/internal/queue/session"
 )
 
 // trailHeader lists the queues that a message has died in since a client last
@@ -18,49 +20,51 @@ import (
 // messages that they retry. They never see the trail.
 const trailHeader = "x-drover-trail"
 
-// DeadLetter republishes a message that has died in q, whose settings are s.
-// It calls done with true when every queue that the message is routed to has
-// saved it, and with false if it must be tried again. If there is no such queue,
-// s.KeepUnroutable decides.
-// Messages of one queue reach each target in the order of the calls.
-func (b *Broker) DeadLetter(q *meta.Queue, s queue.Settings, why queue.Reason, payload []byte, done func(ok bool)) {
-	d := b.deadLetters[q.Group]
-	if d == nil {
-		d = &deadLetterer{group: q.Group, waiting: make(map[uint64]func(fate))}
-		d.publisher = publisher{b: b, vhost: q.VHost, client: d}
-		b.deadLetters[q.Group] = d
+// courier is the deadletter.Courier of one queue.
+type courier struct {
+	b            *Broker
+	vhost, queue string
+}
+
+// Courier returns what carries the dead letters of q.
+func (b *Broker) Courier(q *meta.Queue) deadletter.Courier { return &courier{b, q.VHost, q.Name} }
+
+func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte) deadletter.Message {
+	return deadLetter(payload, c.queue, s, why, c.b.loop.Wall())
+}
+
+func (c *courier) Route(messages []deadletter.Message, copiesMax int, done func([][]deadletter.Target)) {
+	s := &survey{
+		b: c.b, vhost: c.vhost, messages: messages, copiesMax: copiesMax, done: done,
+		deadline: c.b.loop.Now() + leaseWaitMax,
 	}
-	l := deadLetter(payload, q.Name, s, why, b.loop.Wall())
-	l.tag = d.publisher.lastSeq
-	d.waiting[l.tag] = func(f fate) { done(f == saved || f == unroutable && !s.KeepUnroutable) }
-	d.publisher.publish(l)
-	d.progressed()
+	s.try()
 }
 
-// A deadLetterer is the client of one queue's publisher.
-type deadLetterer struct {
-	group     ident.Group
-	publisher publisher
-	waiting   map[uint64]func(fate)
-}
-
-// refuses lets dead letters into internal exchanges, and takes a missing one as empty.
-func (d *deadLetterer) refuses(string, bool) bool { return false }
-
-func (d *deadLetterer) answered(l letter, f fate) {
-	done := d.waiting[l.tag]
-	delete(d.waiting, l.tag)
-	done(f)
-}
-
-func (d *deadLetterer) progressed() {
-	if all := d.publisher.b.deadLetters; len(d.waiting) == 0 && all[d.group] == d {
-		delete(all, d.group)
+func (c *courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.Stamp, done func(deadletter.Answer)) {
+	var hint []ident.Node
+	if q, ok := c.b.metadata.Cached(c.vhost, to.Name); ok && q.Group == to.Group {
+		hint = q.Desired
 	}
+	c.b.sessions.Queue(to.Group, hint).Forward(m.Payload, m.BodyBytes, stamp, func(r queue.Result, err error) {
+		switch err {
+		case session.ErrGone:
+			done(deadletter.Answer{Verdict: deadletter.Gone})
+		case session.ErrUnavailable:
+			done(deadletter.Answer{Verdict: deadletter.Unknown})
+		default:
+			done(deadletter.AnswerOf(r))
+		}
+	})
+}
+
+func (c *courier) Forget(t deadletter.Target) {
+	c.b.bury(t.Group)
+	c.b.metadata.LookupFresh(c.vhost, t.Name, func(*meta.Queue, error) {}) // It corrects the cache.
 }
 
 // deadLetter readdresses a dead message, and records its death in its headers.
-func deadLetter(m amqp.Message, from string, s queue.Settings, why queue.Reason, now time.Time) letter {
+func deadLetter(m amqp.Message, from string, s queue.Settings, why queue.Reason, now time.Time) deadletter.Message {
 	// The header was checked when the message came in.
 	p, _ := m.Properties()
 	if p.Headers == nil {
@@ -86,7 +90,8 @@ func deadLetter(m amqp.Message, from string, s queue.Settings, why queue.Reason,
 		key, cc = s.DeadLetterKey, nil
 		delete(p.Headers, routing.CC)
 	}
-	return letter{message: amqp.NewMessage(s.DeadLetterExchange, key, p.Encode(), m.Body()), moreKeys: cc, avoid: avoid}
+	payload := amqp.NewMessage(s.DeadLetterExchange, key, p.Encode(), m.Body())
+	return deadletter.Message{Payload: payload, BodyBytes: len(m.Body()), MoreKeys: cc, Avoid: avoid}
 }
 
 // recordDeath keeps x-death as RabbitMQ does: one entry for each queue and

@@ -54,9 +54,6 @@ func TestCycleWithoutARejectionEnds(t *testing.T) {
 			t.Errorf("%s: %+v", name, s)
 		}
 	}
-	if left := r.nodes[0].broker.deadLetters; len(left) > 0 {
-		t.Error(left)
-	}
 }
 
 func TestDeadLettersWaitForTheirTarget(t *testing.T) {

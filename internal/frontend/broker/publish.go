@@ -97,14 +97,13 @@ func (ch *Channel) mayPublish(exchange []byte) *amqp.Error {
 	return err
 }
 
-// refuses implements client.
-func (ch *Channel) refuses(exchange string, internal bool) bool {
+// refuse implements client.
+func (ch *Channel) refuse(exchange string, internal bool) {
 	if internal {
 		ch.fail(amqp.Errorf(amqp.AccessRefused, "cannot publish to internal exchange '%s' in vhost '%s'", exchange, ch.conn.vhost))
 	} else {
 		ch.fail(notFound(anExchange, exchange, ch.conn.vhost))
 	}
-	return true
 }
 
 // answered implements client.

@@ -22,7 +22,6 @@ type letter struct {
 	message   amqp.Message
 	moreKeys  []string // from CC and BCC
 	ttlMillis queue.Limit
-	avoid     []string // queues that it must not reach
 
 	// These are for the client.
 	tag                   uint64
@@ -41,9 +40,9 @@ const (
 
 // A client is who a publisher works for.
 type client interface {
-	// refuses is told that a letter names an exchange which is internal, or
-	// else missing. It says whether that letter and all later ones are to fail.
-	refuses(exchange string, internal bool) bool
+	// refuse is told that a letter names an exchange which is internal, or
+	// else missing. That letter and all later ones fail.
+	refuse(exchange string, internal bool)
 	answered(letter, fate)
 	// progressed follows anything that may have changed resolving or unanswered.
 	progressed()
@@ -206,10 +205,8 @@ func (pb *publisher) dispatch(p *publish) bool {
 	}
 	p.alternateUnused = route.AlternateUnused
 	for _, t := range route.Queues {
-		if !slices.Contains(p.avoid, t.Name) {
-			p.legs++
-			p.sendTo(pb.b.sessions.Queue(t.Group, nil), pb)
-		}
+		p.legs++
+		p.sendTo(pb.b.sessions.Queue(t.Group, nil), pb)
 	}
 	if route.ByName {
 		pb.dispatchByName(p, view(key), route.Queues)
@@ -218,7 +215,7 @@ func (pb *publisher) dispatch(p *publish) bool {
 }
 
 func (pb *publisher) dispatchByName(p *publish, key string, reached []routing.Target) {
-	if len(p.moreKeys)+len(p.avoid)+len(reached) == 0 {
+	if len(p.moreKeys)+len(reached) == 0 {
 		pb.enterLane(p, key)
 		return
 	}
@@ -226,7 +223,7 @@ func (pb *publisher) dispatchByName(p *publish, key string, reached []routing.Ta
 	slices.Sort(names)
 	// Before any lane can answer, and the next walk overwrite reached.
 	names = slices.DeleteFunc(slices.Compact(names), func(name string) bool {
-		return slices.Contains(p.avoid, name) || slices.ContainsFunc(reached, func(t routing.Target) bool { return t.Name == name })
+		return slices.ContainsFunc(reached, func(t routing.Target) bool { return t.Name == name })
 	})
 	for _, name := range names {
 		pb.enterLane(p, name)
@@ -260,7 +257,8 @@ func (pb *publisher) Find(name string) (x routing.Exchange, ok bool) {
 		return x, false
 	}
 	// It is internal or missing, which is wrong only where a walk starts.
-	if name == view(p.message.Exchange()) && pb.client.refuses(name, ok) {
+	if name == view(p.message.Exchange()) {
+		pb.client.refuse(name, ok)
 		p.failed, pb.halted = true, true
 		return x, false
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/deadletter"
 	"github.com/drover-mq/drover/internal/queue/queuehost"
 	"github.com/drover-mq/drover/internal/queue/session"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -62,10 +63,8 @@ func newRig(t testing.TB) *rig {
 	r.nodes[1].mesh.Learn(first.mesh.Self(), "a")
 	r.state = meta.Bootstrap(1, meta.Node{ID: first.mesh.Self(), Name: "a"}, meta.User{Name: "admin"})
 	r.host = queuehost.New(first.loop, first.mesh, queuehost.Options{
-		DeadLetter: func(g ident.Group, s queue.Settings, why queue.Reason, payload []byte, done func(bool)) {
-			first.broker.DeadLetter(r.groups[g].record, s, why, payload, done)
-		},
-		Sealed: func(ident.Group) {}, // so records outlive their queues, as after a crash
+		Courier: func(g ident.Group) deadletter.Courier { return first.broker.Courier(r.groups[g].record) },
+		Sealed:  func(ident.Group) {}, // so records outlive their queues, as after a crash
 	})
 	return r
 }

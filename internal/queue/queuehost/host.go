@@ -22,16 +22,16 @@ import (
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/deadletter"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 // Options connect a Host to the rest of its node.
 type Options struct {
-	// DeadLetter republishes a dead message, and calls done exactly once: with
-	// true when every target has confirmed or there is none, with false to
-	// have it tried again later. A message can be given more than once.
-	DeadLetter func(g ident.Group, s queue.Settings, why queue.Reason, payload []byte, done func(ok bool))
+	// Courier returns what carries a queue's dead letters, or nil if the queue's
+	// name is not known yet.
+	Courier func(ident.Group) deadletter.Courier
 	// Sealed says that a queue which this node leads is sealed. Each new
 	// leader says it again.
 	Sealed func(ident.Group)
@@ -94,6 +94,7 @@ func New(l loop.Loop, mesh *peer.Mesh, o Options) *Host {
 // Machine starts a copy.
 func (h *Host) Machine(g Replica) *Machine {
 	m := &Machine{host: h, group: g, id: g.GroupID(), state: new(queue.Queue), wanted: h.early[g.GroupID()]}
+	m.clock.copy = m
 	delete(h.early, m.id)
 	h.machines[m.id] = m
 	return m
@@ -132,10 +133,11 @@ func (h *Host) Stats(g ident.Group) (queue.Stats, bool) {
 	return queue.Stats{}, false
 }
 
-// AppliedMillis is the Unix time of the last entry that a local copy applied, or zero.
+// AppliedMillis is when the last entry that a local copy applied was proposed, in
+// Unix time by its leader's wall clock, or zero.
 func (h *Host) AppliedMillis(g ident.Group) int64 {
 	if m := h.machines[g]; m != nil {
-		return m.state.NowMillis()
+		return m.state.NowMillis() + m.state.Clock().WallAheadMillis
 	}
 	return 0
 }
@@ -164,6 +166,11 @@ func (h *Host) receive(from ident.Node, msg []byte) {
 		if r.Err() == nil && m != nil && m.leader != nil {
 			m.leader.unknown(from, head.Epoch)
 		}
+	case protocol.KindTime:
+		t := protocol.ReadTime(r)
+		if r.Err() == nil && m != nil {
+			m.clock.receive(from, t)
+		}
 	}
 }
 
@@ -187,14 +194,19 @@ func (h *Host) peerChanged(n ident.Node, e peer.Event) {
 	if !e.OfLink() {
 		return
 	}
-	var affected []*leader
+	var affected []*Machine
 	for _, m := range h.machines {
-		if m.leader != nil && m.leader.find(n) != nil {
-			affected = append(affected, m.leader)
+		if m.leader != nil && m.leader.find(n) != nil || m.clock.wantsReading() {
+			affected = append(affected, m)
 		}
 	}
-	slices.SortFunc(affected, func(a, b *leader) int { return cmp.Compare(a.id, b.id) })
-	for _, l := range affected {
-		l.peerChanged(l.find(n), e)
+	slices.SortFunc(affected, func(a, b *Machine) int { return cmp.Compare(a.id, b.id) })
+	for _, m := range affected {
+		if e != peer.Down {
+			m.clock.reached(n)
+		}
+		if l := m.leader; l != nil && l.find(n) != nil {
+			l.peerChanged(l.find(n), e)
+		}
 	}
 }

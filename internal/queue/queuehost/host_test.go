@@ -250,32 +250,6 @@ func TestConsumerTimeout(t *testing.T) {
 	want(t, []any{w.stats().Ready, w.leader.machine.leader.timer.Pending()}, "[3 false]")
 }
 
-func TestDeadLettersSurviveRefusalsAndElections(t *testing.T) {
-	w := newWorld(t, 1, queue.Settings{MessageTTLMillis: queue.LimitOf(100), DeadLetter: true})
-	taken := make(map[int]bool)
-	w.deadLetter = func(why queue.Reason, payload []byte, done func(bool)) {
-		want(t, why, "expired")
-		n, ok := w.leader, w.Rand().IntN(50) > 0
-		n.loop.After(2*ms, func() {
-			taken[idOf(payload)] = taken[idOf(payload)] || ok
-			done(ok)
-		})
-	}
-	var p publisher
-	for i := range 200 {
-		p.send(w.nodes[3], 1, 0)
-		if w.RunFor(3 * ms); i%30 == 0 {
-			w.elect(w.nodes[i/30%3])
-		}
-	}
-	w.await("an empty queue", time.Minute, func() bool { return w.stats().Bytes == 0 && p.answered() })
-	for id := range 200 {
-		if !taken[id] {
-			t.Fatalf("message %d was lost; the queue has %+v", id, w.stats())
-		}
-	}
-}
-
 func TestSealTellsEveryone(t *testing.T) {
 	w, c := holding(t, queue.Settings{})
 	var answers []any

@@ -42,7 +42,10 @@ type leader struct {
 	inFlight     int
 	proposed     *configuration
 
-	letters letters
+	letters  *letters // nil unless there are dead messages
+	takeover takeover
+	// stamped is the last SetClock proposed in this spell.
+	stamped queue.Clock
 	// expiryMillis is the queue's deadline for which the timer is set.
 	expiryMillis int64
 	toldSealed   bool
@@ -58,6 +61,7 @@ type leader struct {
 func newLeader(m *Machine, askers []asker) *leader {
 	l := &leader{Machine: m, term: m.group.Term(), expiryMillis: queue.Never}
 	l.stepNow = l.step
+	l.takeover = m.clock.beginTakeover()
 	for _, s := range m.state.Sessions() {
 		if s.Busy() {
 			l.probe(l.link(s.Gateway, s.Epoch))
@@ -116,8 +120,12 @@ func (l *leader) step() {
 		l.dirty = l.dirty[:0]
 		l.openGate()
 	}
-	l.watchExpiry()
 	l.stepping = false
+	if !l.takeover.finish(l.term) {
+		l.wakeBy(l.takeover.until)
+		return
+	}
+	l.watchExpiry()
 	l.propose()
 	l.passLetters()
 }
@@ -150,6 +158,22 @@ func (l *leader) add(op queue.Op, urgent bool) {
 	l.stepSoon()
 }
 
+// addFirst puts an op ahead of all that wait.
+func (l *leader) addFirst(op queue.Op) {
+	l.ops = slices.Insert(l.ops, 0, op)
+	l.waitingBytes += op.Size()
+}
+
+// stamp has the next entry describe this leader's clock, if the log does not yet.
+func (l *leader) stamp() {
+	c := queue.Clock{Term: l.term, WallAheadMillis: l.host.loop.Wall().UnixMilli() - l.clock.nowMillis()}
+	wallMoved := time.Duration(c.WallAheadMillis-l.stamped.WallAheadMillis) * time.Millisecond
+	if c.Term != l.stamped.Term || wallMoved.Abs() > wallGrain {
+		l.stamped = c
+		l.addFirst(queue.Op{Kind: queue.SetClock, Clock: c})
+	}
+}
+
 func (l *leader) propose() {
 	if !l.configure() {
 		return
@@ -157,6 +181,7 @@ func (l *leader) propose() {
 	// Ready messages may be waiting for the credit that acks bring.
 	l.urgent = l.urgent || len(l.ops) > 0 && l.state.Stats().Ready > 0
 	for l.urgent && !l.deposed() {
+		l.stamp()
 		n, size := 0, 0
 		for ; n < len(l.ops) && (n == 0 || size+l.ops[n].Size() <= entryBytes); n++ {
 			size += l.ops[n].Size()
@@ -165,7 +190,7 @@ func (l *leader) propose() {
 			return
 		}
 		l.inFlight++
-		if l.group.Propose(queue.EncodeEntry(l.host.loop.Wall().UnixMilli(), l.ops[:n])) != nil {
+		if l.group.Propose(queue.EncodeEntry(l.clock.nowMillis(), l.ops[:n])) != nil {
 			l.inFlight--
 			l.wakeBy(l.now() + retryAfter) // An Apply or LeaderChanged should come first.
 			return
@@ -189,9 +214,7 @@ func (l *leader) configure() bool {
 		return configured
 	}
 	if l.urgent = l.urgent || w.settings != settings; l.urgent || len(l.ops) > 0 {
-		op := queue.Op{Kind: queue.Configure, Revision: w.revision, Settings: &w.settings}
-		l.ops = slices.Insert(l.ops, 0, op)
-		l.waitingBytes += op.Size()
+		l.addFirst(queue.Op{Kind: queue.Configure, Revision: w.revision, Settings: &w.settings})
 		l.proposed = w
 	}
 	return true
@@ -201,7 +224,7 @@ func (l *leader) configure() bool {
 func (l *leader) watchExpiry() {
 	if due := l.state.Deadline(); due < l.expiryMillis {
 		l.expiryMillis = due
-		millis := min(due-l.host.loop.Wall().UnixMilli(), time.Hour.Milliseconds())
+		millis := min(due-l.clock.nowMillis(), time.Hour.Milliseconds())
 		l.wakeBy(l.now() + time.Duration(max(millis, 0))*time.Millisecond + expiryGrain)
 	}
 }
@@ -226,12 +249,14 @@ func (l *leader) tick() {
 		l.wakeBy(l.lazyUntil)
 	}
 	l.expiryMillis = queue.Never
-	if l.inFlight == 0 && l.state.Deadline() <= l.host.loop.Wall().UnixMilli() {
+	if l.inFlight == 0 && l.state.Deadline() <= l.clock.nowMillis() {
 		l.urgent = true
 	}
 	for _, k := range l.links {
 		l.tickLink(k, now)
 	}
-	l.tickBodies(&l.letters.bodies, now)
+	if l.letters != nil {
+		l.tickBodies(&l.letters.bodies, now)
+	}
 	l.stepSoon()
 }

@@ -1,126 +1,48 @@
 package queuehost
 
 import (
-	"maps"
+	"iter"
 	"time"
 
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/deadletter"
 )
 
-// A round of dead letters is bounded by these.
-const (
-	roundLetters = 512
-	roundBytes   = 4 << 20
-)
-
-// lettersPauseMax bounds the pause after a round that failed. A dead letter may
-// wait for days for somebody to make its exchange.
-const lettersPauseMax = 8 * retryAfter
-
-// letters is how far a leader has got with its queue's dead messages. They go
-// in rounds, and stay in the queue until they are confirmed, so a new leader
-// may repeat some but loses none.
-//
-// They leave the queue only from the front. One that keeps failing lets up to a
-// round's worth go past it, which is then the most that a new leader repeats.
+// letters is the deadletter.Source through which a Forwarder sees its leader.
 type letters struct {
-	next    uint64          // the first position that is not confirmed
-	ahead   map[uint64]bool // the later positions that are
-	inRound bool
-	pause   time.Duration
-	retryAt time.Duration
-	bodies  bodies
+	leader    *leader
+	forwarder *deadletter.Forwarder
+	bodies    bodies
 }
 
 func (l *leader) passLetters() {
-	t := &l.letters
-	if t.inRound || l.state.Stats().Dead == 0 || l.deposed() {
+	if l.deposed() {
 		return
 	}
-	if l.now() < t.retryAt {
-		l.wakeBy(t.retryAt)
+	if l.state.Stats().Dead == 0 {
+		l.letters = nil
 		return
 	}
-	var round []letter
-	bytes := 0
-	for position, m := range l.due {
-		payload, ok := l.payload(&t.bodies, m)
-		if !ok && len(round) == 0 {
-			l.fetch(&t.bodies, l.unpassed, l.stepSoon)
-		}
-		if !ok || bytes >= roundBytes {
-			break
-		}
-		round = append(round, letter{position, m.Reason, payload})
-		bytes += len(payload)
-	}
-	if len(round) > 0 {
-		l.startRound(round)
-	}
-}
-
-type letter struct {
-	position uint64
-	why      queue.Reason
-	payload  []byte
-}
-
-// due yields the letters that the next round may take, with their positions.
-func (l *leader) due(yield func(uint64, *queue.Message) bool) {
-	left := roundLetters
-	for position, m := range l.state.Dead(l.letters.next) {
-		if left--; left < 0 || !l.letters.ahead[position] && !yield(position, m) {
+	if l.letters == nil {
+		courier := l.host.options.Courier(l.id)
+		if courier == nil {
+			l.wakeBy(l.now() + retryAfter/4)
 			return
 		}
+		l.letters = &letters{leader: l}
+		l.letters.forwarder = deadletter.NewForwarder(l.id, l.term, l.letters, courier)
 	}
+	l.letters.forwarder.Step(l.now())
 }
 
-func (l *leader) unpassed(yield func(*queue.Message) bool) {
-	for _, m := range l.due {
-		if !yield(m) {
-			return
-		}
-	}
-}
+func (t *letters) State() *queue.Queue { return t.leader.state }
+func (t *letters) Propose(op queue.Op) { t.leader.add(op, true) }
+func (t *letters) StepSoon()           { t.leader.stepSoon() }
 
-func (l *leader) startRound(round []letter) {
-	t := &l.letters
-	// A change of settings may have dropped those that were at the front.
-	if t.inRound, t.next = true, round[0].position; t.ahead == nil {
-		t.ahead = make(map[uint64]bool)
-	}
-	settings, _, _ := l.state.Settings()
-	left, failed := len(round), false
-	for _, letter := range round {
-		position := letter.position
-		l.host.options.DeadLetter(l.id, settings, letter.why, letter.payload, func(ok bool) {
-			if failed = failed || !ok; ok {
-				t.ahead[position] = true
-			}
-			if left--; left == 0 && !l.deposed() {
-				l.endRound(failed)
-			}
-		})
-	}
-}
+func (t *letters) StepBy(at time.Duration) { t.leader.wakeBy(at) }
 
-func (l *leader) endRound(failed bool) {
-	t := &l.letters
-	first := t.next
-	for t.ahead[t.next] {
-		t.next++
-	}
-	maps.DeleteFunc(t.ahead, func(position uint64, _ bool) bool { return position < t.next })
-	if t.inRound = false; len(t.ahead) == 0 {
-		t.ahead = nil
-	}
-	if t.next > first {
-		l.add(queue.Op{Kind: queue.Bury, First: t.next}, true)
-		t.pause = 0
-	}
-	if failed {
-		t.pause = min(max(2*t.pause, retryAfter), lettersPauseMax)
-		t.retryAt = l.now() + t.pause
-	}
-	l.stepSoon()
+func (t *letters) Payload(m *queue.Message) ([]byte, bool) { return t.leader.payload(&t.bodies, m) }
+
+func (t *letters) Fetch(messages iter.Seq[*queue.Message]) {
+	t.leader.fetch(&t.bodies, messages, t.leader.stepSoon)
 }

@@ -28,6 +28,7 @@ type Machine struct {
 	state  *queue.Queue
 	wanted *configuration // nil until the host is told
 	leader *leader        // nil unless this copy leads
+	clock  clock
 	// askers, one for each gateway at most, want to know who leads next.
 	askers []asker
 }
@@ -48,6 +49,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	if err := m.state.Apply(index, data); err != nil {
 		h.options.Log.Error("queue entry is unreadable", "group", m.id, "error", err)
 	}
+	m.clock.applied()
 	if m.leader != nil {
 		m.leader.applied(h.touched)
 	}
@@ -63,7 +65,10 @@ func (m *Machine) Snapshot() (roughBytes int, encode func() (state []byte, live 
 func (m *Machine) LiveBytes() int64 { return m.state.Stats().Bytes }
 
 // Restore implements multiraft.Machine. It takes what queue.Restore gave.
-func (m *Machine) Restore(state any) { m.state = state.(*queue.Queue) }
+func (m *Machine) Restore(state any) {
+	m.state = state.(*queue.Queue)
+	m.clock.applied()
+}
 
 // LeaderChanged implements multiraft.Machine.
 func (m *Machine) LeaderChanged() {
@@ -72,6 +77,7 @@ func (m *Machine) LeaderChanged() {
 	case m.group.Leading():
 		m.leader = newLeader(m, m.takeAskers())
 	case m.group.Leader() != 0:
+		m.clock.refresh()
 		for _, a := range m.takeAskers() {
 			m.refuse(a.gateway, a.epoch, &protocol.Request{})
 		}

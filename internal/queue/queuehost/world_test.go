@@ -13,6 +13,7 @@ import (
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/deadletter"
 	"github.com/drover-mq/drover/internal/queue/session"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -40,7 +41,7 @@ type world struct {
 	cut        map[string]bool
 	lossRate   float64
 	sealedSaid int
-	deadLetter func(why queue.Reason, payload []byte, done func(bool))
+	targets    targets
 }
 
 // node is a machine, and its copy's Group.
@@ -152,10 +153,8 @@ func (n *node) boot() {
 	n.mesh, n.port = w.net.Mesh(n.loop, n.store, 1, peer.Options{Addr: n.addr})
 	n.client = session.NewClient(n.loop, n.mesh, n)
 	n.host = New(n.loop, n.mesh, Options{
-		Sealed: func(ident.Group) { w.sealedSaid++ },
-		DeadLetter: func(_ ident.Group, _ queue.Settings, why queue.Reason, payload []byte, done func(bool)) {
-			w.deadLetter(why, payload, done)
-		},
+		Sealed:  func(ident.Group) { w.sealedSaid++ },
+		Courier: func(ident.Group) deadletter.Courier { return courier{n} },
 	})
 }
 

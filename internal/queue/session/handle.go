@@ -49,6 +49,12 @@ func (q *Queue) Publish(payload []byte, bodyBytes int, ttlMillis queue.Limit, to
 	})
 }
 
+// Forward adds a dead letter, unless the queue has it already. The error is nil,
+// ErrUnavailable, ErrGone or, with the code Full, ErrRejected.
+func (q *Queue) Forward(payload []byte, bodyBytes int, stamp queue.Stamp, done func(queue.Result, error)) {
+	q.session().ask(queue.Command{Verb: queue.Forward, Data: payload, N: uint64(bodyBytes), Stamp: &stamp}, done)
+}
+
 // Consume starts a consumer, and calls done before its first delivery. After
 // an error the consumer is over.
 func (q *Queue) Consume(o ConsumeOptions, to Receiver, done func(error)) *Consumer {

@@ -21,6 +21,7 @@ import (
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/deadletter"
 	"github.com/drover-mq/drover/internal/queue/queuehost"
 	"github.com/drover-mq/drover/internal/queue/session"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
@@ -124,7 +125,7 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 	c.controller = controller.New(l, c.Mesh, controller.Options{RepairAfter: cfg.RepairAfter, Neighbours: cfg.Neighbours, Log: cfg.Log})
 	c.Sessions = session.NewClient(l, c.Mesh, c.Feed)
 	c.Broker = broker.New(l, c.Sessions, c.Feed, broker.Options{Node: id.Node, Boot: id.Boot(), Log: cfg.Log})
-	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{DeadLetter: c.deadLetter, Sealed: c.Feed.Changed, Log: cfg.Log})
+	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{Courier: c.courier, Sealed: c.Feed.Changed, Log: cfg.Log})
 	c.Raft = multiraft.New(l, c.Mesh, c.Log, multiraft.Options{
 		NewMachine:  c.newMachine,
 		Decode:      decodeState,
@@ -186,12 +187,11 @@ func decodeState(g ident.Group, state []byte) (any, error) {
 	return queue.Restore(state)
 }
 
-func (c *Core) deadLetter(g ident.Group, s queue.Settings, why queue.Reason, payload []byte, done func(ok bool)) {
+func (c *Core) courier(g ident.Group) deadletter.Courier {
 	if record := c.Steward.Record(g); record != nil {
-		c.Broker.DeadLetter(record, s, why, payload, done)
-	} else {
-		c.loop.Defer(func() { done(false) })
+		return c.Broker.Courier(record)
 	}
+	return nil
 }
 
 // foreignWait is how long a node looks for its own cluster before it takes the

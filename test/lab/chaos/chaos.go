@@ -47,7 +47,7 @@ type Config struct {
 	Seed                 uint64
 	Nodes, Racks, Queues int
 	Rate                 float64
-	Fanouts              int
+	Fanouts, Delays      int
 	Duration             time.Duration // of faults, not counting waits for convergence
 	Soak                 bool          // Duration is by the clock, and memory, disk and open files must stay level
 	FixedBacklog         bool          // the queues that have no consumer do not grow
@@ -60,12 +60,13 @@ type Config struct {
 
 // DefaultConfig is a run that two cores can carry.
 func DefaultConfig() Config {
-	return Config{Seed: 1, Nodes: 8, Racks: 4, Queues: 64, Rate: 400, Fanouts: 2, Duration: time.Minute, Log: io.Discard}
+	return Config{Seed: 1, Nodes: 8, Racks: 4, Queues: 64, Rate: 400, Fanouts: 2, Delays: 6, Duration: time.Minute, Log: io.Discard}
 }
 
 func (c Config) workload() load.Spec {
 	spec := load.DefaultSpec()
 	spec.Queues, spec.Rate, spec.Fanouts, spec.Seed = c.Queues, c.Rate, c.Fanouts, c.Seed
+	spec.Delays = c.Delays
 	spec.Varied, spec.Publishers, spec.Prefetch = true, 2, 16
 	spec.Connections, spec.Heartbeat = 6*c.Nodes, 3*time.Second
 	spec.LargeSize, spec.LargeOneIn = 256<<10, 500

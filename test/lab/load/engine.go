@@ -20,6 +20,7 @@ const (
 	dialsMax        = 256
 	declarersMax    = 256
 	connectPatience = 2 * time.Minute
+	delayTTL        = 200 * time.Millisecond
 )
 
 // Engine is one shard of a workload: its queues, its clients and their record.
@@ -60,14 +61,17 @@ func (e *Engine) planTargets() {
 	s := e.spec
 	weight := func(rank int) float64 { return math.Pow(float64(rank+1), -s.Zipf) }
 	var total, own float64
-	for rank := range s.Queues + s.Fanouts {
+	for rank := range s.Queues + s.Fanouts + s.Delays {
 		total += weight(rank)
 	}
 	backlog := s.backlogMessages()
-	for rank := s.Shard; rank < s.Queues+s.Fanouts; rank += s.Shards {
+	for rank := s.Shard; rank < s.Queues+s.Fanouts+s.Delays; rank += s.Shards {
 		name := s.QueueName(rank)
 		t := &target{index: rank, key: name, backlog: backlog[rank], queues: []*queue{{name: name}}}
-		if rank >= s.Queues {
+		switch {
+		case rank >= s.Queues+s.Fanouts:
+			t.key, t.delay = name+"-delay", delayTTL
+		case rank >= s.Queues:
 			t.exchange, t.queues = name, []*queue{{name: name + "a"}, {name: name + "b"}}
 		}
 		for _, q := range t.queues {
@@ -126,6 +130,11 @@ func (e *Engine) QueueNames() []string {
 	for i, q := range e.queues {
 		names[i] = q.name
 	}
+	for _, t := range e.targets {
+		if t.delay > 0 {
+			names = append(names, t.key)
+		}
+	}
 	return names
 }
 
@@ -167,6 +176,15 @@ func declare(ch *amqp.Channel, t *target) error {
 	if t.exchange != "" {
 		if err := ch.ExchangeDeclare(t.exchange, "fanout", true, false, false, false, nil); err != nil {
 			return fmt.Errorf("declaring exchange %s: %w", t.exchange, err)
+		}
+	}
+	if t.delay > 0 {
+		_, err := ch.QueueDeclare(t.key, true, false, false, false, amqp.Table{
+			"x-queue-type": "quorum", "x-message-ttl": t.delay.Milliseconds(),
+			"x-dead-letter-exchange": "", "x-dead-letter-routing-key": t.queues[0].name,
+		})
+		if err != nil {
+			return fmt.Errorf("declaring %s: %w", t.key, err)
 		}
 	}
 	for _, q := range t.queues {
@@ -235,6 +253,8 @@ type Record struct {
 	Backlogged bool // its consumer was held back on purpose
 	Mirror     bool // an earlier record has the same publishes, through an exchange
 	Garbled    int
+	// Entrance names the queue that confirmed its messages: itself, or a delay queue.
+	Entrance string
 }
 
 // Check judges the record.
@@ -256,7 +276,10 @@ func (e *Engine) Histories() iter.Seq[*Record] {
 					Name: q.name, Channels: t.channels, Consumers: q.consumers,
 					Publishes: t.publishes.slice(), Deliveries: q.deliveries.slice(),
 				},
-				Backlogged: t.backlog > 0, Mirror: q != t.queues[0], Garbled: q.garbled,
+				Backlogged: t.backlog > 0, Mirror: q != t.queues[0], Garbled: q.garbled, Entrance: q.name,
+			}
+			if t.delay > 0 {
+				record.Entrance = t.key
 			}
 			if !yield(record) {
 				return

@@ -12,7 +12,8 @@ import (
 type target struct {
 	index         int
 	exchange, key string
-	backlog       int // messages to fill
+	backlog       int          // messages to fill
+	delay         history.Time // if not zero, key names a delay queue in front of the one queue
 	queues        []*queue
 	publishers    []*publisher
 	waiting       atomic.Int32 // publishes queued in the client, or sent and not yet answered

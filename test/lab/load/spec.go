@@ -41,6 +41,9 @@ type Spec struct {
 	Varied bool `yaml:"varied"`
 	// Fanouts adds this many fanout exchanges, each with two queues of its own.
 	Fanouts int `yaml:"fanouts"`
+	// Delays adds this many queues whose messages first wait in a delay queue:
+	// one with a TTL, which dead-letters to them.
+	Delays int `yaml:"delays"`
 	// AllowOvertaking excuses a broker that lets a reconnected consumer pass its
 	// own unacknowledged messages. AMQP allows that; Drover promises not to.
 	AllowOvertaking bool   `yaml:"allow_overtaking"`

@@ -97,7 +97,7 @@ func (r *Report) Violate(found ...history.Violation) {
 // Judge checks every message that a closed engine recorded, and builds the timelines.
 func (r *Report) Judge(e *load.Engine, b *timeline.Builder, outages map[string][]history.Outage) {
 	for record := range e.Histories() {
-		record.Outages = outages[record.Name]
+		record.Outages = outages[record.Entrance]
 		r.Violate(record.Check()...)
 		if !record.Backlogged {
 			b.AddDeliveries(&record.Queue)

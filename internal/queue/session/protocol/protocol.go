@@ -5,6 +5,7 @@
 //	gateway ◀── Update ─── leader    all that is applied, and numbered deliveries
 //	gateway ◀─ Redirect ── others    who leads
 //	gateway ── Unknown ──▶ leader    the session is no more
+//	copy    ◀─── Time ───▶ copy      what the queue's clock reads
 //
 // Any of them can be lost. Requests and Updates state cumulative facts, so the
 // next one repairs a loss or reveals it. Those facts are committed, so they are
@@ -26,6 +27,7 @@ const (
 	KindUnknown
 	KindUpdate
 	KindRedirect
+	KindTime
 )
 
 // Header starts every message, and names a session.
@@ -160,6 +162,34 @@ func (d *Redirect) Append(b []byte) []byte {
 func ReadRedirect(r *wire.Reader) Redirect {
 	return Redirect{r.Uint(), r.Uint(), r.Uint(), ident.Node(r.Fixed()), readList[ident.Node](r)}
 }
+
+// Time is a copy's reading of its queue's clock. Its Header has no Epoch.
+type Time struct {
+	NowMillis int64
+	// Term is that of the leader whose clock was read.
+	Term     uint64
+	Accuracy Accuracy
+	// Asks says that the sender wants a reading in return.
+	Asks bool
+}
+
+// Accuracy says where a reading comes from. Greater is better.
+type Accuracy uint8
+
+// The accuracies.
+const (
+	Guessed Accuracy = iota // from the wall clock, so it may be ahead or behind
+	Behind                  // from the time in an entry, which may have been applied late
+	Exact                   // from the leader's clock, but for the delay of a message
+)
+
+// Append encodes t.
+func (t Time) Append(b []byte) []byte {
+	return wire.Bool(append(wire.Uint(wire.Int(b, t.NowMillis), t.Term), byte(t.Accuracy)), t.Asks)
+}
+
+// ReadTime decodes what Append wrote.
+func ReadTime(r *wire.Reader) Time { return Time{r.Int(), r.Uint(), Accuracy(r.Byte()), r.Bool()} }
 
 func appendList[T ~uint64](b []byte, list []T) []byte {
 	b = wire.Count(b, len(list))

@@ -1,0 +1,45 @@
+package queue
+
+import "github.com/drover-mq/drover/internal/base/wire"
+
+// Clock describes the clock that stamps a queue's entries. That is not the time
+// of day: each leader carries on from its predecessor, at the rate of its own
+// monotonic clock. Package queuehost says how.
+type Clock struct {
+	// Term is that of the leader whose clock it is.
+	Term uint64
+	// WallAheadMillis is how far that leader's Unix time was ahead of the queue's.
+	WallAheadMillis int64
+}
+
+func (c Clock) append(b []byte) []byte { return wire.Int(wire.Uint(b, c.Term), c.WallAheadMillis) }
+
+func readClock(r *wire.Reader) Clock { return Clock{r.Uint(), r.Int()} }
+
+// Clock returns what the last SetClock said.
+func (q *Queue) Clock() Clock { return q.clock }
+
+// NowMillis is the queue's time as of the last entry applied, or zero.
+func (q *Queue) NowMillis() int64 { return q.nowMillis }
+
+// Timed reports whether anything that has happened may start a wait. If not,
+// the queue's time can jump without effect.
+func (q *Queue) Timed() bool {
+	s := &q.settings
+	hasTimers := s.MessageTTLMillis.Set || s.Expires > 0 || s.ConsumerTimeout > 0
+	return !q.sealed && (hasTimers || q.lastExpiryMillis > q.nowMillis)
+}
+
+// restartTimers makes the waits that new settings bring in count from now.
+func (q *Queue) restartTimers(s *Settings) {
+	if s.Expires != q.settings.Expires {
+		q.usedMillis = q.nowMillis
+	}
+	if s.ConsumerTimeout > 0 && q.settings.ConsumerTimeout <= 0 {
+		for _, session := range q.sessions {
+			for d := range session.Deliveries(0) {
+				d.atMillis = q.nowMillis
+			}
+		}
+	}
+}

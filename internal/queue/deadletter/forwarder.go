@@ -1,0 +1,314 @@
+// Package deadletter passes a queue's dead messages to their targets, once and in
+// order, whichever copy leads. It has no clock, socket or disk of its own.
+//
+// Letters go in rounds, one round at a time:
+//
+//  1. The leader routes the oldest unfinished letters, all at one instant.
+//  2. It commits that plan in its own queue's log, before it sends anything.
+//  3. It sends each target its letters, numbered, until that target has given a
+//     final verdict. A target takes only the next number, so it takes the first
+//     few letters, and it gives the same verdict to whoever asks again.
+//  4. The verdicts are committed with the next round's plan. A letter that some
+//     target did not take is routed again, to all but the queues that have it.
+//
+// A new leader finds the plan in the state, and repeats step 3. So does a deposed
+// one that has not heard. Neither routes again, so a change of bindings cannot
+// send a letter two ways, and the targets drop the repeats.
+//
+// One case has no exact answer: the verdict was lost, and the target has since been
+// deleted, or has forgotten the round. The letters are then routed again and
+// flagged as redelivered, since to drop them could lose them.
+package deadletter
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+const (
+	// windowLetters is how far past its oldest unfinished letter a queue sends.
+	windowLetters = 1024
+	// A round takes no more letters once it has reached one of these. A letter's
+	// bytes count once for each of its targets.
+	roundBytes  = 4 << 20
+	roundCopies = 16 << 10
+
+	// The pause after a round that achieved nothing doubles between these. A dead
+	// letter may wait for days for somebody to make its exchange.
+	pauseMin = 20 * time.Millisecond
+	pauseMax = 4 * time.Second
+)
+
+// Source is the leader of the queue whose letters are passed on.
+type Source interface {
+	State() *queue.Queue
+	Propose(queue.Op)
+	// Payload returns a message's bytes if they are in memory. Fetch reads those
+	// of the first few messages, and is followed by a step.
+	Payload(*queue.Message) ([]byte, bool)
+	Fetch(iter.Seq[*queue.Message])
+	// StepSoon and StepBy ask for a call of Forwarder.Step, and do not make it.
+	StepSoon()
+	StepBy(at time.Duration)
+}
+
+// Target is a queue that a letter is routed to.
+type Target struct {
+	Name  string
+	Group ident.Group
+}
+
+// Message is a dead message, readdressed for its dead-letter exchange.
+type Message struct {
+	Payload   []byte
+	BodyBytes int
+	// MoreKeys are further routing keys. Avoid names queues that it must not reach.
+	MoreKeys, Avoid []string
+}
+
+// Courier knows AMQP, and reaches other queues. It calls each done once, perhaps at once.
+type Courier interface {
+	Readdress(s queue.Settings, why queue.Reason, payload []byte) Message
+	// Route gives the targets of the first few messages, all by the bindings of one
+	// instant. It gives none if the metadata does not answer, and otherwise may
+	// stop once it has found copiesMax targets.
+	Route(messages []Message, copiesMax int, done func(routes [][]Target))
+	Send(to Target, m Message, stamp queue.Stamp, done func(Answer))
+	// Forget says that a target has been deleted, so Route should look again.
+	Forget(Target)
+}
+
+// Forwarder passes on one queue's letters, for one spell of leading it. Callbacks
+// only take notes, and Step acts on them. So a forwarder that is no longer stepped
+// starts nothing, and needs no closing.
+type Forwarder struct {
+	group   ident.Group
+	term    uint64
+	source  Source
+	courier Courier
+
+	// version is that of the outbox from which plan derives.
+	version uint64
+	plan    plan
+	// Of these phases at most one is under way. They follow in this order.
+	draft     *draft
+	proposal  *proposal
+	shipments []*shipment
+
+	// messages are the letters in memory, by position.
+	messages map[uint64]Message
+	// tickets and quotas hold what the last round's targets asked of the next.
+	tickets map[ident.Group]uint64
+	quotas  map[ident.Group]int
+
+	pause, resumeAt time.Duration
+	// triedThrough is the last letter that had died when the last draft began.
+	triedThrough uint64
+}
+
+// draft is a round that is being routed.
+type draft struct {
+	letters  []letter
+	routes   [][]Target
+	answered bool
+}
+
+// proposal is a plan on its way through the log.
+type proposal struct{ encoded []byte }
+
+// NewForwarder returns a forwarder for a leader of the given term.
+func NewForwarder(g ident.Group, term uint64, s Source, c Courier) *Forwarder {
+	f := &Forwarder{group: g, term: term, source: s, courier: c}
+	f.adopt(s.State().Outbox())
+	return f
+}
+
+// Step does whatever can be done now. It must follow each change of the state.
+func (f *Forwarder) Step(now time.Duration) {
+	if outbox := f.source.State().Outbox(); outbox.Version != f.version {
+		f.adopt(outbox)
+	}
+	if len(f.shipments) > 0 {
+		f.ship(now)
+	}
+	if len(f.shipments) == 0 && f.draft == nil && f.proposal == nil {
+		f.beginDraft(now)
+	}
+	if f.draft != nil && f.draft.answered {
+		f.finishDraft(now)
+	}
+}
+
+// adopt carries on from a plan that has been committed, by this spell or another.
+func (f *Forwarder) adopt(outbox queue.Outbox) {
+	ours := f.proposal != nil && bytes.Equal(f.proposal.encoded, outbox.Plan)
+	// An unreadable plan is like none: every dead message is routed afresh.
+	f.plan, _ = decodePlan(outbox.Plan)
+	f.version, f.draft, f.proposal, f.shipments = outbox.Version, nil, nil, nil
+	if !ours || len(f.plan.parcels) == 0 {
+		f.messages = make(map[uint64]Message)
+	}
+	for _, p := range f.plan.parcels {
+		f.shipments = append(f.shipments, &shipment{parcel: p, sentBefore: !ours})
+	}
+}
+
+// unfinished yields the letters that a round may take.
+func (f *Forwarder) unfinished(yield func(letter, *queue.Message) bool) {
+	left := windowLetters
+	for position, m := range f.source.State().Dead(0) {
+		l, ok := f.plan.unfinished(position)
+		if left--; ok && !yield(l, m) || left == 0 {
+			return
+		}
+	}
+}
+
+// load brings the first few unfinished letters into memory: until enough says so.
+// It reports false if it must be called again in a later step.
+func (f *Forwarder) load(enough func(l letter, loadedBytes int) bool) (letters []letter, ok bool) {
+	settings, _, _ := f.source.State().Settings()
+	loadedBytes := 0
+	for l, m := range f.unfinished {
+		if enough(l, loadedBytes) {
+			break
+		}
+		if _, loaded := f.messages[l.position]; !loaded {
+			payload, ok := f.source.Payload(m)
+			if !ok {
+				f.source.Fetch(f.unloaded)
+				return nil, false
+			}
+			f.messages[l.position] = f.courier.Readdress(settings, m.Reason, payload)
+		}
+		letters, loadedBytes = append(letters, l), loadedBytes+int(m.Length)
+	}
+	return letters, true
+}
+
+func (f *Forwarder) unloaded(yield func(*queue.Message) bool) {
+	for l, m := range f.unfinished {
+		if _, loaded := f.messages[l.position]; !loaded && !yield(m) {
+			return
+		}
+	}
+}
+
+// beginDraft starts to route the next round. A pause ends early for a new letter,
+// which may have another target.
+func (f *Forwarder) beginDraft(now time.Duration) {
+	var last uint64
+	count := 0
+	for l := range f.unfinished {
+		last, count = l.position, count+1
+	}
+	paused := now < f.resumeAt && last <= f.triedThrough
+	if paused {
+		f.source.StepBy(f.resumeAt)
+	}
+	if paused || count == 0 {
+		f.propose(f.plan)
+		return
+	}
+	letters, ok := f.load(func(_ letter, loadedBytes int) bool { return loadedBytes >= roundBytes })
+	if !ok {
+		return
+	}
+	d := &draft{letters: letters}
+	f.draft, f.triedThrough = d, last
+	messages := make([]Message, len(letters))
+	for i, l := range letters {
+		messages[i] = f.messages[l.position]
+	}
+	f.courier.Route(messages, roundCopies, func(routes [][]Target) {
+		d.routes, d.answered = routes, true
+		f.source.StepSoon()
+	})
+}
+
+func (f *Forwarder) finishDraft(now time.Duration) {
+	next := f.planRound(f.draft)
+	f.draft = nil
+	if len(next.parcels) == 0 {
+		routed := next.next > f.plan.next || len(next.letters) < len(f.plan.letters)
+		f.pace(now, routed)
+		clear(f.messages)
+		f.source.StepBy(f.resumeAt)
+	}
+	f.propose(next)
+}
+
+// planRound makes parcels of a draft's letters.
+func (f *Forwarder) planRound(d *draft) plan {
+	settings, _, _ := f.source.State().Settings()
+	next := plan{next: f.plan.next}
+	parcels := make(map[ident.Group]int) // indexes into next.parcels
+	sentBytes := 0
+	var through uint64
+	for i, targets := range d.routes {
+		if sentBytes >= roundBytes {
+			break
+		}
+		l := d.letters[i]
+		l.stays = len(targets)+len(l.takenBy) == 0 && settings.KeepUnroutable
+		sent := false
+		for _, t := range targets {
+			if slices.Contains(l.takenBy, t.Name) {
+				continue
+			}
+			if _, ok := parcels[t.Group]; !ok {
+				parcels[t.Group] = len(next.parcels)
+				next.parcels = append(next.parcels, parcel{Target: t, ticket: f.tickets[t.Group]})
+			}
+			p := &next.parcels[parcels[t.Group]]
+			if quota, limited := f.quotas[t.Group]; limited && len(p.letters) >= quota {
+				l.stays = true
+				continue
+			}
+			p.letters, sent = append(p.letters, uint64(len(next.letters))), true
+			sentBytes += len(f.messages[l.position].Payload)
+		}
+		if sent || l.stays {
+			next.letters = append(next.letters, l)
+		}
+		through = l.position + 1
+	}
+	for _, l := range f.plan.letters {
+		if l.position >= through {
+			next.letters = append(next.letters, l)
+		}
+	}
+	next.next = max(next.next, through)
+	if len(next.parcels) > 0 {
+		next.round = queue.Round{Term: f.term, Count: f.version + 1}
+	}
+	return next
+}
+
+// propose commits a plan, unless that would change nothing.
+func (f *Forwarder) propose(p plan) {
+	state, encoded := f.source.State(), p.encode()
+	buries := false
+	for position := range state.Dead(0) {
+		buries = position < p.finishedBelow()
+		break
+	}
+	if buries || !bytes.Equal(encoded, state.Outbox().Plan) {
+		f.proposal = &proposal{encoded}
+		f.source.Propose(queue.Op{Kind: queue.Bury, Revision: f.version, First: p.finishedBelow(), Commands: encoded})
+	}
+}
+
+// pace sets the pause before the next round.
+func (f *Forwarder) pace(now time.Duration, progressed bool) {
+	f.pause = min(max(2*f.pause, pauseMin), pauseMax)
+	if progressed {
+		f.pause = 0
+	}
+	f.resumeAt = now + f.pause
+}

@@ -1,0 +1,140 @@
+package deadletter
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// resendPause follows an attempt that brought no final verdict.
+const resendPause = 100 * time.Millisecond
+
+// Verdict is what became of one sending of one letter.
+type Verdict uint8
+
+// The verdicts. All but Unknown are final for the round.
+const (
+	Unknown  Verdict = iota // the target may have it, or get it later
+	Taken                   // it has been saved, now or before
+	Refused                 // the target was full
+	Gone                    // the target was deleted before this sending
+	Outdated                // the target does not know the round any more
+)
+
+// Answer is a verdict and, with Outdated, the ticket that the next round needs.
+type Answer struct {
+	Verdict Verdict
+	Ticket  uint64
+}
+
+// AnswerOf reads the result of a queue.Forward.
+func AnswerOf(r queue.Result) Answer {
+	switch r.Code {
+	case queue.OK:
+		return Answer{Verdict: Taken}
+	case queue.Full:
+		return Answer{Verdict: Refused}
+	case queue.Outdated:
+		return Answer{Outdated, r.Messages}
+	}
+	return Answer{Verdict: Unknown}
+}
+
+// shipment is the sending of one parcel, until its target has given an outcome.
+type shipment struct {
+	parcel
+	// sentBefore says that there may have been an attempt before the latest.
+	sentBefore bool
+	answers    []Answer // to the latest attempt; nil between attempts
+	awaited    int
+	resendAt   time.Duration
+
+	outcome
+	final bool
+	// refusal is the answer to the first letter that was not taken.
+	refusal Answer
+}
+
+// ship sends what needs sending, and ends the round once every outcome is final.
+func (f *Forwarder) ship(now time.Duration) {
+	for _, s := range f.shipments {
+		if s.answers != nil && s.awaited == 0 {
+			s.judge(now)
+		}
+		switch {
+		case s.final || s.answers != nil:
+		case now < s.resendAt:
+			f.source.StepBy(s.resendAt)
+		default:
+			f.send(s)
+		}
+	}
+	if !slices.ContainsFunc(f.shipments, func(s *shipment) bool { return !s.final }) {
+		f.endRound(now)
+	}
+}
+
+// send makes an attempt with the whole parcel, once its letters are in memory.
+func (f *Forwarder) send(s *shipment) {
+	last := f.plan.letters[s.letters[len(s.letters)-1]].position
+	if _, loaded := f.messages[last]; !loaded {
+		_, ok := f.load(func(l letter, _ int) bool { return l.position > last })
+		if !ok {
+			return
+		}
+	}
+	s.answers, s.awaited = make([]Answer, len(s.letters)), len(s.letters)
+	for n, index := range s.letters {
+		l := &f.plan.letters[index]
+		stamp := queue.Stamp{Source: f.group, Round: f.plan.round, Number: uint64(n + 1), Ticket: s.ticket, Redelivered: l.inDoubt}
+		f.courier.Send(s.Target, f.messages[l.position], stamp, func(a Answer) {
+			s.answers[n] = a
+			s.awaited--
+			if s.awaited == 0 {
+				f.source.StepSoon()
+			}
+		})
+	}
+}
+
+// judge reads the answers to an attempt. A target that has a letter has all before it.
+func (s *shipment) judge(now time.Duration) {
+	for n, a := range s.answers {
+		if a.Verdict == Taken {
+			s.taken = max(s.taken, n+1)
+		}
+	}
+	if s.taken < len(s.answers) {
+		s.refusal = s.answers[s.taken]
+	}
+	s.final = s.taken == len(s.answers) || s.refusal.Verdict != Unknown
+	// Gone and Outdated say nothing of earlier attempts. A later leader's need no
+	// thought: if there is one, our outcome is never committed.
+	s.inDoubt = s.sentBefore && (s.refusal.Verdict == Gone || s.refusal.Verdict == Outdated)
+	s.answers, s.sentBefore, s.resendAt = nil, true, now+resendPause
+}
+
+func (f *Forwarder) endRound(now time.Duration) {
+	tickets, quotas := make(map[ident.Group]uint64), make(map[ident.Group]int)
+	outcomes := make([]outcome, len(f.shipments))
+	progressed := false
+	for i, s := range f.shipments {
+		outcomes[i], progressed = s.outcome, progressed || s.taken > 0
+		// What a full queue refuses still goes through its log. So it is offered
+		// one letter, and twice as many each time that it takes them all.
+		if s.refusal.Verdict == Refused || len(s.letters) == f.quotas[s.Group] {
+			quotas[s.Group] = max(2*s.taken, 1)
+		}
+		switch s.refusal.Verdict {
+		case Outdated:
+			tickets[s.Group] = s.refusal.Ticket
+		case Gone:
+			f.courier.Forget(s.Target)
+		}
+	}
+	f.plan, f.shipments, f.tickets, f.quotas = f.plan.settled(outcomes), nil, tickets, quotas
+	clear(f.messages)
+	f.pace(now, progressed)
+}

@@ -1,0 +1,177 @@
+package queue
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
+)
+
+// This file holds the replicated state that makes a dead letter arrive once:
+// the Outbox of the queue that it leaves, and the inbox of each queue that it
+// reaches. Package deadletter explains the protocol.
+
+// Outbox is how far a queue has got with passing on its dead messages.
+type Outbox struct {
+	// Version counts the changes. A Bury applies only to the version that its
+	// leader saw, so of two that were proposed in parallel only one does.
+	Version uint64
+	// Plan belongs to package deadletter. It is replaced, never changed.
+	Plan []byte
+}
+
+// Outbox returns the queue's outbox.
+func (q *Queue) Outbox() Outbox { return q.outbox }
+
+// replan forgets the dead messages below a position, and replaces the plan for the rest.
+func (q *Queue) replan(buryBelow uint64, plan []byte) {
+	q.bury(buryBelow)
+	q.outbox = Outbox{q.outbox.Version + 1, bytes.Clone(plan)}
+}
+
+func (q *Queue) dropLetters() {
+	if q.dead.len > 0 {
+		q.replan(math.MaxUint64, nil)
+	}
+}
+
+// Round names one batch of a queue's dead letters. Count alone orders rounds,
+// until a recovery from a minority sets it back. Term still grows then.
+type Round struct{ Term, Count uint64 }
+
+func (r Round) compare(o Round) int {
+	return cmp.Or(cmp.Compare(r.Term, o.Term), cmp.Compare(r.Count, o.Count))
+}
+
+// Stamp identifies a dead letter to the queue that it is forwarded to.
+type Stamp struct {
+	Source ident.Group
+	Round  Round
+	// Number counts, from 1, the letters that the round has for this queue.
+	Number uint64
+	// Ticket is zero, or what an Outdated result gave before the round was planned.
+	Ticket uint64
+	// Redelivered says that a consumer may have seen the letter already.
+	Redelivered bool
+}
+
+func (s *Stamp) append(b []byte) []byte {
+	for _, v := range [...]uint64{uint64(s.Source), s.Round.Term, s.Round.Count, s.Number, s.Ticket} {
+		b = wire.Uint(b, v)
+	}
+	return wire.Bool(b, s.Redelivered)
+}
+
+func readStamp(r *wire.Reader) *Stamp {
+	return &Stamp{ident.Group(r.Uint()), Round{r.Uint(), r.Uint()}, r.Uint(), r.Uint(), r.Bool()}
+}
+
+// receiptsMax is how many sources an inbox remembers. Past that it forgets the
+// half whose latest rounds are oldest.
+const receiptsMax = 1 << 14
+
+// inbox remembers the latest round of each queue that sends dead letters here.
+//
+// It can forget a source at any time, without knowing whether a leader of that
+// source may still repeat a round. A ticket is a value that rounds had before the
+// round was planned, so it is less than the serial of that round's receipt.
+// Invariant: every round that was forgotten has a ticket below horizon.
+type inbox struct {
+	receipts []receipt // by source
+	rounds   uint64    // how many have begun
+	horizon  uint64    // the greatest serial that was forgotten
+}
+
+// A receipt says that a queue took the first few letters of a round.
+type receipt struct {
+	source ident.Group
+	round  Round
+	serial uint64 // inbox.rounds, once this one had begun
+	taken  uint64
+	// refused says that the next letter found the queue full. That is final for
+	// the round, so that the source may send the letter elsewhere.
+	refused bool
+}
+
+// forward publishes a dead letter if it is the next of its round. Asked again,
+// it gives the same verdict, or Outdated.
+func (q *Queue) forward(c *Command, index uint64, offset int) Result {
+	r := q.inbox.open(c.Stamp)
+	switch number := c.Stamp.Number; {
+	case r == nil:
+		return Result{Code: Outdated, Messages: q.inbox.rounds}
+	case number <= r.taken:
+		return Result{}
+	case r.refused:
+		return Result{Code: Full}
+	case number > r.taken+1:
+		return Result{Code: Early}
+	}
+	code := q.publish(c, index, offset)
+	if code == OK {
+		r.taken++
+	} else {
+		r.refused = true
+	}
+	return Result{Code: code}
+}
+
+// open returns the receipt of a letter's round, or nil if that round has been
+// replaced, or may have been forgotten.
+func (in *inbox) open(s *Stamp) *receipt {
+	i, known := in.find(s.Source)
+	switch {
+	case known && s.Round == in.receipts[i].round:
+		return &in.receipts[i]
+	case known && s.Round.compare(in.receipts[i].round) < 0, !known && s.Ticket < in.horizon:
+		return nil
+	case !known:
+		in.makeRoom()
+		i, _ = in.find(s.Source)
+		in.receipts = slices.Insert(in.receipts, i, receipt{})
+	}
+	in.rounds++
+	in.receipts[i] = receipt{source: s.Source, round: s.Round, serial: in.rounds}
+	return &in.receipts[i]
+}
+
+func (in *inbox) find(source ident.Group) (int, bool) {
+	return slices.BinarySearchFunc(in.receipts, source, func(r receipt, g ident.Group) int { return cmp.Compare(r.source, g) })
+}
+
+func (in *inbox) makeRoom() {
+	if len(in.receipts) < receiptsMax {
+		return
+	}
+	serials := make([]uint64, len(in.receipts))
+	for i := range in.receipts {
+		serials[i] = in.receipts[i].serial
+	}
+	slices.Sort(serials)
+	in.horizon = serials[len(serials)/2]
+	in.receipts = slices.DeleteFunc(in.receipts, func(r receipt) bool { return r.serial <= in.horizon })
+}
+
+func (q *Queue) appendLetterState(b []byte) []byte {
+	b = wire.Bytes(wire.Uint(b, q.outbox.Version), q.outbox.Plan)
+	b = wire.Count(wire.Uint(wire.Uint(b, q.inbox.rounds), q.inbox.horizon), len(q.inbox.receipts))
+	for _, r := range q.inbox.receipts {
+		for _, v := range [...]uint64{uint64(r.source), r.round.Term, r.round.Count, r.serial, r.taken} {
+			b = wire.Uint(b, v)
+		}
+		b = wire.Bool(b, r.refused)
+	}
+	return b
+}
+
+func (q *Queue) readLetterState(r *wire.Reader) {
+	q.outbox = Outbox{r.Uint(), bytes.Clone(r.Bytes())}
+	in := &q.inbox
+	in.rounds, in.horizon = r.Uint(), r.Uint()
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		in.receipts = append(in.receipts, receipt{ident.Group(r.Uint()), Round{r.Uint(), r.Uint()}, r.Uint(), r.Uint(), r.Bool()})
+	}
+}

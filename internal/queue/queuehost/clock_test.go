@@ -1,0 +1,83 @@
+package queuehost
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// TestATTLIsTheSameWhateverClocksDo publishes with a TTL of ten minutes, and lets
+// something happen after five.
+func TestATTLIsTheSameWhateverClocksDo(t *testing.T) {
+	setClocks := func(w *world, offsets ...time.Duration) {
+		for i, offset := range offsets {
+			w.nodes[i].loop.WallOffset = offset
+		}
+	}
+	jumpAndReturn := func(jump time.Duration) func(*world) {
+		return func(w *world) {
+			setClocks(w, jump)
+			w.nodes[3].queue.Stats(func(queue.Stats, error) {}) // an entry
+			w.RunFor(time.Second)
+			setClocks(w, 0)
+		}
+	}
+	restart := func(w *world, nodes ...*node) {
+		for _, n := range nodes {
+			n.kill()
+		}
+		w.RunFor(10 * time.Second)
+		for _, n := range nodes {
+			n.restart()
+			n.catchUp()
+		}
+	}
+	for name, happen := range map[string]func(*world){
+		"the clock jumps ahead and back": jumpAndReturn(time.Hour),
+		"the clock jumps back and ahead": jumpAndReturn(-time.Hour),
+		"the leader dies, and the others' clocks are wrong": func(w *world) {
+			setClocks(w, 0, time.Hour, -time.Hour)
+			w.nodes[0].kill()
+			w.elect(w.nodes[1])
+			w.RunFor(time.Second)
+			w.elect(w.nodes[2])
+		},
+		"each restarts in turn with a wrong clock, and leads": func(w *world) {
+			for i := range 3 {
+				n := w.nodes[(i+1)%3]
+				restart(w, n)
+				n.loop.WallOffset = time.Duration(i+1) * time.Hour
+				w.elect(n)
+				w.RunFor(time.Second)
+			}
+		},
+		"all restart, and the new leader's clock is ahead": func(w *world) {
+			restart(w, w.nodes[:3]...)
+			setClocks(w, 0, time.Hour)
+			w.elect(w.nodes[1])
+		},
+		"all restart, and one clock is behind": func(w *world) {
+			restart(w, w.nodes[:3]...)
+			setClocks(w, 0, 0, -time.Hour)
+			w.elect(w.nodes[1])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const ttl = 10 * time.Minute
+			w := newWorld(t, 1, queue.Settings{})
+			w.nodes[3].queue.Publish(nil, 0, queue.LimitOf(ttl.Milliseconds()), new(publisher), 0)
+			sent := w.Now()
+			w.RunFor(10 * ms)
+			for _, n := range w.nodes[:3] {
+				n.loop.Post(n.catchUp)
+			}
+			w.RunFor(ttl / 2)
+			happen(w)
+			w.await("the expiry", 2*time.Hour, func() bool { return w.stats().Ready == 0 })
+			if took := w.Now() - sent; took < ttl || took > ttl+100*ms {
+				t.Errorf("it expired after %v", took)
+			}
+		})
+	}
+}

@@ -1,0 +1,217 @@
+package queuehost
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/deadletter"
+)
+
+// targets are the queues that the world's queue dead-letters to: real state
+// machines, behind a network that delays, loses and repeats.
+type targets struct {
+	bound []deadletter.Target
+	all   map[ident.Group]*target
+	// delayMax bounds how late a letter arrives, and lostOneIn how often it or its answer never does.
+	delayMax  time.Duration
+	lostOneIn int
+	sendings  int
+}
+
+type target struct {
+	deadletter.Target
+	state   queue.Queue
+	log     [][]byte
+	deleted bool
+	got     []string // its messages, with * if flagged
+}
+
+func (ts *targets) add(name string, s queue.Settings) *target {
+	if ts.all == nil {
+		ts.all = make(map[ident.Group]*target)
+	}
+	t := &target{Target: deadletter.Target{Name: name, Group: ident.Group(100 + len(ts.all))}}
+	ts.all[t.Group], ts.bound = t, append(ts.bound, t.Target)
+	t.apply(queue.Op{Kind: queue.Configure, Settings: &s})
+	return t
+}
+
+func (t *target) apply(op queue.Op) {
+	t.log = append(t.log, queue.EncodeEntry(1, []queue.Op{op}))
+	if err := t.state.Apply(uint64(len(t.log)), t.log[len(t.log)-1]); err != nil {
+		panic(err)
+	}
+}
+
+func (t *target) do(c queue.Command) (result queue.Result) {
+	var applied uint64
+	if s := t.state.Session(1); s != nil {
+		applied = s.Applied
+	}
+	t.apply(queue.Op{Kind: queue.Batch, Gateway: 1, First: applied + 1, Heard: applied, Commands: c.Append(nil)})
+	if results := t.state.Session(1).Results; len(results) > 0 {
+		return results[0]
+	}
+	return result
+}
+
+// consume takes all that is ready.
+func (t *target) consume() {
+	for t.do(queue.Command{Verb: queue.Get}).Code == queue.OK {
+		var number uint64
+		for d := range t.state.Session(1).Deliveries(0) {
+			payload, _ := d.Payload(t.log[d.Index-1])
+			t.got, number = append(t.got, fmt.Sprint(idOf(payload), map[bool]string{true: "*"}[d.Redelivered])), d.Number
+		}
+		t.do(queue.Command{Verb: queue.Settle, Data: queue.AppendDelivery(nil, 0, number)})
+	}
+}
+
+type courier struct{ *node }
+
+func (c courier) Readdress(_ queue.Settings, _ queue.Reason, payload []byte) deadletter.Message {
+	return deadletter.Message{Payload: payload}
+}
+
+func (c courier) Forget(deadletter.Target) {}
+
+func (c courier) Route(messages []deadletter.Message, _ int, done func([][]deadletter.Target)) {
+	done(slices.Repeat([][]deadletter.Target{slices.Clone(c.w.targets.bound)}, len(messages)))
+}
+
+func (c courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.Stamp, done func(deadletter.Answer)) {
+	w, ts := c.w, &c.w.targets
+	ts.sendings++
+	lost := func() bool { return ts.lostOneIn > 0 && w.Rand().IntN(ts.lostOneIn) == 0 }
+	arrive := func() deadletter.Answer {
+		if ts.all[to.Group].deleted {
+			return deadletter.Answer{Verdict: deadletter.Gone}
+		}
+		return deadletter.AnswerOf(ts.all[to.Group].do(queue.Command{Verb: queue.Forward, Data: m.Payload, Stamp: &stamp}))
+	}
+	if lost() {
+		w.After(time.Duration(w.Rand().Int64N(int64(ts.delayMax)+1)), func() { arrive() })
+		c.loop.After(ms, func() { done(deadletter.Answer{}) })
+		return
+	}
+	answer := arrive()
+	c.loop.After(2*ms, func() { done(answer) })
+}
+
+func newDelayQueue(t *testing.T, seed uint64) *world {
+	return newWorld(t, seed, queue.Settings{MessageTTLMillis: queue.LimitOf(100), DeadLetter: true, KeepUnroutable: true})
+}
+
+func (w *world) awaitEmpty(p *publisher) {
+	w.t.Helper()
+	w.await("an empty queue", time.Minute, func() bool { return p.answered() && w.stats().Bytes == 0 })
+}
+
+func numbers(count int) string {
+	all := make([]int, count)
+	for i := range all {
+		all[i] = i
+	}
+	return fmt.Sprint(all)
+}
+
+func TestDeadLettersArriveOnceAndInOrder(t *testing.T) {
+	for seed := range uint64(30) {
+		w := newDelayQueue(t, seed)
+		w.targets.lostOneIn, w.targets.delayMax = 50, time.Second
+		wide := w.targets.add("wide", queue.Settings{})
+		narrow := w.targets.add("narrow", queue.Settings{MaxLength: queue.LimitOf(7), Overflow: queue.RejectPublish})
+		var p publisher
+		for i := range 2000 {
+			if i < 200 {
+				p.send(w.nodes[3], 1, 0)
+			}
+			if w.RunFor(3 * ms); i%13 == 0 {
+				w.elect(w.nodes[w.Rand().IntN(3)])
+				narrow.consume()
+			}
+		}
+		w.awaitEmpty(&p)
+		wide.consume()
+		want(t, wide.got, numbers(200))
+		want(t, narrow.got, numbers(200))
+	}
+}
+
+// interruptRound has a letter reach its target, and the leader die before it hears so.
+func interruptRound(w *world, p *publisher, to *target) {
+	p.send(w.nodes[3], 1, 0)
+	w.await("the letter", time.Second, func() bool { return to.state.Stats().Ready == 1 })
+	w.nodes[0].kill()
+	to.consume()
+}
+
+func TestANewLeaderDoesNotRouteALetterAgain(t *testing.T) {
+	w, p := newDelayQueue(t, 1), new(publisher)
+	before := w.targets.add("before", queue.Settings{})
+	interruptRound(w, p, before)
+	w.targets.bound = nil
+	after := w.targets.add("after", queue.Settings{})
+	w.elect(w.nodes[1])
+	p.send(w.nodes[3], 1, 0)
+	w.awaitEmpty(p)
+	before.consume()
+	after.consume()
+	want(t, []any{before.got, after.got}, "[[0] [1]]")
+}
+
+func TestALetterIsFlaggedIfADeletedTargetMayHaveHadIt(t *testing.T) {
+	w, p := newDelayQueue(t, 1), new(publisher)
+	first := w.targets.add("q", queue.Settings{})
+	interruptRound(w, p, first)
+	first.deleted, w.targets.bound = true, nil
+	second := w.targets.add("q", queue.Settings{})
+	w.elect(w.nodes[1])
+	p.send(w.nodes[3], 1, 0)
+	w.awaitEmpty(p)
+	second.consume()
+	want(t, second.got, "[0* 1]")
+}
+
+func TestLettersThatAFullTargetRefusedFollowItsBinding(t *testing.T) {
+	w, p := newDelayQueue(t, 1), new(publisher)
+	other := w.targets.add("other", queue.Settings{})
+	full := w.targets.add("full", queue.Settings{MaxLength: queue.LimitOf(2), Overflow: queue.RejectPublish})
+	p.send(w.nodes[3], 500, 0)
+	w.RunFor(time.Minute)
+	if other.consume(); len(other.got) != 500 || w.targets.sendings > 1100 {
+		t.Errorf("the other target has %d letters, after %d sendings", len(other.got), w.targets.sendings)
+	}
+	w.targets.bound = w.targets.bound[:1]
+	spare := w.targets.add("spare", queue.Settings{})
+	w.awaitEmpty(p)
+	for _, t := range []*target{other, full, spare} {
+		t.consume()
+	}
+	want(t, other.got, numbers(500))
+	want(t, append(full.got, spare.got...), numbers(500))
+}
+
+func TestATargetThatHasForgottenSourcesTakesNewOnesAndNoRepeats(t *testing.T) {
+	w, p := newDelayQueue(t, 1), new(publisher)
+	q := w.targets.add("q", queue.Settings{})
+	from := func(source int) queue.Code {
+		stamp := &queue.Stamp{Source: ident.Group(1000 + source), Number: 1}
+		return q.do(queue.Command{Verb: queue.Forward, Stamp: stamp}).Code
+	}
+	for source := range 100_000 {
+		from(source)
+	}
+	q.do(queue.Command{Verb: queue.Purge})
+	if state, _ := q.state.Freeze().Encode(); len(state) > 256<<10 || from(0) != queue.Outdated {
+		t.Errorf("the state takes %d bytes, and a repeat gets code %d", len(state), from(0))
+	}
+	p.send(w.nodes[3], 3, 0)
+	w.awaitEmpty(p)
+	q.consume()
+	want(t, q.got, "[0 1 2]")
+}

@@ -121,6 +121,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot reach a metadata leader", runbook: "docs/runbooks/warnings.md#no_metadata"}
 
+      - alert: DroverNoRoom
+        expr: max by (job) (drover_warning{code="no_room"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Some copies must move, and no node has room for them", runbook: "docs/runbooks/warnings.md#no_room"}
+
       - alert: DroverNodesDown
         expr: max by (job) (drover_warning{code="node_down"}) == 1
         for: 2m
@@ -143,6 +149,12 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "Some queues have no leader", runbook: "docs/runbooks/warnings.md#queues_unavailable"}
+
+      - alert: DroverRackLossIrreparable
+        expr: max by (job) (drover_warning{code="rack_loss_irreparable"}) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The cluster could not repair the loss of a rack", runbook: "docs/runbooks/warnings.md#rack_loss_irreparable"}
 
       - alert: DroverRepairHeld
         expr: max by (job) (drover_warning{code="repair_held"}) == 1

@@ -237,7 +237,8 @@ func (r *run) cli(limit time.Duration, args ...string) (int, string) {
 	ctx, cancel := context.WithTimeout(r.ctx, limit)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, r.drover, args...)
-	out, _ := cmd.CombinedOutput() // The exit code tells.
+	cmd.Env = append(os.Environ(), "DROVER_ALLOW_SHARED_RACKS=true") // Drains under faults use whatever racks are left.
+	out, _ := cmd.CombinedOutput()                                   // The exit code tells.
 	code := cmd.ProcessState.ExitCode()
 	r.say("drover %v: exit %d: %q", args, code, out[max(0, len(out)-300):])
 	return code, string(out)

@@ -23,6 +23,8 @@ var (
 
 	NoMetadata = define("no_metadata", Critical)
 
+	NoRoom = define("no_room", Degraded)
+
 	NodeDown = define("node_down", Degraded)
 
 	NodeFrozen = define("node_frozen", Degraded)
@@ -30,6 +32,8 @@ var (
 	PublishersBlocked = define("publishers_blocked", Critical)
 
 	QueuesUnavailable = define("queues_unavailable", Critical)
+
+	RackLossIrreparable = define("rack_loss_irreparable", OK)
 
 	RepairHeld = define("repair_held", Degraded)
 

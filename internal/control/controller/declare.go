@@ -41,6 +41,15 @@ func (d *declarer) queueDeleted() {
 	}
 }
 
+// vitalsChanging retires the Placer once a disk has changed its size, or its use
+// has crossed a twentieth of that.
+func (d *declarer) vitalsChanging(n *node, next *meta.Vitals) {
+	step := max(next.DiskBytes/20, 1)
+	if next.DiskBytes != n.vitals.DiskBytes || next.DiskFreeBytes/step != n.vitals.DiskFreeBytes/step {
+		d.placerStale = true
+	}
+}
+
 func (d *declarer) withPlacer(use func()) {
 	if !d.placerStale && !d.placing {
 		use()

@@ -97,6 +97,7 @@ func (l *leaderState) receive(from ident.Node, msg *protocol.ToController) {
 	switch {
 	case n == nil || !n.subscribed(): // it will be invited
 	case msg.Reports != nil && msg.Reports.Stream == n.id:
+		l.declarer.vitalsChanging(n, &msg.Reports.Vitals)
 		l.tracker.onReports(n, msg.Reports)
 		if msg.Reports.Last {
 			l.lobby.admit()

@@ -1,8 +1,6 @@
 package controller
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -15,6 +13,13 @@ const (
 	// undone. So evening out waits for a lull in the joins, but not for ever.
 	joinLull    = 500 * time.Millisecond
 	joinWaitMax = 10 * time.Second
+
+	// Disks and traffic change without any entry, so the planner also reviews the
+	// cluster: every second up to 25,000 queues, and every 10 s at 250,000.
+	reviewMin      = time.Second
+	reviewPerQueue = 40 * time.Microsecond
+	// trafficSettles is how long after traffic was first spread the lower threshold applies.
+	trafficSettles = 40 * time.Second
 )
 
 // planner runs one plan at a time, each on a state that holds all of the last.
@@ -26,86 +31,41 @@ type planner struct {
 	// placed is called when a plan has changed some records, and finished when it is all committed.
 	placed, finished func()
 
-	wanted, planning bool
+	// wanted says that something has happened which the records may not reflect yet.
+	wanted bool
+	// running says that a plan is being made or committed. Unless it is also
+	// needed, it is a review that has found nothing so far, and nobody waits for it.
+	running, needed bool
 	// balanceTried is the BalanceAsked that the last plan to even out saw.
 	balanceTried uint64
 	// lullAwaited is since when a plan has waited for a pause in the joins.
 	lullAwaited time.Duration
-}
 
-func placeOf(n meta.Node) placement.Node {
-	return placement.Node{
-		ID: n.ID, Name: n.Name, Rack: n.Rack, Down: n.Down, Closed: n.Full || n.Maintenance,
-		Departing: n.Unwanted(), Lost: n.Lost && !n.Departing() && !n.Superseded,
-		Draining: n.State == meta.Draining && !n.Superseded,
-	}
-}
-
-// survey is the planner's input. Its methods may run off the loop.
-type survey struct {
-	nodes      []placement.Node
-	views      []*view
-	neighbours int
-}
-
-func (tr *tracker) survey() survey {
-	s := survey{views: tr.views(), neighbours: tr.c.opts.Neighbours}
-	for _, n := range tr.state.Nodes() {
-		s.nodes = append(s.nodes, placeOf(n))
-	}
-	return s
-}
-
-func (s survey) queues() []placement.Queue {
-	queues := make([]placement.Queue, 0, len(s.views))
-	for _, v := range s.views[1:] {
-		q := placement.Queue{Group: v.record.Group, Copies: v.record.Copies, Desired: v.record.Desired, Moving: v.pending(), Bytes: v.bytes}
-		if q.Moving {
-			q.Holders, q.Awaited = v.voters(), len(s.awaiting(v)) > 0
-		}
-		queues = append(queues, q)
-	}
-	return queues
-}
-
-// awaiting returns the departing nodes that are not done until a group settles.
-func (s survey) awaiting(v *view) []ident.Node {
-	return slices.DeleteFunc(slices.Clone(v.record.Leaving), func(id ident.Node) bool {
-		i, found := slices.BinarySearchFunc(s.nodes, id, func(n placement.Node, id ident.Node) int { return cmp.Compare(n.ID, id) })
-		return !found || !s.nodes[i].Departing
-	})
-}
-
-func (s survey) view(g ident.Group) *view {
-	i, _ := slices.BinarySearchFunc(s.views, g, func(v *view, g ident.Group) int { return cmp.Compare(v.record.Group, g) })
-	return s.views[i]
-}
-
-// plan returns the placements that should change, the metadata group's first.
-func (s survey) plan(balance bool) (changes []meta.Placement) {
-	own := s.views[0]
-	current := own.record.Desired
-	if own.pending() {
-		current = slices.Concat(current, own.voters(), s.awaiting(own))
-	}
-	if voters := placement.MetaVoters(s.nodes, current); len(voters) > 0 && !slices.Equal(voters, own.record.Desired) {
-		changes = append(changes, meta.Placement{Group: ident.MetaGroup, Generation: own.record.Generation, Desired: voters})
-	}
-	for _, m := range placement.Plan(s.nodes, s.queues(), placement.Options{Neighbours: s.neighbours, Balance: balance}) {
-		changes = append(changes, meta.Placement{Group: m.Group, Generation: s.view(m.Group).record.Generation, Desired: m.Desired})
-	}
-	return changes
+	plannedAt        time.Duration
+	trafficSettlesAt time.Duration
+	// homeless, which is never altered, and missingBytes are from the last plan.
+	homeless     map[ident.Group]bool
+	missingBytes int64
 }
 
 // balanceDue reports whether to even out now. Placement avoids changing groups
 // that are moving, so it runs a second time once all moves have ended.
 func (p *planner) balanceDue() bool {
 	asked := p.state.BalanceAsked
-	return asked != p.state.BalanceDone && (asked != p.balanceTried || p.tracker.pending+p.tracker.running == 0)
+	return asked != p.state.BalanceDone && (asked != p.balanceTried || p.tracker.atRest())
 }
 
+// upToDate reports whether every copy that has somewhere to go has been given a place.
+func (p *planner) upToDate() bool { return !p.wanted && !p.needed }
+
 // planned reports whether the records reflect all that is known.
-func (p *planner) planned() bool { return !p.wanted && !p.planning && !p.balanceDue() }
+func (p *planner) planned() bool { return p.upToDate() && !p.balanceDue() }
+
+// reviewDue is false in an idle cluster, whose nodes have nothing new to report.
+func (p *planner) reviewDue() bool {
+	period := max(reviewMin, reviewPerQueue*time.Duration(p.tracker.tracks.Len()))
+	return p.tracker.demandChangedAt >= p.plannedAt && p.loop.Now()-p.plannedAt >= period
+}
 
 func (p *planner) awaitingLull() bool {
 	now := p.loop.Now()
@@ -118,42 +78,78 @@ func (p *planner) awaitingLull() bool {
 	return now-p.lullAwaited < joinWaitMax
 }
 
+// busyAbove is the threshold for spreading traffic. It is zero while copies move or
+// are down, since the load is then not where it will be.
+func (p *planner) busyAbove() float64 {
+	switch {
+	case p.needed || !p.tracker.atRest() || p.tracker.degraded > 0 || p.state.Moves.MovesPaused:
+		return 0
+	case p.loop.Now() < p.trafficSettlesAt:
+		return placement.BusyStill
+	}
+	return placement.BusyAtFirst
+}
+
+// plan starts a plan, if one is due.
 func (p *planner) plan() {
-	if p.planning || p.planned() || !p.roster.isInformed() || p.awaitingLull() {
+	if p.running || p.planned() && !p.reviewDue() || !p.roster.isInformed() || p.awaitingLull() {
 		return
 	}
-	balance, balanced := p.balanceDue(), uint64(0)
-	if balance {
+	p.needed = !p.planned()
+	g, balanced := goals{p.balanceDue(), p.busyAbove()}, uint64(0)
+	if g.balance {
 		p.balanceTried = p.state.BalanceAsked
-		if p.tracker.pending+p.tracker.running == 0 {
+		if p.tracker.atRest() {
 			balanced = p.balanceTried
 		}
 	}
-	p.planning, p.wanted, p.lullAwaited = true, false, 0
-	input := p.tracker.survey()
+	p.running, p.wanted, p.lullAwaited, p.plannedAt = true, false, 0, p.loop.Now()
+	input, placementsMax := p.tracker.survey(), p.proposer.groupsPerEntry()
+	var made plan
 	var commands [][]byte
-	var count int
-	placementsMax := p.proposer.groupsPerEntry()
 	p.offLoop(func() {
-		changes := input.plan(balance)
-		for count = len(changes); len(changes) > placementsMax; changes = changes[placementsMax:] {
-			commands = append(commands, encode(meta.Place{Placements: changes[:placementsMax]}))
-		}
-		if count > 0 || balanced != 0 {
-			commands = append(commands, encode(meta.Place{Placements: changes, Balanced: balanced}))
-		}
+		made = input.plan(g)
+		commands = encodePlan(made.changes, balanced, placementsMax)
 	}, func() {
-		if count > 0 {
-			p.log.Info("planned moves", "groups", count, "balancing", balance)
+		p.homeless, p.missingBytes = made.homeless, made.MissingBytes
+		if len(made.changes) > 0 {
+			p.log.Info("planned moves", "groups", len(made.changes), "cause", cause(p.needed, g, made))
+			p.needed = true
 		}
-		p.commitPlan(commands)
+		if made.SpreadTraffic && g.busyAbove == placement.BusyAtFirst {
+			p.trafficSettlesAt = p.loop.Now() + trafficSettles
+		}
+		p.commit(commands)
 	})
 }
 
-// commitPlan submits one batch at a time, so that other commands pass between them.
-func (p *planner) commitPlan(commands [][]byte) {
+func cause(needed bool, g goals, made plan) string {
+	switch {
+	case g.balance:
+		return "evening out"
+	case needed:
+		return "nodes or queues changed"
+	case made.SpreadTraffic:
+		return "traffic"
+	}
+	return "disk space"
+}
+
+// encodePlan splits changes into commands. The last says which BalanceAsked is answered, if any.
+func encodePlan(changes []meta.Placement, balanced uint64, placementsMax int) (commands [][]byte) {
+	for ; len(changes) > placementsMax; changes = changes[placementsMax:] {
+		commands = append(commands, encode(meta.Place{Placements: changes[:placementsMax]}))
+	}
+	if len(changes) > 0 || balanced != 0 {
+		commands = append(commands, encode(meta.Place{Placements: changes, Balanced: balanced}))
+	}
+	return commands
+}
+
+// commit submits one command at a time, so that others pass between them.
+func (p *planner) commit(commands [][]byte) {
 	if len(commands) == 0 {
-		p.planning = false
+		p.running, p.needed = false, false
 		p.finished()
 		return
 	}
@@ -161,13 +157,13 @@ func (p *planner) commitPlan(commands [][]byte) {
 		if out.Result.Changed {
 			p.placed()
 		}
-		p.commitPlan(commands[1:])
+		p.commit(commands[1:])
 	}})
 }
 
 // noteProgress sums up an operation once it is over.
 func (p *planner) noteProgress() {
-	if p.tracker.movesTotal > 0 && p.tracker.pending+p.tracker.running == 0 && p.planned() {
+	if p.tracker.movesTotal > 0 && p.tracker.atRest() && p.planned() {
 		p.log.Info("moves are done", "groups", p.tracker.movesTotal, "took", (p.loop.Now() - p.tracker.movesBegan).Round(time.Millisecond))
 		p.tracker.movesTotal = 0
 	}

@@ -108,6 +108,8 @@ func (s *scene) describe(v *view) meta.QueueStatus {
 	return q
 }
 
+var errNewLeader = meta.Errorf(meta.Unavailable, "the metadata leader is new, and has not heard from every node yet")
+
 func selected(nodes []meta.Node) (ids map[ident.Node]bool, names []string) {
 	ids = map[ident.Node]bool{}
 	for _, n := range nodes {
@@ -117,70 +119,13 @@ func selected(nodes []meta.Node) (ids map[ident.Node]bool, names []string) {
 	return ids, names
 }
 
-func (in *inspector) preview(sel meta.Selection) (func() any, *meta.Error) {
-	nodes, err := in.state.CheckDrain(sel)
-	if err != nil {
-		return nil, err
-	}
-	leaving, names := selected(nodes)
-	input, s := in.tracker.survey(), in.scene()
-	for i := range input.nodes {
-		input.nodes[i].Departing = input.nodes[i].Departing || leaving[input.nodes[i].ID]
-	}
-	return func() any {
-		p := s.previewOf(input, leaving)
-		p.Draining = names
-		return p
-	}, nil
-}
-
-func (s *scene) previewOf(input survey, leaving map[ident.Node]bool) (p meta.Preview) {
-	moved := map[ident.Group][]ident.Node{}
-	for _, change := range input.plan(false) {
-		moved[change.Group] = change.Desired
-	}
-	isLeaving := func(n meta.Node) bool { return leaving[n.ID] }
-	before, after := map[ident.Node]int{}, map[ident.Node]int{}
-	for _, v := range input.views {
-		desired, moves := moved[v.record.Group]
-		if !moves {
-			desired = v.record.Desired
-		}
-		if stuck := s.those(desired, isLeaving); len(stuck) > 0 {
-			p.Blocked = append(p.Blocked, blockedStranded(v, stuck))
-		} else if v.outage != 0 && !v.record.Temporary() && len(s.those(v.record.Holders(), isLeaving)) > 0 {
-			p.Blocked = append(p.Blocked, blockedFor(v, v.outage, s.those(v.voters(), isDown)))
-		}
-		if v.record.Group == ident.MetaGroup {
-			continue
-		}
-		if copies := len(v.newcomers(desired)); copies > 0 && (moves || v.pending()) {
-			p.Queues, p.Copies, p.Bytes = p.Queues+1, p.Copies+copies, p.Bytes+int64(copies)*v.bytes
-		}
-		for _, id := range v.voters() {
-			before[id]++
-		}
-		for _, id := range desired {
-			after[id]++
-		}
-	}
-	for _, n := range s.Nodes {
-		if !n.Hidden() {
-			p.Nodes = append(p.Nodes, meta.NodePreview{Name: n.Name, Rack: n.Rack, Before: before[n.ID], After: after[n.ID]})
-		}
-	}
-	slices.SortFunc(p.Nodes, func(a, b meta.NodePreview) int { return compareNames(a.Name, b.Name) })
-	p.Blocked = firstBlocked(p.Blocked)
-	return p
-}
-
 func (in *inspector) safeToStop(sel meta.Selection) (func() any, *meta.Error) {
 	nodes, err := in.state.Select(sel)
 	if err != nil {
 		return nil, err
 	}
 	if !in.roster.isInformed() {
-		return nil, meta.Errorf(meta.Unavailable, "the metadata leader is new, and has not heard from every node yet")
+		return nil, errNewLeader
 	}
 	stopping, names := selected(nodes)
 	views, s, metaVoters := in.tracker.views(), in.scene(), in.voters()

@@ -22,6 +22,9 @@ const (
 
 // onReports takes a batch of a node's reports, from its present subscription.
 func (tr *tracker) onReports(n *node, batch *protocol.Reports) {
+	if len(batch.Groups) > 0 || batch.Vitals.DiskFreeBytes != n.vitals.DiskFreeBytes || batch.Vitals.ClientLoad != n.vitals.ClientLoad {
+		tr.demandChangedAt = tr.loop.Now()
+	}
 	n.acked, n.vitals, n.hasVitals = batch.Seq, batch.Vitals, true
 	n.warnings = batch.Warnings
 	n.clock.sample(batch.WallMillis, tr.loop.Now())
@@ -102,6 +105,7 @@ func (tr *tracker) believe(t *track, from ident.Node, report *meta.Report) {
 		v.leader, v.term, v.settled, v.moving = from, report.Term, report.Settled, report.Moving
 		v.reason, v.reasonNode = report.Reason, report.ReasonNode
 		v.bytes, v.bytesLeft, v.stats = report.Bytes, report.BytesLeft, report.Stats
+		v.growthBytes, v.load = report.GrowthBytes, report.Load
 		t.sample(&v, tr.loop.Now())
 	} else if v.leader == from {
 		v.leader = 0

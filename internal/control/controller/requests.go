@@ -61,7 +61,7 @@ func (a *answerer) onRequest(n *node, request *protocol.Request) {
 		a.do(q)
 	case protocol.Locate:
 		a.answer(q, a.tracker.locate(request.Group))
-	case protocol.Queues, protocol.Preview, protocol.SafeToStop:
+	case protocol.Queues, protocol.SafeToStop:
 		a.tracker.refresh()
 		a.after(max(0, a.tracker.refreshed+refreshWait-a.loop.Now()), func() { a.proposer.barrier(func() { a.read(q) }) })
 	default:

@@ -29,11 +29,12 @@ type scene struct {
 	meta.Cluster
 	now time.Duration
 	// planned says that a copy still wanted on a departing node has nowhere to go.
-	planned bool
+	planned  bool
+	homeless map[ident.Group]bool
 }
 
 func (in *inspector) scene() *scene {
-	return &scene{meta.Cluster{Nodes: slices.Clone(in.state.Nodes()), Moves: in.state.Moves}, in.loop.Now(), !in.planner.wanted && !in.planner.planning}
+	return &scene{meta.Cluster{Nodes: slices.Clone(in.state.Nodes()), Moves: in.state.Moves}, in.loop.Now(), in.planner.upToDate(), in.planner.homeless}
 }
 
 func (s *scene) names(ids []ident.Node) []string {
@@ -68,6 +69,10 @@ func blockedStranded(v *view, nodes []string) meta.Blocked {
 	return blockedBy(v, meta.NoRoom, "Add a node, bring back one that is down, full or in maintenance, or `drover undrain` one.", nodes)
 }
 
+func blockedHomeless(v *view, nodes []string) meta.Blocked {
+	return blockedBy(v, meta.NoDiskRoom, "Add nodes, enlarge disks, or consume or purge backlogs. It goes on by itself once there is room.", nodes)
+}
+
 // blocked says why a group cannot go on by itself, if it cannot.
 func (s *scene) blocked(v *view) (meta.Blocked, bool) {
 	switch {
@@ -79,6 +84,8 @@ func (s *scene) blocked(v *view) (meta.Blocked, bool) {
 		return blockedFor(v, v.reason, []string{s.NodeName(v.reasonNode)}), true
 	case v.reason.Blocked():
 		return blockedFor(v, v.reason, nil), true
+	case s.homeless[v.record.Group]:
+		return blockedHomeless(v, s.those(v.record.Desired, func(n meta.Node) bool { return n.Unwanted() || n.Full })), true
 	case v.stranded && s.planned:
 		return blockedStranded(v, s.those(v.record.Desired, meta.Node.Unwanted)), true
 	}
@@ -181,6 +188,11 @@ func (in *inspector) status() func() any {
 	scene, suspects := in.scene(), make([]*view, 0, len(in.tracker.suspects))
 	for _, t := range in.tracker.suspects {
 		suspects = append(suspects, t.view)
+	}
+	for g := range in.planner.homeless {
+		if t := in.tracker.tracks.Get(g); t != nil && !t.suspect() {
+			suspects = append(suspects, t.view)
+		}
 	}
 	warnings := in.allWarnings()
 	return func() any {

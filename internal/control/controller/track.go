@@ -20,16 +20,17 @@ const leaderlessLimit = 5 * time.Second
 type view struct {
 	record *meta.Queue
 
-	leader           ident.Node
-	term             uint64
-	config           member.Config // zero if unknown
-	settled, moving  bool
-	reason           reconcile.Reason
-	reasonNode       ident.Node
-	bytes, bytesLeft int64
-	stats            queue.Stats
-	publishRate      float64
-	deliverRate      float64
+	leader            ident.Node
+	term              uint64
+	config            member.Config // zero if unknown
+	settled, moving   bool
+	reason            reconcile.Reason
+	reasonNode        ident.Node
+	bytes, bytesLeft  int64
+	growthBytes, load int64
+	stats             queue.Stats
+	publishRate       float64
+	deliverRate       float64
 
 	// The rest follows from the above, and from the state of the nodes.
 	leaderlessSince time.Duration    // 0 while a node that is up leads
@@ -108,6 +109,8 @@ type tracker struct {
 	movesTotal int
 	movesBegan time.Duration
 
+	// demandChangedAt is when a node last reported new figures for its disk or a queue.
+	demandChangedAt    time.Duration
 	refreshed, audited time.Duration
 	unconfirmedBefore  int // at the last audit
 }
@@ -126,6 +129,8 @@ type tally struct {
 	bytesLeft                                                       int64
 	totals                                                          meta.Totals
 }
+
+func (t *tally) atRest() bool { return t.pending+t.running == 0 }
 
 func (t *tally) add(v *view, sign int) {
 	count := func(n *int, is bool) {

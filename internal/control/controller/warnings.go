@@ -3,9 +3,12 @@ package controller
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -16,7 +19,8 @@ const (
 	// warningsPeriod is how often the leader looks for trouble when nobody asks for the status.
 	warningsPeriod = time.Second
 	// skewMax is how far a node's clock may be from the median. TTLs are off by as much.
-	skewMax = 2 * time.Second
+	skewMax       = 2 * time.Second
+	defaultCopies = 3
 )
 
 func (in *inspector) tick() {
@@ -57,6 +61,10 @@ func (in *inspector) checkWarnings() {
 	w := in.warnings
 	w.Set(health.QueuesUnavailable, unavailable > 0, "queues that have no leader, so that their clients wait: %d", unavailable)
 	w.Set(health.MovesBlocked, stuck > 0, "queues whose move or repair cannot go on: %d", stuck)
+	w.Set(health.NoRoom, len(in.planner.homeless) > 0, "queues with a copy that must move, and for which no node has room: %d, of %s in all",
+		len(in.planner.homeless), humanize.IBytes(uint64(in.planner.missingBytes)))
+	rack, lack := in.irreparableRack()
+	w.Set(health.RackLossIrreparable, lack != "", "this cluster could not repair the loss of rack %s: %s", rack, lack)
 	w.Set(health.NodeDown, len(down) > 0, "nodes that are down or frozen: %s", firstFew(down))
 	w.Set(health.WrongRack, len(misplaced) > 0, "nodes whose --rack is not their rack, and is ignored: %s", firstFew(misplaced))
 	w.Set(health.RepairHeld, in.roster.repairHeld(), "%d of %d nodes are down, so none is replaced automatically", in.roster.vanished, in.roster.expected)
@@ -76,6 +84,46 @@ func (in *inspector) allWarnings() []health.Warning {
 		}
 	}
 	return list
+}
+
+// irreparableRack returns a rack whose copies the other racks could not take, and
+// what they lack. It compares only totals, so the largest queue may still not fit.
+func (in *inspector) irreparableRack() (name, lack string) {
+	type rack struct {
+		nodes       int
+		bytes, room int64
+	}
+	var all rack
+	racks := map[string]rack{}
+	for _, record := range in.state.Nodes() {
+		n := in.roster.nodes[record.ID]
+		if n.Unwanted() {
+			continue
+		}
+		place := n.place()
+		room := max(place.RoomBytes()-n.vitals.Bytes, 0)
+		if place.DiskBytes == 0 {
+			return "", "" // Not all nodes have reported to this leader.
+		}
+		r := racks[n.Rack]
+		racks[n.Rack] = rack{r.nodes + 1, r.bytes + n.vitals.Bytes, r.room + room}
+		all = rack{all.nodes + 1, all.bytes + n.vitals.Bytes, all.room + room}
+	}
+	// The smallest cluster can repair no loss, and needs no reminder of it.
+	if len(racks) < 2 || all.nodes <= defaultCopies {
+		return "", ""
+	}
+	var worst int64
+	for _, candidate := range slices.Sorted(maps.Keys(racks)) {
+		r := racks[candidate]
+		if left := all.nodes - r.nodes; left < defaultCopies {
+			return candidate, fmt.Sprintf("only %d nodes would be left", left)
+		}
+		if missing := r.bytes - (all.room - r.room); missing > worst {
+			worst, name, lack = missing, candidate, "the other racks lack room for "+humanize.IBytes(uint64(missing))
+		}
+	}
+	return name, lack
 }
 
 // skewedClocks describes each node whose clock is more than skewMax from the median.

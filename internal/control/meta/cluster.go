@@ -44,6 +44,19 @@ func (c *Cluster) NodeName(id ident.Node) string {
 	return id.String()
 }
 
+// spareFromNodes is the size from which a cluster can do without one node's leaders.
+const spareFromNodes = 16
+
+// Spared returns the node that should lead no queue, or zero. That is the metadata
+// leader, whose loop is busiest just when a drain must not be felt. As a slow
+// follower it delays no confirm.
+func (c *Cluster) Spared() ident.Node {
+	if c == nil || len(c.Nodes) < spareFromNodes {
+		return 0
+	}
+	return c.Leader
+}
+
 func compareNodeID(n Node, id ident.Node) int { return cmp.Compare(n.ID, id) }
 
 // MergeNodes returns nodes with changed added or replaced. Both are in order of

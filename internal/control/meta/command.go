@@ -96,7 +96,9 @@ type Selection struct {
 // Drain retires nodes. By, here and below, says who asked, for the audit list.
 type Drain struct {
 	Selection
-	By string
+	// AllowSharedRacks lets copies share a rack when the other racks lack room.
+	AllowSharedRacks bool
+	By               string
 }
 
 // Undrain cancels a drain, or takes drained nodes back.

@@ -121,7 +121,10 @@ func (c Drain) apply(s *State) (Result, *Error) {
 	if err != nil {
 		return Result{}, err
 	}
-	return s.editNodes(nodes, c.By, "drain", func(n *Node) { n.State = max(n.State, Draining) }), nil
+	return s.editNodes(nodes, c.By, "drain", func(n *Node) {
+		n.State = max(n.State, Draining)
+		n.MayShareRacks = n.MayShareRacks || c.AllowSharedRacks && n.State == Draining
+	}), nil
 }
 
 func (c Undrain) apply(s *State) (Result, *Error) {
@@ -129,7 +132,7 @@ func (c Undrain) apply(s *State) (Result, *Error) {
 	if err != nil {
 		return Result{}, err
 	}
-	return s.editNodes(nodes, c.By, "undrain", func(n *Node) { n.State = Active }), nil
+	return s.editNodes(nodes, c.By, "undrain", func(n *Node) { n.State, n.MayShareRacks = Active, false }), nil
 }
 
 func (c Remove) apply(s *State) (Result, *Error) {

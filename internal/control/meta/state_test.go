@@ -211,7 +211,7 @@ func randomCommand(r *rand.Rand, s *State) Command {
 		PutPolicy{Policy{VHost: vhost, Name: name(), Pattern: name(), Definition: amqp.Table{"max-length": int64(r.IntN(9))}}},
 		PutPolicy{Policy{VHost: vhost, Name: name(), Pattern: name(), Definition: amqp.Table{"alternate-exchange": name()}}},
 		DeletePolicy{vhost, name()}, Import{*s.Definitions(true)},
-		Drain{sel, "x"}, Undrain{sel, "x"}, Remove{sel, "x"}, SetMaintenance{sel, r.IntN(2) == 0, "x"}, SetMoves{Paused: new(r.IntN(2) == 0)},
+		Drain{sel, r.IntN(2) == 0, "x"}, Undrain{sel, "x"}, Remove{sel, "x"}, SetMaintenance{sel, r.IntN(2) == 0, "x"}, SetMoves{Paused: new(r.IntN(2) == 0)},
 		Join{Node: disk}, SetHealth{Node: id(), Down: r.IntN(2) == 0, Lost: true}, FinishDrain{id()},
 		Place{Placements: []Placement{{Group: q.Group, Generation: q.Generation, Desired: []ident.Node{id(), id()}}}},
 		Settle{[]Settlement{{Group: q.Group, Generation: q.Generation}}},

@@ -107,6 +107,9 @@ type Blocked struct {
 // NoRoom is the Reason of a queue whose copy has nowhere to go.
 const NoRoom = "no node can take its copy"
 
+// NoDiskRoom is that of a queue whose copy could go somewhere, if the disks had room.
+const NoDiskRoom = "no node has room on its disk for the copy"
+
 // MetadataName stands for the metadata group where a queue's name is expected.
 const MetadataName = "(metadata)"
 
@@ -153,26 +156,6 @@ type QueueStatus struct {
 	Record      *Queue      `json:"-" cbor:"record"`
 	// Members are the nodes that have a copy or should have one.
 	Members []ident.Node `json:"-" cbor:"members"`
-}
-
-// Preview says what a drain would do.
-type Preview struct {
-	// Draining names the nodes selected.
-	Draining []string `json:"draining"`
-	// Queues, Copies and Bytes would move.
-	Queues  int           `json:"queues"`
-	Copies  int           `json:"copies"`
-	Bytes   int64         `json:"bytes"`
-	Nodes   []NodePreview `json:"nodes"`
-	Blocked []Blocked     `json:"blocked"`
-}
-
-// NodePreview is one node's share of the copies before and after a drain.
-type NodePreview struct {
-	Name   string `json:"name"`
-	Rack   string `json:"rack"`
-	Before int    `json:"copies_before"`
-	After  int    `json:"copies_after"`
 }
 
 // StopVerdict says what stopping some nodes now would make unavailable.

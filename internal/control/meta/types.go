@@ -57,8 +57,10 @@ type Node struct {
 	ClaimedRack string `cbor:"23,keyasint,omitempty"`
 	// Maintenance asks it to hand over leaders and clients, and holds off repair.
 	Maintenance bool `cbor:"10,keyasint,omitempty"`
-	// Full says that its disk takes no new copies.
+	// Full says that its disk is past its alarm, so that its copies are replaced where there is room.
 	Full bool `cbor:"11,keyasint,omitempty"`
+	// MayShareRacks says that its drain was allowed to put two copies of a queue in one rack.
+	MayShareRacks bool `cbor:"30,keyasint,omitempty"`
 	// DeleteSetAside names, with spaces between, the directories that an operator last told it to delete.
 	DeleteSetAside string `cbor:"20,keyasint,omitempty"`
 }
@@ -204,16 +206,21 @@ type Report struct {
 	Reason           reconcile.Reason
 	ReasonNode       ident.Node
 	Bytes, BytesLeft int64
-	Stats            queue.Stats
-	Sealed           bool
+	// GrowthBytes and Load are as in placement.Queue.
+	GrowthBytes, Load int64
+	Stats             queue.Stats
+	Sealed            bool
 }
 
 // Vitals is what a node says about itself.
 type Vitals struct {
 	Copies, Leaders, Clients int
 	Bytes                    int64
-	DiskBytes, DiskFreeBytes int64
-	Full                     bool
+	// The disk's alarm starts when only DiskReserveBytes are free.
+	DiskBytes, DiskFreeBytes, DiskReserveBytes int64
+	// ClientLoad is as in placement.Node.
+	ClientLoad int64
+	Full       bool
 	// Empty says that it has no copy, and has expunged the erased ones from its log.
 	Empty      bool
 	ConfirmP99 time.Duration

@@ -14,11 +14,11 @@ func TestADownCopyIsReplacedWhileADrainAwaitsItsQueue(t *testing.T) {
 		{ID: 4, Rack: "c"}, {ID: 5, Rack: "d", Departing: true},
 	}
 	q := Queue{Group: 2, Copies: 3, Desired: []ident.Node{1, 2, 3}, Moving: true}
-	if moves := Plan(nodes, []Queue{q}, Options{}); len(moves) != 0 {
+	if moves := Plan(nodes, []Queue{q}, Options{}).Moves; len(moves) != 0 {
 		t.Errorf("a node within its grace period lost a copy: %v", moves)
 	}
 	q.Awaited = true
-	if moves := Plan(nodes, []Queue{q}, Options{}); len(moves) != 1 || !slices.Equal(moves[0].Desired, []ident.Node{1, 2, 4}) {
+	if moves := Plan(nodes, []Queue{q}, Options{}).Moves; len(moves) != 1 || !slices.Equal(moves[0].Desired, []ident.Node{1, 2, 4}) {
 		t.Errorf("planned %v", moves)
 	}
 }

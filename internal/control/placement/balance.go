@@ -16,6 +16,7 @@ const (
 	rounds = 8
 )
 
+// A hungry node has far fewer copies than its share, and a heavy one far more.
 func (n *node) hungry() bool {
 	return n.excess() < -max(n.share*hungryBelow, noise) || n.copies == 0 && n.share >= 2
 }
@@ -86,17 +87,18 @@ func (b *balancer) move(queue int32, from, to index) {
 	b.hosted[to] = append(b.hosted[to], queue)
 }
 
-// fits reports whether q's copy could move without harm to its spread over racks.
-func (b *balancer) fits(q *queue, from, to index) bool {
+// canMove reports whether q's copy could move without harm to racks, disks or the spread of traffic.
+func (b *balancer) canMove(q *queue, from, to index) bool {
 	if !q.members.has(from) || q.members.has(to) {
 		return false
 	}
-	others := q.members.without(from)
-	return b.inRack(&others, b.nodes[to].rack) <= b.inRack(&others, b.nodes[from].rack)
+	return b.welcomes(q, from, to) && (!b.hot(q) || b.overload(&b.nodes[to], b.loadOn(q, from)) == 0)
 }
 
 func (b *balancer) fillHungry() (moved bool) {
-	hungry := slices.DeleteFunc(slices.Clone(b.open), func(n index) bool { return !b.nodes[n].hungry() })
+	hungry := slices.DeleteFunc(slices.Clone(b.open), func(n index) bool {
+		return !b.nodes[n].hungry() || b.overfill(&b.nodes[n], new(queue)) > 0
+	})
 	for _, n := range hungry {
 		moved = b.takeBack(n) || moved
 	}
@@ -115,7 +117,7 @@ func (b *balancer) takeBack(n index) (moved bool) {
 	for _, i := range b.held[n] {
 		q := &b.queues[i]
 		for _, from := range q.members.all() {
-			if !b.nodes[n].sated() && !q.holders.has(from) && b.nodes[from].canGive(&b.nodes[n]) && b.fits(q, from, n) {
+			if !b.nodes[n].sated() && !q.holders.has(from) && b.nodes[from].canGive(&b.nodes[n]) && b.canMove(q, from, n) {
 				b.move(i, from, n)
 				moved = true
 				break
@@ -185,12 +187,12 @@ func (b *balancer) takeOne(from, to index, picky bool) bool {
 		b.cursor[from] = (b.cursor[from] + 1) % len(hosted)
 		i := hosted[b.cursor[from]]
 		q := &b.queues[i]
-		if !b.fits(q, from, to) {
+		if !b.canMove(q, from, to) {
 			continue
 		}
 		// A queue that is moving already is cheap only if from has yet to get it.
 		cost := count((q.moving || q.touched) && q.holders.has(from))
-		if b.large(q) && b.nodes[to].bytes+q.bytes > b.nodes[from].bytes {
+		if b.large(q) && float64(b.nodes[to].bytes+q.bytes)/b.nodes[to].weight > float64(b.nodes[from].bytes)/b.nodes[from].weight {
 			cost += 2
 		}
 		if b.links != nil {
@@ -211,15 +213,15 @@ func (b *balancer) takeOne(from, to index, picky bool) bool {
 	return best >= 0
 }
 
-// shed moves copies off a heavy node until it is no longer full.
+// shed moves copies off a heavy node until it is no longer over its share.
 func (b *balancer) shed(from index) (moved bool) {
 	for _, i := range b.hosted[from] {
-		if !b.nodes[from].full() {
+		if !b.nodes[from].overShare() {
 			break
 		}
 		if q := &b.queues[i]; q.members.has(from) {
 			to := b.choose(q, q.members.without(from))
-			if to != none && b.nodes[to].open() && !b.nodes[to].full() && b.fits(q, from, to) {
+			if to != none && !b.nodes[to].overShare() && b.canMove(q, from, to) {
 				b.move(i, from, to)
 				moved = true
 			}
@@ -257,8 +259,9 @@ func (c *cluster) balanceLeaders() {
 
 // lightestMember returns the open member of q that leads least, and how many
 // fewer queues it leads than q's preferred leader, if that is open too.
+// A hot queue has none: its leader is chosen by load.
 func (c *cluster) lightestMember(q *queue) (lightest index, gap int) {
-	if q.members.size == 0 || !c.nodes[q.members.nodes[0]].open() {
+	if q.members.size == 0 || !c.nodes[q.members.nodes[0]].open() || c.hot(q) {
 		return none, 0
 	}
 	lightest = slices.MinFunc(q.members.all(), func(i, j index) int {

@@ -4,11 +4,15 @@ import "math"
 
 // These are parts of a node's share of copies.
 const (
-	fullAbove   = 0.05 // a node this far over takes copies only if no other can
-	heavyAbove  = 0.10 // a node this far over sheds copies until it is not full
-	hungryBelow = 0.15 // a node this far under is filled
-	holderBonus = 0.50 // what it is worth not to have to send the data
-	fullPenalty = 100  // outweighs all else, except racks
+	overShareAbove = 0.05 // a node this far over takes copies only if no other can
+	heavyAbove     = 0.10 // a node this far over sheds copies until it is not over its share
+	hungryBelow    = 0.15 // a node this far under is filled
+	holderBonus    = 0.50 // what it is worth not to have to send the data
+
+	// Each penalty outweighs all lesser costs. Only racks and room outweigh them all.
+	overSharePenalty = 100
+	overloadPenalty  = 1e4
+	overfillPenalty  = 1e7
 )
 
 // choice is the search for a node to join a queue's other members.
@@ -18,19 +22,20 @@ type choice struct {
 	others set
 	unit   float64 // copies in a node's share, for pricing
 
-	best     index
-	crowding int // others in best's rack
-	cost     float64
+	best      index
+	crowding  int // others in best's rack
+	cost      float64
+	penalized bool // best is over its share, its level or its load
 }
 
-// choose returns the best node to hold a copy of q beside others, or none.
-// It never returns a member of q.
+// choose returns the best node to hold a copy of q beside others, or none. It never
+// returns a member of q, or a node without room.
 func (c *cluster) choose(q *queue, others set) index {
 	c.draws++
 	ch := choice{cluster: c, queue: q, others: others, unit: max(c.meanCopies, 50), best: none, crowding: math.MaxInt}
 	for _, n := range q.holders.all() {
 		// A closed node may keep what it holds.
-		if h := &c.nodes[n]; !h.Departing && !h.Down {
+		if h := &c.nodes[n]; !h.evacuating() && !h.Down {
 			ch.weigh(n)
 		}
 	}
@@ -62,7 +67,7 @@ func (ch *choice) searchNearby() bool {
 		}
 	}
 	ch.weighSpare()
-	return ch.best != none && !ch.nodes[ch.best].full() && ch.crowding <= ch.leastCrowding(ch.queue, &ch.others)
+	return ch.best != none && !ch.penalized && ch.crowding <= ch.leastCrowding(ch.queue, &ch.others)
 }
 
 // weighSpare offers one nearly empty node. Offering the same one until it is
@@ -89,9 +94,34 @@ func (ch *choice) weighIfOpen(n index) {
 func (ch *choice) weigh(i index) {
 	n := &ch.nodes[i]
 	crowding := ch.inRack(&ch.others, n.rack)
-	if crowding > ch.crowding || ch.queue.members.has(i) {
+	if crowding > ch.crowding || ch.queue.members.has(i) || !ch.hasRoom(i, ch.queue) {
 		return
 	}
+	penalty := ch.penalty(n)
+	cost := ch.price(i) + ch.unit*penalty
+	if crowding < ch.crowding || cost < ch.cost {
+		ch.best, ch.crowding, ch.cost, ch.penalized = i, crowding, cost, penalty > 0
+	}
+}
+
+// penalty is zero for a node that the copy would leave within all its bounds.
+// Among nodes that it would not, the one least beyond them costs least.
+func (ch *choice) penalty(n *node) (penalty float64) {
+	if n.overShare() {
+		penalty += overSharePenalty
+	}
+	if over := ch.overload(n, ch.queue.load*followerLoad); over > 0 && ch.hot(ch.queue) {
+		penalty += overloadPenalty * (1 + over)
+	}
+	if over := ch.overfill(n, ch.queue); over > 0 {
+		penalty += overfillPenalty * (1 + over)
+	}
+	return penalty
+}
+
+// price ranks the nodes that are within their bounds, in copies.
+func (ch *choice) price(i index) float64 {
+	n, q := &ch.nodes[i], ch.queue
 	cost := n.excess() + fraction(ch.draws<<20^uint64(i))/2
 	if ch.links != nil && ch.others.size > 0 {
 		// However empty a node is, that is worth only so many links.
@@ -100,18 +130,19 @@ func (ch *choice) weigh(i index) {
 		}
 		cost += ch.unit * ch.links.strain(&ch.others, i)
 	}
-	if n.full() {
-		cost += ch.unit * fullPenalty
-	}
-	if ch.queue.holders.has(i) {
+	if q.holders.has(i) {
 		cost -= ch.unit * holderBonus
 	}
-	if ch.large(ch.queue) {
-		cost += ch.unit * min(float64(ch.queue.bytes)/ch.meanBytes, 1) * min(float64(n.bytes)/ch.meanBytes, 10)
+	if ch.large(q) {
+		cost += ch.unit * min(float64(q.bytes)/ch.meanBytes, 1) * min(float64(n.bytes)/n.weight/ch.meanBytes, 10)
 	}
-	if crowding < ch.crowding || cost < ch.cost {
-		ch.best, ch.crowding, ch.cost = i, crowding, cost
+	if !n.slight(q) {
+		cost += ch.unit * n.fullness(q.soonBytes())
 	}
+	if ch.hot(q) {
+		cost += ch.unit * min(n.load/ch.medianLoad, calmAt)
+	}
+	return cost
 }
 
 // large reports whether q's bytes matter. Small queues even out by their number.
@@ -119,8 +150,8 @@ func (c *cluster) large(q *queue) bool {
 	return q.bytes >= 1<<20 && float64(q.bytes) > c.meanBytes/100
 }
 
-// leastCrowding returns the fewest of others that share a rack with any node
-// that could join q.
+// leastCrowding returns the fewest of others that share a rack with any open node
+// that is not a member of q, whether or not it has room.
 func (c *cluster) leastCrowding(q *queue, others *set) int {
 	least := math.MaxInt
 	for rack, free := range c.racks {

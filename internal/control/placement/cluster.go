@@ -38,42 +38,59 @@ func (s set) without(n index) set {
 	return s
 }
 
+// node is a Node with what the placement so far gives it.
 type node struct {
 	Node
 	rack    int
 	copies  int
 	leaders int
-	bytes   int64
+	weight  float64 // its disk over the mean of the open nodes' disks
 	share   float64 // of copies; for open nodes only
+
+	bytes, growth int64
+	leavingBytes  int64   // of the copies that it holds and is to lose
+	perByte       float64 // the fullness that one byte adds
+	tolerance     float64 // how much fuller than the cluster it may be
+	load          float64
 }
 
 func (n *node) excess() float64 { return float64(n.copies) - n.share }
 
-// full reports whether one more copy would put n noticeably above its share.
-func (n *node) full() bool { return n.excess()+1 > max(n.share*fullAbove, 2) }
+// overShare reports whether one more copy would put n noticeably above its share.
+func (n *node) overShare() bool { return n.excess()+1 > max(n.share*overShareAbove, 2) }
 
+// queue is a Queue being placed. Its members change, and its holders do not.
 type queue struct {
 	members, holders set
-	bytes            int64
+	leader           index // now, or none
+	bytes, growth    int64
+	load             float64
 	copies           int32
 	moving, awaited  bool
-	touched          bool
+	touched          bool // members may differ from the input
+	homeless         bool
 }
+
+func (q *queue) soonBytes() int64 { return q.bytes + q.growth }
 
 // cluster is a placement being worked on.
 type cluster struct {
 	nodes  []node
 	byID   map[ident.Node]index
 	open   []index // the nodes that take copies
+	full   []index // those that would, if they had room
 	racks  []int   // how many of those each rack has
 	links  *graph  // nil if neighbours are unbounded
 	input  []Queue
 	queues []queue
 
-	meanCopies float64 // for an open node
-	meanBytes  float64
-	spares     []index // nearly empty nodes, in the order to fill them
-	draws      uint64  // seeds the breaking of ties
+	meanCopies   float64 // for an open node
+	meanBytes    float64
+	fullness     float64 // of the open nodes together
+	medianLoad   float64
+	missingBytes int64
+	spares       []index // nearly empty nodes, in the order to fill them
+	draws        uint64  // seeds the breaking of ties
 }
 
 func newCluster(nodes []Node, queues []Queue, o Options) *cluster {
@@ -83,21 +100,51 @@ func newCluster(nodes []Node, queues []Queue, o Options) *cluster {
 		c.links = newGraph(c.nodes[:staying], bound)
 	}
 	for i := range queues {
-		in, q := &queues[i], &c.queues[i]
-		q.bytes, q.moving, q.awaited = max(in.Bytes, 0), in.Moving, in.Awaited
-		q.copies = int32(min(max(cmp.Or(in.Copies, len(in.Desired)), 1), maxCopies))
-		for _, id := range in.Desired {
-			c.join(q, c.find(id))
-		}
-		if q.holders, q.touched = q.members, false; in.Holders != nil {
-			q.holders = set{}
-			for _, id := range in.Holders {
-				q.holders.add(c.find(id))
-			}
-		}
-		c.meanBytes += float64(q.bytes) * float64(q.copies) / float64(max(len(c.open), 1))
+		c.addQueue(&c.queues[i], &queues[i])
 	}
+	c.setWeights()
+	c.setLevels()
+	c.setMedianLoad()
 	return c
+}
+
+func (c *cluster) addQueue(q *queue, in *Queue) {
+	q.bytes, q.growth, q.moving, q.awaited = max(in.Bytes, 0), max(in.GrowthBytes, 0), in.Moving, in.Awaited
+	q.copies = int32(min(max(cmp.Or(in.Copies, len(in.Desired)), 1), maxCopies))
+	for _, id := range in.Desired {
+		c.join(q, c.find(id))
+	}
+	q.holders, q.touched = q.members, false
+	if in.Holders != nil {
+		q.holders = set{}
+		for _, id := range in.Holders {
+			q.holders.add(c.find(id))
+		}
+		for _, n := range q.holders.all() {
+			c.nodes[n].leavingBytes += q.bytes * int64(count(!q.members.has(n)))
+		}
+	}
+	q.leader, q.load = none, in.Load
+	if i := slices.IndexFunc(q.members.all(), func(n index) bool { return c.is(n, in.Leader) }); i >= 0 {
+		q.leader = q.members.nodes[i]
+	}
+	c.bear(q, +1)
+	c.meanBytes += float64(q.bytes) * float64(q.copies) / float64(max(len(c.open), 1))
+}
+
+// setWeights takes a disk of unknown size for an average one.
+func (c *cluster) setWeights() {
+	var known, total float64
+	for _, i := range c.open {
+		known, total = known+float64(count(c.nodes[i].DiskBytes > 0)), total+float64(c.nodes[i].DiskBytes)
+	}
+	for i := range c.nodes {
+		n := &c.nodes[i]
+		n.weight = 1
+		if n.DiskBytes > 0 && known > 0 {
+			n.weight, n.perByte = float64(n.DiskBytes)/(total/known), 1/float64(n.DiskBytes)
+		}
+	}
 }
 
 // addNodes indexes the nodes in an order that does not depend on the caller's.
@@ -105,7 +152,7 @@ func newCluster(nodes []Node, queues []Queue, o Options) *cluster {
 func (c *cluster) addNodes(nodes []Node) (staying int) {
 	c.nodes = make([]node, len(nodes))
 	for i, n := range nodes {
-		c.nodes[i].Node = n
+		c.nodes[i].Node, c.nodes[i].load = n, n.ClientLoad
 	}
 	slices.SortFunc(c.nodes, func(a, b node) int {
 		return cmp.Or(count(a.Departing)-count(b.Departing), cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID))
@@ -123,6 +170,8 @@ func (c *cluster) addNodes(nodes []Node) (staying int) {
 		if n.open() {
 			c.open = append(c.open, index(i))
 			c.racks[n.rack]++
+		} else if n.Full && !n.Departing && !n.Down && !n.Closed {
+			c.full = append(c.full, index(i))
 		}
 	}
 	return staying
@@ -154,15 +203,19 @@ func (c *cluster) join(q *queue, n index) {
 	if q.members.has(n) || q.members.size == maxCopies {
 		return
 	}
+	c.bear(q, -1)
 	c.account(q, n, +1)
 	c.nodes[n].leaders += count(q.members.size == 0)
 	q.members.add(n)
+	c.bear(q, +1)
 }
 
 // leave takes q's copy from n. If n led, the next member does.
 func (c *cluster) leave(q *queue, n index) {
 	led := q.members.nodes[0] == n
+	c.bear(q, -1)
 	q.members = q.members.without(n)
+	c.bear(q, +1)
 	c.account(q, n, -1)
 	if led {
 		c.nodes[n].leaders--
@@ -172,10 +225,15 @@ func (c *cluster) leave(q *queue, n index) {
 	}
 }
 
+// account adds a copy of q to n's sums, or takes one away. q.members must not include n.
 func (c *cluster) account(q *queue, n index, delta int) {
 	q.touched = true
 	c.nodes[n].copies += delta
 	c.nodes[n].bytes += int64(delta) * q.bytes
+	c.nodes[n].growth += int64(delta) * q.growth
+	if q.holders.has(n) {
+		c.nodes[n].leavingBytes -= int64(delta) * q.bytes
+	}
 	if c.links != nil {
 		for _, m := range q.members.all() {
 			c.links.add(n, m, delta)
@@ -199,12 +257,18 @@ func (c *cluster) lead(q *queue, n index) {
 	c.nodes[members[0]].leaders--
 	c.nodes[n].leaders++
 	i := slices.Index(members, n)
+	c.bear(q, -1)
 	members[0], members[i] = n, members[0]
+	c.bear(q, +1)
 	q.touched = true
 }
 
-// elect prefers the open member that would otherwise lead least.
+// elect prefers the open member that would otherwise lead least or, for a hot queue, bear least.
 func (c *cluster) elect(q *queue) {
+	if c.hot(q) && c.leastLoaded(q) != none {
+		c.lead(q, c.leastLoaded(q))
+		return
+	}
 	best, fewest := none, 0
 	for i, m := range q.members.all() {
 		if n := &c.nodes[m]; n.open() && (best == none || n.leaders-count(i == 0) < fewest) {
@@ -220,7 +284,7 @@ func (c *cluster) elect(q *queue) {
 // member down the reconciler would refuse it.
 func (c *cluster) steady(q *queue) bool {
 	for _, m := range q.members.all() {
-		if n := &c.nodes[m]; n.Down || n.Departing {
+		if n := &c.nodes[m]; n.Down || n.evacuating() {
 			return false
 		}
 	}
@@ -235,9 +299,21 @@ func (c *cluster) inRack(s *set, rack int) (n int) {
 	return n
 }
 
-// setShares works out each open node's fair share of copies. That is the mean,
-// unless racks forbid it: with three racks and three copies each rack holds a
-// third, however few nodes it has.
+// keepsRacks reports whether q's copy could move without harm to its spread over racks.
+func (c *cluster) keepsRacks(q *queue, from, to index) bool {
+	others := q.members.without(from)
+	return c.inRack(&others, c.nodes[to].rack) <= c.inRack(&others, c.nodes[from].rack)
+}
+
+// welcomes reports whether a move that is merely nice to have does no harm to racks or disks.
+func (c *cluster) welcomes(q *queue, from, to index) bool {
+	n := &c.nodes[to]
+	return n.open() && c.keepsRacks(q, from, to) && c.hasRoom(to, q) && c.overfill(n, q) == 0
+}
+
+// setShares works out each open node's fair share of copies. That follows its
+// weight, unless racks forbid it: with three racks and three copies each rack
+// holds a third, however small its disks are.
 func (c *cluster) setShares() {
 	racks := 0
 	for _, size := range c.racks {
@@ -253,9 +329,13 @@ func (c *cluster) setShares() {
 		least += float64(copies / racks)
 		most += float64((copies + racks - 1) / racks)
 	}
-	pinned := make([]float64, len(c.racks))
+	// A rack's pinned copies are on nodes that neither take copies nor give them up.
+	pinned, weights, lightest := make([]float64, len(c.racks)), make([]float64, len(c.racks)), 1.0
 	for i := range c.nodes {
-		if n := &c.nodes[i]; !n.open() && !n.Departing {
+		if n := &c.nodes[i]; n.open() {
+			weights[n.rack] += n.weight
+			lightest = min(lightest, n.weight)
+		} else if !n.evacuating() {
 			pinned[n.rack] += float64(n.copies)
 			total -= float64(n.copies)
 		}
@@ -264,9 +344,9 @@ func (c *cluster) setShares() {
 		if c.racks[rack] == 0 {
 			return 0
 		}
-		return max(min(level*float64(c.racks[rack]), most-pinned[rack]), least-pinned[rack], 0)
+		return max(min(level*weights[rack], most-pinned[rack]), least-pinned[rack], 0)
 	}
-	low, high := 0.0, float64(len(c.queues))
+	low, high := 0.0, float64(len(c.queues))/lightest
 	for range 40 { // Raise the level until the racks hold everything.
 		level, sum := (low+high)/2, 0.0
 		for rack := range c.racks {
@@ -280,7 +360,7 @@ func (c *cluster) setShares() {
 	}
 	for _, i := range c.open {
 		n := &c.nodes[i]
-		n.share = held(n.rack, high) / float64(c.racks[n.rack])
+		n.share = held(n.rack, high) * n.weight / weights[n.rack]
 	}
 	c.meanCopies = max(total, 0) / float64(len(c.open))
 }

@@ -8,7 +8,7 @@ import (
 const defaultNeighbours = 32
 
 // What a new link is worth, as a part of a node's share of copies. No price can
-// put a copy on a full node.
+// put a copy on a node that is over its share.
 const (
 	linkWithinBound = 0.2
 	linkOverBound   = 0.6

@@ -59,7 +59,7 @@ func (h *herd) drainRandom(r *rand.Rand, count int) {
 // plan records a plan as the metadata would, and returns the copies to be sent to each node.
 func (h *herd) plan() (received map[ident.Node]int, total int) {
 	received = map[ident.Node]int{}
-	for _, m := range Plan(h.nodes, h.queues, h.opts) {
+	for _, m := range Plan(h.nodes, h.queues, h.opts).Moves {
 		q := &h.queues[m.Group]
 		if q.Holders == nil {
 			q.Holders = q.Desired
@@ -87,7 +87,7 @@ func (h *herd) settle(t testing.TB) {
 
 func (h *herd) wantNoMoves(t testing.TB, when string) {
 	t.Helper()
-	if moves := Plan(h.nodes, h.queues, h.opts); len(moves) > 0 {
+	if moves := Plan(h.nodes, h.queues, h.opts).Moves; len(moves) > 0 {
 		t.Fatalf("%d moves %s, such as %v", len(moves), when, moves[0])
 	}
 }

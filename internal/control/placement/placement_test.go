@@ -14,11 +14,12 @@ import (
 )
 
 // parseNodes reads nodes such as "A1 B2x": a letter, a rack, and any of x for
-// departing, d for down and c for closed.
+// departing, d for down, c for closed, f for full and s for MayShareRacks.
 func parseNodes(s string) (nodes []Node) {
 	for f := range strings.FieldsSeq(s) {
 		has := func(flag string) bool { return strings.Contains(f[2:], flag) }
-		nodes = append(nodes, Node{ID: ident.Node(f[0]), Name: f[:1], Rack: f[1:2], Departing: has("x"), Down: has("d"), Closed: has("c")})
+		nodes = append(nodes, Node{ID: ident.Node(f[0]), Name: f[:1], Rack: f[1:2], Departing: has("x"), Down: has("d"), Closed: has("c"),
+			Full: has("f"), MayShareRacks: has("s")})
 	}
 	return nodes
 }
@@ -55,7 +56,7 @@ func TestRules(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			q := Queue{Copies: 3, Desired: parseIDs(c.desired), Holders: parseIDs(c.holders)}
-			for _, m := range Plan(parseNodes(c.nodes), []Queue{q}, Options{}) {
+			for _, m := range Plan(parseNodes(c.nodes), []Queue{q}, Options{}).Moves {
 				q.Desired = m.Desired
 			}
 			if got := sorted(q.Desired); got != c.want {
@@ -70,7 +71,7 @@ func TestMostEndangeredFirst(t *testing.T) {
 	for i, desired := range []string{"ABC", "ACD", "ABE"} {
 		queues = append(queues, Queue{Group: ident.Group(i), Copies: 3, Desired: parseIDs(desired)})
 	}
-	moves := Plan(parseNodes("A1 B2 C3x D4x E5xd F6"), queues, Options{})
+	moves := Plan(parseNodes("A1 B2 C3x D4x E5xd F6"), queues, Options{}).Moves
 	if len(moves) != 3 || moves[0].Group != 2 || moves[1].Group != 1 {
 		t.Errorf("got %v", moves)
 	}
@@ -166,7 +167,7 @@ func TestUndoneDrainMovesAlmostNothing(t *testing.T) {
 	}
 }
 
-func TestBytesSteerMovesButNeverCauseThem(t *testing.T) {
+func TestWithDisksUnknownBytesOnlySteerMoves(t *testing.T) {
 	h, r := newHerd(48, 6, 6000, 0), rand.New(rand.NewPCG(1, 2))
 	for i := range h.queues {
 		h.queues[i].Bytes = int64(count(r.IntN(20) == 0)) * r.Int64N(100<<20)
@@ -210,7 +211,7 @@ func TestRandomHistories(t *testing.T) {
 					before.queues[i].Desired, before.queues[i].Holders = slices.Clone(q.Desired), slices.Clone(q.Holders)
 				}
 				r.Shuffle(len(h.nodes), func(i, j int) { shuffled.nodes[i], shuffled.nodes[j] = shuffled.nodes[j], shuffled.nodes[i] })
-				if diff := cmp.Diff(Plan(h.nodes, h.queues, h.opts), Plan(shuffled.nodes, h.queues, h.opts)); diff != "" {
+				if diff := cmp.Diff(Plan(h.nodes, h.queues, h.opts).Moves, Plan(shuffled.nodes, h.queues, h.opts).Moves); diff != "" {
 					t.Fatalf("the order of nodes matters: %s", diff)
 				}
 				if !slices.Equal(before.nodes, h.nodes) || !slices.EqualFunc(before.queues, h.queues, func(a, b Queue) bool {

@@ -23,7 +23,7 @@ func NewPlacer(nodes []Node, queues []Queue, o Options) *Placer {
 
 // Place returns the nodes for a new queue, preferred leader first, and counts
 // them against later calls. That leader is first, if it is not zero and can
-// take a copy. If too few can, closed nodes make up the number, then draining ones,
+// take a copy. If too few can, closed or full nodes make up the number, then draining ones,
 // and then down ones for as long as the live ones stay a majority.
 func (p *Placer) Place(copies int, first ident.Node) []ident.Node {
 	return p.c.ids(p.c.place(copies, first))
@@ -33,7 +33,7 @@ func (c *cluster) place(copies int, first ident.Node) set {
 	if len(c.open) == 0 {
 		return set{}
 	}
-	q := queue{copies: int32(min(max(copies, 1), maxCopies))}
+	q := queue{leader: none, copies: int32(min(max(copies, 1), maxCopies))}
 	leader, known := c.byID[first]
 	if lightest := c.survey(); !known || !c.nodes[leader].open() {
 		leader = lightest
@@ -60,23 +60,28 @@ func (c *cluster) place(copies int, first ident.Node) set {
 }
 
 // survey brings shares up to date, and returns the node that leads least or,
-// among equals, holds least.
+// among equals, holds least. It passes over nodes that have too many copies or bytes.
 func (c *cluster) survey() index {
 	c.draws++
 	total := 0
+	for _, i := range c.open {
+		total += c.nodes[i].copies
+	}
+	c.meanCopies = float64(total) / float64(len(c.open))
 	best, least := none, math.Inf(1)
 	for _, i := range c.open {
 		n := &c.nodes[i]
-		total += n.copies
-		if load := float64(n.leaders)*1e6 + float64(n.copies); load < least {
-			if load += fraction(c.draws<<20 ^ uint64(i)); load < least {
-				best, least = i, load
-			}
+		n.share = c.meanCopies * n.weight
+		cost := float64(n.leaders)*1e6 + float64(n.copies)
+		if cost >= least {
+			continue
 		}
-	}
-	c.meanCopies = float64(total) / float64(len(c.open))
-	for _, i := range c.open {
-		c.nodes[i].share = c.meanCopies
+		// With equal disks, leaders alone never take a node over its share.
+		smallAndOver := n.weight < 0.9 && n.overShare()
+		cost += 1e12*float64(count(smallAndOver || c.overfill(n, new(queue)) > 0)) + fraction(c.draws<<20^uint64(i))
+		if cost < least {
+			best, least = i, cost
+		}
 	}
 	return best
 }
@@ -87,7 +92,7 @@ func (c *cluster) bestStopgap(q *queue) index {
 	best, least := none, math.MaxInt
 	for i := range c.nodes {
 		if n := &c.nodes[i]; (!n.Departing || n.Lost) && !q.members.has(index(i)) {
-			if cost := (count(n.Down)+count(n.Lost))<<26 + c.inRack(&q.members, n.rack)<<20 + n.copies; cost < least {
+			if cost := (count(n.Down)+count(n.Lost))<<26 + count(n.Full)<<25 + c.inRack(&q.members, n.rack)<<20 + n.copies; cost < least {
 				best, least = index(i), cost
 			}
 		}

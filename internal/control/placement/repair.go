@@ -2,11 +2,12 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
-// repair makes the moves that cannot be left: off departing nodes and dead
-// targets, and to the right number of copies.
+// repair makes the moves that cannot be left: off departing and full nodes, off
+// targets that have died or run out of room, and to the right number of copies.
 func (c *cluster) repair() {
 	type job struct {
 		queue int
@@ -46,10 +47,10 @@ func (c *cluster) repair() {
 // unfit returns the members of q that should be replaced. Those that are down
 // come first, in case there are not enough nodes for all.
 func (c *cluster) unfit(q *queue) (unfit set) {
-	if c.steady(q) {
+	if c.steady(q) && !q.moving {
 		return unfit
 	}
-	departing := func(n index) bool { return c.nodes[n].Departing }
+	departing := func(n index) bool { return c.nodes[n].evacuating() }
 	// The reconciler gives up no live copy while another is down, so a drain
 	// would otherwise wait out that node's grace period.
 	leaving := q.awaited || slices.ContainsFunc(q.members.all(), departing) || slices.ContainsFunc(q.holders.all(), departing)
@@ -64,7 +65,8 @@ func (c *cluster) unfit(q *queue) (unfit set) {
 		}
 	}
 	for _, m := range q.members.all() {
-		if departing(m) {
+		arrivesWithoutRoom := c.nodes[m].overcommitted() && !q.holders.has(m) && !c.nodes[m].slight(q)
+		if departing(m) || arrivesWithoutRoom {
 			unfit.add(m)
 		}
 	}
@@ -79,8 +81,9 @@ func (c *cluster) mend(q *queue) {
 	}
 	for _, from := range unfit.all() {
 		to := c.choose(q, fit)
-		if to == none {
-			return
+		if to == none || c.waitsForRoom(q, from, to, &fit) {
+			c.noteHomeless(q, &fit)
+			continue
 		}
 		c.replace(q, from, to)
 		fit.add(to)
@@ -88,9 +91,38 @@ func (c *cluster) mend(q *queue) {
 	for q.members.size < q.copies {
 		to := c.choose(q, q.members)
 		if to == none {
+			c.noteHomeless(q, &q.members)
 			return
 		}
 		c.join(q, to)
+	}
+}
+
+// waitsForRoom reports whether a copy should stay where it is, because the only
+// nodes with room are in racks that have a copy already. A copy that is down or
+// full does not wait: a shared rack is better than no copy.
+func (c *cluster) waitsForRoom(q *queue, from, to index, others *set) bool {
+	n, crowding := &c.nodes[from], c.inRack(others, c.nodes[to].rack)
+	return crowding > 0 && !n.Down && !n.Full && !n.MayShareRacks && !q.holders.has(to) &&
+		!c.keepsRacks(q, from, to) && crowding > c.leastCrowdingGivenRoom(q, others)
+}
+
+// leastCrowdingGivenRoom is leastCrowding, with the full nodes counted in.
+func (c *cluster) leastCrowdingGivenRoom(q *queue, others *set) int {
+	least := c.leastCrowding(q, others)
+	for _, n := range c.full {
+		if !q.members.has(n) {
+			least = min(least, c.inRack(others, c.nodes[n].rack))
+		}
+	}
+	return least
+}
+
+// noteHomeless records that a copy found no node, if it was for want of room and not of nodes.
+func (c *cluster) noteHomeless(q *queue, others *set) {
+	if c.leastCrowdingGivenRoom(q, others) != math.MaxInt {
+		q.homeless = true
+		c.missingBytes += q.bytes
 	}
 }
 
@@ -101,6 +133,7 @@ func (c *cluster) leastNeeded(q *queue) index {
 		return cmp.Or(
 			count(a.Departing)-count(b.Departing),
 			count(a.Down)-count(b.Down),
+			count(a.Full)-count(b.Full),
 			c.inRack(&q.members, a.rack)-c.inRack(&q.members, b.rack),
 			count(q.holders.has(j))-count(q.holders.has(i)),
 			a.copies-b.copies,
@@ -122,7 +155,11 @@ func (c *cluster) spreadOverRacks() {
 			if c.leastCrowding(q, &others) >= crowding {
 				break
 			}
-			c.replace(q, from, c.choose(q, others))
+			to := c.choose(q, others)
+			if to == none || c.inRack(&others, c.nodes[to].rack) >= crowding {
+				break // The other racks lack room.
+			}
+			c.replace(q, from, to)
 		}
 	}
 }

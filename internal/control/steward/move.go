@@ -16,9 +16,7 @@ const (
 	// handoverGap keeps a handover that fails from being tried so often that
 	// the queue is never open.
 	handoverGap = 2 * time.Second
-	// spareFromNodes is the size from which the metadata leader leads no queue.
-	spareFromNodes = 16
-	historyMax     = 8
+	historyMax  = 8
 )
 
 // Stats describe the moves that a node leads.
@@ -138,7 +136,7 @@ func (s *Steward) view(w *group, g *multiraft.Replica, assumeFresh bool) reconci
 		v.Desired = slices.Clone(v.Desired)
 		v.Desired[0], v.Desired[i] = v.Desired[i], v.Desired[0]
 	}
-	if spared := sparedNode(s.cluster); spared != 0 && w.id != ident.MetaGroup {
+	if spared := s.cluster.Spared(); spared != 0 && w.id != ident.MetaGroup {
 		v.MayLead = func(n ident.Node) bool { return n != spared && s.mayLead(n) }
 	}
 	v.Health = make([]reconcile.Health, len(v.Config.Members))
@@ -166,16 +164,6 @@ func (s *Steward) evidence(w *group, g *multiraft.Replica) evidence {
 		})
 	}
 	return e
-}
-
-// sparedNode returns the metadata leader, if the cluster can afford to have it lead
-// no queue. Its loop is busiest just when a drain must not be felt, and a slow
-// follower delays no confirm.
-func sparedNode(c *meta.Cluster) ident.Node {
-	if c == nil || len(c.Nodes) < spareFromNodes {
-		return 0
-	}
-	return c.Leader
 }
 
 // mayLead is false for a node that is in maintenance, stopping, or only just back.

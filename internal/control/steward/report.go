@@ -43,6 +43,8 @@ func (s *Steward) Report(id ident.Group) (meta.Report, bool) {
 	w.statsAt = g.Applied()
 	r := s.report(w, g)
 	r.Stats, _ = s.queues.Stats(id)
+	w.meter.reported = w.meter.demand(r.Bytes)
+	r.GrowthBytes, r.Load = w.meter.reported.growthBytes, w.meter.reported.load
 	r.Sealed = s.queues.IsSealed(id)
 	return r, true
 }

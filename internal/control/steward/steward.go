@@ -102,6 +102,7 @@ type group struct {
 	reported       summary
 	statsAt        uint64 // the applied index at the last report
 	appliedAtCheck uint64 // the applied index at the last checkLag, if this node led
+	meter          meter
 	history        []Event
 }
 
@@ -118,6 +119,7 @@ func New(l loop.Loop, mesh *peer.Mesh, host *multiraft.Host, feed Feed, queues Q
 	s.cluster = feed.Cluster()
 	loop.Every(l, reviewPeriod, s.reviewTroubled)
 	loop.Every(l, statsPeriod, s.refreshStats)
+	loop.Every(l, meterPeriod, s.measure)
 	loop.Every(l, lagPeriod, s.checkLag)
 	return s
 }
@@ -290,7 +292,7 @@ func (s *Steward) Review() {
 func (s *Steward) clusterChanged(c *meta.Cluster) {
 	before := s.cluster
 	s.cluster = c
-	if before == nil || before.Moves != c.Moves || sparedNode(before) != sparedNode(c) || !slices.Equal(resting(before), resting(c)) {
+	if before == nil || before.Moves != c.Moves || before.Spared() != c.Spared() || !slices.Equal(resting(before), resting(c)) {
 		s.Review()
 	}
 }

@@ -81,8 +81,8 @@ type Stats struct {
 	// are held back included. A node that stops should let it reach zero.
 	Unanswered int
 	// PendingBytes is the size of the unanswered publishes.
-	PendingBytes      int64
-	Confirmed, Nacked uint64
+	PendingBytes                 int64
+	Confirmed, Nacked, Delivered uint64
 	// ConfirmP99 covers the last second or two. It is zero if nothing was confirmed.
 	ConfirmP99 time.Duration
 }

@@ -301,6 +301,7 @@ func (s *session) accept(previous uint64, deliveries *wire.Reader) bool {
 			continue
 		}
 		s.seen = d.Number
+		s.client.stats.Delivered++
 		// If the consumer has stopped, its Cancel takes the delivery back.
 		if i, ok := s.findConsumer(d.Consumer); ok && s.consumers[i].started {
 			s.consumers[i].deliver(&d)

@@ -62,7 +62,7 @@ func groupBlocked(blocked []meta.Blocked) []Blocker {
 	for _, b := range blocked {
 		nodes := slices.Sorted(slices.Values(b.Nodes)) // Each queue lists them in its own order.
 		cause := [2]string{b.Reason, strings.Join(nodes, " ")}
-		if b.Reason == meta.NoRoom { // The cause is the cluster's, whichever node the copy is on.
+		if b.Reason == meta.NoRoom || b.Reason == meta.NoDiskRoom { // The cause is the cluster's, whichever node the copy is on.
 			cause[1] = ""
 		}
 		i, seen := index[cause]
@@ -136,6 +136,13 @@ type Selection struct {
 	Nodes []string `json:"nodes,omitempty"`
 	Rack  string   `json:"rack,omitempty"`
 	Racks []string `json:"racks,omitempty"`
+}
+
+// DrainRequest is the body of POST /v1/drain.
+type DrainRequest struct {
+	Selection
+	// AllowSharedRacks accepts that some queues end with a majority in one rack.
+	AllowSharedRacks bool `json:"allow_shared_racks,omitempty"`
 }
 
 // MovesRequest is the body of POST /v1/moves. What is left out stays as it is.

@@ -86,8 +86,8 @@ paths:
     post:
       operationId: drain
       summary: Retire nodes, dead or alive
-      description: Answers once the intent is saved. The drain is done when /v1/status shows the nodes as `drained`.
-      requestBody: {$ref: "#/components/requestBodies/Selection"}
+      description: Answers once the intent is saved. The drain is done when /v1/status shows the nodes as `drained`. Refused with 409 if it does not fit, or would cost queues their rack safety without `allow_shared_racks`.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/DrainRequest"}}}}
       responses: {"200": {$ref: "#/components/responses/Outcome"}, default: {$ref: "#/components/responses/Refusal"}}
   /v1/undrain:
     post:
@@ -192,6 +192,15 @@ components:
         nodes: {$ref: "#/components/schemas/Names"}
         rack: {type: string}
         racks: {$ref: "#/components/schemas/Names"}
+    DrainRequest:
+      type: object
+      additionalProperties: false
+      description: A Selection, with an option.
+      properties:
+        nodes: {$ref: "#/components/schemas/Names"}
+        rack: {type: string}
+        racks: {$ref: "#/components/schemas/Names"}
+        allow_shared_racks: {type: boolean, description: Accept that some queues end with a majority of their copies in one rack.}
     MovesRequest:
       type: object
       additionalProperties: false
@@ -393,6 +402,12 @@ components:
         queues: {type: integer}
         copies: {type: integer}
         bytes: {type: integer}
+        begun: {type: boolean, description: None of the nodes is still active.}
+        estimated_seconds: {type: number, description: A rough guide.}
+        fits: {type: boolean, description: False if no node has room for some copies. The drain would be refused.}
+        missing_bytes: {type: integer, description: The size of those copies.}
+        shared_racks: {$ref: "#/components/schemas/BlockedQueues", description: "The queues that would have a majority in one rack, and do not now."}
+        shared_racks_total: {type: integer}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodePreview"}}
         blocked: {$ref: "#/components/schemas/BlockedQueues"}
         blockers: {$ref: "#/components/schemas/Blockers"}
@@ -403,6 +418,8 @@ components:
         rack: {type: string}
         copies_before: {type: integer}
         copies_after: {type: integer}
+        disk_bytes: {type: integer, description: 0 if the node has not reported it.}
+        disk_used_bytes_after: {type: integer}
     StopVerdict:
       type: object
       properties:

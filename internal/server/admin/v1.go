@@ -32,9 +32,7 @@ func (s *server) v1() []web.Route {
 		// These two change nothing, but take the same body as the commands.
 		{Pattern: "POST /v1/drain/preview", Role: auth.Monitoring, Handler: web.Func(s.preview)},
 		{Pattern: "POST /v1/safe-to-stop", Role: auth.Monitoring, Handler: web.Func(s.safeToStop)},
-		web.Admin("POST /v1/drain", s.onNodes(func(sel meta.Selection, by string) meta.Command {
-			return meta.Drain{Selection: sel, By: by}
-		})),
+		web.Admin("POST /v1/drain", s.drain),
 		web.Admin("POST /v1/undrain", s.onNodes(func(sel meta.Selection, by string) meta.Command {
 			return meta.Undrain{Selection: sel, By: by}
 		})),
@@ -203,8 +201,31 @@ func (s *server) preview(r *http.Request) (any, error) {
 		return nil, err
 	}
 	doc := Preview{*preview, groupBlocked(preview.Blocked)}
+	doc.SharedRacks = web.List(doc.SharedRacks)
 	doc.Draining, doc.Nodes, doc.Blocked = web.List(doc.Draining), web.List(doc.Nodes), web.List(doc.Blocked)
 	return doc, nil
+}
+
+// drain refuses what its preview shows to be unwise. The cluster may change between
+// the two, which is harmless: a drain that stops fitting waits.
+func (s *server) drain(r *http.Request) (any, error) {
+	var req DrainRequest
+	if err := web.ReadStrict(r, &req); err != nil {
+		return nil, err
+	}
+	sel, err := req.resolve()
+	if err != nil {
+		return nil, err
+	}
+	preview, err := s.metadata.PreviewDrain(r.Context(), sel)
+	if err != nil {
+		return nil, err
+	}
+	if refusal := preview.Refusal(req.AllowSharedRacks); refusal != nil {
+		s.log.Warn("an operator's command failed", "request", r.Pattern, "by", requester(r), "error", refusal)
+		return nil, refusal
+	}
+	return s.do(r, meta.Drain{Selection: sel, AllowSharedRacks: req.AllowSharedRacks, By: requester(r)})
 }
 
 func (s *server) safeToStop(r *http.Request) (any, error) {
@@ -226,6 +247,10 @@ func readSelection(r *http.Request) (meta.Selection, error) {
 	if err := web.ReadStrict(r, &body); err != nil {
 		return meta.Selection{}, err
 	}
+	return body.resolve()
+}
+
+func (body Selection) resolve() (meta.Selection, error) {
 	sel := meta.Selection{Nodes: body.Nodes, Racks: body.Racks}
 	if body.Rack != "" {
 		sel.Racks = append(sel.Racks, body.Rack)

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,7 +34,7 @@ var (
 )
 
 func drain() *cobra.Command {
-	var dryRun, detach bool
+	var dryRun, detach, allowSharedRacks bool
 	var timeout time.Duration
 	cmd := &cobra.Command{
 		Use:   "drain NODE... | --rack RACK",
@@ -40,11 +42,15 @@ func drain() *cobra.Command {
 		Long: `Retire nodes, dead or alive: move every copy off them, then send their clients elsewhere.
 It waits, showing progress. Once it exits with 0, the nodes can be switched off.
 
+It is refused, with exit code 3, if the other nodes lack room for the copies, or if some queues
+would lose their rack safety. A dry run exits in the same way.
+
 The cluster does the work. Interrupting this command does not cancel the drain, and running
 it again resumes watching. "drover undrain" cancels it.`,
 		Example: "  drover drain --rack r3 --dry-run\n  drover drain --rack r3\n  drover drain n7 n8 --timeout 10m",
 	}
-	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show what would move, the balance afterwards and what would block; change nothing")
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show whether it fits, what would move and what would block; change nothing")
+	cmd.Flags().BoolVar(&allowSharedRacks, "allow-shared-racks", false, "go ahead even if some queues end with a majority of their copies in one rack")
 	cmd.Flags().BoolVar(&detach, "detach", false, "exit as soon as the drain is accepted")
 	cmd.Flags().DurationVar(&timeout, "timeout", 0, "stop waiting after this long, with exit code 4; the drain goes on (0 is never)")
 	return onNodes(cmd, func(o *operator, sel admin.Selection) error {
@@ -52,12 +58,12 @@ it again resumes watching. "drover undrain" cancels it.`,
 			return exitf(exitUsage, "--timeout must not be negative")
 		}
 		if dryRun {
-			return o.previewDrain(sel)
+			return o.previewDrain(sel, allowSharedRacks)
 		}
 		began := time.Now()
 		var accepted admin.Outcome
 		// The timeout does not cut this short: exit code 4 promises that the work goes on.
-		if err := o.post(o.ctx, "/v1/drain", sel, &accepted); err != nil {
+		if err := o.post(o.ctx, "/v1/drain", admin.DrainRequest{Selection: sel, AllowSharedRacks: allowSharedRacks}, &accepted); err != nil {
 			return err
 		}
 		if detach {
@@ -156,21 +162,56 @@ func nodeNamed(s *admin.Status, name string) (meta.NodeStatus, bool) {
 	return meta.NodeStatus{}, false
 }
 
-func (o *operator) previewDrain(sel admin.Selection) error {
+func (o *operator) previewDrain(sel admin.Selection, allowSharedRacks bool) error {
 	var doc admin.Preview
 	if err := o.post(o.ctx, "/v1/drain/preview", sel, &doc); err != nil {
 		return err
 	}
-	return o.show(doc, func() {
-		o.printf("Draining %s would move %s of %s, %s in all.\n\n",
-			list(doc.Draining), count(doc.Copies, "copy", "copies"), count(doc.Queues, "queue", "queues"), size(doc.Bytes))
-		o.printBalance(doc.Nodes)
-		printBlockers(o.out, "It would wait for:", doc.Blockers)
-		if len(doc.Blockers) == 0 {
-			o.printf("\nNothing would block it.")
+	if err := o.show(doc, func() { o.printPreview(doc) }); err != nil {
+		return err
+	}
+	if refusal := doc.Refusal(allowSharedRacks); refusal != nil {
+		return exitf(exitRefused, "it would be refused: %w", refusal)
+	}
+	return nil
+}
+
+func (o *operator) printPreview(doc admin.Preview) {
+	o.printf("Draining %s would move %s of %s, %s in all, in about %v.\n\n", list(doc.Draining), count(doc.Copies, "copy", "copies"),
+		count(doc.Queues, "queue", "queues"), size(doc.Bytes), time.Duration(math.Ceil(doc.Seconds))*time.Second)
+	o.printBalance(doc.Nodes)
+	if doc.Fits {
+		o.printf("\nIt fits.%s\n", fullestAfter(doc))
+	} else {
+		o.printf("\nIt does not fit: no node has room for %s of the copies.\n", size(doc.MissingBytes))
+	}
+	if doc.SharedRacksTotal > 0 {
+		var names []string
+		for _, q := range doc.SharedRacks[:min(len(doc.SharedRacks), 5)] {
+			names = append(names, admin.QueueName{VHost: q.VHost, Name: q.Queue}.String())
 		}
-		o.printf("\nThis was a dry run: nothing has changed.\n")
-	})
+		o.printf("%s would have a majority in one rack, and stop if it failed: %s (--json lists more).\n",
+			count(doc.SharedRacksTotal, "queue", "queues"), strings.Join(names, ", "))
+	}
+	printBlockers(o.out, "It would wait for:", doc.Blockers)
+	if len(doc.Blockers) == 0 && doc.SharedRacksTotal == 0 {
+		o.printf("Nothing would block it.\n")
+	}
+	o.printf("This was a dry run: nothing has changed.\n")
+}
+
+// fullestAfter describes the fullest of the nodes that stay, if any disk is known.
+func fullestAfter(doc admin.Preview) (text string) {
+	most := -1.0
+	for _, n := range doc.Nodes {
+		if n.DiskBytes == 0 || slices.Contains(doc.Draining, n.Name) {
+			continue
+		}
+		if percent := 100 * float64(n.UsedBytesAfter) / float64(n.DiskBytes); percent > most {
+			most, text = percent, fmt.Sprintf(" The fullest node would be %s, at %.0f%% of %s.", n.Name, percent, size(n.DiskBytes))
+		}
+	}
+	return text
 }
 
 // printBalance sums by rack, so that it fits a screen at any size of cluster.
@@ -187,15 +228,6 @@ func (o *operator) printBalance(nodes []meta.NodePreview) {
 		t.row(r, len(before[r]), sum(before[r]), spread(before[r]), sum(after[r]), spread(after[r]))
 	}
 	t.end()
-	holding := func(copies map[string][]int) (racks int) {
-		for _, counts := range copies {
-			racks += min(sum(counts), 1)
-		}
-		return racks
-	}
-	if left := holding(after); left < 3 && left < holding(before) {
-		o.printf("\nOnly %s would be left, so one rack's failure could take a queue's majority.\n", count(left, "rack", "racks"))
-	}
 }
 
 func sum(counts []int) (total int) {

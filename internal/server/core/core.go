@@ -67,13 +67,14 @@ type Core struct {
 	Sessions *session.Client
 	Broker   *broker.Broker
 
-	loop       loop.Loop
-	aside      *asideKeeper
-	config     Config
-	controller *controller.Controller
-	startedAt  time.Duration
-	joined     atomic.Bool
-	checkup    checkup
+	loop           loop.Loop
+	aside          *asideKeeper
+	config         Config
+	controller     *controller.Controller
+	startedAt      time.Duration
+	joined         atomic.Bool
+	clientMessages steward.Rate
+	checkup        checkup
 	janitor
 	isolation
 }
@@ -145,6 +146,7 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 	c.Feed.Start(inventory{c.Steward, c})
 	c.reviewStorage()
 	loop.Every(l, storagePeriod, c.reviewStorage)
+	loop.Every(l, time.Second, c.measureClients)
 	loop.Every(l, tidyPeriod, func() {
 		c.tidy()
 		c.checkIsolation()

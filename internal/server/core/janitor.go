@@ -40,8 +40,9 @@ func (i inventory) Vitals() meta.Vitals {
 	c, log := i.core, i.core.Log.Stats()
 	v := meta.Vitals{
 		Bytes: log.LiveBytes, Full: c.DiskFull(), ConfirmP99: c.Sessions.Stats().ConfirmP99,
-		DiskBytes: log.TotalBytes, DiskFreeBytes: log.FreeBytes,
-		Empty: c.bare() && c.expungedAt > c.Log.Position(), Storage: c.storage,
+		DiskBytes: log.TotalBytes, DiskFreeBytes: log.FreeBytes, DiskReserveBytes: min(reserveBytesMax, log.TotalBytes/20),
+		ClientLoad: int64(c.clientMessages.PerSecond * steward.ClientMessageLoad),
+		Empty:      c.bare() && c.expungedAt > c.Log.Position(), Storage: c.storage,
 	}
 	for _, g := range c.Raft.Replicas() {
 		if g.GroupID() != ident.MetaGroup {
@@ -54,6 +55,12 @@ func (i inventory) Vitals() meta.Vitals {
 		v.Clients = c.config.Clients()
 	}
 	return v
+}
+
+// measureClients runs every second.
+func (c *Core) measureClients() {
+	stats := c.Sessions.Stats()
+	c.clientMessages.Sample(float64(stats.Confirmed+stats.Delivered), time.Second)
 }
 
 // DiskFull reports whether the disk is too full for new messages and copies.

@@ -213,6 +213,9 @@ func (c *Cluster) Command(ctx context.Context, via *Node, args ...string) *exec.
 	cmd := exec.CommandContext(ctx, c.Binary, args...)
 	// Every DROVER_ variable is a flag, and the caller's are meant for some other cluster.
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "DROVER_") })
+	// Drains under faults must go ahead on whatever racks are left. A variable, unlike
+	// the flag, does no harm to a drover from before it existed.
+	cmd.Env = append(cmd.Env, "DROVER_ALLOW_SHARED_RACKS=true")
 	if via != nil {
 		cmd.Env = append(cmd.Env, "DROVER_URL="+via.API().URL)
 	}

@@ -37,6 +37,7 @@ func AppendReport(b []byte, r *meta.Report) []byte {
 		return b
 	}
 	b = wire.Int(wire.Int(wire.Uint(wire.Uint(b, r.Reason), r.ReasonNode), r.Bytes), r.BytesLeft)
+	b = wire.Int(wire.Int(b, r.GrowthBytes), r.Load)
 	s := &r.Stats
 	b = wire.Int(wire.Int(wire.Int(wire.Int(wire.Int(b, s.Ready), s.Unacked), s.Consumers), s.Dead), s.Bytes)
 	return wire.Uint(wire.Uint(b, s.Published), s.Delivered)
@@ -55,7 +56,7 @@ func ReadReport(in *wire.Reader) meta.Report {
 		return r
 	}
 	r.Reason, r.ReasonNode = reconcile.Reason(in.Uint()), ident.Node(in.Uint())
-	r.Bytes, r.BytesLeft = in.Int(), in.Int()
+	r.Bytes, r.BytesLeft, r.GrowthBytes, r.Load = in.Int(), in.Int(), in.Int(), in.Int()
 	r.Stats = queue.Stats{
 		Ready: int(in.Int()), Unacked: int(in.Int()), Consumers: int(in.Int()), Dead: int(in.Int()),
 		Bytes: in.Int(), Published: in.Uint(), Delivered: in.Uint(),

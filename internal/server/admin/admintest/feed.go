@@ -164,7 +164,7 @@ func (c *Cluster) PreviewDrain(sel meta.Selection, done func(*meta.Preview, erro
 		if err != nil {
 			return nil, err
 		}
-		p, change := &meta.Preview{Blocked: c.blocked(nil)}, map[ident.Node]int{}
+		p, change := &meta.Preview{Fits: true, Blocked: c.blocked(nil)}, map[ident.Node]int{}
 		for _, placed := range c.plan(leaving) {
 			for i, old := range c.state.Record(placed.Group).Desired {
 				if old != placed.Desired[i] {

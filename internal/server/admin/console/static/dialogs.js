@@ -1,6 +1,6 @@
 // What opens over the page: a drain's preview, a queue's explanation, a confirmation.
 
-import { $, api, byName, byRack, count, h, number, size, sum, table } from "./common.js";
+import { $, api, byName, byRack, count, duration, h, number, size, sum, table } from "./common.js";
 
 const dialog = $("dialog");
 let opened = 0; // numbers the dialogs, so that a slow answer cannot fill a later one
@@ -36,11 +36,15 @@ export function previewDrain(selection) {
   openFor(title, api("v1/drain/preview", selection), (preview) => {
     const word = selection.rack ?? "drain";
     // It drains the nodes that were shown, not whatever the rack holds by the time of the click.
-    const go = h("button.primary.admin", { disabled: true, onclick: () => command("v1/drain", { nodes: preview.draining }) }, "Start the drain");
-    const typed = h("input", { type: "text", autocomplete: "off", oninput: () => (go.disabled = typed.value !== word) });
+    const sharing = preview.shared_racks_total;
+    const start = () => command("v1/drain", { nodes: preview.draining, allow_shared_racks: sharing > 0 });
+    const go = h("button.primary.admin", { disabled: true, onclick: start }, sharing ? "Drain, and share racks" : "Start the drain");
+    const typed = h("input", { type: "text", autocomplete: "off", oninput: () => (go.disabled = typed.value !== word || !preview.fits) });
     open(title, [
       h("p", `Retiring ${preview.draining.toSorted(byName).join(", ")} would move `,
-        h("b", count(preview.copies, "copy", "copies")), ` of ${count(preview.queues, "queue")}, `, h("b", size(preview.bytes)), " in all."),
+        h("b", count(preview.copies, "copy", "copies")), ` of ${count(preview.queues, "queue")}, `, h("b", size(preview.bytes)), ` in all, in about ${duration(preview.estimated_seconds)}.`),
+      !preview.fits && h("p.notice.bad", `It does not fit: the other nodes lack room for ${size(preview.missing_bytes)}.`),
+      sharing > 0 && h("p.notice.bad", `${count(sharing, "queue")} would have a majority in one rack, and stop if it failed.`),
       balance(preview.nodes),
       preview.blockers.length ? preview.blockers.map(blocker) : h("p.notice.good", "Nothing would block it."),
       h("label.admin", "To confirm, type ", h("b", word), " here: ", typed),
@@ -51,9 +55,10 @@ export function previewDrain(selection) {
 
 function balance(nodes) {
   const range = (counts) => [...new Set([Math.min(...counts), Math.max(...counts)])].map(number).join(" to ");
-  return table(["Rack", "#Nodes", "#Copies now", "#Copies after", "#On each node after"], byRack(nodes).map(([rack, members]) => [
+  return table(["Rack", "#Nodes", "#Copies now", "#Copies after", "#On each node after", "#Fullest disk after"], byRack(nodes).map(([rack, members]) => [
     rack, number(members.length), number(sum(members, (n) => n.copies_before)), number(sum(members, (n) => n.copies_after)),
     range(members.map((n) => n.copies_after)),
+    `${number(Math.max(...members.map((n) => n.disk_bytes && (100 * n.disk_used_bytes_after) / n.disk_bytes)))}%`,
   ]));
 }
 

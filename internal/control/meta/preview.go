@@ -1,0 +1,51 @@
+package meta
+
+import "github.com/dustin/go-humanize"
+
+// Preview says what a drain would do.
+type Preview struct {
+	// Draining names the nodes selected. Begun says that none of them is still active.
+	Draining []string `json:"draining"`
+	Begun    bool     `json:"begun"`
+	// Queues, Copies and Bytes would move, in about so many Seconds.
+	Queues  int     `json:"queues"`
+	Copies  int     `json:"copies"`
+	Bytes   int64   `json:"bytes"`
+	Seconds float64 `json:"estimated_seconds"`
+	// Fits is false if no node has room for some copies, of MissingBytes in all.
+	Fits         bool  `json:"fits"`
+	MissingBytes int64 `json:"missing_bytes"`
+	// SharedRacks lists at most BlockedMax of the SharedRacksTotal queues that
+	// would have a majority in one rack, and do not now.
+	SharedRacks      []Blocked     `json:"shared_racks"`
+	SharedRacksTotal int           `json:"shared_racks_total"`
+	Nodes            []NodePreview `json:"nodes"`
+	Blocked          []Blocked     `json:"blocked"`
+}
+
+// NodePreview is one node before and after a drain.
+type NodePreview struct {
+	Name   string `json:"name"`
+	Rack   string `json:"rack"`
+	Before int    `json:"copies_before"`
+	After  int    `json:"copies_after"`
+	// DiskBytes is zero if the node has not reported it.
+	DiskBytes      int64 `json:"disk_bytes"`
+	UsedBytesAfter int64 `json:"disk_used_bytes_after"`
+}
+
+// Refusal says why the drain must not begin, or is nil. One that has begun is
+// never refused, so that the command is safe to repeat.
+func (p *Preview) Refusal(allowSharedRacks bool) *Error {
+	switch {
+	case p.Begun:
+		return nil
+	case !p.Fits:
+		return Errorf(Unsafe, "the drain does not fit: the other nodes lack room for %s of its copies. Add nodes, or consume or purge backlogs, first",
+			humanize.IBytes(uint64(p.MissingBytes)))
+	case p.SharedRacksTotal > 0 && !allowSharedRacks:
+		return Errorf(Unsafe, "the drain would leave %d queues with a majority of their copies in one rack, whose failure would stop them. "+
+			"Add nodes in another rack first, or accept that with --allow-shared-racks", p.SharedRacksTotal)
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package steward
+
+import (
+	"math"
+	"time"
+
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+const (
+	meterPeriod = time.Second
+	// smoothing is the weight of the newest sample in a Rate, which so follows a
+	// change within some ten seconds.
+	smoothing = 1.0 / 6
+	// growthHorizon is how far ahead a queue's growth is forecast: about as long
+	// as it takes to plan a move and carry it out.
+	growthHorizon = 10 * time.Second
+)
+
+// Load is counted in Raft entries on a queue's leader. These say what else costs
+// as much CPU; journal/capacity.md has the measurements.
+const (
+	// messageLoad is for each message that a queue takes in or hands out.
+	messageLoad = 0.1
+	// ClientMessageLoad is for each message that a node takes from a client or gives to one.
+	ClientMessageLoad = 0.3
+)
+
+// Rate is the smoothed rate at which a total grows. The zero value is ready for use.
+type Rate struct {
+	total, latest float64
+	started       bool
+	PerSecond     float64
+}
+
+// Sample takes the total, a period after the last sample. One that has shrunk counts as unchanged.
+func (r *Rate) Sample(total float64, period time.Duration) {
+	if r.started {
+		r.latest = max(total-r.total, 0) / period.Seconds()
+		r.PerSecond += (r.latest - r.PerSecond) * smoothing
+	}
+	r.total, r.started = total, true
+}
+
+// demand is what a queue asks of the nodes that hold it.
+type demand struct{ bytes, growthBytes, load int64 }
+
+// differs reports whether the planner should hear of a change.
+func (d demand) differs(o demand) bool {
+	apart := func(a, b, least int64, part float64) bool {
+		return math.Abs(float64(a-b)) > max(float64(least), part*float64(max(a, b)))
+	}
+	return apart(d.bytes, o.bytes, 1<<20, 1.0/32) || apart(d.growthBytes, o.growthBytes, 1<<20, 1.0/4) || apart(d.load, o.load, 10, 1.0/8)
+}
+
+// meter measures a queue's demand. Every copy keeps one, so that a new leader knows it at once.
+type meter struct {
+	work, backlog Rate
+	reported      demand
+}
+
+func (m *meter) sample(applied uint64, stats queue.Stats) {
+	m.work.Sample(float64(applied)+messageLoad*float64(stats.Published+stats.Delivered), meterPeriod)
+	m.backlog.Sample(float64(stats.Bytes), meterPeriod)
+}
+
+func (m *meter) demand(bytes int64) demand {
+	// A queue grows only if it has for a while, and still does.
+	growth := min(m.backlog.PerSecond, m.backlog.latest)
+	return demand{bytes, int64(growth * growthHorizon.Seconds()), int64(m.work.PerSecond)}
+}
+
+// measure samples every queue here, and reports those that it leads and whose demand has changed.
+func (s *Steward) measure() {
+	for _, g := range s.host.Replicas() {
+		stats, isQueue := s.queues.Stats(g.GroupID())
+		if !isQueue {
+			continue
+		}
+		m := &s.group(g.GroupID()).meter
+		if self, _ := g.Config().Find(g.ID()); !self.Voter {
+			*m = meter{} // A learner's totals leap as it catches up.
+			continue
+		}
+		m.sample(g.Applied(), stats)
+		if g.Leading() && m.demand(g.Bytes()).differs(m.reported) {
+			s.feed.Changed(g.GroupID())
+		}
+	}
+}

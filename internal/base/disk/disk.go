@@ -54,3 +54,11 @@ type File interface {
 	Punch(offset, length int64) error
 	Size() (int64, error)
 }
+
+// DropCache makes the next reads of a file's synced bytes come from the device,
+// where the system has a way to. A check of the disk would otherwise check memory.
+func DropCache(f File) {
+	if f, ok := f.(interface{ dropCache() }); ok {
+		f.dropCache()
+	}
+}

@@ -28,6 +28,8 @@ func (f osFile) Punch(offset, length int64) error {
 	return err
 }
 
+func (f osFile) dropCache() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
+
 func (f osFile) call(name string, syscall func(fd int) error) error {
 	for {
 		switch err := syscall(int(f.Fd())); err {

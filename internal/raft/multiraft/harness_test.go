@@ -97,7 +97,7 @@ func (c *testCluster) must(err error) {
 
 func (c *testCluster) start(n *testNode) {
 	n.loop, n.down = c.NewLoop(), false
-	log, err := wal.Open(n.disk, n.loop, wal.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10, OnFailure: c.must})
+	log, err := wal.Open(n.disk, n.loop, wal.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10})
 	c.must(err)
 	var mesh *peer.Mesh
 	mesh, n.port = c.net.Mesh(n.loop, log, 1, peer.Options{Addr: n.addr, OnOldDisk: func(ident.Node) { n.oldDisk = true }})

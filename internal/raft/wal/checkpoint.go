@@ -132,11 +132,10 @@ func (s *Stream) Stage(index uint64, data []byte) {
 	}
 	l := s.log
 	l.reserveForCaller(recordOverheadBytes + len(data))
-	at := l.endRecord(append(wire.Uint(l.beginRecord(kindBody, s.group, s.replica), index), data...))
+	at := s.writeBody(kindBody, index, data)
 	l.traffic += traffic(at.size)
 	l.open.coldBytes += int(at.size)
 	s.staged.add(index, at)
-	s.everStaged = max(s.everStaged, index)
 	s.retain(at)
 }
 

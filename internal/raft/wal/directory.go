@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"path"
 	"strings"
+	"syscall"
 
 	"github.com/drover-mq/drover/internal/base/disk"
 )
@@ -23,8 +24,8 @@ func (l *Log) createIfAbsent() error {
 	if err := l.fs.Mkdir(newDirectory); err != nil {
 		return err
 	}
-	s := &segment{number: 1, salt: l.newSalt()}
-	err := s.prepare(l.fs, newDirectory, min(l.options.SegmentBytes, firstSegmentBytes))
+	s := newSegment(l.fs, newDirectory, 1, l.newSalt())
+	err := s.prepare(min(l.options.SegmentBytes, firstSegmentBytes))
 	if err := errors.Join(err, s.close()); err != nil {
 		return err
 	}
@@ -41,6 +42,7 @@ func (l *Log) removeUnfinishedExports() {
 	}
 }
 
+// removeDirectory deletes a directory, if there is one, and all that is in it.
 func removeDirectory(d disk.FS, dir string) error {
 	names, err := d.List(dir)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -49,12 +51,17 @@ func removeDirectory(d disk.FS, dir string) error {
 		return err
 	}
 	for _, name := range names {
-		if err := d.Remove(path.Join(dir, name)); err != nil {
+		name = path.Join(dir, name)
+		err := d.Remove(name)
+		if errors.Is(err, syscall.ENOTEMPTY) {
+			err = removeDirectory(d, name)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	if err := d.Remove(dir); err != nil {
 		return err
 	}
-	return d.SyncDir(".")
+	return d.SyncDir(path.Dir(dir))
 }

@@ -16,7 +16,7 @@
 //
 //	segment  magic:8 version:4 number:4 salt:8 checksum:4  batch...
 //	batch    salt:8 length:4 flags:4 position:8 body checksum:4 checksum:4  record...
-//	record   checksum:4 length:4 kind:1 group replica  fields...
+//	record   checksum:4 identity checksum:4 length:4 kind:1 group replica  fields... payload
 //
 // A batch is atomic. Its salt, drawn afresh for each use of a file, keeps a
 // recycled file's old batches from replaying. A record has its own checksum
@@ -30,12 +30,26 @@
 // can be copied to the head byte for byte, and a segment that has no such
 // record can go, whatever remains on either side of it. See reclaim.go.
 //
-// # Tear or corruption
+// # Damage
 //
-// A batch is written only once the one before it is synced. So a bad batch
-// with nothing after it is a torn write, and is cut; with any batch after it,
-// it was once good, and Open returns ErrCorrupt. A log that falls quiet writes
-// an empty batch as a witness to its last. A segment's final batch says that
-// another segment follows, and a manifest record says which segments were
-// freed on purpose, so a missing file is noticed too. See recover.go.
+// Damage costs only the records that it hits, as in Alagappan et al.,
+// "Protocol-Aware Recovery for Consensus-Based Storage" (FAST 2018). Beside each
+// segment is its catalog, which repeats every record but for the data of entries
+// (catalog.go). So damage to one place loses no checkpoint, hard state,
+// tombstone or value, and an entry that it hits keeps its index and term. The
+// stream lists such an entry as Damaged until the caller has got it from another
+// node (damage.go).
+//
+// A batch is written only once the one before it is synced, and catalogued only
+// once it is synced itself. So a bad batch that is not in the catalog and has
+// nothing after it is a torn write, and is cut. Any other was once good. If
+// neither file says what it held, it is a hole, and LostRecords reports that
+// any stream may have forgotten something. See recover.go and replay.go.
+//
+// # Failing and full disks
+//
+// No error stops the log. A write that fails is made again, if need be in
+// another file, and until then the log is Stalled (retry.go). A few spare files
+// are always allocated, and are recycled rather than deleted, so the log can go
+// on and free space on a disk that is full (room.go).
 package wal

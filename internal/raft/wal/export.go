@@ -15,9 +15,12 @@ const exportBatchBytes = 1 << 20
 // that cannot be read are left out. The stream itself is unchanged, and may be
 // erased at any time; a caller that wants the copy first waits for done.
 func (s *Stream) SetAside(reason string, done func(name string, err error)) {
-	l := s.log
+	s.log.setAside(slices.Concat([]place{s.checkpointAt, s.stateAt}, s.held.places, s.entries), reason, done)
+}
+
+func (l *Log) setAside(places []place, reason string, done func(name string, err error)) {
 	var list []wanted
-	for _, at := range slices.Concat([]place{s.checkpointAt, s.stateAt}, s.held.places, s.entries) {
+	for _, at := range places {
 		if at.size > 0 {
 			list = append(list, l.want(0, at))
 		}
@@ -52,18 +55,15 @@ func (e *export) run(list []wanted, name, reason string) error {
 
 func (e *export) copy(list []wanted) error {
 	e.segment, e.data = e.newSegment(1), make([]byte, batchHeaderBytes)
-	if err := e.segment.prepare(e.fs, e.dir, segmentHeaderBytes); err != nil {
+	if err := e.segment.prepare(segmentHeaderBytes); err != nil {
 		return err
 	}
 	for _, w := range list {
+		w.readAlone()
 		if w.raw == nil {
-			w.raw = make([]byte, w.at.size)
-			if w.segment.read(w.raw, int(w.at.offset)) != nil || !recordIntact(w.raw) {
-				continue
-			}
+			continue
 		}
-		// The log's writer may be filling in the checksum of a cached record. Ours does so again.
-		e.data = append(append(e.data, 0, 0, 0, 0), w.raw[4:]...)
+		e.data = appendUnsealed(e.data, w.raw)
 		if len(e.data) >= exportBatchBytes {
 			if err := e.flush(e.segment.usedBytes >= e.segmentBytes); err != nil {
 				return err
@@ -74,7 +74,7 @@ func (e *export) copy(list []wanted) error {
 }
 
 func (e *export) newSegment(number uint32) *segment {
-	return &segment{number: number, salt: e.salt, usedBytes: segmentHeaderBytes}
+	return newSegment(e.fs, e.dir, number, e.salt)
 }
 
 // flush writes the next batch. If that is final, it also begins another segment.
@@ -89,5 +89,5 @@ func (e *export) flush(final bool) error {
 		return err
 	}
 	e.segment = b.next
-	return errors.Join(s.close(), e.segment.prepare(e.fs, e.dir, segmentHeaderBytes))
+	return errors.Join(s.close(), e.segment.prepare(segmentHeaderBytes))
 }

@@ -14,14 +14,17 @@ import (
 
 const (
 	magic = "DROVRWAL"
-	// formatVersion also covers what callers store. Version 1 was never released.
-	formatVersion = 2
+	// formatVersion also covers what callers store. Versions below 3 were never released.
+	formatVersion = 3
 
 	segmentHeaderBytes = 28
 	batchHeaderBytes   = 32
-	recordHeaderBytes  = 8
+	recordHeaderBytes  = 12
+	// recordLengthAt is where a record has its length. The checksums before it
+	// are filled in off the loop, so a reader of the cache must not touch them.
+	recordLengthAt = 8
 	// recordOverheadBytes bounds a record's size apart from its payload.
-	recordOverheadBytes = recordHeaderBytes + 1 + 6*binary.MaxVarintLen64
+	recordOverheadBytes = recordHeaderBytes + 1 + 7*binary.MaxVarintLen64
 
 	flagFinal = 1 // the batch is its segment's last, and the next segment exists
 )
@@ -73,13 +76,17 @@ func headerChecksum(b []byte, offset int) uint32 {
 	return crc32.Update(uint32(offset), castagnoli, b[:batchHeaderBytes-4])
 }
 
-// finishBatch fills in the header of a batch and the checksums of its records.
-func finishBatch(b []byte, salt uint64, offset int, position uint64, final bool) {
+// sealRecords fills in the checksums of a batch's records.
+func sealRecords(b []byte) {
 	for rest := b[batchHeaderBytes:]; len(rest) > 0; {
-		length := le.Uint32(rest[4:])
-		le.PutUint32(rest, checksum(rest[4:length]))
-		rest = rest[length:]
+		raw := splitRecord(rest)
+		sealRecord(raw)
+		rest = rest[len(raw):]
 	}
+}
+
+// sealBatch fills in the header of a batch.
+func sealBatch(b []byte, salt uint64, offset int, position uint64, final bool) {
 	var flags uint32
 	if final {
 		flags = flagFinal
@@ -106,34 +113,56 @@ func decodeBatchHeader(b []byte, salt uint64, offset int) (h batchHeader, ok boo
 	return h, h.length >= batchHeaderBytes
 }
 
-// hasBatchHeader reports whether any batch begins in file at or after from.
-func hasBatchHeader(file []byte, salt uint64, from int) bool {
+// soundBatch returns the batch at an offset of a file, if it is whole and intact.
+func soundBatch(file []byte, salt uint64, offset int) (h batchHeader, ok bool) {
+	rest := file[min(offset, len(file)):]
+	h, ok = decodeBatchHeader(rest, salt, offset)
+	return h, ok && h.length <= len(rest) && h.bodyChecksum == checksum(rest[batchHeaderBytes:h.length])
+}
+
+// findBatchHeader returns the first offset, at or after from, at which a batch
+// begins in file, or -1.
+func findBatchHeader(file []byte, salt uint64, from int) int {
 	pattern := le.AppendUint64(nil, salt)
 	for from < len(file) {
 		skip := bytes.Index(file[from:], pattern)
 		if skip < 0 {
-			return false
+			break
 		}
 		from += skip
 		if _, ok := decodeBatchHeader(file[from:], salt, from); ok {
-			return true
+			return from
 		}
 		from++
 	}
-	return false
+	return -1
+}
+
+// firstSalt returns the salt of a file's first batch, or 0. It serves when the
+// file's header is damaged.
+func firstSalt(file []byte) uint64 {
+	if len(file) < segmentHeaderBytes+batchHeaderBytes {
+		return 0
+	}
+	salt := le.Uint64(file[segmentHeaderBytes:])
+	if _, ok := decodeBatchHeader(file[segmentHeaderBytes:], salt, segmentHeaderBytes); !ok {
+		return 0
+	}
+	return salt
 }
 
 // kind says what a record states. The comments list its fields.
 type kind byte
 
 const (
-	kindState      kind = 1 + iota // term, vote, commit, last index
+	kindState      kind = 1 + iota // term, vote, commit, last index, highest index staged
 	kindEntry                      // index, term, type, data
 	kindBody                       // index, data: a committed entry that came with a snapshot
 	kindCheckpoint                 // index, term, count, gaps between live indexes, state
 	kindTombstone                  // none
 	kindValue                      // key, value
 	kindManifest                   // pairs of first and last: the runs of segments in use
+	kindLost                       // index: stands in for a body that this node does not have
 )
 
 // record is a decoded record. Which fields are set depends on its kind.
@@ -144,8 +173,15 @@ type record struct {
 	replica     ident.Replica
 	index, term uint64
 	state       raftpb.HardState
+	everStaged  uint64
 	key         []byte
 	payload     []byte // all that follows the fields above
+}
+
+// isBulk reports whether the record's payload is the data of an ordinary entry,
+// which is the one thing that a catalog leaves out.
+func (r *record) isBulk() bool {
+	return r.kind == kindBody || r.kind == kindEntry && r.entryType == raftpb.EntryNormal
 }
 
 // splitRecord returns the record that starts b, or nil if it cannot be one.
@@ -153,11 +189,36 @@ func splitRecord(b []byte) []byte {
 	if len(b) < recordHeaderBytes {
 		return nil
 	}
-	length := int(le.Uint32(b[4:]))
+	length := int(le.Uint32(b[recordLengthAt:]))
 	if length <= recordHeaderBytes || length > len(b) {
 		return nil
 	}
 	return b[:length:length]
+}
+
+// identity returns the part of a record that says what it is: from its length
+// up to its payload. For a malformed record it returns nil.
+func identity(raw []byte) []byte {
+	r, ok := decodeRecord(raw)
+	if !ok {
+		return nil
+	}
+	return raw[recordLengthAt : len(raw)-len(r.payload)]
+}
+
+func sealRecord(raw []byte) {
+	le.PutUint32(raw[4:], checksum(identity(raw)))
+	le.PutUint32(raw, checksum(raw[4:]))
+}
+
+// appendUnsealed appends a record without reading its checksums.
+func appendUnsealed(b, raw []byte) []byte {
+	return append(append(b, make([]byte, recordLengthAt)...), raw[recordLengthAt:]...)
+}
+
+func identityIntact(raw []byte) bool {
+	id := identity(raw)
+	return id != nil && le.Uint32(raw[4:]) == checksum(id)
 }
 
 func recordIntact(raw []byte) bool { return le.Uint32(raw) == checksum(raw[4:]) }
@@ -169,10 +230,10 @@ func decodeRecord(raw []byte) (rec record, ok bool) {
 	switch rec.kind {
 	case kindState:
 		rec.state = raftpb.HardState{Term: r.Uint(), Vote: r.Uint(), Commit: r.Uint()}
-		rec.index = r.Uint()
+		rec.index, rec.everStaged = r.Uint(), r.Uint()
 	case kindEntry:
 		rec.index, rec.term, rec.entryType = r.Uint(), r.Uint(), raftpb.EntryType(r.Byte())
-	case kindBody:
+	case kindBody, kindLost:
 		rec.index = r.Uint()
 	case kindCheckpoint:
 		rec.index, rec.term = r.Uint(), r.Uint()

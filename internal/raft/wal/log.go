@@ -36,16 +36,20 @@ const (
 
 // Options tune a Log. Zero means the default.
 type Options struct {
-	// SegmentBytes is the size of a file, 16 MiB by default. A larger record
-	// gets a larger file.
+	// SegmentBytes is the size of a file, 16 MiB by default and less on a disk
+	// under 1 GiB. A larger record gets a larger file.
 	SegmentBytes int
 	// CacheBytes bounds the recent writes kept in memory, 32 MiB by default.
 	CacheBytes int
-	// OnFailure is called once if a write or a sync fails, or with ErrCorrupt
-	// if a live record turns out damaged when it is to be moved. No Sync
-	// callback runs after it. There is no retry: after a failed sync the
-	// kernel may consider the lost pages clean.
-	OnFailure func(error)
+	// Identified says whether a log that has lost records is still worth opening.
+	// If it is set and says no, Open changes nothing and returns ErrCorrupt.
+	Identified func(*Log) bool
+	// OnFault is told of each failure of the disk, and of damage as it is found.
+	// The log carries on. It may be called during Open.
+	OnFault func(error)
+	// OnDamage is called on the loop when a stream has more Damaged entries, or a
+	// damaged checkpoint. It is not called for what Open found.
+	OnDamage func(*Stream)
 	// OnSynced is given Position after each batch is synced, before any Sync
 	// callback that waited for that batch runs.
 	OnSynced func(position uint64)
@@ -61,6 +65,11 @@ type Stats struct {
 	Syncs        uint64
 	WrittenBytes uint64
 	LastSync     time.Duration // how long the latest batch took
+	SyncTime     time.Duration // how long all Syncs took, not counting the transfer of their bytes
+	// ReadFaults counts failed reads and damaged files, and WriteFaults all other
+	// failures but for lack of room.
+	ReadFaults, WriteFaults         uint64
+	DamagedEntries, RepairedEntries uint64
 }
 
 // Log is a node's shared log.
@@ -75,14 +84,16 @@ type Log struct {
 	streams    map[ident.Group]*Stream
 	tombstones map[ident.Group]tombstone
 	values     map[string]value
+	drafts     []namedDraft // only if read-only
 
 	files
 	writer
 	reclaimer
-	cache cache
+	cataloguer cataloguer
+	space      space
+	cache      cache
 
-	ticker         *loop.Timer
-	measuringSpace bool
+	ticker *loop.Timer
 }
 
 type tombstone struct {
@@ -96,7 +107,8 @@ type value struct {
 }
 
 func newLog(fs disk.FS, lp loop.Loop, o Options) *Log {
-	o.SegmentBytes = min(cmp.Or(o.SegmentBytes, defaultSegmentBytes), segmentBytesMax)
+	free, total, _ := fs.Space() // If this fails, the disk counts as full until it is measured.
+	o.SegmentBytes = min(cmp.Or(o.SegmentBytes, segmentBytesFor(total)), segmentBytesMax)
 	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
 	l := &Log{
 		fs: fs, dir: directory, loop: lp, options: o,
@@ -104,12 +116,15 @@ func newLog(fs disk.FS, lp loop.Loop, o Options) *Log {
 		tombstones: map[ident.Group]tombstone{},
 		values:     map[string]value{},
 	}
+	l.cataloguer.log = l
+	l.setSpace(free, total)
 	l.bindCallbacks()
 	return l
 }
 
 // Open recovers the log in fs, or creates one. It blocks. All that it returns
-// is durable.
+// is durable, unless the disk refuses writes: then it is once a Sync has ended.
+// It fails with ErrCorrupt only if too little is left to call it the same log.
 func Open(fs disk.FS, lp loop.Loop, o Options) (*Log, error) {
 	l := newLog(fs, lp, o)
 	if err := l.createIfAbsent(); err != nil {
@@ -154,41 +169,20 @@ func (l *Log) Close() error {
 	return errors.Join(err, l.closeFiles())
 }
 
-func (l *Log) fail(err error) {
-	if l.stopped != nil {
-		return
-	}
-	l.stopped, l.waiters = err, nil
-	l.ticker.Stop()
-	if l.options.OnFailure != nil {
-		l.options.OnFailure(err)
-	}
-}
-
 // tick does what depends on time rather than on writes.
 func (l *Log) tick() {
 	l.ticker = l.loop.After(tickPeriod, l.tick)
-	l.witnessIfQuiet()
 	l.ageCache()
 	l.measureSpace()
-	l.prepareFailed = nil
-	l.prepareFiles()
-	l.review()
-}
-
-func (l *Log) measureSpace() {
-	if l.measuringSpace {
-		return
+	l.cataloguer.flush()
+	if l.head().suspect {
+		l.roll()
 	}
-	l.measuringSpace = true
-	var free, total int64
-	var err error
-	l.loop.Go(func() { free, total, err = l.fs.Space() }, func() {
-		l.measuringSpace = false
-		if err == nil {
-			l.stats.FreeBytes, l.stats.TotalBytes = free, total
-		}
-	})
+	l.disposeFailed = false
+	l.disposeOfRetired()
+	l.prepareFiles()
+	l.replenishSpares()
+	l.review()
 }
 
 // Stats returns the current figures.

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -38,56 +37,6 @@ func TestATurnIsOneWriteAndOneSync(t *testing.T) {
 	r.powerCycle()
 	if r.log.Position() != 1 {
 		t.Fatalf("housekeeping moved the position to %d", r.log.Position())
-	}
-}
-
-func TestAFailureStopsTheLog(t *testing.T) {
-	for _, op := range []memdisk.Op{memdisk.OpWrite, memdisk.OpSync, memdisk.OpRename, memdisk.OpSyncDir, memdisk.OpAllocate} {
-		var failures []error
-		injected := errors.New("injected")
-		r := newRig(t, 1, Options{SegmentBytes: 1024, OnFailure: func(err error) { failures = append(failures, err) }})
-		s := found(r.log, 1)
-		r.sync()
-		r.disk.FailNext(op, injected)
-		synced := uint64(1)
-		for range 50 {
-			index := commit(s, body("x", 100))
-			r.log.Sync(func() {
-				if synced = index; failures != nil {
-					t.Errorf("%s: a Sync finished after the failure", op)
-				}
-			})
-			r.world.RunFor(time.Millisecond)
-		}
-		if len(failures) != 1 || !errors.Is(failures[0], injected) {
-			t.Fatalf("%s: failures %v", op, failures)
-		}
-		r.powerCycle()
-		if r.log.Streams()[0].LastIndex() < synced {
-			t.Fatalf("%s: lost entry %d", op, synced)
-		}
-	}
-}
-
-func TestAFullDiskMattersOnlyOnceTheHeadIsFull(t *testing.T) {
-	var failure error
-	r := newRig(t, 1, Options{SegmentBytes: 4 << 10, OnFailure: func(err error) { failure = err }})
-	s := found(r.log, 1)
-	r.disk.SetFull(true)
-	commit(s, body("x", 3000))
-	r.settle()
-	if failure != nil || r.log.Stats().FreeBytes != 0 {
-		t.Fatalf("failure %v, %d bytes free", failure, r.log.Stats().FreeBytes)
-	}
-	r.disk.SetFull(false)
-	r.settle()
-	r.disk.SetFull(true)
-	commit(s, body("x", 3000))
-	r.sync()
-	commit(s, body("x", 3000))
-	r.world.RunFor(time.Second)
-	if !errors.Is(failure, disk.ErrFull) {
-		t.Fatalf("got %v", failure)
 	}
 }
 
@@ -172,7 +121,7 @@ type realLog struct {
 
 func openReal(t testing.TB, dir string, o Options) realLog {
 	lp := loop.NewReal()
-	o.OnFailure = func(err error) { panic(err) }
+	o.OnFault = func(err error) { panic(err) }
 	l := must(Open(disk.OS(dir), lp, o))
 	ctx, cancel := context.WithCancel(t.Context())
 	stopped := make(chan struct{})

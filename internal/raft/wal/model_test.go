@@ -68,10 +68,12 @@ func imageOf(l *Log) (im image, err error) {
 			return im, err
 		}
 		for _, index := range si.Checkpoint.Live {
-			err := s.load([]wanted{l.want(index, *s.retained(index))}, func(_ int, r record) { si.Bodies = append(si.Bodies, r.payload) })
-			if err != nil {
+			list := []wanted{l.want(index, *s.retained(index))}
+			s.load(list)
+			if _, err := s.soundPrefix(list); err != nil {
 				return im, err
 			}
+			si.Bodies = append(si.Bodies, list[0].entry().Data)
 		}
 		if s.LastIndex() > si.Checkpoint.Index {
 			if si.Entries, err = s.Entries(si.Checkpoint.Index+1, s.LastIndex()+1, math.MaxUint64); err != nil {
@@ -336,6 +338,9 @@ func (m *model) crashCopy() {
 	if err != nil {
 		m.t.Fatal(err)
 	}
+	if l.Stats().ReadFaults > 0 {
+		m.t.Fatal("a power loss was taken for damage")
+	}
 	m.checkRecovered(l)
 }
 
@@ -346,6 +351,9 @@ func (m *model) restart() {
 		m.disk.Crash(m.rand)
 	}
 	m.open()
+	if m.log.retry.failures > 0 {
+		m.sync() // The disk kept Open from making durable what it found.
+	}
 	m.log.OnReclaim(m.reclaim)
 	m.now = m.history[m.checkRecovered(m.log)]
 	m.history, m.durable, m.position = []image{m.now}, 0, m.log.Position()

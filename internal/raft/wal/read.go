@@ -1,8 +1,6 @@
 package wal
 
 import (
-	"errors"
-	"io"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -16,13 +14,16 @@ const gapBytesMax = 4 << 10
 type wanted struct {
 	index   uint64
 	at      place
-	segment *segment // nil if the record was in the cache
-	raw     []byte
+	segment *segment // nil if the record was in the cache, or is nowhere
+	// raw is the record, once it has been read and found intact.
+	raw []byte
+	// fault is what was wrong with the segment, even if the catalog made up for it.
+	fault error
 }
 
 func (l *Log) want(index uint64, at place) wanted {
 	w := wanted{index: index, at: at, raw: l.cache.record(at)}
-	if w.raw == nil {
+	if w.raw == nil && at.size > 0 {
 		w.segment = l.segment(at.segment)
 	}
 	return w
@@ -35,51 +36,91 @@ func (w *wanted) adjoins(next *wanted) bool {
 	return next.segment == w.segment && 0 <= gap && gap <= min(gapBytesMax, 4*int(next.at.size))
 }
 
-// load blocks to read what was not cached, and passes each record to use. It
-// touches nothing that the loop changes.
-func (s *Stream) load(list []wanted, use func(i int, r record)) error {
+// readAlone blocks to read the record by itself, unless it is there already.
+func (w *wanted) readAlone() {
+	if w.raw != nil || w.segment == nil {
+		return
+	}
+	raw := make([]byte, w.at.size)
+	w.fault = w.segment.read(raw, int(w.at.offset))
+	if w.fault == nil && !recordIntact(raw) {
+		w.fault = w.damage()
+	}
+	w.raw = raw
+	if w.fault != nil {
+		w.raw = w.segment.catalogued(w.at)
+	}
+}
+
+func (w *wanted) damage() error {
+	return corrupt("damaged record in segment %d at offset %d", w.at.segment, w.at.offset)
+}
+
+// load blocks to read what was not cached. A record that cannot be had is left
+// without raw. It touches nothing that the loop changes.
+func (s *Stream) load(list []wanted) {
+	for rest := list; len(rest) > 0; {
+		rest = rest[readRun(rest):]
+	}
 	for i := range list {
 		w := &list[i]
 		if w.raw == nil {
-			if err := readRun(list[i:]); err != nil {
-				return err
-			}
+			continue
 		}
-		r, ok := decodeRecord(w.raw)
-		if !ok || w.segment != nil && !recordIntact(w.raw) || r.group != s.group || r.index != w.index {
-			return corrupt("group %d, index %d: damaged record in segment %d at offset %d", s.group, w.index, w.at.segment, w.at.offset)
+		// An intact record may still be another one, after a lost or misplaced write.
+		switch r, ok := decodeRecord(w.raw); {
+		case !ok || r.group != s.group || r.replica != s.replica || r.index != w.index:
+			w.raw, w.fault = nil, w.damage()
+		case r.kind == kindLost:
+			w.raw = nil
 		}
-		use(i, r)
 	}
-	return nil
 }
 
-// readRun reads the first record of a list, and the neighbours that follow it.
-func readRun(list []wanted) error {
-	count := 1
+// readRun reads the first record of a list and the neighbours that follow it,
+// and returns how many that is.
+func readRun(list []wanted) (count int) {
+	if list[0].segment == nil {
+		return 1
+	}
+	count = 1
 	for count < len(list) && list[count-1].adjoins(&list[count]) {
 		count++
 	}
 	first, last := list[0].at, list[count-1].at
 	buffer := make([]byte, last.offset+last.size-first.offset)
-	if err := list[0].segment.read(buffer, int(first.offset)); err != nil {
-		return err
-	}
+	err := list[0].segment.read(buffer, int(first.offset))
 	for i := range list[:count] {
-		list[i].raw = buffer[list[i].at.offset-first.offset:][:list[i].at.size]
+		w := &list[i]
+		raw := buffer[w.at.offset-first.offset:][:w.at.size]
+		if err == nil && recordIntact(raw) {
+			w.raw = raw
+		}
+		w.readAlone()
 	}
-	return nil
+	return count
 }
 
-func (s *segment) read(buffer []byte, offset int) error {
-	_, err := s.file.ReadAt(buffer, int64(offset))
-	if errors.Is(err, io.EOF) {
-		return corrupt("segment %d is cut short", s.number)
+// soundPrefix returns the records of a loaded list up to the first that could
+// not be read, and fails if that leaves none.
+func (s *Stream) soundPrefix(list []wanted) ([]wanted, error) {
+	n := slices.IndexFunc(list, func(w wanted) bool { return w.raw == nil })
+	switch {
+	case n < 0:
+		return list, nil
+	case n == 0:
+		return nil, corrupt("group %d cannot read entry %d", s.group, list[0].index)
 	}
-	return err
+	return list[:n], nil
 }
 
-// Entries implements raft.Storage. It blocks to read what is not cached.
+func (w *wanted) entry() raftpb.Entry {
+	r, _ := decodeRecord(w.raw)
+	return raftpb.Entry{Index: r.index, Term: r.term, Type: r.entryType, Data: r.payload}
+}
+
+// Entries implements raft.Storage. It blocks to read what is not cached. It
+// stops before a damaged entry, and fails with ErrCorrupt if that is the first.
 func (s *Stream) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 	switch {
 	case lo < s.first:
@@ -97,14 +138,14 @@ func (s *Stream) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 		}
 		list = append(list, s.log.want(index, at))
 	}
+	s.load(list)
+	s.noteDamage(list)
+	list, err := s.soundPrefix(list)
 	entries := make([]raftpb.Entry, len(list))
-	err := s.load(list, func(i int, r record) {
-		entries[i] = raftpb.Entry{Index: r.index, Term: r.term, Type: r.entryType, Data: r.payload}
-	})
-	if err != nil {
-		return nil, err
+	for i := range list {
+		entries[i] = list[i].entry()
 	}
-	return entries, nil
+	return entries, err
 }
 
 // LoadCheckpoint blocks to read the checkpoint. Without one it returns ErrGone.
@@ -113,10 +154,12 @@ func (s *Stream) LoadCheckpoint() (Checkpoint, error) {
 		return Checkpoint{}, ErrGone
 	}
 	list := []wanted{s.log.want(s.checkpointIndex, s.checkpointAt)}
-	var found record
-	if err := s.load(list, func(_ int, r record) { found = r }); err != nil {
-		return Checkpoint{}, err
+	s.load(list)
+	s.noteDamage(list)
+	if list[0].raw == nil {
+		return Checkpoint{}, corrupt("group %d cannot read its checkpoint", s.group)
 	}
+	found, _ := decodeRecord(list[0].raw)
 	if list[0].segment == nil {
 		found.payload = slices.Clone(found.payload) // A state may live long; a chunk should not.
 	}
@@ -135,14 +178,44 @@ func (s *Stream) Cached(index uint64) ([]byte, bool) {
 		return nil, false
 	}
 	r, ok := decodeRecord(raw)
-	return r.payload, ok
+	return r.payload, ok && r.kind != kindLost
 }
 
 // Fetch reads, off the loop, the data of as many of indexes as fit in maxBytes,
-// and of at least one. It stops before an entry that is not retained, and fails
-// with ErrGone if that is the first. What was retained at the call is delivered
-// even if it is released meanwhile. done never runs before Fetch returns.
+// and of at least one. It stops before an entry that is not retained or is
+// damaged, and fails with ErrGone or ErrCorrupt if that is the first. What was
+// retained at the call is delivered even if it is released meanwhile. done never
+// runs before Fetch returns.
 func (s *Stream) Fetch(indexes []uint64, maxBytes int, done func(data [][]byte, err error)) {
+	s.fetch(indexes, maxBytes, func(list []wanted) {
+		if len(list) == 0 {
+			done(nil, ErrGone)
+			return
+		}
+		list, err := s.soundPrefix(list)
+		data := make([][]byte, len(list))
+		for i := range list {
+			data[i] = list[i].entry().Data
+		}
+		done(data, err)
+	})
+}
+
+// FetchSound is Fetch, but passes over damaged entries, and gives whole ones.
+// Those from below the Raft log may have no term.
+func (s *Stream) FetchSound(indexes []uint64, maxBytes int, done func([]raftpb.Entry)) {
+	s.fetch(indexes, maxBytes, func(list []wanted) {
+		var entries []raftpb.Entry
+		for i := range list {
+			if list[i].raw != nil {
+				entries = append(entries, list[i].entry())
+			}
+		}
+		done(entries)
+	})
+}
+
+func (s *Stream) fetch(indexes []uint64, maxBytes int, done func([]wanted)) {
 	l := s.log
 	var list []wanted
 	bytes, onDisk := 0, false
@@ -158,24 +231,16 @@ func (s *Stream) Fetch(indexes []uint64, maxBytes int, done func(data [][]byte, 
 		onDisk = onDisk || w.segment != nil
 		list = append(list, w)
 	}
-	if len(list) == 0 {
-		l.loop.Defer(func() { done(nil, ErrGone) })
+	finish := func() {
+		s.noteDamage(list)
+		done(list)
+	}
+	if onDisk {
+		l.readOffLoop(list, func() { s.load(list) }, finish)
 		return
 	}
-
-	data := make([][]byte, len(list))
-	var err error
-	read := func() {
-		if err = s.load(list, func(i int, r record) { data[i] = r.payload }); err != nil {
-			data = nil
-		}
-	}
-	if !onDisk {
-		read()
-		l.loop.Defer(func() { done(data, err) })
-		return
-	}
-	l.readOffLoop(list, read, func() { done(data, err) })
+	s.load(list)
+	l.loop.Defer(finish)
 }
 
 // readOffLoop runs read off the loop, and keeps the files that hold a list of

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"path"
 	"testing"
 	"time"
 
@@ -32,8 +33,8 @@ func TestDiskUseStaysLevel(t *testing.T) {
 		commit(streams[g], body(fmt.Sprint("stuck ", g+1), 100))
 	}
 	created := 0
-	r.disk.Intercept(func(op memdisk.Op, _ string) error {
-		if op == memdisk.OpCreate {
+	r.disk.Intercept(func(op memdisk.Op, name string) error {
+		if op == memdisk.OpCreate && path.Ext(name) != catalogSuffix {
 			created++
 		}
 		return nil
@@ -92,34 +93,6 @@ func TestCheckpointsDoNotFeedOnThemselves(t *testing.T) {
 		commit(found(r.log, g+1), body("x", 3000))
 	}
 	r.settle()
-}
-
-func TestCopyingDoesNotLaunderRot(t *testing.T) {
-	for _, live := range []bool{true, false} {
-		var failures []error
-		r := newRig(t, 1, Options{SegmentBytes: 4 << 10, CacheBytes: 1, OnFailure: func(err error) { failures = append(failures, err) }})
-		s := found(r.log, 1)
-		rotten, sound := commit(s, []byte("will rot")), commit(s, []byte("stays sound"))
-		r.sync()
-		damage(t, r.disk, []byte("will rot"))
-		if _, err := r.fetch(s, rotten); !errors.Is(err, ErrCorrupt) {
-			t.Fatalf("Fetch gave %v", err)
-		}
-		if _, err := s.Entries(rotten, sound, 100); !errors.Is(err, ErrCorrupt) {
-			t.Fatalf("Entries gave %v", err)
-		}
-		if !live {
-			checkpointAll(s, sound)
-		}
-		r.churn(found(r.log, 2), 20)
-		_, err := OpenReadOnly(r.disk)
-		if live && (len(failures) != 1 || !errors.Is(failures[0], ErrCorrupt) || !errors.Is(err, ErrCorrupt)) {
-			t.Fatalf("rot in a live entry gave %v, then %v", failures, err)
-		}
-		if !live && (failures != nil || err != nil) {
-			t.Fatalf("rot in a dead entry gave %v, then %v", failures, err)
-		}
-	}
 }
 
 func TestExpungeLeavesNoTrace(t *testing.T) {

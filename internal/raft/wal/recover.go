@@ -1,202 +1,401 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"io/fs"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
+	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/wire"
 )
 
 // recovery reads every segment, oldest first.
 type recovery struct {
-	log      *Log
-	replay   replay
-	buffer   []byte
-	ended    bool     // the head has been found
-	leftover []string // files that hold nothing of the log
+	log    *Log
+	replay replay
+	buffer []byte
+	// faults says what was wrong with each damaged segment.
+	faults map[uint32]error
+	// unlisted are the sound batches that their catalogs lack.
+	unlisted []synced
+	leftover []*segment // files that hold nothing of the log
 
-	// The last good batch, which a crashed process may have left unsynced.
-	last       *segment
-	lastOffset int
+	// last is the last batch found. Its data is set only if it is sound and not
+	// catalogued, since then a crashed process may have left it unsynced.
+	last      synced
+	lastFinal bool
 }
 
 func (l *Log) recover() error {
+	r := &recovery{log: l, replay: newReplay(l), faults: map[uint32]error{}}
+	l.space.measuring = true // Files that are found take no new room.
+	defer func() { l.space.measuring = false }()
+	if err := r.readFiles(); err != nil {
+		return err
+	}
+	if err := r.findHead(); err != nil {
+		return err
+	}
+	inUse, err := r.checkManifest()
+	if err != nil {
+		return err
+	}
+	l.closedPosition, l.askDue = l.durablePosition, true
+	for _, s := range l.segments {
+		if fault := r.faults[s.number]; fault != nil && inUse(s.number) {
+			s.suspect = true
+			l.readFault(fault)
+		}
+	}
+	if err := r.replay.finish(inUse); err != nil {
+		return err
+	}
+	if r.replay.lost && l.options.Identified != nil && !l.options.Identified(l) {
+		return corrupt("the records that say whose it is are lost")
+	}
+	l.space.grownBytes, l.space.low = 0, false
+	l.reviewLow()
+	if l.loop != nil {
+		r.settle()
+	}
+	return nil
+}
+
+func (r *recovery) readFiles() error {
+	l := r.log
 	names, err := l.fs.List(l.dir)
 	if err != nil {
 		return err
 	}
-	r := &recovery{log: l, replay: newReplay(l)}
+	var numbers []uint32
 	for _, name := range names {
-		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
-		if number, err := strconv.ParseUint(digits, 10, 32); isSegment && err == nil {
-			if err := r.readSegment(uint32(number), path.Join(l.dir, name)); err != nil {
-				return err
-			}
-		} else if strings.HasSuffix(name, spareSuffix) {
-			r.leftover = append(r.leftover, path.Join(l.dir, name))
+		suffix := path.Ext(name)
+		number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 31)
+		if suffix == spareSuffix {
+			r.findSpare(path.Join(l.dir, name))
+		} else if err == nil && number > 0 && (suffix == segmentSuffix || suffix == catalogSuffix) {
+			numbers = append(numbers, uint32(number))
 		}
 	}
-	if !r.ended {
-		return corrupt("the newest segment is missing")
+	slices.Sort(numbers)
+	for _, number := range slices.Compact(numbers) {
+		if err := r.readSegment(r.addSegment(number)); err != nil {
+			return err
+		}
 	}
-	if err := r.checkManifest(); err != nil {
-		return err
-	}
-	if err := r.replay.finish(); err != nil {
-		return err
-	}
-	l.closedPosition, l.askDue = l.durablePosition, true
-	if l.stats.FreeBytes, l.stats.TotalBytes, err = l.fs.Space(); err != nil {
-		return err
-	}
-	if l.loop == nil {
-		return r.countLeftovers()
-	}
-	return r.settle()
-}
-
-func (r *recovery) readSegment(number uint32, name string) error {
-	l := r.log
-	open := l.fs.Open
-	if l.loop == nil {
-		open = l.fs.OpenRead
-	}
-	f, err := open(name)
-	if err != nil {
-		return err
-	}
-	s := &segment{number: number, name: name, file: f, ready: true, usedBytes: segmentHeaderBytes}
-	if r.ended {
-		defer s.close()
-	} else {
-		l.traffic = traffic(number) * traffic(l.options.SegmentBytes)
-		s.begun = l.traffic
-		l.segments = append(l.segments, s)
-	}
-	size, err := f.Size()
-	if err != nil {
-		return err
-	}
-	if size > segmentBytesMax+writeBytesMax {
-		return corrupt("segment %d has %d bytes", number, size)
-	}
-	r.buffer = slices.Grow(r.buffer[:0], int(size))[:size]
-	if err := s.read(r.buffer, 0); err != nil {
-		return err
-	}
-	if s.salt, err = decodeSegmentHeader(r.buffer, number); err != nil {
-		return err
-	}
-	if !r.ended {
-		l.noteFileSize(s, int(size))
-		return r.readBatches(s, r.buffer)
-	}
-	// The file was prepared ahead of need, unless the head only looks like one.
-	if hasBatchHeader(r.buffer, s.salt, segmentHeaderBytes) {
-		return damagedBatch(l.head())
-	}
-	r.leftover = append(r.leftover, name)
 	return nil
 }
 
-func damagedBatch(s *segment) error {
-	return corrupt("the batch at offset %d of segment %d is damaged, and later ones prove that it was synced", s.usedBytes, s.number)
+func (r *recovery) open(name string) (disk.File, error) {
+	if r.log.loop == nil {
+		return r.log.fs.OpenRead(name)
+	}
+	return r.log.fs.Open(name)
 }
 
-func (r *recovery) readBatches(s *segment, file []byte) error {
-	for {
-		rest := file[s.usedBytes:]
-		h, ok := decodeBatchHeader(rest, s.salt, s.usedBytes)
-		if !ok || h.length > len(rest) || h.bodyChecksum != checksum(rest[batchHeaderBytes:h.length]) {
-			if hasBatchHeader(file, s.salt, s.usedBytes+1) {
-				return damagedBatch(s)
-			}
-			r.ended = true
-			return nil
-		}
-		for at := batchHeaderBytes; at < h.length; {
-			raw := splitRecord(rest[at:h.length])
-			if raw == nil || !r.replay.add(raw, place{s.number, uint32(s.usedBytes + at), uint32(len(raw))}) {
-				return corrupt("segment %d has a malformed record at offset %d", s.number, s.usedBytes+at)
-			}
-			at += len(raw)
-		}
-		r.last, r.lastOffset = s, s.usedBytes
-		r.log.durablePosition = h.position
-		r.log.unwitnessed = h.length > batchHeaderBytes || h.final
-		s.usedBytes += h.length
-		if h.final {
-			return nil
+func (r *recovery) findSpare(name string) {
+	s := newSegment(r.log.fs, r.log.dir, 0, 0)
+	s.name = name
+	r.leftover = append(r.leftover, s)
+	if f, err := r.open(name); err == nil {
+		size, _ := f.Size()
+		s.file = f
+		r.log.noteFileSize(s, int(size))
+	}
+}
+
+func (r *recovery) addSegment(number uint32) *segment {
+	l := r.log
+	s := newSegment(l.fs, l.dir, number, 0)
+	l.traffic = traffic(number) * traffic(l.options.SegmentBytes)
+	s.name, s.ready, s.begun = s.path(segmentSuffix), true, l.traffic
+	l.segments = append(l.segments, s)
+	return s
+}
+
+func (r *recovery) fault(s *segment, err error) {
+	r.faults[s.number] = cmp.Or(r.faults[s.number], err)
+}
+
+// isEnvironmental reports whether a failure to open a file is the machine's setup,
+// which the operator can correct, rather than damage.
+func isEnvironmental(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) ||
+		errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+func (r *recovery) readSegment(s *segment) error {
+	f, err := r.open(s.name)
+	if isEnvironmental(err) {
+		return err
+	}
+	r.buffer = r.buffer[:0]
+	if err == nil {
+		s.file = f
+		r.buffer, err = readFile(f, r.buffer)
+	}
+	r.fault(s, err)
+	// A catalog may have gaps after any crash, and what it lacks is added again.
+	catalog, err := s.readCatalog()
+	if !errors.Is(err, fs.ErrNotExist) {
+		r.fault(s, err)
+	}
+	r.log.noteFileSize(s, len(r.buffer))
+	r.log.noteGrowth(len(catalog))
+	s.catalog.end, s.catalogBytes = len(catalog), len(catalog)
+
+	if s.salt, err = decodeSegmentHeader(r.buffer, s.number); errors.Is(err, ErrCorrupt) {
+		r.fault(s, err)
+		s.salt = guessSalt(r.buffer, catalog, s.number)
+	} else if err != nil {
+		return err
+	}
+	if s.salt == 0 {
+		r.replay.addHole(place{s.number, segmentHeaderBytes, 0})
+		return nil
+	}
+	return r.readBatches(s, r.buffer, parseCatalog(catalog, s.salt))
+}
+
+// guessSalt returns the salt of a segment whose header is damaged, or 0.
+func guessSalt(file, catalog []byte, number uint32) uint64 {
+	fromHeader, _ := decodeSegmentHeader(catalog, number)
+	for _, salt := range []uint64{catalogSalt(fromHeader), catalogSalt(firstSalt(catalog)), firstSalt(file)} {
+		if salt == saltFor(number, salt) {
+			return salt
 		}
 	}
+	return 0
+}
+
+// readBatches replays a segment up to its final batch, or as far as it goes.
+func (r *recovery) readBatches(s *segment, file []byte, catalog listing) error {
+	for final := false; !final; {
+		offset := s.usedBytes
+		if h, ok := soundBatch(file, s.salt, offset); ok {
+			final = h.final
+			if err := r.replaySound(s, h, file[offset:offset+h.length], catalog); err != nil {
+				return err
+			}
+			continue
+		}
+		batch, listed := catalog.summary(offset)
+		known := listed
+		next := earliest(findBatchHeader(file, s.salt, offset+1), catalog.firstFrom(offset+1))
+		if !known && next < 0 {
+			// A torn write, or unused space. If a later segment has batches, it was neither.
+			r.replay.addHole(place{s.number, uint32(offset), 0})
+			return nil
+		}
+		r.fault(s, corrupt("segment %d has a damaged batch at offset %d", s.number, offset))
+		if !known {
+			batch, known = summarizeDamaged(file, s.salt, offset)
+		}
+		if !known {
+			r.replay.addHole(place{s.number, uint32(offset), 0})
+			s.usedBytes = next
+			continue
+		}
+		final = batch.final
+		if err := r.replayDamaged(s, batch, listed, file); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// earliest returns the lesser of two offsets, either of which may be -1 for none.
+func earliest(a, b int) int {
+	if a < 0 || b < 0 {
+		return max(a, b)
+	}
+	return min(a, b)
+}
+
+func (r *recovery) replaySound(s *segment, h batchHeader, data []byte, catalog listing) error {
+	for at := batchHeaderBytes; at < len(data); {
+		raw := splitRecord(data[at:])
+		if raw == nil || !r.replay.add(raw, place{s.number, uint32(s.usedBytes + at), uint32(len(raw))}, true) {
+			return corrupt("segment %d has a malformed record at offset %d", s.number, s.usedBytes+at)
+		}
+		at += len(raw)
+	}
+	batch := synced{segment: s, offset: s.usedBytes}
+	if _, listed := catalog[s.usedBytes]; !listed && r.log.loop != nil {
+		batch.data = slices.Clone(data)
+		r.unlisted = append(r.unlisted, batch)
+	}
+	r.passBatch(batch, h)
+	return nil
+}
+
+// replayDamaged takes each record of a batch from the summary, and an entry's
+// data from the file if it is intact there.
+func (r *recovery) replayDamaged(s *segment, batch summary, listed bool, file []byte) error {
+	offset := s.usedBytes + batchHeaderBytes
+	for _, known := range batch.records {
+		found := file[min(offset, len(file)):min(offset+known.size, len(file))]
+		intact := len(found) == known.size && recordIntact(found) &&
+			slices.Equal(found[recordLengthAt:len(known.raw)], known.raw[recordLengthAt:])
+		if !r.replay.add(known.raw, place{s.number, uint32(offset), uint32(known.size)}, intact || listed && known.whole()) {
+			return corrupt("segment %d has a malformed record at offset %d", s.number, offset)
+		}
+		offset += known.size
+	}
+	r.passBatch(synced{segment: s, offset: s.usedBytes}, batch.batchHeader)
+	return nil
+}
+
+func (r *recovery) passBatch(b synced, h batchHeader) {
+	r.last, r.lastFinal, r.log.durablePosition = b, h.final, h.position
+	s := b.segment
+	s.usedBytes += h.length
+	s.syncedBytes = s.usedBytes
+	if b.data == nil {
+		s.cataloguedBytes = s.usedBytes
+	}
+}
+
+// summarizeDamaged works out what a damaged batch held from the batch itself,
+// which it can if only the data of entries was hit.
+func summarizeDamaged(file []byte, salt uint64, offset int) (s summary, ok bool) {
+	rest := file[min(offset, len(file)):]
+	if s.batchHeader, ok = decodeBatchHeader(rest, salt, offset); !ok || s.length > len(rest) {
+		return s, false
+	}
+	for rest = rest[batchHeaderBytes:s.length]; len(rest) > 0; {
+		raw := splitRecord(rest)
+		if raw == nil || !identityIntact(raw) {
+			return s, false
+		}
+		known := summarized{len(raw), raw}
+		if r, _ := decodeRecord(raw); r.isBulk() {
+			known.raw = raw[:len(raw)-len(r.payload)]
+		} else if !recordIntact(raw) {
+			return s, false
+		}
+		s.records, rest = append(s.records, known), rest[len(raw):]
+	}
+	return s, true
+}
+
+// findHead makes the last segment the one that takes the next batch. Files after
+// that one were only prepared ahead of need.
+func (r *recovery) findHead() error {
+	l, number := r.log, uint32(1)
+	if last := r.last.segment; last != nil && r.lastFinal {
+		number = last.number + 1
+	} else if last != nil {
+		number = last.number
+	}
+	for len(l.segments) > 0 && l.head().number > number {
+		r.leftover, l.segments = append(r.leftover, l.head()), l.segments[:len(l.segments)-1]
+	}
+	if len(l.segments) == 0 || r.last.segment == nil && l.head().salt == 0 {
+		return corrupt("none of its batches can be found")
+	}
+	if l.head().number < number {
+		head := r.addSegment(number)
+		r.fault(head, head.missing())
+	}
+	// What may be missing from here on is a suffix, which Position shows.
+	r.replay.dropHolesFrom(place{number, uint32(l.head().usedBytes), 0})
+	return nil
 }
 
 // checkManifest requires the segments that the latest manifest lists, and all
 // that were begun after it. Others may be there too, if their removal was not
 // durable; replaying them did no harm, since later records outrank theirs.
-func (r *recovery) checkManifest() error {
+func (r *recovery) checkManifest() (inUse func(number uint32) bool, err error) {
 	l := r.log
-	require := func(first, last uint64) error {
-		for n := first; n <= last; n++ {
-			if n > uint64(l.head().number) || l.segment(uint32(n)) == nil {
-				return corrupt("segment %d is missing", n)
+	type run struct{ first, last uint64 }
+	var runs []run
+	head := uint64(l.head().number)
+	manifest := wire.NewReader(r.replay.manifest)
+	for manifest.Len() > 0 {
+		runs = append(runs, run{manifest.Uint(), manifest.Uint()})
+	}
+	if manifest.Err() != nil || slices.ContainsFunc(runs, func(n run) bool { return n.first == 0 || n.last > head }) {
+		return nil, corrupt("the manifest is malformed")
+	}
+	if len(runs) == 0 {
+		runs = []run{{first: 1}}
+	}
+	runs[len(runs)-1].last = head
+	for _, n := range runs {
+		for number := uint32(n.first); uint64(number) <= n.last; number++ {
+			if l.segment(number) == nil {
+				r.replay.addHole(place{segment: number})
 			}
 		}
-		return nil
 	}
-	last := uint64(1)
-	runs := wire.NewReader(r.replay.manifest)
-	for runs.Len() > 0 {
-		first := runs.Uint()
-		last = runs.Uint()
-		if err := require(first, last); err != nil {
-			return err
-		}
-	}
-	if runs.Err() != nil {
-		return corrupt("the manifest is malformed")
-	}
-	return require(last, uint64(l.head().number))
+	return func(number uint32) bool {
+		return slices.ContainsFunc(runs, func(n run) bool { return n.first <= uint64(number) && uint64(number) <= n.last })
+	}, nil
 }
 
-// settle makes what was recovered durable. It writes the last batch again
-// first: had its sync failed, the kernel would show it but never write it.
-func (r *recovery) settle() error {
-	fs := r.log.fs
-	if s := r.last; s != nil {
-		last := r.buffer[:s.usedBytes-r.lastOffset]
-		if err := s.read(last, r.lastOffset); err != nil {
-			return err
-		}
-		if _, err := s.file.WriteAt(last, int64(r.lastOffset)); err != nil {
-			return err
-		}
-		if err := s.file.Sync(); err != nil {
-			return err
-		}
+// settle makes what was recovered durable, and starts to mend what was damaged.
+// A disk that refuses does not stop it: the writer tries again.
+func (r *recovery) settle() {
+	l := r.log
+	r.keepLeftovers()
+	if l.head().salt == 0 {
+		// The first write finds no file, and makes one.
+		l.head().salt, l.head().suspect = saltFor(l.head().number, l.newSalt()), false
+		_ = l.head().setFile(nil)
 	}
-	for _, name := range r.leftover {
-		if err := fs.Remove(name); err != nil {
-			return err
-		}
+	r.rewriteLast()
+	for _, b := range r.unlisted {
+		l.cataloguer.add(b.segment, b.offset, b.data)
 	}
-	return errors.Join(fs.SyncDir(directory), fs.SyncDir("."))
+	if l.head().suspect {
+		l.roll() // Batches that could not be read now must not turn up after later ones.
+	}
+	r.replay.recordLosses()
 }
 
-func (r *recovery) countLeftovers() error {
-	for _, name := range r.leftover {
-		f, err := r.log.fs.OpenRead(name)
-		if err != nil {
-			return err
+// rewriteLast writes the last batch again: had its sync failed, the kernel would
+// show it but never write it. The names of the files may be unsynced too.
+func (r *recovery) rewriteLast() {
+	l, last := r.log, r.last
+	err := errors.Join(l.fs.SyncDir(l.dir), l.fs.SyncDir("."))
+	if last.data != nil {
+		b := batch{number: 1, segment: last.segment, offset: last.offset, data: last.data, position: l.durablePosition}
+		if r.lastFinal {
+			b.next = l.head()
 		}
-		size, err := f.Size()
-		if err := errors.Join(err, f.Close()); err != nil {
-			return err
+		if err = cmp.Or(err, b.write()); err != nil {
+			l.closed, l.opened, l.stats.PendingBytes = []batch{b}, b.number, int64(len(b.data))
+			r.unlisted = r.unlisted[:len(r.unlisted)-1]
 		}
-		r.log.stats.DiskBytes += size
 	}
-	return nil
+	if err != nil {
+		l.writeFault(fmt.Errorf("at start: %w", err))
+		l.retry.failures = 1
+		l.flushSoon()
+	}
+}
+
+// keepLeftovers takes the files that hold nothing as spares, or has them deleted.
+// On a full disk they are all the room that the log has.
+func (r *recovery) keepLeftovers() {
+	l := r.log
+	for _, s := range r.leftover {
+		s.salt, s.suspect = l.newSalt(), r.faults[s.number] != nil
+		if l.chooseDisposal(s) == recycled && (s.number == 0 || s.dispose(recycled) == nil) {
+			l.spares = append(l.spares, s)
+			continue
+		}
+		// At once, because a later segment may take its name.
+		if err := s.dispose(deleted); err != nil {
+			l.writeFault(err)
+		}
+		l.noteGrowth(-s.fileBytes - s.catalogBytes)
+	}
 }

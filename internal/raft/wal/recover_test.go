@@ -1,12 +1,9 @@
 package wal
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"math/rand/v2"
-	"path"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -29,19 +26,6 @@ func contents(d disk.FS, name string) []byte {
 	return must(io.ReadAll(io.NewSectionReader(f, 0, must(f.Size()))))
 }
 
-// damage flips a bit of the first copy of some bytes in the log.
-func damage(t *testing.T, d disk.FS, target []byte) {
-	t.Helper()
-	for _, name := range must(d.List(directory)) {
-		name = path.Join(directory, name)
-		if at := bytes.Index(contents(d, name), target); at >= 0 {
-			must(must(d.Open(name)).WriteAt([]byte{target[0] ^ 1}, int64(at)))
-			return
-		}
-	}
-	t.Fatalf("%q is not on the disk", target)
-}
-
 func quietModel(t testing.TB, seed uint64) *model {
 	m := newModel(t, seed)
 	for range 400 {
@@ -51,65 +35,21 @@ func quietModel(t testing.TB, seed uint64) *model {
 	return m
 }
 
-func TestRotIsReportedOrHarmless(t *testing.T) {
-	reported := 0
-	for seed := range uint64(*seeds) {
-		m := quietModel(t, seed)
-		for range 30 {
-			d := m.disk.Clone()
-			name := d.Corrupt(m.rand)
-			l, err := OpenReadOnly(d)
-			if errors.Is(err, ErrCorrupt) {
-				reported++
-			} else if err != nil || !reflect.DeepEqual(must(imageOf(l)), m.now) || l.Position() != m.log.Position() {
-				t.Fatalf("seed %d: rot in %s changed the log unnoticed (%v)", seed, name, err)
-			}
-		}
-	}
-	if reported == 0 {
-		t.Fatal("no rot was ever reported")
-	}
-}
-
-func TestEveryMissingSegmentIsNoticed(t *testing.T) {
-	for seed := range uint64(*seeds) {
-		m := quietModel(t, seed)
-		for _, s := range m.log.segments {
-			d := m.disk.Clone()
-			must(0, d.Remove(s.name))
-			if _, err := OpenReadOnly(d); !errors.Is(err, ErrCorrupt) {
-				t.Fatalf("seed %d: without %s, got %v", seed, s.name, err)
-			}
-		}
-	}
-}
-
-func TestLastBatchIsATearUntilWitnessed(t *testing.T) {
-	r := newRig(t, 1, Options{})
-	s := found(r.log, 1)
-	r.sync()
-	commit(s, []byte("the last word"))
-	r.sync()
-	fresh := r.disk.Clone()
-	damage(t, fresh, []byte("the last word"))
-	if l := must(OpenReadOnly(fresh)); l.Streams()[0].LastIndex() != 1 || l.Position() != r.log.Position()-1 {
-		t.Fatal("the torn batch was not cut, or Position hides that it was")
-	}
-	r.settle()
-	damage(t, r.disk, []byte("the last word"))
-	if _, err := OpenReadOnly(r.disk); !errors.Is(err, ErrCorrupt) {
-		t.Fatalf("got %v", err)
-	}
-}
-
 // A process may die between a write and its sync. Its successor sees the write,
 // and will tell peers so.
 func TestOpenSyncsWhatItFinds(t *testing.T) {
 	for seed := range uint64(*seeds) {
-		r := newRig(t, seed, Options{OnFailure: func(error) {}})
-		r.disk.FailNext(memdisk.OpSync, errors.New("killed"))
+		r := newRig(t, seed, Options{})
+		r.disk.Intercept(func(op memdisk.Op, _ string) error {
+			if op != memdisk.OpSync {
+				return nil
+			}
+			r.loop.Kill()
+			return errors.New("killed")
+		})
 		found(r.log, 1)
 		r.world.RunFor(tickPeriod)
+		r.disk.Intercept(nil)
 		r.open()
 		seen := len(r.log.Streams())
 		r.powerCycle()
@@ -188,7 +128,7 @@ func FuzzRecover(f *testing.F) {
 	f.Add(contents(r.disk, head.name)[segmentHeaderBytes:head.usedBytes])
 
 	f.Fuzz(func(t *testing.T, batch []byte) {
-		r := newRig(t, 1, Options{SegmentBytes: 1024})
+		r := newRig(t, 1, Options{SegmentBytes: 1024, OnFault: func(error) {}})
 		r.loop.Kill()
 		batch = slices.Clone(batch)
 		rest := batch[min(len(batch), batchHeaderBytes):]
@@ -196,7 +136,8 @@ func FuzzRecover(f *testing.F) {
 			rest = rest[len(raw):]
 		}
 		if len(batch) >= batchHeaderBytes {
-			finishBatch(batch[:len(batch)-len(rest)], r.log.head().salt, segmentHeaderBytes, 1, false)
+			sealRecords(batch[:len(batch)-len(rest)])
+			sealBatch(batch[:len(batch)-len(rest)], r.log.head().salt, segmentHeaderBytes, 1, false)
 		}
 		must(r.log.head().file.WriteAt(batch, segmentHeaderBytes))
 
@@ -209,7 +150,8 @@ func FuzzRecover(f *testing.F) {
 			must(s.Entries(s.FirstIndex(), s.LastIndex()+1, 1<<20))
 			s.Append(raftpb.HardState{}, nil)
 		}
-		r.await(l.Expunge)
+		l.Expunge(func() {})
+		r.settle()
 		r.checkAccounts()
 		r.powerCycle()
 	})

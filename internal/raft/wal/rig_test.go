@@ -26,8 +26,8 @@ type rig struct {
 }
 
 func newRig(t testing.TB, seed uint64, o Options) *rig {
-	if o.OnFailure == nil {
-		o.OnFailure = func(err error) { t.Fatalf("the log failed: %v", err) }
+	if o.OnFault == nil {
+		o.OnFault = func(err error) { t.Fatalf("a sound disk had a fault: %v", err) }
 	}
 	r := &rig{t: t, world: virtual.NewWorld(seed), disk: memdisk.New(), options: o}
 	r.open()
@@ -56,7 +56,7 @@ func (r *rig) await(start func(done func())) {
 	done := false
 	start(func() { done = true })
 	if !r.world.RunUntil(time.Minute, func() bool { return done }) {
-		r.t.Fatal("a callback never ran")
+		r.t.Fatalf("a callback never ran; the log has %d segments and %+v", len(r.log.segments), r.log.Room())
 	}
 }
 

@@ -1,15 +1,15 @@
 package wal
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"path"
 	"slices"
-	"time"
+	"sync"
 
 	"github.com/drover-mq/drover/internal/base/disk"
-	"github.com/drover-mq/drover/internal/base/wire"
 )
 
 const (
@@ -17,260 +17,222 @@ const (
 
 	// Only a file with a durable header gets the name of a segment.
 	segmentSuffix = ".log"
+	catalogSuffix = ".catalog"
 	spareSuffix   = ".spare"
 
-	sparesMax = 2
-	// firstSegmentBytes is all that a new log allocates, so an idle node is cheap.
+	// firstSegmentBytes is all that a new log allocates before it starts.
 	firstSegmentBytes = 256 << 10
+	// blockBytes is the unit in which a file with bad sectors is read.
+	blockBytes = 4 << 10
 )
 
 // place is where a record is. The zero place is nowhere.
 type place struct{ segment, offset, size uint32 }
 
-// segment is one file.
+func (p place) before(o place) bool {
+	return p.segment < o.segment || p.segment == o.segment && p.offset < o.offset
+}
+
+// segment is one file of the log, or a spare. Its methods block.
 type segment struct {
+	fs     disk.FS
+	dir    string
 	number uint32
 	salt   uint64
 	name   string
-	file   disk.File
-	ready  bool // the file exists, under its name and with its header
 
-	fileBytes, usedBytes, liveBytes int
-	writtenBytes                    int // in any use of the file, as far as this run knows
+	// file is nil if it is missing. It changes only under fileLock, which reads
+	// hold. Writes need no lock, since it is the writer that changes it.
+	file     disk.File
+	fileLock sync.RWMutex
+	catalog  catalog
+
+	// The rest belongs to the loop.
+
+	ready bool // it has been prepared: the file exists, under its name and with its header
+	blank bool // a spare that holds nothing of an earlier use
+	// suspect says that part of the file is damaged. What is live is copied out of
+	// it, and evacuated says that all that can be has been.
+	suspect, evacuated bool
+	// catalogIncomplete says that a write to the catalog failed, so that a gap in it is no news.
+	catalogIncomplete bool
+
+	// Invariant: cataloguedBytes <= syncedBytes <= usedBytes.
+	cataloguedBytes, syncedBytes, usedBytes int
+	fileBytes, catalogBytes, liveBytes      int
+	writtenBytes                            int // in any use of the file, as far as this run knows
 
 	begun     traffic
 	retiredIn uint64 // the first batch whose manifest omits it
-	readers   int    // reads in progress off the loop
+	readers   int    // jobs off the loop that need the files to stay
 }
 
-func fileName(dir string, number uint32, suffix string) string {
-	return path.Join(dir, fmt.Sprintf("%010d%s", number, suffix))
+// saltFor puts the low bits of a segment's number into a random salt. So a batch
+// names its segment even if the file's header is damaged, and the file has been
+// another segment before. A salt is never zero, which unwritten space would match.
+func saltFor(number uint32, random uint64) uint64 {
+	const numberMask = 1<<20 - 1
+	return 1<<63 | random&^numberMask | uint64(number)&numberMask
+}
+
+func newSegment(fs disk.FS, dir string, number uint32, salt uint64) *segment {
+	return &segment{fs: fs, dir: dir, number: number, salt: saltFor(number, salt), usedBytes: segmentHeaderBytes, syncedBytes: segmentHeaderBytes}
+}
+
+func (s *segment) path(suffix string) string {
+	return path.Join(s.dir, fmt.Sprintf("%010d%s", s.number, suffix))
+}
+
+// sparePath is unique, because salts are.
+func (s *segment) sparePath() string {
+	return path.Join(s.dir, fmt.Sprintf("%016x%s", s.salt, spareSuffix))
 }
 
 func isSegmentName(name string) bool { return path.Ext(name) == segmentSuffix }
 
-// files is the part of a Log that takes segments through their life: planned,
-// prepared, written, retired, and then either spare or deleted.
-type files struct {
-	segments   []*segment // ascending; the last is the head
-	next       *segment   // follows the head, once planned
-	unprepared []*segment
-	retired    []*segment
-	spares     []*segment
+func (s *segment) missing() error { return corrupt("segment %d is missing", s.number) }
 
-	prepareStart  time.Duration // set while unprepared[0] is being prepared
-	prepareFailed error         // the disk was full; cleared for another try
-	disposing     bool          // of retired[0]
+func (s *segment) read(buffer []byte, offset int) error {
+	s.fileLock.RLock()
+	defer s.fileLock.RUnlock()
+	if s.file == nil {
+		return s.missing()
+	}
+	_, err := s.file.ReadAt(buffer, int64(offset))
+	if errors.Is(err, io.EOF) {
+		return corrupt("segment %d is cut short", s.number)
+	}
+	return err
 }
 
-func (f *files) head() *segment { return f.segments[len(f.segments)-1] }
-
-// segment returns the segment in use that has a number, or nil.
-func (f *files) segment(number uint32) *segment {
-	// Recent segments are the usual ones, and have no gaps between them.
-	if i := len(f.segments) - 1 - int(f.head().number-number); i >= 0 && f.segments[i].number == number {
-		return f.segments[i]
-	}
-	i, found := slices.BinarySearchFunc(f.segments, number, func(s *segment, n uint32) int { return cmp.Compare(s.number, n) })
-	if !found {
+// readAround fills a buffer from the start of a file, with zeros for the blocks
+// that cannot be read. It returns the first error.
+func readAround(buffer []byte, read func(buffer []byte, offset int) error) error {
+	err := read(buffer, 0)
+	if err == nil {
 		return nil
 	}
-	return f.segments[i]
+	for offset := 0; offset < len(buffer); offset += blockBytes {
+		block := buffer[offset:min(offset+blockBytes, len(buffer))]
+		clear(block)
+		_ = read(block, offset) // What it did not deliver stays zero, and fails its checksum.
+	}
+	return err
 }
 
-func (l *Log) noteFileSize(s *segment, atLeast int) {
-	if atLeast > s.fileBytes {
-		l.stats.DiskBytes += int64(atLeast - s.fileBytes)
-		s.fileBytes = atLeast
+// readFile returns all that can be read of a file, in buffer if that has room.
+func readFile(f disk.File, buffer []byte) ([]byte, error) {
+	size, err := f.Size()
+	if err != nil {
+		return buffer[:0], err
 	}
-}
-
-func (l *Log) planNext() {
-	if l.next == nil {
-		l.next = &segment{number: l.head().number + 1, salt: l.newSalt(), usedBytes: segmentHeaderBytes}
-		l.unprepared = append(l.unprepared, l.next)
-	}
-}
-
-// newSalt is never zero, which unwritten space would match.
-func (l *Log) newSalt() uint64 { return l.loop.Rand().Uint64() | 1 }
-
-// prepareFiles gets the next file ready ahead of need, so that the end of a
-// segment costs a commit no directory operations.
-func (l *Log) prepareFiles() {
-	if l.head().usedBytes > l.options.SegmentBytes/2 {
-		l.planNext()
-	}
-	if len(l.unprepared) == 0 || l.prepareStart != 0 || l.prepareFailed != nil || l.stopped != nil {
-		return
-	}
-	s := l.unprepared[0]
-	if last := len(l.spares) - 1; last >= 0 {
-		spare := l.spares[last]
-		s.name, s.file, s.fileBytes, s.writtenBytes = spare.name, spare.file, spare.fileBytes, spare.writtenBytes
-		l.spares = l.spares[:last]
-	}
-	l.prepareStart = l.loop.Now()
-	var err error
-	l.loop.Go(func() { err = s.prepare(l.fs, directory, l.options.SegmentBytes) }, func() {
-		l.prepareStart = 0
-		switch {
-		case err == nil:
-			s.ready = true
-			l.noteFileSize(s, l.options.SegmentBytes)
-			l.unprepared = slices.Delete(l.unprepared, 0, 1)
-		case errors.Is(err, disk.ErrFull) && s.file == nil:
-			l.prepareFailed = err // Room may turn up before the head is full.
-		default:
-			l.fail(err)
-		}
-		l.flushSoon()
+	size = min(size, segmentBytesMax+writeBytesMax)
+	buffer = slices.Grow(buffer[:0], int(size))[:size]
+	return buffer, readAround(buffer, func(b []byte, offset int) error {
+		_, err := f.ReadAt(b, int64(offset))
+		return err
 	})
 }
 
-// prepare blocks. It reuses s.file if there is one.
-func (s *segment) prepare(fs disk.FS, dir string, size int) error {
+// prepare makes the segment's file, out of s.file if there is one.
+func (s *segment) prepare(size int) error {
+	if err := s.fill(encodeSegmentHeader(formatVersion, s.number, s.salt), size); err != nil {
+		return err
+	}
+	return s.rename(s.path(segmentSuffix))
+}
+
+// fill durably writes the start of a file that does not have a segment's name yet.
+func (s *segment) fill(start []byte, size int) error {
 	if s.file == nil {
-		if err := s.allocate(fs, fileName(dir, s.number, spareSuffix), size); err != nil {
+		if err := s.allocate(size); err != nil {
 			return err
 		}
 	}
-	if _, err := s.file.WriteAt(encodeSegmentHeader(formatVersion, s.number, s.salt), 0); err != nil {
+	if _, err := s.file.WriteAt(start, 0); err != nil {
 		return err
 	}
-	if err := s.file.Sync(); err != nil {
-		return err
-	}
-	return s.rename(fs, fileName(dir, s.number, segmentSuffix))
+	return s.file.Sync()
 }
 
-func (s *segment) allocate(fs disk.FS, name string, size int) error {
-	f, err := fs.Create(name)
+func (s *segment) allocate(size int) error {
+	s.name = s.sparePath()
+	f, err := s.fs.Create(s.name)
 	if err != nil {
 		return err
 	}
 	if err := f.Allocate(int64(size)); err != nil {
-		return errors.Join(err, f.Close(), fs.Remove(name))
+		return errors.Join(err, f.Close(), s.fs.Remove(s.name))
 	}
-	s.name, s.file = name, f
-	return nil
+	return s.setFile(f)
 }
 
-func (s *segment) rename(fs disk.FS, name string) error {
-	if err := fs.Rename(s.name, name); err != nil {
+// setFile closes the file that the segment had.
+func (s *segment) setFile(f disk.File) (err error) {
+	s.fileLock.Lock()
+	defer s.fileLock.Unlock()
+	if s.file != nil {
+		err = s.file.Close()
+	}
+	s.file = f
+	return err
+}
+
+func (s *segment) rename(name string) error {
+	if err := s.fs.Rename(s.name, name); err != nil {
 		return err
 	}
 	s.name = name
-	return fs.SyncDir(path.Dir(name))
+	return s.fs.SyncDir(s.dir)
 }
 
-func (s *segment) remove(fs disk.FS) error {
-	if err := errors.Join(s.close(), fs.Remove(s.name)); err != nil {
+// dispose removes the catalog first. Left alone by a crash, it would report all
+// that it lists as damaged.
+func (s *segment) dispose(how disposal) error {
+	if s.number != 0 && s.name != s.sparePath() {
+		if err := s.removeDurably(s.path(catalogSuffix)); err != nil {
+			return err
+		}
+	}
+	if how == deleted {
+		return s.remove()
+	}
+	if err := s.rename(s.sparePath()); err != nil || how == recycled {
 		return err
 	}
-	return fs.SyncDir(directory)
+	return s.wipe()
 }
 
-func (s *segment) close() error {
-	f := s.file
-	if f == nil {
+func (s *segment) wipe() error {
+	size, err := s.file.Size()
+	for offset := int64(0); offset < size && err == nil; offset += int64(len(zeros)) {
+		_, err = s.file.WriteAt(zeros[:min(int64(len(zeros)), size-offset)], offset)
+	}
+	return errors.Join(err, s.file.Sync())
+}
+
+func (s *segment) remove() error {
+	_ = s.setFile(nil) // Nothing in it is wanted.
+	if s.name == "" {
 		return nil
 	}
-	s.file = nil
-	return f.Close()
+	return s.removeDurably(s.name)
 }
 
-// retireEmpty takes the segments that hold nothing live out of use. Their files
-// are touched only once a manifest without them is durable, and with it all the
-// earlier records that emptied them.
-func (l *Log) retireEmpty() {
-	head, before := l.head(), len(l.retired)
-	l.segments = slices.DeleteFunc(l.segments, func(s *segment) bool {
-		empty := s.liveBytes == 0 && s != head
-		if empty {
-			l.retired = append(l.retired, s)
-		}
-		return empty
-	})
-	if len(l.retired) == before {
-		return
+func (s *segment) removeDurably(name string) error {
+	if err := s.fs.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	l.writeManifest()
-	for _, s := range l.retired[before:] {
-		s.retiredIn = l.opened
-	}
-	l.Sync(l.disposeOfRetired)
+	return s.fs.SyncDir(s.dir)
 }
 
-// writeManifest never ends the head, since that could empty a segment and call
-// for another manifest. The record needs no tracking: freeing its segment
-// writes a newer one.
-func (l *Log) writeManifest() {
-	var runs []byte
-	for i, s := range l.segments {
-		if i == 0 || l.segments[i-1].number != s.number-1 {
-			runs = wire.Uint(runs, s.number)
-		}
-		if s == l.head() || l.segments[i+1].number != s.number+1 {
-			runs = wire.Uint(runs, s.number)
-		}
+// close leaves file set, so that a write that is still under way fails cleanly.
+func (s *segment) close() error {
+	s.catalog.close()
+	s.fileLock.RLock()
+	defer s.fileLock.RUnlock()
+	if s.file == nil {
+		return nil
 	}
-	l.reserveInHead(recordOverheadBytes + len(runs))
-	l.endRecord(append(l.beginRecord(kindManifest, 0, 0), runs...))
-}
-
-// disposeOfRetired recycles or deletes retired files, one at a time.
-func (l *Log) disposeOfRetired() {
-	if l.disposing || l.stopped != nil {
-		return
-	}
-	if len(l.retired) == 0 {
-		l.finishExpunge()
-		return
-	}
-	s := l.retired[0]
-	if s.retiredIn > l.durable || s.readers > 0 {
-		return
-	}
-	usual := l.options.SegmentBytes
-	recycle := !l.expunging() && len(l.spares) < sparesMax && usual <= s.fileBytes && s.fileBytes <= usual+usual/8
-	l.disposing = true
-	var err error
-	l.loop.Go(func() {
-		if recycle {
-			err = s.rename(l.fs, fileName(directory, s.number, spareSuffix))
-		} else {
-			err = s.remove(l.fs)
-		}
-	}, func() { l.disposed(s, recycle, err) })
-}
-
-func (l *Log) disposed(s *segment, recycled bool, err error) {
-	if err != nil {
-		l.fail(err)
-		return
-	}
-	l.disposing, l.prepareFailed = false, nil
-	l.retired = slices.Delete(l.retired, 0, 1)
-	switch {
-	case !recycled:
-		l.stats.DiskBytes -= int64(s.fileBytes)
-	case l.expunging():
-		l.retired = append(l.retired, s)
-	default:
-		l.spares = append(l.spares, s)
-	}
-	l.flushSoon()
-	l.disposeOfRetired()
-}
-
-func (l *Log) closeFiles() error {
-	var err error
-	for _, s := range slices.Concat(l.segments, l.retired, l.spares) {
-		err = errors.Join(err, s.close())
-	}
-	if l.next != nil {
-		err = errors.Join(err, l.next.close())
-	}
-	return err
+	return s.file.Close()
 }

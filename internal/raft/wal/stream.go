@@ -36,8 +36,13 @@ type Stream struct {
 	terms   []termRun // from first-1 on
 	held    sparse
 	staged  sparse
-	// everStaged is the highest index of a staged body that may still be in a file.
+	// everStaged is the highest index for which a body was ever written.
 	everStaged uint64
+	// damaged maps the index of an entry that cannot be read to its place. A pair
+	// is out of date, and ignored, once the entry is gone or has another place.
+	damaged map[uint64]place
+	// damagedCheckpoint is checkpointAt for as long as that cannot be read.
+	damagedCheckpoint place
 
 	entryBytes, logBytes int64
 	pins                 int
@@ -112,11 +117,21 @@ func (s *Stream) Append(hs raftpb.HardState, entries []raftpb.Entry) {
 		if e.Index != s.LastIndex()+1 {
 			s.bug("entry %d follows %d", e.Index, s.LastIndex())
 		}
-		b := wire.Uint(wire.Uint(l.beginRecord(kindEntry, s.group, s.replica), e.Index), e.Term)
-		s.push(e.Term, l.endRecord(append(append(b, byte(e.Type)), e.Data...)))
+		s.push(e.Term, s.writeEntry(e))
 	}
 	s.writeState(hs)
 	l.traffic += traffic(l.head().usedBytes - start)
+}
+
+// writeEntry and writeBody add a record within the room reserved.
+func (s *Stream) writeEntry(e *raftpb.Entry) place {
+	b := wire.Uint(wire.Uint(s.log.beginRecord(kindEntry, s.group, s.replica), e.Index), e.Term)
+	return s.log.endRecord(append(append(b, byte(e.Type)), e.Data...))
+}
+
+func (s *Stream) writeBody(k kind, index uint64, data []byte) place {
+	s.everStaged = max(s.everStaged, index)
+	return s.log.endRecord(append(wire.Uint(s.log.beginRecord(k, s.group, s.replica), index), data...))
 }
 
 // push adds an entry to the end of the Raft log.
@@ -155,7 +170,7 @@ func (s *Stream) writeState(hs raftpb.HardState) {
 	s.setState(hs)
 	b := s.log.beginRecord(kindState, s.group, s.replica)
 	b = wire.Uint(wire.Uint(wire.Uint(b, s.state.Term), s.state.Vote), s.state.Commit)
-	s.stateAt = s.log.replace(s.stateAt, s.log.endRecord(wire.Uint(b, s.LastIndex())))
+	s.stateAt = s.log.replace(s.stateAt, s.log.endRecord(wire.Uint(wire.Uint(b, s.LastIndex()), s.everStaged)))
 }
 
 func (s *Stream) setState(hs raftpb.HardState) {
@@ -170,13 +185,17 @@ func (s *Stream) setState(hs raftpb.HardState) {
 // the files until they are overwritten or expunged.
 func (s *Stream) Erase() {
 	l := s.log
-	if old := l.tombstones[s.group]; old.replica < s.replica {
+	if l.Erased(s.group) < s.replica {
 		l.reserveForCaller(recordOverheadBytes)
-		at := l.endRecord(l.beginRecord(kindTombstone, s.group, s.replica))
-		l.traffic += traffic(at.size)
-		l.tombstones[s.group] = tombstone{s.replica, l.replace(old.at, at)}
+		l.traffic += traffic(l.writeTombstone(s.group, s.replica).size)
 	}
 	s.forget()
+}
+
+func (l *Log) writeTombstone(g ident.Group, r ident.Replica) place {
+	at := l.replace(l.tombstones[g].at, l.endRecord(l.beginRecord(kindTombstone, g, r)))
+	l.tombstones[g] = tombstone{r, at}
+	return at
 }
 
 func (s *Stream) forget() {

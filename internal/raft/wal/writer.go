@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -26,9 +27,17 @@ type batch struct {
 // writable reports whether the files that the batch speaks of exist.
 func (b *batch) writable() bool { return b.segment.ready && (b.next == nil || b.next.ready) }
 
+func (b *batch) seal() {
+	sealRecords(b.data)
+	sealBatch(b.data, b.segment.salt, b.offset, b.position, b.next != nil)
+}
+
 // write blocks.
 func (b *batch) write() error {
-	finishBatch(b.data, b.segment.salt, b.offset, b.position, b.next != nil)
+	b.seal()
+	if b.segment.file == nil {
+		return b.segment.missing()
+	}
 	if _, err := b.segment.file.WriteAt(b.data, int64(b.offset)); err != nil {
 		return err
 	}
@@ -42,12 +51,12 @@ func (b *batch) write() error {
 
 var zeros [256 << 10]byte
 
-// pad has a small batch that reaches blocks never written before break the ground
-// for those that follow. A first write to a block also changes the file's map,
-// and syncing that takes as long again.
+// pad writes up to 256 KiB of zeros after a small batch that reaches unwritten
+// blocks. The first write to a block also changes file metadata, which slows the
+// sync. Padding pays that once.
 func (l *Log) pad(b *batch) {
 	s, end := b.segment, b.offset+len(b.data)
-	if end > s.writtenBytes && len(b.data) < len(zeros)/8 && b.next == nil {
+	if end > s.writtenBytes && len(b.data) < len(zeros)/8 && b.next == nil && l.retry.failures == 0 {
 		b.padding = max(0, min(len(zeros), l.options.SegmentBytes-end))
 	}
 	s.writtenBytes = max(s.writtenBytes, end+b.padding)
@@ -66,14 +75,16 @@ type writer struct {
 	flight      batch
 	flightErr   error
 	flightStart time.Duration
+	// waitingSince is when closed[0] became the next to be written, or 0.
+	waitingSince time.Duration
+	retry        retry
 
 	spacing   spacing
 	lastStart time.Duration // of a flight
 	held      *loop.Timer
 
-	waiters                       []waiter
-	flushPending, notifyPending   bool
-	unwitnessed, wroteSinceTicked bool
+	waiters                     []waiter
+	flushPending, notifyPending bool
 
 	// Method values, made once because making one allocates.
 	flushFunc, flushSoonFunc, notifyFunc, writeFunc, writtenFunc func()
@@ -106,15 +117,12 @@ func (l *Log) Sync(done func()) {
 // never goes back, unless the disk does.
 func (l *Log) Position() uint64 { return l.durablePosition }
 
-// Stalled returns how long the write in flight has taken, or 0.
+// Stalled returns how long the log has been trying to write a batch, or 0.
 func (l *Log) Stalled() time.Duration {
-	switch {
-	case l.flightStart != 0:
-		return l.loop.Now() - l.flightStart
-	case len(l.closed) > 0 && l.prepareStart != 0:
-		return l.loop.Now() - l.prepareStart
+	if l.waitingSince == 0 {
+		return 0
 	}
-	return 0
+	return l.loop.Now() - l.waitingSince
 }
 
 // reserve makes room for records of up to n bytes in all, in a single batch.
@@ -122,7 +130,7 @@ func (l *Log) reserve(n int) {
 	if n > writeBytesMax {
 		panic(fmt.Sprintf("wal: a write of %d bytes", n))
 	}
-	const headers = 3 * batchHeaderBytes // this batch, a witness, and the final batch
+	const headers = 2 * batchHeaderBytes // this batch, and the final batch
 	if used := l.head().usedBytes; used > segmentHeaderBytes && used+n+headers > l.options.SegmentBytes {
 		l.roll()
 	}
@@ -162,7 +170,7 @@ func (l *Log) beginRecord(k kind, g ident.Group, r ident.Replica) []byte {
 func (l *Log) endRecord(b []byte) place {
 	start := len(l.cache.tail.data)
 	at := place{l.head().number, uint32(l.head().usedBytes), uint32(len(b) - start)}
-	le.PutUint32(b[start+4:], at.size)
+	le.PutUint32(b[start+recordLengthAt:], at.size)
 	l.advance(b)
 	return at
 }
@@ -220,15 +228,20 @@ func (l *Log) flush() {
 	if len(l.closed) == 0 && l.open.segment != nil && !l.holdBack() {
 		l.closeBatch()
 	}
-	switch {
-	case len(l.closed) == 0:
-	case l.closed[0].writable():
-		l.flight, l.flightStart = l.closed[0], l.loop.Now()
-		l.pad(&l.flight)
-		l.loop.Go(l.writeFunc, l.writtenFunc)
-	case l.prepareFailed != nil && !l.disposing:
-		l.fail(l.prepareFailed)
+	if len(l.closed) == 0 {
+		return
 	}
+	l.waitingSince = cmp.Or(l.waitingSince, l.loop.Now())
+	if !l.closed[0].writable() || l.retry.timer.Pending() {
+		return
+	}
+	l.flight, l.flightStart = l.closed[0], l.loop.Now()
+	l.pad(&l.flight)
+	if l.retry.failures > 0 {
+		l.writeAgain()
+		return
+	}
+	l.loop.Go(l.writeFunc, l.writtenFunc)
 }
 
 // holdBack reports whether the open batch should wait, and if so has it flushed later.
@@ -245,15 +258,17 @@ func (l *Log) holdBack() bool {
 }
 
 func (l *Log) written() {
-	if l.flightErr != nil {
-		l.fail(l.flightErr)
-	}
 	if l.stopped != nil {
+		return
+	}
+	if l.flightErr != nil {
+		l.writeFailed()
 		return
 	}
 	b := l.flight
 	l.stats.LastSync = l.loop.Now() - l.flightStart
 	l.stats.Syncs++
+	l.noteSyncTime(len(b.data))
 	l.stats.WrittenBytes += uint64(len(b.data))
 	l.stats.PendingBytes -= int64(len(b.data))
 	l.noteFileSize(b.segment, b.offset+len(b.data)+b.padding)
@@ -261,7 +276,9 @@ func (l *Log) written() {
 	l.flight, l.flightStart, l.lastStart = batch{}, 0, l.flightStart
 	l.closed = slices.Delete(l.closed, 0, 1)
 	l.durable, l.durablePosition = b.number, b.position
-	l.unwitnessed, l.wroteSinceTicked = len(b.data) > batchHeaderBytes || b.next != nil, true
+	l.waitingSince, l.retry.failures = 0, 0
+	b.segment.syncedBytes = b.offset + len(b.data)
+	l.cataloguer.add(b.segment, b.offset, b.data)
 	l.spacing.observe(l.stats.LastSync, len(b.data)+b.padding, l.served())
 	l.trimCache()
 	l.flushSoon()
@@ -269,6 +286,13 @@ func (l *Log) written() {
 		l.options.OnSynced(b.position)
 	}
 	l.notify()
+}
+
+// noteSyncTime adds the latest sync to Stats.SyncTime, less what its bytes
+// would take on a modest disk.
+func (l *Log) noteSyncTime(bytes int) {
+	const modestBytesPerSecond = 20 << 20
+	l.stats.SyncTime += max(0, l.stats.LastSync-time.Duration(bytes)*time.Second/modestBytesPerSecond)
 }
 
 // served counts the waiters whose batches are durable.
@@ -290,27 +314,12 @@ func (l *Log) notify() {
 	}
 }
 
-// witnessIfQuiet writes an empty batch after a pause, so that damage to the
-// batch before it cannot pass for a torn write.
-func (l *Log) witnessIfQuiet() {
-	if l.unwitnessed && !l.wroteSinceTicked && l.durable == l.opened {
-		l.reserveInHead(0)
-	}
-	l.wroteSinceTicked = false
-}
-
 // writeRemainder blocks. It may repeat the batch in flight, which is harmless.
 func (l *Log) writeRemainder() error {
-	if l.flightErr != nil {
-		return l.flightErr
-	}
 	if l.open.segment != nil {
 		l.closeBatch()
 	}
-	if l.unwitnessed || len(l.closed) > 0 {
-		l.reserveInHead(0)
-		l.closeBatch()
-	}
+	defer l.cataloguer.writeRemainder()
 	for _, b := range l.closed {
 		if !b.writable() {
 			break
@@ -318,6 +327,7 @@ func (l *Log) writeRemainder() error {
 		if err := b.write(); err != nil {
 			return err
 		}
+		l.cataloguer.pending = append(l.cataloguer.pending, synced{b.segment, b.offset, b.data})
 	}
 	return nil
 }

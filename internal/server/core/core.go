@@ -83,9 +83,12 @@ type Core struct {
 // is called before the loop runs.
 func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) {
 	monitor := health.NewMonitor(cfg.Name, cfg.Log)
-	log, err := wal.Open(fs, l, wal.Options{SegmentBytes: cfg.SegmentBytes, CacheBytes: cfg.CacheBytes, OnFailure: func(err error) {
-		cfg.OnFatal(distrustIfCorrupt(err))
-	}})
+	log, err := wal.Open(fs, l, wal.Options{
+		SegmentBytes: cfg.SegmentBytes, CacheBytes: cfg.CacheBytes,
+		OnFault:    func(err error) { cfg.Log.Warn("the disk has a fault", "cause", err) },
+		OnDamage:   func(*wal.Stream) { cfg.OnFatal(distrustIfCorrupt(wal.ErrCorrupt)) },
+		Identified: func(*wal.Log) bool { return false },
+	})
 	if err != nil {
 		return nil, distrustIfCorrupt(err)
 	}
@@ -136,6 +139,11 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 		WitnessWait: cfg.WitnessWait, CheckpointBytes: cfg.CheckpointBytes, Log: cfg.Log,
 	})
 	c.Steward = steward.New(l, c.Mesh, c.Raft, c.Feed, c.Queues, steward.Options{MovesMax: cfg.MovesMax, MoveRate: cfg.MoveRate, Health: c.Health, Log: cfg.Log})
+	for _, s := range c.Log.Streams() {
+		if len(s.Damaged()) > 0 {
+			return wal.ErrCorrupt
+		}
+	}
 	if err := c.Raft.Start(); err != nil {
 		return err
 	}

@@ -16,9 +16,6 @@ const (
 	storagePeriod = time.Second
 	// arrivalWait spares a transfer that comes ahead of the news of an undrain.
 	arrivalWait = time.Second
-	// reserveBytesMax, or a twentieth of a smaller disk, is kept free for acks,
-	// elections and compaction.
-	reserveBytesMax = 1 << 30
 )
 
 // janitor removes what a node no longer needs from its disk.
@@ -40,7 +37,7 @@ func (i inventory) Vitals() meta.Vitals {
 	c, log := i.core, i.core.Log.Stats()
 	v := meta.Vitals{
 		Bytes: log.LiveBytes, Full: c.DiskFull(), ConfirmP99: c.Sessions.Stats().ConfirmP99,
-		DiskBytes: log.TotalBytes, DiskFreeBytes: log.FreeBytes, DiskReserveBytes: min(reserveBytesMax, log.TotalBytes/20),
+		DiskBytes: log.TotalBytes, DiskFreeBytes: log.FreeBytes, DiskReserveBytes: c.Log.LowMarkBytes(),
 		ClientLoad: int64(c.clientMessages.PerSecond * steward.ClientMessageLoad),
 		Empty:      c.bare() && c.expungedAt > c.Log.Position(), Storage: c.storage,
 	}
@@ -64,10 +61,7 @@ func (c *Core) measureClients() {
 }
 
 // DiskFull reports whether the disk is too full for new messages and copies.
-func (c *Core) DiskFull() bool {
-	s := c.Log.Stats()
-	return s.FreeBytes < min(reserveBytesMax, s.TotalBytes/20)
-}
+func (c *Core) DiskFull() bool { return c.Log.Room().Low }
 
 func (c *Core) checkDisk() {
 	c.Health.Set(health.DiskFull, c.DiskFull(), "the disk is too full to take messages or copies")

@@ -50,14 +50,6 @@ func (d *Disk) FailNext(op Op, err error) {
 	})
 }
 
-// SetFull makes every call that needs more room fail with disk.ErrFull. Room
-// that a file already has can still be written.
-func (d *Disk) SetFull(full bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.full = full
-}
-
 // Crash cuts the power. Of what was not synced, any part may survive. Open
 // files stop working.
 func (d *Disk) Crash(r *rand.Rand) {
@@ -109,7 +101,7 @@ func (n *node) tear(r *rand.Rand, survives func() bool) {
 func (d *Disk) Clone() *Disk {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return &Disk{root: d.root.clone(map[*node]*node{})}
+	return &Disk{root: d.root.clone(map[*node]*node{}), capacity: d.capacity}
 }
 
 func (n *node) clone(clones map[*node]*node) *node {
@@ -117,6 +109,7 @@ func (n *node) clone(clones map[*node]*node) *node {
 		return c
 	}
 	c := &node{data: slices.Clone(n.data), size: n.size, syncedSize: n.syncedSize, undo: slices.Clone(n.undo)}
+	c.owned, c.ownedBlocks, c.bad = slices.Clone(n.owned), n.ownedBlocks, slices.Clone(n.bad)
 	if n.isDir() {
 		c = newDir()
 	}
@@ -131,27 +124,6 @@ func (n *node) clone(clones map[*node]*node) *node {
 		c.changes = append(c.changes, change{ch.from, ch.to, ch.node.clone(clones)})
 	}
 	return c
-}
-
-// Corrupt flips one bit among all the bytes ever written to the files that
-// exist, and returns that file's name, or "" if there are no such bytes.
-func (d *Disk) Corrupt(r *rand.Rand) (name string) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	total := 0
-	d.root.eachFile(".", func(_ string, f *node) { total += len(f.data) })
-	if total == 0 {
-		return ""
-	}
-	at := r.IntN(total)
-	d.root.eachFile(".", func(fileName string, f *node) {
-		if 0 <= at && at < len(f.data) {
-			f.data[at] ^= 1 << r.IntN(8)
-			name = fileName
-		}
-		at -= len(f.data)
-	})
-	return name
 }
 
 // Contains reports whether b was written to any file that exists, and is

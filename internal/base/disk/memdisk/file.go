@@ -4,8 +4,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-
-	"github.com/drover-mq/drover/internal/base/disk"
+	"syscall"
 )
 
 // overwritten is what an unsynced write replaced.
@@ -42,6 +41,9 @@ func (n *node) written(offset, length int64) []byte {
 
 func (f *file) ReadAt(p []byte, offset int64) (count int, err error) {
 	err = f.do(OpRead, func(n *node) error {
+		if n.unreadable(extent{offset, offset + int64(len(p))}) {
+			return syscall.EIO
+		}
 		count = int(max(0, min(int64(len(p)), n.size-offset)))
 		clear(p[copy(p, n.written(offset, int64(count))):count])
 		return nil
@@ -55,9 +57,10 @@ func (f *file) ReadAt(p []byte, offset int64) (count int, err error) {
 func (f *file) WriteAt(p []byte, offset int64) (count int, err error) {
 	err = f.do(OpWrite, func(n *node) error {
 		length := int64(len(p))
-		if err := f.grow(offset + length); err != nil {
+		if err := f.disk.own(n, offset, length); err != nil {
 			return err
 		}
+		n.remap(extent{offset, offset + length})
 		n.undo = append(n.undo, overwritten{offset, length, slices.Clone(n.written(offset, length))})
 		if short := offset + length - int64(len(n.data)); short > 0 {
 			n.data = append(n.data, make([]byte, short)...)
@@ -68,16 +71,8 @@ func (f *file) WriteAt(p []byte, offset int64) (count int, err error) {
 	return count, err
 }
 
-func (f *file) grow(size int64) error {
-	if size > f.node.size && f.disk.full {
-		return disk.ErrFull
-	}
-	f.node.size = max(f.node.size, size)
-	return nil
-}
-
 func (f *file) Allocate(size int64) error {
-	return f.do(OpAllocate, func(*node) error { return f.grow(size) })
+	return f.do(OpAllocate, func(n *node) error { return f.disk.own(n, 0, size) })
 }
 
 func (f *file) Punch(offset, length int64) error {
@@ -85,6 +80,7 @@ func (f *file) Punch(offset, length int64) error {
 		hole := n.written(offset, length)
 		n.undo = append(n.undo, overwritten{offset, int64(len(hole)), slices.Clone(hole)})
 		clear(hole)
+		n.disown(offset, length)
 		return nil
 	})
 }

@@ -3,7 +3,7 @@
 // choices come from the caller's random source, so a seed replays.
 //
 // A file keeps one copy of its bytes, plus what its unsynced writes replaced;
-// a crash undoes some of those. Room that is allocated but unwritten is free.
+// a crash undoes some of those. Room that is allocated but unwritten takes no memory.
 package memdisk
 
 import (
@@ -19,14 +19,13 @@ import (
 	"github.com/drover-mq/drover/internal/base/disk"
 )
 
-const capacityBytes = 1 << 40
-
 // Disk implements disk.FS.
 type Disk struct {
 	mu        sync.Mutex
 	root      *node
 	crashes   int // files opened before a crash are dead after it
 	full      bool
+	capacity  int64
 	intercept func(Op, string) error
 }
 
@@ -40,6 +39,10 @@ type node struct {
 	data             []byte // zeros follow, up to size
 	size, syncedSize int64
 	undo             []overwritten
+	bad              []extent // sectors that cannot be read
+
+	owned       []bool // for each block, whether it takes room
+	ownedBlocks int64
 }
 
 // change is a creation (no from), a removal (no to) or a rename.
@@ -130,7 +133,7 @@ func (d *Disk) add(name string, n *node) error {
 		return err
 	case d.find(name) != nil:
 		return fs.ErrExist
-	case d.full:
+	case d.free() == 0:
 		return disk.ErrFull
 	}
 	dir.change(change{to: path.Base(name), node: n})
@@ -236,14 +239,4 @@ func (d *Disk) SyncDir(dir string) error {
 		n.changes = nil
 		return nil
 	})
-}
-
-// Space implements disk.FS. The disk is either empty or full.
-func (d *Disk) Space() (freeBytes, totalBytes int64, err error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.full {
-		return 0, capacityBytes, nil
-	}
-	return capacityBytes, capacityBytes, nil
 }

@@ -68,7 +68,7 @@ func TestFaults(t *testing.T) {
 	d, f := synced()
 	d.SetFull(true)
 	must(f.WriteAt([]byte("o"), 0))
-	if _, err := f.WriteAt([]byte("o"), 3*sectorBytes); !errors.Is(err, disk.ErrFull) {
+	if _, err := f.WriteAt([]byte("o"), blockBytes); !errors.Is(err, disk.ErrFull) {
 		t.Fatalf("growing on a full disk gave %v", err)
 	}
 	injected := errors.New("injected")

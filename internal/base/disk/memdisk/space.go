@@ -1,0 +1,86 @@
+package memdisk
+
+import "github.com/drover-mq/drover/internal/base/disk"
+
+const (
+	defaultCapacityBytes = 1 << 40
+	// blockBytes is the unit in which files take room.
+	blockBytes = 512
+)
+
+// SetCapacity sets the size of the disk. Without one it never fills by itself.
+func (d *Disk) SetCapacity(bytes int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.capacity = bytes
+}
+
+// SetFull has another program take all free room, and all that is freed later.
+// Every call that needs more fails with disk.ErrFull. Room that a file already has
+// can still be written.
+func (d *Disk) SetFull(full bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.full = full
+}
+
+// Space implements disk.FS.
+func (d *Disk) Space() (freeBytes, totalBytes int64, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.capacity == 0 {
+		return d.free(), defaultCapacityBytes, nil
+	}
+	return d.free(), d.capacity, nil
+}
+
+func (d *Disk) free() int64 {
+	switch {
+	case d.full:
+		return 0
+	case d.capacity == 0:
+		return defaultCapacityBytes
+	}
+	return max(0, d.capacity-d.root.ownedBytes())
+}
+
+func (n *node) ownedBytes() int64 {
+	bytes := n.ownedBlocks * blockBytes
+	for _, child := range n.names {
+		bytes += child.ownedBytes()
+	}
+	return bytes
+}
+
+// own gives a file the blocks of a range, all or none.
+func (d *Disk) own(n *node, offset, length int64) error {
+	first, end := offset/blockBytes, (offset+length+blockBytes-1)/blockBytes
+	if short := end - int64(len(n.owned)); short > 0 {
+		n.owned = append(n.owned, make([]bool, short)...)
+	}
+	var needed int64
+	for _, owned := range n.owned[first:end] {
+		if !owned {
+			needed++
+		}
+	}
+	if needed > 0 && needed*blockBytes > d.free() {
+		return disk.ErrFull
+	}
+	for i := first; i < end; i++ {
+		n.owned[i] = true
+	}
+	n.ownedBlocks += needed
+	n.size = max(n.size, offset+length)
+	return nil
+}
+
+// disown frees the blocks that lie wholly within a range.
+func (n *node) disown(offset, length int64) {
+	for i := (offset + blockBytes - 1) / blockBytes; i < min((offset+length)/blockBytes, int64(len(n.owned))); i++ {
+		if n.owned[i] {
+			n.owned[i] = false
+			n.ownedBlocks--
+		}
+	}
+}

@@ -1,0 +1,210 @@
+package wal
+
+import (
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-mq/drover/internal/base/disk"
+)
+
+// lostKey holds a value from when recovery finds a hole until the caller has
+// dealt with that, which may take more than one run.
+const lostKey = "wal/lost"
+
+// LostRecords reports that recovery found damage which it could not attribute.
+// Any stream may have forgotten entries, a term or a vote, whole streams may be
+// gone, and values may be older ones. Position does not show it. It stays true,
+// through restarts, until AcceptLoss.
+func (l *Log) LostRecords() bool { return len(l.Get(lostKey)) > 0 }
+
+// AcceptLoss says that the caller has written all that it needs to remember of LostRecords.
+func (l *Log) AcceptLoss() {
+	if l.LostRecords() {
+		l.Put(lostKey, nil)
+	}
+}
+
+func (l *Log) writeFault(err error) {
+	if errors.Is(err, disk.ErrFull) {
+		l.space.grownBytes = 0
+		l.setSpace(0, l.stats.TotalBytes) // The disk has said so, whatever was measured.
+		return
+	}
+	l.stats.WriteFaults++
+	l.reportFault(err)
+}
+
+func (l *Log) readFault(err error) {
+	l.stats.ReadFaults++
+	l.reportFault(err)
+}
+
+func (l *Log) reportFault(err error) {
+	if l.options.OnFault != nil {
+		l.options.OnFault(err)
+	}
+}
+
+// distrust has a segment evacuated. It reports the cause if it is the segment's first.
+func (l *Log) distrust(s *segment, cause error) {
+	if s.suspect {
+		return
+	}
+	s.suspect, s.evacuated, l.reviewDue = true, false, true
+	l.readFault(cause)
+	l.flushSoon()
+}
+
+// noteDamage takes the outcome of a read. It reports an I/O error that costs more
+// entries even if the segment is suspect already, since that tells of a disk that
+// keeps failing.
+func (s *Stream) noteDamage(list []wanted) {
+	l := s.log
+	faultsBefore, news := l.stats.ReadFaults, false
+	for i := range list {
+		w := &list[i]
+		if w.fault != nil && w.segment != nil {
+			l.distrust(w.segment, w.fault)
+		}
+		if w.raw != nil || !s.markDamaged(w.index, w.at) {
+			continue
+		}
+		news = true
+		ioError := w.fault != nil && !errors.Is(w.fault, ErrCorrupt)
+		if ioError && l.stats.ReadFaults == faultsBefore {
+			l.readFault(w.fault)
+		}
+	}
+	if news && l.options.OnDamage != nil && l.ticker != nil {
+		l.loop.Defer(func() { l.options.OnDamage(s) })
+	}
+}
+
+// markDamaged notes that the record at a place cannot be read, and reports
+// whether it is live and that is news.
+func (s *Stream) markDamaged(index uint64, at place) bool {
+	if at == s.checkpointAt && s.hasCheckpoint() {
+		news := !s.CheckpointDamaged()
+		s.damagedCheckpoint = at
+		return news
+	}
+	if known, ok := s.damaged[index]; ok && known == at || len(s.slotsAt(index, at)) == 0 {
+		return false
+	}
+	if s.damaged == nil {
+		s.damaged = map[uint64]place{}
+	}
+	s.damaged[index] = at
+	s.log.stats.DamagedEntries++
+	return true
+}
+
+// slotsAt returns where the stream refers to a place for an index.
+func (s *Stream) slotsAt(index uint64, at place) []*place {
+	return slices.DeleteFunc([]*place{s.retained(index), s.staged.find(index)}, func(p *place) bool { return p == nil || *p != at })
+}
+
+// Damaged returns, ascending, the retained and staged entries that could not be read.
+func (s *Stream) Damaged() []uint64 {
+	var indexes []uint64
+	for index, at := range s.damaged {
+		if len(s.slotsAt(index, at)) > 0 {
+			indexes = append(indexes, index)
+		} else {
+			delete(s.damaged, index)
+		}
+	}
+	slices.Sort(indexes)
+	return indexes
+}
+
+// CheckpointDamaged reports whether neither copy of the checkpoint could be read.
+// The caller should write another.
+func (s *Stream) CheckpointDamaged() bool {
+	return s.hasCheckpoint() && s.damagedCheckpoint == s.checkpointAt
+}
+
+// CheckpointIndex is the index of the latest checkpoint.
+func (s *Stream) CheckpointIndex() uint64 { return s.checkpointIndex }
+
+// Retains reports whether the stream has an entry, sound or not, in its Raft log or below it.
+func (s *Stream) Retains(index uint64) bool { return s.retained(index) != nil }
+
+// Repair writes a Damaged entry again, and reports whether it was one. In the
+// Raft log, e must have the term that the log has there. Below that, and for a
+// staged entry, it must be the committed one.
+func (s *Stream) Repair(e raftpb.Entry) bool {
+	old, ok := s.damaged[e.Index]
+	if !ok || len(s.slotsAt(e.Index, old)) == 0 {
+		return false
+	}
+	term, _ := s.Term(e.Index)
+	inLog := e.Index >= s.first && e.Index <= s.LastIndex() && *s.retained(e.Index) == old
+	if inLog && e.Term != term {
+		return false
+	}
+	l := s.log
+	l.reserve(recordOverheadBytes + len(e.Data))
+	var at place
+	if inLog {
+		at = s.writeEntry(&e)
+	} else {
+		at = s.writeBody(kindBody, e.Index, e.Data)
+	}
+	if inLog && e.Index > s.checkpointIndex {
+		s.logBytes += int64(at.size) - int64(old.size)
+	}
+	for _, slot := range s.slotsAt(e.Index, old) {
+		s.retain(at)
+		s.release(old)
+		*slot = at
+	}
+	delete(s.damaged, e.Index)
+	l.stats.RepairedEntries++
+	return true
+}
+
+// Discard drops the Raft log from an entry after the checkpoint on. The caller
+// knows that the entry is not committed.
+func (s *Stream) Discard(from uint64) {
+	s.mustExist()
+	s.log.reserveForCaller(recordOverheadBytes)
+	s.truncate(from)
+	s.writeState(s.state)
+}
+
+// Adopt takes another member's checkpoint, which is later than the stream's own.
+// If the Raft log has the checkpoint's entry, what follows that stays. Otherwise
+// all of it is superseded, as by Install. Live entries that the stream does not
+// hold become Damaged.
+func (s *Stream) Adopt(c Checkpoint) {
+	s.mustExist()
+	term, err := s.Term(c.Index)
+	matches := err == nil && term == c.Term
+	for _, index := range c.Live {
+		switch {
+		case matches && !s.Retains(index):
+			s.held.add(index, s.writeLost(index))
+			s.markDamaged(index, *s.held.find(index))
+		case !matches && !s.Holds(index):
+			s.staged.add(index, s.writeLost(index))
+			s.markDamaged(index, *s.staged.find(index))
+		}
+	}
+	if matches {
+		s.Checkpoint(c, c.Index+1)
+	} else {
+		s.Install(c, s.state)
+	}
+}
+
+// writeLost records that the stream lacks a committed entry. The record outranks
+// any other that a file may still have for that index.
+func (s *Stream) writeLost(index uint64) place {
+	s.log.reserve(recordOverheadBytes)
+	at := s.writeBody(kindLost, index, nil)
+	s.retain(at)
+	return at
+}

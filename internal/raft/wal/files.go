@@ -1,0 +1,254 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/wire"
+)
+
+const (
+	// sparesMin files are held back for when the disk is full. Up to sparesMax are
+	// kept, so that a steady log recycles files and never allocates one.
+	sparesMin = 3
+	sparesMax = sparesMin + 2
+	// preparePause follows a failure to prepare a file.
+	preparePause = 100 * time.Millisecond
+)
+
+// files is the part of a Log that takes segments through their life: planned,
+// prepared, written, retired, and then either spare or deleted.
+type files struct {
+	segments   []*segment // ascending; the last is the head
+	next       *segment   // follows the head, once planned
+	unprepared []*segment
+	retired    []*segment
+	spares     []*segment // the last is used first
+
+	preparing     bool        // of unprepared[0]
+	prepareRetry  *loop.Timer // pending after a failure
+	replenishing  bool
+	disposing     bool // of retired[0]
+	disposeFailed bool // until the next tick
+}
+
+func (f *files) head() *segment { return f.segments[len(f.segments)-1] }
+
+// segment returns the segment in use that has a number, or nil.
+func (f *files) segment(number uint32) *segment {
+	// Recent segments are the usual ones, and have no gaps between them.
+	if i := len(f.segments) - 1 - int(f.head().number-number); i >= 0 && f.segments[i].number == number {
+		return f.segments[i]
+	}
+	i, found := slices.BinarySearchFunc(f.segments, number, func(s *segment, n uint32) int { return cmp.Compare(s.number, n) })
+	if !found {
+		return nil
+	}
+	return f.segments[i]
+}
+
+func (l *Log) noteFileSize(s *segment, atLeast int) {
+	if atLeast > s.fileBytes {
+		l.noteGrowth(atLeast - s.fileBytes)
+		s.fileBytes = atLeast
+	}
+}
+
+func (l *Log) planNext() {
+	if l.next == nil {
+		l.next = newSegment(l.fs, l.dir, l.head().number+1, l.newSalt())
+		l.unprepared = append(l.unprepared, l.next)
+	}
+}
+
+func (l *Log) newSalt() uint64 { return l.loop.Rand().Uint64() }
+
+// giveSpare hands s, which has no file yet, that of a spare if there is one.
+func (l *Log) giveSpare(s *segment) {
+	if last := len(l.spares) - 1; last >= 0 {
+		spare := l.spares[last]
+		s.name, s.file, s.fileBytes, s.writtenBytes = spare.name, spare.file, spare.fileBytes, spare.writtenBytes
+		l.spares = l.spares[:last]
+	}
+}
+
+// prepareFiles gets the next file ready ahead of need, so that the end of a
+// segment costs a commit no directory operations.
+func (l *Log) prepareFiles() {
+	if l.head().usedBytes > l.options.SegmentBytes/2 {
+		l.planNext()
+	}
+	if len(l.unprepared) == 0 || l.preparing || l.prepareRetry.Pending() || l.stopped != nil {
+		return
+	}
+	s := l.unprepared[0]
+	l.giveSpare(s)
+	l.preparing = true
+	var err error
+	l.loop.Go(func() {
+		if err = s.prepare(l.options.SegmentBytes); err != nil {
+			_ = s.remove() // The fault may be this file's, so the next attempt takes another.
+		}
+	}, func() { l.prepared(s, err) })
+}
+
+func (l *Log) prepared(s *segment, err error) {
+	l.preparing = false
+	if err != nil {
+		l.noteGrowth(-s.fileBytes)
+		s.fileBytes, s.writtenBytes = 0, 0
+		l.writeFault(err)
+		l.prepareRetry = l.loop.After(preparePause, l.flushSoonFunc)
+		return
+	}
+	s.ready = true
+	l.noteFileSize(s, l.options.SegmentBytes)
+	l.unprepared = slices.Delete(l.unprepared, 0, 1)
+	l.replenishSpares()
+	l.flushSoon()
+}
+
+// replenishSpares allocates files until sparesMin are held back. It does so even
+// when the disk is low on room, since that is when they are needed.
+func (l *Log) replenishSpares() {
+	fits := l.freeBytes() >= int64(l.options.SegmentBytes)
+	if len(l.spares) >= sparesMin || !fits || l.replenishing || l.stopped != nil {
+		return
+	}
+	l.replenishing = true
+	s := newSegment(l.fs, l.dir, 0, l.newSalt())
+	var err error
+	l.loop.Go(func() { err = s.allocate(l.options.SegmentBytes) }, func() {
+		l.replenishing = false
+		if err != nil {
+			l.writeFault(err)
+			return
+		}
+		l.noteFileSize(s, l.options.SegmentBytes)
+		s.blank = true
+		// At the bottom, because a file that has been written before syncs faster.
+		l.spares = slices.Insert(l.spares, 0, s)
+		l.replenishSpares()
+	})
+}
+
+// retireEmpty takes the segments that hold nothing live out of use. Their files
+// are touched only once a manifest without them is durable, and with it all the
+// earlier records that emptied them.
+func (l *Log) retireEmpty() {
+	head, before := l.head(), len(l.retired)
+	l.segments = slices.DeleteFunc(l.segments, func(s *segment) bool {
+		empty := s.liveBytes == 0 && s != head
+		if empty {
+			l.retired = append(l.retired, s)
+		}
+		return empty
+	})
+	if len(l.retired) == before {
+		return
+	}
+	l.writeManifest()
+	for _, s := range l.retired[before:] {
+		s.retiredIn = l.opened
+	}
+	l.Sync(l.disposeOfRetired)
+}
+
+// writeManifest never ends the head, since that could empty a segment and call
+// for another manifest. The record needs no tracking: freeing its segment
+// writes a newer one.
+func (l *Log) writeManifest() {
+	var runs []byte
+	for i, s := range l.segments {
+		if i == 0 || l.segments[i-1].number != s.number-1 {
+			runs = wire.Uint(runs, s.number)
+		}
+		if s == l.head() || l.segments[i+1].number != s.number+1 {
+			runs = wire.Uint(runs, s.number)
+		}
+	}
+	l.reserveInHead(recordOverheadBytes + len(runs))
+	l.endRecord(append(l.beginRecord(kindManifest, 0, 0), runs...))
+}
+
+// disposal is what becomes of a retired file.
+type disposal int
+
+const (
+	deleted disposal = iota
+	recycled
+	// wiped is recycled and overwritten with zeros. It is for expunging on a disk
+	// that is low on room, where a file that is deleted may never be had again.
+	wiped
+)
+
+func (l *Log) chooseDisposal(s *segment) disposal {
+	usual := l.options.SegmentBytes
+	usable := s.file != nil && usual <= s.fileBytes && s.fileBytes <= usual+usual/8
+	needed := l.space.low && len(l.spares) < sparesMin
+	switch {
+	case !usable || s.suspect && !needed:
+		return deleted
+	case l.expunging() && needed:
+		return wiped
+	case l.expunging() || len(l.spares) >= sparesMax || l.space.low && !needed:
+		return deleted
+	}
+	return recycled
+}
+
+// disposeOfRetired recycles or deletes retired files, one at a time.
+func (l *Log) disposeOfRetired() {
+	if l.disposing || l.disposeFailed || l.stopped != nil {
+		return
+	}
+	if len(l.retired) == 0 {
+		l.advanceExpunge()
+		return
+	}
+	s := l.retired[0]
+	if s.retiredIn > l.durable || s.readers > 0 {
+		return
+	}
+	how := l.chooseDisposal(s)
+	l.disposing = true
+	var err error
+	l.loop.Go(func() { err = s.dispose(how) }, func() { l.disposed(s, how, err) })
+}
+
+func (l *Log) disposed(s *segment, how disposal, err error) {
+	l.disposing = false
+	l.retired = slices.Delete(l.retired, 0, 1)
+	if err != nil {
+		// The file can wait: replaying a retired segment does no harm.
+		l.writeFault(err)
+		s.suspect, l.disposeFailed, l.retired = true, true, append(l.retired, s)
+		return
+	}
+	l.noteGrowth(-s.catalogBytes)
+	s.catalogBytes, s.blank = 0, how == wiped
+	switch {
+	case how == deleted:
+		l.noteGrowth(-s.fileBytes)
+	case l.expunging() && !s.blank:
+		l.retired = append(l.retired, s)
+	default:
+		l.spares = append(l.spares, s)
+	}
+	l.flushSoon()
+	l.disposeOfRetired()
+}
+
+func (l *Log) closeFiles() error {
+	var err error
+	for _, s := range slices.Concat(l.segments, l.retired, l.spares) {
+		err = errors.Join(err, s.close())
+	}
+	if l.next != nil {
+		err = errors.Join(err, l.next.close())
+	}
+	return err
+}

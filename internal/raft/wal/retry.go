@@ -1,0 +1,93 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/disk"
+	"github.com/drover-mq/drover/internal/base/loop"
+)
+
+// A batch whose write or sync fails is written again in full. Syncing alone would
+// not do: after a failed sync the kernel may consider the lost pages clean.
+//
+// Attempts alternate between the same file and a new one that takes its place,
+// since the fault may be a passing one, or the file's own. They go on for ever.
+// Meanwhile no Sync ends, so the node acknowledges nothing, and its peers treat
+// it as down once it has been Stalled for long.
+
+const retryPauseMax = time.Second
+
+// retry is the state of the attempts to write one batch.
+type retry struct {
+	failures int
+	full     bool // the last was for lack of room
+	timer    *loop.Timer
+}
+
+func (l *Log) writeFailed() {
+	r := &l.retry
+	l.writeFault(l.flightErr)
+	r.full = errors.Is(l.flightErr, disk.ErrFull)
+	r.timer = l.loop.After(min(time.Millisecond<<min(r.failures, 10), retryPauseMax), l.flushSoonFunc)
+	r.failures++
+	l.flight, l.flightStart, l.flightErr = batch{}, 0, nil
+}
+
+// writeAgain starts another attempt at the batch in flight.
+func (l *Log) writeAgain() {
+	b, size := &l.flight, l.options.SegmentBytes
+	// other is the file to be used or deleted. It has none if there is no spare.
+	other := newSegment(l.fs, l.dir, b.segment.number, l.newSalt())
+	elsewhere := l.retry.failures%2 == 0
+	// No spare holds a batch that overflows its segment, but deleting one makes room.
+	makeRoom := elsewhere && l.retry.full && b.offset+len(b.data) > size
+	if elsewhere {
+		l.giveSpare(other)
+	}
+	moved := false
+	l.loop.Go(func() {
+		var err error
+		switch {
+		case makeRoom:
+			err = cmp.Or(other.remove(), b.write())
+		case elsewhere:
+			err = b.writeTo(other, size)
+			moved = err == nil
+		default:
+			err = b.write()
+		}
+		// This or an earlier attempt may have renamed a file.
+		l.flightErr = cmp.Or(err, l.fs.SyncDir(l.dir))
+	}, func() {
+		l.noteGrowth(-other.fileBytes)
+		if s := b.segment; moved {
+			l.noteGrowth(max(size, other.fileBytes) - s.fileBytes)
+			s.fileBytes = max(size, other.fileBytes)
+		}
+		l.written()
+	})
+}
+
+// writeTo writes the batch to the file of another segment, or a new one if that
+// has none, and makes it the file of its own. What precedes the batch is copied,
+// and what cannot be read of that is damaged in the copy. It blocks. If it fails,
+// the other file is deleted.
+func (b *batch) writeTo(other *segment, size int) error {
+	s := b.segment
+	start := make([]byte, b.offset, b.offset+len(b.data))
+	_ = readAround(start, s.read)
+	copy(start, encodeSegmentHeader(formatVersion, s.number, s.salt))
+	b.seal()
+	err := other.fill(append(start, b.data...), size)
+	if err == nil {
+		err = s.fs.Rename(other.name, s.path(segmentSuffix))
+	}
+	if err != nil {
+		return errors.Join(err, other.remove())
+	}
+	s.name = s.path(segmentSuffix)
+	_ = s.setFile(other.file) // The old file has no name any more.
+	return nil
+}

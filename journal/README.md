@@ -22,6 +22,7 @@ Figures in these files belong to the commit of their day. The current ones are i
 | [sessions](sessions.md) | why an election or a move is invisible to clients |
 | [delayed-acks](delayed-acks.md) | one entry a message, against eager acks and commit notices |
 | [routing](routing.md), [routing-leases](routing-leases.md) | routing on knowledge that may be stale |
+| [relays](relays.md) | going around a broken link; overturns "a one-way link looks like a failure", and the 15 s of `/readyz` in [cut-off-nodes](cut-off-nodes.md) |
 | [cut-off-nodes](cut-off-nodes.md) | when a node should let its clients go |
 | [gateway](gateway.md), [transport](transport.md) | what a connection and a frame cost |
 | [cpu](cpu.md) | waking threads, and fresh memory |

@@ -109,6 +109,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The disk of {{ $labels.instance }} takes no more messages or copies", runbook: "docs/runbooks/warnings.md#disk_full"}
 
+      - alert: DroverLinkBroken
+        expr: drover_warning{code="link_broken"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} reaches some nodes only through another", runbook: "docs/runbooks/warnings.md#link_broken"}
+
       - alert: DroverMovesBlocked
         expr: max by (job) (drover_warning{code="moves_blocked"}) == 1
         for: 2m

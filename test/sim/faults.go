@@ -70,6 +70,7 @@ var faults = []fault{
 	{"isolate a copy that is moving", partitionOf((*cluster).mover)},
 	{"split", partitionOf(func(c *cluster) []*node { return c.where(func(*node) bool { return c.oneIn(2) }) })},
 	{"cut one link", (*cluster).cutLink},
+	{"partial partition", (*cluster).partialPartition},
 	{"lose frames", (*cluster).loseFrames},
 	{"delay frames", (*cluster).delayFrames},
 	{"stalled disk", (*cluster).stallDisk},

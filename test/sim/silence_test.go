@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -53,6 +54,7 @@ func TestAQuietPublisherIsRememberedAcrossAnOutage(t *testing.T) {
 		gateway := s.bystander()
 		s.confirm(s.queue, gateway, 1, time.Second)
 		s.pass(20 * time.Second)
+		s.net.NoRelays = true // Otherwise these cuts would part nobody.
 		mendOne, mendOther := s.sever([]*node{former, followers[1]}, followers[:1]), s.sever([]*node{former}, followers[1:])
 		s.await("the queue closes", 5*time.Second, func() bool { return s.leader(s.group) == nil })
 		mendOne()
@@ -98,5 +100,32 @@ func TestAQueueIsNotClosedForAnHeirThatFellSilentDuringTheMove(t *testing.T) {
 			s.pass(30 * time.Millisecond)
 		}
 		s.expect(s.leader(s.group) != leader, "%s still leads", leader.name)
+	})
+}
+
+// The leader is left with one follower in direct reach, which goes on trusting it.
+func TestTheMetadataOutlivesADeadVoterAndTwoBrokenLinks(t *testing.T) {
+	stage(t, 5, 5, 5, func(s scene) {
+		leader := s.leader(ident.MetaGroup)
+		others := s.where(func(n *node) bool { return n != leader })
+		s.kill(others[0])
+		s.mends = append(s.mends, s.sever([]*node{leader}, others[1:3]))
+		for range 20 {
+			s.timeCommand(pick(s.cluster, leader, others[1], others[2], others[3]))
+			s.pass(500 * time.Millisecond)
+		}
+		s.pass(servedWithin)
+	})
+}
+
+func TestAQueueWhoseLeaderFallsSilentStallsForUnderASecond(t *testing.T) {
+	stage(t, 20, 7, 7, func(s scene) {
+		s.traffic()
+		leader, _ := s.copies()
+		gateway := s.bystander()
+		s.confirm(s.queue, gateway, 1, time.Second)
+		s.pass(s.between(0, time.Second))
+		s.isolate(leader)
+		s.confirm(s.queue, gateway, 1, time.Second)
 	})
 }

@@ -25,6 +25,8 @@ type player func(seed uint64, story io.Writer) Result
 func TestSeeds(t *testing.T)  { runChosenSeeds(t, Run) }
 func TestAmbush(t *testing.T) { runChosenSeeds(t, Ambush) }
 
+func TestPartialPartitions(t *testing.T) { runChosenSeeds(t, Partial) }
+
 func runChosenSeeds(t *testing.T, play player) {
 	if *oneSeed >= 0 {
 		if r := play(uint64(*oneSeed), os.Stdout); r.Err != nil {

@@ -19,6 +19,8 @@ var (
 
 	DiskFull = define("disk_full", Degraded)
 
+	LinkBroken = define("link_broken", Degraded)
+
 	MovesBlocked = define("moves_blocked", Degraded)
 
 	NoMetadata = define("no_metadata", Critical)

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// downAfter is added to the mesh's own patience, which is 1.25 s for a
+	// downAfter is added to the mesh's own patience, which is 0.75 s or more for a
 	// silent node and none for one that refuses connections.
 	downAfter = 500 * time.Millisecond
 	// muteAfter is how long a node may answer heartbeats yet not subscribe.

@@ -77,6 +77,7 @@ func (c *Client) subscribe(to ident.Node) {
 	if to != 0 {
 		self := meta.Node{Name: c.opts.Name, Rack: c.opts.Rack, Addr: c.mesh.Addr(), Boot: c.mesh.Boot()}
 		c.send(to, protocol.ToController{Subscribe: &self, Stray: c.stray})
+		c.mesh.Doubt(to)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 // AddrBytesMax is the length of the longest address that a node can advertise.
 const AddrBytesMax = 260
 
-const headerBytesMax = 128 + AddrBytesMax
+const headerBytesMax = 192 + AddrBytesMax
 
 const (
 	flagWatching   = 1 << iota // keep sending heartbeats
@@ -38,13 +38,17 @@ type header struct {
 	echoBoot ident.Boot
 	echo     time.Duration
 	mark     mark
+
+	receipt receipt
 }
 
 func (m *Mesh) header(k *link) header {
+	now := m.loop.Now()
 	h := header{
 		cluster: m.Cluster(), from: m.Self(), to: k.node, addr: m.addr,
-		boot: m.Boot(), position: m.store.Position(), stamp: m.loop.Now(),
-		echoBoot: k.boot, echo: k.theirStamp, mark: k.mark,
+		boot: m.Boot(), position: m.store.Position(), stamp: now,
+		echoBoot: k.boot, echo: k.arrivals.stamp, mark: k.mark,
+		receipt: k.arrivals.receipt(now, m.lag),
 	}
 	if (k.watchers > 0 || k.down) && !m.inCrowd(k) {
 		h.flags |= flagWatching
@@ -52,7 +56,7 @@ func (m *Mesh) header(k *link) header {
 	if k.asking {
 		h.flags |= flagAsking
 	}
-	if m.store.Stalled() > stallLimit {
+	if m.Stalled() {
 		h.flags |= flagStalled
 	}
 	if m.resting {
@@ -65,12 +69,12 @@ func (m *Mesh) header(k *link) header {
 }
 
 func (h *header) append(b []byte) []byte {
-	b = append(b, h.flags)
+	b = append(b, plainFrame, h.flags)
 	b = wire.Fixed(wire.Fixed(wire.Fixed(b, h.cluster), h.from), h.to)
 	b = wire.Uint(wire.Bytes(b, h.addr), h.number)
 	b = wire.Int(wire.Uint(wire.Uint(b, h.boot), h.position), h.stamp)
 	b = wire.Int(wire.Uint(b, h.echoBoot), h.echo)
-	return h.mark.append(b)
+	return h.receipt.append(h.mark.append(b))
 }
 
 func readHeader(r *wire.Reader) header {
@@ -80,6 +84,7 @@ func readHeader(r *wire.Reader) header {
 		addr: r.Bytes(), number: r.Uint(),
 		boot: ident.Boot(r.Uint()), position: r.Uint(), stamp: time.Duration(r.Int()),
 		echoBoot: ident.Boot(r.Uint()), echo: time.Duration(r.Int()), mark: readMark(r),
+		receipt: readReceipt(r),
 	}
 	if len(h.addr) > AddrBytesMax {
 		r.Fail()

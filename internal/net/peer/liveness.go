@@ -8,10 +8,14 @@ import (
 )
 
 const (
-	beatPeriod = 250 * time.Millisecond
+	// Links are judged every tickPeriod, and get a heartbeat every beatPeriod.
+	tickPeriod = 50 * time.Millisecond
+	beatPeriod = 5 * tickPeriod
 	// silenceLimit is the age at which an echo stops proving life. On a quiet
 	// link an echo is up to two beats old when the next arrives.
 	silenceLimit = 1250 * time.Millisecond
+	// doubtMemory is how long a Doubt keeps a link looking for an answer.
+	doubtMemory = 3 * time.Second
 	// stallLimit is how long a sync may take before the node reports itself.
 	stallLimit = 2 * time.Second
 	// redialPeriod keeps TCP's backoff from outlasting a partition.
@@ -26,10 +30,19 @@ const (
 )
 
 // health is the detector's part of a link.
+//
+// A link makes progress whenever a later stamp of ours comes back, however late. So
+// a peer that is slow stays alive, and one that is silent or deaf does not. While an
+// answer is expected and none comes, the link goes through these stages:
+//
+//	askAfter        the peer is asked
+//	a step later    it is asked through relays too (search.go)
+//	patience        it is down, if it is watched (delay.go)
 type health struct {
 	watchers   int
 	loose      int  // those of watchers that can wait for a verdict
 	asking     bool // the next frame wants an answer
+	asked      bool // since the last progress
 	active     bool
 	down       bool
 	resting    bool
@@ -38,12 +51,18 @@ type health struct {
 	since      time.Duration // when down last changed, or the node restarted
 	downAt     time.Duration
 	doubtedAt  time.Duration
-	graceFrom  time.Duration // silence before this does not count
 	keepUntil  time.Duration // heartbeats go on until then without a watcher
 	echo       time.Duration // our latest stamp that came back
-	theirStamp time.Duration
+	progressAt time.Duration // when it did
+	quietSince time.Duration // progressAt, or later if no answer was expected then
+	heardAt    time.Duration // when any frame last came
+	directAt   time.Duration // when the route was last direct
 	lastSent   time.Duration
 	lastRedial time.Duration
+	scoutedAt  time.Duration
+
+	delay    delay
+	theirLag time.Duration
 }
 
 // Watch starts heartbeats with n, until as many calls of Unwatch.
@@ -52,8 +71,8 @@ func (m *Mesh) Watch(n ident.Node) {
 		return
 	}
 	k := m.link(n)
-	if k.watchers++; k.watchers == 1 && m.loop.Now() > k.keepUntil {
-		k.graceFrom = m.loop.Now()
+	k.watchers++
+	if k.watchers == 1 && m.loop.Now() > k.keepUntil {
 		m.greet(k)
 	}
 	m.activate(k)
@@ -66,7 +85,8 @@ func (m *Mesh) Unwatch(n ident.Node) {
 	}
 	k := m.links[n]
 	// Linger, so that brief watches in a row add up to a verdict.
-	if k.watchers--; k.watchers == 0 && k.down {
+	k.watchers--
+	if k.watchers == 0 && k.down {
 		k.keepUntil = m.loop.Now() + downMemory
 	} else if k.watchers == 0 {
 		k.keepUntil = m.loop.Now() + 2*silenceLimit
@@ -77,7 +97,8 @@ func (m *Mesh) Unwatch(n ident.Node) {
 // the whole cluster. Their heartbeats together cost a fixed amount, so the more
 // there are, the later a silent one is found out.
 func (m *Mesh) WatchLoosely(n ident.Node) {
-	if m.Watch(n); n != m.Self() {
+	m.Watch(n)
+	if n != m.Self() {
 		m.links[n].loose++
 	}
 }
@@ -88,21 +109,35 @@ func (m *Mesh) UnwatchLoosely(n ident.Node) {
 		return
 	}
 	k := m.links[n]
-	if k.loose--; k.watchers == 1 && !k.down && m.crowd > crowdMin {
+	k.loose--
+	if k.watchers == 1 && !k.down && m.crowd > crowdMin {
 		k.watchers = 0 // To linger would be to start the heartbeats that it was spared.
 		return
 	}
 	m.Unwatch(n)
 }
 
-// Doubt hastens the verdict on a loosely watched peer.
+// Doubt says that an answer from n is awaited. If none comes, the mesh looks for
+// another route, even if n is not watched; and one that is watched loosely is judged
+// as promptly as any.
 func (m *Mesh) Doubt(n ident.Node) {
-	if k := m.links[n]; k != nil {
+	if n != m.Self() {
+		k := m.link(n)
 		k.doubtedAt = m.loop.Now()
+		m.activate(k)
 	}
 }
 
-func (k *link) onlyLoose() bool { return k.loose == k.watchers && (k.loose > 0 || k.down) }
+func (k *link) doubted(now time.Duration) bool {
+	return k.echo < k.doubtedAt && now-k.doubtedAt < doubtMemory
+}
+
+// kept reports whether k gets heartbeats, or is asked in their place.
+func (k *link) kept(now time.Duration) bool { return k.watchers > 0 || now < k.keepUntil }
+
+func (k *link) onlyLoose() bool {
+	return k.loose == k.watchers && (k.loose > 0 || k.down) && k.route.relay == 0
+}
 
 // inCrowd reports whether k is asked now and then, in place of heartbeats.
 func (m *Mesh) inCrowd(k *link) bool { return m.crowd > crowdMin && k.onlyLoose() }
@@ -110,14 +145,14 @@ func (m *Mesh) inCrowd(k *link) bool { return m.crowd > crowdMin && k.onlyLoose(
 func (m *Mesh) crowdPeriod() time.Duration { return time.Duration(m.crowd) * crowdGap }
 
 // spares reports whether k is in the crowd, and it is not its turn to be asked.
-func (m *Mesh) spares(k *link) bool {
+func (m *Mesh) spares(k *link, now time.Duration) bool {
 	if k.down {
-		return m.inCrowd(k) && m.loop.Now()-k.lastSent < m.crowdPeriod()
+		return m.inCrowd(k) && now-k.lastSent < m.crowdPeriod()
 	}
-	return m.inCrowd(k) && k.echo >= k.doubtedAt && m.loop.Now()-k.echo < m.crowdPeriod()
+	return m.inCrowd(k) && !k.doubted(now) && now-k.echo < m.crowdPeriod()
 }
 
-// Alive is optimistic: it holds unless n was watched and stayed silent,
+// Alive is optimistic: it holds unless n was watched and answered by no route,
 // refuses connections, or says that its disk has stalled.
 func (m *Mesh) Alive(n ident.Node) bool {
 	k := m.links[n]
@@ -137,6 +172,9 @@ func (m *Mesh) Heard(n ident.Node) bool {
 	k := m.links[n]
 	return n == m.Self() || k != nil && !k.down && k.echo != 0 && m.loop.Now()-k.echo < silenceLimit
 }
+
+// Stalled reports whether this node's disk has stopped syncing, so that its peers take it for dead.
+func (m *Mesh) Stalled() bool { return m.store.Stalled() > stallLimit }
 
 // Rest tells the peers that this node is about to stop.
 func (m *Mesh) Rest() {
@@ -159,7 +197,7 @@ func (m *Mesh) Links() int { return len(m.active) }
 func (m *Mesh) Broken(addr string, refused bool) {
 	for _, k := range slices.Clone(m.byAddr[addr]) {
 		switch {
-		case k.down || k.sent == 0:
+		case k.down || k.sent == 0 || k.route.relay != 0:
 		case refused:
 			m.setDown(k, true)
 		default:
@@ -172,8 +210,20 @@ func (m *Mesh) Broken(addr string, refused bool) {
 func (m *Mesh) activate(k *link) {
 	if !k.active {
 		k.active = true
+		k.answered(m.loop.Now())
 		m.active = append(m.active, k)
 	}
+}
+
+// answered ends the wait for an answer.
+func (k *link) answered(now time.Duration) {
+	k.quietSince, k.asked, k.search = now, false, search{}
+}
+
+// ask sends k a frame in this turn, which it must answer at once.
+func (m *Mesh) ask(k *link) {
+	k.asking = true
+	m.greet(k)
 }
 
 // AnsweredSince reports whether n has completed a round trip that began at t or
@@ -183,8 +233,7 @@ func (m *Mesh) AnsweredSince(n ident.Node, t time.Duration) bool {
 		return true
 	}
 	if k := m.link(n); !k.down {
-		k.asking = true
-		m.greet(k)
+		m.ask(k)
 	}
 	return false
 }
@@ -196,93 +245,4 @@ func (m *Mesh) HeardSince(n ident.Node, t time.Duration) bool {
 	}
 	k := m.link(n)
 	return !k.down && k.echo >= t
-}
-
-func (m *Mesh) hear(k *link, h *header) {
-	now := m.loop.Now()
-	if h.stamp >= k.theirStamp {
-		k.theirStamp, k.resting = h.stamp, h.flags&flagResting != 0
-	}
-	if h.flags&flagWatching != 0 {
-		if !k.active {
-			k.graceFrom = now
-			m.greet(k)
-		}
-		k.keepUntil = max(k.keepUntil, now+silenceLimit)
-		m.activate(k)
-	}
-	if h.flags&flagAsking != 0 {
-		m.greet(k)
-	}
-	if h.flags&flagStalled != 0 {
-		m.setDown(k, true)
-		return
-	}
-	if h.echoBoot == m.Boot() && h.echo <= now {
-		k.echo = max(k.echo, h.echo)
-	}
-	if k.down && k.echo >= k.downAt && now-k.echo < silenceLimit {
-		m.setDown(k, false)
-	}
-}
-
-func (m *Mesh) setDown(k *link, down bool) {
-	if k.down == down {
-		return
-	}
-	now := m.loop.Now()
-	k.down, k.since, k.lastRedial = down, now, now
-	if !down {
-		k.keepUntil = min(k.keepUntil, now+silenceLimit)
-		m.opts.Log.Debug("peer is up", "peer", k.addr)
-		m.emit(k, Up)
-		return
-	}
-	k.downAt, k.keepUntil = now, now+downMemory
-	m.activate(k)
-	m.opts.Log.Debug("peer is down", "peer", k.addr)
-	m.emit(k, Down)
-}
-
-func (m *Mesh) beat() {
-	now := m.loop.Now()
-	// If this node was the one that stood still, the silence proves nothing.
-	wasStalled := now-m.lastBeat > 2*beatPeriod
-	m.lastBeat = now
-	m.crowd = 0
-	m.active = slices.DeleteFunc(m.active, func(k *link) bool {
-		if k.onlyLoose() {
-			m.crowd++
-		}
-		if k.active = k.watchers > 0 || now < k.keepUntil; !k.active && k.down {
-			k.down, k.since = false, now
-		}
-		return !k.active
-	})
-	for _, k := range slices.Clone(m.active) {
-		spared, redialAfter := m.spares(k), redialPeriod
-		if m.inCrowd(k) {
-			// A machine that is only overloaded never recovers if the whole cluster keeps dialling it.
-			redialAfter = max(redialAfter, 4*m.crowdPeriod())
-		}
-		if wasStalled || spared {
-			k.graceFrom = now
-		}
-		if k.watchers > 0 && now-max(k.echo, k.graceFrom) > silenceLimit {
-			m.setDown(k, true)
-		}
-		if k.down && now-k.lastRedial > redialAfter && !m.addrInUse(k.addr) {
-			k.lastRedial = now
-			m.net.Drop(k.addr)
-		}
-		k.asking = k.asking || m.inCrowd(k) && !spared
-		if k.asking || now-k.lastSent > beatPeriod/2 && (!spared || !k.down && now < k.keepUntil) {
-			m.greet(k)
-		}
-	}
-}
-
-// addrInUse reports whether a newer disk answers at a dead one's address.
-func (m *Mesh) addrInUse(addr string) bool {
-	return slices.ContainsFunc(m.byAddr[addr], func(k *link) bool { return m.Heard(k.node) })
 }

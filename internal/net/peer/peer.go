@@ -5,7 +5,9 @@
 // needs no traffic of its own for any of them:
 //
 //   - It carries the sender's clock and echoes the receiver's. A node is alive
-//     while recent stamps come back, so a one-way link looks like a failure.
+//     while later stamps keep coming back.
+//   - It says by which route the receiver's frames arrive. If the direct link fails,
+//     either way, they go through another node until it works again.
 //   - It is numbered. A gap tells both ends to resend.
 //   - It carries the sender's synced log position, and the highest that the
 //     sender has seen from the receiver. See [Identity].
@@ -100,22 +102,26 @@ type Mesh struct {
 	id    *Identity
 	addr  []byte // opts.Addr, as headers need it
 
-	links       map[ident.Node]*link
-	byAddr      map[string][]*link
-	active      []*link // those that need heartbeats
-	dirty       []*link // those with a frame to send in this turn
-	spare       [][]byte
-	handlers    [kinds]func(ident.Node, []byte)
-	subscribers []func(ident.Node, Event)
-	flushFunc   func()
+	links               map[ident.Node]*link
+	byAddr              map[string][]*link
+	known               []*link // all of them, in a repeatable order
+	active              []*link // those that need heartbeats
+	dirty               []*link // those with a frame to send in this turn
+	spare               [][]byte
+	handlers            [kinds]func(ident.Node, []byte)
+	subscribers         []func(ident.Node, Event)
+	flushFunc, tickFunc func()
 
-	crowd        int // the links that were only watched loosely at the last beat
-	lastBeat     time.Duration
-	lastForeign  time.Duration
-	marksChanged bool
-	silenced     bool
-	metCluster   bool
-	resting      bool
+	crowd              int           // the links that were only watched loosely at the last beat
+	lag                time.Duration // averageDelay, at the last beat
+	lastTick, nextBeat time.Duration
+	searcher           searcher
+	relayedBytes       uint64
+	lastForeign        time.Duration
+	marksChanged       bool
+	silenced           bool
+	metCluster         bool
+	resting            bool
 }
 
 // link is what this node knows of one other.
@@ -132,6 +138,9 @@ type link struct {
 	mark    mark // the highest position that we have seen of its log
 	vouched bool // we have checked the mark that it holds of ours
 	health
+	arrivals arrivals
+	route    route
+	search   search
 }
 
 // New returns a mesh. The identity must be durable before anything is sent.
@@ -141,11 +150,12 @@ func New(l loop.Loop, net Network, store Store, o Options) *Mesh {
 	}
 	m := &Mesh{
 		loop: l, net: net, store: store, opts: o, id: o.Identity, addr: []byte(o.Addr),
-		links: map[ident.Node]*link{}, byAddr: map[string][]*link{}, lastBeat: l.Now(),
+		links: map[ident.Node]*link{}, byAddr: map[string][]*link{}, lastTick: l.Now(), searcher: newSearcher(),
 	}
 	m.flushFunc = m.flush
 	m.loadMarks()
-	loop.Every(l, beatPeriod, m.beat)
+	m.tickFunc = m.tick
+	l.After(time.Duration(l.Rand().Int64N(int64(beatPeriod))), m.tickFunc) // so that nodes do not beat together
 	loop.Every(l, markPeriod, m.saveMarks)
 	loop.Every(l, sparePeriod, func() { m.spare = nil })
 	return m
@@ -233,17 +243,13 @@ func (m *Mesh) SendBulk(to ident.Node, kind Kind, parts ...[]byte) {
 		return
 	}
 	k := m.link(to)
-	m.sendAlone(k.addr, transport.Bulk, m.header(k), kind, parts)
+	m.transmit(k.route.relay, k, transport.Bulk, m.header(k), appendMessage(m.buffer(), kind, parts))
 }
 
 // SendAddr sends a message to whichever node is at addr.
 func (m *Mesh) SendAddr(addr string, kind Kind, parts ...[]byte) {
-	m.sendAlone(addr, transport.Main, m.header(&link{}), kind, parts)
-}
-
-func (m *Mesh) sendAlone(addr string, lane transport.Lane, h header, kind Kind, parts [][]byte) {
-	buf := appendMessage(m.buffer(), kind, parts)
-	m.transmit(addr, lane, h, buf)
+	k := &link{addr: addr}
+	m.transmit(0, k, transport.Main, m.header(k), appendMessage(m.buffer(), kind, parts))
 }
 
 func appendMessage(b []byte, kind Kind, parts [][]byte) []byte {
@@ -287,19 +293,22 @@ func (m *Mesh) sendFrame(k *link) {
 	if k.sawGap {
 		h.flags |= flagSawGap
 	}
-	m.transmit(k.addr, transport.Main, h, k.out)
+	m.transmit(k.route.relay, k, transport.Main, h, k.out)
 	k.out, k.sawGap, k.asking, k.lastSent = nil, false, false, h.stamp
 }
 
-// transmit puts h in the room that buffer left for it, and sends the frame.
-func (m *Mesh) transmit(addr string, lane transport.Lane, h header, buf []byte) {
+// transmit puts h in the room that buffer left for it, and sends the frame to k
+// through relay, or directly if that is zero.
+func (m *Mesh) transmit(relay ident.Node, k *link, lane transport.Lane, h header, buf []byte) {
 	var scratch [headerBytesMax]byte
 	head := h.append(scratch[:0])
 	frame := buf[headerBytesMax-len(head):]
 	copy(frame, head)
-	if addr != "" && !m.silenced {
-		m.net.Send(addr, lane, frame)
-	}
+	m.sendVia(relay, k, lane, frame)
+	m.recycle(buf)
+}
+
+func (m *Mesh) recycle(buf []byte) {
 	if cap(buf) <= spareBytesMax && len(m.spare) < 64 {
 		m.spare = append(m.spare, buf)
 	}
@@ -317,8 +326,18 @@ func (m *Mesh) buffer() []byte {
 // Receive takes a frame from the network.
 func (m *Mesh) Receive(frame []byte) {
 	r := wire.NewReader(frame)
+	var e envelope
+	if kind := r.Byte(); kind != plainFrame {
+		e = readEnvelope(kind, r)
+		if r.Err() == nil && kind == frameToRelay && !m.silenced {
+			m.pass(e, frame[len(frame)-r.Len():])
+		}
+		if kind != relayedFrame || r.Byte() != plainFrame {
+			return
+		}
+	}
 	h := readHeader(r)
-	if r.Err() != nil || m.silenced || !m.admit(&h) {
+	if r.Err() != nil || m.silenced || !m.admit(&h, e) {
 		return
 	}
 	joined := h.cluster != 0 && h.cluster == m.Cluster()
@@ -332,7 +351,7 @@ func (m *Mesh) Receive(frame []byte) {
 }
 
 // admit acts on a header, and reports whether the frame's messages count.
-func (m *Mesh) admit(h *header) bool {
+func (m *Mesh) admit(h *header, e envelope) bool {
 	if h.from == 0 || h.from == m.Self() {
 		return false
 	}
@@ -357,7 +376,7 @@ func (m *Mesh) admit(h *header) bool {
 	}
 	rebooted := k.boot != 0 && h.boot > k.boot
 	if h.boot > k.boot {
-		k.boot, k.received, k.theirStamp = h.boot, 0, 0
+		k.boot, k.received, k.arrivals, k.delay = h.boot, 0, arrivals{}, delay{}
 	}
 	if h.to != 0 && !m.witness(k, h) {
 		return false
@@ -366,7 +385,10 @@ func (m *Mesh) admit(h *header) bool {
 		k.since = m.loop.Now()
 		m.emit(k, Rebooted)
 	}
-	m.hear(k, h)
+	m.hear(k, h, e.first)
+	if e.first != 0 {
+		m.answerRelayed(k, h, e)
+	}
 	return m.sequence(k, h)
 }
 
@@ -408,7 +430,7 @@ func (m *Mesh) turnAway(h *header) {
 	if h.flags&flagTurnedAway == 0 {
 		answer := m.header(&link{})
 		answer.flags |= flagTurnedAway
-		m.transmit(string(h.addr), transport.Main, answer, m.buffer())
+		m.transmit(0, &link{addr: string(h.addr)}, transport.Main, answer, m.buffer())
 	} else if m.opts.OnForeign != nil {
 		m.opts.OnForeign(string(h.addr), h.cluster)
 	}
@@ -430,7 +452,7 @@ func (m *Mesh) link(n ident.Node) *link {
 	k := m.links[n]
 	if k == nil {
 		k = &link{node: n}
-		m.links[n] = k
+		m.links[n], m.known = k, append(m.known, k)
 	}
 	return k
 }

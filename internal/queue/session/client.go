@@ -109,6 +109,16 @@ func (c *Client) Stats() Stats {
 	return s
 }
 
+// ReachesALeader reports whether some session has a leader on another node that is alive.
+func (c *Client) ReachesALeader() bool {
+	for _, s := range c.sessions {
+		if s.found && s.leader != c.mesh.Self() && c.mesh.Alive(s.leader) {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *Client) confirmed(now, took time.Duration) {
 	c.stats.Confirmed++
 	c.rotate(now)

@@ -175,7 +175,6 @@ func (s *session) chase(now time.Duration) {
 		if s.triedAt < s.progressAt {
 			s.tries = 0
 		}
-		s.client.mesh.Doubt(s.leader)
 		s.askAround(now, true)
 	}
 	s.wakeBy(s.chaseAt())
@@ -241,5 +240,6 @@ func (s *session) awaitsAnswer() bool {
 // hello carries no commands, so asking a wrong node costs little, and leaves
 // no doubt about what may have applied.
 func (s *session) hello(n ident.Node, doubt bool) {
+	s.client.mesh.Doubt(n)
 	s.send(n, protocol.Request{First: s.nextNumber(), Hello: true, Doubt: doubt}, s.client.scratch[:0])
 }

@@ -73,6 +73,7 @@ type testCluster struct {
 func newCluster(t testing.TB, seed uint64, size int) *testCluster {
 	c := &testCluster{TB: t, World: virtual.NewWorld(seed), cut: map[string]bool{}}
 	c.net = memnet.New(c.World)
+	c.net.NoRelays = true // These scenes cut single links to part two replicas.
 	c.net.Lose = func(from, to string) bool { return c.cut[from] || c.cut[to] }
 	for i := range size {
 		c.nodes = append(c.nodes, &testNode{addr: fmt.Sprint("n", i), disk: memdisk.New()})

@@ -159,6 +159,7 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 		c.tidy()
 		c.checkIsolation()
 		c.checkDisk()
+		c.checkLinks()
 		c.checkup.run(l.Now(), c.Feed.Connected() || !c.Feed.Known())
 	})
 	return nil

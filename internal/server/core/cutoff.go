@@ -37,6 +37,23 @@ type isolation struct {
 	aloneFor time.Duration
 	polled   []ident.Node // watched while they are listed here
 	cutOff   atomic.Bool
+	useless  atomic.Bool
+}
+
+// ServesNobody reports whether no client of this node could be served just now. It
+// is quicker than CutOff and less sure, so it should only steer new clients away.
+// Any goroutine may ask.
+func (c *Core) ServesNobody() bool { return c.useless.Load() }
+
+// canServe goes by the detector's verdicts, which allow for overload. It watches
+// every node that is counted here.
+func (c *Core) canServe(cluster *meta.Cluster) bool {
+	if c.Mesh.Stalled() {
+		return false
+	}
+	reachesMajority := func(g *multiraft.Replica) bool { return hasMajority(g, c.Mesh.Alive) }
+	return 2*count(cluster.Voters, c.Mesh.Alive) > len(cluster.Voters) ||
+		slices.ContainsFunc(c.Raft.Replicas(), reachesMajority) || c.Sessions.ReachesALeader()
 }
 
 // CutOff reports whether the node has been out of touch with its cluster for so
@@ -46,7 +63,9 @@ func (c *Core) CutOff() bool { return c.cutOff.Load() }
 // checkIsolation runs every tidyPeriod.
 func (c *Core) checkIsolation() {
 	cluster := c.Feed.Cluster()
-	if !c.Joined() || 2*c.heard(cluster.Voters) > len(cluster.Voters) || slices.ContainsFunc(c.Raft.Replicas(), c.hearsMajority) {
+	c.useless.Store(c.Joined() && !c.canServe(cluster))
+	hearsMajority := func(g *multiraft.Replica) bool { return hasMajority(g, c.Mesh.Heard) }
+	if !c.Joined() || 2*c.heard(cluster.Voters) > len(cluster.Voters) || slices.ContainsFunc(c.Raft.Replicas(), hearsMajority) {
 		c.aloneFor = 0
 		c.poll(nil)
 	} else if c.aloneFor += tidyPeriod; c.aloneFor >= pollAfter {
@@ -68,25 +87,27 @@ func (c *Core) checkIsolation() {
 	}
 }
 
-func (c *Core) heard(nodes []ident.Node) (count int) {
+func (c *Core) heard(nodes []ident.Node) int { return count(nodes, c.Mesh.Heard) }
+
+func count(nodes []ident.Node, present func(ident.Node) bool) (count int) {
 	for _, n := range nodes {
-		if c.Mesh.Heard(n) {
+		if present(n) {
 			count++
 		}
 	}
 	return count
 }
 
-// hearsMajority is false for a group with one voter, or else a single temporary
+// hasMajority is false for a group with one voter, or else a single temporary
 // queue would hold all of a node's clients.
-func (c *Core) hearsMajority(g *multiraft.Replica) bool {
-	config, heard := g.Config(), 0
+func hasMajority(g *multiraft.Replica, present func(ident.Node) bool) bool {
+	config, voters := g.Config(), 0
 	for _, m := range config.Members {
-		if m.Voter && c.Mesh.Heard(m.Node) {
-			heard++
+		if m.Voter && present(m.Node) {
+			voters++
 		}
 	}
-	return heard > 1 && 2*heard > config.Voters()
+	return voters > 1 && 2*voters > config.Voters()
 }
 
 // sample draws the nodes to poll from those that are meant to be there.

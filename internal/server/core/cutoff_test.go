@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
@@ -125,4 +126,31 @@ func TestAConsumerCutOffWithItsLeaderResumesAtTheHeal(t *testing.T) {
 		r.partition()
 		consumer.expect("m", "late")
 	})
+}
+
+func TestANodeThatCanServeNobodySaysSoAtOnce(t *testing.T) {
+	eachSeed(t, 7, func(r *rig) {
+		r.declare(r.nodes[0], "q")
+		r.converge(r.nodes[0])
+		n := r.nodes[r.Rand().IntN(7)]
+		r.partition(n)
+		r.RunFor(time.Second)
+		for _, other := range r.nodes {
+			if other.ServesNobody() != (other == n) {
+				r.Fatalf("%s is cut off, and %s says %v", n.name, other.name, other.ServesNobody())
+			}
+		}
+		r.partition()
+		if r.RunFor(time.Second); n.ServesNobody() {
+			r.Fatal("it does not recover")
+		}
+	})
+}
+
+func TestABrokenLinkIsBypassedAndReported(t *testing.T) {
+	r := newRig(t, 1, 5)
+	r.net.Lose = func(from, to string) bool { return from == "n3" && to == "n4" }
+	r.awaitWarnings(r.nodes[0], health.LinkBroken)
+	r.net.Lose = nil
+	r.awaitWarnings(r.nodes[0])
 }

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
@@ -15,6 +17,8 @@ const (
 	freezeMemory = 30 * time.Second
 	// noMetadataAfter outlasts an election of the metadata leader.
 	noMetadataAfter = 5 * time.Second
+	// brokenLinkAfter outlasts the detours that a restart or a hiccup can cause.
+	brokenLinkAfter = 5 * time.Second
 )
 
 // checkup raises the warnings that the node's parts cannot see for themselves.
@@ -42,4 +46,18 @@ func (c *checkup) run(now time.Duration, hasMetadata bool) {
 		c.withoutMetadata = 0
 	}
 	c.monitor.Set(health.NoMetadata, c.withoutMetadata >= noMetadataAfter, "cannot reach a metadata leader, so declarations, drains and repairs wait")
+}
+
+// checkLinks warns of broken links. Relays hide them from clients, so nothing else would show them.
+func (c *Core) checkLinks() {
+	const shownMax = 8
+	var names []string
+	if cluster := c.Feed.Cluster(); cluster != nil {
+		for _, n := range c.Mesh.Detours(brokenLinkAfter) {
+			names = append(names, cluster.NodeName(n))
+		}
+	}
+	slices.Sort(names)
+	c.Health.Set(health.LinkBroken, len(names) > 0, "nodes that it reaches only through another: %d (%s)",
+		len(names), strings.Join(names[:min(len(names), shownMax)], ", "))
 }

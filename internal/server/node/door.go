@@ -19,6 +19,8 @@ const (
 	// A node that has not joined after joinPatience says so, every joinReminder.
 	joinPatience = 3 * time.Second
 	joinReminder = time.Minute
+	// frozenAfter is how long the loop may go without a turn before the node is not ready.
+	frozenAfter = 2 * time.Second
 )
 
 // Why a node takes no clients.
@@ -27,12 +29,15 @@ var (
 	errRetired     = errors.New("the node has been drained")
 	errMaintenance = errors.New("the node is in maintenance")
 	errCutOff      = errors.New("the node is cut off from its cluster")
+	errUseless     = errors.New("the node reaches no queue and no metadata majority, or its disk has stalled")
+	errFrozen      = errors.New("the node's event loop is standing still")
 	errStopping    = errors.New("the node is stopping")
 )
 
 // door is whether a node takes clients.
 type door struct {
 	shutBecause atomic.Pointer[error]
+	loopSeenAt  atomic.Int64 // by the loop's clock
 }
 
 func (n *node) shut(why error) {
@@ -87,6 +92,18 @@ func (n *node) evict() context.CancelFunc {
 	ctx, cancel := context.WithCancel(n.alive)
 	go n.gateway.Load().Evict(ctx, evictOver)
 	return cancel
+}
+
+// impaired says why a node that takes clients should not be sent any. These states may
+// pass at any moment, so they fail the readiness check and turn nobody away.
+func (n *node) impaired() error {
+	switch {
+	case n.loop.Now()-time.Duration(n.loopSeenAt.Load()) > frozenAfter:
+		return errFrozen
+	case n.core.ServesNobody():
+		return errUseless
+	}
+	return nil
 }
 
 func (n *node) unready() error {

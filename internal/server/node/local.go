@@ -23,7 +23,7 @@ func (n local) Ready() error {
 	if why := n.shutBecause.Load(); why != nil && *why == errStopping {
 		return errStopping
 	}
-	return n.unready()
+	return cmp.Or(n.unready(), n.impaired())
 }
 
 func (n local) Inventory(ctx context.Context) ([]steward.Copy, error) {
@@ -141,6 +141,8 @@ func (n local) Measure(ctx context.Context) ([]admin.Measurement, error) {
 		}
 		add("cut_off", "1 while this node turns clients away because it cannot reach its cluster.", cutOff)
 		add("peers_watched", "Nodes that this one exchanges heartbeats with.", float64(c.Mesh.Links()))
+		add("peers_relayed", "Nodes that this one reaches only through another.", float64(len(c.Mesh.Detours(0))))
+		add("peer_relayed_bytes_total", "Bytes passed on between other nodes.", float64(c.Mesh.RelayedBytes()))
 		add("peer_links", "Open connections to other nodes.", float64(peers.Links))
 		add("peer_writes_total", "Writes to other nodes.", float64(peers.Writes))
 		add("peer_sent_bytes_total", "Bytes sent to other nodes.", float64(peers.SentBytes))

@@ -110,6 +110,7 @@ func (n *node) run(ctx context.Context, l loop.Loop, fs disk.FS) (err error) {
 	}
 	defer n.peers.Close()
 
+	loop.Every(n.loop, doorPeriod, func() { n.loopSeenAt.Store(int64(n.loop.Now())) })
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)

@@ -85,6 +85,11 @@ func (c Config) Validate() error {
 			return fmt.Errorf("there is no fault %q", name)
 		}
 	}
+	for _, f := range faults {
+		if f.timed && len(c.Faults) > 1 && slices.Contains(c.Faults, f.name) {
+			return fmt.Errorf("the fault %q times the clients, so name it alone", f.name)
+		}
+	}
 	return c.workload().Validate()
 }
 
@@ -94,6 +99,7 @@ type run struct {
 	random    *rand.Rand // the current episode's
 	drained   map[string]bool
 	outages   map[string][]history.Outage
+	served    []period           // in which every publish must be confirmed promptly
 	inventory *history.Inventory // at the last convergence
 	levels    []level
 	needs     []<-chan need
@@ -169,6 +175,7 @@ func (r *run) judge(ctx context.Context, healed time.Time, converged bool) error
 	r.Report.Violate(silent...)
 	r.Report.Periods = report.Periods(0, 0, int(length/time.Second), 0)
 	r.Report.Judge(r.Engine, timeline.NewBuilder(r.Start, r.Start+length, timeline.Harm{}), r.outages)
+	r.judgeService()
 	if !converged {
 		return nil
 	}
@@ -181,7 +188,7 @@ func (r *run) judge(ctx context.Context, healed time.Time, converged bool) error
 
 func (r *run) episode(ctx context.Context) error {
 	faults := r.drawFaults()
-	if faults[0].destroys {
+	if faults[0].destroys || faults[0].timed {
 		if err := r.converge(ctx); err != nil {
 			return err
 		}

@@ -19,7 +19,10 @@ type fault struct {
 	weight   int
 	destroys bool // a disk
 	atRest   bool // it needs a cluster in which nothing is moving
-	strike   func(*run, context.Context) error
+	// timed marks a fault that clients must not notice. No other may strike with it, so
+	// it is drawn only if it is named alone.
+	timed  bool
+	strike func(*run, context.Context) error
 }
 
 var faults = []fault{
@@ -46,6 +49,7 @@ var faults = []fault{
 	{name: "old-disk", weight: 3, destroys: true, strike: (*run).oldDisk},
 	{name: "corrupt-log", weight: 2, destroys: true, strike: (*run).corruptLog},
 	{name: "amnesia", weight: 2, destroys: true, atRest: true, strike: (*run).amnesia},
+	{name: "partial", weight: 1, atRest: true, timed: true, strike: (*run).partial},
 }
 
 // FaultNames lists the faults that Config.Faults may name.
@@ -63,12 +67,12 @@ func StruckFigure(fault string) string { return "struck_" + fault }
 func (r *run) drawFaults() []fault {
 	var hat []fault
 	for _, f := range faults {
-		if len(r.config.Faults) == 0 || slices.Contains(r.config.Faults, f.name) {
+		if len(r.config.Faults) == 0 && !f.timed || slices.Contains(r.config.Faults, f.name) {
 			hat = append(hat, slices.Repeat([]fault{f}, f.weight)...)
 		}
 	}
 	first, second := hat[r.random.IntN(len(hat))], hat[r.random.IntN(len(hat))]
-	if first.destroys || second.destroys || r.random.IntN(2) == 0 {
+	if first.timed || first.destroys || second.destroys || r.random.IntN(2) == 0 {
 		return []fault{first}
 	}
 	return []fault{first, second}

@@ -101,6 +101,7 @@ const (
 	ShortOfCopies   Rule = "short-of-copies"  // 3
 	Unreported      Rule = "unreported"       // 3: a move is held up, and nobody is told
 	FalseConfirm    Rule = "false-confirm"    // 4
+	Unserved        Rule = "unserved"         // a nack or a long wait, although a majority was in reach
 	NotConverged    Rule = "not-converged"    // 5: actual members differ from metadata
 	Leftover        Rule = "leftover"         // 5: a node holds data that it should not
 	Crashed         Rule = "crashed"          // a node exited for no reason that it was given

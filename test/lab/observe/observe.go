@@ -114,6 +114,12 @@ func (c Client) Ready(ctx context.Context) error {
 	return err
 }
 
+// Healthy returns nil if the node's process answers.
+func (c Client) Healthy(ctx context.Context) error {
+	_, err := c.get(ctx, "/healthz", quickTimeout)
+	return err
+}
+
 // Status is cheap enough to poll.
 func (c Client) Status(ctx context.Context) (Status, error) {
 	var status Status

@@ -19,6 +19,8 @@ type Net struct {
 	Delay func(from, to string) time.Duration
 	// Lose, if set, says whether a frame vanishes without notice.
 	Lose func(from, to string) bool
+	// NoRelays loses every relayed frame, so that a cut between two nodes parts them.
+	NoRelays bool
 
 	world   *virtual.World
 	ports   map[string]*Port
@@ -71,7 +73,7 @@ func (p *Port) Drop(string) {}
 // Send implements peer.Network.
 func (p *Port) Send(addr string, lane transport.Lane, frame []byte) {
 	n := p.net
-	if p.closed || n.Lose != nil && n.Lose(p.addr, addr) {
+	if p.closed || n.NoRelays && peer.IsRelayed(frame) || n.Lose != nil && n.Lose(p.addr, addr) {
 		return
 	}
 	frame = bytes.Clone(frame)

@@ -1,0 +1,194 @@
+package peer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
+// hear takes what a header says of the link. The frame came through the relay via,
+// or directly if that is zero.
+func (m *Mesh) hear(k *link, h *header, via ident.Node) {
+	now := m.loop.Now()
+	k.heardAt = now
+	routeChanged := via != 0 && via != k.arrivals.via
+	if k.arrivals.note(h.stamp, via, now) {
+		k.resting, k.theirLag = h.flags&flagResting != 0, h.receipt.lag
+	}
+	if h.flags&flagWatching != 0 {
+		if now >= k.keepUntil && k.watchers == 0 {
+			m.greet(k)
+		}
+		k.keepUntil = max(k.keepUntil, now+silenceLimit)
+		m.activate(k)
+	}
+	if h.flags&flagAsking != 0 || routeChanged {
+		m.greet(k)
+	}
+	if h.echoBoot == m.Boot() && k.echo <= h.echo && h.echo <= now {
+		m.takeEcho(k, h, now)
+	}
+	answers := k.route.confirmed >= k.downAt && now-k.echo < max(silenceLimit, m.patience(k, now))
+	if h.flags&flagStalled != 0 {
+		m.setDown(k, true)
+	} else if k.down && answers {
+		m.setDown(k, false)
+	}
+}
+
+func (m *Mesh) takeEcho(k *link, h *header, now time.Duration) {
+	roundTrip := max(now-h.echo-h.receipt.held, 0)
+	if h.echo > k.echo && roundTrip < roundTripMax {
+		// An answer that comes just after the verdict shows that it was hasty. One that
+		// ends a long outage says nothing about the link.
+		if !k.down || now-k.downAt < answerWaitMax {
+			k.delay.note(now, roundTrip)
+		}
+		if k.scoutedAt > k.progressAt {
+			m.searcher.favourite = k
+		}
+		k.progressAt = now
+		k.answered(now)
+	}
+	k.echo = h.echo
+	if k.route.observe(h.echo, h.receipt, now) {
+		m.activate(k)
+		m.ask(k)
+	}
+}
+
+func (m *Mesh) setDown(k *link, down bool) {
+	if k.down == down {
+		return
+	}
+	now := m.loop.Now()
+	k.down, k.since, k.lastRedial = down, now, now
+	if !down {
+		k.keepUntil = min(k.keepUntil, now+silenceLimit)
+		m.opts.Log.Debug("peer is up", "peer", k.addr)
+		m.emit(k, Up)
+		return
+	}
+	k.downAt, k.keepUntil, k.route.brokenAt = now, now+downMemory, now
+	m.activate(k)
+	m.opts.Log.Debug("peer is down", "peer", k.addr)
+	m.emit(k, Down)
+}
+
+func (m *Mesh) tick() {
+	m.loop.After(tickPeriod, m.tickFunc)
+	now := m.loop.Now()
+	// While this node stood still, the others' silence proves nothing. After a long
+	// standstill their answers may also be waiting unread, so the count starts again.
+	late := now - m.lastTick - tickPeriod
+	m.lastTick = now
+	if now >= m.nextBeat {
+		m.nextBeat = max(m.nextBeat+beatPeriod, now+beatPeriod/2)
+		m.beat(now)
+	}
+	// A listener may activate a link, which appends it. Only beat removes any.
+	for _, k := range m.active {
+		expected := k.down || k.doubted(now) || k.kept(now) && !m.spares(k, now)
+		switch {
+		case !expected:
+			k.answered(now)
+		case late > beatPeriod:
+			k.quietSince = now
+		case late > tickPeriod:
+			k.quietSince = min(k.quietSince+late, now)
+		}
+		m.judge(k, now)
+	}
+}
+
+// judge takes a link to its next stage (see health), if that is due.
+func (m *Mesh) judge(k *link, now time.Duration) {
+	quiet := now - k.quietSince
+	if k.route.relay == 0 {
+		k.directAt = now
+		if quiet < askAfter && k.route.offeredAt == 0 {
+			return
+		}
+	}
+	if relay, change := k.route.next(now, m.step(k, now), k.progressAt); change {
+		m.reroute(k, relay)
+	}
+	switch {
+	case quiet < askAfter:
+	case !k.asked:
+		k.asked, k.search.nextAt = true, now+m.step(k, now)
+		if !k.down {
+			m.ask(k)
+		}
+	case k.search.rounds > 0 || now >= k.search.nextAt:
+		m.searchRoute(k, now)
+	}
+	if k.watchers > 0 && quiet >= m.patience(k, now) {
+		m.setDown(k, true)
+	}
+}
+
+// beat sends the heartbeats, and lets go of the links that nobody needs.
+func (m *Mesh) beat(now time.Duration) {
+	m.crowd = 0
+	m.active = slices.DeleteFunc(m.active, func(k *link) bool {
+		if k.onlyLoose() {
+			m.crowd++
+		}
+		k.active = k.kept(now) || k.doubted(now) || k.route.offeredAt != 0
+		if !k.active {
+			k.forget(now)
+		}
+		return !k.active
+	})
+	m.lag = m.averageDelay(now)
+	for _, k := range m.active {
+		if k.kept(now) {
+			m.redial(k, now)
+			m.heartbeat(k, now)
+		}
+	}
+}
+
+// forget makes a link that nobody needs optimistic again.
+func (k *link) forget(now time.Duration) {
+	if k.down {
+		k.down, k.since = false, now
+	}
+	k.route = route{}
+	k.answered(now)
+}
+
+func (m *Mesh) heartbeat(k *link, now time.Duration) {
+	spared := m.spares(k, now)
+	due := now-k.lastSent > beatPeriod/2
+	switch {
+	case m.inCrowd(k) && !spared:
+		m.ask(k)
+	case due && (!spared || !k.down && now < k.keepUntil):
+		m.greet(k)
+	}
+	if k.route.relay != 0 {
+		m.probe(0, k, 0) // The receipts show when these arrive again.
+	}
+}
+
+// redial closes the connections to a peer that cannot be reached directly.
+func (m *Mesh) redial(k *link, now time.Duration) {
+	period := redialPeriod
+	if m.inCrowd(k) {
+		// A machine that is only overloaded never recovers if the whole cluster keeps dialling it.
+		period = max(period, 4*m.crowdPeriod())
+	}
+	broken := k.down || k.route.relay != 0 && k.route.directWorksSince == 0
+	if broken && now-k.lastRedial > period && !m.addrInUse(k.addr) {
+		k.lastRedial = now
+		m.net.Drop(k.addr)
+	}
+}
+
+// addrInUse reports whether a newer disk answers at a dead one's address.
+func (m *Mesh) addrInUse(addr string) bool {
+	return slices.ContainsFunc(m.byAddr[addr], func(k *link) bool { return m.Heard(k.node) && k.route.relay == 0 })
+}

@@ -156,7 +156,8 @@ func (r *run) probeThrough(n *node, when string) {
 			return false
 		}
 		defer func() { go c.close() }()
-		return c.fill("", 1, r.declared...)
+		// A probe would have no order among dead letters. Their arrival shows that those queues work.
+		return c.fill("", 1, slices.DeleteFunc(slices.Clone(r.declared), isGrave)...)
 	})
 	r.expect(ruleAvailable, "every queue confirms through "+n.name+" "+when, true, ok, "")
 }

@@ -62,6 +62,8 @@ func routes(r *run) {
 	})
 }
 
+func isGrave(queue string) bool { return slices.Contains(graves(), queue) }
+
 // graves lists the queues that dead letters go to.
 func graves() (queues []string) {
 	for _, d := range deaths {

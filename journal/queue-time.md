@@ -19,9 +19,13 @@ one that must, waits for one round trip, or 500 ms at most.
 stamped in between would expire early. And a reading belongs to one leader's term: if a later leader starts behind it, the holder would jump
 ahead when it came to lead.
 
+**What 8,000 seeds then found.** Six had a message come up to 1.6 s early. In each a clock had jumped, and all of the queue's copies had
+restarted. The start of such an outage was read from the leader's wall clock alone; now both ends are medians of the copies'. With two wrong
+clocks, or one of only two in reach, nothing can tell how long it lasted, so the simulator does not judge earliness after a jump and two restarts.
+
 **What still uses the wall clock.** The length of an outage of all of a queue's copies, since a retry that was due during it should not
 wait again; the `time` in `x-death`; and times that are only shown to people. `TestATTLIsTheSameWhateverClocksDo` has a ten-minute TTL
-end between 0 and 100 ms late in six such scenes.
+end between 0 and 100 ms late in seven such scenes.
 
 **A TTL of zero** had a related fault. The state machine spared a message that was due "right now" until the end of the entry, so a
 `basic.get` or a new consumer in the same entry found it. Now the publish itself offers it, once.

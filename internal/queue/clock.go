@@ -8,7 +8,7 @@ import "github.com/drover-mq/drover/internal/base/wire"
 type Clock struct {
 	// Term is that of the leader whose clock it is.
 	Term uint64
-	// WallAheadMillis is how far that leader's Unix time was ahead of the queue's.
+	// WallAheadMillis is how far Unix time, by the copies' wall clocks, was ahead of the queue's.
 	WallAheadMillis int64
 }
 

@@ -2,6 +2,7 @@ package queue
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/wire"
@@ -19,6 +20,9 @@ const windowShut = 1 << 62
 // for a gateway's bookkeeping, which tiny messages would otherwise get free.
 func Cost(payloadBytes int) uint64 { return uint64(payloadBytes) + 128 }
 
+// Paused is the prefetch of a consumer that gets nothing.
+const Paused = math.MaxInt32
+
 type consumer struct {
 	session    *Session
 	id         uint64
@@ -30,7 +34,8 @@ type consumer struct {
 }
 
 func (c *consumer) hasCredit() bool {
-	return (c.prefetch == 0 || c.unacked < c.prefetch) && c.windowUsed < WindowBytes
+	withinPrefetch := c.prefetch == 0 || c.unacked < c.prefetch && c.prefetch != Paused
+	return withinPrefetch && c.windowUsed < WindowBytes
 }
 
 func (s *Session) findConsumer(id uint64) (int, bool) {
@@ -134,7 +139,19 @@ func (q *Queue) giveBack(s *Session, commands []byte) {
 	}
 }
 
-// recall takes back the deliveries that a Cancel or Release covers.
+func (q *Queue) withhold(s *Session, c *Command) {
+	if con := s.consumer(c.Consumer); con != nil {
+		con.prefetch = Paused
+		for d := range s.Deliveries(c.N) {
+			if d.Consumer == con.id {
+				con.windowUsed -= min(Cost(int(d.Length)), con.windowUsed)
+			}
+		}
+	}
+	q.recall(s, c)
+}
+
+// recall takes back the deliveries that a Cancel, Release or Withhold covers.
 func (q *Queue) recall(s *Session, c *Command) {
 	seen, after := c.N, c.N
 	if c.Verb == Release {

@@ -45,7 +45,8 @@ const (
 	// GiveBack returns, ahead of their turn, the messages that some commands of
 	// a session return. The commands still apply later: Gateway, Epoch, Commands.
 	GiveBack
-	// Rewind says that entries before this one may have been lost.
+	// Rewind says that entries before this one may have been lost. If First is not
+	// zero, sessions that have heard only terms below it must start over.
 	Rewind
 	// SetClock says whose clock stamps this entry and later ones: Clock.
 	SetClock
@@ -90,6 +91,8 @@ func EncodeEntry(nowMillis int64, ops []Op) []byte {
 			b = appendSettings(wire.Uint(b, o.Revision), *o.Settings)
 		case Bury:
 			b = wire.Bytes(wire.Uint(wire.Uint(b, o.First), o.Revision), o.Commands)
+		case Rewind:
+			b = wire.Uint(b, o.First)
 		case SetClock:
 			b = o.Clock.append(b)
 		case GiveBack:
@@ -118,6 +121,7 @@ func readOp(r *wire.Reader) Op {
 	case GiveBack:
 		o.Gateway, o.Epoch, o.Commands = ident.Node(r.Fixed()), ReadEpoch(r), r.Bytes()
 	case Rewind:
+		o.First = r.Uint()
 	default:
 		r.Fail()
 	}
@@ -155,6 +159,11 @@ const (
 	Seal
 	// Forward is Publish for a dead letter, which may be sent many times: Stamp.
 	Forward
+	// Throttle changes the prefetch of Consumer to N.
+	Throttle
+	// Withhold pauses Consumer, and undoes its deliveries above number N, which no
+	// client saw. Its result's Messages is the number of the session's last delivery.
+	Withhold
 )
 
 // Command is one numbered request of a session.
@@ -192,7 +201,7 @@ func (c *Command) Append(b []byte) []byte {
 		b = wire.Uint(b, c.Consumer)
 	case Settle:
 		b = wire.Bytes(append(b, byte(c.Outcome)), c.Data)
-	case Credit, Cancel:
+	case Credit, Cancel, Throttle, Withhold:
 		b = wire.Uint(wire.Uint(b, c.Consumer), c.N)
 	case Release:
 		b = append(wire.Uint(wire.Uint(b, c.Consumer), c.N), byte(c.Outcome))
@@ -222,7 +231,7 @@ func (c *Command) Read(r *wire.Reader) {
 		c.Consumer = r.Uint()
 	case Settle:
 		c.Outcome, c.Data = Outcome(r.Byte()), r.Bytes()
-	case Credit, Cancel:
+	case Credit, Cancel, Throttle, Withhold:
 		c.Consumer, c.N = r.Uint(), r.Uint()
 	case Release:
 		c.Consumer, c.N, c.Outcome = r.Uint(), r.Uint(), Outcome(r.Byte())

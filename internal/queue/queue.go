@@ -40,13 +40,14 @@ type Queue struct {
 	// many times. It must not call the Queue.
 	Touched func(gateway ident.Node)
 
-	settings   Settings
-	revision   uint64
-	configured bool
-	sealed     bool
-	nowMillis  int64
-	usedMillis int64 // the last use, for Settings.Expires
-	clock      Clock
+	settings    Settings
+	revision    uint64
+	configured  bool
+	sealed      bool
+	rewoundTerm uint64
+	nowMillis   int64
+	usedMillis  int64 // the last use, for Settings.Expires
+	clock       Clock
 	// lastExpiryMillis is the latest expiry that any message has been given.
 	lastExpiryMillis int64
 
@@ -119,6 +120,7 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 		q.clock = op.Clock
 	case Rewind:
 		q.flagAll()
+		q.rewoundTerm = max(q.rewoundTerm, op.First)
 	case GiveBack:
 		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {
 			q.giveBack(s, op.Commands)

@@ -16,7 +16,7 @@ import (
 func randomCommand(rnd *rand.Rand, lastDelivery uint64) Command {
 	c := Command{Verb: Verb(rnd.IntN(int(Seal))), Consumer: rnd.Uint64N(4), N: rnd.Uint64N(4), Priority: rnd.Int32N(2), Outcome: Outcome(rnd.IntN(4))}
 	if rnd.IntN(3) == 0 {
-		c.Verb = Publish
+		c.Verb = []Verb{Publish, Publish, Publish, Throttle, Withhold}[rnd.IntN(5)]
 	}
 	switch c.Verb {
 	case Publish:
@@ -26,7 +26,7 @@ func randomCommand(rnd *rand.Rand, lastDelivery uint64) Command {
 		}
 	case Settle:
 		c.Data = AppendDelivery(nil, 0, lastDelivery-rnd.Uint64N(6))
-	case Cancel, Release:
+	case Cancel, Release, Withhold:
 		c.N = lastDelivery - c.N
 	}
 	return c

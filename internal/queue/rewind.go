@@ -19,3 +19,6 @@ func (q *Queue) flagAll() {
 		}
 	}
 }
+
+// RewoundTerm is the first term after the queue last lost entries in a crash, or zero.
+func (q *Queue) RewoundTerm() uint64 { return q.rewoundTerm }

@@ -31,6 +31,9 @@ type Session struct {
 // Busy reports whether the gateway's death would call for a Fence.
 func (s *Session) Busy() bool { return len(s.consumers) > 0 || s.held.live > 0 || len(s.TimedOut) > 0 }
 
+// Unsettled counts the deliveries that the session holds.
+func (s *Session) Unsettled() int { return s.held.live }
+
 // Deliveries yields the unsettled deliveries above a number, in order.
 func (s *Session) Deliveries(after uint64) iter.Seq[*Delivery] {
 	return func(yield func(*Delivery) bool) {
@@ -138,6 +141,13 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 			con.windowUsed -= min(c.N, con.windowUsed)
 			q.starved = false
 		}
+	case Throttle:
+		if con := s.consumer(c.Consumer); con != nil {
+			con.prefetch, q.starved = c.N, false
+		}
+	case Withhold:
+		q.withhold(s, c)
+		return Result{Messages: s.lastDelivery}
 	case Cancel, Release:
 		q.cancel(s, c)
 	case Purge:

@@ -54,6 +54,8 @@ type Settings struct {
 	ConsumerTimeout time.Duration
 	// AutoDelete deletes the queue when its last consumer goes.
 	AutoDelete bool
+	// Transient says that the application does not ask for the queue to outlive its node.
+	Transient bool
 }
 
 // Stats are a queue's gauges and counters.
@@ -114,7 +116,7 @@ func appendSettings(b []byte, s Settings) []byte {
 	b = wire.Int(wire.Int(b, s.Expires), s.ConsumerTimeout)
 	b = wire.Bool(wire.Bool(b, s.Overflow == RejectPublish), s.DeadLetter)
 	b = wire.Bytes(wire.Bytes(b, s.DeadLetterExchange), s.DeadLetterKey)
-	return wire.Bool(wire.Bool(wire.Bool(b, s.SingleActiveConsumer), s.AutoDelete), s.KeepUnroutable)
+	return wire.Bool(wire.Bool(wire.Bool(wire.Bool(b, s.SingleActiveConsumer), s.AutoDelete), s.KeepUnroutable), s.Transient)
 }
 
 func readSettings(r *wire.Reader) (s Settings) {
@@ -124,6 +126,6 @@ func readSettings(r *wire.Reader) (s Settings) {
 		s.Overflow = RejectPublish
 	}
 	s.DeadLetter, s.DeadLetterExchange, s.DeadLetterKey = r.Bool(), r.Text(), r.Text()
-	s.SingleActiveConsumer, s.AutoDelete, s.KeepUnroutable = r.Bool(), r.Bool(), r.Bool()
+	s.SingleActiveConsumer, s.AutoDelete, s.KeepUnroutable, s.Transient = r.Bool(), r.Bool(), r.Bool(), r.Bool()
 	return s
 }

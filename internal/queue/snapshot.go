@@ -30,7 +30,7 @@ func (q *Queue) Freeze() *Frozen {
 	w.b = wire.Int(wire.Int(w.b, q.nowMillis), q.usedMillis)
 	w.b = wire.Uint(wire.Uint(wire.Uint(w.b, q.published), q.delivered), q.buried)
 	w.b = wire.Uint(wire.Uint(wire.Fixed(w.b, q.streak.gateway), q.streak.consumer), q.streak.from)
-	w.b = q.appendLetterState(wire.Int(q.clock.append(w.b), q.lastExpiryMillis))
+	w.b = q.appendLetterState(wire.Uint(wire.Int(q.clock.append(w.b), q.lastExpiryMillis), q.rewoundTerm))
 
 	w.b = wire.Count(w.b, len(q.sessions))
 	for _, s := range q.sessions {
@@ -153,7 +153,7 @@ func Restore(state []byte) (*Queue, error) {
 	q.nowMillis, q.usedMillis = r.time(0), r.time(0)
 	q.published, q.delivered, q.buried = r.Uint(), r.Uint(), r.Uint()
 	q.streak = streak{ident.Node(r.Fixed()), r.Uint(), r.Uint()}
-	q.clock, q.lastExpiryMillis = readClock(r.Reader), r.time(0)
+	q.clock, q.lastExpiryMillis, q.rewoundTerm = readClock(r.Reader), r.time(0), r.Uint()
 	q.readLetterState(r.Reader)
 
 	r.each(r.session)

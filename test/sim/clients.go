@@ -130,9 +130,10 @@ type consumer struct {
 	// shared says that the queue has other consumers.
 	shared, gets, autoAck bool
 	// declares says that the queue comes and goes, so each connection declares it.
-	declares bool
-	prefetch int
-	workMax  time.Duration // how long a message takes
+	declares  bool
+	prefetch  int
+	throttles bool          // it keeps changing its channel's global prefetch
+	workMax   time.Duration // how long a message takes
 	// One message in so many is requeued, or rejected. Zero means none.
 	requeues, rejects int
 
@@ -188,7 +189,7 @@ func (o *consumer) connect() {
 			if o.declares {
 				ch.DeclareQueue(broker.QueueDeclare{Name: o.name(), Durable: true}, func(_ broker.QueueInfo, err *amqp.Error) { k.ok(err) })
 			}
-			ch.Qos(o.prefetch, 0, false, func(err *amqp.Error) { k.ok(err) })
+			ch.Qos(o.prefetch, 0, o.throttles, func(err *amqp.Error) { k.ok(err) })
 			ch.Consume(broker.Consume{Queue: o.name(), NoAck: o.autoAck}, func(_ string, err *amqp.Error) { k.ok(err) })
 		})
 	})
@@ -212,17 +213,33 @@ func (s *subscription) end() {
 
 func (s *subscription) get() {
 	c := s.consumer.c
+	asked := c.Now()
 	s.send(func(ch *broker.Channel) {
 		ch.Get(s.name(), s.autoAck, func(d *broker.Delivery, err *amqp.Error) {
 			switch {
 			case !s.ok(err):
 			case d == nil:
+				s.checkEmpty(asked)
 				c.After(c.between(0, time.Second), s.get)
 			default:
 				s.receive(*d)
 			}
 		})
 	})
+}
+
+// checkEmpty requires of a queue with one reader, which has found it empty, that all
+// that was confirmed by then has been dealt with.
+func (s *subscription) checkEmpty(asked time.Duration) {
+	q := s.queue
+	if s.shared || q.entrance != q.Name || q.source != nil {
+		return
+	}
+	for id, p := range q.Publishes {
+		if f := q.fates[id]; p.Outcome == history.Confirmed && p.Answered < asked && !f.acked && !f.rejected {
+			s.consumer.c.failf("%s: a get asked at %v found it empty, but message %d was confirmed at %v", q.Name, asked, id, p.Answered)
+		}
+	}
 }
 
 func (s *subscription) receive(d broker.Delivery) {
@@ -278,5 +295,9 @@ func (s *subscription) settle() {
 		s.get()
 	case len(s.holding) > 0:
 		s.work()
+	}
+	if s.throttles && c.oneIn(5) {
+		count := pick(c, 1, s.prefetch)
+		s.send(func(ch *broker.Channel) { ch.Qos(count, 0, true, func(err *amqp.Error) { s.ok(err) }) })
 	}
 }

@@ -130,6 +130,10 @@ func (w *watcher) Restore(state any) {
 // Apply implements multiraft.Machine.
 func (w *watcher) Apply(index uint64, data []byte) {
 	w.checkConfig()
+	if w.commitsUnsynced() {
+		w.Machine.Apply(index, data)
+		return
+	}
 	a, sum := w.account, crc32.Checksum(data, castagnoli)
 	if known, ok := a.entries[index]; ok && known != sum {
 		w.failf("entry %d differs from what another copy applied", index)
@@ -147,6 +151,12 @@ func (w *watcher) Apply(index uint64, data []byte) {
 		}
 		a.states[index] = sum
 	}
+}
+
+// commitsUnsynced reports whether this is the only copy of a transient queue, whose
+// last entries a crash may take back.
+func (w *watcher) commitsUnsynced() bool {
+	return w.node.Queues.Volatile(w.group.GroupID()) && len(w.group.Config().Members) == 1
 }
 
 // committed takes an entry that no copy has applied before.

@@ -171,7 +171,10 @@ func (c *cluster) checkDelay(q *queue, id uint32) {
 		return
 	}
 	const grain = 2 * time.Millisecond // A queue's time is in whole milliseconds.
-	if waited := c.Now() - q.Publishes[id].Sent; waited+grain < q.delay {
+	sent := q.Publishes[id].Sent
+	// Only wall clocks can tell how long all of a queue's copies in reach were down.
+	mayMisjudgeOutage := c.counts["fault: clock jump"] > 0 && c.starts[len(c.starts)-2] > sent
+	if waited := c.Now() - sent; waited+grain < q.delay && !mayMisjudgeOutage {
 		c.failf("%s: message %d came after %v, of a delay of %v", q.Name, id, waited, q.delay)
 	}
 }

@@ -84,6 +84,7 @@ func (c *cluster) start(n *node) {
 		return
 	}
 	c.reap(n)
+	c.starts = append(c.starts, c.Now())
 	p := &process{loop: c.NewLoop()}
 	n.process, p.port = p, c.net.Listen(p.loop, n.name)
 	p.loop.WallOffset = n.clockError

@@ -150,7 +150,7 @@ func (c *cluster) newConsumer(q *queue) *consumer {
 		workMax: pick(c, time.Millisecond, 50*time.Millisecond, time.Second),
 	}
 	if !o.autoAck {
-		o.requeues = pick(c, 0, 4, 20)
+		o.requeues, o.throttles = pick(c, 0, 4, 20), c.oneIn(3)
 	}
 	return o
 }

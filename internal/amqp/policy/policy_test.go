@@ -61,8 +61,8 @@ func TestCopies(t *testing.T) {
 	}{
 		{durable(table{"x-queue-type": "classic"}), Resolved{Copies: 3}},
 		{durable(table{"x-quorum-initial-group-size": int16(5), "x-queue-leader-locator": "client-local"}), Resolved{Copies: 5, Local: true}},
-		{Queue{}, Resolved{Copies: 1, Local: true}},
-		{Queue{Durable: true, Exclusive: true}, Resolved{Copies: 1, Local: true}},
+		{Queue{}, Resolved{Copies: 1, Local: true, Settings: queue.Settings{Transient: true}}},
+		{Queue{Durable: true, Exclusive: true}, Resolved{Copies: 1, Local: true, Settings: queue.Settings{Transient: true}}},
 		{Queue{Durable: true, AutoDelete: true}, Resolved{Copies: 1, Local: true, Settings: queue.Settings{AutoDelete: true}}},
 	} {
 		if got := (*Set)(nil).Resolve(c.q); got != c.want {

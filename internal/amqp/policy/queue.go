@@ -125,6 +125,7 @@ func (s sources) settings(q Queue) queue.Settings {
 		ConsumerTimeout:      time.Duration(s.smaller(consumerTimeout).N) * time.Millisecond,
 		SingleActiveConsumer: q.Args[argSingleActive] == true,
 		AutoDelete:           q.AutoDelete,
+		Transient:            q.Exclusive || !q.Durable,
 	}
 	if out.DeadLetterExchange, out.DeadLetter = s.argumentOrPolicy(deadLetterExchange); out.DeadLetter {
 		out.DeadLetterKey, _ = s.argumentOrPolicy(deadLetterKey)

@@ -23,8 +23,8 @@
 //
 // # Differences from RabbitMQ
 //
-// A global prefetch count applies to each consumer. A transaction is not atomic
-// across queues, nor across a failure. docs/compatibility.md has the full list.
+// A transaction is not atomic across queues, nor across a failure.
+// docs/compatibility.md has the full list.
 package broker
 
 import (
@@ -41,6 +41,8 @@ import (
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/net/inquiry"
+	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
@@ -66,6 +68,8 @@ type Options struct {
 	// Node and Boot make the owners of exclusive queues unique in the cluster.
 	Node ident.Node
 	Boot ident.Boot
+	// Mesh carries direct replies.
+	Mesh *peer.Mesh
 	Log  *slog.Logger
 }
 
@@ -84,6 +88,8 @@ type Broker struct {
 
 	deleting map[ident.Group]bool // sealed queues whose records are being removed
 
+	replies replies
+
 	// The rest is kept between publishes, so that one need not allocate.
 	walker    routing.Walker
 	publishes publishPool
@@ -101,6 +107,8 @@ func New(l loop.Loop, sessions *session.Client, metadata Metadata, o Options) *B
 		permissions: make(map[meta.Permission]*auth.Permission),
 		deleting:    make(map[ident.Group]bool),
 	}
+	b.replies.boxes = make(map[string]*replyBox)
+	b.replies.desk = inquiry.New(l, o.Mesh, peer.Reply, b.replies.receive)
 	metadata.SetRouters(newRouter)
 	metadata.OnCluster(b.clusterChanged)
 	return b

@@ -33,14 +33,14 @@ type Channel struct {
 	writable      string
 	writableUnder *auth.Permission
 
-	consumers      []*consumer
-	stopGet        func() // gives up the basic.get that waits for its queue, if any
-	prefetch       int
-	prefetchGlobal bool // the client asked for it as a limit on the whole channel
-	ledger         ledger
-	lastQueue      string
-	replyQueue     string // for direct reply-to
-	tx             *transaction
+	consumers []*consumer
+	stopGet   func() // gives up the basic.get that waits for its queue, if any
+	prefetch  int    // for each consumer that starts from now on
+	limiter   limiter
+	ledger    ledger
+	lastQueue string
+	replyBox  *replyBox // for direct reply-to
+	tx        *transaction
 }
 
 type step struct {
@@ -51,6 +51,7 @@ type step struct {
 // OpenChannel opens a channel. sink may be nil if it never publishes or consumes.
 func (c *Conn) OpenChannel(sink Sink) *Channel {
 	ch := &Channel{b: c.b, conn: c, sink: sink}
+	ch.limiter.ch = ch
 	ch.publisher = publisher{b: c.b, vhost: c.vhost, client: ch}
 	if c.closed.begun {
 		ch.err, ch.closed = errClosed, closing{begun: true, ended: true}
@@ -126,7 +127,6 @@ func (ch *Channel) advance() {
 	}
 	ch.advancing = false
 	if ch.closed.begun && !ch.closed.ended && !ch.busy && len(ch.steps) == 0 && ch.publisher.unanswered == 0 {
-		ch.dropReplyQueue()
 		ch.closed.end()
 		ch.conn.channelFinished(ch)
 	}

@@ -15,26 +15,10 @@ type consumer struct {
 	ch       *Channel
 	tag      string
 	noAck    bool
+	prefetch int // its own, beside the channel's
 	queue    *meta.Queue
 	session  *session.Consumer
 	released bool
-}
-
-// Qos sets the prefetch count of consumers started later. The count is each
-// consumer's own even if global is asked for, since no queue can see what the
-// others have sent.
-func (ch *Channel) Qos(prefetchCount, prefetchBytes int, global bool, done func(*amqp.Error)) {
-	ch.perform(done, func(done func(*amqp.Error)) {
-		if prefetchBytes != 0 {
-			done(amqp.Errorf(amqp.NotImplemented, "prefetch_size!=0 (%d)", prefetchBytes))
-			return
-		}
-		// A client that sets both limits has a reason for the smaller one.
-		if !global || ch.prefetch == 0 || ch.prefetchGlobal || prefetchCount != 0 && prefetchCount < ch.prefetch {
-			ch.prefetch, ch.prefetchGlobal = prefetchCount, global
-		}
-		done(nil)
-	})
 }
 
 // Consume is basic.consume.
@@ -55,7 +39,7 @@ func (ch *Channel) Consume(c Consume, done func(consumerTag string, err *amqp.Er
 }
 
 func (ch *Channel) checkConsume(c Consume) *amqp.Error {
-	if ch.consumer(c.Tag) != nil {
+	if ch.consumer(c.Tag) != nil || ch.consumesReplies(c.Tag) {
 		return amqp.Errorf(amqp.NotAllowed, "attempt to reuse consumer tag '%s'", c.Tag)
 	}
 	if v, given := c.Args["x-priority"]; given {
@@ -74,15 +58,13 @@ func (ch *Channel) checkConsume(c Consume) *amqp.Error {
 func (ch *Channel) subscription(c Consume, done answer[string]) attempt {
 	priority, _ := amqp.Int(c.Args["x-priority"])
 	o := session.ConsumeOptions{Priority: int(priority), AutoAck: c.NoAck, Exclusive: c.Exclusive}
-	if !c.NoAck {
-		o.Prefetch = ch.prefetch
-	}
 	return func(q *meta.Queue, failed func(error)) {
 		if ch.closed.begun {
 			done.refuse(errClosed)
 			return
 		}
-		con := &consumer{ch: ch, tag: c.Tag, noAck: c.NoAck, queue: q}
+		con := &consumer{ch: ch, tag: c.Tag, noAck: c.NoAck, prefetch: ch.prefetch, queue: q}
+		o.Prefetch = ch.limiter.prefetchOf(con)
 		ch.consumers = append(ch.consumers, con)
 		con.session = ch.b.handle(q).Consume(o, con, func(err error) {
 			if err != nil {
@@ -103,26 +85,22 @@ func (ch *Channel) consumer(tag string) *consumer {
 }
 
 func (ch *Channel) removeConsumer(con *consumer) {
+	ch.limiter.forget(con)
 	ch.consumers = slices.DeleteFunc(ch.consumers, func(c *consumer) bool { return c == con })
-}
-
-// endConsumer removes a consumer that had started. A reply queue goes with its consumer.
-func (ch *Channel) endConsumer(con *consumer) {
-	ch.removeConsumer(con)
-	if con.queue.Name == ch.replyQueue {
-		ch.dropReplyQueue()
-	}
 }
 
 // Cancel is basic.cancel. What the consumer has been sent can still be settled.
 func (ch *Channel) Cancel(consumerTag string, done func(*amqp.Error)) {
 	ch.perform(done, func(done func(*amqp.Error)) {
+		if ch.consumesReplies(consumerTag) {
+			ch.dropReplyBox()
+		}
 		con := ch.consumer(consumerTag)
 		if con == nil {
 			done(nil)
 			return
 		}
-		ch.endConsumer(con)
+		ch.removeConsumer(con)
 		// Deliveries stop at once, so a queue without a majority need not hold the channel.
 		timer := ch.b.loop.After(closeWait, func() { done(nil) })
 		con.session.Cancel(func() {
@@ -135,7 +113,9 @@ func (ch *Channel) Cancel(consumerTag string, done func(*amqp.Error)) {
 }
 
 // Deliver implements session.Receiver.
-func (con *consumer) Deliver(d session.Delivery) {
+func (con *consumer) Deliver(d session.Delivery) { con.ch.limiter.admit(con, d) }
+
+func (con *consumer) send(d session.Delivery) {
 	ch := con.ch
 	out := ch.handOver(d, con.queue, con, con.noAck)
 	out.ConsumerTag = con.tag
@@ -152,7 +132,7 @@ func (con *consumer) Cancelled(why error) {
 		ch.fail(amqp.Errorf(amqp.PreconditionFailed, "delivery acknowledgement for consumer '%s' of queue '%s' timed out", con.tag, con.queue.Name))
 		return
 	}
-	ch.endConsumer(con)
+	ch.removeConsumer(con)
 	if ch.err == nil && !ch.closed.begun {
 		ch.sink.Cancelled(con.tag)
 	}
@@ -199,7 +179,12 @@ func (ch *Channel) Get(name string, noAck bool, done func(*Delivery, *amqp.Error
 // Passed says that all deliveries up to tag, those of Get included, have been
 // written to the socket. It must be called: it gives credit for more, and
 // acknowledges no-ack deliveries.
-func (ch *Channel) Passed(tag uint64) { ch.ledger.pass(tag, session.Delivery.Passed) }
+func (ch *Channel) Passed(tag uint64) {
+	ch.ledger.pass(tag, session.Delivery.Passed)
+	if ch.replyBox != nil {
+		ch.replyBox.passed(tag)
+	}
+}
 
 // Settle is basic.ack, basic.nack and basic.reject. An unknown tag is a
 // Sink.Failed. It does not wait for the channel's operations.
@@ -218,6 +203,7 @@ func (ch *Channel) Settle(tag uint64, multiple bool, o Outcome) {
 	if !known {
 		ch.fail(amqp.Errorf(amqp.PreconditionFailed, "unknown delivery tag %d", tag))
 	}
+	ch.limiter.release()
 }
 
 // Recover is basic.recover: all that is unacknowledged goes back to its queue.
@@ -229,14 +215,17 @@ func (ch *Channel) Recover(requeue bool, done func(*amqp.Error)) {
 		}
 		ch.ledger.take(0, true, func(e entry) { e.delivery.Settle(queue.Requeue) })
 		done(nil)
+		ch.limiter.release()
 	})
 }
 
 func (ch *Channel) stopConsumers() {
+	ch.dropReplyBox()
 	if ch.stopGet != nil {
 		ch.stopGet()
 	}
 	for _, con := range ch.consumers {
+		ch.limiter.forget(con)
 		con.session.Cancel(nil)
 	}
 }

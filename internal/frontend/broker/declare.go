@@ -35,7 +35,7 @@ func (ch *Channel) DeclareQueue(d QueueDeclare, done func(QueueInfo, *amqp.Error
 	}
 	operate(ch, remember, func(done answer[QueueInfo]) {
 		switch name := cleanName(d.Name); {
-		case name == replyTo || strings.HasPrefix(name, replyQueuePrefix):
+		case name == replyTo || isReplyAddress(name):
 			ch.declareReplyTo(name, done)
 		case d.Passive:
 			ch.declarePassive(name, done)

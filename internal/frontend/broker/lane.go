@@ -34,6 +34,10 @@ type lane struct {
 }
 
 func (pb *publisher) enterLane(p *publish, name string) {
+	if isReplyAddress(name) {
+		pb.sendReply(p, name)
+		return
+	}
 	q, cached := pb.b.metadata.Cached(pb.vhost, name)
 	ln := pb.lanes[name]
 	if ln == nil && cached {

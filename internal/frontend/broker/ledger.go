@@ -15,6 +15,8 @@ type ledger struct {
 	// are half of it, so one old delivery cannot make it grow without bound.
 	entries  []entry
 	finished int
+	// prefetched counts the consumers' deliveries that await an acknowledgement.
+	prefetched int
 	// Every entry before these has been passed, or settled.
 	passedBefore, settledBefore int
 }
@@ -30,6 +32,15 @@ func (l *ledger) add(d session.Delivery, con *consumer, noAck bool) (tag uint64)
 	l.lastTag++
 	d.Payload = nil
 	l.entries = append(l.entries, entry{tag: l.lastTag, delivery: d, consumer: con, settled: noAck})
+	if con != nil && !noAck {
+		l.prefetched++
+	}
+	return l.lastTag
+}
+
+// skip takes a tag for a delivery that comes from no queue.
+func (l *ledger) skip() (tag uint64) {
+	l.lastTag++
 	return l.lastTag
 }
 
@@ -68,6 +79,9 @@ func (l *ledger) take(tag uint64, multiple bool, settle func(entry)) bool {
 		if e := &l.entries[i]; !e.settled {
 			settle(*e)
 			e.settled = true
+			if e.consumer != nil {
+				l.prefetched--
+			}
 			if i < l.passedBefore {
 				l.finished++
 			}
@@ -82,6 +96,9 @@ func (l *ledger) restore(taken []settlement) {
 	l.compact()
 	kept := len(l.entries)
 	for _, s := range taken {
+		if s.consumer != nil {
+			l.prefetched++
+		}
 		if i, found := (&ledger{entries: l.entries[:kept]}).find(s.tag); found {
 			l.entries[i].settled = false
 		} else { // so it has been passed
@@ -111,5 +128,5 @@ func (l *ledger) compact() {
 	passed := slices.DeleteFunc(l.entries[:l.passedBefore], func(e entry) bool { return e.settled })
 	kept := append(passed, l.entries[l.passedBefore:]...)
 	clear(l.entries[len(kept):])
-	*l = ledger{lastTag: l.lastTag, entries: kept, passedBefore: len(passed)}
+	*l = ledger{lastTag: l.lastTag, entries: kept, prefetched: l.prefetched, passedBefore: len(passed)}
 }

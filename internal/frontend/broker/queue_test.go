@@ -148,7 +148,9 @@ func TestDirectReplyToAcrossNodes(t *testing.T) {
 	client, server := r.connect(1), r.connect(0)
 	server.durable("rpc", nil)
 	client.mustDeclare(QueueDeclare{Name: replyTo, Passive: true})
+	r.nodes[1].cut = true // It needs no metadata.
 	client.ok(client.consume(Consume{Queue: replyTo, NoAck: true}))
+	r.nodes[1].cut = false
 	client.sendWith("", "rpc", "question", amqp.Properties{ReplyTo: replyTo})
 	r.settle()
 	address := string(server.mustGet("rpc", true).Message.Header().ReplyTo())
@@ -159,5 +161,10 @@ func TestDirectReplyToAcrossNodes(t *testing.T) {
 
 	client.Close(nil)
 	r.settle()
+	server.send("", address, "late")
+	server.send("", replyPrefix+"nonsense", "astray")
+	r.settle()
+	server.wantConfirms("+++")
+	wantStrings(t, "returned", server.returned, "astray", "late")
 	wantRefusal(t, refusal(server.declare(QueueDeclare{Name: address, Passive: true})), "404 no queue")
 }

@@ -1,54 +1,159 @@
 package broker
 
 import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/amqp/policy"
-	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/net/inquiry"
 )
 
-// Direct reply-to. A channel that consumes from the name replyTo gets an
-// exclusive queue of its own, and that queue's name is put in the reply-to of
-// its requests. Replies are then ordinary publishes, from any node.
+// Direct reply-to. A channel that consumes from the name replyTo gets an address,
+// which names its node, and that is put in the reply-to of its requests. A publish
+// to the address goes straight to that node and into the client's socket. No queue,
+// disk or metadata is involved, so as in RabbitMQ a reply arrives at most once.
 const (
-	replyTo          = "amq.rabbitmq.reply-to"
-	replyQueuePrefix = replyTo + "."
+	replyTo     = "amq.rabbitmq.reply-to"
+	replyPrefix = replyTo + "."
 )
+
+const (
+	// replyPatience is how long a requester's node has to answer.
+	replyPatience = 5 * time.Second
+	// These bound the replies that clients have yet to read. Further ones are nacked.
+	replyBytesMax     = 64 << 20
+	nodeReplyBytesMax = 256 << 20
+)
+
+// replies is a node's part in direct reply-to.
+type replies struct {
+	desk        *inquiry.Desk[reply, fate]
+	boxes       map[string]*replyBox // by address
+	unreadBytes int
+}
+
+// reply is a message for an address. Without one, it asks whether the address is in use.
+type reply struct {
+	_              struct{} `cbor:",toarray"`
+	VHost, Address string
+	Message        []byte
+}
+
+// replyBox is a channel's consumer of replies.
+type replyBox struct {
+	ch           *Channel
+	address, tag string
+	// unread are the replies that have yet to be written to the socket, oldest first.
+	unread      []unreadReply
+	unreadBytes int
+}
+
+type unreadReply struct {
+	tag   uint64
+	bytes int
+}
+
+func isReplyAddress(name string) bool { return strings.HasPrefix(name, replyPrefix) }
 
 func (ch *Channel) consumeReplies(c Consume, done answer[string]) {
 	switch {
 	case !c.NoAck:
 		done.refuse(amqp.Errorf(amqp.PreconditionFailed, "reply consumer cannot acknowledge"))
-	case ch.replyQueue != "":
+	case ch.replyBox != nil:
 		done.refuse(amqp.Errorf(amqp.PreconditionFailed, "reply consumer already set"))
+	case ch.closed.begun:
+		done.refuse(errClosed)
 	default:
-		ch.replyQueue = ch.b.randomName(replyQueuePrefix)
-		ch.create(policy.Queue{VHost: ch.conn.vhost, Name: ch.replyQueue, Exclusive: true}, func(_ QueueInfo, err *amqp.Error) {
-			if err != nil {
-				done.refuse(err)
-				return
-			}
-			ch.findQueue(ch.replyQueue, done.refuse, ch.subscription(c, done))
-		})
+		address := ch.b.randomName(fmt.Sprintf("%s%x.", replyPrefix, uint64(ch.b.opts.Node)))
+		ch.replyBox = &replyBox{ch: ch, address: address, tag: c.Tag}
+		ch.b.replies.boxes[address] = ch.replyBox
+		done(c.Tag, nil)
 	}
 }
 
-func (ch *Channel) dropReplyQueue() {
-	if name := ch.replyQueue; name != "" {
-		ch.replyQueue = ""
-		ch.conn.discard(name)
+func (ch *Channel) consumesReplies(tag string) bool {
+	return ch.replyBox != nil && ch.replyBox.tag == tag
+}
+
+func (ch *Channel) dropReplyBox() {
+	if box := ch.replyBox; box != nil {
+		box.passed(ch.ledger.lastTag)
+		delete(ch.b.replies.boxes, box.address)
+		ch.replyBox = nil
 	}
 }
 
-// addressReply returns the request m, asking for replies in this channel's queue.
+func (box *replyBox) passed(throughTag uint64) {
+	for ; len(box.unread) > 0 && box.unread[0].tag <= throughTag; box.unread = box.unread[1:] {
+		box.unreadBytes -= box.unread[0].bytes
+		box.ch.b.replies.unreadBytes -= box.unread[0].bytes
+	}
+}
+
+// receive takes a reply from any node, this one included.
+func (rs *replies) receive(r reply, answer func(fate)) {
+	box, size := rs.boxes[r.Address], len(r.Message)
+	switch {
+	case box == nil || box.ch.conn.vhost != r.VHost || box.ch.err != nil:
+		answer(unroutable)
+	case size == 0:
+		answer(saved)
+	case box.unreadBytes+size > replyBytesMax || rs.unreadBytes+size > nodeReplyBytesMax:
+		answer(unsaved)
+	default:
+		tag := box.ch.ledger.skip()
+		box.unread = append(box.unread, unreadReply{tag, size})
+		box.unreadBytes += size
+		rs.unreadBytes += size
+		box.ch.sink.Deliver(Delivery{Tag: tag, ConsumerTag: box.tag, Message: withoutTrail(r.Message)})
+		answer(saved)
+	}
+}
+
+// sendReply calls done once, perhaps before it returns.
+func (b *Broker) sendReply(vhost, address string, m amqp.Message, done func(fate)) {
+	text, _, _ := strings.Cut(strings.TrimPrefix(address, replyPrefix), ".")
+	id, _ := strconv.ParseUint(text, 16, 64)
+	node, known := b.metadata.Cluster().Node(ident.Node(id))
+	switch {
+	case id == 0:
+		done(unroutable)
+		return
+	case !known: // It may have joined a moment ago.
+		done(unsaved)
+		return
+	}
+	b.replies.desk.Ask(node.ID, reply{VHost: vhost, Address: address, Message: m}, replyPatience, func(f fate, answered bool) {
+		if !answered {
+			f = unsaved
+		}
+		done(f)
+	})
+}
+
+// sendReply makes a reply address one of p's destinations.
+func (pb *publisher) sendReply(p *publish, address string) {
+	p.legs++
+	pb.b.sendReply(pb.vhost, address, p.message, func(f fate) {
+		p.saved, p.failed = p.saved || f == saved, p.failed || f == unsaved
+		pb.legEnded(p)
+		pb.client.progressed()
+	})
+}
+
+// addressReply returns the request m, asking for replies at this channel's address.
 func (ch *Channel) addressReply(m amqp.Message) (amqp.Message, *amqp.Error) {
-	if ch.replyQueue == "" {
+	if ch.replyBox == nil {
 		return nil, amqp.Errorf(amqp.PreconditionFailed, "fast reply consumer does not exist")
 	}
 	p, err := m.Properties()
 	if err != nil {
 		return nil, amqp.Errorf(amqp.PreconditionFailed, "invalid message: %v", err)
 	}
-	p.ReplyTo = ch.replyQueue
+	p.ReplyTo = ch.replyBox.address
 	return m.WithHeader(p.Encode()), nil
 }
 
@@ -59,14 +164,11 @@ func (ch *Channel) declareReplyTo(name string, done answer[QueueInfo]) {
 		done(QueueInfo{Name: name, Consumers: 1}, nil)
 		return
 	}
-	ch.b.metadata.LookupFresh(ch.conn.vhost, name, func(_ *meta.Queue, err error) {
-		switch {
-		case err == nil:
-			done(QueueInfo{Name: name, Consumers: 1}, nil)
-		case meta.KindOf(err) == meta.NotFound:
+	ch.b.sendReply(ch.conn.vhost, name, nil, func(f fate) {
+		if f != saved {
 			done.refuse(notFound(aQueue, name, ch.conn.vhost))
-		default:
-			done.refuse(fromMetadata(err))
+			return
 		}
+		done(QueueInfo{Name: name, Consumers: 1}, nil)
 	})
 }

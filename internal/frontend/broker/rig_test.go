@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -56,7 +57,7 @@ func newRig(t testing.TB) *rig {
 		l := r.world.NewLoop()
 		n := &node{r: r, loop: l, delay: time.Millisecond, cache: map[string]*meta.Queue{}, routes: map[string]*feed.Route{}}
 		n.mesh, _ = net.Mesh(l, memnet.NewStore(), 1, peer.Options{Addr: addr})
-		n.broker = New(l, session.NewClient(l, n.mesh, n), n, Options{Node: n.mesh.Self(), Boot: n.mesh.Boot()})
+		n.broker = New(l, session.NewClient(l, n.mesh, n), n, Options{Node: n.mesh.Self(), Boot: n.mesh.Boot(), Mesh: n.mesh})
 		r.nodes = append(r.nodes, n)
 	}
 	first := r.nodes[0]
@@ -169,7 +170,15 @@ func ask[T any](n *node, read func() (T, error), done func(T, error)) {
 	})
 }
 
-func (n *node) Cluster() *meta.Cluster                       { return &meta.Cluster{Access: n.r.state.Access()} }
+func (n *node) Cluster() *meta.Cluster {
+	c := &meta.Cluster{Access: n.r.state.Access()}
+	for _, n := range n.r.nodes {
+		c.Nodes = append(c.Nodes, meta.Node{ID: n.mesh.Self()})
+	}
+	slices.SortFunc(c.Nodes, func(a, b meta.Node) int { return cmp.Compare(a.ID, b.ID) })
+	return c
+}
+
 func (n *node) OnCluster(f func(*meta.Cluster))              { n.onCluster = f }
 func (n *node) SetRouters(f func(meta.Exchange) feed.Router) { n.newRouter = f }
 

@@ -34,11 +34,13 @@ type terms struct {
 	heartbeat     time.Duration
 	// What the client has said that it understands.
 	cancelNotify, blockedNotify bool
+	// channelQos says that the client means every basic.qos for its whole channel.
+	channelQos bool
 }
 
 func (s *Server) properties() amqp.Table {
 	return amqp.Table{
-		"product": "Drover",
+		"product": s.opts.Product,
 		// Clients choose their behaviour by this, so it is the RabbitMQ that we match.
 		"version":        "4.3.0",
 		"drover_version": s.opts.Version,
@@ -113,6 +115,7 @@ func (c *conn) negotiate(in *input) error {
 	if c.terms, err = agree(startOk, tuneOk); err != nil {
 		return err
 	}
+	c.terms.channelQos = c.server.takenForPlainAMQP(startOk)
 	open, err := expect[*amqp.ConnectionOpen](in)
 	if err == nil {
 		c.info.VHost = open.VirtualHost
@@ -220,4 +223,12 @@ func agree(start *amqp.ConnectionStartOk, tune *amqp.ConnectionTuneOk) (terms, e
 func announces(start *amqp.ConnectionStartOk, capability string) bool {
 	capabilities, _ := start.ClientProperties["capabilities"].(amqp.Table)
 	return capabilities[capability] == true
+}
+
+// takenForPlainAMQP recognises Kombu, and so Celery. Of any product not named RabbitMQ
+// it expects what AMQP itself says: that basic.qos without the global flag is for the
+// whole channel, at once. A worker raises its count for each task that it must keep
+// for later, and would stall if that did not reach its running consumers.
+func (s *Server) takenForPlainAMQP(start *amqp.ConnectionStartOk) bool {
+	return start.ClientProperties["product"] == "py-amqp" && s.opts.Product != "RabbitMQ"
 }

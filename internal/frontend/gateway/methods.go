@@ -72,7 +72,8 @@ func (ch *channel) callChannel(m amqp.Method, id amqp.MethodID) {
 func (ch *channel) callBasic(m amqp.Method, id amqp.MethodID) (known bool) {
 	switch m := m.(type) {
 	case *amqp.BasicQos:
-		ch.broker.Qos(int(m.PrefetchCount), int(m.PrefetchSize), m.Global, ch.begin(id, false).replyWith(&amqp.BasicQosOk{}))
+		global := m.Global || ch.conn.terms.channelQos
+		ch.broker.Qos(int(m.PrefetchCount), int(m.PrefetchSize), global, ch.begin(id, false).replyWith(&amqp.BasicQosOk{}))
 	case *amqp.BasicConsume:
 		r := ch.begin(id, m.NoWait)
 		c := broker.Consume{Queue: m.Queue, Tag: m.ConsumerTag, NoAck: m.NoAck, Exclusive: m.Exclusive, Args: m.Arguments}

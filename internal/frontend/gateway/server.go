@@ -34,9 +34,9 @@ type Options struct {
 	Cluster func() *meta.Cluster
 	// Verifier may be shared with the HTTP API, so that both keep within one bound on hashing.
 	Verifier *auth.Verifier
-	// Node and Version are shown to clients.
-	Node, Version string
-	Log           *slog.Logger
+	// Node, Version and Product, by default "Drover", are shown to clients.
+	Node, Version, Product string
+	Log                    *slog.Logger
 
 	ConnectionsMax  int // default 65,536
 	MessageBytesMax int // of a body; default 16 MiB
@@ -55,6 +55,7 @@ func (o Options) withDefaults() Options {
 	if o.Verifier == nil {
 		o.Verifier = auth.NewVerifier()
 	}
+	o.Product = cmp.Or(o.Product, "Drover")
 	o.ConnectionsMax = cmp.Or(o.ConnectionsMax, 1<<16)
 	o.MessageBytesMax = cmp.Or(o.MessageBytesMax, 16<<20)
 	o.ConnectionBytesMax = cmp.Or(o.ConnectionBytesMax, 64<<20)

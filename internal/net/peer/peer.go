@@ -35,6 +35,8 @@ const (
 	Steward
 	ToQueue
 	ToGateway
+	Reply
+	Clients
 	ToController
 	ToFeed
 	kinds

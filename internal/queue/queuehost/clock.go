@@ -28,35 +28,48 @@ const (
 // others for the time, and then keeps its own offset. A reading that has travelled
 // is behind by its delay, which makes waits longer and never shorter.
 //
-// The wall clock is used only when no copy in reach has run since the last entry.
-// It then says how long they were down.
+// Wall clocks are used only when no copy in reach has run since the last entry.
+// They then say how long the queue was down. Both ends of that span are the median
+// of the copies' clocks, so one that is wrong does no harm.
 type clock struct {
 	copy *Machine
-	// offsetMillis is the queue's time less the loop's. With accuracy Guessed it is
-	// only a lower bound, from the entries applied.
-	offsetMillis int64
-	accuracy     protocol.Accuracy
+	// offset is the queue's time less the loop's. With accuracy Guessed it is only a
+	// lower bound, from the entries applied.
+	offset   time.Duration
+	accuracy protocol.Accuracy
 	// term is that of the leader whose clock this follows.
 	// Invariant: it is at least that of the state's Clock.
 	term    uint64
-	started bool          // offsetMillis has been set
+	started bool          // offset has been set
 	askAt   time.Duration // the earliest time to ask again
+	walls   []wall
 }
 
-func (c *clock) loopMillis() int64 { return c.copy.host.loop.Now().Milliseconds() }
-func (c *clock) nowMillis() int64  { return c.loopMillis() + c.offsetMillis }
+// wall is another member's wall clock, as last heard.
+type wall struct {
+	node         ident.Node
+	offsetMillis int64 // from the loop's time
+}
+
+func (c *clock) loopNow() time.Duration { return c.copy.host.loop.Now() }
+func (c *clock) nowMillis() int64       { return (c.loopNow() + c.offset).Milliseconds() }
+
+// offsetOf is the offset with which the queue's time would now be the given one.
+func (c *clock) offsetOf(millis int64) time.Duration {
+	return time.Duration(millis)*time.Millisecond - c.loopNow()
+}
 
 // applied follows a change of the state.
 func (c *clock) applied() {
 	state := c.copy.state
-	lowerBound := state.NowMillis() - c.loopMillis()
+	lowerBound := c.offsetOf(state.NowMillis())
 	if term := state.Clock().Term; term > c.term || !c.started {
 		// That leader may have started behind our reading. If we kept it, the
 		// queue's time would jump ahead when we came to lead.
-		c.term, c.offsetMillis, c.started = term, lowerBound, true
-		c.accuracy, c.askAt = min(c.accuracy, protocol.Behind), min(c.askAt, c.copy.host.loop.Now()+retryAfter)
+		c.term, c.offset, c.started = term, lowerBound, true
+		c.accuracy, c.askAt = min(c.accuracy, protocol.Behind), min(c.askAt, c.loopNow()+retryAfter)
 	}
-	c.offsetMillis = max(c.offsetMillis, lowerBound)
+	c.offset = max(c.offset, lowerBound)
 	if c.accuracy == protocol.Guessed && c.following() {
 		c.accuracy = protocol.Behind
 	}
@@ -71,12 +84,8 @@ func (c *clock) following() bool {
 
 // refresh asks for a reading if a follower needs one, and has not just asked.
 func (c *clock) refresh() {
-	m := c.copy
-	if m.leader != nil || !m.state.Timed() {
-		return
-	}
-	if now := m.host.loop.Now(); now >= c.askAt {
-		c.askAt = now + retryAfter
+	if c.copy.leader == nil && c.copy.state.Timed() && c.loopNow() >= c.askAt {
+		c.askAt = c.loopNow() + retryAfter
 		c.tell(c.others(), true)
 	}
 }
@@ -100,19 +109,9 @@ func (c *clock) others() []ident.Node {
 	return nodes
 }
 
-// reading is this copy's best idea of the queue's time.
-func (c *clock) reading() protocol.Time {
-	t := protocol.Time{NowMillis: c.nowMillis(), Term: c.term, Accuracy: c.accuracy}
-	if c.accuracy == protocol.Guessed {
-		byWall := c.copy.host.loop.Wall().UnixMilli() - c.copy.state.Clock().WallAheadMillis
-		t.NowMillis = max(t.NowMillis, byWall)
-	}
-	return t
-}
-
 func (c *clock) tell(nodes []ident.Node, asks bool) {
-	h, t := c.copy.host, c.reading()
-	t.Asks = asks
+	h := c.copy.host
+	t := protocol.Time{NowMillis: c.nowMillis(), WallMillis: h.loop.Wall().UnixMilli(), Term: c.term, Accuracy: c.accuracy, Asks: asks}
 	for _, n := range nodes {
 		h.mesh.Send(n, peer.ToQueue, t.Append(h.begin(protocol.KindTime, c.copy.id, queue.Epoch{})))
 	}
@@ -122,21 +121,35 @@ func (c *clock) receive(from ident.Node, t protocol.Time) {
 	if t.Asks {
 		c.tell([]ident.Node{from}, false)
 	}
-	l := c.copy.leader
-	switch {
-	case l != nil && !l.takeover.done:
+	others := c.others()
+	c.walls = slices.DeleteFunc(c.walls, func(w wall) bool { return w.node == from || !slices.Contains(others, w.node) })
+	c.walls = append(c.walls, wall{from, t.WallMillis - c.loopNow().Milliseconds()})
+	switch l := c.copy.leader; {
+	case l != nil:
 		l.takeover.hear(from, t)
+		l.correctStamp()
 		l.stepSoon()
-	case l != nil || t.Accuracy != protocol.Exact || t.Term < c.term:
+	case t.Accuracy != protocol.Exact || t.Term < c.term:
 	case c.accuracy != protocol.Exact || t.Term > c.term || from == c.copy.group.Leader():
-		c.set(t.NowMillis, t.Term)
+		c.set(c.offsetOf(t.NowMillis), t.Term)
 	}
 }
 
-func (c *clock) set(nowMillis int64, term uint64) {
-	c.offsetMillis = max(nowMillis, c.copy.state.NowMillis()) - c.loopMillis()
+func (c *clock) set(offset time.Duration, term uint64) {
+	c.offset = max(offset, c.offsetOf(c.copy.state.NowMillis()))
 	c.term, c.accuracy, c.started = term, protocol.Exact, true
-	c.askAt = c.copy.host.loop.Now() + readingLasts
+	c.askAt = c.loopNow() + readingLasts
+}
+
+// wallMillis returns the two middle readings of the copies' wall clocks, which are
+// one and the same if their number is odd.
+func (c *clock) wallMillis() (earlier, later int64) {
+	all := append(make([]int64, 0, 8), c.copy.host.loop.Wall().UnixMilli())
+	for _, w := range c.walls {
+		all = append(all, c.loopNow().Milliseconds()+w.offsetMillis)
+	}
+	slices.Sort(all)
+	return all[(len(all)-1)/2], all[len(all)/2]
 }
 
 // takeover is a new leader's search for the queue's time. It proposes nothing
@@ -148,16 +161,12 @@ type takeover struct {
 	done    bool
 
 	// These describe the best reading so far.
-	offsetMillis int64
-	accuracy     protocol.Accuracy
-	// guesses are the offsets of the readings that are only Guessed.
-	guesses []int64
+	offset   time.Duration
+	accuracy protocol.Accuracy
 }
 
 func (c *clock) beginTakeover() takeover {
-	h, own := c.copy.host, c.reading()
-	t := takeover{clock: c, until: h.loop.Now() + takeoverWait}
-	t.consider(own)
+	t := takeover{clock: c, until: c.loopNow() + takeoverWait, offset: c.offset, accuracy: c.accuracy}
 	if c.wantsReading() {
 		t.awaited = c.others()
 		c.tell(t.awaited, true)
@@ -165,31 +174,15 @@ func (c *clock) beginTakeover() takeover {
 	return t
 }
 
+// hear keeps the most accurate reading, and of those the least behind.
 func (t *takeover) hear(from ident.Node, r protocol.Time) {
-	i := slices.Index(t.awaited, from)
-	if i < 0 {
-		return
-	}
-	t.awaited = slices.Delete(t.awaited, i, i+1)
-	if r.Term >= t.clock.term {
-		t.consider(r)
-	}
-}
-
-// consider keeps the most accurate reading. Of guesses it takes the median, or the
-// earlier of two, so that one wall clock which is ahead expires nothing.
-func (t *takeover) consider(r protocol.Time) {
-	offset := r.NowMillis - t.clock.loopMillis()
-	switch {
-	case r.Accuracy < t.accuracy:
+	t.awaited = slices.DeleteFunc(t.awaited, func(n ident.Node) bool { return n == from })
+	switch offset := t.clock.offsetOf(r.NowMillis); {
+	case r.Term < t.clock.term || r.Accuracy < t.accuracy:
 	case r.Accuracy > t.accuracy:
-		t.offsetMillis, t.accuracy = offset, r.Accuracy
-	case r.Accuracy == protocol.Guessed:
-		t.guesses = append(t.guesses, offset)
-		slices.Sort(t.guesses)
-		t.offsetMillis = t.guesses[(len(t.guesses)-1)/2]
+		t.offset, t.accuracy = offset, r.Accuracy
 	default:
-		t.offsetMillis = max(t.offsetMillis, offset)
+		t.offset = max(t.offset, offset)
 	}
 }
 
@@ -199,15 +192,42 @@ func (t *takeover) finish(term uint64) bool {
 	if t.done {
 		return true
 	}
-	c, h := t.clock, t.clock.copy.host
-	mayHearBetter := t.accuracy != protocol.Exact && slices.ContainsFunc(t.awaited, h.mesh.Alive)
-	if mayHearBetter && h.loop.Now() < t.until {
+	c, state := t.clock, t.clock.copy.state
+	mayHearBetter := t.accuracy != protocol.Exact && slices.ContainsFunc(t.awaited, c.copy.host.mesh.Alive)
+	if mayHearBetter && c.loopNow() < t.until {
 		return false
 	}
-	t.done, t.awaited, t.guesses = true, nil, nil
-	c.set(c.loopMillis()+t.offsetMillis, term)
-	if c.copy.state.Timed() {
-		c.tell(c.others(), false)
+	if t.accuracy == protocol.Guessed {
+		wallMillis, _ := c.wallMillis() // In doubt, the outage ended early.
+		t.offset = max(t.offset, c.offsetOf(wallMillis-state.Clock().WallAheadMillis))
+	}
+	t.done, t.awaited = true, nil
+	c.set(t.offset, term)
+	if state.Timed() {
+		c.tell(c.others(), true)
 	}
 	return true
+}
+
+// newStamp returns what the log should say of this leader's clock, and whether that is news.
+func (l *leader) newStamp() (_ queue.Clock, isNews bool) {
+	_, wallMillis := l.clock.wallMillis() // In doubt, an outage begins late.
+	c := queue.Clock{Term: l.term, WallAheadMillis: wallMillis - l.clock.nowMillis()}
+	wallMoved := time.Duration(c.WallAheadMillis-l.stamped.WallAheadMillis) * time.Millisecond
+	return c, c.Term != l.stamped.Term || wallMoved.Abs() > wallGrain
+}
+
+// stamp has the next entry describe this leader's clock, if the log does not yet.
+func (l *leader) stamp() {
+	if c, isNews := l.newStamp(); isNews {
+		l.stamped = c
+		l.addFirst(queue.Op{Kind: queue.SetClock, Clock: c})
+	}
+}
+
+// correctStamp makes an entry if other copies' wall clocks show the last stamp to be wrong.
+func (l *leader) correctStamp() {
+	if _, isNews := l.newStamp(); isNews && l.stamped.Term == l.term {
+		l.urgent = true
+	}
 }

@@ -18,7 +18,7 @@ func TestATTLIsTheSameWhateverClocksDo(t *testing.T) {
 	jumpAndReturn := func(jump time.Duration) func(*world) {
 		return func(w *world) {
 			setClocks(w, jump)
-			w.nodes[3].queue.Stats(func(queue.Stats, error) {}) // an entry
+			w.nodes[3].queue.Publish(nil, 0, queue.LimitOf(1), new(publisher), 0) // an entry
 			w.RunFor(time.Second)
 			setClocks(w, 0)
 		}
@@ -55,6 +55,13 @@ func TestATTLIsTheSameWhateverClocksDo(t *testing.T) {
 		"all restart, and the new leader's clock is ahead": func(w *world) {
 			restart(w, w.nodes[:3]...)
 			setClocks(w, 0, time.Hour)
+			w.elect(w.nodes[1])
+		},
+		"the leader's clock is behind, and then all restart": func(w *world) {
+			setClocks(w, -time.Hour)
+			w.nodes[3].queue.Publish(nil, 0, queue.LimitOf(1), new(publisher), 0) // an entry
+			w.RunFor(time.Second)
+			restart(w, w.nodes[:3]...)
 			w.elect(w.nodes[1])
 		},
 		"all restart, and one clock is behind": func(w *world) {

@@ -134,12 +134,18 @@ func (h *Host) Stats(g ident.Group) (queue.Stats, bool) {
 }
 
 // AppliedMillis is when the last entry that a local copy applied was proposed, in
-// Unix time by its leader's wall clock, or zero.
+// Unix time, or zero.
 func (h *Host) AppliedMillis(g ident.Group) int64 {
 	if m := h.machines[g]; m != nil {
 		return m.state.NowMillis() + m.state.Clock().WallAheadMillis
 	}
 	return 0
+}
+
+// Volatile is for multiraft.Options.
+func (h *Host) Volatile(g ident.Group) bool {
+	m := h.machines[g]
+	return m != nil && m.volatile()
 }
 
 // IsSealed reports whether there is a local copy that is sealed.
@@ -165,6 +171,20 @@ func (h *Host) receive(from ident.Node, msg []byte) {
 	case protocol.KindUnknown:
 		if r.Err() == nil && m != nil && m.leader != nil {
 			m.leader.unknown(from, head.Epoch)
+		}
+	case protocol.KindPeek:
+		req := protocol.ReadPeek(r)
+		switch {
+		case r.Err() != nil:
+		case m == nil:
+			h.send(from, protocol.Counts{ID: req.ID}.Append(h.begin(protocol.KindCounts, head.Group, head.Epoch)))
+		default:
+			m.peek(from, head.Epoch, req)
+		}
+	case protocol.KindRoll:
+		roll := protocol.ReadRoll(r)
+		if r.Err() == nil && m != nil {
+			m.roll(from, roll)
 		}
 	case protocol.KindTime:
 		t := protocol.ReadTime(r)

@@ -44,6 +44,7 @@ type leader struct {
 
 	letters  *letters // nil unless there are dead messages
 	takeover takeover
+	peeks    []peek
 	// stamped is the last SetClock proposed in this spell.
 	stamped queue.Clock
 	// expiryMillis is the queue's deadline for which the timer is set.
@@ -62,6 +63,11 @@ func newLeader(m *Machine, askers []asker) *leader {
 	l := &leader{Machine: m, term: m.group.Term(), expiryMillis: queue.Never}
 	l.stepNow = l.step
 	l.takeover = m.clock.beginTakeover()
+	if m.volatile() && !m.metLeader {
+		// It has restarted, and may have applied entries that its disk never got.
+		m.rewoundTerm = l.term
+		l.add(queue.Op{Kind: queue.Rewind, First: l.term}, true)
+	}
 	for _, s := range m.state.Sessions() {
 		if s.Busy() {
 			l.probe(l.link(s.Gateway, s.Epoch))
@@ -162,16 +168,6 @@ func (l *leader) add(op queue.Op, urgent bool) {
 func (l *leader) addFirst(op queue.Op) {
 	l.ops = slices.Insert(l.ops, 0, op)
 	l.waitingBytes += op.Size()
-}
-
-// stamp has the next entry describe this leader's clock, if the log does not yet.
-func (l *leader) stamp() {
-	c := queue.Clock{Term: l.term, WallAheadMillis: l.host.loop.Wall().UnixMilli() - l.clock.nowMillis()}
-	wallMoved := time.Duration(c.WallAheadMillis-l.stamped.WallAheadMillis) * time.Millisecond
-	if c.Term != l.stamped.Term || wallMoved.Abs() > wallGrain {
-		l.stamped = c
-		l.addFirst(queue.Op{Kind: queue.SetClock, Clock: c})
-	}
 }
 
 func (l *leader) propose() {

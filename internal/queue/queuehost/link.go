@@ -194,7 +194,7 @@ func (l *leader) sendUpdate(k *link, s *queue.Session) (more bool) {
 	now := news{s.Applied, s.Fences, len(s.TimedOut)}
 	u := protocol.Update{
 		Term: l.term, Applied: s.Applied, Fences: s.Fences, Results: s.Results, TimedOut: s.TimedOut,
-		Resend: k.resend, Previous: k.sent,
+		Resend: k.resend, Previous: k.sent, RewoundTerm: l.firstValidTerm(),
 	}
 	if k.probed > k.answered {
 		u.Probe = k.probed

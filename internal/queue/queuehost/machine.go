@@ -29,6 +29,10 @@ type Machine struct {
 	wanted *configuration // nil until the host is told
 	leader *leader        // nil unless this copy leads
 	clock  clock
+	// metLeader says that some copy has led since this one was started.
+	metLeader bool
+	// rewoundTerm is that of the Rewind which this copy has proposed, if any.
+	rewoundTerm uint64
 	// askers, one for each gateway at most, want to know who leads next.
 	askers []asker
 }
@@ -82,7 +86,18 @@ func (m *Machine) LeaderChanged() {
 			m.refuse(a.gateway, a.epoch, &protocol.Request{})
 		}
 	}
+	m.metLeader = m.metLeader || m.group.Leader() != 0
 }
+
+// volatile reports whether the queue may lose its last entries in a crash. One with
+// dead letters may not: it would send them again in new rounds.
+func (m *Machine) volatile() bool {
+	s, _, _ := m.state.Settings()
+	return s.Transient && !s.DeadLetter
+}
+
+// firstValidTerm is the least that a session must have heard for its numbers to hold.
+func (m *Machine) firstValidTerm() uint64 { return max(m.rewoundTerm, m.state.RewoundTerm()) }
 
 // Close implements multiraft.Machine.
 func (m *Machine) Close() {
@@ -127,8 +142,8 @@ func (m *Machine) request(gateway ident.Node, epoch queue.Epoch, req *protocol.R
 	switch {
 	case m.state.Sealed():
 		m.tellSealed(gateway, epoch)
-	case req.Count > 0 && req.Term != 0 && member.Era(req.Term) < member.Era(m.group.Term()):
-		// They were numbered before a recovery. Refused, they are not in doubt, and
+	case req.Count > 0 && req.Term != 0 && (member.Era(req.Term) < member.Era(m.group.Term()) || req.Term < m.firstValidTerm()):
+		// They were numbered before entries were lost. Refused, they are not in doubt, and
 		// the gateway can send them again once it has started over.
 		m.refuse(gateway, epoch, req)
 	case m.leader != nil:

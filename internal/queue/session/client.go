@@ -64,6 +64,7 @@ type Client struct {
 	dir      Directory
 	sessions map[ident.Group]*session
 	epochs   uint64
+	peeks    uint64
 
 	dirty    []*session // those with something to send in this turn
 	flushAll func()
@@ -167,6 +168,11 @@ func (c *Client) receive(from ident.Node, msg []byte) {
 		case u.Probe != 0:
 			h.Kind = protocol.KindUnknown
 			c.mesh.Send(from, peer.ToQueue, h.Append(nil))
+		}
+	case protocol.KindCounts:
+		counts := protocol.ReadCounts(r)
+		if r.Err() == nil && s != nil {
+			s.peeked(counts)
 		}
 	case protocol.KindRedirect:
 		if d := protocol.ReadRedirect(r); r.Err() == nil && s != nil {

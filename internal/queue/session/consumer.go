@@ -29,6 +29,8 @@ type consumption struct {
 	lastConsumer uint64
 	unsettled    int
 	fences       uint64
+	// backlogged says that the last Get left messages behind.
+	backlogged bool
 
 	seen       uint64 // the number of the last delivery accepted
 	rewoundAt  time.Duration
@@ -74,8 +76,9 @@ type Consumer struct {
 	// started says that the queue has applied its Consume or Get.
 	started, stopped bool
 
-	unsettled   map[uint64]struct{}
-	passedBytes uint64 // not yet given back as credit
+	unsettled     map[uint64]struct{}
+	ignoreThrough uint64 // the last delivery that Withhold has undone
+	passedBytes   uint64 // not yet given back as credit
 	// heldAcks counts its share of the session's settlements, if heldIn is
 	// still the session's settleCommands.
 	heldAcks int
@@ -268,6 +271,7 @@ func (s *session) get(autoAck bool, done func(*Delivery, int, error)) *Consumer 
 	c.got = done
 	s.ask(queue.Command{Verb: queue.Get, Consumer: c.id}, func(r queue.Result, err error) {
 		c.subscribed(err)
+		s.backlogged = r.Messages > 0
 		if err != nil || r.Code == queue.Empty {
 			c.stop()
 			c.got(nil, 0, err)
@@ -312,6 +316,9 @@ func (s *session) accept(previous uint64, deliveries *wire.Reader) bool {
 
 func (c *Consumer) deliver(in *protocol.Delivery) {
 	s := c.session
+	if s.voided+in.Number <= c.ignoreThrough {
+		return
+	}
 	if c.unsettled == nil {
 		c.unsettled = make(map[uint64]struct{})
 	}

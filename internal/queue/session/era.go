@@ -10,20 +10,22 @@ import (
 
 // After a recovery from a minority a queue may have forgotten commands and
 // deliveries that this session has counted, and neither side's numbers mean
-// anything to the other. The leader's term shows it: see member.Era.
+// anything to the other. The leader's term shows it: see member.Era. The same
+// holds for a transient queue after a crash, which its leader announces.
 
 // crossesEra reports whether an update is from another branch of the queue's
 // history, and moves to that branch if it is the newer.
 func (s *session) crossesEra(u *protocol.Update) bool {
 	theirs, ours := member.Era(u.Term), member.Era(s.term)
-	if theirs == ours || s.term == 0 || u.Sealed {
+	switch {
+	case s.term == 0 || u.Sealed:
 		return false
-	}
-	if theirs > ours {
+	case theirs > ours || u.RewoundTerm > s.term:
 		s.term = u.Term
 		s.startOver()
+		return true
 	}
-	return true
+	return theirs < ours
 }
 
 // startOver begins a new epoch, which makes the queue take back all that the old
@@ -61,7 +63,7 @@ func (s *session) startOver() {
 // and makes it fit for that.
 func (p *pending) outlivesEpoch() bool {
 	switch p.Verb {
-	case queue.Skip, queue.Settle, queue.Credit:
+	case queue.Skip, queue.Settle, queue.Credit, queue.Throttle, queue.Withhold:
 		return false
 	case queue.Cancel, queue.Release:
 		p.N = 0

@@ -3,6 +3,7 @@ package session
 import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session/protocol"
 )
 
 // Queue is a handle on one queue. Commands apply in the order of the calls,
@@ -72,7 +73,28 @@ func (q *Queue) Consume(o ConsumeOptions, to Receiver, done func(error)) *Consum
 // Passed and, unless autoAck, Settle, like any other. After abandon, done is
 // not called and the message stays in its place.
 func (q *Queue) Get(autoAck bool, done func(d *Delivery, ready int, err error)) (abandon func()) {
-	return q.session().get(autoAck, done).abandon
+	var getter *Consumer
+	abandoned := false
+	get := func(_ protocol.Counts, empty bool) {
+		switch {
+		case abandoned:
+		case empty:
+			done(nil, 0, nil)
+		default:
+			getter = q.session().get(autoAck, done)
+		}
+	}
+	if s := q.session(); s.backlogged {
+		get(protocol.Counts{}, false)
+	} else {
+		s.peek(true, get)
+	}
+	return func() {
+		abandoned = true
+		if getter != nil {
+			getter.abandon()
+		}
+	}
 }
 
 // Purge drops the ready messages.
@@ -80,11 +102,17 @@ func (q *Queue) Purge(done func(dropped int, err error)) {
 	q.session().ask(queue.Command{Verb: queue.Purge}, func(r queue.Result, err error) { done(int(r.Messages), err) })
 }
 
-// Stats fills in Ready and Consumers. It goes through the log, so it is exact,
+// Stats fills in Ready and Consumers. They are exact,
 // and it counts as a use of a queue that expires.
 func (q *Queue) Stats(done func(queue.Stats, error)) {
-	q.session().ask(queue.Command{Verb: queue.Inspect}, func(r queue.Result, err error) {
-		done(queue.Stats{Ready: int(r.Messages), Consumers: int(r.Consumers)}, err)
+	q.session().peek(false, func(c protocol.Counts, ok bool) {
+		if ok {
+			done(queue.Stats{Ready: int(c.Ready), Consumers: int(c.Consumers)}, nil)
+			return
+		}
+		q.session().ask(queue.Command{Verb: queue.Inspect}, func(r queue.Result, err error) {
+			done(queue.Stats{Ready: int(r.Messages), Consumers: int(r.Consumers)}, err)
+		})
 	})
 }
 

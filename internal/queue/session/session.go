@@ -62,7 +62,8 @@ type session struct {
 	// progressAt is when a command last applied, or the wait for one began.
 	progressAt time.Duration
 	// owed is what the next request must say, even if it has no command.
-	owed protocol.Request
+	owed  protocol.Request
+	peeks []*peek
 
 	search
 	consumption

@@ -54,6 +54,9 @@ type Machine interface {
 // Options configure a Host.
 type Options struct {
 	NewMachine func(*Replica) Machine
+	// Volatile, if set, says that a group with one member may commit before it has
+	// synced. Its machine must then expect a crash to take back entries that it applied.
+	Volatile func(ident.Group) bool
 	// Decode reads the state in a snapshot. It may be called off the loop.
 	Decode func(id ident.Group, state []byte) (any, error)
 	// OnChange follows a change of a group's leader, members or their health,
@@ -78,6 +81,8 @@ type Stats struct {
 
 // Host is the copies on one node. It is used only on the loop.
 type Host struct {
+	aheadBytes int // see aheadBytesMax
+
 	loop loop.Loop
 	mesh *peer.Mesh
 	log  *wal.Log

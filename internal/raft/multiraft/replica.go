@@ -245,6 +245,9 @@ func (g *Replica) persist(m *raftpb.Message, promised bool) {
 		g.stream.Append(g.hard, m.Entries)
 		g.appended()
 	}
+	if !promised && m.Snapshot == nil && g.commitEarly(m) {
+		return
+	}
 	g.afterSync(m.Responses, promised || m.Snapshot != nil || len(m.Entries) > 0)
 }
 

@@ -187,7 +187,7 @@ func TestServeTakesFlagsThenEnvironmentThenFile(t *testing.T) {
 	sh.env = map[string]string{"DROVER_NAME": "env", "DROVER_RACK": "env", "DROVER_SECRET_FILE": file(t, secret+"\n"),
 		"DROVER_CONFIG": file(t, "name: file\nrack: file\ndata: /file\njoin: [a:1, b:2]\nrepair_after: 5s\nurl: http://for-other-commands\n")}
 	sh.run("serve --name flag").expect(0)
-	want := node.Config{Name: "flag", Rack: "env", DataDir: "/file", Secret: []byte(secret), Join: []string{"a:1", "b:2"},
+	want := node.Config{Name: "flag", Product: "Drover", Rack: "env", DataDir: "/file", Secret: []byte(secret), Join: []string{"a:1", "b:2"},
 		AMQP: ":5672", HTTP: ":15672", Peer: ":7672", RepairAfter: 5 * time.Second, WitnessWait: 30 * time.Second, MovesMax: 64}
 	if diff := cmp.Diff(want, got, cmpopts.IgnoreFields(node.Config{}, "Log")); diff != "" {
 		t.Error(diff)

@@ -68,6 +68,7 @@ On SIGTERM or an interrupt it hands over its leaders and clients, then stops.`,
 	f.StringVar(&cfg.AMQPTLS, "amqp-tls", "", "an `ADDRESS` for AMQP over TLS, such as :5671")
 	f.StringVar(&cfg.TLSCert, "tls-cert", "", "a PEM certificate `FILE` for --amqp-tls and --http")
 	f.StringVar(&cfg.TLSKey, "tls-key", "", "the PEM `FILE` with its key")
+	f.StringVar(&cfg.Product, "product-name", "Drover", "the `NAME` that AMQP clients are told; some behave differently for RabbitMQ")
 	f.DurationVar(&cfg.RepairAfter, "repair-after", time.Minute, "how long a node may stay dead before its copies are replaced")
 	f.DurationVar(&cfg.WitnessWait, "witness-wait", 30*time.Second, "after a restart, how long a copy waits for a silent voter to vouch that this disk is not an old one")
 	f.IntVar(&cfg.Neighbours, "neighbours", 0, "about how many nodes each node shares queues with (0 lets Drover choose)")

@@ -128,11 +128,12 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 	c.Feed = feed.New(l, c.Mesh, c.Log, feed.Options{Name: cfg.Name, Rack: cfg.Rack, Seeds: cfg.Seeds, Health: c.Health, Log: cfg.Log})
 	c.controller = controller.New(l, c.Mesh, controller.Options{RepairAfter: cfg.RepairAfter, Neighbours: cfg.Neighbours, Log: cfg.Log})
 	c.Sessions = session.NewClient(l, c.Mesh, c.Feed)
-	c.Broker = broker.New(l, c.Sessions, c.Feed, broker.Options{Node: id.Node, Boot: id.Boot(), Log: cfg.Log})
+	c.Broker = broker.New(l, c.Sessions, c.Feed, broker.Options{Node: id.Node, Boot: id.Boot(), Mesh: c.Mesh, Log: cfg.Log})
 	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{Courier: c.courier, Sealed: c.Feed.Changed, Log: cfg.Log})
 	c.Raft = multiraft.New(l, c.Mesh, c.Log, multiraft.Options{
 		NewMachine:  c.newMachine,
 		Decode:      decodeState,
+		Volatile:    c.Queues.Volatile,
 		OnChange:    func(g ident.Group) { c.Steward.Changed(g) },
 		OnCommit:    func(d time.Duration) { c.Steward.Committed(d) },
 		OnCorrupt:   func(err error) { cfg.OnFatal(distrustIfCorrupt(err)) },

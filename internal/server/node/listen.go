@@ -46,7 +46,7 @@ func (n *node) listen() (closeAll func(), err error) {
 	verifier := auth.NewVerifier()
 	amqp := gateway.New(gateway.Options{
 		Loop: n.loop, Broker: n.core.Broker, Cluster: n.core.Feed.Cluster, Verifier: verifier,
-		Node: cfg.Name, Version: admin.Version(), Log: cfg.Log, ConnectionsMax: amqpConnectionsAllowed(),
+		Node: cfg.Name, Version: admin.Version(), Product: cfg.Product, Log: cfg.Log, ConnectionsMax: amqpConnectionsAllowed(),
 	})
 	n.gateway.Store(amqp)
 	web := &http.Server{

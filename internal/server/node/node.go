@@ -25,6 +25,7 @@ import (
 // Config is what `drover serve` was told.
 type Config struct {
 	Name, Rack, DataDir                                   string
+	Product                                               string
 	Secret                                                []byte
 	Join                                                  []string
 	AMQP, AMQPTLS, HTTP, Peer, Advertise, TLSCert, TLSKey string

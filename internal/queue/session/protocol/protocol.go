@@ -5,6 +5,9 @@
 //	gateway ◀── Update ─── leader    all that is applied, and numbered deliveries
 //	gateway ◀─ Redirect ── others    who leads
 //	gateway ── Unknown ──▶ leader    the session is no more
+//	gateway ─── Peek ────▶ leader    the counts, without an entry
+//	gateway ◀── Counts ─── leader
+//	leader  ◀─── Roll ───▶ copy      whether it still follows
 //	copy    ◀─── Time ───▶ copy      what the queue's clock reads
 //
 // Any of them can be lost. Requests and Updates state cumulative facts, so the
@@ -28,6 +31,9 @@ const (
 	KindUpdate
 	KindRedirect
 	KindTime
+	KindPeek
+	KindCounts
+	KindRoll
 )
 
 // Header starts every message, and names a session.
@@ -102,11 +108,13 @@ type Update struct {
 	// Previous is the number of the last delivery sent before. Numbers alone
 	// would not show a loss, because those that were taken back are skipped.
 	Previous uint64
+	// RewoundTerm is the first term after the queue last lost entries in a crash.
+	RewoundTerm uint64
 }
 
 // Append encodes u.
 func (u *Update) Append(b []byte) []byte {
-	for _, v := range [...]uint64{u.Term, u.Applied, u.Fences, u.Resend, u.Probe, u.Previous} {
+	for _, v := range [...]uint64{u.Term, u.Applied, u.Fences, u.Resend, u.Probe, u.Previous, u.RewoundTerm} {
 		b = wire.Uint(b, v)
 	}
 	b = queue.AppendResults(wire.Bool(b, u.Sealed), u.Results)
@@ -117,7 +125,8 @@ func (u *Update) Append(b []byte) []byte {
 func ReadUpdate(r *wire.Reader) Update {
 	return Update{
 		Term: r.Uint(), Applied: r.Uint(), Fences: r.Uint(), Resend: r.Uint(), Probe: r.Uint(), Previous: r.Uint(),
-		Sealed: r.Bool(), Results: queue.ReadResults(r), TimedOut: readList[uint64](r), Members: readList[ident.Node](r),
+		RewoundTerm: r.Uint(),
+		Sealed:      r.Bool(), Results: queue.ReadResults(r), TimedOut: readList[uint64](r), Members: readList[ident.Node](r),
 	}
 }
 
@@ -166,6 +175,8 @@ func ReadRedirect(r *wire.Reader) Redirect {
 // Time is a copy's reading of its queue's clock. Its Header has no Epoch.
 type Time struct {
 	NowMillis int64
+	// WallMillis is the sender's Unix time.
+	WallMillis int64
 	// Term is that of the leader whose clock was read.
 	Term     uint64
 	Accuracy Accuracy
@@ -178,18 +189,63 @@ type Accuracy uint8
 
 // The accuracies.
 const (
-	Guessed Accuracy = iota // from the wall clock, so it may be ahead or behind
+	Guessed Accuracy = iota // from entries replayed after a restart, so a wall clock must say how old they are
 	Behind                  // from the time in an entry, which may have been applied late
 	Exact                   // from the leader's clock, but for the delay of a message
 )
 
 // Append encodes t.
 func (t Time) Append(b []byte) []byte {
-	return wire.Bool(append(wire.Uint(wire.Int(b, t.NowMillis), t.Term), byte(t.Accuracy)), t.Asks)
+	return wire.Bool(append(wire.Uint(wire.Int(wire.Int(b, t.NowMillis), t.WallMillis), t.Term), byte(t.Accuracy)), t.Asks)
 }
 
 // ReadTime decodes what Append wrote.
-func ReadTime(r *wire.Reader) Time { return Time{r.Int(), r.Uint(), Accuracy(r.Byte()), r.Bool()} }
+func ReadTime(r *wire.Reader) Time {
+	return Time{r.Int(), r.Int(), r.Uint(), Accuracy(r.Byte()), r.Bool()}
+}
+
+// Peek asks for Counts.
+type Peek struct {
+	ID uint64
+	// ForGet asks for them only if a Get would find the queue empty.
+	ForGet bool
+}
+
+// Append encodes p.
+func (p Peek) Append(b []byte) []byte { return wire.Bool(wire.Uint(b, p.ID), p.ForGet) }
+
+// ReadPeek decodes what Append wrote.
+func ReadPeek(r *wire.Reader) Peek { return Peek{r.Uint(), r.Bool()} }
+
+// Counts answers a Peek. Unless they are Known, the question must go through the log.
+type Counts struct {
+	ID               uint64
+	Known            bool
+	Ready, Consumers uint64
+}
+
+// Append encodes c.
+func (c Counts) Append(b []byte) []byte {
+	return wire.Uint(wire.Uint(wire.Bool(wire.Uint(b, c.ID), c.Known), c.Ready), c.Consumers)
+}
+
+// ReadCounts decodes what Append wrote.
+func ReadCounts(r *wire.Reader) Counts { return Counts{r.Uint(), r.Bool(), r.Uint(), r.Uint()} }
+
+// Roll asks a copy whether it follows the sender in Term. With Present, it says that it does.
+// Its Header has no Epoch.
+type Roll struct {
+	Term, Serial uint64
+	Present      bool
+}
+
+// Append encodes c.
+func (c Roll) Append(b []byte) []byte {
+	return wire.Bool(wire.Uint(wire.Uint(b, c.Term), c.Serial), c.Present)
+}
+
+// ReadRoll decodes what Append wrote.
+func ReadRoll(r *wire.Reader) Roll { return Roll{r.Uint(), r.Uint(), r.Bool()} }
 
 func appendList[T ~uint64](b []byte, list []T) []byte {
 	b = wire.Count(b, len(list))

@@ -1,0 +1,164 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/queue/session"
+)
+
+// holdMax is how long a channel keeps a delivery that it has no room for.
+const holdMax = 250 * time.Millisecond
+
+// Qos is basic.qos. As in RabbitMQ, a global count is shared by all of the channel's
+// consumers and applies at once. Any other applies to each consumer that starts
+// later, and ends the global one.
+func (ch *Channel) Qos(prefetchCount, prefetchBytes int, global bool, done func(*amqp.Error)) {
+	ch.perform(done, func(done func(*amqp.Error)) {
+		switch {
+		case prefetchBytes != 0:
+			done(amqp.Errorf(amqp.NotImplemented, "prefetch_size!=0 (%d)", prefetchBytes))
+			return
+		case global:
+			ch.limiter.setLimit(prefetchCount)
+		default:
+			ch.prefetch = prefetchCount
+			ch.limiter.setLimit(0)
+		}
+		done(nil)
+	})
+}
+
+// A limiter enforces a channel's global prefetch count.
+//
+// No queue can see what the others have sent. So each may fill the whole limit, and
+// the limiter holds what is too much. With one consumer nothing ever is. A delivery
+// that is held for long goes back to its queue, where another client can have it, and
+// its consumer is paused until the channel has room.
+type limiter struct {
+	ch    *Channel
+	limit int // zero is none
+
+	held []heldDelivery // in order of arrival
+	// paused consumers have nothing in held. They resume one at a time, and have the
+	// first claim on room, or a queue with a backlog would keep the others out.
+	paused []*consumer
+	// resuming is the consumer for which room is being kept, until resumeBy.
+	resuming *consumer
+	resumeBy time.Duration
+	timer    *loop.Timer
+}
+
+type heldDelivery struct {
+	session.Delivery
+	to    *consumer
+	until time.Duration
+}
+
+// prefetchOf is the count that a consumer's queue enforces. Zero is none.
+func (l *limiter) prefetchOf(con *consumer) int {
+	if con.prefetch == 0 || l.limit == 0 {
+		return max(con.prefetch, l.limit)
+	}
+	return min(con.prefetch, l.limit)
+}
+
+func (l *limiter) hasRoom() bool { return l.limit == 0 || l.ch.ledger.prefetched < l.limit }
+
+func (l *limiter) setLimit(limit int) {
+	if limit == l.limit {
+		return
+	}
+	l.limit = limit
+	for _, con := range l.ch.consumers {
+		if !con.noAck && !slices.Contains(l.paused, con) {
+			con.session.SetPrefetch(l.prefetchOf(con), nil)
+		}
+	}
+	l.release()
+}
+
+// admit passes a delivery to the client, or holds it.
+func (l *limiter) admit(con *consumer, d session.Delivery) {
+	itsTurn := l.resuming == con || l.resuming == nil && len(l.held) == 0
+	if con.noAck || itsTurn && l.hasRoom() {
+		con.send(d)
+	} else {
+		l.held = append(l.held, heldDelivery{d, con, l.ch.b.loop.Now() + holdMax})
+		l.wakeSoon()
+	}
+	l.resumed(con)
+}
+
+// release uses the room that the channel has.
+func (l *limiter) release() {
+	for l.resuming == nil && len(l.paused)+len(l.held) > 0 && l.hasRoom() {
+		if len(l.paused) > 0 {
+			l.resume()
+			return
+		}
+		h := l.held[0]
+		l.held[0] = heldDelivery{}
+		l.held = l.held[1:]
+		h.to.send(h.Delivery)
+	}
+}
+
+func (l *limiter) resume() {
+	con, loop := l.paused[0], l.ch.b.loop
+	l.paused, l.resuming, l.resumeBy = l.paused[1:], con, loop.Now()+holdMax
+	l.wakeSoon()
+	con.session.SetPrefetch(l.prefetchOf(con), func() {
+		loop.Defer(func() { l.resumed(con) }) // after the deliveries that came with the answer
+	})
+}
+
+// resumed stops keeping room for a consumer.
+func (l *limiter) resumed(con *consumer) {
+	if l.resuming == con {
+		l.resuming = nil
+		l.release()
+	}
+}
+
+func (l *limiter) wakeSoon() {
+	if !l.timer.Pending() {
+		l.timer = l.ch.b.loop.After(holdMax/2, l.tick)
+	}
+}
+
+func (l *limiter) tick() {
+	now := l.ch.b.loop.Now()
+	if l.resuming != nil && now >= l.resumeBy {
+		l.resumed(l.resuming)
+	}
+	for len(l.held) > 0 && now >= l.held[0].until {
+		con := l.held[0].to
+		l.giveBack(con)
+		l.paused = append(l.paused, con)
+	}
+	l.release()
+	if len(l.held) > 0 || l.resuming != nil {
+		l.wakeSoon()
+	}
+}
+
+// giveBack returns all that is held for a consumer, and pauses it if there was any.
+func (l *limiter) giveBack(con *consumer) {
+	isIts := func(h heldDelivery) bool { return h.to == con }
+	if i := slices.IndexFunc(l.held, isIts); i >= 0 {
+		con.session.Withhold(l.held[i].Delivery)
+		l.held = slices.DeleteFunc(l.held, isIts)
+	}
+}
+
+// forget precedes the end of a consumer. The next tick uses any room that was kept for it.
+func (l *limiter) forget(con *consumer) {
+	l.giveBack(con)
+	l.paused = slices.DeleteFunc(l.paused, func(c *consumer) bool { return c == con })
+	if l.resuming == con {
+		l.resuming = nil
+	}
+}

@@ -1,0 +1,110 @@
+package broker
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+func (a *app) qos(count int, global bool) {
+	a.do(func(done func(*amqp.Error)) { a.Qos(count, 0, global, done) })
+}
+
+func (a *app) consumeBacklog(name string, count int) {
+	var messages []string
+	for i := range count {
+		messages = append(messages, fmt.Sprint(name, i))
+	}
+	a.fill(name, nil, messages...)
+	a.ok(a.consume(Consume{Queue: name, Tag: name}))
+}
+
+// The counts are those that RabbitMQ 4.0.5 gave, with classic queues of 20 messages.
+func TestQosIsRabbitMQs(t *testing.T) {
+	type qos struct {
+		count  int
+		global bool
+	}
+	consume := qos{count: -1}
+	for _, scene := range []struct {
+		steps []qos
+		want  []int
+	}{
+		{[]qos{{2, false}, consume, {5, false}}, []int{0, 2, 2}},
+		{[]qos{{2, true}, consume, {5, true}, consume, {0, true}}, []int{0, 2, 5, 5, 40}},
+		{[]qos{consume, {5, true}, consume}, []int{20, 20, 20}},
+		{[]qos{{3, false}, {5, true}, consume, consume}, []int{0, 0, 3, 5}},
+		{[]qos{{5, true}, {3, false}, consume, consume}, []int{0, 0, 3, 6}},
+		{[]qos{{2, true}, consume, {5, false}}, []int{0, 2, 20}},
+	} {
+		r := newRig(t)
+		a := r.connect(1)
+		var got []int
+		for i, step := range scene.steps {
+			if step == consume {
+				a.consumeBacklog(fmt.Sprint("q", i), 20)
+			} else {
+				a.qos(step.count, step.global)
+			}
+			r.world.RunFor(time.Second)
+			got = append(got, len(a.deliveries))
+		}
+		if !slices.Equal(got, scene.want) {
+			t.Errorf("%v: %v deliveries, want %v", scene.steps, got, scene.want)
+		}
+	}
+}
+
+func TestABusyChannelLeavesMessagesToOthers(t *testing.T) {
+	r := newRig(t)
+	busy, idle := r.connect(1), r.connect(0)
+	busy.qos(1, true)
+	busy.consumeBacklog("a", 1)
+	busy.consumeBacklog("b", 2)
+	r.world.RunFor(time.Second)
+	idle.ok(idle.consume(Consume{Queue: "b"}))
+	r.settle()
+	wantStrings(t, "busy", bodies(busy.deliveries), "a0")
+	wantStrings(t, "idle", bodies(idle.deliveries), "b0", "b1")
+}
+
+func TestQueuesTakeTurnsUnderAGlobalPrefetch(t *testing.T) {
+	for _, work := range []time.Duration{time.Millisecond, 200 * time.Millisecond, 5 * time.Second} {
+		r := newRig(t)
+		a := r.connect(1)
+		a.qos(1, true)
+		for _, name := range []string{"a", "b", "c"} {
+			a.consumeBacklog(name, 10)
+		}
+		taken := map[string]int{}
+		for i := range 30 {
+			r.world.RunUntil(time.Second, func() bool { return len(a.deliveries) > i })
+			r.world.RunFor(work)
+			if len(a.deliveries) != i+1 {
+				t.Fatalf("work of %v: after %d acks there are %d deliveries", work, i, len(a.deliveries))
+			}
+			d := a.deliveries[i]
+			wantStrings(t, "the next of its queue", bodies(a.deliveries[i:]), fmt.Sprint(d.ConsumerTag, taken[d.ConsumerTag]))
+			taken[d.ConsumerTag]++
+			if i == 11 && min(taken["a"], taken["b"], taken["c"]) < 2 {
+				t.Errorf("work of %v: the first twelve were %v", work, taken)
+			}
+			a.Settle(d.Tag, false, Ack)
+		}
+	}
+}
+
+func TestWhatAChannelHeldBackIsNotAnAttempt(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.qos(1, true)
+	a.consumeBacklog("a", 1)
+	a.consumeBacklog("b", 2)
+	a.Close(nil)
+	r.settle()
+	r.wantQueue("a", "a0*")
+	r.wantQueue("b", "b0", "b1")
+}

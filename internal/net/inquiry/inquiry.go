@@ -1,0 +1,85 @@
+// Package inquiry asks other nodes questions that have one answer each. Nothing is
+// sent twice, so a question is answered at most once, and those to one node arrive
+// in order. Questions and answers are coded as CBOR.
+package inquiry
+
+import (
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/net/peer"
+)
+
+// Desk asks and answers the questions of one peer.Kind, on the loop.
+type Desk[Question, Answer any] struct {
+	loop   loop.Loop
+	mesh   *peer.Mesh
+	kind   peer.Kind
+	answer func(Question, func(Answer))
+	lastID uint64
+	open   map[uint64]pending[Answer]
+}
+
+type pending[Answer any] struct {
+	to    ident.Node
+	timer *loop.Timer
+	done  func(Answer, bool)
+}
+
+// New returns a desk that answers with a function, which must call reply once at most.
+func New[Question, Answer any](l loop.Loop, mesh *peer.Mesh, kind peer.Kind, answer func(q Question, reply func(Answer))) *Desk[Question, Answer] {
+	d := &Desk[Question, Answer]{loop: l, mesh: mesh, kind: kind, answer: answer, open: make(map[uint64]pending[Answer])}
+	d.lastID = uint64(mesh.Boot()) << 40 // An answer to an earlier run must match nothing.
+	mesh.Handle(kind, d.receive)
+	return d
+}
+
+// Ask calls done once, and never before it returns: with the node's answer, or with
+// false when patience has run out.
+func (d *Desk[Question, Answer]) Ask(to ident.Node, q Question, patience time.Duration, done func(a Answer, answered bool)) {
+	d.lastID++
+	id := d.lastID
+	timer := d.loop.After(patience, func() {
+		var none Answer
+		delete(d.open, id)
+		done(none, false)
+	})
+	d.open[id] = pending[Answer]{to, timer, done}
+	d.send(to, id, false, q)
+}
+
+func (d *Desk[Question, Answer]) send(to ident.Node, id uint64, isAnswer bool, body any) {
+	encoded, err := cbor.Marshal(body)
+	if err != nil {
+		panic(err) // The type cannot be coded, whatever its value.
+	}
+	d.mesh.Send(to, d.kind, wire.Bool(wire.Uint(nil, id), isAnswer), encoded)
+}
+
+// decoding lets clients' names through, which need not be UTF-8, and long lists.
+var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: 1 << 24}.DecMode()
+
+func (d *Desk[Question, Answer]) receive(from ident.Node, msg []byte) {
+	r := wire.NewReader(msg)
+	id, isAnswer := r.Uint(), r.Bool()
+	body := r.Take(r.Len())
+	if !isAnswer {
+		var q Question
+		err := decoding.Unmarshal(body, &q)
+		if err == nil {
+			d.answer(q, func(a Answer) { d.send(from, id, true, a) })
+		}
+		return
+	}
+	var a Answer
+	err := decoding.Unmarshal(body, &a)
+	if p, ok := d.open[id]; ok && p.to == from && err == nil {
+		delete(d.open, id)
+		p.timer.Stop()
+		p.done(a, true)
+	}
+}

@@ -1,0 +1,51 @@
+package session
+
+import (
+	"maps"
+
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// SetPrefetch changes the consumer's prefetch count, and ends a pause. done, which
+// may be nil, runs once the queue has applied it, or has failed to answer. It does
+// not run if the consumer has stopped.
+func (c *Consumer) SetPrefetch(count int, done func()) {
+	if c.stopped || c.session.closed {
+		return
+	}
+	c.options.Prefetch = count
+	p := pending{Command: queue.Command{Verb: queue.Throttle, Consumer: c.id, N: uint64(count)}, lasting: true}
+	if done != nil {
+		p.done = func(queue.Result, error) { done() }
+	}
+	c.session.submit(p)
+}
+
+// Withhold says that no client has seen first, nor any later delivery of this
+// consumer. They go back to their places, and the consumer is paused.
+func (c *Consumer) Withhold(first Delivery) {
+	before := len(c.unsettled)
+	maps.DeleteFunc(c.unsettled, func(number uint64, _ struct{}) bool { return number >= first.number })
+	c.session.unsettled -= before - len(c.unsettled)
+	c.options.Prefetch = queue.Paused
+	c.recall(first.number - 1)
+}
+
+// recall has the queue take back the deliveries after seen. More may be on their
+// way, so all are ignored until the queue has said which was the last.
+func (c *Consumer) recall(seen uint64) {
+	s := c.session
+	if s.closed {
+		return
+	}
+	c.ignoreThrough = ^uint64(0)
+	command := queue.Command{Verb: queue.Withhold, Consumer: c.id, N: max(seen, s.voided) - s.voided}
+	s.submit(pending{Command: command, lasting: true, done: func(r queue.Result, err error) {
+		if err == nil {
+			c.ignoreThrough = s.voided + r.Messages
+			return
+		}
+		c.recall(seen)
+		c.SetPrefetch(c.options.Prefetch, nil)
+	}})
+}

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+)
+
+// talker is a connection that publishes to a transient queue and consumes from it.
+type talker struct {
+	*connection
+	got       []string
+	confirmed int
+}
+
+// transientQueue declares a queue that is not durable, and returns its node and a client on another.
+func (s scene) transientQueue() (host *node, client *talker) {
+	declared := false
+	s.insist("declare", func(ch *broker.Channel, done func(*amqp.Error)) {
+		ch.DeclareQueue(broker.QueueDeclare{Name: "transient"}, func(_ broker.QueueInfo, err *amqp.Error) { done(err) })
+	}, func() { declared = true })
+	s.await("a declare", time.Minute, func() bool { return declared })
+	s.pass(time.Second)
+	host, client = s.leader(s.metadata.Lookup(meta.Name{VHost: "/", Name: "transient"}).Group), new(talker)
+	s.connect(func(n *node) bool { return n != host }, func(k *connection) { client.connection = k })
+	client.onPublished = func(_ uint64, saved bool) {
+		if saved {
+			client.confirmed++
+		}
+	}
+	client.onDelivery = func(d broker.Delivery) {
+		client.got = append(client.got, string(d.Message.Body())+map[bool]string{true: "*"}[d.Redelivered])
+	}
+	client.send(func(ch *broker.Channel) {
+		ch.Consume(broker.Consume{Queue: "transient"}, func(_ string, err *amqp.Error) { client.ok(err) })
+	})
+	s.pass(time.Second)
+	return host, client
+}
+
+func (k *talker) say(body string) {
+	k.send(func(ch *broker.Channel) { ch.Publish(amqp.NewMessage("", "transient", nil, []byte(body)), false, 0) })
+	k.c.pass(10 * time.Millisecond)
+}
+
+func (s scene) deleteTransientQueue(k *talker) {
+	k.abandon()
+	s.busy++
+	s.insist("delete", func(ch *broker.Channel, done func(*amqp.Error)) {
+		ch.DeleteQueue("transient", false, false, func(_ int, err *amqp.Error) { done(err) })
+	}, func() { s.busy-- })
+}
+
+func TestATransientQueueWaitsForNoSyncAndGoesOnAfterAPowerCut(t *testing.T) {
+	stage(t, 5, 4, 1, func(s scene) {
+		host, client := s.transientQueue()
+		client.say("synced")
+		s.pass(time.Second)
+		host.stalledUntil = s.Now() + 300*time.Millisecond
+		client.say("a")
+		client.say("b")
+		s.expect(client.confirmed == 3 && len(client.got) == 3, "with the disk stalled: %d confirms, and %q", client.confirmed, client.got)
+
+		s.cutPower(host)
+		s.pass(time.Second)
+		s.start(host)
+		s.await("a redelivery", time.Minute, func() bool { return len(client.got) > 3 })
+		client.say("after")
+		s.pass(time.Second)
+		again := client.got[3:]
+		s.expect(again[0] == "synced*" && again[len(again)-1] == "after" && client.confirmed == 4, "after the restart: %q", again)
+		s.expect(fmt.Sprint(again[1:len(again)-1]) != "[a b]", "repeats are not flagged: %q", again)
+		s.deleteTransientQueue(client)
+	})
+}
+
+func TestATransientQueueMovesWithItsMessages(t *testing.T) {
+	stage(t, 5, 5, 1, func(s scene) {
+		host, client := s.transientQueue()
+		s.drain(host)
+		var sent []string
+		for i := range 200 {
+			sent = append(sent, fmt.Sprint(i))
+			client.say(sent[i])
+		}
+		s.awaitDrained(host, time.Minute)
+		s.expect(fmt.Sprint(client.got) == fmt.Sprint(sent), "got %q", client.got)
+		s.deleteTransientQueue(client)
+	})
+}

@@ -164,7 +164,15 @@ const (
 	// Withhold pauses Consumer, and undoes its deliveries above number N, which no
 	// client saw. Its result's Messages is the number of the session's last delivery.
 	Withhold
+	// Defer is what a leader logs in place of a message that it has no room for.
+	// The queue then refuses all of the session's messages, until Resume.
+	Defer
+	// Resume lets the session's messages in again.
+	Resume
 )
+
+// AddsMessage reports whether commands with this verb carry a message.
+func (v Verb) AddsMessage() bool { return v == Publish || v == Forward }
 
 // Command is one numbered request of a session.
 type Command struct {
@@ -215,7 +223,7 @@ func (c *Command) Append(b []byte) []byte {
 func (c *Command) Read(r *wire.Reader) {
 	*c = Command{Verb: Verb(r.Byte())}
 	switch c.Verb {
-	case Skip, Purge, Inspect:
+	case Skip, Defer, Resume, Purge, Inspect:
 	case Forward:
 		c.Stamp = readStamp(r)
 		fallthrough
@@ -258,6 +266,7 @@ const (
 	NotEmpty       // Seal
 	Early          // Forward: an earlier letter of the round has not arrived
 	Outdated       // Forward: the round is over, or may have been forgotten
+	Deferred       // Defer: the first since the last Resume. Later refusals have no Result.
 )
 
 // Result is the answer to a command. One without a Result went well.

@@ -22,6 +22,8 @@ type Session struct {
 	Fences uint64
 	// TimedOut lists consumers that the queue ended, until they are cancelled.
 	TimedOut []uint64
+	// Deferring says that its messages are refused: see Defer.
+	Deferring bool
 
 	lastDelivery uint64
 	held         ledger
@@ -120,7 +122,15 @@ func (q *Queue) applyBatch(op *Op, index uint64, end int) error {
 
 // command applies c, whose Data lies at the given offset of an entry.
 func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result {
+	if s.Deferring && (c.Verb.AddsMessage() || c.Verb == Defer) {
+		return Result{}
+	}
 	switch c.Verb {
+	case Defer:
+		s.Deferring = true
+		return Result{Code: Deferred}
+	case Resume:
+		s.Deferring = false
 	case Publish:
 		return Result{Code: q.publish(c, index, offset)}
 	case Forward:

@@ -83,7 +83,7 @@ type messageWriter struct {
 func (w *messageWriter) session(s *Session) {
 	w.b = s.Epoch.Append(wire.Fixed(w.b, s.Gateway))
 	w.b = wire.Uint(wire.Uint(wire.Uint(w.b, s.Applied), s.Fences), s.lastDelivery)
-	w.b = wire.Count(AppendResults(w.b, s.Results), len(s.TimedOut))
+	w.b = wire.Count(AppendResults(wire.Bool(w.b, s.Deferring), s.Results), len(s.TimedOut))
 	for _, id := range s.TimedOut {
 		w.b = wire.Uint(w.b, id)
 	}
@@ -196,7 +196,8 @@ func (r *messageReader) session() {
 	q := r.q
 	s := &Session{Gateway: ident.Node(r.Fixed()), Epoch: ReadEpoch(r.Reader)}
 	r.require(len(q.sessions) == 0 || q.sessions[len(q.sessions)-1].Gateway < s.Gateway)
-	s.Applied, s.Fences, s.lastDelivery, s.Results = r.Uint(), r.Uint(), r.Uint(), ReadResults(r.Reader)
+	s.Applied, s.Fences, s.lastDelivery = r.Uint(), r.Uint(), r.Uint()
+	s.Deferring, s.Results = r.Bool(), ReadResults(r.Reader)
 	r.require(s.lastDelivery < 1<<63)
 	r.each(func() { s.TimedOut = append(s.TimedOut, r.Uint()) })
 	var last Delivery

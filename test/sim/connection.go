@@ -122,6 +122,12 @@ func (k *connection) Deliver(d broker.Delivery) {
 }
 
 // Returned implements broker.Sink.
+func (k *connection) Blocked(reason string) {
+	if reason != "" {
+		k.c.counts["channels blocked"]++
+	}
+}
+
 func (k *connection) Returned(amqp.Message) { k.c.failf("a message that is not mandatory came back") }
 
 // Cancelled implements broker.Sink.

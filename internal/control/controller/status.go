@@ -57,6 +57,8 @@ func (s *scene) those(ids []ident.Node, match func(meta.Node) bool) (names []str
 
 func isDown(n meta.Node) bool { return n.Down }
 
+func isFull(n meta.Node) bool { return n.Full && !n.Down }
+
 func blockedBy(v *view, reason, remedy string, nodes []string) meta.Blocked {
 	return meta.Blocked{VHost: v.record.VHost, Queue: cmp.Or(v.record.Name, meta.MetadataName), Reason: reason, Nodes: nodes, Remedy: remedy}
 }
@@ -84,8 +86,11 @@ func (s *scene) blocked(v *view) (meta.Blocked, bool) {
 		return blockedFor(v, v.reason, []string{s.NodeName(v.reasonNode)}), true
 	case v.reason.Blocked():
 		return blockedFor(v, v.reason, nil), true
+	case v.full && s.planned:
+		return blockedBy(v, meta.DiskFull, "Consume or purge backlogs, enlarge the disk, or add nodes. Consumers are served meanwhile.",
+			s.those(v.record.Desired, isFull)), true
 	case s.homeless[v.record.Group]:
-		return blockedHomeless(v, s.those(v.record.Desired, func(n meta.Node) bool { return n.Unwanted() || n.Full })), true
+		return blockedHomeless(v, s.those(v.record.Desired, meta.Node.Unwanted)), true
 	case v.stranded && s.planned:
 		return blockedStranded(v, s.those(v.record.Desired, meta.Node.Unwanted)), true
 	}

@@ -37,6 +37,7 @@ type view struct {
 	outage          reconcile.Reason // NoMajority or NoCopyReachable, if the voters' state shows it
 	degraded        bool             // a copy is wanted on a node that is down
 	stranded        bool             // a copy is wanted on a node that must lose it
+	full            bool             // a copy is wanted on a node that is up and full
 	sharesRack      bool             // one rack has a majority of several desired copies
 }
 
@@ -74,7 +75,7 @@ func (v *view) unavailable(now time.Duration) bool {
 
 // suspect reports whether the group is blocked, or may soon be found to be.
 func (v *view) suspect() bool {
-	return v.outage != 0 || v.leaderlessSince != 0 || v.stranded || v.reason.Blocked()
+	return v.outage != 0 || v.leaderlessSince != 0 || v.stranded || v.full || v.reason.Blocked()
 }
 
 // track is all that the leader knows of one group.
@@ -214,10 +215,11 @@ func (tr *tracker) assess(v *view) {
 	} else if v.leaderlessSince == 0 {
 		v.leaderlessSince, v.reason, v.publishRate, v.deliverRate = tr.loop.Now(), 0, 0, 0
 	}
-	v.degraded, v.stranded, v.outage = false, false, 0
+	v.degraded, v.stranded, v.full, v.outage = false, false, false, 0
 	for _, id := range v.record.Desired {
 		n := tr.roster.nodes[id]
 		v.degraded, v.stranded = v.degraded || n.Down, v.stranded || n.Unwanted()
+		v.full = v.full || isFull(n.Node)
 	}
 	v.sharesRack = v.record.Group != ident.MetaGroup && majorityInOneRack(v.record.Desired, func(id ident.Node) string { return tr.roster.nodes[id].Rack })
 	voters, live := v.voters(), 0

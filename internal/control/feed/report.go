@@ -47,6 +47,9 @@ func (c *Client) Changed(g ident.Group) {
 	}
 }
 
+// VitalsChanged has the node's vitals reported now, and not at the next tick.
+func (c *Client) VitalsChanged() { c.reportChanged() }
+
 func (c *Client) reportSoon() {
 	if !c.reportTimer.Pending() {
 		c.reportTimer = c.loop.After(reportDelay, c.reportChanged)

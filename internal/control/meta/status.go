@@ -110,6 +110,9 @@ const NoRoom = "no node can take its copy"
 // NoDiskRoom is that of a queue whose copy could go somewhere, if the disks had room.
 const NoDiskRoom = "no node has room on its disk for the copy"
 
+// DiskFull is that of a queue with a copy that can take no messages, and cannot be replaced.
+const DiskFull = "a copy's disk is full and no node can replace it, so publishers are held"
+
 // MetadataName stands for the metadata group where a queue's name is expected.
 const MetadataName = "(metadata)"
 

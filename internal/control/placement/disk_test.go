@@ -179,6 +179,7 @@ func TestRoomRules(t *testing.T) {
 		{"in a shared rack if need be", "A1 B2 C3f D3 E1", "D", "ABC", "", "ABE", false},
 		{"but not while the node is down", "A1 B2 C3fd D3", "", "ABC", "", "ABC", false},
 		{"a target that has run out of room is replaced", "A1 B2 C3x D3 E3", "D", "ABD", "ABC", "ABE", false},
+		{"or, if none can, the full node keeps its copy", "A1 B2 C3f D3", "D", "ABD", "ABC", "ABC", true},
 		{"a shared rack stays while the other lacks room", "A1 B2 C1 D3", "D", "ABC", "", "ABC", false},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -83,6 +83,7 @@ func (c *cluster) mend(q *queue) {
 		to := c.choose(q, fit)
 		if to == none || c.waitsForRoom(q, from, to, &fit) {
 			c.noteHomeless(q, &fit)
+			c.callOff(q, from)
 			continue
 		}
 		c.replace(q, from, to)
@@ -95,6 +96,16 @@ func (c *cluster) mend(q *queue) {
 			return
 		}
 		c.join(q, to)
+	}
+}
+
+// callOff gives a copy back to the full node that holds it, when its target is unfit
+// and there is no other. A leader holds publishers back only for copies that stay.
+func (c *cluster) callOff(q *queue, target index) {
+	for _, n := range c.full {
+		if !q.holders.has(target) && q.members.has(target) && q.holders.has(n) && !q.members.has(n) {
+			c.replace(q, target, n)
+		}
 	}
 }
 

@@ -54,7 +54,7 @@ type applicant struct {
 	*group
 	liveCopies int
 	bytes      int64
-	repair     bool // a voter is down or lost
+	repair     bool // a voter is down, lost or full
 }
 
 func newAdmission(l loop.Loop, o Options, start func(*group)) *admission {

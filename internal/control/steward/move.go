@@ -67,9 +67,11 @@ func (s *Steward) move(w *group, g *multiraft.Replica) {
 	}
 	view := s.view(w, g, true)
 	step := reconcile.Next(view)
+	// Everything depends on the metadata, and a leader's publishers wait while its disk is full.
+	urgent := w.id == ident.MetaGroup || step.Action == reconcile.Transfer && s.mesh.Full(s.mesh.Self())
 	verdict, why, node := situation{
 		step: step, settled: reconcile.Settled(view), halted: haltedNode(g), paused: s.throttle().MovesPaused,
-		admitted: w.admitted, urgent: w.id == ident.MetaGroup, // Everything else depends on the metadata.
+		admitted: w.admitted, urgent: urgent,
 		handedOverLately: w.handedOverAt != 0 && s.loop.Now()-w.handedOverAt < handoverGap,
 	}.decide()
 	switch verdict {
@@ -79,7 +81,7 @@ func (s *Steward) move(w *group, g *multiraft.Replica) {
 	case postponed:
 		s.postpone(w, why, node)
 	case enqueued:
-		live := reconcile.LiveCopies(view)
+		live := reconcile.LiveCopies(view) - s.fullVoters(view.Config)
 		w.reason, w.reasonNode = reconcile.Queued, 0
 		s.admission.enqueue(applicant{w, live, g.Bytes(), step.Action == reconcile.Change && live < view.Config.Voters()})
 	case proceeds:
@@ -166,7 +168,7 @@ func (s *Steward) evidence(w *group, g *multiraft.Replica) evidence {
 	return e
 }
 
-// mayLead is false for a node that is in maintenance, stopping, or only just back.
+// mayLead is false for a node that is in maintenance, full, stopping, or only just back.
 func (s *Steward) mayLead(n ident.Node) bool {
 	if s.cluster != nil {
 		if node, _ := s.cluster.Node(n); node.Maintenance {
@@ -175,7 +177,7 @@ func (s *Steward) mayLead(n ident.Node) bool {
 	}
 	// A node that has been up for as long as this one has is not on probation.
 	since := s.mesh.Since(n)
-	return !s.mesh.Resting(n) && (since >= probation || since >= s.mesh.Since(s.mesh.Self()))
+	return !s.mesh.Resting(n) && !s.mesh.Full(n) && (since >= probation || since >= s.mesh.Since(s.mesh.Self()))
 }
 
 // haltedNode returns a node whose copy has told its leader that it is halted, if any.

@@ -297,9 +297,10 @@ func (s *Steward) clusterChanged(c *meta.Cluster) {
 	}
 }
 
+// resting lists the nodes that should lead nothing.
 func resting(c *meta.Cluster) (nodes []ident.Node) {
 	for _, n := range c.Nodes {
-		if n.Maintenance {
+		if n.Maintenance || n.Full {
 			nodes = append(nodes, n.ID)
 		}
 	}

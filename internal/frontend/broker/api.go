@@ -9,6 +9,9 @@ type Sink interface {
 	// after the channel has failed or closed. saved means basic.ack, otherwise
 	// basic.nack. sizeBytes is the length of the message.
 	Published(tag uint64, sizeBytes int, saved bool)
+	// Blocked says why the channel should be given no more publishes for now, or
+	// with an empty reason, that it may again. It too can come after the channel has closed.
+	Blocked(reason string)
 	// Returned hands back a mandatory message that had no route (312 NO_ROUTE).
 	// It comes before that message's Published.
 	Returned(m amqp.Message)

@@ -75,6 +75,9 @@ type Options struct {
 
 // Broker is a node's AMQP semantics.
 type Broker struct {
+	heldChannels int
+	heldReason   string
+
 	loop     loop.Loop
 	sessions *session.Client
 	metadata Metadata

@@ -50,10 +50,10 @@ func (c *courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.S
 		switch err {
 		case session.ErrGone:
 			done(deadletter.Answer{Verdict: deadletter.Gone})
-		case session.ErrUnavailable:
-			done(deadletter.Answer{Verdict: deadletter.Unknown})
-		default:
+		case nil, session.ErrRejected:
 			done(deadletter.AnswerOf(r))
+		default:
+			done(deadletter.Answer{Verdict: deadletter.Unknown})
 		}
 	})
 }

@@ -46,6 +46,11 @@ type client interface {
 	answered(letter, fate)
 	// progressed follows anything that may have changed resolving or unanswered.
 	progressed()
+	// held says why some of its letters have begun to wait for disk space, or with
+	// no reason, that none does any more.
+	held(reason string)
+	// abandoned reports whether it has stopped waiting for answers.
+	abandoned() bool
 }
 
 // A publisher sends letters to their queues, to each queue in the order given.
@@ -61,6 +66,7 @@ type publisher struct {
 
 	lastSeq    uint64
 	unanswered int
+	heldLegs   int // that wait for disk space
 	halted     bool
 
 	lanes   map[string]*lane

@@ -296,6 +296,7 @@ func (a *app) Deliver(d Delivery) {
 	a.b.loop.Post(func() { a.Passed(d.Tag) })
 }
 
+func (a *app) Blocked(string)          {}
 func (a *app) Returned(m amqp.Message) { a.returned = append(a.returned, string(m.Body())) }
 func (a *app) Cancelled(tag string)    { a.cancelled = append(a.cancelled, tag) }
 func (a *app) Failed(err *amqp.Error)  { a.failed = err }

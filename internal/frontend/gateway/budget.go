@@ -19,10 +19,11 @@ const (
 
 // budget counts the bytes that the node holds for one connection.
 type budget struct {
-	server    *Server
-	heldBytes atomic.Int64
-	waiting   atomic.Bool
-	released  chan struct{}
+	server        *Server
+	blockedReason func() *string
+	heldBytes     atomic.Int64
+	waiting       atomic.Bool
+	released      chan struct{}
 }
 
 // add charges the connection, or refunds it if n is negative.
@@ -41,7 +42,7 @@ func (b *budget) spent() bool {
 	s, held := b.server, b.heldBytes.Load()
 	return held >= s.opts.ConnectionBytesMax ||
 		held >= allowanceBytes && s.heldBytes.Load() >= s.opts.NodeBytesMax ||
-		held >= blockedBytesMax && s.blockedReason.Load() != nil
+		held >= blockedBytesMax && b.blockedReason() != nil
 }
 
 // await returns when the reader may read again, or done is closed.

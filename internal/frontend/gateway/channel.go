@@ -26,6 +26,7 @@ type channel struct {
 	backlog        []event
 	backlogMethods int // how much of the backlog is not publishes
 
+	blocked             bool // by the broker
 	confirmMode, txMode bool
 	confirms            confirms
 
@@ -132,6 +133,27 @@ func (ch *channel) sendConfirm(tag uint64, v verdict, multiple bool) {
 		kind = outAck
 	}
 	ch.conn.push(output{kind: kind, channel: ch.id, tag: tag, multiple: multiple})
+}
+
+// Blocked implements broker.Sink. AMQP can block only a whole connection, so that
+// is blocked for as long as any of its channels is.
+func (ch *channel) Blocked(reason string) {
+	c, blocked := ch.conn, reason != "" && ch.state != channelEnded
+	if blocked == ch.blocked {
+		return
+	}
+	ch.blocked = blocked
+	if blocked {
+		c.blockedChannels++
+		c.heldReason.Store(&reason)
+		c.holdsPublishes() // so that a client that only waits for a confirm is told too
+		return
+	}
+	c.blockedChannels--
+	if c.blockedChannels == 0 {
+		c.heldReason.Store(nil)
+		c.loop.Defer(c.unblock)
+	}
 }
 
 // Returned implements broker.Sink. Confirms leave at the end of the turn, and so after it.
@@ -247,6 +269,7 @@ func (ch *channel) drop() {
 	rest := ch.backlog
 	ch.state, ch.broker, ch.backlog, ch.confirms = channelEnded, nil, nil, confirms{}
 	c := ch.conn
+	ch.Blocked("")
 	c.removeChannel(ch)
 	for i := range rest {
 		c.receive(&rest[i]) // which may open the channel's number again

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -43,18 +44,22 @@ type conn struct {
 	terms    terms
 	loggedIn atomic.Bool
 
+	// heldReason is set while blockedChannels is not zero.
+	heldReason atomic.Pointer[string]
+
 	budget       budget
 	outbox       outbox
 	channelCount atomic.Int32
 
 	// The rest belongs to the loop.
-	state       connState
-	broker      brokerConn // nil once released
-	channels    map[uint16]*channel
-	unanswered  int         // publishes and methods that the broker has
-	eviction    *amqp.Error // what to close with
-	timer       *loop.Timer // bounds a state that waits
-	toldBlocked bool
+	state           connState
+	broker          brokerConn // nil once released
+	channels        map[uint16]*channel
+	unanswered      int         // publishes and methods that the broker has
+	eviction        *amqp.Error // what to close with
+	timer           *loop.Timer // bounds a state that waits
+	toldBlocked     bool
+	blockedChannels int
 
 	// What this turn has produced.
 	outputs    *batch[output]
@@ -68,6 +73,7 @@ func newConn(s *Server, sock net.Conn) *conn {
 	c := &conn{server: s, loop: s.opts.Loop, sock: socket.Wrap(sock), channels: map[uint16]*channel{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.budget.server, c.budget.released = s, make(chan struct{}, 1)
+	c.budget.blockedReason = c.blockedReason
 	c.outbox.wake = make(chan struct{}, 1)
 	c.flushFunc = c.flush
 	_, secure := sock.(*tls.Conn)
@@ -308,9 +314,14 @@ func (c *conn) release(done func()) {
 	c.loop.Defer(func() { closeBroker(done) }) // we may be inside one of its callbacks
 }
 
+// blockedReason says why publishes are being held back, or is nil. Any goroutine may ask.
+func (c *conn) blockedReason() *string {
+	return cmp.Or(c.server.blockedReason.Load(), c.heldReason.Load())
+}
+
 // holdsPublishes reports whether publishes must wait, and tells the client if that is news.
 func (c *conn) holdsPublishes() bool {
-	reason := c.server.blockedReason.Load()
+	reason := c.blockedReason()
 	if reason != nil && !c.toldBlocked {
 		c.toldBlocked = true
 		if c.terms.blockedNotify {
@@ -321,7 +332,7 @@ func (c *conn) holdsPublishes() bool {
 }
 
 func (c *conn) unblock() {
-	if !c.toldBlocked || c.state >= connFailed {
+	if !c.toldBlocked || c.state >= connFailed || c.blockedReason() != nil {
 		return
 	}
 	c.toldBlocked = false

@@ -15,6 +15,7 @@ func (m *Mesh) hear(k *link, h *header, via ident.Node) {
 	routeChanged := via != 0 && via != k.arrivals.via
 	if k.arrivals.note(h.stamp, via, now) {
 		k.resting, k.theirLag = h.flags&flagResting != 0, h.receipt.lag
+		k.window.room = h.room
 	}
 	if h.flags&flagWatching != 0 {
 		if now >= k.keepUntil && k.watchers == 0 {

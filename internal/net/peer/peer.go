@@ -80,6 +80,9 @@ type Options struct {
 	// OnOldDisk reports proof that this disk has lost synced writes. The mesh
 	// is silent from then on.
 	OnOldDisk func(witness ident.Node)
+	// Room returns how many bytes of new messages this node's disk may be sent: see
+	// room.go. It is called for every frame. Nil means any number.
+	Room func() int64
 	// OnForeign reports a frame from a node of another cluster.
 	OnForeign func(addr string, cluster ident.Cluster)
 }
@@ -117,6 +120,7 @@ type Mesh struct {
 	crowd              int           // the links that were only watched loosely at the last beat
 	lag                time.Duration // averageDelay, at the last beat
 	lastTick, nextBeat time.Duration
+	ownWindow          window
 	searcher           searcher
 	relayedBytes       uint64
 	lastForeign        time.Duration
@@ -140,6 +144,7 @@ type link struct {
 	mark    mark // the highest position that we have seen of its log
 	vouched bool // we have checked the mark that it holds of ours
 	health
+	window   window
 	arrivals arrivals
 	route    route
 	search   search

@@ -53,7 +53,14 @@ type record struct {
 }
 
 func runChaos(t *testing.T, seed uint64) *chaos {
-	c := &chaos{world: newWorld(t, seed, queue.Settings{}), gentle: seed%4 == 0}
+	return newChaos(t, seed).run()
+}
+
+func newChaos(t *testing.T, seed uint64) *chaos {
+	return &chaos{world: newWorld(t, seed, queue.Settings{}), gentle: seed%4 == 0}
+}
+
+func (c *chaos) run() *chaos {
 	c.connect(c.nodes[3])
 	for range 25 {
 		heal := c.fault()
@@ -67,7 +74,7 @@ func runChaos(t *testing.T, seed uint64) *chaos {
 	c.await("every delivery and ack", 20*time.Second, func() bool { return c.delivered == len(c.messages) && c.stats() == c.drained() })
 	c.RunFor(5 * time.Second)
 	if c.leader.machine.leader.timer.Pending() || c.reader.node.client.Stats().Unanswered != 0 {
-		t.Error("something is still going on")
+		c.t.Error("something is still going on")
 	}
 	return c
 }

@@ -31,6 +31,8 @@ type link struct {
 	// accepted is the number of the last command that is on its way to the
 	// log, and joined that of the last Consume or Get past the barrier.
 	accepted, joined uint64
+	// deferring says that this leader has deferred a message, and seen no Resume since.
+	deferring bool
 
 	// Deliveries start once the gateway has said what it has seen.
 	synced      bool
@@ -138,6 +140,7 @@ func (l *leader) accept(k *link, req *protocol.Request, commands []byte) bool {
 		k.owed = k.owed || req.Count > 0
 		return ok
 	}
+	l.admit(k, &b)
 	if !b.urgent {
 		b.commands = bytes.Clone(b.commands) // Lest they pin a whole frame while they wait.
 	}
@@ -153,11 +156,13 @@ func (l *leader) accept(k *link, req *protocol.Request, commands []byte) bool {
 
 // batch is the new part of a request.
 type batch struct {
-	commands []byte
-	count    uint64
-	urgent   bool // it has more than acks and credit
-	joins    bool // it has a Consume or a Get
-	returns  bool // it may give messages back
+	commands     []byte
+	count        uint64
+	urgent       bool // it has more than acks and credit
+	joins        bool // it has a Consume or a Get
+	returns      bool // it may give messages back
+	resumes      bool // it has a Resume
+	messageBytes int64
 }
 
 // scan checks a request's commands, and leaves out the first few.
@@ -171,6 +176,10 @@ func scan(commands []byte, count, known uint64) (b batch, ok bool) {
 		if c.Read(r); i >= known {
 			b.count++
 			b.urgent = b.urgent || c.Verb != queue.Credit && (c.Verb != queue.Settle || c.Outcome != queue.Ack)
+			b.resumes = b.resumes || c.Verb == queue.Resume
+			if c.Verb.AddsMessage() {
+				b.messageBytes += 1 + int64(len(c.Data)) // An empty message counts too.
+			}
 			b.joins = b.joins || c.Verb == queue.Consume || c.Verb == queue.Get
 			b.returns = b.returns || settles(c.Verb) && (c.Verb != queue.Settle || c.Outcome != queue.Ack)
 		}
@@ -195,6 +204,9 @@ func (l *leader) sendUpdate(k *link, s *queue.Session) (more bool) {
 	u := protocol.Update{
 		Term: l.term, Applied: s.Applied, Fences: s.Fences, Results: s.Results, TimedOut: s.TimedOut,
 		Resend: k.resend, Previous: k.sent, RewoundTerm: l.firstValidTerm(),
+	}
+	if s.Deferring {
+		u.NoRoom = l.charge(0)
 	}
 	if k.probed > k.answered {
 		u.Probe = k.probed

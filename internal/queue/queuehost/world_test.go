@@ -40,6 +40,7 @@ type world struct {
 
 	cut        map[string]bool
 	lossRate   float64
+	noRoom     bool
 	sealedSaid int
 	targets    targets
 }
@@ -153,6 +154,7 @@ func (n *node) boot() {
 	n.mesh, n.port = w.net.Mesh(n.loop, n.store, 1, peer.Options{Addr: n.addr})
 	n.client = session.NewClient(n.loop, n.mesh, n)
 	n.host = New(n.loop, n.mesh, Options{
+		Admit:   func(ident.Group, member.Config, int64) string { return map[bool]string{true: "low on disk"}[w.noRoom] },
 		Sealed:  func(ident.Group) { w.sealedSaid++ },
 		Courier: func(ident.Group) deadletter.Courier { return courier{n} },
 	})

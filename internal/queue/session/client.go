@@ -38,6 +38,8 @@ var (
 	ErrUnavailable = errors.New("queue did not answer")
 	// ErrRejected says that a full queue refused a publish.
 	ErrRejected = errors.New("queue is full")
+	// ErrNoRoom says that a message was not applied, for want of disk space.
+	ErrNoRoom = errors.New("queue has no disk space")
 	// ErrGone says that the queue was deleted, and that the command was
 	// certainly not applied: its name can be resolved again.
 	ErrGone = errors.New("queue was deleted")

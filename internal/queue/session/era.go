@@ -36,15 +36,21 @@ func (s *session) startOver() {
 	c.epochs++
 	s.epoch.Counter = c.epochs
 	s.voided += s.seen
+	s.hold.last = 0
 	s.applied, s.numbered, s.seen, s.fences = 0, 0, 0, 0
 
 	var failed []pending
 	for range s.pending.len {
-		if p := s.pending.pop(); p.outlivesEpoch() {
-			s.pending.push(p)
-		} else {
+		p := s.pending.pop()
+		switch {
+		case !p.outlivesEpoch():
 			c.stats.Unanswered--
 			failed = append(failed, p)
+		case s.hold.on && p.Verb.AddsMessage(): // The new epoch would not refuse it.
+			c.stats.Unanswered--
+			s.keep(&s.hold.refused, p)
+		default:
+			s.pending.push(p)
 		}
 	}
 	s.lose()

@@ -33,7 +33,7 @@ func (q *Queue) session() *session {
 }
 
 // Confirmer hears, exactly once, what became of a publish: nil,
-// ErrUnavailable, ErrRejected or ErrGone.
+// ErrUnavailable, ErrRejected, ErrNoRoom or ErrGone. See also Waiter.
 type Confirmer interface {
 	Confirm(tag uint64, err error)
 }
@@ -51,7 +51,7 @@ func (q *Queue) Publish(payload []byte, bodyBytes int, ttlMillis queue.Limit, to
 }
 
 // Forward adds a dead letter, unless the queue has it already. The error is nil,
-// ErrUnavailable, ErrGone or, with the code Full, ErrRejected.
+// ErrUnavailable, ErrNoRoom, ErrGone or, with the code Full, ErrRejected.
 func (q *Queue) Forward(payload []byte, bodyBytes int, stamp queue.Stamp, done func(queue.Result, error)) {
 	q.session().ask(queue.Command{Verb: queue.Forward, Data: payload, N: uint64(bodyBytes), Stamp: &stamp}, done)
 }

@@ -52,7 +52,9 @@ type rumour struct {
 	term   uint64
 }
 
-func (s *session) needsLeader() bool { return s.pending.len > 0 || len(s.consumers) > 0 }
+func (s *session) needsLeader() bool {
+	return s.pending.len > 0 || len(s.consumers) > 0 || s.hold.count() > 0
+}
 
 func (s *session) knows(n ident.Node) bool {
 	return slices.Contains(s.members, n) || slices.Contains(s.located, n)

@@ -65,6 +65,8 @@ type session struct {
 	owed  protocol.Request
 	peeks []*peek
 
+	hold hold
+
 	search
 	consumption
 }
@@ -86,6 +88,10 @@ func (s *session) ask(c queue.Command, done func(queue.Result, error)) {
 
 // submit adds a command, behind the settlements made before it.
 func (s *session) submit(p pending) {
+	if s.hold.on && p.Verb.AddsMessage() {
+		s.keep(&s.hold.unsent, p)
+		return
+	}
 	s.submitSettlements()
 	s.push(p)
 }
@@ -191,6 +197,9 @@ func (s *session) update(from ident.Node, u *protocol.Update, deliveries *wire.R
 		s.askRewind(u.Probe != 0)
 	}
 	s.notice(u)
+	if current {
+		s.reviewHold(u.NoRoom)
+	}
 	if current && u.Resend == s.round {
 		s.resend()
 	}
@@ -230,7 +239,14 @@ func (s *session) advance(applied uint64, results []queue.Result) {
 				err = codeErrors[result.Code]
 			}
 		}
-		s.answer(&p, now, result, err)
+		if result.Code == queue.Deferred {
+			s.beginHold()
+		}
+		if s.hold.on && p.Verb.AddsMessage() {
+			s.keep(&s.hold.refused, p)
+		} else {
+			s.answer(&p, now, result, err)
+		}
 	}
 	if s.canSend() {
 		s.flushSoon()
@@ -298,6 +314,7 @@ func (s *session) close(sealed bool) {
 		s.client.stats.Unanswered--
 		s.answer(&p, now, queue.Result{}, err)
 	}
+	s.failHeld(ErrGone, func(*pending) bool { return true })
 	for _, c := range slices.Clone(s.consumers) {
 		c.end(ErrGone)
 	}
@@ -306,6 +323,7 @@ func (s *session) close(sealed bool) {
 func (s *session) forget() {
 	s.closed = true
 	s.timer.Stop()
+	s.hold.timer.Stop()
 	s.watch(0)
 	delete(s.client.sessions, s.group)
 }

@@ -73,6 +73,7 @@ type Core struct {
 	controller     *controller.Controller
 	startedAt      time.Duration
 	joined         atomic.Bool
+	wasFull        bool
 	clientMessages steward.Rate
 	checkup        checkup
 	janitor
@@ -119,7 +120,7 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 	l, cfg := c.loop, c.config
 	c.startedAt = l.Now()
 	c.Mesh = peer.New(l, net, c.Log, peer.Options{
-		Identity: id, Addr: cfg.Addr, Log: cfg.Log, OnForeign: c.turnedAway,
+		Identity: id, Addr: cfg.Addr, Log: cfg.Log, OnForeign: c.turnedAway, Room: c.roomForMessages,
 		OnOldDisk: func(witness ident.Node) {
 			cfg.OnFatal(fmt.Errorf("%w: the node at %s has seen it further on than it is, so it is an old copy",
 				ErrUntrustedDisk, c.Mesh.AddrOf(witness)))
@@ -129,7 +130,7 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 	c.controller = controller.New(l, c.Mesh, controller.Options{RepairAfter: cfg.RepairAfter, Neighbours: cfg.Neighbours, Log: cfg.Log})
 	c.Sessions = session.NewClient(l, c.Mesh, c.Feed)
 	c.Broker = broker.New(l, c.Sessions, c.Feed, broker.Options{Node: id.Node, Boot: id.Boot(), Mesh: c.Mesh, Log: cfg.Log})
-	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{Courier: c.courier, Sealed: c.Feed.Changed, Log: cfg.Log})
+	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{Courier: c.courier, Admit: c.admit, Sealed: c.Feed.Changed, Log: cfg.Log})
 	c.Raft = multiraft.New(l, c.Mesh, c.Log, multiraft.Options{
 		NewMachine:  c.newMachine,
 		Decode:      decodeState,

@@ -54,19 +54,6 @@ func (i inventory) Vitals() meta.Vitals {
 	return v
 }
 
-// measureClients runs every second.
-func (c *Core) measureClients() {
-	stats := c.Sessions.Stats()
-	c.clientMessages.Sample(float64(stats.Confirmed+stats.Delivered), time.Second)
-}
-
-// DiskFull reports whether the disk is too full for new messages and copies.
-func (c *Core) DiskFull() bool { return c.Log.Room().Low }
-
-func (c *Core) checkDisk() {
-	c.Health.Set(health.DiskFull, c.DiskFull(), "the disk is too full to take messages or copies")
-}
-
 func (c *Core) bare() bool { return len(c.Raft.Replicas()) == 0 && c.Raft.Arriving() == 0 }
 
 func (c *Core) tidy() {

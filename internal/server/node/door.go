@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -61,7 +60,7 @@ func (n *node) keepDoor(ctx context.Context) {
 		why, leaving := n.unready(), false
 		if ctx.Err() == nil && n.alive.Err() == nil {
 			n.shut(why)
-			blocked := pressure(n.core.Feed.Cluster())
+			blocked := pressure()
 			gateway.SetBlocked(blocked)
 			n.core.Health.Set(health.PublishersBlocked, blocked != "", "publishers are blocked: %s", blocked)
 			leaving = why == errRetired || why == errMaintenance
@@ -121,16 +120,8 @@ func (n *node) unready() error {
 	return nil
 }
 
-// pressure says why publishers must wait, if they must. Any node can hold a copy
-// of any queue, so one full disk blocks them all, until it is drained or dead.
-func pressure(cluster *meta.Cluster) string {
-	if cluster != nil {
-		for _, node := range cluster.Nodes {
-			if node.Full && !node.Down && !node.Departing() {
-				return fmt.Sprintf("low on disk (node %s)", node.Name)
-			}
-		}
-	}
+// pressure says why all of this node's publishers must wait, if they must.
+func pressure() string {
 	if lowOnMemory() {
 		return "low on memory"
 	}

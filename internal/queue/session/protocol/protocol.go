@@ -99,6 +99,8 @@ type Update struct {
 	TimedOut        []uint64
 	// Sealed says that no command after Applied ever will apply.
 	Sealed bool
+	// NoRoom, if not empty, says why the session's messages would be deferred again.
+	NoRoom string
 	// Resend, if not zero, is a Round in which commands were lost.
 	Resend uint64
 	// Probe, if not zero, asks for a Request with this Answer.
@@ -117,7 +119,7 @@ func (u *Update) Append(b []byte) []byte {
 	for _, v := range [...]uint64{u.Term, u.Applied, u.Fences, u.Resend, u.Probe, u.Previous, u.RewoundTerm} {
 		b = wire.Uint(b, v)
 	}
-	b = queue.AppendResults(wire.Bool(b, u.Sealed), u.Results)
+	b = queue.AppendResults(wire.Bytes(wire.Bool(b, u.Sealed), u.NoRoom), u.Results)
 	return appendList(appendList(b, u.TimedOut), u.Members)
 }
 
@@ -125,8 +127,8 @@ func (u *Update) Append(b []byte) []byte {
 func ReadUpdate(r *wire.Reader) Update {
 	return Update{
 		Term: r.Uint(), Applied: r.Uint(), Fences: r.Uint(), Resend: r.Uint(), Probe: r.Uint(), Previous: r.Uint(),
-		RewoundTerm: r.Uint(),
-		Sealed:      r.Bool(), Results: queue.ReadResults(r), TimedOut: readList[uint64](r), Members: readList[ident.Node](r),
+		RewoundTerm: r.Uint(), Sealed: r.Bool(), NoRoom: string(r.Bytes()),
+		Results: queue.ReadResults(r), TimedOut: readList[uint64](r), Members: readList[ident.Node](r),
 	}
 }
 

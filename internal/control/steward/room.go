@@ -1,0 +1,64 @@
+package steward
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// Admit charges the size of new messages to the disk of each copy of a queue that
+// this node leads, or else says why they must wait.
+func (s *Steward) Admit(id ident.Group, config member.Config, bytes int64) (refusal string) {
+	if n := s.lacksRoom(id, config); n != 0 {
+		return fmt.Sprintf("low on disk (node %s)", cmp.Or(s.cluster, new(meta.Cluster)).NodeName(n))
+	}
+	for _, m := range config.Members {
+		s.mesh.Charge(m.Node, bytes)
+	}
+	return ""
+}
+
+// lacksRoom returns the node that a queue's publishers must wait for, or zero.
+//
+// A voter that lacks room would fall behind, and could not help if another then
+// failed: acks and purges commit only after the publishes that it missed. So the
+// publishers wait for it, unless it is being replaced and the others are a majority.
+func (s *Steward) lacksRoom(id ident.Group, config member.Config) ident.Node {
+	var leftBehind ident.Node
+	withRoom := 0
+	for _, m := range config.Members {
+		switch {
+		case !m.Voter || !s.mesh.Alive(m.Node):
+		case s.mesh.HasRoom(m.Node):
+			withRoom++
+		case s.mayLeaveBehind(id, m.Node):
+			leftBehind = m.Node
+		default:
+			return m.Node
+		}
+	}
+	if 2*withRoom > config.Voters() {
+		return 0
+	}
+	return leftBehind
+}
+
+// mayLeaveBehind reports whether a follower is full, and a move that nothing blocks is replacing it.
+func (s *Steward) mayLeaveBehind(id ident.Group, n ident.Node) bool {
+	w := s.groups[id]
+	replaced := w != nil && w.record != nil && !slices.Contains(w.record.Desired, n) && !w.reason.Blocked()
+	return replaced && n != s.mesh.Self() && s.mesh.Full(n)
+}
+
+func (s *Steward) fullVoters(config member.Config) (count int) {
+	for _, m := range config.Members {
+		if m.Voter && s.mesh.Alive(m.Node) && s.mesh.Full(m.Node) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,156 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// A leader whose copies lack disk space cannot simply leave a publish waiting. The
+// queue applies a session's commands in order, so the acks that would free the space
+// would wait behind it. Instead the leader logs a Defer in the publish's place. From
+// then on the queue refuses every message of the session, until a Resume. The session
+// keeps those publishes, and sends them again in order once the leader has room.
+//
+// The refusal is replicated state. So whatever becomes of leaders and requests, no
+// later message can get in ahead of one that was deferred.
+
+const (
+	// A hold is often over within a round trip. So the session asks soon, and then less often.
+	pollPauseMin = 5 * time.Millisecond
+	pollPauseMax = 500 * time.Millisecond
+	// tellAfter is how long a hold lasts before publishers are told. By then a
+	// full copy's replacement has begun, if there is going to be one.
+	tellAfter = 1500 * time.Millisecond
+)
+
+// Waiter is a Confirmer that wants to know of holds.
+type Waiter interface {
+	Confirmer
+	// Held is called with a reason for each publish that has been held for a while, and
+	// with none before that publish is sent again or answered.
+	Held(reason string)
+	// Abandoned reports whether nobody waits for the answers any more. Publishes
+	// that are held then fail with ErrNoRoom.
+	Abandoned() bool
+}
+
+// hold is the publishes of a session that wait for disk space.
+//
+// Invariant: while on, every message among the pending commands has a number of at
+// most last, and is certain to be refused.
+type hold struct {
+	on   bool
+	last uint64
+	// refused came back from the queue, and unsent were published after all of those.
+	refused, unsent []pending
+	// reason is the last that the leader gave, and told says that Waiters have heard it.
+	reason string
+	told   bool
+
+	began, heardAt, pause time.Duration
+	timer                 *loop.Timer
+}
+
+func (h *hold) count() int { return len(h.refused) + len(h.unsent) }
+
+// beginHold follows the result that says that the queue has begun to refuse messages.
+func (s *session) beginHold() {
+	s.hold = hold{on: true, last: s.applied + uint64(s.numbered)}
+	for i := range s.pending.len {
+		if p := s.pending.pop(); i >= s.numbered && p.Verb.AddsMessage() {
+			s.client.stats.Unanswered--
+			s.keep(&s.hold.unsent, p)
+		} else {
+			s.pending.push(p)
+		}
+	}
+}
+
+// keep holds a message.
+func (s *session) keep(list *[]pending, p pending) {
+	h, now := &s.hold, s.client.loop.Now()
+	if h.count() == 0 {
+		h.timer.Stop()
+		h.began, h.heardAt, h.pause, h.told = now, now, pollPauseMin, false
+	}
+	p.sends, p.sentBytes = 0, 0
+	*list = append(*list, p)
+	s.tell(&p, h.reason)
+	s.usedAt = now
+	if !h.timer.Pending() {
+		h.timer = s.client.loop.After(h.pause, s.poll)
+	}
+}
+
+// tell passes news of a publish to its Waiter, if publishers have been told of the hold.
+func (s *session) tell(p *pending, reason string) {
+	if w, ok := p.confirmer.(Waiter); ok && s.hold.told {
+		w.Held(reason)
+	}
+}
+
+// poll asks the leader whether it has room yet. A hold has no time limit while the leader answers.
+func (s *session) poll() {
+	h, now := &s.hold, s.client.loop.Now()
+	if now-h.heardAt >= patience {
+		s.failHeld(ErrUnavailable, func(*pending) bool { return true })
+	}
+	s.failHeld(ErrNoRoom, func(p *pending) bool {
+		w, ok := p.confirmer.(Waiter)
+		// A dead letter is still in its own queue, which tries again.
+		return ok && w.Abandoned() || p.Verb == queue.Forward && now-h.began >= tellAfter
+	})
+	if !h.told && h.reason != "" && now-h.began >= tellAfter {
+		h.told = true
+		for _, p := range slices.Concat(h.refused, h.unsent) {
+			s.tell(&p, h.reason)
+		}
+	}
+	s.owed.Hello = s.found
+	s.flushSoon()
+	if h.count() > 0 && !h.timer.Pending() {
+		s.usedAt, h.pause = now, min(h.pause+h.pause/2, pollPauseMax)
+		h.timer = s.client.loop.After(h.pause, s.poll)
+	}
+}
+
+// failHeld answers the held publishes that match. None of them has applied.
+func (s *session) failHeld(err error, match func(*pending) bool) {
+	var failed []pending
+	for _, list := range []*[]pending{&s.hold.refused, &s.hold.unsent} {
+		*list = slices.DeleteFunc(*list, func(p pending) bool {
+			fails := match(&p)
+			if fails {
+				failed = append(failed, p)
+			}
+			return fails
+		})
+	}
+	for i := range failed {
+		s.tell(&failed[i], "")
+	}
+	for i := range failed { // Only now, since an answer may lead to another publish.
+		s.answer(&failed[i], 0, queue.Result{}, err)
+	}
+}
+
+// reviewHold takes the leader's word on whether it has room, and ends the hold if it can.
+func (s *session) reviewHold(noRoom string) {
+	h := &s.hold
+	h.heardAt = s.client.loop.Now()
+	h.reason = cmp.Or(noRoom, h.reason)
+	if !h.on || noRoom != "" || s.applied < h.last {
+		return
+	}
+	h.timer.Stop()
+	s.push(pending{Command: queue.Command{Verb: queue.Resume}})
+	for _, p := range slices.Concat(h.refused, h.unsent) {
+		s.tell(&p, "")
+		s.push(p)
+	}
+	s.hold = hold{}
+}

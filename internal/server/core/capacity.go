@@ -1,0 +1,48 @@
+package core
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// DiskFull reports whether the disk is too full for new messages and copies.
+func (c *Core) DiskFull() bool { return c.Log.Room().Low }
+
+// roomForMessages is what may be on its way to this disk. It reaches a little past
+// the alarm, so that the disk gets there at full speed and does not creep towards it.
+func (c *Core) roomForMessages() int64 {
+	room := c.Log.Room()
+	if room.Low {
+		return 0
+	}
+	return room.AboveLowBytes + c.Log.LowMarkBytes()/4 + 1
+}
+
+func (c *Core) admit(g ident.Group, config member.Config, bytes int64) (refusal string) {
+	return c.Steward.Admit(g, config, bytes)
+}
+
+// checkDisk runs every tidyPeriod.
+func (c *Core) checkDisk() {
+	full := c.DiskFull()
+	if full != c.wasFull {
+		c.wasFull = full
+		c.Steward.Review() // A full node hands over what it leads.
+		c.Feed.VitalsChanged()
+	}
+	c.Health.Set(health.DiskFull, full, "the disk is too full to take messages or copies")
+	if held, reason := c.Broker.HeldChannels(); held > 0 {
+		c.Health.Raise(health.PublishersBlocked, "disk", "the publishers of some queues are blocked: "+reason)
+	} else {
+		c.Health.Clear(health.PublishersBlocked, "disk")
+	}
+}
+
+// measureClients runs every second.
+func (c *Core) measureClients() {
+	stats := c.Sessions.Stats()
+	c.clientMessages.Sample(float64(stats.Confirmed+stats.Delivered), time.Second)
+}

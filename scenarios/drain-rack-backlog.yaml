@@ -1,5 +1,5 @@
 # Retire the rack that leads a 1 GB queue, which is being written, with 6 GB of backlog in all.
-# Needs about 25 GB of disk. Compare done_s with raw_copy_s.
+# Needs about 25 GB of disk.
 nodes: 48
 racks: 6
 queues: 12000
@@ -10,6 +10,8 @@ events:
   - {do: drain, nodes: [backlog-rack]}
 at_most:
   done_s: 30
+  done_over_raw: 2
+  p99_over_steady: 2
   balance: 1.15
   during_staying_worst5s_p99_ms: 20
   during_staying_stall_ms: 1000

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Faults are obeyed by a drover built with `-tags faults`, within 100 ms.
@@ -130,6 +132,24 @@ func (n *Node) Search(text string) (found string, err error) {
 	return found, err
 }
 
+// DiskUsed returns the room that the node's files take, which leaves out holes.
+func (n *Node) DiskUsed() (bytes int64, err error) {
+	err = eachFile(n.DataDir(), func(_ string, f *os.File) error {
+		var stat unix.Stat_t
+		err := unix.Fstat(int(f.Fd()), &stat)
+		bytes += stat.Blocks * 512
+		return err
+	})
+	return bytes, err
+}
+
+// DropCache makes the next reads of a stopped node's files come from the device.
+func (n *Node) DropCache() error {
+	return eachFile(n.DataDir(), func(_ string, f *os.File) error {
+		return errors.Join(f.Sync(), unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
+	})
+}
+
 // eachFile opens every regular file under dir, passing over those that vanish meanwhile.
 func eachFile(dir string, visit func(name string, f *os.File) error) error {
 	return fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
@@ -155,17 +175,6 @@ func (c *Cluster) SyncLatency() (time.Duration, error) {
 	}
 	slices.Sort(times)
 	return times[len(times)/2], nil
-}
-
-// WriteRate returns the bytes a second of large synced writes: what a raw copy could reach.
-func (c *Cluster) WriteRate() (float64, error) {
-	const writes, size = 16, 16 << 20
-	times, err := c.timeSyncedWrites(writes, size)
-	var total time.Duration
-	for _, t := range times {
-		total += t
-	}
-	return writes * size / total.Seconds(), err
 }
 
 func (c *Cluster) timeSyncedWrites(count, size int) ([]time.Duration, error) {

@@ -29,6 +29,16 @@ func (n *Node) Usage() Usage {
 	return u
 }
 
+// PeakRSSBytes is the most memory that the node's running process has had.
+func (n *Node) PeakRSSBytes() (peak int64) {
+	if p := n.running(); p != nil {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.cmd.Process.Pid))
+		_, line, _ := bytes.Cut(status, []byte("VmHWM:"))
+		fmt.Sscan(string(line), &peak)
+	}
+	return peak << 10
+}
+
 // OpenFiles counts the node's file descriptors.
 func (n *Node) OpenFiles() int {
 	p := n.running()

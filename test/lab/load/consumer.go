@@ -79,7 +79,7 @@ func (s *session) subscribeAll() error {
 		return err
 	}
 	select {
-	case <-s.engine.released:
+	case <-s.engine.backlogs.released:
 		if err := s.subscribe(ch, true); err != nil {
 			return err
 		}
@@ -146,12 +146,18 @@ func (s *subscription) poll() error {
 // receive records a delivery and answers it. An answer that fails ends the session anyway.
 func (s *subscription) receive(d *amqp.Delivery) {
 	q, e := s.queue, s.engine
+	if q.target.backlog > 0 {
+		e.paceBacklog(s.ctx, q)
+	}
 	id, intact := e.bodies.identify(d.Body, q.target)
 	requeue := intact && q.requeues && rand.IntN(requeueOneIn) == 0
 	q.mu.Lock()
 	if s.index < 0 {
 		s.index = len(q.consumers)
 		q.consumers = append(q.consumers, s.describe())
+	}
+	if last := q.deliveries.len - 1; last >= 0 {
+		q.longestGap = max(q.longestGap, e.Now()-q.deliveries.at(last).At)
 	}
 	if intact {
 		q.deliveries.append(history.Delivery{At: e.Now(), Message: id, Consumer: uint16(s.index), Redelivered: d.Redelivered, Requeued: requeue})

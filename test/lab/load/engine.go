@@ -36,7 +36,7 @@ type Engine struct {
 	consumers  []*consumer
 
 	dialing    chan struct{}
-	released   chan struct{} // closed when backlogs may be consumed
+	backlogs   backlogs
 	disconnect context.CancelFunc
 	clients    sync.WaitGroup
 
@@ -49,7 +49,7 @@ type Engine struct {
 func New(spec Spec, nodes []*Endpoint) *Engine {
 	e := &Engine{
 		spec: spec, epoch: time.Now(), bodies: newBodies(spec), disconnect: func() {},
-		dialing: make(chan struct{}, dialsMax), released: make(chan struct{}),
+		dialing: make(chan struct{}, dialsMax), backlogs: newBacklogs(),
 	}
 	e.endpoints.list = nodes
 	e.planTargets()

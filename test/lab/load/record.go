@@ -31,13 +31,15 @@ type queue struct {
 	competing bool
 	requeues  bool
 	polled    bool
+	taken     atomic.Int64 // deliveries of a backlog, those that are held back included
 
 	mu         sync.Mutex
 	consumers  []history.Consumer
 	deliveries log[history.Delivery]
-	settled    []uint64 // a bit for each message that was acknowledged
-	unsettled  int      // no confirmed message before this one is awaited
-	garbled    int      // bodies that were never sent to this queue
+	settled    []uint64     // a bit for each message that was acknowledged
+	unsettled  int          // no confirmed message before this one is awaited
+	longestGap history.Time // between two deliveries
+	garbled    int          // bodies that were never sent to this queue
 }
 
 func (t *target) record(p history.Publish, via history.Channel) uint32 {

@@ -153,7 +153,8 @@ func (e *Engine) Finish(ctx context.Context, patience time.Duration) (time.Durat
 	defer e.Close()
 	e.await(ctx, patience, e.publishersIdle)
 	silent := e.Probe(ctx, patience)
-	close(e.released)
+	e.ConsumeBacklogs(0, 0)
+	close(e.backlogs.finishing)
 	began := e.Now()
 	e.awaitConsumers(ctx, patience, slices.Clone(e.queues))
 	return e.Now() - began, silent

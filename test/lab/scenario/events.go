@@ -47,6 +47,10 @@ var actions = map[string]struct {
 	"cut":             {true, (*run).cut},
 	"heal":            {false, (*run).heal},
 	"inject":          {true, (*run).inject},
+	"cold-restart":    {true, (*run).coldRestart},
+	"consume":         {false, (*run).consume},
+	"measure-disk":    {false, (*run).measureDisk},
+	"await-consumed":  {false, (*run).awaitConsumed},
 	"await-done":      {false, (*run).awaitDone},
 	"await-majority":  {false, (*run).awaitMajority},
 	"await-repair":    {false, (*run).awaitRepair},
@@ -358,13 +362,7 @@ func (r *run) awaitDone(ctx context.Context, _ step) error {
 	r.figures["done_s"] = (g.doneAt - g.intendedAt).Seconds()
 	r.figures["claimed_done_s"] = (g.claimedAt - g.intendedAt).Seconds()
 	r.figures["majority_done_s"] = (g.majorityAt - g.intendedAt).Seconds()
-	if rate := r.figures["disk_mb_per_s"]; rate > 0 && len(g.drained) > 0 {
-		var bytes int64
-		for name := range g.drained {
-			bytes += r.before.Node(name).Bytes
-		}
-		r.figures["moved_mb"], r.figures["raw_copy_s"] = float64(bytes)/1e6, float64(bytes)/1e6/rate
-	}
+	r.noteMoved(g.inventory.Queues)
 	r.Notef("done in %s s: %.0f copies moved, as verified on every reachable node", report.Number(r.figures["done_s"]), r.figures["moved_copies"])
 	return nil
 }

@@ -48,6 +48,9 @@ type run struct {
 	partner    string         // chosen once, so that the script can name it again
 	stopDrains []context.CancelFunc
 	watcher    *watcher
+
+	consumingSince history.Time
+	movedBytes     map[[2]string]int64 // of backlog, from one node to another
 }
 
 // Run plays the scenario. The report holds whatever was learnt, even after an error.
@@ -103,6 +106,7 @@ func (r *run) all(ctx context.Context) error {
 	if err := r.finish(ctx, time.Duration(end)*time.Second); err != nil {
 		return err
 	}
+	r.compareTails()
 	if cores := steadyCPU.Seconds() / r.scenario.Steady.Seconds(); cores > 0 {
 		// A message has been paid for only when it has been consumed too.
 		summary := r.Report.Summary()
@@ -112,7 +116,7 @@ func (r *run) all(ctx context.Context) error {
 		}
 		r.figures["msgs_per_cpu_s"] = rate / cores
 	}
-	return nil
+	return r.copyRaw(ctx)
 }
 
 func (r *run) sleepUntil(ctx context.Context, sinceStart time.Duration) error {
@@ -212,13 +216,8 @@ func (r *run) fill(ctx context.Context) error {
 	if r.scenario.Load.Backlog.Bytes == 0 {
 		return nil
 	}
-	rate, err := r.WriteRate()
-	if err != nil {
-		return err
-	}
-	r.figures["disk_mb_per_s"] = rate / 1e6
 	before, messages := r.Usage(), 0
-	err = r.Timed("fill_s", "filled the backlog", func() (err error) {
+	err := r.Timed("fill_s", "filled the backlog", func() (err error) {
 		messages, err = r.Engine.Fill(ctx, rig.Patience)
 		return err
 	})
@@ -258,6 +257,9 @@ func (r *run) finish(ctx context.Context, length time.Duration) error {
 	r.Report.Violate(silent...)
 	if r.scenario.Load.Backlog.Bytes > 0 {
 		r.figures["empty_rate"] = float64(r.Engine.Counts().Delivered-before) / emptying.Seconds()
+	}
+	for _, n := range r.Nodes() {
+		r.figures["peak_node_rss_mib"] = max(r.figures["peak_node_rss_mib"], float64(n.PeakRSSBytes())/mebibyte)
 	}
 	r.Report.Judge(r.Engine, timeline.NewBuilder(r.Start, r.Start+length, r.harm), nil)
 	r.Logf("checked every one of %d confirmed messages", r.Report.Totals.Confirmed)

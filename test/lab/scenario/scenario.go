@@ -52,6 +52,8 @@ type Event struct {
 	Count  int            `yaml:"count"`  // add: how many
 	Rack   string         `yaml:"rack"`   // add: where; by default, spread over the first racks
 	Faults cluster.Faults `yaml:"faults"` // inject
+	Share  float64        `yaml:"share"`  // consume: how much of each backlog; by default all
+	Rate   float64        `yaml:"rate"`   // consume: messages a second from each; by default, full speed
 }
 
 // Default is the scenario that a file amends.

@@ -30,10 +30,11 @@ func costCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			r := report.New("cost")
-			if r.Figures, err = fleet.Cost(cmd.Context(), nodes, span); err != nil {
+			r, err := fleet.Cost(cmd.Context(), nodes, span)
+			if err != nil {
 				return err
 			}
+			r.PrintStages(os.Stdout)
 			return conclude(r, jsonPath)
 		},
 	}

@@ -76,12 +76,12 @@ groups:
           description: Consume or purge backlogs, or add nodes.
 
       - alert: DroverConfirmsSlow
-        expr: drover_confirm_p99_seconds > 0.5
+        expr: histogram_quantile(0.99, rate(drover_confirm_seconds_bucket[5m])) > 0.5
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Confirms through {{ $labels.instance }} take {{ $value | humanizeDuration }} at the 99th percentile"
-          description: Look at the disks' sync times. During a move, `drover moves limit` trades its speed for latency.
+          description: drover_stage_seconds shows where the time goes. During a move, `drover moves limit` trades its speed for latency.
 
   # One rule for each warning in /v1/status, in order of code. docs/runbooks/warnings.md says what to do.
   - name: drover-warnings

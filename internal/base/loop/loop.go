@@ -18,8 +18,8 @@ import (
 	"time"
 )
 
-// Loop is the world as a node's logic sees it. Only Post and Do may be called
-// from outside it.
+// Loop is the world as a node's logic sees it. Only Now, Post and Do may be
+// called from outside it.
 type Loop interface {
 	// Now is monotonic, always positive, and means nothing to another process.
 	Now() time.Duration

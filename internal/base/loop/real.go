@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/drover-mq/drover/internal/base/latency"
 )
 
 // Real is the Loop of a running node. Its inbox has no bound of its own: each
@@ -13,6 +15,9 @@ import (
 // Turns are taken by whoever holds the baton: a caller of Do that found the loop
 // idle, for one turn, or else Run, for as long as there is work.
 type Real struct {
+	// Latency may be set before the loop is used.
+	Latency *latency.Recorder
+
 	start time.Time
 	work  sync.WaitGroup
 
@@ -26,6 +31,7 @@ type Real struct {
 
 	mu       sync.Mutex
 	inbox    []func()
+	postedAt time.Duration // of the first in the inbox
 	idle     bool          // nobody holds the baton
 	recalled bool          // Run is ending, so the baton must not be put down
 	baton    chan struct{} // passes it to Run
@@ -93,6 +99,9 @@ func (r *Real) Gather(f func()) {
 func (r *Real) add(f func()) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if len(r.inbox) == 0 {
+		r.postedAt = r.Now()
+	}
 	r.inbox = append(r.inbox, f)
 	wasIdle := r.idle
 	r.idle = false
@@ -103,13 +112,16 @@ func (r *Real) add(f func()) bool {
 func (r *Real) takeTurn() (more bool) {
 	r.mu.Lock()
 	r.events, r.inbox = r.inbox, r.events
+	events, postedAt := len(r.events), r.postedAt
 	r.mu.Unlock()
 	drain(&r.events)
 	r.timers.Fire(r.Now())
 	r.Finish()
+	now := r.Now()
+	r.Latency.ObserveMany(latency.Loop, now-postedAt, events)
 	if due, ok := r.timers.Next(); ok && (r.alarmAt == 0 || due < r.alarmAt) {
 		r.alarmAt = due
-		r.alarm.Reset(due - r.Now())
+		r.alarm.Reset(due - now)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

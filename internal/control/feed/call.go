@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
@@ -49,8 +50,12 @@ func ask[T any](c *Client, r protocol.Request, timeout time.Duration, done func(
 		done(nil, meta.Errorf(meta.Unavailable, "too many requests are waiting for the metadata"))
 		return
 	}
-	k := &call{request: r, deadline: c.loop.Now() + timeout}
+	began := c.loop.Now()
+	k := &call{request: r, deadline: began + timeout}
 	k.done = func(body []byte, err *meta.Error) {
+		if r.Op == protocol.LookupFresh || r.Op == protocol.Lease || r.Op == protocol.Locate {
+			c.opts.Latency.Observe(latency.Metadata, c.loop.Now()-began)
+		}
 		if err != nil {
 			done(nil, err)
 		} else {

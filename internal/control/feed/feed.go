@@ -23,6 +23,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -45,6 +46,8 @@ type Options struct {
 	// Health holds the warnings to pass on to the metadata leader.
 	Health *health.Monitor
 	Log    *slog.Logger
+	// Latency may be nil.
+	Latency *latency.Recorder
 }
 
 // Local is the node's own inventory of copies.

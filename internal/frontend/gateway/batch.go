@@ -1,9 +1,16 @@
 package gateway
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // batch is a list on its way from one goroutine to another.
-type batch[T any] struct{ items []T }
+type batch[T any] struct {
+	items []T
+	// readyAt is when the loop gave a batch of outputs to the writer.
+	readyAt time.Duration
+}
 
 // batchPool lends batches, so that a connection keeps none from its busiest moment.
 type batchPool[T any] struct{ pool sync.Pool }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
@@ -106,6 +107,7 @@ func (ch *channel) publish(e *event) {
 	}
 	ch.lastID = e.id
 	ch.conn.unanswered++
+	ch.conn.server.opts.Latency.Observe(latency.Gateway, ch.conn.loop.Now()-e.readAt)
 	ch.broker.Publish(e.message, e.mandatory, tag)
 }
 

@@ -384,6 +384,7 @@ func (c *conn) flush() {
 	}
 	balance := -c.freedBytes
 	if b := c.outputs; b != nil {
+		b.readyAt = c.loop.Now()
 		if costBytes := costOf(b.items); !c.writeNow(b) && c.outbox.put(b) {
 			balance += costBytes
 		}

@@ -16,6 +16,7 @@ type event struct {
 
 	message   amqp.Message
 	mandatory bool
+	readAt    time.Duration
 
 	method amqp.Method
 	err    *amqp.Error
@@ -162,7 +163,9 @@ func (r *reader) post() {
 	r.batch = nil
 	var costBytes int64
 	var published uint64
+	now := c.loop.Now()
 	for i := range b.items {
+		b.items[i].readAt = now
 		costBytes += b.items[i].costBytes
 		if b.items[i].message != nil {
 			published++

@@ -14,6 +14,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
@@ -48,6 +49,8 @@ type Options struct {
 	// CloseTimeout bounds each wait of a closing connection: for the broker to finish,
 	// and for the client to answer. The default is 10 s.
 	CloseTimeout time.Duration
+	// Latency may be nil.
+	Latency *latency.Recorder
 }
 
 func (o Options) withDefaults() Options {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/net/socket"
 )
 
@@ -107,8 +108,13 @@ func (c *conn) writeNow(b *batch[output]) bool {
 	if list := c.passedIn(b.items); list != nil {
 		c.loop.Defer(list.tell)
 	}
+	c.timeWrite(b)
 	outputBatches.put(b)
 	return true
+}
+
+func (c *conn) timeWrite(b *batch[output]) {
+	c.server.opts.Latency.ObserveMany(latency.Write, c.loop.Now()-b.readyAt, len(b.items))
 }
 
 func isSmall(outputs []output) bool {
@@ -225,6 +231,7 @@ func (c *conn) writeBatch(b *batch[output]) (open bool) {
 		c.sock.Close() // unlike abort, this ends TLS in good order
 	}
 	c.budget.add(-costOf(b.items))
+	c.timeWrite(b)
 	writeBuffers.Put(buffer)
 	outputBatches.put(b)
 	return open

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/latency"
 )
 
 // hear takes what a header says of the link. The frame came through the relay via,
@@ -45,6 +46,7 @@ func (m *Mesh) takeEcho(k *link, h *header, now time.Duration) {
 		// ends a long outage says nothing about the link.
 		if !k.down || now-k.downAt < answerWaitMax {
 			k.delay.note(now, roundTrip)
+			m.opts.Latency.Observe(latency.Link, roundTrip)
 		}
 		if k.scoutedAt > k.progressAt {
 			m.searcher.favourite = k

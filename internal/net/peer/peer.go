@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/transport"
@@ -85,6 +86,8 @@ type Options struct {
 	Room func() int64
 	// OnForeign reports a frame from a node of another cluster.
 	OnForeign func(addr string, cluster ident.Cluster)
+	// Latency may be nil.
+	Latency *latency.Recorder
 }
 
 // frameBytesMax is where a turn's messages are cut into another frame.

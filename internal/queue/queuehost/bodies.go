@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -44,7 +45,7 @@ func (l *leader) fetch(b *bodies, messages iter.Seq[*queue.Message], then func()
 		return
 	}
 	b.fetching = true
-	indexes := ascendingIndexes(messages)
+	indexes, began := ascendingIndexes(messages), l.now()
 	finish := func() {
 		if b.fetching = false; !l.deposed() {
 			then()
@@ -54,6 +55,7 @@ func (l *leader) fetch(b *bodies, messages iter.Seq[*queue.Message], then func()
 		if l.deposed() {
 			return
 		}
+		l.host.options.Latency.Observe(latency.Fetch, l.now()-began)
 		if err != nil || len(entries) == 0 {
 			l.host.options.Log.Debug("reading messages failed", "group", l.id, "index", indexes[0], "error", err)
 			l.host.loop.After(fetchPause, finish)

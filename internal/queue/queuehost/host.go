@@ -18,6 +18,7 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/peer"
@@ -39,6 +40,8 @@ type Options struct {
 	// leader says it again.
 	Sealed func(ident.Group)
 	Log    *slog.Logger
+	// Latency may be nil.
+	Latency *latency.Recorder
 }
 
 // Replica is what a queue needs of a multiraft.Replica.

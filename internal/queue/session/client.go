@@ -25,6 +25,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/peer"
@@ -61,6 +62,9 @@ type Directory interface {
 
 // Client holds a node's sessions.
 type Client struct {
+	// Latency may be set before the client is used.
+	Latency *latency.Recorder
+
 	loop     loop.Loop
 	mesh     *peer.Mesh
 	dir      Directory
@@ -124,6 +128,7 @@ func (c *Client) ReachesALeader() bool {
 
 func (c *Client) confirmed(now, took time.Duration) {
 	c.stats.Confirmed++
+	c.Latency.Observe(latency.Confirm, took)
 	c.rotate(now)
 	_ = c.latencies.Current.RecordValue(min(took, patience).Microseconds()) // It is in range.
 }

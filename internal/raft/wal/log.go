@@ -9,6 +9,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/wire"
 )
@@ -53,6 +54,8 @@ type Options struct {
 	// OnSynced is given Position after each batch is synced, before any Sync
 	// callback that waited for that batch runs.
 	OnSynced func(position uint64)
+	// Latency may be nil.
+	Latency *latency.Recorder
 }
 
 // Stats describe a Log and its disk.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/wire"
 )
@@ -93,6 +94,7 @@ type writer struct {
 type waiter struct {
 	batch uint64
 	done  func()
+	since time.Duration
 }
 
 func (l *Log) bindCallbacks() {
@@ -106,7 +108,7 @@ func (l *Log) Sync(done func()) {
 	if l.stopped != nil {
 		return
 	}
-	l.waiters = append(l.waiters, waiter{l.opened, done})
+	l.waiters = append(l.waiters, waiter{l.opened, done, l.loop.Now()})
 	if l.durable == l.opened && !l.notifyPending {
 		l.notifyPending = true
 		l.loop.Defer(l.notifyFunc)
@@ -305,8 +307,9 @@ func (l *Log) served() (n int) {
 
 func (l *Log) notify() {
 	l.notifyPending = false
-	ready := l.served()
+	ready, now := l.served(), l.loop.Now()
 	for i := 0; i < ready && l.stopped == nil; i++ {
+		l.options.Latency.Observe(latency.Sync, now-l.waiters[i].since)
 		l.waiters[i].done()
 	}
 	if l.stopped == nil {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/server/admin/ask"
@@ -38,6 +39,8 @@ type Options struct {
 	Local Local
 	// Health holds the node's own warnings.
 	Health *health.Monitor
+	// Latency holds the node's histograms.
+	Latency *latency.Recorder
 	// Broker deletes and purges queues for /api/. Without it those two are refused.
 	Broker *broker.Broker
 	// Verifier should be the gateway's, so that they share one bound on the
@@ -51,6 +54,7 @@ type server struct {
 	metadata ask.Metadata
 	local    Local
 	health   *health.Monitor
+	latency  *latency.Recorder
 	log      *slog.Logger
 }
 
@@ -62,7 +66,7 @@ func New(opts Options) http.Handler {
 	if opts.Log == nil {
 		opts.Log = slog.New(slog.DiscardHandler)
 	}
-	s := &server{opts.Name, ask.Metadata{Loop: opts.Loop, Feed: opts.Feed}, opts.Local, opts.Health, opts.Log}
+	s := &server{opts.Name, ask.Metadata{Loop: opts.Loop, Feed: opts.Feed}, opts.Local, opts.Health, opts.Latency, opts.Log}
 	gate := web.Gate{Cluster: opts.Feed.Cluster, Verifier: opts.Verifier}
 
 	mux := http.NewServeMux()

@@ -239,7 +239,7 @@ func TestAlertsAndDashboardUseMetricsThatExist(t *testing.T) {
 	nodesOwn := read("../node/local.go")
 	for _, path := range []string{"../../../deploy/prometheus/alerts.yaml", "../../../deploy/grafana/dashboard.json"} {
 		for _, m := range regexp.MustCompile(`drover_(\w+)`).FindAllStringSubmatch(read(path), -1) {
-			if !strings.Contains(exported, "# TYPE "+m[0]+" ") && !strings.Contains(nodesOwn, `"`+m[1]+`"`) {
+			if !strings.Contains(exported, "# TYPE "+strings.TrimSuffix(m[0], "_bucket")+" ") && !strings.Contains(nodesOwn, `"`+m[1]+`"`) {
 				t.Errorf("%s uses %s, which nothing exports", path, m[0])
 			}
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -74,6 +75,7 @@ func (s *server) measure() (r reading) {
 	for _, m := range own {
 		r.add(m.Name, m.Help, m.Value, nil)
 	}
+	r.addLatency(s.latency)
 	warnings := s.health.Warnings()
 	if leading {
 		if status, err := s.metadata.Status(ctx); err == nil {
@@ -102,6 +104,22 @@ func (r *reading) add(name, help string, value float64, labels prometheus.Labels
 	*r = append(*r, m)
 }
 
+var (
+	confirmSeconds = prometheus.NewDesc("drover_confirm_seconds", "Time from routing a publish until its queue has saved it.", nil, nil)
+	stageSeconds   = prometheus.NewDesc("drover_stage_seconds", "Time spent in each stage of a publish or a delivery.", []string{"stage"}, nil)
+)
+
+func (r *reading) addLatency(recorder *latency.Recorder) {
+	for stage := range latency.Stages {
+		desc, labels := stageSeconds, []string{stage.String()}
+		if stage == latency.Confirm {
+			desc, labels = confirmSeconds, nil
+		}
+		h := recorder.Read(stage)
+		*r = append(*r, prometheus.MustNewConstHistogram(desc, h.Count, h.SumSeconds, h.AtMost, labels...))
+	}
+}
+
 // addWarnings exports every code, so that a series exists before it first matters.
 func (r *reading) addWarnings(warnings []health.Warning) {
 	for _, code := range health.Codes() {
@@ -125,7 +143,6 @@ func (r *reading) addCluster(s *meta.Status) {
 		{"messages_ready", "Messages waiting for a consumer.", float64(s.Totals.Ready)},
 		{"messages_unacknowledged", "Messages delivered and not yet acknowledged.", float64(s.Totals.Unacked)},
 		{"consumers", "Consumers of all queues.", float64(s.Totals.Consumers)},
-		{"confirm_p99_seconds", "Recent 99th percentile of confirm latency on the worst live node.", s.ConfirmP99Millis / 1000},
 	} {
 		r.add("cluster_"+m.Name, m.Help, m.Value, nil)
 	}

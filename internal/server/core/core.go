@@ -13,6 +13,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/controller"
 	"github.com/drover-mq/drover/internal/control/feed"
@@ -53,6 +54,8 @@ type Config struct {
 	// Observe, if set, wraps the machine of each copy, for the simulator to watch.
 	Observe func(*multiraft.Replica, multiraft.Machine) multiraft.Machine
 	Log     *slog.Logger
+	// Latency may be nil.
+	Latency *latency.Recorder
 }
 
 // Core is the parts of a node. All but Log and Health are nil until Config.OnStart.
@@ -85,7 +88,7 @@ type Core struct {
 func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) {
 	monitor := health.NewMonitor(cfg.Name, cfg.Log)
 	log, err := wal.Open(fs, l, wal.Options{
-		SegmentBytes: cfg.SegmentBytes, CacheBytes: cfg.CacheBytes,
+		SegmentBytes: cfg.SegmentBytes, CacheBytes: cfg.CacheBytes, Latency: cfg.Latency,
 		OnFault:    func(err error) { cfg.Log.Warn("the disk has a fault", "cause", err) },
 		OnDamage:   func(*wal.Stream) { cfg.OnFatal(distrustIfCorrupt(wal.ErrCorrupt)) },
 		Identified: func(*wal.Log) bool { return false },
@@ -120,23 +123,24 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 	l, cfg := c.loop, c.config
 	c.startedAt = l.Now()
 	c.Mesh = peer.New(l, net, c.Log, peer.Options{
-		Identity: id, Addr: cfg.Addr, Log: cfg.Log, OnForeign: c.turnedAway, Room: c.roomForMessages,
+		Identity: id, Addr: cfg.Addr, Latency: cfg.Latency, Log: cfg.Log, OnForeign: c.turnedAway, Room: c.roomForMessages,
 		OnOldDisk: func(witness ident.Node) {
 			cfg.OnFatal(fmt.Errorf("%w: the node at %s has seen it further on than it is, so it is an old copy",
 				ErrUntrustedDisk, c.Mesh.AddrOf(witness)))
 		},
 	})
-	c.Feed = feed.New(l, c.Mesh, c.Log, feed.Options{Name: cfg.Name, Rack: cfg.Rack, Seeds: cfg.Seeds, Health: c.Health, Log: cfg.Log})
+	c.Feed = feed.New(l, c.Mesh, c.Log, feed.Options{Name: cfg.Name, Rack: cfg.Rack, Seeds: cfg.Seeds, Latency: cfg.Latency, Health: c.Health, Log: cfg.Log})
 	c.controller = controller.New(l, c.Mesh, controller.Options{RepairAfter: cfg.RepairAfter, Neighbours: cfg.Neighbours, Log: cfg.Log})
 	c.Sessions = session.NewClient(l, c.Mesh, c.Feed)
+	c.Sessions.Latency = cfg.Latency
 	c.Broker = broker.New(l, c.Sessions, c.Feed, broker.Options{Node: id.Node, Boot: id.Boot(), Mesh: c.Mesh, Log: cfg.Log})
-	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{Courier: c.courier, Admit: c.admit, Sealed: c.Feed.Changed, Log: cfg.Log})
+	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{Courier: c.courier, Admit: c.admit, Sealed: c.Feed.Changed, Latency: cfg.Latency, Log: cfg.Log})
 	c.Raft = multiraft.New(l, c.Mesh, c.Log, multiraft.Options{
 		NewMachine:  c.newMachine,
 		Decode:      decodeState,
 		Volatile:    c.Queues.Volatile,
 		OnChange:    func(g ident.Group) { c.Steward.Changed(g) },
-		OnCommit:    func(d time.Duration) { c.Steward.Committed(d) },
+		OnCommit:    c.committed,
 		OnCorrupt:   func(err error) { cfg.OnFatal(distrustIfCorrupt(err)) },
 		WitnessWait: cfg.WitnessWait, CheckpointBytes: cfg.CheckpointBytes, Log: cfg.Log,
 	})
@@ -191,6 +195,11 @@ func (c *Core) newMachine(g *multiraft.Replica) (m multiraft.Machine) {
 		m = c.config.Observe(g, m)
 	}
 	return m
+}
+
+func (c *Core) committed(took time.Duration) {
+	c.config.Latency.Observe(latency.Quorum, took)
+	c.Steward.Committed(took)
 }
 
 func decodeState(g ident.Group, state []byte) (any, error) {

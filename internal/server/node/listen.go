@@ -45,13 +45,13 @@ func (n *node) listen() (closeAll func(), err error) {
 	}
 	verifier := auth.NewVerifier()
 	amqp := gateway.New(gateway.Options{
-		Loop: n.loop, Broker: n.core.Broker, Cluster: n.core.Feed.Cluster, Verifier: verifier,
+		Loop: n.loop, Latency: &n.latency, Broker: n.core.Broker, Cluster: n.core.Feed.Cluster, Verifier: verifier,
 		Node: cfg.Name, Version: admin.Version(), Product: cfg.Product, Log: cfg.Log, ConnectionsMax: amqpConnectionsAllowed(),
 	})
 	n.gateway.Store(amqp)
 	web := &http.Server{
 		Handler: admin.New(admin.Options{
-			Name: cfg.Name, Loop: n.loop, Feed: n.core.Feed, Broker: n.core.Broker, Local: local{n}, Health: n.core.Health, Verifier: verifier, Log: cfg.Log,
+			Name: cfg.Name, Loop: n.loop, Feed: n.core.Feed, Broker: n.core.Broker, Local: local{n}, Health: n.core.Health, Latency: &n.latency, Verifier: verifier, Log: cfg.Log,
 		}),
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: httpReadLimit, IdleTimeout: 2 * time.Minute,
 		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),

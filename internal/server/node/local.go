@@ -111,7 +111,6 @@ func (n local) Measure(ctx context.Context) ([]admin.Measurement, error) {
 		add("messages_confirmed_total", "Publishes that a queue saved.", float64(sessions.Confirmed))
 		add("messages_nacked_total", "Publishes not known to be saved.", float64(sessions.Nacked))
 		add("unconfirmed_bytes", "Size of the publishes that wait for an answer.", float64(sessions.PendingBytes))
-		add("confirm_p99_seconds", "Recent time from publish to confirm.", sessions.ConfirmP99.Seconds())
 
 		add("groups", "Raft groups with a copy here.", float64(len(c.Raft.Replicas())))
 		add("groups_led", "Raft groups led here.", float64(c.Leaders()))

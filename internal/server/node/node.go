@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/disk"
+	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
 	"github.com/drover-mq/drover/internal/net/transport"
@@ -56,6 +57,7 @@ func Serve(ctx context.Context, cfg Config) error {
 	addPollerProcessor()
 	for {
 		n := &node{config: cfg, loop: loop.NewReal(), started: make(chan struct{})}
+		n.loop.Latency = &n.latency
 		l, fs := instrument(ctx, n.loop, disk.OS(cfg.DataDir))
 		err := n.run(ctx, l, fs)
 		if errors.Is(err, wal.ErrNewerFormat) {
@@ -81,6 +83,7 @@ type node struct {
 	loop    *loop.Real
 	core    *core.Core
 	peers   *transport.Transport
+	latency latency.Recorder
 	gateway atomic.Pointer[gateway.Server]
 
 	started chan struct{}
@@ -97,7 +100,7 @@ func (n *node) run(ctx context.Context, l loop.Loop, fs disk.FS) (err error) {
 	n.core, err = core.Open(l, fs, network{n}, core.Config{
 		Name: cfg.Name, Rack: cfg.Rack, Addr: cfg.Advertise, Seeds: cfg.Join,
 		RepairAfter: cfg.RepairAfter, WitnessWait: cfg.WitnessWait, Neighbours: cfg.Neighbours, MovesMax: cfg.MovesMax, MoveRate: cfg.MoveRate, Log: cfg.Log,
-		Clients: n.clients, OnStart: func() { close(n.started) }, OnFatal: fail,
+		Clients: n.clients, Latency: &n.latency, OnStart: func() { close(n.started) }, OnFatal: fail,
 	})
 	if err != nil {
 		return err

@@ -40,7 +40,7 @@ func (n Node) scrape(ctx context.Context) (scrape, error) {
 
 // Cost reads every node's metrics twice, span apart. Each figure is given for
 // the median node, the one with most, the metadata leader and all together.
-func Cost(ctx context.Context, nodes []Node, span time.Duration) (report.Figures, error) {
+func Cost(ctx context.Context, nodes []Node, span time.Duration) (*report.Report, error) {
 	first, err := askAll(ctx, nodes, Node.scrape)
 	if err != nil {
 		return nil, err
@@ -52,12 +52,22 @@ func Cost(ctx context.Context, nodes []Node, span time.Duration) (report.Figures
 	if err != nil {
 		return nil, err
 	}
-	figures := compare(first, last)
+	r := report.New("cost")
+	r.Figures = compare(first, last)
+	r.AddStages("all", metricsOf(first), metricsOf(last))
 	began := time.Now()
 	if _, err := nodes[0].Status(ctx); err == nil {
-		figures["status_ms"] = time.Since(began).Seconds() * 1000
+		r.Figures["status_ms"] = time.Since(began).Seconds() * 1000
 	}
-	return figures, nil
+	return r, nil
+}
+
+func metricsOf(scrapes map[string]scrape) map[string]map[string]float64 {
+	byName := map[string]map[string]float64{}
+	for name, s := range scrapes {
+		byName[name] = s.metrics
+	}
+	return byName
 }
 
 func compare(first, last map[string]scrape) report.Figures {

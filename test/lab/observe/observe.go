@@ -166,7 +166,7 @@ func (c Client) Metrics(ctx context.Context) (map[string]float64, error) {
 	metrics := map[string]float64{}
 	for line := range strings.Lines(string(body)) {
 		name, text, _ := strings.Cut(strings.TrimSpace(line), " ")
-		if value, err := strconv.ParseFloat(text, 64); err == nil && !strings.Contains(name, "{") {
+		if value, err := strconv.ParseFloat(text, 64); err == nil {
 			metrics[name] = value
 		}
 	}

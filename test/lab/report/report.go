@@ -37,6 +37,7 @@ type Report struct {
 	Totals     Totals                       `json:"totals"`
 	Events     []Event                      `json:"events,omitempty"`
 	Blocked    []Blocked                    `json:"blocked,omitempty"`
+	Stages     []Stage                      `json:"stages,omitempty"`
 	Broken     map[history.Rule]int         `json:"violation_counts"`
 	Violations []history.Violation          `json:"violations"`
 	Timelines  map[string]timeline.Timeline `json:"timelines"`
@@ -158,6 +159,9 @@ func (r *Report) Summary() Figures {
 			all[prefix+column] = row.values[i]
 		}
 	}
+	for _, s := range r.Stages {
+		all[s.Period+"_"+s.Name+"_p99_ms"] = s.P99Millis
+	}
 	all["confirmed"], all["delivered"] = float64(r.Totals.Confirmed), float64(r.Totals.Delivered)
 	all["violations"] = 0
 	for _, n := range r.Broken {
@@ -222,6 +226,7 @@ func (r *Report) PrintFindings(w io.Writer) {
 		fmt.Fprintln(table)
 	}
 	table.Flush()
+	r.PrintStages(w)
 	t := r.Totals
 	fmt.Fprintf(w, "\n%d confirmed, %d nacked, %d unanswered; %d delivered, %d of them flagged; %d reconnections\n",
 		t.Confirmed, t.Nacked, t.Unanswered, t.Delivered, t.Flagged, t.Reconnects)

@@ -64,7 +64,7 @@ func (r *run) move(ctx context.Context) error {
 	r.watcher = newWatcher(r)
 	r.tasks.Go(func() { r.watcher.watch(watching) })
 	r.profile(ctx, "move", moveProfileLength)
-	_, err := r.measure("move", func() error {
+	_, err := r.measure(ctx, "move", func() error {
 		for _, e := range r.scenario.Events {
 			if err := r.play(ctx, e); err != nil {
 				return fmt.Errorf("%s: %w", e.Do, err)

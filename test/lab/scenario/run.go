@@ -35,12 +35,13 @@ type Options struct {
 // run is one playing of a scenario.
 type run struct {
 	*rig.Rig
-	scenario  *Scenario
-	options   Options
-	figures   report.Figures // written only by the goroutine that plays the script
-	tasks     sync.WaitGroup // the watcher and drain commands
-	profiling sync.WaitGroup
-	abort     context.CancelCauseFunc
+	scenario   *Scenario
+	options    Options
+	figures    report.Figures // written only by the goroutine that plays the script
+	tasks      sync.WaitGroup // the watcher and drain commands
+	profiling  sync.WaitGroup
+	stagesLock sync.Mutex
+	abort      context.CancelCauseFunc
 
 	harm       timeline.Harm
 	failedAt   history.Time   // of the first node to fail
@@ -183,7 +184,7 @@ func (r *run) idle(ctx context.Context, empty cluster.Usage) error {
 	if err := errors.Join(r.survey(ctx), rig.Sleep(ctx, r.scenario.Idle)); err != nil {
 		return err
 	}
-	used, err := r.measure("idle", func() error { return rig.Sleep(ctx, r.scenario.Idle) })
+	used, err := r.measure(ctx, "idle", func() error { return rig.Sleep(ctx, r.scenario.Idle) })
 	r.figures["idle_bytes_per_copy"] = float64(used.RSSBytes-empty.RSSBytes) / float64(r.copies()*r.scenario.Load.Queues)
 	r.figures["idle_node_cores"] = r.figures["idle_cores"] / float64(r.Config.Nodes)
 	r.figures["idle_node_rss_mib"] = r.figures["idle_rss_mib"] / float64(r.Config.Nodes)
@@ -191,13 +192,14 @@ func (r *run) idle(ctx context.Context, empty cluster.Usage) error {
 }
 
 // measure reports the brokers' CPU during a step, and their memory at its end.
-func (r *run) measure(name string, step func() error) (cluster.Usage, error) {
+func (r *run) measure(ctx context.Context, name string, step func() error) (cluster.Usage, error) {
 	leader := func() (total cluster.Usage) {
 		for _, n := range r.Where(func(n *cluster.Node) bool { return n.Name == r.before.MetadataLeader }) {
 			total = n.Usage()
 		}
 		return total
 	}
+	first := r.scrape(ctx)
 	began, before, leaderBefore, labBefore := time.Now(), r.Usage(), leader(), cluster.ProcessUsage(os.Getpid())
 	err := step()
 	used, seconds := r.Usage(), time.Since(began).Seconds()
@@ -208,8 +210,37 @@ func (r *run) measure(name string, step func() error) (cluster.Usage, error) {
 	r.figures[name+"_meta_rss_mib"] = float64(leader().RSSBytes) / mebibyte
 	if name != "idle" {
 		r.figures[name+"_lab_cores"] = (cluster.ProcessUsage(os.Getpid()).CPU - labBefore.CPU).Seconds() / seconds
+		last := r.scrape(ctx)
+		r.profiling.Go(func() {
+			r.stagesLock.Lock()
+			defer r.stagesLock.Unlock()
+			r.Report.AddStages(name, first(), last())
+		})
 	}
 	return used, err
+}
+
+// scrape starts to read the metrics of the nodes that are awake, so that a slow one delays
+// no event. The function that it returns waits for them.
+func (r *run) scrape(ctx context.Context) func() map[string]map[string]float64 {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	nodes := r.Where((*cluster.Node).Awake)
+	readings := make([]map[string]float64, len(nodes))
+	var reading sync.WaitGroup
+	for i, n := range nodes {
+		reading.Go(func() { readings[i], _ = n.API().Metrics(ctx) })
+	}
+	return func() map[string]map[string]float64 {
+		defer cancel()
+		reading.Wait()
+		byName := map[string]map[string]float64{}
+		for i, n := range nodes {
+			if len(readings[i]) > 0 {
+				byName[n.Name] = readings[i]
+			}
+		}
+		return byName
+	}
 }
 
 func (r *run) fill(ctx context.Context) error {
@@ -237,7 +268,7 @@ func (r *run) steady(ctx context.Context) (time.Duration, error) {
 		return 0, err
 	}
 	r.profile(ctx, "steady", s.Steady-time.Second)
-	used, err := r.measure("steady", func() error { return r.sleepUntil(ctx, s.WarmUp+s.Steady) })
+	used, err := r.measure(ctx, "steady", func() error { return r.sleepUntil(ctx, s.WarmUp+s.Steady) })
 	return used.CPU, err
 }
 

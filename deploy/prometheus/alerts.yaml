@@ -92,11 +92,22 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A node's clock differs from the cluster's by more than 2 s", runbook: "docs/runbooks/warnings.md#clock_skew"}
 
+      - alert: DroverCopiesDiverged
+        expr: drover_warning{code="copies_diverged"} == 1
+        labels: {severity: warning}
+        annotations: {summary: "Copies on {{ $labels.instance }} hold a history that their queues do not", runbook: "docs/runbooks/warnings.md#copies_diverged"}
+
       - alert: DroverCopiesLagging
         expr: drover_warning{code="copies_lagging"} == 1
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Copies on a live node do not keep up with their leaders", runbook: "docs/runbooks/warnings.md#copies_lagging"}
+
+      - alert: DroverCopiesWaiting
+        expr: drover_warning{code="copies_waiting"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Copies on {{ $labels.instance }} cannot rejoin until a silent node returns", runbook: "docs/runbooks/warnings.md#copies_waiting"}
 
       - alert: DroverNodeCutOff
         expr: drover_warning{code="cut_off"} == 1

@@ -16,8 +16,8 @@ var bugs = []bug{
 	{
 		name: "confirm before sync",
 		file: "internal/raft/multiraft/replica.go",
-		old:  "g.unsynced = append(g.unsynced, responses)",
-		new:  "g.unsynced = append(g.unsynced, nil); g.release(responses)",
+		old:  "r.unsynced = append(r.unsynced, responses)",
+		new:  "r.unsynced = append(r.unsynced, nil); r.release(responses)",
 		caughtBy: []catcher{
 			{"internal/raft/multiraft", "TestAllCopiesLosePower", `of 200 entries survived`},
 		},
@@ -52,21 +52,21 @@ var bugs = []bug{
 	},
 	{
 		name: "no old-disk check",
-		file: "internal/net/peer/identity.go",
-		old:  "if !m.id.remembers(h.mark, position) || !m.id.remembers(mark{boot: h.echoBoot}, position) {",
-		new:  "if _ = position; false {",
+		file: "internal/net/peer/marks.go",
+		old:  "if !m.check(k.node, mark{boot: h.echoBoot}) || !m.check(k.node, h.mark) {",
+		new:  "if false {",
 		caughtBy: []catcher{
 			{"internal/net/peer", "TestOldDisksAreToldFromCrashes", `found old false, vouched for true`},
-			{"internal/raft/multiraft", "TestAnOldDiskStaysSilentUntilItsWitnessReturns", `not within 1s: detection`},
+			{"internal/raft/multiraft", "TestAnOldDiskStaysSilentUntilTheVoterThatKnowsReturns", `not within 1s: detection`},
 		},
 	},
 	{
-		name: "no wait for an old disk's witnesses",
-		file: "internal/raft/multiraft/clearance.go",
-		old:  "if g.cleared || g.standing == nil || g.host.waitOver {",
-		new:  "if true {",
+		name: "no wait for a silent voter",
+		file: "internal/raft/rejoin/state.go",
+		old:  "case len(o.awaited) > 0, needsFence && v.Patient:",
+		new:  "case len(o.awaited) > 0 && v.Patient:\n\t\treturn 0\n\tcase len(o.awaited) > 0:\n\tcase v.Patient && needsFence:",
 		caughtBy: []catcher{
-			{"internal/raft/multiraft", "TestAnOldDiskStaysSilentUntilItsWitnessReturns", `without the committed entries elected a leader`},
+			{"internal/raft/multiraft", "TestAnOldDiskStaysSilentUntilTheVoterThatKnowsReturns", `without the committed entries elected a leader`},
 		},
 	},
 	{

@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/raft/rejoin"
 	"github.com/drover-mq/drover/test/lab/history"
 )
 
@@ -134,7 +135,7 @@ func (c *cluster) groupUnrest(q *meta.Queue) string {
 		if !n.running() || n.Mesh.Self() != m.Node || c.departing(n) {
 			return "still counts on " + c.name(m.Node)
 		}
-		if g := n.Raft.Replica(q.Group); g == nil || g.ID() != m.Replica || !g.Cleared() || g.Applied() != lead.LastIndex() {
+		if g := n.Raft.Replica(q.Group); g == nil || g.ID() != m.Replica || g.Phase() != rejoin.Active || g.Applied() != lead.LastIndex() {
 			return "has not caught up on " + n.name
 		}
 	}

@@ -22,8 +22,6 @@ import (
 //     witness that crashes forgets its last second or so. Then only its log
 //     keeps that disk from doing harm.
 const (
-	// witnessMargin is how long after the heal every witness has been heard.
-	witnessMargin = stallMax + 10*time.Second
 	// rememberWithin is how long a healthy witness takes to save what it has seen.
 	rememberWithin = 3 * time.Second
 )
@@ -128,7 +126,7 @@ func (c *cluster) scrapOf(n *node) bool {
 // mayRewind reports whether a disk would be caught if it lost what it has
 // written since a time.
 func (c *cluster) mayRewind(since time.Duration) bool {
-	return c.shape.config.WitnessWait > c.shape.storm && !c.healed && !c.witnessing && c.lastHalt < since &&
+	return !c.healed && !c.witnessing && c.lastHalt < since &&
 		c.any(func(n *node) bool { return n.full || n.scrapped || n.running() && n.Mesh.Resting(n.Mesh.Self()) }) == nil
 }
 

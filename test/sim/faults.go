@@ -259,8 +259,11 @@ func (c *cluster) stopInOrder(n *node) {
 	c.tell("%s stops in order", n.name)
 	c.kill(n)
 	c.reap(n)
-	if err := n.Log.Close(); !n.full {
+	if err := n.Close(); !n.full {
 		c.must(err)
+	}
+	if c.oneIn(2) {
+		clear(c.net.Memory(n.name)) // The machine reboots too.
 	}
 }
 

@@ -248,7 +248,7 @@ func (w *watcher) Close() {
 	w.checkConfig()
 	w.erased = true
 	w.c.tell("  group %d: %s erases replica %d", w.group.GroupID(), w.node.name, w.group.ID())
-	if !w.c.metadata.Deleted(w.group.GroupID()) && !w.account.config().Removed(w.group.ID()) {
+	if !w.c.metadata.Deleted(w.group.GroupID()) && !w.account.config().Removed(w.group.ID()) && !w.group.Diverged() {
 		w.failf("erased without committed proof")
 	}
 	w.Machine.Close()
@@ -276,6 +276,9 @@ func (w *watcher) check() {
 	if created {
 		w.event("created")
 	}
+	if g.Diverged() && !w.c.erasBegun() {
+		w.failf("has diverged, although no operator has accepted any loss")
+	}
 	if g.Leading() {
 		switch a.leaders[g.Term()] {
 		case g.ID():
@@ -299,6 +302,9 @@ func (w *watcher) check() {
 		}
 	}
 }
+
+// erasBegun reports whether an operator has had the cluster go on without some node.
+func (c *cluster) erasBegun() bool { return c.counts[waiverCount] > 0 }
 
 // noteDeclarations reads what the metadata leader has logged in this turn.
 func (w *watcher) noteDeclarations() {
@@ -333,12 +339,17 @@ func (w *watcher) checkConfig() {
 	if m, ok := config.Find(w.group.ID()); ok && m.Node != w.node.Mesh.Self() {
 		w.failf("this replica belongs on %s", w.c.name(m.Node))
 	}
-	switch known := uint64(len(a.configs)); {
-	case config.Version <= known:
-		if first := a.configs[config.Version-1]; first.Generation != config.Generation || !slices.Equal(first.Members, config.Members) {
+	seen := slices.IndexFunc(a.configs, func(c member.Config) bool { return c.Version == config.Version })
+	var known uint64
+	if len(a.configs) > 0 {
+		known = a.config().Version
+	}
+	switch beginsEra := config.Version == member.EraStart(config.Version) && config.Version > known; {
+	case seen >= 0:
+		if first := a.configs[seen]; first.Generation != config.Generation || !slices.Equal(first.Members, config.Members) {
 			w.failf("has %s, where another copy had %s", w.c.describe(config), w.c.describe(first))
 		}
-	case config.Version > known+1:
+	case config.Version != known+1 && !beginsEra:
 		w.failf("jumped from version %d to %s", known, w.c.describe(config))
 	default:
 		w.c.tell("  group %d: %s", w.group.GroupID(), w.c.describe(config))

@@ -97,6 +97,7 @@ func (c *cluster) start(n *node) {
 		// The first three may all be gone by now.
 		config.Seeds = append(config.Seeds, c.nodes[c.shape.nodes-1].name, c.nodes[c.shape.nodes].name)
 	}
+	config.Memory = c.net.Memory(n.name)
 	config.Log = slog.New(logHandler{c: c, node: n.name})
 	config.Observe = func(g *multiraft.Replica, m multiraft.Machine) multiraft.Machine { return c.watch(n, g, m) }
 	config.OnStart = func() {
@@ -133,6 +134,9 @@ func (c *cluster) exit(n *node, p *process, cause error) {
 		c.counts["damaged disks caught"]++
 		c.must(core.SetAside(n.disk, p.loop, cause))
 		n.identity = nil
+		c.After(time.Millisecond, func() { c.start(n) })
+	case errors.Is(cause, core.ErrOldDisk) && n.identity.damaged:
+		c.counts["old disks exposed by a peer"]++
 		c.After(time.Millisecond, func() { c.start(n) })
 	case errors.Is(cause, disk.ErrFull):
 		c.After(time.Second, func() { c.start(n) })
@@ -184,6 +188,7 @@ func (c *cluster) reap(n *node) {
 	if n.lostPower {
 		n.lostPower = false
 		n.disk.Crash(c.rand)
+		clear(c.net.Memory(n.name))
 	}
 }
 

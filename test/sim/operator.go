@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
@@ -78,7 +81,24 @@ func (c *cluster) lookAfter() {
 			c.deleteSetAside(n)
 		}
 	}
+	c.giveUpOnScrapped()
 	c.After(2*time.Second, c.lookAfter)
+}
+
+const waiverCount = "waits for a scrapped machine ended by the operator"
+
+// giveUpOnScrapped runs proceed-without for a machine that will never return, if copies
+// wait for it. That may cost flagged repeats and nacks, but the judges excuse no loss.
+func (c *cluster) giveUpOnScrapped() {
+	for _, n := range c.where((*node).running) {
+		for _, id := range slices.Sorted(maps.Keys(n.Raft.Evidence().Waits())) {
+			if c.disks[id].node.scrapped {
+				c.tell("OPERATOR, through %s: proceeds without %s", n.name, c.name(id))
+				c.counts[waiverCount]++
+				n.loop.Post(func() { n.Registrar.Waits.ProceedWithout([]ident.Node{id}, "admin", func(registrar.Survey) {}) })
+			}
+		}
+	}
 }
 
 func (c *cluster) deleteSetAside(n *node) {

@@ -60,7 +60,7 @@ func TestAQuietPublisherIsRememberedAcrossAnOutage(t *testing.T) {
 		mendOne()
 		mendOther()
 		s.pass(5 * time.Second)
-		s.expect(s.leader(s.group) == former, "%s did not carry on", former.name)
+		s.await(former.name+" leads again", 10*time.Second, func() bool { return s.leader(s.group) == former })
 		s.order(meta.SetMaintenance{Selection: named(former), On: true})
 		s.pass(time.Second)
 		s.expect(s.leader(s.group) != former, "%s still leads", former.name)

@@ -117,17 +117,14 @@ func (c *cluster) chooseShape() shape {
 			CheckpointBytes: pick[int64](c, 256, 4<<10, 64<<10),
 		},
 	}
-	// A disk that goes back in time is caught only if its witnesses return
-	// within the wait. So a run has either such disks or a short wait.
-	s.config.WitnessWait = pick(c, 2*time.Second, s.storm+witnessMargin, s.storm+witnessMargin)
 	return s
 }
 
 // found starts the nodes, and returns when they have all joined.
 func (c *cluster) found(s shape) {
 	c.shape = s
-	c.tell("%d nodes in %d racks, network %v, disks %v, repair after %v, witness wait %v",
-		s.nodes, s.racks, s.netDelay, s.diskDelay, s.config.RepairAfter, s.config.WitnessWait)
+	c.tell("%d nodes in %d racks, network %v, disks %v, repair after %v",
+		s.nodes, s.racks, s.netDelay, s.diskDelay, s.config.RepairAfter)
 	for range s.nodes {
 		c.addNode()
 	}

@@ -32,8 +32,8 @@ func (c *cluster) tellState() {
 	for _, n := range c.where((*node).running) {
 		for _, g := range n.Raft.Replicas() {
 			r, _ := n.Steward.Report(g.GroupID())
-			c.tell("  group %d on %s: replica %d, term %d, applied %d of %d, leader %s, cleared %t, %s, revision %d, %+v; %v",
-				g.GroupID(), n.name, g.ID(), g.Term(), g.Applied(), g.LastIndex(), c.name(g.Leader()), g.Cleared(),
+			c.tell("  group %d on %s: replica %d, term %d, applied %d of %d, leader %s, %v, %s, revision %d, %+v; %v",
+				g.GroupID(), n.name, g.ID(), g.Term(), g.Applied(), g.LastIndex(), c.name(g.Leader()), g.Phase(),
 				c.describe(g.Config()), r.Revision, r.Stats, r.Reason)
 		}
 	}

@@ -13,7 +13,11 @@ type Code string
 var (
 	ClockSkew = define("clock_skew", Degraded)
 
+	CopiesDiverged = define("copies_diverged", Degraded)
+
 	CopiesLagging = define("copies_lagging", Degraded)
+
+	CopiesWaiting = define("copies_waiting", Degraded)
 
 	CutOff = define("cut_off", Critical)
 

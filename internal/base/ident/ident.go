@@ -2,7 +2,10 @@
 // ever reused, and zero always means "none".
 package ident
 
-import "fmt"
+import (
+	"fmt"
+	"strconv"
+)
 
 // Cluster is drawn at random by `drover init`.
 type Cluster uint64
@@ -26,3 +29,9 @@ type Replica uint64
 
 func (c Cluster) String() string { return fmt.Sprintf("%016x", uint64(c)) }
 func (n Node) String() string    { return fmt.Sprintf("%016x", uint64(n)) }
+
+// ParseNode reverses Node.String.
+func ParseNode(s string) (Node, bool) {
+	n, err := strconv.ParseUint(s, 16, 64)
+	return Node(n), err == nil && len(s) == 16
+}

@@ -20,6 +20,9 @@ func (r *roster) onSubscribe(from ident.Node, claim meta.Node, stray bool, admit
 		admit(n)
 		return
 	}
+	if n != nil {
+		r.mesh.LearnBoot(from, n.Boot) // Shown a later run than its own, an old disk knows what it is.
+	}
 	if r.joining[from] == claim {
 		return
 	}

@@ -131,7 +131,7 @@ func (in *inspector) safeToStop(sel meta.Selection) (func() any, *meta.Error) {
 	views, s, metaVoters := in.tracker.views(), in.scene(), in.voters()
 	for i, n := range s.Nodes {
 		// A node that has only just gone, or only just come back, is not one to count on.
-		s.Nodes[i].Down = n.Down || !in.mesh.Alive(n.ID) || !in.roster.nodes[n.ID].reported
+		s.Nodes[i].Down = n.Down || !in.mesh.Alive(n.ID) || !in.roster.nodes[n.ID].reported || in.roster.nodes[n.ID].vitals.Rejoining
 	}
 	return func() any {
 		verdict := meta.StopVerdict{Nodes: names, Metadata: s.wouldLose(metaVoters, stopping)}

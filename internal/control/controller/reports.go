@@ -9,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
+	"github.com/drover-mq/drover/internal/control/reconcile"
 )
 
 const (
@@ -90,14 +91,20 @@ func (tr *tracker) onReport(n *node, report *meta.Report, syncing bool) {
 
 // believe updates a group's view from a report, unless the report is older than the view.
 // A leader's report replaces everything. A follower's can only bring a newer
-// configuration, or say that the follower no longer leads.
+// configuration, or say that the follower no longer leads, or whom it waits for.
 func (tr *tracker) believe(t *track, from ident.Node, report *meta.Report) {
 	leads := report.Leading && report.Term >= t.term && report.Config.Version >= max(t.config.Version, 1)
 	newer := report.Config.Version > t.config.Version
-	if !leads && !newer && t.leader != from {
+	awaits := report.Reason == reconcile.Rejoining
+	if !leads && !newer && !awaits && t.leader != from && t.awaiter != from {
 		return
 	}
 	v := *t.view
+	if awaits {
+		v.awaiter, v.awaited = from, report.ReasonNode
+	} else if leads || t.awaiter == from {
+		v.awaiter, v.awaited = 0, 0
+	}
 	if newer {
 		v.config, v.settled = report.Config, false
 	}

@@ -80,6 +80,8 @@ func (s *scene) blocked(v *view) (meta.Blocked, bool) {
 	switch {
 	case v.outage != 0:
 		return blockedFor(v, v.outage, s.those(v.possibleVoters(), isDown)), true
+	case v.leaderlessSince != 0 && v.awaited != 0:
+		return blockedFor(v, reconcile.Rejoining, []string{s.NodeName(v.awaited)}), true
 	case v.leaderlessSince != 0 && s.now-v.leaderlessSince >= leaderlessLimit:
 		return blockedFor(v, reconcile.NoMajority, s.those(v.record.Holders(), isDown)), true
 	case v.reason.Blocked() && v.reasonNode != 0:

@@ -31,6 +31,8 @@ type view struct {
 	stats             queue.Stats
 	publishRate       float64
 	deliverRate       float64
+	// The copy on awaiter cannot rejoin without the node awaited.
+	awaiter, awaited ident.Node
 
 	// The rest follows from the above, and from the state of the nodes.
 	leaderlessSince time.Duration    // 0 while a node that is up leads

@@ -115,7 +115,7 @@ func New(l loop.Loop, mesh *peer.Mesh, store Store, opts Options) *Client {
 	if err != nil {
 		opts.Log.Warn("ignoring the saved node table; asking the seeds instead", "error", err)
 	} else if saved.ID != 0 {
-		c.cluster.Store(&meta.Cluster{ID: saved.ID, Nodes: saved.Nodes, Voters: saved.Voters, Moves: saved.Moves, Access: &meta.Access{}})
+		c.cluster.Store(&meta.Cluster{ID: saved.ID, Nodes: saved.Nodes, Voters: saved.Voters, Moves: saved.Moves, Access: &meta.Access{}, Operators: cmp.Or(saved.Access, &meta.Access{}).Users})
 	}
 	return c
 }
@@ -247,7 +247,11 @@ func (c *Client) watchVoters(old, next []ident.Node) {
 func (c *Client) save() {
 	c.saveTimer.Stop()
 	cl := c.Cluster()
-	c.store.Put(storeKey, meta.Encode(protocol.ClusterChange{ID: cl.ID, Nodes: cl.Nodes, Voters: cl.Voters, Moves: cl.Moves}))
+	// After a restart, they may have to log in to a cluster whose metadata is down.
+	operators := slices.DeleteFunc(slices.Clone(cl.Users), func(u meta.User) bool { return len(u.Tags) == 0 })
+	c.store.Put(storeKey, meta.Encode(protocol.ClusterChange{
+		ID: cl.ID, Nodes: cl.Nodes, Voters: cl.Voters, Moves: cl.Moves, Access: &meta.Access{Users: operators},
+	}))
 }
 
 func load(store interface{ Get(key string) []byte }) (saved protocol.ClusterChange, err error) {

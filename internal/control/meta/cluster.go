@@ -18,6 +18,9 @@ type Cluster struct {
 	Moves
 	// Access is never nil. It is a new pointer only when its content may have changed.
 	*Access
+	// Operators are the users with a tag, as this node's disk remembers them. They are set
+	// only until the metadata has been heard, and may be out of date.
+	Operators []User
 }
 
 // Moves is the operator's throttle on moving copies.

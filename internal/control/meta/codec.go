@@ -68,6 +68,7 @@ var commands = []reflect.Type{
 	reflect.TypeFor[ReserveEra](),
 	reflect.TypeFor[DeleteSetAside](),
 	reflect.TypeFor[Admit](),
+	reflect.TypeFor[Register](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in

@@ -5,6 +5,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/raft/rejoin"
 )
 
 // Command is a change to the metadata: a value of one of the types in this file.
@@ -23,6 +24,9 @@ type Result struct {
 	Exchange *Exchange `cbor:"3,keyasint,omitempty"`
 	// Nodes names the nodes that a Selection matched.
 	Nodes []string `cbor:"4,keyasint,omitempty"`
+	// Registration and NextGroup answer a Register.
+	Registration *rejoin.Registration `cbor:"20,keyasint,omitempty"`
+	NextGroup    ident.Group          `cbor:"21,keyasint,omitempty"`
 	// Skipped says what an Import did not take over, and why.
 	Skipped []string `cbor:"5,keyasint,omitempty"`
 	// EraStart is what a ReserveEra chose.

@@ -14,8 +14,8 @@ type Note struct {
 	Nodes      []string
 }
 
-// Rewind tells a copy that was recovered from a minority that it may have missed
-// entries. It is never in the log: see multiraft.Group.Revive.
+// Rewind tells the state that entries may have been lost: it was recovered from
+// Survivor alone (multiraft.Replica.Revive), or went on without a silent voter.
 type Rewind struct {
 	// EraStart is above every counter that those entries can have reached.
 	EraStart uint64
@@ -60,6 +60,9 @@ func (c ReserveEra) apply(s *State) (Result, *Error) {
 
 // apply moves every counter that others remember past whatever they remember.
 func (c Rewind) apply(s *State) (Result, *Error) {
+	if ident.Group(c.EraStart) <= s.NextGroup {
+		return Result{}, nil // An earlier leader of the same era proposed it too.
+	}
 	s.Forgotten = append(s.Forgotten, groupSpan{s.NextGroup, ident.Group(c.EraStart)})
 	s.NextGroup, s.Routes, s.Leased = ident.Group(c.EraStart), c.EraStart, true
 	s.editAccess(func(a *Access) { a.Version = c.EraStart })
@@ -75,8 +78,10 @@ func (c Rewind) apply(s *State) (Result, *Error) {
 		q.Generation, q.Revision = c.EraStart, c.EraStart
 		s.putQueue(q)
 	}
-	survivor, _ := s.Node(c.Survivor)
-	s.note(c.By, "recover the metadata from one copy", []string{survivor.Name})
+	s.forgetSuspensions()
+	if survivor, recovered := s.Node(c.Survivor); recovered {
+		s.note(c.By, "recover the metadata from one copy", []string{survivor.Name})
+	}
 	return Result{Changed: true}, nil
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/raft/rejoin"
 )
 
 // A snapshot is a length-prefixed snapshotHead, and then each record in order.
@@ -16,9 +17,10 @@ type snapshotHead struct {
 	AccessVersion uint64
 	Catalog       Definitions // without queues
 	// Versions has one item for each of Catalog.Exchanges.
-	Versions []uint64
-	Askers   map[ident.Node]*asker
-	Audit    []AuditEntry
+	Versions      []uint64
+	Askers        map[ident.Node]*asker
+	Audit         []AuditEntry
+	Registrations map[ident.Node]rejoin.Registration
 }
 
 const typicalRecordBytes = 128
@@ -34,7 +36,7 @@ type Frozen struct {
 // Freeze costs a pointer for each queue and binding, and copies the rest.
 func (s *State) Freeze() *Frozen {
 	catalog, bindings := s.catalog()
-	head := snapshotHead{s.counters, slices.Clone(s.nodes), s.access.Version, *catalog, nil, maps.Clone(s.askers), slices.Clone(s.audit)}
+	head := snapshotHead{s.counters, slices.Clone(s.nodes), s.access.Version, *catalog, nil, maps.Clone(s.askers), slices.Clone(s.audit), maps.Clone(s.registrations)}
 	head.Counters.Forgotten, head.Counters.Eras = slices.Clone(s.Forgotten), maps.Clone(s.Eras)
 	for id, a := range s.askers {
 		head.Askers[id] = &asker{a.Boot, a.Floor, maps.Clone(a.Outcomes)}
@@ -85,6 +87,7 @@ func (s *State) restoreHead(head *snapshotHead) bool {
 	d := &head.Catalog
 	s.counters, s.nodes, s.audit = head.Counters, head.Nodes, head.Audit
 	s.access = &Access{head.AccessVersion, d.VHosts, d.Users, d.Permissions}
+	maps.Copy(s.registrations, head.Registrations)
 	for id, a := range head.Askers {
 		if a == nil || a.Outcomes == nil {
 			return false

@@ -7,17 +7,19 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/raft/rejoin"
 )
 
 // State is the metadata state machine. What its methods return must not be changed.
 type State struct {
 	counters
-	nodes  []Node // in order of ID
-	access *Access
-	vhosts map[string]*vhost
-	queues Ordered[ident.Group, Queue] // MetaGroup included
-	askers map[ident.Node]*asker
-	audit  []AuditEntry
+	nodes         []Node // in order of ID
+	access        *Access
+	vhosts        map[string]*vhost
+	queues        Ordered[ident.Group, Queue] // MetaGroup included
+	askers        map[ident.Node]*asker
+	audit         []AuditEntry
+	registrations map[ident.Node]rejoin.Registration
 
 	// Indexes, which Restore rebuilds.
 	holdings    map[ident.Node]*holding
@@ -80,12 +82,13 @@ type QueueChange struct{ Old, New *Queue }
 // NewState returns the state of a copy that has had no snapshot yet.
 func NewState() *State {
 	return &State{
-		counters:   counters{NextGroup: ident.MetaGroup + 1},
-		access:     &Access{},
-		vhosts:     map[string]*vhost{},
-		askers:     map[ident.Node]*asker{},
-		holdings:   map[ident.Node]*holding{},
-		queuesWith: map[int]int{},
+		counters:      counters{NextGroup: ident.MetaGroup + 1},
+		access:        &Access{},
+		vhosts:        map[string]*vhost{},
+		askers:        map[ident.Node]*asker{},
+		registrations: map[ident.Node]rejoin.Registration{},
+		holdings:      map[ident.Node]*holding{},
+		queuesWith:    map[int]int{},
 	}
 }
 

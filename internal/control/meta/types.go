@@ -222,7 +222,9 @@ type Vitals struct {
 	ClientLoad int64
 	Full       bool
 	// Empty says that it has no copy, and has expunged the erased ones from its log.
-	Empty      bool
+	Empty bool
+	// Rejoining says that some of its copies cannot be counted on yet, after a restart.
+	Rejoining  bool
 	ConfirmP99 time.Duration
 	Storage    *Storage
 }

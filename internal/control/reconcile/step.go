@@ -67,8 +67,9 @@ const (
 	NoCopyReachable
 	Queued
 	Paused
-	Clearing
+	Rejoining
 	Halted
+	Unregistered
 )
 
 type explanation struct {
@@ -92,8 +93,9 @@ var explanations = [...]explanation{
 	NoCopyReachable: {"no copy is reachable",
 		"Bring back the nodes that hold its copies; the queue then carries on by itself. If they are gone for good, see `drover recover`.", true},
 	Paused: {"moves are paused", "Run `drover moves resume`.", true},
-	Clearing: {"a restarted copy is waiting for a silent one to vouch for its disk",
-		"Bring back the silent node, or wait: the copy goes ahead without it after a set time.", true},
+	Rejoining: {"a restarted copy is waiting for one that may hold what it lacks",
+		"Bring back that node, with its current disk; the queue then carries on by itself. If that cannot be done, see `drover proceed-without`.", true},
+	Unregistered: {"a restarted copy is rejoining", unaided, false},
 	Halted: {"a copy was stopped after a fault",
 		"Restart its node, whose log gives the cause. If it stops again, drain that node.", true},
 }

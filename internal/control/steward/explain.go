@@ -27,14 +27,14 @@ type Testimony struct {
 	History []Event
 
 	// The rest is for recover.go.
-	Leader        ident.Node
-	Halted        bool
-	LastTerm      uint64
-	HighestTerm   uint64 // only about the metadata: see Steward.highestTerm
-	Messages      int
-	AppliedMillis int64
-	At            time.Duration // by the node's own clock
-	Failure       string        // of an order
+	Leader           ident.Node
+	Halted, Diverged bool
+	LastTerm         uint64
+	HighestTerm      uint64 // only about the metadata: see Steward.highestTerm
+	Messages         int
+	AppliedMillis    int64
+	At               time.Duration // by the node's own clock
+	Failure          string        // of an order
 }
 
 // Event is a step that a node took while it led the group.
@@ -130,7 +130,7 @@ func (s *Steward) testify(id ident.Group) *Testimony {
 	t := &Testimony{
 		Replica: g.ID(), Leading: g.Leading(), Config: g.Config(),
 		Term: g.Term(), LastIndex: g.LastIndex(), History: w.history, At: s.loop.Now(),
-		Leader: g.Leader(), Halted: g.Halted(), LastTerm: g.LastTerm(), AppliedMillis: s.queues.AppliedMillis(id),
+		Leader: g.Leader(), Halted: g.Halted(), Diverged: g.Diverged(), LastTerm: g.LastTerm(), AppliedMillis: s.queues.AppliedMillis(id),
 	}
 	stats, _ := s.queues.Stats(id)
 	t.Messages = stats.Ready + stats.Unacked

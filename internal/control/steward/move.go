@@ -110,6 +110,9 @@ func (s *Steward) take(w *group, g *multiraft.Replica, step reconcile.Step) {
 		s.stats.Handovers++
 		g.HandOver(step.To)
 	} else {
+		if node, known := s.cluster.Node(step.Change.Node); known {
+			step.Change.AddedIn = node.Boot
+		}
 		if err := g.Change(step.Change); err != nil {
 			return // It no longer leads, or the configuration has moved on.
 		}

@@ -58,7 +58,7 @@ func assess(cluster *meta.Cluster, id ident.Group, asked []ident.Node, answers [
 		if t.Leading || t.Leader != 0 && !slices.ContainsFunc(answers, func(o Testimony) bool { return o.Node == t.Leader }) {
 			p.Refusal = "it has a leader, on node " + cluster.NodeName(t.Leader)
 		}
-		if t.Halted { // Its log may be the best, and a restart may give the group its majority.
+		if t.Halted && !t.Diverged { // Its log may be the best, and a restart may give the group its majority.
 			p.Refusal = cmp.Or(p.Refusal, "the copy on node "+cluster.NodeName(t.Node)+" was stopped after a fault: restart that node, or stop it")
 		}
 		if t.Config.Version > config.Version {
@@ -195,11 +195,23 @@ func (s *Steward) obey(id ident.Group, o *order, answer func(*Testimony)) {
 		now.Term != then.Term || now.LastIndex != then.LastIndex || now.Leader != 0 && now.Leader != then.Leader:
 		done(errors.New("the copy changed meanwhile: run the command again"))
 	case id == ident.MetaGroup:
-		rewind, _ := meta.EncodeCommand(meta.Rewind{EraStart: o.EraStart, Survivor: s.mesh.Self(), By: o.By}) // It holds no table.
-		g.Revive(o.EraStart, meta.Encode(meta.Entry{Time: s.loop.Wall().UTC(), Requests: []meta.Request{{Command: rewind}}}), done)
+		g.Revive(o.EraStart, rewindMetadata(meta.Rewind{EraStart: o.EraStart, Survivor: s.mesh.Self(), By: o.By}, s.loop.Wall()), done)
 	default:
-		g.Revive(o.EraStart, queue.EncodeEntry(0, []queue.Op{{Kind: queue.Rewind}}), done)
+		g.Revive(o.EraStart, EraNotice(id, o.EraStart), done)
 	}
+}
+
+// EraNotice is multiraft.Options.EraNotice.
+func EraNotice(id ident.Group, eraStart uint64) []byte {
+	if id == ident.MetaGroup {
+		return rewindMetadata(meta.Rewind{EraStart: eraStart}, time.Time{})
+	}
+	return queue.EncodeEntry(0, []queue.Op{{Kind: queue.Rewind}})
+}
+
+func rewindMetadata(rewind meta.Rewind, now time.Time) []byte {
+	command, _ := meta.EncodeCommand(rewind) // It holds no table, so it cannot fail.
+	return meta.Encode(meta.Entry{Time: now.UTC(), Requests: []meta.Request{{Command: command}}})
 }
 
 // Forgotten takes word that recovered metadata has no record of a group, and

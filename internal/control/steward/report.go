@@ -21,6 +21,7 @@ type summary struct {
 	leading, leaderless, settled, moving bool
 	term, version                        uint64
 	reason                               reconcile.Reason
+	reasonNode                           ident.Node
 	bytesLeft16MiB                       int64
 }
 
@@ -78,11 +79,11 @@ func (s *Steward) reportIfChanged(w *group, g *multiraft.Replica) {
 	r := s.report(w, g)
 	now := summary{sent: w.record != nil, leading: r.Leading, leaderless: r.Leaderless}
 	if r.Leading || r.Leaderless {
-		now = summary{true, r.Leading, r.Leaderless, r.Settled, r.Moving, r.Term, r.Config.Version, r.Reason, r.BytesLeft >> 24}
+		now = summary{true, r.Leading, r.Leaderless, r.Settled, r.Moving, r.Term, r.Config.Version, r.Reason, r.ReasonNode, r.BytesLeft >> 24}
 	}
 	if r.Moving && r.BytesLeft == 0 {
 		// The steps of a healthy move follow each other in milliseconds.
-		now.version, now.reason = 0, 0
+		now.version, now.reason, now.reasonNode = 0, 0, 0
 	}
 	// A copy without its record asks for it by reporting.
 	if now != w.reported || w.record == nil {

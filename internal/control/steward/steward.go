@@ -10,7 +10,6 @@
 package steward
 
 import (
-	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -159,7 +158,7 @@ func (s *Steward) bootstrap(w *group) (later bool) {
 		return false
 	}
 	err := s.host.Bootstrap(q.Group, multiraft.Label{VHost: q.VHost, Name: q.Name}, q.InitialMembers, nil)
-	if err != nil && !errors.Is(err, multiraft.ErrNotCleared) {
+	if err != nil {
 		s.log.Error("cannot bootstrap a queue", "vhost", q.VHost, "queue", q.Name, "cause", err)
 	}
 	return err != nil
@@ -257,8 +256,13 @@ func (s *Steward) follow(w *group, g *multiraft.Replica) {
 	if w.leaderlessAt == 0 {
 		w.leaderlessAt = s.loop.Now()
 	}
-	if !g.Cleared() {
-		w.reason, w.reasonNode = reconcile.Clearing, g.Unvouched()
+	switch awaited := g.Awaited(); {
+	case len(awaited) > 0 && w.record != nil && w.record.Temporary():
+		g.Waive(awaited[0]) // It has one copy and no promise, so there is nothing to wait for.
+	case len(awaited) > 0:
+		w.reason, w.reasonNode = reconcile.Rejoining, awaited[0]
+	case !g.TakesPart() && !g.Halted():
+		w.reason = reconcile.Unregistered
 	}
 	s.trouble(w)
 }

@@ -2,10 +2,8 @@ package peer
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
@@ -13,27 +11,38 @@ import (
 
 const (
 	identityKey = "identity"
-	marksKey    = "marks"
-	// markPeriod bounds how much a witness forgets when it crashes.
-	markPeriod = time.Second
-	historyMax = 256
+	historyMax  = 256
 )
 
-// Identity is who a disk is, and the story of its runs.
+// Identity is who a disk is, and the history of its runs. It implements
+// rejoin.History, which draws the conclusions.
 //
-// From inside, an old copy of a disk looks like an ordinary crash. So every
-// frame tells how far the sender's log is synced, peers keep the highest such
-// mark, and their frames show it back. A mark that is not part of the disk's
-// own story proves that the disk has forgotten something it once promised.
+// From inside, an old copy of a disk looks like an ordinary crash. What tells them
+// apart is a mark, a run and a position in its log, that was kept somewhere else: in
+// the machine's [Memory], or by a peer (marks.go). A mark that is not in the disk's
+// history proves that the disk has forgotten something that it synced.
 type Identity struct {
 	Node    ident.Node
 	Cluster ident.Cluster
 	Name    string
-	// history holds where each run ended. The last is the present one.
-	history []mark
+
+	history            []run // the last is the present one
+	unmarkedAt, lostAt ident.Boot
+	// exposedBy is not zero if this run has seen proof that the disk is an old one.
+	// The next run takes a higher number, so that peers do not take it for an earlier one.
+	exposedBy ident.Boot
+
+	store  Store
+	memory Memory
 }
 
-// mark is a point in a disk's story.
+type run struct {
+	mark // where it ended, as far as this disk knows
+	// whole says that this is where it really ended.
+	whole bool
+}
+
+// mark is a point in a disk's history.
 type mark struct {
 	boot     ident.Boot
 	position uint64
@@ -42,6 +51,30 @@ type mark struct {
 func (k mark) append(b []byte) []byte { return wire.Uint(wire.Uint(b, k.boot), k.position) }
 func readMark(r *wire.Reader) mark    { return mark{ident.Boot(r.Uint()), r.Uint()} }
 
+// LocalMark is how far a run has synced its log, as its own machine remembers.
+type LocalMark struct {
+	Boot     ident.Boot
+	Position uint64
+	// Starting is a later run that has done nothing yet but write its own number.
+	Starting ident.Boot
+}
+
+// Memory keeps a LocalMark where it outlives the process, but not the machine, and
+// does not go back in time with the disk. Load returns the last that was stored, or none.
+type Memory interface {
+	Load(ident.Node) (LocalMark, bool)
+	Store(ident.Node, LocalMark)
+}
+
+// Start is what BeginRun needs besides the disk.
+type Start struct {
+	Name   string
+	Rand   *rand.Rand
+	Memory Memory // may be nil
+	// TrustDisk takes the disk to be current unless there is proof that it is not.
+	TrustDisk bool
+}
+
 // ReadIdentity returns the identity on a disk, or nil if it is new.
 func ReadIdentity(s Store) (*Identity, error) {
 	b := s.Get(identityKey)
@@ -49,9 +82,10 @@ func ReadIdentity(s Store) (*Identity, error) {
 		return nil, nil
 	}
 	r := wire.NewReader(b)
-	id := &Identity{Node: ident.Node(r.Fixed()), Cluster: ident.Cluster(r.Fixed()), Name: r.Text()}
+	id := &Identity{Node: ident.Node(r.Fixed()), Cluster: ident.Cluster(r.Fixed()), Name: r.Text(), store: s}
+	id.unmarkedAt, id.lostAt, id.exposedBy = ident.Boot(r.Uint()), ident.Boot(r.Uint()), ident.Boot(r.Uint())
 	for range r.Count() {
-		id.history = append(id.history, readMark(r))
+		id.history = append(id.history, run{readMark(r), r.Bool()})
 	}
 	if r.Err() != nil || len(id.history) == 0 {
 		return nil, fmt.Errorf("the disk's identity: %w", wire.ErrMalformed)
@@ -59,115 +93,120 @@ func ReadIdentity(s Store) (*Identity, error) {
 	return id, nil
 }
 
+func (id *Identity) save() {
+	b := wire.Bytes(wire.Fixed(wire.Fixed(nil, id.Node), id.Cluster), id.Name)
+	b = wire.Uint(wire.Uint(wire.Uint(b, id.unmarkedAt), id.lostAt), id.exposedBy)
+	b = wire.Count(b, len(id.history))
+	for _, r := range id.history {
+		b = wire.Bool(r.append(b), r.whole)
+	}
+	id.store.Put(identityKey, b)
+}
+
 // BeginRun records a new run of the disk, giving it an identity if it has none.
 // The caller syncs the store before it sends anything.
-func BeginRun(s Store, name string, rnd *rand.Rand) (*Identity, error) {
+func BeginRun(s Store, start Start) (*Identity, error) {
 	id, err := ReadIdentity(s)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
+	case id == nil:
+		id = &Identity{Node: ident.Node(start.Rand.Uint64() | 1), Name: start.Name, store: s, memory: start.Memory}
+		id.history = []run{{mark: mark{boot: nextBoot(0, start.Rand)}}}
+		id.remember(LocalMark{Starting: id.Boot()})
+	case id.Name != start.Name:
+		return nil, fmt.Errorf("this data directory belongs to node %q, not %q: check --name and --data", id.Name, start.Name)
+	default:
+		id.memory = start.Memory
+		id.restart(start)
 	}
-	var runs ident.Boot
-	if id == nil {
-		id = &Identity{Node: ident.Node(rnd.Uint64() | 1), Name: name}
-	} else {
-		id.history[len(id.history)-1].position = s.Position()
-		runs = id.Boot() >> 32
-	}
-	if id.Name != name {
-		return nil, fmt.Errorf("this data directory belongs to node %q, not %q: check --name and --data", id.Name, name)
-	}
-	// The random half tells apart two runs that began from copies of one disk.
-	id.history = append(id.history, mark{boot: (runs+1)<<32 | ident.Boot(rnd.Uint32())})
-	id.history = id.history[max(0, len(id.history)-historyMax):]
-	id.save(s)
+	id.save()
 	return id, nil
+}
+
+// nextBoot counts runs in its upper half. The random lower half tells apart two runs
+// that began from copies of one disk.
+func nextBoot(after ident.Boot, rnd *rand.Rand) ident.Boot {
+	return (after>>32+1)<<32 | ident.Boot(rnd.Uint32())
+}
+
+// restart closes the last run, with what the machine's memory shows of it, and opens the next.
+func (id *Identity) restart(start Start) {
+	last := &id.history[len(id.history)-1]
+	last.position = id.store.Position()
+	var local LocalMark
+	if id.memory != nil {
+		local, _ = id.memory.Load(id.Node)
+	}
+	if !id.remembers(mark{local.Boot, local.Position}) {
+		id.exposedBy = max(id.exposedBy, local.Boot)
+	}
+	// A mark from an earlier run says nothing of the last, which was on another machine.
+	marked := id.exposedBy == 0 && (local.Boot == last.boot || local.Starting == last.boot)
+	if marked {
+		local = LocalMark{Boot: last.boot, Position: last.position}
+	}
+
+	local.Starting = nextBoot(max(last.boot, id.exposedBy), start.Rand)
+	switch {
+	case id.exposedBy != 0:
+		id.lostAt, id.exposedBy = local.Starting, 0
+	case marked || start.TrustDisk:
+		last.whole = true
+	default:
+		id.unmarkedAt = local.Starting
+	}
+	id.history = append(id.history, run{mark: mark{boot: local.Starting}})
+	id.history = id.history[max(0, len(id.history)-historyMax):]
+	id.remember(local)
+}
+
+func (id *Identity) remember(local LocalMark) {
+	if id.memory != nil {
+		id.memory.Store(id.Node, local)
+	}
+}
+
+// EndRun records an orderly stop. The caller sends nothing afterwards, and closes the store.
+func (id *Identity) EndRun() {
+	id.history[len(id.history)-1].whole = true
+	id.save()
 }
 
 // Boot is the present run.
 func (id *Identity) Boot() ident.Boot { return id.history[len(id.history)-1].boot }
 
-func (id *Identity) save(s Store) {
-	b := wire.Bytes(wire.Fixed(wire.Fixed(nil, id.Node), id.Cluster), id.Name)
-	b = wire.Count(b, len(id.history))
-	for _, k := range id.history {
-		b = k.append(b)
-	}
-	s.Put(identityKey, b)
-}
-
-// remembers reports whether k is part of this disk's story, given the position
-// that the present run has reached.
-func (id *Identity) remembers(k mark, position uint64) bool {
-	if k.boot == id.Boot() {
-		return k.position <= position
-	}
-	if k.boot == 0 || len(id.history) == historyMax && k.boot < id.history[0].boot {
-		return true
-	}
-	return slices.ContainsFunc(id.history, func(run mark) bool {
-		return run.boot == k.boot && k.position <= run.position
-	})
-}
-
 // FirstRun reports whether this disk is new, and so cannot be an old one.
-func (m *Mesh) FirstRun() bool { return len(m.id.history) == 1 }
+func (id *Identity) FirstRun() bool { return len(id.history) == 1 }
 
-// Vouched reports whether n, in this run, has shown a mark that this disk
-// remembers, or that it holds none.
-func (m *Mesh) Vouched(n ident.Node) bool {
-	k := m.links[n]
-	return n == m.Self() || k != nil && k.vouched
+// UnmarkedAt implements rejoin.History.
+func (id *Identity) UnmarkedAt() ident.Boot { return id.unmarkedAt }
+
+// LostAt implements rejoin.History.
+func (id *Identity) LostAt() ident.Boot { return id.lostAt }
+
+// Holds implements rejoin.History.
+func (id *Identity) Holds(boot ident.Boot, position uint64) bool {
+	if boot == id.Boot() {
+		return position <= id.store.Position()
+	}
+	return slices.ContainsFunc(id.history, func(r run) bool { return r.boot == boot && position <= r.position })
 }
 
-// Disown silences the node for good, on proof that its disk lost synced writes.
-func (m *Mesh) Disown(witness ident.Node) {
-	if !m.silenced {
-		m.silenced = true
-		m.opts.OnOldDisk(witness)
-	}
-}
-
-// witness checks the sender's mark of this disk, and updates ours of its disk.
-func (m *Mesh) witness(k *link, h *header) bool {
-	position := m.store.Position()
-	if !m.id.remembers(h.mark, position) || !m.id.remembers(mark{boot: h.echoBoot}, position) {
-		m.Disown(k.node)
-		return false
-	}
-	// A mark from an earlier run is evidence until its owner has seen it.
-	seen := mark{h.boot, h.position}
-	sameRun := seen.boot == k.mark.boot
-	if sameRun && seen.position > k.mark.position || !sameRun && (k.mark.boot == 0 || h.flags&flagVouched != 0) {
-		k.mark, m.marksChanged = seen, true
-	}
-	if h.flags&flagVouched == 0 || !k.vouched {
-		m.greet(k)
-	}
-	if !k.vouched {
-		k.vouched = true
-		m.emit(k, Vouched)
-	}
-	return true
-}
-
-func (m *Mesh) loadMarks() {
-	for r := wire.NewReader(m.store.Get(marksKey)); r.Len() > 0; {
-		k := m.link(ident.Node(r.Fixed()))
-		k.mark = readMark(r)
-		k.boot = k.mark.boot
-	}
-}
-
-func (m *Mesh) saveMarks() {
-	if !m.marksChanged {
-		return
-	}
-	m.marksChanged = false
-	var b []byte
-	for _, n := range slices.Sorted(maps.Keys(m.links)) {
-		if k := m.links[n]; k.mark.boot != 0 {
-			b = k.mark.append(wire.Fixed(b, n))
+// WholeSince implements rejoin.History. Zero stands for the disk's first run.
+func (id *Identity) WholeSince(boot ident.Boot) bool {
+	past := id.history[:len(id.history)-1]
+	for _, r := range slices.Backward(past) {
+		if !r.whole || r.boot <= boot {
+			return r.whole && r.boot == boot
 		}
 	}
-	m.store.Put(marksKey, b)
+	return boot == 0 && len(id.history) < historyMax
+}
+
+// remembers reports whether k is no news: it is in the history, or is from before a
+// loss that is known already, or from before the history begins.
+func (id *Identity) remembers(k mark) bool {
+	tooOld := len(id.history) == historyMax && k.boot < id.history[0].boot
+	return k.boot == 0 || k.boot < id.lostAt || tooOld || id.Holds(k.boot, k.position)
 }

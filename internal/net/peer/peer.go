@@ -30,7 +30,7 @@ import (
 // Kind says which part of a node a message is for.
 type Kind uint8
 
-// The kinds. Only the last two pass to or from a node that has not joined.
+// The kinds. Only those from ToController on pass to or from a node that has not joined.
 const (
 	Raft Kind = iota
 	Steward
@@ -40,6 +40,7 @@ const (
 	Clients
 	ToController
 	ToFeed
+	Registrar
 	kinds
 )
 
@@ -79,8 +80,8 @@ type Options struct {
 	Addr     string // where peers reach this node
 	Log      *slog.Logger
 	// OnOldDisk reports proof that this disk has lost synced writes. The mesh
-	// is silent from then on.
-	OnOldDisk func(witness ident.Node)
+	// is silent from then on. The caller syncs the store, and begins another run.
+	OnOldDisk func(exposer ident.Node)
 	// Room returns how many bytes of new messages this node's disk may be sent: see
 	// room.go. It is called for every frame. Nil means any number.
 	Room func() int64
@@ -144,8 +145,9 @@ type link struct {
 	sent, received uint64 // frame numbers
 	sawGap         bool
 
-	mark    mark // the highest position that we have seen of its log
-	vouched bool // we have checked the mark that it holds of ours
+	mark      mark       // the highest position that we have seen of its log
+	savedBoot ident.Boot // boot, as it was last stored
+	vouched   bool       // we have checked the mark that it holds of ours
 	health
 	window   window
 	arrivals arrivals
@@ -166,7 +168,8 @@ func New(l loop.Loop, net Network, store Store, o Options) *Mesh {
 	m.loadMarks()
 	m.tickFunc = m.tick
 	l.After(time.Duration(l.Rand().Int64N(int64(beatPeriod))), m.tickFunc) // so that nodes do not beat together
-	loop.Every(l, markPeriod, m.saveMarks)
+	loop.Every(l, markPeriod, m.SaveMarks)
+	m.Synced()
 	loop.Every(l, sparePeriod, func() { m.spare = nil })
 	return m
 }
@@ -190,7 +193,7 @@ func (m *Mesh) MetCluster() bool { return m.metCluster }
 func (m *Mesh) SetCluster(c ident.Cluster) {
 	if m.id.Cluster == 0 {
 		m.id.Cluster = c
-		m.id.save(m.store)
+		m.id.save()
 	}
 }
 
@@ -386,9 +389,9 @@ func (m *Mesh) admit(h *header, e envelope) bool {
 	}
 	rebooted := k.boot != 0 && h.boot > k.boot
 	if h.boot > k.boot {
-		k.boot, k.received, k.arrivals, k.delay = h.boot, 0, arrivals{}, delay{}
+		k.beginRun(h.boot)
 	}
-	if h.to != 0 && !m.witness(k, h) {
+	if h.to != 0 && !m.exchangeMarks(k, h) {
 		return false
 	}
 	if rebooted {
@@ -400,6 +403,11 @@ func (m *Mesh) admit(h *header, e envelope) bool {
 		m.answerRelayed(k, h, e)
 	}
 	return m.sequence(k, h)
+}
+
+// beginRun forgets what was known of the peer's last run.
+func (k *link) beginRun(boot ident.Boot) {
+	k.boot, k.received, k.arrivals, k.delay = boot, 0, arrivals{}, delay{}
 }
 
 // orKnown avoids making a string of an address that has not changed.

@@ -122,7 +122,8 @@ func TestOldDisksAreToldFromCrashes(t *testing.T) {
 		}
 		b.store.Synced += test.writesAfterCopy
 		w.RunFor(2 * time.Second)
-		// The witness restarts too, and the old disk writes past its mark.
+		// The peer restarts too, the machine reboots, and the old disk writes past its mark.
+		clear(w.net.Memory("b"))
 		a.kill()
 		b.kill()
 		a, b = w.start("a", a.store, 1), w.start("b", copied, 1)

@@ -20,7 +20,7 @@ func TestABufferThatALargeFrameStretchedIsLetGo(t *testing.T) {
 	const largeBytes = 1 << 20
 	w, store, net := virtual.NewWorld(1), memnet.NewStore(), &scales{}
 	l := w.NewLoop()
-	id, err := peer.BeginRun(store, "a", l.Rand())
+	id, err := peer.BeginRun(store, peer.Start{Name: "a", Rand: l.Rand()})
 	if err != nil {
 		t.Fatal(err)
 	}

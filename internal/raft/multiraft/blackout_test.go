@@ -22,7 +22,7 @@ var moves = [][]member.Change{
 
 // Every node stops within 3 ms of a step of a move, with entries in flight, and every
 // node returns. In most runs one has the disk that it had a moment before, which is
-// too soon for any mark. Nothing may be lost, and nobody may sit out WitnessWait.
+// too soon for any mark. Nothing may be lost.
 func TestABlackoutInMidMove(t *testing.T) {
 	for seed := range *blackouts {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -43,10 +43,7 @@ func TestABlackoutInMidMove(t *testing.T) {
 				c.RunFor(time.Duration(c.Rand().IntN(700)) * time.Millisecond)
 				c.start(c.nodes[i])
 			}
-			c.await("a leader", 5*time.Second, func() bool { return restored.oldDisk || c.findLeader() != nil })
-			if restored.oldDisk {
-				return // A mark gave it away after all, and its node would start afresh.
-			}
+			c.await("a leader", 5*time.Second, func() bool { return c.findLeader() != nil })
 			if got := c.leader().group().machine.(*keeper).live; len(got) < len(want) || !slices.Equal(got[:len(want)], want) {
 				c.Fatalf("entries %v were committed, and the new leader has %v", want, got)
 			}

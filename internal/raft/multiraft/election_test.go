@@ -23,13 +23,13 @@ func TestAFollowerGivesUpADeadLeaderThatItsConfigurationLacks(t *testing.T) {
 		clear(c.cut)
 		c.await("word of the new leader", 5*time.Second, func() bool { return b.group().Leader() == d.id() })
 		c.cut[d.addr] = true
-		if b.group().remote(r) != nil {
+		if b.group().members.remote(r) != nil {
 			c.Fatal("the scene is not set")
 		}
 		c.await("a leader", 10*time.Second, func() bool { return c.findLeader() != nil })
 		c.commit(1, 10)
 		c.agree(c.nodes[:3]...)
-		if b.group().guest != (member.Member{}) || b.shared[d.id()] != 1 {
+		if b.group().members.newcomer != (member.Member{}) || b.shared[d.id()] != 1 {
 			c.Error("the guest is still watched beside the member that it became")
 		}
 	})
@@ -73,7 +73,7 @@ func TestALeaderKnowsOfAQuarantinedFollowerUntilItRestarts(t *testing.T) {
 			// Nothing was given up, so the copy is a help again once it runs.
 			c.crash(c.nodes[1])
 			c.await("the loss of the majority", 5*time.Second, func() bool { return !l.group().Leading() })
-			c.crash(f)
+			c.kill(f)
 			c.start(f)
 			c.await("a leader", time.Minute, func() bool { return c.findLeader() != nil })
 			c.commit(1, 10)
@@ -92,7 +92,8 @@ func TestAPromotionThatEndsAMoveOutlastsARestart(t *testing.T) {
 		c.RunFor(time.Second)
 		c.crash(gone)
 		for _, n := range others {
-			c.crash(n)
+			c.kill(n)
+			n.disk.Crash(c.Rand()) // Unsynced writes are lost, but the marks show that nothing else is.
 		}
 		for _, n := range others {
 			c.start(n)
@@ -102,31 +103,31 @@ func TestAPromotionThatEndsAMoveOutlastsARestart(t *testing.T) {
 }
 
 // Seed 819167. The checkpoint is from when this copy was the only voter, as the
-// metadata's first is. Only the log after it names the witness.
-func TestARestartedCopyReplaysItsLogBeforeItCountsItsWitnesses(t *testing.T) {
+// metadata's first is. Only the log after it names the other voter.
+func TestARestartedCopyReplaysItsLogBeforeItAsksTheVoters(t *testing.T) {
 	seeds(t, 4, func(c *testCluster) {
-		n, witness := c.leader(), c.nodes[3]
+		n, other := c.leader(), c.nodes[3]
 		for _, r := range []ident.Replica{2, 3} {
 			c.change(member.Change{Op: member.Demote, Replica: r})
 			c.change(member.Change{Op: member.Remove, Replica: r})
 		}
 		c.commit(10, 1000)
-		c.change(member.Change{Op: member.Promote, Replica: c.addLearner(witness)})
+		c.change(member.Change{Op: member.Promote, Replica: c.addLearner(other)})
 		c.commit(1, 10)
 		c.crash(n)
-		c.cut[witness.addr] = true
+		c.cut[other.addr] = true
 		c.start(n)
-		if c.RunFor(3 * time.Second); n.group().Cleared() {
+		if c.RunFor(3 * time.Second); n.group().TakesPart() {
 			c.Fatal("it takes part without the word of the other voter")
 		}
 		clear(c.cut)
-		c.await("clearance", 3*time.Second, n.group().Cleared)
+		c.await("rejoining", 3*time.Second, n.group().TakesPart)
 	})
 }
 
 // The leader's own sync ends after it has told its transferee to stand, so its vote
 // brings word of a commit that the transferee has not heard of.
-func TestAnHeirIsNotPutOffByTheVoteThatElectsIt(t *testing.T) {
+func TestATransfereeIsNotPutOffByTheVoteThatElectsIt(t *testing.T) {
 	seeds(t, 3, func(c *testCluster) {
 		leader, transferee := c.leader(), c.nodes[1]
 		c.crash(c.nodes[2])

@@ -27,7 +27,7 @@ func TestCopiesThatWereGivenUpDoNotEnterTheNewEra(t *testing.T) {
 			c.start(n)
 			c.await("the survivor's answer", 5*time.Second, func() bool {
 				g := n.group()
-				return g == nil || g.standing.best == survivor.group().lastEntry()
+				return g == nil || g.Diverged()
 			})
 			c.cut[n.addr] = true
 			c.RunFor(time.Second)

@@ -14,6 +14,7 @@ import (
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
 	"github.com/drover-mq/drover/internal/raft/member"
+	"github.com/drover-mq/drover/internal/raft/rejoin"
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
@@ -54,12 +55,17 @@ type testNode struct {
 	disk    *memdisk.Disk
 	loop    *virtual.Loop
 	port    *memnet.Port
-	oldDisk bool
+	oldDisk bool // it has been told so
 	down    bool
 }
 
 func (n *testNode) group() *Replica { return n.Replica(testGroup) }
 func (n *testNode) id() ident.Node  { return n.mesh.Self() }
+
+// awaits reports whether n's replica cannot rejoin without other.
+func (n *testNode) awaits(other *testNode) bool {
+	return slices.Contains(n.group().Awaited(), other.id())
+}
 
 type testCluster struct {
 	testing.TB
@@ -67,11 +73,14 @@ type testCluster struct {
 	net   *memnet.Net
 	nodes []*testNode
 	cut   map[string]bool
+	// What the metadata would know.
+	holders    []ident.Node
+	registered map[ident.Node]rejoin.Registration
 }
 
 // newCluster bootstraps testGroup on the first three of size nodes.
 func newCluster(t testing.TB, seed uint64, size int) *testCluster {
-	c := &testCluster{TB: t, World: virtual.NewWorld(seed), cut: map[string]bool{}}
+	c := &testCluster{TB: t, World: virtual.NewWorld(seed), cut: map[string]bool{}, registered: map[ident.Node]rejoin.Registration{}}
 	c.net = memnet.New(c.World)
 	c.net.NoRelays = true // These scenes cut single links to part two replicas.
 	c.net.Lose = func(from, to string) bool { return c.cut[from] || c.cut[to] }
@@ -82,6 +91,7 @@ func newCluster(t testing.TB, seed uint64, size int) *testCluster {
 		c.start(n)
 	}
 	initialMembers := []ident.Node{c.nodes[0].id(), c.nodes[1].id(), c.nodes[2].id()}
+	c.holders = slices.Clone(initialMembers)
 	for _, n := range c.nodes[:3] {
 		c.must(n.Bootstrap(testGroup, Label{"/", "q"}, initialMembers, nil))
 	}
@@ -96,31 +106,76 @@ func (c *testCluster) must(err error) {
 	}
 }
 
+// start does for a node what packages core and registrar would, with a metadata that
+// answers at once.
 func (c *testCluster) start(n *testNode) {
 	n.loop, n.down = c.NewLoop(), false
-	log, err := wal.Open(n.disk, n.loop, wal.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10})
-	c.must(err)
 	var mesh *peer.Mesh
-	mesh, n.port = c.net.Mesh(n.loop, log, 1, peer.Options{Addr: n.addr, OnOldDisk: func(ident.Node) { n.oldDisk = true }})
-	n.Host = New(n.loop, mesh, log, Options{
+	log, err := wal.Open(n.disk, n.loop, wal.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10, OnSynced: func(uint64) { mesh.Synced() }})
+	c.must(err)
+	mesh, n.port = c.net.Mesh(n.loop, log, 1, peer.Options{Addr: n.addr, OnOldDisk: func(ident.Node) { c.restartExposed(n) }})
+	h := New(n.loop, mesh, log, Options{
 		NewMachine: func(*Replica) Machine { return &keeper{} }, Decode: decodeKeeper,
 		OnChange: func(ident.Group) {}, OnCommit: func(time.Duration) {}, OnCorrupt: c.must,
-		CheckpointBytes: 4 << 10, Log: slog.Default(),
+		Holders:         func(ident.Group) []ident.Node { return c.holders },
+		EraNotice:       func(ident.Group, uint64) []byte { return nil },
+		CheckpointBytes: 4 << 10, Log: slog.New(slog.DiscardHandler),
 	})
-	c.must(n.Start())
-	n.SetWitnesses([]ident.Node{n.id()})
+	n.Host = h
+	c.must(h.Start())
 	for _, o := range c.nodes {
 		if o.Host != nil {
 			o.mesh.Learn(n.id(), n.addr)
 			n.mesh.Learn(o.id(), o.addr)
 		}
 	}
+	if !mesh.CheckRun(0, c.registered[n.id()].Boot) {
+		return
+	}
+	h.evidence.Judge(c.registered[n.id()], testGroup+1)
+	log.Sync(func() {
+		c.registered[n.id()] = rejoin.Registration{Boot: mesh.Boot()}
+		h.evidence.Confirm()
+	})
 }
 
-func (c *testCluster) crash(n *testNode) {
+// restartExposed restarts a node that has been shown that its disk is an old one.
+func (c *testCluster) restartExposed(n *testNode) {
+	n.oldDisk = true
+	run := n.loop
+	run.Defer(func() {
+		n.log.Sync(func() {
+			c.After(0, func() {
+				if n.loop == run && !n.down {
+					c.kill(n)
+					c.start(n)
+				}
+			})
+		})
+	})
+}
+
+// suspend has n record, as its registrar would, that it deals with a dead node no more.
+func (c *testCluster) suspend(n, dead *testNode) {
+	n.loop.Post(func() { n.evidence.Suspend(dead.id()) })
+	c.RunFor(0)
+	c.awaitSync(n)
+	r := c.registered[n.id()]
+	r.Suspensions = append(r.Suspensions, rejoin.Suspension{Node: dead.id(), Position: n.log.Position()})
+	c.registered[n.id()] = r
+}
+
+// kill ends a node's process. Its machine keeps the mark, and the unsynced writes.
+func (c *testCluster) kill(n *testNode) {
 	n.down = true
 	n.loop.Kill()
 	n.port.Close()
+}
+
+// crash cuts a node's power.
+func (c *testCluster) crash(n *testNode) {
+	c.kill(n)
+	clear(c.net.Memory(n.addr))
 	n.disk.Crash(c.Rand())
 }
 
@@ -160,6 +215,9 @@ func (c *testCluster) propose(ch member.Change) *Replica {
 	c.Helper()
 	g := c.leader().group()
 	ch.Version, ch.Generation = g.Config().Version, 1
+	if ch.Op == member.AddLearner {
+		ch.AddedIn, c.holders = c.registered[ch.Node].Boot, append(c.holders, ch.Node)
+	}
 	c.must(g.Change(ch))
 	return g
 }

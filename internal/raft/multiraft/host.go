@@ -1,11 +1,19 @@
 // Package multiraft runs thousands of Raft groups on one loop, one log and one
 // set of peer links. It knows nothing of what an entry means.
 //
-// Consensus is etcd's RawNode, but it is never ticked. Its timers would cost
-// something for every idle group, and draw on randomness that cannot be
-// seeded. Instead the host acts on news about nodes (election.go), and a
-// leader stays awake only until its followers have caught up (leader.go).
-// Snapshots travel outside Raft too: the leader offers one, and the receiver
+// Consensus is etcd's library (see package rawnode), but it is never ticked. Its timers
+// would cost something for every idle group, and draw on randomness that cannot be seeded.
+// Instead the host acts on news about nodes. docs/raft.md lists every departure from the paper.
+//
+// A [Host] holds a node's replicas. A [Replica] drives Raft, and has these parts:
+//
+//	membership   who is in the group                               members.go
+//	election     when to stand, and whom to vote for               election.go
+//	leaderState  the followers' progress, heartbeats, handover     leader.go
+//	rejoiner     taking part again after a restart                 rejoiner.go
+//	lineage      noticing that its history is not the leader's     lineage.go
+//
+// Snapshots travel outside Raft: the leader offers one, and the receiver
 // pulls the bodies that it lacks at its own pace (offer.go, intake.go).
 // A large one is encoded and decoded off the loop (snapshot.go).
 package multiraft
@@ -66,9 +74,12 @@ type Options struct {
 	OnCommit func(time.Duration)
 	// OnCorrupt reports that stored data could not be read back.
 	OnCorrupt func(error)
-	// WitnessWait is how long a restarted copy waits for a silent voter to
-	// vouch for its disk.
-	WitnessWait time.Duration
+	// Holders returns the nodes on which the metadata says that a group has, had or is to
+	// have a replica, or nil if it has not said.
+	Holders func(ident.Group) []ident.Node
+	// EraNotice returns the entry which tells a group's machine that entries may have
+	// been lost, and that its counters must move to eraStart. Nothing may refer to it later.
+	EraNotice func(id ident.Group, eraStart uint64) []byte
 	// CheckpointBytes is the least log between two checkpoints of a group.
 	CheckpointBytes int64
 	Log             *slog.Logger
@@ -94,10 +105,12 @@ type Host struct {
 	dirty  []*Replica
 	stats  Stats
 
-	clearance
-	elections
+	evidence  Evidence
+	campaigns campaignPacer
 	intake
-	owing []*Replica // leaders that hold back commit notices
+	owing []*leaderState // leaders that hold back commit notices
+	// The audit has reached sorted[audited], and may go on by auditCredit/auditRounds.
+	audited, auditCredit int
 
 	processFunc func()
 	head        []byte // scratch for encoding
@@ -106,20 +119,22 @@ type Host struct {
 
 // New returns a host that holds no copies until Start.
 func New(l loop.Loop, mesh *peer.Mesh, log *wal.Log, o Options) *Host {
-	o.WitnessWait = cmp.Or(o.WitnessWait, 30*time.Second)
 	o.CheckpointBytes = cmp.Or(o.CheckpointBytes, 2<<20)
 	h := &Host{
 		loop: l, mesh: mesh, log: log, opts: o,
 		groups: map[ident.Group]*Replica{}, shared: map[ident.Node]int{},
 	}
+	h.campaigns.loop = l
 	h.processFunc = h.process
 	h.bytesPerSec = math.MaxInt64
 	return h
 }
 
-// Start revives the copies in the log.
+// Start opens the copies in the log.
 func (h *Host) Start() error {
-	h.startClearance()
+	if err := h.evidence.load(h); err != nil {
+		return fmt.Errorf("the record of which copies are in doubt: %w: %w", wal.ErrCorrupt, err)
+	}
 	for _, s := range h.log.Streams() {
 		c, err := s.LoadCheckpoint()
 		if err == nil {
@@ -129,6 +144,7 @@ func (h *Host) Start() error {
 			return fmt.Errorf("group %d: %w", s.Group(), err)
 		}
 	}
+	h.evidence.judgeMetadata()
 	h.mesh.Handle(peer.Raft, h.receive)
 	h.mesh.Subscribe(h.peerChanged)
 	h.log.OnReclaim(func(s *wal.Stream) {
@@ -157,88 +173,109 @@ func (h *Host) Bootstrap(id ident.Group, label Label, initialMembers []ident.Nod
 	if i < 0 || h.groups[id] != nil || h.arrival(id) != nil || h.log.Erased(id) != 0 {
 		return nil
 	}
-	if !h.trusted {
-		return ErrNotCleared
-	}
-	c := wal.Checkpoint{Index: 1, Term: 1, State: image{label, member.Initial(initialMembers), state}.encode()}
+	c := wal.Checkpoint{Index: 1, Term: 1, State: image{label: label, config: member.Initial(initialMembers), state: state}.encode()}
 	g, err := h.install(h.log.Create(id, ident.Replica(i+1)), h.decode(id, c), c.Term)
 	if err == nil && i == 0 {
-		g.campaignIn(0)
+		g.election.campaignIn(0)
 	}
 	return err
 }
 
-// ErrNotCleared says that the disk may be an old one, so that what it lacks
-// proves nothing yet.
-var ErrNotCleared = errors.New("the metadata voters have not yet vouched for this disk")
-
 // install starts a copy from a snapshot.
 func (h *Host) install(s *wal.Stream, d decoded, term uint64) (*Replica, error) {
+	self, _ := d.image.config.Find(s.Replica())
+	h.evidence.created(s.Group(), self)
 	s.Install(d.Checkpoint, raftpb.HardState{Term: term, Commit: d.Index})
-	g, err := h.open(s, d)
+	r, err := h.open(s, d)
 	if err != nil {
 		s.Erase()
 		return nil, err
 	}
-	g.afterSync(nil, true)
-	return g, nil
+	r.afterSync(nil, true)
+	return r, nil
 }
 
 func (h *Host) open(s *wal.Stream, d decoded) (*Replica, error) {
 	if d.err != nil {
 		return nil, d.err
 	}
-	g := &Replica{host: h, stream: s, id: s.Group(), replica: s.Replica()}
-	g.syncedFunc = g.synced
-	g.machine = h.opts.NewMachine(g)
-	g.restore(d)
-	g.startRaft()
-	h.groups[g.id] = g
-	i, _ := slices.BinarySearchFunc(h.sorted, g.id, byID)
-	h.sorted = slices.Insert(h.sorted, i, g)
-	g.tryClear()
-	g.touch()
-	return g, nil
+	r := newReplica(h, s)
+	r.restore(d)
+	r.startRaft()
+	h.groups[r.id] = r
+	i, _ := slices.BinarySearchFunc(h.sorted, r.id, byID)
+	h.sorted = slices.Insert(h.sorted, i, r)
+	r.touch()
+	return r, nil
 }
 
-func byID(g *Replica, id ident.Group) int { return cmp.Compare(g.id, id) }
+func byID(r *Replica, id ident.Group) int { return cmp.Compare(r.id, id) }
 
 // Erase deletes this node's copy of a group. The caller has committed proof
 // that the group, or this member of it, is gone.
 func (h *Host) Erase(id ident.Group) {
 	h.abandon(id)
-	g := h.groups[id]
-	if g == nil {
+	h.evidence.clear(id)
+	r := h.groups[id]
+	if r == nil {
 		return
 	}
-	g.halt()
-	g.stream.Erase()
+	r.halt()
+	r.stream.Erase()
 	delete(h.groups, id)
 	i, _ := slices.BinarySearchFunc(h.sorted, id, byID)
 	h.sorted = slices.Delete(h.sorted, i, i+1)
-	g.machine.Close()
-	g.setConfig(member.Config{})
+	r.machine.Close()
+	r.members.set(member.Config{}, member.Config{})
 }
 
-// EraseIfRemoved erases this node's copy if c, which must be a committed
-// configuration of the group, proves that it was removed. An older one than the
-// copy's own proves nothing: it is from before a recovery (revive.go).
+// EraseIfRemoved erases this node's copy if c, which must be a committed configuration
+// of the group, proves that it was removed. A copy that may hold the last of some
+// messages stops at once, but is erased only when it has been set aside.
 func (h *Host) EraseIfRemoved(id ident.Group, c member.Config) {
-	if g := h.groups[id]; g != nil && c.Removed(g.replica) && c.Version > g.config.Version {
+	switch r, a := h.groups[id], h.arrival(id); {
+	case r == nil || !r.isRemovedBy(c):
+		if a != nil && c.Removed(a.from.to) {
+			h.abandon(id)
+		}
+	case r.mayHoldLastCopy(c):
+		h.setAside(r)
+	default:
 		h.Erase(id)
-	} else if a := h.arrival(id); a != nil && c.Removed(a.from.to) {
-		h.abandon(id)
 	}
 }
 
-// touch has the group's output handled at the end of this turn.
-func (g *Replica) touch() {
-	if h := g.host; !g.dirty {
-		g.dirty = true
-		if h.dirty = append(h.dirty, g); len(h.dirty) == 1 {
-			h.loop.Defer(h.processFunc)
-		}
+func (r *Replica) isRemovedBy(c member.Config) bool {
+	if !r.Diverged() {
+		// An older one than its own proves nothing: it is from before a recovery (revive.go).
+		return c.Removed(r.replica) && c.Version > r.Config().Version
 	}
+	// Its own configuration is from another branch. It also makes room for its successor.
+	isSuccessor := func(m member.Member) bool { return m.Node == r.host.mesh.Self() && m.Replica > r.replica }
+	return c.Removed(r.replica) || slices.ContainsFunc(c.Members, isSuccessor)
+}
+
+// setAside exports a replica and then erases it. If that fails the replica stays, and the
+// next proof of its removal tries again.
+func (h *Host) setAside(r *Replica) {
+	if r.settingAside {
+		return
+	}
+	if !r.Diverged() {
+		r.diverge(errors.New("the group was recovered without it"))
+	}
+	r.settingAside = true
+	r.stream.SetAside("it may hold messages that its group has lost", func(name string, err error) {
+		r.settingAside = false
+		switch {
+		case h.groups[r.id] != r:
+		case err != nil:
+			h.opts.Log.Error("cannot set a diverged copy aside, so it is kept where it is", "queue", r.label, "cause", err)
+		default:
+			h.opts.Log.Warn("set a diverged copy aside; `drover inspect` can salvage its messages", "queue", r.label, "name", name)
+			h.Erase(r.id)
+		}
+	})
 }
 
 func (h *Host) process() {
@@ -250,23 +287,70 @@ func (h *Host) process() {
 }
 
 func (h *Host) peerChanged(n ident.Node, e peer.Event) {
-	if e == peer.Vouched {
-		h.tryTrust()
-	}
 	if e == peer.Down || e == peer.Rebooted {
 		h.senderFailed(n)
+	}
+	if r := h.groups[ident.MetaGroup]; r != nil && e == peer.Vouched {
+		r.touch()
 	}
 	if h.shared[n] == 0 {
 		return
 	}
-	for _, g := range h.sorted {
-		for _, f := range g.remotes {
-			if f.Node == n && !g.halted {
-				g.remoteChanged(f, e)
+	for _, r := range h.sorted {
+		for _, f := range r.members.remotes {
+			if f.Node == n && !r.halted {
+				r.peerChanged(f, e)
 			}
 		}
-		if g.guest.Node == n && !g.halted && !g.isRaftLeader() {
-			g.remoteChanged(&remote{Member: g.guest}, e)
+		if r.members.newcomer.Node == n && !r.halted && r.lead == nil {
+			r.peerChanged(&remote{Member: r.members.newcomer}, e)
 		}
 	}
+}
+
+func (h *Host) watch(n ident.Node) {
+	h.shared[n]++
+	if h.shared[n] == 1 {
+		h.mesh.Watch(n)
+	}
+}
+
+func (h *Host) unwatch(n ident.Node) {
+	h.shared[n]--
+	if h.shared[n] == 0 {
+		delete(h.shared, n)
+		h.mesh.Unwatch(n)
+	}
+}
+
+// oweNotice has a leader tell its followers what is committed, if its group goes quiet.
+func (h *Host) oweNotice(l *leaderState) {
+	h.owing = append(h.owing, l)
+	if len(h.owing) == 1 {
+		h.loop.After(noticeDelay, h.payNotices)
+	}
+}
+
+func (h *Host) payNotices() {
+	h.owing = slices.DeleteFunc(h.owing, (*leaderState).payNotice)
+	if len(h.owing) > 0 {
+		h.loop.After(noticeDelay, h.payNotices)
+	}
+}
+
+// The audit visits each group about twice a minute, if it can do so
+// without checking more than auditGroupsMax at a time.
+const (
+	auditPeriod    = 2 * time.Second
+	auditRounds    = 15
+	auditGroupsMax = 200
+)
+
+func (h *Host) audit() {
+	h.auditCredit += min(len(h.sorted), auditGroupsMax*auditRounds)
+	for ; h.auditCredit >= auditRounds && len(h.sorted) > 0; h.auditCredit -= auditRounds {
+		h.audited = (h.audited + 1) % len(h.sorted)
+		h.sorted[h.audited].election.audit()
+	}
+	h.ExpireArrivals(resumeWindow)
 }

@@ -76,16 +76,16 @@ func (h *Host) receiveOffer(e envelope, r *wire.Reader) {
 	bytes := min(max(r.Int(), 0), 1<<48)
 	c, bodies := readOffer(e, r)
 	im, err := decodeImage(c.State)
-	if m, _ := im.config.Find(e.to); r.Err() != nil || err != nil || m.Node != h.mesh.Self() || !h.trusted && e.group != ident.MetaGroup {
+	if m, _ := im.config.Find(e.to); r.Err() != nil || err != nil || m.Node != h.mesh.Self() {
 		return
 	}
 	if h.isGone(e.group, e.to) {
-		h.answerAbsent(e)
+		h.tellAbsent(e)
 		return
 	}
 	h.EraseIfRemoved(e.group, im.config)
 	g, a := h.groups[e.group], h.arrival(e.group)
-	if g != nil && (g.replica != e.to || !g.cleared || g.halted || e.term < g.hard.Term || g.config.Removed(e.from)) ||
+	if g != nil && (g.replica != e.to || !g.TakesPart() || g.halted || e.term < g.hard.Term || g.Config().Removed(e.from)) ||
 		a != nil && (e.to < a.from.to || e.term < a.from.term) {
 		return
 	}
@@ -223,18 +223,15 @@ func (h *Host) finish(a *arrival) {
 		}
 	}
 	defer h.abandon(e.group)
-	if g.process(); g.halted || !g.cleared {
+	if g.process(); g.halted || !g.TakesPart() {
 		return
 	}
 	if c.Index > g.hard.Commit && slices.ContainsFunc(c.Live, func(i uint64) bool { return !a.stream.Holds(i) }) {
 		return
 	}
 	im, _ := decodeImage(c.State)
-	g.setGuest(member.Member{Replica: e.from, Node: e.node})
-	g.step(raftpb.Message{
-		Type: raftpb.MsgSnap, From: uint64(e.from), To: uint64(e.to), Term: e.term,
-		Snapshot: &raftpb.Snapshot{Metadata: raftpb.SnapshotMetadata{Index: c.Index, Term: c.Term, ConfState: confState(im.config)}},
-	})
+	g.members.meet(member.Member{Replica: e.from, Node: e.node})
+	g.raft.OfferSnapshot(e.from, e.term, raftpb.SnapshotMetadata{Index: c.Index, Term: c.Term}, im.config)
 	g.process()
 }
 
@@ -246,6 +243,7 @@ func (g *Replica) adoptOffer() {
 		return
 	}
 	g.restore(d)
+	g.raft.SnapshotTaken(g.Config())
 	g.stream.Install(d.Checkpoint, g.hard)
 }
 

@@ -1,22 +1,18 @@
 package multiraft
 
 import (
+	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/raft/member"
+	"github.com/drover-mq/drover/internal/raft/rejoin"
 )
-
-// A leader is quiesced or awake. Quiesced, it sends only entries, and commit notices
-// ride on them. Anything unusual wakes it: it then holds nothing back, and sends
-// rounds of heartbeats, which drive Raft's retries, until every live follower
-// has answered and caught up.
 
 const (
 	roundPeriod    = 100 * time.Millisecond
@@ -31,11 +27,22 @@ const (
 	handoverLimit = 400 * time.Millisecond
 )
 
-type leadership struct {
+// leaderState is what a replica keeps for one term as Raft's leader.
+//
+// A leader is quiesced or awake. Quiesced, it sends only entries, and the commit index
+// rides on them. Anything unusual wakes it: it then holds nothing back, and sends rounds
+// of heartbeats, which drive Raft's retries, until every live follower has answered and
+// caught up.
+type leaderState struct {
+	r     *Replica
+	timer *loop.Timer // the next round
+
 	wokeAt     time.Duration // zero while quiesced
 	lastRound  time.Duration
 	lastAppend time.Duration
-	owes       bool // it is in Host.owing
+	owesNotice bool // it is in Host.owing
+	// fork is the last entry from before the era of this term.
+	fork rejoin.EntryID
 
 	transferee ident.Replica
 	handoverAt time.Duration
@@ -43,16 +50,12 @@ type leadership struct {
 	changing    bool   // a membership change is proposed
 	changeIndex uint64 // and is at or below this
 
+	// One proposal at a time is timed, from sampledAt until sampledIndex is applied.
 	sampledAt    time.Duration
 	sampledIndex uint64
 }
 
-// remote is another member. All but Member and halted is kept only by a leader.
-type remote struct {
-	member.Member
-	progress
-}
-
+// progress is what a leader knows of a follower. It is zero on any other replica.
 type progress struct {
 	match    uint64
 	told     uint64 // the commit index that it was sent
@@ -63,110 +66,176 @@ type progress struct {
 	targetSet time.Duration
 	caughtUp  bool
 	missing   bool // it has yet to be created
-	lost      bool
-	halted    bool // by its own word, and until it answers again
+	lost      bool // it was erased, or has diverged
 	offer     *offer
 }
 
-func (g *Replica) remote(r ident.Replica) *remote {
-	for _, f := range g.remotes {
-		if f.Replica == r {
-			return f
-		}
-	}
-	return nil
-}
-
-func (g *Replica) reachable(f *remote) bool { return !f.lost && g.host.mesh.Alive(f.Node) }
-
-func (g *Replica) startLeading() {
-	g.failures = 0
+func newLeaderState(r *Replica) *leaderState {
 	// Raft is about to probe everybody, which serves as the first round.
-	g.lastRound = g.host.loop.Now()
-	g.wake()
+	l := &leaderState{r: r, lastRound: r.host.loop.Now(), fork: r.forkOfEra()}
+	l.wake()
+	return l
 }
 
-func (g *Replica) stopLeading() {
-	for _, f := range g.remotes {
+func (l *leaderState) stop() {
+	l.timer.Stop()
+	for _, f := range l.r.members.remotes {
 		f.withdraw()
 		f.progress = progress{}
 	}
-	g.leadership = leadership{owes: g.owes}
 }
 
-func (g *Replica) wake() {
-	now := g.host.loop.Now()
-	g.wokeAt = now
-	for _, f := range g.remotes {
-		if f.match >= f.target {
-			g.setTarget(f)
+func (l *leaderState) now() time.Duration { return l.r.host.loop.Now() }
+
+// review steps down if there is cause, and reports whether the machine may propose.
+func (l *leaderState) review() (leading bool) {
+	r := l.r
+	established := r.appliedTerm == r.hard.Term
+	switch {
+	case !r.members.majorityPresent():
+		// The followers that it does reach would go on trusting it, and so keep a
+		// connected majority from electing another.
+		l.stepDown()
+	case r.raft.Caretaking():
+		if established {
+			l.stepDown() // A majority of the voters now has all of its log.
 		}
+	case established && member.Era(r.hard.Term) > member.Era(r.Config().Version):
+		l.beginEra()
+	default:
+		// Also when it resumes within a term, the machine must first see all that
+		// it proposed before: it decides what to propose from its state.
+		current := r.leading || r.applied == r.LastIndex()
+		return established && current && l.transferee == 0
 	}
-	if now-g.lastRound >= roundPeriod {
-		g.timer.Stop()
-		g.timer = g.host.loop.After(0, g.round)
-	} else if !g.timer.Pending() {
-		g.timer = g.host.loop.After(roundPeriod, g.round)
-	}
+	return false
 }
 
-func (g *Replica) setTarget(f *remote) {
-	f.target, f.targetSet = g.stream.LastIndex(), g.host.loop.Now()
+func (l *leaderState) stepDown() {
+	r := l.r
+	r.raft.EndCaretaking()
+	r.raft.StepDown()
+	r.disclaimToAll(kindNotLeader)
+	r.touch()
 }
 
-func (g *Replica) round() {
-	if g.process(); g.halted || !g.isRaftLeader() {
+// beginEra follows an election that an operator's waiver made possible. Entries may have
+// been lost, so the machine is told, and the configuration's counters move out of the
+// way of any that the lost entries used. Nothing else is proposed until then.
+func (l *leaderState) beginEra() {
+	r := l.r
+	if l.changing {
 		return
 	}
-	now := g.host.loop.Now()
-	if g.transferee != 0 && now-g.handoverAt > handoverLimit {
-		g.cancelHandover()
+	c, start := r.Config(), member.EraStart(r.hard.Term)
+	if notice := r.host.opts.EraNotice(r.id, start); r.raft.Propose(notice) == nil {
+		_ = l.change(member.Change{Op: member.BeginEra, EraStart: start, Version: c.Version, Generation: c.Generation})
 	}
-	quiesced := g.transferee == 0 && !g.changing
-	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		f := g.remote(ident.Replica(id))
-		if f == nil || !g.reachable(f) {
-			return
+}
+
+func (l *leaderState) change(ch member.Change) error {
+	if l.changing || l.r.raft.ProposeChange(ch) != nil {
+		return ErrBusy
+	}
+	l.changing = true
+	l.wake()
+	l.r.touch()
+	return nil
+}
+
+func (l *leaderState) wake() {
+	l.wokeAt = l.now()
+	for _, f := range l.r.members.remotes {
+		if f.match >= f.target {
+			l.setTarget(f)
 		}
-		if f.match < f.target && now-f.targetSet > lagMax {
-			g.setCaughtUp(f, false)
-		}
-		if f.missing || p.Next < g.stream.FirstIndex() && f.answered != 0 {
-			g.makeOffer(f)
-		}
-		if !f.caughtUp || f.match < f.target || f.answered < g.wokeAt || p.State != tracker.StateReplicate {
-			quiesced = false
-			g.heartbeat(f)
+	}
+	if l.now()-l.lastRound >= roundPeriod {
+		l.roundIn(0)
+	} else if !l.timer.Pending() {
+		l.roundIn(roundPeriod)
+	}
+}
+
+func (l *leaderState) roundIn(d time.Duration) {
+	l.timer.Stop()
+	l.timer = l.r.host.loop.After(d, l.round)
+}
+
+func (l *leaderState) setTarget(f *remote) { f.target, f.targetSet = l.r.LastIndex(), l.now() }
+
+func (l *leaderState) round() {
+	r := l.r
+	r.process()
+	if r.lead != l {
+		return
+	}
+	if l.transferee != 0 && l.now()-l.handoverAt > handoverLimit {
+		l.cancelHandover()
+	}
+	quiet := l.transferee == 0 && !l.changing
+	r.raft.EachProgress(func(id ident.Replica, p tracker.Progress) {
+		if f := r.members.remote(id); f != nil && r.members.reachable(f) {
+			quiet = l.tend(f, p) && quiet
 		}
 	})
-	if quiesced {
-		g.wokeAt = 0
+	if quiet {
+		l.wokeAt = 0
 		return
 	}
-	g.lastRound = now
-	g.timer.Stop()
-	g.timer = g.host.loop.After(min(roundPeriod+(now-g.wokeAt)/8, roundPeriodMax), g.round)
+	l.lastRound = l.now()
+	l.roundIn(min(roundPeriod+(l.now()-l.wokeAt)/8, roundPeriodMax))
 }
 
-func (g *Replica) heartbeat(f *remote) {
-	commit := min(f.match, g.hard.Commit)
+// tend is one follower's part of a round. It reports whether the follower needs no more.
+func (l *leaderState) tend(f *remote, p tracker.Progress) (settled bool) {
+	if f.match < f.target && l.now()-f.targetSet > lagMax {
+		l.setCaughtUp(f, false)
+	}
+	compactedAway := p.Next < l.r.stream.FirstIndex() && f.answered != 0
+	if f.missing || compactedAway {
+		l.r.makeOffer(f)
+	}
+	settled = f.caughtUp && f.match >= f.target && f.answered >= l.wokeAt && p.State == tracker.StateReplicate
+	if !settled {
+		l.sendCommit(kindRaft, f)
+	}
+	return settled
+}
+
+// sendCommit sends a heartbeat, or as kindNotice one that wants no answer. It names the
+// committed entry by its term too. Raft would trust the follower to have what it once
+// acknowledged, but an old disk can have another entry at that index.
+func (l *leaderState) sendCommit(k kind, f *remote) {
+	r := l.r
+	m := raftpb.Message{Type: raftpb.MsgHeartbeat, To: uint64(f.Replica), Term: r.hard.Term}
+	commit := min(f.match, r.hard.Commit)
+	if term, err := r.stream.Term(commit); err == nil {
+		m.Commit, m.LogTerm = commit, term
+	}
 	f.told = max(f.told, commit)
-	g.sendRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat, To: uint64(f.Replica), Term: g.hard.Term, Commit: commit})
+	r.transmit(r.envelope(k, f.Replica), &m)
 }
 
 // acknowledged notes a follower's answer, and says whether Raft should see it.
-func (g *Replica) acknowledged(f *remote, m *raftpb.Message) bool {
-	if m.Index > g.stream.LastIndex() {
+func (l *leaderState) acknowledged(f *remote, m *raftpb.Message) bool {
+	r, now := l.r, l.now()
+	if m.Index > r.LastIndex() {
 		return false
 	}
-	now := g.host.loop.Now()
-	if g.wokeAt != 0 && (f.answered <= g.wokeAt || now-f.answered > freshMax) {
-		g.changed()
+	if m.Reject && m.Index <= f.match {
+		// It has lost entries that it acknowledged. Raft cannot take a match back
+		// within a term, and would repeat the same append for ever.
+		l.stepDown()
+		r.election.campaignIn(0)
+		return false
+	}
+	if l.wokeAt != 0 && (f.answered <= l.wokeAt || now-f.answered > freshMax) {
+		r.changed()
 	}
 	f.answered, f.missing = now, false
-	g.setHalted(f, false)
 	if m.Reject {
-		g.wake()
+		l.wake()
 		return true
 	}
 	f.match = max(f.match, m.Index)
@@ -174,176 +243,152 @@ func (g *Replica) acknowledged(f *remote, m *raftpb.Message) bool {
 		f.withdraw()
 	}
 	if !f.caughtUp && f.match > 0 && f.match >= f.target {
-		if f.match >= g.hard.Commit || now-f.targetSet <= lagMax {
-			g.setCaughtUp(f, true)
+		if f.match >= r.hard.Commit || now-f.targetSet <= lagMax {
+			l.setCaughtUp(f, true)
 		} else {
-			g.setTarget(f)
+			l.setTarget(f)
 		}
 	}
 	return true
 }
 
-func (g *Replica) setCaughtUp(f *remote, caughtUp bool) {
+func (l *leaderState) setCaughtUp(f *remote, caughtUp bool) {
 	if f.caughtUp != caughtUp {
 		f.caughtUp = caughtUp
-		g.changed()
+		l.r.changed()
 	}
 }
 
-// setHalted counts a quarantined copy as down. It is not lost: its data is
-// sound, and a restart of its node may bring it back when the group needs it.
-func (g *Replica) setHalted(f *remote, halted bool) {
-	if f.halted != halted {
-		f.halted, f.caughtUp = halted, false
-		g.changed()
-		g.touch()
-	}
-}
-
-func (g *Replica) followerChanged(f *remote, e peer.Event) {
+func (l *leaderState) peerChanged(f *remote, e peer.Event) {
 	if e != peer.Reset {
-		g.setCaughtUp(f, false)
-		g.raft.ReportUnreachable(uint64(f.Replica))
-		g.changed()
+		l.setCaughtUp(f, false)
+		l.r.raft.ReportUnreachable(f.Replica)
+		l.r.changed()
 	}
 	f.withdraw()
 	if e != peer.Down {
-		g.setTarget(f)
-		g.wake()
-	} else if g.transferee == f.Replica {
-		g.cancelHandover()
+		l.setTarget(f)
+		l.wake()
+	} else if l.transferee == f.Replica {
+		l.cancelHandover()
 	}
 }
 
-// remoteAbsent takes a node's word that it does not hold a member.
-func (g *Replica) remoteAbsent(f *remote, gone bool) {
-	if gone || f.match > 0 {
+// learnerAdded has the next round, which follows the entries being applied now, make the offer.
+func (l *leaderState) learnerAdded(f *remote) { f.missing, l.lastRound = true, 0 }
+
+// absent takes a node's word that it does not hold a member, or never will again.
+func (l *leaderState) absent(f *remote, gone bool) {
+	r := l.r
+	switch {
+	case gone || f.match > 0:
 		f.lost, f.caughtUp = true, false
 		f.withdraw()
-		g.changed()
-		g.touch()
-	} else if !f.missing {
+		r.changed()
+		r.touch()
+	case !f.missing:
 		f.missing = true
-		g.makeOffer(f)
-		g.wake()
-	} else if f.offer != nil && g.host.loop.Now() > f.offer.arrivesBy {
+		r.makeOffer(f)
+		l.wake()
+	case f.offer != nil && l.now() > f.offer.arrivesBy:
 		// A node that has only just joined drops what comes before its welcome.
 		f.withdraw()
-		g.makeOffer(f)
+		r.makeOffer(f)
+	}
+}
+
+// poked answers a follower that doubts whether it is up to date, by waking if it is not.
+func (l *leaderState) poked(f *remote, term uint64, applied rejoin.EntryID, follows bool) {
+	last := l.r.LastIndex()
+	upToDate := follows && term == l.r.hard.Term && applied.Index == last && f.match == last && f.caughtUp
+	if !upToDate {
+		l.wake()
 	}
 }
 
 // followerSilent reports whether a live follower is behind and has gone quiet.
-func (g *Replica) followerSilent() bool {
-	for _, f := range g.remotes {
-		if g.reachable(f) && f.match < g.stream.LastIndex() && g.host.loop.Now()-f.answered > freshMax {
-			return true
-		}
-	}
-	return false
+func (l *leaderState) followerSilent() bool {
+	return slices.ContainsFunc(l.r.members.remotes, func(f *remote) bool {
+		return l.r.members.reachable(f) && f.match < l.r.LastIndex() && l.now()-f.answered > freshMax
+	})
 }
 
-// worthSending says whether an append should leave now.
-func (g *Replica) worthSending(m *raftpb.Message) bool {
-	f := g.remote(ident.Replica(m.To))
+// admitAppend says whether an append should leave now, and if so notes what it tells.
+func (l *leaderState) admitAppend(m *raftpb.Message) bool {
+	f := l.r.members.remote(ident.Replica(m.To))
 	switch {
-	case f == nil || f.missing || !g.reachable(f):
+	case f == nil || f.missing || !l.r.members.reachable(f):
 		return false
-	case len(m.Entries) == 0 && g.wokeAt == 0 && f.caughtUp:
-		return false
+	case len(m.Entries) == 0 && l.wokeAt == 0 && f.caughtUp:
+		return false // It would carry only the commit index.
 	}
 	f.told = max(f.told, min(m.Commit, m.Index+uint64(len(m.Entries))))
 	return true
 }
 
-// appended follows a write to the log.
-func (g *Replica) appended() {
-	if !g.isRaftLeader() {
-		return
-	}
-	g.lastAppend = g.host.loop.Now()
-	if g.sampledAt != 0 && g.sampledIndex == 0 {
-		g.sampledIndex = g.stream.LastIndex()
-	}
-	if g.changing && g.changeIndex == 0 {
-		g.changeIndex = g.stream.LastIndex()
+func (l *leaderState) proposed() {
+	if l.sampledAt == 0 {
+		l.sampledAt = l.now()
 	}
 }
 
-// committed follows the application of entries.
-func (g *Replica) committed() {
-	if !g.isRaftLeader() {
-		return
+// appended follows a write to the log, which gives what was proposed an index.
+func (l *leaderState) appended() {
+	l.lastAppend = l.now()
+	if l.sampledAt != 0 && l.sampledIndex == 0 {
+		l.sampledIndex = l.r.LastIndex()
 	}
-	g.sampleCommit(g.lastApplied)
-	if g.changeIndex != 0 && g.applied >= g.changeIndex {
-		g.changing, g.changeIndex = false, 0
-		g.changed()
+	if l.changing && l.changeIndex == 0 {
+		l.changeIndex = l.r.LastIndex()
 	}
-	if h := g.host; !g.owes {
-		g.owes = true
-		if h.owing = append(h.owing, g); len(h.owing) == 1 {
-			h.loop.After(noticeDelay, h.sendNotices)
+}
+
+// applied follows the application of entries.
+func (l *leaderState) applied() {
+	r := l.r
+	if l.sampledIndex != 0 && r.applied >= l.sampledIndex {
+		r.host.opts.OnCommit(r.appliedAt - l.sampledAt)
+		l.sampledAt, l.sampledIndex = 0, 0
+	}
+	if l.changeIndex != 0 && r.applied >= l.changeIndex {
+		l.changing, l.changeIndex = false, 0
+		r.changed()
+	}
+	if !l.owesNotice {
+		l.owesNotice = true
+		r.host.oweNotice(l)
+	}
+}
+
+// payNotice tells the followers what is committed, unless an entry may yet do so.
+func (l *leaderState) payNotice() (paid bool) {
+	if l.r.lead != l {
+		return true
+	}
+	l.owesNotice = l.now()-l.lastAppend < noticeDelay
+	if !l.owesNotice {
+		l.sendNotices()
+	}
+	return !l.owesNotice
+}
+
+func (l *leaderState) sendNotices() {
+	for _, f := range l.r.members.remotes {
+		if min(f.match, l.r.hard.Commit) > f.told && l.r.members.reachable(f) {
+			l.sendCommit(kindNotice, f)
 		}
 	}
 }
 
-// sendNotices tells the followers of groups that have gone quiet what is committed.
-func (h *Host) sendNotices() {
-	still := h.owing[:0]
-	for _, g := range h.owing {
-		if g.owes = g.isRaftLeader() && !g.halted && h.loop.Now()-g.lastAppend < noticeDelay; g.owes {
-			still = append(still, g)
-		} else if g.isRaftLeader() && !g.halted {
-			g.sendNotices()
-		}
-	}
-	clear(h.owing[len(still):])
-	if h.owing = still; len(still) > 0 {
-		h.loop.After(noticeDelay, h.sendNotices)
-	}
+func (l *leaderState) handOver(to ident.Replica) {
+	l.transferee, l.handoverAt = to, l.now()
+	l.sendNotices()
+	l.r.raft.Transfer(to)
+	l.wake()
 }
 
-func (g *Replica) sendNotices() {
-	for _, f := range g.remotes {
-		if commit := min(f.match, g.hard.Commit); commit > f.told && g.reachable(f) {
-			e := g.envelope(kindNotice, f.Replica)
-			g.host.send(e, wire.Uint(g.host.begin(e), commit), false)
-			f.told = commit
-		}
-	}
-}
-
-// neededFrom is the first applied entry that a follower may still ask for.
-func (g *Replica) neededFrom() uint64 {
-	last := g.applied
-	for _, f := range g.remotes {
-		if f.offer != nil {
-			last = min(last, f.offer.Index)
-		} else if f.match > 0 && g.reachable(f) {
-			last = min(last, f.match)
-		}
-	}
-	return last + 1
-}
-
-// HandOver passes leadership to another voter. Proposals stop until that has
-// happened, or has been given up.
-func (g *Replica) HandOver(to ident.Replica) {
-	defer g.surviveCorruption()
-	f := g.remote(to)
-	if !g.leading || f == nil || !f.Voter {
-		return
-	}
-	g.transferee, g.handoverAt = to, g.host.loop.Now()
-	g.sendNotices()
-	g.raft.TransferLeader(uint64(to))
-	g.wake()
-	g.process()
-}
-
-func (g *Replica) cancelHandover() {
-	g.transferee = 0
-	g.raft.TransferLeader(uint64(g.replica))
-	g.touch()
+func (l *leaderState) cancelHandover() {
+	l.transferee = 0
+	l.r.raft.CancelTransfer()
+	l.r.touch()
 }

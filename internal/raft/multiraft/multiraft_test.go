@@ -134,9 +134,10 @@ func TestAPromotionThatTheLongestLogHasNotHeardOf(t *testing.T) {
 		c.RunFor(5 * time.Millisecond)
 		// Of its commit notices, only the one to d is lost.
 		for _, n := range c.nodes[1:3] {
-			n.group().noticeCommit(envelope{from: 1, term: n.group().Term()}, commit)
+			n.group().raft.Follow(1, n.group().Term(), commit)
+			n.group().process()
 		}
-		if d.group().isVoter() || d.group().LastIndex() <= b.group().LastIndex() || !b.group().remote(r).Voter {
+		if d.group().members.isVoter() || d.group().LastIndex() <= b.group().LastIndex() || !b.group().members.remote(r).Voter {
 			c.Fatal("the scene is not set")
 		}
 		c.await("a leader", 10*time.Second, func() bool { return c.findLeader() != nil })
@@ -144,7 +145,7 @@ func TestAPromotionThatTheLongestLogHasNotHeardOf(t *testing.T) {
 	})
 }
 
-func TestAnOldDiskStaysSilentUntilItsWitnessReturns(t *testing.T) {
+func TestAnOldDiskStaysSilentUntilTheVoterThatKnowsReturns(t *testing.T) {
 	seeds(t, 3, func(c *testCluster) {
 		l, n, f := c.leader(), c.nodes[1], c.nodes[2]
 		c.RunFor(time.Second)
@@ -157,15 +158,19 @@ func TestAnOldDiskStaysSilentUntilItsWitnessReturns(t *testing.T) {
 		n.disk = old
 		c.start(n)
 		clear(c.cut)
-		if c.RunUntil(25*time.Second, func() bool { return c.findLeader() != nil }) {
+		if c.RunUntil(time.Hour, func() bool { return c.findLeader() != nil }) {
 			c.Fatal("two copies without the committed entries elected a leader")
 		}
 		c.start(l)
 		c.await("detection", time.Second, func() bool { return n.oldDisk })
+		if got := len(c.bodies(c.leader())); got != 5 {
+			c.Fatalf("%d of 5 committed entries survived", got)
+		}
+		c.agree(c.nodes...)
 	})
 }
 
-// The witness crashes before it has stored its mark, so it vouches for the old disk.
+// The leader crashes before it has stored its mark, so nothing exposes the old disk.
 func TestAnOldDiskThatNobodyRemembersCannotOutvoteTheLongestLog(t *testing.T) {
 	seeds(t, 3, func(c *testCluster) {
 		l, n, f := c.leader(), c.nodes[1], c.nodes[2]

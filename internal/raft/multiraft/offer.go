@@ -50,7 +50,7 @@ func (g *Replica) makeOffer(f *remote) {
 	o := &offer{state.index, nil, g.stream.Pin(), math.MaxInt64, math.MaxInt64, g.stream.Bytes()}
 	f.offer = o
 	if f.target, f.targetSet = o.Index, h.loop.Now(); g.appliedTerm != g.hard.Term {
-		g.setTarget(f) // A new leader's state can be well behind what is committed.
+		g.lead.setTarget(f) // A new leader's state can be well behind what is committed.
 	}
 	var c wal.Checkpoint
 	var live []byte

@@ -10,8 +10,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/raft/member"
+	"github.com/drover-mq/drover/internal/raft/multiraft/rawnode"
+	"github.com/drover-mq/drover/internal/raft/rejoin"
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
@@ -21,7 +23,8 @@ var (
 	ErrBusy      = errors.New("the group has too much uncommitted work")
 )
 
-// Replica is this node's copy of one Raft group.
+// Replica is this node's copy of one Raft group. It stores, applies and sends what
+// Raft asks it to. Each of its parts owns one further concern.
 type Replica struct {
 	host    *Host
 	id      ident.Group
@@ -29,18 +32,20 @@ type Replica struct {
 	label   Label
 	stream  *wal.Stream
 	machine Machine
-	raft    *raft.RawNode
+	raft    *rawnode.Node
 
-	config  member.Config
-	remotes []*remote     // the other members
-	guest   member.Member // the latest sender that config does not know yet
-	// calledUp says that Raft counts the reserves of config as voters.
-	calledUp bool
+	members  membership
+	rejoin   rejoiner
+	election election
+	lineage  lineage
+	lead     *leaderState // nil unless Raft takes this replica for the leader
 
+	// hard and soft are Raft's state as of its last Ready.
 	hard        raftpb.HardState
 	soft        raft.SoftState
 	applied     uint64
 	appliedTerm uint64
+	appliedAt   time.Duration
 
 	// unsynced holds, for each write still on its way to disk, the messages
 	// that must wait for it.
@@ -51,314 +56,364 @@ type Replica struct {
 	leading bool
 	leader  ident.Node
 
-	timer   *loop.Timer // a leader's next round, or another's next campaign
-	dirty   bool
-	cleared bool // the disk is vouched for; until then the copy is silent
-	halted  bool // erased, or stopped after a fault
-
-	standing *standing // nil unless the copy was there soon after a restart
+	settingAside bool
+	dirty        bool // it is in Host.dirty, or is being processed
+	halted       bool // erased, diverged, or stopped after a fault
 
 	checkpoints
-	candidacy
-	leadership
+}
+
+func newReplica(h *Host, s *wal.Stream) *Replica {
+	r := &Replica{host: h, stream: s, id: s.Group(), replica: s.Replica()}
+	r.members.r, r.rejoin.r, r.election.r = r, r, r
+	r.syncedFunc = r.synced
+	r.machine = h.opts.NewMachine(r)
+	return r
 }
 
 // GroupID names the group.
-func (g *Replica) GroupID() ident.Group { return g.id }
+func (r *Replica) GroupID() ident.Group { return r.id }
 
 // ID names this copy.
-func (g *Replica) ID() ident.Replica { return g.replica }
+func (r *Replica) ID() ident.Replica { return r.replica }
 
 // Label is what the group was bootstrapped as.
-func (g *Replica) Label() Label { return g.label }
+func (r *Replica) Label() Label { return r.label }
 
 // Config is the latest membership that this copy has applied.
-func (g *Replica) Config() member.Config { return g.config }
+func (r *Replica) Config() member.Config { return r.members.config }
 
 // Term is the latest that this copy knows of.
-func (g *Replica) Term() uint64 { return g.hard.Term }
+func (r *Replica) Term() uint64 { return r.hard.Term }
 
 // Applied is the index of the last entry applied.
-func (g *Replica) Applied() uint64 { return g.applied }
+func (r *Replica) Applied() uint64 { return r.applied }
 
 // LastIndex is that of the last entry in this copy's log.
-func (g *Replica) LastIndex() uint64 { return g.stream.LastIndex() }
+func (r *Replica) LastIndex() uint64 { return r.stream.LastIndex() }
+
+// LastTerm is that of the last entry in this copy's log.
+func (r *Replica) LastTerm() uint64 {
+	term, _ := r.stream.Term(r.stream.LastIndex())
+	return term
+}
 
 // Bytes is the size of this copy on disk.
-func (g *Replica) Bytes() int64 { return g.stream.Bytes() }
+func (r *Replica) Bytes() int64 { return r.stream.Bytes() }
 
-// Cleared reports whether the copy takes part yet. See clearance.go.
-func (g *Replica) Cleared() bool { return g.cleared }
+// Halted reports whether the copy has diverged, or was stopped after a fault.
+func (r *Replica) Halted() bool { return r.halted }
 
 // Leading reports whether this copy leads, has applied an entry of its own
 // term, can reach a majority and is not handing over. It may have been deposed
 // without knowing.
-func (g *Replica) Leading() bool { return g.leading }
+func (r *Replica) Leading() bool { return r.leading }
 
 // Leader is the node to send work to, or zero if none is known.
-func (g *Replica) Leader() ident.Node { return g.leader }
+func (r *Replica) Leader() ident.Node { return r.leader }
 
 // Propose appends an entry, and keeps data. For as long as the copy is Leading,
 // entries apply in the order proposed.
-func (g *Replica) Propose(data []byte) error {
-	defer g.surviveCorruption()
+func (r *Replica) Propose(data []byte) error {
+	defer r.surviveCorruption()
 	// The machine hears of a change at the end of the turn. Raft knows at once.
-	if !g.leading || g.raft.BasicStatus().RaftState != raft.StateLeader {
+	if !r.leading || r.raft.Status().RaftState != raft.StateLeader {
 		return ErrNotLeader
 	}
-	if g.raft.Propose(data) != nil {
+	if r.raft.Propose(data) != nil {
 		return ErrBusy
 	}
-	g.host.stats.Proposals++
-	if g.sampledAt == 0 {
-		g.sampledAt = g.host.loop.Now()
-	}
-	g.touch()
+	r.host.stats.Proposals++
+	r.lead.proposed()
+	r.touch()
 	return nil
 }
 
 // Cached returns the data of an entry, if it is in memory.
-func (g *Replica) Cached(index uint64) ([]byte, bool) { return g.stream.Cached(index) }
+func (r *Replica) Cached(index uint64) ([]byte, bool) { return r.stream.Cached(index) }
 
 // Fetch reads a prefix of the given entries, off the loop.
-func (g *Replica) Fetch(indexes []uint64, maxBytes int, done func(data [][]byte, err error)) {
-	g.stream.Fetch(indexes, maxBytes, func(data [][]byte, err error) {
+func (r *Replica) Fetch(indexes []uint64, maxBytes int, done func(data [][]byte, err error)) {
+	r.stream.Fetch(indexes, maxBytes, func(data [][]byte, err error) {
 		if errors.Is(err, wal.ErrCorrupt) {
-			g.host.opts.OnCorrupt(err)
+			r.host.opts.OnCorrupt(err)
 		}
 		done(data, err)
 	})
 }
 
-func (g *Replica) startRaft() {
-	g.hard = g.stream.HardState()
-	g.enterEra()
-	var err error
-	g.raft, err = raft.NewRawNode(&raft.Config{
-		ID: uint64(g.replica), Storage: storage{g}, Applied: g.applied, Logger: quietLogger{},
-		HeartbeatTick: 1, ElectionTick: 2, // Required, but it is never ticked.
-		AsyncStorageWrites:        true,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		MaxSizePerMsg:             1 << 20,
-		MaxCommittedSizePerReady:  4 << 20,
-		MaxUncommittedEntriesSize: 32 << 20,
-		MaxInflightMsgs:           128,
-		MaxInflightBytes:          8 << 20,
-	})
-	if err != nil {
-		panic(fmt.Sprintf("group %d: %v", g.id, err))
+func (r *Replica) lastEntry() rejoin.EntryID {
+	return rejoin.EntryID{Index: r.LastIndex(), Term: r.LastTerm()}
+}
+
+func (r *Replica) lastApplied() rejoin.EntryID {
+	return rejoin.EntryID{Index: r.applied, Term: r.appliedTerm}
+}
+
+// holds reports whether the log has an entry, and so agrees with its origin up to there.
+func (r *Replica) holds(e rejoin.EntryID) bool {
+	term, err := r.stream.Term(e.Index)
+	return err == nil && term == e.Term
+}
+
+// startRaft begins as a follower, from what the stream holds.
+func (r *Replica) startRaft() {
+	r.hard, r.soft = r.stream.HardState(), raft.SoftState{}
+	// A recovery stores only its configuration, which implies the term.
+	if start := member.EraStart(r.Config().Version); r.hard.Term < start {
+		r.hard.Term, r.hard.Vote = start, raft.None
 	}
+	r.raft = rawnode.New(rawnode.Config{
+		ID: r.replica, Log: storage{r}, HardState: r.hard, Applied: r.applied,
+		Electorate: r.members.electorate(), Logger: r.host.opts.Log, Group: r.id,
+	})
 }
 
 // step gives Raft a message. Raft panics on some impossible ones, and that
 // must cost no more than the one copy. It also panics on a failed read, which
 // has halted the copy and been reported already.
-func (g *Replica) step(m raftpb.Message) {
+func (r *Replica) step(m raftpb.Message) {
 	defer func() {
-		if p := recover(); p != nil && !g.halted {
-			g.quarantine(fmt.Errorf("%v from replica %d: %v", m.Type, m.From, p))
+		if p := recover(); p != nil && !r.halted {
+			r.quarantine(fmt.Errorf("%v from replica %d: %v", m.Type, m.From, p))
 		}
 	}()
-	_ = g.raft.Step(m) // It refuses only answers from former members.
-	g.touch()
+	r.raft.Step(m)
+	r.touch()
 }
 
 // quarantine stops the copy until the node restarts. Its data stays.
-func (g *Replica) quarantine(cause error) {
-	g.host.opts.Log.Error("stopping a copy after an impossible message", "queue", g.label, "cause", cause)
-	g.halt()
-	g.machine.LeaderChanged()
-	for _, f := range g.remotes {
-		g.disclaim(g.envelope(kindHalted, f.Replica)) // Its node lives on, so nothing else would tell them.
-	}
+func (r *Replica) quarantine(cause error) {
+	r.host.opts.Log.Error("stopping a copy after an impossible message", "queue", r.label, "cause", cause)
+	r.halt()
+	r.machine.LeaderChanged()
+	r.disclaimToAll(kindHalted) // Its node lives on, so nothing else would tell them.
 }
 
-func (g *Replica) halt() {
-	g.halted, g.leading, g.leader = true, false, 0
-	g.timer.Stop()
-	g.stopLeading()
-	g.changed()
+func (r *Replica) halt() {
+	r.halted, r.leading, r.leader = true, false, 0
+	r.election.timer.Stop()
+	r.rejoin.timer.Stop()
+	r.stopLeading()
+	r.changed()
 }
 
-func (g *Replica) changed() { g.host.opts.OnChange(g.id) }
+func (r *Replica) changed() { r.host.opts.OnChange(r.id) }
 
-// process does all that Raft asks for.
-func (g *Replica) process() {
-	defer g.surviveCorruption()
-	g.dirty = true // Whatever the work below sets off is part of it.
-	for again := true; again && !g.halted; again = g.raft.HasReady() {
-		for !g.halted && g.raft.HasReady() {
-			g.handle(g.raft.Ready())
-		}
-		if !g.halted {
-			g.review()
-		}
-	}
-	g.dirty = false
-	if g.halted {
+// touch has the replica's output handled at the end of this turn.
+func (r *Replica) touch() {
+	if r.dirty {
 		return
 	}
-	if g.config.Removed(g.replica) {
-		g.host.Erase(g.id)
-		return
-	}
-	g.checkpointIfDue()
-	if !g.cleared {
-		g.tryClear() // Its log may just have been replayed.
+	h := r.host
+	r.dirty = true
+	h.dirty = append(h.dirty, r)
+	if len(h.dirty) == 1 {
+		h.loop.Defer(h.processFunc)
 	}
 }
 
-func (g *Replica) handle(rd raft.Ready) {
+// process does all that Raft asks for. Afterwards, unless the replica has halted, its
+// fields and its stream agree with Raft, and all that is committed is applied.
+func (r *Replica) process() {
+	defer r.surviveCorruption()
+	r.dirty = true // Whatever the work below sets off is part of it.
+	for again := true; again && !r.halted; again = r.raft.HasReady() {
+		for !r.halted && r.raft.HasReady() {
+			r.handle(r.raft.Ready())
+		}
+		if !r.halted {
+			r.review()
+		}
+	}
+	r.dirty = false
+	switch {
+	case r.halted:
+	case r.Config().Removed(r.replica):
+		r.host.Erase(r.id)
+	default:
+		r.checkpointIfDue()
+	}
+}
+
+func (r *Replica) handle(rd raft.Ready) {
 	promised := false // Only a new term or vote has to reach the disk at once.
 	if !raft.IsEmptyHardState(rd.HardState) {
-		promised = rd.Term != g.hard.Term || rd.Vote != g.hard.Vote
-		g.hard = rd.HardState
+		if rd.Term != r.hard.Term {
+			r.stopLeading()
+		}
+		promised = rd.Term != r.hard.Term || rd.Vote != r.hard.Vote
+		r.hard = rd.HardState
 	}
 	if rd.SoftState != nil {
-		g.roleChanged(*rd.SoftState)
+		r.soft = *rd.SoftState
 	}
+	r.followRole()
+	var voteRequests []raftpb.Message
 	for i := range rd.Messages {
 		switch m := &rd.Messages[i]; {
-		case g.halted:
+		case r.halted:
 		case m.Type == raftpb.MsgStorageAppend:
-			g.persist(m, promised)
+			r.persist(m, promised)
 		case m.Type == raftpb.MsgStorageApply:
-			g.apply(m.Entries)
-			g.release(m.Responses)
+			r.apply(m.Entries)
+			r.release(m.Responses)
+		case m.Type == raftpb.MsgVote:
+			voteRequests = append(voteRequests, *m)
 		default:
-			g.sendRaft(m)
+			r.sendRaft(m)
 		}
+	}
+	if voteRequests != nil {
+		// So that whoever has voted for us can learn that term from us, even after
+		// both have lost power.
+		r.afterSync(voteRequests, false)
+	}
+}
+
+// followRole keeps r.lead in step with Raft's role.
+func (r *Replica) followRole() {
+	switch leads := r.soft.RaftState == raft.StateLeader; {
+	case leads && r.lead == nil:
+		r.election.won()
+		r.lead = newLeaderState(r)
+	case !leads:
+		r.stopLeading()
+	}
+}
+
+func (r *Replica) stopLeading() {
+	if r.lead != nil {
+		r.lead.stop()
+		r.lead = nil
 	}
 }
 
 // persist writes entries together with the commit index, so that whoever has
 // stored a membership change also knows that the one before it is committed.
-func (g *Replica) persist(m *raftpb.Message, promised bool) {
+func (r *Replica) persist(m *raftpb.Message, promised bool) {
 	if m.Snapshot != nil {
-		if g.adoptOffer(); g.halted {
-			return
-		}
+		r.adoptOffer()
+	}
+	if r.halted {
+		return
 	}
 	if len(m.Entries) > 0 || promised && m.Snapshot == nil {
-		g.stream.Append(g.hard, m.Entries)
-		g.appended()
+		r.stream.Append(r.hard, m.Entries)
+		if r.lead != nil {
+			r.lead.appended()
+		}
 	}
-	if !promised && m.Snapshot == nil && g.commitEarly(m) {
+	if !promised && m.Snapshot == nil && r.commitEarly(m) {
 		return
 	}
-	g.afterSync(m.Responses, promised || m.Snapshot != nil || len(m.Entries) > 0)
+	r.afterSync(m.Responses, promised || m.Snapshot != nil || len(m.Entries) > 0)
 }
 
-// afterSync releases messages once all that the group has written is durable.
-func (g *Replica) afterSync(responses []raftpb.Message, wrote bool) {
-	switch last := len(g.unsynced) - 1; {
+// afterSync releases messages once all that the replica has written is durable.
+func (r *Replica) afterSync(responses []raftpb.Message, wrote bool) {
+	switch last := len(r.unsynced) - 1; {
 	case wrote:
-		g.unsynced = append(g.unsynced, responses)
-		g.host.log.Sync(g.syncedFunc)
+		r.unsynced = append(r.unsynced, responses)
+		r.host.log.Sync(r.syncedFunc)
 	case last >= 0:
-		g.unsynced[last] = append(g.unsynced[last], responses...)
+		r.unsynced[last] = append(r.unsynced[last], responses...)
 	default:
-		g.release(responses)
+		r.release(responses)
 	}
 }
 
-func (g *Replica) synced() {
-	responses := g.unsynced[0]
-	g.unsynced = slices.Delete(g.unsynced, 0, 1)
-	g.release(responses)
+func (r *Replica) synced() {
+	responses := r.unsynced[0]
+	r.unsynced = slices.Delete(r.unsynced, 0, 1)
+	r.release(responses)
 }
 
-func (g *Replica) release(responses []raftpb.Message) {
+func (r *Replica) release(responses []raftpb.Message) {
 	for i := range responses {
 		switch m := &responses[i]; {
-		case g.halted:
-		case m.To == uint64(g.replica):
-			g.step(*m)
+		case r.halted:
+		case m.To == uint64(r.replica):
+			r.step(*m)
 		default:
-			g.sendRaft(m)
+			r.sendRaft(m)
 		}
 	}
 }
 
-func (g *Replica) apply(entries []raftpb.Entry) {
+func (r *Replica) apply(entries []raftpb.Entry) {
 	for i := range entries {
 		e := &entries[i]
-		if g.halted {
+		if r.halted {
 			return
 		}
-		if e.Index != g.applied+1 {
-			panic(fmt.Sprintf("group %d: entry %d follows %d", g.id, e.Index, g.applied))
+		if e.Index != r.applied+1 {
+			panic(fmt.Sprintf("group %d: entry %d follows %d", r.id, e.Index, r.applied))
 		}
-		g.applied, g.appliedTerm = e.Index, e.Term
+		if err := r.lineage.extend(r.lastApplied(), e); err != nil {
+			r.diverge(err)
+			return
+		}
+		r.applied, r.appliedTerm = e.Index, e.Term
 		if e.Type != raftpb.EntryNormal {
-			g.applyChange(e.Data)
+			r.members.apply(decodeChange(e.Data))
 		} else if len(e.Data) > 0 {
-			g.machine.Apply(e.Index, e.Data)
+			r.machine.Apply(e.Index, e.Data)
 		}
 	}
-	g.lastApplied = g.host.loop.Now()
-	g.committed()
+	r.appliedAt = r.host.loop.Now()
+	if r.lead != nil {
+		r.lead.applied()
+	}
 }
 
-// review derives who leads from Raft's view and the detector's, and tells the
-// machine of a change.
-func (g *Replica) review() {
-	g.reviewReserves()
+// review lets each part act on what has changed, and then tells the machine who leads.
+func (r *Replica) review() {
+	r.rejoin.review()
+	r.members.reviewReserves()
 	var leader ident.Node
 	switch {
-	case !g.cleared:
-	case g.isRaftLeader():
-		// Also when it resumes within a term, the machine must first see all that
-		// it proposed before: it decides what to propose from its state.
-		current := g.leading || g.applied == g.stream.LastIndex()
-		if current && g.appliedTerm == g.hard.Term && g.transferee == 0 && g.majorityAlive() {
-			leader = g.host.mesh.Self()
+	case r.halted:
+		return
+	case !r.rejoin.TakesPart():
+		r.raft.StepDown()
+	case r.lead != nil:
+		if r.lead.review() {
+			leader = r.host.mesh.Self()
 		}
 	default:
-		leader = g.liveLeader()
-		g.reviewCandidacy(leader != 0)
+		leader = r.liveLeader()
+		r.election.review(leader != 0)
 	}
-	if leader != g.leader {
-		g.leader, g.leading = leader, leader == g.host.mesh.Self()
-		g.machine.LeaderChanged()
-		g.changed()
-	}
-}
-
-func (g *Replica) isRaftLeader() bool { return g.soft.RaftState == raft.StateLeader }
-
-func (g *Replica) roleChanged(now raft.SoftState) {
-	was := g.isRaftLeader()
-	g.soft = now
-	if g.isRaftLeader() == was {
-		return
-	}
-	g.timer.Stop()
-	if was {
-		g.stopLeading()
-	} else {
-		g.startLeading()
+	if leader != r.leader {
+		r.leader, r.leading = leader, leader == r.host.mesh.Self()
+		r.machine.LeaderChanged()
+		r.changed()
 	}
 }
 
-// nodeOf returns where a replica is. A copy that is behind must be able to
-// answer members that it has not heard of.
-func (g *Replica) nodeOf(r ident.Replica) ident.Node {
-	if f := g.remote(r); f != nil {
-		return f.Node
-	}
-	if r == g.guest.Replica {
-		return g.guest.Node
+// liveLeader returns the node of the leader that Raft follows, if that is in reach.
+func (r *Replica) liveLeader() ident.Node {
+	if n := r.members.nodeOf(ident.Replica(r.soft.Lead)); n != 0 && r.inReach(n) {
+		return n
 	}
 	return 0
 }
 
-// sampleCommit reports the latency of one entry at a time.
-func (g *Replica) sampleCommit(now time.Duration) {
-	if g.sampledIndex != 0 && g.applied >= g.sampledIndex {
-		g.host.opts.OnCommit(now - g.sampledAt)
-		g.sampledAt, g.sampledIndex = 0, 0
+// inReach reports whether this replica can exchange Raft's messages with a node.
+func (r *Replica) inReach(n ident.Node) bool {
+	return r.host.mesh.Alive(n) && !r.host.evidence.suspends(r.id, n)
+}
+
+// peerChanged takes news of the node of a member.
+func (r *Replica) peerChanged(f *remote, e peer.Event) {
+	r.touch()
+	r.rejoin.peerChanged(f.Node, e)
+	switch {
+	case e == peer.Vouched, !r.rejoin.TakesPart():
+	case r.lead != nil:
+		r.lead.peerChanged(f, e)
+	default:
+		r.election.peerChanged(f, e)
 	}
 }

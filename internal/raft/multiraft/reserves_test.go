@@ -108,7 +108,7 @@ func TestASplitPairHasOneLeader(t *testing.T) {
 
 // A voter commits with the reserves, and comes back on a disk from before. Its
 // partner has none of that, so only the reserves can hold the two back.
-func TestReservesAreWitnessesToAnOldDisk(t *testing.T) {
+func TestAnOldDiskWaitsForTheReserves(t *testing.T) {
 	seeds(t, 4, func(c *testCluster) {
 		p := c.pairWithReserves()
 		c.commit(10, 1000) // A checkpoint forgets that c was once a voter.

@@ -32,18 +32,18 @@ type Label struct{ VHost, Name string }
 
 // image is what a checkpoint or a snapshot holds.
 type image struct {
-	label  Label
-	config member.Config
-	state  []byte // the machine's
+	label         Label
+	prior, config member.Config // see membership
+	lineage       lineage
+	state         []byte // the machine's
 }
 
-// imageVersion 2 brought reserves into the configuration.
-const imageVersion = 2
+const imageVersion = 3
 
 func (im image) encode() []byte {
 	b := make([]byte, 0, 128+len(im.state))
 	b = wire.Bytes(wire.Bytes(append(b, imageVersion), im.label.VHost), im.label.Name)
-	return append(im.config.Append(b), im.state...)
+	return append(im.lineage.append(im.config.Append(im.prior.AppendOptional(b))), im.state...)
 }
 
 func decodeImage(b []byte) (image, error) {
@@ -51,7 +51,7 @@ func decodeImage(b []byte) (image, error) {
 	if v := r.Byte(); v > imageVersion {
 		return image{}, fmt.Errorf("snapshot version %d: %w", v, wal.ErrNewerFormat)
 	}
-	im := image{label: Label{r.Text(), r.Text()}, config: member.ReadConfig(r)}
+	im := image{label: Label{r.Text(), r.Text()}, prior: member.ReadOptionalConfig(r), config: member.ReadConfig(r), lineage: readLineage(r)}
 	im.state = r.Take(r.Len())
 	return im, r.Err()
 }
@@ -65,7 +65,7 @@ type frozen struct {
 }
 
 func (g *Replica) freeze() *frozen {
-	f := &frozen{index: g.applied, term: g.appliedTerm, head: image{label: g.label, config: g.config}.encode()}
+	f := &frozen{index: g.applied, term: g.appliedTerm, head: image{label: g.label, prior: g.members.prior, config: g.Config(), lineage: g.lineage}.encode()}
 	f.roughBytes, f.encodeState = g.machine.Snapshot()
 	return f
 }
@@ -96,5 +96,6 @@ func (g *Replica) restore(d decoded) {
 	g.machine.Restore(d.state)
 	g.label, g.applied, g.appliedTerm = d.image.label, d.Index, d.Term
 	g.checkpointed, g.saving = d.Index, nil
-	g.setConfig(d.image.config)
+	g.lineage = d.image.lineage
+	g.members.set(d.image.prior, d.image.config)
 }

@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"errors"
-	"fmt"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,10 +13,6 @@ import (
 
 // storage shows a group's stream to Raft.
 type storage struct{ g *Replica }
-
-func (s storage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
-	return s.g.hard, confState(s.g.config), nil
-}
 
 func (s storage) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 	entries, err := s.g.stream.Entries(lo, hi, maxBytes)
@@ -33,27 +28,11 @@ func (s storage) Term(i uint64) (uint64, error) { return s.g.stream.Term(i) }
 func (s storage) FirstIndex() (uint64, error)   { return s.g.stream.FirstIndex(), nil }
 func (s storage) LastIndex() (uint64, error)    { return s.g.stream.LastIndex(), nil }
 
-// Snapshot never obliges: a leader's round sees the need, and makes an offer.
-func (s storage) Snapshot() (raftpb.Snapshot, error) {
-	return raftpb.Snapshot{}, raft.ErrSnapshotTemporarilyUnavailable
-}
-
 // surviveCorruption absorbs the panic with which Raft answers a failed read.
 func (g *Replica) surviveCorruption() {
 	if g.halted {
 		_ = recover()
 	}
-}
-
-func confState(c member.Config) (cs raftpb.ConfState) {
-	for _, m := range c.Members {
-		if m.Voter {
-			cs.Voters = append(cs.Voters, uint64(m.Replica))
-		} else {
-			cs.Learners = append(cs.Learners, uint64(m.Replica))
-		}
-	}
-	return cs
 }
 
 const (
@@ -102,6 +81,19 @@ func (g *Replica) save(c wal.Checkpoint) {
 	}
 }
 
+// neededFrom is the first applied entry that a follower may still ask for.
+func (g *Replica) neededFrom() uint64 {
+	last := g.applied
+	for _, f := range g.members.remotes {
+		if f.offer != nil {
+			last = min(last, f.offer.Index)
+		} else if f.match > 0 && g.members.reachable(f) {
+			last = min(last, f.match)
+		}
+	}
+	return last + 1
+}
+
 func (g *Replica) worthCheckpoint(logBytes, liveBytes int64) bool {
 	least, stateBytes := g.host.opts.CheckpointBytes, g.stream.CheckpointBytes()
 	// A deep backlog has a large state, which is costly to write. Let the log
@@ -138,19 +130,3 @@ func Describe(s *wal.Stream) (Stored, error) {
 	}
 	return d, err
 }
-
-// quietLogger drops Raft's commentary, which would be a line per queue.
-type quietLogger struct{}
-
-func (quietLogger) Debug(...any)              {}
-func (quietLogger) Debugf(string, ...any)     {}
-func (quietLogger) Info(...any)               {}
-func (quietLogger) Infof(string, ...any)      {}
-func (quietLogger) Warning(...any)            {}
-func (quietLogger) Warningf(string, ...any)   {}
-func (quietLogger) Error(...any)              {}
-func (quietLogger) Errorf(string, ...any)     {}
-func (quietLogger) Fatal(v ...any)            { panic(fmt.Sprint(v...)) }
-func (quietLogger) Fatalf(f string, v ...any) { panic(fmt.Sprintf(f, v...)) }
-func (quietLogger) Panic(v ...any)            { panic(fmt.Sprint(v...)) }
-func (quietLogger) Panicf(f string, v ...any) { panic(fmt.Sprintf(f, v...)) }

@@ -68,10 +68,10 @@ func TestAnyChangesAndAnyCountingAreSafe(t *testing.T) {
 func (u *turmoil) splitAtAChange() {
 	for _, n := range u.nodes {
 		g := n.group()
-		if g == nil || g.config.Version <= u.version {
+		if g == nil || g.members.config.Version <= u.version {
 			continue
 		}
-		if u.version = g.config.Version; u.calm || u.Rand().IntN(2) == 0 {
+		if u.version = g.members.config.Version; u.calm || u.Rand().IntN(2) == 0 {
 			continue
 		}
 		side := u.Rand().Uint32()
@@ -117,23 +117,25 @@ func (u *turmoil) on(n *testNode, f func(*Replica)) {
 
 // whim changes a copy's mind about the other voters, or about its leader.
 func (u *turmoil) whim(g *Replica) {
-	for _, f := range g.remotes {
-		f.halted = f.Voter && g.config.HasReserves() && u.Rand().IntN(2) == 0
+	for _, f := range g.members.remotes {
+		f.halted = f.Voter && g.members.config.HasReserves() && u.Rand().IntN(2) == 0
 	}
-	if g.touch(); g.cleared && u.Rand().IntN(4) == 0 {
-		_ = g.raft.Step(raftpb.Message{Type: raftpb.MsgTimeoutNow})
+	if g.touch(); g.TakesPart() && u.Rand().IntN(4) == 0 {
+		g.raft.Step(raftpb.Message{Type: raftpb.MsgTimeoutNow})
 	}
 }
 
 func sober(g *Replica) {
-	for _, f := range g.remotes {
+	for _, f := range g.members.remotes {
 		f.halted = false
 	}
 	g.touch()
 }
 
 // unborn is true of a copy that may not exist yet. No group could wait for its vote.
-func unborn(g *Replica, r ident.Replica) bool { return g.remote(r) != nil && g.remote(r).match == 0 }
+func unborn(g *Replica, r ident.Replica) bool {
+	return g.members.remote(r) != nil && g.members.remote(r).match == 0
+}
 
 func (u *turmoil) lead(g *Replica, to ident.Node) {
 	c := g.Config()
@@ -188,7 +190,7 @@ func (u *turmoil) check() bool {
 		if g.halted || n.oldDisk {
 			u.Fatalf("%s was stopped", n.addr)
 		}
-		if g.isRaftLeader() {
+		if g.lead != nil {
 			if other := u.leaders[g.Term()]; other != 0 && other != g.replica {
 				u.Fatalf("%d and %d lead in term %d", other, g.replica, g.Term())
 			}

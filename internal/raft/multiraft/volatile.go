@@ -12,10 +12,10 @@ const aheadBytesMax = 8 << 20
 // It is for a group with no other member, so a crash that takes such entries back
 // contradicts no copy. The change that adds a member waits for its sync, and so for
 // that of all before it.
-func (g *Replica) commitEarly(m *raftpb.Message) bool {
-	h := g.host
-	isAlone := len(g.remotes) == 0 && g.leading && !g.changing
-	if !isAlone || len(m.Entries) == 0 || len(g.unsynced) > 0 || h.opts.Volatile == nil || !h.opts.Volatile(g.id) {
+func (r *Replica) commitEarly(m *raftpb.Message) bool {
+	h := r.host
+	isAlone := len(r.members.remotes) == 0 && r.leading && !r.Changing()
+	if !isAlone || len(m.Entries) == 0 || len(r.unsynced) > 0 || h.opts.Volatile == nil || !h.opts.Volatile(r.id) {
 		return false
 	}
 	bytes := 0
@@ -30,6 +30,6 @@ func (g *Replica) commitEarly(m *raftpb.Message) bool {
 	}
 	h.aheadBytes += bytes
 	h.log.Sync(func() { h.aheadBytes -= bytes })
-	g.release(m.Responses)
+	r.release(m.Responses)
 	return true
 }

@@ -48,10 +48,10 @@ func TestARestartedCopyDoesNotWaitForAReplacedDisk(t *testing.T) {
 		c.crash(gone)
 		c.crash(n)
 		c.start(n)
-		if c.RunFor(5 * time.Second); n.group().Cleared() {
+		if c.RunFor(5 * time.Second); n.group().TakesPart() {
 			c.Fatal("it did not wait for a voter that may yet return")
 		}
-		n.SetReplaced([]ident.Node{gone.id()})
+		n.evidence.SetReplaced(gone.id(), true)
 		c.commit(1, 10)
 	})
 }
@@ -69,16 +69,16 @@ func TestARestartedCopyAsksThePresentVotersOnly(t *testing.T) {
 		c.crash(n)
 		c.cut[joined.addr] = true
 		c.start(n)
-		if c.RunFor(3 * time.Second); n.group().Unvouched() != joined.id() {
+		if c.RunFor(3 * time.Second); !n.awaits(joined) {
 			c.Fatal("it does not wait for the new voter")
 		}
 		clear(c.cut)
-		c.await("clearance", 3*time.Second, n.group().Cleared)
+		c.await("rejoining", 3*time.Second, n.group().TakesPart)
 	})
 }
 
-// One witness answers before the other is removed, and that one only afterwards.
-func TestARestartedCopyAsksAgainWhyAWitnessIsGone(t *testing.T) {
+// One voter answers before the other is removed, and that one only afterwards.
+func TestARestartedCopyAsksAgainWhyAVoterIsGone(t *testing.T) {
 	seeds(t, 4, func(c *testCluster) {
 		n, leaves, joined := c.nodes[1], c.nodes[2], c.nodes[3]
 		c.change(member.Change{Op: member.Promote, Replica: c.addLearner(joined)})
@@ -86,14 +86,14 @@ func TestARestartedCopyAsksAgainWhyAWitnessIsGone(t *testing.T) {
 		c.crash(n)
 		c.net.Lose = func(from, to string) bool { return from == n.addr && to == leaves.addr }
 		c.start(n)
-		if c.RunFor(2 * time.Second); n.group().Unvouched() != leaves.id() {
+		if c.RunFor(2 * time.Second); !n.awaits(leaves) {
 			c.Fatal("it does not wait for the silent voter")
 		}
 		c.change(member.Change{Op: member.Demote, Replica: 3})
 		c.change(member.Change{Op: member.Remove, Replica: 3})
 		c.await("erasure", 2*time.Second, func() bool { return leaves.group() == nil })
 		c.net.Lose = func(_, _ string) bool { return false }
-		c.await("clearance", 3*time.Second, n.group().Cleared)
+		c.await("rejoining", 3*time.Second, n.group().TakesPart)
 	})
 }
 
@@ -105,13 +105,13 @@ func TestANewLearnerOnARestartedNodeDoesNotWaitForADeadVoter(t *testing.T) {
 		c.crash(joins)
 		c.start(joins)
 		c.RunFor(3 * time.Second)
-		c.addLearner(joins) // It waits 2 s, where a witness is waited for 30.
+		c.addLearner(joins)
 	})
 }
 
 // The disk is from before its copy was promoted. One voter is away, one heard nothing,
 // and one has the news.
-func TestAnOldDiskThatTakesItselfForALearnerStillWaits(t *testing.T) {
+func TestAnOldDiskThatTakesItselfForALearnerLosesNothing(t *testing.T) {
 	seeds(t, 4, func(c *testCluster) {
 		l, laggard, joins := c.leader(), c.nodes[1], c.nodes[3]
 		r := c.addLearner(joins)
@@ -122,14 +122,28 @@ func TestAnOldDiskThatTakesItselfForALearnerStillWaits(t *testing.T) {
 		old := joins.disk.Clone()
 		c.change(member.Change{Op: member.Promote, Replica: r})
 		c.commit(5, 10)
+		want := c.bodies(l)
 		c.blackout(joins, old)
 		for _, n := range c.nodes[1:] {
 			c.start(n)
 		}
-		if c.RunFor(5 * time.Second); joins.oldDisk || joins.group().Unvouched() != l.id() {
-			c.Fatal("it does not wait for the silent voter")
-		}
+		c.expectNoLeader()
+		c.start(l)
+		c.survive(want, joins)
 	})
+}
+
+// expectFence expects n to rejoin without a silent member, but only once the others have
+// left every term in which that member could use a promise that n has forgotten.
+func (c *testCluster) expectFence(n *testNode, others ...*testNode) {
+	c.Helper()
+	before := n.group().Term()
+	c.await("rejoining", 5*time.Second, n.group().TakesPart)
+	for _, o := range others {
+		if term := o.group().Term(); term < before+2 {
+			c.Fatalf("%s is still in term %d, where the silent member may be in %d", o.addr, term, before+1)
+		}
+	}
 }
 
 // A blackout just after a change that gives the learner a say. It stays away, but it
@@ -174,8 +188,8 @@ func TestARemovalThatIsOnlyInALogExplainsAnErasure(t *testing.T) {
 	})
 }
 
-// The same, but no voter that answers knows that the promotion was committed.
-func TestALearnerWhosePromotionIsOnlyInALogStillWaits(t *testing.T) {
+// No voter that answers knows whether the promotion was committed.
+func TestALearnerWhosePromotionIsOnlyInALogFencesTheSilentLeader(t *testing.T) {
 	seeds(t, 4, func(c *testCluster) {
 		l, joins := c.leader(), c.nodes[3]
 		r := c.addLearner(joins)
@@ -188,9 +202,7 @@ func TestALearnerWhosePromotionIsOnlyInALogStillWaits(t *testing.T) {
 		for _, n := range c.nodes[1:] {
 			c.start(n)
 		}
-		if c.RunFor(5 * time.Second); joins.group().Unvouched() != l.id() {
-			c.Fatal("it does not wait for the silent voter")
-		}
+		c.expectFence(joins, c.nodes[1:3]...)
 	})
 }
 
@@ -211,7 +223,7 @@ func TestANewLearnerDoesNotWaitForADeadVoterWhileAnotherJoins(t *testing.T) {
 
 // The other voters of a larger group are a majority without the silent one. But that
 // one may be a candidate, and hold a vote that this disk has forgotten.
-func TestARestartedVoterWaitsThoughAMajorityHasAnswered(t *testing.T) {
+func TestARestartedVoterOfFiveFencesASilentOne(t *testing.T) {
 	seeds(t, 5, func(c *testCluster) {
 		dead, restarts := c.nodes[1], c.nodes[2]
 		for _, n := range c.nodes[3:] {
@@ -222,9 +234,7 @@ func TestARestartedVoterWaitsThoughAMajorityHasAnswered(t *testing.T) {
 		c.crash(dead)
 		c.crash(restarts)
 		c.start(restarts)
-		if c.RunFor(5 * time.Second); restarts.group().Unvouched() != dead.id() {
-			c.Fatal("it does not wait for the silent voter")
-		}
+		c.expectFence(restarts, c.nodes[0], c.nodes[3], c.nodes[4])
 	})
 }
 
@@ -251,8 +261,8 @@ func TestARemovalInItsOwnLogExplainsAnErasure(t *testing.T) {
 	})
 }
 
-// A reserve may have voted, so unlike a learner it is not content with a majority.
-func TestARestartedReserveWaitsThoughThePairHasAnswered(t *testing.T) {
+// A reserve may have voted for the other one, which is silent.
+func TestARestartedReserveFencesTheOther(t *testing.T) {
 	seeds(t, 4, func(c *testCluster) {
 		dead, restarts := c.nodes[2], c.nodes[3]
 		c.change(member.Change{Op: member.Demote, Replica: 3, Successor: c.addLearner(restarts)})
@@ -261,8 +271,6 @@ func TestARestartedReserveWaitsThoughThePairHasAnswered(t *testing.T) {
 		c.crash(dead)
 		c.crash(restarts)
 		c.start(restarts)
-		if c.RunFor(5 * time.Second); restarts.group().Unvouched() != dead.id() {
-			c.Fatal("it does not wait for the other reserve")
-		}
+		c.expectFence(restarts, c.nodes[:2]...)
 	})
 }

@@ -1,6 +1,7 @@
 package rejoin
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -28,6 +29,9 @@ type Doubts struct {
 
 // Of returns the doubt on a group's replica, whether or not that exists yet.
 func (d *Doubts) Of(g ident.Group) Doubt { return d.byGroup[g] }
+
+// Groups lists those that have a doubt, in no order.
+func (d *Doubts) Groups() iter.Seq[ident.Group] { return maps.Keys(d.byGroup) }
 
 // Add casts a further doubt on a group's replica.
 func (d *Doubts) Add(g ident.Group, doubt Doubt) {
@@ -72,8 +76,11 @@ func (d *Doubts) OnCreation(h History, g ident.Group, addedIn ident.Boot) Doubt 
 	}
 	addedLater := addedIn >= gapRun && h.Holds(addedIn, 0)
 	declaredLater := g != ident.MetaGroup && g >= d.gapGroup
-	if gapRun == 0 || addedLater || declaredLater {
+	switch {
+	case gapRun == 0 || addedLater || declaredLater:
 		return Doubt{}
+	case h.LostAt() > addedIn:
+		return Doubt{Trust: Lost}
 	}
 	return Doubt{Trust: Doubted}
 }

@@ -46,6 +46,7 @@ type outcome struct {
 func (t tally) count() outcome {
 	configs := t.configs()
 	o := outcome{term: t.view.Own.Term}
+	unattested := false
 	for _, c := range configs {
 		for _, m := range c.Members {
 			known := slices.ContainsFunc(o.members, func(k member.Member) bool { return k.Replica == m.Replica })
@@ -56,7 +57,12 @@ func (t tally) count() outcome {
 		for _, quorum := range c.Quorums() {
 			awaited, atRisk := t.cover(quorum)
 			o.awaited, o.atRisk = append(o.awaited, awaited...), o.atRisk || atRisk
+			unattested = unattested || t.restsOnSelf(quorum)
 		}
+	}
+	if unattested {
+		awaited, atRisk := t.search(o.members)
+		o.awaited, o.atRisk = append(o.awaited, awaited...), o.atRisk || atRisk
 	}
 	slices.Sort(o.awaited)
 	o.awaited = slices.Compact(o.awaited)
@@ -184,4 +190,35 @@ func (t tally) cover(quorum []member.Member) (awaited []ident.Node, atRisk bool)
 		awaited = c.lost // Nobody is left to answer. Only an operator can end this wait.
 	}
 	return awaited, len(awaited) == 0
+}
+
+// restsOnSelf reports whether the others in a quorum have all lost what they held, so
+// that it is covered only by supposing that this replica has not.
+func (t tally) restsOnSelf(quorum []member.Member) bool {
+	c := t.censusOf(quorum)
+	others := len(quorum) - 1
+	return c.self && others > 0 && c.excused < others && len(c.lost) == others && t.doubt.Trust == Doubted
+}
+
+// search returns the further nodes to wait for when some quorum restsOnSelf. Had this disk
+// gone back too, what that quorum decided would be gone with a majority of its disks. But
+// it may have decided to move the group, and the lost disks been wiped only after they had
+// left it. Then a single disk has failed, and a member that nobody here knows of has it all.
+func (t tally) search(members []member.Member) (awaited []ident.Node, atRisk bool) {
+	candidates := slices.Clone(t.view.Unsearched)
+	for _, m := range members {
+		if _, answered := t.answerOf(m.Replica); !answered {
+			candidates = append(candidates, m.Node)
+		}
+	}
+	for _, n := range candidates {
+		switch {
+		case t.view.Replaced(n):
+		case slices.Contains(t.waived, n):
+			atRisk = true
+		default:
+			awaited = append(awaited, n)
+		}
+	}
+	return awaited, atRisk
 }

@@ -72,6 +72,10 @@ type View struct {
 	Own Answer
 	// Replaced reports whether a node is known to have come back with another disk.
 	Replaced func(ident.Node) bool
+	// Unsearched are the nodes on which the metadata says that the group has, had or is
+	// to have a replica, and that have not answered for whichever they hold. It includes
+	// this node for as long as the metadata has not said.
+	Unsearched []ident.Node
 	// Patient says that members which have not answered are likely to do so soon.
 	// It only puts off a fence, which would cost an election.
 	Patient bool
@@ -128,7 +132,8 @@ func (s *State) Awaited() []ident.Node {
 // that joined while this replica was away may be the only one that it can still find.
 func (s *State) Meet(m member.Member) bool {
 	q := s.inquiry
-	if q == nil || m.Replica == s.self || slices.ContainsFunc(q.contacts, func(c member.Member) bool { return c.Replica == m.Replica }) {
+	isM := func(c member.Member) bool { return c.Replica == m.Replica && c.Node == m.Node }
+	if q == nil || m.Replica == s.self || slices.ContainsFunc(q.contacts, isM) {
 		return false
 	}
 	q.contacts = append(q.contacts, m)

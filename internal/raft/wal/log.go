@@ -199,6 +199,13 @@ func (l *Log) Put(key string, data []byte) {
 	l.values[key] = value{append([]byte(nil), data...), l.replace(l.values[key].at, at)}
 }
 
+// PutCounted is Put for a value that others come to rely on. It moves Position, as
+// a write to a Stream does.
+func (l *Log) PutCounted(key string, data []byte) {
+	l.reserveForCaller(recordOverheadBytes + len(key) + len(data))
+	l.Put(key, data)
+}
+
 // Get returns what Put last set, or nil. The caller must not change it.
 func (l *Log) Get(key string) []byte { return l.values[key].data }
 

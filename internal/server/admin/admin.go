@@ -22,6 +22,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/server/admin/ask"
 	"github.com/drover-mq/drover/internal/server/admin/console"
@@ -58,6 +59,9 @@ type server struct {
 	log      *slog.Logger
 }
 
+// withoutMetadata are the routes that an operator needs when a cluster cannot start.
+var withoutMetadata = []string{"GET /v1/status", "GET /v1/explain", "GET /v1/replicas", "POST /v1/proceed-without"}
+
 // New returns the handler for a node's HTTP port.
 func New(opts Options) http.Handler {
 	if opts.Verifier == nil {
@@ -74,6 +78,10 @@ func New(opts Options) http.Handler {
 	mux.HandleFunc("GET /readyz", s.ready)
 	mux.Handle("GET /metrics", s.metrics())
 	for _, route := range slices.Concat(s.v1(), profiles()) {
+		gate := gate
+		if slices.Contains(withoutMetadata, route.Pattern) {
+			gate.Cluster = func() *meta.Cluster { return withOperators(opts.Feed.Cluster()) }
+		}
 		mux.Handle(route.Pattern, gate.Require(route.Role, route.Handler))
 	}
 	mux.Handle("/api/", (&rabbit.API{

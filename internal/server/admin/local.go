@@ -5,6 +5,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/control/steward"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
 )
@@ -21,6 +22,9 @@ type Local interface {
 	// Recover asks a group's copies on the given nodes what a recovery from a
 	// minority would mean, and carries it out if it has consent.
 	Recover(ctx context.Context, q *meta.Queue, nodes []ident.Node, consent Consent) (Recovery, error)
+	// ProceedWithout asks every node what its copies wait for, and has them stop waiting
+	// for the given disks, if any. by names who accepted the risk.
+	ProceedWithout(ctx context.Context, disks []ident.Node, by string) (registrar.Survey, error)
 	// Connections lists the node's AMQP clients.
 	Connections() []gateway.Connection
 	// CloseConnection closes the one with this name, and reports whether there was one.

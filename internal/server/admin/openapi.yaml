@@ -135,6 +135,17 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/MovesRequest"}}}
       responses: {"200": {$ref: "#/components/responses/Outcome"}, default: {$ref: "#/components/responses/Refusal"}}
+  /v1/proceed-without:
+    post:
+      operationId: proceedWithout
+      summary: Stop waiting for silent nodes
+      description: This can lose confirmed messages. Without `accept_risk` it changes nothing, and says what waits. It needs no metadata leader.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ProceedRequest"}}}
+      responses:
+        "200": {description: What was waiting., content: {application/json: {schema: {$ref: "#/components/schemas/Proceeding"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/recover:
     post:
       operationId: recover
@@ -222,6 +233,25 @@ components:
         all_blocked: {type: boolean, description: "Every queue that has lost its majority, in place of `queues`."}
         accept_loss: {type: boolean}
         recreate_empty: {type: boolean, description: "Also start again, empty, the queues of which no copy answers."}
+    ProceedRequest:
+      type: object
+      required: [nodes]
+      properties:
+        nodes: {$ref: "#/components/schemas/Names"}
+        accept_risk: {type: boolean}
+    Proceeding:
+      type: object
+      properties:
+        proceeded: {type: boolean}
+        awaited:
+          type: array
+          items:
+            type: object
+            properties:
+              node: {type: string}
+              copies: {type: integer, description: The copies of queues that wait for it.}
+              metadata: {type: boolean}
+        unreached: {$ref: "#/components/schemas/Names"}
     Recoveries:
       type: object
       properties:

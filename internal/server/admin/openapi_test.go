@@ -53,7 +53,7 @@ func TestOpenAPIListsExactlyTheRoutes(t *testing.T) {
 
 func TestOpenAPIDescribesExactlyTheDocuments(t *testing.T) {
 	d := readDescription(t)
-	for _, doc := range []any{Status{}, Queues{}, Replicas{}, Explained{}, Audit{}, Preview{}, StopVerdict{}, Selection{}, DrainRequest{}, MovesRequest{}, SetAsideRequest{}, Outcome{}, RecoverRequest{}, Recoveries{}, web.Error{}} {
+	for _, doc := range []any{Status{}, Queues{}, Replicas{}, Explained{}, Audit{}, Preview{}, StopVerdict{}, Selection{}, DrainRequest{}, MovesRequest{}, SetAsideRequest{}, Outcome{}, RecoverRequest{}, Recoveries{}, ProceedRequest{}, Proceeding{}, web.Error{}} {
 		name := reflect.TypeOf(doc).Name()
 		d.check(t, name, &schema{Ref: name}, reflect.TypeOf(doc))
 	}

@@ -36,6 +36,7 @@ func (s *server) v1() []web.Route {
 		web.Admin("POST /v1/undrain", s.onNodes(func(sel meta.Selection, by string) meta.Command {
 			return meta.Undrain{Selection: sel, By: by}
 		})),
+		web.Admin("POST /v1/proceed-without", s.proceedWithout),
 		web.Admin("POST /v1/remove", s.remove),
 		web.Admin("POST /v1/set-aside/delete", s.deleteSetAside),
 		web.Admin("POST /v1/admit", s.onNodes(func(sel meta.Selection, by string) meta.Command {

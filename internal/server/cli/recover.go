@@ -19,7 +19,7 @@ const queueLoss = `
 If you accept the loss:
   - Messages that were confirmed, but had not reached the surviving copy, are gone for good.
   - Messages that were acknowledged may come again. All that remain are flagged as redelivered.
-  - The copies that are given up are erased if their nodes return.
+  - If their nodes return, the copies that are given up are set aside, for ` + "`drover inspect`" + ` to salvage.
 `
 
 const metadataLoss = `
@@ -43,7 +43,7 @@ func (p Program) recover() *cobra.Command {
 		Use:   "recover QUEUE... | --all-blocked | --metadata --at HOST:PEERPORT --secret-file FILE",
 		Short: "Restart queues, or the metadata, that have lost their majority for good",
 		Long: `Restart queues, or the metadata, from the best copy that is left, when a majority is gone for good.
-This is the one command that can lose a confirmed message. Without --accept-loss it only says what may
+This can lose confirmed messages. Without --accept-loss it only says what may
 be lost. It refuses while a majority answers. Recover the metadata first, if it is down too.`,
 	}
 	f := cmd.Flags()

@@ -70,7 +70,8 @@ On SIGTERM or an interrupt it hands over its leaders and clients, then stops.`,
 	f.StringVar(&cfg.TLSKey, "tls-key", "", "the PEM `FILE` with its key")
 	f.StringVar(&cfg.Product, "product-name", "Drover", "the `NAME` that AMQP clients are told; some behave differently for RabbitMQ")
 	f.DurationVar(&cfg.RepairAfter, "repair-after", time.Minute, "how long a node may stay dead before its copies are replaced")
-	f.DurationVar(&cfg.WitnessWait, "witness-wait", 30*time.Second, "after a restart, how long a copy waits for a silent voter to vouch that this disk is not an old one")
+	f.StringVar(&cfg.MarkDir, "mark-dir", "", "a `DIR` on a tmpfs that outlives this process, where it notes how far its disk is synced (default /dev/shm/drover-UID)")
+	f.BoolVar(&cfg.TrustDisks, "trust-disks-never-roll-back", false, "after a power cut, do not wait for silent nodes; a disk that is restored from a snapshot can then lose confirmed messages")
 	f.IntVar(&cfg.Neighbours, "neighbours", 0, "about how many nodes each node shares queues with (0 lets Drover choose)")
 	f.IntVar(&cfg.MovesMax, "moves-max", 64, "how many moves this node leads at once, at most")
 	f.IntVar(&cfg.MoveRate, "move-rate", 0, "how many moves it starts in a second (0 adapts to commit latency)")
@@ -102,8 +103,6 @@ func checkNodeConfig(cfg node.Config) error {
 		return exitf(exitUsage, "--amqp-tls needs --tls-cert and --tls-key")
 	case cfg.RepairAfter <= 0:
 		return exitf(exitUsage, "--repair-after must be positive, such as 60s")
-	case cfg.WitnessWait <= 0:
-		return exitf(exitUsage, "--witness-wait must be positive, such as 30s")
 	case min(cfg.Neighbours, cfg.MovesMax, cfg.MoveRate) < 0:
 		return exitf(exitUsage, "--neighbours, --moves-max and --move-rate must not be negative")
 	}

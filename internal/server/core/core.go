@@ -18,6 +18,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/controller"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/control/steward"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/net/peer"
@@ -29,21 +30,31 @@ import (
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
-// ErrUntrustedDisk stops a node whose disk is damaged, or has forgotten synced
-// writes. The caller runs SetAside and starts it again, as a new node.
-var ErrUntrustedDisk = errors.New("the data directory cannot be trusted")
+var (
+	// ErrUntrustedDisk stops a node whose disk is damaged beyond repair. The caller
+	// runs SetAside and starts it again, as a new node.
+	ErrUntrustedDisk = errors.New("the data directory cannot be trusted")
+	// ErrOldDisk stops a node that has been shown a later state of its own disk. The
+	// caller starts it again, and its replicas then catch up before they take part.
+	ErrOldDisk = errors.New("the data directory is an old copy")
+)
 
 // Config describes a node. Zero values mean defaults, where there are any.
 type Config struct {
 	Name, Rack, Addr string
 	Seeds            []string
 
-	RepairAfter, WitnessWait time.Duration
-	Neighbours               int
-	MovesMax, MoveRate       int
+	RepairAfter        time.Duration
+	Neighbours         int
+	MovesMax, MoveRate int
 
 	SegmentBytes, CacheBytes int
 	CheckpointBytes          int64
+
+	// Memory, if set, keeps the mark that tells a crash from a disk that went back in time.
+	Memory peer.Memory
+	// TrustDisk does without such evidence. See peer.Start.
+	TrustDisk bool
 
 	// Clients counts the node's AMQP connections.
 	Clients func() int
@@ -60,15 +71,16 @@ type Config struct {
 
 // Core is the parts of a node. All but Log and Health are nil until Config.OnStart.
 type Core struct {
-	Log      *wal.Log
-	Health   *health.Monitor
-	Mesh     *peer.Mesh
-	Raft     *multiraft.Host
-	Queues   *queuehost.Host
-	Steward  *steward.Steward
-	Feed     *feed.Client
-	Sessions *session.Client
-	Broker   *broker.Broker
+	Log       *wal.Log
+	Health    *health.Monitor
+	Mesh      *peer.Mesh
+	Raft      *multiraft.Host
+	Queues    *queuehost.Host
+	Steward   *steward.Steward
+	Feed      *feed.Client
+	Registrar *registrar.Registrar
+	Sessions  *session.Client
+	Broker    *broker.Broker
 
 	loop           loop.Loop
 	aside          *asideKeeper
@@ -87,20 +99,22 @@ type Core struct {
 // is called before the loop runs.
 func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) {
 	monitor := health.NewMonitor(cfg.Name, cfg.Log)
+	var c *Core
 	log, err := wal.Open(fs, l, wal.Options{
 		SegmentBytes: cfg.SegmentBytes, CacheBytes: cfg.CacheBytes, Latency: cfg.Latency,
 		OnFault:    func(err error) { cfg.Log.Warn("the disk has a fault", "cause", err) },
 		OnDamage:   func(*wal.Stream) { cfg.OnFatal(distrustIfCorrupt(wal.ErrCorrupt)) },
 		Identified: func(*wal.Log) bool { return false },
+		OnSynced:   func(uint64) { c.synced() },
 	})
 	if err != nil {
 		return nil, distrustIfCorrupt(err)
 	}
-	id, err := peer.BeginRun(log, cfg.Name, l.Rand())
+	id, err := peer.BeginRun(log, peer.Start{Name: cfg.Name, Rand: l.Rand(), Memory: cfg.Memory, TrustDisk: cfg.TrustDisk})
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	c := &Core{Log: log, Health: monitor, checkup: checkup{monitor: monitor}, loop: l, config: cfg, aside: newAsideKeeper(l, fs, cfg.Log)}
+	c = &Core{Log: log, Health: monitor, checkup: checkup{monitor: monitor}, loop: l, config: cfg, aside: newAsideKeeper(l, fs, cfg.Log)}
 	// A peer that saw this run must never find the disk unaware of it.
 	log.Sync(func() {
 		if err := c.start(net, id); err != nil {
@@ -110,6 +124,21 @@ func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) 
 		cfg.OnStart()
 	})
 	return c, nil
+}
+
+func (c *Core) synced() {
+	if c.Mesh != nil {
+		c.Mesh.Synced()
+	}
+}
+
+// Close notes an orderly stop, and closes the disk. The loop must have stopped.
+func (c *Core) Close() error {
+	if c.Registrar != nil {
+		c.Raft.Evidence().Save()
+		c.Mesh.Identity().EndRun()
+	}
+	return c.Log.Close()
 }
 
 func distrustIfCorrupt(err error) error {
@@ -124,10 +153,7 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 	c.startedAt = l.Now()
 	c.Mesh = peer.New(l, net, c.Log, peer.Options{
 		Identity: id, Addr: cfg.Addr, Latency: cfg.Latency, Log: cfg.Log, OnForeign: c.turnedAway, Room: c.roomForMessages,
-		OnOldDisk: func(witness ident.Node) {
-			cfg.OnFatal(fmt.Errorf("%w: the node at %s has seen it further on than it is, so it is an old copy",
-				ErrUntrustedDisk, c.Mesh.AddrOf(witness)))
-		},
+		OnOldDisk: c.exposed,
 	})
 	c.Feed = feed.New(l, c.Mesh, c.Log, feed.Options{Name: cfg.Name, Rack: cfg.Rack, Seeds: cfg.Seeds, Latency: cfg.Latency, Health: c.Health, Log: cfg.Log})
 	c.controller = controller.New(l, c.Mesh, controller.Options{RepairAfter: cfg.RepairAfter, Neighbours: cfg.Neighbours, Log: cfg.Log})
@@ -136,13 +162,15 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 	c.Broker = broker.New(l, c.Sessions, c.Feed, broker.Options{Node: id.Node, Boot: id.Boot(), Mesh: c.Mesh, Log: cfg.Log})
 	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{Courier: c.courier, Admit: c.admit, Sealed: c.Feed.Changed, Latency: cfg.Latency, Log: cfg.Log})
 	c.Raft = multiraft.New(l, c.Mesh, c.Log, multiraft.Options{
-		NewMachine:  c.newMachine,
-		Decode:      decodeState,
-		Volatile:    c.Queues.Volatile,
-		OnChange:    func(g ident.Group) { c.Steward.Changed(g) },
-		OnCommit:    c.committed,
-		OnCorrupt:   func(err error) { cfg.OnFatal(distrustIfCorrupt(err)) },
-		WitnessWait: cfg.WitnessWait, CheckpointBytes: cfg.CheckpointBytes, Log: cfg.Log,
+		NewMachine:      c.newMachine,
+		Decode:          decodeState,
+		OnChange:        func(g ident.Group) { c.Steward.Changed(g) },
+		OnCommit:        c.committed,
+		OnCorrupt:       func(err error) { cfg.OnFatal(distrustIfCorrupt(err)) },
+		Holders:         c.holders,
+		EraNotice:       steward.EraNotice,
+		CheckpointBytes: cfg.CheckpointBytes, Log: cfg.Log,
+		Volatile: c.Queues.Volatile,
 	})
 	c.Steward = steward.New(l, c.Mesh, c.Raft, c.Feed, c.Queues, steward.Options{MovesMax: cfg.MovesMax, MoveRate: cfg.MoveRate, Health: c.Health, Log: cfg.Log})
 	for _, s := range c.Log.Streams() {
@@ -153,10 +181,7 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 	if err := c.Raft.Start(); err != nil {
 		return err
 	}
-	if cluster := c.Feed.Cluster(); cluster != nil {
-		c.setWitnesses(cluster)
-	}
-	c.Feed.OnCluster(c.setWitnesses)
+	c.Registrar = registrar.New(l, c.Mesh, c.Raft.Evidence(), c.Feed, c.Log, registrar.Options{Name: cfg.Name, Health: c.Health, Log: cfg.Log})
 	c.Feed.Start(inventory{c.Steward, c})
 	c.reviewStorage()
 	loop.Every(l, storagePeriod, c.reviewStorage)
@@ -171,18 +196,19 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 	return nil
 }
 
-func (c *Core) setWitnesses(cluster *meta.Cluster) {
-	var replaced []ident.Node
-	for _, n := range cluster.Nodes {
-		if n.Superseded {
-			replaced = append(replaced, n.ID)
-		}
+func (c *Core) exposed(by ident.Node) {
+	err := fmt.Errorf("%w: the node at %s has seen it further on than it is", ErrOldDisk, c.Mesh.AddrOf(by))
+	c.Log.Sync(func() { c.config.OnFatal(err) })
+}
+
+func (c *Core) holders(g ident.Group) []ident.Node {
+	if record := c.Steward.Record(g); record != nil {
+		return record.Holders()
 	}
-	c.Raft.SetWitnesses(cluster.Voters)
-	// What this disk says was replaced may be old news, and this disk an old one.
-	if c.Feed.Synced() {
-		c.Raft.SetReplaced(replaced)
+	if cluster := c.Feed.Cluster(); cluster != nil && g == ident.MetaGroup {
+		return cluster.Voters // It cannot wait to hear from itself.
 	}
+	return nil
 }
 
 func (c *Core) newMachine(g *multiraft.Replica) (m multiraft.Machine) {
@@ -251,7 +277,6 @@ func (c *Core) Init(admin meta.User, done func(bootstrapped bool, err error)) {
 	}
 	cluster := ident.Cluster(c.loop.Rand().Uint64() | 1)
 	self := meta.Node{ID: c.Mesh.Self(), Name: c.config.Name, Rack: c.config.Rack, Addr: c.config.Addr, Boot: c.Mesh.Boot()}
-	c.Raft.SetWitnesses([]ident.Node{self.ID})
 	if err := c.Raft.Bootstrap(ident.MetaGroup, multiraft.Label{}, []ident.Node{self.ID}, controller.InitialState(cluster, self, admin)); err != nil {
 		done(false, err)
 		return

@@ -36,7 +36,8 @@ type inventory struct {
 func (i inventory) Vitals() meta.Vitals {
 	c, log := i.core, i.core.Log.Stats()
 	v := meta.Vitals{
-		Bytes: log.LiveBytes, Full: c.DiskFull(), ConfirmP99: c.Sessions.Stats().ConfirmP99,
+		Rejoining: !c.Raft.Evidence().Settled(),
+		Bytes:     log.LiveBytes, Full: c.DiskFull(), ConfirmP99: c.Sessions.Stats().ConfirmP99,
 		DiskBytes: log.TotalBytes, DiskFreeBytes: log.FreeBytes, DiskReserveBytes: c.Log.LowMarkBytes(),
 		ClientLoad: int64(c.clientMessages.PerSecond * steward.ClientMessageLoad),
 		Empty:      c.bare() && c.expungedAt > c.Log.Position(), Storage: c.storage,

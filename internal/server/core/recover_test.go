@@ -254,6 +254,9 @@ func TestARecoveryThatIsOvertakenByEventsChangesNothing(t *testing.T) {
 			r.crash(lost...)
 			r.RunFor(8 * time.Second)
 			p := r.assess(via, q.Group, copies)
+			for _, n := range lost {
+				n.flags = func(c *Config) { c.TrustDisk = true } // Otherwise they would wait for the paused survivor.
+			}
 
 			var err error
 			order := func() { via.Steward.Recover(p, "test", func(e error) { err = e }) }
@@ -262,7 +265,7 @@ func TestARecoveryThatIsOvertakenByEventsChangesNothing(t *testing.T) {
 				via.loop.Post(order)
 			}
 			if r.start(lost...); paused {
-				r.RunFor(40 * time.Second) // They wait for their witness.
+				r.RunFor(40 * time.Second)
 			}
 			c.publish("b")
 			if paused {

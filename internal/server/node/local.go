@@ -68,7 +68,7 @@ func explanation(answers []steward.Testimony, asked []ident.Node, cluster *meta.
 	}
 	// To the others, a restarted copy that keeps silent only seems slow.
 	for _, t := range answers {
-		if t.Next.Reason == reconcile.Clearing && best.Next.Action == reconcile.Wait && best.Next.Node == t.Node {
+		if t.Next.Reason == reconcile.Rejoining && best.Next.Action == reconcile.Wait && (best.Next.Node == t.Node || !best.Leading) {
 			best.Next = t.Next
 		}
 	}

@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
+	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/net/transport"
 	"github.com/drover-mq/drover/internal/raft/wal"
 	"github.com/drover-mq/drover/internal/server/core"
@@ -30,7 +32,9 @@ type Config struct {
 	Secret                                                []byte
 	Join                                                  []string
 	AMQP, AMQPTLS, HTTP, Peer, Advertise, TLSCert, TLSKey string
-	RepairAfter, WitnessWait                              time.Duration
+	MarkDir                                               string
+	TrustDisks                                            bool
+	RepairAfter                                           time.Duration
 	Neighbours, MovesMax, MoveRate                        int
 	Log                                                   *slog.Logger
 }
@@ -64,6 +68,9 @@ func Serve(ctx context.Context, cfg Config) error {
 			return fmt.Errorf("%w. Nothing was changed. Run the newer version, or start with an empty --data to be given fresh copies", err)
 		} else if errors.Is(err, syscall.EADDRINUSE) {
 			return fmt.Errorf("%w. Stop whatever listens there, or choose another port", err)
+		} else if errors.Is(err, core.ErrOldDisk) {
+			cfg.Log.Warn("starting again, so that each copy catches up before it takes part", "cause", err)
+			continue
 		} else if !errors.Is(err, core.ErrUntrustedDisk) {
 			return err
 		}
@@ -97,15 +104,21 @@ func (n *node) run(ctx context.Context, l loop.Loop, fs disk.FS) (err error) {
 	alive, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
 	n.alive = alive
+	var memory peer.Memory
+	if marks := openMarkDir(cmp.Or(cfg.MarkDir, defaultMarkDir()), cfg.Log, fail); marks != nil {
+		defer marks.close()
+		memory = marks
+	}
 	n.core, err = core.Open(l, fs, network{n}, core.Config{
 		Name: cfg.Name, Rack: cfg.Rack, Addr: cfg.Advertise, Seeds: cfg.Join,
-		RepairAfter: cfg.RepairAfter, WitnessWait: cfg.WitnessWait, Neighbours: cfg.Neighbours, MovesMax: cfg.MovesMax, MoveRate: cfg.MoveRate, Log: cfg.Log,
+		RepairAfter: cfg.RepairAfter, Memory: memory, TrustDisk: cfg.TrustDisks,
+		Neighbours: cfg.Neighbours, MovesMax: cfg.MovesMax, MoveRate: cfg.MoveRate, Log: cfg.Log,
 		Clients: n.clients, Latency: &n.latency, OnStart: func() { close(n.started) }, OnFatal: fail,
 	})
 	if err != nil {
 		return err
 	}
-	defer n.core.Log.Close()
+	defer n.core.Close()
 	n.peers, err = transport.Listen(transport.Options{
 		Listen: cfg.Peer, Secret: cfg.Secret, Handler: network{n}, Gather: n.loop.Gather, Answer: n.answer, Log: cfg.Log,
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/control/steward"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 	"github.com/drover-mq/drover/internal/server/admin"
@@ -59,6 +60,17 @@ func (n local) Recover(ctx context.Context, q *meta.Queue, nodes []ident.Node, c
 				done(r, nil)
 			}
 		})
+	})
+}
+
+func (n local) ProceedWithout(ctx context.Context, disks []ident.Node, by string) (registrar.Survey, error) {
+	return loop.Await(ctx, n.loop, func(done func(registrar.Survey, error)) {
+		finish := func(s registrar.Survey) { done(s, nil) }
+		if waits := n.core.Registrar.Waits; len(disks) == 0 {
+			waits.Survey(finish)
+		} else {
+			waits.ProceedWithout(disks, by, finish)
+		}
 	})
 }
 

@@ -22,9 +22,10 @@ type Net struct {
 	// NoRelays loses every relayed frame, so that a cut between two nodes parts them.
 	NoRelays bool
 
-	world   *virtual.World
-	ports   map[string]*Port
-	arrival map[route]time.Duration
+	world    *virtual.World
+	ports    map[string]*Port
+	memories map[string]Memory
+	arrival  map[route]time.Duration
 }
 
 type route struct {
@@ -53,7 +54,7 @@ type Port struct {
 func New(w *virtual.World) *Net {
 	return &Net{
 		Delay: func(_, _ string) time.Duration { return time.Duration(100+w.Rand().IntN(400)) * time.Microsecond },
-		world: w, ports: map[string]*Port{}, arrival: map[route]time.Duration{},
+		world: w, ports: map[string]*Port{}, memories: map[string]Memory{}, arrival: map[route]time.Duration{},
 	}
 }
 
@@ -118,10 +119,30 @@ func (s *Store) Position() uint64 { return s.Synced }
 // Stalled implements peer.Store.
 func (s *Store) Stalled() time.Duration { return s.Stall }
 
+// Memory is a machine's peer.Memory. To clear it is to reboot the machine.
+type Memory map[ident.Node]peer.LocalMark
+
+// Load implements peer.Memory.
+func (m Memory) Load(n ident.Node) (peer.LocalMark, bool) {
+	mark, ok := m[n]
+	return mark, ok
+}
+
+// Store implements peer.Memory.
+func (m Memory) Store(n ident.Node, mark peer.LocalMark) { m[n] = mark }
+
+// Memory returns that of the machine at addr.
+func (n *Net) Memory(addr string) Memory {
+	if n.memories[addr] == nil {
+		n.memories[addr] = Memory{}
+	}
+	return n.memories[addr]
+}
+
 // Mesh starts a run of the node whose disk is s, named after its address. A
 // cluster of zero leaves a new node unjoined.
 func (n *Net) Mesh(l loop.Loop, s peer.Store, cluster ident.Cluster, o peer.Options) (*peer.Mesh, *Port) {
-	id, err := peer.BeginRun(s, o.Addr, l.Rand())
+	id, err := peer.BeginRun(s, peer.Start{Name: o.Addr, Rand: l.Rand(), Memory: n.Memory(o.Addr)})
 	if err != nil {
 		panic(err)
 	}

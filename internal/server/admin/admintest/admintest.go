@@ -20,6 +20,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/control/steward"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
 	"github.com/drover-mq/drover/internal/server/admin"
@@ -223,6 +224,19 @@ func (l local) Explain(_ context.Context, _ ident.Group, nodes []ident.Node) (ad
 		e.Copies = append(e.Copies, admin.CopyState{Node: id, Replica: ident.Replica(i + 1), Voter: true, Answered: !n.Down, Term: 2, LastIndex: 7})
 	}
 	return e, nil
+}
+
+// ProceedWithout has one copy wait for each node that is down.
+func (l local) ProceedWithout(context.Context, []ident.Node, string) (registrar.Survey, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	survey := registrar.Survey{Waits: map[ident.Node]registrar.Wait{}}
+	for _, n := range l.state.Nodes() {
+		if n.Down {
+			survey.Waits[n.ID], survey.Silent = registrar.Wait{Queues: 1}, append(survey.Silent, n.ID)
+		}
+	}
+	return survey, nil
 }
 
 func (l local) Recover(_ context.Context, _ *meta.Queue, nodes []ident.Node, consent admin.Consent) (r admin.Recovery, _ error) {

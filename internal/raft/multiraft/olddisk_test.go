@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
-	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
@@ -68,7 +67,7 @@ func TestAnOldDiskFromBeforeAMoveAsksItsLearner(t *testing.T) {
 }
 
 // The leader's last entry reaches the learner's disk and no other, not even its own.
-// A learner cannot stand, so voters that held out for its log would elect nobody.
+// The voters hold out for its log if it answers, so then it has to lead for a moment.
 func TestALearnerWithTheLongestLogDoesNotDelayAnElection(t *testing.T) {
 	for name, returns := range map[string]bool{"it answers first": true, "it stays away": false} {
 		t.Run(name, func(t *testing.T) {
@@ -91,10 +90,10 @@ func TestALearnerWithTheLongestLogDoesNotDelayAnElection(t *testing.T) {
 						c.Fatal("the scene is not set")
 					}
 				}
-				c.commit(1, 10) // It waits 2 s for a leader, where a witness is waited for 30.
+				c.commit(1, 10)
 				c.agree(voters...)
-				if got := len(c.bodies(l)); got != 6 {
-					c.Fatalf("%d entries, where 6 were committed", got)
+				if got, want := len(c.bodies(l)), map[bool]int{false: 6, true: 7}[returns]; got != want {
+					c.Fatalf("%d entries, not %d", got, want)
 				}
 			})
 		})
@@ -104,14 +103,29 @@ func TestALearnerWithTheLongestLogDoesNotDelayAnElection(t *testing.T) {
 // As before a move, but the voter that left has come back with another disk, so it
 // is not waited for. Then the learner must be, for it starts a second late.
 func TestAnOldDiskWaitsForItsLearnerIfAVoterHasAnotherDisk(t *testing.T) {
+	afterAMoveAndAWipe(t, true)
+}
+
+// The same, but no disk that answers has ever heard of the learner. Only the metadata has.
+func TestAnOldDiskSearchesTheMetadatasHoldersIfAVoterHasAnotherDisk(t *testing.T) {
+	afterAMoveAndAWipe(t, false)
+}
+
+func afterAMoveAndAWipe(t *testing.T, learnerKnown bool) {
 	seeds(t, 4, func(c *testCluster) {
 		l, laggard, leaves, joins := c.leader(), c.nodes[1], c.nodes[2], c.nodes[3]
-		successor := c.addLearner(joins)
+		successor := l.group().Config().NextReplica
+		if learnerKnown {
+			c.addLearner(joins)
+		}
 		c.commit(1, 10)
 		c.RunFor(time.Second)
 		c.cut[laggard.addr] = true
 		c.RunFor(3 * time.Second)
 		old := l.disk.Clone()
+		if !learnerKnown {
+			c.addLearner(joins)
+		}
 		c.change(member.Change{Op: member.Demote, Replica: 3, Successor: successor})
 		c.change(member.Change{Op: member.Promote, Replica: successor})
 		c.change(member.Change{Op: member.Remove, Replica: 3})
@@ -120,7 +134,7 @@ func TestAnOldDiskWaitsForItsLearnerIfAVoterHasAnotherDisk(t *testing.T) {
 		c.blackout(l, old)
 		for _, n := range []*testNode{l, laggard} {
 			c.start(n)
-			n.SetReplaced([]ident.Node{leaves.id()})
+			n.evidence.SetReplaced(leaves.id(), true)
 		}
 		c.RunFor(time.Second)
 		c.start(joins)
@@ -142,7 +156,7 @@ func (c *testCluster) survive(want []string, old *testNode) {
 
 // A leader of two commits an entry with the third voter, which has yet to hear that
 // it is one. After the blackout only that copy holds the entry, and it cannot stand.
-func TestAVoterBorrowsFromOneThatTakesItselfForALearner(t *testing.T) {
+func TestAVoterThatTakesItselfForALearnerPassesOnItsLog(t *testing.T) {
 	for name, order := range map[string][]int{"it starts first": {3, 0, 1}, "it starts last": {0, 1, 3}} {
 		t.Run(name, func(t *testing.T) {
 			seeds(t, 4, func(c *testCluster) {
@@ -160,7 +174,7 @@ func TestAVoterBorrowsFromOneThatTakesItselfForALearner(t *testing.T) {
 				c.RunFor(0)
 				c.net.Lose = func(from, _ string) bool { return from == l.addr }
 				c.await("commit", time.Second, func() bool { return len(l.group().machine.(*keeper).live) == 2 })
-				if third.group().isVoter() || other.group().LastIndex() >= third.group().LastIndex() {
+				if third.group().members.isVoter() || other.group().LastIndex() >= third.group().LastIndex() {
 					c.Fatal("the scene is not set")
 				}
 				c.blackout(l, old)
@@ -174,9 +188,9 @@ func TestAVoterBorrowsFromOneThatTakesItselfForALearner(t *testing.T) {
 	}
 }
 
-// The restarted voter holds out for the learner's log, but is too far behind to borrow
-// it. The other voter has not restarted, and learns of that log only by failing.
-func TestAVoterThatNobodyElectsBorrows(t *testing.T) {
+// The restarted voter holds out for the learner's log, and is so far behind that it
+// needs a snapshot of it.
+func TestACaretakerCanSendASnapshot(t *testing.T) {
 	seeds(t, 4, func(c *testCluster) {
 		l, stays, restarts, learner := c.leader(), c.nodes[1], c.nodes[2], c.nodes[3]
 		c.addLearner(learner)
@@ -194,7 +208,7 @@ func TestAVoterThatNobodyElectsBorrows(t *testing.T) {
 		c.RunFor(50 * time.Millisecond)
 		c.crash(l)
 		c.start(restarts)
-		restarts.SetReplaced([]ident.Node{l.id()})
+		restarts.evidence.SetReplaced(l.id(), true)
 		if learner.group().stream.FirstIndex() <= restarts.group().LastIndex()+1 || stays.group().LastIndex() >= learner.group().LastIndex() {
 			c.Fatal("the scene is not set")
 		}

@@ -7,16 +7,14 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
-var loanSeeds = flag.Uint64("loans", 20, "how many seeds of lending to run")
+var caretakerSeeds = flag.Uint64("caretakers", 20, "how many seeds with caretakers to run")
 
-// Turmoil in which learners often hear more than voters do, and every copy borrows on a whim.
-func TestAnyLoanIsSafe(t *testing.T) {
-	for seed := range *loanSeeds {
+// Turmoil in which learners often hear more than voters do, and stand as caretakers on a whim.
+func TestAnyCaretakerIsSafe(t *testing.T) {
+	for seed := range *caretakerSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			u := newTurmoil(newCluster(t, seed, 5))
@@ -36,9 +34,9 @@ func TestAnyLoanIsSafe(t *testing.T) {
 					u.heal()
 				case draw < 40:
 					u.on(u.anyNode(), func(g *Replica) {
-						if g.cleared && !g.isRaftLeader() {
-							g.forgetLeader()
-							g.borrow()
+						if g.TakesPart() && g.lead == nil {
+							g.election.forgetLeader()
+							g.election.standAsCaretaker()
 						}
 					})
 				default:
@@ -62,7 +60,7 @@ func TestAnyLoanIsSafe(t *testing.T) {
 
 // checkChanges fails if a log holds two changes that are not known to be committed.
 func (u *turmoil) checkChanges(g *Replica) {
-	if g.applied == g.hard.Commit && g.pendingConfig().Version > g.config.Version+1 {
+	if pending, _ := g.members.pendingConfig(); g.applied == g.hard.Commit && pending.Version > g.members.config.Version+1 {
 		u.Fatalf("replica %d holds two uncommitted changes", g.replica)
 	}
 }
@@ -71,12 +69,12 @@ func (u *turmoil) checkChanges(g *Replica) {
 func (u *turmoil) favourLearners() {
 	for _, l := range u.nodes {
 		g := l.group()
-		if l.down || g == nil || !g.isRaftLeader() {
+		if l.down || g == nil || g.lead == nil {
 			continue
 		}
 		for _, n := range u.nodes {
 			if o := n.group(); n != l && o != nil {
-				u.severed[[2]string{l.addr, n.addr}] = o.isVoter() && u.Rand().IntN(4) > 0
+				u.severed[[2]string{l.addr, n.addr}] = o.members.isVoter() && u.Rand().IntN(4) > 0
 			}
 		}
 		u.on(l, func(g *Replica) {
@@ -91,38 +89,4 @@ func (u *turmoil) favourLearners() {
 			}
 		})
 	}
-}
-
-// A loan that comes late must not replace what the voter has acknowledged since.
-// One that is taken brings the lender's term, and is acknowledged to nobody.
-func TestALoanOnlyLengthensALog(t *testing.T) {
-	seeds(t, 4, func(c *testCluster) {
-		c.addLearner(c.nodes[3])
-		c.commit(1, 10)
-		c.RunFor(3 * time.Second)
-		voter, lender := c.nodes[1].group(), c.nodes[3].group()
-		lend := func(after entryID, term uint64) {
-			c.nodes[3].loop.Post(func() {
-				lender.transmit(lender.envelope(kindLoan, voter.replica), &raftpb.Message{
-					Type: raftpb.MsgApp, Term: term, Index: after.index, LogTerm: after.term,
-					Entries: []raftpb.Entry{{Term: term, Data: []byte("lent")}},
-				})
-			})
-			c.RunFor(20 * time.Millisecond)
-		}
-		before := voter.lastEntry()
-		c.commit(1, 10)
-		c.RunFor(10 * time.Millisecond)
-		c.crash(c.nodes[0])
-		c.crash(c.nodes[2])
-		c.RunFor(3 * time.Second)
-		held := voter.lastEntry()
-		if lend(before, held.term+1); voter.lastEntry() != held {
-			c.Fatal("a loan replaced an acknowledged entry")
-		}
-		lend(held, held.term+1)
-		if voter.LastIndex() != held.index+1 || voter.Term() != held.term+1 || voter.Leader() != 0 {
-			c.Fatalf("log %v, term %d, leader %v", voter.lastEntry(), voter.Term(), voter.Leader())
-		}
-	})
 }

@@ -1,0 +1,36 @@
+package meta
+
+import (
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/raft/rejoin"
+)
+
+// Register stores a node's Registration, unless the metadata has a later one. A zero
+// one only reads. The Result has the Registration that is in force, and NextGroup.
+//
+// A run can send it only once its Join has committed, and Join refuses a run that is
+// earlier than the last. So a late proposal of a former run never replaces a live one's.
+type Register struct {
+	Node         ident.Node
+	Registration rejoin.Registration
+}
+
+func (c Register) apply(s *State) (Result, *Error) {
+	if _, known := s.Node(c.Node); !known {
+		return Result{}, Errorf(NotFound, "node %v has not joined", c.Node)
+	}
+	current := s.registrations[c.Node]
+	changed := c.Registration.Supersedes(current)
+	if changed {
+		current, s.registrations[c.Node] = c.Registration, c.Registration
+	}
+	return Result{Changed: changed, Registration: &current, NextGroup: s.NextGroup}, nil
+}
+
+// forgetSuspensions follows a Rewind, whose lost entries may have lifted any of them.
+func (s *State) forgetSuspensions() {
+	for n, r := range s.registrations {
+		r.Suspensions = nil
+		s.registrations[n] = r
+	}
+}

@@ -1,0 +1,199 @@
+// Package registrar gets a node's replicas the evidence that lets them rejoin after a
+// restart (see package rejoin), and leaves evidence for the next one.
+//
+// At each start it reads the metadata's record of the node's last run, has the verdict
+// on that synced, and then registers this run. Afterwards it records in the metadata
+// which nodes this one has stopped dealing with because they are down, so that a power
+// cut does not make it wait for them (this file).
+//
+// When replicas must wait all the same, it says for whom, and carries an operator's
+// decision to go on without them (waits.go).
+package registrar
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/raft/multiraft"
+	"github.com/drover-mq/drover/internal/raft/rejoin"
+)
+
+// Feed is the registrar's link to the metadata.
+type Feed interface {
+	Cluster() *meta.Cluster
+	OnCluster(func(*meta.Cluster))
+	Synced() bool
+	Connected() bool
+	Do(meta.Command, func(meta.Result, error))
+}
+
+// Store is the node's log.
+type Store interface {
+	Get(key string) []byte
+	Put(key string, value []byte)
+	Sync(done func())
+	Position() uint64
+}
+
+// Options configure a Registrar.
+type Options struct {
+	Name   string
+	Health *health.Monitor
+	Log    *slog.Logger
+}
+
+// reviewPeriod is how often the registrar looks for work that no event has announced.
+const reviewPeriod = 250 * time.Millisecond
+
+// Registrar is used only on the loop.
+type Registrar struct {
+	loop     loop.Loop
+	mesh     *peer.Mesh
+	evidence *multiraft.Evidence
+	feed     Feed
+	store    Store
+	log      *slog.Logger
+
+	judged bool // the verdict on the last run has been taken
+	busy   bool // one step is under way; there is never a second
+	seq    uint64
+	// down are the nodes that the metadata has as down, in order of ID.
+	down []meta.Node
+	// suspended are the nodes that the host does not deal with, and from which position.
+	// Invariant: it includes every node that the metadata may have as suspended by this run.
+	suspended map[ident.Node]uint64
+	// recorded says that the metadata is known to have exactly those.
+	recorded bool
+
+	Waits *Waits
+}
+
+// New starts a registrar.
+func New(l loop.Loop, mesh *peer.Mesh, evidence *multiraft.Evidence, feed Feed, store Store, o Options) *Registrar {
+	r := &Registrar{loop: l, mesh: mesh, evidence: evidence, feed: feed, store: store, log: o.Log, suspended: map[ident.Node]uint64{}}
+	r.Waits = newWaits(l, mesh, evidence, feed, store, o)
+	if c := feed.Cluster(); c != nil {
+		evidence.SetMetadataVoters(c.Voters)
+	}
+	feed.OnCluster(r.clusterChanged)
+	mesh.Subscribe(func(n ident.Node, e peer.Event) {
+		if _, suspended := r.suspended[n]; suspended && e == peer.Up {
+			r.review()
+		}
+	})
+	loop.Every(l, reviewPeriod, r.review)
+	return r
+}
+
+func (r *Registrar) clusterChanged(c *meta.Cluster) {
+	r.evidence.SetMetadataVoters(c.Voters)
+	r.down = r.down[:0]
+	for _, n := range c.Nodes {
+		if n.Down && n.ID != r.mesh.Self() {
+			r.down = append(r.down, n)
+		}
+	}
+	r.review()
+}
+
+// review starts the next step, if there is one.
+func (r *Registrar) review() {
+	if r.busy || !r.feed.Connected() {
+		return
+	}
+	if !r.judged {
+		r.judge()
+		return
+	}
+	wanted := r.wanted()
+	if !r.recorded || !slices.Equal(wanted, slices.Sorted(maps.Keys(r.suspended))) {
+		r.register(wanted)
+	}
+}
+
+// judge reads the record of the last run. It does so through the metadata's log, since
+// an old copy of the record could pass an old disk.
+func (r *Registrar) judge() {
+	r.busy = true
+	r.feed.Do(meta.Register{Node: r.mesh.Self()}, func(result meta.Result, err error) {
+		r.busy = false
+		if err != nil || !r.mesh.CheckRun(r.feed.Cluster().Leader, result.Registration.Boot) {
+			return
+		}
+		doubt := r.evidence.Judge(*result.Registration, result.NextGroup)
+		r.judged = true
+		switch doubt.Trust {
+		case rejoin.Doubted:
+			r.log.Info("the last run left no proof that this disk is current, as after a power cut; each copy first asks the others how far they are")
+		case rejoin.Lost:
+			r.log.Warn("this disk is an old copy; each of its copies catches up before it votes")
+		}
+		r.review()
+	})
+}
+
+// wanted returns the nodes that should be suspended, in order: those that share a group
+// with this node, and that neither it nor the metadata's leader can reach.
+func (r *Registrar) wanted() (nodes []ident.Node) {
+	for _, n := range r.down {
+		if r.evidence.Shares(n.ID) && !r.mesh.Heard(n.ID) {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	return nodes
+}
+
+// register records this run, with the given nodes suspended.
+func (r *Registrar) register(wanted []ident.Node) {
+	r.busy, r.recorded = true, false
+	added := slices.DeleteFunc(slices.Clone(wanted), func(n ident.Node) bool {
+		_, already := r.suspended[n]
+		return already
+	})
+	for _, n := range added {
+		r.evidence.Suspend(n)
+	}
+	// The position must cover all that those nodes were sent, and a leader sends entries
+	// before it has written them. So let this turn end, and then its writes. The same sync
+	// puts the verdict on the last run on disk before the record of that run is replaced.
+	r.loop.After(0, func() {
+		r.store.Sync(func() {
+			for _, n := range added {
+				r.suspended[n] = r.store.Position()
+			}
+			r.propose(wanted)
+		})
+	})
+}
+
+func (r *Registrar) propose(wanted []ident.Node) {
+	r.seq++
+	registration := rejoin.Registration{Boot: r.mesh.Boot(), Seq: r.seq}
+	for _, n := range wanted {
+		registration.Suspensions = append(registration.Suspensions, rejoin.Suspension{Node: n, Position: r.suspended[n]})
+	}
+	r.feed.Do(meta.Register{Node: r.mesh.Self(), Registration: registration}, func(result meta.Result, err error) {
+		r.busy = false
+		if err != nil || !r.mesh.CheckRun(r.feed.Cluster().Leader, result.Registration.Boot) {
+			return
+		}
+		r.recorded = true
+		for _, n := range slices.Sorted(maps.Keys(r.suspended)) {
+			if !slices.Contains(wanted, n) {
+				delete(r.suspended, n)
+				r.evidence.Resume(n)
+			}
+		}
+		if !r.evidence.Confirmed() {
+			r.evidence.Confirm()
+		}
+		r.review()
+	})
+}

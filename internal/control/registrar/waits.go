@@ -1,0 +1,208 @@
+package registrar
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/raft/multiraft"
+)
+
+const (
+	// warnAfter keeps the questions that are answered at once out of the warnings.
+	warnAfter = time.Second
+	// surveyPatience is how long a node that does not answer holds up a survey.
+	surveyPatience = 1500 * time.Millisecond
+	// notesKey holds the waivers that are yet to reach the metadata's audit list.
+	notesKey = "registrar/notes"
+)
+
+// Waits deals with replicas that cannot rejoin until some other node answers. Nothing
+// here needs the metadata to have a leader, since its own replicas may be among them.
+type Waits struct {
+	loop     loop.Loop
+	mesh     *peer.Mesh
+	evidence *multiraft.Evidence
+	feed     Feed
+	store    Store
+	opts     Options
+	log      *slog.Logger
+
+	// succeeded are the disks at whose address another now answers, under the same name.
+	succeeded map[ident.Node]bool
+	// awaited are the nodes that the warning names. waitingSince is zero without a wait.
+	awaited      []ident.Node
+	waitingSince time.Duration
+
+	surveys     map[uint64]*survey
+	askingAbout bool // whom the metadata waits for
+	notes       []meta.Note
+	noting      bool
+}
+
+// message is what two nodes' Waits exchange. One field is set.
+type message struct {
+	// Who asks whoever is at an address for its Name.
+	Who    bool     `cbor:"1,keyasint,omitempty"`
+	Name   string   `cbor:"2,keyasint,omitempty"`
+	Survey *request `cbor:"3,keyasint,omitempty"`
+	Reply  *reply   `cbor:"4,keyasint,omitempty"`
+}
+
+func newWaits(l loop.Loop, mesh *peer.Mesh, evidence *multiraft.Evidence, feed Feed, store Store, o Options) *Waits {
+	w := &Waits{
+		loop: l, mesh: mesh, evidence: evidence, feed: feed, store: store, opts: o, log: o.Log,
+		succeeded: map[ident.Node]bool{}, surveys: map[uint64]*survey{},
+	}
+	if b := store.Get(notesKey); b != nil && meta.Decode(b, &w.notes) != nil {
+		w.log.Warn("cannot read the record of an earlier proceed-without; only this node's log has it")
+	}
+	mesh.Handle(peer.Registrar, w.receive)
+	mesh.Subscribe(w.peerChanged)
+	feed.OnCluster(w.clusterChanged)
+	loop.Every(l, reviewPeriod, w.review)
+	return w
+}
+
+// clusterChanged never follows what the disk remembers, which may be an old disk's news.
+func (w *Waits) clusterChanged(c *meta.Cluster) {
+	for _, n := range c.Nodes {
+		w.evidence.SetReplaced(n.ID, n.Superseded || w.succeeded[n.ID])
+	}
+}
+
+func (w *Waits) peerChanged(n ident.Node, e peer.Event) {
+	if e == peer.Up && w.succeeded[n] {
+		delete(w.succeeded, n)
+		w.evidence.SetReplaced(n, false)
+	}
+}
+
+func (w *Waits) review() {
+	waits := w.evidence.Waits()
+	for _, n := range slices.Sorted(maps.Keys(waits)) {
+		if addr := w.mesh.AddrOf(n); addr != "" && !w.mesh.Heard(n) {
+			w.mesh.SendAddr(addr, peer.Registrar, meta.Encode(message{Who: true}))
+		}
+	}
+	w.warn(waits)
+	diverged := w.evidence.Diverged()
+	w.opts.Health.Set(health.CopiesDiverged, diverged > 0, "copies that were stopped because their history is not their queue's: %d", diverged)
+	w.askAboutMetadata()
+	w.submitNotes()
+}
+
+// warn raises the warning, and logs each change of whom it names.
+func (w *Waits) warn(waits map[ident.Node]Wait) {
+	if len(waits) == 0 {
+		w.waitingSince, w.awaited = 0, nil
+		w.opts.Health.Clear(health.CopiesWaiting, "")
+		return
+	}
+	if w.waitingSince == 0 {
+		w.waitingSince = w.loop.Now()
+	}
+	awaited := slices.Sorted(maps.Keys(waits))
+	if w.loop.Now()-w.waitingSince < warnAfter || slices.Equal(awaited, w.awaited) {
+		return
+	}
+	text := w.describe("copies wait", awaited)
+	if w.awaited != nil {
+		w.log.Warn(text)
+	}
+	w.awaited = awaited
+	w.opts.Health.Raise(health.CopiesWaiting, "", text)
+}
+
+func (w *Waits) describe(subject string, awaited []ident.Node) string {
+	var names, old []string
+	for _, n := range awaited {
+		names = append(names, w.nameOf(n))
+		if w.mesh.Heard(n) {
+			old = append(old, w.nameOf(n))
+		}
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	why := "which may hold confirmed writes that the others lack. Start them"
+	if len(old) == len(awaited) {
+		why = "whose disks are old or damaged, so that confirmed writes may be missing. Put the current disks back"
+	}
+	return fmt.Sprintf("%s for %s, %s; if that cannot be done, see `drover proceed-without %s`",
+		subject, strings.Join(names, ", "), why, strings.Join(names, " "))
+}
+
+func (w *Waits) nameOf(n ident.Node) string {
+	if c := w.feed.Cluster(); c != nil {
+		return c.NodeName(n)
+	}
+	return n.String()
+}
+
+// askAboutMetadata lets a node that cannot reach the metadata say whom that waits for.
+func (w *Waits) askAboutMetadata() {
+	const subject = "metadata"
+	c := w.feed.Cluster()
+	if c == nil || w.feed.Connected() {
+		w.opts.Health.Clear(health.CopiesWaiting, subject)
+		return
+	}
+	if w.askingAbout {
+		return
+	}
+	w.askingAbout = true
+	w.loop.After(warnAfter, func() {
+		if w.feed.Connected() {
+			w.askingAbout = false
+			return
+		}
+		w.survey(c.Voters, request{}, func(s Survey) {
+			w.askingAbout = false
+			awaited := slices.Sorted(maps.Keys(s.Waits))
+			awaited = slices.DeleteFunc(awaited, func(n ident.Node) bool { return !s.Waits[n].Metadata })
+			if len(awaited) == 0 {
+				w.opts.Health.Clear(health.CopiesWaiting, subject)
+			} else {
+				w.opts.Health.Raise(health.CopiesWaiting, subject, w.describe("the metadata waits", awaited))
+			}
+		})
+	})
+}
+
+func (w *Waits) receive(from ident.Node, data []byte) {
+	var m message
+	switch err := meta.Decode(data, &m); {
+	case err != nil:
+	case m.Who:
+		w.mesh.Send(from, peer.Registrar, meta.Encode(message{Name: w.opts.Name}))
+	case m.Name != "":
+		w.identified(from, m.Name)
+	case m.Survey != nil:
+		w.answer(from, m.Survey)
+	case m.Reply != nil:
+		w.collect(from, m.Reply)
+	}
+}
+
+// identified takes a disk's word of its name. A member that had that name and that
+// address is not coming back: its machine runs on another disk now.
+func (w *Waits) identified(disk ident.Node, name string) {
+	c := w.feed.Cluster()
+	if c == nil {
+		return
+	}
+	for _, n := range c.Nodes {
+		if n.ID != disk && n.Name == name && w.mesh.AddrOf(n.ID) == w.mesh.AddrOf(disk) {
+			w.succeeded[n.ID] = true
+			w.evidence.SetReplaced(n.ID, true)
+		}
+	}
+}

@@ -1,0 +1,233 @@
+package multiraft
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/raft/member"
+	"github.com/drover-mq/drover/internal/raft/rejoin"
+)
+
+// membership is a replica's view of who is in its group. It keeps Raft's electorate,
+// and the watch on the members' nodes, in step with the applied configuration.
+type membership struct {
+	r *Replica
+	// config is the latest that was applied, and prior the one before it.
+	config, prior member.Config
+	remotes       []*remote // the other members
+	// newcomer is the latest sender that config does not know yet. It may be the leader.
+	newcomer member.Member
+	// calledUp says that Raft counts the reserves of config as voters.
+	calledUp bool
+
+	// pending is what pendingConfig last found, for a log that ended at pendingAt.
+	pending   member.Config
+	pendingAt rejoin.EntryID
+}
+
+// remote is another member.
+type remote struct {
+	member.Member
+	// By its own word, and until it next takes part, it is halted or is asking to rejoin.
+	halted, rejoining bool
+	progress
+}
+
+func (ms *membership) remote(id ident.Replica) *remote {
+	for _, f := range ms.remotes {
+		if f.Replica == id {
+			return f
+		}
+	}
+	return nil
+}
+
+// nodeOf returns where a replica is. A copy that is behind must be able to
+// answer members that it has not heard of.
+func (ms *membership) nodeOf(id ident.Replica) ident.Node {
+	if f := ms.remote(id); f != nil {
+		return f.Node
+	}
+	if id == ms.newcomer.Replica {
+		return ms.newcomer.Node
+	}
+	return 0
+}
+
+// reachable reports whether it is worth sending to a member.
+func (ms *membership) reachable(f *remote) bool { return !f.lost && ms.r.inReach(f.Node) }
+
+// present reports whether a member can be expected to vote and to acknowledge.
+func (ms *membership) present(f *remote) bool { return ms.reachable(f) && !f.halted && !f.rejoining }
+
+// setStatus takes a member's word on whether it takes part. One that does not is
+// counted as down. It is not lost: it may be back when the group needs it.
+func (ms *membership) setStatus(f *remote, halted, rejoining bool) {
+	if f.halted != halted || f.rejoining != rejoining {
+		f.halted, f.rejoining, f.caughtUp = halted, rejoining, false
+		ms.r.changed()
+		ms.r.election.restart()
+	}
+}
+
+func (ms *membership) majorityPresent() bool {
+	return ms.config.Majority(func(m member.Member) bool {
+		f := ms.remote(m.Replica)
+		return f == nil || ms.present(f)
+	})
+}
+
+// isVoter reports whether Raft counts this replica as one.
+func (ms *membership) isVoter() bool {
+	self, _ := ms.config.Find(ms.r.replica)
+	return self.Voter || self.Reserve && ms.calledUp
+}
+
+// electorate is the configuration as this replica's Raft has it.
+func (ms *membership) electorate() member.Config {
+	if ms.calledUp {
+		return ms.config.CalledUp()
+	}
+	return ms.config
+}
+
+// countsReserves says how to count a group that is down to two voters in mid-move.
+// Each replica chooses for itself (see package member). It counts the pair for as long
+// as both are there, since that is the smaller majority. A reserve always counts all
+// four: if it has the longest log, nobody else can be elected.
+func (ms *membership) countsReserves() bool {
+	if !ms.config.HasReserves() {
+		return false
+	}
+	self, _ := ms.config.Find(ms.r.replica)
+	voterAbsent := slices.ContainsFunc(ms.remotes, func(f *remote) bool { return f.Voter && !ms.present(f) })
+	return self.Reserve || voterAbsent
+}
+
+func (ms *membership) reviewReserves() {
+	if needed := ms.countsReserves(); needed != ms.calledUp {
+		ms.calledUp = needed
+		ms.r.raft.SetElectorate(ms.electorate())
+		ms.r.wakeLeader()
+	}
+}
+
+// apply carries out a committed change.
+func (ms *membership) apply(ch member.Change) {
+	r := ms.r
+	next, err := ms.config.Apply(ch)
+	if err != nil {
+		return // Every copy refuses it alike.
+	}
+	removed := r.envelope(kindRemoved, ch.Replica)
+	added := ms.config.NextReplica
+	ms.set(ms.config, next)
+	ms.calledUp = ms.countsReserves()
+	r.raft.SetElectorate(ms.electorate())
+	thirdVoter := ch.Op == member.Promote && next.Voters()%2 == 1
+	if ch.Op == member.Remove || ch.Op == member.Adopt || thirdVoter {
+		// Commit indexes ride on the next entry, and after a move none may come.
+		// Copies that forgot such a promotion would need a voter that the group can spare.
+		r.stream.Append(r.hard, nil)
+	}
+	if r.lead == nil {
+		return
+	}
+	switch ch.Op {
+	case member.AddLearner:
+		r.lead.learnerAdded(ms.remote(added))
+	case member.Remove:
+		r.tellRemoved(removed)
+	}
+	r.lead.wake()
+}
+
+// set takes a configuration. The caller sees to it that Raft has it too.
+func (ms *membership) set(prior, c member.Config) {
+	h := ms.r.host
+	ms.prior, ms.config, ms.calledUp, ms.pendingAt = prior, c, false, rejoin.EntryID{}
+	for _, m := range c.Members {
+		if f := ms.remote(m.Replica); f != nil {
+			f.Member = m
+		} else if m.Replica != ms.r.replica {
+			ms.remotes = append(ms.remotes, &remote{Member: m})
+			h.watch(m.Node)
+		}
+	}
+	ms.remotes = slices.DeleteFunc(ms.remotes, func(f *remote) bool {
+		if _, stays := c.Find(f.Replica); stays {
+			return false
+		}
+		f.withdraw()
+		h.unwatch(f.Node)
+		return true
+	})
+	ms.meet(ms.newcomer)
+	ms.r.changed()
+}
+
+// meet notes a sender, if it is newer than our configuration. It may be the
+// leader, and unless its node is watched we would trust it for ever.
+func (ms *membership) meet(m member.Member) {
+	if m.Replica < ms.config.NextReplica || ms.r.halted {
+		m = member.Member{}
+	}
+	if m.Node != 0 {
+		ms.r.host.watch(m.Node)
+	}
+	if ms.newcomer.Node != 0 {
+		ms.r.host.unwatch(ms.newcomer.Node)
+	}
+	ms.newcomer = m
+}
+
+// pendingConfig is the configuration that would follow if all of the log committed,
+// or zero if the log holds no change that has yet to be applied.
+func (ms *membership) pendingConfig() (member.Config, error) {
+	r := ms.r
+	if last := r.lastEntry(); last != ms.pendingAt {
+		c, err := configAfter(ms.config, storage{r}, r.applied+1, last.Index)
+		if err != nil {
+			return member.Config{}, err
+		}
+		if c.Version == ms.config.Version {
+			c = member.Config{}
+		}
+		ms.pending, ms.pendingAt = c, last
+	}
+	return ms.pending, nil
+}
+
+// entrySource is a log, as far as configAfter needs one.
+type entrySource interface {
+	Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error)
+}
+
+// configAfter applies to c the changes among the entries from first to last.
+func configAfter(c member.Config, log entrySource, first, last uint64) (member.Config, error) {
+	for first <= last {
+		entries, err := log.Entries(first, last+1, 4<<20)
+		if err != nil {
+			return c, err
+		}
+		for _, e := range entries {
+			if e.Type != raftpb.EntryNormal {
+				c, _ = c.Apply(decodeChange(e.Data))
+			}
+		}
+		first += uint64(len(entries))
+	}
+	return c, nil
+}
+
+// decodeChange returns a change that Apply refuses if the data is malformed.
+func decodeChange(data []byte) member.Change {
+	var cc raftpb.ConfChange
+	if cc.Unmarshal(data) != nil {
+		return member.Change{}
+	}
+	return member.ReadChange(wire.NewReader(cc.Context))
+}

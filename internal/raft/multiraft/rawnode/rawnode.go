@@ -1,0 +1,188 @@
+// Package rawnode is Drover's only way into etcd's Raft library.
+//
+// Drover never ticks the library, sends its heartbeats and snapshots itself, and lets
+// each replica choose among several equivalent sets of voters. So it needs operations
+// that the library offers only as side effects of messages from a leader. Each is a
+// method here, named for what it does. The tests pin the library's behaviour that they
+// rest on, so an upgrade which changes that fails here first.
+package rawnode
+
+import (
+	"fmt"
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// Log is a replica's stored entries, as raft.Storage describes them.
+type Log interface {
+	Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error)
+	Term(index uint64) (uint64, error)
+	FirstIndex() (uint64, error)
+	LastIndex() (uint64, error)
+}
+
+// Config is what a Node starts from.
+type Config struct {
+	ID         ident.Replica
+	Log        Log
+	HardState  raftpb.HardState
+	Applied    uint64
+	Electorate member.Config
+	// Logger gets the library's warnings and errors, with Group as an attribute.
+	Logger *slog.Logger
+	Group  ident.Group
+}
+
+// Node is one replica's Raft state machine. It writes asynchronously: see
+// raft.Config.AsyncStorageWrites.
+type Node struct {
+	id  uint64
+	raw *raft.RawNode
+	// electorate is whose votes and acknowledgements count. Reserves in it are learners.
+	electorate member.Config
+	caretaking bool
+}
+
+// New returns a follower.
+func New(c Config) *Node {
+	raw, err := raft.NewRawNode(&raft.Config{
+		ID: uint64(c.ID), Applied: c.Applied,
+		Storage:       storage{c.Log, c.HardState, confState(c.Electorate)},
+		Logger:        logger{c.Logger, c.Group},
+		HeartbeatTick: 1, ElectionTick: 2, // Required, but it is never ticked.
+		AsyncStorageWrites:        true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		MaxSizePerMsg:             1 << 20,
+		MaxCommittedSizePerReady:  4 << 20,
+		MaxUncommittedEntriesSize: 32 << 20,
+		MaxInflightMsgs:           128,
+		MaxInflightBytes:          8 << 20,
+	})
+	if err != nil {
+		panic(fmt.Sprintf("group %d: %v", c.Group, err))
+	}
+	return &Node{id: uint64(c.ID), raw: raw, electorate: c.Electorate}
+}
+
+// Status is current at once, where Ready tells of a change only later.
+func (n *Node) Status() raft.BasicStatus { return n.raw.BasicStatus() }
+
+// HasReady reports whether there is work for the caller.
+func (n *Node) HasReady() bool { return n.raw.HasReady() }
+
+// Ready returns that work. Messages for which Spurious holds must be dropped.
+func (n *Node) Ready() raft.Ready { return n.raw.Ready() }
+
+// Step takes a message from another member, or a response from the caller's storage.
+// The library panics on some that no correct member could have sent.
+func (n *Node) Step(m raftpb.Message) {
+	_ = n.raw.Step(m) // It refuses only answers from former members.
+}
+
+// Propose appends an entry to a leader's log.
+func (n *Node) Propose(data []byte) error { return n.raw.Propose(data) }
+
+// ProposeChange appends a membership change. The library only orders it: the change
+// takes effect when the caller applies it and calls SetElectorate.
+func (n *Node) ProposeChange(ch member.Change) error {
+	return n.raw.ProposeConfChange(raftpb.ConfChange{Context: ch.Append(nil)})
+}
+
+// Campaign starts a pre-vote, if this replica votes.
+func (n *Node) Campaign() { _ = n.raw.Campaign() }
+
+// ForgetLeader makes a follower leaderless, in the same term.
+func (n *Node) ForgetLeader() { _ = n.raw.ForgetLeader() }
+
+// Transfer has a leader pass leadership on once the transferee has its whole log.
+func (n *Node) Transfer(to ident.Replica) { n.raw.TransferLeader(uint64(to)) }
+
+// CancelTransfer calls that off, which the library would do only on a tick.
+func (n *Node) CancelTransfer() { n.raw.TransferLeader(n.id) }
+
+// ReportUnreachable has a leader probe a follower before it sends more.
+func (n *Node) ReportUnreachable(r ident.Replica) { n.raw.ReportUnreachable(uint64(r)) }
+
+// EachProgress visits a leader's record of each member, in order of ID.
+func (n *Node) EachProgress(visit func(ident.Replica, tracker.Progress)) {
+	n.raw.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { visit(ident.Replica(id), p) })
+}
+
+// synthetic marks the heartbeats that this package makes up. The library copies it
+// into its answer.
+var synthetic = []byte{1}
+
+// Spurious reports whether m answers a message that this package made up.
+func Spurious(m *raftpb.Message) bool { return m.Type == raftpb.MsgHeartbeatResp && len(m.Context) > 0 }
+
+// Follow is a heartbeat that wants no answer. The replica becomes a follower of leader,
+// which may be zero, in a term that is not below its own. Its log is committed up to
+// commit, which the caller has checked against the entry's term.
+func (n *Node) Follow(leader ident.Replica, term, commit uint64) {
+	n.Step(raftpb.Message{Type: raftpb.MsgHeartbeat, From: uint64(leader), Term: term, Commit: commit, Context: synthetic})
+}
+
+// RaiseTerm makes the replica a leaderless follower in term, if that is above its own.
+func (n *Node) RaiseTerm(term uint64) {
+	if term > n.Status().Term {
+		n.Follow(0, term, 0)
+	}
+}
+
+// StepDown makes a leader or a candidate a leaderless follower. A leader enters the next
+// term, so that it never leads twice in one.
+func (n *Node) StepDown() {
+	switch status := n.Status(); status.RaftState {
+	case raft.StateLeader:
+		n.Follow(0, status.Term+1, 0)
+	case raft.StateCandidate, raft.StatePreCandidate:
+		n.Follow(0, status.Term, 0)
+	}
+}
+
+// Abstain spends a follower's vote in its present term, if it has not voted, by giving
+// it to itself.
+func (n *Node) Abstain() {
+	status := n.Status()
+	if status.RaftState != raft.StateFollower || status.Vote != raft.None {
+		return
+	}
+	// The library grants a vote only while it knows no leader, and to a log that is
+	// not behind its own. It ignores the answer, since it is no candidate.
+	n.ForgetLeader()
+	n.Step(raftpb.Message{Type: raftpb.MsgVote, From: n.id, Term: status.Term, LogTerm: status.Term + 1})
+}
+
+// OfferSnapshot shows the library a snapshot from a leader. If it takes it, Ready has it
+// in a MsgStorageAppend, and the caller must then call SnapshotTaken.
+func (n *Node) OfferSnapshot(leader ident.Replica, term uint64, of raftpb.SnapshotMetadata, c member.Config) {
+	n.EndCaretaking()
+	of.ConfState = confState(c)
+	n.Step(raftpb.Message{Type: raftpb.MsgSnap, From: uint64(leader), To: n.id, Term: term, Snapshot: &raftpb.Snapshot{Metadata: of}})
+}
+
+// SnapshotTaken notes the configuration that came with a snapshot.
+func (n *Node) SnapshotTaken(c member.Config) { n.electorate = c }
+
+type storage struct {
+	Log
+	hard raftpb.HardState
+	conf raftpb.ConfState
+}
+
+func (s storage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
+	return s.hard, s.conf, nil
+}
+
+// Snapshot never obliges. The leader's caller sees the need in EachProgress, and sends one.
+func (s storage) Snapshot() (raftpb.Snapshot, error) {
+	return raftpb.Snapshot{}, raft.ErrSnapshotTemporarilyUnavailable
+}

@@ -1,0 +1,183 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/raft/member"
+	"github.com/drover-mq/drover/internal/raft/rejoin"
+)
+
+func (h *Host) receive(from ident.Node, msg []byte) {
+	in := wire.NewReader(msg)
+	e, ok := readEnvelope(in, from)
+	if !ok || h.evidence.suspends(e.group, from) {
+		return
+	}
+	r := h.groups[e.group]
+	if r != nil && r.replica != e.to {
+		r = nil
+	}
+	switch {
+	case e.kind == kindOffer:
+		h.receiveOffer(e, in)
+	case e.kind == kindBodies:
+		h.receiveBodies(e, in)
+	case e.kind == kindRemoved:
+		if c := member.ReadConfig(in); in.Err() == nil {
+			h.EraseIfRemoved(e.group, c)
+		}
+	case e.kind == kindQuestion:
+		if q := readQuestion(in); in.Err() == nil {
+			h.receiveQuestion(e, q)
+		}
+	case r == nil:
+		if e.kind == kindRaft || e.kind == kindPoke {
+			h.tellAbsent(e)
+		}
+	case r.halted:
+		r.tellHalted(e)
+	case e.kind == kindAnswer:
+		r.rejoin.receiveAnswer(e, in)
+	case !r.rejoin.TakesPart():
+		r.rejoin.meet(e)
+	default:
+		r.receive(e, in)
+	}
+}
+
+// tellAbsent tells a sender that its addressee is not here.
+func (h *Host) tellAbsent(e envelope) {
+	if a := h.arrival(e.group); a != nil && a.from.from == e.from && a.from.to == e.to && a.from.term == e.term {
+		return // It would take the answer to mean that its offer was lost.
+	}
+	answer := e.reply(kindMissing, e.term)
+	if h.isGone(e.group, e.to) {
+		answer.kind = kindGone
+	}
+	h.send(answer, h.begin(answer), false)
+}
+
+// isGone reports whether a replica can never exist on this node.
+func (h *Host) isGone(id ident.Group, replica ident.Replica) bool {
+	r := h.groups[id]
+	return replica <= h.log.Erased(id) || r != nil && replica < r.replica
+}
+
+// tellHalted answers those that expect this replica to take part.
+func (r *Replica) tellHalted(e envelope) {
+	switch {
+	case e.kind != kindRaft && e.kind != kindPoke:
+	case r.Diverged():
+		r.disclaim(e.reply(kindDiverged, e.term))
+	default:
+		r.disclaim(e.reply(kindHalted, e.term))
+	}
+}
+
+// receive takes a message for a replica that takes part.
+func (r *Replica) receive(e envelope, in *wire.Reader) {
+	if r.Config().Removed(e.from) {
+		if e.kind == kindRaft || e.kind == kindPoke {
+			r.tellRemoved(e.reply(kindRemoved, r.hard.Term))
+		}
+		return
+	}
+	f := r.members.remote(e.from)
+	switch {
+	case f == nil:
+		r.members.meet(member.Member{Replica: e.from, Node: e.node})
+	case f.Node != e.node:
+		return
+	case e.kind == kindRaft || e.kind == kindPoke:
+		r.members.setStatus(f, false, false)
+	}
+	switch e.kind {
+	case kindRaft, kindNotice:
+		if m := readRaft(e, in); in.Err() == nil {
+			r.receiveRaft(e, f, &m)
+		}
+	case kindPoke:
+		r.election.receivePoke(e, f, in)
+	case kindStand:
+		r.election.standAsCaretaker()
+	case kindNotLeader:
+		r.election.notLeader(e, rejoin.ReadEntryID(in))
+	case kindHalted:
+		r.election.notLeader(e, rejoin.ReadEntryID(in))
+		if f != nil {
+			r.members.setStatus(f, true, false)
+		}
+	case kindMissing, kindGone, kindDiverged:
+		r.election.notLeader(e, rejoin.EntryID{})
+		if f != nil && r.lead != nil {
+			r.lead.absent(f, e.kind != kindMissing)
+		}
+	case kindPull:
+		if f != nil {
+			r.receivePull(f, in)
+		}
+	}
+}
+
+func (r *Replica) receiveRaft(e envelope, f *remote, m *raftMessage) {
+	admitted := true
+	switch m.Type {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		admitted = r.admitFromLeader(e, m)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if f != nil && r.lead != nil && m.Term == r.hard.Term {
+			admitted = r.lead.acknowledged(f, &m.Message)
+		}
+	case raftpb.MsgTimeoutNow:
+		r.process() // Raft will not campaign before it has applied its own promotion.
+		admitted = r.rejoin.Supports(r.lastEntry())
+	default:
+		r.election.learnCommit(e.term, m.applied)
+		admitted = !r.halted && r.election.admit(e, &m.Message)
+	}
+	switch {
+	case !admitted || r.halted:
+	case m.afterLeaderSync:
+		r.afterSync([]raftpb.Message{m.Message}, false)
+	case e.kind == kindNotice:
+		if m.Term == r.raft.Status().Term && r.raft.Status().Lead == m.From {
+			r.raft.Follow(e.from, m.Term, m.Commit)
+			r.touch()
+		}
+	default:
+		r.step(m.Message)
+	}
+}
+
+// admitFromLeader says whether Raft should see an append or a heartbeat.
+func (r *Replica) admitFromLeader(e envelope, m *raftMessage) bool {
+	if !r.inReach(e.node) {
+		return false // A leader that cannot hear us, or cannot sync, would keep us from replacing it.
+	}
+	if m.Term < r.raft.Status().Term {
+		return true // Raft tells it that it is stale.
+	}
+	r.election.heardLeader = true
+	if err := r.checkClaim(&m.Message, m.claim); err != nil {
+		r.diverge(err)
+		return false
+	}
+	committed := rejoin.EntryID{Index: m.Commit, Term: m.LogTerm}
+	if m.Type == raftpb.MsgHeartbeat && committed.Index > r.applied && !r.holds(committed) {
+		r.disown(e, m.Term, committed)
+		return false
+	}
+	return true
+}
+
+// disown tells a leader that this replica lacks an entry which it once acknowledged. If
+// that is news here, the disk has lost synced writes and nothing else has shown it.
+func (r *Replica) disown(e envelope, term uint64, entry rejoin.EntryID) {
+	r.sendRaft(&raftpb.Message{Type: raftpb.MsgAppResp, To: uint64(e.from), Term: term, Index: entry.Index, Reject: true})
+	if r.Phase() == rejoin.Active {
+		r.host.opts.Log.Error("a copy lacks an entry that it acknowledged, and will rejoin its group", "queue", r.label, "entry", entry.Index)
+		r.host.Distrust(r.id)
+	}
+}

@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/registrar"
+	"github.com/drover-mq/drover/internal/server/admin/web"
+)
+
+// ProceedRequest is the body of POST /v1/proceed-without.
+type ProceedRequest struct {
+	Nodes []string `json:"nodes"`
+	// Without AcceptRisk nothing is changed.
+	AcceptRisk bool `json:"accept_risk,omitempty"`
+}
+
+// Proceeding is the document of POST /v1/proceed-without.
+type Proceeding struct {
+	// Proceeded says that the nodes which answered no longer wait for the named ones.
+	Proceeded bool `json:"proceeded"`
+	// Awaited are all the nodes that were waited for, named or not.
+	Awaited []Awaited `json:"awaited"`
+	// Unreached are the other nodes that did not answer.
+	Unreached []string `json:"unreached"`
+}
+
+// Awaited is what waits for one node.
+type Awaited struct {
+	Node     string `json:"node"`
+	Copies   int    `json:"copies"`
+	Metadata bool   `json:"metadata"`
+}
+
+// proceedWithout uses only the node table that this node has, since the metadata may be waiting too.
+func (s *server) proceedWithout(r *http.Request) (any, error) {
+	var req ProceedRequest
+	if err := web.ReadStrict(r, &req); err != nil {
+		return nil, err
+	}
+	cluster := s.metadata.Cluster()
+	disks, err := disksNamed(cluster, req.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	survey, err := s.local.ProceedWithout(r.Context(), nil, "")
+	if err != nil {
+		return nil, err
+	}
+	// Copies that are still waiting for the metadata will need the waiver next, so a silent
+	// node gets one even if nothing waits for it yet.
+	disks = slices.DeleteFunc(disks, func(n ident.Node) bool {
+		_, awaited := survey.Waits[n]
+		return !awaited && !slices.Contains(survey.Silent, n)
+	})
+	proceeds := req.AcceptRisk && len(disks) > 0
+	if proceeds {
+		survey, err = s.local.ProceedWithout(r.Context(), disks, requester(r))
+	}
+	return proceeding(cluster, survey, req.Nodes, proceeds), err
+}
+
+// disksNamed returns every disk that has had one of the names.
+func disksNamed(cluster *meta.Cluster, names []string) (disks []ident.Node, _ error) {
+	if len(names) == 0 {
+		return nil, web.Errorf(http.StatusBadRequest, `give "nodes"`)
+	}
+	for _, name := range names {
+		before := len(disks)
+		for _, n := range cluster.Nodes {
+			if n.Name == name {
+				disks = append(disks, n.ID)
+			}
+		}
+		// A node that joined after this disk was copied is known only by its ID.
+		if id, ok := ident.ParseNode(name); ok {
+			disks = append(disks, id)
+		}
+		if len(disks) == before {
+			return nil, web.Errorf(http.StatusNotFound, "there is no node %q", name)
+		}
+	}
+	return disks, nil
+}
+
+func proceeding(cluster *meta.Cluster, survey registrar.Survey, named []string, proceeded bool) Proceeding {
+	doc := Proceeding{Proceeded: proceeded, Awaited: []Awaited{}, Unreached: []string{}}
+	for n, wait := range survey.Waits {
+		doc.Awaited = append(doc.Awaited, Awaited{cluster.NodeName(n), wait.Queues, wait.Metadata})
+	}
+	slices.SortFunc(doc.Awaited, func(a, b Awaited) int { return strings.Compare(a.Node, b.Node) })
+	for _, n := range survey.Silent {
+		if name := cluster.NodeName(n); !slices.Contains(named, name) {
+			doc.Unreached = append(doc.Unreached, name)
+		}
+	}
+	slices.Sort(doc.Unreached)
+	return doc
+}
+
+// withOperators returns the cluster as the logins of the routes that work without the
+// metadata see it. Until the metadata has been heard, the users are those on this disk.
+func withOperators(c *meta.Cluster) *meta.Cluster {
+	if c == nil || len(c.Users) > 0 {
+		return c
+	}
+	remembered := *c
+	remembered.Access = &meta.Access{Users: c.Operators}
+	return &remembered
+}

@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-mq/drover/internal/server/admin"
+)
+
+const proceedRisk = `
+The risk: a restarted node cannot tell a power cut from a disk that was put back in time.
+  - If no disk went back in time, nothing is lost.
+  - Otherwise confirmed messages, and changes to the metadata, that only %[1]s had are lost,
+    and acknowledged messages may come again.
+  - Either way, the messages in the queues concerned are flagged as redelivered.
+  - Should %[1]s return, whatever the cluster lacks is set aside there, for salvage.
+`
+
+func proceedWithout() *cobra.Command {
+	var req admin.ProceedRequest
+	cmd := &cobra.Command{
+		Use:   "proceed-without NODE...",
+		Short: "Stop waiting for silent nodes, at the risk of loss",
+		Long: `After a power cut, a copy waits for any silent node that may hold confirmed messages which the others
+lack. Starting that node ends the wait, and loses nothing. This command goes on without it. It works while
+the metadata has no majority, and is audited. Without --accept-risk it only says what waits, and the risk.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	cmd.Flags().BoolVar(&req.AcceptRisk, "accept-risk", false, "do it, and give up whatever only those nodes have")
+	_ = cmd.Flags().SetAnnotation("accept-risk", typedOnly, nil) // Consent must not lie about in an environment.
+	return operate(cmd, func(o *operator, args []string) error {
+		req.Nodes = args
+		var doc admin.Proceeding
+		if err := o.post(o.ctx, "/v1/proceed-without", req, &doc); err != nil {
+			return err
+		}
+		if err := o.show(doc, func() { o.printProceeding(req, doc) }); err != nil || req.AcceptRisk {
+			return err
+		}
+		return exitf(exitRefused, "Nothing was changed. Starting %s loses nothing; if that cannot be done, repeat this with --accept-risk", list(args))
+	})
+}
+
+func (o *operator) printProceeding(req admin.ProceedRequest, doc admin.Proceeding) {
+	var others []string
+	for _, a := range doc.Awaited {
+		what := count(a.Copies, "copy of a queue", "copies of queues")
+		if a.Metadata {
+			what = "the metadata (no queue's copy can rejoin before it does)"
+		}
+		o.printf("Waiting for %s: %s.\n", a.Node, what)
+		if !slices.Contains(req.Nodes, a.Node) {
+			others = append(others, a.Node)
+		}
+	}
+	if len(others) == len(doc.Awaited) {
+		o.printf("No copy is waiting for %s.\n", list(req.Nodes))
+	}
+	if req.AcceptRisk && !doc.Proceeded {
+		return
+	}
+	o.printf(proceedRisk, list(req.Nodes))
+	if !doc.Proceeded {
+		return
+	}
+	o.printf("\nProceeding without %s.\n", list(req.Nodes))
+	if len(others) > 0 {
+		o.printf("Some copies still wait for %s.\n", list(others))
+	}
+	if len(doc.Unreached) > 0 {
+		o.printf("%s did not answer: repeat this once they run, if their copies wait too.\n", list(doc.Unreached))
+	}
+}

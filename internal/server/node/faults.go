@@ -25,12 +25,14 @@ type faults struct {
 
 const faultPollPeriod = 100 * time.Millisecond
 
-func instrument(ctx context.Context, l loop.Loop, fs disk.FS) (loop.Loop, disk.FS) {
+func instrument(ctx context.Context, l loop.Loop, fs disk.FS, dir string) (loop.Loop, disk.FS) {
+	small := newSmallDisk(dir)
 	now := new(atomic.Pointer[faults])
 	now.Store(&faults{})
 	poll := func() {
 		var f faults
 		if b, err := os.ReadFile(os.Getenv("DROVER_FAULT_FILE")); err != nil || json.Unmarshal(b, &f) == nil {
+			f.DiskFull = f.DiskFull || small.bytes > 0 && small.freeBytes() == 0
 			now.Store(&f)
 		}
 	}
@@ -41,7 +43,7 @@ func instrument(ctx context.Context, l loop.Loop, fs disk.FS) (loop.Loop, disk.F
 		}
 		now.Store(&faults{})
 	}()
-	return faultyLoop{l, now}, faultyFS{fs, now}
+	return faultyLoop{l, now}, faultyFS{fs, small, now}
 }
 
 type faultyLoop struct {
@@ -55,6 +57,7 @@ func (l faultyLoop) Wall() time.Time {
 
 type faultyFS struct {
 	disk.FS
+	small  smallDisk
 	faults *atomic.Pointer[faults]
 }
 
@@ -69,7 +72,11 @@ func (fs faultyFS) Open(name string) (disk.File, error) {
 }
 
 func (fs faultyFS) Space() (free, total int64, err error) {
-	if free, total, err = fs.FS.Space(); fs.faults.Load().DiskFull {
+	free, total, err = fs.FS.Space()
+	if fs.small.bytes > 0 {
+		free, total = fs.small.freeBytes(), fs.small.bytes
+	}
+	if fs.faults.Load().DiskFull {
 		free = 0
 	}
 	return free, total, err

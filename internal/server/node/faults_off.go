@@ -10,4 +10,6 @@ import (
 )
 
 // instrument does nothing in a release. See faults.go.
-func instrument(_ context.Context, l loop.Loop, fs disk.FS) (loop.Loop, disk.FS) { return l, fs }
+func instrument(_ context.Context, l loop.Loop, fs disk.FS, _ string) (loop.Loop, disk.FS) {
+	return l, fs
+}

@@ -62,7 +62,7 @@ func Serve(ctx context.Context, cfg Config) error {
 	for {
 		n := &node{config: cfg, loop: loop.NewReal(), started: make(chan struct{})}
 		n.loop.Latency = &n.latency
-		l, fs := instrument(ctx, n.loop, disk.OS(cfg.DataDir))
+		l, fs := instrument(ctx, n.loop, disk.OS(cfg.DataDir), cfg.DataDir)
 		err := n.run(ctx, l, fs)
 		if errors.Is(err, wal.ErrNewerFormat) {
 			return fmt.Errorf("%w. Nothing was changed. Run the newer version, or start with an empty --data to be given fresh copies", err)

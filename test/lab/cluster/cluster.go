@@ -27,6 +27,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/drover-mq/drover/test/lab/history"
+	"github.com/drover-mq/drover/test/lab/load"
 	"github.com/drover-mq/drover/test/lab/observe"
 )
 
@@ -46,6 +47,8 @@ type Config struct {
 	Procs       int           `yaml:"gomaxprocs"`   // 0 gives each node twice its share of the cores
 	Args        []string      `yaml:"args"`         // added to `drover serve`
 	Env         []string      `yaml:"env"`
+	// Disks are dealt in turn to the nodes of each rack. They need a drover built with `-tags faults`.
+	Disks []load.Bytes `yaml:"disks"`
 
 	Binary  string `yaml:"-"`
 	Parent  string `yaml:"-"` // where to make the cluster's directory

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -83,6 +84,10 @@ func (n *Node) Start() error {
 	defer log.Close()
 	cmd := c.Command(context.Background(), nil, append(args, c.Args...)...)
 	cmd.Env = append(append(cmd.Env, fmt.Sprint("GOMAXPROCS=", c.Procs), "DROVER_FAULT_FILE="+n.faultPath()), c.Env...)
+	if len(c.Disks) > 0 {
+		inRack := c.Where(func(o *Node) bool { return o.Rack == n.Rack })
+		cmd.Env = append(cmd.Env, fmt.Sprint("DROVER_FAULT_DISK_BYTES=", c.Disks[slices.Index(inRack, n)%len(c.Disks)]))
+	}
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := cmd.Start(); err != nil {
 		return err

@@ -88,7 +88,7 @@ func (e *Engine) dial(to *Endpoint, timeout time.Duration, onConfirm func(tag ui
 			if secure {
 				conn = tls.Client(conn, &tls.Config{ServerName: uri.Host})
 			}
-			l.socket = newSocket(conn, onConfirm)
+			l.socket = newSocket(conn, onConfirm, func() { e.blocked.Add(1) })
 			return l.socket, nil
 		},
 	})

@@ -40,9 +40,10 @@ type Engine struct {
 	disconnect context.CancelFunc
 	clients    sync.WaitGroup
 
-	connected, reconnects        atomic.Int64
-	confirmed, nacked, delivered atomic.Int64
-	lastError                    atomic.Pointer[error]
+	connected, reconnects, blocked atomic.Int64
+	confirmed, nacked, delivered   atomic.Int64
+	shifts                         atomic.Int64
+	lastError                      atomic.Pointer[error]
 }
 
 // New lays out a valid spec's queues and clients, without touching the network.
@@ -139,11 +140,11 @@ func (e *Engine) QueueNames() []string {
 }
 
 // Counts is a running total of what clients have seen.
-type Counts struct{ Confirmed, Nacked, Delivered, Reconnects int64 }
+type Counts struct{ Confirmed, Nacked, Delivered, Reconnects, Blocked int64 }
 
 // Counts may be called at any time.
 func (e *Engine) Counts() Counts {
-	return Counts{e.confirmed.Load(), e.nacked.Load(), e.delivered.Load(), e.reconnects.Load()}
+	return Counts{e.confirmed.Load(), e.nacked.Load(), e.delivered.Load(), e.reconnects.Load(), e.blocked.Load()}
 }
 
 // Declare creates the queues and exchanges, over many connections at once.

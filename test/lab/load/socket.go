@@ -20,6 +20,7 @@ type socket struct {
 	net.Conn
 	reader    *bufio.Reader
 	onConfirm func(tag uint64, multiple, ack bool)
+	onBlocked func()
 	// brokerKnows is set once the broker has closed, or agreed to close, the connection.
 	brokerKnows atomic.Bool
 
@@ -40,12 +41,13 @@ const (
 	frameMethod       = 1
 	connectionClose   = 10<<16 | 50
 	connectionCloseOK = 10<<16 | 51
+	connectionBlocked = 10<<16 | 60
 	basicAck          = 60<<16 | 80
 	basicNack         = 60<<16 | 120
 )
 
-func newSocket(conn net.Conn, onConfirm func(tag uint64, multiple, ack bool)) *socket {
-	s := &socket{Conn: conn, reader: bufio.NewReaderSize(conn, 32<<10), onConfirm: onConfirm}
+func newSocket(conn net.Conn, onConfirm func(tag uint64, multiple, ack bool), onBlocked func()) *socket {
+	s := &socket{Conn: conn, reader: bufio.NewReaderSize(conn, 32<<10), onConfirm: onConfirm, onBlocked: onBlocked}
 	s.changed.L = &s.mu
 	go s.flush()
 	return s
@@ -93,6 +95,8 @@ func (s *socket) method(m []byte) {
 	switch id := binary.BigEndian.Uint32(m); id {
 	case connectionClose, connectionCloseOK:
 		s.brokerKnows.Store(true)
+	case connectionBlocked:
+		s.onBlocked()
 	case basicAck, basicNack:
 		if s.onConfirm != nil {
 			s.onConfirm(binary.BigEndian.Uint64(m[4:]), m[12]&1 != 0, id == basicAck)

@@ -60,6 +60,8 @@ type Backlog struct {
 	Largest Bytes `yaml:"largest"` // the first queue's part; the nth of the others gets a share of 1/(n+10)
 	// Fixed keeps an open-loop load from writing to them, so that they do not grow.
 	Fixed bool `yaml:"fixed"`
+	// Rate, in bytes a second, fills all of them at once. Without it they are filled as fast as they confirm.
+	Rate Bytes `yaml:"rate"`
 }
 
 // DefaultSpec is the workload that scenario files and flags amend.

@@ -57,11 +57,15 @@ func (e *Engine) pace(ctx context.Context, start history.Time) {
 			t.publishers[random.IntN(len(t.publishers))].enqueue(t, due)
 		}
 	}
+	byWeight, shifts := slices.Clone(e.targets), e.shifts.Load()
 	tick := syscall.NsecToTimespec(int64(paceTick))
 	for due, probeDue, probed := start, start, 0; ctx.Err() == nil; syscall.Nanosleep(&tick, nil) {
+		for ; shifts < e.shifts.Load(); shifts++ {
+			random.Shuffle(len(byWeight), func(i, j int) { byWeight[i], byWeight[j] = byWeight[j], byWeight[i] })
+		}
 		now := e.Now()
 		for ; rate > 0 && due <= now; due += time.Duration(random.ExpFloat64() / rate * 1e9) {
-			send(e.targets[sort.SearchFloat64s(e.weights, random.Float64()*share)], due)
+			send(byWeight[sort.SearchFloat64s(e.weights, random.Float64()*share)], due)
 		}
 		for ; probeGap > 0 && probeDue <= now; probeDue, probed = probeDue+probeGap, probed+1 {
 			send(e.targets[probed%len(e.targets)], probeDue)
@@ -69,9 +73,45 @@ func (e *Engine) pace(ctx context.Context, start history.Time) {
 	}
 }
 
-// Fill publishes the backlog as fast as it is confirmed, and returns its number of messages.
+// Shift deals the open loop's rates to the queues anew.
+func (e *Engine) Shift() { e.shifts.Add(1) }
+
+// Fill publishes the backlog, and returns its number of messages.
 func (e *Engine) Fill(ctx context.Context, patience time.Duration) (int, error) {
-	total, before := 0, e.confirmed.Load()
+	var total int
+	before := e.confirmed.Load()
+	if e.spec.Backlog.Rate > 0 {
+		total = e.fillAtRate(ctx)
+	} else {
+		total = e.startFilling()
+	}
+	e.await(ctx, patience, e.publishersIdle)
+	if got := int(e.confirmed.Load() - before); got < total {
+		return got, e.explain(fmt.Errorf("only %d of the backlog's %d messages were confirmed", got, total))
+	}
+	return total, nil
+}
+
+// fillAtRate has each backlog grow in proportion to its final size, in an open loop.
+func (e *Engine) fillAtRate(ctx context.Context) (total int) {
+	backlog := e.spec.Backlog
+	length, began := float64(backlog.Bytes)/float64(backlog.Rate), e.Now()
+	targets := slices.DeleteFunc(slices.Clone(e.targets), func(t *target) bool { return t.backlog == 0 })
+	sent := make([]int, len(targets))
+	for part := 0.0; part < 1 && sleep(ctx, 5*time.Millisecond); {
+		part = min((e.Now()-began).Seconds()/length, 1)
+		for i, t := range targets {
+			for ; sent[i] < int(part*float64(t.backlog)); sent[i]++ {
+				t.publishers[sent[i]%len(t.publishers)].enqueue(t, e.Now())
+				total++
+			}
+		}
+	}
+	return total
+}
+
+// startFilling has each publisher fill its queues one by one, as fast as they confirm.
+func (e *Engine) startFilling() (total int) {
 	for _, p := range e.publishers {
 		var targets []*target
 		var left []int
@@ -91,11 +131,7 @@ func (e *Engine) Fill(ctx context.Context, patience time.Duration) (int, error) 
 			return targets[0]
 		})
 	}
-	e.await(ctx, patience, e.publishersIdle)
-	if got := int(e.confirmed.Load() - before); got < total {
-		return got, e.explain(fmt.Errorf("only %d of the backlog's %d messages were confirmed", got, total))
-	}
-	return total, nil
+	return total
 }
 
 func (e *Engine) publishersIdle() bool {

@@ -52,6 +52,8 @@ type Node struct {
 	Copies        int    `json:"copies"`
 	Leaders       int    `json:"leaders"`
 	Bytes         int64  `json:"bytes"`
+	DiskBytes     int64  `json:"disk_bytes"`
+	DiskFreeBytes int64  `json:"disk_free_bytes"`
 }
 
 // Moves is the work that is left.
@@ -67,6 +69,18 @@ func (s Status) Node(name string) Node {
 		return s.Nodes[i]
 	}
 	return Node{}
+}
+
+// Fullness gives, in percent, that of the fullest active node's disk, and of all theirs together.
+func (s Status) Fullness() (fullest, all float64) {
+	var used, size float64
+	for _, n := range s.Nodes {
+		if n.State == "active" && n.Live && n.DiskBytes > 0 {
+			used, size = used+float64(n.DiskBytes-n.DiskFreeBytes), size+float64(n.DiskBytes)
+			fullest = max(fullest, 100*float64(n.DiskBytes-n.DiskFreeBytes)/float64(n.DiskBytes))
+		}
+	}
+	return fullest, 100 * used / max(size, 1)
 }
 
 // Live counts the live nodes.

@@ -120,6 +120,7 @@ func (r *Report) Judge(e *load.Engine, b *timeline.Builder, outages map[string][
 	}
 	c := e.Counts()
 	r.Totals.Confirmed, r.Totals.Nacked, r.Totals.Delivered, r.Totals.Reconnects = c.Confirmed, c.Nacked, c.Delivered, c.Reconnects
+	r.Figures["connections_blocked"] = float64(c.Blocked)
 	r.Timelines = b.Timelines()
 }
 

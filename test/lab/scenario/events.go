@@ -51,6 +51,8 @@ var actions = map[string]struct {
 	"consume":         {false, (*run).consume},
 	"measure-disk":    {false, (*run).measureDisk},
 	"await-consumed":  {false, (*run).awaitConsumed},
+	"shift":           {false, (*run).shift},
+	"observe":         {false, (*run).observe},
 	"await-done":      {false, (*run).awaitDone},
 	"await-majority":  {false, (*run).awaitMajority},
 	"await-repair":    {false, (*run).awaitRepair},
@@ -63,6 +65,7 @@ func (r *run) move(ctx context.Context) error {
 	defer stop()
 	r.watcher = newWatcher(r)
 	r.tasks.Go(func() { r.watcher.watch(watching) })
+	r.receivedBefore = r.receivedBytes(ctx)
 	r.profile(ctx, "move", moveProfileLength)
 	_, err := r.measure(ctx, "move", func() error {
 		for _, e := range r.scenario.Events {
@@ -363,6 +366,7 @@ func (r *run) awaitDone(ctx context.Context, _ step) error {
 	r.figures["claimed_done_s"] = (g.claimedAt - g.intendedAt).Seconds()
 	r.figures["majority_done_s"] = (g.majorityAt - g.intendedAt).Seconds()
 	r.noteMoved(g.inventory.Queues)
+	r.noteExcessMoved(ctx, g.drained)
 	r.Notef("done in %s s: %.0f copies moved, as verified on every reachable node", report.Number(r.figures["done_s"]), r.figures["moved_copies"])
 	return nil
 }

@@ -50,8 +50,10 @@ type run struct {
 	stopDrains []context.CancelFunc
 	watcher    *watcher
 
-	consumingSince history.Time
-	movedBytes     map[[2]string]int64 // of backlog, from one node to another
+	consumingSince    history.Time
+	movedBytes        map[[2]string]int64 // of backlog, from one node to another
+	receivedBefore    float64             // bytes, by all nodes for moves, before the events
+	stopWatchingDisks func()
 }
 
 // Run plays the scenario. The report holds whatever was learnt, even after an error.
@@ -75,6 +77,9 @@ func Run(ctx context.Context, s *Scenario, options Options) (*report.Report, err
 		r.SaveState(ctx)
 	}
 	r.abort(nil)
+	if r.stopWatchingDisks != nil {
+		r.stopWatchingDisks()
+	}
 	r.tasks.Wait()
 	r.profiling.Wait()
 	return r.Report, errors.Join(err, r.Close(options.Keep, failed))
@@ -102,6 +107,9 @@ func (r *run) all(ctx context.Context) error {
 		}
 	}
 	r.StopLoad()
+	if status, err := r.Nodes()[0].API().Status(ctx); err == nil {
+		r.noteFullness("", status)
+	}
 	r.profiling.Wait()
 	r.Report.Periods = report.Periods(int(r.scenario.WarmUp/time.Second), from, to, end)
 	if err := r.finish(ctx, time.Duration(end)*time.Second); err != nil {
@@ -133,6 +141,7 @@ func (r *run) prepare(ctx context.Context) error {
 	if err := r.Form(ctx, r.scenario.Load); err != nil {
 		return err
 	}
+	r.stopWatchingDisks = r.watchDisks(ctx)
 	empty := r.Usage()
 	if err := r.Declare(ctx); err != nil {
 		return err
@@ -162,6 +171,8 @@ func (r *run) survey(ctx context.Context) error {
 		status, err := api.Status(ctx)
 		if err == nil && status.Converged {
 			r.figures["status_ms"], r.before = time.Since(began).Seconds()*1000, status
+			r.noteFullness("filled_", status)
+			r.figures["filled_moved_mb"] = r.receivedBytes(ctx) / 1e6
 			r.harm.Before, err = api.Queues(ctx)
 			return err
 		}

@@ -54,6 +54,8 @@ type Event struct {
 	Faults cluster.Faults `yaml:"faults"` // inject
 	Share  float64        `yaml:"share"`  // consume: how much of each backlog; by default all
 	Rate   float64        `yaml:"rate"`   // consume: messages a second from each; by default, full speed
+	For    time.Duration  `yaml:"for"`    // observe: how long
+	As     string         `yaml:"as"`     // observe: the prefix of its figures
 }
 
 // Default is the scenario that a file amends.
@@ -147,4 +149,6 @@ func (s *Scenario) does(action string) bool {
 }
 
 // NeedsFaultBinary reports whether only a drover built with `-tags faults` can play the scenario.
-func (s *Scenario) NeedsFaultBinary() bool { return s.Faults != cluster.Faults{} || s.does("inject") }
+func (s *Scenario) NeedsFaultBinary() bool {
+	return s.Faults != cluster.Faults{} || s.does("inject") || len(s.Cluster.Disks) > 0
+}

@@ -50,11 +50,12 @@ type group struct {
 
 // host is one machine. Its copies and store are its disk.
 type host struct {
-	r          *rig
-	name, rack string
-	store      *memnet.Store
-	copies     map[ident.Group]ident.Replica
-	up, cut    bool
+	r                    *rig
+	name, rack           string
+	store                *memnet.Store
+	copies               map[ident.Group]ident.Replica
+	up, cut              bool
+	diskBytes, usedBytes int64
 
 	loop    *virtual.Loop
 	port    *memnet.Port
@@ -285,6 +286,7 @@ func (h *host) Groups() []ident.Group { return slices.Sorted(maps.Keys(h.copies)
 
 func (h *host) Vitals() meta.Vitals {
 	v := meta.Vitals{Copies: len(h.copies), Empty: len(h.copies) == 0}
+	v.Bytes, v.DiskBytes, v.DiskFreeBytes = h.usedBytes, h.diskBytes, h.diskBytes-h.usedBytes
 	if h.copies[ident.MetaGroup] != 0 {
 		v.Copies--
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
 var heartbeat = amqp.AppendFrame(nil, amqp.FrameHeartbeat, 0, nil)
@@ -164,6 +165,25 @@ func TestBlockedPublisherCanStillAcknowledge(t *testing.T) {
 	r.SetBlocked("")
 	c.expect(&amqp.ConnectionUnblocked{}, &amqp.BasicAck{DeliveryTag: 1})
 	idle.expectSilence()
+}
+
+func TestABlockedChannelBlocksItsOwnConnectionOnly(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.open()
+	var sink broker.Sink
+	r.onLoop(func() { sink = r.all()[0].channels[1] })
+	other := r.open()
+
+	r.onLoop(func() { sink.Blocked("low on disk (node n3)") })
+	c.expect(&amqp.ConnectionBlocked{Reason: "low on disk (node n3)"})
+	c.write(publish(1, "q", 1), methods(1, &amqp.BasicAck{DeliveryTag: 7}))
+	r.awaitCall("settle 7 false 0")
+	other.write(publish(1, "q", 1))
+	other.expect(&amqp.BasicAck{DeliveryTag: 1})
+	c.expectSilence()
+
+	r.onLoop(func() { sink.Blocked("") })
+	c.expect(&amqp.ConnectionUnblocked{}, &amqp.BasicAck{DeliveryTag: 1})
 }
 
 // flood sends count publishes of 10 kB to the slow queue, and waits until the server holds atLeastBytes.

@@ -69,6 +69,34 @@ func TestBlockedDrainSaysWhyAndFinishesUnaided(t *testing.T) {
 	sh.run("drain --rack r4").expect(0, "Drained")
 }
 
+func TestAnUnwiseDrainIsRefusedUntilItHasBegun(t *testing.T) {
+	c := admintest.New(t, 4, 2, 4)
+	sh := scripted(t, c)
+	c.SetFaults(admintest.Faults{MissingBytes: 3 << 30})
+	sh.run("drain n4 --dry-run").expect(exitRefused, "It does not fit", "3.0 GiB")
+	sh.run("drain n4 --allow-shared-racks").expect(exitRefused, "lack room for 3.0 GiB")
+
+	c.SetFaults(admintest.Faults{SharingRacks: 2})
+	sh.run("drain n4 --dry-run").expect(exitRefused, "It fits", "2 queues would have a majority in one rack")
+	sh.run("drain n4").expect(exitRefused, "--allow-shared-racks")
+	sh.run("drain n4 --dry-run --allow-shared-racks").expect(0)
+	sh.run("drain n4 --detach --allow-shared-racks").expect(0, "Draining n4")
+
+	c.SetFaults(admintest.Faults{MissingBytes: 3 << 30})
+	sh.run("drain n4 --detach").expect(0, "Draining n4")
+}
+
+func TestStatusLeadsWithHealthEvenWithoutTheMetadata(t *testing.T) {
+	c := admintest.New(t, 3, 1, 0)
+	sh := scripted(t, c)
+	if r := sh.run("status").expect(0); !strings.HasPrefix(r.stdout, "Health: ok\n") {
+		t.Errorf("it begins %.40q", r.stdout)
+	}
+	c.SetFaults(admintest.Faults{Leaderless: true})
+	sh.run("status").expect(exitError, "Health: CRITICAL\n  [no_metadata] n1: ")
+	sh.run("status --json").expect(exitError, `"health": "critical"`)
+}
+
 func TestInterruptLeavesTheDrainRunning(t *testing.T) {
 	c := admintest.New(t, 4, 1, 4)
 	ctx, interrupt := context.WithCancel(t.Context())

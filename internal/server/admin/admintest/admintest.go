@@ -62,6 +62,9 @@ type Faults struct {
 	Restarted bool
 	// Leaderless makes every question to the metadata fail.
 	Leaderless bool
+	// MissingBytes and SharingRacks are what a drain's preview finds.
+	MissingBytes int64
+	SharingRacks int
 	// Unready is the answer of Local.Ready.
 	Unready error
 }

@@ -164,7 +164,9 @@ func (c *Cluster) PreviewDrain(sel meta.Selection, done func(*meta.Preview, erro
 		if err != nil {
 			return nil, err
 		}
-		p, change := &meta.Preview{Fits: true, Blocked: c.blocked(nil)}, map[ident.Node]int{}
+		p, change := &meta.Preview{Blocked: c.blocked(nil)}, map[ident.Node]int{}
+		p.Fits, p.MissingBytes, p.SharedRacksTotal = c.faults.MissingBytes == 0, c.faults.MissingBytes, c.faults.SharingRacks
+		p.Begun = !slices.ContainsFunc(leaving, func(n meta.Node) bool { return n.State == meta.Active })
 		for _, placed := range c.plan(leaving) {
 			for i, old := range c.state.Record(placed.Group).Desired {
 				if old != placed.Desired[i] {

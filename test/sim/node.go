@@ -37,8 +37,9 @@ type identity struct {
 	id   ident.Node
 	name string
 	node *node
-	// damaged says that the disk was emptied, corrupted or put back in time.
-	damaged bool
+	// damaged says that the disk was ever emptied, corrupted or put back in time, and
+	// failed that it has not been made whole since.
+	damaged, failed bool
 }
 
 // process is one run of a node.
@@ -94,10 +95,9 @@ func (c *cluster) start(n *node) {
 	config := c.shape.config
 	config.Name, config.Rack, config.Addr, config.Seeds = n.name, n.rack, n.name, []string{"n0", "n1", "n2"}
 	if len(c.nodes) > c.shape.nodes {
-		// The first three may all be gone by now.
-		config.Seeds = append(config.Seeds, c.nodes[c.shape.nodes-1].name, c.nodes[c.shape.nodes].name)
+		config.Seeds = namesOf(c.nodes) // The first three may all be gone by now.
 	}
-	config.Memory = c.net.Memory(n.name)
+	config.Memory = c.memory(n)
 	config.Log = slog.New(logHandler{c: c, node: n.name})
 	config.Observe = func(g *multiraft.Replica, m multiraft.Machine) multiraft.Machine { return c.watch(n, g, m) }
 	config.OnStart = func() {
@@ -110,6 +110,8 @@ func (c *cluster) start(n *node) {
 		c.exit(n, p, err)
 	}
 }
+
+func (c *cluster) memory(n *node) memnet.Memory { return c.net.Memory(fmt.Sprint(n.name, n.elsewhere)) }
 
 func (c *cluster) identify(n *node) {
 	id := n.Mesh.Self()
@@ -153,7 +155,7 @@ func (c *cluster) halt(n *node) {
 	if p.halted {
 		return
 	}
-	p.halted, c.lastHalt = true, c.Now()
+	p.halted = true
 	p.loop.Pause()
 	calls := c.rand.IntN(3)
 	n.disk.Intercept(func(memdisk.Op, string) error {
@@ -188,7 +190,7 @@ func (c *cluster) reap(n *node) {
 	if n.lostPower {
 		n.lostPower = false
 		n.disk.Crash(c.rand)
-		clear(c.net.Memory(n.name))
+		clear(c.memory(n))
 	}
 }
 

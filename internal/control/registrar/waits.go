@@ -89,7 +89,11 @@ func (w *Waits) peerChanged(n ident.Node, e peer.Event) {
 func (w *Waits) review() {
 	waits := w.evidence.Waits()
 	for _, n := range slices.Sorted(maps.Keys(waits)) {
-		if addr := w.mesh.AddrOf(n); addr != "" && !w.mesh.Heard(n) {
+		switch addr := w.mesh.AddrOf(n); {
+		case addr == "" || w.mesh.Heard(n):
+		case addr == w.mesh.Addr():
+			w.identified(w.mesh.Self(), w.opts.Name)
+		default:
 			w.mesh.SendAddr(addr, peer.Registrar, meta.Encode(message{Who: true}))
 		}
 	}

@@ -96,9 +96,7 @@ func (b *balancer) canMove(q *queue, from, to index) bool {
 }
 
 func (b *balancer) fillHungry() (moved bool) {
-	hungry := slices.DeleteFunc(slices.Clone(b.open), func(n index) bool {
-		return !b.nodes[n].hungry() || b.overfill(&b.nodes[n], new(queue)) > 0
-	})
+	hungry := slices.DeleteFunc(slices.Clone(b.open), func(n index) bool { return !b.nodes[n].hungry() })
 	for _, n := range hungry {
 		moved = b.takeBack(n) || moved
 	}
@@ -131,8 +129,8 @@ func (b *balancer) takeBack(n index) (moved bool) {
 // give. It looks further only while n is well short.
 func (b *balancer) takeTurn(to index) (moved bool) {
 	n := &b.nodes[to]
-	tried := make([]bool, len(b.nodes))
-	for goal := n.copies + 1 + int(n.share)/rounds; n.copies < goal && !n.sated(); {
+	tried, exhausted := make([]bool, len(b.nodes)), make([]bool, len(b.nodes))
+	for goal := n.copies + 1 + int(n.share)/rounds; n.copies < goal && !n.sated() && b.roomy(n); {
 		donors := b.open
 		if b.links != nil {
 			donors = b.links.peers[to]
@@ -142,7 +140,7 @@ func (b *balancer) takeTurn(to index) (moved bool) {
 			moved = true
 		case from != none:
 			tried[from] = true
-		case (n.hungry() || n.excess() < -n.share*hungryBelow/2) && b.takeAnywhere(to):
+		case (n.hungry() || n.excess() < -n.share*hungryBelow/2) && b.takeAnywhere(to, exhausted):
 			moved = true
 		default:
 			return moved
@@ -151,17 +149,17 @@ func (b *balancer) takeTurn(to index) (moved bool) {
 	return moved
 }
 
-func (b *balancer) takeAnywhere(to index) bool {
-	tried := make([]bool, len(b.nodes))
+// takeAnywhere takes one copy from the heaviest node that has a suitable one, and marks those that have none.
+func (b *balancer) takeAnywhere(to index, exhausted []bool) bool {
 	for {
-		from := b.heaviest(b.open, tried, to)
+		from := b.heaviest(b.open, exhausted, to)
 		if from == none {
 			return false
 		}
 		if b.takeOne(from, to, false) {
 			return true
 		}
-		tried[from] = true
+		exhausted[from] = true
 	}
 }
 

@@ -56,6 +56,30 @@ func BenchmarkPlan(b *testing.B) {
 	}
 }
 
+// BenchmarkPlanWithDisksAndTraffic plans for disks of two sizes that are 60% full of uneven backlogs, under uneven traffic.
+func BenchmarkPlanWithDisksAndTraffic(b *testing.B) {
+	size, r := sizes[len(sizes)-1], rand.New(rand.NewPCG(1, 1))
+	start := newHerdWithDisks(size.nodes, size.racks, size.queues, 300*gib, 300*gib, 100*gib)
+	start.fill(r, size.queues/6, 0.6)
+	start.zipf(r, 2000*float64(size.nodes), 100)
+	start.opts.BusyAbove = BusyAtFirst
+	run := func(name string, h *herd) {
+		b.Run(fmt.Sprintf("%d nodes/%s", size.nodes, name), func(b *testing.B) {
+			for b.Loop() {
+				Plan(h.nodes, h.queues, h.opts)
+			}
+		})
+	}
+	run("all uneven", start)
+	start.runUntilRest(b, 20)
+	start.opts.BusyAbove = 0 // as in the controller, when nodes change
+	for _, e := range events {
+		h := start.clone()
+		e.do(h, size.racks)
+		run(e.name, h)
+	}
+}
+
 func BenchmarkPlace(b *testing.B) {
 	for _, size := range sizes {
 		b.Run(fmt.Sprintf("%d nodes", size.nodes), func(b *testing.B) {

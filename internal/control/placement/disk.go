@@ -82,6 +82,9 @@ func (c *cluster) overfill(n *node, q *queue) float64 {
 	return max(n.fullness(q.soonBytes())-level, 0)
 }
 
+// roomy reports whether n may be given even an empty queue, if another node could be.
+func (c *cluster) roomy(n *node) bool { return n.fullness(0) <= max(c.level(n), roomyBelow) }
+
 // shedBytes moves copies off the nodes that are much fuller than the cluster, the fullest first.
 func (c *cluster) shedBytes() {
 	donors := slices.DeleteFunc(slices.Clone(c.open), func(i index) bool { return !c.tooFull(&c.nodes[i]) })

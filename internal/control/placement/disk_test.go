@@ -22,17 +22,19 @@ func newHerdWithDisks(nodes, racks, queues int, sizes ...int64) *herd {
 	return h
 }
 
-// fill gives some queues bytes, the nth a share of 1/(n+10), until the cluster is so full.
+// fill gives some queues bytes, the nth a share of 1/(n+offset), until the cluster is so full.
+// The offset keeps the largest within a disk of even the largest cluster.
 func (h *herd) fill(r *rand.Rand, queues int, fullness float64) {
 	var disks, shares float64
+	offset := max(10, len(h.nodes)/5)
 	for _, n := range h.nodes {
 		disks += float64(n.DiskBytes)
 	}
 	for n := range queues {
-		shares += 1 / float64(n+10)
+		shares += 1 / float64(n+offset)
 	}
 	for n, i := range r.Perm(len(h.queues))[:queues] {
-		h.queues[i].Bytes = int64(fullness * disks / 3 / float64(n+10) / shares)
+		h.queues[i].Bytes = int64(fullness * disks / 3 / float64(n+offset) / shares)
 	}
 }
 
@@ -57,7 +59,7 @@ func (h *herd) fullness() (most, cluster float64) {
 func (h *herd) run(t *testing.T) (movedBytes int64) { t.Helper(); return h.runUntilRest(t, 4) }
 
 // runUntilRest plans and finishes moves until there are none, and returns the bytes that moved.
-func (h *herd) runUntilRest(t *testing.T, plansMax int) (movedBytes int64) {
+func (h *herd) runUntilRest(t testing.TB, plansMax int) (movedBytes int64) {
 	t.Helper()
 	for range plansMax {
 		moves := Plan(h.nodes, h.queues, h.opts).Moves

@@ -28,6 +28,7 @@ func newHerd(nodes, racks, queues, neighbours int) *herd {
 func (h *herd) addNode(rack int) {
 	id := len(h.nodes) + 1
 	h.nodes = append(h.nodes, Node{ID: ident.Node(id), Name: fmt.Sprint("n", id), Rack: fmt.Sprint("r", rack)})
+	h.node(ident.Node(id)).DiskBytes, h.node(ident.Node(id)).ReserveBytes = h.nodes[0].DiskBytes, h.nodes[0].ReserveBytes
 }
 
 func (h *herd) node(id ident.Node) *Node { return &h.nodes[id-1] }

@@ -128,11 +128,12 @@ func Plan(nodes []Node, queues []Queue, o Options) Result {
 	c := newCluster(nodes, queues, o)
 	c.repair()
 	c.spreadOverRacks()
-	c.shedBytes()
 	if o.Balance {
 		c.balanceCopies()
 		c.balanceLeaders()
 	}
+	// After the numbers: a new node then has its neighbours, and is not sent large queues from all over.
+	c.shedBytes()
 	r := Result{MissingBytes: c.missingBytes, UsedBytes: make(map[ident.Node]int64, len(nodes))}
 	if o.BusyAbove > 0 {
 		r.SpreadTraffic = c.spreadTraffic(o.BusyAbove)

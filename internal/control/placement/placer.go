@@ -78,7 +78,7 @@ func (c *cluster) survey() index {
 		}
 		// With equal disks, leaders alone never take a node over its share.
 		smallAndOver := n.weight < 0.9 && n.overShare()
-		cost += 1e12*float64(count(smallAndOver || c.overfill(n, new(queue)) > 0)) + fraction(c.draws<<20^uint64(i))
+		cost += 1e12*float64(count(smallAndOver || !c.roomy(n))) + fraction(c.draws<<20^uint64(i))
 		if cost < least {
 			best, least = i, cost
 		}

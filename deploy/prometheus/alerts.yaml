@@ -114,11 +114,29 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot reach its cluster, and turns clients away", runbook: "docs/runbooks/warnings.md#cut_off"}
 
+      - alert: DroverDamageUnrepaired
+        expr: drover_warning{code="damage_unrepaired"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has damaged data of which it can get no sound copy", runbook: "docs/runbooks/warnings.md#damage_unrepaired"}
+
+      - alert: DroverDiskFailing
+        expr: drover_warning{code="disk_failing"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} is failing", runbook: "docs/runbooks/warnings.md#disk_failing"}
+
       - alert: DroverDiskFull
         expr: drover_warning{code="disk_full"} == 1
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The disk of {{ $labels.instance }} takes no more messages or copies", runbook: "docs/runbooks/warnings.md#disk_full"}
+
+      - alert: DroverDiskSlow
+        expr: max by (job) (drover_warning{code="disk_slow"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A disk is far slower than the others", runbook: "docs/runbooks/warnings.md#disk_slow"}
 
       - alert: DroverLinkBroken
         expr: drover_warning{code="link_broken"} == 1

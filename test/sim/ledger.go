@@ -58,8 +58,6 @@ type account struct {
 	// owed is what the learner must have, if the change in flight promotes one.
 	owed    uint64
 	addedAt map[ident.Replica]uint64
-	// forked says that a scene has had committed entries given up. Entries are no longer compared.
-	forked bool
 }
 
 type commit struct {
@@ -137,11 +135,6 @@ func (w *watcher) Apply(index uint64, data []byte) {
 		return
 	}
 	a, sum := w.account, crc32.Checksum(data, castagnoli)
-	if a.forked {
-		w.c.noteSaved(a.name, data)
-		w.Machine.Apply(index, data)
-		return
-	}
 	if known, ok := a.entries[index]; ok && known != sum {
 		w.failf("entry %d differs from what another copy applied", index)
 	} else if !ok {
@@ -235,7 +228,7 @@ func (w *watcher) survivesOnMost(config member.Config, index uint64, counts func
 
 func (w *watcher) survives(m member.Member, index uint64) bool {
 	id := w.c.disks[m.Node]
-	if id.failed || w.c.metadata.Deleted(w.group.GroupID()) {
+	if id.damaged || w.c.metadata.Deleted(w.group.GroupID()) {
 		return true // It may have had it.
 	}
 	image := id.node.disk.Clone()
@@ -334,7 +327,7 @@ func (w *watcher) noteDeclarations() {
 // found a queue there is the system's own choice, which must not shield the other initial members.
 func (c *cluster) knownLost(id ident.Node) bool {
 	n, _ := c.metadata.Node(id)
-	return n.Down && c.disks[id].failed
+	return n.Down && c.disks[id].damaged
 }
 
 func (w *watcher) checkConfig() {

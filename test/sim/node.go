@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop/virtual"
@@ -37,9 +36,8 @@ type identity struct {
 	id   ident.Node
 	name string
 	node *node
-	// damaged says that the disk was ever emptied, corrupted or put back in time, and
-	// failed that it has not been made whole since.
-	damaged, failed bool
+	// damaged says that the disk was emptied, corrupted or put back in time.
+	damaged bool
 }
 
 // process is one run of a node.
@@ -95,9 +93,10 @@ func (c *cluster) start(n *node) {
 	config := c.shape.config
 	config.Name, config.Rack, config.Addr, config.Seeds = n.name, n.rack, n.name, []string{"n0", "n1", "n2"}
 	if len(c.nodes) > c.shape.nodes {
-		config.Seeds = namesOf(c.nodes) // The first three may all be gone by now.
+		// The first three may all be gone by now.
+		config.Seeds = append(config.Seeds, c.nodes[c.shape.nodes-1].name, c.nodes[c.shape.nodes].name)
 	}
-	config.Memory = c.memory(n)
+	config.Memory = c.net.Memory(n.name)
 	config.Log = slog.New(logHandler{c: c, node: n.name})
 	config.Observe = func(g *multiraft.Replica, m multiraft.Machine) multiraft.Machine { return c.watch(n, g, m) }
 	config.OnStart = func() {
@@ -110,8 +109,6 @@ func (c *cluster) start(n *node) {
 		c.exit(n, p, err)
 	}
 }
-
-func (c *cluster) memory(n *node) memnet.Memory { return c.net.Memory(fmt.Sprint(n.name, n.elsewhere)) }
 
 func (c *cluster) identify(n *node) {
 	id := n.Mesh.Self()
@@ -140,8 +137,6 @@ func (c *cluster) exit(n *node, p *process, cause error) {
 	case errors.Is(cause, core.ErrOldDisk) && n.identity.damaged:
 		c.counts["old disks exposed by a peer"]++
 		c.After(time.Millisecond, func() { c.start(n) })
-	case errors.Is(cause, disk.ErrFull):
-		c.After(time.Second, func() { c.start(n) })
 	default:
 		c.failf("%s exited: %v", n.name, cause)
 	}
@@ -155,7 +150,7 @@ func (c *cluster) halt(n *node) {
 	if p.halted {
 		return
 	}
-	p.halted = true
+	p.halted, c.lastHalt = true, c.Now()
 	p.loop.Pause()
 	calls := c.rand.IntN(3)
 	n.disk.Intercept(func(memdisk.Op, string) error {
@@ -190,7 +185,7 @@ func (c *cluster) reap(n *node) {
 	if n.lostPower {
 		n.lostPower = false
 		n.disk.Crash(c.rand)
-		clear(c.memory(n))
+		clear(c.net.Memory(n.name))
 	}
 }
 

@@ -9,12 +9,19 @@
 package disk
 
 import (
+	"errors"
 	"io"
 	"syscall"
 )
 
 // ErrFull is what an operation's error wraps when there is no room for it.
 var ErrFull error = syscall.ENOSPC
+
+// IsFailure reports whether an error is the system's word that the device or the file
+// system has failed, as opposed to a file that is missing, short or not as it was written.
+func IsFailure(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.ENXIO)
+}
 
 // FS is a directory tree. Names are relative to its root, which is ".", and
 // use slashes. Errors wrap fs.ErrNotExist and fs.ErrExist where those apply.

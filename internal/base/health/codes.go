@@ -21,7 +21,13 @@ var (
 
 	CutOff = define("cut_off", Critical)
 
+	DamageUnrepaired = define("damage_unrepaired", Critical)
+
+	DiskFailing = define("disk_failing", Degraded)
+
 	DiskFull = define("disk_full", Degraded)
+
+	DiskSlow = define("disk_slow", Degraded)
 
 	LinkBroken = define("link_broken", Degraded)
 

@@ -83,6 +83,7 @@ type node struct {
 
 	vitals    meta.Vitals
 	hasVitals bool
+	slow      bool // see checkDisks
 	warnings  []health.Warning
 	clock     clock
 }
@@ -138,6 +139,7 @@ func (r *roster) watch(n *node, on bool) {
 // check judges every node's health. It returns those whose exclusive queues have just become forfeit.
 func (r *roster) check() (abandoned []ident.Node) {
 	r.checkMassFailure()
+	r.checkDisks()
 	for _, record := range r.state.Nodes() {
 		n := r.nodes[record.ID]
 		if n.watched {
@@ -165,7 +167,7 @@ func (r *roster) invite(n *node) {
 func (r *roster) checkHealth(n *node) {
 	now := r.loop.Now()
 	silent := !r.mesh.Alive(n.ID) && r.mesh.Since(n.ID) >= downAfter
-	next := meta.SetHealth{Node: n.ID, Down: n.Down || silent || now-n.muteSince > muteAfter, Lost: n.Lost, Full: n.Full}
+	next := meta.SetHealth{Node: n.ID, Down: n.Down || silent || now-n.muteSince > muteAfter, Lost: n.Lost, Full: n.Full, Sick: n.sick()}
 	if n.hasVitals {
 		next.Full = n.vitals.Full
 	}
@@ -173,7 +175,7 @@ func (r *roster) checkHealth(n *node) {
 		next.Lost = true
 	}
 	_, joining := r.joining[n.ID]
-	if !n.busy && !joining && (next.Down != n.Down || next.Lost != n.Lost || next.Full != n.Full) {
+	if !n.busy && !joining && (next.Down != n.Down || next.Lost != n.Lost || next.Full != n.Full || next.Sick != n.Sick) {
 		r.proposeFor(n, next)
 	}
 }

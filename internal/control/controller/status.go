@@ -114,8 +114,11 @@ func (in *inspector) waiting() (why []string) {
 			why = append(why, fmt.Sprintf("%s: %d", what, count))
 		}
 	}
-	draining, erasing := 0, 0
+	draining, erasing, damaged := 0, 0, 0
 	for _, n := range in.roster.nodes {
+		if n.vitals.Storage != nil && !n.Down {
+			damaged += n.vitals.Storage.DamagedCopies
+		}
 		if n.State == meta.Draining && !n.Superseded {
 			draining++
 		} else if n.Departing() && !n.Down && !n.empty() {
@@ -129,6 +132,7 @@ func (in *inspector) waiting() (why []string) {
 	say(len(in.roster.joining), "nodes joining")
 	say(draining, "nodes draining")
 	say(erasing, "drained nodes still erasing copies")
+	say(damaged, "damaged copies being repaired")
 	say(in.tracker.unconfirmed, "queues that their leaders have not reported settled")
 	say(in.tracker.degraded, "queues with a copy on a node that is down")
 	say(in.tracker.stranded, "queues with a copy still to be given a new place")
@@ -144,6 +148,7 @@ func (in *inspector) nodeStatus(n *node, voters []ident.Node) meta.NodeStatus {
 		DiskBytes: n.vitals.DiskBytes, DiskFreeBytes: n.vitals.DiskFreeBytes,
 		ID: n.ID.String(), Addr: n.Addr, ClaimedRack: n.ClaimedRack, Lost: n.Lost, Maintenance: n.Maintenance, Full: n.Full,
 	}
+	s.Sick = n.Sick
 	if n.vitals.Storage != nil {
 		s.Storage = *n.vitals.Storage
 	}

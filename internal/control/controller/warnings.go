@@ -71,6 +71,8 @@ func (in *inspector) checkWarnings() {
 	// With a single rack the operator has not asked for rack safety.
 	w.Set(health.SharedRacks, in.tracker.sharingRacks > 0 && len(racks) > 1,
 		"queues that have a majority of their copies in one rack, and would stop if it failed: %d", in.tracker.sharingRacks)
+	slow := in.roster.slowDisks()
+	w.Set(health.DiskSlow, len(slow) > 0, "disks that are far slower than the others, so that their nodes hand over their leaders: %s", firstFew(slow))
 	w.Set(health.ClockSkew, len(skewed) > 0, "clocks that differ from the cluster's, so that TTLs are wrong: %s", firstFew(skewed))
 }
 

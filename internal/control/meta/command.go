@@ -158,8 +158,8 @@ type Join struct {
 
 // SetHealth notes what the controller has seen of a node.
 type SetHealth struct {
-	Node             ident.Node
-	Down, Lost, Full bool
+	Node                   ident.Node
+	Down, Lost, Full, Sick bool
 }
 
 // Place changes where copies are wanted.

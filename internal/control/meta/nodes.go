@@ -35,7 +35,7 @@ func (c SetHealth) apply(s *State) (Result, *Error) {
 	if !ok || n.Superseded {
 		return Result{}, nil
 	}
-	n.Down, n.Full = c.Down, c.Full
+	n.Down, n.Full, n.Sick = c.Down, c.Full, c.Sick
 	n.Lost = c.Down && (n.Lost || c.Lost && !n.Maintenance)
 	return Result{Changed: s.putNode(n)}, nil
 }

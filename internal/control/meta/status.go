@@ -78,6 +78,8 @@ type NodeStatus struct {
 	Maintenance      bool    `json:"maintenance,omitempty"`
 	Full             bool    `json:"full,omitempty"`
 	ConfirmP99Millis float64 `json:"confirm_p99_ms"`
+	// Sick says that its disk is failing or slow, so that it leads no queue that another node can.
+	Sick bool `json:"disk_sick,omitempty"`
 	// Storage is what the node last said.
 	Storage
 }

@@ -3,11 +3,20 @@ package meta
 import (
 	"fmt"
 	"strings"
+	"time"
 )
 
 // Storage is what a node says of the state of its files. It is immutable, so
 // that Vitals can be compared by the pointer to it.
 type Storage struct {
+	// Failing says that its disk has lately reported an error, or been found damaged several times.
+	Failing bool `json:"disk_failing,omitempty" cbor:"3,keyasint,omitempty"`
+	// Faults counts the errors and the damage found since the node started.
+	Faults uint64 `json:"disk_faults" cbor:"4,keyasint,omitempty"`
+	// DamagedCopies are being repaired.
+	DamagedCopies int `json:"damaged_copies" cbor:"5,keyasint,omitempty"`
+	// ScrubbedAt is when it last finished reading all that it stores. It is zero if it never has.
+	ScrubbedAt time.Time `json:"scrubbed_at,omitzero" cbor:"6,keyasint"`
 	// SetAside lists the oldest SetAsideMax of the node's SetAsideTotal set-aside directories.
 	SetAside      []SetAside `json:"set_aside,omitempty" cbor:"1,keyasint,omitempty"`
 	SetAsideTotal int        `json:"set_aside_total,omitempty" cbor:"2,keyasint,omitempty"`

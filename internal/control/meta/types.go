@@ -61,6 +61,8 @@ type Node struct {
 	Full bool `cbor:"11,keyasint,omitempty"`
 	// MayShareRacks says that its drain was allowed to put two copies of a queue in one rack.
 	MayShareRacks bool `cbor:"30,keyasint,omitempty"`
+	// Sick says that its disk is failing or slow, so that others lead its queues.
+	Sick bool `cbor:"21,keyasint,omitempty"`
 	// DeleteSetAside names, with spaces between, the directories that an operator last told it to delete.
 	DeleteSetAside string `cbor:"20,keyasint,omitempty"`
 }
@@ -226,5 +228,7 @@ type Vitals struct {
 	// Rejoining says that some of its copies cannot be counted on yet, after a restart.
 	Rejoining  bool
 	ConfirmP99 time.Duration
-	Storage    *Storage
+	// SyncTime is how long its disk has lately been taking, or zero if that is not known.
+	SyncTime time.Duration
+	Storage  *Storage
 }

@@ -89,11 +89,7 @@ func (w *Waits) peerChanged(n ident.Node, e peer.Event) {
 func (w *Waits) review() {
 	waits := w.evidence.Waits()
 	for _, n := range slices.Sorted(maps.Keys(waits)) {
-		switch addr := w.mesh.AddrOf(n); {
-		case addr == "" || w.mesh.Heard(n):
-		case addr == w.mesh.Addr():
-			w.identified(w.mesh.Self(), w.opts.Name)
-		default:
+		if addr := w.mesh.AddrOf(n); addr != "" && !w.mesh.Heard(n) {
 			w.mesh.SendAddr(addr, peer.Registrar, meta.Encode(message{Who: true}))
 		}
 	}

@@ -144,6 +144,7 @@ func (s *Steward) view(w *group, g *multiraft.Replica, assumeFresh bool) reconci
 	if spared := s.cluster.Spared(); spared != 0 && w.id != ident.MetaGroup {
 		v.MayLead = func(n ident.Node) bool { return n != spared && s.mayLead(n) }
 	}
+	v.MayLead = s.avoidSick(v.Desired, v.MayLead)
 	v.Health = make([]reconcile.Health, len(v.Config.Members))
 	for i, m := range v.Config.Members {
 		h := g.Health(m.Replica)

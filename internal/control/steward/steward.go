@@ -304,7 +304,7 @@ func (s *Steward) clusterChanged(c *meta.Cluster) {
 // resting lists the nodes that should lead nothing.
 func resting(c *meta.Cluster) (nodes []ident.Node) {
 	for _, n := range c.Nodes {
-		if n.Maintenance || n.Full {
+		if n.Maintenance || n.Full || n.Sick {
 			nodes = append(nodes, n.ID)
 		}
 	}

@@ -17,6 +17,7 @@ func (m *Mesh) hear(k *link, h *header, via ident.Node) {
 	if k.arrivals.note(h.stamp, via, now) {
 		k.resting, k.theirLag = h.flags&flagResting != 0, h.receipt.lag
 		k.window.room = h.room
+		k.sick = h.flags&flagSick != 0
 	}
 	if h.flags&flagWatching != 0 {
 		if now >= k.keepUntil && k.watchers == 0 {

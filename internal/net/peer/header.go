@@ -20,6 +20,7 @@ const (
 	flagSawGap                 // the sender missed a frame of the receiver's
 	flagTurnedAway             // the receiver belongs to another cluster
 	flagAsking                 // send one frame in answer
+	flagSick                   // the sender's disk is failing or slow
 )
 
 // header opens every frame. Messages follow it, each a kind, a length and bytes.
@@ -59,6 +60,9 @@ func (m *Mesh) header(k *link) header {
 	}
 	if m.Stalled() {
 		h.flags |= flagStalled
+	}
+	if m.sick {
+		h.flags |= flagSick
 	}
 	if m.resting {
 		h.flags |= flagResting

@@ -73,7 +73,12 @@ type Start struct {
 	Memory Memory // may be nil
 	// TrustDisk takes the disk to be current unless there is proof that it is not.
 	TrustDisk bool
+	// Forgot is such proof: the store is known to have lost something, though not what.
+	Forgot bool
 }
+
+// HasIdentity reports whether a disk has one.
+func HasIdentity(s Store) bool { return s.Get(identityKey) != nil }
 
 // ReadIdentity returns the identity on a disk, or nil if it is new.
 func ReadIdentity(s Store) (*Identity, error) {
@@ -140,6 +145,9 @@ func (id *Identity) restart(start Start) {
 	}
 	if !id.remembers(mark{local.Boot, local.Position}) {
 		id.exposedBy = max(id.exposedBy, local.Boot)
+	}
+	if start.Forgot {
+		id.exposedBy = max(id.exposedBy, last.boot)
 	}
 	// A mark from an earlier run says nothing of the last, which was on another machine.
 	marked := id.exposedBy == 0 && (local.Boot == last.boot || local.Starting == last.boot)

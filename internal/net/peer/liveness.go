@@ -39,14 +39,14 @@ const (
 //	a step later    it is asked through relays too (search.go)
 //	patience        it is down, if it is watched (delay.go)
 type health struct {
-	watchers   int
-	loose      int  // those of watchers that can wait for a verdict
-	asking     bool // the next frame wants an answer
-	asked      bool // since the last progress
-	active     bool
-	down       bool
-	resting    bool
-	introduced bool
+	watchers      int
+	loose         int  // those of watchers that can wait for a verdict
+	asking        bool // the next frame wants an answer
+	asked         bool // since the last progress
+	active        bool
+	down          bool
+	resting, sick bool
+	introduced    bool
 
 	since      time.Duration // when down last changed, or the node restarted
 	downAt     time.Duration
@@ -182,6 +182,15 @@ func (m *Mesh) Rest() {
 	for _, k := range m.active {
 		m.greet(k)
 	}
+}
+
+// SetSick tells the peers whether this node's disk is failing or slow.
+func (m *Mesh) SetSick(sick bool) { m.sick = sick }
+
+// Sick reports whether n has said so. Others are then better to read from.
+func (m *Mesh) Sick(n ident.Node) bool {
+	k := m.links[n]
+	return k != nil && k.sick
 }
 
 // Resting reports whether n has said that it is about to stop.

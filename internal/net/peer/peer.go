@@ -36,6 +36,7 @@ const (
 	Steward
 	ToQueue
 	ToGateway
+	Repair
 	Reply
 	Clients
 	ToController
@@ -131,7 +132,7 @@ type Mesh struct {
 	marksChanged       bool
 	silenced           bool
 	metCluster         bool
-	resting            bool
+	resting, sick      bool
 }
 
 // link is what this node knows of one other.

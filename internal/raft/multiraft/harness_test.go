@@ -116,7 +116,7 @@ func (c *testCluster) start(n *testNode) {
 	mesh, n.port = c.net.Mesh(n.loop, log, 1, peer.Options{Addr: n.addr, OnOldDisk: func(ident.Node) { c.restartExposed(n) }})
 	h := New(n.loop, mesh, log, Options{
 		NewMachine: func(*Replica) Machine { return &keeper{} }, Decode: decodeKeeper,
-		OnChange: func(ident.Group) {}, OnCommit: func(time.Duration) {}, OnCorrupt: c.must,
+		OnChange: func(ident.Group) {}, OnCommit: func(time.Duration) {}, OnUnreadable: func(ident.Group) {},
 		Holders:         func(ident.Group) []ident.Node { return c.holders },
 		EraNotice:       func(ident.Group, uint64) []byte { return nil },
 		CheckpointBytes: 4 << 10, Log: slog.New(slog.DiscardHandler),

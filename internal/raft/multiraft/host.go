@@ -72,8 +72,8 @@ type Options struct {
 	OnChange func(ident.Group)
 	// OnCommit samples the time from proposing an entry to applying it.
 	OnCommit func(time.Duration)
-	// OnCorrupt reports that stored data could not be read back.
-	OnCorrupt func(error)
+	// OnUnreadable says that a replica AwaitsRepair.
+	OnUnreadable func(ident.Group)
 	// Holders returns the nodes on which the metadata says that a group has, had or is to
 	// have a replica, or nil if it has not said.
 	Holders func(ident.Group) []ident.Node
@@ -137,10 +137,11 @@ func (h *Host) Start() error {
 	}
 	for _, s := range h.log.Streams() {
 		c, err := s.LoadCheckpoint()
-		if err == nil {
-			_, err = h.open(s, h.decode(s.Group(), c))
-		}
 		if err != nil {
+			h.dropUnreadable(s, err)
+			continue
+		}
+		if _, err := h.open(s, h.decode(s.Group(), c)); err != nil {
 			return fmt.Errorf("group %d: %w", s.Group(), err)
 		}
 	}

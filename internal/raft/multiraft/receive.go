@@ -125,7 +125,7 @@ func (r *Replica) receiveRaft(e envelope, f *remote, m *raftMessage) {
 	admitted := true
 	switch m.Type {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		admitted = r.admitFromLeader(e, m)
+		admitted = r.admitFromLeader(e, m) && r.affordable(&m.Message)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if f != nil && r.lead != nil && m.Term == r.hard.Term {
 			admitted = r.lead.acknowledged(f, &m.Message)

@@ -57,6 +57,7 @@ type Replica struct {
 	leader  ident.Node
 
 	settingAside bool
+	awaitsRepair bool // it is halted, but only until then
 	dirty        bool // it is in Host.dirty, or is being processed
 	halted       bool // erased, diverged, or stopped after a fault
 
@@ -134,12 +135,7 @@ func (r *Replica) Cached(index uint64) ([]byte, bool) { return r.stream.Cached(i
 
 // Fetch reads a prefix of the given entries, off the loop.
 func (r *Replica) Fetch(indexes []uint64, maxBytes int, done func(data [][]byte, err error)) {
-	r.stream.Fetch(indexes, maxBytes, func(data [][]byte, err error) {
-		if errors.Is(err, wal.ErrCorrupt) {
-			r.host.opts.OnCorrupt(err)
-		}
-		done(data, err)
-	})
+	r.stream.Fetch(indexes, maxBytes, done)
 }
 
 func (r *Replica) lastEntry() rejoin.EntryID {
@@ -191,7 +187,7 @@ func (r *Replica) quarantine(cause error) {
 }
 
 func (r *Replica) halt() {
-	r.halted, r.leading, r.leader = true, false, 0
+	r.halted, r.awaitsRepair, r.leading, r.leader = true, false, false, 0
 	r.election.timer.Stop()
 	r.rejoin.timer.Stop()
 	r.stopLeading()

@@ -1,9 +1,6 @@
 package multiraft
 
 import (
-	"errors"
-
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -15,25 +12,12 @@ import (
 type storage struct{ g *Replica }
 
 func (s storage) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
-	entries, err := s.g.stream.Entries(lo, hi, maxBytes)
-	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
-		// Raft can only panic now. The node stops.
-		s.g.halt()
-		s.g.host.opts.OnCorrupt(err)
-	}
-	return entries, err
+	return s.g.readEntries(lo, hi, maxBytes)
 }
 
 func (s storage) Term(i uint64) (uint64, error) { return s.g.stream.Term(i) }
 func (s storage) FirstIndex() (uint64, error)   { return s.g.stream.FirstIndex(), nil }
 func (s storage) LastIndex() (uint64, error)    { return s.g.stream.LastIndex(), nil }
-
-// surviveCorruption absorbs the panic with which Raft answers a failed read.
-func (g *Replica) surviveCorruption() {
-	if g.halted {
-		_ = recover()
-	}
-}
 
 const (
 	// checkpointEntries bounds the index of a log of small entries.
@@ -45,6 +29,7 @@ const (
 type checkpoints struct {
 	checkpointed  uint64
 	checkpointDue bool  // the log wants its space back
+	shedding      bool  // see ShedDamage
 	peakBytes     int64 // the most that was live since the last checkpoint
 	keptBytes     int64 // log kept for followers over several checkpoints
 	// saving is being encoded. It is the only one, so nothing that it refers to
@@ -69,6 +54,9 @@ func (g *Replica) checkpointIfDue() {
 
 func (g *Replica) save(c wal.Checkpoint) {
 	keepFrom := g.neededFrom()
+	if g.shedding {
+		g.shedding, keepFrom = false, g.applied+1
+	}
 	if keepFrom > g.checkpointed {
 		g.keptBytes = 0
 	} else if g.keptBytes += g.stream.LogBytes(); g.keptBytes > keptBytesMax {
@@ -100,6 +88,8 @@ func (g *Replica) worthCheckpoint(logBytes, liveBytes int64) bool {
 	// outgrow it first.
 	outgrown := logBytes >= 16*stateBytes && g.applied > g.checkpointed
 	switch {
+	case g.shedding:
+		return true
 	case liveBytes < g.peakBytes-g.peakBytes/4-least/8:
 		return true // Acks and purges take next to no log, and free a lot.
 	case g.checkpointDue:
@@ -126,7 +116,7 @@ func Describe(s *wal.Stream) (Stored, error) {
 	im, err := decodeImage(c.State)
 	d := Stored{s.Group(), s.Replica(), im.label, im.config, s.HardState().Commit}
 	if err == nil {
-		d.Config, err = configAfter(d.Config, s, c.Index+1, d.Commit)
+		d.Config, err = configAfter(d.Config, soundEntries{s}, c.Index+1, d.Commit)
 	}
 	return d, err
 }

@@ -12,15 +12,13 @@ func TestADamagedLogIsNotBlamedOnAMessage(t *testing.T) {
 	seeds(t, 3, func(c *testCluster) {
 		leader := c.leader()
 		var logged strings.Builder
-		var damage error
 		leader.opts.Log = slog.New(slog.NewTextHandler(&logged, nil))
-		leader.opts.OnCorrupt = func(err error) { damage = err }
 		c.damageWhatALaggardNeeds(leader)
 		clear(c.cut)
 		c.must(leader.group().Propose([]byte("one more")))
-		c.await("a failed read", time.Second, func() bool { return damage != nil })
-		if logged.Len() > 0 {
-			c.Fatal(logged.String())
+		c.await("a failed read", time.Second, func() bool { return len(leader.group().stream.Damaged()) > 0 })
+		if logged.Len() > 0 || !leader.group().Leading() {
+			c.Fatalf("leading: %t; logged: %s", leader.group().Leading(), logged.String())
 		}
 	})
 }
@@ -29,11 +27,10 @@ func TestADamagedLogIsNotBlamedOnAMessage(t *testing.T) {
 func TestAProposalSurvivesADamagedLog(t *testing.T) {
 	seeds(t, 3, func(c *testCluster) {
 		leader := c.leader()
-		var damage error
-		leader.opts.OnCorrupt = func(err error) { damage = err }
 		c.damageWhatALaggardNeeds(leader)
 		leader.group().raft.ReportUnreachable(3)
-		if _ = leader.group().Propose([]byte("one more")); damage == nil {
+		c.must(leader.group().Propose([]byte("one more")))
+		if len(leader.group().stream.Damaged()) == 0 {
 			c.Fatal("no read failed")
 		}
 	})

@@ -26,10 +26,12 @@ import (
 // synced, and a write that fails is made up for by the next start or scrub.
 
 const (
-	// catalogDelay gathers summaries into one write. Until then, and after a power
-	// loss for up to catalogSyncPeriod, a batch has only its own identity checksums.
+	// Summaries are gathered into one write, for catalogDelay after a pause and for up to
+	// catalogDelayMax while the log stays busy. Until then, and after a power loss for up to
+	// catalogSyncPeriod, a batch has only its own identity checksums.
 	catalogDelay      = 10 * time.Millisecond
-	catalogSyncPeriod = time.Second
+	catalogDelayMax   = 250 * time.Millisecond
+	catalogSyncPeriod = 10 * time.Second
 )
 
 func catalogSalt(segmentSalt uint64) uint64 { return segmentSalt ^ 0x5a5a_5a5a_5a5a_5a5a }
@@ -241,6 +243,8 @@ type cataloguer struct {
 	timer    *loop.Timer
 	unsynced *segment // the head, if its catalog has been written since it was synced
 	syncedAt time.Duration
+
+	delay, flushedAt time.Duration // of the last write
 }
 
 func (c *cataloguer) add(s *segment, offset int, data []byte) {
@@ -251,7 +255,20 @@ func (c *cataloguer) add(s *segment, offset int, data []byte) {
 
 func (c *cataloguer) flushSoon() {
 	if len(c.pending) > 0 && !c.busy && !c.timer.Pending() {
-		c.timer = c.log.loop.After(catalogDelay, c.flush)
+		c.delay = min(2*c.delay, catalogDelayMax)
+		if c.delay == 0 || c.log.loop.Now()-c.flushedAt > catalogDelayMax {
+			c.delay = catalogDelay
+		}
+		c.timer = c.log.loop.After(c.delay, c.flush)
+	}
+}
+
+func (c *cataloguer) syncDue() bool { return c.log.loop.Now()-c.syncedAt >= catalogSyncPeriod }
+
+// tick syncs the catalog of a log that has fallen quiet.
+func (c *cataloguer) tick() {
+	if len(c.pending) == 0 && c.syncDue() {
+		c.flush()
 	}
 }
 
@@ -266,7 +283,7 @@ func (c *cataloguer) flush() {
 		return
 	}
 	n := leadingRun(c.pending)
-	sync := n == 0 || s != l.head() || l.loop.Now()-c.syncedAt >= catalogSyncPeriod
+	sync := s != l.head() || c.syncDue()
 	c.flight, c.pending, c.busy = c.pending[:n], slices.Clone(c.pending[n:]), true
 	batches := c.flight
 	s.readers++
@@ -283,7 +300,7 @@ func (c *cataloguer) flushed(s *segment, size int, sync bool, err error) {
 	for _, b := range c.flight {
 		s.cataloguedBytes = max(s.cataloguedBytes, b.offset+len(b.data))
 	}
-	c.flight, c.busy = nil, false
+	c.flight, c.busy, c.flushedAt = nil, false, l.loop.Now()
 	if !sync {
 		c.unsynced = s
 	} else if s == c.unsynced || s == l.head() {

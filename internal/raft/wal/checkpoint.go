@@ -158,7 +158,7 @@ func (s *Stream) committed(index uint64) *place {
 // without a tombstone.
 func (s *Stream) Unstage() {
 	if !s.hasCheckpoint() {
-		s.forget()
+		s.Forget()
 		return
 	}
 	for _, at := range s.staged.places {

@@ -106,13 +106,14 @@ func (s *Stream) slotsAt(index uint64, at place) []*place {
 	return slices.DeleteFunc([]*place{s.retained(index), s.staged.find(index)}, func(p *place) bool { return p == nil || *p != at })
 }
 
-// Damaged returns, ascending, the retained and staged entries that could not be read.
+// Damaged returns, ascending, the retained entries that could not be read. Staged ones
+// count once they are installed.
 func (s *Stream) Damaged() []uint64 {
 	var indexes []uint64
 	for index, at := range s.damaged {
-		if len(s.slotsAt(index, at)) > 0 {
+		if slot := s.retained(index); slot != nil && *slot == at {
 			indexes = append(indexes, index)
-		} else {
+		} else if len(s.slotsAt(index, at)) == 0 {
 			delete(s.damaged, index)
 		}
 	}
@@ -126,43 +127,31 @@ func (s *Stream) CheckpointDamaged() bool {
 	return s.hasCheckpoint() && s.damagedCheckpoint == s.checkpointAt
 }
 
-// CheckpointIndex is the index of the latest checkpoint.
-func (s *Stream) CheckpointIndex() uint64 { return s.checkpointIndex }
-
 // Retains reports whether the stream has an entry, sound or not, in its Raft log or below it.
 func (s *Stream) Retains(index uint64) bool { return s.retained(index) != nil }
 
-// Repair writes a Damaged entry again, and reports whether it was one. In the
-// Raft log, e must have the term that the log has there. Below that, and for a
-// staged entry, it must be the committed one.
+// Repair writes a Damaged entry again, and reports whether it was one. In the Raft log,
+// e must have the term that the log has there. Below that it must be the committed one.
 func (s *Stream) Repair(e raftpb.Entry) bool {
-	old, ok := s.damaged[e.Index]
-	if !ok || len(s.slotsAt(e.Index, old)) == 0 {
-		return false
-	}
+	old, damaged := s.damaged[e.Index]
+	slot, inLog := s.retained(e.Index), e.Index >= s.first
 	term, _ := s.Term(e.Index)
-	inLog := e.Index >= s.first && e.Index <= s.LastIndex() && *s.retained(e.Index) == old
-	if inLog && e.Term != term {
+	if !damaged || slot == nil || *slot != old || inLog && e.Term != term {
 		return false
 	}
-	l := s.log
-	l.reserve(recordOverheadBytes + len(e.Data))
-	var at place
+	s.log.reserve(recordOverheadBytes + len(e.Data))
 	if inLog {
-		at = s.writeEntry(&e)
+		*slot = s.writeEntry(&e)
 	} else {
-		at = s.writeBody(kindBody, e.Index, e.Data)
+		*slot = s.writeBody(kindBody, e.Index, e.Data)
 	}
-	if inLog && e.Index > s.checkpointIndex {
-		s.logBytes += int64(at.size) - int64(old.size)
+	if e.Index > s.checkpointIndex {
+		s.logBytes += int64(slot.size) - int64(old.size)
 	}
-	for _, slot := range s.slotsAt(e.Index, old) {
-		s.retain(at)
-		s.release(old)
-		*slot = at
-	}
+	s.retain(*slot)
+	s.release(old)
 	delete(s.damaged, e.Index)
-	l.stats.RepairedEntries++
+	s.log.stats.RepairedEntries++
 	return true
 }
 

@@ -121,7 +121,7 @@ func (l *Log) replenishSpares() {
 	l.replenishing = true
 	s := newSegment(l.fs, l.dir, 0, l.newSalt())
 	var err error
-	l.loop.Go(func() { err = s.allocate(l.options.SegmentBytes) }, func() {
+	l.loop.Go(func() { err = s.allocateDurably(l.options.SegmentBytes) }, func() {
 		l.replenishing = false
 		if err != nil {
 			l.writeFault(err)

@@ -177,7 +177,7 @@ func (l *Log) tick() {
 	l.ticker = l.loop.After(tickPeriod, l.tick)
 	l.ageCache()
 	l.measureSpace()
-	l.cataloguer.flush()
+	l.cataloguer.tick()
 	if l.head().suspect {
 		l.roll()
 	}

@@ -202,8 +202,8 @@ func (s *Stream) Fetch(indexes []uint64, maxBytes int, done func(data [][]byte, 
 }
 
 // FetchSound is Fetch, but passes over damaged entries, and gives whole ones.
-// Those from below the Raft log may have no term.
-func (s *Stream) FetchSound(indexes []uint64, maxBytes int, done func([]raftpb.Entry)) {
+// Those from below the Raft log may have no term. tried is how many of indexes it covered.
+func (s *Stream) FetchSound(indexes []uint64, maxBytes int, done func(sound []raftpb.Entry, tried int)) {
 	s.fetch(indexes, maxBytes, func(list []wanted) {
 		var entries []raftpb.Entry
 		for i := range list {
@@ -211,7 +211,7 @@ func (s *Stream) FetchSound(indexes []uint64, maxBytes int, done func([]raftpb.E
 				entries = append(entries, list[i].entry())
 			}
 		}
-		done(entries)
+		done(entries, len(list))
 	})
 }
 

@@ -196,7 +196,7 @@ func (p *replay) build(d *draft, s *Stream) error {
 		// It was readable a moment ago, or never was well formed.
 		p.lost = true
 		p.orphan(d, true)
-		s.forget()
+		s.Forget()
 		return nil
 	}
 	if c.Index+1 == 0 || d.last+1 == 0 {

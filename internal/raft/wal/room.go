@@ -6,8 +6,8 @@ const (
 	lowBytesMax = 1 << 30
 	lowShare    = 20
 
-	// smallEntryBytes is enough for an acknowledgement or a change of members.
-	smallEntryBytes = 128
+	// smallEntryBytes is enough for some acknowledgements, or a change of members.
+	smallEntryBytes = 512
 )
 
 // Room says how much more the node may write. It is the node's own judgement,
@@ -33,9 +33,9 @@ type Room struct {
 func (r Room) Allows(bytes int64) bool { return !r.Low && bytes <= r.AboveLowBytes }
 
 // Accepts reports whether the log can afford one more record of some size, Low
-// or not. The last two segments are for ever smaller records, and the very last
-// only for the smallest, so that elections, acknowledgements, purges, deletions
-// and the copying that frees a segment can always be written.
+// or not. The last two segments are for ever smaller records, so that elections,
+// acknowledgements, purges, deletions and the copying that frees a segment can
+// always be written.
 func (r Room) Accepts(bytes int) bool {
 	size := int64(bytes)
 	switch {
@@ -44,7 +44,7 @@ func (r Room) Accepts(bytes int) bool {
 	case size > r.segmentBytes && size > r.FreeBytes:
 		return false // No spare file holds it.
 	}
-	return size <= r.usableBytes-2*r.segmentBytes || size <= (r.usableBytes-r.segmentBytes)/256
+	return size <= r.usableBytes-2*r.segmentBytes || size <= r.usableBytes/256
 }
 
 // space is the part of a Log that follows how full the disk is.

@@ -167,6 +167,17 @@ func (s *segment) allocate(size int) error {
 	return s.setFile(f)
 }
 
+// allocateDurably makes a spare that a power loss cannot take back.
+func (s *segment) allocateDurably(size int) error {
+	if err := s.allocate(size); err != nil {
+		return err
+	}
+	if err := errors.Join(s.file.Sync(), s.fs.SyncDir(s.dir)); err != nil {
+		return errors.Join(err, s.remove())
+	}
+	return nil
+}
+
 // setFile closes the file that the segment had.
 func (s *segment) setFile(f disk.File) (err error) {
 	s.fileLock.Lock()

@@ -189,7 +189,7 @@ func (s *Stream) Erase() {
 		l.reserveForCaller(recordOverheadBytes)
 		l.traffic += traffic(l.writeTombstone(s.group, s.replica).size)
 	}
-	s.forget()
+	s.Forget()
 }
 
 func (l *Log) writeTombstone(g ident.Group, r ident.Replica) place {
@@ -198,7 +198,9 @@ func (l *Log) writeTombstone(g ident.Group, r ident.Replica) place {
 	return at
 }
 
-func (s *Stream) forget() {
+// Forget drops the stream without a tombstone, so it can be created again. Until its
+// records are overwritten, a restart may find it.
+func (s *Stream) Forget() {
 	if s.gone {
 		return
 	}

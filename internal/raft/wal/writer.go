@@ -281,6 +281,9 @@ func (l *Log) written() {
 	l.waitingSince, l.retry.failures = 0, 0
 	b.segment.syncedBytes = b.offset + len(b.data)
 	l.cataloguer.add(b.segment, b.offset, b.data)
+	if b.next != nil {
+		l.cataloguer.flush() // The segment cannot be freed before.
+	}
 	l.spacing.observe(l.stats.LastSync, len(b.data)+b.padding, l.served())
 	l.trimCache()
 	l.flushSoon()

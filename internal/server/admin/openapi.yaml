@@ -314,6 +314,11 @@ components:
         maintenance: {type: boolean}
         full: {type: boolean}
         confirm_p99_ms: {type: number}
+        disk_sick: {type: boolean, description: "Its disk is failing or slow, so other nodes lead its queues."}
+        disk_failing: {type: boolean, description: "In the last 10 minutes its disk reported an error, or was found damaged three times."}
+        disk_faults: {type: integer, description: Errors and damage found since the node started.}
+        damaged_copies: {type: integer, description: Copies whose log is being repaired from other nodes.}
+        scrubbed_at: {type: string, format: date-time, description: When it last finished reading all that it stores. Absent if it never has.}
         set_aside:
           type: array
           description: The oldest 32 directories that the node keeps because they may be the only copy of some messages.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"math"
 	"os"
 	"slices"
@@ -134,6 +135,20 @@ func moves() *cobra.Command {
 			return set(o, admin.MovesRequest{BytesPerSecond: &rate}, done)
 		}),
 	)
+}
+
+// rateFlag is a flag for a positive rate.
+type rateFlag struct{ bytesPerSecond *int64 }
+
+func (f rateFlag) String() string { return "" }
+func (f rateFlag) Type() string   { return "rate" }
+
+func (f rateFlag) Set(text string) (err error) {
+	*f.bytesPerSecond, err = parseRate(text)
+	if *f.bytesPerSecond == 0 {
+		return errors.New("give a rate above zero, such as 4MiB/s")
+	}
+	return err
 }
 
 func parseRate(text string) (bytesPerSecond int64, err error) {

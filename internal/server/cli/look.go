@@ -53,7 +53,7 @@ func (o *operator) printHealth(verdict health.Severity, warnings []health.Warnin
 func (o *operator) printStatus(s admin.Status) {
 	o.printHealth(s.Health, s.Warnings)
 	live, racks := 0, map[string]bool{}
-	t := newTable(o.out, "NODE", "RACK", "HEALTH", "STATE", "COPIES", "LEADERS", "SIZE", "DISK", "CLIENTS", "NOTES")
+	t := newTable(o.out, "NODE", "RACK", "HEALTH", "STATE", "COPIES", "LEADERS", "SIZE", "DISK", "SCRUBBED", "CLIENTS", "NOTES")
 	slices.SortStableFunc(s.Nodes, func(a, b meta.NodeStatus) int { return cmp.Compare(a.Rack, b.Rack) })
 	for _, n := range s.Nodes {
 		health := "DOWN"
@@ -61,7 +61,7 @@ func (o *operator) printStatus(s admin.Status) {
 			health = "live"
 			live++
 		}
-		t.row(n.Name, n.Rack, health, n.State, n.Copies, n.Leaders, size(n.Bytes), diskUse(n), n.Clients, nodeNotes(n, s.MetadataLeader))
+		t.row(n.Name, n.Rack, health, n.State, n.Copies, n.Leaders, size(n.Bytes), diskUse(n), scrubbed(n), n.Clients, nodeNotes(n, s.MetadataLeader))
 	}
 	t.end()
 	o.printf("\n%d of %s live in %s; %s holding %s.\n", live, count(len(s.Nodes), "node", "nodes"), count(len(racks), "rack", "racks"),
@@ -84,6 +84,13 @@ func diskUse(n meta.NodeStatus) string {
 	return fmt.Sprintf("%d%% of %s", 100*(n.DiskBytes-n.DiskFreeBytes)/n.DiskBytes, size(n.DiskBytes))
 }
 
+func scrubbed(n meta.NodeStatus) string {
+	if n.ScrubbedAt.IsZero() {
+		return "-"
+	}
+	return n.ScrubbedAt.Local().Format("Jan 2 15:04")
+}
+
 func nodeNotes(n meta.NodeStatus, metadataLeader string) string {
 	var notes []string
 	note := func(applies bool, text string) {
@@ -96,6 +103,9 @@ func nodeNotes(n meta.NodeStatus, metadataLeader string) string {
 	note(n.ClaimedRack != "", "started with --rack "+n.ClaimedRack+": correct that, or `drover admit "+n.Name+"`")
 	note(n.Maintenance, "in maintenance")
 	note(n.Full, "disk nearly full")
+	note(n.Failing, "disk failing")
+	note(n.Sick && !n.Failing, "disk slow")
+	note(n.DamagedCopies > 0, "repairing "+count(n.DamagedCopies, "copy", "copies"))
 	note(n.SetAsideTotal > 0, "has set-aside files")
 	note(n.Lost, "given up for lost")
 	note(n.Leaving > 0, count(n.Leaving, "copy", "copies")+" leaving")

@@ -27,11 +27,12 @@ import (
 	"github.com/drover-mq/drover/internal/queue/queuehost"
 	"github.com/drover-mq/drover/internal/queue/session"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
+	"github.com/drover-mq/drover/internal/raft/repair"
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
 var (
-	// ErrUntrustedDisk stops a node whose disk is damaged beyond repair. The caller
+	// ErrUntrustedDisk stops a node whose disk has lost its identity. The caller
 	// runs SetAside and starts it again, as a new node.
 	ErrUntrustedDisk = errors.New("the data directory cannot be trusted")
 	// ErrOldDisk stops a node that has been shown a later state of its own disk. The
@@ -50,6 +51,7 @@ type Config struct {
 
 	SegmentBytes, CacheBytes int
 	CheckpointBytes          int64
+	ScrubRate                int64 // in bytes a second
 
 	// Memory, if set, keeps the mark that tells a crash from a disk that went back in time.
 	Memory peer.Memory
@@ -69,12 +71,15 @@ type Config struct {
 	Latency *latency.Recorder
 }
 
-// Core is the parts of a node. All but Log and Health are nil until Config.OnStart.
+// Core is the parts of a node. All but Log, Health and Disk are nil until Config.OnStart.
 type Core struct {
 	Log       *wal.Log
 	Health    *health.Monitor
+	Disk      *repair.Diagnosis
 	Mesh      *peer.Mesh
 	Raft      *multiraft.Host
+	Repair    *repair.Service
+	Scrub     *repair.Scrubber
 	Queues    *queuehost.Host
 	Steward   *steward.Steward
 	Feed      *feed.Client
@@ -99,22 +104,24 @@ type Core struct {
 // is called before the loop runs.
 func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) {
 	monitor := health.NewMonitor(cfg.Name, cfg.Log)
+	diagnosis := repair.NewDiagnosis(l, cfg.Log)
 	var c *Core
 	log, err := wal.Open(fs, l, wal.Options{
 		SegmentBytes: cfg.SegmentBytes, CacheBytes: cfg.CacheBytes, Latency: cfg.Latency,
-		OnFault:    func(err error) { cfg.Log.Warn("the disk has a fault", "cause", err) },
-		OnDamage:   func(*wal.Stream) { cfg.OnFatal(distrustIfCorrupt(wal.ErrCorrupt)) },
-		Identified: func(*wal.Log) bool { return false },
+		OnFault:    diagnosis.Fault,
+		OnDamage:   func(s *wal.Stream) { c.damageFound(s.Group()) },
+		Identified: func(log *wal.Log) bool { return peer.HasIdentity(log) },
 		OnSynced:   func(uint64) { c.synced() },
 	})
 	if err != nil {
 		return nil, distrustIfCorrupt(err)
 	}
-	id, err := peer.BeginRun(log, peer.Start{Name: cfg.Name, Rand: l.Rand(), Memory: cfg.Memory, TrustDisk: cfg.TrustDisk})
+	id, err := peer.BeginRun(log, peer.Start{Name: cfg.Name, Rand: l.Rand(), Memory: cfg.Memory, TrustDisk: cfg.TrustDisk, Forgot: log.LostRecords()})
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	c = &Core{Log: log, Health: monitor, checkup: checkup{monitor: monitor}, loop: l, config: cfg, aside: newAsideKeeper(l, fs, cfg.Log)}
+	log.AcceptLoss()
+	c = &Core{Log: log, Health: monitor, Disk: diagnosis, checkup: checkup{monitor: monitor}, loop: l, config: cfg, aside: newAsideKeeper(l, fs, cfg.Log)}
 	// A peer that saw this run must never find the disk unaware of it.
 	log.Sync(func() {
 		if err := c.start(net, id); err != nil {
@@ -164,23 +171,20 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 	c.Raft = multiraft.New(l, c.Mesh, c.Log, multiraft.Options{
 		NewMachine:      c.newMachine,
 		Decode:          decodeState,
-		OnChange:        func(g ident.Group) { c.Steward.Changed(g) },
+		OnChange:        c.replicaChanged,
 		OnCommit:        c.committed,
-		OnCorrupt:       func(err error) { cfg.OnFatal(distrustIfCorrupt(err)) },
+		OnUnreadable:    c.damageFound,
 		Holders:         c.holders,
 		EraNotice:       steward.EraNotice,
 		CheckpointBytes: cfg.CheckpointBytes, Log: cfg.Log,
 		Volatile: c.Queues.Volatile,
 	})
 	c.Steward = steward.New(l, c.Mesh, c.Raft, c.Feed, c.Queues, steward.Options{MovesMax: cfg.MovesMax, MoveRate: cfg.MoveRate, Health: c.Health, Log: cfg.Log})
-	for _, s := range c.Log.Streams() {
-		if len(s.Damaged()) > 0 {
-			return wal.ErrCorrupt
-		}
-	}
 	if err := c.Raft.Start(); err != nil {
 		return err
 	}
+	c.Repair = repair.New(l, c.Mesh, c.Log, c.Raft, repair.Options{Health: c.Health, Log: cfg.Log})
+	c.Scrub = repair.NewScrubber(l, c.Log, cfg.ScrubRate)
 	c.Registrar = registrar.New(l, c.Mesh, c.Raft.Evidence(), c.Feed, c.Log, registrar.Options{Name: cfg.Name, Health: c.Health, Log: cfg.Log})
 	c.Feed.Start(inventory{c.Steward, c})
 	c.reviewStorage()

@@ -1,10 +1,8 @@
 package core
 
 import (
-	"reflect"
 	"time"
 
-	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/steward"
@@ -12,8 +10,6 @@ import (
 
 const (
 	tidyPeriod = 100 * time.Millisecond
-	// storagePeriod is how often a node looks at the state of its files.
-	storagePeriod = time.Second
 	// arrivalWait spares a transfer that comes ahead of the news of an undrain.
 	arrivalWait = time.Second
 )
@@ -40,7 +36,7 @@ func (i inventory) Vitals() meta.Vitals {
 		Bytes:     log.LiveBytes, Full: c.DiskFull(), ConfirmP99: c.Sessions.Stats().ConfirmP99,
 		DiskBytes: log.TotalBytes, DiskFreeBytes: log.FreeBytes, DiskReserveBytes: c.Log.LowMarkBytes(),
 		ClientLoad: int64(c.clientMessages.PerSecond * steward.ClientMessageLoad),
-		Empty:      c.bare() && c.expungedAt > c.Log.Position(), Storage: c.storage,
+		Empty:      c.bare() && c.expungedAt > c.Log.Position(), Storage: c.storage, SyncTime: c.Disk.SyncTime(),
 	}
 	for _, g := range c.Raft.Replicas() {
 		if g.GroupID() != ident.MetaGroup {
@@ -72,17 +68,5 @@ func (c *Core) tidy() {
 		c.expunging = true
 		covers := c.Log.Position() + 1
 		c.Log.Expunge(func() { c.expunging, c.expungedAt = false, covers })
-	}
-}
-
-// reviewStorage brings up to date what the node reports about its files.
-func (c *Core) reviewStorage() {
-	self, _ := c.Self()
-	c.aside.refresh(self.DeleteSetAside)
-	s := new(meta.Storage)
-	c.aside.describe(s)
-	c.Health.Set(health.SetAsideFiles, s.SetAsideTotal > 0, "keeps files that may be the only copy of some messages; see `drover set-aside list`")
-	if !reflect.DeepEqual(s, c.storage) {
-		c.storage = s
 	}
 }

@@ -5,6 +5,7 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"math/rand/v2"
 	"os"
 	"sync/atomic"
 	"syscall"
@@ -17,10 +18,13 @@ import (
 // faults are those of a machine that cannot be caused from outside without
 // root. drover-lab writes them to the file named by DROVER_FAULT_FILE.
 type faults struct {
-	DiskStall     bool `json:"disk_stall"`
-	DiskFull      bool `json:"disk_full"`
-	SyncDelayMs   int  `json:"sync_delay_ms"`
-	ClockOffsetMs int  `json:"clock_offset_ms"`
+	DiskStall bool `json:"disk_stall"`
+	DiskFull  bool `json:"disk_full"`
+	// One in so many reads, or writes and syncs, fails with EIO.
+	ReadErrorOneIn  int `json:"read_error_one_in"`
+	WriteErrorOneIn int `json:"write_error_one_in"`
+	SyncDelayMs     int `json:"sync_delay_ms"`
+	ClockOffsetMs   int `json:"clock_offset_ms"`
 }
 
 const faultPollPeriod = 100 * time.Millisecond
@@ -62,12 +66,20 @@ type faultyFS struct {
 }
 
 func (fs faultyFS) Create(name string) (disk.File, error) {
+	if fs.faults.Load().DiskFull {
+		return nil, syscall.ENOSPC
+	}
 	f, err := fs.FS.Create(name)
 	return faultyFile{f, fs.faults}, err
 }
 
 func (fs faultyFS) Open(name string) (disk.File, error) {
 	f, err := fs.FS.Open(name)
+	return faultyFile{f, fs.faults}, err
+}
+
+func (fs faultyFS) OpenRead(name string) (disk.File, error) {
+	f, err := fs.FS.OpenRead(name)
 	return faultyFile{f, fs.faults}, err
 }
 
@@ -94,7 +106,34 @@ func (f faultyFile) Allocate(size int64) error {
 	return f.File.Allocate(size)
 }
 
+func strikes(oneIn int) bool { return oneIn > 0 && rand.IntN(oneIn) == 0 }
+
+func (f faultyFile) ReadAt(p []byte, offset int64) (int, error) {
+	if strikes(f.faults.Load().ReadErrorOneIn) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+// WriteAt writes half before it fails. On a full disk it cannot grow the file.
+func (f faultyFile) WriteAt(p []byte, offset int64) (int, error) {
+	now := f.faults.Load()
+	if now.DiskFull {
+		if size, _ := f.Size(); offset+int64(len(p)) > size {
+			return 0, syscall.ENOSPC
+		}
+	}
+	if strikes(now.WriteErrorOneIn) {
+		n, _ := f.File.WriteAt(p[:len(p)/2], offset)
+		return n, syscall.EIO
+	}
+	return f.File.WriteAt(p, offset)
+}
+
 func (f faultyFile) Sync() error {
+	if strikes(f.faults.Load().WriteErrorOneIn) {
+		return syscall.EIO
+	}
 	for f.faults.Load().DiskStall {
 		time.Sleep(faultPollPeriod)
 	}

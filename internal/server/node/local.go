@@ -131,6 +131,11 @@ func (n local) Measure(ctx context.Context) ([]admin.Measurement, error) {
 		add("log_written_bytes_total", "Bytes written to the log.", float64(log.WrittenBytes))
 		add("log_syncs_total", "Syncs of the log.", float64(log.Syncs))
 		add("log_last_sync_seconds", "Time that the last write and sync took.", log.LastSync.Seconds())
+		add("log_damaged_entries_total", "Entries of the log that were found damaged.", float64(log.DamagedEntries))
+		add("log_repaired_entries_total", "Those that were written again.", float64(log.RepairedEntries))
+		add("disk_faults_total", "Errors of the data disk, and damage found on it.", float64(c.Disk.Faults()))
+		add("scrub_read_bytes_total", "Bytes that the scrub has checked.", float64(c.Scrub.Bytes()))
+		add("scrub_finished_timestamp_seconds", "When the scrub last finished a pass, or 0.", float64(max(c.Scrub.FinishedAt().Unix(), 0)))
 		add("disk_free_bytes", "Free space on the data disk.", float64(log.FreeBytes))
 		add("disk_size_bytes", "Size of the data disk.", float64(log.TotalBytes))
 

@@ -36,6 +36,7 @@ type Config struct {
 	TrustDisks                                            bool
 	RepairAfter                                           time.Duration
 	Neighbours, MovesMax, MoveRate                        int
+	ScrubRate                                             int64
 	Log                                                   *slog.Logger
 }
 
@@ -112,7 +113,7 @@ func (n *node) run(ctx context.Context, l loop.Loop, fs disk.FS) (err error) {
 	n.core, err = core.Open(l, fs, network{n}, core.Config{
 		Name: cfg.Name, Rack: cfg.Rack, Addr: cfg.Advertise, Seeds: cfg.Join,
 		RepairAfter: cfg.RepairAfter, Memory: memory, TrustDisk: cfg.TrustDisks,
-		Neighbours: cfg.Neighbours, MovesMax: cfg.MovesMax, MoveRate: cfg.MoveRate, Log: cfg.Log,
+		Neighbours: cfg.Neighbours, MovesMax: cfg.MovesMax, MoveRate: cfg.MoveRate, ScrubRate: cfg.ScrubRate, Log: cfg.Log,
 		Clients: n.clients, Latency: &n.latency, OnStart: func() { close(n.started) }, OnFatal: fail,
 	})
 	if err != nil {

@@ -101,6 +101,7 @@ type run struct {
 	outages   map[string][]history.Outage
 	served    []period           // in which every publish must be confirmed promptly
 	inventory *history.Inventory // at the last convergence
+	harmed    *cluster.Node      // while it ran, in this episode
 	levels    []level
 	needs     []<-chan need
 	undo      []func() error // what the next heal must do
@@ -219,7 +220,7 @@ func (r *run) episode(ctx context.Context) error {
 		return err
 	}
 	// Twice, in case the first look came before anyone had noticed the damage.
-	if err := errors.Join(r.converge(ctx), rig.Sleep(ctx, 2*time.Second)); err != nil {
+	if err := errors.Join(r.converge(ctx), r.awaitScrub(ctx), rig.Sleep(ctx, 2*time.Second)); err != nil {
 		return err
 	}
 	return r.converge(ctx)

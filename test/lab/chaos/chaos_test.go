@@ -26,6 +26,7 @@ func TestShortSet(t *testing.T) {
 		{2, 3, []string{"partition", "one-way", "link", "rack"}},
 		{3, 2, []string{"empty-disk", "old-disk", "corrupt-log", "amnesia"}},
 		{4, 2, []string{"full-disk", "stalled-disk", "clock"}},
+		{5, 2, []string{"failing-writes", "failing-reads", "rot-everywhere"}},
 	} {
 		t.Run(fmt.Sprint("seed", c.seed), func(t *testing.T) {
 			t.Parallel()

@@ -42,12 +42,18 @@ var faults = []fault{
 	{name: "slow-disk", weight: 1, strike: injector("slow the disk of", func(r *run) cluster.Faults {
 		return cluster.Faults{SyncDelayMillis: 5 << r.random.IntN(7)}
 	})},
+	{name: "failing-writes", weight: 2, strike: injector("fail writes on", func(r *run) cluster.Faults {
+		return cluster.Faults{WriteErrorOneIn: 1 << (2 * r.random.IntN(4))}
+	})},
 	{name: "clock", weight: 2, strike: injector("set the clock of", func(r *run) cluster.Faults {
 		return cluster.Faults{ClockOffsetMillis: r.between(-time.Hour, time.Hour).Milliseconds()}
 	})},
 	{name: "empty-disk", weight: 2, destroys: true, strike: (*run).emptyDisk},
 	{name: "old-disk", weight: 3, destroys: true, strike: (*run).oldDisk},
 	{name: "corrupt-log", weight: 2, destroys: true, strike: (*run).corruptLog},
+	{name: "failing-reads", weight: 2, destroys: true, strike: (*run).failReads},
+	{name: "harm", weight: 3, destroys: true, strike: (*run).harm},
+	{name: "rot-everywhere", weight: 2, destroys: true, atRest: true, strike: (*run).rotEverywhere},
 	{name: "amnesia", weight: 2, destroys: true, atRest: true, strike: (*run).amnesia},
 	{name: "partial", weight: 1, atRest: true, timed: true, strike: (*run).partial},
 }

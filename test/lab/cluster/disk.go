@@ -18,8 +18,11 @@ import (
 
 // Faults are obeyed by a drover built with `-tags faults`, within 100 ms.
 type Faults struct {
-	DiskStall         bool  `json:"disk_stall" yaml:"disk_stall"`
-	DiskFull          bool  `json:"disk_full" yaml:"disk_full"`
+	DiskStall bool `json:"disk_stall" yaml:"disk_stall"`
+	DiskFull  bool `json:"disk_full" yaml:"disk_full"`
+	// One in so many reads, or writes and syncs, fails with EIO.
+	ReadErrorOneIn    int   `json:"read_error_one_in" yaml:"read_error_one_in"`
+	WriteErrorOneIn   int   `json:"write_error_one_in" yaml:"write_error_one_in"`
 	SyncDelayMillis   int64 `json:"sync_delay_ms" yaml:"sync_delay_ms"`
 	ClockOffsetMillis int64 `json:"clock_offset_ms" yaml:"clock_offset_ms"`
 }
@@ -30,28 +33,8 @@ func (n *Node) Inject(f Faults) error {
 	if err != nil {
 		return err
 	}
-	failing := f.DiskStall || f.DiskFull
-	if failing {
-		n.setMayFail(true)
-	}
 	// Renamed into place, so that the node never reads half of it.
-	if err := errors.Join(os.WriteFile(n.faultPath()+".new", data, 0o644), os.Rename(n.faultPath()+".new", n.faultPath())); err != nil {
-		return err
-	}
-	if !failing && n.setMayFail(false) {
-		// An exit may be under way. Let it finish, so that the caller can restart the node.
-		n.setMayFail(true)
-		time.Sleep(2 * time.Second)
-		n.setMayFail(false)
-	}
-	return nil
-}
-
-func (n *Node) setMayFail(may bool) (was bool) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	was, n.mayFail = n.mayFail, may
-	return was
+	return errors.Join(os.WriteFile(n.faultPath()+".new", data, 0o644), os.Rename(n.faultPath()+".new", n.faultPath()))
 }
 
 // Wipe kills the node and empties its disk.

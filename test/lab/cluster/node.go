@@ -34,7 +34,7 @@ type Node struct {
 
 	mu      sync.Mutex
 	process *process // nil if never started
-	mayFail bool     // its disk is failing, so it has a reason to exit
+
 	paused  bool
 	usedCPU time.Duration // by its earlier processes
 }
@@ -106,7 +106,7 @@ func (n *Node) reap(p *process) {
 	tail, panicked := n.lastWords()
 	n.mu.Lock()
 	n.usedCPU += p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
-	excused := p.stopped || n.mayFail
+	excused := p.stopped
 	n.mu.Unlock()
 	// A failing disk excuses an exit, but nothing excuses a panic; Go exits with 2 after one.
 	if !excused || panicked && p.cmd.ProcessState.ExitCode() == 2 {

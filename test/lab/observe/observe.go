@@ -54,6 +54,8 @@ type Node struct {
 	Bytes         int64  `json:"bytes"`
 	DiskBytes     int64  `json:"disk_bytes"`
 	DiskFreeBytes int64  `json:"disk_free_bytes"`
+
+	ScrubbedAt time.Time `json:"scrubbed_at"`
 }
 
 // Moves is the work that is left.

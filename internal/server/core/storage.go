@@ -1,0 +1,44 @@
+package core
+
+import (
+	"reflect"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// storagePeriod is how often a node looks at the state of its disk and its files.
+const storagePeriod = time.Second
+
+// reviewStorage brings up to date what the node says about its disk.
+func (c *Core) reviewStorage() {
+	self, _ := c.Self()
+	c.aside.refresh(self.DeleteSetAside)
+	c.Disk.Observe(c.Log.Stats())
+	failing, lastFault := c.Disk.Failing()
+	c.Mesh.SetSick(failing || self.Sick)
+
+	s := &meta.Storage{Failing: failing, Faults: c.Disk.Faults(), DamagedCopies: c.Repair.Damaged(), ScrubbedAt: c.Scrub.FinishedAt()}
+	c.aside.describe(s)
+	if !reflect.DeepEqual(s, c.storage) {
+		c.storage = s
+	}
+	c.Health.Set(health.DiskFailing, failing, "the disk is failing, so the node hands over its leaders; drain it. The last fault: %v", lastFault)
+	c.Health.Set(health.SetAsideFiles, s.SetAsideTotal > 0, "keeps files that may be the only copy of some messages; see `drover set-aside list`")
+}
+
+// damageFound may be called before the node has started. The repair then looks at every replica.
+func (c *Core) damageFound(g ident.Group) {
+	if c.Repair != nil {
+		c.Repair.Found(g)
+	}
+}
+
+func (c *Core) replicaChanged(g ident.Group) {
+	c.Steward.Changed(g)
+	if c.Repair != nil {
+		c.Repair.Check(g) // A snapshot may have made it of bodies that were damaged as they waited.
+	}
+}

@@ -1,0 +1,46 @@
+// Package salvage reads the messages out of a stopped node's files, however damaged,
+// and publishes them again. docs/runbooks/sick-disk.md describes the file between the two.
+package salvage
+
+import (
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+// State says what a copy knew of a message.
+type State string
+
+const (
+	// Queued messages were waiting for a consumer, or for its ack.
+	Queued State = "queued"
+	// Dead messages were waiting to be dead-lettered.
+	Dead State = "dead"
+	// Unknown messages follow damage in the log. They may have been settled, or refused, or may be repeats.
+	Unknown State = "unknown"
+)
+
+// Message is one line of a salvage file.
+type Message struct {
+	// VHost and Queue are empty if the copy's name was lost. Group then tells queues apart.
+	VHost string `json:"vhost"`
+	Queue string `json:"queue"`
+	Group uint64 `json:"group"`
+	State State  `json:"state"`
+
+	Exchange   string `json:"exchange"`
+	RoutingKey string `json:"routing_key"`
+	// Header is the properties as AMQP 0-9-1 encodes them, from the flags on. Headers and
+	// MessageID repeat parts of it, for people and for jq.
+	Header    []byte     `json:"properties_base64"`
+	Headers   amqp.Table `json:"headers,omitempty"`
+	MessageID string     `json:"message_id,omitempty"`
+	Body      []byte     `json:"body_base64"`
+}
+
+// fill sets the fields that come from a stored message, and reports whether it is one.
+func (m *Message) fill(stored amqp.Message) bool {
+	exchange, key, header, body := stored.Parts()
+	p, err := amqp.ParseProperties(header)
+	m.Exchange, m.RoutingKey, m.Header, m.Body = string(exchange), string(key), header, append([]byte{}, body...)
+	m.Headers, m.MessageID = p.Headers, p.MessageID
+	return header != nil && err == nil
+}

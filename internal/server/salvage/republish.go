@@ -1,0 +1,168 @@
+package salvage
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+// unconfirmedMax messages are sent before their confirms are awaited.
+const unconfirmedMax = 256
+
+// Destination says where Republish sends messages.
+type Destination struct {
+	// URL is an AMQP one. Each message's own vhost takes the place of the URL's.
+	URL string
+	// Queue, if set, takes the place of each message's own, and then the URL's vhost counts.
+	Queue string
+}
+
+// Republish sends each message of a salvage file to its queue, through the default
+// exchange and in order. It stops at the first failure. It returns how many of the file's
+// first messages are confirmed, which are the ones to skip in another attempt.
+func Republish(ctx context.Context, file io.Reader, skip int, to Destination) (confirmed int, err error) {
+	p := publisher{to: to, confirmed: skip}
+	defer p.close()
+	lines := json.NewDecoder(file)
+	for line := 1; lines.More(); line++ {
+		var m Message
+		if err := lines.Decode(&m); err != nil {
+			err = errors.Join(fmt.Errorf("message %d: %w", line, err), p.settle(ctx))
+			return p.confirmed, err
+		}
+		if line <= skip {
+			continue
+		}
+		if err := p.publish(ctx, &m); err != nil {
+			return p.confirmed, err
+		}
+	}
+	err = p.settle(ctx)
+	return p.confirmed, err
+}
+
+// publisher has a connection to one vhost at a time.
+type publisher struct {
+	to           Destination
+	vhost, queue string
+	conn         *amqp091.Connection
+	channel      *amqp091.Channel
+	returned     chan amqp091.Return
+
+	unconfirmed []*amqp091.DeferredConfirmation
+	confirmed   int
+}
+
+func (p *publisher) publish(ctx context.Context, m *Message) error {
+	vhost, queue := m.VHost, cmp.Or(p.to.Queue, m.Queue)
+	if p.to.Queue != "" {
+		vhost = ""
+	}
+	if queue != p.queue || vhost != p.vhost || len(p.unconfirmed) == unconfirmedMax || queue == "" {
+		if err := p.settle(ctx); err != nil {
+			return err
+		}
+	}
+	if err := p.open(vhost, queue); err != nil {
+		return err
+	}
+	publishing, err := toPublishing(m)
+	if err != nil {
+		return err
+	}
+	confirm, err := p.channel.PublishWithDeferredConfirmWithContext(ctx, "", queue, true, false, publishing)
+	if err == nil {
+		p.unconfirmed = append(p.unconfirmed, confirm)
+	}
+	return err
+}
+
+// open connects to a vhost, or to the URL's if that is empty, and checks that a queue exists.
+func (p *publisher) open(vhost, queue string) (err error) {
+	if queue == "" {
+		return errors.New("a message's queue is not known: name one with --queue")
+	}
+	if p.conn == nil || vhost != p.vhost {
+		p.close()
+		if p.conn, err = amqp091.DialConfig(p.to.URL, amqp091.Config{Vhost: vhost}); err != nil {
+			return err
+		}
+		if p.channel, err = p.conn.Channel(); err != nil {
+			return err
+		}
+		p.vhost, p.queue = vhost, ""
+		p.returned = p.channel.NotifyReturn(make(chan amqp091.Return, unconfirmedMax))
+		err = p.channel.Confirm(false)
+	}
+	if err == nil && queue != p.queue {
+		p.queue = queue
+		_, err = p.channel.QueueDeclarePassive(queue, true, false, false, false, nil)
+	}
+	return err
+}
+
+// settle waits for the confirms of all that was sent.
+func (p *publisher) settle(ctx context.Context) error {
+	for _, confirm := range p.unconfirmed {
+		acked, err := confirm.WaitContext(ctx)
+		switch {
+		case err != nil:
+			return err
+		case !acked || len(p.returned) > 0:
+			return fmt.Errorf("queue %q did not take message %d", p.queue, p.confirmed+1)
+		}
+		p.confirmed++
+	}
+	p.unconfirmed = nil
+	return nil
+}
+
+func (p *publisher) close() {
+	if p.conn != nil {
+		_ = p.conn.Close() // All that counts has been confirmed.
+	}
+}
+
+// toPublishing leaves out the user ID, which a broker accepts only from that user, and
+// the headers that would route the message to further queues.
+func toPublishing(m *Message) (amqp091.Publishing, error) {
+	p, err := amqp.ParseProperties(m.Header)
+	delete(p.Headers, "CC")
+	delete(p.Headers, "BCC")
+	var timestamp time.Time
+	if p.Timestamp != 0 {
+		timestamp = time.Unix(int64(p.Timestamp), 0)
+	}
+	headers, _ := toClientValue(p.Headers).(amqp091.Table)
+	return amqp091.Publishing{
+		Headers: headers, ContentType: p.ContentType, ContentEncoding: p.ContentEncoding, DeliveryMode: p.DeliveryMode,
+		Priority: p.Priority, CorrelationId: p.CorrelationID, ReplyTo: p.ReplyTo, Expiration: p.Expiration,
+		MessageId: p.MessageID, Timestamp: timestamp, Type: p.Type, AppId: p.AppID, Body: m.Body,
+	}, err
+}
+
+func toClientValue(v any) any {
+	switch v := v.(type) {
+	case amqp.Table:
+		table := amqp091.Table{}
+		for key, item := range v {
+			table[key] = toClientValue(item)
+		}
+		return table
+	case []any:
+		for i, item := range v {
+			v[i] = toClientValue(item)
+		}
+	case amqp.Decimal:
+		return amqp091.Decimal(v)
+	}
+	return v
+}

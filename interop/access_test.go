@@ -137,8 +137,10 @@ func TestTLS(t *testing.T) {
 	t.Parallel()
 	dir, ip := t.TempDir(), net.IPv4(127, 255, byte(mathrand.IntN(256)), byte(1+mathrand.IntN(254)))
 	at := func(port int) string { return fmt.Sprint(ip, ":", port) }
+	secret := []byte(rand.Text())
 	config := node.Config{
-		Name: "n1", Rack: "r1", DataDir: filepath.Join(dir, "data"), Secret: []byte(rand.Text()), Join: []string{at(23672)},
+		ReadSecrets: func() (node.Secrets, error) { return node.Secrets{Own: secret}, nil },
+		Name:        "n1", Rack: "r1", DataDir: filepath.Join(dir, "data"), Join: []string{at(23672)},
 		AMQPTLS: at(21671), HTTP: at(22671), Peer: at(23672), Log: slog.New(slog.DiscardHandler),
 		TLSCert: filepath.Join(dir, "cert.pem"), TLSKey: filepath.Join(dir, "key.pem"),
 	}
@@ -150,7 +152,7 @@ func TestTLS(t *testing.T) {
 		stop()
 		must(t, <-stopped)
 	}()
-	eventually(t, "the cluster is bootstrapped", func() bool { return errorOf(node.Init(ctx, config.Peer, config.Secret, "u", "p")) == nil })
+	eventually(t, "the cluster is bootstrapped", func() bool { return errorOf(node.Init(ctx, config.Peer, secret, "u", "p")) == nil })
 
 	https := http.Client{Transport: &http.Transport{TLSClientConfig: trust.Clone()}}
 	status := func(url string) int {

@@ -86,6 +86,12 @@ groups:
   # One rule for each warning in /v1/status, in order of code. docs/runbooks/warnings.md says what to do.
   - name: drover-warnings
     rules:
+      - alert: DroverCertificateExpiring
+        expr: drover_warning{code="certificate_expiring"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The TLS certificate of {{ $labels.instance }} is about to expire", runbook: "docs/runbooks/warnings.md#certificate_expiring"}
+
       - alert: DroverClockSkew
         expr: max by (job) (drover_warning{code="clock_skew"}) == 1
         for: 2m
@@ -144,6 +150,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} reaches some nodes only through another", runbook: "docs/runbooks/warnings.md#link_broken"}
 
+      - alert: DroverMemoryLow
+        expr: drover_warning{code="memory_low"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} is close to its memory limit", runbook: "docs/runbooks/warnings.md#memory_low"}
+
       - alert: DroverMovesBlocked
         expr: max by (job) (drover_warning{code="moves_blocked"}) == 1
         for: 2m
@@ -179,6 +191,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Publishers on {{ $labels.instance }} are blocked", runbook: "docs/runbooks/warnings.md#publishers_blocked"}
 
+      - alert: DroverQuarantine
+        expr: max by (job) (drover_warning{code="quarantine"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Some dead letters could not be passed on", runbook: "docs/runbooks/warnings.md#quarantine"}
+
       - alert: DroverQueuesUnavailable
         expr: max by (job) (drover_warning{code="queues_unavailable"}) == 1
         for: 30s
@@ -191,11 +209,23 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The cluster could not repair the loss of a rack", runbook: "docs/runbooks/warnings.md#rack_loss_irreparable"}
 
+      - alert: DroverReloadFailed
+        expr: drover_warning{code="reload_failed"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} could not reload its certificate or secret", runbook: "docs/runbooks/warnings.md#reload_failed"}
+
       - alert: DroverRepairHeld
         expr: max by (job) (drover_warning{code="repair_held"}) == 1
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "So many nodes are down that automatic repair is holding back", runbook: "docs/runbooks/warnings.md#repair_held"}
+
+      - alert: DroverSecretExposed
+        expr: drover_warning{code="secret_exposed"} == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Anybody on {{ $labels.instance }} can read the cluster secret", runbook: "docs/runbooks/warnings.md#secret_exposed"}
 
       - alert: DroverSetAsideFiles
         expr: drover_warning{code="set_aside_files"} == 1
@@ -208,6 +238,12 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Some queues would lose their majority with one rack", runbook: "docs/runbooks/warnings.md#shared_racks"}
+
+      - alert: DroverVHostFull
+        expr: max by (job) (drover_warning{code="vhost_full"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A vhost has reached its limit of stored bytes", runbook: "docs/runbooks/warnings.md#vhost_full"}
 
       - alert: DroverWrongRack
         expr: max by (job) (drover_warning{code="wrong_rack"}) == 1

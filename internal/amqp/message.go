@@ -16,12 +16,17 @@ func NewMessage(exchange, routingKey string, header Header, body []byte) Message
 	return append(StartMessage([]byte(exchange), []byte(routingKey), header, len(body)), body...)
 }
 
+// MessageBytes is the length of a message whose exchange and routing key have namesBytes together.
+func MessageBytes(namesBytes int, header Header, bodyBytes int) int {
+	return 7 + namesBytes + len(header) + bodyBytes
+}
+
 // StartMessage returns a message with an empty body, and room to append bodyBytes.
 func StartMessage(exchange, routingKey []byte, header Header, bodyBytes int) Message {
 	if len(header) == 0 {
 		header = Header{0, 0}
 	}
-	b := make([]byte, 0, 7+len(exchange)+len(routingKey)+len(header)+bodyBytes)
+	b := make([]byte, 0, MessageBytes(len(exchange)+len(routingKey), header, bodyBytes))
 	b = appendShort(append(b, messageVersion), exchange)
 	return appendLong(appendShort(b, routingKey), []byte(header))
 }

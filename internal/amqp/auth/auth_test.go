@@ -97,16 +97,16 @@ func TestIdenticalLoginsHashOnce(t *testing.T) {
 		var wg sync.WaitGroup
 		for range 1000 {
 			wg.Go(func() {
-				if !v.Verify(t.Context(), "u", "pw", "pw") {
+				if !v.Verify(t.Context(), "here", "u", "pw", "pw") {
 					t.Error("refused")
 				}
 			})
 		}
 		wg.Wait()
-		if !v.Verify(t.Context(), "u", "pw", "pw") || hashes.Load() != 1 {
+		if !v.Verify(t.Context(), "here", "u", "pw", "pw") || hashes.Load() != 1 {
 			t.Errorf("%d hashes", hashes.Load())
 		}
-		if v.Verify(t.Context(), "u", "pw", "wrong") || v.Verify(t.Context(), "u", "changed", "pw") {
+		if v.Verify(t.Context(), "here", "u", "pw", "wrong") || v.Verify(t.Context(), "here", "u", "changed", "pw") {
 			t.Error("a remembered login let in another")
 		}
 	})
@@ -116,7 +116,7 @@ func TestMemoryIsBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, _ := countingVerifier()
 		for i := range rememberedMax + 10 {
-			v.Verify(t.Context(), fmt.Sprint(i), "pw", "pw")
+			v.Verify(t.Context(), "here", fmt.Sprint(i), "pw", "pw")
 		}
 		if len(v.remembered) != rememberedMax || len(v.running) != 0 {
 			t.Errorf("%d remembered, %d running", len(v.remembered), len(v.running))
@@ -127,17 +127,51 @@ func TestMemoryIsBounded(t *testing.T) {
 func TestGivingUpDoesNotRefuseOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, _ := countingVerifier()
-		v.slots = make(chan struct{}, 1)
+		v.freeSlots = 1
 		impatient, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		go v.Verify(t.Context(), "other", "x", "x")
+		go v.Verify(t.Context(), "here", "other", "x", "x")
 		synctest.Wait()
-		go v.Verify(impatient, "u", "pw", "pw")
+		go v.Verify(impatient, "here", "u", "pw", "pw")
 		synctest.Wait()
-		if !v.Verify(t.Context(), "u", "pw", "pw") {
+		if !v.Verify(t.Context(), "here", "u", "pw", "pw") {
 			t.Error("refused")
 		}
 	})
+}
+
+func TestAFloodDelaysOtherOriginsByOneHash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, hashes := countingVerifier()
+		v.freeSlots = 1
+		v.Verify(t.Context(), "elsewhere", "known", "pw", "pw")
+		flood, stop := context.WithTimeout(t.Context(), 10*time.Second)
+		defer stop()
+		var guessers sync.WaitGroup
+		for i := range 1000 {
+			guessers.Go(func() { v.Verify(flood, "attacker", "known", "pw", fmt.Sprint(i)) })
+		}
+		time.Sleep(200 * time.Millisecond)
+
+		began := time.Now()
+		if !v.Verify(t.Context(), "bystander", "u", "pw", "pw") || time.Since(began) > 100*time.Millisecond {
+			t.Errorf("a first login took %v", time.Since(began))
+		}
+		if v.Verify(flood, "attacker", "known", "pw", "pw") {
+			t.Error("a right guess skipped the line, so the wrong ones need not be waited for")
+		}
+		guessers.Wait()
+		guesses, failures := int(hashes.Load())-2, v.TakeFailures()
+		if guesses > freeFailures+21 || len(failures) != 1 || failures[0] != (Failure{"attacker", "known", guesses}) {
+			t.Errorf("%d guesses in 10 s, recorded as %v", guesses, failures)
+		}
+	})
+}
+
+func TestCostlyPatternsAreRefused(t *testing.T) {
+	if _, err := Compile(`((a?){30}){30}(b*){500}`, "", ""); err == nil {
+		t.Error("accepted")
+	}
 }
 
 func TestPermissions(t *testing.T) {
@@ -171,10 +205,10 @@ func BenchmarkVerify(b *testing.B) {
 	stored, _ := HashPassword("secret")
 	v := NewVerifier()
 	for _, c := range [][3]string{{"remembered", stored, "secret"}, {"wrong", stored, "guess"}, {"unknown-user", "", "guess"}} {
-		v.Verify(b.Context(), "u", c[1], c[2])
+		v.Verify(b.Context(), "here", "u", c[1], c[2])
 		b.Run(c[0], func(b *testing.B) {
 			for b.Loop() {
-				v.Verify(b.Context(), "u", c[1], c[2])
+				v.Verify(b.Context(), "here", "u", c[1], c[2])
 			}
 		})
 	}

@@ -27,7 +27,7 @@ func (x Exchange) Check() *amqp.Error {
 			return invalidArgument(alternateExchange, x, err)
 		}
 	}
-	return nil
+	return amqp.CheckArguments(x.Args)
 }
 
 // Equivalent refuses a redeclaration that differs from the current exchange.

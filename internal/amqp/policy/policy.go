@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
 )
 
 // Policy is a RabbitMQ policy within one vhost.
@@ -45,6 +46,7 @@ func (p Policy) Check() error {
 type compiled struct {
 	Policy
 	pattern *regexp.Regexp
+	size    int // of pattern
 }
 
 func (p Policy) compile() (compiled, error) {
@@ -57,16 +59,19 @@ func (p Policy) compile() (compiled, error) {
 	if len(p.Definition) == 0 {
 		return compiled{}, errors.New("a policy needs a definition")
 	}
+	if err := amqp.CheckArguments(p.Definition); err != nil {
+		return compiled{}, errors.New("the definition is too large")
+	}
 	for _, key := range slices.Sorted(maps.Keys(p.Definition)) {
 		if err := checkPolicyKey(key, p.Definition[key]); err != nil {
 			return compiled{}, fmt.Errorf("policy key %q %w", key, err)
 		}
 	}
-	pattern, err := regexp.Compile(p.Pattern)
+	pattern, size, err := auth.CompilePattern(p.Pattern)
 	if err != nil {
 		return compiled{}, fmt.Errorf("pattern: %w", err)
 	}
-	return compiled{p, pattern}, nil
+	return compiled{p, pattern, size}, nil
 }
 
 // Set is the compiled policies of a vhost. It is immutable; nil is the empty set.
@@ -86,6 +91,23 @@ func NewSet(policies []Policy) *Set {
 		return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.Name, b.Name))
 	})
 	return s
+}
+
+// Size is the most steps that the patterns can take together, for each byte of a name.
+func (s *Set) Size() (size int) {
+	for _, c := range s.ranked {
+		size += c.size
+	}
+	return size
+}
+
+// Matcher returns a function that reports whether the named policy's pattern matches a name.
+func (s *Set) Matcher(policy string) func(name string) bool {
+	i := slices.IndexFunc(s.ranked, func(c compiled) bool { return c.Name == policy })
+	if i < 0 {
+		return func(string) bool { return false }
+	}
+	return s.ranked[i].pattern.MatchString
 }
 
 // find returns the policy for a name, or the zero Policy.

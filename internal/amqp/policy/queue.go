@@ -45,6 +45,9 @@ func (q Queue) Type() string {
 
 // Check refuses a declaration that is malformed or that Drover cannot honour.
 func (q Queue) Check() *amqp.Error {
+	if err := amqp.CheckArguments(q.Args); err != nil {
+		return err
+	}
 	for _, name := range slices.Sorted(maps.Keys(q.Args)) {
 		if check := argumentRule(name); check != nil {
 			if err := check(q.Args[name]); err != nil {

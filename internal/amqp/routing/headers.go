@@ -8,7 +8,7 @@ import (
 
 const argMatch = "x-match"
 
-// CheckArgs refuses a binding's arguments if a headers exchange could not read them.
+// CheckArgs refuses a binding's arguments if they are too large, or a headers exchange could not read them.
 func CheckArgs(args amqp.Table) *amqp.Error {
 	v, given := args[argMatch]
 	switch mode, _ := v.(string); mode {
@@ -19,16 +19,20 @@ func CheckArgs(args amqp.Table) *amqp.Error {
 				"Invalid x-match field value %v; expected all, any, all-with-x, or any-with-x", v)
 		}
 	}
-	return nil
+	return amqp.CheckArguments(args)
 }
 
 // headers compares every binding's arguments with the message's headers.
-type headers struct{ bindings }
+type headers struct{ fanout }
 
 func (h *headers) match(m *message, out []Target) []Target {
-	for _, b := range h.bindings {
-		if headersMatch(b.Args, m.headers()) {
-			out = append(out, b.To)
+	for i := range h.all {
+		b := &h.all[i]
+		if !m.spend(targetSteps + len(b.args)/bytesPerStep) {
+			break
+		}
+		if headersMatch(b.table, m.headers()) {
+			out = append(out, b.to)
 		}
 	}
 	return out

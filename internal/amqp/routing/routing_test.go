@@ -115,6 +115,32 @@ func TestTopicWithManyHashes(t *testing.T) {
 	want(t, route(x, nil, strings.Repeat("a.", 127)+"b"), 2)
 }
 
+func TestWalkStopsAtItsBound(t *testing.T) {
+	dots := slices.Repeat([]string{strings.Repeat(".", 254)}, 490)
+	hashes, compared := table("topic"), table("headers")
+	for i := range 1000 {
+		hashes.Table.Add(Binding{Key: strings.Repeat("#.", 120) + fmt.Sprint(i), To: toQueue(2)})
+		hashes.Table.Add(Binding{Key: fmt.Sprintf("#.%d.%s#", i, strings.Repeat("#.", 120)), To: toQueue(2)})
+	}
+	for i := range 2000 {
+		compared.Table.Add(Binding{Args: amqp.Table{"a": make([]any, 4000), "b": i}, To: toQueue(2)})
+	}
+	for name, x := range map[string]Exchange{"topic": hashes, "headers": compared} {
+		r, ok := new(Walker).Walk("x", dots, nil, exchanges{"x": x})
+		if ok || !r.TooCostly() || r.Steps > 2*StepsMax || len(r.Queues) > 0 {
+			t.Errorf("%s: the walk took %d steps, and reached %d queues", name, r.Steps, len(r.Queues))
+		}
+	}
+}
+
+// The metadata keeps both of these, so removing one must leave the other.
+func TestBindingsDifferByTheWidthOfANumber(t *testing.T) {
+	narrow, wide := Binding{Args: amqp.Table{"n": int8(1)}, To: toQueue(2)}, Binding{Args: amqp.Table{"n": int64(1)}, To: toQueue(2)}
+	x := table("headers", narrow, wide)
+	x.Table.Remove(narrow)
+	want(t, route(x, amqp.Table{"n": 1}), 2)
+}
+
 func TestHeaders(t *testing.T) {
 	var all []Binding
 	for n, args := range map[int]amqp.Table{

@@ -6,13 +6,16 @@
 // exchange once, so cycles are harmless, and names each queue once, in an order
 // that depends on nothing but the bindings.
 //
+// A walk runs on the loop, and its cost is the product of things that a client
+// chooses: keys, words, bindings and exchanges. So it counts its steps, and stops
+// at StepsMax.
+//
 // Tables and Walkers keep scratch space, so that routing by key allocates
 // nothing. They are not safe for concurrent use.
 package routing
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -39,11 +42,12 @@ type Binding struct {
 }
 
 // Table holds the bindings of one exchange. Adding a binding that is there, or
-// removing one that is not, changes nothing.
+// removing one that is not, changes nothing. Either costs the same however many there are.
 type Table interface {
 	Add(Binding)
 	Remove(Binding)
-	// match appends the targets that m matches, perhaps more than once.
+	// match appends the targets that m matches, perhaps more than once. It stops
+	// early if m runs out of steps.
 	match(m *message, out []Target) []Target
 }
 
@@ -52,73 +56,99 @@ type Table interface {
 func NewTable(exchangeType string) Table {
 	switch exchangeType {
 	case "fanout":
-		return new(fanout)
+		return &fanout{positions: positions{}}
 	case "topic":
-		return new(topic)
+		return &topic{positions: positions{}}
 	case "headers":
-		return new(headers)
+		return &headers{fanout{positions: positions{}}}
 	}
-	return direct{}
+	return &direct{positions: positions{}, byKey: map[string]bindings{}}
 }
 
-// bindings is a set, in order of target.
-type bindings []Binding
-
-// find returns where b is, or where it belongs.
-func (s bindings) find(b Binding) (int, bool) {
-	order := func(x, y Binding) int { return cmp.Or(x.To.compare(y.To), cmp.Compare(x.Key, y.Key)) }
-	i, _ := slices.BinarySearchFunc(s, b, order)
-	for ; i < len(s) && order(s[i], b) == 0; i++ {
-		if s[i].Args.Equal(b.Args) {
-			return i, true
-		}
-	}
-	return i, false
+// identity tells bindings apart as the metadata does: by the bytes of their arguments.
+type identity struct {
+	key, args string
+	to        Target
 }
 
-func (s *bindings) Add(b Binding) {
-	if i, found := s.find(b); !found {
-		*s = slices.Insert(*s, i, b)
-	}
+func identify(b Binding) identity {
+	args, _ := b.Args.MarshalBinary() // They were decoded, so they encode.
+	return identity{b.Key, string(args), b.To}
 }
 
-func (s *bindings) Remove(b Binding) {
-	if i, found := s.find(b); found {
-		*s = slices.Delete(*s, i, i+1)
-	}
+// bindings is the part of a table that one key leads to, in no order.
+type bindings []entry
+
+type entry struct {
+	identity
+	table amqp.Table // args, decoded
 }
 
-func (s bindings) appendTargets(out []Target) []Target {
+func (s bindings) appendTargets(m *message, out []Target) []Target {
+	if !m.spend(len(s) * targetSteps) {
+		return out
+	}
 	for i := range s {
-		out = append(out, s[i].To)
+		out = append(out, s[i].to)
 	}
 	return out
 }
 
-type fanout struct{ bindings }
+// positions says where each of a table's bindings is in its list.
+type positions map[identity]int
 
-func (f *fanout) match(_ *message, out []Target) []Target { return f.appendTargets(out) }
-
-type direct map[string]bindings
-
-func (d direct) Add(b Binding) {
-	s := d[b.Key]
-	s.Add(b)
-	d[b.Key] = s
+func (p positions) add(s bindings, b Binding) bindings {
+	id := identify(b)
+	if _, present := p[id]; present {
+		return s
+	}
+	p[id] = len(s)
+	return append(s, entry{id, b.Args})
 }
 
-func (d direct) Remove(b Binding) {
-	s := d[b.Key]
-	if s.Remove(b); len(s) == 0 {
-		delete(d, b.Key)
-	} else {
-		d[b.Key] = s
+func (p positions) remove(s bindings, b Binding) bindings {
+	id := identify(b)
+	i, present := p[id]
+	if !present {
+		return s
+	}
+	last := len(s) - 1
+	s[i], p[s[last].identity] = s[last], i
+	s[last] = entry{}
+	delete(p, id)
+	return s[:last]
+}
+
+type fanout struct {
+	positions positions
+	all       bindings
+}
+
+func (f *fanout) Add(b Binding)    { f.all = f.positions.add(f.all, b) }
+func (f *fanout) Remove(b Binding) { f.all = f.positions.remove(f.all, b) }
+
+func (f *fanout) match(m *message, out []Target) []Target { return f.all.appendTargets(m, out) }
+
+type direct struct {
+	positions positions
+	byKey     map[string]bindings
+}
+
+func (d *direct) Add(b Binding) { d.byKey[b.Key] = d.positions.add(d.byKey[b.Key], b) }
+
+func (d *direct) Remove(b Binding) {
+	d.byKey[b.Key] = d.positions.remove(d.byKey[b.Key], b)
+	if len(d.byKey[b.Key]) == 0 {
+		delete(d.byKey, b.Key)
 	}
 }
 
-func (d direct) match(m *message, out []Target) []Target {
+func (d *direct) match(m *message, out []Target) []Target {
+	if !m.spend(len(m.keys) * lookupSteps) {
+		return out
+	}
 	for _, key := range m.keys {
-		out = d[key].appendTargets(out)
+		out = d.byKey[key].appendTargets(m, out)
 	}
 	return out
 }

@@ -9,7 +9,8 @@ import "strings"
 // trying one path after another. So a key costs at most its words times the
 // nodes, however many "#" a client has strung together.
 type topic struct {
-	root topicNode
+	root      topicNode
+	positions positions
 
 	step          uint64 // counts the sets built
 	current, next []*topicNode
@@ -40,17 +41,17 @@ func (t *topic) Add(b Binding) {
 		}
 		n = n.children[word]
 	}
-	n.bindings.Add(b)
+	n.bindings = t.positions.add(n.bindings, b)
 }
 
-func (t *topic) Remove(b Binding) { t.root.remove(words(b.Key), b) }
+func (t *topic) Remove(b Binding) { t.remove(&t.root, words(b.Key), b) }
 
 // remove also prunes the nodes that only b needed.
-func (n *topicNode) remove(path []string, b Binding) {
+func (t *topic) remove(n *topicNode, path []string, b Binding) {
 	if len(path) == 0 {
-		n.bindings.Remove(b)
+		n.bindings = t.positions.remove(n.bindings, b)
 	} else if child := n.children[path[0]]; child != nil {
-		child.remove(path[1:], b)
+		t.remove(child, path[1:], b)
 		if len(child.bindings) == 0 && len(child.children) == 0 {
 			delete(n.children, path[0])
 		}
@@ -62,12 +63,18 @@ func (t *topic) match(m *message, out []Target) []Target {
 		t.beginStep()
 		t.reach(&t.root)
 		for more := key != ""; more && len(t.next) > 0; {
+			if !m.spend(len(t.next) * 3 * lookupSteps) {
+				return out
+			}
 			var word string
 			word, key, more = strings.Cut(key, ".")
 			t.consume(word)
 		}
+		if !m.spend(len(t.next) * lookupSteps) {
+			return out
+		}
 		for _, n := range t.next {
-			out = n.bindings.appendTargets(out)
+			out = n.bindings.appendTargets(m, out)
 		}
 	}
 	return out

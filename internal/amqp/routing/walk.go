@@ -7,6 +7,21 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 )
 
+// A step is about 20 ns of work. The weights say roughly what each part of a walk costs.
+const (
+	// StepsMax bounds one walk. It is enough to reach 200,000 queues, or to compare
+	// a message with 50,000 ordinary bindings of a headers exchange.
+	StepsMax = 1 << 20
+
+	lookupSteps   = 1
+	targetSteps   = 4
+	exchangeSteps = 10
+	bytesPerStep  = 4 // of a table that is parsed or compared
+)
+
+// CopiesMax bounds the keys in each of the headers CC and BCC.
+const CopiesMax = 1024
+
 // Exchange is what a walk needs to know of an exchange. The zero value routes
 // nothing, and stands for one that does not exist.
 type Exchange struct {
@@ -32,7 +47,12 @@ type Route struct {
 	// AlternateUnused says that with fewer bindings the message might have gone
 	// to an alternate exchange.
 	AlternateUnused bool
+	// Steps is the work that the walk did, even if it was abandoned.
+	Steps int
 }
+
+// TooCostly reports whether the walk stopped at StepsMax. It then names no queue.
+func (r Route) TooCostly() bool { return r.Steps > StepsMax }
 
 // message is what tables match against.
 type message struct {
@@ -40,11 +60,19 @@ type message struct {
 	header amqp.Header
 	table  amqp.Table
 	parsed bool
+	steps  int
+}
+
+// spend counts work that is about to be done, and reports whether it may be.
+func (m *message) spend(steps int) bool {
+	m.steps += steps
+	return m.steps <= StepsMax
 }
 
 // headers parses the table when it is first needed. A malformed one is empty.
 func (m *message) headers() amqp.Table {
 	if !m.parsed {
+		m.spend(len(m.header) / bytesPerStep)
 		p, _ := amqp.ParseProperties(m.header)
 		m.table, m.parsed = p.Headers, true
 	}
@@ -59,7 +87,8 @@ type Walker struct {
 	matched, queues []Target
 }
 
-// Walk routes a message from an exchange, unless the Finder abandons the walk.
+// Walk routes a message from an exchange. It reports false if the Finder abandoned
+// the walk, or if it was too costly.
 func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (r Route, ok bool) {
 	w.message = message{keys: keys, header: h}
 	w.exchanges = append(w.exchanges[:0], exchange)
@@ -71,14 +100,18 @@ func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (
 			continue
 		}
 		x, ok := f.Find(w.exchanges[i])
-		if !ok {
-			return Route{}, false
+		if !ok || !w.message.spend(exchangeSteps) {
+			return Route{Steps: w.message.steps}, false
 		}
 		if matched := w.visit(x); x.HasAlternate && matched {
 			r.AlternateUnused = true
 		} else if x.HasAlternate {
 			w.reach(x.Alternate)
 		}
+	}
+	r.Steps = w.message.steps
+	if r.TooCostly() {
+		return Route{Steps: r.Steps}, false
 	}
 	slices.SortFunc(w.queues, Target.compare)
 	r.Queues = slices.Compact(w.queues)
@@ -138,6 +171,9 @@ func Copies(h amqp.Header, name string) (keys []string, present bool, err *amqp.
 	list, isArray := v.([]any)
 	if present && !isArray {
 		return nil, true, amqp.Errorf(amqp.PreconditionFailed, "invalid message: the header %s must be an array", name)
+	}
+	if len(list) > CopiesMax {
+		return nil, true, amqp.Errorf(amqp.PreconditionFailed, "invalid message: the header %s may list at most %d keys", name, CopiesMax)
 	}
 	for _, item := range list {
 		if key, ok := item.(string); ok && len(key) <= amqp.ShortStringMax {

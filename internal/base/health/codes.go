@@ -11,6 +11,8 @@ type Code string
 // The codes, in alphabetical order. Each needs a rule in deploy/prometheus/alerts.yaml
 // and a section in docs/runbooks/warnings.md, which a test checks.
 var (
+	CertificateExpiring = define("certificate_expiring", Degraded)
+
 	ClockSkew = define("clock_skew", Degraded)
 
 	CopiesDiverged = define("copies_diverged", Degraded)
@@ -31,6 +33,8 @@ var (
 
 	LinkBroken = define("link_broken", Degraded)
 
+	MemoryLow = define("memory_low", Critical)
+
 	MovesBlocked = define("moves_blocked", Degraded)
 
 	NoMetadata = define("no_metadata", Critical)
@@ -43,15 +47,23 @@ var (
 
 	PublishersBlocked = define("publishers_blocked", Critical)
 
+	Quarantine = define("quarantine", Degraded)
+
 	QueuesUnavailable = define("queues_unavailable", Critical)
 
 	RackLossIrreparable = define("rack_loss_irreparable", OK)
 
+	ReloadFailed = define("reload_failed", Degraded)
+
 	RepairHeld = define("repair_held", Degraded)
+
+	SecretExposed = define("secret_exposed", OK)
 
 	SetAsideFiles = define("set_aside_files", Degraded)
 
 	SharedRacks = define("shared_racks", Degraded)
+
+	VHostFull = define("vhost_full", Degraded)
 
 	WrongRack = define("wrong_rack", Degraded)
 )

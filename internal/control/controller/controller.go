@@ -35,7 +35,9 @@ type Options struct {
 	RepairAfter time.Duration
 	// Neighbours is as in placement.Options.
 	Neighbours int
-	Log        *slog.Logger
+	// CatalogBytesMax is as in meta.Entry.
+	CatalogBytesMax int64
+	Log             *slog.Logger
 }
 
 // Group is this node's copy of the metadata group, as *multiraft.Group provides it.

@@ -24,6 +24,7 @@ type leaderState struct {
 	declarer  *declarer  // places new queues
 	lessor    *lessor    // leases on exchanges
 	inspector *inspector // status, queries and warnings
+	census    *census    // what tenants with limits use
 	answerer  *answerer  // serves the nodes' requests
 
 	advanceScheduled bool
@@ -42,9 +43,10 @@ func newLeaderState(m *Machine) *leaderState {
 		placed: func() { l.declarer.placerStale = true }, finished: l.advanceSoon,
 	}
 	l.inspector = &inspector{term: t, roster: l.roster, tracker: l.tracker, planner: l.planner, warnings: health.NewMonitor("", t.log)}
+	l.census = newCensus(t, l.tracker)
 	l.answerer = &answerer{
 		term: t, proposer: l.proposer, publisher: l.publisher, tracker: l.tracker,
-		declarer: l.declarer, lessor: l.lessor, inspector: l.inspector, open: map[requestKey]struct{}{},
+		declarer: l.declarer, lessor: l.lessor, inspector: l.inspector, census: l.census, open: map[requestKey]struct{}{},
 	}
 	l.log.Info("leading the metadata", "term", t.number, "nodes", len(l.roster.nodes), "queues", l.tracker.tracks.Len()-1)
 	l.soon(l.tick)
@@ -67,6 +69,7 @@ func (l *leaderState) tick() {
 	l.lessor.check()
 	l.tracker.audit()
 	l.inspector.tick()
+	l.census.tick()
 	l.advance()
 }
 
@@ -123,6 +126,9 @@ func (l *leaderState) applied(nonce uint64, outcomes []meta.Outcome) {
 		}
 		for _, change := range out.Changes.Routes {
 			l.lessor.routeChanged(change)
+		}
+		for _, e := range out.Changes.Audit {
+			l.log.Info("audit", "by", e.By, "action", e.Action, "nodes", e.Nodes)
 		}
 		if out.Changes.Cluster {
 			l.publisher.clusterChanged()

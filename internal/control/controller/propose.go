@@ -99,7 +99,7 @@ func (pr *proposer) proposeEntry() {
 	if len(pr.backlog)+len(pr.readers) == 0 {
 		return
 	}
-	entry := meta.Entry{Nonce: pr.loop.Rand().Uint64(), Time: pr.loop.Wall().UTC(), Leasing: pr.leasing}
+	entry := meta.Entry{Nonce: pr.loop.Rand().Uint64(), Time: pr.loop.Wall().UTC(), Leasing: pr.leasing, CatalogBytesMax: pr.c.opts.CatalogBytesMax}
 	for size, i := 0, 0; i < min(len(pr.backlog), entryRequestsMax) && size < entryBytesMax; i++ {
 		entry.Requests = append(entry.Requests, pr.backlog[i].request)
 		size += len(pr.backlog[i].request.Command)

@@ -31,6 +31,7 @@ type answerer struct {
 	declarer  *declarer
 	lessor    *lessor
 	inspector *inspector
+	census    *census
 
 	open        map[requestKey]struct{}
 	jobs        int
@@ -59,6 +60,8 @@ func (a *answerer) onRequest(n *node, request *protocol.Request) {
 	switch request.Op {
 	case protocol.Do:
 		a.do(q)
+	case protocol.Census:
+		a.answer(q, a.census.exchange(n.ID, request.Usage))
 	case protocol.Locate:
 		a.answer(q, a.tracker.locate(request.Group))
 	case protocol.Queues, protocol.SafeToStop:
@@ -95,7 +98,8 @@ func (a *answerer) read(q asked) {
 			return func() any { return d }, nil
 		})
 	case protocol.Audit:
-		a.answer(q, a.state.Audit())
+		entries := a.state.Audit()
+		a.answerOffLoop(q, func() any { return entries })
 	default:
 		a.refuse(q, meta.Errorf(meta.Invalid, "the metadata leader does not know request %d: it runs an older Drover", request.Op))
 	}

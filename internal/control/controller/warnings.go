@@ -56,7 +56,7 @@ func (in *inspector) checkWarnings() {
 			stuck++
 		}
 	}
-	skewed := in.skewedClocks()
+	skewed, quarantining := in.skewedClocks(), in.vhostsWithQuarantine()
 
 	w := in.warnings
 	w.Set(health.QueuesUnavailable, unavailable > 0, "queues that have no leader, so that their clients wait: %d", unavailable)
@@ -73,7 +73,18 @@ func (in *inspector) checkWarnings() {
 		"queues that have a majority of their copies in one rack, and would stop if it failed: %d", in.tracker.sharingRacks)
 	slow := in.roster.slowDisks()
 	w.Set(health.DiskSlow, len(slow) > 0, "disks that are far slower than the others, so that their nodes hand over their leaders: %s", firstFew(slow))
+	w.Set(health.Quarantine, len(quarantining) > 0,
+		"vhosts with dead letters that could not be passed on, in the queue %s: %s", meta.QuarantineQueue, firstFew(quarantining))
 	w.Set(health.ClockSkew, len(skewed) > 0, "clocks that differ from the cluster's, so that TTLs are wrong: %s", firstFew(skewed))
+}
+
+func (in *inspector) vhostsWithQuarantine() (vhosts []string) {
+	for _, vhost := range in.state.Access().VHosts {
+		if in.state.Lookup(meta.Name{VHost: vhost, Name: meta.QuarantineQueue}) != nil {
+			vhosts = append(vhosts, vhost)
+		}
+	}
+	return vhosts
 }
 
 // allWarnings returns the cluster's warnings, and then those of each node that is up.

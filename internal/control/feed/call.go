@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
@@ -21,7 +22,12 @@ const (
 
 	resendPeriod = 2 * time.Second
 	sweepPeriod  = 250 * time.Millisecond
-	callsMax     = 1 << 16
+	// censusTimeout is short because a client may be waiting to connect.
+	censusTimeout = time.Second
+	// At most about sentMax requests are with the leader at once, shared fairly among
+	// vhosts. Others wait here, or fail if there are callsMax in all.
+	sentMax  = 1024
+	callsMax = 1 << 17
 	// inlineBytesMax is the size from which a reply is decoded off the loop.
 	inlineBytesMax = 64 << 10
 )
@@ -29,6 +35,7 @@ const (
 // calls are the requests that have no answer yet.
 type calls struct {
 	pending    meta.Ordered[uint64, call]
+	sent       *fair.Account
 	lastID     uint64
 	floor      uint64 // no ID below it is pending
 	sweepTimer *loop.Timer
@@ -39,6 +46,7 @@ type calls struct {
 type call struct {
 	request            protocol.Request
 	resendAt, deadline time.Duration
+	turn               fair.Holder // its place in calls.sent
 	// refusal is why the last attempt was certainly not applied.
 	refusal *meta.Error
 	done    func(body []byte, err *meta.Error)
@@ -46,13 +54,22 @@ type call struct {
 
 // ask sends a request until it is answered or has expired, which takes at least timeout.
 func ask[T any](c *Client, r protocol.Request, timeout time.Duration, done func(*T, error)) {
-	if c.pending.Len() >= callsMax {
-		done(nil, meta.Errorf(meta.Unavailable, "too many requests are waiting for the metadata"))
-		return
-	}
+	askFor(c, r.Name.VHost, r, timeout, done)
+}
+
+// askFor is ask on behalf of a vhost, or of none for "".
+func askFor[T any](c *Client, vhost string, r protocol.Request, timeout time.Duration, done func(*T, error)) {
 	began := c.loop.Now()
-	k := &call{request: r, deadline: began + timeout}
+	k := &call{request: r, deadline: began + timeout, turn: c.sent.Holder(vhost)}
+	if !k.turn.Take(1) {
+		if c.pending.Len() >= callsMax {
+			done(nil, meta.Errorf(meta.Unavailable, "too many requests are waiting for the metadata"))
+			return
+		}
+		k.turn.Wait(1, func() { c.sendCall(k) })
+	}
 	k.done = func(body []byte, err *meta.Error) {
+		k.turn.Reset()
 		if r.Op == protocol.LookupFresh || r.Op == protocol.Lease || r.Op == protocol.Locate {
 			c.opts.Latency.Observe(latency.Metadata, c.loop.Now()-began)
 		}
@@ -92,7 +109,7 @@ func (c *Client) enlist(k *call) {
 }
 
 func (c *Client) sendCall(k *call) {
-	if !c.subscribed() {
+	if !c.subscribed() || k.turn.Waiting() {
 		return
 	}
 	for c.floor < k.request.ID && c.pending.Get(c.floor) == nil {
@@ -196,7 +213,7 @@ func (c *Client) do(cmd meta.Command, done func(meta.Result, error)) {
 		done(meta.Result{}, meta.Errorf(meta.Invalid, "the request is larger than %d bytes", protocol.CommandBytesMax))
 		return
 	}
-	ask(c, protocol.Request{Op: protocol.Do, Command: b}, callTimeout, func(r *meta.Result, err error) {
+	askFor(c, onBehalfOf(cmd), protocol.Request{Op: protocol.Do, Command: b}, callTimeout, func(r *meta.Result, err error) {
 		if err != nil {
 			done(meta.Result{}, err)
 			return
@@ -206,6 +223,25 @@ func (c *Client) do(cmd meta.Command, done func(meta.Result, error)) {
 		}
 		done(*r, nil)
 	})
+}
+
+// onBehalfOf names the vhost whose clients can cause any number of such commands.
+func onBehalfOf(cmd meta.Command) (vhost string) {
+	switch c := cmd.(type) {
+	case meta.DeclareQueue:
+		return c.VHost
+	case meta.DeclareExchange:
+		return c.Exchange.VHost
+	case meta.DeleteExchange:
+		return c.VHost
+	case meta.Bind:
+		return c.Binding.VHost
+	case meta.Unbind:
+		return c.Binding.VHost
+	case meta.DeleteQueue:
+		return "\x00deletions" // It names no vhost, and must not hold up operators.
+	}
+	return ""
 }
 
 func (c *Client) doImport(parts []meta.Import, total meta.Result, done func(meta.Result, error)) {

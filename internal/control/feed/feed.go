@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/latency"
@@ -105,6 +106,7 @@ func New(l loop.Loop, mesh *peer.Mesh, store Store, opts Options) *Client {
 	c := &Client{loop: l, mesh: mesh, store: store, opts: opts}
 	c.changed = map[ident.Group]struct{}{}
 	c.byName, c.byGroup = map[meta.Name]*cached{}, map[ident.Group]*cached{}
+	c.sent = fair.NewAccount(sentMax/2, 1)
 	c.routes = map[meta.Name]*lease{}
 	// A late reply to an earlier run of this node must match no request of this one.
 	c.lastID = l.Rand().Uint64() >> 16

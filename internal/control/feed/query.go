@@ -101,3 +101,14 @@ func (c *Client) Audit(done func([]meta.AuditEntry, error)) {
 		done(*list, nil)
 	})
 }
+
+// Census reports what this node's clients use, and returns what those of all other nodes do.
+func (c *Client) Census(own []meta.Usage, done func(others []meta.Usage, err error)) {
+	ask(c, protocol.Request{Op: protocol.Census, Usage: own}, censusTimeout, func(list *[]meta.Usage, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(*list, nil)
+	})
+}

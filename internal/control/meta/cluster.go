@@ -84,6 +84,7 @@ type Access struct {
 	VHosts      []string
 	Users       []User
 	Permissions []Permission
+	Limits      []Limit
 }
 
 // HasVHost reports whether a virtual host exists.

@@ -69,6 +69,7 @@ var commands = []reflect.Type{
 	reflect.TypeFor[DeleteSetAside](),
 	reflect.TypeFor[Admit](),
 	reflect.TypeFor[Register](),
+	reflect.TypeFor[SetLimit](), reflect.TypeFor[NoteLogins](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in
@@ -163,6 +164,9 @@ type Entry struct {
 	// Leasing says that the leader is about to grant a lease on an exchange.
 	Leasing  bool      `cbor:"3,keyasint,omitempty"`
 	Requests []Request `cbor:"4,keyasint,omitempty"`
+	// CatalogBytesMax is the memory that the leader can spare for queues, exchanges and
+	// bindings, or zero for no bound. It is in the entry so that all copies refuse alike.
+	CatalogBytesMax int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Request is a command in an Entry.

@@ -1,8 +1,6 @@
 package meta
 
 import (
-	"time"
-
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
@@ -63,33 +61,44 @@ type Bind struct{ Binding Binding }
 // Unbind removes a binding. It succeeds if there is none.
 type Unbind struct{ Binding Binding }
 
-// PutVHost makes a virtual host, with its amq.* exchanges.
-type PutVHost struct{ Name string }
+// PutVHost makes a virtual host, with its amq.* exchanges. By, here and below, says who
+// asked, for the audit list.
+type PutVHost struct{ Name, By string }
 
 // DeleteVHost removes a virtual host and everything in it.
-type DeleteVHost struct{ Name string }
+type DeleteVHost struct{ Name, By string }
 
 // PutUser adds or replaces a user.
-type PutUser struct{ User User }
+type PutUser struct {
+	User User
+	By   string
+}
 
 // DeleteUser removes a user and its permissions. The last administrator stays.
-type DeleteUser struct{ Name string }
+type DeleteUser struct{ Name, By string }
 
 // PutPermission adds or replaces a permission.
-type PutPermission struct{ Permission Permission }
+type PutPermission struct {
+	Permission Permission
+	By         string
+}
 
 // DeletePermission removes a permission.
-type DeletePermission struct{ User, VHost string }
+type DeletePermission struct{ User, VHost, By string }
 
 // PutPolicy adds or replaces a policy, and settles the queues' settings anew.
-type PutPolicy struct{ Policy Policy }
+type PutPolicy struct {
+	Policy Policy
+	By     string
+}
 
 // DeletePolicy removes a policy, and settles the queues' settings anew.
-type DeletePolicy struct{ VHost, Name string }
+type DeletePolicy struct{ VHost, Name, By string }
 
 // Import adds definitions to the catalog, and lists what it could not take.
 type Import struct {
 	Definitions Definitions
+	By          string
 }
 
 // Selection names nodes: those in Nodes, and all of each of Racks.
@@ -97,7 +106,7 @@ type Selection struct {
 	Nodes, Racks []string
 }
 
-// Drain retires nodes. By, here and below, says who asked, for the audit list.
+// Drain retires nodes.
 type Drain struct {
 	Selection
 	// AllowSharedRacks lets copies share a rack when the other racks lack room.
@@ -136,14 +145,6 @@ type SetMoves struct {
 	Paused         *bool
 	BytesPerSecond *int64
 	By             string
-}
-
-// AuditEntry records an operator's command that changed something.
-type AuditEntry struct {
-	Time   time.Time `json:"time"`
-	By     string    `json:"by"`
-	Action string    `json:"action"`
-	Nodes  []string  `json:"nodes,omitempty"`
 }
 
 // The commands below come only from the controller.

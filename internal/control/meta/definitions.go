@@ -21,12 +21,16 @@ func (c Import) Split() []Import {
 	split(&parts, d.Exchanges, func(v []Exchange) Definitions { return Definitions{Exchanges: v} })
 	split(&parts, d.Queues, func(v []*Queue) Definitions { return Definitions{Queues: v} })
 	split(&parts, d.Bindings, func(v []Binding) Definitions { return Definitions{Bindings: v} })
+	split(&parts, d.Limits, func(v []Limit) Definitions { return Definitions{Limits: v} }) // Last, lest they refuse a queue.
+	for i := range parts {
+		parts[i].By = c.By
+	}
 	return parts
 }
 
 func split[T any](parts *[]Import, items []T, wrap func([]T) Definitions) {
 	for chunk := range slices.Chunk(items, importItemsMax) {
-		*parts = append(*parts, Import{wrap(chunk)})
+		*parts = append(*parts, Import{Definitions: wrap(chunk)})
 	}
 }
 
@@ -49,16 +53,16 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 	in := func(kind, name, vhost string) string { return fmt.Sprintf("%s '%s' in vhost '%s'", kind, name, vhost) }
 	d := c.Definitions
 	for _, name := range d.VHosts {
-		try("vhost '"+name+"'", PutVHost{name})
+		try("vhost '"+name+"'", PutVHost{name, c.By})
 	}
 	for _, u := range d.Users {
-		try("user '"+u.Name+"'", PutUser{u})
+		try("user '"+u.Name+"'", PutUser{u, c.By})
 	}
 	for _, p := range d.Permissions {
-		try(in("permission of", p.User, p.VHost), PutPermission{p})
+		try(in("permission of", p.User, p.VHost), PutPermission{p, c.By})
 	}
 	for _, p := range d.Policies {
-		try(in("policy", p.Name, p.VHost), PutPolicy{p})
+		try(in("policy", p.Name, p.VHost), PutPolicy{p, c.By})
 	}
 	for _, x := range d.Exchanges {
 		try(in("exchange", x.Name, x.VHost), DeclareExchange{x})
@@ -70,6 +74,9 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 	}
 	for _, b := range d.Bindings {
 		try(in("binding from '"+b.Source+"' to", b.Destination, b.VHost), Bind{b})
+	}
+	for _, l := range d.Limits {
+		try(fmt.Sprintf("limit %s of %v", l.Kind, l.Tenant), SetLimit{Limit: l, By: c.By})
 	}
 	return total, nil
 }
@@ -106,7 +113,7 @@ func (s *State) Definitions(withQueues bool) *Definitions {
 
 // catalog leaves out the queues, and gives the bindings apart, without copying them.
 func (s *State) catalog() (d *Definitions, bindings []*Binding) {
-	d = &Definitions{VHosts: s.access.VHosts, Users: s.access.Users, Permissions: s.access.Permissions}
+	d = &Definitions{VHosts: s.access.VHosts, Users: s.access.Users, Permissions: s.access.Permissions, Limits: s.access.Limits}
 	for _, name := range d.VHosts {
 		v := s.vhosts[name]
 		d.Policies = append(d.Policies, v.policies...)

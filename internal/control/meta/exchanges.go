@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp"
 )
 
 // exchange is an Exchange with the bindings that start at it.
@@ -84,6 +86,7 @@ func (s *State) addExchange(v *vhost, e Exchange) *exchange {
 	s.Routes++
 	x := &exchange{Exchange: e, version: s.Routes, serials: map[bindingID]uint64{}}
 	v.exchanges[e.Name] = x
+	s.weigh(v, e.weight(), +1)
 	return x
 }
 
@@ -100,6 +103,9 @@ func (c DeclareExchange) apply(s *State) (r Result, _ *Error) {
 	if x == nil {
 		if err := e.declaration().Check(); err != nil {
 			return r, Errorf(Invalid, "%s", err.Text)
+		}
+		if err := s.checkRoom(v, e.VHost); err != nil {
+			return r, err
 		}
 		x, r.Changed = s.addExchange(v, e), true
 	}
@@ -123,6 +129,10 @@ func (c DeleteExchange) apply(s *State) (Result, *Error) {
 
 func (s *State) deleteExchange(v *vhost, x *exchange) {
 	delete(v.exchanges, x.Name)
+	s.weigh(v, x.weight(), -1)
+	for b := range x.bindings.All() {
+		s.weigh(v, b.weight(x), -1)
+	}
 	for id := range x.serials {
 		v.dropInbound(id)
 	}
@@ -139,12 +149,19 @@ func (c Bind) apply(s *State) (Result, *Error) {
 	if err := v.resolveEnds(&b); err != nil {
 		return Result{}, err
 	}
-	x := v.exchanges[b.Source]
-	added := s.link(v, x, &b)
-	if added {
-		s.rerouted(x, &b, false)
+	if err := amqp.CheckArguments(b.Args); err != nil {
+		return Result{}, Errorf(Invalid, "%s", err.Text)
 	}
-	return Result{Changed: added}, nil
+	x := v.exchanges[b.Source]
+	if x.serials[b.id()] != 0 {
+		return Result{}, nil
+	}
+	if err := s.checkNewBinding(v, x, &b); err != nil {
+		return Result{}, err
+	}
+	s.link(v, x, &b)
+	s.rerouted(x, &b, false)
+	return Result{Changed: true}, nil
 }
 
 // resolveEnds checks that both ends of a binding exist, and fills in its Group.
@@ -170,12 +187,10 @@ func NoExchange(n Name) *Error {
 	return Errorf(NotFound, "no exchange '%s' in vhost '%s'", n.Name, n.VHost)
 }
 
-// link stores a binding, unless it is there already.
-func (s *State) link(v *vhost, x *exchange, b *Binding) bool {
+// link stores a new binding.
+func (s *State) link(v *vhost, x *exchange, b *Binding) {
 	id := b.id()
-	if _, ok := x.serials[id]; ok {
-		return false
-	}
+	s.weigh(v, b.weight(x), +1)
 	s.nextBinding++
 	x.serials[id] = s.nextBinding
 	x.bindings.Put(s.nextBinding, b)
@@ -183,7 +198,6 @@ func (s *State) link(v *vhost, x *exchange, b *Binding) bool {
 		v.inbound[id.to] = map[bindingID]struct{}{}
 	}
 	v.inbound[id.to][id] = struct{}{}
-	return true
 }
 
 func (v *vhost) dropInbound(id bindingID) {
@@ -203,7 +217,9 @@ func (s *State) unbind(v *vhost, id bindingID) bool {
 	if x == nil || x.serials[id] == 0 {
 		return false
 	}
-	s.rerouted(x, x.bindings.Get(x.serials[id]), true)
+	b := x.bindings.Get(x.serials[id])
+	s.rerouted(x, b, true)
+	s.weigh(v, b.weight(x), -1)
 	x.bindings.Delete(x.serials[id])
 	delete(x.serials, id)
 	v.dropInbound(id)

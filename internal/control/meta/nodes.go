@@ -8,9 +8,6 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 )
 
-// auditMax bounds the audit list.
-const auditMax = 500
-
 // putNode adds or replaces a node, and reports whether that changed anything.
 func (s *State) putNode(n Node) bool {
 	i, found := slices.BinarySearchFunc(s.nodes, n.ID, compareNodeID)
@@ -187,10 +184,6 @@ func (s *State) editNodes(nodes []Node, by, action string, edit func(*Node)) (r 
 		s.note(by, action, r.Nodes)
 	}
 	return r
-}
-
-func (s *State) note(by, action string, nodes []string) {
-	s.audit = append(s.audit[max(0, len(s.audit)+1-auditMax):], AuditEntry{s.now, by, action, nodes})
 }
 
 func (c SetMoves) apply(s *State) (Result, *Error) {

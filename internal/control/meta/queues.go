@@ -58,6 +58,7 @@ func (s *State) index(q *Queue, sign int) {
 	}
 	if q.Group != ident.MetaGroup {
 		s.queuesWith[q.Copies] += sign
+		s.weigh(s.vhosts[q.VHost], q.weight(), int64(sign))
 	}
 }
 
@@ -127,6 +128,9 @@ func (c DeclareQueue) apply(s *State) (Result, *Error) {
 	}
 	if err := declaration(&q).Check(); err != nil {
 		return Result{}, Errorf(Invalid, "%s", err.Text)
+	}
+	if err := s.checkNewQueue(v, c); err != nil {
+		return Result{}, err
 	}
 	if !s.canTake(c.InitialMembers, nil) {
 		return Result{}, Errorf(Unavailable, "no node can take queue '%s': see `drover status` for nodes that are down, full or drained", c.Name)

@@ -19,7 +19,7 @@ type snapshotHead struct {
 	// Versions has one item for each of Catalog.Exchanges.
 	Versions      []uint64
 	Askers        map[ident.Node]*asker
-	Audit         []AuditEntry
+	Audit, Logins []AuditEntry
 	Registrations map[ident.Node]rejoin.Registration
 }
 
@@ -36,7 +36,10 @@ type Frozen struct {
 // Freeze costs a pointer for each queue and binding, and copies the rest.
 func (s *State) Freeze() *Frozen {
 	catalog, bindings := s.catalog()
-	head := snapshotHead{s.counters, slices.Clone(s.nodes), s.access.Version, *catalog, nil, maps.Clone(s.askers), slices.Clone(s.audit), maps.Clone(s.registrations)}
+	head := snapshotHead{
+		s.counters, slices.Clone(s.nodes), s.access.Version, *catalog, nil, maps.Clone(s.askers),
+		slices.Clone(s.audit), slices.Clone(s.logins), maps.Clone(s.registrations),
+	}
 	head.Counters.Forgotten, head.Counters.Eras = slices.Clone(s.Forgotten), maps.Clone(s.Eras)
 	for id, a := range s.askers {
 		head.Askers[id] = &asker{a.Boot, a.Floor, maps.Clone(a.Outcomes)}
@@ -85,8 +88,8 @@ func Restore(snapshot []byte) (*State, error) {
 
 func (s *State) restoreHead(head *snapshotHead) bool {
 	d := &head.Catalog
-	s.counters, s.nodes, s.audit = head.Counters, head.Nodes, head.Audit
-	s.access = &Access{head.AccessVersion, d.VHosts, d.Users, d.Permissions}
+	s.counters, s.nodes, s.audit, s.logins = head.Counters, head.Nodes, head.Audit, head.Logins
+	s.access = &Access{head.AccessVersion, d.VHosts, d.Users, d.Permissions, d.Limits}
 	maps.Copy(s.registrations, head.Registrations)
 	for id, a := range head.Askers {
 		if a == nil || a.Outcomes == nil {
@@ -107,6 +110,7 @@ func (s *State) restoreHead(head *snapshotHead) bool {
 			return false
 		}
 		s.vhosts[e.VHost].exchanges[e.Name] = &exchange{Exchange: e, version: head.Versions[i], serials: map[bindingID]uint64{}}
+		s.weigh(s.vhosts[e.VHost], e.weight(), +1)
 	}
 	return s.NextGroup > ident.MetaGroup
 }

@@ -18,17 +18,19 @@ type State struct {
 	vhosts        map[string]*vhost
 	queues        Ordered[ident.Group, Queue] // MetaGroup included
 	askers        map[ident.Node]*asker
-	audit         []AuditEntry
+	audit, logins []AuditEntry
 	registrations map[ident.Node]rejoin.Registration
 
 	// Indexes, which Restore rebuilds.
 	holdings    map[ident.Node]*holding
 	queuesWith  map[int]int // by Queue.Copies
 	nextBinding uint64
+	weight      weight
 
 	// Of the command being applied.
-	now     time.Time
-	changes Changes
+	now             time.Time
+	catalogBytesMax int64
+	changes         Changes
 }
 
 // counters is the part of a State that a snapshot holds as it is.
@@ -69,6 +71,7 @@ type Changes struct {
 	Nodes  []NodeChange
 	Queues []QueueChange
 	Routes []RouteChange
+	Audit  []AuditEntry
 	// Cluster says that Access or Moves changed.
 	Cluster bool
 }
@@ -125,6 +128,7 @@ func (s *State) Apply(e Entry) ([]Outcome, error) {
 		}
 	}
 	s.now, s.Leased = e.Time.UTC(), s.Leased || e.Leasing
+	s.catalogBytesMax = e.CatalogBytesMax
 	outcomes := make([]Outcome, len(cmds))
 	for i, c := range cmds {
 		outcomes[i] = s.applyOnce(e.Requests[i].Origin, c)
@@ -179,9 +183,6 @@ func (s *State) Node(id ident.Node) (Node, bool) { return (&Cluster{Nodes: s.nod
 
 // Access returns the virtual hosts, users and permissions.
 func (s *State) Access() *Access { return s.access }
-
-// Audit returns the latest operators' commands, oldest first.
-func (s *State) Audit() []AuditEntry { return s.audit }
 
 // Record returns a group's record, or nil.
 func (s *State) Record(g ident.Group) *Queue { return s.queues.Get(g) }

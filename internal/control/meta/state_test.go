@@ -136,9 +136,9 @@ func TestLateDuplicateUndoesNothing(t *testing.T) {
 	if out := f.from(drain, Drain{Selection: named("n2")}); !out.Result.Changed {
 		t.Error("a repeat must get the original result")
 	}
-	f.from(Origin{Node: 1, Boot: 1, Seq: 11, Floor: 11}, PutVHost{"v"})
+	f.from(Origin{Node: 1, Boot: 1, Seq: 11, Floor: 11}, PutVHost{Name: "v"})
 	f.from(drain, Drain{Selection: named("n2")})
-	f.from(Origin{Node: 1, Boot: 2, Seq: 1, Floor: 1}, PutVHost{"w"})
+	f.from(Origin{Node: 1, Boot: 2, Seq: 1, Floor: 1}, PutVHost{Name: "w"})
 	f.from(drain, Drain{Selection: named("n2")})
 	if f.node(2).State != Active || len(f.askers[1].Outcomes) != 1 {
 		t.Errorf("%+v, %+v", f.node(2), f.askers[1])
@@ -168,22 +168,22 @@ func TestQueueTakesItsBindingsAlong(t *testing.T) {
 func TestPolicyReachesExistingQueues(t *testing.T) {
 	f := newFixture(t, 3)
 	a, b := f.declare("a", 1, 2, 3), f.declare("b", 1, 2, 3)
-	f.ok(PutPolicy{Policy{VHost: "/", Name: "short", Pattern: "^a", Definition: amqp.Table{"max-length": int64(5)}}})
+	f.ok(PutPolicy{Policy: Policy{VHost: "/", Name: "short", Pattern: "^a", Definition: amqp.Table{"max-length": int64(5)}}})
 	if got := f.Record(a.Group); got.Settings.MaxLength.N != 5 || got.Revision <= a.Revision || f.Record(b.Group) != b {
 		t.Errorf("%+v", got)
 	}
-	f.refused(PutPolicy{Policy{VHost: "/", Name: "bad", Pattern: "(", Definition: amqp.Table{"max-length": int64(5)}}}, Invalid, "")
-	if f.ok(DeletePolicy{"/", "short"}); f.Record(a.Group).Settings != a.Settings {
+	f.refused(PutPolicy{Policy: Policy{VHost: "/", Name: "bad", Pattern: "(", Definition: amqp.Table{"max-length": int64(5)}}}, Invalid, "")
+	if f.ok(DeletePolicy{VHost: "/", Name: "short"}); f.Record(a.Group).Settings != a.Settings {
 		t.Error("the settings outlived their policy")
 	}
 }
 
 func TestLastAdministratorStays(t *testing.T) {
 	f := newFixture(t, 1)
-	f.refused(DeleteUser{"admin"}, Unsafe, "last administrator")
-	f.refused(PutUser{User{Name: "admin"}}, Unsafe, "last administrator")
-	f.ok(PutUser{User{Name: "ada", Tags: []string{"administrator"}}})
-	if f.ok(DeleteUser{"admin"}); len(f.Access().Permissions) != 0 {
+	f.refused(DeleteUser{Name: "admin"}, Unsafe, "last administrator")
+	f.refused(PutUser{User: User{Name: "admin"}}, Unsafe, "last administrator")
+	f.ok(PutUser{User: User{Name: "ada", Tags: []string{"administrator"}}})
+	if f.ok(DeleteUser{Name: "admin"}); len(f.Access().Permissions) != 0 {
 		t.Error("a permission outlived its user")
 	}
 }
@@ -206,11 +206,12 @@ func randomCommand(r *rand.Rand, s *State) Command {
 		DeclareQueue{VHost: vhost, Name: name(), Owner: Owner{id(), 1, 1}, Args: amqp.Table{"x-message-ttl": int32(9)}, InitialMembers: []ident.Node{id()}},
 		DeclareExchange{Exchange{VHost: vhost, Name: name(), Type: "topic", AutoDelete: r.IntN(2) == 0}},
 		DeleteQueue{q.Group}, DeleteExchange{VHost: vhost, Name: name()}, Bind{b}, Bind{b}, Bind{b}, Unbind{b},
-		PutVHost{"v"}, DeleteVHost{"v"}, PutUser{User{Name: name()}}, DeleteUser{name()},
-		PutPermission{Permission{User: name(), VHost: vhost}}, DeletePermission{name(), vhost},
-		PutPolicy{Policy{VHost: vhost, Name: name(), Pattern: name(), Definition: amqp.Table{"max-length": int64(r.IntN(9))}}},
-		PutPolicy{Policy{VHost: vhost, Name: name(), Pattern: name(), Definition: amqp.Table{"alternate-exchange": name()}}},
-		DeletePolicy{vhost, name()}, Import{*s.Definitions(true)},
+		PutVHost{Name: "v"}, DeleteVHost{Name: "v"}, PutUser{User: User{Name: name()}}, DeleteUser{Name: name()},
+		PutPermission{Permission: Permission{User: name(), VHost: vhost}}, DeletePermission{User: name(), VHost: vhost},
+		SetLimit{Limit: Limit{Tenant{VHost: vhost}, MaxQueues, int64(r.IntN(9))}, Clear: r.IntN(2) == 0},
+		PutPolicy{Policy: Policy{VHost: vhost, Name: name(), Pattern: name(), Definition: amqp.Table{"max-length": int64(r.IntN(9))}}},
+		PutPolicy{Policy: Policy{VHost: vhost, Name: name(), Pattern: name(), Definition: amqp.Table{"alternate-exchange": name()}}},
+		DeletePolicy{VHost: vhost, Name: name()}, Import{Definitions: *s.Definitions(true)},
 		Drain{sel, r.IntN(2) == 0, "x"}, Undrain{sel, "x"}, Remove{sel, "x"}, SetMaintenance{sel, r.IntN(2) == 0, "x"}, SetMoves{Paused: new(r.IntN(2) == 0)},
 		Join{Node: disk}, SetHealth{Node: id(), Down: r.IntN(2) == 0, Lost: true}, FinishDrain{id()},
 		Place{Placements: []Placement{{Group: q.Group, Generation: q.Generation, Desired: []ident.Node{id(), id()}}}},

@@ -183,6 +183,7 @@ type Definitions struct {
 	VHosts      []string
 	Users       []User
 	Permissions []Permission
+	Limits      []Limit
 	Policies    []Policy
 	Exchanges   []Exchange
 	// Queues need only VHost, Name, Durable, AutoDelete and Args to be imported.

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -17,6 +18,7 @@ type vhost struct {
 	inbound   map[destination]map[bindingID]struct{}
 	policies  []Policy // in order of name
 	compiled  *policy.Set
+	weight    weight
 }
 
 func newVHost() *vhost {
@@ -54,6 +56,7 @@ func (c PutVHost) apply(s *State) (Result, *Error) {
 		return Result{}, nil
 	}
 	s.addVHost(c.Name)
+	s.note(c.By, fmt.Sprintf("add vhost %q", c.Name), nil)
 	return Result{Changed: true}, nil
 }
 
@@ -84,7 +87,9 @@ func (c DeleteVHost) apply(s *State) (Result, *Error) {
 	s.editAccess(func(a *Access) {
 		a.VHosts = without(a.VHosts, func(name string) bool { return name == c.Name })
 		a.Permissions = without(a.Permissions, func(p Permission) bool { return p.VHost == c.Name })
+		a.Limits = without(a.Limits, func(l Limit) bool { return l.Tenant == Tenant{VHost: c.Name} })
 	})
+	s.note(c.By, fmt.Sprintf("delete vhost %q", c.Name), nil)
 	return Result{Changed: true}, nil
 }
 
@@ -100,16 +105,25 @@ func (s *State) keepAdministrator(name string) *Error {
 }
 
 func (c PutUser) apply(s *State) (Result, *Error) {
-	if c.User.Name == "" {
-		return Result{}, Errorf(Invalid, "a user needs a name")
+	if c.User.Name == "" || len(c.User.Name) > 255 || len(strings.Join(c.User.Tags, ",")) > 1024 {
+		return Result{}, Errorf(Invalid, "a user needs a name of 1 to 255 bytes, and at most 1024 bytes of tags")
 	}
 	if err := s.keepAdministrator(c.User.Name); err != nil && !isAdministrator(c.User) {
 		return Result{}, err
 	}
-	if old, ok := s.access.User(c.User.Name); ok && old.PasswordHash == c.User.PasswordHash && slices.Equal(old.Tags, c.User.Tags) {
+	old, existed := s.access.User(c.User.Name)
+	action := "add user %q, with the tags %q"
+	switch {
+	case !existed:
+	case old.PasswordHash != c.User.PasswordHash:
+		action = "change the password of user %q, with the tags %q"
+	case !slices.Equal(old.Tags, c.User.Tags):
+		action = "change the tags of user %q to %q"
+	default:
 		return Result{}, nil
 	}
 	s.editAccess(func(a *Access) { a.Users = with(a.Users, c.User, compareUsers) })
+	s.note(c.By, fmt.Sprintf(action, c.User.Name, c.User.Tags), nil)
 	return Result{Changed: true}, nil
 }
 
@@ -123,7 +137,9 @@ func (c DeleteUser) apply(s *State) (Result, *Error) {
 	s.editAccess(func(a *Access) {
 		a.Users = without(a.Users, func(u User) bool { return u.Name == c.Name })
 		a.Permissions = without(a.Permissions, func(p Permission) bool { return p.User == c.Name })
+		a.Limits = without(a.Limits, func(l Limit) bool { return l.Tenant == Tenant{User: c.Name} })
 	})
+	s.note(c.By, fmt.Sprintf("delete user %q", c.Name), nil)
 	return Result{Changed: true}, nil
 }
 
@@ -142,6 +158,8 @@ func (c PutPermission) apply(s *State) (Result, *Error) {
 		return Result{}, nil
 	}
 	s.editAccess(func(a *Access) { a.Permissions = with(a.Permissions, p, comparePermissions) })
+	s.note(c.By, fmt.Sprintf("set the permissions of user %q in vhost %q: configure %.200q, write %.200q, read %.200q",
+		p.User, p.VHost, p.Configure, p.Write, p.Read), nil)
 	return Result{Changed: true}, nil
 }
 
@@ -151,6 +169,7 @@ func (c DeletePermission) apply(s *State) (Result, *Error) {
 		return Result{}, Errorf(NotFound, "user '%s' has no permission in vhost '%s'", c.User, c.VHost)
 	}
 	s.editAccess(func(a *Access) { a.Permissions = without(a.Permissions, func(p Permission) bool { return p == old }) })
+	s.note(c.By, fmt.Sprintf("delete the permissions of user %q in vhost %q", c.User, c.VHost), nil)
 	return Result{Changed: true}, nil
 }
 
@@ -168,9 +187,27 @@ func (c PutPolicy) apply(s *State) (Result, *Error) {
 	if err := c.Policy.rule().Check(); err != nil {
 		return Result{}, Errorf(Invalid, "%v", err)
 	}
-	v.setPolicies(with(v.policies, c.Policy, comparePolicies))
-	s.resolveAll(v)
+	p := c.Policy
+	policies := with(v.policies, p, comparePolicies)
+	compiled := compilePolicies(policies)
+	if compiled.Size() > policySizeMax || v.nameBytes()*compilePolicies([]Policy{p}).Size() > policyStepsMax {
+		return Result{}, Errorf(Invalid, "the patterns of the policies in vhost '%s' would be too costly to match: use fewer or simpler ones", p.VHost)
+	}
+	v.policies, v.compiled = policies, compiled
+	s.resolveAll(v, p.Name)
+	s.note(c.By, fmt.Sprintf("set policy %.255q in vhost %q: pattern %.200q, priority %d, %v", p.Name, p.VHost, p.Pattern, p.Priority, p.Definition), nil)
 	return Result{Changed: true}, nil
+}
+
+// nameBytes is the size of all that a policy is matched against.
+func (v *vhost) nameBytes() (n int) {
+	for name := range v.queues {
+		n += len(name)
+	}
+	for name := range v.exchanges {
+		n += len(name)
+	}
+	return n
 }
 
 func (c DeletePolicy) apply(s *State) (Result, *Error) {
@@ -182,22 +219,29 @@ func (c DeletePolicy) apply(s *State) (Result, *Error) {
 		return Result{}, Errorf(NotFound, "no policy '%s' in vhost '%s'", c.Name, c.VHost)
 	}
 	v.setPolicies(without(v.policies, func(p Policy) bool { return p.Name == c.Name }))
-	s.resolveAll(v)
+	s.resolveAll(v, c.Name)
+	s.note(c.By, fmt.Sprintf("delete policy %.255q in vhost %q", c.Name, c.VHost), nil)
 	return Result{Changed: true}, nil
 }
 
 func (v *vhost) setPolicies(policies []Policy) {
+	v.policies, v.compiled = policies, compilePolicies(policies)
+}
+
+func compilePolicies(policies []Policy) *policy.Set {
 	rules := make([]policy.Policy, len(policies))
 	for i, p := range policies {
 		rules[i] = p.rule()
 	}
-	v.policies, v.compiled = policies, policy.NewSet(rules)
+	return policy.NewSet(rules)
 }
 
-// resolveAll brings a virtual host's queues and exchanges in line with its policies.
-func (s *State) resolveAll(v *vhost) {
+// resolveAll brings a virtual host's queues and exchanges in line with a change to the named
+// policy. It can concern only those queues that it applied to, or that it matches now.
+func (s *State) resolveAll(v *vhost, changed string) {
+	matches := v.compiled.Matcher(changed)
 	for old := range s.queues.All() {
-		if s.vhosts[old.VHost] != v {
+		if s.vhosts[old.VHost] != v || old.Policy != changed && !matches(old.Name) {
 			continue
 		}
 		if r := v.compiled.Resolve(declaration(old)); r.Settings != old.Settings || r.Copies != old.Copies || r.Policy != old.Policy {

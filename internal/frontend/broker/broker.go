@@ -28,15 +28,20 @@
 package broker
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/base/fair"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/feed"
@@ -56,6 +61,8 @@ type Metadata interface {
 	LookupFresh(vhost, name string, done func(*meta.Queue, error))
 	Queue(vhost, name string, done func(*meta.QueueStatus, error))
 
+	Census(own []meta.Usage, done func(others []meta.Usage, err error))
+
 	SetRouters(func(meta.Exchange) feed.Router)
 	Leased(vhost, name string) (*feed.Route, bool)
 	Lease(vhost, name string, done func(*feed.Route, error))
@@ -70,7 +77,14 @@ type Options struct {
 	Boot ident.Boot
 	// Mesh carries direct replies.
 	Mesh *peer.Mesh
-	Log  *slog.Logger
+	// FanOutBytesMax bounds the records of publishes that go to several queues. Zero means a default.
+	FanOutBytesMax int64
+	// StandingBytesMax bounds connections, channels and consumers. Zero means a default.
+	StandingBytesMax int64
+	// ReplyBytesMax bounds the direct replies that clients have yet to read. Zero means a default.
+	ReplyBytesMax int64
+	Health        *health.Monitor
+	Log           *slog.Logger
 }
 
 // Broker is a node's AMQP semantics.
@@ -91,7 +105,11 @@ type Broker struct {
 
 	deleting map[ident.Group]bool // sealed queues whose records are being removed
 
-	replies replies
+	replies    replies
+	brakes     brakes
+	standing   *fair.Account
+	tenants    tenants
+	quietUntil time.Duration // for the next line in the log about quarantine
 
 	// The rest is kept between publishes, so that one need not allocate.
 	walker    routing.Walker
@@ -105,13 +123,17 @@ func New(l loop.Loop, sessions *session.Client, metadata Metadata, o Options) *B
 		o.Log = slog.New(slog.DiscardHandler)
 	}
 	b := &Broker{
-		loop: l, sessions: sessions, metadata: metadata, opts: o,
+		loop: l, sessions: sessions, metadata: metadata, opts: o, brakes: newBrakes(cmp.Or(o.FanOutBytesMax, 256<<20)),
 		conns:       make(map[uint64]*Conn),
 		permissions: make(map[meta.Permission]*auth.Permission),
 		deleting:    make(map[ident.Group]bool),
 	}
+	b.replies.unread = fair.NewAccount(cmp.Or(o.ReplyBytesMax, 256<<20), lightBytes)
 	b.replies.boxes = make(map[string]*replyBox)
 	b.replies.desk = inquiry.New(l, o.Mesh, peer.Reply, b.replies.receive)
+	// Every holder is light, so that a tenant is refused only for what it has in all.
+	b.standing = fair.NewAccount(max(cmp.Or(o.StandingBytesMax, 1<<30), standingBytesMin), math.MaxInt64/2)
+	b.tenants = tenants{b: b, all: make(map[meta.Tenant]*tenant)}
 	metadata.SetRouters(newRouter)
 	metadata.OnCluster(b.clusterChanged)
 	return b
@@ -124,6 +146,7 @@ func (b *Broker) clusterChanged(c *meta.Cluster) {
 	}
 	b.access = c.Access
 	clear(b.permissions)
+	b.tenants.limitsChanged()
 	for _, id := range slices.Sorted(maps.Keys(b.conns)) {
 		if conn := b.conns[id]; conn != nil {
 			conn.review()
@@ -151,7 +174,9 @@ func (b *Broker) admit(user, vhost string) (p *auth.Permission, refusal string) 
 	return p, ""
 }
 
-func (b *Broker) handle(q *meta.Queue) *session.Queue { return b.sessions.Queue(q.Group, q.Desired) }
+func (b *Broker) handle(q *meta.Queue) *session.Queue {
+	return b.sessions.Queue(q.Group, q.Desired).Of(q.VHost)
+}
 
 // bury clears away a queue that has turned out to be sealed. Whoever sealed it
 // may have died before deleting its record. The queue's leader reports the seal

@@ -21,6 +21,9 @@ type Channel struct {
 	err    *amqp.Error // what ended the channel
 	closed closing
 
+	admitted      bool
+	standingBytes int64 // its part of the connection's
+
 	// An operation runs alone, once the publishes before it are on their way to
 	// their queues. What is called meanwhile waits in steps.
 	steps             []step
@@ -52,7 +55,7 @@ type step struct {
 func (c *Conn) OpenChannel(sink Sink) *Channel {
 	ch := &Channel{b: c.b, conn: c, sink: sink}
 	ch.limiter.ch = ch
-	ch.publisher = publisher{b: c.b, vhost: c.vhost, client: ch}
+	ch.publisher.start(c.b, c.vhostTenant, ch)
 	if c.closed.begun {
 		ch.err, ch.closed = errClosed, closing{begun: true, ended: true}
 	} else {
@@ -127,6 +130,7 @@ func (ch *Channel) advance() {
 	}
 	ch.advancing = false
 	if ch.closed.begun && !ch.closed.ended && !ch.busy && len(ch.steps) == 0 && ch.publisher.unanswered == 0 {
+		ch.releaseAdmission()
 		ch.closed.end()
 		ch.conn.channelFinished(ch)
 	}
@@ -148,6 +152,7 @@ func (ch *Channel) fail(err *amqp.Error) {
 func (ch *Channel) Close(done func()) {
 	if ch.closed.begin(ch.b, done) {
 		ch.releaseDeliveries()
+		ch.publisher.abandonIfHeld()
 		ch.advance()
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
@@ -24,6 +25,11 @@ type Conn struct {
 	trusted     bool
 	permission  *auth.Permission
 	revoked     func(*amqp.Error)
+
+	vhostTenant, userTenant *tenant
+	admitted                bool
+	standing                fair.Holder
+	blocked                 func(reason string)
 
 	channels []*Channel // open, or closed with work left
 	// exclusive holds the queues that may be this connection's. The group is
@@ -48,8 +54,8 @@ func (b *Broker) Connect(user, vhost string, revoked func(*amqp.Error)) (*Conn, 
 	if refusal != "" {
 		return nil, amqp.Errorf(amqp.NotAllowed, "%s", refusal)
 	}
-	c := b.newConn(vhost)
-	c.user, c.permission, c.revoked = user, permission, revoked
+	c := b.newConn(user, vhost)
+	c.permission, c.revoked = permission, revoked
 	b.conns[c.owner.Connection] = c
 	return c, nil
 }
@@ -57,15 +63,18 @@ func (b *Broker) Connect(user, vhost string, revoked func(*amqp.Error)) (*Conn, 
 // ConnectTrusted opens a connection that no permission limits, for an
 // administrator's import of definitions.
 func (b *Broker) ConnectTrusted(vhost string) *Conn {
-	c := b.newConn(vhost)
+	b.clusterChanged(b.metadata.Cluster())
+	c := b.newConn("", vhost)
 	c.trusted = true
 	return c
 }
 
-func (b *Broker) newConn(vhost string) *Conn {
+func (b *Broker) newConn(user, vhost string) *Conn {
 	b.lastConn++
 	return &Conn{
-		b: b, vhost: vhost, giveBack: queue.Requeue, exclusive: make(map[string]ident.Group), sweepAbove: sweepMin,
+		vhostTenant: b.tenants.join(meta.Tenant{VHost: vhost}), userTenant: b.tenants.join(meta.Tenant{User: user}),
+		standing: b.standing.Holder(user + "@" + vhost),
+		b:        b, user: user, vhost: vhost, giveBack: queue.Requeue, exclusive: make(map[string]ident.Group), sweepAbove: sweepMin,
 		owner: meta.Owner{Node: b.opts.Node, Boot: b.opts.Boot, Connection: b.lastConn},
 	}
 }
@@ -108,6 +117,7 @@ func (c *Conn) Close(done func()) {
 		return
 	}
 	delete(c.b.conns, c.owner.Connection)
+	c.releaseAdmission()
 	channels := slices.Clone(c.channels)
 	// First, or what one channel gives back would be delivered to the next.
 	for _, ch := range channels {
@@ -140,7 +150,10 @@ func (c *Conn) finishClosing() {
 	for _, name := range slices.Sorted(maps.Keys(c.exclusive)) {
 		c.discard(name)
 	}
-	if c.discarding == 0 && len(c.exclusive) == 0 {
+	if c.discarding == 0 && len(c.exclusive) == 0 && !c.closed.ended {
+		c.standing.Reset()
+		c.b.tenants.leave(c.vhostTenant)
+		c.b.tenants.leave(c.userTenant)
 		c.closed.end()
 	}
 }

@@ -63,6 +63,10 @@ func (ch *Channel) subscription(c Consume, done answer[string]) attempt {
 			done.refuse(errClosed)
 			return
 		}
+		if err := ch.stand(consumerBytes, "consumer"); err != nil {
+			done.refuse(err)
+			return
+		}
 		con := &consumer{ch: ch, tag: c.Tag, noAck: c.NoAck, prefetch: ch.prefetch, queue: q}
 		o.Prefetch = ch.limiter.prefetchOf(con)
 		ch.consumers = append(ch.consumers, con)
@@ -86,7 +90,10 @@ func (ch *Channel) consumer(tag string) *consumer {
 
 func (ch *Channel) removeConsumer(con *consumer) {
 	ch.limiter.forget(con)
-	ch.consumers = slices.DeleteFunc(ch.consumers, func(c *consumer) bool { return c == con })
+	if i := slices.Index(ch.consumers, con); i >= 0 {
+		ch.consumers = slices.Delete(ch.consumers, i, i+1)
+		ch.unstand(consumerBytes)
+	}
 }
 
 // Cancel is basic.cancel. What the consumer has been sent can still be settled.
@@ -142,7 +149,9 @@ func (con *consumer) Cancelled(why error) {
 func (ch *Channel) handOver(d session.Delivery, q *meta.Queue, con *consumer, noAck bool) Delivery {
 	m := withoutTrail(d.Payload)
 	if d.Attempts > 0 && !q.Temporary() {
-		m = m.WithHeader(m.Header().WithField("x-delivery-count", int64(d.Attempts)))
+		if h := m.Header().WithField("x-delivery-count", int64(d.Attempts)); len(h) <= amqp.HeaderBytesMax {
+			m = m.WithHeader(h)
+		}
 	}
 	return Delivery{Tag: ch.ledger.add(d, con, noAck), Redelivered: d.Redelivered, Message: m}
 }

@@ -20,6 +20,14 @@ import (
 // messages that they retry. They never see the trail.
 const trailHeader = "x-drover-trail"
 
+// copiesHeader counts the messages that one has become in that time: it is the product of the
+// number of queues that each death sent it to. The trail alone bounds nothing, since twelve
+// queues that dead-letter to each other have 12! paths that visit none twice.
+const copiesHeader = trailHeader + "-copies"
+
+// copiesMax bounds that product. A single death may exceed it, so that it limits no fan-out.
+const copiesMax = 1000
+
 // courier is the deadletter.Courier of one queue.
 type courier struct {
 	b            *Broker
@@ -33,12 +41,21 @@ func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte) 
 	return deadLetter(payload, c.queue, s, why, c.b.loop.Wall())
 }
 
+func (c *courier) Tenant() string { return c.vhost }
+
 func (c *courier) Route(messages []deadletter.Message, copiesMax int, done func([][]deadletter.Target)) {
 	s := &survey{
-		b: c.b, vhost: c.vhost, messages: messages, copiesMax: copiesMax, done: done,
+		courier: c, messages: messages, copiesMax: copiesMax, done: done,
 		deadline: c.b.loop.Now() + leaseWaitMax,
 	}
+	s.brake = c.b.newBrake(c.vhost, s.try)
 	s.try()
+}
+
+func (c *courier) Multiply(m deadletter.Message, targets int) deadletter.Message {
+	payload := amqp.Message(m.Payload)
+	m.Payload = payload.WithHeader(payload.Header().WithField(copiesHeader, int64(m.Copies*targets)))
+	return m
 }
 
 func (c *courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.Stamp, done func(deadletter.Answer)) {
@@ -46,7 +63,7 @@ func (c *courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.S
 	if q, ok := c.b.metadata.Cached(c.vhost, to.Name); ok && q.Group == to.Group {
 		hint = q.Desired
 	}
-	c.b.sessions.Queue(to.Group, hint).Forward(m.Payload, m.BodyBytes, stamp, func(r queue.Result, err error) {
+	c.b.sessions.Queue(to.Group, hint).Of(c.vhost).Forward(m.Payload, m.BodyBytes, stamp, func(r queue.Result, err error) {
 		switch err {
 		case session.ErrGone:
 			done(deadletter.Answer{Verdict: deadletter.Gone})
@@ -86,12 +103,35 @@ func deadLetter(m amqp.Message, from string, s queue.Settings, why queue.Reason,
 	}
 	recordDeath(p.Headers, death)
 	avoid := extendTrail(p.Headers, from, why)
+	copies, _ := amqp.Int(p.Headers[copiesHeader])
 	if s.DeadLetterKey != "" {
 		key, cc = s.DeadLetterKey, nil
 		delete(p.Headers, routing.CC)
 	}
-	payload := amqp.NewMessage(s.DeadLetterExchange, key, p.Encode(), m.Body())
-	return deadletter.Message{Payload: payload, BodyBytes: len(m.Body()), MoreKeys: cc, Avoid: avoid}
+	header, fits := encodeWithin(p)
+	if !fits {
+		return deadletter.Message{Payload: m, BodyBytes: len(m.Body()), Quarantine: "its headers leave no room to record its death"}
+	}
+	return deadletter.Message{
+		Payload: amqp.NewMessage(s.DeadLetterExchange, key, header, m.Body()), BodyBytes: len(m.Body()),
+		MoreKeys: cc, Avoid: avoid, Copies: int(min(max(copies, 1), copiesMax)),
+	}
+}
+
+// encodeWithin encodes a dead letter's properties so that they fit a frame, with room for the
+// headers that may yet be added. If it must, it keeps only the latest death, without its CC keys.
+func encodeWithin(p amqp.Properties) (_ amqp.Header, fits bool) {
+	const roomBytes = amqp.HeaderBytesMax - 64
+	if h := p.Encode(); len(h) <= roomBytes {
+		return h, true
+	}
+	latest := p.Headers["x-death"].([]any)[0].(amqp.Table)
+	if keys, _ := latest["routing-keys"].([]any); len(keys) > 1 {
+		latest["routing-keys"] = keys[:1]
+	}
+	p.Headers["x-death"] = []any{latest}
+	h := p.Encode()
+	return h, len(h) <= roomBytes
 }
 
 // recordDeath keeps x-death as RabbitMQ does: one entry for each queue and
@@ -120,6 +160,7 @@ func recordDeath(headers, death amqp.Table) {
 func extendTrail(headers amqp.Table, from string, why queue.Reason) (avoid []string) {
 	if why == queue.Rejected {
 		delete(headers, trailHeader)
+		delete(headers, copiesHeader)
 		return nil
 	}
 	trail, _ := headers[trailHeader].([]any)
@@ -135,7 +176,7 @@ func extendTrail(headers amqp.Table, from string, why queue.Reason) (avoid []str
 
 func withoutTrail(m amqp.Message) amqp.Message {
 	if h := m.Header(); bytes.Contains(h, []byte(trailHeader)) {
-		return m.WithHeader(h.WithoutField(trailHeader))
+		return m.WithHeader(h.WithoutField(trailHeader).WithoutField(copiesHeader))
 	}
 	return m
 }

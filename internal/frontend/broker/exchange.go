@@ -128,7 +128,7 @@ func (ch *Channel) Bind(b Binding, done func(*amqp.Error)) {
 func (ch *Channel) Unbind(b Binding, done func(*amqp.Error)) {
 	ch.perform(done, func(done func(*amqp.Error)) {
 		binding, err := ch.checkBinding(b)
-		if err != nil {
+		if err = cmp.Or(err, amqp.CheckArguments(b.Args)); err != nil {
 			done(err)
 			return
 		}

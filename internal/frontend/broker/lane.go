@@ -133,7 +133,9 @@ func (ln *lane) resolve() {
 	}
 	ln.looking = true
 	asked := pb.lastSeq
+	pb.brake.memory.Force(lookupBytes)
 	pb.b.metadata.LookupFresh(pb.vhost, ln.name, func(q *meta.Queue, err error) {
+		pb.brake.memory.Give(lookupBytes)
 		if ln.looking = false; unanswered(err) {
 			pb.silentThrough, asked = pb.lastSeq, pb.lastSeq
 		}

@@ -82,6 +82,9 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 	if string(header.ReplyTo()) == replyTo {
 		l.message, err = ch.addressReply(l.message)
 	}
+	if len(l.message) > amqp.HeaderBytesMax && len(l.message.Header()) > amqp.HeaderBytesMax {
+		return letter{}, amqp.Errorf(amqp.PreconditionFailed, "the message's properties take more than %d bytes, and so would not fit a frame", amqp.HeaderBytesMax)
+	}
 	return l, err
 }
 
@@ -105,6 +108,9 @@ func (ch *Channel) refuse(exchange string, internal bool) {
 		ch.fail(notFound(anExchange, exchange, ch.conn.vhost))
 	}
 }
+
+// rejects implements client.
+func (ch *Channel) rejects(err *amqp.Error) { ch.fail(err) }
 
 // answered implements client.
 func (ch *Channel) answered(l letter, f fate) {

@@ -43,6 +43,8 @@ type client interface {
 	// refuse is told that a letter names an exchange which is internal, or
 	// else missing. That letter and all later ones fail.
 	refuse(exchange string, internal bool)
+	// rejects is told why a letter exceeds a limit. That letter and all later ones fail.
+	rejects(*amqp.Error)
 	answered(letter, fate)
 	// progressed follows anything that may have changed resolving or unanswered.
 	progressed()
@@ -58,11 +60,14 @@ type client interface {
 // A letter may have to wait in two places. One addressed to a queue by name
 // waits in that name's lane, where it holds up only letters for the same queue.
 // One whose exchange has no lease could be for any queue, so it waits in line
-// and all later letters wait behind it.
+// and all later letters wait behind it. So does one that the brake holds back.
 type publisher struct {
-	b      *Broker
-	vhost  string
-	client client
+	b              *Broker
+	vhost          string
+	client         client
+	brake          brake
+	tenant         *tenant // the vhost
+	heldForStorage bool
 
 	lastSeq    uint64
 	unanswered int
@@ -87,6 +92,11 @@ type publisher struct {
 	wanted  string // the exchange at which it stopped
 }
 
+// start makes a zero publisher ready, where it is.
+func (pb *publisher) start(b *Broker, vhost *tenant, c client) {
+	pb.b, pb.vhost, pb.tenant, pb.client, pb.brake = b, vhost.VHost, vhost, c, b.newBrake(vhost.VHost, pb.pump)
+}
+
 // A publish is a letter on its way.
 type publish struct {
 	letter
@@ -95,8 +105,10 @@ type publish struct {
 	deadline time.Duration // for its leases
 
 	legs            int // queues that have yet to answer
+	chargedLegs     int // those of them that the brake counts
 	saved, failed   bool
 	alternateUnused bool
+	storedBytes     int64 // what it adds to a vhost that has a limit on that
 }
 
 func (p *publish) sendTo(q *session.Queue, answer session.Confirmer) {
@@ -153,9 +165,9 @@ func (pb *publisher) pump() {
 		p := pb.line[0]
 		if !pb.dispatch(p) {
 			if pb.wanted == "" {
-				break // a lane is in the way, and pumps when it has cleared
+				break // a lane or the brake is in the way, and pumps when it has cleared
 			}
-			if pb.b.loop.Now() < p.deadline {
+			if pb.b.loop.Now() < max(p.deadline, pb.brake.releasedAt+leaseWaitMax) {
 				pb.lease(pb.wanted)
 				continue
 			}
@@ -192,32 +204,85 @@ func (pb *publisher) lease(exchange string) {
 func unanswered(err error) bool { return err != nil && meta.KindOf(err) != meta.NotFound }
 
 // dispatch hands p to all of its queues, or fails it. If it returns false it
-// has done neither, and p must wait: for a lease on pb.wanted, or else for a lane.
+// has done neither, and p must wait: for a lease on pb.wanted, or else for a lane
+// or the brake.
 func (pb *publisher) dispatch(p *publish) bool {
 	if pb.halted {
 		p.failed = true
 		return true
 	}
+	if !pb.hasStorage() || !pb.brake.allows() {
+		pb.wanted = ""
+		return false
+	}
 	exchange, key, header, _ := p.message.Parts()
 	route := routing.Route{ByName: true}
 	if len(exchange) > 0 {
 		var complete bool
-		if route, complete = pb.walk(p, view(exchange), view(key), header); !complete {
+		route, complete = pb.walk(p, view(exchange), view(key), header)
+		pb.brake.noteWork(route.Steps)
+		if route.TooCostly() {
+			pb.reject(p, "the message is too costly to route through exchange '%s' in vhost '%s': "+
+				"use fewer or shorter routing keys, or fewer or simpler bindings", exchange, pb.vhost)
+		}
+		if !complete {
 			return p.failed
 		}
 		if len(pb.lanes) > 0 && slices.ContainsFunc(route.Queues, pb.wouldOvertake) {
 			return false
 		}
 	}
+	if size := int64(len(p.message) * len(route.Queues)); pb.tenant.bounded && size > pb.tenant.limitBytes {
+		pb.reject(p, "the message would take %d bytes in %d queues, which is more than vhost '%s' may store", size, len(route.Queues), pb.vhost)
+		return true
+	}
 	p.alternateUnused = route.AlternateUnused
 	for _, t := range route.Queues {
 		p.legs++
-		p.sendTo(pb.b.sessions.Queue(t.Group, nil), pb)
+		p.sendTo(pb.b.sessions.Queue(t.Group, nil).Of(pb.vhost), pb)
 	}
 	if route.ByName {
 		pb.dispatchByName(p, view(key), route.Queues)
 	}
+	pb.charge(p, p.legs-1) // One leg is dispatch's own.
 	return true
+}
+
+func (pb *publisher) reject(p *publish, format string, args ...any) {
+	p.failed, pb.halted = true, true
+	pb.client.rejects(amqp.Errorf(amqp.PreconditionFailed, format, args...))
+}
+
+// charge accounts for a publish that has been handed to some queues. The caller has paid for one.
+func (pb *publisher) charge(p *publish, queues int) {
+	if queues > 1 {
+		p.chargedLegs = queues - 1
+		pb.brake.memory.Force(int64(p.chargedLegs) * legBytes)
+		pb.brake.noteWork(p.chargedLegs * legSteps)
+	}
+	if pb.tenant.bounded {
+		p.storedBytes = int64(len(p.message) * queues)
+		pb.tenant.sendingBytes += p.storedBytes
+		pb.b.tenants.reviewStorage(pb.tenant)
+	}
+}
+
+// hasStorage reports whether the vhost may store more. If not, pump is called when it may.
+func (pb *publisher) hasStorage() bool {
+	if pb.tenant.full != "" && !pb.heldForStorage {
+		pb.heldForStorage = true
+		pb.tenant.held = append(pb.tenant.held, pb)
+	}
+	return pb.tenant.full == ""
+}
+
+// abandonIfHeld fails the letters of a closing channel whose vhost is full, since that may last for ever.
+func (pb *publisher) abandonIfHeld() {
+	if pb.heldForStorage {
+		pb.tenant.held = slices.DeleteFunc(pb.tenant.held, func(other *publisher) bool { return other == pb })
+		pb.heldForStorage, pb.halted = false, true
+		pb.pump()
+	}
 }
 
 func (pb *publisher) dispatchByName(p *publish, key string, reached []routing.Target) {
@@ -228,9 +293,11 @@ func (pb *publisher) dispatchByName(p *publish, key string, reached []routing.Ta
 	names := append([]string{key}, p.moreKeys...)
 	slices.Sort(names)
 	// Before any lane can answer, and the next walk overwrite reached.
-	names = slices.DeleteFunc(slices.Compact(names), func(name string) bool {
-		return slices.ContainsFunc(reached, func(t routing.Target) bool { return t.Name == name })
-	})
+	skip := make(map[string]bool, len(reached))
+	for _, t := range reached {
+		skip[t.Name] = true
+	}
+	names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return skip[name] })
 	for _, name := range names {
 		pb.enterLane(p, name)
 	}
@@ -289,6 +356,10 @@ func (pb *publisher) Confirm(id uint64, err error) {
 }
 
 func (pb *publisher) legEnded(p *publish) {
+	if p.chargedLegs > 0 {
+		p.chargedLegs--
+		pb.brake.memory.Give(legBytes)
+	}
 	if p.legs--; p.legs > 0 {
 		return
 	}
@@ -297,6 +368,10 @@ func (pb *publisher) legEnded(p *publish) {
 		f = unsaved
 	} else if p.saved {
 		f = saved
+	}
+	if p.storedBytes > 0 {
+		pb.tenant.sendingBytes -= p.storedBytes
+		pb.tenant.recentBytes[0] += p.storedBytes
 	}
 	pb.b.publishes.put(p)
 	pb.unanswered--

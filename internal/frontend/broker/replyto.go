@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/net/inquiry"
 )
@@ -23,16 +24,15 @@ const (
 const (
 	// replyPatience is how long a requester's node has to answer.
 	replyPatience = 5 * time.Second
-	// These bound the replies that clients have yet to read. Further ones are nacked.
-	replyBytesMax     = 64 << 20
-	nodeReplyBytesMax = 256 << 20
+	// replyBytesMax bounds the replies that one client has yet to read. Further ones are nacked.
+	replyBytesMax = 64 << 20
 )
 
 // replies is a node's part in direct reply-to.
 type replies struct {
-	desk        *inquiry.Desk[reply, fate]
-	boxes       map[string]*replyBox // by address
-	unreadBytes int
+	desk   *inquiry.Desk[reply, fate]
+	boxes  map[string]*replyBox // by address
+	unread *fair.Account        // replies that clients have yet to read
 }
 
 // reply is a message for an address. Without one, it asks whether the address is in use.
@@ -47,13 +47,13 @@ type replyBox struct {
 	ch           *Channel
 	address, tag string
 	// unread are the replies that have yet to be written to the socket, oldest first.
-	unread      []unreadReply
-	unreadBytes int
+	unread []unreadReply
+	memory fair.Holder
 }
 
 type unreadReply struct {
 	tag   uint64
-	bytes int
+	bytes int64
 }
 
 func isReplyAddress(name string) bool { return strings.HasPrefix(name, replyPrefix) }
@@ -68,7 +68,7 @@ func (ch *Channel) consumeReplies(c Consume, done answer[string]) {
 		done.refuse(errClosed)
 	default:
 		address := ch.b.randomName(fmt.Sprintf("%s%x.", replyPrefix, uint64(ch.b.opts.Node)))
-		ch.replyBox = &replyBox{ch: ch, address: address, tag: c.Tag}
+		ch.replyBox = &replyBox{ch: ch, address: address, tag: c.Tag, memory: ch.b.replies.unread.Holder(ch.conn.vhost)}
 		ch.b.replies.boxes[address] = ch.replyBox
 		done(c.Tag, nil)
 	}
@@ -88,29 +88,32 @@ func (ch *Channel) dropReplyBox() {
 
 func (box *replyBox) passed(throughTag uint64) {
 	for ; len(box.unread) > 0 && box.unread[0].tag <= throughTag; box.unread = box.unread[1:] {
-		box.unreadBytes -= box.unread[0].bytes
-		box.ch.b.replies.unreadBytes -= box.unread[0].bytes
+		box.memory.Give(box.unread[0].bytes)
 	}
 }
 
 // receive takes a reply from any node, this one included.
 func (rs *replies) receive(r reply, answer func(fate)) {
-	box, size := rs.boxes[r.Address], len(r.Message)
+	box, size := rs.boxes[r.Address], legBytes+int64(len(r.Message))
 	switch {
 	case box == nil || box.ch.conn.vhost != r.VHost || box.ch.err != nil:
 		answer(unroutable)
-	case size == 0:
+	case len(r.Message) == 0:
 		answer(saved)
-	case box.unreadBytes+size > replyBytesMax || rs.unreadBytes+size > nodeReplyBytesMax:
-		answer(unsaved)
 	default:
-		tag := box.ch.ledger.skip()
-		box.unread = append(box.unread, unreadReply{tag, size})
-		box.unreadBytes += size
-		rs.unreadBytes += size
-		box.ch.sink.Deliver(Delivery{Tag: tag, ConsumerTag: box.tag, Message: withoutTrail(r.Message)})
-		answer(saved)
+		answer(box.deliver(r.Message, size))
 	}
+}
+
+func (box *replyBox) deliver(m amqp.Message, costBytes int64) fate {
+	paid := box.memory.Held()+costBytes <= replyBytesMax && box.memory.Take(costBytes)
+	if !paid {
+		return unsaved
+	}
+	tag := box.ch.ledger.skip()
+	box.unread = append(box.unread, unreadReply{tag, costBytes})
+	box.ch.sink.Deliver(Delivery{Tag: tag, ConsumerTag: box.tag, Message: withoutTrail(m)})
+	return saved
 }
 
 // sendReply calls done once, perhaps before it returns.
@@ -134,10 +137,18 @@ func (b *Broker) sendReply(vhost, address string, m amqp.Message, done func(fate
 	})
 }
 
-// sendReply makes a reply address one of p's destinations.
+// sendReply makes a reply address one of p's destinations. Each is sent a copy at once,
+// so a message that names many fails when its copies have taken half of replyBytesMax.
 func (pb *publisher) sendReply(p *publish, address string) {
+	size := int64(len(p.message))
+	if int64(p.legs)*size > replyBytesMax/2 {
+		p.failed = true
+		return
+	}
 	p.legs++
+	pb.brake.memory.Force(size)
 	pb.b.sendReply(pb.vhost, address, p.message, func(f fate) {
+		pb.brake.memory.Give(size)
 		p.saved, p.failed = p.saved || f == saved, p.failed || f == unsaved
 		pb.legEnded(p)
 		pb.client.progressed()

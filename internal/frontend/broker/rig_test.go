@@ -57,7 +57,7 @@ func newRig(t testing.TB) *rig {
 		l := r.world.NewLoop()
 		n := &node{r: r, loop: l, delay: time.Millisecond, cache: map[string]*meta.Queue{}, routes: map[string]*feed.Route{}}
 		n.mesh, _ = net.Mesh(l, memnet.NewStore(), 1, peer.Options{Addr: addr})
-		n.broker = New(l, session.NewClient(l, n.mesh, n), n, Options{Node: n.mesh.Self(), Boot: n.mesh.Boot(), Mesh: n.mesh})
+		n.broker = New(l, session.NewClient(l, n.mesh, n, session.Limits{}), n, Options{Node: n.mesh.Self(), Boot: n.mesh.Boot(), Mesh: n.mesh})
 		r.nodes = append(r.nodes, n)
 	}
 	first := r.nodes[0]
@@ -181,6 +181,8 @@ func (n *node) Cluster() *meta.Cluster {
 
 func (n *node) OnCluster(f func(*meta.Cluster))              { n.onCluster = f }
 func (n *node) SetRouters(f func(meta.Exchange) feed.Router) { n.newRouter = f }
+
+func (n *node) Census(own []meta.Usage, done func([]meta.Usage, error)) { done(nil, nil) }
 
 func (n *node) Locate(g ident.Group, done func([]ident.Node, bool)) {
 	n.loop.Post(func() { done([]ident.Node{n.r.nodes[0].mesh.Self()}, false) })

@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
@@ -18,9 +19,12 @@ import (
 //
 // So it routes all of them in one turn. If that needs an exchange or a queue that
 // the node does not know, it asks the metadata and starts again.
+//
+// A letter that exceeds a limit has nobody to be refused to, and to keep it would hold
+// up all that follow. It is routed to the vhost's meta.QuarantineQueue.
 type survey struct {
-	b         *Broker
-	vhost     string
+	*courier
+	brake     brake
 	messages  []deadletter.Message
 	copiesMax int
 	done      func([][]deadletter.Target)
@@ -33,16 +37,25 @@ type survey struct {
 	// These hold what the last try lacked.
 	wantedExchange string
 	wantedQueues   []string
+	steps          int // of routing, in the last try
 }
 
 func (s *survey) try() {
-	s.wantedExchange, s.wantedQueues = "", nil
+	if !s.brake.allows() {
+		return
+	}
+	s.wantedExchange, s.wantedQueues, s.steps = "", nil, 0
 	var routes [][]deadletter.Target
 	copies := 0
-	for i := 0; i < len(s.messages) && copies < s.copiesMax && s.wantedExchange == ""; i++ {
-		routes = append(routes, s.route(&s.messages[i]))
-		copies += len(routes[i]) + len(s.messages[i].MoreKeys)
+	for i := 0; i < len(s.messages) && copies < s.copiesMax && s.steps < routing.StepsMax && s.wantedExchange == ""; i++ {
+		targets := s.routeOrQuarantine(&s.messages[i])
+		if len(targets) > 1 && s.vhostIsFull() {
+			break // To move a message takes no more room, but to multiply it does.
+		}
+		routes = append(routes, targets)
+		copies += len(targets) + len(s.messages[i].MoreKeys)
 	}
+	s.brake.noteWork(s.steps + copies*legSteps)
 	switch {
 	case s.wantedExchange == "" && len(s.wantedQueues) == 0:
 		s.done(routes)
@@ -55,20 +68,66 @@ func (s *survey) try() {
 	}
 }
 
-func (s *survey) route(m *deadletter.Message) (targets []deadletter.Target) {
+func (s *survey) vhostIsFull() bool {
+	t := s.b.tenants.all[meta.Tenant{VHost: s.vhost}]
+	return t != nil && t.full != ""
+}
+
+func (s *survey) routeOrQuarantine(m *deadletter.Message) []deadletter.Target {
+	reason := m.Quarantine
+	if reason == "" {
+		targets, tooCostly := s.route(m)
+		switch {
+		case tooCostly:
+			reason = "it is too costly to route"
+		case len(targets) > 1 && m.Copies > 1 && len(targets)*m.Copies > copiesMax:
+			reason = "dead-lettering has multiplied it too often"
+		default:
+			return targets
+		}
+	}
+	if s.queue == meta.QuarantineQueue {
+		return nil // An operator's policy has ended its stay.
+	}
+	q := s.record(meta.QuarantineQueue)
+	if q == nil {
+		return nil // The survey starts again once the queue is declared.
+	}
+	s.b.noteQuarantine(s.courier, reason)
+	return []deadletter.Target{{Name: q.Name, Group: q.Group}}
+}
+
+// noteQuarantine logs at most once a second.
+func (b *Broker) noteQuarantine(c *courier, reason string) {
+	if now := b.loop.Now(); now >= b.quietUntil {
+		b.quietUntil = now + time.Second
+		b.opts.Log.Warn("moving a dead letter to "+meta.QuarantineQueue, "vhost", c.vhost, "queue", c.queue, "reason", reason)
+	}
+}
+
+func (s *survey) route(m *deadletter.Message) (targets []deadletter.Target, tooCostly bool) {
 	exchange, key, header, _ := amqp.Message(m.Payload).Parts()
 	keys := append([]string{view(key)}, m.MoreKeys...)
 	route, _ := s.b.walker.Walk(view(exchange), keys, header, s)
-	for _, t := range route.Queues {
-		targets = append(targets, deadletter.Target{Name: t.Name, Group: t.Group})
+	s.steps += route.Steps + len(m.Avoid)
+	skip := make(map[string]bool, len(m.Avoid))
+	for _, name := range m.Avoid {
+		skip[name] = true
 	}
-	for i := 0; route.ByName && i < len(keys); i++ {
-		reached := slices.ContainsFunc(targets, func(t deadletter.Target) bool { return t.Name == keys[i] })
-		if q := s.queue(keys[i]); q != nil && !reached {
-			targets = append(targets, deadletter.Target{Name: q.Name, Group: q.Group})
+	add := func(name string, g ident.Group) {
+		if !skip[name] {
+			targets, skip[name] = append(targets, deadletter.Target{Name: name, Group: g}), true
 		}
 	}
-	return slices.DeleteFunc(targets, func(t deadletter.Target) bool { return slices.Contains(m.Avoid, t.Name) })
+	for _, t := range route.Queues {
+		add(t.Name, t.Group)
+	}
+	for i := 0; route.ByName && i < len(keys); i++ {
+		if q := s.record(keys[i]); q != nil {
+			add(q.Name, q.Group)
+		}
+	}
+	return targets, route.TooCostly()
 }
 
 // Find implements routing.Finder. It lets dead letters into internal exchanges,
@@ -84,9 +143,9 @@ func (s *survey) Find(name string) (routing.Exchange, bool) {
 	return routing.Exchange{}, missing
 }
 
-// queue may give a record that is out of date. Its queue then refuses the letter,
+// record may give a record that is out of date. Its queue then refuses the letter,
 // which is routed again.
-func (s *survey) queue(name string) *meta.Queue {
+func (s *survey) record(name string) *meta.Queue {
 	if q, ok := s.b.metadata.Cached(s.vhost, name); ok {
 		return q
 	}
@@ -118,7 +177,9 @@ func (s *survey) lookUp(names []string) {
 	}
 	awaited, failed := len(names), false
 	for _, name := range names {
-		s.b.metadata.LookupFresh(s.vhost, name, func(q *meta.Queue, err error) {
+		s.brake.memory.Force(lookupBytes)
+		s.find(name, func(q *meta.Queue, err error) {
+			s.brake.memory.Give(lookupBytes)
 			s.queues[name], failed = q, failed || unanswered(err)
 			awaited--
 			switch {
@@ -130,4 +191,18 @@ func (s *survey) lookUp(names []string) {
 			}
 		})
 	}
+}
+
+// find looks a queue up. It declares the quarantine queue, whose absence would drop a letter.
+func (s *survey) find(name string, done func(*meta.Queue, error)) {
+	if name != meta.QuarantineQueue {
+		s.b.metadata.LookupFresh(s.vhost, name, done)
+		return
+	}
+	s.b.metadata.Do(meta.DeclareQueue{VHost: s.vhost, Name: name, Durable: true}, func(r meta.Result, err error) {
+		if err != nil {
+			err = meta.Errorf(meta.Unavailable, "%v", err)
+		}
+		done(r.Queue, err)
+	})
 }

@@ -2,21 +2,24 @@ package gateway
 
 import "github.com/drover-mq/drover/internal/amqp"
 
-const (
-	// trustedBodyBytes is the most that is allocated on a header's word alone.
-	trustedBodyBytes = 256 << 10
-	// unfinishedMessagesMax bounds, in messages of the largest size, what a
-	// connection may have begun to send on all its channels together.
-	unfinishedMessagesMax = 4
-)
+// unfinishedMessagesMax bounds, in messages of the largest size, what a
+// connection may have begun to send on all its channels together.
+const unfinishedMessagesMax = 4
 
 // assembler joins a basic.publish, its header frame and its body frames into a
 // message. Frames of different channels may come mixed.
+//
+// It pays for a whole message when the header gives its size. To pay as the body arrives
+// would let many connections each hold half a message, and none be able to finish.
 type assembler struct {
 	bodyBytesMax int
+	pay          func(n int64) bool
 	unfinished   map[uint16]*content
-	claimedBytes int      // by the unfinished
 	spare        *content // nearly always the only one that is needed
+
+	// heldBytes has been paid for the unfinished. freedBytes was paid for those that were
+	// abandoned, and is for the caller to refund.
+	heldBytes, freedBytes int64
 }
 
 type content struct {
@@ -27,33 +30,51 @@ type content struct {
 	hasHeader    bool
 	missingBytes uint64
 	message      amqp.Message // nil if it was refused, and is only being skipped
-	claimedBytes int
+	paidBytes    int64
 }
 
-func (a *assembler) begin(channel uint16, p amqp.Publish) {
+func (a *assembler) begin(channel uint16, p amqp.Publish) *amqp.Error {
+	if !a.pay(itemBytes) {
+		return errEnded
+	}
 	c := a.spare
-	if a.spare = nil; c == nil {
+	a.spare = nil
+	if c == nil {
 		c = new(content)
 	}
+	c.paidBytes = itemBytes
+	a.heldBytes += itemBytes
 	c.names = append(append(c.names, p.Exchange...), p.RoutingKey...)
 	c.exchangeBytes, c.mandatory, c.immediate = len(p.Exchange), p.Mandatory, p.Immediate
 	a.unfinished[channel] = c
+	return nil
 }
 
 // abandon forgets a channel's unfinished message, and reports whether it had one.
 func (a *assembler) abandon(channel uint16) bool {
 	c := a.unfinished[channel]
-	if c == nil {
-		return false
+	if c != nil {
+		a.freedBytes += c.paidBytes
+		a.remove(channel, c)
 	}
+	return c != nil
+}
+
+func (a *assembler) abandonAll() {
+	for channel := range a.unfinished {
+		a.abandon(channel)
+	}
+}
+
+func (a *assembler) remove(channel uint16, c *content) {
 	delete(a.unfinished, channel)
-	a.claimedBytes -= c.claimedBytes
+	a.heldBytes -= c.paidBytes
 	*c = content{names: c.names[:0]}
 	a.spare = c
-	return true
 }
 
 // add takes a header or body frame, and returns the message if that completes it.
+// Its length and itemBytes have then been paid.
 func (a *assembler) add(f amqp.Frame) (m amqp.Message, mandatory bool, err *amqp.Error) {
 	c := a.unfinished[f.Channel]
 	switch {
@@ -66,8 +87,10 @@ func (a *assembler) add(f amqp.Frame) (m amqp.Message, mandatory bool, err *amqp
 	default:
 		err = a.addHeader(c, f.Payload)
 	}
-	if c.missingBytes == 0 {
+	if c.missingBytes == 0 && c.message != nil && err == nil {
 		m, mandatory = c.message, c.mandatory
+		a.remove(f.Channel, c)
+	} else if c.missingBytes == 0 {
 		a.abandon(f.Channel)
 	}
 	return m, mandatory, err
@@ -85,11 +108,16 @@ func (a *assembler) addHeader(c *content, payload []byte) *amqp.Error {
 	if bodyBytes > uint64(a.bodyBytesMax) {
 		return amqp.Errorf(amqp.PreconditionFailed, "message size %d is larger than configured max size %d", bodyBytes, a.bodyBytesMax)
 	}
-	c.claimedBytes = len(header) + int(bodyBytes)
-	if a.claimedBytes += c.claimedBytes; a.claimedBytes > unfinishedMessagesMax*(a.bodyBytesMax+frameBytesMax) {
+	size := int64(amqp.MessageBytes(len(c.names), header, int(bodyBytes)))
+	if a.heldBytes+size > unfinishedMessagesMax*int64(a.bodyBytesMax+frameBytesMax) {
 		return amqp.Errorf(amqp.ResourceError, "too many unfinished messages")
 	}
-	c.message = amqp.StartMessage(c.names[:c.exchangeBytes], c.names[c.exchangeBytes:], header, min(int(bodyBytes), trustedBodyBytes))
+	if !a.pay(size) {
+		return errEnded
+	}
+	c.paidBytes += size
+	a.heldBytes += size
+	c.message = amqp.StartMessage(c.names[:c.exchangeBytes], c.names[c.exchangeBytes:], header, int(bodyBytes))
 	return nil
 }
 
@@ -97,11 +125,8 @@ func (c *content) addBody(payload []byte) *amqp.Error {
 	if uint64(len(payload)) > c.missingBytes {
 		return amqp.Errorf(amqp.FrameError, "the body is longer than its header said")
 	}
-	if m := c.message; m != nil {
-		if len(m)+len(payload) > cap(m) {
-			m = append(make(amqp.Message, 0, min(8*cap(m), len(m)+int(c.missingBytes))), m...)
-		}
-		c.message = append(m, payload...)
+	if c.message != nil {
+		c.message = append(c.message, payload...)
 	}
 	c.missingBytes -= uint64(len(payload))
 	return nil

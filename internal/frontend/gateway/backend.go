@@ -11,6 +11,8 @@ type (
 	connectFunc func(user, vhost string, revoked func(*amqp.Error)) (brokerConn, *amqp.Error)
 
 	brokerConn interface {
+		Admit(done func(*amqp.Error))
+		NotifyBlocked(func(reason string))
 		OpenChannel(broker.Sink) brokerChannel
 		Close(done func())
 		Evict(done func())
@@ -21,6 +23,7 @@ type (
 		Settle(tag uint64, multiple bool, o broker.Outcome)
 		Passed(tag uint64)
 
+		Admit(done func(*amqp.Error))
 		Barrier(done func(*amqp.Error))
 		Qos(prefetchCount, prefetchBytes int, global bool, done func(*amqp.Error))
 		Consume(c broker.Consume, done func(consumerTag string, err *amqp.Error))

@@ -31,6 +31,10 @@ type channel struct {
 	confirmMode, txMode bool
 	confirms            confirms
 
+	// callBytes is the cost of the method that the broker has, and txBytes that of the
+	// publishes in the transaction. Both stay charged until the broker is done with them.
+	callBytes, txBytes int64
+
 	// Deliveries up to sentTag have gone to the writer, and up to passedTag to the socket.
 	sentTag, passedTag uint64
 	gotTag             uint64 // of the last basic.get
@@ -90,7 +94,12 @@ func (ch *channel) run(e *event) {
 		ch.publish(e)
 		return // Published refunds it
 	case e.method != nil:
+		ch.callBytes = e.costBytes
 		ch.call(e.method, e.id)
+		if !ch.busy {
+			ch.endCall()
+		}
+		return
 	case e.err != nil:
 		ch.fail(e.err, e.id)
 	default:
@@ -98,6 +107,18 @@ func (ch *channel) run(e *event) {
 		ch.broker.Settle(e.tag, e.multiple, e.outcome)
 	}
 	ch.conn.free(e.costBytes)
+}
+
+func (ch *channel) endCall() {
+	ch.conn.free(ch.callBytes)
+	ch.callBytes = 0
+}
+
+// endTransaction refunds the publishes that the broker was keeping for a commit.
+func (ch *channel) endTransaction() {
+	ch.conn.budget.pin(-ch.txBytes)
+	ch.conn.free(ch.txBytes)
+	ch.txBytes = 0
 }
 
 func (ch *channel) publish(e *event) {
@@ -115,7 +136,13 @@ func (ch *channel) publish(e *event) {
 func (ch *channel) Published(tag uint64, sizeBytes int, isSaved bool) {
 	c := ch.conn
 	c.unanswered--
-	c.free(itemBytes + int64(sizeBytes))
+	costBytes := itemBytes + int64(sizeBytes)
+	if keptForCommit := ch.txMode && isSaved && ch.state == channelOpen; keptForCommit {
+		ch.txBytes += costBytes
+		c.budget.pin(costBytes)
+		return
+	}
+	c.free(costBytes)
 	if tag == 0 || ch.state >= channelFailed {
 		return
 	}
@@ -168,10 +195,22 @@ func (ch *channel) Returned(m amqp.Message) {
 
 // Deliver implements broker.Sink. What is not sent goes back when the broker's channel closes.
 func (ch *channel) Deliver(d broker.Delivery) {
-	if ch.state == channelOpen {
+	if ch.state == channelOpen && ch.fits(d.Message) {
 		ch.sentTag = d.Tag
 		ch.conn.push(output{kind: outDelivery, channel: ch.id, tag: d.Tag, consumerTag: d.ConsumerTag, redelivered: d.Redelivered, message: d.Message, passTo: ch})
 	}
+}
+
+// fits fails the channel if a message's header is too large for the frames that the client
+// has asked for. A header cannot be split, and the client would take a larger frame for garbage.
+func (ch *channel) fits(m amqp.Message) bool {
+	room := ch.conn.terms.frameBytesMax - amqp.HeaderFrameOverhead
+	if len(m) <= room || len(m.Header()) <= room {
+		return true
+	}
+	ch.fail(amqp.Errorf(amqp.ContentTooLarge, "a message has %d bytes of properties, which do not fit the negotiated frame_max (%d)",
+		len(m.Header()), ch.conn.terms.frameBytesMax), 0)
+	return false
 }
 
 // passed hears from the writer.
@@ -272,6 +311,9 @@ func (ch *channel) drop() {
 	ch.state, ch.broker, ch.backlog, ch.confirms = channelEnded, nil, nil, confirms{}
 	c := ch.conn
 	ch.Blocked("")
+	if !ch.busy { // Otherwise a commit may still hold them, and refunds them itself.
+		ch.endTransaction()
+	}
 	c.removeChannel(ch)
 	for i := range rest {
 		c.receive(&rest[i]) // which may open the channel's number again

@@ -64,7 +64,7 @@ func TestMessagesOfEverySizeArriveUnchanged(t *testing.T) {
 	defer c.Close()
 	deliveries := must(must(c.Channel()).Consume("q", "", true, false, false, false, nil))
 	headers := amqp091.Table{"n": int16(-1), "list": []any{"a", 1.5}, "at": time.Unix(5, 0), "in": amqp091.Table{"x": []byte{1}}}
-	for _, size := range []int{0, 1, 4088, 4089, frameBytesMax - 8, frameBytesMax, trustedBodyBytes + 1, 16 << 20} {
+	for _, size := range []int{0, 1, 4088, 4089, frameBytesMax - 8, frameBytesMax, (256 << 10) + 1, 16 << 20} {
 		body := make([]byte, size)
 		rand.Read(body)
 		if !must(ch.PublishWithDeferredConfirm("ex", "q", false, false, amqp091.Publishing{Headers: headers, AppId: "app", Body: body})).Wait() {

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"log/slog"
 	"maps"
 	"net"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/net/socket"
+	"github.com/drover-mq/drover/internal/net/strangers"
 )
 
 // closeLinger is how long a client has to close its socket after close-ok, as in RabbitMQ.
@@ -43,6 +45,7 @@ type conn struct {
 	info     Connection
 	terms    terms
 	loggedIn atomic.Bool
+	isShed   atomic.Bool
 
 	// heldReason is set while blockedChannels is not zero.
 	heldReason atomic.Pointer[string]
@@ -50,6 +53,7 @@ type conn struct {
 	budget       budget
 	outbox       outbox
 	channelCount atomic.Int32
+	vhostBlocked atomic.Pointer[string]
 
 	// The rest belongs to the loop.
 	state           connState
@@ -72,8 +76,7 @@ type conn struct {
 func newConn(s *Server, sock net.Conn) *conn {
 	c := &conn{server: s, loop: s.opts.Loop, sock: socket.Wrap(sock), channels: map[uint16]*channel{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.budget.server, c.budget.released = s, make(chan struct{}, 1)
-	c.budget.blockedReason = c.blockedReason
+	c.budget.server, c.budget.done, c.budget.wake = s, c.ctx.Done(), make(chan struct{}, 1)
 	c.outbox.wake = make(chan struct{}, 1)
 	c.flushFunc = c.flush
 	_, secure := sock.(*tls.Conn)
@@ -83,13 +86,22 @@ func newConn(s *Server, sock net.Conn) *conn {
 }
 
 // serve is the reader's goroutine, and the connection's whole life.
-func (c *conn) serve() {
+func (c *conn) serve(stranger *strangers.Ticket) {
 	defer c.abort()
-	in := &input{sock: c.sock, small: make([]byte, smallBufferBytes)}
-	if c.handshake(in) != nil {
+	// A stranger may borrow nothing.
+	in := &input{sock: c.sock, small: make([]byte, smallBufferBytes), lender: make(lender)}
+	defer in.close()
+	stranger.Pace(c.ctx)
+	err := c.handshake(in)
+	stranger.Leave()
+	if err != nil {
 		return
 	}
-	c.loop.Post(c.open)
+	strangers.Allow(c.sock, strangers.Unrationed)
+	in.lender = c.server.lender
+	c.budget.join(c.tenant())
+	opened := make(chan struct{})
+	c.loop.Post(func() { c.open(func() { close(opened) }) })
 	c.loggedIn.Store(true)
 	written := make(chan struct{})
 	go func() {
@@ -97,45 +109,58 @@ func (c *conn) serve() {
 		c.write()
 	}()
 
-	r := reader{conn: c, in: in, contents: assembler{bodyBytesMax: c.server.opts.MessageBytesMax, unfinished: map[uint16]*content{}}}
-	if err := r.run(); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
-		c.server.opts.Log.Info("lost an AMQP client", "connection", c.info.Name, "user", c.info.User, "error", err)
+	select {
+	case <-opened:
+	case <-c.ctx.Done():
+	}
+	if err := newReader(c, in).run(); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
+		c.server.logLimited(slog.LevelInfo, "lost an AMQP client", "connection", c.info.Name, "user", c.info.User, "error", err)
 	}
 	c.abort()
 	<-written // so that the broker hears what was written before it hears the end
 	c.loop.Post(c.end)
 }
 
+// tenant says whose share of the accounts the connection uses. A client must not gain
+// another share by naming a vhost that will be refused.
+func (c *conn) tenant() string {
+	if _, permitted := c.server.opts.Cluster().Permission(c.info.User, c.info.VHost); permitted {
+		return c.info.User + "@" + c.info.VHost
+	}
+	return c.info.User
+}
+
 // abort closes the socket at once, from any goroutine. The reader then ends the connection.
 func (c *conn) abort() {
 	c.cancel()
-	hangUp(c.sock)
+	strangers.HangUp(c.sock)
 }
 
-// hangUp closes a socket without TLS's goodbye, which can block.
-func hangUp(sock net.Conn) {
-	if secure, ok := sock.(*tls.Conn); ok {
-		sock = secure.NetConn()
-	}
-	sock.Close()
-}
-
-// open answers connection.open. From here on, all runs on the loop.
-func (c *conn) open() {
+// open answers connection.open, and then calls done. From here on, all runs on the loop.
+func (c *conn) open(done func()) {
 	s := c.server
-	var err *amqp.Error
-	if s.open.Load() >= int64(s.opts.ConnectionsMax) {
-		err = amqp.Errorf(amqp.NotAllowed, "connection refused: node connection limit (%d) is reached", s.opts.ConnectionsMax)
-	} else {
-		c.broker, err = s.connect(c.info.User, c.info.VHost, func(err *amqp.Error) { c.fail(err, 0) })
+	answer := func(err *amqp.Error) {
+		if err != nil {
+			c.fail(err, amqp.IDOf(&amqp.ConnectionOpen{}))
+		} else if c.state == connStarting {
+			c.state = connOpen
+			c.send(0, &amqp.ConnectionOpenOk{})
+		}
+		done()
 	}
-	if err != nil {
-		c.fail(err, amqp.IDOf(&amqp.ConnectionOpen{}))
+	if s.open.Load() >= int64(s.opts.ConnectionsMax) {
+		answer(amqp.Errorf(amqp.NotAllowed, "connection refused: node connection limit (%d) is reached", s.opts.ConnectionsMax))
 		return
 	}
+	b, err := s.connect(c.info.User, c.info.VHost, func(err *amqp.Error) { c.fail(err, 0) })
+	if err != nil {
+		answer(err)
+		return
+	}
+	c.broker = b
 	s.open.Add(1)
-	c.state = connOpen
-	c.send(0, &amqp.ConnectionOpenOk{})
+	b.NotifyBlocked(c.setVHostBlocked)
+	b.Admit(answer)
 }
 
 func (c *conn) receive(e *event) {
@@ -193,7 +218,7 @@ func (c *conn) openChannel(id uint16) {
 	c.channels[id] = ch
 	c.channelCount.Add(1)
 	c.server.channels.Add(1)
-	c.send(id, &amqp.ChannelOpenOk{})
+	ch.broker.Admit(ch.begin(idChannelOpen, false).replyWith(&amqp.ChannelOpenOk{}))
 }
 
 func (c *conn) removeChannel(ch *channel) {
@@ -254,7 +279,7 @@ func (c *conn) sendCloseOk() {
 // evict closes the connection in such a way that each publish is either answered
 // or never reached a queue, so the client can send the rest again without duplicates.
 func (c *conn) evict(reason *amqp.Error) {
-	if c.state == connOpen {
+	if c.state <= connOpen {
 		c.eviction = reason
 		c.enter(connEvicting, c.cutEvictionShort)
 		c.flushLater()
@@ -274,7 +299,7 @@ func (c *conn) fail(err *amqp.Error, cause amqp.MethodID) {
 		return
 	}
 	if err != c.eviction {
-		c.server.opts.Log.Warn("closing an AMQP connection", "connection", c.info.Name, "user", c.info.User, "reason", err.Text)
+		c.server.logLimited(slog.LevelWarn, "closing an AMQP connection", "connection", c.info.Name, "user", c.info.User, "reason", err.Text)
 	}
 	c.flushConfirms()
 	c.send(0, &amqp.ConnectionClose{Code: err.Code, Text: err.Text, Cause: cause})
@@ -316,7 +341,17 @@ func (c *conn) release(done func()) {
 
 // blockedReason says why publishes are being held back, or is nil. Any goroutine may ask.
 func (c *conn) blockedReason() *string {
-	return cmp.Or(c.server.blockedReason.Load(), c.heldReason.Load())
+	return cmp.Or(c.server.blockedReason.Load(), c.vhostBlocked.Load(), c.heldReason.Load())
+}
+
+func (c *conn) blocked() bool { return c.blockedReason() != nil }
+
+func (c *conn) setVHostBlocked(reason string) {
+	if reason != "" {
+		c.vhostBlocked.Store(&reason)
+	} else if c.vhostBlocked.Swap(nil) != nil {
+		c.loop.Defer(c.unblock)
+	}
 }
 
 // holdsPublishes reports whether publishes must wait, and tells the client if that is news.
@@ -332,7 +367,7 @@ func (c *conn) holdsPublishes() bool {
 }
 
 func (c *conn) unblock() {
-	if !c.toldBlocked || c.state >= connFailed || c.blockedReason() != nil {
+	if !c.toldBlocked || c.blocked() || c.state >= connFailed {
 		return
 	}
 	c.toldBlocked = false

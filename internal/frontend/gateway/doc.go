@@ -22,9 +22,10 @@
 //
 // # Back-pressure
 //
-// A connection is charged for each event until the broker has answered it, and
-// for each reply until it has been written. A reader that is over its budget stops
-// reading, and TCP stops the client. Deliveries are not charged, so that a client
-// with a full socket can still acknowledge. Queues bound them instead: they send
-// more only when told that earlier ones have passed to the socket.
+// A connection pays for each event before it is allocated, until the broker has
+// answered it, and for each reply until it has been written. A reader that cannot pay
+// stops reading, and TCP stops the client. Package fair decides who waits. Deliveries
+// are not charged here, so that a client with a full socket can still acknowledge.
+// Package session bounds them instead: queues send more only when told that earlier
+// ones have passed to the socket.
 package gateway

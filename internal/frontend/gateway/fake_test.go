@@ -35,6 +35,10 @@ func (b *fakeBroker) connect(_, vhost string, revoked func(*amqp.Error)) (broker
 	return b, nil
 }
 
+func (b *fakeBroker) Admit(done doneFunc) { done(nil) }
+
+func (b *fakeBroker) NotifyBlocked(func(string)) {}
+
 func (b *fakeBroker) OpenChannel(sink broker.Sink) brokerChannel {
 	b.sinks = append(b.sinks, sink)
 	return &fakeChannel{fakeBroker: b, sink: sink}

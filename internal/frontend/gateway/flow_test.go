@@ -194,7 +194,7 @@ func (r *rig) flood(c *raw, count int, atLeastBytes int64) {
 
 func TestBudgetsStopOnlyTheFloodingClient(t *testing.T) {
 	const budget, count = 1 << 20, 500
-	for _, o := range []Options{{ConnectionBytesMax: budget}, {NodeBytesMax: budget}} {
+	for _, o := range []Options{{ConnectionBytesMax: budget}, {NodeBytesMax: budget, ConnectionBytesMax: 64 * budget}} {
 		r := newRig(t, o)
 		flooder, other := r.open(), r.open()
 		r.flood(flooder, count, budget)

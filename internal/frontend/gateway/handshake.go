@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"runtime"
 	"strings"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/net/strangers"
 )
 
 const (
@@ -75,7 +77,7 @@ func (c *conn) handshake(in *input) error {
 	} else if !errors.Is(err, errLogin) {
 		return err
 	}
-	c.server.opts.Log.Warn("refused an AMQP client", "peer", c.info.PeerAddr, "reason", err)
+	c.server.logLimited(slog.LevelWarn, "refused an AMQP client", "peer", c.info.PeerAddr, "reason", err)
 	if parting == nil {
 		return err
 	}
@@ -165,12 +167,14 @@ func (c *conn) logIn(m *amqp.ConnectionStartOk) error {
 	if !ok {
 		return amqp.Errorf(amqp.AccessRefused, "malformed login, or a mechanism other than PLAIN and AMQPLAIN")
 	}
+	verifier, from := c.server.opts.Verifier, strangers.Origin(c.info.PeerAddr)
 	if name == loopbackUser && !isLoopback(c.sock.RemoteAddr()) {
+		verifier.NoteFailure(from, name)
 		return amqp.Errorf(amqp.AccessRefused, "user '%s' can only connect via localhost", name)
 	}
 	// An unknown user has an empty hash, which takes as long to refuse as any other.
 	user, _ := c.server.opts.Cluster().User(name)
-	if !c.server.opts.Verifier.Verify(c.ctx, name, user.PasswordHash, password) {
+	if !verifier.Verify(c.ctx, from, name, user.PasswordHash, password) {
 		return amqp.Errorf(amqp.AccessRefused, "Login was refused using authentication mechanism %s", m.Mechanism)
 	}
 	c.info.User = name

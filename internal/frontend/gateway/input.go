@@ -27,23 +27,59 @@ var (
 	errSilent    = errors.New("missed heartbeats from the client")
 )
 
+// lender bounds the large buffers that are in use. Nil lends without a bound.
+type lender chan struct{}
+
+func (l lender) borrow() *[largeBufferBytes]byte {
+	if l != nil {
+		select {
+		case l <- struct{}{}:
+		default:
+			return nil
+		}
+	}
+	return largeBuffers.Get().(*[largeBufferBytes]byte)
+}
+
+func (l lender) takeBack(b *[largeBufferBytes]byte) {
+	largeBuffers.Put(b)
+	if l != nil {
+		<-l
+	}
+}
+
 // input buffers what is read from a socket. A read holds its buffer while it
-// waits, so a large one is borrowed only while there is much to read.
+// waits, so a large one is borrowed only while there is much to read. If there is
+// none to borrow, a frame that needs one gets a buffer of just its size.
 type input struct {
 	sock       net.Conn
+	lender     lender
 	small      []byte
 	large      *[largeBufferBytes]byte
-	unread     []byte // part of small or large
+	fitted     []byte
+	unread     []byte // part of one of the three
 	filled     bool   // the last read used all the room it had
 	smallReads int
+}
+
+// unborrowed borrows a large buffer if one is useful, and returns the size of the buffer
+// that fill must allocate for needBytes.
+func (in *input) unborrowed(needBytes int) int {
+	if in.filled || needBytes > len(in.small) {
+		in.grow()
+	}
+	if in.large != nil || needBytes <= len(in.small) {
+		return 0
+	}
+	return needBytes
 }
 
 // fill reads once, having made room for needBytes unread bytes. It gives up on a
 // client that is silent for the given time, unless that is zero. Only time spent
 // in here counts, so a client is never blamed for our not reading.
 func (in *input) fill(needBytes int, silence time.Duration) error {
-	if in.filled || needBytes > len(in.small) {
-		in.grow()
+	if n := in.unborrowed(needBytes); n != len(in.fitted) {
+		in.fitted = make([]byte, n)
 	}
 	if in.large != nil && needBytes <= len(in.small) {
 		if in.smallReads < smallReadsMax {
@@ -74,6 +110,8 @@ func (in *input) read(timeout time.Duration) error {
 	buffer := in.small
 	if in.large != nil {
 		buffer = in.large[:]
+	} else if len(in.fitted) > 0 {
+		buffer = in.fitted
 	}
 	kept := copy(buffer, in.unread)
 	n, err := in.sock.Read(buffer[kept:])
@@ -89,15 +127,23 @@ func (in *input) read(timeout time.Duration) error {
 
 func (in *input) grow() {
 	if in.large == nil {
-		in.large = largeBuffers.Get().(*[largeBufferBytes]byte)
+		in.large = in.lender.borrow()
 	}
 }
 
 // shrink gives back the large buffer. What is unread must fit the small one.
 func (in *input) shrink() {
 	in.unread = in.small[:copy(in.small, in.unread)]
-	largeBuffers.Put(in.large)
+	in.lender.takeBack(in.large)
 	in.large = nil
+}
+
+// close gives back what is borrowed.
+func (in *input) close() {
+	if in.large != nil {
+		in.unread = nil
+		in.shrink()
+	}
 }
 
 // discard reads to the end. Closing a socket that has unread bytes resets it, and

@@ -28,10 +28,17 @@ type event struct {
 
 func (e *event) isSettlement() bool { return e.message == nil && e.method == nil && e.err == nil }
 
-// decodedBytesPerByte is about the most that a table grows by being decoded.
-const decodedBytesPerByte = 16
+const (
+	// decodedBytesPerByte is about the most that a table grows by being decoded.
+	decodedBytesPerByte = 16
+	// creditBytes is how much a reader takes from its budget at a time, to take its lock seldom.
+	creditBytes = 64 << 10
+)
 
-// reader turns a connection's frames into events.
+// errEnded stops a reader whose connection ended while it waited. Nobody sees it.
+var errEnded = amqp.Errorf(amqp.ConnectionForced, "the connection has ended")
+
+// reader turns a connection's frames into events. It pays for each before it allocates it.
 type reader struct {
 	conn     *conn
 	in       *input
@@ -39,28 +46,80 @@ type reader struct {
 	batch    *batch[event]
 	// cause is the method that the frame being read belongs to, or zero. A refusal names it.
 	cause amqp.MethodID
+
+	// All of these are charged to the budget. While the reader waits, it has no credit.
+	creditBytes int64 // not yet used
+	pinnedBytes int64 // for unfinished messages and frames, as the budget was last told
+	frameBytes  int64 // for a frame that the input has had to allocate room for
+}
+
+func newReader(c *conn, in *input) *reader {
+	r := &reader{conn: c, in: in}
+	r.contents = assembler{bodyBytesMax: c.server.opts.MessageBytesMax, unfinished: map[uint16]*content{}, pay: r.pay}
+	return r
 }
 
 // run reads until the socket fails or ends.
 func (r *reader) run() error {
 	c := r.conn
+	defer r.refundAll()
 	for {
 		needBytes, refusal := r.parse()
 		if refusal != nil {
-			r.emit(event{err: refusal, id: r.cause})
-		}
-		r.post()
-		if refusal != nil {
+			r.creditBytes -= itemBytes
+			r.emit(event{err: refusal, id: r.cause, costBytes: itemBytes})
+			r.refundAll()
 			// We no longer know where frames begin, and so cannot see a close-ok.
 			defer time.AfterFunc(refusalLinger, c.abort).Stop()
 			r.in.discard()
 			return nil
 		}
-		c.budget.await(c.ctx.Done())
+		r.post()
+		c.budget.awaitRoom(c.blocked)
+		if !r.payForFrame(needBytes) {
+			return nil
+		}
 		if err := r.in.fill(needBytes, 2*c.terms.heartbeat); err != nil {
 			return err
 		}
 	}
+}
+
+// pay charges the connection, and waits if it must. It reports false if the connection ended.
+func (r *reader) pay(n int64) bool {
+	b := &r.conn.budget
+	if n > r.creditBytes && b.tryTake(max(n, creditBytes)) {
+		r.creditBytes += max(n, creditBytes)
+	}
+	if n <= r.creditBytes {
+		r.creditBytes -= n
+		return true
+	}
+	r.post() // Its answers may be what makes room.
+	return b.take(n)
+}
+
+// payForFrame pays for the room that the next frame needs, unless the input can borrow it.
+func (r *reader) payForFrame(needBytes int) bool {
+	n := int64(r.in.unborrowed(needBytes))
+	if n == r.frameBytes {
+		return true
+	}
+	r.creditBytes, r.frameBytes = r.creditBytes+r.frameBytes, 0
+	if r.contents.heldBytes >= n {
+		r.creditBytes -= n // It must not wait for memory while it keeps others from having any.
+	} else if !r.pay(n) {
+		return false
+	}
+	r.frameBytes = n
+	r.post()
+	return true
+}
+
+func (r *reader) refundAll() {
+	r.contents.abandonAll()
+	r.creditBytes, r.frameBytes = r.creditBytes+r.frameBytes, 0
+	r.post()
 }
 
 // parse takes all whole frames, and returns how many bytes the next one needs.
@@ -92,46 +151,64 @@ func (r *reader) frame(f amqp.Frame) *amqp.Error {
 	if r.contents.unfinished[f.Channel] != nil {
 		r.cause = amqp.IDPublish
 	}
-	message, mandatory, err := r.contents.add(f)
-	if err != nil && err.Hard() {
-		return err
+	e := event{channel: f.Channel, id: amqp.IDPublish}
+	e.message, e.mandatory, e.err = r.contents.add(f)
+	switch {
+	case e.message != nil: // The assembler has paid for it.
+		e.costBytes = itemBytes + int64(len(e.message))
+	case e.err == nil:
+		return nil
+	case e.err.Hard():
+		return e.err
+	case r.pay(itemBytes):
+		e.costBytes = itemBytes
+	default:
+		return errEnded
 	}
-	if message != nil || err != nil {
-		r.emit(event{channel: f.Channel, id: amqp.IDPublish, costBytes: int64(len(message)), message: message, mandatory: mandatory, err: err})
-	}
+	r.emit(e)
 	return nil
 }
 
 func (r *reader) method(f amqp.Frame) (err *amqp.Error) {
-	e := event{channel: f.Channel, id: amqp.PeekID(f.Payload)}
+	e := event{channel: f.Channel, id: amqp.PeekID(f.Payload), costBytes: itemBytes}
 	r.cause = e.id
 	// A client may drop a half-sent message in order to close its channel.
 	if r.contents.abandon(f.Channel) && e.id != idChannelClose && e.id != idChannelCloseOk {
 		return amqp.Errorf(amqp.UnexpectedFrame, "expected content on channel %d, got a method", f.Channel)
 	}
-	switch e.id {
-	case amqp.IDPublish:
+	if e.id == amqp.IDPublish {
 		publish, err := amqp.ParsePublish(f.Payload)
 		if err != nil {
 			return err
 		}
-		r.contents.begin(f.Channel, publish)
-		return nil
-	case amqp.IDAck, amqp.IDNack, amqp.IDReject:
+		return r.contents.begin(f.Channel, publish)
+	}
+	settles := e.id == amqp.IDAck || e.id == amqp.IDNack || e.id == amqp.IDReject
+	if !settles {
+		e.costBytes += decodedBytesPerByte * int64(len(f.Payload))
+	}
+	if !r.pay(e.costBytes) {
+		return errEnded
+	}
+	if settles {
 		var s amqp.Settle
 		s, err = amqp.ParseSettle(f.Payload)
 		e.tag, e.multiple, e.outcome = s.DeliveryTag, s.Multiple, outcomeOf(e.id, s.Requeue)
-	default:
+	} else {
 		e.method, err = amqp.ParseMethod(f.Payload)
-		e.costBytes = decodedBytesPerByte * int64(len(f.Payload))
 	}
-	if err == nil {
-		r.emit(e)
+	if err != nil {
+		r.creditBytes += e.costBytes
+		return err
 	}
-	return err
+	r.emit(e)
+	return nil
 }
 
 var (
+	idTxCommit       = amqp.IDOf(&amqp.TxCommit{})
+	idTxRollback     = amqp.IDOf(&amqp.TxRollback{})
+	idChannelOpen    = amqp.IDOf(&amqp.ChannelOpen{})
 	idChannelClose   = amqp.IDOf(&amqp.ChannelClose{})
 	idChannelCloseOk = amqp.IDOf(&amqp.ChannelCloseOk{})
 )
@@ -146,37 +223,41 @@ func outcomeOf(id amqp.MethodID, requeue bool) broker.Outcome {
 	return broker.Reject
 }
 
+// emit adds an event that has been paid for.
 func (r *reader) emit(e event) {
 	if r.batch == nil {
 		r.batch = eventBatches.get()
 	}
-	e.costBytes += itemBytes
 	r.batch.items = append(r.batch.items, e)
 }
 
-// post charges for the events so far, and hands them to the loop.
+// post brings the budget up to date, and hands the events so far to the loop.
 func (r *reader) post() {
 	c, b := r.conn, r.batch
+	pinned := r.contents.heldBytes + r.frameBytes
+	c.budget.pin(pinned - r.pinnedBytes)
+	c.budget.add(-r.creditBytes - r.contents.freedBytes)
+	r.batch, r.pinnedBytes, r.creditBytes, r.contents.freedBytes = nil, pinned, 0, 0
 	if b == nil {
 		return
 	}
-	r.batch = nil
-	var costBytes int64
+	var turnBytes int64
 	var published uint64
 	now := c.loop.Now()
 	for i := range b.items {
 		b.items[i].readAt = now
-		costBytes += b.items[i].costBytes
+		turnBytes += min(b.items[i].costBytes, frameBytesMax) // The loop does not look at a body.
 		if b.items[i].message != nil {
 			published++
 		}
 	}
-	c.budget.add(costBytes)
 	c.server.published.Add(published)
+	c.budget.takeTurn(turnBytes)
 	c.loop.Do(func() {
 		for i := range b.items {
 			c.receive(&b.items[i])
 		}
 		eventBatches.put(b)
+		c.budget.endTurn(turnBytes)
 	})
 }

@@ -12,18 +12,22 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/net/strangers"
 )
 
 // What the server offers in connection.tune. These are RabbitMQ's defaults.
 const (
 	channelsMax      = 2047
-	frameBytesMax    = 128 << 10
+	frameBytesMax    = amqp.FrameBytesMax
 	heartbeatSeconds = 60
 )
 
@@ -41,11 +45,15 @@ type Options struct {
 
 	ConnectionsMax  int // default 65,536
 	MessageBytesMax int // of a body; default 16 MiB
-	// ConnectionBytesMax and NodeBytesMax bound what clients have sent and not yet had
-	// answered. The defaults, 64 and 512 MiB, let a few unavailable queues hold
-	// their publishes until they are nacked without stalling anybody.
+	// NodeBytesMax bounds what clients have sent, or begun to, and not yet had answered:
+	// see package fair. The default is 512 MiB. ConnectionBytesMax is one connection's part.
+	// Its default, half of that up to 64 MiB, lets a few unavailable queues hold their
+	// publishes until they are nacked without stalling anybody.
 	ConnectionBytesMax, NodeBytesMax int64
-	HandshakeTimeout                 time.Duration // default 10 s
+	// PinTimeout is how long a client may keep others waiting for memory with an unfinished
+	// message or transaction. The default is 10 s.
+	PinTimeout       time.Duration
+	HandshakeTimeout time.Duration // default 10 s
 	// CloseTimeout bounds each wait of a closing connection: for the broker to finish,
 	// and for the client to answer. The default is 10 s.
 	CloseTimeout time.Duration
@@ -61,8 +69,9 @@ func (o Options) withDefaults() Options {
 	o.Product = cmp.Or(o.Product, "Drover")
 	o.ConnectionsMax = cmp.Or(o.ConnectionsMax, 1<<16)
 	o.MessageBytesMax = cmp.Or(o.MessageBytesMax, 16<<20)
-	o.ConnectionBytesMax = cmp.Or(o.ConnectionBytesMax, 64<<20)
 	o.NodeBytesMax = cmp.Or(o.NodeBytesMax, 512<<20)
+	o.ConnectionBytesMax = cmp.Or(o.ConnectionBytesMax, min(o.NodeBytesMax/2, 64<<20))
+	o.PinTimeout = cmp.Or(o.PinTimeout, 10*time.Second)
 	o.HandshakeTimeout = cmp.Or(o.HandshakeTimeout, 10*time.Second)
 	o.CloseTimeout = cmp.Or(o.CloseTimeout, 10*time.Second)
 	return o
@@ -78,7 +87,12 @@ type Server struct {
 
 	refusing      atomic.Bool
 	blockedReason atomic.Pointer[string]
-	heldBytes     atomic.Int64
+
+	accounts  accounts
+	lender    lender
+	strangers *strangers.Room
+	// Clients decide how often there is something to log or to shed.
+	logLines, sheds *rate.Limiter
 
 	open, channels       atomic.Int64
 	published, delivered atomic.Uint64
@@ -91,7 +105,48 @@ type Server struct {
 
 // New returns a server that accepts clients as soon as it has a listener.
 func New(o Options) *Server {
-	return &Server{opts: o.withDefaults(), connect: connectTo(o.Broker), conns: map[*conn]struct{}{}}
+	o = o.withDefaults()
+	s := &Server{
+		opts: o, connect: connectTo(o.Broker), conns: map[*conn]struct{}{},
+		lender:    make(lender, o.NodeBytesMax/4/largeBufferBytes),
+		strangers: strangers.NewRoom(min(strangersMax, int(o.NodeBytesMax/strangerBytes)+spareSockets/4)),
+		logLines:  rate.NewLimiter(10, 200), sheds: rate.NewLimiter(10, 1),
+	}
+	s.accounts.memory = fair.NewAccount(o.NodeBytesMax, min(lightBytes, o.NodeBytesMax/16))
+	s.accounts.turn = fair.NewAccount(turnBytesMax, turnBytesMax/256)
+	return s
+}
+
+// logLimited logs something that a client caused, unless clients cause too many lines.
+func (s *Server) logLimited(level slog.Level, message string, args ...any) {
+	if s.logLines.Allow() {
+		s.opts.Log.Log(context.Background(), level, message, args...)
+	}
+}
+
+// shed closes the connection that has the most memory pinned, of those that have had some
+// pinned for too long. Readers that are starved of memory call it. Waiting cannot help
+// them, since only that client can free it, and it may itself be waiting.
+func (s *Server) shed() {
+	if !s.sheds.Allow() {
+		return
+	}
+	var victim *conn
+	var most int64 = allowanceBytes
+	overdue := time.Now().Add(-s.opts.PinTimeout).UnixNano()
+	for _, c := range s.all() {
+		if n := c.budget.pinnedBytes.Load(); n > most && c.budget.pinnedAt.Load() < overdue && !c.isShed.Load() {
+			victim, most = c, n
+		}
+	}
+	if victim == nil || victim.isShed.Swap(true) {
+		return
+	}
+	s.opts.Loop.Post(func() {
+		victim.fail(amqp.Errorf(amqp.ResourceError, "this node is short of memory, and the connection has held %d bytes "+
+			"of unfinished messages or transactions for over %v", most, s.opts.PinTimeout), 0)
+	})
+	time.AfterFunc(refusalLinger, victim.abort)
 }
 
 // Serve accepts clients from l, which may be a TLS listener, and closes it.
@@ -128,8 +183,14 @@ func (s *Server) unlessClosed(err error) error {
 	return err
 }
 
-// spareSockets is how many sockets may exceed ConnectionsMax, to be told so.
-const spareSockets = 1024
+const (
+	// spareSockets is how many sockets may exceed ConnectionsMax, to be told so.
+	spareSockets = 1024
+	// strangersMax bounds the sockets that have yet to log in.
+	strangersMax = 4096
+	// strangerBytes is about the most that each of them holds.
+	strangerBytes = 96 << 10
+)
 
 // admit starts a connection, or hangs up without a word. A client may take a refusal
 // during the handshake for a wrong password, and then never try again.
@@ -138,14 +199,15 @@ func (s *Server) admit(sock net.Conn) {
 	ready := !s.refusing.Load() && cluster != nil && len(cluster.Users) > 0
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.closed || !ready || len(s.conns) >= s.opts.ConnectionsMax+spareSockets {
-		hangUp(sock)
+	if s.closed || !ready || len(s.conns) >= s.opts.ConnectionsMax+spareSockets+strangersMax {
+		strangers.HangUp(sock)
 		return
 	}
 	c := newConn(s, sock)
 	s.conns[c] = struct{}{}
+	stranger := s.strangers.Enter(c.info.PeerAddr, c.abort)
 	s.running.Go(func() {
-		c.serve()
+		c.serve(stranger)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.conns, c)
@@ -292,10 +354,12 @@ type Stats struct {
 
 // Stats describes the server.
 func (s *Server) Stats() Stats {
+	s.accounts.mu.Lock()
+	defer s.accounts.mu.Unlock()
 	return Stats{
 		Connections: int(s.open.Load()),
 		Channels:    int(s.channels.Load()),
-		HeldBytes:   s.heldBytes.Load(),
+		HeldBytes:   s.accounts.memory.Held(),
 		Published:   s.published.Load(),
 		Delivered:   s.delivered.Load(),
 	}

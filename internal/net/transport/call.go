@@ -12,11 +12,11 @@ import (
 // Call sends one request to the Answer function of the transport at addr, on a
 // connection of its own, and returns the reply.
 func Call(ctx context.Context, addr string, secret, request []byte) ([]byte, error) {
-	config, err := tlsConfig(secret)
+	keys, err := newKeyring(Secrets{Own: secret})
 	if err != nil {
 		return nil, err
 	}
-	c, err := dial(ctx, new(net.Dialer), config, addr, forCall, 0)
+	c, err := dial(ctx, new(net.Dialer), keys.config, addr, forCall, 0)
 	if err != nil {
 		return nil, fmt.Errorf("calling %s: %w", addr, err)
 	}

@@ -13,7 +13,7 @@ import (
 // Watching the kernel act on the option would take as long as the option says.
 func TestTheKernelIsToldWhenToGiveUpALink(t *testing.T) {
 	b := start(t)
-	c, err := dial(t.Context(), new(net.Dialer), b.tls, b.Addr(), forFrames, 1)
+	c, err := dial(t.Context(), new(net.Dialer), b.keys.Load().config, b.Addr(), forFrames, 1)
 	if err != nil {
 		t.Fatal(err)
 	}

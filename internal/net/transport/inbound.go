@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/net/socket"
+	"github.com/drover-mq/drover/internal/net/strangers"
 )
 
 // frameOverheadBytes is roughly what it costs to hold a frame, however small.
@@ -29,7 +29,7 @@ func (t *Transport) accept() {
 	for {
 		raw, err := t.listener.Accept()
 		if err == nil {
-			stranger := t.admit(raw)
+			stranger := t.strangers.Enter(raw.RemoteAddr().String(), func() { raw.Close() })
 			t.wg.Go(func() { t.serve(raw, stranger) })
 			continue
 		}
@@ -40,18 +40,7 @@ func (t *Transport) accept() {
 	}
 }
 
-// admit notes a connection that has yet to authenticate. If there are too many
-// the oldest goes, so that idle connections cannot lock real peers out.
-func (t *Transport) admit(raw net.Conn) *list.Element {
-	t.inMu.Lock()
-	defer t.inMu.Unlock()
-	if t.strangers.Len() >= t.limits.unauthenticated {
-		t.strangers.Remove(t.strangers.Front()).(net.Conn).Close()
-	}
-	return t.strangers.PushBack(raw)
-}
-
-func (t *Transport) serve(raw net.Conn, stranger *list.Element) {
+func (t *Transport) serve(raw net.Conn, stranger *strangers.Ticket) {
 	ctx, hangUp := context.WithCancel(t.ctx)
 	defer hangUp()
 	sock := socket.Wrap(raw).(*socket.Conn)
@@ -59,23 +48,27 @@ func (t *Transport) serve(raw net.Conn, stranger *list.Element) {
 
 	// Setting a deadline fails only on a closed socket, and then so does what follows.
 	_ = raw.SetDeadline(time.Now().Add(t.limits.handshake))
-	c := tls.Server(sock, t.tls)
+	stranger.Pace(ctx)
+	c := tls.Server(strangers.Ration(sock), t.keys.Load().config)
 	why, link, err := welcome(c)
 	_ = raw.SetDeadline(time.Time{})
-	t.inMu.Lock()
-	t.strangers.Remove(stranger)
-	t.inMu.Unlock()
-
-	switch {
-	case err != nil:
+	stranger.Leave()
+	if err != nil {
 		t.explain(raw.RemoteAddr().String(), err)
-	case why == forCall:
+		return
+	}
+	strangers.Allow(c, strangers.Unrationed)
+	untrack := t.track(c, hangUp)
+	defer untrack()
+
+	switch why {
+	case forCall:
 		t.answer(ctx, c)
-	case why == forFrames:
+	case forFrames:
 		in := &inbound{hangUp: hangUp, ended: make(chan struct{}), room: make(chan struct{}, 1)}
 		t.takeOver(link, in)
 		defer t.release(link, in)
-		if err := t.poller.Serve(sock, func() { t.receive(ctx, c, in) }); err != nil && !errors.Is(err, net.ErrClosed) {
+		if err := t.poller.Serve(sock, func() { t.receive(ctx, c, sock, in) }); err != nil && !errors.Is(err, net.ErrClosed) {
 			t.warn("cannot read a peer's link", "error", err)
 		}
 	}
@@ -106,7 +99,7 @@ func (t *Transport) release(link uint64, in *inbound) {
 }
 
 // receive runs on the poller's thread, which it must leave before it waits.
-func (t *Transport) receive(ctx context.Context, c *tls.Conn, in *inbound) {
+func (t *Transport) receive(ctx context.Context, c *tls.Conn, sock *socket.Conn, in *inbound) {
 	reader, limit := frameReader{r: c}, int64(t.limits.undoneBytes)
 	for {
 		frames, size, err := reader.next()
@@ -123,7 +116,7 @@ func (t *Transport) receive(ctx context.Context, c *tls.Conn, in *inbound) {
 		in.undoneBytes.Add(cost)
 		t.opts.Handler.Receive(frames, func() { in.done(cost, limit) })
 		for in.undoneBytes.Load() >= limit {
-			c.NetConn().(*socket.Conn).Unshare()
+			sock.Unshare()
 			select {
 			case <-in.room:
 			case <-ctx.Done():

@@ -213,7 +213,7 @@ func (l *link) dial() (conn, error) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(l.t.ctx, dialTimeout)
 	defer cancel()
-	c, err := dial(ctx, &l.t.dialer, l.t.tls, l.addr, forFrames, l.id())
+	c, err := dial(ctx, &l.t.dialer, l.t.keys.Load().config, l.addr, forFrames, l.id())
 	l.timedOut = err != nil && time.Since(began) >= dialTimeout
 	return c, err
 }
@@ -232,6 +232,8 @@ func (l *link) connect() (time.Duration, error) {
 	ctx, hangUp := context.WithCancelCause(l.t.ctx)
 	l.setHangUp(hangUp)
 	defer l.setHangUp(nil)
+	untrack := l.t.track(c.Conn, func() { hangUp(errClosed) })
+	defer untrack()
 	closed := make(chan struct{})
 	context.AfterFunc(ctx, func() {
 		if context.Cause(ctx) == errDropped { // Discard what the kernel holds, too.

@@ -2,17 +2,11 @@ package transport
 
 import (
 	"context"
-	"crypto/ed25519"
-	"crypto/hkdf"
-	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"math/big"
 	"net"
 	"sync"
 
@@ -37,41 +31,6 @@ const (
 )
 
 const helloBytes = 1 + 1 + 8
-
-// tlsConfig serves both ends. Every node derives the same key from the secret,
-// and accepts only a peer that proves it has that key. Nothing else in a
-// certificate is looked at, so names and clocks do not matter.
-func tlsConfig(secret []byte) (*tls.Config, error) {
-	if len(secret) == 0 {
-		return nil, errors.New("the cluster secret is empty")
-	}
-	seed, err := hkdf.Key(sha256.New, secret, nil, "drover peer key 1", ed25519.SeedSize)
-	if err != nil {
-		return nil, err
-	}
-	key := ed25519.NewKeyFromSeed(seed)
-	public := key.Public().(ed25519.PublicKey)
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, public, key)
-	if err != nil {
-		return nil, err
-	}
-	return &tls.Config{
-		Certificates:       []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
-		ClientAuth:         tls.RequireAnyClientCert,
-		InsecureSkipVerify: true, // VerifyConnection does it instead.
-		VerifyConnection: func(s tls.ConnectionState) error {
-			if len(s.PeerCertificates) == 0 || !public.Equal(s.PeerCertificates[0].PublicKey) {
-				return ErrWrongSecret
-			}
-			return nil
-		},
-		MinVersion:                  tls.VersionTLS13,
-		CurvePreferences:            []tls.CurveID{tls.X25519},
-		SessionTicketsDisabled:      true,
-		DynamicRecordSizingDisabled: true,
-	}, nil
-}
 
 // conn is an authenticated connection.
 type conn struct {

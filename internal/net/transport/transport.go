@@ -20,9 +20,7 @@
 package transport
 
 import (
-	"container/list"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -33,6 +31,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/net/socket"
+	"github.com/drover-mq/drover/internal/net/strangers"
 )
 
 // Lane picks one of a peer's connections.
@@ -63,7 +62,7 @@ type Handler interface {
 type Options struct {
 	// Listen is host:port. If it names one IP address, links are dialled from it.
 	Listen  string
-	Secret  []byte
+	Secrets Secrets
 	Handler Handler
 	Log     *slog.Logger
 	// Gather, if set, calls a function in which several links may Receive, so that
@@ -106,14 +105,15 @@ const (
 
 // Transport is one process's end of all its links.
 type Transport struct {
-	opts     Options
-	limits   limits
-	tls      *tls.Config
-	listener net.Listener
-	poller   *socket.Poller
-	dialer   net.Dialer
-	redials  chan struct{}
-	salt     uint64 // makes link IDs differ from other processes'
+	opts      Options
+	limits    limits
+	keys      atomic.Pointer[keyring]
+	strangers *strangers.Room // connections that have yet to authenticate
+	listener  net.Listener
+	poller    *socket.Poller
+	dialer    net.Dialer
+	redials   chan struct{}
+	salt      uint64 // makes link IDs differ from other processes'
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -123,10 +123,10 @@ type Transport struct {
 	outgoing map[route]*link
 	closed   bool
 
-	inMu      sync.Mutex
-	incoming  map[uint64]*inbound
-	strangers list.List // of net.Conn that have yet to authenticate, oldest first
-	warned    map[string]time.Time
+	inMu          sync.Mutex
+	incoming      map[uint64]*inbound
+	authenticated map[*proof]func() // how to hang up each link, in either direction
+	warned        map[string]time.Time
 
 	links                            atomic.Int64
 	sentBytes, receivedBytes, writes atomic.Uint64
@@ -150,7 +150,7 @@ func listen(o Options, limits limits) (*Transport, error) {
 	if o.Gather == nil {
 		o.Gather = func(round func()) { round() }
 	}
-	config, err := tlsConfig(o.Secret)
+	keys, err := newKeyring(o.Secrets)
 	if err != nil {
 		return nil, err
 	}
@@ -163,10 +163,12 @@ func listen(o Options, limits limits) (*Transport, error) {
 		return nil, errors.Join(err, listener.Close())
 	}
 	t := &Transport{
-		opts: o, limits: limits, tls: config, listener: listener, poller: poller,
+		opts: o, limits: limits, strangers: strangers.NewRoom(limits.unauthenticated), listener: listener, poller: poller,
 		salt: rand.Uint64(), redials: make(chan struct{}, redialsMax),
 		outgoing: map[route]*link{}, incoming: map[uint64]*inbound{}, warned: map[string]time.Time{},
+		authenticated: map[*proof]func(){},
 	}
+	t.keys.Store(keys)
 	if local := listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
 		t.dialer = net.Dialer{LocalAddr: &net.TCPAddr{IP: local.IP, Zone: local.Zone}, Control: choosePortLate}
 	}

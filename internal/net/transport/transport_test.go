@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"runtime"
 	"strings"
 	"sync"
@@ -107,7 +108,7 @@ func (p *peer) wantOrdered(t *testing.T) {
 func start(t testing.TB, adjust ...func(*Options, *limits)) *peer {
 	t.Helper()
 	p, l := new(peer), defaultLimits
-	o := Options{Listen: "127.0.0.1:0", Secret: secret, Handler: p, Log: slog.New(slog.NewTextHandler(p, nil))}
+	o := Options{Listen: "127.0.0.1:0", Secrets: Secrets{Own: secret}, Handler: p, Log: slog.New(slog.NewTextHandler(p, nil))}
 	for _, f := range adjust {
 		f(&o, &l)
 	}
@@ -246,8 +247,35 @@ func TestIdleLinksCloseWithoutLoss(t *testing.T) {
 	a.wantUnbroken(t)
 }
 
+func configFor(secret []byte) *tls.Config {
+	keys, _ := newKeyring(Secrets{Own: secret})
+	return keys.config
+}
+
+func TestAWithdrawnSecretLosesItsLinks(t *testing.T) {
+	b, next := start(t), []byte("the next secret")
+	c, err := dial(t.Context(), new(net.Dialer), configFor(secret), b.Addr(), forFrames, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	ended := func(within time.Duration) bool {
+		c.SetReadDeadline(time.Now().Add(within))
+		_, err := c.Read(make([]byte, 1))
+		return !errors.Is(err, os.ErrDeadlineExceeded)
+	}
+	b.SetSecrets(Secrets{Own: next, Other: secret})
+	if ended(50 * time.Millisecond) {
+		t.Fatal("the link ended while its secret was still accepted")
+	}
+	b.SetSecrets(Secrets{Own: next})
+	if !ended(30 * time.Second) {
+		t.Fatal("the link outlived its secret")
+	}
+}
+
 func TestWrongSecret(t *testing.T) {
-	a, b := start(t, func(o *Options, _ *limits) { o.Secret = []byte("another") }), start(t)
+	a, b := start(t, func(o *Options, _ *limits) { o.Secrets.Own = []byte("another") }), start(t)
 	a.await(t, "failures", func() bool { a.Send(b.Addr(), Main, nil); return len(a.broken) >= 3 })
 	for _, p := range []*peer{a, b} {
 		p.await(t, "one clear log line", func() bool {
@@ -261,7 +289,7 @@ func TestWrongSecret(t *testing.T) {
 
 func TestListenerChecksTheDialersKey(t *testing.T) {
 	b := start(t)
-	right, _ := tlsConfig(secret)
+	right := configFor(secret)
 	for name, forge := range map[string]func(*tls.Config){
 		"another key":    func(*tls.Config) {},
 		"no certificate": func(c *tls.Config) { c.Certificates = nil },
@@ -269,7 +297,7 @@ func TestListenerChecksTheDialersKey(t *testing.T) {
 			c.Certificates[0].Certificate = right.Certificates[0].Certificate
 		},
 	} {
-		config, _ := tlsConfig([]byte("another"))
+		config := configFor([]byte("another"))
 		config.VerifyConnection = nil
 		forge(config)
 		if _, err := dial(t.Context(), new(net.Dialer), config, b.Addr(), forFrames, 1); err == nil {
@@ -280,7 +308,7 @@ func TestListenerChecksTheDialersKey(t *testing.T) {
 
 func TestOtherVersionIsRefused(t *testing.T) {
 	b := start(t)
-	c, err := tls.Dial("tcp", b.Addr(), b.tls)
+	c, err := tls.Dial("tcp", b.Addr(), b.keys.Load().config)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -52,6 +52,10 @@ type Source interface {
 	// of the first few messages, and is followed by a step.
 	Payload(*queue.Message) ([]byte, bool)
 	Fetch(iter.Seq[*queue.Message])
+	// Reserve asks for memory to hold so many bytes of letters, until Release. It returns
+	// how many it has, which may be fewer. If none, a step follows when it has some.
+	Reserve(bytes int) int
+	Release()
 	// StepSoon and StepBy ask for a call of Forwarder.Step, and do not make it.
 	StepSoon()
 	StepBy(at time.Duration)
@@ -69,6 +73,12 @@ type Message struct {
 	BodyBytes int
 	// MoreKeys are further routing keys. Avoid names queues that it must not reach.
 	MoreKeys, Avoid []string
+	// Copies is how many messages its earlier deaths have made of one. Quarantine, if
+	// set, says why it cannot be passed on. Both are for the Courier.
+	Copies     int
+	Quarantine string
+
+	multiplied bool
 }
 
 // Courier knows AMQP, and reaches other queues. It calls each done once, perhaps at once.
@@ -78,6 +88,10 @@ type Courier interface {
 	// instant. It gives none if the metadata does not answer, and otherwise may
 	// stop once it has found copiesMax targets.
 	Route(messages []Message, copiesMax int, done func(routes [][]Target))
+	// Multiply records in a message that it goes to several targets.
+	Multiply(m Message, targets int) Message
+	// Tenant says whose share of the node's memory the letters use.
+	Tenant() string
 	Send(to Target, m Message, stamp queue.Stamp, done func(Answer))
 	// Forget says that a target has been deleted, so Route should look again.
 	Forget(Target)
@@ -99,6 +113,8 @@ type Forwarder struct {
 	draft     *draft
 	proposal  *proposal
 	shipments []*shipment
+	// targets counts, for each of the plan's letters, the parcels that have it.
+	targets []int
 
 	// messages are the letters in memory, by position.
 	messages map[uint64]Message
@@ -151,10 +167,14 @@ func (f *Forwarder) adopt(outbox queue.Outbox) {
 	f.plan, _ = decodePlan(outbox.Plan)
 	f.version, f.draft, f.proposal, f.shipments = outbox.Version, nil, nil, nil
 	if !ours || len(f.plan.parcels) == 0 {
-		f.messages = make(map[uint64]Message)
+		f.unload()
 	}
+	f.targets = make([]int, len(f.plan.letters))
 	for _, p := range f.plan.parcels {
 		f.shipments = append(f.shipments, &shipment{parcel: p, sentBefore: !ours})
+		for _, index := range p.letters {
+			f.targets[index]++
+		}
 	}
 }
 
@@ -191,6 +211,22 @@ func (f *Forwarder) load(enough func(l letter, loadedBytes int) bool) (letters [
 	return letters, true
 }
 
+// reserve returns how many bytes of letters a round may load, or zero if it must wait.
+func (f *Forwarder) reserve() int {
+	wanted := 0
+	for _, m := range f.unfinished {
+		if wanted += max(int(m.Length), 1); wanted >= roundBytes {
+			break
+		}
+	}
+	return f.source.Reserve(wanted)
+}
+
+func (f *Forwarder) unload() {
+	f.messages = make(map[uint64]Message)
+	f.source.Release()
+}
+
 func (f *Forwarder) unloaded(yield func(*queue.Message) bool) {
 	for l, m := range f.unfinished {
 		if _, loaded := f.messages[l.position]; !loaded && !yield(m) {
@@ -215,7 +251,11 @@ func (f *Forwarder) beginDraft(now time.Duration) {
 		f.propose(f.plan)
 		return
 	}
-	letters, ok := f.load(func(_ letter, loadedBytes int) bool { return loadedBytes >= roundBytes })
+	reserved := f.reserve()
+	if reserved == 0 {
+		return
+	}
+	letters, ok := f.load(func(_ letter, loadedBytes int) bool { return loadedBytes >= min(reserved, roundBytes) })
 	if !ok {
 		return
 	}
@@ -237,7 +277,7 @@ func (f *Forwarder) finishDraft(now time.Duration) {
 	if len(next.parcels) == 0 {
 		routed := next.next > f.plan.next || len(next.letters) < len(f.plan.letters)
 		f.pace(now, routed)
-		clear(f.messages)
+		f.unload()
 		f.source.StepBy(f.resumeAt)
 	}
 	f.propose(next)

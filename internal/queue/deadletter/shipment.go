@@ -80,6 +80,9 @@ func (f *Forwarder) ship(now time.Duration) {
 func (f *Forwarder) send(s *shipment) {
 	last := f.plan.letters[s.letters[len(s.letters)-1]].position
 	if _, loaded := f.messages[last]; !loaded {
+		if f.reserve() == 0 {
+			return
+		}
 		_, ok := f.load(func(l letter, _ int) bool { return l.position > last })
 		if !ok {
 			return
@@ -89,7 +92,7 @@ func (f *Forwarder) send(s *shipment) {
 	for n, index := range s.letters {
 		l := &f.plan.letters[index]
 		stamp := queue.Stamp{Source: f.group, Round: f.plan.round, Number: uint64(n + 1), Ticket: s.ticket, Redelivered: l.inDoubt}
-		f.courier.Send(s.Target, f.messages[l.position], stamp, func(a Answer) {
+		f.courier.Send(s.Target, f.message(index), stamp, func(a Answer) {
 			s.answers[n] = a
 			s.awaited--
 			if s.awaited == 0 {
@@ -97,6 +100,18 @@ func (f *Forwarder) send(s *shipment) {
 			}
 		})
 	}
+}
+
+// message returns one of the plan's letters, as every target gets it.
+func (f *Forwarder) message(index uint64) Message {
+	l := &f.plan.letters[index]
+	m := f.messages[l.position]
+	if targets := f.targets[index] + len(l.takenBy); targets > 1 && !m.multiplied {
+		m = f.courier.Multiply(m, targets)
+		m.multiplied = true
+		f.messages[l.position] = m
+	}
+	return m
 }
 
 // judge reads the answers to an attempt. A target that has a letter has all before it.
@@ -135,6 +150,6 @@ func (f *Forwarder) endRound(now time.Duration) {
 		}
 	}
 	f.plan, f.shipments, f.tickets, f.quotas = f.plan.settled(outcomes), nil, tickets, quotas
-	clear(f.messages)
+	f.unload()
 	f.pace(now, progressed)
 }

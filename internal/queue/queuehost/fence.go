@@ -53,6 +53,7 @@ func (l *leader) watch(k *link, on bool) {
 // retire ends a link whose gateway has started a new session.
 func (l *leader) retire(k *link) {
 	k.retired = true
+	k.reads.Reset()
 	l.watch(k, false)
 	l.takeHeld(k)
 }
@@ -110,7 +111,7 @@ func (l *leader) judge(k *link, s *queue.Session) {
 // unsure reports whether the gateway may have missed something, with nothing
 // to follow that would show it.
 func (k *link) unsure(s *queue.Session) bool {
-	return !k.synced || k.seen < k.sent || k.answered < k.probed || len(s.TimedOut) > 0
+	return !k.synced || k.paused || k.seen < k.sent || k.answered < k.probed || len(s.TimedOut) > 0
 }
 
 func (l *leader) tickLink(k *link, now time.Duration) {

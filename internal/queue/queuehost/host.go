@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
@@ -39,7 +40,9 @@ type Options struct {
 	// Sealed says that a queue which this node leads is sealed. Each new
 	// leader says it again.
 	Sealed func(ident.Group)
-	Log    *slog.Logger
+	// ReadBytesMax bounds the bodies that leaders have read from disk and still hold. Zero means a default.
+	ReadBytesMax int64
+	Log          *slog.Logger
 	// Latency may be nil.
 	Latency *latency.Recorder
 }
@@ -65,6 +68,9 @@ type Host struct {
 	machines map[ident.Group]*Machine
 	early    map[ident.Group]*configuration // for copies that are yet to start
 
+	// These bound the bodies in memory that are on their way to gateways, and to dead-letter targets.
+	reads, letters *fair.Account
+
 	// probes is a clock for probes: one with a greater number was sent later.
 	probes  uint64
 	touched []ident.Node // by the entry being applied
@@ -84,6 +90,7 @@ func New(l loop.Loop, mesh *peer.Mesh, o Options) *Host {
 	}
 	h := &Host{
 		loop: l, mesh: mesh, options: o,
+		reads: newReadAccount(o.ReadBytesMax), letters: newReadAccount(o.ReadBytesMax),
 		machines: make(map[ident.Group]*Machine),
 		early:    make(map[ident.Group]*configuration),
 	}

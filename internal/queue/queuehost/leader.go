@@ -143,6 +143,7 @@ func (l *leader) finish() {
 		return
 	}
 	l.toldSealed = true
+	l.releaseReads()
 	l.timer.Stop()
 	for _, k := range l.links {
 		l.tellSealed(k.gateway, k.epoch)

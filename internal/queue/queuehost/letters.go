@@ -4,6 +4,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 )
@@ -13,6 +14,7 @@ type letters struct {
 	leader    *leader
 	forwarder *deadletter.Forwarder
 	bodies    bodies
+	memory    fair.Holder
 }
 
 func (l *leader) passLetters() {
@@ -20,6 +22,7 @@ func (l *leader) passLetters() {
 		return
 	}
 	if l.state.Stats().Dead == 0 {
+		l.letters.Release()
 		l.letters = nil
 		return
 	}
@@ -29,7 +32,7 @@ func (l *leader) passLetters() {
 			l.wakeBy(l.now() + retryAfter/4)
 			return
 		}
-		l.letters = &letters{leader: l}
+		l.letters = &letters{leader: l, memory: l.host.letters.Holder(courier.Tenant())}
 		l.letters.forwarder = deadletter.NewForwarder(l.id, l.term, l.letters, courier)
 	}
 	l.letters.forwarder.Step(l.now())
@@ -45,4 +48,22 @@ func (t *letters) Payload(m *queue.Message) ([]byte, bool) { return t.leader.pay
 
 func (t *letters) Fetch(messages iter.Seq[*queue.Message]) {
 	t.leader.fetch(&t.bodies, messages, t.leader.stepSoon)
+}
+
+func (t *letters) Reserve(bytes int) int {
+	if t.memory.Held() == 0 && !t.memory.Waiting() && !t.memory.Take(int64(bytes)) {
+		t.memory.Wait(int64(bytes), t.leader.stepSoon)
+	}
+	return int(t.memory.Held())
+}
+
+// Release may be called on nil.
+func (t *letters) Release() {
+	if t == nil {
+		return
+	}
+	if t.leader.host.letters.Spent() {
+		t.bodies.indexes, t.bodies.entries = nil, nil
+	}
+	t.memory.Reset()
 }

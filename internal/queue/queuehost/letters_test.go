@@ -77,6 +77,10 @@ func (c courier) Readdress(_ queue.Settings, _ queue.Reason, payload []byte) dea
 	return deadletter.Message{Payload: payload}
 }
 
+func (c courier) Tenant() string { return "" }
+
+func (c courier) Multiply(m deadletter.Message, _ int) deadletter.Message { return m }
+
 func (c courier) Forget(deadletter.Target) {}
 
 func (c courier) Route(messages []deadletter.Message, _ int, done func([][]deadletter.Target)) {

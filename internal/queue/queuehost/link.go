@@ -40,6 +40,9 @@ type link struct {
 	unseenBytes int
 	sentAt      time.Duration // of the last delivery or probe
 	bodies      bodies
+	// reads is what was read from disk for the gateway, and may still be on its way there.
+	reads  readWindow
+	paused bool // the gateway has no room for deliveries
 
 	// The next update is owed even if it has no news.
 	owed   bool
@@ -80,6 +83,7 @@ func (l *leader) link(gateway ident.Node, epoch queue.Epoch) *link {
 	}
 	replacesBusy := s != nil && s.Epoch != epoch && s.Busy()
 	k := &link{gateway: gateway, epoch: epoch, heardAt: l.now()}
+	k.reads.Holder = l.host.reads.Holder(gateway.String())
 	if linked {
 		replacesBusy = replacesBusy || l.busy(l.links[i])
 		l.retire(l.links[i])
@@ -118,7 +122,7 @@ func (l *leader) request(gateway ident.Node, epoch queue.Epoch, req *protocol.Re
 }
 
 func (l *leader) noteSeen(k *link, req *protocol.Request) {
-	k.seen = max(k.seen, req.Seen)
+	k.seen, k.paused = max(k.seen, req.Seen), req.Paused
 	if !k.synced || req.Rewind || k.seen >= k.sent {
 		k.synced, k.sent, k.unseenBytes = true, k.seen, 0
 	}
@@ -193,9 +197,23 @@ func (l *leader) serve(k *link) {
 		s := l.session(k.gateway, k.epoch)
 		for l.sendUpdate(k, s) {
 		}
+		l.settleReads(k)
 		l.judge(k, s)
 	}
 	k.dirty = false
+}
+
+// settleReads frees k's part of the read account once the gateway has had all that was sent.
+// If others are waiting for that, it asks the gateway at once.
+func (l *leader) settleReads(k *link) {
+	switch {
+	case k.reads.Held() == 0:
+	case k.unseenBytes == 0 || !l.host.mesh.Alive(k.gateway) || !k.watched:
+		k.reads.release(&k.bodies, l.host.reads)
+	case l.host.reads.Spent() && k.answered >= k.probed:
+		l.probe(k)
+		l.sendUpdate(k, l.session(k.gateway, k.epoch))
+	}
 }
 
 // sendUpdate reports whether another may be needed.
@@ -234,7 +252,7 @@ func (l *leader) sendUpdate(k *link, s *queue.Session) (more bool) {
 }
 
 func (l *leader) appendDeliveries(msg []byte, k *link, s *queue.Session) (_ []byte, more bool) {
-	if !k.synced {
+	if !k.synced || k.paused {
 		return msg, false
 	}
 	full := len(msg) + updateBytes
@@ -244,7 +262,10 @@ func (l *leader) appendDeliveries(msg []byte, k *link, s *queue.Session) (_ []by
 		}
 		payload, ok := l.payload(&k.bodies, &d.Message)
 		if !ok {
-			l.fetch(&k.bodies, unsent(s, k.sent), func() { l.mark(k) })
+			serveAgain := func() { l.mark(k) }
+			if !k.bodies.fetching && k.reads.admit(unsent(s, k.sent), serveAgain) {
+				l.fetch(&k.bodies, unsent(s, k.sent), serveAgain)
+			}
 			break
 		}
 		out := protocol.Delivery{Number: d.Number, Consumer: d.Consumer, Attempts: d.Attempts, Redelivered: d.Redelivered, Payload: payload}

@@ -122,6 +122,7 @@ func (m *Machine) stepDown() {
 	}
 	m.leader = nil
 	l.timer.Stop()
+	l.releaseReads()
 	for _, k := range l.links {
 		at := k.heardAt
 		if k.watched || k.dirty {

@@ -152,7 +152,7 @@ func (n *node) boot() {
 	w := n.w
 	n.loop = w.NewLoop()
 	n.mesh, n.port = w.net.Mesh(n.loop, n.store, 1, peer.Options{Addr: n.addr})
-	n.client = session.NewClient(n.loop, n.mesh, n)
+	n.client = session.NewClient(n.loop, n.mesh, n, session.Limits{})
 	n.host = New(n.loop, n.mesh, Options{
 		Admit:   func(ident.Group, member.Config, int64) string { return map[bool]string{true: "low on disk"}[w.noRoom] },
 		Sealed:  func(ident.Group) { w.sealedSaid++ },

@@ -24,6 +24,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
+	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
@@ -72,6 +73,8 @@ type Client struct {
 	epochs   uint64
 	peeks    uint64
 
+	sending, receiving *fair.Account // see flow.go
+
 	dirty    []*session // those with something to send in this turn
 	flushAll func()
 	scratch  []byte
@@ -88,19 +91,22 @@ type Stats struct {
 	// are held back included. A node that stops should let it reach zero.
 	Unanswered int
 	// PendingBytes is the size of the unanswered publishes.
-	PendingBytes                 int64
+	PendingBytes int64
+	// SendingBytes and ReceivingBytes are what counts against the Limits.
+	SendingBytes, ReceivingBytes int64
 	Confirmed, Nacked, Delivered uint64
 	// ConfirmP99 covers the last second or two. It is zero if nothing was confirmed.
 	ConfirmP99 time.Duration
 }
 
 // NewClient returns a client, which handles peer.ToGateway.
-func NewClient(l loop.Loop, mesh *peer.Mesh, dir Directory) *Client {
+func NewClient(l loop.Loop, mesh *peer.Mesh, dir Directory, limits Limits) *Client {
 	c := &Client{
 		loop: l, mesh: mesh, dir: dir,
 		sessions:  make(map[ident.Group]*session),
 		latencies: hdrhistogram.NewWindowed(2, 1, patience.Microseconds(), 2),
 	}
+	c.sending, c.receiving = limits.accounts()
 	c.flushAll = c.flush
 	mesh.Handle(peer.ToGateway, c.receive)
 	mesh.Subscribe(c.peerChanged)
@@ -111,7 +117,7 @@ func NewClient(l loop.Loop, mesh *peer.Mesh, dir Directory) *Client {
 func (c *Client) Stats() Stats {
 	c.rotate(c.loop.Now())
 	s := c.stats
-	s.Sessions = len(c.sessions)
+	s.Sessions, s.SendingBytes, s.ReceivingBytes = len(c.sessions), c.sending.Held(), c.receiving.Held()
 	s.ConfirmP99 = time.Duration(c.latencies.Merge().ValueAtQuantile(99)) * time.Microsecond
 	return s
 }
@@ -140,11 +146,11 @@ func (c *Client) rotate(now time.Duration) {
 	}
 }
 
-func (c *Client) session(g ident.Group, hint []ident.Node) *session {
+func (c *Client) session(g ident.Group, hint []ident.Node, tenant string) *session {
 	s := c.sessions[g]
 	if s == nil {
 		c.epochs++
-		s = newSession(c, g, queue.Epoch{Boot: c.mesh.Boot(), Counter: c.epochs}, hint)
+		s = newSession(c, g, queue.Epoch{Boot: c.mesh.Boot(), Counter: c.epochs}, hint, tenant)
 		c.sessions[g] = s
 	}
 	return s

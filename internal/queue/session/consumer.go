@@ -76,9 +76,11 @@ type Consumer struct {
 	// started says that the queue has applied its Consume or Get.
 	started, stopped bool
 
-	unsettled     map[uint64]struct{}
-	ignoreThrough uint64 // the last delivery that Withhold has undone
-	passedBytes   uint64 // not yet given back as credit
+	unsettled     map[uint64]uint64 // the cost of each, by number
+	ignoreThrough uint64            // the last delivery that Withhold has undone
+	passedBytes   uint64            // not yet given back as credit
+	// chargedBytes is its part of what the session holds for deliveries.
+	chargedBytes int64
 	// heldAcks counts its share of the session's settlements, if heldIn is
 	// still the session's settleCommands.
 	heldAcks int
@@ -107,6 +109,7 @@ type Delivery struct {
 // makes room for more and is the ack of an auto-ack consumer. Call it once.
 func (d Delivery) Passed() {
 	c := d.consumer
+	c.refund(int64(d.cost))
 	if c.options.AutoAck {
 		d.Settle(queue.Ack)
 	}
@@ -121,7 +124,14 @@ func (d Delivery) Settle(o queue.Outcome) {
 	c, s := d.consumer, d.consumer.session
 	before := len(c.unsettled)
 	delete(c.unsettled, d.number)
-	if len(c.unsettled) == before || s.closed {
+	if len(c.unsettled) == before {
+		return
+	}
+	c.refund(unsettledBytes)
+	if c.got != nil { // Nobody releases a Get, and it may never be passed.
+		c.refund(c.chargedBytes)
+	}
+	if s.closed {
 		return
 	}
 	s.unsettled--
@@ -199,6 +209,7 @@ func (c *Consumer) Cancel(done func()) {
 // follow Cancel.
 func (c *Consumer) Release(o queue.Outcome) {
 	s := c.session
+	c.refund(c.chargedBytes)
 	if stoppedNow := c.stop(); s.closed || !stoppedNow && len(c.unsettled) == 0 {
 		return
 	}
@@ -299,6 +310,11 @@ func (s *session) accept(previous uint64, deliveries *wire.Reader) bool {
 	if previous > s.seen {
 		return false
 	}
+	size := int64(deliveries.Len())
+	if size == 0 || !s.payToReceive(size) {
+		return true
+	}
+	defer s.receiving.refund(size)
 	for deliveries.Len() > 0 {
 		d := protocol.ReadDelivery(deliveries)
 		if deliveries.Err() != nil || d.Number <= s.seen {
@@ -320,9 +336,9 @@ func (c *Consumer) deliver(in *protocol.Delivery) {
 		return
 	}
 	if c.unsettled == nil {
-		c.unsettled = make(map[uint64]struct{})
+		c.unsettled = make(map[uint64]uint64)
 	}
-	c.unsettled[s.voided+in.Number] = struct{}{}
+	c.unsettled[s.voided+in.Number] = queue.Cost(len(in.Payload))
 	s.unsettled++
 	if c.shortOfPrefetch() {
 		s.hurrySettlements()
@@ -331,6 +347,7 @@ func (c *Consumer) deliver(in *protocol.Delivery) {
 		Payload: in.Payload, Redelivered: in.Redelivered, Attempts: int(in.Attempts),
 		consumer: c, number: s.voided + in.Number, cost: queue.Cost(len(in.Payload)),
 	}
+	c.charge(int64(d.cost) + unsettledBytes)
 	if c.got == nil {
 		c.to.Deliver(d)
 		return

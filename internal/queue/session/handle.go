@@ -12,6 +12,7 @@ type Queue struct {
 	client *Client
 	group  ident.Group
 	hint   []ident.Node
+	tenant string
 	last   *session
 }
 
@@ -21,10 +22,16 @@ func (c *Client) Queue(g ident.Group, hint []ident.Node) *Queue {
 	return &Queue{client: c, group: g, hint: hint}
 }
 
+// Of says whose queue it is. When the client's Limits are reached, tenants share them fairly.
+func (q *Queue) Of(tenant string) *Queue {
+	q.tenant = tenant
+	return q
+}
+
 func (q *Queue) session() *session {
 	if q.last == nil || q.last.closed {
 		reused := q.last != nil
-		q.last = q.client.session(q.group, q.hint)
+		q.last = q.client.session(q.group, q.hint, q.tenant)
 		if reused { // The hint is old, and may name machines that were switched off.
 			q.client.loop.Defer(q.last.locate)
 		}

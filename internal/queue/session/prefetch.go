@@ -1,8 +1,6 @@
 package session
 
 import (
-	"maps"
-
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -24,9 +22,15 @@ func (c *Consumer) SetPrefetch(count int, done func()) {
 // Withhold says that no client has seen first, nor any later delivery of this
 // consumer. They go back to their places, and the consumer is paused.
 func (c *Consumer) Withhold(first Delivery) {
-	before := len(c.unsettled)
-	maps.DeleteFunc(c.unsettled, func(number uint64, _ struct{}) bool { return number >= first.number })
-	c.session.unsettled -= before - len(c.unsettled)
+	var chargedBytes int64
+	for number, cost := range c.unsettled {
+		if number >= first.number {
+			delete(c.unsettled, number)
+			c.session.unsettled--
+			chargedBytes += int64(cost) + unsettledBytes
+		}
+	}
+	c.refund(chargedBytes)
 	c.options.Prefetch = queue.Paused
 	c.recall(first.number - 1)
 }

@@ -65,14 +65,16 @@ type session struct {
 	owed  protocol.Request
 	peeks []*peek
 
-	hold hold
+	hold               hold
+	sending, receiving purse
 
 	search
 	consumption
 }
 
-func newSession(c *Client, g ident.Group, epoch queue.Epoch, hint []ident.Node) *session {
+func newSession(c *Client, g ident.Group, epoch queue.Epoch, hint []ident.Node, tenant string) *session {
 	s := &session{client: c, group: g, epoch: epoch, round: 1}
+	s.sending.Holder, s.receiving.Holder = c.sending.Holder(tenant), c.receiving.Holder(tenant)
 	s.located = hint
 	// Commands sent to a node that has stopped stay in doubt if the queue proves deleted.
 	if len(hint) > 0 && c.mesh.Heard(hint[0]) && !c.mesh.Resting(hint[0]) {
@@ -130,14 +132,25 @@ func (s *session) flush() {
 	case !s.found:
 		s.seek()
 	default:
-		for s.canSend() || s.owed != (protocol.Request{}) {
+		for s.canSend() || s.owedNow() != (protocol.Request{}) {
 			s.sendRequest()
 		}
 	}
+	s.sending.returnCredit()
+}
+
+// owedNow is the part of owed that the next request may say. An answer vouches for the
+// commands before it, so it waits for those that wait for their turn.
+func (s *session) owedNow() protocol.Request {
+	owed := s.owed
+	if s.sending.Waiting() {
+		owed.Answer = 0
+	}
+	return owed
 }
 
 func (s *session) canSend() bool {
-	return s.sent < s.pending.len && s.sent < windowCommands && s.sentBytes < windowBytes
+	return s.sent < s.pending.len && s.sent < windowCommands && s.sentBytes < windowBytes && !s.sending.Waiting()
 }
 
 func (s *session) sendRequest() {
@@ -146,6 +159,9 @@ func (s *session) sendRequest() {
 	commands := c.scratch[:0]
 	for ; s.canSend() && len(commands) < requestBytes; s.sent++ {
 		p, before := s.pending.at(s.sent), len(commands)
+		if !s.payToSend(p) {
+			break
+		}
 		commands = p.Append(commands)
 		p.sentBytes = int32(len(commands) - before)
 		p.sends++
@@ -154,10 +170,13 @@ func (s *session) sendRequest() {
 	}
 	s.numbered = max(s.numbered, s.sent)
 	if !s.canSend() { // An answer vouches for the commands before it, so it goes last.
-		req.Answer, req.Hello, req.Rewind = s.owed.Answer, s.owed.Hello, s.owed.Rewind
-		s.owed = protocol.Request{}
+		owed := s.owedNow()
+		req.Answer, req.Hello, req.Rewind = owed.Answer, owed.Hello, owed.Rewind
+		s.owed = protocol.Request{Answer: s.owed.Answer - owed.Answer}
 	}
-	s.send(s.leader, req, commands)
+	if req != (protocol.Request{First: req.First}) {
+		s.send(s.leader, req, commands)
+	}
 }
 
 func (s *session) nextNumber() uint64 { return s.applied + 1 + uint64(s.sent) }
@@ -165,6 +184,7 @@ func (s *session) nextNumber() uint64 { return s.applied + 1 + uint64(s.sent) }
 // send takes commands that lie at the start of the client's scratch buffer.
 func (s *session) send(to ident.Node, req protocol.Request, commands []byte) {
 	req.Round, req.Heard, req.Seen, req.Term = s.round, s.applied, s.seen, s.term
+	req.Paused = s.receiving.Waiting()
 	b := req.Append(protocol.Header{Kind: protocol.KindRequest, Group: s.group, Epoch: s.epoch}.Append(commands))
 	s.client.mesh.Send(to, peer.ToQueue, b[len(commands):], b[:len(commands)])
 	if cap(b) <= 4*requestBytes {
@@ -176,6 +196,7 @@ func (s *session) send(to ident.Node, req protocol.Request, commands []byte) {
 func (s *session) resend() {
 	s.round++
 	s.sent, s.sentBytes = 0, 0
+	s.unsend()
 	s.flushSoon()
 }
 
@@ -228,6 +249,7 @@ func (s *session) advance(applied uint64, results []queue.Result) {
 		if s.sent > 0 {
 			s.sent--
 			s.sentBytes -= int(p.sentBytes)
+			s.sending.refund(p.costBytes())
 		}
 		for len(results) > 0 && results[0].Number < s.applied {
 			results = results[1:]
@@ -247,6 +269,9 @@ func (s *session) advance(applied uint64, results []queue.Result) {
 		} else {
 			s.answer(&p, now, result, err)
 		}
+	}
+	if s.sent == 0 { // Exactly, even if a command changed its size after it was sent.
+		s.sending.refund(s.sending.Held())
 	}
 	if s.canSend() {
 		s.flushSoon()
@@ -322,6 +347,8 @@ func (s *session) close(sealed bool) {
 
 func (s *session) forget() {
 	s.closed = true
+	s.unsend()
+	s.receiving.withdraw()
 	s.timer.Stop()
 	s.hold.timer.Stop()
 	s.watch(0)
@@ -341,6 +368,13 @@ func (s *session) wakeBy(at time.Duration) {
 func (s *session) tick() {
 	now := s.client.loop.Now()
 	s.tickConsumers(now)
+	if s.awaitsItsTurn() {
+		s.wakeBy(now + retryAfter)
+		return
+	}
+	if now-s.progressAt >= stalledAfter {
+		s.sending.refund(s.sending.Held())
+	}
 	if s.pending.len > 0 && now-s.progressAt >= patience {
 		s.giveUp(now)
 	}

@@ -11,8 +11,10 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/http/pprof"
 	"runtime/debug"
@@ -42,6 +44,10 @@ type Options struct {
 	Health *health.Monitor
 	// Latency holds the node's histograms.
 	Latency *latency.Recorder
+	// Stuck reports whether the node's loop has stopped taking turns. It may be nil.
+	Stuck func() bool
+	// MemoryBytes is the node's memory limit, or zero for none. It bounds the largest requests.
+	MemoryBytes int64
 	// Broker deletes and purges queues for /api/. Without it those two are refused.
 	Broker *broker.Broker
 	// Verifier should be the gateway's, so that they share one bound on the
@@ -49,6 +55,13 @@ type Options struct {
 	Verifier *auth.Verifier
 	Log      *slog.Logger
 }
+
+const (
+	// requestsMax bounds the users' requests that run at once. Those that can list
+	// everything have a lower bound of their own: one for each listingBytes of memory.
+	requestsMax  = 128
+	listingBytes = 256 << 20
+)
 
 type server struct {
 	name     string
@@ -71,23 +84,36 @@ func New(opts Options) http.Handler {
 		opts.Log = slog.New(slog.DiscardHandler)
 	}
 	s := &server{opts.Name, ask.Metadata{Loop: opts.Loop, Feed: opts.Feed}, opts.Local, opts.Health, opts.Latency, opts.Log}
-	gate := web.Gate{Cluster: opts.Feed.Cluster, Verifier: opts.Verifier}
+	gate := web.Gate{Cluster: opts.Feed.Cluster, Verifier: opts.Verifier, Turns: web.NewTurns(requestsMax)}
+	memoryBytes := cmp.Or(opts.MemoryBytes, math.MaxInt64)
+	listings := gate
+	listings.Turns = web.NewTurns(int(min(max(memoryBytes/listingBytes, 4), requestsMax)))
 
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		if opts.Stuck != nil && opts.Stuck() {
+			http.Error(w, "the node's event loop is stuck", http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	})
 	mux.HandleFunc("GET /readyz", s.ready)
 	mux.Handle("GET /metrics", s.metrics())
 	for _, route := range slices.Concat(s.v1(), profiles()) {
-		gate := gate
-		if slices.Contains(withoutMetadata, route.Pattern) {
-			gate.Cluster = func() *meta.Cluster { return withOperators(opts.Feed.Cluster()) }
+		through := gate
+		if route.Pattern == "GET /v1/queues" {
+			through = listings
 		}
-		mux.Handle(route.Pattern, gate.Require(route.Role, route.Handler))
+		if slices.Contains(withoutMetadata, route.Pattern) {
+			through.Cluster = func() *meta.Cluster { return withOperators(opts.Feed.Cluster()) }
+		}
+		mux.Handle(route.Pattern, through.Require(route.Role, route.Handler))
 	}
 	mux.Handle("/api/", (&rabbit.API{
 		Node: opts.Name, Version: Version(), Metadata: s.metadata, Connections: opts.Local,
-		Queues: ask.Broker{Loop: opts.Loop, Broker: opts.Broker},
-	}).Handler(gate))
+		Queues:         ask.Broker{Loop: opts.Loop, Broker: opts.Broker},
+		ImportBytesMax: min(memoryBytes/32, rabbit.DefinitionsBytesMax),
+	}).Handler(listings))
 	pages := gate.Require(auth.Monitoring, console.Handler())
 	mux.Handle("GET /{$}", pages)
 	mux.Handle("GET /console/", pages)

@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"net/http"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -35,29 +37,55 @@ func (s *server) metrics() http.Handler {
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		&collector{server: s},
 	)
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 16, ErrorHandling: promhttp.ContinueOnError})
+	return &scrape{render: promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError})}
+}
+
+// scrape serves one rendering to everybody for scrapeReuse, so that a flood of scrapes
+// costs no more than sending it, and none has to be refused.
+type scrape struct {
+	render http.Handler
+
+	mu         sync.Mutex
+	page       *page
+	renderedAt time.Time
+}
+
+// page is a response that is kept.
+type page struct {
+	header http.Header
+	bytes.Buffer
+}
+
+func (p *page) Header() http.Header { return p.header }
+func (p *page) WriteHeader(int)     {}
+
+func (s *scrape) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	p := s.latest()
+	w.Header().Set("Content-Type", p.header.Get("Content-Type"))
+	_, _ = w.Write(p.Bytes()) // It fails only if the client has gone.
+}
+
+func (s *scrape) latest() *page {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.renderedAt) > scrapeReuse {
+		s.page = &page{header: http.Header{}}
+		s.render.ServeHTTP(s.page, &http.Request{URL: new(url.URL)})
+		s.renderedAt = time.Now()
+	}
+	return s.page
 }
 
 // collector reads Drover's metrics when they are scraped. None has a queue as
 // a label. Only the metadata leader exports drover_cluster_*, so scraping a
 // thousand nodes asks for the status once, and no sum counts anything twice.
-type collector struct {
-	*server
-	mu     sync.Mutex
-	readAt time.Time
-	read   reading
-}
+type collector struct{ *server }
 
 // Describe is silent, because the set of metrics depends on the node's role.
 func (*collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c *collector) Collect(out chan<- prometheus.Metric) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if time.Since(c.readAt) > scrapeReuse {
-		c.read, c.readAt = c.measure(), time.Now()
-	}
-	for _, m := range c.read {
+	for _, m := range c.measure() {
 		out <- m
 	}
 }

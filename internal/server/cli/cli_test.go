@@ -187,11 +187,15 @@ func TestServeTakesFlagsThenEnvironmentThenFile(t *testing.T) {
 	sh.env = map[string]string{"DROVER_NAME": "env", "DROVER_RACK": "env", "DROVER_SECRET_FILE": file(t, secret+"\n"),
 		"DROVER_CONFIG": file(t, "name: file\nrack: file\ndata: /file\njoin: [a:1, b:2]\nrepair_after: 5s\nurl: http://for-other-commands\n")}
 	sh.run("serve --name flag").expect(0)
-	want := node.Config{Name: "flag", Product: "Drover", Rack: "env", DataDir: "/file", Secret: []byte(secret), Join: []string{"a:1", "b:2"},
+	want := node.Config{Name: "flag", Product: "Drover", Rack: "env", DataDir: "/file", Join: []string{"a:1", "b:2"},
 		AMQP: ":5672", HTTP: ":15672", Peer: ":7672", RepairAfter: 5 * time.Second, MovesMax: 64}
-	if diff := cmp.Diff(want, got, cmpopts.IgnoreFields(node.Config{}, "Log")); diff != "" {
+	if diff := cmp.Diff(want, got, cmpopts.IgnoreFields(node.Config{}, "Log", "ReadSecrets")); diff != "" {
 		t.Error(diff)
 	}
+	if secrets, err := got.ReadSecrets(); err != nil || string(secrets.Own) != secret {
+		t.Errorf("the secret is %q: %v", secrets.Own, err)
+	}
+	sh.run("serve --memory-limit 1MiB").expect(exitUsage, "at least 256MiB")
 
 	sh.run("serve --secret-file /missing").expect(exitError, "cannot read the cluster secret", "/dev/urandom")
 	sh.run("serve --secret-file "+file(t, "short\n")).expect(exitError, "has 5 bytes", "/dev/urandom")

@@ -244,7 +244,7 @@ Exits with 0 if so, and with 3 if not. It changes and reserves nothing.`,
 
 func audit() *cobra.Command {
 	return operate(&cobra.Command{
-		Use: "audit", Short: "Show who asked for each drain, removal or other change", Args: cobra.NoArgs,
+		Use: "audit", Short: "Show who asked for each change, and which logins failed", Args: cobra.NoArgs,
 	}, func(o *operator, _ []string) error {
 		var doc admin.Audit
 		if err := o.get(o.ctx, "/v1/audit", &doc); err != nil {

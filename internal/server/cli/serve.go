@@ -7,10 +7,13 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"net"
+	"os"
 	"strconv"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -19,16 +22,17 @@ import (
 
 func (p Program) serve() *cobra.Command {
 	var (
-		cfg                             node.Config
-		secretFile, logLevel, logFormat string
-		stopWithStdin                   bool
+		cfg                                          node.Config
+		secretFile, logLevel, logFormat, memoryLimit string
+		stopWithStdin                                bool
 	)
 	cmd := &cobra.Command{
 		Use:   "serve --name NAME --rack RACK --data DIR --secret-file FILE --join HOST:PORT[,...]",
 		Short: "Run a node",
 		Long: `Run a node. The same line serves for its first start, a restart, and a start on an empty disk.
 A new cluster waits for "drover init". A node that joins takes its share of copies unasked.
-On SIGTERM or an interrupt it hands over its leaders and clients, then stops.`,
+On SIGTERM or an interrupt it hands over its leaders and clients, then stops.
+On SIGHUP it reads its certificate and its secret again.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if err := require(cmd, "name", "rack", "data", "secret-file", "join"); err != nil {
@@ -40,7 +44,11 @@ On SIGTERM or an interrupt it hands over its leaders and clients, then stops.`,
 			if cfg.Log, err = newLogger(p.Stderr, logLevel, logFormat); err != nil {
 				return err
 			}
-			if cfg.Secret, err = readSecret(secretFile); err != nil {
+			if cfg.MemoryBytes, err = parseMemoryLimit(memoryLimit); err != nil {
+				return err
+			}
+			cfg.ReadSecrets = func() (node.Secrets, error) { return readSecrets(secretFile) }
+			if _, err := cfg.ReadSecrets(); err != nil {
 				return err
 			}
 			ctx, stop := context.WithCancel(cmd.Context())
@@ -59,7 +67,7 @@ On SIGTERM or an interrupt it hands over its leaders and clients, then stops.`,
 	f.StringVar(&cfg.Name, "name", "", "this node's `NAME`, unique in the cluster")
 	f.StringVar(&cfg.Rack, "rack", "", "the `RACK` or zone that it fails with; copies are spread over racks")
 	f.StringVar(&cfg.DataDir, "data", "", "its data `DIR`, made if missing")
-	f.StringVar(&secretFile, "secret-file", "", "a `FILE` with the secret that all nodes share")
+	f.StringVar(&secretFile, "secret-file", "", "a `FILE` with the secret that all nodes share; during a rotation, FILE.other has a second")
 	f.StringSliceVar(&cfg.Join, "join", nil, "some nodes' peer addresses, as `HOST:PORT,...`; may include itself and dead nodes")
 	f.StringVar(&cfg.AMQP, "amqp", ":5672", "the `ADDRESS` for AMQP clients")
 	f.StringVar(&cfg.HTTP, "http", ":15672", "the `ADDRESS` for the API, console and metrics")
@@ -69,6 +77,7 @@ On SIGTERM or an interrupt it hands over its leaders and clients, then stops.`,
 	f.StringVar(&cfg.TLSCert, "tls-cert", "", "a PEM certificate `FILE` for --amqp-tls and --http")
 	f.StringVar(&cfg.TLSKey, "tls-key", "", "the PEM `FILE` with its key")
 	f.StringVar(&cfg.Product, "product-name", "Drover", "the `NAME` that AMQP clients are told; some behave differently for RabbitMQ")
+	f.StringVar(&memoryLimit, "memory-limit", "", "the most memory that the node may use, as a `SIZE` such as 4GiB (default: the cgroup's, else the machine's)")
 	f.DurationVar(&cfg.RepairAfter, "repair-after", time.Minute, "how long a node may stay dead before its copies are replaced")
 	f.StringVar(&cfg.MarkDir, "mark-dir", "", "a `DIR` on a tmpfs that outlives this process, where it notes how far its disk is synced (default /dev/shm/drover-UID)")
 	f.BoolVar(&cfg.TrustDisks, "trust-disks-never-roll-back", false, "after a power cut, do not wait for silent nodes; a disk that is restored from a snapshot can then lose confirmed messages")
@@ -81,6 +90,37 @@ On SIGTERM or an interrupt it hands over its leaders and clients, then stops.`,
 	// A pipe closes however its holder dies, and on every operating system.
 	f.BoolVar(&stopWithStdin, "stop-with-stdin", false, "stop when standard input closes, so as not to outlive a parent")
 	return cmd
+}
+
+// memoryBytesMin is room for the log's cache and a few of the largest messages on their way.
+const memoryBytesMin = 256 << 20
+
+func parseMemoryLimit(text string) (int64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	size, err := humanize.ParseBytes(text)
+	if err != nil || size < memoryBytesMin || size > math.MaxInt64 {
+		return 0, exitf(exitUsage, "--memory-limit is a size of at least 256MiB, such as 4GiB; not %q", text)
+	}
+	return int64(size), nil
+}
+
+// readSecrets reads a node's secret and, if there is one beside it, the other that it accepts.
+func readSecrets(path string) (s node.Secrets, err error) {
+	if s.Own, err = readSecret(path); err != nil {
+		return s, err
+	}
+	other := path + ".other"
+	if s.Other, err = readSecret(other); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return s, err
+	}
+	for _, path := range []string{other, path} {
+		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Mode()&0o004 != 0 {
+			s.Exposed = path
+		}
+	}
+	return s, nil
 }
 
 func checkNodeConfig(cfg node.Config) error {

@@ -52,6 +52,7 @@ type Config struct {
 	SegmentBytes, CacheBytes int
 	CheckpointBytes          int64
 	ScrubRate                int64 // in bytes a second
+	Plan                     MemoryPlan
 
 	// Memory, if set, keeps the mark that tells a crash from a disk that went back in time.
 	Memory peer.Memory
@@ -163,11 +164,19 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 		OnOldDisk: c.exposed,
 	})
 	c.Feed = feed.New(l, c.Mesh, c.Log, feed.Options{Name: cfg.Name, Rack: cfg.Rack, Seeds: cfg.Seeds, Latency: cfg.Latency, Health: c.Health, Log: cfg.Log})
-	c.controller = controller.New(l, c.Mesh, controller.Options{RepairAfter: cfg.RepairAfter, Neighbours: cfg.Neighbours, Log: cfg.Log})
-	c.Sessions = session.NewClient(l, c.Mesh, c.Feed)
+	c.controller = controller.New(l, c.Mesh, controller.Options{
+		RepairAfter: cfg.RepairAfter, Neighbours: cfg.Neighbours, CatalogBytesMax: cfg.Plan.Catalog, Log: cfg.Log,
+	})
+	c.Sessions = session.NewClient(l, c.Mesh, c.Feed, session.Limits{SendingBytes: cfg.Plan.Sending, ReceivingBytes: cfg.Plan.Receiving})
 	c.Sessions.Latency = cfg.Latency
-	c.Broker = broker.New(l, c.Sessions, c.Feed, broker.Options{Node: id.Node, Boot: id.Boot(), Mesh: c.Mesh, Log: cfg.Log})
-	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{Courier: c.courier, Admit: c.admit, Sealed: c.Feed.Changed, Latency: cfg.Latency, Log: cfg.Log})
+	c.Broker = broker.New(l, c.Sessions, c.Feed, broker.Options{
+		Node: id.Node, Boot: id.Boot(), Mesh: c.Mesh,
+		FanOutBytesMax: cfg.Plan.FanOut, StandingBytesMax: cfg.Plan.Standing, ReplyBytesMax: cfg.Plan.Receiving / 2,
+		Health: c.Health, Log: cfg.Log,
+	})
+	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{
+		Courier: c.courier, Admit: c.admit, Sealed: c.Feed.Changed, ReadBytesMax: cfg.Plan.Reading, Latency: cfg.Latency, Log: cfg.Log,
+	})
 	c.Raft = multiraft.New(l, c.Mesh, c.Log, multiraft.Options{
 		NewMachine:      c.newMachine,
 		Decode:          decodeState,

@@ -18,8 +18,6 @@ const (
 	// A node that has not joined after joinPatience says so, every joinReminder.
 	joinPatience = 3 * time.Second
 	joinReminder = time.Minute
-	// frozenAfter is how long the loop may go without a turn before the node is not ready.
-	frozenAfter = 2 * time.Second
 )
 
 // Why a node takes no clients.
@@ -36,7 +34,6 @@ var (
 // door is whether a node takes clients.
 type door struct {
 	shutBecause atomic.Pointer[error]
-	loopSeenAt  atomic.Int64 // by the loop's clock
 }
 
 func (n *node) shut(why error) {
@@ -60,7 +57,7 @@ func (n *node) keepDoor(ctx context.Context) {
 		why, leaving := n.unready(), false
 		if ctx.Err() == nil && n.alive.Err() == nil {
 			n.shut(why)
-			blocked := pressure()
+			blocked := n.pressure()
 			gateway.SetBlocked(blocked)
 			n.core.Health.Set(health.PublishersBlocked, blocked != "", "publishers are blocked: %s", blocked)
 			leaving = why == errRetired || why == errMaintenance
@@ -97,7 +94,7 @@ func (n *node) evict() context.CancelFunc {
 // pass at any moment, so they fail the readiness check and turn nobody away.
 func (n *node) impaired() error {
 	switch {
-	case n.loop.Now()-time.Duration(n.loopSeenAt.Load()) > frozenAfter:
+	case n.watchdog.frozen():
 		return errFrozen
 	case n.core.ServesNobody():
 		return errUseless
@@ -121,8 +118,8 @@ func (n *node) unready() error {
 }
 
 // pressure says why all of this node's publishers must wait, if they must.
-func pressure() string {
-	if lowOnMemory() {
+func (n *node) pressure() string {
+	if n.memory.check(n.config.MemoryBytes, n.core.Health) {
 		return "low on memory"
 	}
 	return ""

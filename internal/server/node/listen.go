@@ -5,27 +5,22 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"syscall"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
 	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/net/strangers"
 	"github.com/drover-mq/drover/internal/server/admin"
+	"github.com/drover-mq/drover/internal/server/admin/web"
+	"github.com/drover-mq/drover/internal/server/core"
 )
 
-// Strangers must not be able to use up the process's file descriptors: a log
+// Clients must not be able to use up the process's file descriptors: a log
 // that cannot open its next file stops the node.
-const (
-	httpConnectionsMax = 1024
-	// httpReadLimit leaves time for the largest import of definitions.
-	httpReadLimit      = 2 * time.Minute
-	amqpConnectionsMax = 1 << 16
-)
+const amqpConnectionsMax = 1 << 16
 
 // amqpConnectionsAllowed leaves half of the descriptors to the log, peers and HTTP.
 func amqpConnectionsAllowed() int {
@@ -39,25 +34,24 @@ func amqpConnectionsAllowed() int {
 // listen starts the servers that clients and operators reach.
 func (n *node) listen() (closeAll func(), err error) {
 	cfg := n.config
-	secure, err := tlsConfig(cfg)
-	if err != nil {
+	if err := n.loadCertificate(); err != nil {
 		return nil, err
 	}
-	verifier := auth.NewVerifier()
+	secure, verifier := n.tlsConfig(), auth.NewVerifier()
+	go n.auditLogins(verifier)
 	amqp := gateway.New(gateway.Options{
 		Loop: n.loop, Latency: &n.latency, Broker: n.core.Broker, Cluster: n.core.Feed.Cluster, Verifier: verifier,
 		Node: cfg.Name, Version: admin.Version(), Product: cfg.Product, Log: cfg.Log, ConnectionsMax: amqpConnectionsAllowed(),
+		NodeBytesMax: core.PlanMemory(cfg.MemoryBytes).Incoming,
 	})
 	n.gateway.Store(amqp)
-	web := &http.Server{
-		Handler: admin.New(admin.Options{
-			Name: cfg.Name, Loop: n.loop, Feed: n.core.Feed, Broker: n.core.Broker, Local: local{n}, Health: n.core.Health, Latency: &n.latency, Verifier: verifier, Log: cfg.Log,
-		}),
-		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: httpReadLimit, IdleTimeout: 2 * time.Minute,
-		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
-	}
+	api := web.NewServer(admin.New(admin.Options{
+		Name: cfg.Name, Loop: n.loop, Feed: n.core.Feed, Broker: n.core.Broker, Local: local{n}, Health: n.core.Health,
+		Latency: &n.latency, Stuck: n.watchdog.stuck, MemoryBytes: cfg.MemoryBytes, Verifier: verifier, Log: cfg.Log,
+	}))
+	api.ErrorLog = slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug)
 	closeAll = func() {
-		web.Close()
+		api.Close()
 		amqp.Close()
 	}
 	for _, port := range []struct {
@@ -67,7 +61,7 @@ func (n *node) listen() (closeAll func(), err error) {
 	}{
 		{"--amqp", cfg.AMQP, nil, amqp.Serve},
 		{"--amqp-tls", cfg.AMQPTLS, secure, amqp.Serve},
-		{"--http", cfg.HTTP, secure, web.Serve},
+		{"--http", cfg.HTTP, secure, api.Serve},
 	} {
 		if port.addr == "" {
 			continue
@@ -77,26 +71,12 @@ func (n *node) listen() (closeAll func(), err error) {
 			closeAll()
 			return nil, fmt.Errorf("%s: %w", port.flag, err)
 		}
-		if port.flag == "--http" {
-			l = netutil.LimitListener(l, httpConnectionsMax)
-		}
 		if port.tls != nil {
-			l = tls.NewListener(l, port.tls)
+			l = strangers.ListenTLS(l, port.tls)
 		}
 		go port.serve(l) // It ends when its server is closed.
 	}
 	return closeAll, nil
-}
-
-func tlsConfig(cfg Config) (*tls.Config, error) {
-	if cfg.TLSCert == "" {
-		return nil, nil
-	}
-	cert, err := tls.LoadX509KeyPair(cfg.TLSCert, cfg.TLSKey)
-	if err != nil {
-		return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
-	}
-	return &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12}, nil
 }
 
 // advertised is the address at which other nodes are told to reach this one.

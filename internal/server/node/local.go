@@ -139,6 +139,19 @@ func (n local) Measure(ctx context.Context) ([]admin.Measurement, error) {
 		add("disk_free_bytes", "Free space on the data disk.", float64(log.FreeBytes))
 		add("disk_size_bytes", "Size of the data disk.", float64(log.TotalBytes))
 
+		add("memory_limit_bytes", "The node's memory limit.", float64(n.config.MemoryBytes))
+		add("memory_incoming_bytes", "What clients have sent, or begun to, and have not had answered.", float64(clients.HeldBytes))
+		add("memory_sending_bytes", "Commands on their way from this node to queues.", float64(sessions.SendingBytes))
+		add("memory_receiving_bytes", "Deliveries that wait for a client of this node, and the records of unacknowledged ones.", float64(sessions.ReceivingBytes))
+		secrets := 1.0
+		if n.acceptsOther.Load() {
+			secrets = 2
+		}
+		add("secrets_accepted", "Cluster secrets that this node accepts: 2 during a rotation.", secrets)
+		if certificate := n.certificate.Load(); certificate != nil {
+			add("tls_certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(certificate.Leaf.NotAfter.Unix()))
+		}
+
 		cutOff := 0.0
 		if c.CutOff() {
 			cutOff = 1

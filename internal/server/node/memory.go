@@ -1,13 +1,19 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/pbnjay/memory"
+
+	"github.com/drover-mq/drover/internal/base/health"
 )
 
 const (
@@ -48,10 +54,49 @@ func paceCollector(ctx context.Context) {
 	}
 }
 
-func lowOnMemory() bool {
-	limit := uint64(debug.SetMemoryLimit(-1))
-	if total := memory.TotalMemory(); total > 0 {
-		limit = min(limit, total)
+// In percent of the memory limit:
+const (
+	// collectorPercent is what Go's collector keeps the process under, however often it has
+	// to run. The rest is for the program's code, sockets' buffers and the page cache.
+	collectorPercent = 80
+	// The alarm starts when alarmPercent is live, and ends under clearPercent.
+	alarmPercent = 65
+	clearPercent = 60
+)
+
+// limitMemory tells the collector the limit, and returns it. Zero asks for the default.
+func limitMemory(limitBytes int64) int64 {
+	if limitBytes == 0 {
+		limitBytes = int64(cmp.Or(memory.TotalMemory(), math.MaxInt64/100))
+		if cgroup, err := memlimit.FromCgroup(); err == nil && cgroup > 0 {
+			limitBytes = int64(min(cgroup, uint64(limitBytes)))
+		}
 	}
-	return liveHeapBytes() > limit/2 // The collector and the page cache need the rest.
+	given := debug.SetMemoryLimit(-1) // by GOMEMLIMIT, if at all
+	debug.SetMemoryLimit(min(given, limitBytes*collectorPercent/100))
+	return min(given, limitBytes)
+}
+
+// memoryAlarm is the last resort behind core.MemoryPlan. It stops all publishers on a node
+// that is nearly full of what the plan does not bound.
+type memoryAlarm struct {
+	on          bool
+	collectedAt time.Time
+}
+
+const alarmCollection = 2 * time.Second
+
+func (a *memoryAlarm) check(limitBytes int64, monitor *health.Monitor) bool {
+	live, percent := int64(liveHeapBytes()), int64(alarmPercent)
+	if a.on {
+		percent = clearPercent
+	}
+	a.on = live > limitBytes*percent/100
+	monitor.Set(health.MemoryLow, a.on, "%d MiB of the memory limit of %d MiB are in use", live>>20, limitBytes>>20)
+	if a.on && time.Since(a.collectedAt) > alarmCollection {
+		// With publishers stopped, little is allocated, and so no collection would show that it is over.
+		a.collectedAt = time.Now()
+		go runtime.GC()
+	}
+	return a.on
 }

@@ -9,11 +9,14 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/latency"
@@ -27,9 +30,12 @@ import (
 
 // Config is what `drover serve` was told.
 type Config struct {
-	Name, Rack, DataDir                                   string
-	Product                                               string
-	Secret                                                []byte
+	Name, Rack, DataDir string
+	Product             string
+	// ReadSecrets is called at the start, and on each SIGHUP.
+	ReadSecrets func() (Secrets, error)
+	// MemoryBytes is the memory limit. Zero means the cgroup's, or else the machine's.
+	MemoryBytes                                           int64
 	Join                                                  []string
 	AMQP, AMQPTLS, HTTP, Peer, Advertise, TLSCert, TLSKey string
 	MarkDir                                               string
@@ -45,6 +51,9 @@ const handoverWait = 10 * time.Second
 
 // Serve runs a node until ctx ends, and then hands over its leaders and clients.
 func Serve(ctx context.Context, cfg Config) error {
+	hangUps := make(chan os.Signal, 1) // First, since the signal would otherwise end the process.
+	signal.Notify(hangUps, syscall.SIGHUP)
+	defer signal.Stop(hangUps)
 	if err := os.MkdirAll(cfg.DataDir, 0o700); err != nil {
 		return err
 	}
@@ -58,10 +67,11 @@ func Serve(ctx context.Context, cfg Config) error {
 	if cfg.Advertise, err = advertised(cfg); err != nil {
 		return err
 	}
+	cfg.MemoryBytes = limitMemory(cfg.MemoryBytes)
 	go paceCollector(ctx)
 	addPollerProcessor()
 	for {
-		n := &node{config: cfg, loop: loop.NewReal(), started: make(chan struct{})}
+		n := &node{config: cfg, loop: loop.NewReal(), started: make(chan struct{}), hangUps: hangUps}
 		n.loop.Latency = &n.latency
 		l, fs := instrument(ctx, n.loop, disk.OS(cfg.DataDir), cfg.DataDir)
 		err := n.run(ctx, l, fs)
@@ -94,6 +104,11 @@ type node struct {
 	latency latency.Recorder
 	gateway atomic.Pointer[gateway.Server]
 
+	credentials
+	hangUps  <-chan os.Signal
+	watchdog watchdog
+	memory   memoryAlarm
+
 	started chan struct{}
 	// alive ends, with the cause, when the core has stopped.
 	alive context.Context
@@ -114,21 +129,25 @@ func (n *node) run(ctx context.Context, l loop.Loop, fs disk.FS) (err error) {
 		Name: cfg.Name, Rack: cfg.Rack, Addr: cfg.Advertise, Seeds: cfg.Join,
 		RepairAfter: cfg.RepairAfter, Memory: memory, TrustDisk: cfg.TrustDisks,
 		Neighbours: cfg.Neighbours, MovesMax: cfg.MovesMax, MoveRate: cfg.MoveRate, ScrubRate: cfg.ScrubRate, Log: cfg.Log,
+		Plan:    core.PlanMemory(cfg.MemoryBytes),
 		Clients: n.clients, Latency: &n.latency, OnStart: func() { close(n.started) }, OnFatal: fail,
 	})
 	if err != nil {
 		return err
 	}
 	defer n.core.Close()
+	secrets, err := n.readSecrets()
+	if err != nil {
+		return err
+	}
 	n.peers, err = transport.Listen(transport.Options{
-		Listen: cfg.Peer, Secret: cfg.Secret, Handler: network{n}, Gather: n.loop.Gather, Answer: n.answer, Log: cfg.Log,
+		Listen: cfg.Peer, Secrets: secrets, Handler: network{n}, Gather: n.loop.Gather, Answer: n.answer, Log: cfg.Log,
 	})
 	if err != nil {
 		return fmt.Errorf("--peer: %w", err)
 	}
 	defer n.peers.Close()
 
-	loop.Every(n.loop, doorPeriod, func() { n.loopSeenAt.Store(int64(n.loop.Now())) })
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
@@ -152,8 +171,11 @@ func (n *node) serve(ctx context.Context) error {
 		return err
 	}
 	defer closeServers()
+	go n.keepCredentials()
+	go n.watchdog.run(n.alive, n.loop, n.core.Health)
 	cfg := n.config
-	cfg.Log.Info("started", "name", cfg.Name, "rack", cfg.Rack, "disk", n.core.Mesh.Self(), "amqp", cfg.AMQP, "http", cfg.HTTP, "peer", cfg.Advertise)
+	cfg.Log.Info("started", "name", cfg.Name, "rack", cfg.Rack, "disk", n.core.Mesh.Self(), "amqp", cfg.AMQP, "http", cfg.HTTP, "peer", cfg.Advertise,
+		"memory_limit", humanize.IBytes(uint64(cfg.MemoryBytes)))
 	n.keepDoor(ctx)
 	if n.alive.Err() != nil {
 		return context.Cause(n.alive)

@@ -130,6 +130,7 @@ const (
 	Catalog                   // meta.Definitions, without queues
 	Definitions               // meta.Definitions
 	Audit                     // []meta.AuditEntry
+	Census                    // Usage, the asker's own: []meta.Usage, all others'
 )
 
 // Request is a command or a question. Its ID grows within a run of the sender.
@@ -143,6 +144,7 @@ type Request struct {
 	Version   uint64          `cbor:"7,keyasint,omitempty"`
 	Query     meta.QueueQuery `cbor:"8,keyasint,omitzero"`
 	Selection meta.Selection  `cbor:"9,keyasint,omitzero"`
+	Usage     []meta.Usage    `cbor:"12,keyasint,omitempty"`
 }
 
 // CommandBytesMax bounds Request.Command.

@@ -74,6 +74,9 @@ type Request struct {
 	Doubt bool
 	// Rewind asks for the deliveries after Seen again.
 	Rewind bool
+	// Paused says that the gateway has no room for deliveries, and drops any that come.
+	// It holds until a Request says otherwise.
+	Paused bool
 }
 
 // Append encodes q.
@@ -81,12 +84,12 @@ func (q *Request) Append(b []byte) []byte {
 	for _, v := range [...]uint64{q.First, q.Count, q.Round, q.Heard, q.Seen, q.Answer, q.Term} {
 		b = wire.Uint(b, v)
 	}
-	return wire.Bool(wire.Bool(wire.Bool(b, q.Hello), q.Doubt), q.Rewind)
+	return wire.Bool(wire.Bool(wire.Bool(wire.Bool(b, q.Hello), q.Doubt), q.Rewind), q.Paused)
 }
 
 // ReadRequest decodes what Append wrote.
 func ReadRequest(r *wire.Reader) Request {
-	return Request{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Bool(), r.Bool(), r.Bool()}
+	return Request{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Bool(), r.Bool(), r.Bool(), r.Bool()}
 }
 
 // Update is followed by deliveries. Since they never travel without it, a

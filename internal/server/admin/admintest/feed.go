@@ -204,5 +204,8 @@ func (c *Cluster) Definitions(withQueues bool, done func(*meta.Definitions, erro
 }
 
 func (c *Cluster) Audit(done func([]meta.AuditEntry, error)) {
-	answer(c, done, func() ([]meta.AuditEntry, error) { return slices.Clone(c.state.Audit()), nil })
+	answer(c, done, func() ([]meta.AuditEntry, error) {
+		bySetup := func(e meta.AuditEntry) bool { return e.By == "" }
+		return slices.DeleteFunc(c.state.Audit(), bySetup), nil
+	})
 }

@@ -25,10 +25,10 @@ func (a *API) accessRoutes() []web.Route {
 			return newVHost(d.VHosts[0]), nil
 		})),
 		web.Admin("PUT /api/vhosts/{vhost}", func(r *http.Request) (any, error) {
-			return a.put(r, meta.PutVHost{Name: part(r, "vhost")}, false)
+			return a.put(r, meta.PutVHost{Name: part(r, "vhost"), By: by(r)}, false)
 		}),
 		web.Admin("DELETE /api/vhosts/{vhost}", func(r *http.Request) (any, error) {
-			return a.delete(r, meta.DeleteVHost{Name: part(r, "vhost")})
+			return a.delete(r, meta.DeleteVHost{Name: part(r, "vhost"), By: by(r)})
 		}),
 
 		web.Admin("GET /api/users", a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
@@ -39,7 +39,7 @@ func (a *API) accessRoutes() []web.Route {
 		})),
 		web.Admin("PUT /api/users/{name}", a.fromCatalog(a.putUser)),
 		web.Admin("DELETE /api/users/{name}", func(r *http.Request) (any, error) {
-			return a.delete(r, meta.DeleteUser{Name: part(r, "name")})
+			return a.delete(r, meta.DeleteUser{Name: part(r, "name"), By: by(r)})
 		}),
 
 		web.Admin("GET /api/permissions", a.fromCatalog(listPermissions)),
@@ -48,7 +48,7 @@ func (a *API) accessRoutes() []web.Route {
 		web.Admin("GET /api/permissions/{vhost}/{name}", a.fromCatalog(getPermission)),
 		web.Admin("PUT /api/permissions/{vhost}/{name}", a.fromCatalog(a.putPermission)),
 		web.Admin("DELETE /api/permissions/{vhost}/{name}", func(r *http.Request) (any, error) {
-			return a.delete(r, meta.DeletePermission{User: part(r, "name"), VHost: part(r, "vhost")})
+			return a.delete(r, meta.DeletePermission{User: part(r, "name"), VHost: part(r, "vhost"), By: by(r)})
 		}),
 
 		web.Get("/api/policies", a.fromCatalog(listPolicies)),
@@ -56,16 +56,15 @@ func (a *API) accessRoutes() []web.Route {
 		web.Get("/api/policies/{vhost}/{name}", a.fromCatalog(getPolicy)),
 		web.Admin("PUT /api/policies/{vhost}/{name}", a.fromCatalog(a.putPolicy)),
 		web.Admin("DELETE /api/policies/{vhost}/{name}", func(r *http.Request) (any, error) {
-			return a.delete(r, meta.DeletePolicy{VHost: part(r, "vhost"), Name: part(r, "name")})
+			return a.delete(r, meta.DeletePolicy{VHost: part(r, "vhost"), Name: part(r, "name"), By: by(r)})
 		}),
 	}
 }
 
 // VHost is a virtual host.
 type VHost struct {
-	Name string `json:"name"`
-	// Limits is read only to say that it was not taken over.
-	Limits any `json:"limits,omitempty"`
+	Name   string      `json:"name"`
+	Limits limitValues `json:"limits,omitempty"` // only in a file of definitions
 }
 
 func newVHost(name string) VHost { return VHost{Name: name} }
@@ -73,13 +72,12 @@ func newVHost(name string) VHost { return VHost{Name: name} }
 // User is a login. A request gives a Password or a PasswordHash, or neither to
 // keep the present one. Without Tags, too, the present ones stay.
 type User struct {
-	Name             string  `json:"name"`
-	Password         string  `json:"password,omitempty"`
-	PasswordHash     *string `json:"password_hash,omitempty"`
-	HashingAlgorithm string  `json:"hashing_algorithm,omitempty"`
-	Tags             Tags    `json:"tags"`
-	// Limits is read only to say that it was not taken over.
-	Limits any `json:"limits,omitempty"`
+	Name             string      `json:"name"`
+	Password         string      `json:"password,omitempty"`
+	PasswordHash     *string     `json:"password_hash,omitempty"`
+	HashingAlgorithm string      `json:"hashing_algorithm,omitempty"`
+	Tags             Tags        `json:"tags"`
+	Limits           limitValues `json:"limits,omitempty"` // only in a file of definitions
 }
 
 // Tags reads both a list and the comma-separated string of older versions.
@@ -133,7 +131,7 @@ func (a *API) putUser(r *http.Request, d *meta.Definitions) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.put(r, meta.PutUser{User: record}, missing == nil)
+	return a.put(r, meta.PutUser{User: record, By: by(r)}, missing == nil)
 }
 
 // Permission holds the patterns of the names that a user may touch in a vhost.
@@ -163,7 +161,7 @@ func (a *API) putPermission(r *http.Request, d *meta.Definitions) (any, error) {
 	}
 	p.User, p.VHost = part(r, "name"), part(r, "vhost")
 	_, missing := getPermission(r, d)
-	return a.put(r, meta.PutPermission{Permission: meta.Permission(p)}, missing == nil)
+	return a.put(r, meta.PutPermission{Permission: meta.Permission(p), By: by(r)}, missing == nil)
 }
 
 type policyDoc struct {
@@ -195,5 +193,5 @@ func (a *API) putPolicy(r *http.Request, d *meta.Definitions) (any, error) {
 	}
 	p.VHost, p.Name = part(r, "vhost"), part(r, "name")
 	_, missing := getPolicy(r, d)
-	return a.put(r, meta.PutPolicy{Policy: meta.Policy(p)}, missing == nil)
+	return a.put(r, meta.PutPolicy{Policy: meta.Policy(p), By: by(r)}, missing == nil)
 }

@@ -43,9 +43,10 @@ func (a *API) export(r *http.Request) (any, error) {
 	})
 	doc := object{
 		"rabbit_version": apiVersion, "product_name": "Drover", "product_version": a.Version,
-		"policies":  each(d.Policies, newPolicy),
-		"exchanges": each(where(d.Exchanges, func(x meta.Exchange) bool { return !strings.HasPrefix(x.Name, "amq.") }), newExchange),
-		"queues":    each(queues, newDeclaredQueue),
+		"parameters": limitParameters(d.Limits),
+		"policies":   each(d.Policies, newPolicy),
+		"exchanges":  each(where(d.Exchanges, func(x meta.Exchange) bool { return !strings.HasPrefix(x.Name, "amq.") }), newExchange),
+		"queues":     each(queues, newDeclaredQueue),
 		"bindings": each(bindings, func(b meta.Binding) binding {
 			doc := newBinding(b)
 			doc.PropertiesKey = ""
@@ -53,7 +54,7 @@ func (a *API) export(r *http.Request) (any, error) {
 		}),
 	}
 	if part(r, "vhost") == "" {
-		doc["vhosts"], doc["users"], doc["permissions"] = each(d.VHosts, newVHost), each(d.Users, newUser), each(d.Permissions, newPermission)
+		doc["vhosts"], doc["users"], doc["permissions"] = each(d.VHosts, newVHost), usersWithLimits(d), each(d.Permissions, newPermission)
 	}
 	return doc, nil
 }
@@ -73,7 +74,7 @@ func (a *API) importFile(r *http.Request) (any, error) {
 		return nil, err
 	}
 	var sections map[string]json.RawMessage
-	if err := web.Read(r, DefinitionsBytesMax, &sections); err != nil {
+	if err := web.Read(r, cmp.Or(a.ImportBytesMax, DefinitionsBytesMax), &sections); err != nil {
 		return nil, err
 	}
 	in := importer{sections: sections, vhost: vhost, Imported: Imported{map[string]int{}, []string{}}}
@@ -81,7 +82,7 @@ func (a *API) importFile(r *http.Request) (any, error) {
 	if len(in.Read) == 0 {
 		return nil, badRequest("this is not a definitions file. Make one with `rabbitmqctl export_definitions FILE`")
 	}
-	for _, batch := range (meta.Import{Definitions: defs}).Split() {
+	for _, batch := range (meta.Import{Definitions: defs, By: by(r)}).Split() {
 		result, err := a.Metadata.Do(r.Context(), batch)
 		if err != nil {
 			return nil, fmt.Errorf("the import stopped part of the way, and is safe to repeat: %w", err)
@@ -164,6 +165,15 @@ func (in *importer) definitions() (d meta.Definitions) {
 		record, err := b.record()
 		return keep(&d.Bindings, record, err)
 	})
+	section(in, "parameters", func(p parameter) error {
+		if p.Component != vhostLimitsComponent {
+			return fmt.Errorf("the component %q is not supported", p.Component)
+		}
+		var values limitValues
+		err := json.Unmarshal(p.Value, &values)
+		d.Limits = append(d.Limits, values.records(meta.Tenant{VHost: cmp.Or(in.vhost, p.VHost)})...)
+		return err
+	})
 	in.skipRest()
 	return d
 }
@@ -177,15 +187,11 @@ func keep[T any](list *[]T, item T, err error) error {
 
 func (in *importer) access(d *meta.Definitions) {
 	section(in, "vhosts", func(v VHost) error {
-		if filled(v.Limits) {
-			in.skip("vhosts, '%s': its limits; Drover has none for a vhost", v.Name)
-		}
+		d.Limits = append(d.Limits, v.Limits.records(meta.Tenant{VHost: v.Name})...)
 		return keep(&d.VHosts, v.Name, nil)
 	})
 	section(in, "users", func(u User) error {
-		if filled(u.Limits) {
-			in.skip("users, '%s': its limits; Drover has none for a user", u.Name)
-		}
+		d.Limits = append(d.Limits, u.Limits.records(meta.Tenant{User: u.Name})...)
 		if auth.RoleOf(u.Tags) == auth.None && (slices.Contains(u.Tags, "management") || slices.Contains(u.Tags, "policymaker")) {
 			in.skip("users, '%s': its access over HTTP, which here takes the tag 'monitoring' or 'administrator'; AMQP works", u.Name)
 		}
@@ -195,17 +201,10 @@ func (in *importer) access(d *meta.Definitions) {
 	section(in, "permissions", func(p Permission) error { return keep(&d.Permissions, meta.Permission(p), nil) })
 }
 
-func filled(limits any) bool {
-	object, _ := limits.(map[string]any)
-	list, _ := limits.([]any)
-	return len(object)+len(list) > 0
-}
-
 // skipRest lists every item of the sections that remain. What is not a list only describes the file.
 func (in *importer) skipRest() {
 	reasons := map[string]string{
 		"topic_permissions": "Drover has no topic permissions, so this user is NOT restricted by routing key",
-		"parameters":        "Drover has no shovels, federation, operator policies or vhost limits",
 		"global_parameters": "Drover has no global parameters",
 		"vhosts":            "this is an import into one vhost",
 		"users":             "this is an import into one vhost",

@@ -27,6 +27,8 @@ type API struct {
 	Metadata      ask.Metadata
 	Queues        Queues
 	Connections   Connections
+	// ImportBytesMax bounds a file of definitions. Zero means DefinitionsBytesMax.
+	ImportBytesMax int64
 }
 
 // Connections are this node's AMQP clients.
@@ -44,7 +46,7 @@ type Queues interface {
 // Handler serves /api/, behind the gate.
 func (a *API) Handler(gate web.Gate) http.Handler {
 	mux := http.NewServeMux()
-	for _, route := range slices.Concat(a.clusterRoutes(), a.queueRoutes(), a.exchangeRoutes(), a.accessRoutes(), a.definitionRoutes()) {
+	for _, route := range slices.Concat(a.clusterRoutes(), a.queueRoutes(), a.exchangeRoutes(), a.accessRoutes(), a.limitRoutes(), a.definitionRoutes()) {
 		mux.Handle(route.Pattern, gate.Require(route.Role, route.Handler))
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
@@ -95,6 +97,7 @@ func (a *API) definitionsIn(r *http.Request, withQueues bool) (*meta.Definitions
 		VHosts:      []string{name},
 		Users:       d.Users,
 		Permissions: where(d.Permissions, func(p meta.Permission) bool { return p.VHost == name }),
+		Limits:      where(d.Limits, func(l meta.Limit) bool { return l.Tenant.VHost == name }),
 		Policies:    where(d.Policies, func(p meta.Policy) bool { return p.VHost == name }),
 		Exchanges:   where(d.Exchanges, func(x meta.Exchange) bool { return x.VHost == name }),
 		Queues:      where(d.Queues, func(q *meta.Queue) bool { return q.VHost == name }),
@@ -118,6 +121,9 @@ func (a *API) put(r *http.Request, cmd meta.Command, existed bool) (any, error) 
 	result, err := a.Metadata.Do(r.Context(), cmd)
 	return created(result.Changed && !existed), err
 }
+
+// by names who made a request, for the audit list.
+func by(r *http.Request) string { return web.User(r).Name }
 
 func created(made bool) web.Empty {
 	if made {

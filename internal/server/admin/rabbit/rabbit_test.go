@@ -121,7 +121,7 @@ func TestMovingIn(t *testing.T) {
 	}
 	c := admintest.New(t, 3, 1, 0)
 	first := importFile(t, c, string(file))
-	left := []string{"'shop': its limits", "'viewer': its access over HTTP", "'odd': unknown hashing", "'cluster_name'", "'to-backup'",
+	left := []string{"'viewer': its access over HTTP", "'odd': unknown hashing", "'cluster_name'", "'to-backup'",
 		"NOT restricted", "user 'odd'", "'federate'", "queue 'events'", "queue 'urgent'", "exchange 'later'", "to 'events'"}
 	for _, text := range left {
 		if !strings.Contains(strings.Join(first.Skipped, "\n"), text) {

@@ -6,9 +6,11 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/net/strangers"
 )
 
 // ErrNotInitialised is the answer of a node that knows of no cluster.
@@ -34,7 +36,11 @@ func NotJoined(remembered *meta.Cluster) *Error {
 type Gate struct {
 	Cluster  func() *meta.Cluster
 	Verifier *auth.Verifier
+	Turns    *Turns
 }
+
+// loginPatience is how long a login waits for its turn.
+const loginPatience = 10 * time.Second
 
 type userKey struct{}
 
@@ -55,7 +61,12 @@ func (g Gate) Require(role auth.Role, next http.Handler) http.Handler {
 			Fail(w, err)
 			return
 		}
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), userKey{}, user)))
+		giveBack, ok := g.Turns.take(r.Context(), user.Name)
+		if !ok {
+			return
+		}
+		defer giveBack()
+		visitorOf(r).asUser(func() { next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), userKey{}, user))) })
 	})
 }
 
@@ -71,11 +82,19 @@ func (g Gate) login(r *http.Request, role auth.Role) (meta.User, *Error) {
 	if !ok {
 		return meta.User{}, Errorf(http.StatusUnauthorized, "a login is needed")
 	}
+	from := strangers.Origin(r.RemoteAddr)
 	if name == "guest" && !local(r) {
+		g.Verifier.NoteFailure(from, name)
 		return meta.User{}, Errorf(http.StatusUnauthorized, "guest may log in only at localhost, from the same machine")
 	}
 	user, known := cluster.User(name)
-	if !g.Verifier.Verify(r.Context(), name, user.PasswordHash, password) || !known {
+	ctx, cancel := context.WithTimeout(r.Context(), loginPatience)
+	defer cancel()
+	verified := g.Verifier.Verify(ctx, from, name, user.PasswordHash, password) && known
+	if !verified && ctx.Err() != nil {
+		return meta.User{}, Errorf(http.StatusTooManyRequests, "too many logins from %s are failing; try again later", from)
+	}
+	if !verified {
 		return meta.User{}, Errorf(http.StatusUnauthorized, "wrong user name or password")
 	}
 	if auth.RoleOf(user.Tags) < role {

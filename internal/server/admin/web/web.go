@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/health"
@@ -53,6 +54,8 @@ func (f Func) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func write(w http.ResponseWriter, status int, doc any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
+	// A client that does not read must not keep its turn. Only tests' writers cannot do this.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferLimit))
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(doc) // It fails only if the client has gone.
 }
@@ -85,6 +88,7 @@ var codes = map[int]string{
 	http.StatusMethodNotAllowed:      "method_not_allowed",
 	http.StatusConflict:              "refused",
 	http.StatusRequestEntityTooLarge: "too_large",
+	http.StatusTooManyRequests:       "too_many_requests",
 	http.StatusInternalServerError:   "internal_error",
 	http.StatusServiceUnavailable:    CodeUnavailable,
 }

@@ -1,0 +1,58 @@
+package amqp
+
+const (
+	// FrameBytesMax is the largest frame_max that Drover agrees to.
+	FrameBytesMax = 128 << 10
+	// HeaderBytesMax is the largest Header that can be delivered, since a header cannot be split.
+	HeaderBytesMax = FrameBytesMax - HeaderFrameOverhead
+	// HeaderFrameOverhead is what a frame adds to a Header.
+	HeaderFrameOverhead = FrameOverhead + 12
+	// ArgumentsBytesMax bounds the arguments of a queue, an exchange or a binding, as they
+	// are on the wire. Nodes keep them in memory for as long as the thing exists.
+	ArgumentsBytesMax = 4 << 10
+)
+
+// CheckArguments refuses arguments that are too large to keep.
+func CheckArguments(args Table) *Error {
+	if len(args) == 0 {
+		return nil
+	}
+	encoded, err := args.MarshalBinary()
+	if err != nil {
+		return Errorf(PreconditionFailed, "invalid arguments: %v", err)
+	}
+	if len(encoded) > ArgumentsBytesMax {
+		return Errorf(PreconditionFailed, "the arguments take %d bytes, and may take at most %d", len(encoded), ArgumentsBytesMax)
+	}
+	return nil
+}
+
+// MemoryBytes estimates what the table takes in memory, which can be fifty times its size on the wire.
+func (t Table) MemoryBytes() int64 {
+	const mapBytes, fieldBytes = 320, 48
+	if len(t) == 0 {
+		return fieldBytes
+	}
+	total := int64(mapBytes)
+	for key, v := range t {
+		total += fieldBytes + int64(len(key)) + valueBytes(v)
+	}
+	return total
+}
+
+func valueBytes(v any) int64 {
+	total := int64(32)
+	switch v := v.(type) {
+	case string:
+		total += int64(len(v))
+	case []byte:
+		total += int64(len(v))
+	case Table:
+		total += v.MemoryBytes()
+	case []any:
+		for _, item := range v {
+			total += valueBytes(item)
+		}
+	}
+	return total
+}

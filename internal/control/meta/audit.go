@@ -1,0 +1,47 @@
+package meta
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// auditMax bounds the operators' commands that are remembered, and loginsMax the entries
+	// about failed logins. They are kept apart, so that a stranger cannot push out the former.
+	auditMax  = 5000
+	loginsMax = 1000
+)
+
+// AuditEntry records an operator's command that changed something, or logins that failed.
+type AuditEntry struct {
+	Time   time.Time `json:"time"`
+	By     string    `json:"by"`
+	Action string    `json:"action"`
+	Nodes  []string  `json:"nodes,omitempty"`
+}
+
+// NoteLogins adds a node's failed logins to the audit list.
+type NoteLogins struct{ Entries []AuditEntry }
+
+func (c NoteLogins) apply(s *State) (Result, *Error) {
+	for _, e := range c.Entries {
+		e.Time = s.now
+		s.logins = append(s.logins[max(0, len(s.logins)+1-loginsMax):], e)
+	}
+	return Result{Changed: true}, nil
+}
+
+func (s *State) note(by, action string, nodes []string) {
+	e := AuditEntry{s.now, by, action, nodes}
+	s.audit = append(s.audit[max(0, len(s.audit)+1-auditMax):], e)
+	s.changes.Audit = append(s.changes.Audit, e)
+}
+
+// Audit returns the latest operators' commands and failed logins, oldest first.
+func (s *State) Audit() []AuditEntry {
+	all := slices.Concat(s.audit, s.logins)
+	if len(s.logins) > 0 {
+		slices.SortStableFunc(all, func(a, b AuditEntry) int { return a.Time.Compare(b.Time) })
+	}
+	return all
+}

@@ -1,0 +1,210 @@
+package meta
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// LimitKind is what a Limit counts. The names are RabbitMQ's, but for MaxStoredBytes.
+type LimitKind string
+
+// The kinds of limit. Each counts over the whole cluster.
+const (
+	MaxConnections LimitKind = "max-connections"
+	MaxChannels    LimitKind = "max-channels"
+	MaxQueues      LimitKind = "max-queues"
+	// MaxStoredBytes counts the messages in a vhost's queues, each queue's once however many copies it has.
+	MaxStoredBytes LimitKind = "max-stored-bytes"
+)
+
+// Tenant is what a Limit applies to: a vhost or a user. Exactly one field is set.
+type Tenant struct {
+	VHost string `cbor:"1,keyasint,omitempty"`
+	User  string `cbor:"2,keyasint,omitempty"`
+}
+
+func (t Tenant) String() string {
+	if t.User != "" {
+		return fmt.Sprintf("user %q", t.User)
+	}
+	return fmt.Sprintf("vhost %q", t.VHost)
+}
+
+// Compare orders tenants, the vhosts first.
+func (t Tenant) Compare(u Tenant) int {
+	return cmp.Or(cmp.Compare(t.User, u.User), cmp.Compare(t.VHost, u.VHost))
+}
+
+// Kinds returns the limits that the tenant can have.
+func (t Tenant) Kinds() []LimitKind {
+	if t.User != "" {
+		return []LimitKind{MaxConnections, MaxChannels}
+	}
+	return []LimitKind{MaxConnections, MaxChannels, MaxQueues, MaxStoredBytes}
+}
+
+// Limit is an operator's bound on a tenant. As in RabbitMQ, a negative Value is no bound.
+type Limit struct {
+	Tenant Tenant
+	Kind   LimitKind
+	Value  int64
+}
+
+func compareLimits(a, b Limit) int {
+	return cmp.Or(a.Tenant.Compare(b.Tenant), cmp.Compare(a.Kind, b.Kind))
+}
+
+// Limit returns a tenant's bound of one kind, if it has one.
+func (a *Access) Limit(t Tenant, kind LimitKind) (value int64, bounded bool) {
+	if a == nil {
+		return 0, false
+	}
+	l, ok := find(a.Limits, Limit{Tenant: t, Kind: kind}, compareLimits)
+	return l.Value, ok && l.Value >= 0
+}
+
+// Usage is what a tenant has of the things that the metadata does not record.
+type Usage struct {
+	_                     struct{} `cbor:",toarray"`
+	Tenant                Tenant
+	Connections, Channels int64
+	StoredBytes           int64
+}
+
+// SetLimit adds or replaces a limit or, with Clear, removes it.
+type SetLimit struct {
+	Limit Limit
+	Clear bool
+	By    string
+}
+
+func (c SetLimit) apply(s *State) (Result, *Error) {
+	l := c.Limit
+	if err := s.checkTenant(l.Tenant); err != nil {
+		return Result{}, err
+	}
+	if !slices.Contains(l.Tenant.Kinds(), l.Kind) {
+		return Result{}, Errorf(Invalid, "%v cannot have the limit %q: choose from %v", l.Tenant, l.Kind, l.Tenant.Kinds())
+	}
+	old, existed := find(s.access.Limits, l, compareLimits)
+	switch {
+	case c.Clear && existed:
+		s.editAccess(func(a *Access) { a.Limits = without(a.Limits, func(l Limit) bool { return l == old }) })
+		s.note(c.By, fmt.Sprintf("clear limit %s of %v", l.Kind, l.Tenant), nil)
+	case !c.Clear && old != l:
+		s.editAccess(func(a *Access) { a.Limits = with(a.Limits, l, compareLimits) })
+		s.note(c.By, fmt.Sprintf("set limit %s of %v to %d", l.Kind, l.Tenant, l.Value), nil)
+	default:
+		return Result{}, nil
+	}
+	return Result{Changed: true}, nil
+}
+
+func (s *State) checkTenant(t Tenant) *Error {
+	if t.User == "" {
+		_, err := s.vhost(t.VHost)
+		return err
+	}
+	if _, ok := s.access.User(t.User); !ok || t.VHost != "" {
+		return Errorf(NotFound, "no user '%s'", t.User)
+	}
+	return nil
+}
+
+// QuarantineQueue is the queue of each vhost that takes the dead letters which cannot be
+// passed on. It is declared when it is first needed, and no limit refuses it.
+const QuarantineQueue = "amq.quarantine"
+
+const (
+	// These bound what one command, or one lease, makes the loop do.
+	bindingsPerExchangeMax    = 250_000
+	bindingsPerDestinationMax = 65_536
+	// policySizeMax bounds the patterns of a vhost together, which every declaration is matched
+	// against. policyStepsMax bounds matching one new pattern against every queue.
+	policySizeMax  = 10_000
+	policyStepsMax = 200_000_000
+
+	// What the catalog takes in memory, roughly, beyond names and arguments.
+	queueBytes     = 1 << 10
+	copyBytes      = 11 << 10 // on the node that has the copy
+	exchangeBytes  = 1 << 10
+	bindingBytes   = 1 << 10
+	topicWordBytes = 400
+)
+
+// weight is what some of the catalog takes in memory. A voter holds all of its
+// records, and about its share of its queues' copies.
+type weight struct{ recordBytes, copies int64 }
+
+func (w weight) bytes(nodes int) int64 {
+	return w.recordBytes + w.copies*copyBytes/int64(max(nodes, 1))
+}
+
+func (q *Queue) weight() weight {
+	return weight{queueBytes + int64(len(q.Name)) + q.Args.MemoryBytes(), int64(q.Copies)}
+}
+
+func (e *Exchange) weight() weight {
+	return weight{recordBytes: exchangeBytes + int64(len(e.Name)) + e.Args.MemoryBytes()}
+}
+
+// weight counts the metadata's record and a leaseholder's index, which may be on one node.
+func (b *Binding) weight(from *exchange) weight {
+	bytes := bindingBytes + 2*int64(len(b.Source)+len(b.Destination)+len(b.Key)) + 3*b.Args.MemoryBytes()
+	if from.Type == "topic" {
+		bytes += topicWordBytes * int64(strings.Count(b.Key, "."))
+	}
+	return weight{recordBytes: bytes}
+}
+
+// weigh adds something to the catalog's weight, or with a sign of -1 takes it out.
+func (s *State) weigh(v *vhost, w weight, sign int64) {
+	for _, total := range []*weight{&s.weight, &v.weight} {
+		total.recordBytes += sign * w.recordBytes
+		total.copies += sign * w.copies
+	}
+}
+
+// checkRoom refuses to add to a catalog that has reached the bound which came with the entry.
+// A vhost with less than an equal share may take it a quarter further.
+func (s *State) checkRoom(v *vhost, name string) *Error {
+	limit := s.catalogBytesMax
+	if limit == 0 || s.weight.bytes(1) < limit {
+		return nil
+	}
+	nodes := 0
+	for _, n := range s.nodes {
+		if !n.Unwanted() {
+			nodes++
+		}
+	}
+	total, own := s.weight.bytes(nodes), v.weight.bytes(nodes)
+	if total < limit || own < limit/int64(len(s.vhosts)) && total < limit+limit/4 {
+		return nil
+	}
+	return Errorf(Precondition, "the cluster has no memory for more queues, exchanges or bindings: they take %d MiB on a node, "+
+		"%d MiB of it for vhost '%s'. Delete some, or raise --memory-limit", total>>20, own>>20, name)
+}
+
+func (s *State) checkNewQueue(v *vhost, c DeclareQueue) *Error {
+	if c.Name == QuarantineQueue {
+		return nil
+	}
+	limit, bounded := s.access.Limit(Tenant{VHost: c.VHost}, MaxQueues)
+	if _, replaces := v.queues[c.Name]; bounded && !replaces && int64(len(v.queues)) >= limit {
+		return Errorf(Precondition, "cannot declare queue '%s': queue limit in vhost '%s' (%d) is reached", c.Name, c.VHost, limit)
+	}
+	return s.checkRoom(v, c.VHost)
+}
+
+func (s *State) checkNewBinding(v *vhost, from *exchange, b *Binding) *Error {
+	switch {
+	case from.bindings.Len() >= bindingsPerExchangeMax:
+		return Errorf(Precondition, "exchange '%s' in vhost '%s' has %d bindings, which is the limit", b.Source, b.VHost, bindingsPerExchangeMax)
+	case len(v.inbound[destination{b.Destination, b.ToExchange}]) >= bindingsPerDestinationMax:
+		return Errorf(Precondition, "%d bindings lead to '%s' in vhost '%s', which is the limit", bindingsPerDestinationMax, b.Destination, b.VHost)
+	}
+	return s.checkRoom(v, b.VHost)
+}

@@ -1,0 +1,91 @@
+package broker
+
+import (
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// What things cost in memory for as long as they are open, the gateway's part included.
+const (
+	connectionBytes = 24 << 10
+	channelBytes    = 2 << 10
+	consumerBytes   = 2 << 10
+)
+
+// standingBytesMin is room for a few hundred clients, however small the node.
+const standingBytesMin = 8 << 20
+
+// stand charges the connection for something that it opens. Waiting would not help,
+// since only clients can close things, so a tenant that has had its share is refused.
+func (c *Conn) stand(bytes int64, what string) *amqp.Error {
+	if c.trusted || c.standing.Take(bytes) {
+		return nil
+	}
+	return amqp.Errorf(amqp.ResourceError, "this node has no memory for another %s of user '%s' in vhost '%s'", what, c.user, c.vhost)
+}
+
+// Admit counts a client's connection against the node's memory and the limits of its
+// user and vhost. After an error the caller must Close.
+func (c *Conn) Admit(done func(*amqp.Error)) {
+	if err := c.stand(connectionBytes, "connection"); err != nil {
+		done(err)
+		return
+	}
+	c.b.tenants.admit(claim{c, meta.MaxConnections, func(err *amqp.Error) {
+		c.admitted = err == nil
+		if c.closed.begun {
+			c.releaseAdmission()
+		}
+		done(err)
+	}})
+}
+
+func (c *Conn) releaseAdmission() {
+	if c.admitted {
+		c.admitted = false
+		c.b.tenants.release(c, meta.MaxConnections)
+	}
+}
+
+// NotifyBlocked has f told why the connection's vhost takes no publishes, and "" when it does
+// again. The broker holds back those that it has, but only the caller can stop reading more.
+// Like a Sink, f must not call back.
+func (c *Conn) NotifyBlocked(f func(reason string)) {
+	c.blocked = f
+	f(c.vhostTenant.full)
+}
+
+// Admit is Conn.Admit for a channel. It must be the channel's first operation.
+func (ch *Channel) Admit(done func(*amqp.Error)) {
+	ch.perform(done, func(done func(*amqp.Error)) {
+		if err := ch.stand(channelBytes, "channel"); err != nil {
+			done(err)
+			return
+		}
+		ch.b.tenants.admit(claim{ch.conn, meta.MaxChannels, func(err *amqp.Error) {
+			ch.admitted = err == nil
+			done(err)
+		}})
+	})
+}
+
+func (ch *Channel) stand(bytes int64, what string) *amqp.Error {
+	err := ch.conn.stand(bytes, what)
+	if err == nil {
+		ch.standingBytes += bytes
+	}
+	return err
+}
+
+func (ch *Channel) unstand(bytes int64) {
+	ch.standingBytes -= bytes
+	ch.conn.standing.Give(bytes)
+}
+
+// releaseAdmission gives back all that a finished channel was charged.
+func (ch *Channel) releaseAdmission() {
+	ch.unstand(ch.standingBytes)
+	if ch.admitted {
+		ch.b.tenants.release(ch.conn, meta.MaxChannels)
+	}
+}

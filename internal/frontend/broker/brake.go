@@ -1,0 +1,118 @@
+package broker
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/fair"
+)
+
+// The caller of Publish pays for a message once. What routing makes of it is known only
+// afterwards, and can be a million times more: a walk of many steps, a record for each of
+// many queues, a question to the metadata for each of many names. A brake charges that to
+// the publisher, and makes its later letters wait in line while it, or its vhost, has too much.
+
+const (
+	// legBytes is what one more queue adds to a publish, until that queue has answered.
+	legBytes = 256
+	// lookupBytes is charged for a question to the metadata. It stands for the leader's work too.
+	lookupBytes = 8 << 10
+	// lightBytes is what a publisher may hold without waiting behind heavier ones.
+	lightBytes = 64 << 10
+
+	// Work is counted in the steps of package routing, and forgiven after workPeriod. So a
+	// turn of the loop holds about workStepsMax of it, and one more walk for each vhost.
+	workStepsMax = 100_000
+	workPeriod   = time.Millisecond
+	lightSteps   = 2_000
+	// legSteps is the work of handing a letter to one more queue.
+	legSteps = 50
+	// freeSteps is the work that the caller's own charge for a publish covers.
+	freeSteps = 200
+)
+
+// brakes are the accounts that all publishers share.
+type brakes struct {
+	memory, work *fair.Account
+	worked       []work // in this workPeriod
+}
+
+func newBrakes(memoryBytes int64) brakes {
+	return brakes{memory: fair.NewAccount(memoryBytes, min(lightBytes, memoryBytes/16)), work: fair.NewAccount(workStepsMax, lightSteps)}
+}
+
+// brake is one publisher's part of the accounts.
+type brake struct {
+	b            *Broker
+	memory, work fair.Holder
+	resume       func()
+
+	// engaged is set from when a letter has to wait until resume is called.
+	engaged bool
+	// passes lets the first letter after a wait go without asking again.
+	passes bool
+	// releasedAt is when the last wait ended.
+	releasedAt time.Duration
+}
+
+func (b *Broker) newBrake(vhost string, resume func()) brake {
+	return brake{b: b, memory: b.brakes.memory.Holder(vhost), work: b.brakes.work.Holder(vhost), resume: resume}
+}
+
+// allows reports whether a letter may be routed now. If not, resume is called later.
+func (k *brake) allows() bool {
+	switch {
+	case k.passes:
+		k.passes = false
+		return true
+	case k.engaged:
+	case !k.memory.Take(0):
+		k.await(&k.memory, lightBytes/4)
+	case !k.work.Take(0):
+		k.await(&k.work, lightSteps/4)
+	default:
+		return true
+	}
+	return false
+}
+
+// await asks for a deposit, so that room for one publisher does not wake them all. It is
+// returned once the publisher has had its turn, and has been charged for what it did.
+func (k *brake) await(h *fair.Holder, deposit int64) {
+	k.engaged = true
+	h.Wait(deposit, func() {
+		k.b.loop.Defer(func() {
+			k.engaged, k.releasedAt = false, k.b.loop.Now()
+			// Those that the memory account wakes together must still take turns at work.
+			k.passes = h == &k.work || k.work.Take(0)
+			k.resume()
+			k.passes = false
+			h.Give(deposit)
+		})
+	})
+}
+
+// noteWork charges for work that has been done.
+func (k *brake) noteWork(steps int) {
+	if steps <= freeSteps {
+		return
+	}
+	k.work.Force(int64(steps))
+	all := &k.b.brakes
+	all.worked = append(all.worked, work{k, int64(steps)})
+	if len(all.worked) == 1 {
+		k.b.loop.After(workPeriod, all.forgiveWork)
+	}
+}
+
+type work struct {
+	by    *brake
+	steps int64
+}
+
+func (all *brakes) forgiveWork() {
+	for _, w := range all.worked {
+		w.by.work.Give(w.steps)
+	}
+	clear(all.worked)
+	all.worked = all.worked[:0]
+}

@@ -1,0 +1,22 @@
+package strangers
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+)
+
+func TestAFloodEvictsOnlyItself(t *testing.T) {
+	room := NewRoom(4)
+	var evicted []string
+	enter := func(addr string) *Ticket { return room.Enter(addr, func() { evicted = append(evicted, addr) }) }
+	enter("192.0.2.1:1")
+	enter("192.0.2.2:1").Leave()
+	for port := range 5 {
+		enter(fmt.Sprintf("[2001:db8::%d]:1", port+1))
+	}
+	enter("192.0.2.2:2")
+	if want := []string{"[2001:db8::1]:1", "[2001:db8::2]:1", "[2001:db8::3]:1"}; !slices.Equal(evicted, want) {
+		t.Fatalf("evicted %v, want %v", evicted, want)
+	}
+}

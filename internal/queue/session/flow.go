@@ -1,0 +1,148 @@
+package session
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/fair"
+)
+
+// A session's window bounds what one queue costs. This file bounds what all of a
+// node's sessions cost together, with one fair.Account for each direction.
+//
+// Sending. A message that is routed to many queues is one allocation here, but each
+// session that sends it makes a copy, and so do the leader, its log and its followers.
+// So a command is charged from when it is sent until it is applied. That also bounds
+// the bytes that are ahead of anybody else's publish on the links and in the logs.
+//
+// Receiving. A delivery is charged until it is written to its client, and its record
+// until it is settled. A session that cannot pay drops the deliveries, as if they were
+// lost, and tells the leader to send no more. Once it can pay, it asks for them again.
+
+const (
+	// commandBytes is roughly what a command costs on its way, beyond its data.
+	commandBytes = 256
+	// unsettledBytes is what the records of one unsettled delivery take on this node.
+	unsettledBytes = 128
+	// lightBytes is what a session may hold without waiting behind heavier ones.
+	lightBytes = 256 << 10
+	// A session that had to wait is granted at least this much, so that it still sends and
+	// receives in batches.
+	sendingGrantBytes   = 64 << 10
+	receivingGrantBytes = 1 << 20
+	// stalledAfter is when a queue that answers nothing stops counting against the others.
+	// What was sent to it has been lost by then, or is on a disk.
+	stalledAfter = 5 * time.Second
+)
+
+// Limits bound what all of a client's sessions hold together. Zero means a default.
+type Limits struct {
+	SendingBytes, ReceivingBytes int64
+}
+
+func (l Limits) accounts() (sending, receiving *fair.Account) {
+	account := func(limit int64) *fair.Account { return fair.NewAccount(limit, min(lightBytes, limit/16)) }
+	return account(cmp.Or(l.SendingBytes, 64<<20)), account(cmp.Or(l.ReceivingBytes, 512<<20))
+}
+
+// purse is a session's part of an account.
+type purse struct {
+	fair.Holder
+	// creditBytes is the part of Held that was granted after a wait, and is not yet used.
+	creditBytes int64
+}
+
+// pay reports whether n was paid.
+func (p *purse) pay(n int64) bool {
+	switch {
+	case p.Waiting():
+		return false
+	case n <= p.creditBytes:
+		p.creditBytes -= n
+		return true
+	}
+	p.returnCredit()
+	return p.Take(n)
+}
+
+// await follows a pay that failed. It calls granted once the purse has a credit of n.
+func (p *purse) await(n int64, granted func()) {
+	p.Wait(n, func() {
+		p.creditBytes = n
+		granted()
+	})
+}
+
+func (p *purse) returnCredit() {
+	if unused := p.creditBytes; unused > 0 {
+		p.creditBytes = 0
+		p.Give(unused)
+	}
+}
+
+// refund gives back n, but never the credit.
+func (p *purse) refund(n int64) { p.Give(min(n, p.Held()-p.creditBytes)) }
+
+// withdraw gives up any wait, and what it was granted.
+func (p *purse) withdraw() {
+	p.StopWaiting()
+	p.returnCredit()
+}
+
+func (p *pending) costBytes() int64 { return commandBytes + int64(len(p.Data)) }
+
+func (s *session) payToSend(p *pending) bool {
+	paid := s.sending.pay(p.costBytes())
+	if !paid {
+		s.sending.await(max(p.costBytes(), sendingGrantBytes), s.sendingGranted)
+	}
+	return paid
+}
+
+func (s *session) sendingGranted() {
+	if s.sent == 0 { // The wait for the queue begins only now.
+		s.progressAt = s.client.loop.Now()
+		s.wakeBy(s.chaseAt())
+	}
+	s.flushSoon()
+}
+
+// awaitsItsTurn reports whether the queue is silent only because nothing could be sent to it.
+func (s *session) awaitsItsTurn() bool { return s.sent == 0 && s.sending.Waiting() }
+
+// unsend forgets the cost of what was sent, which is lost or is about to be sent again.
+func (s *session) unsend() {
+	s.sending.withdraw()
+	s.sending.Reset()
+}
+
+// payToReceive pays for an update's deliveries, or else pauses the session. The caller
+// refunds them once it has charged each to its consumer.
+func (s *session) payToReceive(n int64) bool {
+	paid := s.receiving.pay(n)
+	if !paid && !s.receiving.Waiting() {
+		s.receiving.await(max(n, receivingGrantBytes), s.receivingGranted)
+		s.owed.Rewind = true // The request will say that the session is paused.
+		s.flushSoon()
+	}
+	return paid
+}
+
+func (s *session) receivingGranted() {
+	s.owed.Rewind = true
+	s.flushSoon()
+	// The deliveries may never come: their consumers may have been cancelled meanwhile.
+	s.client.loop.After(retryAfter, s.receiving.returnCredit)
+}
+
+// charge notes what the consumer holds because of a delivery that was paid for.
+func (c *Consumer) charge(n int64) {
+	c.chargedBytes += n
+	c.session.receiving.Force(n)
+}
+
+func (c *Consumer) refund(n int64) {
+	n = min(n, c.chargedBytes)
+	c.chargedBytes -= n
+	c.session.receiving.refund(n)
+}

@@ -1,0 +1,130 @@
+package rabbit
+
+import (
+	"encoding/json"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/admin/web"
+)
+
+func (a *API) limitRoutes() []web.Route {
+	return []web.Route{
+		web.Get("/api/vhost-limits", a.fromCatalog(listVHostLimits)),
+		web.Get("/api/vhost-limits/{vhost}", a.fromCatalog(listVHostLimits)),
+		web.Admin("PUT /api/vhost-limits/{vhost}/{limit}", a.putLimit),
+		web.Admin("DELETE /api/vhost-limits/{vhost}/{limit}", a.deleteLimit),
+
+		web.Admin("GET /api/user-limits", a.fromCatalog(listUserLimits)),
+		web.Admin("GET /api/user-limits/{name}", a.fromCatalog(listUserLimits)),
+		web.Admin("PUT /api/user-limits/{name}/{limit}", a.putLimit),
+		web.Admin("DELETE /api/user-limits/{name}/{limit}", a.deleteLimit),
+	}
+}
+
+// Limits are those of one vhost or one user.
+type Limits struct {
+	VHost string      `json:"vhost,omitempty"`
+	User  string      `json:"user,omitempty"`
+	Value limitValues `json:"value"`
+}
+
+type limitValues map[meta.LimitKind]int64
+
+// UnmarshalJSON also reads the empty list that RabbitMQ writes for no limits.
+func (v *limitValues) UnmarshalJSON(b []byte) error {
+	var list []any
+	if json.Unmarshal(b, &list) == nil && len(list) == 0 {
+		return nil
+	}
+	return json.Unmarshal(b, (*map[meta.LimitKind]int64)(v))
+}
+
+func (v limitValues) records(t meta.Tenant) (limits []meta.Limit) {
+	for _, kind := range slices.Sorted(maps.Keys(v)) {
+		limits = append(limits, meta.Limit{Tenant: t, Kind: kind, Value: v[kind]})
+	}
+	return limits
+}
+
+// groupLimits gathers the limits of each tenant that keep accepts. They come in order of tenant.
+func groupLimits(limits []meta.Limit, keep func(meta.Tenant) bool) []Limits {
+	docs := []Limits{}
+	for i, l := range limits {
+		if !keep(l.Tenant) {
+			continue
+		}
+		if i == 0 || limits[i-1].Tenant != l.Tenant {
+			docs = append(docs, Limits{VHost: l.Tenant.VHost, User: l.Tenant.User, Value: limitValues{}})
+		}
+		docs[len(docs)-1].Value[l.Kind] = l.Value
+	}
+	return docs
+}
+
+func isVHost(t meta.Tenant) bool { return t.User == "" }
+
+func listVHostLimits(_ *http.Request, d *meta.Definitions) (any, error) {
+	return groupLimits(d.Limits, isVHost), nil
+}
+
+func listUserLimits(r *http.Request, d *meta.Definitions) (any, error) {
+	name := part(r, "name")
+	if name != "" && !slices.ContainsFunc(d.Users, func(u meta.User) bool { return u.Name == name }) {
+		return nil, notFound("user", name)
+	}
+	return groupLimits(d.Limits, func(t meta.Tenant) bool { return !isVHost(t) && (name == "" || t.User == name) }), nil
+}
+
+func limitInPath(r *http.Request) meta.Limit {
+	return meta.Limit{Tenant: meta.Tenant{VHost: part(r, "vhost"), User: part(r, "name")}, Kind: meta.LimitKind(part(r, "limit"))}
+}
+
+func (a *API) putLimit(r *http.Request) (any, error) {
+	var body struct{ Value *int64 }
+	if err := web.Read(r, web.BodyBytesMax, &body); err != nil {
+		return nil, err
+	}
+	if body.Value == nil {
+		return nil, badRequest(`the body must be like {"value": 100}`)
+	}
+	l := limitInPath(r)
+	l.Value = *body.Value
+	return a.put(r, meta.SetLimit{Limit: l, By: by(r)}, true)
+}
+
+func (a *API) deleteLimit(r *http.Request) (any, error) {
+	return a.delete(r, meta.SetLimit{Limit: limitInPath(r), Clear: true, By: by(r)})
+}
+
+// parameter is how a file of definitions holds a vhost's limits.
+type parameter struct {
+	Component string          `json:"component"`
+	VHost     string          `json:"vhost"`
+	Name      string          `json:"name"`
+	Value     json.RawMessage `json:"value"`
+}
+
+const vhostLimitsComponent = "vhost-limits"
+
+func limitParameters(limits []meta.Limit) []parameter {
+	return each(groupLimits(limits, isVHost), func(l Limits) parameter {
+		value, _ := json.Marshal(l.Value) // It holds nothing that could fail.
+		return parameter{vhostLimitsComponent, l.VHost, "limits", value}
+	})
+}
+
+// usersWithLimits is how a file of definitions holds users.
+func usersWithLimits(d *meta.Definitions) []User {
+	limits := map[string]limitValues{}
+	for _, l := range groupLimits(d.Limits, func(t meta.Tenant) bool { return !isVHost(t) }) {
+		limits[l.User] = l.Value
+	}
+	return each(d.Users, func(u meta.User) User {
+		doc := newUser(u)
+		doc.Limits = limits[u.Name]
+		return doc
+	})
+}

@@ -1,0 +1,36 @@
+package core
+
+// MemoryPlan divides a node's memory limit among the things that clients can make it hold.
+// Each part is the limit of a fair.Account, which one tenant can take to twice that. No
+// workload fills them all, but the rest must be left for the collector, the log's cache,
+// and the copies that a message passes through. docs/limits.md has the whole list.
+type MemoryPlan struct {
+	// Incoming is what clients have sent, or begun to, and have not had answered.
+	Incoming int64
+	// Standing is connections, channels and consumers.
+	Standing int64
+	// FanOut is the records of publishes that go to several queues.
+	FanOut int64
+	// Sending is what is on its way to queues. Each byte of it is copied about six
+	// times, on three nodes, and is ahead of everybody's next confirm.
+	Sending int64
+	// Reading is bodies that leaders have read from disk, and Receiving is
+	// deliveries that wait for a client.
+	Reading, Receiving int64
+	// Catalog is queues, exchanges and bindings.
+	Catalog int64
+}
+
+// PlanMemory divides a limit. The upper bounds are where more would only add latency.
+// A limit of zero gives the zero plan, in which each part has its default.
+func PlanMemory(limitBytes int64) MemoryPlan {
+	return MemoryPlan{
+		Incoming:  min(limitBytes/12, 1<<30),
+		Standing:  limitBytes / 8,
+		FanOut:    min(limitBytes/48, 512<<20),
+		Sending:   min(limitBytes/48, 64<<20),
+		Reading:   min(limitBytes/48, 64<<20),
+		Receiving: limitBytes / 12,
+		Catalog:   limitBytes / 4,
+	}
+}

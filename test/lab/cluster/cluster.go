@@ -53,6 +53,9 @@ type Config struct {
 	Binary  string `yaml:"-"`
 	Parent  string `yaml:"-"` // where to make the cluster's directory
 	Proxies bool   `yaml:"-"` // needed by Cut; they add a hop to all peer traffic
+	// Cgroup, if set, is where each node gets a cgroup with CgroupBytes of memory.
+	Cgroup      string `yaml:"-"`
+	CgroupBytes int64  `yaml:"-"`
 }
 
 // Cluster is a set of nodes, running or not.
@@ -296,5 +299,10 @@ func (c *Cluster) Stop() {
 // Close stops the cluster and removes its directory.
 func (c *Cluster) Close() error {
 	c.Stop()
+	for _, n := range c.Nodes() {
+		if c.Cgroup != "" {
+			os.Remove(n.cgroup())
+		}
+	}
 	return os.RemoveAll(c.Dir)
 }

@@ -47,6 +47,11 @@ type process struct {
 
 func (n *Node) address(port int) string { return fmt.Sprint(n.ip, ":", port) }
 
+// AMQPAddress, HTTPAddress and PeerAddress are the node's ports, as host:port.
+func (n *Node) AMQPAddress() string { return n.address(amqpPort) }
+func (n *Node) HTTPAddress() string { return n.address(httpPort) }
+func (n *Node) PeerAddress() string { return n.address(peerPort) }
+
 // AMQPURL is where clients connect.
 func (n *Node) AMQPURL() string {
 	return fmt.Sprintf("amqp://%s:%s@%s/", user, n.cluster.password, n.address(amqpPort))
@@ -89,6 +94,11 @@ func (n *Node) Start() error {
 		cmd.Env = append(cmd.Env, fmt.Sprint("DROVER_FAULT_DISK_BYTES=", c.Disks[slices.Index(inRack, n)%len(c.Disks)]))
 	}
 	cmd.Stdout, cmd.Stderr = log, log
+	if c.Cgroup != "" {
+		if err := n.confine(cmd); err != nil {
+			return err
+		}
+	}
 	if err := cmd.Start(); err != nil {
 		return err
 	}
@@ -190,6 +200,13 @@ func (n *Node) Terminate(timeout time.Duration) bool {
 		p.cmd.Process.Kill()
 		<-p.exited
 		return false
+	}
+}
+
+// Reload sends SIGHUP.
+func (n *Node) Reload() {
+	if p := n.running(); p != nil {
+		p.cmd.Process.Signal(syscall.SIGHUP) // fails only if it has just exited
 	}
 }
 

@@ -1,0 +1,189 @@
+package abuse
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	amqp "github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/test/lab/cluster"
+)
+
+const (
+	publishPeriod = 20 * time.Millisecond
+	probePeriod   = 200 * time.Millisecond
+	// newcomers is how many users log in for the first time, at even intervals of a flood.
+	newcomers        = 3
+	newcomerPassword = "a newcomer's password"
+)
+
+// bystander is an ordinary application, and an ordinary monitor, on every node.
+type bystander struct {
+	stopping chan struct{}
+	running  sync.WaitGroup
+
+	mu      sync.Mutex
+	verdict Verdict
+}
+
+func (s *Stage) startBystander(ctx context.Context) (*bystander, error) {
+	b := &bystander{stopping: make(chan struct{})}
+	for i := range newcomers {
+		if err := s.addUser(ctx, s.newcomer(i), newcomerPassword, "/"); err != nil {
+			return nil, err
+		}
+	}
+	for _, n := range s.Nodes() {
+		if err := b.startApplication(ctx, n); err != nil {
+			b.stop()
+			return nil, err
+		}
+		b.running.Go(func() { b.every(probePeriod, func() { b.probe(ctx, n) }) })
+	}
+	for i := range newcomers {
+		b.running.Go(func() {
+			select {
+			case <-time.After(s.config.Duration * time.Duration(i+1) / (newcomers + 1)):
+			case <-b.stopping:
+			}
+			b.logIn(s.Nodes()[0], s.newcomer(i))
+		})
+	}
+	return b, nil
+}
+
+func (s *Stage) newcomer(i int) string { return fmt.Sprintf("newcomer-%d-%d", s.acts, i) }
+
+func (b *bystander) stop() Verdict {
+	close(b.stopping)
+	b.running.Wait()
+	return b.verdict
+}
+
+func (b *bystander) every(period time.Duration, f func()) {
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			f()
+		case <-b.stopping:
+			return
+		}
+	}
+}
+
+// note records how long something took, and that it failed, if it did.
+func (b *bystander) note(worst *time.Duration, began time.Time, err error) {
+	const brokenMax = 5
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	*worst = max(*worst, time.Since(began))
+	if err != nil && len(b.verdict.Broken) < brokenMax {
+		b.verdict.Broken = append(b.verdict.Broken, "the bystander: "+err.Error())
+	}
+}
+
+// startApplication publishes through an exchange without waiting for confirms, and consumes.
+func (b *bystander) startApplication(ctx context.Context, n *cluster.Node) error {
+	conn, err := amqp.Dial(n.AMQPURL())
+	if err != nil {
+		return err
+	}
+	queue := "bystander-" + n.Name
+	ch, deliveries, err := subscribe(conn, queue)
+	if err != nil {
+		conn.Close()
+		return err
+	}
+	b.running.Go(func() {
+		defer conn.Close()
+		var confirming sync.WaitGroup
+		b.every(publishPeriod, func() {
+			began := time.Now()
+			d, err := ch.PublishWithDeferredConfirm("amq.direct", queue, false, false, amqp.Publishing{Body: make([]byte, 1024)})
+			confirming.Go(func() {
+				if err == nil {
+					err = awaitMessage(ctx, d, func() { b.note(&b.verdict.Confirm, began, nil) }, deliveries)
+				}
+				b.note(new(time.Duration), began, err)
+			})
+		})
+		confirming.Wait()
+	})
+	return nil
+}
+
+func subscribe(conn *amqp.Connection, queue string) (*amqp.Channel, <-chan amqp.Delivery, error) {
+	ch, err := conn.Channel()
+	if err != nil {
+		return nil, nil, err
+	}
+	_, err = ch.QueueDeclare(queue, true, false, false, false, nil)
+	if err := errors.Join(err, ch.QueueBind(queue, queue, "amq.direct", false, nil), ch.Confirm(false)); err != nil {
+		return nil, nil, err
+	}
+	deliveries, err := ch.Consume(queue, "", true, false, false, false, nil)
+	return ch, deliveries, err
+}
+
+// awaitMessage waits for a confirm, and then for one delivery.
+func awaitMessage(ctx context.Context, d *amqp.DeferredConfirmation, confirmed func(), deliveries <-chan amqp.Delivery) error {
+	ok, err := d.WaitContext(ctx)
+	if !ok {
+		return errors.Join(errors.New("a publish was not confirmed"), err)
+	}
+	confirmed()
+	select {
+	case _, ok = <-deliveries:
+	case <-ctx.Done():
+		ok = false
+	}
+	if !ok {
+		return errors.New("a message was not delivered")
+	}
+	return nil
+}
+
+func (b *bystander) logIn(n *cluster.Node, user string) {
+	began := time.Now()
+	conn, err := amqp.DialConfig("amqp://"+n.AMQPAddress(), amqp.Config{SASL: []amqp.Authentication{&amqp.PlainAuth{Username: user, Password: newcomerPassword}}})
+	b.note(&b.verdict.Login, began, err)
+	if err == nil {
+		conn.Close()
+	}
+}
+
+// prober makes a new connection for each request, as a load balancer does.
+var prober = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+
+// probe requires an answer. A node that is short of processor time may rightly say that it is not ready.
+func (b *bystander) probe(ctx context.Context, n *cluster.Node) {
+	for _, path := range []string{"/healthz", "/readyz", "/metrics"} {
+		began := time.Now()
+		status, err := get(ctx, "http://"+n.HTTPAddress()+path)
+		if err == nil && status != http.StatusOK && path != "/readyz" {
+			err = fmt.Errorf("%s of %s answered %d", path, n.Name, status)
+		}
+		b.note(&b.verdict.Probe, began, err)
+	}
+}
+
+func get(ctx context.Context, url string) (status int, _ error) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return 0, err
+	}
+	answer, err := prober.Do(r)
+	if err != nil {
+		return 0, err
+	}
+	defer answer.Body.Close()
+	_, err = io.Copy(io.Discard, answer.Body)
+	return answer.StatusCode, err
+}

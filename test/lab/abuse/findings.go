@@ -1,0 +1,338 @@
+package abuse
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	amqp "github.com/rabbitmq/amqp091-go"
+	"golang.org/x/sync/errgroup"
+)
+
+// Findings are attacks that once worked, and their nearest relatives.
+var Findings = []Act{
+	{"costly-route", costlyRoute},
+	{"costly-dead-letter", costlyDeadLetter},
+	{"dead-letter-cycle", deadLetterCycle},
+	{"dead-letter-headers", deadLetterHeaders},
+	{"large-arguments", largeArguments},
+	{"broadcast-many", broadcastMany},
+	{"broadcast-large", broadcastLarge},
+	{"broadcast-expires", broadcastExpires},
+	{"vhost-quota", vhostQuota},
+	{"unfinished-messages", unfinishedMessages},
+	{"deaf-consumers", deafConsumers},
+	{"http-headers", httpHeaders},
+	{"idle-sockets", idleSockets},
+	{"wrong-passwords", wrongPasswords},
+}
+
+const quarantine = "amq.quarantine"
+
+// bindHashes binds q0 to amq.topic with keys that any long routing key keeps partly matched.
+func bindHashes(c client, bindings int) error {
+	_, err := c.QueueDeclare("q0", true, false, false, false, nil)
+	for i := 0; i < bindings && err == nil; i++ {
+		key := []byte(strings.Repeat("#.", 126) + "x")
+		for bit := range 10 { // Keys that share no long prefix share no work.
+			key[2*bit] = "#*"[i>>bit&1]
+		}
+		err = c.QueueBind("q0", string(key), "amq.topic", i < bindings-1, nil)
+	}
+	return err
+}
+
+func manyLongKeys() amqp.Table {
+	return amqp.Table{"CC": slices.Repeat([]any{strings.Repeat(".", 254)}, 490)}
+}
+
+func costlyRoute(ctx context.Context, a *Attacker) error {
+	c, err := a.confirming(0)
+	if err != nil {
+		return err
+	}
+	if err := bindHashes(c, a.scaled(1000)); err != nil {
+		return err
+	}
+	m := amqp.Publishing{Headers: manyLongKeys()}
+	if err := wantRefusal(c.send(ctx, "amq.topic", "k", m, 1), amqp.PreconditionFailed, "too costly to route"); err != nil {
+		return err
+	}
+	a.flood(ctx, 30, func(ctx context.Context, i int) {
+		for c, err := a.connect(i); err == nil; c.Channel, err = c.conn.Channel() {
+			_ = errors.Join(c.Confirm(false), c.send(ctx, "amq.topic", "k", m, 1))
+		}
+	})
+	return nil
+}
+
+func costlyDeadLetter(ctx context.Context, a *Attacker) error {
+	const count = 20
+	c, err := a.confirming(0)
+	if err != nil {
+		return err
+	}
+	_, err = c.QueueDeclare("source", true, false, false, false, amqp.Table{"x-message-ttl": 0, "x-dead-letter-exchange": "amq.topic"})
+	if err := errors.Join(err, bindHashes(c, a.scaled(1000))); err != nil {
+		return err
+	}
+	if err := c.send(ctx, "", "source", amqp.Publishing{Headers: manyLongKeys()}, count); err != nil {
+		return err
+	}
+	return errors.Join(
+		await(ctx, "the messages are in quarantine", func() bool { return c.depth(quarantine) == count }),
+		a.awaitText(ctx, "/v1/status", `"quarantine"`))
+}
+
+// awaitText waits until the administrator is shown some text.
+func (a *Attacker) awaitText(ctx context.Context, path, want string) error {
+	return await(ctx, path+" has "+want, func() bool {
+		text, _ := a.stage.request(ctx, http.MethodGet, path, "")
+		return strings.Contains(text, want)
+	})
+}
+
+// deadLetterCycle starts one message among twelve queues that all dead-letter to each other.
+func deadLetterCycle(ctx context.Context, a *Attacker) error {
+	const copies = 11 * 10 * 9 // The next step, to eight queues, would pass the limit.
+	if err := a.fanOut("all", 12, amqp.Table{"x-message-ttl": 0, "x-dead-letter-exchange": "all"}); err != nil {
+		return err
+	}
+	c, err := a.confirming(0)
+	if err != nil {
+		return err
+	}
+	if err := c.send(ctx, "", "q0", amqp.Publishing{Body: make([]byte, 100)}, 1); err != nil {
+		return err
+	}
+	if err := await(ctx, "the copies are in quarantine", func() bool { return c.depth(quarantine) >= copies }); err != nil {
+		return err
+	}
+	if n := c.depth(quarantine); n != copies {
+		return fmt.Errorf("one message became %d, not %d", n, copies)
+	}
+	return nil
+}
+
+// deadLetterHeaders kills messages whose headers nearly fill a frame. Each must still be fetched.
+func deadLetterHeaders(ctx context.Context, a *Attacker) error {
+	c, err := a.confirming(0)
+	if err != nil {
+		return err
+	}
+	_, err1 := c.QueueDeclare("source", true, false, false, false, amqp.Table{"x-message-ttl": 0, "x-dead-letter-exchange": "amq.fanout"})
+	_, err2 := c.QueueDeclare("target", true, false, false, false, nil)
+	if err := errors.Join(err1, err2, c.QueueBind("target", "", "amq.fanout", false, nil)); err != nil {
+		return err
+	}
+	for queue, headers := range map[string]amqp.Table{"target": manyLongKeys(), quarantine: {"pad": strings.Repeat("x", 131_030)}} {
+		err := errors.Join(
+			c.send(ctx, "", "source", amqp.Publishing{Headers: headers}, 1),
+			await(ctx, "the message is in "+queue, func() bool { return c.depth(queue) == 1 }))
+		for attempt := 0; attempt < 2 && err == nil; attempt++ { // The second has a delivery count too.
+			var d amqp.Delivery
+			if d, _, err = c.Get(queue, false); err == nil {
+				err = d.Reject(true)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func largeArguments(ctx context.Context, a *Attacker) error {
+	c, err := a.connect(0)
+	if err != nil {
+		return err
+	}
+	_, err = c.QueueDeclare("large", true, false, false, false, amqp.Table{"pad": make([]any, 125_000)})
+	if err := wantRefusal(err, amqp.PreconditionFailed, "arguments"); err != nil {
+		return err
+	}
+	// The largest that are allowed, until the catalog is full.
+	err = a.fanOut("all", 1_000_000, amqp.Table{"pad": make([]any, 4000)})
+	return wantRefusal(err, amqp.PreconditionFailed, "no memory for more")
+}
+
+// broadcast is no attack at all, so it must succeed, and every consumer must then get its messages.
+func broadcast(ctx context.Context, a *Attacker, queues, count, bodyBytes int) error {
+	if err := a.fanOut("all", queues, nil); err != nil {
+		return err
+	}
+	c, err := a.confirming(0)
+	if err != nil {
+		return err
+	}
+	if err := c.send(ctx, "all", "", amqp.Publishing{Body: make([]byte, bodyBytes)}, count); err != nil {
+		return err
+	}
+	var consumers errgroup.Group
+	for i := range queues {
+		consumers.Go(func() error { return a.receive(ctx, queueName(i), count, bodyBytes) })
+	}
+	return consumers.Wait()
+}
+
+func (a *Attacker) receive(ctx context.Context, queue string, count, bodyBytes int) error {
+	c, err := a.connect(1)
+	if err != nil {
+		return err
+	}
+	defer c.conn.Close()
+	deliveries, err := c.Consume(queue, "", true, false, false, false, nil)
+	for i := 0; i < count && err == nil; i++ {
+		select {
+		case d := <-deliveries:
+			if len(d.Body) != bodyBytes || d.Redelivered {
+				err = fmt.Errorf("message %d of %s has %d bytes, and redelivered is %v", i+1, queue, len(d.Body), d.Redelivered)
+			}
+		case <-ctx.Done():
+			err = fmt.Errorf("%s delivered %d of %d", queue, i, count)
+		}
+	}
+	return err
+}
+
+func broadcastMany(ctx context.Context, a *Attacker) error {
+	return broadcast(ctx, a, a.scaled(1000), a.scaled(a.scaled(100)), 100<<10)
+}
+
+func broadcastLarge(ctx context.Context, a *Attacker) error {
+	return broadcast(ctx, a, a.scaled(200), 1, a.scaled(16<<20))
+}
+
+// broadcastExpires has many queues dead-letter a large message at the same moment.
+func broadcastExpires(ctx context.Context, a *Attacker) error {
+	queues := a.scaled(100)
+	c, err := a.confirming(0)
+	if err != nil {
+		return err
+	}
+	_, err = c.QueueDeclare("target", true, false, false, false, nil)
+	return errors.Join(err,
+		a.fanOut("all", queues, amqp.Table{"x-message-ttl": a.scaled(8000), "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "target"}),
+		c.send(ctx, "all", "", amqp.Publishing{Body: make([]byte, a.scaled(16<<20))}, 1),
+		await(ctx, "all have expired", func() bool { return c.depth("target") == queues }))
+}
+
+// vhostQuota floods a vhost that may store 20 messages in each of its queues.
+func vhostQuota(ctx context.Context, a *Attacker) error {
+	const queues, bodyBytes, room = 10, 100 << 10, 20
+	if err := errors.Join(a.limit(ctx, "max-stored-bytes", queues*bodyBytes*room), a.fanOut("all", queues, nil)); err != nil {
+		return err
+	}
+	c, err1 := a.confirming(0)
+	other, err2 := a.connect(1)
+	if err := errors.Join(err1, err2); err != nil {
+		return err
+	}
+	blocked, sent := c.conn.NotifyBlocked(make(chan amqp.Blocking, 100)), make(chan error, 1)
+	go func() { sent <- c.send(ctx, "all", "", amqp.Publishing{Body: make([]byte, bodyBytes)}, 10*room) }()
+	select {
+	case <-blocked:
+	case err := <-sent:
+		return fmt.Errorf("the publisher was never blocked: %v", err)
+	}
+	if err := a.awaitText(ctx, "/v1/status", `"vhost_full"`); err != nil {
+		return err
+	}
+	if n := other.depth("q0"); n > room+1 {
+		return fmt.Errorf("each queue has %d messages, and there is room for %d", n, room)
+	}
+	if err := a.limit(ctx, "max-stored-bytes", -1); err != nil {
+		return err
+	}
+	return <-sent
+}
+
+// unfinishedMessages begins four of the largest messages on each connection, and never ends them.
+func unfinishedMessages(ctx context.Context, a *Attacker) error {
+	const bodyBytes, frameBytes = 16 << 20, 64 << 10
+	a.flood(ctx, a.scaled(100), func(_ context.Context, _ int) {
+		c, err := a.connect(0)
+		for channel := 2; channel <= 4 && err == nil; channel++ {
+			_, err = c.conn.Channel()
+		}
+		for channel := 1; channel <= 4 && err == nil; channel++ {
+			part := frame(3, channel, make([]byte, frameBytes))
+			_, err = c.socket.Write(beginPublish(channel, bodyBytes))
+			for i := 1; i < bodyBytes/frameBytes && err == nil; i++ {
+				_, err = c.socket.Write(part)
+			}
+		}
+	})
+	return nil
+}
+
+// deafConsumers subscribe to many backlogs, and never read.
+func deafConsumers(ctx context.Context, a *Attacker) error {
+	queues := a.scaled(600)
+	c, err := a.confirming(0)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(a.fanOut("all", queues, nil), c.send(ctx, "all", "", amqp.Publishing{Body: make([]byte, 1<<20)}, 2)); err != nil {
+		return err
+	}
+	a.flood(ctx, 4, func(_ context.Context, first int) {
+		c, err := a.connect(0)
+		if err == nil {
+			c.socket.deaf.Store(true)
+		}
+		for i := first; i < queues && err == nil; i += 4 {
+			_, err = c.Consume(queueName(i), "", false, false, false, true, nil)
+		}
+	})
+	return nil
+}
+
+// keepOpen holds a connection on which it has sent something, and opens another if the node closes it.
+func (a *Attacker) keepOpen(ctx context.Context, addr string, send []byte) {
+	for ctx.Err() == nil {
+		s, err := a.dial(addr)
+		if err != nil {
+			return
+		}
+		_, _ = s.Write(send)
+		_, _ = io.Copy(io.Discard, s)
+		s.Close()
+	}
+}
+
+func httpHeaders(ctx context.Context, a *Attacker) error {
+	request := append([]byte("GET /healthz HTTP/1.1\r\nHost: h\r\n"), bytes.Repeat([]byte("a:\r\n"), 250_000)...)
+	a.flood(ctx, 480, func(ctx context.Context, i int) {
+		a.keepOpen(ctx, a.node(0).HTTPAddress(), request[:[]int{len(request), 20_000}[i%2]])
+	})
+	return nil
+}
+
+func idleSockets(ctx context.Context, a *Attacker) error {
+	n := a.node(0)
+	ports := []string{n.HTTPAddress(), n.AMQPAddress(), n.PeerAddress()}
+	a.flood(ctx, len(ports)*max(1100, a.scaled(2000)), func(ctx context.Context, i int) { a.keepOpen(ctx, ports[i%len(ports)], nil) })
+	return nil
+}
+
+func wrongPasswords(ctx context.Context, a *Attacker) error {
+	a.flood(ctx, 400, func(ctx context.Context, i int) {
+		for n := 0; ctx.Err() == nil; n++ {
+			guess := fmt.Sprint("guess ", i, n)
+			if i%2 == 0 {
+				_, _ = a.logIn(0, guess)
+				continue
+			}
+			login := base64.StdEncoding.EncodeToString([]byte(a.name + ":" + guess))
+			a.keepOpen(ctx, a.node(0).HTTPAddress(), []byte("GET /api/whoami HTTP/1.0\r\nAuthorization: Basic "+login+"\r\n\r\n"))
+		}
+	})
+	return a.awaitText(ctx, "/v1/audit", `failed login as user \"`+a.name)
+}

@@ -24,6 +24,14 @@ const (
 	workStepsMax = 100_000
 	workPeriod   = time.Millisecond
 	lightSteps   = 2_000
+	// Work of more than costlySteps is forgiven only after costlyStep for each, which is
+	// several times what it took. So even a flood of it leaves most turns short.
+	costlySteps = 100_000
+	costlyStep  = 200 * time.Nanosecond
+	// A waiter is granted a deposit, so that room for one does not wake them all. It
+	// is returned once the waiter has had its turn, and has been charged for what it did.
+	memoryDeposit = lightBytes / 4
+	workDeposit   = workStepsMax / 2
 	// legSteps is the work of handing a letter to one more queue.
 	legSteps = 50
 	// freeSteps is the work that the caller's own charge for a publish covers.
@@ -66,29 +74,32 @@ func (k *brake) allows() bool {
 		return true
 	case k.engaged:
 	case !k.memory.Take(0):
-		k.await(&k.memory, lightBytes/4)
+		k.engaged = true
+		k.memory.Wait(memoryDeposit, func() { k.b.loop.Defer(func() { k.awaitWork(memoryDeposit) }) })
 	case !k.work.Take(0):
-		k.await(&k.work, lightSteps/4)
+		k.engaged = true
+		k.awaitWork(0)
 	default:
 		return true
 	}
 	return false
 }
 
-// await asks for a deposit, so that room for one publisher does not wake them all. It is
-// returned once the publisher has had its turn, and has been charged for what it did.
-func (k *brake) await(h *fair.Holder, deposit int64) {
-	k.engaged = true
-	h.Wait(deposit, func() {
-		k.b.loop.Defer(func() {
-			k.engaged, k.releasedAt = false, k.b.loop.Now()
-			// Those that the memory account wakes together must still take turns at work.
-			k.passes = h == &k.work || k.work.Take(0)
-			k.resume()
-			k.passes = false
-			h.Give(deposit)
-		})
-	})
+// awaitWork is the second half of every wait. Neither half is asked for again once it has
+// been granted, so each wait ends with a letter routed, and waiters cannot chase each other.
+func (k *brake) awaitWork(depositBytes int64) {
+	release := func() {
+		k.engaged, k.passes, k.releasedAt = false, true, k.b.loop.Now()
+		k.resume()
+		k.passes = false
+		k.work.Give(workDeposit)
+		k.memory.Give(depositBytes)
+	}
+	if k.work.Take(workDeposit) {
+		k.b.loop.Defer(release)
+	} else {
+		k.work.Wait(workDeposit, func() { k.b.loop.Defer(release) })
+	}
 }
 
 // noteWork charges for work that has been done.
@@ -97,6 +108,10 @@ func (k *brake) noteWork(steps int) {
 		return
 	}
 	k.work.Force(int64(steps))
+	if steps > costlySteps {
+		k.b.loop.After(time.Duration(steps)*costlyStep, func() { k.work.Give(int64(steps)) })
+		return
+	}
 	all := &k.b.brakes
 	all.worked = append(all.worked, work{k, int64(steps)})
 	if len(all.worked) == 1 {

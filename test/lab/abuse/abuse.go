@@ -84,6 +84,8 @@ type Verdict struct {
 	Broken []string
 	// PeakBytes is the most memory that any node had resident.
 	PeakBytes int64
+	// LiveBytes is the most that a probe saw any node's collector keep.
+	LiveBytes int64
 	// These are the bystander's worst.
 	Confirm, Login, Probe time.Duration
 }
@@ -102,8 +104,8 @@ func (v Verdict) Missed() (missed []string) {
 }
 
 func (v Verdict) String() string {
-	text := fmt.Sprintf("%-28s %5.1f s  peak %4d MiB  confirm %4d ms  login %4d ms  probe %4d ms", v.Act, v.Took.Seconds(),
-		v.PeakBytes>>20, v.Confirm.Milliseconds(), v.Login.Milliseconds(), v.Probe.Milliseconds())
+	text := fmt.Sprintf("%-28s %5.1f s  peak %4d MiB  live %4d MiB  confirm %4d ms  login %4d ms  probe %4d ms", v.Act, v.Took.Seconds(),
+		v.PeakBytes>>20, v.LiveBytes>>20, v.Confirm.Milliseconds(), v.Login.Milliseconds(), v.Probe.Milliseconds())
 	return strings.Join(append([]string{text}, v.Broken...), "\n  BROKEN: ")
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -166,24 +167,34 @@ var prober = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 func (b *bystander) probe(ctx context.Context, n *cluster.Node) {
 	for _, path := range []string{"/healthz", "/readyz", "/metrics"} {
 		began := time.Now()
-		status, err := get(ctx, "http://"+n.HTTPAddress()+path)
+		status, body, err := get(ctx, "http://"+n.HTTPAddress()+path)
 		if err == nil && status != http.StatusOK && path != "/readyz" {
 			err = fmt.Errorf("%s of %s answered %d", path, n.Name, status)
 		}
 		b.note(&b.verdict.Probe, began, err)
+		b.noteHeap(body)
 	}
 }
 
-func get(ctx context.Context, url string) (status int, _ error) {
+func (b *bystander) noteHeap(metrics string) {
+	var live float64
+	_, text, _ := strings.Cut(metrics, "\ngo_gc_heap_live_bytes ")
+	fmt.Sscan(text, &live) // Other pages have none.
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.verdict.LiveBytes = max(b.verdict.LiveBytes, int64(live))
+}
+
+func get(ctx context.Context, url string) (status int, body string, _ error) {
 	r, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return 0, err
+		return 0, "", err
 	}
 	answer, err := prober.Do(r)
 	if err != nil {
-		return 0, err
+		return 0, "", err
 	}
 	defer answer.Body.Close()
-	_, err = io.Copy(io.Discard, answer.Body)
-	return answer.StatusCode, err
+	text, err := io.ReadAll(answer.Body)
+	return answer.StatusCode, string(text), err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
@@ -32,10 +33,14 @@ const copiesMax = 1000
 type courier struct {
 	b            *Broker
 	vhost, queue string
+	// memory counts the letters that are on their way, against the brake of later rounds.
+	memory fair.Holder
 }
 
 // Courier returns what carries the dead letters of q.
-func (b *Broker) Courier(q *meta.Queue) deadletter.Courier { return &courier{b, q.VHost, q.Name} }
+func (b *Broker) Courier(q *meta.Queue) deadletter.Courier {
+	return &courier{b, q.VHost, q.Name, b.brakes.memory.Holder(q.VHost)}
+}
 
 func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte) deadletter.Message {
 	return deadLetter(payload, c.queue, s, why, c.b.loop.Wall())
@@ -63,7 +68,9 @@ func (c *courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.S
 	if q, ok := c.b.metadata.Cached(c.vhost, to.Name); ok && q.Group == to.Group {
 		hint = q.Desired
 	}
+	c.memory.Force(2 * legBytes)
 	c.b.sessions.Queue(to.Group, hint).Of(c.vhost).Forward(m.Payload, m.BodyBytes, stamp, func(r queue.Result, err error) {
+		c.memory.Give(2 * legBytes)
 		switch err {
 		case session.ErrGone:
 			done(deadletter.Answer{Verdict: deadletter.Gone})

@@ -45,7 +45,8 @@ type reader struct {
 	contents assembler
 	batch    *batch[event]
 	// cause is the method that the frame being read belongs to, or zero. A refusal names it.
-	cause amqp.MethodID
+	cause        amqp.MethodID
+	hasProcessor bool
 
 	// All of these are charged to the budget. While the reader waits, it has no credit.
 	creditBytes int64 // not yet used
@@ -64,6 +65,7 @@ func (r *reader) run() error {
 	c := r.conn
 	defer r.refundAll()
 	for {
+		r.takeProcessor()
 		needBytes, refusal := r.parse()
 		if refusal != nil {
 			r.creditBytes -= itemBytes
@@ -82,6 +84,16 @@ func (r *reader) run() error {
 		if err := r.in.fill(needBytes, 2*c.terms.heartbeat); err != nil {
 			return err
 		}
+	}
+}
+
+// takeProcessor has a reader whose socket is full wait in line until its next post. Go
+// shares processors evenly among goroutines, so hundreds that always had input would
+// leave the loop and every quiet client waiting behind each of them in turn.
+func (r *reader) takeProcessor() {
+	if r.in.filled || r.contents.heldBytes > 0 {
+		r.conn.server.processors <- struct{}{}
+		r.hasProcessor = true
 	}
 }
 
@@ -234,6 +246,10 @@ func (r *reader) emit(e event) {
 // post brings the budget up to date, and hands the events so far to the loop.
 func (r *reader) post() {
 	c, b := r.conn, r.batch
+	if r.hasProcessor {
+		r.hasProcessor = false
+		<-c.server.processors
+	}
 	pinned := r.contents.heldBytes + r.frameBytes
 	c.budget.pin(pinned - r.pinnedBytes)
 	c.budget.add(-r.creditBytes - r.contents.freedBytes)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -88,9 +89,10 @@ type Server struct {
 	refusing      atomic.Bool
 	blockedReason atomic.Pointer[string]
 
-	accounts  accounts
-	lender    lender
-	strangers *strangers.Room
+	accounts   accounts
+	lender     lender
+	processors chan struct{} // one token for each busy reader that is parsing
+	strangers  *strangers.Room
 	// Clients decide how often there is something to log or to shed.
 	logLines, sheds *rate.Limiter
 
@@ -108,9 +110,10 @@ func New(o Options) *Server {
 	o = o.withDefaults()
 	s := &Server{
 		opts: o, connect: connectTo(o.Broker), conns: map[*conn]struct{}{},
-		lender:    make(lender, o.NodeBytesMax/4/largeBufferBytes),
-		strangers: strangers.NewRoom(min(strangersMax, int(o.NodeBytesMax/strangerBytes)+spareSockets/4)),
-		logLines:  rate.NewLimiter(10, 200), sheds: rate.NewLimiter(10, 1),
+		lender:     make(lender, o.NodeBytesMax/4/largeBufferBytes),
+		processors: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		strangers:  strangers.NewRoom(min(strangersMax, int(o.NodeBytesMax/strangerBytes)+spareSockets/4)),
+		logLines:   rate.NewLimiter(10, 200), sheds: rate.NewLimiter(10, 1),
 	}
 	s.accounts.memory = fair.NewAccount(o.NodeBytesMax, min(lightBytes, o.NodeBytesMax/16))
 	s.accounts.turn = fair.NewAccount(turnBytesMax, turnBytesMax/256)

@@ -2,7 +2,6 @@ package session
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/drover-mq/drover/internal/base/fair"
 )
@@ -30,9 +29,6 @@ const (
 	// receives in batches.
 	sendingGrantBytes   = 64 << 10
 	receivingGrantBytes = 1 << 20
-	// stalledAfter is when a queue that answers nothing stops counting against the others.
-	// What was sent to it has been lost by then, or is on a disk.
-	stalledAfter = 5 * time.Second
 )
 
 // Limits bound what all of a client's sessions hold together. Zero means a default.

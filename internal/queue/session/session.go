@@ -372,11 +372,9 @@ func (s *session) tick() {
 		s.wakeBy(now + retryAfter)
 		return
 	}
-	if now-s.progressAt >= stalledAfter {
-		s.sending.refund(s.sending.Held())
-	}
 	if s.pending.len > 0 && now-s.progressAt >= patience {
 		s.giveUp(now)
+		s.sending.refund(s.sending.Held()) // What was sent is lost by now, or is on a disk.
 	}
 	s.pending.shrink()
 	switch {

@@ -109,6 +109,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Copies on a live node do not keep up with their leaders", runbook: "docs/runbooks/warnings.md#copies_lagging"}
 
+      - alert: DroverCopiesMissing
+        expr: max by (job) (drover_warning{code="copies_missing"}) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Some queues have been short of a copy for a long time", runbook: "docs/runbooks/warnings.md#copies_missing"}
+
       - alert: DroverCopiesWaiting
         expr: drover_warning{code="copies_waiting"} == 1
         for: 1m

@@ -19,6 +19,8 @@ var (
 
 	CopiesLagging = define("copies_lagging", Degraded)
 
+	CopiesMissing = define("copies_missing", Degraded)
+
 	CopiesWaiting = define("copies_waiting", Degraded)
 
 	CutOff = define("cut_off", Critical)

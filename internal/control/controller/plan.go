@@ -20,6 +20,8 @@ const (
 	reviewPerQueue = 40 * time.Microsecond
 	// trafficSettles is how long after traffic was first spread the lower threshold applies.
 	trafficSettles = 40 * time.Second
+	// trafficLull is how long after a drain, a repair or a join traffic is left alone. Clients reconnect meanwhile.
+	trafficLull = 15 * time.Second
 )
 
 // planner runs one plan at a time, each on a state that holds all of the last.
@@ -43,6 +45,10 @@ type planner struct {
 
 	plannedAt        time.Duration
 	trafficSettlesAt time.Duration
+	// disturbed says that the moves under way follow a change of nodes. Traffic is
+	// spread again from trafficResumesAt.
+	disturbed        bool
+	trafficResumesAt time.Duration
 	// homeless, which is never altered, and missingBytes are from the last plan.
 	homeless     map[ident.Group]bool
 	missingBytes int64
@@ -84,6 +90,8 @@ func (p *planner) busyAbove() float64 {
 	switch {
 	case p.needed || !p.tracker.atRest() || p.tracker.degraded > 0 || p.state.Moves.MovesPaused:
 		return 0
+	case p.loop.Now() < p.trafficResumesAt:
+		return 0
 	case p.loop.Now() < p.trafficSettlesAt:
 		return placement.BusyStill
 	}
@@ -114,7 +122,7 @@ func (p *planner) plan() {
 		p.homeless, p.missingBytes = made.homeless, made.MissingBytes
 		if len(made.changes) > 0 {
 			p.log.Info("planned moves", "groups", len(made.changes), "cause", cause(p.needed, g, made))
-			p.needed = true
+			p.disturbed, p.needed = p.disturbed || p.needed, true
 		}
 		if made.SpreadTraffic && g.busyAbove == placement.BusyAtFirst {
 			p.trafficSettlesAt = p.loop.Now() + trafficSettles
@@ -165,6 +173,9 @@ func (p *planner) commit(commands [][]byte) {
 func (p *planner) noteProgress() {
 	if p.tracker.movesTotal > 0 && p.tracker.atRest() && p.planned() {
 		p.log.Info("moves are done", "groups", p.tracker.movesTotal, "took", (p.loop.Now() - p.tracker.movesBegan).Round(time.Millisecond))
-		p.tracker.movesTotal = 0
+		if p.disturbed {
+			p.trafficResumesAt = p.loop.Now() + trafficLull
+		}
+		p.tracker.movesTotal, p.disturbed = 0, false
 	}
 }

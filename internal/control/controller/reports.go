@@ -112,7 +112,9 @@ func (tr *tracker) believe(t *track, from ident.Node, report *meta.Report) {
 		v.leader, v.term, v.settled, v.moving = from, report.Term, report.Settled, report.Moving
 		v.reason, v.reasonNode = report.Reason, report.ReasonNode
 		v.bytes, v.bytesLeft, v.stats = report.Bytes, report.BytesLeft, report.Stats
-		v.growthBytes, v.load = report.GrowthBytes, report.Load
+		if report.Load != meta.UnknownLoad { // Otherwise the last leader's figures are the best there are.
+			v.growthBytes, v.load = report.GrowthBytes, report.Load
+		}
 		t.sample(&v, tr.loop.Now())
 	} else if v.leader == from {
 		v.leader = 0

@@ -40,6 +40,7 @@ type view struct {
 	degraded        bool             // a copy is wanted on a node that is down
 	stranded        bool             // a copy is wanted on a node that must lose it
 	full            bool             // a copy is wanted on a node that is up and full
+	short           bool             // a queue's voter is down
 	sharesRack      bool             // one rack has a majority of several desired copies
 }
 
@@ -128,9 +129,9 @@ func newTracker(t *term, roster *roster, proposer *proposer, publisher *publishe
 
 // tally holds sums over all views, which setView keeps current.
 type tally struct {
-	pending, running, unconfirmed, degraded, stranded, sharingRacks int
-	bytesLeft                                                       int64
-	totals                                                          meta.Totals
+	pending, running, unconfirmed, degraded, stranded, sharingRacks, short int
+	bytesLeft                                                              int64
+	totals                                                                 meta.Totals
 }
 
 func (t *tally) atRest() bool { return t.pending+t.running == 0 }
@@ -148,6 +149,7 @@ func (t *tally) add(v *view, sign int) {
 	count(&t.unconfirmed, v.pending() || !v.confirmed())
 	count(&t.degraded, v.degraded)
 	count(&t.stranded, v.stranded)
+	count(&t.short, v.short)
 	count(&t.sharingRacks, v.sharesRack)
 	if running {
 		t.bytesLeft += int64(sign) * v.bytesLeft
@@ -230,6 +232,7 @@ func (tr *tracker) assess(v *view) {
 			live++
 		}
 	}
+	v.short = live < len(voters) && v.record.Group != ident.MetaGroup
 	if len(voters) > 0 && live == 0 {
 		v.outage = reconcile.NoCopyReachable
 	} else if len(voters) > 0 && live <= len(voters)/2 {

@@ -65,6 +65,7 @@ func (in *inspector) checkWarnings() {
 		len(in.planner.homeless), humanize.IBytes(uint64(in.planner.missingBytes)))
 	rack, lack := in.irreparableRack()
 	w.Set(health.RackLossIrreparable, lack != "", "this cluster could not repair the loss of rack %s: %s", rack, lack)
+	w.Set(health.CopiesMissing, in.tracker.short > 0, "queues with a copy on a node that is down: %d", in.tracker.short)
 	w.Set(health.NodeDown, len(down) > 0, "nodes that are down or frozen: %s", firstFew(down))
 	w.Set(health.WrongRack, len(misplaced) > 0, "nodes whose --rack is not their rack, and is ignored: %s", firstFew(misplaced))
 	w.Set(health.RepairHeld, in.roster.repairHeld(), "%d of %d nodes are down, so none is replaced automatically", in.roster.vanished, in.roster.expected)

@@ -209,11 +209,14 @@ type Report struct {
 	Reason           reconcile.Reason
 	ReasonNode       ident.Node
 	Bytes, BytesLeft int64
-	// GrowthBytes and Load are as in placement.Queue.
+	// GrowthBytes and Load are as in placement.Queue, unless Load is UnknownLoad.
 	GrowthBytes, Load int64
 	Stats             queue.Stats
 	Sealed            bool
 }
+
+// UnknownLoad is reported by a leader that has yet to measure its queue.
+const UnknownLoad = -1
 
 // Vitals is what a node says about itself.
 type Vitals struct {

@@ -240,7 +240,7 @@ func (s *Steward) tend(w *group) {
 		s.move(w, g)
 	default:
 		s.admission.release(w)
-		w.appliedAtCheck = 0
+		w.appliedAtCheck, w.meter = 0, meter{}
 		s.follow(w, g)
 	}
 	s.reportIfChanged(w, g)

@@ -4,6 +4,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -12,6 +14,8 @@ const (
 	// smoothing is the weight of the newest sample in a Rate, which so follows a
 	// change within some ten seconds.
 	smoothing = 1.0 / 6
+	// samplesMin is how many a meter needs before it is believed.
+	samplesMin = 3
 	// growthHorizon is how far ahead a queue's growth is forecast: about as long
 	// as it takes to plan a move and carry it out.
 	growthHorizon = 10 * time.Second
@@ -29,17 +33,17 @@ const (
 // Rate is the smoothed rate at which a total grows. The zero value is ready for use.
 type Rate struct {
 	total, latest float64
-	started       bool
+	samples       int
 	PerSecond     float64
 }
 
 // Sample takes the total, a period after the last sample. One that has shrunk counts as unchanged.
 func (r *Rate) Sample(total float64, period time.Duration) {
-	if r.started {
+	if r.samples > 0 {
 		r.latest = max(total-r.total, 0) / period.Seconds()
-		r.PerSecond += (r.latest - r.PerSecond) * smoothing
+		r.PerSecond += (r.latest - r.PerSecond) * max(smoothing, 1/float64(r.samples)) // at first, the plain mean
 	}
-	r.total, r.started = total, true
+	r.total, r.samples = total, r.samples+1
 }
 
 // demand is what a queue asks of the nodes that hold it.
@@ -53,7 +57,8 @@ func (d demand) differs(o demand) bool {
 	return apart(d.bytes, o.bytes, 1<<20, 1.0/32) || apart(d.growthBytes, o.growthBytes, 1<<20, 1.0/4) || apart(d.load, o.load, 10, 1.0/8)
 }
 
-// meter measures a queue's demand. Every copy keeps one, so that a new leader knows it at once.
+// meter measures the demand of a queue while this node leads it. A follower could
+// not tell traffic from catching up.
 type meter struct {
 	work, backlog Rate
 	reported      demand
@@ -65,25 +70,24 @@ func (m *meter) sample(applied uint64, stats queue.Stats) {
 }
 
 func (m *meter) demand(bytes int64) demand {
+	if m.work.samples < samplesMin {
+		return demand{bytes: bytes, load: meta.UnknownLoad}
+	}
 	// A queue grows only if it has for a while, and still does.
 	growth := min(m.backlog.PerSecond, m.backlog.latest)
 	return demand{bytes, int64(growth * growthHorizon.Seconds()), int64(m.work.PerSecond)}
 }
 
-// measure samples every queue here, and reports those that it leads and whose demand has changed.
+// measure samples the queues that this node leads, and reports those whose demand has changed.
 func (s *Steward) measure() {
 	for _, g := range s.host.Replicas() {
-		stats, isQueue := s.queues.Stats(g.GroupID())
-		if !isQueue {
+		if !g.Leading() || g.GroupID() == ident.MetaGroup {
 			continue
 		}
+		stats, _ := s.queues.Stats(g.GroupID())
 		m := &s.group(g.GroupID()).meter
-		if self, _ := g.Config().Find(g.ID()); !self.Voter {
-			*m = meter{} // A learner's totals leap as it catches up.
-			continue
-		}
 		m.sample(g.Applied(), stats)
-		if g.Leading() && m.demand(g.Bytes()).differs(m.reported) {
+		if m.demand(g.Bytes()).differs(m.reported) {
 			s.feed.Changed(g.GroupID())
 		}
 	}

@@ -28,8 +28,10 @@ const (
 // A node is one `drover serve` command line and, at times, its process.
 type node struct {
 	name, rack, ip, dir string
+	marks               string // its machine's memory: this outlives a process, but not a reboot
 	retired, paused     bool
-	moves               int // how often its peer address has changed
+	moves               int   // how often its peer address has changed
+	logStart            int64 // where its present process began to write
 	cmd                 *exec.Cmd
 	exited              chan struct{}
 }
@@ -44,12 +46,16 @@ type run struct {
 	recorder
 	ctx         context.Context
 	drover, dir string
+	setting
 	subnet      string
+	marks       string // holds each node's
+	maySetAside bool   // a log was damaged, or an operator accepted a loss
 	repairAfter time.Duration
 	rng         *rand.Rand
 	net         *network
 	diary       io.Writer
 	nodes       []*node
+	lastStarted *node
 	size        atomic.Int32 // len(nodes), for clients
 	channels    atomic.Int32
 	clients     sync.WaitGroup
@@ -73,10 +79,14 @@ func (r *run) say(format string, args ...any) {
 
 func (r *run) path(name string) string { return filepath.Join(r.dir, name) }
 
+// faultFile is where a binary built with `-tags faults` looks for its orders.
+func (r *run) faultFile(n *node) string { return r.path(n.name + ".faults") }
+
 // nodeAt describes the node with that index, whether or not it exists.
 func (r *run) nodeAt(i int) *node {
 	name := fmt.Sprint("n", i+1)
-	return &node{name: name, rack: fmt.Sprint("r", i%racks+1), ip: fmt.Sprint(r.subnet, i+1), dir: r.path("data/" + name)}
+	return &node{name: name, rack: fmt.Sprint("r", i%racks+1), ip: fmt.Sprint(r.subnet, i+1), dir: r.path("data/" + name),
+		marks: filepath.Join(r.marks, name)}
 }
 
 func (r *run) add() *node {
@@ -90,7 +100,7 @@ func (r *run) add() *node {
 
 func (r *run) serveArgs(n *node) []string {
 	join := r.nodeAt(0).advertised()
-	for i := 1; i < firstNodes; i++ {
+	for i := 1; i < r.founders; i++ {
 		join += "," + r.nodeAt(i).advertised()
 	}
 	return []string{"serve", "--name", n.name, "--rack", n.rack, "--data", n.dir, "--secret-file", r.path("secret"),
@@ -104,12 +114,16 @@ func (r *run) launch(n *node, flags ...string) {
 	log, err := os.OpenFile(r.path(n.name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	must(err)
 	defer log.Close()
+	n.logStart, err = log.Seek(0, io.SeekEnd)
+	must(err)
+	r.lastStarted = n
 	args := append(r.serveArgs(n), "--stop-with-stdin")
 	for pair := range slices.Chunk(flags, 2) {
 		args[slices.Index(args, pair[0])+1] = pair[1]
 	}
 	cmd := exec.CommandContext(r.ctx, r.drover, args...)
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=2", "DROVER_MARK_DIR="+n.marks, "DROVER_FAULT_FILE="+r.faultFile(n))
+	cmd.Env = append(cmd.Env, r.env...)
 	cmd.Stdout, cmd.Stderr = log, log
 	_, err = cmd.StdinPipe()
 	must(err)
@@ -160,12 +174,64 @@ func reap(nodes ...*node) {
 	}
 }
 
-// stop ends a node politely.
-func (r *run) stop(n *node) {
-	r.say("stop %s", n)
-	n.signal(syscall.SIGTERM)
-	r.expect(ruleHang, n.name+" exits on SIGTERM", true, r.eventually(90*time.Second, n.gone), "")
-	reap(n)
+// stop ends the nodes together, politely.
+func (r *run) stop(nodes ...*node) {
+	r.say("stop %v", nodes)
+	began := r.now()
+	for _, n := range nodes {
+		n.signal(syscall.SIGTERM)
+	}
+	for _, n := range nodes {
+		r.expect(ruleHang, n.name+" exits on SIGTERM", true, r.eventually(90*time.Second, n.gone), "")
+	}
+	r.say("stopped in %v", r.now()-began)
+	reap(nodes...)
+}
+
+// reboot erases what stopped nodes have left in their machines' memory.
+func (r *run) reboot(nodes ...*node) {
+	r.say("reboot %v", nodes)
+	for _, n := range nodes {
+		must(os.RemoveAll(n.marks))
+	}
+}
+
+// mayReboot reboots each of the stopped nodes, or not, by the toss of a coin.
+func (r *run) mayReboot(nodes ...*node) {
+	for _, n := range nodes {
+		if r.rng.IntN(2) == 0 {
+			r.reboot(n)
+		}
+	}
+}
+
+// cutPower is a kill that takes the machine's memory too. The page cache survives, as if all had been synced.
+func (r *run) cutPower(nodes ...*node) {
+	r.kill(nodes...)
+	r.reboot(nodes...)
+}
+
+// crash kills the nodes together, or cuts their power.
+func (r *run) crash(nodes ...*node) {
+	r.kill(nodes...)
+	if r.rng.IntN(2) == 0 {
+		r.reboot(nodes...)
+	}
+}
+
+// boot starts the nodes in random order, with a pause of up to gap before each but the first.
+func (r *run) boot(gap time.Duration, nodes ...*node) {
+	for turn, i := range r.rng.Perm(len(nodes)) {
+		if turn > 0 {
+			r.dawdle(gap)
+		}
+		r.launch(nodes[i])
+	}
+}
+
+// others lists all nodes but the given ones.
+func (r *run) others(but ...*node) []*node {
+	return slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return slices.Contains(but, n) })
 }
 
 func (r *run) pause(n *node) {
@@ -181,7 +247,7 @@ func (r *run) resume(n *node) {
 	n.paused = false
 }
 
-// heal ends every fault.
+// heal ends every fault. A node that is down may have been rebooted meanwhile.
 func (r *run) heal() {
 	r.say("heal")
 	if r.rng.IntN(3) == 0 {
@@ -190,6 +256,7 @@ func (r *run) heal() {
 	r.net.heal()
 	for _, n := range r.nodes {
 		if n.cmd == nil {
+			r.mayReboot(n)
 			r.launch(n)
 		}
 		n.signal(syscall.SIGCONT)
@@ -222,6 +289,18 @@ func (r *run) sleep(d time.Duration) {
 
 // dawdle sleeps for a random time, up to limit.
 func (r *run) dawdle(limit time.Duration) { r.sleep(time.Duration(r.rng.Int64N(int64(limit)))) }
+
+// outage draws how long a fault lasts: past the 30 s before a nack, past the 60 s before a repair, or past twice that.
+func (r *run) outage() time.Duration {
+	return []time.Duration{33 * time.Second, 39 * time.Second, 70 * time.Second, 130 * time.Second}[r.rng.IntN(4)]
+}
+
+// linger lets a fault last for an outage, one time in so many.
+func (r *run) linger(oneIn int) {
+	if r.rng.IntN(oneIn) == 0 {
+		r.sleep(r.outage())
+	}
+}
 
 func (r *run) eventually(limit time.Duration, ok func() bool) bool {
 	for end := time.Now().Add(limit); !ok(); r.sleep(250 * time.Millisecond) {

@@ -8,16 +8,15 @@ import (
 )
 
 // blackout kills every node at some moment after a confirm that only two copies have, and gives one of the two
-// an old disk. All return, in any order, well within the wait for witnesses.
+// an old disk. All return, in any order, and the other of the two last.
 func blackout(r *run) {
 	for round := range 3 {
 		queue := fmt.Sprint("idle", round)
 		r.settle()
-		r.order("moves", "pause")
-		copies := r.copiesOf(queue)
-		r.rng.Shuffle(len(copies), func(i, j int) { copies[i], copies[j] = copies[j], copies[i] })
-		l, n, f := copies[0], copies[1], copies[2]
-		r.say("L=%s N=%s F=%s", l, n, f)
+		if r.repairAfter < time.Minute { // Otherwise a repair may replace F, and the trap is not set.
+			r.order("moves", "pause")
+		}
+		l, n, f := r.cast(queue)
 		r.isolate(f)
 		c, err := r.dial(l)
 		must(err)
@@ -26,22 +25,19 @@ func blackout(r *run) {
 		r.expect(ruleAvailable, "two of three copies confirm", true, c.fill("", 20, queue), "")
 		go c.close()
 		r.dawdle([]time.Duration{time.Millisecond, 300 * time.Millisecond, 1500 * time.Millisecond}[r.rng.IntN(3)])
-		r.kill(r.nodes...)
+		r.crash(r.nodes...)
 		strike()
 		r.net.reset()
 		r.sleep(100 * time.Millisecond)
 		r.net.heal()
-		for _, i := range r.rng.Perm(len(r.nodes)) {
-			if r.nodes[i] != l {
-				r.launch(r.nodes[i])
-				r.dawdle(200 * time.Millisecond)
-			}
-		}
-		r.pester(ruleStale, queue, time.Duration(r.rng.IntN(3))*3*time.Second)
+		r.boot(200*time.Millisecond, n, f)
+		r.linger(4)
+		r.boot(200*time.Millisecond, r.others(l, n, f)...)
+		r.pester(ruleStale, queue, []time.Duration{0, 3 * time.Second, 6 * time.Second, r.outage()}[r.rng.IntN(4)])
 		r.launch(l)
-		if r.rng.IntN(2) == 0 { // The witness speaks, and dies again, alone or with all.
+		if r.rng.IntN(2) == 0 { // L speaks, and dies again, alone or with all.
 			r.dawdle(1500 * time.Millisecond)
-			r.kill([][]*node{{l}, {l, n}, r.nodes}[r.rng.IntN(3)]...)
+			r.crash([][]*node{{l}, {l, n}, r.nodes}[r.rng.IntN(3)]...)
 			r.dawdle(3 * time.Second)
 		}
 		r.heal()
@@ -86,6 +82,7 @@ func secondFault(r *run) {
 			}
 			passing[r.rng.IntN(len(passing))](r, victims)
 			r.dawdle(3 * time.Second)
+			r.linger(8)
 			r.heal()
 		}
 		r.settle()
@@ -135,9 +132,9 @@ func noMetadata(r *run) {
 			whole = append(whole, q.Name)
 		}
 	}
-	for range 3 { // The last is long after every lease has ended.
+	for _, pause := range []time.Duration{5 * time.Second, r.outage(), 5 * time.Second} { // The last is long after every lease has ended.
 		r.expect(ruleAvailable, "known queues confirm without the metadata through "+home.name, true, c.fill("", 1, whole...), "")
-		r.sleep(5 * time.Second)
+		r.sleep(pause)
 	}
 	// Without the metadata nobody can know that a message has no route. This also outlasts the 15 s of a cut-off node.
 	routed, stray := c.publish("amq.direct", "idle0", false), c.publish("", "no-such-queue", true)
@@ -157,10 +154,15 @@ func noMetadata(r *run) {
 
 // metadataMajority picks a bare majority of the metadata voters.
 func (r *run) metadataMajority(s Snapshot) []*node {
-	voters := slices.DeleteFunc(r.working(), func(n *node) bool {
+	voters := r.metadataVoters(s)
+	return voters[:len(voters)/2+1]
+}
+
+// metadataVoters lists the working ones, in random order.
+func (r *run) metadataVoters(s Snapshot) []*node {
+	return slices.DeleteFunc(r.working(), func(n *node) bool {
 		return !slices.ContainsFunc(s.Status.Nodes, func(o NodeStatus) bool { return o.Name == n.name && o.MetadataVoter })
 	})
-	return voters[:len(voters)/2+1]
 }
 
 func (q Placement) copiesOn(nodes []*node) (count int) {

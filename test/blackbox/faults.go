@@ -18,17 +18,31 @@ var passing = []func(r *run, victims []*node){
 	func(r *run, v []*node) { r.kill(r.rackOf(v[0])...) },
 	func(r *run, v []*node) { // a crash loop
 		for range 3 {
-			r.kill(v[0])
+			r.crash(v[0])
 			r.launch(v[0])
 			r.dawdle(700 * time.Millisecond)
 		}
 	},
 	func(r *run, _ []*node) {
-		r.kill(r.nodes...)
-		for _, n := range r.nodes {
-			r.launch(n)
-			r.dawdle(300 * time.Millisecond)
-		}
+		r.crash(r.nodes...)
+		r.boot(300*time.Millisecond, r.nodes...)
+	},
+	func(r *run, v []*node) { // a blackout, after which some machines boot late
+		r.crash(r.nodes...)
+		r.boot(300*time.Millisecond, r.others(v[:1+r.rng.IntN(len(v))]...)...)
+		r.linger(2)
+	},
+	func(r *run, v []*node) { // one dies, and another restarts beside it
+		r.kill(v[0])
+		r.dawdle([]time.Duration{100 * time.Millisecond, 4 * time.Second}[r.rng.IntN(2)])
+		r.crash(v[1])
+		r.launch(v[1])
+	},
+	func(r *run, v []*node) { // a planned stop of all, after which one stays away
+		running := slices.DeleteFunc(r.others(), func(n *node) bool { return n.cmd == nil || n.paused })
+		r.stop(running...)
+		r.mayReboot(running...)
+		r.boot(300*time.Millisecond, slices.DeleteFunc(running, func(n *node) bool { return n == v[0] })...)
 	},
 	func(r *run, v []*node) {
 		r.isolate(v[0])
@@ -63,7 +77,7 @@ func (r *run) cut(from, to []*node) {
 }
 
 func (r *run) isolate(side ...*node) {
-	rest := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return slices.Contains(side, n) })
+	rest := r.others(side...)
 	r.cut(side, rest)
 	r.cut(rest, side)
 }
@@ -81,9 +95,11 @@ func emptyDisk(r *run, n *node) func() {
 	}
 }
 
+// stoppedCopy takes the copy after a kill or an orderly stop. The second looks perfect when it is put back.
 func stoppedCopy(r *run, n *node) func() {
-	r.kill(n)
+	[]func(...*node){r.kill, r.stop}[r.rng.IntN(2)](n)
 	strike := runningCopy(r, n)
+	r.mayReboot(n)
 	r.launch(n)
 	r.settle()
 	return strike
@@ -114,18 +130,18 @@ func flippedBytes(r *run, n *node) func() {
 	}
 }
 
-// flippedWhileRunning gives the node time to serve or pass on the damage. It may choose to stop instead.
+// flippedWhileRunning gives the node time to serve or pass on the damage.
 func flippedWhileRunning(r *run, n *node) func() {
 	return func() {
 		r.flip(n, 40)
 		r.sleep(3 * time.Second)
-		r.say("kill %s", n)
-		reap(n)
+		r.kill(n)
 	}
 }
 
 // flip changes bits in the written part of the log, favouring the ends of files.
 func (r *run) flip(n *node, count int) {
+	r.maySetAside = true
 	files := filesIn(filepath.Join(n.dir, "wal"))
 	for range min(count, count*len(files)) {
 		path, where, draw := files[r.rng.Int()%len(files)], r.rng.IntN(6), r.rng.Int()

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -10,38 +9,24 @@ import (
 
 // housekeeping brings about, one after another, the states of which the documents make one small promise each.
 func housekeeping(r *run) {
-	acts := []func(*run){keepSetAside, declareAmongFew, limitMoves, auditDrain}
+	acts := []func(*run){healInPlace, declareAmongFew, limitMoves, auditDrain}
 	for _, i := range r.rng.Perm(len(acts)) {
 		r.settle()
 		acts[i](r)
 	}
 }
 
-// keepSetAside returns a node with an old disk while nothing may be repaired. Its files must stay, through a restart,
-// and after every queue is whole, until an operator deletes them.
-func keepSetAside(r *run) {
+// healInPlace returns a node with an old disk while nothing may be moved. Its copies must catch up where they are.
+func healInPlace(r *run) {
 	n := r.working()[0]
 	strike := stoppedCopy(r, n)
 	r.order("moves", "pause")
-	r.sleep(2 * time.Second) // For the witnesses to save a later mark.
+	before := r.placements()
+	r.probe("before a disk is put back")
 	strike()
-	r.launch(n)
-	kept := func() bool {
-		dirs, _ := filepath.Glob(filepath.Join(n.dir, "set-aside-*")) // The pattern is well formed.
-		return slices.ContainsFunc(dirs, func(dir string) bool { return len(residue(dir)) > 0 })
-	}
-	r.expect(ruleStale, n.name+" sets an old disk aside", true, r.eventually(hangLimit, kept), "")
-	r.sleep(8 * time.Second)
-	r.kill(n)
-	r.launch(n)
-	r.sleep(12 * time.Second)
-	r.expect(ruleInterface, n.name+" keeps what it set aside while queues are short of a copy", true, kept(), "")
+	r.heal()
+	r.expect(ruleStale, "placements after an old disk has caught up", before, r.placements(), "")
 	r.order("moves", "resume")
-	r.settle()
-	r.sleep(12 * time.Second)
-	r.expect(ruleInterface, n.name+" keeps what it set aside until it is told otherwise", true, kept(), "")
-	r.order("set-aside", "delete", n.name, "--all")
-	r.expect(ruleResidue, n.name+" deletes what it set aside", true, r.eventually(healLimit, func() bool { return !kept() }), "")
 }
 
 // declareAmongFew declares queues while only a bare majority of the metadata voters runs. They must get their other copies later.
@@ -88,16 +73,26 @@ func auditDrain(r *run) {
 	r.heal()
 	r.awaitAnswer(r.nodes)
 	r.settle()
+	for _, n := range r.working() {
+		err := audited(n, "drain", drained)
+		r.expect(ruleInterface, "what is wrong with the audit on "+n.name, nil, err, "")
+	}
+	r.undrainAll()
+}
+
+// audited returns an error unless a node's audit list says that our user did that to the subject.
+func audited(asked *node, action string, subject *node) error {
 	type entry struct {
 		By, Action string
 		Nodes      []string
 	}
-	for _, n := range r.working() {
-		var audit struct{ Entries []entry }
-		err := n.get("/v1/audit", &audit)
-		r.expect(ruleInterface, "the audit on "+n.name+" names the drain", true, slices.ContainsFunc(audit.Entries, func(e entry) bool {
-			return strings.HasPrefix(e.By, user+"@") && e.Action == "drain" && slices.Equal(e.Nodes, []string{drained.name})
-		}), fmt.Sprint(err, audit))
+	var audit struct{ Entries []entry }
+	err := asked.get("/v1/audit", &audit)
+	found := slices.ContainsFunc(audit.Entries, func(e entry) bool {
+		return strings.HasPrefix(e.By, user+"@") && e.Action == action && slices.Equal(e.Nodes, []string{subject.name})
+	})
+	if err == nil && !found {
+		err = fmt.Errorf("no %s of %s in %+v", action, subject, audit.Entries)
 	}
-	r.undrainAll()
+	return err
 }

@@ -22,6 +22,9 @@ const (
 	ruleMembers   = "5 members"
 	ruleResidue   = "5 residue"
 	ruleStale     = "6 stale-answer"
+	ruleWait      = "6 wait"
+	ruleDiverged  = "6 diverged"
+	rulePrompt    = "x prompt"
 	ruleCalm      = "x calm-nack"
 	ruleBystander = "x bystander"
 	ruleLetGo     = "x let-go"
@@ -33,13 +36,14 @@ const (
 )
 
 var rules = []string{ruleLost, ruleForeign, ruleGap, ruleOrder, ruleFlag, ruleAvailable, ruleUnsafe, ruleDrained, ruleMidStep,
-	ruleMinority, ruleMembers, ruleResidue, ruleStale, ruleCalm, ruleBystander, ruleLetGo, ruleRecover,
+	ruleMinority, ruleMembers, ruleResidue, ruleStale, ruleWait, ruleDiverged, rulePrompt, ruleCalm, ruleBystander, ruleLetGo, ruleRecover,
 	ruleHang, ruleCrash, ruleConverged, ruleInterface}
 
 // A Verdict says, by rule, how many cases were judged and which failed.
 type Verdict struct {
 	Checked    map[string]int
 	Violations map[string][]string
+	Timings    []Timing
 }
 
 func (v Verdict) fail(rule, format string, args ...any) {
@@ -48,7 +52,7 @@ func (v Verdict) fail(rule, format string, args ...any) {
 
 // judge applies every rule to a record. It is pure.
 func judge(rec *Record) Verdict {
-	v := Verdict{map[string]int{}, map[string][]string{}}
+	v := Verdict{map[string]int{}, map[string][]string{}, rec.Timings}
 	events := judgeBodies(rec, v)
 	excused := judgeLoss(rec, events, v)
 	events = slices.DeleteFunc(events, func(e Event) bool { return slices.Contains(rec.Unordered, rec.Sessions[e.Session].Queue) })

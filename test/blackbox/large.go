@@ -8,12 +8,21 @@ import (
 	"time"
 )
 
-// largeScenes take more nodes, load, data or time. --large picks one by the seed's remainder.
+// largeScenes take more nodes, load, data or time.
 var largeScenes = []scene{
-	{"cut-off", cutOff}, {"crowded-storm", both(crowd, storm)}, {"deep-storm", both(deepen, storm)}, {"many-storm", both(multiply, storm)},
-	{"farewell", farewell}, {"crowded-cut-off", both(crowd, cutOff)}, {"deep-moves", both(deepen, struckMoves)}, {"many-rack", both(multiply, retireRack)},
-	{"hold-back", holdBack}, {"crowded-rack", both(crowd, retireRack)}, {"deep-blackout", both(deepen, blackout)}, {"crowded-moves", both(crowd, struckMoves)},
-	{"new-address", newAddress},
+	{name: "cut-off", play: cutOff},
+	{name: "crowded-storm", play: both(crowd, storm)},
+	{name: "deep-storm", play: both(deepen, storm)},
+	{name: "many-storm", play: both(multiply, storm)},
+	{name: "farewell", play: farewell},
+	{name: "crowded-cut-off", play: both(crowd, cutOff)},
+	{name: "deep-moves", play: both(deepen, struckMoves)},
+	{name: "many-rack", play: both(multiply, retireRack)},
+	{name: "hold-back", play: holdBack},
+	{name: "crowded-rack", play: both(crowd, retireRack)},
+	{name: "deep-blackout", play: both(deepen, blackout)},
+	{name: "crowded-moves", play: both(crowd, struckMoves)},
+	{name: "new-address", play: newAddress},
 }
 
 func both(prepare, play func(*run)) func(*run) {
@@ -123,6 +132,7 @@ func struckMoves(r *run) {
 		r.dawdle([]time.Duration{100 * time.Millisecond, time.Second}[r.rng.IntN(2)])
 		passing[r.rng.IntN(len(passing))](r, victims)
 		r.dawdle(3 * time.Second)
+		r.linger(8)
 		r.heal()
 		r.settle()
 	}

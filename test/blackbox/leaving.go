@@ -121,6 +121,7 @@ func (r *run) strand(side []*node, strike func()) {
 	}
 	r.sleep(time.Second)
 	r.dawdle([]time.Duration{time.Second, 25 * time.Second}[r.rng.IntN(2)])
+	r.linger(4)
 	for i, n := range side {
 		r.expect(ruleLetGo, n.name+" while cut off", doors{}, r.doorsOf(n), "")
 		log, _ := os.ReadFile(r.path(n.name + ".log")) // An unreadable log says nothing.

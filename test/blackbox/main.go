@@ -6,10 +6,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/signal"
@@ -22,31 +24,27 @@ import (
 )
 
 func main() {
-	drover := flag.String("drover", "bin/drover", "the `PATH` of the binary to check")
+	drover := flag.String("drover", "bin/drover", "the `PATH` of the binary to check; a scene that moves clocks runs PATH-faults")
 	first := flag.Uint64("seed", 1, "the first run's seed; each further run adds one")
-	runs := flag.Uint64("runs", uint64(len(scenes)), "how many runs")
+	runs := flag.Uint64("runs", 0, "how many runs (default one for each scene of the set)")
 	parallel := flag.Int("parallel", 2, "how many runs at a time")
 	dir := flag.String("dir", filepath.Join(os.TempDir(), "drover-blackbox"), "a `DIR` for data, and for the logs of failed runs")
 	only := flag.String("scene", "", "play only the scene with this `NAME`, whatever the seed")
-	large := flag.Bool("large", false, "play the large scenes, which take a few cores and minutes each")
-	aimed := flag.Bool("aimed", false, "play the aimed scenes, which bring about rare states, such as one step of a move")
+	set := flag.String("set", "common", "the `SET` of scenes: "+strings.Join(slices.Sorted(maps.Keys(sets)), ", "))
 	flag.Parse()
-	scenes := scenes
+	scenes := sets[*set]
 	if *only != "" {
-		scenes = slices.DeleteFunc(slices.Concat(scenes, largeScenes, aimedScenes), func(s scene) bool { return s.name != *only })
-	} else if *large {
-		scenes = largeScenes
-	} else if *aimed {
-		scenes = aimedScenes
+		scenes = scenesNamed(*only)
 	}
 	if len(scenes) == 0 {
-		fmt.Fprintf(os.Stderr, "there is no scene %q\n", *only)
+		fmt.Fprintln(os.Stderr, "there is no such scene or set")
 		os.Exit(2)
 	}
+	*runs = cmp.Or(*runs, uint64(len(scenes)))
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 
-	total := tally{checked: map[string]int{}, violations: map[string]int{}}
+	total := tally{checked: map[string]int{}, violations: map[string]int{}, times: map[string][]time.Duration{}}
 	slots := make(chan struct{}, max(*parallel, 1))
 	var running sync.WaitGroup
 	for seed := *first; seed < *first+*runs; seed++ {
@@ -85,10 +83,16 @@ func play(ctx context.Context, s scene, seed uint64, drover, dir string) (Verdic
 	defer diary.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := &run{ctx: ctx, drover: drover, dir: dir, diary: diary, net: newNetwork(ctx), rng: rand.New(rand.NewPCG(seed, 0)),
-		subnet: fmt.Sprintf("127.%d.%d.", 128+os.Getpid()%120, seed%250)}
+	r := &run{ctx: ctx, drover: drover, dir: dir, diary: diary, net: newNetwork(ctx), rng: rand.New(rand.NewPCG(seed, 0))}
+	if r.subnet, err = r.net.claimSubnet(); err != nil {
+		return Verdict{}, err
+	}
+	if r.marks, err = os.MkdirTemp("/dev/shm", "drover-blackbox-marks-"); err != nil {
+		return Verdict{}, err
+	}
+	defer os.RemoveAll(r.marks)
 	r.start = time.Now()
-	r.repairAfter = []time.Duration{2 * time.Second, 5 * time.Second, time.Minute}[r.rng.IntN(3)]
+	r.stage(s.setting)
 	err = r.perform(s)
 	r.readLogs()
 
@@ -138,6 +142,7 @@ type tally struct {
 	mu                  sync.Mutex
 	runs, failed        int
 	checked, violations map[string]int
+	times               map[string][]time.Duration
 }
 
 func (t *tally) add(title, dir string, v Verdict, err error) {
@@ -153,6 +158,9 @@ func (t *tally) add(title, dir string, v Verdict, err error) {
 	if err != nil {
 		fmt.Printf("     cut short: %v\n", err)
 	}
+	for _, timing := range v.Timings {
+		t.times[timing.What] = append(t.times[timing.What], timing.Took)
+	}
 	for _, rule := range rules {
 		found := v.Violations[rule]
 		t.checked[rule] += v.Checked[rule]
@@ -164,6 +172,13 @@ func (t *tally) add(title, dir string, v Verdict, err error) {
 }
 
 func (t *tally) print() {
+	if len(t.times) > 0 {
+		fmt.Printf("\n%-72s %5s %8s %8s\n", "seconds until every queue confirms", "times", "median", "worst")
+	}
+	for _, what := range slices.Sorted(maps.Keys(t.times)) {
+		times := slices.Sorted(slices.Values(t.times[what]))
+		fmt.Printf("%-72s %5d %8.2f %8.2f\n", what, len(times), times[len(times)/2].Seconds(), slices.Max(times).Seconds())
+	}
 	fmt.Printf("\n%-18s %10s %10s\n", "promise and rule", "checked", "violations")
 	for _, rule := range rules {
 		fmt.Printf("%-18s %10d %10d\n", rule, t.checked[rule], t.violations[rule])

@@ -11,9 +11,11 @@ import (
 
 // Status is the document at /v1/status.
 type Status struct {
-	Converged bool
-	Nodes     []NodeStatus
-	Blocked   []struct{ Queue, Reason string }
+	Converged      bool
+	MetadataLeader string `json:"metadata_leader"`
+	Warnings       []struct{ Code, Message string }
+	Nodes          []NodeStatus
+	Blocked        []struct{ Queue, Reason string }
 }
 
 // NodeStatus is one node in a Status.

@@ -10,9 +10,12 @@ import (
 	"time"
 )
 
-// aimedScenes each bring about a state that random faults seldom reach. --aimed picks one by the seed's remainder.
+// aimedScenes each bring about a state that random faults seldom reach.
 var aimedScenes = []scene{
-	{"two-voters", twoVoters}, {"two-voters-mixed", twoVotersMixed}, {"four-voters", fourVoters}, {"housekeeping", housekeeping},
+	{name: "two-voters", play: twoVoters},
+	{name: "two-voters-mixed", play: twoVotersMixed},
+	{name: "four-voters", play: fourVoters, setting: setting{defaults: true}},
+	{name: "housekeeping", play: housekeeping},
 }
 
 // An ambush takes a node away, waits until the queues that replace it have an even number of voters, and strikes one of those.
@@ -46,15 +49,8 @@ func twoVotersMixed(r *run) {
 
 // fourVoters drains one node while another is away but expected back, so that its replacement is promoted first.
 func fourVoters(r *run) {
-	r.repairAfter = time.Minute
-	r.kill(r.nodes...)
-	r.heal()
-	r.awaitAnswer(r.nodes)
-	r.settle()
 	// No queue has two copies in one rack, so a neighbour of the absent node would share none with it.
-	retireAFellow := func(away *node) {
-		r.retire(slices.DeleteFunc(r.working(), func(n *node) bool { return n.rack == away.rack })[0])
-	}
+	retireAFellow := func(away *node) { r.retire(r.fellowOf(away)) }
 	r.ambushes(func() ambush { return ambush{4, retireAFellow, wipe} })
 }
 
@@ -120,14 +116,17 @@ func (r *run) spring(a ambush) bool {
 	caught := r.caught(a.voters, away, victim)
 	r.say("%s is away and %s is struck; %d queues are caught with %d voters: %v", away, victim, len(caught), a.voters, caught)
 	r.tempt(caught)
+	r.linger(4)
+	victimReturns := victim.cmd == nil && r.rng.IntN(2) == 0
 	if r.rng.IntN(3) == 0 { // Nobody may rely on its memory of the step.
 		rest := slices.DeleteFunc(r.working(), func(n *node) bool { return n == victim })
 		r.kill(rest...)
-		for _, n := range rest {
-			r.launch(n)
+		if victimReturns { // After a power cut, promise 6 has them wait for a silent victim.
+			r.mayReboot(rest...)
 		}
+		r.boot(time.Millisecond, rest...)
 	}
-	if victim.cmd == nil && r.rng.IntN(2) == 0 {
+	if victimReturns {
 		r.launch(victim)
 		r.dawdle(3 * time.Second)
 	}
@@ -243,23 +242,8 @@ func (r *run) caught(voters int, away, victim *node) (queues []string) {
 // resumes requires the caught queues, and then all, to confirm with no operator and no help from the victim's old disk.
 func (r *run) resumes(caught []string, victim *node) {
 	home := slices.DeleteFunc(r.working(), func(n *node) bool { return n == victim })[0]
-	began, waiting := r.now(), slices.Clone(caught)
-	r.eventually(hangLimit, func() bool {
-		c, err := r.dial(home)
-		if err != nil {
-			return false
-		}
-		defer func() { go c.close() }()
-		answers := map[string]<-chan Outcome{}
-		for _, q := range waiting {
-			answers[q] = c.publish("", q, false)
-		}
-		if !r.returns(hangLimit, c.pending.Wait) {
-			must(errors.New("a publish to a caught queue is never answered"))
-		}
-		waiting = slices.DeleteFunc(waiting, func(q string) bool { return <-answers[q] == confirmed })
-		return len(waiting) == 0
-	})
+	began := r.now()
+	waiting := r.awaitConfirms(home, caught, hangLimit)
 	r.say("%d of %d caught queues confirm after %v", len(caught)-len(waiting), len(caught), r.now()-began)
 	for _, q := range caught {
 		r.expect(ruleMidStep, q+" confirms once the node that was away is back", true, !slices.Contains(waiting, q), "")

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -13,6 +15,7 @@ import (
 type network struct {
 	ctx   context.Context
 	lag   atomic.Int64 // nanoseconds for which each read is held
+	bytes atomic.Int64 // passed on so far
 	mu    sync.Mutex
 	cuts  map[[2]string]bool // by sending and receiving IP
 	conns map[net.Conn]bool
@@ -20,6 +23,19 @@ type network struct {
 
 func newNetwork(ctx context.Context) *network {
 	return &network{ctx: ctx, cuts: map[[2]string]bool{}, conns: map[net.Conn]bool{}}
+}
+
+// claimSubnet draws a block of loopback addresses, and keeps other runs off it by listening there.
+func (w *network) claimSubnet() (subnet string, err error) {
+	for range 20 {
+		subnet = fmt.Sprintf("127.%d.%d.", 128+rand.IntN(120), rand.IntN(250))
+		var claim net.Listener
+		if claim, err = net.Listen("tcp", subnet+"254:7671"); err == nil {
+			context.AfterFunc(w.ctx, func() { claim.Close() })
+			break
+		}
+	}
+	return subnet, err
 }
 
 func (w *network) attach(n *node) error {
@@ -67,6 +83,7 @@ func (w *network) pipe(dst, src net.Conn, from, to string) {
 		n, err := src.Read(buf)
 		time.Sleep(time.Duration(w.lag.Load()))
 		w.await(from, to)
+		w.bytes.Add(int64(n))
 		if _, werr := dst.Write(buf[:n]); err != nil || werr != nil {
 			return
 		}
@@ -94,6 +111,14 @@ func (w *network) cut(from, to []*node) {
 			w.cuts[[2]string{a.ip, b.ip}] = a != b
 		}
 	}
+}
+
+// join ends the cut between two nodes.
+func (w *network) join(a, b *node) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.cuts, [2]string{a.ip, b.ip})
+	delete(w.cuts, [2]string{b.ip, a.ip})
 }
 
 // slow delays all that follows, so that a step of one round trip lasts long enough to be seen.

@@ -14,7 +14,7 @@ import (
 
 const (
 	healLimit = 5 * time.Minute // promise 5
-	hangLimit = 2 * time.Minute // well past the 30 s for silent witnesses plus the 30 s before a nack
+	hangLimit = 2 * time.Minute // well past the 30 s before a nack
 )
 
 func (r *run) snapshot(rule string) Snapshot {
@@ -112,11 +112,12 @@ func (r *run) settle() Snapshot {
 func (r *run) awaitClean(n *node, limit time.Duration) {
 	var files []string
 	began := r.now()
-	aside, _ := filepath.Glob(filepath.Join(n.dir, "set-aside-*")) // The pattern is well formed.
-	for _, dir := range aside {
-		must(os.RemoveAll(dir)) // Deleting these is the operator's to do.
-	}
 	r.eventually(limit, func() bool {
+		if r.maySetAside {
+			for _, dir := range n.setAside() {
+				must(os.RemoveAll(dir)) // Deleting these is the operator's to do.
+			}
+		}
 		files = residue(n.dir)
 		return len(files) == 0
 	})
@@ -126,6 +127,12 @@ func (r *run) awaitClean(n *node, limit time.Duration) {
 	}
 	code, _ := fetch(n.url() + "/readyz")
 	r.expect(ruleInterface, "retired "+n.name+" is ready", false, code == 200, "")
+}
+
+// setAside lists the directories that a node keeps for salvage.
+func (n *node) setAside() []string {
+	dirs, _ := filepath.Glob(filepath.Join(n.dir, "set-aside-*")) // The pattern is well formed.
+	return dirs
 }
 
 // filesIn lists the files under dir. Those of a running node may vanish meanwhile.

@@ -20,6 +20,7 @@ type Record struct {
 	Windows      []Window
 	Snapshots    []Snapshot
 	Expectations []Expectation
+	Timings      []Timing
 	Unordered    []string // queues for which the documents give up promise 2
 	Dismissed    []int    // channels that a node closed as it left in good order
 }
@@ -83,6 +84,12 @@ type Window struct {
 // An Expectation is a single observation whose right value the documents state.
 type Expectation struct {
 	Rule, What, Want, Got, Detail string
+}
+
+// A Timing is how long service took to return after some event. It is reported, and rulePrompt bounds it loosely.
+type Timing struct {
+	What string
+	Took time.Duration
 }
 
 // recorder lets many clients add to a Record.

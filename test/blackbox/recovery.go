@@ -99,6 +99,7 @@ func (r *run) probeEverywhere(when string) {
 // forfeit gives up what a recovery may lose: messages of the queues that had a majority on the lost nodes,
 // sent since every copy was last seen to have caught up. Where short-lived queues were is not known.
 func (r *run) forfeit(placed []Placement, lost []*node, since time.Duration) {
+	r.maySetAside = true
 	r.with(func(rec *Record) {
 		rec.doom(func(p Publish) bool {
 			recovered := strings.HasPrefix(p.Queue, "churn") ||

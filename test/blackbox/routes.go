@@ -1,8 +1,10 @@
 package main
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -62,7 +64,7 @@ func routes(r *run) {
 	})
 }
 
-func isGrave(queue string) bool { return slices.Contains(graves(), queue) }
+func isGrave(queue string) bool { return strings.HasPrefix(queue, buried("")) }
 
 // graves lists the queues that dead letters go to.
 func graves() (queues []string) {
@@ -85,15 +87,18 @@ func (r *run) declareRoutes() {
 		must(c.ch.QueueBind(q, "", fanExchange, false, nil))
 	}
 	for _, d := range deaths {
-		must(c.ch.QueueBind(buried(d.queue), d.queue, "amq.direct", false, nil))
-		args := amqp.Table{"x-dead-letter-exchange": "amq.direct", "x-dead-letter-routing-key": d.queue}
-		for key, value := range d.args {
-			args[key] = value
-		}
-		_, err := c.ch.QueueDeclare(d.queue, true, false, false, false, args)
-		must(err)
+		c.declareMortal(d.queue, d.args)
 	}
 	r.settle()
+}
+
+// declareMortal declares a queue whose dead letters go to buried(queue), which must exist.
+func (c *client) declareMortal(queue string, causes amqp.Table) {
+	must(c.ch.QueueBind(buried(queue), queue, "amq.direct", false, nil))
+	args := amqp.Table{"x-dead-letter-exchange": "amq.direct", "x-dead-letter-routing-key": queue}
+	maps.Copy(args, causes)
+	_, err := c.ch.QueueDeclare(queue, true, false, false, false, args)
+	must(err)
 }
 
 // commit publishes in transactions. What it rolls back is recorded for another queue, so it is foreign if it arrives.

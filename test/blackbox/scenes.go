@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -11,7 +12,6 @@ import (
 )
 
 const (
-	firstNodes   = 7
 	idleQueues   = 40
 	backlogQueue = "backlog" // written all the time, read only at the end
 )
@@ -19,25 +19,77 @@ const (
 type scene struct {
 	name string
 	play func(*run)
+	setting
 }
 
-// A seed picks its scene by remainder.
-var scenes = []scene{
-	{"storm", storm}, {"old-disk", oldDisk}, {"storm", storm}, {"rack", retireRack}, {"bulk", bulk},
-	{"no-majority", noMajority}, {"attrition", attrition}, {"old-disk", oldDisk}, {"calm", calm}, {"surface", surface},
-	{"blackout", blackout}, {"routes", routes}, {"second-fault", secondFault}, {"dying-drain", dyingDrain}, {"overlap", overlap},
-	{"rolling", rolling}, {"recover", recovery}, {"blackout", blackout}, {"no-metadata", noMetadata}, {"lost-metadata", lostMetadata},
+// A setting is the cluster that a scene begins with. Zero is seven nodes under load, with a --repair-after drawn from the seed.
+type setting struct {
+	founders int
+	defaults bool // --repair-after is the default
+	unloaded bool // no client runs but the scene's own
+	faulty   bool // the binary is the one built with `-tags faults`
+	env      []string
+}
+
+// sets are what --set chooses from. A seed picks its scene by remainder.
+var sets = map[string][]scene{
+	"common": commonScenes, "large": largeScenes, "aimed": aimedScenes,
+	"regressions": regressionScenes, "restarts": restartScenes, "waits": waitScenes,
+}
+
+func scenesNamed(name string) []scene {
+	for _, set := range sets {
+		if i := slices.IndexFunc(set, func(s scene) bool { return s.name == name }); i >= 0 {
+			return set[i : i+1]
+		}
+	}
+	return nil
+}
+
+var commonScenes = []scene{
+	{name: "storm", play: storm},
+	{name: "old-disk", play: oldDisk},
+	{name: "storm", play: storm},
+	{name: "rack", play: retireRack},
+	{name: "bulk", play: bulk},
+	{name: "no-majority", play: noMajority},
+	{name: "attrition", play: attrition},
+	{name: "old-disk", play: oldDisk},
+	{name: "calm", play: calm},
+	{name: "surface", play: surface},
+	{name: "blackout", play: blackout},
+	{name: "routes", play: routes},
+	{name: "second-fault", play: secondFault},
+	{name: "dying-drain", play: dyingDrain},
+	{name: "overlap", play: overlap},
+	{name: "rolling", play: rolling},
+	{name: "recover", play: recovery},
+	{name: "blackout", play: blackout},
+	{name: "no-metadata", play: noMetadata},
+	{name: "lost-metadata", play: lostMetadata},
 }
 
 func (r *run) initAt(n *node, secretFile string) (int, string) {
 	return r.cli(time.Minute, "init", "--at", n.peer(), "--secret-file", r.path(secretFile), "--user", user, "--password-file", r.path("password"))
 }
 
+func (r *run) stage(s setting) {
+	r.setting = s
+	r.founders = cmp.Or(s.founders, 7)
+	r.repairAfter = []time.Duration{2 * time.Second, 5 * time.Second, time.Minute}[r.rng.IntN(3)]
+	if s.defaults {
+		r.repairAfter = time.Minute
+	}
+	if s.faulty {
+		r.drover += "-faults"
+	}
+}
+
 // found starts a cluster, its queues and the load.
 func (r *run) found() {
 	must(os.WriteFile(r.path("secret"), []byte(secret), 0o600))
 	must(os.WriteFile(r.path("password"), []byte(password), 0o600))
-	for range firstNodes {
+	for range r.founders {
 		r.add()
 	}
 	if code, out := r.initAt(r.nodes[0], "secret"); code != 0 {
@@ -62,8 +114,10 @@ func (r *run) found() {
 	}
 	r.expect(ruleAvailable, "new queues confirm", true, c.fill("", 30, r.declared...), "")
 	r.settle()
-	r.startLoad()
-	r.sleep(time.Second)
+	if !r.unloaded {
+		r.startLoad()
+		r.sleep(time.Second)
+	}
 }
 
 // drain starts a drain. From then on no node may claim convergence until it is carried out.
@@ -128,9 +182,7 @@ func storm(r *run) {
 		for range 1 + r.rng.IntN(3) {
 			passing[r.rng.IntN(len(passing))](r, victims)
 			r.dawdle([]time.Duration{100 * time.Millisecond, 3 * time.Second, 7 * time.Second}[r.rng.IntN(3)])
-			if r.rng.IntN(12) == 0 {
-				r.sleep(33 * time.Second) // Long enough for nacks, and for witnesses to be given up.
-			}
+			r.linger(8)
 			if r.rng.IntN(3) == 0 {
 				r.heal()
 			}
@@ -175,7 +227,7 @@ func attrition(r *run) {
 			r.sleep(min(r.repairAfter, 5*time.Second))
 			r.dawdle(2 * time.Second)
 			other := r.working()[0]
-			r.kill(other)
+			r.crash(other)
 			r.launch(other)
 		}
 		r.settle()
@@ -266,10 +318,22 @@ func (r *run) copiesOf(queue string) (nodes []*node) {
 	return nodes
 }
 
-// pester publishes to and gets from a queue through every working node, for a time in which rule forbids success.
-// Each get has its own connection, and nothing is acked.
+// cast deals a queue's copies the three parts of a trap: L keeps everything, N forgets, and F lags.
+func (r *run) cast(queue string) (l, n, f *node) {
+	copies := r.copiesOf(queue)
+	r.rng.Shuffle(len(copies), func(i, j int) { copies[i], copies[j] = copies[j], copies[i] })
+	r.say("L=%s N=%s F=%s", copies[0], copies[1], copies[2])
+	return copies[0], copies[1], copies[2]
+}
+
+// pester nags a queue for a time in which rule forbids success.
 func (r *run) pester(rule, queue string, d time.Duration) {
 	defer r.window(rule, "", queue)()
+	r.nag(queue, d)
+}
+
+// nag publishes to and gets from a queue through every running node. Each get has its own connection, and nothing is acked.
+func (r *run) nag(queue string, d time.Duration) {
 	for end := time.Now().Add(d); time.Now().Before(end); r.sleep(3 * time.Second) {
 		for i, n := range r.nodes {
 			if n.cmd == nil {
@@ -295,34 +359,34 @@ func (r *run) pester(rule, queue string, d time.Duration) {
 // N and F then look like a majority, and must not act as one.
 func oldDisk(r *run) {
 	const queue = "idle0"
-	r.order("moves", "pause") // Otherwise a repair may replace F, and the scene is another.
-	copies := r.copiesOf(queue)
-	r.rng.Shuffle(len(copies), func(i, j int) { copies[i], copies[j] = copies[j], copies[i] })
-	l, n, f := copies[0], copies[1], copies[2]
-	kind := r.rng.IntN(3)
-	r.say("L=%s N=%s F=%s", l, n, f)
-	strike := damages[kind](r, n)
+	paused := r.rng.IntN(2) == 0
+	if paused {
+		r.order("moves", "pause")
+	}
+	l, n, f := r.cast(queue)
+	strike := damages[r.rng.IntN(3)](r, n)
 	r.isolate(f)
 	c, err := r.dial(l)
 	must(err)
 	r.expect(ruleAvailable, "two of three copies confirm", true, c.fill("", 20, queue), "")
 	go c.close()
 	r.dawdle([]time.Duration{time.Millisecond, 2 * time.Second}[r.rng.IntN(2)])
-	r.kill(l, n)
+	r.crash(l, n)
 	strike()
-	if r.rng.IntN(3) == 0 { // No witness may rely on its memory.
+	if r.rng.IntN(3) == 0 { // Nobody may rely on its memory.
 		rest := r.working()
-		r.kill(rest...)
-		for _, o := range rest {
-			r.launch(o)
-		}
+		r.crash(rest...)
+		r.boot(time.Millisecond, rest...)
 	}
 	r.launch(n)
 	r.net.reset() // What L sent to F must be lost, not late.
 	r.sleep(100 * time.Millisecond)
 	r.net.heal()
-	// Of a copy taken in the same boot only L may know, and L is waited for only 30 s.
-	r.pester(ruleStale, queue, []time.Duration{39 * time.Second, 39 * time.Second, 21 * time.Second}[kind])
+	if paused || r.repairAfter == time.Minute {
+		r.pester(ruleStale, queue, r.outage())
+	} else {
+		r.nag(queue, r.outage()) // A repair may have replaced F in time. The rules for loss and order still judge.
+	}
 	r.heal()
 	r.insist("moves", "resume")
 }
@@ -346,7 +410,7 @@ func noMajority(r *run) {
 	})
 	r.expect(ruleUnsafe, "the queue is reported as blocked", true, reported, fmt.Sprintf("%+v", s))
 	r.expect(ruleConverged, "converged with a queue blocked", false, s.Converged, "")
-	r.pester(ruleMinority, queue, time.Duration(3+30*r.rng.IntN(2))*time.Second)
+	r.pester(ruleMinority, queue, []time.Duration{3 * time.Second, r.outage()}[r.rng.IntN(2)])
 	r.launch(copies[1])
 	r.probe("with one of two dead nodes back")
 	r.heal()

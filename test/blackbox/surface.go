@@ -66,7 +66,7 @@ func (r *run) exitCodes() {
 	r.settle()
 	exits(ruleInterface, 0, "drain n2")
 	r.undrainAll()
-	for _, n := range []*node{r.nodes[0], r.nodes[firstNodes-1]} {
+	for _, n := range []*node{r.nodes[0], r.nodes[r.founders-1]} {
 		code, out := r.initAt(n, "secret")
 		r.expect(ruleInterface, "exit code of a repeated init", 0, code, out)
 	}

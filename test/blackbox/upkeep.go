@@ -120,6 +120,9 @@ func (r *run) restart(batch []*node) {
 		r.stop(n)
 	}
 	r.dawdle(8 * time.Second)
+	if maintained {
+		r.linger(6)
+	}
 	r.heal()
 	r.awaitAnswer(batch)
 	if maintained {

@@ -133,7 +133,7 @@ func (r *run) proceedWithout(silent, asked *node) {
 	r.expectService(asked, fmt.Sprintf("%2d nodes: proceed-without", len(r.nodes)))
 	var err error
 	r.eventually(promptLimit, func() bool {
-		err = audited(asked, "proceed-without", silent)
+		err = audited(asked, "accept the risk of loss and proceed without", silent)
 		return err == nil
 	})
 	r.expect(ruleWait, "what is wrong with the audit", nil, err, "")

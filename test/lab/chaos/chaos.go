@@ -2,11 +2,11 @@
 // is under load and moving queues, and then judges every promise.
 //
 // A run is a series of episodes. Each may start a drain, an undrain or an add,
-// strikes with one or two faults, holds them, sometimes past the grace period so
-// that repair starts, and heals them. The next begins without waiting for the
-// cluster to recover. The exception is a fault that destroys a disk: it strikes
-// alone and between two convergences, because the promises do not survive the
-// loss of most of a queue's disks.
+// strikes with one or two faults, holds them, sometimes past every timeout in the
+// product, and heals them. The next begins without waiting for the cluster to
+// recover. The exception is a fault that destroys a disk: only one strikes between
+// two convergences, because the promises do not survive the loss of most of a
+// queue's disks. A node that is killed or stopped may lose its machine's memory too.
 //
 // The seed fixes the choices, but real processes keep their own time: a seed
 // that failed once is likely, not certain, to fail again.
@@ -36,7 +36,7 @@ const (
 	repairAfter = 8 * time.Second
 	// episodeLength is about the mean; it turns a duration into a number of episodes.
 	episodeLength = 6 * time.Second
-	activeMin     = 5 // nodes that are never all drained
+	activeMin     = 5 // a drain leaves this many nodes, or as many as the run began with
 )
 
 // errNotConverged ends the episodes after a violation has been recorded.
@@ -48,7 +48,8 @@ type Config struct {
 	Nodes, Racks, Queues int
 	Rate                 float64
 	Fanouts, Delays      int
-	Duration             time.Duration // of faults, not counting waits for convergence
+	Duration             time.Duration // of faults, not counting outages and waits for convergence
+	Outage               time.Duration // the longest that a fault may last
 	Soak                 bool          // Duration is by the clock, and memory, disk and open files must stay level
 	FixedBacklog         bool          // the queues that have no consumer do not grow
 	Faults               []string      // to draw from; all if empty
@@ -60,7 +61,8 @@ type Config struct {
 
 // DefaultConfig is a run that two cores can carry.
 func DefaultConfig() Config {
-	return Config{Seed: 1, Nodes: 8, Racks: 4, Queues: 64, Rate: 400, Fanouts: 2, Delays: 6, Duration: time.Minute, Log: io.Discard}
+	return Config{Seed: 1, Nodes: 8, Racks: 4, Queues: 64, Rate: 400, Fanouts: 2, Delays: 6, Duration: time.Minute,
+		Outage: 130 * time.Second, Log: io.Discard}
 }
 
 func (c Config) workload() load.Spec {
@@ -77,8 +79,8 @@ func (c Config) workload() load.Spec {
 
 // Validate says what is wrong with the configuration, if anything.
 func (c Config) Validate() error {
-	if c.Nodes < activeMin || c.Racks < 3 {
-		return fmt.Errorf("chaos needs at least %d nodes in 3 racks", activeMin)
+	if c.Nodes < 3 || c.Racks < 3 {
+		return errors.New("chaos needs at least 3 nodes in 3 racks")
 	}
 	for _, name := range c.Faults {
 		if !slices.Contains(FaultNames(), name) {
@@ -95,8 +97,12 @@ func (c Config) Validate() error {
 
 type run struct {
 	*rig.Rig
-	config    Config
-	random    *rand.Rand // the current episode's
+	config Config
+	random *rand.Rand // the current episode's
+	// harsher draws what makes an episode worse: reboots, outages, and company for a destroyed
+	// disk. It is a stream of its own, so that a seed that once failed keeps its faults.
+	harsher   *rand.Rand
+	corrupted bool // some log was, so nodes may have set files aside
 	drained   map[string]bool
 	outages   map[string][]history.Outage
 	served    []period           // in which every publish must be confirmed promptly
@@ -152,6 +158,7 @@ func (r *run) all(ctx context.Context) error {
 	var err error
 	for i, began := 0, time.Now(); err == nil && r.more(ctx, i, began); i++ {
 		r.random = rand.New(rand.NewPCG(r.config.Seed, uint64(i)))
+		r.harsher = rand.New(rand.NewPCG(^r.config.Seed, uint64(i)))
 		err = r.episode(ctx)
 	}
 	healed := time.Now()
@@ -181,15 +188,30 @@ func (r *run) judge(ctx context.Context, healed time.Time, converged bool) error
 		return nil
 	}
 	drained := r.Where(func(n *cluster.Node) bool { return r.drained[n.Name] })
+	if err := r.deleteSetAside(drained); err != nil {
+		return err
+	}
 	if err := r.AwaitErased(ctx, drained, healed.Add(rig.HealLimit)); err != nil {
 		return err
 	}
 	return r.InspectDrained(ctx, drained)
 }
 
+// deleteSetAside does the operator's part after damage. Without damage, any such file counts as a leftover.
+func (r *run) deleteSetAside(nodes []*cluster.Node) (err error) {
+	if !r.corrupted {
+		return nil
+	}
+	for _, n := range nodes {
+		err = errors.Join(err, n.DeleteSetAside())
+	}
+	return err
+}
+
 func (r *run) episode(ctx context.Context) error {
 	faults := r.drawFaults()
-	if faults[0].destroys || faults[0].timed {
+	destroys := slices.ContainsFunc(faults, func(f fault) bool { return f.destroys })
+	if destroys || faults[0].timed {
 		if err := r.converge(ctx); err != nil {
 			return err
 		}
@@ -209,14 +231,10 @@ func (r *run) episode(ctx context.Context) error {
 		}
 		r.Report.Figures[StruckFigure(f.name)]++
 	}
-	hold := r.between(500*time.Millisecond, 6*time.Second)
-	if r.random.IntN(4) == 0 {
-		hold = repairAfter + r.between(0, 4*time.Second)
-	}
-	if err := errors.Join(rig.Sleep(ctx, hold), r.heal()); err != nil {
+	if err := errors.Join(rig.Sleep(ctx, r.drawHold()), r.heal()); err != nil {
 		return err
 	}
-	if err := rig.Sleep(ctx, r.between(0, 2*time.Second)); err != nil || !faults[0].destroys {
+	if err := rig.Sleep(ctx, r.between(0, 2*time.Second)); err != nil || !destroys {
 		return err
 	}
 	// Twice, in case the first look came before anyone had noticed the damage.
@@ -224,6 +242,19 @@ func (r *run) episode(ctx context.Context) error {
 		return err
 	}
 	return r.converge(ctx)
+}
+
+// drawHold says how long an episode's faults last: mostly seconds, often until repair starts, and sometimes for an outage.
+func (r *run) drawHold() time.Duration {
+	hold := r.between(500*time.Millisecond, 6*time.Second)
+	if r.random.IntN(4) == 0 {
+		hold = repairAfter + r.between(0, 4*time.Second)
+	}
+	if r.harsher.IntN(6) == 0 {
+		hold = max(hold, time.Duration(r.harsher.Float64()*float64(r.config.Outage)))
+		r.Notef("hold for %.0f s", hold.Seconds())
+	}
+	return hold
 }
 
 func (r *run) between(least, most time.Duration) time.Duration {
@@ -239,10 +270,7 @@ func (r *run) heal() error {
 	}
 	r.undo = nil
 	r.Heal(reset)
-	for _, n := range r.Nodes() {
-		err = errors.Join(err, r.Revive(n))
-	}
-	return err
+	return errors.Join(err, r.reviveAll(r.Nodes()))
 }
 
 // converge waits, for as long as promise 5 allows, until every queue is where it should be.

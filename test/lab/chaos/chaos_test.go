@@ -33,6 +33,7 @@ func TestShortSet(t *testing.T) {
 			config := DefaultConfig()
 			config.Seed, config.Faults, config.Duration = c.seed, c.faults, time.Duration(c.episodes)*episodeLength
 			config.Nodes, config.Queues, config.Rate = 7, 24, 150
+			config.Outage = 0 // `make chaos` has the time for those.
 			config.Binary, config.Log = binary, t.Output()
 			report, kept, err := Run(t.Context(), config)
 			if err != nil {

@@ -78,7 +78,14 @@ func (r *run) drawFaults() []fault {
 		}
 	}
 	first, second := hat[r.random.IntN(len(hat))], hat[r.random.IntN(len(hat))]
-	if first.timed || first.destroys || second.destroys || r.random.IntN(2) == 0 {
+	if first.destroys || second.destroys {
+		compatible := first.destroys != second.destroys && !first.atRest && !second.atRest
+		if compatible && r.harsher.IntN(2) == 0 {
+			return []fault{first, second}
+		}
+		return []fault{first}
+	}
+	if first.timed || r.random.IntN(2) == 0 {
 		return []fault{first}
 	}
 	return []fault{first, second}
@@ -93,7 +100,8 @@ func (r *run) victims(verb string, most int) []*cluster.Node {
 
 func list(nodes []*cluster.Node) string { return strings.Join(cluster.Names(nodes), " ") }
 
-func (r *run) kill(nodes []*cluster.Node) {
+// kill ends the nodes together. Half the time they lose power.
+func (r *run) kill(nodes []*cluster.Node) error {
 	// Frozen first, so that none lives to see another die.
 	for _, n := range nodes {
 		n.Pause()
@@ -101,26 +109,38 @@ func (r *run) kill(nodes []*cluster.Node) {
 	for _, n := range nodes {
 		n.Kill()
 	}
+	return r.sometimesReboot(nodes...)
 }
 
-func (r *run) killSome(context.Context) error {
-	r.kill(r.victims("kill", 2))
-	return nil
+func (r *run) sometimesReboot(nodes ...*cluster.Node) (err error) {
+	if r.harsher.IntN(2) == 0 {
+		return nil
+	}
+	r.Notef("reboot %s", list(nodes))
+	for _, n := range nodes {
+		err = errors.Join(err, n.Reboot())
+	}
+	return err
 }
 
-func (r *run) restart(context.Context) (err error) {
-	nodes := r.victims("restart", 3)
-	r.kill(nodes)
+func (r *run) reviveAll(nodes []*cluster.Node) (err error) {
 	for _, n := range nodes {
 		err = errors.Join(err, r.Revive(n))
 	}
 	return err
 }
 
+func (r *run) killSome(context.Context) error { return r.kill(r.victims("kill", 2)) }
+
+func (r *run) restart(context.Context) error {
+	nodes := r.victims("restart", 3)
+	return errors.Join(r.kill(nodes), r.reviveAll(nodes))
+}
+
 func (r *run) terminate(context.Context) error {
-	// Another fault may keep it from handing over, so being slow to leave is not held against it.
-	r.victims("terminate", 1)[0].Terminate(10 * time.Second)
-	return nil
+	n := r.victims("terminate", 1)[0]
+	n.Terminate(10 * time.Second) // Another fault may keep it from handing over. It is then killed, as systemd would.
+	return r.sometimesReboot(n)
 }
 
 func (r *run) pause(context.Context) error {
@@ -157,7 +177,7 @@ func (r *run) lose(ctx context.Context, what string, nodes []*cluster.Node) erro
 	r.Notef("%s %s: %s", []string{"kill", "pause", "cut off"}[way], what, list(nodes))
 	switch way {
 	case 0:
-		r.kill(nodes)
+		return r.kill(nodes)
 	case 1:
 		for _, n := range nodes {
 			r.Pause(n)
@@ -192,14 +212,17 @@ func (r *run) loseMetadataMajority(ctx context.Context) error {
 	voters := r.Where(func(n *cluster.Node) bool { return status.Node(n.Name).MetadataVoter })
 	nodes := r.pick(voters, len(voters)/2+1)
 	r.Notef("kill most of the metadata voters: %s", list(nodes))
-	r.kill(nodes)
-	return nil
+	return r.kill(nodes)
 }
 
+// loseEverything kills every node. Some may boot at once, and the others only at the heal.
 func (r *run) loseEverything(context.Context) error {
 	r.Notef("kill every node")
-	r.kill(r.Nodes())
-	return nil
+	err := r.kill(r.Nodes())
+	share := []float64{0, 0.3, 0.8}[r.harsher.IntN(3)]
+	early := r.Where(func(*cluster.Node) bool { return r.harsher.Float64() < share })
+	r.Notef("start at once: %s", list(early))
+	return errors.Join(err, r.reviveAll(early))
 }
 
 func injector(verb string, draw func(*run) cluster.Faults) func(*run, context.Context) error {
@@ -212,8 +235,9 @@ func injector(verb string, draw func(*run) cluster.Faults) func(*run, context.Co
 	}
 }
 
-// sometimesRevive brings a node back now, or leaves that to the heal.
+// sometimesRevive brings a stopped node back now, or leaves that to the heal. It may reboot first.
 func (r *run) sometimesRevive(n *cluster.Node, err error) error {
+	err = errors.Join(err, r.sometimesReboot(n))
 	if err == nil && r.random.IntN(2) == 0 {
 		err = r.Revive(n)
 	}
@@ -227,12 +251,16 @@ func (r *run) emptyDisk(context.Context) error {
 
 func (r *run) corruptLog(context.Context) error {
 	n := r.victims("corrupt the log of", 1)[0]
+	r.corrupted = true
 	return r.sometimesRevive(n, n.Corrupt(r.random))
 }
 
 func (r *run) oldDisk(ctx context.Context) error {
 	n := r.victims("copy the disk of", 1)[0]
 	if r.random.IntN(2) == 0 {
+		if r.harsher.IntN(2) == 0 {
+			n.Terminate(10 * time.Second) // Such a copy looks perfect when it is put back.
+		}
 		n.Kill()
 	}
 	if err := errors.Join(n.Backup(), r.Revive(n), rig.Sleep(ctx, r.between(200*time.Millisecond, 4*time.Second))); err != nil {
@@ -244,7 +272,8 @@ func (r *run) oldDisk(ctx context.Context) error {
 
 // amnesia is the trap that promise 6 is for. While one copy lags, messages are
 // confirmed on the other two. Then one of those stops and the other forgets. The
-// two that remain look like a majority, and must not act as one.
+// two that remain look like a majority, and must not act as one. Half the time
+// every other node dies too, so that none remembers how far the forgetful one got.
 func (r *run) amnesia(ctx context.Context) error {
 	voters := r.inventory.Queues[r.random.IntN(len(r.inventory.Queues))].Voters
 	trio := r.pick(r.Where(func(n *cluster.Node) bool { return slices.Contains(voters, n.Name) }), 3)
@@ -262,7 +291,14 @@ func (r *run) amnesia(ctx context.Context) error {
 	if err := rig.Sleep(ctx, 2500*time.Millisecond); err != nil {
 		return err
 	}
-	r.kill(trio[1:])
+	dying := trio[1:]
+	if r.harsher.IntN(2) == 0 {
+		r.Notef("kill every node")
+		dying = r.Nodes()
+	}
+	if err := r.kill(dying); err != nil {
+		return err
+	}
 	// Past the grace period, repair may have changed these queues' members.
 	if time.Since(began) < repairAfter/2 {
 		var stranded []string
@@ -274,7 +310,7 @@ func (r *run) amnesia(ctx context.Context) error {
 		r.expectOutage(stranded, r.Nodes())
 	}
 	r.Heal(true)
-	return errors.Join(forget(), r.Revive(forgetful))
+	return errors.Join(forget(), r.reviveAll(r.Where(func(n *cluster.Node) bool { return n != witness })))
 }
 
 // isolate cuts the cluster in two, and works out which queues each side cannot serve.

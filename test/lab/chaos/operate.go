@@ -59,7 +59,7 @@ func (r *run) canSpare(leaving []*cluster.Node) bool {
 	for _, n := range staying {
 		racks[n.Rack] = true
 	}
-	return len(staying) >= activeMin && len(racks) >= 3
+	return len(staying) >= min(activeMin, r.config.Nodes) && len(racks) >= 3
 }
 
 // command repeats a drain or undrain until it is accepted. The cluster may still be

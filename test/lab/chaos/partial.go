@@ -38,8 +38,9 @@ func (r *run) partial(ctx context.Context) error {
 	}
 	cut := sides[r.random.IntN(len(sides))]
 	restart := r.random.IntN(3) == 0
+	var err error
 	if restart {
-		r.kill(nodes[:1])
+		err = r.kill(nodes[:1])
 	}
 
 	way := r.random.IntN(4)
@@ -50,10 +51,9 @@ func (r *run) partial(ctx context.Context) error {
 	if way != 0 {
 		r.Cut(cut[1], cut[0])
 	}
-	var err error
 	if restart {
 		r.Notef("restart %s behind the cut", nodes[0].Name)
-		err = errors.Join(r.Revive(nodes[0]), r.awaitReady(ctx, nodes[0]))
+		err = errors.Join(err, r.Revive(nodes[0]), r.awaitReady(ctx, nodes[0]))
 	}
 	from := r.Engine.Now()
 	r.undo = append(r.undo, func() error {

@@ -286,7 +286,10 @@ func (c *Cluster) Inspect(ctx context.Context, n *Node) ([]history.Violation, er
 		"drover inspect shows %d copies, such as %s", len(replicas), replicas[0].Queue)}, nil
 }
 
-// Stop kills every node and proxy.
+// marksDir is on a tmpfs, since a node keeps no mark elsewhere. The nodes make it.
+func (c *Cluster) marksDir() string { return filepath.Join("/dev/shm", filepath.Base(c.Dir)+"-marks") }
+
+// Stop kills every node and proxy, and removes the nodes' marks.
 func (c *Cluster) Stop() {
 	var stopping sync.WaitGroup
 	for _, n := range c.Nodes() {
@@ -294,6 +297,7 @@ func (c *Cluster) Stop() {
 	}
 	stopping.Wait()
 	c.network.close()
+	_ = os.RemoveAll(c.marksDir()) // A few bytes, which the next reboot removes otherwise.
 }
 
 // Close stops the cluster and removes its directory.

@@ -34,7 +34,6 @@ type Node struct {
 
 	mu      sync.Mutex
 	process *process // nil if never started
-
 	paused  bool
 	usedCPU time.Duration // by its earlier processes
 }
@@ -70,6 +69,13 @@ func (n *Node) LogPath() string { return n.DataDir() + ".log" }
 
 func (n *Node) faultPath() string { return n.DataDir() + ".faults" }
 
+// markDir stands for the memory of the node's machine, which outlives a process.
+func (n *Node) markDir() string { return filepath.Join(n.cluster.marksDir(), n.Name) }
+
+// Reboot erases what a stopped node has left in its machine's memory. After Kill, that
+// models a power cut in which the page cache happened to reach the disk.
+func (n *Node) Reboot() error { return os.RemoveAll(n.markDir()) }
+
 // Start starts the node unless it is running.
 func (n *Node) Start() error {
 	if n.Running() {
@@ -88,7 +94,8 @@ func (n *Node) Start() error {
 	}
 	defer log.Close()
 	cmd := c.Command(context.Background(), nil, append(args, c.Args...)...)
-	cmd.Env = append(append(cmd.Env, fmt.Sprint("GOMAXPROCS=", c.Procs), "DROVER_FAULT_FILE="+n.faultPath()), c.Env...)
+	cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", c.Procs), "DROVER_FAULT_FILE="+n.faultPath(), "DROVER_MARK_DIR="+n.markDir())
+	cmd.Env = append(cmd.Env, c.Env...)
 	if len(c.Disks) > 0 {
 		inRack := c.Where(func(o *Node) bool { return o.Rack == n.Rack })
 		cmd.Env = append(cmd.Env, fmt.Sprint("DROVER_FAULT_DISK_BYTES=", c.Disks[slices.Index(inRack, n)%len(c.Disks)]))
@@ -118,7 +125,7 @@ func (n *Node) reap(p *process) {
 	n.usedCPU += p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
 	excused := p.stopped
 	n.mu.Unlock()
-	// A failing disk excuses an exit, but nothing excuses a panic; Go exits with 2 after one.
+	// A signal from the lab excuses an exit, but nothing excuses a panic; Go exits with 2 after one.
 	if !excused || panicked && p.cmd.ProcessState.ExitCode() == 2 {
 		n.cluster.mu.Lock()
 		defer n.cluster.mu.Unlock()

@@ -23,7 +23,7 @@ const (
 	// HealLimit is the time that promise 5 allows for convergence.
 	HealLimit = 5 * time.Minute
 	// Patience is how long clients wait while nothing at all moves. It outlasts
-	// the broker's own waits: for a majority, and for silent peers after a restart.
+	// the broker's own waits: for a majority, and before a repair.
 	Patience = 75 * time.Second
 )
 
@@ -188,13 +188,9 @@ func (r *Rig) Verify(ctx context.Context, via *cluster.Node, reachable []*cluste
 }
 
 // AwaitErased waits until no file on the given nodes holds a message body, and
-// reports those that still do at the deadline. It first deletes what they have
-// set aside, which is the operator's to do.
+// reports those that still do at the deadline.
 func (r *Rig) AwaitErased(ctx context.Context, nodes []*cluster.Node, deadline time.Time) error {
 	for _, n := range nodes {
-		if err := n.DeleteSetAside(); err != nil {
-			return err
-		}
 		file, err := n.Search(load.Marker)
 		for err == nil && file != "" && time.Now().Before(deadline) {
 			if err = Sleep(ctx, time.Second); err == nil {

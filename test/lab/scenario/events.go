@@ -37,6 +37,7 @@ var actions = map[string]struct {
 	"undrain":         {true, (*run).undrain},
 	"add":             {false, (*run).add},
 	"kill":            {true, (*run).kill},
+	"power-cut":       {true, (*run).powerCut},
 	"wipe":            {true, (*run).wipe},
 	"terminate":       {true, (*run).terminate},
 	"pause":           {true, (*run).pause},
@@ -260,6 +261,10 @@ func (r *run) kill(ctx context.Context, s step) error {
 		wait()
 	}
 	return nil
+}
+
+func (r *run) powerCut(ctx context.Context, s step) error {
+	return errors.Join(r.kill(ctx, s), together(s.nodes, (*cluster.Node).Reboot))
 }
 
 func (r *run) wipe(ctx context.Context, s step) error {

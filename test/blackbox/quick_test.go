@@ -22,8 +22,8 @@ func TestQuickScenes(t *testing.T) {
 	three, five := setting{founders: 3, defaults: true, unloaded: true}, setting{founders: 5, defaults: true, unloaded: true}
 	var running sync.WaitGroup
 	for _, s := range []scene{
-		{"awaited", awaited(false), three},
-		{"diverged", diverged, three},
+		{"awaited", awaited(false), five},
+		{"diverged", diverged, five},
 		{"restarts-3", restarts(twoKilled, allKilled), three},
 		{"restarts-5", restarts(powerCutBesideTheDead), five},
 	} {

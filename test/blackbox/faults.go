@@ -108,18 +108,23 @@ func stoppedCopy(r *run, n *node) func() {
 func runningCopy(r *run, n *node) func() {
 	r.say("copy the disk of %s", n)
 	old := n.dir + ".old"
-	for _, path := range filesIn(n.dir) {
-		if data, err := os.ReadFile(path); err == nil {
-			to := old + strings.TrimPrefix(path, n.dir)
-			must(os.MkdirAll(filepath.Dir(to), 0o700))
-			must(os.WriteFile(to, data, 0o600))
-		}
-	}
+	copyFiles(n.dir, old)
 	return func() {
 		r.kill(n)
 		r.say("put back the old disk of %s", n)
 		must(os.RemoveAll(n.dir))
 		must(os.Rename(old, n.dir))
+	}
+}
+
+// copyFiles copies a directory file by file, as a careless backup would.
+func copyFiles(from, to string) {
+	for _, path := range filesIn(from) {
+		if data, err := os.ReadFile(path); err == nil {
+			copied := to + strings.TrimPrefix(path, from)
+			must(os.MkdirAll(filepath.Dir(copied), 0o700))
+			must(os.WriteFile(copied, data, 0o600))
+		}
 	}
 }
 

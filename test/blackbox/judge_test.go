@@ -117,7 +117,8 @@ func TestRules(t *testing.T) {
 	} {
 		cases = append(cases, planted{name, snapshot(ruleMembers, change), []string{ruleMembers}})
 	}
-	for _, rule := range []string{ruleAvailable, ruleUnsafe, ruleMidStep, ruleResidue, ruleRecover, ruleCrash, ruleConverged, ruleInterface} {
+	for _, rule := range []string{ruleAvailable, ruleUnsafe, ruleMidStep, ruleResidue, ruleWait, ruleDiverged, rulePrompt,
+		ruleRecover, ruleCrash, ruleConverged, ruleInterface} {
 		cases = append(cases, planted{"unmet " + rule, func(r *Record) {
 			r.Expectations = []Expectation{{Rule: rule, Want: "true", Got: "false"}}
 		}, []string{rule}})

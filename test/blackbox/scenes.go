@@ -34,7 +34,7 @@ type setting struct {
 // sets are what --set chooses from. A seed picks its scene by remainder.
 var sets = map[string][]scene{
 	"common": commonScenes, "large": largeScenes, "aimed": aimedScenes,
-	"regressions": regressionScenes, "restarts": restartScenes, "waits": waitScenes,
+	"regressions": regressionScenes, "restarts": restartScenes, "waits": waitScenes, "rollbacks": rollbackScenes,
 }
 
 func scenesNamed(name string) []scene {

@@ -181,6 +181,15 @@ func restoredMajority(r *run) {
 		r.pester(ruleStale, trapQueue, r.outage())
 	}
 	r.launch(l)
+	waiting := r.awaitConfirms(l, r.declared, promptLimit)
+	if proceeds {
+		r.expect(ruleWait, "queues that stop again when "+l.name+" returns", 0, len(waiting), fmt.Sprint(waiting))
+	}
+	if len(waiting) > 0 { // Two disks are now known to be old, and the runbook leaves it to the operator.
+		r.expectWait(n, n, "")
+		r.maySetAside = true
+		r.order("proceed-without", n.name, f.name, "--accept-risk")
+	}
 	r.expectSalvage(l, forgotten, proceeds)
 }
 

@@ -1,0 +1,165 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+)
+
+// rollbackScenes send one disk back in time, at the worst moments. A minority may, so nothing may be lost.
+var rollbackScenes = []scene{
+	{"roulette-3", roulette, setting{founders: 3}},
+	{"roulette-4", roulette, setting{founders: 4}},
+	{"roulette-5", roulette, setting{founders: 5}},
+	{"roulette-7", roulette, setting{}},
+	{"fall-back-3", fallBack, setting{founders: 3, defaults: true, unloaded: true}},
+	{"fall-back-5", fallBack, setting{founders: 5, defaults: true, unloaded: true}},
+}
+
+// changeMachine moves a stopped node between two machines. Each keeps its own memory.
+func (r *run) changeMachine(n *node) {
+	r.say("move %s to its other machine", n)
+	if here, moved := strings.CutSuffix(n.marks, "-other"); moved {
+		n.marks = here
+	} else {
+		n.marks += "-other"
+	}
+}
+
+// fallBack copies a node's disk to a new machine, runs it there, and then goes back to the old machine and
+// the old disk. Those agree with each other, and the nodes that were away meanwhile know no better.
+func fallBack(r *run) {
+	l, n, f := r.cast(trapQueue)
+	rest := r.others(l, n, f)
+	away := append(rest[:len(rest)/2:len(rest)/2], f)
+	r.stop(away...)
+	r.stop(n)
+	restore := runningCopy(r, n)
+	r.changeMachine(n)
+	r.launch(n)
+	r.expect(ruleAvailable, "queues that do not confirm on the new machine", 0, len(r.awaitConfirms(n, []string{trapQueue}, hangLimit)), "")
+	r.confirm(l, 20)
+	r.stop(r.working()...)
+	restore()
+	r.changeMachine(n)
+	r.boot(300*time.Millisecond, append(away, n)...)
+	r.pester(ruleStale, trapQueue, 9*time.Second)
+	r.heal()
+}
+
+// A wheel draws one fault after another, and never waits for the cluster to recover.
+type wheel struct {
+	*run
+	culprit   *node    // the one whose disk goes back
+	snapshots []string // of its disk, from any time
+	drained   []*node  // perhaps: a command that is not answered may still take effect
+}
+
+// roulette stops, starts and cuts off nodes at random, and puts back ever different snapshots of one disk.
+func roulette(r *run) {
+	w := &wheel{run: r, culprit: r.working()[0]}
+	w.snapshot()
+	turns := []func(){
+		w.startOne, w.startOne, w.startOne, w.startAllButOne, w.startAllButOne, w.endOne, w.endOne, w.endAll,
+		w.cutOne, w.mend, w.mend, w.snapshot, w.snapshot, w.restore, w.restore, w.trap, w.toggleDrain,
+	}
+	for range 80 {
+		turns[r.rng.IntN(len(turns))]()
+		r.dawdle([]time.Duration{20 * time.Millisecond, time.Second, 3 * time.Second}[r.rng.IntN(3)])
+		r.linger(150)
+	}
+	r.heal()
+	r.awaitAnswer(r.nodes)
+	for _, n := range w.drained {
+		r.insist("undrain", n.name)
+	}
+}
+
+func (w *wheel) any() *node { return w.nodes[w.rng.IntN(len(w.nodes))] }
+
+func (w *wheel) stopped() []*node { return w.others(w.working()...) }
+
+func (w *wheel) startOne() {
+	if stopped := w.stopped(); len(stopped) > 0 {
+		w.launch(stopped[w.rng.IntN(len(stopped))])
+	}
+}
+
+func (w *wheel) startAllButOne() {
+	late := w.any()
+	w.boot(100*time.Millisecond, slices.DeleteFunc(w.stopped(), func(n *node) bool { return n == late })...)
+}
+
+func (w *wheel) end(nodes ...*node) {
+	running := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.cmd == nil })
+	[]func(...*node){w.kill, w.kill, w.stop}[w.rng.IntN(3)](running...)
+	w.mayReboot(nodes...)
+}
+
+func (w *wheel) endOne() { w.end(w.any()) }
+
+func (w *wheel) endAll() {
+	w.end(w.nodes...)
+	w.startAllButOne()
+}
+
+func (w *wheel) cutOne() { w.isolate(w.any()) }
+
+// mend ends the cuts, and loses what they held back.
+func (w *wheel) mend() {
+	w.say("reset and heal all links")
+	w.net.reset()
+	w.net.heal()
+}
+
+func (w *wheel) snapshot() {
+	n := w.culprit
+	if n.cmd != nil {
+		w.pause(n)
+		defer w.resume(n)
+	}
+	dir := fmt.Sprint(n.dir, ".", len(w.snapshots))
+	w.say("copy the disk of %s to %s", n, dir)
+	copyFiles(n.dir, dir)
+	w.snapshots = append(w.snapshots, dir)
+}
+
+// restore mostly takes the latest snapshot, which is the hardest to tell from the present.
+func (w *wheel) restore() {
+	n, last := w.culprit, len(w.snapshots)-1
+	w.end(n)
+	dir := w.snapshots[[]int{last, last, w.rng.IntN(last + 1)}[w.rng.IntN(3)]]
+	w.say("put back %s", dir)
+	must(os.RemoveAll(n.dir))
+	copyFiles(dir, n.dir)
+	w.launch(n)
+}
+
+// trap lets one node lag, and ends another together with the culprit, which then forgets.
+func (w *wheel) trap() {
+	w.mend()
+	w.boot(100*time.Millisecond, w.stopped()...)
+	w.sleep(2 * time.Second)
+	w.cutOne()
+	w.dawdle(2 * time.Second)
+	w.snapshot()
+	w.dawdle(2 * time.Second)
+	w.end(w.any(), w.culprit)
+	w.restore()
+	w.mend()
+}
+
+// toggleDrain sets copies moving, if the metadata answers in time.
+func (w *wheel) toggleDrain() {
+	working, n := w.working(), w.any()
+	if len(working) == 0 || len(w.nodes) == copiesPerQueue {
+		return
+	}
+	args := []string{"undrain", n.name}
+	if len(w.drained) == 0 || !slices.Contains(w.drained, n) && w.rng.IntN(2) == 0 {
+		args, w.drained = []string{"drain", n.name, "--detach"}, append(w.drained, n)
+	}
+	w.cli(time.Second, append(args, "--url", working[0].url())...)
+}

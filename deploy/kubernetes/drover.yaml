@@ -76,6 +76,9 @@ spec:
             - {name: DROVER_ADVERTISE, value: "$(DROVER_NAME).drover-peers:7672"}
             - {name: DROVER_JOIN, value: "drover-0.drover-peers:7672,drover-1.drover-peers:7672,drover-2.drover-peers:7672"}
             - {name: DROVER_SECRET_FILE, value: /etc/drover/secret}
+            # An emptyDir outlives a crash of the container, but not the pod. With fewer than five
+            # nodes, prefer a hostPath on a tmpfs: see docs/runbooks/copies-that-wait.md.
+            - {name: DROVER_MARK_DIR, value: /run/drover/marks}
             - {name: DROVER_LOG_FORMAT, value: json}
             # Moving a volume to another machine can take minutes, and is cheaper than replacing its copies.
             - {name: DROVER_REPAIR_AFTER, value: 5m}
@@ -95,8 +98,11 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /data}
+            - {name: marks, mountPath: /run/drover}
             - {name: secret, mountPath: /etc/drover, readOnly: true}
       volumes:
+        - name: marks
+          emptyDir: {medium: Memory, sizeLimit: 1Mi}
         - name: secret
           secret: {secretName: drover, defaultMode: 0440}
   volumeClaimTemplates:

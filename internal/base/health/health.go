@@ -102,6 +102,16 @@ func (m *Monitor) Set(code Code, on bool, format string, args ...any) {
 	}
 }
 
+// Message returns that of one subject of a warning, or "" if it is not raised.
+func (m *Monitor) Message(code Code, subject string) string {
+	if m == nil {
+		return ""
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.raised[code][subject]
+}
+
 // Warnings returns one warning for each raised code, the most severe first.
 // The caller must not alter the result.
 func (m *Monitor) Warnings() []Warning {

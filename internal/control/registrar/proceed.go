@@ -112,7 +112,8 @@ func (w *Waits) collect(from ident.Node, r *reply) {
 	}
 	s.Silent = slices.DeleteFunc(s.Silent, func(n ident.Node) bool { return n == from })
 	for n, wait := range r.Waits {
-		s.Waits[n] = Wait{Queues: s.Waits[n].Queues + wait.Queues, Metadata: s.Waits[n].Metadata || wait.Metadata}
+		sum := s.Waits[n]
+		s.Waits[n] = Wait{Queues: sum.Queues + wait.Queues, Metadata: sum.Metadata || wait.Metadata, Silent: sum.Silent || wait.Silent}
 	}
 	if len(s.Silent) == 0 {
 		s.finish()

@@ -25,6 +25,9 @@ const (
 	notesKey = "registrar/notes"
 )
 
+// MetadataSubject is that of health.CopiesWaiting while it is the metadata that waits.
+const MetadataSubject = "metadata"
+
 // Waits deals with replicas that cannot rejoin until some other node answers. Nothing
 // here needs the metadata to have a leader, since its own replicas may be among them.
 type Waits struct {
@@ -38,8 +41,8 @@ type Waits struct {
 
 	// succeeded are the disks at whose address another now answers, under the same name.
 	succeeded map[ident.Node]bool
-	// awaited are the nodes that the warning names. waitingSince is zero without a wait.
-	awaited      []ident.Node
+	// These are zero while nothing waits.
+	warning      string
 	waitingSince time.Duration
 
 	surveys     map[uint64]*survey
@@ -55,6 +58,8 @@ type message struct {
 	Name   string   `cbor:"2,keyasint,omitempty"`
 	Survey *request `cbor:"3,keyasint,omitempty"`
 	Reply  *reply   `cbor:"4,keyasint,omitempty"`
+	// Unjoined, with Name, says that the sender has never heard from the cluster.
+	Unjoined bool `cbor:"5,keyasint,omitempty"`
 }
 
 func newWaits(l loop.Loop, mesh *peer.Mesh, evidence *multiraft.Evidence, feed Feed, store Store, o Options) *Waits {
@@ -103,39 +108,40 @@ func (w *Waits) review() {
 // warn raises the warning, and logs each change of whom it names.
 func (w *Waits) warn(waits map[ident.Node]Wait) {
 	if len(waits) == 0 {
-		w.waitingSince, w.awaited = 0, nil
+		w.waitingSince, w.warning = 0, ""
 		w.opts.Health.Clear(health.CopiesWaiting, "")
 		return
 	}
 	if w.waitingSince == 0 {
 		w.waitingSince = w.loop.Now()
 	}
-	awaited := slices.Sorted(maps.Keys(waits))
-	if w.loop.Now()-w.waitingSince < warnAfter || slices.Equal(awaited, w.awaited) {
+	text := w.describe("copies wait", waits)
+	if w.loop.Now()-w.waitingSince < warnAfter || text == w.warning {
 		return
 	}
-	text := w.describe("copies wait", awaited)
-	if w.awaited != nil {
+	if w.warning != "" {
 		w.log.Warn(text)
 	}
-	w.awaited = awaited
+	w.warning = text
 	w.opts.Health.Raise(health.CopiesWaiting, "", text)
 }
 
-func (w *Waits) describe(subject string, awaited []ident.Node) string {
-	var names, old []string
-	for _, n := range awaited {
-		names = append(names, w.nameOf(n))
-		if w.mesh.Heard(n) {
+// describe names the silent nodes if there are any, since their return may be enough.
+func (w *Waits) describe(subject string, waits map[ident.Node]Wait) string {
+	var silent, old []string
+	for n, wait := range waits {
+		if wait.Silent {
+			silent = append(silent, w.nameOf(n))
+		} else {
 			old = append(old, w.nameOf(n))
 		}
 	}
+	names, why := silent, "which may hold confirmed writes that the others lack. Start them"
+	if len(silent) == 0 {
+		names, why = old, "whose disks are old or damaged, so that confirmed writes may be missing. Put the current disks back"
+	}
 	slices.Sort(names)
 	names = slices.Compact(names)
-	why := "which may hold confirmed writes that the others lack. Start them"
-	if len(old) == len(awaited) {
-		why = "whose disks are old or damaged, so that confirmed writes may be missing. Put the current disks back"
-	}
 	return fmt.Sprintf("%s for %s, %s; if that cannot be done, see `drover proceed-without %s`",
 		subject, strings.Join(names, ", "), why, strings.Join(names, " "))
 }
@@ -149,10 +155,9 @@ func (w *Waits) nameOf(n ident.Node) string {
 
 // askAboutMetadata lets a node that cannot reach the metadata say whom that waits for.
 func (w *Waits) askAboutMetadata() {
-	const subject = "metadata"
 	c := w.feed.Cluster()
 	if c == nil || w.feed.Connected() {
-		w.opts.Health.Clear(health.CopiesWaiting, subject)
+		w.opts.Health.Clear(health.CopiesWaiting, MetadataSubject)
 		return
 	}
 	if w.askingAbout {
@@ -166,12 +171,11 @@ func (w *Waits) askAboutMetadata() {
 		}
 		w.survey(c.Voters, request{}, func(s Survey) {
 			w.askingAbout = false
-			awaited := slices.Sorted(maps.Keys(s.Waits))
-			awaited = slices.DeleteFunc(awaited, func(n ident.Node) bool { return !s.Waits[n].Metadata })
-			if len(awaited) == 0 {
-				w.opts.Health.Clear(health.CopiesWaiting, subject)
+			maps.DeleteFunc(s.Waits, func(_ ident.Node, wait Wait) bool { return !wait.Metadata })
+			if len(s.Waits) == 0 {
+				w.opts.Health.Clear(health.CopiesWaiting, MetadataSubject)
 			} else {
-				w.opts.Health.Raise(health.CopiesWaiting, subject, w.describe("the metadata waits", awaited))
+				w.opts.Health.Raise(health.CopiesWaiting, MetadataSubject, w.describe("the metadata waits", s.Waits))
 			}
 		})
 	})
@@ -182,9 +186,12 @@ func (w *Waits) receive(from ident.Node, data []byte) {
 	switch err := meta.Decode(data, &m); {
 	case err != nil:
 	case m.Who:
-		w.mesh.Send(from, peer.Registrar, meta.Encode(message{Name: w.opts.Name}))
+		w.mesh.Send(from, peer.Registrar, meta.Encode(message{Name: w.opts.Name, Unjoined: w.mesh.Cluster() == 0}))
 	case m.Name != "":
 		w.identified(from, m.Name)
+		if m.Unjoined {
+			w.evidence.SetReplaced(from, true) // It holds nothing, and cannot be asked. News of the cluster undoes this.
+		}
 	case m.Survey != nil:
 		w.answer(from, m.Survey)
 	case m.Reply != nil:

@@ -31,6 +31,10 @@ type Identity struct {
 	// exposedBy is not zero if this run has seen proof that the disk is an old one.
 	// The next run takes a higher number, so that peers do not take it for an earlier one.
 	exposedBy ident.Boot
+	// absorbed says that this proof needs no further doubt: see Options.Absorb.
+	absorbed bool
+	// Marks from before exposedAt are no news. It is the run that followed the latest proof.
+	exposedAt ident.Boot
 
 	store  Store
 	memory Memory
@@ -89,6 +93,7 @@ func ReadIdentity(s Store) (*Identity, error) {
 	r := wire.NewReader(b)
 	id := &Identity{Node: ident.Node(r.Fixed()), Cluster: ident.Cluster(r.Fixed()), Name: r.Text(), store: s}
 	id.unmarkedAt, id.lostAt, id.exposedBy = ident.Boot(r.Uint()), ident.Boot(r.Uint()), ident.Boot(r.Uint())
+	id.absorbed, id.exposedAt = r.Bool(), ident.Boot(r.Uint())
 	for range r.Count() {
 		id.history = append(id.history, run{readMark(r), r.Bool()})
 	}
@@ -101,6 +106,7 @@ func ReadIdentity(s Store) (*Identity, error) {
 func (id *Identity) save() {
 	b := wire.Bytes(wire.Fixed(wire.Fixed(nil, id.Node), id.Cluster), id.Name)
 	b = wire.Uint(wire.Uint(wire.Uint(b, id.unmarkedAt), id.lostAt), id.exposedBy)
+	b = wire.Uint(wire.Bool(b, id.absorbed), id.exposedAt)
 	b = wire.Count(b, len(id.history))
 	for _, r := range id.history {
 		b = wire.Bool(r.append(b), r.whole)
@@ -143,22 +149,23 @@ func (id *Identity) restart(start Start) {
 	if id.memory != nil {
 		local, _ = id.memory.Load(id.Node)
 	}
+	lost := id.exposedBy != 0 && !id.absorbed || start.Forgot
 	if !id.remembers(mark{local.Boot, local.Position}) {
-		id.exposedBy = max(id.exposedBy, local.Boot)
-	}
-	if start.Forgot {
-		id.exposedBy = max(id.exposedBy, last.boot)
+		lost, id.exposedBy = true, max(id.exposedBy, local.Boot)
 	}
 	// A mark from an earlier run says nothing of the last, which was on another machine.
-	marked := id.exposedBy == 0 && (local.Boot == last.boot || local.Starting == last.boot)
+	marked := !lost && (local.Boot == last.boot || local.Starting == last.boot)
 	if marked {
 		local = LocalMark{Boot: last.boot, Position: last.position}
 	}
 
 	local.Starting = nextBoot(max(last.boot, id.exposedBy), start.Rand)
+	if lost || id.exposedBy != 0 {
+		id.exposedAt, id.exposedBy, id.absorbed = local.Starting, 0, false
+	}
 	switch {
-	case id.exposedBy != 0:
-		id.lostAt, id.exposedBy = local.Starting, 0
+	case lost:
+		id.lostAt = local.Starting
 	case marked || start.TrustDisk:
 		last.whole = true
 	default:
@@ -203,6 +210,9 @@ func (id *Identity) Holds(boot ident.Boot, position uint64) bool {
 
 // WholeSince implements rejoin.History. Zero stands for the disk's first run.
 func (id *Identity) WholeSince(boot ident.Boot) bool {
+	if boot == id.Boot() {
+		return true
+	}
 	past := id.history[:len(id.history)-1]
 	for _, r := range slices.Backward(past) {
 		if !r.whole || r.boot <= boot {
@@ -216,5 +226,17 @@ func (id *Identity) WholeSince(boot ident.Boot) bool {
 // loss that is known already, or from before the history begins.
 func (id *Identity) remembers(k mark) bool {
 	tooOld := len(id.history) == historyMax && k.boot < id.history[0].boot
-	return k.boot == 0 || k.boot < id.lostAt || tooOld || id.Holds(k.boot, k.position)
+	return k.boot == 0 || k.boot < id.exposedAt || tooOld || id.Holds(k.boot, k.position)
+}
+
+// doubted reports whether k, which the disk does not remember, can have been lost before
+// a start that had no evidence. If not, some evidence was wrong.
+func (id *Identity) doubted(k mark) bool {
+	past := id.history[:len(id.history)-1]
+	if i := slices.IndexFunc(id.history, func(r run) bool { return r.boot == k.boot }); i >= 0 {
+		return i < len(past) && !past[i].whole
+	}
+	// An unknown run began from some earlier state of the disk. Whichever start followed
+	// its return, the run before that did not end where the machine's memory said.
+	return slices.ContainsFunc(past, func(r run) bool { return r.boot < k.boot }) && max(id.unmarkedAt, id.lostAt) != 0
 }

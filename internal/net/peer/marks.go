@@ -49,6 +49,7 @@ func (m *Mesh) check(from ident.Node, k mark) bool {
 	}
 	if !m.silenced {
 		m.silenced, m.id.exposedBy = true, k.boot
+		m.id.absorbed = m.id.doubted(k) && m.opts.Absorb != nil && m.opts.Absorb()
 		m.id.save()
 		m.opts.OnOldDisk(from)
 	}

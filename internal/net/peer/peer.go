@@ -83,6 +83,9 @@ type Options struct {
 	// OnOldDisk reports proof that this disk has lost synced writes. The mesh
 	// is silent from then on. The caller syncs the store, and begins another run.
 	OnOldDisk func(exposer ident.Node)
+	// Absorb, if set, is asked first if the loss may be from before a start that was in
+	// doubt anyway. If it returns true, the next run does not take the disk for Lost.
+	Absorb func() bool
 	// Room returns how many bytes of new messages this node's disk may be sent: see
 	// room.go. It is called for every frame. Nil means any number.
 	Room func() int64

@@ -82,6 +82,23 @@ func (ev *Evidence) Judge(registered rejoin.Registration, nextGroup ident.Group)
 	return doubt
 }
 
+// Absorb takes proof that the disk lost writes before some start that had no evidence. It
+// reports whether that start has been judged, in which case the replicas that have rejoined
+// since are sound all the same. Those that have not are now known to be Lost.
+func (ev *Evidence) Absorb() bool {
+	if !ev.doubts.Absorb(ev.history()) {
+		return false
+	}
+	if ev.host.groups[ident.MetaGroup] != nil {
+		// The queues have the next registration to check this by. The metadata has only
+		// a mark, which may be from before a run on another machine.
+		ev.doubts.Add(ident.MetaGroup, rejoin.Doubt{Trust: rejoin.Doubted})
+	}
+	ev.unsaved = true
+	ev.Save()
+	return true
+}
+
 // Confirm says that the metadata has registered this run.
 func (ev *Evidence) Confirm() {
 	ev.confirmed = true
@@ -239,6 +256,9 @@ func (ev *Evidence) suspendsMemberOf(r *Replica) bool {
 type Wait struct {
 	Queues   int // the replicas of queues
 	Metadata bool
+	// Silent says that its answer is missing. Otherwise its disk is old or damaged, and so
+	// are those of the other members of some quorum.
+	Silent bool
 }
 
 // Waits returns the nodes without which some replica here cannot rejoin.
@@ -247,6 +267,7 @@ func (ev *Evidence) Waits() map[ident.Node]Wait {
 	ev.eachDoubted(func(r *Replica) {
 		for _, n := range r.Awaited() {
 			w := waits[n]
+			w.Silent = w.Silent || !r.rejoin.answered(n)
 			if r.id == ident.MetaGroup {
 				w.Metadata = true
 			} else {

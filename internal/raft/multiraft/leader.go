@@ -119,6 +119,14 @@ func (l *leaderState) stepDown() {
 	r.touch()
 }
 
+// forgetMatches follows word that a follower has lost entries which it acknowledged.
+// Raft cannot take a match back within a term, and would repeat one append for ever.
+// So the leader stands again.
+func (l *leaderState) forgetMatches() {
+	l.stepDown()
+	l.r.election.campaignIn(0)
+}
+
 // beginEra follows an election that an operator's waiver made possible. Entries may have
 // been lost, so the machine is told, and the configuration's counters move out of the
 // way of any that the lost entries used. Nothing else is proposed until then.
@@ -224,10 +232,7 @@ func (l *leaderState) acknowledged(f *remote, m *raftpb.Message) bool {
 		return false
 	}
 	if m.Reject && m.Index <= f.match {
-		// It has lost entries that it acknowledged. Raft cannot take a match back
-		// within a term, and would repeat the same append for ever.
-		l.stepDown()
-		r.election.campaignIn(0)
+		l.forgetMatches()
 		return false
 	}
 	if l.wokeAt != 0 && (f.answered <= l.wokeAt || now-f.answered > freshMax) {
@@ -281,11 +286,13 @@ func (l *leaderState) learnerAdded(f *remote) { f.missing, l.lastRound = true, 0
 func (l *leaderState) absent(f *remote, gone bool) {
 	r := l.r
 	switch {
-	case gone || f.match > 0:
+	case gone:
 		f.lost, f.caughtUp = true, false
 		f.withdraw()
 		r.changed()
 		r.touch()
+	case f.match > 0:
+		l.forgetMatches() // The replica is made again, and has to rejoin.
 	case !f.missing:
 		f.missing = true
 		r.makeOffer(f)

@@ -118,6 +118,11 @@ func (j *rejoiner) advance() {
 	r.election.pokeAll()
 }
 
+// answered reports whether waiting for n is in vain: it is this node, or has said all it can.
+func (j *rejoiner) answered(n ident.Node) bool {
+	return n == j.r.host.mesh.Self() || j.r.host.evidence.isReplaced(n) || slices.Contains(j.searched, n)
+}
+
 func (j *rejoiner) unsearched() []ident.Node {
 	self := j.r.host.mesh.Self()
 	holders := j.r.host.opts.Holders(j.r.id)
@@ -302,11 +307,15 @@ func (h *Host) answer(e envelope, q question, a rejoin.Answer) {
 
 // answerForAbsent answers for a replica that this node does not have.
 func (h *Host) answerForAbsent(e envelope, q question) {
-	if h.isGone(e.group, e.to) {
+	// A replica that has made room for its successor here was never removed, so its
+	// erasure would not be explained.
+	r := h.groups[e.group]
+	succeeded := r != nil && e.to < r.replica && !r.Config().Removed(e.to)
+	if h.isGone(e.group, e.to) && !succeeded {
 		h.answer(e, q, rejoin.Answer{Erased: true})
 		return
 	}
-	if q.fence != 0 && h.groups[e.group] == nil {
+	if q.fence != 0 && r == nil {
 		// There is nowhere to store the term. If the replica is made later, it has to ask for it.
 		h.evidence.doubt(e.group, rejoin.Doubt{Trust: rejoin.Doubted})
 	}

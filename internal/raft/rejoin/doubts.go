@@ -66,6 +66,20 @@ func (d *Doubts) JudgeQueues(h History, registered Registration, nextGroup ident
 	return doubt
 }
 
+// Absorb takes late proof of a loss that was doubted when it happened, and makes each
+// remaining doubt a certainty. It reports false, and does nothing, if a start without
+// evidence has yet to be judged: the loss may be that one's.
+func (d *Doubts) Absorb(h History) bool {
+	if h.LostAt() > d.queuesJudged || !h.WholeSince(d.queuesJudged) {
+		return false
+	}
+	for g, doubt := range d.byGroup {
+		doubt.Trust = max(doubt.Trust, Lost)
+		d.byGroup[g] = doubt
+	}
+	return true
+}
+
 // OnCreation returns the doubt on a replica that is about to be created. A disk that
 // may have lost writes may have lost a whole replica, with its promises, unless the
 // replica's ID is newer than the loss. addedIn is [member.Member.AddedIn].

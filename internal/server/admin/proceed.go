@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/registrar"
@@ -99,6 +100,14 @@ func proceeding(cluster *meta.Cluster, survey registrar.Survey, named []string, 
 	}
 	slices.Sort(doc.Unreached)
 	return doc
+}
+
+// metadataWaits returns an error that says whom the metadata waits for, if it does.
+func (s *server) metadataWaits() error {
+	if message := s.health.Message(health.CopiesWaiting, registrar.MetadataSubject); message != "" {
+		return &web.Error{Status: http.StatusServiceUnavailable, Code: web.CodeWaiting, Reason: message}
+	}
+	return nil
 }
 
 // withOperators returns the cluster as the logins of the routes that work without the

@@ -62,9 +62,12 @@ func serveOpenAPI(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *server) status(r *http.Request) (any, error) {
+	if err := s.metadataWaits(); err != nil {
+		return nil, s.noStatus(err)
+	}
 	status, err := s.metadata.Status(r.Context())
 	if err != nil {
-		return nil, s.noStatus(err)
+		return nil, s.noStatus(cmp.Or(s.metadataWaits(), err))
 	}
 	doc := Status{*status, groupBlocked(status.Blocked)}
 	doc.AddWarnings(s.health.Warnings()) // The leader may not have heard the latest.
@@ -142,9 +145,12 @@ func (s *server) explain(r *http.Request) (any, error) {
 	if name == "" {
 		return nil, web.Errorf(http.StatusBadRequest, "name the queue: /v1/explain?queue=NAME")
 	}
+	if err := s.metadataWaits(); err != nil {
+		return nil, err
+	}
 	q, err := s.queue(r.Context(), vhost, name)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(s.metadataWaits(), err)
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), localPatience)
 	defer cancel()

@@ -28,6 +28,7 @@ const (
 
 // devCluster is a local cluster of child processes.
 type devCluster struct {
+	markDir string // empty for the default
 	Program
 	nodes, racks                 int
 	dir                          string
@@ -75,6 +76,10 @@ func (d *devCluster) run(ctx context.Context) (err error) {
 			return err
 		}
 		defer os.RemoveAll(d.dir)
+		// Marks would outlive the disks that they describe. Without /dev/shm there are none.
+		if d.markDir, err = os.MkdirTemp("/dev/shm", "drover-dev-"); err == nil {
+			defer os.RemoveAll(d.markDir)
+		}
 	}
 	secret, err := d.secret()
 	if err != nil {
@@ -150,7 +155,7 @@ func (d *devCluster) start(ctx context.Context, i int) (int, error) {
 	for seed := range min(d.nodes, 5) {
 		seeds = append(seeds, loopbackAddr(d.peerPort+seed))
 	}
-	child := exec.CommandContext(ctx, self, "serve", "--stop-with-stdin",
+	child := exec.CommandContext(ctx, self, "serve", "--stop-with-stdin", "--mark-dir", d.markDir,
 		"--name", d.name(i), "--rack", d.rack(i), "--data", filepath.Join(d.dir, d.name(i)),
 		"--secret-file", d.secretPath(), "--join", strings.Join(seeds, ","),
 		"--amqp", loopbackAddr(d.amqpPort+i), "--http", loopbackAddr(d.httpPort+i),

@@ -78,6 +78,8 @@ func (e *Error) Error() string { return e.Reason }
 const (
 	CodeNotInitialised = "not_initialised"
 	CodeUnavailable    = "unavailable"
+	// CodeWaiting says that the metadata cannot have a leader until some node returns.
+	CodeWaiting = "waiting"
 )
 
 var codes = map[int]string{

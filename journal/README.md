@@ -33,7 +33,8 @@ Figures in these files belong to the commit of their day. The current ones are i
 | [shared-log](shared-log.md), [log-or-pebble](log-or-pebble.md) | one log for all groups, against Pebble |
 | [sync-spacing](sync-spacing.md) | syncing less often, to confirm sooner |
 | [crash-recovery](crash-recovery.md) | telling a tear from corruption |
-| [old-disks](old-disks.md) | telling an old disk from a crash |
+| [rejoining](rejoining.md) | evidence instead of a timer, and the outage that each design costs |
+| [old-disks](old-disks.md) | telling an old disk from a crash; its wait, its loans and its setting aside are overturned by [rejoining](rejoining.md) |
 | [recovery](recovery.md) | going on from a minority |
 | [dead-letters](dead-letters.md) | dead letters that arrive once; overturns the documented limit that they may come twice |
 | [queue-time](queue-time.md) | a clock for TTLs that nobody can set |

@@ -113,7 +113,9 @@ func (c *testCluster) start(n *testNode) {
 	var mesh *peer.Mesh
 	log, err := wal.Open(n.disk, n.loop, wal.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10, OnSynced: func(uint64) { mesh.Synced() }})
 	c.must(err)
-	mesh, n.port = c.net.Mesh(n.loop, log, 1, peer.Options{Addr: n.addr, OnOldDisk: func(ident.Node) { c.restartExposed(n) }})
+	mesh, n.port = c.net.Mesh(n.loop, log, 1, peer.Options{
+		Addr: n.addr, OnOldDisk: func(ident.Node) { c.restartExposed(n) }, Absorb: func() bool { return n.evidence.Absorb() },
+	})
 	h := New(n.loop, mesh, log, Options{
 		NewMachine: func(*Replica) Machine { return &keeper{} }, Decode: decodeKeeper,
 		OnChange: func(ident.Group) {}, OnCommit: func(time.Duration) {}, OnUnreadable: func(ident.Group) {},

@@ -50,11 +50,16 @@ const (
 	Rewind
 	// SetClock says whose clock stamps this entry and later ones: Clock.
 	SetClock
+	// Spill moves the messages of a line's tail below the position First into cold files: Line.
+	Spill
+	// Load gives a line the head of its next page, as Commands: Line.
+	Load
 )
 
 // Op is one part of an entry. An entry without any only moves time on.
 type Op struct {
 	Kind    OpKind
+	Line    LineID
 	Gateway ident.Node
 	Epoch   Epoch
 	// First is the number of the first of Commands.
@@ -93,6 +98,8 @@ func EncodeEntry(nowMillis int64, ops []Op) []byte {
 			b = wire.Bytes(wire.Uint(wire.Uint(b, o.First), o.Revision), o.Commands)
 		case Rewind:
 			b = wire.Uint(b, o.First)
+		case Spill, Load:
+			b = wire.Bytes(wire.Uint(append(b, byte(o.Line)), o.First), o.Commands)
 		case SetClock:
 			b = o.Clock.append(b)
 		case GiveBack:
@@ -116,6 +123,11 @@ func readOp(r *wire.Reader) Op {
 		o.Settings = &s
 	case Bury:
 		o.First, o.Revision, o.Commands = r.Uint(), r.Uint(), r.Bytes()
+	case Spill, Load:
+		o.Line, o.First, o.Commands = LineID(r.Byte()), r.Uint(), r.Bytes()
+		if o.Line >= Lines {
+			r.Fail()
+		}
 	case SetClock:
 		o.Clock = readClock(r)
 	case GiveBack:
@@ -267,6 +279,7 @@ const (
 	Early          // Forward: an earlier letter of the round has not arrived
 	Outdated       // Forward: the round is over, or may have been forgotten
 	Deferred       // Defer: the first since the last Resume. Later refusals have no Result.
+	Loading        // Get: the first message is not at hand yet, so ask again
 )
 
 // Result is the answer to a command. One without a Result went well.

@@ -3,7 +3,6 @@ package queue
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -33,8 +32,10 @@ func (q *Queue) replan(buryBelow uint64, plan []byte) {
 }
 
 func (q *Queue) dropLetters() {
-	if q.dead.len > 0 {
-		q.replan(math.MaxUint64, nil)
+	if q.dead.len() > 0 {
+		dropped := q.dead.clear()
+		q.buried, q.bytes = q.buried+uint64(dropped.count), q.bytes-dropped.bytes
+		q.replan(q.buried, nil)
 	}
 }
 

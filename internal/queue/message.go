@@ -4,15 +4,21 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
-// Message says where in the log a payload lies. It takes 32 bytes and has no
-// pointer, so the garbage collector never walks a backlog. Its place in the
-// log is also its place in the queue.
+// Message says where a payload lies: in a log entry at first, and in the replica's
+// cold files once it has been spilled. It has no pointer, so the garbage collector
+// never walks a line of them.
 type Message struct {
-	Index          uint64 // of the entry
-	expiresMillis  int64  // zero is never
-	Offset, Length uint32 // in the entry's data
+	// Index is that of the entry, and Offset is within its data. Both are zero if
+	// the payload is at a cold Address.
+	Index, Address uint64
+	// place orders the messages that have been delivered. It is zero in the others.
+	place          uint64
+	expiresMillis  int64 // zero is never
+	Offset, Length uint32
 	bodyBytes      uint32
 	// Attempts counts the deliveries that the application gave back.
 	Attempts    uint16
@@ -29,14 +35,21 @@ func (m *Message) Payload(entry []byte) ([]byte, bool) {
 	return entry[m.Offset:][:m.Length], true
 }
 
+// Cold returns the addresses of the payload, if it has been spilled.
+func (m *Message) Cold() (cold.Extent, bool) {
+	return cold.Extent{From: m.Address, To: m.Address + uint64(m.Length)}, m.Index == 0
+}
+
+// Piece says where the payload is, whether or not it has been spilled.
+func (m *Message) Piece() cold.Piece {
+	from := m.Address + uint64(m.Offset)
+	return cold.Piece{Entry: m.Index, Extent: cold.Extent{From: from, To: from + uint64(m.Length)}}
+}
+
 func (m *Message) countAttempt() {
 	if m.Attempts < math.MaxUint16 {
 		m.Attempts++
 	}
-}
-
-func comparePlaces(a, b *Message) int {
-	return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Offset, b.Offset))
 }
 
 const (
@@ -45,9 +58,9 @@ const (
 	reusedMessagesMax = 4
 )
 
-// fifo is a line of messages in chunks, so that it grows without copying and
+// fifo is a sequence of messages in chunks, so that it grows without copying and
 // frees memory as it shrinks. Every chunk but the last is full. A message must
-// not be changed while it is in line: see freeze.
+// not be changed while it is in one: see freeze.
 type fifo struct {
 	chunks    [][]Message
 	head, len int
@@ -87,7 +100,7 @@ func (f *fifo) pop() Message {
 	return m
 }
 
-// freeze returns a line that later pushes and pops leave alone. It can share the
+// freeze returns a fifo that later pushes and pops leave alone. It can share the
 // chunks, since only one that is reused has a place written twice.
 func (f *fifo) freeze() fifo {
 	if f.len == 0 {
@@ -104,7 +117,7 @@ func (f *fifo) freeze() fifo {
 type returned []Message
 
 func (h returned) Len() int           { return len(h) }
-func (h returned) Less(i, j int) bool { return comparePlaces(&h[i], &h[j]) < 0 }
+func (h returned) Less(i, j int) bool { return h[i].place < h[j].place }
 func (h returned) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
 func (h *returned) Push(m any)        { *h = append(*h, m.(Message)) }
 

@@ -6,7 +6,8 @@
 // [Command] from one gateway's [Session]. Only a session's next number applies,
 // so a gateway can send a command any number of times to any number of leaders.
 //
-// A [Message] is a reference into the log, never the bytes. It moves like this:
+// A [Message] is a reference to the bytes, and a deep backlog is only a range of
+// addresses in cold files (line.go). A message moves like this:
 //
 //	publish ─▶ ready ─▶ delivered to a session ─▶ acked, and gone
 //	            ▲ │          │ │
@@ -29,6 +30,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
 // millisMax bounds times and TTLs, so that their sums cannot overflow.
@@ -39,6 +41,8 @@ type Queue struct {
 	// Touched, if set, is told of each session that Apply changes, perhaps
 	// many times. It must not call the Queue.
 	Touched func(gateway ident.Node)
+	// Spilled, if set, is given each page that Apply makes. Later states refer to it.
+	Spilled func(*cold.Spill)
 
 	settings    Settings
 	revision    uint64
@@ -54,8 +58,8 @@ type Queue struct {
 	// Every returned message was delivered once, so it is older than every
 	// fresh one. Together they are the ready messages.
 	returned returned
-	fresh    fifo
-	dead     fifo
+	fresh    line
+	dead     line
 	buried   uint64 // the position of the first dead message
 	outbox   Outbox
 	inbox    inbox
@@ -118,6 +122,10 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 		}
 	case SetClock:
 		q.clock = op.Clock
+	case Spill:
+		q.spill(op.Line, op.First)
+	case Load:
+		q.line(op.Line).load(op.Commands)
 	case Rewind:
 		q.flagAll()
 		q.rewoundTerm = max(q.rewoundTerm, op.First)
@@ -181,17 +189,14 @@ func (q *Queue) publish(c *Command, index uint64, offset int) Code {
 	return OK
 }
 
-func (q *Queue) ready() int { return len(q.returned) + q.fresh.len }
+func (q *Queue) ready() int { return len(q.returned) + q.fresh.len() }
 
-// oldest returns the first ready message, or nil.
+// oldest returns the first ready message, or nil if there is none or it waits for a Load.
 func (q *Queue) oldest() *Message {
-	switch {
-	case len(q.returned) > 0:
+	if len(q.returned) > 0 {
 		return &q.returned[0]
-	case q.fresh.len > 0:
-		return q.fresh.at(0)
 	}
-	return nil
+	return q.fresh.first()
 }
 
 func (q *Queue) takeOldest() (m Message) {
@@ -212,7 +217,7 @@ func (q *Queue) putBack(m Message) {
 // dispatch hands ready messages to consumers while it can, and then enforces
 // the length limits on the rest. It leaves no expired message at the head.
 func (q *Queue) dispatch() {
-	for q.expire(); q.ready() > 0; q.expire() {
+	for q.expire(); q.oldest() != nil; q.expire() {
 		if q.deliverOldest() {
 			continue
 		}
@@ -250,21 +255,23 @@ func (q *Queue) kill(m Message, why Reason) {
 		q.bytes -= int64(m.Length)
 		return
 	}
-	m.Reason = why
+	m.Reason, m.place = why, 0
 	q.dead.push(m)
 }
 
 func (q *Queue) bury(below uint64) {
-	for ; q.buried < below && q.dead.len > 0; q.buried++ {
+	for ; q.buried < below && q.dead.first() != nil; q.buried++ {
 		q.bytes -= int64(q.dead.pop().Length)
 	}
 }
 
 func (q *Queue) purge() int {
 	n := q.ready()
-	for range n {
+	for len(q.returned) > 0 {
 		q.bytes -= int64(q.takeOldest().Length)
 	}
+	q.bytes -= q.fresh.clear().bytes
+	q.readyBodyBytes = 0
 	return n
 }
 
@@ -275,7 +282,7 @@ func (q *Queue) seal() {
 		s.consumers, s.held, s.TimedOut = nil, ledger{}, nil
 		q.touch(s)
 	}
-	q.returned, q.fresh, q.dead, q.consumers = nil, fifo{}, fifo{}, nil
+	q.returned, q.fresh, q.dead, q.consumers = nil, line{}, line{}, nil
 	q.unacked, q.bytes, q.readyBodyBytes = 0, 0, 0
 	q.outbox.Plan, q.inbox = nil, inbox{}
 	q.sealed, q.deserted = true, false
@@ -302,18 +309,19 @@ func (q *Queue) Deadline() int64 {
 // unusedDeadline spares a queue that has dead messages to pass on: a delay
 // queue's TTL and expiry are often close together.
 func (q *Queue) unusedDeadline() int64 {
-	if q.settings.Expires <= 0 || len(q.consumers) > 0 || q.dead.len > 0 || q.sealed {
+	if q.settings.Expires <= 0 || len(q.consumers) > 0 || q.dead.len() > 0 || q.sealed {
 		return Never
 	}
 	return q.usedMillis + q.settings.Expires.Milliseconds()
 }
 
 // Dead yields the messages that wait to be dead-lettered, from a position on,
-// each with its position.
+// each with its position. It stops at those that wait for a Load.
 func (q *Queue) Dead(from uint64) iter.Seq2[uint64, *Message] {
 	return func(yield func(uint64, *Message) bool) {
-		for i := max(from, q.buried) - q.buried; i < uint64(q.dead.len); i++ {
-			if !yield(q.buried+i, q.dead.at(int(i))) {
+		skip := min(max(from, q.buried)-q.buried, uint64(q.dead.len()))
+		for i, m := range q.dead.atHand(int(skip)) {
+			if !yield(q.buried+uint64(i), m) {
 				return
 			}
 		}
@@ -331,7 +339,7 @@ func (q *Queue) Sealed() bool { return q.sealed }
 // Stats returns the queue's gauges and counters.
 func (q *Queue) Stats() Stats {
 	return Stats{
-		Ready: q.ready(), Unacked: q.unacked, Consumers: len(q.consumers), Dead: q.dead.len,
+		Ready: q.ready(), Unacked: q.unacked, Consumers: len(q.consumers), Dead: q.dead.len(),
 		Bytes: q.bytes, Published: q.published, Delivered: q.delivered,
 	}
 }

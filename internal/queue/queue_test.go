@@ -84,9 +84,9 @@ type freezer struct {
 }
 
 func (f *freezer) freeze(q *Queue) {
-	want, wantLive := q.Freeze().Encode()
+	want, wantLive, _ := q.Freeze().Encode()
 	check := func(frozen *Frozen) {
-		if got, live := frozen.Encode(); !bytes.Equal(got, want) || !slices.Equal(live, wantLive) {
+		if got, live, _ := frozen.Encode(); !bytes.Equal(got, want) || !slices.Equal(live, wantLive) {
 			f.Error("a frozen state has changed")
 		}
 	}
@@ -123,7 +123,7 @@ func TestAFrozenQueueStaysAsItWas(t *testing.T) {
 
 func FuzzSnapshotAndEntry(f *testing.F) {
 	randomHistory(f, 1, 80, func(q *Queue, entry []byte) {
-		state, _ := q.Freeze().Encode()
+		state, _, _ := q.Freeze().Encode()
 		f.Add(state, entry)
 	})
 	f.Fuzz(func(t *testing.T, state, entry []byte) {
@@ -153,22 +153,22 @@ func backlog(t testing.TB, entries int) *Queue {
 }
 
 func TestBacklogIsSmallAndInOrder(t *testing.T) {
-	if size := unsafe.Sizeof(Message{}); size > 32 {
+	if size := unsafe.Sizeof(Message{}); size > 48 {
 		t.Errorf("a message takes %d bytes", size)
 	}
 	q := backlog(t, 50)
-	if state, live := q.Freeze().Encode(); len(state) > 6*5000 || len(live) != 50 {
+	if state, live, _ := q.Freeze().Encode(); len(state) > 6*5000 || len(live) != 50 {
 		t.Errorf("5,000 messages take %d bytes of snapshot and %d entries", len(state), len(live))
 	}
 	var last Message
 	for range 5000 {
 		m := q.takeOldest()
-		if comparePlaces(&last, &m) >= 0 {
+		if m.Index < last.Index || m.Index == last.Index && m.Offset <= last.Offset {
 			t.Fatalf("%+v follows %+v", m, last)
 		}
 		last = m
 	}
-	if q.fresh.chunks != nil {
+	if q.fresh.tail.chunks != nil {
 		t.Error("an empty queue keeps its chunks")
 	}
 }
@@ -213,7 +213,7 @@ func BenchmarkSnapshot(b *testing.B) {
 	runtime.ReadMemStats(&after)
 	var state []byte
 	for b.Loop() {
-		state, _ = q.Freeze().Encode()
+		state, _, _ = q.Freeze().Encode()
 	}
 	start := time.Now()
 	q.Freeze()

@@ -6,13 +6,7 @@ func (q *Queue) flagAll() {
 	for i := range q.returned {
 		q.returned[i].Redelivered = true
 	}
-	var flagged fifo
-	for q.fresh.len > 0 {
-		m := q.fresh.pop()
-		m.Redelivered = true
-		flagged.push(m)
-	}
-	q.fresh = flagged
+	q.fresh.flagAll()
 	for _, s := range q.sessions {
 		for d := range s.Deliveries(0) {
 			d.Redelivered = true

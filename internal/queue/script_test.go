@@ -2,6 +2,7 @@ package queue
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -57,14 +58,14 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) string {
 // applyTwice applies an entry to q and to a copy made from q's snapshot, which
 // must stay the same as q.
 func applyTwice(t testing.TB, q *Queue, index uint64, entry []byte) error {
-	before, _ := q.Freeze().Encode()
+	before, _, _ := q.Freeze().Encode()
 	twin, err := Restore(before)
 	if err != nil {
 		t.Fatal(err)
 	}
 	_, err = twin.Apply(index, entry), q.Apply(index, entry)
-	want, live := q.Freeze().Encode()
-	if got, _ := twin.Freeze().Encode(); !bytes.Equal(got, want) || twin.Stats() != q.Stats() || twin.readyBodyBytes != q.readyBodyBytes {
+	want, live, _ := q.Freeze().Encode()
+	if got, _, _ := twin.Freeze().Encode(); !bytes.Equal(got, want) || twin.Stats() != q.Stats() || twin.readyBodyBytes != q.readyBodyBytes {
 		t.Fatalf("a restored copy differs after entry %d: %+v, want %+v", index, twin.Stats(), q.Stats())
 	}
 	if q.Deadline() <= q.nowMillis {
@@ -72,7 +73,9 @@ func applyTwice(t testing.TB, q *Queue, index uint64, entry []byte) error {
 	}
 	var indexes []uint64
 	for _, m := range q.messages() {
-		indexes = append(indexes, m.Index)
+		if m.Index != 0 {
+			indexes = append(indexes, m.Index)
+		}
 	}
 	if slices.Sort(indexes); !slices.Equal(slices.Compact(indexes), live) {
 		t.Fatalf("live entries are %v, want %v", live, indexes)
@@ -81,18 +84,21 @@ func applyTwice(t testing.TB, q *Queue, index uint64, entry []byte) error {
 }
 
 func (q *Queue) readyMessages() []Message {
-	ms := slices.SortedFunc(slices.Values(q.returned), func(a, b Message) int { return comparePlaces(&a, &b) })
-	for i := range q.fresh.len {
-		ms = append(ms, *q.fresh.at(i))
+	ms := slices.SortedFunc(slices.Values(q.returned), func(a, b Message) int { return cmp.Compare(a.place, b.place) })
+	return append(ms, q.fresh.inMemory()...)
+}
+
+func (l *line) inMemory() (ms []Message) {
+	for _, f := range []*fifo{&l.head, &l.tail} {
+		for i := range f.len {
+			ms = append(ms, *f.at(i))
+		}
 	}
 	return ms
 }
 
 func (q *Queue) messages() []Message {
-	ms := q.readyMessages()
-	for _, m := range q.Dead(0) {
-		ms = append(ms, *m)
-	}
+	ms := append(q.readyMessages(), q.dead.inMemory()...)
 	for _, s := range q.sessions {
 		for d := range s.Deliveries(0) {
 			ms = append(ms, d.Message)

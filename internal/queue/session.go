@@ -142,6 +142,9 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 		if q.ready() == 0 {
 			return Result{Code: Empty}
 		}
+		if q.oldest() == nil {
+			return Result{Code: Loading}
+		}
 		q.deliver(s, c.Consumer, q.takeOldest())
 		return Result{Messages: uint64(q.ready())}
 	case Settle:
@@ -196,12 +199,15 @@ func (k streak) includes(s *Session, d *Delivery) bool {
 
 func (q *Queue) deliver(s *Session, consumer uint64, m Message) {
 	s.lastDelivery++
+	q.delivered++
+	if m.place == 0 { // First deliveries are made in the queue's order.
+		m.place = q.delivered
+	}
 	if q.streak.gateway != s.Gateway || q.streak.consumer != consumer {
 		q.streak = streak{s.Gateway, consumer, s.lastDelivery}
 	}
 	s.held.add(Delivery{Message: m, Number: s.lastDelivery, Consumer: consumer, atMillis: q.nowMillis})
 	q.unacked++
-	q.delivered++
 	q.touch(s)
 }
 

@@ -1,12 +1,12 @@
 package queue
 
 import (
-	"container/heap"
 	"fmt"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
 const snapshotVersion = 2
@@ -18,7 +18,7 @@ const roughMessageBytes = 7
 // changed, so any goroutine may use it.
 type Frozen struct {
 	start       messageWriter // has written all but the lines
-	dead, fresh fifo
+	dead, fresh line
 }
 
 // Freeze encodes what is changed in place: sessions, consumers, and the messages
@@ -44,17 +44,19 @@ func (q *Queue) Freeze() *Frozen {
 	}
 	w.b = wire.Count(w.b, len(q.returned))
 	for i := range q.returned {
-		w.message(&q.returned[i])
+		w.delivered(&q.returned[i])
 	}
 	return &Frozen{w, q.dead.freeze(), q.fresh.freeze()}
 }
 
 // RoughBytes guesses the size of the snapshot.
-func (f *Frozen) RoughBytes() int { return len(f.start.b) + roughMessageBytes*(f.dead.len+f.fresh.len) }
+func (f *Frozen) RoughBytes() int {
+	return len(f.start.b) + roughMessageBytes*(f.dead.head.len+f.dead.tail.len+f.fresh.head.len+f.fresh.tail.len)
+}
 
-// Encode returns the snapshot, and lists in ascending order the entries that
-// hold its messages. It may be called only once.
-func (f *Frozen) Encode() (state []byte, live []uint64) {
+// Encode returns the snapshot, and where its messages are: the log entries, in
+// ascending order, and the cold blocks. It may be called only once.
+func (f *Frozen) Encode() (state []byte, live []uint64, blocks cold.Set) {
 	w := f.start
 	w.b = slices.Grow(w.b, f.RoughBytes()-len(w.b))
 	w.line(&f.dead)
@@ -63,7 +65,7 @@ func (f *Frozen) Encode() (state []byte, live []uint64) {
 	// Only the fresh messages are sure to be in order. They are usually most,
 	// and sorting what is nearly sorted is cheap.
 	slices.Sort(w.live)
-	return w.b, slices.Compact(w.live)
+	return w.b, slices.Compact(w.live), cold.SetOf(w.blocks...)
 }
 
 // A message's flags say which of its fields are spelled out.
@@ -74,10 +76,14 @@ const (
 	reasonShift = iota
 )
 
+// detailsBytesMax bounds what messageWriter.details writes.
+const detailsBytesMax = 48
+
 type messageWriter struct {
-	b    []byte
-	last Message
-	live []uint64
+	b      []byte
+	last   Message
+	live   []uint64
+	blocks []cold.Extent
 }
 
 func (w *messageWriter) session(s *Session) {
@@ -91,19 +97,54 @@ func (w *messageWriter) session(s *Session) {
 	var last Delivery
 	for d := range s.Deliveries(0) {
 		w.b = wire.Int(wire.Uint(wire.Uint(w.b, d.Number-last.Number), d.Consumer), d.atMillis-last.atMillis)
-		w.message(&d.Message)
+		w.delivered(&d.Message)
 		last = *d
 	}
 }
 
-func (w *messageWriter) line(f *fifo) {
-	w.b = wire.Count(w.b, f.len)
-	for i := range f.len {
-		w.message(f.at(i))
+func (w *messageWriter) line(l *line) {
+	c := &l.middle
+	w.b = wire.Uint(wire.Uint(wire.Uint(w.b, c.From), c.Len()), c.flaggedBelow)
+	w.b = wire.Int(wire.Int(wire.Int(w.b, c.count), c.bytes), c.bodyBytes)
+	w.blocks = append(w.blocks, c.Extent)
+	for _, f := range []*fifo{&l.head, &l.tail} {
+		w.b = wire.Count(w.b, f.len)
+		for i := range f.len {
+			w.message(f.at(i))
+		}
 	}
 }
 
+func (w *messageWriter) delivered(m *Message) {
+	w.b = wire.Int(w.b, int64(m.place-w.last.place))
+	w.message(m)
+}
+
 func (w *messageWriter) message(m *Message) {
+	w.b = wire.Int(w.b, int64(m.Index-w.last.Index))
+	w.b = wire.Int(w.b, int64(m.Piece().From-expectedStart(&w.last, m.Index)))
+	if e, spilled := m.Cold(); spilled {
+		w.noteBlocks(e)
+	} else if m.Index != w.last.Index {
+		w.live = append(w.live, m.Index)
+	}
+	w.details(m)
+}
+
+func (w *messageWriter) noteBlocks(e cold.Extent) {
+	if e.Len() == 0 {
+		return
+	}
+	e = e.Blocks()
+	if last := len(w.blocks) - 1; last >= 0 && w.blocks[last].From <= e.From && e.From <= w.blocks[last].To {
+		w.blocks[last].To = max(w.blocks[last].To, e.To)
+	} else {
+		w.blocks = append(w.blocks, e)
+	}
+}
+
+// details writes all that a message keeps when it is spilled.
+func (w *messageWriter) details(m *Message) {
 	flags := byte(m.Reason) << reasonShift
 	if m.Redelivered {
 		flags |= flagRedelivered
@@ -114,12 +155,7 @@ func (w *messageWriter) message(m *Message) {
 	if m.Attempts != 0 {
 		flags |= flagAttempts
 	}
-	if m.Index != w.last.Index || len(w.live) == 0 {
-		w.live = append(w.live, m.Index)
-	}
-	b := wire.Int(append(w.b, flags), int64(m.Index-w.last.Index))
-	b = wire.Int(b, int32(m.Offset-expectedOffset(&w.last, m.Index)))
-	b = wire.Uint(wire.Int(b, int32(m.Length-w.last.Length)), m.Length-m.bodyBytes)
+	b := wire.Uint(wire.Int(append(w.b, flags), int32(m.Length-w.last.Length)), m.Length-m.bodyBytes)
 	if flags&flagExpires != 0 {
 		b = wire.Int(b, m.expiresMillis-w.last.expiresMillis)
 	}
@@ -129,10 +165,10 @@ func (w *messageWriter) message(m *Message) {
 	w.b, w.last = b, *m
 }
 
-// expectedOffset guesses where the message after last starts.
-func expectedOffset(last *Message, index uint64) uint32 {
+// expectedStart guesses the offset or the address of the message after last.
+func expectedStart(last *Message, index uint64) uint64 {
 	if index == last.Index {
-		return last.Offset + last.Length
+		return last.Piece().To
 	}
 	return 0
 }
@@ -158,10 +194,9 @@ func Restore(state []byte) (*Queue, error) {
 
 	r.each(r.session)
 	r.each(r.consumer)
-	r.each(func() { q.returned = append(q.returned, r.readyMessage()) })
-	heap.Init(&q.returned)
-	r.each(func() { q.dead.push(r.message()) })
-	r.each(func() { q.fresh.push(r.readyMessage()) })
+	r.each(func() { q.putBack(r.delivered()) })
+	r.line(&q.dead)
+	q.readyBodyBytes += r.line(&q.fresh).bodyBytes
 	if r.Err() != nil || r.Len() > 0 {
 		return nil, fmt.Errorf("queue snapshot: %w", wire.ErrMalformed)
 	}
@@ -202,7 +237,7 @@ func (r *messageReader) session() {
 	r.each(func() { s.TimedOut = append(s.TimedOut, r.Uint()) })
 	var last Delivery
 	r.each(func() {
-		d := Delivery{Number: last.Number + r.Uint(), Consumer: r.Uint(), atMillis: r.time(last.atMillis), Message: r.message()}
+		d := Delivery{Number: last.Number + r.Uint(), Consumer: r.Uint(), atMillis: r.time(last.atMillis), Message: r.delivered()}
 		r.require(last.Number < d.Number && d.Number <= s.lastDelivery)
 		s.held.add(d)
 		last = d
@@ -225,17 +260,50 @@ func (r *messageReader) consumer() {
 	r.q.consumers = append(r.q.consumers, c)
 }
 
-func (r *messageReader) readyMessage() Message {
+// line returns what it has read.
+func (r *messageReader) line(l *line) totals {
+	c := &l.middle
+	c.From = r.Uint()
+	c.To, c.flaggedBelow = c.From+r.Uint(), r.Uint()
+	c.totals = totals{int(r.Int()), r.Int(), r.Int()}
+	r.require(c.From <= c.To && c.To <= cold.AddressMax/2 && c.Blocks() == c.Extent && c.count >= 0 && uint64(c.count) <= c.Len())
+	r.q.bytes += c.bytes
+	all := c.totals
+	for _, push := range []func(Message){l.head.push, l.push} {
+		r.each(func() {
+			m := r.message()
+			all.add(&m, +1)
+			push(m)
+		})
+	}
+	return all
+}
+
+func (r *messageReader) delivered() Message {
+	place := r.last.place + uint64(r.Int())
 	m := r.message()
-	r.q.readyBodyBytes += int64(m.bodyBytes)
+	m.place, r.last.place = place, place
 	return m
 }
 
 func (r *messageReader) message() Message {
+	index := r.last.Index + uint64(r.Int())
+	start := expectedStart(&r.last, index) + uint64(r.Int())
+	m := r.details()
+	if index == 0 {
+		m.Address = start
+	} else {
+		m.Index, m.Offset = index, uint32(start)
+	}
+	r.require(start <= cold.AddressMax/2)
+	r.q.bytes += int64(m.Length)
+	r.last = m
+	return m
+}
+
+func (r *messageReader) details() Message {
 	flags := r.Byte()
 	m := Message{Reason: Reason(flags >> reasonShift), Redelivered: flags&flagRedelivered != 0, expiresMillis: r.last.expiresMillis}
-	m.Index = r.last.Index + uint64(r.Int())
-	m.Offset = expectedOffset(&r.last, m.Index) + uint32(r.Int())
 	m.Length = r.last.Length + uint32(r.Int())
 	m.bodyBytes = m.Length - uint32(r.Uint())
 	if flags&flagExpires != 0 {
@@ -245,7 +313,6 @@ func (r *messageReader) message() Message {
 		m.Attempts = uint16(r.Uint())
 	}
 	r.require(m.Reason <= DeliveryLimit && m.bodyBytes <= m.Length)
-	r.q.bytes += int64(m.Length)
 	r.last = m
 	return m
 }

@@ -28,8 +28,13 @@ func (c *cluster) settle() time.Duration {
 		}
 	}
 	c.awaitRest(start + settleLimit - c.Now())
+	settling := c.Now() - start
 	c.checkHistory()
-	return c.Now() - start
+	c.awaitNoColdFiles()
+	for _, n := range c.where((*node).running) {
+		c.countCold(n.process)
+	}
+	return settling
 }
 
 func (c *cluster) awaitRest(limit time.Duration) {

@@ -61,6 +61,7 @@ var faults = []fault{
 	{"power loss of the metadata majority", crashOf((*cluster).cutPower, (*cluster).metadataMajority)},
 	{"power loss of all", crashOf((*cluster).cutPower, func(c *cluster) []*node { return c.nodes })},
 	{"crash in a write", (*cluster).crashInWrite},
+	{"crash in a cold write", (*cluster).crashInColdWrite},
 	{"crash in a move", (*cluster).crashInMove},
 	{"orderly restart", (*cluster).restartInOrder},
 	{"pause", (*cluster).pause},

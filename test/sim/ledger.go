@@ -144,7 +144,7 @@ func (w *watcher) Apply(index uint64, data []byte) {
 	w.Machine.Apply(index, data)
 	if index%compareEvery == 0 {
 		_, encode := w.Snapshot()
-		state, _ := encode()
+		state, _, _ := encode()
 		sum = crc32.Checksum(state, castagnoli)
 		if known, ok := a.states[index]; ok && known != sum {
 			w.failf("the state at %d differs from another copy's", index)

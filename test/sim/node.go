@@ -152,6 +152,7 @@ func (c *cluster) halt(n *node) {
 	}
 	p.halted, c.lastHalt = true, c.Now()
 	p.loop.Pause()
+	c.countCold(p)
 	calls := c.rand.IntN(3)
 	n.disk.Intercept(func(memdisk.Op, string) error {
 		if calls--; calls < 0 {

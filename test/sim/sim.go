@@ -115,6 +115,11 @@ func (c *cluster) chooseShape() shape {
 			SegmentBytes:    pick(c, 8<<10, 32<<10, 256<<10),
 			CacheBytes:      pick(c, 1<<10, 16<<10, 1<<20),
 			CheckpointBytes: pick[int64](c, 256, 4<<10, 64<<10),
+			// Mostly so small that whatever waits a moment goes to cold files.
+			SpillBytes:  pick[int64](c, 8, 8, 200, 2000, 0),
+			SpillAfter:  pick(c, time.Millisecond, 100*time.Millisecond, time.Second),
+			FileBlocks:  pick(c, 1, 4, 64),
+			ChunkBlocks: pick(c, 1, 3, 32),
 		},
 	}
 	return s

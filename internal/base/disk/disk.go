@@ -37,6 +37,8 @@ type FS interface {
 	Remove(name string) error
 	// Rename renames a file or a directory within its directory.
 	Rename(from, to string) error
+	// Link gives a file another name, in any directory.
+	Link(from, to string) error
 	// List returns the sorted names in a directory.
 	List(dir string) ([]string, error)
 	// Mkdir makes a directory, which must not exist.

@@ -25,6 +25,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
@@ -117,9 +118,9 @@ func (m *Machine) Apply(index uint64, data []byte) {
 }
 
 // Snapshot implements multiraft.Machine.
-func (m *Machine) Snapshot() (roughBytes int, encode func() (state []byte, live []uint64)) {
+func (m *Machine) Snapshot() (roughBytes int, encode func() (state []byte, live []uint64, blocks cold.Set)) {
 	f := m.state.Freeze()
-	return f.RoughBytes(), func() ([]byte, []uint64) { return f.Encode(), nil }
+	return f.RoughBytes(), func() ([]byte, []uint64, cold.Set) { return f.Encode(), nil, nil }
 }
 
 // LiveBytes implements multiraft.Machine. The metadata refers to no entry.

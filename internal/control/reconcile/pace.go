@@ -14,14 +14,22 @@ const (
 	restTicks = 5
 )
 
-// Pace is how fast a node starts moves. It grows while commit latency stays near
+// Byte rates are what one node receives in a second. They start higher than the rate of
+// moves and grow faster, since a deep queue can move in less time than that takes to grow.
+const (
+	byteRateMin   = 4 << 20
+	byteRateStart = 32 << 20
+)
+
+// Pace is how fast a node starts moves, and takes in bytes. It grows while commit latency stays near
 // what the node achieves without moves, and shrinks when it does not, so the same
 // rule suits fast and slow disks. It never falls to nothing.
 //
 // It is a rate and not a window, because a move of a short queue takes a few
 // milliseconds: one at a time on every node is already too many for a busy disk.
 type Pace struct {
-	rate float64
+	rate, byteRate float64
+	received       int64 // bytes, in this tick
 
 	baseline time.Duration // mean latency without moves; 0 until known
 	sum      time.Duration // of this tick's samples
@@ -31,10 +39,16 @@ type Pace struct {
 }
 
 // NewPace returns the pace of a node at rest.
-func NewPace() *Pace { return &Pace{rate: rateStart, idleTicks: restTicks} }
+func NewPace() *Pace { return &Pace{rate: rateStart, byteRate: byteRateStart, idleTicks: restTicks} }
 
 // Rate is the number of moves to start in a second.
 func (p *Pace) Rate() float64 { return p.rate }
+
+// ByteRate is the number of bytes to receive in a second.
+func (p *Pace) ByteRate() float64 { return p.byteRate }
+
+// Received records bytes that moves have brought.
+func (p *Pace) Received(bytes int64) { p.received += bytes }
 
 // Observe records how long one entry took to commit.
 func (p *Pace) Observe(commitLatency time.Duration) {
@@ -48,7 +62,9 @@ func (p *Pace) Adjust(busy bool) {
 	if p.samples > 0 {
 		mean = p.sum / time.Duration(p.samples)
 	}
-	p.sum, p.samples = 0, 0
+	// The byte rate stays near what is used of it, so that a cut takes effect at once.
+	used := max(float64(p.received)*10, byteRateStart)
+	p.sum, p.samples, p.received = 0, 0, 0
 	if !busy {
 		p.rest(mean)
 		return
@@ -62,8 +78,10 @@ func (p *Pace) Adjust(busy bool) {
 	switch {
 	case mean > p.tolerated():
 		p.rate = max(p.rate*0.6, rateMin)
+		p.byteRate = max(min(p.byteRate, used)*0.7, byteRateMin)
 	case mean <= p.baseline+p.baseline/5+slack/2:
 		p.rate = min(p.rate*1.12, rateMax)
+		p.byteRate = max(p.byteRate, min(p.byteRate*1.5, 2*used))
 	}
 }
 
@@ -72,7 +90,7 @@ func (p *Pace) rest(mean time.Duration) {
 		p.idleTicks++
 		return
 	}
-	p.rate = rateStart
+	p.rate, p.byteRate = rateStart, byteRateStart
 	if p.baseline == 0 {
 		p.baseline = mean
 	} else if mean > 0 {

@@ -43,3 +43,23 @@ func TestPaceNeverStopsAndStartsAfreshAfterARest(t *testing.T) {
 		t.Errorf("after a rest the rate is %.0f", p.Rate())
 	}
 }
+
+func TestTheByteRateFillsAFastLinkInASecondAndBacksOffAtOnce(t *testing.T) {
+	const link = 1 << 30
+	p := NewPace()
+	run(p, 20, false, func(float64) time.Duration { return time.Millisecond })
+	pull := func(ticks int, latency time.Duration) {
+		for range ticks {
+			p.Received(int64(min(p.ByteRate(), link) / 10))
+			p.Observe(latency)
+			p.Adjust(true)
+		}
+	}
+	if pull(10, time.Millisecond); p.ByteRate() < link {
+		t.Errorf("after a second the rate is %.0f", p.ByteRate())
+	}
+	pull(100, time.Millisecond)
+	if pull(1, time.Second); p.ByteRate() >= link {
+		t.Errorf("after a slow tick the rate is %.0f", p.ByteRate())
+	}
+}

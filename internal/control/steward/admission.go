@@ -11,7 +11,7 @@ import (
 
 const (
 	adjustPeriod = 100 * time.Millisecond
-	// bytesPerMove turns the pace into a rate for bodies received.
+	// bytesPerMove turns an operator's fixed rate of moves into a rate for bodies received.
 	bytesPerMove = 256 << 10
 	// However bad latency looks, and moves may not be its cause, a node's share of
 	// the work is paced to take no longer than patience, up to these rates.
@@ -91,7 +91,7 @@ func (a *admission) rate() float64 {
 // intakeRate is how many bytes of bodies to receive in a second, within an operator's limit unless that is zero.
 func (a *admission) intakeRate(limit int64) int64 {
 	floor := min(a.arrivingBytesPeak/int64(patience.Seconds()), bytesFloorMax)
-	rate := max(int64(cmp.Or(a.fixedRate, a.pace.Rate()))*bytesPerMove, floor)
+	rate := max(int64(cmp.Or(a.fixedRate*bytesPerMove, a.pace.ByteRate())), floor)
 	if limit > 0 {
 		return min(rate, limit)
 	}

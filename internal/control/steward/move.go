@@ -38,6 +38,9 @@ func (s *Steward) Committed(latency time.Duration) { s.admission.pace.Observe(la
 
 // pace adjusts the rates of moves, and looks again at those that are running.
 func (s *Steward) pace() {
+	received := s.host.Transfers().Stats().ReceivedBytes
+	s.admission.pace.Received(int64(received - s.receivedBytes))
+	s.receivedBytes = received
 	s.admission.adjust(s.host.Arriving(), s.host.ArrivingBytes())
 	s.host.SetIntake(s.admission.intakeRate(s.throttle().MoveBytesPerSecond))
 	for _, w := range s.admission.running {

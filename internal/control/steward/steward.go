@@ -76,8 +76,10 @@ type Steward struct {
 	recheck  *loop.Timer
 
 	admission *admission
-	stats     Stats
-	health    *health.Monitor
+	// receivedBytes is what transfers had brought when the pace was last adjusted.
+	receivedBytes uint64
+	stats         Stats
+	health        *health.Monitor
 	inquiries
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 	"github.com/drover-mq/drover/internal/queue/queuehost"
 	"github.com/drover-mq/drover/internal/queue/session"
+	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
@@ -63,7 +64,7 @@ func newRig(t testing.TB) *rig {
 	first := r.nodes[0]
 	r.nodes[1].mesh.Learn(first.mesh.Self(), "a")
 	r.state = meta.Bootstrap(1, meta.Node{ID: first.mesh.Self(), Name: "a"}, meta.User{Name: "admin"})
-	r.host = queuehost.New(first.loop, first.mesh, queuehost.Options{
+	r.host = queuehost.New(first.loop, first.mesh, queuehost.Options{SpillBytes: 1 << 40,
 		Courier: func(g ident.Group) deadletter.Courier { return first.broker.Courier(r.groups[g].record) },
 		Sealed:  func(ident.Group) {}, // so records outlive their queues, as after a crash
 	})
@@ -457,3 +458,7 @@ func wantRefusal(t testing.TB, err *amqp.Error, want string) {
 }
 
 func refusal[T any](_ T, err *amqp.Error) *amqp.Error { return err }
+
+func (g *group) Spill(*cold.Spill)                         { panic("no queue here is deep enough") }
+func (g *group) ReadCold(cold.Extent, func([]byte, error)) {}
+func (g *group) PendingBytes(cold.Extent) int64            { return 0 }

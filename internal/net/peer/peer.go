@@ -33,6 +33,7 @@ type Kind uint8
 // The kinds. Only those from ToController on pass to or from a node that has not joined.
 const (
 	Raft Kind = iota
+	Transfer
 	Steward
 	ToQueue
 	ToGateway

@@ -17,18 +17,24 @@ const (
 	fetchPause = 20 * time.Millisecond
 )
 
-// bodies are the entries last read from disk for one reader. They are kept for
+// bodies are the entries, or the cold bytes, last read from disk for one reader. They are kept for
 // a moment, because an entry can hold a thousand messages and a consumer may
 // take them one at a time.
 type bodies struct {
 	indexes  []uint64
 	entries  [][]byte
+	cold     coldRead
 	at       time.Duration
 	fetching bool
 }
 
+func (b *bodies) drop() { b.indexes, b.entries, b.cold = nil, nil, coldRead{} }
+
 // payload returns a message's bytes if they are in memory.
 func (l *leader) payload(b *bodies, m *queue.Message) ([]byte, bool) {
+	if e, spilled := m.Cold(); spilled {
+		return l.coldPayload(b, e)
+	}
 	if i, ok := slices.BinarySearch(b.indexes, m.Index); ok {
 		return m.Payload(b.entries[i])
 	}
@@ -38,19 +44,27 @@ func (l *leader) payload(b *bodies, m *queue.Message) ([]byte, bool) {
 	return nil, false
 }
 
-// fetch reads the entries of the first few of some messages, and calls then
+// fetch reads the payloads of the first few of some messages, and calls then
 // when it is worth looking again.
 func (l *leader) fetch(b *bodies, messages iter.Seq[*queue.Message], then func()) {
 	if b.fetching {
 		return
 	}
 	b.fetching = true
-	indexes, began := ascendingIndexes(messages), l.now()
 	finish := func() {
-		if b.fetching = false; !l.deposed() {
+		b.fetching = false
+		if !l.deposed() {
 			then()
 		}
 	}
+	for m := range messages {
+		if _, spilled := m.Cold(); spilled {
+			l.readCold(b, messages, finish)
+			return
+		}
+		break
+	}
+	indexes, began := ascendingIndexes(messages), l.now()
 	l.group.Fetch(indexes, fetchBytes, func(entries [][]byte, err error) {
 		if l.deposed() {
 			return
@@ -68,7 +82,7 @@ func (l *leader) fetch(b *bodies, messages iter.Seq[*queue.Message], then func()
 }
 
 // ascendingIndexes stops at a returned message, which is older than those
-// delivered before it.
+// delivered before it, and at a spilled one.
 func ascendingIndexes(messages iter.Seq[*queue.Message]) []uint64 {
 	var indexes []uint64
 	var last uint64
@@ -86,9 +100,9 @@ func ascendingIndexes(messages iter.Seq[*queue.Message]) []uint64 {
 }
 
 func (l *leader) tickBodies(b *bodies, now time.Duration) {
-	if len(b.entries) > 0 && now < b.at+retryAfter {
+	if len(b.entries)+len(b.cold.data) > 0 && now < b.at+retryAfter {
 		l.wakeBy(b.at + retryAfter)
 	} else {
-		b.indexes, b.entries = nil, nil
+		b.drop()
 	}
 }

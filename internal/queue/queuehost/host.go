@@ -3,9 +3,10 @@
 //
 // A follower only applies entries, and tells gateways who leads. A leader also
 // turns gateways' requests into entries, sends each session what the state
-// says it is owed, fences dead gateways, moves time on and passes on dead
-// letters. All that a leader knows beyond the replicated state can be lost:
-// its successor starts from the state, and asks the gateways for the rest.
+// says it is owed, fences dead gateways, moves time on, passes on dead letters,
+// and pages backlogs out to cold files and in again. All that a leader knows
+// beyond the replicated state can be lost: its successor starts from the state,
+// and asks the gateways for the rest.
 //
 // Events only take notes. One step at the end of the turn acts on them, so all
 // that waits for a queue becomes one entry, and all that waits for a session
@@ -16,6 +17,7 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -26,6 +28,7 @@ import (
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
+	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
@@ -42,7 +45,11 @@ type Options struct {
 	Sealed func(ident.Group)
 	// ReadBytesMax bounds the bodies that leaders have read from disk and still hold. Zero means a default.
 	ReadBytesMax int64
-	Log          *slog.Logger
+	// SpillBytes is the least backlog that is worth a write to cold files, 128 KiB by
+	// default. SpillAfter is how long that must have waited, 2 s by default.
+	SpillBytes int64
+	SpillAfter time.Duration
+	Log        *slog.Logger
 	// Latency may be nil.
 	Latency *latency.Recorder
 }
@@ -57,6 +64,9 @@ type Replica interface {
 	Propose(data []byte) error
 	Cached(index uint64) ([]byte, bool)
 	Fetch(indexes []uint64, maxBytes int, done func(data [][]byte, err error))
+	Spill(*cold.Spill)
+	ReadCold(e cold.Extent, done func(data []byte, err error))
+	PendingBytes(within cold.Extent) int64
 	Poke()
 }
 
@@ -70,6 +80,9 @@ type Host struct {
 
 	// These bound the bodies in memory that are on their way to gateways, and to dead-letter targets.
 	reads, letters *fair.Account
+
+	// readAheadLeft is how much more the leaders may keep of cold files unasked.
+	readAheadLeft int64
 
 	// probes is a clock for probes: one with a greater number was sent later.
 	probes  uint64
@@ -88,12 +101,14 @@ func New(l loop.Loop, mesh *peer.Mesh, o Options) *Host {
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
+	o.SpillBytes, o.SpillAfter = cmp.Or(o.SpillBytes, 128<<10), cmp.Or(o.SpillAfter, 2*time.Second)
 	h := &Host{
 		loop: l, mesh: mesh, options: o,
 		reads: newReadAccount(o.ReadBytesMax), letters: newReadAccount(o.ReadBytesMax),
 		machines: make(map[ident.Group]*Machine),
 		early:    make(map[ident.Group]*configuration),
 	}
+	h.readAheadLeft = cmp.Or(o.ReadBytesMax, defaultReadBytesMax) / 4
 	h.touch = func(n ident.Node) {
 		if len(h.touched) == 0 || h.touched[len(h.touched)-1] != n {
 			h.touched = append(h.touched, n)
@@ -107,7 +122,7 @@ func New(l loop.Loop, mesh *peer.Mesh, o Options) *Host {
 // Machine starts a copy.
 func (h *Host) Machine(g Replica) *Machine {
 	m := &Machine{host: h, group: g, id: g.GroupID(), state: new(queue.Queue), wanted: h.early[g.GroupID()]}
-	m.clock.copy = m
+	m.clock.copy, m.state.Spilled = m, g.Spill
 	delete(h.early, m.id)
 	h.machines[m.id] = m
 	return m

@@ -42,9 +42,11 @@ type leader struct {
 	inFlight     int
 	proposed     *configuration
 
-	letters  *letters // nil unless there are dead messages
-	takeover takeover
-	peeks    []peek
+	letters    *letters // nil unless there are dead messages
+	pagers     [queue.Lines]pager
+	coldBodies coldBodies
+	takeover   takeover
+	peeks      []peek
 	// stamped is the last SetClock proposed in this spell.
 	stamped queue.Clock
 	// expiryMillis is the queue's deadline for which the timer is set.
@@ -132,6 +134,7 @@ func (l *leader) step() {
 		return
 	}
 	l.watchExpiry()
+	l.page()
 	l.propose()
 	l.passLetters()
 }
@@ -252,6 +255,7 @@ func (l *leader) tick() {
 	for _, k := range l.links {
 		l.tickLink(k, now)
 	}
+	l.tickColdBodies(now)
 	if l.letters != nil {
 		l.tickBodies(&l.letters.bodies, now)
 	}

@@ -211,7 +211,7 @@ func TestATargetThatHasForgottenSourcesTakesNewOnesAndNoRepeats(t *testing.T) {
 		from(source)
 	}
 	q.do(queue.Command{Verb: queue.Purge})
-	if state, _ := q.state.Freeze().Encode(); len(state) > 256<<10 || from(0) != queue.Outdated {
+	if state, _, _ := q.state.Freeze().Encode(); len(state) > 256<<10 || from(0) != queue.Outdated {
 		t.Errorf("the state takes %d bytes, and a repeat gets code %d", len(state), from(0))
 	}
 	p.send(w.nodes[3], 3, 0)

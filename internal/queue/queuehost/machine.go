@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
+	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
@@ -60,7 +61,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 }
 
 // Snapshot implements multiraft.Machine.
-func (m *Machine) Snapshot() (roughBytes int, encode func() (state []byte, live []uint64)) {
+func (m *Machine) Snapshot() (roughBytes int, encode func() (state []byte, live []uint64, blocks cold.Set)) {
 	f := m.state.Freeze()
 	return f.RoughBytes(), f.Encode
 }
@@ -71,6 +72,7 @@ func (m *Machine) LiveBytes() int64 { return m.state.Stats().Bytes }
 // Restore implements multiraft.Machine. It takes what queue.Restore gave.
 func (m *Machine) Restore(state any) {
 	m.state = state.(*queue.Queue)
+	m.state.Spilled = m.group.Spill
 	m.clock.applied()
 }
 

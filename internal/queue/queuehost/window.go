@@ -8,6 +8,8 @@ import (
 	"github.com/drover-mq/drover/internal/queue"
 )
 
+const defaultReadBytesMax = 256 << 20
+
 // newReadAccount returns what bounds the bodies that all of a node's leaders have read from
 // disk and not yet got rid of. Each consumer's own window is small, but a thousand queues
 // can have a backlog and gain a consumer at the same moment.
@@ -16,7 +18,7 @@ import (
 // Bodies that come from the log's cache need no bound: they are in memory already, and
 // the senders' own limits pace them.
 func newReadAccount(limit int64) *fair.Account {
-	limit = cmp.Or(limit, 256<<20)
+	limit = cmp.Or(limit, defaultReadBytesMax)
 	return fair.NewAccount(limit, min(fetchBytes/4, limit/16))
 }
 
@@ -59,7 +61,7 @@ func (w *readWindow) release(b *bodies, account *fair.Account) {
 		return
 	}
 	if account.Spent() {
-		b.indexes, b.entries = nil, nil
+		b.drop()
 	}
 	w.granted = false
 	w.Give(w.Held())
@@ -74,4 +76,5 @@ func (l *leader) releaseReads() {
 		k.reads.Reset()
 	}
 	l.letters.Release()
+	l.dropColdReads(len(l.coldBodies.reads))
 }

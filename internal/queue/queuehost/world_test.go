@@ -16,6 +16,7 @@ import (
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 	"github.com/drover-mq/drover/internal/queue/session"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
+	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
@@ -25,10 +26,11 @@ const group ident.Group = 7
 // Consensus is played by the test, so that it can change leaders at will.
 type world struct {
 	*virtual.World
-	t        testing.TB
-	net      *memnet.Net
-	nodes    []*node // the first three have copies
-	settings queue.Settings
+	t          testing.TB
+	net        *memnet.Net
+	nodes      []*node // the first three have copies
+	settings   queue.Settings
+	spillBytes int64
 
 	log      [][]byte // committed; the first has index 1
 	proposed [][]byte
@@ -58,6 +60,7 @@ type node struct {
 	queue  *session.Queue
 
 	machine  *Machine
+	pages    []*cold.Spill
 	applied  int
 	term     uint64
 	believes ident.Node // to lead
@@ -72,6 +75,7 @@ func newWorld(t testing.TB, seed uint64, s queue.Settings) *world {
 
 func emptyWorld(t testing.TB, seed uint64, s queue.Settings) *world {
 	w := &world{World: virtual.NewWorld(seed), t: t, settings: s, cut: make(map[string]bool)}
+	w.spillBytes = []int64{16, 0}[seed%2] // Half the seeds page out whatever waits a moment.
 	w.net = memnet.New(w.World)
 	w.net.Lose = func(from, to string) bool { return w.cut[from] || w.cut[to] || w.Rand().Float64() < w.lossRate }
 	for i := range 6 {
@@ -154,7 +158,8 @@ func (n *node) boot() {
 	n.mesh, n.port = w.net.Mesh(n.loop, n.store, 1, peer.Options{Addr: n.addr})
 	n.client = session.NewClient(n.loop, n.mesh, n, session.Limits{})
 	n.host = New(n.loop, n.mesh, Options{
-		Admit:   func(ident.Group, member.Config, int64) string { return map[bool]string{true: "low on disk"}[w.noRoom] },
+		Admit:      func(ident.Group, member.Config, int64) string { return map[bool]string{true: "low on disk"}[w.noRoom] },
+		SpillBytes: w.spillBytes, SpillAfter: 50 * time.Millisecond,
 		Sealed:  func(ident.Group) { w.sealedSaid++ },
 		Courier: func(ident.Group) deadletter.Courier { return courier{n} },
 	})
@@ -171,6 +176,7 @@ func (n *node) meet() {
 
 func (n *node) startCopy() {
 	n.host.Configure(group, 1, n.w.settings)
+	n.pages = nil
 	n.machine, n.applied, n.believes = n.host.Machine(n), 0, 0
 }
 
@@ -230,6 +236,34 @@ func (n *node) Fetch(indexes []uint64, _ int, done func([][]byte, error)) {
 		}
 		done(entries, nil)
 	})
+}
+
+func (n *node) Spill(page *cold.Spill)         { n.pages = append(n.pages, page) }
+func (n *node) PendingBytes(cold.Extent) int64 { return 0 }
+
+func (n *node) ReadCold(e cold.Extent, done func([]byte, error)) {
+	n.loop.Go(func() {}, func() {
+		if n.w.Rand().IntN(20) == 0 {
+			done(nil, cold.ErrDamaged)
+			return
+		}
+		done(n.coldBytes(e), nil)
+	})
+}
+
+// coldBytes returns as much of e as lies in one page.
+func (n *node) coldBytes(e cold.Extent) []byte {
+	page := n.pages[slices.IndexFunc(n.pages, func(p *cold.Spill) bool { return p.Blocks().Covers(cold.Extent{From: e.From, To: e.From + 1}) })]
+	data := slices.Clone(page.Head)
+	for _, p := range page.Pieces {
+		if p.Entry == 0 {
+			data = append(data, n.coldBytes(p.Extent)...)
+		} else {
+			data = append(data, n.w.log[p.Entry-1][p.From:p.To]...)
+		}
+	}
+	data = append(data, make([]byte, cold.BlockBytes)...)
+	return data[e.From-page.Address : min(e.To, page.Blocks().To)-page.Address]
 }
 
 // publisher sends numbered messages, and keeps the answers.

@@ -280,7 +280,21 @@ func (c *Consumer) subscribed(err error) {
 func (s *session) get(autoAck bool, done func(*Delivery, int, error)) *Consumer {
 	c := s.newConsumer(ConsumeOptions{AutoAck: autoAck})
 	c.got = done
+	c.askForOne(s.client.loop.Now() + patience)
+	return c
+}
+
+// askForOne asks again, until some time, while the queue reads its next messages from disk.
+func (c *Consumer) askForOne(until time.Duration) {
+	s := c.session
 	s.ask(queue.Command{Verb: queue.Get, Consumer: c.id}, func(r queue.Result, err error) {
+		if err == nil && r.Code == queue.Loading {
+			if !c.stopped && s.client.loop.Now() < until {
+				c.askForOne(until)
+				return
+			}
+			err = ErrUnavailable
+		}
 		c.subscribed(err)
 		s.backlogged = r.Messages > 0
 		if err != nil || r.Code == queue.Empty {
@@ -291,7 +305,6 @@ func (s *session) get(autoAck bool, done func(*Delivery, int, error)) *Consumer 
 		c.ready, c.giveUp = int(r.Messages), s.client.loop.Now()+patience
 		s.wakeBy(c.giveUp)
 	})
-	return c
 }
 
 // abandon ends a Get without an answer. Its Cancel follows it at once: to wait

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -95,7 +96,8 @@ func (r *rig) Fetch(indexes []uint64, maxBytes int, done func([][]byte, error)) 
 	r.stream.Fetch(indexes, maxBytes, done)
 }
 
-func (r *rig) Spilled() {}
+func (r *rig) DamagedEntries() []uint64 { return r.stream.Damaged() }
+func (r *rig) Spilled()                 {}
 
 func content(e Extent) []byte {
 	b := make([]byte, e.Len())
@@ -165,7 +167,7 @@ func (r *rig) onDisk() (held Set) {
 	for _, e := range found[testName] {
 		for at := e.From; at < e.To; at += BlockBytes {
 			block := make([]byte, diskBlockBytes)
-			r.store.files.readFile(testName, at, block, new(reading))
+			r.store.files.readFile(testName, at, block, anywhere, new(reading))
 			if slices.Max(block) != 0 {
 				held = held.Union(Set{{at, at + BlockBytes}})
 			}
@@ -325,7 +327,7 @@ func TestStagedBlocksSurviveARestartAndAreAdopted(t *testing.T) {
 	r.space.Stage(6*BlockBytes, content(blocks(6, 9)), r.must)
 	r.settle()
 	r.mustRead(Set{old})
-	r.space.Install(r, snapshot)
+	r.space.Open(r, snapshot)
 	r.settle()
 	r.mustRead(snapshot.Stored)
 	r.mustHoldOnly(snapshot.Stored)
@@ -385,13 +387,14 @@ func TestAStartAndAScrubFindDamageThatNobodyReads(t *testing.T) {
 	if r.settle(); !slices.Equal(r.damage, Set{blocks(0, 4)}) || r.store.Stats().ReadBytes > 0 {
 		t.Fatalf("a start read %d bytes, and found %v", r.store.Stats().ReadBytes, r.damage)
 	}
-	var verify func(Cursor, int)
-	verify = func(next Cursor, _ int) {
-		if next != (Cursor{}) {
-			r.store.Verify(next, 3*BlockBytes, verify)
+	verify := r.store.Verifier()
+	var next func(int, bool)
+	next = func(_ int, finished bool) {
+		if !finished {
+			verify(3*BlockBytes, next)
 		}
 	}
-	r.store.Verify(Cursor{}, 1, verify)
+	next(0, false)
 	if r.settle(); !slices.Equal(r.damage, Set{blocks(0, 4), blocks(9, 10)}) {
 		t.Errorf("a scrub found %v", r.damage)
 	}
@@ -411,7 +414,7 @@ func TestASpillWithADamagedSourceIsAskedForWhole(t *testing.T) {
 		t.Fatalf("lacks %v, and has stored %v", got, r.space.stored)
 	}
 	r.space.Repair(copied.From, content(copied), r.must)
-	if r.settle(); r.space.PendingBytes() != 0 {
+	if r.settle(); r.store.Stats().PendingBytes != 0 {
 		t.Error("the spill is still pending")
 	}
 }
@@ -463,20 +466,53 @@ func TestErasureLeavesNothingWheneverThePowerFails(t *testing.T) {
 	}
 }
 
-func TestFilesThatTheLogHasForgottenAreKeptUntilAsked(t *testing.T) {
+func TestFilesThatTheLogHasForgottenAreSetAside(t *testing.T) {
 	r := newRig(t, 1)
-	e := r.spill(6)
+	r.spill(6)
 	r.settle()
 	r.crash()
 	r.openStore() // The replica is not opened.
 	r.store.Sweep()
 	r.settle()
-	if r.mustHoldOnly(Set{e}); r.store.Stats().Orphans != 1 {
-		t.Error("the orphan is not counted")
+	if aside := wal.ListAside(r.disk); len(aside) != 1 || aside[0].Bytes < 6*BlockBytes || !r.store.Empty() {
+		t.Errorf("set aside: %+v", aside)
 	}
-	r.store.DropOrphans(func(Name) bool { return true })
-	if r.settle(); !r.store.Empty() {
-		t.Error("the orphan is still there")
+}
+
+func TestNoFileIsWrittenForAReplicaThatTheLogMayForget(t *testing.T) {
+	r := newRig(t, 1)
+	r.disk.Intercept(func(op memdisk.Op, name string) error {
+		if op == memdisk.OpSync && !strings.HasPrefix(name, Directory) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	r.spill(2)
+	r.settle()
+	r.mustHoldOnly(nil)
+}
+
+func TestWhatIsSetAsideOutlivesErasureAndCanBeRead(t *testing.T) {
+	r := newRig(t, 1)
+	stored := r.spill(6)
+	r.settle()
+	r.must(errors.Join(r.disk.Mkdir("aside"), r.disk.SyncDir(".")))
+	r.space.SetAside("aside", r.must)
+	r.settle()
+	r.stream.Erase()
+	r.space.Erase()
+	r.settle()
+	r.crash()
+
+	a := &Archive{files: newFiles(r.disk, testFileBlocks)}
+	a.files.dir = "aside/cold"
+	unwritten := &Spill{Address: stored.To, Head: []byte("head"), Pieces: []Piece{{9, Extent{1, 3}}, {0, Extent{0, 2}}}}
+	read := a.Reader(testName, func() []*Spill { return []*Spill{unwritten} }, func(uint64) []byte { return []byte("abc") })
+	if !bytes.Equal(read(Piece{0, stored}), content(stored)) {
+		t.Error("the stored blocks differ")
+	}
+	if got := read(Piece{0, Extent{stored.To, stored.To + 9}}); string(got) != "headbc\x01\x02\x00" {
+		t.Errorf("the pending spill reads as %q", got)
 	}
 }
 

@@ -10,7 +10,7 @@
 // # The life of a byte
 //
 //	Spill ─▶ pending ─write, sync─▶ stored ─Release─▶ released ─log syncs─▶ unlinked
-//	Stage ─────────write, sync────▶ staged ─Install─▶ stored
+//	Stage ─────────write, sync────▶ staged ─Open─▶ stored
 //
 // A [Spill] says which pieces of log entries are to lie at an address. It is
 // written in the background, and until then Read takes the bytes from the log.

@@ -43,10 +43,11 @@ func (c chunk) extent() Extent { return Extent{c.address, c.address + uint64(len
 // files maps the addresses of spaces to files. Its methods block, and are safe for
 // concurrent use, but only one at a time may change a given space.
 type files struct {
-	fs disk.FS
+	fs  disk.FS
+	dir string
 	// span is how many addresses a file covers.
 	span uint64
-	// namesDurable says that Directory is durable, and so is each name in it, except
+	// namesDurable says that dir is durable, and so is each name in it, except
 	// those that a call in progress has made.
 	namesDurable atomic.Bool
 }
@@ -58,7 +59,7 @@ func (f *files) file(address uint64) Extent {
 }
 
 func (f *files) path(n Name, address uint64) string {
-	return path.Join(Directory, fmt.Sprintf(fileNameFormat, n.Group, n.Replica, address/f.span))
+	return path.Join(f.dir, fmt.Sprintf(fileNameFormat, n.Group, n.Replica, address/f.span))
 }
 
 // offset is where in its file the block at an address starts.
@@ -75,7 +76,7 @@ func checksum(n Name, address uint64, data []byte) uint32 {
 
 // list returns, for each space, the addresses that its files cover.
 func (f *files) list() (map[Name]Set, error) {
-	names, err := f.fs.List(Directory)
+	names, err := f.fs.List(f.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -116,9 +117,9 @@ func (f *files) prepareDirectory() error {
 	if f.namesDurable.Load() {
 		return nil
 	}
-	err := f.fs.Mkdir(Directory)
+	err := f.fs.Mkdir(f.dir)
 	if err == nil || errors.Is(err, fs.ErrExist) {
-		err = errors.Join(f.fs.SyncDir(path.Dir(Directory)), f.fs.SyncDir(Directory))
+		err = errors.Join(f.fs.SyncDir(path.Dir(f.dir)), f.fs.SyncDir(f.dir))
 	}
 	f.namesDurable.Store(err == nil)
 	return err
@@ -175,7 +176,7 @@ func (w *fileWriter) syncAndClose() (err error) {
 		err = errors.Join(err, file.Sync(), file.Close())
 	}
 	if w.created {
-		err = errors.Join(err, w.fs.SyncDir(Directory))
+		err = errors.Join(err, w.fs.SyncDir(w.dir))
 	}
 	return err
 }
@@ -189,14 +190,19 @@ type reading struct {
 	cause   error
 }
 
+// origin says whether a read may be served from the kernel's cache.
+type origin bool
+
+const anywhere, device origin = false, true
+
 // read reads and checks the blocks that hold e.
-func (f *files) read(n Name, e Extent) reading {
+func (f *files) read(n Name, e Extent, o origin) reading {
 	blocks := e.Blocks()
 	buffer := make([]byte, diskBytes(blocks.Len()))
 	var r reading
 	for at := blocks.From; at < blocks.To; at = f.file(at).To {
 		end := min(f.file(at).To, blocks.To)
-		f.readFile(n, at, buffer[diskBytes(at-blocks.From):diskBytes(end-blocks.From)], &r)
+		f.readFile(n, at, buffer[diskBytes(at-blocks.From):diskBytes(end-blocks.From)], o, &r)
 	}
 	// The data is moved down over the checksums, in place.
 	var damaged []Extent
@@ -224,13 +230,16 @@ func (r *reading) fail(err error) {
 
 // readFile fills buffer with blocks of one file. It leaves zeros, which fail their
 // checksum, in place of those that it cannot read.
-func (f *files) readFile(n Name, address uint64, buffer []byte, r *reading) {
+func (f *files) readFile(n Name, address uint64, buffer []byte, o origin, r *reading) {
 	file, err := f.fs.OpenRead(f.path(n, address))
 	if err != nil {
 		r.fail(err)
 		return
 	}
 	defer file.Close()
+	if o == device {
+		disk.DropCache(file)
+	}
 	offset := f.offset(address)
 	_, err = file.ReadAt(buffer, offset)
 	if err == nil || errors.Is(err, io.EOF) {
@@ -261,7 +270,7 @@ func (f *files) free(n Name, within, keep Set) (err error) {
 	}
 	if unlinked {
 		// A drained node promises that no power cut brings its data back.
-		err = errors.Join(err, unlessAbsent(f.fs.SyncDir(Directory)))
+		err = errors.Join(err, unlessAbsent(f.fs.SyncDir(f.dir)))
 	}
 	return err
 }

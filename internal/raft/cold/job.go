@@ -16,12 +16,15 @@ const (
 // work starts a job if there is anything to do.
 func (s *Space) work() {
 	st := s.store
-	if s.busy {
+	if len(s.pending) > 0 && !s.hasSpilled {
+		s.hasSpilled = true
+		s.awaitRecord()
+	}
+	if s.busy || s.unrecorded > 0 {
 		return
 	}
-	canWriteReceived := len(s.received) > 0 && s.unrecorded == 0
 	hasOwnWork := len(s.pending)+len(s.untidy) > 0 && !s.pause.Pending()
-	if !canWriteReceived && !hasOwnWork {
+	if len(s.received) == 0 && !hasOwnWork {
 		st.forgetIfUnused(s)
 		return
 	}
@@ -54,12 +57,16 @@ type job struct {
 
 func (j *job) start() {
 	s, budget := j.space, int64(jobBytesMax)
+	if s.unrecorded > 0 { // That has come up while it waited for its turn.
+		j.finish(nil, nil)
+		return
+	}
 	if !s.pause.Pending() {
 		j.chooseFiles()
 		budget -= j.chooseSpills()
 	}
 	for _, r := range s.received {
-		if s.unrecorded > 0 || budget <= 0 && len(j.received) > 0 {
+		if budget <= 0 && len(j.received) > 0 {
 			break
 		}
 		j.received, budget = append(j.received, r), budget-int64(len(r.data))
@@ -85,7 +92,7 @@ func (j *job) chooseFiles() {
 	if len(j.tidy) == 0 {
 		return
 	}
-	keep := slices.Concat(s.stored, s.staged, s.orphaned, slices.Concat(s.released...))
+	keep := slices.Concat(s.stored, s.staged, slices.Concat(s.released...))
 	for _, p := range s.pending {
 		keep = append(keep, p.blocks)
 	}
@@ -94,19 +101,35 @@ func (j *job) chooseFiles() {
 
 func (j *job) chooseSpills() (bytes int64) {
 	s := j.space
+	hasRoom := s.store.options.HasRoom
 	for _, p := range s.pending {
-		if bytes >= jobBytesMax {
+		size := diskBytes(p.blocks.Len())
+		if bytes >= jobBytesMax || hasRoom != nil && !hasRoom(size) {
 			break
 		}
-		j.spills, bytes = append(j.spills, p), bytes+diskBytes(p.blocks.Len())
+		j.spills, bytes = append(j.spills, p), bytes+size
 	}
-	if hasRoom := s.store.options.HasRoom; bytes > 0 && hasRoom != nil && !hasRoom(bytes) {
-		j.spills, bytes = nil, 0
-		if len(j.tidy) == 0 { // Freeing must not wait, least of all now.
-			s.pauseWork()
-		}
+	// Freeing must not wait, least of all now.
+	if len(j.spills)+len(j.tidy) == 0 && len(s.pending) > 0 {
+		s.pauseWork()
+		s.markStuckByDamage()
 	}
 	return bytes
+}
+
+// markStuckByDamage is for spills that wait for room, and so are not being read. Other
+// replicas may have let go of their entries, and then only the spill can be repaired.
+func (s *Space) markStuckByDamage() {
+	damaged := s.owner.DamagedEntries()
+	isDamaged := func(p Piece) bool {
+		_, found := slices.BinarySearch(damaged, p.Entry)
+		return found
+	}
+	for _, p := range slices.Clone(s.pending) {
+		if len(damaged) > 0 && !p.stuck && slices.ContainsFunc(p.Pieces, isDamaged) {
+			s.markStuck(p)
+		}
+	}
 }
 
 func (s *Space) pauseWork() {
@@ -221,11 +244,7 @@ func (j *job) account() {
 
 func (s *Space) noteStored(blocks Set) {
 	s.stored, s.damaged = s.stored.Union(blocks), s.damaged.Minus(blocks)
-	if len(s.staged.Intersect(blocks)) > 0 {
-		// The record must not go on claiming them, since they can now be released.
-		s.staged = s.staged.Minus(blocks)
-		s.store.recordStaging()
-	}
+	s.stopStaging(blocks)
 	before := len(s.pending)
 	s.pending = slices.DeleteFunc(s.pending, func(p *pendingSpill) bool {
 		return blocks.overlaps(p.blocks) && len(Set{p.blocks}.Minus(s.stored)) == 0

@@ -22,7 +22,12 @@ func (s *Space) Read(e Extent, done func(data []byte, err error)) {
 		return
 	}
 	e.To = min(e.To, p.blocks.To)
-	s.gather(p.Spill, e, done)
+	s.gather(p.Spill, e, func(data []byte, err error) {
+		if err != nil {
+			s.markStuck(p)
+		}
+		done(data, err)
+	})
 }
 
 // Readable returns the first run of blocks in e that Read is expected to succeed on.
@@ -41,6 +46,10 @@ func (s *Space) Readable(e Extent) (Extent, bool) {
 }
 
 func (s *Space) readStored(e Extent, done func(data []byte, err error)) {
+	s.readFrom(anywhere, e, done)
+}
+
+func (s *Space) readFrom(o origin, e Extent, done func(data []byte, err error)) {
 	st := s.store
 	run, stored := s.stored.find(e.From)
 	if !stored || e.From >= e.To {
@@ -49,7 +58,7 @@ func (s *Space) readStored(e Extent, done func(data []byte, err error)) {
 	}
 	e.To = min(e.To, run.To)
 	var r reading
-	st.loop.Go(func() { r = st.files.read(s.name, e) }, func() {
+	st.loop.Go(func() { r = st.files.read(s.name, e, o) }, func() {
 		st.stats.ReadBytes += uint64(diskBytes(e.Blocks().Len()))
 		if len(s.damaged) > 0 { // An error can pass.
 			s.damaged = s.damaged.Minus(Set{e.Blocks()}.Minus(r.damaged))

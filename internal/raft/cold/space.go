@@ -10,6 +10,8 @@ import (
 type Owner interface {
 	// Fetch reads the data of at least the first of some log entries.
 	Fetch(indexes []uint64, maxBytes int, done func(data [][]byte, err error))
+	// DamagedEntries lists, ascending, those that are known to be unreadable.
+	DamagedEntries() []uint64
 	// Spilled says that a checkpoint would now release some entries.
 	Spilled()
 }
@@ -25,12 +27,12 @@ type Space struct {
 	// staged is durable, and came with a snapshot that is not yet installed.
 	// Invariant: they are disjoint, and damaged is a subset of stored.
 	stored, staged, damaged Set
+	branch                  uint64 // of what is staged
 	pending                 []*pendingSpill
 	received                []*received
 
-	// Files must keep all of the above, and also these.
-	released []Set // each until the log has synced the record that let it go
-	orphaned Set   // see Store.reviewFiles
+	// released are kept in the files too, each until the log has synced the record that let it go.
+	released []Set
 	// untidy may be in files, and is probably dead.
 	untidy Set
 
@@ -40,8 +42,10 @@ type Space struct {
 
 	// busy says that the space has a job, or waits for one.
 	busy bool
-	// unrecorded counts the syncs that must end before anything staged is written.
+	// Nothing is written until the log durably names the replica or its staging: files
+	// that it knows nothing of are set aside. unrecorded counts the syncs that are awaited.
 	unrecorded int
+	hasSpilled bool
 	pause      *loop.Timer
 }
 
@@ -68,43 +72,42 @@ func (s *Space) Name() Name { return s.name }
 // Bytes is the size on disk of what is stored or staged.
 func (s *Space) Bytes() int64 { return diskBytes(s.stored.Len() + s.staged.Len()) }
 
-// PendingBytes is the size of the spills that are yet to be written.
-func (s *Space) PendingBytes() (n int64) {
+// PendingBytes is the size of the spills within e that are yet to be written.
+func (s *Space) PendingBytes(within Extent) (n int64) {
 	for _, p := range s.pending {
-		n += diskBytes(p.blocks.Len())
+		if within.Covers(p.blocks) {
+			n += diskBytes(p.blocks.Len())
+		}
 	}
 	return n
 }
 
-// Open makes the space a replica's, as of the checkpoint that the log holds for it.
+// Open makes the space a replica's, as of a checkpoint or a snapshot that the log has,
+// or gets in this turn. It adopts the staged blocks that m names, and frees the stored
+// ones that it does not.
+//
+// The first call trusts m, since a restart must not read the files. After that, blocks
+// that the space lacks count as damaged.
 func (s *Space) Open(owner Owner, m Manifest) {
-	s.owner, s.stored, s.staged = owner, m.Stored, s.staged.Minus(m.Stored)
-	s.damaged, s.postponed = s.damaged.Intersect(m.Stored), nil
+	var lacking Set
+	if s.owner != nil {
+		lacking = s.Missing(m)
+	}
+	s.release(s.stored.Minus(m.Stored))
+	s.owner, s.stored, s.damaged, s.postponed = owner, m.Stored, s.damaged.Intersect(m.Stored), nil
+	s.stopStaging(m.Stored)
+	s.markDamaged(lacking, ErrGone)
+
 	s.dropPending(func(*Spill) bool { return true })
 	for _, spill := range m.Pending {
 		s.pending = append(s.pending, &pendingSpill{Spill: spill, blocks: spill.Blocks()})
 	}
-	s.store.DropOrphans(func(n Name) bool { return n.Group == s.name.Group })
 	s.work()
-}
-
-// Install is Open for a snapshot that has just been written to the log. It drops
-// all else that the space held. Blocks that the space lacks count as damaged.
-func (s *Space) Install(owner Owner, m Manifest) {
-	held := s.stored.Union(s.staged)
-	s.cancelReceived()
-	s.staged = nil
-	s.Open(owner, m)
-	s.store.endStaging(s)
-	s.release(held.Minus(m.Stored))
-	s.markDamaged(m.Stored.Minus(held), ErrGone)
 }
 
 // Erase deletes the files, once the log has synced the replica's tombstone.
 func (s *Space) Erase() {
-	stored := s.stored
 	s.Open(nil, Manifest{})
-	s.release(stored)
 	s.Unstage()
 }
 
@@ -188,13 +191,13 @@ func (s *Space) releasePostponed() {
 	}
 }
 
-// release frees blocks once all that was written to the log so far is durable.
+// release frees blocks, once the record that lets them go is durable.
 func (s *Space) release(dead Set) {
 	if len(dead) == 0 {
 		return
 	}
 	s.released = append(s.released, dead)
-	s.store.log.Sync(func() {
+	s.store.afterSync(func() {
 		s.untidy = s.untidy.Union(s.released[0])
 		s.released = slices.Delete(s.released, 0, 1)
 		s.work()
@@ -211,51 +214,61 @@ func (s *Space) Pin() (unpin func()) {
 	}
 }
 
-// Missing returns the blocks that must be staged before m can be installed.
+// Missing returns the blocks that must be staged before m can be opened.
 func (s *Space) Missing(m Manifest) Set { return m.Stored.Minus(s.stored).Minus(s.staged) }
 
 // Stage writes whole blocks of a snapshot, and calls done when they are durable.
-// Install and Unstage cancel the calls in progress, whose done gets ErrGone.
+// Unstage cancels the calls in progress, whose done gets ErrGone.
 func (s *Space) Stage(address uint64, data []byte, done func(error)) {
 	st := s.store
 	if !slices.Contains(st.staging, s) {
-		// Files that the log knows nothing of would be taken for orphans, and kept.
 		st.staging = append(st.staging, s)
 		st.recordStaging()
-		s.unrecorded++
-		st.log.Sync(func() {
-			s.unrecorded--
-			s.work()
-		})
+		s.awaitRecord()
 	}
 	s.received = append(s.received, &received{chunk: chunk{address, data}, done: done})
 	s.work()
 }
 
-// KeepStaged drops what was staged for an earlier snapshot, and m does not need.
-func (s *Space) KeepStaged(m Manifest) {
-	if dead := s.staged.Minus(m.Stored); len(dead) > 0 {
-		s.staged = s.staged.Minus(dead)
+func (s *Space) awaitRecord() {
+	s.unrecorded++
+	s.store.afterSync(func() {
+		s.unrecorded--
+		s.work()
+	})
+}
+
+// KeepStaged drops what was staged for an earlier snapshot, and m does not need. It drops
+// all of it if that snapshot was from another branch of the group's history.
+func (s *Space) KeepStaged(m Manifest, branch uint64) {
+	dead := s.staged.Minus(m.Stored)
+	if branch != s.branch {
+		dead, s.branch = s.staged, branch
+	}
+	s.stopStaging(dead)
+	s.release(dead)
+}
+
+// stopStaging takes blocks out of the log's record at once. That puts the change ahead
+// of whichever record lets them be freed.
+func (s *Space) stopStaging(blocks Set) {
+	if len(s.staged.Intersect(blocks)) > 0 {
+		s.staged = s.staged.Minus(blocks)
 		s.store.recordStaging()
-		s.release(dead)
 	}
 }
 
-// Unstage drops all that was staged.
+// Unstage drops all that is still staged.
 func (s *Space) Unstage() {
-	s.cancelReceived()
-	s.KeepStaged(Manifest{})
+	for _, r := range s.received {
+		r.cancelled = true
+	}
+	s.KeepStaged(Manifest{}, s.branch)
 	s.claimed = s.owner != nil
 	if s.claimed {
 		s.store.endStaging(s)
 	}
 	s.work()
-}
-
-func (s *Space) cancelReceived() {
-	for _, r := range s.received {
-		r.cancelled = true
-	}
 }
 
 // Lacking returns the blocks that the replica needs, and can get only from another.
@@ -282,7 +295,7 @@ func (s *Space) markDamaged(blocks Set, cause error) {
 		return
 	}
 	s.damaged = s.damaged.Union(found)
-	if report := s.store.options.OnDamage; report != nil {
+	if report := s.store.options.OnDamage; report != nil && cause != ErrGone {
 		report(s.name, found, cause)
 	}
 	s.store.onLack(s)

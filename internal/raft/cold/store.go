@@ -49,6 +49,7 @@ type Log interface {
 	Put(key string, value []byte)
 	Sync(done func())
 	Erased(ident.Group) ident.Replica
+	NewAside(reason string, done func(dir string, err error))
 }
 
 // Options configure a Store. Each may be left out.
@@ -68,8 +69,8 @@ type Stats struct {
 	Bytes        int64 // stored or staged
 	PendingBytes int64 // of spills that are yet to be written
 	DamagedBytes int64 // found damaged, and not yet repaired
-	// Orphans counts the spaces that have files, but neither a replica nor a tombstone.
-	Orphans int
+	// DamagedSpaces counts the spaces that have any of that.
+	DamagedSpaces int
 
 	WrittenBytes, ReadBytes, RepairedBytes uint64
 }
@@ -86,7 +87,6 @@ type Store struct {
 	// staging are the spaces that the log lists under stagingKey.
 	staging     []*Space
 	saveStaging *loop.Timer
-	orphans     []*Space
 	swept       bool
 
 	jobs    int
@@ -99,10 +99,10 @@ func New(fs disk.FS, l loop.Loop, log Log, o Options) *Store {
 	st := &Store{loop: l, log: log, options: o, files: newFiles(fs, o.FileBlocks), onLack: func(*Space) {}}
 	r := wire.NewReader(log.Get(stagingKey))
 	for r.Len() > 0 {
-		n, staged := Name{ident.Group(r.Uint()), ident.Replica(r.Uint())}, readSet(r)
+		n, branch, staged := Name{ident.Group(r.Uint()), ident.Replica(r.Uint())}, r.Uint(), readSet(r)
 		if r.Err() == nil {
 			s := st.Space(n)
-			s.staged = staged
+			s.staged, s.branch = staged, branch
 			st.staging = append(st.staging, s)
 		}
 	}
@@ -110,7 +110,7 @@ func New(fs disk.FS, l loop.Loop, log Log, o Options) *Store {
 }
 
 func newFiles(fs disk.FS, fileBlocks int) *files {
-	return &files{fs: fs, span: uint64(cmp.Or(fileBlocks, defaultFileBlocks)) * BlockBytes}
+	return &files{fs: fs, dir: Directory, span: uint64(cmp.Or(fileBlocks, defaultFileBlocks)) * BlockBytes}
 }
 
 // OnLack sets what is called when a space's Lacking has grown.
@@ -140,7 +140,7 @@ func (st *Store) recordStaging() {
 	st.saveStaging.Stop()
 	var b []byte
 	for _, s := range st.staging {
-		b = s.staged.append(wire.Uint(wire.Uint(b, s.name.Group), s.name.Replica))
+		b = s.staged.append(wire.Uint(wire.Uint(wire.Uint(b, s.name.Group), s.name.Replica), s.branch))
 	}
 	st.log.Put(stagingKey, b)
 }
@@ -160,7 +160,7 @@ func (st *Store) endStaging(s *Space) {
 
 // forgetIfUnused drops a space that nobody has claimed, once its files are gone.
 func (st *Store) forgetIfUnused(s *Space) {
-	unused := st.swept && !s.claimed && !s.busy && len(s.released)+len(s.untidy)+len(s.orphaned) == 0
+	unused := st.swept && !s.claimed && !s.busy && len(s.released)+len(s.untidy) == 0
 	if i, found := st.search(s.name); unused && found && st.spaces[i] == s {
 		st.spaces = slices.Delete(st.spaces, i, i+1)
 		st.endStaging(s)
@@ -195,8 +195,8 @@ func (st *Store) Sweep() {
 	})
 }
 
-// reviewFiles has all that is dead in a space's files freed. If the log has lost
-// its record of the replica, the files may be the last copy of something, and stay.
+// reviewFiles has all that is dead in a space's files freed. If the log has lost its
+// record of the replica, they may be the last copy of something, and are set aside.
 func (st *Store) reviewFiles(n Name, files Set) {
 	i, known := st.search(n)
 	if !known {
@@ -205,23 +205,9 @@ func (st *Store) reviewFiles(n Name, files Set) {
 	s := st.spaces[i]
 	if known || n.Replica <= st.log.Erased(n.Group) {
 		s.untidy = s.untidy.Union(files.Minus(s.stored))
-		return
+	} else {
+		s.setOrphansAside(files)
 	}
-	s.orphaned = files
-	st.orphans = append(st.orphans, s)
-}
-
-// DropOrphans deletes the files of some replicas that the log knows nothing of.
-// The caller has proof that they are not needed.
-func (st *Store) DropOrphans(unneeded func(Name) bool) {
-	st.orphans = slices.DeleteFunc(st.orphans, func(s *Space) bool {
-		if !unneeded(s.name) {
-			return false
-		}
-		s.release(s.orphaned)
-		s.orphaned = nil
-		return true
-	})
 }
 
 // Empty reports whether no cold file is left on the disk.
@@ -232,12 +218,15 @@ func (st *Store) Stats() Stats {
 	stats := st.stats
 	for _, s := range st.spaces {
 		stats.Bytes += s.Bytes()
-		stats.PendingBytes += s.PendingBytes()
+		stats.PendingBytes += s.PendingBytes(Extent{0, AddressMax})
 		stats.DamagedBytes += diskBytes(s.damaged.Len())
+		stats.DamagedSpaces += min(len(s.damaged), 1)
 	}
-	stats.Orphans = len(st.orphans)
 	return stats
 }
+
+// afterSync calls done once all that this turn writes to the log is durable.
+func (st *Store) afterSync(done func()) { st.loop.Defer(func() { st.log.Sync(done) }) }
 
 func (st *Store) writeFailed(err error) {
 	if st.options.OnWriteError != nil {
@@ -245,29 +234,28 @@ func (st *Store) writeFailed(err error) {
 	}
 }
 
-// Cursor is a place in a pass over all that is stored. The zero value is its start.
-type Cursor struct {
-	name    Name
-	address uint64
-}
-
-// Verify checks up to maxBytes of what is stored after a cursor, and has the damage
-// that it finds repaired. It passes done the next cursor, which is the zero one at
-// the end of a pass. done never runs before Verify returns.
-func (st *Store) Verify(from Cursor, maxBytes int, done func(next Cursor, bytes int)) {
-	i, _ := st.search(from.name)
-	for _, s := range st.spaces[i:] {
-		if s.name != from.name {
-			from = Cursor{name: s.name}
+// Verifier returns a function that checks about maxBytes more of what is stored, and has
+// the damage that it finds repaired. It tells done how much it read, and whether that
+// ended a pass. done never runs before the function returns.
+func (st *Store) Verifier() func(maxBytes int, done func(bytes int, finished bool)) {
+	// The pass has reached this address of this space.
+	var name Name
+	var address uint64
+	return func(maxBytes int, done func(int, bool)) {
+		i, _ := st.search(name)
+		for _, s := range st.spaces[i:] {
+			if s.name != name {
+				name, address = s.name, 0
+			}
+			if rest := s.stored.from(address); len(rest) > 0 {
+				start := max(address, rest[0].From)
+				e := Extent{start, min(start+uint64(max(maxBytes, 1)), rest[0].To)}.Blocks()
+				address = e.To
+				s.readFrom(device, e, func([]byte, error) { done(int(diskBytes(e.Len())), false) })
+				return
+			}
 		}
-		rest := s.stored.from(from.address)
-		if len(rest) == 0 {
-			continue
-		}
-		start := max(from.address, rest[0].From)
-		e := Extent{start, min(start+uint64(max(maxBytes, 1)), rest[0].To)}.Blocks()
-		s.readStored(e, func([]byte, error) { done(Cursor{s.name, e.To}, int(diskBytes(e.Len()))) })
-		return
+		name, address = Name{}, 0
+		st.loop.Defer(func() { done(0, true) })
 	}
-	st.loop.Defer(func() { done(Cursor{}, 0) })
 }

@@ -36,7 +36,7 @@ func (r *Replica) Health(id ident.Replica) Health {
 		Fresh: f.answered != 0 && silence <= freshMax, Owing: f.match < f.target, Silence: silence, Match: f.match,
 	}
 	if f.offer != nil {
-		h.BytesLeft = f.offer.bytesLeft
+		h.BytesLeft = f.offer.BytesLeft
 	}
 	return h
 }

@@ -63,7 +63,8 @@ func (r *Replica) AwaitsRepair() bool { return r.awaitsRepair }
 // Resume starts a copy that AwaitsRepair again.
 func (r *Replica) Resume() {
 	r.halted, r.awaitsRepair, r.dirty, r.saving = false, false, false, nil
-	clear(r.unsynced) // They answer a Raft that is no more.
+	r.spilled = r.cold.Bytes() > 0 // The checkpoint that a spill called for may have been dropped.
+	clear(r.unsynced)              // They answer a Raft that is no more.
 	r.members.set(r.members.prior, r.Config())
 	r.startRaft()
 	r.election.restart()

@@ -244,7 +244,7 @@ func (el *election) pokeAll() {
 func (el *election) poke(to ident.Replica) {
 	r := el.r
 	e := r.envelope(kindPoke, to)
-	r.host.send(e, wire.Bool(r.lastApplied().Append(r.host.begin(e)), r.leader != 0), false)
+	r.host.send(e, wire.Bool(r.lastApplied().Append(r.host.begin(e)), r.leader != 0))
 }
 
 func (el *election) receivePoke(e envelope, f *remote, in *wire.Reader) {

@@ -54,7 +54,7 @@ func TestARevivedCopyDoesNotReadBackTheOldErasBodies(t *testing.T) {
 		c.commit(500, 500)
 		survivor.SetIntake(1 << 10)
 		clear(c.cut)
-		c.await("part of a snapshot", 5*time.Second, func() bool { return survivor.Stats().ReceivedBytes > 10<<10 })
+		c.await("part of a snapshot", 5*time.Second, func() bool { return survivor.transfers.Stats().ReceivedBytes > 10<<10 })
 		for _, n := range c.nodes {
 			if n != survivor {
 				c.crash(n)

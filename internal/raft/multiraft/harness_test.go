@@ -13,8 +13,10 @@ import (
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
+	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
+	"github.com/drover-mq/drover/internal/raft/transfer"
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
@@ -30,13 +32,13 @@ func (k *keeper) Close()                       {}
 
 func (k *keeper) Restore(state any) { k.live = state.([]uint64) }
 
-func (k *keeper) Snapshot() (roughBytes int, encode func() ([]byte, []uint64)) {
+func (k *keeper) Snapshot() (roughBytes int, encode func() ([]byte, []uint64, cold.Set)) {
 	live := slices.Clone(k.live)
-	return len(live), func() (state []byte, _ []uint64) {
+	return len(live), func() (state []byte, _ []uint64, _ cold.Set) {
 		for _, i := range live {
 			state = wire.Uint(state, i)
 		}
-		return state, live
+		return state, live, nil
 	}
 }
 
@@ -121,6 +123,8 @@ func (c *testCluster) start(n *testNode) {
 		OnChange: func(ident.Group) {}, OnCommit: func(time.Duration) {}, OnUnreadable: func(ident.Group) {},
 		Holders:         func(ident.Group) []ident.Node { return c.holders },
 		EraNotice:       func(ident.Group, uint64) []byte { return nil },
+		Cold:            cold.New(n.disk, n.loop, log, cold.Options{}),
+		Transfer:        transfer.Options{Departing: func(ident.Node) bool { return false }, HasRoom: func(int64) bool { return true }},
 		CheckpointBytes: 4 << 10, Log: slog.New(slog.DiscardHandler),
 	})
 	n.Host = h

@@ -11,11 +11,11 @@
 //	election     when to stand, and whom to vote for               election.go
 //	leaderState  the followers' progress, heartbeats, handover     leader.go
 //	rejoiner     taking part again after a restart                 rejoiner.go
+//	checkpoints  when to let go of log entries and cold blocks     checkpoint.go
 //	lineage      noticing that its history is not the leader's     lineage.go
 //
-// Snapshots travel outside Raft: the leader offers one, and the receiver
-// pulls the bodies that it lacks at its own pace (offer.go, intake.go).
-// A large one is encoded and decoded off the loop (snapshot.go).
+// Snapshots travel outside Raft, through package transfer (offer.go). A large state is
+// encoded and decoded off the loop (snapshot.go).
 package multiraft
 
 import (
@@ -23,7 +23,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"slices"
 	"time"
 
@@ -32,7 +31,9 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/raft/member"
+	"github.com/drover-mq/drover/internal/raft/transfer"
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
@@ -43,9 +44,9 @@ type Machine interface {
 	Apply(index uint64, data []byte)
 	// Snapshot freezes the state, and must be quick. encode is called once at
 	// most, perhaps off the loop and after further entries. It also lists,
-	// ascending, the applied entries whose data the state refers to. The log keeps
-	// those readable. An entry that has left the list must never return to it.
-	Snapshot() (roughBytes int, encode func() (state []byte, live []uint64))
+	// ascending, the applied entries whose data the state refers to, and the cold
+	// blocks likewise. Those stay readable. What has left them must never return.
+	Snapshot() (roughBytes int, encode func() (state []byte, live []uint64, blocks cold.Set))
 	// LiveBytes is roughly the size of that data. When it falls, a checkpoint
 	// gives the disk back.
 	LiveBytes() int64
@@ -82,12 +83,15 @@ type Options struct {
 	EraNotice func(id ident.Group, eraStart uint64) []byte
 	// CheckpointBytes is the least log between two checkpoints of a group.
 	CheckpointBytes int64
-	Log             *slog.Logger
+	Cold            *cold.Store
+	// Transfer has the options that are the node's. The host fills in the rest.
+	Transfer transfer.Options
+	Log      *slog.Logger
 }
 
 // Stats count what a host has done in this run.
 type Stats struct {
-	Proposals, Messages, Campaigns, Snapshots, ReceivedBytes uint64
+	Proposals, Messages, Campaigns uint64
 }
 
 // Host is the copies on one node. It is used only on the loop.
@@ -107,8 +111,8 @@ type Host struct {
 
 	evidence  Evidence
 	campaigns campaignPacer
-	intake
-	owing []*leaderState // leaders that hold back commit notices
+	transfers *transfer.Service
+	owing     []*leaderState // leaders that hold back commit notices
 	// The audit has reached sorted[audited], and may go on by auditCredit/auditRounds.
 	audited, auditCredit int
 
@@ -126,7 +130,7 @@ func New(l loop.Loop, mesh *peer.Mesh, log *wal.Log, o Options) *Host {
 	}
 	h.campaigns.loop = l
 	h.processFunc = h.process
-	h.bytesPerSec = math.MaxInt64
+	h.transfers = h.newTransfers()
 	return h
 }
 
@@ -146,6 +150,7 @@ func (h *Host) Start() error {
 		}
 	}
 	h.evidence.judgeMetadata()
+	h.opts.Cold.Sweep()
 	h.mesh.Handle(peer.Raft, h.receive)
 	h.mesh.Subscribe(h.peerChanged)
 	h.log.OnReclaim(func(s *wal.Stream) {
@@ -171,7 +176,7 @@ func (h *Host) Stats() Stats { return h.stats }
 // initial member must be given the same arguments.
 func (h *Host) Bootstrap(id ident.Group, label Label, initialMembers []ident.Node, state []byte) error {
 	i := slices.Index(initialMembers, h.mesh.Self())
-	if i < 0 || h.groups[id] != nil || h.arrival(id) != nil || h.log.Erased(id) != 0 {
+	if i < 0 || h.groups[id] != nil || h.transfers.Arrival(id) != nil || h.log.Erased(id) != 0 {
 		return nil
 	}
 	c := wal.Checkpoint{Index: 1, Term: 1, State: image{label: label, config: member.Initial(initialMembers), state: state}.encode()}
@@ -223,6 +228,7 @@ func (h *Host) Erase(id ident.Group) {
 	}
 	r.halt()
 	r.stream.Erase()
+	r.cold.Erase()
 	delete(h.groups, id)
 	i, _ := slices.BinarySearchFunc(h.sorted, id, byID)
 	h.sorted = slices.Delete(h.sorted, i, i+1)
@@ -234,9 +240,9 @@ func (h *Host) Erase(id ident.Group) {
 // of the group, proves that it was removed. A copy that may hold the last of some
 // messages stops at once, but is erased only when it has been set aside.
 func (h *Host) EraseIfRemoved(id ident.Group, c member.Config) {
-	switch r, a := h.groups[id], h.arrival(id); {
+	switch r, a := h.groups[id], h.transfers.Arrival(id); {
 	case r == nil || !r.isRemovedBy(c):
-		if a != nil && c.Removed(a.from.to) {
+		if a != nil && c.Removed(a.Local) {
 			h.abandon(id)
 		}
 	case r.mayHoldLastCopy(c):
@@ -266,7 +272,7 @@ func (h *Host) setAside(r *Replica) {
 		r.diverge(errors.New("the group was recovered without it"))
 	}
 	r.settingAside = true
-	r.stream.SetAside("it may hold messages that its group has lost", func(name string, err error) {
+	r.export("it may hold messages that its group has lost", func(name string, err error) {
 		r.settingAside = false
 		switch {
 		case h.groups[r.id] != r:
@@ -279,6 +285,17 @@ func (h *Host) setAside(r *Replica) {
 	})
 }
 
+// export copies all that a stopped replica holds into a new set-aside directory.
+func (r *Replica) export(reason string, done func(name string, err error)) {
+	r.stream.SetAside(reason, func(name string, err error) {
+		if err != nil {
+			done(name, err)
+			return
+		}
+		r.cold.SetAside(name, func(err error) { done(name, err) })
+	})
+}
+
 func (h *Host) process() {
 	for i := 0; i < len(h.dirty); i++ {
 		h.dirty[i].process()
@@ -288,9 +305,6 @@ func (h *Host) process() {
 }
 
 func (h *Host) peerChanged(n ident.Node, e peer.Event) {
-	if e == peer.Down || e == peer.Rebooted {
-		h.senderFailed(n)
-	}
 	if r := h.groups[ident.MetaGroup]; r != nil && e == peer.Vouched {
 		r.touch()
 	}

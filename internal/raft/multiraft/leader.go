@@ -12,6 +12,7 @@ import (
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
+	"github.com/drover-mq/drover/internal/raft/transfer"
 )
 
 const (
@@ -67,7 +68,7 @@ type progress struct {
 	caughtUp  bool
 	missing   bool // it has yet to be created
 	lost      bool // it was erased, or has diverged
-	offer     *offer
+	offer     *transfer.Offer
 }
 
 func newLeaderState(r *Replica) *leaderState {
@@ -297,7 +298,7 @@ func (l *leaderState) absent(f *remote, gone bool) {
 		f.missing = true
 		r.makeOffer(f)
 		l.wake()
-	case f.offer != nil && l.now() > f.offer.arrivesBy:
+	case f.offer != nil && f.offer.Overdue():
 		// A node that has only just joined drops what comes before its welcome.
 		f.withdraw()
 		r.makeOffer(f)

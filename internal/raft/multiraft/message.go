@@ -29,10 +29,6 @@ const (
 
 	kindQuestion // from a replica that rejoins
 	kindAnswer
-
-	kindOffer // a snapshot, with its bodies if they are few
-	kindPull  // a request for more bodies
-	kindBodies
 )
 
 // counterMax keeps terms and indexes far from overflow.
@@ -70,15 +66,11 @@ func (h *Host) begin(e envelope) []byte {
 }
 
 // send finishes what begin started, with h.parts after it.
-func (h *Host) send(e envelope, head []byte, bulk bool) {
+func (h *Host) send(e envelope, head []byte) {
 	h.parts = append(h.parts, nil)
 	copy(h.parts[1:], h.parts)
 	h.parts[0] = head
-	switch {
-	case e.node == 0 || h.evidence.suspends(e.group, e.node):
-	case bulk:
-		h.mesh.SendBulk(e.node, peer.Raft, h.parts...)
-	default:
+	if e.node != 0 && !h.evidence.suspends(e.group, e.node) {
 		h.mesh.Send(e.node, peer.Raft, h.parts...)
 	}
 	h.stats.Messages++
@@ -93,18 +85,6 @@ func (h *Host) send(e envelope, head []byte, bulk bool) {
 func (h *Host) attach(head, data []byte) []byte {
 	h.parts = append(h.parts, data)
 	return wire.Count(head, len(data))
-}
-
-// readAttached reads n lengths, then the data that attach put after them.
-func readAttached(r *wire.Reader, n int) [][]byte {
-	sizes, data := make([]int, n), make([][]byte, n)
-	for i := range sizes {
-		sizes[i] = r.Count()
-	}
-	for i, size := range sizes {
-		data[i] = r.Take(size)
-	}
-	return data
 }
 
 // allowed lists the Raft messages that may cross the network.
@@ -176,7 +156,7 @@ func (r *Replica) transmit(e envelope, m *raftpb.Message) {
 		b = wire.Bool(wire.Uint(b, entry.Term), entry.Type != raftpb.EntryNormal)
 		b = h.attach(b, entry.Data)
 	}
-	h.send(e, b, false)
+	h.send(e, b)
 }
 
 // readRaft reverses transmit, and fails in if no correct peer could have sent the message.
@@ -225,7 +205,7 @@ func readEntries(in *wire.Reader, n int, m *raftpb.Message) []raftpb.Entry {
 
 // disclaim tells a member that this replica does not lead, and what it has applied.
 func (r *Replica) disclaim(e envelope) {
-	r.host.send(e, r.lastApplied().Append(r.host.begin(e)), false)
+	r.host.send(e, r.lastApplied().Append(r.host.begin(e)))
 }
 
 func (r *Replica) disclaimToAll(k kind) {
@@ -234,4 +214,4 @@ func (r *Replica) disclaimToAll(k kind) {
 	}
 }
 
-func (r *Replica) tellRemoved(e envelope) { r.host.send(e, r.Config().Append(r.host.begin(e)), false) }
+func (r *Replica) tellRemoved(e envelope) { r.host.send(e, r.Config().Append(r.host.begin(e))) }

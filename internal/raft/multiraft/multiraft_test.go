@@ -78,11 +78,11 @@ func TestATransferResumesUnderANewLeader(t *testing.T) {
 		c.commit(2000, 2000)
 		to := c.nodes[3]
 		c.change(member.Change{Op: member.AddLearner, Node: to.id()})
-		c.await("half", time.Second, func() bool { return to.Stats().ReceivedBytes > 2<<20 })
+		c.await("half", time.Second, func() bool { return to.transfers.Stats().ReceivedBytes > 2<<20 })
 		c.cut[c.leader().addr] = true
 		c.await("the rest", 5*time.Second, func() bool { return to.group() != nil })
 		c.agree(to)
-		if got := to.Stats().ReceivedBytes; got > 4_500_000 {
+		if got := to.transfers.Stats().ReceivedBytes; got > 4_500_000 {
 			c.Errorf("a 4 MB backlog took %d bytes", got)
 		}
 	})
@@ -209,7 +209,7 @@ func TestAnErasedReplicaIsReportedLostAndNeverRecreated(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	for k := range kindBodies + 1 {
+	for k := range kindAnswer + 1 {
 		for second := range byte(20) {
 			f.Add([]byte{byte(k), byte(testGroup), 1, 2, 2, second, 2, 2, 2, 2, 0, 0, 0, 0, 0})
 			f.Add([]byte{byte(k), byte(testGroup), 2, 1, 2, second, 2, 2, 2, 2, 0, 0, 1, 2, 1, 1, 0})

@@ -1,131 +1,199 @@
 package multiraft
 
 import (
-	"math"
+	"slices"
 	"time"
 
-	"github.com/drover-mq/drover/internal/base/wire"
-	"github.com/drover-mq/drover/internal/raft/wal"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/raft/cold"
+	"github.com/drover-mq/drover/internal/raft/member"
+	"github.com/drover-mq/drover/internal/raft/transfer"
 )
 
-const (
-	// inlineBytesMax is the most that travels with an offer, on the main lane,
-	// where the many small snapshots of a drain share frames and syncs.
-	inlineBytesMax = 64 << 10
-	chunkBytesMin  = 64 << 10
-	chunkBytesMax  = 4 << 20
-	chunkBodiesMax = 4096
-	// offerPatience is how long an offer stands without a request for bodies.
-	offerPatience = 5 * time.Second
-	// offerTravel is how long after an offer "not here" may still be an older answer.
-	offerTravel = 200 * time.Millisecond
-)
+// Package transfer moves snapshots. This file has the decisions that are Raft's:
+// when a leader offers one, whether a node accepts it, and how it is installed.
 
-// offer is a snapshot that a leader holds ready for one follower.
-type offer struct {
-	Index     uint64
-	live      []uint64
-	unpin     func()
-	arrivesBy time.Duration
-	expires   time.Duration
-	bytesLeft int64
+// resumeWindow is how long the part of a snapshot is kept for a new offer.
+const resumeWindow = time.Minute
+
+func (h *Host) newTransfers() *transfer.Service {
+	o := h.opts.Transfer
+	o.Replica, o.OnOffer, o.OnComplete, o.Sync = h.soundReplica, h.receiveOffer, h.decodeArrival, h.log.Sync
+	return transfer.New(h.loop, h.mesh, h.opts.Cold, o)
+}
+
+// soundReplica needs no evidence about the disk: an old one holds less, but what it
+// has applied is committed all the same.
+func (h *Host) soundReplica(id ident.Group) transfer.Replica {
+	if r := h.groups[id]; r != nil && !r.Forked() && (!r.halted || r.awaitsRepair) {
+		return r
+	}
+	return nil
+}
+
+// Era is that of the last entry applied.
+func (r *Replica) Era() uint64 { return member.Era(r.appliedTerm) }
+
+// Transfers is what brings snapshots here, and takes them elsewhere.
+func (h *Host) Transfers() *transfer.Service { return h.transfers }
+
+func (r *Replica) storage() transfer.Storage {
+	return transfer.Storage{Stream: r.stream, Space: r.cold}
 }
 
 func (f *remote) withdraw() {
 	if f.offer != nil {
-		f.offer.unpin()
+		f.offer.Withdraw()
 		f.offer = nil
 	}
 }
 
 // makeOffer sends a follower the present state, unless an offer stands.
-func (g *Replica) makeOffer(f *remote) {
-	h := g.host
-	if f.offer != nil && h.loop.Now() < f.offer.expires {
+func (r *Replica) makeOffer(f *remote) {
+	h := r.host
+	if f.offer != nil && f.offer.Stands() {
 		return
 	}
 	f.withdraw()
-	// It stands from now, so that its bodies stay. Its time runs once it is sent.
-	state := g.freeze()
-	o := &offer{state.index, nil, g.stream.Pin(), math.MaxInt64, math.MaxInt64, g.stream.Bytes()}
-	f.offer = o
-	if f.target, f.targetSet = o.Index, h.loop.Now(); g.appliedTerm != g.hard.Term {
-		g.lead.setTarget(f) // A new leader's state can be well behind what is committed.
+	state := r.freeze()
+	o := h.transfers.NewOffer(transfer.Route{Group: r.id, Local: r.replica, Remote: f.Replica, Node: f.Node}, r.storage(), state.index)
+	f.offer, f.target, f.targetSet = o, o.Index, h.loop.Now()
+	if r.appliedTerm != r.hard.Term {
+		r.lead.setTarget(f) // A new leader's state can be well behind what is committed.
 	}
-	var c wal.Checkpoint
-	var live []byte
-	h.convert(state.roughBytes, func() {
-		c = state.encode()
-		live = wire.Ascending(nil, c.Live)
-	}, func() {
+	h.convert(state.roughBytes, state.encode, func() {
 		if f.offer == o {
-			g.sendOffer(f, c, live)
+			o.Send(r.hard.Term, state.checkpoint)
 		}
 	})
 }
 
-func (g *Replica) sendOffer(f *remote, c wal.Checkpoint, live []byte) {
-	h, o := g.host, f.offer
-	// Allow a large state time to travel and be installed.
-	from := h.loop.Now() + time.Duration(len(c.State))*time.Microsecond
-	o.live, o.arrivesBy, o.expires = c.Live, from+offerTravel, from+offerPatience
-	h.stats.Snapshots++
-
-	e := g.envelope(kindOffer, f.Replica)
-	b := append(wire.Uint(wire.Uint(wire.Int(h.begin(e), o.bytesLeft), c.Index), c.Term), live...)
-	bodies := g.cachedBodies(c.Live)
-	b = h.attach(wire.Count(b, len(bodies)), c.State)
-	for _, body := range bodies {
-		b = h.attach(b, body)
-	}
-	h.send(e, b, len(c.State) > inlineBytesMax)
-}
-
-// cachedBodies returns as many of the first bodies as are cheap to send at once.
-func (g *Replica) cachedBodies(live []uint64) (bodies [][]byte) {
-	size := 0
-	for _, index := range live {
-		body, ok := g.stream.Cached(index)
-		if size += len(body); !ok || size > inlineBytesMax {
-			break
-		}
-		bodies = append(bodies, body)
-	}
-	return bodies
-}
-
-// readOffer returns the snapshot, and the first of its bodies.
-func readOffer(e envelope, r *wire.Reader) (c wal.Checkpoint, bodies [][]byte) {
-	c = wal.Checkpoint{Index: r.Uint(), Term: r.Uint()}
-	c.Live = r.Ascending(1, c.Index)
-	n := r.Count()
-	if r.Err() != nil || n > len(c.Live) || c.Index == 0 || c.Index >= counterMax || c.Term == 0 || c.Term > e.term {
-		r.Fail()
-		return c, nil
-	}
-	parts := readAttached(r, 1+n)
-	c.State = parts[0]
-	return c, parts[1:]
-}
-
-// receivePull sends the bodies from a position in the offer's list on.
-func (g *Replica) receivePull(f *remote, r *wire.Reader) {
-	index, from, chunkBytes, o := r.Uint(), r.Uint(), int(min(r.Uint(), chunkBytesMax)), f.offer
-	if r.Err() != nil || o == nil || o.Index != index || from >= uint64(len(o.live)) {
+func (h *Host) receiveOffer(o *transfer.Offered) {
+	im, err := decodeImage(o.Checkpoint.State)
+	self, _ := im.config.Find(o.Local)
+	if err != nil || self.Node != h.mesh.Self() || h.evidence.suspends(o.Group, o.Node) {
 		return
 	}
-	h, rest := g.host, o.live[from:]
-	o.expires = h.loop.Now() + offerPatience
-	g.Fetch(rest[:min(len(rest), chunkBodiesMax)], chunkBytes, func(bodies [][]byte, err error) {
-		if err != nil || f.offer != o {
+	if h.isGone(o.Group, o.Local) {
+		h.tellAbsent(envelope{kindRaft, o.Group, o.Remote, o.Local, o.LeaderTerm, o.Node})
+		return
+	}
+	h.EraseIfRemoved(o.Group, im.config)
+	r, a := h.groups[o.Group], h.transfers.Arrival(o.Group)
+	superseded := a != nil && (o.Local < a.Local || o.LeaderTerm < a.LeaderTerm ||
+		o.LeaderTerm == a.LeaderTerm && o.Checkpoint.Index < a.Checkpoint.Index)
+	if superseded || r != nil && !r.heeds(o) {
+		return
+	}
+	if a != nil && !a.Continues(o) {
+		h.abandon(o.Group)
+		a = nil
+	}
+	switch {
+	case r != nil && o.Checkpoint.Index <= r.hard.Commit:
+		h.abandon(o.Group)
+		r.stepSnapshot(o, im.config, nil) // Raft only has to say how far it is.
+	case r != nil:
+		h.transfers.Accept(o, r.storage(), im.manifest, im.config)
+	case a != nil && a.Stream != nil:
+		h.transfers.Accept(o, a.Storage, im.manifest, im.config)
+	default:
+		space := h.opts.Cold.Space(cold.Name{Group: o.Group, Replica: o.Local})
+		h.transfers.Accept(o, transfer.Storage{Stream: h.log.Create(o.Group, o.Local), Space: space}, im.manifest, im.config)
+	}
+}
+
+func (r *Replica) heeds(o *transfer.Offered) bool {
+	return r.replica == o.Local && r.TakesPart() && !r.halted && o.LeaderTerm >= r.hard.Term && !r.Config().Removed(o.Remote)
+}
+
+// decodeArrival is called off by a newer offer, and by the end of the arrival.
+func (h *Host) decodeArrival(a *transfer.Arrival) {
+	o := a.Offered
+	var d decoded
+	h.convert(len(o.Checkpoint.State), func() { d = h.decode(o.Group, o.Checkpoint) }, func() {
+		if h.transfers.Arrival(o.Group) == a && a.Offered == o {
+			h.installArrival(a, d)
+		}
+	})
+}
+
+// installArrival has Raft answer the leader, once the log has synced the snapshot.
+func (h *Host) installArrival(a *transfer.Arrival, d decoded) {
+	r := h.groups[a.Group]
+	if r != nil {
+		r.process() // This may write a checkpoint, and so let go of something.
+	}
+	if h.transfers.Arrival(a.Group) != a || !a.Complete() {
+		return
+	}
+	defer h.abandon(a.Group)
+	if r == nil {
+		var err error
+		r, err = h.install(a.Stream, d, a.LeaderTerm)
+		if err != nil {
+			h.opts.Log.Error("refusing a snapshot", "group", a.Group, "cause", err)
 			return
 		}
-		e := g.envelope(kindBodies, f.Replica)
-		b := wire.Count(wire.Uint(wire.Uint(h.begin(e), index), from), len(bodies))
-		for _, body := range bodies {
-			b = h.attach(b, body)
-			o.bytesLeft = max(0, o.bytesLeft-int64(len(body)))
+		r.process() // It takes part only after its first review.
+	}
+	r.stepSnapshot(a.Offered, d.image.config, &d)
+}
+
+// stepSnapshot shows Raft a snapshot. If Raft takes it, it calls for adoptOffer.
+func (r *Replica) stepSnapshot(o *transfer.Offered, config member.Config, d *decoded) {
+	if r.halted || !r.TakesPart() {
+		return
+	}
+	c := o.Checkpoint
+	r.offered = d
+	r.members.meet(member.Member{Replica: o.Remote, Node: o.Node})
+	r.raft.OfferSnapshot(o.Remote, o.LeaderTerm, raftpb.SnapshotMetadata{Index: c.Index, Term: c.Term}, config)
+	r.process()
+	r.offered = nil
+}
+
+// adoptOffer replaces the copy by the snapshot that Raft has taken.
+func (r *Replica) adoptOffer() {
+	d := *r.offered
+	if d.err != nil {
+		r.quarantine(d.err)
+		return
+	}
+	r.restore(d)
+	r.raft.SnapshotTaken(r.Config())
+	r.stream.Install(d.Checkpoint, r.hard)
+}
+
+// abandon drops what has arrived of a group's snapshot.
+func (h *Host) abandon(id ident.Group) {
+	if a := h.transfers.Arrival(id); a != nil {
+		a.End()
+		h.opts.OnChange(id)
+	}
+}
+
+// ExpireArrivals drops the parts of snapshots that no leader has offered for a time.
+func (h *Host) ExpireArrivals(idle time.Duration) {
+	for _, a := range slices.Clone(h.transfers.Arrivals()) {
+		if a.Idle() > idle {
+			h.abandon(a.Group)
 		}
-		h.send(e, b, true)
-	})
+	}
+}
+
+// SetIntake bounds how fast this node takes in snapshots.
+func (h *Host) SetIntake(bytesPerSecond int64) { h.transfers.SetRate(bytesPerSecond) }
+
+// Arriving counts the snapshots of which this node holds a part.
+func (h *Host) Arriving() int { return len(h.transfers.Arrivals()) }
+
+// ArrivingBytes is the whole size of the snapshots that are on their way.
+func (h *Host) ArrivingBytes() (n int64) {
+	for _, a := range h.transfers.Arrivals() {
+		n += a.Bytes()
+	}
+	return n
 }

@@ -20,10 +20,6 @@ func (h *Host) receive(from ident.Node, msg []byte) {
 		r = nil
 	}
 	switch {
-	case e.kind == kindOffer:
-		h.receiveOffer(e, in)
-	case e.kind == kindBodies:
-		h.receiveBodies(e, in)
 	case e.kind == kindRemoved:
 		if c := member.ReadConfig(in); in.Err() == nil {
 			h.EraseIfRemoved(e.group, c)
@@ -49,14 +45,14 @@ func (h *Host) receive(from ident.Node, msg []byte) {
 
 // tellAbsent tells a sender that its addressee is not here.
 func (h *Host) tellAbsent(e envelope) {
-	if a := h.arrival(e.group); a != nil && a.from.from == e.from && a.from.to == e.to && a.from.term == e.term {
+	if a := h.transfers.Arrival(e.group); a != nil && a.Remote == e.from && a.Local == e.to && a.LeaderTerm == e.term {
 		return // It would take the answer to mean that its offer was lost.
 	}
 	answer := e.reply(kindMissing, e.term)
 	if h.isGone(e.group, e.to) {
 		answer.kind = kindGone
 	}
-	h.send(answer, h.begin(answer), false)
+	h.send(answer, h.begin(answer))
 }
 
 // isGone reports whether a replica can never exist on this node.
@@ -113,10 +109,6 @@ func (r *Replica) receive(e envelope, in *wire.Reader) {
 		r.election.notLeader(e, rejoin.EntryID{})
 		if f != nil && r.lead != nil {
 			r.lead.absent(f, e.kind != kindMissing)
-		}
-	case kindPull:
-		if f != nil {
-			r.receivePull(f, in)
 		}
 	}
 }

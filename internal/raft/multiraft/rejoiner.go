@@ -158,7 +158,7 @@ func (j *rejoiner) askOne(m member.Member) {
 	r := j.r
 	if r.host.mesh.Alive(m.Node) {
 		e := envelope{kindQuestion, r.id, r.replica, m.Replica, r.hard.Term, m.Node}
-		r.host.send(e, question{j.nonce, j.fence, !j.TakesPart()}.append(r.host.begin(e)), false)
+		r.host.send(e, question{j.nonce, j.fence, !j.TakesPart()}.append(r.host.begin(e)))
 	}
 }
 
@@ -205,7 +205,7 @@ func (j *rejoiner) meet(e envelope) {
 func (j *rejoiner) seekLeader(failures int) {
 	r, holder := j.r, j.Holder()
 	e := envelope{kindStand, r.id, r.replica, holder.Replica, r.hard.Term, holder.Node}
-	r.host.send(e, r.host.begin(e), false)
+	r.host.send(e, r.host.begin(e))
 	if failures >= askAgainAfter {
 		j.AskAgain()
 	}
@@ -301,7 +301,7 @@ func (h *Host) answer(e envelope, q question, a rejoin.Answer) {
 	}
 	h.log.Sync(func() {
 		reply := e.reply(kindAnswer, a.Term)
-		h.send(reply, a.Append(wire.Fixed(h.begin(reply), q.nonce)), false)
+		h.send(reply, a.Append(wire.Fixed(h.begin(reply), q.nonce)))
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/multiraft/rawnode"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
@@ -31,6 +32,7 @@ type Replica struct {
 	replica ident.Replica
 	label   Label
 	stream  *wal.Stream
+	cold    *cold.Space
 	machine Machine
 	raft    *rawnode.Node
 
@@ -61,6 +63,7 @@ type Replica struct {
 	dirty        bool // it is in Host.dirty, or is being processed
 	halted       bool // erased, diverged, or stopped after a fault
 
+	offered *decoded // the snapshot that Raft is being shown
 	checkpoints
 }
 
@@ -68,6 +71,7 @@ func newReplica(h *Host, s *wal.Stream) *Replica {
 	r := &Replica{host: h, stream: s, id: s.Group(), replica: s.Replica()}
 	r.members.r, r.rejoin.r, r.election.r = r, r, r
 	r.syncedFunc = r.synced
+	r.cold = h.opts.Cold.Space(cold.Name{Group: r.id, Replica: r.replica})
 	r.machine = h.opts.NewMachine(r)
 	return r
 }
@@ -100,7 +104,7 @@ func (r *Replica) LastTerm() uint64 {
 }
 
 // Bytes is the size of this copy on disk.
-func (r *Replica) Bytes() int64 { return r.stream.Bytes() }
+func (r *Replica) Bytes() int64 { return r.storage().Bytes() }
 
 // Halted reports whether the copy has diverged, or was stopped after a fault.
 func (r *Replica) Halted() bool { return r.halted }

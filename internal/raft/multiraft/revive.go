@@ -47,11 +47,13 @@ func (r *Replica) Revive(eraStart uint64, notice []byte, done func(error)) {
 	alone := member.Alone(member.Member{Replica: r.replica, Node: h.mesh.Self()}, eraStart, r.Config().Generation)
 	r.members.set(member.Config{}, alone)
 	// This one record is the whole recovery, so a crash leaves all of it or none.
-	r.stream.Checkpoint(r.freeze().encode(), r.applied+1)
+	state := r.freeze()
+	state.encode()
+	r.save(state, r.applied+1)
 	if r.stream.EverStaged() > committed {
 		r.outrankStaged(shadowed)
 	}
-	r.checkpointed, r.saving = r.applied, nil
+	r.checkpointed = r.applied
 
 	clear(r.unsynced) // They answer a Raft that is no more.
 	r.startRaft()
@@ -88,7 +90,9 @@ func (r *Replica) outrankStaged(shadowed []raftpb.Entry) {
 		r.stream.Stage(e.Index, e.Data)
 	}
 	r.applied = max(r.applied, r.stream.EverStaged())
-	r.stream.Install(r.freeze().encode(), r.stream.HardState())
+	state := r.freeze()
+	state.encode()
+	r.stream.Install(state.checkpoint, r.stream.HardState())
 }
 
 // Rebootstrap starts a group again from an empty state, with its only copy here.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
@@ -35,44 +36,59 @@ type image struct {
 	label         Label
 	prior, config member.Config // see membership
 	lineage       lineage
+	manifest      cold.Manifest
 	state         []byte // the machine's
 }
 
 const imageVersion = 3
 
 func (im image) encode() []byte {
-	b := make([]byte, 0, 128+len(im.state))
+	return append(im.manifest.Append(im.head()), im.state...)
+}
+
+// head encodes all that comes before the manifest.
+func (im image) head() []byte {
+	b := make([]byte, 0, 128)
 	b = wire.Bytes(wire.Bytes(append(b, imageVersion), im.label.VHost), im.label.Name)
-	return append(im.lineage.append(im.config.Append(im.prior.AppendOptional(b))), im.state...)
+	return im.lineage.append(im.config.Append(im.prior.AppendOptional(b)))
 }
 
 func decodeImage(b []byte) (image, error) {
-	r := wire.NewReader(b)
-	if v := r.Byte(); v > imageVersion {
+	in := wire.NewReader(b)
+	if v := in.Byte(); v > imageVersion {
 		return image{}, fmt.Errorf("snapshot version %d: %w", v, wal.ErrNewerFormat)
 	}
-	im := image{label: Label{r.Text(), r.Text()}, prior: member.ReadOptionalConfig(r), config: member.ReadConfig(r), lineage: readLineage(r)}
-	im.state = r.Take(r.Len())
-	return im, r.Err()
+	im := image{label: Label{in.Text(), in.Text()}, prior: member.ReadOptionalConfig(in), config: member.ReadConfig(in), lineage: readLineage(in)}
+	im.manifest = cold.ReadManifest(in)
+	im.state = in.Take(in.Len())
+	return im, in.Err()
 }
 
 // frozen is a copy as of one entry. It shares nothing that the loop changes.
 type frozen struct {
 	index, term uint64
-	head        []byte // the image, up to the machine's state
+	head        []byte // of the image
+	manifest    cold.Manifest
 	roughBytes  int
-	encodeState func() (state []byte, live []uint64)
+	encodeState func() (state []byte, live []uint64, blocks cold.Set)
+
+	// These are set by encode.
+	checkpoint wal.Checkpoint
+	needed     cold.Manifest // the part of manifest that the state refers to
 }
 
-func (g *Replica) freeze() *frozen {
-	f := &frozen{index: g.applied, term: g.appliedTerm, head: image{label: g.label, prior: g.members.prior, config: g.Config(), lineage: g.lineage}.encode()}
-	f.roughBytes, f.encodeState = g.machine.Snapshot()
+func (r *Replica) freeze() *frozen {
+	f := &frozen{index: r.applied, term: r.appliedTerm, head: image{label: r.label, prior: r.members.prior, config: r.Config(), lineage: r.lineage}.head()}
+	f.roughBytes, f.encodeState = r.machine.Snapshot()
+	f.manifest = r.cold.Manifest()
+	f.roughBytes += f.manifest.RoughBytes()
 	return f
 }
 
-func (f *frozen) encode() wal.Checkpoint {
-	state, live := f.encodeState()
-	return wal.Checkpoint{Index: f.index, Term: f.term, State: append(f.head, state...), Live: live}
+func (f *frozen) encode() {
+	state, live, blocks := f.encodeState()
+	f.needed = f.manifest.Trim(blocks)
+	f.checkpoint = wal.Checkpoint{Index: f.index, Term: f.term, State: append(f.needed.Append(f.head), state...), Live: f.needed.WithEntries(live)}
 }
 
 // decoded is a snapshot that is ready to be restored, unless err is set.
@@ -92,10 +108,11 @@ func (h *Host) decode(id ident.Group, c wal.Checkpoint) decoded {
 	return d
 }
 
-func (g *Replica) restore(d decoded) {
-	g.machine.Restore(d.state)
-	g.label, g.applied, g.appliedTerm = d.image.label, d.Index, d.Term
-	g.checkpointed, g.saving = d.Index, nil
-	g.lineage = d.image.lineage
-	g.members.set(d.image.prior, d.image.config)
+func (r *Replica) restore(d decoded) {
+	r.machine.Restore(d.state)
+	r.cold.Open(coldOwner{r}, d.image.manifest)
+	r.label, r.applied, r.appliedTerm = d.image.label, d.Index, d.Term
+	r.checkpointed, r.saving = d.Index, nil
+	r.lineage = d.image.lineage
+	r.members.set(d.image.prior, d.image.config)
 }

@@ -77,7 +77,7 @@ func TestACheckpointThatASnapshotOvertookIsDropped(t *testing.T) {
 		c.commit(1000, 1000)
 		c.RunFor(time.Second)
 		clear(c.cut)
-		if c.agree(n); c.leader().Stats().Snapshots == 0 {
+		if c.agree(n); c.leader().transfers.Stats().Offers == 0 {
 			c.Fatal("the scene is not set")
 		}
 		w.release()
@@ -148,7 +148,7 @@ func TestAnOfferIsDroppedWithItsLeadership(t *testing.T) {
 		w.node.group().HandOver(2)
 		c.await("the handover", time.Second, c.nodes[1].group().Leading)
 		w.release()
-		if c.agree(c.nodes...); w.node.Stats().Snapshots != 0 {
+		if c.agree(c.nodes...); w.node.transfers.Stats().Offers != 0 {
 			c.Fatal("a follower made an offer")
 		}
 	})

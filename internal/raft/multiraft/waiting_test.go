@@ -17,9 +17,11 @@ func TestAnOfferThatWasDroppedIsSoonRepeated(t *testing.T) {
 		to := c.nodes[3]
 		// No frame is lost, so no event tells the leader.
 		to.mesh.Handle(peer.Raft, func(ident.Node, []byte) {})
+		to.mesh.Handle(peer.Transfer, func(ident.Node, []byte) {})
 		c.change(member.Change{Op: member.AddLearner, Node: to.id()})
 		c.RunFor(20 * time.Millisecond)
 		to.mesh.Handle(peer.Raft, to.receive)
+		to.mesh.Handle(peer.Transfer, to.transfers.Receive)
 		c.await("the copy", 500*time.Millisecond, func() bool { return to.group() != nil })
 	})
 }
@@ -30,8 +32,8 @@ func TestASlowTransferIsOfferedOnceAndDroppedWithItsLearner(t *testing.T) {
 		to, r := c.nodes[3], c.leader().group().Config().NextReplica
 		to.SetIntake(256 << 10)
 		c.change(member.Change{Op: member.AddLearner, Node: to.id()})
-		if c.RunFor(4 * time.Second); to.Arriving() != 1 || c.leader().Stats().Snapshots != 1 {
-			c.Fatalf("%d arriving, after %d offers", to.Arriving(), c.leader().Stats().Snapshots)
+		if c.RunFor(4 * time.Second); to.Arriving() != 1 || c.leader().transfers.Stats().Offers != 1 {
+			c.Fatalf("%d arriving, after %d offers", to.Arriving(), c.leader().transfers.Stats().Offers)
 		}
 		if c.leader().group().Health(r).CaughtUp {
 			c.Fatal("a learner with part of a snapshot counts as caught up")

@@ -70,6 +70,10 @@ func describeAside(d disk.FS, dir string) Aside {
 	a := Aside{Name: dir}
 	names, _ := d.List(dir)
 	for _, name := range names {
+		if _, err := d.List(path.Join(dir, name)); err == nil {
+			a.Bytes += describeAside(d, path.Join(dir, name)).Bytes
+			continue
+		}
 		f, err := d.OpenRead(path.Join(dir, name))
 		if err != nil {
 			continue

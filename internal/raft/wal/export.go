@@ -91,3 +91,14 @@ func (e *export) flush(final bool) error {
 	e.segment = b.next
 	return errors.Join(s.close(), e.segment.prepare(segmentHeaderBytes))
 }
+
+// NewAside makes an empty set-aside directory, for files that are not the log's.
+func (l *Log) NewAside(reason string, done func(name string, err error)) {
+	name := newAsideName(l.loop)
+	var err error
+	l.loop.Go(func() {
+		if err = l.fs.Mkdir(name); err == nil {
+			err = errors.Join(writeReason(l.fs, name, reason), l.fs.SyncDir("."))
+		}
+	}, func() { done(name, err) })
+}

@@ -26,8 +26,10 @@ import (
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 	"github.com/drover-mq/drover/internal/queue/queuehost"
 	"github.com/drover-mq/drover/internal/queue/session"
+	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 	"github.com/drover-mq/drover/internal/raft/repair"
+	"github.com/drover-mq/drover/internal/raft/transfer"
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
@@ -53,6 +55,10 @@ type Config struct {
 	CheckpointBytes          int64
 	ScrubRate                int64 // in bytes a second
 	Plan                     MemoryPlan
+	// These scale down the paging of backlogs, for tests.
+	SpillBytes              int64
+	SpillAfter              time.Duration
+	FileBlocks, ChunkBlocks int
 
 	// Memory, if set, keeps the mark that tells a crash from a disk that went back in time.
 	Memory peer.Memory
@@ -77,6 +83,7 @@ type Core struct {
 	Log       *wal.Log
 	Health    *health.Monitor
 	Disk      *repair.Diagnosis
+	Cold      *cold.Store
 	Mesh      *peer.Mesh
 	Raft      *multiraft.Host
 	Repair    *repair.Service
@@ -123,6 +130,7 @@ func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) 
 	}
 	log.AcceptLoss()
 	c = &Core{Log: log, Health: monitor, Disk: diagnosis, checkup: checkup{monitor: monitor}, loop: l, config: cfg, aside: newAsideKeeper(l, fs, cfg.Log)}
+	c.Cold = c.newColdStore(fs)
 	// A peer that saw this run must never find the disk unaware of it.
 	log.Sync(func() {
 		if err := c.start(net, id); err != nil {
@@ -175,7 +183,8 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 		Health: c.Health, Log: cfg.Log,
 	})
 	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{
-		Courier: c.courier, Admit: c.admit, Sealed: c.Feed.Changed, ReadBytesMax: cfg.Plan.Reading, Latency: cfg.Latency, Log: cfg.Log,
+		Courier: c.courier, Admit: c.admit, Sealed: c.Feed.Changed, ReadBytesMax: cfg.Plan.Reading,
+		SpillBytes: cfg.SpillBytes, SpillAfter: cfg.SpillAfter, Latency: cfg.Latency, Log: cfg.Log,
 	})
 	c.Raft = multiraft.New(l, c.Mesh, c.Log, multiraft.Options{
 		NewMachine:      c.newMachine,
@@ -187,13 +196,15 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 		EraNotice:       steward.EraNotice,
 		CheckpointBytes: cfg.CheckpointBytes, Log: cfg.Log,
 		Volatile: c.Queues.Volatile,
+		Cold:     c.Cold,
+		Transfer: transfer.Options{Departing: c.departing, HasRoom: c.hasRoom, ChunkBlocks: cfg.ChunkBlocks},
 	})
 	c.Steward = steward.New(l, c.Mesh, c.Raft, c.Feed, c.Queues, steward.Options{MovesMax: cfg.MovesMax, MoveRate: cfg.MoveRate, Health: c.Health, Log: cfg.Log})
 	if err := c.Raft.Start(); err != nil {
 		return err
 	}
 	c.Repair = repair.New(l, c.Mesh, c.Log, c.Raft, repair.Options{Health: c.Health, Log: cfg.Log})
-	c.Scrub = repair.NewScrubber(l, c.Log, cfg.ScrubRate)
+	c.Scrub = repair.NewScrubber(l, c.Log, cfg.ScrubRate, c.Cold.Verifier())
 	c.Registrar = registrar.New(l, c.Mesh, c.Raft.Evidence(), c.Feed, c.Log, registrar.Options{Name: cfg.Name, Health: c.Health, Log: cfg.Log})
 	c.Feed.Start(inventory{c.Steward, c})
 	c.reviewStorage()

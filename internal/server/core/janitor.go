@@ -33,10 +33,10 @@ func (i inventory) Vitals() meta.Vitals {
 	c, log := i.core, i.core.Log.Stats()
 	v := meta.Vitals{
 		Rejoining: !c.Raft.Evidence().Settled(),
-		Bytes:     log.LiveBytes, Full: c.DiskFull(), ConfirmP99: c.Sessions.Stats().ConfirmP99,
+		Bytes:     log.LiveBytes + c.Cold.Stats().Bytes, Full: c.DiskFull(), ConfirmP99: c.Sessions.Stats().ConfirmP99,
 		DiskBytes: log.TotalBytes, DiskFreeBytes: log.FreeBytes, DiskReserveBytes: c.Log.LowMarkBytes(),
 		ClientLoad: int64(c.clientMessages.PerSecond * steward.ClientMessageLoad),
-		Empty:      c.bare() && c.expungedAt > c.Log.Position(), Storage: c.storage, SyncTime: c.Disk.SyncTime(),
+		Empty:      c.bare() && c.expungedAt > c.Log.Position() && c.Cold.Empty(), Storage: c.storage, SyncTime: c.Disk.SyncTime(),
 	}
 	for _, g := range c.Raft.Replicas() {
 		if g.GroupID() != ident.MetaGroup {

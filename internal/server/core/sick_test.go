@@ -32,6 +32,16 @@ func (r *rig) backlog(bodies []string) *meta.Queue {
 	return q
 }
 
+// keepBacklogsInTheLog restarts the nodes with spilling off, for a scene that aims at a segment.
+func (r *rig) keepBacklogsInTheLog() {
+	for _, n := range r.nodes {
+		n.flags = func(c *Config) { c.SpillBytes = 1 << 40 }
+		r.crash(n)
+		r.start(n)
+		r.converge(n)
+	}
+}
+
 func (r *rig) leaderOf(g ident.Group) (leader *machine) {
 	r.await("a leader", func() bool {
 		with, _ := r.holders(g)
@@ -202,6 +212,7 @@ func TestAnyFileMayGoMissingOrBeCutShort(t *testing.T) {
 
 func TestANodeThatLosesASegmentAndItsCatalogRejoins(t *testing.T) {
 	eachSeed(t, 3, func(r *rig) {
+		r.keepBacklogsInTheLog()
 		bodies := numbered(strings.Repeat("long ", 400), 100)
 		q, n := r.backlog(bodies), r.nodes[1]
 		r.crash(n)
@@ -319,7 +330,7 @@ func TestDamageOnADiskThatIsMostlyFullIsRepairedInPlace(t *testing.T) {
 	n.disk.SetCapacity(3 << 20)
 	q := r.backlog(bodies)
 	r.crash(n)
-	r.harm(n, memdisk.FlippedBit, bodies[100])
+	r.harm(n, memdisk.FlippedBit, " 100>") // Checksums break up a whole body in a cold file.
 	r.start(n)
 	r.expectMended(3)
 	r.crash(r.nodes[0])

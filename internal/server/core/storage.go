@@ -20,7 +20,7 @@ func (c *Core) reviewStorage() {
 	failing, lastFault := c.Disk.Failing()
 	c.Mesh.SetSick(failing || self.Sick)
 
-	s := &meta.Storage{Failing: failing, Faults: c.Disk.Faults(), DamagedCopies: c.Repair.Damaged(), ScrubbedAt: c.Scrub.FinishedAt()}
+	s := &meta.Storage{Failing: failing, Faults: c.Disk.Faults(), DamagedCopies: c.Repair.Damaged() + c.Cold.Stats().DamagedSpaces, ScrubbedAt: c.Scrub.FinishedAt()}
 	c.aside.describe(s)
 	if !reflect.DeepEqual(s, c.storage) {
 		c.storage = s

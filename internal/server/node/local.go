@@ -102,6 +102,7 @@ func (n local) Measure(ctx context.Context) ([]admin.Measurement, error) {
 		}
 		c := n.core
 		groups, moves, log, sessions := c.Raft.Stats(), c.Steward.Stats(), c.Log.Stats(), c.Sessions.Stats()
+		transfers, files := c.Raft.Transfers().Stats(), c.Cold.Stats()
 		clients, peers := n.gateway.Load().Stats(), n.peers.Stats()
 
 		add("connections", "AMQP connections to this node.", float64(clients.Connections))
@@ -117,8 +118,9 @@ func (n local) Measure(ctx context.Context) ([]admin.Measurement, error) {
 		add("raft_proposals_total", "Entries proposed.", float64(groups.Proposals))
 		add("raft_messages_total", "Messages sent between copies.", float64(groups.Messages))
 		add("raft_campaigns_total", "Elections started.", float64(groups.Campaigns))
-		add("snapshots_sent_total", "Snapshots offered to other copies.", float64(groups.Snapshots))
-		add("snapshot_received_bytes_total", "Message bodies received for moves.", float64(groups.ReceivedBytes))
+		add("snapshots_sent_total", "Snapshots offered to other copies.", float64(transfers.Offers))
+		add("snapshot_received_bytes_total", "Message bodies received for moves.", float64(transfers.ReceivedBytes))
+		add("snapshot_sent_bytes_total", "Message bodies sent for moves.", float64(transfers.SentBytes))
 
 		add("led_moves_running", "Moves that this node has admitted.", float64(moves.Running))
 		add("led_moves_waiting", "Moves that wait for admission here.", float64(moves.Waiting))
@@ -136,6 +138,12 @@ func (n local) Measure(ctx context.Context) ([]admin.Measurement, error) {
 		add("disk_faults_total", "Errors of the data disk, and damage found on it.", float64(c.Disk.Faults()))
 		add("scrub_read_bytes_total", "Bytes that the scrub has checked.", float64(c.Scrub.Bytes()))
 		add("scrub_finished_timestamp_seconds", "When the scrub last finished a pass, or 0.", float64(max(c.Scrub.FinishedAt().Unix(), 0)))
+		add("cold_bytes", "Size of the backlogs in cold files.", float64(files.Bytes))
+		add("cold_pending_bytes", "Backlog that is yet to leave the log for cold files.", float64(files.PendingBytes))
+		add("cold_damaged_bytes", "Damage in cold files that is not yet repaired.", float64(files.DamagedBytes))
+		add("cold_written_bytes_total", "Bytes written to cold files.", float64(files.WrittenBytes))
+		add("cold_read_bytes_total", "Bytes read from cold files.", float64(files.ReadBytes))
+		add("cold_repaired_bytes_total", "Damage in cold files that other copies made good.", float64(files.RepairedBytes))
 		add("disk_free_bytes", "Free space on the data disk.", float64(log.FreeBytes))
 		add("disk_size_bytes", "Size of the data disk.", float64(log.TotalBytes))
 

@@ -214,6 +214,17 @@ func (d *Disk) Rename(from, to string) error {
 	})
 }
 
+// Link implements disk.FS.
+func (d *Disk) Link(from, to string) error {
+	return d.do(OpCreate, to, func() error {
+		n := d.find(from)
+		if n == nil {
+			return fs.ErrNotExist
+		}
+		return d.add(to, n)
+	})
+}
+
 // List implements disk.FS.
 func (d *Disk) List(dir string) (names []string, err error) {
 	err = d.do(OpList, dir, func() error {

@@ -1,0 +1,287 @@
+package queue
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/raft/cold"
+)
+
+// A line of any length takes little memory, since its middle is only a range of
+// addresses in the replica's cold files:
+//
+//	head                 middle                      tail
+//	details in memory    pages, details and all,     details in memory,
+//	bodies cold          in cold files               bodies where they were
+//	          ◀── Load ──                 ◀── Spill ──
+//
+// Applying an entry may not wait for the disk, and must do the same on every copy.
+// So only the leader reads a page, and it proposes what it read as a Load. While the
+// head is empty and the middle is not, the line has no first message to give.
+//
+// A Spill needs no disk either. Every copy works out the same pages at the same
+// addresses, and hands them to its own files to be written some time later.
+
+// LineID names one of a queue's lines.
+type LineID uint8
+
+// The lines. Each has its own addresses, so that its middle is always one range.
+const (
+	FreshLine LineID = iota // ready messages that were never delivered
+	DeadLine
+	Lines
+
+	lineAddresses = cold.BlockBytes << 42
+)
+
+// DeadAtHand is how many dead messages a Spill leaves at hand. One that Dead has
+// yielded among the first so many is therefore never hidden again.
+const DeadAtHand = 1024
+
+// A page takes no more messages once it has reached one of these.
+const (
+	pageMessages = 1024
+	pageBytes    = 1 << 20
+)
+
+type line struct {
+	head      fifo
+	middle    middle
+	tail      fifo
+	tailBytes int64
+}
+
+// middle is whole pages, one after the other.
+type middle struct {
+	// Extent is empty if there are none. Then To still says where the next will start.
+	cold.Extent
+	totals
+	// flaggedBelow is the address below which every message counts as redelivered.
+	flaggedBelow uint64
+}
+
+// totals sum up some messages.
+type totals struct {
+	count            int
+	bytes, bodyBytes int64
+}
+
+func (t *totals) add(m *Message, sign int) {
+	t.count += sign
+	t.bytes += int64(sign) * int64(m.Length)
+	t.bodyBytes += int64(sign) * int64(m.bodyBytes)
+}
+
+func (l *line) len() int { return l.head.len + l.middle.count + l.tail.len }
+
+// first returns nil if the line is empty, or waits for a Load.
+func (l *line) first() *Message {
+	switch {
+	case l.head.len > 0:
+		return l.head.at(0)
+	case l.middle.count == 0 && l.tail.len > 0:
+		return l.tail.at(0)
+	}
+	return nil
+}
+
+func (l *line) push(m Message) {
+	l.tail.push(m)
+	l.tailBytes += int64(m.Length)
+}
+
+// pop removes what first returned.
+func (l *line) pop() Message {
+	if l.head.len > 0 {
+		return l.head.pop()
+	}
+	return l.popTail()
+}
+
+func (l *line) popTail() Message {
+	m := l.tail.pop()
+	l.tailBytes -= int64(m.Length)
+	return m
+}
+
+// atHand yields, from some position on, the messages that are ahead of the middle.
+func (l *line) atHand(from int) iter.Seq2[int, *Message] {
+	return func(yield func(int, *Message) bool) {
+		for i := from; i < l.head.len; i++ {
+			if !yield(i, l.head.at(i)) {
+				return
+			}
+		}
+		for i := max(from, l.head.len); l.middle.count == 0 && i < l.len(); i++ {
+			if !yield(i, l.tail.at(i-l.head.len)) {
+				return
+			}
+		}
+	}
+}
+
+// clear empties the line, and returns what it held. It reads no page.
+func (l *line) clear() totals {
+	dropped := l.middle.totals
+	l.middle.From, l.middle.totals = l.middle.To, totals{}
+	for l.len() > 0 {
+		m := l.pop()
+		dropped.add(&m, +1)
+	}
+	return dropped
+}
+
+func (l *line) flagAll() {
+	l.middle.flaggedBelow = l.middle.To
+	for _, f := range []*fifo{&l.head, &l.tail} {
+		var flagged fifo
+		for f.len > 0 {
+			m := f.pop()
+			m.Redelivered = true
+			flagged.push(m)
+		}
+		*f = flagged
+	}
+}
+
+// freeze returns a line that later changes leave alone.
+func (l *line) freeze() line { return line{l.head.freeze(), l.middle, l.tail.freeze(), l.tailBytes} }
+
+// spillPage moves up to limit messages from the tail into a new page, and returns
+// the page and how many it took.
+func (l *line) spillPage(limit int) (*cold.Spill, int) {
+	s := &cold.Spill{Address: l.middle.To}
+	var w messageWriter
+	var page totals
+	for page.count < min(limit, pageMessages) && page.bytes < pageBytes {
+		m := l.popTail()
+		w.details(&m)
+		s.Add(m.Piece())
+		page.add(&m, +1)
+		l.middle.add(&m, +1)
+	}
+	s.Head = appendPageHead(s.Address, page, w.b)
+	l.middle.To = s.Blocks().To
+	return s, page.count
+}
+
+// load moves the middle's first page to the head. It ignores any other, which a
+// purge has dropped or an earlier leader has loaded.
+func (l *line) load(head []byte) {
+	page, messages := ReadPage(head)
+	if len(messages) == 0 || page.From != l.middle.From || page.To > l.middle.To || len(messages) > l.middle.count {
+		return
+	}
+	for _, m := range messages {
+		m.Redelivered = m.Redelivered || page.From < l.middle.flaggedBelow
+		l.head.push(m)
+		l.middle.add(&m, -1)
+	}
+	l.middle.From = page.To
+}
+
+func (q *Queue) line(id LineID) *line {
+	if id == DeadLine {
+		return &q.dead
+	}
+	return &q.fresh
+}
+
+// spill moves a line's tail, up to a position, into pages. The first of them are
+// loaded at once, so that a consumer who has nearly kept up need not wait.
+func (q *Queue) spill(id LineID, below uint64) {
+	l, stats := q.line(id), q.Line(id)
+	if l.middle.To == 0 {
+		start := uint64(id) * lineAddresses
+		l.middle.Extent = cold.Extent{From: start, To: start}
+	}
+	atHand := [Lines]int{FreshLine: 1, DeadLine: DeadAtHand}[id]
+	for left := int(min(max(below, stats.TailFrom)-stats.TailFrom, uint64(l.tail.len))); left > 0; {
+		page, count := l.spillPage(left)
+		left -= count
+		if l.head.len < atHand {
+			l.load(page.Head)
+		}
+		if q.Spilled != nil {
+			q.Spilled(page)
+		}
+	}
+}
+
+// LineStats is what a leader needs to know to propose a Spill or a Load. A position
+// counts the messages that joined the line before.
+type LineStats struct {
+	// The positions at which each part starts, and the one after the last message.
+	HeadFrom, MiddleFrom, TailFrom, End uint64
+	Middle                              cold.Extent
+	TailBytes                           int64
+}
+
+// Line describes one of the queue's lines.
+func (q *Queue) Line(id LineID) LineStats {
+	l := q.line(id)
+	s := LineStats{End: q.published, Middle: l.middle.Extent, TailBytes: l.tailBytes}
+	if id == DeadLine {
+		s.End = q.buried + uint64(l.len())
+	}
+	s.TailFrom = s.End - uint64(l.tail.len)
+	s.MiddleFrom = s.TailFrom - uint64(l.middle.count)
+	s.HeadFrom = s.MiddleFrom - uint64(l.head.len)
+	return s
+}
+
+// A page starts a block. Its head says all about its messages, whose payloads follow:
+//
+//	page  "page" address count payload-bytes size-of-details details...  payload...
+//
+// The first two fields let pages be found in files for which no state is left.
+const pageMagic = "page"
+
+func appendPageHead(address uint64, page totals, details []byte) []byte {
+	b := wire.Uint(append(make([]byte, 0, 32+len(details)), pageMagic...), address)
+	return wire.Bytes(wire.Int(wire.Count(b, page.count), page.bytes), details)
+}
+
+// Page is what the start of a page's head says.
+type Page struct {
+	cold.Extent // its blocks
+	Messages    int
+	HeadBytes   int
+
+	detailsBytes int
+}
+
+// PeekPage reads the start of a page. A block of it is enough.
+func PeekPage(data []byte) (p Page, ok bool) {
+	r := wire.NewReader(data)
+	magic, address, count, payloadBytes, detailsBytes := r.Take(len(pageMagic)), r.Uint(), r.Uint(), uint64(r.Int()), r.Uint()
+	if r.Err() != nil || !bytes.Equal(magic, []byte(pageMagic)) || count == 0 || count > pageMessages ||
+		detailsBytes > count*detailsBytesMax || max(address, payloadBytes) > cold.AddressMax/2 {
+		return Page{}, false
+	}
+	p = Page{Messages: int(count), HeadBytes: len(data) - r.Len() + int(detailsBytes), detailsBytes: int(detailsBytes)}
+	p.Extent = cold.Extent{From: address, To: address + uint64(p.HeadBytes) + payloadBytes}.Blocks()
+	return p, p.From == address
+}
+
+// ReadPage decodes the whole head of a page. It returns no messages if it is malformed.
+func ReadPage(head []byte) (Page, []Message) {
+	p, ok := PeekPage(head)
+	if !ok || len(head) < p.HeadBytes {
+		return p, nil
+	}
+	r := messageReader{Reader: wire.NewReader(head[p.HeadBytes-p.detailsBytes : p.HeadBytes])}
+	messages := slices.Grow([]Message(nil), p.Messages)
+	address := p.From + uint64(p.HeadBytes)
+	for range p.Messages {
+		m := r.details()
+		m.Address, address = address, address+uint64(m.Length)
+		messages = append(messages, m)
+	}
+	if r.Err() != nil || address > p.To {
+		return p, nil
+	}
+	return p, messages
+}

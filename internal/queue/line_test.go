@@ -1,0 +1,236 @@
+package queue
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/drover-mq/drover/internal/raft/cold"
+)
+
+// pagedQueue is a queue with a log, and with cold files that are written at once.
+type pagedQueue struct {
+	Queue
+	t     testing.TB
+	log   [][]byte
+	pages map[uint64][]byte // by address
+	sent  uint64            // commands
+}
+
+func newPagedQueue(t testing.TB) *pagedQueue {
+	q := &pagedQueue{t: t, pages: map[uint64][]byte{}}
+	q.Spilled = func(s *cold.Spill) {
+		page := slices.Clone(s.Head)
+		for _, p := range s.Pieces {
+			page = append(page, q.read(p)...)
+		}
+		q.pages[s.Address] = append(page, make([]byte, int(s.Blocks().Len())-len(page))...)
+	}
+	return q
+}
+
+func (q *pagedQueue) read(p cold.Piece) []byte {
+	if p.Entry != 0 {
+		return q.log[p.Entry-1][p.From:p.To]
+	}
+	start := p.From / cold.BlockBytes * cold.BlockBytes
+	for q.pages[start] == nil {
+		start -= cold.BlockBytes
+	}
+	return q.pages[start][p.From-start : p.To-start]
+}
+
+func (q *pagedQueue) apply(nowMillis int64, ops ...Op) {
+	q.t.Helper()
+	q.log = append(q.log, EncodeEntry(nowMillis, ops))
+	if err := applyTwice(q.t, &q.Queue, uint64(len(q.log)), q.log[len(q.log)-1]); err != nil {
+		q.t.Fatal(err)
+	}
+}
+
+func (q *pagedQueue) command(c Command, times int) Result {
+	op := Op{Kind: Batch, Gateway: 1, First: q.sent + 1, Heard: q.sent}
+	for range times {
+		op.Commands = c.Append(op.Commands)
+		q.sent++
+	}
+	q.apply(0, op)
+	if results := q.Session(1).Results; len(results) > 0 {
+		return results[len(results)-1]
+	}
+	return Result{}
+}
+
+func (q *pagedQueue) spill(id LineID) { q.apply(0, Op{Kind: Spill, Line: id, First: q.Line(id).End}) }
+
+// load loads one page, and reports whether there was one.
+func (q *pagedQueue) load(id LineID) bool {
+	middle := q.Line(id).Middle
+	if middle.Len() == 0 {
+		return false
+	}
+	data := q.pages[middle.From]
+	page, _ := PeekPage(data)
+	q.apply(0, Op{Kind: Load, Line: id, Commands: data[:page.HeadBytes]})
+	return true
+}
+
+// describe says all that a client could learn of each message, paged out or not.
+func (q *pagedQueue) describe() string {
+	var b bytes.Buffer
+	_, _, blocks := q.Freeze().Encode()
+	show := func(m Message) {
+		if e, spilled := m.Cold(); spilled && len(cold.Set{e}.Minus(blocks)) > 0 {
+			q.t.Fatalf("%v is not among the live blocks %v", e, blocks)
+		}
+		fmt.Fprintln(&b, q.read(m.Piece()), m.expiresMillis, m.bodyBytes, m.Attempts, m.Redelivered, m.Reason)
+	}
+	state, _, _ := q.Freeze().Encode()
+	loaded, _ := Restore(state)
+	for id := range Lines {
+		for l := loaded.line(id); l.middle.count > 0; {
+			l.load(q.pages[l.middle.From])
+		}
+	}
+	for _, m := range loaded.messages() {
+		show(m)
+	}
+	return fmt.Sprint(b.String(), q.Stats(), q.readyBodyBytes)
+}
+
+// Both queues get the same commands. One is spilled at random, and loaded before the next.
+func TestPagingChangesNothingThatClientsSee(t *testing.T) {
+	for seed := range uint64(20) {
+		rnd, plain, paged := rand.New(rand.NewPCG(seed, 0)), newPagedQueue(t), newPagedQueue(t)
+		for index := uint64(1); index <= 300; index++ {
+			op := randomOp(rnd, &plain.Queue, index)
+			if rnd.IntN(50) == 0 {
+				op = Op{Kind: Rewind}
+			}
+			for op.Kind != Rewind && (paged.load(FreshLine) || paged.load(DeadLine)) {
+			}
+			plain.apply(int64(index), op)
+			paged.apply(int64(index), op)
+			if op.Kind == Rewind {
+				paged.load(FreshLine) // Time has passed, so the head may have expired.
+			}
+			for id := range Lines {
+				for line := paged.Line(id); rnd.IntN(3) > 0; line = paged.Line(id) {
+					paged.apply(0, Op{Kind: Spill, Line: id, First: line.TailFrom + rnd.Uint64N(4)})
+				}
+			}
+			if got, want := paged.describe(), plain.describe(); got != want {
+				t.Fatalf("seed %d, entry %d:\n%s\nshould be\n%s", seed, index, got, want)
+			}
+		}
+	}
+}
+
+func deepQueue(t *testing.T, s Settings, messages int) *pagedQueue {
+	q := newPagedQueue(t)
+	q.apply(1, Op{Kind: Configure, Revision: 1, Settings: &s})
+	for range messages / 1000 {
+		q.command(Command{Verb: Publish, Data: []byte("0123456789"), N: 6}, 1000)
+		q.spill(FreshLine)
+	}
+	return q
+}
+
+func TestABacklogTakesTheSameStateAtAnyDepth(t *testing.T) {
+	state, live, blocks := deepQueue(t, Settings{}, 100_000).Freeze().Encode()
+	if len(state) > 6000 || len(live) > 0 || len(blocks) != 1 {
+		t.Errorf("%d bytes of state refer to %d entries and the blocks %v", len(state), len(live), blocks)
+	}
+}
+
+func TestAGetWaitsForALoadAndAPurgeDoesNot(t *testing.T) {
+	q := deepQueue(t, Settings{}, 3000)
+	q.command(Command{Verb: Get}, 1000)
+	if r := q.command(Command{Verb: Get}, 1); r.Code != Loading {
+		t.Fatalf("a get with nothing at hand gave %+v", r)
+	}
+	q.load(FreshLine)
+	if r := q.command(Command{Verb: Get}, 1); r.Code != OK || r.Messages != 1999 {
+		t.Fatalf("a get after a load gave %+v", r)
+	}
+	late := q.pages[q.Line(FreshLine).Middle.From]
+	if r := q.command(Command{Verb: Purge}, 1); r.Messages != 1999 {
+		t.Fatalf("a purge gave %+v", r)
+	}
+	q.apply(0, Op{Kind: Load, Commands: late})
+	if s := q.Stats(); s.Ready != 0 || s.Bytes != 1001*10 {
+		t.Errorf("a purged queue has %+v", s)
+	}
+}
+
+func TestADeepBacklogExpiresIntoADeepDeadLine(t *testing.T) {
+	q := deepQueue(t, Settings{MessageTTLMillis: LimitOf(100), DeadLetter: true}, 10_000)
+	for q.apply(200); q.load(FreshLine); {
+		q.spill(DeadLine)
+	}
+	state, _, blocks := q.Freeze().Encode()
+	if s := q.Stats(); s.Ready != 0 || s.Dead != 10_000 || len(state) > 12_000 || blocks[0].From < lineAddresses {
+		t.Fatalf("%+v takes %d bytes of state, and the blocks %v", s, len(state), blocks)
+	}
+	for q.Stats().Dead > 0 {
+		var next uint64
+		for position, m := range q.Dead(0) {
+			if next = position + 1; string(q.read(m.Piece())) != "0123456789" || m.Reason != Expired {
+				t.Fatalf("dead message %d is %+v", position, m)
+			}
+		}
+		q.apply(0, Op{Kind: Bury, First: next, Revision: q.outbox.Version})
+		q.load(DeadLine)
+	}
+	if q.Stats().Bytes != 0 {
+		t.Errorf("an empty queue has %+v", q.Stats())
+	}
+}
+
+func TestALengthLimitReachesIntoTheMiddle(t *testing.T) {
+	q := deepQueue(t, Settings{}, 5000)
+	q.apply(0, Op{Kind: Configure, Revision: 2, Settings: &Settings{MaxBytes: LimitOf(6 * 1500)}})
+	for q.oldest() == nil {
+		q.load(FreshLine)
+	}
+	if ready := q.Stats().Ready; ready != 1500 {
+		t.Errorf("%d messages are left", ready)
+	}
+}
+
+func TestSalvageLosesOnlyThePageThatIsDamaged(t *testing.T) {
+	q := deepQueue(t, Settings{}, 4000)
+	q.command(Command{Verb: Get}, 10)
+	q.command(Command{Verb: Publish, Data: []byte("0123456789")}, 5)
+	lost, count := q.Line(FreshLine).Middle.From, 0
+	for _, payload := range q.Messages(func(p cold.Piece) []byte {
+		if p.Entry == 0 && p.From == lost {
+			return nil
+		}
+		return q.read(p)
+	}) {
+		if count++; string(payload) != "0123456789" {
+			t.Fatalf("message %d is %q", count, payload)
+		}
+	}
+	if count != 3005 {
+		t.Errorf("%d messages were salvaged", count)
+	}
+}
+
+func FuzzPage(f *testing.F) {
+	q := newPagedQueue(f)
+	q.command(Command{Verb: Publish, Data: []byte("body"), N: 3, TTLMillis: LimitOf(9)}, 3)
+	q.spill(FreshLine)
+	f.Add(q.pages[0])
+	f.Fuzz(func(t *testing.T, head []byte) {
+		page, messages := ReadPage(head)
+		for _, m := range messages {
+			if e, _ := m.Cold(); !page.Covers(e) {
+				t.Errorf("%v lies outside %v", e, page)
+			}
+		}
+	})
+}

@@ -1,0 +1,170 @@
+package queuehost
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/raft/cold"
+)
+
+// The state machine knows how to spill and to load (queue/line.go). When to is up to
+// the leader alone, so these rules can change without a new version of the state.
+//
+// The sizes are multiples of Options.SpillBytes, so that tests can scale them all down.
+const (
+	// A tail this large is spilled without waiting for SpillAfter. With a backlog on
+	// disk already it is sure to wait. Without one, consumers may be only a moment behind.
+	hurryWithBacklog = 32
+	hurryWithout     = 256
+	// messageBytesMin is what a message counts for at least, since it takes memory too.
+	messageBytesMin = 512
+	// A page is in the log and in a file at once for a moment. So that this fits on a disk
+	// that is nearly full, one Spill takes only about this share of the queue.
+	spillShare = 16
+	// spillMessagesMax bounds the work of applying one Spill.
+	spillMessagesMax = 8192
+
+	// The head is kept as long as what left it in the last one or two ratePeriods,
+	// within SpillBytes divided by these. So a node's heads take memory in proportion
+	// to its traffic, not to its number of queues.
+	headMinDivisor = 4096
+	headMaxDivisor = 4
+	ratePeriod     = 250 * time.Millisecond
+
+	// Expiry reads only the pages' heads, so it can far outrun the rewriting of the dead
+	// bodies. Past pendingMax of those, a page is loaded only once in a laggingPause.
+	// Loading never stops, since a full disk must not hold up consumers.
+	pendingMax   = 256
+	laggingPause = 100 * time.Millisecond
+)
+
+// pager is a leader's part in moving one line's messages to cold files and back.
+type pager struct {
+	// spilledBelow is the position below which Spills have been proposed.
+	spilledBelow uint64
+	// At markedAt, the messages below the position mark were in the line.
+	mark     uint64
+	markedAt time.Duration
+
+	// loads have been proposed and not yet applied, in order.
+	loads   []queue.Page
+	reading bool
+	readAt  time.Duration
+	// headFrom is where the head started, when the last two ratePeriods began.
+	headFrom [2]uint64
+	periodAt time.Duration
+}
+
+func (l *leader) page() {
+	for id := range queue.Lines {
+		line := l.state.Line(id)
+		l.spillIfDue(id, &line)
+		l.loadIfDue(id, &line)
+	}
+}
+
+func (l *leader) spillIfDue(id queue.LineID, line *queue.LineStats) {
+	p, o := &l.pagers[id], &l.host.options
+	from := max(line.TailFrom, p.spilledBelow)
+	if from >= line.End {
+		return
+	}
+	count, messageBytes := int64(line.End-from), max(line.TailBytes/int64(line.End-line.TailFrom), 1)
+	bytes := count * messageBytes
+	if bytes < o.SpillBytes {
+		return
+	}
+	if p.mark <= from { // All that was there at the last look has gone in time.
+		p.mark, p.markedAt = line.End, l.now()
+	}
+	hurryAt := hurryWithout * o.SpillBytes
+	if line.Middle.Len() > 0 {
+		hurryAt = hurryWithBacklog * o.SpillBytes
+	}
+	if due := p.markedAt + o.SpillAfter; l.now() < due && max(bytes, count*messageBytesMin) < hurryAt {
+		l.wakeBy(due)
+		return
+	}
+	spillBytes := max(o.SpillBytes, l.state.Stats().Bytes/spillShare)
+	step := uint64(min(max(spillBytes/messageBytes, 1), spillMessagesMax))
+	for from < line.End {
+		from = min(from+step, line.End)
+		if line.End-from < step/2 {
+			from = line.End // A page starts a block, so a short one wastes room.
+		}
+		l.add(queue.Op{Kind: queue.Spill, Line: id, First: from}, true)
+	}
+	p.spilledBelow = line.End
+}
+
+func (l *leader) loadIfDue(id queue.LineID, line *queue.LineStats) {
+	p := &l.pagers[id]
+	if line.Middle.Len() == 0 {
+		p.loads, p.periodAt = nil, 0
+		return
+	}
+	p.loads = slices.DeleteFunc(p.loads, func(page queue.Page) bool { return page.To <= line.Middle.From })
+	next, atHand := line.Middle.From, line.MiddleFrom-line.HeadFrom
+	for _, page := range p.loads {
+		next, atHand = page.To, atHand+uint64(page.Messages)
+	}
+	wanted := l.headWanted(id, line)
+	if p.reading || next == line.Middle.To || atHand >= wanted {
+		return
+	}
+	if due := p.readAt + laggingPause; id == queue.FreshLine && l.now() < due && l.rewritingLags() {
+		l.wakeBy(due)
+		return
+	}
+	p.reading, p.readAt = true, l.now()
+	l.readPageHead(id, cold.Extent{From: next, To: next + cold.BlockBytes})
+}
+
+// rewritingLags reports whether many dead messages are still to be written to their own line.
+func (l *leader) rewritingLags() bool {
+	dead := l.state.Line(queue.DeadLine).Middle
+	return l.group.PendingBytes(dead) > pendingMax*l.host.options.SpillBytes
+}
+
+// headWanted is how many messages should be at hand.
+func (l *leader) headWanted(id queue.LineID, line *queue.LineStats) uint64 {
+	p, spillBytes := &l.pagers[id], uint64(l.host.options.SpillBytes)
+	switch age := l.now() - p.periodAt; {
+	case p.periodAt == 0:
+		p.headFrom, p.periodAt = [2]uint64{line.HeadFrom, line.HeadFrom}, l.now()
+	case age >= ratePeriod:
+		p.headFrom, p.periodAt = [2]uint64{p.headFrom[1], line.HeadFrom}, l.now()
+	}
+	least := max(spillBytes/headMinDivisor, 1)
+	if id == queue.DeadLine {
+		least = queue.DeadAtHand
+	}
+	return max(least, min(line.HeadFrom-p.headFrom[0], spillBytes/headMaxDivisor))
+}
+
+// readPageHead proposes the Load of the page that starts e. It reads again if the
+// head turns out longer than e.
+func (l *leader) readPageHead(id queue.LineID, e cold.Extent) {
+	p := &l.pagers[id]
+	finish := func() {
+		p.reading = false
+		l.stepSoon()
+	}
+	l.group.ReadCold(e, func(data []byte, err error) {
+		page, ok := queue.PeekPage(data)
+		switch {
+		case l.deposed():
+		case !ok || page.From != e.From || uint64(len(data)) < e.Len():
+			// The page was purged meanwhile, or is damaged and about to be repaired.
+			l.host.options.Log.Debug("reading a page failed", "group", l.id, "address", e.From, "error", err)
+			l.host.loop.After(fetchPause, finish)
+		case len(data) < page.HeadBytes:
+			l.readPageHead(id, cold.Extent{From: e.From, To: e.From + uint64(page.HeadBytes)})
+		default:
+			p.loads = append(p.loads, page)
+			l.add(queue.Op{Kind: queue.Load, Line: id, Commands: data[:page.HeadBytes]}, true)
+			finish()
+		}
+	})
+}

@@ -1,0 +1,88 @@
+package queuehost
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session"
+)
+
+// backlog returns a world whose queue has waited with some messages of 1 KiB. An odd
+// seed has the real thresholds, and an even one tiny ones.
+func backlog(t *testing.T, seed uint64, s queue.Settings, messages int) *world {
+	w, p := newWorld(t, seed, s), new(publisher)
+	for p.sent < messages {
+		p.send(w.nodes[3], 100, 1016)
+		w.await("confirms", time.Second, p.answered)
+	}
+	w.RunFor(time.Second)
+	return w
+}
+
+func (w *world) line() queue.LineStats { return w.leader.machine.state.Line(queue.FreshLine) }
+
+func TestOnlyMessagesThatWaitAreSpilled(t *testing.T) {
+	w, p := newWorld(t, 1, queue.Settings{}), new(publisher)
+	c := w.nodes[4].consume(session.ConsumeOptions{Prefetch: 200}, true)
+	for range 20 {
+		p.send(w.nodes[3], 500, 1016)
+		w.await("deliveries", time.Second, c.has(p.sent))
+	}
+	c.Cancel(nil)
+	p.send(w.nodes[3], 100, 1016)
+	if w.RunFor(10 * time.Second); len(w.leader.pages) > 0 {
+		t.Fatalf("bursts and a few stragglers took %d pages", len(w.leader.pages))
+	}
+	p.send(w.nodes[3], 100, 1016)
+	if w.RunFor(time.Second); w.line().TailBytes > 0 {
+		t.Errorf("a backlog is left in the log: %+v", w.line())
+	}
+}
+
+func TestAnIdleBacklogKeepsLittleAtHandAndNoTimer(t *testing.T) {
+	w := backlog(t, 1, queue.Settings{}, 20_000)
+	w.RunFor(5 * time.Second)
+	if line := w.line(); line.MiddleFrom > 1024 || w.leader.machine.leader.timer.Pending() {
+		t.Errorf("the line is %+v", line)
+	}
+}
+
+func TestCompetingConsumersEmptyABacklogThroughElections(t *testing.T) {
+	for seed := range uint64(4) {
+		w := backlog(t, seed, queue.Settings{}, 10_000)
+		a, b := w.nodes[3].consume(session.ConsumeOptions{Prefetch: 50}, true), w.nodes[4].consume(session.ConsumeOptions{Prefetch: 500}, true)
+		for got := 0; got < 10_000; got += 1000 {
+			w.elect(w.nodes[w.Rand().IntN(3)])
+			w.await("more deliveries", 5*time.Second, func() bool { return len(a.got)+len(b.got) >= got+1000 })
+		}
+		seen := map[int]bool{}
+		for _, c := range []*consumer{a, b} {
+			for i, d := range c.got {
+				id := idOf(d.Payload)
+				if seen[id] || len(d.Payload) != 1024 || i > 0 && id < idOf(c.got[i-1].Payload) {
+					t.Fatalf("seed %d: message %d is repeated, cut or late", seed, id)
+				}
+				seen[id] = true
+			}
+		}
+	}
+}
+
+func TestAGetNeverFindsABacklogEmpty(t *testing.T) {
+	w := backlog(t, 0, queue.Settings{}, 1000)
+	got := 0
+	for range 1000 { // All at once, so that they outrun the loads.
+		w.nodes[4].queue.Get(true, func(d *session.Delivery, _ int, err error) {
+			if got++; d == nil {
+				t.Fatalf("get %d found nothing: %v", got, err)
+			}
+		})
+	}
+	w.await("the gets", 5*time.Second, func() bool { return got == 1000 })
+}
+
+func TestABacklogExpiresWithNoClientInSight(t *testing.T) {
+	w := backlog(t, 1, queue.Settings{MessageTTLMillis: queue.LimitOf(10_000)}, 20_000)
+	w.await("expiry", 11*time.Second, func() bool { return w.stats().Bytes == 0 })
+}

@@ -1,0 +1,70 @@
+package queue
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/raft/cold"
+)
+
+// Messages yields every message that the queue holds, with its payload: first those
+// that were delivered, in the queue's order, then the other ready ones, then the dead.
+// It is for tools, since read may block. Where read gives nil so does the payload, and
+// the messages of a page whose head is lost are left out.
+func (q *Queue) Messages(read func(cold.Piece) []byte) iter.Seq2[Message, []byte] {
+	return func(yield func(Message, []byte) bool) {
+		parts := []iter.Seq[Message]{slices.Values(q.deliveredMessages())}
+		for id := range Lines {
+			l := q.line(id)
+			parts = append(parts, l.head.all, PagedMessages(l.middle.Extent, read), l.tail.all)
+		}
+		for _, part := range parts {
+			for m := range part {
+				if !yield(m, read(m.Piece())) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (q *Queue) deliveredMessages() []Message {
+	messages := slices.Clone(q.returned)
+	for _, s := range q.sessions {
+		for d := range s.Deliveries(0) {
+			messages = append(messages, d.Message)
+		}
+	}
+	slices.SortFunc(messages, func(a, b Message) int { return cmp.Compare(a.place, b.place) })
+	return messages
+}
+
+func (f *fifo) all(yield func(Message) bool) {
+	for i := 0; i < f.len && yield(*f.at(i)); i++ {
+	}
+}
+
+// PagedMessages yields the messages of the pages that start within some whole blocks.
+// It needs no state, and passes over blocks that are lost or start no page.
+func PagedMessages(blocks cold.Extent, read func(cold.Piece) []byte) iter.Seq[Message] {
+	readAt := func(address uint64, bytes int) []byte {
+		return read(cold.Piece{Extent: cold.Extent{From: address, To: address + uint64(bytes)}})
+	}
+	return func(yield func(Message) bool) {
+		for at := blocks.From; at < blocks.To; {
+			page, ok := PeekPage(readAt(at, cold.BlockBytes))
+			if !ok || page.From != at {
+				at += cold.BlockBytes
+				continue
+			}
+			_, messages := ReadPage(readAt(at, page.HeadBytes))
+			for _, m := range messages {
+				if !yield(m) {
+					return
+				}
+			}
+			at = page.To
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package multiraft
+
+import "github.com/drover-mq/drover/internal/raft/cold"
+
+const (
+	// checkpointEntries bounds the index of a log of small entries.
+	checkpointEntries = 2048
+	// keptBytesMax is how much log a leader keeps for a slow follower. One that is
+	// further behind is sent cold files, which costs the log nothing at either end.
+	keptBytesMax = 256 << 20
+)
+
+// checkpoints is what a replica needs to decide when to write the next.
+type checkpoints struct {
+	checkpointed  uint64
+	checkpointDue bool  // the log wants its space back
+	shedding      bool  // see ShedDamage
+	spilled       bool  // some entries are needed no more, since their bodies are in cold files
+	peakBytes     int64 // the most that was live since the last checkpoint
+	keptBytes     int64 // log kept for followers over several checkpoints
+	// saving is being encoded. It is the only one, so nothing that it refers to
+	// is released before it is written.
+	saving *frozen
+}
+
+func (r *Replica) checkpointIfDue() {
+	liveBytes := r.machine.LiveBytes()
+	r.peakBytes = max(r.peakBytes, liveBytes)
+	if r.saving != nil || !r.worthCheckpoint(liveBytes) {
+		return
+	}
+	f := r.freeze()
+	r.saving, r.peakBytes, r.spilled = f, liveBytes, false
+	r.host.convert(f.roughBytes, f.encode, func() {
+		if r.saving == f && !r.halted {
+			r.save(f, r.keepFrom())
+		}
+	})
+}
+
+func (r *Replica) worthCheckpoint(liveBytes int64) bool {
+	least, logBytes, stateBytes := r.host.opts.CheckpointBytes, r.stream.LogBytes(), r.stream.CheckpointBytes()
+	// Many unsettled messages make a large state, which is costly to write. Let the
+	// log outgrow it first.
+	outgrown := logBytes >= 16*stateBytes && r.applied > r.checkpointed
+	// Acks and purges take next to no log, and free a lot. Cold files give the room
+	// back at once, so they are held to a closer bound.
+	freed := r.peakBytes - liveBytes
+	switch {
+	case r.spilled, r.shedding, freed > r.peakBytes/4+least/8:
+		return true
+	case freed > min(r.peakBytes-1, r.peakBytes/16+least/32) && freed > 0 && r.cold.Bytes() > 0:
+		return true
+	case r.checkpointDue:
+		return outgrown || stateBytes < least/16
+	}
+	return outgrown && (logBytes > least || r.applied-r.checkpointed > checkpointEntries)
+}
+
+// keepFrom returns the first entry that the next checkpoint keeps for followers.
+func (r *Replica) keepFrom() uint64 {
+	if r.shedding {
+		r.shedding = false
+		return r.applied + 1
+	}
+	from := r.neededFrom()
+	if from > r.checkpointed {
+		r.keptBytes = 0
+		return from
+	}
+	r.keptBytes += r.stream.LogBytes()
+	if r.keptBytes > keptBytesMax {
+		return r.applied + 1
+	}
+	return from
+}
+
+// neededFrom is the first applied entry that a follower may still ask for.
+func (r *Replica) neededFrom() uint64 {
+	last := r.applied
+	for _, f := range r.members.remotes {
+		if f.offer != nil {
+			last = min(last, f.offer.Index)
+		} else if f.match > 0 && r.members.reachable(f) {
+			last = min(last, f.match)
+		}
+	}
+	return last + 1
+}
+
+// save writes a checkpoint that has been encoded, and lets go of what it does not need.
+func (r *Replica) save(f *frozen, keepFrom uint64) {
+	r.stream.Checkpoint(f.checkpoint, keepFrom)
+	r.cold.Release(f.manifest, f.needed)
+	r.checkpointed, r.checkpointDue, r.saving = f.index, false, nil
+	if r.applied > f.index || r.spilled {
+		r.touch() // What has happened meanwhile may call for another.
+	}
+}
+
+// Spill has some of what the machine has applied written to cold files. The machine's
+// state may refer to those addresses from now on.
+func (r *Replica) Spill(s *cold.Spill) { r.cold.Spill(s) }
+
+// Cold is the replica's share of the cold files.
+func (r *Replica) Cold() *cold.Space { return r.cold }
+
+// ReadCold reads the start of what the machine has spilled to e.
+func (r *Replica) ReadCold(e cold.Extent, done func(data []byte, err error)) { r.cold.Read(e, done) }
+
+// PendingBytes is how much of what was spilled within e is yet to be written.
+func (r *Replica) PendingBytes(within cold.Extent) int64 { return r.cold.PendingBytes(within) }
+
+// coldOwner is a replica as its cold space sees it.
+type coldOwner struct{ *Replica }
+
+func (r coldOwner) DamagedEntries() []uint64 { return r.stream.Damaged() }
+
+func (r coldOwner) Spilled() {
+	r.spilled = true
+	r.touch()
+}

@@ -137,6 +137,8 @@ func (c *cluster) exit(n *node, p *process, cause error) {
 	case errors.Is(cause, core.ErrOldDisk) && n.identity.damaged:
 		c.counts["old disks exposed by a peer"]++
 		c.After(time.Millisecond, func() { c.start(n) })
+	case errors.Is(cause, core.ErrNoRoomToBegin) && n.identity == nil:
+		c.After(time.Second, func() { c.start(n) })
 	default:
 		c.failf("%s exited: %v", n.name, cause)
 	}

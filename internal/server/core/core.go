@@ -40,6 +40,9 @@ var (
 	// ErrOldDisk stops a node that has been shown a later state of its own disk. The
 	// caller starts it again, and its replicas then catch up before they take part.
 	ErrOldDisk = errors.New("the data directory is an old copy")
+	// ErrNoRoomToBegin stops a new node whose disk is too full even for an empty log. It
+	// holds nothing yet, and the caller tries again until there is room.
+	ErrNoRoomToBegin = errors.New("the disk has no room for a new node")
 )
 
 // Config describes a node. Zero values mean defaults, where there are any.
@@ -121,7 +124,9 @@ func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) 
 		Identified: func(log *wal.Log) bool { return peer.HasIdentity(log) },
 		OnSynced:   func(uint64) { c.synced() },
 	})
-	if err != nil {
+	if errors.Is(err, disk.ErrFull) {
+		return nil, fmt.Errorf("%w: %w", ErrNoRoomToBegin, err)
+	} else if err != nil {
 		return nil, distrustIfCorrupt(err)
 	}
 	id, err := peer.BeginRun(log, peer.Start{Name: cfg.Name, Rand: l.Rand(), Memory: cfg.Memory, TrustDisk: cfg.TrustDisk, Forgot: log.LostRecords()})

@@ -82,6 +82,10 @@ func Serve(ctx context.Context, cfg Config) error {
 		} else if errors.Is(err, core.ErrOldDisk) {
 			cfg.Log.Warn("starting again, so that each copy catches up before it takes part", "cause", err)
 			continue
+		} else if errors.Is(err, core.ErrNoRoomToBegin) && ctx.Err() == nil {
+			cfg.Log.Warn("waiting for room on the disk", "cause", err)
+			time.Sleep(time.Second)
+			continue
 		} else if !errors.Is(err, core.ErrUntrustedDisk) {
 			return err
 		}

@@ -94,7 +94,10 @@ func (w *Waits) peerChanged(n ident.Node, e peer.Event) {
 func (w *Waits) review() {
 	waits := w.evidence.Waits()
 	for _, n := range slices.Sorted(maps.Keys(waits)) {
-		if addr := w.mesh.AddrOf(n); addr != "" && !w.mesh.Heard(n) {
+		switch addr := w.mesh.AddrOf(n); {
+		case addr == w.mesh.Addr(): // A frame to this node's own address would be dropped.
+			w.identified(w.mesh.Self(), w.opts.Name)
+		case addr != "" && !w.mesh.Heard(n):
 			w.mesh.SendAddr(addr, peer.Registrar, meta.Encode(message{Who: true}))
 		}
 	}

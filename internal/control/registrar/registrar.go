@@ -143,7 +143,7 @@ func (r *Registrar) judge() {
 // with this node, and that neither it nor the metadata's leader can reach.
 func (r *Registrar) wanted() (nodes []ident.Node) {
 	for _, n := range r.down {
-		if r.evidence.Shares(n.ID) && !r.mesh.Heard(n.ID) {
+		if r.evidence.MaySuspend() && r.evidence.Shares(n.ID) && !r.mesh.Heard(n.ID) {
 			nodes = append(nodes, n.ID)
 		}
 	}

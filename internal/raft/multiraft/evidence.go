@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -15,7 +14,9 @@ const (
 	doubtsKey = "rejoin/doubts"
 	// clearedSaveDelay gathers the thousands of doubts that end together into one write.
 	clearedSaveDelay = 20 * time.Millisecond
-	postponedMax     = 1 << 16
+	// liftPeriod is long enough for a caretaker's slowest retry.
+	liftPeriod   = 3 * campaignWaitMax
+	postponedMax = 1 << 16
 )
 
 // Evidence is what a host knows about whether its disk is current, and about the nodes
@@ -35,6 +36,7 @@ type Evidence struct {
 	metadataVoters []ident.Node
 	replaced       map[ident.Node]bool
 	suspended      map[ident.Node]bool
+	liftedUntil    time.Duration
 }
 
 // Evidence returns the host's.
@@ -247,10 +249,22 @@ func (ev *Evidence) suspends(id ident.Group, n ident.Node) bool {
 	return len(ev.suspended) > 0 && id != ident.MetaGroup && ev.suspended[n]
 }
 
-// suspendsMemberOf reports whether some member of r's group is suspended.
-func (ev *Evidence) suspendsMemberOf(r *Replica) bool {
-	return len(ev.suspended) > 0 && slices.ContainsFunc(r.members.remotes, func(f *remote) bool { return ev.suspends(r.id, f.Node) })
+// admitCaretaker reports whether a group's replica may deal with a caretaker. If not, it
+// has the suspensions lifted, so that it may when the caretaker tries again.
+//
+// After a restart a replica does not wait for a member that it had suspended. What the two
+// decided under a third voter is known to that voter, which the replica does wait for.
+// Nobody waits for a learner, so the two must never be a caretaker's majority.
+func (ev *Evidence) admitCaretaker(id ident.Group) bool {
+	admitted := len(ev.suspended) == 0 || id == ident.MetaGroup
+	if !admitted {
+		ev.liftedUntil = ev.host.loop.Now() + liftPeriod
+	}
+	return admitted
 }
+
+// MaySuspend is false for a while after suspensions have stood in a caretaker's way.
+func (ev *Evidence) MaySuspend() bool { return ev.host.loop.Now() >= ev.liftedUntil }
 
 // Wait is what waits for one node.
 type Wait struct {

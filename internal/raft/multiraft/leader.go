@@ -42,6 +42,8 @@ type leaderState struct {
 	lastRound  time.Duration
 	lastAppend time.Duration
 	owesNotice bool // it is in Host.owing
+	// synced is the last entry of this term that is on the leader's own disk.
+	synced uint64
 	// fork is the last entry from before the era of this term.
 	fork rejoin.EntryID
 
@@ -87,6 +89,12 @@ func (l *leaderState) stop() {
 }
 
 func (l *leaderState) now() time.Duration { return l.r.host.loop.Now() }
+
+// commit is the commit index that others may be told. Raft commits an entry on followers
+// alone, while the leader's own write is unsynced. But a follower that rejoins relies on the
+// leader to know what became of an acknowledgement that it has forgotten, and after a crash
+// the leader would not. No client waits for this: the leader applies only what it has synced.
+func (l *leaderState) commit() uint64 { return min(l.r.hard.Commit, max(l.synced, l.r.applied)) }
 
 // review steps down if there is cause, and reports whether the machine may propose.
 func (l *leaderState) review() (leading bool) {
@@ -218,7 +226,7 @@ func (l *leaderState) tend(f *remote, p tracker.Progress) (settled bool) {
 func (l *leaderState) sendCommit(k kind, f *remote) {
 	r := l.r
 	m := raftpb.Message{Type: raftpb.MsgHeartbeat, To: uint64(f.Replica), Term: r.hard.Term}
-	commit := min(f.match, r.hard.Commit)
+	commit := min(f.match, l.commit())
 	if term, err := r.stream.Term(commit); err == nil {
 		m.Commit, m.LogTerm = commit, term
 	}
@@ -330,6 +338,7 @@ func (l *leaderState) admitAppend(m *raftpb.Message) bool {
 	case len(m.Entries) == 0 && l.wokeAt == 0 && f.caughtUp:
 		return false // It would carry only the commit index.
 	}
+	m.Commit = min(m.Commit, l.commit())
 	f.told = max(f.told, min(m.Commit, m.Index+uint64(len(m.Entries))))
 	return true
 }
@@ -382,7 +391,7 @@ func (l *leaderState) payNotice() (paid bool) {
 
 func (l *leaderState) sendNotices() {
 	for _, f := range l.r.members.remotes {
-		if min(f.match, l.r.hard.Commit) > f.told && l.r.members.reachable(f) {
+		if min(f.match, l.commit()) > f.told && l.r.members.reachable(f) {
 			l.sendCommit(kindNotice, f)
 		}
 	}

@@ -110,16 +110,14 @@ type raftMessage struct {
 	applied rejoin.EntryID
 	// claim comes with an append or a heartbeat.
 	claim claim
-	// afterLeaderSync marks an acknowledgement from a follower that has suspended a member.
-	// It will not wait for that member if it restarts, so no entry may be committed on the
-	// two of them alone. Raft would do that while the leader's own write is unsynced.
-	afterLeaderSync bool
+	// fromCaretaker says that the sender stands or leads as one. See Evidence.admitCaretaker.
+	fromCaretaker bool
 }
 
 // The bits of a raftMessage's flags.
 const (
 	flagReject = 1 << iota
-	flagAfterLeaderSync
+	flagFromCaretaker
 )
 
 // sendRaft sends what Raft has asked to.
@@ -139,8 +137,8 @@ func (r *Replica) transmit(e envelope, m *raftpb.Message) {
 	if m.Reject {
 		flags |= flagReject
 	}
-	if m.Type == raftpb.MsgAppResp && h.evidence.suspendsMemberOf(r) {
-		flags |= flagAfterLeaderSync
+	if r.raft.Caretaking() && (m.Type == raftpb.MsgPreVote || m.Type == raftpb.MsgVote || m.Type == raftpb.MsgApp) {
+		flags |= flagFromCaretaker
 	}
 	b := wire.Uint(append(h.begin(e), byte(m.Type), flags), m.Term)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, m.Index), m.LogTerm), m.Commit), m.RejectHint)
@@ -166,7 +164,7 @@ func readRaft(e envelope, in *wire.Reader) (m raftMessage) {
 		From: uint64(e.from), To: uint64(e.to), Type: t, Reject: flags&flagReject != 0,
 		Term: in.Uint(), Index: in.Uint(), LogTerm: in.Uint(), Commit: in.Uint(), RejectHint: in.Uint(),
 	}
-	m.afterLeaderSync = t == raftpb.MsgAppResp && flags&flagAfterLeaderSync != 0
+	m.fromCaretaker = flags&flagFromCaretaker != 0
 	switch {
 	case isVoting(t):
 		m.applied = rejoin.ReadEntryID(in)

@@ -114,6 +114,11 @@ func (r *Replica) receive(e envelope, in *wire.Reader) {
 }
 
 func (r *Replica) receiveRaft(e envelope, f *remote, m *raftMessage) {
+	if m.fromCaretaker {
+		if admitted := r.host.evidence.admitCaretaker(r.id); !admitted {
+			return
+		}
+	}
 	admitted := true
 	switch m.Type {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
@@ -131,8 +136,6 @@ func (r *Replica) receiveRaft(e envelope, f *remote, m *raftMessage) {
 	}
 	switch {
 	case !admitted || r.halted:
-	case m.afterLeaderSync:
-		r.afterSync([]raftpb.Message{m.Message}, false)
 	case e.kind == kindNotice:
 		if m.Term == r.raft.Status().Term && r.raft.Status().Lead == m.From {
 			r.raft.Follow(e.from, m.Term, m.Commit)

@@ -102,20 +102,25 @@ func (j *rejoiner) advance() {
 		return
 	}
 	j.stale = false
+	repeats := j.Repeats()
 	term := j.Advance(rejoin.View{
 		Own: j.answer(), Replaced: r.host.evidence.isReplaced, Unsearched: j.unsearched(),
 		Patient: j.patient(), Random: j.nonce >> 1,
 	})
 	r.changed()
-	if term == 0 {
+	switch {
+	case term != 0:
+		j.nonce = 0
+		r.raft.RaiseTerm(term)
+		r.raft.Abstain()
+		r.election.restart()
+		r.election.pokeAll()
+	case j.Repeats() != repeats:
+		j.nonce = 0
+		j.advance()
+	default:
 		j.ask()
-		return
 	}
-	j.nonce = 0
-	r.raft.RaiseTerm(term)
-	r.raft.Abstain()
-	r.election.restart()
-	r.election.pokeAll()
 }
 
 // answered reports whether waiting for n is in vain: it is this node, or has said all it can.

@@ -334,6 +334,9 @@ func (r *Replica) release(responses []raftpb.Message) {
 		switch m := &responses[i]; {
 		case r.halted:
 		case m.To == uint64(r.replica):
+			if m.Type == raftpb.MsgAppResp && m.Term == r.hard.Term && r.lead != nil {
+				r.lead.synced = m.Index
+			}
 			r.step(*m)
 		default:
 			r.sendRaft(m)

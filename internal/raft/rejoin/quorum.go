@@ -37,6 +37,8 @@ type outcome struct {
 	atRisk bool
 	// unheard says that some member may still be running on a forgotten promise.
 	unheard bool
+	// forgetful are the members that may have used one, and no longer know that they did.
+	forgetful []ident.Replica
 	// term and last are the greatest among the members' answers, and holder has last.
 	term   uint64
 	last   EntryID
@@ -55,9 +57,9 @@ func (t tally) count() outcome {
 			}
 		}
 		for _, quorum := range c.Quorums() {
-			awaited, atRisk := t.cover(quorum)
+			awaited, atRisk := t.cover(quorum, configs)
 			o.awaited, o.atRisk = append(o.awaited, awaited...), o.atRisk || atRisk
-			unattested = unattested || t.restsOnSelf(quorum)
+			unattested = unattested || t.restsOnSelf(quorum, configs)
 		}
 	}
 	if unattested {
@@ -68,8 +70,12 @@ func (t tally) count() outcome {
 	o.awaited = slices.Compact(o.awaited)
 	for _, m := range o.members {
 		a, answered := t.answerOf(m.Replica)
-		if !answered && !t.view.Replaced(m.Node) && !slices.Contains(t.doubt.Excused, m.Node) {
+		switch {
+		case slices.Contains(t.doubt.Excused, m.Node):
+		case !answered && !t.view.Replaced(m.Node):
 			o.unheard = true
+		case a.Erased, (!answered || a.Trust != Sound) && t.mayFailTogether(m, configs):
+			o.forgetful = append(o.forgetful, m.Replica)
 		}
 		o.term = max(o.term, a.Term)
 		if o.last.Behind(a.Last) {
@@ -79,11 +85,19 @@ func (t tally) count() outcome {
 	return o
 }
 
+// mayFailTogether reports whether the group must survive both m and this replica going
+// back in time, because the two are no majority.
+func (t tally) mayFailTogether(m member.Member, configs []member.Config) bool {
+	isEither := func(o member.Member) bool { return o.Replica == m.Replica || o.Replica == t.self }
+	return slices.ContainsFunc(configs, func(c member.Config) bool { return c.Version != 0 && !c.Majority(isEither) })
+}
+
 // configs returns the configurations whose quorums matter:
 //
 //   - The newest that anybody knows to be committed.
 //   - The one before it. A change takes effect when it is applied, so entries that
-//     follow it in the log may have been committed under the old members.
+//     follow it in the log may have been committed under the old members. That ends
+//     with the next change, so it is left out if an erasure shows that there was one.
 //   - Any that would follow it, since that may be committed without anybody here knowing.
 //
 // There can be no later one. The change that led to it would be in the log of a member
@@ -99,26 +113,24 @@ func (t tally) configs() []member.Config {
 			prior, newest = a.Prior, a.Config
 		}
 	}
-	var pending []member.Config
+	var configs []member.Config
 	for _, a := range all {
-		if a.Pending.Version <= newest.Version {
-			continue
+		if a.Pending.Version > newest.Version {
+			configs = append(configs, a.Pending)
 		}
-		if t.erasureCommits(newest, a.Pending) {
-			return []member.Config{newest, a.Pending}
-		}
-		pending = append(pending, a.Pending)
 	}
-	return append(pending, prior, newest)
+	if !slices.ContainsFunc(newest.Members, t.hasErased) {
+		configs = append(configs, prior)
+	}
+	return append(configs, newest)
 }
 
-// erasureCommits reports whether next removes a member that has erased its replica.
-// A replica is erased only on committed proof, so next is then committed, although
-// nobody may have stored that.
-func (t tally) erasureCommits(c, next member.Config) bool {
-	return slices.ContainsFunc(t.answers, func(h heard) bool {
-		return h.Erased && next.Removed(h.from) && !c.Removed(h.from)
-	})
+// hasErased reports whether a member has erased its replica. That takes committed proof.
+// So a change has followed any configuration that has the member, although nobody may
+// have stored that it did. Which of the pending ones it was, the erasure does not show.
+func (t tally) hasErased(m member.Member) bool {
+	a, _ := t.answerOf(m.Replica)
+	return a.Erased
 }
 
 func (t tally) answerOf(r ident.Replica) (Answer, bool) {
@@ -134,13 +146,14 @@ func (t tally) answerOf(r ident.Replica) (Answer, bool) {
 type census struct {
 	sound, doubted int  // the others that answered, by their Trust
 	self           bool // this replica is in the quorum
-	// silent have not answered, or have erased what they held. lost are known to
-	// lack something, or their disk has been replaced.
+	// silent have not answered, or were erased by a change that nobody here knows of.
+	// lost will never show more: they lack something, their disk has been replaced,
+	// or they were erased by a known change.
 	silent, lost []ident.Node
 	excused      int // how many of the others are excused
 }
 
-func (t tally) censusOf(quorum []member.Member) (c census) {
+func (t tally) censusOf(quorum []member.Member, configs []member.Config) (c census) {
 	for _, m := range quorum {
 		if m.Replica == t.self {
 			c.self = true
@@ -153,8 +166,9 @@ func (t tally) censusOf(quorum []member.Member) (c census) {
 			c.excused++
 		}
 		a, answered := t.answerOf(m.Replica)
+		removalKnown := slices.ContainsFunc(configs, func(c member.Config) bool { return c.Removed(m.Replica) })
 		switch {
-		case !answered && t.view.Replaced(m.Node):
+		case !answered && t.view.Replaced(m.Node), a.Erased && removalKnown:
 			c.lost = append(c.lost, m.Node)
 		case !answered || a.Erased:
 			c.silent = append(c.silent, m.Node)
@@ -171,8 +185,8 @@ func (t tally) censusOf(quorum []member.Member) (c census) {
 
 // cover returns the nodes that keep a quorum from being covered, if there are any,
 // and whether it is covered only by a waiver.
-func (t tally) cover(quorum []member.Member) (awaited []ident.Node, atRisk bool) {
-	c := t.censusOf(quorum)
+func (t tally) cover(quorum []member.Member, configs []member.Config) (awaited []ident.Node, atRisk bool) {
+	c := t.censusOf(quorum, configs)
 	switch {
 	case c.sound > 0:
 		return nil, false
@@ -194,8 +208,8 @@ func (t tally) cover(quorum []member.Member) (awaited []ident.Node, atRisk bool)
 
 // restsOnSelf reports whether the others in a quorum have all lost what they held, so
 // that it is covered only by supposing that this replica has not.
-func (t tally) restsOnSelf(quorum []member.Member) bool {
-	c := t.censusOf(quorum)
+func (t tally) restsOnSelf(quorum []member.Member, configs []member.Config) bool {
+	c := t.censusOf(quorum, configs)
 	others := len(quorum) - 1
 	return c.self && others > 0 && c.excused < others && len(c.lost) == others && t.doubt.Trust == Doubted
 }

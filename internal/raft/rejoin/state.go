@@ -64,6 +64,10 @@ type inquiry struct {
 	// that it starts an era.
 	fence  uint64
 	newEra bool
+	// forgetful are the members that were known to be so before the questions were last
+	// repeated, and repeats counts how often they were.
+	forgetful []ident.Replica
+	repeats   int
 }
 
 // View is what a replica knows, apart from the answers.
@@ -118,6 +122,15 @@ func (s *State) Questions() (to []member.Member, fence uint64) {
 		return nil, 0
 	}
 	return s.inquiry.contacts, s.inquiry.fence
+}
+
+// Repeats counts how often the round has begun again. Whenever it changes, all members
+// must be asked anew, and answers that are still on their way must not be heard.
+func (s *State) Repeats() int {
+	if s.inquiry == nil {
+		return 0
+	}
+	return s.inquiry.repeats
 }
 
 // Awaited returns the nodes that the replica was waiting for at the last Advance.
@@ -186,12 +199,16 @@ func (s *State) Advance(v View) (term uint64) {
 	}
 	q.awaited = o.awaited
 	needsFence := o.unheard && q.fence == 0 || o.atRisk && !q.newEra
+	isNew := func(r ident.Replica) bool { return !slices.Contains(q.forgetful, r) }
 	switch {
 	case len(o.awaited) > 0, needsFence && v.Patient:
 		return 0
 	case needsFence:
 		s.fence(o, v.Random)
 		return s.Advance(v)
+	case q.fence == 0 && slices.ContainsFunc(o.forgetful, isNew):
+		q.repeat(o.forgetful)
+		return 0
 	}
 	s.phase, s.floor, s.holder, s.inquiry = CatchingUp, o.last, o.holder, nil
 	return max(o.term, q.fence)
@@ -217,6 +234,14 @@ func (s *State) fence(o outcome, random uint64) {
 	}
 }
 
+// repeat handles members that have lost or erased what they knew. One of them may have
+// completed a quorum with a forgotten promise after the others had answered, so that no
+// answer shows it. It cannot do so any more, and it is enough to ask everybody again.
+func (q *inquiry) repeat(forgetful []ident.Replica) {
+	q.answers, q.repeats = nil, q.repeats+1
+	q.forgetful = append(q.forgetful, forgetful...)
+}
+
 // Reach takes the end of the replica's log, and reports whether that ends its doubt.
 // The doubt may leave the disk once the log is on it.
 func (s *State) Reach(last EntryID) bool {
@@ -233,7 +258,7 @@ func (s *State) Clone() State {
 	c.waived = slices.Clone(s.waived)
 	if s.inquiry != nil {
 		q := *s.inquiry
-		q.answers, q.contacts = slices.Clone(q.answers), slices.Clone(q.contacts)
+		q.answers, q.contacts, q.forgetful = slices.Clone(q.answers), slices.Clone(q.contacts), slices.Clone(q.forgetful)
 		c.inquiry = &q
 	}
 	return c

@@ -30,6 +30,9 @@ func Ambush(seed uint64, w io.Writer) Result {
 
 // retireWhileAway drains a node that is out of reach, but will return.
 func (c *cluster) retireWhileAway() {
+	if c.calm {
+		return
+	}
 	staying := c.where(func(n *node) bool { return !n.scrapped && !c.departing(n) })
 	if len(staying) <= 3 {
 		if n := c.any(c.departing); n != nil {
@@ -48,7 +51,7 @@ func (c *cluster) retireWhileAway() {
 }
 
 func (c *cluster) waylay(n *node) {
-	if c.healed || !n.running() {
+	if c.calm || !n.running() {
 		return
 	}
 	c.counts["ambushes"]++
@@ -66,4 +69,21 @@ func (c *cluster) waylay(n *node) {
 	default:
 		c.mendLater(c.sever([]*node{n}, c.where(func(o *node) bool { return o != n && c.oneIn(2) })))
 	}
+}
+
+// Blackout is Run, with one fault that chance alone would rarely set up: every node stops,
+// one returns on an old disk, and the only other copy of what that forgot is away, often for
+// longer than any timeout. It may come in the middle of a move, or of any other fault.
+func Blackout(seed uint64, w io.Writer) Result {
+	return run(seed, w, func(c *cluster) {
+		c.shape.outageMax = pick(c, 45*time.Second, 45*time.Second, 150*time.Second)
+		c.shape.storm /= 2
+		c.After(c.between(0, c.shape.storm/2), func() {
+			c.repeat(400*time.Millisecond, func() {
+				if c.counts[blackoutCount] == 0 && !c.calm {
+					c.blackoutAndOldDisk()
+				}
+			})
+		})
+	})
 }

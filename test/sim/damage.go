@@ -10,62 +10,33 @@ import (
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
-// The faults in this file destroy data, so they are the only ones with limits.
-// Those are the limits of the promises, and no tighter than can be helped:
+// The faults in this file destroy data, so they are the only ones with a limit, and it is
+// that of the first promise: a majority of a group's copies never fail together. A copy has
+// failed from when its disk is emptied, corrupted, scrapped or put back in time, until it is
+// replaced or has caught up. A queue has its copies from when its declaration is in the
+// metadata's log, unless one was known to be gone by then.
 //
-//   - No group loses a majority of its disks. One disk is damaged at a time,
-//     and none while its group is short of voters and of reserves. A queue has its
-//     disks from when its declaration is in the metadata's log, unless one was
-//     known to be gone by then.
-//   - A disk that has gone back in time is caught only by a witness that
-//     remembers it further on, and that returns within the witness wait. A
-//     witness that crashes forgets its last second or so. Then only its log
-//     keeps that disk from doing harm.
-const (
-	// rememberWithin is how long a healthy witness takes to save what it has seen.
-	rememberWithin = 3 * time.Second
-)
-
-type damage struct {
-	latest *identity
-	// witnessing says that the witnesses have yet to save what they have seen.
-	witnessing bool
-}
-
-// mayForget reports whether a node may crash now.
-func (c *cluster) mayForget() bool { return !c.witnessing }
-
-// awaitWitnesses holds crashes off until every node has been well for a while.
-func (c *cluster) awaitWitnesses() {
-	c.witnessing = true
-	var well time.Duration
-	var look func()
-	look = func() {
-		const period = 100 * time.Millisecond
-		if well += period; c.any(func(n *node) bool { return n.paused || n.stalledUntil > c.Now() }) != nil {
-			well = 0
-		}
-		if c.witnessing = well < rememberWithin; c.witnessing {
-			c.After(period, look)
-		}
-	}
-	look()
-}
+// Nothing else is spared. Any other node may be away meanwhile, for any length of time.
 
 // expendable reports whether every group would keep a majority without n's disk.
 func (c *cluster) expendable(n *node) bool {
-	if !n.running() || c.latest != nil && !c.latest.node.scrapped && c.latest.node.identity == c.latest {
+	if n.scrapped || n.identity == nil || c.healed {
 		return false
 	}
+	otherFailed := func(id ident.Node) bool { return id != n.identity.id && c.disks[id].failed }
 	for _, q := range c.metadata.Records() {
 		config, holders := c.membership(q)
-		if slices.ContainsFunc(holders, func(id ident.Node) bool { return c.disks[id].damaged }) ||
-			slices.Contains(holders, n.identity.id) && !bearsALoss(config, q.Desired) {
+		if !slices.Contains(holders, n.identity.id) {
+			continue
+		}
+		slices.Sort(holders)
+		failed := slices.DeleteFunc(slices.Compact(holders), func(id ident.Node) bool { return !otherFailed(id) })
+		if 1+len(failed) > lossesBorne(config, q.Desired) {
 			return false
 		}
 	}
 	return !slices.ContainsFunc(c.declaring, func(d declaration) bool {
-		return slices.Contains(d.initialMembers, n.identity.id) && slices.ContainsFunc(d.initialMembers, func(id ident.Node) bool { return c.disks[id].damaged })
+		return slices.Contains(d.initialMembers, n.identity.id) && slices.ContainsFunc(d.initialMembers, otherFailed)
 	})
 }
 
@@ -81,14 +52,52 @@ func (c *cluster) membership(q *meta.Queue) (config member.Config, holders []ide
 	return config, holders
 }
 
-// bearsALoss reports whether a group can do without any one member. A pair can,
-// if it has reserves and is not meant to stay a pair.
-func bearsALoss(config member.Config, desired []ident.Node) bool {
-	return config.Voters() >= 3 || config.HasReserves() && len(desired) >= 3
+// lossesBorne is how many members a group can do without, now and when it has moved. A
+// pair can do without one, if it has reserves and is not meant to stay a pair.
+func lossesBorne(config member.Config, desired []ident.Node) int {
+	if config.HasReserves() && len(desired) >= 3 {
+		return 1
+	}
+	if config.Voters() >= 5 && len(desired) >= 5 {
+		return 2
+	}
+	return min(1, (config.Voters()-1)/2)
 }
 
 func (c *cluster) condemn(n *node) {
-	n.identity.damaged, c.latest = true, n.identity
+	n.identity.damaged, n.identity.failed = true, true
+	c.awaitMending(n.identity, n.process)
+}
+
+// awaitMending notes when a disk that has kept its identity is whole again.
+func (c *cluster) awaitMending(disk *identity, before *process) {
+	n := disk.node
+	c.After(100*time.Millisecond, func() {
+		switch {
+		case n.identity != disk && n.identity != nil, n.scrapped:
+		case n.process != before && n.running() && n.identity == disk && c.caughtUp(n):
+			c.tell("%s is whole again", n.name)
+			disk.failed = false
+		default:
+			c.awaitMending(disk, before)
+		}
+	})
+}
+
+// caughtUp reports whether n has every replica that it should, and is sure of each.
+func (c *cluster) caughtUp(n *node) bool {
+	if !n.Raft.Evidence().Settled() || n.Log.Stats().PendingBytes > 0 {
+		return false
+	}
+	for _, q := range c.metadata.Records() {
+		config, _ := c.membership(q)
+		for _, m := range config.Members {
+			if r := n.Raft.Replica(q.Group); m.Node == n.identity.id && (r == nil || r.ID() != m.Replica) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // replaceDisk gives a halted node another disk.
@@ -114,7 +123,7 @@ func (c *cluster) emptyDiskOf(n *node) bool {
 func (c *cluster) scrap() bool { return c.scrapOf(c.any(c.expendable)) }
 
 func (c *cluster) scrapOf(n *node) bool {
-	if n == nil || c.any(func(n *node) bool { return n.scrapped }) != nil || !c.crash(n, (*cluster).cutPower) {
+	if n == nil || !c.crash(n, (*cluster).cutPower) {
 		return false
 	}
 	c.tell("%s will never return", n.name)
@@ -123,75 +132,127 @@ func (c *cluster) scrapOf(n *node) bool {
 	return true
 }
 
-// mayRewind reports whether a disk would be caught if it lost what it has
-// written since a time.
-func (c *cluster) mayRewind(since time.Duration) bool {
-	return !c.healed && !c.witnessing && c.lastHalt < since &&
-		c.any(func(n *node) bool { return n.full || n.scrapped || n.running() && n.Mesh.Resting(n.Mesh.Self()) }) == nil
+// snapshot is a copy of a disk.
+type snapshot struct {
+	of      *identity
+	disk    *memdisk.Disk
+	takenAt time.Duration
 }
 
-// oldDisk copies the disk of a running node, and later restarts it on the copy.
-func (c *cluster) oldDisk() bool { return c.oldDiskOf(c.any((*node).running)) }
+func (c *cluster) snapshotOf(n *node) snapshot {
+	s := snapshot{n.identity, n.disk.Clone(), c.Now()}
+	if c.oneIn(2) {
+		s.disk.Crash(c.rand) // as a snapshot of the block device would be
+	}
+	return s
+}
+
+// restorable reports whether the promises hold if a snapshot is restored now.
+func (c *cluster) restorable(s snapshot) bool {
+	return s.of != nil && s.of.node.identity == s.of && c.expendable(s.of.node)
+}
+
+// restore gives a halted node its snapshot.
+func (c *cluster) restore(s snapshot) {
+	c.tell("%s gets its disk of %v", s.of.node.name, s.takenAt)
+	c.replaceDisk(s.of.node, s.disk)
+}
+
+// oldDisk copies the disk of a node, running or not, and later restarts it on the copy.
+func (c *cluster) oldDisk() bool { return c.oldDiskOf(pick(c, c.nodes...)) }
 
 func (c *cluster) oldDiskOf(n *node) bool {
-	if n == nil {
-		return false
-	}
-	old, id, copied := n.disk.Clone(), n.identity, c.Now()
-	if c.oneIn(2) {
-		old.Crash(c.rand) // as a snapshot of the block device would be
-	}
-	c.After(c.between(0, pick(c, 100*time.Millisecond, 4*time.Second)), func() {
-		if n.identity == id && c.mayRewind(copied) && c.expendable(n) && c.crash(n, c.anyStop()) {
-			c.tell("%s gets its disk of %v", n.name, copied)
-			c.counts["fault: old disk"]++
-			c.replaceDisk(n, old)
-			c.awaitWitnesses()
-		}
-	})
+	c.restoreLater(c.snapshotOf(n))
 	return false
 }
 
-// blackoutAndOldDisk cuts one follower off, and then all power, just after the
-// other has helped to commit something. That one returns without it, before anybody
-// has saved a mark. The leader, whose log alone shows it, returns late.
+func (c *cluster) restoreLater(s snapshot) {
+	c.After(c.between(0, pick(c, 100*time.Millisecond, 4*time.Second, 20*time.Second)), func() {
+		if c.restorable(s) && c.crash(s.of.node, c.anyStop()) {
+			c.counts["fault: old disk"]++
+			c.restore(s)
+		}
+	})
+}
+
+// coldBackup copies a disk just after an orderly stop, when it says of itself that it is whole.
+func (c *cluster) coldBackup() bool {
+	n := c.any(func(n *node) bool { return n.running() && !n.paused })
+	if n == nil {
+		return false
+	}
+	c.stopInOrder(n)
+	c.restoreLater(c.snapshotOf(n))
+	c.mendAfter(c.between(0, time.Second), func() { c.start(n) })
+	return true
+}
+
+// changeMachine moves a disk to another machine, or back to the one that has its old mark.
+func (c *cluster) changeMachine() bool {
+	n := c.any((*node).running)
+	if n == nil || !c.crash(n, (*cluster).kill) {
+		return false
+	}
+	c.tell("the disk of %s changes machines", n.name)
+	c.reap(n)
+	if c.oneIn(2) {
+		s := c.snapshotOf(n)
+		c.After(c.between(time.Second, 8*time.Second), func() {
+			if c.restorable(s) && c.crash(n, c.anyStop()) {
+				c.restore(s)
+				n.elsewhere = !n.elsewhere
+			}
+		})
+	}
+	n.elsewhere = !n.elsewhere
+	return true
+}
+
+const blackoutCount = "fault: old disk after a blackout"
+
+// blackoutAndOldDisk cuts one follower off, and stops every node once the other has helped
+// to commit something. That one returns without it, perhaps before anybody has saved a mark.
+// The leader, whose log alone shows it, returns late.
 func (c *cluster) blackoutAndOldDisk() bool {
 	id := pick(c, c.metadata.Records()...).Group
 	leader := c.leader(id)
 	followers := slices.DeleteFunc(c.voters(id), func(n *node) bool { return n == leader || !n.running() })
-	if leader == nil || len(followers) != 2 {
+	if leader == nil || len(followers) < 2 {
 		return false
 	}
-	c.rand.Shuffle(2, func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
-	n, g := followers[0], leader.Raft.Replica(id)
-	old, disk, copied, last := n.disk.Clone(), n.identity, c.Now(), g.LastIndex()
-	mend := c.sever(followers[1:], []*node{leader})
+	c.rand.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+	laggards := followers[len(followers)-len(followers)/2:]
+	g, old := leader.Raft.Replica(id), c.snapshotOf(followers[0])
+	last, notBefore := g.LastIndex(), c.Now()+c.between(0, pick(c, 0, 0, 100*time.Millisecond, 5*time.Second))
+	mend := c.sever(laggards, c.where(func(n *node) bool { return !slices.Contains(laggards, n) }))
 	var look func()
 	look = func() {
-		if g.Applied() <= last && c.Now()-copied < time.Second && !c.healed {
+		committed := g.Applied() > last
+		if (!committed || c.Now() < notBefore) && c.Now() < notBefore+time.Second && !c.healed {
 			c.After(5*time.Millisecond, look)
 			return
 		}
 		c.mendAfter(2*c.shape.netDelay, mend)
-		if g.Applied() > last && n.identity == disk && c.mayRewind(copied) && c.expendable(n) {
-			c.tell("all lose power, and %s gets its disk of %v", n.name, copied)
-			c.counts["fault: old disk after a blackout"]++
+		if committed && c.restorable(old) {
+			c.counts[blackoutCount]++
 			c.blackout(leader)
-			c.replaceDisk(n, old)
+			c.restore(old)
 		}
 	}
 	look()
 	return false
 }
 
-// blackout cuts the power of every node. One returns well after the others.
+// blackout stops every node. One returns well after the others.
 func (c *cluster) blackout(late *node) {
+	stop := pick(c, (*cluster).cutPower, (*cluster).cutPower, (*cluster).kill, (*cluster).stopInOrder)
+	c.tell("every node stops, and %s will be late", late.name)
 	for _, n := range c.where(func(n *node) bool { return !n.halted }) {
-		away := c.between(0, time.Second)
+		away := c.between(0, pick(c, time.Second, time.Second, time.Second, c.shape.outageMax))
 		if n == late {
-			away = c.between(3*time.Second, 10*time.Second)
+			away = c.between(3*time.Second, max(10*time.Second, c.shape.outageMax))
 		}
-		c.cutPower(n)
+		stop(c, n)
 		c.mendAfter(away, func() { c.start(n) })
 	}
 }
@@ -199,8 +260,8 @@ func (c *cluster) blackout(late *node) {
 // corrupt flips a bit. In the last batch of a log that is as a torn write, and
 // so as a slightly old disk.
 func (c *cluster) corrupt() bool {
-	n := c.any(c.expendable)
-	if n == nil || !c.mayRewind(c.Now()-stallMax) {
+	n := c.any(func(n *node) bool { return n.running() && c.expendable(n) })
+	if n == nil {
 		return false
 	}
 	c.tell("a bit flips in %s on %s", n.disk.Corrupt(c.rand), n.name)
@@ -208,6 +269,5 @@ func (c *cluster) corrupt() bool {
 	if c.oneIn(2) {
 		c.crash(n, c.anyStop())
 	}
-	c.awaitWitnesses()
 	return true
 }

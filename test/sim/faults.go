@@ -15,10 +15,11 @@ type weather struct {
 	lossPercent int
 	jitter      time.Duration
 	// mends end the faults that are in force, in the order these began.
-	mends    []func()
-	healed   bool
-	lastHalt time.Duration
-	damage
+	mends  []func()
+	healed bool
+	// calm says that no new fault strikes. lastMend is when the last one is due to end.
+	calm     bool
+	lastMend time.Duration
 }
 
 func newWeather() weather { return weather{cuts: map[[2]string]int{}} }
@@ -26,9 +27,11 @@ func newWeather() weather { return weather{cuts: map[[2]string]int{}} }
 // ailments are what is wrong with one machine.
 type ailments struct {
 	lostPower, paused, full bool
-	stalledUntil            time.Duration
-	slowness                time.Duration
-	clockError              time.Duration
+	// elsewhere says that its disk is in a second machine, with a memory of its own.
+	elsewhere    bool
+	stalledUntil time.Duration
+	slowness     time.Duration
+	clockError   time.Duration
 }
 
 func (c *cluster) frameLost(from, to string) bool {
@@ -82,6 +85,9 @@ var faults = []fault{
 	{"scrapped machine", (*cluster).scrap},
 	{"old disk", (*cluster).oldDisk},
 	{"old disk after a blackout", (*cluster).blackoutAndOldDisk},
+	{"cold backup", (*cluster).coldBackup},
+	{"change of machine", (*cluster).changeMachine},
+	{"orderly stop of all", crashOf((*cluster).stopInOrder, func(c *cluster) []*node { return c.where((*node).running) })},
 	{"corruption", (*cluster).corrupt},
 }
 
@@ -94,13 +100,21 @@ func (c *cluster) storm(length time.Duration) {
 	}
 	gap := pick(c, 500*time.Millisecond, 2*time.Second, 5*time.Second)
 	c.repeat(2*gap, func() {
+		if c.calm {
+			return
+		}
 		f := pick(c, kinds...)
-		if c.tell("FAULT: %s", f.name); f.strike(c) {
+		c.tell("FAULT: %s", f.name)
+		if f.strike(c) {
 			c.counts["fault: "+f.name]++
 		}
 	})
 	c.repeat(pick(c, 2*time.Second, 6*time.Second, 15*time.Second), c.operate)
 	c.pass(length)
+	c.calm = true
+	if c.shape.outageMax > shortOutageMax {
+		c.pass(max(0, c.lastMend-c.Now())) // Otherwise the heal would cut the long ones short.
+	}
 }
 
 // repeat calls f at random times, at most gapMax apart, until the heal.
@@ -127,7 +141,7 @@ func (c *cluster) heal() {
 
 // mendLater has a fault end after a while, or at the heal.
 func (c *cluster) mendLater(mend func()) {
-	c.mendAfter(c.between(0, pick(c, 50*time.Millisecond, time.Second, 4*time.Second, 4*time.Second, 20*time.Second)), mend)
+	c.mendAfter(c.between(0, pick(c, 50*time.Millisecond, time.Second, 4*time.Second, 4*time.Second, c.shape.outageMax)), mend)
 }
 
 func (c *cluster) mendAfter(d time.Duration, mend func()) {
@@ -138,7 +152,7 @@ func (c *cluster) mendAfter(d time.Duration, mend func()) {
 			mend()
 		}
 	}
-	c.mends = append(c.mends, once)
+	c.mends, c.lastMend = append(c.mends, once), max(c.lastMend, c.Now()+d)
 	c.After(d, once)
 }
 
@@ -187,7 +201,7 @@ func crashOf(stop func(*cluster, *node), victims func(*cluster) []*node) func(*c
 }
 
 func (c *cluster) crash(n *node, stop func(*cluster, *node)) bool {
-	if c.healed || n.scrapped || !c.mayForget() {
+	if c.healed || n.scrapped {
 		return false
 	}
 	c.tell("%s stops", n.name)
@@ -241,7 +255,7 @@ func (c *cluster) crashInMove() bool {
 
 func (c *cluster) restartInOrder() bool {
 	n := c.any(func(n *node) bool { return n.running() && !n.paused })
-	if n == nil || !c.mayForget() {
+	if n == nil {
 		return false
 	}
 	p := n.process
@@ -264,7 +278,7 @@ func (c *cluster) stopInOrder(n *node) {
 		c.must(err)
 	}
 	if c.oneIn(2) {
-		clear(c.net.Memory(n.name)) // The machine reboots too.
+		clear(c.memory(n)) // The machine reboots too.
 	}
 }
 
@@ -357,12 +371,13 @@ func (c *cluster) delayFrames() bool {
 }
 
 func (c *cluster) stallDisk() bool {
-	c.stall(pick(c, c.nodes...), c.between(0, stallMax))
+	c.stall(pick(c, c.nodes...), c.between(0, pick(c, stallMax, stallMax, stallMax, c.shape.outageMax)))
 	return true
 }
 
 func (c *cluster) stall(n *node, d time.Duration) {
 	n.stalledUntil = c.Now() + d
+	c.lastMend = max(c.lastMend, n.stalledUntil)
 	c.tell("the disk of %s stalls until %v", n.name, n.stalledUntil)
 }
 
@@ -378,7 +393,7 @@ func (c *cluster) slowDisk() bool {
 
 func (c *cluster) fillDisk() bool {
 	n := c.any(func(n *node) bool { return !n.full })
-	if n == nil || !c.mayForget() { // A node stops if it cannot write.
+	if n == nil {
 		return false
 	}
 	c.tell("the disk of %s is full", n.name)

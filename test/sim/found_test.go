@@ -139,11 +139,11 @@ func TestAFounderThatWasDownStillVotesWhileItIsLeaving(t *testing.T) {
 	})
 }
 
-// Found on real processes. No mark exposes the old disk, and its only witness is late.
+// Found on real processes. No mark exposes the old disk, and the only other copy of what it forgot is late.
 func TestAnOldDiskAfterABlackoutLosesNothing(t *testing.T) {
 	stage(t, 8, 3, 3, func(s scene) {
 		leader, followers := s.copies()
-		s.pass(rememberWithin)
+		s.pass(3 * time.Second)
 		old, mend := followers[0].disk.Clone(), s.isolate(followers[1])
 		s.confirm(s.queue, leader, 10, time.Second)
 		s.blackout(leader)

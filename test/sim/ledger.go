@@ -228,7 +228,7 @@ func (w *watcher) survivesOnMost(config member.Config, index uint64, counts func
 
 func (w *watcher) survives(m member.Member, index uint64) bool {
 	id := w.c.disks[m.Node]
-	if id.damaged || w.c.metadata.Deleted(w.group.GroupID()) {
+	if id.failed || w.c.metadata.Deleted(w.group.GroupID()) {
 		return true // It may have had it.
 	}
 	image := id.node.disk.Clone()
@@ -327,7 +327,7 @@ func (w *watcher) noteDeclarations() {
 // found a queue there is the system's own choice, which must not shield the other initial members.
 func (c *cluster) knownLost(id ident.Node) bool {
 	n, _ := c.metadata.Node(id)
-	return n.Down && c.disks[id].damaged
+	return n.Down && c.disks[id].failed
 }
 
 func (w *watcher) checkConfig() {

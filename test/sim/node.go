@@ -36,8 +36,9 @@ type identity struct {
 	id   ident.Node
 	name string
 	node *node
-	// damaged says that the disk was emptied, corrupted or put back in time.
-	damaged bool
+	// damaged says that the disk was ever emptied, corrupted or put back in time, and
+	// failed that it has not been made whole since.
+	damaged, failed bool
 }
 
 // process is one run of a node.
@@ -93,10 +94,9 @@ func (c *cluster) start(n *node) {
 	config := c.shape.config
 	config.Name, config.Rack, config.Addr, config.Seeds = n.name, n.rack, n.name, []string{"n0", "n1", "n2"}
 	if len(c.nodes) > c.shape.nodes {
-		// The first three may all be gone by now.
-		config.Seeds = append(config.Seeds, c.nodes[c.shape.nodes-1].name, c.nodes[c.shape.nodes].name)
+		config.Seeds = namesOf(c.nodes) // The first three may all be gone by now.
 	}
-	config.Memory = c.net.Memory(n.name)
+	config.Memory = c.memory(n)
 	config.Log = slog.New(logHandler{c: c, node: n.name})
 	config.Observe = func(g *multiraft.Replica, m multiraft.Machine) multiraft.Machine { return c.watch(n, g, m) }
 	config.OnStart = func() {
@@ -109,6 +109,8 @@ func (c *cluster) start(n *node) {
 		c.exit(n, p, err)
 	}
 }
+
+func (c *cluster) memory(n *node) memnet.Memory { return c.net.Memory(fmt.Sprint(n.name, n.elsewhere)) }
 
 func (c *cluster) identify(n *node) {
 	id := n.Mesh.Self()
@@ -152,7 +154,7 @@ func (c *cluster) halt(n *node) {
 	if p.halted {
 		return
 	}
-	p.halted, c.lastHalt = true, c.Now()
+	p.halted = true
 	p.loop.Pause()
 	c.countCold(p)
 	calls := c.rand.IntN(3)
@@ -188,7 +190,7 @@ func (c *cluster) reap(n *node) {
 	if n.lostPower {
 		n.lostPower = false
 		n.disk.Crash(c.rand)
-		clear(c.net.Memory(n.name))
+		clear(c.memory(n))
 	}
 }
 

@@ -44,6 +44,9 @@ func (c *cluster) departing(n *node) bool {
 }
 
 func (c *cluster) operate() {
+	if c.calm {
+		return
+	}
 	c.counts["operator's commands"]++
 	n := pick(c, c.nodes...)
 	switch c.rand.IntN(10) {
@@ -66,7 +69,7 @@ func (c *cluster) operate() {
 }
 
 // lookAfter does, after the heal, the few things that are the operator's to do:
-// it ends maintenance, deletes what retired nodes have set aside, and sees that
+// it ends maintenance, retires machines that were scrapped together, deletes what retired nodes have set aside, and sees that
 // there are machines enough for three copies.
 func (c *cluster) lookAfter() {
 	working := c.where(func(n *node) bool { return !n.scrapped && !c.departing(n) })
@@ -76,6 +79,10 @@ func (c *cluster) lookAfter() {
 	for _, n := range c.nodes {
 		if m, _ := c.record(n); m.Maintenance {
 			c.order(meta.SetMaintenance{Selection: named(n)})
+		}
+		// When several are down at once, none is replaced unasked.
+		if m, joined := c.record(n); n.scrapped && joined && !m.Unwanted() && len(c.where(func(n *node) bool { return n.scrapped })) > 1 {
+			c.order(meta.Drain{Selection: named(n)})
 		}
 		if n.running() && c.departing(n) {
 			c.deleteSetAside(n)

@@ -187,7 +187,7 @@ func TestAForgetfulCopyAndALaggardConfirmNothing(t *testing.T) {
 				}
 				mend := s.isolate(f)
 				s.confirm(s.queue, l, 10, time.Second)
-				s.pass(rememberWithin)
+				s.pass(3 * time.Second)
 				s.kill(l)
 				s.kill(n)
 				s.replaceDisk(n, disk)

@@ -52,11 +52,10 @@ func run(seed uint64, w io.Writer, prepare func(*cluster)) Result {
 	c := newCluster(seed, w)
 	var settling time.Duration
 	err := c.play(func() {
-		s := c.chooseShape()
-		c.found(s)
+		c.found(c.chooseShape())
 		c.startWorkload()
 		prepare(c)
-		c.storm(s.storm)
+		c.storm(c.shape.storm)
 		settling = c.settle()
 	})
 	return Result{err, c.trace, c.counts, settling}
@@ -84,12 +83,16 @@ type cluster struct {
 	err     error
 }
 
+const shortOutageMax = 20 * time.Second
+
 // shape is what stays the same throughout a run.
 type shape struct {
 	nodes, racks        int
 	netDelay, diskDelay time.Duration
 	storm               time.Duration
-	config              core.Config
+	// outageMax is how long a fault may last. The longest are well past every timeout.
+	outageMax time.Duration
+	config    core.Config
 }
 
 func newCluster(seed uint64, story io.Writer) *cluster {
@@ -108,6 +111,7 @@ func (c *cluster) chooseShape() shape {
 		netDelay:  pick(c, 100*time.Microsecond, 500*time.Microsecond, 3*time.Millisecond, 20*time.Millisecond),
 		diskDelay: pick(c, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond, 30*time.Millisecond),
 		storm:     c.between(8*time.Second, 30*time.Second),
+		outageMax: pick(c, shortOutageMax, shortOutageMax, 45*time.Second, 150*time.Second),
 		config: core.Config{
 			RepairAfter:     pick(c, 2*time.Second, 5*time.Second, 15*time.Second, time.Minute),
 			Neighbours:      pick(c, 0, 4),
@@ -127,6 +131,7 @@ func (c *cluster) chooseShape() shape {
 
 // found starts the nodes, and returns when they have all joined.
 func (c *cluster) found(s shape) {
+	s.outageMax = max(s.outageMax, shortOutageMax)
 	c.shape = s
 	c.tell("%d nodes in %d racks, network %v, disks %v, repair after %v",
 		s.nodes, s.racks, s.netDelay, s.diskDelay, s.config.RepairAfter)

@@ -22,8 +22,9 @@ var (
 
 type player func(seed uint64, story io.Writer) Result
 
-func TestSeeds(t *testing.T)  { runChosenSeeds(t, Run) }
-func TestAmbush(t *testing.T) { runChosenSeeds(t, Ambush) }
+func TestSeeds(t *testing.T)    { runChosenSeeds(t, Run) }
+func TestBlackout(t *testing.T) { runChosenSeeds(t, Blackout) }
+func TestAmbush(t *testing.T)   { runChosenSeeds(t, Ambush) }
 
 func TestPartialPartitions(t *testing.T) { runChosenSeeds(t, Partial) }
 

@@ -70,7 +70,11 @@ func (p *publisher) run() {
 	case p.unanswered == 0:
 		p.publish()
 	}
-	c.After(c.between(0, p.gapMax), p.run)
+	gapMax := p.gapMax
+	if c.calm && !c.healed {
+		gapMax *= 10 // Minutes at the storm's rate would leave more than the slowest queues can pass on in five.
+	}
+	c.After(c.between(0, gapMax), p.run)
 }
 
 func (p *publisher) publish() {

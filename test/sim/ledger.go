@@ -58,6 +58,8 @@ type account struct {
 	// owed is what the learner must have, if the change in flight promotes one.
 	owed    uint64
 	addedAt map[ident.Replica]uint64
+	// forked says that a scene has had committed entries given up. Entries are no longer compared.
+	forked bool
 }
 
 type commit struct {
@@ -135,6 +137,11 @@ func (w *watcher) Apply(index uint64, data []byte) {
 		return
 	}
 	a, sum := w.account, crc32.Checksum(data, castagnoli)
+	if a.forked {
+		w.c.noteSaved(a.name, data)
+		w.Machine.Apply(index, data)
+		return
+	}
 	if known, ok := a.entries[index]; ok && known != sum {
 		w.failf("entry %d differs from what another copy applied", index)
 	} else if !ok {

@@ -61,6 +61,10 @@ Four of five voters hold every committed entry, even with one old disk. But the 
 the old disk has forgotten. With one more from a member that has already answered, it has a quorum. Michael et al. found this hole in
 Viewstamped Replication's recovery. So a replica that goes on without somebody first has the others enter a higher term. That costs one election.
 
+It still supposes that at most one disk has gone back *unnoticed*. The simulator put two of five back, with the leader away, and lost an entry of
+the metadata. No rule can help that and also start a stopped cluster with one voter missing. To the four that answer, "all five stopped" looks the same
+as "all five stopped, three ran again, and two of those were put back". We kept the start, and count those three as a majority that has failed.
+
 ## What we got wrong on the way
 
 - **"The leader has whatever was committed."** etcd's library commits on two followers while the leader's own write is unsynced. We saw that for

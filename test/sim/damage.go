@@ -77,7 +77,7 @@ func (c *cluster) awaitMending(disk *identity, before *process) {
 		case n.identity != disk && n.identity != nil, n.scrapped:
 		case n.process != before && n.running() && n.identity == disk && c.caughtUp(n):
 			c.tell("%s is whole again", n.name)
-			disk.failed = false
+			disk.failed, disk.restored = false, false
 		default:
 			c.awaitMending(disk, before)
 		}
@@ -149,13 +149,22 @@ func (c *cluster) snapshotOf(n *node) snapshot {
 
 // restorable reports whether the promises hold if a snapshot is restored now.
 func (c *cluster) restorable(s snapshot) bool {
-	return s.of != nil && s.of.node.identity == s.of && c.expendable(s.of.node)
+	if s.of == nil || s.of.node.identity != s.of || !c.expendable(s.of.node) {
+		return false
+	}
+	// Two disks that go back unnoticed, and a third copy that is away, are a majority of five.
+	return !slices.ContainsFunc(c.metadata.Records(), func(q *meta.Queue) bool {
+		_, holders := c.membership(q)
+		alsoRestored := func(id ident.Node) bool { return id != s.of.id && c.disks[id].failed && c.disks[id].restored }
+		return slices.Contains(holders, s.of.id) && slices.ContainsFunc(holders, alsoRestored)
+	})
 }
 
 // restore gives a halted node its snapshot.
 func (c *cluster) restore(s snapshot) {
 	c.tell("%s gets its disk of %v", s.of.node.name, s.takenAt)
 	c.replaceDisk(s.of.node, s.disk)
+	s.of.restored = true
 }
 
 // oldDisk copies the disk of a node, running or not, and later restarts it on the copy.
@@ -235,7 +244,8 @@ func (c *cluster) blackoutAndOldDisk() bool {
 		c.mendAfter(2*c.shape.netDelay, mend)
 		if committed && c.restorable(old) {
 			c.counts[blackoutCount]++
-			c.blackout(leader)
+			stop := pick(c, (*cluster).cutPower, (*cluster).cutPower, (*cluster).kill, (*cluster).stopInOrder)
+			c.stopAll(stop, leader, pick(c, time.Second, time.Second, c.shape.outageMax), c.shape.outageMax)
 			c.restore(old)
 		}
 	}
@@ -243,14 +253,17 @@ func (c *cluster) blackoutAndOldDisk() bool {
 	return false
 }
 
-// blackout stops every node. One returns well after the others.
+// blackout cuts the power of every node. One, unless late is nil, returns well after the others.
 func (c *cluster) blackout(late *node) {
-	stop := pick(c, (*cluster).cutPower, (*cluster).cutPower, (*cluster).kill, (*cluster).stopInOrder)
-	c.tell("every node stops, and %s will be late", late.name)
+	c.stopAll((*cluster).cutPower, late, time.Second, 10*time.Second)
+}
+
+func (c *cluster) stopAll(stop func(*cluster, *node), late *node, awayMax, lateMax time.Duration) {
+	c.tell("every node stops, and %s will be late", namesOf(listed(late)))
 	for _, n := range c.where(func(n *node) bool { return !n.halted }) {
-		away := c.between(0, pick(c, time.Second, time.Second, time.Second, c.shape.outageMax))
+		away := c.between(0, pick(c, time.Second, awayMax))
 		if n == late {
-			away = c.between(3*time.Second, max(10*time.Second, c.shape.outageMax))
+			away = c.between(3*time.Second, lateMax)
 		}
 		stop(c, n)
 		c.mendAfter(away, func() { c.start(n) })

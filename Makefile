@@ -37,11 +37,13 @@ lint:
 sim: ## the simulator: one seed with SEED=n, or a range with SEEDS=from:to; STORM=Ambush aims its faults, STORM=PartialPartitions times clients
 	$(GO) test ./test/sim -count=1 -timeout 0 -run '^Test$(or $(STORM),Seeds)$$' $(if $(SEED),-v -seed=$(SEED),-seeds=$(SEEDS))
 
-chaos: build faults ## faults on real processes, from SEED on
+chaos: build faults ## faults and hostile clients on real processes, from SEED on
 	bin/drover-lab chaos --seed $(or $(SEED),1) --runs $(RUNS)
 	bin/drover-lab chaos --seed $(or $(SEED),1) --runs $(RUNS) --faults partial # no nack, and no wait over 2 s
 	bin/drover-lab chaos --seed 10 --runs 6 --parallel 6 --duration 30s --faults stalled-disk,partition,pause # once failed
 	bin/drover-lab chaos --seed 4058 # once failed
+	bin/drover-lab abuse # every attack that once worked, at full size
+	bin/drover-lab abuse --seed $(or $(SEED),1) --runs $(RUNS)
 
 soak: build faults ## two hours, half of it without restarts
 	bin/drover-lab chaos --soak --duration 1h --seed $(or $(SEED),1) $(SOAK)

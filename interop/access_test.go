@@ -15,6 +15,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -175,6 +177,16 @@ func TestTLS(t *testing.T) {
 	c.queue("q", nil)
 	c.send("", "q", "m")
 	c.expect("q", "m")
+
+	renewed := &tls.Config{RootCAs: selfSigned(t, ip, config.TLSCert, config.TLSKey)}
+	must(t, syscall.Kill(os.Getpid(), syscall.SIGHUP))
+	eventually(t, "the new certificate is served", func() bool {
+		conn, err := amqp.DialTLS("amqps://u:p@"+config.AMQPTLS, renewed.Clone())
+		return err == nil && conn.Close() == nil
+	})
+	c.send("", "q", strings.Repeat("longer than a stranger may send ", 10_000))
+
+	trust = renewed
 	trust.MinVersion, trust.MaxVersion = tls.VersionTLS10, tls.VersionTLS11
 	if errorOf(amqp.Dial("amqp://u:p@"+config.AMQPTLS)) == nil || errorOf(amqp.DialTLS("amqps://u:p@"+config.AMQPTLS, trust)) == nil {
 		t.Error("a client got in without TLS 1.2")

@@ -13,7 +13,7 @@ import (
 
 const (
 	// legBytes is what one more queue adds to a publish, until that queue has answered.
-	legBytes = 256
+	legBytes = 512
 	// lookupBytes is charged for a question to the metadata. It stands for the leader's work too.
 	lookupBytes = 8 << 10
 	// lightBytes is what a publisher may hold without waiting behind heavier ones.

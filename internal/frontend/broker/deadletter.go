@@ -68,9 +68,9 @@ func (c *courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.S
 	if q, ok := c.b.metadata.Cached(c.vhost, to.Name); ok && q.Group == to.Group {
 		hint = q.Desired
 	}
-	c.memory.Force(2 * legBytes)
+	c.memory.Force(legBytes)
 	c.b.sessions.Queue(to.Group, hint).Of(c.vhost).Forward(m.Payload, m.BodyBytes, stamp, func(r queue.Result, err error) {
-		c.memory.Give(2 * legBytes)
+		c.memory.Give(legBytes)
 		switch err {
 		case session.ErrGone:
 			done(deadletter.Answer{Verdict: deadletter.Gone})

@@ -206,16 +206,20 @@ func (f *Forwarder) load(enough func(l letter, loadedBytes int) bool) (letters [
 			}
 			f.messages[l.position] = f.courier.Readdress(settings, m.Reason, payload)
 		}
-		letters, loadedBytes = append(letters, l), loadedBytes+int(m.Length)
+		letters, loadedBytes = append(letters, l), loadedBytes+memoryBytes(m)
 	}
 	return letters, true
 }
+
+// memoryBytes is roughly what a letter takes while it is passed on: it is read, readdressed
+// with the record of its death, and listed in the plan.
+func memoryBytes(m *queue.Message) int { return 2*int(m.Length) + 1024 }
 
 // reserve returns how many bytes of letters a round may load, or zero if it must wait.
 func (f *Forwarder) reserve() int {
 	wanted := 0
 	for _, m := range f.unfinished {
-		if wanted += max(int(m.Length), 1); wanted >= roundBytes {
+		if wanted += memoryBytes(m); wanted >= roundBytes {
 			break
 		}
 	}

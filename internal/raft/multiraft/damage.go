@@ -152,7 +152,17 @@ func (h *Host) dropUnreadable(s *wal.Stream, cause error) {
 	s.Forget()
 }
 
-// affordable cuts an append short at the first entry for which the disk has no room, and
+// keepsUp reports whether a follower has the memory for more bytes that wait for the disk.
+// Publishers are paced by a majority, so nothing else stops the slowest copy from falling
+// ever further behind. Past the bound it takes only ever smaller entries, so that quiet
+// queues stay whole, and busy ones catch up from their leaders' disks.
+func (h *Host) keepsUp(pendingBytes int64, bytes int) bool {
+	const smallBytes = 16 << 10
+	limit := h.opts.PendingBytesMax
+	return limit == 0 || pendingBytes < limit || int64(bytes) <= smallBytes>>(4*(pendingBytes-limit)/limit)
+}
+
+// affordable cuts an append short at the first entry for which there is no room, and
 // reports whether it is still worth taking. The leader sends the rest again later. The
 // metadata is exempt: it is small, and no restart, deletion or drain can do without it.
 func (r *Replica) affordable(m *raftpb.Message) bool {
@@ -161,11 +171,12 @@ func (r *Replica) affordable(m *raftpb.Message) bool {
 		bytes += len(m.Entries[i].Data)
 	}
 	room := r.host.log.Room()
-	if room.Accepts(bytes) || r.id == ident.MetaGroup {
+	accepts := func(bytes int) bool { return room.Accepts(bytes) && r.host.keepsUp(room.PendingBytes, bytes) }
+	if accepts(bytes) || r.id == ident.MetaGroup {
 		return true
 	}
 	tooLarge := func(e raftpb.Entry) bool {
-		return !room.Accepts(len(e.Data)) && !r.holds(rejoin.EntryID{Index: e.Index, Term: e.Term})
+		return !accepts(len(e.Data)) && !r.holds(rejoin.EntryID{Index: e.Index, Term: e.Term})
 	}
 	if i := slices.IndexFunc(m.Entries, tooLarge); i >= 0 {
 		m.Entries = m.Entries[:i]

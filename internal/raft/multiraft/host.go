@@ -86,7 +86,9 @@ type Options struct {
 	Cold            *cold.Store
 	// Transfer has the options that are the node's. The host fills in the rest.
 	Transfer transfer.Options
-	Log      *slog.Logger
+	// PendingBytesMax is how much may wait for the disk before a follower refuses large appends. Zero is no bound.
+	PendingBytesMax int64
+	Log             *slog.Logger
 }
 
 // Stats count what a host has done in this run.

@@ -20,6 +20,8 @@ const (
 type Room struct {
 	// FreeBytes is what the disk has free, less the writes that are pending.
 	FreeBytes int64
+	// PendingBytes are those writes, which are held in memory.
+	PendingBytes int64
 	// AboveLowBytes is how much can be written before the disk is Low. It is 0 while it is.
 	AboveLowBytes int64
 	// Low begins under 1 GiB or 5% free, whichever is less, and ends an eighth above that.
@@ -66,7 +68,7 @@ func segmentBytesFor(diskBytes int64) int {
 // Room returns how much room there is now.
 func (l *Log) Room() Room {
 	size := int64(l.options.SegmentBytes)
-	r := Room{FreeBytes: max(0, l.freeBytes()-l.stats.PendingBytes), segmentBytes: size}
+	r := Room{FreeBytes: max(0, l.freeBytes()-l.stats.PendingBytes), PendingBytes: l.stats.PendingBytes, segmentBytes: size}
 	r.Low = l.space.low || r.FreeBytes < l.LowMarkBytes()
 	if !r.Low {
 		r.AboveLowBytes = r.FreeBytes - l.LowMarkBytes()

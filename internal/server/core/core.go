@@ -199,7 +199,7 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 		OnUnreadable:    c.damageFound,
 		Holders:         c.holders,
 		EraNotice:       steward.EraNotice,
-		CheckpointBytes: cfg.CheckpointBytes, Log: cfg.Log,
+		CheckpointBytes: cfg.CheckpointBytes, PendingBytesMax: cfg.Plan.Logging, Log: cfg.Log,
 		Volatile: c.Queues.Volatile,
 		Cold:     c.Cold,
 		Transfer: transfer.Options{Departing: c.departing, HasRoom: c.hasRoom, ChunkBlocks: cfg.ChunkBlocks},

@@ -14,6 +14,8 @@ type MemoryPlan struct {
 	// Sending is what is on its way to queues. Each byte of it is copied about six
 	// times, on three nodes, and is ahead of everybody's next confirm.
 	Sending int64
+	// Logging is what waits for the disk before a follower refuses large appends.
+	Logging int64
 	// Reading is bodies that leaders have read from disk, and Receiving is
 	// deliveries that wait for a client.
 	Reading, Receiving int64
@@ -29,6 +31,7 @@ func PlanMemory(limitBytes int64) MemoryPlan {
 		Standing:  limitBytes / 8,
 		FanOut:    min(limitBytes/48, 512<<20),
 		Sending:   min(limitBytes/48, 64<<20),
+		Logging:   limitBytes / 16,
 		Reading:   min(limitBytes/48, 64<<20),
 		Receiving: limitBytes / 12,
 		Catalog:   limitBytes / 4,

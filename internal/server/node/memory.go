@@ -57,12 +57,15 @@ func paceCollector(ctx context.Context) {
 // In percent of the memory limit:
 const (
 	// collectorPercent is what Go's collector keeps the process under, however often it has
-	// to run. The rest is for the program's code, sockets' buffers and the page cache.
+	// to run. The rest is for sockets' buffers and the page cache.
 	collectorPercent = 80
 	// The alarm starts when alarmPercent is live, and ends under clearPercent.
 	alarmPercent = 65
 	clearPercent = 60
 )
+
+// programBytes is the resident part of the executable, which the collector does not count.
+const programBytes = 24 << 20
 
 // limitMemory tells the collector the limit, and returns it. Zero asks for the default.
 func limitMemory(limitBytes int64) int64 {
@@ -73,7 +76,7 @@ func limitMemory(limitBytes int64) int64 {
 		}
 	}
 	given := debug.SetMemoryLimit(-1) // by GOMEMLIMIT, if at all
-	debug.SetMemoryLimit(min(given, limitBytes*collectorPercent/100))
+	debug.SetMemoryLimit(min(given, limitBytes*collectorPercent/100-programBytes))
 	return min(given, limitBytes)
 }
 

@@ -82,12 +82,17 @@ func ParseContentHeader(payload []byte) (bodyBytes uint64, h Header, err *Error)
 
 // AppendContent appends the frames that follow a method which carries a message.
 func AppendContent(b []byte, channel uint16, h Header, body []byte, frameBytesMax int) []byte {
-	b, start := beginFrame(b, FrameHeader, channel)
-	b = be.AppendUint64(append(b, 0, classBasic, 0, 0), uint64(len(body)))
-	b = endFrame(append(b, h...), start)
+	b = AppendContentHeader(b, channel, h, len(body))
 	for len(body) > 0 {
 		n := min(len(body), frameBytesMax-FrameOverhead)
 		b, body = AppendFrame(b, FrameBody, channel, body[:n]), body[n:]
 	}
 	return b
+}
+
+// AppendContentHeader appends the first of those frames.
+func AppendContentHeader(b []byte, channel uint16, h Header, bodyBytes int) []byte {
+	b, start := beginFrame(b, FrameHeader, channel)
+	b = be.AppendUint64(append(b, 0, classBasic, 0, 0), uint64(bodyBytes))
+	return endFrame(append(b, h...), start)
 }

@@ -11,6 +11,8 @@
 //	tenant over its share                     1 × limit       2 × limit
 //	tenant under its share                    3 × limit       always
 //
+// A tenant's first heavy holder is admitted up to 2 × limit too, or light ones could starve it.
+//
 // So a flood stops its own holder first and its own tenant next, however many
 // holders the tenant opens. One tenant can take the account to twice its limit and
 // one request; many together, to about three times. The size of a request plays no
@@ -44,6 +46,7 @@ type Account struct {
 }
 
 type tenant struct {
+	heavyHolders int64
 	held         int64
 	light, heavy list.List     // of waiting *Holder
 	place        *list.Element // in the account's line, or nil
@@ -84,10 +87,13 @@ func (a *Account) admits(t *tenant, light bool) bool {
 		return true
 	}
 	underShare := t.held < a.limit/a.active
-	if light {
+	switch {
+	case light:
 		return underShare || a.held < 2*a.limit
+	case underShare:
+		return a.held < 3*a.limit
 	}
-	return underShare && a.held < 3*a.limit
+	return t.heavyHolders == 0 && a.held < 2*a.limit
 }
 
 // admitWaiters restores the invariant. A tenant that is served goes to the back of the line.
@@ -141,13 +147,17 @@ func (h *Holder) Take(n int64) bool {
 // Force takes n whatever the account holds, for a cost that is known only once it is incurred.
 func (h *Holder) Force(n int64) {
 	a, t := h.account, h.tenant
-	wasActive := t.held > 0
+	wasActive, wasLight := t.held > 0, h.isLight(0)
 	h.held, t.held, a.held = h.held+n, t.held+n, a.held+n
-	if isActive := t.held > 0; isActive && !wasActive {
-		a.active++
-	} else if wasActive && !isActive {
-		a.active--
+	a.active += count(t.held > 0) - count(wasActive)
+	t.heavyHolders += count(wasLight) - count(h.isLight(0))
+}
+
+func count(b bool) int64 {
+	if b {
+		return 1
 	}
+	return 0
 }
 
 // Wait follows a Take that failed. Once the holder is admitted, n is taken for it and

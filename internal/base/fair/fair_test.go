@@ -31,6 +31,16 @@ func TestAFloodStopsItsHolderThenItsTenant(t *testing.T) {
 	}
 }
 
+func TestLightHoldersCannotStarveAHeavyOne(t *testing.T) {
+	a := NewAccount(limit, light)
+	for a.Held() < limit+limit/2 {
+		holder(a, "busy").Take(light)
+	}
+	if !holder(a, "busy").Take(100) || holder(a, "busy").Take(100) {
+		t.Fatal("exactly one heavy holder should have been admitted")
+	}
+}
+
 func TestTenantsTakeTurns(t *testing.T) {
 	a := NewAccount(limit, light)
 	current := holder(a, "hostile")

@@ -244,6 +244,7 @@ func (pb *publisher) dispatch(p *publish) bool {
 	if route.ByName {
 		pb.dispatchByName(p, view(key), route.Queues)
 	}
+	p.moreKeys = nil       // They can take as much as the message.
 	pb.charge(p, p.legs-1) // One leg is dispatch's own.
 	return true
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -16,10 +17,15 @@ const (
 	writeNowBytes = 8 << 10
 	// writeTimeout is how long a client may take to accept that much.
 	writeTimeout = time.Minute
+	// stuckAfter is when output that the writer has not taken is expected to stay for long.
+	stuckAfter = 100 * time.Millisecond
 )
 
 // The collector empties a pool often, so a new buffer starts at its working size.
-var writeBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, writeBytes+writeBytes/4)) }}
+var (
+	writeBuffers      = sync.Pool{New: func() any { return new(make([]byte, 0, writeBytes+writeBytes/4)) }}
+	smallWriteBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, writeNowBytes)) }}
+)
 
 type outputKind uint8
 
@@ -56,14 +62,21 @@ func (o *output) appendTo(b []byte, frameBytesMax int) []byte {
 	if o.kind == outAck || o.kind == outNack {
 		return amqp.AppendConfirm(b, o.channel, o.tag, o.kind == outAck, o.multiple)
 	}
-	exchange, key, header, body := o.message.Parts()
-	if o.kind == outDelivery {
-		b = amqp.AppendDeliver(b, o.channel, o.consumerTag, o.tag, o.redelivered, exchange, key)
-	} else if o.kind == outMethod {
-		b = amqp.AppendMethod(b, o.channel, o.method)
-	}
+	b = o.appendMethod(b)
 	if o.message != nil {
+		_, _, header, body := o.message.Parts()
 		b = amqp.AppendContent(b, o.channel, header, body, frameBytesMax)
+	}
+	return b
+}
+
+func (o *output) appendMethod(b []byte) []byte {
+	switch o.kind {
+	case outDelivery:
+		exchange, key, _, _ := o.message.Parts()
+		return amqp.AppendDeliver(b, o.channel, o.consumerTag, o.tag, o.redelivered, exchange, key)
+	case outMethod:
+		return amqp.AppendMethod(b, o.channel, o.method)
 	}
 	return b
 }
@@ -72,9 +85,10 @@ func (o *output) appendTo(b []byte, frameBytesMax int) []byte {
 type outbox struct {
 	wake chan struct{}
 
-	mu      sync.Mutex
-	waiting *batch[output]
-	closed  bool
+	mu           sync.Mutex
+	waiting      *batch[output]
+	waitingSince time.Time
+	closed       bool
 	// writing is held by whoever uses the socket: the writer, or briefly the loop.
 	writing sync.Mutex
 	// sentBytes is how much of the waiting batch the loop has already written.
@@ -135,13 +149,26 @@ func (o *outbox) put(b *batch[output]) bool {
 	case o.closed:
 		return false
 	case o.waiting == nil:
-		o.waiting = b
+		o.waiting, o.waitingSince = b, time.Now()
 		signal(o.wake)
 	default:
+		if time.Since(o.waitingSince) > stuckAfter {
+			detach(b.items)
+		}
 		o.waiting.items = append(o.waiting.items, b.items...)
 		outputBatches.put(b)
 	}
 	return true
+}
+
+// detach gives small messages their own memory. One that is part of a peer's frame keeps
+// all of that frame alive, which is far more than it was charged for.
+func detach(outputs []output) {
+	for i := range outputs {
+		if m := outputs[i].message; len(m) < writeBytes {
+			outputs[i].message = slices.Clone(m)
+		}
+	}
 }
 
 func (o *outbox) take(last bool) *batch[output] {
@@ -207,34 +234,69 @@ func costOf(outputs []output) (n int64) {
 
 // writeBatch reports whether the connection is still open.
 func (c *conn) writeBatch(b *batch[output]) (open bool) {
-	buffer := writeBuffers.Get().(*[]byte)
+	pool := &writeBuffers
+	if isSmall(b.items) {
+		pool = &smallWriteBuffers // A writer keeps its buffer for as long as the client does not read.
+	}
+	buffer := pool.Get().(*[]byte)
 	open = true
 	for rest := b.items; len(rest) > 0 && open; {
-		n, encoded := 0, (*buffer)[:0]
-		for ; n < len(rest) && len(encoded) < writeBytes; n++ {
-			encoded = rest[n].appendTo(encoded, c.terms.frameBytesMax)
+		var n int
+		if len(rest[0].message) > 2*writeBytes {
+			n, open = 1, c.writeLarge(&rest[0], buffer)
+		} else {
+			n, open = c.writeSome(rest, buffer)
 		}
-		if cap(encoded) <= 4*writeBytes { // one that a large message has stretched is not kept
-			*buffer = encoded
+		if open {
+			c.notePassed(rest[:n])
 		}
-		sent := min(c.outbox.sentBytes, len(encoded))
-		c.outbox.sentBytes -= sent
-		if open = c.writeAll(encoded[sent:]); open {
-			if list := c.passedIn(rest[:n]); list != nil {
-				c.loop.Post(list.tell)
-			}
+		if last := &rest[n-1]; open && last.kind == outEnd {
+			open = false
+			c.sock.Close() // unlike abort, this ends TLS in good order
 		}
-		rest = rest[n:]
+		c.budget.add(-costOf(rest[:n]))
+		clear(rest[:n]) // They are no longer charged to anybody.
+		if rest = rest[n:]; !open {
+			c.budget.add(-costOf(rest))
+		}
 	}
-	if open && b.items[len(b.items)-1].kind == outEnd {
-		open = false
-		c.sock.Close() // unlike abort, this ends TLS in good order
-	}
-	c.budget.add(-costOf(b.items))
-	c.timeWrite(b)
-	writeBuffers.Put(buffer)
+	pool.Put(buffer)
 	outputBatches.put(b)
 	return open
+}
+
+// writeSome writes the first n outputs together.
+func (c *conn) writeSome(outputs []output, buffer *[]byte) (n int, open bool) {
+	encoded := (*buffer)[:0]
+	for ; n < len(outputs) && len(encoded) < writeBytes && len(outputs[n].message) <= 2*writeBytes; n++ {
+		encoded = outputs[n].appendTo(encoded, c.terms.frameBytesMax)
+	}
+	*buffer = encoded
+	sent := min(c.outbox.sentBytes, len(encoded))
+	c.outbox.sentBytes -= sent
+	return n, c.writeAll(encoded[sent:])
+}
+
+// writeLarge writes a message a frame at a time, so that it is not held twice.
+func (c *conn) writeLarge(o *output, buffer *[]byte) (open bool) {
+	_, _, header, body := o.message.Parts()
+	encoded := amqp.AppendContentHeader(o.appendMethod((*buffer)[:0]), o.channel, header, len(body))
+	for part := range slices.Chunk(body, c.terms.frameBytesMax-amqp.FrameOverhead) {
+		if encoded = amqp.AppendFrame(encoded, amqp.FrameBody, o.channel, part); len(encoded) < writeBytes {
+			continue
+		}
+		if !c.writeAll(encoded) {
+			return false
+		}
+		encoded = encoded[:0]
+	}
+	return c.writeAll(encoded)
+}
+
+func (c *conn) notePassed(written []output) {
+	if list := c.passedIn(written); list != nil {
+		c.loop.Post(list.tell)
+	}
 }
 
 func (c *conn) writeAll(b []byte) bool {

@@ -14,7 +14,8 @@ type MemoryPlan struct {
 	// Sending is what is on its way to queues. Each byte of it is copied about six
 	// times, on three nodes, and is ahead of everybody's next confirm.
 	Sending int64
-	// Logging is what waits for the disk before a follower refuses large appends.
+	// Logging is what waits for the disk before a follower refuses large appends. It is a
+	// last resort: to catch up afterwards costs more than to have taken them.
 	Logging int64
 	// Reading is bodies that leaders have read from disk, and Receiving is
 	// deliveries that wait for a client.
@@ -27,12 +28,12 @@ type MemoryPlan struct {
 // A limit of zero gives the zero plan, in which each part has its default.
 func PlanMemory(limitBytes int64) MemoryPlan {
 	return MemoryPlan{
-		Incoming:  min(limitBytes/12, 1<<30),
+		Incoming:  min(limitBytes/16, 1<<30),
 		Standing:  limitBytes / 8,
-		FanOut:    min(limitBytes/48, 512<<20),
-		Sending:   min(limitBytes/48, 64<<20),
-		Logging:   limitBytes / 16,
-		Reading:   min(limitBytes/48, 64<<20),
+		FanOut:    min(limitBytes/64, 128<<20),
+		Sending:   min(limitBytes/128, 24<<20),
+		Logging:   limitBytes / 4,
+		Reading:   min(limitBytes/64, 64<<20),
 		Receiving: limitBytes / 12,
 		Catalog:   limitBytes / 4,
 	}

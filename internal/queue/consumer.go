@@ -142,10 +142,8 @@ func (q *Queue) giveBack(s *Session, commands []byte) {
 func (q *Queue) withhold(s *Session, c *Command) {
 	if con := s.consumer(c.Consumer); con != nil {
 		con.prefetch = Paused
-		for d := range s.Deliveries(c.N) {
-			if d.Consumer == con.id {
-				con.windowUsed -= min(Cost(int(d.Length)), con.windowUsed)
-			}
+		for d := range s.deliveriesTo(con.id, c.N) {
+			con.windowUsed -= min(Cost(int(d.Length)), con.windowUsed)
 		}
 	}
 	q.recall(s, c)
@@ -157,9 +155,8 @@ func (q *Queue) recall(s *Session, c *Command) {
 	if c.Verb == Release {
 		after = 0
 	}
-	for d := range s.Deliveries(after) {
+	for d := range s.deliveriesTo(c.Consumer, after) {
 		switch {
-		case d.Consumer != c.Consumer:
 		case d.Number > seen && q.streak.includes(s, d):
 			q.putBack(q.takeBack(s, d))
 		case d.Number > seen:
@@ -200,9 +197,7 @@ func (q *Queue) timeOut(s *Session, late *Delivery) {
 	}
 	q.unsubscribe(s, id)
 	s.TimedOut = append(s.TimedOut, id)
-	for d := range s.Deliveries(0) {
-		if d.Consumer == id {
-			q.settle(s, d, Requeue)
-		}
+	for d := range s.deliveriesTo(id, 0) {
+		q.settle(s, d, Requeue)
 	}
 }

@@ -27,7 +27,8 @@ type Session struct {
 
 	lastDelivery uint64
 	held         ledger
-	consumers    []*consumer // by id
+	consumers    []*consumer    // by id
+	byConsumer   *consumerIndex // nil unless it is worth having
 }
 
 // Busy reports whether the gateway's death would call for a Fence.

@@ -69,6 +69,16 @@ func (ch *Channel) Admit(done func(*amqp.Error)) {
 	})
 }
 
+// consumersMax bounds one queue's consumers on one node. Each message costs a pass over them.
+const consumersMax = 8192
+
+func (ch *Channel) admitConsumer(q *meta.Queue) *amqp.Error {
+	if ch.b.handle(q).Consumers() >= consumersMax {
+		return amqp.Errorf(amqp.PreconditionFailed, "queue '%s' in vhost '%s' has %d consumers on this node, which is the limit", q.Name, q.VHost, consumersMax)
+	}
+	return ch.stand(consumerBytes, "consumer")
+}
+
 func (ch *Channel) stand(bytes int64, what string) *amqp.Error {
 	err := ch.conn.stand(bytes, what)
 	if err == nil {

@@ -63,7 +63,7 @@ func (ch *Channel) subscription(c Consume, done answer[string]) attempt {
 			done.refuse(errClosed)
 			return
 		}
-		if err := ch.stand(consumerBytes, "consumer"); err != nil {
+		if err := ch.admitConsumer(q); err != nil {
 			done.refuse(err)
 			return
 		}

@@ -21,6 +21,8 @@ type channel struct {
 	id     uint16
 	state  channelState
 	broker brokerChannel // nil once closed
+	// closing is the broker's side of a failed channel, until its deliveries are written: see backedUp.
+	closing brokerChannel
 
 	busy           bool          // the broker is working on a method
 	lastID         amqp.MethodID // of the last publish or settlement: the likely cause of a failure
@@ -215,6 +217,9 @@ func (ch *channel) fits(m amqp.Message) bool {
 
 // passed hears from the writer.
 func (ch *channel) passed(tag uint64) {
+	if tag >= ch.sentTag {
+		ch.closeBroker()
+	}
 	// The writer's news can arrive after that of a later write by the loop.
 	if ch.broker == nil || tag < ch.passedTag {
 		return
@@ -253,9 +258,9 @@ func (ch *channel) fail(err *amqp.Error, cause amqp.MethodID) {
 	if ch.conn.state != connLeaving {
 		ch.send(&amqp.ChannelClose{Code: err.Code, Text: err.Text, Cause: cause})
 	}
-	if b := ch.broker; b != nil {
-		ch.broker = nil
-		ch.conn.loop.Defer(func() { b.Close(nil) })
+	ch.broker, ch.closing = nil, ch.broker
+	if ch.passedTag >= ch.sentTag || !ch.conn.backedUp() {
+		ch.closeBroker()
 	}
 	if ch.state == channelLeaving {
 		ch.confirmLeaving()
@@ -263,6 +268,13 @@ func (ch *channel) fail(err *amqp.Error, cause amqp.MethodID) {
 	}
 	ch.state = channelFailed
 	ch.resumeLater()
+}
+
+func (ch *channel) closeBroker() {
+	if b := ch.closing; b != nil {
+		ch.closing = nil
+		ch.conn.loop.Defer(func() { b.Close(nil) })
+	}
 }
 
 // awaitCloseOk ignores what the client sent before it saw our close.

@@ -50,14 +50,16 @@ type conn struct {
 	// heldReason is set while blockedChannels is not zero.
 	heldReason atomic.Pointer[string]
 
-	budget       budget
-	outbox       outbox
-	channelCount atomic.Int32
-	vhostBlocked atomic.Pointer[string]
+	budget         budget
+	outbox         outbox
+	channelCount   atomic.Int32
+	unwrittenBytes atomic.Int64 // of deliveries
+	vhostBlocked   atomic.Pointer[string]
 
 	// The rest belongs to the loop.
 	state           connState
 	broker          brokerConn // nil once released
+	closeBroker     func()     // set while its close is put off
 	channels        map[uint16]*channel
 	unanswered      int         // publishes and methods that the broker has
 	eviction        *amqp.Error // what to close with
@@ -318,6 +320,7 @@ func (c *conn) end() {
 		c.enter(connEnded, c.abort)
 		c.release(nil)
 	}
+	c.finishRelease()
 	if c.ctx.Err() != nil {
 		c.timer.Stop()
 	}
@@ -336,8 +339,23 @@ func (c *conn) release(done func()) {
 	if c.eviction != nil {
 		closeBroker = b.Evict // our doing must not count against a delivery limit
 	}
-	c.loop.Defer(func() { closeBroker(done) }) // we may be inside one of its callbacks
+	c.closeBroker = func() { closeBroker(done) }
+	if c.state != connFailed || !c.backedUp() {
+		c.finishRelease()
+	}
 }
+
+func (c *conn) finishRelease() {
+	if c.closeBroker != nil {
+		c.loop.Defer(c.closeBroker) // we may be inside one of its callbacks
+		c.closeBroker = nil
+	}
+}
+
+// backedUp reports whether many deliveries wait for the socket. The broker stops counting them
+// when it is closed, so a failure then leaves it open until they are written. Otherwise a client
+// could pile them up without bound. It cannot have heard of the failure before that.
+func (c *conn) backedUp() bool { return c.unwrittenBytes.Load() > lightBytes }
 
 // blockedReason says why publishes are being held back, or is nil. Any goroutine may ask.
 func (c *conn) blockedReason() *string {
@@ -387,6 +405,9 @@ func (c *conn) push(o output) {
 		c.outputs = outputBatches.get()
 	}
 	c.outputs.items = append(c.outputs.items, o)
+	if o.passTo != nil {
+		c.unwrittenBytes.Add(int64(len(o.message)))
+	}
 	c.flushLater()
 }
 

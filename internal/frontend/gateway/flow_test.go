@@ -226,6 +226,17 @@ func TestClientThatDoesNotReadIsStopped(t *testing.T) {
 	}
 }
 
+func TestClientThatPinsMemoryIsShed(t *testing.T) {
+	const budget = 1 << 20
+	r := newRig(t, Options{NodeBytesMax: budget, PinTimeout: 100 * time.Millisecond})
+	hoarder, other := r.open(), r.open()
+	hoarder.write(methods(1, &amqp.BasicPublish{}), contentHeader(1, 4*budget, "\x00\x00"))
+	eventually(t, "the message is charged", func() bool { return r.Stats().HeldBytes >= 4*budget })
+	go other.Write(publish(1, "q", budget))
+	hoarder.expectRefusal(amqp.ResourceError)
+	other.expect(&amqp.BasicAck{DeliveryTag: 1})
+}
+
 func TestSilentClientIsDropped(t *testing.T) {
 	t.Parallel()
 	c := newRig(t, Options{}).openTuned(&amqp.ConnectionTuneOk{Heartbeat: 1})

@@ -324,6 +324,7 @@ func (c *conn) passedIn(written []output) (list passedList) {
 			continue
 		}
 		delivered++
+		c.unwrittenBytes.Add(-int64(len(o.message)))
 		if last := len(list) - 1; last >= 0 && list[last].channel == o.passTo {
 			list[last].tag = o.tag
 		} else {

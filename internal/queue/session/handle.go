@@ -76,6 +76,14 @@ func (q *Queue) Consume(o ConsumeOptions, to Receiver, done func(error)) *Consum
 	return c
 }
 
+// Consumers counts the queue's consumers on this node.
+func (q *Queue) Consumers() int {
+	if s := q.client.sessions[q.group]; s != nil {
+		return len(s.consumers)
+	}
+	return 0
+}
+
 // Get takes one message, or gives nil if none is ready. The delivery needs
 // Passed and, unless autoAck, Settle, like any other. After abandon, done is
 // not called and the message stays in its place.

@@ -1,5 +1,9 @@
 package session
 
+import (
+	"math/bits"
+)
+
 // ring is a line of pending commands that reuses its memory.
 type ring struct {
 	slots     []pending // their number is a power of two
@@ -10,13 +14,18 @@ func (r *ring) at(i int) *pending { return &r.slots[(r.head+i)&(len(r.slots)-1)]
 
 func (r *ring) push(p pending) {
 	if r.len == len(r.slots) {
-		slots := make([]pending, max(2*r.len, 1))
-		n := copy(slots, r.slots[r.head:])
-		copy(slots[n:], r.slots[:r.head])
-		r.slots, r.head = slots, 0
+		r.resize(max(2*r.len, 1))
 	}
 	*r.at(r.len) = p
 	r.len++
+}
+
+func (r *ring) resize(size int) {
+	slots := make([]pending, size)
+	for i := range r.len {
+		slots[i] = *r.at(i)
+	}
+	r.slots, r.head = slots, 0
 }
 
 func (r *ring) pop() pending {
@@ -32,5 +41,7 @@ func (r *ring) pop() pending {
 func (r *ring) shrink() {
 	if r.len == 0 && len(r.slots) > 4 {
 		*r = ring{}
+	} else if len(r.slots) > 16 && r.len < len(r.slots)/4 {
+		r.resize(2 << bits.Len(uint(r.len)))
 	}
 }

@@ -25,6 +25,7 @@ Figures in these files belong to the commit of their day. The current ones are i
 | [relays](relays.md) | going around a broken link; overturns "a one-way link looks like a failure", and the 15 s of `/readyz` in [cut-off-nodes](cut-off-nodes.md) |
 | [cut-off-nodes](cut-off-nodes.md) | when a node should let its clients go |
 | [gateway](gateway.md), [transport](transport.md) | what a connection and a frame cost |
+| [limits](limits.md) | one kind of account for all that a client can cost; overturns "back-pressure is one number" in [gateway](gateway.md) |
 | [cpu](cpu.md) | waking threads, and fresh memory |
 | [polling](polling.md) | one thread reads all the peers, in rounds |
 

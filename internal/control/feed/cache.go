@@ -9,7 +9,9 @@ import (
 )
 
 const (
-	cachedMax = 1 << 17
+	// The cache outlives the queues in it, so the metadata's bound on them is none on it.
+	cachedMax              = 1 << 17
+	cachedArgumentBytesMax = 64 << 20
 	// locateTimeout is short because a session has other nodes to try meanwhile.
 	locateTimeout = time.Second
 )
@@ -18,13 +20,15 @@ const (
 // current, and nobody has to: a deleted queue is sealed in its own log, and a
 // moved one is looked for again.
 type cache struct {
-	byName  map[meta.Name]*cached
-	byGroup map[ident.Group]*cached
-	oldest  []ident.Group // in order of arrival; some are forgotten already
+	byName        map[meta.Name]*cached
+	byGroup       map[ident.Group]*cached
+	oldest        []ident.Group // in order of arrival; some are forgotten already
+	argumentBytes int64
 }
 
 type cached struct {
-	record *meta.Queue
+	record        *meta.Queue
+	argumentBytes int64
 	// tried says that Locate has given out this record's nodes, so that whoever
 	// asks again did not find the group there.
 	tried bool
@@ -40,24 +44,26 @@ func (c *Client) remember(q *meta.Queue) {
 		}
 		c.Forget(old.record.Group)
 	}
-	if len(c.oldest) >= cachedMax {
+	for len(c.oldest) >= cachedMax || c.argumentBytes > cachedArgumentBytesMax {
 		c.Forget(c.oldest[0])
 		c.oldest = c.oldest[1:]
 	}
-	entry := &cached{record: q}
+	entry := &cached{record: q, argumentBytes: q.Args.MemoryBytes()}
+	c.argumentBytes += entry.argumentBytes
 	c.byName[nameOf(q)], c.byGroup[q.Group] = entry, entry
 	c.oldest = append(c.oldest, q.Group)
 }
 
 func (c *Client) refreshCached(q *meta.Queue) {
 	if entry := c.byGroup[q.Group]; entry != nil && entry.record.Revision < q.Revision {
-		*entry = cached{record: q}
+		entry.record, entry.tried = q, false
 	}
 }
 
 // Forget drops a queue from the cache.
 func (c *Client) Forget(g ident.Group) {
 	if entry := c.byGroup[g]; entry != nil {
+		c.argumentBytes -= entry.argumentBytes
 		delete(c.byGroup, g)
 		delete(c.byName, nameOf(entry.record))
 	}

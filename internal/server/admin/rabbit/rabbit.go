@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
 	"github.com/drover-mq/drover/internal/server/admin/ask"
@@ -199,7 +200,7 @@ func readPaging(r *http.Request) (p paging, err error) {
 		return p, badRequest("page_size must be from 1 to %d", pageSizeMax)
 	}
 	if p.text = r.URL.Query().Get("name"); web.Flag(r, "use_regex") {
-		if p.pattern, err = regexp.Compile(p.text); err != nil {
+		if p.pattern, _, err = auth.CompilePattern(p.text); err != nil {
 			return p, badRequest("name: %v", err)
 		}
 		p.text, _ = p.pattern.LiteralPrefix()

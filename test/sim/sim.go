@@ -126,6 +126,9 @@ func (c *cluster) chooseShape() shape {
 			ChunkBlocks: pick(c, 1, 3, 32),
 		},
 	}
+	// With little memory, publishes and deliveries often have to wait for their turn.
+	s.config.Plan = core.PlanMemory([]int64{0, 64 << 10, 1 << 20}[s.storm%3])
+	s.config.Plan.Catalog = 0 // Clients expect every declaration to succeed.
 	return s
 }
 

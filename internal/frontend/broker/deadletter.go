@@ -9,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
@@ -35,11 +36,14 @@ type courier struct {
 	vhost, queue string
 	// memory counts the letters that are on their way, against the brake of later rounds.
 	memory fair.Holder
+	// plannedBytes is the part of memory that is for a round which has yet to be sent.
+	plannedBytes int64
+	planEnds     *loop.Timer
 }
 
 // Courier returns what carries the dead letters of q.
 func (b *Broker) Courier(q *meta.Queue) deadletter.Courier {
-	return &courier{b, q.VHost, q.Name, b.brakes.memory.Holder(q.VHost)}
+	return &courier{b: b, vhost: q.VHost, queue: q.Name, memory: b.brakes.memory.Holder(q.VHost)}
 }
 
 func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte) deadletter.Message {
@@ -57,6 +61,23 @@ func (c *courier) Route(messages []deadletter.Message, copiesMax int, done func(
 	s.try()
 }
 
+// notePlan charges for a round's further copies until they are sent. The plan is committed in
+// between, and any number of queues could be routed meanwhile. It may never be sent at all.
+func (c *courier) notePlan(copies int) {
+	if copies <= 0 {
+		return
+	}
+	c.plannedBytes += int64(copies) * legBytes
+	c.memory.Force(int64(copies) * legBytes)
+	c.planEnds.Stop()
+	c.planEnds = c.b.loop.After(time.Second, c.forgetPlan)
+}
+
+func (c *courier) forgetPlan() {
+	c.memory.Give(c.plannedBytes)
+	c.plannedBytes = 0
+}
+
 func (c *courier) Multiply(m deadletter.Message, targets int) deadletter.Message {
 	payload := amqp.Message(m.Payload)
 	m.Payload = payload.WithHeader(payload.Header().WithField(copiesHeader, int64(m.Copies*targets)))
@@ -69,6 +90,10 @@ func (c *courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.S
 		hint = q.Desired
 	}
 	c.memory.Force(legBytes)
+	if c.planEnds.Pending() { // The whole round is sent in this turn.
+		c.planEnds.Stop()
+		c.b.loop.Defer(c.forgetPlan)
+	}
 	c.b.sessions.Queue(to.Group, hint).Of(c.vhost).Forward(m.Payload, m.BodyBytes, stamp, func(r queue.Result, err error) {
 		c.memory.Give(legBytes)
 		switch err {

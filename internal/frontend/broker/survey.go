@@ -13,9 +13,6 @@ import (
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 )
 
-// planLasts is longer than a busy node takes to commit a round's plan.
-const planLasts = time.Second
-
 // A survey routes a round of dead letters by the bindings of one instant. If an
 // earlier letter could see older bindings than a later one, it could be kept for
 // want of a route while the later one went ahead.
@@ -61,7 +58,7 @@ func (s *survey) try() {
 	s.brake.noteWork(s.steps + copies*legSteps)
 	switch {
 	case s.wantedExchange == "" && len(s.wantedQueues) == 0:
-		s.noteCopies(copies - len(routes))
+		s.notePlan(copies - len(routes))
 		s.done(routes)
 	case s.b.loop.Now() >= s.deadline:
 		s.done(nil)
@@ -69,15 +66,6 @@ func (s *survey) try() {
 		s.lease(s.wantedExchange)
 	default:
 		s.lookUp(s.wantedQueues)
-	}
-}
-
-// noteCopies charges for a round's further copies until they are sent, and charged for that.
-// The plan is committed in between, and any number of queues could be routed meanwhile.
-func (s *survey) noteCopies(n int) {
-	if bytes := int64(n) * legBytes; bytes > 0 {
-		s.brake.memory.Force(bytes)
-		s.b.loop.After(planLasts, func() { s.brake.memory.Give(bytes) })
 	}
 }
 

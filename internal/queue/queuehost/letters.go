@@ -63,7 +63,7 @@ func (t *letters) Release() {
 		return
 	}
 	if t.leader.host.letters.Spent() {
-		t.bodies.indexes, t.bodies.entries = nil, nil
+		t.bodies.drop()
 	}
 	t.memory.Reset()
 }

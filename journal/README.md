@@ -36,6 +36,8 @@ Figures in these files belong to the commit of their day. The current ones are i
 | [crash-recovery](crash-recovery.md) | telling a tear from corruption |
 | [rejoining](rejoining.md) | evidence instead of a timer, and the outage that each design costs |
 | [old-disks](old-disks.md) | telling an old disk from a crash; its wait, its loans and its setting aside are overturned by [rejoining](rejoining.md) |
+| [repair-by-the-record](repair-by-the-record.md) | damage costs only what it hits; overturns setting the whole disk aside in [crash-recovery](crash-recovery.md) |
+| [full-disks](full-disks.md) | spare files, retried writes and slow disks; overturns "a failed sync stops the node" |
 | [recovery](recovery.md) | going on from a minority |
 | [dead-letters](dead-letters.md) | dead letters that arrive once; overturns the documented limit that they may come twice |
 | [queue-time](queue-time.md) | a clock for TTLs that nobody can set |

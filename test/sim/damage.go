@@ -86,7 +86,7 @@ func (c *cluster) awaitMending(disk *identity, before *process) {
 
 // caughtUp reports whether n has every replica that it should, and is sure of each.
 func (c *cluster) caughtUp(n *node) bool {
-	if !n.Raft.Evidence().Settled() || n.Log.Stats().PendingBytes > 0 {
+	if !n.Raft.Evidence().Settled() || n.Log.Stats().PendingBytes > 0 || !n.repaired() {
 		return false
 	}
 	for _, q := range c.metadata.Records() {
@@ -105,6 +105,9 @@ func (c *cluster) replaceDisk(n *node, d *memdisk.Disk) {
 	c.reap(n)
 	c.condemn(n)
 	n.disk = d
+	if n.harmedAt != 0 {
+		n.harmedAt = c.Now() // The other disk may have damage that was never found.
+	}
 	d.SetFull(n.full)
 }
 
@@ -268,19 +271,4 @@ func (c *cluster) stopAll(stop func(*cluster, *node), late *node, awayMax, lateM
 		stop(c, n)
 		c.mendAfter(away, func() { c.start(n) })
 	}
-}
-
-// corrupt flips a bit. In the last batch of a log that is as a torn write, and
-// so as a slightly old disk.
-func (c *cluster) corrupt() bool {
-	n := c.any(func(n *node) bool { return n.running() && c.expendable(n) })
-	if n == nil {
-		return false
-	}
-	c.tell("a bit flips in %s on %s", n.disk.Corrupt(c.rand), n.name)
-	c.condemn(n)
-	if c.oneIn(2) {
-		c.crash(n, c.anyStop())
-	}
-	return true
 }

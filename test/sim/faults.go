@@ -26,6 +26,7 @@ func newWeather() weather { return weather{cuts: map[[2]string]int{}} }
 
 // ailments are what is wrong with one machine.
 type ailments struct {
+	sickness
 	lostPower, paused, full bool
 	// elsewhere says that its disk is in a second machine, with a memory of its own.
 	elsewhere    bool
@@ -88,7 +89,9 @@ var faults = []fault{
 	{"cold backup", (*cluster).coldBackup},
 	{"change of machine", (*cluster).changeMachine},
 	{"orderly stop of all", crashOf((*cluster).stopInOrder, func(c *cluster) []*node { return c.where((*node).running) })},
-	{"corruption", (*cluster).corrupt},
+	{"damaged files", (*cluster).harmDisk},
+	{"failing reads", (*cluster).failReads},
+	{"failing writes", (*cluster).failWrites},
 }
 
 // storm lets faults strike and the operator work. Each run has its own few
@@ -274,7 +277,7 @@ func (c *cluster) stopInOrder(n *node) {
 	c.tell("%s stops in order", n.name)
 	c.kill(n)
 	c.reap(n)
-	if err := n.Close(); !n.full {
+	if err := n.Close(); !n.full && n.writeErrorOneIn == 0 {
 		c.must(err)
 	}
 	if c.oneIn(2) {

@@ -86,6 +86,7 @@ func (c *cluster) start(n *node) {
 	}
 	c.reap(n)
 	c.starts = append(c.starts, c.Now())
+	n.disk.SetFlaky(func(op memdisk.Op) error { return c.diskError(n, op) })
 	p := &process{loop: c.NewLoop()}
 	n.process, p.port = p, c.net.Listen(p.loop, n.name)
 	p.loop.WallOffset = n.clockError
@@ -134,13 +135,15 @@ func (c *cluster) exit(n *node, p *process, cause error) {
 	switch {
 	case errors.Is(cause, core.ErrUntrustedDisk) && n.identity != nil && n.identity.damaged:
 		c.counts["damaged disks caught"]++
-		c.must(core.SetAside(n.disk, p.loop, cause))
-		n.identity = nil
+		_ = core.SetAside(n.disk, p.loop, cause) // If the disk refuses, the next start comes here again.
+		if _, err := n.disk.List("wal"); err != nil {
+			n.identity = nil
+		}
 		c.After(time.Millisecond, func() { c.start(n) })
 	case errors.Is(cause, core.ErrOldDisk) && n.identity.damaged:
 		c.counts["old disks exposed by a peer"]++
 		c.After(time.Millisecond, func() { c.start(n) })
-	case errors.Is(cause, core.ErrNoRoomToBegin) && n.identity == nil:
+	case errors.Is(cause, core.ErrDiskRefuses) && (n.identity == nil || n.identity.damaged || n.writeErrorOneIn > 0):
 		c.After(time.Second, func() { c.start(n) })
 	default:
 		c.failf("%s exited: %v", n.name, cause)

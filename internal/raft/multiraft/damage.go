@@ -111,13 +111,13 @@ func (r *Replica) Discard(from uint64) { r.stream.Discard(from) }
 // Adopt replaces what a copy that AwaitsRepair has applied by another member's later
 // checkpoint. It forgets no promise: the log after the checkpoint stays, unless it
 // contradicts it.
-func (r *Replica) Adopt(c wal.Checkpoint) error {
+func (r *Replica) Adopt(c wal.Checkpoint, terms wal.Terms) error {
 	d := r.host.decode(r.id, c)
 	if d.err != nil {
 		return d.err
 	}
 	r.host.abandon(r.id)
-	r.stream.Adopt(c)
+	r.stream.Adopt(c, terms)
 	r.restore(d)
 	r.hard = r.stream.HardState()
 	return nil
@@ -142,11 +142,11 @@ func (s soundEntries) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 // and cannot now. It leaves no tombstone, so the leader makes the replica again.
 func (h *Host) dropUnreadable(s *wal.Stream, cause error) {
 	id := s.Group()
-	h.opts.Log.Error("dropping a copy whose checkpoint cannot be read", "group", id, "cause", cause)
+	h.opts.Log.Warn("dropping a copy whose checkpoint cannot be read", "group", id, "cause", cause)
 	h.Distrust(id)
 	s.SetAside("its checkpoint could not be read", func(_ string, err error) {
 		if err != nil {
-			h.opts.Log.Error("cannot set an unreadable copy aside", "group", id, "cause", err)
+			h.opts.Log.Warn("cannot set an unreadable copy aside", "group", id, "cause", err)
 		}
 	})
 	s.Forget()
@@ -175,11 +175,15 @@ func (r *Replica) affordable(m *raftpb.Message) bool {
 	if accepts(bytes) || r.id == ident.MetaGroup {
 		return true
 	}
-	tooLarge := func(e raftpb.Entry) bool {
-		return !accepts(len(e.Data)) && !r.holds(rejoin.EntryID{Index: e.Index, Term: e.Term})
-	}
-	if i := slices.IndexFunc(m.Entries, tooLarge); i >= 0 {
-		m.Entries = m.Entries[:i]
+	bytes = 0
+	for i, e := range m.Entries {
+		if !r.holds(rejoin.EntryID{Index: e.Index, Term: e.Term}) {
+			bytes += len(e.Data)
+		}
+		if !accepts(bytes) {
+			m.Entries = m.Entries[:i]
+			break
+		}
 	}
 	return len(m.Entries) > 0
 }

@@ -40,14 +40,15 @@ func readHeader(in *wire.Reader) header {
 // request asks a member for entries.
 type request struct {
 	header
-	// wanted is ascending. A term of zero stands for whichever entry was committed.
-	wanted []rejoin.EntryID
+	// wanted is ascending. Those up to applied are committed, and may have no term.
+	applied uint64
+	wanted  []rejoin.EntryID
 	// blocking is the entry at which the sender has stopped, or zero.
 	blocking rejoin.EntryID
 }
 
 func (q request) encode() []byte {
-	b := wire.Count(q.blocking.Append(q.header.append(kindRequest)), len(q.wanted))
+	b := wire.Count(wire.Uint(q.blocking.Append(q.header.append(kindRequest)), q.applied), len(q.wanted))
 	for _, e := range q.wanted {
 		b = e.Append(b)
 	}
@@ -55,7 +56,7 @@ func (q request) encode() []byte {
 }
 
 func readRequest(in *wire.Reader) request {
-	q := request{header: readHeader(in), blocking: rejoin.ReadEntryID(in)}
+	q := request{header: readHeader(in), blocking: rejoin.ReadEntryID(in), applied: in.Uint()}
 	for range min(in.Count(), requestEntriesMax) {
 		q.wanted = append(q.wanted, rejoin.ReadEntryID(in))
 	}
@@ -83,6 +84,7 @@ type answer struct {
 	entries    []raftpb.Entry
 	verdict    verdict
 	checkpoint wal.Checkpoint
+	terms      wal.Terms
 }
 
 func (a answer) encode() []byte {
@@ -92,7 +94,7 @@ func (a answer) encode() []byte {
 	}
 	c := a.checkpoint
 	b = wire.Uint(wire.Uint(wire.Uint(b, a.verdict), c.Index), c.Term)
-	return wire.Bytes(wire.Ascending(b, c.Live), c.State)
+	return wire.Bytes(wire.Ascending(a.terms.Append(b), c.Live), c.State)
 }
 
 func readAnswer(in *wire.Reader) answer {
@@ -101,6 +103,7 @@ func readAnswer(in *wire.Reader) answer {
 		a.entries = append(a.entries, raftpb.Entry{Index: in.Uint(), Type: raftpb.EntryType(in.Byte()), Data: in.Bytes()})
 	}
 	a.verdict, a.checkpoint = verdict(in.Uint()), wal.Checkpoint{Index: in.Uint(), Term: in.Uint()}
+	a.terms = wal.ReadTerms(in)
 	a.checkpoint.Live = in.Ascending(0, a.checkpoint.Index)
 	a.checkpoint.State = in.Bytes()
 	return a

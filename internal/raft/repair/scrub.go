@@ -10,12 +10,12 @@ import (
 )
 
 const (
-	// DefaultScrubRate is in bytes a second. It covers a terabyte in three days.
-	DefaultScrubRate = 4 << 20
+	// DefaultScrubRate is in bytes a second. It covers a terabyte in a day and a half.
+	DefaultScrubRate = 8 << 20
 	scrubStepBytes   = 256 << 10
 	// After a pass the scrub rests for restFactor times as long as that took, within these
 	// bounds. So a small node is checked often, and no node pays much for it.
-	restFactor = 10
+	restFactor = 5
 	restMin    = 20 * time.Second
 	restMax    = 24 * time.Hour
 
@@ -35,8 +35,9 @@ type Scrubber struct {
 	verifiers      []Verifier
 
 	current int // of verifiers
-	beganAt time.Duration
-	bytes   uint64
+	// beganAt is of the present pass, and coveredFrom of the last that this run has finished.
+	beganAt, coveredFrom time.Duration
+	bytes                uint64
 }
 
 // NewScrubber starts to scrub the log, and then what the other verifiers cover. A rate of
@@ -67,6 +68,7 @@ func (s *Scrubber) step() {
 			s.loop.After(time.Duration(bytes)*time.Second/time.Duration(s.bytesPerSecond), s.step)
 			return
 		}
+		s.coveredFrom = s.beganAt
 		s.log.Put(scrubbedKey, wire.Int(nil, s.loop.Wall().Unix()))
 		s.rest(min(max(restFactor*(s.loop.Now()-s.beganAt), restMin), restMax))
 	})
@@ -80,6 +82,9 @@ func (s *Scrubber) FinishedAt() time.Time {
 	}
 	return time.Unix(wire.NewReader(stored).Int(), 0).UTC()
 }
+
+// CoveredFrom is a time on the loop's clock, or zero. All damage from before it has been found.
+func (s *Scrubber) CoveredFrom() time.Duration { return s.coveredFrom }
 
 // Bytes is how much has been checked in this run.
 func (s *Scrubber) Bytes() uint64 { return s.bytes }

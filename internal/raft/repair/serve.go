@@ -23,13 +23,14 @@ func (s *Service) serve(to ident.Node, q request) {
 	a.replica, a.appliedTerm = r.ID(), r.AppliedTerm()
 	var indexes []uint64
 	for _, e := range q.wanted {
-		if has(r, e, q.appliedTerm) {
+		if has(r, e, q) {
 			indexes = append(indexes, e.Index)
 		}
 	}
 	a.verdict = judge(r, q.blocking)
 	if a.verdict == checkpointed {
 		var err error
+		a.terms = r.Stream().CheckpointTerms()
 		if a.checkpoint, err = r.Stream().LoadCheckpoint(); err != nil {
 			a.verdict = noVerdict
 		}
@@ -44,16 +45,12 @@ func (s *Service) serve(to ident.Node, q request) {
 }
 
 // has reports whether a replica retains the very entry that is wanted.
-func has(r *multiraft.Replica, e rejoin.EntryID, askerTerm uint64) bool {
-	if !r.Stream().Retains(e.Index) {
-		return false
+func has(r *multiraft.Replica, e rejoin.EntryID, q request) bool {
+	if term := r.Stream().KnownTerm(e.Index); term != 0 && e.Term != 0 {
+		return term == e.Term && r.Stream().Retains(e.Index)
 	}
-	if e.Term == 0 {
-		return e.Index <= committed(r) && member.Era(askerTerm) == member.Era(r.AppliedTerm())
-	}
-	// Below its log a replica knows no terms. The asker then gets a checkpoint, and asks again.
-	term, err := r.Stream().Term(e.Index)
-	return err == nil && term == e.Term
+	committedOnBoth := e.Index <= min(q.applied, committed(r)) && member.Era(q.appliedTerm) == member.Era(r.AppliedTerm())
+	return committedOnBoth && r.Stream().Retains(e.Index)
 }
 
 // committed is the highest index that a replica knows to be committed, and has in its log.

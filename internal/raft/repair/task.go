@@ -89,7 +89,7 @@ func (t *task) ask() {
 		return
 	}
 	s.requests++
-	t.asked = request{header: header{r.GroupID(), r.ID(), s.requests, r.AppliedTerm()}, blocking: t.blocking()}
+	t.asked = request{header: header{r.GroupID(), r.ID(), s.requests, r.AppliedTerm()}, applied: r.Applied(), blocking: t.blocking()}
 	for _, index := range t.todo[:min(len(t.todo), requestEntriesMax)] {
 		t.asked.wanted = append(t.asked.wanted, t.name(index))
 	}
@@ -104,14 +104,8 @@ func (t *task) ask() {
 	})
 }
 
-// name says which entry is meant by an index. One that is applied is asked for as the
-// committed one, since a member that has it below its log does not know its term.
 func (t *task) name(index uint64) rejoin.EntryID {
-	if index <= t.replica.Applied() {
-		return rejoin.EntryID{Index: index}
-	}
-	term, _ := t.replica.Stream().Term(index)
-	return rejoin.EntryID{Index: index, Term: term}
+	return rejoin.EntryID{Index: index, Term: t.replica.Stream().KnownTerm(index)}
 }
 
 // blocking returns the first damaged entry that a stopped replica has yet to apply, or zero.
@@ -159,9 +153,6 @@ func (t *task) store(entries []raftpb.Entry, asked []rejoin.EntryID) {
 		}
 		// If the log has replaced the entry since the request, Repair sees that the terms differ.
 		e.Term = asked[i].Term
-		if e.Term == 0 {
-			e.Term, _ = r.Stream().Term(e.Index)
-		}
 		if r.Stream().Repair(e) {
 			t.advanced()
 		}
@@ -186,7 +177,7 @@ func (t *task) takeVerdict(a answer, blocking rejoin.EntryID) {
 		r.Discard(blocking.Index)
 		t.advanced()
 	case a.verdict == checkpointed && a.checkpoint.Index >= blocking.Index:
-		if err := r.Adopt(a.checkpoint); err != nil {
+		if err := r.Adopt(a.checkpoint, a.terms); err != nil {
 			log.Error("refusing another copy's checkpoint", "queue", r.Label(), "cause", err)
 			return
 		}

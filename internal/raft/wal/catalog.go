@@ -145,7 +145,7 @@ func (c *catalog) close() {
 
 // readCatalog returns all that can be read of the catalog file.
 func (s *segment) readCatalog() ([]byte, error) {
-	f, err := s.fs.OpenRead(s.path(catalogSuffix))
+	f, err := insist(s.fs.OpenRead, s.path(catalogSuffix))
 	if err != nil {
 		return nil, err
 	}
@@ -267,7 +267,7 @@ func (c *cataloguer) syncDue() bool { return c.log.loop.Now()-c.syncedAt >= cata
 
 // tick syncs the catalog of a log that has fallen quiet.
 func (c *cataloguer) tick() {
-	if len(c.pending) == 0 && c.syncDue() {
+	if len(c.pending) == 0 && c.log.loop.Now()-c.flushedAt >= tickPeriod {
 		c.flush()
 	}
 }
@@ -283,7 +283,7 @@ func (c *cataloguer) flush() {
 		return
 	}
 	n := leadingRun(c.pending)
-	sync := s != l.head() || c.syncDue()
+	sync := n == 0 || s != l.head() || c.syncDue()
 	c.flight, c.pending, c.busy = c.pending[:n], slices.Clone(c.pending[n:]), true
 	batches := c.flight
 	s.readers++

@@ -66,11 +66,12 @@ func (s *Stream) mustRetain(c Checkpoint) {
 }
 
 func (s *Stream) writeCheckpoint(c Checkpoint, hs raftpb.HardState) {
-	l, live := s.log, wire.Ascending(nil, c.Live)
-	l.reserveForCaller(2*recordOverheadBytes + len(live) + len(c.State))
-	b := wire.Uint(wire.Uint(l.beginRecord(kindCheckpoint, s.group, s.replica), c.Index), c.Term)
-	s.setCheckpointPlace(l.endRecord(append(append(b, live...), c.State...)))
+	l := s.log
 	s.checkpointIndex, s.checkpointTerm, s.checkpointed = c.Index, c.Term, l.traffic
+	lists := wire.Ascending(s.CheckpointTerms().Append(nil), c.Live)
+	l.reserveForCaller(2*recordOverheadBytes + len(lists) + len(c.State))
+	b := wire.Uint(wire.Uint(l.beginRecord(kindCheckpoint, s.group, s.replica), c.Index), c.Term)
+	s.setCheckpointPlace(l.endRecord(append(append(b, lists...), c.State...)))
 	s.writeState(hs)
 }
 
@@ -101,7 +102,7 @@ func (s *Stream) trim(t trim) {
 	}
 	s.held = sparse{shrink(kept.indexes), shrink(kept.places)}
 	s.entries = shrink(slices.Delete(s.entries, 0, count))
-	s.terms = slices.Delete(s.terms, 0, s.termRunOf(t.keepFrom-1))
+	s.terms = s.terms.trim(t.keepFrom - 1)
 	s.first = t.keepFrom
 }
 

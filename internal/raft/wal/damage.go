@@ -164,12 +164,17 @@ func (s *Stream) Discard(from uint64) {
 	s.writeState(s.state)
 }
 
-// Adopt takes another member's checkpoint, which is later than the stream's own.
+// Adopt takes another member's checkpoint, which is later than the stream's own, with its CheckpointTerms.
 // If the Raft log has the checkpoint's entry, what follows that stays. Otherwise
 // all of it is superseded, as by Install. Live entries that the stream does not
 // hold become Damaged.
-func (s *Stream) Adopt(c Checkpoint) {
+func (s *Stream) Adopt(c Checkpoint, terms Terms) {
 	s.mustExist()
+	for index := min(s.LastIndex(), c.Index); index > s.state.Commit; index-- {
+		if s.terms.at(index) == terms.at(index) {
+			s.state.Commit = index // The logs agree up to here, so Holds may count on those entries.
+		}
+	}
 	term, err := s.Term(c.Index)
 	matches := err == nil && term == c.Term
 	for _, index := range c.Live {

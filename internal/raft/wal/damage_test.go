@@ -282,15 +282,16 @@ func TestAdoptingACheckpoint(t *testing.T) {
 	checkpointed := Checkpoint{Index: 3, Term: 1, Live: []uint64{3}}
 	s.Checkpoint(checkpointed, 4)
 
-	s.Adopt(Checkpoint{Index: 4, Term: 1, Live: []uint64{2, 3}})
+	s.Adopt(Checkpoint{Index: 4, Term: 1, Live: []uint64{2, 3}}, nil)
 	if s.LastIndex() != 5 || !slices.Equal(s.Damaged(), []uint64{2}) {
 		t.Fatalf("within the log: it ends at %d, and damaged are %v", s.LastIndex(), s.Damaged())
 	}
-	s.Adopt(Checkpoint{Index: 9, Term: 2, Live: []uint64{2, 5, 8}})
+	s.Append(s.HardState(), []raftpb.Entry{{Index: 6, Term: 1, Data: []byte("committed elsewhere")}, {Index: 7, Term: 1, Data: []byte("doomed")}})
+	s.Adopt(Checkpoint{Index: 9, Term: 2, Live: []uint64{2, 5, 6, 7, 8}}, Terms{{1, 1}, {7, 2}})
 	r.sync()
 	r.powerCycle()
 	s = r.log.Streams()[0]
-	if s.LastIndex() != 9 || s.HardState().Term != 2 || !slices.Equal(s.Damaged(), []uint64{2, 8}) {
+	if s.LastIndex() != 9 || s.HardState().Term != 2 || !slices.Equal(s.Damaged(), []uint64{2, 7, 8}) {
 		t.Fatalf("beyond the log: it ends at %d, with %v, and damaged are %v", s.LastIndex(), s.HardState(), s.Damaged())
 	}
 	s.Repair(raftpb.Entry{Index: 8, Data: []byte("repaired")})

@@ -65,3 +65,6 @@ func removeDirectory(d disk.FS, dir string) error {
 	}
 	return d.SyncDir(path.Dir(dir))
 }
+
+// syncNames makes the names of the log's files, and of its directory, durable. It blocks.
+func (l *Log) syncNames() error { return errors.Join(l.fs.SyncDir(l.dir), l.fs.SyncDir(".")) }

@@ -28,7 +28,22 @@ func (l *Log) setAside(places []place, reason string, done func(name string, err
 	name := newAsideName(l.loop)
 	e := &export{fs: l.fs, dir: exportPrefix + name, salt: l.newSalt(), segmentBytes: l.options.SegmentBytes}
 	var err error
-	l.readOffLoop(list, func() { err = e.run(list, name, reason) }, func() { done(name, err) })
+	l.readOffLoop(list, func() { err = e.run(list, name, reason) }, func() {
+		if err != nil {
+			l.removeExport(e.dir)
+		}
+		done(name, err)
+	})
+}
+
+// removeExport deletes what a failed export has left, however many attempts that takes.
+func (l *Log) removeExport(dir string) {
+	var err error
+	l.loop.Go(func() { err = removeDirectory(l.fs, dir) }, func() {
+		if err != nil {
+			l.loop.After(tickPeriod, func() { l.removeExport(dir) })
+		}
+	})
 }
 
 // export writes records as a new log. All its methods block.
@@ -48,7 +63,7 @@ func (e *export) run(list []wanted, name, reason string) error {
 	}
 	err := errors.Join(e.copy(list), e.segment.close(), writeReason(e.fs, e.dir, reason))
 	if err != nil {
-		return errors.Join(err, removeDirectory(e.fs, e.dir))
+		return err
 	}
 	return errors.Join(e.fs.Rename(e.dir, name), e.fs.SyncDir("."))
 }

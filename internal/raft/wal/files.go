@@ -3,6 +3,7 @@ package wal
 import (
 	"cmp"
 	"errors"
+	"path"
 	"slices"
 	"time"
 
@@ -99,7 +100,8 @@ func (l *Log) prepared(s *segment, err error) {
 	l.preparing = false
 	if err != nil {
 		l.noteGrowth(-s.fileBytes)
-		s.fileBytes, s.writtenBytes = 0, 0
+		l.deleteLater(s)
+		s.name, s.fileBytes, s.writtenBytes, s.salt = "", 0, 0, saltFor(s.number, l.newSalt())
 		l.writeFault(err)
 		l.prepareRetry = l.loop.After(preparePause, l.flushSoonFunc)
 		return
@@ -125,6 +127,7 @@ func (l *Log) replenishSpares() {
 		l.replenishing = false
 		if err != nil {
 			l.writeFault(err)
+			l.deleteLater(s)
 			return
 		}
 		l.noteFileSize(s, l.options.SegmentBytes)
@@ -172,6 +175,16 @@ func (l *Log) writeManifest() {
 	}
 	l.reserveInHead(recordOverheadBytes + len(runs))
 	l.endRecord(append(l.beginRecord(kindManifest, 0, 0), runs...))
+}
+
+// deleteLater retires the spare file of s, if a failure has left it behind. It takes room,
+// and may hold messages. A file with a segment's name is replaced when that segment begins.
+func (l *Log) deleteLater(s *segment) {
+	if path.Ext(s.name) == spareSuffix {
+		left := newSegment(l.fs, l.dir, 0, 0)
+		left.name = s.name
+		l.retired = append(l.retired, left)
+	}
 }
 
 // disposal is what becomes of a retired file.

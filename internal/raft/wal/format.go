@@ -158,7 +158,7 @@ const (
 	kindState      kind = 1 + iota // term, vote, commit, last index, highest index staged
 	kindEntry                      // index, term, type, data
 	kindBody                       // index, data: a committed entry that came with a snapshot
-	kindCheckpoint                 // index, term, count, gaps between live indexes, state
+	kindCheckpoint                 // index, term, Terms, count, gaps between live indexes, state
 	kindTombstone                  // none
 	kindValue                      // key, value
 	kindManifest                   // pairs of first and last: the runs of segments in use
@@ -249,14 +249,15 @@ func decodeRecord(raw []byte) (rec record, ok bool) {
 	return rec, r.Err() == nil
 }
 
-func decodeCheckpoint(rec record) (Checkpoint, error) {
+func decodeCheckpoint(rec record) (Checkpoint, Terms, error) {
 	r := wire.NewReader(rec.payload)
+	terms := ReadTerms(r)
 	c := Checkpoint{Index: rec.index, Term: rec.term, Live: r.Ascending(0, rec.index)}
 	if r.Len() > 0 {
 		c.State = r.Take(r.Len())
 	}
-	if r.Err() != nil {
-		return Checkpoint{}, corrupt("group %d has a malformed checkpoint", rec.group)
+	if r.Err() != nil || len(terms) == 0 || terms.runOf(c.Index) != len(terms)-1 || terms.at(c.Index) != c.Term {
+		return Checkpoint{}, nil, corrupt("group %d has a malformed checkpoint", rec.group)
 	}
-	return c, nil
+	return c, terms, nil
 }

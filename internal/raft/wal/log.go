@@ -127,7 +127,8 @@ func newLog(fs disk.FS, lp loop.Loop, o Options) *Log {
 
 // Open recovers the log in fs, or creates one. It blocks. All that it returns
 // is durable, unless the disk refuses writes: then it is once a Sync has ended.
-// It fails with ErrCorrupt only if too little is left to call it the same log.
+// It fails with ErrCorrupt only if too little is left to call it the same log, and no I/O
+// error is to blame.
 func Open(fs disk.FS, lp loop.Loop, o Options) (*Log, error) {
 	l := newLog(fs, lp, o)
 	if err := l.createIfAbsent(); err != nil {

@@ -150,14 +150,19 @@ func (s *Stream) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 
 // LoadCheckpoint blocks to read the checkpoint. Without one it returns ErrGone.
 func (s *Stream) LoadCheckpoint() (Checkpoint, error) {
+	c, _, err := s.loadCheckpoint()
+	return c, err
+}
+
+func (s *Stream) loadCheckpoint() (Checkpoint, Terms, error) {
 	if !s.hasCheckpoint() {
-		return Checkpoint{}, ErrGone
+		return Checkpoint{}, nil, ErrGone
 	}
 	list := []wanted{s.log.want(s.checkpointIndex, s.checkpointAt)}
 	s.load(list)
 	s.noteDamage(list)
 	if list[0].raw == nil {
-		return Checkpoint{}, corrupt("group %d cannot read its checkpoint", s.group)
+		return Checkpoint{}, nil, corrupt("group %d cannot read its checkpoint", s.group)
 	}
 	found, _ := decodeRecord(list[0].raw)
 	if list[0].segment == nil {

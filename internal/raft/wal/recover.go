@@ -22,6 +22,7 @@ type recovery struct {
 	buffer []byte
 	// faults says what was wrong with each damaged segment.
 	faults map[uint32]error
+	ioErr  error // any of those that the device reported
 	// unlisted are the sound batches that their catalogs lack.
 	unlisted []synced
 	leftover []*segment // files that hold nothing of the log
@@ -35,7 +36,27 @@ type recovery struct {
 func (l *Log) recover() error {
 	r := &recovery{log: l, replay: newReplay(l), faults: map[uint32]error{}}
 	l.space.measuring = true // Files that are found take no new room.
-	defer func() { l.space.measuring = false }()
+	err := r.run()
+	l.space.measuring = false
+	if errors.Is(err, ErrCorrupt) && r.ioErr != nil && l.loop != nil && disk.IsFailure(l.probe()) {
+		return r.ioErr // The device is out, and may come back with all that it had.
+	}
+	return err
+}
+
+// probe writes a byte to a new file, and reads it back.
+func (l *Log) probe() error {
+	s := newSegment(l.fs, l.dir, 0, l.newSalt())
+	err := s.fill([]byte{0}, 1)
+	if err == nil {
+		disk.DropCache(s.file)
+		err = s.read(make([]byte, 1), 0)
+	}
+	return errors.Join(err, s.remove())
+}
+
+func (r *recovery) run() error {
+	l := r.log
 	if err := r.readFiles(); err != nil {
 		return err
 	}
@@ -94,9 +115,9 @@ func (r *recovery) readFiles() error {
 
 func (r *recovery) open(name string) (disk.File, error) {
 	if r.log.loop == nil {
-		return r.log.fs.OpenRead(name)
+		return insist(r.log.fs.OpenRead, name)
 	}
-	return r.log.fs.Open(name)
+	return insist(r.log.fs.Open, name)
 }
 
 func (r *recovery) findSpare(name string) {
@@ -104,7 +125,7 @@ func (r *recovery) findSpare(name string) {
 	s.name = name
 	r.leftover = append(r.leftover, s)
 	if f, err := r.open(name); err == nil {
-		size, _ := f.Size()
+		size, _ := sizeOf(f)
 		s.file = f
 		r.log.noteFileSize(s, int(size))
 	}
@@ -121,6 +142,9 @@ func (r *recovery) addSegment(number uint32) *segment {
 
 func (r *recovery) fault(s *segment, err error) {
 	r.faults[s.number] = cmp.Or(r.faults[s.number], err)
+	if disk.IsFailure(err) {
+		r.ioErr = err
+	}
 }
 
 // isEnvironmental reports whether a failure to open a file is the machine's setup,
@@ -364,7 +388,7 @@ func (r *recovery) settle() {
 // show it but never write it. The names of the files may be unsynced too.
 func (r *recovery) rewriteLast() {
 	l, last := r.log, r.last
-	err := errors.Join(l.fs.SyncDir(l.dir), l.fs.SyncDir("."))
+	err := l.syncNames()
 	if last.data != nil {
 		b := batch{number: 1, segment: last.segment, offset: last.offset, data: last.data, position: l.durablePosition}
 		if r.lastFinal {
@@ -395,6 +419,7 @@ func (r *recovery) keepLeftovers() {
 		// At once, because a later segment may take its name.
 		if err := s.dispose(deleted); err != nil {
 			l.writeFault(err)
+			l.deleteLater(s)
 		}
 		l.noteGrowth(-s.fileBytes - s.catalogBytes)
 	}

@@ -191,7 +191,7 @@ func (p *replay) unbroken(from, to place) bool {
 func (p *replay) build(d *draft, s *Stream) error {
 	s.checkpointIndex = d.checkpointIndex
 	s.setCheckpointPlace(d.checkpointAt)
-	c, err := s.LoadCheckpoint()
+	c, terms, err := s.loadCheckpoint()
 	if err != nil {
 		// It was readable a moment ago, or never was well formed.
 		p.lost = true
@@ -203,6 +203,7 @@ func (p *replay) build(d *draft, s *Stream) error {
 		return corrupt("group %d has an impossible index", s.group)
 	}
 	s.restart(c.Index, c.Term)
+	s.terms = terms
 	s.everStaged = d.everStaged
 	if n := len(d.bodies); n > 0 {
 		s.everStaged = max(s.everStaged, d.bodies[n-1].index)

@@ -58,10 +58,13 @@ func (l *Log) writeAgain() {
 		default:
 			err = b.write()
 		}
-		// This or an earlier attempt may have renamed a file.
-		l.flightErr = cmp.Or(err, l.fs.SyncDir(l.dir))
+		// This attempt, an earlier one or Open may have left a name unsynced.
+		l.flightErr = cmp.Or(err, l.syncNames())
 	}, func() {
 		l.noteGrowth(-other.fileBytes)
+		if !moved {
+			l.deleteLater(other)
+		}
 		if s := b.segment; moved {
 			l.noteGrowth(max(size, other.fileBytes) - s.fileBytes)
 			s.fileBytes = max(size, other.fileBytes)

@@ -1,5 +1,7 @@
 package wal
 
+import "slices"
+
 const (
 	// A disk is low on room with less than lowBytesMax free, or a lowShare-th of a
 	// smaller one.
@@ -82,6 +84,12 @@ func (l *Log) Room() Room {
 		files++
 	}
 	r.usableBytes = l.freeBytes() + int64(files)*size + max(0, size-int64(l.head().usedBytes))
+	for _, s := range slices.Backward(l.segments) {
+		if s.syncedBytes == s.usedBytes && s != l.head() {
+			break
+		}
+		r.usableBytes -= int64(max(0, s.usedBytes-max(s.fileBytes, l.options.SegmentBytes))) // It will overflow its file.
+	}
 	return r
 }
 

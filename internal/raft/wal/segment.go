@@ -105,6 +105,19 @@ func (s *segment) read(buffer []byte, offset int) error {
 	return err
 }
 
+// insist repeats a call a few times if the device fails it, before the loss is taken for real.
+func insist[A, R any](call func(A) (R, error), argument A) (result R, err error) {
+	const attempts = 4
+	for range attempts {
+		if result, err = call(argument); !disk.IsFailure(err) {
+			break
+		}
+	}
+	return result, err
+}
+
+func sizeOf(f disk.File) (int64, error) { return insist(disk.File.Size, f) }
+
 // readAround fills a buffer from the start of a file, with zeros for the blocks
 // that cannot be read. It returns the first error.
 func readAround(buffer []byte, read func(buffer []byte, offset int) error) error {
@@ -115,14 +128,15 @@ func readAround(buffer []byte, read func(buffer []byte, offset int) error) error
 	for offset := 0; offset < len(buffer); offset += blockBytes {
 		block := buffer[offset:min(offset+blockBytes, len(buffer))]
 		clear(block)
-		_ = read(block, offset) // What it did not deliver stays zero, and fails its checksum.
+		// What it does not deliver stays zero, and fails its checksum.
+		_, _ = insist(func(offset int) (any, error) { return nil, read(block, offset) }, offset)
 	}
 	return err
 }
 
 // readFile returns all that can be read of a file, in buffer if that has room.
 func readFile(f disk.File, buffer []byte) ([]byte, error) {
-	size, err := f.Size()
+	size, err := sizeOf(f)
 	if err != nil {
 		return buffer[:0], err
 	}
@@ -162,7 +176,7 @@ func (s *segment) allocate(size int) error {
 		return err
 	}
 	if err := f.Allocate(int64(size)); err != nil {
-		return errors.Join(err, f.Close(), s.fs.Remove(s.name))
+		return errors.Join(err, f.Close(), s.remove())
 	}
 	return s.setFile(f)
 }
@@ -200,7 +214,7 @@ func (s *segment) rename(name string) error {
 // dispose removes the catalog first. Left alone by a crash, it would report all
 // that it lists as damaged.
 func (s *segment) dispose(how disposal) error {
-	if s.number != 0 && s.name != s.sparePath() {
+	if s.number != 0 && path.Ext(s.name) != spareSuffix {
 		if err := s.removeDurably(s.path(catalogSuffix)); err != nil {
 			return err
 		}
@@ -222,12 +236,17 @@ func (s *segment) wipe() error {
 	return errors.Join(err, s.file.Sync())
 }
 
+// remove clears the name once the file is gone.
 func (s *segment) remove() error {
 	_ = s.setFile(nil) // Nothing in it is wanted.
 	if s.name == "" {
 		return nil
 	}
-	return s.removeDurably(s.name)
+	err := s.removeDurably(s.name)
+	if err == nil {
+		s.name = ""
+	}
+	return err
 }
 
 func (s *segment) removeDurably(name string) error {

@@ -3,7 +3,6 @@ package wal
 import (
 	"fmt"
 	"slices"
-	"sort"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -32,8 +31,8 @@ type Stream struct {
 	checkpointed                    traffic
 
 	first   uint64
-	entries []place   // from first on
-	terms   []termRun // from first-1 on
+	entries []place // from first on
+	terms   Terms   // from first-1 on, at least
 	held    sparse
 	staged  sparse
 	// everStaged is the highest index for which a body was ever written.
@@ -49,9 +48,6 @@ type Stream struct {
 	postponed            *trim // what a checkpoint would have released but for a pin
 	gone                 bool
 }
-
-// termRun gives the term of the entries from an index to the next run.
-type termRun struct{ from, term uint64 }
 
 // Group returns the group that the stream belongs to.
 func (s *Stream) Group() ident.Group { return s.group }
@@ -88,11 +84,7 @@ func (s *Stream) Term(index uint64) (uint64, error) {
 	case index > s.LastIndex():
 		return 0, raft.ErrUnavailable
 	}
-	return s.terms[s.termRunOf(index)].term, nil
-}
-
-func (s *Stream) termRunOf(index uint64) int {
-	return sort.Search(len(s.terms), func(i int) bool { return s.terms[i].from > index }) - 1
+	return s.terms.at(index), nil
 }
 
 // Append atomically sets the hard state and adds entries, which replace any
@@ -154,13 +146,13 @@ func (s *Stream) truncate(from uint64) {
 		s.release(at)
 	}
 	s.entries = s.entries[:from-s.first]
-	s.terms = s.terms[:s.termRunOf(from-1)+1]
+	s.terms = s.terms.through(from - 1)
 }
 
 // restart makes the Raft log an empty one that follows a checkpoint.
 func (s *Stream) restart(index, term uint64) {
 	s.checkpointIndex, s.checkpointTerm = index, term
-	s.first, s.entries, s.terms = index+1, nil, []termRun{{index, term}}
+	s.first, s.entries, s.terms = index+1, nil, Terms{{index, term}}
 	s.logBytes, s.postponed = 0, nil
 }
 

@@ -84,7 +84,7 @@ On SIGHUP it reads its certificate and its secret again.`,
 	f.IntVar(&cfg.Neighbours, "neighbours", 0, "about how many nodes each node shares queues with (0 lets Drover choose)")
 	f.IntVar(&cfg.MovesMax, "moves-max", 64, "how many moves this node leads at once, at most")
 	f.IntVar(&cfg.MoveRate, "move-rate", 0, "how many moves it starts in a second (0 adapts to commit latency)")
-	f.Var(rateFlag{&cfg.ScrubRate}, "scrub-rate", "the `RATE` at which the node reads its files to find damage (default 4MiB/s)")
+	f.Var(rateFlag{&cfg.ScrubRate}, "scrub-rate", "the `RATE` at which the node reads its files to find damage (default 8MiB/s)")
 	f.StringVar(&logLevel, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")
 	f.StringVar(&logFormat, "log-format", "text", "the log's `FORMAT`: text or json")
 	// A pipe closes however its holder dies, and on every operating system.

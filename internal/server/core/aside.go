@@ -15,7 +15,10 @@ import (
 // SetAside moves the files of a node that is not running out of the way. They
 // are kept until an operator deletes them.
 func SetAside(fs disk.FS, l loop.Loop, cause error) error {
-	return wal.SetAside(fs, l, fmt.Sprint(cause))
+	if err := wal.SetAside(fs, l, fmt.Sprint(cause)); err != nil {
+		return fmt.Errorf("%w: %w", ErrDiskRefuses, err)
+	}
+	return nil
 }
 
 // asideKeeper knows the node's set-aside directories. Any of them may hold the

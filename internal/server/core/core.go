@@ -40,9 +40,9 @@ var (
 	// ErrOldDisk stops a node that has been shown a later state of its own disk. The
 	// caller starts it again, and its replicas then catch up before they take part.
 	ErrOldDisk = errors.New("the data directory is an old copy")
-	// ErrNoRoomToBegin stops a new node whose disk is too full even for an empty log. It
-	// holds nothing yet, and the caller tries again until there is room.
-	ErrNoRoomToBegin = errors.New("the disk has no room for a new node")
+	// ErrDiskRefuses stops a start that the disk's errors do not allow: a new node's on a full
+	// disk, or one that cannot read whose the disk is. That may pass, so the caller tries again.
+	ErrDiskRefuses = errors.New("the disk does not let the node start")
 )
 
 // Config describes a node. Zero values mean defaults, where there are any.
@@ -124,8 +124,8 @@ func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) 
 		Identified: func(log *wal.Log) bool { return peer.HasIdentity(log) },
 		OnSynced:   func(uint64) { c.synced() },
 	})
-	if errors.Is(err, disk.ErrFull) {
-		return nil, fmt.Errorf("%w: %w", ErrNoRoomToBegin, err)
+	if errors.Is(err, disk.ErrFull) || disk.IsFailure(err) {
+		return nil, fmt.Errorf("%w: %w", ErrDiskRefuses, err)
 	} else if err != nil {
 		return nil, distrustIfCorrupt(err)
 	}

@@ -20,7 +20,7 @@ func (c *Core) reviewStorage() {
 	failing, lastFault := c.Disk.Failing()
 	c.Mesh.SetSick(failing || self.Sick)
 
-	s := &meta.Storage{Failing: failing, Faults: c.Disk.Faults(), DamagedCopies: c.Repair.Damaged() + c.Cold.Stats().DamagedSpaces, ScrubbedAt: c.Scrub.FinishedAt()}
+	s := &meta.Storage{Failing: failing, Faults: c.Disk.Faults(), DamagedCopies: c.DamagedCopies(), ScrubbedAt: c.Scrub.FinishedAt()}
 	c.aside.describe(s)
 	if !reflect.DeepEqual(s, c.storage) {
 		c.storage = s
@@ -28,6 +28,9 @@ func (c *Core) reviewStorage() {
 	c.Health.Set(health.DiskFailing, failing, "the disk is failing, so the node hands over its leaders; drain it. The last fault: %v", lastFault)
 	c.Health.Set(health.SetAsideFiles, s.SetAsideTotal > 0, "keeps files that may be the only copy of some messages; see `drover set-aside list`")
 }
+
+// DamagedCopies counts the copies that are being repaired.
+func (c *Core) DamagedCopies() int { return c.Repair.Damaged() + c.Cold.Stats().DamagedSpaces }
 
 // damageFound may be called before the node has started. The repair then looks at every replica.
 func (c *Core) damageFound(g ident.Group) {

@@ -75,22 +75,24 @@ func Serve(ctx context.Context, cfg Config) error {
 		n.loop.Latency = &n.latency
 		l, fs := instrument(ctx, n.loop, disk.OS(cfg.DataDir), cfg.DataDir)
 		err := n.run(ctx, l, fs)
-		if errors.Is(err, wal.ErrNewerFormat) {
-			return fmt.Errorf("%w. Nothing was changed. Run the newer version, or start with an empty --data to be given fresh copies", err)
-		} else if errors.Is(err, syscall.EADDRINUSE) {
-			return fmt.Errorf("%w. Stop whatever listens there, or choose another port", err)
-		} else if errors.Is(err, core.ErrOldDisk) {
-			cfg.Log.Warn("starting again, so that each copy catches up before it takes part", "cause", err)
-			continue
-		} else if errors.Is(err, core.ErrNoRoomToBegin) && ctx.Err() == nil {
-			cfg.Log.Warn("waiting for room on the disk", "cause", err)
-			time.Sleep(time.Second)
-			continue
-		} else if !errors.Is(err, core.ErrUntrustedDisk) {
-			return err
+		if errors.Is(err, core.ErrUntrustedDisk) {
+			cfg.Log.Error("setting this node's files aside; it rejoins as an empty node", "cause", err)
+			err = core.SetAside(fs, l, err)
+			if err == nil {
+				continue
+			}
 		}
-		cfg.Log.Error("setting this node's files aside; it rejoins as an empty node", "cause", err)
-		if err := core.SetAside(fs, l, err); err != nil {
+		switch {
+		case errors.Is(err, wal.ErrNewerFormat):
+			return fmt.Errorf("%w. Nothing was changed. Run the newer version, or start with an empty --data to be given fresh copies", err)
+		case errors.Is(err, syscall.EADDRINUSE):
+			return fmt.Errorf("%w. Stop whatever listens there, or choose another port", err)
+		case errors.Is(err, core.ErrOldDisk):
+			cfg.Log.Warn("starting again, so that each copy catches up before it takes part", "cause", err)
+		case errors.Is(err, core.ErrDiskRefuses) && ctx.Err() == nil:
+			cfg.Log.Error("cannot start yet; make room on the disk, or replace it", "cause", err)
+			time.Sleep(time.Second)
+		default:
 			return err
 		}
 	}

@@ -118,7 +118,7 @@ func Run(ctx context.Context, config Config) (_ *report.Report, kept string, _ e
 	var story bytes.Buffer
 	base, err := rig.New(fmt.Sprint("seed ", config.Seed), cluster.Config{
 		Nodes: config.Nodes, Racks: config.Racks, RepairAfter: repairAfter,
-		Binary: config.Binary, Parent: config.Dir, Proxies: true,
+		Binary: config.Binary, Parent: config.Dir, Proxies: true, Env: []string{"DROVER_SCRUB_RATE=64MiB/s"},
 	}, io.MultiWriter(&story, config.Log))
 	if err != nil {
 		return nil, "", err

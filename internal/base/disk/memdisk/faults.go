@@ -39,6 +39,13 @@ func (d *Disk) Intercept(f func(op Op, name string) error) {
 	d.intercept = f
 }
 
+// SetFlaky is a second Intercept, for a fault of the disk that outlasts those of a test's script.
+func (d *Disk) SetFlaky(f func(op Op) error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.flaky = f
+}
+
 // FailNext fails the next call of one kind. It replaces any interception.
 func (d *Disk) FailNext(op Op, err error) {
 	var failed atomic.Bool

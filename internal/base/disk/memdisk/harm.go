@@ -117,8 +117,10 @@ func (e extent) overlaps(o extent) bool { return e.from < o.to && o.from < e.to 
 
 func (n *node) unreadable(e extent) bool { return slices.ContainsFunc(n.bad, e.overlaps) }
 
-// remap makes the bad sectors that a write covers good again.
+// remap makes the bad sectors that a write reaches good again. A system writes whole pages.
 func (n *node) remap(written extent) {
+	const pageBytes = 4 << 10
+	written = extent{written.from &^ (pageBytes - 1), (written.to + pageBytes - 1) &^ (pageBytes - 1)}
 	var still []extent
 	for _, b := range n.bad {
 		for _, part := range []extent{{b.from, min(b.to, written.from)}, {max(b.from, written.to), b.to}} {

@@ -27,6 +27,7 @@ type Disk struct {
 	full      bool
 	capacity  int64
 	intercept func(Op, string) error
+	flaky     func(Op) error
 }
 
 var _ disk.FS = (*Disk)(nil)
@@ -88,11 +89,14 @@ func New() *Disk { return &Disk{root: newDir()} }
 // do runs one operation, unless the test has chosen to fail it.
 func (d *Disk) do(op Op, name string, f func() error) error {
 	d.mu.Lock()
-	intercept := d.intercept
+	intercept, flaky := d.intercept, d.flaky
 	d.mu.Unlock()
 	var err error
 	if intercept != nil {
 		err = intercept(op, name)
+	}
+	if err == nil && flaky != nil {
+		err = flaky(op)
 	}
 	if err == nil {
 		d.mu.Lock()

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
@@ -65,6 +66,32 @@ func PagedMessages(blocks cold.Extent, read func(cold.Piece) []byte) iter.Seq[Me
 				}
 			}
 			at = page.To
+		}
+	}
+}
+
+// Spent returns all the addresses that a line has had spilled to so far.
+func (q *Queue) Spent(id LineID) cold.Extent {
+	start := uint64(id) * lineAddresses
+	return cold.Extent{From: start, To: max(start, q.line(id).middle.To)}
+}
+
+// Published yields the payloads that an entry publishes, whether or not a queue would take them.
+func Published(entry []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		r := wire.NewReader(entry)
+		if version, _ := r.Byte(), r.Int(); version != entryVersion {
+			return
+		}
+		for r.Len() > 0 {
+			op := readOp(r)
+			for commands := wire.NewReader(op.Commands); op.Kind == Batch && commands.Len() > 0; {
+				var c Command
+				c.Read(commands)
+				if commands.Err() == nil && (c.Verb == Publish || c.Verb == Forward) && !yield(c.Data) {
+					return
+				}
+			}
 		}
 	}
 }

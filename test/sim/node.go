@@ -133,7 +133,7 @@ func (c *cluster) exit(n *node, p *process, cause error) {
 	c.kill(n)
 	c.reap(n)
 	switch {
-	case errors.Is(cause, core.ErrUntrustedDisk) && n.identity != nil && n.identity.damaged:
+	case errors.Is(cause, core.ErrUntrustedDisk) && (n.identity != nil && n.identity.damaged || n.readErrorOneIn > 0):
 		c.counts["damaged disks caught"]++
 		_ = core.SetAside(n.disk, p.loop, cause) // If the disk refuses, the next start comes here again.
 		if _, err := n.disk.List("wal"); err != nil {

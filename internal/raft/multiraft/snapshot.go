@@ -64,6 +64,19 @@ func decodeImage(b []byte) (image, error) {
 	return im, in.Err()
 }
 
+// Snapshot is what a tool needs of a stopped copy's checkpoint.
+type Snapshot struct {
+	Label    Label
+	Manifest cold.Manifest
+	State    []byte // the machine's
+}
+
+// ReadSnapshot decodes a checkpoint.
+func ReadSnapshot(c wal.Checkpoint) (Snapshot, error) {
+	im, err := decodeImage(c.State)
+	return Snapshot{im.label, im.manifest, im.state}, err
+}
+
 // frozen is a copy as of one entry. It shares nothing that the loop changes.
 type frozen struct {
 	index, term uint64

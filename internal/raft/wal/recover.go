@@ -38,10 +38,18 @@ func (l *Log) recover() error {
 	l.space.measuring = true // Files that are found take no new room.
 	err := r.run()
 	l.space.measuring = false
-	if errors.Is(err, ErrCorrupt) && r.ioErr != nil && l.loop != nil && disk.IsFailure(l.probe()) {
-		return r.ioErr // The device is out, and may come back with all that it had.
+	if errors.Is(err, ErrCorrupt) && r.ioErr != nil && l.loop != nil && l.faultsMayPass() {
+		return r.ioErr
 	}
 	return err
+}
+
+// faultsMayPass reports whether the log that could not be recovered may still be there:
+// a second attempt does better, or the device is out altogether.
+func (l *Log) faultsMayPass() bool {
+	second := newLog(l.fs, nil, Options{Identified: l.options.Identified})
+	defer second.closeFiles()
+	return second.recover() == nil || disk.IsFailure(l.probe())
 }
 
 // probe writes a byte to a new file, and reads it back.

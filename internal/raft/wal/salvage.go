@@ -15,7 +15,7 @@ type namedDraft struct {
 }
 
 // Remains is all that a read-only log has of one replica, however damaged. Its
-// methods block.
+// methods block. One that was made elsewhere has no entries.
 type Remains struct {
 	Group   ident.Group
 	Replica ident.Replica
@@ -25,14 +25,14 @@ type Remains struct {
 	Commit, Last uint64
 
 	reader *Stream
-	draft  *draft
+	draft  draft
 }
 
 // Remains returns what a log from OpenReadOnly has of each replica, in group order.
 func (l *Log) Remains() []Remains {
 	var list []Remains
 	for _, d := range l.drafts {
-		r := Remains{Group: d.group, Replica: d.replica, Commit: d.state.Commit, Last: d.last, draft: d.draft}
+		r := Remains{Group: d.group, Replica: d.replica, Commit: d.state.Commit, Last: d.last, draft: *d.draft}
 		r.reader = &Stream{log: l, group: d.group, replica: d.replica}
 		if s := l.streams[d.group]; s != nil && s.replica == d.replica {
 			r.Checkpoint, _ = s.LoadCheckpoint()

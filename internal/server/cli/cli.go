@@ -113,7 +113,7 @@ Exit codes: 0 done (also when repeated), 1 error, 2 usage,
 			root.AddCommand(cmd)
 		}
 	}
-	section("Running nodes", p.dev(), p.serve(), p.initCluster(), p.inspect())
+	section("Running nodes", p.dev(), p.serve(), p.initCluster(), p.inspect(), p.republish())
 	section("Looking", status(), queues(), explain(), safeToStop(), audit())
 	section("Changing the cluster", drain(), undrain(), remove(), admit(), maintenance(), moves(), setAside(), proceedWithout(), p.recover())
 	section("Access and definitions", users(), vhosts(), permissions(), limits(), definitions())

@@ -18,6 +18,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/server/admin/web"
 	"github.com/drover-mq/drover/internal/server/node"
+	"github.com/drover-mq/drover/internal/server/salvage"
 )
 
 func (p Program) serve() *cobra.Command {
@@ -237,14 +238,19 @@ func (p Program) bootstrap(ctx context.Context, wait time.Duration, at string, s
 
 func (p Program) inspect() *cobra.Command {
 	var asJSON bool
+	var salvagePath string
+	var filter salvage.Filter
 	cmd := &cobra.Command{
 		Use:   "inspect DIR",
-		Short: "List the copies in a stopped node's data directory",
+		Short: "List the copies in a stopped node's data directory or a set-aside one, or salvage their messages",
 		Args:  exactly("DIR"),
 		RunE: func(_ *cobra.Command, args []string) error {
+			if salvagePath != "" {
+				return p.salvageTo(salvagePath, args[0], filter, asJSON)
+			}
 			doc, err := p.Inspect(args[0])
 			if errors.Is(err, fs.ErrNotExist) {
-				return fmt.Errorf("%w. Give the directory that the node had as --data", err)
+				return fmt.Errorf("%w. Give the directory that the node had as --data. If that has lost its log, --salvage may still find messages", err)
 			} else if err != nil {
 				return err
 			}
@@ -262,5 +268,8 @@ func (p Program) inspect() *cobra.Command {
 		},
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the same document as /v1/replicas")
+	cmd.Flags().StringVar(&salvagePath, "salvage", "", "write every message that can be read to this new `FILE`")
+	cmd.Flags().StringVar(&filter.VHost, "vhost", "", "salvage only the queues in this `VHOST`")
+	cmd.Flags().StringVar(&filter.Queue, "queue", "", "salvage only the `QUEUE` of this name")
 	return cmd
 }

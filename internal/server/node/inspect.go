@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/drover-mq/drover/internal/base/disk"
@@ -12,16 +13,36 @@ import (
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 	"github.com/drover-mq/drover/internal/raft/wal"
 	"github.com/drover-mq/drover/internal/server/admin"
+	"github.com/drover-mq/drover/internal/server/salvage"
 )
 
-// Inspect lists the queue copies in a stopped node's data directory.
-func Inspect(dir string) (admin.Replicas, error) {
+// lockStopped keeps a node from starting in a directory while it is being read.
+func lockStopped(dir string) (io.Closer, error) {
 	if _, err := os.Stat(dir); err != nil {
-		return admin.Replicas{}, err
+		return nil, err
 	}
 	lock, err := disk.Lock(dir)
 	if err != nil {
-		return admin.Replicas{}, fmt.Errorf("%w. Stop the node, or ask it for /v1/replicas", err)
+		return nil, fmt.Errorf("%w. Stop the node, or ask it for /v1/replicas", err)
+	}
+	return lock, nil
+}
+
+// Salvage reads the messages in a stopped node's data directory, or in a set-aside one.
+func Salvage(dir string, filter salvage.Filter, emit func(*salvage.Message) error) ([]salvage.Tally, error) {
+	lock, err := lockStopped(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	return salvage.Read(disk.OS(dir), 0, filter, emit)
+}
+
+// Inspect lists the queue copies in a stopped node's data directory, or in a set-aside one.
+func Inspect(dir string) (admin.Replicas, error) {
+	lock, err := lockStopped(dir)
+	if err != nil {
+		return admin.Replicas{}, err
 	}
 	defer lock.Close()
 	log, err := wal.OpenReadOnly(disk.OS(dir))

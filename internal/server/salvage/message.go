@@ -14,7 +14,8 @@ const (
 	Queued State = "queued"
 	// Dead messages were waiting to be dead-lettered.
 	Dead State = "dead"
-	// Unknown messages follow damage in the log. They may have been settled, or refused, or may be repeats.
+	// Unknown messages are not known to be committed, or follow damage. They may have been
+	// settled or refused, or may be repeats.
 	Unknown State = "unknown"
 )
 

@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-mq/drover/internal/server/admin/web"
+	"github.com/drover-mq/drover/internal/server/node"
+	"github.com/drover-mq/drover/internal/server/salvage"
+)
+
+// salvageTo writes the messages in a directory to a new file, and says how many there were.
+func (p Program) salvageTo(path, dir string, filter salvage.Filter, asJSON bool) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	buffered := bufio.NewWriter(f)
+	lines := json.NewEncoder(buffered)
+	tallies, err := node.Salvage(dir, filter, func(m *salvage.Message) error { return lines.Encode(m) })
+	if err = errors.Join(err, buffered.Flush(), f.Sync(), f.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	if asJSON {
+		return printJSON(p.Stdout, map[string]any{"copies": web.List(tallies)})
+	}
+	t, total := newTable(p.Stdout, "VHOST", "QUEUE", "SALVAGED", "UNREADABLE", "LOST ENTRIES"), 0
+	for _, c := range tallies {
+		t.row(c.VHost, cmp.Or(c.Queue, fmt.Sprint("(group ", c.Group, ")")), c.Salvaged, c.Unreadable, c.LostEntries)
+		total += c.Salvaged
+	}
+	t.end()
+	fmt.Fprintf(p.Stdout, "%s in %s. `drover republish` sends them to a cluster.\n", count(total, "message", "messages"), path)
+	return nil
+}
+
+func (p Program) republish() *cobra.Command {
+	var to salvage.Destination
+	var skip int
+	cmd := &cobra.Command{
+		Use: "republish FILE", Short: "Publish again the messages that `inspect --salvage` wrote to a file", Args: exactly("FILE"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if to.URL == "" {
+				return exitf(exitUsage, "republish needs --amqp-url amqp://USER:PASSWORD@HOST:5672")
+			}
+			f, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer f.Close()
+			confirmed, err := salvage.Republish(cmd.Context(), bufio.NewReader(f), skip, to)
+			if err != nil {
+				return fmt.Errorf("%w. To go on from there, add --skip %d", err, confirmed)
+			}
+			fmt.Fprintf(p.Stdout, "Published %s.\n", count(confirmed-skip, "message", "messages"))
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&to.URL, "amqp-url", "", "where to publish, as an AMQP `URL`")
+	cmd.Flags().StringVar(&to.Queue, "queue", "", "send all to this `QUEUE`, in the URL's vhost, and not each to its own")
+	cmd.Flags().IntVar(&skip, "skip", 0, "leave out the first `N` messages")
+	return cmd
+}

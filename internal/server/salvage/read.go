@@ -1,0 +1,201 @@
+package salvage
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-mq/drover/internal/base/disk"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/raft/cold"
+	"github.com/drover-mq/drover/internal/raft/multiraft"
+	"github.com/drover-mq/drover/internal/raft/wal"
+)
+
+// Filter chooses queues. An empty field matches any.
+type Filter struct{ VHost, Queue string }
+
+func (f Filter) matches(l multiraft.Label) bool {
+	return (f.VHost == "" || f.VHost == l.VHost) && (f.Queue == "" || f.Queue == l.Name)
+}
+
+// Tally counts what Read found of one copy.
+type Tally struct {
+	VHost    string `json:"vhost"`
+	Queue    string `json:"queue"`
+	Group    uint64 `json:"group"`
+	Salvaged int    `json:"salvaged"`
+	// Unreadable counts the messages that the copy is known to have held, and whose bodies are damaged.
+	Unreadable int `json:"unreadable"`
+	// LostEntries counts the entries of its log that are damaged. Each may have held many messages.
+	LostEntries int `json:"lost_entries"`
+}
+
+// Read passes emit every message that can be read in a data directory or a set-aside one. It
+// changes nothing, and stops if emit fails. fileBlocks is as in cold.Options.
+func Read(d disk.FS, fileBlocks int, filter Filter, emit func(*Message) error) (tallies []Tally, err error) {
+	archive, err := cold.OpenArchive(d, fileBlocks)
+	if err != nil {
+		return nil, err
+	}
+	var copies []wal.Remains
+	log, err := wal.OpenReadOnly(d)
+	logGone := errors.Is(err, fs.ErrNotExist) || errors.Is(err, wal.ErrCorrupt)
+	if err == nil {
+		defer log.Close()
+		copies = log.Remains()
+	} else if !logGone || len(archive.Names()) == 0 {
+		return nil, err
+	}
+	for _, n := range archive.Names() {
+		known := slices.ContainsFunc(copies, func(r wal.Remains) bool { return r.Group == n.Group && r.Replica == n.Replica })
+		if erased := log != nil && n.Replica <= log.Erased(n.Group); !known && !erased {
+			copies = append(copies, wal.Remains{Group: n.Group, Replica: n.Replica})
+		}
+	}
+	for _, remains := range copies {
+		if remains.Group == ident.MetaGroup {
+			continue
+		}
+		r := &reader{remains: remains, archive: archive, emit: emit}
+		r.restore()
+		if !filter.matches(r.snapshot.Label) {
+			continue
+		}
+		r.run()
+		tallies = append(tallies, r.tally)
+		if r.err != nil {
+			return tallies, r.err
+		}
+	}
+	return tallies, nil
+}
+
+// reader salvages one copy. It replays the log onto the checkpoint for as long as the entries
+// are committed and sound, and takes what the queue then holds. Whatever lies beyond that, in
+// the log or in cold files, cannot be applied, so it takes every message that it finds there.
+type reader struct {
+	remains wal.Remains
+	archive *cold.Archive
+	emit    func(*Message) error
+
+	snapshot multiraft.Snapshot
+	queue    *queue.Queue // nil if the checkpoint is lost
+	applied  uint64
+	last     raftpb.Entry // the one last read
+
+	tally Tally
+	err   error
+}
+
+func (r *reader) restore() {
+	var err error
+	if r.snapshot, err = multiraft.ReadSnapshot(r.remains.Checkpoint); err != nil {
+		r.snapshot = multiraft.Snapshot{}
+	} else if q, err := queue.Restore(r.snapshot.State); err == nil {
+		r.queue = q
+	}
+	r.applied = r.remains.Checkpoint.Index
+	r.tally = Tally{VHost: r.snapshot.Label.VHost, Queue: r.snapshot.Label.Name, Group: uint64(r.remains.Group)}
+}
+
+func (r *reader) run() {
+	name, manifest := cold.Name{Group: r.remains.Group, Replica: r.remains.Replica}, &r.snapshot.Manifest
+	read := r.archive.Reader(name, func() []*cold.Spill { return manifest.Pending }, r.entryData)
+	unaccounted := r.archive.Files(name)
+	if r.queue != nil {
+		r.replay()
+		r.takeQueue(read)
+		unaccounted = r.beyondTheQueue(unaccounted)
+	}
+	for _, blocks := range unaccounted {
+		for m := range queue.PagedMessages(blocks, read) {
+			r.take(Unknown, read(m.Piece()))
+		}
+	}
+	r.takeRestOfLog()
+}
+
+// entryData returns nil if the entry cannot be read, or is a change of members.
+func (r *reader) entryData(index uint64) []byte {
+	if r.last.Index != index {
+		r.last, _ = r.remains.Entry(index)
+	}
+	if r.last.Type != raftpb.EntryNormal {
+		return nil
+	}
+	return r.last.Data
+}
+
+func (r *reader) replay() {
+	manifest := &r.snapshot.Manifest
+	r.queue.Spilled = func(s *cold.Spill) { manifest.Pending = append(manifest.Pending, s) }
+	for r.applied < r.remains.Commit {
+		data := r.entryData(r.applied + 1)
+		if r.last.Index == 0 {
+			return
+		}
+		r.applied++
+		if len(data) > 0 {
+			_ = r.queue.Apply(r.applied, data) // Every copy stopped at the same point of a malformed one.
+		}
+	}
+}
+
+func (r *reader) takeQueue(read func(cold.Piece) []byte) {
+	stats := r.queue.Stats()
+	alive, held, seen := int(stats.Ready+stats.Unacked), int(stats.Ready+stats.Unacked+stats.Dead), 0
+	for _, payload := range r.queue.Messages(read) {
+		state := Queued
+		if seen >= alive {
+			state = Dead
+		}
+		r.take(state, payload)
+		seen++
+	}
+	r.tally.Unreadable += max(0, held-seen)
+}
+
+// beyondTheQueue returns the blocks that entries after a gap in the log have spilled.
+func (r *reader) beyondTheQueue(files cold.Set) cold.Set {
+	if r.applied >= r.remains.Commit {
+		return nil
+	}
+	for id := range queue.Lines {
+		files = files.Minus(cold.SetOf(r.queue.Spent(id)))
+	}
+	return files
+}
+
+func (r *reader) takeRestOfLog() {
+	found := 0
+	for index := range r.remains.Indexes() {
+		if index <= r.applied {
+			continue
+		}
+		for payload := range queue.Published(r.entryData(index)) {
+			r.take(Unknown, payload)
+		}
+		if r.last.Index != 0 && index <= r.remains.Last {
+			found++
+		}
+	}
+	if r.queue != nil {
+		r.tally.LostEntries = int(max(r.remains.Last, r.applied)-r.applied) - found
+	}
+}
+
+func (r *reader) take(state State, payload []byte) {
+	m := Message{VHost: r.tally.VHost, Queue: r.tally.Queue, Group: r.tally.Group, State: state}
+	switch {
+	case r.err != nil:
+	case !m.fill(payload):
+		r.tally.Unreadable++
+	default:
+		r.tally.Salvaged++
+		r.err = r.emit(&m)
+	}
+}

@@ -1,0 +1,111 @@
+package salvage
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/disk/memdisk"
+	"github.com/drover-mq/drover/internal/base/loop/virtual"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/net/peer/memnet"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session"
+	"github.com/drover-mq/drover/internal/server/core"
+)
+
+const fileBlocks = 64
+
+type ignored struct{}
+
+func (ignored) Confirm(uint64, error) {}
+
+// stoppedNode returns the disk of a lone node whose queue "orders" holds some messages.
+func stoppedNode(t *testing.T, count, padding int, idle time.Duration) (*memdisk.Disk, []string) {
+	w, d := virtual.NewWorld(1), memdisk.New()
+	l := w.NewLoop()
+	must := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	port := memnet.New(w).Listen(l, "n0")
+	var c *core.Core
+	c, err := core.Open(l, d, port, core.Config{
+		Name: "n0", Rack: "r0", Addr: "n0", SegmentBytes: 64 << 10, FileBlocks: fileBlocks, Log: slog.New(slog.DiscardHandler), OnFatal: must,
+		OnStart: func() { c.Init(meta.User{Name: "admin"}, func(_ bool, err error) { must(err) }) },
+	})
+	must(err)
+	w.RunFor(5 * time.Second)
+	var q *session.Queue
+	l.Post(func() {
+		c.Feed.Do(meta.DeclareQueue{VHost: "/", Name: "orders", Durable: true}, func(r meta.Result, err error) {
+			must(err)
+			q = c.Sessions.Queue(r.Queue.Group, r.Queue.Desired)
+		})
+	})
+	w.RunFor(time.Second)
+	var bodies []string
+	for i := range count {
+		bodies = append(bodies, fmt.Sprintf("<%d>%s", i, strings.Repeat(".", padding)))
+		m := amqp.NewMessage("shop", "paid", nil, []byte(bodies[i]))
+		l.Post(func() { q.Publish(m, len(bodies[i]), queue.Limit{}, ignored{}, uint64(i)) })
+		w.RunFor(10 * time.Millisecond)
+	}
+	w.RunFor(idle)
+	l.Kill()
+	return d, bodies
+}
+
+func salvaged(t *testing.T, d *memdisk.Disk) (bodies []string, tally Tally) {
+	t.Helper()
+	tallies, err := Read(d, fileBlocks, Filter{}, func(m *Message) error {
+		if m.Exchange != "shop" || m.RoutingKey != "paid" {
+			t.Errorf("salvaged %+v", m)
+		}
+		bodies = append(bodies, string(m.Body))
+		return nil
+	})
+	if err != nil || len(tallies) != 1 {
+		t.Fatalf("got %v and %v", tallies, err)
+	}
+	return bodies, tallies[0]
+}
+
+func flip(d *memdisk.Disk, text string) {
+	for _, spot := range d.Find([]byte(text)) {
+		d.Inflict(memdisk.LostWrite, spot, len(text), nil)
+	}
+}
+
+func TestEveryMessageIsSalvagedInOrder(t *testing.T) {
+	for _, padding := range []int{0, 20 << 10} { // The larger go to cold files.
+		d, want := stoppedNode(t, 300, padding, time.Minute)
+		if got, tally := salvaged(t, d); !slices.Equal(got, want) || tally != (Tally{"/", "orders", tally.Group, 300, 0, 0}) {
+			t.Errorf("with %d bytes each, got %d messages and %+v", padding, len(got), tally)
+		}
+	}
+}
+
+func TestADamagedEntryCostsOnlyItsOwnMessages(t *testing.T) {
+	d, want := stoppedNode(t, 20, 0, time.Second)
+	flip(d, "<7>")
+	if got, tally := salvaged(t, d); !slices.Equal(got, slices.Delete(want, 7, 8)) || tally.LostEntries != 1 {
+		t.Errorf("got %q and %+v", got, tally)
+	}
+}
+
+func TestColdFilesAreSalvagedWithoutTheLog(t *testing.T) {
+	d, want := stoppedNode(t, 300, 20<<10, time.Minute)
+	names, _ := d.List("wal")
+	for _, name := range names {
+		_ = d.Remove("wal/" + name) // The directory of the cold files refuses.
+	}
+	if got, tally := salvaged(t, d); len(got) < 200 || !slices.Equal(got, want[:len(got)]) || tally.Queue != "" {
+		t.Errorf("got %d messages and %+v", len(got), tally)
+	}
+}

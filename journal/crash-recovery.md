@@ -1,5 +1,7 @@
 # Telling a tear from corruption
 
+What to do about corruption, and the witness batch, are overturned by [repair-by-the-record](repair-by-the-record.md).
+
 ## The problem
 
 After a power loss the end of the log may be torn, and must be cut. After bit rot the log may look just

@@ -38,7 +38,11 @@ func (s *Space) setOrphansAside(orphans Set) {
 	}
 	s.busy = true
 	st.log.NewAside(fmt.Sprint("the log has lost its record of these cold files of group ", s.name.Group), func(dir string, err error) {
-		if err != nil {
+		if dir == "" {
+			st.writeFailed(err) // As on a full disk. Nothing was left behind, so it may try again soon.
+			st.loop.After(time.Second, func() { s.setOrphansAside(orphans) })
+			return
+		} else if err != nil {
 			finish(err)
 			return
 		}

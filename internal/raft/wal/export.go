@@ -107,13 +107,16 @@ func (e *export) flush(final bool) error {
 	return errors.Join(s.close(), e.segment.prepare(segmentHeaderBytes))
 }
 
-// NewAside makes an empty set-aside directory, for files that are not the log's.
+// NewAside makes an empty set-aside directory, for files that are not the log's. The name is
+// empty if no directory was made.
 func (l *Log) NewAside(reason string, done func(name string, err error)) {
 	name := newAsideName(l.loop)
 	var err error
 	l.loop.Go(func() {
-		if err = l.fs.Mkdir(name); err == nil {
-			err = errors.Join(writeReason(l.fs, name, reason), l.fs.SyncDir("."))
+		if err = l.fs.Mkdir(name); err != nil {
+			name = ""
+			return
 		}
+		err = errors.Join(writeReason(l.fs, name, reason), l.fs.SyncDir("."))
 	}, func() { done(name, err) })
 }

@@ -119,6 +119,9 @@ func newLog(fs disk.FS, lp loop.Loop, o Options) *Log {
 		tombstones: map[ident.Group]tombstone{},
 		values:     map[string]value{},
 	}
+	if lp == nil {
+		l.stopped = errClosed
+	}
 	l.cataloguer.log = l
 	l.setSpace(free, total)
 	l.bindCallbacks()
@@ -150,7 +153,6 @@ func Open(fs disk.FS, lp loop.Loop, o Options) (*Log, error) {
 // The root of fs is a data directory, or a set-aside directory.
 func OpenReadOnly(fs disk.FS) (*Log, error) {
 	l := newLog(fs, nil, Options{})
-	l.stopped = errClosed
 	if names, _ := fs.List("."); slices.ContainsFunc(names, isSegmentName) {
 		l.dir = "."
 	}

@@ -142,9 +142,7 @@ func survey(v View, buf []replica) group {
 	g := group{View: v}
 	for i, m := range v.Config.Members {
 		h := v.Health[i]
-		// A new leader may not have been told of a loss that the configuration proves.
-		replaced := slices.ContainsFunc(v.Config.Members[i+1:], func(o member.Member) bool { return o.Node == m.Node })
-		lost := h.Lost || replaced
+		lost := h.Lost || v.displaced(i)
 		r := replica{Member: m, wanted: !lost && slices.Contains(v.Desired, m.Node), up: h.Live && !lost}
 		r.ready = r.up && h.Ready
 		if m.Replica == v.Leader {
@@ -160,6 +158,19 @@ func survey(v View, buf []replica) group {
 	}
 	g.replicas = buf
 	return g
+}
+
+// displaced reports whether member i shares its node with another, and is the one that is
+// not there. That is the older, whose loss a new leader may not have been told of, unless
+// it answers: then the node has been given back a disk from before the loss.
+func (v View) displaced(i int) bool {
+	for j, other := range v.Config.Members {
+		older := min(i, j)
+		if j != i && other.Node == v.Config.Members[i].Node && v.Health[older].Ready == (i != older) {
+			return true
+		}
+	}
+	return false
 }
 
 func count(b bool) int {

@@ -26,11 +26,12 @@ type world struct {
 	dead, silent, mayNotLead nodeSet
 	expected                 bool   // the dead are likely to return
 	lost                     uint32 // a bit for each replica
+	erased                   uint32 // likewise, of those whose loss the leader has not been told
 }
 
 func (w *world) health(m member.Member) Health {
 	lost := w.lost&(1<<m.Replica) != 0
-	return Health{Live: !w.dead.has(m.Node), Ready: !lost && !(w.dead | w.silent).has(m.Node), Lost: lost, Expected: w.expected}
+	return Health{Live: !w.dead.has(m.Node), Ready: !lost && w.erased&(1<<m.Replica) == 0 && !(w.dead | w.silent).has(m.Node), Lost: lost, Expected: w.expected}
 }
 
 func (w *world) view() View {
@@ -72,6 +73,8 @@ func parse(members, desired, conditions string) *world {
 		for _, c := range []byte(nodes) {
 			if name == "lost" {
 				w.lost |= 2 << strings.IndexByte(members, c)
+			} else if name == "erased" {
+				w.erased |= 2 << strings.IndexByte(members, c)
 			} else {
 				map[string]*nodeSet{"dead": &w.dead, "silent": &w.silent, "noLead": &w.mayNotLead}[name].add(node(c))
 			}
@@ -107,7 +110,8 @@ func TestMoves(t *testing.T) {
 		{"five shrink to three", "ABCDE", "ABC", "", "demote D, demote E, remove D, remove E", 0},
 		{"but not onto a dead one", "ABCDE", "ABC", "dead=C", "", MemberDown},
 		{"a lost copy returns to its node", "ABC", "ABC", "lost=B", "add B, demote B, promote B, remove B", 0},
-		{"a new leader infers the loss", "ABCb", "ABC", "", "demote B, promote B, remove B", 0},
+		{"a new leader infers the loss", "ABCb", "ABC", "erased=B", "demote B, promote B, remove B", 0},
+		{"a lost copy is back on an old disk", "ABCb", "ABC", "erased=b", "remove B", 0},
 		{"a drain is undone", "ABCD", "ABC", "", "demote D, remove D", 0},
 		{"only the generation differs", "ABC", "ABC", "", "adopt", 0},
 		{"another leader is preferred", "ABC", "BAC", "", "adopt, lead B", 0},

@@ -97,7 +97,7 @@ func (w *Waits) review() {
 		switch addr := w.mesh.AddrOf(n); {
 		case addr == w.mesh.Addr(): // A frame to this node's own address would be dropped.
 			w.identified(w.mesh.Self(), w.opts.Name)
-		case addr != "" && waits[n].Silent:
+		case addr != "" && (waits[n].Silent || !w.mesh.Heard(n)):
 			w.mesh.SendAddr(addr, peer.Registrar, meta.Encode(message{Who: true}))
 		}
 	}

@@ -248,7 +248,10 @@ func (h *Host) EraseIfRemoved(id ident.Group, c member.Config) {
 			h.abandon(id)
 		}
 	case r.mayHoldLastCopy(c):
-		h.setAside(r)
+		if !r.Diverged() {
+			r.diverge(errors.New("the group went on without it"))
+		}
+		r.setAside(r.export, func() { h.Erase(id) })
 	default:
 		h.Erase(id)
 	}
@@ -262,29 +265,6 @@ func (r *Replica) isRemovedBy(c member.Config) bool {
 	// Its own configuration is from another branch. It also makes room for its successor.
 	isSuccessor := func(m member.Member) bool { return m.Node == r.host.mesh.Self() && m.Replica > r.replica }
 	return c.Removed(r.replica) || slices.ContainsFunc(c.Members, isSuccessor)
-}
-
-// setAside exports a replica and then erases it. If that fails the replica stays, and the
-// next proof of its removal tries again.
-func (h *Host) setAside(r *Replica) {
-	if r.settingAside {
-		return
-	}
-	if !r.Diverged() {
-		r.diverge(errors.New("the group was recovered without it"))
-	}
-	r.settingAside = true
-	r.export("it may hold messages that its group has lost", func(name string, err error) {
-		r.settingAside = false
-		switch {
-		case h.groups[r.id] != r:
-		case err != nil:
-			h.opts.Log.Error("cannot set a diverged copy aside, so it is kept where it is", "queue", r.label, "cause", err)
-		default:
-			h.opts.Log.Warn("set a diverged copy aside; `drover inspect` can salvage its messages", "queue", r.label, "name", name)
-			h.Erase(r.id)
-		}
-	})
 }
 
 // export copies all that a stopped replica holds into a new set-aside directory.

@@ -315,6 +315,10 @@ func (l *leaderState) absent(f *remote, gone bool) {
 
 // poked answers a follower that doubts whether it is up to date, by waking if it is not.
 func (l *leaderState) poked(f *remote, term uint64, applied rejoin.EntryID, follows bool) {
+	if f.lost {
+		l.forgetMatches() // Its node has been given back a disk from before the erasure.
+		return
+	}
 	last := l.r.LastIndex()
 	upToDate := follows && term == l.r.hard.Term && applied.Index == last && f.match == last && f.caughtUp
 	if !upToDate {

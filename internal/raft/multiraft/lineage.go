@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"sort"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -26,6 +27,8 @@ type lineage struct {
 	fork rejoin.EntryID
 	// expected is a leader's claim about an entry that is yet to be applied here.
 	expected claim
+	// keptTail is where the log ended when it was last set aside, in this run.
+	keptTail rejoin.EntryID
 }
 
 // claim is what a leader says of its history.
@@ -34,6 +37,8 @@ type claim struct {
 	hash    uint32
 	fork    rejoin.EntryID // the last entry from before the era of the leader's term
 }
+
+const setAsideRetry = 10 * time.Second
 
 var (
 	castagnoli     = crc32.MakeTable(crc32.Castagnoli)
@@ -90,14 +95,56 @@ func (r *Replica) forkOfEra() rejoin.EntryID {
 	return rejoin.EntryID{Index: index, Term: termAt(index)}
 }
 
+// drops reports whether the branch of a leader in term may lack an entry of an earlier era.
+func (c claim) drops(e rejoin.EntryID, term uint64) bool {
+	era := member.Era(e.Term)
+	return era < member.Era(term) && (c.fork.Behind(e) || member.Era(c.fork.Term) != era)
+}
+
+// keepTail reports whether the replica must not yet follow a leader that would cut its log
+// at a fork. It does not know the rest to be committed, but it may have been, with an
+// acknowledgement that an old disk has forgotten. So the replica is first copied aside.
+func (r *Replica) keepTail(c claim, term uint64) bool {
+	if !c.drops(r.lastEntry(), term) || r.lineage.keptTail == r.lastEntry() {
+		return false
+	}
+	last := r.lastEntry()
+	r.setAside(r.stream.SetAside, func() {
+		r.lineage.keptTail = last
+		r.election.pokeAll()
+	})
+	return true
+}
+
+// setAside copies the replica to where an operator can salvage it, and then calls done.
+// If that fails, or is under way already, done is not called. The caller tries again.
+func (r *Replica) setAside(export func(reason string, done func(name string, err error)), done func()) {
+	h := r.host
+	if r.settingAside {
+		return
+	}
+	r.settingAside = true
+	export("it may hold messages that its group has lost", func(name string, err error) {
+		if err != nil {
+			h.opts.Log.Warn("cannot set a copy aside, so it stays as it is", "queue", r.label, "cause", err)
+			h.loop.After(setAsideRetry, func() { r.settingAside = false })
+			return
+		}
+		r.settingAside = false
+		h.opts.Log.Warn("set aside a copy that may hold messages which its queue has lost; `drover inspect` can salvage them", "queue", r.label, "name", name)
+		if h.groups[r.id] == r {
+			done()
+		}
+	})
+}
+
 // checkClaim compares this replica with a leader whose term is not below its own, and
 // which therefore must have every entry that is committed here.
 func (r *Replica) checkClaim(m *raftpb.Message, c claim) error {
-	// Beyond the fork even an entry that is not known to be committed may have been.
-	last := r.lastEntry()
-	missedEra := member.Era(m.Term) > member.Era(last.Term)
-	if missedEra && (c.fork.Behind(last) || member.Era(c.fork.Term) != member.Era(last.Term)) {
-		return fmt.Errorf("the group went on without it after entry %d, and its own log ends at %d", c.fork.Index, last.Index)
+	// The log takes bodies that were staged for a snapshot to be committed too.
+	missedEra := member.Era(m.Term) > member.Era(r.LastTerm())
+	if missedEra && (c.drops(r.lastApplied(), m.Term) || r.stream.EverStaged() > c.fork.Index) {
+		return fmt.Errorf("the group went on without it after entry %d, and it has committed more", c.fork.Index)
 	}
 	conflict := r.contradicts(c.applied)
 	if m.Type == raftpb.MsgApp {

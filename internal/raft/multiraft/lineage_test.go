@@ -98,6 +98,28 @@ func TestACopyThatMissedAnEraButHoldsNothingMoreRejoins(t *testing.T) {
 	})
 }
 
+// It has an entry that the others lack, and cannot know whether that was ever committed.
+func TestATailBeyondTheForkIsSetAsideAndTheCopyCarriesOn(t *testing.T) {
+	seeds(t, 3, func(c *testCluster) {
+		away := c.leader()
+		c.RunFor(3 * time.Second)
+		c.cut[away.addr] = true
+		c.must(away.group().Propose([]byte("only it has this")))
+		c.RunFor(100 * time.Millisecond)
+		for _, n := range c.nodes[1:] {
+			c.crash(n)
+			c.start(n)
+			n.evidence.Waive(away.id())
+		}
+		c.commit(5, 20)
+		clear(c.cut)
+		c.agree(c.nodes...)
+		if len(wal.ListAside(away.disk)) != 1 || away.group().Diverged() {
+			c.Fatalf("set aside %v, and is %v", wal.ListAside(away.disk), away.group().Phase())
+		}
+	})
+}
+
 // A restarted voter need not wait for one that it had suspended, unless its disk is from before that.
 func TestASuspensionExcusesOnlyWhatFollowsIt(t *testing.T) {
 	for _, diskIsOlder := range []bool{false, true} {

@@ -159,6 +159,9 @@ func (r *Replica) admitFromLeader(e envelope, m *raftMessage) bool {
 		r.diverge(err)
 		return false
 	}
+	if r.keepTail(m.claim, m.Term) {
+		return false
+	}
 	committed := rejoin.EntryID{Index: m.Commit, Term: m.LogTerm}
 	if m.Type == raftpb.MsgHeartbeat && committed.Index > r.applied && !r.holds(committed) {
 		r.disown(e, m.Term, committed)

@@ -151,7 +151,7 @@ func (j *rejoiner) ask() {
 	}
 	members, fence := j.Questions()
 	if fence != j.fence {
-		j.fence, j.asked = fence, 0
+		j.fence, j.asked, j.searched = fence, 0, nil
 	}
 	for _, m := range members[j.asked:] {
 		j.askOne(m)

@@ -23,6 +23,8 @@ Figures in these files belong to the commit of their day. The current ones are i
 | [delayed-acks](delayed-acks.md) | one entry a message, against eager acks and commit notices |
 | [routing](routing.md), [routing-leases](routing-leases.md) | routing on knowledge that may be stale |
 | [relays](relays.md) | going around a broken link; overturns "a one-way link looks like a failure", and the 15 s of `/readyz` in [cut-off-nodes](cut-off-nodes.md) |
+| [overload](overload.md) | a detector that follows the round trips, and a throttle; overturns the fixed 1.25 s, and "what still fails" in [declare-storms](declare-storms.md) |
+| [packets](packets.md) | where the CPU goes on separate machines, and frames kept apart; overturns "never waits for more" in [scale](scale.md) |
 | [cut-off-nodes](cut-off-nodes.md) | when a node should let its clients go |
 | [gateway](gateway.md), [transport](transport.md) | what a connection and a frame cost |
 | [limits](limits.md) | one kind of account for all that a client can cost; overturns "back-pressure is one number" in [gateway](gateway.md) |

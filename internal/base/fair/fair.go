@@ -60,6 +60,12 @@ func NewAccount(limit, light int64) *Account {
 // Held returns what all holders have taken.
 func (a *Account) Held() int64 { return a.held }
 
+// SetLimit changes the limit. What is held beyond a lower one stays held.
+func (a *Account) SetLimit(limit int64) {
+	a.limit = limit
+	a.admitWaiters()
+}
+
 // Spent reports whether the account is at its limit or over it.
 func (a *Account) Spent() bool { return a.held >= a.limit }
 

@@ -36,7 +36,7 @@ func (r *rig) narrowLeadersNetwork(framesPerSecond int) *tunnel {
 	return t
 }
 
-// storm is what became of many clients that each declared one queue after another.
+// storm is what became of many clients that each asked about one queue after another.
 type storm struct {
 	refused int
 	// givenUp counts the times that a voter took the leader for dead. Real Raft would then elect another.
@@ -44,7 +44,20 @@ type storm struct {
 	took    time.Duration
 }
 
-func (r *rig) declareStorm(clients, queues int) (s storm) {
+func (r *rig) declareStorm(clients, queues int) storm {
+	return r.storm(clients, queues, func(h *host, name string, done func(error)) {
+		h.feed.Do(meta.DeclareQueue{VHost: "/", Name: name, Durable: true}, func(_ meta.Result, err error) { done(err) })
+	})
+}
+
+// lookupStorm asks for the queues of a declareStorm.
+func (r *rig) lookupStorm(clients, queues int) storm {
+	return r.storm(clients, queues, func(h *host, name string, done func(error)) {
+		h.feed.LookupFresh("/", name, func(_ *meta.Queue, err error) { done(err) })
+	})
+}
+
+func (r *rig) storm(clients, queues int, ask func(h *host, name string, done func(error))) (s storm) {
 	leader, began := r.metaLeader().id(), r.world.Now()
 	for _, voter := range r.liveVoters(r.byNum[ident.MetaGroup]) {
 		voter.mesh.Subscribe(func(n ident.Node, e peer.Event) {
@@ -60,7 +73,7 @@ func (r *rig) declareStorm(clients, queues int) (s storm) {
 			return
 		}
 		asked++
-		h.feed.Do(meta.DeclareQueue{VHost: "/", Name: fmt.Sprintf("q%d", asked), Durable: true}, func(_ meta.Result, err error) {
+		ask(h, fmt.Sprintf("q%d", asked), func(err error) {
 			if answered++; err != nil {
 				s.refused++
 			}
@@ -86,6 +99,21 @@ func TestAStormOfDeclaresLeavesRoomForHeartbeats(t *testing.T) {
 	}
 	r.converge(5 * time.Second)
 	r.checkCopies()
+}
+
+// The clients' first requests alone are more than a second of the leader's network.
+func TestStormsThatSwampTheLeaderDoNotUnseatIt(t *testing.T) {
+	const clients, queues = 2048, 4000
+	r := newRig(t, 1, 48, 6)
+	r.narrowLeadersNetwork(1500)
+	if s := r.declareStorm(clients, queues); s.refused > 0 || s.givenUp > 0 {
+		t.Errorf("declares: %+v", s)
+	}
+	r.converge(time.Minute)
+	r.world.RunFor(time.Minute) // Nobody remembers that the leader was slow.
+	if s := r.lookupStorm(2*clients, queues); s.refused > 0 || s.givenUp > 0 {
+		t.Errorf("lookups: %+v", s)
+	}
 }
 
 func TestACommandWaitsForMetadataThatIsSlowButNotGone(t *testing.T) {
@@ -142,7 +170,7 @@ func TestACommandWaitsForMetadataThatIsSlowButNotGone(t *testing.T) {
 // BenchmarkDeclareStorm gives the figures of journal/declare-storms.md.
 func BenchmarkDeclareStorm(b *testing.B) {
 	const nodes, queues = 1000, 20_000
-	for _, framesPerSecond := range []int{50_000, 25_000} {
+	for _, framesPerSecond := range []int{50_000, 25_000, 12_000} {
 		for _, clients := range []int{2048, 8192} {
 			b.Run(fmt.Sprintf("frames=%d/clients=%d", framesPerSecond, clients), func(b *testing.B) {
 				for seed := uint64(1); b.Loop(); seed++ {
@@ -150,6 +178,8 @@ func BenchmarkDeclareStorm(b *testing.B) {
 					t := r.narrowLeadersNetwork(framesPerSecond)
 					s := r.declareStorm(clients, queues)
 					b.Logf("%+v, %.1f frames a queue, longest wait %v", s, float64(t.frames)/queues, t.longestWait)
+					r.world.RunFor(time.Minute)
+					b.Logf("then lookups: %+v", r.lookupStorm(clients, queues))
 				}
 			})
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
+	"github.com/drover-mq/drover/internal/net/peer"
 )
 
 const (
@@ -28,6 +29,9 @@ const (
 	// vhosts. Others wait here, or fail if there are callsMax in all.
 	sentMax  = 1024
 	callsMax = 1 << 17
+	// Beyond promptCallsMax unanswered requests, the next wait for a reply and leave together,
+	// as in Nagle's algorithm. So a node's clients cost the leader few packets, however many they are.
+	promptCallsMax = 4
 	// inlineBytesMax is the size from which a reply is decoded off the loop.
 	inlineBytesMax = 64 << 10
 )
@@ -115,8 +119,13 @@ func (c *Client) sendCall(k *call) {
 	for c.floor < k.request.ID && c.pending.Get(c.floor) == nil {
 		c.floor++
 	}
-	k.request.Floor, k.resendAt = c.floor, c.loop.Now()+resendPeriod
-	c.send(c.leader, protocol.ToController{Request: &k.request})
+	k.request.Floor, k.resendAt = c.floor, c.loop.Now()+resendPeriod+c.mesh.Slack(c.leader)
+	msg := protocol.ToController{Request: &k.request}
+	if c.pending.Len() <= promptCallsMax {
+		c.send(c.leader, msg)
+	} else {
+		c.mesh.SendUnhurried(c.leader, peer.ToController, meta.Encode(msg))
+	}
 }
 
 func (c *Client) resendAll() {
@@ -179,6 +188,7 @@ func (c *Client) onReply(from ident.Node, r *protocol.Reply) {
 		return
 	}
 	c.pending.Delete(r.ID)
+	defer c.mesh.Hurry(from)
 	if r.Err != nil && r.Err.Kind == meta.Unavailable {
 		// The refusal is remembered under the old ID, so the next try needs a new one.
 		k.refusal, k.resendAt = r.Err, 0

@@ -1,6 +1,11 @@
 package peer
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+)
 
 const (
 	// askAfter is how long a link may make no progress before the peer is asked for
@@ -9,10 +14,16 @@ const (
 	// The peer then has three of its slow round trips to answer, within these bounds.
 	answerWaitMin = 450 * time.Millisecond
 	answerWaitMax = 2 * time.Second
+	// Where a node's links are all slow, the wait may grow further: to swampedWaitMax for a
+	// peer that says so of itself, and to overloadWaitMax if this node finds it so, since
+	// another leader would then be no easier to reach.
+	swampedWaitMax  = 5 * time.Second
+	overloadWaitMax = 15 * time.Second
 	// The steps of a search for another route are two such round trips apart, within these.
 	stepMin = 100 * time.Millisecond
 	stepMax = 400 * time.Millisecond
-	// roundTripMax is the slowest round trip that still shows a peer to be of use.
+	// roundTripMax is the slowest round trip that still shows a peer to be of use, unless
+	// all are slow.
 	roundTripMax = 5 * time.Second
 	// delayMemory is how long a slow round trip takes to be forgotten.
 	delayMemory = 10 * time.Second
@@ -36,20 +47,26 @@ func (d *delay) note(now, roundTrip time.Duration) {
 	}
 }
 
-// delayOf is the round trip to reckon with on k. Either node's other links count
-// too: a node that is swamped hears late from all of them, and says so.
-func (m *Mesh) delayOf(k *link, now time.Duration) time.Duration {
-	return max(k.delay.value(now), k.theirLag, m.lag)
+// step is how long an answer is awaited before the next route is tried. Under overload it
+// is long: a detour would take twice the bandwidth, and each change of route causes resends.
+func (m *Mesh) step(k *link, now time.Duration) time.Duration {
+	return max(stepMin, min(2*k.delay.value(now), stepMax), lagFactor/2*max(k.theirLag, m.lag.value))
 }
 
-// step is how long an answer is awaited before the next route is tried.
-func (m *Mesh) step(k *link, now time.Duration) time.Duration {
-	return min(max(2*m.delayOf(k, now), stepMin), stepMax)
+// Slack is how much longer than usual an answer from n may take just now. Whoever repeats
+// a question on a timer should add it, or else slowness would bring more questions.
+func (m *Mesh) Slack(n ident.Node) time.Duration {
+	slack := m.lag.allowance()
+	if k := m.links[n]; k != nil && !k.down {
+		slack = max(slack, min(lagFactor*k.theirLag, swampedWaitMax))
+	}
+	return slack
 }
 
 // patience is how long k may make no progress before it is down.
 func (m *Mesh) patience(k *link, now time.Duration) time.Duration {
-	wait := askAfter + min(max(3*m.delayOf(k, now), answerWaitMin), answerWaitMax)
+	wait := askAfter + max(answerWaitMin, min(3*k.delay.value(now), answerWaitMax),
+		min(lagFactor*k.theirLag, swampedWaitMax), m.lag.allowance())
 	// A link that has been idle may have to connect first. A peer that still talks
 	// is running, and may only be behind with its reading.
 	wasIdle := k.progressAt == 0 || k.quietSince-k.progressAt > silenceLimit
@@ -60,13 +77,49 @@ func (m *Mesh) patience(k *link, now time.Duration) time.Duration {
 	return wait
 }
 
-// averageDelay is the mean delay of the links that are in use and up.
-func (m *Mesh) averageDelay(now time.Duration) time.Duration {
-	var sum, links time.Duration
-	for _, k := range m.active {
-		if !k.down {
-			sum, links = sum+k.delay.value(now), links+1
+// A link may take lagFactor times the lag. Beyond lagHeavy the network is full, and its
+// links differ far more widely, since one lost packet holds up all that is behind it.
+const (
+	lagFactor      = 8
+	lagHeavy       = 100 * time.Millisecond
+	heavyLagFactor = 24
+)
+
+// lag is how slow a node's links are in general. Neither one slow peer nor one
+// standstill raises it, so it shows that this node or the whole network is overloaded.
+type lag struct {
+	// value is the recent peak of current.
+	value time.Duration
+	// current is the median of the links' latest waits (pace.excess), if that has lasted for two beats.
+	current    time.Duration
+	lastMedian time.Duration
+	peak       delay
+	scratch    []time.Duration
+}
+
+// update runs at each beat.
+func (g *lag) update(links []*link, now time.Duration) {
+	g.scratch = g.scratch[:0]
+	for _, k := range links {
+		if k.pace.excessAt != 0 && now-k.pace.excessAt < delayMemory {
+			g.scratch = append(g.scratch, k.pace.excess)
 		}
 	}
-	return sum / max(links, 1)
+	var median time.Duration
+	if len(g.scratch) > 0 {
+		slices.Sort(g.scratch)
+		median = g.scratch[(len(g.scratch)-1)/2]
+	}
+	g.current, g.lastMedian = min(median, g.lastMedian), median
+	g.peak.note(now, g.current)
+	g.value = g.peak.value(now)
 }
+
+// allowance is how slow any link may be without that saying anything about its peer.
+func (g *lag) allowance() time.Duration {
+	return min(lagFactor*g.value+heavyLagFactor*max(g.value-lagHeavy, 0), overloadWaitMax)
+}
+
+// Lag is how much longer than they need this node's round trips take in general, by
+// the latest of each link.
+func (m *Mesh) Lag() time.Duration { return m.lag.current }

@@ -32,7 +32,7 @@ func (m *Mesh) hear(k *link, h *header, via ident.Node) {
 	if h.echoBoot == m.Boot() && k.echo <= h.echo && h.echo <= now {
 		m.takeEcho(k, h, now)
 	}
-	answers := k.route.confirmed >= k.downAt && now-k.echo < max(silenceLimit, m.patience(k, now))
+	answers := k.route.confirmed >= k.downAt && now-k.echo < max(silenceLimit, m.lag.allowance())
 	if h.flags&flagStalled != 0 {
 		m.setDown(k, true)
 	} else if k.down && answers {
@@ -42,7 +42,10 @@ func (m *Mesh) hear(k *link, h *header, via ident.Node) {
 
 func (m *Mesh) takeEcho(k *link, h *header, now time.Duration) {
 	roundTrip := max(now-h.echo-h.receipt.held, 0)
-	if h.echo > k.echo && roundTrip < roundTripMax {
+	if h.echo > k.echo {
+		k.pace.note(now, roundTrip)
+	}
+	if h.echo > k.echo && roundTrip < max(roundTripMax, m.lag.allowance()) {
 		// An answer that comes just after the verdict shows that it was hasty. One that
 		// ends a long outage says nothing about the link.
 		if !k.down || now-k.downAt < answerWaitMax {
@@ -103,6 +106,9 @@ func (m *Mesh) tick() {
 			k.quietSince = min(k.quietSince+late, now)
 		}
 		m.judge(k, now)
+		if k.out != nil {
+			m.greet(k) // What SendUnhurried left has waited long enough.
+		}
 	}
 }
 
@@ -119,7 +125,7 @@ func (m *Mesh) judge(k *link, now time.Duration) {
 		m.reroute(k, relay)
 	}
 	switch {
-	case quiet < askAfter:
+	case quiet < askAfter+m.stretch(k):
 	case !k.asked:
 		k.asked, k.search.nextAt = true, now+m.step(k, now)
 		if !k.down {
@@ -140,13 +146,13 @@ func (m *Mesh) beat(now time.Duration) {
 		if k.onlyLoose() {
 			m.crowd++
 		}
-		k.active = k.kept(now) || k.doubted(now) || k.route.offeredAt != 0
+		k.active = k.kept(now) || k.doubted(now) || k.route.offeredAt != 0 || k.out != nil
 		if !k.active {
 			k.forget(now)
 		}
 		return !k.active
 	})
-	m.lag = m.averageDelay(now)
+	m.lag.update(m.active, now)
 	for _, k := range m.active {
 		if k.kept(now) {
 			m.redial(k, now)
@@ -166,7 +172,7 @@ func (k *link) forget(now time.Duration) {
 
 func (m *Mesh) heartbeat(k *link, now time.Duration) {
 	spared := m.spares(k, now)
-	due := now-k.lastSent > beatPeriod/2
+	due := now-k.lastSent > beatPeriod/2+m.stretch(k)
 	switch {
 	case m.inCrowd(k) && !spared:
 		m.ask(k)

@@ -50,7 +50,7 @@ func (m *Mesh) header(k *link) header {
 		cluster: m.Cluster(), from: m.Self(), to: k.node, addr: m.addr,
 		boot: m.Boot(), position: m.store.Position(), stamp: now, room: m.ownRoom(),
 		echoBoot: k.boot, echo: k.arrivals.stamp, mark: k.mark,
-		receipt: k.arrivals.receipt(now, m.lag),
+		receipt: k.arrivals.receipt(now, m.lag.value),
 	}
 	if (k.watchers > 0 || k.down) && !m.inCrowd(k) {
 		h.flags |= flagWatching

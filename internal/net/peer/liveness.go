@@ -170,11 +170,14 @@ func (m *Mesh) Since(n ident.Node) time.Duration {
 // Heard reports whether n has lately completed a round trip.
 func (m *Mesh) Heard(n ident.Node) bool {
 	k := m.links[n]
-	return n == m.Self() || k != nil && !k.down && k.echo != 0 && m.loop.Now()-k.echo < silenceLimit
+	return n == m.Self() || k != nil && !k.down && k.echo != 0 && m.loop.Now()-k.echo < silenceLimit+m.Slack(n)
 }
 
 // Stalled reports whether this node's disk has stopped syncing, so that its peers take it for dead.
-func (m *Mesh) Stalled() bool { return m.store.Stalled() > stallLimit }
+func (m *Mesh) Stalled() bool {
+	// An overloaded node is also late to learn that a sync has ended.
+	return m.store.Stalled() > stallLimit+m.lag.allowance()
+}
 
 // Rest tells the peers that this node is about to stop.
 func (m *Mesh) Rest() {

@@ -126,8 +126,8 @@ type Mesh struct {
 	subscribers         []func(ident.Node, Event)
 	flushFunc, tickFunc func()
 
-	crowd              int           // the links that were only watched loosely at the last beat
-	lag                time.Duration // averageDelay, at the last beat
+	crowd              int // the links that were only watched loosely at the last beat
+	lag                lag
 	lastTick, nextBeat time.Duration
 	ownWindow          window
 	searcher           searcher
@@ -158,6 +158,7 @@ type link struct {
 	arrivals arrivals
 	route    route
 	search   search
+	pace     pace
 }
 
 // New returns a mesh. The identity must be durable before anything is sent.
@@ -297,7 +298,8 @@ func (m *Mesh) greet(k *link) {
 
 func (m *Mesh) flush() {
 	for _, k := range m.dirty {
-		if k.dirty = false; k.out != nil {
+		k.dirty = false
+		if k.out != nil && !m.holds(k) {
 			m.sendFrame(k)
 		}
 	}
@@ -305,6 +307,7 @@ func (m *Mesh) flush() {
 }
 
 func (m *Mesh) sendFrame(k *link) {
+	k.pace.timer.Stop()
 	h := m.header(k)
 	k.sent++
 	h.number = k.sent

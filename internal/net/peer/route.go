@@ -19,7 +19,7 @@ type receipt struct {
 	directLag time.Duration
 	// held is how long ago the frame arrived. The rest of the echo's age is the round trip.
 	held time.Duration
-	// lag is the sender's averageDelay.
+	// lag is the sender's lag.value.
 	lag time.Duration
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,6 +17,9 @@ import (
 // shareBytes is what a reader may take at a time on the poller's thread. With
 // more to decrypt, a thread of its own is worth waking.
 const shareBytes = 16 << 10
+
+// ackTimer is the least time for which Linux delays an acknowledgement.
+const ackTimer = 40 * time.Millisecond
 
 // The states of a reader.
 const (
@@ -42,10 +46,11 @@ type reader struct {
 	window int64         // the poller's, when it last had something to read
 
 	// These belong to whoever has resumed it.
-	yield     func(pause) bool
-	sharing   bool // the poller's thread
-	drained   bool // the last read left nothing
-	readBytes int
+	yield         func(pause) bool
+	sharing       bool // the poller's thread
+	drained       bool // the last read left nothing
+	readBytes     int
+	acksDelayedAt time.Time
 
 	mu sync.Mutex
 	fd int // -1 once closed
@@ -123,6 +128,7 @@ func (r *reader) read(p []byte) (int, error) {
 	if r.drained && !r.hungUp.Load() {
 		r.yield(forBytes)
 	}
+	r.delayAcks()
 	n, errno := read(uintptr(r.fd), p)
 	for errno == syscall.EAGAIN {
 		r.yield(forBytes)
@@ -139,6 +145,18 @@ func (r *reader) read(p []byte) (int, error) {
 		r.unshare()
 	}
 	return n, nil
+}
+
+// delayAcks has the kernel acknowledge every other segment, and not each as it is read.
+//
+// Linux does so by itself on a connection that answers what it reads. A link carries data one
+// way, so each frame would cost a second packet. The kernel forgets the setting whenever an
+// acknowledgement has waited for its timer, so it is renewed that often.
+func (r *reader) delayAcks() {
+	if now := time.Now(); now.Sub(r.acksDelayedAt) >= ackTimer {
+		r.acksDelayedAt = now
+		turnOffQuickAcks(r.fd)
+	}
 }
 
 func (r *reader) write(p []byte) (int, error) {

@@ -16,3 +16,7 @@ func transfer(trap, fd uintptr, p []byte) (int, syscall.Errno) {
 		}
 	}
 }
+
+func turnOffQuickAcks(fd int) {
+	_ = syscall.SetsockoptInt(fd, syscall.IPPROTO_TCP, syscall.TCP_QUICKACK, 0) // It is only a saving.
+}

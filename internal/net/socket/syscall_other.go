@@ -15,3 +15,5 @@ func transfer(call func(int, []byte) (int, error), fd uintptr, p []byte) (int, s
 		}
 	}
 }
+
+func turnOffQuickAcks(int) {}

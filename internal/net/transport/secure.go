@@ -14,7 +14,7 @@ import (
 )
 
 // protocolVersion also covers what the frames hold.
-const protocolVersion = 5
+const protocolVersion = 6
 
 // Why a handshake is refused. Match them with errors.Is.
 var (

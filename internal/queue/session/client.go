@@ -107,6 +107,8 @@ func NewClient(l loop.Loop, mesh *peer.Mesh, dir Directory, limits Limits) *Clie
 		latencies: hdrhistogram.NewWindowed(2, 1, patience.Microseconds(), 2),
 	}
 	c.sending, c.receiving = limits.accounts()
+	t := &throttle{account: c.sending, limit: limits.sendingBytes(), limitMax: limits.sendingBytes()}
+	loop.Every(l, throttlePeriod, func() { t.adjust(l.Now(), mesh.Lag()) })
 	c.flushAll = c.flush
 	mesh.Handle(peer.ToGateway, c.receive)
 	mesh.Subscribe(c.peerChanged)

@@ -415,7 +415,9 @@ func (c *Consumer) restart() {
 
 func (s *session) tickConsumers(now time.Duration) {
 	if b := &s.settlements; b.count > 0 && now >= b.due {
+		alone := !s.dirty
 		s.submitSettlements()
+		s.unhurried = alone
 	} else if b.count > 0 {
 		s.wakeBy(b.due)
 	}

@@ -36,9 +36,11 @@ type Limits struct {
 	SendingBytes, ReceivingBytes int64
 }
 
+func (l Limits) sendingBytes() int64 { return cmp.Or(l.SendingBytes, 64<<20) }
+
 func (l Limits) accounts() (sending, receiving *fair.Account) {
 	account := func(limit int64) *fair.Account { return fair.NewAccount(limit, min(lightBytes, limit/16)) }
-	return account(cmp.Or(l.SendingBytes, 64<<20)), account(cmp.Or(l.ReceivingBytes, 512<<20))
+	return account(l.sendingBytes()), account(cmp.Or(l.ReceivingBytes, 512<<20))
 }
 
 // purse is a session's part of an account.

@@ -184,9 +184,9 @@ func (s *session) chase(now time.Duration) {
 
 func (s *session) chaseAt() time.Duration {
 	if s.guessing() {
-		return s.progressAt + guessPatience
+		return s.progressAt + max(guessPatience, s.client.mesh.Lag())
 	}
-	return max(s.progressAt, s.triedAt) + retryAfter
+	return max(s.progressAt, s.triedAt) + retryAfter + s.client.mesh.Slack(s.leader)
 }
 
 // guessing reports whether the session has only its hint to go by, and has asked nobody.

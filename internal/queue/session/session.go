@@ -48,9 +48,11 @@ type session struct {
 	epoch  queue.Epoch
 	closed bool
 	dirty  bool
-	timer  *loop.Timer
-	wakeAt time.Duration
-	usedAt time.Duration
+	// unhurried says that all this turn has to send is acks whose delay has run out.
+	unhurried bool
+	timer     *loop.Timer
+	wakeAt    time.Duration
+	usedAt    time.Duration
 
 	// The first pending command has number applied+1. The first numbered of
 	// them have been sent at some time, and the first sent in this round.
@@ -112,6 +114,7 @@ func (s *session) push(p pending) {
 
 // flushSoon has all that this turn gives the session sent together.
 func (s *session) flushSoon() {
+	s.unhurried = false
 	if s.dirty {
 		return
 	}
@@ -137,6 +140,7 @@ func (s *session) flush() {
 		}
 	}
 	s.sending.returnCredit()
+	s.unhurried = false
 }
 
 // owedNow is the part of owed that the next request may say. An answer vouches for the
@@ -186,7 +190,11 @@ func (s *session) send(to ident.Node, req protocol.Request, commands []byte) {
 	req.Round, req.Heard, req.Seen, req.Term = s.round, s.applied, s.seen, s.term
 	req.Paused = s.receiving.Waiting()
 	b := req.Append(protocol.Header{Kind: protocol.KindRequest, Group: s.group, Epoch: s.epoch}.Append(commands))
-	s.client.mesh.Send(to, peer.ToQueue, b[len(commands):], b[:len(commands)])
+	if s.unhurried {
+		s.client.mesh.SendUnhurried(to, peer.ToQueue, b[len(commands):], b[:len(commands)])
+	} else {
+		s.client.mesh.Send(to, peer.ToQueue, b[len(commands):], b[:len(commands)])
+	}
 	if cap(b) <= 4*requestBytes {
 		s.client.scratch = b
 	}

@@ -19,6 +19,8 @@ type Net struct {
 	Delay func(from, to string) time.Duration
 	// Lose, if set, says whether a frame vanishes without notice.
 	Lose func(from, to string) bool
+	// BytesPerSecond, if set, is what each port can send. The rest waits in one line.
+	BytesPerSecond int
 	// NoRelays loses every relayed frame, so that a cut between two nodes parts them.
 	NoRelays bool
 
@@ -48,6 +50,8 @@ type Port struct {
 	addr   string
 	loop   loop.Loop
 	closed bool
+	// sentBy is when all that the port was given will have left it.
+	sentBy time.Duration
 }
 
 // New returns a network on which frames take 100 to 500 µs.
@@ -79,7 +83,11 @@ func (p *Port) Send(addr string, lane transport.Lane, frame []byte) {
 	}
 	frame = bytes.Clone(frame)
 	r := route{p.addr, addr, lane}
-	n.arrival[r] = max(n.arrival[r], n.world.Now()+n.Delay(p.addr, addr))
+	p.sentBy = max(p.sentBy, n.world.Now())
+	if n.BytesPerSecond > 0 {
+		p.sentBy += time.Duration(len(frame)) * time.Second / time.Duration(n.BytesPerSecond)
+	}
+	n.arrival[r] = max(n.arrival[r], p.sentBy+n.Delay(p.addr, addr))
 	n.world.After(n.arrival[r]-n.world.Now(), func() {
 		if to := n.ports[addr]; to != nil && !to.closed {
 			to.post(func(r Receiver) { r.Receive(frame) })

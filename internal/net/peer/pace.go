@@ -1,0 +1,104 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+)
+
+// Most frames are small, so a network or a node that is short of anything is short of
+// packets. Left alone that feeds itself: turns stay short, and make no batches, while
+// the packets wait in line elsewhere. So a link whose round trips show such a line
+// keeps its frames apart, and what is sent meanwhile shares one.
+
+const (
+	// A gap under gapMin is not worth a timer.
+	gapMin = time.Millisecond
+	gapMax = 25 * time.Millisecond
+	// A frame of heldBytesMax already fills its packets, and never waits.
+	heldBytesMax = 16 << 10
+	stretchMax   = 750 * time.Millisecond
+	// floorPeriod is how long the quickest round trip is remembered: one or two of these.
+	floorPeriod = 30 * time.Second
+)
+
+// pace is the least time between a link's frames. It follows the part of a round trip that
+// is spent waiting, and not the distance, so it is zero on any network with room to spare.
+// A frame is stamped as it leaves, so the gap does not lengthen what it is taken from.
+type pace struct {
+	// The quickest round trips of this period and of the one before.
+	floor, lastFloor time.Duration
+	periodEnd        time.Duration
+	// excess is how much slower the latest round trip was, which ended at excessAt.
+	excess, excessAt time.Duration
+	// waiting is the smoothed excess. It falls faster than it rises, so that only a
+	// standing line counts.
+	waiting time.Duration
+
+	timer *loop.Timer // pending while a frame is held
+}
+
+func (p *pace) note(now, roundTrip time.Duration) {
+	switch {
+	case p.periodEnd == 0:
+		p.floor, p.lastFloor, p.periodEnd = roundTrip, roundTrip, now+floorPeriod
+	case now >= p.periodEnd:
+		p.floor, p.lastFloor, p.periodEnd = roundTrip, p.floor, now+floorPeriod
+	}
+	p.floor = min(p.floor, roundTrip)
+	p.excess, p.excessAt = roundTrip-min(p.floor, p.lastFloor), now
+	excess := min(p.excess, gapMax)
+	if excess > p.waiting {
+		p.waiting += (excess - p.waiting) / 8
+	} else {
+		p.waiting += (excess - p.waiting) / 4
+	}
+}
+
+func (p *pace) gap() time.Duration {
+	if p.waiting < gapMin {
+		return 0
+	}
+	return p.waiting
+}
+
+// holds reports whether k's frame must wait for its gap, and sees to it that it leaves then.
+func (m *Mesh) holds(k *link) bool {
+	gap := k.pace.gap()
+	if gap == 0 || len(k.out) >= heldBytesMax {
+		return false
+	}
+	wait := k.lastSent + gap - m.loop.Now()
+	if wait > 0 && !k.pace.timer.Pending() {
+		k.pace.timer = m.loop.After(wait, func() { m.sendFrame(k) })
+	}
+	return wait > 0
+}
+
+// SendUnhurried is Send for a message that can wait. It keeps its order, but
+// leaves with the next frame that is going there anyway, or at the next tick.
+func (m *Mesh) SendUnhurried(to ident.Node, kind Kind, parts ...[]byte) {
+	k := m.links[to]
+	if k == nil || !k.active || len(k.out) >= heldBytesMax {
+		m.Send(to, kind, parts...)
+		return
+	}
+	if k.out == nil {
+		k.out = m.buffer()
+	}
+	k.out = appendMessage(k.out, kind, parts)
+}
+
+// Hurry sends what SendUnhurried has left for n, in this turn.
+func (m *Mesh) Hurry(n ident.Node) {
+	if k := m.links[n]; k != nil && k.out != nil {
+		m.greet(k)
+	}
+}
+
+// stretch is how much later than usual k gets its heartbeats and questions. A node that
+// watches a thousand others spends most of its packets on those.
+func (m *Mesh) stretch(k *link) time.Duration {
+	return min(2*max(k.theirLag, m.lag.value), stretchMax)
+}

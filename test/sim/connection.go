@@ -121,13 +121,14 @@ func (k *connection) Deliver(d broker.Delivery) {
 	}
 }
 
-// Returned implements broker.Sink.
+// Blocked implements broker.Sink.
 func (k *connection) Blocked(reason string) {
 	if reason != "" {
 		k.c.counts["channels blocked"]++
 	}
 }
 
+// Returned implements broker.Sink.
 func (k *connection) Returned(amqp.Message) { k.c.failf("a message that is not mandatory came back") }
 
 // Cancelled implements broker.Sink.

@@ -118,7 +118,7 @@ func (c *cluster) emptyDiskOf(n *node) bool {
 		return false
 	}
 	c.tell("%s gets an empty disk", n.name)
-	c.replaceDisk(n, memdisk.New())
+	c.replaceDisk(n, c.newDisk(slices.Index(c.nodes, n)))
 	n.identity = nil
 	return true
 }

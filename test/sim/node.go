@@ -73,7 +73,7 @@ func (c *cluster) any(match func(*node) bool) *node {
 
 func (c *cluster) addNode() *node {
 	i := len(c.nodes)
-	n := &node{name: fmt.Sprint("n", i), rack: fmt.Sprint("r", i%c.shape.racks), disk: memdisk.New()}
+	n := &node{name: fmt.Sprint("n", i), rack: fmt.Sprint("r", i%c.shape.racks), disk: c.newDisk(i)}
 	c.nodes, c.byName[n.name] = append(c.nodes, n), n
 	c.start(n)
 	return n

@@ -15,6 +15,7 @@
 //	go test ./test/sim -run Seeds -seeds=0:10000
 //	go test ./test/sim -run Ambush -seeds=0:10000    the same, with faults aimed by ambush.go
 //	go test ./test/sim -run Partial -seeds=0:10000   broken links, and clients that must not notice (partial.go)
+//	go test ./test/sim -run Cramped -seeds=0:10000   small disks of different sizes, which fill up (cramped.go)
 package sim
 
 import (
@@ -93,6 +94,8 @@ type shape struct {
 	// outageMax is how long a fault may last. The longest are well past every timeout.
 	outageMax time.Duration
 	config    core.Config
+	diskBytes []int64 // none means disks that never fill by themselves
+	otherPart float64 // of each such disk, taken by other files
 }
 
 func newCluster(seed uint64, story io.Writer) *cluster {

@@ -30,6 +30,9 @@ func (c *cluster) tellState() {
 			q.Group, q.Name, q.Generation, q.Settled, c.names(q.Desired), c.names(q.Leaving))
 	}
 	for _, n := range c.where((*node).running) {
+		if len(c.shape.diskBytes) > 0 {
+			c.tell("  the disk of %s: %+v", n.name, n.Log.Stats())
+		}
 		for _, g := range n.Raft.Replicas() {
 			r, _ := n.Steward.Report(g.GroupID())
 			c.tell("  group %d on %s: replica %d, term %d, applied %d of %d, leader %s, %v, %s, revision %d, %+v; %v",

@@ -16,9 +16,9 @@ const (
 
 const (
 	// followerLoad is what a follower bears of the load that its leader does.
-	followerLoad = 0.45
+	followerLoad = 1.0 / 3
 	// loadMin is the load of a node below which its traffic is not worth a move.
-	loadMin = 1000
+	loadMin = 600
 	// trafficBytesMax is the largest copy that is moved for its traffic.
 	trafficBytesMax = 256 << 20
 )

@@ -19,6 +19,7 @@ func (s *Steward) Admit(id ident.Group, config member.Config, bytes int64) (refu
 	for _, m := range config.Members {
 		s.mesh.Charge(m.Node, bytes)
 	}
+	s.group(id).meter.admittedBytes += bytes
 	return ""
 }
 

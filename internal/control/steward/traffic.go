@@ -25,9 +25,11 @@ const (
 // as much CPU; journal/capacity.md has the measurements.
 const (
 	// messageLoad is for each message that a queue takes in or hands out.
-	messageLoad = 0.1
+	messageLoad = 0.05
+	// byteLoad is for each byte that it takes in. It is an estimate, and matters only for large messages.
+	byteLoad = 1.0 / (64 << 10)
 	// ClientMessageLoad is for each message that a node takes from a client or gives to one.
-	ClientMessageLoad = 0.3
+	ClientMessageLoad = 0.15
 )
 
 // Rate is the smoothed rate at which a total grows. The zero value is ready for use.
@@ -60,12 +62,13 @@ func (d demand) differs(o demand) bool {
 // meter measures the demand of a queue while this node leads it. A follower could
 // not tell traffic from catching up.
 type meter struct {
+	admittedBytes int64
 	work, backlog Rate
 	reported      demand
 }
 
 func (m *meter) sample(applied uint64, stats queue.Stats) {
-	m.work.Sample(float64(applied)+messageLoad*float64(stats.Published+stats.Delivered), meterPeriod)
+	m.work.Sample(float64(applied)+messageLoad*float64(stats.Published+stats.Delivered)+byteLoad*float64(m.admittedBytes), meterPeriod)
 	m.backlog.Sample(float64(stats.Bytes), meterPeriod)
 }
 

@@ -33,9 +33,11 @@ const (
 )
 
 // stageOnSmallDisks is stage, with each node in a rack of its own.
+// The last seed has segments that are smaller than a batch of messages.
 func stageOnSmallDisks(t *testing.T, nodes int, script func(scene)) {
 	t.Parallel()
-	for seed := range uint64(2) {
+	for i, segmentBytes := range []int{smallDisk / 64, smallDisk / 64, 64 << 10} {
+		seed := uint64(i)
 		var story io.Writer
 		if *oneSeed == int64(seed) {
 			story = os.Stdout
@@ -45,7 +47,7 @@ func stageOnSmallDisks(t *testing.T, nodes int, script func(scene)) {
 			c.found(shape{
 				nodes: nodes, racks: nodes, netDelay: 500 * time.Microsecond, diskDelay: time.Millisecond,
 				diskBytes: []int64{smallDisk}, otherPart: 0.65,
-				config: core.Config{SegmentBytes: smallDisk / 64, CacheBytes: 16 << 10, CheckpointBytes: 4 << 10},
+				config: core.Config{SegmentBytes: segmentBytes, CacheBytes: 16 << 10, CheckpointBytes: 4 << 10},
 			})
 			q := c.declareNow("q", nil)
 			c.awaitRest(time.Minute)

@@ -17,10 +17,15 @@ func Cramped(seed uint64, w io.Writer) Result {
 		// As on a real disk, a segment is at most a 64th of it, and larger than any entry.
 		s.config.SegmentBytes = 128 << 10
 		s.diskBytes, s.otherPart = []int64{16 << 20, pick[int64](c, 8<<20, 16<<20), pick[int64](c, 8<<20, 24<<20)}, pick(c, 0.6, 0.7)
+		hoardBytesMax := 2 << 10
+		if seed%3 == 2 { // Tiny disks, on which a batch of messages can outweigh a segment and the whole reserve.
+			s.config.SegmentBytes, hoardBytesMax = 32<<10, 8<<10
+			s.diskBytes, s.otherPart = []int64{6 << 20, pick[int64](c, 2<<20, 6<<20), pick[int64](c, 2<<20, 4<<20, 12<<20)}, 0
+		}
 		c.found(s)
 		c.startWorkload()
 		for _, name := range []string{"hoard0", "hoard1", "hoard2"} {
-			c.declare(name, nil, c.hoarder)
+			c.declare(name, nil, func(q *queue) { c.hoarder(q, hoardBytesMax) })
 		}
 		c.storm(s.storm)
 		settling = c.settle()
@@ -47,9 +52,9 @@ func (c *cluster) addOtherFile(d *memdisk.Disk, name string, bytes int64) {
 }
 
 // hoarder fills a queue, and consumes nothing until the heal.
-func (c *cluster) hoarder(q *queue) {
+func (c *cluster) hoarder(q *queue, bodyBytesMax int) {
 	p := c.newPublisher(q)
-	p.gapMax, p.bodyBytesMax = pick(c, 30*time.Millisecond, 100*time.Millisecond), 2<<10
+	p.gapMax, p.bodyBytesMax = pick(c, 30*time.Millisecond, 100*time.Millisecond), bodyBytesMax
 	p.start()
 	c.atHeal = append(c.atHeal, func() {
 		o := c.newConsumer(q)

@@ -1,34 +1,26 @@
 package steward
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
-// Admit charges the size of new messages to the disk of each copy of a queue that
-// this node leads, or else says why they must wait.
-func (s *Steward) Admit(id ident.Group, config member.Config, bytes int64) (refusal string) {
-	if n := s.lacksRoom(id, config); n != 0 {
-		return fmt.Sprintf("low on disk (node %s)", cmp.Or(s.cluster, new(meta.Cluster)).NodeName(n))
-	}
+// Charge counts new messages against the disk of each copy of a queue that this node leads.
+func (s *Steward) Charge(id ident.Group, config member.Config, bytes int64) {
 	for _, m := range config.Members {
 		s.mesh.Charge(m.Node, bytes)
 	}
 	s.group(id).meter.admittedBytes += bytes
-	return ""
 }
 
-// lacksRoom returns the node that a queue's publishers must wait for, or zero.
+// LacksRoom returns the node that a queue's publishers must wait for, or zero.
 //
 // A voter that lacks room would fall behind, and could not help if another then
 // failed: acks and purges commit only after the publishes that it missed. So the
 // publishers wait for it, unless it is being replaced and the others are a majority.
-func (s *Steward) lacksRoom(id ident.Group, config member.Config) ident.Node {
+func (s *Steward) LacksRoom(id ident.Group, config member.Config) ident.Node {
 	var leftBehind ident.Node
 	withRoom := 0
 	for _, m := range config.Members {

@@ -1,9 +1,20 @@
 package queuehost
 
 import (
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/raft/member"
 )
+
+// Disks keeps account of the room on the disks of a queue's copies.
+type Disks interface {
+	// Refusal says, in words for clients, why so many bytes of new messages must
+	// wait. It is empty if they need not.
+	Refusal(g ident.Group, config member.Config, bytes int64) string
+	// Charge counts the bytes of messages that are about to be proposed.
+	Charge(g ident.Group, config member.Config, bytes int64)
+}
 
 // admit turns a batch's messages into Defer commands if the queue's disks have no
 // room for them. The other commands stay, so acks and purges still go through.
@@ -14,21 +25,21 @@ func (l *leader) admit(k *link, b *batch) {
 		return
 	}
 	// Once one message is deferred the queue refuses the rest, so their bodies need not be logged.
-	if !k.deferring {
-		refusal := l.charge(b.messageBytes)
-		k.deferring = refusal != ""
+	if !k.deferring && l.refusal(b.messageBytes) != "" {
+		k.deferring, k.deferredBytes = true, b.messageBytes
 	}
 	if k.deferring {
 		b.commands = deferMessages(b.commands)
+	} else if disks := l.host.options.Disks; disks != nil {
+		disks.Charge(l.id, l.group.Config(), b.messageBytes)
 	}
 }
 
-// charge asks Options.Admit for so many bytes.
-func (l *leader) charge(bytes int64) (refusal string) {
-	if l.host.options.Admit == nil {
+func (l *leader) refusal(bytes int64) string {
+	if l.host.options.Disks == nil {
 		return ""
 	}
-	return l.host.options.Admit(l.id, l.group.Config(), bytes)
+	return l.host.options.Disks.Refusal(l.id, l.group.Config(), bytes)
 }
 
 func deferMessages(commands []byte) (rewritten []byte) {

@@ -37,9 +37,8 @@ type Options struct {
 	// Courier returns what carries a queue's dead letters, or nil if the queue's
 	// name is not known yet.
 	Courier func(ident.Group) deadletter.Courier
-	// Admit charges the disks of a queue's copies for so many bytes of new messages,
-	// or else says why they must wait, in words for clients. Nil admits everything.
-	Admit func(g ident.Group, config member.Config, bytes int64) (refusal string)
+	// Disks decides whether a queue may take messages. Nil lets in all.
+	Disks Disks
 	// Sealed says that a queue which this node leads is sealed. Each new
 	// leader says it again.
 	Sealed func(ident.Group)

@@ -32,7 +32,8 @@ type link struct {
 	// log, and joined that of the last Consume or Get past the barrier.
 	accepted, joined uint64
 	// deferring says that this leader has deferred a message, and seen no Resume since.
-	deferring bool
+	deferring     bool
+	deferredBytes int64 // of the request that began it
 
 	// Deliveries start once the gateway has said what it has seen.
 	synced      bool
@@ -224,7 +225,7 @@ func (l *leader) sendUpdate(k *link, s *queue.Session) (more bool) {
 		Resend: k.resend, Previous: k.sent, RewoundTerm: l.firstValidTerm(),
 	}
 	if s.Deferring {
-		u.NoRoom = l.charge(0)
+		u.NoRoom = l.refusal(k.deferredBytes)
 	}
 	if k.probed > k.answered {
 		u.Probe = k.probed

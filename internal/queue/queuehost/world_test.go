@@ -158,7 +158,7 @@ func (n *node) boot() {
 	n.mesh, n.port = w.net.Mesh(n.loop, n.store, 1, peer.Options{Addr: n.addr})
 	n.client = session.NewClient(n.loop, n.mesh, n, session.Limits{})
 	n.host = New(n.loop, n.mesh, Options{
-		Admit:      func(ident.Group, member.Config, int64) string { return map[bool]string{true: "low on disk"}[w.noRoom] },
+		Disks:      w,
 		SpillBytes: w.spillBytes, SpillAfter: 50 * time.Millisecond,
 		Sealed:  func(ident.Group) { w.sealedSaid++ },
 		Courier: func(ident.Group) deadletter.Courier { return courier{n} },
@@ -332,4 +332,15 @@ func (w *world) exchange(gateway *node, k protocol.Kind, rest []byte) {
 	head := protocol.Header{Kind: k, Group: group, Epoch: queue.Epoch{Boot: gateway.mesh.Boot(), Counter: 1}}.Append(nil)
 	gateway.mesh.Send(w.leader.mesh.Self(), peer.ToQueue, head, rest)
 	w.leader.mesh.Send(gateway.mesh.Self(), peer.ToGateway, head, rest)
+}
+
+// A world is the Disks of all its nodes.
+
+func (w *world) Charge(ident.Group, member.Config, int64) {}
+
+func (w *world) Refusal(ident.Group, member.Config, int64) string {
+	if w.noRoom {
+		return "low on disk"
+	}
+	return ""
 }

@@ -1,10 +1,13 @@
 package core
 
 import (
+	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
@@ -21,8 +24,24 @@ func (c *Core) roomForMessages() int64 {
 	return room.AboveLowBytes + c.Log.LowMarkBytes()/4 + 1
 }
 
-func (c *Core) admit(g ident.Group, config member.Config, bytes int64) (refusal string) {
-	return c.Steward.Admit(g, config, bytes)
+// disks implements queuehost.Disks.
+type disks struct{ *Core }
+
+func (d disks) Refusal(g ident.Group, config member.Config, bytes int64) string {
+	n := d.Steward.LacksRoom(g, config)
+	// The windows let one message too many in. A follower drops what its log cannot
+	// take, but a leader must write what it has proposed.
+	if n == 0 && !d.Log.Room().Accepts(int(bytes)) {
+		n = d.Mesh.Self()
+	}
+	if n == 0 {
+		return ""
+	}
+	return fmt.Sprintf("low on disk (node %s)", cmp.Or(d.Feed.Cluster(), new(meta.Cluster)).NodeName(n))
+}
+
+func (d disks) Charge(g ident.Group, config member.Config, bytes int64) {
+	d.Steward.Charge(g, config, bytes)
 }
 
 // checkDisk runs every tidyPeriod.

@@ -196,6 +196,26 @@ func TestWithOneCopyFullAndAnotherDeadConsumingAndPurgingWork(t *testing.T) {
 	})
 }
 
+func TestAFullCopyThatMissedMessagesRecoversOnceTheyAreConsumed(t *testing.T) {
+	stageOnSmallDisks(t, 3, func(s scene) {
+		s.hoard(s.queue, 3<<20)
+		s.pass(10 * time.Second)
+		gateway, followers := s.copies()
+		mend := s.isolate(followers[0])
+		s.pass(3 * time.Second)
+		p := s.flood(gateway, 3<<20, "", s.queue)
+		s.await("the confirms", time.Minute, func() bool { return p.unanswered == 0 })
+		s.occupy(followers[0], 0)
+		s.await("it notices", 2*time.Second, followers[0].DiskFull)
+		mend()
+		s.awaitWarning(health.DiskFull)
+
+		s.consume(s.queue, gateway)
+		s.await("its own copy makes room", time.Minute, func() bool { return !followers[0].DiskFull() })
+		s.confirm(s.queue, gateway, 1, 10*time.Second)
+	})
+}
+
 func TestAFanOutIsChargedForEveryQueue(t *testing.T) {
 	stageOnSmallDisks(t, 3, func(s scene) {
 		var queues []*queue

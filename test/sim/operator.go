@@ -69,7 +69,7 @@ func (c *cluster) operate() {
 }
 
 // lookAfter does, after the heal, the few things that are the operator's to do:
-// it ends maintenance, retires machines that were scrapped together, deletes what retired nodes have set aside, and sees that
+// it ends maintenance, retires machines that were scrapped together, deletes what retired or full nodes have set aside, and sees that
 // there are machines enough for three copies.
 func (c *cluster) lookAfter() {
 	working := c.where(func(n *node) bool { return !n.scrapped && !c.departing(n) })
@@ -84,7 +84,7 @@ func (c *cluster) lookAfter() {
 		if m, joined := c.record(n); n.scrapped && joined && !m.Unwanted() && len(c.where(func(n *node) bool { return n.scrapped })) > 1 {
 			c.order(meta.Drain{Selection: named(n)})
 		}
-		if n.running() && c.departing(n) {
+		if n.running() && (c.departing(n) || n.DiskFull()) {
 			c.deleteSetAside(n)
 		}
 	}

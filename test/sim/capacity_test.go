@@ -203,7 +203,7 @@ func TestAFullCopyThatMissedMessagesRecoversOnceTheyAreConsumed(t *testing.T) {
 		gateway, followers := s.copies()
 		mend := s.isolate(followers[0])
 		s.pass(3 * time.Second)
-		p := s.flood(gateway, 3<<20, "", s.queue)
+		p := s.flood(gateway, 2<<20, "", s.queue)
 		s.await("the confirms", time.Minute, func() bool { return p.unanswered == 0 })
 		s.occupy(followers[0], 0)
 		s.await("it notices", 2*time.Second, followers[0].DiskFull)

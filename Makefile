@@ -5,7 +5,7 @@ SEEDS ?= 0:10000
 RUNS ?= 20
 FUZZTIME ?= 20s
 
-.PHONY: build faults demo test race interop lint sim chaos soak planted fuzz clean
+.PHONY: build faults demo test race interop lint sim chaos soak model planted fuzz clean
 
 build: ## bin/drover and bin/drover-lab, both static
 	$(BUILD) -o bin/ ./cmd/...
@@ -48,6 +48,9 @@ chaos: build faults ## faults and hostile clients on real processes, from SEED o
 soak: build faults ## two hours, half of it without restarts
 	bin/drover-lab chaos --soak --duration 1h --seed $(or $(SEED),1) $(SOAK)
 	bin/drover-lab chaos --soak --duration 1h --seed $(or $(SEED),1) $(SOAK) --faults pause,partition,one-way,link,stalled-disk,slow-disk,clock
+
+model: ## search every scene of test/model, and find each rule's counter-example anew
+	$(GO) test ./test/model -count=1 -timeout 0 -v -all -walks 100000
 
 planted: ## plant each bug of test/planted, and see the suite catch it
 	$(GO) test ./test/planted -count=1 -timeout 30m -v -run '^TestEveryBugIsCaught$$' -plant

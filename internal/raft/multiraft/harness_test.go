@@ -59,6 +59,22 @@ type testNode struct {
 	port    *memnet.Port
 	oldDisk bool // it has been told so
 	down    bool
+	// stalled holds the log's writes while it is not nil.
+	stalled *[]func()
+}
+
+// logLoop is a node's loop as its log sees it.
+type logLoop struct {
+	*virtual.Loop
+	n *testNode
+}
+
+func (l logLoop) Go(work, done func()) {
+	if stalled := l.n.stalled; stalled != nil {
+		*stalled = append(*stalled, func() { l.Loop.Go(work, done) })
+		return
+	}
+	l.Loop.Go(work, done)
 }
 
 func (n *testNode) group() *Replica { return n.Replica(testGroup) }
@@ -80,8 +96,8 @@ type testCluster struct {
 	registered map[ident.Node]rejoin.Registration
 }
 
-// newCluster bootstraps testGroup on the first three of size nodes.
-func newCluster(t testing.TB, seed uint64, size int) *testCluster {
+// newNodes starts size nodes that hold no group.
+func newNodes(t testing.TB, seed uint64, size int) *testCluster {
 	c := &testCluster{TB: t, World: virtual.NewWorld(seed), cut: map[string]bool{}, registered: map[ident.Node]rejoin.Registration{}}
 	c.net = memnet.New(c.World)
 	c.net.NoRelays = true // These scenes cut single links to part two replicas.
@@ -92,6 +108,12 @@ func newCluster(t testing.TB, seed uint64, size int) *testCluster {
 	for _, n := range c.nodes {
 		c.start(n)
 	}
+	return c
+}
+
+// newCluster bootstraps testGroup on the first three of size nodes.
+func newCluster(t testing.TB, seed uint64, size int) *testCluster {
+	c := newNodes(t, seed, size)
 	initialMembers := []ident.Node{c.nodes[0].id(), c.nodes[1].id(), c.nodes[2].id()}
 	c.holders = slices.Clone(initialMembers)
 	for _, n := range c.nodes[:3] {
@@ -113,7 +135,7 @@ func (c *testCluster) must(err error) {
 func (c *testCluster) start(n *testNode) {
 	n.loop, n.down = c.NewLoop(), false
 	var mesh *peer.Mesh
-	log, err := wal.Open(n.disk, n.loop, wal.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10, OnSynced: func(uint64) { mesh.Synced() }})
+	log, err := wal.Open(n.disk, logLoop{n.loop, n}, wal.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10, OnSynced: func(uint64) { mesh.Synced() }})
 	c.must(err)
 	mesh, n.port = c.net.Mesh(n.loop, log, 1, peer.Options{
 		Addr: n.addr, OnOldDisk: func(ident.Node) { c.restartExposed(n) }, Absorb: func() bool { return n.evidence.Absorb() },

@@ -320,9 +320,6 @@ func (h *Host) answerForAbsent(e envelope, q question) {
 		h.answer(e, q, rejoin.Answer{Erased: true})
 		return
 	}
-	if q.fence != 0 && r == nil {
-		// There is nowhere to store the term. If the replica is made later, it has to ask for it.
-		h.evidence.doubt(e.group, rejoin.Doubt{Trust: rejoin.Doubted})
-	}
+	// It cannot keep a fence, and need not: a blank answer never stands in for a silent member's.
 	h.answer(e, q, rejoin.Blank(q.fence))
 }

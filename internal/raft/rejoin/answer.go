@@ -36,7 +36,7 @@ type Answer struct {
 }
 
 // Blank is the answer for a replica that its node does not have, or must not use.
-// It says that the member holds nothing, and will do nothing in a term below term.
+// It says that the member holds nothing. term is the question's fence, so that it counts.
 func Blank(term uint64) Answer { return Answer{Trust: Lost, Term: term} }
 
 // Append encodes a.

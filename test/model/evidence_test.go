@@ -1,0 +1,55 @@
+package model
+
+import (
+	"testing"
+
+	"github.com/drover-mq/drover/test/model/evidence"
+)
+
+func TestEvidence(t *testing.T) {
+	type budget = evidence.Budget
+	for _, s := range []struct {
+		name    string
+		size    size
+		subject evidence.Subject
+		budget  budget
+	}{
+		{"queue/suspension", small, evidence.Added, budget{Starts: 1, Promises: 2, OldDisks: 1, Restores: 1, Suspensions: 1}},
+		{"queue/restarts", small, evidence.Added, budget{Starts: 2, Promises: 1, OldDisks: 1, Restores: 1}},
+		{"queue/suspensions and restarts", large, evidence.Added, budget{Starts: 2, Promises: 2, OldDisks: 1, Restores: 1, Suspensions: 2}},
+		{"queue/two machines", large, evidence.Declared, budget{Starts: 3, Promises: 1, OldDisks: 1, Restores: 1, Moves: 2}},
+		{"queue/mishaps", large, evidence.Added, budget{Starts: 3, Promises: 1, OldDisks: 1, Restores: 1, Mishaps: 1}},
+		{"queue/two old disks", large, evidence.Added, budget{Starts: 2, Promises: 1, OldDisks: 2, Restores: 2, Mishaps: 1}},
+		{"metadata/restarts", small, evidence.Metadata, budget{Starts: 2, Promises: 1, OldDisks: 1, Restores: 1, Moves: 2, Mishaps: 1}},
+		{"metadata/two machines", large, evidence.Metadata, budget{Starts: 3, Promises: 2, OldDisks: 1, Restores: 2, Moves: 2, Mishaps: 1}},
+		{"metadata/two old disks", large, evidence.Metadata, budget{Starts: 3, Promises: 1, OldDisks: 2, Restores: 2, Moves: 2}},
+	} {
+		t.Run(s.name, func(t *testing.T) {
+			s.size.mustFit(t)
+			expect(t, evidence.Scene{Subject: s.subject, Budget: s.budget}.Search(), nil)
+		})
+	}
+}
+
+func TestEachRuleOfEvidenceIsNeeded(t *testing.T) {
+	once := evidence.Budget{Starts: 1, Promises: 1, OldDisks: 1, Restores: 1, Suspensions: 1}
+	twice := evidence.Budget{Starts: 2, Promises: 1, OldDisks: 1, Restores: 1}
+	moving := twice
+	moving.Moves = 2
+	for _, c := range []struct {
+		name  string
+		scene evidence.Scene
+		err   error
+	}{
+		{"MarkFirst", evidence.Scene{Without: evidence.MarkFirst, Budget: once}, evidence.ErrUndoubted},
+		{"RegisterFirst", evidence.Scene{Without: evidence.RegisterFirst, Budget: twice}, evidence.ErrUndoubted},
+		{"VerdictFirst", evidence.Scene{Without: evidence.VerdictFirst, Budget: twice}, evidence.ErrUndoubted},
+		{"SuspensionPosition", evidence.Scene{Without: evidence.SuspensionPosition, Budget: once}, evidence.ErrExcused},
+		{"LiftFirst", evidence.Scene{Without: evidence.LiftFirst, Budget: once}, evidence.ErrExcused},
+		{"StopIsNoProof", evidence.Scene{Without: evidence.StopIsNoProof, Subject: evidence.Metadata, Budget: twice}, evidence.ErrUndoubted},
+		{"Vouching", evidence.Scene{Without: evidence.Vouching, Subject: evidence.Metadata, Budget: moving}, evidence.ErrUndoubted},
+		{"NoteAskers", evidence.Scene{Without: evidence.NoteAskers, Subject: evidence.Metadata, Budget: moving}, evidence.ErrUndoubted},
+	} {
+		t.Run(c.name, func(t *testing.T) { expect(t, c.scene.Search(), c.err) })
+	}
+}

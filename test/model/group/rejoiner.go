@@ -1,0 +1,211 @@
+package group
+
+import (
+	"fmt"
+	"hash/maphash"
+	"reflect"
+	"sync"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/raft/member"
+	"github.com/drover-mq/drover/internal/raft/rejoin"
+)
+
+// A model's state holds no pointers, so it refers to a real rejoin.State by number.
+// The same few calls recur in millions of states, and their results are remembered.
+
+// rejoinID numbers a rejoin.State. Zero is the zero State.
+type rejoinID uint32
+
+// rejoinStates is every rejoin.State that a search has met. None is ever changed.
+type rejoinStates struct {
+	mu   sync.Mutex
+	ids  map[digest]rejoinID
+	list []*rejoinState
+}
+
+type rejoinState struct {
+	rejoin.State
+	digest digest
+}
+
+func newRejoinStates() *rejoinStates {
+	all := &rejoinStates{ids: map[digest]rejoinID{}}
+	all.intern(rejoin.State{})
+	return all
+}
+
+func (all *rejoinStates) intern(s rejoin.State) rejoinID {
+	_, fence := s.Questions()
+	var d digest
+	d.add("", reflect.ValueOf(s), fence)
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	id, met := all.ids[d]
+	if !met {
+		id = rejoinID(len(all.list))
+		all.ids[d], all.list = id, append(all.list, &rejoinState{s, d})
+	}
+	return id
+}
+
+// digest is a hash of every field of a rejoin.State. What concerns one member is
+// hashed apart and without the member's ID, so that members can trade places.
+type digest struct {
+	common uint64
+	about  [nodesMax]uint64
+}
+
+func (d *digest) add(path string, v reflect.Value, fence uint64) {
+	switch {
+	case v.IsZero():
+	case v.Type() == reflect.TypeFor[ident.Replica](), v.Type() == reflect.TypeFor[ident.Node]():
+		d.about[v.Uint()-1] += maphash.String(seed, path)
+	case v.Type() == reflect.TypeFor[member.Member]():
+		d.add(path, v.FieldByName("Replica"), fence)
+	case v.Kind() == reflect.Pointer:
+		d.common += maphash.String(seed, path)
+		d.add(path, v.Elem(), fence)
+	case v.Kind() == reflect.Slice:
+		for i := range v.Len() {
+			d.add(path, v.Index(i), fence)
+		}
+	case v.Kind() == reflect.Struct && v.FieldByName("Answer").IsValid():
+		d.addAnswer(v, fence)
+	case v.Kind() == reflect.Struct:
+		for i := range v.NumField() {
+			d.add(path+"."+v.Type().Field(i).Name, v.Field(i), fence)
+		}
+	default:
+		d.common += maphash.String(seed, fmt.Sprint(path, v))
+	}
+}
+
+// addAnswer makes the one exception. Of an answer from before the fence only the
+// configurations still count, and the first of those is known to all.
+func (d *digest) addAnswer(heard reflect.Value, fence uint64) {
+	field := heard.FieldByName
+	text := fmt.Sprint(field("Answer"))
+	if field("Term").Uint() < fence && !field("Erased").Bool() {
+		if field("Config").FieldByName("Version").Uint() <= 1 && field("Pending").IsZero() {
+			return
+		}
+		text = fmt.Sprint(field("Prior"), field("Config"), field("Pending"))
+	}
+	d.add(text, field("from"), fence)
+}
+
+// answer is a rejoin.Answer.
+type answer struct {
+	trust                  rejoin.Trust
+	term                   term
+	last                   position
+	prior, config, pending configID
+	erased                 bool
+}
+
+type method uint8
+
+const (
+	confirm method = iota
+	hear
+	advance
+	waive
+	askAgain
+	stopAsking
+	reach
+)
+
+// call is a method of rejoin.State with its arguments. Each uses only some of the fields.
+type call struct {
+	on         rejoinID
+	answer     answer // heard, or the replica's own
+	method     method
+	node       Node
+	nodes      set // excused, or replaced
+	unsearched set
+	patient    bool
+}
+
+type result struct {
+	state rejoinID
+	term  term // from Advance
+}
+
+// rejoiner makes one goroutine's calls to package rejoin.
+type rejoiner struct {
+	configs configs
+	all     *rejoinStates
+	list    []*rejoinState // a prefix of all.list
+	results map[call]result
+}
+
+func (j *rejoiner) state(id rejoinID) *rejoinState {
+	if int(id) >= len(j.list) {
+		j.all.mu.Lock()
+		j.list = j.all.list
+		j.all.mu.Unlock()
+	}
+	return j.list[id]
+}
+
+// do makes a call on r's state, and returns the term that Advance returned.
+func (j *rejoiner) do(r *replica, c call) term {
+	c.on = r.rejoin
+	res, remembered := j.results[c]
+	if !remembered {
+		s := j.state(c.on).Clone()
+		res.term = termOf(j.invoke(&s, c))
+		res.state = j.all.intern(s)
+		j.results[c] = res
+	}
+	r.rejoin = res.state
+	return res.term
+}
+
+func (j *rejoiner) invoke(s *rejoin.State, c call) (term uint64) {
+	switch c.method {
+	case confirm:
+		s.Confirm(c.node.Replica(), doubtOf(c.answer.trust, c.nodes))
+	case hear:
+		s.Meet(member.Member{Replica: c.node.Replica(), Node: c.node.id()})
+		s.Hear(c.node.Replica(), j.real(c.answer))
+	case advance:
+		replaced := func(n ident.Node) bool { return c.nodes.has(nodeOf(n)) }
+		return s.Advance(rejoin.View{Own: j.real(c.answer), Replaced: replaced, Unsearched: c.unsearched.ids(), Patient: c.patient})
+	case waive:
+		s.Waive(c.node.id())
+	case askAgain:
+		s.AskAgain()
+	case stopAsking:
+		s.StopAsking()
+	case reach:
+		s.Reach(c.answer.last.real())
+	}
+	return 0
+}
+
+func (j *rejoiner) real(a answer) rejoin.Answer {
+	return rejoin.Answer{
+		Trust: a.trust, Term: a.term.real(), Last: a.last.real(), Erased: a.erased,
+		Prior: j.configs[a.prior].Config, Config: j.configs[a.config].Config, Pending: j.configs[a.pending].Config,
+	}
+}
+
+func doubtOf(trust rejoin.Trust, excused set) rejoin.Doubt {
+	return rejoin.Doubt{Trust: trust, Excused: excused.ids()}
+}
+
+func (s set) ids() (nodes []ident.Node) {
+	for n := range s.all() {
+		nodes = append(nodes, n.id())
+	}
+	return nodes
+}
+
+func setOf(nodes []ident.Node) (s set) {
+	for _, n := range nodes {
+		s |= only(nodeOf(n))
+	}
+	return s
+}

@@ -1,0 +1,74 @@
+package group
+
+// Rule is a set of the rules that Drover adds to Raft. A scene takes one out to show
+// that it is needed. docs/raft.md explains each.
+type Rule uint64
+
+const (
+	// NoTimer: no timer ends the wait for answers.
+	NoTimer Rule = 1 << iota
+	// DoubtStays: a doubt stays on disk until the replica has caught up.
+	DoubtStays
+	// FloorForVotes: a replica votes for no log below its floor.
+	FloorForVotes
+	// FloorForStanding: nor does it stand with one.
+	FloorForStanding
+	// EnterTerm: it enters the highest term among the answers.
+	EnterTerm
+	// SpendVote: it counts as having voted in that term.
+	SpendVote
+	// Nonce: an answer counts only in the round that asked for it.
+	Nonce
+	// HonestAnswers: a member says so if it is in doubt itself.
+	HonestAnswers
+	// Fence: a member enters the fence's term before it answers.
+	Fence
+	// SyncBeforeAnswer: and it syncs.
+	SyncBeforeAnswer
+	// SyncBeforeStanding: a candidate syncs its term before it asks for votes.
+	SyncBeforeStanding
+	// PreVoteRaises: a candidate's term is at most one above that of a majority.
+	PreVoteRaises
+	// LeaderSyncsFirst: nobody hears of a commit before the leader's own sync.
+	LeaderSyncsFirst
+	// CaretakerLifts: a node deals with no caretaker while it has a suspension.
+	CaretakerLifts
+	// CommitHasTerm: a commit index is taken only by a log that has the entry.
+	CommitHasTerm
+	// PriorConfig: the quorums of the configuration before the newest must be covered.
+	PriorConfig
+	// PendingConfig: so must those of any that is not known to be committed.
+	PendingConfig
+	// DoubtOnCreation: a replica that may have been here before starts in doubt.
+	DoubtOnCreation
+	// ErasedIsSilent: an erased member's answer covers no quorum.
+	ErasedIsSilent
+	// Search: if a quorum is wiped but for the replica itself, it asks every holder.
+	Search
+	// EraseOnProof: a replica is erased only once its removal is committed.
+	EraseOnProof
+	// CommitWithEntries: the commit index is written along with entries.
+	CommitWithEntries
+	// BothReserves: one reserve never counts without the other.
+	BothReserves
+	// CaretakerUncounted: a caretaker is no part of its majority.
+	CaretakerUncounted
+	// WaiverBeginsEra: the members enter a new era after a waiver.
+	WaiverBeginsEra
+	// StopDiverged: a replica that is ahead of a new era's leader stops.
+	StopDiverged
+
+	// The remaining rules prevent dead ends.
+
+	// ResetProgress: a leader stands again when a follower lacks what it acknowledged.
+	ResetProgress
+	// AskAgain: a leaderless replica below its floor asks for a new one.
+	AskAgain
+	// Caretaker: a learner that holds a voter's floor leads for a moment.
+	Caretaker
+	// LearnCommit: leaderless replicas tell each other what is committed.
+	LearnCommit
+
+	// AllRules is every one of them.
+	AllRules Rule = 1<<iota - 1
+)

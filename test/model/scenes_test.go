@@ -1,0 +1,121 @@
+package model
+
+import . "github.com/drover-mq/drover/test/model/group"
+
+type groupScene struct {
+	name  string
+	size  size
+	scene Scene
+}
+
+// groupScenes are searched exhaustively. A queue has three voters, and the metadata three
+// or five. Only queues suspend members.
+var groupScenes = []groupScene{
+	{"three/old disk and crash", small, Scene{Voters: 3, Notices: true, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, Crashes: 1}}},
+	{"three/two old disks in turn", small, Scene{Voters: 3, QuickDisks: true, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 2}}},
+	{"three/two elections", large, Scene{Voters: 3, Budget: Budget{Campaigns: 2, Proposals: 1, OldDisks: 1, Crashes: 1}}},
+	{"three/power cuts", large, Scene{Voters: 3, Noticed: true, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, PowerCuts: 2}}},
+	{"three/late message", large, Scene{Voters: 3, Notices: true, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, Late: 1}}},
+	{"three/late vote", large, Scene{Voters: 3, Budget: Budget{Campaigns: 2, OldDisks: 1, Late: 1}}},
+	{"three/late answer", large, Scene{Voters: 3, Victims: []Node{B}, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, PowerCuts: 1, Late: 1}}},
+	{"three/suspensions", large, Scene{Voters: 3, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, Suspensions: 2, Crashes: 1}}},
+	{"three/empty and torn disks", large, Scene{
+		Voters: 3, Budget: Budget{Campaigns: 1, Proposals: 1, EmptyDisks: 1, TornDisks: 1, PowerCuts: 1, SecondRounds: 1, StepDowns: 1},
+	}},
+
+	{"five/old disk and its own campaign", small, Scene{Voters: 5, QuickDisks: true, Candidates: []Node{B}, Prologue: forgottenAck, Budget: Budget{Campaigns: 1}}},
+	{"five/old disk", large, Scene{Voters: 5, QuickDisks: true, Prologue: forgottenAck, Budget: Budget{Campaigns: 1}}},
+	{"five/old disk of a voter", large, Scene{
+		Voters: 5, QuickDisks: true, Candidates: []Node{C}, Prologue: "copy-disk B, campaign E, request-vote E B, restore B", Budget: Budget{Campaigns: 1},
+	}},
+	{"five/old and torn disks", large, Scene{
+		Voters: 5, TwoFail: true, QuickDisks: true, Candidates: []Node{B}, Prologue: forgottenAck, Budget: Budget{Campaigns: 1, TornDisks: 1},
+	}},
+	{"five/old and empty disks", large, Scene{Voters: 5, TwoFail: true, QuickDisks: true, Prologue: forgottenAck, Budget: Budget{Campaigns: 1, EmptyDisks: 1}}},
+	{"five/the leader's disk too", small, Scene{
+		Voters: 5, TwoFail: true, QuickDisks: true, Victims: []Node{A, B}, Prologue: forgottenAck, Budget: Budget{EmptyDisks: 1},
+	}},
+	{"five/old disk and power cut", large, Scene{Voters: 5, QuickDisks: true, Victims: []Node{B}, Prologue: forgottenAck, Budget: Budget{PowerCuts: 1}}},
+
+	{"move/caretaker and suspension", large, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Victims: []Node{B}, Candidates: []Node{A, D}, Budget: Budget{Campaigns: 2, Suspensions: 1, OldDisks: 1},
+	}},
+	{"move/a voter not yet created", large, Scene{
+		Voters: 3, Learners: 1, Unborn: []Node{C}, Notices: true, Noticed: true, QuickDisks: true, Candidates: []Node{A},
+		Prologue: "caretake D, request-vote D A, request-vote D B, copy-disk B, append D B 1", Budget: Budget{Campaigns: 1},
+	}},
+	{"move/add and promote", large, Scene{
+		Voters: 3, QuickDisks: true, Changes: Changes{Add(D), Promote(D)}, Victims: []Node{D}, Candidates: []Node{D},
+		Budget: Budget{Reconfigurations: 2, Campaigns: 1, OldDisks: 1},
+	}},
+	{"move/promote and demote", large, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Promote(D), Demote(C)}, Victims: []Node{A, B}, Budget: Budget{Reconfigurations: 2, OldDisks: 1},
+	}},
+	{"move/the leader demotes itself", large, Scene{
+		Voters: 3, Changes: Changes{Demote(A)}, Budget: Budget{Reconfigurations: 1, Proposals: 1, Campaigns: 1, OldDisks: 1},
+	}},
+	{"move/removal and erasure", large, Scene{
+		Voters: 4, QuickDisks: true, Changes: Changes{Demote(C), Remove(C)}, Victims: []Node{B}, Prologue: demotedOfFour,
+		Budget: Budget{Reconfigurations: 1, Campaigns: 1, OldDisks: 1},
+	}},
+	{"move/an erased caretaker", small, Scene{
+		Voters: 4, QuickDisks: true, Changes: Changes{Demote(C), Remove(C)},
+		Prologue: demotedOfFour + ", change A 1, append A C 2, copy-disk B, caretake C, request-vote C A, request-vote C B",
+	}},
+	{"move/a whole move and a wipe", small, Scene{
+		Voters: 3, QuickDisks: true, Changes: move, Victims: []Node{A}, Prologue: "copy-disk A", Budget: Budget{Reconfigurations: 4, EmptyDisks: 1},
+	}},
+
+	{"reserves/one election", small, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Reserve(C, D)}, Prologue: pairWithReserves, Budget: Budget{Campaigns: 1, Proposals: 1},
+	}},
+	{"reserves/elections", large, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Reserve(C, D), Promote(D), Promote(C), Remove(C)},
+		Budget: Budget{Reconfigurations: 2, Campaigns: 1, Crashes: 1},
+	}},
+	{"reserves/old disk", large, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Reserve(C, D), Promote(D), Remove(C)}, Victims: []Node{B}, Prologue: pairWithReserves,
+		Budget: Budget{Reconfigurations: 1, Campaigns: 1, OldDisks: 1},
+	}},
+	{"reserves/old disk of a reserve", large, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Reserve(C, D), Promote(D)}, Victims: []Node{D}, Prologue: pairWithReserves,
+		Budget: Budget{Reconfigurations: 1, Campaigns: 1, OldDisks: 1},
+	}},
+	{"reserves/one gives way", large, Scene{
+		Voters: 3, Learners: 2, QuickDisks: true, Changes: Changes{Reserve(C, D), Reserve(D, E), Promote(E)}, Candidates: []Node{B, D},
+		Prologue: pairWithReserves + ", append A E 1", Budget: Budget{Reconfigurations: 1, Campaigns: 1, Proposals: 1},
+	}},
+	{"reserves/one is erased", small, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Noticed: true, Changes: Changes{Reserve(C, D), Remove(C)},
+		Prologue: pairWithReserves + ", change A 1, copy-disk A, append A B 2, tell A C", Budget: Budget{PowerCuts: 1},
+	}},
+
+	{"waiver/old disk", small, Scene{Voters: 3, QuickDisks: true, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, Waivers: 1}}},
+	{"waiver/two elections", large, Scene{Voters: 3, QuickDisks: true, Budget: Budget{Campaigns: 2, Proposals: 1, OldDisks: 1, Waivers: 1}}},
+	{"waiver/late message", large, Scene{Voters: 3, QuickDisks: true, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, Waivers: 1, Late: 1}}},
+	{"waiver/move", large, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Promote(D)}, Victims: []Node{B}, Candidates: []Node{C},
+		Budget: Budget{Reconfigurations: 1, Campaigns: 1, OldDisks: 1, Waivers: 1},
+	}},
+}
+
+// walkScenes have every fault at once, and are far too large to search.
+func walkScenes() []groupScene {
+	faults := Budget{
+		Campaigns: 5, Proposals: 2, Reconfigurations: 4, StepDowns: 1, Late: 4, SecondRounds: 2,
+		Crashes: 2, PowerCuts: 3, OldDisks: 3, TornDisks: 1, EmptyDisks: 1, Suspensions: 2,
+	}
+	waiver := faults
+	waiver.Waivers, waiver.SecondRounds, waiver.Reconfigurations = 1, 1, 2
+	return []groupScene{
+		{name: "three", scene: Scene{Voters: 3, Learners: 1, Budget: faults}},
+		{name: "five", scene: Scene{Voters: 5, TwoFail: true, Budget: faults}},
+		{name: "move", scene: Scene{
+			Voters: 3, Changes: Changes{Add(D), Promote(D), Demote(C), Demote(A), Remove(C), Remove(A), Remove(D)}, Budget: faults,
+		}},
+		{name: "reserves", scene: Scene{
+			Voters: 3, Learners: 2, Changes: Changes{Reserve(C, D), Reserve(D, E), Promote(C), Promote(D), Promote(E), Remove(C), Remove(D)}, Budget: faults,
+		}},
+		{name: "waiver", scene: Scene{Voters: 3, Learners: 1, Changes: Changes{Promote(D), Demote(C), Remove(C)}, Budget: waiver}},
+	}
+}

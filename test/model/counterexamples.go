@@ -219,8 +219,13 @@ var CounterExamples = []CounterExample{
 	{
 		Name: "StopDiverged", Err: ErrMixed,
 		Scene: Scene{Without: StopDiverged, Voters: 3, QuickDisks: true, Budget: Budget{Proposals: 1, Campaigns: 1, OldDisks: 1, Waivers: 1}},
-		Trace: "copy-disk A, propose A, append A B 1, restore A, waive A B, ask A C, hurry A, ask A C, campaign A, request-vote A C, " +
-			"append A B 1",
+		Trace: forgottenAck + ", waive B A, ask B C, hurry B, ask B C, campaign B, request-vote B C, append B A 1",
+	},
+	{
+		// A has restarted, and no longer knows that its entry is committed.
+		Name: "KeepTail", Err: ErrMixed,
+		Scene: Scene{Without: KeepTail, Voters: 3, QuickDisks: true, Prologue: forgottenAck + ", crash A", Budget: Budget{Campaigns: 1, Waivers: 1}},
+		Trace: "waive B A, ask B C, hurry B, ask B C, campaign B, request-vote B C, append B A 1",
 	},
 	{
 		Name: "ResetProgress", Err: ErrDeadEnd,

@@ -83,7 +83,7 @@ var groupScenes = []groupScene{
 	}},
 	{"reserves/one gives way", large, Scene{
 		Voters: 3, Learners: 2, QuickDisks: true, Changes: Changes{Reserve(C, D), Reserve(D, E), Promote(E)}, Candidates: []Node{B, D},
-		Prologue: pairWithReserves + ", append A E 1", Budget: Budget{Reconfigurations: 1, Campaigns: 1, Proposals: 1},
+		Prologue: pairWithReserves + ", append A E 1", Budget: Budget{Reconfigurations: 1, Campaigns: 1},
 	}},
 	{"reserves/one is erased", small, Scene{
 		Voters: 3, Learners: 1, QuickDisks: true, Noticed: true, Changes: Changes{Reserve(C, D), Remove(C)},

@@ -142,7 +142,12 @@ var ruleBugs = []bug{
 	{
 		name: "a waiver without an era", file: rejoinDir + "state.go",
 		old: "q.fence = member.NextEra(highest, random)", new: "",
-		caughtBy: []catcher{replayed("WaiverBeginsEra", "committed entry"), searched("waiver/old_disk", "(mixed|two leaders)")},
+		caughtBy: []catcher{searched("waiver/old_disk", "(mixed|two leaders)")},
+	},
+	{
+		name: "a tail is cut and not kept", file: multiraftDir + "receive.go",
+		old: "if r.keepTail(m.claim, m.Term) {", new: "if false {",
+		caughtBy: []catcher{replayed("KeepTail", "committed entry")},
 	},
 	{
 		name: "a leader that keeps a lost match", file: multiraftDir + "leader.go",

@@ -151,12 +151,13 @@ func (p *replay) observe(n *testNode, r *Replica) {
 	if r.Halted() && !p.waived {
 		p.Fatalf("harm: %s has stopped, since its history is not its leader's", n.addr)
 	}
+	setAside := r.lineage.keptTail.Index != 0
 	for i := p.base + 1; i <= r.LastIndex(); i++ {
 		term, err := r.stream.Term(i)
 		switch committed := p.committed[i]; {
 		case err != nil:
 			continue
-		case committed != 0 && term != committed && (x.held[i] == committed || i <= r.applied && !p.waived):
+		case committed != 0 && term != committed && (x.held[i] == committed && !setAside || i <= r.applied && !p.waived):
 			p.Fatalf("harm: %s has another entry in place of committed entry %d", n.addr, i-p.base)
 		case committed == 0 && i <= r.applied:
 			p.committed[i] = term

@@ -344,7 +344,8 @@ func (m *Model) follow(msg *message) message {
 		m.rejoiner.do(r, call{method: stopAsking})
 		m.forgetAnswers(n)
 	}
-	if m.diverged(r, msg) {
+	missedEra := r.log.last().term.era() < msg.term.era()
+	if missedEra && msg.drops(r.log.at(r.known)) && m.keeps(StopDiverged) {
 		m.castDoubt(n, rejoin.Diverged, 0)
 		return message{}
 	}
@@ -353,7 +354,7 @@ func (m *Model) follow(msg *message) message {
 	}
 	shared := r.log.shared(&msg.log)
 	if shared < msg.log.length {
-		m.checkOverwrite(r, shared)
+		m.checkOverwrite(r, shared, msg.drops(r.log.last()) && m.keeps(KeepTail))
 	}
 	r.known = max(r.known, msg.commit)
 	if shared < msg.log.length {
@@ -365,26 +366,23 @@ func (m *Model) follow(msg *message) message {
 }
 
 // checkOverwrite is called when r is about to drop all of its log but the first kept entries.
-// After a waiver it may drop committed ones, unless it knows that they are, or has all of
-// their branch: that copy is the one to salvage.
-func (m *Model) checkOverwrite(r *replica, kept uint8) {
+// After a waiver it may drop committed ones, but never any that it has applied. If it has all
+// of their branch it is the copy to salvage, and must have been set aside.
+func (m *Model) checkOverwrite(r *replica, kept uint8, setAside bool) {
 	for _, branch := range m.branches {
 		switch held := branch.shared(&r.log); {
 		case held <= kept:
 		case !m.waived:
 			m.fail(ErrLost)
-		case held == branch.length || r.known > kept:
+		case r.known > kept || held == branch.length && !setAside:
 			m.fail(ErrMixed)
 		}
 	}
 }
 
-// diverged reports whether r has entries of an earlier era that the leader's era has
-// left behind. Some of them may have been committed.
-func (m *Model) diverged(r *replica, msg *message) bool {
-	last := r.log.last()
-	leftBehind := msg.eraEnd.behind(last) || msg.eraEnd.term.era() != last.term.era()
-	return last.term.era() < msg.term.era() && leftBehind && m.keeps(StopDiverged)
+// drops reports whether the branch of an append's sender may lack an entry of an earlier era.
+func (msg *message) drops(e position) bool {
+	return e.term.era() < msg.term.era() && (msg.eraEnd.behind(e) || msg.eraEnd.term.era() != e.term.era())
 }
 
 // create makes a missing replica from a leader's snapshot.

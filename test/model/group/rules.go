@@ -55,8 +55,10 @@ const (
 	CaretakerUncounted
 	// WaiverBeginsEra: the members enter a new era after a waiver.
 	WaiverBeginsEra
-	// StopDiverged: a replica that is ahead of a new era's leader stops.
+	// StopDiverged: a replica stops if it has applied what a new era's leader lacks.
 	StopDiverged
+	// KeepTail: if it merely holds that, it is set aside before its log is cut.
+	KeepTail
 
 	// The remaining rules prevent dead ends.
 

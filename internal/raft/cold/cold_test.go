@@ -36,10 +36,11 @@ type rig struct {
 	store  *Store
 	space  *Space
 
-	live   Set
-	end    uint64 // the first address that was never used
-	noRoom bool
-	damage Set // all that was reported
+	live         Set
+	end          uint64 // the first address that was never used
+	noRoom       bool
+	writtenBytes int64 // as reported
+	damage       Set   // all that was reported
 }
 
 func newRig(t *testing.T, seed uint64) *rig {
@@ -63,6 +64,7 @@ func (r *rig) openStore() {
 	r.store = New(r.disk, r.loop, r.log, Options{
 		FileBlocks: testFileBlocks,
 		HasRoom:    func(int64) bool { return !r.noRoom },
+		OnWritten:  func(bytes int64) { r.writtenBytes += bytes },
 		OnDamage:   func(_ Name, blocks Set, _ error) { r.damage = r.damage.Union(blocks) },
 	})
 }
@@ -305,6 +307,16 @@ func TestPowerFailsAtEveryCall(t *testing.T) {
 		if r.mustHoldOnly(r.live); left > 200 {
 			return
 		}
+	}
+}
+
+func TestSpilledAndStagedBlocksBothCountAgainstTheRoom(t *testing.T) {
+	r := newRig(t, 1)
+	r.spill(2)
+	r.space.Stage(2*BlockBytes, content(blocks(2, 6)), r.must)
+	r.settle()
+	if want := diskBytes(6 * BlockBytes); r.writtenBytes != want {
+		t.Errorf("%d bytes were reported, and %d written", r.writtenBytes, want)
 	}
 }
 

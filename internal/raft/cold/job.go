@@ -47,10 +47,11 @@ func (st *Store) startJobs() {
 type job struct {
 	space *Space
 
-	spills    []*pendingSpill
-	gathering int // how many of spills are not yet in chunks
-	received  []*received
-	chunks    []chunk
+	spills     []*pendingSpill
+	spillBytes int64
+	gathering  int // how many of spills are not yet in chunks
+	received   []*received
+	chunks     []chunk
 	// Of the whole files in tidy, all but keep is to be freed.
 	tidy, keep Set
 }
@@ -63,7 +64,8 @@ func (j *job) start() {
 	}
 	if !s.pause.Pending() {
 		j.chooseFiles()
-		budget -= j.chooseSpills()
+		j.chooseSpills()
+		budget -= j.spillBytes
 	}
 	for _, r := range s.received {
 		if budget <= 0 && len(j.received) > 0 {
@@ -99,22 +101,23 @@ func (j *job) chooseFiles() {
 	j.keep = SetOf(keep...)
 }
 
-func (j *job) chooseSpills() (bytes int64) {
-	s := j.space
-	hasRoom := s.store.options.HasRoom
+func (j *job) chooseSpills() {
+	s, st := j.space, j.space.store
+	hasRoom := st.options.HasRoom
 	for _, p := range s.pending {
 		size := diskBytes(p.blocks.Len())
-		if bytes >= jobBytesMax || hasRoom != nil && !hasRoom(size) {
+		if j.spillBytes >= jobBytesMax || hasRoom != nil && !hasRoom(st.spillingBytes+size) {
 			break
 		}
-		j.spills, bytes = append(j.spills, p), bytes+size
+		j.spills = append(j.spills, p)
+		j.spillBytes += size
+		st.spillingBytes += size
 	}
 	// Freeing must not wait, least of all now.
 	if len(j.spills)+len(j.tidy) == 0 && len(s.pending) > 0 {
 		s.pauseWork()
 		s.markStuckByDamage()
 	}
-	return bytes
 }
 
 // markStuckByDamage is for spills that wait for room, and so are not being read. Other
@@ -182,6 +185,7 @@ func (j *job) finish(freeErr, writeErr error) {
 		st.writeFailed(freeErr)
 	}
 	s.received = slices.Delete(s.received, 0, len(j.received))
+	st.spillingBytes -= j.spillBytes
 	if writeErr == nil {
 		j.account()
 	} else {
@@ -215,8 +219,13 @@ func (j *job) finish(freeErr, writeErr error) {
 // account notes that the job's chunks are durable.
 func (j *job) account() {
 	s, st := j.space, j.space.store
+	var bytes int64
 	for _, c := range j.chunks {
-		st.stats.WrittenBytes += uint64(diskBytes(c.extent().Len()))
+		bytes += diskBytes(c.extent().Len())
+	}
+	st.stats.WrittenBytes += uint64(bytes)
+	if st.options.OnWritten != nil {
+		st.options.OnWritten(bytes)
 	}
 	var sound Set
 	for _, p := range j.spills {

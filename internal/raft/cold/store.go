@@ -58,6 +58,8 @@ type Options struct {
 	FileBlocks int
 	// HasRoom says whether spills of so many bytes may be written now.
 	HasRoom func(bytes int64) bool
+	// OnWritten reports bytes that have just been written, from which on HasRoom must count them.
+	OnWritten func(bytes int64)
 	// OnDamage reports blocks that are needed, and are newly found unreadable.
 	OnDamage func(n Name, blocks Set, cause error)
 	// OnWriteError reports a failure to change a file. The change is tried again.
@@ -91,7 +93,9 @@ type Store struct {
 
 	jobs    int
 	waiting []*Space // for a job
-	onLack  func(*Space)
+	// spillingBytes is what the running jobs have been granted by HasRoom.
+	spillingBytes int64
+	onLack        func(*Space)
 }
 
 // New returns the store on a disk. It reads no file.

@@ -228,7 +228,9 @@ func (a *Arrival) pulling() *sources { return &a.sources }
 // next leaves the entries for last, since each newer offer names other ones.
 func (a *Arrival) next() *pull {
 	t := a.service
-	if !a.hasRoom || a.announced || t.loop.Now() < a.pausedTo {
+	// Messages may have taken what was reserved, and a tick is long at full speed.
+	outOfRoom := !a.hasRoom || !a.shrinks && !t.options.HasRoom(0)
+	if outOfRoom || a.announced || t.loop.Now() < a.pausedTo {
 		return nil
 	}
 	missing := a.Space.Missing(a.manifest)

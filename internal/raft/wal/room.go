@@ -93,16 +93,6 @@ func (l *Log) Room() Room {
 	return r
 }
 
-// Claim reports whether the disk Allows so many bytes for files outside the log,
-// and if so counts them as used until the next measurement.
-func (l *Log) Claim(bytes int64) bool {
-	if !l.Room().Allows(bytes) {
-		return false
-	}
-	l.spend(bytes)
-	return true
-}
-
 // LowMarkBytes is the free space under which the disk is Low.
 func (l *Log) LowMarkBytes() int64 { return min(lowBytesMax, l.stats.TotalBytes/lowShare) }
 
@@ -113,13 +103,14 @@ func (l *Log) freeBytes() int64 { return max(0, l.stats.FreeBytes-l.space.grownB
 func (l *Log) noteGrowth(bytes int) {
 	l.stats.DiskBytes += int64(bytes)
 	if bytes > 0 {
-		l.spend(int64(bytes))
+		l.Spend(int64(bytes))
 	}
 }
 
-// spend measures early when much has been written, since other programs, and
-// other nodes on the same disk, may be writing as fast.
-func (l *Log) spend(bytes int64) {
+// Spend counts bytes that were just written to the disk, by the log or beside it, until the
+// next measurement shows them. It measures early when much has been written, since other
+// programs, and other nodes on the same disk, may be writing as fast.
+func (l *Log) Spend(bytes int64) {
 	l.space.grownBytes += bytes
 	l.reviewLow()
 	if l.space.grownBytes >= int64(l.options.SegmentBytes) {

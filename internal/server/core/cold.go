@@ -12,7 +12,8 @@ func (c *Core) newColdStore(fs disk.FS) *cold.Store {
 	log := c.config.Log
 	return cold.New(fs, c.loop, c.Log, cold.Options{
 		FileBlocks: c.config.FileBlocks,
-		HasRoom:    c.Log.Claim,
+		HasRoom:    c.hasRoom,
+		OnWritten:  c.Log.Spend,
 		OnDamage: func(n cold.Name, blocks cold.Set, cause error) {
 			var queue any
 			if g := c.Raft.Replica(n.Group); g != nil {

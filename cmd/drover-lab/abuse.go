@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -31,6 +32,11 @@ func abuseCommand() *cobra.Command {
 			if config.Binary, err = findBroker(config.Binary, "drover"); err != nil {
 				return err
 			}
+			self, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			config.Bystander = []string{self, "bystander"}
 			acts := slices.DeleteFunc(slices.Clone(abuse.Findings), func(a abuse.Act) bool {
 				return (len(names) > 0 || runs > 0) && !slices.Contains(names, a.Name)
 			})
@@ -52,6 +58,13 @@ func abuseCommand() *cobra.Command {
 	flags.DurationVar(&config.Duration, "duration", 15*time.Second, "how long a flood lasts")
 	clusterFlags(cmd, &config.Binary, &config.Dir)
 	return cmd
+}
+
+func bystanderCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "bystander", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return abuse.Bystand(cmd.Context(), os.Stdin, os.Stdout) },
+	}
 }
 
 // playActs gives each act a new cluster, so that any can be replayed alone.

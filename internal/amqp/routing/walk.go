@@ -16,7 +16,7 @@ const (
 	lookupSteps   = 1
 	targetSteps   = 4
 	exchangeSteps = 10
-	bytesPerStep  = 4 // of a table that is parsed or compared
+	bytesPerStep  = 4 // of a table that is compared; to parse one takes a step for each byte
 )
 
 // CopiesMax bounds the keys in each of the headers CC and BCC.
@@ -72,7 +72,7 @@ func (m *message) spend(steps int) bool {
 // headers parses the table when it is first needed. A malformed one is empty.
 func (m *message) headers() amqp.Table {
 	if !m.parsed {
-		m.spend(len(m.header) / bytesPerStep)
+		m.spend(len(m.header))
 		p, _ := amqp.ParseProperties(m.header)
 		m.table, m.parsed = p.Headers, true
 	}

@@ -161,7 +161,10 @@ func (pb *publisher) pump() {
 		return
 	}
 	pb.pumping = true
-	for len(pb.line) > 0 && !pb.leasing {
+	for tried := 1; len(pb.line) > 0 && !pb.leasing; tried++ {
+		if tried%lineStride == 0 {
+			pb.brake.noteWork(lineStride * legSteps)
+		}
 		p := pb.line[0]
 		if !pb.dispatch(p) {
 			if pb.wanted == "" {

@@ -42,6 +42,9 @@ type Config struct {
 	Duration time.Duration
 	// Procs is each node's GOMAXPROCS.
 	Procs int
+	// Bystander, if set, is a command that runs Bystand. In the attackers' own process,
+	// a bystander would wait for the processor behind all of them.
+	Bystander []string
 }
 
 // Act is one attack.
@@ -118,7 +121,7 @@ func (s *Stage) Play(ctx context.Context, act Act) (Verdict, error) {
 	if err != nil {
 		return Verdict{}, err
 	}
-	b, err := s.startBystander(ctx)
+	stopBystander, err := s.startBystander(ctx)
 	if err != nil {
 		return Verdict{}, err
 	}
@@ -130,7 +133,7 @@ func (s *Stage) Play(ctx context.Context, act Act) (Verdict, error) {
 	took := time.Since(began)
 	wrong = errors.Join(wrong, a.leave(ctx))
 
-	v := b.stop()
+	v := stopBystander()
 	v.Act, v.Took = act.Name, took
 	if wrong != nil {
 		v.Broken = append(v.Broken, wrong.Error())

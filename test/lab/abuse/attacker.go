@@ -1,6 +1,7 @@
 package abuse
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -120,6 +121,7 @@ type socket struct {
 	net.Conn
 	owner  *Attacker
 	deaf   atomic.Bool
+	tape   atomic.Pointer[bytes.Buffer] // if set, it gets what is written instead
 	closed chan struct{}
 	once   sync.Once
 }
@@ -129,6 +131,13 @@ func (s *socket) Read(p []byte) (int, error) {
 		<-s.closed
 	}
 	return s.Conn.Read(p)
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	if tape := s.tape.Load(); tape != nil {
+		return tape.Write(p)
+	}
+	return s.Conn.Write(p)
 }
 
 func (s *socket) Close() error {
@@ -211,6 +220,20 @@ func (c client) send(ctx context.Context, exchange, key string, m amqp.Publishin
 		}
 	}
 	return nil
+}
+
+// publishForEver encodes a message once. To encode it each time would keep the lab's
+// processors so busy that the bystander's delays would be the lab's own.
+func (c client) publishForEver(exchange, key string, mandatory bool, m amqp.Publishing) error {
+	var tape bytes.Buffer
+	c.socket.tape.Store(&tape)
+	err := c.Publish(exchange, key, mandatory, false, m)
+	c.socket.tape.Store(nil)
+	frames := bytes.Repeat(tape.Bytes(), 1+(64<<10)/max(tape.Len(), 1))
+	for err == nil && !c.IsClosed() {
+		_, err = c.socket.Write(frames)
+	}
+	return err
 }
 
 func queueName(i int) string { return fmt.Sprint("q", i) }

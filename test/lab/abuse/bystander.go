@@ -2,17 +2,17 @@ package abuse
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"os/exec"
 	"strings"
 	"sync"
 	"time"
 
 	amqp "github.com/rabbitmq/amqp091-go"
-
-	"github.com/drover-mq/drover/test/lab/cluster"
 )
 
 const (
@@ -32,33 +32,88 @@ type bystander struct {
 	verdict Verdict
 }
 
-func (s *Stage) startBystander(ctx context.Context) (*bystander, error) {
-	b := &bystander{stopping: make(chan struct{})}
+// errand is all that a bystander needs to know.
+type errand struct {
+	Nodes     []target
+	Newcomers []string // users that have never logged in
+	Duration  time.Duration
+}
+
+type target struct{ Name, AMQPURL, AMQP, HTTP string }
+
+// startBystander returns once it is at work. Its stop may be called once.
+func (s *Stage) startBystander(ctx context.Context) (stop func() Verdict, err error) {
+	e := errand{Duration: s.config.Duration}
+	for _, n := range s.Nodes() {
+		e.Nodes = append(e.Nodes, target{n.Name, n.AMQPURL(), n.AMQPAddress(), n.HTTPAddress()})
+	}
 	for i := range newcomers {
-		if err := s.addUser(ctx, s.newcomer(i), newcomerPassword, "/"); err != nil {
+		e.Newcomers = append(e.Newcomers, fmt.Sprintf("newcomer-%d-%d", s.acts, i))
+		if err := s.addUser(ctx, e.Newcomers[i], newcomerPassword, "/"); err != nil {
 			return nil, err
 		}
 	}
-	for _, n := range s.Nodes() {
+	if command := s.config.Bystander; command != nil {
+		return e.startProcess(exec.CommandContext(ctx, command[0], command[1:]...))
+	}
+	return e.start(ctx)
+}
+
+// startProcess speaks with a process that runs Bystand.
+func (e errand) startProcess(cmd *exec.Cmd) (stop func() Verdict, _ error) {
+	in, inErr := cmd.StdinPipe()
+	out, outErr := cmd.StdoutPipe()
+	if err := errors.Join(inErr, outErr, cmd.Start()); err != nil {
+		return nil, err
+	}
+	answers := json.NewDecoder(out)
+	if err := errors.Join(json.NewEncoder(in).Encode(e), answers.Decode(new(bool))); err != nil {
+		return nil, fmt.Errorf("the bystander did not start: %w", errors.Join(err, in.Close(), cmd.Wait()))
+	}
+	return func() (v Verdict) {
+		if err := errors.Join(in.Close(), answers.Decode(&v), cmd.Wait()); err != nil {
+			v.Broken = append(v.Broken, "the bystander failed: "+err.Error())
+		}
+		return v
+	}, nil
+}
+
+// Bystand is the main function of Config.Bystander. It works until its input ends.
+func Bystand(ctx context.Context, in io.Reader, out io.Writer) error {
+	var e errand
+	if err := json.NewDecoder(in).Decode(&e); err != nil {
+		return err
+	}
+	stop, err := e.start(ctx)
+	if err != nil {
+		return err
+	}
+	answers := json.NewEncoder(out)
+	err = answers.Encode(true)
+	_, _ = io.Copy(io.Discard, in)
+	return errors.Join(err, answers.Encode(stop()))
+}
+
+func (e errand) start(ctx context.Context) (stop func() Verdict, _ error) {
+	b := &bystander{stopping: make(chan struct{})}
+	for _, n := range e.Nodes {
 		if err := b.startApplication(ctx, n); err != nil {
 			b.stop()
 			return nil, err
 		}
 		b.running.Go(func() { b.every(probePeriod, func() { b.probe(ctx, n) }) })
 	}
-	for i := range newcomers {
+	for i, user := range e.Newcomers {
 		b.running.Go(func() {
 			select {
-			case <-time.After(s.config.Duration * time.Duration(i+1) / (newcomers + 1)):
+			case <-time.After(e.Duration * time.Duration(i+1) / (newcomers + 1)):
 			case <-b.stopping:
 			}
-			b.logIn(s.Nodes()[0], s.newcomer(i))
+			b.logIn(e.Nodes[0], user)
 		})
 	}
-	return b, nil
+	return b.stop, nil
 }
-
-func (s *Stage) newcomer(i int) string { return fmt.Sprintf("newcomer-%d-%d", s.acts, i) }
 
 func (b *bystander) stop() Verdict {
 	close(b.stopping)
@@ -91,8 +146,8 @@ func (b *bystander) note(worst *time.Duration, began time.Time, err error) {
 }
 
 // startApplication publishes through an exchange without waiting for confirms, and consumes.
-func (b *bystander) startApplication(ctx context.Context, n *cluster.Node) error {
-	conn, err := amqp.Dial(n.AMQPURL())
+func (b *bystander) startApplication(ctx context.Context, n target) error {
+	conn, err := amqp.Dial(n.AMQPURL)
 	if err != nil {
 		return err
 	}
@@ -151,9 +206,9 @@ func awaitMessage(ctx context.Context, d *amqp.DeferredConfirmation, confirmed f
 	return nil
 }
 
-func (b *bystander) logIn(n *cluster.Node, user string) {
+func (b *bystander) logIn(n target, user string) {
 	began := time.Now()
-	conn, err := amqp.DialConfig("amqp://"+n.AMQPAddress(), amqp.Config{SASL: []amqp.Authentication{&amqp.PlainAuth{Username: user, Password: newcomerPassword}}})
+	conn, err := amqp.DialConfig("amqp://"+n.AMQP, amqp.Config{SASL: []amqp.Authentication{&amqp.PlainAuth{Username: user, Password: newcomerPassword}}})
 	b.note(&b.verdict.Login, began, err)
 	if err == nil {
 		conn.Close()
@@ -164,10 +219,10 @@ func (b *bystander) logIn(n *cluster.Node, user string) {
 var prober = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
 // probe requires an answer. A node that is short of processor time may rightly say that it is not ready.
-func (b *bystander) probe(ctx context.Context, n *cluster.Node) {
+func (b *bystander) probe(ctx context.Context, n target) {
 	for _, path := range []string{"/healthz", "/readyz", "/metrics"} {
 		began := time.Now()
-		status, body, err := get(ctx, "http://"+n.HTTPAddress()+path)
+		status, body, err := get(ctx, "http://"+n.HTTP+path)
 		if err == nil && status != http.StatusOK && path != "/readyz" {
 			err = fmt.Errorf("%s of %s answered %d", path, n.Name, status)
 		}

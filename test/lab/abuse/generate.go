@@ -159,28 +159,22 @@ var vices = []vice{
 	openChannels, declareQueues, addBindings, getAndPurge, askAboutNothing,
 }
 
-func publishWithoutPause(w *workload, c client, d dice, id int) (err error) {
+func publishWithoutPause(w *workload, c client, d dice, id int) error {
 	exchange, m, mandatory := d.exchange(), w.message(d), d.oneIn(2)
 	key := d.key("a", "")
 	if exchange == "" {
 		key = queueName(id % w.queues)
 	}
-	for err == nil {
-		err = c.Publish(exchange, key, mandatory, false, m)
-	}
-	return err
+	return c.publishForEver(exchange, key, mandatory, m)
 }
 
 func neverCommit(w *workload, c client, d dice, id int) error {
 	return errors.Join(c.Tx(), publishWithoutPause(w, c, d, id))
 }
 
-func neverReadReturns(w *workload, c client, d dice, _ int) (err error) {
+func neverReadReturns(w *workload, c client, d dice, _ int) error {
 	c.socket.deaf.Store(true)
-	for m := w.message(d); err == nil; {
-		err = c.Publish("amq.direct", "nowhere", true, false, m)
-	}
-	return err
+	return c.publishForEver("amq.direct", "nowhere", true, w.message(d))
 }
 
 // consumeBadly subscribes to many queues, and then does not read, or does not settle, or gives everything back.

@@ -121,6 +121,9 @@ func (c *cluster) identify(n *node) {
 		n.disks++
 	}
 	n.identity = c.disks[id]
+	if n.readErrorOneIn > 0 {
+		c.condemnSick(n) // The fault is the machine's, and has passed to its new identity.
+	}
 	c.tell("%s has started, as %v", n.identity.name, id)
 }
 

@@ -31,6 +31,17 @@ a segment ends.
 A failed write used to stop the node, since a failed sync may leave pages that look clean. Writing the whole batch again makes them dirty again, and is safe. So the log retries for ever,
 by turns in a new file, and is *stalled* meanwhile. The cluster already handled a stalled disk, so a disk that takes no writes needed no new state.
 
+## On a real file system
+
+Three nodes ran on ext4 images of 600 MB, under `drover-lab load` at 2,500 messages of 4 KiB a second, for 400 s in all. Every few seconds one of these struck, 70 times in all:
+
+- `cat /dev/zero` kept all three disks at 100%, and one node was restarted on its full disk;
+- one file system, or all three, was shut down without flushing (`EXT4_IOC_SHUTDOWN`), which loses what a power cut would;
+- a node went on running for 3 s on such a file system, where every call fails with EIO;
+- a segment was deleted or partly overwritten, and the file system shut down again just after the node's restart.
+
+No node exited, nothing was set aside, and all 947,530 confirmed messages arrived in order. This has not met a power cut on separate machines.
+
 ## Slow disks
 
 A fixed limit on sync time would mark every node at once when they share a congested disk, and shuffle all the leaders for nothing. So the metadata leader compares each node with the median.

@@ -56,6 +56,9 @@ etcd's library panics if it cannot read an entry that it must apply. So a copy s
 any more, because it was acked and checkpointed. The obvious answer is to cut the log there and rejoin as an old disk. But the same acked message damaged on two nodes is then a
 majority of old disks, which is the finding again. So the copy adopts the peer's *checkpoint* and keeps its own log after it. It forgets no promise, and needs no rejoin.
 
+An acked message is not dead until a checkpoint covers its ack, and a quiet queue used to take none for days. The same acked message damaged on all three nodes then stopped the queue for
+good. So an idle queue now writes one, at most eight a second on a node.
+
 ## What the tests found
 
 `TestHarmToOneFileCostsOnlyEntriesThatCanBeNamed`, `TestAHoleIsReportedAndRevivesNothing` and `TestFailedWritesLoseNothing` run the log's random model under each harm. They found

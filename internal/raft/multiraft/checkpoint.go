@@ -1,6 +1,11 @@
 package multiraft
 
-import "github.com/drover-mq/drover/internal/raft/cold"
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/raft/cold"
+)
 
 const (
 	// checkpointEntries bounds the index of a log of small entries.
@@ -52,7 +57,7 @@ func (r *Replica) worthCheckpoint(liveBytes int64) bool {
 	case freed > min(r.peakBytes-1, r.peakBytes/16+least/32) && freed > 0 && r.cold.Bytes() > 0:
 		return true
 	case r.checkpointDue:
-		return outgrown || stateBytes < least/16
+		return outgrown || r.hasSmallState()
 	}
 	return outgrown && (logBytes > least || r.applied-r.checkpointed > checkpointEntries)
 }
@@ -119,4 +124,55 @@ func (r coldOwner) DamagedEntries() []uint64 { return r.stream.Damaged() }
 func (r coldOwner) Spilled() {
 	r.spilled = true
 	r.touch()
+}
+
+const (
+	// idleAfter is how long a group must have applied nothing to get a checkpoint for that alone.
+	idleAfter = 2 * time.Second
+	// Each audit looks at up to idleLooksMax replicas, and has up to idleCheckpointsMax checkpointed.
+	idleLooksMax       = 2000
+	idleCheckpointsMax = 16
+)
+
+// checkpointIdle has some replicas that have fallen idle write a checkpoint. Until one does, a
+// restart needs every entry since the last, so damage even to an acked message can stop it.
+//
+// It passes over a group with a member out of reach, which would then need a snapshot.
+func (h *Host) checkpointIdle() {
+	asked := 0
+	for range min(len(h.sorted), idleLooksMax) {
+		h.idleCursor = (h.idleCursor + 1) % len(h.sorted)
+		r := h.sorted[h.idleCursor]
+		absent := func(f *remote) bool { return !r.members.present(f) }
+		if h.loop.Now()-r.appliedAt < idleAfter || slices.ContainsFunc(r.members.remotes, absent) {
+			continue
+		}
+		if r.askForCheckpoint() {
+			asked++
+		}
+		if asked == idleCheckpointsMax {
+			return
+		}
+	}
+}
+
+// CheckpointAll is for a node that is about to stop, and has the same purpose as checkpointIdle.
+func (h *Host) CheckpointAll() {
+	for _, r := range h.sorted {
+		r.askForCheckpoint()
+	}
+}
+
+// askForCheckpoint has the replica write one, if that is cheap and would cover more entries.
+func (r *Replica) askForCheckpoint() (asked bool) {
+	if r.halted || r.applied == r.checkpointed || !r.hasSmallState() {
+		return false
+	}
+	r.checkpointDue = true
+	r.touch()
+	return true
+}
+
+func (r *Replica) hasSmallState() bool {
+	return r.stream.CheckpointBytes() < r.host.opts.CheckpointBytes/16
 }

@@ -117,6 +117,7 @@ type Host struct {
 	owing     []*leaderState // leaders that hold back commit notices
 	// The audit has reached sorted[audited], and may go on by auditCredit/auditRounds.
 	audited, auditCredit int
+	idleCursor           int // see checkpointIdle
 
 	processFunc func()
 	head        []byte // scratch for encoding
@@ -344,6 +345,7 @@ const (
 )
 
 func (h *Host) audit() {
+	h.checkpointIdle()
 	h.auditCredit += min(len(h.sorted), auditGroupsMax*auditRounds)
 	for ; h.auditCredit >= auditRounds && len(h.sorted) > 0; h.auditCredit -= auditRounds {
 		h.audited = (h.audited + 1) % len(h.sorted)

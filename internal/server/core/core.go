@@ -330,6 +330,7 @@ func (c *Core) Self() (meta.Node, bool) {
 // StepDown hands over every group that the node leads, before it stops.
 func (c *Core) StepDown() {
 	c.Mesh.Rest()
+	c.Raft.CheckpointAll()
 	c.Steward.Review()
 }
 

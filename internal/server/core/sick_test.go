@@ -28,7 +28,7 @@ func numbered(prefix string, count int) (bodies []string) {
 func (r *rig) backlog(bodies []string) *meta.Queue {
 	q := r.declare(r.nodes[0], "q")
 	r.client(r.nodes[0], q).publish(bodies...)
-	r.RunFor(12 * time.Second)
+	r.RunFor(16 * time.Second)
 	return q
 }
 
@@ -154,6 +154,24 @@ func TestDamageOnAllThreeNodesLosesNothing(t *testing.T) {
 	}
 }
 
+// No checkpoint covers the messages yet, so every copy stops at the first that it cannot read.
+func TestDamageOnAllThreeNodesJustAfterTheConfirms(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		bodies := numbered("message", 30)
+		q := r.declare(r.nodes[0], "q")
+		r.client(r.nodes[0], q).publish(bodies...)
+		r.RunFor(time.Second)
+		r.crash(r.nodes...)
+		for i, body := range bodies[:29] { // The last batch, if the power cut took its catalog, would pass for torn.
+			r.harm(r.nodes[i%3], memdisk.FlippedBit, body)
+			r.harm(r.nodes[(i+1)%3], memdisk.FlippedBit, body)
+		}
+		r.start(r.nodes...)
+		r.expectAll(r.nodes[0], q, bodies)
+		r.expectMended(3)
+	})
+}
+
 func TestTwoDamagedCopiesAndALaggardLoseNothing(t *testing.T) {
 	eachSeed(t, 3, func(r *rig) {
 		bodies := numbered("message", 40)
@@ -173,8 +191,12 @@ func TestTwoDamagedCopiesAndALaggardLoseNothing(t *testing.T) {
 func TestDamageToAckedMessagesIsHarmless(t *testing.T) {
 	eachSeed(t, 3, func(r *rig) {
 		acked, later := numbered("acked", 10), numbered("later", 10)
-		q := r.backlog(acked)
-		r.expectAll(r.nodes[0], q, acked).ackAll()
+		q := r.declare(r.nodes[0], "q")
+		r.client(r.nodes[0], q).publish(acked...)
+		c := r.client(r.nodes[0], q)
+		c.consume()
+		r.await("the deliveries", func() bool { return len(c.got) == len(acked) })
+		c.ackAll() // All this is too quick for the group to count as idle.
 		r.client(r.nodes[0], q).publish(later[:5]...)
 		r.nodes[2].loop.Post(r.nodes[2].Raft.Replica(q.Group).ShedDamage)
 		r.RunFor(time.Second)
@@ -184,12 +206,28 @@ func TestDamageToAckedMessagesIsHarmless(t *testing.T) {
 		r.start(r.nodes...)
 
 		r.client(r.nodes[0], q).publish(later[5:]...)
-		c := r.client(r.nodes[1], q)
+		c = r.client(r.nodes[1], q)
 		c.consume()
 		r.RunFor(30 * time.Second)
 		if got := strings.ReplaceAll(fmt.Sprint(c.bodies), "*", ""); got != fmt.Sprint(later) {
 			r.Fatalf("the consumer got %s", got)
 		}
+		r.expectMended(3)
+	})
+}
+
+func TestAnAckedMessageMayBeDamagedOnEveryNode(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		acked, later := numbered("acked", 10), numbered("later", 10)
+		q := r.backlog(acked)
+		r.expectAll(r.nodes[0], q, acked).ackAll()
+		r.RunFor(5 * time.Second)
+		r.crash(r.nodes...)
+		for _, n := range r.nodes {
+			r.harm(n, memdisk.FlippedBit, acked[3])
+		}
+		r.start(r.nodes...)
+		r.client(r.nodes[0], q).publish(later...)
 		r.expectMended(3)
 	})
 }

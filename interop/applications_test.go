@@ -36,6 +36,7 @@ func TestApplicationsWorkThroughADrain(t *testing.T) {
 	t.Parallel()
 	for _, a := range []application{
 		{name: "celery", command: "python3 clients/celery/jobs.py", working: "^round trip$", lines: 60},
+		{name: "celery defaults", command: "python3 clients/celery/countdown.py", working: "^round trip", lines: 20},
 		{name: "spring", command: "java -cp $LIB/spring/* clients/spring/Orders.java", working: "^round trip$", lines: 100},
 		{name: "pika", command: "python3 clients/pika/orders.py", working: "^round trip$", lines: 100},
 		{name: "amqplib", command: "node clients/amqplib/orders.js", working: "^round trip$", lines: 100},

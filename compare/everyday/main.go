@@ -1,0 +1,103 @@
+// Everyday times the small requests that applications make one at a time. It takes
+// AMQP URLs, of any brokers, and prints the median of each for each request. Turns
+// alternate between the brokers, so that a busy machine slows all alike.
+//
+//	go run ./compare/everyday amqp://guest:guest@localhost:5672 amqp://guest:guest@localhost:5673
+package main
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	amqp "github.com/rabbitmq/amqp091-go"
+)
+
+const (
+	turns   = 1000
+	replyTo = "amq.rabbitmq.reply-to"
+)
+
+// A pattern prepares on a connection, and returns the request to time.
+var patterns = []struct {
+	name    string
+	prepare func(client, server *amqp.Channel) func()
+}{
+	{"RPC, exclusive queues", func(client, server *amqp.Channel) func() {
+		replies := must(client.QueueDeclare("", false, false, true, false, nil)).Name
+		return rpc(client, server, replies)
+	}},
+	{"RPC, direct reply-to", func(client, server *amqp.Channel) func() { return rpc(client, server, replyTo) }},
+	{"a new reply consumer", func(client, _ *amqp.Channel) func() {
+		return func() {
+			must(client.Consume(replyTo, "replies", true, false, false, false, nil))
+			check(client.Cancel("replies", false))
+		}
+	}},
+	{"passive declare", func(client, _ *amqp.Channel) func() {
+		name := quorumQueue(client)
+		return func() { must(client.QueueDeclarePassive(name, true, false, false, false, nil)) }
+	}},
+	{"empty get", func(client, _ *amqp.Channel) func() {
+		name := quorumQueue(client)
+		return func() {
+			_, _, err := client.Get(name, false)
+			check(err)
+		}
+	}},
+}
+
+func main() {
+	for _, p := range patterns {
+		var requests []func()
+		for _, url := range os.Args[1:] {
+			requests = append(requests, p.prepare(must(must(amqp.Dial(url)).Channel()), must(must(amqp.Dial(url)).Channel())))
+		}
+		times := make([][]time.Duration, len(requests))
+		for range turns {
+			for i, request := range requests {
+				began := time.Now()
+				request()
+				times[i] = append(times[i], time.Since(began))
+			}
+		}
+		fmt.Printf("%-24s", p.name)
+		for _, took := range times {
+			slices.Sort(took)
+			fmt.Printf("%8.2f ms", took[turns/2].Seconds()*1000)
+		}
+		fmt.Println()
+	}
+}
+
+func quorumQueue(ch *amqp.Channel) string {
+	return must(ch.QueueDeclare("everyday", true, false, false, false, amqp.Table{"x-queue-type": "quorum"})).Name
+}
+
+func rpc(client, server *amqp.Channel, replyQueue string) func() {
+	service := must(server.QueueDeclare("", false, false, true, false, nil)).Name
+	requests := must(server.Consume(service, "", true, false, false, false, nil))
+	replies := must(client.Consume(replyQueue, "", true, false, false, false, nil))
+	go func() {
+		for r := range requests {
+			check(server.Publish("", r.ReplyTo, false, false, amqp.Publishing{Body: r.Body}))
+		}
+	}()
+	return func() {
+		check(client.Publish("", service, false, false, amqp.Publishing{ReplyTo: replyQueue, Body: []byte("ping")}))
+		<-replies
+	}
+}
+
+func check(err error) {
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}

@@ -76,6 +76,7 @@ type Queue struct {
 	unacked               int
 	bytes, readyBodyBytes int64
 	published, delivered  uint64
+	arrivals              arrivals
 }
 
 // Apply does what an entry says. If the entry is malformed, every copy stops
@@ -182,6 +183,7 @@ func (q *Queue) publish(c *Command, index uint64, offset int) Code {
 	q.bytes += int64(m.Length)
 	q.readyBodyBytes += int64(m.bodyBytes)
 	q.published++
+	q.arrivals.note(mark{q.published - 1, q.nowMillis + q.clock.WallAheadMillis}, q.oldestOrdinal())
 	// A TTL of zero means "to a consumer that can take it now, or to nobody".
 	if m.expiresMillis == q.nowMillis && q.ready() == 1 {
 		q.deliverOldest()

@@ -221,3 +221,24 @@ func BenchmarkSnapshot(b *testing.B) {
 	b.ReportMetric(float64(len(state))/messages, "snapshot-B/msg")
 	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/messages, "heap-B/msg")
 }
+
+func TestTheAgeOfTheOldestMessage(t *testing.T) {
+	q := new(Queue)
+	const seconds = 10_000
+	for i := range uint64(seconds) {
+		c := Command{Verb: Publish}
+		entry := EncodeEntry(int64(1000*(i+1)), []Op{{Kind: Batch, Gateway: 1, First: i + 1, Commands: c.Append(nil)}})
+		if err := q.Apply(i+1, entry); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for second := int64(1); second <= seconds; second++ {
+		if got := q.OldestUnixMillis() / 1000; got > second || got < second-seconds/25 {
+			t.Fatalf("the message of second %d is said to be of second %d", second, got)
+		}
+		q.takeOldest()
+	}
+	if len(q.arrivals) > marksMax || q.OldestUnixMillis() != 0 {
+		t.Errorf("%d marks, and an empty queue has an age", len(q.arrivals))
+	}
+}

@@ -66,6 +66,8 @@ type Stats struct {
 	// Bytes is the size of every message held: ready, unacked and dead.
 	Bytes                int64
 	Published, Delivered uint64
+	// OldestUnixMillis is left zero by Queue.Stats, which must be cheap: see Queue.OldestUnixMillis.
+	OldestUnixMillis int64
 }
 
 // Reason says why a message died.

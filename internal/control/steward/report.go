@@ -41,9 +41,12 @@ func (s *Steward) Report(id ident.Group) (meta.Report, bool) {
 		return meta.Report{}, false
 	}
 	w := s.group(id)
-	w.statsAt = g.Applied()
 	r := s.report(w, g)
-	r.Stats, _ = s.queues.Stats(id)
+	stats, current := s.queues.Figures(id)
+	r.Stats, w.statsAt = stats, 0
+	if current {
+		w.statsAt = g.Applied()
+	}
 	w.meter.reported = w.meter.demand(r.Bytes)
 	r.GrowthBytes, r.Load = w.meter.reported.growthBytes, w.meter.reported.load
 	r.Sealed = s.queues.IsSealed(id)

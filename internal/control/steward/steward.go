@@ -39,6 +39,7 @@ type Queues interface {
 	Configure(g ident.Group, revision uint64, s queue.Settings)
 	Forget(ident.Group)
 	Stats(ident.Group) (queue.Stats, bool)
+	Figures(ident.Group) (s queue.Stats, current bool)
 	IsSealed(ident.Group) bool
 	AppliedMillis(ident.Group) int64
 }

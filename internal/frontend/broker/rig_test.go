@@ -66,7 +66,7 @@ func newRig(t testing.TB) *rig {
 	r.state = meta.Bootstrap(1, meta.Node{ID: first.mesh.Self(), Name: "a"}, meta.User{Name: "admin"})
 	r.host = queuehost.New(first.loop, first.mesh, queuehost.Options{SpillBytes: 1 << 40,
 		Courier: func(g ident.Group) deadletter.Courier { return first.broker.Courier(r.groups[g].record) },
-		Sealed:  func(ident.Group) {}, // so records outlive their queues, as after a crash
+		Changed: func(ident.Group) {}, // so records outlive their queues, as after a crash
 	})
 	return r
 }

@@ -39,9 +39,9 @@ type Options struct {
 	Courier func(ident.Group) deadletter.Courier
 	// Disks decides whether a queue may take messages. Nil lets in all.
 	Disks Disks
-	// Sealed says that a queue which this node leads is sealed. Each new
-	// leader says it again.
-	Sealed func(ident.Group)
+	// Changed says that a queue which this node leads should be reported: it has new
+	// Figures, or is sealed. Each new leader tells of a seal again.
+	Changed func(ident.Group)
 	// ReadBytesMax bounds the bodies that leaders have read from disk and still hold. Zero means a default.
 	ReadBytesMax int64
 	// SpillBytes is the least backlog that is worth a write to cold files, 128 KiB by
@@ -212,6 +212,11 @@ func (h *Host) receive(from ident.Node, msg []byte) {
 		roll := protocol.ReadRoll(r)
 		if r.Err() == nil && m != nil {
 			m.roll(from, roll)
+		}
+	case protocol.KindCensus:
+		answer := protocol.ReadCensus(r)
+		if r.Err() == nil && m != nil && m.leader != nil {
+			m.leader.counted(from, head.Epoch, answer)
 		}
 	case protocol.KindTime:
 		t := protocol.ReadTime(r)

@@ -309,3 +309,18 @@ func TestAConsumerThatWasCancelledBeforeItBeganTakesNothing(t *testing.T) {
 	w.await("delivery", 5*time.Second, c.has(4))
 	want(t, c, "[0 1 2 3]")
 }
+
+func TestFiguresLeaveOutAcksThatAreOnTheirWay(t *testing.T) {
+	w := newWorld(t, 1, queue.Settings{})
+	c := w.nodes[4].consume(session.ConsumeOptions{}, false)
+	var p publisher
+	p.send(w.nodes[3], 10, 0)
+	w.await("deliveries", time.Second, c.has(10))
+	for _, d := range c.got[:7] {
+		d.Settle(queue.Ack)
+	}
+	w.leader.host.Figures(group)
+	w.RunFor(10 * ms)
+	figures, _ := w.leader.host.Figures(group)
+	want(t, []int{w.stats().Unacked, figures.Unacked}, "[10 3]")
+}

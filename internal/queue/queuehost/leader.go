@@ -46,6 +46,7 @@ type leader struct {
 	pagers     [queue.Lines]pager
 	coldBodies coldBodies
 	takeover   takeover
+	census     census
 	peeks      []peek
 	// stamped is the last SetClock proposed in this spell.
 	stamped queue.Clock
@@ -153,7 +154,7 @@ func (l *leader) finish() {
 		l.watch(k, false)
 	}
 	l.links, l.dirty, l.barrier, l.ops = nil, nil, nil, nil
-	l.host.options.Sealed(l.id)
+	l.host.options.Changed(l.id)
 }
 
 // add puts an op in the next entry.

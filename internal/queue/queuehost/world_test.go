@@ -160,7 +160,7 @@ func (n *node) boot() {
 	n.host = New(n.loop, n.mesh, Options{
 		Disks:      w,
 		SpillBytes: w.spillBytes, SpillAfter: 50 * time.Millisecond,
-		Sealed:  func(ident.Group) { w.sealedSaid++ },
+		Changed: func(ident.Group) { w.sealedSaid++ },
 		Courier: func(ident.Group) deadletter.Courier { return courier{n} },
 	})
 }

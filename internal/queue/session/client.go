@@ -189,6 +189,12 @@ func (c *Client) receive(from ident.Node, msg []byte) {
 		if r.Err() == nil && s != nil {
 			s.peeked(counts)
 		}
+	case protocol.KindCensus:
+		census := protocol.ReadCensus(r)
+		if r.Err() == nil && s != nil {
+			census.Unsettled, census.Seen = uint64(s.unsettled), s.seen
+			c.mesh.Send(from, peer.ToQueue, census.Append(h.Append(c.scratch[:0])))
+		}
 	case protocol.KindRedirect:
 		if d := protocol.ReadRedirect(r); r.Err() == nil && s != nil {
 			s.redirected(from, &d)

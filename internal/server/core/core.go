@@ -188,7 +188,7 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 		Health: c.Health, Log: cfg.Log,
 	})
 	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{
-		Courier: c.courier, Disks: disks{c}, Sealed: c.Feed.Changed, ReadBytesMax: cfg.Plan.Reading,
+		Courier: c.courier, Disks: disks{c}, Changed: c.Feed.Changed, ReadBytesMax: cfg.Plan.Reading,
 		SpillBytes: cfg.SpillBytes, SpillAfter: cfg.SpillAfter, Latency: cfg.Latency, Log: cfg.Log,
 	})
 	c.Raft = multiraft.New(l, c.Mesh, c.Log, multiraft.Options{

@@ -40,7 +40,7 @@ func AppendReport(b []byte, r *meta.Report) []byte {
 	b = wire.Int(wire.Int(b, r.GrowthBytes), r.Load)
 	s := &r.Stats
 	b = wire.Int(wire.Int(wire.Int(wire.Int(wire.Int(b, s.Ready), s.Unacked), s.Consumers), s.Dead), s.Bytes)
-	return wire.Uint(wire.Uint(b, s.Published), s.Delivered)
+	return wire.Int(wire.Uint(wire.Uint(b, s.Published), s.Delivered), s.OldestUnixMillis)
 }
 
 // ReadReport decodes a Report.
@@ -59,7 +59,7 @@ func ReadReport(in *wire.Reader) meta.Report {
 	r.Bytes, r.BytesLeft, r.GrowthBytes, r.Load = in.Int(), in.Int(), in.Int(), in.Int()
 	r.Stats = queue.Stats{
 		Ready: int(in.Int()), Unacked: int(in.Int()), Consumers: int(in.Int()), Dead: int(in.Int()),
-		Bytes: in.Int(), Published: in.Uint(), Delivered: in.Uint(),
+		Bytes: in.Int(), Published: in.Uint(), Delivered: in.Uint(), OldestUnixMillis: in.Int(),
 	}
 	return r
 }

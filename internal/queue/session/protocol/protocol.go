@@ -7,6 +7,7 @@
 //	gateway ── Unknown ──▶ leader    the session is no more
 //	gateway ─── Peek ────▶ leader    the counts, without an entry
 //	gateway ◀── Counts ─── leader
+//	gateway ◀── Census ──▶ leader    how many deliveries its clients hold
 //	leader  ◀─── Roll ───▶ copy      whether it still follows
 //	copy    ◀─── Time ───▶ copy      what the queue's clock reads
 //
@@ -34,6 +35,7 @@ const (
 	KindPeek
 	KindCounts
 	KindRoll
+	KindCensus
 )
 
 // Header starts every message, and names a session.
@@ -251,6 +253,21 @@ func (c Roll) Append(b []byte) []byte {
 
 // ReadRoll decodes what Append wrote.
 func ReadRoll(r *wire.Reader) Roll { return Roll{r.Uint(), r.Uint(), r.Bool()} }
+
+// Census asks a gateway how many deliveries its clients have not settled, and is the answer.
+type Census struct {
+	ID uint64
+	// Unsettled counts among the deliveries through number Seen.
+	Unsettled, Seen uint64
+}
+
+// Append encodes c.
+func (c Census) Append(b []byte) []byte {
+	return wire.Uint(wire.Uint(wire.Uint(b, c.ID), c.Unsettled), c.Seen)
+}
+
+// ReadCensus decodes what Append wrote.
+func ReadCensus(r *wire.Reader) Census { return Census{r.Uint(), r.Uint(), r.Uint()} }
 
 func appendList[T ~uint64](b []byte, list []T) []byte {
 	b = wire.Count(b, len(list))

@@ -94,7 +94,7 @@ func TestAccess(t *testing.T) {
 			want          int
 		}{
 			{"nobody", "GET /api/overview", 401}, {"clerk", "GET /api/overview", 403}, {"clerk", "GET /v1/status", 403},
-			{"manager", "GET /api/queues", 403}, {"manager", "PUT /api/policies/shop/p", 403},
+			{"manager", "GET /api/queues", 200}, {"manager", "GET /v1/queues", 403}, {"manager", "PUT /api/policies/shop/p", 401},
 			{"watcher", "GET /api/queues", 200}, {"watcher", "GET /v1/status", 200},
 			{"watcher", "GET /api/users", 403}, {"watcher", "GET /api/definitions", 403}, {"watcher", "GET /debug/pprof/", 403},
 			{"watcher", "DELETE /api/queues/shop/theirs/contents", 403}, {"watcher", "DELETE /api/connections/any", 403},

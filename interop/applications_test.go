@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -54,9 +55,9 @@ func TestApplicationsWorkThroughADrain(t *testing.T) {
 			h := startCluster(t, 4)
 			first := h.node(0)
 			clients := func() int {
-				var list []struct{}
+				var list []struct{ Node string }
 				apiOf(first).do(t, "GET /api/connections", "", &list)
-				return len(list)
+				return len(slices.DeleteFunc(list, func(c struct{ Node string }) bool { return c.Node != first.Name }))
 			}
 			p := a.start(t, balance(t, h))
 			p.awaitWork(t)

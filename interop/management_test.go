@@ -22,7 +22,7 @@ func TestMovingIn(t *testing.T) {
 	must(t, err)
 	var imported struct{ Skipped []string }
 	admin.do(t, "POST /api/definitions", string(file), &imported)
-	left := []string{"audit", "urgent", "topic_permissions", "its access over HTTP"}
+	left := []string{"audit", "urgent"}
 	for _, word := range left {
 		if len(imported.Skipped) != len(left) || !strings.Contains(strings.Join(imported.Skipped, "\n"), word) {
 			t.Errorf("%q is not one of %d things skipped: %q", word, len(left), imported.Skipped)

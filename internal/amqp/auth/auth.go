@@ -22,22 +22,34 @@ type Role uint8
 
 const (
 	None          Role = iota // AMQP only
+	Management                // may see its own vhosts under /api/
 	Monitoring                // may read
 	Administrator             // may do anything
 )
 
-// RoleOf reads RabbitMQ's user tags. The tags "management" and "policymaker"
-// give no role: RabbitMQ confines them to the user's own vhosts, and a role
-// here sees the whole cluster.
+// RoleOf reads RabbitMQ's user tags.
 func RoleOf(tags []string) Role {
 	switch {
 	case slices.Contains(tags, "administrator"):
 		return Administrator
 	case slices.Contains(tags, "monitoring"):
 		return Monitoring
+	case MayManage(tags):
+		return Management
 	}
 	return None
 }
+
+// MayManage reports whether a user may do over HTTP what its permissions let it do over AMQP.
+func MayManage(tags []string) bool {
+	return slices.Contains(tags, "management") || MayMakePolicies(tags)
+}
+
+// MayMakePolicies reports whether a user may set the policies of its own vhosts.
+func MayMakePolicies(tags []string) bool { return slices.Contains(tags, "policymaker") }
+
+// MayImpersonate reports whether a user may publish with another's name as user-id.
+func MayImpersonate(tags []string) bool { return slices.Contains(tags, "impersonator") }
 
 // Access is a way of using a queue or an exchange.
 type Access uint8

@@ -196,7 +196,7 @@ func TestPermissions(t *testing.T) {
 	if _, err := Compile(`^(?!amq\.)`, "", ""); err == nil {
 		t.Error("accepted look-ahead")
 	}
-	if RoleOf([]string{"monitoring", "administrator"}) != Administrator || RoleOf([]string{"monitoring"}) != Monitoring || RoleOf([]string{"management"}) != None {
+	if RoleOf([]string{"monitoring", "administrator"}) != Administrator || RoleOf([]string{"monitoring"}) != Monitoring || RoleOf([]string{"management"}) != Management {
 		t.Error("wrong role")
 	}
 }

@@ -52,7 +52,7 @@ func (x Exchange) Equivalent(current Exchange) *amqp.Error {
 // Alternate names an exchange's alternate exchange, from its arguments or its policy.
 func (s *Set) Alternate(name string, args amqp.Table) (alternate string, ok bool) {
 	if alternate, ok = args[alternateExchange].(string); !ok {
-		alternate, ok = s.find(exchange, name).Definition[alternateExchange].(string)
+		alternate, ok = s.find(exchange, name, false).Definition[alternateExchange].(string)
 	}
 	return alternate, ok
 }

@@ -83,7 +83,14 @@ var ignoredPolicyKeys = []string{
 	"target-group-size", "consumer-disconnected-timeout",
 }
 
-var errUnsupported = errors.New("is not supported")
+func isIgnoredPolicyKey(key string) bool {
+	return slices.Contains(ignoredPolicyKeys, key) || strings.HasPrefix(key, "ha-")
+}
+
+var (
+	errUnsupported     = errors.New("is not supported")
+	errNotForOperators = errors.New("is not one that an operator policy may have")
+)
 
 // argumentRule returns the rule for a queue's argument, or nil if it is ignored.
 func argumentRule(name string) rule {
@@ -104,7 +111,7 @@ func checkPolicyKey(key string, v any) error {
 		return sharedRules[key](v)
 	case key == alternateExchange:
 		return shortString(v)
-	case slices.Contains(ignoredPolicyKeys, key), strings.HasPrefix(key, "ha-"):
+	case isIgnoredPolicyKey(key):
 		return nil
 	}
 	return errUnsupported

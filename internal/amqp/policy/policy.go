@@ -18,6 +18,8 @@ type Policy struct {
 	ApplyTo       string // all (also ""), queues, classic_queues, quorum_queues, streams, exchanges
 	Priority      int
 	Definition    amqp.Table
+	// Operator marks a policy that caps the others: see Set.Apply.
+	Operator bool
 }
 
 // What a policy can be applied to: these and the two queue types.
@@ -63,7 +65,11 @@ func (p Policy) compile() (compiled, error) {
 		return compiled{}, errors.New("the definition is too large")
 	}
 	for _, key := range slices.Sorted(maps.Keys(p.Definition)) {
-		if err := checkPolicyKey(key, p.Definition[key]); err != nil {
+		err := checkPolicyKey(key, p.Definition[key])
+		if err == nil && p.Operator {
+			err = checkOperatorKey(key)
+		}
+		if err != nil {
 			return compiled{}, fmt.Errorf("policy key %q %w", key, err)
 		}
 	}
@@ -102,19 +108,22 @@ func (s *Set) Size() (size int) {
 }
 
 // Matcher returns a function that reports whether the named policy's pattern matches a name.
-func (s *Set) Matcher(policy string) func(name string) bool {
-	i := slices.IndexFunc(s.ranked, func(c compiled) bool { return c.Name == policy })
-	if i < 0 {
-		return func(string) bool { return false }
+func (s *Set) Matcher(policy string, operator bool) func(name string) bool {
+	if s != nil {
+		for _, c := range s.ranked {
+			if c.Name == policy && c.Operator == operator {
+				return c.pattern.MatchString
+			}
+		}
 	}
-	return s.ranked[i].pattern.MatchString
+	return func(string) bool { return false }
 }
 
 // find returns the policy for a name, or the zero Policy.
-func (s *Set) find(kind, name string) Policy {
+func (s *Set) find(kind, name string, operator bool) Policy {
 	if s != nil {
 		for _, c := range s.ranked {
-			if slices.Contains(reach[c.ApplyTo], kind) && c.pattern.MatchString(name) {
+			if c.Operator == operator && slices.Contains(reach[c.ApplyTo], kind) && c.pattern.MatchString(name) {
 				return c.Policy
 			}
 		}

@@ -99,9 +99,9 @@ type Resolved struct {
 
 // Resolve combines a checked declaration with the policy that applies to it.
 func (s *Set) Resolve(q Queue) Resolved {
-	p := s.find(q.Type(), q.Name)
+	p := s.Apply(q)
 	from := sources{args: q.Args, policy: p.Definition}
-	r := Resolved{Settings: from.settings(q), Copies: defaultCopies, Policy: p.Name}
+	r := Resolved{Settings: from.settings(q), Copies: defaultCopies, Policy: p.Policy}
 	if size, ok := amqp.Int(q.Args[argGroupSize]); ok {
 		r.Copies = int(size)
 	}

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 	"strings"
@@ -22,13 +21,14 @@ func (in *inspector) listQueues(q meta.QueueQuery) (func() any, *meta.Error) {
 		views = append(views, in.tracker.tracks.Get(record.Group).view)
 	}
 	s := in.scene()
+	s.policies = in.state.PolicySets()
 	return func() any {
 		if q.Part > 0 {
 			return s.listPart(views, &q)
 		}
 		views = slices.DeleteFunc(views, func(v *view) bool { return !s.matches(v, &q) })
-		slices.SortFunc(views, func(a, b *view) int {
-			return cmp.Or(cmp.Compare(a.record.VHost, b.record.VHost), cmp.Compare(a.record.Name, b.record.Name))
+		meta.SortQueues(views, q, func(v *view) meta.Rank {
+			return meta.Rank{VHost: v.record.VHost, Name: v.record.Name, Stats: v.stats, PublishRate: v.publishRate, DeliverRate: v.deliverRate}
 		})
 		page := views[min(max(q.Offset, 0), len(views)):]
 		if q.Limit > 0 {
@@ -68,8 +68,9 @@ func (v *view) members() []ident.Node {
 
 func (s *scene) matches(v *view, q *meta.QueueQuery) bool {
 	record := v.record
+	_, isListed := slices.BinarySearch(q.VHosts, record.VHost)
 	switch {
-	case q.VHost != "" && record.VHost != q.VHost, q.Name != "" && record.Name != q.Name,
+	case len(q.VHosts) > 0 && !isListed, q.VHost != "" && record.VHost != q.VHost, q.Name != "" && record.Name != q.Name,
 		!strings.Contains(record.Name, q.Search),
 		q.Node != "" && !slices.Contains(s.names(v.members()), q.Node):
 		return false
@@ -100,6 +101,7 @@ func (s *scene) describe(v *view) meta.QueueStatus {
 		VHost: v.record.VHost, Name: v.record.Name,
 		Desired: s.names(v.record.Desired), Voters: s.names(v.voters()), Learners: s.names(nodesOf(v.config, false)),
 		Bytes: v.bytes, PublishRate: v.publishRate, DeliverRate: v.deliverRate, Stats: v.stats, Record: v.record, Members: v.members(),
+		Policies: s.policies.Apply(v.record),
 	}
 	if v.leader != 0 {
 		q.Leader = s.NodeName(v.leader)

@@ -27,14 +27,18 @@ type inspector struct {
 // scene is what it takes to describe a view. Its methods may run off the loop.
 type scene struct {
 	meta.Cluster
-	now time.Duration
+	policies meta.PolicySets // only for a list of queues
+	now      time.Duration
 	// planned says that a copy still wanted on a departing node has nowhere to go.
 	planned  bool
 	homeless map[ident.Group]bool
 }
 
 func (in *inspector) scene() *scene {
-	return &scene{meta.Cluster{Nodes: slices.Clone(in.state.Nodes()), Moves: in.state.Moves}, in.loop.Now(), in.planner.upToDate(), in.planner.homeless}
+	return &scene{
+		Cluster: meta.Cluster{Nodes: slices.Clone(in.state.Nodes()), Moves: in.state.Moves},
+		now:     in.loop.Now(), planned: in.planner.upToDate(), homeless: in.planner.homeless,
+	}
 }
 
 func (s *scene) names(ids []ident.Node) []string {
@@ -177,6 +181,7 @@ func (in *inspector) nodeStatus(n *node, voters []ident.Node) meta.NodeStatus {
 // returns the rest of the work.
 func (in *inspector) status() func() any {
 	s := &meta.Status{
+		ClusterName:    in.state.ClusterName(),
 		MetadataLeader: in.roster.nodes[in.mesh.Self()].Name,
 		Moves: meta.MoveStatus{
 			Pending: in.tracker.pending, Running: in.tracker.running, BytesLeft: in.tracker.bytesLeft, Total: max(in.tracker.movesTotal, in.tracker.pending+in.tracker.running),

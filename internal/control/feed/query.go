@@ -1,9 +1,6 @@
 package feed
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 )
@@ -15,7 +12,7 @@ func (c *Client) Status(done func(*meta.Status, error)) {
 	ask(c, protocol.Request{Op: protocol.Status}, callTimeout, done)
 }
 
-// Queues lists queues in order of name. Statistics may be a few seconds old.
+// Queues lists queues. Statistics may be a few seconds old.
 func (c *Client) Queues(q meta.QueueQuery, done func(*meta.QueueList, error)) {
 	if q.Offset == 0 && q.Limit == 0 && q.Name == "" {
 		q.Part = listPart
@@ -38,9 +35,7 @@ func (c *Client) gatherQueues(q meta.QueueQuery, queues []meta.QueueStatus, done
 		more := len(part.Queues) == q.Part
 		c.loop.Go(func() {
 			if queues = append(queues, part.Queues...); !more {
-				slices.SortFunc(queues, func(a, b meta.QueueStatus) int {
-					return cmp.Or(cmp.Compare(a.VHost, b.VHost), cmp.Compare(a.Name, b.Name))
-				})
+				meta.SortQueues(queues, q, meta.RankOf)
 			}
 		}, func() {
 			if !more {

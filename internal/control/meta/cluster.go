@@ -80,11 +80,12 @@ func MergeNodes(nodes, changed []Node) []Node {
 // Access says who may do what. It is immutable, and each list is sorted.
 type Access struct {
 	// Version grows with each change.
-	Version     uint64
-	VHosts      []string
-	Users       []User
-	Permissions []Permission
-	Limits      []Limit
+	Version          uint64
+	VHosts           []string
+	Users            []User
+	Permissions      []Permission
+	Limits           []Limit
+	TopicPermissions []TopicPermission
 }
 
 // HasVHost reports whether a virtual host exists.

@@ -70,6 +70,8 @@ var commands = []reflect.Type{
 	reflect.TypeFor[Admit](),
 	reflect.TypeFor[Register](),
 	reflect.TypeFor[SetLimit](), reflect.TypeFor[NoteLogins](),
+	reflect.TypeFor[PutTopicPermission](), reflect.TypeFor[DeleteTopicPermissions](),
+	reflect.TypeFor[LabelVHost](), reflect.TypeFor[SetGlobalParameter](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in

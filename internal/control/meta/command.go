@@ -93,7 +93,10 @@ type PutPolicy struct {
 }
 
 // DeletePolicy removes a policy, and settles the queues' settings anew.
-type DeletePolicy struct{ VHost, Name, By string }
+type DeletePolicy struct {
+	VHost, Name, By string
+	Operator        bool `cbor:",omitempty"`
+}
 
 // Import adds definitions to the catalog, and lists what it could not take.
 type Import struct {

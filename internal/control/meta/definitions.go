@@ -17,6 +17,9 @@ func (c Import) Split() []Import {
 	split(&parts, d.VHosts, func(v []string) Definitions { return Definitions{VHosts: v} })
 	split(&parts, d.Users, func(v []User) Definitions { return Definitions{Users: v} })
 	split(&parts, d.Permissions, func(v []Permission) Definitions { return Definitions{Permissions: v} })
+	split(&parts, d.TopicPermissions, func(v []TopicPermission) Definitions { return Definitions{TopicPermissions: v} })
+	split(&parts, d.VHostLabels, func(v []VHostLabel) Definitions { return Definitions{Labels: Labels{VHostLabels: v}} })
+	split(&parts, d.GlobalParameters, func(v []GlobalParameter) Definitions { return Definitions{Labels: Labels{GlobalParameters: v}} })
 	split(&parts, d.Policies, func(v []Policy) Definitions { return Definitions{Policies: v} })
 	split(&parts, d.Exchanges, func(v []Exchange) Definitions { return Definitions{Exchanges: v} })
 	split(&parts, d.Queues, func(v []*Queue) Definitions { return Definitions{Queues: v} })
@@ -60,6 +63,15 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 	}
 	for _, p := range d.Permissions {
 		try(in("permission of", p.User, p.VHost), PutPermission{p, c.By})
+	}
+	for _, p := range d.TopicPermissions {
+		try(in("topic permission of", p.User, p.VHost), PutTopicPermission{p, c.By})
+	}
+	for _, l := range d.VHostLabels {
+		try("the description of vhost '"+l.Name+"'", LabelVHost{l})
+	}
+	for _, p := range d.GlobalParameters {
+		try("global parameter '"+p.Name+"'", SetGlobalParameter{p, c.By})
 	}
 	for _, p := range d.Policies {
 		try(in("policy", p.Name, p.VHost), PutPolicy{p, c.By})
@@ -114,6 +126,7 @@ func (s *State) Definitions(withQueues bool) *Definitions {
 // catalog leaves out the queues, and gives the bindings apart, without copying them.
 func (s *State) catalog() (d *Definitions, bindings []*Binding) {
 	d = &Definitions{VHosts: s.access.VHosts, Users: s.access.Users, Permissions: s.access.Permissions, Limits: s.access.Limits}
+	d.Labels, d.TopicPermissions = s.labels, s.access.TopicPermissions
 	for _, name := range d.VHosts {
 		v := s.vhosts[name]
 		d.Policies = append(d.Policies, v.policies...)

@@ -89,7 +89,8 @@ func Restore(snapshot []byte) (*State, error) {
 func (s *State) restoreHead(head *snapshotHead) bool {
 	d := &head.Catalog
 	s.counters, s.nodes, s.audit, s.logins = head.Counters, head.Nodes, head.Audit, head.Logins
-	s.access = &Access{head.AccessVersion, d.VHosts, d.Users, d.Permissions, d.Limits}
+	s.access = &Access{head.AccessVersion, d.VHosts, d.Users, d.Permissions, d.Limits, d.TopicPermissions}
+	s.labels = d.Labels
 	maps.Copy(s.registrations, head.Registrations)
 	for id, a := range head.Askers {
 		if a == nil || a.Outcomes == nil {

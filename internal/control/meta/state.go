@@ -20,6 +20,7 @@ type State struct {
 	askers        map[ident.Node]*asker
 	audit, logins []AuditEntry
 	registrations map[ident.Node]rejoin.Registration
+	labels        Labels
 
 	// Indexes, which Restore rebuilds.
 	holdings    map[ident.Node]*holding

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"github.com/drover-mq/drover/internal/amqp/policy"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/health"
@@ -10,6 +11,9 @@ import (
 
 // Status is the document of GET /v1/status.
 type Status struct {
+	// ClusterName is a JSON value, if one was set.
+	ClusterName string `json:"-" cbor:"cluster_name"`
+
 	// Converged is false from the moment an intent is accepted until it is carried out.
 	Converged bool `json:"converged"`
 	// Health is the severity of the worst of Warnings.
@@ -126,7 +130,12 @@ type QueueQuery struct {
 	Node string
 	// Troubled selects the queues that are moving, blocked or short of live copies.
 	Troubled bool
-	// Offset and Limit pick a page, in order of name. A zero Limit is none.
+	// VHosts, if not empty, selects the queues of those vhosts. It is sorted.
+	VHosts []string
+	// Sort is one of QueueSorts, or empty for the order of names.
+	Sort    string
+	Reverse bool
+	// Offset and Limit pick a page, in that order. A zero Limit is none.
 	Offset, Limit int
 	// Part, if not zero, asks instead for so many of the groups above After, in
 	// that order. It is how the feed fetches a list too long for one answer.
@@ -155,10 +164,11 @@ type QueueStatus struct {
 	Reason string `json:"reason,omitempty"`
 	Bytes  int64  `json:"bytes"`
 	// PublishRate and DeliverRate are in messages a second, between the last two reports.
-	PublishRate float64     `json:"publish_rate"`
-	DeliverRate float64     `json:"deliver_rate"`
-	Stats       queue.Stats `json:"-" cbor:"stats"`
-	Record      *Queue      `json:"-" cbor:"record"`
+	PublishRate float64        `json:"publish_rate"`
+	DeliverRate float64        `json:"deliver_rate"`
+	Stats       queue.Stats    `json:"-" cbor:"stats"`
+	Record      *Queue         `json:"-" cbor:"record"`
+	Policies    policy.Applied `json:"-" cbor:"policies"`
 	// Members are the nodes that have a copy or should have one.
 	Members []ident.Node `json:"-" cbor:"members"`
 }

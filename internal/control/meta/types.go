@@ -176,16 +176,20 @@ type Policy struct {
 	ApplyTo     string
 	Priority    int
 	Definition  amqp.Table
+	// Operator marks an operator policy. Those have names of their own.
+	Operator bool `cbor:",omitempty"`
 }
 
 // Definitions is the whole catalog.
 type Definitions struct {
-	VHosts      []string
-	Users       []User
-	Permissions []Permission
-	Limits      []Limit
-	Policies    []Policy
-	Exchanges   []Exchange
+	Labels
+	TopicPermissions []TopicPermission
+	VHosts           []string
+	Users            []User
+	Permissions      []Permission
+	Limits           []Limit
+	Policies         []Policy
+	Exchanges        []Exchange
 	// Queues need only VHost, Name, Durable, AutoDelete and Args to be imported.
 	Queues   []*Queue
 	Bindings []Binding

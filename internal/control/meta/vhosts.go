@@ -88,7 +88,9 @@ func (c DeleteVHost) apply(s *State) (Result, *Error) {
 		a.VHosts = without(a.VHosts, func(name string) bool { return name == c.Name })
 		a.Permissions = without(a.Permissions, func(p Permission) bool { return p.VHost == c.Name })
 		a.Limits = without(a.Limits, func(l Limit) bool { return l.Tenant == Tenant{VHost: c.Name} })
+		a.TopicPermissions = without(a.TopicPermissions, func(p TopicPermission) bool { return p.VHost == c.Name })
 	})
+	s.labels.VHostLabels = without(s.labels.VHostLabels, func(l VHostLabel) bool { return l.Name == c.Name })
 	s.note(c.By, fmt.Sprintf("delete vhost %q", c.Name), nil)
 	return Result{Changed: true}, nil
 }
@@ -138,6 +140,7 @@ func (c DeleteUser) apply(s *State) (Result, *Error) {
 		a.Users = without(a.Users, func(u User) bool { return u.Name == c.Name })
 		a.Permissions = without(a.Permissions, func(p Permission) bool { return p.User == c.Name })
 		a.Limits = without(a.Limits, func(l Limit) bool { return l.Tenant == Tenant{User: c.Name} })
+		a.TopicPermissions = without(a.TopicPermissions, func(p TopicPermission) bool { return p.User == c.Name })
 	})
 	s.note(c.By, fmt.Sprintf("delete user %q", c.Name), nil)
 	return Result{Changed: true}, nil
@@ -174,10 +177,19 @@ func (c DeletePermission) apply(s *State) (Result, *Error) {
 }
 
 func (p Policy) rule() policy.Policy {
-	return policy.Policy{Name: p.Name, Pattern: p.Pattern, ApplyTo: p.ApplyTo, Priority: p.Priority, Definition: p.Definition}
+	return policy.Policy{Name: p.Name, Pattern: p.Pattern, ApplyTo: p.ApplyTo, Priority: p.Priority, Definition: p.Definition, Operator: p.Operator}
 }
 
-func comparePolicies(a, b Policy) int { return cmp.Compare(a.Name, b.Name) }
+func (p Policy) kind() string {
+	if p.Operator {
+		return "operator policy"
+	}
+	return "policy"
+}
+
+func comparePolicies(a, b Policy) int {
+	return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.kind(), b.kind()))
+}
 
 func (c PutPolicy) apply(s *State) (Result, *Error) {
 	v, err := s.vhost(c.Policy.VHost)
@@ -193,9 +205,10 @@ func (c PutPolicy) apply(s *State) (Result, *Error) {
 	if compiled.Size() > policySizeMax || v.nameBytes()*compilePolicies([]Policy{p}).Size() > policyStepsMax {
 		return Result{}, Errorf(Invalid, "the patterns of the policies in vhost '%s' would be too costly to match: use fewer or simpler ones", p.VHost)
 	}
+	before := v.compiled
 	v.policies, v.compiled = policies, compiled
-	s.resolveAll(v, p.Name)
-	s.note(c.By, fmt.Sprintf("set policy %.255q in vhost %q: pattern %.200q, priority %d, %v", p.Name, p.VHost, p.Pattern, p.Priority, p.Definition), nil)
+	s.resolveAll(v, before, p)
+	s.note(c.By, fmt.Sprintf("set %s %.255q in vhost %q: pattern %.200q, priority %d, %v", p.kind(), p.Name, p.VHost, p.Pattern, p.Priority, p.Definition), nil)
 	return Result{Changed: true}, nil
 }
 
@@ -215,12 +228,13 @@ func (c DeletePolicy) apply(s *State) (Result, *Error) {
 	if err != nil {
 		return Result{}, err
 	}
-	if _, ok := find(v.policies, Policy{Name: c.Name}, comparePolicies); !ok {
-		return Result{}, Errorf(NotFound, "no policy '%s' in vhost '%s'", c.Name, c.VHost)
+	gone, before := Policy{Name: c.Name, Operator: c.Operator}, v.compiled
+	if _, ok := find(v.policies, gone, comparePolicies); !ok {
+		return Result{}, Errorf(NotFound, "no %s '%s' in vhost '%s'", gone.kind(), c.Name, c.VHost)
 	}
-	v.setPolicies(without(v.policies, func(p Policy) bool { return p.Name == c.Name }))
-	s.resolveAll(v, c.Name)
-	s.note(c.By, fmt.Sprintf("delete policy %.255q in vhost %q", c.Name, c.VHost), nil)
+	v.setPolicies(without(v.policies, func(p Policy) bool { return comparePolicies(p, gone) == 0 }))
+	s.resolveAll(v, before, gone)
+	s.note(c.By, fmt.Sprintf("delete %s %.255q in vhost %q", gone.kind(), c.Name, c.VHost), nil)
 	return Result{Changed: true}, nil
 }
 
@@ -238,10 +252,15 @@ func compilePolicies(policies []Policy) *policy.Set {
 
 // resolveAll brings a virtual host's queues and exchanges in line with a change to the named
 // policy. It can concern only those queues that it applied to, or that it matches now.
-func (s *State) resolveAll(v *vhost, changed string) {
-	matches := v.compiled.Matcher(changed)
+func (s *State) resolveAll(v *vhost, before *policy.Set, changed Policy) {
+	matches := v.compiled.Matcher(changed.Name, changed.Operator)
+	applied := func(q *Queue) bool { return q.Policy == changed.Name }
+	if changed.Operator { // A record does not name its operator policy.
+		matched := before.Matcher(changed.Name, true)
+		applied = func(q *Queue) bool { return matched(q.Name) }
+	}
 	for old := range s.queues.All() {
-		if s.vhosts[old.VHost] != v || old.Policy != changed && !matches(old.Name) {
+		if s.vhosts[old.VHost] != v || !applied(old) && !matches(old.Name) {
 			continue
 		}
 		if r := v.compiled.Resolve(declaration(old)); r.Settings != old.Settings || r.Copies != old.Copies || r.Policy != old.Policy {
@@ -258,3 +277,20 @@ func (s *State) resolveAll(v *vhost, changed string) {
 		}
 	}
 }
+
+// PolicySets holds the policies of the vhosts that have any. Any goroutine may use it.
+type PolicySets map[string]*policy.Set
+
+// PolicySets returns the policies as they are now.
+func (s *State) PolicySets() PolicySets {
+	sets := PolicySets{}
+	for name, v := range s.vhosts {
+		if len(v.policies) > 0 {
+			sets[name] = v.compiled
+		}
+	}
+	return sets
+}
+
+// Apply says what the policies make of a queue.
+func (sets PolicySets) Apply(q *Queue) policy.Applied { return sets[q.VHost].Apply(declaration(q)) }

@@ -40,6 +40,7 @@ const (
 	Ack     Outcome = iota // basic.ack
 	Requeue                // basic.nack or basic.reject with requeue
 	Reject                 // either without requeue: dead-letter it or drop it
+	Return                 // Requeue for a message that was only looked at, so no attempt is counted
 )
 
 // QueueDeclare is queue.declare. An empty name asks for a generated one.

@@ -163,15 +163,19 @@ func (b *Broker) admit(user, vhost string) (p *auth.Permission, refusal string) 
 	if _, exists := b.access.User(user); !exists || !permitted {
 		return nil, "access to vhost '" + vhost + "' refused for user '" + user + "'"
 	}
+	return b.compile(patterns), ""
+}
+
+func (b *Broker) compile(patterns meta.Permission) *auth.Permission {
 	p, compiled := b.permissions[patterns]
 	if !compiled {
 		var err error
 		if p, err = auth.Compile(patterns.Configure, patterns.Write, patterns.Read); err != nil {
-			b.opts.Log.Warn("a permission is malformed and allows nothing", "user", user, "vhost", vhost, "error", err)
+			b.opts.Log.Warn("a permission is malformed and allows nothing", "user", patterns.User, "vhost", patterns.VHost, "error", err)
 		}
 		b.permissions[patterns] = p
 	}
-	return p, ""
+	return p
 }
 
 func (b *Broker) handle(q *meta.Queue) *session.Queue {

@@ -19,12 +19,14 @@ const closeWait = 3 * time.Second
 
 // Conn is one client connection: it owns channels and exclusive queues.
 type Conn struct {
-	b           *Broker
-	owner       meta.Owner
-	user, vhost string
-	trusted     bool
-	permission  *auth.Permission
-	revoked     func(*amqp.Error)
+	b            *Broker
+	owner        meta.Owner
+	user, vhost  string
+	trusted      bool
+	permission   *auth.Permission
+	revoked      func(*amqp.Error)
+	impersonates bool
+	topics       map[string]*auth.Permission // by exchange
 
 	vhostTenant, userTenant *tenant
 	admitted                bool
@@ -56,6 +58,7 @@ func (b *Broker) Connect(user, vhost string, revoked func(*amqp.Error)) (*Conn, 
 	}
 	c := b.newConn(user, vhost)
 	c.permission, c.revoked = permission, revoked
+	c.takeUpUser()
 	b.conns[c.owner.Connection] = c
 	return c, nil
 }
@@ -81,6 +84,7 @@ func (b *Broker) newConn(user, vhost string) *Conn {
 
 // review takes up the permission that the user has now.
 func (c *Conn) review() {
+	c.takeUpUser()
 	var refusal string
 	if c.permission, refusal = c.b.admit(c.user, c.vhost); refusal != "" {
 		delete(c.b.conns, c.owner.Connection)

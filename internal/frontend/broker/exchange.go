@@ -155,7 +155,8 @@ func (ch *Channel) checkBinding(b Binding) (meta.Binding, *amqp.Error) {
 	if out.Source == "" || out.Destination == "" {
 		return out, errDefaultExchange
 	}
-	return out, cmp.Or(ch.conn.may(auth.Write, kind, out.Destination), ch.conn.may(auth.Read, anExchange, out.Source))
+	return out, cmp.Or(ch.conn.may(auth.Write, kind, out.Destination), ch.conn.may(auth.Read, anExchange, out.Source),
+		ch.conn.mayUseKeys(auth.Read, out.Source, out.Key))
 }
 
 // changeBinding applies cmd unless b leads to another connection's exclusive queue.

@@ -51,11 +51,11 @@ func (ch *Channel) publish(m amqp.Message, mandatory bool, tag uint64) {
 
 // accept checks a client's message, and makes it fit to be stored.
 func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
-	exchange, _, header, _ := m.Parts()
+	exchange, key, header, _ := m.Parts()
 	if err := ch.mayPublish(exchange); err != nil {
 		return letter{}, err
 	}
-	if id := header.UserID(); id != nil && string(id) != ch.conn.user && !ch.conn.trusted {
+	if id := header.UserID(); id != nil && string(id) != ch.conn.user && !ch.conn.trusted && !ch.conn.impersonates {
 		return letter{}, amqp.Errorf(amqp.PreconditionFailed,
 			"user_id property set to '%s' but authenticated user was '%s'", id, ch.conn.user)
 	}
@@ -76,6 +76,11 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 		return letter{}, err
 	}
 	l.moreKeys = append(cc, bcc...)
+	if ch.conn.topics != nil {
+		if err := ch.conn.mayUseKeys(auth.Write, view(exchange), append([]string{view(key)}, l.moreKeys...)...); err != nil {
+			return letter{}, err
+		}
+	}
 	if hasBCC {
 		l.message = m.WithHeader(header.WithoutField(routing.BCC))
 	}

@@ -22,6 +22,7 @@ type (
 		Publish(m amqp.Message, mandatory bool, tag uint64)
 		Settle(tag uint64, multiple bool, o broker.Outcome)
 		Passed(tag uint64)
+		Describe() broker.ChannelState
 
 		Admit(done func(*amqp.Error))
 		Barrier(done func(*amqp.Error))

@@ -13,6 +13,7 @@ import (
 	amqp091 "github.com/rabbitmq/amqp091-go"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/loop"
 )
 
 // These tests use amqp091-go, whose codec is independent of ours.
@@ -125,9 +126,13 @@ func TestTLSAndListing(t *testing.T) {
 	must(c.Channel())
 	same(t, c.Properties["version"], "4.3.0")
 
-	got := r.Connections()[0]
+	query := func(q Query) []Connection {
+		return must(loop.Await(t.Context(), r.opts.Loop, func(done func([]Connection, error)) { done(r.Connections(q), nil) }))
+	}
+	got := query(Query{})[0]
 	peer := c.LocalAddr().String()
-	same(t, got, Connection{Name: peer + " -> " + addr, User: "guest", VHost: "/", PeerAddr: peer, TLS: true, Channels: 1, ConnectedAt: got.ConnectedAt})
-	same(t, []bool{r.CloseConnection("other", ""), r.CloseConnection(got.Name, "go away")}, []bool{false, true})
+	same(t, []any{got.Name, got.User, got.VHost, got.PeerAddr, got.TLS, got.Channels}, []any{peer + " -> " + addr, "guest", "/", peer, true, 1})
+	same(t, len(query(Query{Name: "other", CloseBecause: "a mistake"})), 0)
+	same(t, len(query(Query{Name: got.Name, CloseBecause: "go away"})), 1)
 	same(t, (<-closes).Reason, "CONNECTION_FORCED - go away")
 }

@@ -52,7 +52,6 @@ type conn struct {
 
 	budget         budget
 	outbox         outbox
-	channelCount   atomic.Int32
 	unwrittenBytes atomic.Int64 // of deliveries
 	vhostBlocked   atomic.Pointer[string]
 
@@ -82,8 +81,8 @@ func newConn(s *Server, sock net.Conn) *conn {
 	c.outbox.wake = make(chan struct{}, 1)
 	c.flushFunc = c.flush
 	_, secure := sock.(*tls.Conn)
-	peer := sock.RemoteAddr().String()
-	c.info = Connection{Name: peer + " -> " + sock.LocalAddr().String(), PeerAddr: peer, TLS: secure, ConnectedAt: time.Now()}
+	peer, local := sock.RemoteAddr().String(), sock.LocalAddr().String()
+	c.info = Connection{Name: peer + " -> " + local, PeerAddr: peer, LocalAddr: local, TLS: secure, ConnectedUnixMillis: time.Now().UnixMilli()}
 	return c
 }
 
@@ -218,14 +217,12 @@ func (c *conn) openChannel(id uint16) {
 	ch := &channel{conn: c, id: id}
 	ch.broker = c.broker.OpenChannel(ch)
 	c.channels[id] = ch
-	c.channelCount.Add(1)
 	c.server.channels.Add(1)
 	ch.broker.Admit(ch.begin(idChannelOpen, false).replyWith(&amqp.ChannelOpenOk{}))
 }
 
 func (c *conn) removeChannel(ch *channel) {
 	delete(c.channels, ch.id)
-	c.channelCount.Add(-1)
 	c.server.channels.Add(-1)
 	if c.state == connLeaving && len(c.channels) == 0 {
 		c.loop.Defer(c.finishLeaving)

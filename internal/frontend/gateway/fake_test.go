@@ -188,3 +188,5 @@ func (ch *fakeChannel) Close(done func()) {
 		done()
 	}
 }
+
+func (*fakeChannel) Describe() broker.ChannelState { return broker.ChannelState{} }

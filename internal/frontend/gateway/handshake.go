@@ -178,7 +178,7 @@ func (c *conn) logIn(m *amqp.ConnectionStartOk) error {
 		return amqp.Errorf(amqp.AccessRefused, "Login was refused using authentication mechanism %s", m.Mechanism)
 	}
 	c.info.User = name
-	c.info.ClientName, _ = m.ClientProperties["connection_name"].(string)
+	c.info.Mechanism, c.info.Client = m.Mechanism, shownProperties(m.ClientProperties)
 	return nil
 }
 

@@ -303,42 +303,6 @@ func (s *Server) Close() {
 	s.running.Wait()
 }
 
-// Connection describes a client that has logged in.
-type Connection struct {
-	Name, User, VHost string
-	ClientName        string // the connection_name that the client gave, if any
-	PeerAddr          string // host:port
-	TLS               bool
-	Channels          int
-	ConnectedAt       time.Time
-}
-
-// Connections lists the clients in order of name.
-func (s *Server) Connections() []Connection {
-	var list []Connection
-	for _, c := range s.all() {
-		if c.loggedIn.Load() {
-			info := c.info
-			info.Channels = int(c.channelCount.Load())
-			list = append(list, info)
-		}
-	}
-	slices.SortFunc(list, func(a, b Connection) int { return cmp.Compare(a.Name, b.Name) })
-	return list
-}
-
-// CloseConnection starts to close the named connection as Evict would, and
-// reports whether there is one.
-func (s *Server) CloseConnection(name, reason string) bool {
-	for _, c := range s.all() {
-		if c.loggedIn.Load() && c.info.Name == name {
-			c.force(reason)
-			return true
-		}
-	}
-	return false
-}
-
 // force closes a connection from another goroutine.
 func (c *conn) force(reason string) {
 	if !c.loggedIn.Load() {

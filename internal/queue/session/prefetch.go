@@ -53,3 +53,9 @@ func (c *Consumer) recall(seen uint64) {
 		c.SetPrefetch(c.options.Prefetch, nil)
 	}})
 }
+
+// Options returns the consumer's options, with the prefetch count that it has now.
+func (c *Consumer) Options() ConsumeOptions { return c.options }
+
+// Unsettled counts the deliveries that it holds.
+func (c *Consumer) Unsettled() int { return len(c.unsettled) }

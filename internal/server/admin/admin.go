@@ -48,7 +48,7 @@ type Options struct {
 	Stuck func() bool
 	// MemoryBytes is the node's memory limit, or zero for none. It bounds the largest requests.
 	MemoryBytes int64
-	// Broker deletes and purges queues for /api/. Without it those two are refused.
+	// Broker does what /api/ asks of messages and of teams. Without it that is refused.
 	Broker *broker.Broker
 	// Verifier should be the gateway's, so that they share one bound on the
 	// cores that hashing may take. Nil makes a new one.
@@ -110,8 +110,8 @@ func New(opts Options) http.Handler {
 		mux.Handle(route.Pattern, through.Require(route.Role, route.Handler))
 	}
 	mux.Handle("/api/", (&rabbit.API{
-		Node: opts.Name, Version: Version(), Metadata: s.metadata, Connections: opts.Local,
-		Queues:         ask.Broker{Loop: opts.Loop, Broker: opts.Broker},
+		Node: opts.Name, Version: Version(), Metadata: s.metadata, Local: opts.Local, Health: opts.Health,
+		Broker:         ask.Broker{Loop: opts.Loop, Broker: opts.Broker},
 		ImportBytesMax: min(memoryBytes/32, rabbit.DefinitionsBytesMax),
 	}).Handler(listings))
 	pages := gate.Require(auth.Monitoring, console.Handler())

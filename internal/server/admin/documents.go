@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
@@ -96,11 +97,13 @@ type Queue struct {
 	Ready     int `json:"messages_ready"`
 	Unacked   int `json:"messages_unacknowledged"`
 	Consumers int `json:"consumers"`
+	// OldestSeconds is about how long ago its first ready message was published.
+	OldestSeconds int64 `json:"oldest_message_seconds"`
 }
 
 func newQueue(q meta.QueueStatus) Queue {
 	q.Desired, q.Voters, q.Learners = web.List(q.Desired), web.List(q.Voters), web.List(q.Learners)
-	return Queue{q, q.Stats.Ready, q.Stats.Unacked, q.Stats.Consumers}
+	return Queue{q, q.Stats.Ready, q.Stats.Unacked, q.Stats.Consumers, rabbit.OldestSeconds(q)}
 }
 
 // Explained is the document of GET /v1/explain.

@@ -7,14 +7,13 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/control/steward"
-	"github.com/drover-mq/drover/internal/frontend/gateway"
+	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 )
 
 // Local is what only the node itself knows. Its methods are called from HTTP
 // handlers, on any goroutine; those that take a context may block.
 type Local interface {
-	// Ready returns why the node should get no new clients, or nil.
-	Ready() error
+	rabbit.Local
 	// Inventory lists the node's queue copies, without the metadata group's.
 	Inventory(ctx context.Context) ([]steward.Copy, error)
 	// Explain asks a group's copies on the given nodes how they are.
@@ -25,10 +24,6 @@ type Local interface {
 	// ProceedWithout asks every node what its copies wait for, and has them stop waiting
 	// for the given disks, if any. by names who accepted the risk.
 	ProceedWithout(ctx context.Context, disks []ident.Node, by string) (registrar.Survey, error)
-	// Connections lists the node's AMQP clients.
-	Connections() []gateway.Connection
-	// CloseConnection closes the one with this name, and reports whether there was one.
-	CloseConnection(name, reason string) bool
 	// Measure returns the node's own metrics. Their number must not grow with queues.
 	Measure(ctx context.Context) ([]Measurement, error)
 }

@@ -22,12 +22,13 @@ paths:
   /v1/queues:
     get:
       operationId: queues
-      summary: The desired and actual members of queues, in order of name
+      summary: The desired and actual members of queues
       parameters:
         - {name: vhost, in: query, schema: {type: string}}
         - {name: search, in: query, schema: {type: string}, description: Part of a name.}
         - {name: node, in: query, schema: {type: string}, description: Only queues that have or want a copy there.}
         - {name: troubled, in: query, schema: {type: boolean}, description: "Only queues that are moving, blocked or short of live copies."}
+        - {name: sort, in: query, schema: {type: string, default: name, enum: [name, age, bytes, consumers, deliver-rate, growth, messages, publish-rate, ready, unacked]}, description: Any but name puts the greatest first.}
         - {name: offset, in: query, schema: {type: integer, minimum: 0}}
         - {name: limit, in: query, schema: {type: integer, minimum: 0}, description: "0, the default, is no limit."}
       responses:
@@ -383,6 +384,7 @@ components:
         messages_ready: {type: integer}
         messages_unacknowledged: {type: integer}
         consumers: {type: integer}
+        oldest_message_seconds: {type: integer, description: About how long ago its first ready message was published.}
     Replicas:
       type: object
       properties:

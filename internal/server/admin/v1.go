@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
@@ -96,9 +97,13 @@ func (s *server) queues(r *http.Request) (any, error) {
 	if err := checkFilters(s.metadata.Cluster(), query.Get("vhost"), query.Get("node")); err != nil {
 		return nil, err
 	}
+	sort := query.Get("sort")
+	if sort != "" && sort != "name" && !slices.Contains(meta.QueueSorts(), sort) {
+		return nil, web.Errorf(http.StatusBadRequest, "sort must be name, or one of %s", strings.Join(meta.QueueSorts(), ", "))
+	}
 	list, err := s.metadata.Queues(r.Context(), meta.QueueQuery{
 		VHost: query.Get("vhost"), Search: query.Get("search"), Node: query.Get("node"),
-		Troubled: web.Flag(r, "troubled"), Offset: offset, Limit: limit,
+		Troubled: web.Flag(r, "troubled"), Sort: sort, Offset: offset, Limit: limit,
 	})
 	if err != nil {
 		return nil, err

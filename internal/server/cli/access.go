@@ -38,17 +38,7 @@ func (o *operator) edit(method, path string, body any, format string, args ...an
 // lister makes a "list" command for a collection under /api/.
 func lister[T any](collection string, heading []string, row func(T) []any) *cobra.Command {
 	return operate(&cobra.Command{Use: "list", Short: "List " + collection, Args: cobra.NoArgs}, func(o *operator, _ []string) error {
-		var items []T
-		if err := o.get(o.ctx, apiPath(collection), &items); err != nil {
-			return err
-		}
-		return o.show(items, func() {
-			t := newTable(o.out, heading...)
-			for _, item := range items {
-				t.row(row(item)...)
-			}
-			t.end()
-		})
+		return showList(o, apiPath(collection), heading, row)
 	})
 }
 
@@ -68,13 +58,14 @@ func setUser() *cobra.Command {
 		Use: "set USER", Aliases: []string{"add"}, Short: "Add a user, or change its password or role", Args: exactly("USER"),
 	}
 	passwordFile := cmd.Flags().String("password-file", "", "a `FILE` with the password, or - for standard input (only ever typed)")
-	role := cmd.Flags().String("role", "", "its `ROLE` over HTTP: administrator, monitoring (read only) or none, which a new user has")
+	role := cmd.Flags().String("role", "", "its `ROLE` over HTTP: administrator, monitoring (read only), management or policymaker (its own vhosts), or none, which a new user has")
 	// DROVER_PASSWORD_FILE is the first administrator's, for `drover init`.
 	_ = cmd.Flags().SetAnnotation("password-file", typedOnly, nil)
 	return operate(cmd, func(o *operator, args []string) (err error) {
-		tags, known := map[string]rabbit.Tags{"": nil, "none": {}, "monitoring": {"monitoring"}, "administrator": {"administrator"}}[*role]
+		tags, known := map[string]rabbit.Tags{"": nil, "none": {}, "monitoring": {"monitoring"}, "administrator": {"administrator"},
+			"management": {"management"}, "policymaker": {"policymaker"}}[*role]
 		if !known {
-			return exitf(exitUsage, "--role is administrator, monitoring or none, not %q", *role)
+			return exitf(exitUsage, "--role is administrator, monitoring, management, policymaker or none, not %q", *role)
 		}
 		if *passwordFile == "" && *role == "" {
 			return exitf(exitUsage, "give --password-file, --role or both")

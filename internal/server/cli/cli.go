@@ -114,9 +114,10 @@ Exit codes: 0 done (also when repeated), 1 error, 2 usage,
 		}
 	}
 	section("Running nodes", p.dev(), p.serve(), p.initCluster(), p.inspect(), p.republish())
-	section("Looking", status(), queues(), explain(), safeToStop(), audit())
+	section("Looking", status(), queues(), consumers(), explain(), safeToStop(), audit())
 	section("Changing the cluster", drain(), undrain(), remove(), admit(), maintenance(), moves(), setAside(), proceedWithout(), p.recover())
-	section("Access and definitions", users(), vhosts(), permissions(), limits(), definitions())
+	section("Clients and messages", connections(), purge())
+	section("Access and definitions", users(), vhosts(), permissions(), policies(), limits(), definitions())
 	root.AddCommand(&cobra.Command{
 		Use: "version", Short: "Print the version", Args: cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {

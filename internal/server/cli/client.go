@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -149,6 +150,9 @@ func (c *client) refusal(resp *http.Response, body []byte) error {
 			return &transient{err, true}
 		}
 		return err
+	}
+	if reason, err := strconv.Unquote(resp.Header.Get(web.ReasonHeader)); err == nil {
+		e.Reason = reason
 	}
 	switch {
 	case resp.StatusCode == http.StatusUnauthorized:

@@ -127,33 +127,55 @@ func holdUps(s *admin.Status) (lines []string) {
 }
 
 func queues() *cobra.Command {
-	var vhost, search, node string
+	var vhost, search, node, sort string
 	var troubled bool
 	var limit int
-	cmd := &cobra.Command{Use: "queues", Short: "Show the desired and actual members of each queue", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "queues", Short: "Show the members of each queue or, with --sort, which are backing up", Args: cobra.NoArgs}
 	cmd.Flags().StringVar(&vhost, "vhost", "", "only those in this `VHOST`")
 	cmd.Flags().StringVar(&search, "search", "", "only those with this `TEXT` in their name")
 	cmd.Flags().StringVar(&node, "node", "", "only those that have or want a copy on this `NODE`")
 	cmd.Flags().BoolVar(&troubled, "troubled", false, "only those that are moving, blocked or short of live copies")
+	cmd.Flags().StringVar(&sort, "sort", "", "show traffic, with the greatest `MEASURE` first: "+strings.Join(meta.QueueSorts(), ", "))
 	cmd.Flags().IntVar(&limit, "limit", 0, "at most this many (0 is all)")
 	return operate(cmd, func(o *operator, _ []string) error {
-		query := url.Values{"vhost": {vhost}, "search": {search}, "node": {node},
+		query := url.Values{"vhost": {vhost}, "search": {search}, "node": {node}, "sort": {sort},
 			"troubled": {strconv.FormatBool(troubled)}, "limit": {strconv.Itoa(limit)}}
 		var doc admin.Queues
 		if err := o.get(o.ctx, "/v1/queues?"+query.Encode(), &doc); err != nil {
 			return err
 		}
 		return o.show(doc, func() {
-			t := newTable(o.out, "VHOST", "QUEUE", "STATE", "LEADER", "DESIRED", "VOTERS", "LEARNERS", "READY", "UNACKED", "SIZE")
-			for _, q := range doc.Queues {
-				t.row(q.VHost, q.Name, q.State, q.Leader, q.Desired, q.Voters, q.Learners, q.Ready, q.Unacked, size(q.Bytes))
+			if sort == "" {
+				o.printMembers(doc.Queues)
+			} else {
+				o.printTraffic(doc.Queues)
 			}
-			t.end()
 			if doc.Total == 0 || len(doc.Queues) < doc.Total {
 				fmt.Fprintf(o.err, "Showing %s of %s.\n", number(len(doc.Queues)), count(doc.Total, "queue", "queues"))
 			}
 		})
 	})
+}
+
+func (o *operator) printMembers(queues []admin.Queue) {
+	t := newTable(o.out, "VHOST", "QUEUE", "STATE", "LEADER", "DESIRED", "VOTERS", "LEARNERS", "READY", "UNACKED", "SIZE")
+	for _, q := range queues {
+		t.row(q.VHost, q.Name, q.State, q.Leader, q.Desired, q.Voters, q.Learners, q.Ready, q.Unacked, size(q.Bytes))
+	}
+	t.end()
+}
+
+func (o *operator) printTraffic(queues []admin.Queue) {
+	t := newTable(o.out, "VHOST", "QUEUE", "READY", "UNACKED", "SIZE", "OLDEST", "IN/S", "OUT/S", "CONSUMERS")
+	for _, q := range queues {
+		oldest := ""
+		if q.Ready > 0 {
+			oldest = (time.Duration(q.OldestSeconds) * time.Second).String()
+		}
+		t.row(q.VHost, q.Name, q.Ready, q.Unacked, size(q.Bytes), oldest,
+			fmt.Sprintf("%.1f", q.PublishRate), fmt.Sprintf("%.1f", q.DeliverRate), q.Consumers)
+	}
+	t.end()
 }
 
 func explain() *cobra.Command {

@@ -45,6 +45,7 @@ func (n *node) listen() (closeAll func(), err error) {
 		NodeBytesMax: core.PlanMemory(cfg.MemoryBytes).Incoming,
 	})
 	n.gateway.Store(amqp)
+	n.loop.Post(func() { n.openClientsDesk(amqp) })
 	api := web.NewServer(admin.New(admin.Options{
 		Name: cfg.Name, Loop: n.loop, Feed: n.core.Feed, Broker: n.core.Broker, Local: local{n}, Health: n.core.Health,
 		Latency: &n.latency, Stuck: n.watchdog.stuck, MemoryBytes: cfg.MemoryBytes, Verifier: verifier, Log: cfg.Log,

@@ -12,7 +12,6 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/reconcile"
 	"github.com/drover-mq/drover/internal/control/steward"
-	"github.com/drover-mq/drover/internal/frontend/gateway"
 	"github.com/drover-mq/drover/internal/server/admin"
 )
 
@@ -28,12 +27,6 @@ func (n local) Ready() error {
 
 func (n local) Inventory(ctx context.Context) ([]steward.Copy, error) {
 	return onLoop(ctx, n.node, n.core.Steward.Inventory)
-}
-
-func (n local) Connections() []gateway.Connection { return n.gateway.Load().Connections() }
-
-func (n local) CloseConnection(name, reason string) bool {
-	return n.gateway.Load().CloseConnection(name, reason)
 }
 
 func (n local) Explain(ctx context.Context, g ident.Group, nodes []ident.Node) (admin.Explanation, error) {

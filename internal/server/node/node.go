@@ -103,6 +103,8 @@ var addPollerProcessor = sync.OnceFunc(func() { runtime.GOMAXPROCS(runtime.GOMAX
 
 // node is one run of a core.
 type node struct {
+	clientsDesk *clientsDesk // used on the loop
+
 	config  Config
 	loop    *loop.Real
 	core    *core.Core

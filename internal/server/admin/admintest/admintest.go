@@ -22,8 +22,10 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/control/steward"
+	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
 	"github.com/drover-mq/drover/internal/server/admin"
+	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 )
 
 // The users. Each has Password.
@@ -259,10 +261,18 @@ func (l local) Recover(_ context.Context, _ *meta.Queue, nodes []ident.Node, con
 	return r, nil
 }
 
-func (l local) CloseConnection(name, _ string) bool { return name == l.Connections()[0].Name }
+func (local) Listeners() []rabbit.Listener {
+	return []rabbit.Listener{{Protocol: "amqp", Addr: ":5672"}}
+}
 
-func (local) Connections() []gateway.Connection {
-	return []gateway.Connection{{Name: "10.0.0.9:4000 -> 10.0.0.1:5672", User: Application, VHost: "/", PeerAddr: "10.0.0.9:4000", Channels: 2}}
+func (local) Clients(_ context.Context, q gateway.Query) (found rabbit.Clients, _ error) {
+	c := gateway.Connection{Name: "10.0.0.9:4000 -> 10.0.0.1:5672", Node: "n2", User: Application, VHost: "/", PeerAddr: "10.0.0.9:4000", Channels: 1}
+	c.Details = []gateway.Channel{{Number: 1, ChannelState: broker.ChannelState{Consumers: []broker.ConsumerState{{Tag: "worker", Queue: "q0000"}}}}}
+	matches := func(wanted, have string) bool { return wanted == "" || wanted == have }
+	if matches(q.Name, c.Name) && matches(q.User, c.User) && matches(q.VHost, c.VHost) && matches(q.Queue, "q0000") {
+		found.Connections = append(found.Connections, c)
+	}
+	return found, nil
 }
 
 func (local) Measure(context.Context) ([]admin.Measurement, error) {

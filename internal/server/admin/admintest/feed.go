@@ -94,7 +94,7 @@ func (c *Cluster) blocked(stopped []meta.Node) (blocked []meta.Blocked) {
 
 func (c *Cluster) Status(done func(*meta.Status, error)) {
 	answer(c, done, func() (*meta.Status, error) {
-		s := &meta.Status{Converged: true, MetadataLeader: "n1", Blocked: c.blocked(nil), ConfirmP99Millis: 3 + float64(c.moved%7)/4}
+		s := &meta.Status{Converged: true, MetadataLeader: "n1", ClusterName: c.state.ClusterName(), Blocked: c.blocked(nil), ConfirmP99Millis: 3 + float64(c.moved%7)/4}
 		copies := map[ident.Node]int{}
 		for _, q := range c.state.Records()[1:] {
 			for _, id := range voters(q) {
@@ -121,7 +121,8 @@ func (c *Cluster) Status(done func(*meta.Status, error)) {
 
 func (c *Cluster) describe(q *meta.Queue) meta.QueueStatus {
 	s := meta.QueueStatus{VHost: q.VHost, Name: q.Name, Desired: c.names(q.Desired), Voters: c.names(voters(q)), State: "settled",
-		Bytes: QueueBytes, PublishRate: 2.5, Stats: queue.Stats{Ready: 5, Unacked: 2, Consumers: 1}, Record: q, Members: q.Holders()}
+		Bytes: QueueBytes, PublishRate: 2.5, Stats: queue.Stats{Ready: 5, Unacked: 2, Consumers: 1}, Record: q, Members: q.Holders(),
+		Policies: c.state.PolicySets().Apply(q)}
 	switch s.Leader = s.Voters[0]; {
 	case !c.hasMajority(q, nil):
 		s.State, s.Reason, s.Leader = "blocked", reconcile.NoMajority.String(), ""
@@ -141,9 +142,14 @@ func (c *Cluster) Queues(query meta.QueueQuery, done func(*meta.QueueList, error
 				query.Troubled && c.describe(q).State == "settled" {
 				continue
 			}
-			if list.Total++; list.Total > query.Offset && (query.Limit == 0 || len(list.Queues) < query.Limit) {
+			if len(query.VHosts) == 0 || slices.Contains(query.VHosts, q.VHost) {
 				list.Queues = append(list.Queues, c.describe(q))
 			}
+		}
+		meta.SortQueues(list.Queues, query, meta.RankOf)
+		list.Total, list.Queues = len(list.Queues), list.Queues[min(query.Offset, len(list.Queues)):]
+		if query.Limit > 0 {
+			list.Queues = list.Queues[:min(query.Limit, len(list.Queues))]
 		}
 		return list, nil
 	})

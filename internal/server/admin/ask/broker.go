@@ -9,49 +9,119 @@ import (
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
-// Broker does, as an AMQP client would, the two things that need a queue's own
-// log as well as the metadata. No permission limits it.
+// Broker does for HTTP handlers what an AMQP client would.
 type Broker struct {
 	Loop   loop.Loop
 	Broker *broker.Broker
 }
 
-// DeleteQueue seals and deletes a queue.
-func (b Broker) DeleteQueue(ctx context.Context, vhost, name string, ifUnused, ifEmpty bool) error {
-	return b.onChannel(ctx, vhost, func(ch *broker.Channel, done func(int, *amqp.Error)) {
-		ch.DeleteQueue(name, ifUnused, ifEmpty, done)
+// Channel is a channel on a connection of its own, for one goroutine. Its errors
+// are *amqp.Error if the broker refused, and the first ends it.
+type Channel struct {
+	ctx  context.Context
+	loop loop.Loop
+
+	// These belong to the loop.
+	conn    *broker.Conn
+	channel *broker.Channel
+	sink    sink
+}
+
+// Open connects as a user or, if that is empty, with no permission to limit it.
+func (b Broker) Open(ctx context.Context, user, vhost string) (*Channel, error) {
+	if b.Broker == nil {
+		return nil, meta.Errorf(meta.Refused, "this node cannot do that over HTTP: use an AMQP client")
+	}
+	c := &Channel{ctx: ctx, loop: b.Loop}
+	err := c.Do(func(_ *broker.Channel, done func(*amqp.Error)) {
+		var refusal *amqp.Error
+		if user == "" {
+			c.conn = b.Broker.ConnectTrusted(vhost)
+		} else {
+			c.conn, refusal = b.Broker.Connect(user, vhost, nil)
+		}
+		if refusal == nil {
+			c.channel = c.conn.OpenChannel(&c.sink)
+		}
+		done(refusal)
+	})
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Close gives back what was not settled, which counts as no attempt.
+func (c *Channel) Close() {
+	c.loop.Post(func() {
+		if c.conn != nil {
+			c.conn.Evict(nil)
+		}
 	})
 }
 
-// PurgeQueue drops a queue's ready messages.
-func (b Broker) PurgeQueue(ctx context.Context, vhost, name string) error {
-	return b.onChannel(ctx, vhost, func(ch *broker.Channel, done func(int, *amqp.Error)) { ch.PurgeQueue(name, done) })
-}
-
-func (b Broker) onChannel(ctx context.Context, vhost string, use func(*broker.Channel, func(int, *amqp.Error))) error {
-	if b.Broker == nil {
-		return meta.Errorf(meta.Refused, "this node cannot do that over HTTP: use an AMQP client")
-	}
-	_, err := await(ctx, b.Loop, func(done func(int, error)) {
-		conn := b.Broker.ConnectTrusted(vhost)
-		use(conn.OpenChannel(nil), func(messages int, err *amqp.Error) {
-			b.Loop.Post(func() { conn.Close(nil) })
-			done(messages, asMeta(err))
-		})
+// Do runs an operation on the loop, and waits for its answer.
+func (c *Channel) Do(operation func(*broker.Channel, func(*amqp.Error))) error {
+	_, err := Call(c, func(ch *broker.Channel, done func(struct{}, *amqp.Error)) {
+		operation(ch, func(refusal *amqp.Error) { done(struct{}{}, refusal) })
 	})
 	return err
 }
 
-func asMeta(err *amqp.Error) error {
-	if err == nil {
-		return nil
-	}
-	kind := meta.Unavailable
-	switch err.Code {
-	case amqp.NotFound:
-		kind = meta.NotFound
-	case amqp.PreconditionFailed, amqp.ResourceLocked, amqp.AccessRefused:
-		kind = meta.Precondition
-	}
-	return meta.Errorf(kind, "%s", err.Text)
+// Call is Do for an operation that has a result.
+func Call[T any](c *Channel, operation func(*broker.Channel, func(T, *amqp.Error))) (T, error) {
+	return await(c.ctx, c.loop, func(done func(T, error)) {
+		operation(c.channel, func(result T, refusal *amqp.Error) {
+			if refusal != nil {
+				done(result, refusal)
+				return
+			}
+			done(result, nil)
+		})
+	})
 }
+
+// Publish waits until m is saved, and reports whether it had a route.
+func (c *Channel) Publish(m amqp.Message) (routed bool, _ error) {
+	return Call(c, func(ch *broker.Channel, done func(bool, *amqp.Error)) {
+		c.sink = sink{published: done}
+		ch.Publish(m, true, 0)
+	})
+}
+
+// Get takes a message, which stays unsettled, or returns nil.
+func (c *Channel) Get(queue string) (*broker.Delivery, error) {
+	return Call(c, func(ch *broker.Channel, done func(*broker.Delivery, *amqp.Error)) {
+		ch.Get(queue, false, done)
+	})
+}
+
+// SettleAll settles what Get has taken. It returns once the queue has applied that.
+func (c *Channel) SettleAll(queue string, o broker.Outcome) error {
+	_, err := Call(c, func(ch *broker.Channel, done func(broker.QueueInfo, *amqp.Error)) {
+		ch.Settle(0, true, o)
+		ch.DeclareQueue(broker.QueueDeclare{Name: queue, Passive: true}, done)
+	})
+	return err
+}
+
+// sink is the broker.Sink of a channel that publishes one message at a time, and does not consume.
+type sink struct {
+	published func(routed bool, refusal *amqp.Error)
+	returned  bool
+	refusal   *amqp.Error
+}
+
+func (s *sink) Published(_ uint64, _ int, saved bool) {
+	if !saved && s.refusal == nil {
+		s.refusal = amqp.Errorf(amqp.InternalError, "the message is not known to be saved")
+	}
+	s.published(!s.returned, s.refusal)
+}
+
+func (s *sink) Returned(amqp.Message)  { s.returned = true }
+func (s *sink) Failed(err *amqp.Error) { s.refusal = err }
+func (*sink) Blocked(string)           {}
+func (*sink) Deliver(broker.Delivery)  {}
+func (*sink) Cancelled(string)         {}

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -18,15 +17,13 @@ func (a *API) accessRoutes() []web.Route {
 			return object{"name": web.User(r).Name, "tags": web.List(web.User(r).Tags)}, nil
 		})},
 
-		web.Get("/api/vhosts", a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
-			return listing(r, each(d.VHosts, newVHost), func(v VHost) string { return v.Name })
+		a.look("/api/vhosts", a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
+			return listing(r, vhostsOf(d), func(v VHost) string { return v.Name })
 		})),
-		web.Get("/api/vhosts/{vhost}", a.fromCatalog(func(_ *http.Request, d *meta.Definitions) (any, error) {
-			return newVHost(d.VHosts[0]), nil
+		a.look("/api/vhosts/{vhost}", a.fromCatalog(func(_ *http.Request, d *meta.Definitions) (any, error) {
+			return vhostsOf(d)[0], nil
 		})),
-		web.Admin("PUT /api/vhosts/{vhost}", func(r *http.Request) (any, error) {
-			return a.put(r, meta.PutVHost{Name: part(r, "vhost"), By: by(r)}, false)
-		}),
+		web.Admin("PUT /api/vhosts/{vhost}", a.putVHost),
 		web.Admin("DELETE /api/vhosts/{vhost}", func(r *http.Request) (any, error) {
 			return a.delete(r, meta.DeleteVHost{Name: part(r, "vhost"), By: by(r)})
 		}),
@@ -50,24 +47,67 @@ func (a *API) accessRoutes() []web.Route {
 		web.Admin("DELETE /api/permissions/{vhost}/{name}", func(r *http.Request) (any, error) {
 			return a.delete(r, meta.DeletePermission{User: part(r, "name"), VHost: part(r, "vhost"), By: by(r)})
 		}),
-
-		web.Get("/api/policies", a.fromCatalog(listPolicies)),
-		web.Get("/api/policies/{vhost}", a.fromCatalog(listPolicies)),
-		web.Get("/api/policies/{vhost}/{name}", a.fromCatalog(getPolicy)),
-		web.Admin("PUT /api/policies/{vhost}/{name}", a.fromCatalog(a.putPolicy)),
-		web.Admin("DELETE /api/policies/{vhost}/{name}", func(r *http.Request) (any, error) {
-			return a.delete(r, meta.DeletePolicy{VHost: part(r, "vhost"), Name: part(r, "name"), By: by(r)})
-		}),
 	}
 }
 
 // VHost is a virtual host.
 type VHost struct {
-	Name   string      `json:"name"`
-	Limits limitValues `json:"limits,omitempty"` // only in a file of definitions
+	Name string `json:"name"`
+	vhostLabel
+	// Metadata repeats the label. An older file of definitions has only this.
+	Metadata vhostLabel  `json:"metadata"`
+	Tracing  bool        `json:"tracing"`
+	Limits   limitValues `json:"limits,omitempty"` // only in a file of definitions
 }
 
-func newVHost(name string) VHost { return VHost{Name: name} }
+type vhostLabel struct {
+	Description      string `json:"description"`
+	Tags             Tags   `json:"tags"`
+	DefaultQueueType string `json:"default_queue_type,omitempty"`
+}
+
+func vhostsOf(d *meta.Definitions) []VHost {
+	return each(d.VHosts, func(name string) VHost {
+		l := d.LabelOf(name)
+		label := vhostLabel{l.Description, web.List(l.Tags), l.DefaultQueueType}
+		return VHost{Name: name, vhostLabel: label, Metadata: label}
+	})
+}
+
+func (v VHost) label() meta.VHostLabel {
+	l := meta.VHostLabel{
+		Name: v.Name, Description: cmp.Or(v.Description, v.Metadata.Description), Tags: v.Tags,
+		DefaultQueueType: cmp.Or(v.DefaultQueueType, v.Metadata.DefaultQueueType),
+	}
+	if len(l.Tags) == 0 {
+		l.Tags = v.Metadata.Tags
+	}
+	if l.DefaultQueueType == "undefined" { // as RabbitMQ 3.13 exports none
+		l.DefaultQueueType = ""
+	}
+	return l
+}
+
+// putVHost leaves the label as it is if the request has no body.
+func (a *API) putVHost(r *http.Request) (any, error) {
+	var v *VHost
+	if err := web.Read(r, web.BodyBytesMax, &v); err != nil {
+		return nil, err
+	}
+	add := meta.PutVHost{Name: part(r, "vhost"), By: by(r)}
+	if v == nil {
+		return a.put(r, add, false)
+	}
+	v.Name = add.Name
+	if err := v.label().Check(); err != nil {
+		return nil, err
+	}
+	answer, err := a.put(r, add, false)
+	if err == nil {
+		_, err = a.Metadata.Do(r.Context(), meta.LabelVHost{Label: v.label()})
+	}
+	return answer, err
+}
 
 // User is a login. A request gives a Password or a PasswordHash, or neither to
 // keep the present one. Without Tags, too, the present ones stay.
@@ -162,36 +202,4 @@ func (a *API) putPermission(r *http.Request, d *meta.Definitions) (any, error) {
 	p.User, p.VHost = part(r, "name"), part(r, "vhost")
 	_, missing := getPermission(r, d)
 	return a.put(r, meta.PutPermission{Permission: meta.Permission(p), By: by(r)}, missing == nil)
-}
-
-type policyDoc struct {
-	VHost      string     `json:"vhost"`
-	Name       string     `json:"name"`
-	Pattern    string     `json:"pattern"`
-	ApplyTo    string     `json:"apply-to"`
-	Priority   int        `json:"priority"`
-	Definition amqp.Table `json:"definition"`
-}
-
-func newPolicy(p meta.Policy) policyDoc {
-	p.ApplyTo = cmp.Or(p.ApplyTo, "all")
-	return policyDoc(p)
-}
-
-func listPolicies(_ *http.Request, d *meta.Definitions) (any, error) {
-	return each(d.Policies, newPolicy), nil
-}
-
-func getPolicy(r *http.Request, d *meta.Definitions) (any, error) {
-	return one(r, "policy", each(d.Policies, newPolicy), func(p policyDoc) string { return p.Name })
-}
-
-func (a *API) putPolicy(r *http.Request, d *meta.Definitions) (any, error) {
-	var p policyDoc
-	if err := web.Read(r, web.BodyBytesMax, &p); err != nil {
-		return nil, err
-	}
-	p.VHost, p.Name = part(r, "vhost"), part(r, "name")
-	_, missing := getPolicy(r, d)
-	return a.put(r, meta.PutPolicy{Policy: meta.Policy(p), By: by(r)}, missing == nil)
 }

@@ -2,61 +2,136 @@ package rabbit
 
 import (
 	"cmp"
-	"net"
+	"encoding/json"
 	"net/http"
-	"strconv"
 
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
-// apiVersion is the RabbitMQ version whose API this follows. Tools read it to
-// choose between formats. product_name and product_version say what really runs.
-const apiVersion = "4.0.0"
+// apiVersion is the RabbitMQ version whose API this follows, and that AMQP clients are told.
+// Tools read it to choose between formats. product_name and product_version say what really runs.
+const apiVersion = "4.3.0"
 
 type object = map[string]any
 
 func (a *API) clusterRoutes() []web.Route {
+	none := func(*http.Request) (any, error) { return []object{}, nil }
 	return []web.Route{
-		web.Get("/api/overview", a.overview),
-		web.Get("/api/cluster-name", func(*http.Request) (any, error) { return object{"name": a.clusterName()}, nil }),
+		a.look("/api/overview", a.overview),
+		a.look("/api/cluster-name", a.getClusterName),
+		web.Admin("PUT /api/cluster-name", a.putClusterName),
 		web.Get("/api/nodes", a.nodes),
 		web.Get("/api/nodes/{name}", a.nodes),
-		web.Get("/api/connections", a.connections),
-		web.Get("/api/vhosts/{vhost}/connections", a.connections),
-		web.Get("/api/connections/{name}", func(r *http.Request) (any, error) {
-			return one(r, "connection", a.clients(""), connectionName)
+		a.look("/api/feature-flags", func(*http.Request) (any, error) { return featureFlags, nil }),
+		web.Admin("PUT /api/feature-flags/{name}/enable", func(r *http.Request) (any, error) {
+			_, err := one(r, "feature flag", featureFlags, func(f featureFlag) string { return f.Name })
+			return web.Empty(http.StatusNoContent), err
 		}),
-		web.Admin("DELETE /api/connections/{name}", a.closeConnection),
+		a.look("/api/deprecated-features", none),
+		a.look("/api/deprecated-features/used", none),
+		a.look("/api/extensions", none),
 	}
 }
 
-func (a *API) clusterName() string { return "drover-" + a.Metadata.Cluster().ID.String() }
+type featureFlag struct {
+	Name        string `json:"name"`
+	Description string `json:"desc"`
+	State       string `json:"state"`
+	Stability   string `json:"stability"`
+	ProvidedBy  string `json:"provided_by"`
+}
+
+// featureFlags are those that tools look for. In RabbitMQ 4 they are always on.
+var featureFlags = each([][2]string{
+	{"quorum_queue", "Replicated queues"},
+	{"stream_queue", "At-least-once dead-lettering, for which NServiceBus checks this flag. Drover has no streams"},
+	{"implicit_default_bindings", "The default exchange reaches every queue"},
+	{"virtual_host_metadata", "A vhost has a description and tags"},
+	{"user_limits", "Limits for each user"},
+}, func(f [2]string) featureFlag { return featureFlag{f[0], f[1], "enabled", "required", "drover"} })
+
+func (a *API) clusterName(s *meta.Status) (name string) {
+	_ = json.Unmarshal([]byte(s.ClusterName), &name) // Anything but a string is no name.
+	return cmp.Or(name, "drover-"+a.Metadata.Cluster().ID.String())
+}
+
+func (a *API) getClusterName(r *http.Request) (any, error) {
+	s, err := a.Metadata.Status(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	return object{"name": a.clusterName(s)}, nil
+}
+
+func (a *API) putClusterName(r *http.Request) (any, error) {
+	var body struct{ Name json.RawMessage }
+	if err := web.Read(r, web.BodyBytesMax, &body); err != nil {
+		return nil, err
+	}
+	record, err := globalParameter{meta.ClusterNameParameter, body.Name}.record()
+	if err != nil {
+		return nil, err
+	}
+	return a.put(r, meta.SetGlobalParameter{Parameter: record, By: by(r)}, true)
+}
+
+// totals are the counts in an overview.
+type totals struct {
+	meta.Totals
+	queues, connections int
+}
 
 func (a *API) overview(r *http.Request) (any, error) {
 	s, err := a.Metadata.Status(r.Context())
 	if err != nil {
 		return nil, err
 	}
-	clients := 0
+	t := totals{Totals: s.Totals, queues: s.Queues}
 	for _, n := range s.Nodes {
 		if n.Live {
-			clients += n.Clients
+			t.connections += n.Clients
 		}
 	}
-	return object{
+	if !seesAll(r) {
+		if t, err = a.ownTotals(r); err != nil {
+			return nil, err
+		}
+	}
+	return columns[object](r)(object{
 		"product_name": "Drover", "product_version": a.Version,
 		"rabbitmq_version": apiVersion, "management_version": apiVersion,
-		"cluster_name": a.clusterName(), "node": a.Node,
+		"cluster_name": a.clusterName(s), "node": a.Node,
+		"disable_stats": false, "enable_queue_totals": true, "rates_mode": "basic",
+		"default_queue_type": "quorum", "is_op_policy_updating_enabled": true,
 		"exchange_types": each([]string{"direct", "fanout", "headers", "topic"}, func(name string) object {
 			return object{"name": name, "enabled": true}
 		}),
-		"object_totals": object{"queues": s.Queues, "exchanges": s.Totals.Exchanges, "consumers": s.Totals.Consumers, "connections": clients},
-		"queue_totals": object{
-			"messages": s.Totals.Ready + s.Totals.Unacked, "messages_ready": s.Totals.Ready, "messages_unacknowledged": s.Totals.Unacked,
-		},
-	}, nil
+		"listeners": each(a.Local.Listeners(), func(l Listener) object {
+			host, port := splitAddr(l.Addr)
+			return object{"node": a.Node, "protocol": l.Protocol, "ip_address": cmp.Or(host, "::"), "port": port}
+		}),
+		"object_totals": object{"queues": t.queues, "exchanges": t.Exchanges, "consumers": t.Consumers, "connections": t.connections},
+		"queue_totals":  object{"messages": t.Ready + t.Unacked, "messages_ready": t.Ready, "messages_unacknowledged": t.Unacked},
+	}), nil
+}
+
+// ownTotals counts only what a user of some vhosts may see.
+func (a *API) ownTotals(r *http.Request) (t totals, _ error) {
+	list, listErr := a.queues(r, meta.QueueQuery{})
+	d, catalogErr := a.catalog(r)
+	own, clientsErr := a.clients(r, gateway.Query{User: by(r)})
+	if err := cmp.Or(listErr, catalogErr, clientsErr); err != nil {
+		return t, err
+	}
+	for _, q := range list.Queues {
+		t.Ready += int64(q.Stats.Ready)
+		t.Unacked += int64(q.Stats.Unacked)
+		t.Consumers += int64(q.Stats.Consumers)
+	}
+	t.queues, t.Exchanges, t.connections = len(list.Queues), len(d.Exchanges), len(own)
+	return t, nil
 }
 
 type node struct {
@@ -64,6 +139,7 @@ type node struct {
 	Type          string   `json:"type"`
 	Running       bool     `json:"running"`
 	BeingDrained  bool     `json:"being_drained"`
+	DiskFree      int64    `json:"disk_free"`
 	DiskFreeAlarm bool     `json:"disk_free_alarm"`
 	Partitions    []string `json:"partitions"`
 }
@@ -74,57 +150,11 @@ func (a *API) nodes(r *http.Request) (any, error) {
 		return nil, err
 	}
 	nodes := each(s.Nodes, func(n meta.NodeStatus) node {
-		return node{n.Name, "disc", n.Live, n.Maintenance || n.State != meta.Active.String(), n.Full, []string{}}
+		return node{n.Name, "disc", n.Live, n.Maintenance || n.State != meta.Active.String(), n.DiskFreeBytes, n.Full, []string{}}
 	})
+	nameOf := func(n node) string { return n.Name }
 	if part(r, "name") == "" {
-		return nodes, nil
+		return listing(r, nodes, nameOf)
 	}
-	return one(r, "node", nodes, func(n node) string { return n.Name })
-}
-
-type connection struct {
-	Name        string `json:"name"`
-	Node        string `json:"node"`
-	User        string `json:"user"`
-	VHost       string `json:"vhost"`
-	State       string `json:"state"`
-	Protocol    string `json:"protocol"`
-	PeerHost    string `json:"peer_host"`
-	PeerPort    int    `json:"peer_port"`
-	SSL         bool   `json:"ssl"`
-	Channels    int    `json:"channels"`
-	ConnectedAt int64  `json:"connected_at"`
-
-	Client clientProperties `json:"client_properties"`
-}
-
-type clientProperties struct {
-	Name string `json:"connection_name,omitempty"`
-}
-
-func connectionName(c connection) string { return c.Name }
-
-// clients lists only this node's, since no node knows the others'. An empty vhost is all.
-func (a *API) clients(vhost string) []connection {
-	open := where(a.Connections.Connections(), func(c gateway.Connection) bool { return vhost == "" || c.VHost == vhost })
-	return each(open, func(c gateway.Connection) connection {
-		host, portText, _ := net.SplitHostPort(c.PeerAddr)
-		port, _ := strconv.Atoi(portText)
-		return connection{
-			c.Name, a.Node, c.User, c.VHost, "running", "AMQP 0-9-1", host, port, c.TLS, c.Channels,
-			c.ConnectedAt.UnixMilli(), clientProperties{c.ClientName},
-		}
-	})
-}
-
-func (a *API) connections(r *http.Request) (any, error) {
-	return listing(r, a.clients(part(r, "vhost")), connectionName)
-}
-
-func (a *API) closeConnection(r *http.Request) (any, error) {
-	name := part(r, "name")
-	if !a.Connections.CloseConnection(name, cmp.Or(r.Header.Get("X-Reason"), "Closed via management plugin")) {
-		return nil, notFound("connection", name)
-	}
-	return web.Empty(http.StatusNoContent), nil
+	return one(r, "node", nodes, nameOf)
 }

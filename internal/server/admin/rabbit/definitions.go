@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
@@ -43,8 +42,8 @@ func (a *API) export(r *http.Request) (any, error) {
 	})
 	doc := object{
 		"rabbit_version": apiVersion, "product_name": "Drover", "product_version": a.Version,
-		"parameters": limitParameters(d.Limits),
-		"policies":   each(d.Policies, newPolicy),
+		"parameters": parametersOf(d),
+		"policies":   policiesIn(d, false),
 		"exchanges":  each(where(d.Exchanges, func(x meta.Exchange) bool { return !strings.HasPrefix(x.Name, "amq.") }), newExchange),
 		"queues":     each(queues, newDeclaredQueue),
 		"bindings": each(bindings, func(b meta.Binding) binding {
@@ -54,7 +53,9 @@ func (a *API) export(r *http.Request) (any, error) {
 		}),
 	}
 	if part(r, "vhost") == "" {
-		doc["vhosts"], doc["users"], doc["permissions"] = each(d.VHosts, newVHost), usersWithLimits(d), each(d.Permissions, newPermission)
+		doc["vhosts"], doc["users"], doc["permissions"] = vhostsOf(d), usersWithLimits(d), each(d.Permissions, newPermission)
+		doc["topic_permissions"] = each(d.TopicPermissions, newTopicPermission)
+		doc["global_parameters"] = each(d.GlobalParameters, newGlobalParameter)
 	}
 	return doc, nil
 }
@@ -147,7 +148,7 @@ func (in *importer) definitions() (d meta.Definitions) {
 	if in.vhost == "" {
 		in.access(&d)
 	}
-	section(in, "policies", func(p policyDoc) error {
+	section(in, "policies", func(p Policy) error {
 		p.VHost = cmp.Or(in.vhost, p.VHost)
 		d.Policies = append(d.Policies, meta.Policy(p))
 		return nil
@@ -166,13 +167,8 @@ func (in *importer) definitions() (d meta.Definitions) {
 		return keep(&d.Bindings, record, err)
 	})
 	section(in, "parameters", func(p parameter) error {
-		if p.Component != vhostLimitsComponent {
-			return fmt.Errorf("the component %q is not supported", p.Component)
-		}
-		var values limitValues
-		err := json.Unmarshal(p.Value, &values)
-		d.Limits = append(d.Limits, values.records(meta.Tenant{VHost: cmp.Or(in.vhost, p.VHost)})...)
-		return err
+		p.VHost = cmp.Or(in.vhost, p.VHost)
+		return p.addTo(&d)
 	})
 	in.skipRest()
 	return d
@@ -188,36 +184,36 @@ func keep[T any](list *[]T, item T, err error) error {
 func (in *importer) access(d *meta.Definitions) {
 	section(in, "vhosts", func(v VHost) error {
 		d.Limits = append(d.Limits, v.Limits.records(meta.Tenant{VHost: v.Name})...)
+		d.VHostLabels = append(d.VHostLabels, v.label())
 		return keep(&d.VHosts, v.Name, nil)
 	})
 	section(in, "users", func(u User) error {
 		d.Limits = append(d.Limits, u.Limits.records(meta.Tenant{User: u.Name})...)
-		if auth.RoleOf(u.Tags) == auth.None && (slices.Contains(u.Tags, "management") || slices.Contains(u.Tags, "policymaker")) {
-			in.skip("users, '%s': its access over HTTP, which here takes the tag 'monitoring' or 'administrator'; AMQP works", u.Name)
-		}
 		record, err := u.record(meta.User{})
 		return keep(&d.Users, record, err)
 	})
 	section(in, "permissions", func(p Permission) error { return keep(&d.Permissions, meta.Permission(p), nil) })
+	section(in, "topic_permissions", func(p topicPermission) error { return keep(&d.TopicPermissions, meta.TopicPermission(p), nil) })
+	section(in, "global_parameters", func(p globalParameter) error {
+		if p.Name == "internal_cluster_id" {
+			return nil // Every RabbitMQ makes one up for itself, so nothing is lost with it.
+		}
+		record, err := p.record()
+		return keep(&d.GlobalParameters, record, err)
+	})
 }
 
 // skipRest lists every item of the sections that remain. What is not a list only describes the file.
 func (in *importer) skipRest() {
-	reasons := map[string]string{
-		"topic_permissions": "Drover has no topic permissions, so this user is NOT restricted by routing key",
-		"global_parameters": "Drover has no global parameters",
-		"vhosts":            "this is an import into one vhost",
-		"users":             "this is an import into one vhost",
-		"permissions":       "this is an import into one vhost",
-	}
 	for _, name := range slices.Sorted(maps.Keys(in.sections)) {
+		reason := "Drover does not know this section"
+		if slices.Contains([]string{"vhosts", "users", "permissions", "topic_permissions", "global_parameters"}, name) {
+			reason = "this is an import into one vhost"
+		}
 		var items []json.RawMessage
 		_ = json.Unmarshal(in.sections[name], &items)
 		for i, raw := range items {
-			if name == "global_parameters" && label(raw, i) == "'internal_cluster_id'" {
-				continue // Every RabbitMQ makes one up for itself, so nothing is lost with it.
-			}
-			in.skip("%s, %s: %s", name, label(raw, i), cmp.Or(reasons[name], "Drover does not know this section"))
+			in.skip("%s, %s: %s", name, label(raw, i), reason)
 		}
 	}
 }

@@ -10,44 +10,43 @@ import (
 	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/server/admin/ask"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
 func (a *API) exchangeRoutes() []web.Route {
 	const between = "/api/bindings/{vhost}/e/{source}/{kind}/{destination}"
 	return []web.Route{
-		web.Get("/api/exchanges", a.fromCatalog(listExchanges)),
-		web.Get("/api/exchanges/{vhost}", a.fromCatalog(listExchanges)),
-		web.Get("/api/exchanges/{vhost}/{name}", a.fromCatalog(getExchange)),
-		web.Admin("PUT /api/exchanges/{vhost}/{name}", a.putExchange),
-		web.Admin("DELETE /api/exchanges/{vhost}/{name}", a.fromCatalog(a.deleteExchange)),
+		a.look("/api/exchanges", a.fromCatalog(listExchanges)),
+		a.look("/api/exchanges/{vhost}", a.fromCatalog(listExchanges)),
+		a.look("/api/exchanges/{vhost}/{name}", a.fromCatalog(getExchange)),
+		a.manage("PUT /api/exchanges/{vhost}/{name}", a.putExchange),
+		a.manage("DELETE /api/exchanges/{vhost}/{name}", a.fromCatalog(a.deleteExchange)),
 
-		web.Get("/api/bindings", a.bindings(func(*http.Request, meta.Binding) bool { return true })),
-		web.Get("/api/bindings/{vhost}", a.bindings(func(*http.Request, meta.Binding) bool { return true })),
-		web.Get("/api/queues/{vhost}/{name}/bindings", a.bindings(func(r *http.Request, b meta.Binding) bool {
-			return !b.ToExchange && b.Destination == part(r, "name")
-		})),
-		web.Get("/api/exchanges/{vhost}/{name}/bindings/source", a.bindings(func(r *http.Request, b meta.Binding) bool {
+		a.look("/api/bindings", a.allBindings),
+		a.look("/api/bindings/{vhost}", a.allBindings),
+		a.look("/api/queues/{vhost}/{name}/bindings", a.fromCatalog(a.queueBindings)),
+		a.look("/api/exchanges/{vhost}/{name}/bindings/source", a.bindings(func(r *http.Request, b meta.Binding) bool {
 			return b.Source == part(r, "name")
 		})),
-		web.Get("/api/exchanges/{vhost}/{name}/bindings/destination", a.bindings(func(r *http.Request, b meta.Binding) bool {
+		a.look("/api/exchanges/{vhost}/{name}/bindings/destination", a.bindings(func(r *http.Request, b meta.Binding) bool {
 			return b.ToExchange && b.Destination == part(r, "name")
 		})),
-		web.Get(between, a.bindings(joins)),
-		{Pattern: "POST " + between, Role: auth.Administrator, Handler: http.HandlerFunc(a.postBinding)},
-		web.Get(between+"/{name}", a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
+		a.look(between, a.bindings(joins)),
+		a.manage("POST "+between, a.postBinding),
+		a.look(between+"/{name}", a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
 			b, err := pathBinding(r, d)
 			return newBinding(b), err
 		})),
-		web.Admin("DELETE "+between+"/{name}", a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
+		a.manage("DELETE "+between+"/{name}", a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
 			b, err := pathBinding(r, d)
 			if err != nil {
 				return nil, err
 			}
-			return a.delete(r, meta.Unbind{Binding: b})
+			return web.Empty(http.StatusNoContent), a.changeBinding(r, b, meta.Unbind{Binding: b}, (*broker.Channel).Unbind)
 		})),
 	}
 }
@@ -98,6 +97,9 @@ func (a *API) putExchange(r *http.Request) (any, error) {
 	if err := checkName(x.Name); err != nil {
 		return nil, err
 	}
+	if !isAdministrator(r) {
+		return a.putOwnExchange(r, x.record())
+	}
 	result, err := a.Metadata.Do(r.Context(), meta.DeclareExchange{Exchange: x.record()})
 	if err != nil {
 		return nil, err
@@ -111,10 +113,34 @@ func (a *API) putExchange(r *http.Request) (any, error) {
 	return created(result.Changed), nil
 }
 
+// putOwnExchange is putExchange under a user's permissions.
+func (a *API) putOwnExchange(r *http.Request, x meta.Exchange) (any, error) {
+	d, err := a.catalog(r)
+	if err != nil {
+		return nil, err
+	}
+	_, missing := getExchange(r, d)
+	return created(missing != nil), a.perform(r, func(ch *broker.Channel, done func(*amqp.Error)) {
+		ch.DeclareExchange(broker.ExchangeDeclare{
+			Name: x.Name, Type: x.Type, Durable: x.Durable, AutoDelete: x.AutoDelete, Internal: x.Internal, Args: x.Args,
+		}, done)
+	})
+}
+
+// perform is onChannel for one operation that has no result.
+func (a *API) perform(r *http.Request, operation func(*broker.Channel, func(*amqp.Error))) error {
+	return a.onChannel(r, func(ch *ask.Channel) error { return ch.Do(operation) })
+}
+
 func (a *API) deleteExchange(r *http.Request, d *meta.Definitions) (any, error) {
 	x, err := one(r, "exchange", d.Exchanges, func(x meta.Exchange) string { return x.Name })
 	if err != nil {
 		return nil, err
+	}
+	if !isAdministrator(r) {
+		return web.Empty(http.StatusNoContent), a.perform(r, func(ch *broker.Channel, done func(*amqp.Error)) {
+			ch.DeleteExchange(x.Name, web.Flag(r, "if-unused"), done)
+		})
 	}
 	return a.delete(r, meta.DeleteExchange{VHost: x.VHost, Name: x.Name, IfUnused: web.Flag(r, "if-unused")})
 }
@@ -164,8 +190,29 @@ func propertiesKey(b meta.Binding) string {
 	return key
 }
 
-// bindings lists those that match. Unlike RabbitMQ, it leaves out the default
-// exchange's, which only repeat the list of queues.
+// defaultBinding has no record, but RabbitMQ lists it.
+func defaultBinding(q *meta.Queue) binding {
+	return newBinding(meta.Binding{VHost: q.VHost, Destination: q.Name, Key: q.Name})
+}
+
+func (a *API) allBindings(r *http.Request) (any, error) {
+	d, err := a.definitionsIn(r, true)
+	if err != nil {
+		return nil, err
+	}
+	return listing(r, slices.Concat(each(d.Queues, defaultBinding), each(d.Bindings, newBinding)), func(b binding) string { return b.Destination })
+}
+
+func (a *API) queueBindings(r *http.Request, d *meta.Definitions) (any, error) {
+	q, err := a.pathQueue(r)
+	if err != nil {
+		return nil, err
+	}
+	made := where(d.Bindings, func(b meta.Binding) bool { return !b.ToExchange && b.Destination == q.Name })
+	return append([]binding{defaultBinding(q.Record)}, each(made, newBinding)...), nil
+}
+
+// bindings lists those that match, among those that have a record.
 func (a *API) bindings(match func(*http.Request, meta.Binding) bool) web.Func {
 	return a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
 		return each(where(d.Bindings, func(b meta.Binding) bool { return match(r, b) }), newBinding), nil
@@ -191,21 +238,28 @@ func pathBinding(r *http.Request, d *meta.Definitions) (meta.Binding, error) {
 	return meta.Binding{}, notFound("binding", part(r, "name"))
 }
 
-func (a *API) postBinding(w http.ResponseWriter, r *http.Request) {
-	web.Func(func(r *http.Request) (any, error) {
-		var b binding
-		if err := web.Read(r, web.BodyBytesMax, &b); err != nil {
-			return nil, err
-		}
-		b.VHost, b.Source, b.Destination, b.DestinationType = part(r, "vhost"), part(r, "source"), part(r, "destination"), pathDestinationType(r)
-		record, err := b.record()
-		if err != nil {
-			return nil, err
-		}
-		if _, err := a.Metadata.Do(r.Context(), meta.Bind{Binding: record}); err != nil {
-			return nil, err
-		}
-		w.Header().Set("Location", url.PathEscape(b.Destination)+"/"+url.PathEscape(propertiesKey(record)))
-		return web.Empty(http.StatusCreated), nil
-	}).ServeHTTP(w, r)
+func (a *API) postBinding(r *http.Request) (any, error) {
+	var b binding
+	if err := web.Read(r, web.BodyBytesMax, &b); err != nil {
+		return nil, err
+	}
+	b.VHost, b.Source, b.Destination, b.DestinationType = part(r, "vhost"), part(r, "source"), part(r, "destination"), pathDestinationType(r)
+	record, err := b.record()
+	if err != nil {
+		return nil, err
+	}
+	location := url.PathEscape(b.Destination) + "/" + url.PathEscape(propertiesKey(record))
+	answer := web.Answer{Status: http.StatusCreated, Header: map[string]string{"Location": location}}
+	return answer, a.changeBinding(r, record, meta.Bind{Binding: record}, (*broker.Channel).Bind)
+}
+
+// changeBinding applies a command for an administrator, and for others the same as an operation.
+func (a *API) changeBinding(r *http.Request, b meta.Binding, cmd meta.Command, operation func(*broker.Channel, broker.Binding, func(*amqp.Error))) error {
+	if isAdministrator(r) {
+		_, err := a.Metadata.Do(r.Context(), cmd)
+		return err
+	}
+	return a.perform(r, func(ch *broker.Channel, done func(*amqp.Error)) {
+		operation(ch, broker.Binding{Source: b.Source, Destination: b.Destination, ToExchange: b.ToExchange, Key: b.Key, Args: b.Args}, done)
+	})
 }

@@ -12,8 +12,8 @@ import (
 
 func (a *API) limitRoutes() []web.Route {
 	return []web.Route{
-		web.Get("/api/vhost-limits", a.fromCatalog(listVHostLimits)),
-		web.Get("/api/vhost-limits/{vhost}", a.fromCatalog(listVHostLimits)),
+		a.look("/api/vhost-limits", a.fromCatalog(listVHostLimits)),
+		a.look("/api/vhost-limits/{vhost}", a.fromCatalog(listVHostLimits)),
 		web.Admin("PUT /api/vhost-limits/{vhost}/{limit}", a.putLimit),
 		web.Admin("DELETE /api/vhost-limits/{vhost}/{limit}", a.deleteLimit),
 
@@ -97,14 +97,6 @@ func (a *API) putLimit(r *http.Request) (any, error) {
 
 func (a *API) deleteLimit(r *http.Request) (any, error) {
 	return a.delete(r, meta.SetLimit{Limit: limitInPath(r), Clear: true, By: by(r)})
-}
-
-// parameter is how a file of definitions holds a vhost's limits.
-type parameter struct {
-	Component string          `json:"component"`
-	VHost     string          `json:"vhost"`
-	Name      string          `json:"name"`
-	Value     json.RawMessage `json:"value"`
 }
 
 const vhostLimitsComponent = "vhost-limits"

@@ -5,21 +5,24 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/server/admin/ask"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
 func (a *API) queueRoutes() []web.Route {
 	return []web.Route{
-		web.Get("/api/queues", a.listQueues),
-		web.Get("/api/queues/{vhost}", a.listQueues),
-		web.Get("/api/queues/{vhost}/{name}", a.getQueue),
-		web.Admin("PUT /api/queues/{vhost}/{name}", a.putQueue),
-		web.Admin("DELETE /api/queues/{vhost}/{name}", a.deleteQueue),
-		web.Admin("DELETE /api/queues/{vhost}/{name}/contents", a.purgeQueue),
+		a.look("/api/queues", a.listQueues),
+		a.look("/api/queues/{vhost}", a.listQueues),
+		a.look("/api/queues/{vhost}/{name}", a.getQueue),
+		a.manage("PUT /api/queues/{vhost}/{name}", a.putQueue),
+		a.manage("DELETE /api/queues/{vhost}/{name}", a.deleteQueue),
+		a.manage("DELETE /api/queues/{vhost}/{name}/contents", a.purgeQueue),
 	}
 }
 
@@ -61,6 +64,10 @@ type queue struct {
 	Members   []string `json:"members"`
 	Policy    string   `json:"policy,omitempty"`
 
+	OperatorPolicy string     `json:"operator_policy,omitempty"`
+	Definition     amqp.Table `json:"effective_policy_definition"`
+	DeliveryLimit  any        `json:"delivery_limit"`
+
 	Consumers    int          `json:"consumers"`
 	Messages     int          `json:"messages"`
 	Ready        int          `json:"messages_ready"`
@@ -68,6 +75,12 @@ type queue struct {
 	Dead         int          `json:"messages_dlx"`
 	MessageBytes int64        `json:"message_bytes"`
 	Stats        messageStats `json:"message_stats"`
+	// The rates of change leave out what expires or is purged.
+	MessagesDetails rate  `json:"messages_details"`
+	ReadyDetails    rate  `json:"messages_ready_details"`
+	OldestSeconds   int64 `json:"oldest_message_seconds"`
+
+	ConsumerDetails []Consumer `json:"consumer_details,omitzero"` // only when one queue is asked for
 }
 
 type messageStats struct {
@@ -86,12 +99,44 @@ func newQueue(q meta.QueueStatus) queue {
 	if q.Leader == "" {
 		state = "down"
 	}
+	var deliveryLimit any = "unlimited"
+	if limit := q.Record.Settings.DeliveryLimit; limit.Set {
+		deliveryLimit = limit.N
+	}
+	growth := rate{q.PublishRate - q.DeliverRate}
 	return queue{
 		declaredQueue: newDeclaredQueue(q.Record), Exclusive: q.Record.Exclusive(), Policy: q.Record.Policy,
 		State: state, Node: q.Leader, Leader: q.Leader, Members: web.List(q.Voters),
 		Consumers: s.Consumers, Messages: s.Ready + s.Unacked, Ready: s.Ready, Unacked: s.Unacked, Dead: s.Dead, MessageBytes: s.Bytes,
-		Stats: messageStats{s.Published, rate{q.PublishRate}, s.Delivered, rate{q.DeliverRate}},
+		Stats:          messageStats{s.Published, rate{q.PublishRate}, s.Delivered, rate{q.DeliverRate}},
+		OperatorPolicy: q.Policies.OperatorPolicy, Definition: q.Policies.Definition, DeliveryLimit: deliveryLimit,
+		MessagesDetails: growth, ReadyDetails: growth, OldestSeconds: OldestSeconds(q),
 	}
+}
+
+// OldestSeconds is about how long ago a queue's first ready message was published, or zero.
+func OldestSeconds(q meta.QueueStatus) int64 {
+	if q.Stats.OldestUnixMillis == 0 {
+		return 0
+	}
+	return max(time.Now().UnixMilli()-q.Stats.OldestUnixMillis, 0) / 1000
+}
+
+// queues runs a query among the vhosts that the user may see.
+func (a *API) queues(r *http.Request, query meta.QueueQuery) (*meta.QueueList, error) {
+	if !seesAll(r) {
+		if query.VHosts = a.ownVHosts(r); len(query.VHosts) == 0 {
+			return new(meta.QueueList), nil
+		}
+	}
+	return a.Metadata.Queues(r.Context(), query)
+}
+
+// queueSorts are the fields that the metadata can sort by, so that only a page need be fetched.
+var queueSorts = map[string]string{
+	"messages": "messages", "messages_ready": "ready", "messages_unacknowledged": "unacked", "message_bytes": "bytes",
+	"consumers": "consumers", "oldest_message_seconds": "age", "messages_details.rate": "growth",
+	"message_stats.publish_details.rate": "publish-rate", "message_stats.deliver_get_details.rate": "deliver-rate",
 }
 
 func (a *API) listQueues(r *http.Request) (any, error) {
@@ -103,31 +148,36 @@ func (a *API) listQueues(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The metadata can search and page, but must not run a client's pattern on its loop.
-	query := meta.QueueQuery{VHost: vhost, Search: p.text}
-	if p.page > 0 && p.pattern == nil {
+	// The metadata can search, sort and page, but must not run a client's pattern on its loop.
+	field := r.URL.Query().Get("sort")
+	query := meta.QueueQuery{VHost: vhost, Search: p.text, Sort: queueSorts[field]}
+	query.Reverse = query.Sort != "" && !web.Flag(r, "sort_reverse")
+	sortedThere := field == "" || query.Sort != ""
+	pagedThere := p.page > 0 && p.pattern == nil && sortedThere
+	if pagedThere {
 		query.Offset, query.Limit = p.offset(), p.size
 	}
-	list, err := a.Metadata.Queues(r.Context(), query)
+	list, err := a.queues(r, query)
 	if err != nil {
 		return nil, err
 	}
-	found, filtered := list.Queues, list.Total
-	if p.pattern != nil {
-		found = where(found, func(q meta.QueueStatus) bool { return p.matches(q.Name) })
-		if filtered = len(found); p.page > 0 {
-			found = cut(p, found)
-		}
+	found := each(where(list.Queues, func(q meta.QueueStatus) bool { return p.matches(q.Name) }), newQueue)
+	if !sortedThere {
+		found = sortByField(r, found)
 	}
 	if p.page == 0 {
-		return each(found, newQueue), nil
+		return each(found, columns[queue](r)), nil
+	}
+	filtered := list.Total
+	if !pagedThere {
+		filtered, found = len(found), cut(p, found)
 	}
 	if p.text != "" { // for the total, which the search hid
-		if list, err = a.Metadata.Queues(r.Context(), meta.QueueQuery{VHost: vhost, Limit: 1}); err != nil {
+		if list, err = a.queues(r, meta.QueueQuery{VHost: vhost, Limit: 1}); err != nil {
 			return nil, err
 		}
 	}
-	return newPage(p, each(found, newQueue), filtered, list.Total), nil
+	return newPage(p, each(found, columns[queue](r)), filtered, list.Total), nil
 }
 
 func (a *API) pathQueue(r *http.Request) (*meta.QueueStatus, error) {
@@ -139,7 +189,13 @@ func (a *API) getQueue(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newQueue(*q), nil
+	doc, asked := newQueue(*q), r.URL.Query().Get("columns")
+	doc.ConsumerDetails = []Consumer{}
+	wantsConsumers := !web.Flag(r, "disable_stats") && (asked == "" || strings.Contains(asked, "consumer_details"))
+	if wantsConsumers && doc.Consumers > 0 {
+		doc.ConsumerDetails, err = a.consumers(r, q.VHost, q.Name)
+	}
+	return columns[queue](r)(doc), err
 }
 
 func (a *API) putQueue(r *http.Request) (any, error) {
@@ -152,6 +208,14 @@ func (a *API) putQueue(r *http.Request) (any, error) {
 		return nil, err
 	}
 	q := d.record()
+	if !isAdministrator(r) {
+		var info broker.QueueInfo
+		err := a.onChannel(r, func(ch *ask.Channel) (err error) {
+			info, err = declareQueue(ch, broker.QueueDeclare{Name: q.Name, Durable: q.Durable, AutoDelete: q.AutoDelete, Args: q.Args})
+			return err
+		})
+		return created(info.Created), err
+	}
 	result, err := a.Metadata.Do(r.Context(), q.Declaration())
 	if err != nil {
 		return nil, err
@@ -160,6 +224,10 @@ func (a *API) putQueue(r *http.Request) (any, error) {
 		return nil, badRequest("%s", differs.Text)
 	}
 	return created(result.Changed), nil
+}
+
+func declareQueue(ch *ask.Channel, d broker.QueueDeclare) (broker.QueueInfo, error) {
+	return ask.Call(ch, func(ch *broker.Channel, done func(broker.QueueInfo, *amqp.Error)) { ch.DeclareQueue(d, done) })
 }
 
 // nameBytesMax is the longest name or routing key that AMQP can carry.
@@ -181,13 +249,18 @@ func (a *API) deleteQueue(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = a.Queues.DeleteQueue(r.Context(), q.VHost, q.Name, web.Flag(r, "if-unused"), web.Flag(r, "if-empty"))
-	if meta.KindOf(err) == meta.Precondition {
-		return nil, badRequest("%v", err) // RabbitMQ's status, where /v1/ would say 409
-	}
-	return web.Empty(http.StatusNoContent), err
+	return a.dropMessages(r, func(ch *broker.Channel, done func(int, *amqp.Error)) {
+		ch.DeleteQueue(q.Name, web.Flag(r, "if-unused"), web.Flag(r, "if-empty"), done)
+	})
 }
 
 func (a *API) purgeQueue(r *http.Request) (any, error) {
-	return web.Empty(http.StatusNoContent), a.Queues.PurgeQueue(r.Context(), part(r, "vhost"), part(r, "name"))
+	return a.dropMessages(r, func(ch *broker.Channel, done func(int, *amqp.Error)) { ch.PurgeQueue(part(r, "name"), done) })
+}
+
+func (a *API) dropMessages(r *http.Request, operation func(*broker.Channel, func(int, *amqp.Error))) (any, error) {
+	return web.Empty(http.StatusNoContent), a.onChannel(r, func(ch *ask.Channel) error {
+		_, err := ask.Call(ch, operation)
+		return err
+	})
 }

@@ -2,8 +2,10 @@
 // provisioning tools and a move from RabbitMQ need.
 //
 // Documents have RabbitMQ's keys, but only those that Drover can fill in
-// truthfully. The tag "monitoring" may read everything except users,
-// permissions and definitions; "administrator" may do anything, in any vhost.
+// truthfully. The tag "management" may see its own vhosts, and do there what its
+// permissions allow; "policymaker" may also set their policies. "monitoring" may read
+// everything except users, permissions and definitions; "administrator" may do
+// anything, in any vhost. caller.go enforces this.
 package rabbit
 
 import (
@@ -13,9 +15,11 @@ import (
 	"net/url"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
 	"github.com/drover-mq/drover/internal/server/admin/ask"
@@ -26,29 +30,30 @@ import (
 type API struct {
 	Node, Version string
 	Metadata      ask.Metadata
-	Queues        Queues
-	Connections   Connections
+	Broker        ask.Broker
+	Local         Local
+	Health        *health.Monitor
 	// ImportBytesMax bounds a file of definitions. Zero means DefinitionsBytesMax.
 	ImportBytesMax int64
 }
 
-// Connections are this node's AMQP clients.
-type Connections interface {
-	Connections() []gateway.Connection
-	CloseConnection(name, reason string) bool
-}
-
-// Queues acts on queues' messages.
-type Queues interface {
-	DeleteQueue(ctx context.Context, vhost, name string, ifUnused, ifEmpty bool) error
-	PurgeQueue(ctx context.Context, vhost, name string) error
+// Local is what only the node itself knows, or can find out.
+type Local interface {
+	// Ready returns why the node should get no new clients, or nil.
+	Ready() error
+	Listeners() []Listener
+	// Clients asks every live node about its AMQP connections.
+	Clients(context.Context, gateway.Query) (Clients, error)
 }
 
 // Handler serves /api/, behind the gate.
 func (a *API) Handler(gate web.Gate) http.Handler {
 	mux := http.NewServeMux()
-	for _, route := range slices.Concat(a.clusterRoutes(), a.queueRoutes(), a.exchangeRoutes(), a.accessRoutes(), a.limitRoutes(), a.definitionRoutes()) {
-		mux.Handle(route.Pattern, gate.Require(route.Role, route.Handler))
+	for _, route := range slices.Concat(
+		a.clusterRoutes(), a.healthRoutes(), a.clientRoutes(), a.queueRoutes(), a.messageRoutes(), a.exchangeRoutes(),
+		a.accessRoutes(), a.topicRoutes(), a.policyRoutes(), a.limitRoutes(), a.definitionRoutes(),
+	) {
+		mux.Handle(route.Pattern, gate.Require(route.Role, withRabbitsNotFound(route.Handler.(web.Func))))
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		web.Fail(w, web.Errorf(http.StatusNotFound, "Drover does not serve %s %s of RabbitMQ's management API", r.Method, r.URL.Path))
@@ -60,6 +65,20 @@ func (a *API) Handler(gate web.Gate) http.Handler {
 		r.URL.Path, r.URL.RawPath = strings.TrimSuffix(r.URL.EscapedPath(), "/"), ""
 		mux.ServeHTTP(w, r)
 	})
+}
+
+// withRabbitsNotFound gives a missing object the body that tools compare with.
+func withRabbitsNotFound(f web.Func) web.Func {
+	return func(r *http.Request) (any, error) {
+		doc, err := f(r)
+		if err == nil || web.AsError(err).Status != http.StatusNotFound {
+			return doc, err
+		}
+		return web.Answer{
+			Status: http.StatusNotFound, Body: web.Error{Code: "Object Not Found", Reason: "Not Found"},
+			Header: map[string]string{web.ReasonHeader: strconv.QuoteToASCII(web.AsError(err).Reason)},
+		}, nil
+	}
 }
 
 // part returns a wildcard of the path, or "" if the route has no such wildcard.
@@ -82,28 +101,38 @@ func (a *API) vhost(r *http.Request) (string, error) {
 	return name, err
 }
 
-// catalog returns current definitions without queues, narrowed to the path's vhost if it has one.
+// catalog returns current definitions without queues, narrowed to the path's vhost if it has one,
+// and to those that the user may see.
 func (a *API) catalog(r *http.Request) (*meta.Definitions, error) { return a.definitionsIn(r, false) }
 
 func (a *API) definitionsIn(r *http.Request, withQueues bool) (*meta.Definitions, error) {
 	d, err := a.Metadata.Definitions(r.Context(), withQueues)
 	name := part(r, "vhost")
-	if err != nil || name == "" {
+	switch {
+	case err != nil || name == "" && seesAll(r):
 		return d, err
-	}
-	if !slices.Contains(d.VHosts, name) {
+	case name == "":
+		return narrow(d, func(vhost string) bool { return vhost != "" && a.owns(r, vhost) }), nil
+	case !slices.Contains(d.VHosts, name):
 		return nil, notFound("vhost", name)
 	}
+	return narrow(d, func(vhost string) bool { return vhost == name }), nil
+}
+
+// narrow keeps the users, and what belongs to some vhosts.
+func narrow(d *meta.Definitions, keep func(vhost string) bool) *meta.Definitions {
 	return &meta.Definitions{
-		VHosts:      []string{name},
-		Users:       d.Users,
-		Permissions: where(d.Permissions, func(p meta.Permission) bool { return p.VHost == name }),
-		Limits:      where(d.Limits, func(l meta.Limit) bool { return l.Tenant.VHost == name }),
-		Policies:    where(d.Policies, func(p meta.Policy) bool { return p.VHost == name }),
-		Exchanges:   where(d.Exchanges, func(x meta.Exchange) bool { return x.VHost == name }),
-		Queues:      where(d.Queues, func(q *meta.Queue) bool { return q.VHost == name }),
-		Bindings:    where(d.Bindings, func(b meta.Binding) bool { return b.VHost == name }),
-	}, nil
+		VHosts:           where(d.VHosts, keep),
+		Labels:           meta.Labels{VHostLabels: where(d.VHostLabels, func(l meta.VHostLabel) bool { return keep(l.Name) })},
+		Users:            d.Users,
+		Permissions:      where(d.Permissions, func(p meta.Permission) bool { return keep(p.VHost) }),
+		TopicPermissions: where(d.TopicPermissions, func(p meta.TopicPermission) bool { return keep(p.VHost) }),
+		Policies:         where(d.Policies, func(p meta.Policy) bool { return keep(p.VHost) }),
+		Exchanges:        where(d.Exchanges, func(x meta.Exchange) bool { return keep(x.VHost) }),
+		Queues:           where(d.Queues, func(q *meta.Queue) bool { return keep(q.VHost) }),
+		Bindings:         where(d.Bindings, func(b meta.Binding) bool { return keep(b.VHost) }),
+		Limits:           where(d.Limits, func(l meta.Limit) bool { return keep(l.Tenant.VHost) }),
+	}
 }
 
 // fromCatalog makes a handler that only looks at the catalog.
@@ -228,9 +257,9 @@ func listing[T any](r *http.Request, all []T, nameOf func(T) string) (any, error
 	if err != nil {
 		return nil, err
 	}
-	matches := web.List(where(all, func(item T) bool { return p.matches(nameOf(item)) }))
+	matches := sortByField(r, where(all, func(item T) bool { return p.matches(nameOf(item)) }))
 	if p.page == 0 {
-		return matches, nil
+		return each(matches, columns[T](r)), nil
 	}
-	return newPage(p, cut(p, matches), len(matches), len(all)), nil
+	return newPage(p, each(cut(p, matches), columns[T](r)), len(matches), len(all)), nil
 }

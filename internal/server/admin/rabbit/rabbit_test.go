@@ -2,6 +2,7 @@ package rabbit_test
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"os"
 	"strings"
@@ -11,9 +12,10 @@ import (
 
 	"github.com/drover-mq/drover/internal/server/admin/admintest"
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
+	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
-// step is a request by the administrator, and the status and text expected.
+// step is a request, and the status and text expected.
 type step struct {
 	request, body string
 	status        int
@@ -22,9 +24,15 @@ type step struct {
 
 func play(t *testing.T, c *admintest.Cluster, steps ...step) {
 	t.Helper()
+	playAs(t, c, admintest.Administrator, steps...)
+}
+
+func playAs(t *testing.T, c *admintest.Cluster, user string, steps ...step) {
+	t.Helper()
 	for _, s := range steps {
 		method, path, _ := strings.Cut(s.request, " ")
-		if w := c.Call(admintest.Administrator, method, path, s.body); w.Code != s.status || !strings.Contains(w.Body.String(), s.text) {
+		w := c.Call(user, method, path, s.body)
+		if w.Code != s.status || !strings.Contains(w.Body.String()+w.Header().Get(web.ReasonHeader), s.text) {
 			t.Errorf("%s: got %d %.400s\nwant %d with %s", s.request, w.Code, w.Body, s.status, s.text)
 		}
 	}
@@ -51,7 +59,7 @@ func TestProvisioning(t *testing.T) {
 	play(t, c,
 		step{"PUT /api/vhosts/a%2Fb", "", 201, ""},
 		step{"PUT /api/vhosts/a%2Fb", "{}", 204, ""},
-		step{"GET /api/vhosts", "", 200, `[{"name":"/"},{"name":"a/b"}]`},
+		step{"GET /api/vhosts?columns=name", "", 200, `[{"name":"/"},{"name":"a/b"}]`},
 
 		step{"PUT /api/users/ann", `{"tags": ""}`, 400, "needs a password"},
 		step{"PUT /api/users/ann", `{"password_hash": "!"}`, 400, "base64"},
@@ -121,8 +129,8 @@ func TestMovingIn(t *testing.T) {
 	}
 	c := admintest.New(t, 3, 1, 0)
 	first := importFile(t, c, string(file))
-	left := []string{"'viewer': its access over HTTP", "'odd': unknown hashing", "'cluster_name'", "'to-backup'",
-		"NOT restricted", "user 'odd'", "'federate'", "queue 'events'", "queue 'urgent'", "exchange 'later'", "to 'events'"}
+	left := []string{"'odd': unknown hashing", "'to-backup'",
+		"user 'odd'", "'federate'", "queue 'events'", "queue 'urgent'", "exchange 'later'", "to 'events'"}
 	for _, text := range left {
 		if !strings.Contains(strings.Join(first.Skipped, "\n"), text) {
 			t.Errorf("nothing was said about %s", text)
@@ -155,4 +163,102 @@ func TestMovingIn(t *testing.T) {
 		step{"POST /api/definitions", `{"apiVersion": "v1"}`, 400, "not a definitions file"},
 		step{"POST /api/definitions/nope", `{"queues": []}`, 404, "no vhost"},
 	)
+}
+
+func TestWhatToolsAskFor(t *testing.T) {
+	c := admintest.New(t, 3, 1, 3)
+	const connection = "10.0.0.9:4000%20-%3E%2010.0.0.1:5672"
+	play(t, c,
+		step{"GET /api/queues/%2F/nope", "", 404, `{"error":"Object Not Found","reason":"Not Found"}`},
+		step{"GET /api/overview", "", 200, `"disable_stats":false`},
+		step{"GET /api/overview", "", 200, `"port":5672,"protocol":"amqp"`},
+		step{"GET /api/feature-flags", "", 200, `"name":"stream_queue"`},
+		step{"GET /api/queues/%2F/q0000/bindings", "", 200, `"source":"","destination":"q0000"`},
+		step{"GET /api/queues?sort=name&sort_reverse=true&columns=name,messages_details.rate&page=1&page_size=1", "", 200,
+			`"items":[{"messages_details":{"rate":2.5},"name":"q0002"}]`},
+		step{"GET /api/exchanges?sort=type&sort_reverse=true&columns=name", "", 200, `[{"name":"amq.topic"}`},
+
+		step{"GET /api/queues/%2F/q0000", "", 200, `"consumer_details":[{"consumer_tag":"worker"`},
+		step{"GET /api/connections/" + connection + "/channels", "", 200, `"number":1,"node":"n2"`},
+		step{"GET /api/channels/" + connection + "%20(1)", "", 200, `"consumer_count":1`},
+		step{"GET /api/consumers/%2F?queue=q0001", "", 200, `[]`},
+		step{"DELETE /api/connections/other", "", 404, "no connection"},
+
+		step{"PUT /api/vhosts/v", `{"description": "d", "tags": "a,b", "default_queue_type": "quorum"}`, 201, ""},
+		step{"PUT /api/vhosts/v", "", 204, ""},
+		step{"GET /api/vhosts/v", "", 200, `"description":"d","tags":["a","b"],"default_queue_type":"quorum"`},
+		step{"PUT /api/vhosts/w", `{"default_queue_type": "stream"}`, 400, "classic or quorum"},
+		step{"GET /api/vhosts/w", "", 404, ""},
+		step{"PUT /api/cluster-name", `{"name": "east"}`, 204, ""},
+		step{"GET /api/cluster-name", "", 200, `"east"`},
+		step{"GET /api/global-parameters", "", 200, `[{"name":"cluster_name","value":"east"}]`},
+		step{"PUT /api/parameters/shovel/%2F/s", `{}`, 400, "no shovels"},
+
+		step{"GET /api/health/checks/alarms", "", 200, `{"status":"ok"}`},
+		step{"GET /api/health/checks/node-is-quorum-critical", "", 200, `{"status":"ok"}`},
+		step{"GET /api/health/checks/protocol-listener/amqp", "", 200, `{"status":"ok"}`},
+		step{"GET /api/health/checks/port-listener/1883", "", 503, `"status":"failed"`},
+		step{"GET /api/health/checks/certificate-expiration/1/eon", "", 400, "days"},
+	)
+	c.SetFaults(admintest.Faults{Unready: errors.New("drained")})
+	play(t, c,
+		step{"GET /api/health/checks/local-alarms", "", 503, "drained"},
+		step{"GET /api/health/checks/port-listener/5672", "", 503, "drained"},
+		step{"GET /api/aliveness-test/%2F", "", 503, "drained"},
+	)
+}
+
+func TestOperatorPoliciesCapTheOthers(t *testing.T) {
+	const queue = "GET /api/queues/%2F/q0000"
+	play(t, admintest.New(t, 3, 1, 1),
+		step{"PUT /api/policies/%2F/p", `{"pattern": "q", "definition": {"max-length": 5, "message-ttl": 9, "delivery-limit": -1}}`, 201, ""},
+		step{"PUT /api/operator-policies/%2F/p", `{"pattern": "q", "definition": {"dead-letter-exchange": "x"}}`, 400, "operator policy"},
+		step{"PUT /api/operator-policies/%2F/p", `{"pattern": "q", "definition": {"max-length": 7, "message-ttl": 2, "delivery-limit": 3}}`, 201, ""},
+		step{queue, "", 200, `"operator_policy":"p","effective_policy_definition":{"delivery-limit":3,"max-length":5,"message-ttl":2},"delivery_limit":3`},
+		step{"GET /api/parameters", "", 200, `[{"component":"operator_policy","vhost":"/","name":"p"`},
+		step{"PUT /api/operator-policies/%2F/p", `{"pattern": "other", "definition": {"delivery-limit": 3}}`, 204, ""},
+		step{queue, "", 200, `"delivery_limit":"unlimited"`},
+		step{"DELETE /api/operator-policies/%2F/p", "", 204, ""},
+		step{"GET /api/policies/%2F/p", "", 200, `"max-length":5`},
+	)
+}
+
+func TestATeamSeesOnlyItsOwnVHosts(t *testing.T) {
+	c := admintest.New(t, 3, 1, 1)
+	login := `{"password": "` + admintest.Password + `", "tags": `
+	play(t, c,
+		step{"PUT /api/vhosts/team", "", 201, ""},
+		step{"PUT /api/queues/team/ours", "", 201, ""},
+		step{"PUT /api/policies/%2F/secret", `{"pattern": "q", "definition": {"max-length": 5}}`, 201, ""},
+		step{"PUT /api/operator-policies/%2F/secret", `{"pattern": "q", "definition": {"max-length": 5}}`, 201, ""},
+		step{"PUT /api/vhost-limits/%2F/max-queues", `{"value": 9}`, 204, ""},
+		step{"PUT /api/users/lead", login + `"policymaker"}`, 201, ""},
+		step{"PUT /api/users/newcomer", login + `"management"}`, 201, ""},
+		step{"PUT /api/permissions/team/lead", `{"configure": "", "write": "", "read": ""}`, 201, ""},
+	)
+	for _, user := range []string{"lead", "newcomer"} {
+		for _, list := range []string{"vhosts", "queues", "exchanges", "bindings", "policies", "operator-policies",
+			"parameters", "vhost-limits", "connections", "channels", "consumers"} {
+			w := c.Call(user, "GET", "/api/"+list, "")
+			if w.Code != http.StatusOK || strings.Contains(w.Body.String(), `:"/"`) {
+				t.Errorf("%s, %s: %d %s", user, list, w.Code, w.Body)
+			}
+		}
+	}
+	policy := `{"pattern": "o", "definition": {"max-length": 5}}`
+	playAs(t, c, "lead",
+		step{"GET /api/queues?columns=name", "", 200, `[{"name":"ours"}]`},
+		step{"GET /api/overview", "", 200, `"exchanges":5,"queues":1}`},
+		step{"PUT /api/policies/team/p", policy, 201, ""},
+		step{"PUT /api/operator-policies/team/p", policy, 403, ""},
+		step{"PUT /api/policies/%2F/p", policy, 401, "not_authorised"},
+		step{"GET /api/queues/%2F/q0000", "", 401, "not_authorised"},
+		step{"GET /api/queues/nope", "", 401, "not_authorised"},
+		step{"DELETE /api/queues/%2F/q0000/contents", "", 401, "not_authorised"},
+		step{"DELETE /api/connections/10.0.0.9:4000%20-%3E%2010.0.0.1:5672", "", 404, ""},
+		step{"DELETE /api/connections/username/app", "", 401, ""},
+		step{"GET /api/nodes", "", 403, ""},
+		step{"GET /v1/queues", "", 403, ""},
+	)
+	playAs(t, c, "newcomer", step{"PUT /api/policies/team/p", policy, 403, ""})
 }

@@ -99,7 +99,10 @@ func (g Gate) login(r *http.Request, role auth.Role) (meta.User, *Error) {
 	}
 	if auth.RoleOf(user.Tags) < role {
 		need := `"administrator"`
-		if role == auth.Monitoring {
+		switch role {
+		case auth.Management:
+			need = `"management", "monitoring" or "administrator"`
+		case auth.Monitoring:
 			need = `"monitoring" or "administrator"`
 		}
 		return meta.User{}, Errorf(http.StatusForbidden, "user %q may not do this: it takes the tag %s", name, need)

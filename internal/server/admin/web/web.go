@@ -34,21 +34,43 @@ func Get(path string, f Func) Route { return Route{"GET " + path, auth.Monitorin
 // Admin is a route for administrators alone.
 func Admin(pattern string, f Func) Route { return Route{pattern, auth.Administrator, f} }
 
-// Func is a handler that returns a JSON document, or an Empty.
+// Func is a handler that returns a JSON document, an Empty or an Answer.
 type Func func(*http.Request) (any, error)
 
 // Empty is a response that has only a status code.
 type Empty int
 
+// Answer is a response with more to it than a document. Body may be nil.
+type Answer struct {
+	Status int
+	Header map[string]string
+	Body   any
+}
+
+// ReasonHeader holds the reason of a refusal whose body must be RabbitMQ's, which says less.
+const ReasonHeader = "Drover-Reason"
+
 func (f Func) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	doc, err := f(r)
 	if err != nil {
 		Fail(w, err)
-	} else if status, ok := doc.(Empty); ok {
-		w.WriteHeader(int(status))
-	} else {
-		write(w, http.StatusOK, doc)
+		return
 	}
+	a := Answer{Status: http.StatusOK, Body: doc}
+	switch doc := doc.(type) {
+	case Empty:
+		a = Answer{Status: int(doc)}
+	case Answer:
+		a = doc
+	}
+	for name, value := range a.Header {
+		w.Header().Set(name, value)
+	}
+	if a.Body == nil {
+		w.WriteHeader(a.Status)
+		return
+	}
+	write(w, a.Status, a.Body)
 }
 
 func write(w http.ResponseWriter, status int, doc any) {

@@ -1,0 +1,26 @@
+package broker
+
+// ChannelState describes a channel for people.
+type ChannelState struct {
+	Prefetch, GlobalPrefetch int
+	// Unacked counts its consumers' deliveries, and Unconfirmed its publishes.
+	Unacked, Unconfirmed int
+	Consumers            []ConsumerState
+}
+
+// ConsumerState describes a consumer for people.
+type ConsumerState struct {
+	Tag, Queue                  string
+	NoAck, Exclusive            bool
+	Prefetch, Priority, Unacked int
+}
+
+// Describe returns the channel's state.
+func (ch *Channel) Describe() ChannelState {
+	s := ChannelState{Prefetch: ch.prefetch, GlobalPrefetch: ch.limiter.limit, Unacked: ch.ledger.prefetched, Unconfirmed: ch.publisher.unanswered}
+	for _, con := range ch.consumers {
+		o := con.session.Options()
+		s.Consumers = append(s.Consumers, ConsumerState{con.tag, con.queue.Name, con.noAck, o.Exclusive, con.prefetch, o.Priority, con.session.Unsettled()})
+	}
+	return s
+}

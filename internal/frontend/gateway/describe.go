@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+)
+
+// Connection describes a client that has logged in.
+type Connection struct {
+	Name, Node, User, VHost string
+	PeerAddr, LocalAddr     string // host:port
+	TLS                     bool
+	ConnectedUnixMillis     int64
+	Mechanism               string
+	// Client holds what the client has said of itself: see shownProperties.
+	Client map[string]string
+
+	Heartbeat                  time.Duration
+	ChannelsMax, FrameBytesMax int
+	// Blocked is why its publishes are held back, if it has been told so.
+	Blocked  string
+	Channels int
+	// Details are there only if the Query asks for them.
+	Details []Channel
+}
+
+// Channel describes a channel of a Connection.
+type Channel struct {
+	Number                  uint16
+	Confirms, Transactional bool
+	broker.ChannelState
+}
+
+// Query selects connections. An empty string selects all.
+type Query struct {
+	Name, User, VHost string
+	// Details asks for their channels. Queue leaves only the consumers of that queue.
+	Details bool
+	Queue   string
+	// CloseBecause, if not empty, starts to close them as Evict would.
+	CloseBecause string
+}
+
+// shownProperties keeps the usual texts of a client's properties, at a bounded length.
+func shownProperties(all amqp.Table) map[string]string {
+	shown := map[string]string{}
+	for _, key := range []string{"connection_name", "product", "version", "platform"} {
+		if text, ok := all[key].(string); ok {
+			shown[key] = string([]byte(text[:min(len(text), amqp.ShortStringMax)]))
+		}
+	}
+	return shown
+}
+
+// Connections answers a query, in order of name. It must be called on the loop.
+func (s *Server) Connections(q Query) []Connection {
+	matches := func(wanted, have string) bool { return wanted == "" || wanted == have }
+	var list []Connection
+	for _, c := range s.all() {
+		if !c.loggedIn.Load() || !matches(q.Name, c.info.Name) || !matches(q.User, c.info.User) || !matches(q.VHost, c.info.VHost) {
+			continue
+		}
+		info := c.describe(q)
+		if q.Queue != "" && len(info.Details) == 0 {
+			continue
+		}
+		list = append(list, info)
+		if q.CloseBecause != "" {
+			c.force(q.CloseBecause)
+		}
+	}
+	slices.SortFunc(list, func(a, b Connection) int { return cmp.Compare(a.Name, b.Name) })
+	return list
+}
+
+func (c *conn) describe(q Query) Connection {
+	info := c.info
+	info.Node, info.Channels = c.server.opts.Node, len(c.channels)
+	info.Heartbeat, info.ChannelsMax, info.FrameBytesMax = c.terms.heartbeat, int(c.terms.channelsMax), c.terms.frameBytesMax
+	if reason := c.blockedReason(); reason != nil && c.toldBlocked {
+		info.Blocked = *reason
+	}
+	if !q.Details {
+		return info
+	}
+	for _, number := range slices.Sorted(maps.Keys(c.channels)) {
+		ch := c.channels[number]
+		if ch.broker == nil {
+			continue
+		}
+		state := ch.broker.Describe()
+		if q.Queue != "" {
+			state.Consumers = slices.DeleteFunc(state.Consumers, func(o broker.ConsumerState) bool { return o.Queue != q.Queue })
+		}
+		if q.Queue == "" || len(state.Consumers) > 0 {
+			info.Details = append(info.Details, Channel{number, ch.confirmMode, ch.txMode, state})
+		}
+	}
+	return info
+}

@@ -1,0 +1,101 @@
+package rabbit
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/server/admin/ask"
+	"github.com/drover-mq/drover/internal/server/admin/web"
+)
+
+// This file decides who may do what. A user's own vhosts are those in which it has a permission.
+
+func role(r *http.Request) auth.Role       { return auth.RoleOf(web.User(r).Tags) }
+func isAdministrator(r *http.Request) bool { return role(r) == auth.Administrator }
+func seesAll(r *http.Request) bool         { return role(r) >= auth.Monitoring }
+
+func (a *API) owns(r *http.Request, vhost string) bool {
+	_, ok := a.Metadata.Cluster().Permission(web.User(r).Name, vhost)
+	return ok
+}
+
+func (a *API) sees(r *http.Request, vhost string) bool { return seesAll(r) || a.owns(r, vhost) }
+
+// ownVHosts is never nil.
+func (a *API) ownVHosts(r *http.Request) []string {
+	return web.List(slices.DeleteFunc(slices.Clone(a.Metadata.Cluster().VHosts), func(name string) bool { return !a.owns(r, name) }))
+}
+
+// notAuthorised has RabbitMQ's status and spelling.
+func notAuthorised(reason string) error {
+	return &web.Error{Status: http.StatusUnauthorized, Code: "not_authorised", Reason: reason}
+}
+
+var errForeignVHost = notAuthorised("User not authorised to access virtual host")
+
+// look is a route that reads, for any user with a role. It refuses a vhost in the path
+// that the user may not see. Without one, f must leave out such vhosts itself.
+func (a *API) look(path string, f web.Func) web.Route {
+	return web.Route{Pattern: "GET " + path, Role: auth.Management, Handler: web.Func(func(r *http.Request) (any, error) {
+		if vhost := part(r, "vhost"); vhost != "" && !a.sees(r, vhost) {
+			return nil, errForeignVHost
+		}
+		return f(r)
+	})}
+}
+
+// change is a route for administrators, and for users whose tags pass a test, in their own vhosts.
+func (a *API) change(pattern string, allowed func(tags []string) bool, f web.Func) web.Route {
+	return web.Route{Pattern: pattern, Role: auth.Management, Handler: web.Func(func(r *http.Request) (any, error) {
+		switch vhost := part(r, "vhost"); {
+		case isAdministrator(r):
+		case !allowed(web.User(r).Tags):
+			return nil, web.Errorf(http.StatusForbidden, "the tags of user %q do not allow this", by(r))
+		case vhost != "" && !a.owns(r, vhost):
+			return nil, errForeignVHost
+		}
+		return f(r)
+	})}
+}
+
+// manage is change for the tag "management". f must apply the user's permissions: see onChannel.
+func (a *API) manage(pattern string, f web.Func) web.Route {
+	return a.change(pattern, auth.MayManage, f)
+}
+
+// onChannel works in the path's vhost as an AMQP client of the user's would, so that the
+// same permissions apply. None apply to an administrator.
+func (a *API) onChannel(r *http.Request, use func(*ask.Channel) error) error {
+	if isAdministrator(r) {
+		return a.onChannelAs(r, "", use)
+	}
+	return a.onChannelAs(r, by(r), use)
+}
+
+func (a *API) onChannelAs(r *http.Request, user string, use func(*ask.Channel) error) error {
+	vhost, err := a.vhost(r)
+	if err != nil {
+		return err
+	}
+	ch, err := a.Broker.Open(r.Context(), user, vhost)
+	if err == nil {
+		defer ch.Close()
+		err = use(ch)
+	}
+	refusal, refused := errors.AsType[*amqp.Error](err)
+	if !refused {
+		return err
+	}
+	switch refusal.Code {
+	case amqp.NotFound:
+		return web.Errorf(http.StatusNotFound, "%s", refusal.Text)
+	case amqp.AccessRefused, amqp.NotAllowed:
+		return notAuthorised(refusal.Text)
+	case amqp.InternalError:
+		return web.Errorf(http.StatusServiceUnavailable, "%s", refusal.Text)
+	}
+	return badRequest("%s", refusal.Text)
+}

@@ -1,0 +1,274 @@
+package rabbit
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/drover-mq/drover/internal/frontend/gateway"
+	"github.com/drover-mq/drover/internal/server/admin/web"
+)
+
+// Clients is what the live nodes have answered to a gateway.Query.
+type Clients struct {
+	Connections []gateway.Connection
+	// Silent names the nodes that are not known to be down, and did not answer.
+	Silent []string
+}
+
+func (a *API) clientRoutes() []web.Route {
+	return []web.Route{
+		a.look("/api/connections", a.listConnections),
+		a.look("/api/vhosts/{vhost}/connections", a.listConnections),
+		a.look("/api/connections/username/{user}", a.listConnections),
+		a.look("/api/connections/{connection}", a.getConnection),
+		a.manage("DELETE /api/connections/{connection}", a.closeConnections),
+		a.manage("DELETE /api/connections/username/{user}", a.closeConnections),
+
+		a.look("/api/channels", a.listChannels),
+		a.look("/api/vhosts/{vhost}/channels", a.listChannels),
+		a.look("/api/connections/{connection}/{what}", a.listChannels), // "channels" would conflict with "username"
+		a.look("/api/channels/{name}", a.getChannel),
+
+		a.look("/api/consumers", a.listConsumers),
+		a.look("/api/consumers/{vhost}", a.listConsumers),
+	}
+}
+
+// Connection is an AMQP client.
+type Connection struct {
+	Name          string            `json:"name"`
+	Node          string            `json:"node"`
+	User          string            `json:"user"`
+	VHost         string            `json:"vhost"`
+	State         string            `json:"state"`
+	BlockedReason string            `json:"blocked_reason,omitempty"`
+	Type          string            `json:"type"`
+	Protocol      string            `json:"protocol"`
+	Host          string            `json:"host"`
+	Port          int               `json:"port"`
+	PeerHost      string            `json:"peer_host"`
+	PeerPort      int               `json:"peer_port"`
+	SSL           bool              `json:"ssl"`
+	Mechanism     string            `json:"auth_mechanism"`
+	Channels      int               `json:"channels"`
+	ChannelsMax   int               `json:"channel_max"`
+	FrameMax      int               `json:"frame_max"`
+	Timeout       int               `json:"timeout"`
+	ConnectedAt   int64             `json:"connected_at"`
+	GivenName     string            `json:"user_provided_name,omitempty"`
+	Client        map[string]string `json:"client_properties"`
+}
+
+func splitAddr(addr string) (host string, port int) {
+	host, text, _ := net.SplitHostPort(addr)
+	port, _ = strconv.Atoi(text)
+	return host, port
+}
+
+func newConnection(c gateway.Connection) Connection {
+	doc := Connection{
+		Name: c.Name, Node: c.Node, User: c.User, VHost: c.VHost, State: "running", BlockedReason: c.Blocked,
+		Type: "network", Protocol: "AMQP 0-9-1", SSL: c.TLS, Mechanism: c.Mechanism,
+		Channels: c.Channels, ChannelsMax: c.ChannelsMax, FrameMax: c.FrameBytesMax, Timeout: int(c.Heartbeat.Seconds()),
+		ConnectedAt: c.ConnectedUnixMillis, GivenName: c.Client["connection_name"], Client: c.Client,
+	}
+	doc.Host, doc.Port = splitAddr(c.LocalAddr)
+	doc.PeerHost, doc.PeerPort = splitAddr(c.PeerAddr)
+	if c.Blocked != "" {
+		doc.State = "blocked"
+	}
+	return doc
+}
+
+// pathClients selects by the path. Unless all is set, a user finds only its own connections.
+func pathClients(r *http.Request, all bool) (gateway.Query, error) {
+	q := gateway.Query{Name: part(r, "connection"), User: part(r, "user"), VHost: part(r, "vhost")}
+	if all {
+		return q, nil
+	}
+	if q.User != "" && q.User != by(r) {
+		return q, notAuthorised("User not authorised to access object")
+	}
+	q.User = by(r)
+	return q, nil
+}
+
+// clients runs a query. One for a connection by name fails if it finds none.
+func (a *API) clients(r *http.Request, q gateway.Query) ([]gateway.Connection, error) {
+	found, err := a.Local.Clients(r.Context(), q)
+	isMissing := q.Name != "" && len(found.Connections) == 0
+	leftOpen := q.Name == "" && q.CloseBecause != ""
+	switch {
+	case err != nil:
+		return nil, err
+	case len(found.Silent) > 0 && (isMissing || leftOpen):
+		return nil, web.Errorf(http.StatusServiceUnavailable, "%s did not answer", strings.Join(found.Silent, ", "))
+	case isMissing:
+		return nil, notFound("connection", q.Name)
+	}
+	return found.Connections, nil
+}
+
+// visibleClients returns the connections that the path selects and the user may see.
+func (a *API) visibleClients(r *http.Request, details bool) ([]gateway.Connection, error) {
+	q, refusal := pathClients(r, seesAll(r))
+	_, missing := a.vhost(r)
+	if err := cmp.Or(refusal, missing); err != nil {
+		return nil, err
+	}
+	q.Details = details
+	return a.clients(r, q)
+}
+
+func (a *API) listConnections(r *http.Request) (any, error) {
+	found, err := a.visibleClients(r, false)
+	if err != nil {
+		return nil, err
+	}
+	return listing(r, each(found, newConnection), func(c Connection) string { return c.Name })
+}
+
+func (a *API) getConnection(r *http.Request) (any, error) {
+	found, err := a.visibleClients(r, false)
+	if err != nil {
+		return nil, err
+	}
+	return newConnection(found[0]), nil
+}
+
+func (a *API) closeConnections(r *http.Request) (any, error) {
+	q, err := pathClients(r, isAdministrator(r))
+	if err != nil {
+		return nil, err
+	}
+	q.CloseBecause = fmt.Sprintf("%.200s", cmp.Or(r.Header.Get("X-Reason"), r.URL.Query().Get("reason"), "Closed via management plugin"))
+	_, err = a.clients(r, q)
+	return web.Empty(http.StatusNoContent), err
+}
+
+type channel struct {
+	Name           string     `json:"name"`
+	Number         uint16     `json:"number"`
+	Node           string     `json:"node"`
+	User           string     `json:"user"`
+	VHost          string     `json:"vhost"`
+	State          string     `json:"state"`
+	Confirm        bool       `json:"confirm"`
+	Transactional  bool       `json:"transactional"`
+	Prefetch       int        `json:"prefetch_count"`
+	GlobalPrefetch int        `json:"global_prefetch_count"`
+	ConsumerCount  int        `json:"consumer_count"`
+	Unacked        int        `json:"messages_unacknowledged"`
+	Unconfirmed    int        `json:"messages_unconfirmed"`
+	Connection     object     `json:"connection_details"`
+	Consumers      []Consumer `json:"consumer_details"`
+}
+
+// Consumer is a subscription to a queue.
+type Consumer struct {
+	Tag         string `json:"consumer_tag"`
+	AckRequired bool   `json:"ack_required"`
+	Exclusive   bool   `json:"exclusive"`
+	Prefetch    int    `json:"prefetch_count"`
+	Unacked     int    `json:"messages_unacknowledged"`
+	Arguments   object `json:"arguments"`
+	Queue       struct {
+		Name  string `json:"name"`
+		VHost string `json:"vhost"`
+	} `json:"queue"`
+	Channel ConsumerChannel `json:"channel_details"`
+}
+
+// ConsumerChannel says where a Consumer is.
+type ConsumerChannel struct {
+	Name           string `json:"name"`
+	Number         uint16 `json:"number"`
+	Node           string `json:"node"`
+	User           string `json:"user"`
+	ConnectionName string `json:"connection_name"`
+	GivenName      string `json:"user_provided_name,omitempty"`
+	PeerHost       string `json:"peer_host"`
+	PeerPort       int    `json:"peer_port"`
+}
+
+func newChannel(c Connection, ch gateway.Channel) channel {
+	doc := channel{
+		Name: fmt.Sprintf("%s (%d)", c.Name, ch.Number), Number: ch.Number, Node: c.Node, User: c.User, VHost: c.VHost, State: c.State,
+		Confirm: ch.Confirms, Transactional: ch.Transactional, Prefetch: ch.Prefetch, GlobalPrefetch: ch.GlobalPrefetch,
+		ConsumerCount: len(ch.Consumers), Unacked: ch.Unacked, Unconfirmed: ch.Unconfirmed,
+		Connection: object{"name": c.Name, "peer_host": c.PeerHost, "peer_port": c.PeerPort}, Consumers: []Consumer{},
+	}
+	for _, o := range ch.Consumers {
+		consumer := Consumer{
+			Tag: o.Tag, AckRequired: !o.NoAck, Exclusive: o.Exclusive, Prefetch: o.Prefetch, Unacked: o.Unacked, Arguments: object{},
+			Channel: ConsumerChannel{doc.Name, ch.Number, c.Node, c.User, c.Name, c.GivenName, c.PeerHost, c.PeerPort},
+		}
+		consumer.Queue.Name, consumer.Queue.VHost = o.Queue, c.VHost
+		if o.Priority != 0 {
+			consumer.Arguments["x-priority"] = o.Priority
+		}
+		doc.Consumers = append(doc.Consumers, consumer)
+	}
+	return doc
+}
+
+func channelsOf(connections []gateway.Connection) (channels []channel) {
+	for _, c := range connections {
+		doc := newConnection(c)
+		for _, ch := range c.Details {
+			channels = append(channels, newChannel(doc, ch))
+		}
+	}
+	return channels
+}
+
+func channelName(c channel) string { return c.Name }
+
+func (a *API) listChannels(r *http.Request) (any, error) {
+	if what := part(r, "what"); what != "" && what != "channels" {
+		return nil, notFound("part of a connection", what)
+	}
+	found, err := a.visibleClients(r, true)
+	if err != nil {
+		return nil, err
+	}
+	return listing(r, channelsOf(found), channelName)
+}
+
+func (a *API) getChannel(r *http.Request) (any, error) {
+	connection, _, _ := strings.Cut(part(r, "name"), " (")
+	r.SetPathValue("connection", strings.ReplaceAll(connection, "%", "%25"))
+	found, err := a.visibleClients(r, true)
+	if err != nil {
+		return nil, err
+	}
+	return one(r, "channel", channelsOf(found), channelName)
+}
+
+// consumers lists those of a queue, or of all if it is empty, in the vhosts that the user sees.
+func (a *API) consumers(r *http.Request, vhost, queue string) ([]Consumer, error) {
+	found, err := a.clients(r, gateway.Query{VHost: vhost, Queue: queue, Details: true})
+	consumers := []Consumer{}
+	for _, ch := range channelsOf(found) {
+		if a.sees(r, ch.VHost) {
+			consumers = append(consumers, ch.Consumers...)
+		}
+	}
+	return consumers, err
+}
+
+func (a *API) listConsumers(r *http.Request) (any, error) {
+	vhost, err := a.vhost(r)
+	if err != nil {
+		return nil, err
+	}
+	consumers, err := a.consumers(r, vhost, r.URL.Query().Get("queue"))
+	if err != nil {
+		return nil, err
+	}
+	return listing(r, consumers, func(c Consumer) string { return c.Tag })
+}

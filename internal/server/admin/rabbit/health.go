@@ -1,0 +1,157 @@
+package rabbit
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/server/admin/ask"
+	"github.com/drover-mq/drover/internal/server/admin/web"
+)
+
+// Listener is a port of this node.
+type Listener struct {
+	Protocol, Addr string
+	// Expires is when its certificate does, if it has one.
+	Expires time.Time
+}
+
+// A check returns why it fails, or "".
+type check func(*http.Request) (failure string, _ error)
+
+func (a *API) healthRoutes() []web.Route {
+	route := func(path string, c check) web.Route {
+		return a.look(path, func(r *http.Request) (any, error) {
+			failure, err := c(r)
+			if failure != "" {
+				return web.Answer{Status: http.StatusServiceUnavailable, Body: object{"status": "failed", "reason": failure}}, err
+			}
+			return object{"status": "ok"}, err
+		})
+	}
+	const checks = "/api/health/checks/"
+	return []web.Route{
+		route(checks+"alarms", a.checkAlarms),
+		route(checks+"local-alarms", a.checkLocalAlarms),
+		route(checks+"virtual-hosts", a.checkReady),
+		route(checks+"is-in-service", a.checkReady),
+		route(checks+"ready-to-serve-clients", a.checkReady),
+		route(checks+"metadata-store/initialized", a.checkReady),
+		route("/api/healthchecks/node", a.checkReady),
+		route(checks+"node-is-quorum-critical", a.checkQuorumCritical),
+		route(checks+"port-listener/{port}", a.checkListener),
+		route(checks+"protocol-listener/{protocol}", a.checkListener),
+		route(checks+"certificate-expiration/{count}/{unit}", a.checkCertificate),
+		route("/api/aliveness-test/{vhost}", a.checkAliveness),
+	}
+}
+
+func (a *API) checkReady(*http.Request) (string, error) {
+	if err := a.Local.Ready(); err != nil {
+		return err.Error(), nil
+	}
+	return "", nil
+}
+
+// alarm finds what RabbitMQ would call one: a node that is short of disk or memory.
+// It gives only the code, since a message may name another team's queue.
+func alarm(warnings []health.Warning) string {
+	for _, w := range warnings {
+		if w.Code == health.DiskFull || w.Code == health.MemoryLow {
+			return "an alarm is in effect: " + string(w.Code)
+		}
+	}
+	return ""
+}
+
+func (a *API) checkAlarms(r *http.Request) (string, error) {
+	s, err := a.Metadata.Status(r.Context())
+	if err != nil {
+		return err.Error(), nil
+	}
+	return alarm(slices.Concat(a.Health.Warnings(), s.Warnings)), nil
+}
+
+// checkLocalAlarms is what load balancers ask, so it also fails on a node that takes no clients.
+func (a *API) checkLocalAlarms(r *http.Request) (string, error) {
+	if failure := alarm(a.Health.Warnings()); failure != "" {
+		return failure, nil
+	}
+	return a.checkReady(r)
+}
+
+func (a *API) checkQuorumCritical(r *http.Request) (string, error) {
+	verdict, err := a.Metadata.SafeToStop(r.Context(), meta.Selection{Nodes: []string{a.Node}})
+	switch {
+	case err != nil:
+		return err.Error(), nil
+	case verdict.Safe || len(a.Metadata.Cluster().Nodes) == 1:
+		return "", nil
+	}
+	return "the metadata or some queues would lose their majority if this node stopped", nil
+}
+
+func (a *API) checkListener(r *http.Request) (string, error) {
+	protocol := part(r, "protocol")
+	if usual, ok := map[string]string{"amqp091": "amqp", "amqp0-9-1": "amqp", "amqps": "amqp/ssl"}[protocol]; ok {
+		protocol = usual
+	}
+	for _, l := range a.Local.Listeners() {
+		if _, port := splitAddr(l.Addr); l.Protocol == protocol || strconv.Itoa(port) == part(r, "port") {
+			return a.checkReady(r)
+		}
+	}
+	return "No active listener", nil
+}
+
+func (a *API) checkCertificate(r *http.Request) (string, error) {
+	days := map[string]int{"days": 1, "weeks": 7, "months": 30, "years": 365}[part(r, "unit")]
+	count, err := strconv.ParseUint(part(r, "count"), 10, 16)
+	if days == 0 || err != nil {
+		return "", badRequest("give a whole number, and days, weeks, months or years")
+	}
+	for _, l := range a.Local.Listeners() {
+		if !l.Expires.IsZero() && l.Expires.Before(time.Now().AddDate(0, 0, days*int(count))) {
+			return fmt.Sprintf("the certificate expires at %s", l.Expires.UTC().Format(time.RFC3339)), nil
+		}
+	}
+	return "", nil
+}
+
+// checkAliveness sends a message through a queue of this node's own, which is left for
+// the next check and goes when checks stop.
+func (a *API) checkAliveness(r *http.Request) (string, error) {
+	if _, err := a.vhost(r); err != nil {
+		return "", err
+	}
+	if err := a.Local.Ready(); err != nil {
+		return err.Error(), nil
+	}
+	q := broker.QueueDeclare{Name: "aliveness-test-" + a.Node, Args: amqp.Table{"x-expires": 300_000, "x-max-length": 1000}}
+	err := a.onChannelAs(r, "", func(ch *ask.Channel) error {
+		if _, err := declareQueue(ch, q); err != nil {
+			return err
+		}
+		if _, err := ch.Publish(amqp.NewMessage("", q.Name, nil, []byte("test_message"))); err != nil {
+			return err
+		}
+		d, err := ch.Get(q.Name)
+		if err == nil && d == nil {
+			return fmt.Errorf("the test message did not come back from queue '%s'", q.Name)
+		}
+		if err != nil {
+			return err
+		}
+		return ch.SettleAll(q.Name, broker.Ack)
+	})
+	if err != nil {
+		return err.Error(), nil
+	}
+	return "", nil
+}

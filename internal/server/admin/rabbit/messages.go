@@ -1,0 +1,160 @@
+package rabbit
+
+import (
+	"encoding/base64"
+	"net/http"
+	"unicode/utf8"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/server/admin/ask"
+	"github.com/drover-mq/drover/internal/server/admin/web"
+)
+
+// A get returns no more messages once it has one of these.
+const (
+	getMessagesMax = 1000
+	getBytesMax    = 4 << 20
+)
+
+func (a *API) messageRoutes() []web.Route {
+	return []web.Route{
+		a.manage("POST /api/exchanges/{vhost}/{name}/publish", a.publish),
+		a.manage("POST /api/queues/{vhost}/{name}/get", a.get),
+	}
+}
+
+// properties converts to and from amqp.Properties.
+type properties struct {
+	ContentType     string     `json:"content_type,omitempty"`
+	ContentEncoding string     `json:"content_encoding,omitempty"`
+	Headers         amqp.Table `json:"headers,omitempty"`
+	DeliveryMode    uint8      `json:"delivery_mode,omitempty"`
+	Priority        uint8      `json:"priority,omitempty"`
+	CorrelationID   string     `json:"correlation_id,omitempty"`
+	ReplyTo         string     `json:"reply_to,omitempty"`
+	Expiration      string     `json:"expiration,omitempty"`
+	MessageID       string     `json:"message_id,omitempty"`
+	Timestamp       uint64     `json:"timestamp,omitempty"`
+	Type            string     `json:"type,omitempty"`
+	UserID          string     `json:"user_id,omitempty"`
+	AppID           string     `json:"app_id,omitempty"`
+	ClusterID       string     `json:"cluster_id,omitempty"`
+}
+
+type message struct {
+	Exchange        string     `json:"exchange"`
+	RoutingKey      string     `json:"routing_key"`
+	Properties      properties `json:"properties"`
+	Payload         string     `json:"payload"`
+	PayloadEncoding string     `json:"payload_encoding"`
+	PayloadBytes    int        `json:"payload_bytes"`
+	Redelivered     bool       `json:"redelivered"`
+	MessageCount    int        `json:"message_count"`
+}
+
+// encode checks all that a client's frames could not have got wrong.
+func (m message) encode() (amqp.Message, error) {
+	p := m.Properties
+	for _, text := range []string{m.Exchange, m.RoutingKey, p.ContentType, p.ContentEncoding, p.CorrelationID,
+		p.ReplyTo, p.Expiration, p.MessageID, p.Type, p.UserID, p.AppID, p.ClusterID} {
+		if len(text) > nameBytesMax {
+			return nil, badRequest("a name, a routing key or a property may have at most %d bytes", nameBytesMax)
+		}
+	}
+	if _, err := p.Headers.MarshalBinary(); err != nil {
+		return nil, badRequest("headers: %v", err)
+	}
+	header := new(amqp.Properties(p)).Encode()
+	if _, err := amqp.ParseProperties(header); err != nil {
+		return nil, badRequest("properties: %v", err)
+	}
+	body := []byte(m.Payload)
+	switch m.PayloadEncoding {
+	case "string":
+	case "base64":
+		var err error
+		if body, err = base64.StdEncoding.DecodeString(m.Payload); err != nil {
+			return nil, badRequest("payload: %v", err)
+		}
+	default:
+		return nil, badRequest("payload_encoding is string or base64")
+	}
+	return amqp.NewMessage(m.Exchange, m.RoutingKey, header, body), nil
+}
+
+func (a *API) publish(r *http.Request) (any, error) {
+	var doc message
+	if err := web.Read(r, web.BodyBytesMax, &doc); err != nil {
+		return nil, err
+	}
+	if doc.Exchange = part(r, "name"); doc.Exchange == "amq.default" {
+		doc.Exchange = ""
+	}
+	m, err := doc.encode()
+	if err != nil {
+		return nil, err
+	}
+	var routed bool
+	err = a.onChannel(r, func(ch *ask.Channel) (err error) {
+		routed, err = ch.Publish(m)
+		return err
+	})
+	return object{"routed": routed}, err
+}
+
+type getRequest struct {
+	Count    int    `json:"count"`
+	AckMode  string `json:"ackmode"`
+	Encoding string `json:"encoding"`
+	Truncate int    `json:"truncate"`
+}
+
+func (g getRequest) show(d *broker.Delivery) message {
+	p, _ := d.Message.Properties() // They were checked when the message came in.
+	body := d.Message.Body()
+	m := message{
+		Exchange: string(d.Message.Exchange()), RoutingKey: string(d.Message.RoutingKey()), Properties: properties(p),
+		PayloadBytes: len(body), Redelivered: d.Redelivered, MessageCount: d.Remaining,
+	}
+	if g.Truncate > 0 {
+		body = body[:min(len(body), g.Truncate)]
+	}
+	if g.Encoding == "base64" || !utf8.Valid(body) {
+		m.Payload, m.PayloadEncoding = base64.StdEncoding.EncodeToString(body), "base64"
+	} else {
+		m.Payload, m.PayloadEncoding = string(body), "string"
+	}
+	return m
+}
+
+// get holds all of its messages until the last, so that each is another. Those that are
+// requeued regain their places, flagged, and no delivery attempt is counted.
+func (a *API) get(r *http.Request) (any, error) {
+	var g getRequest
+	if err := web.Read(r, web.BodyBytesMax, &g); err != nil {
+		return nil, err
+	}
+	outcome, known := map[string]broker.Outcome{
+		"ack_requeue_true": broker.Return, "reject_requeue_true": broker.Return,
+		"ack_requeue_false": broker.Ack, "reject_requeue_false": broker.Reject,
+	}[g.AckMode]
+	if !known || g.Count < 1 {
+		return nil, badRequest(`the body must be like {"count": 1, "ackmode": "ack_requeue_true", "encoding": "auto"}`)
+	}
+	messages, name := []message{}, part(r, "name")
+	err := a.onChannel(r, func(ch *ask.Channel) error {
+		for bytes := 0; len(messages) < min(g.Count, getMessagesMax) && bytes < getBytesMax; {
+			d, err := ch.Get(name)
+			if err != nil {
+				return err
+			}
+			if d == nil {
+				break
+			}
+			messages, bytes = append(messages, g.show(d)), bytes+len(d.Message)
+		}
+		return ch.SettleAll(name, outcome)
+	})
+	return messages, err
+}

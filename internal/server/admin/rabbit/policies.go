@@ -1,0 +1,178 @@
+package rabbit
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/http"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/admin/web"
+)
+
+func (a *API) policyRoutes() []web.Route {
+	own, operators := policies{a, false}, policies{a, true}
+	return []web.Route{
+		a.look("/api/policies", a.fromCatalog(own.list)),
+		a.look("/api/policies/{vhost}", a.fromCatalog(own.list)),
+		a.look("/api/policies/{vhost}/{name}", a.fromCatalog(own.get)),
+		a.change("PUT /api/policies/{vhost}/{name}", auth.MayMakePolicies, a.fromCatalog(own.put)),
+		a.change("DELETE /api/policies/{vhost}/{name}", auth.MayMakePolicies, own.delete),
+
+		a.look("/api/operator-policies", a.fromCatalog(operators.list)),
+		a.look("/api/operator-policies/{vhost}", a.fromCatalog(operators.list)),
+		a.look("/api/operator-policies/{vhost}/{name}", a.fromCatalog(operators.get)),
+		web.Admin("PUT /api/operator-policies/{vhost}/{name}", a.fromCatalog(operators.put)),
+		web.Admin("DELETE /api/operator-policies/{vhost}/{name}", operators.delete),
+
+		a.look("/api/parameters", a.fromCatalog(listParameters)),
+		a.look("/api/parameters/{component}", a.fromCatalog(listParameters)),
+		a.look("/api/parameters/{component}/{vhost}", a.fromCatalog(listParameters)),
+		a.look("/api/parameters/{component}/{vhost}/{name}", a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
+			return one(r, "parameter", parametersIn(r, d), func(p parameter) string { return p.Name })
+		})),
+		web.Admin("PUT /api/parameters/{component}/{vhost}/{name}", func(r *http.Request) (any, error) {
+			return nil, badRequest("Drover has no shovels or federation. Set limits under /api/vhost-limits, and operator policies under /api/operator-policies")
+		}),
+
+		web.Get("/api/global-parameters", a.fromCatalog(func(_ *http.Request, d *meta.Definitions) (any, error) {
+			return each(d.GlobalParameters, newGlobalParameter), nil
+		})),
+		web.Get("/api/global-parameters/{name}", a.fromCatalog(getGlobalParameter)),
+		web.Admin("PUT /api/global-parameters/{name}", a.fromCatalog(a.putGlobalParameter)),
+		web.Admin("DELETE /api/global-parameters/{name}", func(r *http.Request) (any, error) {
+			return a.delete(r, meta.SetGlobalParameter{Parameter: meta.GlobalParameter{Name: part(r, "name")}, By: by(r)})
+		}),
+	}
+}
+
+// Policy gives settings to the queues or exchanges whose names match Pattern.
+type Policy struct {
+	VHost      string     `json:"vhost,omitempty"`
+	Name       string     `json:"name,omitempty"`
+	Pattern    string     `json:"pattern"`
+	ApplyTo    string     `json:"apply-to"`
+	Priority   int        `json:"priority"`
+	Definition amqp.Table `json:"definition"`
+	Operator   bool       `json:"-"`
+}
+
+func newPolicy(p meta.Policy) Policy {
+	p.ApplyTo = cmp.Or(p.ApplyTo, "all")
+	return Policy(p)
+}
+
+func policiesIn(d *meta.Definitions, operator bool) []Policy {
+	return each(where(d.Policies, func(p meta.Policy) bool { return p.Operator == operator }), newPolicy)
+}
+
+// policies serves either the ordinary policies or the operator policies.
+type policies struct {
+	api      *API
+	operator bool
+}
+
+func (ps policies) list(_ *http.Request, d *meta.Definitions) (any, error) {
+	return policiesIn(d, ps.operator), nil
+}
+
+func (ps policies) get(r *http.Request, d *meta.Definitions) (any, error) {
+	return one(r, "policy", policiesIn(d, ps.operator), func(p Policy) string { return p.Name })
+}
+
+func (ps policies) put(r *http.Request, d *meta.Definitions) (any, error) {
+	var p Policy
+	if err := web.Read(r, web.BodyBytesMax, &p); err != nil {
+		return nil, err
+	}
+	p.VHost, p.Name, p.Operator = part(r, "vhost"), part(r, "name"), ps.operator
+	_, missing := ps.get(r, d)
+	return ps.api.put(r, meta.PutPolicy{Policy: meta.Policy(p), By: by(r)}, missing == nil)
+}
+
+func (ps policies) delete(r *http.Request) (any, error) {
+	return ps.api.delete(r, meta.DeletePolicy{VHost: part(r, "vhost"), Name: part(r, "name"), Operator: ps.operator, By: by(r)})
+}
+
+// parameter is how RabbitMQ holds a vhost's limits and its operator policies.
+type parameter struct {
+	Component string          `json:"component"`
+	VHost     string          `json:"vhost"`
+	Name      string          `json:"name"`
+	Value     json.RawMessage `json:"value"`
+}
+
+const operatorPolicyComponent = "operator_policy"
+
+func parametersOf(d *meta.Definitions) []parameter {
+	all := limitParameters(d.Limits)
+	for _, p := range policiesIn(d, true) {
+		doc := parameter{Component: operatorPolicyComponent, VHost: p.VHost, Name: p.Name}
+		p.VHost, p.Name = "", ""
+		doc.Value, _ = json.Marshal(p) // A stored table always encodes.
+		all = append(all, doc)
+	}
+	return all
+}
+
+func parametersIn(r *http.Request, d *meta.Definitions) []parameter {
+	component := part(r, "component")
+	return web.List(where(parametersOf(d), func(p parameter) bool { return component == "" || p.Component == component }))
+}
+
+func listParameters(r *http.Request, d *meta.Definitions) (any, error) {
+	return parametersIn(r, d), nil
+}
+
+// addTo adds what a parameter stands for to some definitions.
+func (p parameter) addTo(d *meta.Definitions) error {
+	switch p.Component {
+	case vhostLimitsComponent:
+		var values limitValues
+		err := json.Unmarshal(p.Value, &values)
+		d.Limits = append(d.Limits, values.records(meta.Tenant{VHost: p.VHost})...)
+		return err
+	case operatorPolicyComponent:
+		var doc Policy
+		err := json.Unmarshal(p.Value, &doc)
+		doc.VHost, doc.Name, doc.Operator = p.VHost, p.Name, true
+		return keep(&d.Policies, meta.Policy(doc), err)
+	}
+	return fmt.Errorf("the component %q is not supported", p.Component)
+}
+
+type globalParameter struct {
+	Name  string          `json:"name"`
+	Value json.RawMessage `json:"value"`
+}
+
+func newGlobalParameter(p meta.GlobalParameter) globalParameter {
+	return globalParameter{p.Name, json.RawMessage(p.Value)}
+}
+
+func (p globalParameter) record() (meta.GlobalParameter, error) {
+	if len(p.Value) == 0 {
+		return meta.GlobalParameter{}, badRequest("a parameter needs a value")
+	}
+	return meta.GlobalParameter{Name: p.Name, Value: string(p.Value)}, nil
+}
+
+func getGlobalParameter(r *http.Request, d *meta.Definitions) (any, error) {
+	return one(r, "global parameter", each(d.GlobalParameters, newGlobalParameter), func(p globalParameter) string { return p.Name })
+}
+
+func (a *API) putGlobalParameter(r *http.Request, d *meta.Definitions) (any, error) {
+	var p globalParameter
+	if err := web.Read(r, web.BodyBytesMax, &p); err != nil {
+		return nil, err
+	}
+	p.Name = part(r, "name")
+	record, err := p.record()
+	if err != nil {
+		return nil, err
+	}
+	_, missing := getGlobalParameter(r, d)
+	return a.put(r, meta.SetGlobalParameter{Parameter: record, By: by(r)}, missing == nil)
+}

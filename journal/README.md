@@ -55,6 +55,7 @@ Figures in these files belong to the commit of their day. The current ones are i
 | [final-black-box-check](final-black-box-check.md) | the last independent check, with its failed runs |
 | [test-changes](test-changes.md) | every change to a fault test, judged by someone else |
 | [compatibility](compatibility.md) | what real clients found |
+| [everyday-requests](everyday-requests.md) | RPC, reads and prefetch beside RabbitMQ; overturns "a global prefetch applies to each consumer" and reply queues |
 | [operator-surface](operator-surface.md) | the commands, the API and the console |
 
 ## Targets that were missed

@@ -91,7 +91,7 @@ func (v VHost) label() meta.VHostLabel {
 // putVHost leaves the label as it is if the request has no body.
 func (a *API) putVHost(r *http.Request) (any, error) {
 	var v *VHost
-	if err := web.Read(r, web.BodyBytesMax, &v); err != nil {
+	if err := read(r, &v); err != nil {
 		return nil, err
 	}
 	add := meta.PutVHost{Name: part(r, "vhost"), By: by(r)}
@@ -162,7 +162,7 @@ func (u User) record(present meta.User) (record meta.User, err error) {
 
 func (a *API) putUser(r *http.Request, d *meta.Definitions) (any, error) {
 	var u User
-	if err := web.Read(r, web.BodyBytesMax, &u); err != nil {
+	if err := read(r, &u); err != nil {
 		return nil, err
 	}
 	u.Name = part(r, "name")
@@ -196,7 +196,7 @@ func getPermission(r *http.Request, d *meta.Definitions) (any, error) {
 
 func (a *API) putPermission(r *http.Request, d *meta.Definitions) (any, error) {
 	var p Permission
-	if err := web.Read(r, web.BodyBytesMax, &p); err != nil {
+	if err := read(r, &p); err != nil {
 		return nil, err
 	}
 	p.User, p.VHost = part(r, "name"), part(r, "vhost")

@@ -67,7 +67,7 @@ func (a *API) getClusterName(r *http.Request) (any, error) {
 
 func (a *API) putClusterName(r *http.Request) (any, error) {
 	var body struct{ Name json.RawMessage }
-	if err := web.Read(r, web.BodyBytesMax, &body); err != nil {
+	if err := read(r, &body); err != nil {
 		return nil, err
 	}
 	record, err := globalParameter{meta.ClusterNameParameter, body.Name}.record()

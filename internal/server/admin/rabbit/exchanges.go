@@ -90,7 +90,7 @@ func getExchange(r *http.Request, d *meta.Definitions) (any, error) {
 
 func (a *API) putExchange(r *http.Request) (any, error) {
 	var x exchange
-	if err := web.Read(r, web.BodyBytesMax, &x); err != nil {
+	if err := read(r, &x); err != nil {
 		return nil, err
 	}
 	x.VHost, x.Name = part(r, "vhost"), part(r, "name")
@@ -240,7 +240,7 @@ func pathBinding(r *http.Request, d *meta.Definitions) (meta.Binding, error) {
 
 func (a *API) postBinding(r *http.Request) (any, error) {
 	var b binding
-	if err := web.Read(r, web.BodyBytesMax, &b); err != nil {
+	if err := read(r, &b); err != nil {
 		return nil, err
 	}
 	b.VHost, b.Source, b.Destination, b.DestinationType = part(r, "vhost"), part(r, "source"), part(r, "destination"), pathDestinationType(r)

@@ -84,7 +84,7 @@ func limitInPath(r *http.Request) meta.Limit {
 
 func (a *API) putLimit(r *http.Request) (any, error) {
 	var body struct{ Value *int64 }
-	if err := web.Read(r, web.BodyBytesMax, &body); err != nil {
+	if err := read(r, &body); err != nil {
 		return nil, err
 	}
 	if body.Value == nil {

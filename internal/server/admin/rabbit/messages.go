@@ -85,7 +85,7 @@ func (m message) encode() (amqp.Message, error) {
 
 func (a *API) publish(r *http.Request) (any, error) {
 	var doc message
-	if err := web.Read(r, web.BodyBytesMax, &doc); err != nil {
+	if err := read(r, &doc); err != nil {
 		return nil, err
 	}
 	if doc.Exchange = part(r, "name"); doc.Exchange == "amq.default" {
@@ -132,7 +132,7 @@ func (g getRequest) show(d *broker.Delivery) message {
 // requeued regain their places, flagged, and no delivery attempt is counted.
 func (a *API) get(r *http.Request) (any, error) {
 	var g getRequest
-	if err := web.Read(r, web.BodyBytesMax, &g); err != nil {
+	if err := read(r, &g); err != nil {
 		return nil, err
 	}
 	outcome, known := map[string]broker.Outcome{

@@ -84,7 +84,7 @@ func (ps policies) get(r *http.Request, d *meta.Definitions) (any, error) {
 
 func (ps policies) put(r *http.Request, d *meta.Definitions) (any, error) {
 	var p Policy
-	if err := web.Read(r, web.BodyBytesMax, &p); err != nil {
+	if err := read(r, &p); err != nil {
 		return nil, err
 	}
 	p.VHost, p.Name, p.Operator = part(r, "vhost"), part(r, "name"), ps.operator
@@ -165,7 +165,7 @@ func getGlobalParameter(r *http.Request, d *meta.Definitions) (any, error) {
 
 func (a *API) putGlobalParameter(r *http.Request, d *meta.Definitions) (any, error) {
 	var p globalParameter
-	if err := web.Read(r, web.BodyBytesMax, &p); err != nil {
+	if err := read(r, &p); err != nil {
 		return nil, err
 	}
 	p.Name = part(r, "name")

@@ -200,7 +200,7 @@ func (a *API) getQueue(r *http.Request) (any, error) {
 
 func (a *API) putQueue(r *http.Request) (any, error) {
 	var d declaredQueue
-	if err := web.Read(r, web.BodyBytesMax, &d); err != nil {
+	if err := read(r, &d); err != nil {
 		return nil, err
 	}
 	d.VHost, d.Name = part(r, "vhost"), part(r, "name")

@@ -11,6 +11,7 @@ package rabbit
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -79,6 +80,27 @@ func withRabbitsNotFound(f web.Func) web.Func {
 			Header: map[string]string{web.ReasonHeader: strconv.QuoteToASCII(web.AsError(err).Reason)},
 		}, nil
 	}
+}
+
+// quotedKeys hold a number or a boolean, which rabbitmqadmin sends as a string.
+var quotedKeys = []string{"durable", "auto_delete", "internal", "tracing", "priority", "count", "truncate"}
+
+// read decodes a request's body, and leaves doc as it is if there is none.
+func read(r *http.Request, doc any) error {
+	var fields map[string]json.RawMessage
+	if err := web.Read(r, web.BodyBytesMax, &fields); err != nil || fields == nil {
+		return err
+	}
+	for _, key := range quotedKeys {
+		if text, err := strconv.Unquote(string(fields[key])); err == nil && json.Valid([]byte(text)) {
+			fields[key] = json.RawMessage(text)
+		}
+	}
+	body, _ := json.Marshal(fields) // Every field is valid JSON.
+	if err := json.Unmarshal(body, doc); err != nil {
+		return badRequest("the body is not the expected JSON: %v", err)
+	}
+	return nil
 }
 
 // part returns a wildcard of the path, or "" if the route has no such wildcard.

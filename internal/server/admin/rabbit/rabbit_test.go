@@ -172,6 +172,7 @@ func TestWhatToolsAskFor(t *testing.T) {
 		step{"GET /api/queues/%2F/nope", "", 404, `{"error":"Object Not Found","reason":"Not Found"}`},
 		step{"GET /api/overview", "", 200, `"disable_stats":false`},
 		step{"GET /api/overview", "", 200, `"port":5672,"protocol":"amqp"`},
+		step{"PUT /api/exchanges/%2F/x", `{"type": "direct", "durable": "true", "internal": "false"}`, 201, ""},
 		step{"GET /api/feature-flags", "", 200, `"name":"stream_queue"`},
 		step{"GET /api/queues/%2F/q0000/bindings", "", 200, `"source":"","destination":"q0000"`},
 		step{"GET /api/queues?sort=name&sort_reverse=true&columns=name,messages_details.rate&page=1&page_size=1", "", 200,

@@ -43,7 +43,7 @@ func topicPermissionsIn(r *http.Request, d *meta.Definitions) []topicPermission 
 
 func (a *API) putTopicPermission(r *http.Request, d *meta.Definitions) (any, error) {
 	var p topicPermission
-	if err := web.Read(r, web.BodyBytesMax, &p); err != nil {
+	if err := read(r, &p); err != nil {
 		return nil, err
 	}
 	p.User, p.VHost = part(r, "name"), part(r, "vhost")

@@ -29,4 +29,5 @@ checkers excused it. With the excuses gone, 124 of the first 300 seeds fail on t
 **What it costs.** A dead letter waits for three commits instead of two. Rounds are up to 1,024 letters, twice what they were.
 A target without a majority stops its source's round; before, 511 letters could pass first.
 
-Check it with `go test ./test/sim -run Seeds -seeds=0:10000`, or `drover-lab chaos --delays 20`.
+`drover-lab run scenarios/drain-delays.yaml` is the first scene: `97d89e8` had unflagged repeats in 3 of its 60 queues, and now there are none. Delivery p99 for a
+delay of 200 ms was 229 ms before and 237 ms after, in one run each. Check it also with `go test ./test/sim -run Seeds -seeds=0:10000`, or `drover-lab chaos --delays 20`.

@@ -31,8 +31,9 @@ import (
 )
 
 const (
-	// windowLetters is how far past its oldest unfinished letter a queue sends.
-	windowLetters = 1024
+	// windowLetters is how far past its oldest unfinished letter a queue sends. The
+	// queue keeps so many at hand, so every letter of a plan can be found.
+	windowLetters = queue.DeadAtHand
 	// A round takes no more letters once it has reached one of these. A letter's
 	// bytes count once for each of its targets.
 	roundBytes  = 4 << 20

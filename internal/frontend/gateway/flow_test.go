@@ -262,6 +262,10 @@ func TestEvictionFollowsOutstandingConfirms(t *testing.T) {
 	r := newRig(t, Options{})
 	busy, idle := r.open(), r.open()
 	r.flood(busy, 1, 10_000)
+	eventually(t, "the publish to reach the broker", func() (waiting bool) {
+		r.onLoop(func() { waiting = slices.ContainsFunc(r.all(), func(c *conn) bool { return c.unanswered > 0 }) })
+		return waiting
+	})
 	evicted := make(chan error)
 	go func() { evicted <- r.Evict(context.Background(), 20*time.Millisecond) }()
 	idle.expectRefusal(amqp.ConnectionForced)

@@ -27,7 +27,7 @@ type lineage struct {
 	fork rejoin.EntryID
 	// expected is a leader's claim about an entry that is yet to be applied here.
 	expected claim
-	// keptTail is where the log ended when it was last set aside, in this run.
+	// keptTail is where the earlier era's entries ended when they were last set aside, in this run.
 	keptTail rejoin.EntryID
 }
 
@@ -105,10 +105,13 @@ func (c claim) drops(e rejoin.EntryID, term uint64) bool {
 // at a fork. It does not know the rest to be committed, but it may have been, with an
 // acknowledgement that an old disk has forgotten. So the replica is first copied aside.
 func (r *Replica) keepTail(c claim, term uint64) bool {
-	if !c.drops(r.lastEntry(), term) || r.lineage.keptTail == r.lastEntry() {
+	last := r.lastEntry()
+	if era := member.Era(term); era > 0 && era == member.Era(last.Term) {
+		last = r.forkOfEra() // An earlier leader of this era may have built on that tail, in vain.
+	}
+	if !c.drops(last, term) || r.lineage.keptTail == last {
 		return false
 	}
-	last := r.lastEntry()
 	r.setAside(r.stream.SetAside, func() {
 		r.lineage.keptTail = last
 		r.election.pokeAll()

@@ -253,7 +253,7 @@ func (ev *Evidence) suspends(id ident.Group, n ident.Node) bool {
 // has the suspensions lifted, so that it may when the caretaker tries again.
 //
 // After a restart a replica does not wait for a member that it had suspended. What the two
-// decided under a third voter is known to that voter, which the replica does wait for.
+// decided under a third that votes is known to that one, which the replica does wait for.
 // Nobody waits for a learner, so the two must never be a caretaker's majority.
 func (ev *Evidence) admitCaretaker(id ident.Group) bool {
 	admitted := len(ev.suspended) == 0 || id == ident.MetaGroup

@@ -56,7 +56,7 @@ func (t tally) count() outcome {
 				o.members = append(o.members, m)
 			}
 		}
-		for _, quorum := range c.Quorums() {
+		for _, quorum := range t.quorumsOf(c) {
 			awaited, atRisk := t.cover(quorum, configs)
 			o.awaited, o.atRisk = append(o.awaited, awaited...), o.atRisk || atRisk
 			unattested = unattested || t.restsOnSelf(quorum, configs)
@@ -83,6 +83,36 @@ func (t tally) count() outcome {
 		}
 	}
 	return o
+}
+
+// quorumsOf returns the sets of members that must be covered. A quorum of this replica and
+// those that it has excused can still decide something that it forgets, under a leader
+// from outside. So that quorum also counts together with each member that may lead it.
+func (t tally) quorumsOf(c member.Config) [][]member.Member {
+	quorums := c.Quorums()
+	for _, quorum := range quorums {
+		if !t.isExcused(quorum) {
+			continue
+		}
+		for _, m := range c.Members {
+			if m.MayVote() && !slices.Contains(quorum, m) {
+				quorums = append(quorums, append(slices.Clone(quorum), m))
+			}
+		}
+	}
+	return quorums
+}
+
+// isExcused reports whether a quorum is this replica and some members that it has excused.
+func (t tally) isExcused(quorum []member.Member) bool {
+	excused := 0
+	for _, m := range quorum {
+		if slices.Contains(t.doubt.Excused, m.Node) {
+			excused++
+		}
+	}
+	hasSelf := slices.ContainsFunc(quorum, func(m member.Member) bool { return m.Replica == t.self })
+	return hasSelf && excused > 0 && excused == len(quorum)-1
 }
 
 // mayFailTogether reports whether the group must survive both m and this replica going
@@ -150,7 +180,6 @@ type census struct {
 	// lost will never show more: they lack something, their disk has been replaced,
 	// or they were erased by a known change.
 	silent, lost []ident.Node
-	excused      int // how many of the others are excused
 }
 
 func (t tally) censusOf(quorum []member.Member, configs []member.Config) (c census) {
@@ -161,9 +190,6 @@ func (t tally) censusOf(quorum []member.Member, configs []member.Config) (c cens
 				c.lost = append(c.lost, m.Node)
 			}
 			continue
-		}
-		if slices.Contains(t.doubt.Excused, m.Node) {
-			c.excused++
 		}
 		a, answered := t.answerOf(m.Replica)
 		removalKnown := slices.ContainsFunc(configs, func(c member.Config) bool { return c.Removed(m.Replica) })
@@ -190,7 +216,7 @@ func (t tally) cover(quorum []member.Member, configs []member.Config) (awaited [
 	switch {
 	case c.sound > 0:
 		return nil, false
-	case c.self && c.excused > 0 && c.excused == len(quorum)-1:
+	case t.isExcused(quorum):
 		return nil, false // It decided nothing that this disk has forgotten.
 	case len(c.silent) == 0 && len(c.lost) < len(quorum):
 		return nil, false // Only if all of it has gone back in time is anything hidden.
@@ -211,7 +237,7 @@ func (t tally) cover(quorum []member.Member, configs []member.Config) (awaited [
 func (t tally) restsOnSelf(quorum []member.Member, configs []member.Config) bool {
 	c := t.censusOf(quorum, configs)
 	others := len(quorum) - 1
-	return c.self && others > 0 && c.excused < others && len(c.lost) == others && t.doubt.Trust == Doubted
+	return c.self && others > 0 && !t.isExcused(quorum) && len(c.lost) == others && t.doubt.Trust == Doubted
 }
 
 // search returns the further nodes to wait for when some quorum restsOnSelf. Had this disk

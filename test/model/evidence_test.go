@@ -21,8 +21,8 @@ func TestEvidence(t *testing.T) {
 		{"queue/mishaps", large, evidence.Added, budget{Starts: 3, Promises: 1, OldDisks: 1, Restores: 1, Mishaps: 1}},
 		{"queue/two old disks", large, evidence.Added, budget{Starts: 2, Promises: 1, OldDisks: 2, Restores: 2, Mishaps: 1}},
 		{"metadata/restarts", small, evidence.Metadata, budget{Starts: 2, Promises: 1, OldDisks: 1, Restores: 1, Moves: 2, Mishaps: 1}},
-		{"metadata/two machines", large, evidence.Metadata, budget{Starts: 3, Promises: 2, OldDisks: 1, Restores: 2, Moves: 2, Mishaps: 1}},
-		{"metadata/two old disks", large, evidence.Metadata, budget{Starts: 3, Promises: 1, OldDisks: 2, Restores: 2, Moves: 2}},
+		{"metadata/two machines", large, evidence.Metadata, budget{Starts: 3, Promises: 1, OldDisks: 1, Restores: 1, Moves: 2, Mishaps: 1}},
+		{"metadata/two old disks", large, evidence.Metadata, budget{Starts: 3, Promises: 1, OldDisks: 2, Restores: 2, Moves: 1}},
 	} {
 		t.Run(s.name, func(t *testing.T) {
 			s.size.mustFit(t)

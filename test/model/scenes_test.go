@@ -19,6 +19,9 @@ var groupScenes = []groupScene{
 	{"three/late vote", large, Scene{Voters: 3, Budget: Budget{Campaigns: 2, OldDisks: 1, Late: 1}}},
 	{"three/late answer", large, Scene{Voters: 3, Victims: []Node{B}, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, PowerCuts: 1, Late: 1}}},
 	{"three/suspensions", large, Scene{Voters: 3, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, Suspensions: 2, Crashes: 1}}},
+	{"three/suspension and power cut", large, Scene{
+		Voters: 3, QuickDisks: true, Noticed: true, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, Suspensions: 1, PowerCuts: 1},
+	}},
 	{"three/empty and torn disks", large, Scene{
 		Voters: 3, Budget: Budget{Campaigns: 1, Proposals: 1, EmptyDisks: 1, TornDisks: 1, PowerCuts: 1, SecondRounds: 1, StepDowns: 1},
 	}},
@@ -34,6 +37,10 @@ var groupScenes = []groupScene{
 	{"five/old and empty disks", large, Scene{Voters: 5, TwoFail: true, QuickDisks: true, Prologue: forgottenAck, Budget: Budget{Campaigns: 1, EmptyDisks: 1}}},
 	{"five/the leader's disk too", small, Scene{
 		Voters: 5, TwoFail: true, QuickDisks: true, Victims: []Node{A, B}, Prologue: forgottenAck, Budget: Budget{EmptyDisks: 1},
+	}},
+	{"five/two suspensions", large, Scene{
+		Voters: 5, QuickDisks: true, Victims: []Node{B}, Candidates: []Node{B, E}, Prologue: "suspend B C, suspend B D, copy-disk B",
+		Budget: Budget{Campaigns: 1, Proposals: 1},
 	}},
 	{"five/old disk and power cut", large, Scene{Voters: 5, QuickDisks: true, Victims: []Node{B}, Prologue: forgottenAck, Budget: Budget{PowerCuts: 1}}},
 
@@ -53,6 +60,10 @@ var groupScenes = []groupScene{
 	}},
 	{"move/the leader demotes itself", large, Scene{
 		Voters: 3, Changes: Changes{Demote(A)}, Budget: Budget{Reconfigurations: 1, Proposals: 1, Campaigns: 1, OldDisks: 1},
+	}},
+	{"move/suspension", large, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Promote(D), Demote(A)}, Victims: []Node{B}, Candidates: []Node{B, D},
+		Prologue: "suspend B C, copy-disk B", Budget: Budget{Reconfigurations: 2, Campaigns: 1},
 	}},
 	{"move/removal and erasure", large, Scene{
 		Voters: 4, QuickDisks: true, Changes: Changes{Demote(C), Remove(C)}, Victims: []Node{B}, Prologue: demotedOfFour,
@@ -80,6 +91,10 @@ var groupScenes = []groupScene{
 	{"reserves/old disk of a reserve", large, Scene{
 		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Reserve(C, D), Promote(D)}, Victims: []Node{D}, Prologue: pairWithReserves,
 		Budget: Budget{Reconfigurations: 1, Campaigns: 1, OldDisks: 1},
+	}},
+	{"reserves/suspension", large, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Reserve(C, D)}, Prologue: pairWithReserves + ", suspend B A, copy-disk B",
+		Budget: Budget{Campaigns: 2},
 	}},
 	{"reserves/one gives way", large, Scene{
 		Voters: 3, Learners: 2, QuickDisks: true, Changes: Changes{Reserve(C, D), Reserve(D, E), Promote(E)}, Candidates: []Node{B, D},

@@ -150,6 +150,11 @@ var ruleBugs = []bug{
 		caughtBy: []catcher{replayed("KeepTail", "committed entry")},
 	},
 	{
+		name: "a tail is kept only if it ends the log", file: multiraftDir + "lineage.go",
+		old: "last = r.forkOfEra()", new: "",
+		caughtBy: []catcher{replayed("KeepATailThatWasBuiltOn", "committed entry")},
+	},
+	{
 		name: "a leader that keeps a lost match", file: multiraftDir + "leader.go",
 		old: "if m.Reject && m.Index <= f.match {", new: "if false {",
 		caughtBy: []catcher{replayed("ResetProgress", deadEnd)},
@@ -176,6 +181,11 @@ var ruleBugs = []bug{
 			replayed("AskAgainAfterALostMember", lost), searched("five/the_leader's_disk_too", "is lost"),
 			replayed("AskAgainAfterAnErasure", lost), searched("move/an_erased_caretaker", "is lost"),
 		},
+	},
+	{
+		name: "an excused quorum has no other leader", file: rejoinDir + "quorum.go",
+		old: "range t.quorumsOf(c) {", new: "range c.Quorums() {",
+		caughtBy: []catcher{replayed("AskAReserveThatMayHaveLed", lost)},
 	},
 	{
 		name: "a wait for an erased reserve", file: rejoinDir + "quorum.go",

@@ -60,8 +60,9 @@ func (m *Model) beyondRepair() bool {
 	}
 	for n := range m.nodes {
 		r := &m.replicas[n]
-		for _, c := range []*config{m.configOf(n), &m.configs[r.log.configAt(r.log.length)]} {
-			if r.presence == present && (c.majority[gone|m.damaged] || !c.majority[c.members&^gone]) {
+		for _, c := range []*config{&m.configs[m.configOf(n).prior], m.configOf(n), &m.configs[r.log.configAt(r.log.length)]} {
+			isPrior := c.Version < m.configOf(n).Version
+			if r.presence == present && (c.majority[gone|m.damaged] || !isPrior && !c.majority[c.members&^gone]) {
 				return true
 			}
 		}

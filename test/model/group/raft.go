@@ -247,12 +247,8 @@ func (m *Model) appendFor(n, to Node, index uint8) message {
 	if r.role != leader || !m.configOf(n).members.has(to) || !inRange {
 		return message{}
 	}
-	eraEnd := r.log.length
-	for eraEnd > 0 && r.log.termAt(eraEnd).era() == r.term.era() {
-		eraEnd--
-	}
 	return message{
-		kind: kindAppend, term: r.term, log: r.log.upTo(index), at: r.log.at(r.match[to]), eraEnd: r.log.at(eraEnd),
+		kind: kindAppend, term: r.term, log: r.log.upTo(index), at: r.log.at(r.match[to]), eraEnd: r.log.lastBefore(r.term.era()),
 		commit: when(m.scene.Notices, min(r.known, index)), caretaker: r.caretaker,
 	}
 }
@@ -344,8 +340,7 @@ func (m *Model) follow(msg *message) message {
 		m.rejoiner.do(r, call{method: stopAsking})
 		m.forgetAnswers(n)
 	}
-	missedEra := r.log.last().term.era() < msg.term.era()
-	if missedEra && msg.drops(r.log.at(r.known)) && m.keeps(StopDiverged) {
+	if m.waived && m.keeps(StopDiverged) && msg.leavesBehind(r) {
 		m.castDoubt(n, rejoin.Diverged, 0)
 		return message{}
 	}
@@ -354,7 +349,7 @@ func (m *Model) follow(msg *message) message {
 	}
 	shared := r.log.shared(&msg.log)
 	if shared < msg.log.length {
-		m.checkOverwrite(r, shared, msg.drops(r.log.last()) && m.keeps(KeepTail))
+		m.checkOverwrite(r, shared, msg.term, msg.drops(r.log.lastBefore(msg.term.era())) && m.keeps(KeepTail))
 	}
 	r.known = max(r.known, msg.commit)
 	if shared < msg.log.length {
@@ -368,16 +363,25 @@ func (m *Model) follow(msg *message) message {
 // checkOverwrite is called when r is about to drop all of its log but the first kept entries.
 // After a waiver it may drop committed ones, but never any that it has applied. If it has all
 // of their branch it is the copy to salvage, and must have been set aside.
-func (m *Model) checkOverwrite(r *replica, kept uint8, setAside bool) {
+func (m *Model) checkOverwrite(r *replica, kept uint8, by term, setAside bool) {
 	for _, branch := range m.branches {
 		switch held := branch.shared(&r.log); {
 		case held <= kept:
+		case by < branch.last().term && r.known <= kept: // A deposed leader may, outside the majority.
 		case !m.waived:
 			m.fail(ErrLost)
 		case r.known > kept || held == branch.length && !setAside:
 			m.fail(ErrMixed)
 		}
 	}
+}
+
+// leavesBehind reports whether an append shows that its sender lacks what r has applied.
+// The product stops such a replica also without a waiver, but here that would hide a loss.
+func (msg *message) leavesBehind(r *replica) bool {
+	missedEra := r.log.last().term.era() < msg.term.era()
+	conflicts := r.log.shared(&msg.log) < min(r.known, msg.log.length)
+	return conflicts || missedEra && msg.drops(r.log.at(r.known))
 }
 
 // drops reports whether the branch of an append's sender may lack an entry of an earlier era.

@@ -106,6 +106,15 @@ func (l *log) at(index uint8) position { return position{index, l.termAt(index)}
 func (l *log) last() position          { return l.at(l.length) }
 func (l *log) holds(p position) bool   { return p.index <= l.length && l.termAt(p.index) == p.term }
 
+// lastBefore returns the last entry from before an era, or the start if there is none.
+func (l *log) lastBefore(era uint8) position {
+	index := l.length
+	for index > 0 && l.termAt(index).era() >= era {
+		index--
+	}
+	return l.at(index)
+}
+
 func (p position) real() rejoin.EntryID {
 	return rejoin.EntryID{Index: uint64(p.index), Term: p.term.real()}
 }

@@ -48,6 +48,7 @@ Figures in these files belong to the commit of their day. The current ones are i
 |---|---|
 | [bugs](bugs.md) | each bug, and what found it |
 | [checking](checking.md), [fault-runs](fault-runs.md), [simulator](simulator.md) | the three ways that it is attacked |
+| [model](model.md) | an exhaustive model of what we add to Raft, and the eight holes that it closed |
 | [era-order](era-order.md) | two recoveries are ordered by the metadata, not by the clock; overturns that part of [recovery](recovery.md) |
 | [names](names.md) | a removed name stays removed, and a stray cannot take one |
 | [final-checks](final-checks.md) | all that the final commit was put through |

@@ -11,6 +11,7 @@ Figures in these files belong to the commit of their day. The current ones are i
 | [snapshots-off-the-loop](snapshots-off-the-loop.md) | freeze on the loop, encode and decode off it |
 | [silent-stalls](silent-stalls.md) | a stall that was the lab's error, six that were real, and the pace of repair |
 | [placement](placement.md) | few neighbours, without losing balance |
+| [capacity](capacity.md) | placing by disk and by load, and holding only the publishers concerned; adds bytes and traffic to [placement](placement.md), which counts only copies |
 | [metadata-feed](metadata-feed.md) | a node's cost follows what it hosts |
 | [scale](scale.md) | what broke first at each size |
 | [declare-storms](declare-storms.md) | a question that was asked more often the slower its answer came |

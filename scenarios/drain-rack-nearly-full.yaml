@@ -6,7 +6,7 @@ queues: 1200
 size: 16KiB
 rate: 1000
 connections: 96
-backlog: {bytes: 7.6GB, queues: 300, fixed: true}
+backlog: {bytes: 8.1GB, queues: 300, fixed: true}
 steady: 5s
 settle: 10s
 events:

@@ -7,7 +7,7 @@ queues: 1800
 size: 16KiB
 rate: 1000
 connections: 144
-backlog: {bytes: 11GB, queues: 300, rate: 300MB, fixed: true}
+backlog: {bytes: 11.6GB, queues: 300, rate: 300MB, fixed: true}
 steady: 5s
 settle: 10s
 events:

@@ -1,0 +1,91 @@
+# Placing by disk and by load, and holding only the publishers concerned
+
+## The problem
+
+At `97d89e8` the planner counted copies and knew nothing of disks. On 48 machines with 8 GB disks and 60 GB of uneven backlog, a routine drain took one node past its alarm while the
+median node held 4.3 GB. One alarm blocked every publisher of the cluster, nothing was logged, and status said "Converged". With disks of two sizes, the small ones filled at 45% in all.
+
+So there were three faults: moves ignored room, a local shortage was made global, and status answered only "is anything moving?".
+
+## Planning
+
+Bytes and traffic now cause moves. Before, bytes only chose among moves that were due anyway. [docs/capacity.md](../docs/capacity.md) has the rules.
+Each has one threshold to start and a lower one to stop, and a queue that alone explains its node's excess is left where it is.
+
+Planning for 1,000 nodes and 250,000 queues, in ms, as medians of three on a machine that ran nothing else
+(`go test ./internal/control/placement -run xxx -bench 'Plan.*/1000_nodes' -benchtime 3x`):
+
+| | nothing | lose a node | drain a rack | drain a tenth | add a node | add a rack | add to each | replace a rack |
+|---|---|---|---|---|---|---|---|---|
+| `97d89e8` | 75 | 64 | 192 | 191 | 69 | 230 | 230 | 213 |
+| now, the same input | 105 | 83 | 249 | 252 | 86 | 303 | 253 | 251 |
+| now, with disks, bytes and traffic | 74 | 86 | 263 | 284 | 114 | 374 | 412 | 355 |
+
+The worst is 1.8 times, against a target of 2.
+
+**A wrong guess.** I shed bytes first and evened out the counts afterwards, since bytes matter more. An empty new node then took the large queues of whoever was fullest: it got 133
+neighbours, and planning took 2.6 times as long. In the other order it gets 35, and the counts have evened out most of the bytes before shedding begins.
+
+## What load is
+
+A regression of each node's CPU on its counters, with 12 nodes on one 8-core machine, gave 111 µs for an entry on a leader, 37 for one on a follower, 5.3 for a message at its leader, and 17 for
+a message to or from a client (R² 0.71). The same fit on a busy shared machine had an R² of 0.19. An entry costs twenty times as much as a message in it, so ten quiet queues outweigh one
+that batches well, and counting messages would rank them wrongly. The cost of bytes is an estimate.
+
+The first version measured each replica where it ran. The simulator showed a follower that was catching up being taken for a busy one. Only leaders measure now.
+
+The busiest node's CPU over the median, 60 s after the busy queues changed, in three alternating runs (`drover-lab run scenarios/shifting-traffic.yaml --set rate=8000`):
+
+| | `97d89e8` | `925f991` |
+|---|---|---|
+| as in the file | 1.20, 1.16, 1.13 | 1.06, 1.06, 1.03 |
+| one publisher a queue, `zipf=1.1` | 1.17, 1.12, 1.12 | 1.05, 1.09, 1.04 |
+
+Two full runs had 1.02 and 1.14, and then no move in ten minutes. The old commit also meets the target of 1.3 here, because a node's fixed cost of about 0.3 cores dominates at this
+rate, so the scene shows a gain but is not a hard test. These runs came before the weights were refitted to the regression above.
+
+## Holding publishers
+
+Only the last of these was built. The others were rejected by reasoning.
+
+| | |
+|---|---|
+| The leader stops taking a session's requests | Acks are in the same numbered stream, so it would block what frees the disk |
+| Nack | A publisher without confirms loses its messages |
+| The gateway holds a credit for each disk | It does not know where a queue's copies are, or which queues a dead letter will reach |
+| **The leader replicates "deferred" in place of the publish; the session keeps the message, and sends it again when told** | Order and deduplication survive an election, and acks pass |
+
+A flag in the metadata is too slow at 300 MB/s, and is not there without a majority. So every frame between peers says how many more bytes that disk may be sent.
+
+## What the simulator found
+
+`make sim STORM=Cramped SEEDS=0:300` plays the usual storm on small, uneven disks that backlogs fill.
+
+- A dead letter that was refused for want of room was read as taken, and lost.
+- Refused dead letters could wait for good, because their session did not look for the new leader.
+- The window lets one message too many in. A follower can drop it, but a leader must write what it has proposed, so it now asks its own log first.
+- Blocks that a receiver had pulled were not counted until the disk was next measured. The room of a copy that had just arrived was reserved again, and transfers filled disks to 100%.
+  Fixing that took the failing seeds from 7 in 120 to 2.
+
+**Still open.** Those two are both on the tiny disks of every third seed, where one entry can outweigh a segment and the whole reserve. Nothing is lost, but the cluster does not come to rest.
+
+- A log whose pending batch is larger than its spare files and the free space stalls until somebody frees a few bytes. It cannot free its own cold files, since that must be logged first.
+- Two of a queue's three voters are both full, and both lack an entry that they cannot afford. Their replacement has caught up, but its promotion is behind that entry.
+
+At real sizes each needs tens of megabytes to be in flight to a disk that has lost its whole reserve within a second, which another program could do. A cure for both is to let
+the leader send a snapshot to a follower that refuses entries, and to keep one spare file as large as the largest message.
+
+## The drains
+
+Each run checked every message, and found no violation. On one shared machine, with the disks in memory, so the times mean little:
+
+| `scenarios/` | cluster before, after | fullest before, after | moved over needed | blocked |
+|---|---|---|---|---|
+| `uneven-disks.yaml` | 62.4%, 71.2% | 69.0%, 72.9% | 1.05 | 0 |
+| `drain-rack-nearly-full.yaml` | 72.0%, 86.5% | 77.6%, 89.3% | 1.00 | 0 |
+
+The first was asked to fill at 300 MB/s, and reached 248 (744 with the copies).
+
+Shedding is not free while disks fill fast, and "moved over needed" covers only the drain. While these two filled, 35 and 24 GB were written, and 5.8 and 5.5 GB were moved.
+One earlier run at half the size, which filled 3.8% of all the disks a second up to 79% and drained to 91%, blocked five connections and took a node to 97.6%. That was before the
+reservation was fixed.

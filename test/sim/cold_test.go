@@ -170,7 +170,9 @@ func (s scene) blackoutInColdWrite(phase string, at memdisk.Op) {
 	case "move":
 		s.drain(s.leader(s.group))
 	default:
-		s.consumeAll()
+		o := s.newConsumer(s.queue) // A slow one, so that files are emptied bit by bit.
+		o.gets, o.autoAck, o.prefetch, o.workMax = false, false, 1, 100*time.Millisecond
+		o.start()
 	}
 	s.await("the blackout", time.Minute, func() bool { return struck })
 	if s.pass(3 * time.Second); phase != "consume" {

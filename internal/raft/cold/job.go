@@ -8,7 +8,10 @@ import "slices"
 
 const (
 	// jobBytesMax bounds a job's memory, and how long its sync keeps the disk from the log's.
-	jobBytesMax = 4 << 20
+	// Transfers reach it only when their pace allows, and then gain by syncing less often.
+	jobBytesMax = 12 << 20
+	// jobSpillBytesMax is lower, since nothing paces spills.
+	jobSpillBytesMax = 4 << 20
 	// jobFilesMax bounds the files that one job frees.
 	jobFilesMax = 16
 )
@@ -163,7 +166,7 @@ func (s *Space) markStuck(p *pendingSpill) {
 	p.stuck = true
 	s.pending = append(slices.Delete(s.pending, i, i+1), p)
 	s.pauseWork()
-	s.store.onLack(s)
+	s.noteLack()
 }
 
 func (j *job) write() {

@@ -1,7 +1,9 @@
 package cold
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/drover-mq/drover/internal/base/loop"
 )
@@ -30,6 +32,8 @@ type Space struct {
 	branch                  uint64 // of what is staged
 	pending                 []*pendingSpill
 	received                []*received
+	// lackingSince is when Lacking ceased to be empty. Store.Damaged sets it back to zero.
+	lackingSince time.Duration
 
 	// released are kept in the files too, each until the log has synced the record that let it go.
 	released []Set
@@ -298,5 +302,10 @@ func (s *Space) markDamaged(blocks Set, cause error) {
 	if report := s.store.options.OnDamage; report != nil && cause != ErrGone {
 		report(s.name, found, cause)
 	}
+	s.noteLack()
+}
+
+func (s *Space) noteLack() {
+	s.lackingSince = cmp.Or(s.lackingSince, s.store.loop.Now())
 	s.store.onLack(s)
 }

@@ -71,8 +71,6 @@ type Stats struct {
 	Bytes        int64 // stored or staged
 	PendingBytes int64 // of spills that are yet to be written
 	DamagedBytes int64 // found damaged, and not yet repaired
-	// DamagedSpaces counts the spaces that have any of that.
-	DamagedSpaces int
 
 	WrittenBytes, ReadBytes, RepairedBytes uint64
 }
@@ -214,6 +212,19 @@ func (st *Store) reviewFiles(n Name, files Set) {
 	}
 }
 
+// Damaged returns the spaces that have lacked some blocks for a time without a break.
+func (st *Store) Damaged(atLeast time.Duration) (names []Name) {
+	for _, s := range st.spaces {
+		if s.lackingSince != 0 && len(s.Lacking()) == 0 {
+			s.lackingSince = 0
+		}
+		if s.lackingSince != 0 && st.loop.Now()-s.lackingSince >= atLeast {
+			names = append(names, s.name)
+		}
+	}
+	return names
+}
+
 // Empty reports whether no cold file is left on the disk.
 func (st *Store) Empty() bool { return st.swept && len(st.spaces) == 0 }
 
@@ -224,7 +235,6 @@ func (st *Store) Stats() Stats {
 		stats.Bytes += s.Bytes()
 		stats.PendingBytes += s.PendingBytes(Extent{0, AddressMax})
 		stats.DamagedBytes += diskBytes(s.damaged.Len())
-		stats.DamagedSpaces += min(len(s.damaged), 1)
 	}
 	return stats
 }

@@ -22,7 +22,7 @@ const (
 	entriesBytesMax = 256 << 10
 
 	// windowMax is how many pulls may be unanswered, or unsynced.
-	windowMax = 16
+	windowMax = 32
 	// pullPatience is how long an unanswered pull holds its place in the window. A
 	// later answer still counts, so that even a very slow link makes progress.
 	pullPatience = 3 * time.Second

@@ -2,8 +2,11 @@ package core
 
 import (
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/drover-mq/drover/internal/base/disk"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/raft/cold"
 )
@@ -15,12 +18,8 @@ func (c *Core) newColdStore(fs disk.FS) *cold.Store {
 		HasRoom:    c.hasRoom,
 		OnWritten:  c.Log.Spend,
 		OnDamage: func(n cold.Name, blocks cold.Set, cause error) {
-			var queue any
-			if g := c.Raft.Replica(n.Group); g != nil {
-				queue = g.Label()
-			}
 			log.Warn("found damage in a queue's cold files; fetching it from other copies",
-				"queue", queue, "group", n.Group, "from", blocks[0].From, "bytes", blocks.Len(), "cause", cause)
+				"queue", c.queueName(n.Group), "from", blocks[0].From, "bytes", blocks.Len(), "cause", cause)
 			c.Disk.Fault(cause)
 		},
 		OnWriteError: func(cause error) {
@@ -29,6 +28,25 @@ func (c *Core) newColdStore(fs disk.FS) *cold.Store {
 			}
 		},
 	})
+}
+
+func (c *Core) queueName(g ident.Group) string {
+	if r := c.Raft.Replica(g); r != nil {
+		return fmt.Sprintf("queue %q in vhost %q", r.Label().Name, r.Label().VHost)
+	}
+	return fmt.Sprint("group ", g)
+}
+
+func (c *Core) warnOfColdDamage() {
+	const subject, warnAfter = "cold files", 5 * time.Second
+	damaged := c.Cold.Damaged(warnAfter)
+	if len(damaged) == 0 {
+		c.Health.Clear(health.DamageUnrepaired, subject)
+		return
+	}
+	c.Health.Raise(health.DamageUnrepaired, subject, fmt.Sprintf(
+		"the cold files of %d copies are damaged and no member in reach has made that good, so consumers will wait there; the first is of %s",
+		len(damaged), c.queueName(damaged[0].Group)))
 }
 
 func (c *Core) hasRoom(bytes int64) bool { return c.Log.Room().Allows(bytes) }

@@ -417,3 +417,18 @@ func TestANodeWithAFullDiskCanBeDrained(t *testing.T) {
 		r.expectAll(r.nodes[0], q, bodies)
 	})
 }
+
+func TestColdDamageOnEveryCopyIsReportedAndSkipsNothing(t *testing.T) {
+	r := newRig(t, 1, 3)
+	bodies := numbered(strings.Repeat("long ", 400), 100)
+	q := r.backlog(bodies)
+	for _, n := range r.nodes {
+		r.harm(n, memdisk.FlippedBit, " 50>")
+	}
+	c := r.client(r.nodes[0], q)
+	c.consume()
+	r.await("the warning", func() bool { return r.warns(health.DamageUnrepaired) })
+	if len(c.bodies) > 50 {
+		t.Errorf("%d messages were delivered", len(c.bodies))
+	}
+}

@@ -25,12 +25,13 @@ func (c *Core) reviewStorage() {
 	if !reflect.DeepEqual(s, c.storage) {
 		c.storage = s
 	}
+	c.warnOfColdDamage()
 	c.Health.Set(health.DiskFailing, failing, "the disk is failing, so the node hands over its leaders; drain it. The last fault: %v", lastFault)
 	c.Health.Set(health.SetAsideFiles, s.SetAsideTotal > 0, "keeps files that may be the only copy of some messages; see `drover set-aside list`")
 }
 
 // DamagedCopies counts the copies that are being repaired.
-func (c *Core) DamagedCopies() int { return c.Repair.Damaged() + c.Cold.Stats().DamagedSpaces }
+func (c *Core) DamagedCopies() int { return c.Repair.Damaged() + len(c.Cold.Damaged(0)) }
 
 // damageFound may be called before the node has started. The repair then looks at every replica.
 func (c *Core) damageFound(g ident.Group) {

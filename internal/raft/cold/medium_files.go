@@ -1,0 +1,5 @@
+//go:build !pebble
+
+package cold
+
+func newMedium(f *files) medium { return f }

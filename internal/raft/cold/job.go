@@ -173,9 +173,9 @@ func (j *job) write() {
 	st, name := j.space.store, j.space.name
 	var freeErr, writeErr error
 	st.loop.Go(func() {
-		freeErr = st.medium.free(name, j.tidy, j.keep)
+		freeErr = st.files.free(name, j.tidy, j.keep)
 		if len(j.chunks) > 0 {
-			writeErr = st.medium.write(name, j.chunks)
+			writeErr = st.files.write(name, j.chunks)
 		}
 	}, func() { j.finish(freeErr, writeErr) })
 }

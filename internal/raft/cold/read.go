@@ -58,7 +58,7 @@ func (s *Space) readFrom(o origin, e Extent, done func(data []byte, err error)) 
 	}
 	e.To = min(e.To, run.To)
 	var r reading
-	st.loop.Go(func() { r = st.medium.read(s.name, e, o) }, func() {
+	st.loop.Go(func() { r = st.files.read(s.name, e, o) }, func() {
 		st.stats.ReadBytes += uint64(diskBytes(e.Blocks().Len()))
 		if len(s.damaged) > 0 { // An error can pass.
 			s.damaged = s.damaged.Minus(Set{e.Blocks()}.Minus(r.damaged))

@@ -80,7 +80,6 @@ type Store struct {
 	loop    loop.Loop
 	log     Log
 	files   *files
-	medium  medium
 	options Options
 	stats   Stats
 
@@ -100,7 +99,6 @@ type Store struct {
 // New returns the store on a disk. It reads no file.
 func New(fs disk.FS, l loop.Loop, log Log, o Options) *Store {
 	st := &Store{loop: l, log: log, options: o, files: newFiles(fs, o.FileBlocks), onLack: func(*Space) {}}
-	st.medium = newMedium(st.files)
 	r := wire.NewReader(log.Get(stagingKey))
 	for r.Len() > 0 {
 		n, branch, staged := Name{ident.Group(r.Uint()), ident.Replica(r.Uint())}, r.Uint(), readSet(r)
@@ -182,7 +180,7 @@ func (st *Store) Sweep() {
 	}
 	var found map[Name]Set
 	var err error
-	st.loop.Go(func() { found, err = st.medium.list() }, func() {
+	st.loop.Go(func() { found, err = st.files.list() }, func() {
 		if err != nil {
 			st.writeFailed(err)
 			st.loop.After(retryAfter, st.Sweep)

@@ -1,5 +1,0 @@
-//go:build !pebble
-
-package cold
-
-func newMedium(f *files) medium { return f }

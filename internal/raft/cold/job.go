@@ -109,7 +109,7 @@ func (j *job) chooseSpills() {
 	hasRoom := st.options.HasRoom
 	for _, p := range s.pending {
 		size := diskBytes(p.blocks.Len())
-		if j.spillBytes >= jobBytesMax || hasRoom != nil && !hasRoom(st.spillingBytes+size) {
+		if j.spillBytes >= jobSpillBytesMax || hasRoom != nil && !hasRoom(st.spillingBytes+size) {
 			break
 		}
 		j.spills = append(j.spills, p)

@@ -78,7 +78,7 @@ func (c Rewind) apply(s *State) (Result, *Error) {
 		q.Generation, q.Revision = c.EraStart, c.EraStart
 		s.putQueue(q)
 	}
-	s.forgetSuspensions()
+	s.rewindRegistrations()
 	if survivor, recovered := s.Node(c.Survivor); recovered {
 		s.note(c.By, "recover the metadata from one copy", []string{survivor.Name})
 	}

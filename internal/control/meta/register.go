@@ -27,10 +27,11 @@ func (c Register) apply(s *State) (Result, *Error) {
 	return Result{Changed: changed, Registration: &current, NextGroup: s.NextGroup}, nil
 }
 
-// forgetSuspensions follows a Rewind, whose lost entries may have lifted any of them.
-func (s *State) forgetSuspensions() {
+// rewindRegistrations follows a Rewind, whose lost entries may have registered later
+// runs, and lifted any suspension.
+func (s *State) rewindRegistrations() {
 	for n, r := range s.registrations {
-		r.Suspensions = nil
+		r.Suspensions, r.Rewound = nil, true
 		s.registrations[n] = r
 	}
 }

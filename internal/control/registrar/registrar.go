@@ -21,6 +21,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
 )
@@ -29,8 +30,8 @@ import (
 type Feed interface {
 	Cluster() *meta.Cluster
 	OnCluster(func(*meta.Cluster))
-	Synced() bool
 	Connected() bool
+	HighestTerm() uint64
 	Do(meta.Command, func(meta.Result, error))
 }
 
@@ -71,6 +72,8 @@ type Registrar struct {
 	suspended map[ident.Node]uint64
 	// recorded says that the metadata is known to have exactly those.
 	recorded bool
+	// era is the metadata's. A new one has rewound the record.
+	era uint64
 
 	Waits *Waits
 }
@@ -111,6 +114,9 @@ func (r *Registrar) review() {
 	if !r.judged {
 		r.judge()
 		return
+	}
+	if era := member.Era(r.feed.HighestTerm()); era != r.era {
+		r.era, r.recorded = era, false
 	}
 	wanted := r.wanted()
 	if !r.recorded || !slices.Equal(wanted, slices.Sorted(maps.Keys(r.suspended))) {

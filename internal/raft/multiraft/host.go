@@ -166,6 +166,17 @@ func (h *Host) Start() error {
 	return nil
 }
 
+// Stop writes what an orderly stop should leave on the disk. Commit indexes otherwise wait
+// for the next entry, and a copy can defend only those entries that it knows to be committed.
+func (h *Host) Stop() {
+	h.evidence.Save()
+	for _, r := range h.sorted {
+		if !r.halted && r.hard.Commit > r.stream.HardState().Commit {
+			r.stream.Append(r.hard, nil)
+		}
+	}
+}
+
 // Replica returns this node's copy of a group, or nil.
 func (h *Host) Replica(id ident.Group) *Replica { return h.groups[id] }
 

@@ -31,6 +31,13 @@ func (h *Host) convert(stateBytes int, work, done func()) {
 // Label says what a group is, so that a copy can be named without metadata.
 type Label struct{ VHost, Name string }
 
+func (l Label) String() string {
+	if l == (Label{}) {
+		return "the metadata"
+	}
+	return fmt.Sprintf("%s in vhost %s", l.Name, l.VHost)
+}
+
 // image is what a checkpoint or a snapshot holds.
 type image struct {
 	label         Label

@@ -54,6 +54,9 @@ type Registration struct {
 	// Seq orders the registrations of one run.
 	Seq         uint64
 	Suspensions []Suspension
+	// Rewound says that the metadata has since gone on at the risk of loss, and so may
+	// have forgotten a later run.
+	Rewound bool
 }
 
 // Suspension says that, from a position in its log on, a run exchanges nothing with
@@ -95,7 +98,8 @@ type History interface {
 func judgeQueues(h History, registered Registration, judged ident.Boot) Doubt {
 	forgotRun := registered.Boot != 0 && !h.Holds(registered.Boot, 0)
 	lost := forgotRun || h.LostAt() > judged
-	if !lost && h.WholeSince(registered.Boot) {
+	restsOnRecord := registered.Rewound && h.UnmarkedAt() > registered.Boot
+	if !lost && !restsOnRecord && h.WholeSince(registered.Boot) {
 		return Doubt{}
 	}
 	d := Doubt{Trust: Doubted}

@@ -156,7 +156,7 @@ func (c *Core) synced() {
 // Close notes an orderly stop, and closes the disk. The loop must have stopped.
 func (c *Core) Close() error {
 	if c.Registrar != nil {
-		c.Raft.Evidence().Save()
+		c.Raft.Stop()
 		c.Mesh.Identity().EndRun()
 	}
 	return c.Log.Close()

@@ -234,3 +234,53 @@ func TestALeaderWithoutAMajorityStepsDown(t *testing.T) {
 		s.await("the other three elect a leader", 3*time.Second, func() bool { return slices.Contains(others, s.leader(ident.MetaGroup)) })
 	})
 }
+
+// The restarted node is up, but its copy waits, so the leader's is the only one that counts.
+func TestSafeToStopDoesNotCountACopyThatWaits(t *testing.T) {
+	stage(t, 4, 9, 9, func(s scene) {
+		leader, followers := s.copies()
+		s.cutPower(followers[0])
+		s.cutPower(followers[1])
+		s.start(followers[0])
+		s.pass(10 * time.Second)
+		var verdict *meta.StopVerdict
+		leader.loop.Post(func() {
+			leader.Feed.SafeToStop(named(leader), func(v *meta.StopVerdict, err error) { verdict = v; s.must(err) })
+		})
+		s.await("a verdict", 5*time.Second, func() bool { return verdict != nil })
+		s.expect(!verdict.Safe, "it is safe to stop %s", leader.name)
+		blocked := s.status().Blocked
+		s.expect(len(blocked) == 1 && slices.Contains(blocked[0].Nodes, followers[1].name), "status has %+v", blocked)
+	})
+}
+
+// All three were stopped in order, and two restored from those cold backups. The metadata
+// goes back with them, so its record of their runs proves nothing.
+func TestProceedingAfterColdBackupsKeepsWhatTheThirdNodeHad(t *testing.T) {
+	stage(t, 4, 3, 3, func(s scene) {
+		intact, restored := s.copies()
+		stopAll := func() {
+			for _, n := range s.nodes {
+				stops["stopped and rebooted"](s.cluster, n)
+			}
+		}
+		stopAll()
+		backups := []snapshot{s.snapshotOf(restored[0]), s.snapshotOf(restored[1])}
+		s.startAll(nil)
+		s.expectService(backWithin)
+		stopAll()
+		s.forgive(func(int) bool { return true })
+		s.groups[ident.MetaGroup].forked = true
+		for _, backup := range backups {
+			s.restore(backup)
+		}
+		s.pass(time.Second)
+		s.startAll(intact)
+		s.pass(5 * time.Second)
+		s.proceedWithout(restored[0], intact)
+		s.expectService(backWithin)
+		s.start(intact)
+		s.await("its copy of the queue is set aside", time.Minute, func() bool { return len(wal.ListAside(intact.disk)) >= 2 })
+		panic(errAborted) // The judges cannot follow a metadata that has been rewritten.
+	})
+}

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"log/slog"
+	"os"
+	"testing"
+
+	"github.com/drover-mq/drover/internal/net/peer"
+)
+
+func sharedMemory(t *testing.T) string {
+	dir, err := os.MkdirTemp("/dev/shm", "drover-test-")
+	if err != nil {
+		t.Skip("no shared memory:", err)
+	}
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	return dir
+}
+
+func openMarks(t *testing.T, dir string) *markFile {
+	return openMarkDir(dir, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+}
+
+func TestAMarkOutlivesItsProcess(t *testing.T) {
+	dir, want := sharedMemory(t), peer.LocalMark{Boot: 5, Position: 9}
+	first := openMarks(t, dir)
+	first.Store(7, peer.LocalMark{Starting: 5})
+	first.Store(7, want)
+	first.close()
+	if got, found := openMarks(t, dir).Load(7); !found || got != want {
+		t.Errorf("found %+v", got)
+	}
+}
+
+func TestAMarkThatCannotBeKeptUpIsRemoved(t *testing.T) {
+	m := openMarks(t, sharedMemory(t))
+	m.Store(7, peer.LocalMark{Boot: 5, Position: 9})
+	m.close()
+	m.Store(7, peer.LocalMark{Boot: 5, Position: 10})
+	if got, found := m.Load(7); found {
+		t.Errorf("%+v would pass an old disk", got)
+	}
+}
+
+func TestMarksAreNotKeptWhereOthersCanWrite(t *testing.T) {
+	dir := sharedMemory(t)
+	if err := os.Chmod(dir, 0o777); err != nil {
+		t.Fatal(err)
+	}
+	if openMarks(t, dir) != nil {
+		t.Error("it trusts the directory")
+	}
+}

@@ -25,6 +25,8 @@ type Doubts struct {
 	// and gapGroup the first queue that was declared after that run had begun.
 	gapRun   ident.Boot
 	gapGroup ident.Group
+	// lostGroup is gapGroup as of the latest run that found them Lost.
+	lostGroup ident.Group
 }
 
 // Of returns the doubt on a group's replica, whether or not that exists yet.
@@ -63,6 +65,9 @@ func (d *Doubts) JudgeQueues(h History, registered Registration, nextGroup ident
 	if doubt.Trust != Sound {
 		d.gapRun, d.gapGroup = h.Boot(), nextGroup
 	}
+	if doubt.Trust == Lost {
+		d.lostGroup = nextGroup
+	}
 	return doubt
 }
 
@@ -93,7 +98,7 @@ func (d *Doubts) OnCreation(h History, g ident.Group, addedIn ident.Boot) Doubt 
 	switch {
 	case gapRun == 0 || addedLater || declaredLater:
 		return Doubt{}
-	case h.LostAt() > addedIn:
+	case h.LostAt() > addedIn && (g == ident.MetaGroup || g < d.lostGroup):
 		return Doubt{Trust: Lost}
 	}
 	return Doubt{Trust: Doubted}
@@ -102,7 +107,7 @@ func (d *Doubts) OnCreation(h History, g ident.Group, addedIn ident.Boot) Doubt 
 // Encode returns the record. Equal records give equal bytes.
 func (d *Doubts) Encode() []byte {
 	b := wire.Uint(wire.Uint(nil, d.queuesJudged), d.metadataJudged)
-	b = wire.Uint(wire.Uint(b, d.gapRun), d.gapGroup)
+	b = wire.Uint(wire.Uint(wire.Uint(b, d.gapRun), d.gapGroup), d.lostGroup)
 	// After a power cut thousands of replicas have the same doubt, so it is written once.
 	var previous Doubt
 	for _, g := range slices.Sorted(maps.Keys(d.byGroup)) {
@@ -129,7 +134,7 @@ func DecodeDoubts(b []byte) (*Doubts, error) {
 	}
 	in := wire.NewReader(b)
 	d.queuesJudged, d.metadataJudged = ident.Boot(in.Uint()), ident.Boot(in.Uint())
-	d.gapRun, d.gapGroup = ident.Boot(in.Uint()), ident.Group(in.Uint())
+	d.gapRun, d.gapGroup, d.lostGroup = ident.Boot(in.Uint()), ident.Group(in.Uint()), ident.Group(in.Uint())
 	var doubt Doubt
 	for in.Len() > 0 {
 		g, same := ident.Group(in.Uint()), in.Bool()

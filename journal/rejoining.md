@@ -65,6 +65,10 @@ It still supposes that at most one disk has gone back *unnoticed*. The simulator
 the metadata. No rule can help that and also start a stopped cluster with one voter missing. To the four that answer, "all five stopped" looks the same
 as "all five stopped, three ran again, and two of those were put back". We kept the start, and count those three as a majority that has failed.
 
+At first we allowed that to every group of five, and kept the simulator away from the case. An independent check called that a shield, and lost 20 of 20
+confirmed messages of a queue with five copies to prove it. It was right: a queue's copies have registered runs to show an orderly stop, so they never needed
+the rule. Now the metadata is the only group of five that has it, and [guarantees.md](../docs/guarantees.md#what-can-still-be-lost) lists it as a choice.
+
 ## What we got wrong on the way
 
 - **"The leader has whatever was committed."** etcd's library commits on two followers while the leader's own write is unsynced. We saw that for

@@ -155,12 +155,10 @@ func (c *cluster) restorable(s snapshot) bool {
 	if s.of == nil || s.of.node.identity != s.of || !c.expendable(s.of.node) {
 		return false
 	}
-	// Two disks that go back unnoticed, and a third copy that is away, are a majority of five.
-	return !slices.ContainsFunc(c.metadata.Records(), func(q *meta.Queue) bool {
-		_, holders := c.membership(q)
-		alsoRestored := func(id ident.Node) bool { return id != s.of.id && c.disks[id].failed && c.disks[id].restored }
-		return slices.Contains(holders, s.of.id) && slices.ContainsFunc(holders, alsoRestored)
-	})
+	// The metadata goes on with four voters of five, so its promise excludes two that go back unnoticed.
+	_, holders := c.membership(c.metadata.Records()[0])
+	alsoRestored := func(id ident.Node) bool { return id != s.of.id && c.disks[id].failed && c.disks[id].restored }
+	return !slices.Contains(holders, s.of.id) || !slices.ContainsFunc(holders, alsoRestored)
 }
 
 // restore gives a halted node its snapshot.

@@ -147,7 +147,7 @@ func (w world) rejoin(patient bool, waived []ident.Node) (r rejoined) {
 	for _, n := range waived {
 		r.Waive(n)
 	}
-	view := View{Own: w.Answer, Replaced: w.those(replaced).has, Patient: patient}
+	view := View{Own: w.Answer, Replaced: w.those(replaced).has, Metadata: true, Patient: patient}
 	view.Own.Term = 1
 	for range 4 { // the first questions, their repetition, a fence and an era
 		if r.term = r.Advance(view); r.term != 0 {

@@ -41,6 +41,8 @@ type Waits struct {
 
 	// succeeded are the disks at whose address another now answers, under the same name.
 	succeeded map[ident.Node]bool
+	// strangers are awaited nodes that joined after this node's last news of the cluster.
+	strangers []meta.Node
 	// These are zero while nothing waits.
 	warning      string
 	waitingSince time.Duration
@@ -60,6 +62,9 @@ type message struct {
 	Reply  *reply   `cbor:"4,keyasint,omitempty"`
 	// Unjoined, with Name, says that the sender has never heard from the cluster.
 	Unjoined bool `cbor:"5,keyasint,omitempty"`
+	// Stranger asks about a node that the sender has no record of. Record is the answer.
+	Stranger ident.Node `cbor:"6,keyasint,omitempty"`
+	Record   *meta.Node `cbor:"7,keyasint,omitempty"`
 }
 
 func newWaits(l loop.Loop, mesh *peer.Mesh, evidence *multiraft.Evidence, feed Feed, store Store, o Options) *Waits {
@@ -97,6 +102,8 @@ func (w *Waits) review() {
 		switch addr := w.mesh.AddrOf(n); {
 		case addr == w.mesh.Addr(): // A frame to this node's own address would be dropped.
 			w.identified(w.mesh.Self(), w.opts.Name)
+		case w.recordOf(n) == nil:
+			w.askAboutStranger(n)
 		case addr != "" && (waits[n].Silent || !w.mesh.Heard(n)):
 			w.mesh.SendAddr(addr, peer.Registrar, meta.Encode(message{Who: true}))
 		}
@@ -106,6 +113,31 @@ func (w *Waits) review() {
 	w.opts.Health.Set(health.CopiesDiverged, diverged > 0, "copies that were stopped because their history is not their queue's: %d", diverged)
 	w.askAboutMetadata()
 	w.submitNotes()
+}
+
+// records are those of all the nodes that this one knows of.
+func (w *Waits) records() []meta.Node {
+	if c := w.feed.Cluster(); c != nil {
+		return slices.Concat(c.Nodes, w.strangers)
+	}
+	return nil
+}
+
+func (w *Waits) recordOf(n ident.Node) *meta.Node {
+	for _, r := range w.records() {
+		if r.ID == n {
+			return &r
+		}
+	}
+	return nil
+}
+
+func (w *Waits) askAboutStranger(n ident.Node) {
+	if c := w.feed.Cluster(); c != nil {
+		for _, voter := range c.Voters {
+			w.mesh.Send(voter, peer.Registrar, meta.Encode(message{Stranger: n}))
+		}
+	}
 }
 
 // warn raises the warning, and logs each change of whom it names.
@@ -150,8 +182,8 @@ func (w *Waits) describe(subject string, waits map[ident.Node]Wait) string {
 }
 
 func (w *Waits) nameOf(n ident.Node) string {
-	if c := w.feed.Cluster(); c != nil {
-		return c.NodeName(n)
+	if r := w.recordOf(n); r != nil {
+		return r.Name
 	}
 	return n.String()
 }
@@ -195,6 +227,11 @@ func (w *Waits) receive(from ident.Node, data []byte) {
 		if m.Unjoined {
 			w.evidence.SetReplaced(from, true) // It holds nothing, and cannot be asked. News of the cluster undoes this.
 		}
+	case m.Stranger != 0:
+		w.mesh.Send(from, peer.Registrar, meta.Encode(message{Record: w.recordOf(m.Stranger)}))
+	case m.Record != nil && w.feed.Cluster() != nil && w.recordOf(m.Record.ID) == nil:
+		w.strangers = append(w.strangers, *m.Record)
+		w.mesh.Learn(m.Record.ID, m.Record.Addr)
 	case m.Survey != nil:
 		w.answer(from, m.Survey)
 	case m.Reply != nil:
@@ -205,11 +242,7 @@ func (w *Waits) receive(from ident.Node, data []byte) {
 // identified takes a disk's word of its name. A member that had that name and that
 // address is not coming back: its machine runs on another disk now.
 func (w *Waits) identified(disk ident.Node, name string) {
-	c := w.feed.Cluster()
-	if c == nil {
-		return
-	}
-	for _, n := range c.Nodes {
+	for _, n := range w.records() {
 		if n.ID != disk && n.Name == name && w.mesh.AddrOf(n.ID) == w.mesh.AddrOf(disk) {
 			w.succeeded[n.ID] = true
 			w.evidence.SetReplaced(n.ID, true)

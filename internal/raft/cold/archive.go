@@ -13,7 +13,7 @@ import (
 )
 
 // orphansRetryAfter is long, since each try may leave a directory behind.
-const orphansRetryAfter = time.Minute
+const orphansRetryAfter = 10 * time.Second
 
 // SetAside gives the space's files a second name, inside a directory that the log has
 // set aside. They take no more room, and outlive Erase. The replica must have stopped.

@@ -47,6 +47,11 @@ func (l *Log) reportFault(err error) {
 	}
 }
 
+// Evacuating reports whether sound records are still to be copied out of a damaged file.
+func (l *Log) Evacuating() bool {
+	return slices.ContainsFunc(l.segments, func(s *segment) bool { return s.suspect && !s.evacuated })
+}
+
 // distrust has a segment evacuated. It reports the cause if it is the segment's first.
 func (l *Log) distrust(s *segment, cause error) {
 	if s.suspect {

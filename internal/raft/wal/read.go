@@ -42,7 +42,7 @@ func (w *wanted) readAlone() {
 		return
 	}
 	raw := make([]byte, w.at.size)
-	w.fault = w.segment.read(raw, int(w.at.offset))
+	w.fault = insistOnRead(w.segment.read, raw, int(w.at.offset))
 	if w.fault == nil && !recordIntact(raw) {
 		w.fault = w.damage()
 	}

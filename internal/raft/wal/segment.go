@@ -116,6 +116,11 @@ func insist[A, R any](call func(A) (R, error), argument A) (result R, err error)
 	return result, err
 }
 
+func insistOnRead(read func(buffer []byte, offset int) error, buffer []byte, offset int) error {
+	_, err := insist(func(offset int) (any, error) { return nil, read(buffer, offset) }, offset)
+	return err
+}
+
 func sizeOf(f disk.File) (int64, error) { return insist(disk.File.Size, f) }
 
 // readAround fills a buffer from the start of a file, with zeros for the blocks
@@ -128,8 +133,7 @@ func readAround(buffer []byte, read func(buffer []byte, offset int) error) error
 	for offset := 0; offset < len(buffer); offset += blockBytes {
 		block := buffer[offset:min(offset+blockBytes, len(buffer))]
 		clear(block)
-		// What it does not deliver stays zero, and fails its checksum.
-		_, _ = insist(func(offset int) (any, error) { return nil, read(block, offset) }, offset)
+		_ = insistOnRead(read, block, offset) // What it does not deliver stays zero, and fails its checksum.
 	}
 	return err
 }

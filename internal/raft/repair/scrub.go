@@ -13,8 +13,8 @@ const (
 	// DefaultScrubRate is in bytes a second. It covers a terabyte in a day and a half.
 	DefaultScrubRate = 8 << 20
 	scrubStepBytes   = 256 << 10
-	// After a pass the scrub rests for restFactor times as long as that took, within these
-	// bounds. So a small node is checked often, and no node pays much for it.
+	// After a pass the scrub rests for restFactor times as long as its bytes take at the
+	// rate, within these bounds. So a small node is checked often, and no node pays much for it.
 	restFactor = 5
 	restMin    = 20 * time.Second
 	restMax    = 24 * time.Hour
@@ -34,7 +34,8 @@ type Scrubber struct {
 	bytesPerSecond int64
 	verifiers      []Verifier
 
-	current int // of verifiers
+	current int           // of verifiers
+	paced   time.Duration // what the bytes of the present pass take at the rate
 	// beganAt is of the present pass, and coveredFrom of the last that this run has finished.
 	beganAt, coveredFrom time.Duration
 	bytes                uint64
@@ -53,24 +54,27 @@ func NewScrubber(l loop.Loop, log *wal.Log, bytesPerSecond int64, others ...Veri
 // rest varies by half, so that nodes which start together do not scrub together.
 func (s *Scrubber) rest(d time.Duration) {
 	s.loop.After(d+time.Duration(s.loop.Rand().Int64N(int64(d/2))), func() {
-		s.current, s.beganAt = 0, s.loop.Now()
+		s.current, s.paced, s.beganAt = 0, 0, s.loop.Now()
 		s.step()
 	})
 }
 
 func (s *Scrubber) step() {
+	askedAt := s.loop.Now()
 	s.verifiers[s.current](scrubStepBytes, func(bytes int, finished bool) {
 		s.bytes += uint64(bytes)
+		allowed := time.Duration(bytes) * time.Second / time.Duration(s.bytesPerSecond)
+		s.paced += allowed
 		if finished {
 			s.current++
 		}
 		if s.current < len(s.verifiers) {
-			s.loop.After(time.Duration(bytes)*time.Second/time.Duration(s.bytesPerSecond), s.step)
+			s.loop.After(max(0, askedAt+allowed-s.loop.Now()), s.step)
 			return
 		}
 		s.coveredFrom = s.beganAt
 		s.log.Put(scrubbedKey, wire.Int(nil, s.loop.Wall().Unix()))
-		s.rest(min(max(restFactor*(s.loop.Now()-s.beganAt), restMin), restMax))
+		s.rest(min(max(restFactor*s.paced, restMin), restMax))
 	})
 }
 

@@ -28,25 +28,33 @@ func (r *run) changeMachine(n *node) {
 	}
 }
 
-// fallBack copies a node's disk to a new machine, runs it there, and then goes back to the old machine and
-// the old disk. Those agree with each other, and the nodes that were away meanwhile know no better.
+// fallBack copies a node's disk to a new machine, runs it there, and then goes back to the old machine and the old
+// disk, which agree with each other. Some nodes die just as the new machine starts, and so may know no better.
 func fallBack(r *run) {
-	l, n, f := r.cast(trapQueue)
-	rest := r.others(l, n, f)
-	away := append(rest[:len(rest)/2:len(rest)/2], f)
-	r.stop(away...)
-	r.stop(n)
-	restore := runningCopy(r, n)
-	r.changeMachine(n)
-	r.launch(n)
-	r.expect(ruleAvailable, "queues that do not confirm on the new machine", 0, len(r.awaitConfirms(n, []string{trapQueue}, hangLimit)), "")
-	r.confirm(l, 20)
-	r.stop(r.working()...)
-	restore()
-	r.changeMachine(n)
-	r.boot(300*time.Millisecond, append(away, n)...)
-	r.pester(ruleStale, trapQueue, 9*time.Second)
-	r.heal()
+	for range 12 {
+		l, n, f := r.cast(trapQueue)
+		rest := r.others(l, n, f)
+		unaware := append(rest[:len(rest)/2], f)
+		r.stop(n)
+		restore := runningCopy(r, n)
+		r.changeMachine(n)
+		r.net.slow(20 * time.Millisecond)
+		r.launch(n)
+		r.dawdle(500 * time.Millisecond)
+		r.kill(unaware...)
+		r.net.slow(0)
+		// If they died before they answered the new machine, it rightly waits for them.
+		trapped := len(r.awaitConfirms(l, []string{trapQueue}, 3*time.Second)) == 0
+		r.say("the trap is set: %t", trapped)
+		r.kill(r.working()...)
+		restore()
+		r.changeMachine(n)
+		r.boot(time.Millisecond, append(unaware, n)...)
+		if trapped {
+			r.pester(ruleStale, trapQueue, 6*time.Second)
+		}
+		r.heal()
+	}
 }
 
 // A wheel draws one fault after another, and never waits for the cluster to recover.

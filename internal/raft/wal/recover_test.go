@@ -150,8 +150,13 @@ func FuzzRecover(f *testing.F) {
 			must(s.Entries(s.FirstIndex(), s.LastIndex()+1, 1<<20))
 			s.Append(raftpb.HardState{}, nil)
 		}
-		l.Expunge(func() {})
+		expunged := false
+		l.Expunge(func() { expunged = true })
 		r.settle()
+		awaitsRepair := slices.ContainsFunc(l.Streams(), func(s *Stream) bool { return len(s.Damaged()) > 0 })
+		if !expunged && !awaitsRepair {
+			t.Fatal("the log is never expunged, although no damaged entry keeps a file")
+		}
 		r.checkAccounts()
 		r.powerCycle()
 	})

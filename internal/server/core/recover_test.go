@@ -255,7 +255,7 @@ func TestARecoveryThatIsOvertakenByEventsChangesNothing(t *testing.T) {
 			r.RunFor(8 * time.Second)
 			p := r.assess(via, q.Group, copies)
 			for _, n := range lost {
-				n.flags = func(c *Config) { c.TrustDisk = true } // Otherwise they would wait for the paused survivor.
+				n.flags = func(c *Config) { c.TrustDisk = paused } // Otherwise they would wait for the paused survivor.
 			}
 
 			var err error

@@ -13,6 +13,7 @@ import (
 // failReads has some or all of one node's reads fail. It may start like that, too.
 func (r *run) failReads(context.Context) error {
 	n := r.victims("fail reads on", 1)[0]
+	r.corrupted = true
 	r.undo = append(r.undo, func() error { return n.Inject(cluster.Faults{}) })
 	restart := r.random.IntN(2) == 0
 	oneIn := 1 << r.random.IntN(4)
@@ -37,7 +38,7 @@ func (r *run) harm(context.Context) error {
 // rotEverywhere flips a bit on every node, and restarts them all. The chance that two
 // bits are in copies of one entry is slight, so every message keeps a sound copy.
 func (r *run) rotEverywhere(context.Context) (err error) {
-	r.kill(r.Nodes())
+	err = r.kill(r.Nodes())
 	for _, n := range r.Nodes() {
 		err = errors.Join(err, r.inflict(n, cluster.FlippedBit))
 	}
@@ -45,6 +46,7 @@ func (r *run) rotEverywhere(context.Context) (err error) {
 }
 
 func (r *run) inflict(n *cluster.Node, h cluster.Harm) error {
+	r.corrupted = true
 	name, err := n.Inflict(h, r.random)
 	r.Notef("%s in %s of %s", h, name, n.Name)
 	return err

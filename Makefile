@@ -5,7 +5,7 @@ SEEDS ?= 0:10000
 RUNS ?= 20
 FUZZTIME ?= 20s
 
-.PHONY: build faults demo test race interop lint sim chaos soak model planted fuzz clean
+.PHONY: build faults demo test race interop lint sim chaos blackbox soak model planted fuzz clean
 
 build: ## bin/drover and bin/drover-lab, both static
 	$(BUILD) -o bin/ ./cmd/...
@@ -44,6 +44,9 @@ chaos: build faults ## faults and hostile clients on real processes, from SEED o
 	bin/drover-lab chaos --seed 4058 # once failed
 	bin/drover-lab abuse # every attack that once worked, at full size
 	bin/drover-lab abuse --seed $(or $(SEED),1) --runs $(RUNS)
+
+blackbox: build faults ## the independent check's scenes for past failures, restarts, waits and old disks
+	for set in regressions restarts waits rollbacks; do $(GO) run ./test/blackbox --set $$set --parallel 8 --seed $(or $(SEED),1) || exit 1; done
 
 soak: build faults ## two hours, half of it without restarts
 	bin/drover-lab chaos --soak --duration 1h --seed $(or $(SEED),1) $(SOAK)

@@ -14,8 +14,35 @@ var rollbackScenes = []scene{
 	{"roulette-4", roulette, setting{founders: 4}},
 	{"roulette-5", roulette, setting{founders: 5}},
 	{"roulette-7", roulette, setting{}},
+	{"there-and-back", thereAndBack, setting{founders: 3, defaults: true, unloaded: true}},
 	{"fall-back-3", fallBack, setting{founders: 3, defaults: true, unloaded: true}},
 	{"fall-back-5", fallBack, setting{founders: 5, defaults: true, unloaded: true}},
+}
+
+// thereAndBack puts back a disk from before some queues were declared, and then, at ever later
+// moments of their repair, the disk that has them. The runbook advises just that after a mistaken restore.
+func thereAndBack(r *run) {
+	n := r.working()[0]
+	for round := range 8 {
+		older := r.snapshotDisk(n)
+		r.declareMore(fmt.Sprint("late", round, "-"), 8, 5)
+		r.settle()
+		r.kill(n)
+		current := n.dir + ".current"
+		must(os.Rename(n.dir, current))
+		older()
+		r.net.slow(20 * time.Millisecond)
+		r.launch(n)
+		r.sleep(time.Duration(round) * 250 * time.Millisecond)
+		r.dawdle(250 * time.Millisecond)
+		r.crash(n)
+		r.net.slow(0)
+		r.say("put back the current disk of %s", n)
+		must(os.RemoveAll(n.dir))
+		must(os.Rename(current, n.dir))
+		r.heal()
+		r.settle()
+	}
 }
 
 // changeMachine moves a stopped node between two machines. Each keeps its own memory.

@@ -33,8 +33,8 @@ func thereAndBack(r *run) {
 		older()
 		r.net.slow(20 * time.Millisecond)
 		r.launch(n)
-		r.sleep(time.Duration(round) * 250 * time.Millisecond)
-		r.dawdle(250 * time.Millisecond)
+		r.awaitLearner(r.others(n)[0])
+		r.dawdle(time.Duration(1+round) * 40 * time.Millisecond)
 		r.crash(n)
 		r.net.slow(0)
 		r.say("put back the current disk of %s", n)
@@ -43,6 +43,18 @@ func thereAndBack(r *run) {
 		r.heal()
 		r.settle()
 	}
+}
+
+// awaitLearner waits, for a while, until a node says that some queue has a learner.
+func (r *run) awaitLearner(asked *node) {
+	for end := time.Now().Add(promptLimit); time.Now().Before(end); r.sleep(5 * time.Millisecond) {
+		var listed struct{ Queues []Placement }
+		err := asked.get("/v1/queues", &listed)
+		if err == nil && slices.ContainsFunc(listed.Queues, func(q Placement) bool { return len(q.Learners) > 0 }) {
+			return
+		}
+	}
+	r.say("no learner was added")
 }
 
 // changeMachine moves a stopped node between two machines. Each keeps its own memory.

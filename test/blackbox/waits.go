@@ -130,6 +130,10 @@ func (r *run) proceedWithout(silent, asked *node) {
 	r.maySetAside = true
 	code, out = r.cli(time.Minute, "proceed-without", silent.name, "--accept-risk", "--url", asked.url())
 	r.expect(ruleWait, "exit code of proceed-without", 0, code, out)
+}
+
+// expectProceeded requires every queue to work without the silent node, and the audit to say who decided so.
+func (r *run) expectProceeded(silent, asked *node) {
 	r.expectService(asked, fmt.Sprintf("%2d nodes: proceed-without", len(r.nodes)))
 	var err error
 	r.eventually(promptLimit, func() bool {
@@ -145,6 +149,7 @@ func proceed(r *run) {
 	r.cutPower(r.nodes...)
 	r.boot(300*time.Millisecond, r.others(l)...)
 	r.proceedWithout(l, n)
+	r.expectProceeded(l, n)
 	r.linger(2)
 	r.heal()
 }
@@ -154,6 +159,7 @@ func diverged(r *run) {
 	l, n, _, forgotten := r.forget()
 	r.boot(300*time.Millisecond, r.others(l)...)
 	r.proceedWithout(l, n)
+	r.expectProceeded(l, n)
 	r.confirm(n, []int{1, 50}[r.rng.IntN(2)]) // The new history is shorter than the old, or longer.
 	r.launch(l)
 	r.expectSalvage(l, forgotten, true)
@@ -173,22 +179,30 @@ func restoredMajority(r *run) {
 	restoreF()
 	r.mayReboot(r.nodes...)
 	r.boot(300*time.Millisecond, r.others(l)...)
+	// Once both disks are known to be old, the runbook leaves it to the operator to go on with them.
+	acceptOldDisks := func() (waiting []string) {
+		waiting = r.awaitConfirms(n, r.declared, promptLimit)
+		if len(waiting) > 0 {
+			r.expectWait(n, n, "")
+			r.maySetAside = true
+			r.order("proceed-without", n.name, f.name, "--accept-risk")
+		}
+		return waiting
+	}
 	proceeds := r.rng.IntN(2) == 0
 	if proceeds {
 		r.proceedWithout(l, n)
+		acceptOldDisks()
+		r.expectProceeded(l, n)
 		r.confirm(n, 50)
 	} else {
 		r.pester(ruleStale, trapQueue, r.outage())
 	}
 	r.launch(l)
-	waiting := r.awaitConfirms(l, r.declared, promptLimit)
+	r.sleep(3 * time.Second) // It now shows the others how far they once were.
+	stopped := acceptOldDisks()
 	if proceeds {
-		r.expect(ruleWait, "queues that stop again when "+l.name+" returns", 0, len(waiting), fmt.Sprint(waiting))
-	}
-	if len(waiting) > 0 { // Two disks are now known to be old, and the runbook leaves it to the operator.
-		r.expectWait(n, n, "")
-		r.maySetAside = true
-		r.order("proceed-without", n.name, f.name, "--accept-risk")
+		r.expect(ruleWait, "queues that stop again when "+l.name+" returns", 0, len(stopped), fmt.Sprint(stopped))
 	}
 	r.expectSalvage(l, forgotten, proceeds)
 }

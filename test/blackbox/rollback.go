@@ -33,8 +33,8 @@ func thereAndBack(r *run) {
 		older()
 		r.net.slow(20 * time.Millisecond)
 		r.launch(n)
-		r.awaitLearner(r.others(n)[0])
-		r.dawdle(time.Duration(1+round) * 40 * time.Millisecond)
+		r.awaitLearner(n)
+		r.dawdle(time.Duration(1+round) * 10 * time.Millisecond)
 		r.crash(n)
 		r.net.slow(0)
 		r.say("put back the current disk of %s", n)
@@ -45,12 +45,12 @@ func thereAndBack(r *run) {
 	}
 }
 
-// awaitLearner waits, for a while, until a node says that some queue has a learner.
-func (r *run) awaitLearner(asked *node) {
+// awaitLearner waits, for a while, until a node has a learner.
+func (r *run) awaitLearner(n *node) {
 	for end := time.Now().Add(promptLimit); time.Now().Before(end); r.sleep(5 * time.Millisecond) {
-		var listed struct{ Queues []Placement }
-		err := asked.get("/v1/queues", &listed)
-		if err == nil && slices.ContainsFunc(listed.Queues, func(q Placement) bool { return len(q.Learners) > 0 }) {
+		var held inventory
+		err := n.get("/v1/replicas", &held)
+		if err == nil && slices.ContainsFunc(held.Replicas, func(c Replica) bool { return c.Role == "learner" }) {
 			return
 		}
 	}

@@ -33,8 +33,7 @@ func thereAndBack(r *run) {
 		older()
 		r.net.slow(20 * time.Millisecond)
 		r.launch(n)
-		r.awaitLearner(n)
-		r.dawdle(time.Duration(1+round) * 10 * time.Millisecond)
+		r.dawdle(time.Duration(1+round) * 250 * time.Millisecond)
 		r.crash(n)
 		r.net.slow(0)
 		r.say("put back the current disk of %s", n)
@@ -43,18 +42,6 @@ func thereAndBack(r *run) {
 		r.heal()
 		r.settle()
 	}
-}
-
-// awaitLearner waits, for a while, until a node has a learner.
-func (r *run) awaitLearner(n *node) {
-	for end := time.Now().Add(promptLimit); time.Now().Before(end); r.sleep(5 * time.Millisecond) {
-		var held inventory
-		err := n.get("/v1/replicas", &held)
-		if err == nil && slices.ContainsFunc(held.Replicas, func(c Replica) bool { return c.Role == "learner" }) {
-			return
-		}
-	}
-	r.say("no learner was added")
 }
 
 // changeMachine moves a stopped node between two machines. Each keeps its own memory.

@@ -173,8 +173,23 @@ func (c *cluster) checkDelay(q *queue, id uint32) {
 	const grain = 2 * time.Millisecond // A queue's time is in whole milliseconds.
 	sent := q.Publishes[id].Sent
 	// Only wall clocks can tell how long all of a queue's copies in reach were down.
-	mayMisjudgeOutage := c.counts["fault: clock jump"] > 0 && c.starts[len(c.starts)-2] > sent
-	if waited := c.Now() - sent; waited+grain < q.delay && !mayMisjudgeOutage {
+	mayMisjudgeOutage := func() bool { return c.counts["fault: clock jump"] > 0 && c.holdersStartedSince(q.entrance, sent) >= 2 }
+	if waited := c.Now() - sent; waited+grain < q.delay && !mayMisjudgeOutage() {
 		c.failf("%s: message %d came after %v, of a delay of %v", q.Name, id, waited, q.delay)
 	}
+}
+
+// holdersStartedSince counts the nodes that have ever had a copy of a queue, and have started since then.
+func (c *cluster) holdersStartedSince(queue string, since time.Duration) int {
+	started := map[*node]bool{}
+	for _, a := range c.ledger.groups {
+		for _, config := range a.configs {
+			for _, m := range config.Members {
+				if n := c.disks[m.Node].node; a.name == queue && n.startedAt > since {
+					started[n] = true
+				}
+			}
+		}
+	}
+	return len(started)
 }

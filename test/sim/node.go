@@ -27,7 +27,8 @@ type node struct {
 	identity *identity // of the disk, once a run has started on it
 	disks    int       // how many identities it has had
 	// scrapped says that the machine is gone for good.
-	scrapped bool
+	scrapped  bool
+	startedAt time.Duration // of the latest run
 	ailments
 }
 
@@ -85,7 +86,7 @@ func (c *cluster) start(n *node) {
 		return
 	}
 	c.reap(n)
-	c.starts = append(c.starts, c.Now())
+	n.startedAt = c.Now()
 	n.disk.SetFlaky(func(op memdisk.Op) error { return c.diskError(n, op) })
 	p := &process{loop: c.NewLoop()}
 	n.process, p.port = p, c.net.Listen(p.loop, n.name)

@@ -84,7 +84,7 @@ func (c *cluster) lookAfter() {
 		if m, joined := c.record(n); n.scrapped && joined && !m.Unwanted() && len(c.where(func(n *node) bool { return n.scrapped })) > 1 {
 			c.order(meta.Drain{Selection: named(n)})
 		}
-		if n.running() && (c.departing(n) || n.DiskFull()) {
+		if n.running() && (c.departing(n) || n.DiskFull()) && c.mayHaveSetAside() {
 			c.deleteSetAside(n)
 		}
 	}
@@ -106,6 +106,16 @@ func (c *cluster) giveUpOnScrapped() {
 			}
 		}
 	}
+}
+
+// mayHaveSetAside reports whether the run has given any node cause to. If not, such files count as data left behind.
+func (c *cluster) mayHaveSetAside() bool {
+	for _, d := range c.disks {
+		if d.damaged {
+			return true
+		}
+	}
+	return c.counts[waiverCount] > 0 || c.counts["fault: failing reads"] > 0
 }
 
 func (c *cluster) deleteSetAside(n *node) {

@@ -70,7 +70,6 @@ type cluster struct {
 	shape  shape
 	nodes  []*node
 	byName map[string]*node
-	starts []time.Duration // of processes
 	disks  map[ident.Node]*identity
 
 	ledger

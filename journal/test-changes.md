@@ -60,3 +60,35 @@ The simulator now also draws the fault that lost messages on real processes (`bl
 The heal of 0797d6f was reverted after that verdict, and the system was fixed instead: [a cut-off node lets its clients go](cut-off-nodes.md).
 Both `cut` scenarios are byte for byte what they were before it, and check every message with the cut still in place. An independent
 run of each, on 12 nodes with 1,200 queues and `repair_after=5s`, met every target with no violation.
+
+## From 97d89e8 on
+
+Judged against git by an independent check. Where it says "planted", the guarded fix was taken out and the test was run.
+
+| change | verdict |
+|---|---|
+| Set-aside files are deleted before a retired node is searched, in `sim`, the lab and the black box (4c28cde) | The product must now keep them, so the old tests were wrong. But this was **wider than needed; narrowed.** It would have hidden a node that sets messages aside for no reason. They are now deleted only in a run with damage, an old or empty disk (`sim`), or a loss that an operator accepted. |
+| `TestFilesThatWereSetAsideGoOnlyWhenAnOperatorSaysSo`, and the black box's `keepSetAside` (4c28cde) | As strict about the new contract. Another cluster's files need no case of their own, since nothing is deleted unasked. |
+| `TestRetirement` and `TestNameOutlivesItsDisk` (62e1a9c) | Stricter. The first had asserted the bug, and the second gains two refusals. |
+| Dead letters in `sim`, the lab and the black box (a9e1368) | Stricter. They used to pass for new publishes, and so were judged for loss alone. The two excuses, for a target whose binding toggles and for two targets with one history, apply only to new workloads. |
+| The black box's probe skips dead letters' targets (81fde3d) | Sound. A direct publish has no order among dead letters. Each target must still deliver its letters, and confirm and deliver a last message of its own. |
+| Drains in the lab and the black box allow shared racks (1e9c0c9) | As strict. They go ahead as they did, and the rule for racks still judges the result. |
+| `NoRelays` in `multiraft`'s harness and one scene of `sim` (e3fa767) | Sound. A relay would undo the cuts that set those scenes. The storms and the real processes run with relays. |
+| `wal`'s tests of damage and of failed writes (5755660) | Stricter, with one exception. Each harm must now be survived and mended, where it only had to be reported. `TestAFlippedBitCostsOneEntryAtMost` does not compare the rest of the log when one entry is damaged, but `TestHarmToOneFile...` does. |
+| `FuzzRecover` no longer waited for `Expunge` (5755660, not declared) | **Weakened; restored.** A damaged entry rightly keeps its file, and the fuzzer finds that in 6 s. But the test then accepted any `Expunge` that never ends. It must now end unless some entry is damaged: 447,000 inputs pass. |
+| `sim` does not judge an early delay after a clock jump and two starts (5bab381) | **Wider than needed; narrowed.** Any two starts of any nodes counted, one node's crash loop too. It now takes two different nodes that have had a copy of that queue. Seeds 0 to 999 have no early message. |
+| `sim`'s ledger skips the sole copy of a temporary queue (5bab381) | Sound. Such a queue confirms before it syncs, and no promise covers it. |
+| Power cuts beside a dead node became kills, in `multiraft` (356217a) | Sound. They had passed only because a timer ran out. `TestAPromotionThatEndsAMoveOutlastsARestart` still drops unsynced writes, and fails when planted. |
+| `TestARecoveryThatIsOvertakenByEvents...` trusts the disks (356217a) | **Wider than needed; narrowed** to the case with a paused survivor. The other passes without it. |
+| Four tests that asserted a wait, now a fence or no loss (356217a) | Sound. Each asserted the old design, and now asserts what makes going on safe. `TestABlackoutInMidMove` no longer passes over an exposed disk, and an old disk must stay silent for an hour, not 25 s. |
+| Loans became caretakers (356217a) | As strict. `TestAnyCaretakerIsSafe` does reach a caretaker's campaign. `TestALoanOnlyLengthensALog` went with the loans. The learner's extra entry is still an exact count. |
+| `TestAQuietPublisherIsRememberedAcrossAnOutage` waits for its leader again (356217a) | As strict. It fails when planted. |
+| `multiraft`'s two tests of a damaged log; no exit is excused on a full or stalled disk (fb77f77) | Stricter. That commit also put `sim`'s shields back by mistake, and b41654d took them out again. |
+| `sim` takes its shields out, and its operator proceeds without scrapped machines (b41654d) | Stricter. The operator acts only for a machine that never returns, and no loss is excused for it. |
+| `sim` never restores two disks of one group together (bc5b6b8, not declared), after seed 32 of `TestBlackout` | **A shield.** Two of five are a minority, and the third copy was only switched off. The black box's `two-of-five` lost 20 of 20 confirmed messages that way, in 3 runs of 3: see [the check](black-box-check.md). |
+| `sim` starts a node again if its disk refuses the start (e93ecb7, d4b3cbf) | Sound. Package `node` does the same, and only a new, damaged or failing disk is excused. |
+| "Damaged files" replaces the one flipped bit (d4b3cbf) | Stricter. That bit is among its six harms. An error from `Close` is excused only while writes fail. |
+| Cold files (7aaf26a): a message may take 48 bytes, not 32; one scene keeps its backlog in the log | Sound. Only a window of messages is in memory now, and that scene is about the log's segments. |
+| Some seeds get very little memory (ed06f08) | Stricter. The two seeds that then failed were fixed in the product. |
+| `TestBudgetsStopOnlyTheFloodingClient` sets both budgets (1bea3ea) | As strict. The connection's is 64 times the node's, so that case still tests the node's. |
+| `reconcile`: an erased copy does not answer (e66196c) | Stricter. It could not have, and the copy that does answer is a new case. |

@@ -8,13 +8,16 @@ import (
 	"time"
 )
 
-// rollbackScenes send one disk back in time, at the worst moments. A minority may, so nothing may be lost.
+// rollbackScenes send a minority of the disks back in time, at the worst moments. Nothing may be lost.
 var rollbackScenes = []scene{
 	{"roulette-3", roulette, setting{founders: 3}},
 	{"roulette-4", roulette, setting{founders: 4}},
 	{"roulette-5", roulette, setting{founders: 5}},
 	{"roulette-7", roulette, setting{}},
+	{"late-mount-3", lateMount, setting{founders: 3}},
+	{"late-mount-5", lateMount, setting{founders: 5}},
 	{"there-and-back", thereAndBack, setting{founders: 3, defaults: true, unloaded: true}},
+	{"two-of-five", twoOfFive, setting{founders: 5, defaults: true, unloaded: true}},
 	{"fall-back-3", fallBack, setting{founders: 3, defaults: true, unloaded: true}},
 	{"fall-back-5", fallBack, setting{founders: 5, defaults: true, unloaded: true}},
 }
@@ -83,6 +86,36 @@ func fallBack(r *run) {
 	}
 }
 
+// twoOfFive is the trap for a queue of five copies. Two lag, two go back in time unnoticed, and the only
+// one that has everything is switched off for a while. Its disk is intact, so only a minority has failed.
+func twoOfFive(r *run) {
+	const queue = "five-copies"
+	c, err := r.dial(r.nodes[0])
+	must(err)
+	must(c.declare(queue))
+	c.close()
+	r.declared = append(r.declared, queue)
+	r.unread.Store(queue, true)
+	copies := r.copiesOf(queue)
+	l, forgetful, lagging := copies[0], copies[1:3], copies[3:]
+	r.isolate(lagging...)
+	c, err = r.dial(l)
+	must(err)
+	r.expect(ruleAvailable, "three of five copies confirm", true, c.fill("", 1, queue), "")
+	restore := []func(){r.snapshotDisk(forgetful[0]), r.snapshotDisk(forgetful[1])}
+	r.expect(ruleAvailable, "three of five copies confirm", true, c.fill("", 20, queue), "")
+	go c.close()
+	r.cutPower(r.nodes...)
+	restore[0]()
+	restore[1]()
+	r.net.reset()
+	r.sleep(100 * time.Millisecond)
+	r.net.heal()
+	r.boot(300*time.Millisecond, r.others(l)...)
+	r.pester(ruleStale, queue, 9*time.Second)
+	r.heal()
+}
+
 // A wheel draws one fault after another, and never waits for the cluster to recover.
 type wheel struct {
 	*run
@@ -92,13 +125,23 @@ type wheel struct {
 }
 
 // roulette stops, starts and cuts off nodes at random, and puts back ever different snapshots of one disk.
-func roulette(r *run) {
-	w := &wheel{run: r, culprit: r.working()[0]}
+func roulette(r *run) { (&wheel{run: r}).spin() }
+
+// lateMount is roulette in which that node sometimes starts on an empty directory, as if its disk were not mounted yet.
+func lateMount(r *run) {
+	w := &wheel{run: r}
+	w.spin(w.unmount)
+}
+
+func (w *wheel) spin(more ...func()) {
+	r := w.run
+	w.culprit = r.working()[0]
 	w.snapshot()
 	turns := []func(){
 		w.startOne, w.startOne, w.startOne, w.startAllButOne, w.startAllButOne, w.endOne, w.endOne, w.endAll,
 		w.cutOne, w.mend, w.mend, w.snapshot, w.snapshot, w.restore, w.restore, w.trap, w.toggleDrain,
 	}
+	turns = append(turns, more...)
 	for range 80 {
 		turns[r.rng.IntN(len(turns))]()
 		r.dawdle([]time.Duration{20 * time.Millisecond, time.Second, 3 * time.Second}[r.rng.IntN(3)])
@@ -169,6 +212,15 @@ func (w *wheel) restore() {
 	must(os.RemoveAll(n.dir))
 	copyFiles(dir, n.dir)
 	w.launch(n)
+}
+
+// unmount keeps the disk as the latest snapshot, so that the next restore probably mounts it again.
+func (w *wheel) unmount() {
+	w.end(w.culprit)
+	w.snapshot()
+	w.say("empty the disk of %s", w.culprit)
+	must(os.RemoveAll(w.culprit.dir))
+	w.launch(w.culprit)
 }
 
 // trap lets one node lag, and ends another together with the culprit, which then forgets.

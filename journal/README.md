@@ -55,6 +55,8 @@ Figures in these files belong to the commit of their day. The current ones are i
 | [final-checks](final-checks.md) | all that the final commit was put through |
 | [level-soak](level-soak.md) | what grew in the soaks, and what grows for good |
 | [final-black-box-check](final-black-box-check.md) | the last independent check, with its failed runs |
+| [shields](shields.md) | every place where a check steered around a fault, and what became of it |
+| [black-box-check](black-box-check.md) | the independent check of rejoining; overturns the clean bill of [final-black-box-check](final-black-box-check.md), whose scenes had shields |
 | [test-changes](test-changes.md) | every change to a fault test, judged by someone else |
 | [compatibility](compatibility.md) | what real clients found |
 | [everyday-requests](everyday-requests.md) | RPC, reads and prefetch beside RabbitMQ; overturns "a global prefetch applies to each consumer" and reply queues |

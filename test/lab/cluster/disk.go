@@ -47,7 +47,8 @@ func (n *Node) backupDir() string { return n.DataDir() + ".backup" }
 
 // Backup copies the node's disk file by file, as a careless backup would, even while it runs.
 func (n *Node) Backup() error {
-	if err := os.RemoveAll(n.backupDir()); err != nil {
+	// A node that has only just been added may have no files yet.
+	if err := errors.Join(os.RemoveAll(n.backupDir()), os.Mkdir(n.backupDir(), 0o700)); err != nil {
 		return err
 	}
 	return eachFile(n.DataDir(), func(name string, from *os.File) error {

@@ -92,3 +92,7 @@ Judged against git by an independent check. Where it says "planted", the guarded
 | Some seeds get very little memory (ed06f08) | Stricter. The two seeds that then failed were fixed in the product. |
 | `TestBudgetsStopOnlyTheFloodingClient` sets both budgets (1bea3ea) | As strict. The connection's is 64 times the node's, so that case still tests the node's. |
 | `reconcile`: an erased copy does not answer (e66196c) | Stricter. It could not have, and the copy that does answer is a new case. |
+| `TestCramped` gives two seeds in three realistic disks (b075517), after the tiny ones failed | Sound as an addition, since a third keep the tiny disks. **Some of those still fail**, with a log that stalls for good: see [capacity](capacity.md). |
+| `TestAFullCopyThatMissedMessages...` waits until the node has noticed that its disk is full (cdc18ef) | **A shield, and still there.** Without that wait, a burst in the second before the node notices can stall its log. The fault is the product's, and [capacity](capacity.md) has it as open. The smaller second backlog is sound: the healthy disks rightly held the publisher. |
+| `sim`'s operator deletes set-aside files on a full node (b075517) | Sound. The runbook says so, and it is now limited to runs with damage. |
+| `core`'s `backlog` waits 16 s, not 12 (f01e925) | Sound, by reading. It is set-up, and no limit. Two scenes were added for the time that it now skips. |

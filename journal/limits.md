@@ -54,7 +54,21 @@ limits, and heals in a second. We reasoned this, and built only the last.
 
 ## Results
 
-RESULTS
+Three nodes of two processors, each in a cgroup of 1 GiB, on a shared 32-core machine whose load average was 80 to 130. One run of each, at about `25f3524`:
+
+    drover-lab abuse --cgroup DIR --duration 10s
+    drover-lab abuse --cgroup DIR --duration 8s --runs 20
+
+| | peak memory | bystander's worst confirm | worst first login | broken |
+|---|---|---|---|---|
+| the 15 attacks that once worked | 807 MiB | 0.53 s | 0.51 s | none |
+| seeds 1 to 20 | 807 MiB | **1.48 s and 1.08 s** (seeds 2 and 7); under 0.9 s in the rest | 0.25 s | none |
+
+100 messages of 100 KiB to 1,000 queues were confirmed and consumed in 80 s, and one of 16 MiB to 200 in 25 s. In an earlier run, with the bystander still in
+the attackers' process, the latter missed the target of 1 s, with 1.45 s. At `97d89e8` the same lab took a node to 2.0 GiB with HTTP headers, and to 6.5 GiB with unfinished messages, in 6 s.
+
+Seed 2 also has the least room: 611 MiB were live, and the alarm that blocks all publishers is at 665. Processor time and the disk have no share for
+each vhost, so the next step for both is to schedule a turn's Raft work by tenant.
 
 Saturated throughput did not change. Three alternating runs of 6 s on a 32-core machine, `e40d90a` against `cb04b58` (which also has the cold files):
 

@@ -53,6 +53,7 @@ func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte) 
 func (c *courier) Tenant() string { return c.vhost }
 
 func (c *courier) Route(messages []deadletter.Message, copiesMax int, done func([][]deadletter.Target)) {
+	c.forgetPlan() // If the last one was not sent, this round must not wait for it.
 	s := &survey{
 		courier: c, messages: messages, copiesMax: copiesMax, done: done,
 		deadline: c.b.loop.Now() + leaseWaitMax,

@@ -3,6 +3,8 @@ package abuse
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
+	"crypto/tls"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -30,6 +32,7 @@ var Findings = []Act{
 	{"deaf-consumers", deafConsumers},
 	{"http-headers", httpHeaders},
 	{"idle-sockets", idleSockets},
+	{"peer-handshakes", peerHandshakes},
 	{"wrong-passwords", wrongPasswords},
 }
 
@@ -319,6 +322,23 @@ func idleSockets(ctx context.Context, a *Attacker) error {
 	n := a.node(0)
 	ports := []string{n.HTTPAddress(), n.AMQPAddress(), n.PeerAddress()}
 	a.flood(ctx, len(ports)*max(1100, a.scaled(2000)), func(ctx context.Context, i int) { a.keepOpen(ctx, ports[i%len(ports)], nil) })
+	return nil
+}
+
+// peerHandshakes offers the peer port the largest certificate that TLS allows, again and again.
+func peerHandshakes(ctx context.Context, a *Attacker) error {
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return err
+	}
+	certificate := tls.Certificate{Certificate: [][]byte{make([]byte, 250<<10)}, PrivateKey: key}
+	config := &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{certificate}}
+	a.flood(ctx, a.scaled(1000), func(context.Context, int) {
+		for s, err := a.dial(a.node(0).PeerAddress()); err == nil; s, err = a.dial(a.node(0).PeerAddress()) {
+			_, _ = tls.Client(s, config).Read(make([]byte, 1))
+			s.Close()
+		}
+	})
 	return nil
 }
 

@@ -264,7 +264,9 @@ func (l *leader) appendDeliveries(msg []byte, k *link, s *queue.Session) (_ []by
 		payload, ok := l.payload(&k.bodies, &d.Message)
 		if !ok {
 			serveAgain := func() { l.mark(k) }
-			if !k.bodies.fetching && k.reads.admit(unsent(s, k.sent), serveAgain) {
+			// The link's own refund can admit it, while it is being served and so ignores a mark.
+			serveLater := func() { l.host.loop.Defer(serveAgain) }
+			if !k.bodies.fetching && k.reads.admit(unsent(s, k.sent), serveLater) {
 				l.fetch(&k.bodies, unsent(s, k.sent), serveAgain)
 			}
 			break

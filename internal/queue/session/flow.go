@@ -89,7 +89,13 @@ func (p *purse) withdraw() {
 
 func (p *pending) costBytes() int64 { return commandBytes + int64(len(p.Data)) }
 
+// payToSend makes only messages wait. Other commands are small, and some must apply together:
+// between a closing channel's Cancel and its Release, the queue would seem unused and empty.
 func (s *session) payToSend(p *pending) bool {
+	if !p.Verb.AddsMessage() {
+		s.sending.Force(p.costBytes())
+		return true
+	}
 	paid := s.sending.pay(p.costBytes())
 	if !paid {
 		s.sending.await(max(p.costBytes(), sendingGrantBytes), s.sendingGranted)

@@ -38,6 +38,9 @@ works because a node that lags also leads some of the queues, and so fills the s
   gave its own back, which woke the next, all within one turn. The generator's second seed found it: 4 GB in a minute. Now nothing that was granted is asked for again.
 - **A stalled queue's share of the window was first forgiven after 5 s.** Under overload that is positive feedback: the slower a node, the more it is sent.
   It is now forgiven only when the session loses its leader or gives up.
+- **The simulator, given nodes with very little memory, found two more,** in about one seed of 900. A link that its own refund admitted to a read lost its wake-up,
+  and delivered nothing more. And the sending window could part a closing channel's Cancel from its Release, so that a delete "if unused and empty" dropped
+  unacknowledged messages. Now only messages wait for that window.
 - **Light holders could starve a heavy one,** by keeping the account between once and twice its limit. Found by reading.
 - **Busy readers crowded out the loop.** Go shares processors among goroutines, so 200 sockets that always have input put the loop 201st. They now wait in line.
 - **Half of the bystander's delay was the lab's.** It shared a process with the attackers. For one seed it saw 5 s while `curl` got answers in 20 ms, and no turn of

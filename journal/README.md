@@ -9,6 +9,7 @@ Figures in these files belong to the commit of their day. The current ones are i
 | [reserves](reserves.md) | how a queue survives a lost disk in the one step that it has two voters |
 | [pacing](pacing.md) | a rate beat a window; the metadata leader was the rest of the tail |
 | [snapshots-off-the-loop](snapshots-off-the-loop.md) | freeze on the loop, encode and decode off it |
+| [cold-files](cold-files.md) | backlogs leave the log for files with replicated addresses, and Pebble lost; overturns where [shared-log](shared-log.md) keeps them |
 | [silent-stalls](silent-stalls.md) | a stall that was the lab's error, six that were real, and the pace of repair |
 | [placement](placement.md) | few neighbours, without losing balance |
 | [capacity](capacity.md) | placing by disk and by load, and holding only the publishers concerned; adds bytes and traffic to [placement](placement.md), which counts only copies |

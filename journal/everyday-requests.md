@@ -30,6 +30,10 @@ that this shortcut can cost is 50 ms.
 | Skip the sync, and delete the queue when its node restarts, as RabbitMQ does | Non-durable queues had outlived a restart, and somebody may rely on it. |
 | **Skip the sync while the group has one member** | After a crash the log may be shorter than what sessions have counted. They already knew how to start over after a recovery, so the leader announces the same. |
 
+At first a transient queue with a dead-letter exchange still synced. That broke amqp091-go's own `TestDeclareArgsRejectToDeadLetterQueue`, which rejects a
+message and tries ten gets: the gets had become quicker than the letter. Now such a queue skips the sync too, flags its letters after a crash, and
+gets the exchange's lease when it is declared. An application that polls so few times for a *durable* queue's letter can still lose that race.
+
 Direct reply-to had been an exclusive queue for each consumer, which cost two metadata entries and an election. A pool of ready-made queues would have kept
 replies through a reset link, but only moves that cost. It is now one message to the requester's node, at most once, as in RabbitMQ.
 

@@ -102,7 +102,7 @@ func (p *publisher) answered(number uint64, saved bool) {
 		switch steady := q.binding.since <= publish.Sent; {
 		case !saved:
 			publish.Outcome = history.Nacked
-		case q.optional:
+		case q.optional || q.unsynced:
 			publish.Outcome = history.Confirmed
 		case !steady || q.binding.changing:
 			// Either routing would be right.

@@ -18,10 +18,10 @@ type talker struct {
 }
 
 // transientQueue declares a queue that is not durable, and returns its node and a client on another.
-func (s scene) transientQueue() (host *node, client *talker) {
+func (s scene) transientQueue(args amqp.Table) (host *node, client *talker) {
 	declared := false
 	s.insist("declare", func(ch *broker.Channel, done func(*amqp.Error)) {
-		ch.DeclareQueue(broker.QueueDeclare{Name: "transient"}, func(_ broker.QueueInfo, err *amqp.Error) { done(err) })
+		ch.DeclareQueue(broker.QueueDeclare{Name: "transient", Args: args}, func(_ broker.QueueInfo, err *amqp.Error) { done(err) })
 	}, func() { declared = true })
 	s.await("a declare", time.Minute, func() bool { return declared })
 	s.pass(time.Second)
@@ -57,7 +57,7 @@ func (s scene) deleteTransientQueue(k *talker) {
 
 func TestATransientQueueWaitsForNoSyncAndGoesOnAfterAPowerCut(t *testing.T) {
 	stage(t, 5, 4, 1, func(s scene) {
-		host, client := s.transientQueue()
+		host, client := s.transientQueue(nil)
 		client.say("synced")
 		s.pass(time.Second)
 		host.stalledUntil = s.Now() + 300*time.Millisecond
@@ -80,7 +80,7 @@ func TestATransientQueueWaitsForNoSyncAndGoesOnAfterAPowerCut(t *testing.T) {
 
 func TestATransientQueueMovesWithItsMessages(t *testing.T) {
 	stage(t, 5, 5, 1, func(s scene) {
-		host, client := s.transientQueue()
+		host, client := s.transientQueue(nil)
 		s.drain(host)
 		var sent []string
 		for i := range 200 {
@@ -91,4 +91,34 @@ func TestATransientQueueMovesWithItsMessages(t *testing.T) {
 		s.expect(fmt.Sprint(client.got) == fmt.Sprint(sent), "got %q", client.got)
 		s.deleteTransientQueue(client)
 	})
+}
+
+func TestATransientQueuesDeadLetterIsFlaggedIfACrashRepeatsIt(t *testing.T) {
+	repeats := 0
+	stage(t, 10, 5, 1, func(s scene) {
+		args := toQueue(s.queue.Name)
+		args["x-message-ttl"] = 1000
+		host, client := s.transientQueue(args)
+		client.abandon()
+		s.queue.entrance, s.queue.unsynced = "transient", true
+		elsewhere := func(n *node) bool { return n != host }
+		o := s.newConsumer(s.queue)
+		o.suits, o.gets, o.requeues, o.workMax = elsewhere, false, 0, 0
+		o.start()
+		p := s.newPublisher(s.queue)
+		p.key, p.suits, p.winding = "transient", elsewhere, true
+		p.start()
+		s.pass(900 * time.Millisecond)
+		host.stalledUntil = s.Now() + 300*time.Millisecond
+		s.pass(250 * time.Millisecond)
+		s.cutPower(host)
+		s.pass(time.Second)
+		s.start(host)
+		s.pass(10 * time.Second)
+		repeats += len(s.queue.Deliveries) - len(s.queue.Publishes)
+		s.deleteTransientQueue(client)
+	})
+	if repeats <= 0 {
+		t.Error("no letter was repeated, so the scene shows nothing")
+	}
 }

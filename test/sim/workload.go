@@ -40,6 +40,8 @@ type queue struct {
 	delay    time.Duration
 	// optional says that a confirmed message need not come here. One that does is judged.
 	optional bool
+	// unsynced says that its entrance is transient, so the ledger sees none of its commits.
+	unsynced bool
 	// unordered says that this is the history of two queues.
 	unordered bool
 	binding   struct {

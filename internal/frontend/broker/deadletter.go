@@ -10,6 +10,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
@@ -44,6 +45,14 @@ type courier struct {
 // Courier returns what carries the dead letters of q.
 func (b *Broker) Courier(q *meta.Queue) deadletter.Courier {
 	return &courier{b: b, vhost: q.VHost, queue: q.Name, memory: b.brakes.memory.Holder(q.VHost)}
+}
+
+// prepareDeadLetters follows the creation of a queue. A transient one starts on this node,
+// and waits for no disk. Its first dead letter would, if it had to get a lease.
+func (b *Broker) prepareDeadLetters(q *meta.Queue) {
+	if s := q.Settings; s.Transient && s.DeadLetterExchange != "" {
+		b.metadata.Lease(q.VHost, s.DeadLetterExchange, func(*feed.Route, error) {})
+	}
 }
 
 func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte) deadletter.Message {

@@ -104,6 +104,7 @@ func (ch *Channel) create(want policy.Queue, done answer[QueueInfo]) {
 		case err != nil:
 			done.refuse(fromMetadata(err))
 		case r.Changed:
+			ch.b.prepareDeadLetters(r.Queue)
 			done(QueueInfo{Name: want.Name, Created: true}, nil)
 		default:
 			ch.redeclare(want, r.Queue, done)

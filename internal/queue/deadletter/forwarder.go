@@ -181,9 +181,11 @@ func (f *Forwarder) adopt(outbox queue.Outbox) {
 
 // unfinished yields the letters that a round may take.
 func (f *Forwarder) unfinished(yield func(letter, *queue.Message) bool) {
-	left := windowLetters
-	for position, m := range f.source.State().Dead(0) {
+	state, left := f.source.State(), windowLetters
+	for position, m := range state.Dead(0) {
 		l, ok := f.plan.unfinished(position)
+		// A crash may have taken the plan in which it was sent. All that was there then is flagged.
+		l.inDoubt = l.inDoubt || m.Redelivered && state.RewoundTerm() != 0
 		if left--; ok && !yield(l, m) || left == 0 {
 			return
 		}

@@ -91,11 +91,10 @@ func (m *Machine) LeaderChanged() {
 	m.metLeader = m.metLeader || m.group.Leader() != 0
 }
 
-// volatile reports whether the queue may lose its last entries in a crash. One with
-// dead letters may not: it would send them again in new rounds.
+// volatile reports whether the queue may lose its last entries in a crash.
 func (m *Machine) volatile() bool {
 	s, _, _ := m.state.Settings()
-	return s.Transient && !s.DeadLetter
+	return s.Transient
 }
 
 // firstValidTerm is the least that a session must have heard for its numbers to hold.

@@ -23,6 +23,7 @@ package deadletter
 import (
 	"bytes"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -78,8 +79,6 @@ type Message struct {
 	// set, says why it cannot be passed on. Both are for the Courier.
 	Copies     int
 	Quarantine string
-
-	multiplied bool
 }
 
 // Courier knows AMQP, and reaches other queues. It calls each done once, perhaps at once.
@@ -117,8 +116,10 @@ type Forwarder struct {
 	// targets counts, for each of the plan's letters, the parcels that have it.
 	targets []int
 
-	// messages are the letters in memory, by position.
-	messages map[uint64]Message
+	// messages are the letters in memory, by position, as readdressed under settings.
+	// multiplied holds those that this round sends to several targets, as they are sent.
+	messages, multiplied map[uint64]Message
+	settings             queue.Settings
 	// tickets and quotas hold what the last round's targets asked of the next.
 	tickets map[ident.Group]uint64
 	quotas  map[ident.Group]int
@@ -195,7 +196,10 @@ func (f *Forwarder) unfinished(yield func(letter, *queue.Message) bool) {
 // load brings the first few unfinished letters into memory: until enough says so.
 // It reports false if it must be called again in a later step.
 func (f *Forwarder) load(enough func(l letter, loadedBytes int) bool) (letters []letter, ok bool) {
-	settings, _, _ := f.source.State().Settings()
+	if settings, _, _ := f.source.State().Settings(); settings != f.settings {
+		f.settings = settings
+		clear(f.messages)
+	}
 	loadedBytes := 0
 	for l, m := range f.unfinished {
 		if enough(l, loadedBytes) {
@@ -207,7 +211,7 @@ func (f *Forwarder) load(enough func(l letter, loadedBytes int) bool) (letters [
 				f.source.Fetch(f.unloaded)
 				return nil, false
 			}
-			f.messages[l.position] = f.courier.Readdress(settings, m.Reason, payload)
+			f.messages[l.position] = f.courier.Readdress(f.settings, m.Reason, payload)
 		}
 		letters, loadedBytes = append(letters, l), loadedBytes+memoryBytes(m)
 	}
@@ -231,6 +235,18 @@ func (f *Forwarder) reserve() int {
 
 func (f *Forwarder) unload() {
 	f.messages = make(map[uint64]Message)
+	f.unloadFinished()
+}
+
+// unloadFinished keeps the other letters for a round that begins at once. A full target
+// takes a few in each round, and the rest would be read from disk every time. The memory
+// is given back all the same, so that other queues get their turns.
+func (f *Forwarder) unloadFinished() {
+	maps.DeleteFunc(f.messages, func(position uint64, _ Message) bool {
+		_, ok := f.plan.unfinished(position)
+		return !ok
+	})
+	f.multiplied = make(map[uint64]Message)
 	f.source.Release()
 }
 
@@ -255,11 +271,13 @@ func (f *Forwarder) beginDraft(now time.Duration) {
 		f.source.StepBy(f.resumeAt)
 	}
 	if paused || count == 0 {
+		f.unload()
 		f.propose(f.plan)
 		return
 	}
 	reserved := f.reserve()
 	if reserved == 0 {
+		clear(f.messages)
 		return
 	}
 	letters, ok := f.load(func(_ letter, loadedBytes int) bool { return loadedBytes >= min(reserved, roundBytes) })

@@ -105,13 +105,14 @@ func (f *Forwarder) send(s *shipment) {
 // message returns one of the plan's letters, as every target gets it.
 func (f *Forwarder) message(index uint64) Message {
 	l := &f.plan.letters[index]
-	m := f.messages[l.position]
-	if targets := f.targets[index] + len(l.takenBy); targets > 1 && !m.multiplied {
-		m = f.courier.Multiply(m, targets)
-		m.multiplied = true
-		f.messages[l.position] = m
+	targets := f.targets[index] + len(l.takenBy)
+	if targets <= 1 {
+		return f.messages[l.position]
 	}
-	return m
+	if _, done := f.multiplied[l.position]; !done {
+		f.multiplied[l.position] = f.courier.Multiply(f.messages[l.position], targets)
+	}
+	return f.multiplied[l.position]
 }
 
 // judge reads the answers to an attempt. A target that has a letter has all before it.
@@ -150,6 +151,6 @@ func (f *Forwarder) endRound(now time.Duration) {
 		}
 	}
 	f.plan, f.shipments, f.tickets, f.quotas = f.plan.settled(outcomes), nil, tickets, quotas
-	f.unload()
+	f.unloadFinished()
 	f.pace(now, progressed)
 }

@@ -8,24 +8,23 @@ set out to break them, with a checker that visits every state. [docs/raft.md](..
 
 ## Go, and the real packages
 
-Spin or TLA+ would have checked a second description of the rules, which can be right while the code is wrong. Here the checker is 250 lines of Go, and the model calls
-`rejoin`, `member` and `peer.Identity` for every decision. Only Raft and the wiring are written twice. While the model was being built the product gained three rules. The one inside
-`rejoin` was searched as soon as it had landed, and `make planted` shows that a bug there fails the model.
+Spin or TLA+ would have checked a second description of the rules, which can be right while the code is wrong. Here the checker is 300 lines of Go, and the model calls
+`rejoin`, `member` and `peer.Identity` for every decision. Only Raft and the wiring are written twice. So a change to those packages is searched
+without anybody having to describe it again, and `make planted` shows that a bug there fails the model.
 
-The cost is speed, and a state that must hold no pointers. Each real `rejoin.State` gets a number, and each call on it is made once and remembered. A search visits about
-50,000 states a second on each core.
+The cost is speed, and a state that must hold no pointers. Each real `rejoin.State` gets a number, and each call on it is made once and remembered.
 
-One model of everything was out of reach: three voters, two elections, one old disk and one late message are already 52 million states. What made it fit:
+One model of everything was out of reach: three voters, two elections, one old disk and one late message came to 52 million states. What made it fit:
 
 - **Two models.** One follows a node's evidence through its restarts, and shows that a verdict is never better than the truth. The group's model then takes any such verdict.
 - **A message and its reply are one step,** unless one is lost or late. Only one or two may be late. Most races need none, since a leader keeps what it has been told.
 - **Many small scenes,** some of which begin with a fixed prologue. Nodes that can trade places are counted once.
 - **Dead ends are found by healing.** From each state, all nodes return and take turns until a leader has committed. The invariants are checked meanwhile, so each scene sees
-  an election or two further than its budget. Three of the findings below first showed there.
+  an election or two further than its budget. Four of the findings below first showed there.
 
 ## What it found
 
-Each is now a counter-example that is played on real replicas, and a planted bug.
+Each is now a planted bug, and all but the seventh a trace that is played on real replicas.
 
 | the hole | found by | the fix |
 |---|---|---|
@@ -42,8 +41,8 @@ The first three are one mistake: **answers are not from one moment.** The design
 answers can say what it has done.
 
 One rule had no counter-example and was deleted. A node that answered a fence for a replica which it lacked used to store a doubt. But such an answer never stands in
-for a silent member's. A second is more than is needed: a fence of one term passes the small scene of five voters, and we keep two. A leader's own entry before a change is also implied,
-since a change is committed under the old members.
+for a silent member's. A second is more than is needed: a fence of one term passes the small scene of five voters, and we keep two.
+`ErasedIsSilent` has a counter-example only if `Search` is out too. It stays, because for the metadata's own group the search has only a remembered list of voters to go by.
 
 ## Wrong guesses
 
@@ -51,7 +50,7 @@ since a change is committed under the old members.
   at each power cut. A second question is enough, since that member can no longer use what it was told.
 - **We argued that a reserve could not be the leader of an excused quorum to any harm,** and wrote that down. The scene that was added to confirm it failed within two seconds: the argument had
   forgotten that a restarted replica may count by the configuration before. Scenes that mix two features found what scenes with one had passed.
-- **Random walks are weak here.** With every fault at once, 30,000 walks found the counter-examples of 15 rules out of 31. Small exhaustive scenes found all but two that had none, most in under a second.
+- **Random walks are weak here.** With every fault at once, 20,000 walks find the counter-examples of 21 rules out of 31, and not the first hole above. Small exhaustive scenes found one for every rule that remains, most in under a second.
 - **Twice the invariant was too strong.** A deposed leader may overwrite a committed entry on a node outside the majority. And after a waiver a node may drop part of the old branch, if another has all of it.
 
 ## The scenes

@@ -1,5 +1,6 @@
 package model
 
+//lint:ignore ST1001 The scenes are written in that package's words.
 import . "github.com/drover-mq/drover/test/model/group"
 
 // CounterExample is what goes wrong in a scene without one rule.

@@ -188,6 +188,12 @@ var ruleBugs = []bug{
 		caughtBy: []catcher{replayed("AskAReserveThatMayHaveLed", lost)},
 	},
 	{
+		name: "an erasure commits any pending removal", file: rejoinDir + "quorum.go",
+		old:      "configs = append(configs, a.Pending)",
+		new:      "configs = append(configs, a.Pending)\nif slices.ContainsFunc(newest.Members, t.hasErased) { break }",
+		caughtBy: []catcher{{"internal/raft/rejoin", "TestAnErasureDoesNotShowWhichChangeWasCommitted", `not asking and waiting for \[4\]`}},
+	},
+	{
 		name: "a wait for an erased reserve", file: rejoinDir + "quorum.go",
 		old: "a.Erased && removalKnown:", new: "false && removalKnown:",
 		caughtBy: []catcher{replayed("AnErasedReserveIsLost", deadEnd), searched("reserves/one_is_erased", deadEnd)},

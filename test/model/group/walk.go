@@ -49,36 +49,52 @@ func (sc Scene) Walk(walks uint64) (r search.Result[Step]) {
 	return r
 }
 
-// walk draws how likely each kind of step is, and anew now and then which links work.
-// With the same odds throughout, all walks would be much alike.
+// walk draws which kinds of step it takes and how often, and anew now and then which links
+// work. With the same odds throughout, all walks would be much alike.
 func (m *Model) walk(random *rand.Rand) (trace []Step, _ error) {
-	var ops []Op
-	for op := range Op(len(opNames)) {
-		weight := 1 + random.IntN(4)
-		if op == Append || op == RequestVote || op == Ask || op == Sync || op == Change {
-			weight *= 8
-		}
-		ops = append(ops, slices.Repeat([]Op{op}, weight)...)
-	}
+	ops := drawOps(random)
 	m.Start()
 	var reachable set
-	for try := 0; try < walkTries && m.err == nil && m.hasRoom(); try++ {
-		if try == 0 || random.IntN(300) == 0 {
+	for try := 0; try < walkTries && m.hasRoom(); try++ {
+		if try == 0 || random.IntN(200) == 0 {
 			reachable = set(random.Uint32() | random.Uint32())
 		}
 		step := m.randomStep(ops[random.IntN(len(ops))], random)
 		if step.Op >= Append && (step.Node == step.Peer || !reachable.has(step.Node) || !reachable.has(step.Peer)) {
 			continue
 		}
-		if before := m.State; m.take(step) && m.State != before {
-			trace = append(trace, step)
+		before := m.State
+		if possible := m.take(step); !possible || m.State == before {
+			continue
 		}
-	}
-	if m.err != nil {
-		return trace, m.err
+		trace = append(trace, step)
+		if now := m.State; m.err == nil && m.damaged != before.damaged {
+			m.err = m.Check(&now) // A loss is likeliest to show when a replica has just rejoined.
+		}
+		if m.err != nil {
+			return trace, m.err
+		}
 	}
 	end := m.State
 	return trace, m.Check(&end)
+}
+
+// drawOps returns a list to draw steps from. It leaves out about half of the rarer kinds,
+// since a walk with all of them spends its time waiting for answers.
+func drawOps(random *rand.Rand) (ops []Op) {
+	for op := range Op(len(opNames)) {
+		weight := random.IntN(2)
+		switch op {
+		case Append, RequestVote, Ask:
+			weight = 20 + random.IntN(100)
+		case Sync, Change, Hurry, Tell, BeginEra:
+			weight = 2 + random.IntN(20)
+		case Campaign, Propose, CopyDisk, Restore, Suspend:
+			weight = 1 + random.IntN(4)
+		}
+		ops = append(ops, slices.Repeat([]Op{op}, weight)...)
+	}
+	return ops
 }
 
 func (m *Model) randomStep(op Op, random *rand.Rand) Step {

@@ -69,7 +69,7 @@ func (p *replay) act(s group.Step, n *testNode, r *Replica) {
 		p.waived = true
 		r.Waive(p.nodes[s.Peer].id())
 	default:
-		p.Fatalf("%v has no counterpart yet", s)
+		p.Fatalf("%v cannot be replayed", s)
 	}
 }
 
@@ -283,7 +283,7 @@ func (p *replay) fault(op group.Op, n *testNode) {
 	case group.Restore, group.RestoreLost:
 		p.restoreUnnoticed(n, x.copy)
 	case group.Tear:
-		p.Fatal("a torn disk has no counterpart yet: restore a copy")
+		p.Fatal("a torn disk cannot be replayed: restore a copy instead")
 	}
 	if !x.emptied {
 		p.start(n)

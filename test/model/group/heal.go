@@ -52,11 +52,14 @@ func (m *Model) heal(rounds int) error {
 
 // beyondRepair reports whether so many replicas have failed that only an operator can
 // help: a majority, or one of a pair. A scene can come to that by shrinking the group,
-// or by a waiver that stops replicas.
+// or by a waiver whose other branch has stopped or erased replicas.
 func (m *Model) beyondRepair() bool {
 	var gone set
 	for n := range m.nodes {
-		gone |= when(m.rejoinOf(n).Phase() == rejoin.Stopped || m.replicas[n].presence == emptied, only(n))
+		presence := m.replicas[n].presence
+		forgotten := presence == missing && m.damaged.has(n) // Only a leader can make it again.
+		abandoned := m.rejoinOf(n).Phase() == rejoin.Stopped || presence == erased && m.waived
+		gone |= when(presence == emptied || forgotten || abandoned, only(n))
 	}
 	for n := range m.nodes {
 		r := &m.replicas[n]

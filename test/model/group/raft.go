@@ -95,13 +95,13 @@ func (m *Model) becomeCandidate(n Node, caretaker bool) {
 // decides reports whether nodes can elect n, or commit for it.
 func (m *Model) decides(n Node, nodes set) bool {
 	c := m.configOf(n)
-	if !m.replicas[n].caretaker {
+	switch {
+	case !m.replicas[n].caretaker:
 		return c.majority[nodes]
-	}
-	if !m.keeps(CaretakerUncounted) {
+	case !m.keeps(CaretakerUncounted):
 		return (nodes & (c.voters | only(n))).size() > c.voters.size()/2
 	}
-	return nodes.has(n) && (nodes&c.voters).size() > c.voters.size()/2
+	return nodes.has(n) && c.majority[nodes]
 }
 
 // review draws the consequences of whatever has changed at n.

@@ -52,7 +52,7 @@ soak: build faults ## two hours, half of it without restarts
 	bin/drover-lab chaos --soak --duration 1h --seed $(or $(SEED),1) $(SOAK)
 	bin/drover-lab chaos --soak --duration 1h --seed $(or $(SEED),1) $(SOAK) --faults pause,partition,one-way,link,stalled-disk,slow-disk,clock
 
-model: ## search every scene of test/model, and find each rule's counter-example anew
+model: ## search every scene of test/model, and find each rule's counter-example anew; needs 8 GB
 	$(GO) test ./test/model -count=1 -timeout 0 -v -all -walks 50000
 
 planted: ## plant each bug of test/planted, and see the suite catch it

@@ -55,12 +55,26 @@ for a silent member's. A second is more than is needed: a fence of one term pass
 
 ## The scenes
 
-`make model` prints the number of states in each.
+| model | scenes | states | deepest | what happens in them |
+|---|---|---|---|---|
+| evidence, a queue's replica | 6 | 12 million | 32 steps | up to three restarts on two machines, orderly stops, two old disks, suspensions, late registrations |
+| evidence, the metadata's | 3 | 11 million | 22 | the same, with the other voters' notes in place of suspensions |
+| three voters | 10 | 15 million | 23 | old, torn and empty disks, power cuts, unsynced writes, late messages, suspensions |
+| five voters | 8 | 8 million | 29 | fences, and two failed disks at once |
+| moves | 9 | 12 million | 26 | each kind of change, caretakers, erasure, a wipe after leaving |
+| reserves | 7 | 24 million | 26 | elections and old disks in a pair, a reserve that gives way or is erased |
+| waivers | 4 | 14 million | 28 | eras, with two elections, a late message or a move |
+
+All are exhausted. `make model` also searches anew for the counter-examples of 39 rules, and takes 250,000 random walks. That is about 35 minutes of one core, spread over
+all that there are, and 7 GB of memory. `make test` searches the smallest scenes, and plays the stored counter-examples.
+
+The walks also came to waits that only an operator can end, and that the check of dead ends now allows. One of a bare pair has lost or forgotten its whole replica. Or an old disk and a wiped one were a
+majority of the configuration before, and nobody knows that the wiped one's removal was committed. Or the branch that a waiver abandoned had erased a member, and another then fails.
 
 ## What it cannot see
 
 - **Anything larger.** There are at most five nodes, two elections before the healing, and one or two entries. Many scenes fix who fails or who stands, and the larger ones have leaders sync at once.
 - **The wiring,** except along the counter-examples. The model of Raft is ours, and so is its idea of what multiraft does. Pre-votes are one step, and snapshots only create replicas.
-- **The two models together.** The metadata is a perfect register to the one, and a group like any other to the other. A waiver in the metadata can lose a registration.
+- **The two models together.** The metadata is a perfect register to the one, and a group like any other to the other. So the rule for registrations after a waiver in the metadata is not modelled.
 - **Peers' marks of a position,** which only ever expose more. Nor a voter that loses its note of a run while that disk moves between two machines.
 - **Time.** It shows that a group *can* recover, not that its timers will let it, or how soon. That is the simulator's work.

@@ -73,3 +73,9 @@ That is three failures. D's must come within the one round trip, but the loss of
 A voter goes by whether its partner's node is alive. A partner that has restarted and is not yet cleared is waited for, although the reserves
 could stand in: for the witness wait, or for as long as the metadata has no majority. `safe-to-stop`, the status and the check for being cut
 off also count only the pair. All of these are by reading, and end with the promotion.
+
+## Five voters
+
+The simulator later found the same gap among the metadata's five. One voter's disk was lost and another was cut off and being drained. The leader demoted
+that one, and lost its own disk before it could promote the successor. Two of four voters were left, for good, although only two of five disks had failed.
+Five have no reserves, and need none: by way of six they bear any two losses. So they now always promote first.

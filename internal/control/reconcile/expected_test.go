@@ -25,3 +25,16 @@ func TestOnlyAVoterThatIsExpectedBackOutstaysItsReplacementsPromotion(t *testing
 		}
 	}
 }
+
+func TestFiveVotersReplaceADeadOneByWayOfSix(t *testing.T) {
+	config := member.Initial([]ident.Node{1, 2, 3, 4, 5})
+	config, _ = config.Apply(member.Change{Op: member.AddLearner, Node: 6, Version: config.Version, Generation: 2})
+	well, always := Health{Live: true, Ready: true}, func(ident.Node) bool { return true }
+	step := Next(View{
+		Config: config, Health: []Health{well, well, well, well, {}, well}, Leader: 1,
+		Desired: []ident.Node{1, 2, 3, 4, 6}, Generation: 2, Live: always, MayLead: always,
+	})
+	if step.Change.Op != member.Promote {
+		t.Errorf("four voters could not bear the loss of two: %v", step)
+	}
+}

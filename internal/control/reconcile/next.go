@@ -82,9 +82,10 @@ func (g *group) leaveEven() Step {
 func (g *group) leaveOdd() Step {
 	if r := g.first(replica.deadWeight); r.exists() {
 		// Until its replacement is ready the dead voter stays: it may come back.
-		if g.promotable > 0 && g.expected(r) {
+		if g.promotable > 0 && (g.expected(r) || g.voters > 3) {
 			// It will probably be back in a moment, and then the group has four voters
 			// of which any may fail, where demoting first would leave it with two.
+			// Five never go by way of four, which has no reserves and cannot lose two.
 			return g.change(member.Promote, g.first(replica.promotable))
 		}
 		if g.promotable > 0 || g.complete() {

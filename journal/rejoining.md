@@ -13,7 +13,7 @@ B forgot nothing, or B waits.
 ## The designs, and the outage that each costs
 
 A is down and stays down. "Until A" means until A returns or an operator gives it up. The first column was measured on real processes, and the
-last in the simulator; the others follow from leaving one rule out, and `make model` plays those.
+last in the simulator; the three between are argued, by leaving rules out, and were not built.
 
 | event | 30 s timer | always wait | + mark in memory | + registered runs | + suspensions, four of five: **chosen** |
 |---|---|---|---|---|---|
@@ -78,7 +78,7 @@ the rule. Now the metadata is the only group of five that has it, and [guarantee
   node that the metadata names.
 - **"A member may answer whenever it likes."** To enter a higher term is a promise, and a run that is not yet registered may make none.
 
-The model's entry has the rest.
+[The model's entry](model.md) has the rest.
 
 ## What is left
 

@@ -24,6 +24,9 @@ func (s size) mustFit(t *testing.T) {
 	if s == large && !*all {
 		t.Skip("run by make model")
 	}
+	if testing.Short() {
+		t.Skip("too slow for the race detector")
+	}
 	t.Cleanup(runtime.GC) // so that two scenes' states are never in memory together
 }
 
@@ -57,6 +60,7 @@ func TestGroup(t *testing.T) {
 func TestRandomWalks(t *testing.T) {
 	for _, s := range walkScenes() {
 		t.Run(s.name, func(t *testing.T) {
+			small.mustFit(t)
 			s.scene.Heals, s.scene.Noticed, s.scene.Notices = true, true, true
 			expect(t, s.scene.Walk(*walks), nil)
 		})

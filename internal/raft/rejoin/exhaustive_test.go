@@ -85,6 +85,9 @@ func shapes() map[string]Answer {
 func TestEveryState(t *testing.T) {
 	for name, shape := range shapes() {
 		t.Run(name, func(t *testing.T) {
+			if testing.Short() && (len(shape.Config.Members) > 3 || shape.Prior.Version+shape.Pending.Version != 0) {
+				t.Skip("too slow for the race detector")
+			}
 			t.Parallel()
 			states := 0
 			eachWorld(shape, func(w world) {

@@ -87,5 +87,7 @@ Each run checked every message, and found no violation. On one shared machine, w
 The first was asked to fill at 300 MB/s, and reached 248 (744 with the copies).
 
 Shedding is not free while disks fill fast, and "moved over needed" covers only the drain. While these two filled, 35 and 24 GB were written, and 5.8 and 5.5 GB were moved.
-One earlier run at half the size, which filled 3.8% of all the disks a second up to 79% and drained to 91%, blocked five connections and took a node to 97.6%. That was before the
-reservation was fixed.
+
+A harder run blocked a publisher (`drain-rack-nearly-full.yaml --set 'disks=[1500MB]' --set backlog.bytes=3950MB --set queues=600 --set rate=300`). It fills 5% of every disk a second, up to 80%.
+Near the end of that, nodes touched their alarms for under half a second each, probably because a message is in the log and in a cold file for a while, and hundreds of moves were planned and taken back.
+One connection was blocked, and the fullest disk reached 95.5%; before the reservation was fixed, five and 97.6%. The drain that followed raised no alarm, and left the cluster 91% full.

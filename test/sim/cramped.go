@@ -56,9 +56,14 @@ func (c *cluster) hoarder(q *queue, bodyBytesMax int) {
 	p := c.newPublisher(q)
 	p.gapMax, p.bodyBytesMax = pick(c, 30*time.Millisecond, 100*time.Millisecond), bodyBytesMax
 	p.start()
-	c.atHeal = append(c.atHeal, func() {
+	consume := func() {
 		o := c.newConsumer(q)
 		o.prefetch, o.gets = 100, false
 		o.start()
-	})
+	}
+	if c.healed { // The storm held up its declaration.
+		consume()
+		return
+	}
+	c.atHeal = append(c.atHeal, consume)
 }

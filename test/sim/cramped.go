@@ -62,6 +62,7 @@ func (c *cluster) hoarder(q *queue, bodyBytesMax int) {
 		o.start()
 	}
 	if c.healed { // The storm held up its declaration.
+		p.winding = true
 		consume()
 		return
 	}

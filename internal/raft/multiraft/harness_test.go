@@ -146,7 +146,7 @@ func (c *testCluster) start(n *testNode) {
 		Holders:         func(ident.Group) []ident.Node { return c.holders },
 		EraNotice:       func(ident.Group, uint64) []byte { return nil },
 		Cold:            cold.New(n.disk, n.loop, log, cold.Options{}),
-		Transfer:        transfer.Options{Departing: func(ident.Node) bool { return false }, HasRoom: func(int64) bool { return true }},
+		Transfer:        transfer.Options{Departing: func(ident.Node) bool { return false }, HasRoom: func(int64) bool { return true }, Affords: func(int64) bool { return true }},
 		CheckpointBytes: 4 << 10, Log: slog.New(slog.DiscardHandler),
 	})
 	n.Host = h

@@ -196,7 +196,7 @@ func (t *Service) reserveRoom() {
 			continue
 		}
 		left := a.bytesLeft()
-		a.hasRoom = t.options.HasRoom(reserved+left) || a.shrinks && left <= shrinkBytesMax
+		a.hasRoom = t.options.HasRoom(reserved+left) || a.shrinks && left <= shrinkBytesMax && t.options.Affords(left)
 		if a.hasRoom {
 			reserved += left
 		}

@@ -58,6 +58,8 @@ type Options struct {
 	Departing func(ident.Node) bool
 	// HasRoom says whether the disk can take so many more bytes.
 	HasRoom func(bytes int64) bool
+	// Affords says whether it can if it also uses what it holds back.
+	Affords func(bytes int64) bool
 	// Sync calls done once the log is durable.
 	Sync func(done func())
 	// ChunkBlocks is the most that one pull asks for, 128 by default.

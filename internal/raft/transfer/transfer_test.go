@@ -124,6 +124,7 @@ func (w *world) newNode(r ident.Replica) *node {
 		OnOffer:    func(o *Offered) { n.Accept(o, n.Storage, w.manifest, w.config) },
 		OnComplete: func(*Arrival) { n.complete = true },
 		Departing:  func(id ident.Node) bool { return id == w.departing },
+		Affords:    func(int64) bool { return true },
 		HasRoom:    func(bytes int64) bool { return bytes <= n.room },
 		Sync:       log.Sync, ChunkBlocks: 4,
 	})

@@ -51,6 +51,8 @@ func (c *Core) warnOfColdDamage() {
 
 func (c *Core) hasRoom(bytes int64) bool { return c.Log.Room().Allows(bytes) }
 
+func (c *Core) affords(bytes int64) bool { return c.Log.Room().Accepts(int(bytes)) }
+
 func (c *Core) departing(n ident.Node) bool {
 	cluster := c.Feed.Cluster()
 	if cluster == nil {

@@ -202,7 +202,7 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 		CheckpointBytes: cfg.CheckpointBytes, PendingBytesMax: cfg.Plan.Logging, Log: cfg.Log,
 		Volatile: c.Queues.Volatile,
 		Cold:     c.Cold,
-		Transfer: transfer.Options{Departing: c.departing, HasRoom: c.hasRoom, ChunkBlocks: cfg.ChunkBlocks},
+		Transfer: transfer.Options{Departing: c.departing, HasRoom: c.hasRoom, Affords: c.affords, ChunkBlocks: cfg.ChunkBlocks},
 	})
 	c.Steward = steward.New(l, c.Mesh, c.Raft, c.Feed, c.Queues, steward.Options{MovesMax: cfg.MovesMax, MoveRate: cfg.MoveRate, Health: c.Health, Log: cfg.Log})
 	if err := c.Raft.Start(); err != nil {

@@ -44,6 +44,8 @@ const (
 	// letter may wait for days for somebody to make its exchange.
 	pauseMin = 20 * time.Millisecond
 	pauseMax = 4 * time.Second
+	// keepPauseMax is the longest pause for which letters stay in memory.
+	keepPauseMax = time.Second
 )
 
 // Source is the leader of the queue whose letters are passed on.
@@ -168,7 +170,7 @@ func (f *Forwarder) adopt(outbox queue.Outbox) {
 	// An unreadable plan is like none: every dead message is routed afresh.
 	f.plan, _ = decodePlan(outbox.Plan)
 	f.version, f.draft, f.proposal, f.shipments = outbox.Version, nil, nil, nil
-	if !ours || len(f.plan.parcels) == 0 {
+	if !ours {
 		f.unload()
 	}
 	f.targets = make([]int, len(f.plan.letters))
@@ -250,6 +252,14 @@ func (f *Forwarder) unloadFinished() {
 	f.source.Release()
 }
 
+// keepIfSoon keeps the letters in memory through a short pause, if there is memory to spare.
+func (f *Forwarder) keepIfSoon(unfinished int) {
+	isSoon := unfinished > 0 && f.pause <= keepPauseMax
+	if !isSoon || len(f.messages) == 0 || f.reserve() == 0 {
+		f.unload()
+	}
+}
+
 func (f *Forwarder) unloaded(yield func(*queue.Message) bool) {
 	for l, m := range f.unfinished {
 		if _, loaded := f.messages[l.position]; !loaded && !yield(m) {
@@ -271,7 +281,7 @@ func (f *Forwarder) beginDraft(now time.Duration) {
 		f.source.StepBy(f.resumeAt)
 	}
 	if paused || count == 0 {
-		f.unload()
+		f.keepIfSoon(count)
 		f.propose(f.plan)
 		return
 	}

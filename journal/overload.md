@@ -30,6 +30,20 @@ Eight nodes in network namespaces, each held to 16 Mbit/s each way (`tc qdisc ad
 `TestTwiceWhatTheNetworkCarriesCostsNeitherThroughputNorLeaders` is the same scene in simulated time: 112 confirms a second after a peak of
 108, where `97d89e8` has 33, and 4,446 campaigns.
 
+Draining one of its six nodes under that load found a flaw in the throttle. Its limit doubled at every quiet reading, so a lull of a second released
+eleven seconds of traffic, and a publish was nacked. It now grows by an eighth while sessions wait. After that 16 seeds drained without a nack, but
+in 35 to 95 s: **four missed the minute that we had hoped for,** since moves share the full network with clients. No test guards that scene yet.
+
+## A silent node
+
+48 nodes on one machine of 32 cores, alternately, with `drover-lab run scenarios/lose-node-paused.yaml --set repair_after=5s --set steady=6s --set settle=0s`:
+
+| | `97d89e8` | `cb04b58` |
+|---|---|---|
+| longest stall of a queue with a majority, ms | 1,517; 1,496; 1,479 | 914; 943; 860 |
+| the same where the leader lived | 114; 71; 78 | 174; 127; 90 |
+| cores before the fault, with all else that changed between them | 18.7; 18.3; 18.0 | 19.2; 19.3; 19.0 |
+
 ## Storms at the metadata leader
 
 Beyond four unanswered requests, a node's next ones leave together with the next reply. Heartbeats slow down for a node that says it is swamped.

@@ -33,7 +33,16 @@ One run each, in turn, of 20 s. Machines this noisy differ by 10% between runs, 
 | by half, and the second follower's messages ride along | 3,190 | 27,200 | 1.29 + 0.10 | 19, 50 |
 
 "The wait" is how much longer a link's round trips are than its quickest (`peer/pace.go`). Under 1 ms there is no gap, so a network with room
-to spare is not slowed, however far apart its nodes are. Twice the wait saved more packets, but no more time.
+to spare is not slowed, however far apart its nodes are. Twice the wait saved more packets, but no more time. These runs let the wait count up to
+200 ms; it now counts up to 25, so that a route which has grown longer costs little until it is learnt.
+
+On one machine these changes made no difference that three alternate runs could show (`e66196c` against `cb04b58`, on a host that grew quieter throughout):
+
+| | before | after |
+|---|---|---|
+| one saturated queue, thousands a second | 133; 220; 254 | 220; 234; 268 |
+| `drain-rack`: steady p99, ms | 74; 21; 12.5 | 24; 14; 11.2 |
+| its drain, s | 6.6; 3.8; 4.1 | 5.5; 4.0; 4.2 |
 
 **The target of half the CPU is missed: it did not fall at all.** We had expected it to follow the packets. It seems that whatever is saved goes into
 shorter turns and more syncs, since everything batches by waiting. What fell was latency. At 96,000 msg/s the same machines used only 1.47 cores.

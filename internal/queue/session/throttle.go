@@ -11,6 +11,8 @@ const (
 	// lagTarget is the peer.Mesh.Lag above which a node sends less. It is far above any
 	// healthy one, and well below those at which a peer is taken for dead.
 	lagTarget = 200 * time.Millisecond
+	// calmAfter is how long after a cut the limit may grow quickly, if nobody is held back by it.
+	calmAfter = 2 * time.Second
 	// throttledBytesMin is the least that a node may have on its way to queues.
 	throttledBytesMin = 64 << 10
 )
@@ -31,11 +33,11 @@ type throttle struct {
 // adjust runs every throttlePeriod.
 func (t *throttle) adjust(now, lag time.Duration) {
 	switch {
+	case lag < lagTarget && now >= t.holdUntil+calmAfter && !t.account.Spent():
+		t.limit = min(2*t.limit, t.limitMax)
 	case lag < lagTarget:
+		// Whatever is granted leaves at once if sessions are waiting, and a lull may be chance.
 		t.limit = min(t.limit+t.limit/8, t.limitMax)
-		if lag < lagTarget/4 {
-			t.limit = min(2*t.limit, t.limitMax)
-		}
 	case now >= t.holdUntil:
 		// An account admits up to twice its limit, so half of what it holds stops its growth.
 		inUse := min(t.limit, t.account.Held()/2)

@@ -48,6 +48,8 @@ With files of 16 MiB, unlinking alone wastes up to that much for each queue: 12 
 - **"Files that the log does not know can simply be kept."** They would have blocked a drain for ever, and a power cut just after a snapshot made some. They are now set aside, and nothing is written before the log names its replica.
 - **"Any member has the same bytes."** Not across `proceed-without`, which forks a history under the same replica IDs. Pulls, answers and what is staged carry the era.
 - **"The pace of moves will do for bytes."** It took 4 s to grow to 500 MB/s: 322 MB moved in 5.4 s, where a raw copy took 0.2 s. Bytes now have a rate of their own.
+- **"A transfer that lacks only entries needs no newer offer."** It waited for ever when no copy could read one of them. A stalled transfer now asks too.
+- **"The peak since the last checkpoint starts at zero."** After a restart, one step of replay could free everything unnoticed, and the files stayed. It starts at the restored size.
 
 ## Our files, or Pebble
 

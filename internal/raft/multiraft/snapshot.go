@@ -130,6 +130,7 @@ func (h *Host) decode(id ident.Group, c wal.Checkpoint) decoded {
 
 func (r *Replica) restore(d decoded) {
 	r.machine.Restore(d.state)
+	r.peakBytes = r.machine.LiveBytes() // The log that follows may free it all in one step.
 	r.cold.Open(coldOwner{r}, d.image.manifest)
 	r.label, r.applied, r.appliedTerm = d.image.label, d.Index, d.Term
 	r.checkpointed, r.saving = d.Index, nil

@@ -43,23 +43,25 @@ type Arrival struct {
 // renewal decides when to ask for a newer offer.
 type renewal struct {
 	offeredAt, period time.Duration
-	leftAtOffer       uint64 // bytes of blocks
-	received          bool   // anything, since the offer
+	leftAtOffer       uint64        // bytes of blocks
+	receivedAt        time.Duration // when anything last came, or zero if nothing has since the offer
 }
 
 // offered starts a period. If the queue has grown faster than it was pulled, the
 // period doubles, so that in the end one offer is followed through.
 func (r *renewal) offered(now time.Duration, left uint64) {
 	period := renewPeriod
-	if r.received && left >= r.leftAtOffer {
+	if r.receivedAt != 0 && left >= r.leftAtOffer {
 		period = min(2*r.period, time.Hour)
 	}
 	*r = renewal{offeredAt: now, period: period, leftAtOffer: left}
 }
 
-// due spares a transfer that lacks only entries, which a newer offer would change.
+// due spares a transfer that lacks only entries, which a newer offer would change, unless
+// it has stalled. What it waits for may be damaged everywhere, and dead by now.
 func (r *renewal) due(now time.Duration, left uint64) bool {
-	return now-r.offeredAt >= r.period && (left > 0 || !r.received)
+	stalled := now-max(r.offeredAt, r.receivedAt) >= renewPeriod
+	return stalled || left > 0 && now-r.offeredAt >= r.period
 }
 
 // Arrival returns what is arriving for a group, or nil.
@@ -256,7 +258,7 @@ func (a *Arrival) next() *pull {
 }
 
 func (a *Arrival) store(address uint64, data []byte, done func()) {
-	a.renewal.received = true
+	a.renewal.receivedAt = a.service.loop.Now()
 	a.Space.Stage(address, data, func(err error) {
 		if err != nil {
 			a.pausedTo = a.service.loop.Now() + tickPeriod
@@ -272,7 +274,7 @@ func (a *Arrival) stageEntries(indexes []uint64, data [][]byte) {
 		_, needed := slices.BinarySearch(a.Checkpoint.Live, index)
 		if needed && !a.Stream.Holds(index) {
 			a.Stream.Stage(index, data[i])
-			a.renewal.received = true
+			a.renewal.receivedAt = a.service.loop.Now()
 		}
 	}
 }

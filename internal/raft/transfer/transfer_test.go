@@ -269,6 +269,16 @@ func TestALongTransferAsksForNewerOffersAndLosesNothingByThem(t *testing.T) {
 	}
 }
 
+func TestAnArrivalThatCannotGetAnEntryAsksForANewerOffer(t *testing.T) {
+	w := newWorld(t)
+	w.snapshot.Index++
+	w.snapshot.Live = append(w.snapshot.Live, w.snapshot.Index) // Nobody has it.
+	o := w.offer()
+	if !w.RunUntil(2*renewPeriod, func() bool { return !o.Stands() }) {
+		t.Error("the offer stands for ever")
+	}
+}
+
 func TestAnArrivalStopsWhenItsLeaderLetsGo(t *testing.T) {
 	w := newWorld(t)
 	n := w.receiver()

@@ -36,7 +36,8 @@ type Channel struct {
 	writable      string
 	writableUnder *auth.Permission
 
-	consumers []*consumer
+	consumers []*consumer // oldest first
+	byTag     map[string]*consumer
 	stopGet   func() // gives up the basic.get that waits for its queue, if any
 	prefetch  int    // for each consumer that starts from now on
 	limiter   limiter

@@ -39,7 +39,7 @@ func (ch *Channel) Consume(c Consume, done func(consumerTag string, err *amqp.Er
 }
 
 func (ch *Channel) checkConsume(c Consume) *amqp.Error {
-	if ch.consumer(c.Tag) != nil || ch.consumesReplies(c.Tag) {
+	if ch.byTag[c.Tag] != nil || ch.consumesReplies(c.Tag) {
 		return amqp.Errorf(amqp.NotAllowed, "attempt to reuse consumer tag '%s'", c.Tag)
 	}
 	if v, given := c.Args["x-priority"]; given {
@@ -69,7 +69,7 @@ func (ch *Channel) subscription(c Consume, done answer[string]) attempt {
 		}
 		con := &consumer{ch: ch, tag: c.Tag, noAck: c.NoAck, prefetch: ch.prefetch, queue: q}
 		o.Prefetch = ch.limiter.prefetchOf(con)
-		ch.consumers = append(ch.consumers, con)
+		ch.addConsumer(con)
 		con.session = ch.b.handle(q).Consume(o, con, func(err error) {
 			if err != nil {
 				ch.removeConsumer(con)
@@ -81,17 +81,18 @@ func (ch *Channel) subscription(c Consume, done answer[string]) attempt {
 	}
 }
 
-func (ch *Channel) consumer(tag string) *consumer {
-	if i := slices.IndexFunc(ch.consumers, func(c *consumer) bool { return c.tag == tag }); i >= 0 {
-		return ch.consumers[i]
+func (ch *Channel) addConsumer(con *consumer) {
+	if ch.byTag == nil {
+		ch.byTag = make(map[string]*consumer)
 	}
-	return nil
+	ch.consumers, ch.byTag[con.tag] = append(ch.consumers, con), con
 }
 
 func (ch *Channel) removeConsumer(con *consumer) {
 	ch.limiter.forget(con)
 	if i := slices.Index(ch.consumers, con); i >= 0 {
 		ch.consumers = slices.Delete(ch.consumers, i, i+1)
+		delete(ch.byTag, con.tag)
 		ch.unstand(consumerBytes)
 	}
 }
@@ -102,7 +103,7 @@ func (ch *Channel) Cancel(consumerTag string, done func(*amqp.Error)) {
 		if ch.consumesReplies(consumerTag) {
 			ch.dropReplyBox()
 		}
-		con := ch.consumer(consumerTag)
+		con := ch.byTag[consumerTag]
 		if con == nil {
 			done(nil)
 			return
@@ -253,7 +254,7 @@ func (ch *Channel) releaseDeliveries() {
 	for _, con := range ch.consumers {
 		release(con)
 	}
-	ch.consumers = nil
+	ch.consumers, ch.byTag = nil, nil
 	// What is left belongs to consumers that were cancelled, or to Get.
 	ch.ledger.clear(func(e entry) {
 		if e.consumer != nil {

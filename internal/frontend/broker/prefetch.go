@@ -9,8 +9,13 @@ import (
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
-// holdMax is how long a channel keeps a delivery that it has no room for.
-const holdMax = 250 * time.Millisecond
+const (
+	// holdMax is how long a channel keeps a delivery that it has no room for.
+	holdMax = 250 * time.Millisecond
+	// unappliedMax is how many changes of a consumer's count a channel may have on their way
+	// to queues before basic.qos waits. One small frame makes a command for every consumer.
+	unappliedMax = 16
+)
 
 // Qos is basic.qos. As in RabbitMQ, a global count is shared by all of the channel's
 // consumers and applies at once. Any other applies to each consumer that starts
@@ -27,7 +32,7 @@ func (ch *Channel) Qos(prefetchCount, prefetchBytes int, global bool, done func(
 			ch.prefetch = prefetchCount
 			ch.limiter.setLimit(0)
 		}
-		done(nil)
+		ch.limiter.awaitChanges(func() { done(nil) })
 	})
 }
 
@@ -49,6 +54,10 @@ type limiter struct {
 	resuming *consumer
 	resumeBy time.Duration
 	timer    *loop.Timer
+
+	// unapplied counts the commands of setLimit that queues have yet to answer.
+	unapplied int
+	caughtUp  func() // ends awaitChanges, if that is waiting
 }
 
 type heldDelivery struct {
@@ -73,11 +82,38 @@ func (l *limiter) setLimit(limit int) {
 	}
 	l.limit = limit
 	for _, con := range l.ch.consumers {
-		if !con.noAck && !slices.Contains(l.paused, con) {
-			con.session.SetPrefetch(l.prefetchOf(con), nil)
+		if con.noAck || slices.Contains(l.paused, con) {
+			continue
+		}
+		sent := con.session.SetPrefetch(l.prefetchOf(con), l.changeApplied)
+		if sent {
+			l.unapplied++
 		}
 	}
 	l.release()
+}
+
+func (l *limiter) changeApplied() {
+	l.unapplied--
+	if l.caughtUp != nil && l.unapplied <= unappliedMax {
+		l.caughtUp()
+	}
+}
+
+// awaitChanges calls done once few changes are unapplied. A queue without a majority
+// holds it up for closeWait at most.
+func (l *limiter) awaitChanges(done func()) {
+	if l.unapplied <= unappliedMax {
+		done()
+		return
+	}
+	var timer *loop.Timer
+	l.caughtUp = func() {
+		timer.Stop()
+		l.caughtUp = nil
+		l.ch.b.loop.Defer(done) // The next operation must not start inside a session's callback.
+	}
+	timer = l.ch.b.loop.After(closeWait, l.caughtUp)
 }
 
 // admit passes a delivery to the client, or holds it.

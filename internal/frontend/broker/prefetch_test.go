@@ -108,3 +108,45 @@ func TestWhatAChannelHeldBackIsNotAnAttempt(t *testing.T) {
 	r.wantQueue("a", "a0*")
 	r.wantQueue("b", "b0", "b1")
 }
+
+func TestQosWaitsOnlyIfItMakesManyCommands(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("q", nil)
+	answeredAtOnce := func(count int) bool {
+		answered := false
+		a.Qos(count, 0, true, func(*amqp.Error) { answered = true })
+		atOnce := answered
+		r.settle()
+		if !answered {
+			t.Fatal("basic.qos was not answered")
+		}
+		return atOnce
+	}
+	for range unappliedMax {
+		a.ok(a.consume(Consume{Queue: "q"}))
+	}
+	if !answeredAtOnce(1) {
+		t.Error("it waited with few consumers")
+	}
+	a.ok(a.consume(Consume{Queue: "q"}))
+	if answeredAtOnce(2) {
+		t.Error("it did not wait with many")
+	}
+}
+
+func TestARollbackOfManyDeliveriesEndsTheTurn(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.consumeBacklog("q", rollbackPromptMax+1)
+	a.do(a.TxSelect)
+	r.settle()
+	answers := 0
+	a.Settle(0, true, Ack)
+	a.TxRollback(func(*amqp.Error) { answers++ })
+	atOnce := answers
+	r.settle()
+	if atOnce != 0 || answers != 1 {
+		t.Errorf("%d answers at once and %d in all, want 0 and 1", atOnce, answers)
+	}
+}

@@ -6,10 +6,10 @@ import (
 
 // SetPrefetch changes the consumer's prefetch count, and ends a pause. done, which
 // may be nil, runs once the queue has applied it, or has failed to answer. It does
-// not run if the consumer has stopped.
-func (c *Consumer) SetPrefetch(count int, done func()) {
+// not run if the consumer has stopped, and then SetPrefetch reports false.
+func (c *Consumer) SetPrefetch(count int, done func()) (sent bool) {
 	if c.stopped || c.session.closed {
-		return
+		return false
 	}
 	c.options.Prefetch = count
 	p := pending{Command: queue.Command{Verb: queue.Throttle, Consumer: c.id, N: uint64(count)}, lasting: true}
@@ -17,6 +17,7 @@ func (c *Consumer) SetPrefetch(count int, done func()) {
 		p.done = func(queue.Result, error) { done() }
 	}
 	c.session.submit(p)
+	return true
 }
 
 // Withhold says that no client has seen first, nor any later delivery of this

@@ -13,7 +13,6 @@ package auth
 import (
 	"fmt"
 	"regexp"
-	"regexp/syntax"
 	"slices"
 )
 
@@ -83,42 +82,6 @@ func Compile(configure, write, read string) (*Permission, error) {
 		p.patterns[a] = re
 	}
 	return p, nil
-}
-
-// patternSizeMax bounds the instructions of a pattern. A match costs up to that many steps
-// for each byte of a name, and a pattern as short as (a?){1000} has thousands.
-const patternSizeMax = 2000
-
-// CompilePattern compiles a pattern for names, and returns its size in instructions.
-func CompilePattern(pattern string) (_ *regexp.Regexp, size int, _ error) {
-	if len(pattern) > 4*patternSizeMax {
-		return nil, 0, fmt.Errorf("it is longer than %d bytes", 4*patternSizeMax)
-	}
-	parsed, err := syntax.Parse(pattern, syntax.Perl)
-	if err != nil {
-		return nil, 0, err
-	}
-	size = patternSize(parsed)
-	if size > patternSizeMax {
-		return nil, 0, fmt.Errorf("it is too complex: it takes about %d instructions, and may take %d", size, patternSizeMax)
-	}
-	re, err := regexp.Compile(pattern)
-	return re, size, err
-}
-
-// patternSize estimates a program's size without compiling it, which could take seconds.
-func patternSize(re *syntax.Regexp) int {
-	size := 1
-	if re.Op == syntax.OpLiteral {
-		size = len(re.Rune)
-	}
-	for _, sub := range re.Sub {
-		size += patternSize(sub)
-	}
-	if re.Op == syntax.OpRepeat {
-		size *= max(re.Min, re.Max, 1)
-	}
-	return size
 }
 
 // Allows reports whether the named queue or exchange may be used that way.

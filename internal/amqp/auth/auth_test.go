@@ -169,8 +169,24 @@ func TestAFloodDelaysOtherOriginsByOneHash(t *testing.T) {
 }
 
 func TestCostlyPatternsAreRefused(t *testing.T) {
-	if _, err := Compile(`((a?){30}){30}(b*){500}`, "", ""); err == nil {
-		t.Error("accepted")
+	for _, pattern := range []string{
+		`((a?){30}){30}(b*){500}`,
+		`(?i)[B-𞥂B-𞥂]`, `(?si:[B-\x{1e942}B-\x{1e942}])`, `(?i)[` + strings.Repeat(`B-ǿ`, 1000) + `]`,
+		`^\pL{900}`, `[` + strings.Repeat(`\pL`, 2000) + `]`,
+	} {
+		if _, err := Compile(pattern, "", ""); err == nil {
+			t.Errorf("accepted %.40s", pattern)
+		}
+	}
+}
+
+func TestUsualPatternsCostLittleForEachByte(t *testing.T) {
+	for pattern, want := range map[string]int{
+		`.*`: 0, `^orders\..*`: 0, `^q[0-9]$`: 0, `\.dlq$`: 2, `^\pL+`: 44, `(?i)^[а-я]`: 0, `xxxxy`: 4, `^(?:x?){9}`: 27,
+	} {
+		if _, cost, err := CompilePattern(pattern); err != nil || cost.PerByte > want || cost.PerByte < want-2 {
+			t.Errorf("%s costs %+v, want %d for each byte: %v", pattern, cost, want, err)
+		}
 	}
 }
 

@@ -48,12 +48,12 @@ func (p Policy) Check() error {
 type compiled struct {
 	Policy
 	pattern *regexp.Regexp
-	size    int // of pattern
+	cost    auth.PatternCost
 }
 
 func (p Policy) compile() (compiled, error) {
-	if p.Name == "" {
-		return compiled{}, errors.New("a policy needs a name")
+	if p.Name == "" || len(p.Name) > amqp.ShortStringMax {
+		return compiled{}, errors.New("a policy needs a name of 1 to 255 bytes")
 	}
 	if _, ok := reach[p.ApplyTo]; !ok {
 		return compiled{}, fmt.Errorf("unknown apply-to %q", p.ApplyTo)
@@ -61,7 +61,8 @@ func (p Policy) compile() (compiled, error) {
 	if len(p.Definition) == 0 {
 		return compiled{}, errors.New("a policy needs a definition")
 	}
-	if err := amqp.CheckArguments(p.Definition); err != nil {
+	// A list of queues has a copy of the definition for each, so its size in memory counts too.
+	if amqp.CheckArguments(p.Definition) != nil || p.Definition.MemoryBytes() > amqp.ArgumentsBytesMax {
 		return compiled{}, errors.New("the definition is too large")
 	}
 	for _, key := range slices.Sorted(maps.Keys(p.Definition)) {
@@ -73,16 +74,17 @@ func (p Policy) compile() (compiled, error) {
 			return compiled{}, fmt.Errorf("policy key %q %w", key, err)
 		}
 	}
-	pattern, size, err := auth.CompilePattern(p.Pattern)
+	pattern, cost, err := auth.CompilePattern(p.Pattern)
 	if err != nil {
 		return compiled{}, fmt.Errorf("pattern: %w", err)
 	}
-	return compiled{p, pattern, size}, nil
+	return compiled{p, pattern, cost}, nil
 }
 
 // Set is the compiled policies of a vhost. It is immutable; nil is the empty set.
 type Set struct {
 	ranked []compiled
+	cost   auth.PatternCost
 }
 
 // NewSet compiles policies, leaving out any that Check refuses.
@@ -91,6 +93,8 @@ func NewSet(policies []Policy) *Set {
 	for _, p := range policies {
 		if c, err := p.compile(); err == nil {
 			s.ranked = append(s.ranked, c)
+			s.cost.Size += c.cost.Size
+			s.cost.PerByte += c.cost.PerByte
 		}
 	}
 	slices.SortFunc(s.ranked, func(a, b compiled) int {
@@ -99,12 +103,12 @@ func NewSet(policies []Policy) *Set {
 	return s
 }
 
-// Size is the most steps that the patterns can take together, for each byte of a name.
-func (s *Set) Size() (size int) {
-	for _, c := range s.ranked {
-		size += c.size
+// Cost is that of all the patterns together.
+func (s *Set) Cost() auth.PatternCost {
+	if s == nil {
+		return auth.PatternCost{}
 	}
-	return size
+	return s.cost
 }
 
 // Matcher returns a function that reports whether the named policy's pattern matches a name.

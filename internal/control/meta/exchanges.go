@@ -104,7 +104,7 @@ func (c DeclareExchange) apply(s *State) (r Result, _ *Error) {
 		if err := e.declaration().Check(); err != nil {
 			return r, Errorf(Invalid, "%s", err.Text)
 		}
-		if err := s.checkRoom(v, e.VHost); err != nil {
+		if err := s.checkNewName(v, e.VHost, e.Name); err != nil {
 			return r, err
 		}
 		x, r.Changed = s.addExchange(v, e), true
@@ -128,6 +128,12 @@ func (c DeleteExchange) apply(s *State) (Result, *Error) {
 }
 
 func (s *State) deleteExchange(v *vhost, x *exchange) {
+	s.dropExchange(v, x)
+	s.unbindAll(v, destination{x.Name, true})
+}
+
+// dropExchange leaves the bindings that lead to x for the caller to remove.
+func (s *State) dropExchange(v *vhost, x *exchange) {
 	delete(v.exchanges, x.Name)
 	s.weigh(v, x.weight(), -1)
 	for b := range x.bindings.All() {
@@ -137,7 +143,6 @@ func (s *State) deleteExchange(v *vhost, x *exchange) {
 		v.dropInbound(id)
 	}
 	s.rerouted(x, nil, true)
-	s.unbindAll(v, destination{x.Name, true})
 }
 
 func (c Bind) apply(s *State) (Result, *Error) {
@@ -208,32 +213,48 @@ func (v *vhost) dropInbound(id bindingID) {
 }
 
 func (c Unbind) apply(s *State) (Result, *Error) {
-	v := s.vhosts[c.Binding.VHost]
-	return Result{Changed: v != nil && s.unbind(v, c.Binding.id())}, nil
+	v, id := s.vhosts[c.Binding.VHost], c.Binding.id()
+	x := s.exchange(Name{c.Binding.VHost, id.source})
+	if x == nil || x.serials[id] == 0 {
+		return Result{}, nil
+	}
+	s.unlink(v, x, id)
+	if x.deserted() {
+		s.deleteExchange(v, x)
+	}
+	return Result{Changed: true}, nil
 }
 
-func (s *State) unbind(v *vhost, id bindingID) bool {
-	x := v.exchanges[id.source]
-	if x == nil || x.serials[id] == 0 {
-		return false
-	}
+// deserted reports whether an exchange that has just lost a binding goes with it.
+func (x *exchange) deserted() bool { return x.AutoDelete && x.bindings.Len() == 0 }
+
+// unlink undoes link.
+func (s *State) unlink(v *vhost, x *exchange, id bindingID) {
 	b := x.bindings.Get(x.serials[id])
 	s.rerouted(x, b, true)
 	s.weigh(v, b.weight(x), -1)
 	x.bindings.Delete(x.serials[id])
 	delete(x.serials, id)
 	v.dropInbound(id)
-	if x.AutoDelete && x.bindings.Len() == 0 {
-		s.deleteExchange(v, x)
-	}
-	return true
 }
 
-// unbindAll removes the bindings that lead to a queue or an exchange.
+// unbindAll removes the bindings that lead to a queue or an exchange, and the auto-delete
+// exchanges that this leaves without any. It does not recurse: a client can make a chain of
+// those that would overflow the stack, on every voter and again at each replay.
 func (s *State) unbindAll(v *vhost, to destination) {
-	for _, id := range slices.SortedFunc(maps.Keys(v.inbound[to]), func(a, b bindingID) int {
-		return cmp.Or(cmp.Compare(a.source, b.source), cmp.Compare(a.key, b.key), cmp.Compare(a.args, b.args))
-	}) {
-		s.unbind(v, id)
+	for gone := []destination{to}; len(gone) > 0; gone = gone[1:] {
+		for _, id := range slices.SortedFunc(maps.Keys(v.inbound[gone[0]]), compareSources) {
+			x := v.exchanges[id.source]
+			s.unlink(v, x, id)
+			if x.deserted() {
+				s.dropExchange(v, x)
+				gone = append(gone, destination{x.Name, true})
+			}
+		}
 	}
+}
+
+// compareSources orders the bindings that lead to one destination.
+func compareSources(a, b bindingID) int {
+	return cmp.Or(cmp.Compare(a.source, b.source), cmp.Compare(a.key, b.key), cmp.Compare(a.args, b.args))
 }

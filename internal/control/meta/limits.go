@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/drover-mq/drover/internal/amqp/auth"
 )
 
 // LimitKind is what a Limit counts. The names are RabbitMQ's, but for MaxStoredBytes.
@@ -121,9 +123,13 @@ const (
 	// These bound what one command, or one lease, makes the loop do.
 	bindingsPerExchangeMax    = 250_000
 	bindingsPerDestinationMax = 65_536
-	// policySizeMax bounds the patterns of a vhost together, which every declaration is matched
-	// against. policyStepsMax bounds matching one new pattern against every queue.
-	policySizeMax  = 10_000
+	// These bound the policies of a vhost together. Each change compiles them all, and each
+	// declaration is matched against them all.
+	policyBytesMax   = 1 << 20
+	policySizeMax    = 10_000
+	policyPerByteMax = 2000
+	// policyStepsMax bounds matching every name against every pattern, as a change may have to.
+	// It holds whichever came first, the names or the patterns.
 	policyStepsMax = 200_000_000
 
 	// What the catalog takes in memory, roughly, beyond names and arguments.
@@ -136,18 +142,21 @@ const (
 
 // weight is what some of the catalog takes in memory. A voter holds all of its
 // records, and about its share of its queues' copies.
-type weight struct{ recordBytes, copies int64 }
+type weight struct {
+	recordBytes, copies int64
+	nameBytes           int64 // of what policies are matched against
+}
 
 func (w weight) bytes(nodes int) int64 {
 	return w.recordBytes + w.copies*copyBytes/int64(max(nodes, 1))
 }
 
 func (q *Queue) weight() weight {
-	return weight{queueBytes + int64(len(q.Name)) + q.Args.MemoryBytes(), int64(q.Copies)}
+	return weight{queueBytes + int64(len(q.Name)) + q.Args.MemoryBytes(), int64(q.Copies), int64(len(q.Name))}
 }
 
 func (e *Exchange) weight() weight {
-	return weight{recordBytes: exchangeBytes + int64(len(e.Name)) + e.Args.MemoryBytes()}
+	return weight{recordBytes: exchangeBytes + int64(len(e.Name)) + e.Args.MemoryBytes(), nameBytes: int64(len(e.Name))}
 }
 
 // weight counts the metadata's record and a leaseholder's index, which may be on one node.
@@ -164,6 +173,7 @@ func (s *State) weigh(v *vhost, w weight, sign int64) {
 	for _, total := range []*weight{&s.weight, &v.weight} {
 		total.recordBytes += sign * w.recordBytes
 		total.copies += sign * w.copies
+		total.nameBytes += sign * w.nameBytes
 	}
 }
 
@@ -196,7 +206,36 @@ func (s *State) checkNewQueue(v *vhost, c DeclareQueue) *Error {
 	if _, replaces := v.queues[c.Name]; bounded && !replaces && int64(len(v.queues)) >= limit {
 		return Errorf(Precondition, "cannot declare queue '%s': queue limit in vhost '%s' (%d) is reached", c.Name, c.VHost, limit)
 	}
-	return s.checkRoom(v, c.VHost)
+	return s.checkNewName(v, c.VHost, c.Name)
+}
+
+// checkNewName is checkRoom for a queue or an exchange.
+func (s *State) checkNewName(v *vhost, vhost, name string) *Error {
+	cost := v.compiled.Cost()
+	if v.matchingSteps(cost)+cost.Steps(1, int64(len(name))) > policyStepsMax {
+		return Errorf(Precondition, "the policies are too costly to match against more names in vhost '%s': use fewer or simpler ones", vhost)
+	}
+	return s.checkRoom(v, vhost)
+}
+
+// matchingSteps is the most that it can take to match all of the vhost's names.
+func (v *vhost) matchingSteps(cost auth.PatternCost) int64 {
+	return cost.Steps(int64(len(v.queues)+len(v.exchanges)), v.weight.nameBytes)
+}
+
+// checkPolicies says why the vhost may not have these policies.
+func (v *vhost) checkPolicies(name string, policies []Policy, cost auth.PatternCost) *Error {
+	var bytes int64
+	for _, p := range policies {
+		bytes += int64(len(p.Name)+len(p.Pattern)) + p.Definition.MemoryBytes()
+	}
+	switch {
+	case bytes > policyBytesMax:
+		return Errorf(Invalid, "the policies in vhost '%s' would take more than %d MiB", name, policyBytesMax>>20)
+	case cost.Size > policySizeMax, cost.PerByte > policyPerByteMax, v.matchingSteps(cost) > policyStepsMax:
+		return Errorf(Invalid, "the patterns of the policies in vhost '%s' would be too costly to match: use fewer or simpler ones", name)
+	}
+	return nil
 }
 
 func (s *State) checkNewBinding(v *vhost, from *exchange, b *Binding) *Error {

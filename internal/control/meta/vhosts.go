@@ -202,25 +202,14 @@ func (c PutPolicy) apply(s *State) (Result, *Error) {
 	p := c.Policy
 	policies := with(v.policies, p, comparePolicies)
 	compiled := compilePolicies(policies)
-	if compiled.Size() > policySizeMax || v.nameBytes()*compilePolicies([]Policy{p}).Size() > policyStepsMax {
-		return Result{}, Errorf(Invalid, "the patterns of the policies in vhost '%s' would be too costly to match: use fewer or simpler ones", p.VHost)
+	if err := v.checkPolicies(p.VHost, policies, compiled.Cost()); err != nil {
+		return Result{}, err
 	}
 	before := v.compiled
 	v.policies, v.compiled = policies, compiled
 	s.resolveAll(v, before, p)
 	s.note(c.By, fmt.Sprintf("set %s %.255q in vhost %q: pattern %.200q, priority %d, %v", p.kind(), p.Name, p.VHost, p.Pattern, p.Priority, p.Definition), nil)
 	return Result{Changed: true}, nil
-}
-
-// nameBytes is the size of all that a policy is matched against.
-func (v *vhost) nameBytes() (n int) {
-	for name := range v.queues {
-		n += len(name)
-	}
-	for name := range v.exchanges {
-		n += len(name)
-	}
-	return n
 }
 
 func (c DeletePolicy) apply(s *State) (Result, *Error) {

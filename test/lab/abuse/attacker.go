@@ -55,9 +55,17 @@ func (s *Stage) put(ctx context.Context, path, body string) error {
 
 // request is made by the administrator.
 func (s *Stage) request(ctx context.Context, method, path, body string) (string, error) {
+	return s.requestAs(ctx, "", method, path, body)
+}
+
+// requestAs is made by the named attacker, or for "" by the administrator.
+func (s *Stage) requestAs(ctx context.Context, attacker, method, path, body string) (string, error) {
 	r, err := http.NewRequestWithContext(ctx, method, s.Nodes()[0].API().URL+path, strings.NewReader(body))
 	if err != nil {
 		return "", err
+	}
+	if attacker != "" {
+		r.SetBasicAuth(attacker, attackerPassword)
 	}
 	answer, err := http.DefaultClient.Do(r)
 	if err != nil {
@@ -119,18 +127,24 @@ func (a *Attacker) flood(ctx context.Context, copies int, f func(ctx context.Con
 // socket is a connection that can stop reading.
 type socket struct {
 	net.Conn
-	owner  *Attacker
-	deaf   atomic.Bool
-	tape   atomic.Pointer[bytes.Buffer] // if set, it gets what is written instead
-	closed chan struct{}
-	once   sync.Once
+	owner      *Attacker
+	deaf       atomic.Bool
+	discarding atomic.Bool                  // it reads, and passes nothing on
+	tape       atomic.Pointer[bytes.Buffer] // if set, it gets what is written instead
+	closed     chan struct{}
+	once       sync.Once
 }
 
 func (s *socket) Read(p []byte) (int, error) {
 	if s.deaf.Load() {
 		<-s.closed
 	}
-	return s.Conn.Read(p)
+	for {
+		n, err := s.Conn.Read(p)
+		if err != nil || !s.discarding.Load() {
+			return n, err
+		}
+	}
 }
 
 func (s *socket) Write(p []byte) (int, error) {

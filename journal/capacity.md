@@ -66,8 +66,11 @@ A flag in the metadata is too slow at 300 MB/s, and is not there without a major
 - The window lets one message too many in. A follower can drop it, but a leader must write what it has proposed, so it now asks its own log first.
 - Blocks that a receiver had pulled were not counted until the disk was next measured. The room of a copy that had just arrived was reserved again, and transfers filled disks to 100%.
   Fixing that took the failing seeds from 7 in 120 to 2.
+- A full disk took a snapshot of up to 16 MiB if that made its copy smaller, even when its log could not write it.
 
-**Still open.** Those two are both on the tiny disks of every third seed, where one entry can outweigh a segment and the whole reserve. Nothing is lost, but the cluster does not come to rest.
+**Still open.** Every third seed has tiny disks, on which one entry can outweigh a segment and the whole reserve. Of seeds 0 to 599, 15 of those 200 fail, and none of the other 400. In one, an orderly stop
+returns "no space left". In the rest no check of safety fails, but the cluster does not come to rest.
+The two kinds that I traced:
 
 - A log whose pending batch is larger than its spare files and the free space stalls until somebody frees a few bytes. It cannot free its own cold files, since that must be logged first.
 - Two of a queue's three voters are both full, and both lack an entry that they cannot afford. Their replacement has caught up, but its promotion is behind that entry.
@@ -77,7 +80,17 @@ the leader send a snapshot to a follower that refuses entries, and to keep one s
 
 ## The drains
 
-Each run checked every message, and found no violation. On one shared machine, with the disks in memory, so the times mean little:
+Each run checked every message, and found no violation. One run each on virtual machines with 2 cores and 8.35 GB disks, at `1e71ad6`, with `drover-lab load --scenario` and `drover-lab await`:
+
+| `scenarios/` | machines | cluster before, after | fullest before, after | moved of needed, GB | took; the dry run said | confirm p99 before, during | blocked |
+|---|---|---|---|---|---|---|---|
+| `drain-rack-half-full.yaml` | 48 | 48.3%, 57.5% | 54.1%, 57.6% | 30.5 of 30.6 | 22.8 s; 49 | 15, 37 ms | 0 |
+| `drain-rack-nearly-full.yaml`, with 23 GB of backlog | 12 | 71.2%, 85.1% | 75.9%, 85.8% | 11.7 of 11.8 | 21.2 s; 66 | 8, 28 ms | 0 |
+
+The first is the drain that began all this, with 59 million messages. No node raised an alarm in either. The dry runs foretold 58% and 87% for the fullest node. Their times were two and three times too long:
+I had guessed 30 MiB/s for the node that receives most, and it was about 65 and 95. The estimate now assumes 50.
+
+On one shared machine, with the disks in memory, so the times mean little:
 
 | `scenarios/` | cluster before, after | fullest before, after | moved over needed | blocked |
 |---|---|---|---|---|
@@ -87,6 +100,7 @@ Each run checked every message, and found no violation. On one shared machine, w
 The first was asked to fill at 300 MB/s, and reached 248 (744 with the copies).
 
 Shedding is not free while disks fill fast, and "moved over needed" covers only the drain. While these two filled, 35 and 24 GB were written, and 5.8 and 5.5 GB were moved.
+On the virtual machines, where the disks filled in about a minute, it was 23 GB for 180, and 18 for 69.
 
 A harder run blocked a publisher (`drain-rack-nearly-full.yaml --set 'disks=[1500MB]' --set backlog.bytes=3950MB --set queues=600 --set rate=300`). It fills 5% of every disk a second, up to 80%.
 Near the end of that, nodes touched their alarms for under half a second each, probably because a message is in the log and in a cold file for a while, and hundreds of moves were planned and taken back.

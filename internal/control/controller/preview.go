@@ -11,7 +11,7 @@ import (
 // A drain's duration is estimated from these rates for each node. They are on the
 // slow side of what journal/capacity.md measured, since moves yield to traffic.
 const (
-	estimateBytesPerSecond = 30 << 20
+	estimateBytesPerSecond = 50 << 20
 	estimateMovesPerSecond = 30
 	estimateOverhead       = time.Second
 )

@@ -27,7 +27,8 @@ checkers excused it. With the excuses gone, 124 of the first 300 seeds fail on t
   the queue", but loses it if the source was down while an application emptied, deleted and declared its queue.
 
 **What the simulator found later.** One seed in 1,500 did not come to rest: a target with room for two got under three letters a second. Each round had read
-all 600 waiting letters from a slow disk again. They now stay in memory while rounds follow each other.
+all 600 waiting letters from a slow disk again. They now stay in memory while rounds follow each other, and through pauses of up to
+a second, which one more seed showed to be needed.
 
 **What it costs.** A dead letter waits for three commits instead of two. Rounds are up to 1,024 letters, twice what they were.
 A target without a majority stops its source's round; before, 511 letters could pass first.

@@ -200,6 +200,9 @@ func (l *leader) serve(k *link) {
 		}
 		l.settleReads(k)
 		l.judge(k, s)
+		if !k.watched { // Nothing will make us look at it again.
+			k.reads.release(&k.bodies, l.host.reads)
+		}
 	}
 	k.dirty = false
 }

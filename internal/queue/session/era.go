@@ -56,6 +56,7 @@ func (s *session) startOver() {
 	s.lose()
 	s.progressAt = c.loop.Now()
 	for _, consumer := range slices.Clone(s.consumers) {
+		consumer.ignoreThrough = 0 // It may be above voided, where the new epoch's numbers start.
 		if consumer.started {
 			consumer.restart()
 		}

@@ -18,6 +18,7 @@ var rollbackScenes = []scene{
 	{"late-mount-5", lateMount, setting{founders: 5}},
 	{"there-and-back", thereAndBack, setting{founders: 3, defaults: true, unloaded: true}},
 	{"two-of-five", twoOfFive, setting{founders: 5, defaults: true, unloaded: true}},
+	{"rack-goes-back", rackGoesBack, setting{founders: 5, defaults: true, unloaded: true}},
 	{"fall-back-3", fallBack, setting{founders: 3, defaults: true, unloaded: true}},
 	{"fall-back-5", fallBack, setting{founders: 5, defaults: true, unloaded: true}},
 }
@@ -111,6 +112,26 @@ func twoOfFive(r *run) {
 	r.net.reset()
 	r.sleep(100 * time.Millisecond)
 	r.net.heal()
+	r.boot(300*time.Millisecond, r.others(l)...)
+	r.pester(ruleStale, queue, 9*time.Second)
+	r.heal()
+}
+
+// rackGoesBack restores cold backups of one rack, which has two of the five metadata voters and one copy of a queue.
+// The metadata may forget that those nodes ran again, but that is no reason for the queue to lose anything.
+func rackGoesBack(r *run) {
+	rack, placed := r.rackOf(r.nodes[0]), r.settle().Queues
+	queue := placed[slices.IndexFunc(placed, func(q Placement) bool { return q.copiesOn(rack) == 1 })].Name
+	l := slices.DeleteFunc(r.copiesOf(queue), func(n *node) bool { return slices.Contains(rack, n) })[0]
+	r.stop(r.others(l, rack[0], rack[1])...)
+	r.stop(rack...)
+	restore := []func(){runningCopy(r, rack[0]), runningCopy(r, rack[1])}
+	r.boot(time.Millisecond, rack...)
+	r.expect(ruleAvailable, "queues that do not confirm with two of three copies", 0, len(r.awaitConfirms(l, []string{queue}, hangLimit)), queue)
+	r.stop(r.working()...)
+	restore[0]()
+	restore[1]()
+	r.reboot(r.nodes...)
 	r.boot(300*time.Millisecond, r.others(l)...)
 	r.pester(ruleStale, queue, 9*time.Second)
 	r.heal()

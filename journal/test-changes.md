@@ -85,7 +85,7 @@ Judged against git by an independent check. Where it says "planted", the guarded
 | `TestAQuietPublisherIsRememberedAcrossAnOutage` waits for its leader again (356217a) | As strict. It fails when planted. |
 | `multiraft`'s two tests of a damaged log; no exit is excused on a full or stalled disk (fb77f77) | Stricter. That commit also put `sim`'s shields back by mistake, and b41654d took them out again. |
 | `sim` takes its shields out, and its operator proceeds without scrapped machines (b41654d) | Stricter. The operator acts only for a machine that never returns, and no loss is excused for it. |
-| `sim` never restores two disks of one group together (bc5b6b8, not declared), after seed 32 of `TestBlackout` | **A shield.** Two of five are a minority, and the third copy was only switched off. The black box's `two-of-five` lost 20 of 20 confirmed messages that way, in 3 runs of 3: see [the check](black-box-check.md). |
+| `sim` never restores two disks of one group together (bc5b6b8, not declared), after seed 32 of `TestBlackout` | **A shield.** Two of five are a minority, and the third copy was only switched off. The black box's `two-of-five` lost 20 of 20 confirmed messages that way, in 3 runs of 3. The product was fixed for queues, and the limit now covers only the metadata's voters (2ffe4c2): see [the check](black-box-check.md). |
 | `sim` starts a node again if its disk refuses the start (e93ecb7, d4b3cbf) | Sound. Package `node` does the same, and only a new, damaged or failing disk is excused. |
 | "Damaged files" replaces the one flipped bit (d4b3cbf) | Stricter. That bit is among its six harms. An error from `Close` is excused only while writes fail. |
 | Cold files (7aaf26a): a message may take 48 bytes, not 32; one scene keeps its backlog in the log | Sound. Only a window of messages is in memory now, and that scene is about the log's segments. |
@@ -96,3 +96,6 @@ Judged against git by an independent check. Where it says "planted", the guarded
 | `TestAFullCopyThatMissedMessages...` waits until the node has noticed that its disk is full (cdc18ef) | **A shield, and still there.** Without that wait, a burst in the second before the node notices can stall its log. The fault is the product's, and [capacity](capacity.md) has it as open. The smaller second backlog is sound: the healthy disks rightly held the publisher. |
 | `sim`'s operator deletes set-aside files on a full node (b075517) | Sound. The runbook says so, and it is now limited to runs with damage. |
 | `core`'s `backlog` waits 16 s, not 12 (f01e925) | Sound, by reading. It is set-up, and no limit. Two scenes were added for the time that it now skips. |
+| The eviction test of `gateway` waits for its publish to arrive (60b8e75); a scene of cold writes gets a slow consumer (b2f8e3e) | As strict. Both only make sure that the scene is set. |
+| `TestASlowMemberIsAskedLess` compares two shares, where it had a floor of 30% (b2f8e3e) | **Weakened; mostly restored.** Twice the slow member's share can be nothing. It now also needs 25%; it has 29. |
+| The model excuses an overwrite by a deposed leader, and waits that only an operator can end (a292a97, c64e6f2) | Sound, by reading only. The first needs an entry that the replica does not know to be committed, from a leader older than the entry. The second excuses no loss, only a wait, and needs a failed majority of some configuration. It counts a disk as failed even after it has caught up, which is wider than promise 1. |

@@ -187,7 +187,7 @@ func TestASlowMemberIsAskedLess(t *testing.T) {
 	w.departing = slow.mesh.Self()
 	slow.loop.(*virtual.Loop).WorkDelay = func() time.Duration { return 50 * time.Millisecond }
 	w.offer()
-	if w.finish(200 * time.Millisecond); slow.share() > 15 || w.nodes[1].share() < 2*slow.share() {
+	if w.finish(200 * time.Millisecond); slow.share() > 15 || w.nodes[1].share() < max(25, 2*slow.share()) {
 		t.Errorf("the slow member sent %d%%, and the other follower %d%%", slow.share(), w.nodes[1].share())
 	}
 }

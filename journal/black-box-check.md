@@ -13,7 +13,7 @@ An independent check, by someone who wrote none of the product, of the six promi
 | finding | scene | outcome |
 |---|---|---|
 | **A queue of five copies lost 20 of 20 confirmed messages,** in 3 runs of 3. Two copies lagged, two disks went back a moment, and the intact one booted 9 s late | `two-of-five` | Fixed in 2ffe4c2 |
-| **A queue of three lost confirmed messages with one old copy,** in 3 runs of 3. One rack, with two of five metadata voters, was restored from a cold backup. The metadata went on with four of five and forgot that rack's last run, so its orderly stop passed for evidence | `rack-goes-back` | F9OUTCOME |
+| **A queue of three lost confirmed messages with one old copy,** in 3 runs of 3. One rack, with two of five metadata voters, was restored from a cold backup. The metadata went on with four of five and forgot that rack's last run, so its orderly stop passed for evidence | `rack-goes-back` | Fixed: the metadata waits too. So a cluster that is rebooted with a voter missing now waits for it |
 | **After `proceed-without`, the only copy of 50 confirmed messages was overwritten** and not set aside. Another time the returning node's old branch won, and 33 queues stopped for good. Two disks had been restored from orderly stops, and only the metadata had begun an era | `restored-majority-3`, seeds 14 and 102006 | Fixed in 93aca7b |
 | A cluster that worked after `proceed-without` went down again when the missing node returned | `restored-majority-3`, seed 6 | Fixed; that seed passes at 6aa926a |
 | Two queues never converged. Each had a healthy voter and a learner on one node, whose disk had gone back and then forward | `roulette-3`, seed 6 | Fixed in e66196c. The aimed `there-and-back` never reached that state, so `reconcile`'s own test guards it |
@@ -75,6 +75,7 @@ At ed06f08, on a virtual machine that ran two clusters at a time (`--set restart
 | two killed at once, one returns | 0.36 (0.69) | 0.41 (0.46) | 0.45 (0.45) | 0.42 (0.80) |
 
 \* These wait for the dead node, and say so: with three metadata voters nothing else is safe. The time is from its start.
+Since `rack-goes-back`, "all stopped and rebooted" waits at every size if the missing node is a metadata voter.
 
 A node had been dead for 2 to 6 s when the other was stopped. If it dies less than about 2 s before the other loses power, their shared queues wait for it.
 

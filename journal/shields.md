@@ -37,7 +37,7 @@ An *outage* is 33, 39, 70 or 130 s in the black box, and up to 130 s in the lab.
 |---|---|---|
 | both | Losing two disks of a queue between two repairs, except in `restored-majority`, `recover` and `lost-metadata`. The lab also waits for a scrub after hidden damage | Promise 1: "unless a majority of those copies fail together" |
 | black box, the aimed scenes | After a power cut of all the others, the victim is always started again | Promise 6 has them wait for a silent node. `awaited` and `proceed` judge that wait |
-| the restarts, on three nodes | A reboot beside a dead node must wait and say so, instead of serving | The same: with three metadata voters nothing can tell that disk from an old one |
+| the restarts | While a metadata voter is away, a reboot of all must wait and say so, instead of serving. With three voters, so must a reboot of one | The same: nothing can tell those disks from old ones. `rack-goes-back` is the counter-example |
 | `blackout` | Moves are paused if `--repair-after` is a few seconds | It sets the trap: a repair would replace the lagging copy first. A third of the runs need no pause |
 | `recover`, `lost-metadata` | Loss and order in the busy queues that were recovered | The operator accepted that |
 | black box, rule `lost` | What was in the socket of an auto-ack consumer that broke | The application chose auto-ack |

@@ -85,7 +85,7 @@ Judged against git by an independent check. Where it says "planted", the guarded
 | `TestAQuietPublisherIsRememberedAcrossAnOutage` waits for its leader again (356217a) | As strict. It fails when planted. |
 | `multiraft`'s two tests of a damaged log; no exit is excused on a full or stalled disk (fb77f77) | Stricter. That commit also put `sim`'s shields back by mistake, and b41654d took them out again. |
 | `sim` takes its shields out, and its operator proceeds without scrapped machines (b41654d) | Stricter. The operator acts only for a machine that never returns, and no loss is excused for it. |
-| `sim` never restores two disks of one group together (bc5b6b8, not declared), after seed 32 of `TestBlackout` | **A shield.** Two of five are a minority, and the third copy was only switched off. The black box's `two-of-five` lost 20 of 20 confirmed messages that way, in 3 runs of 3. The product was fixed for queues, and the limit now covers only the metadata's voters (2ffe4c2): see [the check](black-box-check.md). |
+| `sim` never restores two disks of one group together (bc5b6b8, not declared), after seed 32 of `TestBlackout` | **A shield.** Two of five are a minority, and the third copy was only switched off. The black box's `two-of-five` lost 20 of 20 confirmed messages that way, in 3 runs of 3. The product was fixed for queues, and then for the metadata, and the limit is gone: see [the check](black-box-check.md). |
 | `sim` starts a node again if its disk refuses the start (e93ecb7, d4b3cbf) | Sound. Package `node` does the same, and only a new, damaged or failing disk is excused. |
 | "Damaged files" replaces the one flipped bit (d4b3cbf) | Stricter. That bit is among its six harms. An error from `Close` is excused only while writes fail. |
 | Cold files (7aaf26a): a message may take 48 bytes, not 32; one scene keeps its backlog in the log | Sound. Only a window of messages is in memory now, and that scene is about the log's segments. |

@@ -23,19 +23,19 @@ var restartScenes = []scene{
 type event struct {
 	name string
 	play func(r *run, away *node)
-	// reboots says that a machine loses its memory while the node is away. With three metadata
-	// voters, nothing can then tell its disk from an old one, and the documents promise a wait.
-	reboots bool
+	// If the node that is away is one of at most waitsUpTo metadata voters, nothing can tell the
+	// rebooted machines' disks from old ones. Promise 6 then comes first, and they must wait for it.
+	waitsUpTo int
 }
 
 var (
 	stopBesideTheDead     = event{name: "one dead, another stopped", play: besideTheDead((*run).stop)}
-	rebootBesideTheDead   = event{name: "one dead, another stopped and rebooted", play: besideTheDead(stopAndReboot), reboots: true}
+	rebootBesideTheDead   = event{name: "one dead, another stopped and rebooted", play: besideTheDead(stopAndReboot), waitsUpTo: 3}
 	killBesideTheDead     = event{name: "one dead, another killed", play: besideTheDead((*run).kill)}
-	powerCutBesideTheDead = event{name: "one dead, another loses power", play: besideTheDead((*run).cutPower), reboots: true}
+	powerCutBesideTheDead = event{name: "one dead, another loses power", play: besideTheDead((*run).cutPower), waitsUpTo: 3}
 	twoKilled             = event{name: "two killed at once, one returns", play: killTwo}
 	allStopped            = event{name: "all stopped, one stays away", play: allButOne((*run).stop)}
-	allRebooted           = event{name: "all stopped and rebooted, one stays away", play: allButOne(stopAndReboot), reboots: true}
+	allRebooted           = event{name: "all stopped and rebooted, one stays away", play: allButOne(stopAndReboot), waitsUpTo: 5}
 	allKilled             = event{name: "all killed, one stays away", play: allButOne((*run).kill)}
 	allLosePower          = event{name: "all lose power, all return", play: allReturn(0)}
 	someBootLate          = event{name: "all lose power, some boot 35 s late", play: allReturn(35 * time.Second)}
@@ -106,7 +106,7 @@ func restarts(events ...event) func(*run) {
 			r.say("event: %s (%s, of the voters %v)", e.name, away, voters)
 			e.play(r, away)
 			name := fmt.Sprintf("%2d nodes: %s", len(r.nodes), e.name)
-			if e.reboots && len(voters) == 3 && slices.Contains(voters, away) {
+			if len(voters) <= e.waitsUpTo && slices.Contains(voters, away) {
 				r.expectWait(away, r.lastStarted, "")
 				r.net.heal()
 				r.launch(away)

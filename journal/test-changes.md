@@ -99,3 +99,5 @@ Judged against git by an independent check. Where it says "planted", the guarded
 | The eviction test of `gateway` waits for its publish to arrive (60b8e75); a scene of cold writes gets a slow consumer (b2f8e3e) | As strict. Both only make sure that the scene is set. |
 | `TestASlowMemberIsAskedLess` compares two shares, where it had a floor of 30% (b2f8e3e) | **Weakened; mostly restored.** Twice the slow member's share can be nothing. It now also needs 25%; it has 29. |
 | The model excuses an overwrite by a deposed leader, and waits that only an operator can end (a292a97, c64e6f2) | Sound, by reading only. The first needs an entry that the replica does not know to be committed, from a leader older than the entry. The second excuses no loss, only a wait, and needs a failed majority of some configuration. It counts a disk as failed even after it has caught up, which is wider than promise 1. |
+| `TestTheWholeClusterRestarts` no longer expects service after a reboot of all with a metadata voter missing | Sound. That expectation conflicted with promise 6, as `rack-goes-back` shows. The case must now wait for a minute and name the voter. The reboots from which all return have a test of their own, and the limit on two restored disks is gone. |
+| The black box expects that wait too; `keepSetAside` became `healInPlace`; `TestShortSet` has reboots | Written by whoever gave these verdicts, so **not yet checked by another.** An old disk is no longer set aside, and `diverged` now checks that files are kept through a restart until they are deleted. |

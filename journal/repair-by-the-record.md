@@ -46,7 +46,16 @@ alternately, on one 32-core machine, with `drover-lab run scenarios/NAME.yaml --
 In `steady`, 48 nodes share one disk. Each then woke a thread 100 times a second more, and forced a commit of the file system's journal once a second. Now the delay
 grows to 250 ms while the log stays busy, and the sync comes every 10 s.
 
-FINAL_BENCH
+After that change, six more pairs: one commit without catalogs, identity checksums, scrub and idle checkpoints, and with them. In three of the pairs the host was busy,
+and the same build varied up to threefold, so they show nothing. The other three, in order:
+
+| | Without | With |
+|---|---|---|
+| `saturate-1000-queues`, thousands a second | 160, 144, 152 | 152, 154, 147 |
+| `steady`, confirm p50, ms | 5.79, 5.92, 6.01 | 6.11, 6.01, 6.33 |
+| `steady`, p99 | 14.0, 13.8, 11.3 | 11.6, 12.7, 12.2 |
+
+Throughput is within the noise. The p50 is about 4% worse (1.5% to 5.5%), and three pairs do not prove that it is under 5%.
 
 ## Who repairs
 

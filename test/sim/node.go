@@ -29,6 +29,8 @@ type node struct {
 	// scrapped says that the machine is gone for good.
 	scrapped  bool
 	startedAt time.Duration // of the latest run
+	// asideUnsynced says that a power cut may bring back the log that was last set aside.
+	asideUnsynced bool
 	ailments
 }
 
@@ -137,10 +139,12 @@ func (c *cluster) exit(n *node, p *process, cause error) {
 	c.kill(n)
 	c.reap(n)
 	switch {
-	case errors.Is(cause, core.ErrUntrustedDisk) && (n.identity != nil && n.identity.damaged || n.readErrorOneIn > 0):
+	case errors.Is(cause, core.ErrUntrustedDisk) && (n.identity != nil && n.identity.damaged || n.readErrorOneIn > 0 ||
+		n.identity == nil && n.asideUnsynced):
 		c.counts["damaged disks caught"]++
-		_ = core.SetAside(n.disk, p.loop, cause) // If the disk refuses, the next start comes here again.
-		if _, err := n.disk.List("wal"); err != nil {
+		err := core.SetAside(n.disk, p.loop, cause) // If the disk refuses, the next start comes here again.
+		if _, gone := n.disk.List("wal"); gone != nil {
+			n.asideUnsynced = err != nil
 			n.identity = nil
 		}
 		c.After(time.Millisecond, func() { c.start(n) })

@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"slices"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -30,6 +30,21 @@ func (o *operator) asideRows() (rows []asideRow, unlisted int, err error) {
 		unlisted += n.SetAsideTotal - len(n.SetAside)
 	}
 	return rows, unlisted, err
+}
+
+// asideOn returns the names that a node lists, and how many more directories it has.
+func (o *operator) asideOn(node string) (names []string, unlisted int, err error) {
+	status, err := o.briefStatus(o.ctx)
+	for _, n := range status.Nodes {
+		if n.Name != node {
+			continue
+		}
+		for _, a := range n.SetAside {
+			names = append(names, a.Name)
+		}
+		unlisted += n.SetAsideTotal - len(n.SetAside)
+	}
+	return names, unlisted, err
 }
 
 func listSetAside() *cobra.Command {
@@ -70,20 +85,23 @@ func deleteSetAside() *cobra.Command {
 	}
 	return operate(cmd, func(o *operator, args []string) error {
 		req := admin.SetAsideRequest{Node: args[0], Names: args[1:]}
+		var unlisted int
 		if *all {
-			rows, _, err := o.asideRows()
-			if err != nil {
+			var err error
+			if req.Names, unlisted, err = o.asideOn(req.Node); err != nil {
 				return err
-			}
-			for _, r := range slices.DeleteFunc(rows, func(r asideRow) bool { return r.Node != req.Node }) {
-				req.Names = append(req.Names, r.Name)
 			}
 		}
 		if len(req.Names) == 0 {
 			return o.show(admin.Outcome{Nodes: []string{}}, func() { o.printf("%s reports no set-aside files.\n", req.Node) })
 		}
-		return o.command("/v1/set-aside/delete", req, func(node string) string {
+		err := o.command("/v1/set-aside/delete", req, func(node string) string {
 			return node + " is deleting " + count(len(req.Names), "directory", "directories") + "."
 		})
+		if err == nil && unlisted > 0 { // Nothing is deleted that the operator could not have seen.
+			return fmt.Errorf("%s has %s more, which are listed once these have gone. Run the command again for them",
+				req.Node, number(unlisted))
+		}
+		return err
 	})
 }

@@ -43,6 +43,7 @@ The busiest node's CPU over the median, 60 s after the busy queues changed, in t
 
 Two full runs had 1.02 and 1.14, and then no move in ten minutes. The old commit also meets the target of 1.3 here, because a node's fixed cost of about 0.3 cores dominates at this
 rate, so the scene shows a gain but is not a hard test. These runs came before the weights were refitted to the regression above.
+Afterwards, at `1e71ad6`, four runs had 1.06, 1.04, 1.07 and 1.02. The last went on for eight minutes, with no move.
 
 ## Holding publishers
 

@@ -29,7 +29,7 @@
 | Deleting or purging a queue over HTTP is always refused. | The node did not give the broker to its HTTP handler. | It does. | `TestMovingIn` |
 | amqp091-go's recovery tests fail. | `/api/connections` had no `connection_name`, and no DELETE. | It has both. | `make interop` |
 
-## Found by faults on real processes ([fault-runs.md](fault-runs.md))
+## Found by faults on real processes ([checking.md](checking.md#faults-on-real-processes))
 
 | symptom | cause | fix | shown by |
 |---|---|---|---|

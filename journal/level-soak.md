@@ -3,7 +3,7 @@
 ## The problem
 
 The hour-long soaks passed their limits, but every third used more than the last. For seed 9302, which restarts no node, a node had
-81, 88 and 94 MiB of memory, and 44, 54 and 61 MiB of disk ([final-checks](final-checks.md#is-it-level)).
+81, 88 and 94 MiB of memory, and 44, 54 and 61 MiB of disk ([checking](checking.md#is-it-level)).
 
 We ran that soak again, and took every node's heap profile and metrics once a minute. Beside it ran variants, each changed in one way.
 

@@ -93,7 +93,7 @@ them unsafe, which its tests now catch; and that we waited for a dead learner th
 and one of the two is gone for good, the queue needs `drover recover` (23 of those 19,200). It would have, too, had a voter held the entry.
 Safety also cost time: a wiped node, a dead target and one restart now stop a queue for 30 s, and so does a blackout after which a third voter's promotion is
 in a log and its node stays away (42 of 2,400 runs with one dead node; 158 others got faster). An old disk *together with* a dead or wiped node still loses entries in about one such run of 40,
-as [the guarantees](../docs/guarantees.md#old-disks-that-are-not-detected) say it can. Telling a prospect reads the log's tail on the loop: after a blackout, 3.6 reads a copy where there were 0.9.
+as the guarantees then said it could. Telling a prospect reads the log's tail on the loop: after a blackout, 3.6 reads a copy where there were 0.9.
 
 A voter whose log has parted from the lender's, or lies before the lender's checkpoint, cannot borrow. If no voter can,
 they hold out for 30 s and then go on without that log.

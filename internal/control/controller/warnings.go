@@ -18,7 +18,7 @@ import (
 const (
 	// warningsPeriod is how often the leader looks for trouble when nobody asks for the status.
 	warningsPeriod = time.Second
-	// skewMax is how far a node's clock may be from the median. TTLs are off by as much.
+	// skewMax is how far a node's clock may be from the median.
 	skewMax       = 2 * time.Second
 	defaultCopies = 3
 )

@@ -12,7 +12,8 @@ const (
 	tickPeriod = 50 * time.Millisecond
 	beatPeriod = 5 * tickPeriod
 	// silenceLimit is the age at which an echo stops proving life. On a quiet
-	// link an echo is up to two beats old when the next arrives.
+	// link an echo is up to two beats old when the next arrives. When a peer
+	// counts as down is another matter, which follows its round trips (delay.go).
 	silenceLimit = 1250 * time.Millisecond
 	// doubtMemory is how long a Doubt keeps a link looking for an answer.
 	doubtMemory = 3 * time.Second

@@ -54,8 +54,10 @@ type session struct {
 	wakeAt    time.Duration
 	usedAt    time.Duration
 
-	// The first pending command has number applied+1. The first numbered of
-	// them have been sent at some time, and the first sent in this round.
+	// The first pending command has number applied+1.
+	// pending[:numbered] have been sent at least once, so their numbers are fixed.
+	// pending[:sent] have been sent in this round, that is, since the last resend began.
+	// Invariant: 0 <= sent <= numbered <= the number of pending commands.
 	pending        ring
 	applied        uint64
 	numbered, sent int

@@ -41,7 +41,7 @@ type Options struct {
 	Log             *slog.Logger
 }
 
-// Group is this node's copy of the metadata group, as *multiraft.Group provides it.
+// Group is this node's copy of the metadata group, as *multiraft.Replica provides it.
 type Group interface {
 	Config() member.Config
 	Term() uint64

@@ -57,6 +57,12 @@ and the same build varied up to threefold, so they show nothing. The other three
 
 Throughput is within the noise. The p50 is about 4% worse (1.5% to 5.5%), and three pairs do not prove that it is under 5%.
 
+## A hole is not an old disk
+
+An old disk has all that it wrote before some position. So it need not wait for a peer that it had suspended before that position: it has forgotten nothing that it
+promised that peer. Holes first went through the same door, and seed 100885 of `TestSickDisks` lost committed entries by it: a hole took entries that two nodes had
+committed, the damaged node excused the other, and the third, which lagged, elected it. Now a hole casts a doubt on each copy that excuses nobody (`judgeHoles`).
+
 ## Who repairs
 
 In the paper the leader repairs itself first and then its followers. Here any copy asks any member, outside Raft, because with damage on all three there may be no leader.

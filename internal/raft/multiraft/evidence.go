@@ -61,6 +61,21 @@ func (ev *Evidence) load(h *Host) (err error) {
 
 func (ev *Evidence) history() rejoin.History { return ev.host.mesh.Identity() }
 
+// judgeHoles takes the log's word that it has lost records from its middle. An old disk
+// holds all that came before its position, and so may excuse a node that it had suspended
+// by then. A log with a hole may have lost what it promised that node, and excuses nobody.
+func (ev *Evidence) judgeHoles() {
+	if !ev.host.log.LostRecords() {
+		return
+	}
+	for _, r := range ev.host.sorted {
+		ev.doubts.Add(r.id, rejoin.Doubt{Trust: rejoin.Lost})
+	}
+	ev.unsaved = true
+	ev.Save()
+	ev.host.log.AcceptLoss()
+}
+
 // judgeMetadata needs nobody's word, so it is done as the host starts.
 func (ev *Evidence) judgeMetadata() {
 	doubt := ev.doubts.JudgeMetadata(ev.history())

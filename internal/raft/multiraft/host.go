@@ -152,6 +152,7 @@ func (h *Host) Start() error {
 			return fmt.Errorf("group %d: %w", s.Group(), err)
 		}
 	}
+	h.evidence.judgeHoles()
 	h.evidence.judgeMetadata()
 	h.opts.Cold.Sweep()
 	h.mesh.Handle(peer.Raft, h.receive)

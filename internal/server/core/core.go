@@ -133,7 +133,6 @@ func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) 
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	log.AcceptLoss()
 	c = &Core{Log: log, Health: monitor, Disk: diagnosis, checkup: checkup{monitor: monitor}, loop: l, config: cfg, aside: newAsideKeeper(l, fs, cfg.Log)}
 	c.Cold = c.newColdStore(fs)
 	// A peer that saw this run must never find the disk unaware of it.

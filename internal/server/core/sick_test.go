@@ -432,3 +432,31 @@ func TestColdDamageOnEveryCopyIsReportedAndSkipsNothing(t *testing.T) {
 		t.Errorf("%d messages were delivered", len(c.bodies))
 	}
 }
+
+// What a hole took may have been promised to a node long before that node went down.
+func TestACopyWithAHoleWaitsForAMemberThatItHadSuspended(t *testing.T) {
+	eachSeed(t, 5, func(r *rig) {
+		r.keepBacklogsInTheLog()
+		bodies := numbered(strings.Repeat("long ", 400), 100)
+		q := r.backlog(bodies)
+		with, _ := r.holders(q.Group)
+		n, down := with[0], with[1]
+		r.crash(n)
+		r.start(n) // Its identity is now in the last segment.
+		r.converge(n)
+		r.crash(down)
+		r.RunFor(30 * time.Second)
+		r.crash(n)
+		for _, spot := range n.disk.Find([]byte(bodies[50])) {
+			r.must(n.disk.Remove(spot.Name))
+			_ = n.disk.Remove(strings.TrimSuffix(spot.Name, path.Ext(spot.Name)) + ".catalog")
+		}
+		r.start(n)
+		r.RunFor(10 * time.Second)
+		if g := n.Raft.Replica(q.Group); g != nil && g.TakesPart() {
+			r.Fatalf("the copy has rejoined without %s", down.name)
+		}
+		r.start(down)
+		r.expectAll(n, q, bodies)
+	})
+}

@@ -27,6 +27,9 @@ type Connection struct {
 	Channels int
 	// Details are there only if the Query asks for them.
 	Details []Channel
+	// Cut marks the connection at which the Details passed the Query's bound. It lacks its own,
+	// and the node's later connections are missing.
+	Cut bool
 }
 
 // Channel describes a channel of a Connection.
@@ -42,6 +45,8 @@ type Query struct {
 	// Details asks for their channels. Queue leaves only the consumers of that queue.
 	Details bool
 	Queue   string
+	// DetailBytesMax, unless it is zero, bounds what one node's Details may cost the asker.
+	DetailBytesMax int64
 	// CloseBecause, if not empty, starts to close them as Evict would.
 	CloseBecause string
 }
@@ -61,6 +66,7 @@ func shownProperties(all amqp.Table) map[string]string {
 func (s *Server) Connections(q Query) []Connection {
 	matches := func(wanted, have string) bool { return wanted == "" || wanted == have }
 	var list []Connection
+	var detailBytes int64
 	for _, c := range s.all() {
 		if !c.loggedIn.Load() || !matches(q.Name, c.info.Name) || !matches(q.User, c.info.User) || !matches(q.VHost, c.info.VHost) {
 			continue
@@ -69,6 +75,12 @@ func (s *Server) Connections(q Query) []Connection {
 		if q.Queue != "" && len(info.Details) == 0 {
 			continue
 		}
+		detailBytes += info.detailBytes()
+		if q.DetailBytesMax > 0 && detailBytes > q.DetailBytesMax {
+			info.Details, info.Cut = nil, true
+			list = append(list, info)
+			break
+		}
 		list = append(list, info)
 		if q.CloseBecause != "" {
 			c.force(q.CloseBecause)
@@ -76,6 +88,20 @@ func (s *Server) Connections(q Query) []Connection {
 	}
 	slices.SortFunc(list, func(a, b Connection) int { return cmp.Compare(a.Name, b.Name) })
 	return list
+}
+
+// detailBytes is roughly the memory that it takes to show the Details. Each channel and
+// consumer becomes a document that repeats names, whose bytes JSON may write as six.
+func (c *Connection) detailBytes() (total int64) {
+	const documentBytes, perNameByte = 1 << 10, 16
+	each := documentBytes + perNameByte*(len(c.User)+len(c.VHost)+len(c.Client["connection_name"]))
+	for _, ch := range c.Details {
+		total += int64(each)
+		for _, o := range ch.Consumers {
+			total += int64(each + perNameByte*(len(o.Tag)+len(o.Queue)))
+		}
+	}
+	return total
 }
 
 func (c *conn) describe(q Query) Connection {

@@ -113,6 +113,7 @@ func New(opts Options) http.Handler {
 		Node: opts.Name, Version: Version(), Metadata: s.metadata, Local: opts.Local, Health: opts.Health,
 		Broker:         ask.Broker{Loop: opts.Loop, Broker: opts.Broker},
 		ImportBytesMax: min(memoryBytes/32, rabbit.DefinitionsBytesMax),
+		DetailBytesMax: opts.MemoryBytes / 16,
 	}).Handler(listings))
 	pages := gate.Require(auth.Monitoring, console.Handler())
 	mux.Handle("GET /{$}", pages)

@@ -35,6 +35,7 @@ var Findings = []Act{
 	{"costly-to-parse", costlyToParse},
 	{"costly-to-match", costlyToMatch},
 	{"policy-listing", policyListing},
+	{"consumer-listing", consumerListing},
 	{"http-headers", httpHeaders},
 	{"idle-sockets", idleSockets},
 	{"peer-handshakes", peerHandshakes},

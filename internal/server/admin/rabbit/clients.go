@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
@@ -97,8 +99,12 @@ func pathClients(r *http.Request, all bool) (gateway.Query, error) {
 	return q, nil
 }
 
+var errTooManyDetails = badRequest("there are too many channels and consumers to list at once: ask for those of one vhost, connection or queue")
+
 // clients runs a query. One for a connection by name fails if it finds none.
 func (a *API) clients(r *http.Request, q gateway.Query) ([]gateway.Connection, error) {
+	nodes := where(a.Metadata.Cluster().Nodes, func(n meta.Node) bool { return !n.Hidden() })
+	q.DetailBytesMax = a.DetailBytesMax / int64(max(len(nodes), 1))
 	found, err := a.Local.Clients(r.Context(), q)
 	isMissing := q.Name != "" && len(found.Connections) == 0
 	leftOpen := q.Name == "" && q.CloseBecause != ""
@@ -109,6 +115,8 @@ func (a *API) clients(r *http.Request, q gateway.Query) ([]gateway.Connection, e
 		return nil, web.Errorf(http.StatusServiceUnavailable, "%s did not answer", strings.Join(found.Silent, ", "))
 	case isMissing:
 		return nil, notFound("connection", q.Name)
+	case slices.ContainsFunc(found.Connections, func(c gateway.Connection) bool { return c.Cut }):
+		return nil, errTooManyDetails
 	}
 	return found.Connections, nil
 }

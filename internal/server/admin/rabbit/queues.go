@@ -1,6 +1,7 @@
 package rabbit
 
 import (
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -194,6 +195,9 @@ func (a *API) getQueue(r *http.Request) (any, error) {
 	wantsConsumers := !web.Flag(r, "disable_stats") && (asked == "" || strings.Contains(asked, "consumer_details"))
 	if wantsConsumers && doc.Consumers > 0 {
 		doc.ConsumerDetails, err = a.consumers(r, q.VHost, q.Name)
+	}
+	if errors.Is(err, errTooManyDetails) { // The queue's own figures must not depend on them.
+		doc.ConsumerDetails, err = nil, nil
 	}
 	return columns[queue](r)(doc), err
 }

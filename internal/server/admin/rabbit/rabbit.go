@@ -36,6 +36,8 @@ type API struct {
 	Health        *health.Monitor
 	// ImportBytesMax bounds a file of definitions. Zero means DefinitionsBytesMax.
 	ImportBytesMax int64
+	// DetailBytesMax bounds the memory for one list of channels or consumers. Zero is no bound.
+	DetailBytesMax int64
 }
 
 // Local is what only the node itself knows, or can find out.

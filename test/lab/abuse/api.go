@@ -8,9 +8,10 @@ import (
 	"strings"
 
 	amqp "github.com/rabbitmq/amqp091-go"
+	"golang.org/x/sync/errgroup"
 )
 
-// These acts need only the tag "policymaker", for the attacker's own vhost.
+// These acts use the HTTP API, with no more than the tag "policymaker" for the attacker's own vhost.
 
 func (a *Attacker) becomePolicymaker(ctx context.Context) error {
 	return a.stage.put(ctx, "/api/users/"+a.name, `{"tags": ["policymaker"]}`)
@@ -48,7 +49,8 @@ func costlyToParse(ctx context.Context, a *Attacker) error {
 // costlyToMatch sets costly policies while they have nothing to match, adds long names,
 // and then has all of them matched again by a change to a cheap policy.
 func costlyToMatch(ctx context.Context, a *Attacker) error {
-	const pattern = "(?:x?){600}[yz]"
+	running := a.scaled(600) // of 600 optional letters; the names never reach the others
+	pattern := fmt.Sprintf("(?:x?){%d}[yz](?:y?){%d}", running, 600-running)
 	c, err := a.connect(0)
 	if err := errors.Join(err, a.becomePolicymaker(ctx), a.putPolicy(ctx, "costly", pattern, anyDefinition)); err != nil {
 		return err
@@ -57,7 +59,7 @@ func costlyToMatch(ctx context.Context, a *Attacker) error {
 	for i := 0; i < 2000 && err == nil; i++ {
 		err = c.ExchangeDeclare(fmt.Sprint(strings.Repeat("x", 250), i), "direct", true, false, false, false, nil)
 	}
-	_ = a.putPolicy(ctx, "cheap", "", anyDefinition) // It may be one too many.
+	_ = a.putPolicy(ctx, "wide", "", anyDefinition) // It ranks last, and may be one too many.
 	return errors.Join(wantBadRequest(second, "too costly"), wantRefusal(err, amqp.PreconditionFailed, "too costly"))
 }
 
@@ -75,4 +77,33 @@ func policyListing(ctx context.Context, a *Attacker) error {
 		}
 	})
 	return wantBadRequest(tooLarge, "too large")
+}
+
+// consumerListing lists many consumers, whose names grow sixfold in JSON.
+func consumerListing(ctx context.Context, a *Attacker) error {
+	name := func(i int) string { return fmt.Sprint(strings.Repeat("<", 250), i) }
+	var clients errgroup.Group
+	for i := range a.scaled(240) {
+		clients.Go(func() error {
+			c, err := a.connect(i)
+			if err == nil {
+				_, err = c.QueueDeclare(name(i%20), true, false, false, false, nil)
+			}
+			for tag := 0; tag < a.scaled(600) && err == nil; tag++ {
+				_, err = c.Consume(name(i%20), name(tag), false, false, false, false, nil)
+			}
+			return err
+		})
+	}
+	if err := errors.Join(clients.Wait(), a.becomePolicymaker(ctx)); err != nil {
+		return err
+	}
+	tooMany := a.ask(ctx, http.MethodGet, "/api/consumers", "")
+	oneQueue := a.ask(ctx, http.MethodGet, "/api/queues/"+a.name+"/"+name(0), "")
+	a.flood(ctx, 2, func(ctx context.Context, i int) {
+		for ctx.Err() == nil {
+			_ = a.ask(ctx, http.MethodGet, []string{"/api/consumers", "/api/channels"}[i], "")
+		}
+	})
+	return errors.Join(wantBadRequest(tooMany, "too many"), oneQueue)
 }

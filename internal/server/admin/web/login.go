@@ -61,7 +61,7 @@ func (g Gate) Require(role auth.Role, next http.Handler) http.Handler {
 			Fail(w, err)
 			return
 		}
-		giveBack, ok := g.Turns.take(r.Context(), user.Name)
+		giveBack, ok := g.Turns.take(r.Context(), user)
 		if !ok {
 			return
 		}

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/net/strangers"
 )
 
@@ -89,25 +91,31 @@ func (v *visitor) asUser(f func()) {
 }
 
 // Turns bounds the requests of users that run at once. No user gets more than half.
+// Administrators have turns of their own, or two users who never finish a request
+// could keep out the one who would delete them.
 type Turns struct {
-	all chan struct{}
+	others, administrators chan struct{}
 
 	mu     sync.Mutex
 	byUser map[string]chan struct{} // only users who have logged in get here
 }
 
-// NewTurns allows so many requests at once.
+// NewTurns allows so many requests at once, and as many again of administrators.
 func NewTurns(n int) *Turns {
-	return &Turns{all: make(chan struct{}, n), byUser: map[string]chan struct{}{}}
+	return &Turns{others: make(chan struct{}, n), administrators: make(chan struct{}, n), byUser: map[string]chan struct{}{}}
 }
 
 // take waits for a turn, and reports false if ctx ends first.
-func (t *Turns) take(ctx context.Context, user string) (giveBack func(), ok bool) {
+func (t *Turns) take(ctx context.Context, user meta.User) (giveBack func(), ok bool) {
+	all := t.others
+	if auth.RoleOf(user.Tags) == auth.Administrator {
+		all = t.administrators
+	}
 	t.mu.Lock()
-	own := t.byUser[user]
+	own := t.byUser[user.Name]
 	if own == nil {
-		own = make(chan struct{}, cap(t.all)/2)
-		t.byUser[user] = own
+		own = make(chan struct{}, cap(all)/2)
+		t.byUser[user.Name] = own
 	}
 	t.mu.Unlock()
 	select {
@@ -116,8 +124,8 @@ func (t *Turns) take(ctx context.Context, user string) (giveBack func(), ok bool
 		return nil, false
 	}
 	select {
-	case t.all <- struct{}{}:
-		return func() { <-t.all; <-own }, true
+	case all <- struct{}{}:
+		return func() { <-all; <-own }, true
 	case <-ctx.Done():
 		<-own
 		return nil, false

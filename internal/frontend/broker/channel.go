@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"time"
+
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
 )
@@ -115,6 +117,23 @@ func (ch *Channel) perform(done func(*amqp.Error), run func(done func(*amqp.Erro
 // first, so that the answer cannot overtake the return of an earlier publish.
 func (ch *Channel) Barrier(done func(*amqp.Error)) {
 	ch.perform(done, func(done func(*amqp.Error)) { done(nil) })
+}
+
+// A pass over more than passPromptMax items is followed by passRest for each, which is
+// several times as long as it took.
+const (
+	passPromptMax = 64
+	passRest      = 2 * time.Microsecond
+)
+
+// restAfterPass ends an operation that took a pass over the channel's deliveries or consumers.
+// Its frame is tiny, so one turn of the loop could otherwise hold thousands of such passes.
+func (ch *Channel) restAfterPass(items int, done func()) {
+	if items <= passPromptMax {
+		done()
+		return
+	}
+	ch.b.loop.After(time.Duration(items)*passRest, done)
 }
 
 // advance runs the steps whose turn has come.

@@ -19,6 +19,7 @@ type consumer struct {
 	queue    *meta.Queue
 	session  *session.Consumer
 	released bool
+	paused   bool // it is in its limiter's paused
 }
 
 // Consume is basic.consume.

@@ -32,7 +32,9 @@ func (ch *Channel) Qos(prefetchCount, prefetchBytes int, global bool, done func(
 			ch.prefetch = prefetchCount
 			ch.limiter.setLimit(0)
 		}
-		ch.limiter.awaitChanges(func() { done(nil) })
+		ch.limiter.awaitChanges(func() {
+			ch.restAfterPass(len(ch.consumers), func() { done(nil) })
+		})
 	})
 }
 
@@ -82,7 +84,7 @@ func (l *limiter) setLimit(limit int) {
 	}
 	l.limit = limit
 	for _, con := range l.ch.consumers {
-		if con.noAck || slices.Contains(l.paused, con) {
+		if con.noAck || con.paused {
 			continue
 		}
 		sent := con.session.SetPrefetch(l.prefetchOf(con), l.changeApplied)
@@ -145,6 +147,7 @@ func (l *limiter) release() {
 func (l *limiter) resume() {
 	con, loop := l.paused[0], l.ch.b.loop
 	l.paused, l.resuming, l.resumeBy = l.paused[1:], con, loop.Now()+holdMax
+	con.paused = false
 	l.wakeSoon()
 	con.session.SetPrefetch(l.prefetchOf(con), func() {
 		loop.Defer(func() { l.resumed(con) }) // after the deliveries that came with the answer
@@ -173,7 +176,7 @@ func (l *limiter) tick() {
 	for len(l.held) > 0 && now >= l.held[0].until {
 		con := l.held[0].to
 		l.giveBack(con)
-		l.paused = append(l.paused, con)
+		l.paused, con.paused = append(l.paused, con), true
 	}
 	l.release()
 	if len(l.held) > 0 || l.resuming != nil {
@@ -193,7 +196,9 @@ func (l *limiter) giveBack(con *consumer) {
 // forget precedes the end of a consumer. The next tick uses any room that was kept for it.
 func (l *limiter) forget(con *consumer) {
 	l.giveBack(con)
-	l.paused = slices.DeleteFunc(l.paused, func(c *consumer) bool { return c == con })
+	if con.paused {
+		l.paused, con.paused = slices.DeleteFunc(l.paused, func(c *consumer) bool { return c == con }), false
+	}
 	if l.resuming == con {
 		l.resuming = nil
 	}

@@ -135,15 +135,30 @@ func TestQosWaitsOnlyIfItMakesManyCommands(t *testing.T) {
 	}
 }
 
+func TestQosOverManyConsumersEndsTheTurnEvenWithoutCommands(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("q", nil)
+	for range passPromptMax + 1 {
+		a.ok(a.consume(Consume{Queue: "q", NoAck: true}))
+	}
+	r.wantAnswerInALaterTurn(t, func(done func(*amqp.Error)) { a.Qos(1, 0, true, done) })
+}
+
 func TestARollbackOfManyDeliveriesEndsTheTurn(t *testing.T) {
 	r := newRig(t)
 	a := r.connect(1)
-	a.consumeBacklog("q", rollbackPromptMax+1)
+	a.consumeBacklog("q", passPromptMax+1)
 	a.do(a.TxSelect)
 	r.settle()
-	answers := 0
 	a.Settle(0, true, Ack)
-	a.TxRollback(func(*amqp.Error) { answers++ })
+	r.wantAnswerInALaterTurn(t, a.TxRollback)
+}
+
+func (r *rig) wantAnswerInALaterTurn(t *testing.T, start func(done func(*amqp.Error))) {
+	t.Helper()
+	answers := 0
+	start(func(*amqp.Error) { answers++ })
 	atOnce := answers
 	r.settle()
 	if atOnce != 0 || answers != 1 {

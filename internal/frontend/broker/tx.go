@@ -1,8 +1,6 @@
 package broker
 
 import (
-	"time"
-
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/queue"
 )
@@ -12,11 +10,6 @@ const (
 	txBytesMax = 64 << 20
 	// letterBytes is roughly what holding a message costs beyond its own size.
 	letterBytes = 256
-	// A rollback takes a pass over the channel's deliveries. If it has more than
-	// rollbackPromptMax, it is answered after rollbackRest for each, which is several times
-	// as long. Otherwise one turn of the loop could hold thousands of such passes.
-	rollbackPromptMax = 64
-	rollbackRest      = 2 * time.Microsecond
 )
 
 var errNotTransactional = amqp.Errorf(amqp.PreconditionFailed, "channel is not transactional")
@@ -109,11 +102,7 @@ func (ch *Channel) TxRollback(done func(*amqp.Error)) {
 		}
 		ch.unsettle()
 		ch.tx.letters, ch.tx.sizeBytes = nil, 0
-		if deliveries := len(ch.ledger.entries); deliveries > rollbackPromptMax {
-			ch.b.loop.After(time.Duration(deliveries)*rollbackRest, func() { done(nil) })
-			return
-		}
-		done(nil)
+		ch.restAfterPass(len(ch.ledger.entries), func() { done(nil) })
 	})
 }
 

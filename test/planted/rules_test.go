@@ -151,7 +151,7 @@ var ruleBugs = []bug{
 	},
 	{
 		name: "a tail is kept only if it ends the log", file: multiraftDir + "lineage.go",
-		old: "last = r.forkOfEra()", new: "",
+		old: "last = r.lastFork()", new: "",
 		caughtBy: []catcher{replayed("KeepATailThatWasBuiltOn", "committed entry")},
 	},
 	{

@@ -44,8 +44,8 @@ type leaderState struct {
 	owesNotice bool // it is in Host.owing
 	// synced is the last entry of this term that is on the leader's own disk.
 	synced uint64
-	// fork is the last entry from before the era of this term.
-	fork rejoin.EntryID
+	// forks are where the log leaves each era before that of this term.
+	forks forks
 
 	transferee ident.Replica
 	handoverAt time.Duration
@@ -75,7 +75,7 @@ type progress struct {
 
 func newLeaderState(r *Replica) *leaderState {
 	// Raft is about to probe everybody, which serves as the first round.
-	l := &leaderState{r: r, lastRound: r.host.loop.Now(), fork: r.forkOfEra()}
+	l := &leaderState{r: r, lastRound: r.host.loop.Now(), forks: r.forksOfLog()}
 	l.wake()
 	return l
 }

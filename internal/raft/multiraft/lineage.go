@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"sort"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,9 +22,8 @@ import (
 
 // lineage summarises all that a replica has applied. It is part of a snapshot.
 type lineage struct {
-	hash uint32 // of every entry so far
-	// fork is the last applied entry from before the latest era, if there was one.
-	fork rejoin.EntryID
+	hash  uint32 // of every entry so far
+	forks forks
 	// expected is a leader's claim about an entry that is yet to be applied here.
 	expected claim
 	// keptTail is where the earlier era's entries ended when they were last set aside, in this run.
@@ -35,7 +34,44 @@ type lineage struct {
 type claim struct {
 	applied rejoin.EntryID
 	hash    uint32
-	fork    rejoin.EntryID // the last entry from before the era of the leader's term
+	forks   forks // of the eras before that of the leader's term
+}
+
+// forks are the entries after which a history leaves an era for a later one, in order.
+// Only an operator begins an era, so nearly every group has none.
+type forks []rejoin.EntryID
+
+// passing adds last, if the step from there to an entry of term leaves its era.
+func (f forks) passing(last rejoin.EntryID, term uint64) forks {
+	if member.Era(term) > member.Era(last.Term) {
+		return append(slices.Clip(f), last)
+	}
+	return f
+}
+
+// since returns the first fork that is not from an era before that of term.
+func (f forks) since(term uint64) rejoin.EntryID {
+	for _, fork := range f {
+		if member.Era(fork.Term) >= member.Era(term) {
+			return fork
+		}
+	}
+	return rejoin.EntryID{}
+}
+
+func (f forks) append(b []byte) []byte {
+	b = wire.Count(b, len(f))
+	for _, fork := range f {
+		b = fork.Append(b)
+	}
+	return b
+}
+
+func readForks(in *wire.Reader) (f forks) {
+	for range in.Count() {
+		f = append(f, rejoin.ReadEntryID(in))
+	}
+	return f
 }
 
 const setAsideRetry = 10 * time.Second
@@ -48,26 +84,24 @@ var (
 // extend takes the entry that is about to be applied after previous.
 func (l *lineage) extend(previous rejoin.EntryID, e *raftpb.Entry) error {
 	l.hash = crc32.Update(l.hash+uint32(e.Term), castagnoli, e.Data)
-	if member.Era(e.Term) > member.Era(previous.Term) {
-		l.fork = previous
-	}
+	l.forks = l.forks.passing(previous, e.Term)
 	if e.Index == l.expected.applied.Index && l.hash != l.expected.hash {
 		return fmt.Errorf("%w, at or before entry %d", errHashDiffers, e.Index)
 	}
 	return nil
 }
 
-func (l lineage) append(b []byte) []byte { return l.fork.Append(wire.Uint(b, l.hash)) }
+func (l lineage) append(b []byte) []byte { return l.forks.append(wire.Uint(b, l.hash)) }
 
 func readLineage(in *wire.Reader) lineage {
-	return lineage{hash: uint32(in.Uint()), fork: rejoin.ReadEntryID(in)}
+	return lineage{hash: uint32(in.Uint()), forks: readForks(in)}
 }
 
-// append leaves out the fork in the first era, where nearly every group stays.
+// append leaves out the forks in the first era, where nearly every group stays.
 func (c claim) append(b []byte, term uint64) []byte {
 	b = wire.Uint(c.applied.Append(b), c.hash)
 	if member.Era(term) > 0 {
-		b = c.fork.Append(b)
+		b = c.forks.append(b)
 	}
 	return b
 }
@@ -75,30 +109,36 @@ func (c claim) append(b []byte, term uint64) []byte {
 func readClaim(in *wire.Reader, term uint64) claim {
 	c := claim{applied: rejoin.ReadEntryID(in), hash: uint32(in.Uint())}
 	if member.Era(term) > 0 {
-		c.fork = rejoin.ReadEntryID(in)
+		c.forks = readForks(in)
 	}
 	return c
 }
 
-// forkOfEra returns the last entry of the log from before the era of the present term.
-func (r *Replica) forkOfEra() rejoin.EntryID {
-	era := member.Era(r.hard.Term)
-	if member.Era(r.appliedTerm) == era {
-		return r.lineage.fork
+// forksOfLog are those of the whole log, as it will be once it has an entry of the present term.
+func (r *Replica) forksOfLog() forks {
+	f, last := r.lineage.forks, r.lastApplied()
+	for member.Era(last.Term) < member.Era(r.hard.Term) {
+		if last.Index == r.LastIndex() {
+			return f.passing(last, r.hard.Term)
+		}
+		term, _ := r.stream.Term(last.Index + 1)
+		f, last = f.passing(last, term), rejoin.EntryID{Index: last.Index + 1, Term: term}
 	}
-	termAt := func(index uint64) uint64 {
-		term, _ := r.stream.Term(index)
-		return term
+	return f
+}
+
+// lastFork returns the last entry of the log from before the era of the present term.
+func (r *Replica) lastFork() (fork rejoin.EntryID) {
+	if f := r.forksOfLog(); len(f) > 0 {
+		fork = f[len(f)-1]
 	}
-	earlier := sort.Search(int(r.LastIndex()-r.applied), func(i int) bool { return member.Era(termAt(r.applied+1+uint64(i))) == era })
-	index := r.applied + uint64(earlier)
-	return rejoin.EntryID{Index: index, Term: termAt(index)}
+	return fork
 }
 
 // drops reports whether the branch of a leader in term may lack an entry of an earlier era.
 func (c claim) drops(e rejoin.EntryID, term uint64) bool {
-	era := member.Era(e.Term)
-	return era < member.Era(term) && (c.fork.Behind(e) || member.Era(c.fork.Term) != era)
+	era, fork := member.Era(e.Term), c.forks.since(e.Term)
+	return era < member.Era(term) && (fork.Behind(e) || member.Era(fork.Term) != era)
 }
 
 // keepTail reports whether the replica must not yet follow a leader that would cut its log
@@ -107,7 +147,7 @@ func (c claim) drops(e rejoin.EntryID, term uint64) bool {
 func (r *Replica) keepTail(c claim, term uint64) bool {
 	last := r.lastEntry()
 	if era := member.Era(term); era > 0 && era == member.Era(last.Term) {
-		last = r.forkOfEra() // An earlier leader of this era may have built on that tail, in vain.
+		last = r.lastFork() // An earlier leader of this era may have built on that tail, in vain.
 	}
 	if !c.drops(last, term) || r.lineage.keptTail == last {
 		return false
@@ -146,8 +186,9 @@ func (r *Replica) setAside(export func(reason string, done func(name string, err
 func (r *Replica) checkClaim(m *raftpb.Message, c claim) error {
 	// The log takes bodies that were staged for a snapshot to be committed too.
 	missedEra := member.Era(m.Term) > member.Era(r.LastTerm())
-	if missedEra && (c.drops(r.lastApplied(), m.Term) || r.stream.EverStaged() > c.fork.Index) {
-		return fmt.Errorf("the group went on without it after entry %d, and it has committed more", c.fork.Index)
+	fork := c.forks.since(r.LastTerm())
+	if missedEra && (c.drops(r.lastApplied(), m.Term) || r.stream.EverStaged() > fork.Index) {
+		return fmt.Errorf("the group went on without it after entry %d, and it has committed more", fork.Index)
 	}
 	conflict := r.contradicts(c.applied)
 	if m.Type == raftpb.MsgApp {

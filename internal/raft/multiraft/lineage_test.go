@@ -120,6 +120,30 @@ func TestATailBeyondTheForkIsSetAsideAndTheCopyCarriesOn(t *testing.T) {
 	})
 }
 
+// The copy's log ends two eras ago, and has nothing that the group lacks.
+func TestACopyThatMissedSeveralErasCarriesOn(t *testing.T) {
+	seeds(t, 3, func(c *testCluster) {
+		away := c.leader()
+		c.commit(5, 20)
+		c.RunFor(3 * time.Second)
+		c.cut[away.addr] = true
+		for range 2 {
+			for _, n := range c.nodes[1:] {
+				c.crash(n)
+				c.start(n)
+				n.evidence.Waive(away.id())
+			}
+			c.commit(5, 20)
+			c.RunFor(time.Second)
+		}
+		clear(c.cut)
+		c.agree(c.nodes...)
+		if eras := len(away.group().lineage.forks); eras < 2 || away.group().Diverged() {
+			c.Fatalf("it has been through %d later eras, and is %v", eras, away.group().Phase())
+		}
+	})
+}
+
 // A restarted voter need not wait for one that it had suspended, unless its disk is from before that.
 func TestASuspensionExcusesOnlyWhatFollowsIt(t *testing.T) {
 	for _, diskIsOlder := range []bool{false, true} {

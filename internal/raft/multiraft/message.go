@@ -146,7 +146,7 @@ func (r *Replica) transmit(e envelope, m *raftpb.Message) {
 	case isVoting(m.Type):
 		b = r.lastApplied().Append(b)
 	case isFromLeader(m.Type):
-		b = claim{r.lastApplied(), r.lineage.hash, r.lead.fork}.append(b, m.Term)
+		b = claim{r.lastApplied(), r.lineage.hash, r.lead.forks}.append(b, m.Term)
 	}
 	b = wire.Count(b, len(m.Entries))
 	for i := range m.Entries {

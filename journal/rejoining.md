@@ -15,13 +15,13 @@ B forgot nothing, or B waits.
 A is down and stays down. "Until A" means until A returns or an operator gives it up. The first column was measured on real processes, and the
 last in the simulator; the three between are argued, by leaving rules out, and were not built.
 
-| event | 30 s timer | always wait | + mark in memory | + registered runs | + suspensions, four of five: **chosen** |
+| event | 30 s timer | always wait | + mark in memory | + registered runs | + suspensions, three sound of five: **chosen** |
 |---|---|---|---|---|---|
 | B is killed | 30 s | until A | none | none | none |
 | B is stopped, and its machine reboots | 30 s | until A | until A | none for queues; until A for metadata | none |
 | B loses power, 2 s or more after A died | 30 s | until A | until A | until A | none |
 | all are killed, and start without A | 30 s | until A | none | none | none |
-| all are stopped and rebooted, and start without A | 30 s | until A | until A | until A if it is a metadata voter | none |
+| all are stopped and rebooted, and start without A | 30 s | until A | until A | until A if it is a metadata voter | until A if it is a metadata voter |
 | all lose power, and start without A | 30 s | until A | until A | until A | until A |
 | B's disk is old, and only A has the rest | **loss** | until A | until A | until A | until A |
 
@@ -61,13 +61,19 @@ Four of five voters hold every committed entry, even with one old disk. But the 
 the old disk has forgotten. With one more from a member that has already answered, it has a quorum. Michael et al. found this hole in
 Viewstamped Replication's recovery. So a replica that goes on without somebody first has the others enter a higher term. That costs one election.
 
-It still supposes that at most one disk has gone back *unnoticed*. The simulator put two of five back, with the leader away, and lost an entry of
-the metadata. No rule can help that and also start a stopped cluster with one voter missing. To the four that answer, "all five stopped" looks the same
-as "all five stopped, three ran again, and two of those were put back". We kept the start, and count those three as a majority that has failed.
+It still supposes that at most one disk has gone back *unnoticed*, and we gave that up in three steps.
 
-At first we allowed that to every group of five, and kept the simulator away from the case. An independent check called that a shield, and lost 20 of 20
-confirmed messages of a queue with five copies to prove it. It was right: a queue's copies have registered runs to show an orderly stop, so they never needed
-the rule. Now the metadata is the only group of five that has it, and [guarantees.md](../docs/guarantees.md#what-can-still-be-lost) lists it as a choice.
+1. The simulator put two of five back, with the leader away, and lost an entry of the metadata. We called those three "a majority that has failed", and kept
+   the simulator away from the case, because the rule lets a rebooted cluster start with a voter missing.
+2. An independent check called that a shield, and lost 20 of 20 confirmed messages of a queue with five copies. We kept the rule for the metadata alone,
+   and wrote that only "recent changes to the metadata" could be lost.
+3. Twenty minutes later the same check lost messages of an ordinary queue with *one* old copy, by restoring a rack that held two voters. The metadata had forgotten
+   the rack's later run, so the rack's orderly stop passed for evidence. Whatever rests on the metadata inherits its exceptions.
+
+So the rule is gone. After a reboot of every machine, all five voters must return, or an operator must give one up. A restart of every process still needs only three.
+
+We see one way to have both, and have not built it. Let a run that follows an orderly stop do nothing until four of the five have noted it. Any four would then
+expose an outdated stop. Its price is that a stopped voter cannot start while two others are down.
 
 ## What we got wrong on the way
 

@@ -53,3 +53,25 @@ An *outage* is 33, 39, 70 or 130 s in the black box, and up to 130 s in the lab.
 - **True power loss.** Neither can drop the page cache of a killed process, so a "power cut" here keeps unsynced writes. The simulator drops them,
   and [the black-box check](black-box-check.md) did so on virtual machines.
 - **A node that starts while it can read nothing at all.** The lab's `failing-reads` fails at most one read in 16 at a start.
+
+## The simulator
+
+### Removed
+
+| the shield | now |
+|---|---|
+| An old disk was restored only if the wait for its witnesses could not end meanwhile. | Any other node may be away, for any time. `TestBlackout` aims at that. |
+| Crashes were held off until the peers had saved their marks. | They come at any moment. |
+| No disk went back after a halt, or while any node was full, scrapped or resting. | It may. |
+| One disk was damaged at a time in the whole cluster, and one machine scrapped in a run. | The limit is for each group: fewer than a majority. |
+| Only running nodes were copied, and a copy was at most 4 s old. | Also after an orderly stop, and up to 20 s old. |
+| Outages lasted at most 30 s and were cut short by the heal; stalls 6 s; a late node 10 s. | Up to 150 s, past every timeout. |
+| Added and removed in this round: two of a group of five never went back together. | They may. [It hid a loss](rejoining.md#four-of-five-is-not-enough-by-itself). |
+
+### Kept
+
+| what | why |
+|---|---|
+| A majority of a group's disks never fail together. | Promise 1 excludes it. |
+| After the heal an operator proceeds without a scrapped machine that is awaited, and drains it. | Promise 6: nothing else may end that wait. |
+| Publishers slow down tenfold during a long outage. | It bounds the cost of a seed, and spares no fault. |

@@ -77,7 +77,7 @@ func (c *cluster) awaitMending(disk *identity, before *process) {
 		case n.identity != disk && n.identity != nil, n.scrapped:
 		case n.process != before && n.running() && n.identity == disk && c.caughtUp(n):
 			c.tell("%s is whole again", n.name)
-			disk.failed, disk.restored = false, false
+			disk.failed = false
 		default:
 			c.awaitMending(disk, before)
 		}
@@ -152,20 +152,13 @@ func (c *cluster) snapshotOf(n *node) snapshot {
 
 // restorable reports whether the promises hold if a snapshot is restored now.
 func (c *cluster) restorable(s snapshot) bool {
-	if s.of == nil || s.of.node.identity != s.of || !c.expendable(s.of.node) {
-		return false
-	}
-	// The metadata goes on with four voters of five, so its promise excludes two that go back unnoticed.
-	_, holders := c.membership(c.metadata.Records()[0])
-	alsoRestored := func(id ident.Node) bool { return id != s.of.id && c.disks[id].failed && c.disks[id].restored }
-	return !slices.Contains(holders, s.of.id) || !slices.ContainsFunc(holders, alsoRestored)
+	return s.of != nil && s.of.node.identity == s.of && c.expendable(s.of.node)
 }
 
 // restore gives a halted node its snapshot.
 func (c *cluster) restore(s snapshot) {
 	c.tell("%s gets its disk of %v", s.of.node.name, s.takenAt)
 	c.replaceDisk(s.of.node, s.disk)
-	s.of.restored = true
 }
 
 // oldDisk copies the disk of a node, running or not, and later restarts it on the copy.

@@ -42,7 +42,6 @@ type identity struct {
 	// damaged says that the disk was ever emptied, corrupted or put back in time, and
 	// failed that it has not been made whole since.
 	damaged, failed bool
-	restored        bool // it failed by going back in time
 }
 
 // process is one run of a node.

@@ -61,6 +61,13 @@ func (s scene) expectService(limit time.Duration) {
 	})
 }
 
+func (s scene) stopInTurn(stop func(*cluster, *node)) {
+	for _, i := range s.rand.Perm(len(s.nodes)) {
+		stop(s.cluster, s.nodes[i])
+		s.pass(s.between(0, pick(s.cluster, 0, 500*time.Millisecond)))
+	}
+}
+
 func (s scene) startAll(except *node) {
 	for _, i := range s.rand.Perm(len(s.nodes)) {
 		if s.nodes[i] != except {
@@ -90,8 +97,10 @@ func (s scene) proceedWithout(through *node, gone ...*node) {
 
 // Three metadata voters have only the marks in memory to go by: docs/raft.md shows why.
 func hasEvidence(nodes int, stop string) bool {
-	return nodes >= 5 || stop == "killed" || stop == "stopped"
+	return nodes >= 5 || keepsMemory(stop)
 }
+
+func keepsMemory(stop string) bool { return stop == "killed" || stop == "stopped" }
 
 func TestOneNodeIsDeadAndAnotherRestarts(t *testing.T) {
 	for name, stop := range stops {
@@ -130,15 +139,34 @@ func TestTheWholeClusterRestarts(t *testing.T) {
 				t.Parallel()
 				stage(t, 4, nodes, nodes, func(s scene) {
 					s.manyQueues()
-					var missing *node
-					if name != "without power" && hasEvidence(nodes, name) {
-						missing = pick(s.cluster, s.voters(ident.MetaGroup)...)
-					}
-					for _, i := range s.rand.Perm(nodes) {
-						stop(s.cluster, s.nodes[i])
-						s.pass(s.between(0, pick(s.cluster, 0, 500*time.Millisecond)))
-					}
+					missing := pick(s.cluster, s.voters(ident.MetaGroup)...)
+					s.stopInTurn(stop)
 					s.startAll(missing)
+					if !keepsMemory(name) {
+						s.pass(time.Minute)
+						other := s.any(func(n *node) bool { return n != missing })
+						s.expect(s.leader(ident.MetaGroup) == nil, "the metadata went on without %s", missing.name)
+						s.await("a warning that names "+missing.name, 5*time.Second, func() bool {
+							return strings.Contains(s.warningOf(other, health.CopiesWaiting), missing.name)
+						})
+						s.start(missing)
+					}
+					s.expectService(backWithin)
+				})
+			})
+		}
+	}
+}
+
+func TestTheWholeClusterRebootsAndAllOfItReturns(t *testing.T) {
+	for _, name := range []string{"stopped and rebooted", "without power"} {
+		for _, nodes := range []int{3, 5, 8} {
+			t.Run(fmt.Sprint(name, ", of ", nodes), func(t *testing.T) {
+				t.Parallel()
+				stage(t, 4, nodes, nodes, func(s scene) {
+					s.manyQueues()
+					s.stopInTurn(stops[name])
+					s.startAll(nil)
 					s.expectService(backWithin)
 				})
 			})

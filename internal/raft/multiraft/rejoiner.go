@@ -105,7 +105,7 @@ func (j *rejoiner) advance() {
 	repeats := j.Repeats()
 	term := j.Advance(rejoin.View{
 		Own: j.answer(), Replaced: r.host.evidence.isReplaced, Unsearched: j.unsearched(),
-		Metadata: r.id == ident.MetaGroup, Patient: j.patient(), Random: j.nonce >> 1,
+		Patient: j.patient(), Random: j.nonce >> 1,
 	})
 	r.changed()
 	switch {

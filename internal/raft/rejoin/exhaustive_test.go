@@ -150,7 +150,7 @@ func (w world) rejoin(patient bool, waived []ident.Node) (r rejoined) {
 	for _, n := range waived {
 		r.Waive(n)
 	}
-	view := View{Own: w.Answer, Replaced: w.those(replaced).has, Metadata: true, Patient: patient}
+	view := View{Own: w.Answer, Replaced: w.those(replaced).has, Patient: patient}
 	view.Own.Term = 1
 	for range 4 { // the first questions, their repetition, a fence and an era
 		if r.term = r.Advance(view); r.term != 0 {
@@ -191,7 +191,8 @@ func (w world) checkCovered() error {
 		if failed&^unnoticed != self|known || slices.ContainsFunc(w.configs(), failed.decides) {
 			continue
 		}
-		twoUnnoticed := w.trust == Doubted && failed&unnoticed != 0
+		// Two failed disks are a majority of a group of three, also while it has a fourth voter.
+		twoUnnoticed := w.Config.Voters() < 5 && w.trust == Doubted && failed&unnoticed != 0
 		witnesses, absent := w.those(sound, doubted)&^failed, w.those(silent, excused)
 		for deciders := range allSets {
 			excluded := twoUnnoticed && deciders&absent != 0
@@ -255,7 +256,11 @@ func (w world) mustNotWait() bool {
 	}
 	decides := func(s nodeSet) bool { return slices.ContainsFunc(w.configs(), s.decides) }
 	allAnswer := absent == 0 && !decides(failed)
-	spareAbsent := failed == 0 && !decides(absent|self)
+	unvouched := absent | self
+	if w.Config.Voters() == 5 {
+		unvouched |= w.those(doubted)
+	}
+	spareAbsent := failed == 0 && !decides(unvouched)
 	onlyExcused := w.those(silent)|failed == 0 && !decides(absent) && len(w.Config.Members) == 3 && len(w.configs()) == 1
 	return allAnswer || spareAbsent || onlyExcused
 }

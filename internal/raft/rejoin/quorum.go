@@ -220,7 +220,7 @@ func (t tally) cover(quorum []member.Member, configs []member.Config) (awaited [
 		return nil, false // It decided nothing that this disk has forgotten.
 	case len(c.silent) == 0 && len(c.lost) < len(quorum):
 		return nil, false // Only if all of it has gone back in time is anything hidden.
-	case c.doubted > 0 && t.doubt.Trust == Doubted && (t.view.Metadata || !slices.ContainsFunc(configs, bearsTwoLosses)):
+	case c.doubted > 0 && t.doubt.Trust == Doubted && !slices.ContainsFunc(configs, bearsTwoLosses):
 		return nil, false // Only if both that member and this one have, and neither was noticed.
 	}
 	isWaived := func(n ident.Node) bool { return slices.Contains(t.waived, n) }
@@ -232,7 +232,7 @@ func (t tally) cover(quorum []member.Member, configs []member.Config) (awaited [
 	return awaited, len(awaited) == 0
 }
 
-// bearsTwoLosses is false for a queue of three copies, also while a move gives it a fourth voter.
+// bearsTwoLosses is false for a group of three, also while a move gives it a fourth voter.
 func bearsTwoLosses(c member.Config) bool { return c.Voters() >= 5 }
 
 // restsOnSelf reports whether the others in a quorum have all lost what they held, so

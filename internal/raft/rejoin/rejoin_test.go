@@ -120,13 +120,10 @@ func TestFourOfFiveGoOnBehindAFence(t *testing.T) {
 	s.expect(CatchingUp)
 }
 
-func TestOnlyTheMetadataGoesOnWithFourOfFiveThatAreAllInDoubt(t *testing.T) {
+func TestFourOfFiveThatAreAllInDoubtWaitForTheFifth(t *testing.T) {
 	s := restart(t, voters(5), Doubt{Trust: Doubted})
 	s.hear(Answer{Term: 2, Trust: Doubted}, C, D, E)
 	s.expect(Asking, A)
-	s.view.Metadata = true
-	s.advance()
-	s.expect(Fencing, A, C, D, E)
 }
 
 func TestAMemberThatHasLostWritesCostsASecondQuestion(t *testing.T) {

@@ -80,9 +80,6 @@ type View struct {
 	// to have a replica, and that have not answered for whichever they hold. It includes
 	// this node for as long as the metadata has not said.
 	Unsearched []ident.Node
-	// Metadata says that the group is the metadata's. Its replicas can register with nobody,
-	// so an orderly reboot leaves them all in doubt, and they must vouch for each other.
-	Metadata bool
 	// Patient says that members which have not answered are likely to do so soon.
 	// It only puts off a fence, which would cost an election.
 	Patient bool

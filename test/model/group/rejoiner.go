@@ -172,10 +172,7 @@ func (j *rejoiner) invoke(s *rejoin.State, c call) (term uint64) {
 		s.Hear(c.node.Replica(), j.real(c.answer))
 	case advance:
 		replaced := func(n ident.Node) bool { return c.nodes.has(nodeOf(n)) }
-		// A queue's replica goes on only where the metadata's would, so the latter stands for both.
-		return s.Advance(rejoin.View{
-			Own: j.real(c.answer), Replaced: replaced, Unsearched: c.unsearched.ids(), Metadata: true, Patient: c.patient,
-		})
+		return s.Advance(rejoin.View{Own: j.real(c.answer), Replaced: replaced, Unsearched: c.unsearched.ids(), Patient: c.patient})
 	case waive:
 		s.Waive(c.node.id())
 	case askAgain:

@@ -76,6 +76,10 @@ The two kinds that I traced:
 - A log whose pending batch is larger than its spare files and the free space stalls until somebody frees a few bytes. It cannot free its own cold files, since that must be logged first.
 - Two of a queue's three voters are both full, and both lack an entry that they cannot afford. Their replacement has caught up, but its promotion is behind that entry.
 
+The second came back in `make test`. The window ignored a batch's size, so 266 KB was proposed to two followers with 120 KB free, and even the consumer's
+subscription waited behind it. Now each node also says how large a write it can take, and the leader holds the publisher back instead. Another program that fills
+two disks after the proposal can still cause it.
+
 At real sizes each needs tens of megabytes to be in flight to a disk that has lost its whole reserve within a second, which another program could do. A cure for both is to let
 the leader send a snapshot to a follower that refuses entries, and to keep one spare file as large as the largest message.
 

@@ -16,7 +16,7 @@ func (m *Mesh) hear(k *link, h *header, via ident.Node) {
 	routeChanged := via != 0 && via != k.arrivals.via
 	if k.arrivals.note(h.stamp, via, now) {
 		k.resting, k.theirLag = h.flags&flagResting != 0, h.receipt.lag
-		k.window.room = h.room
+		k.window.room, k.window.largest = h.room, h.largest
 		k.sick = h.flags&flagSick != 0
 	}
 	if h.flags&flagWatching != 0 {

@@ -35,6 +35,7 @@ type header struct {
 	position uint64
 	stamp    time.Duration
 	room     room
+	largest  room
 
 	// What the sender knows of the receiver.
 	echoBoot ident.Boot
@@ -48,7 +49,7 @@ func (m *Mesh) header(k *link) header {
 	now := m.loop.Now()
 	h := header{
 		cluster: m.Cluster(), from: m.Self(), to: k.node, addr: m.addr,
-		boot: m.Boot(), position: m.store.Position(), stamp: now, room: m.ownRoom(),
+		boot: m.Boot(), position: m.store.Position(), stamp: now, room: m.ownRoom(), largest: m.ownLargest(),
 		echoBoot: k.boot, echo: k.arrivals.stamp, mark: k.mark,
 		receipt: k.arrivals.receipt(now, m.lag.value),
 	}
@@ -78,7 +79,7 @@ func (h *header) append(b []byte) []byte {
 	b = wire.Fixed(wire.Fixed(wire.Fixed(b, h.cluster), h.from), h.to)
 	b = wire.Uint(wire.Bytes(b, h.addr), h.number)
 	b = wire.Int(wire.Uint(wire.Uint(b, h.boot), h.position), h.stamp)
-	b = wire.Uint(b, h.room)
+	b = wire.Uint(wire.Uint(b, h.room), h.largest)
 	b = wire.Int(wire.Uint(b, h.echoBoot), h.echo)
 	return h.receipt.append(h.mark.append(b))
 }
@@ -90,6 +91,7 @@ func readHeader(r *wire.Reader) header {
 		addr: r.Bytes(), number: r.Uint(),
 		boot: ident.Boot(r.Uint()), position: r.Uint(), stamp: time.Duration(r.Int()),
 		room:     room(r.Uint()),
+		largest:  room(r.Uint()),
 		echoBoot: ident.Boot(r.Uint()), echo: time.Duration(r.Int()), mark: readMark(r),
 		receipt: readReceipt(r),
 	}

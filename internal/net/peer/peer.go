@@ -90,6 +90,8 @@ type Options struct {
 	// Room returns how many bytes of new messages this node's disk may be sent: see
 	// room.go. It is called for every frame. Nil means any number.
 	Room func() int64
+	// Largest returns the size of the largest single write that the disk can be sent. Nil means any.
+	Largest func() int64
 	// OnForeign reports a frame from a node of another cluster.
 	OnForeign func(addr string, cluster ident.Cluster)
 	// Latency may be nil.

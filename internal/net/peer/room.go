@@ -35,7 +35,7 @@ func (r room) bytes() int64 {
 
 // window is what one node has room for, and what this one has charged to it.
 type window struct {
-	room room
+	room, largest room
 	// older was charged before olderUntil, and newer since.
 	older, newer int64
 	olderUntil   time.Duration
@@ -50,11 +50,18 @@ func (m *Mesh) ownRoom() room {
 	return 1 + room((share+roomUnit-1)/roomUnit)
 }
 
+func (m *Mesh) ownLargest() room {
+	if m.opts.Largest == nil {
+		return 0
+	}
+	return 1 + room(m.opts.Largest()/roomUnit)
+}
+
 // window returns n's, without the charges that have arrived by now, or that never will.
 func (m *Mesh) window(n ident.Node) *window {
 	w, now := &m.ownWindow, m.loop.Now()
 	if n == m.Self() {
-		w.room = m.ownRoom()
+		w.room, w.largest = m.ownRoom(), m.ownLargest()
 	} else {
 		w = &m.link(n).window
 	}
@@ -73,6 +80,10 @@ func (m *Mesh) HasRoom(n ident.Node) bool {
 	w := m.window(n)
 	return w.older+w.newer < w.room.bytes()
 }
+
+// Fits reports whether n's disk can take so many bytes at once. A majority that could not
+// would hold up all that follows them in the log, even the acks that would make room.
+func (m *Mesh) Fits(n ident.Node, bytes int64) bool { return bytes <= m.window(n).largest.bytes() }
 
 // Charge counts bytes that are about to be sent towards n's disk.
 func (m *Mesh) Charge(n ident.Node, bytes int64) { m.window(n).newer += bytes }

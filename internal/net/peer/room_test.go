@@ -8,6 +8,17 @@ import (
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
 )
 
+func TestAPeerSaysHowLargeAWriteItCanTake(t *testing.T) {
+	w, a, _ := pair()
+	b, _ := w.net.Mesh(w.NewLoop(), memnet.NewStore(), 1, peer.Options{Addr: "c", Largest: func() int64 { return 1 << 20 }})
+	a.Learn(b.Self(), "c")
+	a.Watch(b.Self())
+	w.RunFor(time.Second)
+	if !a.Fits(b.Self(), 1<<20) || a.Fits(b.Self(), 1<<20+1) {
+		t.Fatal("exactly 1 MiB should fit")
+	}
+}
+
 func TestAPeersRoomIsAWindowThatRoundTripsReopen(t *testing.T) {
 	w, a, _ := pair()
 	room := int64(2 << 20)

@@ -24,13 +24,15 @@ func (c *Core) roomForMessages() int64 {
 	return room.AboveLowBytes + c.Log.LowMarkBytes()/4 + 1
 }
 
+// largestWrite leaves half of the free space for what other leaders send meanwhile.
+func (c *Core) largestWrite() int64 { return c.Log.Room().FreeBytes / 2 }
+
 // disks implements queuehost.Disks.
 type disks struct{ *Core }
 
 func (d disks) Refusal(g ident.Group, config member.Config, bytes int64) string {
-	n := d.Steward.LacksRoom(g, config)
-	// The windows let one message too many in. A follower drops what its log cannot
-	// take, but a leader must write what it has proposed.
+	n := d.Steward.LacksRoom(g, config, bytes)
+	// A follower drops what its log cannot take, but a leader must write what it has proposed.
 	if n == 0 && !d.Log.Room().Accepts(int(bytes)) {
 		n = d.Mesh.Self()
 	}

@@ -172,7 +172,8 @@ func (c *Core) start(net peer.Network, id *peer.Identity) error {
 	l, cfg := c.loop, c.config
 	c.startedAt = l.Now()
 	c.Mesh = peer.New(l, net, c.Log, peer.Options{
-		Identity: id, Addr: cfg.Addr, Latency: cfg.Latency, Log: cfg.Log, OnForeign: c.turnedAway, Room: c.roomForMessages,
+		Identity: id, Addr: cfg.Addr, Latency: cfg.Latency, Log: cfg.Log, OnForeign: c.turnedAway,
+		Room: c.roomForMessages, Largest: c.largestWrite,
 		OnOldDisk: c.exposed, Absorb: func() bool { return c.Raft.Evidence().Absorb() },
 	})
 	c.Feed = feed.New(l, c.Mesh, c.Log, feed.Options{Name: cfg.Name, Rack: cfg.Rack, Seeds: cfg.Seeds, Latency: cfg.Latency, Health: c.Health, Log: cfg.Log})

@@ -79,6 +79,8 @@ expose an outdated stop. Its price is that a stopped voter cannot start while tw
 
 - **"One fork is enough."** A leader named only where its log had left the era before its own, and a copy from an earlier era than that stopped, to be safe.
   One `proceed-without` can begin two eras in quick succession. Then a healthy majority stopped, in 3 of 11,200 blackouts. Now the leader names every fork.
+- **"A caretaker steps down, and then the voters elect."** The voter that had asked for it needed a snapshot, did not get it in time, and asked again before any
+  other stood: 2,900 terms without a leader, in 2 of 46,720 seeds. A former caretaker now leaves the voters a few turns.
 - **"The leader has whatever was committed."** etcd's library commits on two followers while the leader's own write is unsynced. We saw that for
   suspensions, and added a flag. The model showed that it loses entries with no suspension at all, and the flag gave way to a rule for every commit.
 - **"A replaced disk need not be waited for."** Not if it was wiped *after it left the group*. Then the old disk is the only failure, and the

@@ -19,6 +19,8 @@ const (
 	campaignWaitMax = 2 * time.Second
 	// yieldsMax is how many campaigns a replica tries to win a tie by its ID.
 	yieldsMax = 4
+	// caretakerYields is how many turns to stand a former caretaker leaves to the voters.
+	caretakerYields = 4
 )
 
 // election decides when a replica stands, and whom it votes for.
@@ -35,6 +37,7 @@ type election struct {
 	ignoredAt   time.Duration // when it last ignored a pre-vote
 	pokedAt     time.Duration
 	heardLeader bool // since the last audit
+	caretook    bool // it has stood as caretaker since another member last led
 }
 
 func (el *election) now() time.Duration { return el.r.host.loop.Now() }
@@ -49,6 +52,7 @@ func (el *election) review(hasLeader bool) {
 	switch {
 	case hasLeader:
 		el.won()
+		el.caretook = false
 		el.r.raft.EndCaretaking()
 		el.r.rejoin.StopAsking()
 	case !el.timer.Pending() && !el.queued:
@@ -129,11 +133,16 @@ func (el *election) leaderless() bool {
 
 // standAsCaretaker answers a member that will vote for no log shorter than ours. If this
 // replica is a learner, as when it was just demoted or has yet to hear of its promotion,
-// nobody could be elected. So it leads just until the voters have its log.
+// nobody could be elected. So it leads just until a majority of the voters has its log.
+//
+// That may be too short for the member that asked, which then asks again. The voters must
+// get their turn first, since only a leader that stays can send it a snapshot.
 func (el *election) standAsCaretaker() {
 	r := el.r
 	r.process()
-	if el.leaderless() && !r.members.isVoter() && !r.raft.Caretaking() {
+	yielding := el.caretook && el.failures < caretakerYields
+	if el.leaderless() && !r.members.isVoter() && !r.raft.Caretaking() && !yielding {
+		el.caretook = true
 		r.raft.BeginCaretaking()
 		el.campaignIn(0)
 	}

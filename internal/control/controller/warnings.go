@@ -76,7 +76,7 @@ func (in *inspector) checkWarnings() {
 	w.Set(health.DiskSlow, len(slow) > 0, "disks that are far slower than the others, so that their nodes hand over their leaders: %s", firstFew(slow))
 	w.Set(health.Quarantine, len(quarantining) > 0,
 		"vhosts with dead letters that could not be passed on, in the queue %s: %s", meta.QuarantineQueue, firstFew(quarantining))
-	w.Set(health.ClockSkew, len(skewed) > 0, "clocks that differ from the cluster's, so that TTLs are wrong: %s", firstFew(skewed))
+	w.Set(health.ClockSkew, len(skewed) > 0, "clocks that differ from the cluster's, so that recorded times are wrong: %s", firstFew(skewed))
 }
 
 func (in *inspector) vhostsWithQuarantine() (vhosts []string) {

@@ -58,6 +58,7 @@ The *first round* of work ended at `97d89e8`. Its entries use the names and path
 | [level-soak](level-soak.md) | what grew in the soaks, and what grows for good |
 | [shields](shields.md) | every place where a check steered around a fault, and what became of it |
 | [black-box-check](black-box-check.md) | the independent check of rejoining; overturns the clean bill of [checking](checking.md#the-black-box), whose scenes had shields |
+| [hostile-check](hostile-check.md) | the second attack on the limits; overturns their list being complete, and the bound on policies, in [limits](limits.md) |
 | [test-changes](test-changes.md) | every change to a fault test, judged by someone else |
 | [compatibility](compatibility.md) | what real clients found |
 | [everyday-requests](everyday-requests.md) | RPC, reads and prefetch beside RabbitMQ; overturns "a global prefetch applies to each consumer" and reply queues |

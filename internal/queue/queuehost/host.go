@@ -71,6 +71,9 @@ type Replica interface {
 
 // Host runs a node's queues.
 type Host struct {
+	// assigned counts the unsettled deliveries of all copies.
+	assigned int
+
 	loop     loop.Loop
 	mesh     *peer.Mesh
 	options  Options

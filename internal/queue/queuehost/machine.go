@@ -36,6 +36,8 @@ type Machine struct {
 	rewoundTerm uint64
 	// askers, one for each gateway at most, want to know who leads next.
 	askers []asker
+	// assigned is its part of the host's.
+	assigned int
 }
 
 type asker struct {
@@ -54,10 +56,16 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	if err := m.state.Apply(index, data); err != nil {
 		h.options.Log.Error("queue entry is unreadable", "group", m.id, "error", err)
 	}
+	m.noteAssigned(m.state.Stats().Unacked)
 	m.clock.applied()
 	if m.leader != nil {
 		m.leader.applied(h.touched)
 	}
+}
+
+func (m *Machine) noteAssigned(deliveries int) {
+	m.host.assigned += deliveries - m.assigned
+	m.assigned = deliveries
 }
 
 // Snapshot implements multiraft.Machine.
@@ -73,6 +81,7 @@ func (m *Machine) LiveBytes() int64 { return m.state.Stats().Bytes }
 func (m *Machine) Restore(state any) {
 	m.state = state.(*queue.Queue)
 	m.state.Spilled = m.group.Spill
+	m.noteAssigned(m.state.Stats().Unacked)
 	m.clock.applied()
 }
 
@@ -102,6 +111,7 @@ func (m *Machine) firstValidTerm() uint64 { return max(m.rewoundTerm, m.state.Re
 
 // Close implements multiraft.Machine.
 func (m *Machine) Close() {
+	m.noteAssigned(0)
 	m.stepDown()
 	for _, a := range m.takeAskers() {
 		if m.state.Sealed() {

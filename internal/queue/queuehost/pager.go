@@ -34,9 +34,14 @@ const (
 
 	// Expiry reads only the pages' heads, so it can far outrun the rewriting of the dead
 	// bodies. Past pendingMax of those, a page is loaded only once in a laggingPause.
-	// Loading never stops, since a full disk must not hold up consumers.
+	// That never stops loading, since a full disk must not hold up consumers.
 	pendingMax   = 256
 	laggingPause = 100 * time.Millisecond
+
+	// A consumer that never reads is still assigned its whole window, in the memory of every
+	// copy, so enough of them would bring in any backlog. Once a node has assignedMax
+	// deliveries, at about 80 bytes each, its queues load no more until they have sent theirs.
+	assignedMax = 1 << 18
 )
 
 // pager is a leader's part in moving one line's messages to cold files and back.
@@ -117,8 +122,22 @@ func (l *leader) loadIfDue(id queue.LineID, line *queue.LineStats) {
 		l.wakeBy(due)
 		return
 	}
+	if id == queue.FreshLine && l.host.assigned > assignedMax && l.hasUnsent() {
+		l.wakeBy(l.now() + laggingPause)
+		return
+	}
 	p.reading, p.readAt = true, l.now()
 	l.readPageHead(id, cold.Extent{From: next, To: next + cold.BlockBytes})
+}
+
+// hasUnsent reports whether some gateway has yet to be sent a delivery.
+func (l *leader) hasUnsent() bool {
+	for _, k := range l.links {
+		for range l.session(k.gateway, k.epoch).Deliveries(k.sent) {
+			return true
+		}
+	}
+	return false
 }
 
 // rewritingLags reports whether many dead messages are still to be written to their own line.

@@ -86,3 +86,14 @@ func TestABacklogExpiresWithNoClientInSight(t *testing.T) {
 	w := backlog(t, 1, queue.Settings{MessageTTLMillis: queue.LimitOf(10_000)}, 20_000)
 	w.await("expiry", 11*time.Second, func() bool { return w.stats().Bytes == 0 })
 }
+
+func TestABacklogIsStillConsumedWhileOthersAreAssignedTooMuch(t *testing.T) {
+	w := backlog(t, 1, queue.Settings{}, 10_000)
+	host := w.leader.machine.host
+	host.assigned += assignedMax
+	c := w.nodes[4].consume(session.ConsumeOptions{}, true)
+	w.await("the backlog", 5*time.Second, c.has(10_000))
+	if counted := host.assigned - assignedMax; counted != w.stats().Unacked {
+		t.Errorf("%d deliveries are counted, and %d are unsettled", counted, w.stats().Unacked)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	amqp "github.com/rabbitmq/amqp091-go"
 	"golang.org/x/sync/errgroup"
@@ -30,6 +31,7 @@ var Findings = []Act{
 	{"vhost-quota", vhostQuota},
 	{"unfinished-messages", unfinishedMessages},
 	{"deaf-consumers", deafConsumers},
+	{"assigned-backlog", assignedBacklog},
 	{"prefetch-storm", prefetchStorm},
 	{"rollback-storm", rollbackStorm},
 	{"costly-to-parse", costlyToParse},
@@ -301,6 +303,46 @@ func deafConsumers(ctx context.Context, a *Attacker) error {
 		}
 	})
 	return nil
+}
+
+// assignedBacklog has consumers that never read, and whose windows have room for all of a
+// backlog of empty messages. Most of it must stay on disk, and be there when they have gone.
+func assignedBacklog(ctx context.Context, a *Attacker) error {
+	const depth, batch, consumers = 500_000, 10_000, 40
+	queues := a.scaled(20)
+	c, err := a.confirming(0)
+	err = errors.Join(err, a.fanOut("all", queues, nil))
+	for sent := 0; sent < depth && err == nil; sent += batch {
+		err = c.send(ctx, "all", "", amqp.Publishing{}, batch)
+	}
+	var deaf []client
+	for i := 0; i < queues && err == nil; i++ {
+		var d client
+		if d, err = a.connect(0); err == nil {
+			d.socket.deaf.Store(true)
+			deaf = append(deaf, d)
+		}
+		for n := 0; n < consumers && err == nil; n++ {
+			_, err = d.Consume(queueName(i), "", false, false, false, true, nil)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	ready := 0
+	for before := -1; ready != before; time.Sleep(time.Second) { // until no more is assigned
+		before, ready = ready, 0
+		for i := range queues {
+			ready += c.depth(queueName(i))
+		}
+	}
+	if ready == 0 {
+		return errors.New("the whole backlog was assigned")
+	}
+	for _, d := range deaf {
+		d.socket.Close()
+	}
+	return await(ctx, "the backlog is ready again", func() bool { return c.depth("q0") == depth })
 }
 
 // keepOpen holds a connection on which it has sent something, and opens another if the node closes it.

@@ -13,14 +13,14 @@ An independent check, by someone who wrote none of the product, of the six promi
 | finding | scene | outcome |
 |---|---|---|
 | **A queue of five copies lost 20 of 20 confirmed messages,** in 3 runs of 3. Two copies lagged, two disks went back a moment, and the intact one booted 9 s late | `two-of-five` | Fixed in 2ffe4c2 |
-| **A queue of three lost confirmed messages with one old copy,** in 3 runs of 3. One rack, with two of five metadata voters, was restored from a cold backup. The metadata went on with four of five and forgot that rack's last run, so its orderly stop passed for evidence | `rack-goes-back` | Fixed by "rejoin: four of five that are all in doubt wait for the fifth, in the metadata too". So a cluster that is rebooted with a voter missing now waits for it |
+| **A queue of three lost confirmed messages with one old copy,** in 3 runs of 3. One rack, with two of five metadata voters, was restored from a cold backup. The metadata went on with four of five and forgot that rack's last run, so its orderly stop passed for evidence | `rack-goes-back` | Fixed in ba7de07. So a cluster that is rebooted with a voter missing now waits for it |
 | **After `proceed-without`, the only copy of 50 confirmed messages was overwritten** and not set aside. Another time the returning node's old branch won, and 33 queues stopped for good. Two disks had been restored from orderly stops, and only the metadata had begun an era | `restored-majority-3`, seeds 14 and 102006 | Fixed in 93aca7b |
 | A cluster that worked after `proceed-without` went down again when the missing node returned | `restored-majority-3`, seed 6 | Fixed; that seed passes at 6aa926a |
 | Two queues never converged. Each had a healthy voter and a learner on one node, whose disk had gone back and then forward | `roulette-3`, seed 6 | Fixed in e66196c. The aimed `there-and-back` never reached that state, so `reconcile`'s own test guards it |
 | While the metadata waited, `explain` named nobody, and both it and `status` advised `drover recover` | `proceed-3` | Fixed in cf5335f |
 | The one current disk was called "old or damaged" for a moment, as it started | `restored-majority-7` | The message now goes by what the node answered |
 | With two copies on old disks and every node live, the list of blocked queues says that "a majority of the copies is unreachable", and points to `drover recover`. The warning above it is right | `restored-majority-7` | **Open** |
-| With 49 set-aside directories on a node, `set-aside delete --all` deletes 32, and exits with 0 | `restored-majority-3`, seed 22 | **Open** |
+| With 49 set-aside directories on a node, `set-aside delete --all` deletes 32, and exits with 0 | `restored-majority-3`, seed 22 | It now says how many remain, and exits with 1 (2e0361d; not run again) |
 | On a busy disk the scrub rested for minutes after each pass | `chaos`, seeds 113013 and 114020 | Fixed in c9d5e69 |
 | `drover dev` left its marks in `/dev/shm` | | Fixed |
 
@@ -55,14 +55,23 @@ At ed06f08, on 16 virtual machines of 8 cores, each running its own clusters for
 
 The power cuts dropped unsynced writes, and erased the marks. The load was `drover-lab load` from an eighth machine, at 2,000 a second on 316 queues.
 
-Later commits were checked only on one busy machine, and far less:
+The commits in between were checked on one busy machine:
 
 | commit | runs | failed |
 |---|---|---|
 | 077bd07 | the 20 common scenes, and 5 of `late-mount` | none |
 | 6aa926a | the 7 runs that had shown three of the findings | none |
 | 0a4347e | the 8 waits, and 4 of `chaos` | 1, for `set-aside delete --all` |
-| with the metadata's fix | 3 of `rack-goes-back` | none |
+
+The last pass was on 16 virtual machines again, with dfec92d as it stood before its rebase: it had the fix of ba7de07, but not a few unrelated commits that precede it now.
+It lasted only 5 minutes, so a cluster that never converges would not have shown.
+
+| | runs | confirmed | failed |
+|---|---|---|---|
+| black box, every set, with 14 each of `two-of-five` and `rack-goes-back` | 359 | 7,530,605 | none |
+| `drover-lab chaos` | 55 | 2,814,601 | none |
+
+The worst of its 200 timed events took 1.49 s.
 
 ## How long ordinary events take
 

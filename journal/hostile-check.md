@@ -12,7 +12,7 @@ worst that a bystander in another vhost saw. "Before" is `c64e6f2`.
 |---|---|---|---|
 | `prefetch-storm`: a flood of global `basic.qos`, with 1,000 consumers | any user | 3.2 GiB within seconds, when we killed it | 86 MiB, 39 ms |
 | `rollback-storm`: acknowledge 50,000 deliveries, roll back, repeat | any user | the node froze; a login took 30 s | 87 ms |
-| `assigned-backlog`: 800 consumers that never read, on 10 million empty messages | any user | 1,205 MiB, 28 s (a first version that waited longer) | 752 MiB, 0.73 s |
+| `assigned-backlog`: 800 consumers that never read, on 10 million empty messages | any user | 1,205 MiB, 28 s (a first version that waited longer) | 752 MiB, 0.73 s; **1.03 s** in a second run |
 | `consumer-listing`: list 144,000 consumers with long names | `management`, or anybody who lists them | 1,961 MiB, 4 s | 454 MiB, 0.27 s |
 | `costly-to-parse`: one policy with the pattern `(?i)[B-𞥂B-𞥂…]` | `policymaker` | the nodes froze for 22 s | refused |
 | `costly-to-match`: costly policies first, long names afterwards | `policymaker` | the nodes froze for 15 s | **1.8 s** |

@@ -235,7 +235,7 @@ func (r *run) expectSalvage(holder *node, forgotten []int, wentOn bool) {
 	r.launch(holder)
 	r.settle()
 	r.expect(ruleDiverged, "missing messages that are set aside, after a restart", len(missing), holder.keeps(missing), "")
-	r.order("set-aside", "delete", holder.name, "--all")
+	r.insist("set-aside", "delete", holder.name, "--all") // One call deletes only so many, and fails if more remain.
 	r.expect(ruleResidue, holder.name+" deletes what it set aside", true, r.eventually(hangLimit, func() bool { return holder.keeps(missing) == 0 }), "")
 }
 

@@ -19,7 +19,7 @@ An independent check, by someone who wrote none of the product, of the six promi
 | Two queues never converged. Each had a healthy voter and a learner on one node, whose disk had gone back and then forward | `roulette-3`, seed 6 | Fixed in e66196c. The aimed `there-and-back` never reached that state, so `reconcile`'s own test guards it |
 | While the metadata waited, `explain` named nobody, and both it and `status` advised `drover recover` | `proceed-3` | Fixed in cf5335f |
 | The one current disk was called "old or damaged" for a moment, as it started | `restored-majority-7` | The message now goes by what the node answered |
-| With two copies on old disks and every node live, the list of blocked queues says that "a majority of the copies is unreachable", and points to `drover recover`. The warning above it is right | `restored-majority-7` | **Open** |
+| With two copies on old disks and every node live, the list of blocked queues says that "a majority of the copies is unreachable", and points to `drover recover`. The warning above it is right | `restored-majority-7` | The remedy now points to the warning. The reason is **still wrong** |
 | With 49 set-aside directories on a node, `set-aside delete --all` deletes 32, and exits with 0 | `restored-majority-3`, seed 22 | It now says how many remain, and exits with 1 (2e0361d) |
 | On a busy disk the scrub rested for minutes after each pass | `chaos`, seeds 113013 and 114020 | Fixed in c9d5e69 |
 | `drover dev` left its marks in `/dev/shm` | | Fixed |

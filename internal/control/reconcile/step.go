@@ -89,7 +89,8 @@ var explanations = [...]explanation{
 	MemberDown: {"a copy that stays is unreachable, so no other can be given up",
 		"That copy is replaced first if a node can take it. Otherwise bring its node back, or add a node.", true},
 	NoMajority: {"a majority of the copies is unreachable",
-		"Bring back a node that holds a copy; the queue then carries on by itself. If they are gone for good, see `drover recover`.", true},
+		"Bring back a node that holds a copy; the queue then carries on by itself. If those nodes run, follow the warnings in `drover status`. " +
+			"Only if they are gone for good, see `drover recover`.", true},
 	NoCopyReachable: {"no copy is reachable",
 		"Bring back the nodes that hold its copies; the queue then carries on by itself. If they are gone for good, see `drover recover`.", true},
 	Paused: {"moves are paused", "Run `drover moves resume`.", true},

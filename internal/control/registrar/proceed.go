@@ -70,10 +70,13 @@ func (w *Waits) submitNotes() {
 }
 
 func (w *Waits) everybody() (nodes []ident.Node) {
-	for _, n := range w.feed.Cluster().Nodes {
+	for _, n := range w.records() {
 		if !n.Hidden() {
 			nodes = append(nodes, n.ID)
 		}
+	}
+	if self := w.mesh.Self(); !slices.Contains(nodes, self) {
+		nodes = append(nodes, self) // Its disk has no news of the cluster, or none since it joined.
 	}
 	return nodes
 }

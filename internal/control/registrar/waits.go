@@ -99,11 +99,12 @@ func (w *Waits) peerChanged(n ident.Node, e peer.Event) {
 func (w *Waits) review() {
 	waits := w.evidence.Waits()
 	for _, n := range slices.Sorted(maps.Keys(waits)) {
+		if w.recordOf(n) == nil {
+			w.askAboutStranger(n)
+		}
 		switch addr := w.mesh.AddrOf(n); {
 		case addr == w.mesh.Addr(): // A frame to this node's own address would be dropped.
 			w.identified(w.mesh.Self(), w.opts.Name)
-		case w.recordOf(n) == nil:
-			w.askAboutStranger(n)
 		case addr != "" && (waits[n].Silent || !w.mesh.Heard(n)):
 			w.mesh.SendAddr(addr, peer.Registrar, meta.Encode(message{Who: true}))
 		}

@@ -100,4 +100,27 @@ Judged against git by an independent check. Where it says "planted", the guarded
 | `TestASlowMemberIsAskedLess` compares two shares, where it had a floor of 30% (b2f8e3e) | **Weakened; mostly restored.** Twice the slow member's share can be nothing. It now also needs 25%; it has 29. |
 | The model excuses an overwrite by a deposed leader, and waits that only an operator can end (a292a97, c64e6f2) | Sound, by reading only. The first needs an entry that the replica does not know to be committed, from a leader older than the entry. The second excuses no loss, only a wait, and needs a failed majority of some configuration. It counts a disk as failed even after it has caught up, which is wider than promise 1. |
 | `TestTheWholeClusterRestarts` no longer expects service after a reboot of all with a metadata voter missing | Sound. That expectation conflicted with promise 6, as `rack-goes-back` shows. The case must now wait for a minute and name the voter. The reboots from which all return have a test of their own, and the limit on two restored disks is gone. |
-| The black box expects that wait too; `keepSetAside` became `healInPlace`; `TestShortSet` has reboots | Written by whoever gave these verdicts, so **not yet checked by another.** An old disk is no longer set aside, and `diverged` now checks that files are kept through a restart until they are deleted. |
+| The black box expects that wait too; `keepSetAside` became `healInPlace`; `TestShortSet` has reboots | Written by whoever gave these verdicts, so checked by another, below. An old disk is no longer set aside, and `diverged` now checks that files are kept through a restart until they are deleted. |
+
+### The last changes
+
+Judged against git at fe871f8 by a second independent check, which changed no code and no test. By reading, unless it says what was run.
+
+| change | verdict |
+|---|---|
+| The model's `checkOverwrite` excuses a deposed leader, and a partial holder after a waiver (a292a97) | Sound. The first needs a commit from a later term than the leader's, so that leader can commit nothing, and `recordCommit` still fails if it does. The second needs a waiver. A replica that applied the entry, or holds the whole branch and does not set it aside, still fails. |
+| The model's `beyondRepair` (a292a97, widened in c64e6f2) | **An easing, still there.** It excuses no loss, but one wait is the product's: in mid-move, one old disk and a wiped copy that has just left need an operator, though only one present member has failed. [The guarantees](../docs/guarantees.md#when-copies-wait) say so, which does not make it promise 5. It is also wider than its traces: a disk counts as failed after it has caught up, and after a waiver every erased replica counts, whichever branch erased it. |
+| `TestEveryState`: two unnoticed old disks of five are judged, and `mustNotWait` lets those five wait (ba7de07) | Stricter about safety, and the wait is justified by promise 6. With the old rule put back, the test fails on five voters. One absent beside three sound ones must still cost no wait, and smaller groups are judged as before. |
+| `TestTheWholeClusterRestarts` and the black box expect a wait after a reboot of all with a metadata voter missing (ba7de07, 9bb89dd) | Justified by promise 6: the old expectation lost messages in `rack-goes-back`. **It gives up an aim,** that a planned reboot of the whole cluster needs no wait, and the guarantees say so. The black box asks only that the voter is named, and for service once it is back; `sim` also asks that no metadata leader is elected for a minute. |
+| `TestCramped`'s hoard that is declared after the heal gets a consumer, and its publisher winds down (1e71ad6, 4c07bd0) | Sound; the scene was wrong. Every other hoard gets both at the end, and without them no product could empty the queue. It must still confirm and deliver. No limit or seed changed. |
+| `sim` excuses `ErrUntrustedDisk` after a set-aside that was not synced (2e0361d) | The old test was wrong: that is the same damaged log again. But it is **wider than needed, and still so.** A good start or a new disk does not clear `asideUnsynced`, so that machine may later refuse a sound, empty disk unnoticed. No check of messages is affected. |
+| `sim`'s excuse for an early delay, as narrowed (d05429b) | **Still wider than the guarantees.** They allow it only when no copy in reach ran, and say that one wrong clock of three does no harm. The excuse needs one jump on any node at any time, and two past holders that restarted, even in turn beside a running third. As strict would be: all copies in reach down together, and two of their clocks wrong. |
+| `keepSetAside` became `healInPlace` (acb058b) | Justified: an old disk now keeps its identity. Its copies must converge in place with moves paused. `diverged` checks the bodies through a restart, which is stricter; the 12 s of waiting went, but `core`'s test waits a minute. |
+| `TestShortSet` has reboots, and no outages (985a50b) | Stricter. It had no outages before, and the reboots are drawn from a stream of their own. `drover-lab chaos` has outages by default. |
+| `restored-majority` runs a second `proceed-without`, for the two old disks (8f8eb28) | Justified by promise 6 and step 2 of the runbook; two old disks of three are outside promise 1. The wait must be named first. No queue may stop again when the third returns, and every message must still be delivered, or set aside and reported. |
+| `diverged` and `restored-majority` repeat `set-aside delete --all` (fe871f8) | **A small easing.** The scene failed because one call deletes at most 32 directories. The product now says so and exits with 1, but `--all` still does not delete all, and the test repeats it after any error. It must still succeed in time, and leave no body. |
+| `fall-back` was rewritten (3383284) | **Not as strict; it should have been an addition.** Its twelve rounds aim at a real race. But the old scene's fixed case is gone, with its check that the queue confirms on the new machine while others are away. A queue that does not confirm now skips the trap, and a run that never sets it passes. In four runs it was set in 15 of 48 rounds. All six runs that were made passed with no publish judged by `stale-answer`, presumably since the nodes take no clients meanwhile. |
+| `there-and-back` was re-timed three times (8f8eb28, 8472c3b, d05429b; not declared) | No check changed. It never reached the state that it aims at, as [the check](black-box-check.md) says, so it guards nothing of that. |
+| `sim` counts a disk as whole only once its damaged files are evacuated (a4aec45, not declared) | **A small shield.** A second copy is struck later than before. It is sound only as far as a disk with damaged files counts as failed under promise 1. |
+| A transient queue's confirm is not looked up in `sim`'s ledger (0076759); the lab backs up a node without files (e1ff0b0) | Sound. The first applies to one new scene, and the second was a bug of the lab. |
+| A new scene, a drain under overload, was left out after 4 of 16 seeds missed its 60 s | Not loosened, but **a failing scene that is not in the suite.** The limit was its author's guess, and no promise. [overload.md](overload.md) has the miss. |

@@ -163,8 +163,9 @@ func TestDirectReplyToAcrossNodes(t *testing.T) {
 	r.settle()
 	server.send("", address, "late")
 	server.send("", replyPrefix+"nonsense", "astray")
+	server.send("", replyPrefix+"dead.beef", "to a removed node")
 	r.settle()
-	server.wantConfirms("+++")
-	wantStrings(t, "returned", server.returned, "astray", "late")
+	server.wantConfirms("++++")
+	wantStrings(t, "returned", server.returned, "astray", "late", "to a removed node")
 	wantRefusal(t, refusal(server.declare(QueueDeclare{Name: address, Passive: true})), "404 no queue")
 }

@@ -24,6 +24,8 @@ const (
 const (
 	// replyPatience is how long a requester's node has to answer.
 	replyPatience = 5 * time.Second
+	// joinPatience is how long news of a node that has just joined may take.
+	joinPatience = time.Second
 	// replyBytesMax bounds the replies that one client has yet to read. Further ones are nacked.
 	replyBytesMax = 64 << 20
 )
@@ -116,25 +118,32 @@ func (box *replyBox) deliver(m amqp.Message, costBytes int64) fate {
 	return saved
 }
 
-// sendReply calls done once, perhaps before it returns.
+// sendReply calls done once, perhaps before it returns. A requester on a node that is down
+// or removed has gone. To nack its reply would have a responder retry that request for ever.
 func (b *Broker) sendReply(vhost, address string, m amqp.Message, done func(fate)) {
 	text, _, _ := strings.Cut(strings.TrimPrefix(address, replyPrefix), ".")
 	id, _ := strconv.ParseUint(text, 16, 64)
-	node, known := b.metadata.Cluster().Node(ident.Node(id))
-	switch {
-	case id == 0:
-		done(unroutable)
-		return
-	case !known: // It may have joined a moment ago.
-		done(unsaved)
-		return
-	}
-	b.replies.desk.Ask(node.ID, reply{VHost: vhost, Address: address, Message: m}, replyPatience, func(f fate, answered bool) {
-		if !answered {
-			f = unsaved
+	unanswered := func() {
+		if node, known := b.metadata.Cluster().Node(ident.Node(id)); known && !node.Down {
+			done(unsaved)
+		} else {
+			done(unroutable)
 		}
-		done(f)
-	})
+	}
+	switch node, known := b.metadata.Cluster().Node(ident.Node(id)); {
+	case id == 0, node.Down && node.ID != b.opts.Node:
+		done(unroutable)
+	case !known:
+		b.loop.After(joinPatience, unanswered)
+	default:
+		b.replies.desk.Ask(node.ID, reply{VHost: vhost, Address: address, Message: m}, replyPatience, func(f fate, answered bool) {
+			if answered {
+				done(f)
+			} else {
+				unanswered()
+			}
+		})
+	}
 }
 
 // sendReply makes a reply address one of p's destinations. Each is sent a copy at once,

@@ -47,6 +47,19 @@ On one machine these changes made no difference that three alternate runs could 
 **The target of half the CPU is missed: it did not fall at all.** We had expected it to follow the packets. It seems that whatever is saved goes into
 shorter turns and more syncs, since everything batches by waiting. What fell was latency. At 96,000 msg/s the same machines used only 1.47 cores.
 
+## On one busy machine
+
+Later runs did show a price. While a rack moves among 48 nodes on 32 cores, busy processors alone make a round trip take 1.3 ms at the median, so links keep gaps there too.
+We raised `gapMin` from 1 ms to 5 at `fb9e78e`, and ran `drain-rack` (`steady=3s`) with each in turn:
+
+| `gapMin` | worst 5 s of p99, ms | done, s |
+|---|---|---|
+| **1 ms** | 26.0; 22.8; 24.6 | 6.0; 3.7; 3.9 |
+| 5 ms | 21.9; 20.9; 18.2 | 4.1; 4.8; 5.7 |
+
+The host was a little quieter in the runs with 5 ms. It stays at 1 ms: the gain is small, and we did not measure how much of the gain on separate machines, above,
+a threshold of 5 would lose. Measure that before changing it.
+
 ## What to do next, in `multiraft`
 
 1. **Send to the second follower with `SendUnhurried`,** and have it answer so. The last row is a ten-line prototype of that, which chose the follower by

@@ -131,7 +131,8 @@ func (j *rejoiner) answered(n ident.Node) bool {
 func (j *rejoiner) unsearched() []ident.Node {
 	self := j.r.host.mesh.Self()
 	holders := j.r.host.opts.Holders(j.r.id)
-	if holders == nil {
+	foundsCluster := j.r.id == ident.MetaGroup && j.r.Config().Voters() == 1 // Nobody else could say.
+	if holders == nil && !foundsCluster {
 		return []ident.Node{self}
 	}
 	return slices.DeleteFunc(slices.Clone(holders), func(n ident.Node) bool { return n == self || slices.Contains(j.searched, n) })

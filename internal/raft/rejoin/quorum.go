@@ -236,11 +236,11 @@ func (t tally) cover(quorum []member.Member, configs []member.Config) (awaited [
 func bearsTwoLosses(c member.Config) bool { return c.Voters() >= 5 }
 
 // restsOnSelf reports whether the others in a quorum have all lost what they held, so
-// that it is covered only by supposing that this replica has not.
+// that it is covered only by supposing that this replica has not. So is a sole voter's.
 func (t tally) restsOnSelf(quorum []member.Member, configs []member.Config) bool {
 	c := t.censusOf(quorum, configs)
 	others := len(quorum) - 1
-	return c.self && others > 0 && !t.isExcused(quorum) && len(c.lost) == others && t.doubt.Trust == Doubted
+	return c.self && !t.isExcused(quorum) && len(c.lost) == others && t.doubt.Trust == Doubted
 }
 
 // search returns the further nodes to wait for when some quorum restsOnSelf. Had this disk

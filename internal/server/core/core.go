@@ -234,10 +234,21 @@ func (c *Core) holders(g ident.Group) []ident.Node {
 	if record := c.Steward.Record(g); record != nil {
 		return record.Holders()
 	}
-	if cluster := c.Feed.Cluster(); cluster != nil && g == ident.MetaGroup {
+	cluster := c.Feed.Cluster()
+	if cluster == nil || g != ident.MetaGroup {
+		return nil
+	}
+	if len(cluster.Voters) > 1 {
 		return cluster.Voters // It cannot wait to hear from itself.
 	}
-	return nil
+	// A sole voter can have made any other node a voter without asking anybody.
+	var nodes []ident.Node
+	for _, n := range cluster.Nodes {
+		if !n.Hidden() && !n.Unwanted() {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	return nodes
 }
 
 func (c *Core) newMachine(g *multiraft.Replica) (m multiraft.Machine) {

@@ -71,6 +71,7 @@ func (ev *Evidence) judgeHoles() {
 	for _, r := range ev.host.sorted {
 		ev.doubts.Add(r.id, rejoin.Doubt{Trust: rejoin.Lost})
 	}
+	ev.doubts.NoteHole()
 	ev.unsaved = true
 	ev.Save()
 	ev.host.log.AcceptLoss()

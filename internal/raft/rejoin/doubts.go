@@ -27,6 +27,8 @@ type Doubts struct {
 	gapGroup ident.Group
 	// lostGroup is gapGroup as of the latest run that found them Lost.
 	lostGroup ident.Group
+	// holed says that the log has lost records from its middle since the last verdict.
+	holed bool
 }
 
 // Of returns the doubt on a group's replica, whether or not that exists yet.
@@ -49,6 +51,10 @@ func (d *Doubts) Add(g ident.Group, doubt Doubt) {
 // Clear forgets the doubt on a replica that has caught up, or has been erased.
 func (d *Doubts) Clear(g ident.Group) { delete(d.byGroup, g) }
 
+// NoteHole has the next verdict excuse nobody. It covers the replicas that a hole in the
+// log took whole, and that may be created again before that verdict.
+func (d *Doubts) NoteHole() { d.holed = true }
+
 // JudgeMetadata returns the doubt that this start casts on the metadata's replica.
 func (d *Doubts) JudgeMetadata(h History) Doubt {
 	doubt := judgeMetadata(h, d.metadataJudged)
@@ -61,7 +67,10 @@ func (d *Doubts) JudgeMetadata(h History) Doubt {
 // record of this node, and nextGroup the ID that it would give the next queue.
 func (d *Doubts) JudgeQueues(h History, registered Registration, nextGroup ident.Group) Doubt {
 	doubt := judgeQueues(h, registered, d.queuesJudged)
-	d.queuesJudged = h.Boot()
+	if d.holed {
+		doubt = Doubt{Trust: Lost}
+	}
+	d.queuesJudged, d.holed = h.Boot(), false
 	if doubt.Trust != Sound {
 		d.gapRun, d.gapGroup = h.Boot(), nextGroup
 	}
@@ -107,7 +116,7 @@ func (d *Doubts) OnCreation(h History, g ident.Group, addedIn ident.Boot) Doubt 
 // Encode returns the record. Equal records give equal bytes.
 func (d *Doubts) Encode() []byte {
 	b := wire.Uint(wire.Uint(nil, d.queuesJudged), d.metadataJudged)
-	b = wire.Uint(wire.Uint(wire.Uint(b, d.gapRun), d.gapGroup), d.lostGroup)
+	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, d.gapRun), d.gapGroup), d.lostGroup), d.holed)
 	// After a power cut thousands of replicas have the same doubt, so it is written once.
 	var previous Doubt
 	for _, g := range slices.Sorted(maps.Keys(d.byGroup)) {
@@ -135,6 +144,7 @@ func DecodeDoubts(b []byte) (*Doubts, error) {
 	in := wire.NewReader(b)
 	d.queuesJudged, d.metadataJudged = ident.Boot(in.Uint()), ident.Boot(in.Uint())
 	d.gapRun, d.gapGroup, d.lostGroup = ident.Boot(in.Uint()), ident.Group(in.Uint()), ident.Group(in.Uint())
+	d.holed = in.Bool()
 	var doubt Doubt
 	for in.Len() > 0 {
 		g, same := ident.Group(in.Uint()), in.Bool()

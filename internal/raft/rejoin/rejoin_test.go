@@ -214,3 +214,32 @@ func TestEncodings(t *testing.T) {
 		t.Errorf("%+v became %+v", a, got)
 	}
 }
+
+// unmarked is a disk that holds all that the metadata knows of, after a power cut.
+type unmarked struct{ History }
+
+func (unmarked) Boot() ident.Boot              { return 2 }
+func (unmarked) Holds(ident.Boot, uint64) bool { return true }
+func (unmarked) WholeSince(ident.Boot) bool    { return false }
+func (unmarked) LostAt() ident.Boot            { return 0 }
+
+func TestAVerdictAfterAHoleExcusesNobody(t *testing.T) {
+	before := &Doubts{}
+	before.NoteHole()
+	d, err := DecodeDoubts(before.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	registered := Registration{Boot: 1, Suspensions: []Suspension{{Node: A, Position: 7}}}
+	if doubt := d.JudgeQueues(unmarked{}, registered, 9); doubt.Trust != Lost || len(doubt.Excused) > 0 {
+		t.Fatalf("the verdict is %+v", doubt)
+	}
+}
+
+func TestASoleVoterAsksTheNodesThatItsGroupMayHaveGrownTo(t *testing.T) {
+	s := &scene{T: t, view: View{Own: Answer{Term: 1, Config: member.Initial([]ident.Node{B})}, Unsearched: []ident.Node{A, C}}}
+	s.view.Replaced = func(ident.Node) bool { return false }
+	s.Confirm(1, Doubt{Trust: Doubted})
+	s.advance()
+	s.expect(Asking, A, C)
+}

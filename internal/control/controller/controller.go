@@ -71,6 +71,14 @@ func New(l loop.Loop, mesh *peer.Mesh, opts Options) *Controller {
 	return c
 }
 
+// Nodes are those of this node's own copy of the metadata, if it has one. That may be out of date.
+func (c *Controller) Nodes() []meta.Node {
+	if c.machine == nil || c.machine.state == nil {
+		return nil
+	}
+	return c.machine.state.Nodes()
+}
+
 // InitialState returns the state that `drover init` bootstraps the metadata group with.
 func InitialState(cluster ident.Cluster, self meta.Node, admin meta.User) []byte {
 	return meta.Bootstrap(cluster, self, admin).Snapshot()

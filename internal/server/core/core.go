@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -243,8 +244,8 @@ func (c *Core) holders(g ident.Group) []ident.Node {
 	}
 	// A sole voter can have made any other node a voter without asking anybody.
 	var nodes []ident.Node
-	for _, n := range cluster.Nodes {
-		if !n.Hidden() && !n.Unwanted() {
+	for _, n := range slices.Concat(cluster.Nodes, c.controller.Nodes()) {
+		if !n.Hidden() && !n.Unwanted() && !slices.Contains(nodes, n.ID) {
 			nodes = append(nodes, n.ID)
 		}
 	}

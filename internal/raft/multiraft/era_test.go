@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
@@ -63,7 +62,6 @@ func TestARevivedCopyDoesNotReadBackTheOldErasBodies(t *testing.T) {
 		}
 		c.RunFor(3 * time.Second)
 		survivor.group().Revive(member.NextEra(1, 0), nil, c.must)
-		c.holders = []ident.Node{survivor.id()}
 		c.commit(50, 200)
 		want := c.bodies(survivor)
 

@@ -240,6 +240,9 @@ func bearsTwoLosses(c member.Config) bool { return c.Voters() >= 5 }
 func (t tally) restsOnSelf(quorum []member.Member, configs []member.Config) bool {
 	c := t.censusOf(quorum, configs)
 	others := len(quorum) - 1
+	if others == 0 && member.Era(t.view.Own.Config.Version) > 0 {
+		return false // A recovery made it the sole voter, and an operator gave the others up.
+	}
 	return c.self && !t.isExcused(quorum) && len(c.lost) == others && t.doubt.Trust == Doubted
 }
 

@@ -53,6 +53,7 @@ The *first round* of work ended at `97d89e8`. Its entries use the names and path
 | [checking](checking.md) | why the lab is as it is, and the first round's fault runs, soaks and black-box checks, with every failure; its clean bill is overturned by [shields](shields.md) |
 | [simulator](simulator.md) | whole clusters from a seed, and what millions of seeds found; its limits on old disks are overturned by [rejoining](rejoining.md) |
 | [model](model.md) | an exhaustive model of what we add to Raft, and the eight holes that it closed |
+| [last-seeds](last-seeds.md) | the largest batches of seeds, the two losses that they found, and what still fails |
 | [era-order](era-order.md) | two recoveries are ordered by the metadata, not by the clock; overturns that part of [recovery](recovery.md) |
 | [names](names.md) | a removed name stays removed, and a stray cannot take one |
 | [level-soak](level-soak.md) | what grew in the soaks, and what grows for good |

@@ -1,5 +1,5 @@
 GO ?= go
-BUILD = CGO_ENABLED=0 $(GO) build -trimpath
+BUILD = CGO_ENABLED=0 $(GO) build -trimpath -buildvcs=false -ldflags "$(shell sh release/version.sh ldflags)"
 
 SEEDS ?= 0:10000
 RUNS ?= 20
@@ -13,6 +13,23 @@ build: ## bin/drover and bin/drover-lab, both static
 faults: ## bin/drover-faults, whose disk and clock the lab can break
 	$(BUILD) -tags faults -o bin/drover-faults ./cmd/drover
 
+.PHONY: release
+release: ## binaries, Debian packages, an OCI image and their checksums, in out/release
+	release/build.sh
+
+.PHONY: roll upgrade-test
+upgrade-test: ## roll from the previous release, or the commit FROM, back, forward again, and finalize, with faults and without
+	release/previous.sh $(FROM)
+	$(GO) test ./test/runbooks -count=1 -v -timeout 30m -run '^TestUpgradeFromThePreviousRelease$$' -upgrade.from=$(CURDIR)/bin/drover-previous \
+		-roll.nodes=$(or $(NODES),6) -roll.queues=$(or $(QUEUES),600) -roll.rate=$(or $(RATE),2000) -roll.stall=$(or $(STALL),500ms) -roll.limit=$(or $(LIMIT),60s)
+
+roll: ## upgrade a cluster under load and go back; clients of other nodes may not wait over 500 ms
+	$(GO) test ./test/runbooks -count=1 -v -run '^TestUpgrade$$/^forward' -roll.stall=500ms -roll.nodes=$(or $(NODES),6) -roll.queues=$(or $(QUEUES),600) -roll.rate=$(or $(RATE),2000)
+
+.PHONY: waiting
+waiting: ## ten million delayed messages through a drain and a kill; it takes nine minutes, and 6 GB of disk
+	$(GO) test ./interop -count=1 -v -timeout 30m -run '^TestWaitingMessages' -waiting.messages=$(or $(MESSAGES),10000000) -waiting.least=180s -waiting.spread=240s -waiting.late=1s
+
 demo: build ## retire a rack under load, with a node dead
 	bin/drover-lab demo
 
@@ -21,10 +38,11 @@ test: ## everything that needs only Go
 
 race: ## the quick tests under the race detector, which needs a C compiler
 	$(GO) test -race -short -timeout 30m ./...
+	$(GO) test -race ./test/sim -run '^TestSeeds$$' -seeds=0:8 # each has one goroutine, so this finds only what clusters share
 
-interop: ## other people's clients; needs Python, Node, Java, Maven, and the ports of `drover dev`
+interop: ## other people's clients; needs Python, Node, Java, Maven, Debian's rabbitmq-server and chromium, and the ports of `drover dev`
 	interop/install.sh
-	$(GO) test -tags interop -count=1 -parallel 3 -timeout 20m -run 'OwnSuite|Applications' -v ./interop
+	$(GO) test -tags interop -count=1 -parallel 3 -timeout 20m -run 'OwnSuite|Applications|RabbitMQ|Balancer|Console' -v ./interop
 
 lint:
 	@test -z "$$(gofmt -l .)" || { gofmt -l .; echo "run gofmt -w ."; exit 1; }
@@ -46,7 +64,8 @@ chaos: build faults ## faults and hostile clients on real processes, from SEED o
 	bin/drover-lab abuse --seed $(or $(SEED),1) --runs $(RUNS)
 
 blackbox: build faults ## the independent check's scenes for past failures, restarts, waits and old disks
-	for set in regressions restarts waits rollbacks; do $(GO) run ./test/blackbox --set $$set --parallel 8 --seed $(or $(SEED),1) || exit 1; done
+	release/previous.sh
+	for set in regressions restarts waits rollbacks mistakes fills strains anchors features releases; do $(GO) run ./test/blackbox --set $$set --parallel 8 --seed $(or $(SEED),1) || exit 1; done
 
 soak: build faults ## two hours, half of it without restarts
 	bin/drover-lab chaos --soak --duration 1h --seed $(or $(SEED),1) $(SOAK)

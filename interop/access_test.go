@@ -13,6 +13,8 @@ import (
 	mathrand "math/rand/v2"
 	"net"
 	"net/http"
+	"net/netip"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -94,7 +96,8 @@ func TestAccess(t *testing.T) {
 			want          int
 		}{
 			{"nobody", "GET /api/overview", 401}, {"clerk", "GET /api/overview", 403}, {"clerk", "GET /v1/status", 403},
-			{"manager", "GET /api/queues", 200}, {"manager", "GET /v1/queues", 403}, {"manager", "PUT /api/policies/shop/p", 401},
+			{"manager", "GET /api/queues", 200}, {"manager", "GET /v1/status", 403}, {"manager", "PUT /api/policies/shop/p", 401},
+			{"manager", "GET /v1/queues", 200}, {"manager", "GET /v1/queues?vhost=shop", 404}, {"clerk", "GET /v1/queues", 403},
 			{"watcher", "GET /api/queues", 200}, {"watcher", "GET /v1/status", 200},
 			{"watcher", "GET /api/users", 403}, {"watcher", "GET /api/definitions", 403}, {"watcher", "GET /debug/pprof/", 403},
 			{"watcher", "DELETE /api/queues/shop/theirs/contents", 403}, {"watcher", "DELETE /api/connections/any", 403},
@@ -145,6 +148,7 @@ func TestTLS(t *testing.T) {
 		Name:        "n1", Rack: "r1", DataDir: filepath.Join(dir, "data"), Join: []string{at(23672)},
 		AMQPTLS: at(21671), HTTP: at(22671), Peer: at(23672), Log: slog.New(slog.DiscardHandler),
 		TLSCert: filepath.Join(dir, "cert.pem"), TLSKey: filepath.Join(dir, "key.pem"),
+		AMQPProxies: []netip.Prefix{netip.MustParsePrefix("127.0.0.77/32")},
 	}
 	trust := &tls.Config{RootCAs: selfSigned(t, ip, config.TLSCert, config.TLSKey)}
 	ctx, stop := context.WithCancel(context.Background())
@@ -177,6 +181,17 @@ func TestTLS(t *testing.T) {
 	c.queue("q", nil)
 	c.send("", "q", "m")
 	c.expect("q", "m")
+
+	proxied, err := amqp.DialConfig("amqps://u:p@"+config.AMQPTLS, amqp.Config{TLSClientConfig: trust.Clone(), Dial: func(network, addr string) (net.Conn, error) {
+		c, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 77)}}).Dial(network, addr)
+		if err == nil {
+			_, err = fmt.Fprint(c, "PROXY TCP4 192.0.2.1 192.0.2.2 1000 5671\r\n")
+		}
+		return c, err
+	}})
+	must(t, err)
+	defer proxied.Close()
+	wantEqual(t, "a client behind a proxy", status("https://u:p@"+config.HTTP+"/api/connections/"+url.PathEscape("192.0.2.1:1000 -> 192.0.2.2:5671")), http.StatusOK)
 
 	renewed := &tls.Config{RootCAs: selfSigned(t, ip, config.TLSCert, config.TLSKey)}
 	must(t, syscall.Kill(os.Getpid(), syscall.SIGHUP))

@@ -73,6 +73,45 @@ func TestApplicationsWorkThroughADrain(t *testing.T) {
 	}
 }
 
+// TestApplicationsOfCelery55DoNotStall kills the worker's node too. The worker then gets its
+// countdown tasks again, on a new channel, and must again raise its prefetch count for each.
+func TestApplicationsOfCelery55DoNotStall(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, 5)
+	celery := application{command: "env PYTHONPATH=$LIB/celery-5.5 python3 clients/celery/countdown.py", working: "^round trip", lines: 20}
+	p := celery.start(t, balance(t, h))
+	p.awaitWork(t)
+	drained, killed := h.node(0), h.node(1)
+	h.drain(t, drained)
+	eventually(t, "the worker has moved", func() bool {
+		var consumers []struct {
+			Channel struct{ Node string } `json:"channel_details"`
+		}
+		apiOf(killed).do(t, "GET /api/consumers", "", &consumers)
+		return len(consumers) > 0 && consumers[0].Channel.Node == killed.Name
+	})
+	p.awaitWork(t)
+	h.kill(killed)
+	p.awaitWork(t)
+	p.finish(t)
+}
+
+// TestApplicationsOfSpringKeepTheirDelays takes the leader of the waiting messages away twice, and then the application's node.
+func TestApplicationsOfSpringKeepTheirDelays(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, 6)
+	spring := application{command: "java -cp $LIB/spring/* clients/spring/Reminders.java", working: "^round trip$", wrong: "^wrong", lines: 200}
+	p := spring.start(t, balance(t, h))
+	p.awaitWork(t)
+	h.drain(t, h.named(h.placement(t, delayQueue).Leader))
+	p.awaitWork(t)
+	h.kill(h.named(h.placement(t, delayQueue).Leader))
+	p.awaitWork(t)
+	h.drain(t, h.node(0))
+	p.awaitWork(t)
+	p.finish(t)
+}
+
 // balance returns the URL of a load balancer, which sends every client to the
 // first node that passes its readiness check.
 func balance(t *testing.T, h *herd) string {

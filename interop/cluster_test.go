@@ -55,7 +55,7 @@ func startCluster(t *testing.T, nodes int, env ...string) *herd {
 
 func startClusterWith(t *testing.T, config cluster.Config) *herd {
 	t.Helper()
-	config.Racks, config.Procs, config.Binary, config.Args = config.Nodes, 2, binary, []string{"--log-level", "debug"}
+	config.Racks, config.Procs, config.Binary, config.Args = config.Nodes, 2, binary, append(config.Args, "--log-level", "debug")
 	c, err := cluster.New(config)
 	must(t, err)
 	t.Cleanup(func() {

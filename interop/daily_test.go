@@ -33,10 +33,21 @@ func TestDailyWork(t *testing.T) {
 			{"POST /api/bindings/%2F/e/amq.topic/q/mine", `{"routing_key": "#"}`, 401},
 			{"DELETE /api/bindings/%2F/e/mine/q/mine/~", "", 204}, {"DELETE /api/exchanges/%2F/mine", "", 204},
 			{"POST /api/queues/%2F/theirs/get", get, 401}, {"DELETE /api/queues/%2F/theirs/contents", "", 401},
-			{"DELETE /api/queues/%2F/theirs", "", 401}, {"GET /api/aliveness-test/%2F", "", 200},
+			{"POST /api/queues/%2F/theirs/peek", `{"count": 1}`, 401}, {"POST /api/queues/%2F/mine/peek", `{"count": 1}`, 200},
+			{"POST /api/queues/%2F/theirs/move-back", "", 401}, {"POST /api/queues/%2F/mine/move-back", "", 200},
+			{"DELETE /api/queues/%2F/theirs", "", 401}, {"GET /api/aliveness-test/%2F", "", 401},
 		} {
 			wantEqual(t, r.request, team.try(t, r.request, r.body, nil), r.want)
 		}
+	})
+	t.Run("the aliveness test needs RabbitMQ's permissions", func(t *testing.T) {
+		const test = "GET /api/aliveness-test/%2F"
+		admin.do(t, "PUT /api/users/monitor", `{"password": "correct-horse", "tags": "monitoring"}`, nil)
+		monitor := api(as(string(admin), "monitor", "correct-horse", ""))
+		monitor.do(t, "GET /api/queues/%2F", "", nil)
+		wantEqual(t, "in a vhost that is not its own", monitor.try(t, test, "", nil), http.StatusUnauthorized)
+		admin.do(t, "PUT /api/permissions/%2F/monitor", `{"configure": "^aliveness-test$", "write": "^amq\\.default$", "read": "^aliveness-test$"}`, nil)
+		monitor.do(t, test, "", nil)
 	})
 	t.Run("topic permissions", func(t *testing.T) {
 		ann.send("amq.topic", "ann.news", "allowed")
@@ -61,6 +72,31 @@ func TestDailyWork(t *testing.T) {
 			wantEqual(t, mode, len(got) == 2 && got[0].Payload == "AP8=" && got[1].Payload == "second", true)
 		}
 		ann.expect("mine")
+	})
+	t.Run("a dead letter goes back only where it came from, and where the mover may write", func(t *testing.T) {
+		c := dial(t, there.AMQPURL())
+		c.queue("mine.dead", nil)
+		c.queue("mine.other", table{"x-dead-letter-exchange": "amq.fanout"})
+		for _, queue := range []string{"foreign", "mine.work"} {
+			c.queue(queue, deadLetterTo("mine.dead", table{}))
+			c.send("", queue, queue)
+			must(t, c.take(queue).Reject(false))
+		}
+		c.sendMessage("", "mine.dead", amqp.Publishing{Headers: table{"x-death": []any{table{"queue": "mine.other"}}}})
+		c.send("", "mine.dead", "never died")
+		eventually(t, "all are there", func() bool { q, _ := c.inspect("mine.dead"); return q.Messages == 4 })
+		type counts struct{ Moved, Left int }
+		var got counts
+		team.do(t, "POST /api/queues/%2F/mine.dead/move-back", "", &got)
+		wantEqual(t, "by the team", got, counts{1, 3})
+		c.expect("mine.work", "mine.work")
+		c.expect("foreign")
+		admin.do(t, "POST /api/queues/%2F/mine.dead/move-back", "", &got)
+		wantEqual(t, "by an administrator", got, counts{1, 2})
+		c.expect("foreign", "foreign")
+		c.expect("mine.other")
+		wantEqual(t, "the audit", strings.Contains(h.command(t, "audit"), `move dead letters back from queue "mine.dead"`), true)
+		h.command(t, "purge", "mine.dead")
 	})
 	t.Run("which queue is backing up, and who consumes it", func(t *testing.T) {
 		ann.send("", "theirs", "1", "2", "3")

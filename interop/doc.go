@@ -10,4 +10,6 @@
 // fetches. An application connects to AMQP_URL, prints "round trip" whenever a
 // piece of its work has come back, and, when its standard input ends, exits with
 // 0 once all of it has. Meanwhile its node is drained and stopped.
+// They also run `drover migrate` to and from a real RabbitMQ, which they start.
+// One more test puts HAProxy in front of the nodes.
 package interop

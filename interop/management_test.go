@@ -22,7 +22,7 @@ func TestMovingIn(t *testing.T) {
 	must(t, err)
 	var imported struct{ Skipped []string }
 	admin.do(t, "POST /api/definitions", string(file), &imported)
-	left := []string{"audit", "urgent"}
+	left := []string{"audit"}
 	for _, word := range left {
 		if len(imported.Skipped) != len(left) || !strings.Contains(strings.Join(imported.Skipped, "\n"), word) {
 			t.Errorf("%q is not one of %d things skipped: %q", word, len(left), imported.Skipped)
@@ -94,7 +94,7 @@ func testLists(t *testing.T, admin api) {
 		Objects struct{ Queues int } `json:"object_totals"`
 	}
 	admin.do(t, "GET /api/overview", "", &overview)
-	wantEqual(t, "the number of queues", overview.Objects.Queues, 2)
+	wantEqual(t, "the number of queues", overview.Objects.Queues, 3)
 }
 
 // testExport restores a deleted vhost and user from an export, which must then come out the same.

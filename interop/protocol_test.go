@@ -26,6 +26,8 @@ func TestProtocol(t *testing.T) {
 	}
 	run("predeclared exchanges", testPredeclaredExchanges)
 	run("CC and BCC", testCarbonCopies)
+	run("consistent hash", testConsistentHash)
+	run("x-max-priority", testMaxPriority)
 	run("mandatory", testMandatory)
 	run("a return precedes later replies", testReturnPrecedesLaterReplies)
 	run("one of two queues refuses", testFanOutNeedsEveryQueue)

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -27,7 +28,7 @@ const (
 	onlyForRabbitMQ = "^(TestIntegrationRecoverNotImplemented|TestRabbitMQQueueTTLGet|TestRabbitMQQueueNackMultipleRequeue)$"
 )
 
-// TestClientsOwnSuite runs the tests of amqp091-go, at the version in go.mod,
+// TestClientsOwnSuite runs the integration tests of amqp091-go, at the version in go.mod,
 // unchanged and in the module cache.
 func TestClientsOwnSuite(t *testing.T) {
 	t.Parallel()
@@ -37,7 +38,8 @@ func TestClientsOwnSuite(t *testing.T) {
 	must(t, err)
 	must(t, json.Unmarshal(description, &module))
 
-	suite := exec.Command("go", "test", "-json", "-count=1", "-vet=off", "-tags=integration", "-skip="+onlyForRabbitMQ, ".")
+	skip := onlyForRabbitMQ + "|^(" + strings.Join(unitTests(t, module.Dir), "|") + ")$"
+	suite := exec.Command("go", "test", "-json", "-count=1", "-vet=off", "-tags=integration", "-skip="+skip, ".")
 	suite.Dir, suite.Stderr = module.Dir, t.Output()
 	suite.Env = append(os.Environ(), "AMQP_URL=amqp://guest:guest@127.0.0.1:5672/")
 	events, err := suite.Output()
@@ -58,6 +60,16 @@ func TestClientsOwnSuite(t *testing.T) {
 	if results["TestIntegrationOpenClose"] != "pass" {
 		t.Error("the integration tests did not run")
 	}
+}
+
+// unitTests lists the client's tests that need no broker. They say nothing about Drover, and some
+// allow themselves only a millisecond, so they fail on a busy machine.
+func unitTests(t *testing.T, dir string) []string {
+	list := exec.Command("go", "test", "-vet=off", "-list=.", ".")
+	list.Dir, list.Stderr = dir, t.Output()
+	names, err := list.Output()
+	must(t, err)
+	return regexp.MustCompile(`(?m)^(Test|Fuzz|Example)\w+`).FindAllString(string(names), -1)
 }
 
 // readResults reads the output of `go test -json`. The name "" is the whole package.

@@ -40,7 +40,8 @@ var features = []feature{
 	{"exchanges", exchanges}, {"length limits", lengthLimits}, {"delivery limit", deliveryLimit},
 	{"moves are no attempts", movesAreNoAttempts}, {"at-least-once", atLeastOnce},
 	{"single active consumer", singleActiveConsumer}, {"copies", copies}, {"policy", policy},
-	{"temporary queues", temporaryQueues},
+	{"temporary queues", temporaryQueues}, {"global prefetch", globalPrefetch}, {"topic permissions", topicPermissions},
+	{"deaths", deathsAreCounted},
 	{"consumer timeout", consumerTimeout}, {"queue TTL", queueTTL}, {"message TTL", messageTTL},
 }
 
@@ -121,6 +122,11 @@ func lengthLimits(s *stage) func() {
 	s.queue("two, reject", table{"x-max-length": 2, "x-overflow": "reject-publish"})
 	s.queue("4 bytes, drop-head", table{"x-max-length-bytes": 4})
 	s.queue("4 bytes, reject", table{"x-max-length-bytes": 4, "x-overflow": "reject-publish"})
+	s.queue("turned away", nil)
+	s.queue("one, reject-dlx", deadLetterTo("turned away", table{"x-max-length": 1, "x-overflow": "reject-publish-dlx"}))
+	s.queue("none", deadLetterTo("one, reject-dlx", table{"x-max-length": 0}))
+	s.a.send("", "one, reject-dlx", "1")
+	wantEqual(s.t, "confirmed", s.a.offer("", "one, reject-dlx", text("2")), false)
 	for _, limit := range []string{"two", "4 bytes"} {
 		s.a.send("", limit+", drop-head", "11", "22")
 		s.a.send("", limit+", reject", "11", "22")
@@ -133,6 +139,10 @@ func lengthLimits(s *stage) func() {
 			s.b.expect(limit+", reject", "11", "22")
 		}
 		wantDeath(s.t, s.b.expect("pushed out", "11"), "two, drop-head", "maxlen")
+		wantEqual(s.t, "confirmed", s.a.offer("", "one, reject-dlx", text("3")), false)
+		s.a.send("", "none", "a dead letter")
+		wantDeath(s.t, s.b.expect("turned away", "2", "3", "a dead letter"), "one, reject-dlx", "maxlen")
+		s.b.expect("one, reject-dlx", "1")
 	}
 }
 
@@ -280,6 +290,75 @@ func temporaryQueues(s *stage) func() {
 			s.b.awaitGone("transient there")
 		}
 		s.b.awaitGone("exclusive there")
+	}
+}
+
+// globalPrefetch acknowledges in a transaction, which makes no room until it is committed.
+func globalPrefetch(s *stage) func() {
+	worker := s.a.another()
+	must(s.t, worker.Qos(1, 0, true))
+	must(s.t, worker.Tx())
+	deliveries := make(chan amqp.Delivery, 4)
+	for _, name := range []string{"shared 1", "shared 2"} {
+		s.queue(name, nil)
+		s.b.send("", name, name+"a", name+"b")
+		own := worker.consume(name)
+		go func() {
+			for d := range own {
+				deliveries <- d
+			}
+		}()
+	}
+	first := receive(s.t, deliveries)
+	must(s.t, first.Ack(false))
+	return func() {
+		wantEqual(s.t, "deliveries before the commit", len(deliveries), 0)
+		seen := map[string]bool{string(first.Body): true}
+		for range 3 {
+			must(s.t, worker.TxCommit())
+			d := receive(s.t, deliveries)
+			seen[string(d.Body)] = true
+			must(s.t, d.Ack(false))
+		}
+		wantEqual(s.t, "different messages", len(seen), 4)
+	}
+}
+
+func topicPermissions(s *stage) func() {
+	admin := apiOf(s.node(1))
+	admin.do(s.t, "PUT /api/users/ann", `{"password": "correct-horse"}`, nil)
+	for _, exchange := range []string{"amq.topic", "amq.direct"} {
+		admin.do(s.t, "PUT /api/topic-permissions/%2F/ann", fmt.Sprintf(`{"exchange": %q, "write": "^ann", "read": "^ann"}`, exchange), nil)
+	}
+	admin.do(s.t, "PUT /api/permissions/%2F/ann", `{"configure": ".*", "write": ".*", "read": ".*"}`, nil)
+	s.queue("by any key", nil)
+	ann := awaitLogin(s.t, as(s.node(2).AMQPURL(), "ann", "correct-horse", "/"))
+	use := func() {
+		must(s.t, ann.QueueBind("by any key", "bob", "amq.direct", false, nil))
+		ann.send("amq.direct", "bob", "m")
+		ch := ann.another()
+		err := ch.closed(func() error { return ch.Publish("amq.topic", "bob", false, false, text("m")) })
+		wantRefusal(s.t, err, amqp.AccessRefused, "write access to topic 'bob'")
+		wantRefusal(s.t, ann.another().QueueBind("by any key", "bob", "amq.topic", false, nil), amqp.AccessRefused, "read access to topic 'bob'")
+	}
+	use()
+	return func() {
+		use()
+		s.a.expect("by any key", "m", "m")
+	}
+}
+
+// deathsAreCounted retries as many frameworks do, by publishing a dead letter again with its headers.
+func deathsAreCounted(s *stage) func() {
+	s.queue("died", nil)
+	s.queue("dies at once", deadLetterTo("died", table{"x-max-length": 0}))
+	uncounted := table{"queue": "dies at once", "reason": "maxlen"}
+	s.a.sendMessage("", "dies at once", amqp.Publishing{Body: []byte("m"), Headers: table{"x-death": []any{uncounted, uncounted}}})
+	return func() {
+		s.a.sendMessage("", "dies at once", amqp.Publishing{Body: []byte("m"), Headers: s.a.expect("died", "m").Headers})
+		deaths := s.a.expect("died", "m").Headers["x-death"].([]any)
+		wantEqual(s.t, "entries", len(deaths), 1)
+		wantEqual(s.t, "count", deaths[0].(table)["count"], any(int64(4)))
 	}
 }
 

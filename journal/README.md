@@ -3,46 +3,68 @@
 One file for each decision, written when it was made: the problem, the options and their numbers, and the wrong guesses.
 Figures in these files belong to the commit of their day. The current ones are in [docs/performance.md](../docs/performance.md).
 The *first round* of work ended at `97d89e8`. Its entries use the names and paths of that time, and a row says what has been overturned since.
+Recovery, the filling of copies and the pacing of moves were rewritten after `5234f1b`. Where an entry differs from [rejoin.md](../docs/internals/rejoin.md),
+[filling.md](../docs/internals/filling.md) or [scheduler.md](../docs/internals/scheduler.md), those are right.
 
 | the main job | |
 |---|---|
+| [where-we-stand](where-we-stand.md) | what is done, missed, noticed and left |
+| [scheduler](scheduler.md) | one scheduler, its two candidate signals, and what makes a move cheap |
+| [headline-tail](headline-tail.md) | whose clients feel a drain, and why going slowly did not help them; overturns the pace of 15 s, and "what we would try next", in [scheduler](scheduler.md) |
+| [holes](holes.md) | a new copy follows the log first, and why a filling copy counts only for what is committed |
+| [answer-or-waiver](answer-or-waiver.md) | recovery with fewer inputs and states, and the events that now wait |
 | [single-server-changes](single-server-changes.md) | the order of steps in a move, and its exhaustive check |
 | [reserves](reserves.md) | how a queue survives a lost disk in the one step that it has two voters; its witnesses are overturned by [rejoining](rejoining.md) |
-| [pacing](pacing.md) | a rate beat a window; the metadata leader was the rest of the tail |
-| [snapshots-off-the-loop](snapshots-off-the-loop.md) | freeze on the loop, encode and decode off it |
-| [cold-files](cold-files.md) | backlogs leave the log for files with replicated addresses, and Pebble lost; overturns where [shared-log](shared-log.md) keeps them |
-| [silent-stalls](silent-stalls.md) | a stall that was the lab's error, six that were real, and the pace of repair |
+| [pacing](pacing.md) | a rate beat a window; the metadata leader was the rest of the tail; its rates are overturned by [the scheduler](../docs/internals/scheduler.md) |
+| [snapshots-off-the-loop](snapshots-off-the-loop.md) | freeze on the loop, encode and decode off it; its staging of bodies is overturned by [filling](../docs/internals/filling.md) |
+| [cold-files](cold-files.md) | backlogs leave the log for files with replicated addresses, and Pebble lost; overturns where [shared-log](shared-log.md) keeps them; its transfers and their rate are overturned by [filling](../docs/internals/filling.md) |
+| [many-small-messages](many-small-messages.md) | 128 messages are spilled however small; millions of unacknowledged ones are kept in chunks |
+| [silent-stalls](silent-stalls.md) | a stall that was the lab's error, six that were real, and the pace of repair, which is overturned by [the scheduler](../docs/internals/scheduler.md) |
 | [placement](placement.md) | few neighbours, without losing balance; [capacity](capacity.md) adds disks and traffic |
-| [capacity](capacity.md) | placing by disk and by load, and holding only the publishers concerned; adds bytes and traffic to [placement](placement.md), which counts only copies |
+| [capacity](capacity.md) | placing by disk and by load, and holding only the publishers concerned; adds bytes and traffic to [placement](placement.md), which counts only copies; partly overturned by [calm-balancer](calm-balancer.md) and [making-room](making-room.md), and its room for transfers and its count of failing seeds by [filling](../docs/internals/filling.md) |
+| [making-room](making-room.md) | smaller copies make way for one that fits nowhere, with no stored plan; a dry run that follows the drain's own plans |
+| [calm-balancer](calm-balancer.md) | copies move only for an imbalance that has lasted; overturns the two thresholds for traffic in [capacity](capacity.md) |
+| [one-way-to-ask](one-way-to-ask.md) | three protocols for asking another node became one |
 | [metadata-feed](metadata-feed.md) | a node's cost follows what it hosts |
 | [scale](scale.md) | what broke first at each size; partly overturned by [packets](packets.md) |
 | [declare-storms](declare-storms.md) | a question that was asked more often the slower its answer came; its "what still fails" is overturned by [overload](overload.md) |
+| earlier figures: [one machine](figures-one-machine.md), [backlogs](figures-backlogs.md), [many machines](figures-many-machines.md) | what each earlier commit measured, with its failed runs |
 | [baseline](baseline.md) | the first whole version, and its figures |
 
 | the way of a message | |
 |---|---|
-| [one-loop](one-loop.md) | batching by turns, Raft without ticks, snapshots that are pulled; [cold-files](cold-files.md) has how backlogs move now |
+| [one-loop](one-loop.md) | batching by turns, Raft without ticks, snapshots that are pulled; the last is overturned by [filling](../docs/internals/filling.md) |
 | [sessions](sessions.md) | why an election or a move is invisible to clients; its 1.25 s is overturned by [overload](overload.md) |
 | [delayed-acks](delayed-acks.md) | one entry a message, against eager acks and commit notices |
 | [routing](routing.md), [routing-leases](routing-leases.md) | routing on knowledge that may be stale |
+| [hash-exchange](hash-exchange.md) | which hash the exchange `x-consistent-hash` uses, and why not RabbitMQ's |
+| [priorities-and-delays](priorities-and-delays.md) | how ten million delayed messages wait on disk without being sorted |
 | [relays](relays.md) | going around a broken link; overturns "a one-way link looks like a failure", and the 15 s of `/readyz` in [cut-off-nodes](cut-off-nodes.md) |
 | [overload](overload.md) | a detector that follows the round trips, and a throttle; overturns the fixed 1.25 s, and "what still fails" in [declare-storms](declare-storms.md) |
 | [packets](packets.md) | where the CPU goes on separate machines, and frames kept apart; overturns "never waits for more" in [scale](scale.md) |
+| [fewer-packets](fewer-packets.md) | one connection for both directions, few sets of nodes, and leaders near publishers; why half the CPU is out of reach |
+| [thousand-nodes-down](thousand-nodes-down.md) | one back-off, and why 1,000 nodes stayed down after their clients had left; overturns the heartbeats in [overload](overload.md) |
 | [cut-off-nodes](cut-off-nodes.md) | when a node should let its clients go; partly overturned by [relays](relays.md) |
 | [gateway](gateway.md), [transport](transport.md) | what a connection and a frame cost; the one budget is overturned by [limits](limits.md) |
-| [limits](limits.md) | one kind of account for all that a client can cost; overturns "back-pressure is one number" in [gateway](gateway.md) |
+| [limits](limits.md) | one kind of account for all that a client can cost; overturns "back-pressure is one number" in [gateway](gateway.md); partly overturned by [hostile-check](hostile-check.md) and [logins](logins.md) |
 | [cpu](cpu.md) | waking threads, and fresh memory |
-| [polling](polling.md) | one thread reads all the peers, in rounds |
+| [polling](polling.md) | one thread reads all the peers, in rounds; its idle cost is overturned by [idle-and-saturated](idle-and-saturated.md) |
+| [idle-and-saturated](idle-and-saturated.md) | an idle node's cost was wake-ups and not scans; entries that grow while the loop lags |
 
 | disks | |
 |---|---|
 | [shared-log](shared-log.md), [log-or-pebble](log-or-pebble.md) | one log for all groups, against Pebble; backlogs have since left it for [cold-files](cold-files.md) |
 | [sync-spacing](sync-spacing.md) | syncing less often, to confirm sooner |
 | [crash-recovery](crash-recovery.md) | telling a tear from corruption; setting the whole disk aside is overturned by [repair-by-the-record](repair-by-the-record.md) |
-| [rejoining](rejoining.md) | evidence instead of a timer, and the outage that each design costs |
+| [rejoining](rejoining.md) | evidence instead of a timer, and the outage that each design costs; its four levels of trust, its history of runs and its trust in a replaced disk are overturned by [the present rules](../docs/internals/rejoin.md) |
 | [old-disks](old-disks.md) | telling an old disk from a crash; its wait, its loans and its setting aside are overturned by [rejoining](rejoining.md) |
-| [repair-by-the-record](repair-by-the-record.md) | damage costs only what it hits; overturns setting the whole disk aside in [crash-recovery](crash-recovery.md) |
+| [repair-by-the-record](repair-by-the-record.md) | damage costs only what it hits; overturns setting the whole disk aside in [crash-recovery](crash-recovery.md); its own fetcher and its staged bodies are overturned by [filling](../docs/internals/filling.md), and what it calls a hole is now a lost batch |
+| [repaired-too-soon](repaired-too-soon.md) | when a damaged disk counts as repaired, and two ways in which a copy without its bodies helped to commit |
+| [random-drains](random-drains.md) | auditing that every owed body is on a majority; drains that keep their backlogs; what the two found |
+| [wrecked-queues](wrecked-queues.md) | giving up unreadable messages in the queue's own log, instead of exporting and deleting the queue |
+| [played-runbooks](played-runbooks.md) | tests run each runbook's own text under load, and what that found |
 | [full-disks](full-disks.md) | spare files, retried writes and slow disks; overturns "a failed sync stops the node" |
+| [tiny-disks](tiny-disks.md) | what the log may accept, withdrawing entries that no majority has room for, and bursts on a crowded disk |
 | [recovery](recovery.md) | going on from a minority; its order by the clock is overturned by [era-order](era-order.md) |
 | [dead-letters](dead-letters.md) | dead letters that arrive once; overturns the documented limit that they may come twice |
 | [queue-time](queue-time.md) | a clock for TTLs that nobody can set |
@@ -52,18 +74,35 @@ The *first round* of work ended at `97d89e8`. Its entries use the names and path
 | [bugs](bugs.md) | each bug, and what found it |
 | [checking](checking.md) | why the lab is as it is, and the first round's fault runs, soaks and black-box checks, with every failure; its clean bill is overturned by [shields](shields.md) |
 | [simulator](simulator.md) | whole clusters from a seed, and what millions of seeds found; its limits on old disks are overturned by [rejoining](rejoining.md) |
-| [model](model.md) | an exhaustive model of what we add to Raft, and the eight holes that it closed |
-| [last-seeds](last-seeds.md) | the largest batches of seeds, the two losses that they found, and what still fails |
+| [model](model.md) | an exhaustive model of what we add to Raft, and the faults that it found |
+| [last-seeds](last-seeds.md) | every batch of seeds since recovery was rewritten, and the cause of each failure |
+| [eight-stalls](eight-stalls.md) | eight seeds that never came to rest, and their seven causes |
+| [file-names](file-names.md) | a sync counts only if its file still has its name, and what that check costs |
+| [delivery-leases](delivery-leases.md) | why an unflagged delivery is always the first, and three answers that a dead session made wrong |
 | [era-order](era-order.md) | two recoveries are ordered by the metadata, not by the clock; overturns that part of [recovery](recovery.md) |
 | [names](names.md) | a removed name stays removed, and a stray cannot take one |
 | [level-soak](level-soak.md) | what grew in the soaks, and what grows for good |
 | [shields](shields.md) | every place where a check steered around a fault, and what became of it |
-| [black-box-check](black-box-check.md) | the independent check of rejoining; overturns the clean bill of [checking](checking.md#the-black-box), whose scenes had shields |
+| [black-box-check](black-box-check.md) | the independent check of rejoining; overturns the clean bill of [checking](checking.md#the-black-box), whose scenes had shields; the rules that it checked have been replaced by [the present rules](../docs/internals/rejoin.md) |
 | [hostile-check](hostile-check.md) | the second attack on the limits; overturns their list being complete, and the bound on policies, in [limits](limits.md) |
+| [logins](logins.md) | wrong passwords are made cheap and not rationed; hints between nodes; the PROXY protocol; a listener that hides its key. Overturns the rationing of origins in [limits](limits.md) |
+| [held-for-clients](held-for-clients.md) | streamed lists, consumers that do not read, and spare turns; mends three of the things that [hostile-check](hostile-check.md) left |
+| [large-messages](large-messages.md) | what 128 MiB costs, how large bodies are sent ahead, and the size of a transaction |
+| [policies](policies.md) | matching off the loop, and lookahead without backtracking; overturns the bounds on policies in [hostile-check](hostile-check.md) |
+| [ordinary-applications](ordinary-applications.md) | each limit beside RabbitMQ, what a refusal now does, and the quarantine; overturns the bound of 1,000 copies in [limits](limits.md) |
+| [race-detector](race-detector.md) | why CI crashed and was slow under the race detector, and a leak in the gateway that it found |
+| [upgrades](upgrades.md) | one active version, pins, and where a queue takes its rules from |
+| [slow-routes-and-stuck-drains](slow-routes-and-stuck-drains.md) | what five failing seeds were: relays, room for a drain, and two disks of one machine as voters |
 | [test-changes](test-changes.md) | every change to a fault test, judged by someone else |
 | [compatibility](compatibility.md) | what real clients found |
 | [everyday-requests](everyday-requests.md) | RPC, reads and prefetch beside RabbitMQ; overturns "a global prefetch applies to each consumer" and reply queues |
+| [clients-own-suites](clients-own-suites.md) | logins without a password; what other clients' tests found; a non-durable queue on a dead node |
+| [migrate](migrate.md) | moving in from a live RabbitMQ with no state of its own; what a cancelled consumer and a crashed classic queue do |
+| [releases](releases.md) | reproducible files without a container engine; a version that needs no tag |
+| [rolling-restarts](rolling-restarts.md) | `drover roll`, and two ways in which a stop skipped its handovers |
+| [six-pods](six-pods.md) | the size of the Kubernetes example, and when a pod may stop |
 | [operator-surface](operator-surface.md) | the commands, the API and the console |
+| [daily-work](daily-work.md) | peeking, moving back and metrics for each queue; what a list of queues cost; the console at 100,000 queues |
 
 ## Targets that the first round missed
 
@@ -71,7 +110,7 @@ These figures are history: see [docs/performance.md](../docs/performance.md) for
 
 | target | measured | why, and what to try |
 |---|---|---|
-| confirm p99 of 20 ms while a rack moves | at `9fb2dea`, 28 (37) ms, and 47 (47) with 6 GB of backlog. The best runs had 15 and 18, and `b95e436` had medians of 14 and 17; that difference is [not traced](../docs/performance.md#moving-a-rack). Adding a rack: 19.6 (23), and 23 (30) at `b95e436` | The copies share one disk with all 48 logs. Steer the pace by the tail and not by the mean; write bodies with direct I/O. [pacing](pacing.md), [sync-spacing](sync-spacing.md) |
+| confirm p99 of 20 ms while a rack moves | at `9fb2dea`, 28 (37) ms, and 47 (47) with 6 GB of backlog. The best runs had 15 and 18, and `b95e436` had medians of 14 and 17; that difference is [not traced](figures-one-machine.md#moving-a-rack). Adding a rack: 19.6 (23), and 23 (30) at `b95e436` | The copies share one disk with all 48 logs. Steer the pace by the tail and not by the mean; write bodies with direct I/O. [pacing](pacing.md), [sync-spacing](sync-spacing.md) |
 | 10 ms with nothing moving | 10.3 (11.8) ms at `9fb2dea` | That disk's rate of syncs: with the data in memory it was 4 ms. [sync-spacing](sync-spacing.md) |
 | 20 ms at 60,000 a second | 46 (48) ms at `9fb2dea`. Earlier, deliveries fell 1 s behind | Brokers and lab take 27 of 32 cores; one short run on a faster machine had 12 ms. Put clients' sockets on the poller, and sync without a thread. [polling](polling.md) |
 | 20 ms where the leader lived, after a loss of nodes | 20.2 to 59 ms | It was 17 to 33 ms before the fault, on a machine that was short of CPU. The same remedies. |

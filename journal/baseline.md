@@ -1,7 +1,7 @@
 # The baseline
 
 The first whole Drover is `59c040281c63`, tagged `baseline`. Later commits are measured against it, in
-[docs/performance.md](../docs/performance.md). The figures below are its first, on two virtual machines: A ran nothing else, and B was busy with other work.
+[the figures of that time](figures-one-machine.md). The figures below are its first, on two virtual machines: A ran nothing else, and B was busy with other work.
 
 48 processes in 6 racks, 12,000 queues and 12,000 msg/s on one 32-core machine; a sync took 0.17 to 0.44 ms. The goal was 5 minutes for each case.
 Cells are the median (worst) of three runs. No run had a violation, or left a copy on a drained node.

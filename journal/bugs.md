@@ -21,6 +21,33 @@
 | A node deletes its set-aside files on joining another cluster. | Any whole cluster was the signal. | An empty file in the log's directory names its cluster. Files of another, or of none known, are kept, with a warning. | `TestFilesThatWereSetAsideGoOnlyWhenTheirOwnClusterIsWhole` |
 | A quarantined follower stalls a move, and no reason is given. | It looked like a slow one. | It tells its leader, which counts it as down and names it as the blocker. It is not replaced unasked: a restart may cure it, and a new copy may meet the same fault. | `TestALeaderKnowsOfAQuarantinedFollowerUntilItRestarts` |
 
+## Found by an independent reading of priorities, delays and the version gate
+
+"Real" marks what was also seen on real processes. Those were single runs on a busy shared machine.
+
+| symptom | cause | fix | shown by |
+|---|---|---|---|
+| **After `drover recover --metadata`, a delayed exchange's confirmed messages are dropped** (real). If the nodes have restarted, the exchange cannot be declared again either. | The queue was taken back without its exchange, so its messages had no route. From a restarted node it came back as a plain queue. | They wait for the exchange, and the queue is known by its name. | `TestDelayedMessagesWaitForAnExchangeThatWasForgotten` |
+| **Delayed or expired messages that fill `max-stored-bytes` never leave** (real). | A letter for several queues waited for room that only its own leaving could make. | It waits at twice the limit. | `TestLettersThatFillTheirVHostArrive` |
+| **One publish of 10 MiB takes a node to 2 GiB, with a limit of 1 GiB** (real). | With `BCC` it was copied for each of 200 delayed exchanges. | They share one copy. | `TestDelayedExchangesShareAMessageThatHasBCC` |
+| One dead letter for 2,000 queues holds up a bystander for 4.4 s, and not 1.2 s (real). | Its `x-delay`, a table of 120 KB, was decoded for each target. | It is read once. | `TestADeadLettersDelayIsReadOnceForAllItsTargets` |
+| Copies of the metadata under two releases can differ. | Version 1 refused `x-max-priority` ahead of another bad argument, and an import stores the words. | The new check needs version 2. | `TestTheFirstVersionRefusesPrioritiesInItsOwnWords` |
+| A dead letter of priority 0 overtakes priorities 1 to 3. | Encoding left a zero out, and a quorum queue ranks no priority as 4. | Zero is kept. | `TestADeadLetterKeepsThePriorityZero` |
+| A delayed exchange passes three bounds: `max-queues` (real), the weight of topic bindings, and the count of a dead letter's copies. | Each check knew only the older types. | Each applies to it. | `TestADelayedExchangeCountsAsAQueue`, `TestBindingsOfADelayedTopicExchangeWeighAsMuchAsAnyOthers`, `TestADelayDoesNotStartTheCountOfCopiesAgain` |
+| **Delayed messages that fill the disks never leave** (real): 0 of 895 arrived. | The alarm holds a due message as it holds a publish, and nobody can consume or purge it where it is. | **Open** | `TestDelayedMessagesThatFillTheDisksArrive` |
+| **One message for a full queue stops its delayed exchange** (real): a healthy queue got 1,023 of 2,000. | Due messages are dead letters, of which only 1,023 may pass one that waits. | **Open** | `TestAFullQueueHoldsUpNoOtherQueuesDelayedMessages` |
+| A backlog of 254 priorities keeps 1.5 MiB of memory on each copy (real). | Each line keeps its own head and tail. | **Open** | `TestABacklogOfManyPrioritiesLeavesMemory` |
+
+These held, on real processes:
+
+- A million messages with random delays and 255 priorities, while leaders were killed and two nodes were drained. None was lost, early, out of order or repeated without a flag (`TestDelaysAndPrioritiesUnderFaults`).
+- Two new nodes beside one of v0.1.0 had equal hashes after imports of every new feature and 3,600 dead letters with priorities and delays. They then went back.
+- An exchange's name of 255 bytes, a transaction, an export and import, a reboot of all nodes, and `drover recover` of a delayed exchange's queue. No request over HTTP got, purged, bound or deleted that queue.
+- `drover salvage`, with damaged heads and bodies in three lines of priorities and three of delays. It gave up only what it named, and its repeats were flagged.
+- After 14 s of idleness, a pause, a cut in either direction and a partial cut each delayed confirms by at most 1.3 s.
+
+The handover and the anchors were only read, and nothing was found. Waivers, slow boots and outages of over a minute were not attacked.
+
 ## Found with RabbitMQ's clients ([compatibility.md](compatibility.md))
 
 | symptom | cause | fix | shown by |

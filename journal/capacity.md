@@ -69,7 +69,7 @@ A flag in the metadata is too slow at 300 MB/s, and is not there without a major
   Fixing that took the failing seeds from 7 in 120 to 2.
 - A full disk took a snapshot of up to 16 MiB if that made its copy smaller, even when its log could not write it.
 
-**Still open.** Every third seed has tiny disks, on which one entry can outweigh a segment and the whole reserve. Of seeds 0 to 599, 15 of those 200 fail, and none of the other 400. In one, an orderly stop
+**Open at the time, and [fixed since](tiny-disks.md).** Every third seed has tiny disks, on which one entry can outweigh a segment and the whole reserve. Of seeds 0 to 599, 15 of those 200 fail, and none of the other 400. In one, an orderly stop
 returns "no space left". In the rest no check of safety fails, but the cluster does not come to rest.
 The two kinds that I traced:
 

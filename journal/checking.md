@@ -164,7 +164,7 @@ We froze the product seven times, because each of the first six freezes turned u
 | 20 runs with `--nodes 16 --racks 4 --queues 1000 --rate 2500` | from 11100: 4.8 million | from 18100: 5.3 million |
 | 5 runs with `--nodes 48 --racks 6 --queues 12000 --rate 3000` | from 11200: 2.2 million | from 18200: 2.3 million |
 | [the black box](#the-black-box) | 265 runs, 19 million. **One failed**, [by the checker's own error](test-changes.md) | 279 runs, 15.7 million |
-| [true power loss](../docs/performance-scale.md#power-loss) | 10 cuts on 6 and 16 machines, 2.5 million | 5 cuts on 6 machines, 1.0 million |
+| [true power loss](figures-many-machines.md#power-loss) | 10 cuts on 6 and 16 machines, 2.5 million | 5 cuts on 6 machines, 1.0 million |
 | soaks of an hour | two, 3.1 million | four, 6.0 million |
 | two shorter soaks, [overloaded](#is-it-level) | 13.5 million. **One failed** its limit on disk | |
 | `make planted` | six bugs, all caught | the same |
@@ -249,7 +249,7 @@ Going back worked, and so did upgrading all three together. All 3,000 messages w
 
 | | what does cover it |
 |---|---|
-| A confirm survives a power cut. A killed process keeps its page cache. | the simulator and `wal`'s tests, on a modelled disk; [true power loss](../docs/performance-scale.md#power-loss), on the commits named there |
+| A confirm survives a power cut. A killed process keeps its page cache. | the simulator and `wal`'s tests, on a modelled disk; [true power loss](figures-many-machines.md#power-loss), on the commits named there |
 | Stalled and full disks under load; clocks that jump | `make chaos` |
 | The [compatibility page](../docs/compatibility.md): exchanges, returns, policies, TTLs, limits, temporary queues, delivery attempts, blocked publishers, permissions, TLS, import, `/api/` | `interop`, with at most one fault and no load |
 | Every figure for speed and size, the soak's levels, and 50 bytes for each past queue | the lab, on the commits that its pages name |

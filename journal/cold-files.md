@@ -57,7 +57,7 @@ The store needs four things of its medium: write, read, free and list. Commit `5
 `-tags pebble`. The next commit, `f0ff1f4`, removes it. Pebble had a key for each block, no compression, ingestion for every write, and `Excise` for freeing. Only that tuning was measured.
 A first version used batches for small writes, and failed the lab's search of a drained disk: the bodies were still in Pebble's recycled log files.
 
-The two ran in turn on the same virtual machines, unless a row says otherwise. [performance-backlogs.md](../docs/performance-backlogs.md) has the conditions. Cells list every run that finished.
+The two ran in turn on the same virtual machines, unless a row says otherwise. [figures-backlogs.md](figures-backlogs.md) has the conditions. Cells list every run that finished.
 
 | | our files | Pebble |
 |---|---|---|
@@ -78,7 +78,7 @@ We had expected to win on consuming too, and lost. Freeing promptly is probably 
 
 ## Still weak
 
-- A rack's time is no longer its bytes but its thousands of small moves, and the two share one signal of latency. See [the figures](../docs/performance-backlogs.md).
+- A rack's time is no longer its bytes but its thousands of small moves, and the two share one signal of latency. See [the figures](figures-backlogs.md).
 - The rate is the receiver's, and follows the commits that it leads. A receiver that leads nothing sees no harm that it does.
 - Unsettled and returned messages keep their details in memory, and their bodies in the log if they were never spilled.
 - A backlog that expires at once is dropped page by page, although its range could be dropped whole.

@@ -4,7 +4,7 @@
 took 3 s, and confirm p99 went from 9 ms to 140-290 ms. We wanted 10 s and 20 ms.
 
 The figures in this entry are single runs of `scenarios/drain-rack.yaml` on a shared 32-core machine, used to choose
-the next step. [docs/performance.md](../docs/performance.md) has the repeated ones, and the plot against concurrency.
+the next step. [the figures of that time](figures-one-machine.md) has the repeated ones, and the plot against concurrency.
 
 ## A window, or a rate
 

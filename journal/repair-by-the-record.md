@@ -98,6 +98,6 @@ while it is down.
 
 ## Still weak
 
-- A message with no sound copy blocks its queue. There is no command to skip it; the way out is salvage and a new queue.
+- A message with no sound copy blocks its queue. There was no command to skip it until [wrecked-queues](wrecked-queues.md).
 - A copy counts as good towards a move while some of its bodies wait for repair.
 - A node that restarts more often than a scrub takes never finishes one.

@@ -1,7 +1,7 @@
 # What broke first, at each size
 
 Until these runs Drover had only ever met one machine, where a round trip takes 50 µs and a packet is
-nearly free. On the virtual machines of [performance-scale.md](../docs/performance-scale.md) a round trip
+nearly free. On the virtual machines of [figures-many-machines.md](figures-many-machines.md) a round trip
 takes 2 ms at best, and the network's tunnels use twice the CPU that Drover does. Every problem below
 was invisible on loopback and in the simulator, which charges no time for computing.
 

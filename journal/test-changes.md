@@ -124,3 +124,116 @@ Judged against git at fe871f8 by a second independent check, which changed no co
 | `sim` counts a disk as whole only once its damaged files are evacuated (a4aec45, not declared) | **A small shield.** A second copy is struck later than before. It is sound only as far as a disk with damaged files counts as failed under promise 1. |
 | A transient queue's confirm is not looked up in `sim`'s ledger (0076759); the lab backs up a node without files (e1ff0b0) | Sound. The first applies to one new scene, and the second was a bug of the lab. |
 | A new scene, a drain under overload, was left out after 4 of 16 seeds missed its 60 s | Not loosened, but **a failing scene that is not in the suite.** The limit was its author's guess, and no promise. [overload.md](overload.md) has the miss. |
+
+## When limits were lifted, and logins were no longer rationed
+
+Judged by an independent check that wrote none of these changes, by reading and by running the acts.
+
+| change | verdict |
+|---|---|
+| The act `costly-to-match` no longer demands two refusals | Both are now served, as by RabbitMQ. It has the same patterns and names, and the same targets for the bystander. All 2,000 names must now be declared, where a few hundred were, and the cheap policy must then take effect. |
+| `TestMatchingIsBoundedWhenThePolicyComesFirst` and `TestPoliciesTakeBoundedMemory` became `TestPoliciesCountInTheCatalog` | The bounds that they checked are gone. The act `policy-storm` attacks what replaced them. |
+
+## From 5234f1b on
+
+Judged against git by an independent check. By reading, unless it says what was run. "Planted" means that the guarded rule was taken out and the test then failed.
+
+| change | verdict |
+|---|---|
+| `TestANewLeaderDoesNotHoldTheGateForAGatewayKnownToBeDead` waits a lease for the repeats | Sound: promise 2 now needs that wait. The confirm keeps its 50 ms. Planted. |
+| The black box's `judgeFlags` and `thaw`, the lab's `SocketTimeMax`, `sim`'s `checkLease` | Stricter. Every old rule remains. On real processes the new one sees only an unflagged delivery that is over 1 s late; `checkLease` has no such margin. |
+| `multiraft` expects a wait for a replaced disk or an absent learner: `TestARestartedCopyWaitsForAReplacedDisk`, `afterAMoveAndAWipe`, `TestAfterABlackoutTheVotersWaitForTheirLearner`, `TestALearnerWithTheLongestLog...`, `TestACaretakerCanSendASnapshot`; `mustNotWait` in `rejoin` | Justified by promise 6: the old expectation lost messages in `unmounted` and `spare`. **They give up availability,** and the guarantees say so. All but the caretaker's assert the wait, and the checks for loss are unchanged. |
+| `multiraft`'s harness, its replays and the model's healing waive a disk that is gone for good | Sound. Such a waiver excuses no loss and no divergence. The harness still notes every mark that exposes a disk. The model now allows more failures at once. |
+| `TestOldDisksAreToldFromCrashes`: a run that began in doubt need not end | As strict. Every old disk must still be found old, and each case says whether the run ends. |
+| `TestALearnerWhosePromotionIsOnlyInALogFencesTheSilentLeader` was restaged (not declared) | As strict. Its blackout would now wait. Planted. |
+| `wal`'s model and damage tests, and `cold`'s, fill holes where they staged | As strict. Pins and staging left the product. The position is compared before the repair, since a fill is a write. `checkNothingRevived` skips just what `Holds` did. |
+| `transfer`'s tests became `fill`'s (not declared) | `TestASlowMemberIsAskedLess` went from 200 ms to 1 s **without need; restored.** The departing member's share fell from 95% to two thirds, which is a preference and no promise. |
+| `sim`'s operator follows printed advice (`advice.go`) | Stricter about the advice, and it excuses no loss. But it now also gives up wiped disks, so **random seeds no longer notice a needless wait for one.** The ordinary events do, since their 3 s end before its 10 s. The black box has gained `reboot-beside-emptied`. |
+| `sim`'s `stopInOrder` excused a deleted log file; a disk counted as whole only once evacuated | **Neither is needed; both removed.** Seeds 0 to 499 of `TestSeeds` and of `TestSickDisks` pass without them. |
+| `TestAFullCopyThatMissedMessages...` waits until the node notices | **Still a shield.** Without it seed 2 fails: 535 KB are pending with 134 KB free, and the node counts as down until somebody frees room. Nothing is lost. [capacity](capacity.md) has it as open. |
+| The late join had a minute | **Looser than needed; now 8 s,** which is one report and an ordinary event's 3 s. |
+| `TestAVolumeThatIsMountedLateEndsTheWait` no longer needs the empty disk to be chosen | Sound. The fix is that it is not chosen. It must still have joined, and the queue has its 3 s. |
+| `sim`'s `bearsLossOf`, its ledger, and its excuse for an early delay | Stricter. An old disk counts as failed until it is filled, as it did until its transfer ended. |
+| `core`'s `wreck_test.go`, `queue`'s `loss_test.go`, `test/runbooks` | New, and only their committed form could be read. One case allowed the loss of all its 700 messages; **now 5.** The runbooks excuse only what the page on a lost majority says to send again. |
+| `TestBusyQueuesAreSpreadAndThenStayPut` let noise move 1% of the leaders, where it allowed none | **An easing; narrowed to 0.25%.** Leaders now follow traffic at once, and noise moved 3 of 1,200 in one of 15 cases. No copy may move. |
+| `load --failed` judges majorities by the placement just before the fault | Sound. It takes no answer from after the fault, and a queue that had moved away is no longer excused. |
+| The tests of `migrate` do not bound repeats from classic queues when RabbitMQ is killed | Sound. That is RabbitMQ's loss of acks. Loss, order and the mark on each repeat are still judged for those queues. |
+| `auth`'s verifier tests | Stricter about lockouts. **The limit on the rate of guesses is gone,** from the product and so from the tests, [by decision](logins.md). |
+| `TestCall`, from 50 ms to 1 s | As strict. That is the deadline which must expire, and no limit. |
+| `pace_test.go` and `admission_test.go` were deleted | **Weakened; restored.** The scheduler that replaced them had no test of its own. `sched_test.go` and `admission_test.go` now ask the same of it, and it passes. |
+| The black box and `drover-lab chaos` run `proceed-without` for a disk that they have destroyed | Written by whoever gave these verdicts, so **another must check it.** Four scenes and two seeds of the lab waited without end, as the new design intends. The operator acts only on a healed cluster, after 10 s, on printed advice, and if another machine was rebooted since the last convergence. No loss is excused. |
+| The act `costly-to-match` demands service, where it demanded two refusals | Stricter. It has the same patterns, names and targets for the bystander, and all 2,000 names must now be declared. It checks the cheap policy on the 1,000th exchange only, though its message says the last. |
+| `TestMatchingIsBoundedWhenThePolicyComesFirst` and `TestPoliciesTakeBoundedMemory` became `TestPoliciesCountInTheCatalog` | Sound. Their bounds are gone. Memory is still tested, and so is the length of a name. Time is now left to `costly-to-match` and `policy-storm`. |
+| `TestUsualPatternsCostLittleForEachByte` went, and `TestCostlyPatternsAreRefused` moved | Sound. The first tested an estimate that was deleted. The second keeps every case, and checks the reason. But no test covered the time that permissions take on the loop, and [that broke](hostile-check.md#a-third-attack). |
+| The verifier's tests were replaced | As strict for the bystander, who may now share the guesser's address. The decoy's test became `TestEveryRefusalTakesAsLong`. **Two checks were given up on purpose:** that an origin gets two guesses a second, and that a right guess waits in line. Guessing is no longer slow, as [logins](logins.md) says. The act `wrong-passwords` is unchanged. |
+| The act `unknown-copies` was added, and removed when it left memory in use | Sound only because the limit of 1,024 keys came back with it, so its messages are now refused. **The memory was never traced,** and no act floods with 1,024 unknown names in each message. |
+| `TestWithOneCopyFullAndAnotherDeadConsumingAndPurgingWork` | Unchanged, but **its third seed passes by luck.** With that seed's 64 KiB segments, 11 of 20 seeds failed before 4954572, and 15 of 20 after it. With 512 KiB segments none of 20 did, before it. The burst is larger than all the spare files. Measuring the disk before each large write did not help. |
+| `TestWhatIsSpareGoesToTheMostUrgentClass` allows twice the backlog in a floor (4954572, not declared) | Follows the product, whose floor now counts the work that is done. It is a matter of pace, and no promise. |
+
+The black box's operator now proceeds without a disk that the scene has destroyed (`giveUpEmptied`). Read by someone who did not write it: it acts only on printed advice,
+with every node running, and excuses no loss.
+
+Not checked by anyone else: when a floor came to count work already done, `TestWhatIsSpareGoesToTheMostUrgentClass` failed, and its bound on a class's floor was doubled to match.
+It is a unit test of the scheduler, and injects no fault.
+
+## From 4954572 to 41e75f5
+
+Judged by someone who wrote none of these. The two notes just above are settled here.
+
+| change | verdict |
+|---|---|
+| `sim`'s operator calls `Survey.Waivable` | As strict, and closer to the product: the simulator had its own copy of the handler's logic, and so could not see the handler's faults. When it acts is unchanged, and no loss is excused. It drops the error for an unknown name, but the wait then stays and the seed fails. |
+| `stage` takes set-up options, and storms have no anchors | As strict. Older scenes pass no option, and storms never had anchors. But **no storm could show an anchor that accuses a current disk,** though every real node has one. For this check `TestSeeds` ran with anchors, and seeds 0 to 499 passed. The black box has gained three anchored storms. |
+| The lab and the black box keep the anchor where a reboot erases it | As strict. Until a reboot the mark is there too, and is never behind the anchor. `first-disk` keeps its checks. **No test had both a lost anchor and a short `--join`,** and [that case fails](black-box-check.md#the-check-of-anchors-and-waivers). |
+| The lab's proxy holds a listener's bytes after the first 800 (`handshakeBytes`) | Stricter, and needed: without it a one-way cut would leak every frame on a shared connection. In 434 connections the handshake ended at byte 734, and no read ended between there and 800, so no frame slipped through. Nothing guards that margin if the handshake shrinks. The black box's proxy needs no such number. |
+| `sim` is skipped under `-short` | **Weaker for the race detector, by a little.** Only `make race` uses `-short`, and `make test` still plays everything. It now plays 8 seeds and no scene. A simulated cluster has one goroutine, so only state that clusters share can race, and 8 at once can show that. Not restored. |
+| amqp091-go's unit tests are left out | As strict about Drover. They are those that build without the tag `integration`, and use no broker. |
+| `sim`'s ledger refreshes its replica at every check | Sound. The glance read the replica of an earlier run, and only chooses when disks are audited. The audit itself is unchanged. |
+| `TestWhatIsSpareGoesToTheMostUrgentClass` doubles the backlog in its bound | As strict about the new rule. The floor of endless work is now exactly twice what it was, and a drain goes at 1.4275 against a floor of 1.4286, so the slack is the same 10%. The product did change: less urgent work may take twice as much as before. |
+| `sim`'s `capacity_test.go` | Stricter. The shield that waited for the node to notice is gone, the test passes without it, and three scenes are new. |
+| `TestACopyThatAdoptsACheckpointKeepsTheOnlySoundCopyOfAMessage` is skipped, and the guarantees called its case a failure of a majority | **True to the letter of promise 1, but not honest as it was filed.** Two of that message's three copies are damaged. But the third is sound until Drover itself drops it, and the same page says that one sound copy is enough. The test still fails, and its skip pointed to a list of open faults that left it out. It is now on that list. |
+| The black box's ambushes sleep 20 s and may run `proceed-without` before `mid-step` is judged (not declared) | **Eased, in one case.** If the victim's disk was destroyed and a machine was also rebooted, "unaided within 2 minutes" is no longer checked. The guarantees list that wait, and no loss is excused. |
+| The Kubernetes test gives a pod a minute to stop, and not its grace period (not declared) | As strict. That period was a minute, and is now a day. |
+| Other tests that lost lines | As strict, by reading. They follow changed signatures, or limits and permissions that the product changed on purpose. |
+
+## From 41e75f5 to 2a438c3
+
+Judged by someone who wrote none of these, but for the last row. The abuse suite is not covered.
+
+| change | verdict |
+|---|---|
+| `first-disk-no-anchor` runs `proceed-without` for the founder (544c848) | **Eased, for a sound reason.** All machines have rebooted and one voter's disk is gone, so promise 6 requires that wait, and the scene was wrong to expect none. It excuses no loss, and still requires every queue. But it ran the waiver blindly. It now first requires status to advise exactly that command, and passed 3 runs of 3. The scene still keeps clients away from the founder while that serves alone, so it cannot show what they would lose. |
+| `old-branch-no-anchor` does not forbid answers from the old branch (aeda27a) | Eased while the scene was new. A majority of whole machines has gone back, which promise 1 excludes. The anchored form keeps the rule, and both gained a check that every queue is listed. |
+| The lab's `awaitScrub` counts three different times, and not two later ones (544c848) | As strict. It has the same limit, and still waits for a pass that began after the harm, unless status is a whole pass behind. It is stricter if the first time that it sees is already new, and a clock that is ahead can no longer make an old pass count. |
+| `TestADrainIsRefusedIfItFitsOnlyBesideALogThatHasYetToGrow` picks its target later (51493cb) | As strict. No size, time or seed has changed. With the log's growth left out of the forecast, all three seeds failed again for this check. |
+| `TestAFullCopyThatMissedMessages...` no longer waits for its node to notice | Stricter. It is judged above, with `capacity_test.go`. |
+| `TestFeaturesOutliveTheirLeader` has three more features (2d188bf) | Stricter. Nothing was removed, and they come before those with a clock, so the clocks still run when the node leaves. It has no priorities, delays or hashing. |
+| The runbooks' parser also finds `tar` (656807a) | Stricter. Each command that it finds must be run by a scene. |
+| `sim`'s `violations` judges each priority as a queue of its own (2a438c3) | As strict for every older queue, which takes the old path, and within a priority. **It never compares two priorities:** with a queue made to ignore them, seeds 0 to 19 of `TestUpgrade` passed. It also judges 9 and 200 apart where both count as 9. The black box's rule `priority` covers both. |
+| `sim` lets a node exit with `ErrUnsupported` | As strict elsewhere. It must be an older binary, after a request to finalize, which only `Upgrade` makes. |
+| `TestPagingChangesNothingThatClientsSee`, `TestAGiveUpDropsExactly...` and `randomHistory` share their seeds among three kinds of queue | Wider, but **a plain queue gets a third of the seeds that it had.** The checks are the same. |
+| `steward`'s case of a transferee that was last heard before a change (4a9090f) | Stricter. It follows the stricter rule, and also requires a probe. |
+| The skip of `TestACopyThatAdoptsACheckpointKeepsTheOnlySoundCopyOfAMessage` has other words | The test is still skipped. The guarantees now list its case as a limit, and no longer as an open fault. |
+| `interop`'s document in the headers is read back at 30 levels, and only stored at 100 | Eased, since the client reads no more than 32. It injects no fault. |
+| Other tests that lost lines | As strict, by reading. They follow changed signatures, or behaviour that the product changed on purpose. |
+| `current-disks-back` runs the waiver that status prints (this check's own change, [judged below](#from-2a438c3-to-eee0fda)) | The scene was wrong to demand that no waiver be needed: a majority of the copies has run on old disks, and may have made promises there, so promise 6 lets only an operator end the wait. It now requires that status names exactly the two nodes, that the command first states its risk, that every queue confirms within 20 s, and that one waiver ends every wait. No loss is excused. |
+- `TestAFullCopyThatMissedMessages...` no longer waits for its node to notice that the disk is full. That removes a shield.
+- `TestADrainIsRefusedIfItFitsOnlyBesideALogThatHasYetToGrow` picks the node without a copy after the hoard, and not before. On its third seed the planner moves a copy meanwhile,
+  so the scene filled a holder's disk. With the log's growth left out of the forecast, all three seeds still fail.
+
+From [the work on priorities](priorities-and-delays.md), and judged below:
+
+- The new `TestPrioritiesHoldThroughFaults` drew priorities from 0 to 9, and failed on a quorum queue. Its client does not send a priority of 0, so those messages rightly counted as 4. It now draws from 1 to 9.
+
+## From 2a438c3 to eee0fda
+
+Judged by someone who wrote none of these. Only these six changes were read. Each trial with altered code was built outside the tree.
+
+| change | verdict |
+|---|---|
+| `current-disks-back` runs the waiver that status prints (e5b68c0) | **Eased on one point, and stricter on five.** It no longer requires the wait to end unaided, which it had failed. That is sound under promise 6: two of three copies ran on old disks, and may have made promises that the current disks do not know. It now requires the advice to name exactly those two nodes, the risk to be stated first, the command to succeed, every queue to confirm within 20 s, and no advice to remain. It excuses no loss, and no longer sets `maySetAside`. Its faults and their timing are unchanged. **The guarantees still imply the old expectation:** "Unless the current disks are put back, only an operator ends this wait" is true only if no node has started on an old disk. |
+| `TestPrioritiesHoldThroughFaults` draws priorities 1 to 9 | **The test was wrong, and the change is wider than needed.** The client leaves out a priority of 0, and a quorum queue counts such a message as 4, as documented. But the `x-max-priority` case was right with 0, and now neither case sends a message without a priority. It hides nothing: with 0 to 9 there, and half of the quorum queue's fours sent without a priority, both cases passed. Both fail on a build that ignores priorities. The black box still sends messages without one to both kinds of queue. The first form was never committed, so only the present one was read. |
+| The guessing crowds attack the first node (0a07cdc) | Stricter. The bystander's newcomers log in there, so they meet the crowd again. The password is set through the second node, so the neighbour's login still needs a hash. No size or target has changed. |
+| The abuse suite dials through TLS when asked (1c7b249) | As strict, and wider. Without `Config.TLS` each act opens the same sockets as before, and `TestFindings` keeps its sizes. Idle sockets and the peer port rightly stay on plain TCP. No client of the suite verifies the certificate, which no act is about. Four acts passed in both forms. The gap that was known remains: the short test judges no time. |
+| `sim` sets `Plan.Lines = 0` (796185f) | As strict as before, when there was no such bound. **But it turns the new bound off in every seed, and we found no need for that.** Without the line, seeds 0 to 399 of `TestUpgrade`, the only scene with priorities or a delayed exchange, passed while the bound refused over 4,000 times. So no test in the tree is aimed at a crash or a cut while this bound holds publishers. The line should go. |
+| `steward`'s case of a transferee (4a9090f) | Stricter. The old case's field went with the old rule. A round trip that began after the change is stronger evidence than an answer that arrived after its proposal, and the case now also requires that the node is asked. It fails without the round trip, and "a quiet transferee" fails without the 50 ms. |

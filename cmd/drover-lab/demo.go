@@ -64,12 +64,15 @@ func printMoral(r *report.Report) {
 	summary := r.Summary()
 	figure := func(name string) string { return report.Number(summary[name]) }
 	fmt.Printf(`
-  The rack was retired in %s s, dead node and all: %s copies moved, and its live nodes are empty.
+  The rack is retired, dead node and all: %s copies moved, and its live nodes are empty.
 
   Confirm p99 was %s ms at first, and %s ms from the kill to the end of the drain
   (on connections to staying nodes, for queues that had a leader).
 
   All %d confirmed messages arrived, in order. None was lost, and none repeated unflagged.
 
-`, figure("done_s"), figure("moved_copies"), figure("before_p99_ms"), figure("during_with_leader_p99_ms"), r.Totals.Confirmed)
+  This cluster is gone now. To explore the console at leisure, run "bin/drover dev",
+  open http://localhost:15672/ and log in as guest, with the password guest.
+
+`, figure("moved_copies"), figure("before_p99_ms"), figure("during_with_leader_p99_ms"), r.Totals.Confirmed)
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -142,20 +143,6 @@ func (j *loadJob) prepare(ctx context.Context) error {
 	return err
 }
 
-func (j *loadJob) harm(ctx context.Context) (harm timeline.Harm, err error) {
-	harm = timeline.Harm{Leaving: map[string]bool{}, Failed: map[string]bool{}}
-	for _, name := range slices.Concat(j.leaving, j.failed) {
-		harm.Leaving[name] = true
-	}
-	for _, name := range j.failed {
-		harm.Failed[name] = true
-	}
-	if len(j.failed) > 0 {
-		harm.Before, err = observe.Client{URL: j.adminURL}.Queues(ctx)
-	}
-	return harm, err
-}
-
 func (j *loadJob) run(ctx context.Context) error {
 	if err := j.configure(); err != nil {
 		return err
@@ -167,9 +154,12 @@ func (j *loadJob) run(ctx context.Context) error {
 	if j.declareOnly {
 		return conclude(j.report, j.jsonPath)
 	}
-	harm, err := j.harm(ctx)
-	if err != nil {
-		return err
+	harm := timeline.Harm{Leaving: setOf(slices.Concat(j.leaving, j.failed)), Failed: setOf(j.failed)}
+	survey := placementSurvey{client: observe.Client{URL: j.adminURL}, failed: harm.Failed, log: os.Stdout}
+	if len(j.failed) > 0 {
+		if err := survey.read(ctx); err != nil {
+			return err
+		}
 	}
 	if j.askStart {
 		fmt.Println("ready; enter the Unix time at which to start")
@@ -185,14 +175,20 @@ func (j *loadJob) run(ctx context.Context) error {
 	}
 	start := j.engine.Now() + time.Until(startTime)
 	j.report.StartUnix = float64(startTime.UnixMilli()) / 1000
+	var surveying sync.WaitGroup
 	if len(j.failed) > 0 {
-		harm.Orphaned = harm.EstimateOrphaned(start + time.Duration(j.during[0])*time.Second)
+		fault := time.Duration(j.during[0]) * time.Second
+		surveying.Go(func() {
+			harm.Before = survey.atFault(ctx, startTime.Add(fault))
+			harm.Orphaned = harm.EstimateOrphaned(start + fault)
+		})
 	}
 	fmt.Printf("%d queues are ready; the load starts at Unix time %.3f\n", len(j.engine.QueueNames()), j.report.StartUnix)
 	j.traffic(ctx, start)
 	end := max(0, int((j.engine.Now()-start)/time.Second))
 	_, silent := j.engine.Finish(context.WithoutCancel(ctx), rig.Patience)
 	j.report.Violate(silent...)
+	surveying.Wait()
 	j.report.Judge(j.engine, timeline.NewBuilder(start, start+time.Duration(end)*time.Second, harm), nil)
 	setPeriods(j.report, int(j.warmUp/time.Second), j.during)
 	if cores := j.report.Figures["steady_cores"]; cores > 0 && j.during == nil {

@@ -35,6 +35,23 @@ var patterns = []struct {
 			check(client.Cancel("replies", false))
 		}
 	}},
+	{"a new exclusive queue", func(client, server *amqp.Channel) func() {
+		return func() {
+			name := must(client.QueueDeclare("", false, false, true, false, nil)).Name
+			replies := must(client.Consume(name, "replies", true, false, false, false, nil))
+			check(server.Publish("", name, false, false, amqp.Publishing{}))
+			<-replies
+			check(client.Cancel("replies", false))
+			must(client.QueueDelete(name, false, false, false))
+		}
+	}},
+	{"passive, temporary", func(client, _ *amqp.Channel) func() {
+		name := must(client.QueueDeclare("", false, false, true, false, nil)).Name
+		return func() { must(client.QueueDeclarePassive(name, false, false, true, false, nil)) }
+	}},
+	{"passive, exchange", func(client, _ *amqp.Channel) func() {
+		return func() { check(client.ExchangeDeclarePassive("amq.topic", "topic", true, false, false, false, nil)) }
+	}},
 	{"passive declare", func(client, _ *amqp.Channel) func() {
 		name := quorumQueue(client)
 		return func() { must(client.QueueDeclarePassive(name, true, false, false, false, nil)) }
@@ -71,8 +88,11 @@ func main() {
 	}
 }
 
+// quorumQueue is led by the first node that it is declared on. To time a client on the
+// leader's node and one on another, give the URLs of two nodes of each broker.
 func quorumQueue(ch *amqp.Channel) string {
-	return must(ch.QueueDeclare("everyday", true, false, false, false, amqp.Table{"x-queue-type": "quorum"})).Name
+	args := amqp.Table{"x-queue-type": "quorum", "x-queue-leader-locator": "client-local"}
+	return must(ch.QueueDeclare("everyday", true, false, false, false, args)).Name
 }
 
 func rpc(client, server *amqp.Channel, replyQueue string) func() {

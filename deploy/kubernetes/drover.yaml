@@ -38,18 +38,19 @@ metadata:
   name: drover
 spec:
   serviceName: drover-peers
-  replicas: 3
+  # Keep five or more. With fewer, a pod that is replaced beside a dead one stops every queue
+  # until an operator acts. Six share the copies evenly over three zones.
+  replicas: 6
   # After a full stop no node is ready before a majority runs, so they must not wait in line.
   podManagementPolicy: Parallel
-  # In a rolling update, this lets a restarted node's copies catch up before the next one stops.
-  minReadySeconds: 30
   selector:
     matchLabels: {app: drover}
   template:
     metadata:
       labels: {app: drover}
     spec:
-      terminationGracePeriodSeconds: 60
+      # This bounds the preStop hook below. A pod that can be spared stops within seconds.
+      terminationGracePeriodSeconds: 86400
       automountServiceAccountToken: false
       # They would fill the environment with DROVER_* variables of their own.
       enableServiceLinks: false
@@ -66,7 +67,7 @@ spec:
             matchLabels: {app: drover}
       containers:
         - name: drover
-          image: drover # Replace this with where you pushed deploy/docker/Dockerfile's image.
+          image: drover # Replace this with where you pushed the image that `make release` builds.
           env:
             - name: DROVER_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
@@ -76,12 +77,20 @@ spec:
             - {name: DROVER_ADVERTISE, value: "$(DROVER_NAME).drover-peers:7672"}
             - {name: DROVER_JOIN, value: "drover-0.drover-peers:7672,drover-1.drover-peers:7672,drover-2.drover-peers:7672"}
             - {name: DROVER_SECRET_FILE, value: /etc/drover/secret}
-            # An emptyDir outlives a crash of the container, but not the pod. With fewer than five
-            # nodes, prefer a hostPath on a tmpfs: see docs/runbooks/copies-that-wait.md.
+            # An emptyDir outlives a crash of the container, but not the pod. So Drover takes a
+            # replaced pod for a machine that has rebooted.
             - {name: DROVER_MARK_DIR, value: /run/drover/marks}
             - {name: DROVER_LOG_FORMAT, value: json}
             # Moving a volume to another machine can take minutes, and is cheaper than replacing its copies.
             - {name: DROVER_REPAIR_AFTER, value: 5m}
+            # The login of the preStop hook.
+            - name: DROVER_URL
+              valueFrom: {secretKeyRef: {name: drover, key: url}}
+          # A pod is stopped only once every queue keeps a majority without it. So a rolling
+          # update waits until the copies of the pod before have caught up, however long that takes.
+          lifecycle:
+            preStop:
+              exec: {command: [drover, safe-to-stop, --self, --wait]}
           ports:
             - {name: amqp, containerPort: 5672}
             - {name: peer, containerPort: 7672}

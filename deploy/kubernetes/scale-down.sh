@@ -12,6 +12,10 @@ case $replicas in
 '' | *[!0-9]* | 0*) echo "REPLICAS must be a number from 1 up" >&2; exit 2 ;;
 esac
 
+if [ "$replicas" -lt 5 ]; then
+	echo "Warning: with fewer than five pods, one that is replaced beside a dead one stops every queue until you act." >&2
+fi
+
 # Ask Drover and not Kubernetes who is surplus, so that a second run finds what a first one left.
 status=$(drover status --json)
 leaving=$(printf '%s' "$status" | jq -r --argjson keep "$replicas" \

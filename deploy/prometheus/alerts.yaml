@@ -1,4 +1,5 @@
 # Alert rules for Drover. Scrape /metrics of every node in a job named "drover".
+# The rules about single queues also need /metrics/queues: see docs/operations.md.
 #
 # Only the metadata leader exports the cluster's metrics. The rules aggregate
 # "instance" away, so that a change of leader does not restart their clocks.
@@ -81,7 +82,32 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Confirms through {{ $labels.instance }} take {{ $value | humanizeDuration }} at the 99th percentile"
-          description: drover_stage_seconds shows where the time goes. During a move, `drover moves limit` trades its speed for latency.
+          description: drover_stage_seconds shows where the time goes. During a move, `drover moves pace gentle` trades its speed for latency.
+
+  # These need /metrics/queues, which docs/operations.md shows how to scrape. Without it they are silent.
+  # Messages in the queue of a delayed exchange are meant to wait.
+  - name: drover-queues
+    rules:
+      - alert: DroverBacklogGrowing
+        expr: >-
+          max by (job, vhost, queue) (drover_queue_messages_ready{queue!~"amq[.]delayed[.].*"}) > 1000
+          and max by (job, vhost, queue) (deriv(drover_queue_messages_ready[10m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Queue {{ $labels.queue }} in vhost {{ $labels.vhost }} has {{ $value }} messages waiting, and has been growing for 15 minutes"
+          description: Its consumers do not keep up. `drover consumers QUEUE` shows them, and `drover peek QUEUE` what is waiting.
+
+      - alert: DroverQueueWithoutConsumers
+        expr: >-
+          max by (job, vhost, queue) (drover_queue_messages_ready{queue!~"amq[.]delayed[.].*"}) > 0
+          and max by (job, vhost, queue) (drover_queue_consumers) == 0
+          unless max by (job, vhost, queue) (increase(drover_queue_delivered_total[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Queue {{ $labels.queue }} in vhost {{ $labels.vhost }} has {{ $value }} messages waiting, and nobody takes them"
+          description: Start its consumers. If messages are meant to wait there, as for a delay, leave its name out of this rule.
 
   # One rule for each warning in /v1/status, in order of code. docs/runbooks/warnings.md says what to do.
   - name: drover-warnings
@@ -91,6 +117,12 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The TLS certificate of {{ $labels.instance }} is about to expire", runbook: "docs/runbooks/warnings.md#certificate_expiring"}
+
+      - alert: DroverClientsRefused
+        expr: drover_warning{code="clients_refused"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "A limit keeps refusing clients on {{ $labels.instance }}", runbook: "docs/runbooks/warnings.md#clients_refused"}
 
       - alert: DroverClockSkew
         expr: max by (job) (drover_warning{code="clock_skew"}) == 1
@@ -191,6 +223,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} stood still for seconds", runbook: "docs/runbooks/warnings.md#node_frozen"}
 
+      - alert: DroverNodeLossIrreparable
+        expr: max by (job) (drover_warning{code="node_loss_irreparable"}) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The cluster could not repair the loss of a node", runbook: "docs/runbooks/warnings.md#node_loss_irreparable"}
+
       - alert: DroverPublishersBlocked
         expr: drover_warning{code="publishers_blocked"} == 1
         for: 30s
@@ -208,6 +246,12 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "Some queues have no leader", runbook: "docs/runbooks/warnings.md#queues_unavailable"}
+
+      - alert: DroverQueuesWrecked
+        expr: max by (job) (drover_warning{code="queues_wrecked"}) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Some messages are damaged on every copy", runbook: "docs/runbooks/warnings.md#queues_wrecked"}
 
       - alert: DroverRackLossIrreparable
         expr: max by (job) (drover_warning{code="rack_loss_irreparable"}) == 1

@@ -29,3 +29,33 @@ tests:
       - expr: count(ALERTS{alertname="DroverNoMetadataLeader", alertstate="firing"})
         eval_time: 2m
         exp_samples: [{labels: "{}", value: 1}]
+
+  - name: a backlog must be large, and go on growing
+    interval: 1m
+    input_series:
+      - {series: 'drover_queue_messages_ready{job="queues", vhost="/", queue="growing"}', values: "2000+10x30"}
+      - {series: 'drover_queue_messages_ready{job="queues", vhost="/", queue="small"}', values: "0+10x30"}
+      - {series: 'drover_queue_messages_ready{job="queues", vhost="/", queue="shrinking"}', values: "9000-10x30"}
+      - {series: 'drover_queue_messages_ready{job="queues", vhost="/", queue="one burst"}', values: "0x5 5000x25"}
+    promql_expr_test:
+      - expr: count by (queue) (ALERTS{alertname="DroverBacklogGrowing", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{labels: '{queue="growing"}', value: 1}]
+
+  - name: a queue that is empty, or is read with basic.get, needs no consumer
+    interval: 1m
+    input_series:
+      - {series: 'drover_queue_messages_ready{job="queues", vhost="/", queue="left"}', values: "3x20"}
+      - {series: 'drover_queue_consumers{job="queues", vhost="/", queue="left"}', values: "0x20"}
+      - {series: 'drover_queue_delivered_total{job="queues", vhost="/", queue="left"}', values: "7x20"}
+      - {series: 'drover_queue_messages_ready{job="queues", vhost="/", queue="amq.delayed.later"}', values: "3x20"}
+      - {series: 'drover_queue_consumers{job="queues", vhost="/", queue="amq.delayed.later"}', values: "0x20"}
+      - {series: 'drover_queue_messages_ready{job="queues", vhost="/", queue="empty"}', values: "0x20"}
+      - {series: 'drover_queue_consumers{job="queues", vhost="/", queue="empty"}', values: "0x20"}
+      - {series: 'drover_queue_messages_ready{job="queues", vhost="/", queue="polled"}', values: "3x20"}
+      - {series: 'drover_queue_consumers{job="queues", vhost="/", queue="polled"}', values: "0x20"}
+      - {series: 'drover_queue_delivered_total{job="queues", vhost="/", queue="polled"}', values: "0+5x20"}
+    promql_expr_test:
+      - expr: count by (queue) (ALERTS{alertname="DroverQueueWithoutConsumers", alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{queue="left"}', value: 1}]

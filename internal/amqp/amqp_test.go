@@ -20,7 +20,7 @@ var everyType = Table{
 }
 
 var everyProperty = Properties{
-	ContentType: "a", ContentEncoding: "b", Headers: everyType, DeliveryMode: 2, Priority: 3, CorrelationID: "c", ReplyTo: "d",
+	ContentType: "a", ContentEncoding: "b", Headers: everyType, DeliveryMode: 2, Priority: new(uint8(3)), CorrelationID: "c", ReplyTo: "d",
 	Expiration: "1500", MessageID: "e", Timestamp: 4, Type: "f", UserID: "g", AppID: "h", ClusterID: "i",
 }
 

@@ -1,6 +1,11 @@
 package amqp
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+
+	"github.com/drover-mq/drover/internal/base/health"
+)
 
 // Reply codes.
 const (
@@ -49,12 +54,21 @@ var codeNames = map[uint16]string{
 type Error struct {
 	Code uint16
 	Text string
+	// Limit is the one that the client exceeded, if that is why.
+	Limit health.Limit
 }
 
 // Errorf makes an Error whose text starts with the code's name, as RabbitMQ's
 // do ("NOT_FOUND - no queue ..."), because clients search for it.
+// It keeps a health.Limit that is wrapped with %w.
 func Errorf(code uint16, format string, args ...any) *Error {
-	return &Error{Code: code, Text: codeNames[code] + " - " + fmt.Sprintf(format, args...)}
+	err := fmt.Errorf(format, args...)
+	e := &Error{Code: code, Text: codeNames[code] + " - " + err.Error(), Limit: health.LimitOf(err)}
+	if e.Limit != "" && len(e.Text) > ShortStringMax { // The limit is named last, and a reply's text is cut short.
+		end := fmt.Sprintf("... (%v)", e.Limit)
+		e.Text = strings.ToValidUTF8(e.Text[:ShortStringMax-len(end)], "") + end
+	}
+	return e
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%d %s", e.Code, e.Text) }

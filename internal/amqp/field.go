@@ -16,6 +16,8 @@ func (d *decoder) field(field any) {
 	switch f := field.(type) {
 	case *uint8:
 		*f = d.u8()
+	case **uint8:
+		*f = new(d.u8())
 	case *uint16:
 		*f = d.u16()
 	case *uint32:
@@ -46,6 +48,8 @@ func appendField(b []byte, field any) []byte {
 	switch f := field.(type) {
 	case *uint8:
 		return append(b, *f)
+	case **uint8:
+		return append(b, **f)
 	case *uint16:
 		return be.AppendUint16(b, *f)
 	case *uint32:

@@ -75,7 +75,7 @@ func ParseContentHeader(payload []byte) (bodyBytes uint64, h Header, err *Error)
 		return 0, nil, Errorf(UnexpectedFrame, "expected content header for class %d, got one for class %d", classBasic, class)
 	}
 	if err := Header(d.rest).Check(); err != nil {
-		return 0, nil, Errorf(FrameError, "cannot decode content header: %v", err)
+		return 0, nil, Errorf(FrameError, "cannot decode content header: %w", err)
 	}
 	return bodyBytes, d.rest, nil
 }

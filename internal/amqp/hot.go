@@ -55,3 +55,13 @@ func AppendDeliver(b []byte, channel uint16, consumerTag string, tag uint64, red
 	b = append(be.AppendUint64(appendShort(b, consumerTag), tag), bit(redelivered))
 	return endFrame(appendShort(appendShort(b, exchange), routingKey), start)
 }
+
+// RedeliveredOffset returns where the byte with the redelivered flag lies in a
+// frame of basic.deliver or basic.get-ok. It holds no other flag.
+func RedeliveredOffset(frame []byte) int {
+	const arguments, deliveryTagBytes = frameStartBytes + 4, 8
+	if MethodID(be.Uint32(frame[frameStartBytes:])) == IDDeliver {
+		return arguments + 1 + int(frame[arguments]) + deliveryTagBytes // after the consumer tag
+	}
+	return arguments + deliveryTagBytes
+}

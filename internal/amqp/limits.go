@@ -1,5 +1,9 @@
 package amqp
 
+import (
+	"github.com/drover-mq/drover/internal/base/health"
+)
+
 const (
 	// FrameBytesMax is the largest frame_max that Drover agrees to.
 	FrameBytesMax = 128 << 10
@@ -9,7 +13,9 @@ const (
 	HeaderFrameOverhead = FrameOverhead + 12
 	// ArgumentsBytesMax bounds the arguments of a queue, an exchange or a binding, as they
 	// are on the wire. Nodes keep them in memory for as long as the thing exists.
-	ArgumentsBytesMax = 4 << 10
+	ArgumentsBytesMax = FrameBytesMax
+	// Arguments of over half that must also take at most decodedBytesMax in memory.
+	decodedBytesMax = 1 << 20
 )
 
 // CheckArguments refuses arguments that are too large to keep.
@@ -22,7 +28,10 @@ func CheckArguments(args Table) *Error {
 		return Errorf(PreconditionFailed, "invalid arguments: %v", err)
 	}
 	if len(encoded) > ArgumentsBytesMax {
-		return Errorf(PreconditionFailed, "the arguments take %d bytes, and may take at most %d", len(encoded), ArgumentsBytesMax)
+		return Errorf(PreconditionFailed, "the arguments take %d bytes, and may take at most %d (%w)", len(encoded), ArgumentsBytesMax, health.ArgumentBytes)
+	}
+	if len(encoded) > ArgumentsBytesMax/2 && args.MemoryBytes() > decodedBytesMax {
+		return Errorf(PreconditionFailed, "the arguments have so many fields that they take %d bytes of memory (%w)", args.MemoryBytes(), health.ArgumentBytes)
 	}
 	return nil
 }

@@ -5,11 +5,19 @@ package amqp
 //
 //	version:1  length:1 exchange  length:1 routing key  length:4 header  body
 //
+// A dead letter in quarantine also names the queue that it came from. That is outside the header,
+// which may be full, and which clients can write:
+//
+//	quarantinedVersion:1  length:1 queue  the message
+//
 // The accessors return parts of the message, not copies. On bytes that are not
 // a message they return nothing, and do not panic.
 type Message []byte
 
-const messageVersion = 1
+const (
+	messageVersion     = 1
+	quarantinedVersion = 2
+)
 
 // NewMessage copies the parts into a message. A nil header means no properties.
 func NewMessage(exchange, routingKey string, header Header, body []byte) Message {
@@ -34,11 +42,32 @@ func StartMessage(exchange, routingKey []byte, header Header, bodyBytes int) Mes
 // Parts returns all parts of the message at the price of one.
 func (m Message) Parts() (exchange, routingKey []byte, header Header, body []byte) {
 	d := decoder{rest: m}
-	if d.u8() != messageVersion {
+	version := d.u8()
+	if version == quarantinedVersion {
+		d.short()
+		version = d.u8()
+	}
+	if version != messageVersion {
 		return nil, nil, nil, nil
 	}
 	exchange, routingKey, header = d.short(), d.short(), d.long()
 	return exchange, routingKey, header, d.rest
+}
+
+// Quarantined returns a copy of the message that names the queue in which it died.
+func (m Message) Quarantined(from string) Message {
+	_, m = m.CutQuarantine()
+	return append(appendShort(append(make([]byte, 0, 2+len(from)+len(m)), quarantinedVersion), from), m...)
+}
+
+// CutQuarantine undoes Quarantined. For any other message it returns no name.
+func (m Message) CutQuarantine() (from []byte, _ Message) {
+	if len(m) == 0 || m[0] != quarantinedVersion {
+		return nil, m
+	}
+	d := decoder{rest: m[1:]}
+	from = d.short()
+	return from, d.rest
 }
 
 // Exchange returns the name of the exchange that the message was published to.

@@ -67,7 +67,7 @@ func ParseMethod(payload []byte) (Method, *Error) {
 
 func (d *decoder) verdict(id MethodID) *Error {
 	if err := d.finish(); err != nil {
-		return Errorf(FrameError, "cannot decode method %d of class %d: %v", id&0xFFFF, id>>16, err)
+		return Errorf(FrameError, "cannot decode method %d of class %d: %w", id&0xFFFF, id>>16, err)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package amqp
 
 import (
 	"errors"
+	"math"
 	"strconv"
 	"time"
 )
@@ -86,6 +87,23 @@ func (h Header) Check() error {
 // ReplyTo returns the reply-to property, or nil if it is absent.
 func (h Header) ReplyTo() []byte { return h.get(propReplyTo) }
 
+// CorrelationID returns the correlation-id property, or nil if it is absent.
+func (h Header) CorrelationID() []byte { return h.get(propCorrelationID) }
+
+// MessageID returns the message-id property, or nil if it is absent.
+func (h Header) MessageID() []byte { return h.get(propMessageID) }
+
+// Timestamp returns the eight bytes of the timestamp property, or nil if it is absent.
+func (h Header) Timestamp() []byte { return h.get(propTimestamp) }
+
+// Priority returns the priority property, if there is one.
+func (h Header) Priority() (priority uint8, ok bool) {
+	if b := h.get(propPriority); len(b) == 1 {
+		return b[0], true
+	}
+	return 0, false
+}
+
 // UserID returns the user-id property, or nil if it is absent.
 func (h Header) UserID() []byte { return h.get(propUserID) }
 
@@ -108,6 +126,22 @@ func (h Header) TTL() (time.Duration, bool) {
 	return time.Duration(ms) * time.Millisecond, true
 }
 
+// OriginField names a header, and the capability of a broker that honours it. It holds the exchange
+// and the routing key with which a message was first published, on the broker that it was moved from.
+const OriginField = "x-drover-origin"
+
+// Origin returns what OriginField holds, and whether the header has a valid one.
+func (h Header) Origin() (exchange, routingKey string, ok bool) {
+	field, _ := h.Field(OriginField)
+	pair, _ := field.([]any)
+	if len(pair) != 2 {
+		return "", "", false
+	}
+	exchange, hasExchange := pair[0].(string)
+	routingKey, hasKey := pair[1].(string)
+	return exchange, routingKey, hasExchange && hasKey && max(len(exchange), len(routingKey)) <= math.MaxUint8
+}
+
 // Field returns one value from the headers table.
 func (h Header) Field(key string) (any, bool) {
 	for d := (decoder{rest: h.get(propHeaders)}); len(d.rest) > 0; {
@@ -117,6 +151,16 @@ func (h Header) Field(key string) (any, bool) {
 		}
 	}
 	return nil, false
+}
+
+// HasField reports whether the headers table has a key. It decodes no value.
+func (h Header) HasField(key string) bool {
+	for d := (decoder{rest: h.get(propHeaders)}); len(d.rest) > 0; d.value(0, false) {
+		if string(d.short()) == key {
+			return true
+		}
+	}
+	return false
 }
 
 // WithField returns a copy of the header with one value set in its table. All
@@ -155,7 +199,8 @@ func (h Header) replaceField(key string, field []byte) Header {
 type Properties struct {
 	ContentType, ContentEncoding   string
 	Headers                        Table
-	DeliveryMode, Priority         uint8
+	DeliveryMode                   uint8
+	Priority                       *uint8 // A quorum queue ranks the priority 0 below having none.
 	CorrelationID, ReplyTo         string
 	Expiration, MessageID          string
 	Timestamp                      uint64 // seconds since 1970
@@ -203,6 +248,8 @@ func isZero(field any) bool {
 		return *f == ""
 	case *uint8:
 		return *f == 0
+	case **uint8:
+		return *f == nil
 	case *uint64:
 		return *f == 0
 	}

@@ -8,6 +8,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/drover-mq/drover/internal/base/health"
 )
 
 // Table is a field table. Decoding yields these types, for RabbitMQ's tags:
@@ -26,9 +28,9 @@ type Decimal struct {
 }
 
 // depthMax bounds the nesting of tables and arrays, and so the stack.
-const depthMax = 32
+const depthMax = 128
 
-var errDeep = fmt.Errorf("amqp: tables nest deeper than %d", depthMax)
+var errDeep = fmt.Errorf("amqp: tables nest deeper than %d (%w)", depthMax, health.TableDepth)
 
 // Int returns a value as an int64, if it is an integer of any width.
 func Int(v any) (int64, bool) {
@@ -95,7 +97,7 @@ func widen(v any) any {
 
 // MarshalBinary returns the table's fields as they are on the wire, without the
 // length before them. It lets other encodings keep the exact types.
-func (t Table) MarshalBinary() ([]byte, error) { return appendFields([]byte{}, t) }
+func (t Table) MarshalBinary() ([]byte, error) { return appendFields(make([]byte, 0, 32*len(t)), t) }
 
 // UnmarshalBinary reverses MarshalBinary. An empty table becomes nil.
 func (t *Table) UnmarshalBinary(b []byte) error {
@@ -127,7 +129,12 @@ func appendNested(b []byte, t Table) ([]byte, error) {
 }
 
 func appendFields(b []byte, t Table) (_ []byte, err error) {
-	for _, key := range slices.Sorted(maps.Keys(t)) {
+	keys := make([]string, 0, 8) // on the stack, for most tables
+	for key := range t {
+		keys = append(keys, key)
+	}
+	slices.Sort(keys)
+	for _, key := range keys {
 		if len(key) > ShortStringMax {
 			return nil, errors.New("amqp: a table key is longer than 255 bytes")
 		}

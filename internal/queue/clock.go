@@ -1,6 +1,13 @@
 package queue
 
-import "github.com/drover-mq/drover/internal/base/wire"
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/wire"
+)
+
+// LeaseMax bounds Clock.LeaseMillis.
+const LeaseMax = 5 * time.Second
 
 // Clock describes the clock that stamps a queue's entries. That is not the time
 // of day: each leader carries on from its predecessor, at the rate of its own
@@ -10,11 +17,15 @@ type Clock struct {
 	Term uint64
 	// WallAheadMillis is how far Unix time, by the copies' wall clocks, was ahead of the queue's.
 	WallAheadMillis int64
+	// LeaseMillis is how long after an entry gateways may go on writing its deliveries unflagged.
+	LeaseMillis int64
 }
 
-func (c Clock) append(b []byte) []byte { return wire.Int(wire.Uint(b, c.Term), c.WallAheadMillis) }
+func (c Clock) append(b []byte) []byte {
+	return wire.Int(wire.Int(wire.Uint(b, c.Term), c.WallAheadMillis), c.LeaseMillis)
+}
 
-func readClock(r *wire.Reader) Clock { return Clock{r.Uint(), r.Int()} }
+func readClock(r *wire.Reader) Clock { return Clock{r.Uint(), r.Int(), r.Int()} }
 
 // Clock returns what the last SetClock said.
 func (q *Queue) Clock() Clock { return q.clock }
@@ -26,7 +37,7 @@ func (q *Queue) NowMillis() int64 { return q.nowMillis }
 // the queue's time can jump without effect.
 func (q *Queue) Timed() bool {
 	s := &q.settings
-	hasTimers := s.MessageTTLMillis.Set || s.Expires > 0 || s.ConsumerTimeout > 0
+	hasTimers := s.MessageTTLMillis.Set || s.Order.Delays || s.Expires > 0 || s.ConsumerTimeout > 0
 	return !q.sealed && (hasTimers || q.lastExpiryMillis > q.nowMillis)
 }
 
@@ -38,7 +49,7 @@ func (q *Queue) restartTimers(s *Settings) {
 	if s.ConsumerTimeout > 0 && q.settings.ConsumerTimeout <= 0 {
 		for _, session := range q.sessions {
 			for d := range session.Deliveries(0) {
-				d.atMillis = q.nowMillis
+				session.held.edit(d).atMillis = q.nowMillis
 			}
 		}
 	}

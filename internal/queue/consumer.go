@@ -35,7 +35,7 @@ type consumer struct {
 
 func (c *consumer) hasCredit() bool {
 	withinPrefetch := c.prefetch == 0 || c.unacked < c.prefetch && c.prefetch != Paused
-	return withinPrefetch && c.windowUsed < WindowBytes
+	return withinPrefetch && c.windowUsed < WindowBytes && !c.session.Congested
 }
 
 func (s *Session) findConsumer(id uint64) (int, bool) {
@@ -56,7 +56,7 @@ func (q *Queue) subscribe(s *Session, cmd *Command) Code {
 	if exists || slices.Contains(s.TimedOut, cmd.Consumer) {
 		return OK
 	}
-	if len(q.consumers) > 0 && (cmd.Exclusive || q.consumers[0].exclusive) {
+	if len(q.consumers) > 0 && (cmd.Exclusive || q.consumers[0].exclusive) || q.settings.Order.Delays {
 		return Exclusive
 	}
 	c := &consumer{session: s, id: cmd.Consumer, prefetch: cmd.N, priority: cmd.Priority, exclusive: cmd.Exclusive}
@@ -173,7 +173,7 @@ func (q *Queue) settleDeadline(s *Session) int64 {
 	if s.held.live == 0 {
 		return Never
 	}
-	return s.held.items[s.held.head].atMillis + q.settings.ConsumerTimeout.Milliseconds()
+	return s.held.oldest().atMillis + q.settings.ConsumerTimeout.Milliseconds()
 }
 
 func (q *Queue) timeOutConsumers() {
@@ -182,7 +182,7 @@ func (q *Queue) timeOutConsumers() {
 	}
 	for _, s := range q.sessions {
 		for q.settleDeadline(s) <= q.nowMillis {
-			q.timeOut(s, &s.held.items[s.held.head])
+			q.timeOut(s, s.held.oldest())
 		}
 		s.held.sweep()
 	}
@@ -192,12 +192,12 @@ func (q *Queue) timeOut(s *Session, late *Delivery) {
 	q.touch(s)
 	id := late.Consumer
 	if s.consumer(id) == nil { // It was a Get, or has been cancelled.
-		q.settle(s, late, Requeue)
+		q.revoke(s, late, Requeue)
 		return
 	}
 	q.unsubscribe(s, id)
 	s.TimedOut = append(s.TimedOut, id)
 	for d := range s.deliveriesTo(id, 0) {
-		q.settle(s, d, Requeue)
+		q.revoke(s, d, Requeue)
 	}
 }

@@ -2,13 +2,41 @@ package queue
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/base/wire"
 )
 
-const entryVersion = 2
+// An entry or a snapshot begins with its format, which is the oldest that can express it. So a copy takes its
+// rules from its own log, and writes nothing that an older release cannot read until an application asks for that.
+const (
+	plainFormat    = 3 // version.First
+	orderingFormat = 4 // version.Ordering
+)
+
+// withOrdering marks the kind of an op, or the verb of a command, that has further fields in orderingFormat.
+const withOrdering = 0x80
+
+func checkFormat(format byte) error {
+	switch {
+	case format > orderingFormat:
+		return fmt.Errorf("it has format %d: %w", format, version.ErrUnsupported)
+	case format < plainFormat:
+		return fmt.Errorf("it has format %d: %w", format, wire.ErrMalformed)
+	}
+	return nil
+}
+
+// VersionOf returns the cluster version that an entry needs.
+func VersionOf(entry []byte) version.Number {
+	if len(entry) > 0 && entry[0] >= orderingFormat {
+		return version.Ordering
+	}
+	return version.First
+}
 
 // Epoch tells apart the sessions that one gateway has had with a queue.
 type Epoch struct {
@@ -54,14 +82,23 @@ const (
 	Spill
 	// Load gives a line the head of its next page, as Commands: Line.
 	Load
+	// GiveUp drops the messages that no copy can read: Revision, Loss.
+	GiveUp
+	// Gap stands in for an entry that no copy can read. First is the last term of the log.
+	Gap
+	// Congest sets a session's Congested, and Decongest clears it: Gateway, Epoch.
+	Congest
+	Decongest
 )
 
 // Op is one part of an entry. An entry without any only moves time on.
 type Op struct {
-	Kind    OpKind
-	Line    LineID
-	Gateway ident.Node
-	Epoch   Epoch
+	Kind OpKind
+	Line LineID
+	// Ordering says that some command of a Batch has Terms that HasOrdering. It is not read back.
+	Ordering bool
+	Gateway  ident.Node
+	Epoch    Epoch
 	// First is the number of the first of Commands.
 	First uint64
 	// Heard is the number through which the gateway has the results.
@@ -70,6 +107,12 @@ type Op struct {
 	Revision uint64
 	Settings *Settings
 	Clock    Clock
+	Loss     *Loss
+}
+
+// hasFurtherFields reports whether the op's kind is marked withOrdering.
+func (o *Op) hasFurtherFields() bool {
+	return o.Kind == Configure && o.Settings.Order != Order{} || o.Kind == GiveUp && len(o.Loss.Pages) > int(firstFurtherLine)
 }
 
 // Size is about how many bytes the op adds to an entry.
@@ -82,24 +125,36 @@ func EncodeEntry(nowMillis int64, ops []Op) []byte {
 	for i := range ops {
 		size += ops[i].Size()
 	}
-	b := wire.Int(append(make([]byte, 0, size), entryVersion), nowMillis)
+	b := wire.Int(append(make([]byte, 0, size), plainFormat), nowMillis)
 	for i := range ops {
 		o := &ops[i]
-		b = append(b, byte(o.Kind))
+		further := o.hasFurtherFields()
+		if further || o.Ordering || o.Line >= firstFurtherLine {
+			b[0] = orderingFormat
+		}
+		if b = append(b, byte(o.Kind)); further {
+			b[len(b)-1] |= withOrdering
+		}
 		switch o.Kind {
 		case Batch:
 			b = o.Epoch.Append(wire.Fixed(b, o.Gateway))
 			b = wire.Bytes(wire.Uint(wire.Uint(b, o.First), o.Heard), o.Commands)
-		case Fence:
+		case Fence, Congest, Decongest:
 			b = o.Epoch.Append(wire.Fixed(b, o.Gateway))
 		case Configure:
-			b = appendSettings(wire.Uint(b, o.Revision), *o.Settings)
+			if b = appendSettings(wire.Uint(b, o.Revision), *o.Settings); further {
+				b = o.Settings.Order.append(b)
+			}
 		case Bury:
 			b = wire.Bytes(wire.Uint(wire.Uint(b, o.First), o.Revision), o.Commands)
-		case Rewind:
+		case Rewind, Gap:
 			b = wire.Uint(b, o.First)
+		case GiveUp:
+			if b = o.Loss.append(wire.Uint(b, o.Revision)); further {
+				b = o.Loss.appendFurther(b)
+			}
 		case Spill, Load:
-			b = wire.Bytes(wire.Uint(append(b, byte(o.Line)), o.First), o.Commands)
+			b = wire.Bytes(wire.Uint(wire.Uint(b, o.Line), o.First), o.Commands)
 		case SetClock:
 			b = o.Clock.append(b)
 		case GiveBack:
@@ -109,31 +164,55 @@ func EncodeEntry(nowMillis int64, ops []Op) []byte {
 	return b
 }
 
+// AddsMessages reports whether an entry has a command that carries a message.
+func AddsMessages(entry []byte) bool {
+	r := wire.NewReader(entry)
+	_, _ = r.Byte(), r.Int() // the version and the time
+	for r.Len() > 0 && r.Err() == nil {
+		op := readOp(r)
+		var c Command
+		for commands := wire.NewReader(op.Commands); op.Kind == Batch && commands.Len() > 0 && commands.Err() == nil; {
+			if c.Read(commands); c.Verb.AddsMessage() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func readOp(r *wire.Reader) Op {
-	o := Op{Kind: OpKind(r.Byte())}
+	kind := r.Byte()
+	o, further := Op{Kind: OpKind(kind &^ withOrdering)}, kind&withOrdering != 0
 	switch o.Kind {
 	case Batch:
 		o.Gateway, o.Epoch = ident.Node(r.Fixed()), ReadEpoch(r)
 		o.First, o.Heard, o.Commands = r.Uint(), r.Uint(), r.Bytes()
-	case Fence:
+	case Fence, Congest, Decongest:
 		o.Gateway, o.Epoch = ident.Node(r.Fixed()), ReadEpoch(r)
 	case Configure:
 		o.Revision = r.Uint()
 		s := readSettings(r)
+		if further {
+			s.Order = readOrder(r)
+		}
 		o.Settings = &s
 	case Bury:
 		o.First, o.Revision, o.Commands = r.Uint(), r.Uint(), r.Bytes()
 	case Spill, Load:
-		o.Line, o.First, o.Commands = LineID(r.Byte()), r.Uint(), r.Bytes()
-		if o.Line >= Lines {
+		o.Line, o.First, o.Commands = LineID(min(r.Uint(), uint64(linesMax))), r.Uint(), r.Bytes()
+		if o.Line == linesMax {
 			r.Fail()
 		}
 	case SetClock:
 		o.Clock = readClock(r)
 	case GiveBack:
 		o.Gateway, o.Epoch, o.Commands = ident.Node(r.Fixed()), ReadEpoch(r), r.Bytes()
-	case Rewind:
+	case Rewind, Gap:
 		o.First = r.Uint()
+	case GiveUp:
+		if o.Revision, o.Loss = r.Uint(), readLoss(r); further {
+			o.Loss.readPages(r, r.Count())
+		}
 	default:
 		r.Fail()
 	}
@@ -147,7 +226,7 @@ type Verb uint8
 const (
 	// Skip stands in for a command that the gateway gave up on.
 	Skip Verb = iota
-	// Publish adds the message Data, whose body is N bytes: TTLMillis.
+	// Publish adds the message Data, whose body is N bytes: Terms.
 	Publish
 	// Consume adds a consumer with prefetch N, unless it is there already:
 	// Consumer, Priority, Exclusive.
@@ -186,11 +265,21 @@ const (
 // AddsMessage reports whether commands with this verb carry a message.
 func (v Verb) AddsMessage() bool { return v == Publish || v == Forward }
 
+// Terms are what a message asks of a queue. One whose Order has no use for a priority or a delay ignores it.
+type Terms struct {
+	TTLMillis       Limit
+	DelayMillis     int64 // or WasDelayed
+	MessagePriority Priority
+}
+
+// HasOrdering reports whether the terms need version.Ordering.
+func (t *Terms) HasOrdering() bool { return t.MessagePriority.Set || t.DelayMillis != 0 }
+
 // Command is one numbered request of a session.
 type Command struct {
-	Data              []byte
-	N, Consumer       uint64
-	TTLMillis         Limit
+	Data        []byte
+	N, Consumer uint64
+	Terms
 	Stamp             *Stamp
 	Priority          int32
 	Verb              Verb
@@ -207,14 +296,25 @@ func AppendDelivery(data []byte, previous, number uint64) []byte {
 
 // Append encodes c. Data comes last, so a reader can tell where it lies.
 func (c *Command) Append(b []byte) []byte {
-	b = append(b, byte(c.Verb))
+	if b = c.AppendHead(b); c.Verb.AddsMessage() {
+		b = append(b, c.Data...)
+	}
+	return b
+}
+
+// AppendHead is Append without the Data of a message.
+func (c *Command) AppendHead(b []byte) []byte {
+	if b = append(b, byte(c.Verb)); c.HasOrdering() {
+		b[len(b)-1] |= withOrdering
+		b = wire.Int(append(wire.Bool(b, c.MessagePriority.Set), c.MessagePriority.Value), c.DelayMillis)
+	}
 	switch c.Verb {
 	case Forward:
 		b = c.Stamp.append(b)
 		fallthrough
 	case Publish:
 		b = wire.Uint(appendLimit(b, c.TTLMillis), uint64(len(c.Data))-c.N)
-		b = wire.Bytes(b, c.Data)
+		b = wire.Count(b, len(c.Data))
 	case Consume:
 		b = wire.Bool(wire.Int(wire.Uint(wire.Uint(b, c.Consumer), c.N), c.Priority), c.Exclusive)
 	case Get:
@@ -233,7 +333,10 @@ func (c *Command) Append(b []byte) []byte {
 
 // Read decodes what Append wrote. Data is not copied.
 func (c *Command) Read(r *wire.Reader) {
-	*c = Command{Verb: Verb(r.Byte())}
+	verb := r.Byte()
+	if *c = (Command{Verb: Verb(verb &^ withOrdering)}); verb&withOrdering != 0 {
+		c.MessagePriority, c.DelayMillis = Priority{r.Bool(), r.Byte()}, r.Int()
+	}
 	switch c.Verb {
 	case Skip, Defer, Resume, Purge, Inspect:
 	case Forward:

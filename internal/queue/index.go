@@ -5,8 +5,12 @@ import (
 	"slices"
 )
 
-// scanMax is how many deliveries are simply scanned for one consumer's.
-const scanMax = 256
+const (
+	// scanMax is how many deliveries are always simply scanned for one consumer's.
+	scanMax = 256
+	// scansPerIndex is about how many scans cost as much as building the index.
+	scansPerIndex = 4
+)
 
 // consumerIndex lists a session's deliveries by consumer. When a connection with many
 // consumers closes, a scan for each would take the product of the two numbers, on every copy
@@ -20,7 +24,11 @@ type consumerIndex struct {
 
 // deliveriesTo is Deliveries for one consumer.
 func (s *Session) deliveriesTo(consumer, after uint64) iter.Seq[*Delivery] {
-	if s.held.live <= scanMax || s.lastDelivery <= after+scanMax {
+	count := int(min(uint64(s.held.live), s.lastDelivery-min(after, s.lastDelivery)))
+	if s.scanned += count; s.held.live <= scanMax {
+		s.scanned, s.byConsumer = 0, nil
+	}
+	if count <= scanMax || s.scanned <= scansPerIndex*s.held.live {
 		return func(yield func(*Delivery) bool) {
 			for d := range s.Deliveries(after) {
 				if d.Consumer == consumer && !yield(d) {

@@ -95,6 +95,8 @@ type receipt struct {
 	// refused says that the next letter found the queue full. That is final for
 	// the round, so that the source may send the letter elsewhere.
 	refused bool
+	// flagged says that a letter of this source and term has had the queue flag all that it held.
+	flagged bool
 }
 
 // forward publishes a dead letter if it is the next of its round. Asked again,
@@ -110,6 +112,13 @@ func (q *Queue) forward(c *Command, index uint64, offset int) Result {
 		return Result{Code: Full}
 	case number > r.taken+1:
 		return Result{Code: Early}
+	}
+	c.Stamp.Redelivered = c.Stamp.Redelivered || r.serial <= q.losses.doubtedRounds
+	// The letter's first copy may be here, and must not be written unflagged after this one.
+	// Any such copy came before the source's term began, so once in a term is enough.
+	if c.Stamp.Redelivered && !r.flagged {
+		r.flagged = true
+		q.flagAll()
 	}
 	code := q.publish(c, index, offset)
 	if code == OK {
@@ -135,7 +144,8 @@ func (in *inbox) open(s *Stamp) *receipt {
 		in.receipts = slices.Insert(in.receipts, i, receipt{})
 	}
 	in.rounds++
-	in.receipts[i] = receipt{source: s.Source, round: s.Round, serial: in.rounds}
+	flagged := in.receipts[i].flagged && in.receipts[i].round.Term == s.Round.Term
+	in.receipts[i] = receipt{source: s.Source, round: s.Round, serial: in.rounds, flagged: flagged}
 	return &in.receipts[i]
 }
 
@@ -163,7 +173,7 @@ func (q *Queue) appendLetterState(b []byte) []byte {
 		for _, v := range [...]uint64{uint64(r.source), r.round.Term, r.round.Count, r.serial, r.taken} {
 			b = wire.Uint(b, v)
 		}
-		b = wire.Bool(b, r.refused)
+		b = wire.Bool(wire.Bool(b, r.refused), r.flagged)
 	}
 	return b
 }
@@ -173,6 +183,6 @@ func (q *Queue) readLetterState(r *wire.Reader) {
 	in := &q.inbox
 	in.rounds, in.horizon = r.Uint(), r.Uint()
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		in.receipts = append(in.receipts, receipt{ident.Group(r.Uint()), Round{r.Uint(), r.Uint()}, r.Uint(), r.Uint(), r.Bool()})
+		in.receipts = append(in.receipts, receipt{ident.Group(r.Uint()), Round{r.Uint(), r.Uint()}, r.Uint(), r.Uint(), r.Bool(), r.Bool()})
 	}
 }

@@ -25,20 +25,47 @@ import (
 // addresses, and hands them to its own files to be written some time later.
 
 // LineID names one of a queue's lines.
-type LineID uint8
+type LineID uint16
 
 // The lines. Each has its own addresses, so that its middle is always one range.
 const (
 	FreshLine LineID = iota // ready messages that were never delivered
 	DeadLine
-	Lines
+	firstFurtherLine // see priority.go
+	linesMax         = firstFurtherLine + 256
 
-	lineAddresses = cold.BlockBytes << 42
+	lineAddresses        = cold.BlockBytes << 42
+	furtherLineAddresses = cold.BlockBytes << 40
 )
+
+// start is the line's first address.
+func (id LineID) start() uint64 {
+	if id < firstFurtherLine {
+		return uint64(id) * lineAddresses
+	}
+	return uint64(firstFurtherLine)*lineAddresses + uint64(id-firstFurtherLine)*furtherLineAddresses
+}
+
+// Lines yields every line that the queue has.
+func (q *Queue) Lines(yield func(LineID) bool) {
+	if !yield(FreshLine) || !yield(DeadLine) {
+		return
+	}
+	for i := 0; i < len(q.others) && yield(q.others[i].id); i++ {
+	}
+}
 
 // DeadAtHand is how many dead messages a Spill leaves at hand. One that Dead has
 // yielded among the first so many is therefore never hidden again.
-const DeadAtHand = 1024
+//
+// It bounds a round of package deadletter, which takes two commits however few it carries.
+// A queue of delays passes on all its traffic that way, so it keeps more.
+func (q *Queue) DeadAtHand() int {
+	if q.settings.Order.Delays {
+		return 8192
+	}
+	return 1024
+}
 
 // A page takes no more messages once it has reached one of these.
 const (
@@ -182,11 +209,18 @@ func (l *line) load(head []byte) {
 	l.middle.From = page.To
 }
 
+// line returns an empty one, which is not kept, for a line that the queue does not have.
 func (q *Queue) line(id LineID) *line {
-	if id == DeadLine {
+	switch id {
+	case FreshLine:
+		return &q.fresh
+	case DeadLine:
 		return &q.dead
 	}
-	return &q.fresh
+	if l := q.further(id); l != nil {
+		return &l.line
+	}
+	return new(line)
 }
 
 // spill moves a line's tail, up to a position, into pages. The first of them are
@@ -194,13 +228,15 @@ func (q *Queue) line(id LineID) *line {
 func (q *Queue) spill(id LineID, below uint64) {
 	l, stats := q.line(id), q.Line(id)
 	if l.middle.To == 0 {
-		start := uint64(id) * lineAddresses
-		l.middle.Extent = cold.Extent{From: start, To: start}
+		l.middle.Extent = cold.Extent{From: id.start(), To: id.start()}
 	}
-	atHand := [Lines]int{FreshLine: 1, DeadLine: DeadAtHand}[id]
+	atHand := 1
+	if id == DeadLine {
+		atHand = q.DeadAtHand()
+	}
 	for left := int(min(max(below, stats.TailFrom)-stats.TailFrom, uint64(l.tail.len))); left > 0; {
 		page, count := l.spillPage(left)
-		left -= count
+		left, page.Hurried = left-count, q.settings.Order.Delays
 		if l.head.len < atHand {
 			l.load(page.Head)
 		}
@@ -208,6 +244,7 @@ func (q *Queue) spill(id LineID, below uint64) {
 			q.Spilled(page)
 		}
 	}
+	q.countOthers()
 }
 
 // LineStats is what a leader needs to know to propose a Spill or a Load. A position
@@ -221,11 +258,37 @@ type LineStats struct {
 
 // Line describes one of the queue's lines.
 func (q *Queue) Line(id LineID) LineStats {
-	l := q.line(id)
-	s := LineStats{End: q.published, Middle: l.middle.Extent, TailBytes: l.tailBytes}
-	if id == DeadLine {
-		s.End = q.buried + uint64(l.len())
+	switch id {
+	case FreshLine:
+		return q.fresh.stats(q.published - q.diverted)
+	case DeadLine:
+		return q.dead.stats(q.buried + uint64(q.dead.len()))
 	}
+	if l := q.further(id); l != nil && l.len() > 0 {
+		return l.stats(l.pushed)
+	}
+	return q.line(id).stats(0)
+}
+
+// LinesToPage yields FreshLine, DeadLine, and the further lines that have a middle, or a tail of at least
+// so many messages or bytes. A leader asks at every step, and a queue may have hundreds that need nothing.
+func (q *Queue) LinesToPage(tailMessages int, tailBytes int64) iter.Seq2[LineID, LineStats] {
+	return func(yield func(LineID, LineStats) bool) {
+		if !yield(FreshLine, q.Line(FreshLine)) || !yield(DeadLine, q.Line(DeadLine)) {
+			return
+		}
+		for _, l := range q.othersUnlessEmpty() {
+			worthALook := l.middle.From < l.middle.To || l.tail.len >= tailMessages || l.tailBytes >= tailBytes
+			if worthALook && !yield(l.id, l.stats(l.pushed)) {
+				return
+			}
+		}
+	}
+}
+
+// stats takes the position after the line's last message.
+func (l *line) stats(end uint64) LineStats {
+	s := LineStats{Middle: l.middle.Extent, TailBytes: l.tailBytes, End: end}
 	s.TailFrom = s.End - uint64(l.tail.len)
 	s.MiddleFrom = s.TailFrom - uint64(l.middle.count)
 	s.HeadFrom = s.MiddleFrom - uint64(l.head.len)

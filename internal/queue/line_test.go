@@ -77,6 +77,14 @@ func (q *pagedQueue) load(id LineID) bool {
 	return true
 }
 
+// loadAll loads one page of each line, and reports whether there was any.
+func (q *pagedQueue) loadAll() (any bool) {
+	for id := range q.Lines {
+		any = q.load(id) || any
+	}
+	return any
+}
+
 // describe says all that a client could learn of each message, paged out or not.
 func (q *pagedQueue) describe() string {
 	var b bytes.Buffer
@@ -89,7 +97,7 @@ func (q *pagedQueue) describe() string {
 	}
 	state, _, _ := q.Freeze().Encode()
 	loaded, _ := Restore(state)
-	for id := range Lines {
+	for id := range loaded.Lines {
 		for l := loaded.line(id); l.middle.count > 0; {
 			l.load(q.pages[l.middle.From])
 		}
@@ -104,19 +112,22 @@ func (q *pagedQueue) describe() string {
 func TestPagingChangesNothingThatClientsSee(t *testing.T) {
 	for seed := range uint64(20) {
 		rnd, plain, paged := rand.New(rand.NewPCG(seed, 0)), newPagedQueue(t), newPagedQueue(t)
-		for index := uint64(1); index <= 300; index++ {
+		plain.apply(0, ordering(seed)...)
+		paged.apply(0, ordering(seed)...)
+		for index := uint64(2); index <= 300; index++ {
 			op := randomOp(rnd, &plain.Queue, index)
 			if rnd.IntN(50) == 0 {
 				op = Op{Kind: Rewind}
 			}
-			for op.Kind != Rewind && (paged.load(FreshLine) || paged.load(DeadLine)) {
+			for op.Kind != Rewind && paged.loadAll() {
 			}
 			plain.apply(int64(index), op)
 			paged.apply(int64(index), op)
 			if op.Kind == Rewind {
-				paged.load(FreshLine) // Time has passed, so the head may have expired.
+				for paged.loadAll() { // Time has passed, so the head may have expired.
+				}
 			}
-			for id := range Lines {
+			for id := range paged.Lines {
 				for line := paged.Line(id); rnd.IntN(3) > 0; line = paged.Line(id) {
 					paged.apply(0, Op{Kind: Spill, Line: id, First: line.TailFrom + rnd.Uint64N(4)})
 				}
@@ -222,7 +233,7 @@ func TestSalvageLosesOnlyThePageThatIsDamaged(t *testing.T) {
 
 func FuzzPage(f *testing.F) {
 	q := newPagedQueue(f)
-	q.command(Command{Verb: Publish, Data: []byte("body"), N: 3, TTLMillis: LimitOf(9)}, 3)
+	q.command(Command{Verb: Publish, Data: []byte("body"), N: 3, Terms: Terms{TTLMillis: LimitOf(9)}}, 3)
 	q.spill(FreshLine)
 	f.Add(q.pages[0])
 	f.Fuzz(func(t *testing.T, head []byte) {

@@ -1,7 +1,6 @@
 package queue
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -15,15 +14,15 @@ type Message struct {
 	// Index is that of the entry, and Offset is within its data. Both are zero if
 	// the payload is at a cold Address.
 	Index, Address uint64
-	// place orders the messages that have been delivered. It is zero in the others.
-	place          uint64
+	// place orders the messages that have been delivered (priority.go). It is zero in the others, unless they are Waiting.
+	place          int64
 	expiresMillis  int64 // zero is never
 	Offset, Length uint32
 	bodyBytes      uint32
 	// Attempts counts the deliveries that the application gave back.
 	Attempts    uint16
 	Redelivered bool
-	// Reason is why it died, if it has.
+	// Reason is why it died, if it has, or else Waiting or zero.
 	Reason Reason
 }
 
@@ -111,83 +110,4 @@ func (f *fifo) freeze() fifo {
 		chunks[0] = slices.Clone(chunks[0])
 	}
 	return fifo{chunks, f.head, f.len}
-}
-
-// returned is a heap of messages, oldest first.
-type returned []Message
-
-func (h returned) Len() int           { return len(h) }
-func (h returned) Less(i, j int) bool { return h[i].place < h[j].place }
-func (h returned) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *returned) Push(m any)        { *h = append(*h, m.(Message)) }
-
-func (h *returned) Pop() any {
-	last := len(*h) - 1
-	m := (*h)[last]
-	if *h = (*h)[:last]; last == 0 {
-		*h = nil
-	}
-	return m
-}
-
-// Delivery is a message that a session holds.
-type Delivery struct {
-	Message
-	Number, Consumer uint64
-	atMillis         int64
-	settled          bool
-}
-
-// ledger holds a session's deliveries in order of number. Settled ones are
-// marked, and swept out once they are the majority, so that settling in any
-// order is cheap and one old delivery does not pin those after it.
-type ledger struct {
-	items []Delivery
-	head  int // of the first that is not settled
-	live  int
-}
-
-func (l *ledger) add(d Delivery) {
-	l.items = append(l.items, d)
-	l.live++
-}
-
-// from returns the deliveries whose number is at least the given one, settled
-// ones among them. It is valid until the next add or sweep.
-func (l *ledger) from(number uint64) []Delivery {
-	items := l.items[l.head:]
-	if len(items) == 0 || number <= items[0].Number {
-		return items
-	}
-	// Numbers have no holes until a sweep makes some.
-	if i := number - items[0].Number; i < uint64(len(items)) && items[i].Number == number {
-		return items[i:]
-	}
-	i, _ := slices.BinarySearchFunc(items, number, func(d Delivery, n uint64) int { return cmp.Compare(d.Number, n) })
-	return items[i:]
-}
-
-func (l *ledger) find(number uint64) *Delivery {
-	if items := l.from(number); len(items) > 0 && items[0].Number == number && !items[0].settled {
-		return &items[0]
-	}
-	return nil
-}
-
-func (l *ledger) settle(d *Delivery) {
-	d.settled = true
-	l.live--
-	for l.head < len(l.items) && l.items[l.head].settled {
-		l.head++
-	}
-}
-
-func (l *ledger) sweep() {
-	if 2*l.live >= len(l.items) {
-		return
-	}
-	l.items, l.head = slices.DeleteFunc(l.items, func(d Delivery) bool { return d.settled }), 0
-	if cap(l.items) > 8*len(l.items)+8 {
-		l.items = append([]Delivery(nil), l.items...)
-	}
 }

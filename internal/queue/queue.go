@@ -23,7 +23,6 @@
 package queue
 
 import (
-	"container/heap"
 	"fmt"
 	"iter"
 	"math"
@@ -41,6 +40,9 @@ type Queue struct {
 	// Touched, if set, is told of each session that Apply changes, perhaps
 	// many times. It must not call the Queue.
 	Touched func(gateway ident.Node)
+	// Revoked, if set, is told when Apply takes messages back from a gateway that has
+	// not asked for it. It must not call the Queue.
+	Revoked func()
 	// Spilled, if set, is given each page that Apply makes. Later states refer to it.
 	Spilled func(*cold.Spill)
 
@@ -54,15 +56,21 @@ type Queue struct {
 	clock       Clock
 	// lastExpiryMillis is the latest expiry that any message has been given.
 	lastExpiryMillis int64
+	// repeatsFromMillis is when the leases on all revoked deliveries have ended.
+	repeatsFromMillis int64
 
 	// Every returned message was delivered once, so it is older than every
-	// fresh one. Together they are the ready messages.
+	// fresh one of its priority. Together they are the ready messages.
 	returned returned
 	fresh    line
+	others   []*furtherLine // by falling ID, and so by falling priority
+	inOthers othersCount
+	diverted uint64 // how many published messages went to those
 	dead     line
 	buried   uint64 // the position of the first dead message
 	outbox   Outbox
 	inbox    inbox
+	losses   losses
 
 	sessions  []*Session  // by gateway
 	consumers []*consumer // in the order in which they get their turns
@@ -83,18 +91,23 @@ type Queue struct {
 // at the same point of it.
 func (q *Queue) Apply(index uint64, entry []byte) error {
 	r := wire.NewReader(entry)
-	if v := r.Byte(); v != entryVersion {
-		return fmt.Errorf("entry %d has version %d: %w", index, v, wire.ErrMalformed)
+	if err := checkFormat(r.Byte()); err != nil {
+		return fmt.Errorf("entry %d: %w", index, err)
 	}
 	if q.sealed {
 		return nil
 	}
 	q.nowMillis = min(max(q.nowMillis, r.Int()), millisMax)
+	q.passOn()
 	q.dispatch()
 	var err error
 	for r.Len() > 0 && !q.sealed && err == nil {
 		op := readOp(r)
-		if err = r.Err(); err == nil {
+		switch err = r.Err(); {
+		case err != nil:
+		case q.InGap():
+			err = q.doInGap(&op, index, len(entry)-r.Len())
+		default:
 			err = q.do(&op, index, len(entry)-r.Len())
 		}
 	}
@@ -115,6 +128,11 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 			q.evict(s)
 			s.Fences++
 		}
+	case Congest, Decongest:
+		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {
+			s.Congested, q.starved = op.Kind == Congest, false
+			q.touch(s)
+		}
 	case Configure:
 		q.configure(op.Revision, op.Settings)
 	case Bury:
@@ -126,7 +144,11 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 	case Spill:
 		q.spill(op.Line, op.First)
 	case Load:
-		q.line(op.Line).load(op.Commands)
+		q.load(op.Line, op.Commands)
+	case GiveUp:
+		q.giveUp(op.Revision, op.Loss)
+	case Gap:
+		q.losses.gapTerm = max(q.losses.gapTerm, op.First)
 	case Rewind:
 		q.flagAll()
 		q.rewoundTerm = max(q.rewoundTerm, op.First)
@@ -144,7 +166,12 @@ func (q *Queue) configure(revision uint64, s *Settings) {
 		return
 	}
 	q.restartTimers(s)
+	order := q.settings.Order
+	if !q.configured {
+		order = s.Order
+	}
 	q.settings, q.revision, q.configured, q.starved = *s, revision, true, false
+	q.settings.Order = order
 	if !s.DeadLetter {
 		q.dropLetters()
 	}
@@ -153,11 +180,12 @@ func (q *Queue) configure(revision uint64, s *Settings) {
 // finishEntry does what time has made due. It comes after the commands, so an
 // ack or a use that arrives together with its deadline still counts.
 func (q *Queue) finishEntry() {
-	if q.sealed {
+	if q.sealed || q.InGap() {
 		return
 	}
 	q.timeOutConsumers()
 	q.dispatch()
+	q.passOn()
 	if q.deserted && q.settings.AutoDelete && len(q.consumers) == 0 || q.unusedDeadline() <= q.nowMillis {
 		q.seal()
 	}
@@ -166,7 +194,9 @@ func (q *Queue) finishEntry() {
 
 func (q *Queue) publish(c *Command, index uint64, offset int) Code {
 	s := &q.settings
-	if s.Overflow == RejectPublish && (s.MaxLength.exceededBy(int64(q.ready())+1) || s.MaxBytes.exceededBy(q.readyBodyBytes+int64(c.N))) {
+	// After a Gap, acks are left out, so the queue seems longer than it was.
+	full := !q.InGap() && (s.MaxLength.exceededBy(int64(q.ready())+1) || s.MaxBytes.exceededBy(q.readyBodyBytes+int64(c.N)))
+	if full && s.Overflow == RejectPublish && c.DelayMillis != WasDelayed {
 		return Full
 	}
 	m := Message{Index: index, Offset: uint32(offset), Length: uint32(len(c.Data)), bodyBytes: uint32(c.N)}
@@ -174,15 +204,25 @@ func (q *Queue) publish(c *Command, index uint64, offset int) Code {
 	if own := s.MessageTTLMillis; own.Set && (!ttl.Set || own.N < ttl.N) {
 		ttl = own
 	}
-	if ttl.Set {
+	if ttl.Set && !s.Order.Delays {
 		m.expiresMillis = max(q.nowMillis+min(ttl.N, millisMax), 1)
 		q.lastExpiryMillis = max(q.lastExpiryMillis, min(m.expiresMillis, millisMax))
 	}
 	m.Redelivered = c.Stamp != nil && c.Stamp.Redelivered
-	q.fresh.push(m)
 	q.bytes += int64(m.Length)
+	if full && s.Overflow == RejectPublishDLX {
+		q.kill(m, MaxLen)
+		if c.Verb == Forward && s.DeadLetter {
+			return OK // If it were refused, its source would send it again, and it would die twice.
+		}
+		return Full
+	}
 	q.readyBodyBytes += int64(m.bodyBytes)
-	q.published++
+	if q.published++; s.Order.Delays {
+		q.delay(m, c.DelayMillis)
+	} else {
+		q.enqueue(m, c.MessagePriority)
+	}
 	q.arrivals.note(mark{q.published - 1, q.nowMillis + q.clock.WallAheadMillis}, q.oldestOrdinal())
 	// A TTL of zero means "to a consumer that can take it now, or to nobody".
 	if m.expiresMillis == q.nowMillis && q.ready() == 1 {
@@ -191,28 +231,47 @@ func (q *Queue) publish(c *Command, index uint64, offset int) Code {
 	return OK
 }
 
-func (q *Queue) ready() int { return len(q.returned) + q.fresh.len() }
+// ready counts the messages that wait for their delays too.
+func (q *Queue) ready() int {
+	return q.returned.len() + q.fresh.len() + q.inOthers.atHand + q.inOthers.paged
+}
 
 // oldest returns the first ready message, or nil if there is none or it waits for a Load.
 func (q *Queue) oldest() *Message {
-	if len(q.returned) > 0 {
-		return &q.returned[0]
+	if q.settings.Order.Delays {
+		return nil
 	}
-	return q.fresh.first()
+	if l, _ := q.nextLine(); l != nil {
+		return l.first()
+	}
+	return q.returned.first()
 }
 
-func (q *Queue) takeOldest() (m Message) {
-	if len(q.returned) > 0 {
-		m = heap.Pop(&q.returned).(Message)
+func (q *Queue) takeOldest() Message {
+	l, rank := q.nextLine()
+	m := q.takeFrom(l)
+	if l != nil {
+		m.place = rank << rankShift
+	}
+	return m
+}
+
+// takeFrom removes a line's first message or, given nil, the first that was returned.
+func (q *Queue) takeFrom(l *line) (m Message) {
+	if l != nil {
+		m = l.pop()
+		if l != &q.fresh {
+			q.inOthers.atHand--
+		}
 	} else {
-		m = q.fresh.pop()
+		m = q.returned.pop()
 	}
 	q.readyBodyBytes -= int64(m.bodyBytes)
 	return m
 }
 
 func (q *Queue) putBack(m Message) {
-	heap.Push(&q.returned, m)
+	q.returned.push(m)
 	q.readyBodyBytes += int64(m.bodyBytes)
 }
 
@@ -245,10 +304,10 @@ func (q *Queue) deliverOldest() bool {
 	return true
 }
 
-// expire kills messages from the head only, as RabbitMQ does.
+// expire kills messages from the heads only, as RabbitMQ does.
 func (q *Queue) expire() {
-	for m := q.oldest(); m != nil && m.expiresMillis != 0 && m.expiresMillis <= q.nowMillis; m = q.oldest() {
-		q.kill(q.takeOldest(), Expired)
+	for l, at := q.nextToExpire(); at <= q.nowMillis; l, at = q.nextToExpire() {
+		q.kill(q.takeFrom(l), Expired)
 	}
 }
 
@@ -269,11 +328,17 @@ func (q *Queue) bury(below uint64) {
 
 func (q *Queue) purge() int {
 	n := q.ready()
-	for len(q.returned) > 0 {
-		q.bytes -= int64(q.takeOldest().Length)
+	for m := range q.returned.all {
+		q.bytes -= int64(m.Length)
 	}
-	q.bytes -= q.fresh.clear().bytes
+	q.returned = returned{}
+	for id := range q.Lines {
+		if id != DeadLine {
+			q.bytes -= q.line(id).clear().bytes
+		}
+	}
 	q.readyBodyBytes = 0
+	q.countOthers()
 	return n
 }
 
@@ -284,8 +349,8 @@ func (q *Queue) seal() {
 		s.consumers, s.held, s.TimedOut = nil, ledger{}, nil
 		q.touch(s)
 	}
-	q.returned, q.fresh, q.dead, q.consumers = nil, line{}, line{}, nil
-	q.unacked, q.bytes, q.readyBodyBytes = 0, 0, 0
+	q.returned, q.fresh, q.others, q.dead, q.consumers = returned{}, line{}, nil, line{}, nil
+	q.unacked, q.bytes, q.readyBodyBytes, q.inOthers = 0, 0, 0, othersCount{}
 	q.outbox.Plan, q.inbox = nil, inbox{}
 	q.sealed, q.deserted = true, false
 }
@@ -296,9 +361,11 @@ const Never = math.MaxInt64
 // Deadline is the queue's time, in milliseconds, at which an entry, even an empty
 // one, would make something expire.
 func (q *Queue) Deadline() int64 {
-	due := q.unusedDeadline()
-	if m := q.oldest(); m != nil && m.expiresMillis != 0 {
-		due = min(due, m.expiresMillis)
+	_, due := q.nextToExpire()
+	due = min(due, q.unusedDeadline())
+	if q.settings.Order.Delays {
+		_, leaves := q.nextToLeave()
+		due = min(due, leaves)
 	}
 	if q.settings.ConsumerTimeout > 0 && q.unacked > 0 {
 		for _, s := range q.sessions {

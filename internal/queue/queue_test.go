@@ -21,6 +21,9 @@ func randomCommand(rnd *rand.Rand, lastDelivery uint64) Command {
 	switch c.Verb {
 	case Publish:
 		c.Data, c.TTLMillis = make([]byte, 4+rnd.IntN(9)), Limit{rnd.IntN(4) == 0, rnd.Int64N(50)}
+		if rnd.IntN(2) == 0 {
+			c.MessagePriority, c.DelayMillis = Priority{true, uint8(rnd.IntN(5))}, rnd.Int64N(200)
+		}
 		if rnd.IntN(4) == 0 {
 			c.Verb, c.Stamp = Forward, &Stamp{Source: ident.Group(rnd.IntN(20)), Round: Round{1, rnd.Uint64N(9)}, Number: rnd.Uint64N(3)}
 		}
@@ -34,7 +37,7 @@ func randomCommand(rnd *rand.Rand, lastDelivery uint64) Command {
 
 func randomOp(rnd *rand.Rand, q *Queue, index uint64) Op {
 	limit := func() Limit { return Limit{rnd.IntN(4) == 0, rnd.Int64N(30)} }
-	op := Op{Kind: Batch, Gateway: ident.Node(rnd.IntN(3)), First: 1}
+	op := Op{Kind: Batch, Gateway: ident.Node(rnd.IntN(3)), First: 1, Ordering: true}
 	var lastDelivery uint64
 	if s := q.Session(op.Gateway); s != nil {
 		op.Epoch, op.First, op.Heard, lastDelivery = s.Epoch, s.Applied+1, s.Applied, s.lastDelivery
@@ -59,13 +62,26 @@ func randomOp(rnd *rand.Rand, q *Queue, index uint64) Op {
 	return op
 }
 
+// ordering is a first entry that gives a queue priorities, delays or neither.
+func ordering(seed uint64) []Op {
+	order := []Order{{}, {MaxPriority: 3, DefaultPriority: 1}, {Delays: true}}[seed%3]
+	return []Op{{Kind: Configure, Revision: 1, Settings: &Settings{Order: order, DeadLetter: order.Delays}}}
+}
+
 func randomHistory(t testing.TB, seed, entries uint64, each func(q *Queue, entry []byte)) {
 	rnd, q := rand.New(rand.NewPCG(seed, 0)), new(Queue)
 	for index := uint64(1); index <= entries; index++ {
 		entry := EncodeEntry(int64(index), []Op{randomOp(rnd, q, index)})
+		if index == 1 {
+			entry = EncodeEntry(1, ordering(seed))
+		}
 		each(q, entry)
 		if err := applyTwice(t, q, index, entry); err != nil {
 			t.Fatal(err)
+		}
+		kept := q.inOthers
+		if q.countOthers(); q.inOthers != kept {
+			t.Fatalf("after entry %d the further lines have %+v, and were counted as %+v", index, q.inOthers, kept)
 		}
 	}
 }
@@ -181,8 +197,8 @@ func TestOldDeliveryDoesNotPinLaterOnes(t *testing.T) {
 			l.sweep()
 		}
 	}
-	if l.find(1) == nil || cap(l.items) > 16 {
-		t.Errorf("%d deliveries are live in room for %d", l.live, cap(l.items))
+	if l.find(1) == nil || l.items.Cap() > 16 {
+		t.Errorf("%d deliveries are live in room for %d", l.live, l.items.Cap())
 	}
 }
 
@@ -240,5 +256,16 @@ func TestTheAgeOfTheOldestMessage(t *testing.T) {
 	}
 	if len(q.arrivals) > marksMax || q.OldestUnixMillis() != 0 {
 		t.Errorf("%d marks, and an empty queue has an age", len(q.arrivals))
+	}
+}
+
+func TestOnlyPublishesAndDeadLettersAddMessages(t *testing.T) {
+	for verb := range Resume + 1 {
+		commands := (&Command{Verb: Settle, Data: []byte{2, 2}}).Append(nil)
+		commands = (&Command{Verb: verb, Stamp: &Stamp{}}).Append(commands)
+		entry := EncodeEntry(1, []Op{{Kind: Load, Commands: []byte{byte(Publish), 0, 0, 0}}, {Kind: Batch, Commands: commands}})
+		if got := AddsMessages(entry); got != (verb == Publish || verb == Forward) {
+			t.Errorf("verb %d: %t", verb, got)
+		}
 	}
 }

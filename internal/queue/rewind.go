@@ -2,16 +2,22 @@ package queue
 
 // flagAll follows a recovery from a minority, or a transient queue's crash. The entries
 // that were lost may have delivered or dead-lettered any message that is here, so none
-// can pass for a first delivery.
+// can pass for a first delivery. It also precedes a dead letter that may be a repeat.
 func (q *Queue) flagAll() {
-	for i := range q.returned {
-		q.returned[i].Redelivered = true
+	q.noteRevoked()
+	var flagged returned
+	for m := range q.returned.all {
+		m.Redelivered = true
+		flagged.push(m)
 	}
-	q.fresh.flagAll()
-	q.dead.flagAll()
+	q.returned = flagged
+	for id := range q.Lines {
+		q.line(id).flagAll()
+	}
 	for _, s := range q.sessions {
+		s.RevokedThrough = s.lastDelivery
 		for d := range s.Deliveries(0) {
-			d.Redelivered = true
+			s.held.edit(d).Redelivered = true
 		}
 	}
 }

@@ -16,13 +16,17 @@ import (
 func (q *Queue) Messages(read func(cold.Piece) []byte) iter.Seq2[Message, []byte] {
 	return func(yield func(Message, []byte) bool) {
 		parts := []iter.Seq[Message]{slices.Values(q.deliveredMessages())}
-		for id := range Lines {
+		for id := range q.Lines {
 			l := q.line(id)
 			parts = append(parts, l.head.all, PagedMessages(l.middle.Extent, read), l.tail.all)
 		}
 		for _, part := range parts {
 			for m := range part {
-				if !yield(m, read(m.Piece())) {
+				var payload []byte
+				if givenUp := (Holes{Bytes: q.losses.bytes}); !givenUp.Touch(m.Piece()) {
+					payload = read(m.Piece())
+				}
+				if !yield(m, payload) {
 					return
 				}
 			}
@@ -31,7 +35,7 @@ func (q *Queue) Messages(read func(cold.Piece) []byte) iter.Seq2[Message, []byte
 }
 
 func (q *Queue) deliveredMessages() []Message {
-	messages := slices.Clone(q.returned)
+	messages := slices.Collect(q.returned.all)
 	for _, s := range q.sessions {
 		for d := range s.Deliveries(0) {
 			messages = append(messages, d.Message)
@@ -72,15 +76,14 @@ func PagedMessages(blocks cold.Extent, read func(cold.Piece) []byte) iter.Seq[Me
 
 // Spent returns all the addresses that a line has had spilled to so far.
 func (q *Queue) Spent(id LineID) cold.Extent {
-	start := uint64(id) * lineAddresses
-	return cold.Extent{From: start, To: max(start, q.line(id).middle.To)}
+	return cold.Extent{From: id.start(), To: max(id.start(), q.line(id).middle.To)}
 }
 
 // Published yields the payloads that an entry publishes, whether or not a queue would take them.
 func Published(entry []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		r := wire.NewReader(entry)
-		if version, _ := r.Byte(), r.Int(); version != entryVersion {
+		if format, _ := r.Byte(), r.Int(); checkFormat(format) != nil {
 			return
 		}
 		for r.Len() > 0 {

@@ -84,8 +84,13 @@ func applyTwice(t testing.TB, q *Queue, index uint64, entry []byte) error {
 }
 
 func (q *Queue) readyMessages() []Message {
-	ms := slices.SortedFunc(slices.Values(q.returned), func(a, b Message) int { return cmp.Compare(a.place, b.place) })
-	return append(ms, q.fresh.inMemory()...)
+	ms := slices.SortedFunc(q.returned.all, func(a, b Message) int { return cmp.Compare(a.place, b.place) })
+	for id := range q.Lines {
+		if id != DeadLine {
+			ms = append(ms, q.line(id).inMemory()...)
+		}
+	}
+	return ms
 }
 
 func (l *line) inMemory() (ms []Message) {
@@ -135,6 +140,10 @@ func (s *script) parse(t *testing.T, w words) Op {
 		return Op{Kind: Configure, Revision: w.uint("revision"), Settings: parseSettings(w)}
 	case "fence":
 		return Op{Kind: Fence, Gateway: ident.Node(number(w[1])), Epoch: epoch}
+	case "congest":
+		return Op{Kind: Congest, Gateway: ident.Node(number(w[1])), Epoch: epoch}
+	case "decongest":
+		return Op{Kind: Decongest, Gateway: ident.Node(number(w[1])), Epoch: epoch}
 	case "bury":
 		return Op{Kind: Bury, First: number(w[1]), Revision: s.queue.outbox.Version}
 	}
@@ -156,6 +165,9 @@ func parseSettings(w words) *Settings {
 	if w.has("reject-publish") {
 		s.Overflow = RejectPublish
 	}
+	if w.has("reject-publish-dlx") {
+		s.Overflow = RejectPublishDLX
+	}
 	return s
 }
 
@@ -164,7 +176,7 @@ func parseCommand(t *testing.T, w words) Command {
 	switch w[0] {
 	case "publish":
 		data := append([]byte(w[1]), make([]byte, w.uint("pad"))...)
-		return Command{Verb: Publish, Data: data, N: uint64(len(data)) - w.uint("head"), TTLMillis: w.limit("ttl")}
+		return Command{Verb: Publish, Data: data, N: uint64(len(data)) - w.uint("head"), Terms: Terms{TTLMillis: w.limit("ttl")}}
 	case "consume":
 		return Command{Verb: Consume, Consumer: number(w[1]), N: w.uint("prefetch"), Priority: int32(w.uint("priority")), Exclusive: w.has("exclusive")}
 	case "get":

@@ -20,15 +20,20 @@ type Session struct {
 	Results []Result
 	// Fences counts the times that the queue ended all its consumers.
 	Fences uint64
+	// RevokedThrough is the last delivery that the queue took back unasked, or flagged after it was made.
+	RevokedThrough uint64
 	// TimedOut lists consumers that the queue ended, until they are cancelled.
 	TimedOut []uint64
 	// Deferring says that its messages are refused: see Defer.
 	Deferring bool
+	// Congested says that its consumers are given nothing, until the leader has sent what they have.
+	Congested bool
 
 	lastDelivery uint64
 	held         ledger
 	consumers    []*consumer    // by id
 	byConsumer   *consumerIndex // nil unless it is worth having
+	scanned      int            // deliveries, for want of that
 }
 
 // Busy reports whether the gateway's death would call for a Fence.
@@ -37,18 +42,16 @@ func (s *Session) Busy() bool { return len(s.consumers) > 0 || s.held.live > 0 |
 // Unsettled counts the deliveries that the session holds.
 func (s *Session) Unsettled() int { return s.held.live }
 
+// LastDelivery is the number of the latest delivery.
+func (s *Session) LastDelivery() uint64 { return s.lastDelivery }
+
 // Deliveries yields the unsettled deliveries above a number, in order.
 func (s *Session) Deliveries(after uint64) iter.Seq[*Delivery] {
 	return func(yield func(*Delivery) bool) {
 		if after >= s.lastDelivery {
 			return
 		}
-		items := s.held.from(after + 1)
-		for i := range items {
-			if !items[i].settled && !yield(&items[i]) {
-				return
-			}
-		}
+		s.held.from(after + 1)(yield)
 	}
 }
 
@@ -80,6 +83,9 @@ func (q *Queue) open(gateway ident.Node, epoch Epoch) *Session {
 	case +1:
 		q.evict(s)
 		*s = Session{Gateway: gateway, Epoch: epoch}
+		if q.streak.gateway == gateway { // The new session numbers its consumers and deliveries afresh.
+			q.streak = streak{}
+		}
 		q.dispatch()
 	}
 	return s
@@ -140,7 +146,7 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 		return Result{Code: q.subscribe(s, c)}
 	case Get:
 		q.usedMillis = q.nowMillis
-		if q.ready() == 0 {
+		if q.ready() == 0 || q.settings.Order.Delays {
 			return Result{Code: Empty}
 		}
 		if q.oldest() == nil {
@@ -201,13 +207,14 @@ func (k streak) includes(s *Session, d *Delivery) bool {
 func (q *Queue) deliver(s *Session, consumer uint64, m Message) {
 	s.lastDelivery++
 	q.delivered++
-	if m.place == 0 { // First deliveries are made in the queue's order.
-		m.place = q.delivered
+	if !m.wasDelivered() { // First deliveries are made in the queue's order.
+		m.place += int64(q.delivered)
 	}
 	if q.streak.gateway != s.Gateway || q.streak.consumer != consumer {
 		q.streak = streak{s.Gateway, consumer, s.lastDelivery}
 	}
-	s.held.add(Delivery{Message: m, Number: s.lastDelivery, Consumer: consumer, atMillis: q.nowMillis})
+	// The consumer's time starts no earlier than the leader can be sure to send the message.
+	s.held.add(Delivery{Message: m, Number: s.lastDelivery, Consumer: consumer, atMillis: max(q.nowMillis, q.repeatsFromMillis)})
 	q.unacked++
 	q.touch(s)
 }
@@ -243,6 +250,32 @@ func (q *Queue) settle(s *Session, d *Delivery, o Outcome) {
 	}
 }
 
+// revoke takes back a delivery that its gateway may still be about to write.
+func (q *Queue) revoke(s *Session, d *Delivery, o Outcome) {
+	s.RevokedThrough = max(s.RevokedThrough, d.Number)
+	q.noteRevoked()
+	q.settle(s, d, o)
+}
+
+func (q *Queue) noteRevoked() {
+	q.repeatsFromMillis = max(q.repeatsFromMillis, min(q.nowMillis+q.clock.LeaseMillis, millisMax))
+	if q.Revoked != nil {
+		q.Revoked()
+	}
+}
+
+// HasRepeats reports whether any message has been given back, and not yet been settled again.
+func (q *Queue) HasRepeats() bool {
+	for _, s := range q.sessions {
+		for d := range s.Deliveries(0) {
+			if d.Redelivered {
+				return true
+			}
+		}
+	}
+	return q.returned.len() > 0
+}
+
 func (q *Queue) takeBack(s *Session, d *Delivery) Message {
 	if c := s.consumer(d.Consumer); c != nil && c.unacked > 0 {
 		c.unacked--
@@ -260,7 +293,7 @@ func (q *Queue) evict(s *Session) {
 		q.unsubscribe(s, s.consumers[0].id)
 	}
 	for d := range s.Deliveries(0) {
-		q.settle(s, d, Return)
+		q.revoke(s, d, Return)
 	}
 	s.held, s.TimedOut = ledger{}, nil
 	q.touch(s)

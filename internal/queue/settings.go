@@ -23,8 +23,9 @@ type Overflow uint8
 
 // The overflow modes.
 const (
-	DropHead      Overflow = iota // the oldest ready message dies
-	RejectPublish                 // the new message is refused
+	DropHead         Overflow = iota // the oldest ready message dies
+	RejectPublish                    // the new message is refused
+	RejectPublishDLX                 // the new message is refused, and dies
 )
 
 // Settings are what an application or a policy chose for a queue. With the
@@ -56,6 +57,8 @@ type Settings struct {
 	AutoDelete bool
 	// Transient says that the application does not ask for the queue to outlive its node.
 	Transient bool
+
+	Order Order `cbor:",omitzero"`
 }
 
 // Stats are a queue's gauges and counters.
@@ -79,11 +82,14 @@ const (
 	Expired
 	MaxLen
 	DeliveryLimit
+	// Due is for a message whose delay is over. Until then it is Waiting, and not dead.
+	Due
+	Waiting
 )
 
 // String returns the reason as the x-death header spells it.
 func (r Reason) String() string {
-	return [...]string{"rejected", "expired", "maxlen", "delivery_limit"}[r]
+	return [...]string{"rejected", "expired", "maxlen", "delivery_limit", "due", "waiting"}[r]
 }
 
 // Outcome is what becomes of a delivery.
@@ -116,7 +122,7 @@ func appendSettings(b []byte, s Settings) []byte {
 		b = appendLimit(b, l)
 	}
 	b = wire.Int(wire.Int(b, s.Expires), s.ConsumerTimeout)
-	b = wire.Bool(wire.Bool(b, s.Overflow == RejectPublish), s.DeadLetter)
+	b = wire.Bool(append(b, byte(s.Overflow)), s.DeadLetter)
 	b = wire.Bytes(wire.Bytes(b, s.DeadLetterExchange), s.DeadLetterKey)
 	return wire.Bool(wire.Bool(wire.Bool(wire.Bool(b, s.SingleActiveConsumer), s.AutoDelete), s.KeepUnroutable), s.Transient)
 }
@@ -124,10 +130,22 @@ func appendSettings(b []byte, s Settings) []byte {
 func readSettings(r *wire.Reader) (s Settings) {
 	s.MessageTTLMillis, s.MaxLength, s.MaxBytes, s.DeliveryLimit = readLimit(r), readLimit(r), readLimit(r), readLimit(r)
 	s.Expires, s.ConsumerTimeout = time.Duration(r.Int()), time.Duration(r.Int())
-	if r.Bool() {
-		s.Overflow = RejectPublish
+	if s.Overflow = Overflow(r.Byte()); s.Overflow > RejectPublishDLX {
+		r.Fail()
 	}
 	s.DeadLetter, s.DeadLetterExchange, s.DeadLetterKey = r.Bool(), r.Text(), r.Text()
 	s.SingleActiveConsumer, s.AutoDelete, s.KeepUnroutable, s.Transient = r.Bool(), r.Bool(), r.Bool(), r.Bool()
 	return s
+}
+
+func (o Order) append(b []byte) []byte {
+	return wire.Bool(append(b, o.MaxPriority, o.DefaultPriority), o.Delays)
+}
+
+func readOrder(r *wire.Reader) Order {
+	o := Order{r.Byte(), r.Byte(), r.Bool()}
+	if o.DefaultPriority > o.MaxPriority || o.Delays && o.MaxPriority > 0 {
+		r.Fail()
+	}
+	return o
 }

@@ -9,25 +9,38 @@ import (
 	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
-const snapshotVersion = 2
-
 // Each message is coded against the one before, which takes about six bytes in a backlog.
 const roughMessageBytes = 7
 
 // Frozen is a Queue as it once was. It shares with it only what is never
 // changed, so any goroutine may use it.
 type Frozen struct {
-	start       messageWriter // has written all but the lines
+	start       []byte // all that precedes the returned messages, without the deliveries
+	held        []frozenLedger
+	returned    returned
 	dead, fresh line
+	others      []*furtherLine
+	ordered     bool // it has orderingFormat
+	losses      losses
 }
 
-// Freeze encodes what is changed in place: sessions, consumers, and the messages
-// that have been delivered. A backlog costs it next to nothing.
+// frozenLedger is a session's deliveries, which belong at some offset of Frozen.start.
+type frozenLedger struct {
+	ledger
+	offset int
+}
+
+// Freeze encodes what is changed in place: sessions and consumers. Messages cost it next to nothing.
 func (q *Queue) Freeze() *Frozen {
-	w := messageWriter{b: make([]byte, 0, 64+32*len(q.sessions)+roughMessageBytes*(len(q.returned)+2*q.unacked))}
-	w.b = wire.Bool(wire.Bool(append(w.b, snapshotVersion), q.configured), q.sealed)
+	f := &Frozen{returned: q.returned.freeze(), dead: q.dead.freeze(), fresh: q.fresh.freeze(), losses: q.losses}
+	w := messageWriter{b: make([]byte, 0, 64+32*len(q.sessions))}
+	w.b = wire.Bool(wire.Bool(append(w.b, plainFormat), q.configured), q.sealed)
 	w.b = appendSettings(wire.Uint(w.b, q.revision), q.settings)
-	w.b = wire.Int(wire.Int(w.b, q.nowMillis), q.usedMillis)
+	if f.ordered = q.settings.Order != (Order{}); f.ordered {
+		w.b = wire.Uint(q.settings.Order.append(w.b), q.diverted)
+		w.b[0], f.others = orderingFormat, q.freezeOthers()
+	}
+	w.b = wire.Int(wire.Int(wire.Int(w.b, q.nowMillis), q.usedMillis), q.repeatsFromMillis)
 	w.b = wire.Uint(wire.Uint(wire.Uint(w.b, q.published), q.delivered), q.buried)
 	w.b = wire.Uint(wire.Uint(wire.Fixed(w.b, q.streak.gateway), q.streak.consumer), q.streak.from)
 	w.b = q.appendLetterState(wire.Uint(wire.Int(q.clock.append(w.b), q.lastExpiryMillis), q.rewoundTerm))
@@ -35,7 +48,9 @@ func (q *Queue) Freeze() *Frozen {
 
 	w.b = wire.Count(w.b, len(q.sessions))
 	for _, s := range q.sessions {
-		w.session(s)
+		if w.session(s); s.held.live > 0 {
+			f.held = append(f.held, frozenLedger{s.held.freeze(), len(w.b)})
+		}
 	}
 	w.b = wire.Count(w.b, len(q.consumers))
 	for _, c := range q.consumers {
@@ -43,30 +58,55 @@ func (q *Queue) Freeze() *Frozen {
 		w.b = wire.Uint(wire.Uint(wire.Uint(w.b, c.prefetch), c.unacked), c.windowUsed)
 		w.b = wire.Bool(wire.Int(w.b, c.priority), c.exclusive)
 	}
-	w.b = wire.Count(w.b, len(q.returned))
-	for i := range q.returned {
-		w.delivered(&q.returned[i])
+	f.start = w.b
+	return f
+}
+
+func (q *Queue) freezeOthers() (others []*furtherLine) {
+	for _, l := range q.others {
+		others = append(others, &furtherLine{l.freeze(), l.id, l.pushed})
 	}
-	return &Frozen{w, q.dead.freeze(), q.fresh.freeze()}
+	return others
 }
 
 // RoughBytes guesses the size of the snapshot.
 func (f *Frozen) RoughBytes() int {
-	return len(f.start.b) + roughMessageBytes*(f.dead.head.len+f.dead.tail.len+f.fresh.head.len+f.fresh.tail.len)
+	messages := f.returned.len() + f.dead.head.len + f.dead.tail.len + f.fresh.head.len + f.fresh.tail.len
+	for _, l := range f.others {
+		messages += l.head.len + l.tail.len
+	}
+	for _, h := range f.held {
+		messages += 2 * h.live
+	}
+	return len(f.start) + roughMessageBytes*messages
 }
 
 // Encode returns the snapshot, and where its messages are: the log entries, in
 // ascending order, and the cold blocks. It may be called only once.
 func (f *Frozen) Encode() (state []byte, live []uint64, blocks cold.Set) {
-	w := f.start
-	w.b = slices.Grow(w.b, f.RoughBytes()-len(w.b))
+	w, copied := messageWriter{b: make([]byte, 0, f.RoughBytes())}, 0
+	for _, h := range f.held {
+		w.b, copied = append(w.b, f.start[copied:h.offset]...), h.offset
+		w.deliveries(&h.ledger)
+	}
+	w.b = wire.Count(append(w.b, f.start[copied:]...), f.returned.len())
+	for m := range f.returned.all {
+		w.delivered(&m)
+	}
 	w.line(&f.dead)
 	w.line(&f.fresh)
+	if f.ordered {
+		w.b = wire.Count(w.b, len(f.others))
+	}
+	for _, l := range f.others {
+		w.b = wire.Uint(wire.Uint(w.b, l.id), l.pushed)
+		w.line(&l.line)
+	}
 
 	// Only the fresh messages are sure to be in order. They are usually most,
 	// and sorting what is nearly sorted is cheap.
 	slices.Sort(w.live)
-	return w.b, slices.Compact(w.live), cold.SetOf(w.blocks...)
+	return f.losses.append(w.b), slices.Compact(w.live), cold.SetOf(w.blocks...)
 }
 
 // A message's flags say which of its fields are spelled out.
@@ -89,14 +129,17 @@ type messageWriter struct {
 
 func (w *messageWriter) session(s *Session) {
 	w.b = s.Epoch.Append(wire.Fixed(w.b, s.Gateway))
-	w.b = wire.Uint(wire.Uint(wire.Uint(w.b, s.Applied), s.Fences), s.lastDelivery)
-	w.b = wire.Count(AppendResults(wire.Bool(w.b, s.Deferring), s.Results), len(s.TimedOut))
+	w.b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(w.b, s.Applied), s.Fences), s.RevokedThrough), s.lastDelivery)
+	w.b = wire.Count(AppendResults(wire.Bool(wire.Bool(w.b, s.Deferring), s.Congested), s.Results), len(s.TimedOut))
 	for _, id := range s.TimedOut {
 		w.b = wire.Uint(w.b, id)
 	}
 	w.b = wire.Count(w.b, s.held.live)
+}
+
+func (w *messageWriter) deliveries(held *ledger) {
 	var last Delivery
-	for d := range s.Deliveries(0) {
+	for d := range held.from(0) {
 		w.b = wire.Int(wire.Uint(wire.Uint(w.b, d.Number-last.Number), d.Consumer), d.atMillis-last.atMillis)
 		w.delivered(&d.Message)
 		last = *d
@@ -117,7 +160,7 @@ func (w *messageWriter) line(l *line) {
 }
 
 func (w *messageWriter) delivered(m *Message) {
-	w.b = wire.Int(w.b, int64(m.place-w.last.place))
+	w.b = wire.Int(w.b, m.place-w.last.place)
 	w.message(m)
 }
 
@@ -163,6 +206,9 @@ func (w *messageWriter) details(m *Message) {
 	if flags&flagAttempts != 0 {
 		b = wire.Uint(b, m.Attempts)
 	}
+	if m.Reason == Waiting {
+		b = wire.Int(b, m.place/delayGrainMillis)
+	}
 	w.b, w.last = b, *m
 }
 
@@ -182,12 +228,16 @@ func Restore(state []byte) (*Queue, error) {
 		return q, nil
 	}
 	r := &messageReader{Reader: wire.NewReader(state), q: q}
-	if v := r.Byte(); v != snapshotVersion {
-		return nil, fmt.Errorf("queue snapshot has version %d: %w", v, wire.ErrMalformed)
+	format := r.Byte()
+	if err := checkFormat(format); err != nil {
+		return nil, fmt.Errorf("queue snapshot: %w", err)
 	}
 	q.configured, q.sealed = r.Bool(), r.Bool()
 	q.revision, q.settings = r.Uint(), readSettings(r.Reader)
-	q.nowMillis, q.usedMillis = r.time(0), r.time(0)
+	if format == orderingFormat {
+		q.settings.Order, q.diverted = readOrder(r.Reader), r.Uint()
+	}
+	q.nowMillis, q.usedMillis, q.repeatsFromMillis = r.time(0), r.time(0), r.time(0)
 	q.published, q.delivered, q.buried = r.Uint(), r.Uint(), r.Uint()
 	q.streak = streak{ident.Node(r.Fixed()), r.Uint(), r.Uint()}
 	q.clock, q.lastExpiryMillis, q.rewoundTerm = readClock(r.Reader), r.time(0), r.Uint()
@@ -199,6 +249,11 @@ func Restore(state []byte) (*Queue, error) {
 	r.each(func() { q.putBack(r.delivered()) })
 	r.line(&q.dead)
 	q.readyBodyBytes += r.line(&q.fresh).bodyBytes
+	if format == orderingFormat {
+		r.each(r.furtherLine)
+		q.countOthers()
+	}
+	q.losses = readLosses(r.Reader)
 	if r.Err() != nil || r.Len() > 0 {
 		return nil, fmt.Errorf("queue snapshot: %w", wire.ErrMalformed)
 	}
@@ -233,8 +288,8 @@ func (r *messageReader) session() {
 	q := r.q
 	s := &Session{Gateway: ident.Node(r.Fixed()), Epoch: ReadEpoch(r.Reader)}
 	r.require(len(q.sessions) == 0 || q.sessions[len(q.sessions)-1].Gateway < s.Gateway)
-	s.Applied, s.Fences, s.lastDelivery = r.Uint(), r.Uint(), r.Uint()
-	s.Deferring, s.Results = r.Bool(), ReadResults(r.Reader)
+	s.Applied, s.Fences, s.RevokedThrough, s.lastDelivery = r.Uint(), r.Uint(), r.Uint(), r.Uint()
+	s.Deferring, s.Congested, s.Results = r.Bool(), r.Bool(), ReadResults(r.Reader)
 	r.require(s.lastDelivery < 1<<63)
 	r.each(func() { s.TimedOut = append(s.TimedOut, r.Uint()) })
 	var last Delivery
@@ -281,8 +336,16 @@ func (r *messageReader) line(l *line) totals {
 	return all
 }
 
+func (r *messageReader) furtherLine() {
+	q, id := r.q, r.Uint()
+	r.require(uint64(firstFurtherLine) <= id && id < uint64(linesMax) && (len(q.others) == 0 || id < uint64(q.others[len(q.others)-1].id)))
+	l := &furtherLine{id: LineID(id), pushed: r.Uint()}
+	q.readyBodyBytes += r.line(&l.line).bodyBytes
+	q.others = append(q.others, l)
+}
+
 func (r *messageReader) delivered() Message {
-	place := r.last.place + uint64(r.Int())
+	place := r.last.place + r.Int()
 	m := r.message()
 	m.place, r.last.place = place, place
 	return m
@@ -314,7 +377,10 @@ func (r *messageReader) details() Message {
 	if flags&flagAttempts != 0 {
 		m.Attempts = uint16(r.Uint())
 	}
-	r.require(m.Reason <= DeliveryLimit && m.bodyBytes <= m.Length)
+	if m.Reason == Waiting {
+		m.place = min(max(r.Int(), 0), DelayMillisMax/delayGrainMillis) * delayGrainMillis
+	}
+	r.require(m.Reason <= Waiting && m.bodyBytes <= m.Length)
 	r.last = m
 	return m
 }

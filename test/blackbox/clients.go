@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -23,9 +24,11 @@ type client struct {
 	pending sync.WaitGroup
 }
 
-func (r *run) dial(n *node) (*client, error) {
+func (r *run) dial(n *node) (*client, error) { return r.dialBy(n, amqp.DefaultDial(2*time.Second)) }
+
+func (r *run) dialBy(n *node, dial func(network, addr string) (net.Conn, error)) (*client, error) {
 	conn, err := amqp.DialConfig("amqp://"+user+":"+password+"@"+n.ip+":5672/",
-		amqp.Config{Heartbeat: time.Minute, Dial: amqp.DefaultDial(2 * time.Second)})
+		amqp.Config{Heartbeat: time.Minute, Dial: dial})
 	if err != nil {
 		return nil, err
 	}
@@ -99,9 +102,13 @@ func (c *client) answer(id, count int, outcome Outcome) {
 
 // send is publish for a message that must end up in the given queues, by whatever way.
 func (c *client) send(exchange, key string, doomed bool, queues ...string) <-chan Outcome {
-	id := c.note(doomed, queues...)
-	confirm, err := c.ch.PublishWithDeferredConfirm(exchange, key, false, false,
-		amqp.Publishing{DeliveryMode: amqp.Persistent, Body: bodyOf(id, c.large)})
+	return c.transmit(exchange, key, amqp.Publishing{}, c.note(doomed, queues...), len(queues))
+}
+
+// transmit sends a message that has been noted for so many queues, and records the answer.
+func (c *client) transmit(exchange, key string, msg amqp.Publishing, id, queues int) <-chan Outcome {
+	msg.DeliveryMode, msg.Body = amqp.Persistent, bodyOf(id, c.large)
+	confirm, err := c.ch.PublishWithDeferredConfirm(exchange, key, false, false, msg)
 	result := make(chan Outcome, 1)
 	c.pending.Go(func() {
 		outcome := broken
@@ -110,7 +117,7 @@ func (c *client) send(exchange, key string, doomed bool, queues ...string) <-cha
 		} else if err == nil && !c.ch.IsClosed() {
 			outcome = nacked
 		}
-		c.answer(id, len(queues), outcome)
+		c.answer(id, queues, outcome)
 		result <- outcome
 	})
 	return result
@@ -173,7 +180,7 @@ func (c *client) reader(s style, rng *rand.Rand) *reader {
 	rd := &reader{client: c, style: s, rng: rng, met: map[int]bool{}}
 	c.r.with(func(rec *Record) {
 		rd.session = len(rec.Sessions)
-		rec.Sessions = append(rec.Sessions, Session{Queue: s.queue, Node: c.node, AutoAck: s.autoAck, Shared: s.shared, Broken: true})
+		rec.Sessions = append(rec.Sessions, Session{Queue: s.queue, Node: c.node, Began: c.r.now(), AutoAck: s.autoAck, Shared: s.shared, Broken: true})
 	})
 	return rd
 }

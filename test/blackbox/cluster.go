@@ -30,6 +30,7 @@ type node struct {
 	name, rack, ip, dir string
 	marks               string // its machine's memory: this outlives a process, but not a reboot
 	retired, paused     bool
+	previous            bool  // its present process is of the previous release
 	moves               int   // how often its peer address has changed
 	logStart            int64 // where its present process began to write
 	cmd                 *exec.Cmd
@@ -50,18 +51,22 @@ type run struct {
 	subnet      string
 	marks       string // holds each node's
 	maySetAside bool   // a log was damaged, or an operator accepted a loss
-	repairAfter time.Duration
-	rng         *rand.Rand
-	net         *network
-	diary       io.Writer
-	nodes       []*node
-	lastStarted *node
-	size        atomic.Int32 // len(nodes), for clients
-	channels    atomic.Int32
-	clients     sync.WaitGroup
-	stopping    atomic.Bool
-	declared    []string
-	unread      sync.Map // the queues to empty at the end
+	// Since the cluster last settled, the first have had their disks destroyed, and the second have been rebooted.
+	emptied, rebooted []*node
+	repairAfter       time.Duration
+	rng               *rand.Rand
+	net               *network
+	diary             io.Writer
+	nodes             []*node
+	lastStarted       *node
+	size              atomic.Int32 // len(nodes), for clients
+	channels          atomic.Int32
+	clients           sync.WaitGroup
+	stopping          atomic.Bool
+	declared          []string
+	unread            sync.Map // the queues to empty at the end
+
+	restoreFirstDisk func() // with keepsFirstDisk
 }
 
 // abort is the panic that ends a scene which cannot go on.
@@ -100,12 +105,29 @@ func (r *run) add() *node {
 
 func (r *run) serveArgs(n *node) []string {
 	join := r.nodeAt(0).advertised()
-	for i := 1; i < r.founders; i++ {
+	for i := 1; i < r.founders && !r.anchored; i++ {
 		join += "," + r.nodeAt(i).advertised()
 	}
 	return []string{"serve", "--name", n.name, "--rack", n.rack, "--data", n.dir, "--secret-file", r.path("secret"),
 		"--join", join, "--amqp", n.ip + ":5672", "--http", n.ip + ":15672", "--peer", n.peer(),
 		"--advertise", n.advertised(), "--repair-after", r.repairAfter.String()}
+}
+
+// anchorDir is lost in a reboot, which is the harder case, unless the scene is about anchors.
+func (r *run) anchorDir(n *node) string {
+	if r.anchored {
+		return r.path("anchors")
+	}
+	return filepath.Join(n.marks, "anchor")
+}
+
+// binaryFor draws the release that a node starts with.
+func (r *run) binaryFor(n *node) string {
+	if n.previous = r.previousPercent > 0 && r.rng.IntN(100) < r.previousPercent; n.previous {
+		r.say("%s runs the previous release", n)
+		return r.drover + "-previous"
+	}
+	return r.drover
 }
 
 // launch starts a node. Flags and their values, in pairs, replace its usual ones.
@@ -121,9 +143,9 @@ func (r *run) launch(n *node, flags ...string) {
 	for pair := range slices.Chunk(flags, 2) {
 		args[slices.Index(args, pair[0])+1] = pair[1]
 	}
-	cmd := exec.CommandContext(r.ctx, r.drover, args...)
+	cmd := exec.CommandContext(r.ctx, r.binaryFor(n), args...)
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2", "DROVER_MARK_DIR="+n.marks, "DROVER_FAULT_FILE="+r.faultFile(n))
-	cmd.Env = append(cmd.Env, r.env...)
+	cmd.Env = append(append(cmd.Env, "DROVER_ANCHOR_DIR="+r.anchorDir(n)), r.env...)
 	cmd.Stdout, cmd.Stderr = log, log
 	_, err = cmd.StdinPipe()
 	must(err)
@@ -191,6 +213,7 @@ func (r *run) stop(nodes ...*node) {
 // reboot erases what stopped nodes have left in their machines' memory.
 func (r *run) reboot(nodes ...*node) {
 	r.say("reboot %v", nodes)
+	r.rebooted = append(r.rebooted, nodes...)
 	for _, n := range nodes {
 		must(os.RemoveAll(n.marks))
 	}
@@ -303,9 +326,14 @@ func (r *run) linger(oneIn int) {
 }
 
 func (r *run) eventually(limit time.Duration, ok func() bool) bool {
+	looked := time.Now()
 	for end := time.Now().Add(limit); !ok(); r.sleep(250 * time.Millisecond) {
 		if time.Now().After(end) {
 			return false
+		}
+		if time.Since(looked) > adviceStands {
+			r.giveUpEmptied()
+			looked = time.Now()
 		}
 	}
 	return true

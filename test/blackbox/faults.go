@@ -91,6 +91,7 @@ func emptyDisk(r *run, n *node) func() {
 	return func() {
 		r.kill(n)
 		r.say("empty the disk of %s", n)
+		r.emptied = append(r.emptied, n)
 		must(os.RemoveAll(n.dir))
 	}
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 )
@@ -14,6 +15,8 @@ const (
 	ruleGap       = "2 gap"
 	ruleOrder     = "2 order"
 	ruleFlag      = "2 flag"
+	rulePriority  = "2 priority"
+	ruleEarly     = "2 early"
 	ruleAvailable = "3 available"
 	ruleUnsafe    = "3 unsafe-change"
 	ruleDrained   = "3 drained"
@@ -35,9 +38,9 @@ const (
 	ruleInterface = "x interface"
 )
 
-var rules = []string{ruleLost, ruleForeign, ruleGap, ruleOrder, ruleFlag, ruleAvailable, ruleUnsafe, ruleDrained, ruleMidStep,
-	ruleMinority, ruleMembers, ruleResidue, ruleStale, ruleWait, ruleDiverged, rulePrompt, ruleCalm, ruleBystander, ruleLetGo, ruleRecover,
-	ruleHang, ruleCrash, ruleConverged, ruleInterface}
+var rules = []string{ruleLost, ruleForeign, ruleGap, ruleOrder, ruleFlag, rulePriority, ruleEarly, ruleAvailable, ruleUnsafe,
+	ruleDrained, ruleMidStep, ruleMinority, ruleMembers, ruleResidue, ruleStale, ruleWait, ruleDiverged, rulePrompt, ruleCalm,
+	ruleBystander, ruleLetGo, ruleRecover, ruleHang, ruleCrash, ruleConverged, ruleInterface}
 
 // A Verdict says, by rule, how many cases were judged and which failed.
 type Verdict struct {
@@ -53,6 +56,7 @@ func (v Verdict) fail(rule, format string, args ...any) {
 // judge applies every rule to a record. It is pure.
 func judge(rec *Record) Verdict {
 	v := Verdict{map[string]int{}, map[string][]string{}, rec.Timings}
+	rec = rec.rerouted()
 	events := judgeBodies(rec, v)
 	excused := judgeLoss(rec, events, v)
 	events = slices.DeleteFunc(events, func(e Event) bool { return slices.Contains(rec.Unordered, rec.Sessions[e.Session].Queue) })
@@ -60,7 +64,9 @@ func judge(rec *Record) Verdict {
 	judgeBystanders(rec, events, v)
 	judgeDismissals(rec, events, v)
 	judgeOrder(rec, events, v)
+	judgePriorities(rec, events, maps.Clone(excused), v)
 	judgeGaps(rec, events, excused, v)
+	judgeDelays(rec, events, v)
 	judgeAnswers(rec, v)
 	for _, s := range rec.Snapshots {
 		v.Checked[s.Rule]++
@@ -86,6 +92,21 @@ func (rec *Record) delivery(e Event) string {
 		e.At, e.Session, rec.Sessions[e.Session].Node, e.Redelivered, rec.message(e.Message))
 }
 
+// rerouted returns the record with each message that had two possible queues assigned to one. If it reached both, it is foreign to its first.
+func (rec *Record) rerouted() *Record {
+	out := *rec
+	out.Publishes = slices.Clone(rec.Publishes)
+	for _, e := range rec.Events {
+		if e.Kind != delivered || e.Message < 0 || e.Message >= len(out.Publishes) {
+			continue
+		}
+		if p := &out.Publishes[e.Message]; p.Or != "" && p.Or == rec.Sessions[e.Session].Queue {
+			p.Queue = p.Or
+		}
+	}
+	return &out
+}
+
 // judgeBodies requires each delivery to be a message sent to that very queue, and returns the events about those.
 func judgeBodies(rec *Record, v Verdict) (sound []Event) {
 	for _, e := range rec.Events {
@@ -107,7 +128,7 @@ func judgeBodies(rec *Record, v Verdict) (sound []Event) {
 // before is the order of promise 2.
 func (rec *Record) before(a, b int) bool {
 	pa, pb := rec.Publishes[a], rec.Publishes[b]
-	return pa.Outcome == confirmed && (pa.Channel == pb.Channel && a < b || pa.Answered < pb.Sent)
+	return pa.Outcome == confirmed && pa.Class == pb.Class && (pa.Channel == pb.Channel && a < b || pa.Answered < pb.Sent)
 }
 
 // judgeLoss requires every confirmed message to arrive. It returns the missing ones, so that each is reported once.
@@ -157,14 +178,23 @@ func judgeLoss(rec *Record, events []Event, v Verdict) (missing map[int]bool) {
 	return missing
 }
 
-// judgeFlags allows one unflagged delivery. With one reader at a time, it must also be the first.
+// socketTimeMax is how long a delivery is taken to lie in a socket at most. Readers here never dawdle.
+const socketTimeMax = time.Second
+
+// judgeFlags allows one unflagged delivery, which must be the first. Where readers compete,
+// it may be read later than a flagged one, but only if it can have been in its socket by then.
 func judgeFlags(rec *Record, events []Event, v Verdict) {
-	earlier := map[int]Event{}
+	earlier, first := map[int]Event{}, map[int]Event{}
 	for _, e := range events {
 		if e.Kind != delivered {
 			continue
 		}
 		prev, repeat := earlier[e.Message]
+		if f, ok := first[e.Message]; !ok {
+			first[e.Message] = e
+		} else if writtenLater := f.Session == e.Session || f.At < max(e.Asked, e.At-socketTimeMax); writtenLater && !repeat {
+			prev, repeat = f, true
+		}
 		if repeat {
 			v.Checked[ruleFlag]++
 			if !e.Redelivered {
@@ -207,8 +237,12 @@ func judgeDismissals(rec *Record, events []Event, v Verdict) {
 // that another returned may rightly come late, so flagged ones are not judged.
 func judgeOrder(rec *Record, events []Event, v Verdict) {
 	const anyChannel = -1
+	type stream struct {
+		session, channel int
+		Class
+	}
 	seen := map[[2]int]bool{}  // by session and message
-	newest := map[[2]int]int{} // the last sent of those met, by session and publishing channel
+	newest := map[stream]int{} // the last sent of those met
 	for _, e := range events {
 		if e.Kind != delivered || seen[[2]int{e.Session, e.Message}] {
 			continue
@@ -219,7 +253,7 @@ func judgeOrder(rec *Record, events []Event, v Verdict) {
 			v.Checked[ruleOrder]++
 		}
 		for _, channel := range []int{anyChannel, rec.Publishes[e.Message].Channel} {
-			key := [2]int{e.Session, channel}
+			key := stream{e.Session, channel, rec.Publishes[e.Message].Class}
 			other, ok := newest[key]
 			if ok && judged && rec.before(e.Message, other) {
 				v.fail(ruleOrder, "%s, after %s", rec.delivery(e), rec.message(other))
@@ -237,11 +271,12 @@ func judgeGaps(rec *Record, events []Event, done map[int]bool, v Verdict) {
 	type line struct {
 		queue   string
 		channel int // -1 for all of the queue's messages, in order of confirm
+		Class
 	}
 	owed := map[line][]int{}
 	for id, p := range rec.Publishes {
 		if p.Outcome == confirmed && !p.Doomed {
-			for _, l := range []line{{p.Queue, -1}, {p.Queue, p.Channel}} {
+			for _, l := range []line{{p.Queue, -1, p.Class}, {p.Queue, p.Channel, p.Class}} {
 				owed[l] = append(owed[l], id)
 			}
 		}
@@ -264,7 +299,8 @@ func judgeGaps(rec *Record, events []Event, done map[int]bool, v Verdict) {
 			v.Checked[ruleGap]++
 			holder[e.Message] = e.Session
 			done[e.Message] = done[e.Message] || s.AutoAck
-			for _, l := range []line{{s.Queue, -1}, {s.Queue, rec.Publishes[e.Message].Channel}} {
+			p := rec.Publishes[e.Message]
+			for _, l := range []line{{s.Queue, -1, p.Class}, {s.Queue, p.Channel, p.Class}} {
 				for len(owed[l]) > 0 && done[owed[l][0]] {
 					owed[l] = owed[l][1:]
 				}
@@ -277,6 +313,67 @@ func judgeGaps(rec *Record, events []Event, done map[int]bool, v Verdict) {
 						done[id] = true
 					}
 				}
+			}
+		}
+	}
+}
+
+// judgePriorities requires, of a queue with one reader at a time, that a message waits for each of a higher priority that
+// was certainly in the queue when it left: one that was confirmed before it was sent, or before the reader began or asked.
+func judgePriorities(rec *Record, events []Event, done map[int]bool, v Verdict) {
+	owed := map[string]map[int][]int{} // by queue and priority, in order of confirm
+	for id, p := range rec.Publishes {
+		if p.Outcome == confirmed && !p.Doomed {
+			if owed[p.Queue] == nil {
+				owed[p.Queue] = map[int][]int{}
+			}
+			owed[p.Queue][p.Priority] = append(owed[p.Queue][p.Priority], id)
+		}
+	}
+	for _, lines := range owed {
+		for _, ids := range lines {
+			slices.SortFunc(ids, func(a, b int) int { return cmp.Compare(rec.Publishes[a].Answered, rec.Publishes[b].Answered) })
+		}
+	}
+	holder := map[int]int{}
+	for _, e := range events {
+		s, p := rec.Sessions[e.Session], rec.Publishes[e.Message]
+		switch lines := owed[s.Queue]; {
+		case e.Kind == acked:
+			done[e.Message] = true
+		case s.Shared || len(lines) < 2:
+		case e.Kind == requeued:
+			delete(holder, e.Message)
+		default:
+			v.Checked[rulePriority]++
+			holder[e.Message] = e.Session
+			done[e.Message] = done[e.Message] || s.AutoAck
+			for priority, ids := range lines {
+				for len(ids) > 0 && done[ids[0]] {
+					ids = ids[1:]
+				}
+				lines[priority] = ids
+				for _, id := range ids {
+					if priority <= p.Priority || rec.Publishes[id].Answered >= max(p.Sent, s.Began, e.Asked) {
+						break
+					}
+					if h, held := holder[id]; !done[id] && (!held || h != e.Session) {
+						v.fail(rulePriority, "%s, overtaking %s (unacked by an earlier session: %t)", rec.delivery(e), rec.message(id), held)
+						done[id] = true
+					}
+				}
+			}
+		}
+	}
+}
+
+// judgeDelays requires that no message arrives before its delay has passed since it was sent.
+func judgeDelays(rec *Record, events []Event, v Verdict) {
+	for _, e := range events {
+		if p := rec.Publishes[e.Message]; e.Kind == delivered && p.Delay > 0 {
+			v.Checked[ruleEarly]++
+			if early := p.Sent + p.Delay - e.At; early > 0 {
+				v.fail(ruleEarly, "%s, %v early", rec.delivery(e), early)
 			}
 		}
 	}

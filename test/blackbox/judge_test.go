@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 // sound returns a record that keeps every promise. Messages 0 and 1 share a channel, and 2 is sent
@@ -59,6 +60,11 @@ func autoAck(list ...Event) func(*Record) {
 	return func(r *Record) { r.Sessions[0].AutoAck, r.Events = true, list }
 }
 
+// secondRoute lets message 2 go to another queue, which session 0 reads.
+func secondRoute(list ...Event) func(*Record) {
+	return func(r *Record) { r.Publishes[2].Or, r.Sessions[0].Queue, r.Events = "other", "other", list }
+}
+
 func TestRules(t *testing.T) {
 	type planted struct {
 		name  string
@@ -87,6 +93,22 @@ func TestRules(t *testing.T) {
 			r.Events = []Event{got(0, 1), {Kind: acked, Message: 1}, again(0, 0), again(1, 0), got(1, 2)}
 		}, nil},
 		{"an unflagged repeat", func(r *Record) { r.Events[1].Redelivered = false }, []string{ruleFlag}},
+		{"an unflagged delivery that lay in a socket", competing(socketTimeMax), nil},
+		{"an unflagged delivery that was written late", competing(socketTimeMax + 1), []string{ruleFlag}},
+		{"a higher priority goes first", func(r *Record) {
+			r.Publishes[2].Priority, r.Events = 1, []Event{got(1, 2), got(1, 0), got(1, 1)}
+		}, nil},
+		{"a higher priority that came too late to go first", func(r *Record) { r.Publishes[2].Priority = 1 }, nil},
+		{"a higher priority is passed over", func(r *Record) { r.Publishes[2].Priority, r.Sessions[1].Began = 1, 50 }, []string{rulePriority}},
+		{"swapped within a priority", func(r *Record) {
+			r.Publishes[0].Priority, r.Publishes[1].Priority, r.Events = 1, 1, []Event{got(1, 1), got(1, 0), got(1, 2)}
+		}, []string{ruleGap, ruleOrder}},
+		{"a delayed message is overtaken", func(r *Record) {
+			r.Publishes[0].Delay, r.Events = 60, []Event{got(1, 1), got(1, 2), got(1, 0)}
+		}, nil},
+		{"a delayed message is early", func(r *Record) { r.Publishes[0].Delay = 61 }, []string{ruleEarly}},
+		{"a message takes its other route", secondRoute(got(1, 0), got(1, 1), got(0, 2)), nil},
+		{"a message takes both routes", secondRoute(got(1, 0), got(1, 1), got(1, 2), got(0, 2)), []string{ruleForeign}},
 		{"a recovered queue repeats and reorders", func(r *Record) {
 			r.Unordered, r.Events = []string{"q"}, []Event{got(1, 2), got(1, 0), got(1, 0), got(1, 1)}
 		}, nil},
@@ -186,5 +208,14 @@ func TestImportsNothingOfDrovers(t *testing.T) {
 				t.Errorf("%s imports %s", path, spec.Path.Value)
 			}
 		}
+	}
+}
+
+// competing has one reader get a message unflagged, some time after another got it flagged.
+func competing(lateBy time.Duration) func(*Record) {
+	return func(r *Record) {
+		r.Sessions[0].Shared, r.Sessions[1].Shared = true, true
+		r.Events = []Event{again(0, 0), got(1, 0), got(1, 1), got(1, 2)}
+		r.Events[1].At = r.Events[0].At + lateBy
 	}
 }

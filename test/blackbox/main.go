@@ -24,7 +24,7 @@ import (
 )
 
 func main() {
-	drover := flag.String("drover", "bin/drover", "the `PATH` of the binary to check; a scene that moves clocks runs PATH-faults")
+	drover := flag.String("drover", "bin/drover", "the `PATH` of the binary to check; a scene that moves clocks runs PATH-faults, and one that mixes releases PATH-previous")
 	first := flag.Uint64("seed", 1, "the first run's seed; each further run adds one")
 	runs := flag.Uint64("runs", 0, "how many runs (default one for each scene of the set)")
 	parallel := flag.Int("parallel", 2, "how many runs at a time")

@@ -131,6 +131,12 @@ func (r *run) spring(a ambush) bool {
 		r.dawdle(3 * time.Second)
 	}
 	r.bringBack(away)
+	if len(r.emptied) > 0 && len(r.rebooted) > 0 { // A victim that returns empty is silent too.
+		for range 2 { // The metadata may wait first, and then the queues.
+			r.sleep(adviceStands)
+			r.giveUpEmptied()
+		}
+	}
 	r.resumes(caught, victim)
 	return len(caught) > 0
 }

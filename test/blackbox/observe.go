@@ -100,6 +100,7 @@ func (r *run) settle() Snapshot {
 		must(fmt.Errorf("no convergence within %v", healLimit))
 	}
 	r.say("settled in %v", r.now()-began)
+	r.emptied, r.rebooted = nil, nil
 	for _, n := range r.nodes {
 		if n.retired && n.cmd != nil {
 			r.awaitClean(n, healLimit-(r.now()-began))

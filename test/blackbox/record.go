@@ -43,11 +43,20 @@ type Publish struct {
 	Sent, Answered time.Duration
 	Outcome        Outcome
 	Doomed         bool // the client went on to delete its queue, or the operator accepted its loss
+	Class
+	Or string // a queue that may get the message instead, since its binding comes and goes
+}
+
+// A Class is what a message asked for that may reorder it. Promise 2 holds within each class.
+type Class struct {
+	Priority int // how far above its queue's default
+	Delay    time.Duration
 }
 
 // A Session is one channel that consumes or gets from one queue.
 type Session struct {
 	Queue, Node string
+	Began       time.Duration
 	AutoAck     bool
 	Shared      bool // other sessions read the queue at the same time
 	Broken      bool // it ended without the client having read all that was sent

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +14,7 @@ import (
 	amqp "github.com/rabbitmq/amqp091-go"
 )
 
-// regressionScenes each failed at commit 97d89e8. They use nothing that it lacks, so they run against any binary.
+// regressionScenes each failed at commit 97d89e8, or thaw at 5234f1b. They use nothing that those lack, so they run against any binary.
 var regressionScenes = []scene{
 	{"restored-disk", restoredDisk, setting{founders: 3, defaults: true, unloaded: true}},
 	// That commit gave up on a silent copy after --witness-wait. Without the timer it never resumed.
@@ -28,7 +29,10 @@ var regressionScenes = []scene{
 	{"stray-node", strayNode, setting{founders: 6, defaults: true}},
 	{"delayed-drain", delayedDrain, setting{founders: 6, defaults: true, unloaded: true}},
 	{"corrected-clock", correctedClock, setting{founders: 3, defaults: true, unloaded: true, faulty: true}},
+	{"thaw", thaw, thawSetting},
 }
+
+var thawSetting = setting{founders: 3, defaults: true, unloaded: true}
 
 // restoredDisk uses SIGTERM only. One disk is put back in time while the only current one is switched off for a while.
 func restoredDisk(r *run) {
@@ -261,4 +265,78 @@ func correctedClock(r *run) {
 		<-c.send("", delays[0], false, buried(delays[0]))
 		r.expect(rulePrompt, fmt.Sprint("a delayed message arrives with the clock off by ", offset), true, r.awaitLetters(delays, promptLimit), "")
 	}
+}
+
+// thaw gives one queue a reader on every node. It freezes a follower and then the leader, and cuts
+// one node off, each time until the others have had the messages that were on their way to it.
+func thaw(r *run) {
+	const queue = "shared"
+	copies := r.copiesOf(queue)
+	r.expect(ruleBystander, "flagged deliveries to a slow reader of a healthy cluster", 0, r.readSlowly("plain"), "")
+	for home := range r.nodes {
+		r.loop("read "+queue, home, func(c *client, rng *rand.Rand) error {
+			return c.reader(style{queue: queue, prefetch: 200, shared: true}, rng).read(func() bool { return !r.stopping.Load() })
+		})
+	}
+	r.loop("publish", slices.Index(r.nodes, copies[2]), func(c *client, _ *rand.Rand) error {
+		for ; !r.stopping.Load() && !c.ch.IsClosed(); time.Sleep(2 * time.Millisecond) {
+			c.publish("", queue, false)
+		}
+		return nil
+	})
+	for _, fault := range []func(){
+		func() { r.pause(copies[1]) },
+		func() { r.pause(copies[0]) },
+		func() { r.isolate(copies[1]) },
+	} {
+		r.sleep(2 * time.Second)
+		fault()
+		r.sleep(10 * time.Second)
+		r.heal()
+	}
+	r.sleep(2 * time.Second)
+}
+
+// A drowsyConn sleeps once, after it has read its first large message.
+type drowsyConn struct {
+	net.Conn
+	readBytes int
+}
+
+func (c *drowsyConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if c.readBytes += n; c.readBytes-n < largeBytes && largeBytes <= c.readBytes {
+		time.Sleep(3 * time.Second)
+	}
+	return n, err
+}
+
+// readSlowly is sent more than its socket holds, and counts the flagged deliveries among them.
+func (r *run) readSlowly(queue string) (flagged int) {
+	const count = 60
+	c, err := r.dialBy(r.nodes[0], func(network, addr string) (net.Conn, error) {
+		conn, err := net.Dial(network, addr)
+		return &drowsyConn{Conn: conn}, err
+	})
+	must(err)
+	defer c.close()
+	c.large = true
+	r.expect(ruleAvailable, queue+" confirms", true, c.fill("", count, queue), "")
+	deliveries, err := c.ch.Consume(queue, "reader", false, false, false, false, nil)
+	must(err)
+	rd := c.reader(style{queue: queue}, nil)
+	for r.owed(queue) > 0 {
+		select {
+		case d, ok := <-deliveries:
+			if !ok {
+				must(amqp.ErrClosed)
+			}
+			if rd.take(d, 0); d.Redelivered {
+				flagged++
+			}
+		case <-time.After(hangLimit):
+			must(fmt.Errorf("%s delivers nothing", queue))
+		}
+	}
+	return flagged
 }

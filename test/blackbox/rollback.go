@@ -21,6 +21,7 @@ var rollbackScenes = []scene{
 	{"rack-goes-back", rackGoesBack, setting{founders: 5, defaults: true, unloaded: true}},
 	{"fall-back-3", fallBack, setting{founders: 3, defaults: true, unloaded: true}},
 	{"fall-back-5", fallBack, setting{founders: 5, defaults: true, unloaded: true}},
+	{"fall-back-beside-the-dead", fallBackBesideTheDead, setting{founders: 5, defaults: true, unloaded: true}},
 }
 
 // thereAndBack puts back a disk from before some queues were declared, and then, at ever later
@@ -85,6 +86,24 @@ func fallBack(r *run) {
 		}
 		r.heal()
 	}
+}
+
+// fallBackBesideTheDead is fallBack without the race. F is away throughout, and knows no better.
+func fallBackBesideTheDead(r *run) {
+	l, n, f := r.cast(trapQueue)
+	r.stop(f)
+	r.stop(n)
+	restore := runningCopy(r, n)
+	r.changeMachine(n)
+	r.launch(n)
+	r.expect(ruleAvailable, "queues that do not confirm on the new machine", 0, len(r.awaitConfirms(n, []string{trapQueue}, hangLimit)), "")
+	r.confirm(l, 20)
+	r.stop(r.working()...)
+	restore()
+	r.changeMachine(n)
+	r.boot(300*time.Millisecond, r.others(l)...)
+	r.pester(ruleStale, trapQueue, 9*time.Second)
+	r.heal()
 }
 
 // twoOfFive is the trap for a queue of five copies. Two lag, two go back in time unnoticed, and the only
@@ -241,6 +260,7 @@ func (w *wheel) unmount() {
 	w.snapshot()
 	w.say("empty the disk of %s", w.culprit)
 	must(os.RemoveAll(w.culprit.dir))
+	w.emptied = append(w.emptied[:0], w.culprit) // The disk may never be mounted again.
 	w.launch(w.culprit)
 }
 

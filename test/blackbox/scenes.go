@@ -29,12 +29,19 @@ type setting struct {
 	unloaded bool // no client runs but the scene's own
 	faulty   bool // the binary is the one built with `-tags faults`
 	env      []string
+	// keepsFirstDisk has the first node found the cluster before any other starts.
+	keepsFirstDisk bool
+	anchored       bool // machines keep their anchors across reboots, and --join names only the founder
+	// previousPercent is how many starts in a hundred are of the previous release. A scene may change it.
+	previousPercent int
 }
 
 // sets are what --set chooses from. A seed picks its scene by remainder.
 var sets = map[string][]scene{
 	"common": commonScenes, "large": largeScenes, "aimed": aimedScenes,
 	"regressions": regressionScenes, "restarts": restartScenes, "waits": waitScenes, "rollbacks": rollbackScenes,
+	"mistakes": mistakeScenes, "fills": fillScenes, "anchors": anchorScenes, "strains": strainScenes,
+	"features": featureScenes, "releases": releaseScenes,
 }
 
 func scenesNamed(name string) []scene {
@@ -73,6 +80,13 @@ func (r *run) initAt(n *node, secretFile string) (int, string) {
 	return r.cli(time.Minute, "init", "--at", n.peer(), "--secret-file", r.path(secretFile), "--user", user, "--password-file", r.path("password"))
 }
 
+// mustInit does nothing to a cluster that exists.
+func (r *run) mustInit() {
+	if code, out := r.initAt(r.nodes[0], "secret"); code != 0 {
+		must(errors.New(out))
+	}
+}
+
 func (r *run) stage(s setting) {
 	r.setting = s
 	r.founders = cmp.Or(s.founders, 7)
@@ -89,12 +103,13 @@ func (r *run) stage(s setting) {
 func (r *run) found() {
 	must(os.WriteFile(r.path("secret"), []byte(secret), 0o600))
 	must(os.WriteFile(r.path("password"), []byte(password), 0o600))
-	for range r.founders {
+	if r.keepsFirstDisk {
+		r.foundAlone()
+	}
+	for len(r.nodes) < r.founders {
 		r.add()
 	}
-	if code, out := r.initAt(r.nodes[0], "secret"); code != 0 {
-		must(errors.New(out))
-	}
+	r.mustInit()
 	r.settle()
 	queues := []string{backlogQueue}
 	for _, s := range styles {

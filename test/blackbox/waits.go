@@ -52,6 +52,10 @@ func (r *run) snapshotDisk(n *node) (restore func()) {
 // forget leaves every node without power, and messages that were confirmed a moment ago on the disk of L alone.
 func (r *run) forget() (l, n, f *node, forgotten []int) {
 	l, n, f = r.cast(trapQueue)
+	return l, n, f, r.forgetWith(l, n, f)
+}
+
+func (r *run) forgetWith(l, n, f *node) (forgotten []int) {
 	r.isolate(f)
 	r.confirm(l, 1)
 	restore := r.snapshotDisk(n)
@@ -61,7 +65,7 @@ func (r *run) forget() (l, n, f *node, forgotten []int) {
 	r.net.reset() // What L sent to F must be lost, not late.
 	r.sleep(100 * time.Millisecond)
 	r.net.heal()
-	return l, n, f, forgotten
+	return forgotten
 }
 
 // expectWait requires a node's log, status and, if a queue is given, explain to say who is awaited.
@@ -130,6 +134,30 @@ func (r *run) proceedWithout(silent, asked *node) {
 	r.maySetAside = true
 	code, out = r.cli(time.Minute, "proceed-without", silent.name, "--accept-risk", "--url", asked.url())
 	r.expect(ruleWait, "exit code of proceed-without", 0, code, out)
+}
+
+// adviceStands is how long a scene waits for something before its operator looks at the status.
+const adviceStands = 10 * time.Second
+
+// giveUpEmptied does as status advises, if copies wait for a disk that the scene has destroyed, and another
+// machine was rebooted before the repair was over. Nothing else can end that wait. No loss is excused for it.
+func (r *run) giveUpEmptied() {
+	if slices.ContainsFunc(r.nodes, func(n *node) bool { return n.cmd == nil || n.paused }) {
+		return // A node that is away may yet end it.
+	}
+	for _, n := range r.emptied {
+		if !slices.ContainsFunc(r.rebooted, func(o *node) bool { return o != n }) {
+			continue
+		}
+		for _, asked := range r.others(n) {
+			_, out := r.cli(time.Minute, "status", "--url", asked.url())
+			if strings.Contains(out, "`drover proceed-without "+n.name+"`") {
+				r.maySetAside = true
+				r.cli(time.Minute, "proceed-without", n.name, "--accept-risk", "--url", asked.url())
+				return
+			}
+		}
+	}
 }
 
 // expectProceeded requires every queue to work without the silent node, and the audit to say who decided so.
@@ -235,7 +263,13 @@ func (r *run) expectSalvage(holder *node, forgotten []int, wentOn bool) {
 	r.launch(holder)
 	r.settle()
 	r.expect(ruleDiverged, "missing messages that are set aside, after a restart", len(missing), holder.keeps(missing), "")
-	r.insist("set-aside", "delete", holder.name, "--all") // One call deletes only so many, and fails if more remain.
+	var code int
+	var out string
+	r.eventually(hangLimit, func() bool { // One call deletes only those that are listed, and says so if more remain.
+		code, out = r.operate("set-aside", "delete", holder.name, "--all")
+		return !strings.Contains(out, "Run the command again for them")
+	})
+	r.expect(ruleInterface, "exit code of set-aside delete --all", 0, code, out)
 	r.expect(ruleResidue, holder.name+" deletes what it set aside", true, r.eventually(hangLimit, func() bool { return holder.keeps(missing) == 0 }), "")
 }
 

@@ -23,13 +23,20 @@ const (
 // move replaces C by D, as package reconcile would.
 var move = Changes{Add(D), Reserve(C, D), Promote(D), Remove(C)}
 
-// CounterExamples has one for each Rule. Package multiraft plays them on the real code.
+// CounterExamples has one for each Rule but those about filling. Package multiraft plays them on the real code.
 var CounterExamples = []CounterExample{
 	{
 		// The timer that Drover once had. B stops waiting for A, which alone has the entry.
 		Name: "NoTimer", Err: ErrLost,
 		Scene: Scene{Without: NoTimer, Voters: 3, Budget: Budget{Proposals: 1, Campaigns: 1, OldDisks: 1}},
 		Trace: "propose A, sync A, campaign B, copy-disk C, append A C 1, restore C, give-up C, request-vote B C, append B A 1",
+	},
+	{
+		// A has the entry, and is intact. B takes the empty disk in its place for A's answer.
+		Name: "OwnDiskAnswers", Err: ErrLost,
+		Scene: Scene{Without: OwnDiskAnswers, Voters: 3, QuickDisks: true, Budget: Budget{Proposals: 1, Campaigns: 1, OldDisks: 1, ShelvedDisks: 1}},
+		Trace: "propose A, copy-disk B, append A B 1, restore B, shelve A, ask B A, ask B C, campaign B, request-vote B C, append B C 1, " +
+			"put-back A, append B A 1",
 	},
 	{
 		// A second restart, which loses nothing, would launder an old disk.
@@ -164,14 +171,14 @@ var CounterExamples = []CounterExample{
 		Trace: "campaign B, copy-disk C, append A C 0, request-vote B C, append B C 1, restore C, propose A, append A C 0, append A C 1",
 	},
 	{
-		// The group has moved to D, of which no disk that answers has heard.
+		// The group has moved to D, of which no disk that answers has heard. C went back after it had left.
 		Name: "Search", Err: ErrLost,
 		Scene: Scene{
 			Without: Search, Voters: 3, QuickDisks: true, Changes: move, Candidates: []Node{A},
-			Prologue: movedWithoutB + ", empty C, restore A",
+			Prologue: "copy-disk C, " + movedWithoutB + ", restore C, restore A",
 			Budget:   Budget{Campaigns: 1},
 		},
-		Trace: "ask A B, campaign A, request-vote A B, append A B 1",
+		Trace: "ask A B, ask A C, campaign A, request-vote A B, append A B 1",
 	},
 	{
 		// The same with C erased. Either rule is enough, but only one works without the metadata.

@@ -14,12 +14,23 @@ func TestEvidence(t *testing.T) {
 		subject evidence.Subject
 		budget  budget
 	}{
-		{"queue/suspension", small, evidence.Added, budget{Starts: 1, Promises: 2, OldDisks: 1, Restores: 1, Suspensions: 1}},
-		{"queue/restarts", small, evidence.Added, budget{Starts: 2, Promises: 1, OldDisks: 1, Restores: 1}},
-		{"queue/suspensions and restarts", large, evidence.Added, budget{Starts: 2, Promises: 2, OldDisks: 1, Restores: 1, Suspensions: 2}},
-		{"queue/two machines", large, evidence.Declared, budget{Starts: 3, Promises: 1, OldDisks: 1, Restores: 1, Moves: 2}},
-		{"queue/mishaps", large, evidence.Added, budget{Starts: 3, Promises: 1, OldDisks: 1, Restores: 1, Mishaps: 1}},
-		{"queue/two old disks", large, evidence.Added, budget{Starts: 2, Promises: 1, OldDisks: 2, Restores: 2, Mishaps: 1}},
+		{"queue/suspension", small, evidence.Queue, budget{Starts: 1, Promises: 2, OldDisks: 1, Restores: 1, Suspensions: 1}},
+		{"queue/restarts", small, evidence.Queue, budget{Starts: 2, Promises: 1, OldDisks: 1, Restores: 1}},
+		{"queue/suspensions and restarts", large, evidence.Queue, budget{Starts: 2, Promises: 2, OldDisks: 1, Restores: 1, Suspensions: 2}},
+		{"queue/two machines", large, evidence.Queue, budget{Starts: 3, Promises: 1, OldDisks: 1, Restores: 1, Moves: 2}},
+		{"queue/mishaps", large, evidence.Queue, budget{Starts: 3, Promises: 1, OldDisks: 1, Restores: 1, Mishaps: 1}},
+		{"queue/two old disks", large, evidence.Queue, budget{Starts: 2, Promises: 1, OldDisks: 2, Restores: 2, Mishaps: 1}},
+		{"queue/failed starts", small, evidence.Queue, budget{Starts: 1, FailedStarts: 3, Promises: 1, OldDisks: 1, Restores: 1}},
+		{"queue/peers' marks", small, evidence.Queue, budget{Starts: 1, FailedStarts: 1, Promises: 1, OldDisks: 1, Restores: 1, Notes: 2}},
+		{"queue/a dropped replica", small, evidence.Queue, budget{Starts: 2, Promises: 1, Drops: 1}},
+		{"queue/a rewind", small, evidence.Queue, budget{Starts: 1, Promises: 1, OldDisks: 1, Restores: 1, Suspensions: 1, Rewinds: 1}},
+		{"queue/rewound metadata", large, evidence.Queue, budget{Starts: 2, Promises: 1, OldDisks: 1, Restores: 1, Suspensions: 1, Rewinds: 1}},
+		{"queue/marks and failed starts on two machines", large, evidence.Queue, budget{
+			Starts: 2, FailedStarts: 1, Promises: 1, OldDisks: 1, Restores: 1, Moves: 1, Notes: 1,
+		}},
+		{"metadata/marks and failed starts", large, evidence.Metadata, budget{
+			Starts: 2, FailedStarts: 1, Promises: 1, OldDisks: 1, Restores: 1, Moves: 2, Mishaps: 1, Notes: 1,
+		}},
 		{"metadata/restarts", small, evidence.Metadata, budget{Starts: 2, Promises: 1, OldDisks: 1, Restores: 1, Moves: 2, Mishaps: 1}},
 		{"metadata/two machines", large, evidence.Metadata, budget{Starts: 3, Promises: 1, OldDisks: 1, Restores: 1, Moves: 2, Mishaps: 1}},
 		{"metadata/two old disks", large, evidence.Metadata, budget{Starts: 3, Promises: 1, OldDisks: 2, Restores: 2, Moves: 1}},
@@ -43,7 +54,7 @@ func TestEachRuleOfEvidenceIsNeeded(t *testing.T) {
 	}{
 		{"MarkFirst", evidence.Scene{Without: evidence.MarkFirst, Budget: once}, evidence.ErrUndoubted},
 		{"RegisterFirst", evidence.Scene{Without: evidence.RegisterFirst, Budget: twice}, evidence.ErrUndoubted},
-		{"VerdictFirst", evidence.Scene{Without: evidence.VerdictFirst, Budget: twice}, evidence.ErrUndoubted},
+		{"VerdictFirst", evidence.Scene{Without: evidence.VerdictFirst, Budget: evidence.Budget{Starts: 2}}, evidence.ErrWronged},
 		{"SuspensionPosition", evidence.Scene{Without: evidence.SuspensionPosition, Budget: once}, evidence.ErrExcused},
 		{"LiftFirst", evidence.Scene{Without: evidence.LiftFirst, Budget: once}, evidence.ErrExcused},
 		{"StopIsNoProof", evidence.Scene{Without: evidence.StopIsNoProof, Subject: evidence.Metadata, Budget: twice}, evidence.ErrUndoubted},

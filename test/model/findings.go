@@ -19,14 +19,14 @@ var Findings = []CounterExample{
 		Trace: "ask B C, ask B D, ask B E, hurry B, append A C 1, campaign B, request-vote B D, request-vote B E, append B A 1",
 	},
 	{
-		// The leader commits after C has answered, and has lost its disk before it is asked.
-		Name: "AskAgainAfterALostMember", Err: ErrLost,
-		Scene: Scene{Voters: 5, TwoFail: true, QuickDisks: true, Prologue: forgottenAck, Budget: Budget{EmptyDisks: 1, Campaigns: 1}},
-		Trace: "ask B C, ask B D, append A C 1, tell A C, empty A, ask B E, campaign B, request-vote B D, request-vote B E, append B C 1",
+		// The leader commits after C has answered, and its disk has gone back before it is asked.
+		Name: "FenceALostMember", Err: ErrLost,
+		Scene: Scene{Voters: 5, TwoFail: true, QuickDisks: true, Noticed: true, Prologue: "copy-disk A, " + forgottenAck, Budget: Budget{Campaigns: 1}},
+		Trace: "ask B C, ask B D, append A C 1, tell A C, restore-lost A, ask B A, ask B E, campaign B, request-vote B D, request-vote B E, append B C 1",
 	},
 	{
 		// The caretaker C commits its own removal after D has answered, and is erased before it is asked.
-		Name: "AskAgainAfterAnErasure", Err: ErrLost,
+		Name: "FenceAnErasedMember", Err: ErrLost,
 		Scene: Scene{
 			Voters: 4, QuickDisks: true, Changes: Changes{Demote(C), Remove(C)}, Budget: Budget{Campaigns: 1},
 			Prologue: demotedOfFour + ", change A 1, append A C 2, caretake C, request-vote C A, request-vote C B, copy-disk B",

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"runtime"
+	"slices"
 	"testing"
 
 	. "github.com/drover-mq/drover/test/model/group"
@@ -68,7 +69,7 @@ func TestRandomWalks(t *testing.T) {
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, c := range CounterExamples {
+	for _, c := range slices.Concat(CounterExamples, fillingExamples) {
 		t.Run(c.Name, func(t *testing.T) {
 			if _, err := c.Scene.Play(mustParse(t, c.Trace)); !errors.Is(err, c.Err) {
 				t.Errorf("without the rule its trace ends in %v, not %v", err, c.Err)
@@ -97,7 +98,7 @@ func TestFindingsAreHarmless(t *testing.T) {
 
 func TestEachRuleHasACounterExample(t *testing.T) {
 	var shown Rule
-	for _, c := range CounterExamples {
+	for _, c := range slices.Concat(CounterExamples, fillingExamples) {
 		shown |= c.Scene.Without
 	}
 	if shown != AllRules {

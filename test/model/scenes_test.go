@@ -8,6 +8,14 @@ type groupScene struct {
 	scene Scene
 }
 
+// movedPastASuspension has C hand its copy to D, with A's help, although A has suspended D.
+const movedPastASuspension = "suspend A D, copy-disk A, copy-disk C, campaign C, request-vote C A, append C A 1, change C 0, append C A 2, " +
+	"append C D 2, change C 1, append C A 3, append C D 3, change C 3, append C A 4, append C D 4"
+
+// leftBehind completes a move from C to D, after C's disk has gone back and D has answered it.
+const leftBehind = "copy-disk A, copy-disk C, change A 0, append A B 1, append A D 1, change A 1, append A C 2, change A 2, append A C 3, " +
+	"restore C, ask C D, append A D 3, change A 3, append A D 4"
+
 // groupScenes are searched exhaustively. A queue has three voters, and the metadata three
 // or five. Only queues suspend members.
 var groupScenes = []groupScene{
@@ -22,6 +30,7 @@ var groupScenes = []groupScene{
 	{"three/suspension and power cut", large, Scene{
 		Voters: 3, QuickDisks: true, Noticed: true, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, Suspensions: 1, PowerCuts: 1},
 	}},
+	{"three/a disk on a shelf", small, Scene{Voters: 3, QuickDisks: true, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, ShelvedDisks: 1}}},
 	{"three/empty and torn disks", large, Scene{
 		Voters: 3, Budget: Budget{Campaigns: 1, Proposals: 1, EmptyDisks: 1, TornDisks: 1, PowerCuts: 1, SecondRounds: 1, StepDowns: 1},
 	}},
@@ -37,6 +46,10 @@ var groupScenes = []groupScene{
 	{"five/old and empty disks", large, Scene{Voters: 5, TwoFail: true, QuickDisks: true, Prologue: forgottenAck, Budget: Budget{Campaigns: 1, EmptyDisks: 1}}},
 	{"five/the leader's disk too", small, Scene{
 		Voters: 5, TwoFail: true, QuickDisks: true, Victims: []Node{A, B}, Prologue: forgottenAck, Budget: Budget{EmptyDisks: 1},
+	}},
+	{"five/the leader's old disk too", small, Scene{
+		Voters: 5, TwoFail: true, QuickDisks: true, Noticed: true,
+		Prologue: "copy-disk A, " + forgottenAck + ", ask B C, ask B D, append A C 1, restore-lost A, ask A B, ask A C, ask A D, ask A E",
 	}},
 	{"five/two suspensions", large, Scene{
 		Voters: 5, QuickDisks: true, Victims: []Node{B}, Candidates: []Node{B, E}, Prologue: "suspend B C, suspend B D, copy-disk B",
@@ -76,6 +89,23 @@ var groupScenes = []groupScene{
 	{"move/a whole move and a wipe", small, Scene{
 		Voters: 3, QuickDisks: true, Changes: move, Victims: []Node{A}, Prologue: "copy-disk A", Budget: Budget{Reconfigurations: 4, EmptyDisks: 1},
 	}},
+	// The metadata's own group has only remembered holders, which go back with the disk.
+	{"move/a whole move without the holders", small, Scene{
+		Without: Search, Voters: 3, QuickDisks: true, Changes: move, Victims: []Node{A}, Prologue: "copy-disk A", Budget: Budget{Reconfigurations: 4},
+	}},
+	{"move/a disk goes back after it has left", large, Scene{
+		Voters: 3, QuickDisks: true, Changes: move, Victims: []Node{A, C}, Prologue: "copy-disk A, copy-disk C", Budget: Budget{Reconfigurations: 4},
+	}},
+	{"move/two old disks and a fence", small, Scene{
+		Voters: 3, QuickDisks: true, Changes: move, Prologue: "copy-disk C, " + movedWithoutB + ", restore C, restore A, ask A B, ask C B",
+	}},
+	{"move/a failed disk is left behind", small, Scene{Voters: 3, QuickDisks: true, Changes: move, Victims: []Node{A, C}, Prologue: leftBehind + ", restore A"}},
+	{"move/a wipe and a waiver", small, Scene{
+		Voters: 3, QuickDisks: true, Changes: move, Prologue: movedWithoutB + ", empty C, restore A", Budget: Budget{Waivers: 1, Campaigns: 1},
+	}},
+	{"move/a sole voter grows", small, Scene{
+		Voters: 1, Changes: Changes{Add(B), Promote(B), Add(C), Promote(C)}, Victims: []Node{A}, Budget: Budget{Reconfigurations: 4, Campaigns: 1, OldDisks: 1},
+	}},
 
 	{"reserves/one election", small, Scene{
 		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Reserve(C, D)}, Prologue: pairWithReserves, Budget: Budget{Campaigns: 1, Proposals: 1},
@@ -96,6 +126,13 @@ var groupScenes = []groupScene{
 		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Reserve(C, D)}, Prologue: pairWithReserves + ", suspend B A, copy-disk B",
 		Budget: Budget{Campaigns: 2},
 	}},
+	{"reserves/a suspended one has it all", small, Scene{
+		Voters: 3, QuickDisks: true, Changes: move, Prologue: movedPastASuspension + ", restore C, restore A",
+	}},
+	{"reserves/a suspension and two old disks", large, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Reserve(C, D), Remove(C)}, Victims: []Node{A, C},
+		Prologue: "suspend A B, copy-disk A, copy-disk C, campaign C, request-vote C A, append C A 1", Budget: Budget{Reconfigurations: 2},
+	}},
 	{"reserves/one gives way", large, Scene{
 		Voters: 3, Learners: 2, QuickDisks: true, Changes: Changes{Reserve(C, D), Reserve(D, E), Promote(E)}, Candidates: []Node{B, D},
 		Prologue: pairWithReserves + ", append A E 1", Budget: Budget{Reconfigurations: 1, Campaigns: 1},
@@ -106,6 +143,8 @@ var groupScenes = []groupScene{
 	}},
 
 	{"waiver/old disk", small, Scene{Voters: 3, QuickDisks: true, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, Waivers: 1}}},
+	{"waiver/a disk on a shelf", large, Scene{Voters: 3, QuickDisks: true, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, ShelvedDisks: 1, Waivers: 1}}},
+	{"waiver/a disk that is gone", large, Scene{Voters: 3, Budget: Budget{Campaigns: 1, Proposals: 1, EmptyDisks: 1, PowerCuts: 2, Waivers: 2}}},
 	{"waiver/two elections", large, Scene{Voters: 3, QuickDisks: true, Budget: Budget{Campaigns: 2, Proposals: 1, OldDisks: 1, Waivers: 1}}},
 	{"waiver/late message", large, Scene{Voters: 3, QuickDisks: true, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, Waivers: 1, Late: 1}}},
 	{"waiver/move", large, Scene{
@@ -118,7 +157,7 @@ var groupScenes = []groupScene{
 func walkScenes() []groupScene {
 	faults := Budget{
 		Campaigns: 5, Proposals: 2, Reconfigurations: 4, StepDowns: 1, Late: 4, SecondRounds: 2,
-		Crashes: 2, PowerCuts: 3, OldDisks: 3, TornDisks: 1, EmptyDisks: 1, Suspensions: 2,
+		Crashes: 2, PowerCuts: 3, OldDisks: 3, TornDisks: 1, EmptyDisks: 1, ShelvedDisks: 1, Suspensions: 2,
 	}
 	waiver := faults
 	waiver.Waivers, waiver.SecondRounds, waiver.Reconfigurations = 1, 1, 2

@@ -16,8 +16,8 @@ var bugs = []bug{
 	{
 		name: "confirm before sync",
 		file: "internal/raft/multiraft/replica.go",
-		old:  "r.unsynced = append(r.unsynced, responses)",
-		new:  "r.unsynced = append(r.unsynced, nil); r.release(responses)",
+		old:  "case wrote:\n\t\tr.unsynced = append(r.unsynced, responses)",
+		new:  "case wrote: r.unsynced = append(r.unsynced, nil); r.release(responses)",
 		caughtBy: []catcher{
 			{"internal/raft/multiraft", "TestAllCopiesLosePower", `of 200 entries survived`},
 		},
@@ -38,7 +38,43 @@ var bugs = []bug{
 		old:  "CaughtUp: f.caughtUp,",
 		new:  "CaughtUp: true,",
 		caughtBy: []catcher{
-			{"internal/raft/multiraft", "TestASlowTransferIsOfferedOnceAndDroppedWithItsLearner", `counts as caught up`},
+			{"internal/raft/multiraft", "TestASlowCopyIsOfferedOnceAndDroppedWithItsLearner", `counts as caught up`},
+		},
+	},
+	{
+		name: "a filling copy acknowledges what is not committed",
+		file: "internal/raft/multiraft/filling.go",
+		old:  "m.Index = min(m.Index, r.hard.Commit)",
+		new:  "_ = m",
+		caughtBy: []catcher{
+			{"test/sim", "TestBothFollowersFallBehindInTurn", `is confirmed and not consumed, but is not on a majority`},
+		},
+	},
+	{
+		name: "a filling copy is promoted",
+		file: "internal/raft/multiraft/leader.go",
+		old:  "if f.backlog = m.backlog; f.backlog.Filling {",
+		new:  "if f.backlog = (Backlog{}); f.backlog.Filling {",
+		caughtBy: []catcher{
+			{"test/sim", "TestTwoCopiesOfABacklogMoveAtOnce", `is promoted with a log that ends at`},
+		},
+	},
+	{
+		name: "a copy without its cold blocks counts as whole",
+		file: "internal/raft/multiraft/filling.go",
+		old:  "whole := !r.stream.HasHoles() && r.cold.MissingBytes() == 0",
+		new:  "whole := !r.stream.HasHoles()",
+		caughtBy: []catcher{
+			{"test/sim", "TestTwoCopiesOfABacklogMoveAtOnce", `is promoted with a log that ends at`},
+		},
+	},
+	{
+		name: "a snapshot makes no copy a filling one",
+		file: "internal/raft/multiraft/snapshot.go",
+		old:  "d.image.filling = r.fill != nil || mayFill && lacks",
+		new:  "d.image.filling = false",
+		caughtBy: []catcher{
+			{"test/sim", "TestTwoCopiesOfABacklogMoveAtOnce", `is promoted with a log that ends at`},
 		},
 	},
 	{
@@ -53,7 +89,7 @@ var bugs = []bug{
 	{
 		name: "no old-disk check",
 		file: "internal/net/peer/marks.go",
-		old:  "if !m.check(k.node, mark{boot: h.echoBoot}) || !m.check(k.node, h.mark) {",
+		old:  "if !m.check(k.node, h.echoBoot, h.echoMarks.highest) || !m.check(k.node, 0, h.echoMarks.earlier) {",
 		new:  "if false {",
 		caughtBy: []catcher{
 			{"internal/net/peer", "TestOldDisksAreToldFromCrashes", `found old false, vouched for true`},
@@ -63,8 +99,8 @@ var bugs = []bug{
 	{
 		name: "no wait for a silent voter",
 		file: "internal/raft/rejoin/state.go",
-		old:  "case len(o.awaited) > 0, needsFence && v.Patient:",
-		new:  "case len(o.awaited) > 0 && v.Patient:\n\t\treturn 0\n\tcase len(o.awaited) > 0:\n\tcase v.Patient && needsFence:",
+		old:  "case len(o.awaited) > 0, o.needsHolders",
+		new:  "case len(o.awaited) > 0 && v.Patient, o.needsHolders",
 		caughtBy: []catcher{
 			{"internal/raft/multiraft", "TestAnOldDiskStaysSilentUntilTheVoterThatKnowsReturns", `without the committed entries elected a leader`},
 		},

@@ -3,12 +3,16 @@ package planted
 const (
 	multiraftDir = "internal/raft/multiraft/"
 	rejoinDir    = "internal/raft/rejoin/"
+	trustDir     = "internal/base/trust/"
 )
 
 // replayed is the model's counter-example for a rule, played on the real code.
 func replayed(rule, harm string) catcher {
 	return catcher{"internal/raft/multiraft", "TestCounterExamplesDoNoHarm/" + rule, "harm: .*" + harm}
 }
+
+// played is a scene on real replicas.
+func played(test, says string) catcher { return catcher{"internal/raft/multiraft", test, says} }
 
 // searched is a scene of the model, which calls the real package rejoin.
 func searched(scene, finds string) catcher {
@@ -25,19 +29,20 @@ const (
 	lost       = "(committed entry|has stopped)"
 	twoLeaders = "two leaders"
 	deadEnd    = "recover"
+	wronged    = "without cause"
 )
 
-// ruleBugs each take out one rule of docs/raft.md.
+// ruleBugs each take out one rule of docs/raft.md or docs/internals/rejoin.md.
 var ruleBugs = []bug{
 	{
 		name: "the timer", file: multiraftDir + "rejoiner.go",
-		old: "j.asked = 0\n", new: "j.asked = 0\nif d >= askPeriodMax { j.Confirm(j.r.replica, rejoin.Doubt{}) }\n",
+		old: "j.asked = 0\n", new: "j.asked = 0\nif d >= askPeriodMax { j.r.host.evidence.clear(j.r.id); j.restart() }\n",
 		caughtBy: []catcher{replayed("NoTimer", lost)},
 	},
 	{
-		name: "a restart clears a doubt", file: multiraftDir + "evidence.go",
-		old: "ev.doubts.Add(r.id, doubt)", new: "ev.doubts.Clear(r.id); ev.doubts.Add(r.id, doubt)",
-		caughtBy: []catcher{replayed("DoubtStays", lost)},
+		name: "a restart clears a doubt", file: trustDir + "disk.go",
+		old: "!= d.boot {\n\t\t\td.add(g, doubt)", new: "!= d.boot {\nd.Clear(g); d.add(g, doubt)",
+		caughtBy: []catcher{replayed("DoubtStays", lost), judged("queue/restarts", "is sound")},
 	},
 	{
 		name: "a vote below the floor", file: multiraftDir + "election.go",
@@ -45,13 +50,13 @@ var ruleBugs = []bug{
 		caughtBy: []catcher{replayed("FloorForVotes", lost)},
 	},
 	{
-		name: "a campaign below the floor", file: multiraftDir + "election.go",
-		old: "belowFloor := !r.rejoin.Supports(r.lastEntry())", new: "belowFloor := false",
+		name: "a campaign below the floor", file: multiraftDir + "filling.go",
+		old: " && r.rejoin.Supports(r.lastEntry())", new: "",
 		caughtBy: []catcher{replayed("FloorForStanding", lost)},
 	},
 	{
 		name: "a forgotten term", file: multiraftDir + "rejoiner.go",
-		old: "r.raft.RaiseTerm(term)", new: "",
+		old: "r.raft.RaiseTerm(term)\n\tr.raft.Abstain()", new: "r.raft.Abstain()",
 		caughtBy: []catcher{replayed("EnterTerm", lost)},
 	},
 	{
@@ -66,17 +71,17 @@ var ruleBugs = []bug{
 	},
 	{
 		name: "an answer that hides a doubt", file: multiraftDir + "rejoiner.go",
-		old: "Trust: r.host.evidence.trustOf(r),", new: "",
+		old: "Trust: r.host.evidence.levelOf(r),", new: "",
 		caughtBy: []catcher{replayed("HonestAnswers", lost)},
 	},
 	{
 		name: "no fence", file: rejoinDir + "state.go",
-		old: "o.unheard && q.fence == 0 ||", new: "",
+		old: "o.unaccounted && q.fence == 0 ||", new: "",
 		caughtBy: []catcher{replayed("FenceTheUnheard", lost), searched("five/old_disk_and_its_own_campaign", "is lost")},
 	},
 	{
 		name: "a fence that is not entered", file: multiraftDir + "rejoiner.go",
-		old: "r.raft.RaiseTerm(q.fence)", new: "a := j.answer(); a.Term = max(a.Term, q.fence); r.host.answer(e, q, a); return",
+		old: "r.enterFence(q.fence)", new: "a := j.answer(); a.Term = max(a.Term, q.fence); r.host.answer(e, q, a); return",
 		caughtBy: []catcher{replayed("Fence", lost)},
 	},
 	{
@@ -111,23 +116,23 @@ var ruleBugs = []bug{
 	},
 	{
 		name: "no prior configuration", file: rejoinDir + "quorum.go",
-		old: "configs = append(configs, prior)", new: "_ = prior",
+		old: "t.configs = append(t.configs, newest.Prior)", new: "",
 		caughtBy: []catcher{replayed("PriorConfig", lost)},
 	},
 	{
 		name: "no pending configuration", file: rejoinDir + "quorum.go",
-		old: "configs = append(configs, a.Pending)", new: "",
+		old: "t.configs = append(t.configs, h.Pending)", new: "",
 		caughtBy: []catcher{replayed("PendingConfig", lost)},
 	},
 	{
-		name: "a forgotten replica is made anew", file: rejoinDir + "doubts.go",
-		old: "case gapRun == 0 || addedLater || declaredLater:", new: "case true || addedLater || declaredLater:",
+		name: "a forgotten replica is made anew", file: trustDir + "disk.go",
+		old: "case addedIn < d.gap.run:", new: "case false:",
 		caughtBy: []catcher{replayed("DoubtOnCreation", lost), judged("queue/suspension", "is sound")},
 	},
 	{
 		name: "no search", file: rejoinDir + "quorum.go",
-		old: "if unattested {", new: "if false {",
-		caughtBy: []catcher{replayed("Search", lost), searched("move/a_whole_move_and_a_wipe", "is lost")},
+		old: "if o.needsHolders || o.atRisk {", new: "if false {",
+		caughtBy: []catcher{replayed("Search", lost), searched("move/two_old_disks_and_a_fence", "is lost"), searched("move/a_sole_voter_grows", "is lost")},
 	},
 	{
 		name: "the commit index is not stored", file: multiraftDir + "replica.go",
@@ -145,8 +150,8 @@ var ruleBugs = []bug{
 		caughtBy: []catcher{searched("waiver/old_disk", "(mixed|two leaders)")},
 	},
 	{
-		name: "a tail is cut and not kept", file: multiraftDir + "receive.go",
-		old: "if r.keepTail(m.claim, m.Term) {", new: "if false {",
+		name: "a tail is cut and not kept", file: multiraftDir + "lineage.go",
+		old: "return !r.keepTail(c, m.Term)", new: "return true",
 		caughtBy: []catcher{replayed("KeepTail", "committed entry")},
 	},
 	{
@@ -175,12 +180,14 @@ var ruleBugs = []bug{
 		caughtBy: []catcher{replayed("LearnCommit", deadEnd)},
 	},
 	{
-		name: "one round of questions despite a forgetful member", file: rejoinDir + "state.go",
-		old: "case q.fence == 0 && slices.ContainsFunc(o.forgetful, isNew):", new: "case false && slices.ContainsFunc(o.forgetful, isNew):",
-		caughtBy: []catcher{
-			replayed("AskAgainAfterALostMember", lost), searched("five/the_leader's_disk_too", "is lost"),
-			replayed("AskAgainAfterAnErasure", lost), searched("move/an_erased_caretaker", "is lost"),
-		},
+		name: "no fence for a member that has lost writes", file: rejoinDir + "quorum.go",
+		old: " || a.Trust != trust.Sound && t.failuresMax > 1", new: "",
+		caughtBy: []catcher{replayed("FenceALostMember", lost), searched("five/the_leader's_old_disk_too", "is lost")},
+	},
+	{
+		name: "no fence for an erased member", file: rejoinDir + "quorum.go",
+		old: "!answered || a.Erased ||", new: "!answered ||",
+		caughtBy: []catcher{replayed("FenceAnErasedMember", lost), searched("move/an_erased_caretaker", "is lost")},
 	},
 	{
 		name: "an excused quorum has no other leader", file: rejoinDir + "quorum.go",
@@ -189,23 +196,122 @@ var ruleBugs = []bug{
 	},
 	{
 		name: "an erasure commits any pending removal", file: rejoinDir + "quorum.go",
-		old:      "configs = append(configs, a.Pending)",
-		new:      "configs = append(configs, a.Pending)\nif slices.ContainsFunc(newest.Members, t.hasErased) { break }",
+		old:      "t.configs = append(t.configs, h.Pending)",
+		new:      "t.configs = append(t.configs, h.Pending)\nif slices.ContainsFunc(newest.Config.Members, t.hasErased) { break }",
 		caughtBy: []catcher{{"internal/raft/rejoin", "TestAnErasureDoesNotShowWhichChangeWasCommitted", `not asking and waiting for \[4\]`}},
 	},
 	{
 		name: "a wait for an erased reserve", file: rejoinDir + "quorum.go",
-		old: "a.Erased && removalKnown:", new: "false && removalKnown:",
+		old: "return c.Removed(m.Replica) })", new: "return false })",
 		caughtBy: []catcher{replayed("AnErasedReserveIsLost", deadEnd), searched("reserves/one_is_erased", deadEnd)},
 	},
 	{
-		name: "an orderly stop is proof", file: rejoinDir + "evidence.go",
-		old: "forgotRun := registered.Boot != 0 && !h.Holds(registered.Boot, 0)", new: "forgotRun := false\nif !h.Holds(registered.Boot, 0) { return Doubt{} }",
+		name: "a prior configuration that an erasure has ended", file: rejoinDir + "quorum.go",
+		old: "!slices.ContainsFunc(newest.Config.Members, t.hasErased)", new: "true",
+		caughtBy: []catcher{replayed("AnErasedReserveIsLost", deadEnd), searched("reserves/one_is_erased", deadEnd)},
+	},
+	{
+		name: "an orderly stop is proof", file: trustDir + "disk.go",
+		old: "if registered.Boot > d.judged.on && registered.Boot != d.judged.by {", new: "if false {",
 		caughtBy: []catcher{judged("queue/restarts", "is sound")},
 	},
 	{
-		name: "a suspension that the disk does not hold", file: rejoinDir + "evidence.go",
-		old: "if h.Holds(registered.Boot, s.Position) {", new: "if true {",
+		name: "a suspension that the disk does not hold", file: trustDir + "disk.go",
+		old: "if s.Position > d.judged.end {", new: "if false {",
 		caughtBy: []catcher{judged("queue/suspension", "excuses")},
+	},
+	{
+		name: "a rewound registration is believed", file: trustDir + "disk.go",
+		old: "forgetful && d.since > d.judged.by {", new: "forgetful && false {",
+		caughtBy: []catcher{judged("queue/a_rewind", "(is sound|excuses)")},
+	},
+	{
+		name: "a failed start leaves a trace", file: trustDir + "disk.go",
+		old: "level == Doubted && d.boot == d.judged.by &&", new: "level == Doubted &&",
+		caughtBy: []catcher{judged("queue/failed_starts", wronged), {"internal/base/trust", "TestFailedStartsChangeNoVerdict", "has level 1, not 0"}},
+	},
+	{
+		name: "a forgotten run is taken for a loss", file: trustDir + "disk.go",
+		old: "if registered.Boot > d.judged.on &&", new: "if registered.Boot != 0 && d.boot>>32 > registered.Boot>>32+3 || registered.Boot > d.judged.on &&",
+		caughtBy: []catcher{judged("queue/failed_starts", wronged), {"internal/base/trust", "TestFailedStartsChangeNoVerdict", "has level 2, not 0"}},
+	},
+	{
+		name: "a mark that the disk holds is taken for a loss", file: trustDir + "disk.go",
+		old: "mark.Since < d.since && d.before.Before(mark) {", new: "mark.Since < d.since && !mark.Before(d.before) {",
+		caughtBy: []catcher{judged("queue/peers'_marks", wronged)},
+	},
+	{
+		name: "a voter's mark proves nothing", file: trustDir + "disk.go",
+		old: "if run > d.boot || d.Mark().Before(mark) {", new: "if run > d.boot {",
+		caughtBy: []catcher{judged("metadata/restarts", "is sound")},
+	},
+	{
+		name: "another disk at a member's address is its answer", file: multiraftDir + "rejoiner.go",
+		old: "\tif r.host.mesh.Alive(m.Node) {",
+		new: "for _, n := range r.host.opts.Holders(r.id) { if n != m.Node && r.host.mesh.AddrOf(n) == r.host.mesh.AddrOf(m.Node) {\n" +
+			"j.Hear(m, rejoin.Blank(j.fence)); r.Reconsider() } }\nif r.host.mesh.Alive(m.Node) {",
+		caughtBy: []catcher{replayed("OwnDiskAnswers", lost)},
+	},
+	{
+		name: "a silent member counts as an empty disk", file: rejoinDir + "quorum.go",
+		old: "t := &tally{",
+		new: "for _, m := range v.Own.Config.Members { if m.Node != self.Node && !hasAnswered(answers, m.Node) {\n" +
+			"answers = append(slices.Clone(answers), heard{m, Blank(termMin)}) } }\nt := &tally{",
+		caughtBy: []catcher{searched("three/a_disk_on_a_shelf", "(is lost|two leaders)")},
+	},
+	{
+		name: "a holder's answer from before the fence counts", file: rejoinDir + "quorum.go",
+		old: "h.from.Node == n && h.counts(t.termMin)", new: "h.from.Node == n",
+		caughtBy: []catcher{searched("move/two_old_disks_and_a_fence", "is lost")},
+	},
+	{
+		name: "an excused holder is never waited for", file: rejoinDir + "quorum.go",
+		old: "answered || isExcused ||", new: "answered || isExcused || slices.Contains(t.view.Excused, n) ||",
+		caughtBy: []catcher{searched("reserves/a_suspended_one_has_it_all", "is lost")},
+	},
+	{
+		name: "no fence for a group that may have moved", file: rejoinDir + "quorum.go",
+		old: "{ return !t.isVoter(n) }", new: "{ return false }",
+		caughtBy: []catcher{searched("move/a_failed_disk_is_left_behind", "is lost")},
+	},
+	{
+		name: "a waiver ends the search", file: rejoinDir + "quorum.go",
+		old: "if o.needsHolders || o.atRisk {", new: "if o.needsHolders {",
+		caughtBy: []catcher{searched("move/a_wipe_and_a_waiver", "is lost")},
+	},
+	{
+		name: "an erased member counts as a failed one", file: rejoinDir + "quorum.go",
+		old: "old = append(old, m.Node)", new: "old, suspects = append(old, m.Node), suspects+1",
+		caughtBy: []catcher{searched("move/a_whole_move_without_the_holders", "is lost")},
+	},
+	{
+		name: "a filling copy acknowledges all", file: multiraftDir + "filling.go",
+		old: "m.Index = min(m.Index, r.hard.Commit)", new: "",
+		caughtBy: []catcher{played("TestAFillingVoterHelpsToCommitNothing", "committed with a copy that lacks bodies")},
+	},
+	{
+		name: "a restart ends filling", file: multiraftDir + "host.go",
+		old: "r.restore(d)", new: "r.restore(d); r.fill = nil",
+		caughtBy: []catcher{played("TestAFillingVoterHelpsToCommitNothing", "after its restart")},
+	},
+	{
+		name: "a filling copy stands", file: multiraftDir + "filling.go",
+		old: "return r.fill == nil && ", new: "return ",
+		caughtBy: []catcher{played("TestAFillingVoterWithTheLongestLogVotesAndDoesNotStand", "lacks bodies leads")},
+	},
+	{
+		name: "a filling copy answers with all of its log", file: multiraftDir + "rejoiner.go",
+		old: "Last: r.countedEnd()", new: "Last: r.lastEntry()",
+		caughtBy: []catcher{played("TestWholeVotersRejoinWithoutAnEntryThatOnlyAFillingOneHas", "a leader among the whole copies")},
+	},
+	{
+		name: "a filling copy is trusted on a commit that it may forget", file: multiraftDir + "rejoiner.go",
+		old: "r.stream.Append(r.hard, nil)", new: "",
+		caughtBy: []catcher{played("TestAFillingCopyStoresTheCommitThatEndsItsDoubt", "below its floor")},
+	},
+	{
+		name: "a leader and a filling copy wait for each other", file: multiraftDir + "leader.go",
+		old: "if l.awaitsOwnCommit() {", new: "if false {",
+		caughtBy: []catcher{played("TestALeaderThatNeedsAFillingVoterLearnsWhatThatKnowsToBeCommitted", "learning of it")},
 	},
 }

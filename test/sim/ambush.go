@@ -73,7 +73,8 @@ func (c *cluster) waylay(n *node) {
 
 // Blackout is Run, with one fault that chance alone would rarely set up: every node stops,
 // one returns on an old disk, and the only other copy of what that forgot is away, often for
-// longer than any timeout. It may come in the middle of a move, or of any other fault.
+// longer than any timeout. One time in three, an empty disk runs under that one's name meanwhile.
+// It may come in the middle of a move, or of any other fault.
 func Blackout(seed uint64, w io.Writer) Result {
 	return run(seed, w, func(c *cluster) {
 		c.shape.outageMax = pick(c, 45*time.Second, 45*time.Second, 150*time.Second)
@@ -81,7 +82,7 @@ func Blackout(seed uint64, w io.Writer) Result {
 		c.After(c.between(0, c.shape.storm/2), func() {
 			c.repeat(400*time.Millisecond, func() {
 				if c.counts[blackoutCount] == 0 && !c.calm {
-					c.blackoutAndOldDisk()
+					pick(c, (*cluster).blackoutAndOldDisk, (*cluster).blackoutAndOldDisk, (*cluster).blackoutAndStandIn)(c)
 				}
 			})
 		})

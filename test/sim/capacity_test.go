@@ -206,13 +206,29 @@ func TestAFullCopyThatMissedMessagesRecoversOnceTheyAreConsumed(t *testing.T) {
 		p := s.flood(gateway, 2<<20, "", s.queue)
 		s.await("the confirms", time.Minute, func() bool { return p.unanswered == 0 })
 		s.occupy(followers[0], 0)
-		s.await("it notices", 2*time.Second, followers[0].DiskFull)
 		mend()
 		s.awaitWarning(health.DiskFull)
 
 		s.consume(s.queue, gateway)
 		s.await("its own copy makes room", time.Minute, func() bool { return !followers[0].DiskFull() })
 		s.confirm(s.queue, gateway, 1, 10*time.Second)
+	})
+}
+
+// The operator knows only what status prints, and that the third machine will never return.
+func TestAQueueWhoseOnlyOtherVoterHasNoRoomToFillIsConsumedAfterAWaiver(t *testing.T) {
+	stageOnSmallDisks(t, 3, func(s scene) {
+		gateway, followers := s.copies()
+		s.occupy(followers[0], 3<<20)
+		mend := s.isolate(followers[0])
+		s.pass(3 * time.Second)
+		p := s.flood(gateway, 4<<20, "", s.queue)
+		s.await("the confirms", time.Minute, func() bool { return p.unanswered == 0 })
+		s.pass(10 * time.Second)
+		mend()
+		s.await("it is filling", 10*time.Second, followers[0].Raft.Replica(s.group).Filling)
+		s.expect(s.scrapOf(followers[1]), "the third machine lives")
+		s.consume(s.queue, gateway)
 	})
 }
 
@@ -270,7 +286,9 @@ func TestADrainThatDoesNotFitWaitsAndSaysSo(t *testing.T) {
 		s.pass(3 * time.Second)
 		leaving, _ := s.copies()
 		var preview *meta.Preview
-		leaving.loop.Post(func() { leaving.Feed.PreviewDrain(named(leaving), func(p *meta.Preview, _ error) { preview = p }) })
+		leaving.loop.Post(func() {
+			leaving.Feed.PreviewDrain(meta.Drain{Selection: named(leaving)}, func(p *meta.Preview, _ error) { preview = p })
+		})
 		s.await("a preview", time.Second, func() bool { return preview != nil })
 		s.expect(preview.Refusal(true) != nil && preview.MissingBytes > 3<<19, "the preview is %+v", preview)
 
@@ -280,6 +298,44 @@ func TestADrainThatDoesNotFitWaitsAndSaysSo(t *testing.T) {
 		s.confirm(s.queue, leaving, 5, time.Second)
 		undo()
 		s.awaitDrained(leaving, 20*time.Second)
+	})
+}
+
+// The only node that could take the copy is idle, and has room for it only until its log is in use.
+func TestADrainIsRefusedIfItFitsOnlyBesideALogThatHasYetToGrow(t *testing.T) {
+	stageOnSmallDisks(t, 4, func(s scene) {
+		s.hoard(s.queue, 2<<20)
+		s.pass(10 * time.Second)
+		target := s.bystander() // Only now, since the planner may have moved a copy meanwhile.
+		leaving, _ := s.copies()
+		copyBytes := leaving.Raft.Replica(s.group).Bytes()
+		undo := s.occupy(target, target.Log.LowMarkBytes()+smallDisk/50+copyBytes+128<<10)
+		s.pass(3 * time.Second)
+		s.expect(s.tryDrain(meta.Drain{Selection: named(leaving)}) != nil, "the drain was accepted")
+		undo()
+		s.pass(3 * time.Second)
+		s.must(s.tryDrain(meta.Drain{Selection: named(leaving)}))
+		s.awaitDrained(leaving, 20*time.Second)
+	})
+}
+
+// The consumer makes what the copy lacks ever smaller, but that is no progress of the move.
+func TestACopyWithNoRoomIsNamedThoughItsQueueIsConsumed(t *testing.T) {
+	stageOnSmallDisks(t, 4, func(s scene) {
+		target, limit := s.bystander(), int64(16<<10)
+		s.hoard(s.queue, 2<<20)
+		s.order(meta.SetMoves{BytesPerSecond: &limit})
+		s.pass(10 * time.Second)
+		o := s.newConsumer(s.queue)
+		o.workMax, o.gets, o.prefetch, o.autoAck = 400*time.Millisecond, false, 1, false
+		o.start()
+		leaving, _ := s.copies()
+		s.drain(leaving)
+		s.pass(time.Second)
+		undo := s.occupy(target, target.Log.LowMarkBytes()+512<<10)
+		s.awaitWarning(health.MovesBlocked)
+		undo()
+		s.awaitDrained(leaving, time.Minute)
 	})
 }
 

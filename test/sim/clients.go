@@ -24,6 +24,7 @@ type message struct {
 type publisher struct {
 	c             *cluster
 	exchange, key string
+	header        amqp.Header
 	queues        []*queue
 	suits         func(*node) bool
 	gapMax        time.Duration
@@ -84,12 +85,16 @@ func (p *publisher) publish() {
 		q.Publishes = append(q.Publishes, history.Publish{Sent: c.Now(), Channel: p.channel})
 		q.fates = append(q.fates, fate{})
 	}
+	if q := p.queues[0]; q.priorities != nil {
+		priority, _ := p.header.Priority()
+		q.priorities = append(q.priorities, priority)
+	}
 	number := len(c.messages)
 	c.messages = append(c.messages, m)
 	body := binary.BigEndian.AppendUint32(append(make([]byte, 0, m.sizeBytes), bodyMark...), uint32(number))
 	p.unanswered++
 	p.connection.send(func(ch *broker.Channel) {
-		ch.Publish(amqp.NewMessage(p.exchange, p.key, nil, body[:m.sizeBytes]), false, uint64(number))
+		ch.Publish(amqp.NewMessage(p.exchange, p.key, p.header, body[:m.sizeBytes]), false, uint64(number))
 	})
 }
 
@@ -252,6 +257,7 @@ func (s *subscription) receive(d broker.Delivery) {
 	s.send(func(ch *broker.Channel) { ch.Passed(d.Tag) })
 	id := q.identify(c, d.Message.Body())
 	c.checkDelay(q, id)
+	s.checkLease(id, d)
 	s.holding = append(s.holding, held{len(q.Deliveries), d.Tag})
 	q.Deliveries = append(q.Deliveries, history.Delivery{At: c.Now(), Message: id, Consumer: s.index, Redelivered: d.Redelivered})
 	if s.autoAck {
@@ -259,6 +265,26 @@ func (s *subscription) receive(d broker.Delivery) {
 	} else if len(s.holding) == 1 {
 		s.work()
 	}
+}
+
+// checkLease requires that an unflagged delivery can be written only as its message's first, however
+// long it waits for its socket. The history keeps the queue's own flag, which makes its rules stricter.
+func (s *subscription) checkLease(id uint32, d broker.Delivery) {
+	c, q := s.consumer.c, s.queue
+	if int(id) >= len(q.fates) {
+		return
+	}
+	f := &q.fates[id]
+	if f.firstLease != nil && c.Now() < f.firstLease.End() {
+		c.failf("%s: message %d is delivered again, while its first delivery could still be written unflagged", q.Name, id)
+	}
+	if !d.Redelivered {
+		if f.delivered && c.Now() < d.Lease.End() {
+			c.failf("%s: %s could write message %d unflagged, after it was delivered elsewhere", q.Name, s.node.name, id)
+		}
+		f.firstLease = &d.Lease
+	}
+	f.delivered = true
 }
 
 func (s *subscription) work() {

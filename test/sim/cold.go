@@ -17,12 +17,12 @@ var coldWrites = []memdisk.Op{
 }
 
 // crashInColdWrite waits for any node to be in the middle of one kind of those, and
-// half the time only for a node that is receiving a snapshot.
+// half the time only for a node that is filling a copy.
 func (c *cluster) crashInColdWrite() bool {
 	at, inTransfer, struck := pick(c, coldWrites...), c.oneIn(2), false
 	for _, n := range c.where((*node).running) {
 		n.disk.Intercept(func(op memdisk.Op, name string) error {
-			due := !struck && op == at && strings.HasPrefix(name, cold.Directory) && (!inTransfer || n.Raft.Arriving() > 0)
+			due := !struck && op == at && strings.HasPrefix(name, cold.Directory) && (!inTransfer || n.Fill.Work().Filling > 0)
 			if !due || !c.crash(n, c.anyStop()) {
 				return nil
 			}
@@ -41,7 +41,7 @@ func (c *cluster) countCold(p *process) {
 		c.counts["cold blocks written"] += int(files.WrittenBytes / cold.BlockBytes)
 		c.counts["cold blocks read"] += int(files.ReadBytes / cold.BlockBytes)
 		c.counts["cold blocks repaired"] += int(files.RepairedBytes / cold.BlockBytes)
-		c.counts["KiB of snapshots pulled"] += int(p.Raft.Transfers().Stats().ReceivedBytes >> 10)
+		c.counts["KiB fetched"] += int(p.Fill.Stats().ReceivedBytes >> 10)
 	}
 }
 

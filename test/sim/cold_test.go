@@ -34,8 +34,8 @@ func (s scene) consumeAll() {
 	o.start()
 }
 
-func received(n *node) int64 { return int64(n.Raft.Transfers().Stats().ReceivedBytes) }
-func sent(n *node) int64     { return int64(n.Raft.Transfers().Stats().SentBytes) }
+func received(n *node) int64 { return int64(n.Fill.Stats().ReceivedBytes) }
+func sent(n *node) int64     { return int64(n.Fill.Stats().SentBytes) }
 
 const backlogBytes = 4 << 20
 

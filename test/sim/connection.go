@@ -93,9 +93,13 @@ func (k *connection) ok(err *amqp.Error) bool {
 
 // insist repeats an operation, on any node, until it has been answered with success.
 func (c *cluster) insist(what string, operation func(ch *broker.Channel, done func(*amqp.Error)), then func()) {
-	c.connect(nil, func(k *connection) {
+	c.insistThrough(nil, what, operation, then)
+}
+
+func (c *cluster) insistThrough(suits func(*node) bool, what string, operation func(ch *broker.Channel, done func(*amqp.Error)), then func()) {
+	c.connect(suits, func(k *connection) {
 		c.tell("a client of %s asks to %s", k.node.name, what)
-		k.onEnd = func() { c.After(100*time.Millisecond, func() { c.insist(what, operation, then) }) }
+		k.onEnd = func() { c.After(100*time.Millisecond, func() { c.insistThrough(suits, what, operation, then) }) }
 		k.send(func(ch *broker.Channel) {
 			operation(ch, func(err *amqp.Error) {
 				if k.ok(err) {

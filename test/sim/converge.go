@@ -101,12 +101,14 @@ func (c *cluster) nodeUnrest(n *node) string {
 		return "is still draining"
 	case n.scrapped:
 		return ""
+	case n.running() && c.nameless(n):
+		m.ID = n.Mesh.Self() // It need not have joined, but must give up its copies.
 	case !n.running() || !n.Joined() || !joined || m.ID != n.Mesh.Self():
 		return "has not joined"
 	case m.Down || m.Full || m.Maintenance:
 		return fmt.Sprintf("is taken for %+v", m)
-	case n.Raft.Arriving() > 0:
-		return "holds part of a snapshot"
+	case n.Fill.Work().Filling > 0:
+		return "is still filling a copy"
 	}
 	for _, g := range n.Raft.Replicas() {
 		q := c.metadata.Record(g.GroupID())
@@ -140,7 +142,7 @@ func (c *cluster) groupUnrest(q *meta.Queue) string {
 		if !n.running() || n.Mesh.Self() != m.Node || c.departing(n) {
 			return "still counts on " + c.name(m.Node)
 		}
-		if g := n.Raft.Replica(q.Group); g == nil || g.ID() != m.Replica || g.Phase() != rejoin.Active || g.Applied() != lead.LastIndex() {
+		if g := n.Raft.Replica(q.Group); g == nil || g.ID() != m.Replica || g.Status() != rejoin.Active || g.Applied() != lead.LastIndex() {
 			return "has not caught up on " + n.name
 		}
 	}
@@ -162,7 +164,7 @@ func (c *cluster) inventory() *history.Inventory {
 		return names
 	}
 	for _, q := range c.metadata.Records()[1:] {
-		inv.Queues = append(inv.Queues, history.Placement{Name: q.Name, Desired: machines(q.Desired), Voters: namesOf(c.voters(q.Group))})
+		inv.Queues = append(inv.Queues, history.Placement{Name: q.Name, Desired: machines(q.Desired), Voters: namesOf(c.voters(q.Group)), Copies: c.copiesAsked[q.Name]})
 	}
 	for _, n := range c.nodes {
 		inv.Racks[n.name], inv.Gone[n.name] = n.rack, n.scrapped || c.departing(n)

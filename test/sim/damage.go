@@ -20,14 +20,15 @@ import (
 
 // expendable reports whether every group would keep a majority without n's disk.
 func (c *cluster) expendable(n *node) bool {
-	if n.scrapped || n.identity == nil || c.healed {
-		return false
-	}
+	return !n.scrapped && n.identity != nil && !c.healed && c.bearsLossOf(n)
+}
+
+func (c *cluster) bearsLossOf(n *node) bool {
 	otherFailed := func(id ident.Node) bool { return id != n.identity.id && c.disks[id].failed }
 	for _, q := range c.metadata.Records() {
 		config, holders := c.membership(q)
-		if !slices.Contains(holders, n.identity.id) {
-			continue
+		if !slices.ContainsFunc(config.Members, func(m member.Member) bool { return m.Node == n.identity.id }) {
+			continue // A place that is only planned is no copy.
 		}
 		slices.Sort(holders)
 		failed := slices.DeleteFunc(slices.Compact(holders), func(id ident.Node) bool { return !otherFailed(id) })
@@ -86,7 +87,7 @@ func (c *cluster) awaitMending(disk *identity, before *process) {
 
 // caughtUp reports whether n has every replica that it should, and is sure of each.
 func (c *cluster) caughtUp(n *node) bool {
-	if !n.Raft.Evidence().Settled() || n.Log.Stats().PendingBytes > 0 || !n.repaired() {
+	if !n.Raft.Evidence().Settled() || n.Log.Stats().PendingBytes > 0 || !n.repaired() || n.Fill.Work().VoterBytes > 0 {
 		return false
 	}
 	for _, q := range c.metadata.Records() {
@@ -104,7 +105,7 @@ func (c *cluster) caughtUp(n *node) bool {
 func (c *cluster) replaceDisk(n *node, d *memdisk.Disk) {
 	c.reap(n)
 	c.condemn(n)
-	n.disk = d
+	n.disk, n.asideUnsynced = d, false
 	if n.harmedAt != 0 {
 		n.harmedAt = c.Now() // The other disk may have damage that was never found.
 	}
@@ -178,6 +179,22 @@ func (c *cluster) restoreLater(s snapshot) {
 	})
 }
 
+// foundersFirstDisk takes the first node back to when it was the metadata's only voter, and
+// knew of no other node. Half the time all lose power, so that none remembers its marks.
+func (c *cluster) foundersFirstDisk() bool {
+	s := c.founding
+	if !c.restorable(s) {
+		return false
+	}
+	if c.oneIn(2) {
+		c.blackout(c.any(func(n *node) bool { return n != s.of.node }))
+	}
+	c.crash(s.of.node, c.anyStop())
+	s.disk = s.disk.Clone()
+	c.restore(s)
+	return true
+}
+
 // coldBackup copies a disk just after an orderly stop, when it says of itself that it is whole.
 func (c *cluster) coldBackup() bool {
 	n := c.any(func(n *node) bool { return n.running() && !n.paused })
@@ -216,7 +233,10 @@ const blackoutCount = "fault: old disk after a blackout"
 // blackoutAndOldDisk cuts one follower off, and stops every node once the other has helped
 // to commit something. That one returns without it, perhaps before anybody has saved a mark.
 // The leader, whose log alone shows it, returns late.
-func (c *cluster) blackoutAndOldDisk() bool {
+func (c *cluster) blackoutAndOldDisk() bool { return c.blackoutAndOldDiskThen(func(*node) {}) }
+
+// blackoutAndOldDiskThen calls then with the leader, once it has stopped.
+func (c *cluster) blackoutAndOldDiskThen(then func(late *node)) bool {
 	id := pick(c, c.metadata.Records()...).Group
 	leader := c.leader(id)
 	followers := slices.DeleteFunc(c.voters(id), func(n *node) bool { return n == leader || !n.running() })
@@ -241,6 +261,7 @@ func (c *cluster) blackoutAndOldDisk() bool {
 			stop := pick(c, (*cluster).cutPower, (*cluster).cutPower, (*cluster).kill, (*cluster).stopInOrder)
 			c.stopAll(stop, leader, pick(c, time.Second, time.Second, c.shape.outageMax), c.shape.outageMax)
 			c.restore(old)
+			then(leader)
 		}
 	}
 	look()

@@ -88,6 +88,11 @@ var faults = []fault{
 	{"old disk after a blackout", (*cluster).blackoutAndOldDisk},
 	{"cold backup", (*cluster).coldBackup},
 	{"change of machine", (*cluster).changeMachine},
+	{"unmounted volume", (*cluster).unmountedVolume},
+	{"spare under a node's name", (*cluster).spare},
+	{"stand-in after a blackout", (*cluster).blackoutAndStandIn},
+	{"failed starts", (*cluster).failedStarts},
+	{"the founder's first disk", (*cluster).foundersFirstDisk},
 	{"orderly stop of all", crashOf((*cluster).stopInOrder, func(c *cluster) []*node { return c.where((*node).running) })},
 	{"damaged files", (*cluster).harmDisk},
 	{"failing reads", (*cluster).failReads},
@@ -327,13 +332,16 @@ func (c *cluster) cutLink() bool {
 
 // cut loses the frames that go one way.
 func (c *cluster) cut(from, to []*node) (mend func()) {
+	var links [][2]string
+	for _, a := range from {
+		for _, b := range to {
+			links = append(links, [2]string{a.addr, b.addr})
+		}
+	}
 	change := func(by int) {
-		for _, a := range from {
-			for _, b := range to {
-				link := [2]string{a.name, b.name}
-				if c.cuts[link] += by; c.cuts[link] == 0 {
-					delete(c.cuts, link)
-				}
+		for _, link := range links {
+			if c.cuts[link] += by; c.cuts[link] == 0 {
+				delete(c.cuts, link)
 			}
 		}
 	}

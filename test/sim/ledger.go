@@ -34,6 +34,8 @@ type ledger struct {
 	// onReserves, if set, is told when a group is left with two voters and reserves.
 	onReserves func(member.Config)
 	commits    int
+	// credit is what the audit of bodies may spend.
+	credit int
 	// declaring are the declarations that some copy has logged, and that may yet commit.
 	declaring []declaration
 }
@@ -53,8 +55,10 @@ type account struct {
 	states  map[uint64]uint32
 	configs []member.Config // from version 1
 	commits []commit
-	// reached is the end of each replica's log, at its furthest.
+	// reached is the end of each replica's log, at its furthest, while it lacked no body that it had yet to fetch.
 	reached map[ident.Replica]uint64
+	// replicas are those of each node's latest run.
+	replicas map[ident.Replica]*multiraft.Replica
 	// owed is what the learner must have, if the change in flight promotes one.
 	owed    uint64
 	addedAt map[ident.Replica]uint64
@@ -88,6 +92,8 @@ type watcher struct {
 
 	version, logged  uint64
 	changing, erased bool
+	// These say what has happened in this turn, for the audit of bodies.
+	advanced, dropped bool
 }
 
 func (c *cluster) watch(n *node, g *multiraft.Replica, m multiraft.Machine) multiraft.Machine {
@@ -95,7 +101,7 @@ func (c *cluster) watch(n *node, g *multiraft.Replica, m multiraft.Machine) mult
 	if a == nil {
 		a = &account{
 			leaders: map[uint64]ident.Replica{}, entries: map[uint64]uint32{}, states: map[uint64]uint32{},
-			reached: map[ident.Replica]uint64{}, addedAt: map[ident.Replica]uint64{},
+			reached: map[ident.Replica]uint64{}, addedAt: map[ident.Replica]uint64{}, replicas: map[ident.Replica]*multiraft.Replica{},
 		}
 		c.groups[g.GroupID()] = a
 	}
@@ -126,6 +132,7 @@ func (w *watcher) Restore(state any) {
 		w.c.metadata, err = meta.Restore(state.(*meta.State).Snapshot())
 		w.c.must(err)
 	}
+	w.dropped = true
 	w.Machine.Restore(state)
 }
 
@@ -172,12 +179,13 @@ func (w *watcher) committed(index uint64, data []byte) {
 	if last := a.committedBy(c.Now()); index < last {
 		w.failf("entry %d is new, but another copy has applied %d", index, last)
 	}
-	a.commits = append(a.commits, commit{c.Now(), index})
+	a.commits, w.advanced = append(a.commits, commit{c.Now(), index}), true
 	if c.commits++; c.commits%auditEvery == 0 || a.config().HasReserves() {
 		w.audit(index)
 	}
 	if w.group.GroupID() != ident.MetaGroup {
 		c.noteSaved(w.group.Label().Name, data)
+		w.checkVersion(index, data)
 		return
 	}
 	c.declaring = slices.DeleteFunc(c.declaring, func(d declaration) bool { return d.index <= index })
@@ -253,7 +261,8 @@ func (w *watcher) survives(m member.Member, index uint64) bool {
 // Close implements multiraft.Machine.
 func (w *watcher) Close() {
 	w.checkConfig()
-	w.erased = true
+	w.erased, w.dropped = true, true
+	delete(w.account.replicas, w.group.ID())
 	w.c.tell("  group %d: %s erases replica %d", w.group.GroupID(), w.node.name, w.group.ID())
 	if !w.c.metadata.Deleted(w.group.GroupID()) && !w.account.config().Removed(w.group.ID()) && !w.group.Diverged() {
 		w.failf("erased without committed proof")
@@ -263,10 +272,17 @@ func (w *watcher) Close() {
 }
 
 func (c *cluster) afterTurn(p *process) {
+	c.credit++
 	for _, w := range p.copies {
 		if !w.erased {
 			w.check()
 		}
+		if w.dropped {
+			w.reviewBodies(dataDropped)
+		} else if w.advanced {
+			w.reviewBodies(anyCommit)
+		}
+		w.advanced, w.dropped = false, false
 	}
 }
 
@@ -274,12 +290,13 @@ func (w *watcher) check() {
 	c, a, g := w.c, w.account, w.group
 	created := w.version == 0
 	w.checkConfig()
-	if last := g.LastIndex(); last > a.reached[g.ID()] {
+	if last := g.LastIndex(); last > a.reached[g.ID()] && (!lacksBodies(g) || w.node.identity != nil && w.node.identity.damaged) {
 		a.reached[g.ID()] = last
 	}
 	if g.GroupID() == ident.MetaGroup && g.Leading() {
 		w.noteDeclarations()
 	}
+	a.replicas[g.ID()] = g
 	if created {
 		w.event("created")
 	}
@@ -364,6 +381,7 @@ func (w *watcher) checkConfig() {
 			w.checkChange(a.config(), config)
 		}
 		a.name, a.configs = w.group.Label().Name, append(a.configs, config)
+		w.dropped = true
 		w.event("changed")
 	}
 }

@@ -54,6 +54,7 @@ func (c *cluster) delayed(name string) {
 		args := toQueue(name)
 		args["x-message-ttl"], next = 100, name+"-second"
 		c.declareNow(next, args)
+		q.via = []string{next}
 	}
 	c.delay(name+"-delay", toQueue(next), q)
 	c.newConsumer(q).start()
@@ -85,7 +86,7 @@ func (c *cluster) delayedSwitch(name string) {
 		o.start()
 	}
 	// A letter has one route, but the two queues are read at their own paces.
-	q.unordered = true
+	q.unordered, q.via = true, []string{unbound.Destination}
 	c.delay(name+"-delay", toExchange(name), q)
 	c.cycle(func(next func()) {
 		c.insist("unbind "+bound.Destination, func(ch *broker.Channel, done func(*amqp.Error)) { ch.Unbind(bound, done) }, func() {
@@ -173,23 +174,26 @@ func (c *cluster) checkDelay(q *queue, id uint32) {
 	const grain = 2 * time.Millisecond // A queue's time is in whole milliseconds.
 	sent := q.Publishes[id].Sent
 	// Only wall clocks can tell how long all of a queue's copies in reach were down.
-	mayMisjudgeOutage := func() bool { return c.counts["fault: clock jump"] > 0 && c.holdersStartedSince(q.entrance, sent) >= 2 }
+	mayMisjudgeOutage := func() bool {
+		restarted, wrongClock := func(n *node) bool { return n.startedAt > sent }, func(n *node) bool { return n.clockError != 0 }
+		return c.countHolders(q.entrance, restarted) >= 2 && c.countHolders(q.entrance, wrongClock) >= 2
+	}
 	if waited := c.Now() - sent; waited+grain < q.delay && !mayMisjudgeOutage() {
 		c.failf("%s: message %d came after %v, of a delay of %v", q.Name, id, waited, q.delay)
 	}
 }
 
-// holdersStartedSince counts the nodes that have ever had a copy of a queue, and have started since then.
-func (c *cluster) holdersStartedSince(queue string, since time.Duration) int {
-	started := map[*node]bool{}
+// countHolders counts the matching nodes that have ever had a copy of a queue.
+func (c *cluster) countHolders(queue string, match func(*node) bool) int {
+	found := map[*node]bool{}
 	for _, a := range c.ledger.groups {
 		for _, config := range a.configs {
 			for _, m := range config.Members {
-				if n := c.disks[m.Node].node; a.name == queue && n.startedAt > since {
-					started[n] = true
+				if n := c.disks[m.Node].node; a.name == queue && match(n) {
+					found[n] = true
 				}
 			}
 		}
 	}
-	return len(started)
+	return len(found)
 }

@@ -6,31 +6,37 @@ import (
 	"fmt"
 	"hash/crc32"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop/virtual"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
 	"github.com/drover-mq/drover/internal/net/transport"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 	"github.com/drover-mq/drover/internal/server/core"
 )
 
-// node is a machine. Its name is also its address.
+// node is a machine with a disk in it.
 type node struct {
 	*process // the latest run
-	name     string
-	rack     string
-	disk     *memdisk.Disk
-	identity *identity // of the disk, once a run has started on it
-	disks    int       // how many identities it has had
-	// scrapped says that the machine is gone for good.
-	scrapped  bool
-	startedAt time.Duration // of the latest run
+	// name is what the story calls it. claim is its --name, and addr its address. The three
+	// are the same, unless it stands in for another: see namesakes.go.
+	name, claim, addr string
+	rack              string
+	disk              *memdisk.Disk
+	identity          *identity // of the disk, once a run has started on it
+	disks             int       // how many identities it has had
+	// scrapped says that the machine is gone for good, and shelved that it cannot start for now.
+	scrapped, shelved bool
+	startedAt         time.Duration // of the latest run
 	// asideUnsynced says that a power cut may bring back the log that was last set aside.
 	asideUnsynced bool
+	// older says that its binary knows only the first cluster version: see upgrade.go.
+	older bool
 	ailments
 }
 
@@ -42,6 +48,8 @@ type identity struct {
 	// damaged says that the disk was ever emptied, corrupted or put back in time, and
 	// failed that it has not been made whole since.
 	damaged, failed bool
+	// rotten says that a scene has destroyed bodies on it. Only the audit of bodies excuses that.
+	rotten bool
 }
 
 // process is one run of a node.
@@ -50,6 +58,7 @@ type process struct {
 	loop            *virtual.Loop
 	port            *memnet.Port
 	started, halted bool
+	older           bool // as its node was when it began
 	copies          []*watcher
 	connections     []*connection
 }
@@ -75,36 +84,31 @@ func (c *cluster) any(match func(*node) bool) *node {
 
 func (c *cluster) addNode() *node {
 	i := len(c.nodes)
-	n := &node{name: fmt.Sprint("n", i), rack: fmt.Sprint("r", i%c.shape.racks), disk: c.newDisk(i)}
-	c.nodes, c.byName[n.name] = append(c.nodes, n), n
+	name := fmt.Sprint("n", i)
+	n := &node{name: name, claim: name, addr: name, rack: fmt.Sprint("r", i%c.shape.racks), disk: c.newDisk(i), older: c.installsOlder}
+	c.nodes = append(c.nodes, n)
 	c.start(n)
 	return n
 }
 
 // start runs a node, as package node does, unless it is running already.
 func (c *cluster) start(n *node) {
-	if n.scrapped || n.process != nil && !n.halted {
+	if n.scrapped || n.shelved || n.process != nil && !n.halted {
 		return
 	}
 	c.reap(n)
 	n.startedAt = c.Now()
 	n.disk.SetFlaky(func(op memdisk.Op) error { return c.diskError(n, op) })
-	p := &process{loop: c.NewLoop()}
-	n.process, p.port = p, c.net.Listen(p.loop, n.name)
+	p := &process{loop: c.NewLoop(), older: n.older}
+	n.process, p.port = p, c.net.Listen(p.loop, n.addr)
 	p.loop.WallOffset = n.clockError
 	p.loop.WorkDelay = func() time.Duration { return c.workDelay(n) }
 	p.loop.AfterTurn = func() { c.afterTurn(p) }
 
-	config := c.shape.config
-	config.Name, config.Rack, config.Addr, config.Seeds = n.name, n.rack, n.name, []string{"n0", "n1", "n2"}
-	if len(c.nodes) > c.shape.nodes {
-		config.Seeds = namesOf(c.nodes) // The first three may all be gone by now.
-	}
-	config.Memory = c.memory(n)
-	config.Log = slog.New(logHandler{c: c, node: n.name})
+	config := c.configOf(n)
 	config.Observe = func(g *multiraft.Replica, m multiraft.Machine) multiraft.Machine { return c.watch(n, g, m) }
 	config.OnStart = func() {
-		p.started, p.port.Receiver = true, p.Mesh
+		p.started, p.port.Receiver, n.asideUnsynced = true, p.Mesh, false
 		c.identify(n)
 	}
 	config.OnFatal = func(err error) { c.After(0, func() { c.exit(n, p, err) }) }
@@ -114,7 +118,29 @@ func (c *cluster) start(n *node) {
 	}
 }
 
-func (c *cluster) memory(n *node) memnet.Memory { return c.net.Memory(fmt.Sprint(n.name, n.elsewhere)) }
+// configOf is a node's command line.
+func (c *cluster) configOf(n *node) core.Config {
+	config := c.shape.config
+	config.Name, config.Rack, config.Addr, config.Seeds = n.claim, n.rack, n.addr, []string{"n0", "n1", "n2"}
+	if len(c.nodes) > c.shape.nodes {
+		for _, other := range c.nodes { // The first three may all be gone by now.
+			if !slices.Contains(config.Seeds, other.addr) {
+				config.Seeds = append(config.Seeds, other.addr)
+			}
+		}
+	}
+	config.Memory = c.memory(n)
+	if n.older {
+		config.Versions = olderBinary
+	}
+	if c.anchored {
+		config.Anchor, config.Seeds = c.net.Memory("anchor of "+n.addr), []string{"n0"}
+	}
+	config.Log = slog.New(logHandler{c: c, node: n.name})
+	return config
+}
+
+func (c *cluster) memory(n *node) memnet.Memory { return c.net.Memory(fmt.Sprint(n.addr, n.elsewhere)) }
 
 func (c *cluster) identify(n *node) {
 	id := n.Mesh.Self()
@@ -151,6 +177,10 @@ func (c *cluster) exit(n *node, p *process, cause error) {
 		c.counts["old disks exposed by a peer"]++
 		c.After(time.Millisecond, func() { c.start(n) })
 	case errors.Is(cause, core.ErrDiskRefuses) && (n.identity == nil || n.identity.damaged || n.writeErrorOneIn > 0):
+		c.After(time.Second, func() { c.start(n) })
+	case errors.Is(cause, version.ErrUnsupported) && n.process.older && c.finalizing:
+		c.counts["older binaries refused"]++
+		n.older = false
 		c.After(time.Second, func() { c.start(n) })
 	default:
 		c.failf("%s exited: %v", n.name, cause)
@@ -213,9 +243,9 @@ type tracer struct {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func (t tracer) Send(addr string, lane transport.Lane, frame []byte) {
+func (t tracer) Send(addr string, lane transport.Lane, frame, body []byte) {
 	c := t.c
 	c.scratch = append(binary.AppendVarint(c.scratch[:0], int64(c.Now())), addr...)
 	c.trace = crc32.Update(crc32.Update(c.trace, castagnoli, c.scratch), castagnoli, frame)
-	t.Port.Send(addr, lane, frame)
+	t.Port.Send(addr, lane, frame, body)
 }

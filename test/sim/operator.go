@@ -1,13 +1,10 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
@@ -27,11 +24,16 @@ func (c *cluster) order(cmd meta.Command) {
 	})
 }
 
-func named(nodes ...*node) meta.Selection { return meta.Selection{Nodes: namesOf(nodes)} }
+func named(nodes ...*node) (s meta.Selection) {
+	for _, n := range nodes {
+		s.Nodes = append(s.Nodes, n.claim)
+	}
+	return s
+}
 
-// record is what the metadata says of a machine's present disk.
+// record is what the metadata says of the disk that holds a machine's name.
 func (c *cluster) record(n *node) (meta.Node, bool) {
-	i := slices.IndexFunc(c.metadata.Nodes(), func(m meta.Node) bool { return m.Name == n.name && !m.Superseded })
+	i := slices.IndexFunc(c.metadata.Nodes(), func(m meta.Node) bool { return m.Name == n.claim && !m.Superseded })
 	if i < 0 {
 		return meta.Node{}, false
 	}
@@ -40,7 +42,13 @@ func (c *cluster) record(n *node) (meta.Node, bool) {
 
 func (c *cluster) departing(n *node) bool {
 	m, _ := c.record(n)
-	return m.Departing()
+	return m.Departing() || c.nameless(n)
+}
+
+// nameless reports whether another machine holds the name that n claims.
+func (c *cluster) nameless(n *node) bool {
+	m, held := c.record(n)
+	return held && c.disks[m.ID].node != n
 }
 
 func (c *cluster) operate() {
@@ -81,31 +89,15 @@ func (c *cluster) lookAfter() {
 			c.order(meta.SetMaintenance{Selection: named(n)})
 		}
 		// When several are down at once, none is replaced unasked.
-		if m, joined := c.record(n); n.scrapped && joined && !m.Unwanted() && len(c.where(func(n *node) bool { return n.scrapped })) > 1 {
+		if m, joined := c.record(n); n.scrapped && joined && !c.nameless(n) && !m.Unwanted() && len(c.where(func(n *node) bool { return n.scrapped })) > 1 {
 			c.order(meta.Drain{Selection: named(n)})
 		}
 		if n.running() && (c.departing(n) || n.DiskFull()) && c.mayHaveSetAside() {
 			c.deleteSetAside(n)
 		}
 	}
-	c.giveUpOnScrapped()
+	c.readStatus()
 	c.After(2*time.Second, c.lookAfter)
-}
-
-const waiverCount = "waits for a scrapped machine ended by the operator"
-
-// giveUpOnScrapped runs proceed-without for a machine that will never return, if copies
-// wait for it. That may cost flagged repeats and nacks, but the judges excuse no loss.
-func (c *cluster) giveUpOnScrapped() {
-	for _, n := range c.where((*node).running) {
-		for _, id := range slices.Sorted(maps.Keys(n.Raft.Evidence().Waits())) {
-			if c.disks[id].node.scrapped {
-				c.tell("OPERATOR, through %s: proceeds without %s", n.name, c.name(id))
-				c.counts[waiverCount]++
-				n.loop.Post(func() { n.Registrar.Waits.ProceedWithout([]ident.Node{id}, "admin", func(registrar.Survey) {}) })
-			}
-		}
-	}
 }
 
 // mayHaveSetAside reports whether the run has given any node cause to. If not, such files count as data left behind.
@@ -119,9 +111,13 @@ func (c *cluster) mayHaveSetAside() bool {
 }
 
 func (c *cluster) deleteSetAside(n *node) {
-	order := meta.DeleteSetAside{Node: n.name}
+	order := meta.DeleteSetAside{Node: n.claim}
 	for _, a := range wal.ListAside(n.disk) {
-		order.Names = append(order.Names, a.Name)
+		if c.nameless(n) && !n.Joined() {
+			c.must(wal.DropAside(n.disk, a.Name)) // It was refused, so no command reaches it.
+		} else {
+			order.Names = append(order.Names, a.Name)
+		}
 	}
 	if len(order.Names) > 0 {
 		c.order(order)

@@ -79,7 +79,7 @@ func (c *cluster) partialPartition() bool {
 
 // connected reports whether each of the nodes reaches every other, directly or through one of them.
 func (c *cluster) connected(nodes []*node) bool {
-	direct := func(a, b *node) bool { return a == b || c.cuts[[2]string{a.name, b.name}] == 0 }
+	direct := func(a, b *node) bool { return a == b || c.cuts[[2]string{a.addr, b.addr}] == 0 }
 	for _, a := range nodes {
 		for _, b := range nodes {
 			if !slices.ContainsFunc(nodes, func(via *node) bool { return direct(a, via) && direct(via, b) }) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +11,6 @@ import (
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/wal"
 	"github.com/drover-mq/drover/test/lab/history"
@@ -49,8 +49,11 @@ func (s scene) manyQueues() {
 
 // expectService expects every queue to confirm within limit, through any node that runs.
 func (s scene) expectService(limit time.Duration) {
+	s.expectServiceThrough(s.any(func(n *node) bool { return !n.halted }), limit)
+}
+
+func (s scene) expectServiceThrough(through *node, limit time.Duration) {
 	deadline := s.Now() + limit
-	through := s.any(func(n *node) bool { return !n.halted })
 	s.await(through.name+" serves", limit, func() bool { return s.serving(through) })
 	var all []func() int
 	for _, q := range s.queues {
@@ -86,16 +89,14 @@ func (s scene) warningOf(n *node, code health.Code) string {
 	return ""
 }
 
-func (s scene) proceedWithout(through *node, gone ...*node) {
-	var disks []ident.Node
-	for _, n := range gone {
-		disks = append(disks, n.identity.id)
-	}
-	s.counts[waiverCount]++
-	through.loop.Post(func() { through.Registrar.Waits.ProceedWithout(disks, "admin", func(registrar.Survey) {}) })
+// waive runs proceed-without, and returns when the waiver is sent. A survey comes before that.
+func (s scene) waive(through *node, gone ...*node) {
+	answered := false
+	s.proceedWithout(through, named(gone...).Nodes, func() { answered = true })
+	s.await("the waiver is sent", 5*time.Second, func() bool { return answered })
 }
 
-// Three metadata voters have only the marks in memory to go by: docs/raft.md shows why.
+// Three metadata voters have only the marks in memory to go by: docs/internals/rejoin.md shows why.
 func hasEvidence(nodes int, stop string) bool {
 	return nodes >= 5 || keepsMemory(stop)
 }
@@ -221,7 +222,7 @@ func TestWhatIsLostByProceedingIsKeptForSalvage(t *testing.T) {
 					intact, restored := s.oneDiskGoesBack((*cluster).cutPower)
 					s.pass(10 * time.Second)
 					s.forgive(func(i int) bool { return i > 0 })
-					s.proceedWithout(restored, intact)
+					s.waive(restored, intact)
 					s.expectService(backWithin)
 					s.expect(member.Era(s.config().Version) > 0, "the queue has not begun an era")
 					s.pass(away)
@@ -282,6 +283,33 @@ func TestSafeToStopDoesNotCountACopyThatWaits(t *testing.T) {
 	})
 }
 
+// From the moment that it is back, the copy that was away cannot help to commit until it has fetched the backlog.
+func TestSafeToStopDoesNotCountACopyThatIsBehind(t *testing.T) {
+	stage(t, 4, 9, 9, func(s scene) {
+		_, followers := s.copies()
+		away, other := followers[0], followers[1]
+		safe := func() bool {
+			var verdict *meta.StopVerdict
+			other.loop.Post(func() {
+				other.Feed.SafeToStop(named(other), func(v *meta.StopVerdict, _ error) { verdict = cmp.Or(v, &meta.StopVerdict{}) })
+			})
+			s.await("a verdict", 15*time.Second, func() bool { return verdict != nil })
+			return verdict.Safe
+		}
+		s.order(meta.SetMoves{BytesPerSecond: new(int64(backlogBytes / 8))})
+		s.kill(away)
+		s.hoard(s.queue, backlogBytes)
+		s.pass(5 * time.Second)
+		for s.start(away); !away.running() || received(away) < backlogBytes/2; s.pass(20 * time.Millisecond) {
+			s.expect(!safe(), "it is safe to stop %s", other.name)
+		}
+		s.awaitRest(time.Minute)
+		s.pass(time.Second)
+		s.expect(safe(), "it is not safe to stop %s at rest", other.name)
+		s.consume(s.queue, other)
+	})
+}
+
 // All three were stopped in order, and two restored from those cold backups. The metadata
 // goes back with them, so its record of their runs proves nothing.
 func TestProceedingAfterColdBackupsKeepsWhatTheThirdNodeHad(t *testing.T) {
@@ -305,7 +333,7 @@ func TestProceedingAfterColdBackupsKeepsWhatTheThirdNodeHad(t *testing.T) {
 		s.pass(time.Second)
 		s.startAll(intact)
 		s.pass(5 * time.Second)
-		s.proceedWithout(restored[0], intact)
+		s.waive(restored[0], intact)
 		s.expectService(backWithin)
 		s.start(intact)
 		s.await("its copy of the queue is set aside", time.Minute, func() bool { return len(wal.ListAside(intact.disk)) >= 2 })

@@ -24,13 +24,16 @@ type scene struct {
 
 // stage runs a script on a few seeds. Then, as after a storm, the cluster must
 // come to rest with a clean history.
-func stage(t *testing.T, seeds uint64, nodes, racks int, script func(scene)) {
+func stage(t *testing.T, seeds uint64, nodes, racks int, script func(scene), setUp ...func(*cluster)) {
 	for seed := range seeds {
 		var story io.Writer
 		if *oneSeed == int64(seed) {
 			story = os.Stdout
 		}
 		c := newCluster(seed, story)
+		for _, f := range setUp {
+			f(c)
+		}
 		err := c.play(func() {
 			c.found(shape{
 				nodes: nodes, racks: racks, netDelay: 500 * time.Microsecond, diskDelay: time.Millisecond,

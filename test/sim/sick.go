@@ -79,7 +79,7 @@ func (c *cluster) condemnSick(n *node) {
 // repaired reports whether a running node has found all its damage, and has repaired it.
 func (n *node) repaired() bool {
 	scrubbed := n.harmedAt == 0 || n.Scrub.CoveredFrom() > n.harmedAt
-	return scrubbed && n.readErrorOneIn == 0 && n.DamagedCopies() == 0 && !n.Log.Evacuating()
+	return scrubbed && n.readErrorOneIn == 0 && n.DamagedCopies() == 0
 }
 
 // sickness is what is wrong with a machine's disk.

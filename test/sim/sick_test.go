@@ -25,7 +25,7 @@ func TestOneSoundCopyOfEachMessageIsEnough(t *testing.T) {
 			for _, n := range copies {
 				for _, spot := range n.disk.Find(text) {
 					if n != spared {
-						n.identity.damaged = true
+						n.identity.damaged, n.identity.rotten = true, true
 						n.disk.Inflict(pick(s.cluster, memdisk.FlippedBit, memdisk.BadSectors, memdisk.LostWrite), spot, len(text), s.rand)
 						s.counts["harm"]++
 					}
@@ -47,3 +47,6 @@ func TestOneSoundCopyOfEachMessageIsEnough(t *testing.T) {
 		}
 	})
 }
+
+// Two nodes passed the metadata back and forth 20,000 times, so that neither learned why it need not.
+func TestTheMetadataIsNotHandedBackAndForth(t *testing.T) { runSeeds(t, Sick, []uint64{20281905}) }

@@ -2,7 +2,7 @@
 // simulated time, network and disks, and looks for broken promises.
 //
 // A seed decides everything: the shape of the cluster, its delays, the clients
-// (workload.go), what the operator does (operator.go) and what goes wrong
+// (workload.go), what the operator does (operator.go, advice.go) and what goes wrong
 // (faults.go). So a seed that fails once fails always, in the same way.
 //
 // A run has three judges. The ledger sees every turn of every node, and checks
@@ -16,6 +16,8 @@
 //	go test ./test/sim -run Ambush -seeds=0:10000    the same, with faults aimed by ambush.go
 //	go test ./test/sim -run Partial -seeds=0:10000   broken links, and clients that must not notice (partial.go)
 //	go test ./test/sim -run Cramped -seeds=0:10000   small disks of different sizes, which fill up (cramped.go)
+//	go test ./test/sim -run Drains -seeds=0:10000    one drain under load, which must finish if it is accepted (drains.go)
+//	go test ./test/sim -run Upgrade -seeds=0:10000   two releases in one storm, and then priorities and delays (upgrade.go)
 package sim
 
 import (
@@ -65,16 +67,22 @@ func run(seed uint64, w io.Writer, prepare func(*cluster)) Result {
 // cluster is one simulated world.
 type cluster struct {
 	*virtual.World
-	rand   *rand.Rand
-	net    *memnet.Net
-	shape  shape
-	nodes  []*node
-	byName map[string]*node
-	disks  map[ident.Node]*identity
+	rand  *rand.Rand
+	net   *memnet.Net
+	shape shape
+	nodes []*node
+	disks map[ident.Node]*identity
+	// anchored gives machines an anchor, and leaves only the founder in --join. Storms go without,
+	// so that their old disks are as hard to notice as can be.
+	anchored bool
+	// founding is the first node's disk just after it has bootstrapped the cluster.
+	founding snapshot
 
 	ledger
 	weather
 	workload
+	operator
+	upgrade
 
 	story   io.Writer
 	trace   uint32
@@ -100,7 +108,8 @@ type shape struct {
 func newCluster(seed uint64, story io.Writer) *cluster {
 	w := virtual.NewWorld(seed)
 	c := &cluster{World: w, rand: w.Rand(), net: memnet.New(w), story: story, counts: map[string]int{}}
-	c.byName, c.disks = map[string]*node{}, map[ident.Node]*identity{}
+	c.disks = map[ident.Node]*identity{}
+	c.advised = map[string][2]time.Duration{}
 	c.ledger, c.weather = newLedger(), newWeather()
 	c.net.Delay, c.net.Lose = c.frameDelay, c.frameLost
 	return c
@@ -146,7 +155,10 @@ func (c *cluster) found(s shape) {
 	first := c.nodes[0]
 	c.await("the first node starts", time.Minute, first.running)
 	first.loop.Post(func() {
-		first.Init(meta.User{Name: "admin"}, func(_ bool, err error) { c.must(err) })
+		first.Init(meta.User{Name: "admin"}, func(_ bool, err error) {
+			c.must(err)
+			c.founding = snapshot{first.identity, first.disk.Clone(), c.Now()}
+		})
 	})
 	c.awaitNo(time.Minute, c.unrest)
 }

@@ -20,11 +20,20 @@ var (
 	seedRange = flag.String("seeds", "0:60", "run the seeds from A up to B, given as A:B")
 )
 
+func TestMain(m *testing.M) {
+	if flag.Parse(); testing.Short() {
+		return // Every test plays whole clusters. `make race` asks for a few seeds by themselves.
+	}
+	m.Run()
+}
+
 type player func(seed uint64, story io.Writer) Result
 
 func TestSeeds(t *testing.T)    { runChosenSeeds(t, Run) }
 func TestBlackout(t *testing.T) { runChosenSeeds(t, Blackout) }
 func TestAmbush(t *testing.T)   { runChosenSeeds(t, Ambush) }
+
+func TestUpgrade(t *testing.T) { runChosenSeeds(t, Upgrade) }
 
 func TestPartialPartitions(t *testing.T) { runChosenSeeds(t, Partial) }
 
@@ -51,7 +60,9 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		t.Skip("one seed was asked for")
 	}
 	runSeeds(t, Run, onceFailed)
-	runSeeds(t, Ambush, []uint64{6599, 4732780, 5359059, 7145413, 9128460, 10939695})
+	runSeeds(t, Ambush, []uint64{6599, 4732780, 5359059, 7145413, 9128460, 10939695, 3036790})
+	runSeeds(t, Partial, []uint64{1001958})
+	runSeeds(t, Upgrade, []uint64{34554929, 34555085, 40007959})
 }
 
 // onceFailed are explained in journal/bugs.md. A seed takes another course
@@ -60,7 +71,7 @@ var onceFailed = []uint64{
 	46, 191, 262, 392, 776, 1254, 1810, 3180, 3386, 3453, 3522,
 	4995, 5139, 5240, 5866, 6419, 6599, 7162, 8103, 8545, 9656, 9762, 24714, 30410, 38288,
 	50312, 50586, 57338, 1219459, 1237540, 1262639, 1329690, 1367761, 1435511,
-	4461348, 4807408, 5023843, 6010181, 501347,
+	4461348, 4807408, 5023843, 6010181, 501347, 1000314,
 }
 
 func runSeeds(t *testing.T, play player, seeds []uint64) {

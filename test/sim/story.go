@@ -30,14 +30,17 @@ func (c *cluster) tellState() {
 			q.Group, q.Name, q.Generation, q.Settled, c.names(q.Desired), c.names(q.Leaving))
 	}
 	for _, n := range c.where((*node).running) {
+		for _, w := range n.Health.Warnings() {
+			c.tell("  %s warns: %s", n.name, w.Message)
+		}
 		if len(c.shape.diskBytes) > 0 {
 			c.tell("  the disk of %s: %+v", n.name, n.Log.Stats())
 		}
 		for _, g := range n.Raft.Replicas() {
 			r, _ := n.Steward.Report(g.GroupID())
-			c.tell("  group %d on %s: replica %d, term %d, applied %d of %d, leader %s, %v, %s, revision %d, %+v; %v",
-				g.GroupID(), n.name, g.ID(), g.Term(), g.Applied(), g.LastIndex(), c.name(g.Leader()), g.Phase(),
-				c.describe(g.Config()), r.Revision, r.Stats, r.Reason)
+			c.tell("  group %d on %s: replica %d, term %d, applied %d of %d, leader %s, %v, %s, revision %d, %+v; %v %s",
+				g.GroupID(), n.name, g.ID(), g.Term(), g.Applied(), g.LastIndex(), c.name(g.Leader()), g.Status(),
+				c.describe(g.Config()), r.Revision, r.Stats, r.Reason, c.names(g.Awaited()))
 		}
 	}
 }

@@ -22,6 +22,8 @@ type workload struct {
 	consumers  []*consumer
 	// atHeal start the clients of queues that are left alone until then.
 	atHeal []func()
+	// copiesAsked has the queues whose declaration names a number of copies.
+	copiesAsked map[string]int
 	// busy counts the scripts of several steps that are under way.
 	busy int
 }
@@ -38,13 +40,17 @@ type queue struct {
 	// entrance names the queue that confirms its messages: this one, or a delay queue.
 	entrance string
 	delay    time.Duration
+	// via names other queues that may hold its messages on their way to its consumers.
+	via []string
 	// optional says that a confirmed message need not come here. One that does is judged.
 	optional bool
 	// unsynced says that its entrance is transient, so the ledger sees none of its commits.
 	unsynced bool
 	// unordered says that this is the history of two queues.
 	unordered bool
-	binding   struct {
+	// priorities has that of each publish, if the queue honours them.
+	priorities []uint8
+	binding    struct {
 		absent, changing bool
 		since            time.Duration
 	}
@@ -53,6 +59,8 @@ type queue struct {
 type fate struct {
 	saved, acked, rejected bool
 	letter                 uint32 // its ID in the target, if it was rejected
+	delivered              bool
+	firstLease             *broker.Lease // of its unflagged delivery
 }
 
 // identify returns a delivered message's ID, or one beyond all that were sent.
@@ -118,11 +126,13 @@ func (c *cluster) startWorkload() {
 func (c *cluster) declare(name string, args amqp.Table, then func(*queue)) {
 	c.insist("declare "+name, func(ch *broker.Channel, done func(*amqp.Error)) {
 		ch.DeclareQueue(broker.QueueDeclare{Name: name, Durable: true, Args: args}, func(_ broker.QueueInfo, err *amqp.Error) { done(err) })
-	}, func() {
-		q := &queue{Queue: history.Queue{Name: name}, entrance: name}
-		c.queues = append(c.queues, q)
-		then(q)
-	})
+	}, func() { then(c.addQueue(name)) })
+}
+
+func (c *cluster) addQueue(name string) *queue {
+	q := &queue{Queue: history.Queue{Name: name}, entrance: name}
+	c.queues = append(c.queues, q)
+	return q
 }
 
 // declareNow is declare for a script.
@@ -324,7 +334,7 @@ func (c *cluster) unfinished() string {
 
 func (c *cluster) checkHistory() {
 	for _, q := range c.queues {
-		for _, v := range q.Check() {
+		for _, v := range q.violations() {
 			if !q.excuses(v.Rule) {
 				c.failf("%v", v)
 			}

@@ -12,8 +12,9 @@ package auth
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp/pattern"
 )
 
 // Role is what a user may do over HTTP. A greater role includes the lesser.
@@ -63,23 +64,22 @@ func (a Access) String() string { return [...]string{"configure", "write", "read
 
 // Permission is a user's three patterns in one vhost. Nil allows nothing.
 type Permission struct {
-	patterns [3]*regexp.Regexp // by Access; nil allows nothing
+	patterns [3]*pattern.Pattern // by Access; nil allows nothing
 }
 
 // Compile reads the patterns as RabbitMQ does: one may match anywhere in a
-// name, and an empty one matches nothing. The syntax is RE2, so a pattern with
-// look-around or back-references is refused.
+// name, and an empty one matches nothing. Package pattern has the syntax.
 func Compile(configure, write, read string) (*Permission, error) {
 	p := new(Permission)
-	for a, pattern := range [...]string{Configure: configure, Write: write, Read: read} {
-		if pattern == "" {
+	for a, text := range [...]string{Configure: configure, Write: write, Read: read} {
+		if text == "" {
 			continue
 		}
-		re, _, err := CompilePattern(pattern)
+		compiled, err := pattern.Compile(text)
 		if err != nil {
 			return nil, fmt.Errorf("%s pattern: %w", Access(a), err)
 		}
-		p.patterns[a] = re
+		p.patterns[a] = compiled
 	}
 	return p, nil
 }
@@ -87,5 +87,13 @@ func Compile(configure, write, read string) (*Permission, error) {
 // Allows reports whether the named queue or exchange may be used that way.
 // The default exchange goes by the name "amq.default".
 func (p *Permission) Allows(a Access, name string) bool {
-	return p != nil && p.patterns[a] != nil && p.patterns[a].MatchString(name)
+	return p != nil && p.patterns[a] != nil && p.patterns[a].Matches(name)
+}
+
+// Effort is what Allows costs, as pattern.Pattern estimates it.
+func (p *Permission) Effort(a Access, name string) int {
+	if p == nil || p.patterns[a] == nil {
+		return 0
+	}
+	return p.patterns[a].Effort(name)
 }

@@ -38,7 +38,7 @@ func (l *failureLog) add(from, user string) {
 	(*l)[key]++
 }
 
-// NoteFailure records a login that was refused without a look at its password.
+// NoteFailure records a login that was refused. Verify calls it for its own.
 func (v *Verifier) NoteFailure(from, user string) {
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -53,8 +53,7 @@ func ImportHash(algorithm, passwordHash string) (string, error) {
 		return "", errors.New("the password hash is not base64")
 	}
 	if algorithm == bcryptAlgorithm {
-		// Any other cost would show in the time that a refusal takes, and a
-		// great one would let each attempt occupy a core for days.
+		// A great cost would let each attempt occupy a core for days.
 		if cost, err := bcrypt.Cost(raw); err != nil || cost != bcrypt.DefaultCost {
 			return "", fmt.Errorf("the password hash is not bcrypt of cost %d", bcrypt.DefaultCost)
 		}
@@ -84,21 +83,15 @@ func ExportHash(stored string) (algorithm, passwordHash string) {
 	return bcryptAlgorithm, base64.StdEncoding.EncodeToString([]byte(stored))
 }
 
-// decoy is a well-formed bcrypt hash, of the default cost, that no password is known to have.
-const decoy = "$2a$10$......................decoydecoydecoydecoydecoydecoy."
+// costly reports whether a stored hash is one of bcrypt.
+func costly(stored string) bool { return stored != "" && !strings.Contains(stored, ":") }
 
-// matches checks a password. Every refusal costs one bcrypt, so that its
-// duration does not tell whether the user exists or how its password is stored.
 func matches(stored, password string) bool {
-	if algorithm, encoded, imported := strings.Cut(stored, ":"); imported {
-		if matchesRabbit(algorithm, encoded, password) {
-			return true
-		}
-	} else if stored != "" && len(password) <= passwordBytesMax {
-		return bcrypt.CompareHashAndPassword([]byte(stored), []byte(password)) == nil
+	if costly(stored) {
+		return len(password) <= passwordBytesMax && bcrypt.CompareHashAndPassword([]byte(stored), []byte(password)) == nil
 	}
-	_ = bcrypt.CompareHashAndPassword([]byte(decoy), nil)
-	return false
+	algorithm, encoded, _ := strings.Cut(stored, ":")
+	return matchesRabbit(algorithm, encoded, password)
 }
 
 // matchesRabbit checks base64(salt + digest(salt + password)).

@@ -2,222 +2,273 @@ package auth
 
 import (
 	"cmp"
-	"container/list"
 	"context"
-	"crypto/hmac"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 )
 
 const (
-	// rememberedMax bounds the successful logins that a Verifier remembers, and
-	// originsMax the origins whose failures it does.
+	// rememberedMax bounds each of a Verifier's maps.
 	rememberedMax = 1 << 16
-	originsMax    = 1 << 13
-
-	freeFailures    = 20
-	failureForgiven = 500 * time.Millisecond
+	// refusalDelay is how long a refusal takes at least. It hides whether the user exists,
+	// paces clients that retry, and gives a new password time to reach this node.
+	refusalDelay = time.Second
+	// refusalSpacing makes the refusals of an origin that has very many waiting take longer. A crowd that
+	// retries then spends its time here, and not in the line for handshakes, ahead of the right passwords.
+	refusalSpacing = 4 * time.Millisecond
 )
 
-// fingerprint stands for a user, a stored hash and a password, under a key
-// that only this process has. Changing a password changes the stored hash, so
-// nothing remembered ever needs to be withdrawn.
-type fingerprint [sha256.Size]byte
+// ErrRefused says that the user does not exist, or has another password.
+var ErrRefused = errors.New("wrong user name or password")
 
-// A Verifier checks passwords. It remembers successes, leaves half of the cores to
-// other work however many wrong passwords arrive, and limits the guesses of each origin.
+// Fingerprint stands for some strings. Each includes the stored hash, which has a random salt and changes
+// with the password, so nothing remembered is ever withdrawn. One that includes a password is quick to
+// test guesses against, and so is kept only in the memory of nodes.
+type Fingerprint [sha256.Size]byte
+
+// A Verifier checks passwords. It never rations attempts, since behind a load balancer the right
+// and the wrong ones come from one address. It makes them cheap instead.
 //
-// Attempts wait in one line for each origin. The next to be hashed is from the origin with
-// the fewest recent failures, so a flood delays the others by one hash. After freeFailures,
-// an origin gets one attempt for each failureForgiven.
-//
-// To answer a remembered login at once would let a guesser try any number of
-// passwords, and take silence for a no. So it skips the line only if it has succeeded
-// from the same origin. From elsewhere it waits for its turn, and then skips the hash.
+// It hashes a password once, and remembers the verdict. Once it has seen a user's right
+// password, it needs no hash for any other. What must be hashed gets half of the cores. The next
+// attempt is one that another node has found right (share.go), or else from the origin with the
+// fewest failures, and there for the user with the fewest.
 type Verifier struct {
-	key     [32]byte
 	matches func(stored, password string) bool
 
-	mu         sync.Mutex
-	freeSlots  int // how many more hashes may be computed at once
-	remembered map[fingerprint]struct{}
-	running    map[fingerprint]bool
-	origins    map[string]*origin // those with failures or attempts
-	arrived    uint64
-	retry      *time.Timer // for when an origin that is held back may go on
-	failures   failureLog
+	mu        sync.Mutex
+	right     map[Fingerprint]Fingerprint // the right login, by account
+	wrong     map[Fingerprint]struct{}    // logins
+	hints     map[Fingerprint]Fingerprint // what other nodes have in right
+	freeSlots int                         // how many more hashes may be computed at once
+	hashing   map[Fingerprint]bool        // logins
+	waiting   []*attempt                  // oldest first
+	// suspicion counts the hashes that have failed or may yet, since the verifier was last idle.
+	// An origin's total is under an empty user.
+	suspicion map[source]int
+	failures  failureLog
+	refusing  map[string]int // how many refusals wait, by origin
 }
 
-type origin struct {
-	line    list.List // of *attempt
-	running int
-	// clearAt is when all of its failures will have been forgiven.
-	clearAt time.Time
-}
+type source struct{ origin, user string }
 
 type attempt struct {
-	login  fingerprint
-	number uint64
-	turn   chan struct{} // closed when it has a slot
+	source
+	account, login Fingerprint // of the user and the stored hash; and of the password too
+	wake           chan struct{}
+	hasSlot        bool
 }
 
 // NewVerifier returns a Verifier that remembers nothing yet.
 func NewVerifier() *Verifier {
-	v := &Verifier{
-		matches: matches, freeSlots: max(1, runtime.GOMAXPROCS(0)/2),
-		remembered: map[fingerprint]struct{}{}, running: map[fingerprint]bool{}, origins: map[string]*origin{},
+	return &Verifier{
+		matches: matches, freeSlots: max(1, runtime.GOMAXPROCS(0)/2), suspicion: map[source]int{}, refusing: map[string]int{},
+		right: map[Fingerprint]Fingerprint{}, wrong: map[Fingerprint]struct{}{}, hashing: map[Fingerprint]bool{},
+		hints: map[Fingerprint]Fingerprint{},
 	}
-	rand.Read(v.key[:])
-	return v
 }
 
-// Verify reports whether password fits the stored hash. For a user who does
-// not exist, pass an empty hash: the refusal then takes as long as any other.
-// If ctx ends while the attempt waits for its turn, the answer is false.
-func (v *Verifier) Verify(ctx context.Context, from, user, stored, password string) bool {
-	login, loginFrom := v.fingerprint(user, stored, password), v.fingerprint(user, stored, password, from)
+// Verify returns nil if the password is right, and ErrRefused if it is wrong. If ctx ends
+// first it returns that error, which is no verdict. Stored returns the user's current hash,
+// or an empty one if there is no such user.
+func (v *Verifier) Verify(ctx context.Context, from, user, password string, stored func() string) error {
+	for {
+		began, hash := time.Now(), stored()
+		if right, err := v.check(ctx, source{from, user}, hash, password); right || err != nil {
+			return err
+		}
+		v.NoteFailure(from, user)
+		if err := v.delayRefusal(ctx, from, began); err != nil {
+			return err
+		}
+		if stored() == hash {
+			return ErrRefused
+		}
+	}
+}
+
+// VerifyName is Verify for a client that needs no password, so that only its user must exist.
+func (v *Verifier) VerifyName(ctx context.Context, from, user string, exists func() bool) error {
+	if exists() {
+		return nil
+	}
+	v.NoteFailure(from, user)
+	if err := v.delayRefusal(ctx, from, time.Now()); err != nil || exists() {
+		return err
+	}
+	return ErrRefused
+}
+
+func (v *Verifier) delayRefusal(ctx context.Context, from string, began time.Time) error {
+	waiting := v.countRefusing(from, +1)
+	defer v.countRefusing(from, -1)
+	// A timer that is already due would do no harm here, but under testing/synctest two
+	// of them at once crash the race detector: journal/race-detector.md.
+	if rest := max(refusalDelay, time.Duration(waiting)*refusalSpacing) - time.Since(began); rest > 0 {
+		select {
+		case <-time.After(rest):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (v *Verifier) countRefusing(from string, change int) int {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.knows(loginFrom) {
-		return true
+	if v.refusing[from] += change; v.refusing[from] == 0 {
+		delete(v.refusing, from)
 	}
-	if !v.awaitTurn(ctx, from, login) {
-		return false
-	}
-	ok := v.knows(login)
-	if !ok {
-		v.mu.Unlock()
-		ok = v.matches(stored, password)
-		v.mu.Lock()
-	}
-	o := v.origins[from]
-	if ok {
-		v.remember(login, loginFrom)
-	} else {
-		o.clearAt = later(o.clearAt, time.Now()).Add(failureForgiven)
-		v.failures.add(from, user)
-	}
-	delete(v.running, login)
-	o.running--
-	v.freeSlots++
-	v.schedule()
-	return ok
+	return v.refusing[from]
 }
 
-// awaitTurn reports whether the attempt has been given a slot. It unlocks mu while it waits.
-func (v *Verifier) awaitTurn(ctx context.Context, from string, login fingerprint) bool {
-	o := v.origins[from]
-	if o == nil {
-		o = new(origin)
-		v.origins[from] = o
+func (v *Verifier) check(ctx context.Context, from source, stored, password string) (right bool, _ error) {
+	if !costly(stored) {
+		return v.matches(stored, password), nil
 	}
-	v.arrived++
-	a := &attempt{login, v.arrived, make(chan struct{})}
-	place := o.line.PushBack(a)
+	a := &attempt{source: from, account: fingerprint(from.user, stored), login: fingerprint(from.user, stored, password)}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for {
+		if right, known := v.recall(a); known {
+			return right, nil
+		}
+		if v.awaitSlot(ctx, a) {
+			return v.hash(a, stored, password), nil
+		}
+		if ctx.Err() != nil {
+			return false, ctx.Err()
+		}
+	}
+}
+
+func (v *Verifier) recall(a *attempt) (right, known bool) {
+	if login, known := v.right[a.account]; known {
+		return login == a.login, true
+	}
+	_, known = v.wrong[a.login]
+	return false, known
+}
+
+// awaitSlot unlocks mu while it waits. It reports false if ctx ends, or the verdict becomes known.
+func (v *Verifier) awaitSlot(ctx context.Context, a *attempt) bool {
+	a.wake, v.waiting = make(chan struct{}), append(v.waiting, a)
 	v.schedule()
 	v.mu.Unlock()
 	select {
-	case <-a.turn:
+	case <-a.wake:
 	case <-ctx.Done():
 	}
 	v.mu.Lock()
-	select {
-	case <-a.turn:
-		return true
-	default:
-		o.line.Remove(place)
-		return false
+	v.waiting = slices.DeleteFunc(v.waiting, func(other *attempt) bool { return other == a })
+	return a.hasSlot
+}
+
+// hash uses a slot and gives it back. It unlocks mu while it computes.
+func (v *Verifier) hash(a *attempt, stored, password string) (right bool) {
+	v.mu.Unlock()
+	right = v.matches(stored, password)
+	v.mu.Lock()
+	switch {
+	case !right:
+		remember(v.wrong, a.login, struct{}{})
+	case !strings.Contains(password, "\x00"): // To bcrypt "a\x00a" is "a", and must not take its place.
+		remember(v.right, a.account, a.login)
 	}
+	if right {
+		v.suspect(a, -1)
+	}
+	if v.isHinted(a) {
+		delete(v.hints, a.account)
+	}
+	delete(v.hashing, a.login)
+	v.freeSlots++
+	v.wakeDecided()
+	if idle := len(v.waiting)+len(v.hashing) == 0; idle {
+		clear(v.suspicion)
+	}
+	v.schedule()
+	return right
+}
+
+// wakeDecided ends the wait of the attempts that no longer need a hash.
+func (v *Verifier) wakeDecided() {
+	v.waiting = slices.DeleteFunc(v.waiting, func(a *attempt) bool {
+		_, known := v.recall(a)
+		if known {
+			close(a.wake)
+		}
+		return known
+	})
 }
 
 // schedule gives out the free slots.
 func (v *Verifier) schedule() {
 	for v.freeSlots > 0 {
-		o := v.nextOrigin(time.Now())
-		if o == nil {
+		next := -1
+		for i, a := range v.waiting {
+			// An identical attempt that is under way will spare this one its hash.
+			if v.hashing[a.login] {
+				continue
+			}
+			if v.isHinted(a) {
+				next = i
+				break
+			}
+			if next < 0 || v.compare(a, v.waiting[next]) < 0 {
+				next = i
+			}
+		}
+		if next < 0 {
 			return
 		}
-		a := o.line.Remove(o.line.Front()).(*attempt)
-		v.running[a.login] = true
-		o.running++
+		a := v.waiting[next]
+		v.waiting = slices.Delete(v.waiting, next, next+1)
 		v.freeSlots--
-		close(a.turn)
+		v.hashing[a.login], a.hasSlot = true, true
+		v.suspect(a, +1)
+		close(a.wake)
 	}
 }
 
-// nextOrigin returns the origin whose turn it is, if any. It forgets those with nothing
-// against them, and sets the timer if one is held back.
-func (v *Verifier) nextOrigin(now time.Time) (best *origin) {
-	for name, o := range v.origins {
-		switch {
-		case o.line.Len() == 0:
-			if o.running == 0 && (o.clearAt.Before(now) || len(v.origins) > originsMax) {
-				delete(v.origins, name)
-			}
-		case o.debt(now) >= freeFailures:
-			v.retryLater()
-		case v.running[o.first().login]: // An identical attempt may spare this one its hash.
-		case best == nil || cmp.Or(cmp.Compare(o.debt(now), best.debt(now)), cmp.Compare(o.first().number, best.first().number)) < 0:
-			best = o
-		}
+func (v *Verifier) isHinted(a *attempt) bool { return v.hints[a.account] == a.login }
+
+func (v *Verifier) compare(a, b *attempt) int {
+	return cmp.Or(
+		cmp.Compare(v.suspicion[source{origin: a.origin}], v.suspicion[source{origin: b.origin}]),
+		cmp.Compare(v.suspicion[a.source], v.suspicion[b.source]))
+}
+
+func (v *Verifier) suspect(a *attempt, n int) {
+	for _, s := range []source{a.source, {origin: a.origin}} {
+		remember(v.suspicion, s, v.suspicion[s]+n)
 	}
-	return best
 }
 
-func (o *origin) first() *attempt { return o.line.Front().Value.(*attempt) }
-
-// debt counts the failures that are not yet forgiven, and the attempts that may become failures.
-func (o *origin) debt(now time.Time) int {
-	owed := max(o.clearAt.Sub(now), 0)
-	return int((owed+failureForgiven-1)/failureForgiven) + o.running
-}
-
-func (v *Verifier) retryLater() {
-	if v.retry != nil {
-		return
-	}
-	v.retry = time.AfterFunc(failureForgiven/4, func() {
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		v.retry = nil
-		v.schedule()
-	})
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}
-
-func (v *Verifier) knows(f fingerprint) bool {
-	_, known := v.remembered[f]
-	return known
-}
-
-func (v *Verifier) remember(logins ...fingerprint) {
-	for victim := range v.remembered { // arbitrary ones
-		if len(v.remembered)+len(logins) <= rememberedMax {
+// remember forgets an arbitrary entry if the map is full.
+func remember[K comparable, V any](m map[K]V, key K, value V) {
+	if len(m) >= rememberedMax {
+		for victim := range m {
+			delete(m, victim)
 			break
 		}
-		delete(v.remembered, victim)
 	}
-	for _, f := range logins {
-		v.remembered[f] = struct{}{}
-	}
+	m[key] = value
 }
 
-func (v *Verifier) fingerprint(parts ...string) (f fingerprint) {
-	mac := hmac.New(sha256.New, v.key[:])
+func fingerprint(parts ...string) (f Fingerprint) {
+	digest := sha256.New()
 	for _, p := range parts {
-		mac.Write(binary.AppendUvarint(nil, uint64(len(p))))
-		mac.Write([]byte(p))
+		digest.Write(binary.AppendUvarint(nil, uint64(len(p))))
+		digest.Write([]byte(p))
 	}
-	mac.Sum(f[:0])
+	digest.Sum(f[:0])
 	return f
 }

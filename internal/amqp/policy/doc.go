@@ -31,6 +31,5 @@
 // Also ignored, as in RabbitMQ: any argument that RabbitMQ does not know.
 //
 // Refused, because an application would notice their absence: priorities,
-// streams, delayed retry, deduplication, overflow by reject-publish-dlx, and any
-// other key in a policy.
+// streams, delayed retry, deduplication, and any other key in a policy.
 package policy

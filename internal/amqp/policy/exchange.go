@@ -2,8 +2,11 @@ package policy
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // Exchange is an exchange as its client declared it.
@@ -15,12 +18,44 @@ type Exchange struct {
 
 func (x Exchange) String() string { return fmt.Sprintf("exchange '%s' in vhost '%s'", x.Name, x.VHost) }
 
-// Check refuses a declaration that is malformed or that Drover cannot honour.
-func (x Exchange) Check() *amqp.Error {
-	switch x.Type {
-	case "direct", "fanout", "topic", "headers":
-	default:
+// routingTypes are the types that have a way to match of their own.
+var routingTypes = []string{"direct", "fanout", "headers", "topic", routing.ConsistentHash}
+
+// ExchangeTypes lists every type of exchange.
+var ExchangeTypes = append(slices.Clip(routingTypes), routing.Delayed)
+
+// Needs is as for a Queue.
+func (x Exchange) Needs() (feature string, v version.Number) {
+	if x.Type == routing.ConsistentHash || x.Type == routing.Delayed {
+		return "the exchange type " + x.Type, version.Ordering
+	}
+	return "", 0
+}
+
+// RoutingType is the type by which the exchange matches its bindings.
+func (x Exchange) RoutingType() string {
+	if x.Type != routing.Delayed {
+		return x.Type
+	}
+	name, _ := x.Args[routing.DelayedType].(string)
+	return name
+}
+
+// Check refuses a declaration that is malformed, or that a cluster of some version cannot honour.
+func (x Exchange) Check(v version.Number) *amqp.Error {
+	if _, needs := x.Needs(); !slices.Contains(ExchangeTypes, x.Type) || needs > v {
 		return amqp.Errorf(amqp.PreconditionFailed, "unknown exchange type '%s'", x.Type)
+	}
+	if x.RoutingType() == routing.Delayed {
+		return amqp.Errorf(amqp.PreconditionFailed, "Invalid argument, '%s' can't be used for '%s'", routing.Delayed, routing.DelayedType)
+	}
+	if x.Type == routing.Delayed && !slices.Contains(routingTypes, x.RoutingType()) {
+		return amqp.Errorf(amqp.PreconditionFailed, "Invalid argument, '%s' must be an existing exchange type", routing.DelayedType)
+	}
+	if x.RoutingType() == routing.ConsistentHash {
+		if err := routing.CheckHashArgs(x.Args); err != nil {
+			return err
+		}
 	}
 	if v, ok := x.Args[alternateExchange]; ok {
 		if err := shortString(v); err != nil {
@@ -37,6 +72,7 @@ func (x Exchange) Equivalent(current Exchange) *amqp.Error {
 		received, have any
 	}{
 		{"type", x.Type, current.Type},
+		{routing.DelayedType, x.RoutingType(), current.RoutingType()},
 		{"durable", x.Durable, current.Durable},
 		{"auto_delete", x.AutoDelete, current.AutoDelete},
 		{"internal", x.Internal, current.Internal},
@@ -50,9 +86,9 @@ func (x Exchange) Equivalent(current Exchange) *amqp.Error {
 }
 
 // Alternate names an exchange's alternate exchange, from its arguments or its policy.
-func (s *Set) Alternate(name string, args amqp.Table) (alternate string, ok bool) {
+func (s *Set) Alternate(args amqp.Table, m Match) (alternate string, ok bool) {
 	if alternate, ok = args[alternateExchange].(string); !ok {
-		alternate, ok = s.find(exchange, name, false).Definition[alternateExchange].(string)
+		alternate, ok = s.named(m.Policy, false).Definition[alternateExchange].(string)
 	}
 	return alternate, ok
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // The keys of a policy. With "x-" before them they are a queue's arguments.
@@ -32,6 +33,7 @@ const (
 	argQueueType      = "x-queue-type"
 	argGroupSize      = "x-quorum-initial-group-size"
 	argSingleActive   = "x-single-active-consumer"
+	argMaxPriority    = "x-max-priority"
 )
 
 // millisMax is RabbitMQ's bound on any span of time: ten years.
@@ -46,7 +48,7 @@ var sharedRules = map[string]rule{
 	expires:            between(1, millisMax),
 	maxLength:          between(0, math.MaxInt64),
 	maxLengthBytes:     between(0, math.MaxInt64),
-	overflow:           oneOf("drop-head", "reject-publish"),
+	overflow:           oneOf("drop-head", "reject-publish", "reject-publish-dlx"),
 	deadLetterExchange: shortString,
 	deadLetterKey:      shortString,
 	deadLetterStrategy: oneOf("at-most-once", "at-least-once"),
@@ -57,7 +59,8 @@ var sharedRules = map[string]rule{
 }
 
 var argumentRules = map[string]rule{
-	argQueueType: oneOf(quorum, classic),
+	argQueueType:   oneOf(quorum, classic),
+	argMaxPriority: between(0, math.MaxUint8),
 	argGroupSize: func(v any) error {
 		if n, _ := amqp.Int(v); n != 1 && n != 3 && n != 5 {
 			return errors.New("must be 1, 3 or 5")
@@ -75,7 +78,7 @@ var argumentRules = map[string]rule{
 // unsupportedPrefixes start the arguments that mean something in RabbitMQ
 // which Drover does not do.
 var unsupportedPrefixes = []string{
-	"x-max-priority", "x-max-age", "x-stream-", "x-initial-cluster-size", "x-delayed-retry-", "x-message-deduplication",
+	argMaxPriority, "x-max-age", "x-stream-", "x-initial-cluster-size", "x-delayed-retry-", "x-message-deduplication",
 }
 
 var ignoredPolicyKeys = []string{
@@ -93,7 +96,10 @@ var (
 )
 
 // argumentRule returns the rule for a queue's argument, or nil if it is ignored.
-func argumentRule(name string) rule {
+func argumentRule(name string, v version.Number) rule {
+	if name == argMaxPriority && v >= version.Ordering {
+		return argumentRules[name]
+	}
 	if key, ok := strings.CutPrefix(name, "x-"); ok && sharedRules[key] != nil {
 		return sharedRules[key]
 	}

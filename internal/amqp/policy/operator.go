@@ -18,10 +18,10 @@ type Applied struct {
 	Definition amqp.Table
 }
 
-// Apply finds a queue's policy and its operator policy. Where both give a limit the
+// Apply joins a queue's policy and its operator policy. Where both give a limit the
 // smaller wins, and in anything else the operator's.
-func (s *Set) Apply(q Queue) Applied {
-	own, operators := s.find(q.Type(), q.Name, false), s.find(q.Type(), q.Name, true)
+func (s *Set) Apply(m Match) Applied {
+	own, operators := s.named(m.Policy, false), s.named(m.OperatorPolicy, true)
 	a := Applied{own.Name, operators.Name, own.Definition}
 	if operators.Name == "" {
 		return a

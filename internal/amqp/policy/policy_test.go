@@ -1,11 +1,13 @@
 package policy
 
 import (
+	"maps"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -14,7 +16,7 @@ type table = amqp.Table
 func durable(args table) Queue { return Queue{VHost: "/", Name: "q", Durable: true, Args: args} }
 
 func TestNothingIsDroppedByDefault(t *testing.T) {
-	if got := (*Set)(nil).Resolve(durable(nil)); got != (Resolved{Copies: 3}) {
+	if got := (*Set)(nil).Resolve(durable(nil), Match{}); got != (Resolved{Copies: 3}) {
 		t.Errorf("%+v", got)
 	}
 }
@@ -45,10 +47,12 @@ func TestPrecedence(t *testing.T) {
 		"single active consumer": {table{"x-single-active-consumer": true}, nil, queue.Settings{SingleActiveConsumer: true}},
 	} {
 		q := durable(c.args)
-		if err := q.Check(); err != nil {
+		if err := q.Check(version.Ordering); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
-		if got := NewSet([]Policy{{Name: "p", Definition: c.policy}}).Resolve(q).Settings; got != c.want {
+		definition := table{"ha-mode": "all"}
+		maps.Copy(definition, c.policy)
+		if got := setOf(t, Policy{Name: "p", Definition: definition}).Resolve(q, Match{Policy: "p"}).Settings; got != c.want {
 			t.Errorf("%s:\n got %+v\nwant %+v", name, got, c.want)
 		}
 	}
@@ -65,7 +69,7 @@ func TestCopies(t *testing.T) {
 		{Queue{Durable: true, Exclusive: true}, Resolved{Copies: 1, Local: true, Settings: queue.Settings{Transient: true}}},
 		{Queue{Durable: true, AutoDelete: true}, Resolved{Copies: 1, Local: true, Settings: queue.Settings{AutoDelete: true}}},
 	} {
-		if got := (*Set)(nil).Resolve(c.q); got != c.want {
+		if got := (*Set)(nil).Resolve(c.q, Match{}); got != c.want {
 			t.Errorf("%#v: %+v", c.q, got)
 		}
 	}
@@ -73,23 +77,25 @@ func TestCopies(t *testing.T) {
 
 func TestWhichPolicyApplies(t *testing.T) {
 	limit := table{"max-length": 1}
-	s := NewSet([]Policy{
+	s := setOf(t, []Policy{
 		{Name: "fallback", Definition: limit},
 		{Name: "b", Pattern: "^orders", ApplyTo: "queues", Priority: 1, Definition: limit},
 		{Name: "a", Pattern: "eu$", ApplyTo: "quorum_queues", Priority: 1, Definition: limit},
 		{Name: "streams", ApplyTo: "streams", Priority: 9, Definition: limit},
 		{Name: "ae", Pattern: "^x", ApplyTo: "exchanges", Priority: 9, Definition: table{"alternate-exchange": "spare"}},
-	})
+	}...)
 	for want, q := range map[string]Queue{
 		"fallback": {Name: "x", Durable: true}, "a": {Name: "orders.eu", Durable: true}, "b": {Name: "orders.eu"},
 	} {
-		if got := s.Resolve(q).Policy; got != want {
+		if got, _ := s.MatchQueue(q); got.Policy != want {
 			t.Errorf("%#v: got %q, want %q", q, got, want)
 		}
 	}
-	fromPolicy, _ := s.Alternate("x", nil)
-	fromArgs, _ := s.Alternate("x", table{"alternate-exchange": "own"})
-	if _, other := s.Alternate("y", nil); fromPolicy != "spare" || fromArgs != "own" || other {
+	x, _ := s.MatchExchange("x")
+	y, _ := s.MatchExchange("y")
+	fromPolicy, _ := s.Alternate(nil, x)
+	fromArgs, _ := s.Alternate(table{"alternate-exchange": "own"}, x)
+	if _, other := s.Alternate(nil, y); fromPolicy != "spare" || fromArgs != "own" || other {
 		t.Error(fromPolicy, fromArgs, other)
 	}
 }
@@ -104,20 +110,19 @@ func wantRefusal(t *testing.T, err *amqp.Error, text string) {
 func TestRefusedDeclarations(t *testing.T) {
 	for name, v := range map[string]any{
 		"x-message-ttl": "1000", "x-expires": 0, "x-max-length": -1, "x-max-length-bytes": 1.5,
-		"x-overflow": "reject-publish-dlx", "x-dead-letter-exchange": 1, "x-dead-letter-routing-key": "alone",
+		"x-overflow": "drop-tail", "x-dead-letter-exchange": 1, "x-dead-letter-routing-key": "alone",
 		"x-dead-letter-strategy": "twice", "x-delivery-limit": nil, "x-consumer-timeout": int64(millisMax + 1),
 		"x-queue-leader-locator": "far", "x-queue-type": "stream", "x-quorum-initial-group-size": 2,
-		"x-single-active-consumer": "true", "x-max-priority": 5, "x-delayed-retry-min": 5,
+		"x-single-active-consumer": "true", "x-max-priority": 256, "x-delayed-retry-min": 5,
 	} {
-		wantRefusal(t, durable(table{name: v}).Check(), "invalid arg '"+name+"' for queue 'q' in vhost '/'")
+		wantRefusal(t, durable(table{name: v}).Check(version.Ordering), "invalid arg '"+name+"' for queue 'q' in vhost '/'")
 	}
 	replicated := table{"x-queue-type": "quorum"}
-	wantRefusal(t, Queue{Args: replicated}.Check(), "invalid property 'non-durable'")
-	wantRefusal(t, Queue{Durable: true, Exclusive: true, Args: replicated}.Check(), "invalid property 'exclusive-owner'")
-	wantRefusal(t, Queue{Durable: true, AutoDelete: true, Args: table{"x-quorum-initial-group-size": 3}}.Check(), "invalid property 'auto-delete'")
-	wantRefusal(t, Exchange{Type: "x-delayed-message"}.Check(), "unknown exchange type")
-	wantRefusal(t, Exchange{Type: "topic", Args: table{"alternate-exchange": 1}}.Check(), "invalid arg 'alternate-exchange'")
-	if err := durable(table{"x-queue-mode": "lazy", "x-queue-type": "quorum", "mine": []any{}}).Check(); err != nil {
+	wantRefusal(t, Queue{Args: replicated}.Check(version.Ordering), "invalid property 'non-durable'")
+	wantRefusal(t, Queue{Durable: true, Exclusive: true, Args: replicated}.Check(version.Ordering), "invalid property 'exclusive-owner'")
+	wantRefusal(t, Queue{Durable: true, AutoDelete: true, Args: table{"x-quorum-initial-group-size": 3}}.Check(version.Ordering), "invalid property 'auto-delete'")
+	wantRefusal(t, Exchange{Type: "topic", Args: table{"alternate-exchange": 1}}.Check(version.Ordering), "invalid arg 'alternate-exchange'")
+	if err := durable(table{"x-queue-mode": "lazy", "x-queue-type": "quorum", "mine": []any{}}).Check(version.Ordering); err != nil {
 		t.Error(err)
 	}
 }
@@ -132,11 +137,11 @@ func TestRefusedPolicies(t *testing.T) {
 		{Name: "p", Definition: table{"federation-upstream-set": "all"}},
 		{Name: "p", Definition: table{"message-ttl": -1}},
 	} {
-		if p.Check() == nil {
+		if _, err := p.Compile(); err == nil {
 			t.Errorf("accepted %+v", p)
 		}
 	}
-	if err := (Policy{Name: "p", Definition: fine}).Check(); err != nil {
+	if _, err := (Policy{Name: "p", Definition: fine}).Compile(); err != nil {
 		t.Error(err)
 	}
 }

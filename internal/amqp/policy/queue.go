@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -43,13 +44,52 @@ func (q Queue) Type() string {
 	return quorum
 }
 
-// Check refuses a declaration that is malformed or that Drover cannot honour.
-func (q Queue) Check() *amqp.Error {
+// Needs names what the declaration asks for that the first cluster version lacks, if anything, and the version that has it.
+func (q Queue) Needs() (feature string, v version.Number) {
+	if _, has := q.Args[argMaxPriority]; has {
+		return argMaxPriority, version.Ordering
+	}
+	return "", 0
+}
+
+// Declaration is a Queue or an Exchange.
+type Declaration interface {
+	Needs() (feature string, v version.Number)
+}
+
+// CheckVersion explains why a client cannot have what it declares yet. The metadata would refuse it too,
+// but must do so in the older release's words.
+func CheckVersion(declared Declaration, active version.Number) *amqp.Error {
+	if feature, needs := declared.Needs(); needs > active {
+		return amqp.Errorf(amqp.PreconditionFailed, "%s needs cluster version %d: an operator must run `drover upgrade finalize`", feature, needs)
+	}
+	return nil
+}
+
+// Order says how a queue that is declared under some cluster version orders its messages. A queue
+// that asks to be a quorum queue has the 32 priorities of RabbitMQ 4.3.
+func (q Queue) Order(v version.Number) queue.Order {
+	most, given := amqp.Int(q.Args[argMaxPriority])
+	switch {
+	case v < version.Ordering:
+	case given:
+		return queue.Order{MaxPriority: uint8(most)}
+	case q.Args[argQueueType] == quorum:
+		return queue.Order{MaxPriority: 31, DefaultPriority: 4}
+	}
+	return queue.Order{}
+}
+
+// Check refuses a declaration that is malformed, or that a cluster of some version cannot honour.
+func (q Queue) Check(v version.Number) *amqp.Error {
 	if err := amqp.CheckArguments(q.Args); err != nil {
 		return err
 	}
+	if _, has := q.Args[argMaxPriority]; has && q.Args[argQueueType] == quorum && v >= version.Ordering {
+		return invalidArgument(argMaxPriority, q, errUnsupported)
+	}
 	for _, name := range slices.Sorted(maps.Keys(q.Args)) {
-		if check := argumentRule(name); check != nil {
+		if check := argumentRule(name, v); check != nil {
 			if err := check(q.Args[name]); err != nil {
 				return invalidArgument(name, q, err)
 			}
@@ -82,7 +122,7 @@ func (q Queue) Equivalent(current Queue) *amqp.Error {
 		// A declaration without a type stands for either: what it meant to
 		// RabbitMQ depended on the vhost's default.
 		untyped := name == argQueueType && (received == nil || have == nil)
-		if argumentRule(name) != nil && !untyped && !amqp.EqualValues(received, have) {
+		if argumentRule(name, version.First) != nil && !untyped && !amqp.EqualValues(received, have) {
 			return inequivalent(name, q, received, have)
 		}
 	}
@@ -92,16 +132,16 @@ func (q Queue) Equivalent(current Queue) *amqp.Error {
 // Resolved is how a queue behaves under its arguments and its policy.
 type Resolved struct {
 	Settings queue.Settings
-	Copies   int    // 1, 3 or 5; temporary queues have 1
-	Local    bool   // the first leader should be the node that the client is connected to
-	Policy   string // the name of the policy that applies, if any
+	Copies   int   // 1, 3 or 5; temporary queues have 1
+	Local    bool  // the first leader should be the node that the client is connected to
+	Match    Match // without any policy that is gone
 }
 
-// Resolve combines a checked declaration with the policy that applies to it.
-func (s *Set) Resolve(q Queue) Resolved {
-	p := s.Apply(q)
+// Resolve combines a checked declaration with the policies that it matched.
+func (s *Set) Resolve(q Queue, m Match) Resolved {
+	p := s.Apply(m)
 	from := sources{args: q.Args, policy: p.Definition}
-	r := Resolved{Settings: from.settings(q), Copies: defaultCopies, Policy: p.Policy}
+	r := Resolved{Settings: from.settings(q), Copies: defaultCopies, Match: Match{p.Policy, p.OperatorPolicy}}
 	if size, ok := amqp.Int(q.Args[argGroupSize]); ok {
 		r.Copies = int(size)
 	}
@@ -139,8 +179,11 @@ func (s sources) settings(q Queue) queue.Settings {
 	if q.Type() == quorum {
 		mode = s.policyFirst(overflow)
 	}
-	if mode == "reject-publish" {
+	switch mode {
+	case "reject-publish":
 		out.Overflow = queue.RejectPublish
+	case "reject-publish-dlx":
+		out.Overflow = queue.RejectPublishDLX
 	}
 	return out
 }

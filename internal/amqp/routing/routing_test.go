@@ -18,7 +18,7 @@ func (e exchanges) Find(name string) (Exchange, bool) { return e[name], name != 
 func toQueue(n int) Target { return Target{Name: fmt.Sprint("q", n), Group: ident.Group(n)} }
 
 func table(kind string, all ...Binding) Exchange {
-	x := Exchange{Table: NewTable(kind)}
+	x := Exchange{Table: NewTable(kind, nil)}
 	for _, b := range all {
 		x.Table.Add(b)
 	}
@@ -194,7 +194,7 @@ func TestWalk(t *testing.T) {
 		{from: "lost"},
 	} {
 		r, ok := w.Walk(c.from, []string{c.key}, nil, all)
-		if !ok || !slices.Equal(groups(r), c.queues) || r.ByName != c.byName || r.AlternateUnused != c.unused {
+		if !ok || !slices.Equal(groups(r), c.queues) || r.ByName != c.byName || r.HasFallback != c.unused {
 			t.Errorf("%+v: got %+v", c, r)
 		}
 	}

@@ -23,8 +23,9 @@ import (
 
 // Target is where a binding leads.
 type Target struct {
-	Name  string
-	Group ident.Group // of the queue; zero for an exchange
+	Name   string
+	Group  ident.Group // of the queue; zero for an exchange
+	Delays bool        // it is an Exchange.DelayQueue
 }
 
 func (t Target) compare(u Target) int {
@@ -51,10 +52,12 @@ type Table interface {
 	match(m *message, out []Target) []Target
 }
 
-// NewTable returns an empty table for a type of exchange. Any type but fanout,
-// topic and headers is direct.
-func NewTable(exchangeType string) Table {
+// NewTable returns an empty table for an exchange of some type and arguments. Any
+// type but fanout, topic, headers and ConsistentHash is direct.
+func NewTable(exchangeType string, args amqp.Table) Table {
 	switch exchangeType {
+	case ConsistentHash:
+		return newRendezvous(args)
 	case "fanout":
 		return &fanout{positions: positions{}}
 	case "topic":

@@ -19,8 +19,9 @@ const (
 	bytesPerStep  = 4 // of a table that is compared; to parse one takes a step for each byte
 )
 
-// CopiesMax bounds the keys in each of the headers CC and BCC.
-const CopiesMax = 1024
+// NamesMax bounds the keys in the headers CC and BCC of a message that is routed by the names of
+// queues, since each unknown name is a question to the metadata.
+const NamesMax = 2048
 
 // Exchange is what a walk needs to know of an exchange. The zero value routes
 // nothing, and stands for one that does not exist.
@@ -29,6 +30,8 @@ type Exchange struct {
 	// Alternate gets what matches no binding, if HasAlternate.
 	Alternate    string
 	HasAlternate bool
+	// DelayQueue, if it has a Group, gets each message that asks for a delay, in place of the bindings.
+	DelayQueue Target
 }
 
 // A Finder supplies exchanges. It is not asked for the default exchange.
@@ -44,9 +47,9 @@ type Route struct {
 	// ByName says that the default exchange was reached: the message also goes
 	// to the queues that its keys name.
 	ByName bool
-	// AlternateUnused says that with fewer bindings the message might have gone
-	// to an alternate exchange.
-	AlternateUnused bool
+	// HasFallback says that with fewer bindings the message might have gone
+	// somewhere else: to an alternate exchange, or along another binding of a hash exchange.
+	HasFallback bool
 	// Steps is the work that the walk did, even if it was abandoned.
 	Steps int
 }
@@ -103,8 +106,13 @@ func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (
 		if !ok || !w.message.spend(exchangeSteps) {
 			return Route{Steps: w.message.steps}, false
 		}
-		if matched := w.visit(x); x.HasAlternate && matched {
-			r.AlternateUnused = true
+		if x.DelayQueue.Group != 0 && w.message.spend(len(h)) && DelayMillis(h) > 0 {
+			w.queues = append(w.queues, x.DelayQueue)
+			continue
+		}
+		_, choosesOne := x.Table.(*rendezvous)
+		if matched := w.visit(x); matched && (x.HasAlternate || choosesOne) {
+			r.HasFallback = true
 		} else if x.HasAlternate {
 			w.reach(x.Alternate)
 		}
@@ -171,9 +179,6 @@ func Copies(h amqp.Header, name string) (keys []string, present bool, err *amqp.
 	list, isArray := v.([]any)
 	if present && !isArray {
 		return nil, true, amqp.Errorf(amqp.PreconditionFailed, "invalid message: the header %s must be an array", name)
-	}
-	if len(list) > CopiesMax {
-		return nil, true, amqp.Errorf(amqp.PreconditionFailed, "invalid message: the header %s may list at most %d keys", name, CopiesMax)
 	}
 	for _, item := range list {
 		if key, ok := item.(string); ok && len(key) <= amqp.ShortStringMax {

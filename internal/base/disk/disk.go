@@ -56,6 +56,9 @@ type File interface {
 	io.Closer
 	// Sync makes the contents and the size durable.
 	Sync() error
+	// CheckName returns an error that wraps fs.ErrNotExist unless name leads to this
+	// file. Writes and syncs go on succeeding after a file is deleted or replaced.
+	CheckName(name string) error
 	// Allocate reserves room, and grows the file to at least size with zeros.
 	Allocate(size int64) error
 	// Punch gives back the room of a range, if the file system can. The range may

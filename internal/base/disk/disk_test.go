@@ -39,7 +39,12 @@ func TestContract(t *testing.T) {
 
 			f, err = d.OpenRead("new/b")
 			expect(err, nil)
-			expect(errors.Join(d.Remove("new/b"), d.Remove("new")), nil)
+			expect(errors.Join(f.CheckName("new/b"), d.Remove("new/b")), nil)
+			expect(f.CheckName("new/b"), fs.ErrNotExist)
+			other, err := d.Create("new/b")
+			expect(err, nil)
+			expect(f.CheckName("new/b"), fs.ErrNotExist)
+			expect(errors.Join(other.Close(), d.Remove("new/b"), d.Remove("new")), nil)
 			buffer := []byte("........")
 			n, err := f.ReadAt(buffer, 0)
 			expect(err, io.EOF)
@@ -71,4 +76,31 @@ func TestLock(t *testing.T) {
 		}
 		lock.Close()
 	}
+}
+
+// BenchmarkSync shows what it adds to a small write and its sync to check the file's name.
+func BenchmarkSync(b *testing.B) {
+	f, err := disk.OS(b.TempDir()).Create("log")
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer f.Close()
+	block := make([]byte, 4<<10)
+	sync := func() error {
+		_, err := f.WriteAt(block, 0)
+		return errors.Join(err, f.Sync())
+	}
+	check := func() error { return f.CheckName("log") }
+	run := func(name string, work func() error) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if err := work(); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+	run("unchecked", sync)
+	run("checked", func() error { return errors.Join(sync(), check()) })
+	run("check alone", check)
 }

@@ -67,7 +67,7 @@ func (d osFS) open(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{f}, nil
+	return osFile{f, d}, nil
 }
 
 func (d osFS) Create(name string) (File, error) {
@@ -109,7 +109,29 @@ func (d osFS) Space() (freeBytes, totalBytes int64, err error) {
 	return int64(s.Bavail) * int64(s.Bsize), int64(s.Blocks) * int64(s.Bsize), nil
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	root osFS
+}
+
+func (f osFile) CheckName(name string) error {
+	path := f.root.path(name)
+	same, err := f.isAt(path)
+	if err == nil && !same {
+		return fmt.Errorf("%s was replaced: the open %w", path, os.ErrNotExist)
+	}
+	return err
+}
+
+// isAtByStat stands in for isAt where the system has no cheaper way.
+func (f osFile) isAtByStat(path string) (bool, error) {
+	open, err := f.Stat()
+	if err != nil {
+		return false, err
+	}
+	named, err := os.Stat(path)
+	return err == nil && os.SameFile(open, named), err
+}
 
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()

@@ -28,6 +28,17 @@ func (f osFile) Punch(offset, length int64) error {
 	return err
 }
 
+// isAt asks for no timestamps. Once they have been read, Linux 6.13 and later give the
+// next write a new one, and that slows its sync.
+func (f osFile) isAt(path string) (bool, error) {
+	var open, named unix.Statx_t
+	if unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO, &open) != nil ||
+		unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO, &named) != nil {
+		return f.isAtByStat(path) // The file is gone, or the kernel has no statx.
+	}
+	return open.Ino == named.Ino && open.Dev_major == named.Dev_major && open.Dev_minor == named.Dev_minor, nil
+}
+
 func (f osFile) dropCache() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
 
 func (f osFile) call(name string, syscall func(fd int) error) error {

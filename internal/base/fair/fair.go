@@ -60,6 +60,9 @@ func NewAccount(limit, light int64) *Account {
 // Held returns what all holders have taken.
 func (a *Account) Held() int64 { return a.held }
 
+// Limit returns the limit.
+func (a *Account) Limit() int64 { return a.limit }
+
 // SetLimit changes the limit. What is held beyond a lower one stays held.
 func (a *Account) SetLimit(limit int64) {
 	a.limit = limit

@@ -13,6 +13,8 @@ type Code string
 var (
 	CertificateExpiring = define("certificate_expiring", Degraded)
 
+	ClientsRefused = define("clients_refused", Degraded)
+
 	ClockSkew = define("clock_skew", Degraded)
 
 	CopiesDiverged = define("copies_diverged", Degraded)
@@ -47,11 +49,15 @@ var (
 
 	NodeFrozen = define("node_frozen", Degraded)
 
+	NodeLossIrreparable = define("node_loss_irreparable", OK)
+
 	PublishersBlocked = define("publishers_blocked", Critical)
 
 	Quarantine = define("quarantine", Degraded)
 
 	QueuesUnavailable = define("queues_unavailable", Critical)
+
+	QueuesWrecked = define("queues_wrecked", Critical)
 
 	RackLossIrreparable = define("rack_loss_irreparable", OK)
 

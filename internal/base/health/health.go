@@ -43,15 +43,16 @@ type Monitor struct {
 	node string
 	log  *slog.Logger
 
-	mu     sync.Mutex
-	raised map[Code]map[string]string // the message of each subject; no inner map is empty
-	list   []Warning                  // what Warnings last returned, or nil if that is out of date
+	mu       sync.Mutex
+	raised   map[Code]map[string]string // the message of each subject; no inner map is empty
+	list     []Warning                  // what Warnings last returned, or nil if that is out of date
+	refusals map[Limit]refusals
 }
 
 // NewMonitor returns the monitor of the named node, or of the whole cluster if
 // the name is empty.
 func NewMonitor(node string, log *slog.Logger) *Monitor {
-	return &Monitor{node: node, log: cmp.Or(log, slog.New(slog.DiscardHandler)), raised: map[Code]map[string]string{}}
+	return &Monitor{node: node, log: cmp.Or(log, slog.New(slog.DiscardHandler)), raised: map[Code]map[string]string{}, refusals: map[Limit]refusals{}}
 }
 
 // Raise starts a warning, or updates its message. It is cheap to repeat.

@@ -4,6 +4,7 @@ package ident
 
 import (
 	"fmt"
+	"hash/crc64"
 	"strconv"
 )
 
@@ -30,8 +31,27 @@ type Replica uint64
 func (c Cluster) String() string { return fmt.Sprintf("%016x", uint64(c)) }
 func (n Node) String() string    { return fmt.Sprintf("%016x", uint64(n)) }
 
+// AtAddress stands for whichever node is at an address. It is even, and no real Node is.
+func AtAddress(addr string) Node {
+	return Node(crc64.Checksum([]byte(addr), crc64.MakeTable(crc64.ISO))<<1 | 2)
+}
+
 // ParseNode reverses Node.String.
 func ParseNode(s string) (Node, bool) {
 	n, err := strconv.ParseUint(s, 16, 64)
 	return Node(n), err == nil && len(s) == 16
+}
+
+// Mark is a point in the life of a Node's disk. A disk that is shown a mark beyond its
+// own has lost synced writes. Package trust makes marks and judges them.
+type Mark struct {
+	// Since is the latest run that could not show that it began where the one before it ended.
+	Since Boot
+	// Position is how far the log is synced.
+	Position uint64
+}
+
+// Before orders the marks of one disk.
+func (m Mark) Before(other Mark) bool {
+	return m.Since < other.Since || m.Since == other.Since && m.Position < other.Position
 }

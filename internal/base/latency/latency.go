@@ -8,7 +8,7 @@
 // Each step on each node also waits for that node's Loop. Stages overlap, and count
 // different things (messages, frames, batches), so their figures do not add up.
 //
-// An observation is two atomic additions, and changes nothing that a node decides.
+// An observation is two atomic additions.
 package latency
 
 import (
@@ -75,6 +75,14 @@ func (r *Recorder) ObserveMany(s Stage, d time.Duration, count int) {
 	h := &r.stages[s]
 	h.counts[min(bits.Len64(uint64((d-1)/firstBound)), buckets)].Add(uint64(count))
 	h.micros.Add(uint64(d/time.Microsecond) * uint64(count))
+}
+
+// Total returns the sum and the number of a stage's observations.
+func (r *Recorder) Total(s Stage) (sum time.Duration, count uint64) {
+	for i := range buckets + 1 {
+		count += r.stages[s].counts[i].Load()
+	}
+	return time.Duration(r.stages[s].micros.Load()) * time.Microsecond, count
 }
 
 // Histogram is a stage's observations so far, in Prometheus's terms.

@@ -26,6 +26,8 @@ type Loop interface {
 	// Wall is the calendar time. It can jump.
 	Wall() time.Time
 	Rand() *rand.Rand
+	// Lag is how long the last turn's events took, from the first arrival to the end of the turn.
+	Lag() time.Duration
 
 	// Post runs f in a later turn. Posts from one goroutine keep their order.
 	Post(f func())
@@ -39,19 +41,41 @@ type Loop interface {
 	Finally(f func())
 	// After runs f once d has passed, unless the timer is stopped first.
 	After(d time.Duration, f func()) *Timer
+	// Within is After for a chore that recurs. It may run f up to a Grain early,
+	// so that all the chores of an idle node share one wake-up.
+	Within(d time.Duration, f func())
 	// Go runs work, which may block, off the loop, and then done on it.
 	Go(work, done func())
 }
+
+// Grain is the shortest period of a chore. The others should be multiples of it.
+const Grain = 50 * time.Millisecond
 
 // Every runs f once a period, first after a random part of one, so that nodes
 // which start together do not act together.
 func Every(l Loop, period time.Duration, f func()) {
 	var tick func()
 	tick = func() {
-		l.After(period, tick)
+		l.Within(period, tick)
 		f()
 	}
-	l.After(time.Duration(l.Rand().Int64N(int64(period))), tick)
+	l.Within(time.Duration(l.Rand().Int64N(int64(period))), tick)
+}
+
+const (
+	// partItems is how many items of a long list get a turn of their own. A node's copies take 1 to 5 µs each.
+	partItems = 1000
+	// partPause gives the disk, or another node, time for what a part has given it.
+	partPause = 10 * time.Millisecond
+)
+
+// InParts calls f with each part of a list: the first at once, and each other after a pause,
+// so that events are handled between them. An empty list is one part. The list must not change.
+func InParts[T any](l Loop, list []T, f func(part []T, last bool)) {
+	n := min(len(list), partItems)
+	if f(list[:n], n == len(list)); n < len(list) {
+		l.After(partPause, func() { InParts(l, list[n:], f) })
+	}
 }
 
 // Turn holds what a turn has deferred. Implementations of Loop embed it.

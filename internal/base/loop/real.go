@@ -28,6 +28,7 @@ type Real struct {
 	events  []func()
 	alarm   *time.Timer
 	alarmAt time.Duration // zero if it is not set
+	lag     time.Duration
 
 	mu       sync.Mutex
 	inbox    []func()
@@ -59,8 +60,14 @@ func (r *Real) Wall() time.Time { return time.Now() }
 // Rand implements Loop.
 func (r *Real) Rand() *rand.Rand { return r.rand }
 
+// Lag implements Loop.
+func (r *Real) Lag() time.Duration { return r.lag }
+
 // After implements Loop.
 func (r *Real) After(d time.Duration, f func()) *Timer { return r.timers.Add(r.Now()+d, f) }
+
+// Within implements Loop.
+func (r *Real) Within(d time.Duration, f func()) { r.timers.Add((r.Now() + d).Truncate(Grain), f) }
 
 // Go implements Loop.
 func (r *Real) Go(work, done func()) {
@@ -118,6 +125,9 @@ func (r *Real) takeTurn() (more bool) {
 	r.timers.Fire(r.Now())
 	r.Finish()
 	now := r.Now()
+	if events > 0 {
+		r.lag = now - postedAt
+	}
 	r.Latency.ObserveMany(latency.Loop, now-postedAt, events)
 	if due, ok := r.timers.Next(); ok && (r.alarmAt == 0 || due < r.alarmAt) {
 		r.alarmAt = due

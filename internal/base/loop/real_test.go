@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"container/heap"
 	"context"
 	"testing"
 	"time"
@@ -28,5 +29,15 @@ func TestRunEndsWhileAnotherGoroutineHoldsTheBaton(t *testing.T) {
 	case <-ended:
 	case <-time.After(5 * time.Second):
 		t.Fatal("Run is still waiting for the baton")
+	}
+}
+
+func TestChoresShareTheirWakeUpsAndAreNeverLate(t *testing.T) {
+	r := NewReal()
+	for d := Grain; d < 3*Grain; d += time.Millisecond {
+		r.Within(d, func() {})
+		if chore := heap.Pop(&r.timers.heap).(*Timer); chore.due%Grain != 0 || chore.due > r.Now()+d {
+			t.Errorf("a chore for within %v is due at %v, and it is now %v", d, chore.due, r.Now())
+		}
 	}
 }

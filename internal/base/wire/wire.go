@@ -150,3 +150,23 @@ func (r *Reader) Take(n int) []byte {
 	r.rest = r.rest[n:]
 	return b
 }
+
+// List appends a count, and then each value as Fixed does.
+func List[T ~uint64](b []byte, values []T) []byte {
+	b = Count(b, len(values))
+	for _, v := range values {
+		b = Fixed(b, v)
+	}
+	return b
+}
+
+// ReadList reverses List. An empty list is nil.
+func ReadList[T ~uint64](r *Reader) (values []T) {
+	if count := r.Count(); count > 0 {
+		values = make([]T, count)
+	}
+	for i := range values {
+		values[i] = T(r.Fixed())
+	}
+	return values
+}

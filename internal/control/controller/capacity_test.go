@@ -11,7 +11,9 @@ import (
 
 func (r *rig) preview(sel meta.Selection) *meta.Preview {
 	r.t.Helper()
-	return must(r, func(done func(*meta.Preview, error)) { r.bystander().feed.PreviewDrain(sel, done) })
+	return must(r, func(done func(*meta.Preview, error)) {
+		r.bystander().feed.PreviewDrain(meta.Drain{Selection: sel}, done)
+	})
 }
 
 func (r *rig) expectWarnings(want ...health.Code) {

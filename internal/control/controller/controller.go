@@ -45,10 +45,12 @@ type Options struct {
 type Group interface {
 	Config() member.Config
 	Term() uint64
+	IsUpToDate() bool
 	Leading() bool
 	Leader() ident.Node
 	Propose(data []byte) error
 	Poke()
+	HandOver(ident.Replica)
 }
 
 // Controller is used only on the loop.
@@ -77,6 +79,20 @@ func (c *Controller) Nodes() []meta.Node {
 		return nil
 	}
 	return c.machine.state.Nodes()
+}
+
+// IsDisprovedBy reports whether a member of the cluster shows this node's copy of the metadata to be a second history,
+// which went on from old disks. The copy is up to date with its own group, and yet has never let that member join.
+//
+// That alone would also hold for the true copy, if the member had joined the second history. So this copy must be the
+// one that has gone back: it is the sole voter, or the member knew its disk before that lost writes.
+func (c *Controller) IsDisprovedBy(n ident.Node, knewLostRun bool) bool {
+	m := c.machine
+	if m == nil || !knewLostRun && (m.leader == nil || len(m.group.Config().Members) > 1) {
+		return false
+	}
+	_, known := m.state.Node(n)
+	return !known && m.group.IsUpToDate() && member.Era(m.group.Term()) == 0 // An operator's era may have lost nodes.
 }
 
 // InitialState returns the state that `drover init` bootstraps the metadata group with.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/placement"
 )
@@ -80,22 +81,44 @@ func (d *declarer) withInitialMembers(cmd meta.Command, asker ident.Node, droppe
 	switch c := cmd.(type) {
 	case meta.DeclareQueue:
 		d.placeOnLiveNodes([]*meta.DeclareQueue{&c}, asker, memberAnswerAge, placeTries, dropped, func() { next(c) })
+	case meta.DeclareExchange:
+		d.placeDefinitions([]*meta.Exchange{&c.Exchange}, nil, dropped, func() { next(c) })
 	case meta.Import:
-		queues := slices.DeleteFunc(slices.Clone(c.Definitions.Queues), func(q *meta.Queue) bool { return q == nil })
-		declared := make([]*meta.DeclareQueue, len(queues))
-		for i, q := range queues {
-			declared[i] = new(q.Declaration())
+		var exchanges []*meta.Exchange
+		for i := range c.Definitions.Exchanges {
+			exchanges = append(exchanges, &c.Definitions.Exchanges[i])
 		}
-		// Hundreds of queues share one round of questions, so no earlier answer need count.
-		d.placeOnLiveNodes(slices.Clone(declared), 0, 0, placeTries, dropped, func() {
-			for i, q := range queues {
-				q.InitialMembers = declared[i].InitialMembers
-			}
-			next(c)
-		})
+		d.placeDefinitions(exchanges, c.Definitions.Queues, dropped, func() { next(c) })
 	default:
 		next(cmd)
 	}
+}
+
+// placeDefinitions fills in the initial members of some queues, and of the queues that some exchanges need.
+func (d *declarer) placeDefinitions(exchanges []*meta.Exchange, queues []*meta.Queue, dropped, next func()) {
+	var declared []*meta.DeclareQueue
+	var members []*[]ident.Node
+	for _, x := range exchanges {
+		if c := x.DelayDeclaration(); c != nil && d.state.Upgrade.Active >= version.Ordering {
+			declared, members = append(declared, c), append(members, &x.InitialMembers)
+		}
+	}
+	for _, q := range queues {
+		if q != nil {
+			declared, members = append(declared, new(q.Declaration())), append(members, &q.InitialMembers)
+		}
+	}
+	if len(declared) == 0 {
+		next()
+		return
+	}
+	// Hundreds of queues share one round of questions, so no earlier answer need count.
+	d.placeOnLiveNodes(slices.Clone(declared), 0, 0, placeTries, dropped, func() {
+		for i, c := range declared {
+			*members[i] = c.InitialMembers
+		}
+		next()
+	})
 }
 
 // placeOnLiveNodes fills in initial members, and goes on once each queue's have shown that
@@ -131,18 +154,19 @@ func (d *declarer) placeOnLiveNodes(queues []*meta.DeclareQueue, asker ident.Nod
 	})
 }
 
-// answered reports whether a majority of the nodes has been heard since a time. If
-// strict, the others must also have been known to be down when they were chosen.
+// answered reports whether a majority of the nodes has been heard since a time. The others
+// must have been known to be down when they were chosen or, unless strict, may just be slow.
 // It asks the silent ones for a sign of life.
 func (d *declarer) answered(nodes []ident.Node, since time.Duration, strict bool) bool {
 	silent, missed := 0, false
 	for _, n := range nodes {
 		if !d.mesh.HeardSince(n, since) {
-			silent, missed = silent+1, missed || !d.wasDown(n, since)
+			mayBeSlow := !strict && d.mesh.Alive(n)
+			silent, missed = silent+1, missed || !mayBeSlow && !d.wasDown(n, since)
 			d.question(n)
 		}
 	}
-	return silent == 0 || 2*silent < len(nodes) && !(strict && missed)
+	return silent == 0 || 2*silent < len(nodes) && !missed
 }
 
 func (d *declarer) wasDown(id ident.Node, at time.Duration) bool {

@@ -16,7 +16,9 @@ func TestDrainRackWithTheLeaderInIt(t *testing.T) {
 	r := newRig(t, 1, 12, 4)
 	r.declare(300)
 	rack := meta.Selection{Racks: []string{r.metaLeader().rack}}
-	preview := must(r, func(done func(*meta.Preview, error)) { r.bystander().feed.PreviewDrain(rack, done) })
+	preview := must(r, func(done func(*meta.Preview, error)) {
+		r.bystander().feed.PreviewDrain(meta.Drain{Selection: rack}, done)
+	})
 	held := 0
 	for _, name := range preview.Draining {
 		held += nodeIn(r.status(), name).Desired

@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,4 +33,25 @@ func TestADeclareWhoseFoundersWereSilentIsTakenUpAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The leader knows that the node is dead, but the metadata takes longer to say so than all the tries last.
+func TestTheLastTryFoundsNoQueueOnANodeThatHasBeenFoundDead(t *testing.T) {
+	const queues = 60
+	r := newRig(t, 1, 4, 4)
+	dead := r.hosts[slices.IndexFunc(r.hosts, func(h *host) bool { return h.copies[ident.MetaGroup] == 0 })]
+	dead.cut = true
+	r.commitLag = func() time.Duration { return 3 * time.Second }
+	r.world.RunFor(50 * time.Millisecond)
+	answered := 0
+	for i := range queues {
+		r.metaLeader().feed.Do(meta.DeclareQueue{VHost: "/", Name: fmt.Sprint("q", i), Durable: true}, func(result meta.Result, err error) {
+			if answered++; err != nil {
+				t.Error(err)
+			} else if slices.Contains(result.Queue.InitialMembers, dead.mesh.Self()) {
+				t.Errorf("%s was founded on the dead node", result.Queue.Name)
+			}
+		})
+	}
+	r.until("the answers", time.Minute, func() bool { return answered == queues })
 }

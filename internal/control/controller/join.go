@@ -6,13 +6,24 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
+	"github.com/drover-mq/drover/internal/raft/member"
 )
+
+// No record of a node is ever deleted, and only an operator's new era may have lost one. A node that has
+// joined and is unknown all the same is from another history, whose queues may have the IDs of this one's.
+const otherHistory = "this node has joined the cluster before, but the metadata leader knows nothing of that, so the disks of the metadata's " +
+	"voters have gone back in time. Start the voters that have the current metadata. If there are none, salvage this node's messages and empty its data directory"
 
 // onSubscribe calls admit once the node's record is as it claims, which may take
 // a Join. That is also the only way for a node to stop being Down.
-func (r *roster) onSubscribe(from ident.Node, claim meta.Node, stray bool, admit func(*node)) {
-	claim = meta.Node{ID: from, Name: claim.Name, Rack: claim.Rack, Addr: claim.Addr, Boot: claim.Boot}
+func (r *roster) onSubscribe(from ident.Node, msg *protocol.ToController, admit func(*node)) {
+	claim := *msg.Subscribe
+	claim = meta.Node{ID: from, Name: claim.Name, Rack: claim.Rack, Addr: claim.Addr, Boot: claim.Boot, Release: claim.Release, Versions: claim.Versions}
 	n := r.nodes[from]
+	if n == nil && msg.Joined && msg.Era >= member.Era(r.number) {
+		r.c.send(from, protocol.ToFeed{Refusal: otherHistory})
+		return
+	}
 	if n != nil && n.watched && !r.mesh.Alive(from) {
 		return // it can talk but not listen, or its disk has stalled
 	}
@@ -26,12 +37,13 @@ func (r *roster) onSubscribe(from ident.Node, claim meta.Node, stray bool, admit
 	if r.joining[from] == claim {
 		return
 	}
-	if holder, isStray := r.runningNamesake(claim); isStray {
+	holder, besideHolder := r.runningNamesake(claim)
+	if besideHolder && n == nil {
 		r.c.send(from, protocol.ToFeed{Stray: true, Refusal: meta.NameInUse(holder).Text})
 		return
 	}
 	r.joining[from] = claim
-	r.proposer.propose(meta.Join{Node: claim, Stray: stray}, func(out meta.Outcome) {
+	r.proposer.propose(meta.Join{Node: claim, Stray: msg.Stray || besideHolder}, func(out meta.Outcome) {
 		if r.joining[from] != claim {
 			return
 		}
@@ -48,7 +60,7 @@ func (r *roster) onSubscribe(from ident.Node, claim meta.Node, stray bool, admit
 
 // claimOf is what a node said of itself when it last joined.
 func claimOf(n meta.Node) meta.Node {
-	return meta.Node{ID: n.ID, Name: n.Name, Rack: cmp.Or(n.ClaimedRack, n.Rack), Addr: n.Addr, Boot: n.Boot}
+	return meta.Node{ID: n.ID, Name: n.Name, Rack: cmp.Or(n.ClaimedRack, n.Rack), Addr: n.Addr, Boot: n.Boot, Release: n.Release, Versions: n.Versions}
 }
 
 // runningNamesake reports whether another disk holds the claimed name, and has
@@ -73,6 +85,8 @@ func (r *roster) logJoin(n meta.Node, first bool) {
 	switch {
 	case n.State == meta.Removed:
 		r.log.Warn("a removed node is running, and stays removed; `drover admit` takes it back", "node", n.Name, "address", n.Addr)
+	case n.Superseded:
+		r.log.Warn("an earlier disk of a node is running; its copies take part until they have moved", "node", n.Name, "address", n.Addr)
 	case first:
 		r.log.Info("node joined", "node", n.Name, "rack", n.Rack, "address", n.Addr)
 	}

@@ -15,17 +15,19 @@ const tickPeriod = 100 * time.Millisecond
 // and applied entries to its parts. A part calls only those listed above it.
 type leaderState struct {
 	*term
-	proposer  *proposer  // batches commands into entries
-	roster    *roster    // the nodes and their health
-	publisher *publisher // sends updates to the nodes
-	lobby     *lobby     // starts their subscriptions, a few at a time
-	tracker   *tracker   // the groups, as their leaders last reported them
-	planner   *planner   // decides where copies are wanted
-	declarer  *declarer  // places new queues
-	lessor    *lessor    // leases on exchanges
-	inspector *inspector // status, queries and warnings
-	census    *census    // what tenants with limits use
-	answerer  *answerer  // serves the nodes' requests
+	proposer   *proposer   // batches commands into entries
+	roster     *roster     // the nodes and their health
+	publisher  *publisher  // sends updates to the nodes
+	lobby      *lobby      // starts their subscriptions, a few at a time
+	tracker    *tracker    // the groups, as their leaders last reported them
+	planner    *planner    // decides where copies are wanted
+	declarer   *declarer   // places new queues
+	lessor     *lessor     // leases on exchanges
+	matcher    *matcher    // matches names against policies
+	inspector  *inspector  // status, queries and warnings
+	census     *census     // what tenants with limits use
+	answerer   *answerer   // serves the nodes' requests
+	succession *succession // leaves a node whose clients are busy
 
 	advanceScheduled bool
 }
@@ -42,12 +44,14 @@ func newLeaderState(m *Machine) *leaderState {
 		term: t, roster: l.roster, tracker: l.tracker, proposer: l.proposer, wanted: true,
 		placed: func() { l.declarer.placerStale = true }, finished: l.advanceSoon,
 	}
-	l.inspector = &inspector{term: t, roster: l.roster, tracker: l.tracker, planner: l.planner, warnings: health.NewMonitor("", t.log)}
+	l.matcher = newMatcher(t, l.proposer, l.lessor)
+	l.inspector = &inspector{term: t, roster: l.roster, tracker: l.tracker, planner: l.planner, matcher: l.matcher, warnings: health.NewMonitor("", t.log)}
 	l.census = newCensus(t, l.tracker)
 	l.answerer = &answerer{
 		term: t, proposer: l.proposer, publisher: l.publisher, tracker: l.tracker,
-		declarer: l.declarer, lessor: l.lessor, inspector: l.inspector, census: l.census, open: map[requestKey]struct{}{},
+		declarer: l.declarer, lessor: l.lessor, matcher: l.matcher, inspector: l.inspector, census: l.census, open: map[requestKey]struct{}{},
 	}
+	l.succession = &succession{term: t, roster: l.roster, tracker: l.tracker}
 	l.log.Info("leading the metadata", "term", t.number, "nodes", len(l.roster.nodes), "queues", l.tracker.tracks.Len()-1)
 	l.soon(l.tick)
 	return l
@@ -71,12 +75,14 @@ func (l *leaderState) tick() {
 	l.inspector.tick()
 	l.census.tick()
 	l.advance()
+	l.succession.review()
 }
 
 // advance takes the next step towards convergence, if there is one to take.
 func (l *leaderState) advance() {
 	l.planner.plan()
 	l.roster.finishDrains()
+	l.roster.finishUpgrade()
 	l.planner.noteProgress()
 }
 
@@ -92,12 +98,14 @@ func (l *leaderState) advanceSoon() {
 
 func (l *leaderState) receive(from ident.Node, msg *protocol.ToController) {
 	if msg.Subscribe != nil {
-		l.roster.onSubscribe(from, *msg.Subscribe, msg.Stray, l.lobby.enter)
+		l.roster.onSubscribe(from, msg, l.lobby.enter)
 		return
 	}
 	l.lessor.onRouteAcks(from, msg.RouteAcks)
 	n := l.roster.nodes[from]
 	switch {
+	case n != nil && !n.watched:
+		l.c.send(from, l.pointer()) // It has lost its name while it ran, and must join again.
 	case n == nil || !n.subscribed(): // it will be invited
 	case msg.Reports != nil && msg.Reports.Stream == n.id:
 		l.declarer.vitalsChanging(n, &msg.Reports.Vitals)
@@ -126,6 +134,9 @@ func (l *leaderState) applied(nonce uint64, outcomes []meta.Outcome) {
 		}
 		for _, change := range out.Changes.Routes {
 			l.lessor.routeChanged(change)
+		}
+		for _, change := range out.Changes.Policies {
+			l.matcher.changed(change)
 		}
 		for _, e := range out.Changes.Audit {
 			l.log.Info("audit", "by", e.By, "action", e.Action, "nodes", e.Nodes)

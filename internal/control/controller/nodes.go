@@ -40,6 +40,7 @@ type roster struct {
 	// Repair is held while vanished of expected nodes are down.
 	vanished, expected int
 	repairResumes      time.Duration
+	raising            bool          // a Raise is on its way
 	joinedAt           time.Duration // when a new node last joined in this term
 }
 
@@ -83,6 +84,7 @@ type node struct {
 
 	vitals    meta.Vitals
 	hasVitals bool
+	freeing   freeing
 	slow      bool // see checkDisks
 	warnings  []health.Warning
 	clock     clock
@@ -129,9 +131,9 @@ func (r *roster) logNode(old, n meta.Node) {
 
 func (r *roster) watch(n *node, on bool) {
 	if on && !n.watched {
-		r.mesh.Watch(n.ID)
+		r.mesh.WatchWidely(n.ID)
 	} else if !on && n.watched {
-		r.mesh.Unwatch(n.ID)
+		r.mesh.UnwatchWidely(n.ID)
 	}
 	n.watched = on
 }
@@ -158,7 +160,7 @@ func (r *roster) invite(n *node) {
 	now := r.loop.Now()
 	if n.subscribed() || n.waitsInLobby || !r.mesh.Alive(n.ID) {
 		n.muteSince = now
-	} else if n.invited == 0 || now-n.invited > invitePeriod {
+	} else if n.invited == 0 || now-n.invited > r.mesh.SizeStrain().Stretch(invitePeriod) {
 		n.invited = now
 		r.c.send(n.ID, r.pointer())
 	}
@@ -167,7 +169,7 @@ func (r *roster) invite(n *node) {
 func (r *roster) checkHealth(n *node) {
 	now := r.loop.Now()
 	silent := !r.mesh.Alive(n.ID) && r.mesh.Since(n.ID) >= downAfter
-	next := meta.SetHealth{Node: n.ID, Down: n.Down || silent || now-n.muteSince > muteAfter, Lost: n.Lost, Full: n.Full, Sick: n.sick()}
+	next := meta.SetHealth{Node: n.ID, Down: n.Down || silent || now-n.muteSince > r.mesh.SizeStrain().Stretch(muteAfter), Lost: n.Lost, Full: n.Full, Sick: n.sick()}
 	if n.hasVitals {
 		next.Full = n.vitals.Full
 	}

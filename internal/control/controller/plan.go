@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -18,10 +20,9 @@ const (
 	// cluster: every second up to 25,000 queues, and every 10 s at 250,000.
 	reviewMin      = time.Second
 	reviewPerQueue = 40 * time.Microsecond
-	// trafficSettles is how long after traffic was first spread the lower threshold applies.
-	trafficSettles = 40 * time.Second
-	// trafficLull is how long after a drain, a repair or a join traffic is left alone. Clients reconnect meanwhile.
-	trafficLull = 15 * time.Second
+	// imbalanceLasts is how long a node must have been too full or too busy, at every
+	// review, before copies move for that. A new leader counts from its first review.
+	imbalanceLasts = 2 * time.Minute
 )
 
 // planner runs one plan at a time, each on a state that holds all of the last.
@@ -43,34 +44,58 @@ type planner struct {
 	// lullAwaited is since when a plan has waited for a pause in the joins.
 	lullAwaited time.Duration
 
-	plannedAt        time.Duration
-	trafficSettlesAt time.Duration
-	// disturbed says that the moves under way follow a change of nodes. Traffic is
-	// spread again from trafficResumesAt.
-	disturbed        bool
-	trafficResumesAt time.Duration
-	// homeless, which is never altered, and missingBytes are from the last plan.
-	homeless     map[ident.Group]bool
-	missingBytes int64
+	plannedAt time.Duration
+	// imbalancedSince has the imbalances that the last plan left.
+	imbalancedSince map[placement.Imbalance]time.Duration
+	// homeless and awaitingRoom, which are never altered, and missingBytes are from the last plan.
+	homeless, awaitingRoom map[ident.Group]bool
+	missingBytes           int64
 }
 
 // balanceDue reports whether to even out now. Placement avoids changing groups
-// that are moving, so it runs a second time once all moves have ended.
+// that are moving, so it runs a second time once all moves have ended, and no copy waits for room.
 func (p *planner) balanceDue() bool {
 	asked := p.state.BalanceAsked
-	return asked != p.state.BalanceDone && (asked != p.balanceTried || p.tracker.atRest())
+	return asked != p.state.BalanceDone && (asked != p.balanceTried || p.tracker.atRest() && len(p.awaitingRoom) == 0)
 }
 
 // upToDate reports whether every copy that has somewhere to go has been given a place.
-func (p *planner) upToDate() bool { return !p.wanted && !p.needed }
+func (p *planner) upToDate() bool { return !p.wanted && !p.needed && !p.tracker.resumed }
 
 // planned reports whether the records reflect all that is known.
 func (p *planner) planned() bool { return p.upToDate() && !p.balanceDue() }
 
-// reviewDue is false in an idle cluster, whose nodes have nothing new to report.
+// reviewDue is false in an idle cluster, whose nodes have nothing new to report, unless
+// an imbalance has come to last since the last plan.
 func (p *planner) reviewDue() bool {
-	period := max(reviewMin, reviewPerQueue*time.Duration(p.tracker.tracks.Len()))
-	return p.tracker.demandChangedAt >= p.plannedAt && p.loop.Now()-p.plannedAt >= period
+	if p.loop.Now()-p.plannedAt < p.reviewPeriod() {
+		return false
+	}
+	return p.tracker.demandChangedAt >= p.plannedAt || len(p.awaitingRoom) > 0 || len(p.lasting(p.loop.Now())) > len(p.lasting(p.plannedAt))
+}
+
+func (p *planner) reviewPeriod() time.Duration {
+	return max(reviewMin, reviewPerQueue*time.Duration(p.tracker.tracks.Len()))
+}
+
+// lasting returns the imbalances that are old enough, at some time, for copies to move.
+func (p *planner) lasting(at time.Duration) map[placement.Imbalance]bool {
+	lasting := map[placement.Imbalance]bool{}
+	for imbalance, since := range p.imbalancedSince {
+		if at-since >= imbalanceLasts {
+			lasting[imbalance] = true
+		}
+	}
+	return lasting
+}
+
+// noteImbalances forgets those that have ended, however briefly.
+func (p *planner) noteImbalances(found []placement.Imbalance) {
+	since := make(map[placement.Imbalance]time.Duration, len(found))
+	for _, imbalance := range found {
+		since[imbalance] = cmp.Or(p.imbalancedSince[imbalance], p.plannedAt)
+	}
+	p.imbalancedSince = since
 }
 
 func (p *planner) awaitingLull() bool {
@@ -84,18 +109,22 @@ func (p *planner) awaitingLull() bool {
 	return now-p.lullAwaited < joinWaitMax
 }
 
-// busyAbove is the threshold for spreading traffic. It is zero while copies move or
-// are down, since the load is then not where it will be.
-func (p *planner) busyAbove() float64 {
-	switch {
-	case p.needed || !p.tracker.atRest() || p.tracker.degraded > 0 || p.state.Moves.MovesPaused:
-		return 0
-	case p.loop.Now() < p.trafficResumesAt:
-		return 0
-	case p.loop.Now() < p.trafficSettlesAt:
-		return placement.BusyStill
+// options are those for a plan that starts now. Traffic is left alone while copies
+// move or are down, since the load is then not where it will be.
+func (p *planner) options(needed bool) placement.Options {
+	return placement.Options{
+		Neighbours: p.c.opts.Neighbours, Balance: p.balanceDue(), LeaveBytes: !p.hasEmptyNode(), Lasting: p.lasting(p.loop.Now()),
+		Traffic: !needed && p.tracker.atRest() && p.tracker.degraded == 0 && !p.state.Moves.MovesPaused,
 	}
-	return placement.BusyAtFirst
+}
+
+// hasEmptyNode reports whether a node has yet to get its share. It takes bytes at once. After a
+// drain or a node's return, they move only for an imbalance that lasts, as at any other time.
+func (p *planner) hasEmptyNode() bool {
+	return slices.ContainsFunc(p.state.Nodes(), func(n meta.Node) bool {
+		desired, _ := p.state.Load(n.ID)
+		return n.Open() && desired <= 1 // It may have been given the metadata's copy already.
+	})
 }
 
 // plan starts a plan, if one is due.
@@ -104,36 +133,43 @@ func (p *planner) plan() {
 		return
 	}
 	p.needed = !p.planned()
-	g, balanced := goals{p.balanceDue(), p.busyAbove()}, uint64(0)
-	if g.balance {
+	o, balanced := p.options(p.needed), uint64(0)
+	if o.Balance {
 		p.balanceTried = p.state.BalanceAsked
 		if p.tracker.atRest() {
 			balanced = p.balanceTried
 		}
 	}
 	p.running, p.wanted, p.lullAwaited, p.plannedAt = true, false, 0, p.loop.Now()
+	p.tracker.resumed = false
 	input, placementsMax := p.tracker.survey(), p.proposer.groupsPerEntry()
 	var made plan
 	var commands [][]byte
 	p.offLoop(func() {
-		made = input.plan(g)
+		made = input.plan(placement.Carry, o)
+		made.changes = slices.DeleteFunc(made.changes, func(c meta.Placement) bool {
+			return c.Group != ident.MetaGroup && input.view(c.Group).mayBeWaiting()
+		})
+		if len(made.Waiting) > 0 {
+			balanced = 0 // Nothing is evened out while room is being made.
+		}
 		commands = encodePlan(made.changes, balanced, placementsMax)
 	}, func() {
-		p.homeless, p.missingBytes = made.homeless, made.MissingBytes
+		p.homeless, p.awaitingRoom, p.missingBytes = made.homeless, made.awaitingRoom, made.MissingBytes
+		p.noteImbalances(made.Imbalances)
 		if len(made.changes) > 0 {
-			p.log.Info("planned moves", "groups", len(made.changes), "cause", cause(p.needed, g, made))
-			p.disturbed, p.needed = p.disturbed || p.needed, true
-		}
-		if made.SpreadTraffic && g.busyAbove == placement.BusyAtFirst {
-			p.trafficSettlesAt = p.loop.Now() + trafficSettles
+			p.log.Info("planned moves", "groups", len(made.changes), "cause", cause(p.needed, o, made))
+			p.needed = true
 		}
 		p.commit(commands)
 	})
 }
 
-func cause(needed bool, g goals, made plan) string {
+func cause(needed bool, o placement.Options, made plan) string {
 	switch {
-	case g.balance:
+	case len(made.Waiting) > 0:
+		return "making room"
+	case o.Balance:
 		return "evening out"
 	case needed:
 		return "nodes or queues changed"
@@ -171,11 +207,8 @@ func (p *planner) commit(commands [][]byte) {
 
 // noteProgress sums up an operation once it is over.
 func (p *planner) noteProgress() {
-	if p.tracker.movesTotal > 0 && p.tracker.atRest() && p.planned() {
+	if p.tracker.movesTotal > 0 && p.tracker.atRest() && p.planned() && len(p.awaitingRoom) == 0 {
 		p.log.Info("moves are done", "groups", p.tracker.movesTotal, "took", (p.loop.Now() - p.tracker.movesBegan).Round(time.Millisecond))
-		if p.disturbed {
-			p.trafficResumesAt = p.loop.Now() + trafficLull
-		}
-		p.tracker.movesTotal, p.disturbed = 0, false
+		p.tracker.movesTotal = 0
 	}
 }

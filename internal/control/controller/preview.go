@@ -6,19 +6,20 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/placement"
 )
 
-// A drain's duration is estimated from these rates for each node. They are on the
-// slow side of what journal/capacity.md measured, since moves yield to traffic.
+// A drain's duration is estimated from these rates for each node, at the balanced pace. They are what
+// machines that are short of CPU reach under load, so an idle cluster is quicker. See journal/scheduler.md.
 const (
-	estimateBytesPerSecond = 50 << 20
-	estimateMovesPerSecond = 30
+	estimateBytesPerSecond = 64 << 20
+	estimateMovesPerSecond = 60
 	estimateOverhead       = time.Second
 )
 
-// preview plans a drain without committing the plan.
-func (in *inspector) preview(sel meta.Selection) (func() any, *meta.Error) {
-	nodes, err := in.state.CheckDrain(sel)
+// preview follows the plans that a drain would lead to, without committing any.
+func (in *inspector) preview(drain meta.Drain) (func() any, *meta.Error) {
+	nodes, err := in.state.CheckDrain(drain.Selection)
 	if err != nil {
 		return nil, err
 	}
@@ -26,18 +27,32 @@ func (in *inspector) preview(sel meta.Selection) (func() any, *meta.Error) {
 		return nil, errNewLeader
 	}
 	leaving, names := selected(nodes)
-	input, s := in.tracker.survey(), in.scene()
-	for i := range input.nodes {
-		if n := &input.nodes[i]; leaving[n.ID] {
-			// To let it share racks shows how many queues would have to.
-			n.Departing, n.MayShareRacks = true, true
+	input, s, o := in.tracker.survey(), in.scene(), in.planner.options(true)
+	foresee := func(drain meta.Drain) meta.Preview {
+		for i := range input.nodes {
+			if n := &input.nodes[i]; leaving[n.ID] {
+				record, _ := s.Node(n.ID)
+				drain.Mark(&record)
+				after := placeOf(record)
+				n.Departing, n.Lost, n.Draining, n.MayShareRacks = after.Departing, after.Lost, after.Draining, after.MayShareRacks
+			}
 		}
-	}
-	return func() any {
 		f := forecast{scene: s, leaving: leaving, nodes: map[ident.Node]*nodeForecast{}}
 		f.Draining = names
 		f.Begun = !slices.ContainsFunc(nodes, func(n meta.Node) bool { return n.State == meta.Active })
-		return f.complete(input)
+		return f.complete(input, input.plan(placement.Forecast, o))
+	}
+	return func() any {
+		p := foresee(drain)
+		if p.Fits || p.Begun || drain.AllowSharedRacks {
+			return p
+		}
+		// It is refused either way. If shared racks would make it fit, the refusal says so.
+		drain.AllowSharedRacks = true
+		if sharing := foresee(drain); sharing.Fits && sharing.SharedRacksTotal > 0 {
+			return sharing
+		}
+		return p
 	}, nil
 }
 
@@ -62,8 +77,7 @@ func (f *forecast) node(id ident.Node) *nodeForecast {
 	return f.nodes[id]
 }
 
-func (f *forecast) complete(input survey) meta.Preview {
-	p := input.plan(goals{})
+func (f *forecast) complete(input survey, p plan) meta.Preview {
 	moved := map[ident.Group][]ident.Node{}
 	for _, change := range p.changes {
 		moved[change.Group] = change.Desired
@@ -105,8 +119,10 @@ func (f *forecast) addObstacle(v *view, desired []ident.Node, homeless bool) {
 		f.Blocked = append(f.Blocked, blockedHomeless(v, stuck))
 	case len(stuck) > 0:
 		f.Blocked = append(f.Blocked, blockedStranded(v, stuck))
-	case v.outage != 0 && !v.record.Temporary() && len(f.scene.those(v.record.Holders(), isLeaving)) > 0:
-		f.Blocked = append(f.Blocked, blockedFor(v, v.outage, f.scene.those(v.voters(), isDown)))
+	case !v.record.Temporary() && len(f.scene.those(v.record.Holders(), isLeaving)) > 0:
+		if b, is := f.scene.leaderless(v); is {
+			f.Blocked = append(f.Blocked, b)
+		}
 	}
 }
 
@@ -133,9 +149,10 @@ func (f *forecast) addQueue(v *view, desired []ident.Node, moves bool) {
 
 // seconds estimates how long a node would take to receive its copies.
 func (f *forecast) seconds(n *nodeForecast) float64 {
-	rate := int64(estimateBytesPerSecond)
+	speed := f.scene.Moves.MovePace.Speed()
+	rate := estimateBytesPerSecond * speed
 	if limit := f.scene.Moves.MoveBytesPerSecond; limit > 0 {
-		rate = min(rate, limit)
+		rate = min(rate, float64(limit))
 	}
-	return max(float64(n.arrivingBytes)/float64(rate), float64(n.arriving)/estimateMovesPerSecond)
+	return max(float64(n.arrivingBytes)/rate, float64(n.arriving)/(estimateMovesPerSecond*speed))
 }

@@ -1,8 +1,8 @@
 package controller
 
 import (
+	"math"
 	"slices"
-	"sort"
 	"strings"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -23,36 +23,39 @@ func (in *inspector) listQueues(q meta.QueueQuery) (func() any, *meta.Error) {
 	s := in.scene()
 	s.policies = in.state.PolicySets()
 	return func() any {
-		if q.Part > 0 {
-			return s.listPart(views, &q)
-		}
 		views = slices.DeleteFunc(views, func(v *view) bool { return !s.matches(v, &q) })
-		meta.SortQueues(views, q, func(v *view) meta.Rank {
-			return meta.Rank{VHost: v.record.VHost, Name: v.record.Name, Stats: v.stats, PublishRate: v.publishRate, DeliverRate: v.deliverRate}
-		})
-		page := views[min(max(q.Offset, 0), len(views)):]
-		if q.Limit > 0 {
-			page = page[:min(q.Limit, len(page))]
-		}
-		list := meta.QueueList{Queues: make([]meta.QueueStatus, len(page)), Total: len(views)}
-		for i, v := range page {
-			list.Queues[i] = s.describe(v)
+		list := meta.QueueList{Total: len(views)}
+		switch {
+		case q.Sums:
+			list.Sums = meta.SumQueues(views, s.rank)
+		case q.Part:
+			list.Queues = s.describeAll(meta.FirstQueues(views, meta.PartItems, meta.QueueQuery{}, s.rank), q.Brief, meta.PartBytes)
+		default:
+			list.Queues = s.describeAll(meta.PageOfQueues(views, q, s.rank), q.Brief, math.MaxInt64)
 		}
 		return list
 	}, nil
 }
 
-func (s *scene) listPart(views []*view, q *meta.QueueQuery) (list meta.QueueList) {
-	first := sort.Search(len(views), func(i int) bool { return views[i].record.Group > q.After })
-	for _, v := range views[first:] {
-		if len(list.Queues) == q.Part {
-			break
+func (s *scene) rank(v *view) meta.Rank {
+	r := meta.Rank{VHost: v.record.VHost, Name: v.record.Name, Stats: v.stats}
+	r.PublishRate, r.DeliverRate = v.rates(s.now)
+	return r
+}
+
+// describeAll stops after the queue whose arguments and policies take the list to bytesMax.
+func (s *scene) describeAll(views []*view, brief bool, bytesMax int64) []meta.QueueStatus {
+	queues := make([]meta.QueueStatus, 0, len(views))
+	for bytes := int64(0); len(queues) < len(views) && bytes < bytesMax; {
+		v := views[len(queues)]
+		q := s.describe(v)
+		if !brief {
+			q.Record, q.Members, q.Policies = v.record, v.members(), s.policies.Apply(v.record)
+			bytes += q.Record.Args.MemoryBytes() + q.Policies.Definition.MemoryBytes()
 		}
-		if s.matches(v, q) {
-			list.Queues = append(list.Queues, s.describe(v))
-		}
+		queues = append(queues, q)
 	}
-	return list
+	return queues
 }
 
 // members returns the nodes that have a copy or should have one.
@@ -72,6 +75,7 @@ func (s *scene) matches(v *view, q *meta.QueueQuery) bool {
 	switch {
 	case len(q.VHosts) > 0 && !isListed, q.VHost != "" && record.VHost != q.VHost, q.Name != "" && record.Name != q.Name,
 		!strings.Contains(record.Name, q.Search),
+		q.Part && (record.VHost < q.After.VHost || record.VHost == q.After.VHost && record.Name <= q.After.Name),
 		q.Node != "" && !slices.Contains(s.names(v.members()), q.Node):
 		return false
 	case q.Troubled:
@@ -100,13 +104,16 @@ func (s *scene) describe(v *view) meta.QueueStatus {
 	q := meta.QueueStatus{
 		VHost: v.record.VHost, Name: v.record.Name,
 		Desired: s.names(v.record.Desired), Voters: s.names(v.voters()), Learners: s.names(nodesOf(v.config, false)),
-		Bytes: v.bytes, PublishRate: v.publishRate, DeliverRate: v.deliverRate, Stats: v.stats, Record: v.record, Members: v.members(),
-		Policies: s.policies.Apply(v.record),
+		Bytes: v.bytes, Stats: v.stats,
 	}
+	q.PublishRate, q.DeliverRate = v.rates(s.now)
 	if v.leader != 0 {
 		q.Leader = s.NodeName(v.leader)
 	}
 	q.State, q.Reason = s.state(v)
+	if b, is := s.blocked(v); is {
+		q.Remedy = b.Remedy
+	}
 	return q
 }
 
@@ -136,16 +143,16 @@ func (in *inspector) safeToStop(sel meta.Selection) (func() any, *meta.Error) {
 		s.Nodes[i].Down = n.Down || !in.mesh.Alive(n.ID) || !in.roster.nodes[n.ID].reported || in.roster.nodes[n.ID].vitals.Rejoining
 	}
 	return func() any {
-		verdict := meta.StopVerdict{Nodes: names, Metadata: s.wouldLose(metaVoters, stopping)}
+		verdict := meta.StopVerdict{Nodes: names, Metadata: s.wouldLose(metaVoters, views[0].behind, stopping)}
 		for _, v := range views[1:] {
 			voters := v.possibleVoters()
 			switch {
-			case !s.wouldLose(voters, stopping):
+			case !s.wouldLose(voters, v.behind, stopping):
 			case v.record.Temporary():
 				verdict.Temporary++
 			default:
-				gone := s.those(voters, func(n meta.Node) bool { return n.Down || stopping[n.ID] })
-				verdict.Queues = append(verdict.Queues, blockedBy(v, "would lose its majority", "stop fewer nodes at once, or wait until its other copies are back", gone))
+				gone := s.those(voters, func(n meta.Node) bool { return n.Down || stopping[n.ID] || slices.Contains(v.behind, n.ID) })
+				verdict.Queues = append(verdict.Queues, blockedBy(v, "would lose its majority", "stop fewer nodes at once, or wait until its other copies are back and have caught up", gone))
 			}
 		}
 		verdict.QueuesTotal, verdict.Queues = len(verdict.Queues), firstBlocked(verdict.Queues)
@@ -155,14 +162,15 @@ func (in *inspector) safeToStop(sel meta.Selection) (func() any, *meta.Error) {
 }
 
 // wouldLose reports whether stopping takes a live voter from a group that then has no majority.
-func (s *scene) wouldLose(voters []ident.Node, stopping map[ident.Node]bool) bool {
+// A voter that is behind is no part of one.
+func (s *scene) wouldLose(voters, behind []ident.Node, stopping map[ident.Node]bool) bool {
 	affected, left := false, 0
 	for _, id := range voters {
 		n, known := s.Node(id)
 		switch {
 		case stopping[id]:
 			affected = affected || !n.Down
-		case known && !n.Down:
+		case known && !n.Down && !slices.Contains(behind, id):
 			left++
 		}
 	}

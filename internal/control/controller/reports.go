@@ -9,7 +9,6 @@ import (
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
-	"github.com/drover-mq/drover/internal/control/reconcile"
 )
 
 const (
@@ -18,14 +17,22 @@ const (
 	refreshMin      = time.Second
 	refreshPerQueue = 100 * time.Microsecond
 	auditPeriod     = 5 * time.Second
-	rateSpanMin     = 500 * time.Millisecond
+	// freshQueuesMax is the most queues at which a list of them asks for a refresh. In a larger
+	// cluster it shows the figures that were last reported, which are at most a StatsPeriod behind.
+	freshQueuesMax = 2000
+	rateSpanMin    = 500 * time.Millisecond
+	// A queue reports its traffic within a StatsPeriod. So what a report adds happened within
+	// rateSpanMax, and a queue that has been silent for longer is idle.
+	rateSpanMax = protocol.StatsPeriod + 2*time.Second
 )
 
 // onReports takes a batch of a node's reports, from its present subscription.
 func (tr *tracker) onReports(n *node, batch *protocol.Reports) {
-	if len(batch.Groups) > 0 || batch.Vitals.DiskFreeBytes != n.vitals.DiskFreeBytes || batch.Vitals.ClientLoad != n.vitals.ClientLoad {
+	if len(batch.Groups) > 0 || batch.Vitals.DiskFreeBytes != n.vitals.DiskFreeBytes || batch.Vitals.ClientLoad != n.vitals.ClientLoad ||
+		batch.Vitals.MissingBytes != n.vitals.MissingBytes {
 		tr.demandChangedAt = tr.loop.Now()
 	}
+	n.freeing.update(&n.vitals, &batch.Vitals, tr.loop.Now())
 	n.acked, n.vitals, n.hasVitals = batch.Seq, batch.Vitals, true
 	n.warnings = batch.Warnings
 	n.clock.sample(batch.WallMillis, tr.loop.Now())
@@ -95,22 +102,22 @@ func (tr *tracker) onReport(n *node, report *meta.Report, syncing bool) {
 func (tr *tracker) believe(t *track, from ident.Node, report *meta.Report) {
 	leads := report.Leading && report.Term >= t.term && report.Config.Version >= max(t.config.Version, 1)
 	newer := report.Config.Version > t.config.Version
-	awaits := report.Reason == reconcile.Rejoining
-	if !leads && !newer && !awaits && t.leader != from && t.awaiter != from {
+	isFrom := func(w wait) bool { return w.node == from }
+	awaits := len(report.Awaited) > 0
+	if !leads && !newer && !awaits && t.leader != from && !slices.ContainsFunc(t.waits, isFrom) {
 		return
 	}
 	v := *t.view
+	v.waits = slices.DeleteFunc(slices.Clone(v.waits), isFrom)
 	if awaits {
-		v.awaiter, v.awaited = from, report.ReasonNode
-	} else if leads || t.awaiter == from {
-		v.awaiter, v.awaited = 0, 0
+		v.waits = append(v.waits, wait{from, report.Reason, report.Awaited})
 	}
 	if newer {
 		v.config, v.settled = report.Config, false
 	}
 	if leads {
 		v.leader, v.term, v.settled, v.moving = from, report.Term, report.Settled, report.Moving
-		v.reason, v.reasonNode = report.Reason, report.ReasonNode
+		v.reason, v.reasonNode, v.behind = report.Reason, report.ReasonNode, report.Behind
 		v.bytes, v.bytesLeft, v.stats = report.Bytes, report.BytesLeft, report.Stats
 		if report.Load != meta.UnknownLoad { // Otherwise the last leader's figures are the best there are.
 			v.growthBytes, v.load = report.GrowthBytes, report.Load
@@ -123,15 +130,23 @@ func (tr *tracker) believe(t *track, from ident.Node, report *meta.Report) {
 }
 
 func (t *track) sample(v *view, now time.Duration) {
-	span := now - t.sampled
-	if t.sampled != 0 && span < rateSpanMin {
+	span := min(now-v.sampled, rateSpanMax)
+	if v.sampled != 0 && span < rateSpanMin {
 		return
 	}
-	if t.sampled != 0 && v.stats.Published >= t.published && v.stats.Delivered >= t.delivered {
+	if v.sampled != 0 && v.stats.Published >= t.published && v.stats.Delivered >= t.delivered {
 		v.publishRate = float64(v.stats.Published-t.published) / span.Seconds()
 		v.deliverRate = float64(v.stats.Delivered-t.delivered) / span.Seconds()
 	}
-	t.sampled, t.published, t.delivered = now, v.stats.Published, v.stats.Delivered
+	v.sampled, t.published, t.delivered = now, v.stats.Published, v.stats.Delivered
+}
+
+// rates returns the messages published and delivered a second.
+func (v *view) rates(now time.Duration) (publish, deliver float64) {
+	if now-v.sampled > rateSpanMax {
+		return 0, 0
+	}
+	return v.publishRate, v.deliverRate
 }
 
 // refresh asks every queue's leader to report, unless that was done lately. An

@@ -30,6 +30,7 @@ type answerer struct {
 	tracker   *tracker
 	declarer  *declarer
 	lessor    *lessor
+	matcher   *matcher
 	inspector *inspector
 	census    *census
 
@@ -65,7 +66,10 @@ func (a *answerer) onRequest(n *node, request *protocol.Request) {
 	case protocol.Locate:
 		a.answer(q, a.tracker.locate(request.Group))
 	case protocol.Queues, protocol.SafeToStop:
-		a.tracker.refresh()
+		// A refresh has every queue report, which takes the loop of each node, and above all this one's.
+		if request.Op == protocol.SafeToStop || !request.Query.Sums && a.tracker.tracks.Len() <= freshQueuesMax {
+			a.tracker.refresh()
+		}
 		a.after(max(0, a.tracker.refreshed+refreshWait-a.loop.Now()), func() { a.proposer.barrier(func() { a.read(q) }) })
 	default:
 		a.proposer.leasing = a.proposer.leasing || request.Op == protocol.Lease
@@ -77,7 +81,7 @@ func (a *answerer) onRequest(n *node, request *protocol.Request) {
 func (a *answerer) read(q asked) {
 	switch request := q.request; request.Op {
 	case protocol.LookupFresh:
-		if record := a.state.Lookup(request.Name); record != nil {
+		if record := a.state.Lookup(request.Name); record != nil && !record.Delays() {
 			a.answer(q, record)
 		} else {
 			a.refuse(q, meta.NoQueue(request.Name))
@@ -89,13 +93,19 @@ func (a *answerer) read(q asked) {
 	case protocol.Queues:
 		a.job(q, func() (func() any, *meta.Error) { return a.inspector.listQueues(request.Query) })
 	case protocol.Preview:
-		a.job(q, func() (func() any, *meta.Error) { return a.inspector.preview(request.Selection) })
+		drain := meta.Drain{Selection: request.Selection, AllowSharedRacks: request.AllowSharedRacks}
+		a.job(q, func() (func() any, *meta.Error) { return a.inspector.preview(drain) })
 	case protocol.SafeToStop:
 		a.job(q, func() (func() any, *meta.Error) { return a.inspector.safeToStop(request.Selection) })
 	case protocol.Catalog, protocol.Definitions:
 		a.job(q, func() (func() any, *meta.Error) {
-			d := a.state.Definitions(request.Op == protocol.Definitions)
-			return func() any { return d }, nil
+			definitions := a.state.FreezeDefinitions(request.Op == protocol.Definitions)
+			return func() any { return definitions() }, nil
+		})
+	case protocol.Routing:
+		a.job(q, func() (func() any, *meta.Error) {
+			part := a.state.Routing(request.Routing)
+			return func() any { return part }, nil
 		})
 	case protocol.Audit:
 		entries := a.state.Audit()
@@ -112,25 +122,33 @@ func (a *answerer) do(q asked) {
 		return
 	}
 	switch cmd.(type) {
-	case meta.Join, meta.SetHealth, meta.Place, meta.Settle, meta.FinishDrain, meta.Rewind:
+	case meta.Join, meta.SetHealth, meta.Place, meta.Settle, meta.FinishDrain, meta.Rewind, meta.ApplyPolicies, meta.Raise:
 		a.refuse(q, meta.Errorf(meta.Refused, "only the controller may propose %T", cmd))
 		return
 	}
 	origin := meta.Origin{Node: q.from.ID, Boot: q.from.Boot, Seq: q.request.ID, Floor: q.request.Floor}
-	a.declarer.withInitialMembers(cmd, q.from.ID, func() { delete(a.open, q.key()) }, func(cmd meta.Command) {
-		a.proposer.submit(proposal{meta.Request{Origin: origin, Command: encode(cmd)}, func(out meta.Outcome) {
-			if out.Err != nil {
-				a.refuse(q, out.Err)
-				return
+	dropped := func() { delete(a.open, q.key()) }
+	a.matcher.withMatch(cmd, dropped, func(cmd meta.Command) {
+		a.declarer.withInitialMembers(cmd, q.from.ID, dropped, func(cmd meta.Command) {
+			a.proposer.submit(proposal{meta.Request{Origin: origin, Command: encode(cmd)}, func(out meta.Outcome) { a.applied(q, cmd, out) }})
+		})
+	})
+}
+
+// applied answers a command once it has taken effect.
+func (a *answerer) applied(q asked, cmd meta.Command, out meta.Outcome) {
+	if out.Err != nil {
+		a.refuse(q, out.Err)
+		return
+	}
+	a.matcher.whenApplied(cmd, func() {
+		a.lessor.whenKnown(rerouted(cmd, out), func() {
+			// The asker must see what it did. Its updates go first, on the same link.
+			if a.publisher.sentAccess != a.state.Access() || out.Changes.Cluster || len(out.Result.Nodes) > 0 {
+				a.publisher.flushCluster()
 			}
-			a.lessor.whenKnown(rerouted(cmd, out), func() {
-				// The asker must see what it did. Its updates go first, on the same link.
-				if a.publisher.sentAccess != a.state.Access() || out.Changes.Cluster || len(out.Result.Nodes) > 0 {
-					a.publisher.flushCluster()
-				}
-				a.answer(q, out.Result)
-			})
-		}})
+			a.answer(q, out.Result)
+		})
 	})
 }
 
@@ -139,7 +157,7 @@ func (a *answerer) refuse(q asked, err *meta.Error) { a.reply(q, protocol.Reply{
 
 func (a *answerer) reply(q asked, reply protocol.Reply) {
 	reply.ID = q.request.ID
-	a.sendReply(q, meta.Encode(protocol.ToFeed{Reply: &reply}))
+	a.sendReply(q, meta.Encode(protocol.ToFeed{Reply: &reply, Raised: a.raised()}))
 }
 
 func (a *answerer) sendReply(q asked, msg []byte) {
@@ -154,8 +172,9 @@ func (a *answerer) sendReply(q asked, msg []byte) {
 // answerOffLoop answers with what build gives, which must read only immutable things.
 func (a *answerer) answerOffLoop(q asked, build func() any, then ...func()) {
 	var msg []byte
+	raised := a.raised()
 	a.offLoop(func() {
-		msg = meta.Encode(protocol.ToFeed{Reply: &protocol.Reply{ID: q.request.ID, Body: meta.Encode(build())}})
+		msg = meta.Encode(protocol.ToFeed{Reply: &protocol.Reply{ID: q.request.ID, Body: meta.Encode(build())}, Raised: raised})
 	}, func() {
 		a.sendReply(q, msg)
 		for _, f := range then {

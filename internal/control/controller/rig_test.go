@@ -14,6 +14,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/controller"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/reconcile"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -46,6 +47,10 @@ type group struct {
 	config member.Config
 	leader *host
 	term   uint64
+	// These are what its leader reports. Its size is 100 bytes more.
+	bytes, growthBytes, load int64
+	cramped                  ident.Node
+	published                uint64
 }
 
 // host is one machine. Its copies and store are its disk.
@@ -55,7 +60,11 @@ type host struct {
 	store                *memnet.Store
 	copies               map[ident.Group]ident.Replica
 	up, cut              bool
-	diskBytes, usedBytes int64
+	diskBytes, usedBytes int64 // the latter besides its groups' bytes
+	missingBytes         int64
+	clientLoad           int64
+	handedTo             []ident.Replica
+	keepsSpares          bool
 
 	loop    *virtual.Loop
 	port    *memnet.Port
@@ -254,8 +263,11 @@ func (r *rig) replicate() {
 
 func (h *host) Config() member.Config { return h.r.byNum[ident.MetaGroup].config }
 func (h *host) Leading() bool         { return h.leading }
+func (h *host) IsUpToDate() bool      { return true }
 func (h *host) Poke()                 {}
 func (h *host) Term() uint64          { return h.r.byNum[ident.MetaGroup].term }
+
+func (h *host) HandOver(to ident.Replica) { h.handedTo = append(h.handedTo, to) }
 
 func (h *host) Leader() ident.Node {
 	if l := h.r.metaLeader(); l != nil && l != h {
@@ -286,8 +298,12 @@ func (h *host) Groups() []ident.Group { return slices.Sorted(maps.Keys(h.copies)
 
 func (h *host) Vitals() meta.Vitals {
 	v := meta.Vitals{Copies: len(h.copies), Empty: len(h.copies) == 0}
-	v.Bytes, v.DiskBytes, v.DiskFreeBytes = h.usedBytes, h.diskBytes, h.diskBytes-h.usedBytes
-	if h.copies[ident.MetaGroup] != 0 {
+	v.Bytes, v.MissingBytes, v.ClientLoad = h.usedBytes, h.missingBytes, h.clientLoad
+	for id := range h.copies {
+		v.Bytes += h.r.byNum[id].bytes
+	}
+	v.DiskBytes, v.DiskFreeBytes = h.diskBytes, h.diskBytes-v.Bytes
+	if v.HoldsMetadata = h.copies[ident.MetaGroup] != 0; v.HoldsMetadata {
 		v.Copies--
 	}
 	return v
@@ -298,7 +314,12 @@ func (h *host) Report(id ident.Group) (meta.Report, bool) {
 		return meta.Report{}, false
 	}
 	g := h.r.byNum[id]
-	report := meta.Report{Group: id, Replica: h.copies[id], Leading: g.leader == h, Term: g.term, Config: g.config, Bytes: 100, Sealed: h.sealed == id}
+	report := meta.Report{Group: id, Replica: h.copies[id], Leading: g.leader == h, Term: g.term, Config: g.config, Sealed: h.sealed == id}
+	report.Stats.Published = g.published
+	report.Bytes, report.GrowthBytes, report.Load = 100+g.bytes, g.growthBytes, g.load
+	if slices.ContainsFunc(g.config.Members, func(m member.Member) bool { return m.Node == g.cramped }) {
+		report.Reason, report.ReasonNode = reconcile.NoRoom, g.cramped
+	}
 	if q := h.records[id]; q != nil {
 		report.Revision, report.Settled = q.Revision, q.Generation == g.config.Generation
 	}
@@ -331,7 +352,11 @@ func (h *host) Removed(id ident.Group, c member.Config) {
 	if !c.Removed(h.copies[id]) {
 		h.r.t.Errorf("%s was told to erase group %d without proof", h.name, id)
 	}
+	if h.keepsSpares {
+		return
+	}
 	delete(h.copies, id)
+	h.feed.Changed(id)
 	if id == ident.MetaGroup && h.machine != nil {
 		h.machine.Close()
 		h.machine, h.leading = nil, false

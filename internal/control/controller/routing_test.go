@@ -2,10 +2,12 @@ package controller_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -180,5 +182,50 @@ func TestImportAndExport(t *testing.T) {
 	page := r.queues(meta.QueueQuery{Search: "q11", Offset: 1, Limit: 2})
 	if len(got.Queues) != 1200 || len(got.Bindings) != 1200 || page.Total != 111 || page.Queues[0].Name != "q110" {
 		t.Errorf("%d queues, %d bindings, page %+v", len(got.Queues), len(got.Bindings), page)
+	}
+}
+
+func TestLongListsComeInPartsWithEveryItemOnce(t *testing.T) {
+	const count, withArguments = 2*meta.PartItems + 100, 100
+	r := newRig(t, 6, 3, 3)
+	d := meta.Definitions{VHosts: []string{"a", "b"}}
+	for i := range count {
+		vhost, name := d.VHosts[i%2], fmt.Sprint("n", i)
+		var args amqp.Table
+		if i < withArguments {
+			args = amqp.Table{"pad": make([]any, 4000)}
+		}
+		d.Queues = append(d.Queues, &meta.Queue{VHost: vhost, Name: name, Args: args})
+		d.Exchanges = append(d.Exchanges, meta.Exchange{VHost: vhost, Name: name, Type: "direct", Args: args})
+		d.Bindings = append(d.Bindings, meta.Binding{VHost: vhost, Source: []string{"amq.direct", "amq.direct", name}[i%3], Destination: name, Args: args})
+	}
+	if skipped := r.hosts[1].do(meta.Import{Definitions: d}).Skipped; len(skipped) > 0 {
+		t.Fatal(skipped[0])
+	}
+	lists := map[string][]string{}
+	for _, q := range r.queues(meta.QueueQuery{}).Queues {
+		lists["queues"] = append(lists["queues"], q.Name)
+	}
+	for _, next := range []*meta.RoutingQuery{{}, {Bindings: true}} {
+		for next != nil {
+			part := must(r, func(done func(*meta.RoutingPart, error)) { r.hosts[2].feed.Routing(*next, done) })
+			for _, x := range part.Exchanges {
+				if !strings.HasPrefix(x.Name, "amq.") {
+					lists["exchanges"] = append(lists["exchanges"], x.Name)
+				}
+			}
+			for _, b := range part.Bindings {
+				lists["bindings"] = append(lists["bindings"], b.Destination)
+			}
+			if next = part.Next; len(part.Exchanges)+len(part.Bindings) > meta.PartItems {
+				t.Fatal("a part is too long")
+			}
+		}
+	}
+	for _, kind := range []string{"queues", "exchanges", "bindings"} {
+		names := lists[kind]
+		if distinct := len(slices.Compact(slices.Sorted(slices.Values(names)))); len(names) != count || distinct != count {
+			t.Errorf("%d %s were listed, and %d are distinct", len(names), kind, distinct)
+		}
 	}
 }

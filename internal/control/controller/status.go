@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
@@ -19,9 +20,11 @@ type inspector struct {
 	roster  *roster
 	tracker *tracker
 	planner *planner
+	matcher *matcher
 
 	warnings        *health.Monitor
 	warningsChecked time.Duration
+	losses          lossCheck
 }
 
 // scene is what it takes to describe a view. Its methods may run off the loop.
@@ -29,15 +32,16 @@ type scene struct {
 	meta.Cluster
 	policies meta.PolicySets // only for a list of queues
 	now      time.Duration
-	// planned says that a copy still wanted on a departing node has nowhere to go.
-	planned  bool
-	homeless map[ident.Group]bool
+	// planned says that a copy still wanted on a departing node has nowhere to go, unless it awaits room.
+	planned                         bool
+	homeless, awaitingRoom, wrecked map[ident.Group]bool
 }
 
 func (in *inspector) scene() *scene {
 	return &scene{
 		Cluster: meta.Cluster{Nodes: slices.Clone(in.state.Nodes()), Moves: in.state.Moves},
-		now:     in.loop.Now(), planned: in.planner.upToDate(), homeless: in.planner.homeless,
+		now:     in.loop.Now(), planned: in.planner.upToDate(),
+		homeless: in.planner.homeless, awaitingRoom: in.planner.awaitingRoom, wrecked: in.wrecked(),
 	}
 }
 
@@ -79,15 +83,59 @@ func blockedHomeless(v *view, nodes []string) meta.Blocked {
 	return blockedBy(v, meta.NoDiskRoom, "Add nodes, enlarge disks, or consume or purge backlogs. It goes on by itself once there is room.", nodes)
 }
 
-// blocked says why a group cannot go on by itself, if it cannot.
-func (s *scene) blocked(v *view) (meta.Blocked, bool) {
+// leaderless says why a group cannot elect a leader, if it cannot.
+func (s *scene) leaderless(v *view) (meta.Blocked, bool) {
 	switch {
 	case v.outage != 0:
 		return blockedFor(v, v.outage, s.those(v.possibleVoters(), isDown)), true
-	case v.leaderlessSince != 0 && v.awaited != 0:
-		return blockedFor(v, reconcile.Rejoining, []string{s.NodeName(v.awaited)}), true
+	case v.leaderlessSince != 0 && len(v.waits) > 0:
+		return s.blockedWaiting(v), true
+	case s.wrecked[v.record.Group] && v.leaderlessSince != 0:
+		return s.blockedWrecked(v), true
 	case v.leaderlessSince != 0 && s.now-v.leaderlessSince >= leaderlessLimit:
 		return blockedFor(v, reconcile.NoMajority, s.those(v.record.Holders(), isDown)), true
+	}
+	return meta.Blocked{}, false
+}
+
+func (s *scene) blockedWrecked(v *view) meta.Blocked {
+	return blockedBy(v, meta.Wrecked, meta.WreckRemedy(v.record.VHost, v.record.Name), s.those(v.record.Holders(), isDown))
+}
+
+// blockedWaiting names every disk that some copy waits for, and the command that ends the wait.
+func (s *scene) blockedWaiting(v *view) meta.Blocked {
+	var awaited []ident.Node
+	reason := reconcile.OldDisks
+	for _, w := range v.waits {
+		if w.reason == reconcile.Filling {
+			return blockedFor(v, w.reason, s.names(w.awaited))
+		}
+		awaited = append(awaited, w.awaited...)
+		if w.reason == reconcile.Rejoining {
+			reason = w.reason // An answer may yet be enough.
+		}
+	}
+	slices.Sort(awaited)
+	names := s.names(awaited)
+	slices.SortFunc(names, compareNames)
+	b := blockedFor(v, reason, slices.Compact(names))
+	for _, id := range slices.Compact(awaited) {
+		if n, _ := s.Node(id); n.Superseded {
+			b.Remedy += fmt.Sprintf(" The wait is for disk %v, which ran as %s before the present one.", id, n.Name)
+		}
+	}
+	b.Remedy += fmt.Sprintf(" If that cannot be done, see `drover proceed-without %s`.", strings.Join(b.Nodes, " "))
+	return b
+}
+
+// blocked says why a group cannot go on by itself, if it cannot.
+func (s *scene) blocked(v *view) (meta.Blocked, bool) {
+	if b, is := s.leaderless(v); is {
+		return b, true
+	}
+	switch {
+	case s.wrecked[v.record.Group]:
+		return s.blockedWrecked(v), true
 	case v.reason.Blocked() && v.reasonNode != 0:
 		return blockedFor(v, v.reason, []string{s.NodeName(v.reasonNode)}), true
 	case v.reason.Blocked():
@@ -97,7 +145,7 @@ func (s *scene) blocked(v *view) (meta.Blocked, bool) {
 			s.those(v.record.Desired, isFull)), true
 	case s.homeless[v.record.Group]:
 		return blockedHomeless(v, s.those(v.record.Desired, meta.Node.Unwanted)), true
-	case v.stranded && s.planned:
+	case v.stranded && s.planned && !v.mayBeWaiting() && !s.awaitingRoom[v.record.Group]:
 		return blockedStranded(v, s.those(v.record.Desired, meta.Node.Unwanted)), true
 	}
 	return meta.Blocked{}, false
@@ -118,7 +166,7 @@ func (in *inspector) waiting() (why []string) {
 			why = append(why, fmt.Sprintf("%s: %d", what, count))
 		}
 	}
-	draining, erasing, damaged := 0, 0, 0
+	draining, erasing, damaged, spare := 0, 0, 0, 0
 	for _, n := range in.roster.nodes {
 		if n.vitals.Storage != nil && !n.Down {
 			damaged += n.vitals.Storage.DamagedCopies
@@ -127,15 +175,25 @@ func (in *inspector) waiting() (why []string) {
 			draining++
 		} else if n.Departing() && !n.Down && !n.empty() {
 			erasing++
+		} else if !n.Down && in.tracker.unconfirmed == 0 { // Until then, a copy that is leaving is not yet spare.
+			spare += in.roster.spareCopies(n)
 		}
 	}
 	if !in.planner.planned() {
 		why = append(why, "a plan is being made")
 	}
+	if in.matcher.applying() {
+		why = append(why, "policies are being applied")
+	}
+	if text := in.roster.upgradeWaitsFor(); text != "" {
+		why = append(why, text)
+	}
 	say(in.roster.unreported(), "nodes that have yet to report")
 	say(len(in.roster.joining), "nodes joining")
 	say(draining, "nodes draining")
 	say(erasing, "drained nodes still erasing copies")
+	say(spare, "spare copies still to be erased")
+	say(len(in.planner.awaitingRoom), "queues for which room is being made")
 	say(damaged, "damaged copies being repaired")
 	say(in.tracker.unconfirmed, "queues that their leaders have not reported settled")
 	say(in.tracker.degraded, "queues with a copy on a node that is down")
@@ -149,10 +207,10 @@ func (in *inspector) nodeStatus(n *node, voters []ident.Node) meta.NodeStatus {
 	s := meta.NodeStatus{
 		Name: n.Name, Rack: n.Rack, Live: !n.Down && in.mesh.Alive(n.ID), State: n.State.String(),
 		MetadataVoter: slices.Contains(voters, n.ID), Copies: n.vitals.Copies, Bytes: n.vitals.Bytes,
-		DiskBytes: n.vitals.DiskBytes, DiskFreeBytes: n.vitals.DiskFreeBytes,
+		DiskBytes: n.vitals.DiskBytes, DiskFreeBytes: n.vitals.DiskFreeBytes, Version: n.Release, Run: n.Boot,
 		ID: n.ID.String(), Addr: n.Addr, ClaimedRack: n.ClaimedRack, Lost: n.Lost, Maintenance: n.Maintenance, Full: n.Full,
 	}
-	s.Sick = n.Sick
+	s.Sick, s.NewestVersion = n.Sick, n.Versions.Newest
 	if n.vitals.Storage != nil {
 		s.Storage = *n.vitals.Storage
 	}
@@ -185,8 +243,9 @@ func (in *inspector) status() func() any {
 		MetadataLeader: in.roster.nodes[in.mesh.Self()].Name,
 		Moves: meta.MoveStatus{
 			Pending: in.tracker.pending, Running: in.tracker.running, BytesLeft: in.tracker.bytesLeft, Total: max(in.tracker.movesTotal, in.tracker.pending+in.tracker.running),
-			Paused: in.state.Moves.MovesPaused, BytesPerSecond: in.state.Moves.MoveBytesPerSecond,
+			Paused: in.state.Moves.MovesPaused, BytesPerSecond: in.state.Moves.MoveBytesPerSecond, Pace: in.state.Moves.MovePace.String(),
 		},
+		Version: meta.VersionStatus{Active: in.state.Upgrade.Active, Target: in.state.Upgrade.Target, Newest: in.state.NewestVersion()},
 		Waiting: in.waiting(), Queues: in.tracker.tracks.Len() - 1, Totals: in.tracker.totals,
 	}
 	s.Whole = in.planner.planned() && in.roster.unreported()+in.tracker.unconfirmed+in.tracker.degraded+in.tracker.stranded == 0
@@ -208,6 +267,11 @@ func (in *inspector) status() func() any {
 	}
 	for g := range in.planner.homeless {
 		if t := in.tracker.tracks.Get(g); t != nil && !t.suspect() {
+			suspects = append(suspects, t.view)
+		}
+	}
+	for g := range scene.wrecked {
+		if t := in.tracker.tracks.Get(g); !t.suspect() && !in.planner.homeless[g] {
 			suspects = append(suspects, t.view)
 		}
 	}

@@ -3,17 +3,19 @@ package controller
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/placement"
+	"github.com/drover-mq/drover/internal/control/reconcile"
 )
 
 // placeOf is what a node's record means for placement.
 func placeOf(n meta.Node) placement.Node {
 	return placement.Node{
 		ID: n.ID, Name: n.Name, Rack: n.Rack, Down: n.Down, Closed: n.Maintenance, Full: n.Full,
-		Departing: n.Unwanted(), Lost: n.Lost && !n.Departing() && !n.Superseded,
+		Departing: n.Unwanted(), Lost: n.Lost && !n.Departing(),
 		Draining: n.State == meta.Draining && !n.Superseded, MayShareRacks: n.MayShareRacks,
 	}
 }
@@ -22,8 +24,41 @@ func placeOf(n meta.Node) placement.Node {
 func (n *node) place() placement.Node {
 	p, v := placeOf(n.Node), &n.vitals
 	p.DiskBytes, p.ReserveBytes, p.ClientLoad = v.DiskBytes, v.DiskReserveBytes, float64(v.ClientLoad)
-	p.OtherBytes = max(v.DiskBytes-v.DiskFreeBytes-v.Bytes, 0)
+	p.OtherBytes, p.FreeingBytes, p.HeldBytes = otherBytes(v)-n.freeing.bytes, n.freeing.bytes, v.Bytes+v.MissingBytes
+	p.LogGrowthBytes = v.LogGrowthBytes
 	return p
+}
+
+func otherBytes(v *meta.Vitals) int64 { return max(v.DiskBytes-v.DiskFreeBytes-v.Bytes, 0) }
+
+// freeingMax is how long a disk is given to show erased bytes as free. It usually takes a second.
+const freeingMax = 5 * time.Second
+
+// freeing is what a node has erased, but its disk does not show as free yet. Those bytes look
+// like another program's. If the planner took them for that, it would find no room on a node
+// that it had just cleared, and would clear another, for ever.
+type freeing struct {
+	bytes int64
+	since time.Duration // when bytes was last zero
+}
+
+// update takes two successive reports.
+func (f *freeing) update(old, next *meta.Vitals, now time.Duration) {
+	if f.bytes == 0 || now-f.since >= freeingMax {
+		*f = freeing{since: now}
+	}
+	erased := max(old.Bytes-next.Bytes, 0)
+	f.bytes = max(f.bytes+min(otherBytes(next)-otherBytes(old), erased), 0)
+}
+
+// spareCopies is how many more copies a node last said that it holds than are wanted there.
+func (r *roster) spareCopies(n *node) int {
+	desired, _ := r.state.Load(n.ID)
+	held := n.vitals.Copies
+	if n.vitals.HoldsMetadata {
+		held++
+	}
+	return max(held-desired, 0)
 }
 
 // survey is the planner's input. Its methods may run off the loop.
@@ -38,7 +73,8 @@ func (tr *tracker) survey() survey {
 	spared := (&meta.Cluster{Nodes: tr.state.Nodes(), Leader: tr.mesh.Self()}).Spared()
 	for _, record := range tr.state.Nodes() {
 		n := tr.roster.nodes[record.ID].place()
-		n.Spared = n.ID == spared
+		_, leaving := tr.state.Load(n.ID)
+		n.Spared, n.Erasing = n.ID == spared, leaving > 0 || tr.roster.spareCopies(tr.roster.nodes[n.ID]) > 0
 		s.nodes = append(s.nodes, n)
 	}
 	return s
@@ -50,6 +86,7 @@ func (s survey) queues() []placement.Queue {
 		q := placement.Queue{
 			Group: v.record.Group, Copies: v.record.Copies, Desired: v.record.Desired, Moving: v.pending(),
 			Leader: v.leader, Bytes: v.bytes, GrowthBytes: v.growthBytes, Load: float64(v.load),
+			Blocked: v.outage != 0 || v.mayBeWaiting() || v.reason.Blocked() && v.reason != reconcile.Paused, Cramped: v.cramped(),
 		}
 		if q.Moving {
 			q.Holders, q.Awaited = v.voters(), len(s.awaiting(v)) > 0
@@ -57,6 +94,14 @@ func (s survey) queues() []placement.Queue {
 		queues = append(queues, q)
 	}
 	return queues
+}
+
+// cramped returns the node whose copy has no room for the messages that it lacks, or zero.
+func (v *view) cramped() ident.Node {
+	if v.reason == reconcile.NoRoom {
+		return v.reasonNode
+	}
+	return 0
 }
 
 // awaiting returns the departing nodes that are not done until a group settles.
@@ -72,35 +117,41 @@ func (s survey) view(g ident.Group) *view {
 	return s.views[i]
 }
 
-// goals are the optional parts of a plan, as in placement.Options.
-type goals struct {
-	balance   bool
-	busyAbove float64
-}
-
 // plan is a placement.Result in the metadata's terms.
 type plan struct {
 	placement.Result
-	changes  []meta.Placement // the metadata group's first
-	homeless map[ident.Group]bool
+	changes                []meta.Placement // the metadata group's first
+	homeless, awaitingRoom map[ident.Group]bool
 }
 
-func (s survey) plan(g goals) (p plan) {
-	own := s.views[0]
-	current := own.record.Desired
-	if own.pending() {
-		current = slices.Concat(current, own.voters(), s.awaiting(own))
+// plan takes placement.Carry for the next step, or placement.Forecast for all steps to the end.
+func (s survey) plan(place func([]placement.Node, []placement.Queue, placement.Options) placement.Result, o placement.Options) (p plan) {
+	if own, voters := s.views[0].record, s.metaVoters(); len(voters) > 0 && !slices.Equal(voters, own.Desired) {
+		p.changes = append(p.changes, meta.Placement{Group: ident.MetaGroup, Generation: own.Generation, Desired: voters})
 	}
-	if voters := placement.MetaVoters(s.nodes, current); len(voters) > 0 && !slices.Equal(voters, own.record.Desired) {
-		p.changes = append(p.changes, meta.Placement{Group: ident.MetaGroup, Generation: own.record.Generation, Desired: voters})
-	}
-	p.Result = placement.Plan(s.nodes, s.queues(), placement.Options{Neighbours: s.neighbours, Balance: g.balance, BusyAbove: g.busyAbove})
+	p.Result = place(s.nodes, s.queues(), o)
 	for _, m := range p.Moves {
 		p.changes = append(p.changes, meta.Placement{Group: m.Group, Generation: s.view(m.Group).record.Generation, Desired: m.Desired})
 	}
-	p.homeless = make(map[ident.Group]bool, len(p.Homeless))
-	for _, group := range p.Homeless {
-		p.homeless[group] = true
-	}
+	p.homeless, p.awaitingRoom = setOf(p.Homeless), setOf(p.Waiting)
 	return p
+}
+
+func (s survey) metaVoters() []ident.Node {
+	own, nodes := s.views[0], slices.Clone(s.nodes)
+	for i := range nodes {
+		nodes[i].Full = nodes[i].Full || nodes[i].ID == own.cramped()
+	}
+	if own.pending() {
+		return placement.MetaVoters(nodes, slices.Concat(own.record.Desired, own.voters(), s.awaiting(own)))
+	}
+	return placement.MetaVoters(nodes, own.record.Desired)
+}
+
+func setOf(groups []ident.Group) map[ident.Group]bool {
+	set := make(map[ident.Group]bool, len(groups))
+	for _, g := range groups {
+		set[g] = true
+	}
+	return set
 }

@@ -24,15 +24,17 @@ type view struct {
 	term              uint64
 	config            member.Config // zero if unknown
 	settled, moving   bool
+	behind            []ident.Node
 	reason            reconcile.Reason
 	reasonNode        ident.Node
 	bytes, bytesLeft  int64
 	growthBytes, load int64
 	stats             queue.Stats
-	publishRate       float64
-	deliverRate       float64
-	// The copy on awaiter cannot rejoin without the node awaited.
-	awaiter, awaited ident.Node
+	// The rates were measured at sampled. Read them through rates.
+	publishRate, deliverRate float64
+	sampled                  time.Duration
+	// waits has the copies that cannot rejoin, while the group has no leader.
+	waits []wait
 
 	// The rest follows from the above, and from the state of the nodes.
 	leaderlessSince time.Duration    // 0 while a node that is up leads
@@ -44,12 +46,29 @@ type view struct {
 	sharesRack      bool             // one rack has a majority of several desired copies
 }
 
+// wait says that the copy on a node cannot rejoin without some others.
+type wait struct {
+	node    ident.Node
+	reason  reconcile.Reason
+	awaited []ident.Node
+}
+
 // pending reports whether the group has a placement still to carry out.
 func (v *view) pending() bool { return v.record.Settled != v.record.Generation }
 
 // confirmed reports whether a live leader says that the group is as its record wants.
 func (v *view) confirmed() bool {
 	return v.leaderlessSince == 0 && v.settled && v.config.Generation == v.record.Generation
+}
+
+// mayBeWaiting reports whether the group has no leader, and either has a copy that waits or has had
+// no leader in this term of the metadata. Such a group keeps its placement. Nobody could carry out
+// another, and its copies would then also wait for the new holder, whose disk may not last.
+func (v *view) mayBeWaiting() bool { return v.leader == 0 && (v.term == 0 || len(v.waits) > 0) }
+
+// awaitsMajority reports whether the group would have no leader even if no copy were damaged.
+func (v *view) awaitsMajority() bool {
+	return v.outage != 0 || v.leaderlessSince != 0 && len(v.waits) > 0
 }
 
 // voters returns the group's voters, or nil if they are anybody's guess.
@@ -87,8 +106,7 @@ type track struct {
 	// holders have reported a copy. They are told of changes even if the record
 	// no longer names them.
 	holders []holder
-	// sampled is when the counters were published and delivered.
-	sampled              time.Duration
+	// published and delivered are the counters as they were at the view's sampled.
 	published, delivered uint64
 	settling             uint64 // the last generation for which a Settle was proposed
 	deleting             bool
@@ -117,6 +135,8 @@ type tracker struct {
 	demandChangedAt    time.Duration
 	refreshed, audited time.Duration
 	unconfirmedBefore  int // at the last audit
+	// resumed says that, since the last plan began, a group which needs one has stopped waiting.
+	resumed bool
 }
 
 func newTracker(t *term, roster *roster, proposer *proposer, publisher *publisher) *tracker {
@@ -197,6 +217,7 @@ func (tr *tracker) setView(t *track, v view) {
 	tr.assess(&v)
 	if t.view != nil {
 		tr.add(t.view, -1)
+		tr.resumed = tr.resumed || t.mayBeWaiting() && !v.mayBeWaiting() && (v.stranded || v.degraded)
 	}
 	t.view = &v
 	tr.add(&v, +1)
@@ -218,6 +239,9 @@ func (tr *tracker) assess(v *view) {
 		v.leaderlessSince = 0
 	} else if v.leaderlessSince == 0 {
 		v.leaderlessSince, v.reason, v.publishRate, v.deliverRate = tr.loop.Now(), 0, 0, 0
+	}
+	if len(v.waits) > 0 {
+		v.waits = slices.DeleteFunc(slices.Clone(v.waits), func(w wait) bool { return tr.roster.isDown(w.node) })
 	}
 	v.degraded, v.stranded, v.full, v.outage = false, false, false, 0
 	for _, id := range v.record.Desired {

@@ -11,13 +11,17 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/placement"
 	"github.com/drover-mq/drover/internal/control/reconcile"
 )
 
 const (
 	// warningsPeriod is how often the leader looks for trouble when nobody asks for the status.
 	warningsPeriod = time.Second
+	// reviewsPerLossCheck makes that every 5 s up to 25,000 queues, and every 50 s at 250,000.
+	reviewsPerLossCheck = 5
 	// skewMax is how far a node's clock may be from the median.
 	skewMax       = 2 * time.Second
 	defaultCopies = 3
@@ -27,6 +31,39 @@ func (in *inspector) tick() {
 	if in.loop.Now()-in.warningsChecked >= warningsPeriod {
 		in.checkWarnings()
 	}
+	in.checkLosses()
+}
+
+// lossCheck is the search for a node whose loss could not be repaired.
+type lossCheck struct {
+	running bool
+	began   time.Duration
+	next    ident.Node // where the next search begins
+	// node and queue name what the last search found. They are empty if it found nothing.
+	node, queue string
+}
+
+// checkLosses starts a search off the loop, if the planner has had anything new to review since
+// the last, or if that one has not yet looked at every node.
+func (in *inspector) checkLosses() {
+	c, now := &in.losses, in.loop.Now()
+	unfinished := c.next != 0 && c.node == ""
+	if c.running || now-c.began < reviewsPerLossCheck*in.planner.reviewPeriod() || in.planner.plannedAt < c.began && !unfinished || !in.roster.isInformed() {
+		return
+	}
+	c.running, c.began = true, now
+	input, next := in.tracker.survey(), c.next
+	var loss placement.Loss
+	in.offLoop(func() {
+		loss, next = placement.Irreparable(input.nodes, input.queues(), placement.Options{Neighbours: input.neighbours}, next)
+	}, func() {
+		*c = lossCheck{began: c.began, next: next}
+		if loss.Node != 0 {
+			v := input.view(loss.Group)
+			c.node = in.roster.nodes[loss.Node].Name
+			c.queue = fmt.Sprintf("queue %s in vhost %s (%s)", v.record.Name, v.record.VHost, humanize.IBytes(uint64(v.bytes)))
+		}
+	})
 }
 
 // checkWarnings raises and clears the warnings about the whole cluster. It costs
@@ -52,7 +89,7 @@ func (in *inspector) checkWarnings() {
 		switch {
 		case t.unavailable(in.loop.Now()):
 			unavailable++
-		case t.reason.Blocked() && t.reason != reconcile.Paused, t.stranded && in.planner.planned():
+		case t.reason.Blocked() && t.reason != reconcile.Paused, t.stranded && in.planner.planned() && !in.planner.awaitingRoom[t.record.Group]:
 			stuck++
 		}
 	}
@@ -65,6 +102,8 @@ func (in *inspector) checkWarnings() {
 		len(in.planner.homeless), humanize.IBytes(uint64(in.planner.missingBytes)))
 	rack, lack := in.irreparableRack()
 	w.Set(health.RackLossIrreparable, lack != "", "this cluster could not repair the loss of rack %s: %s", rack, lack)
+	w.Set(health.NodeLossIrreparable, in.losses.node != "",
+		"this cluster could not repair the loss of node %s: no other node could be given room for %s", in.losses.node, in.losses.queue)
 	w.Set(health.CopiesMissing, in.tracker.short > 0, "queues with a copy on a node that is down: %d", in.tracker.short)
 	w.Set(health.NodeDown, len(down) > 0, "nodes that are down or frozen: %s", firstFew(down))
 	w.Set(health.WrongRack, len(misplaced) > 0, "nodes whose --rack is not their rack, and is ignored: %s", firstFew(misplaced))
@@ -72,6 +111,7 @@ func (in *inspector) checkWarnings() {
 	// With a single rack the operator has not asked for rack safety.
 	w.Set(health.SharedRacks, in.tracker.sharingRacks > 0 && len(racks) > 1,
 		"queues that have a majority of their copies in one rack, and would stop if it failed: %d", in.tracker.sharingRacks)
+	in.warnOfWrecks()
 	slow := in.roster.slowDisks()
 	w.Set(health.DiskSlow, len(slow) > 0, "disks that are far slower than the others, so that their nodes hand over their leaders: %s", firstFew(slow))
 	w.Set(health.Quarantine, len(quarantining) > 0,
@@ -81,7 +121,11 @@ func (in *inspector) checkWarnings() {
 
 func (in *inspector) vhostsWithQuarantine() (vhosts []string) {
 	for _, vhost := range in.state.Access().VHosts {
-		if in.state.Lookup(meta.Name{VHost: vhost, Name: meta.QuarantineQueue}) != nil {
+		q := in.state.Lookup(meta.Name{VHost: vhost, Name: meta.QuarantineQueue})
+		if q == nil {
+			continue
+		}
+		if stats := in.tracker.tracks.Get(q.Group).stats; stats.Ready+stats.Unacked > 0 {
 			vhosts = append(vhosts, vhost)
 		}
 	}
@@ -93,7 +137,7 @@ func (in *inspector) allWarnings() []health.Warning {
 	in.checkWarnings()
 	list := slices.Clone(in.warnings.Warnings())
 	for _, record := range in.state.Nodes() {
-		if !record.Down && !record.Hidden() {
+		if !record.Down && record.State != meta.Removed {
 			list = append(list, in.roster.nodes[record.ID].warnings...)
 		}
 	}
@@ -115,13 +159,13 @@ func (in *inspector) irreparableRack() (name, lack string) {
 			continue
 		}
 		place := n.place()
-		room := max(place.RoomBytes()-n.vitals.Bytes, 0)
+		room := max(place.RoomBytes()-place.HeldBytes, 0)
 		if place.DiskBytes == 0 {
 			return "", "" // Not all nodes have reported to this leader.
 		}
 		r := racks[n.Rack]
-		racks[n.Rack] = rack{r.nodes + 1, r.bytes + n.vitals.Bytes, r.room + room}
-		all = rack{all.nodes + 1, all.bytes + n.vitals.Bytes, all.room + room}
+		racks[n.Rack] = rack{r.nodes + 1, r.bytes + place.HeldBytes, r.room + room}
+		all = rack{all.nodes + 1, all.bytes + place.HeldBytes, all.room + room}
 	}
 	// The smallest cluster can repair no loss, and needs no reminder of it.
 	if len(racks) < 2 || all.nodes <= defaultCopies {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/fair"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
@@ -67,7 +68,7 @@ func askFor[T any](c *Client, vhost string, r protocol.Request, timeout time.Dur
 	k := &call{request: r, deadline: began + timeout, turn: c.sent.Holder(vhost)}
 	if !k.turn.Take(1) {
 		if c.pending.Len() >= callsMax {
-			done(nil, meta.Errorf(meta.Unavailable, "too many requests are waiting for the metadata"))
+			done(nil, meta.Errorf(meta.Unavailable, "too many requests are waiting for the metadata (%w)", health.MetadataRequests))
 			return
 		}
 		k.turn.Wait(1, func() { c.sendCall(k) })
@@ -119,7 +120,7 @@ func (c *Client) sendCall(k *call) {
 	for c.floor < k.request.ID && c.pending.Get(c.floor) == nil {
 		c.floor++
 	}
-	k.request.Floor, k.resendAt = c.floor, c.loop.Now()+resendPeriod+c.mesh.Slack(c.leader)
+	k.request.Floor, k.resendAt = c.floor, c.loop.Now()+c.mesh.WideStrain().Stretch(resendPeriod)+c.mesh.Slack(c.leader)
 	msg := protocol.ToController{Request: &k.request}
 	if c.pending.Len() <= promptCallsMax {
 		c.send(c.leader, msg)
@@ -220,7 +221,7 @@ func (c *Client) do(cmd meta.Command, done func(meta.Result, error)) {
 		return
 	}
 	if len(b) > protocol.CommandBytesMax {
-		done(meta.Result{}, meta.Errorf(meta.Invalid, "the request is larger than %d bytes", protocol.CommandBytesMax))
+		done(meta.Result{}, meta.Errorf(meta.Invalid, "the request is larger than %d bytes (%w)", protocol.CommandBytesMax, health.RequestBytes))
 		return
 	}
 	askFor(c, onBehalfOf(cmd), protocol.Request{Op: protocol.Do, Command: b}, callTimeout, func(r *meta.Result, err error) {
@@ -257,6 +258,10 @@ func onBehalfOf(cmd meta.Command) (vhost string) {
 func (c *Client) doImport(parts []meta.Import, total meta.Result, done func(meta.Result, error)) {
 	if len(parts) == 0 {
 		done(total, nil)
+		return
+	}
+	if smaller := parts[0].Refine(); len(smaller) > 1 {
+		c.doImport(append(smaller, parts[1:]...), total, done)
 		return
 	}
 	c.do(parts[0], func(r meta.Result, err error) {

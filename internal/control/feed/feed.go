@@ -26,6 +26,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
@@ -41,7 +42,8 @@ type Store interface {
 
 // Options describe the node.
 type Options struct {
-	Name, Rack string
+	Name, Rack, Release string
+	Versions            version.Range
 	// Seeds are addresses to ask for the cluster. They may be dead, or our own.
 	Seeds []string
 	// Health holds the warnings to pass on to the metadata leader.
@@ -92,6 +94,7 @@ type Client struct {
 	saveTimer *loop.Timer
 	savedTerm uint64
 	synced    bool
+	raised    version.Number // the highest that any answer has named
 
 	subscription
 	reporter
@@ -117,7 +120,7 @@ func New(l loop.Loop, mesh *peer.Mesh, store Store, opts Options) *Client {
 	if err != nil {
 		opts.Log.Warn("ignoring the saved node table; asking the seeds instead", "error", err)
 	} else if saved.ID != 0 {
-		c.cluster.Store(&meta.Cluster{ID: saved.ID, Nodes: saved.Nodes, Voters: saved.Voters, Moves: saved.Moves, Access: &meta.Access{}, Operators: cmp.Or(saved.Access, &meta.Access{}).Users})
+		c.cluster.Store(&meta.Cluster{ID: saved.ID, Nodes: saved.Nodes, Voters: saved.Voters, Moves: saved.Moves, Upgrade: saved.Upgrade, Access: &meta.Access{}, Operators: cmp.Or(saved.Access, &meta.Access{}).Users})
 	}
 	return c
 }
@@ -131,7 +134,7 @@ func (c *Client) Start(local Local) {
 		c.learn(cl.Nodes)
 		c.watchVoters(nil, cl.Voters)
 	}
-	loop.Every(c.loop, time.Second, c.tick)
+	loop.Every(c.loop, seekPeriod, c.tick)
 	c.seek()
 }
 
@@ -185,6 +188,7 @@ func (c *Client) receive(from ident.Node, msg []byte) {
 		c.complain(fmt.Sprintf("cannot read a message from %s: %v", c.mesh.AddrOf(from), err))
 		return
 	}
+	c.noteRaise(m.Raised)
 	switch {
 	case m.Where:
 		c.point(from)
@@ -202,10 +206,20 @@ func (c *Client) receive(from ident.Node, msg []byte) {
 	}
 }
 
+// noteRaise takes word of the cluster's version that may have overtaken its update. A raise is never undone.
+func (c *Client) noteRaise(to version.Number) {
+	c.raised = max(c.raised, to)
+	if old := c.Cluster(); old != nil && old.Upgrade.Active < to {
+		next := *old
+		next.Upgrade = meta.Upgrade{Active: to, Target: max(old.Upgrade.Target, to)}
+		c.cluster.Store(&next)
+	}
+}
+
 // applyCluster publishes the Cluster that follows from a change.
 func (c *Client) applyCluster(change *protocol.ClusterChange, whole bool) {
 	old := cmp.Or(c.Cluster(), &meta.Cluster{Access: &meta.Access{}})
-	next := &meta.Cluster{ID: change.ID, Nodes: change.Nodes, Voters: change.Voters, Leader: c.leader, Moves: change.Moves, Access: old.Access}
+	next := &meta.Cluster{ID: change.ID, Nodes: change.Nodes, Voters: change.Voters, Leader: c.leader, Moves: change.Moves, Upgrade: change.Upgrade, Access: old.Access}
 	if !whole {
 		next.Nodes = meta.MergeNodes(old.Nodes, change.Nodes)
 	}
@@ -216,6 +230,7 @@ func (c *Client) applyCluster(change *protocol.ClusterChange, whole bool) {
 	c.learn(change.Nodes)
 	c.watchVoters(old.Voters, next.Voters)
 	c.cluster.Store(next)
+	c.noteRaise(c.raised)
 	c.synced = true
 	if !slices.Equal(old.Voters, next.Voters) {
 		c.save() // they are how the next run finds the cluster
@@ -239,10 +254,10 @@ func (c *Client) learn(nodes []meta.Node) {
 // the leader: they carry our log position, which is how an old disk is caught.
 func (c *Client) watchVoters(old, next []ident.Node) {
 	for _, n := range next {
-		c.mesh.Watch(n)
+		c.mesh.WatchWidely(n)
 	}
 	for _, n := range old {
-		c.mesh.Unwatch(n)
+		c.mesh.UnwatchWidely(n)
 	}
 }
 
@@ -252,7 +267,7 @@ func (c *Client) save() {
 	// After a restart, they may have to log in to a cluster whose metadata is down.
 	operators := slices.DeleteFunc(slices.Clone(cl.Users), func(u meta.User) bool { return len(u.Tags) == 0 })
 	c.store.Put(storeKey, meta.Encode(protocol.ClusterChange{
-		ID: cl.ID, Nodes: cl.Nodes, Voters: cl.Voters, Moves: cl.Moves, Access: &meta.Access{Users: operators},
+		ID: cl.ID, Nodes: cl.Nodes, Voters: cl.Voters, Moves: cl.Moves, Upgrade: cl.Upgrade, Access: &meta.Access{Users: operators},
 	}))
 }
 

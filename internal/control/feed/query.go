@@ -14,17 +14,13 @@ func (c *Client) Status(done func(*meta.Status, error)) {
 
 // Queues lists queues. Statistics may be a few seconds old.
 func (c *Client) Queues(q meta.QueueQuery, done func(*meta.QueueList, error)) {
-	if q.Offset == 0 && q.Limit == 0 && q.Name == "" {
-		q.Part = listPart
+	if q.Offset == 0 && q.Limit == 0 && q.Name == "" && !q.Part {
+		q.Part = true
 		c.gatherQueues(q, []meta.QueueStatus{}, done)
 		return
 	}
 	ask(c, protocol.Request{Op: protocol.Queues, Query: q}, callTimeout, done)
 }
-
-// listPart keeps an answer to a few megabytes. All of 250,000 queues in one held
-// up the metadata leader for long enough to be voted out.
-const listPart = 5000
 
 func (c *Client) gatherQueues(q meta.QueueQuery, queues []meta.QueueStatus, done func(*meta.QueueList, error)) {
 	ask(c, protocol.Request{Op: protocol.Queues, Query: q}, callTimeout, func(part *meta.QueueList, err error) {
@@ -32,17 +28,18 @@ func (c *Client) gatherQueues(q meta.QueueQuery, queues []meta.QueueStatus, done
 			done(nil, err)
 			return
 		}
-		more := len(part.Queues) == q.Part
+		more := len(part.Queues) < part.Total
 		c.loop.Go(func() {
 			if queues = append(queues, part.Queues...); !more {
-				meta.SortQueues(queues, q, meta.RankOf)
+				queues = meta.PageOfQueues(queues, q, meta.RankOf)
 			}
 		}, func() {
 			if !more {
 				done(&meta.QueueList{Queues: queues, Total: len(queues)}, nil)
 				return
 			}
-			q.After = queues[len(queues)-1].Record.Group
+			last := queues[len(queues)-1]
+			q.After = meta.Name{VHost: last.VHost, Name: last.Name}
 			c.gatherQueues(q, queues, done)
 		})
 	})
@@ -68,8 +65,8 @@ func (c *Client) Queue(vhost, name string, done func(*meta.QueueStatus, error)) 
 }
 
 // PreviewDrain says what a drain would do, or why it would be refused.
-func (c *Client) PreviewDrain(s meta.Selection, done func(*meta.Preview, error)) {
-	ask(c, protocol.Request{Op: protocol.Preview, Selection: s}, callTimeout, done)
+func (c *Client) PreviewDrain(d meta.Drain, done func(*meta.Preview, error)) {
+	ask(c, protocol.Request{Op: protocol.Preview, Selection: d.Selection, AllowSharedRacks: d.AllowSharedRacks}, callTimeout, done)
 }
 
 // SafeToStop says what would lose its majority if some nodes stopped now.
@@ -77,10 +74,15 @@ func (c *Client) SafeToStop(s meta.Selection, done func(*meta.StopVerdict, error
 	ask(c, protocol.Request{Op: protocol.SafeToStop, Selection: s}, callTimeout, done)
 }
 
-// Definitions returns the catalog, with or without the queues.
-func (c *Client) Definitions(withQueues bool, done func(*meta.Definitions, error)) {
+// Routing returns one part of the exchanges or the bindings.
+func (c *Client) Routing(q meta.RoutingQuery, done func(*meta.RoutingPart, error)) {
+	ask(c, protocol.Request{Op: protocol.Routing, Routing: q}, callTimeout, done)
+}
+
+// Definitions returns the catalog: whole, or without queues, exchanges and bindings.
+func (c *Client) Definitions(whole bool, done func(*meta.Definitions, error)) {
 	op := protocol.Catalog
-	if withQueues {
+	if whole {
 		op = protocol.Definitions
 	}
 	ask(c, protocol.Request{Op: op}, callTimeout, done)

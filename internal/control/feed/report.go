@@ -37,6 +37,7 @@ type reporter struct {
 	sentWarnings []health.Warning
 	sentSeq      uint64
 	sentAt       time.Duration
+	syncs        int // counts the reports of every group that have begun
 }
 
 // Changed has a group reported in the next batch.
@@ -52,7 +53,7 @@ func (c *Client) VitalsChanged() { c.reportChanged() }
 
 func (c *Client) reportSoon() {
 	if !c.reportTimer.Pending() {
-		c.reportTimer = c.loop.After(reportDelay, c.reportChanged)
+		c.reportTimer = c.loop.After(c.mesh.SizeStrain().Stretch(reportDelay), c.reportChanged)
 	}
 }
 
@@ -91,6 +92,7 @@ func (c *Client) reportChanged() {
 func (c *Client) reportAll() {
 	c.nextSync = c.loop.Now() + syncPeriod/2 + time.Duration(c.loop.Rand().Int64N(int64(syncPeriod)))
 	c.changed = map[ident.Group]struct{}{}
+	c.syncs++
 	c.sendReports(c.local.Groups(), true)
 }
 
@@ -110,17 +112,31 @@ func (c *Client) reportLedInTurn() {
 
 // reportLed brings the leader's statistics up to date.
 func (c *Client) reportLed() {
-	c.sendReports(slices.DeleteFunc(slices.Clone(c.local.Groups()), func(g ident.Group) bool {
-		r, _ := c.local.Report(g)
-		return !r.Leading
-	}), false)
+	loop.InParts(c.loop, c.local.Groups(), func(part []ident.Group, _ bool) {
+		c.sendReports(slices.DeleteFunc(slices.Clone(part), func(g ident.Group) bool {
+			r, _ := c.local.Report(g)
+			return !r.Leading
+		}), false)
+	})
 }
 
+// sendReports takes several turns over many groups. It stops if a report of all groups has begun since,
+// or must begin for a new subscription. The leader would take the end of the old one for the end of that.
 func (c *Client) sendReports(groups []ident.Group, all bool) {
+	stream, syncs, first := c.stream, c.syncs, true
+	loop.InParts(c.loop, groups, func(part []ident.Group, last bool) {
+		if c.subscribed() && c.stream == stream && c.syncs == syncs {
+			c.sendPart(part, all && first, all && last)
+		}
+		first = false
+	})
+}
+
+func (c *Client) sendPart(groups []ident.Group, first, last bool) {
 	c.sentVitals, c.sentWarnings = c.local.Vitals(), c.opts.Health.Warnings()
 	c.sentSeq, c.sentAt = c.seq, c.loop.Now()
 	batch := protocol.Reports{
-		Stream: c.stream, Seq: c.seq, First: all,
+		Stream: c.stream, Seq: c.seq, First: first,
 		Vitals: c.sentVitals, Warnings: c.sentWarnings, WallMillis: c.loop.Wall().UnixMilli(),
 	}
 	for _, g := range groups {
@@ -134,6 +150,6 @@ func (c *Client) sendReports(groups []ident.Group, all bool) {
 			batch.First, batch.Groups = false, batch.Groups[:0]
 		}
 	}
-	batch.Last = all
+	batch.Last = last
 	c.send(c.leader, protocol.ToController{Reports: &batch})
 }

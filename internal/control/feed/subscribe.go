@@ -9,9 +9,12 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 const (
+	// seekPeriod is that of the client's tick.
+	seekPeriod = time.Second
 	// greetPeriod is how often the leader's node tells its seeds of the cluster.
 	// The seeds that `drover init` did not reach may not know this address.
 	greetPeriod     = 5 * time.Second
@@ -27,11 +30,11 @@ type subscription struct {
 	stream, seq uint64
 	hints       []ident.Node // whom the last pointer named
 
-	heardOfCluster bool
-	stray          bool // see protocol.ToFeed.Stray
-	lastGreeting   time.Duration
-	complaint      string // why we could not join, if we know
-	lastComplaint  time.Duration
+	heardOfCluster         bool
+	stray                  bool // see protocol.ToFeed.Stray
+	soughtAt, lastGreeting time.Duration
+	complaint              string // why we could not join, if we know
+	lastComplaint          time.Duration
 }
 
 func (c *Client) subscribed() bool { return c.seq != 0 }
@@ -39,14 +42,22 @@ func (c *Client) subscribed() bool { return c.seq != 0 }
 // tickSubscription is the slow path. A new leader invites every node at once.
 func (c *Client) tickSubscription() {
 	if !c.subscribed() {
-		c.seek()
-	} else if c.leader == c.mesh.Self() && c.loop.Now()-c.lastGreeting > greetPeriod {
+		// Without strain that is at every tick.
+		if c.loop.Now()-c.soughtAt > c.mesh.WideStrain().Stretch(seekPeriod)-seekPeriod {
+			c.seek()
+		}
+		return
+	}
+	// The mesh ignores an address while it still hears the node, and a pointer may bring an older one.
+	c.learn(c.Cluster().Nodes)
+	if c.leader == c.mesh.Self() && c.loop.Now()-c.lastGreeting > greetPeriod {
 		c.greetSeeds()
 	}
 }
 
 // seek asks everyone who might lead to take us, and others who leads.
 func (c *Client) seek() {
+	c.soughtAt = c.loop.Now()
 	candidates := append(slices.Clone(c.hints), c.leader)
 	where := meta.Encode(protocol.ToFeed{Where: true})
 	if cl := c.Cluster(); cl != nil && len(cl.Nodes) > 0 {
@@ -75,8 +86,8 @@ func (c *Client) sendSeeds(msg []byte) {
 
 func (c *Client) subscribe(to ident.Node) {
 	if to != 0 {
-		self := meta.Node{Name: c.opts.Name, Rack: c.opts.Rack, Addr: c.mesh.Addr(), Boot: c.mesh.Boot()}
-		c.send(to, protocol.ToController{Subscribe: &self, Stray: c.stray})
+		self := meta.Node{Name: c.opts.Name, Rack: c.opts.Rack, Addr: c.mesh.Addr(), Boot: c.mesh.Boot(), Release: c.opts.Release, Versions: c.opts.Versions}
+		c.send(to, protocol.ToController{Subscribe: &self, Stray: c.stray, Joined: c.Cluster() != nil, Era: member.Era(c.savedTerm)})
 		c.mesh.Doubt(to)
 	}
 }
@@ -221,6 +232,9 @@ func (c *Client) checkOwnRecord() {
 	switch self, _ := c.Cluster().Node(c.mesh.Self()); {
 	case self.State == meta.Removed:
 		c.opts.Log.Warn("this name was removed from the cluster, so the node takes no copies and no clients; to use it again, run `drover admit " + self.Name + "`")
+	case self.Superseded:
+		c.opts.Log.Warn("another disk has this name now, so the node gives up its copies and takes no clients; " +
+			"to use this one instead, stop the other and run `drover admit " + self.Name + "`")
 	case self.ClaimedRack != "":
 		c.opts.Log.Warn("--rack is not this node's rack, and is ignored; if the node has moved, run `drover admit "+self.Name+"`",
 			"rack", self.Rack, "started_with", self.ClaimedRack)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/sched"
 )
 
 // Cluster is the part of the metadata that every node has. It is immutable.
@@ -16,6 +17,7 @@ type Cluster struct {
 	Voters []ident.Node
 	Leader ident.Node
 	Moves
+	Upgrade Upgrade
 	// Access is never nil. It is a new pointer only when its content may have changed.
 	*Access
 	// Operators are the users with a tag, as this node's disk remembers them. They are set
@@ -28,6 +30,7 @@ type Moves struct {
 	MovesPaused bool
 	// MoveBytesPerSecond caps what each node receives for moves. Zero is no cap.
 	MoveBytesPerSecond int64
+	MovePace           sched.Pace
 }
 
 // Node returns the node with the given ID.

@@ -16,7 +16,7 @@ import (
 )
 
 // format is the first byte of every entry, snapshot and message.
-const format = 1
+const format = 2
 
 // ErrFormat reports data that a newer Drover wrote.
 var ErrFormat = errors.New("the metadata is in a format that this version of Drover does not know: upgrade this node")
@@ -72,6 +72,8 @@ var commands = []reflect.Type{
 	reflect.TypeFor[SetLimit](), reflect.TypeFor[NoteLogins](),
 	reflect.TypeFor[PutTopicPermission](), reflect.TypeFor[DeleteTopicPermissions](),
 	reflect.TypeFor[LabelVHost](), reflect.TypeFor[SetGlobalParameter](),
+	reflect.TypeFor[ApplyPolicies](),
+	reflect.TypeFor[Finalize](), reflect.TypeFor[Raise](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in
@@ -101,7 +103,7 @@ func DecodeCommand(b []byte) (Command, error) {
 }
 
 // MarshalBinary encodes a record by hand: a snapshot holds one for every queue.
-func (q *Queue) MarshalBinary() ([]byte, error) { return q.appendTo(nil) }
+func (q *Queue) MarshalBinary() ([]byte, error) { return q.appendTo(make([]byte, 0, 192)) }
 
 func (q *Queue) appendTo(b []byte) ([]byte, error) {
 	args, err := q.Args.MarshalBinary()
@@ -112,9 +114,9 @@ func (q *Queue) appendTo(b []byte) ([]byte, error) {
 	b = wire.Bytes(wire.Bytes(wire.Uint(b, q.Group), q.VHost), q.Name)
 	b = wire.Bool(wire.Bool(b, q.Durable), q.AutoDelete)
 	b = wire.Uint(wire.Uint(wire.Uint(b, q.Owner.Node), q.Owner.Boot), q.Owner.Connection)
-	b = wire.Int(wire.Bytes(wire.Bytes(wire.Bytes(b, args), settings), q.Policy), q.Copies)
+	b = wire.Int(wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, args), settings), q.Policy), q.OperatorPolicy), q.Copies)
 	b = wire.Uint(wire.Uint(wire.Uint(b, q.Revision), q.Generation), q.Settled)
-	return appendNodes(appendNodes(appendNodes(b, q.Desired), q.InitialMembers), q.Leaving), err
+	return wire.List(wire.List(wire.List(wire.List(b, q.Desired), q.InitialMembers), q.Leaving), q.InitialRuns), err
 }
 
 // UnmarshalBinary reverses MarshalBinary.
@@ -133,29 +135,12 @@ func (q *Queue) read(r *wire.Reader) {
 	if b := r.Bytes(); len(b) > 0 && decoding.Unmarshal(b, &q.Settings) != nil {
 		r.Fail()
 	}
-	q.Policy, q.Copies = r.Text(), int(r.Int())
+	q.Policy, q.OperatorPolicy, q.Copies = r.Text(), r.Text(), int(r.Int())
 	q.Revision, q.Generation, q.Settled = r.Uint(), r.Uint(), r.Uint()
-	q.Desired, q.InitialMembers, q.Leaving = readNodes(r), readNodes(r), readNodes(r)
-}
-
-func appendNodes(b []byte, nodes []ident.Node) []byte {
-	b = wire.Count(b, len(nodes))
-	for _, n := range nodes {
-		b = wire.Fixed(b, n)
+	q.Desired, q.InitialMembers, q.Leaving = wire.ReadList[ident.Node](r), wire.ReadList[ident.Node](r), wire.ReadList[ident.Node](r)
+	if q.InitialRuns = wire.ReadList[ident.Boot](r); len(q.InitialRuns) > len(q.InitialMembers) {
+		r.Fail()
 	}
-	return b
-}
-
-func readNodes(r *wire.Reader) []ident.Node {
-	count := r.Count()
-	if count == 0 {
-		return nil
-	}
-	nodes := make([]ident.Node, count)
-	for i := range nodes {
-		nodes[i] = ident.Node(r.Fixed())
-	}
-	return nodes
 }
 
 // Entry is one entry of the metadata log. One without requests is a barrier.

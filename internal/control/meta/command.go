@@ -2,8 +2,10 @@ package meta
 
 import (
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/raft/rejoin"
+	"github.com/drover-mq/drover/internal/base/sched"
+	"github.com/drover-mq/drover/internal/base/trust"
 )
 
 // Command is a change to the metadata: a value of one of the types in this file.
@@ -22,13 +24,14 @@ type Result struct {
 	Exchange *Exchange `cbor:"3,keyasint,omitempty"`
 	// Nodes names the nodes that a Selection matched.
 	Nodes []string `cbor:"4,keyasint,omitempty"`
-	// Registration and NextGroup answer a Register.
-	Registration *rejoin.Registration `cbor:"20,keyasint,omitempty"`
-	NextGroup    ident.Group          `cbor:"21,keyasint,omitempty"`
+	// Registration answers a Register.
+	Registration *trust.Registration `cbor:"20,keyasint,omitempty"`
 	// Skipped says what an Import did not take over, and why.
 	Skipped []string `cbor:"5,keyasint,omitempty"`
 	// EraStart is what a ReserveEra chose.
 	EraStart uint64 `cbor:"6,keyasint,omitempty"`
+	// Replaced says that a PutPolicy found a policy of that name.
+	Replaced bool `cbor:"30,keyasint,omitempty"`
 }
 
 // DeclareQueue makes a queue, or returns the one that has the name. The name
@@ -38,7 +41,8 @@ type DeclareQueue struct {
 	Durable, AutoDelete bool
 	Owner               Owner
 	Args                amqp.Table
-	// InitialMembers is filled in by the controller.
+	// Match and InitialMembers are filled in by the controller.
+	Match          policy.Match `cbor:",omitzero"`
 	InitialMembers []ident.Node
 }
 
@@ -47,7 +51,11 @@ type DeclareQueue struct {
 type DeleteQueue struct{ Group ident.Group }
 
 // DeclareExchange makes an exchange, or returns the one that has the name.
-type DeclareExchange struct{ Exchange Exchange }
+type DeclareExchange struct {
+	Exchange Exchange
+	// Match is filled in by the controller.
+	Match policy.Match `cbor:",omitzero"`
+}
 
 // DeleteExchange removes an exchange and its bindings. It succeeds if there is none.
 type DeleteExchange struct {
@@ -86,13 +94,13 @@ type PutPermission struct {
 // DeletePermission removes a permission.
 type DeletePermission struct{ User, VHost, By string }
 
-// PutPolicy adds or replaces a policy, and settles the queues' settings anew.
+// PutPolicy adds or replaces a policy. The controller follows it with ApplyPolicies.
 type PutPolicy struct {
 	Policy Policy
 	By     string
 }
 
-// DeletePolicy removes a policy, and settles the queues' settings anew.
+// DeletePolicy removes a policy. The controller follows it with ApplyPolicies.
 type DeletePolicy struct {
 	VHost, Name, By string
 	Operator        bool `cbor:",omitempty"`
@@ -148,12 +156,13 @@ type SetMoves struct {
 	Paused         *bool
 	BytesPerSecond *int64
 	By             string
+	Pace           *sched.Pace
 }
 
 // The commands below come only from the controller.
 
-// Join adds a node, or notes a new run of one. Only the ID, Name, Rack, Addr
-// and Boot of Node count.
+// Join adds a node, or notes a new run of one. Only the ID, Name, Rack, Addr,
+// Boot, Release and Versions of Node count.
 type Join struct {
 	Node Node
 	// Stray says that this disk once ran at the same time as the holder of its name.
@@ -190,6 +199,21 @@ type Settlement struct {
 	_          struct{} `cbor:",toarray"`
 	Group      ident.Group
 	Generation uint64
+}
+
+// ApplyPolicies gives some of a vhost's queues and exchanges the settings of the policies that
+// they match. Those that are gone are ignored.
+type ApplyPolicies struct {
+	VHost   string
+	Matches []Matched
+}
+
+// Matched is the policies of a queue or, if Group is zero, of an exchange.
+type Matched struct {
+	_        struct{} `cbor:",toarray"`
+	Group    ident.Group
+	Exchange string
+	Match    policy.Match
 }
 
 // FinishDrain marks a draining node drained, unless a record still names it.

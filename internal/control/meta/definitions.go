@@ -7,32 +7,46 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/policy"
 )
 
-// importItemsMax bounds the work and the bytes of one entry.
-const importItemsMax = 500
+// These bound the work and the bytes of one entry.
+const (
+	importItemsMax = 500
+	importBytesMax = 128 << 10
+)
 
-// Split cuts an import into commands of bounded size, to be applied in order.
-func (c Import) Split() []Import {
+// Split cuts an import into commands of a bounded number of items, to be applied in order.
+func (c Import) Split() []Import { return c.split(importItemsMax) }
+
+// Refine cuts one of those again, if its items are large. It is apart from Split because it encodes.
+func (c Import) Refine() []Import {
+	b, _ := EncodeCommand(c) // An error shows when it is sent.
+	if len(b) <= importBytesMax {
+		return []Import{c}
+	}
+	return c.split(max(1, len(c.split(1))*importBytesMax/len(b)))
+}
+
+func (c Import) split(itemsMax int) []Import {
 	d := c.Definitions
 	var parts []Import
-	split(&parts, d.VHosts, func(v []string) Definitions { return Definitions{VHosts: v} })
-	split(&parts, d.Users, func(v []User) Definitions { return Definitions{Users: v} })
-	split(&parts, d.Permissions, func(v []Permission) Definitions { return Definitions{Permissions: v} })
-	split(&parts, d.TopicPermissions, func(v []TopicPermission) Definitions { return Definitions{TopicPermissions: v} })
-	split(&parts, d.VHostLabels, func(v []VHostLabel) Definitions { return Definitions{Labels: Labels{VHostLabels: v}} })
-	split(&parts, d.GlobalParameters, func(v []GlobalParameter) Definitions { return Definitions{Labels: Labels{GlobalParameters: v}} })
-	split(&parts, d.Policies, func(v []Policy) Definitions { return Definitions{Policies: v} })
-	split(&parts, d.Exchanges, func(v []Exchange) Definitions { return Definitions{Exchanges: v} })
-	split(&parts, d.Queues, func(v []*Queue) Definitions { return Definitions{Queues: v} })
-	split(&parts, d.Bindings, func(v []Binding) Definitions { return Definitions{Bindings: v} })
-	split(&parts, d.Limits, func(v []Limit) Definitions { return Definitions{Limits: v} }) // Last, lest they refuse a queue.
+	split(&parts, itemsMax, d.VHosts, func(v []string) Definitions { return Definitions{VHosts: v} })
+	split(&parts, itemsMax, d.Users, func(v []User) Definitions { return Definitions{Users: v} })
+	split(&parts, itemsMax, d.Permissions, func(v []Permission) Definitions { return Definitions{Permissions: v} })
+	split(&parts, itemsMax, d.TopicPermissions, func(v []TopicPermission) Definitions { return Definitions{TopicPermissions: v} })
+	split(&parts, itemsMax, d.VHostLabels, func(v []VHostLabel) Definitions { return Definitions{Labels: Labels{VHostLabels: v}} })
+	split(&parts, itemsMax, d.GlobalParameters, func(v []GlobalParameter) Definitions { return Definitions{Labels: Labels{GlobalParameters: v}} })
+	split(&parts, itemsMax, d.Policies, func(v []Policy) Definitions { return Definitions{Policies: v} })
+	split(&parts, itemsMax, d.Exchanges, func(v []Exchange) Definitions { return Definitions{Exchanges: v} })
+	split(&parts, itemsMax, d.Queues, func(v []*Queue) Definitions { return Definitions{Queues: v} })
+	split(&parts, itemsMax, d.Bindings, func(v []Binding) Definitions { return Definitions{Bindings: v} })
+	split(&parts, itemsMax, d.Limits, func(v []Limit) Definitions { return Definitions{Limits: v} }) // Last, lest they refuse a queue.
 	for i := range parts {
 		parts[i].By = c.By
 	}
 	return parts
 }
 
-func split[T any](parts *[]Import, items []T, wrap func([]T) Definitions) {
-	for chunk := range slices.Chunk(items, importItemsMax) {
+func split[T any](parts *[]Import, itemsMax int, items []T, wrap func([]T) Definitions) {
+	for chunk := range slices.Chunk(items, itemsMax) {
 		*parts = append(*parts, Import{Definitions: wrap(chunk)})
 	}
 }
@@ -77,7 +91,7 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 		try(in("policy", p.Name, p.VHost), PutPolicy{p, c.By})
 	}
 	for _, x := range d.Exchanges {
-		try(in("exchange", x.Name, x.VHost), DeclareExchange{x})
+		try(in("exchange", x.Name, x.VHost), DeclareExchange{Exchange: x})
 	}
 	for _, q := range d.Queues {
 		if q != nil {
@@ -97,7 +111,7 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 func conflict(cmd Command, r Result) *Error {
 	switch c := cmd.(type) {
 	case DeclareQueue:
-		if err := declaration(new(c.record())).Equivalent(declaration(r.Queue)); err != nil {
+		if err := c.Declaration().Equivalent(declaration(r.Queue)); err != nil {
 			return Errorf(Precondition, "%s", err.Text)
 		}
 	case DeclareExchange:
@@ -112,31 +126,61 @@ func (e Exchange) declaration() policy.Exchange {
 	return policy.Exchange{VHost: e.VHost, Name: e.Name, Type: e.Type, Durable: e.Durable, AutoDelete: e.AutoDelete, Internal: e.Internal, Args: e.Args}
 }
 
-// Definitions returns the catalog, with queues and bindings in the order they
-// were made. It shares only immutable parts with the state.
-func (s *State) Definitions(withQueues bool) *Definitions {
-	d, bindings := s.catalog()
-	d.Bindings = copyBindings(bindings)
-	if withQueues && s.queues.Len() > 0 {
-		d.Queues = s.Records()[1:]
+// Definitions returns the catalog, with queues and bindings in the order they were made. Unless
+// whole is set it leaves out what clients declare: queues, exchanges and bindings. It shares only
+// immutable parts with the state.
+func (s *State) Definitions(whole bool) *Definitions { return s.FreezeDefinitions(whole)() }
+
+// FreezeDefinitions is Definitions in two steps. The second does the copying, on any goroutine.
+func (s *State) FreezeDefinitions(whole bool) func() *Definitions {
+	if !whole {
+		return s.administered().complete
 	}
-	return d
+	c := s.catalog()
+	if s.queues.Len() > 0 {
+		c.Queues = s.Records()[1:]
+	}
+	return c.complete
 }
 
-// catalog leaves out the queues, and gives the bindings apart, without copying them.
-func (s *State) catalog() (d *Definitions, bindings []*Binding) {
-	d = &Definitions{VHosts: s.access.VHosts, Users: s.access.Users, Permissions: s.access.Permissions, Limits: s.access.Limits}
-	d.Labels, d.TopicPermissions = s.labels, s.access.TopicPermissions
-	for _, name := range d.VHosts {
+// catalog is Definitions with the bindings and policies apart, so that they need not be copied yet.
+type catalog struct {
+	Definitions
+	bindings []*Binding
+	policies PolicySets
+}
+
+// administered leaves out what clients declare.
+func (s *State) administered() *catalog {
+	c := &catalog{policies: s.PolicySets()}
+	c.Definitions = Definitions{VHosts: s.access.VHosts, Users: s.access.Users, Permissions: s.access.Permissions, Limits: s.access.Limits}
+	c.Labels, c.TopicPermissions = s.labels, s.access.TopicPermissions
+	return c
+}
+
+// catalog leaves out the queues.
+func (s *State) catalog() *catalog {
+	c := s.administered()
+	for _, name := range c.VHosts {
 		v := s.vhosts[name]
-		d.Policies = append(d.Policies, v.policies...)
 		for _, name := range sortedKeys(v.exchanges) {
 			x := v.exchanges[name]
-			d.Exchanges = append(d.Exchanges, x.Exchange)
-			bindings = slices.AppendSeq(slices.Grow(bindings, x.bindings.Len()), x.bindings.All())
+			c.Exchanges = append(c.Exchanges, x.Exchange)
+			c.bindings = slices.AppendSeq(slices.Grow(c.bindings, x.bindings.Len()), x.bindings.All())
 		}
 	}
-	return d, bindings
+	return c
+}
+
+func (c *catalog) complete() *Definitions {
+	d := c.Definitions
+	d.Bindings = copyBindings(c.bindings)
+	for _, vhost := range d.VHosts {
+		for p := range c.policies[vhost].All {
+			d.Policies = append(d.Policies, Policy{vhost, p.Name, p.Pattern, p.ApplyTo, p.Priority, p.Definition, p.Operator})
+		}
+	}
+	return &d
 }
 
 func copyBindings(bindings []*Binding) (copies []Binding) {

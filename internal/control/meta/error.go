@@ -3,6 +3,9 @@ package meta
 import (
 	"errors"
 	"fmt"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/health"
 )
 
 // ErrorKind says what sort of refusal an Error is.
@@ -22,14 +25,27 @@ const (
 type Error struct {
 	Kind ErrorKind
 	Text string
+	// Limit is the one that the request exceeded, if that is why.
+	Limit health.Limit `cbor:",omitempty"`
 }
 
 func (e *Error) Error() string { return e.Text }
 
-// Errorf makes an Error.
-func Errorf(kind ErrorKind, format string, args ...any) *Error {
-	return &Error{kind, fmt.Sprintf(format, args...)}
+// Unwrap returns the Limit, if there is one.
+func (e *Error) Unwrap() error {
+	if e == nil || e.Limit == "" {
+		return nil
+	}
+	return e.Limit
 }
+
+// Errorf makes an Error. It keeps a health.Limit that is wrapped with %w.
+func Errorf(kind ErrorKind, format string, args ...any) *Error {
+	err := fmt.Errorf(format, args...)
+	return &Error{kind, err.Error(), health.LimitOf(err)}
+}
+
+func invalid(err *amqp.Error) *Error { return &Error{Invalid, err.Text, err.Limit} }
 
 // KindOf returns the kind of the Error in err, or 0 if there is none.
 func KindOf(err error) ErrorKind {

@@ -2,10 +2,10 @@ package meta
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/routing"
 )
 
 // exchange is an Exchange with the bindings that start at it.
@@ -82,7 +82,6 @@ func (s *State) rerouted(x *exchange, b *Binding, removed bool) {
 }
 
 func (s *State) addExchange(v *vhost, e Exchange) *exchange {
-	e.Alternate, e.HasAlternate = v.compiled.Alternate(e.Name, e.Args)
 	s.Routes++
 	x := &exchange{Exchange: e, version: s.Routes, serials: map[bindingID]uint64{}}
 	v.exchanges[e.Name] = x
@@ -101,13 +100,18 @@ func (c DeclareExchange) apply(s *State) (r Result, _ *Error) {
 	}
 	x := v.exchanges[e.Name]
 	if x == nil {
-		if err := e.declaration().Check(); err != nil {
-			return r, Errorf(Invalid, "%s", err.Text)
+		if err := e.declaration().Check(s.Upgrade.Active); err != nil {
+			return r, invalid(err)
 		}
-		if err := s.checkNewName(v, e.VHost, e.Name); err != nil {
+		if err := s.checkRoom(v, e.VHost); err != nil {
 			return r, err
 		}
+		if err := s.addDelayQueue(v, &e); err != nil {
+			return r, err
+		}
+		e.Alternate, e.HasAlternate = v.policies.Alternate(e.Args, c.Match)
 		x, r.Changed = s.addExchange(v, e), true
+		s.noteNewName(v, e.VHost, e.Name)
 	}
 	r.Exchange = new(x.Exchange)
 	return r, nil
@@ -135,6 +139,7 @@ func (s *State) deleteExchange(v *vhost, x *exchange) {
 // dropExchange leaves the bindings that lead to x for the caller to remove.
 func (s *State) dropExchange(v *vhost, x *exchange) {
 	delete(v.exchanges, x.Name)
+	s.deleteQueue(x.DelayQueue)
 	s.weigh(v, x.weight(), -1)
 	for b := range x.bindings.All() {
 		s.weigh(v, b.weight(x), -1)
@@ -154,10 +159,18 @@ func (c Bind) apply(s *State) (Result, *Error) {
 	if err := v.resolveEnds(&b); err != nil {
 		return Result{}, err
 	}
+	if b.Group != 0 && s.Record(b.Group).Delays() {
+		return Result{}, NoQueue(Name{b.VHost, b.Destination})
+	}
 	if err := amqp.CheckArguments(b.Args); err != nil {
-		return Result{}, Errorf(Invalid, "%s", err.Text)
+		return Result{}, invalid(err)
 	}
 	x := v.exchanges[b.Source]
+	if x.declaration().RoutingType() == routing.ConsistentHash {
+		if _, err := routing.Weight(b.Key); err != nil {
+			return Result{}, invalid(err)
+		}
+	}
 	if x.serials[b.id()] != 0 {
 		return Result{}, nil
 	}
@@ -218,7 +231,7 @@ func (c Unbind) apply(s *State) (Result, *Error) {
 	if x == nil || x.serials[id] == 0 {
 		return Result{}, nil
 	}
-	s.unlink(v, x, id)
+	s.rerouted(x, s.unlink(v, x, id), true)
 	if x.deserted() {
 		s.deleteExchange(v, x)
 	}
@@ -228,14 +241,15 @@ func (c Unbind) apply(s *State) (Result, *Error) {
 // deserted reports whether an exchange that has just lost a binding goes with it.
 func (x *exchange) deserted() bool { return x.AutoDelete && x.bindings.Len() == 0 }
 
-// unlink undoes link.
-func (s *State) unlink(v *vhost, x *exchange, id bindingID) {
-	b := x.bindings.Get(x.serials[id])
-	s.rerouted(x, b, true)
+// unlink undoes link, and returns the binding.
+func (s *State) unlink(v *vhost, x *exchange, id bindingID) *Binding {
+	serial := x.serials[id]
+	b := x.bindings.Get(serial)
 	s.weigh(v, b.weight(x), -1)
-	x.bindings.Delete(x.serials[id])
+	x.bindings.Delete(serial)
 	delete(x.serials, id)
 	v.dropInbound(id)
+	return b
 }
 
 // unbindAll removes the bindings that lead to a queue or an exchange, and the auto-delete
@@ -243,9 +257,13 @@ func (s *State) unlink(v *vhost, x *exchange, id bindingID) {
 // those that would overflow the stack, on every voter and again at each replay.
 func (s *State) unbindAll(v *vhost, to destination) {
 	for gone := []destination{to}; len(gone) > 0; gone = gone[1:] {
-		for _, id := range slices.SortedFunc(maps.Keys(v.inbound[gone[0]]), compareSources) {
-			x := v.exchanges[id.source]
-			s.unlink(v, x, id)
+		bySource := map[string][]bindingID{}
+		for id := range v.inbound[gone[0]] {
+			bySource[id.source] = append(bySource[id.source], id)
+		}
+		for _, source := range sortedKeys(bySource) {
+			x := v.exchanges[source]
+			s.unlinkAll(v, x, bySource[source])
 			if x.deserted() {
 				s.dropExchange(v, x)
 				gone = append(gone, destination{x.Name, true})
@@ -254,7 +272,21 @@ func (s *State) unbindAll(v *vhost, to destination) {
 	}
 }
 
-// compareSources orders the bindings that lead to one destination.
-func compareSources(a, b bindingID) int {
-	return cmp.Or(cmp.Compare(a.source, b.source), cmp.Compare(a.key, b.key), cmp.Compare(a.args, b.args))
+// removalsMax is the number of bindings beyond which an exchange's holders are not told of each
+// removal, which takes their loop and ours several microseconds. They fetch the exchange again.
+const removalsMax = 1000
+
+// unlinkAll removes bindings from one exchange to one destination. They may come in any order.
+func (s *State) unlinkAll(v *vhost, x *exchange, ids []bindingID) {
+	if len(ids) > removalsMax {
+		for _, id := range ids {
+			s.unlink(v, x, id)
+		}
+		s.rerouted(x, nil, false)
+		return
+	}
+	slices.SortFunc(ids, func(a, b bindingID) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.args, b.args)) })
+	for _, id := range ids {
+		s.rerouted(x, s.unlink(v, x, id), true)
+	}
 }

@@ -7,6 +7,9 @@ import (
 	"testing"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // Go's stack ends at 1 GB. With a smaller one, a shorter chain shows the same.
@@ -15,7 +18,7 @@ func TestAChainOfAutoDeleteExchangesGoesWithoutRecursion(t *testing.T) {
 	f := newFixture(t, 3)
 	before := f.ExchangeCount()
 	for i := range 5000 {
-		f.ok(DeclareExchange{Exchange{VHost: "/", Name: fmt.Sprint(i), Type: "fanout", AutoDelete: true}})
+		f.ok(DeclareExchange{Exchange: Exchange{VHost: "/", Name: fmt.Sprint(i), Type: "fanout", AutoDelete: true}})
 		if i > 0 {
 			f.ok(Bind{Binding{VHost: "/", Source: fmt.Sprint(i), Destination: fmt.Sprint(i - 1), ToExchange: true}})
 		}
@@ -30,28 +33,52 @@ func policyOf(name, pattern string) PutPolicy {
 	return PutPolicy{Policy: Policy{VHost: "/", Name: name, Pattern: pattern, Definition: amqp.Table{"max-length": 1}}}
 }
 
-func TestMatchingIsBoundedWhenThePolicyComesFirst(t *testing.T) {
-	f := newFixture(t, 3)
-	f.ok(policyOf("costly", "(?:y?){600}z"))
-	exchange := func(i int) Command {
-		return DeclareExchange{Exchange{VHost: "/", Name: fmt.Sprintf("%0255d", i), Type: "direct", Args: amqp.Table{"alternate-exchange": "x"}}}
-	}
-	const room = 433
-	for i := range room {
-		f.ok(exchange(i))
-	}
-	f.refused(exchange(room), Precondition, "too costly")
-	f.refused(DeclareQueue{VHost: "/", Name: strings.Repeat("q", 255), Durable: true}, Precondition, "too costly")
-	f.ok(DeletePolicy{VHost: "/", Name: "costly"})
-	f.ok(exchange(room))
-}
-
-func TestPoliciesTakeBoundedMemory(t *testing.T) {
+func TestPoliciesCountInTheCatalog(t *testing.T) {
 	f := newFixture(t, 3)
 	f.refused(policyOf(strings.Repeat("p", 256), ""), Invalid, "255 bytes")
-	long, v := "["+strings.Repeat("a", 7000)+"]", f.vhosts["/"]
-	for i := range 150 {
-		v.policies = with(v.policies, policyOf(fmt.Sprint(i), long).Policy, comparePolicies)
+	f.ok(PutVHost{Name: "v"})
+	before := f.weight
+	f.ok(PutVHost{Name: "gone"})
+	f.ok(PutPolicy{Policy: Policy{VHost: "gone", Name: "p", Definition: amqp.Table{"max-length": 1}}})
+	if f.ok(DeleteVHost{Name: "gone"}); f.weight != before {
+		t.Errorf("the catalog weighs %v, and weighed %v", f.weight, before)
 	}
-	f.refused(policyOf("p", long), Invalid, "more than 1 MiB")
+	put := func(name, pattern string) *Error {
+		return must(f.Apply(Entry{CatalogBytesMax: 1 << 20, Requests: []Request{{Command: must(EncodeCommand(policyOf(name, pattern)))}}}))[0].Err
+	}
+	const large = "(?:y?){600}z"
+	for i := range 3 {
+		if err := put(fmt.Sprint(i), large); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := put("one more", large); err == nil || !strings.Contains(err.Text, "no memory") {
+		t.Error(err)
+	}
+	if err := put("0", "^small"); err != nil {
+		t.Error("a full catalog refused a smaller pattern:", err)
+	}
+}
+
+func TestBindingsOfADelayedTopicExchangeWeighAsMuchAsAnyOthers(t *testing.T) {
+	weightOfBinding := func(x Exchange) int64 {
+		f := newFixture(t, 3)
+		x.VHost, x.Name, x.InitialMembers = "/", "x", []ident.Node{1}
+		f.ok(DeclareExchange{Exchange: x})
+		before := f.weight.recordBytes
+		f.ok(Bind{Binding{VHost: "/", Source: "x", Destination: "amq.fanout", ToExchange: true, Key: strings.Repeat("a.", 127)}})
+		return f.weight.recordBytes - before
+	}
+	delayed := Exchange{Type: routing.Delayed, Args: amqp.Table{routing.DelayedType: "topic"}}
+	if got, want := weightOfBinding(delayed), weightOfBinding(Exchange{Type: "topic"}); got != want {
+		t.Errorf("the binding weighs %d bytes, want %d", got, want)
+	}
+}
+
+// The state stores these words, so copies under two releases would differ if the words did.
+func TestTheFirstVersionRefusesPrioritiesInItsOwnWords(t *testing.T) {
+	f := newFixture(t, 3)
+	f.Upgrade = Upgrade{version.First, version.First}
+	args := amqp.Table{"x-queue-type": "quorum", "x-max-priority": 5, "x-expires": -1}
+	f.refused(DeclareQueue{VHost: "/", Name: "q", Durable: true, Args: args}, Invalid, "invalid arg 'x-expires'")
 }

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"github.com/drover-mq/drover/internal/base/health"
 )
 
 // These bound what tools may keep in the metadata.
 const (
-	labelBytesMax       = 4 << 10
+	labelBytesMax       = 64 << 10
 	globalParametersMax = 256
 )
 
@@ -63,7 +65,7 @@ func (l VHostLabel) Check() *Error {
 		return Errorf(Invalid, "the default queue type is classic or quorum, not %.100q", l.DefaultQueueType)
 	}
 	if len(fmt.Sprint(l.Description, l.Tags)) > labelBytesMax {
-		return Errorf(Invalid, "a vhost's description and tags may have at most %d bytes", labelBytesMax)
+		return Errorf(Invalid, "a vhost's description and tags may have at most %d bytes (%w)", labelBytesMax, health.LabelBytes)
 	}
 	return nil
 }
@@ -91,7 +93,7 @@ func (c SetGlobalParameter) apply(s *State) (Result, *Error) {
 	case p == old:
 		return Result{}, nil
 	case len(p.Name)+len(p.Value) > labelBytesMax || !existed && len(all) >= globalParametersMax:
-		return Result{}, Errorf(Invalid, "there may be %d global parameters, of %d bytes each", globalParametersMax, labelBytesMax)
+		return Result{}, Errorf(Invalid, "there may be %d global parameters, of %d bytes each (%w)", globalParametersMax, labelBytesMax, health.LabelBytes)
 	default:
 		s.labels.GlobalParameters = with(all, p, compareGlobalParameters)
 		s.note(c.By, fmt.Sprintf("set global parameter %.255q", p.Name), nil)

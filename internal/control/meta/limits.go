@@ -6,7 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/health"
 )
 
 // LimitKind is what a Limit counts. The names are RabbitMQ's, but for MaxStoredBytes.
@@ -120,17 +121,10 @@ func (s *State) checkTenant(t Tenant) *Error {
 const QuarantineQueue = "amq.quarantine"
 
 const (
-	// These bound what one command, or one lease, makes the loop do.
+	// These bound what the loop does in one turn. A lease sends all bindings from an exchange,
+	// and a deletion removes all that lead to a queue or an exchange.
 	bindingsPerExchangeMax    = 250_000
-	bindingsPerDestinationMax = 65_536
-	// These bound the policies of a vhost together. Each change compiles them all, and each
-	// declaration is matched against them all.
-	policyBytesMax   = 1 << 20
-	policySizeMax    = 10_000
-	policyPerByteMax = 2000
-	// policyStepsMax bounds matching every name against every pattern, as a change may have to.
-	// It holds whichever came first, the names or the patterns.
-	policyStepsMax = 200_000_000
+	bindingsPerDestinationMax = 100_000
 
 	// What the catalog takes in memory, roughly, beyond names and arguments.
 	queueBytes     = 1 << 10
@@ -144,25 +138,33 @@ const (
 // records, and about its share of its queues' copies.
 type weight struct {
 	recordBytes, copies int64
-	nameBytes           int64 // of what policies are matched against
 }
 
 func (w weight) bytes(nodes int) int64 {
 	return w.recordBytes + w.copies*copyBytes/int64(max(nodes, 1))
 }
 
+// argumentsWeight counts large arguments several times, since snapshots, updates and lists copy them.
+func argumentsWeight(args amqp.Table) int64 {
+	const smallBytes, copies = 4 << 10, 4
+	bytes := args.MemoryBytes()
+	return bytes + (copies-1)*max(bytes-smallBytes, 0)
+}
+
+// weight counts each copy several times if it may have very many lines.
 func (q *Queue) weight() weight {
-	return weight{queueBytes + int64(len(q.Name)) + q.Args.MemoryBytes(), int64(q.Copies), int64(len(q.Name))}
+	times := 1 + q.Settings.Order.EmptyLinesBytes()/copyBytes
+	return weight{queueBytes + int64(len(q.Name)) + argumentsWeight(q.Args), times * int64(q.Copies)}
 }
 
 func (e *Exchange) weight() weight {
-	return weight{recordBytes: exchangeBytes + int64(len(e.Name)) + e.Args.MemoryBytes(), nameBytes: int64(len(e.Name))}
+	return weight{recordBytes: exchangeBytes + int64(len(e.Name)) + argumentsWeight(e.Args)}
 }
 
 // weight counts the metadata's record and a leaseholder's index, which may be on one node.
 func (b *Binding) weight(from *exchange) weight {
 	bytes := bindingBytes + 2*int64(len(b.Source)+len(b.Destination)+len(b.Key)) + 3*b.Args.MemoryBytes()
-	if from.Type == "topic" {
+	if from.declaration().RoutingType() == "topic" {
 		bytes += topicWordBytes * int64(strings.Count(b.Key, "."))
 	}
 	return weight{recordBytes: bytes}
@@ -173,7 +175,6 @@ func (s *State) weigh(v *vhost, w weight, sign int64) {
 	for _, total := range []*weight{&s.weight, &v.weight} {
 		total.recordBytes += sign * w.recordBytes
 		total.copies += sign * w.copies
-		total.nameBytes += sign * w.nameBytes
 	}
 }
 
@@ -194,8 +195,8 @@ func (s *State) checkRoom(v *vhost, name string) *Error {
 	if total < limit || own < limit/int64(len(s.vhosts)) && total < limit+limit/4 {
 		return nil
 	}
-	return Errorf(Precondition, "the cluster has no memory for more queues, exchanges or bindings: they take %d MiB on a node, "+
-		"%d MiB of it for vhost '%s'. Delete some, or raise --memory-limit", total>>20, own>>20, name)
+	return Errorf(Precondition, "the cluster has no memory for more queues, exchanges, bindings or policies: they take %d MiB on a node, "+
+		"%d MiB of it for vhost '%s'. Delete some, or raise --memory-limit (%w)", total>>20, own>>20, name, health.CatalogMemory)
 }
 
 func (s *State) checkNewQueue(v *vhost, c DeclareQueue) *Error {
@@ -204,46 +205,17 @@ func (s *State) checkNewQueue(v *vhost, c DeclareQueue) *Error {
 	}
 	limit, bounded := s.access.Limit(Tenant{VHost: c.VHost}, MaxQueues)
 	if _, replaces := v.queues[c.Name]; bounded && !replaces && int64(len(v.queues)) >= limit {
-		return Errorf(Precondition, "cannot declare queue '%s': queue limit in vhost '%s' (%d) is reached", c.Name, c.VHost, limit)
+		return Errorf(Precondition, "cannot declare queue '%s': queue limit in vhost '%s' (%d) is reached (%w)", c.Name, c.VHost, limit, health.MaxQueues)
 	}
-	return s.checkNewName(v, c.VHost, c.Name)
-}
-
-// checkNewName is checkRoom for a queue or an exchange.
-func (s *State) checkNewName(v *vhost, vhost, name string) *Error {
-	cost := v.compiled.Cost()
-	if v.matchingSteps(cost)+cost.Steps(1, int64(len(name))) > policyStepsMax {
-		return Errorf(Precondition, "the policies are too costly to match against more names in vhost '%s': use fewer or simpler ones", vhost)
-	}
-	return s.checkRoom(v, vhost)
-}
-
-// matchingSteps is the most that it can take to match all of the vhost's names.
-func (v *vhost) matchingSteps(cost auth.PatternCost) int64 {
-	return cost.Steps(int64(len(v.queues)+len(v.exchanges)), v.weight.nameBytes)
-}
-
-// checkPolicies says why the vhost may not have these policies.
-func (v *vhost) checkPolicies(name string, policies []Policy, cost auth.PatternCost) *Error {
-	var bytes int64
-	for _, p := range policies {
-		bytes += int64(len(p.Name)+len(p.Pattern)) + p.Definition.MemoryBytes()
-	}
-	switch {
-	case bytes > policyBytesMax:
-		return Errorf(Invalid, "the policies in vhost '%s' would take more than %d MiB", name, policyBytesMax>>20)
-	case cost.Size > policySizeMax, cost.PerByte > policyPerByteMax, v.matchingSteps(cost) > policyStepsMax:
-		return Errorf(Invalid, "the patterns of the policies in vhost '%s' would be too costly to match: use fewer or simpler ones", name)
-	}
-	return nil
+	return s.checkRoom(v, c.VHost)
 }
 
 func (s *State) checkNewBinding(v *vhost, from *exchange, b *Binding) *Error {
 	switch {
 	case from.bindings.Len() >= bindingsPerExchangeMax:
-		return Errorf(Precondition, "exchange '%s' in vhost '%s' has %d bindings, which is the limit", b.Source, b.VHost, bindingsPerExchangeMax)
+		return Errorf(Precondition, "exchange '%s' in vhost '%s' has %d bindings already (%w)", b.Source, b.VHost, bindingsPerExchangeMax, health.Bindings)
 	case len(v.inbound[destination{b.Destination, b.ToExchange}]) >= bindingsPerDestinationMax:
-		return Errorf(Precondition, "%d bindings lead to '%s' in vhost '%s', which is the limit", bindingsPerDestinationMax, b.Destination, b.VHost)
+		return Errorf(Precondition, "%d bindings lead to '%s' in vhost '%s' already (%w)", bindingsPerDestinationMax, b.Destination, b.VHost, health.Bindings)
 	}
 	return s.checkRoom(v, b.VHost)
 }

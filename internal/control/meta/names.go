@@ -6,7 +6,7 @@ import (
 )
 
 // A name outlives its disks. At most one disk holds it at a time; those that held
-// it before are Superseded. What an operator has said of the name (its rack, a
+// it before are Superseded, and may still join, since a queue may be waiting for one. What an operator has said of the name (its rack, a
 // drain, maintenance, removal) passes to whichever disk comes up under it.
 
 // namesakes returns the disks that have or had a name, unless it was removed.
@@ -42,23 +42,23 @@ func (c Join) apply(s *State) (Result, *Error) {
 	if claim.Boot < n.Boot {
 		return Result{}, Errorf(Refused, "a later run of node %q has joined: this one is on an old copy of its disk", n.Name)
 	}
-	n.ID, n.Name, n.Addr, n.Boot = claim.ID, claim.Name, claim.Addr, claim.Boot
+	if err := claim.Versions.Check("the cluster", s.Upgrade.Active); err != nil {
+		return Result{}, Errorf(Refused, "%v", err)
+	}
+	n.ID, n.Name, n.Addr, n.Boot, n.Release, n.Versions = claim.ID, claim.Name, claim.Addr, claim.Boot, claim.Release, claim.Versions
 	n.Down, n.Lost, n.Superseded = false, false, false
 
 	holder, held := s.Holder(n.Name)
 	switch {
 	case held && (holder.ID == n.ID || n.State == Removed):
 		// The holder itself, or a removed disk whose name has since been given to another.
+	case held && c.mayReplace(holder) == nil:
+		s.succeed(&n, holder, claim.Rack)
+	case held && known:
+		n.Superseded = true
+		return Result{Changed: s.putNode(n)}, nil
 	case held:
-		if err := c.mayReplace(holder); err != nil {
-			return Result{}, err
-		}
-		n.State, n.Maintenance, n.Rack = holder.State, holder.Maintenance, holder.Rack
-		if holder.Addr != n.Addr {
-			n.Rack = claim.Rack // It is another machine, which may well stand elsewhere.
-		}
-		holder.Superseded, holder.Down = true, true
-		s.putNode(holder)
+		return Result{}, c.mayReplace(holder)
 	case s.vacant(n.Name):
 		n.State, n.Maintenance, n.Rack = Active, false, claim.Rack
 	case known || s.onlyRemoved(func(old Node) bool { return old.Name == n.Name }):
@@ -74,6 +74,16 @@ func (c Join) apply(s *State) (Result, *Error) {
 		n.ClaimedRack = claim.Rack
 	}
 	return Result{Changed: s.putNode(n)}, nil
+}
+
+// succeed passes a name, and what an operator has said of it, from its holder to n.
+func (s *State) succeed(n *Node, holder Node, claimedRack string) {
+	n.State, n.Maintenance, n.Rack, n.Superseded = holder.State, holder.Maintenance, holder.Rack, false
+	if holder.Addr != n.Addr {
+		n.Rack = claimedRack // It is another machine, which may well stand elsewhere.
+	}
+	holder.Superseded, holder.Down = true, true
+	s.putNode(holder)
 }
 
 // mayReplace says why a disk cannot have the name that another holds, if it cannot.
@@ -142,8 +152,13 @@ func (s *State) admit(name string) (changed bool) {
 	case held && !holder.Down:
 		holder.Rack, holder.ClaimedRack = cmp.Or(holder.ClaimedRack, holder.Rack), ""
 		return s.putNode(holder)
+	case held && len(running) == 1 && running[0].Superseded:
+		n := running[0]
+		s.succeed(&n, holder, cmp.Or(n.ClaimedRack, n.Rack))
+		return s.putNode(n)
 	case !held && len(running) == 1:
 		n := running[0]
+		n.Superseded = false
 		n.State, n.Maintenance, n.Rack, n.ClaimedRack = Active, false, cmp.Or(n.ClaimedRack, n.Rack), ""
 		return s.putNode(n)
 	}

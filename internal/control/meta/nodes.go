@@ -21,7 +21,9 @@ func (s *State) putNode(n Node) bool {
 	s.nodes[i] = n
 	s.changes.Nodes = append(s.changes.Nodes, NodeChange{old, n})
 	hasRoom := n.Open() && (!found || !old.Open() || old.Rack != n.Rack)
-	if hasRoom || old.State == Draining && n.State == Drained {
+	// Evening out in mid-drain would move copies that the rest of the drain is about to make up for.
+	endsDrain := old.State == Draining && n.State == Drained && !slices.ContainsFunc(s.nodes, func(o Node) bool { return o.State == Draining })
+	if hasRoom || endsDrain {
 		s.BalanceAsked++
 	}
 	return true
@@ -29,7 +31,7 @@ func (s *State) putNode(n Node) bool {
 
 func (c SetHealth) apply(s *State) (Result, *Error) {
 	n, ok := s.Node(c.Node)
-	if !ok || n.Superseded {
+	if !ok || n.Superseded && n.Down {
 		return Result{}, nil
 	}
 	n.Down, n.Full, n.Sick = c.Down, c.Full, c.Sick
@@ -118,10 +120,13 @@ func (c Drain) apply(s *State) (Result, *Error) {
 	if err != nil {
 		return Result{}, err
 	}
-	return s.editNodes(nodes, c.By, "drain", func(n *Node) {
-		n.State = max(n.State, Draining)
-		n.MayShareRacks = n.MayShareRacks || c.AllowSharedRacks && n.State == Draining
-	}), nil
+	return s.editNodes(nodes, c.By, "drain", c.Mark), nil
+}
+
+// Mark does to a node's record what the drain does.
+func (c Drain) Mark(n *Node) {
+	n.State = max(n.State, Draining)
+	n.MayShareRacks = n.MayShareRacks || c.AllowSharedRacks && n.State == Draining
 }
 
 func (c Undrain) apply(s *State) (Result, *Error) {
@@ -190,6 +195,13 @@ func (c SetMoves) apply(s *State) (Result, *Error) {
 	old := s.Moves
 	if c.BytesPerSecond != nil && *c.BytesPerSecond < 0 {
 		return Result{}, Errorf(Invalid, "the bandwidth cap cannot be negative; 0 means none")
+	}
+	if c.Pace != nil && !c.Pace.Valid() {
+		return Result{}, Errorf(Invalid, "there is no such pace")
+	}
+	if c.Pace != nil && *c.Pace != old.MovePace {
+		s.Moves.MovePace = *c.Pace
+		s.note(c.By, "set the pace of moves to "+c.Pace.String(), nil)
 	}
 	if c.BytesPerSecond != nil && *c.BytesPerSecond != old.MoveBytesPerSecond {
 		s.Moves.MoveBytesPerSecond = *c.BytesPerSecond

@@ -58,6 +58,18 @@ func (o *Ordered[K, V]) Delete(id K) {
 	}
 }
 
+// From yields the records whose ID is at least the given one, in order.
+func (o *Ordered[K, V]) From(id K) iter.Seq2[K, *V] {
+	return func(yield func(K, *V) bool) {
+		i, _ := o.search(id)
+		for _, s := range o.slots[i:] {
+			if s.value != nil && !yield(s.id, s.value) {
+				return
+			}
+		}
+	}
+}
+
 // All yields the records in order of ID. The caller may replace them as it
 // goes, but not add or delete any.
 func (o *Ordered[K, V]) All() iter.Seq[*V] {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/queue"
 )
 
 // holding indexes the records that name one node.
@@ -59,6 +60,9 @@ func (s *State) index(q *Queue, sign int) {
 	if q.Group != ident.MetaGroup {
 		s.queuesWith[q.Copies] += sign
 		s.weigh(s.vhosts[q.VHost], q.weight(), int64(sign))
+		if sign > 0 {
+			s.vhosts[q.VHost].records.Put(q.Group, q)
+		}
 	}
 }
 
@@ -91,14 +95,12 @@ func (c DeclareQueue) record() Queue {
 	return Queue{VHost: c.VHost, Name: c.Name, Durable: c.Durable, AutoDelete: c.AutoDelete, Owner: c.Owner, Args: c.Args}
 }
 
+// Declaration returns what policies are matched against.
+func (c DeclareQueue) Declaration() policy.Queue { return declaration(new(c.record())) }
+
 // Resolve says how a queue would behave if it were declared now.
 func (s *State) Resolve(c DeclareQueue) policy.Resolved {
-	var policies *policy.Set
-	if v := s.vhosts[c.VHost]; v != nil {
-		policies = v.compiled
-	}
-	q := c.record()
-	return policies.Resolve(declaration(&q))
+	return s.Policies(c.VHost).Resolve(c.Declaration(), c.Match)
 }
 
 // Existing returns the queue that a declaration would find, or nil if it would
@@ -119,15 +121,16 @@ func (c DeclareQueue) apply(s *State) (Result, *Error) {
 	if err != nil {
 		return Result{}, err
 	}
-	if q := s.Existing(c); q != nil {
+	if q := s.Existing(c); q != nil && q.Delays() {
+		return Result{}, Errorf(Refused, "queue '%s' in vhost '%s' belongs to an exchange", c.Name, c.VHost)
+	} else if q != nil {
 		return Result{Queue: q}, nil
 	}
-	q := c.record()
 	if c.Name == "" {
 		return Result{}, Errorf(Invalid, "a queue needs a name")
 	}
-	if err := declaration(&q).Check(); err != nil {
-		return Result{}, Errorf(Invalid, "%s", err.Text)
+	if err := c.Declaration().Check(s.Upgrade.Active); err != nil {
+		return Result{}, invalid(err)
 	}
 	if err := s.checkNewQueue(v, c); err != nil {
 		return Result{}, err
@@ -136,13 +139,23 @@ func (c DeclareQueue) apply(s *State) (Result, *Error) {
 		return Result{}, Errorf(Unavailable, "no node can take queue '%s': see `drover status` for nodes that are down, full or drained", c.Name)
 	}
 	s.deleteQueue(v.queues[c.Name])
-	r := v.compiled.Resolve(declaration(&q))
-	q.Settings, q.Copies, q.Policy = r.Settings, r.Copies, r.Policy
+	return Result{Changed: true, Queue: s.addQueue(v, c, c.Declaration().Order(s.Upgrade.Active))}, nil
+}
+
+func (s *State) addQueue(v *vhost, c DeclareQueue, order queue.Order) *Queue {
+	q := c.record()
+	q.Settings.Order = order
+	q.takeUp(s.Resolve(c))
+	s.noteNewName(v, c.VHost, c.Name)
 	// The initial members start with their placement carried out.
 	q.Group, q.Generation, q.Settled, q.Desired, q.InitialMembers = s.NextGroup, 1, 1, c.InitialMembers, c.InitialMembers
+	for _, id := range q.InitialMembers {
+		n, _ := s.Node(id)
+		q.InitialRuns = append(q.InitialRuns, n.Boot)
+	}
 	s.NextGroup++
 	v.queues[q.Name] = q.Group
-	return Result{Changed: true, Queue: s.putQueue(q)}, nil
+	return s.putQueue(q)
 }
 
 // canTake reports whether nodes is a set that a group may be placed on. Once a
@@ -158,6 +171,11 @@ func (s *State) canTake(nodes, already []ident.Node) bool {
 }
 
 func (c DeleteQueue) apply(s *State) (Result, *Error) {
+	if q := s.Record(c.Group); q != nil && q.Delays() {
+		if x, _ := s.Exchange(Name{q.VHost, q.Settings.DeadLetterExchange}); x.DelayQueue == q.Group {
+			return Result{}, Errorf(Refused, "queue '%s' in vhost '%s' goes only with its exchange", q.Name, q.VHost)
+		}
+	}
 	return Result{Changed: s.deleteQueue(c.Group)}, nil
 }
 
@@ -169,6 +187,7 @@ func (s *State) deleteQueue(g ident.Group) bool {
 	v := s.vhosts[q.VHost]
 	s.unbindAll(v, destination{name: q.Name})
 	delete(v.queues, q.Name)
+	v.records.Delete(g)
 	s.queues.Delete(g)
 	delete(s.Eras, g)
 	s.index(q, -1)

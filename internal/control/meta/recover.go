@@ -3,6 +3,7 @@ package meta
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -100,7 +101,10 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 	declared := c.Queue.Declaration()
 	declared.Owner = c.Queue.Owner
 	q := declared.record()
-	q.Group = c.Queue.Group
+	q.Group, q.Settings = c.Queue.Group, c.Queue.Settings // takeUp keeps what is fixed of those.
+	if strings.HasPrefix(q.Name, DelayQueuePrefix) {      // A node that has restarted knows only the name.
+		q.Settings = q.delaySettings()
+	}
 	q.Desired = without(c.Queue.Desired, func(n ident.Node) bool { return !s.canTake([]ident.Node{n}, nil) })
 	if !s.canTake(q.Desired, nil) {
 		return Result{}, Errorf(Unavailable, "no node that holds queue '%s' has joined yet", q.Name)
@@ -111,8 +115,9 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 	if s.Lookup(Name{q.VHost, q.Name}) != nil {
 		q.Name = fmt.Sprintf("%.200s.recovered-%d", q.Name, q.Group)
 	}
-	r := s.Resolve(declared)
-	q.Settings, q.Copies, q.Policy = r.Settings, r.Copies, r.Policy
+	declared.Match = c.Queue.Match
+	q.takeUp(s.Resolve(declared))
+	s.noteNewName(s.vhosts[q.VHost], q.VHost, q.Name)
 	// NextGroup started its era, and has only grown.
 	q.Generation, q.Revision = uint64(s.NextGroup), uint64(s.NextGroup)
 	s.vhosts[q.VHost].queues[q.Name] = q.Group

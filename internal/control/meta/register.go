@@ -2,17 +2,17 @@ package meta
 
 import (
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/raft/rejoin"
+	"github.com/drover-mq/drover/internal/base/trust"
 )
 
 // Register stores a node's Registration, unless the metadata has a later one. A zero
-// one only reads. The Result has the Registration that is in force, and NextGroup.
+// one only reads. The Result has the Registration that is in force.
 //
 // A run can send it only once its Join has committed, and Join refuses a run that is
 // earlier than the last. So a late proposal of a former run never replaces a live one's.
 type Register struct {
 	Node         ident.Node
-	Registration rejoin.Registration
+	Registration trust.Registration
 }
 
 func (c Register) apply(s *State) (Result, *Error) {
@@ -24,7 +24,7 @@ func (c Register) apply(s *State) (Result, *Error) {
 	if changed {
 		current, s.registrations[c.Node] = c.Registration, c.Registration
 	}
-	return Result{Changed: changed, Registration: &current, NextGroup: s.NextGroup}, nil
+	return Result{Changed: changed, Registration: &current}, nil
 }
 
 // rewindRegistrations follows a Rewind, whose lost entries may have registered later

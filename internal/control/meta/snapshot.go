@@ -5,9 +5,10 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/drover-mq/drover/internal/base/trust"
+
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
-	"github.com/drover-mq/drover/internal/raft/rejoin"
 )
 
 // A snapshot is a length-prefixed snapshotHead, and then each record in order.
@@ -20,7 +21,7 @@ type snapshotHead struct {
 	Versions      []uint64
 	Askers        map[ident.Node]*asker
 	Audit, Logins []AuditEntry
-	Registrations map[ident.Node]rejoin.Registration
+	Registrations map[ident.Node]trust.Registration
 }
 
 const typicalRecordBytes = 128
@@ -28,16 +29,16 @@ const typicalRecordBytes = 128
 // Frozen is a State as it once was. It shares with it only what is never
 // changed, so any goroutine may use it.
 type Frozen struct {
-	head     snapshotHead // without bindings
-	bindings []*Binding
-	records  []*Queue
+	head    snapshotHead // without its Catalog
+	catalog *catalog
+	records []*Queue
 }
 
 // Freeze costs a pointer for each queue and binding, and copies the rest.
 func (s *State) Freeze() *Frozen {
-	catalog, bindings := s.catalog()
+	catalog := s.catalog()
 	head := snapshotHead{
-		s.counters, slices.Clone(s.nodes), s.access.Version, *catalog, nil, maps.Clone(s.askers),
+		s.counters, slices.Clone(s.nodes), s.access.Version, Definitions{}, nil, maps.Clone(s.askers),
 		slices.Clone(s.audit), slices.Clone(s.logins), maps.Clone(s.registrations),
 	}
 	head.Counters.Forgotten, head.Counters.Eras = slices.Clone(s.Forgotten), maps.Clone(s.Eras)
@@ -47,18 +48,22 @@ func (s *State) Freeze() *Frozen {
 	for _, e := range catalog.Exchanges {
 		head.Versions = append(head.Versions, s.exchange(Name{e.VHost, e.Name}).version)
 	}
-	return &Frozen{head, bindings, s.Records()}
+	return &Frozen{head, catalog, s.Records()}
 }
 
 // RoughBytes guesses the size of the snapshot.
 func (f *Frozen) RoughBytes() int {
-	return typicalRecordBytes * (len(f.records) + len(f.bindings) + len(f.head.Nodes) + len(f.head.Catalog.Exchanges))
+	items := len(f.records) + len(f.catalog.bindings) + len(f.head.Nodes) + len(f.catalog.Exchanges)
+	for _, policies := range f.catalog.policies {
+		items += policies.Len()
+	}
+	return typicalRecordBytes * items
 }
 
 // Encode returns the snapshot. Equal states give equal bytes.
 func (f *Frozen) Encode() []byte {
 	head := f.head
-	head.Catalog.Bindings = copyBindings(f.bindings)
+	head.Catalog = *f.catalog.complete()
 	b := wire.Bytes(make([]byte, 0, f.RoughBytes()), Encode(head))
 	for _, q := range f.records {
 		b = must(q.appendTo(b))
@@ -98,13 +103,15 @@ func (s *State) restoreHead(head *snapshotHead) bool {
 		}
 		s.askers[id] = a
 	}
-	policies := map[string][]Policy{}
-	for _, p := range d.Policies {
-		policies[p.VHost] = append(policies[p.VHost], p)
-	}
 	for _, name := range d.VHosts {
 		s.vhosts[name] = newVHost()
-		s.vhosts[name].setPolicies(policies[name])
+	}
+	for _, p := range d.Policies {
+		compiled, err := p.compile()
+		if err != nil || s.vhosts[p.VHost] == nil {
+			return false
+		}
+		s.addPolicy(s.vhosts[p.VHost], compiled)
 	}
 	for i, e := range d.Exchanges {
 		if s.vhosts[e.VHost] == nil || i >= len(head.Versions) {

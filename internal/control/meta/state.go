@@ -6,8 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/trust"
+
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/raft/rejoin"
 )
 
 // State is the metadata state machine. What its methods return must not be changed.
@@ -19,7 +20,7 @@ type State struct {
 	queues        Ordered[ident.Group, Queue] // MetaGroup included
 	askers        map[ident.Node]*asker
 	audit, logins []AuditEntry
-	registrations map[ident.Node]rejoin.Registration
+	registrations map[ident.Node]trust.Registration
 	labels        Labels
 
 	// Indexes, which Restore rebuilds.
@@ -39,10 +40,13 @@ type counters struct {
 	Cluster   ident.Cluster
 	NextGroup ident.Group
 	Moves     Moves
+	Upgrade   Upgrade
 	// Routes is the version of the exchange that changed last.
 	Routes uint64
 	// Leased says that some leader may have granted a lease.
 	Leased bool
+	// HadPolicies says that there has been a policy, which some leader may not have finished applying.
+	HadPolicies bool `cbor:",omitempty"`
 	// BalanceAsked counts the reasons there have been to even out the copies.
 	// BalanceDone is what it was when that was last planned.
 	BalanceAsked, BalanceDone uint64
@@ -73,7 +77,9 @@ type Changes struct {
 	Queues []QueueChange
 	Routes []RouteChange
 	Audit  []AuditEntry
-	// Cluster says that Access or Moves changed.
+	// Policies lists what may not have the settings of its policies yet.
+	Policies []PolicyChange
+	// Cluster says that Access, Moves or Upgrade changed.
 	Cluster bool
 }
 
@@ -90,7 +96,7 @@ func NewState() *State {
 		access:        &Access{},
 		vhosts:        map[string]*vhost{},
 		askers:        map[ident.Node]*asker{},
-		registrations: map[ident.Node]rejoin.Registration{},
+		registrations: map[ident.Node]trust.Registration{},
 		holdings:      map[ident.Node]*holding{},
 		queuesWith:    map[int]int{},
 	}
@@ -100,11 +106,12 @@ func NewState() *State {
 const VotersMax = 5
 
 // Bootstrap returns the first state of a cluster: one node, the virtual host "/",
-// and an administrator with full access to it.
+// and an administrator with full access to it. It has the newest version that the node knows.
 func Bootstrap(cluster ident.Cluster, self Node, admin User) *State {
 	s := NewState()
 	s.Cluster = cluster
-	s.putNode(Node{ID: self.ID, Name: self.Name, Rack: self.Rack, Addr: self.Addr, Boot: self.Boot})
+	s.putNode(Node{ID: self.ID, Name: self.Name, Rack: self.Rack, Addr: self.Addr, Boot: self.Boot, Release: self.Release, Versions: self.Versions})
+	s.Upgrade = Upgrade{self.Versions.Newest, self.Versions.Newest}
 	only := []ident.Node{self.ID}
 	s.putQueue(Queue{Group: ident.MetaGroup, Durable: true, Copies: VotersMax, Generation: 1, Settled: 1, Desired: only, InitialMembers: only})
 	if !isAdministrator(admin) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/base/wire"
 )
 
@@ -22,7 +24,7 @@ type fixture struct {
 }
 
 func nodeOf(id int) Node {
-	return Node{ID: ident.Node(id), Name: fmt.Sprint("n", id), Rack: fmt.Sprint("r", id%3), Addr: fmt.Sprint("a", id), Boot: 1}
+	return Node{ID: ident.Node(id), Name: fmt.Sprint("n", id), Rack: fmt.Sprint("r", id%3), Addr: fmt.Sprint("a", id), Boot: 1, Versions: version.Supported}
 }
 
 func newFixture(t testing.TB, nodes int) fixture {
@@ -149,7 +151,7 @@ func TestQueueTakesItsBindingsAlong(t *testing.T) {
 	f := newFixture(t, 3)
 	q := f.declare("q", 1, 2, 3)
 	for _, name := range []string{"outer", "inner"} {
-		f.ok(DeclareExchange{Exchange{VHost: "/", Name: name, Type: "fanout", AutoDelete: true}})
+		f.ok(DeclareExchange{Exchange: Exchange{VHost: "/", Name: name, Type: "fanout", AutoDelete: true}})
 	}
 	f.ok(Bind{Binding{VHost: "/", Source: "outer", Destination: "inner", ToExchange: true}})
 	f.ok(Bind{Binding{VHost: "/", Source: "inner", Destination: "q"}})
@@ -165,15 +167,22 @@ func TestQueueTakesItsBindingsAlong(t *testing.T) {
 	}
 }
 
+// sweep is what the controller proposes after a change of policies.
+func sweep(s *State, vhost string) ApplyPolicies {
+	return ApplyPolicies{vhost, s.SweepVHost(vhost).Next(s.Policies(vhost), math.MaxInt, math.MaxInt)}
+}
+
 func TestPolicyReachesExistingQueues(t *testing.T) {
 	f := newFixture(t, 3)
 	a, b := f.declare("a", 1, 2, 3), f.declare("b", 1, 2, 3)
 	f.ok(PutPolicy{Policy: Policy{VHost: "/", Name: "short", Pattern: "^a", Definition: amqp.Table{"max-length": int64(5)}}})
+	f.ok(sweep(f.State, "/"))
 	if got := f.Record(a.Group); got.Settings.MaxLength.N != 5 || got.Revision <= a.Revision || f.Record(b.Group) != b {
 		t.Errorf("%+v", got)
 	}
 	f.refused(PutPolicy{Policy: Policy{VHost: "/", Name: "bad", Pattern: "(", Definition: amqp.Table{"max-length": int64(5)}}}, Invalid, "")
-	if f.ok(DeletePolicy{VHost: "/", Name: "short"}); f.Record(a.Group).Settings != a.Settings {
+	f.ok(DeletePolicy{VHost: "/", Name: "short"})
+	if f.ok(sweep(f.State, "/")); f.Record(a.Group).Settings != a.Settings {
 		t.Error("the settings outlived their policy")
 	}
 }
@@ -204,14 +213,14 @@ func randomCommand(r *rand.Rand, s *State) Command {
 	all := []Command{
 		DeclareQueue{VHost: vhost, Name: name(), Durable: true, InitialMembers: []ident.Node{id(), id()}},
 		DeclareQueue{VHost: vhost, Name: name(), Owner: Owner{id(), 1, 1}, Args: amqp.Table{"x-message-ttl": int32(9)}, InitialMembers: []ident.Node{id()}},
-		DeclareExchange{Exchange{VHost: vhost, Name: name(), Type: "topic", AutoDelete: r.IntN(2) == 0}},
+		DeclareExchange{Exchange: Exchange{VHost: vhost, Name: name(), Type: "topic", AutoDelete: r.IntN(2) == 0}},
 		DeleteQueue{q.Group}, DeleteExchange{VHost: vhost, Name: name()}, Bind{b}, Bind{b}, Bind{b}, Unbind{b},
 		PutVHost{Name: "v"}, DeleteVHost{Name: "v"}, PutUser{User: User{Name: name()}}, DeleteUser{Name: name()},
 		PutPermission{Permission: Permission{User: name(), VHost: vhost}}, DeletePermission{User: name(), VHost: vhost},
 		SetLimit{Limit: Limit{Tenant{VHost: vhost}, MaxQueues, int64(r.IntN(9))}, Clear: r.IntN(2) == 0},
 		PutPolicy{Policy: Policy{VHost: vhost, Name: name(), Pattern: name(), Definition: amqp.Table{"max-length": int64(r.IntN(9))}}},
 		PutPolicy{Policy: Policy{VHost: vhost, Name: name(), Pattern: name(), Definition: amqp.Table{"alternate-exchange": name()}}},
-		DeletePolicy{VHost: vhost, Name: name()}, Import{Definitions: *s.Definitions(true)},
+		DeletePolicy{VHost: vhost, Name: name()}, sweep(s, vhost), Import{Definitions: *s.Definitions(true)},
 		Drain{sel, r.IntN(2) == 0, "x"}, Undrain{sel, "x"}, Remove{sel, "x"}, SetMaintenance{sel, r.IntN(2) == 0, "x"}, SetMoves{Paused: new(r.IntN(2) == 0)},
 		Join{Node: disk}, SetHealth{Node: id(), Down: r.IntN(2) == 0, Lost: true}, FinishDrain{id()},
 		Place{Placements: []Placement{{Group: q.Group, Generation: q.Generation, Desired: []ident.Node{id(), id()}}}},

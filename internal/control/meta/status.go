@@ -1,11 +1,13 @@
 package meta
 
 import (
-	"github.com/drover-mq/drover/internal/amqp/policy"
 	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp/policy"
 
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -22,6 +24,7 @@ type Status struct {
 	MetadataLeader string           `json:"metadata_leader"`
 	Nodes          []NodeStatus     `json:"nodes"`
 	Moves          MoveStatus       `json:"moves"`
+	Version        VersionStatus    `json:"cluster_version"`
 	// Blocked lists at most BlockedMax of the BlockedTotal queues that cannot go on.
 	Blocked      []Blocked `json:"blocked"`
 	BlockedTotal int       `json:"blocked_total"`
@@ -69,6 +72,11 @@ type NodeStatus struct {
 	// DiskBytes and DiskFreeBytes describe the file system that holds its data.
 	DiskBytes     int64 `json:"disk_bytes"`
 	DiskFreeBytes int64 `json:"disk_free_bytes"`
+	// Version is that of the binary it last joined with. Run is greater after each of its starts.
+	Version string     `json:"version"`
+	Run     ident.Boot `json:"run"`
+	// NewestVersion is the newest cluster version that its binary knows. A metadata leader of v0.1.0 does not say.
+	NewestVersion version.Number `json:"newest_cluster_version"`
 
 	ID      string `json:"id"`
 	Addr    string `json:"address"`
@@ -88,15 +96,24 @@ type NodeStatus struct {
 	Storage
 }
 
+// VersionStatus is the cluster's version. See Upgrade.
+type VersionStatus struct {
+	Active version.Number `json:"active"`
+	Target version.Number `json:"target"`
+	// Newest is the newest that any node knows. If it is above Target, an upgrade has yet to be finalized.
+	Newest version.Number `json:"newest"`
+}
+
 // MoveStatus counts the groups whose copies are not yet where they are wanted.
 type MoveStatus struct {
 	Pending   int   `json:"pending"`
 	Running   int   `json:"running"`
 	BytesLeft int64 `json:"bytes_left"`
 	// Total counts the moves since the cluster last converged, finished ones included.
-	Total          int   `json:"total"`
-	Paused         bool  `json:"paused"`
-	BytesPerSecond int64 `json:"bytes_per_second_limit"`
+	Total          int    `json:"total"`
+	Paused         bool   `json:"paused"`
+	BytesPerSecond int64  `json:"bytes_per_second_limit"`
+	Pace           string `json:"pace"`
 }
 
 // Blocked is a queue that cannot go on by itself. The metadata group appears
@@ -137,10 +154,14 @@ type QueueQuery struct {
 	Reverse bool
 	// Offset and Limit pick a page, in that order. A zero Limit is none.
 	Offset, Limit int
-	// Part, if not zero, asks instead for so many of the groups above After, in
-	// that order. It is how the feed fetches a list too long for one answer.
-	Part  int
-	After ident.Group
+	// Part asks instead for the next part of the list, in order of vhost and name: see
+	// PartItems. The answer's Total then counts the matches that follow After.
+	Part  bool
+	After Name
+	// Sums asks instead for the matches added up, as they were last reported.
+	Sums bool
+	// Brief leaves out each queue's Record, Policies and Members, which are most of the cost of a list.
+	Brief bool
 }
 
 // QueueList is the document of GET /v1/queues.
@@ -148,6 +169,8 @@ type QueueList struct {
 	Queues []QueueStatus `json:"queues"`
 	// Total counts the matches on all pages.
 	Total int `json:"total"`
+	// Sums has each vhost in which a queue matches, if that was asked for.
+	Sums map[string]Sum `json:"-" cbor:"sums,omitempty"`
 }
 
 // QueueStatus is a queue's record beside its leader's last report.
@@ -162,15 +185,17 @@ type QueueStatus struct {
 	// State is "settled", "pending", "moving", "degraded" or "blocked".
 	State  string `json:"state"`
 	Reason string `json:"reason,omitempty"`
+	Remedy string `json:"-" cbor:"remedy,omitempty"` // if it is blocked
 	Bytes  int64  `json:"bytes"`
-	// PublishRate and DeliverRate are in messages a second, between the last two reports.
+	// PublishRate and DeliverRate are in messages a second, between the last two reports. They are
+	// zero once the reports have stopped, as they do for an idle queue.
 	PublishRate float64        `json:"publish_rate"`
 	DeliverRate float64        `json:"deliver_rate"`
 	Stats       queue.Stats    `json:"-" cbor:"stats"`
-	Record      *Queue         `json:"-" cbor:"record"`
-	Policies    policy.Applied `json:"-" cbor:"policies"`
+	Record      *Queue         `json:"-" cbor:"record,omitempty"`
+	Policies    policy.Applied `json:"-" cbor:"policies,omitzero"`
 	// Members are the nodes that have a copy or should have one.
-	Members []ident.Node `json:"-" cbor:"members"`
+	Members []ident.Node `json:"-" cbor:"members,omitempty"`
 }
 
 // StopVerdict says what stopping some nodes now would make unavailable.

@@ -2,8 +2,12 @@ package meta
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
+	"unicode"
+
+	"github.com/drover-mq/drover/internal/base/ident"
 )
 
 // Storage is what a node says of the state of its files. It is immutable, so
@@ -13,8 +17,10 @@ type Storage struct {
 	Failing bool `json:"disk_failing,omitempty" cbor:"3,keyasint,omitempty"`
 	// Faults counts the errors and the damage found since the node started.
 	Faults uint64 `json:"disk_faults" cbor:"4,keyasint,omitempty"`
-	// DamagedCopies are being repaired.
+	// DamagedCopies are being repaired. Each damaged segment of the log counts as one.
 	DamagedCopies int `json:"damaged_copies" cbor:"5,keyasint,omitempty"`
+	// Unrepaired lists the first UnrepairedMax queues whose copy has damage that repair gets nowhere with.
+	Unrepaired []ident.Group `json:"-" cbor:"7,keyasint,omitempty"`
 	// ScrubbedAt is when it last finished reading all that it stores. It is zero if it never has.
 	ScrubbedAt time.Time `json:"scrubbed_at,omitzero" cbor:"6,keyasint"`
 	// SetAside lists the oldest SetAsideMax of the node's SetAsideTotal set-aside directories.
@@ -22,8 +28,51 @@ type Storage struct {
 	SetAsideTotal int        `json:"set_aside_total,omitempty" cbor:"2,keyasint,omitempty"`
 }
 
-// SetAsideMax bounds Storage.SetAside, which travels with every report.
-const SetAsideMax = 32
+// These bound the lists of Storage, which travels with every report.
+const (
+	SetAsideMax   = 32
+	UnrepairedMax = 1024
+)
+
+// NoLeaderRemedy says what to do while the metadata has no leader. A wait that a waiver would end has a warning of its own.
+const NoLeaderRemedy = "If every node says so, bring back a majority of the metadata's voters, and follow any copies_waiting warning. " +
+	"Only if that majority is gone for good, see `drover recover --metadata --help`."
+
+// Wrecked is the reason for which a queue is blocked if no copy in reach can read all that it needs.
+const Wrecked = "it is wrecked: some messages are damaged on every copy in reach"
+
+// WreckRemedy says what to do about a wrecked queue.
+func WreckRemedy(vhost, name string) string {
+	return "Bring back any of its nodes that is down. If that does not mend it, run " + queueCommand("salvage", vhost, name) + "."
+}
+
+// LeaderlessWreckRemedy is WreckRemedy for a queue that also lacks a majority, without which it cannot be salvaged.
+func LeaderlessWreckRemedy(vhost, name string) string {
+	return "It lacks a majority too, so first do what " + queueCommand("explain", vhost, name) + " says. " +
+		"If it is still wrecked once it has one, run " + queueCommand("salvage", vhost, name) + "."
+}
+
+func queueCommand(verb, vhost, name string) string {
+	command := "drover " + verb + " " + shellWord(name)
+	if vhost != "/" {
+		command += " --vhost " + shellWord(vhost)
+	}
+	return "`" + command + "`"
+}
+
+var plainWord = regexp.MustCompile(`^\w[\w./:@-]*$`)
+
+// shellWord quotes a name, which any client may have chosen, for an operator to paste. One that
+// cannot be printed is left to the operator.
+func shellWord(name string) string {
+	switch {
+	case plainWord.MatchString(name):
+		return name
+	case strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) }):
+		return "NAME"
+	}
+	return "'" + strings.ReplaceAll(name, "'", `'\''`) + "'"
+}
 
 // SetAside is a directory of files that a node no longer uses, but which may
 // hold the only copy of some messages.

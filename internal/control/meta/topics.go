@@ -8,11 +8,8 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/auth"
 )
 
-// topicPermissionsMax bounds those of one user in one vhost.
-const topicPermissionsMax = 100
-
 // TopicPermission holds the patterns of the routing keys with which a user may publish
-// to an exchange, and bind to it. An exchange without one takes any key.
+// to a topic exchange, and bind to it. An exchange without one takes any key.
 type TopicPermission struct {
 	User, VHost, Exchange string
 	Write, Read           string
@@ -56,16 +53,14 @@ func (c PutTopicPermission) apply(s *State) (Result, *Error) {
 		return Result{}, Errorf(NotFound, "no user '%s'", p.User)
 	}
 	if _, err := auth.Compile("", p.Write, p.Read); err != nil {
-		return Result{}, Errorf(Invalid, "%v", err)
+		return Result{}, Errorf(Invalid, "%w", err)
 	}
-	old, existed := find(s.access.TopicPermissions, p, compareTopicPermissions)
+	old, _ := find(s.access.TopicPermissions, p, compareTopicPermissions)
 	switch {
 	case old == p:
 		return Result{}, nil
 	case len(p.Exchange) > 255:
 		return Result{}, Errorf(Invalid, "an exchange's name has at most 255 bytes")
-	case !existed && len(s.access.TopicPermissionsOf(p.User, p.VHost)) >= topicPermissionsMax:
-		return Result{}, Errorf(Invalid, "a user may have at most %d topic permissions in a vhost", topicPermissionsMax)
 	}
 	s.editAccess(func(a *Access) { a.TopicPermissions = with(a.TopicPermissions, p, compareTopicPermissions) })
 	s.note(c.By, fmt.Sprintf("set the topic permission of user %q for exchange %q in vhost %q: write %.200q, read %.200q",

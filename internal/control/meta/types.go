@@ -15,7 +15,9 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/reconcile"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -45,11 +47,16 @@ type Node struct {
 	Addr  string     `cbor:"4,keyasint,omitempty"`
 	Boot  ident.Boot `cbor:"5,keyasint,omitempty"`
 	State NodeState  `cbor:"6,keyasint,omitempty"`
+	// Release is the version of the binary that its latest run has.
+	Release string `cbor:"24,keyasint,omitempty"`
+	// Versions are the cluster versions that that binary supports.
+	Versions version.Range `cbor:"25,keyasint,omitzero"`
 	// Down says that the metadata leader does not hear from it.
 	Down bool `cbor:"7,keyasint,omitempty"`
 	// Lost says that it stayed Down past the grace period, and is being replaced.
 	Lost bool `cbor:"8,keyasint,omitempty"`
-	// Superseded says that another disk has its name now. It is also Down.
+	// Superseded says that another disk has its name now. If it runs all the same, it
+	// takes part in its groups until they have moved, and serves no client.
 	Superseded bool `cbor:"9,keyasint,omitempty"`
 	// Vacant says that an operator has admitted the next disk to come under its name.
 	Vacant bool `cbor:"22,keyasint,omitempty"`
@@ -67,17 +74,26 @@ type Node struct {
 	DeleteSetAside string `cbor:"20,keyasint,omitempty"`
 }
 
-// Departing reports whether an operator has retired the node.
-func (n Node) Departing() bool { return n.State != Active }
+// Departing reports whether an operator has retired the node, or another disk has its name.
+func (n Node) Departing() bool { return n.State != Active || n.Superseded }
 
 // Unwanted reports whether the node's copies are to be moved elsewhere.
-func (n Node) Unwanted() bool { return n.Departing() || n.Lost || n.Superseded }
+func (n Node) Unwanted() bool { return n.Departing() || n.Lost }
 
 // Open reports whether the node can take a new copy now.
 func (n Node) Open() bool { return !n.Unwanted() && !n.Down && !n.Full && !n.Maintenance }
 
 // Hidden reports whether the node is left out of what operators see.
 func (n Node) Hidden() bool { return n.State == Removed || n.Superseded }
+
+// InitialConfig is what each of the queue's initial members starts from.
+func (q *Queue) InitialConfig() member.Config {
+	c := member.Initial(q.InitialMembers)
+	for i, run := range q.InitialRuns {
+		c.Members[i].AddedIn = run
+	}
+	return c
+}
 
 // Owner is the connection that an exclusive queue belongs to. Zero means none.
 type Owner struct {
@@ -98,8 +114,8 @@ type Queue struct {
 	Args       amqp.Table
 	Copies     int
 	Settings   queue.Settings
-	// Policy names the policy that went into Settings, if any.
-	Policy string
+	// Match names the policies that went into Settings, if any.
+	policy.Match
 	// Revision grows with any change that holders must see.
 	Revision uint64
 	// Generation grows with each change of Desired. Settled is the last
@@ -110,6 +126,8 @@ type Queue struct {
 	Desired []ident.Node
 	// InitialMembers is Desired as it was at generation 1.
 	InitialMembers []ident.Node
+	// InitialRuns has the run of each that had last joined then. See member.Member.AddedIn.
+	InitialRuns []ident.Boot
 	// Leaving were once desired. It is cleared when the generation settles.
 	Leaving []ident.Node
 }
@@ -141,6 +159,9 @@ type Exchange struct {
 	// Args or from a policy, so commands need not set it.
 	Alternate    string
 	HasAlternate bool
+	// DelayQueue is as in delays.go. InitialMembers are that queue's, and are only in commands, where the controller fills them in.
+	DelayQueue     ident.Group  `cbor:",omitempty"`
+	InitialMembers []ident.Node `cbor:",omitempty"`
 }
 
 // Binding leads from an exchange to a queue or to another exchange.
@@ -207,11 +228,15 @@ type Report struct {
 	Config              member.Config
 	// Settled says that Config is its Generation's desired set, all caught up.
 	Settled bool
+	// Behind are the nodes whose voters could not help to commit now: they are away, lag or are filling.
+	Behind []ident.Node
 	// Moving says that a move is admitted and under way.
 	Moving bool
 	// Reason says why the move waits, and ReasonNode for whom.
-	Reason           reconcile.Reason
-	ReasonNode       ident.Node
+	Reason     reconcile.Reason
+	ReasonNode ident.Node
+	// Awaited are the nodes without which a copy that has no leader cannot rejoin.
+	Awaited          []ident.Node
 	Bytes, BytesLeft int64
 	// GrowthBytes and Load are as in placement.Queue, unless Load is UnknownLoad.
 	GrowthBytes, Load int64
@@ -226,11 +251,17 @@ const UnknownLoad = -1
 type Vitals struct {
 	Copies, Leaders, Clients int
 	Bytes                    int64
+	// MissingBytes is all that its voters still have to fetch. Bytes does not include it.
+	MissingBytes int64
+	// HoldsMetadata says that it has a copy of the metadata, which Copies does not count.
+	HoldsMetadata bool
 	// The disk's alarm starts when only DiskReserveBytes are free.
 	DiskBytes, DiskFreeBytes, DiskReserveBytes int64
-	// ClientLoad is as in placement.Node.
-	ClientLoad int64
-	Full       bool
+	// ClientLoad and LogGrowthBytes are as in placement.Node.
+	ClientLoad, LogGrowthBytes int64
+	Full                       bool
+	// Pinned is the cluster version before which no binary starts on its disk.
+	Pinned version.Number
 	// Empty says that it has no copy, and has expunged the erased ones from its log.
 	Empty bool
 	// Rejoining says that some of its copies cannot be counted on yet, after a restart.

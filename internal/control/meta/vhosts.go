@@ -1,13 +1,13 @@
 package meta
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 )
 
@@ -16,8 +16,8 @@ type vhost struct {
 	queues    map[string]ident.Group
 	exchanges map[string]*exchange
 	inbound   map[destination]map[bindingID]struct{}
-	policies  []Policy // in order of name
-	compiled  *policy.Set
+	records   Ordered[ident.Group, Queue]
+	policies  *policy.Set
 	weight    weight
 }
 
@@ -50,7 +50,7 @@ func (s *State) editAccess(edit func(*Access)) {
 
 func (c PutVHost) apply(s *State) (Result, *Error) {
 	if c.Name == "" || len(c.Name) > 255 {
-		return Result{}, Errorf(Invalid, "a vhost needs a name of 1 to 255 bytes")
+		return Result{}, Errorf(Invalid, "a vhost needs a name of 1 to 255 bytes (%w)", health.NameBytes)
 	}
 	if s.vhosts[c.Name] != nil {
 		return Result{}, nil
@@ -83,6 +83,7 @@ func (c DeleteVHost) apply(s *State) (Result, *Error) {
 	for _, name := range sortedKeys(v.queues) {
 		s.deleteQueue(v.queues[name])
 	}
+	s.weigh(v, v.weight, -1) // What is left of it is its policies'.
 	delete(s.vhosts, c.Name)
 	s.editAccess(func(a *Access) {
 		a.VHosts = without(a.VHosts, func(name string) bool { return name == c.Name })
@@ -108,7 +109,7 @@ func (s *State) keepAdministrator(name string) *Error {
 
 func (c PutUser) apply(s *State) (Result, *Error) {
 	if c.User.Name == "" || len(c.User.Name) > 255 || len(strings.Join(c.User.Tags, ",")) > 1024 {
-		return Result{}, Errorf(Invalid, "a user needs a name of 1 to 255 bytes, and at most 1024 bytes of tags")
+		return Result{}, Errorf(Invalid, "a user needs a name of 1 to 255 bytes, and at most 1024 bytes of tags (%w)", health.NameBytes)
 	}
 	if err := s.keepAdministrator(c.User.Name); err != nil && !isAdministrator(c.User) {
 		return Result{}, err
@@ -155,7 +156,7 @@ func (c PutPermission) apply(s *State) (Result, *Error) {
 		return Result{}, Errorf(NotFound, "no user '%s'", p.User)
 	}
 	if _, err := auth.Compile(p.Configure, p.Write, p.Read); err != nil {
-		return Result{}, Errorf(Invalid, "%v", err)
+		return Result{}, Errorf(Invalid, "%w", err)
 	}
 	if old, _ := s.access.Permission(p.User, p.VHost); old == p {
 		return Result{}, nil
@@ -175,111 +176,3 @@ func (c DeletePermission) apply(s *State) (Result, *Error) {
 	s.note(c.By, fmt.Sprintf("delete the permissions of user %q in vhost %q", c.User, c.VHost), nil)
 	return Result{Changed: true}, nil
 }
-
-func (p Policy) rule() policy.Policy {
-	return policy.Policy{Name: p.Name, Pattern: p.Pattern, ApplyTo: p.ApplyTo, Priority: p.Priority, Definition: p.Definition, Operator: p.Operator}
-}
-
-func (p Policy) kind() string {
-	if p.Operator {
-		return "operator policy"
-	}
-	return "policy"
-}
-
-func comparePolicies(a, b Policy) int {
-	return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.kind(), b.kind()))
-}
-
-func (c PutPolicy) apply(s *State) (Result, *Error) {
-	v, err := s.vhost(c.Policy.VHost)
-	if err != nil {
-		return Result{}, err
-	}
-	if err := c.Policy.rule().Check(); err != nil {
-		return Result{}, Errorf(Invalid, "%v", err)
-	}
-	p := c.Policy
-	policies := with(v.policies, p, comparePolicies)
-	compiled := compilePolicies(policies)
-	if err := v.checkPolicies(p.VHost, policies, compiled.Cost()); err != nil {
-		return Result{}, err
-	}
-	before := v.compiled
-	v.policies, v.compiled = policies, compiled
-	s.resolveAll(v, before, p)
-	s.note(c.By, fmt.Sprintf("set %s %.255q in vhost %q: pattern %.200q, priority %d, %v", p.kind(), p.Name, p.VHost, p.Pattern, p.Priority, p.Definition), nil)
-	return Result{Changed: true}, nil
-}
-
-func (c DeletePolicy) apply(s *State) (Result, *Error) {
-	v, err := s.vhost(c.VHost)
-	if err != nil {
-		return Result{}, err
-	}
-	gone, before := Policy{Name: c.Name, Operator: c.Operator}, v.compiled
-	if _, ok := find(v.policies, gone, comparePolicies); !ok {
-		return Result{}, Errorf(NotFound, "no %s '%s' in vhost '%s'", gone.kind(), c.Name, c.VHost)
-	}
-	v.setPolicies(without(v.policies, func(p Policy) bool { return comparePolicies(p, gone) == 0 }))
-	s.resolveAll(v, before, gone)
-	s.note(c.By, fmt.Sprintf("delete %s %.255q in vhost %q", gone.kind(), c.Name, c.VHost), nil)
-	return Result{Changed: true}, nil
-}
-
-func (v *vhost) setPolicies(policies []Policy) {
-	v.policies, v.compiled = policies, compilePolicies(policies)
-}
-
-func compilePolicies(policies []Policy) *policy.Set {
-	rules := make([]policy.Policy, len(policies))
-	for i, p := range policies {
-		rules[i] = p.rule()
-	}
-	return policy.NewSet(rules)
-}
-
-// resolveAll brings a virtual host's queues and exchanges in line with a change to the named
-// policy. It can concern only those queues that it applied to, or that it matches now.
-func (s *State) resolveAll(v *vhost, before *policy.Set, changed Policy) {
-	matches := v.compiled.Matcher(changed.Name, changed.Operator)
-	applied := func(q *Queue) bool { return q.Policy == changed.Name }
-	if changed.Operator { // A record does not name its operator policy.
-		matched := before.Matcher(changed.Name, true)
-		applied = func(q *Queue) bool { return matched(q.Name) }
-	}
-	for old := range s.queues.All() {
-		if s.vhosts[old.VHost] != v || !applied(old) && !matches(old.Name) {
-			continue
-		}
-		if r := v.compiled.Resolve(declaration(old)); r.Settings != old.Settings || r.Copies != old.Copies || r.Policy != old.Policy {
-			q := *old
-			q.Settings, q.Copies, q.Policy = r.Settings, r.Copies, r.Policy
-			s.putQueue(q)
-		}
-	}
-	for _, name := range sortedKeys(v.exchanges) {
-		x := v.exchanges[name]
-		if alternate, ok := v.compiled.Alternate(name, x.Args); alternate != x.Alternate || ok != x.HasAlternate {
-			x.Alternate, x.HasAlternate = alternate, ok
-			s.rerouted(x, nil, false)
-		}
-	}
-}
-
-// PolicySets holds the policies of the vhosts that have any. Any goroutine may use it.
-type PolicySets map[string]*policy.Set
-
-// PolicySets returns the policies as they are now.
-func (s *State) PolicySets() PolicySets {
-	sets := PolicySets{}
-	for name, v := range s.vhosts {
-		if len(v.policies) > 0 {
-			sets[name] = v.compiled
-		}
-	}
-	return sets
-}
-
-// Apply says what the policies make of a queue.
-func (sets PolicySets) Apply(q *Queue) policy.Applied { return sets[q.VHost].Apply(declaration(q)) }

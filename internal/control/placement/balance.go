@@ -14,6 +14,8 @@ const (
 	// rounds is the number of turns in which hungry nodes take their fill, so
 	// that the last is not left with scraps from all over the cluster.
 	rounds = 8
+	// bulkyCost outweighs two new links.
+	bulkyCost = 9
 )
 
 // A hungry node has far fewer copies than its share, and a heavy one far more.
@@ -190,8 +192,8 @@ func (b *balancer) takeOne(from, to index, picky bool) bool {
 		}
 		// A queue that is moving already is cheap only if from has yet to get it.
 		cost := count((q.moving || q.touched) && q.holders.has(from))
-		if b.large(q) && float64(b.nodes[to].bytes+q.bytes)/b.nodes[to].weight > float64(b.nodes[from].bytes)/b.nodes[from].weight {
-			cost += 2
+		if q.bulky() {
+			cost += bulkyCost // An empty one evens out the numbers as well. Bytes are for shedBytes.
 		}
 		if b.links != nil {
 			others := q.members.without(from)
@@ -213,7 +215,8 @@ func (b *balancer) takeOne(from, to index, picky bool) bool {
 
 // shed moves copies off a heavy node until it is no longer over its share.
 func (b *balancer) shed(from index) (moved bool) {
-	for _, i := range b.hosted[from] {
+	smallFirst := slices.SortedStableFunc(slices.Values(b.hosted[from]), func(i, j int32) int { return count(b.queues[i].bulky()) - count(b.queues[j].bulky()) })
+	for _, i := range smallFirst {
 		if !b.nodes[from].overShare() {
 			break
 		}

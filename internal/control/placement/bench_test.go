@@ -62,7 +62,7 @@ func BenchmarkPlanWithDisksAndTraffic(b *testing.B) {
 	start := newHerdWithDisks(size.nodes, size.racks, size.queues, 300*gib, 300*gib, 100*gib)
 	start.fill(r, size.queues/6, 0.6)
 	start.zipf(r, 2000*float64(size.nodes), 100)
-	start.opts.BusyAbove = BusyAtFirst
+	start.opts.Traffic, start.opts.Lasting = true, start.allLasting()
 	run := func(name string, h *herd) {
 		b.Run(fmt.Sprintf("%d nodes/%s", size.nodes, name), func(b *testing.B) {
 			for b.Loop() {
@@ -72,11 +72,52 @@ func BenchmarkPlanWithDisksAndTraffic(b *testing.B) {
 	}
 	run("all uneven", start)
 	start.runUntilRest(b, 20)
-	start.opts.BusyAbove = 0 // as in the controller, when nodes change
+	start.opts.Traffic = false // as in the controller, when nodes change
 	for _, e := range events {
 		h := start.clone()
 		e.do(h, size.racks)
 		run(e.name, h)
+	}
+}
+
+// BenchmarkRoom has 1,000 nodes and 250,000 queues. One queue takes 40% of a disk, on disks that are 60% full.
+func BenchmarkRoom(b *testing.B) {
+	size := sizes[len(sizes)-1]
+	filled := func(fullness float64) *herd {
+		h := newHerdWithDisks(size.nodes, size.racks, size.queues, 300*gib)
+		for i := range h.queues {
+			h.queues[i].Bytes = int64(fullness * 300 * gib / 750)
+		}
+		h.opts.Balance = false
+		return h
+	}
+	roomy, tight, hopeless := filled(0.6), filled(0.6), filled(0.9)
+	tight.queues[0].Bytes = 120 * gib
+	for _, id := range tight.queues[0].Desired {
+		tight.node(id).DiskBytes += 200 * gib
+	}
+	for name, h := range map[string]*herd{"roomy": roomy, "tight": tight, "90% full": hopeless} {
+		b.Run("irreparable/"+name, func(b *testing.B) {
+			for b.Loop() {
+				Irreparable(h.nodes, h.queues, h.opts, 0)
+			}
+		})
+	}
+	tight.node(tight.queues[0].Desired[0]).Departing = true
+	hopeless.drainRack(1)
+	for name, h := range map[string]*herd{"one large queue": tight, "a rack that does not fit": hopeless} {
+		b.Run("plan/"+name, func(b *testing.B) {
+			for b.Loop() {
+				r := Plan(h.nodes, h.queues, h.opts)
+				b.ReportMetric(float64(len(r.Waiting)), "waiting")
+				b.ReportMetric(float64(len(r.Homeless)), "homeless")
+			}
+		})
+		b.Run("forecast/"+name, func(b *testing.B) {
+			for b.Loop() {
+				Forecast(h.nodes, h.queues, h.opts)
+			}
+		})
 	}
 }
 

@@ -15,6 +15,9 @@ const (
 	overfillPenalty  = 1e7
 )
 
+// arrivalWeight is how many times more a byte counts while it has yet to arrive.
+const arrivalWeight = 3
+
 // choice is the search for a node to join a queue's other members.
 type choice struct {
 	*cluster
@@ -39,7 +42,7 @@ func (c *cluster) choose(q *queue, others set) index {
 			ch.weigh(n)
 		}
 	}
-	if c.links != nil && ch.searchNearby() {
+	if c.room != nil && q.bytes > c.room.mostBytes || c.links != nil && ch.searchNearby() {
 		return ch.best
 	}
 	for _, n := range c.open {
@@ -94,7 +97,7 @@ func (ch *choice) weighIfOpen(n index) {
 func (ch *choice) weigh(i index) {
 	n := &ch.nodes[i]
 	crowding := ch.inRack(&ch.others, n.rack)
-	if crowding > ch.crowding || ch.queue.members.has(i) || !ch.hasRoom(i, ch.queue) {
+	if crowding > ch.crowding || ch.queue.members.has(i) || crowding > 0 && ch.others.has(i) || !ch.hasRoom(i, ch.queue) {
 		return
 	}
 	penalty := ch.penalty(n)
@@ -133,11 +136,16 @@ func (ch *choice) price(i index) float64 {
 	if q.holders.has(i) {
 		cost -= ch.unit * holderBonus
 	}
+	// The node that receives most decides when a drain ends, and how much clients feel it.
+	burden := arrivalWeight * n.arrivingBytes
 	if ch.large(q) {
-		cost += ch.unit * min(float64(q.bytes)/ch.meanBytes, 1) * min(float64(n.bytes)/n.weight/ch.meanBytes, 10)
+		cost += ch.unit * min(float64(q.bytes)/ch.meanBytes, 1) * min(float64(n.bytes+burden)/n.weight/ch.meanBytes, 10)
 	}
 	if !n.slight(q) {
-		cost += ch.unit * n.fullness(q.soonBytes())
+		cost += ch.unit * n.fullness(q.soonBytes()+burden)
+	}
+	if n.Spared && q.bulky() {
+		cost += ch.unit // The metadata's leader has enough to do in a drain.
 	}
 	if ch.hot(q) {
 		cost += ch.unit * min(n.load/ch.medianLoad, calmAt)
@@ -147,8 +155,11 @@ func (ch *choice) price(i index) float64 {
 
 // large reports whether q's bytes matter. Small queues even out by their number.
 func (c *cluster) large(q *queue) bool {
-	return q.bytes >= 1<<20 && float64(q.bytes) > c.meanBytes/100
+	return q.bulky() && float64(q.bytes) > c.meanBytes/100
 }
+
+// bulky reports whether a move of q takes time for its bytes, and not only for its steps.
+func (q *queue) bulky() bool { return q.bytes >= 1<<20 }
 
 // leastCrowding returns the fewest of others that share a rack with any open node
 // that is not a member of q, whether or not it has room.

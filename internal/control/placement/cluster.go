@@ -48,7 +48,10 @@ type node struct {
 	share   float64 // of copies; for open nodes only
 
 	bytes, growth int64
+	arrivingBytes int64   // the part of bytes that it has yet to receive
 	leavingBytes  int64   // of the copies that it holds and is to lose
+	stuckBytes    int64   // the part of leavingBytes whose moves are blocked
+	promisedBytes int64   // kept for copies that wait for room here
 	perByte       float64 // the fullness that one byte adds
 	tolerance     float64 // how much fuller than the cluster it may be
 	load          float64
@@ -66,6 +69,11 @@ type queue struct {
 	bytes, growth    int64
 	load             float64
 	copies           int32
+	number           int32 // its position in the input
+	cramped          index // or none
+	blocked          bool
+	waiting          bool // room is being made for one of its copies
+	pinned           bool // room that is being made depends on where its copies are
 	moving, awaited  bool
 	touched          bool // members may differ from the input
 	homeless         bool
@@ -89,8 +97,12 @@ type cluster struct {
 	fullness     float64 // of the open nodes together
 	medianLoad   float64
 	missingBytes int64
-	spares       []index // nearly empty nodes, in the order to fill them
-	draws        uint64  // seeds the breaking of ties
+	changed      bool // some queue's members have, since this was cleared
+	redirects    bool // as in Result
+	makingRoom   bool
+	room         *roomMaker // nil until a copy fits nowhere
+	spares       []index    // nearly empty nodes, in the order to fill them
+	draws        uint64     // seeds the breaking of ties
 }
 
 func newCluster(nodes []Node, queues []Queue, o Options) *cluster {
@@ -100,7 +112,11 @@ func newCluster(nodes []Node, queues []Queue, o Options) *cluster {
 		c.links = newGraph(c.nodes[:staying], bound)
 	}
 	for i := range queues {
+		c.queues[i].number = int32(i)
 		c.addQueue(&c.queues[i], &queues[i])
+	}
+	for i := range c.nodes {
+		c.nodes[i].countUnlisted()
 	}
 	c.setWeights()
 	c.setLevels()
@@ -121,8 +137,15 @@ func (c *cluster) addQueue(q *queue, in *Queue) {
 			q.holders.add(c.find(id))
 		}
 		for _, n := range q.holders.all() {
-			c.nodes[n].leavingBytes += q.bytes * int64(count(!q.members.has(n)))
+			if !q.members.has(n) {
+				c.nodes[n].leavingBytes += q.bytes
+				c.nodes[n].stuckBytes += q.bytes * int64(count(in.Blocked))
+			}
 		}
+	}
+	q.blocked, q.cramped = in.Blocked, none
+	if in.Cramped != 0 {
+		q.cramped = c.find(in.Cramped)
 	}
 	q.leader, q.load = none, in.Load
 	if i := slices.IndexFunc(q.members.all(), func(n index) bool { return c.is(n, in.Leader) }); i >= 0 {
@@ -227,12 +250,17 @@ func (c *cluster) leave(q *queue, n index) {
 
 // account adds a copy of q to n's sums, or takes one away. q.members must not include n.
 func (c *cluster) account(q *queue, n index, delta int) {
-	q.touched = true
+	q.touched, c.changed = true, true
 	c.nodes[n].copies += delta
 	c.nodes[n].bytes += int64(delta) * q.bytes
 	c.nodes[n].growth += int64(delta) * q.growth
 	if q.holders.has(n) {
 		c.nodes[n].leavingBytes -= int64(delta) * q.bytes
+	} else {
+		c.nodes[n].arrivingBytes += int64(delta) * q.bytes
+	}
+	if c.room != nil {
+		c.room.account(q, n, delta)
 	}
 	if c.links != nil {
 		for _, m := range q.members.all() {

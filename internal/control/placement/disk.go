@@ -36,8 +36,30 @@ func (n *Node) RoomBytes() int64 {
 // still count, since nothing makes them go before this one arrives.
 func (c *cluster) hasRoom(i index, q *queue) bool {
 	n := &c.nodes[i]
-	return n.DiskBytes == 0 || n.bytes+n.leavingBytes+q.bytes <= n.RoomBytes() || q.holders.has(i)
+	switch {
+	case i == q.cramped:
+		return false
+	case n.DiskBytes == 0:
+		return true
+	case q.holders.has(i):
+		return n.promisedBytes == 0 || q.bytes <= n.slack()
+	}
+	return n.bytes+n.leavingBytes+n.promisedBytes+q.bytes <= n.RoomBytes()
 }
+
+// countUnlisted adds what n says that it holds, or has yet to free, beyond the copies that it is known to hold.
+func (n *node) countUnlisted() {
+	unlisted := max(n.HeldBytes-n.bytes-n.leavingBytes, 0)
+	if n.Erasing && n.stuckBytes == 0 {
+		n.leavingBytes += unlisted
+	} else {
+		n.OtherBytes += unlisted
+	}
+	n.leavingBytes += n.FreeingBytes
+}
+
+// aboutToFill reports whether n will soon be within alarmMargin of its alarm.
+func (n *node) aboutToFill() bool { return n.DiskBytes > 0 && n.bytes+n.growth > n.RoomBytes() }
 
 // overcommitted reports whether n would pass its alarm if all its copies arrived.
 func (n *node) overcommitted() bool {
@@ -85,9 +107,10 @@ func (c *cluster) overfill(n *node, q *queue) float64 {
 // roomy reports whether n may be given even an empty queue, if another node could be.
 func (c *cluster) roomy(n *node) bool { return n.fullness(0) <= max(c.level(n), roomyBelow) }
 
-// shedBytes moves copies off the nodes that are much fuller than the cluster, the fullest first.
-func (c *cluster) shedBytes() {
-	donors := slices.DeleteFunc(slices.Clone(c.open), func(i index) bool { return !c.tooFull(&c.nodes[i]) })
+// shedBytes moves copies off the nodes that are much fuller than the cluster and
+// cannot be left so, the fullest first.
+func (c *cluster) shedBytes(due func(*node) bool) {
+	donors := slices.DeleteFunc(slices.Clone(c.open), func(i index) bool { return !c.tooFull(&c.nodes[i]) || !due(&c.nodes[i]) })
 	if len(donors) == 0 {
 		return
 	}
@@ -109,7 +132,7 @@ func (c *cluster) movable(nodes []index, match func(*node, *queue) bool) map[ind
 	for i := range c.queues {
 		q := &c.queues[i]
 		for _, n := range q.members.all() {
-			if asked[n] && !q.moving && !q.touched && match(&c.nodes[n], q) && c.steady(q) {
+			if asked[n] && !q.moving && !q.touched && !q.pinned && match(&c.nodes[n], q) && c.steady(q) {
 				found[n] = append(found[n], q)
 			}
 		}

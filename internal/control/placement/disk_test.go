@@ -160,8 +160,17 @@ func TestAGrowingQueueMovesBeforeItsNodeIsFull(t *testing.T) {
 		t.Errorf("a queue at rest moved: %v", moves)
 	}
 	q.GrowthBytes = 2 * gib
+	burst := Plan(nodes, []Queue{q}, Options{})
+	if len(burst.Moves) > 0 || !slices.Equal(burst.Imbalances, []Imbalance{{'C', Bytes}}) {
+		t.Errorf("for what may be a burst: %+v", burst)
+	}
+	lasting := Options{Lasting: map[Imbalance]bool{{'C', Bytes}: true}}
+	if moves := Plan(nodes, []Queue{q}, lasting).Moves; len(moves) != 1 || sorted(moves[0].Desired) != "ABD" {
+		t.Errorf("for a lasting imbalance, planned %v", moves)
+	}
+	q.GrowthBytes = 10 * gib
 	if moves := Plan(nodes, []Queue{q}, Options{}).Moves; len(moves) != 1 || sorted(moves[0].Desired) != "ABD" {
-		t.Errorf("planned %v", moves)
+		t.Errorf("for a disk that is about to fill, planned %v", moves)
 	}
 }
 
@@ -211,7 +220,7 @@ func TestRandomDisks(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 1))
 			racks := 1 + r.IntN(6)
 			h := newHerdWithDisks(4+r.IntN(40), racks, 10+r.IntN(500), gib<<r.IntN(4), gib<<r.IntN(4))
-			h.opts.BusyAbove = BusyStill
+			h.opts.Traffic, h.opts.Lasting = true, h.allLasting()
 			for range 4 {
 				n := &h.nodes[r.IntN(len(h.nodes))]
 				n.Departing, n.Full, n.OtherBytes = r.IntN(3) == 0, r.IntN(3) == 0, r.Int64N(n.DiskBytes)

@@ -33,6 +33,15 @@ func (h *herd) addNode(rack int) {
 
 func (h *herd) node(id ident.Node) *Node { return &h.nodes[id-1] }
 
+// allLasting says that whatever imbalance there may be has lasted.
+func (h *herd) allLasting() map[Imbalance]bool {
+	lasting := map[Imbalance]bool{}
+	for _, n := range h.nodes {
+		lasting[Imbalance{n.ID, Bytes}], lasting[Imbalance{n.ID, Load}] = true, true
+	}
+	return lasting
+}
+
 func (h *herd) declare(queues, copies int) {
 	p := NewPlacer(h.nodes, h.queues, h.opts)
 	for range queues {

@@ -4,7 +4,8 @@
 // In order of importance, it
 //
 //  1. sends no copy to a node that lacks the room for it;
-//  2. keeps copies off departing and full nodes, but never shrinks a queue to do so;
+//  2. keeps copies off departing and full nodes, but never shrinks a queue to do so.
+//     If such a copy fits nowhere, others move first to make room (room.go);
 //  3. puts a queue's copies in distinct racks, or as evenly as racks allow;
 //  4. keeps every disk about as full as the cluster (disk.go);
 //  5. keeps every node about as busy as the median one (traffic.go);
@@ -16,7 +17,9 @@
 //
 // Nothing moves without cause. Each kind of evening out starts only when a node
 // is well off, and then goes most of the way. None may undo a more important
-// one. So a cluster whose queues stay as they are comes to rest.
+// one. So a cluster whose queues stay as they are comes to rest. Bytes and traffic
+// come in bursts, so a copy moves for them only if the caller says that the
+// Imbalance has lasted, or if a disk is about to fill.
 package placement
 
 import (
@@ -38,8 +41,8 @@ type Node struct {
 	Lost bool
 	// Draining says that a Departing node is not done yet, so that it may still be an initial member.
 	Draining bool
-	// MayShareRacks lets a Departing node's copies go to a rack that has one
-	// already, when the other racks lack room. Otherwise they wait.
+	// MayShareRacks lets a Departing node's copies put their queue's majority in
+	// one rack, when the other racks lack room. Otherwise they wait.
 	MayShareRacks bool
 	// Departing nodes must end up with nothing. They are draining, drained,
 	// removed, superseded by a new disk, or dead past their grace period.
@@ -58,11 +61,22 @@ type Node struct {
 	// DiskBytes is the size of the disk, or zero if that is unknown. OtherBytes of
 	// it are used by anything but copies. The alarm starts when only ReserveBytes are free.
 	DiskBytes, OtherBytes, ReserveBytes int64
+	// HeldBytes is the node's own figure for its copies, with what they have yet to
+	// fetch. It counts where it is more than the sum of their queues' sizes. Erasing
+	// says that some of those copies are no longer wanted, so that the excess will go.
+	HeldBytes int64
+	Erasing   bool
+	// FreeingBytes have been erased, but are not yet free. They are in none of the other figures.
+	FreeingBytes int64
+	// LogGrowthBytes is how much more its log will take once it is busy. Only Forecast counts it.
+	LogGrowthBytes int64
 	// ClientLoad is the work that the node does for its own clients, in the unit of Queue.Load.
 	ClientLoad float64
 }
 
 func (n *Node) open() bool { return !n.Departing && !n.Down && !n.Closed && !n.Full }
+
+func (n *Node) expectedBack() bool { return n.Down && !n.Departing }
 
 // evacuating reports whether n's copies should all go elsewhere. One that is down
 // keeps them for its grace period, however full it was.
@@ -81,6 +95,10 @@ type Queue struct {
 	// Awaited says that a departing node is not done until it has, even if that
 	// node's own copy has already gone.
 	Awaited bool
+	// Blocked says that it cannot carry out a move at present, so no room may be expected from one.
+	Blocked bool
+	// Cramped, unless it is zero, is a node whose copy has no room for the messages that it lacks.
+	Cramped ident.Node
 	// Leader leads it now, if that is known.
 	Leader ident.Node
 	// Bytes is the size of one copy, and GrowthBytes what it is expected to gain
@@ -102,52 +120,110 @@ type Options struct {
 	// 32, and a negative number means no bound.
 	Neighbours int
 	// Balance also evens out the numbers of copies and leaders, so that a node
-	// that has joined takes its share.
+	// that has joined takes its share. It evens out the disks at once as well.
 	Balance bool
-	// BusyAbove, unless it is zero, spreads traffic if a node's load is more than
-	// this many times the median.
-	BusyAbove float64
+	// LeaveBytes has Balance even out only the numbers.
+	LeaveBytes bool
+	// Traffic also has busy nodes hand over leaders.
+	Traffic bool
+	// Lasting are the imbalances, of those in earlier Results, that copies may move for.
+	Lasting map[Imbalance]bool
 }
+
+// Imbalance says that a node has much more of something than the others.
+type Imbalance struct {
+	Node ident.Node
+	Of   Resource
+}
+
+// Resource is what a node can have too much of.
+type Resource uint8
+
+// The resources.
+const (
+	Bytes Resource = iota
+	Load
+)
 
 // Result is a plan.
 type Result struct {
 	// Moves are the queues whose placement should change, most endangered first.
 	Moves []Move
-	// Homeless are the queues, in the order given, with a copy that must move and
+	// Homeless are the queues with a copy that must move and
 	// that no node has room for. MissingBytes is the size of those copies.
 	Homeless     []ident.Group
 	MissingBytes int64
+	// Waiting are the queues with a copy that room is being made for. A later plan moves it.
+	Waiting []ident.Group
+	// Imbalances are those that remain once the moves are done.
+	Imbalances []Imbalance
 	// UsedBytes is what each node's disk will hold once the moves are done.
 	UsedBytes map[ident.Node]int64
 	// SpreadTraffic says that some of the moves are for traffic.
 	SpreadTraffic bool
+
+	// redirects says that it changes a move which would never have ended, urgent that it helps a queue
+	// which is short of a copy until then, and hopeless that no later plan could place all the homeless copies.
+	redirects, urgent, hopeless bool
 }
 
-// Plan says what should move. It does not modify its arguments.
+// Plan says what should move now. It does not modify its arguments.
 func Plan(nodes []Node, queues []Queue, o Options) Result {
-	c := newCluster(nodes, queues, o)
-	c.repair()
-	c.spreadOverRacks()
+	r := newCluster(nodes, queues, o).plan(o)
+	if spoilsRoom(nodes, queues, o, r) {
+		return Result{Waiting: append(r.Waiting, r.Homeless...), Imbalances: r.Imbalances}
+	}
+	return r
+}
+
+func (c *cluster) plan(o Options) Result {
+	c.repairToRest()
+	if c.makingRoom {
+		o = Options{} // Moves that can wait do, so that the next plan finds the cluster as this one leaves it.
+	}
+	// A drain is about to change any imbalance.
+	draining := slices.ContainsFunc(c.nodes, func(n node) bool { return n.Draining })
 	if o.Balance {
 		c.balanceCopies()
 		c.balanceLeaders()
 	}
 	// After the numbers: a new node then has its neighbours, and is not sent large queues from all over.
-	c.shedBytes()
-	r := Result{MissingBytes: c.missingBytes, UsedBytes: make(map[ident.Node]int64, len(nodes))}
-	if o.BusyAbove > 0 {
-		r.SpreadTraffic = c.spreadTraffic(o.BusyAbove)
+	c.shedBytes(func(n *node) bool {
+		return o.Balance && !o.LeaveBytes || o.Lasting[Imbalance{n.ID, Bytes}] && !draining || n.aboutToFill()
+	})
+	c.setMedianLoad()
+	r := Result{MissingBytes: c.missingBytes, redirects: c.redirects, hopeless: c.hopeless(), UsedBytes: make(map[ident.Node]int64, len(c.nodes))}
+	if o.Traffic {
+		r.SpreadTraffic = c.spreadTraffic(o.Lasting)
 	}
-	r.Moves = c.moves()
+	r.Moves, r.Imbalances = c.moves(), c.imbalances()
 	for i := range c.queues {
+		if q := &c.queues[i]; (q.touched || q.waiting) && c.short(q) {
+			r.urgent = true
+		}
 		if c.queues[i].homeless {
-			r.Homeless = append(r.Homeless, queues[i].Group)
+			r.Homeless = append(r.Homeless, c.input[i].Group)
+		} else if c.queues[i].waiting {
+			r.Waiting = append(r.Waiting, c.input[i].Group)
 		}
 	}
 	for i := range c.nodes {
 		r.UsedBytes[c.nodes[i].ID] = c.nodes[i].OtherBytes + c.nodes[i].bytes
 	}
 	return r
+}
+
+func (c *cluster) imbalances() (found []Imbalance) {
+	for _, i := range c.open {
+		n := &c.nodes[i]
+		if c.tooFull(n) {
+			found = append(found, Imbalance{n.ID, Bytes})
+		}
+		if c.tooBusy(n) {
+			found = append(found, Imbalance{n.ID, Load})
+		}
+	}
+	return found
 }
 
 // moves lists the queues that have changed.
@@ -179,4 +255,10 @@ func (c *cluster) danger(q *queue) int {
 		}
 	}
 	return max(lacking, 0)*(len(q.holders.nodes)+1) + leaving
+}
+
+// short reports whether q lacks a copy that can take messages, and will until it moves.
+func (c *cluster) short(q *queue) bool {
+	useless := func(i index) bool { n := &c.nodes[i]; return n.evacuating() && (n.Down || n.Full) || i == q.cramped }
+	return q.holders.size < q.copies || slices.ContainsFunc(q.holders.all(), useless)
 }

@@ -88,6 +88,15 @@ func TestPlace(t *testing.T) {
 	}
 }
 
+// No dry run refuses a drain for the metadata's sake, so its copy must not wait for room.
+func TestTheMetadataMayMoveToADiskThatIsNearItsAlarm(t *testing.T) {
+	nodes := parseNodes("A1 B2 C3x D3")
+	nodes[3].DiskBytes, nodes[3].OtherBytes, nodes[3].ReserveBytes = 1000, 940, 50
+	if got := sorted(MetaVoters(nodes, parseIDs("ABC"))); got != "ABD" {
+		t.Errorf("got %s", got)
+	}
+}
+
 func TestMetaVoters(t *testing.T) {
 	for _, c := range []struct{ nodes, current, want string }{
 		{"A1", "", "A"},

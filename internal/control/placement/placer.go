@@ -33,7 +33,7 @@ func (c *cluster) place(copies int, first ident.Node) set {
 	if len(c.open) == 0 {
 		return set{}
 	}
-	q := queue{leader: none, copies: int32(min(max(copies, 1), maxCopies))}
+	q := queue{leader: none, cramped: none, copies: int32(min(max(copies, 1), maxCopies))}
 	leader, known := c.byID[first]
 	if lightest := c.survey(); !known || !c.nodes[leader].open() {
 		leader = lightest
@@ -128,6 +128,9 @@ func MetaVoters(nodes []Node, current []ident.Node) []ident.Node {
 	// A dead third voter is better than none: with two, either one is fatal.
 	meta := Queue{Copies: max(metaSize(usable), min(expected, 3)), Desired: current, Holders: current}
 	c := newCluster(nodes, []Queue{meta}, Options{Neighbours: -1})
+	for i := range c.nodes {
+		c.nodes[i].ReserveBytes = 0 // The metadata is small, so any node that is not Full can take it.
+	}
 	c.repair()
 	c.spreadOverRacks()
 	return c.ids(c.queues[0].members)

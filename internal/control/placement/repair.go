@@ -6,8 +6,33 @@ import (
 	"slices"
 )
 
+// repairsMax bounds the passes of one plan. The next plan goes on from there.
+const repairsMax = 8
+
+// repairToRest repairs and spreads over racks, for as long as some copy lacks room and the last
+// pass changed anything. The next plan then begins with the same pass as this one ends with, and changes nothing.
+func (c *cluster) repairToRest() {
+	for passes := 1; ; passes++ {
+		c.changed = false
+		if c.repair(); !c.makingRoom {
+			c.spreadOverRacks()
+		}
+		if !c.changed || c.room == nil || passes == repairsMax {
+			return
+		}
+		c.room, c.makingRoom, c.missingBytes = nil, false, 0
+		for i := range c.nodes {
+			c.nodes[i].promisedBytes = 0
+		}
+		for i := range c.queues {
+			q := &c.queues[i]
+			q.homeless, q.waiting, q.pinned = false, false, false
+		}
+	}
+}
+
 // repair makes the moves that cannot be left: off departing and full nodes, off
-// targets that have died or run out of room, and to the right number of copies.
+// targets that have died, off disks that have no room for them, and to the right number of copies.
 func (c *cluster) repair() {
 	type job struct {
 		queue int
@@ -47,7 +72,7 @@ func (c *cluster) repair() {
 // unfit returns the members of q that should be replaced. Those that are down
 // come first, in case there are not enough nodes for all.
 func (c *cluster) unfit(q *queue) (unfit set) {
-	if c.steady(q) && !q.moving {
+	if c.steady(q) && !q.moving && q.cramped == none {
 		return unfit
 	}
 	departing := func(n index) bool { return c.nodes[n].evacuating() }
@@ -66,7 +91,7 @@ func (c *cluster) unfit(q *queue) (unfit set) {
 	}
 	for _, m := range q.members.all() {
 		arrivesWithoutRoom := c.nodes[m].overcommitted() && !q.holders.has(m) && !c.nodes[m].slight(q)
-		if departing(m) || arrivesWithoutRoom {
+		if departing(m) || arrivesWithoutRoom || m == q.cramped {
 			unfit.add(m)
 		}
 	}
@@ -81,22 +106,41 @@ func (c *cluster) mend(q *queue) {
 	}
 	for _, from := range unfit.all() {
 		to := c.choose(q, fit)
-		if to == none || c.waitsForRoom(q, from, to, &fit) {
-			c.noteHomeless(q, &fit)
+		if to != none && !c.waitsForRoom(q, from, to, &fit) {
+			c.replace(q, from, to)
+			fit.add(to)
+		} else {
+			c.awaitRoom(q, from, &fit)
 			c.callOff(q, from)
-			continue
 		}
-		c.replace(q, from, to)
-		fit.add(to)
+		mayWait := c.nodes[from].expectedBack() && !c.short(q)
+		c.redirects = c.redirects || !q.holders.has(from) && !q.members.has(from) && !mayWait
 	}
-	for q.members.size < q.copies {
-		to := c.choose(q, q.members)
-		if to == none {
-			c.noteHomeless(q, &q.members)
+	for all := q.members; all.size < q.copies; {
+		if to := c.choose(q, all); to != none {
+			c.join(q, to)
+			all.add(to)
+		} else if !c.awaitRoom(q, none, &all) {
 			return
 		}
-		c.join(q, to)
 	}
+}
+
+// awaitRoom is for a copy that found no node. If that was for want of room and not of nodes,
+// it makes room and adds the node to others, or else notes that the queue is homeless.
+// It reports whether it made room.
+func (c *cluster) awaitRoom(q *queue, from index, others *set) bool {
+	if c.leastCrowdingGivenRoom(q, others) == math.MaxInt {
+		return false
+	}
+	to := c.makeRoom(q, from, others)
+	if to == none {
+		q.homeless = true
+		c.missingBytes += q.bytes
+		return false
+	}
+	others.add(to)
+	return true
 }
 
 // callOff gives a copy back to the full node that holds it, when its target is unfit
@@ -109,12 +153,16 @@ func (c *cluster) callOff(q *queue, target index) {
 	}
 }
 
-// waitsForRoom reports whether a copy should stay where it is, because the only
-// nodes with room are in racks that have a copy already. A copy that is down or
-// full does not wait: a shared rack is better than no copy.
+// waitsForRoom reports whether a copy should stay where it is, because a move to a node
+// would put its queue's majority in one rack, and another rack lacks only room. A copy
+// that is missing, down or out of room does not wait: a shared rack is better than no copy.
 func (c *cluster) waitsForRoom(q *queue, from, to index, others *set) bool {
-	n, crowding := &c.nodes[from], c.inRack(others, c.nodes[to].rack)
-	return crowding > 0 && !n.Down && !n.Full && !n.MayShareRacks && !q.holders.has(to) &&
+	crowding := c.inRack(others, c.nodes[to].rack)
+	if crowding == 0 || 2*(crowding+1) < int(q.copies) || from == none || from == q.cramped {
+		return false
+	}
+	n := &c.nodes[from]
+	return !n.Down && !n.Full && !n.MayShareRacks && !q.holders.has(to) &&
 		!c.keepsRacks(q, from, to) && crowding > c.leastCrowdingGivenRoom(q, others)
 }
 
@@ -127,14 +175,6 @@ func (c *cluster) leastCrowdingGivenRoom(q *queue, others *set) int {
 		}
 	}
 	return least
-}
-
-// noteHomeless records that a copy found no node, if it was for want of room and not of nodes.
-func (c *cluster) noteHomeless(q *queue, others *set) {
-	if c.leastCrowdingGivenRoom(q, others) != math.MaxInt {
-		q.homeless = true
-		c.missingBytes += q.bytes
-	}
 }
 
 // leastNeeded returns the member that a queue with too many should lose.

@@ -5,15 +5,6 @@ import (
 	"slices"
 )
 
-// Values for Options.BusyAbove. Nothing moves until a node's load is BusyAtFirst
-// times the median. Measured load takes a while to follow a change, so for some
-// time after that the caller should use BusyStill. The cluster then comes to rest
-// well below the point at which moves start again.
-const (
-	BusyAtFirst = 1.2
-	BusyStill   = 1.1
-)
-
 const (
 	// followerLoad is what a follower bears of the load that its leader does.
 	followerLoad = 1.0 / 3
@@ -25,6 +16,8 @@ const (
 
 // These are parts of the median node's load.
 const (
+	// busyAbove is the load at which a node is out of balance.
+	busyAbove = 1.2
 	// calmAt is what a busy node is brought down to, and others are filled up to.
 	calmAt = 1.05
 	// hotAbove is the load of a queue that is placed for its traffic. Others even out by number.
@@ -34,6 +27,9 @@ const (
 	// loadGap is how far below the donor's load the receiver's must stay.
 	loadGap = 0.05
 )
+
+// FarBusier reports whether one load is both considerable, and more than twice another.
+func FarBusier(load, other float64) bool { return load > max(loadMin, 2*other) }
 
 // leaderOf returns the member that will lead q. That is the preferred one, unless it is spared.
 func (c *cluster) leaderOf(q *queue) index {
@@ -90,34 +86,36 @@ func (c *cluster) overload(n *node, more float64) float64 {
 	return max((n.load+more)/c.medianLoad-calmAt, 0)
 }
 
-// spreadTraffic does nothing unless some node is above busyAbove and can be
-// relieved. Then it relieves every node that is not calm, so that none is left
-// just under the threshold. It reports whether it did.
-func (c *cluster) spreadTraffic(busyAbove float64) bool {
-	c.setMedianLoad()
+func (c *cluster) tooBusy(n *node) bool { return n.load > busyAbove*c.medianLoad }
+
+// spreadTraffic does nothing unless some node is too busy and can be relieved. Then
+// it relieves every node that is not calm, so that none is left just under the
+// threshold. Only those whose imbalance has lasted give up copies. It reports whether it did.
+func (c *cluster) spreadTraffic(lasting map[Imbalance]bool) bool {
+	lasted := func(n index) bool { return lasting[Imbalance{c.nodes[n].ID, Load}] }
 	donors := slices.DeleteFunc(slices.Clone(c.open), func(i index) bool { return c.overload(&c.nodes[i], 0) == 0 })
 	slices.SortStableFunc(donors, func(a, b index) int { return cmp.Compare(c.nodes[b].load, c.nodes[a].load) })
-	if len(donors) == 0 || c.nodes[donors[0]].load <= busyAbove*c.medianLoad {
+	if len(donors) == 0 || !c.tooBusy(&c.nodes[donors[0]]) {
 		return false
 	}
 	movable := c.movable(donors, func(_ *node, q *queue) bool { return c.hot(q) })
 	due := slices.ContainsFunc(donors, func(n index) bool {
-		return c.nodes[n].load > busyAbove*c.medianLoad && c.possibleRelief(n, movable[n]) >= reliefMin*c.medianLoad
+		return c.tooBusy(&c.nodes[n]) && c.possibleRelief(n, movable[n], lasted(n)) >= reliefMin*c.medianLoad
 	})
 	if !due {
 		return false
 	}
 	for _, from := range donors {
-		c.relieve(from, movable[from])
+		c.relieve(from, movable[from], lasted(from))
 	}
 	return true
 }
 
 // possibleRelief sums the load that could leave a node. If one queue alone makes
 // the node busy, moving it would only make another as busy, and it does not count.
-func (c *cluster) possibleRelief(from index, queues []*queue) (relief float64) {
+func (c *cluster) possibleRelief(from index, queues []*queue, moveCopies bool) (relief float64) {
 	for _, q := range queues {
-		if c.copyTarget(q, from) != none {
+		if moveCopies && c.copyTarget(q, from) != none {
 			relief += c.loadOn(q, from)
 		} else if c.leadTarget(q, from) != none {
 			relief += q.load * (1 - followerLoad)
@@ -126,8 +124,8 @@ func (c *cluster) possibleRelief(from index, queues []*queue) (relief float64) {
 	return relief
 }
 
-// relieve first hands over leadership, which moves no data, and then moves copies.
-func (c *cluster) relieve(from index, queues []*queue) {
+// relieve first hands over leadership, which moves no data, and then moves copies if it may.
+func (c *cluster) relieve(from index, queues []*queue, moveCopies bool) {
 	slices.SortStableFunc(queues, func(a, b *queue) int { return cmp.Compare(b.load, a.load) })
 	busy := func() bool { return c.overload(&c.nodes[from], 0) > 0 }
 	for _, q := range queues {
@@ -136,7 +134,7 @@ func (c *cluster) relieve(from index, queues []*queue) {
 		}
 	}
 	for _, q := range queues {
-		if !busy() {
+		if !moveCopies || !busy() {
 			return
 		}
 		if to := c.copyTarget(q, from); to != none {

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -40,11 +39,10 @@ func TestBusyQueuesAreSpreadAndThenStayPut(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			h, r := newHerd(c.nodes, 6, 100*c.nodes, 0), rand.New(rand.NewPCG(1, 4))
-			h.opts.Balance = false
+			h.opts.Balance, h.opts.Traffic, h.opts.Lasting = false, true, h.allLasting()
 			for shift := range 5 {
 				h.zipf(r, 2000*float64(c.nodes), c.offset)
 				before, _ := h.loads()
-				h.opts.BusyAbove = BusyStill
 				h.runUntilRest(t, 8)
 				most, median := h.loads()
 				busiest := slices.MaxFunc(h.queues, func(a, b Queue) int { return int(a.Load - b.Load) }).Load
@@ -53,14 +51,25 @@ func TestBusyQueuesAreSpreadAndThenStayPut(t *testing.T) {
 					t.Errorf("the busiest node bears %.2f times the median, and the busiest queue %.2f", most/median, busiest/median)
 				}
 
-				h.opts.BusyAbove = BusyAtFirst
+				// Noise does not last. It may take a node over the threshold, which a few leaders then leave for good.
+				noisy, handovers := h.clone(), 0
+				noisy.opts.Lasting = nil
 				for range 20 {
-					noisy := h.clone()
 					for i := range noisy.queues {
-						noisy.queues[i].Load *= 1 + 0.03*r.NormFloat64()
+						noisy.queues[i].Load = h.queues[i].Load * (1 + 0.03*r.NormFloat64())
 					}
-					noisy.wantNoMoves(t, fmt.Sprint("for noise after shift ", shift))
+					for _, m := range Plan(noisy.nodes, noisy.queues, noisy.opts).Moves {
+						if sorted(m.Desired) != sorted(h.queues[m.Group].Desired) {
+							t.Fatalf("a copy moved for noise after shift %d: %v", shift, m)
+						}
+						noisy.queues[m.Group].Desired = m.Desired
+						handovers++
+					}
 				}
+				if handovers > len(h.queues)/400 {
+					t.Errorf("%d leaders moved for noise after shift %d", handovers, shift)
+				}
+				t.Logf("%d leaders moved for noise", handovers)
 			}
 		})
 	}
@@ -69,6 +78,6 @@ func TestBusyQueuesAreSpreadAndThenStayPut(t *testing.T) {
 func TestLightTrafficMovesNothing(t *testing.T) {
 	h := newHerd(12, 4, 1200, 0)
 	h.zipf(rand.New(rand.NewPCG(1, 5)), 1000, 1)
-	h.opts.BusyAbove = BusyStill
+	h.opts.Traffic, h.opts.Lasting = true, h.allLasting()
 	h.wantNoMoves(t, "for light traffic")
 }

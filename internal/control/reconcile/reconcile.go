@@ -21,8 +21,6 @@
 //
 // Replacing a dead voter of three leaves two for one step. If one of those fails
 // just then, the group goes on with its reserves (reserves.go).
-//
-// [Pace] decides how fast a node starts such moves.
 package reconcile
 
 import (

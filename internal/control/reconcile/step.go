@@ -70,6 +70,11 @@ const (
 	Rejoining
 	Halted
 	Unregistered
+	OldDisks
+	NoRoom
+	NoSource
+	Stalled
+	Filling
 )
 
 type explanation struct {
@@ -95,7 +100,17 @@ var explanations = [...]explanation{
 		"Bring back the nodes that hold its copies; the queue then carries on by itself. If they are gone for good, see `drover recover`.", true},
 	Paused: {"moves are paused", "Run `drover moves resume`.", true},
 	Rejoining: {"a restarted copy is waiting for one that may hold what it lacks",
-		"Bring back that node, with its current disk; the queue then carries on by itself. If that cannot be done, see `drover proceed-without`.", true},
+		"Start that node on the disk that it had; the queue then carries on by itself. Another disk under its name does not end the wait.", true},
+	OldDisks: {"the disks of a majority of the copies are old or damaged, so confirmed messages may be missing",
+		"Put the current disks back if you have them, so that nothing is lost. A node that has run on an old disk trusts neither, so the queue still waits.", true},
+	NoRoom: {"a copy has no room for the messages that it lacks",
+		"It is replaced if another node has room. Otherwise add a node, enlarge that disk, or consume or purge backlogs.", true},
+	NoSource: {"a copy is not getting the messages that it lacks",
+		"Check `drover moves limit`, and that node's links to the other copies. If those copies are damaged, status warns of that.", true},
+	Stalled: {"a move or a copy has stopped making progress",
+		"See that node's log and its warnings. If it stays so, restart or drain that node.", true},
+	Filling: {"the majority needs a copy that is still fetching its messages",
+		"The queue carries on when it has them, or when the copy that is down returns. If neither can happen, see `drover recover`.", true},
 	Unregistered: {"a restarted copy is rejoining", unaided, false},
 	Halted: {"a copy was stopped after a fault",
 		"Restart its node, whose log gives the cause. If it stops again, drain that node.", true},

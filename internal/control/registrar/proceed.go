@@ -2,11 +2,12 @@ package registrar
 
 import (
 	"fmt"
+	"net"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/net/inquiry"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 )
 
@@ -16,25 +17,61 @@ type Wait = multiraft.Wait
 // Survey is what the nodes that answered are waiting for.
 type Survey struct {
 	Waits map[ident.Node]Wait
+	// Names has what an operator calls each of those nodes.
+	Names map[ident.Node]string
 	// Silent did not answer.
 	Silent []ident.Node
 }
 
+// Waivable returns the disks that an operator gives up by naming some nodes. A name stands for each
+// disk that has had it, and that is awaited or silent. A silent one counts even if nothing waits
+// for it yet, since the copies that now wait for the metadata will need the waiver next.
+func (s Survey) Waivable(known []meta.Node, names []string) (disks []ident.Node, _ error) {
+	for _, name := range names {
+		named := s.disksCalled(name, known)
+		if len(named) == 0 {
+			return nil, meta.Errorf(meta.NotFound, "there is no node %q", name)
+		}
+		disks = append(disks, named...)
+	}
+	slices.Sort(disks)
+	return slices.DeleteFunc(slices.Compact(disks), func(n ident.Node) bool {
+		_, awaited := s.Waits[n]
+		return !awaited && !slices.Contains(s.Silent, n)
+	}), nil
+}
+
+func (s Survey) disksCalled(name string, known []meta.Node) (disks []ident.Node) {
+	for _, n := range known {
+		if n.Name == name {
+			disks = append(disks, n.ID)
+		}
+	}
+	// A node that joined after this disk was copied is known only to others, or by its ID.
+	for n := range s.Waits {
+		if s.Names[n] == name {
+			disks = append(disks, n)
+		}
+	}
+	if id, ok := ident.ParseNode(name); ok {
+		disks = append(disks, id)
+	}
+	// A sole voter may wait for an address in its --join.
+	if _, _, err := net.SplitHostPort(name); err == nil {
+		disks = append(disks, ident.AtAddress(name))
+	}
+	return disks
+}
+
 // request asks a node what it waits for. With By, it then stops waiting for Waive.
 type request struct {
-	ID    uint64
 	Waive []ident.Node
 	By    string
 }
 
 type reply struct {
-	ID    uint64
 	Waits map[ident.Node]Wait
-}
-
-type survey struct {
-	Survey
-	finish func()
+	Names map[ident.Node]string
 }
 
 // Survey asks every node what it waits for, and changes nothing.
@@ -69,9 +106,10 @@ func (w *Waits) submitNotes() {
 	})
 }
 
+// everybody includes a disk that has lost its name but is running, since its copies still count.
 func (w *Waits) everybody() (nodes []ident.Node) {
 	for _, n := range w.records() {
-		if !n.Hidden() {
+		if !n.Hidden() || n.Superseded && !n.Down {
 			nodes = append(nodes, n.ID)
 		}
 	}
@@ -82,43 +120,32 @@ func (w *Waits) everybody() (nodes []ident.Node) {
 }
 
 func (w *Waits) survey(nodes []ident.Node, req request, done func(Survey)) {
-	req.ID = w.loop.Rand().Uint64()
-	s := &survey{Survey: Survey{Waits: map[ident.Node]Wait{}, Silent: slices.Clone(nodes)}}
-	s.finish = func() {
-		if w.surveys[req.ID] == s {
-			delete(w.surveys, req.ID)
-			done(s.Survey)
+	w.desk.AskAll(nodes, req, surveyPatience, func(replies []inquiry.Reply[reply]) {
+		s := Survey{Waits: map[ident.Node]Wait{}, Names: map[ident.Node]string{}, Silent: slices.Clone(nodes)}
+		for _, r := range replies {
+			w.collect(&s, r.From, r.Answer)
 		}
-	}
-	w.surveys[req.ID] = s
-	w.loop.After(surveyPatience, s.finish)
-	msg := meta.Encode(message{Survey: &req})
-	for _, n := range nodes {
-		w.mesh.Send(n, peer.Registrar, msg)
-	}
+		done(s)
+	})
 }
 
-func (w *Waits) answer(from ident.Node, req *request) {
+func (w *Waits) answer(req request, send func(reply)) {
 	waits := w.evidence.Waits()
 	for _, n := range req.Waive {
 		w.log.Warn(fmt.Sprintf("no longer waiting for %s; confirmed writes that only it has may be lost", w.nameOf(n)),
 			"by", req.By, "queues", waits[n].Queues, "metadata", waits[n].Metadata)
 		w.evidence.Waive(n)
 	}
-	w.mesh.Send(from, peer.Registrar, meta.Encode(message{Reply: &reply{req.ID, waits}}))
+	send(reply{waits, w.names(waits)})
 }
 
-func (w *Waits) collect(from ident.Node, r *reply) {
-	s := w.surveys[r.ID]
-	if s == nil || !slices.Contains(s.Silent, from) {
-		return
-	}
+func (w *Waits) collect(s *Survey, from ident.Node, r reply) {
 	s.Silent = slices.DeleteFunc(s.Silent, func(n ident.Node) bool { return n == from })
 	for n, wait := range r.Waits {
 		sum := s.Waits[n]
+		if s.Names[n] = r.Names[n]; w.recordOf(n) != nil {
+			s.Names[n] = w.nameOf(n)
+		}
 		s.Waits[n] = Wait{Queues: sum.Queues + wait.Queues, Metadata: sum.Metadata || wait.Metadata, Silent: sum.Silent || wait.Silent}
-	}
-	if len(s.Silent) == 0 {
-		s.finish()
 	}
 }

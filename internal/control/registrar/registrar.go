@@ -1,5 +1,5 @@
 // Package registrar gets a node's replicas the evidence that lets them rejoin after a
-// restart (see package rejoin), and leaves evidence for the next one.
+// restart (see package trust), and leaves evidence for the next one.
 //
 // At each start it reads the metadata's record of the node's last run, has the verdict
 // on that synced, and then registers this run. Afterwards it records in the metadata
@@ -16,6 +16,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/trust"
+
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
@@ -23,7 +25,6 @@ import (
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
-	"github.com/drover-mq/drover/internal/raft/rejoin"
 )
 
 // Feed is the registrar's link to the metadata.
@@ -45,7 +46,11 @@ type Store interface {
 
 // Options configure a Registrar.
 type Options struct {
-	Name   string
+	Name string
+	// Seeds are the addresses in --join.
+	Seeds []string
+	// OnSeed follows a change of Waits.SeedNodes.
+	OnSeed func()
 	Health *health.Monitor
 	Log    *slog.Logger
 }
@@ -133,12 +138,12 @@ func (r *Registrar) judge() {
 		if err != nil || !r.mesh.CheckRun(r.feed.Cluster().Leader, result.Registration.Boot) {
 			return
 		}
-		doubt := r.evidence.Judge(*result.Registration, result.NextGroup)
+		doubt := r.evidence.Judge(*result.Registration)
 		r.judged = true
-		switch doubt.Trust {
-		case rejoin.Doubted:
+		switch doubt.Level {
+		case trust.Doubted:
 			r.log.Info("the last run left no proof that this disk is current, as after a power cut; each copy first asks the others how far they are")
-		case rejoin.Lost:
+		case trust.Old:
 			r.log.Warn("this disk is an old copy; each of its copies catches up before it votes")
 		}
 		r.review()
@@ -181,9 +186,9 @@ func (r *Registrar) register(wanted []ident.Node) {
 
 func (r *Registrar) propose(wanted []ident.Node) {
 	r.seq++
-	registration := rejoin.Registration{Boot: r.mesh.Boot(), Seq: r.seq}
+	registration := trust.Registration{Boot: r.mesh.Boot(), Seq: r.seq}
 	for _, n := range wanted {
-		registration.Suspensions = append(registration.Suspensions, rejoin.Suspension{Node: n, Position: r.suspended[n]})
+		registration.Suspensions = append(registration.Suspensions, trust.Suspension{Node: n, Position: r.suspended[n]})
 	}
 	r.feed.Do(meta.Register{Node: r.mesh.Self(), Registration: registration}, func(result meta.Result, err error) {
 		r.busy = false

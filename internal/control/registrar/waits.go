@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/net/inquiry"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 )
@@ -39,15 +41,15 @@ type Waits struct {
 	opts     Options
 	log      *slog.Logger
 
-	// succeeded are the disks at whose address another now answers, under the same name.
-	succeeded map[ident.Node]bool
+	// atSeed has the node of this cluster that has answered at each address in Options.Seeds.
+	atSeed map[string]ident.Node
 	// strangers are awaited nodes that joined after this node's last news of the cluster.
 	strangers []meta.Node
 	// These are zero while nothing waits.
 	warning      string
 	waitingSince time.Duration
 
-	surveys     map[uint64]*survey
+	desk        *inquiry.Desk[request, reply]
 	askingAbout bool // whom the metadata waits for
 	notes       []meta.Note
 	noting      bool
@@ -55,65 +57,66 @@ type Waits struct {
 
 // message is what two nodes' Waits exchange. One field is set.
 type message struct {
-	// Who asks whoever is at an address for its Name.
-	Who    bool     `cbor:"1,keyasint,omitempty"`
-	Name   string   `cbor:"2,keyasint,omitempty"`
-	Survey *request `cbor:"3,keyasint,omitempty"`
-	Reply  *reply   `cbor:"4,keyasint,omitempty"`
-	// Unjoined, with Name, says that the sender has never heard from the cluster.
-	Unjoined bool `cbor:"5,keyasint,omitempty"`
+	// Who asks whoever is at a seed's address to send that back as Here.
+	Who  string `cbor:"1,keyasint,omitempty"`
+	Here string `cbor:"2,keyasint,omitempty"`
 	// Stranger asks about a node that the sender has no record of. Record is the answer.
-	Stranger ident.Node `cbor:"6,keyasint,omitempty"`
-	Record   *meta.Node `cbor:"7,keyasint,omitempty"`
+	Stranger ident.Node `cbor:"3,keyasint,omitempty"`
+	Record   *meta.Node `cbor:"4,keyasint,omitempty"`
 }
 
 func newWaits(l loop.Loop, mesh *peer.Mesh, evidence *multiraft.Evidence, feed Feed, store Store, o Options) *Waits {
 	w := &Waits{
 		loop: l, mesh: mesh, evidence: evidence, feed: feed, store: store, opts: o, log: o.Log,
-		succeeded: map[ident.Node]bool{}, surveys: map[uint64]*survey{},
+		atSeed: map[string]ident.Node{},
 	}
 	if b := store.Get(notesKey); b != nil && meta.Decode(b, &w.notes) != nil {
 		w.log.Warn("cannot read the record of an earlier proceed-without; only this node's log has it")
 	}
+	w.desk = inquiry.New(l, mesh, peer.Waits, w.answer)
 	mesh.Handle(peer.Registrar, w.receive)
-	mesh.Subscribe(w.peerChanged)
-	feed.OnCluster(w.clusterChanged)
 	loop.Every(l, reviewPeriod, w.review)
 	return w
 }
 
-// clusterChanged never follows what the disk remembers, which may be an old disk's news.
-func (w *Waits) clusterChanged(c *meta.Cluster) {
-	for _, n := range c.Nodes {
-		w.evidence.SetReplaced(n.ID, n.Superseded || w.succeeded[n.ID])
-	}
-}
-
-func (w *Waits) peerChanged(n ident.Node, e peer.Event) {
-	if e == peer.Up && w.succeeded[n] {
-		delete(w.succeeded, n)
-		w.evidence.SetReplaced(n, false)
-	}
-}
-
 func (w *Waits) review() {
-	waits := w.evidence.Waits()
-	for _, n := range slices.Sorted(maps.Keys(waits)) {
-		if w.recordOf(n) == nil {
+	waits, due := w.evidence.Waits(), w.evidence.Due()
+	for _, n := range append(slices.Sorted(maps.Keys(waits)), due...) {
+		if seed := w.seedOf(n); seed != "" {
+			w.mesh.SendAddr(seed, peer.Registrar, meta.Encode(message{Who: seed}))
+		} else if w.recordOf(n) == nil {
 			w.askAboutStranger(n)
-		}
-		switch addr := w.mesh.AddrOf(n); {
-		case addr == w.mesh.Addr(): // A frame to this node's own address would be dropped.
-			w.identified(w.mesh.Self(), w.opts.Name)
-		case addr != "" && (waits[n].Silent || !w.mesh.Heard(n)):
-			w.mesh.SendAddr(addr, peer.Registrar, meta.Encode(message{Who: true}))
+		} else {
+			w.mesh.AnsweredSince(n, w.loop.Now()-reviewPeriod) // Only members get heartbeats, and a holder may be none.
 		}
 	}
-	w.warn(waits)
+	w.warn(waits, due)
 	diverged := w.evidence.Diverged()
 	w.opts.Health.Set(health.CopiesDiverged, diverged > 0, "copies that were stopped because their history is not their queue's: %d", diverged)
 	w.askAboutMetadata()
 	w.submitNotes()
+}
+
+// SeedNodes returns the nodes at the addresses in --join. A sole voter's disk may be from
+// before it knew of any other node, and its command line is then all that tells of them.
+// An address at which no node of the cluster is known stands for itself, as ident.AtAddress.
+func (w *Waits) SeedNodes() (nodes []ident.Node) {
+	for _, seed := range w.opts.Seeds {
+		known := seed == w.mesh.Addr() || slices.ContainsFunc(w.records(), func(n meta.Node) bool { return n.Addr == seed })
+		if !known {
+			nodes = append(nodes, cmp.Or(w.atSeed[seed], ident.AtAddress(seed)))
+		}
+	}
+	return nodes
+}
+
+func (w *Waits) seedOf(n ident.Node) string {
+	for _, seed := range w.opts.Seeds {
+		if ident.AtAddress(seed) == n {
+			return seed
+		}
+	}
+	return ""
 }
 
 // records are those of all the nodes that this one knows of.
@@ -142,8 +145,8 @@ func (w *Waits) askAboutStranger(n ident.Node) {
 }
 
 // warn raises the warning, and logs each change of whom it names.
-func (w *Waits) warn(waits map[ident.Node]Wait) {
-	if len(waits) == 0 {
+func (w *Waits) warn(waits map[ident.Node]Wait, due []ident.Node) {
+	if len(waits)+len(due) == 0 {
 		w.waitingSince, w.warning = 0, ""
 		w.opts.Health.Clear(health.CopiesWaiting, "")
 		return
@@ -151,7 +154,10 @@ func (w *Waits) warn(waits map[ident.Node]Wait) {
 	if w.waitingSince == 0 {
 		w.waitingSince = w.loop.Now()
 	}
-	text := w.describe("copies wait", waits)
+	text := w.describeDue(due)
+	if len(waits) > 0 {
+		text = describe("copies wait", waits, w.names(waits))
+	}
 	if w.loop.Now()-w.waitingSince < warnAfter || text == w.warning {
 		return
 	}
@@ -163,30 +169,52 @@ func (w *Waits) warn(waits map[ident.Node]Wait) {
 }
 
 // describe names the silent nodes if there are any, since their return may be enough.
-func (w *Waits) describe(subject string, waits map[ident.Node]Wait) string {
+func describe(subject string, waits map[ident.Node]Wait, nameOf map[ident.Node]string) string {
 	var silent, old []string
 	for n, wait := range waits {
 		if wait.Silent {
-			silent = append(silent, w.nameOf(n))
+			silent = append(silent, nameOf[n])
 		} else {
-			old = append(old, w.nameOf(n))
+			old = append(old, nameOf[n])
 		}
 	}
-	names, why := silent, "which may hold confirmed writes that the others lack. Start them"
+	names, why := silent, "which may hold confirmed writes that the others lack. Start them on the disks that they had, since another disk under the same name does not end the wait; if that cannot be done,"
 	if len(silent) == 0 {
-		names, why = old, "whose disks are old or damaged, so that confirmed writes may be missing. Put the current disks back"
+		names, why = old, "whose disks are old or damaged, so that confirmed writes may be missing. Put the current disks back if you have them, and in either case"
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)
-	return fmt.Sprintf("%s for %s, %s; if that cannot be done, see `drover proceed-without %s`",
+	return fmt.Sprintf("%s for %s, %s see `drover proceed-without %s`",
 		subject, strings.Join(names, ", "), why, strings.Join(names, " "))
+}
+
+// describeDue gives no command, since no waiver applies to a node that runs.
+func (w *Waits) describeDue(due []ident.Node) string {
+	var names []string
+	for _, n := range due {
+		names = append(names, w.nameOf(n))
+	}
+	slices.Sort(names)
+	return fmt.Sprintf("copies wait for answers from %s. Those are running, and answer once the metadata has registered their start; "+
+		"if that does not happen, see to the metadata's own warnings", strings.Join(names, ", "))
+}
+
+func (w *Waits) names(waits map[ident.Node]Wait) map[ident.Node]string {
+	names := map[ident.Node]string{}
+	for n := range waits {
+		names[n] = w.nameOf(n)
+	}
+	return names
 }
 
 func (w *Waits) nameOf(n ident.Node) string {
 	if r := w.recordOf(n); r != nil {
 		return r.Name
 	}
-	return n.String()
+	if n == w.mesh.Self() {
+		return w.opts.Name // Its disk is from before it had heard from the metadata.
+	}
+	return cmp.Or(w.seedOf(n), n.String())
 }
 
 // askAboutMetadata lets a node that cannot reach the metadata say whom that waits for.
@@ -208,10 +236,10 @@ func (w *Waits) askAboutMetadata() {
 		w.survey(c.Voters, request{}, func(s Survey) {
 			w.askingAbout = false
 			maps.DeleteFunc(s.Waits, func(_ ident.Node, wait Wait) bool { return !wait.Metadata })
-			if len(s.Waits) == 0 {
+			if len(s.Waits) == 0 || w.feed.Connected() { // A silent voter makes the answers late, and the wait may have ended since.
 				w.opts.Health.Clear(health.CopiesWaiting, MetadataSubject)
 			} else {
-				w.opts.Health.Raise(health.CopiesWaiting, MetadataSubject, w.describe("the metadata waits", s.Waits))
+				w.opts.Health.Raise(health.CopiesWaiting, MetadataSubject, describe("the metadata waits", s.Waits, s.Names))
 			}
 		})
 	})
@@ -221,32 +249,15 @@ func (w *Waits) receive(from ident.Node, data []byte) {
 	var m message
 	switch err := meta.Decode(data, &m); {
 	case err != nil:
-	case m.Who:
-		w.mesh.Send(from, peer.Registrar, meta.Encode(message{Name: w.opts.Name, Unjoined: w.mesh.Cluster() == 0}))
-	case m.Name != "":
-		w.identified(from, m.Name)
-		if m.Unjoined {
-			w.evidence.SetReplaced(from, true) // It holds nothing, and cannot be asked. News of the cluster undoes this.
-		}
+	case m.Who != "" && w.mesh.Cluster() != 0:
+		w.mesh.Send(from, peer.Registrar, meta.Encode(message{Here: m.Who}))
+	case slices.Contains(w.opts.Seeds, m.Here):
+		w.atSeed[m.Here] = from
+		w.opts.OnSeed()
 	case m.Stranger != 0:
 		w.mesh.Send(from, peer.Registrar, meta.Encode(message{Record: w.recordOf(m.Stranger)}))
 	case m.Record != nil && w.feed.Cluster() != nil && w.recordOf(m.Record.ID) == nil:
 		w.strangers = append(w.strangers, *m.Record)
 		w.mesh.Learn(m.Record.ID, m.Record.Addr)
-	case m.Survey != nil:
-		w.answer(from, m.Survey)
-	case m.Reply != nil:
-		w.collect(from, m.Reply)
-	}
-}
-
-// identified takes a disk's word of its name. A member that had that name and that
-// address is not coming back: its machine runs on another disk now.
-func (w *Waits) identified(disk ident.Node, name string) {
-	for _, n := range w.records() {
-		if n.ID != disk && n.Name == name && w.mesh.AddrOf(n.ID) == w.mesh.AddrOf(disk) {
-			w.succeeded[n.ID] = true
-			w.evidence.SetReplaced(n.ID, true)
-		}
 	}
 }

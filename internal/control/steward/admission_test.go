@@ -7,60 +7,92 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop/virtual"
+	"github.com/drover-mq/drover/internal/base/sched"
 )
 
-func TestRepairsHaveAHigherFloorWhileAnyWaits(t *testing.T) {
-	a := newAdmission(nil, Options{}, nil)
-	planned, repairs := slices.Repeat([]applicant{{}}, 200), slices.Repeat([]applicant{{repair: true}}, 200)
-	for _, c := range []struct {
-		name    string
-		waiting []applicant
-		floor   float64
-	}{
-		{"planned moves", planned, 0},
-		{"repairs too", slices.Concat(repairs, planned), 200 / repairPatience.Seconds()},
-		{"the last repair", slices.Concat(repairs[:1], planned), 200 / repairPatience.Seconds()},
-		{"planned moves again", planned, 0},
-		{"too many repairs", slices.Repeat(repairs, 10), rateFloorMax},
-	} {
-		a.waiting = c.waiting
-		a.adjust(0, 0)
-		if want := max(c.floor, a.pace.Rate()); a.rate() != want {
-			t.Errorf("%s: %v a second, want %v", c.name, a.rate(), want)
-		}
+// doorway is the admission of node 5, and the order in which it has started moves.
+type doorway struct {
+	*admission
+	*virtual.World
+	t       *testing.T
+	started []ident.Group
+}
+
+func newDoorway(t *testing.T, movesMax int) *doorway {
+	d := &doorway{World: virtual.NewWorld(1), t: t}
+	scheduler := sched.New(d.NewLoop(), func() sched.Delays { return sched.Delays{} })
+	d.admission = newAdmission(5, Options{MovesMax: movesMax, Scheduler: scheduler}, func(g *group) { d.started = append(d.started, g.id) })
+	d.RunFor(time.Second)
+	return d
+}
+
+func (d *doorway) apply(id ident.Group, c sched.Class, liveCopies int, bytes int64, target ident.Node) *group {
+	g := &group{id: id}
+	d.enqueue(c, applicant{g, liveCopies, bytes, target})
+	return g
+}
+
+// expect finishes each move a moment after it has started.
+func (d *doorway) expect(order ...ident.Group) {
+	d.t.Helper()
+	for d.RunFor(time.Second); len(d.running) > 0; d.RunFor(time.Second) {
+		d.release(d.running[0])
+	}
+	if !slices.Equal(d.started, order) || d.countWaiting() > 0 {
+		d.t.Errorf("the moves started as %v, and not as %v. %d still wait", d.started, order, d.countWaiting())
 	}
 }
 
-func TestTheMostEndangeredMovesStartFirstAndThenTheLargest(t *testing.T) {
-	world := virtual.NewWorld(1)
-	var started []ident.Group
-	a := newAdmission(world.NewLoop(), Options{MovesMax: 2, MoveRate: 10}, func(w *group) { started = append(started, w.id) })
-	small, large, endangered, withdrawn := &group{id: 1}, &group{id: 2}, &group{id: 3}, &group{id: 4}
-	a.enqueue(applicant{group: small, liveCopies: 3, bytes: 1})
-	a.enqueue(applicant{group: large, liveCopies: 3, bytes: 1 << 30})
-	a.enqueue(applicant{group: endangered, liveCopies: 2})
-	a.enqueue(applicant{group: withdrawn, liveCopies: 1})
-	a.release(withdrawn)
-	expect := func(why string, want ...ident.Group) {
-		t.Helper()
-		if !slices.Equal(started, want) {
-			t.Fatalf("%s: started %v, want %v", why, started, want)
-		}
-	}
-
-	a.admit()
-	expect("the rate allows one", endangered.id)
-	world.RunFor(time.Second)
-	expect("two may run at once", endangered.id, large.id)
-	a.release(large)
-	a.admit()
-	expect("one has ended", endangered.id, large.id, small.id)
+func TestMovesStartByClassThenDangerThenSizeThenTarget(t *testing.T) {
+	d := newDoorway(t, 1)
+	d.apply(9, sched.Balance, 1, 1<<30, 6)
+	d.apply(8, sched.Drain, 3, 9000, 2) // Targets begin after the node itself, and wrap around.
+	d.apply(7, sched.Drain, 3, 500, 8)
+	d.apply(5, sched.Drain, 3, 100, 6)
+	d.apply(6, sched.Drain, 3, 200, 6)
+	d.apply(4, sched.Drain, 3, 2<<20, 8)
+	d.apply(3, sched.Drain, 3, 1<<30, 2)
+	d.apply(2, sched.Repair, 4, 1<<30, 6)
+	d.apply(1, sched.Repair, 2, 0, 2)
+	d.expect(1, 2, 3, 4, 5, 6, 7, 8, 9)
 }
 
-func TestAnOperatorsLimitOutranksTheFloorUnderTheIntake(t *testing.T) {
-	a := newAdmission(nil, Options{}, nil)
-	a.adjust(1, 1<<40)
-	if free, limited := a.intakeRate(0), a.intakeRate(1000); free != bytesFloorMax || limited != 1000 {
-		t.Errorf("%d bytes a second without a limit, and %d with one of 1000", free, limited)
+func TestAQueueThatLosesACopyOvertakesThoseThatWait(t *testing.T) {
+	d := newDoorway(t, 1)
+	d.apply(1, sched.Drain, 3, 0, 6)
+	d.apply(2, sched.Drain, 3, 0, 6)
+	late := d.apply(3, sched.Drain, 3, 0, 6)
+	d.RunFor(time.Second)
+	d.enqueue(sched.Repair, applicant{late, 2, 0, 6})
+	d.enqueue(sched.Balance, applicant{late, 2, 0, 6})
+	d.expect(1, 3, 2)
+}
+
+func TestAMoveThatIsWithdrawnDoesNotStart(t *testing.T) {
+	d := newDoorway(t, 1)
+	d.release(d.apply(1, sched.Drain, 3, 0, 6))
+	again := d.apply(2, sched.Drain, 3, 0, 6)
+	d.release(again)
+	d.enqueue(sched.Drain, applicant{again, 3, 0, 6})
+	d.expect(2)
+}
+
+func TestAMoveThatWaitsAgainHasOnlyItsNewClass(t *testing.T) {
+	d := newDoorway(t, 1)
+	repaired := d.apply(2, sched.Repair, 2, 0, 6)
+	d.release(repaired)
+	d.enqueue(sched.Balance, applicant{repaired, 3, 0, 6})
+	d.apply(1, sched.Drain, 3, 0, 6)
+	d.expect(1, 2)
+}
+
+func TestNoMoreMovesRunThanAreAllowed(t *testing.T) {
+	d := newDoorway(t, 3)
+	for id := range ident.Group(5) {
+		d.apply(id, sched.Drain, 3, 0, 6)
 	}
+	if d.RunFor(time.Minute); len(d.started) != 3 {
+		t.Errorf("%d have started", len(d.started))
+	}
+	d.expect(0, 1, 2, 3, 4)
 }

@@ -1,14 +1,11 @@
 package steward
 
 import (
-	"slices"
 	"time"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/reconcile"
-	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/net/inquiry"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
@@ -29,6 +26,9 @@ type Testimony struct {
 	// The rest is for recover.go.
 	Leader           ident.Node
 	Halted, Diverged bool
+	Filling          bool
+	Awaited          []ident.Node
+	Refusers         []ident.Node
 	LastTerm         uint64
 	HighestTerm      uint64 // only about the metadata: see Steward.highestTerm
 	Messages         int
@@ -43,23 +43,10 @@ type Event struct {
 	Step       reconcile.Step
 }
 
-type inquiries struct {
-	open        map[uint64]*inquiry
-	lastInquiry uint64
-}
-
-type inquiry struct {
-	silent  []ident.Node
-	answers []Testimony
-	finish  func()
-}
-
-// question is a message between stewards. With an Answer, it is the reply.
+// question is what one steward asks another about a group. With an Order, it also asks for that to be done.
 type question struct {
-	ID     uint64
-	Group  ident.Group
-	Answer *Testimony
-	Order  *order
+	Group ident.Group
+	Order *order
 }
 
 // Inquire asks nodes about their copies of a group. Those that do not answer
@@ -69,56 +56,26 @@ func (s *Steward) Inquire(id ident.Group, nodes []ident.Node, done func([]Testim
 }
 
 func (s *Steward) inquire(q question, nodes []ident.Node, wait time.Duration, done func([]Testimony)) {
-	s.lastInquiry++
-	q.ID = s.lastInquiry
-	in := &inquiry{silent: slices.Compact(slices.Sorted(slices.Values(nodes)))}
-	in.finish = func() {
-		if s.open[q.ID] == in {
-			delete(s.open, q.ID)
-			done(in.answers)
+	s.desk.AskAll(nodes, q, wait, func(replies []inquiry.Reply[Testimony]) {
+		var answers []Testimony
+		for _, r := range replies {
+			r.Answer.Node = r.From
+			answers = append(answers, r.Answer)
 		}
-	}
-	s.open[q.ID] = in
-	s.loop.After(wait, in.finish)
-	for _, n := range in.silent {
-		s.send(n, q)
-	}
+		done(answers)
+	})
 }
 
-func (s *Steward) send(to ident.Node, q question) {
-	b, err := cbor.Marshal(q)
-	if err != nil {
-		panic(err)
-	}
-	s.mesh.Send(to, peer.Steward, b)
-}
-
-func (s *Steward) receive(from ident.Node, msg []byte) {
-	var q question
-	if cbor.Unmarshal(msg, &q) != nil {
-		return
-	}
+func (s *Steward) answer(q question, reply func(Testimony)) {
 	if q.Order != nil {
-		s.obey(q.Group, q.Order, func(t *Testimony) { s.send(from, question{ID: q.ID, Group: q.Group, Answer: t}) })
+		s.obey(q.Group, q.Order, func(t *Testimony) { reply(*t) })
 		return
 	}
-	if q.Answer == nil {
-		q.Answer = s.testify(q.Group)
-		if q.Group == ident.MetaGroup {
-			q.Answer.HighestTerm = s.highestTerm()
-		}
-		s.send(from, q)
-		return
+	t := s.testify(q.Group)
+	if q.Group == ident.MetaGroup {
+		t.HighestTerm = s.highestTerm()
 	}
-	in := s.open[q.ID]
-	if in == nil || !slices.Contains(in.silent, from) {
-		return
-	}
-	q.Answer.Node = from
-	in.answers = append(in.answers, *q.Answer)
-	if in.silent = slices.DeleteFunc(in.silent, func(n ident.Node) bool { return n == from }); len(in.silent) == 0 {
-		in.finish()
-	}
+	reply(*t)
 }
 
 func (s *Steward) testify(id ident.Group) *Testimony {
@@ -130,11 +87,14 @@ func (s *Steward) testify(id ident.Group) *Testimony {
 	t := &Testimony{
 		Replica: g.ID(), Leading: g.Leading(), Config: g.Config(),
 		Term: g.Term(), LastIndex: g.LastIndex(), History: w.history, At: s.loop.Now(),
-		Leader: g.Leader(), Halted: g.Halted(), Diverged: g.Diverged(), LastTerm: g.LastTerm(), AppliedMillis: s.queues.AppliedMillis(id),
+		Leader: g.Leader(), Halted: g.Status().Stopped(), Diverged: g.Diverged(), Awaited: g.Awaited(), Filling: g.Filling(), LastTerm: g.LastTerm(), AppliedMillis: s.queues.AppliedMillis(id),
+		Refusers: g.Refusers(),
 	}
 	stats, _ := s.queues.Stats(id)
 	t.Messages = stats.Ready + stats.Unacked
-	if w.reason != 0 {
+	if p := w.progress; p.stalled != 0 {
+		t.Next = reconcile.Step{Action: reconcile.Wait, Reason: p.stalled, Node: p.stalledNode}
+	} else if w.reason != 0 {
 		t.Next = reconcile.Step{Action: reconcile.Wait, Reason: w.reason, Node: w.reasonNode}
 	} else if t.Leading && w.record != nil {
 		t.Next = reconcile.Next(s.view(w, g, true))

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/sched"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/reconcile"
+	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 )
 
@@ -17,36 +19,28 @@ const (
 	// the queue is never open.
 	handoverGap = 2 * time.Second
 	historyMax  = 8
+	// A queue is heavy beyond either of these. The load is in entries a second.
+	heavyBytes = 1 << 20
+	heavyLoad  = 10
 )
 
 // Stats describe the moves that a node leads.
 type Stats struct {
 	Running, Waiting   int
-	Rate               float64
 	Changes, Handovers uint64
 }
 
 // Stats returns the present figures.
 func (s *Steward) Stats() Stats {
 	st := s.stats
-	st.Running, st.Waiting, st.Rate = len(s.admission.running), len(s.admission.waiting), s.admission.rate()
+	st.Running, st.Waiting = len(s.admission.running), s.admission.countWaiting()
 	return st
 }
 
-// Committed takes a sample of commit latency.
-func (s *Steward) Committed(latency time.Duration) { s.admission.pace.Observe(latency) }
-
-// pace adjusts the rates of moves, and looks again at those that are running.
-func (s *Steward) pace() {
-	received := s.host.Transfers().Stats().ReceivedBytes
-	s.admission.pace.Received(int64(received - s.receivedBytes))
-	s.receivedBytes = received
-	s.admission.adjust(s.host.Arriving(), s.host.ArrivingBytes())
-	s.host.SetIntake(s.admission.intakeRate(s.throttle().MoveBytesPerSecond))
+func (s *Steward) reviewRunning() {
 	for _, w := range s.admission.running {
 		s.touch(w)
 	}
-	s.admission.admit()
 }
 
 func (s *Steward) throttle() meta.Moves {
@@ -75,7 +69,7 @@ func (s *Steward) move(w *group, g *multiraft.Replica) {
 	verdict, why, node := situation{
 		step: step, settled: reconcile.Settled(view), halted: haltedNode(g), paused: s.throttle().MovesPaused,
 		admitted: w.admitted, urgent: urgent,
-		handedOverLately: w.handedOverAt != 0 && s.loop.Now()-w.handedOverAt < handoverGap,
+		handedOverLately: s.handedOverLately(w, g),
 	}.decide()
 	switch verdict {
 	case finished:
@@ -86,10 +80,37 @@ func (s *Steward) move(w *group, g *multiraft.Replica) {
 	case enqueued:
 		live := reconcile.LiveCopies(view) - s.fullVoters(view.Config)
 		w.reason, w.reasonNode = reconcile.Queued, 0
-		s.admission.enqueue(applicant{w, live, g.Bytes(), step.Action == reconcile.Change && live < view.Config.Voters()})
+		s.admission.enqueue(s.classOf(view.Config, step, live), applicant{w, live, g.Bytes(), step.Node})
 	case proceeds:
 		s.take(w, g, step)
 	}
+}
+
+// handedOverLately lets a queue that has come back be handed over again at once. The metadata must wait even so. Two
+// nodes with stale views may each think the other a better leader, and only a leader that stays can bring them news.
+func (s *Steward) handedOverLately(w *group, g *multiraft.Replica) bool {
+	counts := w.handedOverIn == g.Term() || w.handedOverIn != 0 && w.id == ident.MetaGroup
+	return counts && s.loop.Now()-w.handedOverAt < handoverGap
+}
+
+// classOf says what a move is for, given how many of the voters are up and have room.
+func (s *Steward) classOf(c member.Config, step reconcile.Step, liveCopies int) sched.Class {
+	isLeaving := func(m member.Member) bool { return s.departs(m.Node) }
+	switch {
+	case step.Action == reconcile.Change && liveCopies < c.Voters():
+		return sched.Repair
+	case slices.ContainsFunc(c.Members, isLeaving), !s.mayLead(s.mesh.Self()):
+		return sched.Drain
+	}
+	return sched.Balance
+}
+
+func (s *Steward) departs(n ident.Node) bool {
+	if s.cluster == nil {
+		return false
+	}
+	node, _ := s.cluster.Node(n)
+	return node.Departing()
 }
 
 // take carries out a step, if recent answers from the members confirm it.
@@ -100,7 +121,8 @@ func (s *Steward) take(w *group, g *multiraft.Replica, step reconcile.Step) {
 		return
 	}
 	confirmed, ask := s.evidence(w, g).confirm(s.view(w, g, false), step)
-	if confirmed != step {
+	// A learner counts for nothing, and the answers to its entry will confirm the next step.
+	if confirmed != step && step.Change.Op != member.AddLearner {
 		w.reason, w.reasonNode = reconcile.Unconfirmed, confirmed.Node
 		for _, n := range ask {
 			s.mesh.AnsweredSince(n, s.loop.Now())
@@ -109,7 +131,7 @@ func (s *Steward) take(w *group, g *multiraft.Replica, step reconcile.Step) {
 		return
 	}
 	if step.Action == reconcile.Transfer {
-		w.handedOverAt = s.loop.Now()
+		w.handedOverAt, w.handedOverIn = s.loop.Now(), g.Term()
 		s.stats.Handovers++
 		g.HandOver(step.To)
 	} else {
@@ -119,7 +141,6 @@ func (s *Steward) take(w *group, g *multiraft.Replica, step reconcile.Step) {
 		if err := g.Change(step.Change); err != nil {
 			return // It no longer leads, or the configuration has moved on.
 		}
-		w.proposedAt = s.loop.Now()
 		s.stats.Changes++
 	}
 	w.history = append(w.history[max(0, len(w.history)+1-historyMax):], Event{s.loop.Wall().UnixMilli(), step})
@@ -147,15 +168,25 @@ func (s *Steward) view(w *group, g *multiraft.Replica, assumeFresh bool) reconci
 	if spared := s.cluster.Spared(); spared != 0 && w.id != ident.MetaGroup {
 		v.MayLead = func(n ident.Node) bool { return n != spared && s.mayLead(n) }
 	}
+	// Departing nodes serve most of a drain's bytes. So that no client waits behind those, they
+	// give up at once the queues that are busy, or whose move will take a while.
+	if mayLead := v.MayLead; g.Bytes() > heavyBytes || w.meter.work.PerSecond > heavyLoad {
+		v.MayLead = func(n ident.Node) bool { return mayLead(n) && (w.id == ident.MetaGroup || !s.departs(n)) }
+	}
+	if mayLead := v.MayLead; g.LacksRoom() { // Its consumers would wait for the bodies that it cannot fetch.
+		v.MayLead = func(n ident.Node) bool { return n != s.mesh.Self() && mayLead(n) }
+	}
 	v.MayLead = s.avoidSick(v.Desired, v.MayLead)
 	v.Health = make([]reconcile.Health, len(v.Config.Members))
 	for i, m := range v.Config.Members {
 		h := g.Health(m.Replica)
-		v.Health[i] = reconcile.Health{Live: h.Live, Lost: h.Lost, Ready: h.Live && h.CaughtUp && (h.Fresh || assumeFresh)}
-		if !h.Live && s.cluster != nil {
+		var expected bool
+		if s.cluster != nil {
+			// A new disk can take a node's name before the old one has been silent for long enough to seem dead.
 			node, known := s.cluster.Node(m.Node)
-			v.Health[i].Expected = known && !node.Unwanted()
+			h.Live, expected = h.Live && !(node.Superseded && node.Down), known && !node.Unwanted()
 		}
+		v.Health[i] = reconcile.Health{Live: h.Live, Lost: h.Lost, Expected: expected, Ready: h.Live && h.CaughtUp && (h.Fresh || assumeFresh)}
 	}
 	return v
 }
@@ -163,7 +194,7 @@ func (s *Steward) view(w *group, g *multiraft.Replica, assumeFresh bool) reconci
 // evidence gathers what the rules in safety.go judge by.
 func (s *Steward) evidence(w *group, g *multiraft.Replica) evidence {
 	now := s.loop.Now()
-	e := evidence{sinceProposal: now - w.proposedAt}
+	var e evidence
 	for _, m := range g.Config().Members {
 		h := g.Health(m.Replica)
 		e.members = append(e.members, memberEvidence{
@@ -182,9 +213,24 @@ func (s *Steward) mayLead(n ident.Node) bool {
 			return false
 		}
 	}
-	// A node that has been up for as long as this one has is not on probation.
-	since := s.mesh.Since(n)
-	return !s.mesh.Resting(n) && !s.mesh.Full(n) && (since >= probation || since >= s.mesh.Since(s.mesh.Self()))
+	// A node that has been up for as long as this one has is not on probation. Nor is any
+	// when this one is stopping, since an election would make it the leader anyway.
+	since, self := s.mesh.Since(n), s.mesh.Self()
+	isProven := since >= probation || since >= s.mesh.Since(self) || s.mesh.Resting(self)
+	return !s.mesh.Resting(n) && !s.mesh.Full(n) && isProven
+}
+
+// HandoversLeft counts the groups that this node leads, and that have another voter which is up and may lead.
+func (s *Steward) HandoversLeft() (n int) {
+	isSuccessor := func(m member.Member) bool {
+		return m.Voter && m.Node != s.mesh.Self() && s.mesh.Alive(m.Node) && s.mayLead(m.Node)
+	}
+	for _, g := range s.host.Replicas() {
+		if g.Leading() && slices.ContainsFunc(g.Config().Members, isSuccessor) {
+			n++
+		}
+	}
+	return n
 }
 
 // haltedNode returns a node whose copy has told its leader that it is halted, if any.

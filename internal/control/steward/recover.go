@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -52,7 +53,13 @@ func (s *Steward) Assess(id ident.Group, nodes []ident.Node, done func(Assessmen
 // assess decides from the answers whether a group may be recovered, and from which copy.
 func assess(cluster *meta.Cluster, id ident.Group, asked []ident.Node, answers []Testimony) (p Assessment) {
 	var config member.Config
+	var awaited []string
+	var refusers []ident.Node
 	for _, t := range answers {
+		refusers = append(refusers, t.Refusers...)
+		for _, n := range t.Awaited {
+			awaited = append(awaited, cluster.NodeName(n))
+		}
 		// A follower trusts a leader that has lost its majority, so hearsay counts
 		// only when the leader cannot speak for itself.
 		if t.Leading || t.Leader != 0 && !slices.ContainsFunc(answers, func(o Testimony) bool { return o.Node == t.Leader }) {
@@ -73,7 +80,8 @@ func assess(cluster *meta.Cluster, id ident.Group, asked []ident.Node, answers [
 		config = member.Initial(asked) // the best guess at who votes
 	}
 	answered := func(m member.Member) bool {
-		return slices.ContainsFunc(answers, func(t Testimony) bool { return t.Node == m.Node && t.Replica == m.Replica && !t.Halted })
+		isAble := func(t Testimony) bool { return t.Node == m.Node && t.Replica == m.Replica && !t.Halted && !t.Filling }
+		return slices.ContainsFunc(answers, isAble) && !slices.Contains(refusers, m.Node)
 	}
 	for _, m := range config.Members {
 		silent := !slices.ContainsFunc(answers, func(t Testimony) bool { return t.Node == m.Node })
@@ -85,15 +93,27 @@ func assess(cluster *meta.Cluster, id ident.Group, asked []ident.Node, answers [
 			p.Missing = append(p.Missing, m.Node)
 		}
 	}
-	if config.Majority(answered) {
+	slices.Sort(awaited)
+	switch names := strings.Join(slices.Compact(awaited), " "); {
+	case !config.Majority(answered):
+	case names != "":
+		p.Refusal = cmp.Or(p.Refusal, "a majority of its copies answers, but waits for others: see `drover proceed-without "+names+"`")
+	default:
 		p.Refusal = cmp.Or(p.Refusal, "a majority of its copies answers, so it will elect a leader by itself")
 	}
 	return p
 }
 
-// compareLogs is Raft's order, within an era. Ties go the same way for every asker.
+func whole(t Testimony) int {
+	if t.Replica == 0 || t.Filling {
+		return 0
+	}
+	return 1
+}
+
+// compareLogs is Raft's order, within an era and among copies that lack no body. Ties go the same way for every asker.
 func compareLogs(a, b Testimony) int {
-	return cmp.Or(cmp.Compare(member.Era(a.Config.Version), member.Era(b.Config.Version)),
+	return cmp.Or(cmp.Compare(member.Era(a.Config.Version), member.Era(b.Config.Version)), cmp.Compare(whole(a), whole(b)),
 		cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex), cmp.Compare(a.Replica, b.Replica))
 }
 

@@ -1,11 +1,8 @@
 package steward
 
 import (
-	"maps"
-	"slices"
 	"time"
 
-	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/reconcile"
@@ -23,6 +20,7 @@ type summary struct {
 	reason                               reconcile.Reason
 	reasonNode                           ident.Node
 	bytesLeft16MiB                       int64
+	awaited, behind                      int
 }
 
 // Groups lists the groups that this node holds a copy of.
@@ -59,6 +57,15 @@ func (s *Steward) report(w *group, g *multiraft.Replica) meta.Report {
 		Leading: g.Leading(), Leaderless: w.leaderlessAt != 0 && s.loop.Now()-w.leaderlessAt >= leaderlessAfter,
 		Reason: w.reason, ReasonNode: w.reasonNode,
 	}
+	if r.Leaderless {
+		r.Awaited = g.Awaited()
+	}
+	if w.reason == reconcile.Filling {
+		r.Awaited = []ident.Node{w.reasonNode}
+	}
+	if p := w.progress; p.stalled != 0 && p.position.version == r.Config.Version {
+		r.Reason, r.ReasonNode = p.stalled, p.stalledNode
+	}
 	if w.record == nil {
 		return r
 	}
@@ -67,10 +74,13 @@ func (s *Steward) report(w *group, g *multiraft.Replica) meta.Report {
 	}
 	view := s.view(w, g, true)
 	r.Settled = reconcile.Settled(view)
-	r.Moving = !r.Settled && !w.queued && !w.reason.Blocked()
+	r.Moving = !r.Settled && !w.queued && !r.Reason.Blocked()
 	for i, m := range r.Config.Members {
 		r.Settled = r.Settled && view.Health[i].Ready
-		r.BytesLeft += g.Health(m.Replica).BytesLeft
+		if m.Voter && !view.Health[i].Ready {
+			r.Behind = append(r.Behind, m.Node)
+		}
+		r.BytesLeft += g.Health(m.Replica).Bytes
 	}
 	if w.queued && !r.Settled {
 		r.BytesLeft += r.Bytes
@@ -82,7 +92,7 @@ func (s *Steward) reportIfChanged(w *group, g *multiraft.Replica) {
 	r := s.report(w, g)
 	now := summary{sent: w.record != nil, leading: r.Leading, leaderless: r.Leaderless}
 	if r.Leading || r.Leaderless {
-		now = summary{true, r.Leading, r.Leaderless, r.Settled, r.Moving, r.Term, r.Config.Version, r.Reason, r.ReasonNode, r.BytesLeft >> 24}
+		now = summary{true, r.Leading, r.Leaderless, r.Settled, r.Moving, r.Term, r.Config.Version, r.Reason, r.ReasonNode, r.BytesLeft >> 24, len(r.Awaited), len(r.Behind)}
 	}
 	if r.Moving && r.BytesLeft == 0 {
 		// The steps of a healthy move follow each other in milliseconds.
@@ -96,40 +106,11 @@ func (s *Steward) reportIfChanged(w *group, g *multiraft.Replica) {
 }
 
 func (s *Steward) refreshStats() {
-	for _, g := range s.host.Replicas() {
-		if g.Leading() && s.group(g.GroupID()).statsAt != g.Applied() {
+	s.eachLed(func(g *multiraft.Replica) {
+		if s.group(g.GroupID()).statsAt != g.Applied() {
 			s.feed.Changed(g.GroupID())
 		}
-	}
-}
-
-// lagPeriod is how far behind a copy must be to raise a warning.
-const lagPeriod = 5 * time.Second
-
-// checkLag warns of live voters that lack what their leader here had applied at the last check.
-func (s *Steward) checkLag() {
-	lagging := map[ident.Node]int{}
-	for _, g := range s.host.Replicas() {
-		if !g.Leading() {
-			continue
-		}
-		w := s.group(g.GroupID())
-		for _, m := range g.Config().Members {
-			h := g.Health(m.Replica)
-			hadTime := s.mesh.Since(m.Node) >= lagPeriod
-			if m.Voter && m.Replica != g.ID() && h.Live && !h.Lost && hadTime && h.Match < w.appliedAtCheck {
-				lagging[m.Node]++
-			}
-		}
-		w.appliedAtCheck = g.Applied()
-	}
-	if len(lagging) == 0 || s.cluster == nil {
-		s.health.Clear(health.CopiesLagging, "")
-		return
-	}
-	worst := slices.MaxFunc(slices.Sorted(maps.Keys(lagging)), func(a, b ident.Node) int { return lagging[a] - lagging[b] })
-	s.health.Set(health.CopiesLagging, true, "copies on node %s that are more than %v behind their leaders here: %d",
-		s.cluster.NodeName(worst), lagPeriod, lagging[worst])
+	}, nil)
 }
 
 // Copy is one of this node's queue copies.

@@ -15,18 +15,18 @@ func (s *Steward) Charge(id ident.Group, config member.Config, bytes int64) {
 	s.group(id).meter.admittedBytes += bytes
 }
 
-// LacksRoom returns the node that so many bytes of a queue's messages must wait for, or zero.
+// LacksRoom returns the node that a queue's message must wait for, or zero. See queuehost.Disks.
 //
 // A voter that lacks room would fall behind, and could not help if another then
 // failed: acks and purges commit only after the publishes that it missed. So the
 // publishers wait for it, unless it is being replaced and the others are a majority.
-func (s *Steward) LacksRoom(id ident.Group, config member.Config, bytes int64) ident.Node {
+func (s *Steward) LacksRoom(id ident.Group, config member.Config, aheadBytes, bytes int64, pastAlarm bool) ident.Node {
 	var leftBehind ident.Node
 	withRoom := 0
 	for _, m := range config.Members {
 		switch {
 		case !m.Voter || !s.mesh.Alive(m.Node):
-		case s.mesh.HasRoom(m.Node) && s.mesh.Fits(m.Node, bytes):
+		case (pastAlarm || s.mesh.HasRoom(m.Node, aheadBytes)) && s.mesh.Fits(m.Node, aheadBytes+bytes):
 			withRoom++
 		case s.mayLeaveBehind(id, m.Node):
 			leftBehind = m.Node

@@ -20,7 +20,7 @@ const (
 	// riskySilenceMax is the oldest acknowledgement that counts for a change that
 	// leaves no voter to spare.
 	riskySilenceMax = 250 * time.Millisecond
-	// transfereeSilenceMax is the oldest that counts for a handover.
+	// transfereeSilenceMax is the oldest that counts for a handover, from the voter that is to lead.
 	transfereeSilenceMax = 50 * time.Millisecond
 	// learnerTripMax is how long ago the last round trip to a learner's node may have begun.
 	learnerTripMax = 1500 * time.Millisecond
@@ -29,8 +29,6 @@ const (
 // evidence is how recently a group's members have been heard.
 type evidence struct {
 	members []memberEvidence // parallel to Config.Members
-	// sinceProposal is the time since this leader last proposed a membership change.
-	sinceProposal time.Duration
 }
 
 // memberEvidence is of two kinds. An acknowledgement is timed by its arrival, so
@@ -38,7 +36,7 @@ type evidence struct {
 // trip is timed from when the leader began it, so a pause cannot make it look new.
 type memberEvidence struct {
 	silence time.Duration // since its last acknowledgement arrived
-	owing   bool          // it lacks entries that the leader had when it last probed
+	owing   bool          // it lacks entries that the leader had at its last Replica.Probe
 
 	tripIsRecent    bool // a round trip to its node began within learnerTripMax
 	tripSinceChange bool // one began after the placement and the configuration last changed
@@ -59,9 +57,9 @@ func (e evidence) confirm(v reconcile.View, step reconcile.Step) (confirmed reco
 		acknowledged, tripMade := true, true
 		if step.Action == reconcile.Transfer && m.Replica == step.To {
 			// A handover closes the queue until it succeeds or is given up. A whole
-			// move can fit into transfereeSilenceMax, so the answer must also follow
-			// the last change. That delays nothing: the transferee needs that entry.
-			acknowledged = heard.silence <= min(transfereeSilenceMax, e.sinceProposal)
+			// move can fit into transfereeSilenceMax, so the transferee's node must
+			// also have been reached since the last step.
+			acknowledged, tripMade = heard.silence <= transfereeSilenceMax, heard.tripSinceChange
 		}
 		if promoted {
 			// A learner that died after its last answer would raise the quorum without helping to meet it.

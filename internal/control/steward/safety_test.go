@@ -21,7 +21,7 @@ type scene struct {
 // newScene takes one letter for each member: v for a voter, and l for a learner.
 func newScene(roles string, desired ...ident.Node) *scene {
 	always := func(ident.Node) bool { return true }
-	s := &scene{reconcile.View{Leader: 1, Desired: desired, Generation: 1, Live: always, MayLead: always}, evidence{sinceProposal: time.Minute}}
+	s := &scene{reconcile.View{Leader: 1, Desired: desired, Generation: 1, Live: always, MayLead: always}, evidence{}}
 	s.view.Config = member.Config{Version: 1, Generation: 1, NextReplica: 9}
 	for i, role := range roles {
 		s.view.Config.Members = append(s.view.Config.Members, member.Member{Replica: ident.Replica(i + 1), Node: ident.Node(i + 1), Voter: role == 'v'})
@@ -66,9 +66,9 @@ func TestAStepWaitsForTheEvidenceThatItDependsOn(t *testing.T) {
 		{"a survivor last asked before the placement", repair, func(s *scene) { s.node(2).tripSinceChange = false }, true, []ident.Node{2}},
 		{"a quiet learner that every quorum would need", hopefulRepair, func(s *scene) { s.node(4).silence = 300 * time.Millisecond }, true, nil},
 		{"a quiet transferee", handover, func(s *scene) { s.node(2).silence = 60 * time.Millisecond }, true, nil},
-		{"a transferee last heard before the last change", handover, func(s *scene) {
-			s.node(2).silence, s.sinceProposal = 10*time.Millisecond, 5*time.Millisecond
-		}, true, nil},
+		{"a transferee last reached before the last change", handover, func(s *scene) {
+			s.node(2).tripSinceChange = false
+		}, true, []ident.Node{2}},
 		{"a quiet bystander to a handover", handover, func(s *scene) { s.node(3).silence = time.Second }, false, nil},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -127,6 +127,8 @@ func TestRecoveryIsRefusedWhileAnythingBetterIsPossible(t *testing.T) {
 	}
 	halted, follower := answer(2, 9), answer(1, 5)
 	halted.Halted, follower.Leader = true, 3
+	elected := answer(2, 9)
+	elected.Refusers = []ident.Node{3}
 	for _, c := range []struct {
 		name     string
 		up       ident.Node // the nodes up to this one
@@ -135,6 +137,7 @@ func TestRecoveryIsRefusedWhileAnythingBetterIsPossible(t *testing.T) {
 	}{
 		{"the longest log of a minority", 2, []Testimony{answer(1, 5), answer(2, 9)}, 2},
 		{"a majority answers", 3, []Testimony{answer(1, 5), answer(2, 9), answer(3, 1)}, 0},
+		{"one of that majority has no room", 3, []Testimony{answer(1, 5), elected, answer(3, 1)}, 2},
 		{"a node that is up stays silent", 3, []Testimony{answer(1, 5), answer(2, 9)}, 0},
 		{"a halted copy may have more", 2, []Testimony{answer(1, 5), halted}, 0},
 		{"a follower still hears a leader", 1, []Testimony{follower}, 0},

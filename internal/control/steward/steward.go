@@ -17,12 +17,16 @@ import (
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/sched"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/control/reconcile"
+	"github.com/drover-mq/drover/internal/net/inquiry"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
+	"github.com/drover-mq/drover/internal/raft/rejoin"
 )
 
 // Feed is the steward's link to the metadata.
@@ -46,18 +50,21 @@ type Queues interface {
 
 // Options configure a Steward.
 type Options struct {
-	// MovesMax bounds how many moves the node leads at once. MoveRate, unless it
-	// is zero, fixes how many it starts in a second, whatever that does to latency.
-	MovesMax, MoveRate int
-	Health             *health.Monitor
-	Log                *slog.Logger
+	// MovesMax bounds how many moves the node leads at once.
+	MovesMax  int
+	Scheduler *sched.Scheduler
+	Health    *health.Monitor
+	Log       *slog.Logger
 }
 
+// DefaultMovesMax is far more than the usual pace starts in the time that a small move takes.
+const DefaultMovesMax = 256
+
 const (
+	// stepPeriod is how often running moves are looked at, in case an answer was lost.
+	stepPeriod = 250 * time.Millisecond
 	// reviewPeriod is how often groups that wait for something are looked at.
 	reviewPeriod = time.Second
-	// statsPeriod is how often a busy queue's figures are reported.
-	statsPeriod = 5 * time.Second
 )
 
 // Steward is used only on the loop.
@@ -77,11 +84,9 @@ type Steward struct {
 	recheck  *loop.Timer
 
 	admission *admission
-	// receivedBytes is what transfers had brought when the pace was last adjusted.
-	receivedBytes uint64
-	stats         Stats
-	health        *health.Monitor
-	inquiries
+	stats     Stats
+	health    *health.Monitor
+	desk      *inquiry.Desk[question, Testimony]
 }
 
 // group is what the steward knows about one group.
@@ -91,38 +96,37 @@ type group struct {
 
 	dirty, troubled  bool
 	admitted, queued bool
+	class            sched.Class // if queued
 	readmitting      bool
 	// What it waits for, if anything.
 	reason     reconcile.Reason
 	reasonNode ident.Node
 
-	version        uint64        // of the configuration, when this node last led
-	changedAt      time.Duration // when that, or the record's generation, was new
-	proposedAt     time.Duration // when this node last proposed a change of it
-	leaderlessAt   time.Duration
-	handedOverAt   time.Duration
-	reported       summary
-	statsAt        uint64 // the applied index at the last report
-	appliedAtCheck uint64 // the applied index at the last checkLag, if this node led
-	meter          meter
-	history        []Event
+	version      uint64        // of the configuration, when this node last led
+	changedAt    time.Duration // when that, or the record's generation, was new
+	leaderlessAt time.Duration
+	handedOverAt time.Duration
+	handedOverIn uint64 // the term
+	reported     summary
+	statsAt      uint64   // the applied index at the last report
+	progress     progress // while this node leads
+	meter        meter
+	history      []Event
 }
 
-// New returns a steward. The host's OnChange and OnCommit must lead to Changed
-// and Committed.
+// New returns a steward. The host's OnChange must lead to Changed.
 func New(l loop.Loop, mesh *peer.Mesh, host *multiraft.Host, feed Feed, queues Queues, o Options) *Steward {
 	s := &Steward{loop: l, mesh: mesh, host: host, feed: feed, queues: queues, log: o.Log, groups: map[ident.Group]*group{}}
-	s.admission, s.health = newAdmission(l, o, s.touch), o.Health
-	loop.Every(l, adjustPeriod, s.pace)
-	s.open = map[uint64]*inquiry{}
-	mesh.Handle(peer.Steward, s.receive)
+	s.admission, s.health = newAdmission(mesh.Self(), o, s.touch), o.Health
+	loop.Every(l, stepPeriod, s.reviewRunning)
+	s.desk = inquiry.New(l, mesh, peer.Steward, s.answer)
 	mesh.Subscribe(s.peerChanged)
 	feed.OnCluster(s.clusterChanged)
 	s.cluster = feed.Cluster()
 	loop.Every(l, reviewPeriod, s.reviewTroubled)
-	loop.Every(l, statsPeriod, s.refreshStats)
+	loop.Every(l, protocol.StatsPeriod, s.refreshStats)
 	loop.Every(l, meterPeriod, s.measure)
-	loop.Every(l, lagPeriod, s.checkLag)
+	loop.Every(l, lagPeriod, s.checkProgress)
 	return s
 }
 
@@ -150,6 +154,9 @@ func (s *Steward) Placed(q *meta.Queue) {
 	}
 	// Bootstrap at once: the client that declared it may already be publishing.
 	s.bootstrap(w)
+	if g := s.host.Replica(q.Group); g != nil {
+		g.Reconsider()
+	}
 	s.touch(w)
 }
 
@@ -160,7 +167,7 @@ func (s *Steward) bootstrap(w *group) (later bool) {
 	if q.Group == ident.MetaGroup || !s.wanted(w) {
 		return false
 	}
-	err := s.host.Bootstrap(q.Group, multiraft.Label{VHost: q.VHost, Name: q.Name}, q.InitialMembers, nil)
+	err := s.host.Bootstrap(q.Group, multiraft.Label{VHost: q.VHost, Name: q.Name}, q.InitialConfig(), nil)
 	if err != nil {
 		s.log.Error("cannot bootstrap a queue", "vhost", q.VHost, "queue", q.Name, "cause", err)
 	}
@@ -214,9 +221,6 @@ func (s *Steward) tendAll() {
 		w := s.dirty[i]
 		w.dirty = false
 		s.tend(w)
-		if i == len(s.dirty)-1 {
-			s.admission.admit()
-		}
 	}
 	clear(s.dirty)
 	s.dirty = s.dirty[:0]
@@ -227,6 +231,9 @@ func (s *Steward) tend(w *group) {
 	switch {
 	case g == nil:
 		s.admission.release(w)
+		if w.reported.sent {
+			s.feed.Changed(w.id) // The cluster has not converged until it hears that the copy is gone.
+		}
 		if !s.wanted(w) {
 			s.queues.Forget(w.id)
 			delete(s.groups, w.id)
@@ -243,7 +250,7 @@ func (s *Steward) tend(w *group) {
 		s.move(w, g)
 	default:
 		s.admission.release(w)
-		w.appliedAtCheck, w.meter = 0, meter{}
+		w.progress, w.meter = progress{}, meter{}
 		s.follow(w, g)
 	}
 	s.reportIfChanged(w, g)
@@ -262,9 +269,13 @@ func (s *Steward) follow(w *group, g *multiraft.Replica) {
 	switch awaited := g.Awaited(); {
 	case len(awaited) > 0 && w.record != nil && w.record.Temporary():
 		g.Waive(awaited[0]) // It has one copy and no promise, so there is nothing to wait for.
-	case len(awaited) > 0:
+	case g.AwaitsAnswer():
 		w.reason, w.reasonNode = reconcile.Rejoining, awaited[0]
-	case !g.TakesPart() && !g.Halted():
+	case len(awaited) > 0:
+		w.reason, w.reasonNode = reconcile.OldDisks, awaited[0]
+	case fillingVoter(g) != 0:
+		w.reason, w.reasonNode = reconcile.Filling, fillingVoter(g)
+	case g.Status() < rejoin.CatchingUp:
 		w.reason = reconcile.Unregistered
 	}
 	s.trouble(w)
@@ -289,11 +300,21 @@ func (s *Steward) reviewTroubled() {
 
 // Review has every group that this node leads looked at again.
 func (s *Steward) Review() {
-	for _, g := range s.host.Replicas() {
-		if g.Leading() {
-			s.Changed(g.GroupID())
+	s.eachLed(func(g *multiraft.Replica) { s.Changed(g.GroupID()) }, nil)
+}
+
+// eachLed calls f for each copy that leads, over several turns if there are many, and then done unless that is nil.
+func (s *Steward) eachLed(f func(*multiraft.Replica), done func()) {
+	loop.InParts(s.loop, slices.Clone(s.host.Replicas()), func(part []*multiraft.Replica, last bool) {
+		for _, g := range part {
+			if g.Leading() { // One that has been erased meanwhile does not.
+				f(g)
+			}
 		}
-	}
+		if last && done != nil {
+			done()
+		}
+	})
 }
 
 func (s *Steward) clusterChanged(c *meta.Cluster) {

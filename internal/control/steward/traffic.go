@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/raft/multiraft"
 )
 
 const (
@@ -83,9 +84,9 @@ func (m *meter) demand(bytes int64) demand {
 
 // measure samples the queues that this node leads, and reports those whose demand has changed.
 func (s *Steward) measure() {
-	for _, g := range s.host.Replicas() {
-		if !g.Leading() || g.GroupID() == ident.MetaGroup {
-			continue
+	s.eachLed(func(g *multiraft.Replica) {
+		if g.GroupID() == ident.MetaGroup {
+			return
 		}
 		stats, _ := s.queues.Stats(g.GroupID())
 		m := &s.group(g.GroupID()).meter
@@ -93,5 +94,5 @@ func (s *Steward) measure() {
 		if m.demand(g.Bytes()).differs(m.reported) {
 			s.feed.Changed(g.GroupID())
 		}
-	}
+	}, nil)
 }

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -21,7 +22,7 @@ func (c *Conn) stand(bytes int64, what string) *amqp.Error {
 	if c.trusted || c.standing.Take(bytes) {
 		return nil
 	}
-	return amqp.Errorf(amqp.ResourceError, "this node has no memory for another %s of user '%s' in vhost '%s'", what, c.user, c.vhost)
+	return amqp.Errorf(amqp.ResourceError, "this node has no memory for another %s of user '%s' in vhost '%s' (%w)", what, c.user, c.vhost, health.StandingMemory)
 }
 
 // Admit counts a client's connection against the node's memory and the limits of its
@@ -74,7 +75,7 @@ const consumersMax = 8192
 
 func (ch *Channel) admitConsumer(q *meta.Queue) *amqp.Error {
 	if ch.b.handle(q).Consumers() >= consumersMax {
-		return amqp.Errorf(amqp.PreconditionFailed, "queue '%s' in vhost '%s' has %d consumers on this node, which is the limit", q.Name, q.VHost, consumersMax)
+		return amqp.Errorf(amqp.PreconditionFailed, "queue '%s' in vhost '%s' has %d consumers on this node already (%w)", q.Name, q.VHost, consumersMax, health.QueueConsumers)
 	}
 	return ch.stand(consumerBytes, "consumer")
 }

@@ -1,6 +1,9 @@
 package broker
 
-import "github.com/drover-mq/drover/internal/amqp"
+import (
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/queue/session"
+)
 
 // Sink receives what a Channel has to say unasked. Its methods run on the loop
 // and must not block or call back into the Channel.
@@ -29,9 +32,15 @@ type Delivery struct {
 	Tag         uint64 // the channel's delivery tag: 1, 2, 3...
 	ConsumerTag string // empty for Get
 	Redelivered bool
+	Lease       Lease        // once it has ended, the delivery must be flagged after all
 	Message     amqp.Message // ready to send, x-delivery-count included; immutable
 	Remaining   int          // Get only: the messages left in the queue
+	// quarantinedFrom is the queue in which it died, if it comes out of quarantine.
+	quarantinedFrom string
 }
+
+// Lease says until when a delivery may be written unflagged.
+type Lease = session.Lease
 
 // Outcome is what a client decided about a delivery.
 type Outcome uint8

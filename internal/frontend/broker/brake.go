@@ -34,6 +34,8 @@ const (
 	workDeposit   = workStepsMax / 2
 	// legSteps is the work of handing a letter to one more queue.
 	legSteps = 50
+	// keySteps is the work of decoding one key in CC or BCC.
+	keySteps = 5
 	// Letters that have waited in line are charged for in groups of lineStride, since they go
 	// together, in a later turn than the one in which the caller paid for them.
 	lineStride = 64

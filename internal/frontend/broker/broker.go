@@ -81,6 +81,8 @@ type Options struct {
 	FanOutBytesMax int64
 	// StandingBytesMax bounds connections, channels and consumers. Zero means a default.
 	StandingBytesMax int64
+	// TxBytesMax bounds the messages in one transaction. Zero means a default.
+	TxBytesMax int64
 	// ReplyBytesMax bounds the direct replies that clients have yet to read. Zero means a default.
 	ReplyBytesMax int64
 	Health        *health.Monitor
@@ -100,8 +102,11 @@ type Broker struct {
 	conns    map[uint64]*Conn
 	lastConn uint64
 
-	access      *meta.Access
-	permissions map[meta.Permission]*auth.Permission // compiled from access, when first needed
+	access *meta.Access
+	// permissions are compiled from access when first needed. A long pattern takes milliseconds,
+	// so those that were in use before the last change of access are taken over.
+	permissions, earlierPermissions map[meta.Permission]*auth.Permission
+	topics                          map[meta.Name]map[string]*auth.Permission // by user, and then by exchange
 
 	deleting map[ident.Group]bool // sealed queues whose records are being removed
 
@@ -145,7 +150,8 @@ func (b *Broker) clusterChanged(c *meta.Cluster) {
 		return
 	}
 	b.access = c.Access
-	clear(b.permissions)
+	b.earlierPermissions, b.permissions = b.permissions, make(map[meta.Permission]*auth.Permission)
+	b.topics = make(map[meta.Name]map[string]*auth.Permission)
 	b.tenants.limitsChanged()
 	for _, id := range slices.Sorted(maps.Keys(b.conns)) {
 		if conn := b.conns[id]; conn != nil {
@@ -167,14 +173,17 @@ func (b *Broker) admit(user, vhost string) (p *auth.Permission, refusal string) 
 }
 
 func (b *Broker) compile(patterns meta.Permission) *auth.Permission {
-	p, compiled := b.permissions[patterns]
-	if !compiled {
+	user, vhost := patterns.User, patterns.VHost
+	patterns.User, patterns.VHost = "", "" // Users with the same patterns share one.
+	p := cmp.Or(b.permissions[patterns], b.earlierPermissions[patterns])
+	if p == nil {
 		var err error
 		if p, err = auth.Compile(patterns.Configure, patterns.Write, patterns.Read); err != nil {
-			b.opts.Log.Warn("a permission is malformed and allows nothing", "user", patterns.User, "vhost", patterns.VHost, "error", err)
+			b.opts.Log.Warn("a permission is malformed and allows nothing", "user", user, "vhost", vhost, "error", err)
+			p = new(auth.Permission)
 		}
-		b.permissions[patterns] = p
 	}
+	b.permissions[patterns] = p
 	return p
 }
 
@@ -219,11 +228,11 @@ func fromMetadata(err error) *amqp.Error {
 	}
 	switch meta.KindOf(err) {
 	case meta.NotFound:
-		return amqp.Errorf(amqp.NotFound, "%v", err)
+		return amqp.Errorf(amqp.NotFound, "%w", err)
 	case meta.Refused:
-		return amqp.Errorf(amqp.AccessRefused, "%v", err)
+		return amqp.Errorf(amqp.AccessRefused, "%w", err)
 	case meta.Invalid, meta.Precondition, meta.Unsafe:
-		return amqp.Errorf(amqp.PreconditionFailed, "%v", err)
+		return amqp.Errorf(amqp.PreconditionFailed, "%w", err)
 	}
-	return amqp.Errorf(amqp.InternalError, "%v", err)
+	return amqp.Errorf(amqp.InternalError, "%w", err)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/health"
 )
 
 // waitingOperationsMax bounds the operations that a client can pile up with no-wait.
@@ -37,9 +38,13 @@ type Channel struct {
 	// writableUnder. Most channels publish to one.
 	writable      string
 	writableUnder *auth.Permission
+	lastExchange  string // that it declared
 
 	consumers []*consumer // oldest first
 	byTag     map[string]*consumer
+	// While the channel is deleting a queue, cancelled collects the tags of the consumers that have ended.
+	deleting  bool
+	cancelled []string
 	stopGet   func() // gives up the basic.get that waits for its queue, if any
 	prefetch  int    // for each consumer that starts from now on
 	limiter   limiter
@@ -82,7 +87,7 @@ func operate[T any](ch *Channel, done answer[T], run func(answer[T])) {
 		return
 	}
 	if ch.waitingOperations >= waitingOperationsMax && ch.err == nil {
-		ch.err = amqp.Errorf(amqp.ResourceError, "more than %d operations are waiting on one channel", waitingOperationsMax)
+		ch.err = amqp.Errorf(amqp.ResourceError, "more than %d operations are waiting on one channel (%w)", waitingOperationsMax, health.WaitingOperations)
 	}
 	if ch.err != nil {
 		done.refuse(ch.err)
@@ -142,7 +147,7 @@ func (ch *Channel) advance() {
 		return
 	}
 	ch.advancing = true
-	for len(ch.steps) > 0 && !ch.busy && !(ch.steps[0].operation && ch.publisher.resolving()) {
+	for len(ch.steps) > 0 && !ch.busy && !(ch.steps[0].operation && ch.publisher.resolving()) && ch.conn.mayCheck() {
 		run := ch.steps[0].run
 		ch.steps[0] = step{}
 		ch.steps = ch.steps[1:]

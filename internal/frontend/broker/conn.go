@@ -27,6 +27,8 @@ type Conn struct {
 	revoked      func(*amqp.Error)
 	impersonates bool
 	topics       map[string]*auth.Permission // by exchange
+	checks       brake                       // charges for checking those permissions
+	resumptions  int
 
 	vhostTenant, userTenant *tenant
 	admitted                bool
@@ -74,12 +76,14 @@ func (b *Broker) ConnectTrusted(vhost string) *Conn {
 
 func (b *Broker) newConn(user, vhost string) *Conn {
 	b.lastConn++
-	return &Conn{
+	c := &Conn{
 		vhostTenant: b.tenants.join(meta.Tenant{VHost: vhost}), userTenant: b.tenants.join(meta.Tenant{User: user}),
 		standing: b.standing.Holder(user + "@" + vhost),
 		b:        b, user: user, vhost: vhost, giveBack: queue.Requeue, exclusive: make(map[string]ident.Group), sweepAbove: sweepMin,
 		owner: meta.Owner{Node: b.opts.Node, Boot: b.opts.Boot, Connection: b.lastConn},
 	}
+	c.checks = b.newBrake(vhost, c.resumeChannels)
+	return c
 }
 
 // review takes up the permission that the user has now.
@@ -99,6 +103,7 @@ func (c *Conn) may(a auth.Access, kind, name string) *amqp.Error {
 	if kind == anExchange && name == "" {
 		name = "amq.default"
 	}
+	c.noteCheck(checkSteps(c.permission, a, name))
 	if c.trusted || c.permission.Allows(a, name) {
 		return nil
 	}

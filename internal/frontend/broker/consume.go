@@ -128,6 +128,9 @@ func (con *consumer) send(d session.Delivery) {
 	ch := con.ch
 	out := ch.handOver(d, con.queue, con, con.noAck)
 	out.ConsumerTag = con.tag
+	if err := ch.conn.maySee(out); err != nil {
+		ch.fail(err)
+	}
 	// A failed channel is about to close, and then gives the delivery back.
 	if ch.err == nil {
 		ch.sink.Deliver(out)
@@ -142,20 +145,41 @@ func (con *consumer) Cancelled(why error) {
 		return
 	}
 	ch.removeConsumer(con)
-	if ch.err == nil && !ch.closed.begun {
-		ch.sink.Cancelled(con.tag)
+	ch.cancelled = append(ch.cancelled, con.tag)
+	if !ch.deleting {
+		ch.reportCancelled()
 	}
+}
+
+func (ch *Channel) reportCancelled() {
+	for _, tag := range ch.cancelled {
+		if ch.err == nil && !ch.closed.begun {
+			ch.sink.Cancelled(tag)
+		}
+	}
+	ch.cancelled = nil
 }
 
 // handOver gives a delivery its tag, and its message the form that clients see.
 func (ch *Channel) handOver(d session.Delivery, q *meta.Queue, con *consumer, noAck bool) Delivery {
-	m := withoutTrail(d.Payload)
-	if d.Attempts > 0 && !q.Temporary() {
-		if h := m.Header().WithField("x-delivery-count", int64(d.Attempts)); len(h) <= amqp.HeaderBytesMax {
+	attempts := int(d.Attempts)
+	if attempts > 0 && q.Temporary() {
+		attempts = 0
+	}
+	out := asDelivered(d.Payload, attempts)
+	out.Tag, out.Redelivered, out.Lease = ch.ledger.add(d, con, noAck), d.Redelivered, d.Lease()
+	return out
+}
+
+func asDelivered(payload []byte, attempts int) Delivery {
+	from, m := amqp.Message(payload).CutQuarantine()
+	m = withoutTrail(m)
+	if attempts > 0 {
+		if h := m.Header().WithField("x-delivery-count", int64(attempts)); len(h) <= amqp.HeaderBytesMax {
 			m = m.WithHeader(h)
 		}
 	}
-	return Delivery{Tag: ch.ledger.add(d, con, noAck), Redelivered: d.Redelivered, Message: m}
+	return Delivery{Message: m, quarantinedFrom: string(from)}
 }
 
 // Get is basic.get. It answers with nil if the queue is empty.
@@ -175,6 +199,10 @@ func (ch *Channel) Get(name string, noAck bool, done func(*Delivery, *amqp.Error
 				default:
 					out := ch.handOver(*d, q, nil, noAck)
 					out.Remaining = ready
+					if err := ch.conn.maySee(out); err != nil {
+						done.refuse(err) // The channel closes, and gives it back.
+						return
+					}
 					done(&out, nil)
 				}
 			})
@@ -208,7 +236,7 @@ func (ch *Channel) Settle(tag uint64, multiple bool, o Outcome) {
 		if ch.tx != nil {
 			ch.tx.settlements = append(ch.tx.settlements, settlement{e, outcome})
 		} else {
-			e.delivery.Settle(outcome)
+			ch.ledger.settle(e, outcome)
 		}
 	})
 	if !known {
@@ -224,7 +252,7 @@ func (ch *Channel) Recover(requeue bool, done func(*amqp.Error)) {
 			done(amqp.Errorf(amqp.NotImplemented, "requeue=false"))
 			return
 		}
-		ch.ledger.take(0, true, func(e entry) { e.delivery.Settle(queue.Requeue) })
+		ch.ledger.take(0, true, func(e entry) { ch.ledger.settle(e, queue.Requeue) })
 		done(nil)
 		ch.limiter.release()
 	})

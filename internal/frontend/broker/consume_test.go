@@ -154,8 +154,8 @@ func TestLedgerAgreesWithASet(t *testing.T) {
 				t.Fatalf("tag %d: took %v, want %v", tag, got, want)
 			}
 		}
-		if needed := len(unsettled) + int(l.lastTag-passed); len(l.entries) > 2*needed {
-			t.Fatalf("%d entries for %d deliveries", len(l.entries), needed)
+		if needed := len(unsettled) + int(l.lastTag-passed); l.entries.Len() > 2*needed {
+			t.Fatalf("%d entries for %d deliveries", l.entries.Len(), needed)
 		}
 	}
 }

@@ -28,23 +28,41 @@ const trailHeader = "x-drover-trail"
 // queues that dead-letter to each other have 12! paths that visit none twice.
 const copiesHeader = trailHeader + "-copies"
 
-// copiesMax bounds that product. A single death may exceed it, so that it limits no fan-out.
-const copiesMax = 1000
+// These bound that product. A single death may exceed them, so that they limit no fan-out.
+const (
+	// copiesMax stops chains of queues in which each doubles a message.
+	copiesMax = 1_000_000
+	// circulatingCopiesMax is for a message whose route leads back to several queues that it has
+	// died in. Those queues dead-letter to each other, which no application intends.
+	circulatingCopiesMax = 1000
+)
+
+// fieldSteps is the work of decoding one value in a letter's headers, and of encoding it again.
+const fieldSteps = 25
 
 // courier is the deadletter.Courier of one queue.
 type courier struct {
 	b            *Broker
 	vhost, queue string
+	// delayedExchange is set if the queue is that exchange's own. Its letters are then messages that are due.
+	delayedExchange string
 	// memory counts the letters that are on their way, against the brake of later rounds.
 	memory fair.Holder
 	// plannedBytes is the part of memory that is for a round which has yet to be sent.
 	plannedBytes int64
 	planEnds     *loop.Timer
+	// brake charges for readdressing letters. waiting is what it holds back.
+	brake   brake
+	waiting []func()
 }
 
 // Courier returns what carries the dead letters of q.
 func (b *Broker) Courier(q *meta.Queue) deadletter.Courier {
-	return &courier{b: b, vhost: q.VHost, queue: q.Name, memory: b.brakes.memory.Holder(q.VHost)}
+	c := &courier{b: b, vhost: q.VHost, queue: q.Name, memory: b.brakes.memory.Holder(q.VHost)}
+	if c.brake = b.newBrake(q.VHost, c.pump); q.Delays() {
+		c.delayedExchange = q.Settings.DeadLetterExchange
+	}
+	return c
 }
 
 // prepareDeadLetters follows the creation of a queue. A transient one starts on this node,
@@ -55,8 +73,47 @@ func (b *Broker) prepareDeadLetters(q *meta.Queue) {
 	}
 }
 
-func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte) deadletter.Message {
-	return deadLetter(payload, c.queue, s, why, c.b.loop.Wall())
+func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte, done func(deadletter.Message)) {
+	c.waiting = append(c.waiting, func() {
+		var m deadletter.Message
+		if why == queue.Due {
+			c.brake.noteWork(len(amqp.Message(payload).Header()))
+			m = afterDelay(payload)
+		} else {
+			p, _ := amqp.Message(payload).Properties() // The header was checked when the message came in.
+			c.brake.noteWork(fieldSteps * countValues(p.Headers))
+			m = deadLetter(payload, p, c.queue, s, why, c.b.loop.Wall())
+		}
+		m.Terms = termsOf(amqp.Message(m.Payload).Header())
+		if why == queue.Due {
+			m.Terms.DelayMillis = queue.WasDelayed
+		}
+		done(m)
+	})
+	c.pump()
+}
+
+func (c *courier) pump() {
+	for len(c.waiting) > 0 && c.brake.allows() {
+		next := c.waiting[0]
+		c.waiting = slices.Delete(c.waiting, 0, 1)
+		next()
+	}
+}
+
+func countValues(v any) int {
+	count := 1
+	switch v := v.(type) {
+	case amqp.Table:
+		for _, item := range v {
+			count += countValues(item)
+		}
+	case []any:
+		for _, item := range v {
+			count += countValues(item)
+		}
+	}
+	return count
 }
 
 func (c *courier) Tenant() string { return c.vhost }
@@ -99,12 +156,15 @@ func (c *courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.S
 	if q, ok := c.b.metadata.Cached(c.vhost, to.Name); ok && q.Group == to.Group {
 		hint = q.Desired
 	}
+	if to.Name == meta.QuarantineQueue {
+		m.Payload, m.Terms = amqp.Message(m.Payload).Quarantined(c.queue), queue.Terms{}
+	}
 	c.memory.Force(legBytes)
 	if c.planEnds.Pending() { // The whole round is sent in this turn.
 		c.planEnds.Stop()
 		c.b.loop.Defer(c.forgetPlan)
 	}
-	c.b.sessions.Queue(to.Group, hint).Of(c.vhost).Forward(m.Payload, m.BodyBytes, stamp, func(r queue.Result, err error) {
+	c.b.sessions.Queue(to.Group, hint).Of(c.vhost).Forward(m.Payload, m.BodyBytes, c.b.sendable(m.Terms), stamp, func(r queue.Result, err error) {
 		c.memory.Give(legBytes)
 		switch err {
 		case session.ErrGone:
@@ -123,9 +183,7 @@ func (c *courier) Forget(t deadletter.Target) {
 }
 
 // deadLetter readdresses a dead message, and records its death in its headers.
-func deadLetter(m amqp.Message, from string, s queue.Settings, why queue.Reason, now time.Time) deadletter.Message {
-	// The header was checked when the message came in.
-	p, _ := m.Properties()
+func deadLetter(m amqp.Message, p amqp.Properties, from string, s queue.Settings, why queue.Reason, now time.Time) deadletter.Message {
 	if p.Headers == nil {
 		p.Headers = amqp.Table{}
 	}
@@ -145,7 +203,6 @@ func deadLetter(m amqp.Message, from string, s queue.Settings, why queue.Reason,
 	}
 	recordDeath(p.Headers, death)
 	avoid := extendTrail(p.Headers, from, why)
-	copies, _ := amqp.Int(p.Headers[copiesHeader])
 	if s.DeadLetterKey != "" {
 		key, cc = s.DeadLetterKey, nil
 		delete(p.Headers, routing.CC)
@@ -156,8 +213,14 @@ func deadLetter(m amqp.Message, from string, s queue.Settings, why queue.Reason,
 	}
 	return deadletter.Message{
 		Payload: amqp.NewMessage(s.DeadLetterExchange, key, header, m.Body()), BodyBytes: len(m.Body()),
-		MoreKeys: cc, Avoid: avoid, Copies: int(min(max(copies, 1), copiesMax)),
+		MoreKeys: cc, Avoid: avoid, Copies: countOfCopies(p.Headers[copiesHeader]),
 	}
+}
+
+// countOfCopies reads the value of copiesHeader, which a client may have written.
+func countOfCopies(v any) int {
+	copies, _ := amqp.Int(v)
+	return int(min(max(copies, 1), copiesMax))
 }
 
 // encodeWithin encodes a dead letter's properties so that they fit a frame, with room for the
@@ -176,8 +239,8 @@ func encodeWithin(p amqp.Properties) (_ amqp.Header, fits bool) {
 	return h, len(h) <= roomBytes
 }
 
-// recordDeath keeps x-death as RabbitMQ does: one entry for each queue and
-// reason, with a count, the latest first.
+// recordDeath keeps x-death as RabbitMQ 3 does: one entry for each queue and reason, with a
+// count, the latest first. A client may have published entries that repeat or have no count.
 func recordDeath(headers, death amqp.Table) {
 	for _, field := range []string{"queue", "reason", "exchange"} {
 		if _, died := headers["x-first-death-"+field]; !died {
@@ -185,17 +248,33 @@ func recordDeath(headers, death amqp.Table) {
 		}
 		headers["x-last-death-"+field] = death[field]
 	}
+	type cause struct{ queue, reason string }
+	causeOf := func(entry amqp.Table) cause { return cause{shortString(entry["queue"]), shortString(entry["reason"])} }
 	history, _ := headers["x-death"].([]any)
-	for i, item := range history {
-		earlier, _ := item.(amqp.Table)
-		if amqp.EqualValues(earlier["queue"], death["queue"]) && amqp.EqualValues(earlier["reason"], death["reason"]) {
-			count, _ := amqp.Int(earlier["count"])
-			earlier["count"] = count + 1
-			death, history = earlier, slices.Delete(history, i, i+1)
-			break
+	merged, byCause := []any{death}, map[cause]amqp.Table{}
+	for _, item := range append(history, death) {
+		entry, _ := item.(amqp.Table)
+		c := causeOf(entry)
+		if c.queue == "" { // A client wrote it.
+			merged = append(merged, item)
+			continue
+		}
+		count, counted := amqp.Int(entry["count"])
+		if !counted {
+			count = 1
+		}
+		if first := byCause[c]; first != nil {
+			first["count"] = first["count"].(int64) + count
+			continue
+		}
+		entry["count"], byCause[c] = count, entry
+		if c == causeOf(death) {
+			merged[0] = entry
+		} else {
+			merged = append(merged, entry)
 		}
 	}
-	headers["x-death"] = append([]any{death}, history...)
+	headers["x-death"] = merged
 }
 
 // extendTrail returns the queues that the message must not go to.

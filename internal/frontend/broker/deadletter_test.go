@@ -2,10 +2,15 @@ package broker
 
 import (
 	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/deadletter"
 )
 
 func deadLetterTo(name string, ttlMillis int) amqp.Table {
@@ -40,6 +45,20 @@ func TestRetryLoopCountsDeaths(t *testing.T) {
 	if p.Expiration != "" || p.MessageID != "id" || h[trailHeader] != nil || h["x-first-death-queue"] != "work" || h["x-last-death-reason"] != "expired" {
 		t.Errorf("%+v", p)
 	}
+}
+
+func TestDeathsThatAClientPublishesAreCounted(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("dead", nil)
+	a.durable("wait", deadLetterTo("dead", 10))
+	expired := func(queue string) amqp.Table { return amqp.Table{"queue": queue, "reason": "expired"} }
+	thrice := amqp.Table{"queue": "old", "reason": "expired", "count": int32(3)}
+	history := []any{expired("old"), expired("wait"), amqp.Table{}, thrice, expired("wait")}
+	a.sendWith("", "wait", "m", amqp.Properties{Headers: amqp.Table{"x-death": history}})
+	r.world.RunFor(5 * time.Second)
+	p, _ := a.mustGet("dead", true).Message.Properties()
+	wantStrings(t, "x-death", deaths(p), "wait expired x3 <nil> <nil>", "old expired x4 <nil> <nil>", "<nil> <nil> x<nil> <nil> <nil>")
 }
 
 func TestCycleWithoutARejectionEnds(t *testing.T) {
@@ -125,5 +144,165 @@ func TestAtLeastOnceKeepsWhatHasNoRoute(t *testing.T) {
 	}
 	if s, _ := r.host.Stats(r.record("careful").Group); s.Dead != 0 {
 		t.Errorf("%+v", s)
+	}
+}
+
+// fanOut binds count new queues to a new fanout exchange. They are named after it.
+func (a *app) fanOut(exchange string, count int, args amqp.Table) {
+	a.ok(a.exchange(ExchangeDeclare{Name: exchange, Type: "fanout"}))
+	for i := range count {
+		a.durable(fmt.Sprint(exchange, i), args)
+		a.ok(a.bind(Binding{Source: exchange, Destination: fmt.Sprint(exchange, i)}))
+	}
+}
+
+func expireTo(exchange string) amqp.Table {
+	return amqp.Table{"x-message-ttl": 10, "x-dead-letter-exchange": exchange}
+}
+
+func (r *rig) ready(name string) int {
+	if r.record(name) == nil {
+		return 0
+	}
+	s, _ := r.host.Stats(r.record(name).Group)
+	return s.Ready
+}
+
+func TestADelayedBroadcastArrivesThoughEachCopyIsMultipliedAgain(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fanOut("dead", 2, nil)
+	a.fanOut("all", 600, expireTo("dead"))
+	a.ok(a.bind(Binding{Source: "dead", Destination: "all0"})) // One way back is no circulation.
+	a.fill("delay", expireTo("all"), "m")
+	r.world.RunFor(time.Minute)
+	// The copies that pass through all0 arrive too.
+	if got := [3]int{r.ready("dead0"), r.ready("dead1"), r.ready(meta.QuarantineQueue)}; got != [3]int{1199, 1199, 0} {
+		t.Error(got)
+	}
+}
+
+func TestAChainThatDoublesAMessageEnds(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fanOut("last", 2, nil)
+	a.fanOut("first", 2, expireTo("last"))
+	a.durable("q", expireTo("first"))
+	a.sendWith("", "q", "m", amqp.Properties{Headers: amqp.Table{copiesHeader: copiesMax / 2}}) // as after 19 such steps
+	r.world.RunFor(time.Minute)
+	if got := [2]int{r.ready("last0"), r.ready(meta.QuarantineQueue)}; got != [2]int{0, 2} {
+		t.Error(got)
+	}
+}
+
+// quarantineRig has a letter from each of the queues "public" and "secret" in quarantine, in that order.
+func quarantineRig(t *testing.T) (*rig, *app) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fanOut("dead", 2, nil)
+	for _, name := range []string{"public", "secret"} {
+		a.durable(name, amqp.Table{"x-dead-letter-exchange": "dead", "x-dead-letter-routing-key": "other"})
+		a.sendWith("", name, name, amqp.Properties{Expiration: "10", Headers: amqp.Table{copiesHeader: copiesMax}})
+		r.world.RunFor(time.Minute)
+	}
+	return r, a
+}
+
+func TestQuarantineShowsALetterOnlyToThoseWhoMayReadItsSource(t *testing.T) {
+	r, _ := quarantineRig(t)
+	for _, cmd := range []meta.Command{
+		meta.PutUser{User: meta.User{Name: "clerk"}},
+		meta.PutPermission{Permission: meta.Permission{User: "clerk", VHost: "/", Read: `^amq\.|^public$`}},
+	} {
+		if _, err := r.apply(cmd); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.settle()
+	clerk := r.connectAs(1, "clerk")
+	wantStrings(t, "the first letter", bodies([]Delivery{*clerk.mustGet(meta.QuarantineQueue, true)}), "public")
+	const refused = "403 ACCESS_REFUSED - read access to queue 'secret' in vhost '/' refused for user 'clerk'"
+	wantRefusal(t, refusal(clerk.Show(amqp.NewMessage("", "", nil, nil).Quarantined("secret"), 0)), refused)
+	for _, noAck := range []bool{false, true} {
+		wantRefusal(t, refusal(clerk.get(meta.QuarantineQueue, noAck)), refused)
+		clerk.Close(nil)
+		r.settle()
+
+		clerk = r.connectAs(1, "clerk")
+		clerk.ok(clerk.consume(Consume{Queue: meta.QuarantineQueue, NoAck: noAck}))
+		r.settle()
+		wantRefusal(t, clerk.failed, refused)
+		wantStrings(t, "deliveries", bodies(clerk.deliveries))
+		clerk.Close(nil)
+		r.settle()
+		clerk = r.connectAs(1, "clerk")
+	}
+	wantRefusal(t, refusal(clerk.purge(meta.QuarantineQueue)), "403 ACCESS_REFUSED - configure access to queue 'amq.quarantine' in vhost '/' refused for user 'clerk'")
+	if r.ready(meta.QuarantineQueue) != 1 {
+		t.Error("the letter is gone")
+	}
+}
+
+func TestAPolicyForAllQueuesSparesTheQuarantine(t *testing.T) {
+	r, _ := quarantineRig(t)
+	for _, cmd := range []meta.Command{
+		meta.PutUser{User: meta.User{Name: "clerk"}},
+		meta.PutPermission{Permission: meta.Permission{User: "clerk", VHost: "/", Read: `^amq\.`}},
+		meta.PutPolicy{Policy: meta.Policy{VHost: "/", Name: "all", Definition: amqp.Table{
+			"delivery-limit": 1, "message-ttl": 1, "expires": 1, "max-length": 1, "max-length-bytes": 1,
+		}}},
+		meta.ApplyPolicies{VHost: "/", Matches: []meta.Matched{{Group: r.record(meta.QuarantineQueue).Group, Match: policy.Match{Policy: "all"}}}},
+	} {
+		if _, err := r.apply(cmd); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for range 5 {
+		r.settle()
+		clerk := r.connectAs(1, "clerk")
+		_, _ = clerk.get(meta.QuarantineQueue, false) // It is refused, and the letter goes back.
+		clerk.Close(nil)
+	}
+	if r.settle(); r.ready(meta.QuarantineQueue) != 2 {
+		t.Error("the policy has dropped letters")
+	}
+}
+
+func TestALetterThatIsMovedBackDiesAgainAndArrives(t *testing.T) {
+	r, a := quarantineRig(t)
+	a.ok(refusal(a.delete("secret", false, false)))
+	// A client cannot make a message look as if it had died somewhere.
+	a.sendWith("", meta.QuarantineQueue, "forged", amqp.Properties{Headers: amqp.Table{"x-death": []any{amqp.Table{"queue": "dead0"}}}})
+	r.settle()
+	for _, want := range []bool{true, false, false} {
+		d := a.mustGet(meta.QuarantineQueue, false)
+		if moved, err := call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(d, done) }); moved != want || err != nil {
+			t.Errorf("%s: moved is %v: %v", d.Message.Body(), moved, err)
+		}
+	}
+	a.Close(nil)
+	r.world.RunFor(time.Minute)
+	p, _ := r.connect(1).mustGet("dead0", true).Message.Properties()
+	wantStrings(t, "x-death", deaths(p), "public expired x2 [public] 10")
+	if got := r.ready(meta.QuarantineQueue); got != 2 {
+		t.Errorf("%d are left in quarantine", got)
+	}
+}
+
+// The simulated loop takes no time, so this sees only the rests between letters.
+func TestLettersWithManyHeadersAreReaddressedAFewAtATime(t *testing.T) {
+	r := newRig(t)
+	headers := amqp.Table{}
+	for i := range 25_000 {
+		headers[strconv.FormatInt(int64(i), 36)] = nil
+	}
+	m := amqp.NewMessage("", "q", amqp.Properties{Headers: headers}.Encode(), nil)
+	turns := map[time.Duration]int{}
+	for i := range 10 {
+		c := r.nodes[0].broker.Courier(&meta.Queue{VHost: "/", Name: fmt.Sprint(i)})
+		c.Readdress(queue.Settings{}, queue.Rejected, m, func(deadletter.Message) { turns[r.world.Now()]++ })
+	}
+	if r.world.RunFor(time.Minute); len(turns) < 5 {
+		t.Errorf("letters at each instant: %v", turns)
 	}
 }

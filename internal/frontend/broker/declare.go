@@ -2,12 +2,14 @@ package broker
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
@@ -16,6 +18,10 @@ import (
 // countWait is how long a declare waits for a queue's own counts. It is enough
 // for an election.
 const countWait = 3 * time.Second
+
+// forfeitWaits is how many times it waits for a queue that may turn out to be forfeit.
+// If the metadata's leader died too, its successor takes a while to say which nodes are down.
+const forfeitWaits = 3
 
 func declaredQueue(q *meta.Queue) policy.Queue {
 	return policy.Queue{
@@ -64,7 +70,7 @@ func (ch *Channel) declarePassive(name string, done answer[QueueInfo]) {
 
 func (ch *Channel) declareActive(want policy.Queue, done answer[QueueInfo]) {
 	c := ch.conn
-	err := cmp.Or(c.may(auth.Configure, aQueue, want.Name), want.Check())
+	err := cmp.Or(c.may(auth.Configure, aQueue, want.Name), policy.CheckVersion(want, ch.b.version()), want.Check(ch.b.version()))
 	if exchange, ok := want.Args["x-dead-letter-exchange"].(string); ok && err == nil {
 		err = cmp.Or(c.may(auth.Read, aQueue, want.Name), c.may(auth.Write, anExchange, exchange))
 	}
@@ -137,16 +143,22 @@ func (ch *Channel) redeclare(want policy.Queue, q *meta.Queue, done answer[Queue
 // count answers a declare with the queue's counts, or calls gone with
 // session.ErrGone. An application declares its queues as it starts, and must
 // not be kept from all of them by one without a majority. For such a queue the
-// counts are those last reported to the metadata.
+// counts are those last reported to the metadata, unless it is forfeit.
 func (ch *Channel) count(q *meta.Queue, done answer[QueueInfo], gone func(error)) {
+	ch.countWithin(forfeitWaits, q, done, gone)
+}
+
+func (ch *Channel) countWithin(waits int, q *meta.Queue, done answer[QueueInfo], gone func(error)) {
 	counted := func(s queue.Stats) { done(QueueInfo{Name: q.Name, Messages: s.Ready, Consumers: s.Consumers}, nil) }
 	askMetadata := func() {
 		ch.b.metadata.Queue(q.VHost, q.Name, func(status *meta.QueueStatus, err error) {
 			switch {
-			case meta.KindOf(err) == meta.NotFound, err == nil && status.Record.Group != q.Group:
+			case meta.KindOf(err) == meta.NotFound, err == nil && (status.Record.Group != q.Group || ch.b.isForfeit(status.Record)):
 				gone(session.ErrGone)
 			case err != nil:
 				done.refuse(fromMetadata(err))
+			case goesWithItsNode(q) && waits > 1:
+				ch.countWithin(waits-1, q, done, gone)
 			default:
 				counted(status.Stats)
 			}
@@ -167,4 +179,18 @@ func (ch *Channel) count(q *meta.Queue, done answer[QueueInfo], gone func(error)
 			askMetadata()
 		}
 	})
+}
+
+// goesWithItsNode leaves out exclusive queues, which go with their owner's node.
+func goesWithItsNode(q *meta.Queue) bool { return !q.Durable && !q.Exclusive() }
+
+// isForfeit reports whether a queue that does not answer should be deleted, since its node is down.
+// RabbitMQ deletes a non-durable queue at once. An application that reconnects declares
+// it again, and could not use it until that node came back or was given up.
+func (b *Broker) isForfeit(current *meta.Queue) bool {
+	mayBeUp := func(id ident.Node) bool {
+		n, _ := b.metadata.Cluster().Node(id)
+		return !n.Down
+	}
+	return goesWithItsNode(current) && !slices.ContainsFunc(current.Holders(), mayBeUp)
 }

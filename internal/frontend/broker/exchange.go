@@ -21,7 +21,10 @@ var errDefaultExchange = amqp.Errorf(amqp.AccessRefused, "operation not permitte
 type router struct{ routing.Exchange }
 
 func newRouter(x meta.Exchange) feed.Router {
-	return &router{routing.Exchange{Table: routing.NewTable(x.Type), Alternate: x.Alternate, HasAlternate: x.HasAlternate}}
+	return &router{routing.Exchange{
+		Table: routing.NewTable(declaredExchange(x).RoutingType(), x.Args), Alternate: x.Alternate, HasAlternate: x.HasAlternate,
+		DelayQueue: routing.Target{Name: meta.DelayQueuePrefix + x.Name, Group: x.DelayQueue, Delays: true},
+	}}
 }
 
 func (r *router) Add(b meta.Binding)    { r.Table.Add(tableEntry(b)) }
@@ -64,7 +67,7 @@ func (ch *Channel) DeclareExchange(d ExchangeDeclare, done func(*amqp.Error)) {
 
 func (ch *Channel) declareExchange(x meta.Exchange, done func(*amqp.Error)) {
 	want := declaredExchange(x)
-	err := cmp.Or(ch.conn.may(auth.Configure, anExchange, x.Name), want.Check())
+	err := cmp.Or(ch.conn.may(auth.Configure, anExchange, x.Name), policy.CheckVersion(want, ch.b.version()), want.Check(ch.b.version()))
 	if alternate, ok := x.Args["alternate-exchange"].(string); ok && err == nil {
 		err = cmp.Or(ch.conn.may(auth.Read, anExchange, x.Name), ch.conn.may(auth.Write, anExchange, alternate))
 	}
@@ -73,25 +76,35 @@ func (ch *Channel) declareExchange(x meta.Exchange, done func(*amqp.Error)) {
 		return
 	}
 	// A lease is as good as the metadata's word, and most declares are repeats.
-	if _, leased := ch.b.metadata.Leased(x.VHost, x.Name); leased || strings.HasPrefix(x.Name, reservedPrefix) {
-		ch.b.metadata.Lease(x.VHost, x.Name, func(r *feed.Route, err error) {
-			switch {
-			case err == nil:
-				done(want.Equivalent(declaredExchange(r.Exchange)))
-			case meta.KindOf(err) == meta.NotFound:
-				done(reservedName(anExchange, x.Name))
-			default:
-				done(fromMetadata(err))
-			}
-		})
+	// A channel that repeats its own gets one, or each would be an entry of the metadata.
+	reserved, repeated := strings.HasPrefix(x.Name, reservedPrefix), x.Name == ch.lastExchange
+	ch.lastExchange = x.Name
+	if _, leased := ch.b.metadata.Leased(x.VHost, x.Name); !leased && !reserved && !repeated {
+		ch.createExchange(x, done)
 		return
 	}
+	ch.b.metadata.Lease(x.VHost, x.Name, func(r *feed.Route, err error) {
+		switch {
+		case err == nil:
+			done(want.Equivalent(declaredExchange(r.Exchange)))
+		case meta.KindOf(err) != meta.NotFound:
+			done(fromMetadata(err))
+		case reserved:
+			done(reservedName(anExchange, x.Name))
+		default:
+			ch.createExchange(x, done)
+		}
+	})
+}
+
+// createExchange asks the metadata, which answers with the exchange that it has by then.
+func (ch *Channel) createExchange(x meta.Exchange, done func(*amqp.Error)) {
 	ch.b.metadata.Do(meta.DeclareExchange{Exchange: x}, func(r meta.Result, err error) {
 		if err != nil {
 			done(fromMetadata(err))
 			return
 		}
-		done(want.Equivalent(declaredExchange(*r.Exchange)))
+		done(declaredExchange(x).Equivalent(declaredExchange(*r.Exchange)))
 	})
 }
 
@@ -155,18 +168,21 @@ func (ch *Channel) checkBinding(b Binding) (meta.Binding, *amqp.Error) {
 	if out.Source == "" || out.Destination == "" {
 		return out, errDefaultExchange
 	}
-	return out, cmp.Or(ch.conn.may(auth.Write, kind, out.Destination), ch.conn.may(auth.Read, anExchange, out.Source),
-		ch.conn.mayUseKeys(auth.Read, out.Source, out.Key))
+	return out, cmp.Or(ch.conn.may(auth.Write, kind, out.Destination), ch.conn.may(auth.Read, anExchange, out.Source))
 }
 
-// changeBinding applies cmd unless b leads to another connection's exclusive queue.
+// changeBinding applies cmd unless b's key is not permitted, or b leads to another connection's exclusive queue.
 func (ch *Channel) changeBinding(b meta.Binding, cmd meta.Command, done func(*amqp.Error)) {
-	if b.ToExchange {
-		ch.command(cmd, done)
-		return
-	}
-	// The command goes by name, so no seal would show a cached record to be stale.
-	ch.useCurrentQueue(b.Destination, 0, done, func(*meta.Queue, func(error)) { ch.command(cmd, done) })
+	ch.conn.checkBindingKey(b, func(err *amqp.Error) {
+		switch {
+		case err != nil:
+			done(err)
+		case b.ToExchange:
+			ch.command(cmd, done)
+		default: // The command goes by name, so no seal would show a cached record to be stale.
+			ch.useCurrentQueue(b.Destination, 0, done, func(*meta.Queue, func(error)) { ch.command(cmd, done) })
+		}
+	})
 }
 
 func (ch *Channel) command(cmd meta.Command, done func(*amqp.Error)) {

@@ -88,7 +88,7 @@ func (ln *lane) aim(q *meta.Queue) {
 
 func (ln *lane) send(p *publish) {
 	ln.inflight++
-	p.sendTo(&ln.queue, ln)
+	p.sendTo(ln.pb.b, &ln.queue, 1, p.stored(), ln)
 }
 
 func (ln *lane) wait(p *publish) {

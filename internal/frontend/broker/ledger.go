@@ -3,7 +3,10 @@ package broker
 import (
 	"cmp"
 	"slices"
+	"sort"
 
+	"github.com/drover-mq/drover/internal/base/chunked"
+	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
@@ -13,9 +16,9 @@ type ledger struct {
 	lastTag uint64
 	// entries is in order of tag. Those that are finished with stay until they
 	// are half of it, so one old delivery cannot make it grow without bound.
-	entries  []entry
+	entries  chunked.Array[entry]
 	finished int
-	// prefetched counts the consumers' deliveries that await an acknowledgement.
+	// prefetched counts the consumers' deliveries that await an acknowledgement, or its commit.
 	prefetched int
 	// Every entry before these has been passed, or settled.
 	passedBefore, settledBefore int
@@ -31,7 +34,7 @@ type entry struct {
 func (l *ledger) add(d session.Delivery, con *consumer, noAck bool) (tag uint64) {
 	l.lastTag++
 	d.Payload = nil
-	l.entries = append(l.entries, entry{tag: l.lastTag, delivery: d, consumer: con, settled: noAck})
+	l.entries.Push(entry{tag: l.lastTag, delivery: d, consumer: con, settled: noAck})
 	if con != nil && !noAck {
 		l.prefetched++
 	}
@@ -46,8 +49,8 @@ func (l *ledger) skip() (tag uint64) {
 
 // pass marks the deliveries up to a tag as written, and gives them to passed.
 func (l *ledger) pass(throughTag uint64, passed func(session.Delivery)) {
-	for ; l.passedBefore < len(l.entries) && l.entries[l.passedBefore].tag <= throughTag; l.passedBefore++ {
-		e := &l.entries[l.passedBefore]
+	for ; l.passedBefore < l.entries.Len() && l.entries.At(l.passedBefore).tag <= throughTag; l.passedBefore++ {
+		e := l.entries.At(l.passedBefore)
 		passed(e.delivery)
 		if e.settled {
 			l.finished++
@@ -57,17 +60,17 @@ func (l *ledger) pass(throughTag uint64, passed func(session.Delivery)) {
 }
 
 func (l *ledger) find(tag uint64) (int, bool) {
-	return slices.BinarySearchFunc(l.entries, tag, func(e entry, tag uint64) int { return cmp.Compare(e.tag, tag) })
+	return sort.Find(l.entries.Len(), func(i int) int { return cmp.Compare(tag, l.entries.At(i).tag) })
 }
 
 // take marks the deliveries that an acknowledgement names as settled, and gives
 // them to settle. With multiple, tag 0 names them all. It reports whether the
 // tag was outstanding.
 func (l *ledger) take(tag uint64, multiple bool, settle func(entry)) bool {
-	last := len(l.entries) - 1
+	last := l.entries.Len() - 1
 	if tag != 0 || !multiple {
 		var found bool
-		if last, found = l.find(tag); !found || l.entries[last].settled {
+		if last, found = l.find(tag); !found || l.entries.At(last).settled {
 			return false
 		}
 	}
@@ -76,12 +79,9 @@ func (l *ledger) take(tag uint64, multiple bool, settle func(entry)) bool {
 		first, l.settledBefore = l.settledBefore, last+1
 	}
 	for i := first; i <= last; i++ {
-		if e := &l.entries[i]; !e.settled {
+		if e := l.entries.Edit(i); !e.settled {
 			settle(*e)
 			e.settled = true
-			if e.consumer != nil {
-				l.prefetched--
-			}
 			if i < l.passedBefore {
 				l.finished++
 			}
@@ -91,42 +91,59 @@ func (l *ledger) take(tag uint64, multiple bool, settle func(entry)) bool {
 	return true
 }
 
+// settle tells the queue what became of a delivery that take has given out.
+func (l *ledger) settle(e entry, o queue.Outcome) {
+	if e.consumer != nil {
+		l.prefetched--
+	}
+	e.delivery.Settle(o)
+}
+
 // restore undoes take, for deliveries whose transaction was rolled back.
 func (l *ledger) restore(taken []settlement) {
 	l.compact()
-	kept := len(l.entries)
+	entries := slices.Collect(l.entries.All)
 	for _, s := range taken {
-		if s.consumer != nil {
-			l.prefetched++
-		}
-		if i, found := (&ledger{entries: l.entries[:kept]}).find(s.tag); found {
-			l.entries[i].settled = false
+		if i, found := l.find(s.tag); found {
+			entries[i].settled = false
 		} else { // so it has been passed
-			l.entries = append(l.entries, s.entry)
+			entries = append(entries, s.entry)
 			l.passedBefore++
 		}
 	}
-	slices.SortFunc(l.entries, func(a, b entry) int { return cmp.Compare(a.tag, b.tag) })
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.tag, b.tag) })
+	l.entries.Truncate(0)
+	for _, e := range entries {
+		l.entries.Push(e)
+	}
 }
+
+func (l *ledger) isFinished(i int) bool { return i < l.passedBefore && l.entries.At(i).settled }
 
 // clear empties the ledger, and gives unfinished the entries that were.
 func (l *ledger) clear(unfinished func(entry)) {
-	l.compact()
-	for _, e := range l.entries {
-		unfinished(e)
+	for i := range l.entries.Len() {
+		if !l.isFinished(i) {
+			unfinished(*l.entries.At(i))
+		}
 	}
 	*l = ledger{lastTag: l.lastTag}
 }
 
 func (l *ledger) tidy() {
-	if l.finished*2 > len(l.entries) {
+	if l.finished*2 > l.entries.Len() {
 		l.compact()
 	}
 }
 
 func (l *ledger) compact() {
-	passed := slices.DeleteFunc(l.entries[:l.passedBefore], func(e entry) bool { return e.settled })
-	kept := append(passed, l.entries[l.passedBefore:]...)
-	clear(l.entries[len(kept):])
-	*l = ledger{lastTag: l.lastTag, entries: kept, prefetched: l.prefetched, passedBefore: len(passed)}
+	kept := 0
+	for i := range l.entries.Len() {
+		if !l.isFinished(i) {
+			*l.entries.Edit(kept) = *l.entries.At(i)
+			kept++
+		}
+	}
+	l.passedBefore, l.settledBefore, l.finished = l.passedBefore-(l.entries.Len()-kept), 0, 0
+	l.entries.Truncate(kept)
 }

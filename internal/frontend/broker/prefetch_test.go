@@ -58,6 +58,27 @@ func TestQosIsRabbitMQs(t *testing.T) {
 	}
 }
 
+func TestAnAckMakesRoomOnlyOnceItIsCommitted(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.qos(1, true)
+	a.consumeBacklog("a", 5)
+	a.consumeBacklog("b", 5)
+	a.do(a.TxSelect)
+	var got []int
+	for _, end := range []func(done func(*amqp.Error)){a.TxRollback, a.TxCommit} {
+		a.Settle(a.deliveries[0].Tag, false, Ack)
+		r.world.RunFor(time.Second)
+		got = append(got, len(a.deliveries))
+		a.do(end)
+		r.world.RunFor(time.Second)
+		got = append(got, len(a.deliveries))
+	}
+	if want := []int{1, 1, 1, 2}; !slices.Equal(got, want) {
+		t.Errorf("%v deliveries, want %v", got, want)
+	}
+}
+
 func TestABusyChannelLeavesMessagesToOthers(t *testing.T) {
 	r := newRig(t)
 	busy, idle := r.connect(1), r.connect(0)

@@ -1,12 +1,14 @@
 package broker
 
 import (
+	"cmp"
+	"slices"
 	"unsafe"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/amqp/routing"
-	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/base/health"
 )
 
 // Publish routes m, which must not change afterwards, and answers with
@@ -17,7 +19,7 @@ func (ch *Channel) Publish(m amqp.Message, mandatory bool, tag uint64) {
 	switch {
 	case ch.closed.begun:
 		ch.sink.Published(tag, len(m), false)
-	case ch.busy || len(ch.steps) > 0:
+	case ch.busy || len(ch.steps) > 0 || !ch.conn.mayCheck():
 		ch.publishLater(m, mandatory, tag)
 	default:
 		ch.publish(m, mandatory, tag)
@@ -36,7 +38,7 @@ func (ch *Channel) publish(m amqp.Message, mandatory bool, tag uint64) {
 		l.tag, l.sizeBytes, l.mandatory = tag, len(m), mandatory
 	}
 	if err == nil && ch.tx != nil {
-		err = ch.tx.hold(l)
+		err = ch.tx.hold(l, cmp.Or(ch.conn.b.opts.TxBytesMax, 64<<20))
 	}
 	switch {
 	case err != nil:
@@ -59,13 +61,9 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 		return letter{}, amqp.Errorf(amqp.PreconditionFailed,
 			"user_id property set to '%s' but authenticated user was '%s'", id, ch.conn.user)
 	}
-	l := letter{message: m}
-	if text := header.Expiration(); text != nil {
-		ttl, valid := header.TTL()
-		if !valid {
-			return letter{}, amqp.Errorf(amqp.PreconditionFailed, "invalid expiration '%s'", text)
-		}
-		l.ttlMillis = queue.LimitOf(ttl.Milliseconds())
+	l := letter{message: m, terms: termsOf(header)}
+	if text := header.Expiration(); text != nil && !l.terms.TTLMillis.Set {
+		return letter{}, amqp.Errorf(amqp.PreconditionFailed, "invalid expiration '%s'", text)
 	}
 	cc, _, err := routing.Copies(header, routing.CC)
 	if err != nil {
@@ -75,22 +73,57 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 	if err != nil {
 		return letter{}, err
 	}
-	l.moreKeys = append(cc, bcc...)
+	if ch.conn.impersonates && len(exchange) == 0 {
+		_, _, l.imported = header.Origin()
+	}
+	moreKeys := append(cc, bcc...)
+	ch.conn.noteCheck(len(moreKeys) * keySteps)
+	if l.imported { // It was copied to its other queues when it was first published.
+		moreKeys = nil
+	} else if len(moreKeys) > 0 {
+		l.keysIn = slices.Clone(header) // Or it would pin the body, if the message is rewritten below.
+	}
 	if ch.conn.topics != nil {
-		if err := ch.conn.mayUseKeys(auth.Write, view(exchange), append([]string{view(key)}, l.moreKeys...)...); err != nil {
-			return letter{}, err
+		l.topicRefusal = ch.conn.mayUseKeys(auth.Write, view(exchange), append([]string{view(key)}, moreKeys...)...)
+	}
+	if l.topicRefusal != nil { // If it can be refused now, a transaction need not get as far as its commit.
+		if leased, ok := ch.b.metadata.Leased(ch.conn.vhost, string(exchange)); ok && isTopic(leased) {
+			return letter{}, l.topicRefusal
 		}
 	}
 	if hasBCC {
 		l.message = m.WithHeader(header.WithoutField(routing.BCC))
 	}
+	if !ch.conn.impersonates && header.HasField(amqp.OriginField) { // Or it would be believed when an impersonator passes the message on.
+		l.message = l.message.WithHeader(l.message.Header().WithoutField(amqp.OriginField))
+	}
 	if string(header.ReplyTo()) == replyTo {
 		l.message, err = ch.addressReply(l.message)
 	}
 	if len(l.message) > amqp.HeaderBytesMax && len(l.message.Header()) > amqp.HeaderBytesMax {
-		return letter{}, amqp.Errorf(amqp.PreconditionFailed, "the message's properties take more than %d bytes, and so would not fit a frame", amqp.HeaderBytesMax)
+		return letter{}, amqp.Errorf(amqp.PreconditionFailed, "the message's properties take more than %d bytes, and so would not fit a frame (%w)", amqp.HeaderBytesMax, health.PropertyBytes)
 	}
 	return l, err
+}
+
+// moreKeys decodes the routing keys in CC and BCC.
+func (l *letter) moreKeys() []string {
+	if l.keysIn == nil {
+		return nil
+	}
+	cc, _, _ := routing.Copies(l.keysIn, routing.CC)
+	bcc, _, _ := routing.Copies(l.keysIn, routing.BCC)
+	return append(cc, bcc...)
+}
+
+// stored returns the message as its queues keep it.
+func (l *letter) stored() amqp.Message {
+	if !l.imported {
+		return l.message
+	}
+	_, _, header, body := l.message.Parts()
+	exchange, key, _ := header.Origin()
+	return amqp.NewMessage(exchange, key, header.WithoutField(amqp.OriginField), body)
 }
 
 func (ch *Channel) mayPublish(exchange []byte) *amqp.Error {

@@ -130,6 +130,23 @@ func TestOldAnswersDoNotSpeakForNewPublishes(t *testing.T) {
 	r.wantQueue("q", "late", "late")
 }
 
+// A hash exchange would have sent the message to another queue, had it known that this one was gone.
+func TestAHashExchangeConfirmsNothingIntoADeletedQueue(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.ok(a.exchange(ExchangeDeclare{Name: "x", Type: "x-consistent-hash"}))
+	for name, weight := range map[string]string{"chosen": "1000000", "other": "1"} {
+		a.durable(name, nil)
+		a.ok(a.bind(Binding{Source: "x", Destination: name, Key: weight}))
+	}
+	a.send("x", "k", "1")
+	r.settle()
+	a.b.handle(r.record("chosen")).Seal(false, false, func(int, error) {})
+	a.send("x", "k", "2")
+	r.settle()
+	a.wantConfirms("+-")
+}
+
 func TestPublishesFollowARedeclaredQueueInOrder(t *testing.T) {
 	r := newRig(t)
 	a, other := r.connect(1), r.connect(0)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
@@ -19,9 +20,15 @@ const leaseWaitMax = 30 * time.Second
 
 // A letter is a message with all that is needed to publish it.
 type letter struct {
-	message   amqp.Message
-	moreKeys  []string // from CC and BCC
-	ttlMillis queue.Limit
+	message amqp.Message
+	// keysIn is the header as it came, if it has keys in CC or BCC. Decoded, those can take several times as much.
+	keysIn amqp.Header
+	terms  queue.Terms
+	// imported says that the message is to be stored under the origin that its header names.
+	imported bool
+	// topicRefusal is set if the user's topic permission does not cover the letter's keys. It holds
+	// only if the exchange is of the type topic, which is not known for certain until it is routed.
+	topicRefusal *amqp.Error
 
 	// These are for the client.
 	tag                   uint64
@@ -43,7 +50,7 @@ type client interface {
 	// refuse is told that a letter names an exchange which is internal, or
 	// else missing. That letter and all later ones fail.
 	refuse(exchange string, internal bool)
-	// rejects is told why a letter exceeds a limit. That letter and all later ones fail.
+	// rejects is told why a letter exceeds a limit or a permission. That letter and all later ones fail.
 	rejects(*amqp.Error)
 	answered(letter, fate)
 	// progressed follows anything that may have changed resolving or unanswered.
@@ -104,15 +111,15 @@ type publish struct {
 	seq      uint64
 	deadline time.Duration // for its leases
 
-	legs            int // queues that have yet to answer
-	chargedLegs     int // those of them that the brake counts
-	saved, failed   bool
-	alternateUnused bool
-	storedBytes     int64 // what it adds to a vhost that has a limit on that
+	legs          int // queues that have yet to answer
+	chargedLegs   int // those of them that the brake counts
+	saved, failed bool
+	hasFallback   bool
+	storedBytes   int64 // what it adds to a vhost that has a limit on that
 }
 
-func (p *publish) sendTo(q *session.Queue, answer session.Confirmer) {
-	q.Publish(p.message, len(p.message.Body()), p.ttlMillis, answer, p.id)
+func (p *publish) sendTo(b *Broker, q *session.Queue, among int, m amqp.Message, answer session.Confirmer) {
+	q.PublishAmong(among, m, len(p.message.Body()), b.sendable(p.terms), answer, p.id)
 }
 
 // publishPool reuses publishes, and finds one by its tag.
@@ -219,14 +226,15 @@ func (pb *publisher) dispatch(p *publish) bool {
 		return false
 	}
 	exchange, key, header, _ := p.message.Parts()
-	route := routing.Route{ByName: true}
+	route, moreKeys := routing.Route{ByName: true}, p.moreKeys()
+	pb.brake.noteWork(len(moreKeys) * keySteps)
 	if len(exchange) > 0 {
 		var complete bool
-		route, complete = pb.walk(p, view(exchange), view(key), header)
+		route, complete = pb.walk(p, view(exchange), view(key), moreKeys, header)
 		pb.brake.noteWork(route.Steps)
 		if route.TooCostly() {
 			pb.reject(p, "the message is too costly to route through exchange '%s' in vhost '%s': "+
-				"use fewer or shorter routing keys, or fewer or simpler bindings", exchange, pb.vhost)
+				"use fewer or shorter routing keys, or fewer or simpler bindings (%w)", exchange, pb.vhost, health.RoutingSteps)
 		}
 		if !complete {
 			return p.failed
@@ -235,19 +243,31 @@ func (pb *publisher) dispatch(p *publish) bool {
 			return false
 		}
 	}
-	if size := int64(len(p.message) * len(route.Queues)); pb.tenant.bounded && size > pb.tenant.limitBytes {
-		pb.reject(p, "the message would take %d bytes in %d queues, which is more than vhost '%s' may store", size, len(route.Queues), pb.vhost)
+	if route.ByName && len(moreKeys) > routing.NamesMax {
+		pb.reject(p, "through the default exchange, the headers CC and BCC may list at most %d keys (%w)", routing.NamesMax, health.RoutingKeys)
 		return true
 	}
-	p.alternateUnused = route.AlternateUnused
+	if size := int64(len(p.message) * len(route.Queues)); pb.tenant.bounded && size > pb.tenant.limitBytes {
+		pb.reject(p, "the message would take %d bytes in %d queues, which is more than vhost '%s' may store (%w)", size, len(route.Queues), pb.vhost, health.MaxStoredBytes)
+		return true
+	}
+	p.hasFallback = route.HasFallback
+	var waiting amqp.Message // It may be a copy, so all that delay it share one.
 	for _, t := range route.Queues {
+		m := p.stored()
+		if t.Delays {
+			if waiting == nil {
+				waiting = p.toWait()
+			}
+			m = waiting
+		}
 		p.legs++
-		p.sendTo(pb.b.sessions.Queue(t.Group, nil).Of(pb.vhost), pb)
+		p.sendTo(pb.b, pb.b.sessions.Queue(t.Group, nil).Of(pb.vhost), len(route.Queues), m, pb)
 	}
 	if route.ByName {
-		pb.dispatchByName(p, view(key), route.Queues)
+		pb.dispatchByName(p, view(key), moreKeys, route.Queues)
 	}
-	p.moreKeys = nil       // They can take as much as the message.
+	p.keysIn = nil         // It can take as much as the message.
 	pb.charge(p, p.legs-1) // One leg is dispatch's own.
 	return true
 }
@@ -289,12 +309,12 @@ func (pb *publisher) abandonIfHeld() {
 	}
 }
 
-func (pb *publisher) dispatchByName(p *publish, key string, reached []routing.Target) {
-	if len(p.moreKeys)+len(reached) == 0 {
+func (pb *publisher) dispatchByName(p *publish, key string, moreKeys []string, reached []routing.Target) {
+	if len(moreKeys)+len(reached) == 0 {
 		pb.enterLane(p, key)
 		return
 	}
-	names := append([]string{key}, p.moreKeys...)
+	names := append([]string{key}, moreKeys...)
 	slices.Sort(names)
 	// Before any lane can answer, and the next walk overwrite reached.
 	skip := make(map[string]bool, len(reached))
@@ -307,8 +327,8 @@ func (pb *publisher) dispatchByName(p *publish, key string, reached []routing.Ta
 	}
 }
 
-func (pb *publisher) walk(p *publish, exchange, key string, h amqp.Header) (routing.Route, bool) {
-	pb.keys = append(append(pb.keys[:0], key), p.moreKeys...)
+func (pb *publisher) walk(p *publish, exchange, key string, moreKeys []string, h amqp.Header) (routing.Route, bool) {
+	pb.keys = append(append(pb.keys[:0], key), moreKeys...)
 	pb.walking, pb.wanted = p, ""
 	route, complete := pb.b.walker.Walk(exchange, pb.keys, h, pb)
 	clear(pb.keys)
@@ -322,6 +342,11 @@ func (pb *publisher) Find(name string) (x routing.Exchange, ok bool) {
 	leased, ok := pb.b.metadata.Leased(pb.vhost, name)
 	if ok {
 		x = leased.Router.(*router).Exchange
+		if p.topicRefusal != nil && isTopic(leased) && name == view(p.message.Exchange()) {
+			p.failed, pb.halted = true, true
+			pb.client.rejects(p.topicRefusal)
+			return x, false
+		}
 		if !leased.Exchange.Internal {
 			return x, true
 		}
@@ -350,9 +375,9 @@ func (pb *publisher) Confirm(id uint64, err error) {
 		p.saved = true
 	case err != session.ErrGone:
 		p.failed = true
-	case p.alternateUnused:
-		// The binding went with the queue, so the message may belong to an
-		// alternate exchange. It is too late to send it there in order.
+	case p.hasFallback:
+		// The binding went with the queue, so the message may belong to an alternate
+		// exchange, or to another queue of a hash exchange. It is too late to send it there in order.
 		p.failed = true
 	}
 	pb.legEnded(p)

@@ -85,6 +85,10 @@ func (ch *Channel) tryQueue(q *meta.Queue, refuse func(*amqp.Error), try attempt
 func (ch *Channel) PurgeQueue(name string, done func(messages int, err *amqp.Error)) {
 	operate(ch, done, func(done answer[int]) {
 		ch.useQueue(name, auth.Read, done.refuse, func(q *meta.Queue, failed func(error)) {
+			if err := ch.conn.mayPurge(q); err != nil {
+				done.refuse(err)
+				return
+			}
 			ch.b.handle(q).Purge(func(dropped int, err error) {
 				if err != nil {
 					failed(err)
@@ -100,8 +104,17 @@ func (ch *Channel) PurgeQueue(name string, done func(messages int, err *amqp.Err
 //
 // The queue is sealed before its record goes, so a node that still has the
 // record cannot get a publish confirmed after the delete was answered.
+//
+// As in RabbitMQ, the channel's own consumers hear of it after the answer.
+// Otherwise py-amqp reports their end as a failure of the delete.
 func (ch *Channel) DeleteQueue(name string, ifUnused, ifEmpty bool, done func(messages int, err *amqp.Error)) {
-	operate(ch, done, func(done answer[int]) {
+	answered := func(messages int, err *amqp.Error) {
+		done(messages, err)
+		ch.deleting = false
+		ch.reportCancelled()
+	}
+	operate(ch, answered, func(done answer[int]) {
+		ch.deleting = true
 		name, err := ch.queueName(name)
 		if err != nil {
 			done.refuse(err)

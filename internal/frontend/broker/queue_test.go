@@ -169,3 +169,13 @@ func TestDirectReplyToAcrossNodes(t *testing.T) {
 	wantStrings(t, "returned", server.returned, "astray", "late", "to a removed node")
 	wantRefusal(t, refusal(server.declare(QueueDeclare{Name: address, Passive: true})), "404 no queue")
 }
+
+func TestADeleteIsAnsweredBeforeItsOwnConsumerIsCancelled(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("q", nil)
+	a.ok(a.consume(Consume{Queue: "q", Tag: "own"}))
+	a.DeleteQueue("q", false, false, func(int, *amqp.Error) { a.cancelled = append(a.cancelled, "the answer") })
+	r.settle()
+	wantStrings(t, "events", a.cancelled, "the answer", "own")
+}

@@ -88,7 +88,7 @@ func TestRefusals(t *testing.T) {
 		{"404 no queue 'none' in vhost '/'", declaring(QueueDeclare{Name: "none", Passive: true})},
 		{"404 no previously declared queue", declaring(QueueDeclare{Passive: true})},
 		{"406 inequivalent arg 'durable'", declaring(QueueDeclare{Name: "q"})},
-		{"406 invalid arg 'x-max-priority'", declaring(QueueDeclare{Name: "new", Args: amqp.Table{"x-max-priority": 3}})},
+		{"406 invalid arg 'x-max-priority'", declaring(QueueDeclare{Name: "new", Args: amqp.Table{"x-max-priority": 256}})},
 		{locked, declaring(QueueDeclare{Name: "q", Durable: true, Exclusive: true})},
 		{locked, declaring(QueueDeclare{Name: "locked", Exclusive: true})},
 		{locked, declaring(QueueDeclare{Name: "locked", Passive: true})},
@@ -139,7 +139,7 @@ func TestRefusals(t *testing.T) {
 		{"406 a transaction may hold at most", func(a *app) *amqp.Error {
 			a.do(a.TxSelect)
 			m := amqp.NewMessage("", "q", nil, []byte(strings.Repeat("x", 1<<20)))
-			for tag := range uint64(txBytesMax >> 20) {
+			for tag := range uint64(64) {
 				a.Publish(m, false, tag)
 			}
 			return a.failed

@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/fair"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/net/inquiry"
 )
@@ -108,8 +109,9 @@ func (rs *replies) receive(r reply, answer func(fate)) {
 }
 
 func (box *replyBox) deliver(m amqp.Message, costBytes int64) fate {
-	paid := box.memory.Held()+costBytes <= replyBytesMax && box.memory.Take(costBytes)
+	paid := box.memory.Held() < replyBytesMax && box.memory.Take(costBytes)
 	if !paid {
+		box.ch.b.opts.Health.Refused(health.ReplyMemory, "a direct reply was nacked, because its requester does not read")
 		return unsaved
 	}
 	tag := box.ch.ledger.skip()
@@ -150,7 +152,7 @@ func (b *Broker) sendReply(vhost, address string, m amqp.Message, done func(fate
 // so a message that names many fails when its copies have taken half of replyBytesMax.
 func (pb *publisher) sendReply(p *publish, address string) {
 	size := int64(len(p.message))
-	if int64(p.legs)*size > replyBytesMax/2 {
+	if int64(p.legs-1)*size >= replyBytesMax/2 { // One leg is dispatch's own.
 		p.failed = true
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/loop/virtual"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/net/peer"
@@ -63,8 +64,8 @@ func newRig(t testing.TB) *rig {
 	}
 	first := r.nodes[0]
 	r.nodes[1].mesh.Learn(first.mesh.Self(), "a")
-	r.state = meta.Bootstrap(1, meta.Node{ID: first.mesh.Self(), Name: "a"}, meta.User{Name: "admin"})
-	r.host = queuehost.New(first.loop, first.mesh, queuehost.Options{SpillBytes: 1 << 40,
+	r.state = meta.Bootstrap(1, meta.Node{ID: first.mesh.Self(), Name: "a", Versions: version.Supported}, meta.User{Name: "admin"})
+	r.host = queuehost.New(first.loop, first.mesh, queuehost.Options{SpillBytes: 1 << 40, SpillAfter: 1000 * time.Hour,
 		Courier: func(g ident.Group) deadletter.Courier { return first.broker.Courier(r.groups[g].record) },
 		Changed: func(ident.Group) {}, // so records outlive their queues, as after a crash
 	})
@@ -74,6 +75,10 @@ func newRig(t testing.TB) *rig {
 func (r *rig) apply(cmd meta.Command) (meta.Result, error) {
 	if d, ok := cmd.(meta.DeclareQueue); ok {
 		d.InitialMembers = []ident.Node{r.nodes[0].mesh.Self()}
+		cmd = d
+	}
+	if d, ok := cmd.(meta.DeclareExchange); ok {
+		d.Exchange.InitialMembers = []ident.Node{r.nodes[0].mesh.Self()}
 		cmd = d
 	}
 	encoded, err := meta.EncodeCommand(cmd)
@@ -172,7 +177,7 @@ func ask[T any](n *node, read func() (T, error), done func(T, error)) {
 }
 
 func (n *node) Cluster() *meta.Cluster {
-	c := &meta.Cluster{Access: n.r.state.Access()}
+	c := &meta.Cluster{Access: n.r.state.Access(), Upgrade: n.r.state.Upgrade}
 	for _, n := range n.r.nodes {
 		c.Nodes = append(c.Nodes, meta.Node{ID: n.mesh.Self()})
 	}

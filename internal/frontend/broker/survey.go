@@ -49,7 +49,7 @@ func (s *survey) try() {
 	copies := 0
 	for i := 0; i < len(s.messages) && copies < s.copiesMax && s.steps < routing.StepsMax && s.wantedExchange == ""; i++ {
 		targets := s.routeOrQuarantine(&s.messages[i])
-		if len(targets) > 1 && s.vhostIsFull() {
+		if len(targets) > 1 && s.vhostIsOverfull() {
 			break // To move a message takes no more room, but to multiply it does.
 		}
 		routes = append(routes, targets)
@@ -57,6 +57,9 @@ func (s *survey) try() {
 	}
 	s.brake.noteWork(s.steps + copies*legSteps)
 	switch {
+	case slices.Contains(s.missingExchanges, s.delayedExchange):
+		// A queue outlives its exchange only if a recovery of the metadata has forgotten that. The messages wait until it is declared again.
+		s.done(nil)
 	case s.wantedExchange == "" && len(s.wantedQueues) == 0:
 		s.notePlan(copies - len(routes))
 		s.done(routes)
@@ -69,19 +72,25 @@ func (s *survey) try() {
 	}
 }
 
-func (s *survey) vhostIsFull() bool {
+// vhostIsOverfull reports whether the vhost stores twice its limit. The letters count too, and nobody can
+// consume them where they are. If they stopped at the limit itself, those that had filled it would stay for ever.
+func (s *survey) vhostIsOverfull() bool {
 	t := s.b.tenants.all[meta.Tenant{VHost: s.vhost}]
-	return t != nil && t.full != ""
+	return t != nil && t.bounded && t.others.StoredBytes/2 >= t.limitBytes
 }
 
 func (s *survey) routeOrQuarantine(m *deadletter.Message) []deadletter.Target {
 	reason := m.Quarantine
 	if reason == "" {
-		targets, tooCostly := s.route(m)
+		targets, returns, tooCostly := s.route(m)
+		limit := copiesMax
+		if returns > 1 {
+			limit = circulatingCopiesMax
+		}
 		switch {
 		case tooCostly:
 			reason = "it is too costly to route"
-		case len(targets) > 1 && m.Copies > 1 && len(targets)*m.Copies > copiesMax:
+		case len(targets) > 1 && m.Copies > 1 && len(targets)*m.Copies > limit:
 			reason = "dead-lettering has multiplied it too often"
 		default:
 			return targets
@@ -106,19 +115,28 @@ func (b *Broker) noteQuarantine(c *courier, reason string) {
 	}
 }
 
-func (s *survey) route(m *deadletter.Message) (targets []deadletter.Target, tooCostly bool) {
-	exchange, key, header, _ := amqp.Message(m.Payload).Parts()
+// route also counts the queues that it leaves out because the message has died in them.
+func (s *survey) route(m *deadletter.Message) (targets []deadletter.Target, returns int, tooCostly bool) {
+	_, key, header, _ := amqp.Message(m.Payload).Parts()
 	keys := append([]string{view(key)}, m.MoreKeys...)
-	route, _ := s.b.walker.Walk(view(exchange), keys, header, s)
+	route, _ := s.b.walker.Walk(s.firstExchange(m.Payload), keys, header, s)
 	s.steps += route.Steps + len(m.Avoid)
-	skip := make(map[string]bool, len(m.Avoid))
+	if route.ByName && len(m.MoreKeys) > routing.NamesMax {
+		return nil, 0, true
+	}
+	avoided, reached := make(map[string]bool, len(m.Avoid)), map[string]bool{}
 	for _, name := range m.Avoid {
-		skip[name] = true
+		avoided[name] = true
 	}
 	add := func(name string, g ident.Group) {
-		if !skip[name] {
-			targets, skip[name] = append(targets, deadletter.Target{Name: name, Group: g}), true
+		switch {
+		case reached[name]:
+		case avoided[name]:
+			returns++
+		default:
+			targets = append(targets, deadletter.Target{Name: name, Group: g})
 		}
+		reached[name] = true
 	}
 	for _, t := range route.Queues {
 		add(t.Name, t.Group)
@@ -128,7 +146,7 @@ func (s *survey) route(m *deadletter.Message) (targets []deadletter.Target, tooC
 			add(q.Name, q.Group)
 		}
 	}
-	return targets, route.TooCostly()
+	return targets, returns, route.TooCostly()
 }
 
 // Find implements routing.Finder. It lets dead letters into internal exchanges,

@@ -37,6 +37,7 @@ type tenant struct {
 	conns        int // that point to it, admitted or not
 	here, others meta.Usage
 	storage
+	hasCostlyChecks bool // only of a user
 }
 
 // claim is a connection or channel that waits to be admitted.
@@ -121,13 +122,13 @@ func limitReached(c claim, t *tenant, limit int64) *amqp.Error {
 	user, vhost := c.conn.user, c.conn.vhost
 	switch {
 	case c.kind == meta.MaxConnections && t.User == "":
-		return amqp.Errorf(amqp.NotAllowed, "access to vhost '%s' refused for user '%s': connection limit (%d) is reached", vhost, user, limit)
+		return amqp.Errorf(amqp.NotAllowed, "access to vhost '%s' refused for user '%s': connection limit (%d) is reached (%w)", vhost, user, limit, health.MaxConnections)
 	case c.kind == meta.MaxConnections:
-		return amqp.Errorf(amqp.NotAllowed, "connection refused for user '%s': user connection limit (%d) is reached", user, limit)
+		return amqp.Errorf(amqp.NotAllowed, "connection refused for user '%s': user connection limit (%d) is reached (%w)", user, limit, health.MaxConnections)
 	case t.User == "":
-		return amqp.Errorf(amqp.NotAllowed, "number of channels opened in vhost '%s' has reached the maximum allowed vhost limit of (%d)", vhost, limit)
+		return amqp.Errorf(amqp.NotAllowed, "number of channels opened in vhost '%s' has reached the maximum allowed vhost limit of (%d) (%w)", vhost, limit, health.MaxChannels)
 	}
-	return amqp.Errorf(amqp.NotAllowed, "number of channels opened for user '%s' has reached the maximum allowed user limit of (%d)", user, limit)
+	return amqp.Errorf(amqp.NotAllowed, "number of channels opened for user '%s' has reached the maximum allowed user limit of (%d) (%w)", user, limit, health.MaxChannels)
 }
 
 // release undoes an admission.

@@ -6,6 +6,9 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -13,23 +16,56 @@ import (
 // and use only certain routing keys.
 func (c *Conn) takeUpUser() {
 	user, _ := c.b.access.User(c.user)
-	c.impersonates, c.topics = auth.MayImpersonate(user.Tags), nil
-	permissions := c.b.access.TopicPermissionsOf(c.user, c.vhost)
+	c.impersonates, c.topics = auth.MayImpersonate(user.Tags), c.b.topicPermissions(c.user, c.vhost)
+}
+
+// topicPermissions returns a user's, by exchange, or nil if it has none. Its connections share them.
+func (b *Broker) topicPermissions(user, vhost string) map[string]*auth.Permission {
+	topics, known := b.topics[meta.Name{VHost: vhost, Name: user}]
+	if known {
+		return topics
+	}
+	permissions := b.access.TopicPermissionsOf(user, vhost)
 	if len(permissions) == 0 {
+		return nil
+	}
+	topics = make(map[string]*auth.Permission)
+	variables := strings.NewReplacer("{username}", regexp.QuoteMeta(user), "{vhost}", regexp.QuoteMeta(vhost))
+	for _, p := range permissions {
+		topics[p.Exchange] = b.compile(meta.Permission{User: user, VHost: vhost, Write: variables.Replace(p.Write), Read: variables.Replace(p.Read)})
+	}
+	b.topics[meta.Name{VHost: vhost, Name: user}] = topics
+	return topics
+}
+
+func isTopic(x *feed.Route) bool { return x.Exchange.Type == "topic" }
+
+// checkBindingKey refuses a key that the user's topic permission does not cover.
+func (c *Conn) checkBindingKey(b meta.Binding, done func(*amqp.Error)) {
+	refusal := c.mayUseKeys(auth.Read, b.Source, b.Key)
+	if refusal == nil {
+		done(nil)
 		return
 	}
-	c.topics = make(map[string]*auth.Permission)
-	variables := strings.NewReplacer("{username}", regexp.QuoteMeta(c.user), "{vhost}", regexp.QuoteMeta(c.vhost))
-	for _, p := range permissions {
-		c.topics[p.Exchange] = c.b.compile(meta.Permission{
-			User: c.user, VHost: c.vhost, Write: variables.Replace(p.Write), Read: variables.Replace(p.Read),
-		})
-	}
+	c.b.metadata.Lease(b.VHost, b.Source, func(source *feed.Route, err error) {
+		if err == nil && isTopic(source) {
+			done(refusal)
+		} else {
+			done(fromMetadata(err))
+		}
+	})
 }
 
 // mayUseKeys refuses routing keys that the user's topic permission for an exchange does not cover.
+// As in RabbitMQ, the caller ignores that unless the exchange is of the type topic.
 func (c *Conn) mayUseKeys(a auth.Access, exchange string, keys ...string) *amqp.Error {
 	p, restricted := c.topics[exchange]
+	steps := checkSteps(p, a, keys...)
+	if steps > routing.StepsMax {
+		return amqp.Errorf(amqp.PreconditionFailed, "the message's routing keys are too costly to check against the topic permission "+
+			"for exchange '%s' in vhost '%s': use fewer or shorter keys (%w)", exchange, c.vhost, health.RoutingSteps)
+	}
+	c.noteCheck(steps)
 	for i := 0; restricted && i < len(keys); i++ {
 		if !p.Allows(a, keys[i]) {
 			return amqp.Errorf(amqp.AccessRefused, "%s access to topic '%s' in exchange '%s' in vhost '%s' refused for user '%s'",

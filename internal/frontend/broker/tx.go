@@ -2,14 +2,15 @@ package broker
 
 import (
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
 const (
-	// txBytesMax bounds the messages in one transaction.
-	txBytesMax = 64 << 20
 	// letterBytes is roughly what holding a message costs beyond its own size.
 	letterBytes = 256
+	// commitStride is how many of a transaction's messages are published in one turn of the loop.
+	commitStride = 4096
 )
 
 var errNotTransactional = amqp.Errorf(amqp.PreconditionFailed, "channel is not transactional")
@@ -18,7 +19,7 @@ var errNotTransactional = amqp.Errorf(amqp.PreconditionFailed, "channel is not t
 // RabbitMQ, a commit that fails may have been carried out in part.
 type transaction struct {
 	letters     []letter
-	sizeBytes   int
+	sizeBytes   int64
 	settlements []settlement
 
 	// For the commit that is under way.
@@ -32,9 +33,10 @@ type settlement struct {
 	outcome queue.Outcome
 }
 
-func (tx *transaction) hold(l letter) *amqp.Error {
-	if tx.sizeBytes += len(l.message) + letterBytes; tx.sizeBytes > txBytesMax {
-		return amqp.Errorf(amqp.PreconditionFailed, "a transaction may hold at most %d MiB", txBytesMax>>20)
+// hold always takes a first message, whose size the gateway has accepted.
+func (tx *transaction) hold(l letter, bytesMax int64) *amqp.Error {
+	if tx.sizeBytes += int64(len(l.message)+len(l.keysIn)) + letterBytes; tx.sizeBytes > bytesMax && len(tx.letters) > 0 {
+		return amqp.Errorf(amqp.PreconditionFailed, "a transaction may hold at most %d MiB under this node's --memory-limit (%w)", bytesMax>>20, health.TransactionBytes)
 	}
 	l.committing = true
 	tx.letters = append(tx.letters, l)
@@ -67,15 +69,26 @@ func (ch *Channel) TxCommit(done func(*amqp.Error)) {
 				if err != nil {
 					s.outcome = queue.Return
 				}
-				s.delivery.Settle(s.outcome)
+				ch.ledger.settle(s.entry, s.outcome)
 			}
 			done(err)
+			ch.limiter.release()
 		}}
-		for _, l := range letters {
-			ch.publisher.publish(l)
-		}
-		tx.answered(ch, true)
+		tx.publish(ch, letters)
 	})
+}
+
+// publish takes several turns for a large transaction. The channel runs nothing else meanwhile.
+func (tx *transaction) publish(ch *Channel, letters []letter) {
+	now := min(len(letters), commitStride)
+	for _, l := range letters[:now] {
+		ch.publisher.publish(l)
+	}
+	if now == len(letters) {
+		tx.answered(ch, true)
+		return
+	}
+	ch.conn.b.loop.After(workPeriod, func() { tx.publish(ch, letters[now:]) })
 }
 
 func (tx *transaction) answered(ch *Channel, saved bool) {
@@ -102,7 +115,7 @@ func (ch *Channel) TxRollback(done func(*amqp.Error)) {
 		}
 		ch.unsettle()
 		ch.tx.letters, ch.tx.sizeBytes = nil, 0
-		ch.restAfterPass(len(ch.ledger.entries), func() { done(nil) })
+		ch.restAfterPass(ch.ledger.entries.Len(), func() { done(nil) })
 	})
 }
 

@@ -1,6 +1,9 @@
 package gateway
 
-import "github.com/drover-mq/drover/internal/amqp"
+import (
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/health"
+)
 
 // unfinishedMessagesMax bounds, in messages of the largest size, what a
 // connection may have begun to send on all its channels together.
@@ -106,11 +109,11 @@ func (a *assembler) addHeader(c *content, payload []byte) *amqp.Error {
 		return amqp.Errorf(amqp.NotImplemented, "immediate=true")
 	}
 	if bodyBytes > uint64(a.bodyBytesMax) {
-		return amqp.Errorf(amqp.PreconditionFailed, "message size %d is larger than configured max size %d", bodyBytes, a.bodyBytesMax)
+		return amqp.Errorf(amqp.PreconditionFailed, "message size %d is larger than configured max size %d (%w, set by --max-message-size)", bodyBytes, a.bodyBytesMax, health.MessageBytes)
 	}
 	size := int64(amqp.MessageBytes(len(c.names), header, int(bodyBytes)))
 	if a.heldBytes+size > unfinishedMessagesMax*int64(a.bodyBytesMax+frameBytesMax) {
-		return amqp.Errorf(amqp.ResourceError, "too many unfinished messages")
+		return amqp.Errorf(amqp.ResourceError, "too many unfinished messages (%w)", health.IncomingMemory)
 	}
 	if !a.pay(size) {
 		return errEnded

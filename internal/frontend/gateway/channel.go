@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
@@ -199,7 +200,10 @@ func (ch *channel) Returned(m amqp.Message) {
 func (ch *channel) Deliver(d broker.Delivery) {
 	if ch.state == channelOpen && ch.fits(d.Message) {
 		ch.sentTag = d.Tag
-		ch.conn.push(output{kind: outDelivery, channel: ch.id, tag: d.Tag, consumerTag: d.ConsumerTag, redelivered: d.Redelivered, message: d.Message, passTo: ch})
+		ch.conn.push(output{
+			kind: outDelivery, channel: ch.id, tag: d.Tag, consumerTag: d.ConsumerTag,
+			redelivered: d.Redelivered, lease: d.Lease, message: d.Message, passTo: ch,
+		})
 	}
 }
 
@@ -210,8 +214,8 @@ func (ch *channel) fits(m amqp.Message) bool {
 	if len(m) <= room || len(m.Header()) <= room {
 		return true
 	}
-	ch.fail(amqp.Errorf(amqp.ContentTooLarge, "a message has %d bytes of properties, which do not fit the negotiated frame_max (%d)",
-		len(m.Header()), ch.conn.terms.frameBytesMax), 0)
+	ch.fail(amqp.Errorf(amqp.ContentTooLarge, "a message has %d bytes of properties, which do not fit the negotiated frame_max (%d) (%w)",
+		len(m.Header()), ch.conn.terms.frameBytesMax, health.PropertyBytes), 0)
 	return false
 }
 
@@ -255,6 +259,7 @@ func (ch *channel) fail(err *amqp.Error, cause amqp.MethodID) {
 		ch.conn.fail(err, cause)
 		return
 	}
+	ch.conn.server.opts.Health.Refused(err.Limit, err.Text)
 	if ch.conn.state != connLeaving {
 		ch.send(&amqp.ChannelClose{Code: err.Code, Text: err.Text, Cause: cause})
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/net/socket"
 	"github.com/drover-mq/drover/internal/net/strangers"
@@ -92,10 +93,7 @@ func (c *conn) serve(stranger *strangers.Ticket) {
 	// A stranger may borrow nothing.
 	in := &input{sock: c.sock, small: make([]byte, smallBufferBytes), lender: make(lender)}
 	defer in.close()
-	stranger.Pace(c.ctx)
-	err := c.handshake(in)
-	stranger.Leave()
-	if err != nil {
+	if c.server.strangers.Handshake(c.ctx, stranger, c.sock, func(stepAside func()) error { return c.handshake(in, stepAside) }) != nil {
 		return
 	}
 	strangers.Allow(c.sock, strangers.Unrationed)
@@ -150,7 +148,7 @@ func (c *conn) open(done func()) {
 		done()
 	}
 	if s.open.Load() >= int64(s.opts.ConnectionsMax) {
-		answer(amqp.Errorf(amqp.NotAllowed, "connection refused: node connection limit (%d) is reached", s.opts.ConnectionsMax))
+		answer(amqp.Errorf(amqp.NotAllowed, "connection refused: node connection limit (%d) is reached (%w)", s.opts.ConnectionsMax, health.NodeConnections))
 		return
 	}
 	b, err := s.connect(c.info.User, c.info.VHost, func(err *amqp.Error) { c.fail(err, 0) })
@@ -300,6 +298,7 @@ func (c *conn) fail(err *amqp.Error, cause amqp.MethodID) {
 	if err != c.eviction {
 		c.server.logLimited(slog.LevelWarn, "closing an AMQP connection", "connection", c.info.Name, "user", c.info.User, "reason", err.Text)
 	}
+	c.server.opts.Health.Refused(err.Limit, err.Text)
 	c.flushConfirms()
 	c.send(0, &amqp.ConnectionClose{Code: err.Code, Text: err.Text, Cause: cause})
 	if c.state == connLeaving {
@@ -435,13 +434,17 @@ func (c *conn) flush() {
 	if c.state == connEvicting && c.unanswered == 0 {
 		c.fail(c.eviction, 0)
 	}
-	balance := -c.freedBytes
 	if b := c.outputs; b != nil {
 		b.readyAt = c.loop.Now()
-		if costBytes := costOf(b.items); !c.writeNow(b) && c.outbox.put(b) {
-			balance += costBytes
+		if !c.writeNow(b) {
+			// The charge comes first, because the writer may refund it as soon as it has b.
+			costBytes := costOf(b.items)
+			c.budget.add(costBytes)
+			if !c.outbox.put(b) {
+				c.freedBytes += costBytes
+			}
 		}
 	}
-	c.budget.add(balance)
+	c.budget.add(-c.freedBytes)
 	c.outputs, c.freedBytes, c.flushDue = nil, 0, false
 }

@@ -324,3 +324,34 @@ func TestLargeBufferIsGivenBack(t *testing.T) {
 	same(t, in.fill(1, time.Millisecond) == errSilent, true)
 	same(t, in.large != nil, false)
 }
+
+func TestAnEvictionLetsALoginFinish(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.socket(r.addr).greet()
+	r.Expel("go away")
+	c.send(0, plain("ann", "secret"), &amqp.ConnectionTuneOk{}, &amqp.ConnectionOpen{VirtualHost: "/"})
+	next[*amqp.ConnectionTune](c) // Clients take a hang-up in its place for a wrong password.
+	next[*amqp.ConnectionOpenOk](c)
+	c.expectRefusal(amqp.ConnectionForced)
+}
+
+// The writer refunds what it has written. If that could come before the loop's charge, the
+// refund would find nothing to give back, and the charge would stay for as long as the node runs.
+func TestOutputIsChargedBeforeItIsWritten(t *testing.T) {
+	r := newRig(t, Options{})
+	client := r.open()
+	eventually(t, "an empty budget", func() bool { return r.Stats().HeldBytes == 0 })
+	c := r.all()[0]
+
+	r.accounts.mu.Lock() // Nothing can be charged now.
+	c.loop.Post(func() {
+		for range writeNowBytes/itemBytes + 1 { // too many for the loop to write by itself
+			c.send(0, &amqp.ConnectionUnblocked{})
+		}
+	})
+	_, err := client.frame(100 * time.Millisecond)
+	r.accounts.mu.Unlock()
+	if err == nil {
+		t.Error("output was written before it was charged")
+	}
+}

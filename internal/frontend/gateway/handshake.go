@@ -5,13 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"runtime"
 	"strings"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/net/strangers"
+	"github.com/drover-mq/drover/internal/base/health"
 )
 
 const (
@@ -19,8 +18,6 @@ const (
 	handshakeFrameBytesMax = 8 << 10
 	// refusalLinger is how long a refused client has to read why.
 	refusalLinger = time.Second
-	// loopbackUser has a well-known password, and so may log in only from this machine.
-	loopbackUser = "guest"
 )
 
 var (
@@ -59,18 +56,20 @@ func (s *Server) properties() amqp.Table {
 			"exchange_exchange_bindings":   true,
 			"per_consumer_qos":             true,
 			"publisher_confirms":           true,
+			amqp.OriginField:               true,
 		},
 	}
 }
 
 // handshake runs on the reader's goroutine, up to the client's connection.open.
 // If it fails, the client has been told why, as far as the protocol allows.
-func (c *conn) handshake(in *input) error {
+func (c *conn) handshake(in *input, stepAside func()) error {
 	deadline := time.AfterFunc(c.server.opts.HandshakeTimeout, c.abort)
 	defer deadline.Stop()
-	err := c.negotiate(in)
+	err := c.negotiate(in, deadline, stepAside)
 	var parting []byte
 	if refusal, ok := errors.AsType[*amqp.Error](err); ok {
+		c.server.opts.Health.Refused(refusal.Limit, refusal.Text)
 		parting = amqp.AppendMethod(nil, 0, &amqp.ConnectionClose{Code: refusal.Code, Text: refusal.Text})
 	} else if errors.Is(err, errGreeting) {
 		parting = []byte(amqp.Greeting)
@@ -82,13 +81,18 @@ func (c *conn) handshake(in *input) error {
 		return err
 	}
 	deadline.Reset(refusalLinger)
-	if _, err := c.sock.Write(parting); err == nil {
-		in.discard()
+	if _, writeErr := c.sock.Write(parting); writeErr != nil {
+		return err
 	}
+	// A client of another protocol has nothing to answer, and waits for the end of the stream.
+	if half, ok := c.sock.(interface{ CloseWrite() error }); ok && errors.Is(err, errGreeting) {
+		_ = half.CloseWrite() // The socket is closed in a moment anyway.
+	}
+	in.discard()
 	return err
 }
 
-func (c *conn) negotiate(in *input) error {
+func (c *conn) negotiate(in *input, deadline *time.Timer, stepAside func()) error {
 	for len(in.unread) < len(amqp.Greeting) {
 		if err := in.fill(len(amqp.Greeting), 0); err != nil {
 			return err
@@ -99,13 +103,26 @@ func (c *conn) negotiate(in *input) error {
 	}
 	in.unread = in.unread[len(amqp.Greeting):]
 
-	start := &amqp.ConnectionStart{VersionMinor: 9, ServerProperties: c.server.properties(), Mechanisms: "PLAIN AMQPLAIN", Locales: "en_US"}
+	start := &amqp.ConnectionStart{VersionMinor: 9, ServerProperties: c.server.properties(), Mechanisms: strings.Join(c.mechanisms(), " "), Locales: "en_US"}
 	startOk, err := ask[*amqp.ConnectionStartOk](in, start)
 	if err != nil {
 		return err
 	}
-	if err := c.logIn(startOk); err != nil {
-		if !announces(startOk, "authentication_failure_close") {
+	c.terms.cancelNotify, c.terms.blockedNotify = announces(startOk, "consumer_cancel_notify"), announces(startOk, "connection.blocked")
+	c.terms.channelQos, c.info.Client = c.server.takenForPlainAMQP(startOk), shownProperties(startOk.ClientProperties)
+	wantsReason := announces(startOk, "authentication_failure_close")
+	// A verdict can take long, and others must not wait for it. The properties are what may be large.
+	startOk.ClientProperties = nil
+	stepAside()
+	// This wait is ours and not the client's, which would take a hang-up here for a wrong password.
+	deadline.Stop()
+	// A client that hangs up meanwhile must give up its place, or its origin's newcomers would push out those who still wait.
+	stopWatching := in.watch(c.abort)
+	err = c.logIn(startOk)
+	stopWatching()
+	deadline.Reset(c.server.opts.HandshakeTimeout)
+	if err != nil {
+		if !wantsReason {
 			return fmt.Errorf("%w: %v", errLogin, err)
 		}
 		return err
@@ -114,10 +131,9 @@ func (c *conn) negotiate(in *input) error {
 	if err != nil {
 		return err
 	}
-	if c.terms, err = agree(startOk, tuneOk); err != nil {
+	if err = c.terms.agree(tuneOk); err != nil {
 		return err
 	}
-	c.terms.channelQos = c.server.takenForPlainAMQP(startOk)
 	open, err := expect[*amqp.ConnectionOpen](in)
 	if err == nil {
 		c.info.VHost = open.VirtualHost
@@ -162,65 +178,17 @@ func expect[M amqp.Method](in *input) (none M, _ error) {
 	}
 }
 
-func (c *conn) logIn(m *amqp.ConnectionStartOk) error {
-	name, password, ok := credentials(m.Mechanism, m.Response)
-	if !ok {
-		return amqp.Errorf(amqp.AccessRefused, "malformed login, or a mechanism other than PLAIN and AMQPLAIN")
-	}
-	verifier, from := c.server.opts.Verifier, strangers.Origin(c.info.PeerAddr)
-	if name == loopbackUser && !isLoopback(c.sock.RemoteAddr()) {
-		verifier.NoteFailure(from, name)
-		return amqp.Errorf(amqp.AccessRefused, "user '%s' can only connect via localhost", name)
-	}
-	// An unknown user has an empty hash, which takes as long to refuse as any other.
-	user, _ := c.server.opts.Cluster().User(name)
-	if !verifier.Verify(c.ctx, from, name, user.PasswordHash, password) {
-		return amqp.Errorf(amqp.AccessRefused, "Login was refused using authentication mechanism %s", m.Mechanism)
-	}
-	c.info.User = name
-	c.info.Mechanism, c.info.Client = m.Mechanism, shownProperties(m.ClientProperties)
-	return nil
-}
-
-func credentials(mechanism, response string) (user, password string, ok bool) {
-	switch mechanism {
-	case "PLAIN":
-		// The first part names somebody to act as, which RabbitMQ ignores too.
-		if parts := strings.SplitN(response, "\x00", 3); len(parts) == 3 {
-			return parts[1], parts[2], true
-		}
-	case "AMQPLAIN":
-		var t amqp.Table
-		if t.UnmarshalBinary([]byte(response)) == nil {
-			user, hasUser := t["LOGIN"].(string)
-			password, hasPassword := t["PASSWORD"].(string)
-			return user, password, hasUser && hasPassword
-		}
-	}
-	return "", "", false
-}
-
-func isLoopback(addr net.Addr) bool {
-	tcp, ok := addr.(*net.TCPAddr)
-	return ok && tcp.IP.IsLoopback()
-}
-
 // agree checks the client's limits. Where it has none, ours apply.
-func agree(start *amqp.ConnectionStartOk, tune *amqp.ConnectionTuneOk) (terms, error) {
+func (t *terms) agree(tune *amqp.ConnectionTuneOk) error {
 	channels, frameBytes := cmp.Or(tune.ChannelMax, channelsMax), cmp.Or(tune.FrameMax, frameBytesMax)
 	if channels > channelsMax {
-		return terms{}, amqp.Errorf(amqp.NotAllowed, "negotiated channel_max = %d is higher than the maximum allowed value (%d)", channels, channelsMax)
+		return amqp.Errorf(amqp.NotAllowed, "negotiated channel_max = %d is higher than the maximum allowed value (%d) (%w)", channels, channelsMax, health.ConnectionChannels)
 	}
 	if frameBytes < amqp.FrameBytesMin || frameBytes > frameBytesMax {
-		return terms{}, amqp.Errorf(amqp.NotAllowed, "negotiated frame_max = %d is not between %d and %d", frameBytes, amqp.FrameBytesMin, frameBytesMax)
+		return amqp.Errorf(amqp.NotAllowed, "negotiated frame_max = %d is not between %d and %d", frameBytes, amqp.FrameBytesMin, frameBytesMax)
 	}
-	return terms{
-		channelsMax:   channels,
-		frameBytesMax: int(frameBytes),
-		heartbeat:     time.Duration(tune.Heartbeat) * time.Second,
-		cancelNotify:  announces(start, "consumer_cancel_notify"),
-		blockedNotify: announces(start, "connection.blocked"),
-	}, nil
+	t.channelsMax, t.frameBytesMax, t.heartbeat = channels, int(frameBytes), time.Duration(tune.Heartbeat)*time.Second
+	return nil
 }
 
 // announces reports whether the client has said that it has a capability.

@@ -64,6 +64,7 @@ type rig struct {
 }
 
 // newRig's server knows the users guest and ann, both with the password "secret".
+// A Cluster in the options is only told of each lookup.
 // When the test ends, it must have given back all that it held.
 func newRig(t testing.TB, o Options) *rig {
 	l := loop.NewReal()
@@ -73,7 +74,14 @@ func newRig(t testing.TB, o Options) *rig {
 	digest := sha256.Sum256([]byte("saltsecret")) // a cheap hash, as RabbitMQ makes them
 	hash := must(auth.ImportHash("", base64.StdEncoding.EncodeToString(append([]byte("salt"), digest[:]...))))
 	cluster := &meta.Cluster{Access: &meta.Access{Users: []meta.User{{Name: "ann", PasswordHash: hash}, {Name: "guest", PasswordHash: hash}}}}
-	o.Loop, o.Cluster, o.Log = l, func() *meta.Cluster { return cluster }, slog.New(slog.DiscardHandler)
+	onLookup := o.Cluster
+	o.Loop, o.Log = l, slog.New(slog.DiscardHandler)
+	o.Cluster = func() *meta.Cluster {
+		if onLookup != nil {
+			onLookup()
+		}
+		return cluster
+	}
 
 	r := &rig{Server: New(o), t: t, broker: &fakeBroker{consumers: map[string]func(amqp.Message){}, ready: map[string][]amqp.Message{}}}
 	r.connect = r.broker.connect

@@ -107,6 +107,11 @@ func (in *input) read(timeout time.Duration) error {
 	if err := in.sock.SetReadDeadline(deadline); err != nil {
 		return err
 	}
+	return in.receive()
+}
+
+// receive reads once, under the deadline that the socket has.
+func (in *input) receive() error {
 	buffer := in.small
 	if in.large != nil {
 		buffer = in.large[:]
@@ -123,6 +128,25 @@ func (in *input) read(timeout time.Duration) error {
 		return nil // any error will come again
 	}
 	return err
+}
+
+// watch reads ahead, as far as the small buffer goes, and calls gone if the client hangs up.
+// Nothing else may use the input until stop has returned.
+func (in *input) watch(gone func()) (stop func()) {
+	err := in.sock.SetReadDeadline(time.Time{})
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for err == nil && len(in.unread) < len(in.small) {
+			err = in.receive()
+		}
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			gone()
+		}
+	})
+	return func() {
+		_ = in.sock.SetReadDeadline(time.Now()) // It fails only on a closed socket, whose read has ended too.
+		watching.Wait()
+	}
 }
 
 func (in *input) grow() {

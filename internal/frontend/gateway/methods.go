@@ -102,7 +102,7 @@ func (r request) replyToGet(d *broker.Delivery, err *amqp.Error) {
 		ch.sentTag, ch.gotTag = d.Tag, d.Tag
 		exchange, key, _, _ := d.Message.Parts()
 		ok := &amqp.BasicGetOk{DeliveryTag: d.Tag, Redelivered: d.Redelivered, Exchange: string(exchange), RoutingKey: string(key), Messages: uint32(d.Remaining)}
-		ch.conn.push(output{channel: ch.id, method: ok, message: d.Message, tag: d.Tag, passTo: ch})
+		ch.conn.push(output{channel: ch.id, method: ok, message: d.Message, tag: d.Tag, redelivered: d.Redelivered, lease: d.Lease, passTo: ch})
 	}
 }
 

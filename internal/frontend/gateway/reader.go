@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
@@ -152,7 +153,7 @@ func (r *reader) parse() (needBytes int, _ *amqp.Error) {
 func (r *reader) frame(f amqp.Frame) *amqp.Error {
 	switch {
 	case f.Channel > r.conn.terms.channelsMax:
-		return amqp.Errorf(amqp.NotAllowed, "channel %d is higher than the negotiated channel_max (%d)", f.Channel, r.conn.terms.channelsMax)
+		return amqp.Errorf(amqp.NotAllowed, "channel %d is higher than the negotiated channel_max (%d) (%w)", f.Channel, r.conn.terms.channelsMax, health.ConnectionChannels)
 	case f.Type == amqp.FrameMethod:
 		return r.method(f)
 	case f.Type == amqp.FrameHeartbeat && f.Channel != 0:

@@ -5,10 +5,15 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	amqp091 "github.com/rabbitmq/amqp091-go"
+
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
 )
 
 func TestHandshakeRefusals(t *testing.T) {
@@ -88,12 +93,26 @@ func TestGuestOnlyFromLoopback(t *testing.T) {
 	next[*amqp.ConnectionTune](ann)
 }
 
+func TestAnonymousGuestOnlyFromLoopback(t *testing.T) {
+	r := newRig(t, Options{AnonymousUser: "guest"})
+	anonymous := &amqp.ConnectionStartOk{ClientProperties: plain("", "").ClientProperties, Mechanism: "ANONYMOUS"}
+	far, near := r.socket(r.listen(func(l net.Listener) net.Listener { return farListener{l} })).greet(), r.socket(r.addr).greet()
+	far.send(0, anonymous)
+	far.expectRefusal(amqp.AccessRefused)
+	near.send(0, anonymous)
+	next[*amqp.ConnectionTune](near)
+}
+
 func TestOtherProtocolsGetOurGreeting(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Options{})
 	c := r.socket(r.addr)
 	c.write([]byte("GET / HTTP/1.1\r\n\r\n"))
+	began := time.Now()
 	same(t, string(must(io.ReadAll(c))), amqp.Greeting)
+	if took := time.Since(began); took >= refusalLinger {
+		t.Errorf("the stream ended only after %v", took)
+	}
 }
 
 func TestHandshakeDeadline(t *testing.T) {
@@ -211,4 +230,60 @@ func FuzzConnection(f *testing.F) {
 		io.Copy(io.Discard, c)
 		r.awaitEmpty()
 	})
+}
+
+// The server has 266 places for handshakes, and nobody answers it until all have connected.
+func TestACrowdFromOneAddressWaitsForPlaces(t *testing.T) {
+	r := newRig(t, Options{NodeBytesMax: 1 << 20})
+	var crowd []*raw
+	for range 400 {
+		crowd = append(crowd, r.socket(r.addr))
+	}
+	eventually(t, "all to be accepted", func() bool { return len(r.all()) >= 266 })
+	var logins sync.WaitGroup
+	for _, c := range crowd {
+		logins.Go(func() {
+			login := []amqp091.Authentication{&amqp091.PlainAuth{Username: "ann", Password: "secret"}}
+			conn, err := amqp091.Open(c.Conn, amqp091.Config{SASL: login, Vhost: "/"})
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			conn.Close()
+		})
+	}
+	logins.Wait()
+}
+
+// The server has 1,064 places for strangers, and ann's login is the oldest while more guessers than that come and go.
+func TestGuessersThatHangUpDoNotPushOutALoginThatWaits(t *testing.T) {
+	asked, verdict := make(chan struct{}), make(chan struct{})
+	var holding atomic.Bool
+	r := newRig(t, Options{NodeBytesMax: 1 << 20, Cluster: func() *meta.Cluster {
+		if holding.Swap(false) {
+			close(asked)
+			<-verdict
+		}
+		return nil
+	}})
+	ann := r.socket(r.addr).greet()
+	holding.Store(true)
+	ann.send(0, plain("ann", "secret"))
+	<-asked
+	for range 1500 {
+		guesser := r.socket(r.addr).greet()
+		guesser.send(0, plain("nobody", "guess"))
+		guesser.Close()
+	}
+	close(verdict)
+	next[*amqp.ConnectionTune](ann)
+}
+
+func TestAClientMaySendItsWholeHandshakeAtOnce(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.socket(r.addr).greet()
+	c.send(0, plain("ann", "secret"))
+	c.send(0, &amqp.ConnectionTuneOk{}, &amqp.ConnectionOpen{VirtualHost: "/"})
+	next[*amqp.ConnectionTune](c)
+	next[*amqp.ConnectionOpenOk](c)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/fair"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -40,6 +41,11 @@ type Options struct {
 	Cluster func() *meta.Cluster
 	// Verifier may be shared with the HTTP API, so that both keep within one bound on hashing.
 	Verifier *auth.Verifier
+	// CertificateName, unless it is nil, lets a client whose certificate the listener
+	// has verified log in by EXTERNAL, as the user that the certificate names.
+	CertificateName auth.NameSource
+	// AnonymousUser, unless it is empty, is the user of whoever logs in by ANONYMOUS.
+	AnonymousUser string
 	// Node, Version and Product, by default "Drover", are shown to clients.
 	Node, Version, Product string
 	Log                    *slog.Logger
@@ -58,8 +64,9 @@ type Options struct {
 	// CloseTimeout bounds each wait of a closing connection: for the broker to finish,
 	// and for the client to answer. The default is 10 s.
 	CloseTimeout time.Duration
-	// Latency may be nil.
+	// Latency and Health may be nil.
 	Latency *latency.Recorder
+	Health  *health.Monitor
 }
 
 func (o Options) withDefaults() Options {
@@ -81,7 +88,7 @@ func (o Options) withDefaults() Options {
 // Server serves AMQP clients. Its methods may be called from any goroutine, but
 // Serve, Evict and Close block, and so not from the loop.
 type Server struct {
-	scratch []byte // the loop encodes small writes here
+	scratch encoding // the loop encodes small writes here
 	opts    Options
 	connect connectFunc
 	running sync.WaitGroup
@@ -92,7 +99,7 @@ type Server struct {
 	accounts   accounts
 	lender     lender
 	processors chan struct{} // one token for each busy reader that is parsing
-	strangers  *strangers.Room
+	strangers  *strangers.Lobby
 	// Clients decide how often there is something to log or to shed.
 	logLines, sheds *rate.Limiter
 
@@ -112,7 +119,7 @@ func New(o Options) *Server {
 		opts: o, connect: connectTo(o.Broker), conns: map[*conn]struct{}{},
 		lender:     make(lender, o.NodeBytesMax/4/largeBufferBytes),
 		processors: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
-		strangers:  strangers.NewRoom(min(strangersMax, int(o.NodeBytesMax/strangerBytes)+spareSockets/4)),
+		strangers:  strangers.NewLobby(int(o.NodeBytesMax/strangerBytes)+spareSockets/4, strangersMax),
 		logLines:   rate.NewLimiter(10, 200), sheds: rate.NewLimiter(10, 1),
 	}
 	s.accounts.memory = fair.NewAccount(o.NodeBytesMax, min(lightBytes, o.NodeBytesMax/16))
@@ -147,7 +154,7 @@ func (s *Server) shed() {
 	}
 	s.opts.Loop.Post(func() {
 		victim.fail(amqp.Errorf(amqp.ResourceError, "this node is short of memory, and the connection has held %d bytes "+
-			"of unfinished messages or transactions for over %v", most, s.opts.PinTimeout), 0)
+			"of unfinished messages or transactions for over %v (%w)", most, s.opts.PinTimeout, health.IncomingMemory), 0)
 	})
 	time.AfterFunc(refusalLinger, victim.abort)
 }
@@ -191,7 +198,7 @@ const (
 	spareSockets = 1024
 	// strangersMax bounds the sockets that have yet to log in.
 	strangersMax = 4096
-	// strangerBytes is about the most that each of them holds.
+	// strangerBytes is about the most that each of them holds during its handshake.
 	strangerBytes = 96 << 10
 )
 
@@ -208,7 +215,10 @@ func (s *Server) admit(sock net.Conn) {
 	}
 	c := newConn(s, sock)
 	s.conns[c] = struct{}{}
-	stranger := s.strangers.Enter(c.info.PeerAddr, c.abort)
+	stranger := s.strangers.Enter(c.info.PeerAddr, func() {
+		s.opts.Health.Refused(health.Strangers, "a connection from "+c.info.PeerAddr+" was closed before its login, to make room for another")
+		c.abort()
+	})
 	s.running.Go(func() {
 		c.serve(stranger)
 		s.mu.Lock()
@@ -303,13 +313,21 @@ func (s *Server) Close() {
 	s.running.Wait()
 }
 
-// force closes a connection from another goroutine.
+// force closes a connection from another goroutine. One that is logging in gets a moment
+// to finish, since its client would take a hang-up for a wrong password.
 func (c *conn) force(reason string) {
-	if !c.loggedIn.Load() {
-		c.abort()
-		return
+	closeNow := func() {
+		if c.loggedIn.Load() {
+			c.loop.Post(func() { c.evict(amqp.Errorf(amqp.ConnectionForced, "%s", reason)) })
+		} else {
+			c.abort()
+		}
 	}
-	c.server.opts.Loop.Post(func() { c.evict(amqp.Errorf(amqp.ConnectionForced, "%s", reason)) })
+	if c.loggedIn.Load() {
+		closeNow()
+	} else {
+		time.AfterFunc(refusalLinger, closeNow)
+	}
 }
 
 // Stats are a server's gauges and counters.

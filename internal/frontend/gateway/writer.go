@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/latency"
+	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/net/socket"
 )
 
@@ -23,8 +24,8 @@ const (
 
 // The collector empties a pool often, so a new buffer starts at its working size.
 var (
-	writeBuffers      = sync.Pool{New: func() any { return new(make([]byte, 0, writeBytes+writeBytes/4)) }}
-	smallWriteBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, writeNowBytes)) }}
+	writeBuffers      = sync.Pool{New: func() any { return &encoding{bytes: make([]byte, 0, writeBytes+writeBytes/4)} }}
+	smallWriteBuffers = sync.Pool{New: func() any { return &encoding{bytes: make([]byte, 0, writeNowBytes)} }}
 )
 
 type outputKind uint8
@@ -47,6 +48,7 @@ type output struct {
 	consumerTag string
 	method      amqp.Method
 	message     amqp.Message
+	lease       broker.Lease
 	// passTo is told that the delivery with this tag has been written.
 	passTo *channel
 }
@@ -56,29 +58,6 @@ func (o *output) costBytes() int64 {
 		return 0
 	}
 	return itemBytes + int64(len(o.message))
-}
-
-func (o *output) appendTo(b []byte, frameBytesMax int) []byte {
-	if o.kind == outAck || o.kind == outNack {
-		return amqp.AppendConfirm(b, o.channel, o.tag, o.kind == outAck, o.multiple)
-	}
-	b = o.appendMethod(b)
-	if o.message != nil {
-		_, _, header, body := o.message.Parts()
-		b = amqp.AppendContent(b, o.channel, header, body, frameBytesMax)
-	}
-	return b
-}
-
-func (o *output) appendMethod(b []byte) []byte {
-	switch o.kind {
-	case outDelivery:
-		exchange, key, _, _ := o.message.Parts()
-		return amqp.AppendDeliver(b, o.channel, o.consumerTag, o.tag, o.redelivered, exchange, key)
-	case outMethod:
-		return amqp.AppendMethod(b, o.channel, o.method)
-	}
-	return b
 }
 
 // outbox carries outputs from the loop to the writer.
@@ -110,12 +89,15 @@ func (c *conn) writeNow(b *batch[output]) bool {
 	if !free {
 		return false
 	}
-	encoded := c.server.scratch[:0]
+	e := &c.server.scratch
+	defer e.reset()
 	for i := range b.items {
-		encoded = b.items[i].appendTo(encoded, c.terms.frameBytesMax)
+		e.add(&b.items[i], c.terms.frameBytesMax)
 	}
-	c.server.scratch = encoded
-	if n := sock.TryWrite(encoded); n < len(encoded) {
+	if !e.fresh(c.loop) {
+		return false
+	}
+	if n := sock.TryWrite(e.bytes); n < len(e.bytes) {
 		o.sentBytes = n
 		return false
 	}
@@ -222,7 +204,7 @@ func (c *conn) writeWaiting(beat bool) bool {
 		return c.writeBatch(b)
 	}
 	// A heartbeat must not land inside a frame whose rest is about to be put.
-	return !beat || o.sentBytes > 0 || c.writeAll(amqp.AppendFrame(nil, amqp.FrameHeartbeat, 0, nil))
+	return !beat || o.sentBytes > 0 || c.writeOut(&encoding{bytes: amqp.AppendFrame(nil, amqp.FrameHeartbeat, 0, nil)}, 0)
 }
 
 func costOf(outputs []output) (n int64) {
@@ -238,7 +220,7 @@ func (c *conn) writeBatch(b *batch[output]) (open bool) {
 	if isSmall(b.items) {
 		pool = &smallWriteBuffers // A writer keeps its buffer for as long as the client does not read.
 	}
-	buffer := pool.Get().(*[]byte)
+	buffer := pool.Get().(*encoding)
 	open = true
 	for rest := b.items; len(rest) > 0 && open; {
 		var n int
@@ -266,31 +248,29 @@ func (c *conn) writeBatch(b *batch[output]) (open bool) {
 }
 
 // writeSome writes the first n outputs together.
-func (c *conn) writeSome(outputs []output, buffer *[]byte) (n int, open bool) {
-	encoded := (*buffer)[:0]
-	for ; n < len(outputs) && len(encoded) < writeBytes && len(outputs[n].message) <= 2*writeBytes; n++ {
-		encoded = outputs[n].appendTo(encoded, c.terms.frameBytesMax)
+func (c *conn) writeSome(outputs []output, e *encoding) (n int, open bool) {
+	for ; n < len(outputs) && len(e.bytes) < writeBytes && len(outputs[n].message) <= 2*writeBytes; n++ {
+		e.add(&outputs[n], c.terms.frameBytesMax)
 	}
-	*buffer = encoded
-	sent := min(c.outbox.sentBytes, len(encoded))
+	sent := min(c.outbox.sentBytes, len(e.bytes))
 	c.outbox.sentBytes -= sent
-	return n, c.writeAll(encoded[sent:])
+	return n, c.writeOut(e, sent)
 }
 
 // writeLarge writes a message a frame at a time, so that it is not held twice.
-func (c *conn) writeLarge(o *output, buffer *[]byte) (open bool) {
+func (c *conn) writeLarge(o *output, e *encoding) (open bool) {
 	_, _, header, body := o.message.Parts()
-	encoded := amqp.AppendContentHeader(o.appendMethod((*buffer)[:0]), o.channel, header, len(body))
+	e.addMethod(o)
+	e.bytes = amqp.AppendContentHeader(e.bytes, o.channel, header, len(body))
 	for part := range slices.Chunk(body, c.terms.frameBytesMax-amqp.FrameOverhead) {
-		if encoded = amqp.AppendFrame(encoded, amqp.FrameBody, o.channel, part); len(encoded) < writeBytes {
+		if e.bytes = amqp.AppendFrame(e.bytes, amqp.FrameBody, o.channel, part); len(e.bytes) < writeBytes {
 			continue
 		}
-		if !c.writeAll(encoded) {
+		if !c.writeOut(e, 0) {
 			return false
 		}
-		encoded = encoded[:0]
 	}
-	return c.writeAll(encoded)
+	return c.writeOut(e, 0)
 }
 
 func (c *conn) notePassed(written []output) {
@@ -299,16 +279,15 @@ func (c *conn) notePassed(written []output) {
 	}
 }
 
-func (c *conn) writeAll(b []byte) bool {
-	for len(b) > 0 {
-		n := min(len(b), 2*writeBytes)
-		if c.sock.SetWriteDeadline(time.Now().Add(writeTimeout)) != nil {
+// writeOut writes all of e but the bytes already sent, and empties it.
+func (c *conn) writeOut(e *encoding, sentBytes int) (open bool) {
+	defer e.reset()
+	for ; sentBytes < len(e.bytes); sentBytes += 2 * writeBytes {
+		part := e.bytes[sentBytes:min(sentBytes+2*writeBytes, len(e.bytes))]
+		refresh := func(n int) { c.refresh(e, sentBytes+n) }
+		if c.sock.SetWriteDeadline(time.Now().Add(writeTimeout)) != nil || socket.WriteFresh(c.sock, part, refresh) != nil {
 			return false
 		}
-		if _, err := c.sock.Write(b[:n]); err != nil {
-			return false
-		}
-		b = b[n:]
 	}
 	return true
 }

@@ -4,6 +4,7 @@
 package inquiry
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -52,13 +53,43 @@ func (d *Desk[Question, Answer]) Ask(to ident.Node, q Question, patience time.Du
 	d.send(to, id, false, q)
 }
 
+// Reply is one node's answer.
+type Reply[Answer any] struct {
+	From   ident.Node
+	Answer Answer
+}
+
+// AskAll asks each of some nodes once. It calls done with the answers, in the order in which
+// they came, when all are in or patience has run out.
+func (d *Desk[Question, Answer]) AskAll(nodes []ident.Node, q Question, patience time.Duration, done func([]Reply[Answer])) {
+	nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
+	if len(nodes) == 0 {
+		d.loop.Defer(func() { done(nil) })
+	}
+	var replies []Reply[Answer]
+	open := len(nodes)
+	for _, n := range nodes {
+		d.Ask(n, q, patience, func(a Answer, answered bool) {
+			if answered {
+				replies = append(replies, Reply[Answer]{n, a})
+			}
+			if open--; open == 0 {
+				done(replies)
+			}
+		})
+	}
+}
+
 func (d *Desk[Question, Answer]) send(to ident.Node, id uint64, isAnswer bool, body any) {
-	encoded, err := cbor.Marshal(body)
+	encoded, err := encoding.Marshal(body)
 	if err != nil {
 		panic(err) // The type cannot be coded, whatever its value.
 	}
 	d.mesh.Send(to, d.kind, wire.Bool(wire.Uint(nil, id), isAnswer), encoded)
 }
+
+// encoding sorts maps, so that a simulated run repeats byte for byte.
+var encoding, _ = cbor.EncOptions{Sort: cbor.SortCoreDeterministic}.EncMode()
 
 // decoding lets clients' names through, which need not be UTF-8, and long lists.
 var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: 1 << 24}.DecMode()

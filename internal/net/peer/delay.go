@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/backoff"
 	"github.com/drover-mq/drover/internal/base/ident"
 )
 
@@ -50,7 +51,7 @@ func (d *delay) note(now, roundTrip time.Duration) {
 // step is how long an answer is awaited before the next route is tried. Under overload it
 // is long: a detour would take twice the bandwidth, and each change of route causes resends.
 func (m *Mesh) step(k *link, now time.Duration) time.Duration {
-	return max(stepMin, min(2*k.delay.value(now), stepMax), lagFactor/2*max(k.theirLag, m.lag.value))
+	return max(m.rarity(k).Stretch(max(stepMin, min(2*k.delay.value(now), stepMax))), lagFactor/2*max(k.theirLag, m.lag.value))
 }
 
 // Slack is how much longer than usual an answer from n may take just now. Whoever repeats
@@ -63,9 +64,12 @@ func (m *Mesh) Slack(n ident.Node) time.Duration {
 	return slack
 }
 
+// Strain is for whoever repeats something on a timer.
+func (m *Mesh) Strain() backoff.Strain { return m.strain }
+
 // patience is how long k may make no progress before it is down.
 func (m *Mesh) patience(k *link, now time.Duration) time.Duration {
-	wait := askAfter + max(answerWaitMin, min(3*k.delay.value(now), answerWaitMax),
+	wait := askAfter + m.spread(k) + max(m.rarity(k).Stretch(answerWaitMin), min(3*k.delay.value(now), answerWaitMax),
 		min(lagFactor*k.theirLag, swampedWaitMax), m.lag.allowance())
 	// A link that has been idle may have to connect first. A peer that still talks
 	// is running, and may only be behind with its reading.

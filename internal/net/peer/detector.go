@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/backoff"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/latency"
 )
@@ -12,7 +13,7 @@ import (
 // or directly if that is zero.
 func (m *Mesh) hear(k *link, h *header, via ident.Node) {
 	now := m.loop.Now()
-	k.heardAt = now
+	k.heardAt, k.refused = now, false
 	routeChanged := via != 0 && via != k.arrivals.via
 	if k.arrivals.note(h.stamp, via, now) {
 		k.resting, k.theirLag = h.flags&flagResting != 0, h.receipt.lag
@@ -23,7 +24,7 @@ func (m *Mesh) hear(k *link, h *header, via ident.Node) {
 		if now >= k.keepUntil && k.watchers == 0 {
 			m.greet(k)
 		}
-		k.keepUntil = max(k.keepUntil, now+silenceLimit)
+		k.keepUntil = max(k.keepUntil, now+silenceLimit+m.spread(k))
 		m.activate(k)
 	}
 	if h.flags&flagAsking != 0 || routeChanged {
@@ -32,7 +33,7 @@ func (m *Mesh) hear(k *link, h *header, via ident.Node) {
 	if h.echoBoot == m.Boot() && k.echo <= h.echo && h.echo <= now {
 		m.takeEcho(k, h, now)
 	}
-	answers := k.route.confirmed >= k.downAt && now-k.echo < max(silenceLimit, m.lag.allowance())
+	answers := k.route.confirmed >= k.downAt && now-k.echo < max(silenceLimit+2*m.spread(k), m.lag.allowance())
 	if h.flags&flagStalled != 0 {
 		m.setDown(k, true)
 	} else if k.down && answers {
@@ -84,7 +85,7 @@ func (m *Mesh) setDown(k *link, down bool) {
 }
 
 func (m *Mesh) tick() {
-	m.loop.After(tickPeriod, m.tickFunc)
+	m.loop.Within(tickPeriod, m.tickFunc)
 	now := m.loop.Now()
 	// While this node stood still, the others' silence proves nothing. After a long
 	// standstill their answers may also be waiting unread, so the count starts again.
@@ -153,12 +154,28 @@ func (m *Mesh) beat(now time.Duration) {
 		return !k.active
 	})
 	m.lag.update(m.active, now)
+	m.strain = m.measureStrain()
 	for _, k := range m.active {
-		if k.kept(now) {
+		if m.reviewIdle(k); k.kept(now) {
 			m.redial(k, now)
 			m.heartbeat(k, now)
 		}
 	}
+}
+
+// measureStrain leaves out the peers that refuse connections, which are dead and not slow.
+func (m *Mesh) measureStrain() backoff.Strain {
+	slow, prompt := 0, 0
+	for _, k := range m.active {
+		switch {
+		case k.refused:
+		case k.asked || k.down:
+			slow++
+		default:
+			prompt++
+		}
+	}
+	return backoff.StrainOf(slow, prompt)
 }
 
 // forget makes a link that nobody needs optimistic again.
@@ -166,7 +183,7 @@ func (k *link) forget(now time.Duration) {
 	if k.down {
 		k.down, k.since = false, now
 	}
-	k.route = route{}
+	k.route, k.idle, k.unusedBeats = route{}, false, 0
 	k.answered(now)
 }
 
@@ -186,12 +203,12 @@ func (m *Mesh) heartbeat(k *link, now time.Duration) {
 
 // redial closes the connections to a peer that cannot be reached directly.
 func (m *Mesh) redial(k *link, now time.Duration) {
-	period := redialPeriod
+	period := max(m.strain, m.rarity(k)).Stretch(redialPeriod)
 	if m.inCrowd(k) {
 		// A machine that is only overloaded never recovers if the whole cluster keeps dialling it.
 		period = max(period, 4*m.crowdPeriod())
 	}
-	broken := k.down || k.route.relay != 0 && k.route.directWorksSince == 0
+	broken := k.down || k.bypassed()
 	if broken && now-k.lastRedial > period && !m.addrInUse(k.addr) {
 		k.lastRedial = now
 		m.net.Drop(k.addr)

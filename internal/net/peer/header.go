@@ -10,7 +10,7 @@ import (
 // AddrBytesMax is the length of the longest address that a node can advertise.
 const AddrBytesMax = 260
 
-const headerBytesMax = 192 + AddrBytesMax
+const headerBytesMax = 224 + AddrBytesMax
 
 const (
 	flagWatching   = 1 << iota // keep sending heartbeats
@@ -31,16 +31,16 @@ type header struct {
 	addr     []byte     // the sender's
 	number   uint64     // zero if the frame is outside the sequence
 
-	boot     ident.Boot
-	position uint64
-	stamp    time.Duration
-	room     room
-	largest  room
+	boot    ident.Boot
+	mark    ident.Mark
+	stamp   time.Duration
+	room    room
+	largest room
 
 	// What the sender knows of the receiver.
-	echoBoot ident.Boot
-	echo     time.Duration
-	mark     mark
+	echoBoot  ident.Boot
+	echo      time.Duration
+	echoMarks marks
 
 	receipt receipt
 }
@@ -49,8 +49,8 @@ func (m *Mesh) header(k *link) header {
 	now := m.loop.Now()
 	h := header{
 		cluster: m.Cluster(), from: m.Self(), to: k.node, addr: m.addr,
-		boot: m.Boot(), position: m.store.Position(), stamp: now, room: m.ownRoom(), largest: m.ownLargest(),
-		echoBoot: k.boot, echo: k.arrivals.stamp, mark: k.mark,
+		boot: m.Boot(), mark: m.opts.Disk.Mark(), stamp: now, room: m.ownRoom(), largest: m.ownLargest(),
+		echoBoot: k.boot, echo: k.arrivals.stamp, echoMarks: k.marks,
 		receipt: k.arrivals.receipt(now, m.lag.value),
 	}
 	if (k.watchers > 0 || k.down) && !m.inCrowd(k) {
@@ -78,10 +78,10 @@ func (h *header) append(b []byte) []byte {
 	b = append(b, plainFrame, h.flags)
 	b = wire.Fixed(wire.Fixed(wire.Fixed(b, h.cluster), h.from), h.to)
 	b = wire.Uint(wire.Bytes(b, h.addr), h.number)
-	b = wire.Int(wire.Uint(wire.Uint(b, h.boot), h.position), h.stamp)
+	b = wire.Int(appendMark(wire.Uint(b, h.boot), h.mark), h.stamp)
 	b = wire.Uint(wire.Uint(b, h.room), h.largest)
 	b = wire.Int(wire.Uint(b, h.echoBoot), h.echo)
-	return h.receipt.append(h.mark.append(b))
+	return h.receipt.append(appendMark(appendMark(b, h.echoMarks.highest), h.echoMarks.earlier))
 }
 
 func readHeader(r *wire.Reader) header {
@@ -89,10 +89,10 @@ func readHeader(r *wire.Reader) header {
 		flags:   r.Byte(),
 		cluster: ident.Cluster(r.Fixed()), from: ident.Node(r.Fixed()), to: ident.Node(r.Fixed()),
 		addr: r.Bytes(), number: r.Uint(),
-		boot: ident.Boot(r.Uint()), position: r.Uint(), stamp: time.Duration(r.Int()),
+		boot: ident.Boot(r.Uint()), mark: readMark(r), stamp: time.Duration(r.Int()),
 		room:     room(r.Uint()),
 		largest:  room(r.Uint()),
-		echoBoot: ident.Boot(r.Uint()), echo: time.Duration(r.Int()), mark: readMark(r),
+		echoBoot: ident.Boot(r.Uint()), echo: time.Duration(r.Int()), echoMarks: marks{readMark(r), readMark(r)},
 		receipt: readReceipt(r),
 	}
 	if len(h.addr) > AddrBytesMax {

@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
 )
 
 const (
-	// Links are judged every tickPeriod, and get a heartbeat every beatPeriod.
-	tickPeriod = 50 * time.Millisecond
+	// Links are judged every tickPeriod, and get a heartbeat every beatPeriod, unless they are
+	// idle (idle.go), watched widely in a large cluster (wide.go), lagging, or in a crowd.
+	tickPeriod = loop.Grain
 	beatPeriod = 5 * tickPeriod
 	// silenceLimit is the age at which an echo stops proving life. On a quiet
 	// link an echo is up to two beats old when the next arrives. When a peer
@@ -42,12 +44,17 @@ const (
 type health struct {
 	watchers      int
 	loose         int  // those of watchers that can wait for a verdict
+	wide          int  // those of watchers that every node has, or that watch every node
 	asking        bool // the next frame wants an answer
 	asked         bool // since the last progress
 	active        bool
 	down          bool
+	refused       bool // nothing has listened at its address since it was last heard
 	resting, sick bool
 	introduced    bool
+	knewLostRun   bool // see Options.Admits
+	idle          bool // see idle.go
+	unusedBeats   int
 
 	since      time.Duration // when down last changed, or the node restarted
 	downAt     time.Duration
@@ -57,6 +64,7 @@ type health struct {
 	progressAt time.Duration // when it did
 	quietSince time.Duration // progressAt, or later if no answer was expected then
 	heardAt    time.Duration // when any frame last came
+	heardUntil time.Duration // until then, an echo from when it was idle still counts
 	directAt   time.Duration // when the route was last direct
 	lastSent   time.Duration
 	lastRedial time.Duration
@@ -125,6 +133,7 @@ func (m *Mesh) Doubt(n ident.Node) {
 	if n != m.Self() {
 		k := m.link(n)
 		k.doubtedAt = m.loop.Now()
+		m.use(k)
 		m.activate(k)
 	}
 }
@@ -170,8 +179,11 @@ func (m *Mesh) Since(n ident.Node) time.Duration {
 
 // Heard reports whether n has lately completed a round trip.
 func (m *Mesh) Heard(n ident.Node) bool {
-	k := m.links[n]
-	return n == m.Self() || k != nil && !k.down && k.echo != 0 && m.loop.Now()-k.echo < silenceLimit+m.Slack(n)
+	k, now := m.links[n], m.loop.Now()
+	if k == nil || k.down || k.echo == 0 {
+		return n == m.Self()
+	}
+	return now < k.heardUntil || now-k.echo < silenceLimit+2*m.spread(k)+m.Slack(n)
 }
 
 // Stalled reports whether this node's disk has stopped syncing, so that its peers take it for dead.
@@ -209,6 +221,7 @@ func (m *Mesh) Links() int { return len(m.active) }
 // Broken takes the network's word that frames to addr may have been lost.
 func (m *Mesh) Broken(addr string, refused bool) {
 	for _, k := range slices.Clone(m.byAddr[addr]) {
+		k.refused = refused
 		switch {
 		case k.down || k.sent == 0 || k.route.relay != 0:
 		case refused:
@@ -225,6 +238,7 @@ func (m *Mesh) activate(k *link) {
 		k.active = true
 		k.answered(m.loop.Now())
 		m.active = append(m.active, k)
+		m.tryKnownDetour(k)
 	}
 }
 

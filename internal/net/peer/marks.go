@@ -20,11 +20,29 @@ const (
 	markPeriod = time.Second
 )
 
-// Identity is this disk's.
-func (m *Mesh) Identity() *Identity { return m.id }
+// Disk is what this run knows about its own disk. [trust.Disk] implements it.
+type Disk interface {
+	Boot() ident.Boot
+	Mark() ident.Mark
+	// Shown takes what a peer remembers of the disk, and reports whether this run may go on.
+	Shown(ident.Boot, ident.Mark) bool
+	// WentBackAfter reports whether the disk is known to have gone back in time since it had a mark.
+	WentBackAfter(ident.Mark) bool
+}
 
-// Synced follows each sync of the store, before anything that waited for it is sent.
-func (m *Mesh) Synced() { m.id.remember(LocalMark{Boot: m.Boot(), Position: m.store.Position()}) }
+// marks are what a link remembers of its peer's disk.
+type marks struct {
+	highest ident.Mark
+	// earlier is what highest was before the peer last started without evidence. It is
+	// kept until the peer has seen it.
+	earlier ident.Mark
+}
+
+func appendMark(b []byte, m ident.Mark) []byte { return wire.Uint(wire.Uint(b, m.Since), m.Position) }
+
+func readMark(r *wire.Reader) ident.Mark {
+	return ident.Mark{Since: ident.Boot(r.Uint()), Position: r.Uint()}
+}
 
 // Vouched reports whether n, in this run, has had its chance to expose this disk.
 func (m *Mesh) Vouched(n ident.Node) bool {
@@ -39,36 +57,33 @@ func (m *Mesh) LearnBoot(n ident.Node, boot ident.Boot) {
 	}
 }
 
-// CheckRun takes word from n of one of this disk's runs, and reports whether the disk
-// remembers it. If not, the node falls silent and Options.OnOldDisk follows.
-func (m *Mesh) CheckRun(n ident.Node, boot ident.Boot) bool { return m.check(n, mark{boot: boot}) }
+// CheckRun takes word from n of one of this disk's runs, and reports whether this run may
+// go on. If not, the node falls silent and Options.OnOldDisk follows.
+func (m *Mesh) CheckRun(n ident.Node, boot ident.Boot) bool { return m.check(n, boot, ident.Mark{}) }
 
-func (m *Mesh) check(from ident.Node, k mark) bool {
-	if m.id.remembers(k) {
-		return true
-	}
-	if !m.silenced {
-		m.silenced, m.id.exposedBy = true, k.boot
-		m.id.absorbed = m.id.doubted(k) && m.opts.Absorb != nil && m.opts.Absorb()
-		m.id.save()
+func (m *Mesh) check(from ident.Node, boot ident.Boot, mark ident.Mark) bool {
+	if !m.silenced && !m.opts.Disk.Shown(boot, mark) {
+		m.silenced = true
 		m.opts.OnOldDisk(from)
 	}
-	return false
+	return !m.silenced
 }
 
-// exchangeMarks checks the sender's mark of this disk, and updates ours of its disk.
+// exchangeMarks checks the sender's marks of this disk, and updates ours of its disk.
 func (m *Mesh) exchangeMarks(k *link, h *header) bool {
-	if !m.check(k.node, mark{boot: h.echoBoot}) || !m.check(k.node, h.mark) {
+	if !m.check(k.node, h.echoBoot, h.echoMarks.highest) || !m.check(k.node, 0, h.echoMarks.earlier) {
 		return false
 	}
-	// A mark from an earlier run is kept until its owner has seen it.
-	seen := mark{h.boot, h.position}
-	further := seen.boot == k.mark.boot && seen.position > k.mark.position
-	replaceable := seen.boot != k.mark.boot && (k.mark.boot == 0 || h.flags&flagVouched != 0)
-	if further || replaceable {
-		k.mark = seen
+	k.knewLostRun = k.knewLostRun || m.opts.Disk.WentBackAfter(h.echoMarks.highest) || m.opts.Disk.WentBackAfter(h.echoMarks.earlier)
+	if k.marks.highest.Before(h.mark) {
+		if k.marks.highest.Since != h.mark.Since && k.marks.earlier.Since == 0 {
+			k.marks.earlier = k.marks.highest
+		}
+		k.marks.highest, m.marksChanged = h.mark, true
 	}
-	m.marksChanged = m.marksChanged || further || seen.boot != k.savedBoot || replaceable
+	if h.flags&flagVouched != 0 {
+		k.marks.earlier = ident.Mark{}
+	}
 	if h.flags&flagVouched == 0 || !k.vouched {
 		m.greet(k)
 	}
@@ -82,8 +97,7 @@ func (m *Mesh) exchangeMarks(k *link, h *header) bool {
 func (m *Mesh) loadMarks() {
 	for r := wire.NewReader(m.store.Get(marksKey)); r.Len() > 0; {
 		k := m.link(ident.Node(r.Fixed()))
-		k.mark, k.boot = readMark(r), ident.Boot(r.Uint())
-		k.savedBoot = k.boot
+		k.marks.highest, k.boot = readMark(r), ident.Boot(r.Uint())
 	}
 }
 
@@ -95,8 +109,8 @@ func (m *Mesh) SaveMarks() {
 	m.marksChanged = false
 	var b []byte
 	for _, n := range slices.Sorted(maps.Keys(m.links)) {
-		if k := m.links[n]; k.mark.boot != 0 {
-			b, k.savedBoot = wire.Uint(k.mark.append(wire.Fixed(b, n)), k.boot), k.boot
+		if k := m.links[n]; k.marks.highest.Since != 0 {
+			b = wire.Uint(appendMark(wire.Fixed(b, n), k.marks.highest), k.boot)
 		}
 	}
 	m.store.Put(marksKey, b)

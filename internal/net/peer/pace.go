@@ -18,7 +18,8 @@ const (
 	gapMax = 25 * time.Millisecond
 	// A frame of heldBytesMax already fills its packets, and never waits.
 	heldBytesMax = 16 << 10
-	stretchMax   = 750 * time.Millisecond
+	// stretchMax is the most that lag or idleness adds to the time between heartbeats.
+	stretchMax = 750 * time.Millisecond
 	// floorPeriod is how long the quickest round trip is remembered: one or two of these.
 	floorPeriod = 30 * time.Second
 )
@@ -71,7 +72,7 @@ func (m *Mesh) holds(k *link) bool {
 	}
 	wait := k.lastSent + gap - m.loop.Now()
 	if wait > 0 && !k.pace.timer.Pending() {
-		k.pace.timer = m.loop.After(wait, func() { m.sendFrame(k) })
+		k.pace.timer = m.loop.After(wait, func() { m.sendFrame(k, nil) })
 	}
 	return wait > 0
 }
@@ -84,10 +85,37 @@ func (m *Mesh) SendUnhurried(to ident.Node, kind Kind, parts ...[]byte) {
 		m.Send(to, kind, parts...)
 		return
 	}
-	if k.out == nil {
+	if m.takenAsParcel(k, kind, nil, parts) {
+		return
+	}
+	if m.use(k); k.out == nil {
 		k.out = m.buffer()
 	}
 	k.out = appendMessage(k.out, kind, parts)
+}
+
+// SendSoon is SendUnhurried for a message that should not wait longer than Options.Ride.
+func (m *Mesh) SendSoon(to ident.Node, kind Kind, parts ...[]byte) {
+	if m.opts.Ride == 0 {
+		m.Send(to, kind, parts...)
+		return
+	}
+	m.SendUnhurried(to, kind, parts...)
+	if k := m.links[to]; k != nil && !k.dirty && !k.ridden {
+		k.ridden, m.ridden = true, append(m.ridden, k)
+		if len(m.ridden) == 1 {
+			m.loop.After(m.opts.Ride, m.endRide)
+		}
+	}
+}
+
+func (m *Mesh) endRide() {
+	for _, k := range m.ridden {
+		if k.ridden = false; k.out != nil {
+			m.greet(k)
+		}
+	}
+	m.ridden = m.ridden[:0]
 }
 
 // Hurry sends what SendUnhurried has left for n, in this turn.
@@ -97,8 +125,7 @@ func (m *Mesh) Hurry(n ident.Node) {
 	}
 }
 
-// stretch is how much later than usual k gets its heartbeats and questions. A node that
-// watches a thousand others spends most of its packets on those.
+// stretch is how much later than usual k gets its heartbeats and questions.
 func (m *Mesh) stretch(k *link) time.Duration {
-	return min(2*max(k.theirLag, m.lag.value), stretchMax)
+	return max(min(2*max(k.theirLag, m.lag.value), stretchMax), m.spread(k))
 }

@@ -10,9 +10,11 @@
 //     either way, they go through another node until it works again.
 //   - It is numbered. A gap tells both ends to resend.
 //   - It carries the sender's synced log position, and the highest that the
-//     sender has seen from the receiver. See [Identity].
+//     sender has seen from the receiver. See marks.go.
 //
-// Delivery is best effort and in order. Safety never depends on liveness.
+// Delivery is best effort and in order, except that a very large message may be
+// overtaken by those of other groups (parcel.go). Safety never depends on liveness.
+// docs/internals/links.md says who watches whom, and how long a verdict takes.
 package peer
 
 import (
@@ -20,6 +22,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/backoff"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
@@ -30,19 +33,23 @@ import (
 // Kind says which part of a node a message is for.
 type Kind uint8
 
-// The kinds. Only those from ToController on pass to or from a node that has not joined.
+// The kinds. Only Raft, and those from ToController on, pass to or from a node that has not joined.
 const (
 	Raft Kind = iota
-	Transfer
+	Fill
 	Steward
 	ToQueue
 	ToGateway
-	Repair
 	Reply
 	Clients
+	Salvage
 	ToController
 	ToFeed
 	Registrar
+	Waits
+	Browse
+	Logins
+	parcelStep // the mesh's own, and the last
 	kinds
 )
 
@@ -64,7 +71,8 @@ func (e Event) OfLink() bool { return e == Down || e == Up || e == Reset || e ==
 
 // Network sends frames. What it receives goes to [Mesh.Receive] and [Mesh.Broken].
 type Network interface {
-	Send(addr string, lane transport.Lane, frame []byte)
+	// Send copies frame. If body is not nil, it is the rest of the frame, and never changes.
+	Send(addr string, lane transport.Lane, frame, body []byte)
 	Drop(addr string)
 }
 
@@ -72,26 +80,32 @@ type Network interface {
 type Store interface {
 	Get(key string) []byte
 	Put(key string, value []byte)
-	Position() uint64
 	Stalled() time.Duration
 }
 
 // Options configure a Mesh.
 type Options struct {
-	Identity *Identity
+	// Ride is how long SendSoon may wait for a frame that is going the same way.
+	Ride     time.Duration
+	Identity Identity
+	Disk     Disk
 	Addr     string // where peers reach this node
 	Log      *slog.Logger
 	// OnOldDisk reports proof that this disk has lost synced writes. The mesh
 	// is silent from then on. The caller syncs the store, and begins another run.
 	OnOldDisk func(exposer ident.Node)
-	// Absorb, if set, is asked first if the loss may be from before a start that was in
-	// doubt anyway. If it returns true, the next run does not take the disk for Lost.
-	Absorb func() bool
 	// Room returns how many bytes of new messages this node's disk may be sent: see
 	// room.go. It is called for every frame. Nil means any number.
 	Room func() int64
+	// Burst, if set, bounds each peer's share of that.
+	Burst func() int64
 	// Largest returns the size of the largest single write that the disk can be sent. Nil means any.
 	Largest func() int64
+	// UnsyncedBytes returns how much waits for the disk. Nil means nothing.
+	UnsyncedBytes func() int64
+	// Admits, if set, is asked about each frame from a member of this node's cluster, and is told whether
+	// that member knew this disk before it went back in time. If it says no, this node falls silent for the rest of its run.
+	Admits func(n ident.Node, knewLostRun bool) bool
 	// OnForeign reports a frame from a node of another cluster.
 	OnForeign func(addr string, cluster ident.Cluster)
 	// Latency may be nil.
@@ -100,6 +114,10 @@ type Options struct {
 
 // frameBytesMax is where a turn's messages are cut into another frame.
 const frameBytesMax = 256 << 10
+
+// LargeBytes is the size from which a message's body is worth passing on without a copy. To copy
+// 128 MiB into fresh memory takes over 100 ms, for which everything else on the loop would wait.
+const LargeBytes = 1 << 20
 
 const (
 	// spareBytesMax is the largest buffer that is kept for another frame.
@@ -115,7 +133,8 @@ type Mesh struct {
 	net   Network
 	store Store
 	opts  Options
-	id    *Identity
+	id    Identity
+	boot  ident.Boot
 	addr  []byte // opts.Addr, as headers need it
 
 	links               map[ident.Node]*link
@@ -128,11 +147,15 @@ type Mesh struct {
 	subscribers         []func(ident.Node, Event)
 	flushFunc, tickFunc func()
 
-	crowd              int // the links that were only watched loosely at the last beat
+	ridden             []*link // have messages from SendSoon
+	crowd              int     // the links that were only watched loosely at the last beat
 	lag                lag
+	strain             backoff.Strain
 	lastTick, nextBeat time.Duration
 	ownWindow          window
 	searcher           searcher
+	self               link // only its parcels are used
+	parcelLine         parcelLine
 	relayedBytes       uint64
 	lastForeign        time.Duration
 	marksChanged       bool
@@ -148,19 +171,19 @@ type link struct {
 	boot ident.Boot
 
 	out            []byte // room for a header, then this turn's messages
-	dirty          bool
+	dirty, ridden  bool   // it is in those lists of the Mesh
 	sent, received uint64 // frame numbers
 	sawGap         bool
 
-	mark      mark       // the highest position that we have seen of its log
-	savedBoot ident.Boot // boot, as it was last stored
-	vouched   bool       // we have checked the mark that it holds of ours
+	marks   marks
+	vouched bool // we have checked the marks that it holds of ours
 	health
 	window   window
 	arrivals arrivals
 	route    route
 	search   search
 	pace     pace
+	parcels  parcels
 }
 
 // New returns a mesh. The identity must be durable before anything is sent.
@@ -169,15 +192,14 @@ func New(l loop.Loop, net Network, store Store, o Options) *Mesh {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
 	m := &Mesh{
-		loop: l, net: net, store: store, opts: o, id: o.Identity, addr: []byte(o.Addr),
+		loop: l, net: net, store: store, opts: o, id: o.Identity, boot: o.Disk.Boot(), addr: []byte(o.Addr),
 		links: map[ident.Node]*link{}, byAddr: map[string][]*link{}, lastTick: l.Now(), searcher: newSearcher(),
 	}
-	m.flushFunc = m.flush
+	m.flushFunc, m.handlers[parcelStep] = m.flush, m.receiveParcelStep
 	m.loadMarks()
 	m.tickFunc = m.tick
 	l.After(time.Duration(l.Rand().Int64N(int64(beatPeriod))), m.tickFunc) // so that nodes do not beat together
 	loop.Every(l, markPeriod, m.SaveMarks)
-	m.Synced()
 	loop.Every(l, sparePeriod, func() { m.spare = nil })
 	return m
 }
@@ -186,7 +208,7 @@ func New(l loop.Loop, net Network, store Store, o Options) *Mesh {
 func (m *Mesh) Self() ident.Node { return m.id.Node }
 
 // Boot is this run of it.
-func (m *Mesh) Boot() ident.Boot { return m.id.Boot() }
+func (m *Mesh) Boot() ident.Boot { return m.boot }
 
 // Addr is where peers reach it.
 func (m *Mesh) Addr() string { return m.opts.Addr }
@@ -201,7 +223,7 @@ func (m *Mesh) MetCluster() bool { return m.metCluster }
 func (m *Mesh) SetCluster(c ident.Cluster) {
 	if m.id.Cluster == 0 {
 		m.id.Cluster = c
-		m.id.save()
+		m.id.save(m.store)
 	}
 }
 
@@ -242,17 +264,34 @@ func (m *Mesh) BootOf(n ident.Node) ident.Boot {
 }
 
 // Send queues one message, the concatenation of parts, which it copies. A
-// message to Self is delivered later in this turn.
+// message to Self is delivered later in this turn, unless it is behind a parcel.
 func (m *Mesh) Send(to ident.Node, kind Kind, parts ...[]byte) {
-	if to == m.Self() {
+	m.SendWithBody(to, kind, nil, parts...)
+}
+
+// SendWithBody is Send for a message that ends with body. That must never change, since a large one is not copied.
+func (m *Mesh) SendWithBody(to ident.Node, kind Kind, body []byte, parts ...[]byte) {
+	if k := m.linkOrSelf(to); !m.takenAsParcel(k, kind, body, parts) {
+		m.enqueue(k, kind, body, parts...)
+	}
+}
+
+// enqueue puts a message in k's next frame.
+func (m *Mesh) enqueue(k *link, kind Kind, body []byte, parts ...[]byte) {
+	if k == &m.self {
+		if body != nil {
+			parts = append(slices.Clip(parts), body)
+		}
 		msg := slices.Concat(parts...)
-		m.loop.Defer(func() { m.deliver(to, kind, msg) })
+		m.loop.Defer(func() { m.deliver(m.Self(), kind, msg) })
 		return
 	}
-	k := m.link(to)
+	m.use(k)
 	m.greet(k)
-	if k.out = appendMessage(k.out, kind, parts); len(k.out) >= frameBytesMax {
-		m.sendFrame(k)
+	if k.out = appendStart(k.out, kind, parts, len(body)); len(body) >= LargeBytes {
+		m.sendFrame(k, body)
+	} else if k.out = append(k.out, body...); len(k.out) >= frameBytesMax {
+		m.sendFrame(k, nil)
 	}
 }
 
@@ -264,21 +303,25 @@ func (m *Mesh) SendBulk(to ident.Node, kind Kind, parts ...[]byte) {
 		return
 	}
 	k := m.link(to)
-	m.transmit(k.route.relay, k, transport.Bulk, m.header(k), appendMessage(m.buffer(), kind, parts))
+	m.use(k)
+	m.transmit(k.route.relay, k, transport.Bulk, m.header(k), appendMessage(m.buffer(), kind, parts), nil)
 }
 
 // SendAddr sends a message to whichever node is at addr.
 func (m *Mesh) SendAddr(addr string, kind Kind, parts ...[]byte) {
 	k := &link{addr: addr}
-	m.transmit(0, k, transport.Main, m.header(k), appendMessage(m.buffer(), kind, parts))
+	m.transmit(0, k, transport.Main, m.header(k), appendMessage(m.buffer(), kind, parts), nil)
 }
 
-func appendMessage(b []byte, kind Kind, parts [][]byte) []byte {
+func appendMessage(b []byte, kind Kind, parts [][]byte) []byte { return appendStart(b, kind, parts, 0) }
+
+// appendStart appends all of a message but its last bodyBytes.
+func appendStart(b []byte, kind Kind, parts [][]byte, bodyBytes int) []byte {
 	size := 0
 	for _, p := range parts {
 		size += len(p)
 	}
-	b = slices.Grow(wire.Count(wire.Uint(b, kind), size), size)
+	b = slices.Grow(wire.Count(wire.Uint(b, kind), size+bodyBytes), size)
 	for _, p := range parts {
 		b = append(b, p...)
 	}
@@ -302,13 +345,13 @@ func (m *Mesh) flush() {
 	for _, k := range m.dirty {
 		k.dirty = false
 		if k.out != nil && !m.holds(k) {
-			m.sendFrame(k)
+			m.sendFrame(k, nil)
 		}
 	}
 	m.dirty = m.dirty[:0]
 }
 
-func (m *Mesh) sendFrame(k *link) {
+func (m *Mesh) sendFrame(k *link, body []byte) {
 	k.pace.timer.Stop()
 	h := m.header(k)
 	k.sent++
@@ -316,18 +359,18 @@ func (m *Mesh) sendFrame(k *link) {
 	if k.sawGap {
 		h.flags |= flagSawGap
 	}
-	m.transmit(k.route.relay, k, transport.Main, h, k.out)
+	m.transmit(k.route.relay, k, transport.Main, h, k.out, body)
 	k.out, k.sawGap, k.asking, k.lastSent = nil, false, false, h.stamp
 }
 
 // transmit puts h in the room that buffer left for it, and sends the frame to k
 // through relay, or directly if that is zero.
-func (m *Mesh) transmit(relay ident.Node, k *link, lane transport.Lane, h header, buf []byte) {
+func (m *Mesh) transmit(relay ident.Node, k *link, lane transport.Lane, h header, buf, body []byte) {
 	var scratch [headerBytesMax]byte
 	head := h.append(scratch[:0])
 	frame := buf[headerBytesMax-len(head):]
 	copy(frame, head)
-	m.sendVia(relay, k, lane, frame)
+	m.sendVia(relay, k, lane, frame, body)
 	m.recycle(buf)
 }
 
@@ -360,14 +403,21 @@ func (m *Mesh) Receive(frame []byte) {
 		}
 	}
 	h := readHeader(r)
-	if r.Err() != nil || m.silenced || !m.admit(&h, e) {
+	// A frame from this very run was sent to an address that turns out to be its own.
+	returned := h.from == m.Self() && h.boot == m.Boot() && h.to == 0
+	if r.Err() != nil || m.silenced || !returned && !m.admit(&h, e) {
 		return
 	}
 	joined := h.cluster != 0 && h.cluster == m.Cluster()
 	m.metCluster = m.metCluster || joined
+	if !returned && r.Len() > 0 {
+		m.use(m.link(h.from))
+	}
 	for r.Len() > 0 && !m.silenced {
 		kind, msg := Kind(r.Byte()), r.Bytes()
-		if r.Err() == nil && kind < kinds && (joined || kind >= ToController) {
+		// A member's disk may be from before it joined. It must still say that it has nothing,
+		// since the metadata, without which it cannot join, may be waiting for that answer.
+		if r.Err() == nil && kind < kinds && (joined || ToController <= kind && kind < parcelStep || kind == Raft && h.to != 0) {
 			m.deliver(h.from, kind, msg)
 		}
 	}
@@ -404,6 +454,10 @@ func (m *Mesh) admit(h *header, e envelope) bool {
 	if h.to != 0 && !m.exchangeMarks(k, h) {
 		return false
 	}
+	if isMember := h.cluster != 0 && h.cluster == m.Cluster(); isMember && m.opts.Admits != nil && !m.opts.Admits(k.node, k.knewLostRun) {
+		m.silenced = true
+		return false
+	}
 	if rebooted {
 		k.since = m.loop.Now()
 		m.emit(k, Rebooted)
@@ -418,6 +472,7 @@ func (m *Mesh) admit(h *header, e envelope) bool {
 // beginRun forgets what was known of the peer's last run.
 func (k *link) beginRun(boot ident.Boot) {
 	k.boot, k.received, k.arrivals, k.delay = boot, 0, arrivals{}, delay{}
+	clear(k.parcels.arrived[:])
 }
 
 // orKnown avoids making a string of an address that has not changed.
@@ -439,13 +494,20 @@ func (m *Mesh) sequence(k *link, h *header) bool {
 	gap := h.number != k.received+1
 	k.received = h.number
 	if gap {
-		k.sawGap = true
-		m.greet(k)
-	}
-	if (gap || h.flags&flagSawGap != 0) && !k.down {
+		m.reportGap(k)
+	} else if h.flags&flagSawGap != 0 && !k.down {
 		m.emit(k, Reset)
 	}
 	return true
+}
+
+// reportGap tells both ends that a message from k was lost.
+func (m *Mesh) reportGap(k *link) {
+	k.sawGap = true
+	m.greet(k)
+	if !k.down {
+		m.emit(k, Reset)
+	}
 }
 
 // turnAway answers a node of another cluster, so that both can say so.
@@ -458,7 +520,7 @@ func (m *Mesh) turnAway(h *header) {
 	if h.flags&flagTurnedAway == 0 {
 		answer := m.header(&link{})
 		answer.flags |= flagTurnedAway
-		m.transmit(0, &link{addr: string(h.addr)}, transport.Main, answer, m.buffer())
+		m.transmit(0, &link{addr: string(h.addr)}, transport.Main, answer, m.buffer(), nil)
 	} else if m.opts.OnForeign != nil {
 		m.opts.OnForeign(string(h.addr), h.cluster)
 	}
@@ -471,6 +533,9 @@ func (m *Mesh) deliver(from ident.Node, kind Kind, msg []byte) {
 }
 
 func (m *Mesh) emit(k *link, e Event) {
+	if e.OfLink() {
+		m.giveUpParcels(k)
+	}
 	for _, f := range m.subscribers {
 		f(k.node, e)
 	}
@@ -483,6 +548,13 @@ func (m *Mesh) link(n ident.Node) *link {
 		m.links[n], m.known = k, append(m.known, k)
 	}
 	return k
+}
+
+func (m *Mesh) linkOrSelf(n ident.Node) *link {
+	if n == m.Self() {
+		return &m.self
+	}
+	return m.link(n)
 }
 
 func (m *Mesh) setAddr(k *link, addr string) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop/virtual"
+	"github.com/drover-mq/drover/internal/base/trust"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
 )
@@ -15,6 +16,7 @@ import (
 type node struct {
 	*peer.Mesh
 	store   *memnet.Store
+	disk    *trust.Disk
 	loop    *virtual.Loop
 	port    *memnet.Port
 	events  []peer.Event
@@ -30,9 +32,12 @@ type world struct {
 
 func (w world) start(addr string, s *memnet.Store, cluster ident.Cluster) *node {
 	n := &node{store: s, loop: w.NewLoop()}
-	n.Mesh, n.port = w.net.Mesh(n.loop, s, cluster, peer.Options{
+	var options peer.Options
+	options, n.disk = w.net.Begin(n.loop, s, peer.Options{
 		Addr: addr, OnOldDisk: func(ident.Node) { n.oldDisk = true }, OnForeign: func(string, ident.Cluster) { n.foreign = true },
 	})
+	n.disk.Synced()
+	n.Mesh, n.port = w.net.Mesh(n.loop, s, cluster, options)
 	n.Subscribe(func(_ ident.Node, e peer.Event) { n.events = append(n.events, e) })
 	n.Handle(peer.Raft, func(_ ident.Node, msg []byte) { n.got = append(n.got, string(msg)) })
 	return n
@@ -106,12 +111,13 @@ func TestOldDisksAreToldFromCrashes(t *testing.T) {
 	for name, test := range map[string]struct {
 		restartsAfterCopy int
 		writesAfterCopy   uint64
-		old               bool
+		// A run that has found its disk old ends, unless it began in doubt after the loss.
+		old, ends bool
 	}{
-		"a crash":                        {0, 0, false},
-		"a copy taken while it ran":      {0, 1, true},
-		"a copy from the run before":     {1, 0, true},
-		"a copy from several runs since": {3, 5, true},
+		"a crash":                        {0, 0, false, false},
+		"a copy taken while it ran":      {0, 1, true, false},
+		"a copy from the run before":     {1, 0, true, true},
+		"a copy from several runs since": {3, 5, true, true},
 	} {
 		w, a, b := pair()
 		copied := &memnet.Store{Values: maps.Clone(b.store.Values), Synced: b.store.Synced}
@@ -131,8 +137,9 @@ func TestOldDisksAreToldFromCrashes(t *testing.T) {
 		b.Learn(a.Self(), "a")
 		b.Watch(a.Self())
 		w.RunFor(time.Second)
-		if b.oldDisk != test.old || b.Vouched(a.Self()) == test.old || a.oldDisk {
-			t.Errorf("%s: found old %v, vouched for %v", name, b.oldDisk, b.Vouched(a.Self()))
+		old := b.oldDisk || b.disk.Of(ident.MetaGroup).Level == trust.Old
+		if old != test.old || b.oldDisk != test.ends || b.Vouched(a.Self()) == test.ends || a.oldDisk {
+			t.Errorf("%s: found old %v, vouched for %v, ended %v", name, old, b.Vouched(a.Self()), b.oldDisk)
 		}
 	}
 }

@@ -43,20 +43,20 @@ func readEnvelope(kind uint8, r *wire.Reader) envelope {
 }
 
 // sendVia sends a plain frame to k through relay, or directly if that is zero.
-func (m *Mesh) sendVia(relay ident.Node, k *link, lane transport.Lane, frame []byte) {
+func (m *Mesh) sendVia(relay ident.Node, k *link, lane transport.Lane, frame, body []byte) {
 	switch {
 	case k.addr == "" || m.silenced:
 	case relay == 0:
-		m.net.Send(k.addr, lane, frame)
+		m.net.Send(k.addr, lane, frame, body)
 	default:
-		m.sendWrapped(m.AddrOf(relay), envelope{frameToRelay, lane, relay, k.node, []byte(k.addr)}, frame)
+		m.sendWrapped(m.AddrOf(relay), envelope{frameToRelay, lane, relay, k.node, []byte(k.addr)}, frame, body)
 	}
 }
 
-func (m *Mesh) sendWrapped(addr string, e envelope, frame []byte) {
+func (m *Mesh) sendWrapped(addr string, e envelope, frame, body []byte) {
 	if addr != "" {
 		buf := append(e.append(m.buffer()[:0]), frame...)
-		m.net.Send(addr, e.lane, buf)
+		m.net.Send(addr, e.lane, buf, body)
 		m.recycle(buf)
 	}
 }
@@ -66,11 +66,15 @@ func (m *Mesh) sendWrapped(addr string, e envelope, frame []byte) {
 // the first relay may do so, which rules out loops.
 func (m *Mesh) pass(e envelope, frame []byte) {
 	m.relayedBytes += uint64(len(frame))
+	var body []byte
+	if len(frame) >= LargeBytes {
+		frame, body = nil, frame
+	}
 	if k := m.links[e.node]; k != nil && k.route.relay != 0 && e.first == m.Self() {
-		m.sendWrapped(m.AddrOf(k.route.relay), e, frame)
+		m.sendWrapped(m.AddrOf(k.route.relay), e, frame, body)
 		return
 	}
-	m.sendWrapped(string(e.addr), envelope{relayedFrame, e.lane, e.first, m.Self(), m.addr}, frame)
+	m.sendWrapped(string(e.addr), envelope{relayedFrame, e.lane, e.first, m.Self(), m.addr}, frame, body)
 }
 
 // RelayedBytes counts what this node has passed on for others.
@@ -81,7 +85,7 @@ func (m *Mesh) RelayedBytes() uint64 { return m.relayedBytes }
 func (m *Mesh) probe(relay ident.Node, k *link, flags uint8) {
 	h := m.header(k)
 	h.flags = h.flags&^flagAsking | flags
-	m.transmit(relay, k, transport.Main, h, m.buffer())
+	m.transmit(relay, k, transport.Main, h, m.buffer(), nil)
 }
 
 // answerRelayed sees to it that a peer which is trying a relay learns that it works,

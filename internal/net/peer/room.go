@@ -39,6 +39,8 @@ type window struct {
 	// older was charged before olderUntil, and newer since.
 	older, newer int64
 	olderUntil   time.Duration
+	// asked says that a round trip has been asked for since olderUntil.
+	asked bool
 }
 
 // ownRoom is this node's figure for each peer, and for itself.
@@ -47,6 +49,9 @@ func (m *Mesh) ownRoom() room {
 		return 0
 	}
 	share := m.opts.Room() / int64(min(len(m.active)+1, roomSharesMax))
+	if m.opts.Burst != nil {
+		share = min(share, m.opts.Burst())
+	}
 	return 1 + room((share+roomUnit-1)/roomUnit)
 }
 
@@ -66,7 +71,7 @@ func (m *Mesh) window(n ident.Node) *window {
 		w = &m.link(n).window
 	}
 	if now-w.olderUntil >= chargePeriod && (m.HeardSince(n, w.olderUntil) || !m.Alive(n)) {
-		w.older, w.newer, w.olderUntil = w.newer, 0, now
+		w.older, w.newer, w.olderUntil, w.asked = w.newer, 0, now, false
 	}
 	return w
 }
@@ -74,16 +79,23 @@ func (m *Mesh) window(n ident.Node) *window {
 // Full reports whether n last said that its disk takes no new messages.
 func (m *Mesh) Full(n ident.Node) bool { return m.window(n).room.bytes() == 0 }
 
-// HasRoom reports whether more messages may be sent towards n's disk now. It
-// ignores their size, so that a message larger than the window is not held for ever.
-func (m *Mesh) HasRoom(n ident.Node) bool {
+// HasRoom reports whether a message may be sent towards n's disk now, after some bytes that are not
+// charged yet. It ignores its size, so that a message larger than the window is not held for ever.
+func (m *Mesh) HasRoom(n ident.Node, aheadBytes int64) bool {
 	w := m.window(n)
-	return w.older+w.newer < w.room.bytes()
+	if w.older+w.newer >= w.room.bytes() && w.room.bytes() > 0 && !w.asked {
+		w.asked = true
+		m.AnsweredSince(n, w.olderUntil) // An idle link would keep the charges until its next heartbeat.
+	}
+	return w.older+w.newer+aheadBytes < w.room.bytes()
 }
 
-// Fits reports whether n's disk can take so many bytes at once. A majority that could not
+// Fits reports whether n's disk can take so many bytes, beside those that are charged to it. A majority that could not
 // would hold up all that follows them in the log, even the acks that would make room.
-func (m *Mesh) Fits(n ident.Node, bytes int64) bool { return bytes <= m.window(n).largest.bytes() }
+func (m *Mesh) Fits(n ident.Node, bytes int64) bool {
+	w := m.window(n)
+	return w.older+w.newer+bytes <= w.largest.bytes()
+}
 
 // Charge counts bytes that are about to be sent towards n's disk.
 func (m *Mesh) Charge(n ident.Node, bytes int64) { m.window(n).newer += bytes }

@@ -25,7 +25,7 @@ func TestAPeersRoomIsAWindowThatRoundTripsReopen(t *testing.T) {
 	b, _ := w.net.Mesh(w.NewLoop(), memnet.NewStore(), 1, peer.Options{Addr: "c", Room: func() int64 { return room }})
 	a.Learn(b.Self(), "c")
 	a.Watch(b.Self())
-	hasRoom := func() bool { return a.HasRoom(b.Self()) }
+	hasRoom := func() bool { return a.HasRoom(b.Self(), 0) }
 	w.RunFor(time.Second)
 
 	a.Charge(b.Self(), 1<<19)

@@ -112,6 +112,9 @@ func (r *route) next(now, step, progressAt time.Duration) (relay ident.Node, cha
 	return r.offer, r.offeredAt != 0 && now-r.offeredAt >= step
 }
 
+// bypassed reports whether k has a relay, and still needs it.
+func (k *link) bypassed() bool { return k.route.relay != 0 && k.route.directWorksSince == 0 }
+
 // reroute sends k's frames through relay from now on, or directly if that is zero.
 func (m *Mesh) reroute(k *link, relay ident.Node) {
 	now := m.loop.Now()

@@ -159,6 +159,19 @@ func TestABridgeIsFoundThatTheNodeHasNeverSpokenTo(t *testing.T) {
 	}
 }
 
+func TestTheOnlyRelayMayBeOneThatTheNodeNeitherWatchesNorHears(t *testing.T) {
+	for relay := 2; relay < 7; relay++ {
+		w, nodes := group(7, 1)
+		voter, lonely, back := nodes[0], nodes[1], nodes[2+relay%5]
+		w.net.Lose = func(from, to string) bool {
+			return from == lonely.Addr() && to != nodes[relay].Addr() || to == lonely.Addr() && from != back.Addr()
+		}
+		if w.RunFor(2 * time.Second); !w.arrives(lonely, voter) || !w.arrives(voter, lonely) {
+			t.Errorf("no route out through %d and back through %s", relay, back.Addr())
+		}
+	}
+}
+
 func TestADoubtFindsARouteToANodeThatNobodyWatches(t *testing.T) {
 	w, nodes := group(8, 5)
 	a, b := nodes[6], nodes[7]
@@ -167,6 +180,22 @@ func TestADoubtFindsARouteToANodeThatNobodyWatches(t *testing.T) {
 	a.Doubt(b.Self())
 	if w.RunFor(time.Second); !slices.Contains(a.events, peer.Reset) || !w.arrives(a, b) || !w.arrives(b, a) {
 		t.Errorf("the events are %v", a.events)
+	}
+}
+
+// A client may need one idle link after another, and their searches must not add up to seconds.
+func TestANodeThatNeedsARelayTriesItAtOnceForAnIdleLink(t *testing.T) {
+	w, nodes := group(8, 5)
+	a, behind, beside := nodes[5], nodes[6], nodes[7]
+	w.cut("5>0", "0>5", "5>6", "6>5")
+	w.RunFor(2 * time.Second)
+	a.Watch(behind.Self())
+	a.Watch(beside.Self())
+	if w.RunFor(400 * time.Millisecond); !w.arrives(a, behind) || !w.arrives(behind, a) {
+		t.Error("no route after 400 ms")
+	}
+	if slices.Contains(a.Detours(0), beside.Self()) || len(beside.Detours(0)) > 0 {
+		t.Error("a link that works is bypassed")
 	}
 }
 

@@ -1,6 +1,12 @@
 package peer
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/backoff"
+	"github.com/drover-mq/drover/internal/base/ident"
+)
 
 // When a link falls quiet, its node asks the peer through others, as in SWIM (Das et
 // al., 2002). That runs while the detector is waiting anyway, so a dead node is found
@@ -38,10 +44,11 @@ type search struct {
 
 // searcher is what all of a node's searches share.
 type searcher struct {
-	probes, scouts budget
+	probes, scouts backoff.Budget
 	// favourite is the relay that worked last. One bridge often serves many links.
 	favourite *link
-	scouted   int // a cursor in Mesh.known
+	// scouted and unheard are cursors in Mesh.known.
+	scouted, unheard int
 
 	relays   []*link
 	listedAt time.Duration
@@ -49,33 +56,16 @@ type searcher struct {
 
 func newSearcher() searcher {
 	return searcher{
-		probes: budget{perSecond: probesPerSecond, burst: probeBurst},
-		scouts: budget{perSecond: scoutsPerSecond, burst: scoutBurst},
+		probes: backoff.Budget{PerSecond: probesPerSecond, Burst: probeBurst},
+		scouts: backoff.Budget{PerSecond: scoutsPerSecond, Burst: scoutBurst},
 	}
-}
-
-// budget is a token bucket, kept as the time at which it will be full again.
-type budget struct {
-	perSecond, burst int
-	fullAt           time.Duration
-}
-
-// take spends one token, if at least reserve others remain.
-func (b *budget) take(now time.Duration, reserve int) bool {
-	cost := time.Second / time.Duration(b.perSecond)
-	fullAt := max(b.fullAt, now) + cost
-	if fullAt-now > time.Duration(b.burst-reserve)*cost {
-		return false
-	}
-	b.fullAt = fullAt
-	return true
 }
 
 // searchRoute takes the next step for a link that has not answered a question.
 func (m *Mesh) searchRoute(k *link, now time.Duration) {
 	s, favourite := &k.search, m.searcher.favourite
 	untried := favourite != s.tried && favourite != k && !favourite.down
-	if untried && m.searcher.probes.take(now, 0) {
+	if untried && m.searcher.probes.Take(now, int(m.rarity(k)), 0, m.strain) {
 		s.tried = favourite
 		m.probe(favourite.node, k, flagAsking)
 	}
@@ -90,7 +80,7 @@ func (m *Mesh) searchRoute(k *link, now time.Duration) {
 	for range min(width, len(relays)) {
 		s.cursor++
 		relay := relays[s.cursor%len(relays)]
-		if relay != k && m.searcher.probes.take(now, reserve) {
+		if relay != k && m.searcher.probes.Take(now, int(m.rarity(k)), reserve, m.strain) {
 			m.probe(relay.node, k, flagAsking)
 		}
 	}
@@ -104,11 +94,23 @@ func (m *Mesh) searchRoute(k *link, now time.Duration) {
 	s.nextAt = now + gap
 }
 
+// tryKnownDetour asks k, whose link has been idle, through a relay that another link needs now.
+// A client may need several such links in turn, and should not wait for each to fall quiet.
+// If the direct link answers too, it stays the route.
+func (m *Mesh) tryKnownDetour(k *link) {
+	i := slices.IndexFunc(m.active, func(o *link) bool { return o.bypassed() && !o.down && o.route.relay != k.node })
+	if i >= 0 && m.searcher.probes.Take(m.loop.Now(), int(m.rarity(k)), 0, m.strain) {
+		m.probe(m.active[i].route.relay, k, flagAsking)
+	}
+}
+
 // nextRound returns how many relays k's search tries now, how much of the budget it
 // must leave to others, and how long it then waits.
 func (m *Mesh) nextRound(k *link, now time.Duration) (width, reserve int, gap time.Duration) {
 	rounds, step := k.search.rounds, m.step(k, now)
 	switch {
+	case m.rarity(k) > 1:
+		return 2, 0, backoff.Policy{First: step, Most: m.rarity(k).Stretch(roundGapMax)}.Pause(rounds)
 	case rounds == 0:
 		return 2, 0, step
 	case rounds < wideRounds:
@@ -116,7 +118,7 @@ func (m *Mesh) nextRound(k *link, now time.Duration) (width, reserve int, gap ti
 	case m.inCrowd(k):
 		return 2, probeBurst / 2, max(roundGapMax, 4*m.crowdPeriod())
 	}
-	return 2, probeBurst / 2, min(step<<min(rounds-wideRounds+1, 8), roundGapMax)
+	return 2, probeBurst / 2, backoff.Policy{First: 2 * step, Most: roundGapMax}.Pause(rounds - wideRounds)
 }
 
 // listRelays returns the peers that answer directly, and looks for more if they are few.
@@ -136,13 +138,23 @@ func (m *Mesh) listRelays(now time.Duration) []*link {
 		return s.relays
 	}
 	m.scout(now)
-	// A peer that has just fallen quiet may still hear this node, which is all that a relay needs.
-	for _, k := range m.active {
-		if k.asked && !k.down && k.route.relay == 0 && len(s.relays) < relaysMin {
+	// A peer that has not answered may still hear this node, which is all that a relay needs. They take turns.
+	for left := len(m.known); left > 0 && len(s.relays) < relaysMin; left-- {
+		s.unheard = (s.unheard + 1) % len(m.known)
+		if k := m.known[s.unheard]; k.unanswered(now) && !k.down && k.route.relay == 0 {
 			s.relays = append(s.relays, k)
 		}
 	}
 	return s.relays
+}
+
+// unanswered reports whether k has been asked or scouted, and has not answered since.
+func (k *link) unanswered(now time.Duration) bool {
+	return k.asked || k.scoutedAt > k.progressAt && k.scoutedLately(now)
+}
+
+func (k *link) scoutedLately(now time.Duration) bool {
+	return k.scoutedAt != 0 && now-k.scoutedAt < relayFreshness
 }
 
 func (k *link) mayRelay(now time.Duration) bool {
@@ -151,19 +163,32 @@ func (k *link) mayRelay(now time.Duration) bool {
 }
 
 // scout asks some nodes that this one has no link with. One that answers becomes the favourite.
+// Those that have answered lately come first, since they need no new connection.
 func (m *Mesh) scout(now time.Duration) {
 	s, calls := &m.searcher, 0
-	for range m.known {
-		s.scouted = (s.scouted + 1) % len(m.known)
-		k := m.known[s.scouted]
-		calledLately := k.scoutedAt != 0 && now-k.scoutedAt < relayFreshness
-		if k.active || k.addr == "" || k.mayRelay(now) || calledLately {
-			continue
-		}
-		if calls++; calls > scoutsPerTick || !s.scouts.take(now, 0) {
-			return
-		}
-		k.scoutedAt = now
+	isIdle := func(k *link) bool { return !k.active && k.addr != "" && !k.mayRelay(now) && !k.scoutedLately(now) }
+	call := func(k *link) {
+		calls, k.scoutedAt = calls+1, now
 		m.probe(0, k, flagAsking)
+	}
+	for _, k := range m.known {
+		if isConnected := k.progressAt > k.scoutedAt && now-k.progressAt < downMemory; isConnected && isIdle(k) && calls < relaysMin {
+			call(k)
+		}
+	}
+	if calls == relaysMin {
+		return
+	}
+	if s.scouted == 0 {
+		s.scouted = int(m.Self() % ident.Node(len(m.known))) // Or else all nodes would call on the same few.
+	}
+	for range m.known {
+		s.scouted++
+		if k := m.known[s.scouted%len(m.known)]; isIdle(k) {
+			if calls >= scoutsPerTick || !s.scouts.Take(now, int(m.SizeStrain()), 0, m.strain) {
+				return
+			}
+			call(k)
+		}
 	}
 }

@@ -13,18 +13,15 @@ import (
 // scales is a network that only weighs the buffer of the last frame.
 type scales struct{ bufferBytes int }
 
-func (s *scales) Send(_ string, _ transport.Lane, frame []byte) { s.bufferBytes = cap(frame) }
-func (s *scales) Drop(string)                                   {}
+func (s *scales) Send(_ string, _ transport.Lane, frame, _ []byte) { s.bufferBytes = cap(frame) }
+func (s *scales) Drop(string)                                      {}
 
 func TestABufferThatALargeFrameStretchedIsLetGo(t *testing.T) {
 	const largeBytes = 1 << 20
 	w, store, net := virtual.NewWorld(1), memnet.NewStore(), &scales{}
 	l := w.NewLoop()
-	id, err := peer.BeginRun(store, peer.Start{Name: "a", Rand: l.Rand()})
-	if err != nil {
-		t.Fatal(err)
-	}
-	m := peer.New(l, net, store, peer.Options{Identity: id, Addr: "a"})
+	options, _ := memnet.New(w).Begin(l, store, peer.Options{Addr: "a"})
+	m := peer.New(l, net, store, options)
 	send := func(bytes int) {
 		l.Post(func() { m.SendAddr("b", peer.Raft, make([]byte, bytes)) })
 		w.RunFor(100 * time.Millisecond)

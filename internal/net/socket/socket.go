@@ -9,6 +9,7 @@
 package socket
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"os"
@@ -23,6 +24,10 @@ type Conn struct {
 	raw     syscall.RawConn
 	in, out call
 	reader  atomic.Pointer[reader] // set once a Poller has taken the socket over
+
+	// Proxied sets these.
+	remote, local net.Addr
+	unread        []byte
 }
 
 // call is the arguments and result of a system call, and a function that makes
@@ -56,9 +61,22 @@ func Wrap(c net.Conn) net.Conn {
 	return s
 }
 
+// Proxied returns a connection from which a proxy's header has been read. It reports the
+// client's addresses, and begins with the bytes that were read beyond the header.
+func Proxied(tcp *net.TCPConn, remote, local net.Addr, unread []byte) *Conn {
+	c := Wrap(tcp).(*Conn)
+	c.remote, c.local, c.unread = remote, local, unread
+	return c
+}
+
+func (c *Conn) RemoteAddr() net.Addr { return cmp.Or(c.remote, c.TCPConn.RemoteAddr()) }
+func (c *Conn) LocalAddr() net.Addr  { return cmp.Or(c.local, c.TCPConn.LocalAddr()) }
+
 func (c *Conn) Read(p []byte) (int, error) {
-	if len(p) == 0 {
-		return 0, nil
+	if len(p) == 0 || len(c.unread) > 0 {
+		n := copy(p, c.unread)
+		c.unread = c.unread[n:]
+		return n, nil
 	}
 	if r := c.reader.Load(); r != nil {
 		return r.read(p)
@@ -90,13 +108,26 @@ func (c *Conn) TryWrite(p []byte) int {
 	if len(p) == 0 {
 		return 0
 	}
+	if r := c.reader.Load(); r != nil {
+		n, _, _ := r.writeOnce(p)
+		return n
+	}
+	n, _ := c.writeOnce(p)
+	return n
+}
+
+// writeOnce makes one system call, which does not wait.
+func (c *Conn) writeOnce(p []byte) (int, error) {
 	c.out.buffer = p
 	err := c.raw.Write(c.out.try)
 	c.out.buffer = nil
-	if err != nil || c.out.errno != 0 {
-		return 0
+	switch {
+	case err != nil:
+		return 0, err
+	case c.out.errno != 0:
+		return 0, c.out.errno
 	}
-	return c.out.n
+	return c.out.n, nil
 }
 
 // Unshare moves the function given to Poller.Serve off the poller's thread, until
@@ -105,6 +136,16 @@ func (c *Conn) Unshare() {
 	if r := c.reader.Load(); r != nil {
 		r.unshare()
 	}
+}
+
+// Abort is Close, and also discards what the kernel has yet to send.
+func (c *Conn) Abort() error {
+	if r := c.reader.Load(); r != nil {
+		r.discardAtClose()
+	} else {
+		_ = c.SetLinger(0) // If it fails, the bytes only arrive late.
+	}
+	return c.Close()
 }
 
 // Close also ends the reads of a Poller.Serve.

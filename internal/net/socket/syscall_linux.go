@@ -3,6 +3,8 @@ package socket
 import (
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 func read(fd uintptr, p []byte) (int, syscall.Errno)  { return transfer(syscall.SYS_READ, fd, p) }
@@ -17,6 +19,10 @@ func transfer(trap, fd uintptr, p []byte) (int, syscall.Errno) {
 	}
 }
 
+// turnOffQuickAcks makes a raw call, since an ordinary one would wake the runtime's monitor
+// for every heartbeat. It is only a saving, so it may fail.
 func turnOffQuickAcks(fd int) {
-	_ = syscall.SetsockoptInt(fd, syscall.IPPROTO_TCP, syscall.TCP_QUICKACK, 0) // It is only a saving.
+	var off int32
+	_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), syscall.IPPROTO_TCP, syscall.TCP_QUICKACK,
+		uintptr(unsafe.Pointer(&off)), unsafe.Sizeof(off), 0)
 }

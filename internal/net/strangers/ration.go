@@ -41,28 +41,17 @@ func (r *Rationed) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// NetConn returns the connection beneath, as tls.Conn's does.
+func (r *Rationed) NetConn() net.Conn { return r.Conn }
+
 // Allow sets how many more bytes may be read, if c is TLS over a Rationed.
 func Allow(c net.Conn, bytes int64) {
 	if secure, ok := c.(*tls.Conn); ok {
-		if r, ok := secure.NetConn().(*Rationed); ok {
-			r.leftBytes.Store(bytes)
-		}
+		c = secure.NetConn()
 	}
-}
-
-// ListenTLS is tls.NewListener with each connection rationed.
-func ListenTLS(l net.Listener, config *tls.Config) net.Listener {
-	return tls.NewListener(rationing{l}, config)
-}
-
-type rationing struct{ net.Listener }
-
-func (l rationing) Accept() (net.Conn, error) {
-	c, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+	if r, ok := c.(*Rationed); ok {
+		r.leftBytes.Store(bytes)
 	}
-	return Ration(c), nil
 }
 
 // HangUp closes a connection without TLS's goodbye, which can block.

@@ -13,14 +13,24 @@ import (
 	"context"
 	"net/netip"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 )
 
 // One origin may be a load balancer, through which thousands of clients reconnect at once.
 const (
-	originPerSecond = 1000
-	originBurst     = 500
+	originPerSecond = 4000
+	originBurst     = 2000
+)
+
+// Cost is what something takes of an origin's pace.
+type Cost int
+
+// The costs.
+const (
+	Plain  Cost = 1 // a request, or a handshake without TLS
+	Secure Cost = 4 // a handshake with TLS
 )
 
 // Origin names where a connection from host:port comes from: its IPv4 address, or its
@@ -40,6 +50,8 @@ func Origin(hostPort string) string {
 // Room holds one port's strangers.
 type Room struct {
 	places int
+	// freshMax is the capacity of each origin's fresh, in a Lobby.
+	freshMax int
 
 	mu      sync.Mutex
 	origins map[string]*origin // those with somebody in the room
@@ -51,17 +63,19 @@ type origin struct {
 	name    string
 	tickets list.List // oldest first
 	pace    *rate.Limiter
+	fresh   chan struct{} // a token for each of its handshakes that is within handshakeGrace
 }
 
 func (o *origin) oldest() *Ticket { return o.tickets.Front().Value.(*Ticket) }
 
 // Ticket is one connection's place.
 type Ticket struct {
-	room   *Room
-	origin *origin
-	number uint64
-	hangUp func()
-	place  *list.Element // nil once it has left
+	room    *Room
+	origin  *origin
+	number  uint64
+	hangUp  func()
+	evicted chan struct{} // closed after hangUp
+	place   *list.Element // nil once it has left
 }
 
 // NewRoom returns a room with so many places.
@@ -72,6 +86,7 @@ func (r *Room) Enter(hostPort string, hangUp func()) *Ticket {
 	t, evicted := r.enter(Origin(hostPort), hangUp)
 	if evicted != nil {
 		evicted.hangUp()
+		close(evicted.evicted)
 	}
 	return t
 }
@@ -81,12 +96,12 @@ func (r *Room) enter(name string, hangUp func()) (t, evicted *Ticket) {
 	defer r.mu.Unlock()
 	o := r.origins[name]
 	if o == nil {
-		o = &origin{name: name, pace: rate.NewLimiter(originPerSecond, originBurst)}
+		o = &origin{name: name, pace: rate.NewLimiter(originPerSecond, originBurst), fresh: make(chan struct{}, r.freshMax)}
 		r.origins[name] = o
 	}
 	r.count++
 	r.entered++
-	t = &Ticket{room: r, origin: o, number: r.entered, hangUp: hangUp}
+	t = &Ticket{room: r, origin: o, number: r.entered, hangUp: hangUp, evicted: make(chan struct{})}
 	t.place = o.tickets.PushBack(t)
 	if r.count > r.places {
 		evicted = r.busiest().oldest()
@@ -125,7 +140,18 @@ func (t *Ticket) Leave() {
 	t.room.remove(t)
 }
 
-// Pace waits until the origin may have another handshake or request, or until ctx ends.
-func (t *Ticket) Pace(ctx context.Context) {
-	_ = t.origin.pace.Wait(ctx) // If ctx has ended, so will whatever the caller does next.
+// Pace waits until the origin may have another handshake or request, until ctx ends, or until the
+// connection loses its place. In the last two cases whatever the caller does next will fail.
+func (t *Ticket) Pace(ctx context.Context, cost Cost) {
+	turn := t.origin.pace.ReserveN(time.Now(), int(cost))
+	if turn.Delay() == 0 {
+		return
+	}
+	select {
+	case <-time.After(turn.Delay()):
+		return
+	case <-ctx.Done():
+	case <-t.evicted:
+	}
+	turn.Cancel()
 }

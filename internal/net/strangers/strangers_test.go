@@ -3,7 +3,9 @@ package strangers
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 )
 
 func TestAFloodEvictsOnlyItself(t *testing.T) {
@@ -19,4 +21,24 @@ func TestAFloodEvictsOnlyItself(t *testing.T) {
 	if want := []string{"[2001:db8::1]:1", "[2001:db8::2]:1", "[2001:db8::3]:1"}; !slices.Equal(evicted, want) {
 		t.Fatalf("evicted %v, want %v", evicted, want)
 	}
+}
+
+// Otherwise a flood leaves a goroutine waiting for every connection that it has ever made.
+func TestAConnectionThatLosesItsPlaceStopsWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const places = 10
+		room := NewRoom(places)
+		var waiting atomic.Int64
+		for range 10 * originBurst {
+			ticket := room.Enter("192.0.2.1:1", func() {})
+			waiting.Add(1)
+			go func() {
+				defer waiting.Add(-1)
+				ticket.Pace(t.Context(), Plain)
+			}()
+		}
+		if synctest.Wait(); waiting.Load() > places {
+			t.Errorf("%d are waiting", waiting.Load())
+		}
+	})
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+
+	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // Call sends one request to the Answer function of the transport at addr, on a
@@ -16,7 +18,7 @@ func Call(ctx context.Context, addr string, secret, request []byte) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
-	c, err := dial(ctx, new(net.Dialer), keys.config, addr, forCall, 0)
+	c, err := dial(ctx, new(net.Dialer), keys, addr, hello{why: forCall, versions: version.Supported})
 	if err != nil {
 		return nil, fmt.Errorf("calling %s: %w", addr, err)
 	}
@@ -50,7 +52,7 @@ func (t *Transport) answer(ctx context.Context, c *tls.Conn) {
 func writeOne(w io.Writer, frame []byte) error {
 	b := newBatch(len(frame))
 	defer b.release()
-	b.add(frame)
+	b.add(frame, nil)
 	_, err := w.Write(b.bytes)
 	return err
 }

@@ -20,8 +20,14 @@ const (
 
 var errMalformed = errors.New("malformed batch of frames")
 
+// errReceipt is an empty batch, by which a listener says that it has read all.
+var errReceipt = errors.New("receipt")
+
 // batch is frames on their way out, already in wire format.
-type batch struct{ bytes []byte }
+type batch struct {
+	bytes []byte
+	body  []byte // the rest of its only frame, which still belongs to the sender
+}
 
 // Batches are pooled across links, so that an idle link holds no buffer.
 var smallBatches, largeBatches sync.Pool
@@ -46,16 +52,16 @@ func newBatch(frameBytes int) *batch {
 }
 
 func (b *batch) hasRoom(frame []byte) bool {
-	return len(b.bytes) > 0 && len(b.bytes)+binary.MaxVarintLen32+len(frame) <= batchBytes
+	return len(b.bytes) > 0 && b.body == nil && len(b.bytes)+binary.MaxVarintLen32+len(frame) <= batchBytes
 }
 
-func (b *batch) add(frame []byte) {
-	b.bytes = append(binary.AppendUvarint(b.bytes, uint64(len(frame))), frame...)
-	binary.BigEndian.PutUint32(b.bytes, uint32(len(b.bytes)-headerBytes))
+func (b *batch) add(frame, body []byte) {
+	b.bytes, b.body = append(binary.AppendUvarint(b.bytes, uint64(len(frame)+len(body))), frame...), body
+	binary.BigEndian.PutUint32(b.bytes, uint32(len(b.bytes)+len(body)-headerBytes))
 }
 
 func (b *batch) release() {
-	if cap(b.bytes) <= pooledBytes {
+	if b.body = nil; cap(b.bytes) <= pooledBytes {
 		poolFor(len(b.bytes)).Put(b)
 	}
 }
@@ -73,7 +79,10 @@ func (fr *frameReader) next() (frames [][]byte, size int, err error) {
 		return nil, 0, err
 	}
 	claimed := binary.BigEndian.Uint32(fr.header[:])
-	if claimed == 0 || claimed > MaxFrameBytes+binary.MaxVarintLen32 {
+	if claimed == 0 {
+		return nil, 0, errReceipt
+	}
+	if claimed > MaxFrameBytes+binary.MaxVarintLen32 {
 		return nil, 0, errMalformed
 	}
 	body, err := readGrowing(fr.r, int(claimed))

@@ -24,7 +24,7 @@ func FuzzFrames(f *testing.F) {
 			}
 			b := newBatch(0)
 			for _, frame := range frames {
-				b.add(frame)
+				b.add(frame, nil)
 			}
 			again, _, err := (&frameReader{r: bytes.NewReader(b.bytes)}).next()
 			if err != nil || !slices.EqualFunc(frames, again, bytes.Equal) {
@@ -53,7 +53,7 @@ func TestLargeBatchMustBeOneFrame(t *testing.T) {
 
 func TestSmallFramesDoNotKeepALargeBufferInUse(t *testing.T) {
 	large := newBatch(pooledBytes / 2)
-	large.add(make([]byte, pooledBytes/2))
+	large.add(make([]byte, pooledBytes/2), nil)
 	large.release()
 	for range 100 {
 		if b := newBatch(100); b == large {

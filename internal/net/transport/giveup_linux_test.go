@@ -7,13 +7,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/net/socket"
 )
 
 // Watching the kernel act on the option would take as long as the option says.
 func TestTheKernelIsToldWhenToGiveUpALink(t *testing.T) {
 	b := start(t)
-	c, err := dial(t.Context(), new(net.Dialer), b.keys.Load().config, b.Addr(), forFrames, 1)
+	c, err := dial(t.Context(), new(net.Dialer), b.keys.Load(), b.Addr(), hello{why: forFrames, link: 1, versions: version.Supported})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"github.com/drover-mq/drover/internal/net/socket"
 )
 
 // Why a connection ended.
@@ -32,8 +30,9 @@ const writeNowBytes = 8 << 10
 type link struct {
 	t *Transport
 	route
-	wake     chan struct{}
-	timedOut bool // its last dial did; used only by run
+	wake        chan struct{}
+	peerProcess atomic.Uint64 // that last answered at the address
+	timedOut    bool          // its last dial did; used only by run
 
 	mu          sync.Mutex
 	queue       []*batch
@@ -50,23 +49,23 @@ type link struct {
 }
 
 // enqueue reports false if the link has retired.
-func (l *link) enqueue(frame []byte) bool {
+func (l *link) enqueue(frame, body []byte) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.retired {
 		return false
 	}
 	l.idleSweeps = 0
-	if l.idle != nil && len(frame) <= writeNowBytes {
+	if l.idle != nil && body == nil && len(frame) <= writeNowBytes {
 		l.writeNow(frame)
 		return true
 	}
 	l.idle = nil
-	switch limit := l.t.limits.queuedBytes; {
-	case len(frame) > limit/2 && len(frame) <= MaxFrameBytes && !l.giant:
+	switch size, limit := len(frame)+len(body), l.t.limits.queuedBytes; {
+	case size > limit/2 && size <= MaxFrameBytes && !l.giant:
 		l.giant = true
-	case l.queuedBytes+len(frame) < limit:
-		l.queuedBytes += len(frame) + 1
+	case l.queuedBytes+size < limit:
+		l.queuedBytes += size + 1
 	default:
 		l.overflow()
 		return true
@@ -74,16 +73,16 @@ func (l *link) enqueue(frame []byte) bool {
 	if len(l.queue) == 0 {
 		l.signal()
 	}
-	if len(l.queue) == 0 || !l.queue[len(l.queue)-1].hasRoom(frame) {
+	if len(l.queue) == 0 || body != nil || !l.queue[len(l.queue)-1].hasRoom(frame) {
 		l.queue = append(l.queue, newBatch(len(frame)))
 	}
-	l.queue[len(l.queue)-1].add(frame)
+	l.queue[len(l.queue)-1].add(frame, body)
 	return true
 }
 
 func (l *link) writeNow(frame []byte) {
 	b := newBatch(len(frame))
-	b.add(frame)
+	b.add(frame, nil)
 	if !l.idle.tryWrite(b) {
 		// An empty batch has the writer send what is left.
 		l.idle, l.queue = nil, append(l.queue, &batch{})
@@ -149,14 +148,14 @@ func (l *link) run() {
 		l.retired = true
 		l.mu.Unlock()
 	}()
-	var backoff time.Duration
+	failures := 0
 	for l.awaitFrames() {
 		lasted, err := l.connect()
 		if l.t.ctx.Err() != nil {
 			return
 		}
-		if lasted > maxBackoff {
-			backoff = 0
+		if lasted > redialPause.Most {
+			failures = 0
 		}
 		if err == errIdle || err == errDropped {
 			continue
@@ -164,10 +163,11 @@ func (l *link) run() {
 		l.reset(err)
 		l.t.explain(l.addr, err)
 		l.t.opts.Handler.Broken(l.addr, errors.Is(err, syscall.ECONNREFUSED))
-		if !l.t.sleep(backoff - rand.N(backoff/4+1)) {
+		// The first is tried again at once, since its frames may only have met a restart.
+		if pause := redialPause.Pause(failures - 1); failures > 0 && !l.t.sleep(pause-rand.N(pause/4)) {
 			return
 		}
-		backoff = min(max(2*backoff, minBackoff), maxBackoff)
+		failures++
 	}
 }
 
@@ -210,10 +210,17 @@ func (l *link) dial() (conn, error) {
 		case <-l.t.ctx.Done():
 		}
 	}
+	h := hello{forFrames, l.id(), l.t.salt, l.t.opts.Versions()}
+	if l.lane == Main {
+		h.why = forSharing
+	}
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(l.t.ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(l.t.ctx, max(dialTimeout, l.t.limits.handshake))
 	defer cancel()
-	c, err := dial(ctx, &l.t.dialer, l.t.keys.Load().config, l.addr, forFrames, l.id())
+	c, err := dial(ctx, &l.t.dialer, l.t.keys.Load(), l.addr, h)
+	if l.lane == Main {
+		l.peerProcess.Store(c.peerProcess)
+	}
 	l.timedOut = err != nil && time.Since(began) >= dialTimeout
 	return c, err
 }
@@ -221,6 +228,9 @@ func (l *link) dial() (conn, error) {
 // connect makes one connection and uses it to its end. It returns how long that
 // took, and why it ended.
 func (l *link) connect() (time.Duration, error) {
+	if o := l.offered(); o != nil && o.taken.CompareAndSwap(false, true) {
+		return l.borrow(o)
+	}
 	c, err := l.dial()
 	if err != nil {
 		return 0, err
@@ -232,32 +242,50 @@ func (l *link) connect() (time.Duration, error) {
 	ctx, hangUp := context.WithCancelCause(l.t.ctx)
 	l.setHangUp(hangUp)
 	defer l.setHangUp(nil)
-	untrack := l.t.track(c.Conn, func() { hangUp(errClosed) })
+	untrack := l.t.track(c.peerKey, func() { hangUp(errClosed) })
 	defer untrack()
 	closed := make(chan struct{})
 	context.AfterFunc(ctx, func() {
-		if context.Cause(ctx) == errDropped { // Discard what the kernel holds, too.
-			_ = c.socket.Conn.(*socket.Conn).SetLinger(0)
-		}
-		c.socket.Close()
+		c.close(context.Cause(ctx))
 		l.signal()
 		close(closed)
 	})
 	var finishing atomic.Bool
+	begun, read := make(chan struct{}), make(chan struct{})
 	l.t.wg.Go(func() {
-		// All that a peer ever says is its receipt.
-		if n, _ := c.Read(make([]byte, 1)); n == 1 && finishing.Load() {
+		defer close(read)
+		if err := l.read(ctx, c, begun); err == errReceipt && finishing.Load() {
 			hangUp(errIdle)
 		}
 		hangUp(errClosed)
 	})
-	if err = l.pump(ctx, c); err == nil {
+	select {
+	case <-begun:
+	case <-read:
+	}
+	if err = l.pump(ctx, c, true); err == nil {
 		finishing.Store(true)
 		err = finish(ctx, c)
 	}
 	hangUp(err)
 	<-closed
+	<-read
 	return time.Since(start), context.Cause(ctx)
+}
+
+// read takes what the listener says, until its receipt or an error. It closes begun once c may be written to.
+func (l *link) read(ctx context.Context, c conn, begun chan<- struct{}) error {
+	err := errClosed
+	receive := func() {
+		close(begun)
+		err = l.t.receive(ctx, c.Conn, c.socket.raw, &inbound{room: make(chan struct{}, 1)})
+	}
+	if l.lane == Main && l.t.salt < c.peerProcess {
+		l.t.poll(c.socket.raw, receive) // The listener's frames may come this way.
+	} else {
+		receive()
+	}
+	return err
 }
 
 func (l *link) setHangUp(f context.CancelCauseFunc) {
@@ -266,18 +294,20 @@ func (l *link) setHangUp(f context.CancelCauseFunc) {
 	l.hangUp, l.busy, l.idle = f, false, nil
 }
 
-// pump writes what is queued until that fails, or returns nil if the link is idle.
-func (l *link) pump(ctx context.Context, c conn) error {
+// pump writes what is queued until that fails, or returns nil if the link is idle. It also
+// returns nil, with frames still queued, to leave a connection of its own for one that is offered.
+func (l *link) pump(ctx context.Context, c conn, own bool) error {
 	var taken []*batch
 	for {
 		l.mu.Lock()
 		// Checked under the lock: frames sent after a Drop are for the next connection.
 		err, idle := ctx.Err(), l.idleSweeps > idleSweeps
-		if err == nil {
+		leaves := own && l.offered() != nil
+		if err == nil && !leaves {
 			taken, l.queue = l.queue, taken
 			l.queuedBytes, l.giant, l.busy = 0, false, len(taken) > 0
 		}
-		if l.idle = nil; err == nil && !l.busy && !idle {
+		if l.idle = nil; err == nil && !l.busy && !idle && !leaves {
 			l.idle = &c
 		}
 		l.mu.Unlock()
@@ -289,7 +319,7 @@ func (l *link) pump(ctx context.Context, c conn) error {
 				return err
 			}
 			taken = taken[:0]
-		case idle:
+		case idle, leaves:
 			return nil
 		default:
 			<-l.wake

@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"cmp"
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -10,17 +12,15 @@ import (
 	"net"
 	"sync"
 
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/net/socket"
 )
 
-// protocolVersion also covers what the frames hold.
-const protocolVersion = 6
+// handshakeFormat is the first byte that each end says. Those below 9 were never released.
+const handshakeFormat = 9
 
-// Why a handshake is refused. Match them with errors.Is.
-var (
-	ErrWrongSecret = errors.New("the peer has a different cluster secret")
-	ErrVersion     = errors.New("incompatible peer protocol")
-)
+// ErrWrongSecret is one reason for which a handshake is refused. The other is version.ErrUnsupported.
+var ErrWrongSecret = errors.New("the peer has a different cluster secret")
 
 // purpose is what a connection is for.
 type purpose uint8
@@ -28,27 +28,60 @@ type purpose uint8
 const (
 	forFrames purpose = iota + 1
 	forCall
+	// forSharing is forFrames on a connection that the listener may write its own frames to.
+	forSharing
 )
 
-const helloBytes = 1 + 1 + 8
+// hello is what a dialer says first.
+type hello struct {
+	why purpose
+	// link is the same for each connection of one link, and process for all of one Transport.
+	link, process uint64
+	versions      version.Range
+}
+
+const helloBytes = 1 + 1 + 8 + introductionBytes
+
+// introductionBytes is what both ends say of themselves: the process and the versions.
+const introductionBytes = 8 + 2
+
+func introduce(b []byte, process uint64, versions version.Range) []byte {
+	return append(binary.BigEndian.AppendUint64(b, process), byte(versions.Oldest), byte(versions.Newest))
+}
+
+func readIntroduction(b []byte) (process uint64, versions version.Range) {
+	return binary.BigEndian.Uint64(b), version.Range{Oldest: version.Number(b[8]), Newest: version.Number(b[9])}
+}
 
 // conn is an authenticated connection.
 type conn struct {
 	*tls.Conn
-	socket *corked
+	socket      *corked
+	peerKey     ed25519.PublicKey
+	peerProcess uint64
+}
+
+// close ends the connection at once. If that is for Drop, what the kernel holds is discarded too.
+func (c conn) close(cause error) {
+	if cause == errDropped {
+		_ = c.socket.raw.Abort()
+	} else {
+		c.socket.raw.Close()
+	}
 }
 
 // dial connects and shakes hands. The context bounds only that.
-func dial(ctx context.Context, d *net.Dialer, config *tls.Config, addr string, why purpose, link uint64) (conn, error) {
+func dial(ctx context.Context, d *net.Dialer, keys *keyring, addr string, h hello) (conn, error) {
 	raw, err := d.DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return conn{}, err
 	}
 	giveUpEarly(raw)
-	under := &corked{Conn: socket.Wrap(raw)}
-	c := conn{tls.Client(under, config), under}
+	sock := socket.Wrap(raw).(*socket.Conn)
+	under := &corked{Conn: sock, raw: sock}
+	c := conn{Conn: tls.Client(under, keys.dialing), socket: under}
 	stop := context.AfterFunc(ctx, func() { raw.Close() })
-	err = greet(c, why, link)
+	err = c.greet(keys, h)
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -59,37 +92,61 @@ func dial(ctx context.Context, d *net.Dialer, config *tls.Config, addr string, w
 	return c, nil
 }
 
-func greet(c io.ReadWriter, why purpose, link uint64) error {
-	if _, err := c.Write(binary.BigEndian.AppendUint64([]byte{protocolVersion, byte(why)}, link)); err != nil {
+func (c *conn) greet(keys *keyring, h hello) error {
+	if err := c.Handshake(); err != nil {
 		return err
 	}
-	var reply [1]byte
+	// If the listener has refused us this may fail, and the read then says why.
+	_, _ = c.Write(introduce(binary.BigEndian.AppendUint64([]byte{handshakeFormat, byte(h.why)}, h.link), h.process, h.versions))
+	var reply [1 + ed25519.SignatureSize]byte
 	if _, err := io.ReadFull(c, reply[:]); err != nil {
-		return err
-	}
-	return checkVersion(reply[0])
-}
-
-// welcome is the listener's half of the handshake.
-func welcome(c *tls.Conn) (why purpose, link uint64, err error) {
-	var hello [helloBytes]byte
-	if _, err := io.ReadFull(c, hello[:]); err != nil {
-		// The dialer checks our key first, so its alert is all we see of a wrong secret.
+		// The listener checks our key first, so its alert is all we see of a wrong secret.
 		if op, ok := errors.AsType[*net.OpError](err); ok && op.Err.Error() == "tls: bad certificate" {
 			err = ErrWrongSecret
 		}
-		return 0, 0, err
+		return err
 	}
-	// Reply even to the wrong version, so that both ends can say what is wrong.
-	if _, err := c.Write([]byte{protocolVersion}); err != nil {
-		return 0, 0, err
+	if c.peerKey = keys.signer(c.Conn, reply[1:]); c.peerKey == nil {
+		return ErrWrongSecret
 	}
-	return purpose(hello[1]), binary.BigEndian.Uint64(hello[2:]), checkVersion(hello[0])
+	if err := checkFormat(reply[0]); err != nil {
+		return err
+	}
+	var b [introductionBytes]byte
+	if _, err := io.ReadFull(c, b[:]); err != nil {
+		return err
+	}
+	var theirs version.Range
+	c.peerProcess, theirs = readIntroduction(b[:])
+	return checkVersions(h.versions, theirs)
 }
 
-func checkVersion(theirs byte) error {
-	if theirs != protocolVersion {
-		return fmt.Errorf("%w: it speaks version %d, and this program %d", ErrVersion, theirs, protocolVersion)
+// welcome is the listener's half of the handshake.
+func welcome(c *tls.Conn, keys *keyring, process uint64, versions version.Range) (hello, error) {
+	var b [helloBytes]byte
+	if _, err := io.ReadFull(c, b[:1]); err != nil {
+		return hello{}, err
+	}
+	// Reply even to the wrong version, so that both ends can say what is wrong.
+	_, err := c.Write(introduce(append([]byte{handshakeFormat}, keys.sign(c)...), process, versions))
+	if err = cmp.Or(err, checkFormat(b[0])); err == nil {
+		_, err = io.ReadFull(c, b[1:])
+	}
+	h := hello{why: purpose(b[1]), link: binary.BigEndian.Uint64(b[2:])}
+	h.process, h.versions = readIntroduction(b[10:])
+	return h, cmp.Or(err, checkVersions(versions, h.versions))
+}
+
+func checkFormat(theirs byte) error {
+	if theirs != handshakeFormat {
+		return fmt.Errorf("%w: the peer's handshake has format %d, and this program's %d", version.ErrUnsupported, theirs, handshakeFormat)
+	}
+	return nil
+}
+
+func checkVersions(ours, theirs version.Range) error {
+	if !ours.Overlaps(theirs) {
+		return fmt.Errorf("%w: the peer needs cluster version %v, and this program %v; upgrade the one that is behind", version.ErrUnsupported, theirs, ours)
 	}
 	return nil
 }
@@ -99,6 +156,7 @@ const corkBytes = 256 << 10
 // corked gathers TLS records, which would otherwise take a system call each.
 type corked struct {
 	net.Conn
+	raw  *socket.Conn
 	mu   sync.Mutex // TLS may also write while it is being read
 	held *[]byte    // nil unless corked
 }
@@ -118,7 +176,7 @@ func (c *corked) tryUncork() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	held := *c.held
-	if *c.held = held[:copy(held, held[c.Conn.(*socket.Conn).TryWrite(held):])]; len(*c.held) > 0 {
+	if *c.held = held[:copy(held, held[c.raw.TryWrite(held):])]; len(*c.held) > 0 {
 		return false
 	}
 	corks.Put(c.held)
@@ -162,6 +220,10 @@ func (c conn) write(batches []*batch) (size int, err error) {
 		var n int
 		n, err = c.Write(batches[i].bytes)
 		size += n
+		if body := batches[i].body; body != nil && err == nil {
+			n, err = c.Write(body)
+			size += n
+		}
 	}
 	return size, errors.Join(err, c.socket.uncork())
 }

@@ -1,18 +1,25 @@
-// Package transport carries frames one way between addresses, over links that
+// Package transport carries frames between addresses, over links that
 // only holders of the cluster's secret can open or read. It knows nothing of
 // nodes or groups.
 //
-// A link is one TCP connection under mutual TLS 1.3. The sender dials it in the
-// background at the first Send, and closes it after a minute without one.
+// A link carries one lane's frames to one address, on a TCP connection under TLS 1.3,
+// whose ends both prove the secret (see keyring). The sender dials it in the background
+// at the first Send, and closes it after a minute without one.
 //
-//	dialer    hello   version:u8 purpose:u8 link:u64
-//	listener  reply   version:u8
+//	dialer    hello   format:u8 purpose:u8 link:u64 process:u64 oldest:u8 newest:u8
+//	listener  reply   format:u8 signature:64 process:u64 oldest:u8 newest:u8
 //	dialer    batch*  size:u32 (length:uvarint frame)+
 //	dialer    TLS close_notify
-//	listener  receipt 0:u8
+//	listener  receipt 0:u32
 //
-// Frames for one address and lane arrive in the order sent, at most once, even
-// across reconnections. Some may be missing, and then the sender is told through
+// Each end gives the cluster versions that it can speak, and hangs up unless they have one in common.
+//
+// When two transports have dialled each other on the Main lane, one closes its connection and writes
+// its batches to the other's (share.go).
+//
+// Frames for one address and lane arrive at most once, and in the order sent. The one
+// exception is that the last frames of a shared connection which has broken may be
+// overtaken. Some may be missing, and then the sender is told through
 // [Handler.Broken], after the loss. A peer that vanishes silently breaks nothing
 // until TCP gives up, so callers run their own heartbeats and use [Transport.Drop].
 //
@@ -30,6 +37,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/backoff"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/net/socket"
 	"github.com/drover-mq/drover/internal/net/strangers"
 )
@@ -68,13 +77,15 @@ type Options struct {
 	// Gather, if set, calls a function in which several links may Receive, so that
 	// the handler can treat what they bring as one.
 	Gather func(func())
+	// Versions, if set, returns the cluster versions that this node can speak now.
+	Versions func() version.Range
 	// Answer serves Call, and may block.
 	Answer func(request []byte) []byte
 }
 
 // Stats counts from the start. Bytes include framing, but not TLS.
 type Stats struct {
-	Links                            int // open now, in both directions
+	Links                            int // connections open now, whichever end dialled them
 	SentBytes, ReceivedBytes, Writes uint64
 }
 
@@ -89,10 +100,12 @@ type limits struct {
 
 var defaultLimits = limits{64 << 20, 16 << 20, 1024, time.Minute, 5 * time.Second}
 
+var redialPause = backoff.Policy{First: 20 * time.Millisecond, Most: 500 * time.Millisecond}
+
 const (
-	dialTimeout = 2 * time.Second // including the handshake
-	minBackoff  = 20 * time.Millisecond
-	maxBackoff  = 500 * time.Millisecond
+	// dialTimeout is for TCP to connect. The handshake then has as long as the listener allows, since
+	// a peer that is only busy would have to begin again.
+	dialTimeout = 2 * time.Second
 	// redialsMax bounds the dials to peers whose last dial timed out. A machine that
 	// is overloaded times out on all of them, and must not add to its own load.
 	redialsMax = 32
@@ -113,7 +126,7 @@ type Transport struct {
 	poller    *socket.Poller
 	dialer    net.Dialer
 	redials   chan struct{}
-	salt      uint64 // makes link IDs differ from other processes'
+	salt      uint64 // names this process, and makes its link IDs differ from others'
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -125,6 +138,7 @@ type Transport struct {
 
 	inMu          sync.Mutex
 	incoming      map[uint64]*inbound
+	offers        sync.Map          // of *offered, by the process that dialled
 	authenticated map[*proof]func() // how to hang up each link, in either direction
 	warned        map[string]time.Time
 
@@ -150,6 +164,9 @@ func listen(o Options, limits limits) (*Transport, error) {
 	if o.Gather == nil {
 		o.Gather = func(round func()) { round() }
 	}
+	if o.Versions == nil {
+		o.Versions = func() version.Range { return version.Supported }
+	}
 	keys, err := newKeyring(o.Secrets)
 	if err != nil {
 		return nil, err
@@ -172,6 +189,7 @@ func listen(o Options, limits limits) (*Transport, error) {
 	if local := listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
 		t.dialer = net.Dialer{LocalAddr: &net.TCPAddr{IP: local.IP, Zone: local.Zone}, Control: choosePortLate}
 	}
+	t.dialer.Timeout = dialTimeout
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.wg.Go(t.accept)
 	t.wg.Go(t.sweep)
@@ -181,9 +199,14 @@ func listen(o Options, limits limits) (*Transport, error) {
 // Send queues a copy of frame. It never blocks. If the link's queue is full, or
 // the frame is over MaxFrameBytes, the frame is lost and Broken says so.
 func (t *Transport) Send(addr string, lane Lane, frame []byte) {
+	t.SendWithBody(addr, lane, frame, nil)
+}
+
+// SendWithBody is Send for a frame that ends with body, which is not copied and so must never change.
+func (t *Transport) SendWithBody(addr string, lane Lane, frame, body []byte) {
 	for {
 		// A link refuses only if it has just retired, and then the next is new.
-		if l := t.link(route{addr, lane}); l == nil || l.enqueue(frame) {
+		if l := t.link(route{addr, lane}); l == nil || l.enqueue(frame, body) {
 			return
 		}
 	}
@@ -296,7 +319,7 @@ func (t *Transport) explain(peer string, err error) {
 	switch {
 	case errors.Is(err, ErrWrongSecret):
 		t.warn("refused a peer that has a different cluster secret; all nodes need the same one", "peer", peer)
-	case errors.Is(err, ErrVersion):
+	case errors.Is(err, version.ErrUnsupported):
 		t.warn("refused a peer that runs an incompatible version", "peer", peer, "error", err)
 	}
 }

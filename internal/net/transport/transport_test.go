@@ -16,6 +16,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/drover-mq/drover/internal/base/version"
 )
 
 var secret = []byte("the secret of the test cluster")
@@ -156,7 +158,7 @@ func TestDeadAddressIsDialledAtABoundedPace(t *testing.T) {
 
 	began := time.Now()
 	a.await(t, "refusals", func() bool { a.Send(addr, Main, numbered(1, 0)); return len(a.broken) >= 5 })
-	if took := time.Since(began); took < 4*minBackoff {
+	if took := time.Since(began); took < 4*redialPause.First {
 		t.Errorf("four dials in %v", took)
 	}
 	a.with(func() {
@@ -247,14 +249,14 @@ func TestIdleLinksCloseWithoutLoss(t *testing.T) {
 	a.wantUnbroken(t)
 }
 
-func configFor(secret []byte) *tls.Config {
+func keysFor(secret []byte) *keyring {
 	keys, _ := newKeyring(Secrets{Own: secret})
-	return keys.config
+	return keys
 }
 
 func TestAWithdrawnSecretLosesItsLinks(t *testing.T) {
 	b, next := start(t), []byte("the next secret")
-	c, err := dial(t.Context(), new(net.Dialer), configFor(secret), b.Addr(), forFrames, 1)
+	c, err := dial(t.Context(), new(net.Dialer), keysFor(secret), b.Addr(), hello{why: forFrames, link: 1, versions: version.Supported})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -289,7 +291,7 @@ func TestWrongSecret(t *testing.T) {
 
 func TestListenerChecksTheDialersKey(t *testing.T) {
 	b := start(t)
-	right := configFor(secret)
+	right := keysFor(secret).dialing
 	for name, forge := range map[string]func(*tls.Config){
 		"another key":    func(*tls.Config) {},
 		"no certificate": func(c *tls.Config) { c.Certificates = nil },
@@ -297,28 +299,48 @@ func TestListenerChecksTheDialersKey(t *testing.T) {
 			c.Certificates[0].Certificate = right.Certificates[0].Certificate
 		},
 	} {
-		config := configFor([]byte("another"))
-		config.VerifyConnection = nil
-		forge(config)
-		if _, err := dial(t.Context(), new(net.Dialer), config, b.Addr(), forFrames, 1); err == nil {
+		keys := keysFor([]byte("another"))
+		keys.accepted = b.keys.Load().accepted
+		forge(keys.dialing)
+		if _, err := dial(t.Context(), new(net.Dialer), keys, b.Addr(), hello{why: forFrames, link: 1, versions: version.Supported}); err == nil {
 			t.Errorf("accepted %s", name)
 		}
 	}
 }
 
-func TestOtherVersionIsRefused(t *testing.T) {
+func TestDialerChecksTheListenersKey(t *testing.T) {
+	impostor := start(t, func(o *Options, _ *limits) { o.Secrets = Secrets{Own: []byte("another"), Other: secret} })
+	if _, err := Call(t.Context(), impostor.Addr(), secret, nil); !errors.Is(err, ErrWrongSecret) {
+		t.Errorf("Call: %v", err)
+	}
+}
+
+func TestAStrangerIsShownNothingThatDependsOnTheSecret(t *testing.T) {
 	b := start(t)
-	c, err := tls.Dial("tcp", b.Addr(), b.keys.Load().config)
+	c, err := tls.Dial("tcp", b.Addr(), keysFor([]byte("a guess")).dialing)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	c.Write(append([]byte{protocolVersion + 1, byte(forFrames)}, make([]byte, 8)...))
-	if reply, _ := io.ReadAll(c); !bytes.Equal(reply, []byte{protocolVersion}) {
+	c.Write(introduce(append([]byte{handshakeFormat, byte(forFrames)}, make([]byte, 8)...), 0, version.Supported))
+	if reply, _ := io.ReadAll(c); len(reply) > 0 || b.keys.Load().verify(c.ConnectionState()) == nil {
+		t.Errorf("it got the key, or %x", reply)
+	}
+}
+
+func TestOtherVersionIsRefused(t *testing.T) {
+	b := start(t)
+	c, err := tls.Dial("tcp", b.Addr(), b.keys.Load().dialing)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	c.Write(append([]byte{handshakeFormat + 1, byte(forFrames)}, make([]byte, 16)...))
+	if reply, _ := io.ReadAll(c); !bytes.HasPrefix(reply, []byte{handshakeFormat}) {
 		t.Errorf("reply %v", reply)
 	}
 	b.await(t, "the log line", func() bool {
-		return strings.Contains(b.log.String(), fmt.Sprint("it speaks version ", protocolVersion+1))
+		return strings.Contains(b.log.String(), fmt.Sprint("handshake has format ", handshakeFormat+1))
 	})
 }
 
@@ -378,7 +400,7 @@ func TestCall(t *testing.T) {
 	if reply, err := Call(t.Context(), b.Addr(), secret, []byte("init")); string(reply) != "INIT" {
 		t.Errorf("got %q, %v", reply, err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second) // Deriving the key takes a while.
 	defer cancel()
 	if _, err := Call(ctx, b.Addr(), secret, nil); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("got %v from a blocked Answer", err)

@@ -27,14 +27,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/backoff"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
 const (
-	// windowLetters is how far past its oldest unfinished letter a queue sends. The
-	// queue keeps so many at hand, so every letter of a plan can be found.
-	windowLetters = queue.DeadAtHand
 	// A round takes no more letters once it has reached one of these. A letter's
 	// bytes count once for each of its targets.
 	roundBytes  = 4 << 20
@@ -75,6 +73,7 @@ type Target struct {
 type Message struct {
 	Payload   []byte
 	BodyBytes int
+	Terms     queue.Terms // what Payload asks of its targets
 	// MoreKeys are further routing keys. Avoid names queues that it must not reach.
 	MoreKeys, Avoid []string
 	// Copies is how many messages its earlier deaths have made of one. Quarantine, if
@@ -85,7 +84,8 @@ type Message struct {
 
 // Courier knows AMQP, and reaches other queues. It calls each done once, perhaps at once.
 type Courier interface {
-	Readdress(s queue.Settings, why queue.Reason, payload []byte) Message
+	// Readdress may have to wait for its turn, since a letter's headers can be costly to decode.
+	Readdress(s queue.Settings, why queue.Reason, payload []byte, done func(Message))
 	// Route gives the targets of the first few messages, all by the bindings of one
 	// instant. It gives none if the metadata does not answer, and otherwise may
 	// stop once it has found copiesMax targets.
@@ -122,11 +122,13 @@ type Forwarder struct {
 	// multiplied holds those that this round sends to several targets, as they are sent.
 	messages, multiplied map[uint64]Message
 	settings             queue.Settings
+	readdressing         bool // the Courier has a letter that it has yet to give back
 	// tickets and quotas hold what the last round's targets asked of the next.
 	tickets map[ident.Group]uint64
 	quotas  map[ident.Group]int
 
 	pause, resumeAt time.Duration
+	idleRounds      int // in a row, that achieved nothing
 	// triedThrough is the last letter that had died when the last draft began.
 	triedThrough uint64
 }
@@ -182,9 +184,11 @@ func (f *Forwarder) adopt(outbox queue.Outbox) {
 	}
 }
 
-// unfinished yields the letters that a round may take.
+// unfinished yields the letters that a round may take. It goes no further past the oldest
+// than the queue keeps at hand, so every letter of a plan can be found.
 func (f *Forwarder) unfinished(yield func(letter, *queue.Message) bool) {
-	state, left := f.source.State(), windowLetters
+	state := f.source.State()
+	left := state.DeadAtHand()
 	for position, m := range state.Dead(0) {
 		l, ok := f.plan.unfinished(position)
 		// A crash may have taken the plan in which it was sent. All that was there then is flagged.
@@ -213,16 +217,43 @@ func (f *Forwarder) load(enough func(l letter, loadedBytes int) bool) (letters [
 				f.source.Fetch(f.unloaded)
 				return nil, false
 			}
-			f.messages[l.position] = f.courier.Readdress(f.settings, m.Reason, payload)
+			if !f.readdress(l.position, m.Reason, payload) {
+				return nil, false
+			}
 		}
 		letters, loadedBytes = append(letters, l), loadedBytes+memoryBytes(m)
 	}
 	return letters, true
 }
 
+// readdress puts a letter in f.messages. If it reports false, a step follows when the Courier is ready.
+func (f *Forwarder) readdress(position uint64, why queue.Reason, payload []byte) bool {
+	if f.readdressing {
+		return false
+	}
+	settings, waited := f.settings, false
+	f.readdressing = true
+	f.courier.Readdress(settings, why, payload, func(m Message) {
+		f.readdressing = false
+		if settings == f.settings {
+			f.messages[position] = m
+		}
+		if waited {
+			f.source.StepSoon()
+		}
+	})
+	waited = f.readdressing
+	return !waited
+}
+
 // memoryBytes is roughly what a letter takes while it is passed on: it is read, readdressed
 // with the record of its death, and listed in the plan.
-func memoryBytes(m *queue.Message) int { return 2*int(m.Length) + 1024 }
+func memoryBytes(m *queue.Message) int {
+	if m.Reason == queue.Due { // It gets no such record.
+		return 2*int(m.Length) + 256
+	}
+	return 2*int(m.Length) + 1024
+}
 
 // reserve returns how many bytes of letters a round may load, or zero if it must wait.
 func (f *Forwarder) reserve() int {
@@ -381,9 +412,9 @@ func (f *Forwarder) propose(p plan) {
 
 // pace sets the pause before the next round.
 func (f *Forwarder) pace(now time.Duration, progressed bool) {
-	f.pause = min(max(2*f.pause, pauseMin), pauseMax)
-	if progressed {
-		f.pause = 0
+	f.pause = backoff.Policy{First: pauseMin, Most: pauseMax}.Pause(f.idleRounds)
+	if f.idleRounds++; progressed {
+		f.pause, f.idleRounds = 0, 0
 	}
 	f.resumeAt = now + f.pause
 }

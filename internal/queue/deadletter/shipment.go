@@ -1,7 +1,6 @@
 package deadletter
 
 import (
-	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -53,6 +52,8 @@ type shipment struct {
 
 	outcome
 	final bool
+	// endAt is the earliest time at which its letters may be routed again.
+	endAt time.Duration
 	// refusal is the answer to the first letter that was not taken.
 	refusal Answer
 }
@@ -71,9 +72,18 @@ func (f *Forwarder) ship(now time.Duration) {
 			f.send(s)
 		}
 	}
-	if !slices.ContainsFunc(f.shipments, func(s *shipment) bool { return !s.final }) {
-		f.endRound(now)
+	var endAt time.Duration
+	for _, s := range f.shipments {
+		if !s.final {
+			return
+		}
+		endAt = max(endAt, s.endAt)
 	}
+	if now < endAt {
+		f.source.StepBy(endAt)
+		return
+	}
+	f.endRound(now)
 }
 
 // send makes an attempt with the whole parcel, once its letters are in memory.
@@ -129,6 +139,9 @@ func (s *shipment) judge(now time.Duration) {
 	// Gone and Outdated say nothing of earlier attempts. A later leader's need no
 	// thought: if there is one, our outcome is never committed.
 	s.inDoubt = s.sentBefore && (s.refusal.Verdict == Gone || s.refusal.Verdict == Outdated)
+	if s.inDoubt && s.refusal.Verdict == Gone { // A gateway may still be about to write the deleted queue's copy, unflagged.
+		s.endAt = now + queue.LeaseMax
+	}
 	s.answers, s.sentBefore, s.resendAt = nil, true, now+resendPause
 }
 

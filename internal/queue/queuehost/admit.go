@@ -9,47 +9,72 @@ import (
 
 // Disks keeps account of the room on the disks of a queue's copies.
 type Disks interface {
-	// Refusal says, in words for clients, why so many bytes of new messages must
-	// wait. It is empty if they need not.
-	Refusal(g ident.Group, config member.Config, bytes int64) string
+	// Refusal says, in words for clients, why a new message of some size must wait, if
+	// others that are not charged yet go ahead of it. It is empty if it need not.
+	// With pastAlarm, the message may use the room that a disk's alarm keeps back.
+	Refusal(g ident.Group, config member.Config, aheadBytes, bytes int64, pastAlarm bool) string
 	// Charge counts the bytes of messages that are about to be proposed.
 	Charge(g ident.Group, config member.Config, bytes int64)
 }
 
-// admit turns a batch's messages into Defer commands if the queue's disks have no
-// room for them. The other commands stay, so acks and purges still go through.
+// admit turns a batch's messages into Defer commands, from the first for which the queue's disks, or
+// its lines in memory, have no room. The other commands stay, so acks and purges still go through.
 // See hold.go in package session for the gateway's half.
 func (l *leader) admit(k *link, b *batch) {
 	k.deferring = k.deferring && !b.resumes
 	if b.messageBytes == 0 {
 		return
 	}
-	// Once one message is deferred the queue refuses the rest, so their bodies need not be logged.
-	if !k.deferring && l.refusal(b.messageBytes) != "" {
-		k.deferring, k.deferredBytes = true, b.messageBytes
+	if k.deferring || l.refusal(queue.Publish, b.messageBytes, 0) != "" {
+		l.deferSome(k, b)
 	}
-	if k.deferring {
-		b.commands = deferMessages(b.commands)
-	} else if disks := l.host.options.Disks; disks != nil {
+	if disks := l.host.options.Disks; disks != nil && b.messageBytes > 0 {
 		disks.Charge(l.id, l.group.Config(), b.messageBytes)
 	}
 }
 
-func (l *leader) refusal(bytes int64) string {
+// lettersPastAlarmBytes is how much a queue may hold, and still take dead or delayed letters while a disk's alarm is on.
+// Those may be what fills the disk, and nobody can consume them where they are. Their source then frees as much.
+const lettersPastAlarmBytes = 1 << 20
+
+func (l *leader) refusal(verb queue.Verb, aheadBytes, bytes int64) string {
+	if l.crowdsMemory() {
+		return "low on memory for the priorities or delays of a queue"
+	}
 	if l.host.options.Disks == nil {
 		return ""
 	}
-	return l.host.options.Disks.Refusal(l.id, l.group.Config(), bytes)
+	pastAlarm := verb == queue.Forward && l.state.Stats().Bytes+int64(l.waitingBytes)+aheadBytes < lettersPastAlarmBytes
+	// It may share an entry with those that wait already.
+	return l.host.options.Disks.Refusal(l.id, l.group.Config(), aheadBytes, bytes+int64(min(l.waitingBytes, entryBytes)), pastAlarm)
 }
 
-func deferMessages(commands []byte) (rewritten []byte) {
-	var c queue.Command
-	for r := wire.NewReader(commands); r.Len() > 0; {
-		c.Read(r)
-		if c.Verb.AddsMessage() {
-			c = queue.Command{Verb: queue.Defer}
-		}
-		rewritten = c.Append(rewritten)
-	}
-	return rewritten
+// crowdsMemory reports whether the node's further lines have reached their bound, and this queue has more than an equal share.
+// A spill cannot help: each line keeps a head and a tail, and a queue may have hundreds. The other copies hold what this one does.
+// An empty queue never waits, since nothing would end that. The catalog counts its lines.
+func (l *leader) crowdsMemory() bool {
+	all, bound := l.host.further, l.host.options.FurtherBytesMax
+	return bound > 0 && all.bytes >= bound && l.furtherBytes >= bound/all.copies && l.state.Stats().Ready > 0
 }
+
+func (l *leader) deferSome(k *link, b *batch) {
+	var c queue.Command
+	r := wire.NewReader(b.commands)
+	for b.commands, b.messageBytes = nil, 0; r.Len() > 0; b.commands = c.Append(b.commands) {
+		if c.Read(r); !c.Verb.AddsMessage() {
+			continue
+		}
+		if !k.deferring && l.refusal(c.Verb, b.messageBytes, messageBytes(&c)) != "" {
+			k.deferring, k.deferredVerb, k.deferredBytes = true, c.Verb, messageBytes(&c)
+		}
+		// Once one message is deferred the queue refuses the rest, so their bodies need not be logged.
+		if k.deferring {
+			c = queue.Command{Verb: queue.Defer}
+		} else {
+			b.messageBytes += messageBytes(&c)
+		}
+	}
+}
+
+// messageBytes counts an empty message too.
+func messageBytes(c *queue.Command) int64 { return 1 + int64(len(c.Data)) }

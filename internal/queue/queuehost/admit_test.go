@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
@@ -30,7 +32,7 @@ func (w *waiter) Held(reason string) {
 
 func (w *waiter) send(n *node, count int) {
 	for range count {
-		n.queue.Publish(fmt.Appendf(nil, "%08d", w.sent), 8, queue.Limit{}, w, uint64(w.sent))
+		n.queue.Publish(fmt.Appendf(nil, "%08d", w.sent), 8, queue.Terms{}, w, uint64(w.sent))
 		w.sent++
 	}
 }
@@ -104,5 +106,57 @@ func TestOrderUnderFaultsAsRoomComesAndGoes(t *testing.T) {
 			flip()
 			c.run()
 		})
+	}
+}
+
+func TestABatchThatOutgrowsTheWindowIsTakenInParts(t *testing.T) {
+	w, p := newWorld(t, 1, queue.Settings{}), new(waiter)
+	w.windowBytes = 10 * 9
+	p.send(w.nodes[3], 35)
+	w.await("some confirms", time.Second, func() bool { return len(p.answers) > 0 })
+	if len(p.answers) != 10 {
+		t.Fatalf("%d messages were taken at once", len(p.answers))
+	}
+	w.await("the other confirms", time.Second, p.answered)
+}
+
+// A session can miss the news that its leader is down, since a late update makes it follow that node again.
+func TestHeldPublishesFindTheNextLeaderWhenTheirsFallsSilent(t *testing.T) {
+	w, p := newWorld(t, 1, queue.Settings{}), new(waiter)
+	w.noRoom = true
+	p.send(w.nodes[3], 2)
+	w.RunFor(time.Minute)
+	w.leader.mesh.Handle(peer.ToQueue, func(ident.Node, []byte) {})
+	w.leader.machine = nil // It never hears that it is deposed, and so tells nobody.
+	w.lossRate = 1         // The new leader's greeting is lost.
+	w.elect(w.nodes[1])
+	w.RunFor(20 * ms)
+	w.noRoom, w.lossRate = false, 0
+	w.await("the confirms", 3*time.Second, p.answered)
+	if err := errors.Join(p.answers...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAQueueWhosePrioritiesCrowdMemoryHoldsItsPublishesUntilItIsEmpty(t *testing.T) {
+	w, p := newWorld(t, 1, queue.Settings{Order: queue.Order{MaxPriority: 255}}), new(waiter)
+	for _, n := range w.nodes {
+		n.host.options.FurtherBytesMax = 10 << 10
+	}
+	for priority := range uint8(100) {
+		w.nodes[3].queue.Publish([]byte("00000000"), 8, queue.Terms{MessagePriority: queue.Priority{Set: true, Value: priority}}, p, uint64(p.sent))
+		p.sent++
+		w.RunFor(100 * time.Millisecond)
+	}
+	if len(p.answers) > 30 || p.held != 100-len(p.answers) {
+		t.Fatalf("%d publishes were answered, and %d are held", len(p.answers), p.held)
+	}
+
+	// The lines alone now pass the bound, and yet the rest get in.
+	c := w.nodes[4].consume(session.ConsumeOptions{}, true)
+	w.await("all deliveries", time.Minute, c.has(100))
+	w.await("all confirms", time.Second, p.answered)
+	if err := errors.Join(p.answers...); err != nil {
+		t.Error(err)
 	}
 }

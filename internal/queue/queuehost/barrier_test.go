@@ -87,7 +87,8 @@ func TestANewLeaderDoesNotHoldTheGateForAGatewayKnownToBeDead(t *testing.T) {
 	var p publisher
 	p.send(w.nodes[4], 1, 0)
 	w.await("a confirm", 50*ms, p.answered)
-	w.await("delivery", 50*ms, c.has(4))
+	// A verdict is no proof of death, so the repeats wait until the gateway can no longer write them unflagged.
+	w.await("delivery", leaseMin+50*ms, c.has(4))
 	want(t, c, "[0* 1* 2 0]")
 }
 

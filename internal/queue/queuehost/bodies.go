@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
 const (
@@ -24,14 +25,18 @@ type bodies struct {
 	indexes  []uint64
 	entries  [][]byte
 	cold     coldRead
+	gathered map[cold.Piece][]byte
 	at       time.Duration
 	fetching bool
 }
 
-func (b *bodies) drop() { b.indexes, b.entries, b.cold = nil, nil, coldRead{} }
+func (b *bodies) drop() { b.indexes, b.entries, b.cold, b.gathered = nil, nil, coldRead{}, nil }
 
 // payload returns a message's bytes if they are in memory.
 func (l *leader) payload(b *bodies, m *queue.Message) ([]byte, bool) {
+	if data, ok := b.gathered[m.Piece()]; ok {
+		return data, true
+	}
 	if e, spilled := m.Cold(); spilled {
 		return l.coldPayload(b, e)
 	}
@@ -57,6 +62,10 @@ func (l *leader) fetch(b *bodies, messages iter.Seq[*queue.Message], then func()
 			then()
 		}
 	}
+	if s, _, _ := l.state.Settings(); s.Order.Delays {
+		l.gather(b, messages, finish)
+		return
+	}
 	for m := range messages {
 		if _, spilled := m.Cold(); spilled {
 			l.readCold(b, messages, finish)
@@ -81,6 +90,39 @@ func (l *leader) fetch(b *bodies, messages iter.Seq[*queue.Message], then func()
 	})
 }
 
+// gather is for messages that have come due. Those are shuffled from many lines, so reading ahead of the first would not find the next.
+func (l *leader) gather(b *bodies, messages iter.Seq[*queue.Message], finish func()) {
+	var pieces []cold.Piece
+	bytes := 0
+	b.drop()
+	for m := range messages {
+		if _, atHand := l.payload(b, m); !atHand {
+			pieces, bytes = append(pieces, m.Piece()), bytes+int(m.Length)
+		}
+		if bytes >= fetchBytes {
+			break
+		}
+	}
+	began := l.now()
+	cold.Gather(l.host.loop, l.group, pieces, func(data []byte, err error) {
+		if l.deposed() {
+			return
+		}
+		l.host.options.Latency.Observe(latency.Fetch, l.now()-began)
+		if err != nil {
+			l.host.options.Log.Debug("reading messages failed", "group", l.id, "error", err)
+			l.host.loop.After(fetchPause, finish)
+			return
+		}
+		b.gathered, b.at = make(map[cold.Piece][]byte, len(pieces)), l.now()
+		for _, p := range pieces {
+			b.gathered[p], data = data[:p.Len():p.Len()], data[p.Len():]
+		}
+		l.wakeBy(b.at + retryAfter)
+		finish()
+	})
+}
+
 // ascendingIndexes stops at a returned message, which is older than those
 // delivered before it, and at a spilled one.
 func ascendingIndexes(messages iter.Seq[*queue.Message]) []uint64 {
@@ -100,7 +142,7 @@ func ascendingIndexes(messages iter.Seq[*queue.Message]) []uint64 {
 }
 
 func (l *leader) tickBodies(b *bodies, now time.Duration) {
-	if len(b.entries)+len(b.cold.data) > 0 && now < b.at+retryAfter {
+	if len(b.entries)+len(b.cold.data)+len(b.gathered) > 0 && now < b.at+retryAfter {
 		l.wakeBy(b.at + retryAfter)
 	} else {
 		b.drop()

@@ -135,7 +135,7 @@ func (c *chaos) publish(publisher int) {
 	c.clock++
 	c.messages = append(c.messages, record{publisher: publisher, sentAt: c.clock})
 	c.byNode[publisher] = append(c.byNode[publisher], id)
-	c.nodes[5*publisher].queue.Publish(fmt.Appendf(nil, "%08d", id), 8, queue.Limit{}, c, uint64(id))
+	c.nodes[5*publisher].queue.Publish(fmt.Appendf(nil, "%08d", id), 8, queue.Terms{}, c, uint64(id))
 }
 
 func (c *chaos) Confirm(id uint64, err error) {
@@ -202,7 +202,7 @@ func BenchmarkOneQueue(b *testing.B) {
 	p, payload := new(publisher), make([]byte, 1024)
 	b.ReportAllocs()
 	for b.Loop() {
-		w.nodes[4].queue.Publish(payload, len(payload), queue.Limit{}, p, 0)
+		w.nodes[4].queue.Publish(payload, len(payload), queue.Terms{}, p, 0)
 		if p.sent++; p.sent%200 == 0 {
 			w.await("delivery", time.Second, c.has(200))
 			c.got, p.answers = c.got[:0], p.answers[:0]

@@ -30,7 +30,7 @@ const (
 //
 // Wall clocks are used only when no copy in reach has run since the last entry.
 // They then say how long the queue was down. Both ends of that span are the median
-// of the copies' clocks, so one that is wrong does no harm.
+// of the copies' clocks, so one that is wrong makes nothing early.
 type clock struct {
 	copy *Machine
 	// offset is the queue's time less the loop's. With accuracy Guessed it is only a
@@ -211,7 +211,9 @@ func (t *takeover) finish(term uint64) bool {
 
 // newStamp returns what the log should say of this leader's clock, and whether that is news.
 func (l *leader) newStamp() (_ queue.Clock, isNews bool) {
-	_, wallMillis := l.clock.wallMillis() // In doubt, an outage begins late.
+	// In doubt, an outage begins late. Others' readings are behind by their delay, so they may not overrule ours downwards.
+	_, wallMillis := l.clock.wallMillis()
+	wallMillis = max(wallMillis, l.host.loop.Wall().UnixMilli())
 	c := queue.Clock{Term: l.term, WallAheadMillis: wallMillis - l.clock.nowMillis()}
 	wallMoved := time.Duration(c.WallAheadMillis-l.stamped.WallAheadMillis) * time.Millisecond
 	return c, c.Term != l.stamped.Term || wallMoved.Abs() > wallGrain
@@ -219,7 +221,9 @@ func (l *leader) newStamp() (_ queue.Clock, isNews bool) {
 
 // stamp has the next entry describe this leader's clock, if the log does not yet.
 func (l *leader) stamp() {
-	if c, isNews := l.newStamp(); isNews {
+	c, isNews := l.newStamp()
+	c.LeaseMillis = l.nextLeaseMillis()
+	if isNews || c.LeaseMillis != l.stamped.LeaseMillis {
 		l.stamped = c
 		l.addFirst(queue.Op{Kind: queue.SetClock, Clock: c})
 	}

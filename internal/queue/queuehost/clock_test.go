@@ -18,7 +18,7 @@ func TestATTLIsTheSameWhateverClocksDo(t *testing.T) {
 	jumpAndReturn := func(jump time.Duration) func(*world) {
 		return func(w *world) {
 			setClocks(w, jump)
-			w.nodes[3].queue.Publish(nil, 0, queue.LimitOf(1), new(publisher), 0) // an entry
+			w.nodes[3].queue.Publish(nil, 0, queue.Terms{TTLMillis: queue.LimitOf(1)}, new(publisher), 0) // an entry
 			w.RunFor(time.Second)
 			setClocks(w, 0)
 		}
@@ -59,7 +59,7 @@ func TestATTLIsTheSameWhateverClocksDo(t *testing.T) {
 		},
 		"the leader's clock is behind, and then all restart": func(w *world) {
 			setClocks(w, -time.Hour)
-			w.nodes[3].queue.Publish(nil, 0, queue.LimitOf(1), new(publisher), 0) // an entry
+			w.nodes[3].queue.Publish(nil, 0, queue.Terms{TTLMillis: queue.LimitOf(1)}, new(publisher), 0) // an entry
 			w.RunFor(time.Second)
 			restart(w, w.nodes[:3]...)
 			w.elect(w.nodes[1])
@@ -73,7 +73,7 @@ func TestATTLIsTheSameWhateverClocksDo(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const ttl = 10 * time.Minute
 			w := newWorld(t, 1, queue.Settings{})
-			w.nodes[3].queue.Publish(nil, 0, queue.LimitOf(ttl.Milliseconds()), new(publisher), 0)
+			w.nodes[3].queue.Publish(nil, 0, queue.Terms{TTLMillis: queue.LimitOf(ttl.Milliseconds())}, new(publisher), 0)
 			sent := w.Now()
 			w.RunFor(10 * ms)
 			for _, n := range w.nodes[:3] {

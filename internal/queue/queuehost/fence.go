@@ -125,6 +125,13 @@ func (l *leader) tickLink(k *link, now time.Duration) {
 	l.mark(k)
 }
 
+// needsBarrier reports whether a command would go wrong if a dead gateway's consumers
+// and messages were still counted as in use.
+func needsBarrier(c *queue.Command) bool {
+	conditionalSeal := c.Verb == queue.Seal && (c.IfEmpty || c.IfUnused)
+	return c.Verb == queue.Consume || c.Verb == queue.Get || c.Verb == queue.Purge || conditionalSeal
+}
+
 // hold puts commands behind the barrier.
 //
 // A client whose gateway has died can reconnect elsewhere before the queue

@@ -44,8 +44,10 @@ type Options struct {
 	Changed func(ident.Group)
 	// ReadBytesMax bounds the bodies that leaders have read from disk and still hold. Zero means a default.
 	ReadBytesMax int64
+	// FurtherBytesMax bounds the memory of all copies' lines for priorities and delays. Zero is no bound.
+	FurtherBytesMax int64
 	// SpillBytes is the least backlog that is worth a write to cold files, 128 KiB by
-	// default. SpillAfter is how long that must have waited, 2 s by default.
+	// default, unless it is of many messages. SpillAfter is how long that must have waited, 2 s by default.
 	SpillBytes int64
 	SpillAfter time.Duration
 	Log        *slog.Logger
@@ -73,6 +75,8 @@ type Replica interface {
 type Host struct {
 	// assigned counts the unsettled deliveries of all copies.
 	assigned int
+	// further is the memory of the lines for priorities and delays, and how many copies have any.
+	further struct{ bytes, copies int64 }
 
 	loop     loop.Loop
 	mesh     *peer.Mesh
@@ -85,6 +89,7 @@ type Host struct {
 
 	// readAheadLeft is how much more the leaders may keep of cold files unasked.
 	readAheadLeft int64
+	browsing      bool
 
 	// probes is a clock for probes: one with a greater number was sent later.
 	probes  uint64
@@ -124,7 +129,7 @@ func New(l loop.Loop, mesh *peer.Mesh, o Options) *Host {
 // Machine starts a copy.
 func (h *Host) Machine(g Replica) *Machine {
 	m := &Machine{host: h, group: g, id: g.GroupID(), state: new(queue.Queue), wanted: h.early[g.GroupID()]}
-	m.clock.copy, m.state.Spilled = m, g.Spill
+	m.clock.copy, m.state.Spilled, m.state.Revoked = m, g.Spill, m.leases.revoked
 	delete(h.early, m.id)
 	h.machines[m.id] = m
 	return m
@@ -234,8 +239,10 @@ func (h *Host) begin(k protocol.Kind, g ident.Group, e queue.Epoch) []byte {
 	return protocol.Header{Kind: k, Group: g, Epoch: e}.Append(h.scratch[:0])
 }
 
-func (h *Host) send(gateway ident.Node, msg []byte) {
-	h.mesh.Send(gateway, peer.ToGateway, msg)
+func (h *Host) send(gateway ident.Node, msg []byte) { h.sendWithBody(gateway, msg, nil) }
+
+func (h *Host) sendWithBody(gateway ident.Node, msg, body []byte) {
+	h.mesh.SendWithBody(gateway, peer.ToGateway, body, msg)
 	if cap(msg) <= 4*updateBytes {
 		h.scratch = msg
 	}

@@ -53,6 +53,24 @@ func TestSlowQueueCostsOneEntryAMessage(t *testing.T) {
 	}
 }
 
+// Raft takes an entry beyond its limit only while nothing else is uncommitted. A stamp in an
+// entry of its own, ahead of each attempt, would keep such a message out for good.
+func TestAStampRidesWithALargeMessage(t *testing.T) {
+	w := newWorld(t, 1, queue.Settings{})
+	var p publisher
+	w.slowness = time.Second // The lease grows, and then each entry has a new length for it.
+	p.send(w.nodes[4], 1, 0)
+	w.await("the first confirm", 10*time.Second, p.answered)
+	w.slowness = 20 * ms
+	for range 3 {
+		before := len(w.log)
+		p.send(w.nodes[4], 1, 2*entryBytes)
+		if w.await("a confirm", time.Second, p.answered); len(w.log) != before+1 {
+			t.Errorf("the message took %d entries", len(w.log)-before)
+		}
+	}
+}
+
 func TestConfirmsResumeAsSoonAsThereIsALeader(t *testing.T) {
 	for name, fail := range map[string]func(*world){
 		"killed":      func(w *world) { w.nodes[0].kill() },

@@ -10,11 +10,17 @@ import (
 )
 
 const (
-	// entryBytes is exceeded only by an entry of one request.
+	// entryBytes is exceeded only by an entry of one request, and its stamp.
 	entryBytes = 512 << 10
+	// An entry of aloneBytes waits for all before it. Raft might refuse it until then, and each attempt is a copy.
+	aloneBytes = 8 << 20
 	// entriesInFlight is when entries that are not full start to wait, so
 	// that the busier a queue is, the more each entry carries.
 	entriesInFlight = 3
+	// A loop is busy once its lag reaches busyLag. Such entries then wait behind even
+	// one, for up to growthLags: about what a commit takes when only the loops delay it.
+	busyLag    = 2 * time.Millisecond
+	growthLags = 4
 	// waitingBytesMax is when requests are dropped. Their gateways keep them,
 	// and stop their publishers.
 	waitingBytesMax = 64 << 20
@@ -40,13 +46,15 @@ type leader struct {
 	lazyUntil    time.Duration
 	waitingBytes int // of ops, and of those behind the barrier
 	inFlight     int
+	lastProposal time.Duration
 	proposed     *configuration
 
 	letters    *letters // nil unless there are dead messages
-	pagers     [queue.Lines]pager
+	pagers     pagers
 	coldBodies coldBodies
 	takeover   takeover
 	census     census
+	lessor     lessor
 	peeks      []peek
 	// stamped is the last SetClock proposed in this spell.
 	stamped queue.Clock
@@ -66,8 +74,8 @@ func newLeader(m *Machine, askers []asker) *leader {
 	l := &leader{Machine: m, term: m.group.Term(), expiryMillis: queue.Never}
 	l.stepNow = l.step
 	l.takeover = m.clock.beginTakeover()
-	if m.volatile() && !m.metLeader {
-		// It has restarted, and may have applied entries that its disk never got.
+	// A volatile copy that has restarted may have applied entries that its disk never got.
+	if m.volatile() && !m.metLeader || m.state.InGap() {
 		m.rewoundTerm = l.term
 		l.add(queue.Op{Kind: queue.Rewind, First: l.term}, true)
 	}
@@ -109,6 +117,7 @@ func (l *leader) applied(touched []ident.Node) {
 			l.mark(k)
 		}
 	}
+	l.timeCommit()
 	l.stepSoon()
 }
 
@@ -184,10 +193,14 @@ func (l *leader) propose() {
 	for l.urgent && !l.deposed() {
 		l.stamp()
 		n, size := 0, 0
-		for ; n < len(l.ops) && (n == 0 || size+l.ops[n].Size() <= entryBytes); n++ {
+		// A stamp never goes alone ahead of a large request, which Raft may take only when nothing is uncommitted.
+		for ; n < len(l.ops) && (n == 0 || l.ops[n-1].Kind == queue.SetClock || size+l.ops[n].Size() <= entryBytes); n++ {
 			size += l.ops[n].Size()
 		}
-		if n == len(l.ops) && size < entryBytes && l.inFlight >= entriesInFlight {
+		if n == len(l.ops) && size < entryBytes && l.mayGrow() {
+			return
+		}
+		if size >= aloneBytes && l.inFlight > 0 {
 			return
 		}
 		l.inFlight++
@@ -196,9 +209,29 @@ func (l *leader) propose() {
 			l.wakeBy(l.now() + retryAfter) // An Apply or LeaderChanged should come first.
 			return
 		}
-		l.ops = slices.Delete(l.ops, 0, n)
+		l.ops, l.lastProposal = slices.Delete(l.ops, 0, n), l.now()
 		l.waitingBytes -= size
 		l.urgent = len(l.ops) > 0
+	}
+}
+
+// mayGrow reports whether an entry that is not full should wait for more.
+//
+// An entry costs every copy's loop far more than a message in it does. So on a busy loop it
+// waits for the one before. But that wait is bounded by the loop's own lag, which says nothing
+// of distance, so a slow network or disk still has several entries on their way.
+func (l *leader) mayGrow() bool {
+	lag := l.host.loop.Lag()
+	switch until := l.lastProposal + growthLags*lag; {
+	case l.inFlight >= entriesInFlight:
+		return true
+	case l.inFlight == 0 || lag < busyLag || l.now() >= until:
+		return false
+	case l.state.Stats().Ready > 0 && l.state.Stats().Consumers > 0:
+		return false // They are waiting for the credit that acks bring.
+	default:
+		l.wakeBy(until)
+		return true
 	}
 }
 

@@ -73,8 +73,8 @@ func (t *target) consume() {
 
 type courier struct{ *node }
 
-func (c courier) Readdress(_ queue.Settings, _ queue.Reason, payload []byte) deadletter.Message {
-	return deadletter.Message{Payload: payload}
+func (c courier) Readdress(_ queue.Settings, _ queue.Reason, payload []byte, done func(deadletter.Message)) {
+	done(deadletter.Message{Payload: payload})
 }
 
 func (c courier) Tenant() string { return "" }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
 )
@@ -18,6 +19,12 @@ const (
 	// unseenBytesMax bounds the deliveries on their way to one session, which
 	// may have any number of consumers.
 	unseenBytesMax = 8 << 20
+	// assignedMax is how many deliveries a node holds, at about 80 bytes each, before its
+	// leaders assign no more to gateways that are behind.
+	assignedMax = 1 << 18
+	// Beyond that, a delivery counts as at least crowdedBytes towards unseenBytesMax. A gateway handles
+	// all that has arrived in one turn, and 8 MiB of empty messages would take it most of a second.
+	crowdedBytes = 4 << 10
 )
 
 // link is what a leader knows of a session beyond the replicated state.
@@ -27,13 +34,16 @@ type link struct {
 	heardAt time.Duration // or, until spoke, when the link was made
 	spoke   bool
 	dirty   bool
+	clock   remoteClock
 
 	// accepted is the number of the last command that is on its way to the
-	// log, and joined that of the last Consume or Get past the barrier.
+	// log, and joined that of the last command past the barrier.
 	accepted, joined uint64
 	// deferring says that this leader has deferred a message, and seen no Resume since.
-	deferring     bool
-	deferredBytes int64 // of the request that began it
+	deferring bool
+	// These describe the message that began it.
+	deferredVerb  queue.Verb
+	deferredBytes int64
 
 	// Deliveries start once the gateway has said what it has seen.
 	synced      bool
@@ -41,9 +51,12 @@ type link struct {
 	unseenBytes int
 	sentAt      time.Duration // of the last delivery or probe
 	bodies      bodies
+	repeats     repeatWait
 	// reads is what was read from disk for the gateway, and may still be on its way there.
 	reads  readWindow
 	paused bool // the gateway has no room for deliveries
+	// congestionOp is the Congest or Decongest that has yet to take effect, or zero.
+	congestionOp queue.OpKind
 
 	// The next update is owed even if it has no news.
 	owed   bool
@@ -112,6 +125,7 @@ func (l *leader) request(gateway ident.Node, epoch queue.Epoch, req *protocol.Re
 		return
 	}
 	k.heardAt, k.spoke = l.now(), true
+	k.clock.hear(req.SentAt, k.heardAt)
 	if req.Hello {
 		k.owed, k.toldVersion = true, 0
 	}
@@ -149,7 +163,7 @@ func (l *leader) accept(k *link, req *protocol.Request, commands []byte) bool {
 	if !b.urgent {
 		b.commands = bytes.Clone(b.commands) // Lest they pin a whole frame while they wait.
 	}
-	op := queue.Op{Kind: queue.Batch, Gateway: k.gateway, Epoch: k.epoch, First: k.accepted + 1, Heard: req.Heard, Commands: b.commands}
+	op := queue.Op{Kind: queue.Batch, Gateway: k.gateway, Epoch: k.epoch, First: k.accepted + 1, Heard: req.Heard, Commands: b.commands, Ordering: b.ordering}
 	k.accepted += b.count
 	if b.joins || len(k.held) > 0 {
 		l.hold(k, op, b)
@@ -164,9 +178,10 @@ type batch struct {
 	commands     []byte
 	count        uint64
 	urgent       bool // it has more than acks and credit
-	joins        bool // it has a Consume or a Get
+	joins        bool // it has a command that must wait at the barrier
 	returns      bool // it may give messages back
 	resumes      bool // it has a Resume
+	ordering     bool // see queue.Op
 	messageBytes int64
 }
 
@@ -183,9 +198,10 @@ func scan(commands []byte, count, known uint64) (b batch, ok bool) {
 			b.urgent = b.urgent || c.Verb != queue.Credit && (c.Verb != queue.Settle || c.Outcome != queue.Ack)
 			b.resumes = b.resumes || c.Verb == queue.Resume
 			if c.Verb.AddsMessage() {
-				b.messageBytes += 1 + int64(len(c.Data)) // An empty message counts too.
+				b.messageBytes += messageBytes(&c)
+				b.ordering = b.ordering || c.HasOrdering()
 			}
-			b.joins = b.joins || c.Verb == queue.Consume || c.Verb == queue.Get
+			b.joins = b.joins || needsBarrier(&c)
 			b.returns = b.returns || settles(c.Verb) && (c.Verb != queue.Settle || c.Outcome != queue.Ack)
 		}
 	}
@@ -199,12 +215,37 @@ func (l *leader) serve(k *link) {
 		for l.sendUpdate(k, s) {
 		}
 		l.settleReads(k)
+		l.reviewCongestion(k, s)
 		l.judge(k, s)
 		if !k.watched { // Nothing will make us look at it again.
 			k.reads.release(&k.bodies, l.host.reads)
 		}
 	}
 	k.dirty = false
+}
+
+// reviewCongestion bounds what consumers that do not read are assigned. Each has a window of
+// thousands of messages, in the memory of every copy, and a client can have any number of
+// consumers. Their gateway runs out of room first, and the leader is left with deliveries to send.
+func (l *leader) reviewCongestion(k *link, s *queue.Session) {
+	if pending := k.congestionOp != 0 && s.Congested != (k.congestionOp == queue.Congest); pending || !k.synced {
+		return
+	}
+	behind := false
+	for range s.Deliveries(k.sent) {
+		behind = true
+		break
+	}
+	switch {
+	case !s.Congested && behind && l.host.assigned > assignedMax:
+		k.congestionOp = queue.Congest
+	case s.Congested && !behind:
+		k.congestionOp = queue.Decongest
+	default:
+		k.congestionOp = 0
+		return
+	}
+	l.add(queue.Op{Kind: k.congestionOp, Gateway: k.gateway, Epoch: k.epoch}, true)
 }
 
 // settleReads frees k's part of the read account once the gateway has had all that was sent.
@@ -226,9 +267,10 @@ func (l *leader) sendUpdate(k *link, s *queue.Session) (more bool) {
 	u := protocol.Update{
 		Term: l.term, Applied: s.Applied, Fences: s.Fences, Results: s.Results, TimedOut: s.TimedOut,
 		Resend: k.resend, Previous: k.sent, RewoundTerm: l.firstValidTerm(),
+		LeaseEnd: l.leaseEnd(k), RevokedThrough: s.RevokedThrough,
 	}
 	if s.Deferring {
-		u.NoRoom = l.refusal(k.deferredBytes)
+		u.NoRoom = l.refusal(k.deferredVerb, 0, k.deferredBytes)
 	}
 	if k.probed > k.answered {
 		u.Probe = k.probed
@@ -238,12 +280,12 @@ func (l *leader) sendUpdate(k *link, s *queue.Session) (more bool) {
 		u.Members = l.voters()
 	}
 	head := u.Append(l.host.begin(protocol.KindUpdate, l.id, k.epoch))
-	msg, more := l.appendDeliveries(head, k, s)
+	msg, body, more := l.appendDeliveries(head, k, s)
 	delivers := len(msg) > len(head)
 	if !delivers && !k.owed && now == k.told {
 		return false
 	}
-	l.host.send(k.gateway, msg)
+	l.host.sendWithBody(k.gateway, msg, body)
 	k.owed, k.resend, k.told, k.toldVersion = false, 0, now, version
 	if delivers || u.Probe != 0 {
 		k.sentAt = l.now()
@@ -255,14 +297,18 @@ func (l *leader) sendUpdate(k *link, s *queue.Session) (more bool) {
 	return more
 }
 
-func (l *leader) appendDeliveries(msg []byte, k *link, s *queue.Session) (_ []byte, more bool) {
+// appendDeliveries stops at a large payload, and returns that as body instead of copying it.
+func (l *leader) appendDeliveries(msg []byte, k *link, s *queue.Session) (_, body []byte, more bool) {
 	if !k.synced || k.paused {
-		return msg, false
+		return msg, nil, false
 	}
 	full := len(msg) + updateBytes
 	for d := range s.Deliveries(k.sent) {
 		if len(msg) >= full || k.unseenBytes >= unseenBytesMax {
-			return msg, true
+			return msg, nil, true
+		}
+		if d.Redelivered && !l.mayRepeat(k, s, d) {
+			break
 		}
 		payload, ok := l.payload(&k.bodies, &d.Message)
 		if !ok {
@@ -275,11 +321,22 @@ func (l *leader) appendDeliveries(msg []byte, k *link, s *queue.Session) (_ []by
 			break
 		}
 		out := protocol.Delivery{Number: d.Number, Consumer: d.Consumer, Attempts: d.Attempts, Redelivered: d.Redelivered, Payload: payload}
-		msg = out.Append(msg)
 		k.sent = d.Number
-		k.unseenBytes += len(payload)
+		k.unseenBytes += l.host.unseenCost(payload)
+		if len(payload) >= peer.LargeBytes {
+			return out.AppendHead(msg), payload, true
+		}
+		msg = out.Append(msg)
 	}
-	return msg, false
+	return msg, nil, false
+}
+
+// unseenCost is what a delivery counts towards unseenBytesMax.
+func (h *Host) unseenCost(payload []byte) int {
+	if h.assigned > assignedMax {
+		return max(len(payload), crowdedBytes)
+	}
+	return len(payload)
 }
 
 func unsent(s *queue.Session, sent uint64) iter.Seq[*queue.Message] {

@@ -1,10 +1,13 @@
 package queuehost
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
 	"github.com/drover-mq/drover/internal/raft/cold"
@@ -30,6 +33,7 @@ type Machine struct {
 	wanted *configuration // nil until the host is told
 	leader *leader        // nil unless this copy leads
 	clock  clock
+	leases leases
 	// metLeader says that some copy has led since this one was started.
 	metLeader bool
 	// rewoundTerm is that of the Rewind which this copy has proposed, if any.
@@ -38,6 +42,8 @@ type Machine struct {
 	askers []asker
 	// assigned is its part of the host's.
 	assigned int
+	// furtherBytes is its part of the host's.
+	furtherBytes int64
 }
 
 type asker struct {
@@ -53,11 +59,16 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	if m.leader != nil {
 		m.state.Touched = h.touch
 	}
-	if err := m.state.Apply(index, data); err != nil {
+	if err := m.state.Apply(index, data); errors.Is(err, version.ErrUnsupported) {
+		// To skip it would set this copy apart from the others. The disk's pin and the handshake should have kept it away.
+		panic(fmt.Sprintf("group %d: %v; run a newer release", m.id, err))
+	} else if err != nil {
 		h.options.Log.Error("queue entry is unreadable", "group", m.id, "error", err)
 	}
 	m.noteAssigned(m.state.Stats().Unacked)
+	m.noteFurther(m.state.FurtherMemoryBytes())
 	m.clock.applied()
+	m.leases.applied(m.state, h.loop.Now())
 	if m.leader != nil {
 		m.leader.applied(h.touched)
 	}
@@ -66,6 +77,12 @@ func (m *Machine) Apply(index uint64, data []byte) {
 func (m *Machine) noteAssigned(deliveries int) {
 	m.host.assigned += deliveries - m.assigned
 	m.assigned = deliveries
+}
+
+func (m *Machine) noteFurther(bytes int64) {
+	m.host.further.bytes += bytes - m.furtherBytes
+	m.host.further.copies += min(bytes, 1) - min(m.furtherBytes, 1)
+	m.furtherBytes = bytes
 }
 
 // Snapshot implements multiraft.Machine.
@@ -80,8 +97,10 @@ func (m *Machine) LiveBytes() int64 { return m.state.Stats().Bytes }
 // Restore implements multiraft.Machine. It takes what queue.Restore gave.
 func (m *Machine) Restore(state any) {
 	m.state = state.(*queue.Queue)
-	m.state.Spilled = m.group.Spill
+	m.state.Spilled, m.state.Revoked = m.group.Spill, m.leases.revoked
+	m.leases.restored(m.state, m.host.loop.Now())
 	m.noteAssigned(m.state.Stats().Unacked)
+	m.noteFurther(m.state.FurtherMemoryBytes())
 	m.clock.applied()
 }
 
@@ -112,6 +131,7 @@ func (m *Machine) firstValidTerm() uint64 { return max(m.rewoundTerm, m.state.Re
 // Close implements multiraft.Machine.
 func (m *Machine) Close() {
 	m.noteAssigned(0)
+	m.noteFurther(0)
 	m.stepDown()
 	for _, a := range m.takeAskers() {
 		if m.state.Sealed() {

@@ -17,10 +17,18 @@ const (
 	// disk already it is sure to wait. Without one, consumers may be only a moment behind.
 	hurryWithBacklog = 32
 	hurryWithout     = 256
+	// Messages that are due wait so many times as long before their first spill. They lie scattered,
+	// so a spill of them is costly, and would slow a leader just when it has to catch up.
+	duePatience = 8
 	// messageBytesMin is what a message counts for at least, since it takes memory too.
 	messageBytesMin = 512
-	// A page is in the log and in a file at once for a moment. So that this fits on a disk
-	// that is nearly full, one Spill takes only about this share of the queue.
+	// spillMessages are spilled however small they are. They take 6 KiB of memory on every copy, so
+	// what a queue keeps of a backlog is about what the copy costs anyway. The rule does not ask
+	// how much memory is free, because the leader does not know that of its followers.
+	spillMessages = 128
+	// One Spill takes only about this share of the queue. A page is in the log and in a file at
+	// once for a moment, which must fit on a disk that is nearly full. And a page is loaded
+	// whole, which must not bring most of a shallow backlog back into memory.
 	spillShare = 16
 	// spillMessagesMax bounds the work of applying one Spill.
 	spillMessagesMax = 8192
@@ -37,11 +45,6 @@ const (
 	// That never stops loading, since a full disk must not hold up consumers.
 	pendingMax   = 256
 	laggingPause = 100 * time.Millisecond
-
-	// A consumer that never reads is still assigned its whole window, in the memory of every
-	// copy, so enough of them would bring in any backlog. Once a node has assignedMax
-	// deliveries, at about 80 bytes each, its queues load no more until they have sent theirs.
-	assignedMax = 1 << 18
 )
 
 // pager is a leader's part in moving one line's messages to cold files and back.
@@ -61,38 +64,60 @@ type pager struct {
 	periodAt time.Duration
 }
 
+// pagers has one for each line.
+type pagers struct {
+	first   [queue.DeadLine + 1]pager
+	further []*pager // by ID
+}
+
+func (ps *pagers) of(id queue.LineID) *pager {
+	if id <= queue.DeadLine {
+		return &ps.first[id]
+	}
+	for len(ps.further) <= int(id) {
+		ps.further = append(ps.further, nil)
+	}
+	if ps.further[id] == nil {
+		ps.further[id] = new(pager)
+	}
+	return ps.further[id]
+}
+
 func (l *leader) page() {
-	for id := range queue.Lines {
-		line := l.state.Line(id)
+	for id, line := range l.state.LinesToPage(spillMessages, l.host.options.SpillBytes) {
 		l.spillIfDue(id, &line)
 		l.loadIfDue(id, &line)
 	}
 }
 
 func (l *leader) spillIfDue(id queue.LineID, line *queue.LineStats) {
-	p, o := &l.pagers[id], &l.host.options
+	p, o := l.pagers.of(id), &l.host.options
 	from := max(line.TailFrom, p.spilledBelow)
 	if from >= line.End {
 		return
 	}
 	count, messageBytes := int64(line.End-from), max(line.TailBytes/int64(line.End-line.TailFrom), 1)
 	bytes := count * messageBytes
-	if bytes < o.SpillBytes {
+	if bytes < o.SpillBytes && count < spillMessages {
 		return
 	}
 	if p.mark <= from { // All that was there at the last look has gone in time.
 		p.mark, p.markedAt = line.End, l.now()
 	}
-	hurryAt := hurryWithout * o.SpillBytes
-	if line.Middle.Len() > 0 {
+	hurryAt, after := hurryWithout*o.SpillBytes, o.SpillAfter
+	switch s, _, _ := l.state.Settings(); {
+	case line.Middle.Len() > 0:
 		hurryAt = hurryWithBacklog * o.SpillBytes
+	case id == queue.DeadLine && s.Order.Delays:
+		hurryAt, after = duePatience*hurryAt, duePatience*after
 	}
-	if due := p.markedAt + o.SpillAfter; l.now() < due && max(bytes, count*messageBytesMin) < hurryAt {
+	if due := p.markedAt + after; l.now() < due && max(bytes, count*messageBytesMin) < hurryAt {
 		l.wakeBy(due)
 		return
 	}
 	spillBytes := max(o.SpillBytes, l.state.Stats().Bytes/spillShare)
 	step := uint64(min(max(spillBytes/messageBytes, 1), spillMessagesMax))
+	step = min(step, max(spillMessages, (line.End-line.HeadFrom)/spillShare))
 	for from < line.End {
 		from = min(from+step, line.End)
 		if line.End-from < step/2 {
@@ -104,7 +129,7 @@ func (l *leader) spillIfDue(id queue.LineID, line *queue.LineStats) {
 }
 
 func (l *leader) loadIfDue(id queue.LineID, line *queue.LineStats) {
-	p := &l.pagers[id]
+	p := l.pagers.of(id)
 	if line.Middle.Len() == 0 {
 		p.loads, p.periodAt = nil, 0
 		return
@@ -118,37 +143,26 @@ func (l *leader) loadIfDue(id queue.LineID, line *queue.LineStats) {
 	if p.reading || next == line.Middle.To || atHand >= wanted {
 		return
 	}
-	if due := p.readAt + laggingPause; id == queue.FreshLine && l.now() < due && l.rewritingLags() {
+	if due := p.readAt + laggingPause; id != queue.DeadLine && l.now() < due && l.rewritingLags() {
 		l.wakeBy(due)
-		return
-	}
-	if id == queue.FreshLine && l.host.assigned > assignedMax && l.hasUnsent() {
-		l.wakeBy(l.now() + laggingPause)
 		return
 	}
 	p.reading, p.readAt = true, l.now()
 	l.readPageHead(id, cold.Extent{From: next, To: next + cold.BlockBytes})
 }
 
-// hasUnsent reports whether some gateway has yet to be sent a delivery.
-func (l *leader) hasUnsent() bool {
-	for _, k := range l.links {
-		for range l.session(k.gateway, k.epoch).Deliveries(k.sent) {
-			return true
-		}
-	}
-	return false
-}
-
-// rewritingLags reports whether many dead messages are still to be written to their own line.
+// rewritingLags reports whether many messages that have died, or have gone on to wait in another line, are still to be written there.
 func (l *leader) rewritingLags() bool {
-	dead := l.state.Line(queue.DeadLine).Middle
-	return l.group.PendingBytes(dead) > pendingMax*l.host.options.SpillBytes
+	rewritten := l.state.Line(queue.DeadLine).Middle
+	if s, _, _ := l.state.Settings(); s.Order.Delays {
+		rewritten = cold.Extent{To: cold.AddressMax}
+	}
+	return l.group.PendingBytes(rewritten) > pendingMax*l.host.options.SpillBytes
 }
 
 // headWanted is how many messages should be at hand.
 func (l *leader) headWanted(id queue.LineID, line *queue.LineStats) uint64 {
-	p, spillBytes := &l.pagers[id], uint64(l.host.options.SpillBytes)
+	p, spillBytes := l.pagers.of(id), uint64(l.host.options.SpillBytes)
 	switch age := l.now() - p.periodAt; {
 	case p.periodAt == 0:
 		p.headFrom, p.periodAt = [2]uint64{line.HeadFrom, line.HeadFrom}, l.now()
@@ -157,7 +171,7 @@ func (l *leader) headWanted(id queue.LineID, line *queue.LineStats) uint64 {
 	}
 	least := max(spillBytes/headMinDivisor, 1)
 	if id == queue.DeadLine {
-		least = queue.DeadAtHand
+		least = uint64(l.state.DeadAtHand())
 	}
 	return max(least, min(line.HeadFrom-p.headFrom[0], spillBytes/headMaxDivisor))
 }
@@ -165,7 +179,7 @@ func (l *leader) headWanted(id queue.LineID, line *queue.LineStats) uint64 {
 // readPageHead proposes the Load of the page that starts e. It reads again if the
 // head turns out longer than e.
 func (l *leader) readPageHead(id queue.LineID, e cold.Extent) {
-	p := &l.pagers[id]
+	p := l.pagers.of(id)
 	finish := func() {
 		p.reading = false
 		l.stepSoon()

@@ -97,3 +97,62 @@ func TestABacklogIsStillConsumedWhileOthersAreAssignedTooMuch(t *testing.T) {
 		t.Errorf("%d deliveries are counted, and %d are unsettled", counted, w.stats().Unacked)
 	}
 }
+
+func TestConsumersThatDoNotReadAreAssignedNoMoreThanTheirGatewayTakes(t *testing.T) {
+	w, p := newWorld(t, 1, queue.Settings{}), new(publisher)
+	for _, n := range w.nodes[:3] {
+		n.machine.host.assigned += assignedMax
+	}
+	gateway := w.nodes[4]
+	gateway.client = session.NewClient(gateway.loop, gateway.mesh, gateway, session.Limits{ReceivingBytes: 256 << 10})
+	gateway.meet()
+	var deaf []*consumer
+	for range 10 {
+		deaf = append(deaf, gateway.consume(session.ConsumeOptions{}, false))
+	}
+	for p.sent < 10_000 {
+		p.send(w.nodes[3], 100, 0)
+		w.await("confirms", time.Second, p.answered)
+	}
+	assigned := w.stats().Unacked
+	if assigned > 3000 {
+		t.Fatalf("%d messages are assigned", assigned)
+	}
+	reader := w.nodes[3].consume(session.ConsumeOptions{}, true)
+	w.await("another gateway to get the rest", 5*time.Second, reader.has(p.sent-assigned))
+	reader.Cancel(nil)
+
+	w.elect(w.nodes[1]) // A new leader finds the session congested.
+	p.send(w.nodes[3], 100, 0)
+	for _, c := range deaf {
+		c.eager = true
+		for _, d := range c.got {
+			d.Passed()
+			d.Settle(queue.Ack)
+		}
+	}
+	w.await("the consumers to catch up once they read", 5*time.Second, func() bool { return p.answered() && w.stats().Bytes == 0 })
+}
+
+func TestABacklogOfTinyMessagesLeavesEveryCopysMemory(t *testing.T) {
+	for _, messages := range []int{300, 1000, 4000} { // All have under 128 KiB.
+		w, p := newWorld(t, 1, queue.Settings{}), new(publisher)
+		for p.sent < messages {
+			p.send(w.nodes[3], 100, 8)
+			w.await("confirms", time.Second, p.answered)
+		}
+		check := func(when string, most uint64) {
+			w.RunFor(10 * time.Second)
+			for _, n := range w.nodes[:3] {
+				line := n.machine.state.Line(queue.FreshLine)
+				if held := line.MiddleFrom - line.HeadFrom + line.End - line.TailFrom; held > most {
+					t.Errorf("%s, %s has %d of %d messages in memory", when, n.addr, held, messages)
+				}
+			}
+		}
+		check("unread", 256)
+		c := w.nodes[4].consume(session.ConsumeOptions{Prefetch: 250}, false)
+		w.await("deliveries", time.Second, c.has(250))
+		check("partly read", 512)
+	}
+}

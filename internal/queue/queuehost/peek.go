@@ -32,7 +32,7 @@ func (m *Machine) peek(gateway ident.Node, epoch queue.Epoch, req protocol.Peek)
 	p := peek{gateway: gateway, epoch: epoch, counts: protocol.Counts{ID: req.ID}, awaited: m.electors()}
 	h, l := m.host, m.leader
 	isDown := func(n ident.Node) bool { return !h.mesh.Alive(n) }
-	if l == nil || !l.canAnswer(gateway, req) || slices.ContainsFunc(p.awaited, isDown) {
+	if l == nil || !l.canAnswer(gateway, epoch, req) || slices.ContainsFunc(p.awaited, isDown) {
 		m.answer(&p)
 		return
 	}
@@ -62,12 +62,16 @@ func (m *Machine) electors() (nodes []ident.Node) {
 
 // canAnswer reports whether an Inspect or a Get would change nothing, and would see
 // the state as it is.
-func (l *leader) canAnswer(gateway ident.Node, req protocol.Peek) bool {
+func (l *leader) canAnswer(gateway ident.Node, epoch queue.Epoch, req protocol.Peek) bool {
 	settings, _, configured := l.state.Settings()
 	countsAsUse := settings.Expires > 0
 	hasNewSettings := l.wanted != nil && l.wanted.settings != settings
 	if !configured || hasNewSettings || countsAsUse || l.state.Sealed() ||
 		!l.takeover.done || l.state.Deadline() <= l.clock.nowMillis() {
+		return false
+	}
+	// Any command ends the gateway's earlier session, and gives back what that holds.
+	if s := l.state.Session(gateway); s != nil && s.Epoch != epoch && s.Busy() {
 		return false
 	}
 	if !req.ForGet {

@@ -66,3 +66,49 @@ func TestLookingIsAUseOfAQueueThatExpires(t *testing.T) {
 	}
 	want(t, w.sealedSaid, "0")
 }
+
+// The gateway that asks is the one that crashed, so only the epoch tells its two sessions apart.
+func TestAPeekDoesNotTakeAGatewaysLastRunForItsOwn(t *testing.T) {
+	for _, question := range []string{"count", "get"} {
+		w := newWorld(t, 1, queue.Settings{})
+		n := w.nodes[3]
+		new(publisher).send(w.nodes[4], 1, 0)
+		w.await("a delivery", time.Second, n.consume(session.ConsumeOptions{}, false).has(1))
+		w.RunFor(10 * ms)
+		w.slowness = time.Second // The fence has yet to apply when the question comes.
+		n.kill()
+		n.restart()
+		w.hearOldLeader(n) // So it peeks at once.
+		messages := -1
+		if question == "count" {
+			n.queue.Stats(func(s queue.Stats, _ error) { messages = s.Ready })
+		} else {
+			n.queue.Get(false, func(d *session.Delivery, _ int, _ error) { messages = map[bool]int{true: 1}[d != nil] })
+		}
+		w.await("an answer", 10*time.Second, func() bool { return messages >= 0 })
+		want(t, []any{question, messages}, "["+question+" 1]")
+	}
+}
+
+func TestADeleteOrAPurgeSeesWhatADeadGatewayHeld(t *testing.T) {
+	type answer = func(int, error)
+	for _, c := range []struct {
+		name, want string
+		ask        func(*session.Queue, answer)
+	}{
+		{"if empty", "[0 queue has messages]", func(q *session.Queue, done answer) { q.Seal(false, true, done) }},
+		{"if unused", "[1 <nil>]", func(q *session.Queue, done answer) { q.Seal(true, false, done) }},
+		{"purge", "[1 <nil>]", (*session.Queue).Purge},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := newWorld(t, 1, queue.Settings{})
+			new(publisher).send(w.nodes[4], 1, 0)
+			w.await("a delivery", time.Second, w.nodes[3].consume(session.ConsumeOptions{}, false).has(1))
+			w.nodes[3].kill()
+			var got []any
+			c.ask(w.nodes[4].queue, func(messages int, err error) { got = []any{messages, err} })
+			w.await("an answer", 2*time.Second, func() bool { return got != nil })
+			want(t, got, c.want)
+		})
+	}
+}

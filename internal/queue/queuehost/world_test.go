@@ -40,11 +40,13 @@ type world struct {
 	observer queue.Queue
 	observed int
 
-	cut        map[string]bool
-	lossRate   float64
-	noRoom     bool
-	sealedSaid int
-	targets    targets
+	cut         map[string]bool
+	lossRate    float64
+	slowness    time.Duration // added to each commit
+	noRoom      bool
+	windowBytes int64 // if set, how much of one batch the disks take
+	sealedSaid  int
+	targets     targets
 }
 
 // node is a machine, and its copy's Group.
@@ -211,7 +213,7 @@ func (n *node) Propose(data []byte) error {
 		return nil // It is deposed, and does not know.
 	}
 	w.proposed = append(w.proposed, data)
-	w.After(time.Duration(500+w.Rand().IntN(1000))*time.Microsecond, func() {
+	w.After(w.slowness+time.Duration(500+w.Rand().IntN(1000))*time.Microsecond, func() {
 		if w.term == term {
 			w.log, w.proposed = append(w.log, w.proposed[0]), w.proposed[1:]
 			n.loop.Post(n.catchUp)
@@ -275,7 +277,7 @@ type publisher struct {
 func (p *publisher) send(n *node, count, padBytes int) {
 	for range count {
 		payload := append(fmt.Appendf(nil, "%08d", p.sent), make([]byte, padBytes)...)
-		n.queue.Publish(payload, len(payload), queue.Limit{}, p, uint64(p.sent))
+		n.queue.Publish(payload, len(payload), queue.Terms{}, p, uint64(p.sent))
 		p.sent++
 	}
 }
@@ -338,8 +340,8 @@ func (w *world) exchange(gateway *node, k protocol.Kind, rest []byte) {
 
 func (w *world) Charge(ident.Group, member.Config, int64) {}
 
-func (w *world) Refusal(ident.Group, member.Config, int64) string {
-	if w.noRoom {
+func (w *world) Refusal(_ ident.Group, _ member.Config, aheadBytes, _ int64, _ bool) string {
+	if w.noRoom || w.windowBytes > 0 && aheadBytes >= w.windowBytes {
 		return "low on disk"
 	}
 	return ""

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/wire"
@@ -79,6 +80,8 @@ type Consumer struct {
 	unsettled     map[uint64]uint64 // the cost of each, by number
 	ignoreThrough uint64            // the last delivery that Withhold has undone
 	passedBytes   uint64            // not yet given back as credit
+	// returnedThrough is the last delivery that it has given back: see Lease.
+	returnedThrough atomic.Uint64
 	// chargedBytes is its part of what the session holds for deliveries.
 	chargedBytes int64
 	// heldAcks counts its share of the session's settlements, if heldIn is
@@ -96,7 +99,8 @@ type Consumer struct {
 // Delivery is one message in a consumer's hands. It may be copied; set Payload
 // to nil in copies that you keep, for it pins a whole frame.
 type Delivery struct {
-	Payload     []byte
+	Payload []byte
+	// Redelivered is the queue's flag. The client must also see it set if the Lease has ended.
 	Redelivered bool
 	// Attempts counts earlier deliveries that the application gave back.
 	Attempts int
@@ -104,6 +108,9 @@ type Delivery struct {
 	consumer     *Consumer
 	number, cost uint64
 }
+
+// Lease says until when the delivery may be written unflagged.
+func (d Delivery) Lease() Lease { return Lease{d.consumer, d.number} }
 
 // Passed says that the delivery was written to the client's socket, which
 // makes room for more and is the ack of an auto-ack consumer. Call it once.
@@ -126,6 +133,9 @@ func (d Delivery) Settle(o queue.Outcome) {
 	delete(c.unsettled, d.number)
 	if len(c.unsettled) == before {
 		return
+	}
+	if o != queue.Ack {
+		c.noteReturned(d.number)
 	}
 	c.refund(unsettledBytes)
 	if c.got != nil { // Nobody releases a Get, and it may never be passed.
@@ -213,6 +223,7 @@ func (c *Consumer) Release(o queue.Outcome) {
 	if stoppedNow := c.stop(); s.closed || !stoppedNow && len(c.unsettled) == 0 {
 		return
 	}
+	c.noteReturned(math.MaxUint64)
 	s.unsettled -= len(c.unsettled)
 	c.unsettled = nil
 	s.submit(pending{Command: queue.Command{Verb: queue.Release, Consumer: c.id, N: s.seen, Outcome: o}, lasting: true})

@@ -36,6 +36,8 @@ func (s *session) startOver() {
 	c.epochs++
 	s.epoch.Counter = c.epochs
 	s.voided += s.seen
+	s.lease.revokedThrough.Store(s.voided)
+	s.lease.end.Store(0) // The entries that it rested on may be lost.
 	s.hold.last = 0
 	s.applied, s.numbered, s.seen, s.fences = 0, 0, 0, 0
 

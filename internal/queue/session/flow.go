@@ -21,6 +21,9 @@ import (
 const (
 	// commandBytes is roughly what a command costs on its way, beyond its data.
 	commandBytes = 256
+	// WideQueues is how many queues a message must go to before each copy pays for the entry that it causes.
+	// An entry costs the loops far more than its bytes say, so only about so many are then on their way at once.
+	WideQueues = 1024
 	// unsettledBytes is what the records of one unsettled delivery take on this node.
 	unsettledBytes = 128
 	// lightBytes is what a session may hold without waiting behind heavier ones.
@@ -87,18 +90,26 @@ func (p *purse) withdraw() {
 	p.returnCredit()
 }
 
-func (p *pending) costBytes() int64 { return commandBytes + int64(len(p.Data)) }
+// costBytes is what a command is charged while it is on its way. However large it is, that stays
+// under twice the limit, at which the small messages of its tenant would have to wait for it.
+func (s *session) costBytes(p *pending) int64 {
+	bytes, limit := commandBytes+int64(len(p.Data)), s.client.sending.Limit()
+	if p.paidForEntry {
+		bytes = max(bytes, 2*limit/WideQueues)
+	}
+	return min(bytes, limit*3/2)
+}
 
 // payToSend makes only messages wait. Other commands are small, and some must apply together:
 // between a closing channel's Cancel and its Release, the queue would seem unused and empty.
 func (s *session) payToSend(p *pending) bool {
 	if !p.Verb.AddsMessage() {
-		s.sending.Force(p.costBytes())
+		s.sending.Force(s.costBytes(p))
 		return true
 	}
-	paid := s.sending.pay(p.costBytes())
+	paid := s.sending.pay(s.costBytes(p))
 	if !paid {
-		s.sending.await(max(p.costBytes(), sendingGrantBytes), s.sendingGranted)
+		s.sending.await(max(s.costBytes(p), sendingGrantBytes), s.sendingGranted)
 	}
 	return paid
 }

@@ -48,19 +48,24 @@ type Confirmer interface {
 // Publish adds a message, and keeps payload until it answers. The caller
 // bounds the bytes that it has unanswered, because only it can slow the
 // publisher down. bodyBytes is the part of payload that counts towards the
-// queue's MaxBytes, and ttlMillis is the message's own expiration.
-func (q *Queue) Publish(payload []byte, bodyBytes int, ttlMillis queue.Limit, to Confirmer, tag uint64) {
+// queue's MaxBytes, and terms are the message's own.
+func (q *Queue) Publish(payload []byte, bodyBytes int, terms queue.Terms, to Confirmer, tag uint64) {
+	q.PublishAmong(1, payload, bodyBytes, terms, to, tag)
+}
+
+// PublishAmong is Publish for a message that goes to so many queues in all.
+func (q *Queue) PublishAmong(queues int, payload []byte, bodyBytes int, terms queue.Terms, to Confirmer, tag uint64) {
 	q.client.stats.PendingBytes += int64(len(payload))
 	q.session().submit(pending{
-		Command:   queue.Command{Verb: queue.Publish, Data: payload, N: uint64(min(bodyBytes, len(payload))), TTLMillis: ttlMillis},
-		confirmer: to, tag: tag,
+		Command:   queue.Command{Verb: queue.Publish, Data: payload, N: uint64(min(bodyBytes, len(payload))), Terms: terms},
+		confirmer: to, tag: tag, wide: queues > WideQueues,
 	})
 }
 
 // Forward adds a dead letter, unless the queue has it already. The error is nil,
 // ErrUnavailable, ErrNoRoom, ErrGone or, with the code Full, ErrRejected.
-func (q *Queue) Forward(payload []byte, bodyBytes int, stamp queue.Stamp, done func(queue.Result, error)) {
-	q.session().ask(queue.Command{Verb: queue.Forward, Data: payload, N: uint64(bodyBytes), Stamp: &stamp}, done)
+func (q *Queue) Forward(payload []byte, bodyBytes int, terms queue.Terms, stamp queue.Stamp, done func(queue.Result, error)) {
+	q.session().ask(queue.Command{Verb: queue.Forward, Data: payload, N: uint64(bodyBytes), Terms: terms, Stamp: &stamp}, done)
 }
 
 // Consume starts a consumer, and calls done before its first delivery. After

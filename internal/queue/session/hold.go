@@ -110,6 +110,11 @@ func (s *session) poll() {
 			s.tell(&p, h.reason)
 		}
 	}
+	if s.found && s.pending.len == 0 && h.count() > 0 {
+		// The answers to its polls are then all the progress that there is. Without them it looks for another leader.
+		s.progressAt = h.heardAt
+		s.chase(now)
+	}
 	s.owed.Hello = s.found
 	s.flushSoon()
 	if h.count() > 0 && !h.timer.Pending() {

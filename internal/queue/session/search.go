@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/backoff"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
@@ -159,11 +160,11 @@ func (s *session) seek() {
 }
 
 func (s *session) pause() time.Duration {
-	first := searchPause
+	policy := backoff.Policy{First: searchPause, Most: retryAfter}
 	if s.metNone && !s.metCopy {
-		first = bootstrapPause
+		policy.First = bootstrapPause
 	}
-	return min(first<<min(max(s.tries-1, 0), 10), retryAfter)
+	return s.client.mesh.Strain().Stretch(policy.Pause(s.tries - 1))
 }
 
 // chase asks around when the leader has not answered for a while. Commands
@@ -186,7 +187,7 @@ func (s *session) chaseAt() time.Duration {
 	if s.guessing() {
 		return s.progressAt + max(guessPatience, s.client.mesh.Lag())
 	}
-	return max(s.progressAt, s.triedAt) + retryAfter + s.client.mesh.Slack(s.leader)
+	return max(s.progressAt, s.triedAt) + s.client.mesh.Strain().Stretch(retryAfter) + s.client.mesh.Slack(s.leader)
 }
 
 // guessing reports whether the session has only its hint to go by, and has asked nobody.
@@ -243,5 +244,5 @@ func (s *session) awaitsAnswer() bool {
 // no doubt about what may have applied.
 func (s *session) hello(n ident.Node, doubt bool) {
 	s.client.mesh.Doubt(n)
-	s.send(n, protocol.Request{First: s.nextNumber(), Hello: true, Doubt: doubt}, s.client.scratch[:0])
+	s.send(n, protocol.Request{First: s.nextNumber(), Hello: true, Doubt: doubt}, s.client.scratch[:0], nil)
 }

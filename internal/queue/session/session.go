@@ -40,6 +40,9 @@ type pending struct {
 	// lasting marks a command that must apply however late: without it the
 	// queue would hold messages or consumers for this gateway for ever.
 	lasting bool
+	// wide marks one copy of a message that goes to over WideQueues. If it begins a request,
+	// paidForEntry says that it is charged for the entry which that will cause.
+	wide, paidForEntry bool
 }
 
 type session struct {
@@ -70,6 +73,7 @@ type session struct {
 	peeks []*peek
 
 	hold               hold
+	lease              lease
 	sending, receiving purse
 
 	search
@@ -163,13 +167,19 @@ func (s *session) sendRequest() {
 	c := s.client
 	req := protocol.Request{First: s.nextNumber()}
 	commands := c.scratch[:0]
-	for ; s.canSend() && len(commands) < requestBytes; s.sent++ {
+	var body []byte // of a large message, which ends the request
+	for ; s.canSend() && len(commands) < requestBytes && body == nil; s.sent++ {
 		p, before := s.pending.at(s.sent), len(commands)
+		p.paidForEntry = p.wide && req.Count == 0
 		if !s.payToSend(p) {
 			break
 		}
-		commands = p.Append(commands)
-		p.sentBytes = int32(len(commands) - before)
+		if p.Verb.AddsMessage() && len(p.Data) >= peer.LargeBytes {
+			commands, body = p.AppendHead(commands), p.Data
+		} else {
+			commands = p.Append(commands)
+		}
+		p.sentBytes = int32(len(commands) + len(body) - before)
 		p.sends++
 		s.sentBytes += int(p.sentBytes)
 		req.Count++
@@ -181,21 +191,21 @@ func (s *session) sendRequest() {
 		s.owed = protocol.Request{Answer: s.owed.Answer - owed.Answer}
 	}
 	if req != (protocol.Request{First: req.First}) {
-		s.send(s.leader, req, commands)
+		s.send(s.leader, req, commands, body)
 	}
 }
 
 func (s *session) nextNumber() uint64 { return s.applied + 1 + uint64(s.sent) }
 
-// send takes commands that lie at the start of the client's scratch buffer.
-func (s *session) send(to ident.Node, req protocol.Request, commands []byte) {
+// send takes commands that lie at the start of the client's scratch buffer, and continue in body.
+func (s *session) send(to ident.Node, req protocol.Request, commands, body []byte) {
 	req.Round, req.Heard, req.Seen, req.Term = s.round, s.applied, s.seen, s.term
-	req.Paused = s.receiving.Waiting()
+	req.Paused, req.SentAt = s.receiving.Waiting(), s.client.loop.Now()
 	b := req.Append(protocol.Header{Kind: protocol.KindRequest, Group: s.group, Epoch: s.epoch}.Append(commands))
-	if s.unhurried {
+	if s.unhurried && body == nil {
 		s.client.mesh.SendUnhurried(to, peer.ToQueue, b[len(commands):], b[:len(commands)])
 	} else {
-		s.client.mesh.Send(to, peer.ToQueue, b[len(commands):], b[:len(commands)])
+		s.client.mesh.SendWithBody(to, peer.ToQueue, body, b[len(commands):], b[:len(commands)])
 	}
 	if cap(b) <= 4*requestBytes {
 		s.client.scratch = b
@@ -219,6 +229,7 @@ func (s *session) update(from ident.Node, u *protocol.Update, deliveries *wire.R
 		return // It speaks of commands that were never sent.
 	}
 	current := !u.Sealed && s.heardFromLeader(from, u)
+	s.extendLease(u)
 	s.advance(u.Applied, u.Results)
 	if u.Sealed {
 		s.close(true)
@@ -259,7 +270,7 @@ func (s *session) advance(applied uint64, results []queue.Result) {
 		if s.sent > 0 {
 			s.sent--
 			s.sentBytes -= int(p.sentBytes)
-			s.sending.refund(p.costBytes())
+			s.sending.refund(s.costBytes(&p))
 		}
 		for len(results) > 0 && results[0].Number < s.applied {
 			results = results[1:]

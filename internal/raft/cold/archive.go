@@ -12,6 +12,9 @@ import (
 	"github.com/drover-mq/drover/internal/base/disk"
 )
 
+// readAheadBytes lets one read serve the many small pieces that may follow.
+const readAheadBytes = 64 << 10
+
 // orphansRetryAfter is long, since each try may leave a directory behind.
 const orphansRetryAfter = 10 * time.Second
 

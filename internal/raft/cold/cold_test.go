@@ -74,7 +74,7 @@ func (r *rig) start() {
 	r.space, r.live, r.end = r.store.Space(testName), nil, 0
 	if len(r.log.Streams()) == 0 {
 		r.stream = r.log.Create(testName.Group, testName.Replica)
-		r.stream.Install(wal.Checkpoint{Index: 1, Term: 1, State: r.state(Manifest{})}, raftpb.HardState{})
+		r.stream.Install(wal.Snapshot{Checkpoint: wal.Checkpoint{Index: 1, Term: 1, State: r.state(Manifest{})}}, raftpb.HardState{})
 	}
 	r.stream = r.log.Streams()[0]
 	c, err := r.stream.LoadCheckpoint()
@@ -98,8 +98,12 @@ func (r *rig) Fetch(indexes []uint64, maxBytes int, done func([][]byte, error)) 
 	r.stream.Fetch(indexes, maxBytes, done)
 }
 
-func (r *rig) DamagedEntries() []uint64 { return r.stream.Damaged() }
-func (r *rig) Spilled()                 {}
+func (r *rig) HasHoles() bool { return r.stream.HasHoles() }
+
+func (r *rig) IsHole(index uint64) bool { return r.stream.IsHole(index) }
+func (r *rig) Spilled(int64)            {}
+func (r *rig) Filled(int64)             {}
+func (r *rig) Holed()                   {}
 
 func content(e Extent) []byte {
 	b := make([]byte, e.Len())
@@ -131,6 +135,28 @@ func (r *rig) checkpoint() {
 	index := r.stream.LastIndex()
 	r.stream.Checkpoint(wal.Checkpoint{Index: index, Term: 1, State: r.state(kept), Live: kept.WithEntries(nil)}, index+1)
 	r.space.Release(all, kept)
+}
+
+// install takes another replica's later state, which needs some blocks.
+func (r *rig) install(theirs Manifest) {
+	r.live = theirs.Stored.Union(theirs.Missing)
+	for _, s := range theirs.Pending {
+		r.live = r.live.Union(Set{s.Blocks()})
+	}
+	r.end = max(r.end, r.live[len(r.live)-1].To)
+	local := r.space.Localize(theirs)
+	c := wal.Checkpoint{Index: r.stream.LastIndex() + 1, Term: 1, State: r.state(local), Live: local.WithEntries(nil)}
+	r.stream.Install(wal.Snapshot{Checkpoint: c}, raftpb.HardState{Term: 1})
+	r.space.Open(r, local)
+}
+
+// fill supplies blocks that must be holes.
+func (r *rig) fill(e Extent) {
+	r.space.Fill(e.From, content(e), func(filled bool) {
+		if !filled {
+			r.Errorf("%v was not filled", e)
+		}
+	})
 }
 
 func (r *rig) consume(e Extent) {
@@ -246,19 +272,6 @@ func TestSpaceReturnsBlockByBlock(t *testing.T) {
 	}
 }
 
-func TestAPinKeepsWhatACheckpointLetsGo(t *testing.T) {
-	r := newRig(t, 1)
-	e := r.spill(5)
-	r.settle()
-	unpin := r.space.Pin()
-	r.consume(e)
-	r.settle()
-	r.mustRead(Set{e})
-	unpin()
-	r.settle()
-	r.mustHoldOnly(nil)
-}
-
 func TestASpillOutlivesThePendingOneThatItCopies(t *testing.T) {
 	r := newRig(t, 1)
 	r.noRoom = true
@@ -287,20 +300,27 @@ func TestPowerFailsAtEveryCall(t *testing.T) {
 			}
 			return nil
 		})
+		r.install(Manifest{Stored: Set{blocks(0, 8)}})
 		for step := uint64(0); step < 6 && left >= 0; step++ {
 			r.spill(3)
-			r.space.Stage(blocks(100+step, 0).From, content(blocks(100+step, 101+step)), func(error) {})
+			r.space.Fill(blocks(7-step, 0).From, content(blocks(7-step, 8-step)), func(bool) {})
 			r.RunFor(time.Duration(r.Rand().IntN(4000)) * time.Microsecond)
-			r.consume(blocks(0, 2*step))
-			r.RunFor(time.Duration(r.Rand().IntN(2)) * stagingPeriod)
+			r.consume(blocks(0, step))
+			r.consume(blocks(8, 8+2*step))
+			r.RunFor(time.Duration(r.Rand().IntN(2)) * 500 * time.Millisecond)
 		}
 		r.crash()
 		r.start()
-		r.mustRead(r.live)
-		if lost := r.space.staged.Minus(r.onDisk()); len(lost) > 0 || len(r.damage) > 0 {
-			t.Fatalf("after %d calls: %v is staged but lost, and %v is damaged", calls, lost, r.damage)
+		missing := r.space.Holes()
+		r.mustRead(r.live.Minus(missing))
+		if len(missing.Minus(Set{blocks(0, 8)})) > 0 || len(r.damage) > 0 {
+			t.Fatalf("after %d calls: %v is missing, and %v is damaged", calls, missing, r.damage)
 		}
-		r.space.Unstage()
+		for _, e := range missing {
+			r.fill(e)
+		}
+		r.settle()
+		r.mustRead(r.live)
 		r.settle()
 		r.checkpoint()
 		r.settle()
@@ -310,39 +330,84 @@ func TestPowerFailsAtEveryCall(t *testing.T) {
 	}
 }
 
-func TestSpilledAndStagedBlocksBothCountAgainstTheRoom(t *testing.T) {
+func TestSpilledAndFetchedBlocksBothCountAgainstTheRoom(t *testing.T) {
 	r := newRig(t, 1)
+	r.install(Manifest{Stored: Set{blocks(0, 4)}})
 	r.spill(2)
-	r.space.Stage(2*BlockBytes, content(blocks(2, 6)), r.must)
+	r.fill(blocks(0, 4))
 	r.settle()
 	if want := diskBytes(6 * BlockBytes); r.writtenBytes != want {
 		t.Errorf("%d bytes were reported, and %d written", r.writtenBytes, want)
 	}
 }
 
-func TestStagedBlocksSurviveARestartAndAreAdopted(t *testing.T) {
+func TestASnapshotKeepsWhatIsLiveAndItsHolesSurviveARestart(t *testing.T) {
 	r := newRig(t, 1)
-	old := r.spill(2)
-	snapshot := Manifest{Stored: Set{blocks(1, 9)}}
-	r.space.Stage(2*BlockBytes, content(blocks(2, 6)), r.must)
+	r.spill(2)
+	r.settle()
+	r.install(Manifest{Stored: Set{blocks(1, 7)}, Missing: Set{blocks(7, 9)}})
+	r.settle()
+	r.mustHoldOnly(Set{blocks(1, 2)}) // The dead block goes before anything is fetched.
+	r.fill(blocks(2, 6))
 	r.settle()
 	r.checkpoint()
 	r.settle()
 	r.crash()
 	r.start()
-	if missing := r.space.Missing(snapshot); !slices.Equal(missing, Set{blocks(6, 9)}) {
+	if missing := r.space.Holes(); !slices.Equal(missing, Set{blocks(6, 9)}) || r.space.MissingBytes() != diskBytes(3*BlockBytes) {
 		t.Fatalf("%v is missing", missing)
 	}
-	if _, err := r.read(blocks(2, 3)); !errors.Is(err, ErrGone) {
-		t.Errorf("a staged block reads with %v", err)
+	if _, err := r.read(blocks(6, 7)); !errors.Is(err, ErrGone) {
+		t.Errorf("a missing block reads with %v", err)
 	}
-	r.space.Stage(6*BlockBytes, content(blocks(6, 9)), r.must)
+	r.fill(blocks(6, 9))
 	r.settle()
-	r.mustRead(Set{old})
-	r.space.Open(r, snapshot)
+	r.mustRead(r.live)
+	if r.mustHoldOnly(r.live); len(r.damage) > 0 {
+		t.Errorf("%v was taken for damage", r.damage)
+	}
+}
+
+func TestAMissingBlockThatIsConsumedIsNoHoleAndIsNotKept(t *testing.T) {
+	r := newRig(t, 1)
+	r.install(Manifest{Stored: Set{blocks(0, 8)}})
+	r.consume(blocks(0, 6))
+	if holes := r.space.Holes(); !slices.Equal(holes, Set{blocks(6, 8)}) {
+		t.Fatalf("the holes are %v", holes)
+	}
+	r.space.Fill(0, content(blocks(0, 2)), func(filled bool) {
+		if filled {
+			t.Error("dead blocks were filled")
+		}
+	})
+	r.fill(blocks(4, 8))
 	r.settle()
-	r.mustRead(snapshot.Stored)
-	r.mustHoldOnly(snapshot.Stored)
+	r.mustHoldOnly(Set{blocks(6, 8)})
+}
+
+func TestASpillOfMissingBlocksIsAHoleUntilEitherHasCome(t *testing.T) {
+	for _, comes := range []Extent{blocks(0, 1), blocks(1, 2)} {
+		r := newRig(t, 1)
+		r.install(Manifest{Stored: Set{blocks(0, 1)}, Pending: []*Spill{{Address: BlockBytes, Pieces: []Piece{{0, blocks(0, 1)}}}}})
+		if r.settle(); !slices.Equal(r.space.Holes(), Set{blocks(0, 2)}) {
+			t.Fatalf("the holes are %v", r.space.Holes())
+		}
+		r.fill(comes)
+		r.settle()
+		if got, err := r.read(blocks(1, 2)); !bytes.Equal(got, content(comes)) || r.store.Stats().PendingBytes != 0 {
+			t.Errorf("after %v came, the spill is pending or reads with %v", comes, err)
+		}
+	}
+}
+
+func TestASpillThatIsPendingElsewhereIsNotWrittenAgain(t *testing.T) {
+	r := newRig(t, 1)
+	e := r.spill(2)
+	theirs := r.space.Manifest()
+	r.settle()
+	if local := r.space.Localize(theirs); len(local.Pending)+len(local.Missing) > 0 || !slices.Equal(local.Stored, Set{e}) {
+		t.Errorf("it comes to %+v", local)
+	}
 }
 
 func TestDamageIsNamedExactlyAndRepaired(t *testing.T) {
@@ -374,13 +439,13 @@ func TestDamageIsNamedExactlyAndRepaired(t *testing.T) {
 			e := r.spill(10)
 			r.settle()
 			harm.do(r)
-			if data, err := r.read(e); uint64(len(data)) != harm.want.From || !slices.Equal(r.space.Lacking(), Set{harm.want}) {
-				t.Fatalf("read %d bytes with %v, and lacks %v", len(data), err, r.space.Lacking())
+			if data, err := r.read(e); uint64(len(data)) != harm.want.From || !slices.Equal(r.space.Holes(), Set{harm.want}) {
+				t.Fatalf("read %d bytes with %v, and lacks %v", len(data), err, r.space.Holes())
 			}
-			r.space.Repair(harm.want.From, content(harm.want), r.must)
+			r.fill(harm.want)
 			r.settle()
-			if r.mustRead(r.live); len(r.space.Lacking()) > 0 {
-				t.Errorf("still lacks %v", r.space.Lacking())
+			if r.mustRead(r.live); len(r.space.Holes()) > 0 {
+				t.Errorf("still lacks %v", r.space.Holes())
 			}
 		})
 	}
@@ -422,10 +487,10 @@ func TestASpillWithADamagedSourceIsAskedForWhole(t *testing.T) {
 	r.end = copied.To
 	later := r.spill(1)
 	r.settle()
-	if got := r.space.Lacking(); !slices.Equal(got, Set{blocks(0, 2)}) || !r.space.stored.overlaps(later) {
+	if got := r.space.Holes(); !slices.Equal(got, Set{blocks(0, 2)}) || !r.space.stored.overlaps(later) {
 		t.Fatalf("lacks %v, and has stored %v", got, r.space.stored)
 	}
-	r.space.Repair(copied.From, content(copied), r.must)
+	r.fill(copied)
 	if r.settle(); r.store.Stats().PendingBytes != 0 {
 		t.Error("the spill is still pending")
 	}
@@ -529,7 +594,7 @@ func TestWhatIsSetAsideOutlivesErasureAndCanBeRead(t *testing.T) {
 }
 
 func FuzzManifest(f *testing.F) {
-	f.Add(Manifest{Set{blocks(1, 3)}, []*Spill{{BlockBytes, []byte("head"), []Piece{{2, Extent{3, 9}}}}}}.Append(nil))
+	f.Add(Manifest{Set{blocks(1, 3)}, Set{blocks(4, 6)}, []*Spill{{Address: BlockBytes, Head: []byte("head"), Pieces: []Piece{{2, Extent{3, 9}}}}}}.Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		r := wire.NewReader(b)
 		m := ReadManifest(r)
@@ -541,4 +606,83 @@ func FuzzManifest(f *testing.F) {
 			t.Errorf("%x became %x", encoded, again)
 		}
 	})
+}
+
+func TestAFileThatIsDeletedWhileItIsWrittenIsWrittenAgain(t *testing.T) {
+	r := newRig(t, 1)
+	r.disk.Intercept(func(op memdisk.Op, name string) error {
+		if op == memdisk.OpSync && strings.HasPrefix(name, Directory) {
+			r.disk.Intercept(nil)
+			r.must(r.disk.Remove(name))
+		}
+		return nil
+	})
+	e := r.spill(2)
+	r.RunFor(time.Minute)
+	if got := r.store.files.read(testName, e, device); !bytes.Equal(got.data, content(e)) {
+		t.Fatalf("the files lack %v: %v", got.damaged, got.cause)
+	}
+}
+
+func TestARepairThatWasNotSyncedIsStillAHoleAfterARead(t *testing.T) {
+	r := newRig(t, 1)
+	e := r.spill(2)
+	r.settle()
+	r.scribble(1)
+	_, _ = r.read(e)
+	r.disk.Intercept(func(op memdisk.Op, name string) error {
+		if op == memdisk.OpSync && strings.HasPrefix(name, Directory) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	r.space.Fill(BlockBytes, content(blocks(1, 2)), func(bool) {})
+	r.settle()
+	if r.mustRead(r.live); !slices.Equal(r.space.Holes(), Set{blocks(1, 2)}) {
+		t.Fatalf("lacks %v, although a power cut could undo the repair", r.space.Holes())
+	}
+	r.disk.Intercept(nil)
+	r.fill(blocks(1, 2))
+	if r.settle(); len(r.space.Holes()) > 0 {
+		t.Errorf("still lacks %v", r.space.Holes())
+	}
+}
+
+// A restart forgets which repairs were not synced, and the kernel's cache shows them as sound.
+func TestWhatTheScrubHasPassedSurvivesAPowerCut(t *testing.T) {
+	for seed := range uint64(10) {
+		r := newRig(t, seed)
+		e := r.spill(2)
+		r.settle()
+		r.checkpoint()
+		r.settle()
+		r.disk.Inflict(memdisk.LostWrite, memdisk.Spot{Name: r.store.files.path(testName, 0), Offset: diskBlockBytes}, 100, nil)
+		_, _ = r.read(e)
+		r.disk.Intercept(func(op memdisk.Op, name string) error {
+			if op == memdisk.OpSync && strings.HasPrefix(name, Directory) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		r.space.Fill(BlockBytes, content(blocks(1, 2)), func(bool) {})
+		r.settle()
+		r.loop.Kill()
+		r.start()
+		r.loop.After(2*retryAfter, func() { r.disk.Intercept(nil) })
+
+		verify, finished := r.store.Verifier(), false
+		var step func(int, bool)
+		step = func(_ int, last bool) {
+			if finished = last; !last {
+				verify(BlockBytes, step)
+			}
+		}
+		step(0, false)
+		if !r.RunUntil(time.Minute, func() bool { return finished }) || len(r.space.Holes()) > 0 {
+			t.Fatalf("finished: %t; lacks %v", finished, r.space.Holes())
+		}
+		r.crash()
+		r.start()
+		r.mustRead(r.live)
+	}
 }

@@ -3,19 +3,19 @@
 //
 // Each replica has a [Space]: a sparse range of bytes. The group's state machine
 // decides what goes at which address, so an address means the same bytes on every
-// replica, and never comes to mean others. That is all that a transfer or a repair
+// replica, and never comes to mean others. That is all that package fill
 // needs to know: it asks any member for a range of addresses. Memory holds a few
 // ranges for each replica, however deep its backlog.
 //
 // # The life of a byte
 //
 //	Spill ─▶ pending ─write, sync─▶ stored ─Release─▶ released ─log syncs─▶ unlinked
-//	Stage ─────────write, sync────▶ staged ─Open─▶ stored
+//	Open ──▶ missing ─Fill, sync──▶ stored
 //
 // A [Spill] says which pieces of log entries are to lie at an address. It is
 // written in the background, and until then Read takes the bytes from the log.
-// Every checkpoint carries a [Manifest] of the stored ranges and the pending
-// spills. So no checkpoint waits for a write here, a full disk blocks no read, and
+// Every checkpoint carries a [Manifest] of the stored and the missing ranges and the
+// pending spills. So no checkpoint waits for a write here, a full disk blocks no read, and
 // a restart reads no file: it trusts the manifest.
 //
 // Two rules make a crash safe. A manifest calls a range stored only after it was

@@ -68,10 +68,13 @@ func (f *files) offset(address uint64) int64 { return diskBytes(address % f.span
 func diskBytes(addresses uint64) int64 { return int64(addresses / BlockBytes * diskBlockBytes) }
 
 func checksum(n Name, address uint64, data []byte) uint32 {
-	// Mixing the place in by multiplication costs less than a second call would.
+	return crc32.Update(checksumSeed(n, address), castagnoli, data)
+}
+
+// checksumSeed mixes the place in by multiplication, which costs less than a second call would.
+func checksumSeed(n Name, address uint64) uint32 {
 	const odd = 0x9e3779b97f4a7c15
-	seed := (uint64(n.Group)*odd + address/BlockBytes) * odd
-	return crc32.Update(uint32(seed>>32), castagnoli, data)
+	return uint32((uint64(n.Group)*odd + address/BlockBytes) * odd >> 32)
 }
 
 // list returns, for each space, the addresses that its files cover.
@@ -113,6 +116,15 @@ func (f *files) write(n Name, chunks []chunk) error {
 	return err
 }
 
+// sync makes a file and its name durable. A file that cannot be opened is left for a read to report.
+func (f *files) sync(n Name, address uint64) (opened bool, err error) {
+	file, err := f.fs.OpenRead(f.path(n, address))
+	if err != nil {
+		return false, nil
+	}
+	return true, errors.Join(f.prepareDirectory(), file.Sync(), file.Close())
+}
+
 func (f *files) prepareDirectory() error {
 	if f.namesDurable.Load() {
 		return nil
@@ -130,7 +142,7 @@ type fileWriter struct {
 	*files
 	name    Name
 	open    map[string]disk.File
-	order   []disk.File // the same, since the simulator must not see a map's order
+	order   []string // the keys of open, since the simulator must not see a map's order
 	created bool
 	buffer  *[]byte
 }
@@ -166,14 +178,15 @@ func (w *fileWriter) openOrCreate(name string) (disk.File, error) {
 		file, err = w.fs.Create(name)
 	}
 	if err == nil {
-		w.open[name], w.order = file, append(w.order, file)
+		w.open[name], w.order = file, append(w.order, name)
 	}
 	return file, err
 }
 
 func (w *fileWriter) syncAndClose() (err error) {
-	for _, file := range w.order {
-		err = errors.Join(err, file.Sync(), file.Close())
+	for _, name := range w.order {
+		file := w.open[name]
+		err = errors.Join(err, file.Sync(), file.CheckName(name), file.Close())
 	}
 	if w.created {
 		err = errors.Join(err, w.fs.SyncDir(w.dir))
@@ -220,6 +233,13 @@ func (f *files) read(n Name, e Extent, o origin) reading {
 	}
 	r.data = buffer[e.From-blocks.From : e.To-blocks.From]
 	return r
+}
+
+// readRemnant reads one block without checking it.
+func (f *files) readRemnant(n Name, address uint64) disk.Remnant {
+	block := make([]byte, diskBlockBytes)
+	f.readFile(n, address, block, anywhere, new(reading))
+	return disk.Remnant{Data: block[:BlockBytes], Seed: checksumSeed(n, address), Checksum: binary.LittleEndian.Uint32(block[BlockBytes:])}
 }
 
 func (r *reading) fail(err error) {

@@ -1,16 +1,20 @@
 package cold
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/sched"
+)
 
 // A space changes its files in jobs, one at a time, so that freeing never overlaps a
 // write. A job first frees what is dead, then writes all that waits, and syncs once.
-// Spaces take turns, so one large transfer does not hold up the others' spills.
+// Spaces take turns, so one large fill does not hold up the others' spills.
 
 const (
 	// jobBytesMax bounds a job's memory, and how long its sync keeps the disk from the log's.
-	// Transfers reach it only when their pace allows, and then gain by syncing less often.
+	// Fills reach it only when their pace allows, and then gain by syncing less often.
 	jobBytesMax = 12 << 20
-	// jobSpillBytesMax is lower, since nothing paces spills.
+	// jobSpillBytesMax is lower, since the scheduler can space out only whole jobs.
 	jobSpillBytesMax = 4 << 20
 	// jobFilesMax bounds the files that one job frees.
 	jobFilesMax = 16
@@ -19,8 +23,8 @@ const (
 // work starts a job if there is anything to do.
 func (s *Space) work() {
 	st := s.store
-	if len(s.pending) > 0 && !s.hasSpilled {
-		s.hasSpilled = true
+	if len(s.pending)+len(s.received) > 0 && !s.hasWritten {
+		s.hasWritten = true
 		s.awaitRecord()
 	}
 	if s.busy || s.unrecorded > 0 {
@@ -29,6 +33,16 @@ func (s *Space) work() {
 	hasOwnWork := len(s.pending)+len(s.untidy) > 0 && !s.pause.Pending()
 	if len(s.received) == 0 && !hasOwnWork {
 		st.forgetIfUnused(s)
+		return
+	}
+	// What was received has been through the scheduler already. And a replica with holes learns
+	// only by trying a spill that it must fetch that too.
+	mayWait := len(s.received) == 0 && (s.owner == nil || !s.owner.HasHoles())
+	if mayWait && st.lane != nil {
+		if !s.hasChore {
+			s.hasChore, st.chores = true, append(st.chores, s)
+			st.lane.Wake()
+		}
 		return
 	}
 	s.busy = true
@@ -47,12 +61,48 @@ func (st *Store) startJobs() {
 	}
 }
 
+// Backlog implements sched.Source.
+func (st *Store) Backlog() (b sched.Backlog) {
+	var bytes, hurried int64
+	for _, s := range st.chores {
+		for _, p := range s.pending {
+			size := diskBytes(p.blocks.Len())
+			if bytes += size; p.Hurried {
+				hurried += size
+			}
+		}
+	}
+	if c := st.options.Class(bytes, hurried); c != st.class {
+		st.class = c
+		st.lane.Wake()
+	}
+	b[st.class] = sched.Steps(len(st.chores)) + sched.Bytes(bytes)
+	return b
+}
+
+// Start implements sched.Source.
+func (st *Store) Start(c sched.Class) (sched.Cost, bool) {
+	for c == st.class && len(st.chores) > 0 && st.jobs < jobsMax {
+		s := st.chores[0]
+		if st.chores, s.hasChore = st.chores[1:], false; s.busy {
+			continue // It looks for more work when that job ends.
+		}
+		j := &job{space: s}
+		s.busy = true
+		st.jobs++
+		j.start()
+		return sched.Steps(1+int(j.tidy.Len()/st.files.span)/4) + sched.Bytes(j.spillBytes), true
+	}
+	return 0, false
+}
+
 type job struct {
 	space *Space
 
 	spills     []*pendingSpill
 	spillBytes int64
-	gathering  int // how many of spills are not yet in chunks
+	release    func() // ends the booking of those
+	gathering  int    // how many of spills are not yet in chunks
 	received   []*received
 	chunks     []chunk
 	// Of the whole files in tidy, all but keep is to be freed.
@@ -75,7 +125,7 @@ func (j *job) start() {
 			break
 		}
 		j.received, budget = append(j.received, r), budget-int64(len(r.data))
-		if !r.cancelled {
+		if s.owner != nil {
 			j.chunks = append(j.chunks, r.chunk)
 		}
 	}
@@ -97,7 +147,7 @@ func (j *job) chooseFiles() {
 	if len(j.tidy) == 0 {
 		return
 	}
-	keep := slices.Concat(s.stored, s.staged, slices.Concat(s.released...))
+	keep := slices.Concat(s.stored, slices.Concat(s.released...))
 	for _, p := range s.pending {
 		keep = append(keep, p.blocks)
 	}
@@ -109,13 +159,13 @@ func (j *job) chooseSpills() {
 	hasRoom := st.options.HasRoom
 	for _, p := range s.pending {
 		size := diskBytes(p.blocks.Len())
-		if j.spillBytes >= jobSpillBytesMax || hasRoom != nil && !hasRoom(st.spillingBytes+size) {
+		if j.spillBytes >= jobSpillBytesMax || hasRoom != nil && !hasRoom(j.spillBytes+size) {
 			break
 		}
 		j.spills = append(j.spills, p)
 		j.spillBytes += size
-		st.spillingBytes += size
 	}
+	j.release = st.log.Book(j.spillBytes)
 	// Freeing must not wait, least of all now.
 	if len(j.spills)+len(j.tidy) == 0 && len(s.pending) > 0 {
 		s.pauseWork()
@@ -126,13 +176,9 @@ func (j *job) chooseSpills() {
 // markStuckByDamage is for spills that wait for room, and so are not being read. Other
 // replicas may have let go of their entries, and then only the spill can be repaired.
 func (s *Space) markStuckByDamage() {
-	damaged := s.owner.DamagedEntries()
-	isDamaged := func(p Piece) bool {
-		_, found := slices.BinarySearch(damaged, p.Entry)
-		return found
-	}
+	isDamaged := func(p Piece) bool { return s.owner.IsHole(p.Entry) }
 	for _, p := range slices.Clone(s.pending) {
-		if len(damaged) > 0 && !p.stuck && slices.ContainsFunc(p.Pieces, isDamaged) {
+		if !p.stuck && slices.ContainsFunc(p.Pieces, isDamaged) {
 			s.markStuck(p)
 		}
 	}
@@ -166,11 +212,14 @@ func (s *Space) markStuck(p *pendingSpill) {
 	p.stuck = true
 	s.pending = append(slices.Delete(s.pending, i, i+1), p)
 	s.pauseWork()
-	s.noteLack()
+	s.owner.Holed()
 }
 
 func (j *job) write() {
-	st, name := j.space.store, j.space.name
+	s, st, name := j.space, j.space.store, j.space.name
+	for _, c := range j.chunks {
+		s.repairing = s.repairing.Union(Set{c.extent()}.Intersect(s.damaged))
+	}
 	var freeErr, writeErr error
 	st.loop.Go(func() {
 		freeErr = st.files.free(name, j.tidy, j.keep)
@@ -188,9 +237,12 @@ func (j *job) finish(freeErr, writeErr error) {
 		st.writeFailed(freeErr)
 	}
 	s.received = slices.Delete(s.received, 0, len(j.received))
-	st.spillingBytes -= j.spillBytes
+	if j.release != nil {
+		j.release()
+	}
+	holes := s.Holes()
 	if writeErr == nil {
-		j.account()
+		j.account(holes)
 	} else {
 		s.pauseWork()
 		st.writeFailed(writeErr)
@@ -200,27 +252,21 @@ func (j *job) finish(freeErr, writeErr error) {
 	for _, c := range j.chunks {
 		written = append(written, c.extent())
 	}
-	s.untidy = s.untidy.Union(SetOf(written...).Minus(s.stored).Minus(s.staged))
+	s.untidy = s.untidy.Union(SetOf(written...).Minus(s.stored))
 
-	// Decided first, since a call of done may install the snapshot.
-	outcomes := make([]error, len(j.received))
-	for i, r := range j.received {
-		outcomes[i] = writeErr
-		if r.cancelled {
-			outcomes[i] = ErrGone
-		}
-	}
-	for i, r := range j.received {
-		r.done(outcomes[i])
+	for _, r := range j.received {
+		r.done(writeErr == nil && holes.overlaps(r.extent()))
 	}
 	s.busy = false
 	st.jobs--
 	s.work()
-	st.startJobs()
+	if st.startJobs(); len(st.chores) > 0 {
+		st.lane.Wake()
+	}
 }
 
 // account notes that the job's chunks are durable.
-func (j *job) account() {
+func (j *job) account(holes Set) {
 	s, st := j.space, j.space.store
 	var bytes int64
 	for _, c := range j.chunks {
@@ -236,32 +282,26 @@ func (j *job) account() {
 			sound = sound.Union(Set{p.blocks})
 		}
 	}
+	var filled Set
 	for _, r := range j.received {
-		blocks := Set{r.extent()}
-		switch {
-		case r.cancelled:
-		case r.repair:
-			blocks = blocks.Intersect(s.Lacking())
-			sound = sound.Union(blocks)
-			st.stats.RepairedBytes += uint64(diskBytes(blocks.Len()))
-		default:
-			s.staged = s.staged.Union(blocks.Minus(s.stored))
-			st.recordStagingSoon()
-		}
+		filled = filled.Union(Set{r.extent()}.Intersect(holes))
 	}
-	if len(sound) > 0 {
+	st.stats.RepairedBytes += uint64(diskBytes(filled.Minus(s.missing).Len()))
+	if sound = sound.Union(filled); len(sound) > 0 {
 		s.noteStored(sound)
+		s.owner.Filled(diskBytes(filled.Len()))
 	}
 }
 
 func (s *Space) noteStored(blocks Set) {
-	s.stored, s.damaged = s.stored.Union(blocks), s.damaged.Minus(blocks)
-	s.stopStaging(blocks)
-	before := len(s.pending)
+	s.setStored(s.stored.Union(blocks))
+	s.missing, s.damaged = s.missing.Minus(blocks), s.damaged.Minus(blocks)
+	s.repairing = s.repairing.Intersect(s.damaged)
+	before := s.PendingBytes(Extent{0, AddressMax})
 	s.pending = slices.DeleteFunc(s.pending, func(p *pendingSpill) bool {
 		return blocks.overlaps(p.blocks) && len(Set{p.blocks}.Minus(s.stored)) == 0
 	})
-	if len(s.pending) < before {
-		s.owner.Spilled()
+	if written := before - s.PendingBytes(Extent{0, AddressMax}); written > 0 {
+		s.owner.Spilled(written)
 	}
 }

@@ -16,6 +16,8 @@ type Spill struct {
 	Address uint64 // the start of a block
 	Head    []byte
 	Pieces  []Piece
+	// Hurried says that messages will be late if it has to wait. It is a hint for the scheduler, and no manifest keeps it.
+	Hurried bool
 }
 
 // Piece is some bytes of a log entry or, if Entry is zero, of one earlier Spill.
@@ -60,7 +62,9 @@ func (s *Spill) slice(e Extent) (head []byte, pieces []Piece) {
 
 // Manifest is the content of a Space at one moment. It shares nothing that changes.
 type Manifest struct {
-	Stored  Set
+	Stored Set
+	// Missing is needed, and has yet to be fetched from another replica.
+	Missing Set
 	Pending []*Spill
 }
 
@@ -79,7 +83,8 @@ func (m Manifest) Trim(live Set) Manifest {
 			}
 		}
 	}
-	needed.Stored = m.Stored.Intersect(live.Union(SetOf(sources...)))
+	live = live.Union(SetOf(sources...))
+	needed.Stored, needed.Missing = m.Stored.Intersect(live), m.Missing.Intersect(live)
 	return needed
 }
 
@@ -103,7 +108,7 @@ func (m Manifest) WithEntries(indexes []uint64) []uint64 {
 
 // RoughBytes guesses the size of the encoding.
 func (m Manifest) RoughBytes() int {
-	n := 4 * len(m.Stored)
+	n := 4 * (len(m.Stored) + len(m.Missing))
 	for _, s := range m.Pending {
 		n += len(s.Head) + 4*len(s.Pieces)
 	}
@@ -112,7 +117,7 @@ func (m Manifest) RoughBytes() int {
 
 // Append encodes m.
 func (m Manifest) Append(b []byte) []byte {
-	b = wire.Count(m.Stored.append(b), len(m.Pending))
+	b = wire.Count(m.Missing.append(m.Stored.append(b)), len(m.Pending))
 	for _, s := range m.Pending {
 		b = wire.Count(wire.Bytes(wire.Uint(b, s.Address/BlockBytes), s.Head), len(s.Pieces))
 		var last Piece
@@ -126,7 +131,7 @@ func (m Manifest) Append(b []byte) []byte {
 
 // ReadManifest decodes what Append wrote.
 func ReadManifest(r *wire.Reader) Manifest {
-	m := Manifest{Stored: readSet(r)}
+	m := Manifest{Stored: readSet(r), Missing: readSet(r)}
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		m.Pending = append(m.Pending, readSpill(r))
 	}

@@ -1,9 +1,7 @@
 package cold
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
 	"github.com/drover-mq/drover/internal/base/loop"
 )
@@ -12,44 +10,48 @@ import (
 type Owner interface {
 	// Fetch reads the data of at least the first of some log entries.
 	Fetch(indexes []uint64, maxBytes int, done func(data [][]byte, err error))
-	// DamagedEntries lists, ascending, those that are known to be unreadable.
-	DamagedEntries() []uint64
-	// Spilled says that a checkpoint would now release some entries.
-	Spilled()
+	// IsHole reports whether an entry is known to be unreadable.
+	IsHole(index uint64) bool
+	HasHoles() bool
+	// Spilled says that a checkpoint would now release the entries of so many more bytes.
+	Spilled(bytes int64)
+	// Filled says that a checkpoint would now record so many more bytes as stored.
+	Filled(bytes int64)
+	// Holed says that Holes has grown.
+	Holed()
 }
 
 // Space is the cold data of one replica. All its sets are of whole blocks.
 type Space struct {
 	store   *Store
 	name    Name
+	claimed bool  // by a replica
 	owner   Owner // nil unless the space is open
-	claimed bool  // by a replica, or by a snapshot on its way
 
 	// stored is durable, and is part of the replica, or was until lately.
-	// staged is durable, and came with a snapshot that is not yet installed.
+	// missing is needed, and has never been here.
 	// Invariant: they are disjoint, and damaged is a subset of stored.
-	stored, staged, damaged Set
-	branch                  uint64 // of what is staged
-	pending                 []*pendingSpill
-	received                []*received
-	// lackingSince is when Lacking ceased to be empty. Store.Damaged sets it back to zero.
-	lackingSince time.Duration
+	stored, missing, damaged Set
+	pending                  []*pendingSpill
+	received                 []*received
+	// repairing are damaged blocks that have been written to, but not yet synced. The kernel's
+	// cache may show them as sound, so a read does not prove that they are.
+	repairing Set
+	// synced are the files that the scrub has synced in this run.
+	synced Set
 
 	// released are kept in the files too, each until the log has synced the record that let it go.
 	released []Set
 	// untidy may be in files, and is probably dead.
 	untidy Set
 
-	pins int
-	// postponed is the part of stored that would have been released but for a pin.
-	postponed Set
-
 	// busy says that the space has a job, or waits for one.
-	busy bool
-	// Nothing is written until the log durably names the replica or its staging: files
+	busy     bool
+	hasChore bool // it is in Store.chores
+	// Nothing is written until the log durably names the replica: files
 	// that it knows nothing of are set aside. unrecorded counts the syncs that are awaited.
 	unrecorded int
-	hasSpilled bool
+	hasWritten bool
 	pause      *loop.Timer
 }
 
@@ -65,16 +67,23 @@ type pendingSpill struct {
 // received is blocks from another replica that wait to be written.
 type received struct {
 	chunk
-	repair    bool
-	cancelled bool
-	done      func(error)
+	done func(filled bool)
 }
 
 // Name says whose the space is.
 func (s *Space) Name() Name { return s.name }
 
-// Bytes is the size on disk of what is stored or staged.
-func (s *Space) Bytes() int64 { return diskBytes(s.stored.Len() + s.staged.Len()) }
+// Bytes is the size on disk of what is stored.
+func (s *Space) Bytes() int64 { return diskBytes(s.stored.Len()) }
+
+// setStored keeps the store's total true.
+func (s *Space) setStored(stored Set) {
+	s.store.stats.Bytes += diskBytes(stored.Len()) - s.Bytes()
+	s.stored = stored
+}
+
+// MissingBytes is the size on disk of what has yet to be fetched.
+func (s *Space) MissingBytes() int64 { return diskBytes(s.missing.Len()) }
 
 // PendingBytes is the size of the spills within e that are yet to be written.
 func (s *Space) PendingBytes(within Extent) (n int64) {
@@ -86,22 +95,28 @@ func (s *Space) PendingBytes(within Extent) (n int64) {
 	return n
 }
 
-// Open makes the space a replica's, as of a checkpoint or a snapshot that the log has,
-// or gets in this turn. It adopts the staged blocks that m names, and frees the stored
-// ones that it does not.
-//
-// The first call trusts m, since a restart must not read the files. After that, blocks
-// that the space lacks count as damaged.
-func (s *Space) Open(owner Owner, m Manifest) {
-	var lacking Set
-	if s.owner != nil {
-		lacking = s.Missing(m)
+// Localize returns what another replica's manifest comes to here. Whatever that needs and
+// the space does not hold is missing. The two must share their history.
+func (s *Space) Localize(m Manifest) Manifest {
+	var local Manifest
+	needed := m.Stored.Union(m.Missing)
+	for _, spill := range m.Pending {
+		if blocks := (Set{spill.Blocks()}); len(blocks.Minus(s.stored)) == 0 {
+			needed = needed.Union(blocks)
+		} else {
+			local.Pending = append(local.Pending, spill)
+		}
 	}
-	s.release(s.stored.Minus(m.Stored))
-	s.owner, s.stored, s.damaged, s.postponed = owner, m.Stored, s.damaged.Intersect(m.Stored), nil
-	s.stopStaging(m.Stored)
-	s.markDamaged(lacking, ErrGone)
+	local.Stored, local.Missing = needed.Intersect(s.stored), needed.Minus(s.stored)
+	return local
+}
 
+// Open makes the space a replica's, as of a checkpoint that the log has, or gets in this
+// turn. It frees what m does not name. It trusts m, since a restart must not read the files.
+func (s *Space) Open(owner Owner, m Manifest) {
+	s.release(s.stored.Minus(m.Stored))
+	s.setStored(m.Stored)
+	s.owner, s.missing, s.damaged = owner, m.Missing, s.damaged.Intersect(m.Stored)
 	s.dropPending(func(*Spill) bool { return true })
 	for _, spill := range m.Pending {
 		s.pending = append(s.pending, &pendingSpill{Spill: spill, blocks: spill.Blocks()})
@@ -111,8 +126,8 @@ func (s *Space) Open(owner Owner, m Manifest) {
 
 // Erase deletes the files, once the log has synced the replica's tombstone.
 func (s *Space) Erase() {
+	s.claimed = false
 	s.Open(nil, Manifest{})
-	s.Unstage()
 }
 
 // Spill has some bytes written. Until they are, the replica's log must retain their
@@ -128,7 +143,7 @@ func (s *Space) Spill(spill *Spill) {
 // bypassPending replaces the pieces that lie in pending spills by the sources of
 // those. So no pending spill depends on another, which may be dropped unwritten.
 func (s *Space) bypassPending(spill *Spill) *Spill {
-	direct := &Spill{Address: spill.Address, Head: spill.Head}
+	direct := &Spill{Address: spill.Address, Head: spill.Head, Hurried: spill.Hurried}
 	for _, piece := range spill.Pieces {
 		sources := []Piece{piece}
 		if p := s.pendingAt(piece.From); piece.Entry == 0 && p != nil {
@@ -152,7 +167,7 @@ func (s *Space) pendingAt(address uint64) *pendingSpill {
 
 // Manifest returns all that the space holds now. It is quick.
 func (s *Space) Manifest() Manifest {
-	m := Manifest{Stored: s.stored}
+	m := Manifest{Stored: s.stored, Missing: s.missing}
 	for _, p := range s.pending {
 		m.Pending = append(m.Pending, p.Spill)
 	}
@@ -170,8 +185,10 @@ func (s *Space) Release(all, kept Manifest) {
 		dropped[spill] = false
 	}
 	s.dropPending(func(spill *Spill) bool { return dropped[spill] })
-	s.postponed = s.postponed.Union(all.Stored.Minus(kept.Stored))
-	s.releasePostponed()
+	dead := all.Stored.Union(all.Missing).Minus(kept.Stored).Minus(kept.Missing)
+	s.release(dead.Intersect(s.stored))
+	s.setStored(s.stored.Minus(dead))
+	s.missing, s.damaged = s.missing.Minus(dead), s.damaged.Minus(dead)
 	s.work()
 }
 
@@ -187,14 +204,6 @@ func (s *Space) dropPending(unneeded func(*Spill) bool) {
 	s.untidy = s.untidy.Union(SetOf(written...))
 }
 
-func (s *Space) releasePostponed() {
-	if s.pins == 0 {
-		dead := s.postponed
-		s.stored, s.damaged, s.postponed = s.stored.Minus(dead), s.damaged.Minus(dead), nil
-		s.release(dead)
-	}
-}
-
 // release frees blocks, once the record that lets them go is durable.
 func (s *Space) release(dead Set) {
 	if len(dead) == 0 {
@@ -208,32 +217,6 @@ func (s *Space) release(dead Set) {
 	})
 }
 
-// Pin postpones the effect of Release until every pin is gone, so that a transfer
-// can go on reading what an earlier state referred to. Call unpin once.
-func (s *Space) Pin() (unpin func()) {
-	s.pins++
-	return func() {
-		s.pins--
-		s.releasePostponed()
-	}
-}
-
-// Missing returns the blocks that must be staged before m can be opened.
-func (s *Space) Missing(m Manifest) Set { return m.Stored.Minus(s.stored).Minus(s.staged) }
-
-// Stage writes whole blocks of a snapshot, and calls done when they are durable.
-// Unstage cancels the calls in progress, whose done gets ErrGone.
-func (s *Space) Stage(address uint64, data []byte, done func(error)) {
-	st := s.store
-	if !slices.Contains(st.staging, s) {
-		st.staging = append(st.staging, s)
-		st.recordStaging()
-		s.awaitRecord()
-	}
-	s.received = append(s.received, &received{chunk: chunk{address, data}, done: done})
-	s.work()
-}
-
 func (s *Space) awaitRecord() {
 	s.unrecorded++
 	s.store.afterSync(func() {
@@ -242,53 +225,21 @@ func (s *Space) awaitRecord() {
 	})
 }
 
-// KeepStaged drops what was staged for an earlier snapshot, and m does not need. It drops
-// all of it if that snapshot was from another branch of the group's history.
-func (s *Space) KeepStaged(m Manifest, branch uint64) {
-	dead := s.staged.Minus(m.Stored)
-	if branch != s.branch {
-		dead, s.branch = s.staged, branch
-	}
-	s.stopStaging(dead)
-	s.release(dead)
-}
-
-// stopStaging takes blocks out of the log's record at once. That puts the change ahead
-// of whichever record lets them be freed.
-func (s *Space) stopStaging(blocks Set) {
-	if len(s.staged.Intersect(blocks)) > 0 {
-		s.staged = s.staged.Minus(blocks)
-		s.store.recordStaging()
-	}
-}
-
-// Unstage drops all that is still staged.
-func (s *Space) Unstage() {
-	for _, r := range s.received {
-		r.cancelled = true
-	}
-	s.KeepStaged(Manifest{}, s.branch)
-	s.claimed = s.owner != nil
-	if s.claimed {
-		s.store.endStaging(s)
-	}
-	s.work()
-}
-
-// Lacking returns the blocks that the replica needs, and can get only from another.
-func (s *Space) Lacking() Set {
+// Holes returns the blocks that the replica needs, and can get only from another.
+func (s *Space) Holes() Set {
 	var stuck []Extent
 	for _, p := range s.pending {
 		if p.stuck {
 			stuck = append(stuck, p.blocks)
 		}
 	}
-	return SetOf(stuck...).Minus(s.stored).Union(s.damaged)
+	return SetOf(stuck...).Minus(s.stored).Union(s.damaged).Union(s.missing)
 }
 
-// Repair is Stage for blocks that were Lacking. They count at once.
-func (s *Space) Repair(address uint64, data []byte, done func(error)) {
-	s.received = append(s.received, &received{chunk: chunk{address, data}, repair: true, done: done})
+// Fill writes whole blocks, and calls done when that has ended. It says whether they are
+// durable, and some of them were Holes.
+func (s *Space) Fill(address uint64, data []byte, done func(filled bool)) {
+	s.received = append(s.received, &received{chunk{address, data}, done})
 	s.work()
 }
 
@@ -299,13 +250,8 @@ func (s *Space) markDamaged(blocks Set, cause error) {
 		return
 	}
 	s.damaged = s.damaged.Union(found)
-	if report := s.store.options.OnDamage; report != nil && cause != ErrGone {
+	if report := s.store.options.OnDamage; report != nil {
 		report(s.name, found, cause)
 	}
-	s.noteLack()
-}
-
-func (s *Space) noteLack() {
-	s.lackingSince = cmp.Or(s.lackingSince, s.store.loop.Now())
-	s.store.onLack(s)
+	s.owner.Holed()
 }

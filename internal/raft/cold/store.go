@@ -10,13 +10,13 @@ import (
 	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
-	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/base/sched"
 )
 
 var (
 	// ErrGone reports a read of an address that the space does not hold.
 	ErrGone = errors.New("not in the cold files")
-	// ErrDamaged reports a read of a damaged block. It can succeed after a Repair.
+	// ErrDamaged reports a read of a damaged block. It can succeed after a Fill.
 	ErrDamaged = errors.New("a cold file is damaged")
 )
 
@@ -26,11 +26,6 @@ const (
 	jobsMax = 8
 	// retryAfter is the pause after the disk has failed, or had no room.
 	retryAfter = time.Second
-
-	// stagingKey is where the log keeps what unfinished snapshots have brought.
-	stagingKey = "cold-staging"
-	// stagingPeriod is how much of a transfer a crash of the receiver can undo.
-	stagingPeriod = 500 * time.Millisecond
 )
 
 // Name identifies a space.
@@ -45,9 +40,8 @@ func (n Name) compare(o Name) int {
 
 // Log is the node's shared log, as far as this package needs it.
 type Log interface {
-	Get(key string) []byte
-	Put(key string, value []byte)
 	Sync(done func())
+	Book(bytes int64) (release func())
 	Erased(ident.Group) ident.Replica
 	NewAside(reason string, done func(dir string, err error))
 }
@@ -56,6 +50,10 @@ type Log interface {
 type Options struct {
 	// FileBlocks is the size of a file. It must not change for a given disk.
 	FileBlocks int
+	// Scheduler says when spills are written and files freed. Without one that is at once.
+	Scheduler *sched.Scheduler
+	// Class says how urgent they are, given how many bytes of spills wait, and how many of those are hurried.
+	Class func(pendingBytes, hurriedBytes int64) sched.Class
 	// HasRoom says whether spills of so many bytes may be written now.
 	HasRoom func(bytes int64) bool
 	// OnWritten reports bytes that have just been written, from which on HasRoom must count them.
@@ -68,7 +66,7 @@ type Options struct {
 
 // Stats describe a Store. Sizes are those on disk.
 type Stats struct {
-	Bytes        int64 // stored or staged
+	Bytes        int64 // stored
 	PendingBytes int64 // of spills that are yet to be written
 	DamagedBytes int64 // found damaged, and not yet repaired
 
@@ -84,29 +82,20 @@ type Store struct {
 	stats   Stats
 
 	spaces []*Space // in order of name
-	// staging are the spaces that the log lists under stagingKey.
-	staging     []*Space
-	saveStaging *loop.Timer
-	swept       bool
+	swept  bool
 
 	jobs    int
 	waiting []*Space // for a job
-	// spillingBytes is what the running jobs have been granted by HasRoom.
-	spillingBytes int64
-	onLack        func(*Space)
+	chores  []*Space // have work of their own, and wait for the scheduler
+	class   sched.Class
+	lane    *sched.Lane
 }
 
 // New returns the store on a disk. It reads no file.
 func New(fs disk.FS, l loop.Loop, log Log, o Options) *Store {
-	st := &Store{loop: l, log: log, options: o, files: newFiles(fs, o.FileBlocks), onLack: func(*Space) {}}
-	r := wire.NewReader(log.Get(stagingKey))
-	for r.Len() > 0 {
-		n, branch, staged := Name{ident.Group(r.Uint()), ident.Replica(r.Uint())}, r.Uint(), readSet(r)
-		if r.Err() == nil {
-			s := st.Space(n)
-			s.staged, s.branch = staged, branch
-			st.staging = append(st.staging, s)
-		}
+	st := &Store{loop: l, log: log, options: o, files: newFiles(fs, o.FileBlocks), class: sched.Housekeeping}
+	if o.Scheduler != nil {
+		st.lane = o.Scheduler.Add(st)
 	}
 	return st
 }
@@ -115,11 +104,8 @@ func newFiles(fs disk.FS, fileBlocks int) *files {
 	return &files{fs: fs, dir: Directory, span: uint64(cmp.Or(fileBlocks, defaultFileBlocks)) * BlockBytes}
 }
 
-// OnLack sets what is called when a space's Lacking has grown.
-func (st *Store) OnLack(f func(*Space)) { st.onLack = f }
-
-// Space returns a space, which is empty if it is new. The caller must Open it, or
-// else Unstage it in the end, and must not use it after that or after Erase.
+// Space returns a space, which is empty if it is new. The caller must Open it, and
+// must not use it after Erase.
 func (st *Store) Space(n Name) *Space {
 	i, found := st.search(n)
 	if !found {
@@ -133,39 +119,11 @@ func (st *Store) search(n Name) (int, bool) {
 	return slices.BinarySearchFunc(st.spaces, n, func(s *Space, n Name) int { return s.name.compare(n) })
 }
 
-// Staging returns the spaces that hold part of a snapshot, also from before a restart.
-func (st *Store) Staging() []*Space { return slices.Clone(st.staging) }
-
-// recordStaging writes down what has been staged, so that a transfer can resume
-// after a restart, and so that a sweep knows whose the files are.
-func (st *Store) recordStaging() {
-	st.saveStaging.Stop()
-	var b []byte
-	for _, s := range st.staging {
-		b = s.staged.append(wire.Uint(wire.Uint(wire.Uint(b, s.name.Group), s.name.Replica), s.branch))
-	}
-	st.log.Put(stagingKey, b)
-}
-
-func (st *Store) recordStagingSoon() {
-	if !st.saveStaging.Pending() {
-		st.saveStaging = st.loop.After(stagingPeriod, st.recordStaging)
-	}
-}
-
-func (st *Store) endStaging(s *Space) {
-	if i := slices.Index(st.staging, s); i >= 0 {
-		st.staging = slices.Delete(st.staging, i, i+1)
-		st.recordStaging()
-	}
-}
-
 // forgetIfUnused drops a space that nobody has claimed, once its files are gone.
 func (st *Store) forgetIfUnused(s *Space) {
 	unused := st.swept && !s.claimed && !s.busy && len(s.released)+len(s.untidy) == 0
 	if i, found := st.search(s.name); unused && found && st.spaces[i] == s {
 		st.spaces = slices.Delete(st.spaces, i, i+1)
-		st.endStaging(s)
 	}
 }
 
@@ -212,27 +170,16 @@ func (st *Store) reviewFiles(n Name, files Set) {
 	}
 }
 
-// Damaged returns the spaces that have lacked some blocks for a time without a break.
-func (st *Store) Damaged(atLeast time.Duration) (names []Name) {
-	for _, s := range st.spaces {
-		if s.lackingSince != 0 && len(s.Lacking()) == 0 {
-			s.lackingSince = 0
-		}
-		if s.lackingSince != 0 && st.loop.Now()-s.lackingSince >= atLeast {
-			names = append(names, s.name)
-		}
-	}
-	return names
-}
-
 // Empty reports whether no cold file is left on the disk.
 func (st *Store) Empty() bool { return st.swept && len(st.spaces) == 0 }
 
-// Stats returns the current figures.
+// Bytes is the size on disk of what is stored.
+func (st *Store) Bytes() int64 { return st.stats.Bytes }
+
+// Stats returns the current figures. It takes a pass over all spaces.
 func (st *Store) Stats() Stats {
 	stats := st.stats
 	for _, s := range st.spaces {
-		stats.Bytes += s.Bytes()
 		stats.PendingBytes += s.PendingBytes(Extent{0, AddressMax})
 		stats.DamagedBytes += diskBytes(s.damaged.Len())
 	}
@@ -263,13 +210,38 @@ func (st *Store) Verifier() func(maxBytes int, done func(bytes int, finished boo
 			}
 			if rest := s.stored.from(address); len(rest) > 0 {
 				start := max(address, rest[0].From)
-				e := Extent{start, min(start+uint64(max(maxBytes, 1)), rest[0].To)}.Blocks()
-				address = e.To
-				s.readFrom(device, e, func([]byte, error) { done(int(diskBytes(e.Len())), false) })
+				e := Extent{start, min(start+uint64(max(maxBytes, 1)), rest[0].To, st.files.file(start).To)}.Blocks()
+				s.syncOnce(start, func() {
+					address = e.To
+					s.readFrom(device, e, func([]byte, error) { done(int(diskBytes(e.Len())), false) })
+				})
 				return
 			}
 		}
 		name, address = Name{}, 0
 		st.loop.Defer(func() { done(0, true) })
 	}
+}
+
+// syncOnce calls done once the file that holds an address has been synced in this run. An earlier
+// run may have left a repair in the kernel's cache, where it reads as sound until a power cut.
+func (s *Space) syncOnce(address uint64, done func()) {
+	st, file := s.store, s.store.files.file(address)
+	if s.synced.overlaps(file) {
+		done()
+		return
+	}
+	var opened bool
+	var err error
+	st.loop.Go(func() { opened, err = st.files.sync(s.name, address) }, func() {
+		if err != nil {
+			st.writeFailed(err)
+			st.loop.After(retryAfter, func() { s.syncOnce(address, done) })
+			return
+		}
+		if opened {
+			s.synced = s.synced.Union(Set{file})
+		}
+		done()
+	})
 }

@@ -34,7 +34,7 @@ func TestAnyCaretakerIsSafe(t *testing.T) {
 					u.heal()
 				case draw < 40:
 					u.on(u.anyNode(), func(g *Replica) {
-						if g.TakesPart() && g.lead == nil {
+						if g.takesPart() && g.lead == nil {
 							g.election.forgetLeader()
 							g.election.standAsCaretaker()
 						}

@@ -20,7 +20,7 @@ type Health struct {
 	Rejoining bool          // it is asking the other members how far they are
 	Silence   time.Duration // since it last answered
 	Match     uint64        // the last entry that it is known to have
-	BytesLeft int64         // of a snapshot on its way there
+	Backlog
 }
 
 // Health describes a member of a group that this copy leads.
@@ -30,15 +30,11 @@ func (r *Replica) Health(id ident.Replica) Health {
 		return Health{Live: true, Fresh: true, CaughtUp: true}
 	}
 	silence := r.host.loop.Now() - f.answered
-	h := Health{
+	return Health{
 		Live: r.inReach(f.Node) && !f.halted && !f.rejoining, CaughtUp: f.caughtUp,
 		Lost: f.lost, Halted: f.halted, Rejoining: f.rejoining,
-		Fresh: f.answered != 0 && silence <= freshMax, Owing: f.match < f.target, Silence: silence, Match: f.match,
+		Fresh: f.answered != 0 && silence <= freshMax, Owing: f.match < f.target, Silence: silence, Match: f.match, Backlog: f.backlog,
 	}
-	if f.offer != nil {
-		h.BytesLeft = f.offer.BytesLeft
-	}
-	return h
 }
 
 // Probe asks for fresh answers from all members. OnChange follows them.

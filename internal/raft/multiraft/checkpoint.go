@@ -10,34 +10,40 @@ import (
 const (
 	// checkpointEntries bounds the index of a log of small entries.
 	checkpointEntries = 2048
+	// costlyStateBytes is a state of some thousand unsettled messages, which are encoded on the loop.
+	costlyStateBytes = 16 << 10
 	// keptBytesMax is how much log a leader keeps for a slow follower. One that is
 	// further behind is sent cold files, which costs the log nothing at either end.
 	keptBytesMax = 256 << 20
+	// heirBytesMax is the same for a follower that may soon lead.
+	heirBytesMax = 32 << 20
 )
 
 // checkpoints is what a replica needs to decide when to write the next.
 type checkpoints struct {
-	checkpointed  uint64
-	checkpointDue bool  // the log wants its space back
-	shedding      bool  // see ShedDamage
-	spilled       bool  // some entries are needed no more, since their bodies are in cold files
-	peakBytes     int64 // the most that was live since the last checkpoint
-	keptBytes     int64 // log kept for followers over several checkpoints
+	checkpointed   uint64
+	checkpointDue  bool  // the log wants its space back
+	checkpointSoon bool  // some entries or holes are needed no more
+	shedding       bool  // it should keep no log for followers
+	filledBytes    int64 // of cold blocks, since the last checkpoint
+	spilledBytes   int64 // likewise
+	peakBytes      int64 // the most that was live since the last checkpoint
 	// saving is being encoded. It is the only one, so nothing that it refers to
 	// is released before it is written.
 	saving *frozen
 }
 
 func (r *Replica) checkpointIfDue() {
+	r.reviewFilling()
 	liveBytes := r.machine.LiveBytes()
 	r.peakBytes = max(r.peakBytes, liveBytes)
 	if r.saving != nil || !r.worthCheckpoint(liveBytes) {
 		return
 	}
 	f := r.freeze()
-	r.saving, r.peakBytes, r.spilled = f, liveBytes, false
+	r.saving, r.peakBytes, r.checkpointSoon, r.filledBytes, r.spilledBytes = f, liveBytes, false, 0, 0
 	r.host.convert(f.roughBytes, f.encode, func() {
-		if r.saving == f && !r.halted {
+		if r.saving == f && !r.stopped() {
 			r.save(f, r.keepFrom())
 		}
 	})
@@ -52,12 +58,16 @@ func (r *Replica) worthCheckpoint(liveBytes int64) bool {
 	// back at once, so they are held to a closer bound.
 	freed := r.peakBytes - liveBytes
 	switch {
-	case r.spilled, r.shedding, freed > r.peakBytes/4+least/8:
+	case r.checkpointSoon, freed > r.peakBytes/4+least/8:
 		return true
-	case freed > min(r.peakBytes-1, r.peakBytes/16+least/32) && freed > 0 && r.cold.Bytes() > 0:
+	case r.filledBytes > max(8*least, 16*stateBytes): // A restart fetches again what no checkpoint has.
+		return true
+	case freed > min(r.peakBytes-1, r.peakBytes/16+least/32) && freed > 0 && r.cold.Bytes()+r.cold.MissingBytes() > 0:
 		return true
 	case r.checkpointDue:
 		return outgrown || r.hasSmallState()
+	case stateBytes > costlyStateBytes && logBytes < 128*stateBytes:
+		return false // It can wait until the log asks for the room.
 	}
 	return outgrown && (logBytes > least || r.applied-r.checkpointed > checkpointEntries)
 }
@@ -68,16 +78,25 @@ func (r *Replica) keepFrom() uint64 {
 		r.shedding = false
 		return r.applied + 1
 	}
-	from := r.neededFrom()
-	if from > r.checkpointed {
-		r.keptBytes = 0
-		return from
+	if r.mayTakeOverSoon() && r.stream.BytesFrom(r.checkpointed+1) < heirBytesMax {
+		if first := r.stream.FirstIndex(); r.stream.BytesFrom(first) < heirBytesMax {
+			return first
+		}
+		return r.checkpointed + 1
 	}
-	r.keptBytes += r.stream.LogBytes()
-	if r.keptBytes > keptBytesMax {
+	from := r.neededFrom()
+	if from <= r.checkpointed && r.stream.BytesFrom(from) > keptBytesMax {
 		return r.applied + 1
 	}
 	return from
+}
+
+// mayTakeOverSoon is true for a voter of a busy group in mid-move. If it kept no log, the
+// members that are a moment behind it at a handover would each need a snapshot.
+func (r *Replica) mayTakeOverSoon() bool {
+	c := r.Config()
+	inMidMove := len(c.Members) > c.Voters() || c.Voters()%2 == 0
+	return r.lead == nil && r.members.isVoter() && inMidMove && r.host.loop.Now()-r.appliedAt < lagMax && !r.host.log.Room().Low
 }
 
 // neededFrom is the first applied entry that a follower may still ask for.
@@ -85,7 +104,7 @@ func (r *Replica) neededFrom() uint64 {
 	last := r.applied
 	for _, f := range r.members.remotes {
 		if f.offer != nil {
-			last = min(last, f.offer.Index)
+			last = min(last, f.offer.index)
 		} else if f.match > 0 && r.members.reachable(f) {
 			last = min(last, f.match)
 		}
@@ -98,7 +117,10 @@ func (r *Replica) save(f *frozen, keepFrom uint64) {
 	r.stream.Checkpoint(f.checkpoint, keepFrom)
 	r.cold.Release(f.manifest, f.needed)
 	r.checkpointed, r.checkpointDue, r.saving = f.index, false, nil
-	if r.applied > f.index || r.spilled {
+	if f.ends != nil {
+		r.host.log.Sync(func() { r.endFilling(f.ends) })
+	}
+	if r.applied > f.index || r.checkpointSoon {
 		r.touch() // What has happened meanwhile may call for another.
 	}
 }
@@ -119,11 +141,23 @@ func (r *Replica) PendingBytes(within cold.Extent) int64 { return r.cold.Pending
 // coldOwner is a replica as its cold space sees it.
 type coldOwner struct{ *Replica }
 
-func (r coldOwner) DamagedEntries() []uint64 { return r.stream.Damaged() }
+func (r coldOwner) IsHole(index uint64) bool { return r.stream.IsHole(index) }
+func (r coldOwner) HasHoles() bool           { return r.stream.HasHoles() }
+func (r coldOwner) Holed()                   { r.holed() }
 
-func (r coldOwner) Spilled() {
-	r.spilled = true
+func (r coldOwner) Filled(bytes int64) {
+	r.filledBytes += bytes
 	r.touch()
+}
+
+// Spilled asks for the checkpoint that releases the spills' entries. A large state waits
+// until that frees several times what it writes, unless those entries may be holes, or the spills dead already.
+func (r coldOwner) Spilled(bytes int64) {
+	r.spilledBytes += bytes
+	if r.hasSmallState() || r.spilledBytes > 4*r.stream.CheckpointBytes() || r.stream.HasHoles() || r.machine.LiveBytes() < r.spilledBytes {
+		r.checkpointSoon = true
+		r.touch()
+	}
 }
 
 const (
@@ -147,13 +181,25 @@ func (h *Host) checkpointIdle() {
 		if h.loop.Now()-r.appliedAt < idleAfter || slices.ContainsFunc(r.members.remotes, absent) {
 			continue
 		}
-		if r.askForCheckpoint() {
+		if r.shedKeptLog() || r.askForCheckpoint() {
 			asked++
 		}
 		if asked == idleCheckpointsMax {
 			return
 		}
 	}
+}
+
+// shedKeptLog asks for a checkpoint if the last one kept much log for followers that have it by now.
+// Until that goes, it counts as part of the queue, and the planner reserves as much for every copy.
+func (r *Replica) shedKeptLog() (asked bool) {
+	first := r.stream.FirstIndex()
+	if r.stopped() || first > r.checkpointed || r.neededFrom() <= r.checkpointed || r.stream.BytesFrom(first) < 16*r.stream.CheckpointBytes() {
+		return false
+	}
+	r.checkpointSoon = true
+	r.touch()
+	return true
 }
 
 // CheckpointAll is for a node that is about to stop, and has the same purpose as checkpointIdle.
@@ -165,7 +211,7 @@ func (h *Host) CheckpointAll() {
 
 // askForCheckpoint has the replica write one, if that is cheap and would cover more entries.
 func (r *Replica) askForCheckpoint() (asked bool) {
-	if r.halted || r.applied == r.checkpointed || !r.hasSmallState() {
+	if r.stopped() || r.applied == r.checkpointed || !r.hasSmallState() {
 		return false
 	}
 	r.checkpointDue = true

@@ -8,11 +8,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
-// This file is what package repair needs of a replica whose log is damaged.
+// This file is what package fill needs of a replica whose log is damaged.
 //
 // Raft can do without an entry that has been applied: it takes it for compacted, and a
 // follower that needs it gets a snapshot. It cannot do without any other, and panics. The
@@ -26,7 +27,7 @@ func (r *Replica) readEntries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 	case !errors.Is(err, wal.ErrCorrupt):
 	case lo <= r.applied:
 		return nil, raft.ErrCompacted
-	case !r.halted:
+	case !r.stopped():
 		r.haltForRepair()
 	}
 	return entries, err
@@ -39,39 +40,39 @@ func (r *Replica) haltForRepair() {
 	commit := max(r.stream.HardState().Commit, r.applied)
 	r.stream.Append(raftpb.HardState{Term: r.hard.Term, Vote: r.hard.Vote, Commit: commit}, nil)
 	r.hard = r.stream.HardState()
-	r.halt()
-	r.awaitsRepair = true
+	r.stop(rejoin.Damaged)
 	r.host.loop.Defer(func() {
-		if r.awaitsRepair {
-			r.machine.LeaderChanged()
-			r.disclaimToAll(kindHalted)
-			r.host.opts.OnUnreadable(r.id)
+		if r.AwaitsRepair() {
+			r.tellStopped()
+			r.host.opts.OnHoles(r.id)
 		}
 	})
 }
 
 // surviveCorruption absorbs the panic with which Raft answers a failed read.
 func (r *Replica) surviveCorruption() {
-	if r.halted {
+	if r.stopped() {
 		_ = recover()
 	}
 }
 
 // AwaitsRepair reports whether the copy has halted at an entry that it cannot read.
-func (r *Replica) AwaitsRepair() bool { return r.awaitsRepair }
+func (r *Replica) AwaitsRepair() bool { return r.Status() == rejoin.Damaged }
 
 // Resume starts a copy that AwaitsRepair again.
 func (r *Replica) Resume() {
-	r.halted, r.awaitsRepair, r.dirty, r.saving = false, false, false, nil
-	r.spilled = r.cold.Bytes() > 0 // The checkpoint that a spill called for may have been dropped.
-	clear(r.unsynced)              // They answer a Raft that is no more.
+	r.dirty, r.saving = false, nil
+	r.rejoin.restart()
+	r.checkpointSoon = true // One that was called for may have been dropped.
+	r.restartRaft()
+}
+
+// restartRaft begins again from what the stream holds, and keeps what the machine has applied.
+func (r *Replica) restartRaft() {
+	clear(r.unsynced) // They answer a Raft that is no more.
 	r.members.set(r.members.prior, r.Config())
 	r.startRaft()
 	r.election.restart()
-	if r.Phase() != rejoin.Unconfirmed {
-		r.rejoin.confirm()
-	}
-	r.touch()
 }
 
 // Stream is the copy's share of the log.
@@ -80,9 +81,8 @@ func (r *Replica) Stream() *wal.Stream { return r.stream }
 // AppliedTerm is that of the last entry applied.
 func (r *Replica) AppliedTerm() uint64 { return r.appliedTerm }
 
-// Forked reports whether the copy's history is known not to be its group's. Unlike
-// Diverged, it holds from the start of a run.
-func (r *Replica) Forked() bool { return r.host.evidence.doubts.Of(r.id).Trust == rejoin.Diverged }
+// Era is that of the last entry applied.
+func (r *Replica) Era() uint64 { return member.Era(r.appliedTerm) }
 
 // Peers returns the other nodes that may have a copy. A copy that has stopped early in its
 // log may know only members that have all gone, so the metadata's word counts too.
@@ -98,10 +98,10 @@ func (r *Replica) Peers() (nodes []ident.Node) {
 	return nodes
 }
 
-// ShedDamage asks for a checkpoint that keeps no log for followers. That replaces a damaged
-// checkpoint, and releases every damaged entry that has been applied and is dead.
-func (r *Replica) ShedDamage() {
-	r.shedding = true
+// DropDeadHoles asks for a checkpoint that keeps no log for followers. That replaces a damaged
+// checkpoint, and lets go of every hole that the applied state no longer refers to.
+func (r *Replica) DropDeadHoles() {
+	r.shedding, r.checkpointSoon = r.stream.HasHoles(), true
 	r.touch()
 }
 
@@ -111,14 +111,16 @@ func (r *Replica) Discard(from uint64) { r.stream.Discard(from) }
 // Adopt replaces what a copy that AwaitsRepair has applied by another member's later
 // checkpoint. It forgets no promise: the log after the checkpoint stays, unless it
 // contradicts it.
-func (r *Replica) Adopt(c wal.Checkpoint, terms wal.Terms) error {
-	d := r.host.decode(r.id, c)
+//
+// A checkpoint that the log does not reach was committed without this copy, and makes it a
+// filling one as any snapshot would. If the log does reach it, the group may rely on what the
+// copy has acknowledged since, so it goes on counting and its holes are damage.
+func (r *Replica) Adopt(s wal.Snapshot) error {
+	d := r.host.decode(r.id, s)
 	if d.err != nil {
 		return d.err
 	}
-	r.host.abandon(r.id)
-	r.stream.Adopt(c, terms)
-	r.restore(d)
+	r.install(d, r.stream.HardState(), !r.holds(rejoin.EntryID{Index: s.Index, Term: s.Term}))
 	r.hard = r.stream.HardState()
 	return nil
 }
@@ -150,40 +152,4 @@ func (h *Host) dropUnreadable(s *wal.Stream, cause error) {
 		}
 	})
 	s.Forget()
-}
-
-// keepsUp reports whether a follower has the memory for more bytes that wait for the disk.
-// Publishers are paced by a majority, so nothing else stops the slowest copy from falling
-// ever further behind. Past the bound it takes only ever smaller entries, so that quiet
-// queues stay whole, and busy ones catch up from their leaders' disks.
-func (h *Host) keepsUp(pendingBytes int64, bytes int) bool {
-	const smallBytes = 16 << 10
-	limit := h.opts.PendingBytesMax
-	return limit == 0 || pendingBytes < limit || int64(bytes) <= smallBytes>>(4*(pendingBytes-limit)/limit)
-}
-
-// affordable cuts an append short at the first entry for which there is no room, and
-// reports whether it is still worth taking. The leader sends the rest again later. The
-// metadata is exempt: it is small, and no restart, deletion or drain can do without it.
-func (r *Replica) affordable(m *raftpb.Message) bool {
-	bytes := 0
-	for i := range m.Entries {
-		bytes += len(m.Entries[i].Data)
-	}
-	room := r.host.log.Room()
-	accepts := func(bytes int) bool { return room.Accepts(bytes) && r.host.keepsUp(room.PendingBytes, bytes) }
-	if accepts(bytes) || r.id == ident.MetaGroup {
-		return true
-	}
-	bytes = 0
-	for i, e := range m.Entries {
-		if !r.holds(rejoin.EntryID{Index: e.Index, Term: e.Term}) {
-			bytes += len(e.Data)
-		}
-		if !accepts(bytes) {
-			m.Entries = m.Entries[:i]
-			break
-		}
-	}
-	return len(m.Entries) > 0
 }

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-mq/drover/internal/base/backoff"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/wire"
@@ -36,8 +37,11 @@ type election struct {
 
 	ignoredAt   time.Duration // when it last ignored a pre-vote
 	pokedAt     time.Duration
-	heardLeader bool // since the last audit
-	caretook    bool // it has stood as caretaker since another member last led
+	yieldedAt   time.Duration // when it last saw a handover begin, or a vote asked for
+	heardLeader bool          // since the last audit
+	caretook    bool          // it has stood as caretaker since another member last led
+
+	abstainsUntil time.Duration // see leaderState.abstain
 }
 
 func (el *election) now() time.Duration { return el.r.host.loop.Now() }
@@ -64,8 +68,10 @@ func (el *election) review(hasLeader bool) {
 func (el *election) delay() time.Duration {
 	switch {
 	case el.failures > 0:
-		wait := min(campaignGap<<min(el.failures-1, 8), campaignWaitMax)
+		wait := el.r.host.mesh.Strain().Stretch(backoff.Policy{First: campaignGap, Most: campaignWaitMax}.Pause(el.failures - 1))
 		return wait + time.Duration(el.r.host.loop.Rand().Int64N(int64(wait)))
+	case el.r.soft.Lead == raft.None && el.yieldedAt != 0 && el.now()-el.yieldedAt < handoverLimit:
+		return handoverLimit + time.Duration(el.rank())*campaignGap // On slow disks that election needs as long.
 	case el.r.soft.Lead == raft.None:
 		return campaignGap + time.Duration(el.rank())*campaignGap // An election may be under way.
 	case el.ignoredAt != 0 && el.now()-el.ignoredAt < campaignWaitMax:
@@ -114,11 +120,10 @@ func (el *election) campaign() {
 	}
 	el.failures++
 	r.touch()
-	belowFloor := !r.rejoin.Supports(r.lastEntry())
-	if belowFloor {
+	if !r.rejoin.Supports(r.countedEnd()) {
 		r.rejoin.seekLeader(el.failures)
 	}
-	if belowFloor || !r.members.isVoter() && !r.raft.Caretaking() {
+	if !r.mayStand() || el.now() < el.abstainsUntil || !r.members.isVoter() && !r.raft.Caretaking() {
 		el.pokeAll()
 		return
 	}
@@ -128,7 +133,7 @@ func (el *election) campaign() {
 
 func (el *election) leaderless() bool {
 	r := el.r
-	return !r.halted && r.rejoin.TakesPart() && r.lead == nil && r.liveLeader() == 0
+	return r.takesPart() && r.lead == nil && r.liveLeader() == 0
 }
 
 // standAsCaretaker answers a member that will vote for no log shorter than ours. If this
@@ -151,10 +156,17 @@ func (el *election) standAsCaretaker() {
 // admit says whether Raft should see a vote, a pre-vote or their answer.
 func (el *election) admit(e envelope, m *raftpb.Message) bool {
 	theirs := rejoin.EntryID{Index: m.Index, Term: m.LogTerm}
+	if r := el.r; r.fill != nil && (m.Type == raftpb.MsgPreVote || m.Type == raftpb.MsgVote) {
+		// Raft would compare all of the log, of which only a part counts.
+		if r.process(); !theirs.Behind(r.countedEnd()) && theirs.Behind(r.lastEntry()) {
+			m.Index, m.LogTerm = r.LastIndex(), r.LastTerm()
+		}
+	}
 	switch m.Type {
 	case raftpb.MsgPreVote:
 		return el.admitPreVote(e, m.Term, theirs)
 	case raftpb.MsgVote:
+		el.yieldedAt = el.now()
 		return el.r.rejoin.Supports(theirs)
 	case raftpb.MsgPreVoteResp:
 		return m.Reject || m.Term == el.r.raft.Status().Term+1 // not one from an earlier campaign
@@ -166,11 +178,11 @@ func (el *election) admitPreVote(e envelope, term uint64, theirs rejoin.EntryID)
 	r := el.r
 	el.notLeader(e, rejoin.EntryID{})
 	r.process()
-	ours := r.lastEntry()
+	ours := r.countedEnd()
 	// Two that stand at once would each grant the other's pre-vote, and then split the vote.
 	tie := ours == theirs && r.soft.RaftState == raft.StatePreCandidate && term == r.hard.Term+1
 	switch {
-	case r.halted || !r.rejoin.TakesPart() || !r.inReach(e.node):
+	case !r.takesPart() || !r.inReach(e.node):
 		return false
 	case r.lead != nil:
 		r.lead.wake()
@@ -233,7 +245,7 @@ func (el *election) learnCommit(senderTerm uint64, committed rejoin.EntryID) {
 func (r *Replica) Poke() {
 	el := &r.election
 	recent := el.pokedAt != 0 && el.now()-el.pokedAt < roundPeriod
-	if r.halted || !r.rejoin.TakesPart() || recent {
+	if !r.takesPart() || recent {
 		return
 	}
 	el.pokedAt = el.now()

@@ -117,11 +117,11 @@ func TestARestartedCopyReplaysItsLogBeforeItAsksTheVoters(t *testing.T) {
 		c.crash(n)
 		c.cut[other.addr] = true
 		c.start(n)
-		if c.RunFor(3 * time.Second); n.group().TakesPart() {
+		if c.RunFor(3 * time.Second); n.group().takesPart() {
 			c.Fatal("it takes part without the word of the other voter")
 		}
 		clear(c.cut)
-		c.await("rejoining", 3*time.Second, n.group().TakesPart)
+		c.await("rejoining", 3*time.Second, n.group().takesPart)
 	})
 }
 

@@ -52,9 +52,9 @@ func TestARevivedCopyDoesNotReadBackTheOldErasBodies(t *testing.T) {
 		c.must(survivor.group().Propose([]byte("its own")))
 		c.RunFor(3 * time.Second)
 		c.commit(500, 500)
-		survivor.SetIntake(1 << 10)
+		survivor.fetcher.Limit(1 << 10)
 		clear(c.cut)
-		c.await("part of a snapshot", 5*time.Second, func() bool { return survivor.transfers.Stats().ReceivedBytes > 10<<10 })
+		c.await("part of a snapshot", 5*time.Second, func() bool { return survivor.fetcher.ReceivedBytes() > 10<<10 })
 		for _, n := range c.nodes {
 			if n != survivor {
 				c.crash(n)

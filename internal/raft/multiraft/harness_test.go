@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -9,14 +10,14 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/loop/virtual"
+	"github.com/drover-mq/drover/internal/base/trust"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
 	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/raft/member"
-	"github.com/drover-mq/drover/internal/raft/rejoin"
-	"github.com/drover-mq/drover/internal/raft/transfer"
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
@@ -25,10 +26,18 @@ const testGroup ident.Group = 7
 // keeper is a machine that keeps every entry as a body.
 type keeper struct{ live []uint64 }
 
-func (k *keeper) Apply(index uint64, _ []byte) { k.live = append(k.live, index) }
-func (k *keeper) LiveBytes() int64             { return int64(len(k.live)) << 10 }
-func (k *keeper) LeaderChanged()               {}
-func (k *keeper) Close()                       {}
+func (k *keeper) LiveBytes() int64 { return int64(len(k.live)) << 10 }
+func (k *keeper) LeaderChanged()   {}
+func (k *keeper) Close()           {}
+
+// purgeAll begins an entry that consumes all before it.
+const purgeAll = "purge"
+
+func (k *keeper) Apply(index uint64, data []byte) {
+	if k.live = append(k.live, index); bytes.HasPrefix(data, []byte(purgeAll)) {
+		k.live = nil
+	}
+}
 
 func (k *keeper) Restore(state any) { k.live = state.([]uint64) }
 
@@ -51,8 +60,19 @@ func decodeKeeper(_ ident.Group, state []byte) (any, error) {
 	return live, r.Err()
 }
 
+// Fetcher is package fill, which imports this one, and so is plugged in by fetcher_test.go.
+type Fetcher interface {
+	Found(ident.Group)
+	Limit(bytesPerSecond int64)
+	ReceivedBytes() uint64
+}
+
+var NewFetcher func(loop.Loop, *peer.Mesh, *wal.Log, *Host) Fetcher
+
 type testNode struct {
 	*Host
+	fetcher Fetcher
+	starved bool // it fetches nothing
 	addr    string
 	disk    *memdisk.Disk
 	loop    *virtual.Loop
@@ -77,8 +97,27 @@ func (l logLoop) Go(work, done func()) {
 	l.Loop.Go(work, done)
 }
 
+// watchedDisk notes a mark that proves the disk old, although the run may go on.
+type watchedDisk struct {
+	*trust.Disk
+	n *testNode
+}
+
+func (d watchedDisk) Shown(run ident.Boot, mark ident.Mark) bool {
+	before := d.Of(ident.MetaGroup).Level
+	goesOn := d.Disk.Shown(run, mark)
+	d.n.oldDisk = d.n.oldDisk || d.Of(ident.MetaGroup).Level > before
+	return goesOn
+}
+
 func (n *testNode) group() *Replica { return n.Replica(testGroup) }
 func (n *testNode) id() ident.Node  { return n.mesh.Self() }
+
+func (n *testNode) holesFound(id ident.Group) {
+	if !n.starved {
+		n.fetcher.Found(id)
+	}
+}
 
 // awaits reports whether n's replica cannot rejoin without other.
 func (n *testNode) awaits(other *testNode) bool {
@@ -93,12 +132,12 @@ type testCluster struct {
 	cut   map[string]bool
 	// What the metadata would know.
 	holders    []ident.Node
-	registered map[ident.Node]rejoin.Registration
+	registered map[ident.Node]trust.Registration
 }
 
 // newNodes starts size nodes that hold no group.
 func newNodes(t testing.TB, seed uint64, size int) *testCluster {
-	c := &testCluster{TB: t, World: virtual.NewWorld(seed), cut: map[string]bool{}, registered: map[ident.Node]rejoin.Registration{}}
+	c := &testCluster{TB: t, World: virtual.NewWorld(seed), cut: map[string]bool{}, registered: map[ident.Node]trust.Registration{}}
 	c.net = memnet.New(c.World)
 	c.net.NoRelays = true // These scenes cut single links to part two replicas.
 	c.net.Lose = func(from, to string) bool { return c.cut[from] || c.cut[to] }
@@ -117,7 +156,7 @@ func newCluster(t testing.TB, seed uint64, size int) *testCluster {
 	initialMembers := []ident.Node{c.nodes[0].id(), c.nodes[1].id(), c.nodes[2].id()}
 	c.holders = slices.Clone(initialMembers)
 	for _, n := range c.nodes[:3] {
-		c.must(n.Bootstrap(testGroup, Label{"/", "q"}, initialMembers, nil))
+		c.must(n.Bootstrap(testGroup, Label{"/", "q"}, member.Initial(initialMembers), nil))
 	}
 	c.leader()
 	return c
@@ -134,23 +173,28 @@ func (c *testCluster) must(err error) {
 // answers at once.
 func (c *testCluster) start(n *testNode) {
 	n.loop, n.down = c.NewLoop(), false
-	var mesh *peer.Mesh
-	log, err := wal.Open(n.disk, logLoop{n.loop, n}, wal.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10, OnSynced: func(uint64) { mesh.Synced() }})
+	var disk *trust.Disk
+	log, err := wal.Open(n.disk, logLoop{n.loop, n}, wal.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10, OnSynced: func(uint64) { disk.Synced() }})
 	c.must(err)
-	mesh, n.port = c.net.Mesh(n.loop, log, 1, peer.Options{
-		Addr: n.addr, OnOldDisk: func(ident.Node) { c.restartExposed(n) }, Absorb: func() bool { return n.evidence.Absorb() },
-	})
+	options, disk := c.net.Begin(n.loop, log, peer.Options{Addr: n.addr, OnOldDisk: func(ident.Node) { c.restartExposed(n) }})
+	options.Disk = watchedDisk{disk, n}
+	mesh, port := c.net.Mesh(n.loop, log, 1, options)
+	n.port = port
 	h := New(n.loop, mesh, log, Options{
 		NewMachine: func(*Replica) Machine { return &keeper{} }, Decode: decodeKeeper,
-		OnChange: func(ident.Group) {}, OnCommit: func(time.Duration) {}, OnUnreadable: func(ident.Group) {},
+		OnChange: func(ident.Group) {}, OnCommit: func(time.Duration) {}, OnHoles: n.holesFound,
+		AddsMessages:    func(entry []byte) bool { return !bytes.HasPrefix(entry, []byte(purgeAll)) },
+		Disk:            disk,
 		Holders:         func(ident.Group) []ident.Node { return c.holders },
 		EraNotice:       func(ident.Group, uint64) []byte { return nil },
 		Cold:            cold.New(n.disk, n.loop, log, cold.Options{}),
-		Transfer:        transfer.Options{Departing: func(ident.Node) bool { return false }, HasRoom: func(int64) bool { return true }, Affords: func(int64) bool { return true }},
 		CheckpointBytes: 4 << 10, Log: slog.New(slog.DiscardHandler),
 	})
 	n.Host = h
 	c.must(h.Start())
+	if !n.starved {
+		n.fetcher = NewFetcher(n.loop, mesh, log, h)
+	}
 	for _, o := range c.nodes {
 		if o.Host != nil {
 			o.mesh.Learn(n.id(), n.addr)
@@ -160,9 +204,9 @@ func (c *testCluster) start(n *testNode) {
 	if !mesh.CheckRun(0, c.registered[n.id()].Boot) {
 		return
 	}
-	h.evidence.Judge(c.registered[n.id()], testGroup+1)
+	h.evidence.Judge(c.registered[n.id()])
 	log.Sync(func() {
-		c.registered[n.id()] = rejoin.Registration{Boot: mesh.Boot()}
+		c.registered[n.id()] = trust.Registration{Boot: mesh.Boot()}
 		h.evidence.Confirm()
 	})
 }
@@ -189,7 +233,7 @@ func (c *testCluster) suspend(n, dead *testNode) {
 	c.RunFor(0)
 	c.awaitSync(n)
 	r := c.registered[n.id()]
-	r.Suspensions = append(r.Suspensions, rejoin.Suspension{Node: dead.id(), Position: n.log.Position()})
+	r.Suspensions = append(r.Suspensions, trust.Suspension{Node: dead.id(), Position: n.log.Position()})
 	c.registered[n.id()] = r
 }
 
@@ -239,6 +283,13 @@ func (c *testCluster) commit(entries, size int) {
 	c.await("commit", time.Second, func() bool { return len(g.machine.(*keeper).live) == want })
 }
 
+func (c *testCluster) purge() {
+	c.Helper()
+	g := c.leader().group()
+	c.must(g.Propose([]byte(purgeAll)))
+	c.await("the purge", time.Second, func() bool { return len(g.machine.(*keeper).live) == 0 })
+}
+
 func (c *testCluster) propose(ch member.Change) *Replica {
 	c.Helper()
 	g := c.leader().group()
@@ -252,8 +303,12 @@ func (c *testCluster) propose(ch member.Change) *Replica {
 
 func (c *testCluster) change(ch member.Change) {
 	c.Helper()
+	subject, _ := c.leader().group().Config().Find(ch.Replica)
 	g := c.propose(ch)
 	c.await("the change", time.Second, func() bool { return !g.Changing() })
+	if ch.Op == member.Remove {
+		c.holders = slices.DeleteFunc(c.holders, func(n ident.Node) bool { return n == subject.Node })
+	}
 }
 
 // addLearner returns once the learner has caught up.

@@ -12,9 +12,10 @@
 //	leaderState  the followers' progress, heartbeats, handover     leader.go
 //	rejoiner     taking part again after a restart                 rejoiner.go
 //	checkpoints  when to let go of log entries and cold blocks     checkpoint.go
+//	filling      counting for less while bodies are missing        filling.go
 //	lineage      noticing that its history is not the leader's     lineage.go
 //
-// Snapshots travel outside Raft, through package transfer (offer.go). A large state is
+// Snapshots travel outside Raft's library (offer.go). A large state is
 // encoded and decoded off the loop (snapshot.go).
 package multiraft
 
@@ -26,6 +27,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/trust"
+	"github.com/drover-mq/drover/internal/raft/rejoin"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -33,7 +37,6 @@ import (
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/raft/member"
-	"github.com/drover-mq/drover/internal/raft/transfer"
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
@@ -66,6 +69,8 @@ type Options struct {
 	// Volatile, if set, says that a group with one member may commit before it has
 	// synced. Its machine must then expect a crash to take back entries that it applied.
 	Volatile func(ident.Group) bool
+	// AddsMessages reports whether a queue's entry has bodies that outlive it. It is asked only when the disk is full.
+	AddsMessages func(entry []byte) bool
 	// Decode reads the state in a snapshot. It may be called off the loop.
 	Decode func(id ident.Group, state []byte) (any, error)
 	// OnChange follows a change of a group's leader, members or their health,
@@ -73,8 +78,10 @@ type Options struct {
 	OnChange func(ident.Group)
 	// OnCommit samples the time from proposing an entry to applying it.
 	OnCommit func(time.Duration)
-	// OnUnreadable says that a replica AwaitsRepair.
-	OnUnreadable func(ident.Group)
+	// OnHoles says that a replica may lack more bodies than it did, or AwaitsRepair.
+	OnHoles func(ident.Group)
+	// Disk is what this run knows about its disk.
+	Disk *trust.Disk
 	// Holders returns the nodes on which the metadata says that a group has, had or is to
 	// have a replica, or nil if it has not said.
 	Holders func(ident.Group) []ident.Node
@@ -84,8 +91,6 @@ type Options struct {
 	// CheckpointBytes is the least log between two checkpoints of a group.
 	CheckpointBytes int64
 	Cold            *cold.Store
-	// Transfer has the options that are the node's. The host fills in the rest.
-	Transfer transfer.Options
 	// PendingBytesMax is how much may wait for the disk before a follower refuses large appends. Zero is no bound.
 	PendingBytesMax int64
 	Log             *slog.Logger
@@ -93,7 +98,7 @@ type Options struct {
 
 // Stats count what a host has done in this run.
 type Stats struct {
-	Proposals, Messages, Campaigns uint64
+	Proposals, Messages, Campaigns, Offers uint64
 }
 
 // Host is the copies on one node. It is used only on the loop.
@@ -105,16 +110,17 @@ type Host struct {
 	log  *wal.Log
 	opts Options
 
-	groups map[ident.Group]*Replica
-	sorted []*Replica
-	shared map[ident.Node]int // how many members of our groups each node holds
-	dirty  []*Replica
-	stats  Stats
+	groups  map[ident.Group]*Replica
+	sorted  []*Replica
+	leading int                // how many of them lead
+	shared  map[ident.Node]int // how many members of our groups each node holds
+	dirty   []*Replica
+	stats   Stats
 
 	evidence  Evidence
 	campaigns campaignPacer
-	transfers *transfer.Service
-	owing     []*leaderState // leaders that hold back commit notices
+	decoding  map[ident.Group]*offered // the large snapshots that are being decoded
+	owing     []*leaderState           // leaders that hold back commit notices
 	// The audit has reached sorted[audited], and may go on by auditCredit/auditRounds.
 	audited, auditCredit int
 	idleCursor           int // see checkpointIdle
@@ -129,31 +135,35 @@ func New(l loop.Loop, mesh *peer.Mesh, log *wal.Log, o Options) *Host {
 	o.CheckpointBytes = cmp.Or(o.CheckpointBytes, 2<<20)
 	h := &Host{
 		loop: l, mesh: mesh, log: log, opts: o,
-		groups: map[ident.Group]*Replica{}, shared: map[ident.Node]int{},
+		groups: map[ident.Group]*Replica{}, shared: map[ident.Node]int{}, decoding: map[ident.Group]*offered{},
 	}
+	h.evidence = Evidence{host: h, disk: o.Disk, suspended: map[ident.Node]bool{}, blocked: map[ident.Group]bool{}}
 	h.campaigns.loop = l
 	h.processFunc = h.process
-	h.transfers = h.newTransfers()
 	return h
 }
 
 // Start opens the copies in the log.
 func (h *Host) Start() error {
-	if err := h.evidence.load(h); err != nil {
-		return fmt.Errorf("the record of which copies are in doubt: %w: %w", wal.ErrCorrupt, err)
-	}
 	for _, s := range h.log.Streams() {
 		c, err := s.LoadCheckpoint()
 		if err != nil {
 			h.dropUnreadable(s, err)
 			continue
 		}
-		if _, err := h.open(s, h.decode(s.Group(), c)); err != nil {
-			return fmt.Errorf("group %d: %w", s.Group(), err)
+		d := h.decode(s.Group(), wal.Snapshot{Checkpoint: c})
+		if d.err != nil {
+			return fmt.Errorf("group %d: %w", s.Group(), d.err)
+		}
+		r := newReplica(h, s)
+		r.restore(d)
+		h.add(r)
+	}
+	for _, r := range slices.Clone(h.sorted) {
+		if h.evidence.disk.Diverged(r.id) {
+			r.process() // It stops before anybody can take it for a source.
 		}
 	}
-	h.evidence.judgeHoles()
-	h.evidence.judgeMetadata()
 	h.opts.Cold.Sweep()
 	h.mesh.Handle(peer.Raft, h.receive)
 	h.mesh.Subscribe(h.peerChanged)
@@ -170,9 +180,8 @@ func (h *Host) Start() error {
 // Stop writes what an orderly stop should leave on the disk. Commit indexes otherwise wait
 // for the next entry, and a copy can defend only those entries that it knows to be committed.
 func (h *Host) Stop() {
-	h.evidence.Save()
 	for _, r := range h.sorted {
-		if !r.halted && r.hard.Commit > r.stream.HardState().Commit {
+		if !r.stopped() && r.hard.Commit > r.stream.HardState().Commit {
 			r.stream.Append(r.hard, nil)
 		}
 	}
@@ -184,50 +193,48 @@ func (h *Host) Replica(id ident.Group) *Replica { return h.groups[id] }
 // Replicas returns the copies in order of ID. The slice is the host's own.
 func (h *Host) Replicas() []*Replica { return h.sorted }
 
+// Leading counts the copies that lead.
+func (h *Host) Leading() int { return h.leading }
+
 // Stats returns the counters.
 func (h *Host) Stats() Stats { return h.stats }
 
 // Bootstrap creates this node's copy of a new group, unless it ever had one. Every
 // initial member must be given the same arguments.
-func (h *Host) Bootstrap(id ident.Group, label Label, initialMembers []ident.Node, state []byte) error {
-	i := slices.Index(initialMembers, h.mesh.Self())
-	if i < 0 || h.groups[id] != nil || h.transfers.Arrival(id) != nil || h.log.Erased(id) != 0 {
+func (h *Host) Bootstrap(id ident.Group, label Label, initial member.Config, state []byte) error {
+	i := slices.IndexFunc(initial.Members, func(m member.Member) bool { return m.Node == h.mesh.Self() })
+	if i < 0 || h.groups[id] != nil || h.log.Erased(id) != 0 {
 		return nil
 	}
-	c := wal.Checkpoint{Index: 1, Term: 1, State: image{label: label, config: member.Initial(initialMembers), state: state}.encode()}
-	g, err := h.install(h.log.Create(id, ident.Replica(i+1)), h.decode(id, c), c.Term)
-	if err == nil && i == 0 {
-		g.election.campaignIn(0)
-	}
-	return err
-}
-
-// install starts a copy from a snapshot.
-func (h *Host) install(s *wal.Stream, d decoded, term uint64) (*Replica, error) {
-	self, _ := d.image.config.Find(s.Replica())
-	h.evidence.created(s.Group(), self)
-	s.Install(d.Checkpoint, raftpb.HardState{Term: term, Commit: d.Index})
-	r, err := h.open(s, d)
-	if err != nil {
-		s.Erase()
-		return nil, err
-	}
-	r.afterSync(nil, true)
-	return r, nil
-}
-
-func (h *Host) open(s *wal.Stream, d decoded) (*Replica, error) {
+	c := wal.Checkpoint{Index: 1, Term: 1, State: image{label: label, config: initial, state: state}.encode()}
+	d := h.decode(id, wal.Snapshot{Checkpoint: c})
 	if d.err != nil {
-		return nil, d.err
+		return d.err
 	}
-	r := newReplica(h, s)
-	r.restore(d)
+	if r := h.create(id, ident.Replica(i+1), d, c.Term); i == 0 {
+		r.election.campaignIn(0)
+	}
+	return nil
+}
+
+// create starts a copy from a snapshot.
+func (h *Host) create(id ident.Group, replica ident.Replica, d decoded, term uint64) *Replica {
+	self, _ := d.image.config.Find(replica)
+	h.evidence.disk.Created(id, self.AddedIn)
+	r := newReplica(h, h.log.Create(id, replica))
+	r.install(d, raftpb.HardState{Term: term, Commit: d.Index}, true)
+	h.add(r)
+	r.unhurried = !self.Voter // A learner.
+	r.afterSync(nil, true)
+	return r
+}
+
+func (h *Host) add(r *Replica) {
 	r.startRaft()
 	h.groups[r.id] = r
 	i, _ := slices.BinarySearchFunc(h.sorted, r.id, byID)
 	h.sorted = slices.Insert(h.sorted, i, r)
 	r.touch()
-	return r, nil
 }
 
 func byID(r *Replica, id ident.Group) int { return cmp.Compare(r.id, id) }
@@ -235,13 +242,15 @@ func byID(r *Replica, id ident.Group) int { return cmp.Compare(r.id, id) }
 // Erase deletes this node's copy of a group. The caller has committed proof
 // that the group, or this member of it, is gone.
 func (h *Host) Erase(id ident.Group) {
-	h.abandon(id)
+	delete(h.decoding, id)
 	h.evidence.clear(id)
 	r := h.groups[id]
 	if r == nil {
 		return
 	}
-	r.halt()
+	if !r.Diverged() {
+		r.stop(rejoin.Halted)
+	}
 	r.stream.Erase()
 	r.cold.Erase()
 	delete(h.groups, id)
@@ -255,11 +264,8 @@ func (h *Host) Erase(id ident.Group) {
 // of the group, proves that it was removed. A copy that may hold the last of some
 // messages stops at once, but is erased only when it has been set aside.
 func (h *Host) EraseIfRemoved(id ident.Group, c member.Config) {
-	switch r, a := h.groups[id], h.transfers.Arrival(id); {
+	switch r := h.groups[id]; {
 	case r == nil || !r.isRemovedBy(c):
-		if a != nil && c.Removed(a.Local) {
-			h.abandon(id)
-		}
 	case r.mayHoldLastCopy(c):
 		if !r.Diverged() {
 			r.diverge(errors.New("the group went on without it"))
@@ -297,6 +303,7 @@ func (h *Host) process() {
 	}
 	clear(h.dirty)
 	h.dirty = h.dirty[:0]
+	h.log.CaughtUp()
 }
 
 func (h *Host) peerChanged(n ident.Node, e peer.Event) {
@@ -308,11 +315,11 @@ func (h *Host) peerChanged(n ident.Node, e peer.Event) {
 	}
 	for _, r := range h.sorted {
 		for _, f := range r.members.remotes {
-			if f.Node == n && !r.halted {
+			if f.Node == n && !r.stopped() {
 				r.peerChanged(f, e)
 			}
 		}
-		if r.members.newcomer.Node == n && !r.halted && r.lead == nil {
+		if r.members.newcomer.Node == n && !r.stopped() && r.lead == nil {
 			r.peerChanged(&remote{Member: r.members.newcomer}, e)
 		}
 	}
@@ -363,5 +370,4 @@ func (h *Host) audit() {
 		h.audited = (h.audited + 1) % len(h.sorted)
 		h.sorted[h.audited].election.audit()
 	}
-	h.ExpireArrivals(resumeWindow)
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
-	"github.com/drover-mq/drover/internal/raft/transfer"
 )
 
 const (
@@ -39,6 +38,7 @@ type leaderState struct {
 	timer *loop.Timer // the next round
 
 	wokeAt     time.Duration // zero while quiesced
+	prompt     bool          // while awake, it sends appends that carry only the commit index
 	lastRound  time.Duration
 	lastAppend time.Duration
 	owesNotice bool // it is in Host.owing
@@ -47,11 +47,14 @@ type leaderState struct {
 	// forks are where the log leaves each era before that of this term.
 	forks forks
 
+	waived []ident.Node // see waive
+
 	transferee ident.Replica
 	handoverAt time.Duration
 
 	changing    bool   // a membership change is proposed
 	changeIndex uint64 // and is at or below this
+	announced   uint64 // the last change that was announced is at or below this
 
 	// One proposal at a time is timed, from sampledAt until sampledIndex is applied.
 	sampledAt    time.Duration
@@ -61,8 +64,10 @@ type leaderState struct {
 // progress is what a leader knows of a follower. It is zero on any other replica.
 type progress struct {
 	match    uint64
+	refused  uint64 // the last entry that it had no room for
 	told     uint64 // the commit index that it was sent
 	answered time.Duration
+	advanced time.Duration // when match last rose
 	// It is caught up if it reaches target, the end of our log at targetSet,
 	// within lagMax.
 	target    uint64
@@ -70,20 +75,20 @@ type progress struct {
 	caughtUp  bool
 	missing   bool // it has yet to be created
 	lost      bool // it was erased, or has diverged
-	offer     *transfer.Offer
+	backlog   Backlog
+	offer     *offer
 }
 
 func newLeaderState(r *Replica) *leaderState {
 	// Raft is about to probe everybody, which serves as the first round.
-	l := &leaderState{r: r, lastRound: r.host.loop.Now(), forks: r.forksOfLog()}
-	l.wake()
+	l := &leaderState{r: r, forks: r.forksOfLog()}
+	l.watch()
 	return l
 }
 
 func (l *leaderState) stop() {
 	l.timer.Stop()
 	for _, f := range l.r.members.remotes {
-		f.withdraw()
 		f.progress = progress{}
 	}
 }
@@ -155,22 +160,35 @@ func (l *leaderState) change(ch member.Change) error {
 		return ErrBusy
 	}
 	l.changing = true
-	l.wake()
+	l.watch()
 	l.r.touch()
 	return nil
 }
 
 func (l *leaderState) wake() {
+	l.renewTargets()
+	l.prompt = true
+	if l.now()-l.lastRound >= roundPeriod {
+		l.roundIn(0)
+	} else if !l.timer.Pending() {
+		l.roundIn(roundPeriod)
+	}
+}
+
+// watch is wake for a leader that is about to send an entry anyway. The answers to that
+// serve as a round, and the next finds out whether anything was lost.
+func (l *leaderState) watch() {
+	l.renewTargets()
+	l.lastRound, l.prompt = l.now(), false
+	l.roundIn(2 * roundPeriod)
+}
+
+func (l *leaderState) renewTargets() {
 	l.wokeAt = l.now()
 	for _, f := range l.r.members.remotes {
 		if f.match >= f.target {
 			l.setTarget(f)
 		}
-	}
-	if l.now()-l.lastRound >= roundPeriod {
-		l.roundIn(0)
-	} else if !l.timer.Pending() {
-		l.roundIn(roundPeriod)
 	}
 }
 
@@ -187,6 +205,22 @@ func (l *leaderState) round() {
 	if r.lead != l {
 		return
 	}
+	if l.awaitsOwnCommit() {
+		l.forgetMatches()
+		return
+	}
+	if allWaived := l.reviewWaivers(); allWaived {
+		l.standInNewEra()
+		return
+	}
+	if l.mustWithdraw() {
+		l.withdraw()
+		return
+	}
+	if l.mustAbstain() {
+		l.abstain()
+		return
+	}
 	if l.transferee != 0 && l.now()-l.handoverAt > handoverLimit {
 		l.cancelHandover()
 	}
@@ -197,10 +231,10 @@ func (l *leaderState) round() {
 		}
 	})
 	if quiet {
-		l.wokeAt = 0
+		l.wokeAt, l.prompt = 0, false
 		return
 	}
-	l.lastRound = l.now()
+	l.lastRound, l.prompt = l.now(), true
 	l.roundIn(min(roundPeriod+(l.now()-l.wokeAt)/8, roundPeriodMax))
 }
 
@@ -210,8 +244,10 @@ func (l *leaderState) tend(f *remote, p tracker.Progress) (settled bool) {
 		l.setCaughtUp(f, false)
 	}
 	compactedAway := p.Next < l.r.stream.FirstIndex() && f.answered != 0
-	if f.missing || compactedAway {
-		l.r.makeOffer(f)
+	// A full disk refuses entries, and so never learns that the messages which fill it are dead.
+	refusing := f.refuses() && f.match < l.r.applied && l.now()-max(f.advanced, f.targetSet) > offerPatience
+	if f.missing || compactedAway || refusing {
+		l.r.makeOffer(f, offerPatience)
 	}
 	settled = f.caughtUp && f.match >= f.target && f.answered >= l.wokeAt && p.State == tracker.StateReplicate
 	if !settled {
@@ -235,7 +271,7 @@ func (l *leaderState) sendCommit(k kind, f *remote) {
 }
 
 // acknowledged notes a follower's answer, and says whether Raft should see it.
-func (l *leaderState) acknowledged(f *remote, m *raftpb.Message) bool {
+func (l *leaderState) acknowledged(f *remote, m *raftMessage) bool {
 	r, now := l.r, l.now()
 	if m.Index > r.LastIndex() {
 		return false
@@ -248,15 +284,24 @@ func (l *leaderState) acknowledged(f *remote, m *raftpb.Message) bool {
 		r.changed()
 	}
 	f.answered, f.missing = now, false
+	if f.backlog = m.backlog; f.backlog.Filling {
+		l.setCaughtUp(f, false)
+	}
 	if m.Reject {
 		l.wake()
 		return true
 	}
-	f.match = max(f.match, m.Index)
-	if f.offer != nil && f.match >= f.offer.Index {
-		f.withdraw()
+	if m.Index > f.match {
+		f.match, f.advanced = m.Index, now
 	}
-	if !f.caughtUp && f.match > 0 && f.match >= f.target {
+	if f.told < l.announced && l.announced <= f.match && !l.changing {
+		l.sendCommit(kindNotice, f) // It had yet to acknowledge the change when that was announced.
+		r.host.mesh.Hurry(f.Node)
+	}
+	if f.offer != nil && f.match >= f.offer.index {
+		f.offer = nil
+	}
+	if !f.caughtUp && !f.backlog.Filling && f.match > 0 && f.match >= f.target {
 		if f.match >= r.hard.Commit || now-f.targetSet <= lagMax {
 			l.setCaughtUp(f, true)
 		} else {
@@ -279,7 +324,7 @@ func (l *leaderState) peerChanged(f *remote, e peer.Event) {
 		l.r.raft.ReportUnreachable(f.Replica)
 		l.r.changed()
 	}
-	f.withdraw()
+	f.offer = nil
 	if e != peer.Down {
 		l.setTarget(f)
 		l.wake()
@@ -288,8 +333,28 @@ func (l *leaderState) peerChanged(f *remote, e peer.Event) {
 	}
 }
 
-// learnerAdded has the next round, which follows the entries being applied now, make the offer.
-func (l *leaderState) learnerAdded(f *remote) { f.missing, l.lastRound = true, 0 }
+// learnerAdded makes the offer, after the entries that are being applied now.
+func (l *leaderState) learnerAdded(f *remote) {
+	r := l.r
+	f.missing = true
+	r.host.loop.Defer(func() {
+		if r.process(); r.lead == l && r.members.remote(f.Replica) == f && f.missing && r.members.reachable(f) {
+			r.makeOffer(f, offerPatience)
+		}
+	})
+}
+
+// announceChange tells the followers that a change is committed, unless the next change is about to.
+// Until they know, they would look for a majority among the old voters if the leader died.
+func (l *leaderState) announceChange() {
+	if l.r.lead == l && !l.changing {
+		l.announced = l.r.applied
+		l.sendNotices()
+		for _, f := range l.r.members.remotes {
+			l.r.host.mesh.Hurry(f.Node)
+		}
+	}
+}
 
 // absent takes a node's word that it does not hold a member, or never will again.
 func (l *leaderState) absent(f *remote, gone bool) {
@@ -297,19 +362,17 @@ func (l *leaderState) absent(f *remote, gone bool) {
 	switch {
 	case gone:
 		f.lost, f.caughtUp = true, false
-		f.withdraw()
+		f.offer = nil
 		r.changed()
 		r.touch()
 	case f.match > 0:
 		l.forgetMatches() // The replica is made again, and has to rejoin.
-	case !f.missing:
-		f.missing = true
-		r.makeOffer(f)
-		l.wake()
-	case f.offer != nil && f.offer.Overdue():
-		// A node that has only just joined drops what comes before its welcome.
-		f.withdraw()
-		r.makeOffer(f)
+	default:
+		if !f.missing {
+			f.missing = true
+			l.wake()
+		}
+		r.makeOffer(f, offerTravel) // A node that has only just joined drops what comes before its welcome.
 	}
 }
 
@@ -339,7 +402,7 @@ func (l *leaderState) admitAppend(m *raftpb.Message) bool {
 	switch {
 	case f == nil || f.missing || !l.r.members.reachable(f):
 		return false
-	case len(m.Entries) == 0 && l.wokeAt == 0 && f.caughtUp:
+	case len(m.Entries) == 0 && !l.prompt && f.caughtUp && f.Replica != l.transferee:
 		return false // It would carry only the commit index.
 	}
 	m.Commit = min(m.Commit, l.commit())
@@ -405,7 +468,13 @@ func (l *leaderState) handOver(to ident.Replica) {
 	l.transferee, l.handoverAt = to, l.now()
 	l.sendNotices()
 	l.r.raft.Transfer(to)
-	l.wake()
+	l.r.election.yieldedAt = l.now()
+	l.watch()
+	// The queue is closed from now on, so what the transferee still lacks must not dawdle.
+	if f := l.r.members.remote(to); f != nil && f.match < l.r.LastIndex() {
+		l.r.hurry()
+		l.sendCommit(kindRaft, f)
+	}
 }
 
 func (l *leaderState) cancelHandover() {

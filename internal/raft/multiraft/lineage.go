@@ -181,13 +181,24 @@ func (r *Replica) setAside(export func(reason string, done func(name string, err
 	})
 }
 
+// claim is what a leader says of its own history.
+func (r *Replica) claim() claim { return claim{r.lastApplied(), r.lineage.hash, r.lead.forks} }
+
+// admitHistory reports whether the replica may follow a leader whose term is not below its own.
+func (r *Replica) admitHistory(c claim, m *raftpb.Message) bool {
+	if err := r.checkClaim(m, c); err != nil {
+		r.diverge(err)
+		return false
+	}
+	return !r.keepTail(c, m.Term)
+}
+
 // checkClaim compares this replica with a leader whose term is not below its own, and
 // which therefore must have every entry that is committed here.
 func (r *Replica) checkClaim(m *raftpb.Message, c claim) error {
-	// The log takes bodies that were staged for a snapshot to be committed too.
 	missedEra := member.Era(m.Term) > member.Era(r.LastTerm())
 	fork := c.forks.since(r.LastTerm())
-	if missedEra && (c.drops(r.lastApplied(), m.Term) || r.stream.EverStaged() > fork.Index) {
+	if missedEra && c.drops(r.lastApplied(), m.Term) {
 		return fmt.Errorf("the group went on without it after entry %d, and it has committed more", fork.Index)
 	}
 	conflict := r.contradicts(c.applied)
@@ -224,12 +235,16 @@ func (r *Replica) contradicts(e rejoin.EntryID) bool {
 // set aside before it is erased.
 func (r *Replica) diverge(cause error) {
 	r.host.opts.Log.Warn("stopping a copy that has diverged from its group; its messages are kept for salvage", "queue", r.label, "cause", cause)
-	r.host.evidence.doubt(r.id, rejoin.Doubt{Trust: rejoin.Diverged})
-	r.rejoin.confirm()
+	r.host.evidence.disk.SetDiverged(r.id)
+	if r.hard.Commit > r.stream.HardState().Commit {
+		r.stream.Append(r.hard, nil) // Nobody will tell it again which of its entries are committed.
+	}
+	r.stop(rejoin.Diverged)
+	r.tellStopped()
 }
 
 // Diverged reports whether the copy was stopped because its history is not the group's.
-func (r *Replica) Diverged() bool { return r.rejoin.Phase() == rejoin.Stopped }
+func (r *Replica) Diverged() bool { return r.Status() == rejoin.Diverged }
 
 // mayHoldLastCopy reports whether a replica that c has removed may hold messages that the
 // group does not. A group that has begun an era did so without hearing from everybody.

@@ -52,7 +52,7 @@ func TestACopyWithAnotherHistoryStops(t *testing.T) {
 				c.crash(dissenter)
 				c.start(dissenter)
 				if c.RunFor(time.Second); !dissenter.group().Diverged() || len(c.bodies(dissenter)) != len(held) {
-					c.Fatal("a restart did not leave it stopped, with all that it held")
+					c.Fatalf("a restart left it %v, with %d of its %d entries", dissenter.group().Status(), len(c.bodies(dissenter)), len(held))
 				}
 			})
 		})
@@ -92,8 +92,8 @@ func TestACopyThatMissedAnEraButHoldsNothingMoreRejoins(t *testing.T) {
 		c.commit(5, 20)
 		clear(c.cut)
 		c.agree(c.nodes...)
-		if away.group().Phase() != rejoin.Active {
-			c.Fatalf("it is %v", away.group().Phase())
+		if away.group().Status() != rejoin.Active {
+			c.Fatalf("it is %v", away.group().Status())
 		}
 	})
 }
@@ -115,7 +115,7 @@ func TestATailBeyondTheForkIsSetAsideAndTheCopyCarriesOn(t *testing.T) {
 		clear(c.cut)
 		c.agree(c.nodes...)
 		if len(wal.ListAside(away.disk)) != 1 || away.group().Diverged() {
-			c.Fatalf("set aside %v, and is %v", wal.ListAside(away.disk), away.group().Phase())
+			c.Fatalf("set aside %v, and is %v", wal.ListAside(away.disk), away.group().Status())
 		}
 	})
 }
@@ -139,7 +139,7 @@ func TestACopyThatMissedSeveralErasCarriesOn(t *testing.T) {
 		clear(c.cut)
 		c.agree(c.nodes...)
 		if eras := len(away.group().lineage.forks); eras < 2 || away.group().Diverged() {
-			c.Fatalf("it has been through %d later eras, and is %v", eras, away.group().Phase())
+			c.Fatalf("it has been through %d later eras, and is %v", eras, away.group().Status())
 		}
 	})
 }
@@ -185,8 +185,8 @@ func TestAReplicaThatItsDiskHasForgottenIsMadeAgain(t *testing.T) {
 		n.disk = old
 		c.start(n)
 		c.await("the replica", 5*time.Second, func() bool { return n.group() != nil })
-		if n.group().ID() != id || n.group().Phase() == rejoin.Active {
-			c.Fatalf("replica %d is %v at once", n.group().ID(), n.group().Phase())
+		if n.group().ID() != id || n.group().Status() == rejoin.Active {
+			c.Fatalf("replica %d is %v at once", n.group().ID(), n.group().Status())
 		}
 		c.agree(c.nodes...)
 	})

@@ -33,6 +33,8 @@ type remote struct {
 	member.Member
 	// By its own word, and until it next takes part, it is halted or is asking to rejoin.
 	halted, rejoining bool
+	// vanished says that its node has denied holding it since it last spoke.
+	vanished bool
 	progress
 }
 
@@ -66,6 +68,7 @@ func (ms *membership) present(f *remote) bool { return ms.reachable(f) && !f.hal
 // setStatus takes a member's word on whether it takes part. One that does not is
 // counted as down. It is not lost: it may be back when the group needs it.
 func (ms *membership) setStatus(f *remote, halted, rejoining bool) {
+	f.vanished = false
 	if f.halted != halted || f.rejoining != rejoining {
 		f.halted, f.rejoining, f.caughtUp = halted, rejoining, false
 		ms.r.changed()
@@ -103,7 +106,7 @@ func (ms *membership) countsReserves() bool {
 		return false
 	}
 	self, _ := ms.config.Find(ms.r.replica)
-	voterAbsent := slices.ContainsFunc(ms.remotes, func(f *remote) bool { return f.Voter && !ms.present(f) })
+	voterAbsent := slices.ContainsFunc(ms.remotes, func(f *remote) bool { return f.Voter && (!ms.present(f) || f.vanished) })
 	return self.Reserve || voterAbsent
 }
 
@@ -142,7 +145,12 @@ func (ms *membership) apply(ch member.Change) {
 	case member.Remove:
 		r.tellRemoved(removed)
 	}
-	r.lead.wake()
+	if r.lead.wokeAt == 0 {
+		r.lead.wake() // An earlier leader proposed it.
+	}
+	if ch.Op != member.AddLearner {
+		r.host.loop.Defer(r.lead.announceChange)
+	}
 }
 
 // set takes a configuration. The caller sees to it that Raft has it too.
@@ -161,18 +169,21 @@ func (ms *membership) set(prior, c member.Config) {
 		if _, stays := c.Find(f.Replica); stays {
 			return false
 		}
-		f.withdraw()
+		f.offer = nil
 		h.unwatch(f.Node)
 		return true
 	})
 	ms.meet(ms.newcomer)
+	if ms.r.id == ident.MetaGroup && ms.r.takesPart() {
+		h.log.Sync(h.evidence.disk.Anchor)
+	}
 	ms.r.changed()
 }
 
 // meet notes a sender, if it is newer than our configuration. It may be the
 // leader, and unless its node is watched we would trust it for ever.
 func (ms *membership) meet(m member.Member) {
-	if m.Replica < ms.config.NextReplica || ms.r.halted {
+	if m.Replica < ms.config.NextReplica || ms.r.stopped() {
 		m = member.Member{}
 	}
 	if m.Node != 0 {

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -16,6 +18,7 @@ type kind uint8
 const (
 	kindRaft   kind = iota + 1
 	kindNotice      // a heartbeat that wants no answer
+	kindSnapshot
 
 	kindPoke      // "do you lead, and do I lack anything?"
 	kindNotLeader // the answer to a poke
@@ -29,6 +32,8 @@ const (
 
 	kindQuestion // from a replica that rejoins
 	kindAnswer
+
+	kindNoRoom // the index of an entry that the sender's disk cannot take
 )
 
 // counterMax keeps terms and indexes far from overflow.
@@ -66,12 +71,21 @@ func (h *Host) begin(e envelope) []byte {
 }
 
 // send finishes what begin started, with h.parts after it.
-func (h *Host) send(e envelope, head []byte) {
+func (h *Host) send(e envelope, head []byte) { h.sendAtEase(e, head, false) }
+
+// sendAtEase lets an unhurried message wait for a frame that is going the same way.
+func (h *Host) sendAtEase(e envelope, head []byte, unhurried bool) {
 	h.parts = append(h.parts, nil)
 	copy(h.parts[1:], h.parts)
 	h.parts[0] = head
-	if e.node != 0 && !h.evidence.suspends(e.group, e.node) {
-		h.mesh.Send(e.node, peer.Raft, h.parts...)
+	switch last := len(h.parts) - 1; {
+	case e.node == 0 || h.evidence.suspends(e.group, e.node):
+	case unhurried:
+		h.mesh.SendSoon(e.node, peer.Raft, h.parts...)
+	case last > 0: // An entry's data never changes.
+		h.mesh.SendWithBody(e.node, peer.Raft, h.parts[last], h.parts[:last]...)
+	default:
+		h.mesh.Send(e.node, peer.Raft, head)
 	}
 	h.stats.Messages++
 	clear(h.parts)
@@ -112,17 +126,23 @@ type raftMessage struct {
 	claim claim
 	// fromCaretaker says that the sender stands or leads as one. See Evidence.admitCaretaker.
 	fromCaretaker bool
+	// unhurried says that no client waits for an append, so that its sync and its answer may ride on others.
+	unhurried bool
+	// backlog comes with the answer to an append or a heartbeat.
+	backlog Backlog
 }
 
 // The bits of a raftMessage's flags.
 const (
 	flagReject = 1 << iota
 	flagFromCaretaker
+	flagFilling
+	flagUnhurried
 )
 
 // sendRaft sends what Raft has asked to.
 func (r *Replica) sendRaft(m *raftpb.Message) {
-	if !r.rejoin.TakesPart() || rawnode.Spurious(m) {
+	if !r.takesPart() || rawnode.Spurious(m) {
 		return
 	}
 	if isFromLeader(m.Type) && (r.lead == nil || m.Term != r.hard.Term || !r.lead.admitAppend(m)) {
@@ -140,13 +160,22 @@ func (r *Replica) transmit(e envelope, m *raftpb.Message) {
 	if r.raft.Caretaking() && (m.Type == raftpb.MsgPreVote || m.Type == raftpb.MsgVote || m.Type == raftpb.MsgApp) {
 		flags |= flagFromCaretaker
 	}
+	backlog := r.backlog()
+	if backlog.Filling {
+		flags |= flagFilling
+	}
+	if m.Type == raftpb.MsgApp && r.isMove(m.Entries) || m.Type == raftpb.MsgAppResp && r.unhurried {
+		flags |= flagUnhurried
+	}
 	b := wire.Uint(append(h.begin(e), byte(m.Type), flags), m.Term)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, m.Index), m.LogTerm), m.Commit), m.RejectHint)
 	switch {
 	case isVoting(m.Type):
 		b = r.lastApplied().Append(b)
 	case isFromLeader(m.Type):
-		b = claim{r.lastApplied(), r.lineage.hash, r.lead.forks}.append(b, m.Term)
+		b = r.claim().append(b, m.Term)
+	case backlog.Filling:
+		b = backlog.append(b)
 	}
 	b = wire.Count(b, len(m.Entries))
 	for i := range m.Entries {
@@ -154,7 +183,13 @@ func (r *Replica) transmit(e envelope, m *raftpb.Message) {
 		b = wire.Bool(wire.Uint(b, entry.Term), entry.Type != raftpb.EntryNormal)
 		b = h.attach(b, entry.Data)
 	}
-	h.send(e, b)
+	h.sendAtEase(e, b, flags&flagUnhurried != 0 || e.kind == kindNotice && r.lead.transferee == 0)
+}
+
+// isMove reports whether some entries do nothing but change a queue's members.
+func (r *Replica) isMove(entries []raftpb.Entry) bool {
+	isNormal := func(e raftpb.Entry) bool { return e.Type == raftpb.EntryNormal }
+	return len(entries) > 0 && !slices.ContainsFunc(entries, isNormal) && r.id != ident.MetaGroup
 }
 
 // readRaft reverses transmit, and fails in if no correct peer could have sent the message.
@@ -164,12 +199,14 @@ func readRaft(e envelope, in *wire.Reader) (m raftMessage) {
 		From: uint64(e.from), To: uint64(e.to), Type: t, Reject: flags&flagReject != 0,
 		Term: in.Uint(), Index: in.Uint(), LogTerm: in.Uint(), Commit: in.Uint(), RejectHint: in.Uint(),
 	}
-	m.fromCaretaker = flags&flagFromCaretaker != 0
+	m.fromCaretaker, m.unhurried = flags&flagFromCaretaker != 0, flags&flagUnhurried != 0
 	switch {
 	case isVoting(t):
 		m.applied = rejoin.ReadEntryID(in)
 	case isFromLeader(t):
 		m.claim = readClaim(in, m.Term)
+	case flags&flagFilling != 0:
+		m.backlog = readBacklog(in)
 	}
 	n := in.Count()
 	fitsKind := allowed(t) && (e.kind == kindRaft || t == raftpb.MsgHeartbeat) && (n == 0 || t == raftpb.MsgApp)
@@ -212,4 +249,6 @@ func (r *Replica) disclaimToAll(k kind) {
 	}
 }
 
-func (r *Replica) tellRemoved(e envelope) { r.host.send(e, r.Config().Append(r.host.begin(e))) }
+func (r *Replica) tellRemoved(e envelope) {
+	r.host.sendAtEase(e, r.Config().Append(r.host.begin(e)), true)
+}

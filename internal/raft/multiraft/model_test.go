@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
 	"github.com/drover-mq/drover/test/model"
 	"github.com/drover-mq/drover/test/model/group"
@@ -58,6 +59,7 @@ type replayed struct {
 	hurried      bool
 	takesOffers  bool
 	emptied      bool
+	standIn      *testNode // runs at its address while its disk is away
 	copy         *testNode // holds a copy of its disk
 }
 
@@ -74,7 +76,7 @@ func newReplay(t *testing.T, scene group.Scene) *replay {
 		p.extras[n] = &replayed{takesOffers: !unborn}
 		p.intercept(n)
 		if !unborn {
-			p.must(n.Bootstrap(testGroup, Label{"/", "q"}, p.holders, nil))
+			p.must(n.Bootstrap(testGroup, Label{"/", "q"}, member.Initial(p.holders), nil))
 		}
 	}
 	for _, n := range p.nodes[scene.Voters:][:scene.Learners] {
@@ -95,17 +97,16 @@ func (p *replay) intercept(n *testNode) {
 	x := p.extras[n]
 	x.replica, x.held, x.voteRequests, x.hurried = nil, map[uint64]uint64{}, nil, false
 	n.mesh.Handle(peer.Raft, func(from ident.Node, msg []byte) {
-		if p.healed {
+		sender := slices.IndexFunc(p.nodes, func(o *testNode) bool { return o.id() == from })
+		isOffer, isStandIn := kind(msg[0]) == kindSnapshot, sender < 0
+		if isOffer && !x.takesOffers {
+			return
+		}
+		if p.healed || isOffer || isStandIn {
 			n.receive(from, msg)
 			return
 		}
-		sender := p.nodes[slices.IndexFunc(p.nodes, func(o *testNode) bool { return o.id() == from })]
-		p.sent = append(p.sent, frame{sender, n, slices.Clone(msg)})
-	})
-	n.mesh.Handle(peer.Transfer, func(from ident.Node, msg []byte) {
-		if x.takesOffers {
-			n.transfers.Receive(from, msg)
-		}
+		p.sent = append(p.sent, frame{p.nodes[sender], n, slices.Clone(msg)})
 	})
 }
 
@@ -148,7 +149,7 @@ func (p *replay) observe(n *testNode, r *Replica) {
 		}
 		p.leaders[r.Term()] = r
 	}
-	if r.Halted() && !p.waived {
+	if r.stopped() && !p.waived {
 		p.Fatalf("harm: %s has stopped, since its history is not its leader's", n.addr)
 	}
 	setAside := r.lineage.keptTail.Index != 0
@@ -179,6 +180,11 @@ func (p *replay) observeErased(x *replayed) {
 func (p *replay) heal() {
 	p.healed = true
 	for _, n := range p.nodes {
+		if p.extras[n].standIn != nil {
+			p.fault(group.PutBack, n)
+		}
+	}
+	for _, n := range p.nodes {
 		p.resumeWrites(n)
 		p.extras[n].takesOffers = true
 		for _, o := range p.nodes {
@@ -189,6 +195,8 @@ func (p *replay) heal() {
 			r.election.restart()
 		}
 	}
+	p.run(10*time.Second, p.recovered)
+	p.waiveEmptied()
 	if recovered := p.run(2*time.Minute, p.recovered); !recovered {
 		p.Fatalf("harm: the group does not recover from %v", p)
 	}
@@ -200,6 +208,17 @@ func (p *replay) heal() {
 	}
 }
 
+// waiveEmptied is the operator, who gives up each disk that is gone for good. Nothing may be lost by that.
+func (p *replay) waiveEmptied() {
+	for _, gone := range p.nodes {
+		for _, n := range p.nodes {
+			if p.extras[gone].emptied && !n.down {
+				n.evidence.Waive(gone.id())
+			}
+		}
+	}
+}
+
 func (p *replay) recovered() bool {
 	l := p.findLeader()
 	return l != nil && !slices.ContainsFunc(p.nodes, func(n *testNode) bool {
@@ -207,6 +226,6 @@ func (p *replay) recovered() bool {
 		if r == nil || n.down || r.Diverged() || l.group().Config().Removed(r.replica) {
 			return false
 		}
-		return r.Phase() != rejoin.Active || r.Term() != l.group().Term() || r.applied != l.group().LastIndex()
+		return r.Status() != rejoin.Active || r.Term() != l.group().Term() || r.applied != l.group().LastIndex()
 	})
 }

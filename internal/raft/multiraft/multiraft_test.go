@@ -73,16 +73,16 @@ func TestACopyMovesWithItsBacklog(t *testing.T) {
 	})
 }
 
-func TestATransferResumesUnderANewLeader(t *testing.T) {
+func TestFillingGoesOnUnderANewLeader(t *testing.T) {
 	seeds(t, 4, func(c *testCluster) {
 		c.commit(2000, 2000)
 		to := c.nodes[3]
 		c.change(member.Change{Op: member.AddLearner, Node: to.id()})
-		c.await("half", time.Second, func() bool { return to.transfers.Stats().ReceivedBytes > 2<<20 })
+		c.await("half", time.Second, func() bool { return to.fetcher.ReceivedBytes() > 2<<20 })
 		c.cut[c.leader().addr] = true
-		c.await("the rest", 5*time.Second, func() bool { return to.group() != nil })
+		c.await("the rest", 5*time.Second, func() bool { return !to.group().Filling() })
 		c.agree(to)
-		if got := to.transfers.Stats().ReceivedBytes; got > 4_500_000 {
+		if got := to.fetcher.ReceivedBytes(); got > 4_500_000 {
 			c.Errorf("a 4 MB backlog took %d bytes", got)
 		}
 	})
@@ -209,7 +209,7 @@ func TestAnErasedReplicaIsReportedLostAndNeverRecreated(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	for k := range kindAnswer + 1 {
+	for k := range kindNoRoom + 1 {
 		for second := range byte(20) {
 			f.Add([]byte{byte(k), byte(testGroup), 1, 2, 2, second, 2, 2, 2, 2, 0, 0, 0, 0, 0})
 			f.Add([]byte{byte(k), byte(testGroup), 2, 1, 2, second, 2, 2, 2, 2, 0, 0, 1, 2, 1, 1, 0})
@@ -237,4 +237,25 @@ func TestAConsumedBacklogLeavesTheDiskOfAQuietNode(t *testing.T) {
 			t.Errorf("%s still uses %d bytes", n.addr, used)
 		}
 	}
+}
+
+// The planner takes the size of a leader's copy for that of its queue.
+func TestAnIdleLeaderLetsGoOfTheLogThatItKeptForAFollower(t *testing.T) {
+	seeds(t, 3, func(c *testCluster) {
+		c.commit(1, 10)
+		l := c.leader()
+		slow := c.nodes[0]
+		if slow == l {
+			slow = c.nodes[1]
+		}
+		c.cut[slow.addr] = true
+		c.commit(5, 10_000)
+		c.purge()
+		c.RunFor(50 * time.Millisecond)
+		clear(c.cut)
+		if g := l.group(); g.Bytes() < 50_000 || g.checkpointed != g.applied {
+			c.Fatal("the scene is not set")
+		}
+		c.await("a small copy", time.Minute, func() bool { return l.group().Bytes() < 10_000 })
+	})
 }

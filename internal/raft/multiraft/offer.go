@@ -1,199 +1,145 @@
 package multiraft
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/raft/cold"
+	"github.com/drover-mq/drover/internal/base/backoff"
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/raft/member"
-	"github.com/drover-mq/drover/internal/raft/transfer"
+	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
-// Package transfer moves snapshots. This file has the decisions that are Raft's:
-// when a leader offers one, whether a node accepts it, and how it is installed.
+// A leader offers a snapshot to a member that does not exist yet, or that needs entries
+// which are gone. It is one message, outside Raft's library, and the leader keeps nothing
+// for it but the log that follows it.
 
-// resumeWindow is how long the part of a snapshot is kept for a new offer.
-const resumeWindow = time.Minute
+const (
+	// inlineBytesMax is how much of the bodies travels with a snapshot. For a short queue that
+	// is all of them, so the many small moves of a drain need no fetching and share their syncs.
+	inlineBytesMax = 64 << 10
+	// offerPatience is how long a leader waits for the answer to a first offer.
+	offerPatience = 2 * time.Second
+	// offerTravel is how long after an offer "not here" may still be an older answer.
+	offerTravel = 200 * time.Millisecond
+)
 
-func (h *Host) newTransfers() *transfer.Service {
-	o := h.opts.Transfer
-	o.Replica, o.OnOffer, o.OnComplete, o.Sync = h.soundReplica, h.receiveOffer, h.decodeArrival, h.log.Sync
-	return transfer.New(h.loop, h.mesh, h.opts.Cold, o)
+// offer is a snapshot that a follower has yet to acknowledge.
+type offer struct {
+	index uint64
+	// sentAt is zero while the snapshot is being made. It includes an allowance for a large one to travel.
+	sentAt time.Duration
+	// repeats counts the offers that came before it. Each doubles the leader's patience.
+	repeats int
 }
 
-// soundReplica needs no evidence about the disk: an old one holds less, but what it
-// has applied is committed all the same.
-func (h *Host) soundReplica(id ident.Group) transfer.Replica {
-	if r := h.groups[id]; r != nil && !r.Forked() && (!r.halted || r.awaitsRepair) {
-		return r
-	}
-	return nil
+// olderThan reports whether the offer should have been answered, given the patience for a first one.
+func (o *offer) olderThan(patience, now time.Duration) bool {
+	return o.sentAt != 0 && now > o.sentAt+backoff.Policy{First: patience, Most: 16 * patience}.Pause(o.repeats)
 }
 
-// Era is that of the last entry applied.
-func (r *Replica) Era() uint64 { return member.Era(r.appliedTerm) }
-
-// Transfers is what brings snapshots here, and takes them elsewhere.
-func (h *Host) Transfers() *transfer.Service { return h.transfers }
-
-func (r *Replica) storage() transfer.Storage {
-	return transfer.Storage{Stream: r.stream, Space: r.cold}
-}
-
-func (f *remote) withdraw() {
+// makeOffer sends a follower the present state, unless it has had one within patience.
+func (r *Replica) makeOffer(f *remote, patience time.Duration) {
+	h, o := r.host, &offer{index: r.applied}
 	if f.offer != nil {
-		f.offer.Withdraw()
-		f.offer = nil
+		if !f.offer.olderThan(patience, h.loop.Now()) {
+			return
+		}
+		o.repeats = f.offer.repeats + 1
 	}
-}
-
-// makeOffer sends a follower the present state, unless an offer stands.
-func (r *Replica) makeOffer(f *remote) {
-	h := r.host
-	if f.offer != nil && f.offer.Stands() {
-		return
-	}
-	f.withdraw()
-	state := r.freeze()
-	o := h.transfers.NewOffer(transfer.Route{Group: r.id, Local: r.replica, Remote: f.Replica, Node: f.Node}, r.storage(), state.index)
-	f.offer, f.target, f.targetSet = o, o.Index, h.loop.Now()
+	f.offer, f.target, f.targetSet = o, o.index, h.loop.Now()
 	if r.appliedTerm != r.hard.Term {
 		r.lead.setTarget(f) // A new leader's state can be well behind what is committed.
 	}
+	state := r.freeze()
 	h.convert(state.roughBytes, state.encode, func() {
-		if f.offer == o {
-			o.Send(r.hard.Term, state.checkpoint)
+		snapshot := r.stream.Snapshot(state.checkpoint)
+		r.stream.Fetch(snapshot.Live, inlineBytesMax, func(bodies [][]byte, _ error) {
+			if len(bodies) > 0 && len(bodies[0]) <= inlineBytesMax {
+				snapshot.Bodies = bodies
+			}
+			if f.offer == o {
+				r.sendOffer(f, snapshot)
+			}
+		})
+	})
+}
+
+func (r *Replica) sendOffer(f *remote, snapshot wal.Snapshot) {
+	h, e := r.host, r.envelope(kindSnapshot, f.Replica)
+	b := snapshot.Append(r.claim().append(h.begin(e), e.term))
+	f.offer.sentAt = h.loop.Now() + time.Duration(len(b))*time.Microsecond
+	h.stats.Offers++
+	if len(b) <= 2*inlineBytesMax {
+		h.sendAtEase(e, b, !f.Voter)
+	} else if !h.evidence.suspends(r.id, f.Node) {
+		h.mesh.SendBulk(f.Node, peer.Raft, b)
+	}
+}
+
+// offered is an offer as its receiver has it.
+type offered struct {
+	envelope
+	claim claim
+	decoded
+}
+
+func (h *Host) receiveOffer(e envelope, in *wire.Reader) {
+	o := &offered{envelope: e, claim: readClaim(in, e.term)}
+	snapshot := wal.ReadSnapshot(in)
+	if in.Err() != nil || snapshot.Term > e.term || snapshot.Index >= counterMax {
+		return
+	}
+	h.decoding[e.group] = o
+	h.convert(len(snapshot.State), func() { o.decoded = h.decode(e.group, snapshot) }, func() {
+		if h.decoding[e.group] == o { // Otherwise a later one has come, or the group has been erased.
+			delete(h.decoding, e.group)
+			h.considerOffer(o)
 		}
 	})
 }
 
-func (h *Host) receiveOffer(o *transfer.Offered) {
-	im, err := decodeImage(o.Checkpoint.State)
-	self, _ := im.config.Find(o.Local)
-	if err != nil || self.Node != h.mesh.Self() || h.evidence.suspends(o.Group, o.Node) {
+func (h *Host) considerOffer(o *offered) {
+	if o.err != nil {
+		h.opts.Log.Error("refusing a snapshot", "group", o.group, "cause", o.err)
 		return
 	}
-	if h.isGone(o.Group, o.Local) {
-		h.tellAbsent(envelope{kindRaft, o.Group, o.Remote, o.Local, o.LeaderTerm, o.Node})
+	self, _ := o.image.config.Find(o.to)
+	if self.Node != h.mesh.Self() || h.evidence.suspends(o.group, o.node) {
 		return
 	}
-	h.EraseIfRemoved(o.Group, im.config)
-	r, a := h.groups[o.Group], h.transfers.Arrival(o.Group)
-	superseded := a != nil && (o.Local < a.Local || o.LeaderTerm < a.LeaderTerm ||
-		o.LeaderTerm == a.LeaderTerm && o.Checkpoint.Index < a.Checkpoint.Index)
-	if superseded || r != nil && !r.heeds(o) {
+	if h.isGone(o.group, o.to) {
+		h.tellAbsent(o.envelope)
 		return
 	}
-	if a != nil && !a.Continues(o) {
-		h.abandon(o.Group)
-		a = nil
-	}
-	switch {
-	case r != nil && o.Checkpoint.Index <= r.hard.Commit:
-		h.abandon(o.Group)
-		r.stepSnapshot(o, im.config, nil) // Raft only has to say how far it is.
-	case r != nil:
-		h.transfers.Accept(o, r.storage(), im.manifest, im.config)
-	case a != nil && a.Stream != nil:
-		h.transfers.Accept(o, a.Storage, im.manifest, im.config)
-	default:
-		space := h.opts.Cold.Space(cold.Name{Group: o.Group, Replica: o.Local})
-		h.transfers.Accept(o, transfer.Storage{Stream: h.log.Create(o.Group, o.Local), Space: space}, im.manifest, im.config)
-	}
-}
-
-func (r *Replica) heeds(o *transfer.Offered) bool {
-	return r.replica == o.Local && r.TakesPart() && !r.halted && o.LeaderTerm >= r.hard.Term && !r.Config().Removed(o.Remote)
-}
-
-// decodeArrival is called off by a newer offer, and by the end of the arrival.
-func (h *Host) decodeArrival(a *transfer.Arrival) {
-	o := a.Offered
-	var d decoded
-	h.convert(len(o.Checkpoint.State), func() { d = h.decode(o.Group, o.Checkpoint) }, func() {
-		if h.transfers.Arrival(o.Group) == a && a.Offered == o {
-			h.installArrival(a, d)
-		}
-	})
-}
-
-// installArrival has Raft answer the leader, once the log has synced the snapshot.
-func (h *Host) installArrival(a *transfer.Arrival, d decoded) {
-	r := h.groups[a.Group]
-	if r != nil {
-		r.process() // This may write a checkpoint, and so let go of something.
-	}
-	if h.transfers.Arrival(a.Group) != a || !a.Complete() {
+	h.EraseIfRemoved(o.group, o.image.config)
+	if !h.affordsOffer(o) {
 		return
 	}
-	defer h.abandon(a.Group)
+	r := h.groups[o.group]
 	if r == nil {
-		var err error
-		r, err = h.install(a.Stream, d, a.LeaderTerm)
-		if err != nil {
-			h.opts.Log.Error("refusing a snapshot", "group", a.Group, "cause", err)
-			return
-		}
-		r.process() // It takes part only after its first review.
+		r = h.create(o.group, o.to, o.decoded, o.term)
 	}
-	r.stepSnapshot(a.Offered, d.image.config, &d)
+	r.process() // A new replica takes part only after its first review.
+	if r.replica == o.to && r.takesPart() && o.term >= r.hard.Term && !r.Config().Removed(o.from) && r.admitHistory(o.claim, &raftpb.Message{Term: o.term}) {
+		r.stepSnapshot(o)
+	}
 }
 
-// stepSnapshot shows Raft a snapshot. If Raft takes it, it calls for adoptOffer.
-func (r *Replica) stepSnapshot(o *transfer.Offered, config member.Config, d *decoded) {
-	if r.halted || !r.TakesPart() {
-		return
-	}
-	c := o.Checkpoint
-	r.offered = d
-	r.members.meet(member.Member{Replica: o.Remote, Node: o.Node})
-	r.raft.OfferSnapshot(o.Remote, o.LeaderTerm, raftpb.SnapshotMetadata{Index: c.Index, Term: c.Term}, config)
+// stepSnapshot shows Raft a snapshot. If Raft takes it, it calls for installOffer. Either way
+// Raft tells the leader how far the replica is, once the log has synced.
+func (r *Replica) stepSnapshot(o *offered) {
+	r.offered = &o.decoded
+	r.members.meet(member.Member{Replica: o.from, Node: o.node})
+	r.raft.OfferSnapshot(o.from, o.term, raftpb.SnapshotMetadata{Index: o.Index, Term: o.Term}, o.image.config)
 	r.process()
 	r.offered = nil
 }
 
-// adoptOffer replaces the copy by the snapshot that Raft has taken.
-func (r *Replica) adoptOffer() {
-	d := *r.offered
-	if d.err != nil {
-		r.quarantine(d.err)
-		return
-	}
-	r.restore(d)
+// installOffer replaces the copy by the snapshot that Raft has taken.
+func (r *Replica) installOffer() {
+	r.install(*r.offered, r.hard, true)
 	r.raft.SnapshotTaken(r.Config())
-	r.stream.Install(d.Checkpoint, r.hard)
-}
-
-// abandon drops what has arrived of a group's snapshot.
-func (h *Host) abandon(id ident.Group) {
-	if a := h.transfers.Arrival(id); a != nil {
-		a.End()
-		h.opts.OnChange(id)
-	}
-}
-
-// ExpireArrivals drops the parts of snapshots that no leader has offered for a time.
-func (h *Host) ExpireArrivals(idle time.Duration) {
-	for _, a := range slices.Clone(h.transfers.Arrivals()) {
-		if a.Idle() > idle {
-			h.abandon(a.Group)
-		}
-	}
-}
-
-// SetIntake bounds how fast this node takes in snapshots.
-func (h *Host) SetIntake(bytesPerSecond int64) { h.transfers.SetRate(bytesPerSecond) }
-
-// Arriving counts the snapshots of which this node holds a part.
-func (h *Host) Arriving() int { return len(h.transfers.Arrivals()) }
-
-// ArrivingBytes is the whole size of the snapshots that are on their way.
-func (h *Host) ArrivingBytes() (n int64) {
-	for _, a := range h.transfers.Arrivals() {
-		n += a.Bytes()
-	}
-	return n
 }

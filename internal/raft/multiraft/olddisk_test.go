@@ -68,6 +68,7 @@ func TestAnOldDiskFromBeforeAMoveAsksItsLearner(t *testing.T) {
 
 // The leader's last entry reaches the learner's disk and no other, not even its own.
 // The voters hold out for its log if it answers, so then it has to lead for a moment.
+// If it stays away, no answer is sound, and they wait for it until an operator gives it up.
 func TestALearnerWithTheLongestLogDoesNotDelayAnElection(t *testing.T) {
 	for name, returns := range map[string]bool{"it answers first": true, "it stays away": false} {
 		t.Run(name, func(t *testing.T) {
@@ -90,6 +91,12 @@ func TestALearnerWithTheLongestLogDoesNotDelayAnElection(t *testing.T) {
 						c.Fatal("the scene is not set")
 					}
 				}
+				if !returns {
+					c.expectWaitFor(learner, voters...)
+					for _, n := range voters {
+						n.evidence.Waive(learner.id())
+					}
+				}
 				c.commit(1, 10)
 				c.agree(voters...)
 				if got, want := len(c.bodies(l)), map[bool]int{false: 6, true: 7}[returns]; got != want {
@@ -100,8 +107,41 @@ func TestALearnerWithTheLongestLogDoesNotDelayAnElection(t *testing.T) {
 	}
 }
 
-// As before a move, but the voter that left has come back with another disk, so it
-// is not waited for. Then the learner must be, for it starts a second late.
+// Another disk at a member's address is not that member, however long it runs there.
+func TestARestartedCopyWaitsForAReplacedDisk(t *testing.T) {
+	for name, returns := range map[string]bool{"until it answers": true, "until a waiver": false} {
+		t.Run(name, func(t *testing.T) {
+			seeds(t, 3, func(c *testCluster) {
+				c.commit(5, 10)
+				want := c.bodies(c.leader())
+				gone, n := c.nodes[1], c.nodes[2]
+				c.crash(gone)
+				c.crash(n)
+				standIn := &testNode{addr: gone.addr, disk: memdisk.New()}
+				c.start(standIn)
+				c.start(n)
+				if c.RunFor(10 * time.Minute); n.group().takesPart() || !n.awaits(gone) {
+					c.Fatal("it did not wait for a voter that may yet return")
+				}
+				if returns {
+					c.kill(standIn)
+					c.start(gone)
+				} else {
+					n.evidence.Waive(gone.id())
+				}
+				c.await("rejoining", 5*time.Second, n.group().takesPart)
+				c.survive(want, n)
+				if newEra := member.Era(n.group().Term()) > 0; newEra == returns {
+					c.Fatalf("an era has begun: %v", newEra)
+				}
+				c.commit(1, 10)
+			})
+		})
+	}
+}
+
+// As before a move, but the disk of the voter that left is gone, and an operator has given
+// it up. The learner must still be waited for, although it starts a second late.
 func TestAnOldDiskWaitsForItsLearnerIfAVoterHasAnotherDisk(t *testing.T) {
 	afterAMoveAndAWipe(t, true)
 }
@@ -134,12 +174,28 @@ func afterAMoveAndAWipe(t *testing.T, learnerKnown bool) {
 		c.blackout(l, old)
 		for _, n := range []*testNode{l, laggard} {
 			c.start(n)
-			n.evidence.SetReplaced(leaves.id(), true)
+		}
+		if c.RunFor(5 * time.Second); c.findLeader() != nil || !l.awaits(leaves) {
+			c.Fatal("it does not wait for the disk that is gone")
+		}
+		for _, n := range []*testNode{l, laggard} {
+			n.evidence.Waive(leaves.id())
 		}
 		c.RunFor(time.Second)
 		c.start(joins)
 		c.survive(want, l)
 	})
+}
+
+// expectWaitFor expects the nodes to wait for one that is away, and for no other.
+func (c *testCluster) expectWaitFor(away *testNode, nodes ...*testNode) {
+	c.Helper()
+	c.RunFor(time.Minute)
+	for _, n := range nodes {
+		if awaited := n.group().Awaited(); len(awaited) != 1 || !n.awaits(away) {
+			c.Fatalf("%s is %v and waits for %v, not for %s", n.addr, n.group().Status(), awaited, away.addr)
+		}
+	}
 }
 
 // survive expects a leader soon, which holds exactly want, although no mark exposes old.
@@ -208,7 +264,7 @@ func TestACaretakerCanSendASnapshot(t *testing.T) {
 		c.RunFor(50 * time.Millisecond)
 		c.crash(l)
 		c.start(restarts)
-		restarts.evidence.SetReplaced(l.id(), true)
+		restarts.evidence.Waive(l.id())
 		if learner.group().stream.FirstIndex() <= restarts.group().LastIndex()+1 || stays.group().LastIndex() >= learner.group().LastIndex() {
 			c.Fatal("the scene is not set")
 		}

@@ -24,6 +24,8 @@ func (h *Host) receive(from ident.Node, msg []byte) {
 		if c := member.ReadConfig(in); in.Err() == nil {
 			h.EraseIfRemoved(e.group, c)
 		}
+	case e.kind == kindSnapshot:
+		h.receiveOffer(e, in)
 	case e.kind == kindQuestion:
 		if q := readQuestion(in); in.Err() == nil {
 			h.receiveQuestion(e, q)
@@ -32,11 +34,11 @@ func (h *Host) receive(from ident.Node, msg []byte) {
 		if e.kind == kindRaft || e.kind == kindPoke {
 			h.tellAbsent(e)
 		}
-	case r.halted:
+	case r.stopped():
 		r.tellHalted(e)
 	case e.kind == kindAnswer:
 		r.rejoin.receiveAnswer(e, in)
-	case !r.rejoin.TakesPart():
+	case !r.takesPart():
 		r.rejoin.meet(e)
 	default:
 		r.receive(e, in)
@@ -45,7 +47,7 @@ func (h *Host) receive(from ident.Node, msg []byte) {
 
 // tellAbsent tells a sender that its addressee is not here.
 func (h *Host) tellAbsent(e envelope) {
-	if a := h.transfers.Arrival(e.group); a != nil && a.Remote == e.from && a.Local == e.to && a.LeaderTerm == e.term {
+	if o := h.decoding[e.group]; o != nil && o.from == e.from && o.to == e.to && o.term == e.term {
 		return // It would take the answer to mean that its offer was lost.
 	}
 	answer := e.reply(kindMissing, e.term)
@@ -63,12 +65,8 @@ func (h *Host) isGone(id ident.Group, replica ident.Replica) bool {
 
 // tellHalted answers those that expect this replica to take part.
 func (r *Replica) tellHalted(e envelope) {
-	switch {
-	case e.kind != kindRaft && e.kind != kindPoke:
-	case r.Diverged():
-		r.disclaim(e.reply(kindDiverged, e.term))
-	default:
-		r.disclaim(e.reply(kindHalted, e.term))
+	if e.kind == kindRaft || e.kind == kindPoke {
+		r.disclaim(e.reply(r.stoppedKind(), e.term))
 	}
 }
 
@@ -96,6 +94,10 @@ func (r *Replica) receive(e envelope, in *wire.Reader) {
 		}
 	case kindPoke:
 		r.election.receivePoke(e, f, in)
+	case kindNoRoom:
+		if index := in.Uint(); f != nil && r.lead != nil && e.term == r.hard.Term {
+			r.lead.noteRefusal(f, index)
+		}
 	case kindStand:
 		r.election.standAsCaretaker()
 	case kindNotLeader:
@@ -107,7 +109,12 @@ func (r *Replica) receive(e envelope, in *wire.Reader) {
 		}
 	case kindMissing, kindGone, kindDiverged:
 		r.election.notLeader(e, rejoin.EntryID{})
-		if f != nil && r.lead != nil {
+		if f == nil {
+			return
+		}
+		f.vanished = true
+		r.touch()
+		if r.lead != nil {
 			r.lead.absent(f, e.kind != kindMissing)
 		}
 	}
@@ -119,23 +126,28 @@ func (r *Replica) receiveRaft(e envelope, f *remote, m *raftMessage) {
 			return
 		}
 	}
+	if m.Type == raftpb.MsgApp {
+		r.unhurried = m.unhurried && (r.unhurried || !r.dirty && len(r.unsynced) == 0)
+	} else if m.Type == raftpb.MsgHeartbeat && e.kind == kindRaft {
+		r.hurry()
+	}
 	admitted := true
 	switch m.Type {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		admitted = r.admitFromLeader(e, m) && r.affordable(&m.Message)
+		admitted = r.admitFromLeader(e, m) && r.affordable(e, &m.Message)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if f != nil && r.lead != nil && m.Term == r.hard.Term {
-			admitted = r.lead.acknowledged(f, &m.Message)
+			admitted = r.lead.acknowledged(f, m)
 		}
 	case raftpb.MsgTimeoutNow:
 		r.process() // Raft will not campaign before it has applied its own promotion.
-		admitted = r.rejoin.Supports(r.lastEntry())
+		admitted, r.election.yieldedAt = r.mayStand(), r.host.loop.Now()
 	default:
 		r.election.learnCommit(e.term, m.applied)
-		admitted = !r.halted && r.election.admit(e, &m.Message)
+		admitted = !r.stopped() && r.election.admit(e, &m.Message)
 	}
 	switch {
-	case !admitted || r.halted:
+	case !admitted || r.stopped():
 	case e.kind == kindNotice:
 		if m.Term == r.raft.Status().Term && r.raft.Status().Lead == m.From {
 			r.raft.Follow(e.from, m.Term, m.Commit)
@@ -155,11 +167,7 @@ func (r *Replica) admitFromLeader(e envelope, m *raftMessage) bool {
 		return true // Raft tells it that it is stale.
 	}
 	r.election.heardLeader = true
-	if err := r.checkClaim(&m.Message, m.claim); err != nil {
-		r.diverge(err)
-		return false
-	}
-	if r.keepTail(m.claim, m.Term) {
+	if !r.admitHistory(m.claim, &m.Message) {
 		return false
 	}
 	committed := rejoin.EntryID{Index: m.Commit, Term: m.LogTerm}
@@ -174,7 +182,7 @@ func (r *Replica) admitFromLeader(e envelope, m *raftMessage) bool {
 // that is news here, the disk has lost synced writes and nothing else has shown it.
 func (r *Replica) disown(e envelope, term uint64, entry rejoin.EntryID) {
 	r.sendRaft(&raftpb.Message{Type: raftpb.MsgAppResp, To: uint64(e.from), Term: term, Index: entry.Index, Reject: true})
-	if r.Phase() == rejoin.Active {
+	if r.Status() == rejoin.Active {
 		r.host.opts.Log.Error("a copy lacks an entry that it acknowledged, and will rejoin its group", "queue", r.label, "entry", entry.Index)
 		r.host.Distrust(r.id)
 	}

@@ -4,8 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-mq/drover/internal/base/backoff"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/trust"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -18,8 +22,6 @@ const (
 	askPeriodMax = 4 * time.Second
 	// askAgainAfter failed campaigns, a replica suspects that its floor is out of reach.
 	askAgainAfter = 3
-	// anyReplica addresses a question to whichever replica of the group a node holds.
-	anyReplica ident.Replica = counterMax - 1
 )
 
 // rejoiner carries out package rejoin's decisions for one replica: it asks the
@@ -29,113 +31,132 @@ type rejoiner struct {
 	r *Replica
 
 	// These describe the present round of questions. nonce is zero between rounds.
-	nonce    uint64
-	beganAt  time.Duration
-	asked    int          // how many of the members to ask have had the question
-	fence    uint64       // that they had it with
-	searched []ident.Node // have answered, for whichever replica they hold
-	stale    bool         // something has changed since the last Advance
-	timer    *loop.Timer
+	nonce   uint64
+	beganAt time.Duration
+	asked   int    // how many of the members to ask have had the question
+	fence   uint64 // that they had it with
+	stale   bool   // something has changed since the last Advance
+	timer   *loop.Timer
 }
 
-// Phase is how far the copy is in rejoining its group after a restart.
-func (r *Replica) Phase() rejoin.Phase { return r.rejoin.Phase() }
+// Status says what the copy may do.
+func (r *Replica) Status() rejoin.Status { return r.rejoin.Status() }
 
-// TakesPart reports whether the copy has rejoined far enough to vote and to follow.
-func (r *Replica) TakesPart() bool { return r.rejoin.TakesPart() }
+// IsUpToDate reports whether the copy has applied all that its group had committed when it rejoined.
+func (r *Replica) IsUpToDate() bool { return r.Status() == rejoin.Active && r.applied == r.LastIndex() }
 
-// Awaited returns the nodes without which the copy cannot rejoin. It includes this node
-// if its own disk is an old one and no other copy can stand in for it.
-func (r *Replica) Awaited() []ident.Node { return r.rejoin.Awaited() }
+func (r *Replica) stopped() bool   { return r.Status().Stopped() }
+func (r *Replica) takesPart() bool { return r.Status().TakesPart() }
+
+// Awaited returns the nodes without which the copy cannot rejoin, and which an operator may
+// have to start or give up. It includes this node if its own disk is an old one and no other
+// copy can stand in for it. It leaves out those whose answers are due.
+func (r *Replica) Awaited() []ident.Node {
+	return slices.DeleteFunc(slices.Clone(r.rejoin.Awaited()), r.rejoin.isDue)
+}
+
+// isDue reports whether n is running, and has yet to answer. It may itself be waiting for the
+// metadata to register its run, and may have every message.
+func (j *rejoiner) isDue(n ident.Node) bool { return j.Silent(n) && j.r.host.mesh.Heard(n) }
+
+// running returns the nodes that are asked, and are known to run.
+func (j *rejoiner) running() (nodes []ident.Node) {
+	members, _ := j.Questions()
+	for _, m := range members {
+		if j.r.host.mesh.Heard(m.Node) {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	return nodes
+}
+
+// AwaitsAnswer reports whether some of those have yet to answer.
+func (r *Replica) AwaitsAnswer() bool { return slices.ContainsFunc(r.Awaited(), r.rejoin.Silent) }
+
+// Waive has the copy go on without n, if it has yet to rejoin, at the risk of loss.
+func (r *Replica) Waive(n ident.Node) {
+	if r.lead != nil {
+		r.lead.waive(n)
+	}
+	r.rejoin.Waive(n)
+	r.Reconsider()
+}
+
+// Reconsider has a copy that is rejoining count its answers again, as when Options.Holders has changed.
+func (r *Replica) Reconsider() {
+	if r.rejoin.Inquiring() {
+		r.rejoin.stale = true
+		r.touch()
+	}
+}
 
 // review runs when all that is committed has been applied, so the configuration is known.
 func (j *rejoiner) review() {
-	if j.Phase() == rejoin.Active {
+	r, evidence := j.r, &j.r.host.evidence
+	switch {
+	case j.Status() == rejoin.Active:
 		return
-	}
-	if j.Phase() == rejoin.Unconfirmed && j.r.host.evidence.confirms(j.r) {
-		j.confirm()
+	case evidence.disk.Diverged(r.id):
+		r.stop(rejoin.Diverged)
+		r.tellStopped()
+		return
+	case j.Status() == rejoin.Starting && evidence.hasVerdict(r):
+		j.start()
 	}
 	if j.Inquiring() {
 		j.advance()
 	} else {
 		j.nonce = 0
 	}
-	if j.Reach(j.r.lastEntry()) {
-		j.r.host.evidence.clear(j.r.id)
-		j.r.changed()
+	if j.Reach(r.countedEnd()) {
+		if r.fill != nil {
+			r.stream.Append(r.hard, nil) // Its log counts only as far as its commit index, also after a restart.
+		}
+		evidence.clear(r.id)
+		r.changed()
 	}
 }
 
-// confirm starts afresh, from the doubt that the disk records.
-func (j *rejoiner) confirm() {
-	r := j.r
-	j.Confirm(r.replica, r.host.evidence.doubts.Of(r.id))
+func (j *rejoiner) start() {
+	r, disk := j.r, j.r.host.evidence.disk
+	j.Start(r.replica, r.host.mesh.Self(), disk.Of(r.id).Level)
 	j.nonce = 0
-	switch j.Phase() {
-	case rejoin.Active:
-		j.takePart()
-	case rejoin.Stopped:
-		r.halt()
-		r.machine.LeaderChanged()
-		r.disclaimToAll(kindDiverged)
-	}
-	r.touch()
 	r.changed()
-}
-
-func (j *rejoiner) takePart() {
-	r := j.r
-	if r.hard.Term > 1 && !r.host.mesh.Identity().FirstRun() {
+	if j.Status() == rejoin.Active && r.hard.Term > 1 && !disk.IsNew() {
 		r.election.pokeAll() // What the leader has sent so far was ignored.
 	}
+}
+
+// restart has the next review start afresh, from the doubt that the disk then records.
+func (j *rejoiner) restart() {
+	j.Reset(rejoin.Starting)
+	j.r.touch()
 }
 
 func (j *rejoiner) advance() {
 	r := j.r
 	if j.nonce == 0 {
 		j.nonce, j.beganAt, j.asked, j.stale = r.host.loop.Rand().Uint64()|1, r.host.loop.Now(), 0, true
-		j.searched = nil
-		j.repeatIn(askPeriod)
+		j.repeatAfter(0)
 	}
 	if !j.stale {
 		return
 	}
 	j.stale = false
-	repeats := j.Repeats()
 	term := j.Advance(rejoin.View{
-		Own: j.answer(), Replaced: r.host.evidence.isReplaced, Unsearched: j.unsearched(),
-		Patient: j.patient(), Random: j.nonce >> 1,
+		Own: j.answer(), Excused: r.host.evidence.disk.Of(r.id).Excused, Holders: r.host.opts.Holders(r.id),
+		Patient: j.patient(), Running: j.running(), Random: j.nonce >> 1,
 	})
 	r.changed()
-	switch {
-	case term != 0:
-		j.nonce = 0
-		r.raft.RaiseTerm(term)
-		r.raft.Abstain()
-		r.election.restart()
-		r.election.pokeAll()
-	case j.Repeats() != repeats:
-		j.nonce = 0
-		j.advance()
-	default:
+	if term == 0 {
 		j.ask()
+		return
 	}
-}
-
-// answered reports whether waiting for n is in vain: it is this node, or has said all it can.
-func (j *rejoiner) answered(n ident.Node) bool {
-	return n == j.r.host.mesh.Self() || j.r.host.evidence.isReplaced(n) || slices.Contains(j.searched, n)
-}
-
-func (j *rejoiner) unsearched() []ident.Node {
-	self := j.r.host.mesh.Self()
-	holders := j.r.host.opts.Holders(j.r.id)
-	foundsCluster := j.r.id == ident.MetaGroup && j.r.Config().Voters() == 1 // Nobody else could say.
-	if holders == nil && !foundsCluster {
-		return []ident.Node{self}
-	}
-	return slices.DeleteFunc(slices.Clone(holders), func(n ident.Node) bool { return n == self || slices.Contains(j.searched, n) })
+	j.nonce = 0
+	r.raft.RaiseTerm(term)
+	r.raft.Abstain()
+	r.election.restart()
+	r.election.pokeAll()
 }
 
 // patient reports whether answers may simply not have had the time to come.
@@ -143,16 +164,9 @@ func (j *rejoiner) patient() bool { return j.r.host.loop.Now()-j.beganAt < askPe
 
 // ask sends the question to those that have not had it in its present form.
 func (j *rejoiner) ask() {
-	for _, n := range j.Awaited() {
-		members, _ := j.Questions()
-		isMember := slices.ContainsFunc(members, func(m member.Member) bool { return m.Node == n })
-		if !isMember && n != j.r.host.mesh.Self() {
-			j.Meet(member.Member{Replica: anyReplica, Node: n})
-		}
-	}
 	members, fence := j.Questions()
 	if fence != j.fence {
-		j.fence, j.asked, j.searched = fence, 0, nil
+		j.fence, j.asked = fence, 0
 	}
 	for _, m := range members[j.asked:] {
 		j.askOne(m)
@@ -164,27 +178,22 @@ func (j *rejoiner) askOne(m member.Member) {
 	r := j.r
 	if r.host.mesh.Alive(m.Node) {
 		e := envelope{kindQuestion, r.id, r.replica, m.Replica, r.hard.Term, m.Node}
-		r.host.send(e, question{j.nonce, j.fence, !j.TakesPart()}.append(r.host.begin(e)))
+		r.host.send(e, question{j.nonce, j.fence, !j.Status().TakesPart()}.append(r.host.begin(e)))
 	}
 }
 
-// repeatIn asks everybody again after a time. A message may have been lost, and a
+// repeatAfter asks everybody again, after so many earlier repeats. A message may have been lost, and a
 // member that has answered may know more by then.
-func (j *rejoiner) repeatIn(d time.Duration) {
+func (j *rejoiner) repeatAfter(repeats int) {
+	pause := j.r.host.mesh.Strain().Stretch(backoff.Policy{First: askPeriod, Most: askPeriodMax}.Pause(repeats))
 	j.timer.Stop()
-	j.timer = j.r.host.loop.After(d, func() {
+	j.timer = j.r.host.loop.After(pause, func() {
 		if j.Inquiring() {
 			j.asked = 0
-			j.reconsider()
-			j.repeatIn(min(2*d, askPeriodMax))
+			j.r.Reconsider()
+			j.repeatAfter(repeats + 1)
 		}
 	})
-}
-
-// reconsider has the answers counted again.
-func (j *rejoiner) reconsider() {
-	j.stale = true
-	j.r.touch()
 }
 
 func (j *rejoiner) peerChanged(n ident.Node, e peer.Event) {
@@ -203,7 +212,7 @@ func (j *rejoiner) peerChanged(n ident.Node, e peer.Event) {
 // only member that it can still find.
 func (j *rejoiner) meet(e envelope) {
 	if e.from >= j.r.Config().NextReplica && j.Meet(member.Member{Replica: e.from, Node: e.node}) {
-		j.reconsider()
+		j.r.Reconsider()
 	}
 }
 
@@ -241,13 +250,13 @@ func readQuestion(in *wire.Reader) question {
 func (j *rejoiner) answer() rejoin.Answer {
 	r := j.r
 	a := rejoin.Answer{
-		Trust: r.host.evidence.trustOf(r), Term: r.hard.Term, Last: r.lastEntry(),
+		Trust: r.host.evidence.levelOf(r), Term: r.hard.Term, Last: r.countedEnd(),
 		Prior: r.members.prior, Config: r.Config(),
 	}
 	var err error
 	a.Pending, err = r.members.pendingConfig()
 	if err != nil || r.applied < r.hard.Commit {
-		a.Trust = rejoin.Lost // It cannot tell which changes its log holds.
+		a.Trust = trust.Old // It cannot tell which changes its log holds.
 	}
 	return a
 }
@@ -257,7 +266,7 @@ func (h *Host) receiveQuestion(e envelope, q question) {
 	case e.group != ident.MetaGroup && !h.evidence.confirmed:
 		// To enter a fence is a promise, which a run may not make before it is registered.
 		h.evidence.postpone(e, q)
-	case r == nil || r.replica != e.to && e.to != anyReplica:
+	case r == nil || r.replica != e.to && e.to != rejoin.AnyReplica:
 		h.answerForAbsent(e, q)
 	default:
 		e.to = r.replica
@@ -277,12 +286,22 @@ func (j *rejoiner) receiveQuestion(e envelope, q question) {
 	}
 	j.meet(e)
 	// One that was removed, as by a recovery, must not disturb the group. The answer tells it.
-	if !r.halted && !r.Config().Removed(e.from) {
-		r.raft.RaiseTerm(q.fence)
+	if !r.Config().Removed(e.from) {
+		r.enterFence(q.fence)
 	}
 	r.process()
 	if r.host.groups[r.id] == r {
 		r.host.answer(e, q, j.answer())
+	}
+}
+
+// enterFence raises the replica's term. If its Raft has stopped, the next finds the term in the log.
+func (r *Replica) enterFence(term uint64) {
+	if !r.stopped() {
+		r.raft.RaiseTerm(term)
+	} else if stored := r.stream.HardState(); term > stored.Term {
+		r.stream.Append(raftpb.HardState{Term: term, Commit: stored.Commit}, nil)
+		r.hard = r.stream.HardState()
 	}
 }
 
@@ -292,11 +311,8 @@ func (j *rejoiner) receiveAnswer(e envelope, in *wire.Reader) {
 		return
 	}
 	j.r.host.EraseIfRemoved(j.r.id, a.Config)
-	j.Hear(e.from, a)
-	if !slices.Contains(j.searched, e.node) {
-		j.searched = append(j.searched, e.node)
-	}
-	j.reconsider()
+	j.Hear(member.Member{Replica: e.from, Node: e.node}, a)
+	j.r.Reconsider()
 }
 
 // answer sends a once all that it describes is durable.

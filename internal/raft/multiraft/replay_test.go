@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-mq/drover/internal/base/disk/memdisk"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -23,7 +24,7 @@ import (
 func (p *replay) take(s group.Step) {
 	n, peer := p.nodes[s.Node], p.nodes[s.Peer]
 	switch r := n.group(); {
-	case s.Op >= group.Crash && s.Op <= group.Empty:
+	case s.Op >= group.Crash && s.Op <= group.PutBack:
 		p.fault(s.Op, n)
 	case s.Op == group.Deliver:
 		p.deliver(extract(&p.late, n, peer, anyFrame))
@@ -58,7 +59,7 @@ func (p *replay) act(s group.Step, n *testNode, r *Replica) {
 		p.resumeWrites(n)
 	case group.Hurry:
 		p.extras[n].hurried = true
-		r.rejoin.reconsider()
+		r.Reconsider()
 	case group.GiveUp:
 		for _, o := range p.nodes {
 			p.resumeWrites(o)
@@ -66,7 +67,7 @@ func (p *replay) act(s group.Step, n *testNode, r *Replica) {
 		p.extras[n].hurried = true
 		p.run(time.Minute, func() bool { return false })
 	case group.Waive:
-		p.waived = true
+		p.waived = p.waived || !p.extras[p.nodes[s.Peer]].emptied
 		r.Waive(p.nodes[s.Peer].id())
 	default:
 		p.Fatalf("%v cannot be replayed", s)
@@ -233,8 +234,8 @@ func (p *replay) sendEntries(r *Replica, to ident.Replica, peer *testNode, last 
 	}
 	if peer.group() == nil {
 		p.extras[peer].takesOffers = true
-		f.withdraw()
-		r.makeOffer(f)
+		f.offer = nil
+		r.makeOffer(f, 0)
 		p.settle()
 		p.extras[peer].takesOffers = false
 		return
@@ -253,13 +254,13 @@ func (p *replay) sendEntries(r *Replica, to ident.Replica, peer *testNode, last 
 func (p *replay) tell(r *Replica, to ident.Replica, peer *testNode) {
 	e := envelope{kindNotLeader, r.id, r.replica, to, r.Term(), peer.id()}
 	switch other := peer.group(); {
-	case !r.TakesPart() || other == nil:
+	case !r.takesPart() || other == nil:
 	case r.Config().Removed(to):
 		e.kind = kindRemoved
 		r.tellRemoved(e)
 	case r.lead != nil:
 		r.lead.sendCommit(kindRaft, r.members.remote(to))
-	case other.TakesPart():
+	case other.takesPart():
 		other.raft.RaiseTerm(r.Term()) // as a pre-vote or a refusal would
 		other.election.forgetLeader()
 		r.disclaim(e)
@@ -280,22 +281,25 @@ func (p *replay) fault(op group.Op, n *testNode) {
 	switch op {
 	case group.Empty:
 		x.emptied = true
+	case group.Shelve:
+		x.standIn = &testNode{addr: n.addr, disk: memdisk.New()}
+		p.start(x.standIn)
+		p.holders = append(p.holders, x.standIn.id()) // It is to get a copy in the other's place.
+	case group.PutBack:
+		p.kill(x.standIn)
+		p.holders = slices.DeleteFunc(p.holders, func(id ident.Node) bool { return id == x.standIn.id() })
+		x.standIn = nil
 	case group.Restore, group.RestoreLost:
 		p.restoreUnnoticed(n, x.copy)
 	case group.Tear:
 		p.Fatal("a torn disk cannot be replayed: restore a copy instead")
 	}
-	if !x.emptied {
+	if !x.emptied && x.standIn == nil {
 		p.start(n)
 		p.intercept(n)
 	}
 	if op == group.RestoreLost {
 		n.Distrust(testGroup)
-	}
-	for _, o := range p.nodes {
-		for gone, x := range p.extras {
-			o.evidence.SetReplaced(gone.id(), x.emptied)
-		}
 	}
 	p.run(time.Second, func() bool {
 		return !slices.ContainsFunc(p.nodes, func(o *testNode) bool {
@@ -305,7 +309,7 @@ func (p *replay) fault(op group.Op, n *testNode) {
 }
 
 // restoreUnnoticed puts an old disk back. The peers here are always in touch, and their
-// marks would expose it, as in life they may not. So it gets the present one's history.
+// marks would expose it, as in life they may not. So it gets the present one's record.
 func (p *replay) restoreUnnoticed(n, old *testNode) {
 	l := p.NewLoop()
 	defer l.Kill()
@@ -313,14 +317,14 @@ func (p *replay) restoreUnnoticed(n, old *testNode) {
 	p.must(err)
 	for synced := false; !synced || log.Position() < n.log.Position(); {
 		synced = false
-		log.PutCounted("identity", n.log.Get("identity"))
+		log.PutCounted("trust", n.log.Get("trust"))
 		log.Sync(func() { synced = true })
 		p.await("its sync", time.Second, func() bool { return synced })
 	}
 	n.disk = old.disk
 }
 
-// String describes each replica: its phase and term, and the terms of its entries.
+// String describes each replica: its status and term, and the terms of its entries.
 func (p *replay) String() string {
 	var all []string
 	for i, n := range p.nodes {
@@ -331,7 +335,7 @@ func (p *replay) String() string {
 				term, _ := r.stream.Term(index)
 				terms = append(terms, term)
 			}
-			text = fmt.Sprintf("%v %v %v %d %v", group.Node(i), r.Phase(), strings.TrimPrefix(r.soft.RaftState.String(), "State"), r.Term(), terms)
+			text = fmt.Sprintf("%v %v %v %d %v", group.Node(i), r.Status(), strings.TrimPrefix(r.soft.RaftState.String(), "State"), r.Term(), terms)
 		}
 		all = append(all, text)
 	}

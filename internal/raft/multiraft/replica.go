@@ -40,6 +40,7 @@ type Replica struct {
 	rejoin   rejoiner
 	election election
 	lineage  lineage
+	fill     *filling     // nil unless the replica is filling
 	lead     *leaderState // nil unless Raft takes this replica for the leader
 
 	// hard and soft are Raft's state as of its last Ready.
@@ -53,15 +54,15 @@ type Replica struct {
 	// that must wait for it.
 	unsynced   [][]raftpb.Message
 	syncedFunc func()
+	unhurried  bool // no client waits for the latest write
 
 	// What the machine was last told.
 	leading bool
 	leader  ident.Node
 
-	settingAside bool
-	awaitsRepair bool // it is halted, but only until then
+	noRoom       bool // see NoteRoom
+	settingAside bool // an export is under way
 	dirty        bool // it is in Host.dirty, or is being processed
-	halted       bool // erased, diverged, or stopped after a fault
 
 	offered *decoded // the snapshot that Raft is being shown
 	checkpoints
@@ -104,10 +105,7 @@ func (r *Replica) LastTerm() uint64 {
 }
 
 // Bytes is the size of this copy on disk.
-func (r *Replica) Bytes() int64 { return r.storage().Bytes() }
-
-// Halted reports whether the copy has diverged, or was stopped after a fault.
-func (r *Replica) Halted() bool { return r.halted }
+func (r *Replica) Bytes() int64 { return r.stream.Bytes() + r.cold.Bytes() }
 
 // Leading reports whether this copy leads, has applied an entry of its own
 // term, can reach a majority and is not handing over. It may have been deposed
@@ -125,9 +123,15 @@ func (r *Replica) Propose(data []byte) error {
 	if !r.leading || r.raft.Status().RaftState != raft.StateLeader {
 		return ErrNotLeader
 	}
+	// A leader writes all that it proposes, which would stall the log that all groups share.
+	if !r.Affords(raftpb.Entry{Data: data}) {
+		r.lead.stepDown()
+		return ErrNotLeader
+	}
 	if r.raft.Propose(data) != nil {
 		return ErrBusy
 	}
+	r.host.log.Expect(wal.EntryBytes(data))
 	r.host.stats.Proposals++
 	r.lead.proposed()
 	r.touch()
@@ -174,7 +178,7 @@ func (r *Replica) startRaft() {
 // has halted the copy and been reported already.
 func (r *Replica) step(m raftpb.Message) {
 	defer func() {
-		if p := recover(); p != nil && !r.halted {
+		if p := recover(); p != nil && !r.stopped() {
 			r.quarantine(fmt.Errorf("%v from replica %d: %v", m.Type, m.From, p))
 		}
 	}()
@@ -185,17 +189,31 @@ func (r *Replica) step(m raftpb.Message) {
 // quarantine stops the copy until the node restarts. Its data stays.
 func (r *Replica) quarantine(cause error) {
 	r.host.opts.Log.Error("stopping a copy after an impossible message", "queue", r.label, "cause", cause)
-	r.halt()
-	r.machine.LeaderChanged()
-	r.disclaimToAll(kindHalted) // Its node lives on, so nothing else would tell them.
+	r.stop(rejoin.Halted)
+	r.tellStopped()
 }
 
-func (r *Replica) halt() {
-	r.halted, r.awaitsRepair, r.leading, r.leader = true, false, false, 0
+// stop gives the replica a status in which its Raft does not run.
+func (r *Replica) stop(status rejoin.Status) {
+	r.rejoin.Reset(status)
+	r.setLeader(0)
 	r.election.timer.Stop()
 	r.rejoin.timer.Stop()
 	r.stopLeading()
 	r.changed()
+}
+
+// tellStopped follows stop. The node lives on, so nothing else would tell the other members.
+func (r *Replica) tellStopped() {
+	r.machine.LeaderChanged()
+	r.disclaimToAll(r.stoppedKind())
+}
+
+func (r *Replica) stoppedKind() kind {
+	if r.Status() == rejoin.Diverged {
+		return kindDiverged
+	}
+	return kindHalted
 }
 
 func (r *Replica) changed() { r.host.opts.OnChange(r.id) }
@@ -218,17 +236,17 @@ func (r *Replica) touch() {
 func (r *Replica) process() {
 	defer r.surviveCorruption()
 	r.dirty = true // Whatever the work below sets off is part of it.
-	for again := true; again && !r.halted; again = r.raft.HasReady() {
-		for !r.halted && r.raft.HasReady() {
+	for again := true; again && !r.stopped(); again = r.raft.HasReady() {
+		for !r.stopped() && r.raft.HasReady() {
 			r.handle(r.raft.Ready())
 		}
-		if !r.halted {
+		if !r.stopped() {
 			r.review()
 		}
 	}
 	r.dirty = false
 	switch {
-	case r.halted:
+	case r.stopped():
 	case r.Config().Removed(r.replica):
 		r.host.Erase(r.id)
 	default:
@@ -252,7 +270,7 @@ func (r *Replica) handle(rd raft.Ready) {
 	var voteRequests []raftpb.Message
 	for i := range rd.Messages {
 		switch m := &rd.Messages[i]; {
-		case r.halted:
+		case r.stopped():
 		case m.Type == raftpb.MsgStorageAppend:
 			r.persist(m, promised)
 		case m.Type == raftpb.MsgStorageApply:
@@ -293,17 +311,17 @@ func (r *Replica) stopLeading() {
 // stored a membership change also knows that the one before it is committed.
 func (r *Replica) persist(m *raftpb.Message, promised bool) {
 	if m.Snapshot != nil {
-		r.adoptOffer()
-	}
-	if r.halted {
-		return
+		r.installOffer()
 	}
 	if len(m.Entries) > 0 || promised && m.Snapshot == nil {
 		r.stream.Append(r.hard, m.Entries)
 		if r.lead != nil {
 			r.lead.appended()
+			r.unhurried = r.isMove(m.Entries)
 		}
 	}
+	r.unhurried = r.unhurried && !promised
+	r.limitAcknowledgements(m.Responses)
 	if !promised && m.Snapshot == nil && r.commitEarly(m) {
 		return
 	}
@@ -313,6 +331,9 @@ func (r *Replica) persist(m *raftpb.Message, promised bool) {
 // afterSync releases messages once all that the replica has written is durable.
 func (r *Replica) afterSync(responses []raftpb.Message, wrote bool) {
 	switch last := len(r.unsynced) - 1; {
+	case wrote && r.unhurried:
+		r.unsynced = append(r.unsynced, responses)
+		r.host.log.SyncSoon(r.syncedFunc)
 	case wrote:
 		r.unsynced = append(r.unsynced, responses)
 		r.host.log.Sync(r.syncedFunc)
@@ -321,6 +342,14 @@ func (r *Replica) afterSync(responses []raftpb.Message, wrote bool) {
 	default:
 		r.release(responses)
 	}
+}
+
+// hurry ends the wait of a write that was unhurried.
+func (r *Replica) hurry() {
+	if r.unhurried && len(r.unsynced) > 0 {
+		r.host.log.Sync(func() {})
+	}
+	r.unhurried = false
 }
 
 func (r *Replica) synced() {
@@ -332,7 +361,7 @@ func (r *Replica) synced() {
 func (r *Replica) release(responses []raftpb.Message) {
 	for i := range responses {
 		switch m := &responses[i]; {
-		case r.halted:
+		case r.stopped():
 		case m.To == uint64(r.replica):
 			if m.Type == raftpb.MsgAppResp && m.Term == r.hard.Term && r.lead != nil {
 				r.lead.synced = m.Index
@@ -347,7 +376,7 @@ func (r *Replica) release(responses []raftpb.Message) {
 func (r *Replica) apply(entries []raftpb.Entry) {
 	for i := range entries {
 		e := &entries[i]
-		if r.halted {
+		if r.stopped() {
 			return
 		}
 		if e.Index != r.applied+1 {
@@ -376,9 +405,9 @@ func (r *Replica) review() {
 	r.members.reviewReserves()
 	var leader ident.Node
 	switch {
-	case r.halted:
+	case r.stopped():
 		return
-	case !r.rejoin.TakesPart():
+	case !r.takesPart():
 		r.raft.StepDown()
 	case r.lead != nil:
 		if r.lead.review() {
@@ -389,9 +418,18 @@ func (r *Replica) review() {
 		r.election.review(leader != 0)
 	}
 	if leader != r.leader {
-		r.leader, r.leading = leader, leader == r.host.mesh.Self()
+		r.setLeader(leader)
 		r.machine.LeaderChanged()
 		r.changed()
+	}
+}
+
+func (r *Replica) setLeader(leader ident.Node) {
+	if r.leading {
+		r.host.leading--
+	}
+	if r.leader, r.leading = leader, leader == r.host.mesh.Self(); r.leading {
+		r.host.leading++
 	}
 }
 
@@ -413,7 +451,7 @@ func (r *Replica) peerChanged(f *remote, e peer.Event) {
 	r.touch()
 	r.rejoin.peerChanged(f.Node, e)
 	switch {
-	case e == peer.Vouched, !r.rejoin.TakesPart():
+	case e == peer.Vouched, !r.takesPart():
 	case r.lead != nil:
 		r.lead.peerChanged(f, e)
 	default:

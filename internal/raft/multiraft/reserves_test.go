@@ -140,3 +140,20 @@ func TestAVoterWhosePartnerIsQuarantinedStandsWithTheReserves(t *testing.T) {
 		c.agree(p.c, p.d)
 	})
 }
+
+// The partner's node lives on, but no longer has the copy. Again no reserve can be elected instead.
+func TestAVoterWhosePartnerHasVanishedStandsWithTheReserves(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		p := c.pairWithReserves()
+		c.cut[p.d.addr] = true
+		c.commit(3, 10)
+		c.kill(p.a)
+		p.b.loop.Post(func() { p.b.Erase(testGroup) })
+		c.RunFor(time.Second)
+		c.start(p.a)
+		clear(c.cut)
+		c.awaitLeader()
+		c.commit(3, 10)
+		c.agree(p.c, p.d)
+	})
+}

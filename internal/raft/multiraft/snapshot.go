@@ -3,6 +3,8 @@ package multiraft
 import (
 	"fmt"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/raft/cold"
@@ -43,11 +45,12 @@ type image struct {
 	label         Label
 	prior, config member.Config // see membership
 	lineage       lineage
+	filling       bool // see filling.go
 	manifest      cold.Manifest
 	state         []byte // the machine's
 }
 
-const imageVersion = 3
+const imageVersion = 4
 
 func (im image) encode() []byte {
 	return append(im.manifest.Append(im.head()), im.state...)
@@ -57,7 +60,7 @@ func (im image) encode() []byte {
 func (im image) head() []byte {
 	b := make([]byte, 0, 128)
 	b = wire.Bytes(wire.Bytes(append(b, imageVersion), im.label.VHost), im.label.Name)
-	return im.lineage.append(im.config.Append(im.prior.AppendOptional(b)))
+	return wire.Bool(im.lineage.append(im.config.Append(im.prior.AppendOptional(b))), im.filling)
 }
 
 func decodeImage(b []byte) (image, error) {
@@ -66,7 +69,7 @@ func decodeImage(b []byte) (image, error) {
 		return image{}, fmt.Errorf("snapshot version %d: %w", v, wal.ErrNewerFormat)
 	}
 	im := image{label: Label{in.Text(), in.Text()}, prior: member.ReadOptionalConfig(in), config: member.ReadConfig(in), lineage: readLineage(in)}
-	im.manifest = cold.ReadManifest(in)
+	im.filling, im.manifest = in.Bool(), cold.ReadManifest(in)
 	im.state = in.Take(in.Len())
 	return im, in.Err()
 }
@@ -87,7 +90,8 @@ func ReadSnapshot(c wal.Checkpoint) (Snapshot, error) {
 // frozen is a copy as of one entry. It shares nothing that the loop changes.
 type frozen struct {
 	index, term uint64
-	head        []byte // of the image
+	head        []byte   // of the image
+	ends        *filling // the spell that the image says is over, if any
 	manifest    cold.Manifest
 	roughBytes  int
 	encodeState func() (state []byte, live []uint64, blocks cold.Set)
@@ -98,11 +102,27 @@ type frozen struct {
 }
 
 func (r *Replica) freeze() *frozen {
-	f := &frozen{index: r.applied, term: r.appliedTerm, head: image{label: r.label, prior: r.members.prior, config: r.Config(), lineage: r.lineage}.head()}
+	f := &frozen{index: r.applied, term: r.appliedTerm}
+	if r.fill != nil && r.fill.ending {
+		f.ends = r.fill
+	}
+	f.head = image{label: r.label, prior: r.members.prior, config: r.Config(), lineage: r.lineage, filling: r.fill != f.ends}.head()
 	f.roughBytes, f.encodeState = r.machine.Snapshot()
 	f.manifest = r.cold.Manifest()
 	f.roughBytes += f.manifest.RoughBytes()
 	return f
+}
+
+// FreezeState returns a function that encodes the machine's present state, on any goroutine. It is nil if the copy has stopped.
+func (r *Replica) FreezeState() func() []byte {
+	if r.stopped() {
+		return nil
+	}
+	_, encode := r.machine.Snapshot()
+	return func() []byte {
+		state, _, _ := encode()
+		return state
+	}
 }
 
 func (f *frozen) encode() {
@@ -113,22 +133,41 @@ func (f *frozen) encode() {
 
 // decoded is a snapshot that is ready to be restored, unless err is set.
 type decoded struct {
-	wal.Checkpoint
+	wal.Snapshot
 	image image
 	state any // the machine's
 	err   error
 }
 
 // decode touches nothing that the loop changes.
-func (h *Host) decode(id ident.Group, c wal.Checkpoint) decoded {
-	d := decoded{Checkpoint: c}
-	if d.image, d.err = decodeImage(c.State); d.err == nil {
+func (h *Host) decode(id ident.Group, s wal.Snapshot) decoded {
+	d := decoded{Snapshot: s}
+	if d.image, d.err = decodeImage(s.State); d.err == nil {
 		d.state, d.err = h.opts.Decode(id, d.image.state)
 	}
 	return d
 }
 
+// install replaces what the replica has applied by another's later state. It keeps the bodies
+// that it has, and the rest are holes. If mayFill is false they count as damage: see filling.go.
+func (r *Replica) install(d decoded, hard raftpb.HardState, mayFill bool) {
+	d.image.manifest = r.cold.Localize(d.image.manifest)
+	lacks := len(d.image.manifest.Missing) > 0 || r.stream.WouldLack(d.Snapshot)
+	d.image.filling = r.fill != nil || mayFill && lacks
+	d.State = d.image.encode()
+	r.stream.Install(d.Snapshot, hard)
+	r.restore(d)
+	if lacks {
+		r.holed()
+	}
+}
+
+func (r *Replica) holed() { r.host.loop.Defer(func() { r.host.opts.OnHoles(r.id) }) }
+
 func (r *Replica) restore(d decoded) {
+	if r.fill = nil; d.image.filling {
+		r.fill = &filling{}
+	}
 	r.machine.Restore(d.state)
 	r.peakBytes = r.machine.LiveBytes() // The log that follows may free it all in one step.
 	r.cold.Open(coldOwner{r}, d.image.manifest)

@@ -77,7 +77,7 @@ func TestACheckpointThatASnapshotOvertookIsDropped(t *testing.T) {
 		c.commit(1000, 1000)
 		c.RunFor(time.Second)
 		clear(c.cut)
-		if c.agree(n); c.leader().transfers.Stats().Offers == 0 {
+		if c.agree(n); c.leader().Stats().Offers == 0 {
 			c.Fatal("the scene is not set")
 		}
 		w.release()
@@ -123,22 +123,21 @@ func (c *testCluster) holdOffer() *heldWork {
 	return w
 }
 
-func TestAnOfferKeepsItsBodiesWhileItIsEncoded(t *testing.T) {
+// The leader keeps no bodies for an offer. It keeps the log after it, which tells the copy that they are dead.
+func TestACopyIsWholeOnceItsOffersBodiesAreConsumed(t *testing.T) {
 	seeds(t, 4, func(c *testCluster) {
 		w, to := c.holdOffer(), c.nodes[3]
 		g := c.leader().group()
-		index, live := g.Applied(), len(g.machine.(*keeper).live)
+		index := g.Applied()
 		c.commit(1, 10)
-		g.machine.(*keeper).live = nil // All is consumed.
+		c.purge()
 		c.commit(1, 10)
 		if c.RunFor(10 * time.Second); g.checkpointed <= index || to.group() != nil {
 			c.Fatal("the scene is not set")
 		}
 		w.release()
-		c.await("the copy", time.Second, func() bool { return to.group() != nil })
-		if got := len(c.bodies(to)); got < live {
-			c.Fatalf("%d of %d bodies arrived", got, live)
-		}
+		c.await("a whole copy", time.Second, func() bool { return to.group() != nil && !to.group().Filling() })
+		c.agree(to)
 	})
 }
 
@@ -148,7 +147,7 @@ func TestAnOfferIsDroppedWithItsLeadership(t *testing.T) {
 		w.node.group().HandOver(2)
 		c.await("the handover", time.Second, c.nodes[1].group().Leading)
 		w.release()
-		if c.agree(c.nodes...); w.node.transfers.Stats().Offers != 0 {
+		if c.agree(c.nodes...); w.node.Stats().Offers != 0 {
 			c.Fatal("a follower made an offer")
 		}
 	})
@@ -170,7 +169,7 @@ func TestASnapshotIsDroppedIfItsLearnerIsRemovedWhileItIsDecoded(t *testing.T) {
 		c.change(member.Change{Op: member.Remove, Replica: 4})
 		c.RunFor(20 * time.Millisecond)
 		w.release()
-		if c.RunFor(time.Second); w.node.group() != nil || w.node.Arriving() != 0 {
+		if c.RunFor(time.Second); w.node.group() != nil || len(w.node.decoding) != 0 {
 			c.Fatal("the removed learner is there")
 		}
 	})
@@ -190,4 +189,27 @@ func TestOnlyTheLatestOfferIsInstalled(t *testing.T) {
 		w.release()
 		c.agree(w.node)
 	})
+}
+
+func TestALargeStateIsNotWrittenAgainForEachSpill(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	g := c.leader().group()
+	checkpoints := func(spills int, bytes int64) (count int) {
+		for range spills {
+			c.commit(1, 1)
+			coldOwner{g}.Spilled(bytes)
+			if c.RunFor(10 * time.Millisecond); g.checkpointed == g.applied {
+				count++
+			}
+		}
+		return count
+	}
+	if n := checkpoints(10, 100); n != 10 {
+		t.Errorf("a small state got %d checkpoints for 10 spills", n)
+	}
+	c.commit(1000, 1)
+	checkpoints(1, 1<<20)
+	if n := checkpoints(20, g.stream.CheckpointBytes()/2); n < 1 || n > 3 {
+		t.Errorf("a large state got %d checkpoints for 20 spills of half its size", n)
+	}
 }

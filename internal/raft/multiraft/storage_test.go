@@ -16,7 +16,7 @@ func TestADamagedLogIsNotBlamedOnAMessage(t *testing.T) {
 		c.damageWhatALaggardNeeds(leader)
 		clear(c.cut)
 		c.must(leader.group().Propose([]byte("one more")))
-		c.await("a failed read", time.Second, func() bool { return len(leader.group().stream.Damaged()) > 0 })
+		c.await("a failed read", time.Second, func() bool { return len(leader.group().stream.Holes()) > 0 })
 		if logged.Len() > 0 || !leader.group().Leading() {
 			c.Fatalf("leading: %t; logged: %s", leader.group().Leading(), logged.String())
 		}
@@ -30,7 +30,7 @@ func TestAProposalSurvivesADamagedLog(t *testing.T) {
 		c.damageWhatALaggardNeeds(leader)
 		leader.group().raft.ReportUnreachable(3)
 		c.must(leader.group().Propose([]byte("one more")))
-		if len(leader.group().stream.Damaged()) == 0 {
+		if len(leader.group().stream.Holes()) == 0 {
 			c.Fatal("no read failed")
 		}
 	})

@@ -120,7 +120,7 @@ func (u *turmoil) whim(g *Replica) {
 	for _, f := range g.members.remotes {
 		f.halted = f.Voter && g.members.config.HasReserves() && u.Rand().IntN(2) == 0
 	}
-	if g.touch(); g.TakesPart() && u.Rand().IntN(4) == 0 {
+	if g.touch(); g.takesPart() && u.Rand().IntN(4) == 0 {
 		g.raft.Step(raftpb.Message{Type: raftpb.MsgTimeoutNow})
 	}
 }
@@ -187,7 +187,7 @@ func (u *turmoil) check() bool {
 		if n.down || g == nil {
 			continue
 		}
-		if g.halted || n.oldDisk {
+		if g.stopped() || n.oldDisk {
 			u.Fatalf("%s was stopped", n.addr)
 		}
 		if g.lead != nil {

@@ -17,44 +17,27 @@ func TestAnOfferThatWasDroppedIsSoonRepeated(t *testing.T) {
 		to := c.nodes[3]
 		// No frame is lost, so no event tells the leader.
 		to.mesh.Handle(peer.Raft, func(ident.Node, []byte) {})
-		to.mesh.Handle(peer.Transfer, func(ident.Node, []byte) {})
 		c.change(member.Change{Op: member.AddLearner, Node: to.id()})
 		c.RunFor(20 * time.Millisecond)
 		to.mesh.Handle(peer.Raft, to.receive)
-		to.mesh.Handle(peer.Transfer, to.transfers.Receive)
 		c.await("the copy", 500*time.Millisecond, func() bool { return to.group() != nil })
 	})
 }
 
-func TestASlowTransferIsOfferedOnceAndDroppedWithItsLearner(t *testing.T) {
+func TestASlowCopyIsOfferedOnceAndDroppedWithItsLearner(t *testing.T) {
 	seeds(t, 4, func(c *testCluster) {
 		c.commit(2000, 2000)
 		to, r := c.nodes[3], c.leader().group().Config().NextReplica
-		to.SetIntake(256 << 10)
+		to.fetcher.Limit(256 << 10)
 		c.change(member.Change{Op: member.AddLearner, Node: to.id()})
-		if c.RunFor(4 * time.Second); to.Arriving() != 1 || c.leader().transfers.Stats().Offers != 1 {
-			c.Fatalf("%d arriving, after %d offers", to.Arriving(), c.leader().transfers.Stats().Offers)
+		if c.RunFor(4 * time.Second); !to.group().Filling() || c.leader().Stats().Offers != 1 {
+			c.Fatalf("filling: %t, after %d offers", to.group().Filling(), c.leader().Stats().Offers)
 		}
 		if c.leader().group().Health(r).CaughtUp {
 			c.Fatal("a learner with part of a snapshot counts as caught up")
 		}
 		c.change(member.Change{Op: member.Remove, Replica: r})
-		c.await("an empty node", 20*time.Millisecond, func() bool { return to.Arriving() == 0 })
-	})
-}
-
-func TestARestartedCopyDoesNotWaitForAReplacedDisk(t *testing.T) {
-	seeds(t, 3, func(c *testCluster) {
-		c.commit(5, 10)
-		gone, n := c.nodes[1], c.nodes[2]
-		c.crash(gone)
-		c.crash(n)
-		c.start(n)
-		if c.RunFor(5 * time.Second); n.group().TakesPart() {
-			c.Fatal("it did not wait for a voter that may yet return")
-		}
-		n.evidence.SetReplaced(gone.id(), true)
-		c.commit(1, 10)
+		c.await("an empty node", 20*time.Millisecond, func() bool { return to.group() == nil })
 	})
 }
 
@@ -75,7 +58,7 @@ func TestARestartedCopyAsksThePresentVotersOnly(t *testing.T) {
 			c.Fatal("it does not wait for the new voter")
 		}
 		clear(c.cut)
-		c.await("rejoining", 3*time.Second, n.group().TakesPart)
+		c.await("rejoining", 3*time.Second, n.group().takesPart)
 	})
 }
 
@@ -95,7 +78,7 @@ func TestARestartedCopyAsksAgainWhyAVoterIsGone(t *testing.T) {
 		c.change(member.Change{Op: member.Remove, Replica: 3})
 		c.await("erasure", 2*time.Second, func() bool { return leaves.group() == nil })
 		c.net.Lose = func(_, _ string) bool { return false }
-		c.await("rejoining", 3*time.Second, n.group().TakesPart)
+		c.await("rejoining", 3*time.Second, n.group().takesPart)
 	})
 }
 
@@ -140,7 +123,7 @@ func TestAnOldDiskThatTakesItselfForALearnerLosesNothing(t *testing.T) {
 func (c *testCluster) expectFence(n *testNode, others ...*testNode) {
 	c.Helper()
 	before := n.group().Term()
-	c.await("rejoining", 5*time.Second, n.group().TakesPart)
+	c.await("rejoining", 5*time.Second, n.group().takesPart)
 	for _, o := range others {
 		if term := o.group().Term(); term < before+2 {
 			c.Fatalf("%s is still in term %d, where the silent member may be in %d", o.addr, term, before+1)
@@ -148,9 +131,9 @@ func (c *testCluster) expectFence(n *testNode, others ...*testNode) {
 	}
 }
 
-// A blackout just after a change that gives the learner a say. It stays away, but it
-// can have decided nothing without one of the voters that answer.
-func TestALearnerThatCannotHaveDecidedAnythingIsNotWaitedFor(t *testing.T) {
+// A blackout just after a change that gives the learner a say. No answer is sound, so the
+// voters cannot know that they have not moved the group to it and forgotten that.
+func TestAfterABlackoutTheVotersWaitForTheirLearner(t *testing.T) {
 	for _, ch := range []member.Change{{Op: member.Demote, Replica: 3, Successor: 4}, {Op: member.Promote, Replica: 4}} {
 		seeds(t, 4, func(c *testCluster) {
 			l := c.leader()
@@ -164,6 +147,8 @@ func TestALearnerThatCannotHaveDecidedAnythingIsNotWaitedFor(t *testing.T) {
 			for _, n := range c.nodes[:3] {
 				c.start(n)
 			}
+			c.expectWaitFor(c.nodes[3], c.nodes[:3]...)
+			c.start(c.nodes[3])
 			c.commit(1, 10)
 		})
 	}
@@ -200,10 +185,10 @@ func TestALearnerWhosePromotionIsOnlyInALogFencesTheSilentLeader(t *testing.T) {
 		c.net.Lose = func(from, to string) bool { return to == l.addr || to == joins.addr }
 		c.propose(member.Change{Op: member.Promote, Replica: r})
 		c.RunFor(50 * time.Millisecond)
-		c.blackout(joins, joins.disk)
-		for _, n := range c.nodes[1:] {
-			c.start(n)
-		}
+		c.crash(l)
+		c.crash(joins)
+		c.net.Lose = func(from, to string) bool { return from != joins.addr && to != joins.addr } // They elect nobody.
+		c.start(joins)
 		c.expectFence(joins, c.nodes[1:3]...)
 	})
 }
@@ -274,5 +259,19 @@ func TestARestartedReserveFencesTheOther(t *testing.T) {
 		c.crash(restarts)
 		c.start(restarts)
 		c.expectFence(restarts, c.nodes[:2]...)
+	})
+}
+
+// The others commit its promotion, and a notice names no entry that its follower has yet to acknowledge.
+func TestAFollowerThatAnswersLateHearsAtOnceThatAChangeIsCommitted(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		slow := c.nodes[3]
+		r := c.addLearner(slow)
+		c.RunFor(time.Second)
+		slow.loop.Pause()
+		c.change(member.Change{Op: member.Promote, Replica: r})
+		c.RunFor(5 * time.Millisecond)
+		slow.loop.Resume()
+		c.await("word of its promotion", 50*time.Millisecond, slow.group().Votes)
 	})
 }

@@ -3,6 +3,8 @@ package rejoin
 import (
 	"cmp"
 
+	"github.com/drover-mq/drover/internal/base/trust"
+
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
@@ -24,7 +26,7 @@ func ReadEntryID(in *wire.Reader) EntryID { return EntryID{in.Uint(), in.Uint()}
 // Answer is what a member says of itself to one that rejoins. It is sent only once
 // all that it describes is synced. Any member may answer, whatever its own state.
 type Answer struct {
-	Trust Trust
+	Trust trust.Level
 	Term  uint64
 	Last  EntryID
 	// Config is the latest configuration that the member knows to be committed, and
@@ -37,7 +39,7 @@ type Answer struct {
 
 // Blank is the answer for a replica that its node does not have, or must not use.
 // It says that the member holds nothing. term is the question's fence, so that it counts.
-func Blank(term uint64) Answer { return Answer{Trust: Lost, Term: term} }
+func Blank(term uint64) Answer { return Answer{Trust: trust.Old, Term: term} }
 
 // Append encodes a.
 func (a Answer) Append(b []byte) []byte {
@@ -48,7 +50,7 @@ func (a Answer) Append(b []byte) []byte {
 // ReadAnswer reverses Append.
 func ReadAnswer(in *wire.Reader) Answer {
 	return Answer{
-		Erased: in.Bool(), Trust: Trust(in.Byte()), Term: in.Uint(), Last: ReadEntryID(in),
+		Erased: in.Bool(), Trust: trust.Level(in.Byte()), Term: in.Uint(), Last: ReadEntryID(in),
 		Prior: member.ReadOptionalConfig(in), Config: member.ReadOptionalConfig(in), Pending: member.ReadOptionalConfig(in),
 	}
 }

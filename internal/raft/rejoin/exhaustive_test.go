@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/trust"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
@@ -17,8 +18,7 @@ const (
 	sound condition = iota
 	doubted
 	lost
-	replaced
-	silent
+	silent  // as is a disk that has been replaced
 	excused // and silent
 	conditions
 )
@@ -40,7 +40,7 @@ func (s nodeSet) decides(c member.Config) bool {
 type world struct {
 	Answer // has the configurations, which all members know alike
 	self   ident.Node
-	trust  Trust
+	level  trust.Level
 	others map[ident.Node]condition
 }
 
@@ -93,7 +93,7 @@ func TestEveryState(t *testing.T) {
 			eachWorld(shape, func(w world) {
 				states++
 				if err := w.check(); err != nil {
-					t.Fatalf("node %d with trust %d, beside %v: %v", w.self, w.trust, w.others, err)
+					t.Fatalf("node %d with trust %d, beside %v: %v", w.self, w.level, w.others, err)
 				}
 			})
 			t.Log(states, "states")
@@ -119,7 +119,7 @@ func eachWorld(shape Answer, visit func(world)) {
 		}
 	}
 	for _, m := range shape.Config.Members {
-		for _, w.trust = range []Trust{Doubted, Lost} {
+		for _, w.level = range []trust.Level{trust.Doubted, trust.Old} {
 			w.self = m.Node
 			clear(w.others)
 			vary(1)
@@ -140,19 +140,22 @@ const baseTerm, baseIndex = 10, 100
 
 // rejoin answers the replica's questions for as long as that gets it any further.
 func (w world) rejoin(patient bool, waived []ident.Node) (r rejoined) {
-	doubt := Doubt{Trust: w.trust}
+	doubt := trust.Doubt{Level: w.level}
 	for n, c := range w.others {
 		if c == excused {
 			doubt.Excused = append(doubt.Excused, n)
 		}
 	}
-	r.Confirm(ident.Replica(w.self), doubt)
+	r.Start(ident.Replica(w.self), w.self, doubt.Level)
 	for _, n := range waived {
 		r.Waive(n)
 	}
-	view := View{Own: w.Answer, Replaced: w.those(replaced).has, Patient: patient}
-	view.Own.Term = 1
-	for range 4 { // the first questions, their repetition, a fence and an era
+	view := View{Own: w.Answer, Excused: doubt.Excused, Patient: patient}
+	for _, m := range w.Config.Members {
+		view.Holders = append(view.Holders, m.Node)
+	}
+	view.Own.Trust, view.Own.Term = w.level, 1
+	for range 4 { // the first questions, a fence, an era and the last count
 		if r.term = r.Advance(view); r.term != 0 {
 			break
 		}
@@ -161,8 +164,8 @@ func (w world) rejoin(patient bool, waived []ident.Node) (r rejoined) {
 		for _, m := range asked {
 			if c := w.others[m.Node]; c.answers() {
 				a := w.Answer
-				a.Trust, a.Term, a.Last = Trust(c), max(baseTerm+uint64(m.Node), r.fence), EntryID{baseIndex + uint64(m.Node), 1}
-				r.Hear(m.Replica, a)
+				a.Trust, a.Term, a.Last = trust.Level(c), max(baseTerm+uint64(m.Node), r.fence), EntryID{baseIndex + uint64(m.Node), 1}
+				r.Hear(m, a)
 			}
 		}
 	}
@@ -171,10 +174,10 @@ func (w world) rejoin(patient bool, waived []ident.Node) (r rejoined) {
 
 func (w world) check() error {
 	r := w.rejoin(false, nil)
-	if r.TakesPart() {
+	if r.Status().TakesPart() {
 		return errors.Join(w.checkCovered(), w.checkFloor(r), w.checkFence(r))
 	}
-	if patient := w.rejoin(true, nil); patient.TakesPart() {
+	if patient := w.rejoin(true, nil); patient.Status().TakesPart() {
 		return errors.New("patience allows a step")
 	}
 	if w.mustNotWait() {
@@ -186,13 +189,13 @@ func (w world) check() error {
 // checkCovered supposes that the replica's disk has gone back, with any others that the
 // fault model allows. Whatever a majority has decided must still be known to one who answered.
 func (w world) checkCovered() error {
-	self, known, unnoticed := nodeSet(1)<<w.self, w.those(lost, replaced), w.those(doubted)
+	self, known, unnoticed := nodeSet(1)<<w.self, w.those(lost), w.those(doubted)
 	for failed := range allSets {
 		if failed&^unnoticed != self|known || slices.ContainsFunc(w.configs(), failed.decides) {
 			continue
 		}
 		// Two failed disks are a majority of a group of three, also while it has a fourth voter.
-		twoUnnoticed := w.Config.Voters() < 5 && w.trust == Doubted && failed&unnoticed != 0
+		twoUnnoticed := w.Config.Voters() < 5 && w.level == trust.Doubted && failed&unnoticed != 0
 		witnesses, absent := w.those(sound, doubted)&^failed, w.those(silent, excused)
 		for deciders := range allSets {
 			excluded := twoUnnoticed && deciders&absent != 0
@@ -232,15 +235,27 @@ func (w world) checkFloor(r rejoined) error {
 	return nil
 }
 
+// checkFence expects one if a member is silent, unless all know that it was removed. In a group
+// of five it also expects one if a second member may have lost writes. In a move that allows one.
 func (w world) checkFence(r rejoined) error {
+	unaccounted := w.those(silent)
+	if w.Config.Voters() == 5 {
+		unaccounted |= w.those(doubted, lost)
+	}
+	for n := range w.others {
+		if w.Config.Removed(ident.Replica(n)) {
+			unaccounted &^= 1 << n
+		}
+	}
+	isMoving := w.Config.Voters() < len(w.Config.Members)
 	switch {
 	case member.Era(r.term) != 0:
 		return errors.New("begins an era without a waiver")
-	case w.those(silent) == 0 && r.fence != 0:
+	case unaccounted == 0 && !(isMoving && w.those(doubted, lost) != 0) && r.fence != 0:
 		return errors.New("costs an election although nobody is unheard")
 	}
 	for n, c := range w.others {
-		if c.answers() && w.those(silent) != 0 && r.fence <= baseTerm+uint64(n) {
+		if c.answers() && unaccounted != 0 && r.fence <= baseTerm+uint64(n) {
 			return fmt.Errorf("has not fenced node %d off from the unheard", n)
 		}
 	}
@@ -250,14 +265,21 @@ func (w world) checkFence(r rejoined) error {
 // mustNotWait lists the events that are promised to cost no wait.
 func (w world) mustNotWait() bool {
 	self, absent := nodeSet(1)<<w.self, w.those(silent, excused)
-	failed := w.those(lost, replaced)
-	if w.trust == Lost {
+	failed := w.those(lost)
+	if w.level == trust.Old {
 		failed |= self
 	}
 	decides := func(s nodeSet) bool { return slices.ContainsFunc(w.configs(), s.decides) }
 	allAnswer := absent == 0 && !decides(failed)
 	unvouched := absent | self
-	if w.Config.Voters() == 5 {
+	var voters nodeSet
+	for _, m := range w.Config.Members {
+		if m.Voter {
+			voters |= 1 << m.Node
+		}
+	}
+	// An answer that is in doubt can stand in only for a voter that is excused, and not in a group of five.
+	if w.Config.Voters() == 5 || w.level == trust.Old || absent&^(w.those(excused)&voters) != 0 {
 		unvouched |= w.those(doubted)
 	}
 	spareAbsent := failed == 0 && !decides(unvouched)
@@ -268,7 +290,7 @@ func (w world) mustNotWait() bool {
 // checkWaiver gives up on all that the replica waits for, which must get it into a new era.
 func (w world) checkWaiver(r rejoined) error {
 	var waived []ident.Node
-	for !r.TakesPart() {
+	for !r.Status().TakesPart() {
 		awaited := r.Awaited()
 		if len(awaited) == 0 || slices.Contains(waived, awaited[0]) {
 			return fmt.Errorf("waits for %v, after %v were waived", awaited, waived)

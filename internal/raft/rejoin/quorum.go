@@ -4,27 +4,29 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/trust"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 // Whatever a group has decided, an entry or an election, was decided by a quorum of
 // some configuration. So a replica has heard enough once every quorum that can matter
-// is covered: it has a member whose answer would show such a decision.
+// is covered: some answer would show whatever that quorum has decided.
 
 // tally is one reading of the answers so far.
 type tally struct {
-	self    ident.Replica
-	doubt   Doubt
+	self    member.Member
 	view    View
 	answers []heard
 	waived  []ident.Node
 	// termMin leaves out the answers from before a fence.
 	termMin uint64
-}
 
-type heard struct {
-	from ident.Replica
-	Answer
+	// configs are those whose quorums matter.
+	configs []member.Config
+	// givenUp are the members that an operator left behind when the group's era began.
+	givenUp []member.Member
+	// failuresMax is how many replicas may have lost synced writes at one time.
+	failuresMax int
 }
 
 // outcome is what a tally shows.
@@ -33,49 +35,79 @@ type outcome struct {
 	members []member.Member
 	// awaited are the nodes that keep some quorum from being covered.
 	awaited []ident.Node
-	// atRisk says that some quorum is covered only by an operator's waiver.
+	// atRisk says that some wait has ended only by an operator's waiver.
 	atRisk bool
-	// unheard says that some member may still be running on a forgotten promise.
-	unheard bool
-	// forgetful are the members that may have used one, and no longer know that they did.
-	forgetful []ident.Replica
+	// needsHolders says that some quorum has no sound answer, and none to wait for.
+	needsHolders bool
+	// unaccounted says that some member may have used a forgotten promise, or may yet, without
+	// any answer showing it. unanswered says that some member's answer may still come.
+	unaccounted, unanswered bool
 	// term and last are the greatest among the members' answers, and holder has last.
 	term   uint64
 	last   EntryID
 	holder member.Member
 }
 
-func (t tally) count() outcome {
-	configs := t.configs()
+// newTally finds the configurations whose quorums matter:
+//
+//   - The newest that anybody knows to be committed.
+//   - The one before it. A change takes effect when it is applied, so entries that
+//     follow it in the log may have been committed under the old members. That ends
+//     with the next change, so it is left out if an erasure shows that there was one.
+//   - Any that would follow it, since that may be committed without anybody here knowing.
+//
+// There can be no later one. The change that led to it would be in the log of a member
+// that covers a quorum of one of these, and that member's answer would have shown it.
+func newTally(self member.Member, v View, answers []heard, waived []ident.Node, termMin uint64) *tally {
+	t := &tally{self: self, view: v, answers: answers, waived: waived, termMin: termMin, failuresMax: 1}
+	all, newest := append([]heard{{self, v.Own}}, answers...), v.Own
+	for _, h := range answers {
+		if h.Config.Version > newest.Config.Version {
+			newest = h.Answer
+		}
+	}
+	for _, h := range all {
+		if h.Pending.Version > newest.Config.Version {
+			t.configs = append(t.configs, h.Pending)
+		}
+	}
+	if member.Era(newest.Prior.Version) < member.Era(newest.Config.Version) {
+		t.givenUp = slices.DeleteFunc(slices.Clone(newest.Prior.Members), func(m member.Member) bool { return !newest.Config.Removed(m.Replica) })
+	} else if !slices.ContainsFunc(newest.Config.Members, t.hasErased) {
+		t.configs = append(t.configs, newest.Prior)
+	}
+	t.configs = append(t.configs, newest.Config)
+	for _, c := range t.configs {
+		t.failuresMax = max(t.failuresMax, (c.Voters()-1)/2)
+	}
+	return t
+}
+
+func (t *tally) count() outcome {
 	o := outcome{term: t.view.Own.Term}
-	unattested := false
-	for _, c := range configs {
+	for _, c := range t.configs {
 		for _, m := range c.Members {
 			known := slices.ContainsFunc(o.members, func(k member.Member) bool { return k.Replica == m.Replica })
-			if !known && m.Replica != t.self {
+			if !known && m.Replica != t.self.Replica {
 				o.members = append(o.members, m)
 			}
 		}
 		for _, quorum := range t.quorumsOf(c) {
-			awaited, atRisk := t.cover(quorum, configs)
-			o.awaited, o.atRisk = append(o.awaited, awaited...), o.atRisk || atRisk
-			unattested = unattested || t.restsOnSelf(quorum, configs)
+			t.cover(quorum, &o)
 		}
 	}
-	if unattested {
-		awaited, atRisk := t.search(o.members)
-		o.awaited, o.atRisk = append(o.awaited, awaited...), o.atRisk || atRisk
+	if o.needsHolders || o.atRisk {
+		t.await(t.silentHolders(), &o)
+		// The group may have moved since a holder answered, and left this replica behind.
+		o.unaccounted = slices.ContainsFunc(t.view.Holders, func(n ident.Node) bool { return !t.isVoter(n) })
 	}
 	slices.Sort(o.awaited)
 	o.awaited = slices.Compact(o.awaited)
 	for _, m := range o.members {
 		a, answered := t.answerOf(m.Replica)
-		switch {
-		case slices.Contains(t.doubt.Excused, m.Node):
-		case !answered && !t.view.Replaced(m.Node):
-			o.unheard = true
-		case a.Erased, (!answered || a.Trust != Sound) && t.mayFailTogether(m, configs):
-			o.forgetful = append(o.forgetful, m.Replica)
+		if !t.isExcused(m) && !t.isShunned(m) {
+			o.unanswered = o.unanswered || !answered
+			o.unaccounted = o.unaccounted || !answered || a.Erased || a.Trust != trust.Sound && t.failuresMax > 1
 		}
 		o.term = max(o.term, a.Term)
 		if o.last.Behind(a.Last) {
@@ -88,10 +120,10 @@ func (t tally) count() outcome {
 // quorumsOf returns the sets of members that must be covered. A quorum of this replica and
 // those that it has excused can still decide something that it forgets, under a leader
 // from outside. So that quorum also counts together with each member that may lead it.
-func (t tally) quorumsOf(c member.Config) [][]member.Member {
+func (t *tally) quorumsOf(c member.Config) [][]member.Member {
 	quorums := c.Quorums()
 	for _, quorum := range quorums {
-		if !t.isExcused(quorum) {
+		if !t.isSelfAndExcused(quorum) {
 			continue
 		}
 		for _, m := range c.Members {
@@ -103,168 +135,113 @@ func (t tally) quorumsOf(c member.Config) [][]member.Member {
 	return quorums
 }
 
-// isExcused reports whether a quorum is this replica and some members that it has excused.
-func (t tally) isExcused(quorum []member.Member) bool {
-	excused := 0
+// cover adds to o whatever keeps one quorum from being covered.
+//
+// This replica has something to learn only if it has lost writes. A quorum then hides a
+// decision only if each member of it that answered has lost writes too.
+func (t *tally) cover(quorum []member.Member, o *outcome) {
+	var silent, old []ident.Node
+	// suspects counts the replicas that are merely doubted. For the quorum to hide a
+	// decision, all of them must have failed unnoticed.
+	suspects := 0
+	if t.view.Own.Trust != trust.Old {
+		suspects++ // This replica is one, whether or not it is in the quorum.
+	}
 	for _, m := range quorum {
-		if slices.Contains(t.doubt.Excused, m.Node) {
-			excused++
+		switch level, answered := t.levelOf(m); {
+		case !answered:
+			silent = append(silent, m.Node)
+		case level == trust.Sound:
+			return
+		case level == trust.Old:
+			old = append(old, m.Node)
+		case m.Replica != t.self.Replica:
+			suspects++
 		}
 	}
-	hasSelf := slices.ContainsFunc(quorum, func(m member.Member) bool { return m.Replica == t.self })
-	return hasSelf && excused > 0 && excused == len(quorum)-1
+	switch {
+	case t.isSelfAndExcused(quorum):
+		// It has decided nothing that this disk has forgotten.
+	case len(silent) == 0 && len(old) < len(quorum), suspects > t.failuresMax:
+		o.needsHolders = true // More would have failed together than any promise covers.
+	case len(silent) > 0:
+		t.await(silent, o)
+	case slices.ContainsFunc(old, t.isWaived):
+		o.needsHolders, o.atRisk = true, true
+	default:
+		o.needsHolders, o.awaited = true, append(o.awaited, old...) // No member is left to answer.
+	}
 }
 
-// mayFailTogether reports whether the group must survive both m and this replica going
-// back in time, because the two are no majority.
-func (t tally) mayFailTogether(m member.Member, configs []member.Config) bool {
-	isEither := func(o member.Member) bool { return o.Replica == m.Replica || o.Replica == t.self }
-	return slices.ContainsFunc(configs, func(c member.Config) bool { return c.Version != 0 && !c.Majority(isEither) })
+// levelOf says how far a member's answer can be believed. A member that was erased by a
+// change which nobody here knows of counts as silent: the group has gone on elsewhere.
+func (t *tally) levelOf(m member.Member) (_ trust.Level, answered bool) {
+	if m.Replica == t.self.Replica {
+		return max(t.view.Own.Trust, trust.Doubted), true
+	}
+	a, answered := t.answerOf(m.Replica)
+	if a.Erased {
+		return trust.Old, slices.ContainsFunc(t.configs, func(c member.Config) bool { return c.Removed(m.Replica) })
+	}
+	return a.Trust, answered
 }
 
-// configs returns the configurations whose quorums matter:
-//
-//   - The newest that anybody knows to be committed.
-//   - The one before it. A change takes effect when it is applied, so entries that
-//     follow it in the log may have been committed under the old members. That ends
-//     with the next change, so it is left out if an erasure shows that there was one.
-//   - Any that would follow it, since that may be committed without anybody here knowing.
-//
-// There can be no later one. The change that led to it would be in the log of a member
-// that covers a quorum of one of these, and that member's answer would have shown it.
-func (t tally) configs() []member.Config {
-	all := []Answer{t.view.Own}
+// silentHolders returns the further nodes to wait for when a quorum is covered only because
+// its members cannot all have failed, or by a waiver. A disk that goes back after it has left the group is
+// no failure of the group's. So that quorum may have moved the group and forgotten it, and a
+// member that no answer knows of may have it all. A sole voter can have done so by itself.
+// An excused node is spared only if it is a voter, since that quorum can have moved the group to any other.
+func (t *tally) silentHolders() []ident.Node {
+	return slices.DeleteFunc(slices.Clone(t.view.Holders), func(n ident.Node) bool {
+		wasGivenUp := slices.ContainsFunc(t.givenUp, func(m member.Member) bool { return m.Node == n })
+		answered := slices.ContainsFunc(t.answers, func(h heard) bool { return h.from.Node == n && h.counts(t.termMin) })
+		isExcused := t.isVoter(n) && slices.Contains(t.view.Excused, n)
+		return n == t.self.Node || answered || isExcused || wasGivenUp
+	})
+}
+
+// await adds to o the nodes that must answer, unless an operator has waived them and they are away.
+func (t *tally) await(nodes []ident.Node, o *outcome) {
+	isGivenUp := func(n ident.Node) bool { return t.isWaived(n) && !slices.Contains(t.view.Running, n) }
+	o.atRisk = o.atRisk || slices.ContainsFunc(nodes, isGivenUp)
+	o.awaited = append(o.awaited, slices.DeleteFunc(nodes, isGivenUp)...)
+}
+
+func (t *tally) answerOf(r ident.Replica) (Answer, bool) {
 	for _, h := range t.answers {
-		all = append(all, h.Answer)
-	}
-	var prior, newest member.Config
-	for _, a := range all {
-		if a.Config.Version > newest.Version {
-			prior, newest = a.Prior, a.Config
-		}
-	}
-	var configs []member.Config
-	for _, a := range all {
-		if a.Pending.Version > newest.Version {
-			configs = append(configs, a.Pending)
-		}
-	}
-	if !slices.ContainsFunc(newest.Members, t.hasErased) {
-		configs = append(configs, prior)
-	}
-	return append(configs, newest)
-}
-
-// hasErased reports whether a member has erased its replica. That takes committed proof.
-// So a change has followed any configuration that has the member, although nobody may
-// have stored that it did. Which of the pending ones it was, the erasure does not show.
-func (t tally) hasErased(m member.Member) bool {
-	a, _ := t.answerOf(m.Replica)
-	return a.Erased
-}
-
-func (t tally) answerOf(r ident.Replica) (Answer, bool) {
-	for _, h := range t.answers {
-		if h.from == r && (h.Erased || h.Term >= t.termMin) {
+		if h.from.Replica == r && h.counts(t.termMin) {
 			return h.Answer, true
 		}
 	}
 	return Answer{}, false
 }
 
-// census sorts the members of one quorum by what they can show.
-type census struct {
-	sound, doubted int  // the others that answered, by their Trust
-	self           bool // this replica is in the quorum
-	// silent have not answered, or were erased by a change that nobody here knows of.
-	// lost will never show more: they lack something, their disk has been replaced,
-	// or they were erased by a known change.
-	silent, lost []ident.Node
+// isVoter reports whether n has a voter in the newest configuration.
+func (t *tally) isVoter(n ident.Node) bool {
+	return slices.ContainsFunc(t.configs[len(t.configs)-1].Members, func(m member.Member) bool { return m.Node == n && m.Voter })
 }
 
-func (t tally) censusOf(quorum []member.Member, configs []member.Config) (c census) {
-	for _, m := range quorum {
-		if m.Replica == t.self {
-			c.self = true
-			if t.doubt.Trust >= Lost {
-				c.lost = append(c.lost, m.Node)
-			}
-			continue
-		}
-		a, answered := t.answerOf(m.Replica)
-		removalKnown := slices.ContainsFunc(configs, func(c member.Config) bool { return c.Removed(m.Replica) })
-		switch {
-		case !answered && t.view.Replaced(m.Node), a.Erased && removalKnown:
-			c.lost = append(c.lost, m.Node)
-		case !answered || a.Erased:
-			c.silent = append(c.silent, m.Node)
-		case a.Trust == Sound:
-			c.sound++
-		case a.Trust == Doubted:
-			c.doubted++
-		default:
-			c.lost = append(c.lost, m.Node)
-		}
-	}
-	return c
+func (t *tally) isWaived(n ident.Node) bool { return slices.Contains(t.waived, n) }
+
+func (t *tally) isExcused(m member.Member) bool { return slices.Contains(t.view.Excused, m.Node) }
+
+// isSelfAndExcused reports whether a quorum is this replica and some members that it has excused.
+func (t *tally) isSelfAndExcused(quorum []member.Member) bool {
+	others := slices.DeleteFunc(slices.Clone(quorum), t.isExcused)
+	return len(quorum) > 1 && len(others) == 1 && others[0].Replica == t.self.Replica
 }
 
-// cover returns the nodes that keep a quorum from being covered, if there are any,
-// and whether it is covered only by a waiver.
-func (t tally) cover(quorum []member.Member, configs []member.Config) (awaited []ident.Node, atRisk bool) {
-	c := t.censusOf(quorum, configs)
-	switch {
-	case c.sound > 0:
-		return nil, false
-	case t.isExcused(quorum):
-		return nil, false // It decided nothing that this disk has forgotten.
-	case len(c.silent) == 0 && len(c.lost) < len(quorum):
-		return nil, false // Only if all of it has gone back in time is anything hidden.
-	case c.doubted > 0 && t.doubt.Trust == Doubted && !slices.ContainsFunc(configs, bearsTwoLosses):
-		return nil, false // Only if both that member and this one have, and neither was noticed.
-	}
-	isWaived := func(n ident.Node) bool { return slices.Contains(t.waived, n) }
-	if len(c.silent) > 0 {
-		awaited = slices.DeleteFunc(c.silent, isWaived)
-	} else if !slices.ContainsFunc(c.lost, isWaived) {
-		awaited = c.lost // Nobody is left to answer. Only an operator can end this wait.
-	}
-	return awaited, len(awaited) == 0
+// isShunned reports whether every member that answered knew that m had been removed. None
+// of them will complete a quorum for it, so it needs no fence.
+func (t *tally) isShunned(m member.Member) bool {
+	unaware := func(h heard) bool { return h.from.Replica != m.Replica && !h.Config.Removed(m.Replica) }
+	return t.view.Own.Config.Removed(m.Replica) && !slices.ContainsFunc(t.answers, unaware)
 }
 
-// bearsTwoLosses is false for a group of three, also while a move gives it a fourth voter.
-func bearsTwoLosses(c member.Config) bool { return c.Voters() >= 5 }
-
-// restsOnSelf reports whether the others in a quorum have all lost what they held, so
-// that it is covered only by supposing that this replica has not. So is a sole voter's.
-func (t tally) restsOnSelf(quorum []member.Member, configs []member.Config) bool {
-	c := t.censusOf(quorum, configs)
-	others := len(quorum) - 1
-	if others == 0 && member.Era(t.view.Own.Config.Version) > 0 {
-		return false // A recovery made it the sole voter, and an operator gave the others up.
-	}
-	return c.self && !t.isExcused(quorum) && len(c.lost) == others && t.doubt.Trust == Doubted
-}
-
-// search returns the further nodes to wait for when some quorum restsOnSelf. Had this disk
-// gone back too, what that quorum decided would be gone with a majority of its disks. But
-// it may have decided to move the group, and the lost disks been wiped only after they had
-// left it. Then a single disk has failed, and a member that nobody here knows of has it all.
-func (t tally) search(members []member.Member) (awaited []ident.Node, atRisk bool) {
-	candidates := slices.Clone(t.view.Unsearched)
-	for _, m := range members {
-		if _, answered := t.answerOf(m.Replica); !answered {
-			candidates = append(candidates, m.Node)
-		}
-	}
-	for _, n := range candidates {
-		switch {
-		case t.view.Replaced(n):
-		case slices.Contains(t.waived, n):
-			atRisk = true
-		default:
-			awaited = append(awaited, n)
-		}
-	}
-	return awaited, atRisk
+// hasErased reports whether a member has erased its replica. That takes committed proof.
+// So a change has followed any configuration that has the member, although nobody may
+// have stored that it did. Which of the pending ones it was, the erasure does not show.
+func (t *tally) hasErased(m member.Member) bool {
+	a, _ := t.answerOf(m.Replica)
+	return a.Erased
 }

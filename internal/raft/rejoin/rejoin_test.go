@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/trust"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
@@ -40,9 +41,12 @@ type scene struct {
 	term uint64 // that Advance has returned
 }
 
-func restart(t *testing.T, c member.Config, d Doubt) *scene {
-	s := &scene{T: t, view: View{Own: Answer{Term: 1, Config: c}, Replaced: func(ident.Node) bool { return false }}}
-	s.Confirm(B, d)
+func restart(t *testing.T, c member.Config, d trust.Doubt) *scene {
+	s := &scene{T: t, view: View{Own: Answer{Trust: d.Level, Term: 1, Config: c}, Excused: d.Excused}}
+	for _, m := range c.Members {
+		s.view.Holders = append(s.view.Holders, m.Node)
+	}
+	s.Start(B, B, d.Level)
 	s.advance()
 	return s
 }
@@ -55,15 +59,15 @@ func (s *scene) hear(a Answer, from ...ident.Replica) {
 		a.Config = s.view.Own.Config
 	}
 	for _, r := range from {
-		s.Hear(r, a)
+		s.Hear(member.Member{Replica: r, Node: ident.Node(r)}, a)
 	}
 	s.advance()
 }
 
-func (s *scene) expect(phase Phase, awaited ...ident.Node) {
+func (s *scene) expect(status Status, awaited ...ident.Node) {
 	s.Helper()
-	if s.Phase() != phase || !slices.Equal(s.Awaited(), awaited) {
-		s.Fatalf("%v and waiting for %d, not %v and waiting for %d", s.Phase(), s.Awaited(), phase, awaited)
+	if s.Status() != status || !slices.Equal(s.Awaited(), awaited) {
+		s.Fatalf("%v and waiting for %d, not %v and waiting for %d", s.Status(), s.Awaited(), status, awaited)
 	}
 }
 
@@ -75,18 +79,21 @@ func (s *scene) require(ok bool, what string) {
 }
 
 func TestASoundReplicaAsksNobody(t *testing.T) {
-	restart(t, voters(3), Doubt{}).expect(Active)
+	restart(t, voters(3), trust.Doubt{}).expect(Active)
 }
 
 func TestADivergedReplicaStaysStopped(t *testing.T) {
-	s := restart(t, voters(3), Doubt{Trust: Diverged})
+	s := restart(t, voters(3), trust.Doubt{Level: trust.Old})
+	s.Reset(Diverged)
 	s.Waive(A)
 	s.hear(Answer{Term: 1}, A, C)
-	s.expect(Stopped)
+	s.expect(Diverged)
+	defer func() { s.require(recover() != nil, "it cannot start again") }()
+	s.Reset(Starting)
 }
 
 func TestAfterAPowerCutAReplicaCatchesUpToTheLongestLog(t *testing.T) {
-	s := restart(t, voters(3), Doubt{Trust: Doubted})
+	s := restart(t, voters(3), trust.Doubt{Level: trust.Doubted})
 	s.hear(Answer{Term: 4, Last: EntryID{9, 2}}, C)
 	s.expect(Asking, A)
 	s.hear(Answer{Term: 3, Last: EntryID{7, 3}}, A)
@@ -98,14 +105,14 @@ func TestAfterAPowerCutAReplicaCatchesUpToTheLongestLog(t *testing.T) {
 }
 
 func TestASuspendedMemberIsNotWaitedForOrFenced(t *testing.T) {
-	s := restart(t, voters(3), Doubt{Trust: Doubted, Excused: []ident.Node{A}})
+	s := restart(t, voters(3), trust.Doubt{Level: trust.Doubted, Excused: []ident.Node{A}})
 	s.hear(Answer{Term: 2}, C)
 	s.expect(CatchingUp)
 	s.require(s.term == 2, "there is no election")
 }
 
 func TestFourOfFiveGoOnBehindAFence(t *testing.T) {
-	s := restart(t, voters(5), Doubt{Trust: Doubted})
+	s := restart(t, voters(5), trust.Doubt{Level: trust.Doubted})
 	s.view.Patient = true
 	s.hear(Answer{Term: 2}, C, D, E)
 	s.expect(Asking)
@@ -113,35 +120,34 @@ func TestFourOfFiveGoOnBehindAFence(t *testing.T) {
 	s.view.Patient = false
 	s.advance()
 	_, fence := s.Questions()
-	s.require(s.Phase() == Fencing && fence > 3, "the fence is above any term in which A may stand")
+	s.require(s.Status() == Asking && fence > 3, "the fence is above any term in which A may stand")
 	s.hear(Answer{Term: 2}, C, D, E)
-	s.require(!s.TakesPart(), "answers from below the fence do not count")
+	s.require(!s.Status().TakesPart(), "answers from below the fence do not count")
 	s.hear(Answer{Term: fence}, C, D, E)
 	s.expect(CatchingUp)
 }
 
 func TestFourOfFiveThatAreAllInDoubtWaitForTheFifth(t *testing.T) {
-	s := restart(t, voters(5), Doubt{Trust: Doubted})
-	s.hear(Answer{Term: 2, Trust: Doubted}, C, D, E)
+	s := restart(t, voters(5), trust.Doubt{Level: trust.Doubted})
+	s.hear(Answer{Term: 2, Trust: trust.Doubted}, C, D, E)
 	s.expect(Asking, A)
 }
 
-func TestAMemberThatHasLostWritesCostsASecondQuestion(t *testing.T) {
-	s := restart(t, voters(5), Doubt{Trust: Doubted})
+func TestAMemberThatHasLostWritesIsFencedOff(t *testing.T) {
+	s := restart(t, voters(5), trust.Doubt{Level: trust.Doubted})
 	s.view.Patient = true
-	for repeats := range 2 {
-		s.require(s.Repeats() == repeats && !s.TakesPart(), "it is still asking")
-		s.hear(Answer{Term: 2}, C, D, E)
-		s.hear(Answer{Term: 2, Trust: Lost}, A)
-	}
+	s.hear(Answer{Term: 2}, C, D, E)
+	s.hear(Answer{Term: 2, Trust: trust.Old}, A)
+	_, fence := s.Questions()
+	s.require(s.Status() == Asking && fence > 3, "it asks again at once, from a higher term")
+	s.hear(Answer{Term: fence}, C, D, E)
 	s.expect(CatchingUp)
-	s.require(s.term == 2, "there is no election")
 }
 
 func TestTwoOldDisksOfThreeWaitForAnOperator(t *testing.T) {
-	s := restart(t, voters(3), Doubt{Trust: Lost})
+	s := restart(t, voters(3), trust.Doubt{Level: trust.Old})
 	s.hear(Answer{Term: 2}, C)
-	s.hear(Answer{Term: 2, Trust: Lost}, A)
+	s.hear(Answer{Term: 2, Trust: trust.Old}, A)
 	s.expect(Asking, A, B)
 
 	s.Waive(A)
@@ -155,7 +161,7 @@ func TestTwoOldDisksOfThreeWaitForAnOperator(t *testing.T) {
 func TestAnAnswerShowsMembersThatJoinedMeanwhile(t *testing.T) {
 	added := after(voters(3), member.Change{Op: member.AddLearner, Node: D})
 	paired := after(added, member.Change{Op: member.Demote, Replica: C, Successor: D})
-	s := restart(t, voters(3), Doubt{Trust: Doubted})
+	s := restart(t, voters(3), trust.Doubt{Level: trust.Doubted})
 	s.hear(Answer{Term: 2, Prior: added, Config: paired}, A)
 	asked, _ := s.Questions()
 	s.require(slices.ContainsFunc(asked, func(m member.Member) bool { return m.Node == D }), "it asks D")
@@ -163,7 +169,7 @@ func TestAnAnswerShowsMembersThatJoinedMeanwhile(t *testing.T) {
 }
 
 func TestAnErasedVoterIsNoWitness(t *testing.T) {
-	s := restart(t, voters(3), Doubt{Trust: Doubted})
+	s := restart(t, voters(3), trust.Doubt{Level: trust.Doubted})
 	s.hear(Answer{Term: 2}, A)
 	s.hear(Answer{Erased: true}, C)
 	s.expect(Asking, C) // The group has changed, and nobody has said how.
@@ -172,7 +178,7 @@ func TestAnErasedVoterIsNoWitness(t *testing.T) {
 // E was removed in the end, but not by the change that a deposed leader left in A's log.
 func TestAnErasureDoesNotShowWhichChangeWasCommitted(t *testing.T) {
 	c := after(voters(4), member.Change{Op: member.AddLearner, Node: E})
-	s := restart(t, c, Doubt{Trust: Doubted})
+	s := restart(t, c, trust.Doubt{Level: trust.Doubted})
 	s.hear(Answer{Erased: true}, E)
 	s.hear(Answer{Term: 2, Pending: after(c, member.Change{Op: member.Remove, Replica: E})}, A)
 	s.hear(Answer{Term: 3, Pending: after(c, member.Change{Op: member.Demote, Replica: A})}, C)
@@ -180,66 +186,58 @@ func TestAnErasureDoesNotShowWhichChangeWasCommitted(t *testing.T) {
 }
 
 func TestASecondRoundLowersAFloorThatNobodyHolds(t *testing.T) {
-	s := restart(t, voters(3), Doubt{Trust: Doubted})
+	s := restart(t, voters(3), trust.Doubt{Level: trust.Doubted})
 	s.hear(Answer{Term: 2, Last: EntryID{9, 2}}, A)
 	s.hear(Answer{Term: 2, Last: EntryID{8, 2}}, C)
 	s.AskAgain()
 	s.hear(Answer{Term: 2, Last: EntryID{8, 2}}, C)
-	s.require(s.TakesPart() && !s.Supports(EntryID{8, 2}), "the old floor stands meanwhile")
-	s.view.Replaced = func(n ident.Node) bool { return n == A }
-	s.advance()
+	s.require(s.Status().TakesPart() && !s.Supports(EntryID{8, 2}), "the old floor stands meanwhile")
+	s.expect(CatchingUp, A)
+	s.hear(Blank(0), A)
 	s.require(s.Supports(EntryID{8, 2}), "the floor is now C's log")
 }
 
-func TestASecondDoubtExcusesOnlyWhomBothDo(t *testing.T) {
-	var d Doubts
-	d.Add(7, Doubt{Trust: Lost, Excused: []ident.Node{A, C}})
-	d.Add(7, Doubt{})
-	d.Add(7, Doubt{Trust: Doubted, Excused: []ident.Node{C, D}})
-	if got := d.Of(7); got.Trust != Lost || !slices.Equal(got.Excused, []ident.Node{C}) {
-		t.Fatalf("got %+v", got)
-	}
-}
-
 func TestEncodings(t *testing.T) {
-	d := &Doubts{queuesJudged: 5, metadataJudged: 4, gapRun: 3, gapGroup: 9}
-	for g, doubt := range []Doubt{{Doubted, nil}, {Doubted, nil}, {Doubted, []ident.Node{A}}, {Diverged, nil}} {
-		d.Add(ident.Group(g+2), doubt)
-	}
-	if got, err := DecodeDoubts(d.Encode()); err != nil || !reflect.DeepEqual(got, d) {
-		t.Errorf("%+v became %+v, %v", d, got, err)
-	}
-	a := Answer{Trust: Lost, Term: 3, Last: EntryID{9, 2}, Config: voters(3), Pending: voters(4)}
+	a := Answer{Trust: trust.Old, Term: 3, Last: EntryID{9, 2}, Config: voters(3), Pending: voters(4)}
 	if got := ReadAnswer(wire.NewReader(a.Append(nil))); !reflect.DeepEqual(got, a) {
 		t.Errorf("%+v became %+v", a, got)
 	}
 }
 
-// unmarked is a disk that holds all that the metadata knows of, after a power cut.
-type unmarked struct{ History }
-
-func (unmarked) Boot() ident.Boot              { return 2 }
-func (unmarked) Holds(ident.Boot, uint64) bool { return true }
-func (unmarked) WholeSince(ident.Boot) bool    { return false }
-func (unmarked) LostAt() ident.Boot            { return 0 }
-
-func TestAVerdictAfterAHoleExcusesNobody(t *testing.T) {
-	before := &Doubts{}
-	before.NoteHole()
-	d, err := DecodeDoubts(before.Encode())
-	if err != nil {
-		t.Fatal(err)
-	}
-	registered := Registration{Boot: 1, Suspensions: []Suspension{{Node: A, Position: 7}}}
-	if doubt := d.JudgeQueues(unmarked{}, registered, 9); doubt.Trust != Lost || len(doubt.Excused) > 0 {
-		t.Fatalf("the verdict is %+v", doubt)
-	}
-}
-
 func TestASoleVoterAsksTheNodesThatItsGroupMayHaveGrownTo(t *testing.T) {
-	s := &scene{T: t, view: View{Own: Answer{Term: 1, Config: member.Initial([]ident.Node{B})}, Unsearched: []ident.Node{A, C}}}
-	s.view.Replaced = func(ident.Node) bool { return false }
-	s.Confirm(1, Doubt{Trust: Doubted})
+	s := &scene{T: t, view: View{Own: Answer{Term: 1, Config: member.Initial([]ident.Node{B})}}}
+	s.Start(1, B, trust.Doubted)
+	s.advance()
+	s.expect(Asking) // The metadata has yet to name the holders.
+	s.view.Holders = []ident.Node{A, B, C}
 	s.advance()
 	s.expect(Asking, A, C)
+}
+
+func TestTheSurvivorOfARecoveryDoesNotWaitForThoseThatWereGivenUp(t *testing.T) {
+	alone := member.Alone(member.Member{Replica: B, Node: B}, member.NextEra(1, 0), 1)
+	s := &scene{T: t, view: View{Own: Answer{Term: 1, Prior: voters(3), Config: alone}, Holders: []ident.Node{A, B, C, D}}}
+	s.Start(B, B, trust.Doubted)
+	s.advance()
+	s.expect(Asking, D)
+}
+
+// A and C may have moved the group to D before both went back.
+func TestAHolderMustAnswerFromBehindTheFence(t *testing.T) {
+	s := restart(t, voters(5), trust.Doubt{Level: trust.Doubted})
+	s.view.Holders = append(s.view.Holders, 6)
+	doubted := Answer{Term: 2, Trust: trust.Doubted}
+	s.Hear(member.Member{Replica: AnyReplica, Node: 6}, Blank(0))
+	s.hear(doubted, A, C, D, E)
+	_, doubted.Term = s.Questions()
+	s.hear(doubted, A, C, D, E)
+	s.expect(Asking, 6)
+}
+
+func TestAWaiverOfOneNodeDoesNotEndTheWaitForAHolder(t *testing.T) {
+	s := restart(t, voters(3), trust.Doubt{Level: trust.Doubted})
+	s.view.Holders = []ident.Node{A, B, D}
+	s.Waive(C)
+	s.hear(Answer{Term: 2}, A)
+	s.expect(Asking, D)
 }

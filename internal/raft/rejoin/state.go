@@ -4,42 +4,17 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/trust"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
-// Phase is how far a replica has got in rejoining its group.
-//
-//	Unconfirmed ─────────────────────────────────┐
-//	     │                                       ▼
-//	     └─▶ Asking ─▶ (Fencing) ─▶ CatchingUp ─▶ Active
-//
-// A new doubt leads from any phase but Stopped back to Asking.
-type Phase uint8
+// AnyReplica addresses a question to whichever replica of the group a node holds.
+const AnyReplica ident.Replica = 1<<62 - 1
 
-const (
-	// Unconfirmed is silent until this run is known to be the disk's latest.
-	Unconfirmed Phase = iota
-	// Asking is silent until the answers cover every quorum.
-	Asking
-	// Fencing is silent until they do so again, from a higher term.
-	Fencing
-	// CatchingUp follows a leader, but neither stands nor votes for a log below its floor.
-	CatchingUp
-	// Active is plain Raft.
-	Active
-	// Stopped has diverged from its group, and never takes part again.
-	Stopped
-)
-
-func (p Phase) String() string {
-	return [...]string{"unconfirmed", "asking", "fencing", "catching up", "active", "stopped"}[p]
-}
-
-// State is one replica's part in rejoining. The zero value is Unconfirmed.
+// State is one replica's status, and its part in rejoining. The zero value is Starting.
 type State struct {
-	self  ident.Replica
-	phase Phase
-	doubt Doubt
+	self   member.Member
+	status Status
 	// waived are the nodes that an operator has said not to wait for.
 	waived []ident.Node
 
@@ -49,8 +24,8 @@ type State struct {
 	floor  EntryID
 	holder member.Member
 
-	// inquiry is not nil while Asking or Fencing. While CatchingUp it is a second
-	// round of questions, for a floor that nobody present can reach.
+	// inquiry is not nil while Asking. While CatchingUp it is a second round of
+	// questions, for a floor that nobody present can reach.
 	inquiry *inquiry
 }
 
@@ -64,53 +39,60 @@ type inquiry struct {
 	// that it starts an era.
 	fence  uint64
 	newEra bool
-	// forgetful are the members that were known to be so before the questions were last
-	// repeated, and repeats counts how often they were.
-	forgetful []ident.Replica
-	repeats   int
+}
+
+type heard struct {
+	from member.Member
+	Answer
 }
 
 // View is what a replica knows, apart from the answers.
 type View struct {
-	// Own is the answer that it would give itself.
-	Own Answer
-	// Replaced reports whether a node is known to have come back with another disk.
-	Replaced func(ident.Node) bool
-	// Unsearched are the nodes on which the metadata says that the group has, had or is
-	// to have a replica, and that have not answered for whichever they hold. It includes
-	// this node for as long as the metadata has not said.
-	Unsearched []ident.Node
+	// Own is the answer that it would give itself, and Excused is trust.Doubt.Excused.
+	Own     Answer
+	Excused []ident.Node
+	// Holders are the nodes on which the metadata says that the group has, had or is to
+	// have a replica. It is nil for as long as the metadata has not said.
+	Holders []ident.Node
 	// Patient says that members which have not answered are likely to do so soon.
 	// It only puts off a fence, which would cost an election.
 	Patient bool
+	// Running are nodes that are known to run, and so will answer. No waiver gives up their answers.
+	Running []ident.Node
 	// Random tells apart the eras that two replicas may begin unknown to each other.
 	Random uint64
 }
 
-// Confirm takes word that no later run of this disk can have made a promise in the
-// group, and what doubt the replica is under. Package multiraft says what that word is.
-func (s *State) Confirm(self ident.Replica, d Doubt) {
-	*s = State{self: self, phase: Active, doubt: d, waived: s.waived}
-	switch d.Trust {
-	case Sound:
-		s.waived = nil
-	case Diverged:
-		s.phase = Stopped
-	default:
-		s.phase, s.inquiry = Asking, &inquiry{}
-	}
+// Status is where the replica is.
+func (s *State) Status() Status { return s.status }
+
+// Reset makes the replica Starting, or stops it, and forgets any answers.
+func (s *State) Reset(status Status) {
+	s.status.become(status)
+	*s = State{status: status, waived: s.waived}
 }
 
-// Phase is where the replica is.
-func (s *State) Phase() Phase { return s.phase }
+// Start takes the verdict on the disk of a replica that is Starting.
+func (s *State) Start(replica ident.Replica, node ident.Node, level trust.Level) {
+	s.self = member.Member{Replica: replica, Node: node}
+	if level == trust.Sound {
+		s.activate()
+		return
+	}
+	s.status.become(Asking)
+	s.inquiry = &inquiry{}
+}
 
-// TakesPart reports whether the replica may send and receive Raft's messages.
-func (s *State) TakesPart() bool { return s.phase == CatchingUp || s.phase == Active }
+func (s *State) activate() {
+	s.status.become(Active)
+	*s = State{self: s.self, status: Active}
+}
 
 // Supports reports whether the replica may vote for a log that ends at last, its own included.
-func (s *State) Supports(last EntryID) bool { return s.TakesPart() && !last.Behind(s.floor) }
+func (s *State) Supports(last EntryID) bool { return s.status.TakesPart() && !last.Behind(s.floor) }
 
-// Holder is the member whose log set the floor. It is zero unless CatchingUp.
+// Holder is the member whose log set the floor, and has nothing to do with View.Holders.
+// It is zero unless CatchingUp.
 func (s *State) Holder() member.Member { return s.holder }
 
 // Inquiring reports whether a round of questions is under way.
@@ -124,15 +106,6 @@ func (s *State) Questions() (to []member.Member, fence uint64) {
 	return s.inquiry.contacts, s.inquiry.fence
 }
 
-// Repeats counts how often the round has begun again. Whenever it changes, all members
-// must be asked anew, and answers that are still on their way must not be heard.
-func (s *State) Repeats() int {
-	if s.inquiry == nil {
-		return 0
-	}
-	return s.inquiry.repeats
-}
-
 // Awaited returns the nodes that the replica was waiting for at the last Advance.
 func (s *State) Awaited() []ident.Node {
 	if s.inquiry == nil {
@@ -141,12 +114,24 @@ func (s *State) Awaited() []ident.Node {
 	return s.inquiry.awaited
 }
 
+// Silent reports whether an awaited node has yet to answer, or to answer again after a fence.
+// If it has answered, it lacks what it should have, and only an operator can end the wait.
+func (s *State) Silent(n ident.Node) bool {
+	q := s.inquiry
+	return n != s.self.Node && q != nil && !slices.ContainsFunc(q.answers, func(h heard) bool { return h.from.Node == n && h.counts(q.fence) })
+}
+
+// counts is false for an answer from before the fence.
+func (h heard) counts(fence uint64) bool { return h.Erased || h.Term >= fence }
+
 // Meet adds a member to those that are asked, and reports whether it is new. A member
 // that joined while this replica was away may be the only one that it can still find.
 func (s *State) Meet(m member.Member) bool {
 	q := s.inquiry
-	isM := func(c member.Member) bool { return c.Replica == m.Replica && c.Node == m.Node }
-	if q == nil || m.Replica == s.self || slices.ContainsFunc(q.contacts, isM) {
+	isM := func(c member.Member) bool {
+		return c.Node == m.Node && (c.Replica == m.Replica || m.Replica == AnyReplica)
+	}
+	if q == nil || isM(s.self) || slices.ContainsFunc(q.contacts, isM) {
 		return false
 	}
 	q.contacts = append(q.contacts, m)
@@ -154,7 +139,7 @@ func (s *State) Meet(m member.Member) bool {
 }
 
 // Hear takes a member's answer to the present round of questions, in place of its last.
-func (s *State) Hear(from ident.Replica, a Answer) {
+func (s *State) Hear(from member.Member, a Answer) {
 	if q := s.inquiry; q != nil {
 		q.answers = slices.DeleteFunc(q.answers, func(h heard) bool { return h.from == from })
 		q.answers = append(q.answers, heard{from, a})
@@ -163,7 +148,7 @@ func (s *State) Hear(from ident.Replica, a Answer) {
 
 // Waive takes an operator's word not to wait for a node, at the risk of loss.
 func (s *State) Waive(n ident.Node) {
-	if s.phase != Active && !slices.Contains(s.waived, n) {
+	if s.status != Active && !slices.Contains(s.waived, n) {
 		s.waived = append(s.waived, n)
 	}
 }
@@ -172,14 +157,14 @@ func (s *State) Waive(n ident.Node) {
 // entries that were never committed, and that their holder has since dropped or taken
 // away with it. The old floor stands until the new round is complete.
 func (s *State) AskAgain() {
-	if s.phase == CatchingUp && s.inquiry == nil {
+	if s.status == CatchingUp && s.inquiry == nil {
 		s.inquiry = &inquiry{}
 	}
 }
 
 // StopAsking calls off a second round of questions, since the group has a leader.
 func (s *State) StopAsking() {
-	if s.phase == CatchingUp {
+	if s.status == CatchingUp {
 		s.inquiry = nil
 	}
 }
@@ -193,63 +178,52 @@ func (s *State) Advance(v View) (term uint64) {
 	if q == nil {
 		return 0
 	}
-	o := tally{s.self, s.doubt, v, q.answers, s.waived, q.fence}.count()
+	o := newTally(s.self, v, q.answers, s.waived, q.fence).count()
 	for _, m := range o.members {
 		s.Meet(m)
 	}
+	for _, n := range v.Holders {
+		s.Meet(member.Member{Replica: AnyReplica, Node: n})
+	}
 	q.awaited = o.awaited
-	needsFence := o.unheard && q.fence == 0 || o.atRisk && !q.newEra
-	isNew := func(r ident.Replica) bool { return !slices.Contains(q.forgetful, r) }
+	needsFence := o.unaccounted && q.fence == 0 || o.atRisk && !q.newEra
 	switch {
-	case len(o.awaited) > 0, needsFence && v.Patient:
+	case len(o.awaited) > 0, o.needsHolders && v.Holders == nil, needsFence && o.unanswered && v.Patient:
 		return 0
 	case needsFence:
-		s.fence(o, v.Random)
+		q.raiseFence(o, v.Random)
 		return s.Advance(v)
-	case q.fence == 0 && slices.ContainsFunc(o.forgetful, isNew):
-		q.repeat(o.forgetful)
-		return 0
 	}
-	s.phase, s.floor, s.holder, s.inquiry = CatchingUp, o.last, o.holder, nil
+	s.status.become(CatchingUp)
+	s.floor, s.holder, s.inquiry = o.last, o.holder, nil
 	return max(o.term, q.fence)
 }
 
-// fence handles members that have not answered, and are not needed. One of them may be
-// a leader or a candidate that holds a forgotten acknowledgement or vote, and would
-// complete its quorum with members that have answered already. So those are asked again,
-// and first enter a term above any in which this replica can have taken part.
+// raiseFence deals with members whose answers are missing, or may have forgotten something.
+// One of them may be a leader or a candidate that holds an acknowledgement or a vote which
+// this replica has forgotten, and that completes its quorum with a member which has answered
+// already. So the members are asked again, and first enter a term above any in which this
+// replica can have taken part.
 //
 // A candidate's term is at most one above that of a quorum, which its pre-vote raised.
 // So no such term is more than one above the answers'. A waiver gives up on a quorum,
 // and with it that bound. It starts an era instead.
-func (s *State) fence(o outcome, random uint64) {
-	q := s.inquiry
+func (q *inquiry) raiseFence(o outcome, random uint64) {
 	highest := max(o.term, q.fence)
 	q.fence, q.newEra = highest+2, o.atRisk
 	if o.atRisk {
 		q.fence = member.NextEra(highest, random)
 	}
-	if s.phase == Asking {
-		s.phase = Fencing
-	}
-}
-
-// repeat handles members that have lost or erased what they knew. One of them may have
-// completed a quorum with a forgotten promise after the others had answered, so that no
-// answer shows it. It cannot do so any more, and it is enough to ask everybody again.
-func (q *inquiry) repeat(forgetful []ident.Replica) {
-	q.answers, q.repeats = nil, q.repeats+1
-	q.forgetful = append(q.forgetful, forgetful...)
 }
 
 // Reach takes the end of the replica's log, and reports whether that ends its doubt.
 // The doubt may leave the disk once the log is on it.
 func (s *State) Reach(last EntryID) bool {
-	if s.phase != CatchingUp || last.Behind(s.floor) {
-		return false
+	reached := s.status == CatchingUp && !last.Behind(s.floor)
+	if reached {
+		s.activate()
 	}
-	*s = State{self: s.self, phase: Active}
-	return true
+	return reached
 }
 
 // Clone returns a copy that shares nothing which either may change.
@@ -258,7 +232,7 @@ func (s *State) Clone() State {
 	c.waived = slices.Clone(s.waived)
 	if s.inquiry != nil {
 		q := *s.inquiry
-		q.answers, q.contacts, q.forgetful = slices.Clone(q.answers), slices.Clone(q.contacts), slices.Clone(q.forgetful)
+		q.answers, q.contacts = slices.Clone(q.answers), slices.Clone(q.contacts)
 		c.inquiry = &q
 	}
 	return c

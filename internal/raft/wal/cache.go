@@ -35,7 +35,7 @@ type chunk struct {
 	entries   int    // retained, in closed batches
 	lastBatch uint64 // until this is durable, the chunk is the only copy
 	age       int    // in ticks
-	coldBytes int    // staged or copied, and so unlikely to be read soon
+	coldBytes int    // fetched or copied, and so unlikely to be read soon
 }
 
 func (k *chunk) expired() bool {

@@ -25,12 +25,12 @@ func BenchmarkDeepStream(b *testing.B) {
 			*total += time.Since(start)
 		}
 		s := r.log.Create(1, 1)
+		timed(&install, func() { s.Install(Snapshot{Checkpoint: c}, raftpb.HardState{Term: 1}) })
 		for _, index := range c.Live {
-			if s.Stage(index, []byte("body")); index%4096 == 0 {
+			if s.Fill(raftpb.Entry{Index: index, Data: []byte("body")}); index%4096 == 0 {
 				r.await(r.log.Sync)
 			}
 		}
-		timed(&install, func() { s.Install(c, raftpb.HardState{Term: 1}) })
 		timed(&checkpoint, func() { s.Checkpoint(c, entries+1) })
 		timed(&erase, s.Erase)
 	}

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,7 +29,6 @@ func (l *Log) AcceptLoss() {
 
 func (l *Log) writeFault(err error) {
 	if errors.Is(err, disk.ErrFull) {
-		l.space.grownBytes = 0
 		l.setSpace(0, l.stats.TotalBytes) // The disk has said so, whatever was measured.
 		return
 	}
@@ -47,11 +47,6 @@ func (l *Log) reportFault(err error) {
 	}
 }
 
-// Evacuating reports whether sound records are still to be copied out of a damaged file.
-func (l *Log) Evacuating() bool {
-	return slices.ContainsFunc(l.segments, func(s *segment) bool { return s.suspect && !s.evacuated })
-}
-
 // distrust has a segment evacuated. It reports the cause if it is the segment's first.
 func (l *Log) distrust(s *segment, cause error) {
 	if s.suspect {
@@ -60,6 +55,17 @@ func (l *Log) distrust(s *segment, cause error) {
 	s.suspect, s.evacuated, l.reviewDue = true, false, true
 	l.readFault(cause)
 	l.flushSoon()
+}
+
+// DamagedSegments counts the damaged files that a restart would still read. Until there is none, a
+// restart may lose records or cut a stream short, even if no stream has a hole now.
+func (l *Log) DamagedSegments() (n int) {
+	for _, s := range slices.Concat(l.segments, l.retired) {
+		if s.suspect && (s.retiredIn > l.durable || l.segment(s.number) == s) {
+			n++
+		}
+	}
+	return n
 }
 
 // noteDamage takes the outcome of a read. It reports an I/O error that costs more
@@ -95,35 +101,44 @@ func (s *Stream) markDamaged(index uint64, at place) bool {
 		s.damagedCheckpoint = at
 		return news
 	}
-	if known, ok := s.damaged[index]; ok && known == at || len(s.slotsAt(index, at)) == 0 {
+	if slot := s.retained(index); slot == nil || *slot != at || s.IsHole(index) {
 		return false
 	}
-	if s.damaged == nil {
-		s.damaged = map[uint64]place{}
-	}
-	s.damaged[index] = at
+	s.addHole(index, at)
 	s.log.stats.DamagedEntries++
 	return true
 }
 
-// slotsAt returns where the stream refers to a place for an index.
-func (s *Stream) slotsAt(index uint64, at place) []*place {
-	return slices.DeleteFunc([]*place{s.retained(index), s.staged.find(index)}, func(p *place) bool { return p == nil || *p != at })
+func (s *Stream) addHole(index uint64, at place) {
+	if s.holes == nil {
+		s.holes = map[uint64]place{}
+	}
+	s.holes[index] = at
 }
 
-// Damaged returns, ascending, the retained entries that could not be read. Staged ones
-// count once they are installed.
-func (s *Stream) Damaged() []uint64 {
-	var indexes []uint64
-	for index, at := range s.damaged {
-		if slot := s.retained(index); slot != nil && *slot == at {
-			indexes = append(indexes, index)
-		} else if len(s.slotsAt(index, at)) == 0 {
-			delete(s.damaged, index)
+// IsHole reports whether the stream retains an entry whose data it cannot read, or has never had.
+func (s *Stream) IsHole(index uint64) bool {
+	at, noted := s.holes[index]
+	slot := s.retained(index)
+	return noted && slot != nil && *slot == at
+}
+
+// HasHoles reports whether there is any such entry.
+func (s *Stream) HasHoles() bool {
+	for index := range s.holes {
+		if s.IsHole(index) {
+			return true
 		}
+		delete(s.holes, index)
 	}
-	slices.Sort(indexes)
-	return indexes
+	s.holes = nil
+	return false
+}
+
+// Holes returns them all, ascending.
+func (s *Stream) Holes() []uint64 {
+	maps.DeleteFunc(s.holes, func(index uint64, _ place) bool { return !s.IsHole(index) })
+	return slices.Sorted(maps.Keys(s.holes))
 }
 
 // CheckpointDamaged reports whether neither copy of the checkpoint could be read.
@@ -135,16 +150,15 @@ func (s *Stream) CheckpointDamaged() bool {
 // Retains reports whether the stream has an entry, sound or not, in its Raft log or below it.
 func (s *Stream) Retains(index uint64) bool { return s.retained(index) != nil }
 
-// Repair writes a Damaged entry again, and reports whether it was one. In the Raft log,
-// e must have the term that the log has there. Below that it must be the committed one.
-func (s *Stream) Repair(e raftpb.Entry) bool {
-	old, damaged := s.damaged[e.Index]
+// Fill writes an entry, if it is a hole, and reports whether it was. e must have the term that
+// the stream knows for it. Below the Raft log it may have none, if it is the committed one.
+func (s *Stream) Fill(e raftpb.Entry) bool {
 	slot, inLog := s.retained(e.Index), e.Index >= s.first
-	term, _ := s.Term(e.Index)
-	if !damaged || slot == nil || *slot != old || inLog && e.Term != term {
+	if !s.IsHole(e.Index) || e.Term != s.KnownTerm(e.Index) && (inLog || e.Term != 0) {
 		return false
 	}
-	s.log.reserve(recordOverheadBytes + len(e.Data))
+	old := *slot
+	s.log.reserveForCaller(recordOverheadBytes + len(e.Data))
 	if inLog {
 		*slot = s.writeEntry(&e)
 	} else {
@@ -155,7 +169,9 @@ func (s *Stream) Repair(e raftpb.Entry) bool {
 	}
 	s.retain(*slot)
 	s.release(old)
-	delete(s.damaged, e.Index)
+	delete(s.holes, e.Index)
+	s.log.open.coldBytes += int(slot.size)
+	s.log.traffic += traffic(slot.size)
 	s.log.stats.RepairedEntries++
 	return true
 }
@@ -167,36 +183,6 @@ func (s *Stream) Discard(from uint64) {
 	s.log.reserveForCaller(recordOverheadBytes)
 	s.truncate(from)
 	s.writeState(s.state)
-}
-
-// Adopt takes another member's checkpoint, which is later than the stream's own, with its CheckpointTerms.
-// If the Raft log has the checkpoint's entry, what follows that stays. Otherwise
-// all of it is superseded, as by Install. Live entries that the stream does not
-// hold become Damaged.
-func (s *Stream) Adopt(c Checkpoint, terms Terms) {
-	s.mustExist()
-	for index := min(s.LastIndex(), c.Index); index > s.state.Commit; index-- {
-		if s.terms.at(index) == terms.at(index) {
-			s.state.Commit = index // The logs agree up to here, so Holds may count on those entries.
-		}
-	}
-	term, err := s.Term(c.Index)
-	matches := err == nil && term == c.Term
-	for _, index := range c.Live {
-		switch {
-		case matches && !s.Retains(index):
-			s.held.add(index, s.writeLost(index))
-			s.markDamaged(index, *s.held.find(index))
-		case !matches && !s.Holds(index):
-			s.staged.add(index, s.writeLost(index))
-			s.markDamaged(index, *s.staged.find(index))
-		}
-	}
-	if matches {
-		s.Checkpoint(c, c.Index+1)
-	} else {
-		s.Install(c, s.state)
-	}
 }
 
 // writeLost records that the stream lacks a committed entry. The record outranks

@@ -7,6 +7,7 @@ import (
 	"path"
 	"reflect"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -43,8 +44,14 @@ func (r *rig) scrub() {
 // sickModel is a quiet model whose disk may be harmed.
 func sickModel(t *testing.T, seed uint64) *model {
 	m := quietModel(t, seed)
+	for _, s := range m.log.Streams() {
+		for s.HasHoles() {
+			m.fill(s, &m.now.Streams[s.Group()]) // So that every hole is the test's doing.
+		}
+	}
+	m.sync()
 	m.options.OnFault = tolerate
-	m.restart() // It forgets what is staged or kept for laggards, which the image does not have.
+	m.restart() // It forgets what is kept for laggards, which the image does not have.
 	m.log.OnReclaim(nil)
 	m.settle()
 	return m
@@ -54,12 +61,12 @@ func sickModel(t *testing.T, seed uint64) *model {
 func (m *model) repairFromImage() (count int) {
 	for _, s := range m.log.Streams() {
 		si := m.now.Streams[s.Group()]
-		for _, index := range s.Damaged() {
+		for _, index := range s.Holes() {
 			e := raftpb.Entry{Index: index, Data: si.committed()[index]}
 			if index > si.Checkpoint.Index {
 				e = si.Entries[index-si.Checkpoint.Index-1]
 			}
-			if !s.Repair(e) {
+			if !s.Fill(e) {
 				m.t.Fatalf("group %d refused entry %d", s.Group(), index)
 			}
 			count++
@@ -69,9 +76,10 @@ func (m *model) repairFromImage() (count int) {
 }
 
 // checkMended requires the log to be as it was, on files without a blemish.
-func (m *model) checkMended(position uint64) {
+func (m *model) checkMended() {
 	m.t.Helper()
 	m.sync()
+	position := m.log.Position() // A Fill counts as a write.
 	m.checkRunning()
 	m.powerCycle() // It finds bad sectors in room that was never used, too.
 	m.settle()
@@ -100,8 +108,11 @@ func TestHarmToOneFileCostsOnlyEntriesThatCanBeNamed(t *testing.T) {
 				m.powerCycle()
 			}
 			m.world.RunFor(5 * tickPeriod)
+			if m.sync(); m.log.Position() != position {
+				t.Fatalf("the harm moved the position from %d to %d", position, m.log.Position())
+			}
 			repaired += m.repairFromImage()
-			m.checkMended(position)
+			m.checkMended()
 		})
 	}
 	if repaired == 0 {
@@ -117,7 +128,7 @@ func TestAFlippedBitCostsOneEntryAtMost(t *testing.T) {
 			name := d.Corrupt(m.rand)
 			l, damaged := must(OpenReadOnly(d)), 0
 			for _, s := range l.Streams() {
-				damaged += len(s.Damaged())
+				damaged += len(s.Holes())
 			}
 			im, err := imageOf(l)
 			if damaged == 0 && !reflect.DeepEqual(im, m.now) || damaged > 1 || l.Position() != m.log.Position() {
@@ -171,7 +182,7 @@ func (m *model) checkNothingRevived(seed uint64, s *Stream, mayHaveLost bool) {
 	}
 	known := si.committed()
 	for _, index := range slices.Sorted(maps.Keys(known)) {
-		if s.Replica() != si.Replica || !s.Holds(index) {
+		if s.Replica() != si.Replica || index > s.HardState().Commit || !s.Retains(index) {
 			continue
 		}
 		if data, err := m.fetch1(s, index); err == nil && !slices.Equal(data, known[index]) {
@@ -227,7 +238,7 @@ func TestTheLastBatchIsATearUntilItIsCatalogued(t *testing.T) {
 		r.flip("the last word")
 		l := must(OpenReadOnly(r.disk))
 		torn := l.Streams()[0].LastIndex() == 1 && l.Position() == r.log.Position()-1
-		rotten := slices.Equal(l.Streams()[0].Damaged(), []uint64{2}) && l.Position() == r.log.Position()
+		rotten := slices.Equal(l.Streams()[0].Holes(), []uint64{2}) && l.Position() == r.log.Position()
 		if wait == 0 && !torn || wait > 0 && !rotten {
 			t.Fatalf("after %v: torn %t, rotten %t", wait, torn, rotten)
 		}
@@ -243,8 +254,8 @@ func TestRotInAnEntrysDataNeedsNoCatalog(t *testing.T) {
 	r.sync()
 	r.flip("will rot")
 	r.powerCycle()
-	if s := r.log.Streams()[0]; r.log.LostRecords() || !slices.Equal(s.Damaged(), []uint64{2}) || s.LastIndex() != 3 {
-		t.Fatalf("lost records: %t; damaged are %v of %d", r.log.LostRecords(), s.Damaged(), s.LastIndex())
+	if s := r.log.Streams()[0]; r.log.LostRecords() || !slices.Equal(s.Holes(), []uint64{2}) || s.LastIndex() != 3 {
+		t.Fatalf("lost records: %t; damaged are %v of %d", r.log.LostRecords(), s.Holes(), s.LastIndex())
 	}
 }
 
@@ -264,8 +275,8 @@ func TestCopyingDoesNotLaunderRot(t *testing.T) {
 
 		s = r.log.Streams()[0]
 		_, err := r.fetch(s, rotten)
-		if live && (announced != 1 || !errors.Is(err, ErrCorrupt)) || !live && (announced != 0 || len(s.Damaged()) != 0) {
-			t.Fatalf("live: %t; announced %d times; damaged are %v; Fetch gave %v", live, announced, s.Damaged(), err)
+		if live && (announced != 1 || !errors.Is(err, ErrCorrupt)) || !live && (announced != 0 || len(s.Holes()) != 0) {
+			t.Fatalf("live: %t; announced %d times; damaged are %v; Fetch gave %v", live, announced, s.Holes(), err)
 		}
 		if kept := r.disk.Contains([]byte("ill rot")); kept != live || string(must(r.fetch1(s, sound))) != "stays sound" {
 			t.Fatalf("live: %t; what is left of the entry is kept: %t", live, kept)
@@ -282,19 +293,19 @@ func TestAdoptingACheckpoint(t *testing.T) {
 	checkpointed := Checkpoint{Index: 3, Term: 1, Live: []uint64{3}}
 	s.Checkpoint(checkpointed, 4)
 
-	s.Adopt(Checkpoint{Index: 4, Term: 1, Live: []uint64{2, 3}}, nil)
-	if s.LastIndex() != 5 || !slices.Equal(s.Damaged(), []uint64{2}) {
-		t.Fatalf("within the log: it ends at %d, and damaged are %v", s.LastIndex(), s.Damaged())
+	s.Install(Snapshot{Checkpoint: Checkpoint{Index: 4, Term: 1, Live: []uint64{2, 3}}}, s.HardState())
+	if s.LastIndex() != 5 || !slices.Equal(s.Holes(), []uint64{2}) {
+		t.Fatalf("within the log: it ends at %d, and damaged are %v", s.LastIndex(), s.Holes())
 	}
 	s.Append(s.HardState(), []raftpb.Entry{{Index: 6, Term: 1, Data: []byte("committed elsewhere")}, {Index: 7, Term: 1, Data: []byte("doomed")}})
-	s.Adopt(Checkpoint{Index: 9, Term: 2, Live: []uint64{2, 5, 6, 7, 8}}, Terms{{1, 1}, {7, 2}})
+	s.Install(Snapshot{Checkpoint: Checkpoint{Index: 9, Term: 2, Live: []uint64{2, 5, 6, 7, 8}}, Terms: Terms{{1, 1}, {7, 2}}}, s.HardState())
 	r.sync()
 	r.powerCycle()
 	s = r.log.Streams()[0]
-	if s.LastIndex() != 9 || s.HardState().Term != 2 || !slices.Equal(s.Damaged(), []uint64{2, 7, 8}) {
-		t.Fatalf("beyond the log: it ends at %d, with %v, and damaged are %v", s.LastIndex(), s.HardState(), s.Damaged())
+	if s.LastIndex() != 9 || s.HardState().Term != 2 || !slices.Equal(s.Holes(), []uint64{2, 7, 8}) {
+		t.Fatalf("beyond the log: it ends at %d, with %v, and damaged are %v", s.LastIndex(), s.HardState(), s.Holes())
 	}
-	s.Repair(raftpb.Entry{Index: 8, Data: []byte("repaired")})
+	s.Fill(raftpb.Entry{Index: 8, Data: []byte("repaired")})
 	r.checkAccounts()
 	if got := string(must(r.fetch1(s, 8))); got != "repaired" {
 		t.Fatalf("entry 8 is %q", got)
@@ -321,5 +332,50 @@ func TestALogWithoutItsIdentityIsLeftAlone(t *testing.T) {
 	_, err := Open(r.disk, r.loop, Options{Identified: func(l *Log) bool { return l.Get("identity") != nil }})
 	if !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("got %v", err)
+	}
+}
+
+// Damage to a segment and its catalog can cut a stream short at the next start, even if no read
+// has missed an entry. So the log is repaired only when a restart would not read that segment.
+func TestADamagedHeadIsLeftAtOnceAndCountsUntilARestartWouldNotReadIt(t *testing.T) {
+	r := newRig(t, 1, Options{OnFault: tolerate})
+	s := found(r.log, 1)
+	for range 3 {
+		commit(s, []byte("an entry"))
+		r.sync()
+	}
+	r.world.RunFor(2 * catalogDelayMax)
+	head := r.log.head()
+	r.disk.Inflict(memdisk.MissingFile, memdisk.Spot{Name: head.path(catalogSuffix)}, 0, nil)
+	r.disk.Inflict(memdisk.LostWrite, memdisk.Spot{Name: head.name, Offset: segmentHeaderBytes}, 100, nil)
+	r.scrub()
+	if r.log.head() == head {
+		t.Error("the log still writes to the damaged file")
+	}
+	last := commit(s, []byte("a later entry"))
+	if r.sync(); !r.world.RunUntil(time.Minute, func() bool { return r.log.DamagedSegments() == 0 }) {
+		t.Fatal("the segment is never replaced")
+	}
+	r.powerCycle()
+	if streams := r.log.Streams(); r.log.LostRecords() || len(streams) != 1 || streams[0].LastIndex() != last {
+		t.Fatal("a log that counted as repaired lost records in a power cut")
+	}
+}
+
+func TestARetryThatCannotCopyTheFileReportsTheDamage(t *testing.T) {
+	r := newRig(t, 1, Options{OnFault: tolerate})
+	s := found(r.log, 1)
+	r.sync()
+	head := r.log.head()
+	name := head.name
+	r.disk.Intercept(func(op memdisk.Op, file string) error {
+		if file == name && (op == memdisk.OpRead || op == memdisk.OpWrite) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	commit(s, []byte("an entry"))
+	if r.sync(); r.log.DamagedSegments() != 1 {
+		t.Fatal("the log has replaced a part of its file by zeros, and calls it sound")
 	}
 }

@@ -37,19 +37,21 @@
 // segment is its catalog, which repeats every record but for the data of entries
 // (catalog.go). So damage to one place loses no checkpoint, hard state,
 // tombstone or value, and an entry that it hits keeps its index and term. The
-// stream lists such an entry as Damaged until the caller has got it from another
-// node (damage.go).
+// stream lists such an entry among its Holes until the caller has got it from
+// another node (damage.go). So it does those that a snapshot needs (install.go).
 //
 // A batch is written only once the one before it is synced, and catalogued only
 // once it is synced itself. So a bad batch that is not in the catalog and has
 // nothing after it is a torn write, and is cut. Any other was once good. If
-// neither file says what it held, it is a hole, and LostRecords reports that
-// any stream may have forgotten something. See recover.go and replay.go.
+// neither file says what it held, it is lost, and LostRecords reports that any
+// stream may have forgotten something. recover.go and replay.go call that a hole
+// in the log. Unlike a stream's Holes, it cannot be named, and so not fetched.
 //
 // # Failing and full disks
 //
 // No error stops the log. A write that fails is made again, if need be in
-// another file, and until then the log is Stalled (retry.go). A few spare files
-// are always allocated, and are recycled rather than deleted, so the log can go
-// on and free space on a disk that is full (room.go).
+// another file, and until then the log is Stalled (retry.go). A write to a file
+// that has been deleted or replaced counts as failed. A few spare files are
+// always allocated, and are recycled rather than deleted, so the log can go on
+// and free space on a disk that is full (room.go).
 package wal

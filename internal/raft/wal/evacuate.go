@@ -54,6 +54,8 @@ func (e *evacuation) step() {
 	bytes := max(stepBytesMin, stepFactor*int(l.traffic-e.lastStep))
 	e.lastStep = l.traffic
 	switch {
+	case s.liveBytes > 0 && !l.canCopy(s):
+		l.evacuating = false // A later review begins again.
 	case s.liveBytes == 0 || e.searched && len(e.stranded) == 0:
 		s.evacuated, l.evacuating = true, false
 		l.review()
@@ -65,6 +67,12 @@ func (e *evacuation) step() {
 	default:
 		e.scanOffLoop(bytes)
 	}
+}
+
+// canCopy is false if a segment has overflowed its file, and the copy might not fit. The spare
+// files are kept for copying any other.
+func (l *Log) canCopy(s *segment) bool {
+	return s.usedBytes <= l.options.SegmentBytes || l.Room().leaves(s.liveBytes, int64(l.options.SegmentBytes))
 }
 
 func (e *evacuation) scanOffLoop(bytes int) {
@@ -79,7 +87,7 @@ func (e *evacuation) scanOffLoop(bytes int) {
 		if err != nil {
 			l.distrust(s, err)
 		}
-		for i := 0; i < len(e.found) && s.liveBytes > 0; i++ {
+		for i := 0; i < len(e.found) && s.liveBytes > 0 && l.canCopy(s); i++ {
 			l.rescue(e.found[i])
 		}
 		l.disposeOfRetired()
@@ -158,13 +166,11 @@ func (e *evacuation) search() {
 	}
 }
 
-// eachRecord visits the checkpoint and every entry, staged or not.
+// eachRecord visits the checkpoint and every entry.
 func (s *Stream) eachRecord(visit func(index uint64, at place)) {
 	visit(s.checkpointIndex, s.checkpointAt)
-	for _, m := range []sparse{s.held, s.staged} {
-		for i, at := range m.places {
-			visit(m.indexes[i], at)
-		}
+	for i, at := range s.held.places {
+		visit(s.held.indexes[i], at)
 	}
 	for i, at := range s.entries {
 		visit(s.first+uint64(i), at)
@@ -221,12 +227,13 @@ func (s *Stream) rescue(r record, v survivor) {
 		s.stateAt = l.copyToHead(v)
 	case v.at == s.checkpointAt:
 		s.checkpointAt = l.copyToHead(v)
-	case r.kind == kindEntry || r.kind == kindBody:
-		for _, at := range [...]*place{s.retained(r.index), s.staged.find(r.index)} {
-			if at != nil && *at == v.at {
-				*at = l.copyToHead(v)
-				l.countEntry(v.at, -1)
-				l.countEntry(*at, 1)
+	case r.kind == kindEntry || r.kind == kindBody || r.kind == kindLost:
+		if at := s.retained(r.index); at != nil && *at == v.at {
+			*at = l.copyToHead(v)
+			l.countEntry(v.at, -1)
+			l.countEntry(*at, 1)
+			if r.kind == kindLost {
+				s.addHole(r.index, *at)
 			}
 		}
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// sparesMin files are held back for when the disk is full. Up to sparesMax are
+	// At least sparesMin files are held back for when the disk is full. Up to sparesMax are
 	// kept, so that a steady log recycles files and never allocates one.
 	sparesMin = 3
 	sparesMax = sparesMin + 2
@@ -32,8 +32,9 @@ type files struct {
 	preparing     bool        // of unprepared[0]
 	prepareRetry  *loop.Timer // pending after a failure
 	replenishing  bool
-	disposing     bool // of retired[0]
-	disposeFailed bool // until the next tick
+	disposing     bool   // of retired[0]
+	disposingName string // that the file had when its disposal began
+	disposeFailed bool   // until the next tick
 }
 
 func (f *files) head() *segment { return f.segments[len(f.segments)-1] }
@@ -86,6 +87,16 @@ func (l *Log) prepareFiles() {
 		return
 	}
 	s := l.unprepared[0]
+	// A file that the start could not delete may have its name, and is now replaced instead.
+	name, first := s.path(segmentSuffix), 0
+	if l.disposing { // The first retired file belongs to another goroutine, which may rename it.
+		if first = 1; l.disposingName == name {
+			return
+		}
+	}
+	if i := slices.IndexFunc(l.retired[first:], func(left *segment) bool { return left.name == name }); i >= 0 {
+		l.retired = slices.Delete(l.retired, first+i, first+i+1)
+	}
 	l.giveSpare(s)
 	l.preparing = true
 	var err error
@@ -113,10 +124,11 @@ func (l *Log) prepared(s *segment, err error) {
 	l.flushSoon()
 }
 
-// replenishSpares allocates files until sparesMin are held back. It does so even
+// replenishSpares allocates files until enough are held back. It does so even
 // when the disk is low on room, since that is when they are needed.
 func (l *Log) replenishSpares() {
-	fits := l.freeBytes() >= int64(l.options.SegmentBytes)
+	_, freeBytes := l.unclaimed()
+	fits := freeBytes >= int64(l.options.SegmentBytes)
 	if len(l.spares) >= sparesMin || !fits || l.replenishing || l.stopped != nil {
 		return
 	}
@@ -178,7 +190,7 @@ func (l *Log) writeManifest() {
 }
 
 // deleteLater retires the spare file of s, if a failure has left it behind. It takes room,
-// and may hold messages. A file with a segment's name is replaced when that segment begins.
+// and may hold messages. A file with a segment's name is replaced by the next attempt.
 func (l *Log) deleteLater(s *segment) {
 	if path.Ext(s.name) == spareSuffix {
 		left := newSegment(l.fs, l.dir, 0, 0)
@@ -227,7 +239,7 @@ func (l *Log) disposeOfRetired() {
 		return
 	}
 	how := l.chooseDisposal(s)
-	l.disposing = true
+	l.disposing, l.disposingName = true, s.name
 	var err error
 	l.loop.Go(func() { err = s.dispose(how) }, func() { l.disposed(s, how, err) })
 }
@@ -239,6 +251,7 @@ func (l *Log) disposed(s *segment, how disposal, err error) {
 		// The file can wait: replaying a retired segment does no harm.
 		l.writeFault(err)
 		s.suspect, l.disposeFailed, l.retired = true, true, append(l.retired, s)
+		l.prepareFiles()
 		return
 	}
 	l.noteGrowth(-s.catalogBytes)

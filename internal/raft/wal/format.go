@@ -14,8 +14,8 @@ import (
 
 const (
 	magic = "DROVRWAL"
-	// formatVersion also covers what callers store. Versions below 3 were never released.
-	formatVersion = 3
+	// formatVersion is that of the files. Versions below 5 were never released.
+	formatVersion = 5
 
 	segmentHeaderBytes = 28
 	batchHeaderBytes   = 32
@@ -155,9 +155,9 @@ func firstSalt(file []byte) uint64 {
 type kind byte
 
 const (
-	kindState      kind = 1 + iota // term, vote, commit, last index, highest index staged
+	kindState      kind = 1 + iota // term, vote, commit, last index, highest index of a body
 	kindEntry                      // index, term, type, data
-	kindBody                       // index, data: a committed entry that came with a snapshot
+	kindBody                       // index, data: a committed entry that came from another node
 	kindCheckpoint                 // index, term, Terms, count, gaps between live indexes, state
 	kindTombstone                  // none
 	kindValue                      // key, value
@@ -173,7 +173,7 @@ type record struct {
 	replica     ident.Replica
 	index, term uint64
 	state       raftpb.HardState
-	everStaged  uint64
+	lastBody    uint64
 	key         []byte
 	payload     []byte // all that follows the fields above
 }
@@ -230,7 +230,7 @@ func decodeRecord(raw []byte) (rec record, ok bool) {
 	switch rec.kind {
 	case kindState:
 		rec.state = raftpb.HardState{Term: r.Uint(), Vote: r.Uint(), Commit: r.Uint()}
-		rec.index, rec.everStaged = r.Uint(), r.Uint()
+		rec.index, rec.lastBody = r.Uint(), r.Uint()
 	case kindEntry:
 		rec.index, rec.term, rec.entryType = r.Uint(), r.Uint(), raftpb.EntryType(r.Byte())
 	case kindBody, kindLost:
@@ -256,7 +256,7 @@ func decodeCheckpoint(rec record) (Checkpoint, Terms, error) {
 	if r.Len() > 0 {
 		c.State = r.Take(r.Len())
 	}
-	if r.Err() != nil || len(terms) == 0 || terms.runOf(c.Index) != len(terms)-1 || terms.at(c.Index) != c.Term {
+	if r.Err() != nil || !terms.endAt(c.Index, c.Term) {
 		return Checkpoint{}, nil, corrupt("group %d has a malformed checkpoint", rec.group)
 	}
 	return c, terms, nil

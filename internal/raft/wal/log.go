@@ -37,6 +37,8 @@ const (
 
 // Options tune a Log. Zero means the default.
 type Options struct {
+	// Ride is how long what is written may wait for somebody to call Sync.
+	Ride time.Duration
 	// SegmentBytes is the size of a file, 16 MiB by default and less on a disk
 	// under 1 GiB. A larger record gets a larger file.
 	SegmentBytes int
@@ -48,7 +50,7 @@ type Options struct {
 	// OnFault is told of each failure of the disk, and of damage as it is found.
 	// The log carries on. It may be called during Open.
 	OnFault func(error)
-	// OnDamage is called on the loop when a stream has more Damaged entries, or a
+	// OnDamage is called on the loop when a stream has more damaged entries, or a
 	// damaged checkpoint. It is not called for what Open found.
 	OnDamage func(*Stream)
 	// OnSynced is given Position after each batch is synced, before any Sync
@@ -181,9 +183,6 @@ func (l *Log) tick() {
 	l.ageCache()
 	l.measureSpace()
 	l.cataloguer.tick()
-	if l.head().suspect {
-		l.roll()
-	}
 	l.disposeFailed = false
 	l.disposeOfRetired()
 	l.prepareFiles()

@@ -52,21 +52,19 @@ func TestStalled(t *testing.T) {
 	}
 }
 
-func TestRaftBoundsAndPins(t *testing.T) {
+func TestRaftBounds(t *testing.T) {
 	r := newRig(t, 1, Options{})
 	s := found(r.log, 1)
 	s.Append(raftpb.HardState{Term: 3, Commit: 99}, []raftpb.Entry{{Index: 2, Term: 1}, {Index: 3, Term: 2}, {Index: 4, Term: 3}})
-	release := s.Pin()
 	s.Checkpoint(Checkpoint{Index: 4, Term: 3}, 4)
-	if !s.Holds(2) || s.HardState().Commit != 4 {
-		t.Fatalf("holds %v, state %v", s.Holds(2), s.HardState())
+	if s.HardState().Commit != 4 {
+		t.Fatalf("the state is %v", s.HardState())
 	}
-	release()
 	_, below := s.Term(2)
 	_, above := s.Term(5)
 	_, compacted := s.Entries(3, 5, 100)
-	if s.Holds(2) || below != raft.ErrCompacted || compacted != raft.ErrCompacted || above != raft.ErrUnavailable {
-		t.Fatalf("holds %v, errors %v, %v and %v", s.Holds(2), below, compacted, above)
+	if s.Retains(2) || below != raft.ErrCompacted || compacted != raft.ErrCompacted || above != raft.ErrUnavailable {
+		t.Fatalf("holds %v, errors %v, %v and %v", s.Retains(2), below, compacted, above)
 	}
 	if must(s.Term(3)) != 2 || len(must(s.Entries(4, 5, 0))) != 1 {
 		t.Fatal("the log for laggards is wrong")
@@ -78,8 +76,13 @@ func TestAMovedBacklogDoesNotLingerInTheCache(t *testing.T) {
 	busy, learner := found(r.log, 1), r.log.Create(2, 1)
 	recent := commit(busy, body("recent", chunkBytesMax))
 	r.sync()
-	for index := range uint64(8 << 10) {
-		if learner.Stage(index+1, body("backlog", 1<<10)); index%2000 == 0 {
+	backlog := Checkpoint{Index: 8 << 10, Term: 1}
+	for index := range backlog.Index {
+		backlog.Live = append(backlog.Live, index+1)
+	}
+	learner.Install(Snapshot{Checkpoint: backlog}, raftpb.HardState{Term: 1})
+	for index := range backlog.Index {
+		if learner.Fill(raftpb.Entry{Index: index + 1, Data: body("backlog", 1<<10)}); index%2000 == 0 {
 			r.sync()
 		}
 	}

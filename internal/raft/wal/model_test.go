@@ -21,6 +21,11 @@ const modelGroups = 5
 
 var modelKeys = []string{"a", "b"}
 
+// lacked stands for the data of a hole. The model writes nothing so short.
+var lacked = []byte("hole")
+
+func isLacked(data []byte) bool { return slices.Equal(data, lacked) }
+
 // image is all that a log promises to recover.
 type image struct {
 	Streams [modelGroups + 1]streamImage
@@ -68,6 +73,10 @@ func imageOf(l *Log) (im image, err error) {
 			return im, err
 		}
 		for _, index := range si.Checkpoint.Live {
+			if s.IsHole(index) {
+				si.Bodies = append(si.Bodies, lacked)
+				continue
+			}
 			list := []wanted{l.want(index, *s.retained(index))}
 			s.load(list)
 			if _, err := s.soundPrefix(list); err != nil {
@@ -101,17 +110,13 @@ type model struct {
 	durable  int     // no crash may go back beyond history[durable]
 	position uint64
 
-	staged [modelGroups + 1]map[uint64][]byte
-	// promised is what staging has declared committed, and the log must not contradict.
-	promised map[streamID]map[uint64][]byte
-	unpin    []func()
 	fetching int
 }
 
 func newModel(t testing.TB, seed uint64) *model {
 	r := rand.New(rand.NewPCG(seed, 1))
 	o := Options{SegmentBytes: 512 << r.IntN(5), CacheBytes: 1 << (8 + 4*r.IntN(3))}
-	m := &model{rig: newRig(t, seed, o), rand: r, history: []image{{}}, promised: map[streamID]map[uint64][]byte{}}
+	m := &model{rig: newRig(t, seed, o), rand: r, history: []image{{}}}
 	m.log.OnReclaim(m.reclaim)
 	return m
 }
@@ -142,7 +147,7 @@ func (m *model) step() {
 	g := ident.Group(1 + min(m.rand.IntN(modelGroups), m.rand.IntN(modelGroups)))
 	s, si := m.log.streams[g], &m.now.Streams[g]
 	if s == nil {
-		s, m.staged[g] = m.log.Create(g, m.now.Erased[g]+1), nil
+		s = m.log.Create(g, m.now.Erased[g]+1)
 	}
 	switch n := m.rand.IntN(100); {
 	case n < 20:
@@ -161,7 +166,7 @@ func (m *model) step() {
 		m.now.Values[i] = string(v)
 		m.wrote()
 	case n < 36:
-		m.stage(s, si)
+		m.fill(s, si)
 	case n < 37:
 		m.rarity(s, si)
 	case n < 39 || si.Replica == 0:
@@ -182,18 +187,9 @@ func (m *model) rarity(s *Stream, si *streamImage) {
 		m.now.Erased[s.group], *si = s.replica, streamImage{}
 		m.wrote()
 	case 1:
-		s.Unstage()
-		m.staged[s.group] = nil
-	case 2:
 		m.log.Expunge(func() {})
-	case 3:
+	case 2:
 		m.world.RunFor(15 * time.Second)
-	case 4:
-		m.unpin = append(m.unpin, s.Pin())
-	case 5:
-		for _, release := range m.unpin {
-			release()
-		}
 	}
 }
 
@@ -210,11 +206,7 @@ func (m *model) append(s *Stream, si *streamImage) {
 	if len(entries) > 0 {
 		si.Entries = slices.Concat(si.Entries[:from-si.Checkpoint.Index-1], entries)
 	}
-	// An entry that contradicts a staged one is doomed, and never commits.
 	for si.State.Commit < si.last() && m.rand.IntN(3) > 0 {
-		if _, doomed := m.promised[streamID{s.group, s.replica}][si.State.Commit+1]; doomed {
-			break
-		}
 		si.State.Commit++
 	}
 	s.Append(si.State, entries)
@@ -240,9 +232,6 @@ func (m *model) checkpoint(s *Stream, si *streamImage) {
 	si.Entries = append([]raftpb.Entry(nil), si.Entries[index-old:]...)
 	keepFrom := index + 1 - m.rand.Uint64N(min(index, 4))
 	want := max(s.FirstIndex(), keepFrom)
-	if s.pins > 0 {
-		want = s.FirstIndex()
-	}
 	s.Checkpoint(si.Checkpoint, keepFrom)
 	if s.FirstIndex() != want {
 		m.t.Fatalf("FirstIndex is %d, want %d", s.FirstIndex(), want)
@@ -250,45 +239,65 @@ func (m *model) checkpoint(s *Stream, si *streamImage) {
 	m.wrote()
 }
 
-func (m *model) stage(s *Stream, si *streamImage) {
-	id := streamID{s.group, s.replica}
-	index := max(2, si.State.Commit+m.rand.Uint64N(12)) - 1
-	data, known := si.committed()[index]
-	if !known && index <= si.State.Commit {
-		return
-	}
-	if m.promised[id] == nil {
-		m.promised[id] = map[uint64][]byte{}
-	}
-	if promised, ok := m.promised[id][index]; ok {
-		data = promised
-	} else if !known {
-		data = m.data()
-	}
-	if m.staged[s.group] == nil {
-		m.staged[s.group] = map[uint64][]byte{}
-	}
-	m.promised[id][index], m.staged[s.group][index] = data, data
-	s.Stage(index, data)
-}
-
-func (m *model) install(s *Stream, si *streamImage) {
-	known := si.committed()
-	maps.Copy(known, m.staged[s.group])
-	for index := range known {
-		if !s.Holds(index) {
-			m.t.Fatalf("group %d does not hold %d", s.group, index)
+// fill supplies some of the bodies that a stream lacks, and one that it does not.
+func (m *model) fill(s *Stream, si *streamImage) {
+	for _, i := range m.rand.Perm(len(si.Bodies))[:min(len(si.Bodies), 4)] {
+		e, wanted := raftpb.Entry{Index: si.Checkpoint.Live[i], Data: m.data()}, isLacked(si.Bodies[i])
+		if s.Fill(e) != wanted {
+			m.t.Fatalf("group %d: entry %d is a hole: %t, but Fill disagrees", s.group, e.Index, wanted)
+		}
+		if wanted {
+			si.Bodies = slices.Clone(si.Bodies)
+			si.Bodies[i] = e.Data
+			m.wrote()
 		}
 	}
-	hs := raftpb.HardState{Term: si.State.Term + 1, Commit: si.State.Commit + 1 + m.rand.Uint64N(12)}
-	c, bodies := m.snapshot(hs.Commit, hs.Term, known)
-	*si, m.staged[s.group] = streamImage{Replica: s.replica, State: hs, Checkpoint: c, Bodies: bodies}, nil
-	s.Install(c, hs)
+}
+
+// install brings a snapshot whose history leaves the stream's log at any uncommitted entry, or at none.
+func (m *model) install(s *Stream, si *streamImage) {
+	index := si.State.Commit + 1 + m.rand.Uint64N(12)
+	agreed := min(index, si.State.Commit+m.rand.Uint64N(si.last()-si.State.Commit+1))
+	hs, terms := si.State, Terms{}
+	if agreed > 0 {
+		terms = s.termsThrough(agreed)
+	}
+	if agreed < index {
+		hs.Term, hs.Vote = hs.Term+1, 0
+		terms = append(terms, Terms{{agreed + 1, hs.Term}}...)
+	}
+	hs.Commit, si.State.Commit = index, agreed
+	known := si.committed()
+	for i := agreed + 1; i <= index; i++ {
+		known[i] = lacked
+	}
+	c, bodies := m.snapshot(index, terms.at(index), known)
+	snap := Snapshot{Checkpoint: c, Terms: terms}
+	for i := range m.rand.IntN(len(bodies) + 1) {
+		if isLacked(bodies[i]) {
+			bodies[i] = m.data()
+		}
+		snap.Bodies = bodies[:i+1]
+	}
+	lacksMore := false
+	for i, live := range c.Live {
+		lacksMore = lacksMore || live > agreed && isLacked(bodies[i])
+	}
+	if s.WouldLack(snap) != lacksMore {
+		m.t.Fatalf("group %d would lack more: %t, but WouldLack disagrees", s.group, lacksMore)
+	}
+	var suffix []raftpb.Entry
+	if agreed == index {
+		suffix = append(suffix, si.Entries[index-si.Checkpoint.Index:]...)
+	}
+	*si = streamImage{Replica: s.replica, State: hs, Checkpoint: c, Bodies: bodies, Entries: suffix}
+	s.Install(snap, hs)
 	m.wrote()
 }
 
 func (m *model) fetch(s *Stream, si *streamImage) {
 	known := si.committed()
+	maps.DeleteFunc(known, func(_ uint64, data []byte) bool { return isLacked(data) })
 	indexes := slices.Sorted(maps.Keys(known))
 	if len(indexes) == 0 {
 		return
@@ -357,7 +366,7 @@ func (m *model) restart() {
 	m.log.OnReclaim(m.reclaim)
 	m.now = m.history[m.checkRecovered(m.log)]
 	m.history, m.durable, m.position = []image{m.now}, 0, m.log.Position()
-	m.staged, m.unpin, m.fetching = [modelGroups + 1]map[uint64][]byte{}, nil, 0
+	m.fetching = 0
 	m.crashCopy()
 }
 

@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-mq/drover/internal/base/disk"
 )
 
 // gapBytesMax is the most that a read skips over to save another read.
@@ -19,6 +21,8 @@ type wanted struct {
 	raw []byte
 	// fault is what was wrong with the segment, even if the catalog made up for it.
 	fault error
+	// remnant is what was read in place of raw, if anything.
+	remnant []byte
 }
 
 func (l *Log) want(index uint64, at place) wanted {
@@ -44,7 +48,7 @@ func (w *wanted) readAlone() {
 	raw := make([]byte, w.at.size)
 	w.fault = insistOnRead(w.segment.read, raw, int(w.at.offset))
 	if w.fault == nil && !recordIntact(raw) {
-		w.fault = w.damage()
+		w.fault, w.remnant = w.damage(), raw
 	}
 	w.raw = raw
 	if w.fault != nil {
@@ -206,18 +210,33 @@ func (s *Stream) Fetch(indexes []uint64, maxBytes int, done func(data [][]byte, 
 	})
 }
 
-// FetchSound is Fetch, but passes over damaged entries, and gives whole ones.
-// Those from below the Raft log may have no term. tried is how many of indexes it covered.
-func (s *Stream) FetchSound(indexes []uint64, maxBytes int, done func(sound []raftpb.Entry, tried int)) {
+// FetchEach is Fetch, but gives whole entries, and goes on past holes. For each of those it
+// gives a zero entry, and what is left of its data, if anything. Entries from below the Raft
+// log may have no term.
+func (s *Stream) FetchEach(indexes []uint64, maxBytes int, done func([]raftpb.Entry, []disk.Remnant)) {
 	s.fetch(indexes, maxBytes, func(list []wanted) {
-		var entries []raftpb.Entry
+		entries, remnants := make([]raftpb.Entry, len(list)), make([]disk.Remnant, len(list))
 		for i := range list {
-			if list[i].raw != nil {
-				entries = append(entries, list[i].entry())
+			if w := &list[i]; w.raw != nil {
+				entries[i] = w.entry()
+			} else {
+				remnants[i] = s.remnantOf(w)
 			}
 		}
-		done(entries, len(list))
+		done(entries, remnants)
 	})
+}
+
+// remnantOf returns the data of an ordinary entry whose record is damaged only there.
+func (s *Stream) remnantOf(w *wanted) disk.Remnant {
+	if w.remnant == nil || !identityIntact(w.remnant) {
+		return disk.Remnant{}
+	}
+	r, _ := decodeRecord(w.remnant)
+	if !r.isBulk() || r.group != s.group || r.replica != s.replica || r.index != w.index {
+		return disk.Remnant{}
+	}
+	return disk.Remnant{Data: r.payload, Seed: checksum(w.remnant[4 : len(w.remnant)-len(r.payload)]), Checksum: le.Uint32(w.remnant)}
 }
 
 func (s *Stream) fetch(indexes []uint64, maxBytes int, done func([]wanted)) {

@@ -1,6 +1,10 @@
 package wal
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/loop"
+)
 
 // Space comes back in three ways, the cheapest first:
 //
@@ -85,13 +89,12 @@ func (l *Log) review() {
 	if l.stopped != nil {
 		return
 	}
+	if l.head().suspect {
+		l.roll()
+	}
 	if l.askDue && l.onReclaim != nil {
 		l.askDue = false
-		for _, s := range l.streamsWhere(l.shouldCheckpoint) {
-			if !s.gone {
-				l.onReclaim(s)
-			}
-		}
+		loop.InParts(l.loop, l.streamsWhere(l.shouldCheckpoint), l.askForCheckpoints)
 	}
 	l.reviewDue = false
 	l.retireEmpty()
@@ -104,8 +107,16 @@ func (l *Log) review() {
 	}
 }
 
+func (l *Log) askForCheckpoints(streams []*Stream, _ bool) {
+	for _, s := range streams {
+		if !s.gone && l.stopped == nil {
+			l.onReclaim(s)
+		}
+	}
+}
+
 func (l *Log) shouldCheckpoint(s *Stream) bool {
-	if len(s.entries) == 0 || s.pins > 0 || !s.hasCheckpoint() {
+	if len(s.entries) == 0 || !s.hasCheckpoint() {
 		return false
 	}
 	oldest := l.segment(s.entries[0].segment)
@@ -124,7 +135,7 @@ func (l *Log) shouldCheckpoint(s *Stream) bool {
 func (l *Log) chooseVictim() *segment {
 	for _, s := range l.segments {
 		mustGo := s.suspect || s.number < l.expungeBelow
-		if mustGo && !s.evacuated && s != l.head() {
+		if mustGo && !s.evacuated && s != l.head() && l.canCopy(s) {
 			return s
 		}
 	}
@@ -138,8 +149,8 @@ func (l *Log) chooseVictim() *segment {
 			break
 		}
 		live, dead = live+s.liveBytes, dead+size(s)-s.liveBytes
-		sparse := s.liveBytes < s.usedBytes/2 || l.space.low && s.liveBytes < s.usedBytes/4*3
-		if sparse && !s.evacuated && (sparsest == nil || s.liveBytes*size(sparsest) < sparsest.liveBytes*size(s)) {
+		sparse := s.liveBytes < s.usedBytes/2 || l.space.low && s.liveBytes < max(s.usedBytes/4*3, size(s)/2)
+		if sparse && !s.evacuated && l.canCopy(s) && (sparsest == nil || s.liveBytes*size(sparsest) < sparsest.liveBytes*size(s)) {
 			sparsest = s
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"syscall"
 	"testing"
 	"time"
 
@@ -135,5 +136,44 @@ func TestFetchOutlastsItsSegment(t *testing.T) {
 	}
 	if _, err := r.fetch(s, index); !errors.Is(err, ErrGone) {
 		t.Fatalf("got %v", err)
+	}
+}
+
+// The start finds files beyond the end of the log, and the disk refuses to delete them. A log
+// that is idle never reaches their numbers, and one that is busy must not lose its own files.
+func TestALeftoverThatTheStartCouldNotDeleteGoesLater(t *testing.T) {
+	for seed := range uint64(*seeds) {
+		r := newRig(t, seed, Options{SegmentBytes: 4 << 10, OnFault: func(error) {}})
+		r.sync()
+		r.loop.Kill()
+		for number := range uint32(8) {
+			f := must(r.disk.Create(newSegment(r.disk, r.log.dir, 3+number, 0).path(segmentSuffix)))
+			must(f.WriteAt([]byte("secret"), 0))
+		}
+		refusing := true
+		r.disk.SetFlaky(func(op memdisk.Op) error {
+			if op == memdisk.OpRemove && refusing {
+				return syscall.EIO
+			}
+			return nil
+		})
+		r.open()
+		s, count := found(r.log, 1), int(seed%2)*40
+		var kept []uint64
+		for i := range count {
+			refusing = i < int(seed/2)
+			kept = append(kept, commit(s, body("kept", 900)))
+			r.sync()
+			r.world.RunFor(tickPeriod / 7)
+		}
+		refusing = false
+		r.settle()
+		if r.disk.Contains([]byte("secret")) {
+			t.Fatalf("seed %d: the secret survived", seed)
+		}
+		r.powerCycle()
+		for _, index := range kept {
+			must(r.fetch(r.log.Streams()[0], index))
+		}
 	}
 }

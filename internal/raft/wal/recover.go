@@ -45,11 +45,11 @@ func (l *Log) recover() error {
 }
 
 // faultsMayPass reports whether the log that could not be recovered may still be there:
-// a second attempt does better, or the device is out altogether.
+// a second attempt does better, or nothing shows that the device works at all.
 func (l *Log) faultsMayPass() bool {
 	second := newLog(l.fs, nil, Options{Identified: l.options.Identified})
 	defer second.closeFiles()
-	return second.recover() == nil || disk.IsFailure(l.probe())
+	return second.recover() == nil || l.probe() != nil
 }
 
 // probe writes a byte to a new file, and reads it back.
@@ -424,11 +424,12 @@ func (r *recovery) keepLeftovers() {
 			l.spares = append(l.spares, s)
 			continue
 		}
-		// At once, because a later segment may take its name.
+		l.noteGrowth(-s.fileBytes - s.catalogBytes)
+		s.fileBytes, s.catalogBytes = 0, 0 // So it is never recycled.
 		if err := s.dispose(deleted); err != nil {
 			l.writeFault(err)
-			l.deleteLater(s)
+			_ = s.setFile(nil)
+			l.retired = append(l.retired, s) // It may hold messages, and an idle log would never replace it.
 		}
-		l.noteGrowth(-s.fileBytes - s.catalogBytes)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -118,8 +119,9 @@ func FuzzRecover(f *testing.F) {
 	r := newRig(f, 1, Options{SegmentBytes: 1024})
 	s := found(r.log, 1)
 	checkpointAll(s, commit(s, []byte("body")))
+	s.Install(Snapshot{Checkpoint: Checkpoint{Index: 9, Term: 1, Live: []uint64{2, 8, 9}}}, s.HardState())
+	s.Fill(raftpb.Entry{Index: 9, Data: []byte("fetched")})
 	commit(s, []byte("entry"))
-	s.Stage(9, []byte("staged"))
 	found(r.log, 2).Erase()
 	r.log.Put("key", []byte("value"))
 	r.log.writeManifest()
@@ -153,11 +155,49 @@ func FuzzRecover(f *testing.F) {
 		expunged := false
 		l.Expunge(func() { expunged = true })
 		r.settle()
-		awaitsRepair := slices.ContainsFunc(l.Streams(), func(s *Stream) bool { return len(s.Damaged()) > 0 })
+		awaitsRepair := slices.ContainsFunc(l.Streams(), func(s *Stream) bool { return len(s.Holes()) > 0 })
 		if !expunged && !awaitsRepair {
 			t.Fatal("the log is never expunged, although no damaged entry keeps a file")
 		}
 		r.checkAccounts()
 		r.powerCycle()
 	})
+}
+
+func TestCloseWritesAHeadThatOpenFoundMissing(t *testing.T) {
+	r := newRig(t, 1, Options{OnFault: func(error) {}})
+	r.log.Put("key", []byte("old"))
+	r.sync()
+	name := r.log.head().name
+	r.loop.Kill()
+	must(0, r.log.Close())
+	must(0, r.disk.Remove(name))
+	r.open()
+	r.log.Put("key", []byte("new"))
+	for r.log.retry.failures == 0 {
+		r.world.RunFor(tickPeriod / 10_000)
+	}
+	must(0, r.log.Close())
+	r.powerCycle()
+	if got := string(r.log.Get("key")); got != "new" {
+		t.Fatalf("got %q", got)
+	}
+}
+
+// Only a device that can read a new file shows that the old ones are damaged. A full one shows nothing.
+func TestAFullDiskThatCannotBeReadIsNotCorrupt(t *testing.T) {
+	r := newRig(t, 1, Options{})
+	r.log.Put("key", []byte("kept"))
+	r.sync()
+	r.loop.Kill()
+	r.disk.SetFull(true)
+	r.disk.SetFlaky(func(op memdisk.Op) error {
+		if op == memdisk.OpRead {
+			return syscall.EIO
+		}
+		return nil
+	})
+	if _, err := Open(r.disk, r.world.NewLoop(), Options{}); !disk.IsFailure(err) || errors.Is(err, ErrCorrupt) {
+		t.Fatalf("got %v", err)
+	}
 }

@@ -46,7 +46,7 @@ type streamID struct {
 type draft struct {
 	state                 raftpb.HardState
 	last, checkpointIndex uint64
-	everStaged            uint64 // as of state
+	lastBody              uint64 // as of state
 	stateAt, checkpointAt place
 	entries, bodies       versions
 	// commits has, as an index, the last commit stated in each segment and before each hole.
@@ -122,7 +122,7 @@ func (p *replay) addTo(d *draft, r record, at place, sound bool) {
 			d.commits = d.commits[:len(d.commits)-1]
 		}
 		d.commits = append(d.commits, version{index: r.state.Commit, at: at})
-		d.state, d.last, d.everStaged, d.stateAt = r.state, r.index, r.everStaged, at
+		d.state, d.last, d.lastBody, d.stateAt = r.state, r.index, r.lastBody, at
 	case kindCheckpoint:
 		d.checkpointIndex, d.checkpointAt = r.index, at
 	case kindEntry:
@@ -204,9 +204,9 @@ func (p *replay) build(d *draft, s *Stream) error {
 	}
 	s.restart(c.Index, c.Term)
 	s.terms = terms
-	s.everStaged = d.everStaged
+	s.lastBody = d.lastBody
 	if n := len(d.bodies); n > 0 {
-		s.everStaged = max(s.everStaged, d.bodies[n-1].index)
+		s.lastBody = max(s.lastBody, d.bodies[n-1].index)
 	}
 	lacking := p.buildHeld(d, s, slices.Compact(c.Live))
 	p.buildLog(d, s)
@@ -227,9 +227,9 @@ func (p *replay) buildHeld(d *draft, s *Stream, live []uint64) (lacking []uint64
 	s.held = sparse{live, make([]place, len(live))}
 	for i, index := range live {
 		// A body is a committed entry for certain. The Raft log may have taken
-		// a doomed entry at the same index, even after the body was staged.
+		// a doomed entry at the same index, before the body came.
 		v := d.bodies.latest(index)
-		bodyMayBeLost := len(p.holes) > 0 && index <= d.everStaged
+		bodyMayBeLost := len(p.holes) > 0 && index <= d.lastBody
 		if entry := d.entries.latest(index); v == nil && entry != nil && !bodyMayBeLost && p.certain(d, entry) {
 			v = entry
 		}
@@ -240,7 +240,7 @@ func (p *replay) buildHeld(d *draft, s *Stream, live []uint64) (lacking []uint64
 		s.held.places[i] = v.at
 		s.retain(v.at)
 		if v.damaged {
-			s.markDamaged(index, v.at)
+			s.addHole(index, v.at)
 		}
 	}
 	return lacking

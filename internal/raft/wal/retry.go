@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/backoff"
 	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/loop"
 )
@@ -12,12 +13,15 @@ import (
 // A batch whose write or sync fails is written again in full. Syncing alone would
 // not do: after a failed sync the kernel may consider the lost pages clean.
 //
+// A batch has also failed if, after its sync, its file is no longer under its name.
+// The open file can still be read, so the new file below gets all that it held.
+//
 // Attempts alternate between the same file and a new one that takes its place,
 // since the fault may be a passing one, or the file's own. They go on for ever.
 // Meanwhile no Sync ends, so the node acknowledges nothing, and its peers treat
 // it as down once it has been Stalled for long.
 
-const retryPauseMax = time.Second
+var retryPause = backoff.Policy{First: time.Millisecond, Most: time.Second}
 
 // retry is the state of the attempts to write one batch.
 type retry struct {
@@ -30,7 +34,7 @@ func (l *Log) writeFailed() {
 	r := &l.retry
 	l.writeFault(l.flightErr)
 	r.full = errors.Is(l.flightErr, disk.ErrFull)
-	r.timer = l.loop.After(min(time.Millisecond<<min(r.failures, 10), retryPauseMax), l.flushSoonFunc)
+	r.timer = l.loop.After(retryPause.Pause(r.failures), l.flushSoonFunc)
 	r.failures++
 	l.flight, l.flightStart, l.flightErr = batch{}, 0, nil
 }
@@ -47,14 +51,17 @@ func (l *Log) writeAgain() {
 		l.giveSpare(other)
 	}
 	moved := false
+	var unread error
 	l.loop.Go(func() {
 		var err error
 		switch {
 		case makeRoom:
 			err = cmp.Or(other.remove(), b.write())
 		case elsewhere:
-			err = b.writeTo(other, size)
-			moved = err == nil
+			unread, err = b.writeTo(other, size)
+			if moved = err == nil; moved {
+				err = b.segment.checkName()
+			}
 		default:
 			err = b.write()
 		}
@@ -68,6 +75,9 @@ func (l *Log) writeAgain() {
 		if s := b.segment; moved {
 			l.noteGrowth(max(size, other.fileBytes) - s.fileBytes)
 			s.fileBytes = max(size, other.fileBytes)
+			if unread != nil {
+				l.distrust(s, unread)
+			}
 		}
 		l.written()
 	})
@@ -75,22 +85,24 @@ func (l *Log) writeAgain() {
 
 // writeTo writes the batch to the file of another segment, or a new one if that
 // has none, and makes it the file of its own. What precedes the batch is copied,
-// and what cannot be read of that is damaged in the copy. It blocks. If it fails,
-// the other file is deleted.
-func (b *batch) writeTo(other *segment, size int) error {
+// and what cannot be read of that is damaged in the copy, for the reason in unread.
+// It blocks. If it fails, the other file is deleted.
+func (b *batch) writeTo(other *segment, size int) (unread, err error) {
 	s := b.segment
 	start := make([]byte, b.offset, b.offset+len(b.data))
-	_ = readAround(start, s.read)
+	if b.offset > segmentHeaderBytes {
+		unread = readAround(start, s.read)
+	}
 	copy(start, encodeSegmentHeader(formatVersion, s.number, s.salt))
 	b.seal()
-	err := other.fill(append(start, b.data...), size)
+	err = other.fill(append(start, b.data...), size)
 	if err == nil {
 		err = s.fs.Rename(other.name, s.path(segmentSuffix))
 	}
 	if err != nil {
-		return errors.Join(err, other.remove())
+		return unread, errors.Join(err, other.remove())
 	}
 	s.name = s.path(segmentSuffix)
 	_ = s.setFile(other.file) // The old file has no name any more.
-	return nil
+	return unread, nil
 }

@@ -89,3 +89,48 @@ func TestADiskThatTakesNoWritesStallsTheLog(t *testing.T) {
 	r.disk.Intercept(nil)
 	r.sync()
 }
+
+// The power is cut after every sync, on a clone of the disk, so no scrub can come to the rescue.
+func TestNoSyncRestsOnAFileThatHasLostItsName(t *testing.T) {
+	victims := map[string]func(*Log) []*segment{
+		"the head":         func(l *Log) []*segment { return []*segment{l.head()} },
+		"the next segment": func(l *Log) []*segment { return []*segment{l.next} },
+		"the spares":       func(l *Log) []*segment { return l.spares },
+	}
+	for which, choose := range victims {
+		for _, harm := range []string{"deleted", "replaced"} {
+			t.Run(which+" "+harm, func(t *testing.T) {
+				r := newRig(t, 1, Options{SegmentBytes: 64 << 10, OnFault: tolerate})
+				s := found(r.log, 1)
+				indexes := []uint64{commit(s, body("first", 40<<10))}
+				r.settle()
+				for _, victim := range choose(r.log) {
+					if err := r.disk.Remove(victim.name); err != nil {
+						t.Fatal(err)
+					}
+					if harm == "replaced" {
+						must(r.disk.Create(victim.name))
+					}
+				}
+				for range 40 {
+					indexes = append(indexes, commit(s, body("later", 8<<10)))
+					r.sync()
+					clone := &rig{t: t, world: r.world, disk: r.disk.Clone(), options: r.options}
+					clone.disk.Crash(r.world.Rand())
+					clone.open()
+					streams := clone.log.Streams()
+					if len(streams) != 1 || streams[0].LastIndex() != s.LastIndex() {
+						t.Fatalf("entry %d was synced, and a power cut lost it", s.LastIndex())
+					}
+					if got := must(clone.fetch(streams[0], indexes...)); len(got) != len(indexes) {
+						t.Fatalf("%d of %d entries can be read", len(got), len(indexes))
+					}
+					clone.loop.Kill()
+				}
+				if r.log.Stats().WriteFaults == 0 {
+					t.Error("no fault was reported")
+				}
+			})
+		}
+	}
+}

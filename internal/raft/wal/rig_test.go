@@ -98,7 +98,7 @@ func (r *rig) checkAccounts() {
 		live[s.stateAt.segment] += int(s.stateAt.size)
 		live[s.checkpointAt.segment] += int(s.checkpointAt.size)
 		bytes, logBytes := s.CheckpointBytes(), int64(0)
-		for _, places := range [][]place{s.held.places, s.entries, s.staged.places} {
+		for _, places := range [][]place{s.held.places, s.entries} {
 			for _, at := range places {
 				live[at.segment] += int(at.size)
 				bytes += int64(at.size)
@@ -126,7 +126,7 @@ func (r *rig) checkAccounts() {
 
 func found(l *Log, g ident.Group) *Stream {
 	s := l.Create(g, l.Erased(g)+1)
-	s.Install(Checkpoint{Index: 1, Term: 1, State: []byte("bootstrapped")}, raftpb.HardState{Term: 1})
+	s.Install(Snapshot{Checkpoint: Checkpoint{Index: 1, Term: 1, State: []byte("bootstrapped")}}, raftpb.HardState{Term: 1})
 	return s
 }
 

@@ -1,12 +1,26 @@
 package wal
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// A disk is low on room with less than lowBytesMax free, or a lowShare-th of a
 	// smaller one.
 	lowBytesMax = 1 << 30
 	lowShare    = 20
+
+	// A disk is crowded with less than crowdedBytesMax free, or half of a smaller one. Another
+	// program could write that much before the log has measured the disk again.
+	crowdedBytesMax = 4 * lowBytesMax
+
+	// reserveSegments are never given to message bodies. One becomes the head, and the other
+	// takes over while the head is freed.
+	reserveSegments = 2
+
+	// framingBytes is the most that a write adds to its records.
+	framingBytes = segmentHeaderBytes + 2*batchHeaderBytes + recordOverheadBytes
 
 	// smallEntryBytes is enough for some acknowledgements, or a change of members.
 	smallEntryBytes = 512
@@ -17,10 +31,12 @@ const (
 //
 // Room runs out in two steps. A disk that is Low should be given no more
 // publishes, copies or dead letters, but the log still takes what is on its way.
-// Once the free bytes are gone it lives on its spare files, and what is left of
-// those is kept for the small entries that free space: see Accepts.
+// Once the free bytes are gone it lives on its spare files.
+//
+// Invariant: no message body is given the last reserveSegments files. What is written
+// there soon dies, so the log can turn over in them for ever, and frees the rest.
 type Room struct {
-	// FreeBytes is what the disk has free, less the writes that are pending.
+	// FreeBytes is what the disk has free, less the writes that are pending, or the new files that they need if that is more.
 	FreeBytes int64
 	// PendingBytes are those writes, which are held in memory.
 	PendingBytes int64
@@ -29,34 +45,76 @@ type Room struct {
 	// Low begins under 1 GiB or 5% free, whichever is less, and ends an eighth above that.
 	Low bool
 
-	// usableBytes is FreeBytes and the unused part of the log's own files.
-	usableBytes, segmentBytes int64
+	// The rest is as it will be once all that is pending is written.
+
+	segmentBytes int64
+	// headBytes is the rest of the head, and spareBytes the size of the files that could follow it.
+	headBytes, spareBytes int64
+	// looseBytes is the free space. Only that can make a file larger than a segment.
+	looseBytes int64
+	// expectedBytes are not written yet, and may share a batch with the next record. See Expect.
+	expectedBytes int64
+	crowded       bool // see BurstBytes
 }
+
+// EntryBytes is the most that an entry takes in the log.
+func EntryBytes(data []byte) int { return recordOverheadBytes + len(data) }
 
 // Allows reports whether so many more bytes would leave the disk short of Low.
 func (r Room) Allows(bytes int64) bool { return !r.Low && bytes <= r.AboveLowBytes }
 
-// Accepts reports whether the log can afford one more record of some size, Low
-// or not. The last two segments are for ever smaller records, so that elections,
-// acknowledgements, purges, deletions and the copying that frees a segment can
-// always be written.
-func (r Room) Accepts(bytes int) bool {
-	size := int64(bytes)
-	switch {
-	case size <= smallEntryBytes:
+// Accepts reports whether the log can afford one more record with message bodies, Low or not.
+func (r Room) Accepts(bytes int) bool { return r.leaves(bytes, reserveSegments*r.segmentBytes) }
+
+// Holds is Accepts for a record that adds no body, and so may use the reserve. It leaves a little
+// for checkpoints and votes, which are written without asking.
+func (r Room) Holds(bytes int) bool {
+	return bytes <= smallEntryBytes || r.leaves(bytes, r.segmentBytes/2)
+}
+
+// KeepsUp reports whether a record may be written now, after some bytes that go ahead of it, or
+// should wait until earlier writes have shown that the free space is still there. See BurstBytes.
+func (r Room) KeepsUp(aheadBytes, bytes int) bool {
+	if !r.crowded || bytes <= smallEntryBytes || r.PendingBytes+r.expectedBytes+int64(aheadBytes) < r.segmentBytes/4 {
 		return true
-	case size > r.segmentBytes && size > r.FreeBytes:
+	}
+	r.looseBytes = min(r.looseBytes, 0)
+	return r.Accepts(aheadBytes + bytes)
+}
+
+// leaves reports whether a record could be written, and leave room for so many bytes more.
+func (r Room) leaves(bytes int, left int64) bool {
+	cost := int64(bytes) + framingBytes + r.expectedBytes
+	if cost > r.segmentBytes && cost > r.looseBytes {
 		return false // No spare file holds it.
 	}
-	return size <= r.usableBytes-2*r.segmentBytes || size <= r.usableBytes/256
+	if cost > r.headBytes { // Each record that ends a segment early wastes less than its own size.
+		cost += r.headBytes + r.expectedBytes
+	}
+	// Only whole files are of use, and catalogs may take some of the free space first.
+	newFiles := (r.looseBytes - r.segmentBytes/2) / r.segmentBytes
+	if r.looseBytes < 0 { // Spare files will be deleted to make up for it.
+		newFiles = r.looseBytes/r.segmentBytes - 1
+	}
+	return cost+left <= r.headBytes+r.spareBytes+newFiles*r.segmentBytes
 }
+
+// Expect counts a record that the caller has decided on and has yet to write, until CaughtUp.
+func (l *Log) Expect(bytes int) { l.space.expectedBytes += int64(bytes) }
+
+// CaughtUp says that each record which was expected has been written, or never will be.
+func (l *Log) CaughtUp() { l.space.expectedBytes = 0 }
 
 // space is the part of a Log that follows how full the disk is.
 type space struct {
 	// grownBytes is how much the node's files have grown since Stats.FreeBytes was measured.
 	grownBytes int64
-	low        bool
-	measuring  bool
+	// bookedBytes are on their way to files other than the log's.
+	bookedBytes int64
+	// expectedBytes are on their way to the log.
+	expectedBytes int64
+	low           bool
+	measuring     bool
 }
 
 // segmentBytesFor keeps the spare files to a small part of a small disk.
@@ -70,33 +128,77 @@ func segmentBytesFor(diskBytes int64) int {
 // Room returns how much room there is now.
 func (l *Log) Room() Room {
 	size := int64(l.options.SegmentBytes)
-	r := Room{FreeBytes: max(0, l.freeBytes()-l.stats.PendingBytes), PendingBytes: l.stats.PendingBytes, segmentBytes: size}
+	r := Room{PendingBytes: l.stats.PendingBytes, segmentBytes: size}
+	r.spareBytes, r.looseBytes = l.unclaimed()
+	r.FreeBytes = max(0, min(l.freeBytes()-r.PendingBytes, r.looseBytes))
 	r.Low = l.space.low || r.FreeBytes < l.LowMarkBytes()
 	if !r.Low {
 		r.AboveLowBytes = r.FreeBytes - l.LowMarkBytes()
 	}
-	// A segment that is planned has yet to take a file, unless it is doing so now.
-	files := len(l.spares) - len(l.unprepared)
-	if l.preparing {
-		files++
-	}
+	r.headBytes, r.expectedBytes = max(0, size-int64(l.head().usedBytes)), l.space.expectedBytes
+	r.crowded = l.crowded()
+	return r
+}
+
+// unclaimed returns the spare files and the free space that will be left once all that is pending is written.
+func (l *Log) unclaimed() (spareBytes, freeBytes int64) {
+	size := l.options.SegmentBytes
+	files, freeBytes := len(l.spares), l.freeBytes()
 	if l.next != nil {
 		files++
 	}
-	r.usableBytes = l.freeBytes() + int64(files)*size + max(0, size-int64(l.head().usedBytes))
+	if l.replenishing {
+		freeBytes -= int64(size) // The file counts only once it exists.
+	}
+	for _, s := range l.unprepared {
+		switch {
+		case s.fileBytes > 0: // It has been given a spare.
+		case files > 0:
+			files--
+		default:
+			freeBytes -= int64(size)
+		}
+	}
 	for _, s := range slices.Backward(l.segments) {
 		if s.syncedBytes == s.usedBytes && s != l.head() {
 			break
 		}
-		r.usableBytes -= int64(max(0, s.usedBytes-max(s.fileBytes, l.options.SegmentBytes))) // It will overflow its file.
+		if overflow := s.usedBytes - max(s.fileBytes, size); overflow > 0 {
+			freeBytes -= int64(overflow + blockBytes)
+		}
 	}
-	return r
+	return int64(files * size), freeBytes
 }
 
-// LowMarkBytes is the free space under which the disk is Low.
-func (l *Log) LowMarkBytes() int64 { return min(lowBytesMax, l.stats.TotalBytes/lowShare) }
+// BurstBytes is how much may be on its way to the log at once. Another program can take the free
+// space before the log notices, and the spare files must then hold all that. It is no limit
+// unless the disk is crowded.
+func (l *Log) BurstBytes() int64 {
+	if !l.crowded() {
+		return math.MaxInt64
+	}
+	return int64(l.options.SegmentBytes)
+}
 
-func (l *Log) freeBytes() int64 { return max(0, l.stats.FreeBytes-l.space.grownBytes) }
+func (l *Log) crowded() bool { return l.freeBytes() <= min(l.stats.TotalBytes/2, crowdedBytesMax) }
+
+// LowMarkBytes is the free space under which the disk is Low. It is always Low before
+// the log needs its reserve, since only then are segments freed as soon as they end.
+func (l *Log) LowMarkBytes() int64 {
+	return max(min(lowBytesMax, l.stats.TotalBytes/lowShare), reserveSegments*int64(l.options.SegmentBytes))
+}
+
+// GrowthBytes is how much more room the log will take under steady traffic, with no more that is
+// live. It then has the segments that are too young to be freed, its head, the next, and its spare files.
+// The figure is in whole segments, so that a quiet node has no news to report.
+func (l *Log) GrowthBytes() int64 {
+	size := int64(l.options.SegmentBytes)
+	return max(int64(copyAge+2+sparesMax)-(l.stats.DiskBytes-l.stats.LiveBytes)/size, 0) * size
+}
+
+func (l *Log) freeBytes() int64 {
+	return max(0, l.stats.FreeBytes-l.space.grownBytes-l.space.bookedBytes)
+}
 
 // noteGrowth follows a change in the size of the log's files. What is freed counts
 // as room only once it is measured, since another program may take it first.
@@ -105,6 +207,13 @@ func (l *Log) noteGrowth(bytes int) {
 	if bytes > 0 {
 		l.Spend(int64(bytes))
 	}
+}
+
+// Book takes room for a write beside the log, from when it is decided until release is
+// called. So the log is the node's one ledger, and no room is promised twice.
+func (l *Log) Book(bytes int64) (release func()) {
+	l.space.bookedBytes += bytes
+	return func() { l.space.bookedBytes -= bytes }
 }
 
 // Spend counts bytes that were just written to the disk, by the log or beside it, until the

@@ -92,6 +92,9 @@ func isSegmentName(name string) bool { return path.Ext(name) == segmentSuffix }
 
 func (s *segment) missing() error { return corrupt("segment %d is missing", s.number) }
 
+// checkName fails if a restart would not find the file that is being written.
+func (s *segment) checkName() error { return s.file.CheckName(s.name) }
+
 func (s *segment) read(buffer []byte, offset int) error {
 	s.fileLock.RLock()
 	defer s.fileLock.RUnlock()
@@ -170,7 +173,10 @@ func (s *segment) fill(start []byte, size int) error {
 	if _, err := s.file.WriteAt(start, 0); err != nil {
 		return err
 	}
-	return s.file.Sync()
+	if err := s.file.Sync(); err != nil {
+		return err
+	}
+	return s.checkName() // Otherwise another file would be given the segment's name.
 }
 
 func (s *segment) allocate(size int) error {

@@ -34,18 +34,15 @@ type Stream struct {
 	entries []place // from first on
 	terms   Terms   // from first-1 on, at least
 	held    sparse
-	staged  sparse
-	// everStaged is the highest index for which a body was ever written.
-	everStaged uint64
-	// damaged maps the index of an entry that cannot be read to its place. A pair
+	// lastBody is the highest index for which a body was ever written.
+	lastBody uint64
+	// holes maps the index of an entry without readable data to its place. A pair
 	// is out of date, and ignored, once the entry is gone or has another place.
-	damaged map[uint64]place
+	holes map[uint64]place
 	// damagedCheckpoint is checkpointAt for as long as that cannot be read.
 	damagedCheckpoint place
 
 	entryBytes, logBytes int64
-	pins                 int
-	postponed            *trim // what a checkpoint would have released but for a pin
 	gone                 bool
 }
 
@@ -65,11 +62,19 @@ func (s *Stream) FirstIndex() uint64 { return s.first }
 // LastIndex implements raft.Storage, but cannot fail.
 func (s *Stream) LastIndex() uint64 { return s.first + uint64(len(s.entries)) - 1 }
 
-// Bytes is the size on disk of all that the stream retains or has staged.
+// Bytes is the size on disk of all that the stream retains.
 func (s *Stream) Bytes() int64 { return s.entryBytes + s.CheckpointBytes() }
 
 // LogBytes is the size on disk of the entries after the checkpoint.
 func (s *Stream) LogBytes() int64 { return s.logBytes }
+
+// BytesFrom is the size on disk of the Raft log from an entry on, as far as the stream has it.
+func (s *Stream) BytesFrom(index uint64) (bytes int64) {
+	for _, at := range s.entries[min(max(index, s.first), s.LastIndex()+1)-s.first:] {
+		bytes += int64(at.size)
+	}
+	return bytes
+}
 
 // CheckpointBytes is the size on disk of the checkpoint.
 func (s *Stream) CheckpointBytes() int64 { return int64(s.checkpointAt.size) }
@@ -122,7 +127,7 @@ func (s *Stream) writeEntry(e *raftpb.Entry) place {
 }
 
 func (s *Stream) writeBody(k kind, index uint64, data []byte) place {
-	s.everStaged = max(s.everStaged, index)
+	s.lastBody = max(s.lastBody, index)
 	return s.log.endRecord(append(wire.Uint(s.log.beginRecord(k, s.group, s.replica), index), data...))
 }
 
@@ -153,7 +158,7 @@ func (s *Stream) truncate(from uint64) {
 func (s *Stream) restart(index, term uint64) {
 	s.checkpointIndex, s.checkpointTerm = index, term
 	s.first, s.entries, s.terms = index+1, nil, Terms{{index, term}}
-	s.logBytes, s.postponed = 0, nil
+	s.logBytes = 0
 }
 
 // writeState records where the log ends too. That is what keeps a replaced
@@ -162,7 +167,7 @@ func (s *Stream) writeState(hs raftpb.HardState) {
 	s.setState(hs)
 	b := s.log.beginRecord(kindState, s.group, s.replica)
 	b = wire.Uint(wire.Uint(wire.Uint(b, s.state.Term), s.state.Vote), s.state.Commit)
-	s.stateAt = s.log.replace(s.stateAt, s.log.endRecord(wire.Uint(wire.Uint(b, s.LastIndex()), s.everStaged)))
+	s.stateAt = s.log.replace(s.stateAt, s.log.endRecord(wire.Uint(wire.Uint(b, s.LastIndex()), s.lastBody)))
 }
 
 func (s *Stream) setState(hs raftpb.HardState) {
@@ -205,15 +210,15 @@ func (s *Stream) Forget() {
 }
 
 func (s *Stream) releaseEntries() {
-	for _, places := range [][]place{s.held.places, s.entries, s.staged.places} {
+	for _, places := range [][]place{s.held.places, s.entries} {
 		for _, at := range places {
 			s.release(at)
 		}
 	}
-	s.held, s.entries, s.staged = sparse{}, nil, sparse{}
+	s.held, s.entries = sparse{}, nil
 }
 
-// retain and release account for an entry, staged or not.
+// retain and release account for an entry.
 func (s *Stream) retain(at place) {
 	s.entryBytes += int64(at.size)
 	s.log.retain(at)

@@ -36,6 +36,11 @@ func (t Terms) at(index uint64) uint64 {
 // through leaves out the runs that start after an index.
 func (t Terms) through(index uint64) Terms { return t[:t.runOf(index)+1] }
 
+// endAt reports whether t is what termsThrough could return for an entry.
+func (t Terms) endAt(index, term uint64) bool {
+	return len(t) > 0 && t.runOf(index) == len(t)-1 && t.at(index) == term
+}
+
 // trim forgets all but termRunsKept of the runs before that of an index.
 func (t Terms) trim(index uint64) Terms {
 	return slices.Delete(t, 0, max(0, t.runOf(index)-termRunsKept))
@@ -70,8 +75,8 @@ func (s *Stream) KnownTerm(index uint64) uint64 {
 	return s.terms.at(index)
 }
 
-// CheckpointTerms returns what the stream knows of the terms up to its checkpoint.
-func (s *Stream) CheckpointTerms() Terms {
-	t := s.terms.through(s.checkpointIndex)
+// termsThrough returns what the stream knows of the terms up to an index.
+func (s *Stream) termsThrough(index uint64) Terms {
+	t := s.terms.through(index)
 	return slices.Clone(t[max(0, len(t)-termRunsKept):])
 }

@@ -2,7 +2,9 @@ package wal
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -47,7 +49,10 @@ func (b *batch) write() error {
 			return err
 		}
 	}
-	return b.segment.file.Sync()
+	if err := b.segment.file.Sync(); err != nil {
+		return err
+	}
+	return b.segment.checkName()
 }
 
 var zeros [256 << 10]byte
@@ -82,7 +87,9 @@ type writer struct {
 
 	spacing   spacing
 	lastStart time.Duration // of a flight
-	held      *loop.Timer
+	// The open batch is written once it is due, or held until then.
+	dueAt, heldUntil time.Duration
+	held             *loop.Timer
 
 	waiters                     []waiter
 	flushPending, notifyPending bool
@@ -94,7 +101,7 @@ type writer struct {
 type waiter struct {
 	batch uint64
 	done  func()
-	since time.Duration
+	since time.Duration // zero if it is in no hurry
 }
 
 func (l *Log) bindCallbacks() {
@@ -105,10 +112,22 @@ func (l *Log) bindCallbacks() {
 // Sync calls done once all that was written so far is durable. Callbacks run
 // in the order of the calls, and never before Sync returns.
 func (l *Log) Sync(done func()) {
+	now := l.loop.Now()
+	if l.open.segment != nil && l.dueAt > now {
+		l.dueAt = now
+		l.flushSoon()
+	}
+	l.await(waiter{l.opened, done, now})
+}
+
+// SyncSoon is Sync for a write that no client waits for. It rides on another's sync, if one comes soon.
+func (l *Log) SyncSoon(done func()) { l.await(waiter{batch: l.opened, done: done}) }
+
+func (l *Log) await(w waiter) {
 	if l.stopped != nil {
 		return
 	}
-	l.waiters = append(l.waiters, waiter{l.opened, done, l.loop.Now()})
+	l.waiters = append(l.waiters, w)
 	if l.durable == l.opened && !l.notifyPending {
 		l.notifyPending = true
 		l.loop.Defer(l.notifyFunc)
@@ -154,7 +173,7 @@ func (l *Log) reserveInHead(n int) {
 	// Begin where a batch like the last would fit, since moving it later is a copy.
 	likely := min(l.cache.batchBytes, l.options.CacheBytes/8, l.options.SegmentBytes-l.head().usedBytes)
 	l.growTail(max(batchHeaderBytes+n, likely))
-	l.opened++
+	l.opened, l.dueAt = l.opened+1, l.loop.Now()+l.options.Ride
 	l.open = batch{number: l.opened, segment: l.head(), offset: l.head().usedBytes, position: l.closedPosition}
 	tail := l.cache.tail.data
 	l.advance(tail[:len(tail)+batchHeaderBytes])
@@ -248,13 +267,15 @@ func (l *Log) flush() {
 
 // holdBack reports whether the open batch should wait, and if so has it flushed later.
 func (l *Log) holdBack() bool {
-	wait := l.lastStart + l.spacing.gap() - l.loop.Now()
+	until := max(l.dueAt, l.lastStart+l.spacing.gap())
+	wait := until - l.loop.Now()
 	if wait <= 0 || l.head().usedBytes-l.open.offset >= fullBatchBytes {
 		l.held.Stop()
 		return false
 	}
-	if !l.held.Pending() {
-		l.held = l.loop.After(wait, l.flushSoonFunc)
+	if !l.held.Pending() || until < l.heldUntil {
+		l.held.Stop()
+		l.held, l.heldUntil = l.loop.After(wait, l.flushSoonFunc), until
 	}
 	return true
 }
@@ -312,7 +333,9 @@ func (l *Log) notify() {
 	l.notifyPending = false
 	ready, now := l.served(), l.loop.Now()
 	for i := 0; i < ready && l.stopped == nil; i++ {
-		l.options.Latency.Observe(latency.Sync, now-l.waiters[i].since)
+		if since := l.waiters[i].since; since != 0 {
+			l.options.Latency.Observe(latency.Sync, now-since)
+		}
 		l.waiters[i].done()
 	}
 	if l.stopped == nil {
@@ -330,7 +353,12 @@ func (l *Log) writeRemainder() error {
 		if !b.writable() {
 			break
 		}
-		if err := b.write(); err != nil {
+		err := b.write()
+		if b.segment.file == nil || errors.Is(err, fs.ErrNotExist) { // At most the open file is left of the segment.
+			_, err = b.writeTo(newSegment(l.fs, l.dir, b.segment.number, l.newSalt()), l.options.SegmentBytes)
+			err = cmp.Or(err, l.syncNames())
+		}
+		if err != nil {
 			return err
 		}
 		l.cataloguer.pending = append(l.cataloguer.pending, synced{b.segment, b.offset, b.data})

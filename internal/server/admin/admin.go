@@ -1,13 +1,14 @@
 // Package admin is a node's HTTP face.
 //
 //	/healthz, /readyz, /metrics   no login
+//	/metrics/queues               metrics that name a queue
 //	/v1/                          Drover's own API, described in openapi.yaml
 //	/api/                         RabbitMQ's management API (package rabbit)
-//	/                             the web console (package console)
+//	/                             the web console (package console), whose files need no login
 //	/debug/pprof/                 profiles, for administrators
 //
-// It keeps no state. Questions about the cluster go to the metadata leader, so
-// any node gives the same answer; questions about this node go to Local.
+// It keeps no state but the samples of rates. Questions about the cluster go to the metadata
+// leader, so any node gives the same answer; questions about this node go to Local.
 package admin
 
 import (
@@ -17,7 +18,6 @@ import (
 	"math"
 	"net/http"
 	"net/http/pprof"
-	"runtime/debug"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
@@ -70,6 +70,7 @@ type server struct {
 	health   *health.Monitor
 	latency  *latency.Recorder
 	log      *slog.Logger
+	api      *rabbit.API
 }
 
 // withoutMetadata are the routes that an operator needs when a cluster cannot start.
@@ -83,9 +84,17 @@ func New(opts Options) http.Handler {
 	if opts.Log == nil {
 		opts.Log = slog.New(slog.DiscardHandler)
 	}
-	s := &server{opts.Name, ask.Metadata{Loop: opts.Loop, Feed: opts.Feed}, opts.Local, opts.Health, opts.Latency, opts.Log}
+	s := &server{name: opts.Name, metadata: ask.Metadata{Loop: opts.Loop, Feed: opts.Feed},
+		local: opts.Local, health: opts.Health, latency: opts.Latency, log: opts.Log}
 	gate := web.Gate{Cluster: opts.Feed.Cluster, Verifier: opts.Verifier, Turns: web.NewTurns(requestsMax)}
 	memoryBytes := cmp.Or(opts.MemoryBytes, math.MaxInt64)
+	s.api = &rabbit.API{
+		Node: opts.Name, Version: Version(), Metadata: s.metadata, Local: opts.Local, Health: opts.Health,
+		Broker:         ask.Broker{Loop: opts.Loop, Broker: opts.Broker},
+		Verifier:       opts.Verifier,
+		ImportBytesMax: min(memoryBytes/32, rabbit.DefinitionsBytesMax),
+		DetailBytesMax: opts.MemoryBytes / 16,
+	}
 	listings := gate
 	listings.Turns = web.NewTurns(int(min(max(memoryBytes/listingBytes, 4), requestsMax)))
 
@@ -99,9 +108,9 @@ func New(opts Options) http.Handler {
 	})
 	mux.HandleFunc("GET /readyz", s.ready)
 	mux.Handle("GET /metrics", s.metrics())
-	for _, route := range slices.Concat(s.v1(), profiles()) {
+	for _, route := range s.routes() {
 		through := gate
-		if route.Pattern == "GET /v1/queues" {
+		if route.Pattern == "GET /v1/queues" || route.Pattern == "GET /metrics/queues" {
 			through = listings
 		}
 		if slices.Contains(withoutMetadata, route.Pattern) {
@@ -109,16 +118,16 @@ func New(opts Options) http.Handler {
 		}
 		mux.Handle(route.Pattern, through.Require(route.Role, route.Handler))
 	}
-	mux.Handle("/api/", (&rabbit.API{
-		Node: opts.Name, Version: Version(), Metadata: s.metadata, Local: opts.Local, Health: opts.Health,
-		Broker:         ask.Broker{Loop: opts.Loop, Broker: opts.Broker},
-		ImportBytesMax: min(memoryBytes/32, rabbit.DefinitionsBytesMax),
-		DetailBytesMax: opts.MemoryBytes / 16,
-	}).Handler(listings))
-	pages := gate.Require(auth.Monitoring, console.Handler())
-	mux.Handle("GET /{$}", pages)
-	mux.Handle("GET /console/", pages)
-	return protect(mux)
+	mux.Handle("/api/", s.api.Handler(listings))
+	mux.Handle("GET /{$}", console.Handler())
+	mux.Handle("GET /console/", console.Handler())
+	return protect(web.CountRefusals(opts.Health, mux))
+}
+
+// routes lists all that needs a login, but for /api/.
+func (s *server) routes() []web.Route {
+	queueMetrics := web.Route{Pattern: "GET /metrics/queues", Role: auth.Management, Handler: http.HandlerFunc(s.queueMetrics)}
+	return append(slices.Concat(s.v1(), profiles()), queueMetrics)
 }
 
 // protect defends against other sites. A browser sends a remembered login with
@@ -158,12 +167,4 @@ func profiles() []web.Route {
 		{Pattern: "GET /debug/pprof/profile", Role: auth.Administrator, Handler: http.HandlerFunc(pprof.Profile)},
 		{Pattern: "GET /debug/pprof/trace", Role: auth.Administrator, Handler: http.HandlerFunc(pprof.Trace)},
 	}
-}
-
-// Version names this build, by the tag or commit that Go recorded in it.
-func Version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
 }

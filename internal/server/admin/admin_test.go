@@ -3,6 +3,7 @@ package admin_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -75,8 +76,8 @@ func TestDocumentsHaveThePromisedKeys(t *testing.T) {
 func TestWhoMayDoWhat(t *testing.T) {
 	c := admintest.New(t, 3, 2, 1)
 	for least, requests := range map[string][]string{
-		"": {"GET /healthz", "GET /readyz", "GET /metrics"},
-		watcher: {"GET /", "GET /console/main.js", "GET /v1/status", "GET /v1/queues", "GET /v1/replicas", "GET /v1/audit",
+		"": {"GET /healthz", "GET /readyz", "GET /metrics", "GET /", "GET /console/main.js"},
+		watcher: {"GET /v1/status", "GET /v1/queues", "GET /v1/replicas", "GET /v1/audit",
 			"GET /v1/explain?queue=q0000", "GET /v1/openapi.yaml", "POST /v1/drain/preview", "POST /v1/safe-to-stop",
 			"GET /api/overview", "GET /api/queues", "GET /api/queues/%2F/q0000", "GET /api/exchanges", "GET /api/bindings",
 			"GET /api/vhosts", "GET /api/nodes", "GET /api/connections", "GET /api/policies"},
@@ -113,6 +114,9 @@ func TestLoginRefusals(t *testing.T) {
 	expect(t, wrong, 401, "wrong user name or password")
 	if wrong.Header().Get("WWW-Authenticate") == "" {
 		t.Error("a browser would not ask for the login")
+	}
+	if try("nobody", func(r *http.Request) { r.Header.Set("X-Requested-With", "console") }).Header().Get("WWW-Authenticate") != "" {
+		t.Error("a browser would ask for the login over the console's own form")
 	}
 	expect(t, try("nobody", func(*http.Request) {}), 401, "wrong user name or password")
 	expect(t, try(root, remote), 200, "converged")
@@ -153,6 +157,7 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 		{"POST", "/v1/remove", `{"nodes": ["n1"]}`, 409, "not drained"},
 		{"POST", "/v1/moves", `{}`, 400, "paused"},
 		{"POST", "/v1/moves", `{"bytes_per_second_limit": -1}`, 400, "from 0 up"},
+		{"POST", "/v1/moves", `{"pace": "fast", "paused": true}`, 400, "gentle, balanced or urgent"},
 		{"GET", "/v1/queues?offset=-1", ``, 400, "offset"},
 		{"GET", "/v1/queues?limit=9223372036854775807", ``, 400, "limit"},
 		{"GET", "/v1/explain", ``, 400, "queue=NAME"},
@@ -161,6 +166,17 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 		expect(t, c.Call(root, bad.method, bad.path, bad.body), bad.status, bad.text)
 	}
 	expect(t, c.Call(root, "GET", "/v1/audit", ""), 200, `"entries":[]`)
+}
+
+func TestThePaceAndTheLimitOfMovesAreSetApart(t *testing.T) {
+	c := admintest.New(t, 3, 1, 1)
+	expect(t, c.Call(root, "GET", "/v1/status", ""), 200, `"pace":"balanced"`)
+	expect(t, c.Call(admintest.Monitor, "POST", "/v1/moves", `{"pace": "urgent"}`), 403, "")
+	for _, body := range []string{`{"pace": "urgent"}`, `{"bytes_per_second_limit": 5000}`, `{"pace": "urgent"}`} {
+		expect(t, c.Call(root, "POST", "/v1/moves", body), 200, "")
+		expect(t, c.Call(root, "GET", "/v1/status", ""), 200, `"pace":"urgent"`)
+	}
+	expect(t, c.Call(root, "GET", "/v1/status", ""), 200, `limit":5000`)
 }
 
 func TestANodeOutOfOrder(t *testing.T) {
@@ -226,9 +242,26 @@ func TestMetricsDoNotGrowWithQueues(t *testing.T) {
 	}
 }
 
+func TestMetricsOfQueuesAreBounded(t *testing.T) {
+	c := admintest.New(t, 3, 1, 620)
+	c.Call(root, "PUT", "/api/queues/%2F/%FF%22%0A", "") // Neither name is UTF-8, and they must not clash.
+	c.Call(root, "PUT", "/api/queues/%2F/%FE%22%0A", "")
+	for query, want := range map[string]struct{ queues, omitted int }{"": {500, 122}, "limit=600": {600, 22}, "limit=5000": {621, 1}, "search=q000": {10, 0}} {
+		w := c.Call(watcher, "GET", "/metrics/queues?"+query, "")
+		expect(t, w, 200, `drover_queue_messages_ready{queue="q0003",vhost="/"} 5`)
+		expect(t, w, 200, fmt.Sprintf("\ndrover_queues_omitted %d\n", want.omitted))
+		if got := strings.Count(w.Body.String(), "\ndrover_queue_consumers{"); got != want.queues {
+			t.Errorf("%q has %d queues", query, got)
+		}
+	}
+	expect(t, c.Call(watcher, "GET", "/metrics/queues?limit=5001", ""), 400, "from 1 to 5000")
+	expect(t, c.Call(watcher, "GET", "/metrics/queues?vhost=mistyped", ""), 404, "no vhost")
+}
+
 // An alert on a metric that has been renamed never fires, and nobody notices.
 func TestAlertsAndDashboardUseMetricsThatExist(t *testing.T) {
-	exported := admintest.New(t, 3, 1, 1).Call("", "GET", "/metrics", "").Body.String()
+	c := admintest.New(t, 3, 1, 1)
+	exported := c.Call("", "GET", "/metrics", "").Body.String() + c.Call(watcher, "GET", "/metrics/queues", "").Body.String()
 	read := func(path string) string {
 		text, err := os.ReadFile(path)
 		if err != nil {

@@ -66,6 +66,9 @@ func groupBlocked(blocked []meta.Blocked) []Blocker {
 		if b.Reason == meta.NoRoom || b.Reason == meta.NoDiskRoom || b.Reason == meta.DiskFull { // The cause is the cluster's, whichever node the copy is on.
 			cause[1] = ""
 		}
+		if b.Reason == meta.Wrecked { // Each has a command of its own.
+			cause[1] = b.Remedy
+		}
 		i, seen := index[cause]
 		if !seen {
 			i, index[cause] = len(groups), len(groups)
@@ -111,7 +114,9 @@ type Explained struct {
 	Queue  Queue           `json:"queue"`
 	Copies []ExplainedCopy `json:"copies"`
 	// Next is the next step, or why it waits.
-	Next   string           `json:"next"`
+	Next string `json:"next"`
+	// Remedy says what an operator can do, if the queue is blocked.
+	Remedy string           `json:"remedy,omitempty"`
 	Recent []ExplainedEvent `json:"recent"`
 }
 
@@ -153,6 +158,8 @@ type MovesRequest struct {
 	Paused *bool `json:"paused,omitempty"`
 	// BytesPerSecond caps what each node receives for moves. Zero is no cap.
 	BytesPerSecond *int64 `json:"bytes_per_second_limit,omitempty"`
+	// Pace is gentle, balanced or urgent.
+	Pace string `json:"pace,omitempty"`
 }
 
 // Outcome is the answer to an accepted command.

@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/control/steward"
+	"github.com/drover-mq/drover/internal/control/wreck"
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 )
 
@@ -16,6 +17,7 @@ type Local interface {
 	rabbit.Local
 	// Inventory lists the node's queue copies, without the metadata group's.
 	Inventory(ctx context.Context) ([]steward.Copy, error)
+	StateHashes(context.Context) ([]StateHash, error)
 	// Explain asks a group's copies on the given nodes how they are.
 	Explain(ctx context.Context, g ident.Group, nodes []ident.Node) (Explanation, error)
 	// Recover asks a group's copies on the given nodes what a recovery from a
@@ -24,6 +26,8 @@ type Local interface {
 	// ProceedWithout asks every node what its copies wait for, and has them stop waiting
 	// for the given disks, if any. by names who accepted the risk.
 	ProceedWithout(ctx context.Context, disks []ident.Node, by string) (registrar.Survey, error)
+	// AskCopy puts a question of `drover salvage` to any node.
+	AskCopy(ctx context.Context, n ident.Node, q wreck.Question) wreck.Answer
 	// Measure returns the node's own metrics. Their number must not grow with queues.
 	Measure(ctx context.Context) ([]Measurement, error)
 }
@@ -61,6 +65,21 @@ type Measurement struct {
 // Replicas is the document of /v1/replicas and of `drover inspect`.
 type Replicas struct {
 	Replicas []Replica `json:"replicas"`
+}
+
+// StateHashes is the document of /v1/state-hashes.
+type StateHashes struct {
+	Copies []StateHash `json:"copies"`
+}
+
+// StateHash sums up one copy. Copies of a group that have applied the same entries have the same hash,
+// whichever release they run. The metadata's has no vhost.
+type StateHash struct {
+	Group   ident.Group `json:"group"`
+	VHost   string      `json:"vhost"`
+	Queue   string      `json:"queue"`
+	Applied uint64      `json:"applied"`
+	SHA256  string      `json:"sha256"`
 }
 
 // Replica is a steward.Copy with its nodes named.

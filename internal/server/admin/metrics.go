@@ -77,7 +77,7 @@ func (s *scrape) latest() *page {
 }
 
 // collector reads Drover's metrics when they are scraped. None has a queue as
-// a label. Only the metadata leader exports drover_cluster_*, so scraping a
+// a label: see queueMetrics. Only the metadata leader exports drover_cluster_*, so scraping a
 // thousand nodes asks for the status once, and no sum counts anything twice.
 type collector struct{ *server }
 
@@ -104,6 +104,10 @@ func (s *server) measure() (r reading) {
 		r.add(m.Name, m.Help, m.Value, nil)
 	}
 	r.addLatency(s.latency)
+	for _, limit := range health.Limits() {
+		r.add("refusals_total", "Requests of this node's clients that a limit has refused.",
+			float64(s.health.Refusals(limit)), prometheus.Labels{"limit": string(limit)})
+	}
 	warnings := s.health.Warnings()
 	if leading {
 		if status, err := s.metadata.Status(ctx); err == nil {

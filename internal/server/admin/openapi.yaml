@@ -3,11 +3,13 @@ info:
   title: Drover
   version: "1"
   description: |
-    Any node gives the same answers, except for /v1/replicas. Reading takes the user tag
-    `monitoring` or `administrator`; changing takes `administrator`. Every request is safe
+    Any node gives the same answers, except for /v1/replicas and /v1/state-hashes. Reading takes the user tag
+    `monitoring` or `administrator`; changing takes `administrator`. The tag `management`
+    may list the queues of its own vhosts. Every request under /v1 is safe
     to repeat. Lists are never null. Later versions may add keys to documents.
 
-    /healthz, /readyz and /metrics need no login. RabbitMQ's management API is under /api/.
+    /healthz, /readyz and /metrics need no login; /metrics/queues does. RabbitMQ's management API is under /api/.
+    Only the two requests that Drover adds to it are described here.
 security: [{login: []}]
 paths:
   /v1/status:
@@ -22,13 +24,15 @@ paths:
   /v1/queues:
     get:
       operationId: queues
-      summary: The desired and actual members of queues
+      summary: The desired and actual members of queues, and what they hold
+      description: Counts and rates may be about 5 s old. A limit of at most 5,000 makes the request far cheaper.
       parameters:
         - {name: vhost, in: query, schema: {type: string}}
         - {name: search, in: query, schema: {type: string}, description: Part of a name.}
         - {name: node, in: query, schema: {type: string}, description: Only queues that have or want a copy there.}
         - {name: troubled, in: query, schema: {type: boolean}, description: "Only queues that are moving, blocked or short of live copies."}
         - {name: sort, in: query, schema: {type: string, default: name, enum: [name, age, bytes, consumers, deliver-rate, growth, messages, publish-rate, ready, unacked]}, description: Any but name puts the greatest first.}
+        - {name: reverse, in: query, schema: {type: boolean}}
         - {name: offset, in: query, schema: {type: integer, minimum: 0}}
         - {name: limit, in: query, schema: {type: integer, minimum: 0}, description: "0, the default, is no limit."}
       responses:
@@ -40,6 +44,14 @@ paths:
       summary: The asked node's own inventory of queue copies, never read from the metadata
       responses:
         "200": {description: The copies., content: {application/json: {schema: {$ref: "#/components/schemas/Replicas"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/state-hashes:
+    get:
+      operationId: stateHashes
+      summary: A hash of each copy on the asked node, the metadata's included
+      description: Copies of a group that have applied the same entries have the same hash, whichever release they run.
+      responses:
+        "200": {description: The hashes., content: {application/json: {schema: {$ref: "#/components/schemas/StateHashes"}}}}
         default: {$ref: "#/components/responses/Refusal"}
   /v1/explain:
     get:
@@ -70,7 +82,7 @@ paths:
       operationId: previewDrain
       summary: What a drain would move, the balance afterwards, and what would block it
       description: Changes nothing, and is open to the tag `monitoring`. It is refused whenever the drain would be.
-      requestBody: {$ref: "#/components/requestBodies/Selection"}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/DrainRequest"}}}}
       responses:
         "200": {description: The preview., content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}}
         default: {$ref: "#/components/responses/Refusal"}
@@ -136,6 +148,12 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/MovesRequest"}}}
       responses: {"200": {$ref: "#/components/responses/Outcome"}, default: {$ref: "#/components/responses/Refusal"}}
+  /v1/upgrade/finalize:
+    post:
+      operationId: finalizeUpgrade
+      summary: Raise the cluster's version, after which no node can go back
+      description: It is done when `cluster_version` in the status has `active` equal to `target`.
+      responses: {"200": {$ref: "#/components/responses/Outcome"}, default: {$ref: "#/components/responses/Refusal"}}
   /v1/proceed-without:
     post:
       operationId: proceedWithout
@@ -158,7 +176,67 @@ paths:
       responses:
         "200": {description: What became of each queue., content: {application/json: {schema: {$ref: "#/components/schemas/Recoveries"}}}}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/salvage:
+    post:
+      operationId: salvage
+      summary: Give up the messages of a queue that no copy can read
+      description: |
+        Without `accept` it changes nothing, and says what is lost and what can be read of it. Save that, send its
+        `digest` as `accept`, and repeat both for as long as `damaged`.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SalvageRequest"}}}
+      responses:
+        "200": {description: What is lost., content: {application/json: {schema: {$ref: "#/components/schemas/Salvage"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /metrics/queues:
+    get:
+      operationId: queueMetrics
+      summary: Prometheus metrics of the queues that hold the most messages, in the whole cluster
+      description: Open to the tag `management`, for its own vhosts. `drover_queues_omitted` counts the matches beyond the limit.
+      parameters:
+        - {name: vhost, in: query, schema: {type: string}}
+        - {name: search, in: query, schema: {type: string}, description: Part of a name.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 5000, default: 500}}
+      responses:
+        "200": {description: Seven series for each queue., content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /api/queues/{vhost}/{name}/peek:
+    post:
+      operationId: peek
+      summary: A queue's first ready messages, whose order and flags stay as they are
+      description: Takes the tag `management` and the permission to read the queue. It shows at most 1,000 messages or 4 MiB.
+      parameters: [{$ref: "#/components/parameters/VHost"}, {$ref: "#/components/parameters/QueueName"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [count]
+              properties:
+                count: {type: integer, minimum: 1}
+                truncate: {type: integer, minimum: 0, default: 65536, description: How many bytes of each body to show.}
+                encoding: {type: string, enum: [auto, base64], default: auto}
+      responses:
+        "200": {description: The messages., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Message"}}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /api/queues/{vhost}/{name}/move-back:
+    post:
+      operationId: moveBack
+      summary: Move a queue's dead letters back to the queues in which they last died
+      description: |
+        Takes the tag `management`, and the permissions to read this queue and to write to each letter's queue and exchange.
+        It answers when all have been tried. An interruption loses none, and may leave one in both queues.
+      parameters: [{$ref: "#/components/parameters/VHost"}, {$ref: "#/components/parameters/QueueName"}]
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/MoveBackRequest"}}}}
+      responses:
+        "200": {description: The account., content: {application/json: {schema: {$ref: "#/components/schemas/MovedBack"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
 components:
+  parameters:
+    VHost: {name: vhost, in: path, required: true, schema: {type: string}}
+    QueueName: {name: name, in: path, required: true, schema: {type: string}}
   securitySchemes:
     login: {type: http, scheme: basic}
   requestBodies:
@@ -176,6 +254,26 @@ components:
         in which case a command may or may not have been applied.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
+    Message:
+      type: object
+      properties:
+        exchange: {type: string}
+        routing_key: {type: string}
+        properties: {type: object, description: As in RabbitMQ's answer to a get.}
+        payload: {type: string}
+        payload_encoding: {type: string, enum: [string, base64]}
+        payload_bytes: {type: integer, description: Of the whole body.}
+        redelivered: {type: boolean}
+        message_count: {type: integer, description: How many ready messages follow it.}
+    MoveBackRequest:
+      type: object
+      properties:
+        count: {type: integer, minimum: 0, description: "How many of the first messages to try. 0, the default, is all."}
+    MovedBack:
+      type: object
+      properties:
+        moved: {type: integer}
+        left: {type: integer, description: "Those whose queues are unknown, gone, full or not the user's to write to. They keep their places, and are flagged as redelivered."}
     Names: {type: array, items: {type: string}}
     BlockedQueues: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Blocked"}}
     Blockers: {type: array, items: {$ref: "#/components/schemas/Blocker"}, description: "The listed queues grouped by cause, the largest group first."}
@@ -184,6 +282,7 @@ components:
       properties:
         error: {type: string, description: "A code for programs, such as not_found or unavailable."}
         reason: {type: string, description: Words for people.}
+        limit: {type: string, description: "The limit that the request exceeded, if that is why. docs/limits.md lists them."}
         health: {type: string, enum: [critical], description: "Only from /v1/status, when the metadata does not answer."}
         warnings: {$ref: "#/components/schemas/Warnings", description: "Likewise: what the asked node knows by itself."}
     Warnings:
@@ -220,6 +319,7 @@ components:
       properties:
         paused: {type: boolean}
         bytes_per_second_limit: {type: integer, minimum: 0, description: What each node may receive. 0 is no limit.}
+        pace: {type: string, enum: [gentle, balanced, urgent]}
     SetAsideRequest:
       type: object
       additionalProperties: false
@@ -253,6 +353,36 @@ components:
               copies: {type: integer, description: The copies of queues that wait for it.}
               metadata: {type: boolean}
         unreached: {$ref: "#/components/schemas/Names"}
+    SalvageRequest:
+      type: object
+      required: [queue]
+      properties:
+        queue: {type: object, properties: {vhost: {type: string}, name: {type: string}}}
+        skip: {type: integer, description: Leave out the first so many remains.}
+        accept: {type: string, description: "The digest of an earlier answer. Nothing is changed unless the loss is still the same."}
+        without: {$ref: "#/components/schemas/Names", description: The unheard nodes that are not to be waited for.}
+    Salvage:
+      type: object
+      properties:
+        damaged: {type: boolean, description: "Some copy has damage, be it lost or not."}
+        messages: {type: integer, description: Messages that no copy which answers can read.}
+        entries: {type: integer, description: Log entries at which every copy has stopped. They held an unknown number of messages.}
+        unheard: {$ref: "#/components/schemas/Names", description: Nodes whose copies are silent or far behind.}
+        remains:
+          type: array
+          items:
+            type: object
+            properties:
+              entry: {type: integer}
+              from: {type: integer}
+              bytes: {type: integer}
+              exchange: {type: string}
+              routing_key: {type: string}
+              message_id: {type: string}
+              fragments: {type: array, items: {type: object, properties: {offset: {type: integer}, data_base64: {type: string, format: byte}}}}
+        remains_total: {type: integer}
+        digest: {type: string}
+        accepted: {type: boolean, description: A step was taken.}
     Recoveries:
       type: object
       properties:
@@ -284,6 +414,7 @@ components:
         metadata_leader: {type: string}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         moves: {$ref: "#/components/schemas/MoveStatus"}
+        cluster_version: {$ref: "#/components/schemas/VersionStatus"}
         blocked: {$ref: "#/components/schemas/BlockedQueues"}
         blocked_total: {type: integer}
         blockers: {$ref: "#/components/schemas/Blockers"}
@@ -305,6 +436,9 @@ components:
         bytes: {type: integer}
         disk_bytes: {type: integer, description: The size of the file system that holds its data.}
         disk_free_bytes: {type: integer}
+        version: {type: string, description: "That of the binary it last joined with, as `drover version` prints it."}
+        run: {type: integer, description: Greater after each start on the same disk.}
+        newest_cluster_version: {type: integer, description: "The newest cluster version that its binary knows, or 0 while the metadata leader runs v0.1.0."}
         id: {type: string, description: The identity of its disk.}
         address: {type: string}
         clients: {type: integer}
@@ -325,6 +459,24 @@ components:
           description: The oldest 32 directories that the node keeps because they may be the only copy of some messages.
           items: {type: object, properties: {name: {type: string}, bytes: {type: integer}, reason: {type: string}}}
         set_aside_total: {type: integer}
+    VersionStatus:
+      type: object
+      properties:
+        active: {type: integer, description: Which rules hold.}
+        target: {type: integer, description: Greater than `active` while an upgrade is being finalized.}
+        newest: {type: integer, description: The newest that any node knows.}
+    StateHashes:
+      type: object
+      properties:
+        copies: {type: array, items: {$ref: "#/components/schemas/StateHash"}}
+    StateHash:
+      type: object
+      properties:
+        group: {type: integer}
+        vhost: {type: string}
+        queue: {type: string}
+        applied: {type: integer}
+        sha256: {type: string}
     MoveStatus:
       type: object
       properties:
@@ -334,6 +486,7 @@ components:
         total: {type: integer, description: "Since the cluster last converged, finished moves included."}
         paused: {type: boolean}
         bytes_per_second_limit: {type: integer}
+        pace: {type: string}
     Totals:
       type: object
       properties:
@@ -404,6 +557,7 @@ components:
         queue: {$ref: "#/components/schemas/Queue"}
         copies: {type: array, items: {$ref: "#/components/schemas/ExplainedCopy"}}
         next: {type: string, description: "The next step, or why it waits."}
+        remedy: {type: string, description: "What an operator can do, if it is blocked."}
         recent: {type: array, items: {$ref: "#/components/schemas/ExplainedEvent"}}
     ExplainedCopy:
       type: object

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"path"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"go.yaml.in/yaml/v3"
 
+	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
@@ -44,6 +46,12 @@ func TestOpenAPIListsExactlyTheRoutes(t *testing.T) {
 	for _, route := range new(server).v1() {
 		served = append(served, route.Pattern)
 	}
+	// These are Drover's own too, although they are not under /v1.
+	for _, route := range slices.Concat(new(server).routes(), new(rabbit.API).Routes()) {
+		if regexp.MustCompile(`/(metrics/queues|peek|move-back)$`).MatchString(route.Pattern) {
+			served = append(served, route.Pattern)
+		}
+	}
 	slices.Sort(described)
 	slices.Sort(served)
 	if diff := cmp.Diff(served, described); diff != "" {
@@ -53,7 +61,7 @@ func TestOpenAPIListsExactlyTheRoutes(t *testing.T) {
 
 func TestOpenAPIDescribesExactlyTheDocuments(t *testing.T) {
 	d := readDescription(t)
-	for _, doc := range []any{Status{}, Queues{}, Replicas{}, Explained{}, Audit{}, Preview{}, StopVerdict{}, Selection{}, DrainRequest{}, MovesRequest{}, SetAsideRequest{}, Outcome{}, RecoverRequest{}, Recoveries{}, ProceedRequest{}, Proceeding{}, web.Error{}} {
+	for _, doc := range []any{Status{}, Queues{}, Replicas{}, Explained{}, Audit{}, Preview{}, StopVerdict{}, Selection{}, DrainRequest{}, MovesRequest{}, SetAsideRequest{}, Outcome{}, RecoverRequest{}, Recoveries{}, ProceedRequest{}, Proceeding{}, SalvageRequest{}, Salvage{}, rabbit.MoveBackRequest{}, rabbit.MovedBack{}, web.Error{}} {
 		name := reflect.TypeOf(doc).Name()
 		d.check(t, name, &schema{Ref: name}, reflect.TypeOf(doc))
 	}
@@ -67,8 +75,8 @@ func (d description) check(t *testing.T, where string, s *schema, typ reflect.Ty
 		typ = typ.Elem()
 	}
 	want := map[reflect.Kind]string{reflect.Struct: "object", reflect.Slice: "array", reflect.String: "string", reflect.Bool: "boolean",
-		reflect.Int: "integer", reflect.Int64: "integer", reflect.Uint64: "integer", reflect.Float64: "number"}[typ.Kind()]
-	if typ == reflect.TypeFor[time.Time]() {
+		reflect.Int: "integer", reflect.Int64: "integer", reflect.Uint8: "integer", reflect.Uint64: "integer", reflect.Float64: "number"}[typ.Kind()]
+	if typ == reflect.TypeFor[time.Time]() || typ == reflect.TypeFor[[]byte]() {
 		want = "string"
 	}
 	switch {

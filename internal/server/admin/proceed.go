@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/drover-mq/drover/internal/base/health"
-	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -42,21 +41,18 @@ func (s *server) proceedWithout(r *http.Request) (any, error) {
 	if err := web.ReadStrict(r, &req); err != nil {
 		return nil, err
 	}
-	cluster := s.metadata.Cluster()
-	disks, err := disksNamed(cluster, req.Nodes)
-	if err != nil {
-		return nil, err
+	if len(req.Nodes) == 0 {
+		return nil, web.Errorf(http.StatusBadRequest, `give "nodes"`)
 	}
+	cluster := s.metadata.Cluster()
 	survey, err := s.local.ProceedWithout(r.Context(), nil, "")
 	if err != nil {
 		return nil, err
 	}
-	// Copies that are still waiting for the metadata will need the waiver next, so a silent
-	// node gets one even if nothing waits for it yet.
-	disks = slices.DeleteFunc(disks, func(n ident.Node) bool {
-		_, awaited := survey.Waits[n]
-		return !awaited && !slices.Contains(survey.Silent, n)
-	})
+	disks, err := survey.Waivable(cluster.Nodes, req.Nodes)
+	if err != nil {
+		return nil, err
+	}
 	proceeds := req.AcceptRisk && len(disks) > 0
 	if proceeds {
 		survey, err = s.local.ProceedWithout(r.Context(), disks, requester(r))
@@ -64,33 +60,10 @@ func (s *server) proceedWithout(r *http.Request) (any, error) {
 	return proceeding(cluster, survey, req.Nodes, proceeds), err
 }
 
-// disksNamed returns every disk that has had one of the names.
-func disksNamed(cluster *meta.Cluster, names []string) (disks []ident.Node, _ error) {
-	if len(names) == 0 {
-		return nil, web.Errorf(http.StatusBadRequest, `give "nodes"`)
-	}
-	for _, name := range names {
-		before := len(disks)
-		for _, n := range cluster.Nodes {
-			if n.Name == name {
-				disks = append(disks, n.ID)
-			}
-		}
-		// A node that joined after this disk was copied is known only by its ID.
-		if id, ok := ident.ParseNode(name); ok {
-			disks = append(disks, id)
-		}
-		if len(disks) == before {
-			return nil, web.Errorf(http.StatusNotFound, "there is no node %q", name)
-		}
-	}
-	return disks, nil
-}
-
 func proceeding(cluster *meta.Cluster, survey registrar.Survey, named []string, proceeded bool) Proceeding {
 	doc := Proceeding{Proceeded: proceeded, Awaited: []Awaited{}, Unreached: []string{}}
 	for n, wait := range survey.Waits {
-		doc.Awaited = append(doc.Awaited, Awaited{cluster.NodeName(n), wait.Queues, wait.Metadata})
+		doc.Awaited = append(doc.Awaited, Awaited{survey.Names[n], wait.Queues, wait.Metadata})
 	}
 	slices.SortFunc(doc.Awaited, func(a, b Awaited) int { return strings.Compare(a.Node, b.Node) })
 	for _, n := range survey.Silent {

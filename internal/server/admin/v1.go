@@ -14,6 +14,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/sched"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/reconcile"
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -25,8 +26,9 @@ const localPatience = 10 * time.Second
 func (s *server) v1() []web.Route {
 	return []web.Route{
 		web.Get("/v1/status", s.status),
-		web.Get("/v1/queues", s.queues),
+		{Pattern: "GET /v1/queues", Role: auth.Management, Handler: web.Func(s.queues)}, // A team sees its own vhosts.
 		web.Get("/v1/replicas", s.replicas),
+		web.Get("/v1/state-hashes", s.stateHashes),
 		web.Get("/v1/explain", s.explain),
 		web.Get("/v1/audit", s.audit),
 		{Pattern: "GET /v1/openapi.yaml", Role: auth.Monitoring, Handler: http.HandlerFunc(serveOpenAPI)},
@@ -50,7 +52,9 @@ func (s *server) v1() []web.Route {
 			return meta.SetMaintenance{Selection: sel, By: by}
 		})),
 		web.Admin("POST /v1/moves", s.moves),
+		web.Admin("POST /v1/upgrade/finalize", func(r *http.Request) (any, error) { return s.do(r, meta.Finalize{By: requester(r)}) }),
 		web.Admin("POST /v1/recover", s.recover),
+		web.Admin("POST /v1/salvage", s.salvage),
 	}
 }
 
@@ -82,7 +86,7 @@ func (s *server) status(r *http.Request) (any, error) {
 // noStatus adds what this node knows by itself to the error of a status request.
 func (s *server) noStatus(err error) error {
 	refusal := *web.AsError(err)
-	silence := health.Warning{Code: health.NoMetadata, Severity: health.Critical, Message: s.name + ": " + refusal.Reason, Nodes: []string{s.name}}
+	silence := health.Warning{Code: health.NoMetadata, Severity: health.Critical, Message: s.name + ": " + refusal.Reason + ". " + meta.NoLeaderRemedy, Nodes: []string{s.name}}
 	refusal.Health, refusal.Warnings = health.Critical, health.Merge(append([]health.Warning{silence}, s.health.Warnings()...))
 	return &refusal
 }
@@ -94,16 +98,17 @@ func (s *server) queues(r *http.Request) (any, error) {
 		return nil, err
 	}
 	query := r.URL.Query()
-	if err := checkFilters(s.metadata.Cluster(), query.Get("vhost"), query.Get("node")); err != nil {
+	if err := s.checkFilters(r, query.Get("vhost"), query.Get("node")); err != nil {
 		return nil, err
 	}
 	sort := query.Get("sort")
 	if sort != "" && sort != "name" && !slices.Contains(meta.QueueSorts(), sort) {
 		return nil, web.Errorf(http.StatusBadRequest, "sort must be name, or one of %s", strings.Join(meta.QueueSorts(), ", "))
 	}
-	list, err := s.metadata.Queues(r.Context(), meta.QueueQuery{
+	list, err := s.listQueues(r, meta.QueueQuery{
 		VHost: query.Get("vhost"), Search: query.Get("search"), Node: query.Get("node"),
-		Troubled: web.Flag(r, "troubled"), Sort: sort, Offset: offset, Limit: limit,
+		Troubled: web.Flag(r, "troubled"), Sort: sort, Reverse: web.Flag(r, "reverse"), Offset: offset, Limit: limit,
+		Brief: true,
 	})
 	if err != nil {
 		return nil, err
@@ -115,9 +120,29 @@ func (s *server) queues(r *http.Request) (any, error) {
 	return doc, nil
 }
 
+// pageMax is the most queues that one brief question to the metadata asks for.
+const pageMax = meta.PartItems
+
+// listQueues gathers a long list in parts.
+func (s *server) listQueues(r *http.Request, query meta.QueueQuery) (*meta.QueueList, error) {
+	if query.Limit > 0 && query.Limit <= pageMax {
+		return s.api.Queues(r, query)
+	}
+	var all []meta.QueueStatus
+	for q, err := range s.api.EachQueue(r, query) {
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, q)
+	}
+	return &meta.QueueList{Queues: meta.PageOfQueues(all, query, meta.RankOf), Total: len(all)}, nil
+}
+
 // checkFilters refuses a mistyped name, whose empty list would read as "it holds nothing".
-func checkFilters(cluster *meta.Cluster, vhost, node string) error {
-	if vhost != "" && !cluster.HasVHost(vhost) {
+// To a team, another's vhost does not exist.
+func (s *server) checkFilters(r *http.Request, vhost, node string) error {
+	cluster := s.metadata.Cluster()
+	if vhost != "" && (!cluster.HasVHost(vhost) || !s.api.Sees(r, vhost)) {
 		return web.Errorf(http.StatusNotFound, "there is no vhost %q. `drover vhost list` shows them", vhost)
 	}
 	if node != "" && !slices.ContainsFunc(cluster.Nodes, func(n meta.Node) bool { return n.Name == node }) {
@@ -134,6 +159,13 @@ func (s *server) replicas(r *http.Request) (any, error) {
 		return nil, err
 	}
 	return NewReplicas(copies, s.metadata.Cluster().NodeName), nil
+}
+
+func (s *server) stateHashes(r *http.Request) (any, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), localPatience)
+	defer cancel()
+	hashes, err := s.local.StateHashes(ctx)
+	return StateHashes{web.List(hashes)}, err
 }
 
 func (s *server) queue(ctx context.Context, vhost, name string) (*meta.QueueStatus, error) {
@@ -168,9 +200,11 @@ func (s *server) explain(r *http.Request) (any, error) {
 }
 
 func newExplained(q meta.QueueStatus, told Explanation, cluster *meta.Cluster) Explained {
-	doc := Explained{Queue: newQueue(q), Next: told.Next, Copies: []ExplainedCopy{}, Recent: web.List(told.Recent)}
+	doc := Explained{Queue: newQueue(q), Next: told.Next, Remedy: q.Remedy, Copies: []ExplainedCopy{}, Recent: web.List(told.Recent)}
 	// The leader knows only its placement, and not why that has yet to change.
-	if told.Next == (reconcile.Step{}).String() {
+	if q.Reason == meta.Wrecked {
+		doc.Next = meta.WreckRemedy(q.VHost, q.Name)
+	} else if told.Next == (reconcile.Step{}).String() {
 		if doc.Next = "nothing to do"; q.Reason != "" {
 			doc.Next = "wait: " + q.Reason
 		}
@@ -203,12 +237,21 @@ func (s *server) audit(r *http.Request) (any, error) {
 	return Audit{web.List(entries)}, err
 }
 
+func readDrain(r *http.Request) (meta.Drain, error) {
+	var req DrainRequest
+	if err := web.ReadStrict(r, &req); err != nil {
+		return meta.Drain{}, err
+	}
+	sel, err := req.resolve()
+	return meta.Drain{Selection: sel, AllowSharedRacks: req.AllowSharedRacks, By: requester(r)}, err
+}
+
 func (s *server) preview(r *http.Request) (any, error) {
-	sel, err := readSelection(r)
+	drain, err := readDrain(r)
 	if err != nil {
 		return nil, err
 	}
-	preview, err := s.metadata.PreviewDrain(r.Context(), sel)
+	preview, err := s.metadata.PreviewDrain(r.Context(), drain)
 	if err != nil {
 		return nil, err
 	}
@@ -221,23 +264,19 @@ func (s *server) preview(r *http.Request) (any, error) {
 // drain refuses what its preview shows to be unwise. The cluster may change between
 // the two, which is harmless: a drain that stops fitting waits.
 func (s *server) drain(r *http.Request) (any, error) {
-	var req DrainRequest
-	if err := web.ReadStrict(r, &req); err != nil {
-		return nil, err
-	}
-	sel, err := req.resolve()
+	drain, err := readDrain(r)
 	if err != nil {
 		return nil, err
 	}
-	preview, err := s.metadata.PreviewDrain(r.Context(), sel)
+	preview, err := s.metadata.PreviewDrain(r.Context(), drain)
 	if err != nil {
 		return nil, err
 	}
-	if refusal := preview.Refusal(req.AllowSharedRacks); refusal != nil {
+	if refusal := preview.Refusal(drain.AllowSharedRacks); refusal != nil {
 		s.log.Warn("an operator's command failed", "request", r.Pattern, "by", requester(r), "error", refusal)
 		return nil, refusal
 	}
-	return s.do(r, meta.Drain{Selection: sel, AllowSharedRacks: req.AllowSharedRacks, By: requester(r)})
+	return s.do(r, drain)
 }
 
 func (s *server) safeToStop(r *http.Request) (any, error) {
@@ -289,10 +328,18 @@ func (s *server) moves(r *http.Request) (any, error) {
 	if err := web.ReadStrict(r, &req); err != nil {
 		return nil, err
 	}
-	if req.Paused == nil && req.BytesPerSecond == nil || req.BytesPerSecond != nil && *req.BytesPerSecond < 0 {
-		return nil, web.Errorf(http.StatusBadRequest, `give "paused", or a "bytes_per_second_limit" from 0 up`)
+	if req.Paused == nil && req.BytesPerSecond == nil && req.Pace == "" || req.BytesPerSecond != nil && *req.BytesPerSecond < 0 {
+		return nil, web.Errorf(http.StatusBadRequest, `give "paused", a "pace", or a "bytes_per_second_limit" from 0 up`)
 	}
-	return s.do(r, meta.SetMoves{Paused: req.Paused, BytesPerSecond: req.BytesPerSecond, By: requester(r)})
+	command := meta.SetMoves{Paused: req.Paused, BytesPerSecond: req.BytesPerSecond, By: requester(r)}
+	if req.Pace != "" {
+		pace, err := sched.ParsePace(req.Pace)
+		if err != nil {
+			return nil, web.Errorf(http.StatusBadRequest, "%v", err)
+		}
+		command.Pace = &pace
+	}
+	return s.do(r, command)
 }
 
 func (s *server) do(r *http.Request, command meta.Command) (any, error) {

@@ -58,6 +58,8 @@ func setUser() *cobra.Command {
 		Use: "set USER", Aliases: []string{"add"}, Short: "Add a user, or change its password or role", Args: exactly("USER"),
 	}
 	passwordFile := cmd.Flags().String("password-file", "", "a `FILE` with the password, or - for standard input (only ever typed)")
+	noPassword := cmd.Flags().Bool("no-password", false, "give it no password, so that it logs in only by certificate or as the anonymous user (only ever typed)")
+	_ = cmd.Flags().SetAnnotation("no-password", typedOnly, nil)
 	role := cmd.Flags().String("role", "", "its `ROLE` over HTTP: administrator, monitoring (read only), management or policymaker (its own vhosts), or none, which a new user has")
 	// DROVER_PASSWORD_FILE is the first administrator's, for `drover init`.
 	_ = cmd.Flags().SetAnnotation("password-file", typedOnly, nil)
@@ -67,10 +69,15 @@ func setUser() *cobra.Command {
 		if !known {
 			return exitf(exitUsage, "--role is administrator, monitoring, management, policymaker or none, not %q", *role)
 		}
-		if *passwordFile == "" && *role == "" {
-			return exitf(exitUsage, "give --password-file, --role or both")
-		}
 		user := rabbit.User{Name: args[0], Tags: tags}
+		switch {
+		case *noPassword && *passwordFile != "":
+			return exitf(exitUsage, "give --password-file or --no-password, not both")
+		case *noPassword:
+			user.PasswordHash = new("")
+		case *passwordFile == "" && *role == "":
+			return exitf(exitUsage, "give --password-file, --role or both; or --no-password")
+		}
 		if *passwordFile != "" {
 			if user.Password, err = readPassword(*passwordFile, o.cmd.InOrStdin()); err != nil {
 				return err

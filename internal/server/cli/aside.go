@@ -2,6 +2,8 @@ package cli
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -98,10 +100,24 @@ func deleteSetAside() *cobra.Command {
 		err := o.command("/v1/set-aside/delete", req, func(node string) string {
 			return node + " is deleting " + count(len(req.Names), "directory", "directories") + "."
 		})
+		if err == nil {
+			err = o.awaitDeletion(req)
+		}
 		if err == nil && unlisted > 0 { // Nothing is deleted that the operator could not have seen.
 			return fmt.Errorf("%s has %s more, which are listed once these have gone. Run the command again for them",
 				req.Node, number(unlisted))
 		}
 		return err
 	})
+}
+
+// awaitDeletion returns once the status lists none of the directories, so that `drover remove` can follow at once.
+func (o *operator) awaitDeletion(req admin.SetAsideRequest) error {
+	for began := time.Now(); time.Since(began) < callPatience && sleep(o.ctx, pollEvery); {
+		left, _, err := o.asideOn(req.Node)
+		if err == nil && !slices.ContainsFunc(left, func(name string) bool { return slices.Contains(req.Names, name) }) {
+			return nil
+		}
+	}
+	return exitf(exitTimedOut, "%s has not deleted them yet. It will when it can, without another command", req.Node)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/drover-mq/drover/internal/base/sched"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin"
 )
@@ -112,7 +113,7 @@ func moves() *cobra.Command {
 	set := func(o *operator, req admin.MovesRequest, done string) error {
 		return o.command("/v1/moves", req, func(string) string { return done })
 	}
-	return parent("moves", "Pause, resume or limit the moving of copies",
+	return parent("moves", "Pause, resume, pace or limit the moving of copies",
 		operate(&cobra.Command{Use: "pause", Short: "Start no more moves", Args: cobra.NoArgs},
 			func(o *operator, _ []string) error {
 				return set(o, admin.MovesRequest{Paused: new(true)}, "Moves are paused until `drover moves resume`.")
@@ -121,6 +122,14 @@ func moves() *cobra.Command {
 			func(o *operator, _ []string) error {
 				return set(o, admin.MovesRequest{Paused: new(false)}, "Moves go on.")
 			}),
+		operate(&cobra.Command{
+			Use: "pace PACE", Short: "Choose how much clients may feel moves: gentle, balanced or urgent", Args: exactly("PACE"),
+		}, func(o *operator, args []string) error {
+			if _, err := sched.ParsePace(args[0]); err != nil {
+				return exitf(exitUsage, "%v", err)
+			}
+			return set(o, admin.MovesRequest{Pace: args[0]}, "The pace of moves is "+args[0]+".")
+		}),
 		operate(&cobra.Command{
 			Use: "limit RATE", Short: "Cap what each node receives for moves: a rate such as 50MiB/s, or off", Args: exactly("RATE"),
 		}, func(o *operator, args []string) error {

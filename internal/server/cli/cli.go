@@ -17,6 +17,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/server/admin"
 	"github.com/drover-mq/drover/internal/server/node"
 )
@@ -115,13 +116,15 @@ Exit codes: 0 done (also when repeated), 1 error, 2 usage,
 	}
 	section("Running nodes", p.dev(), p.serve(), p.initCluster(), p.inspect(), p.republish())
 	section("Looking", status(), queues(), consumers(), explain(), safeToStop(), audit())
-	section("Changing the cluster", drain(), undrain(), remove(), admit(), maintenance(), moves(), setAside(), proceedWithout(), p.recover())
-	section("Clients and messages", connections(), purge())
+	section("Changing the cluster", drain(), undrain(), remove(), admit(), maintenance(), roll(), upgrade(), moves(), setAside(), proceedWithout(), p.recover(), salvageQueue())
+	section("Clients and messages", connections(), publish(), peek(), purge(), moveBack(), quarantine())
+	section("Queues and routing", queueCommands(), exchanges(), bindings())
 	section("Access and definitions", users(), vhosts(), permissions(), policies(), limits(), definitions())
+	section("Moving in or out", migrateCommand())
 	root.AddCommand(&cobra.Command{
 		Use: "version", Short: "Print the version", Args: cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
-			fmt.Fprintf(cmd.OutOrStdout(), "drover %s %s %s/%s\n", admin.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			fmt.Fprintf(cmd.OutOrStdout(), "drover %s (commit %s, cluster version %v) %s %s/%s\n", admin.Version(), admin.Commit(), version.Supported, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 		},
 	})
 	refuseRepeats(root)

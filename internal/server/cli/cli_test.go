@@ -113,9 +113,22 @@ func TestChanging(t *testing.T) {
 	sh.run("permission list").expect(0, "^ann")
 	sh.run("definitions import "+file(t, sh.run("definitions export").expect(0).stdout)).expect(0, "queues 1", "Everything was taken over.")
 	sh.run("definitions import ../admin/rabbit/testdata/definitions.json").expect(exitRefused, "except", "'to-backup'")
-	sh.run("vhost delete shop").expect(exitRefused, "2 queues", "--delete-queues")
+	sh.run("vhost delete shop").expect(exitRefused, "3 queues", "--delete-queues")
 	sh.run("vhost delete shop --delete-queues").expect(0)
 	sh.run("user delete root").expect(exitRefused, "last administrator")
+}
+
+func TestPace(t *testing.T) {
+	sh := newShell(t, admintest.New(t, 3, 1, 1).URL(admintest.Administrator))
+	sh.run("moves pace").expect(exitUsage, "PACE")
+	sh.run("moves pace fast").expect(exitUsage, "gentle, balanced or urgent")
+	sh.run("moves pace gentle").expect(0, "is gentle")
+	sh.run("status").expect(0, "is gentle", "drover moves pace balanced")
+	sh.run("audit").expect(0, "root@127.0.0.1", "pace of moves to gentle")
+	sh.run("moves pace balanced").expect(0)
+	if status := sh.run("status").expect(0).stdout; strings.Contains(status, "pace of moves") {
+		t.Errorf("status mentions the default:\n%s", status)
+	}
 }
 
 func TestNothingThatWasAskedForIsSilentlyLeftOut(t *testing.T) {
@@ -188,7 +201,7 @@ func TestServeTakesFlagsThenEnvironmentThenFile(t *testing.T) {
 		"DROVER_CONFIG": file(t, "name: file\nrack: file\ndata: /file\njoin: [a:1, b:2]\nrepair_after: 5s\nurl: http://for-other-commands\n")}
 	sh.run("serve --name flag").expect(0)
 	want := node.Config{Name: "flag", Product: "Drover", Rack: "env", DataDir: "/file", Join: []string{"a:1", "b:2"},
-		AMQP: ":5672", HTTP: ":15672", Peer: ":7672", RepairAfter: 5 * time.Second, MovesMax: 64}
+		AMQP: ":5672", HTTP: ":15672", Peer: ":7672", RepairAfter: 5 * time.Second, MovesMax: 256, MessageBytes: 16 << 20}
 	if diff := cmp.Diff(want, got, cmpopts.IgnoreFields(node.Config{}, "Log", "ReadSecrets")); diff != "" {
 		t.Error(diff)
 	}
@@ -202,6 +215,8 @@ func TestServeTakesFlagsThenEnvironmentThenFile(t *testing.T) {
 	sh.run("serve --secret-file "+file(t, strings.Repeat("x", 5000))).expect(exitError, "longer than")
 	sh.run("serve --join host").expect(exitUsage, "HOST:PORT", "7672")
 	sh.run("serve --amqp-tls :5671").expect(exitUsage, "--tls-cert")
+	sh.run("serve --cert-login cn").expect(exitUsage, "--tls-client-ca")
+	sh.run("serve --tls-require-client-cert").expect(exitUsage, "--tls-client-ca")
 	sh.run("serve --log-level loud").expect(exitUsage, "debug, info")
 	sh.run("serve --config "+file(t, "name: n1\nrakc: r1\n")).expect(exitUsage, "line 2", "--rakc")
 	sh.env["DROVER_REPAIR_AFTER"] = "soon"

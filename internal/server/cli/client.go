@@ -42,6 +42,7 @@ type client struct {
 	host  string
 	login *url.Userinfo
 	http  *http.Client
+	form  string // the flag that gave the URL, as errors show it
 }
 
 func newClient(rawURL, caFile string) (*client, error) {
@@ -67,7 +68,7 @@ func newClient(rawURL, caFile string) (*client, error) {
 		}
 	}
 	return &client{
-		base: u.Scheme + "://" + u.Host + strings.TrimRight(u.Path, "/"), host: u.Host, login: u.User,
+		base: u.Scheme + "://" + u.Host + strings.TrimRight(u.Path, "/"), host: u.Host, login: u.User, form: urlForm,
 		http: &http.Client{
 			Transport:     transport,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -156,16 +157,24 @@ func (c *client) refusal(resp *http.Response, body []byte) error {
 	}
 	switch {
 	case resp.StatusCode == http.StatusUnauthorized:
-		return fmt.Errorf("%s: %w. Check the login in %s", c.host, &e, urlForm)
+		return fmt.Errorf("%s: %w. Check the login in %s", c.host, &e, c.form)
 	case resp.StatusCode == http.StatusConflict:
 		return exitf(exitRefused, "refused: %w", &e)
 	case e.Code == web.CodeNotInitialised:
 		return &transient{fmt.Errorf("%s: %w", c.host, &e), true}
+	case e.Code == web.CodeTryAgain:
+		return &transient{&e, false}
 	case e.Code == web.CodeUnavailable:
 		return &transient{fmt.Errorf("%s: %w. Try again, or ask another node; if that fails too, "+
-			"bring back a majority of the metadata voters. If they are gone for good, see `drover recover --help`", c.host, &e), false}
+			"bring back a majority of the metadata voters. If they are gone for good, see `drover recover --metadata --help`", c.host, &e), false}
 	}
 	return &e
+}
+
+// refusedWith reports whether err is a node's refusal with that code.
+func refusedWith(err error, code string) bool {
+	refusal, ok := errors.AsType[*web.Error](err)
+	return ok && refusal.Code == code
 }
 
 func (c *client) get(ctx context.Context, path string, doc any) error {

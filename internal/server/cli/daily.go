@@ -97,8 +97,7 @@ func policies() *cobra.Command {
 	return parent("policy", "List, set or delete policies",
 		operate(list, func(o *operator, _ []string) error {
 			return showList(o, path(), []string{"VHOST", "POLICY", "PATTERN", "APPLIES TO", "PRIORITY", "DEFINITION"}, func(p rabbit.Policy) []any {
-				definition, _ := json.Marshal(p.Definition) // It was JSON a moment ago.
-				return []any{p.VHost, p.Name, p.Pattern, p.ApplyTo, p.Priority, string(definition)}
+				return []any{p.VHost, p.Name, p.Pattern, p.ApplyTo, p.Priority, jsonText(p.Definition)}
 			})
 		}),
 		operate(set, func(o *operator, args []string) error {

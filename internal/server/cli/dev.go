@@ -155,9 +155,9 @@ func (d *devCluster) start(ctx context.Context, i int) (int, error) {
 	for seed := range min(d.nodes, 5) {
 		seeds = append(seeds, loopbackAddr(d.peerPort+seed))
 	}
-	child := exec.CommandContext(ctx, self, "serve", "--stop-with-stdin", "--mark-dir", d.markDir,
+	child := exec.CommandContext(ctx, self, "serve", "--stop-with-stdin", "--mark-dir", d.markDir, "--anchor-dir", filepath.Join(d.dir, "anchors"),
 		"--name", d.name(i), "--rack", d.rack(i), "--data", filepath.Join(d.dir, d.name(i)),
-		"--secret-file", d.secretPath(), "--join", strings.Join(seeds, ","),
+		"--secret-file", d.secretPath(), "--join", strings.Join(seeds, ","), "--anonymous-user", "guest",
 		"--amqp", loopbackAddr(d.amqpPort+i), "--http", loopbackAddr(d.httpPort+i),
 		"--peer", loopbackAddr(d.peerPort+i), "--advertise", loopbackAddr(d.peerPort+i))
 	// Settings meant for a real node could open a port beyond loopback.

@@ -164,7 +164,7 @@ func nodeNamed(s *admin.Status, name string) (meta.NodeStatus, bool) {
 
 func (o *operator) previewDrain(sel admin.Selection, allowSharedRacks bool) error {
 	var doc admin.Preview
-	if err := o.post(o.ctx, "/v1/drain/preview", sel, &doc); err != nil {
+	if err := o.post(o.ctx, "/v1/drain/preview", admin.DrainRequest{Selection: sel, AllowSharedRacks: allowSharedRacks}, &doc); err != nil {
 		return err
 	}
 	if err := o.show(doc, func() { o.printPreview(doc) }); err != nil {

@@ -94,6 +94,7 @@ func TestStatusLeadsWithHealthEvenWithoutTheMetadata(t *testing.T) {
 	}
 	c.SetFaults(admintest.Faults{Leaderless: true})
 	sh.run("status").expect(exitError, "Health: CRITICAL\n  [no_metadata] n1: ")
+	sh.run("status").expect(exitError, "see `drover recover --metadata --help`.\n")
 	sh.run("status --json").expect(exitError, `"health": "critical"`)
 }
 

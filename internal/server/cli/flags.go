@@ -21,7 +21,7 @@ func envName(flag string) string {
 }
 
 // targetFlags say what a command acts on, and take one value.
-var targetFlags = []string{"vhost", "only-vhost", "node", "search", "role", "configure", "write", "read", "at", "user"}
+var targetFlags = []string{"vhost", "only-vhost", "node", "search", "role", "configure", "write", "read", "at", "user", "exchange", "key"}
 
 // refuseRepeats makes it an error to give a target flag two values, in cmd and below
 // it. Whoever does so means both, and pflag would silently keep the last. Settings

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/sched"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin"
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -53,7 +55,7 @@ func (o *operator) printHealth(verdict health.Severity, warnings []health.Warnin
 func (o *operator) printStatus(s admin.Status) {
 	o.printHealth(s.Health, s.Warnings)
 	live, racks := 0, map[string]bool{}
-	t := newTable(o.out, "NODE", "RACK", "HEALTH", "STATE", "COPIES", "LEADERS", "SIZE", "DISK", "SCRUBBED", "CLIENTS", "NOTES")
+	t := newTable(o.out, "NODE", "RACK", "HEALTH", "STATE", "COPIES", "LEADERS", "SIZE", "DISK", "SCRUBBED", "CLIENTS", "VERSION", "NOTES")
 	slices.SortStableFunc(s.Nodes, func(a, b meta.NodeStatus) int { return cmp.Compare(a.Rack, b.Rack) })
 	for _, n := range s.Nodes {
 		health := "DOWN"
@@ -61,7 +63,7 @@ func (o *operator) printStatus(s admin.Status) {
 			health = "live"
 			live++
 		}
-		t.row(n.Name, n.Rack, health, n.State, n.Copies, n.Leaders, size(n.Bytes), diskUse(n), scrubbed(n), n.Clients, nodeNotes(n, s.MetadataLeader))
+		t.row(n.Name, n.Rack, health, n.State, n.Copies, n.Leaders, size(n.Bytes), diskUse(n), scrubbed(n), n.Clients, n.Version, nodeNotes(n, s.MetadataLeader))
 	}
 	t.end()
 	o.printf("\n%d of %s live in %s; %s holding %s.\n", live, count(len(s.Nodes), "node", "nodes"), count(len(racks), "rack", "racks"),
@@ -73,6 +75,9 @@ func (o *operator) printStatus(s admin.Status) {
 	}
 	for _, line := range slices.Concat(s.Waiting, holdUps(&s)) {
 		o.printf("  %s\n", line)
+	}
+	if v := s.Version; v.Newest > v.Target {
+		o.printf("The cluster has version %d, so any node can go back. `drover upgrade finalize` raises it to %d.\n", v.Active, v.Newest)
 	}
 	printBlockers(o.out, "Blocked:", s.Blockers)
 }
@@ -112,10 +117,13 @@ func nodeNotes(n meta.NodeStatus, metadataLeader string) string {
 	return strings.Join(notes, ", ")
 }
 
-// holdUps describes the settings that slow or stop all moves.
+// holdUps describes the settings that hurry, slow or stop all moves.
 func holdUps(s *admin.Status) (lines []string) {
 	if s.Moves.Paused {
 		lines = append(lines, "Moves are paused. `drover moves resume` lets them go on.")
+	}
+	if s.Moves.Pace != "" && s.Moves.Pace != sched.Balanced.String() {
+		lines = append(lines, fmt.Sprintf("The pace of moves is %s. `drover moves pace balanced` restores the default.", s.Moves.Pace))
 	}
 	if limit := s.Moves.BytesPerSecond; limit > 0 {
 		lines = append(lines, fmt.Sprintf("Moves are limited to %s/s a node. `drover moves limit off` lifts that.", size(limit)))
@@ -163,6 +171,11 @@ func (o *operator) printMembers(queues []admin.Queue) {
 		t.row(q.VHost, q.Name, q.State, q.Leader, q.Desired, q.Voters, q.Learners, q.Ready, q.Unacked, size(q.Bytes))
 	}
 	t.end()
+	for _, q := range queues {
+		if q.Reason == meta.Wrecked {
+			o.printf("%s is wrecked. %s\n", printable(admin.QueueName{VHost: q.VHost, Name: q.Name}.String()), meta.WreckRemedy(q.VHost, q.Name))
+		}
+	}
 }
 
 func (o *operator) printTraffic(queues []admin.Queue) {
@@ -205,6 +218,9 @@ func (o *operator) printExplained(doc admin.Explained) {
 	t.row("Voters:", list(q.Voters))
 	t.row("Learners:", list(q.Learners))
 	t.row("Next:", doc.Next)
+	if doc.Remedy != "" {
+		t.row("Remedy:", doc.Remedy)
+	}
 	t.end()
 	o.printf("\n")
 	t = newTable(o.out, "NODE", "RACK", "ROLE", "DESIRED", "TERM", "LAST ENTRY", "LAG")
@@ -232,17 +248,23 @@ func yesNo(b bool) string {
 }
 
 func safeToStop() *cobra.Command {
-	return onNodes(&cobra.Command{
-		Use:   "safe-to-stop NODE... | --rack RACK",
+	cmd := &cobra.Command{
+		Use:   "safe-to-stop NODE... | --rack RACK | --self",
 		Short: "Say whether every queue keeps a majority if these nodes stop now",
 		Long: `Say whether every queue, and the metadata, keeps a majority if these nodes stop now.
 Exits with 0 if so, and with 3 if not. It changes and reserves nothing.`,
-	}, func(o *operator, sel admin.Selection) error {
-		var doc admin.StopVerdict
-		if err := o.post(o.ctx, "/v1/safe-to-stop", sel, &doc); err != nil {
+	}
+	self := cmd.Flags().Bool("self", false, "the node that DROVER_NAME names, for a hook that has no shell")
+	wait := cmd.Flags().Bool("wait", false, "ask until the answer is yes, even while no node answers or the login fails")
+	onNodes(cmd, func(o *operator, sel admin.Selection) error {
+		if *self {
+			sel.Nodes = append(sel.Nodes, os.Getenv(envName("name")))
+		}
+		doc, err := o.askSafeToStop(sel, *wait)
+		if err != nil {
 			return err
 		}
-		err := o.show(doc, func() {
+		err = o.show(doc, func() {
 			o.printf("Safe to stop %s: %s.\n", list(doc.Nodes), yesNo(doc.Safe))
 			if doc.Temporary > 0 {
 				o.printf("%s there would be lost: they are not replicated.\n", count(doc.Temporary, "temporary queue", "temporary queues"))
@@ -252,17 +274,46 @@ Exits with 0 if so, and with 3 if not. It changes and reserves nothing.`,
 		if err != nil || doc.Safe {
 			return err
 		}
-		var losers []string
-		if doc.Metadata {
-			losers = append(losers, "the metadata")
-		}
-		if doc.QueuesTotal > 0 {
-			losers = append(losers, count(doc.QueuesTotal, "queue", "queues"))
-		}
-		return exitf(exitRefused, "%s would have no majority. Stop fewer nodes, bring back those that are down, or drain these first",
-			strings.Join(losers, " and "))
+		return exitf(exitRefused, "%s would have no majority. Stop fewer nodes, bring back those that are down, or drain these first", losers(doc))
 	})
+	needsNodes := cmd.Args
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if *self && os.Getenv(envName("name")) != "" {
+			return nil
+		}
+		return needsNodes(cmd, args)
+	}
+	return cmd
 }
+
+// losers says what a verdict finds would have no majority.
+func losers(doc admin.StopVerdict) string {
+	var parts []string
+	if doc.Metadata {
+		parts = append(parts, "the metadata")
+	}
+	if doc.QueuesTotal > 0 {
+		parts = append(parts, count(doc.QueuesTotal, "queue", "queues"))
+	}
+	return strings.Join(parts, " and ")
+}
+
+// askSafeToStop waits through errors too, since Kubernetes stops a pod at once if its hook fails.
+func (o *operator) askSafeToStop(sel admin.Selection, wait bool) (admin.StopVerdict, error) {
+	for said := ""; ; sleep(o.ctx, time.Second) {
+		var doc admin.StopVerdict
+		err := o.post(o.ctx, "/v1/safe-to-stop", sel, &doc)
+		if !wait || doc.Safe || o.ctx.Err() != nil {
+			return doc, err
+		}
+		if why := cmp.Or(err, errNotSafeYet).Error(); why != said {
+			said = why
+			fmt.Fprintln(o.err, "Waiting:", why)
+		}
+	}
+}
+
+var errNotSafeYet = errors.New("the metadata or some queues would have no majority")
 
 func audit() *cobra.Command {
 	return operate(&cobra.Command{

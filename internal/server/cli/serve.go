@@ -16,6 +16,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/control/steward"
+	"github.com/drover-mq/drover/internal/net/proxy"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 	"github.com/drover-mq/drover/internal/server/node"
 	"github.com/drover-mq/drover/internal/server/salvage"
@@ -23,9 +26,11 @@ import (
 
 func (p Program) serve() *cobra.Command {
 	var (
-		cfg                                          node.Config
-		secretFile, logLevel, logFormat, memoryLimit string
-		stopWithStdin                                bool
+		cfg                                                       node.Config
+		secretFile, logLevel, logFormat, memoryLimit, messageSize string
+		certLogin                                                 string
+		amqpProxies, httpProxies                                  []string
+		stopWithStdin                                             bool
 	)
 	cmd := &cobra.Command{
 		Use:   "serve --name NAME --rack RACK --data DIR --secret-file FILE --join HOST:PORT[,...]",
@@ -33,7 +38,7 @@ func (p Program) serve() *cobra.Command {
 		Long: `Run a node. The same line serves for its first start, a restart, and a start on an empty disk.
 A new cluster waits for "drover init". A node that joins takes its share of copies unasked.
 On SIGTERM or an interrupt it hands over its leaders and clients, then stops.
-On SIGHUP it reads its certificate and its secret again.`,
+On SIGHUP it reads its certificates and its secret again.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if err := require(cmd, "name", "rack", "data", "secret-file", "join"); err != nil {
@@ -42,11 +47,23 @@ On SIGHUP it reads its certificate and its secret again.`,
 			if err := checkNodeConfig(cfg); err != nil {
 				return err
 			}
+			if cfg.CertificateName, err = parseCertLogin(certLogin, cfg.ClientCA); err != nil {
+				return err
+			}
 			if cfg.Log, err = newLogger(p.Stderr, logLevel, logFormat); err != nil {
 				return err
 			}
 			if cfg.MemoryBytes, err = parseMemoryLimit(memoryLimit); err != nil {
 				return err
+			}
+			if cfg.MessageBytes, err = parseMessageSize(messageSize); err != nil {
+				return err
+			}
+			if cfg.AMQPProxies, err = proxy.ParseTrusted(amqpProxies); err != nil {
+				return exitf(exitUsage, "--amqp-proxies: %v", err)
+			}
+			if cfg.HTTPProxies, err = proxy.ParseTrusted(httpProxies); err != nil {
+				return exitf(exitUsage, "--http-proxies: %v", err)
 			}
 			cfg.ReadSecrets = func() (node.Secrets, error) { return readSecrets(secretFile) }
 			if _, err := cfg.ReadSecrets(); err != nil {
@@ -77,20 +94,41 @@ On SIGHUP it reads its certificate and its secret again.`,
 	f.StringVar(&cfg.AMQPTLS, "amqp-tls", "", "an `ADDRESS` for AMQP over TLS, such as :5671")
 	f.StringVar(&cfg.TLSCert, "tls-cert", "", "a PEM certificate `FILE` for --amqp-tls and --http")
 	f.StringVar(&cfg.TLSKey, "tls-key", "", "the PEM `FILE` with its key")
+	f.StringVar(&cfg.ClientCA, "tls-client-ca", "", "a PEM `FILE` of the authorities that may sign the certificates of --amqp-tls clients")
+	f.BoolVar(&cfg.RequireClientCert, "tls-require-client-cert", false, "refuse --amqp-tls clients that show no certificate")
+	f.StringVar(&certLogin, "cert-login", "", "let clients log in by certificate (SASL EXTERNAL), as the user named in this `FIELD`: dn, cn, san-dns, san-email or san-uri")
+	f.StringVar(&cfg.AnonymousUser, "anonymous-user", "", "let AMQP clients log in without credentials (SASL ANONYMOUS), as this `USER`")
+	f.StringSliceVar(&amqpProxies, "amqp-proxies", nil, "load balancers, as `IP[/BITS],...`, whose AMQP connections begin with a PROXY header")
+	f.StringSliceVar(&httpProxies, "http-proxies", nil, "load balancers, as `IP[/BITS],...`, whose HTTP connections begin with a PROXY header")
 	f.StringVar(&cfg.Product, "product-name", "Drover", "the `NAME` that AMQP clients are told; some behave differently for RabbitMQ")
 	f.StringVar(&memoryLimit, "memory-limit", "", "the most memory that the node may use, as a `SIZE` such as 4GiB (default: the cgroup's, else the machine's)")
+	f.StringVar(&messageSize, "max-message-size", "16MiB", "the largest message body that clients may send, as a `SIZE` of up to 128MiB")
 	f.DurationVar(&cfg.RepairAfter, "repair-after", time.Minute, "how long a node may stay dead before its copies are replaced")
+	f.StringVar(&cfg.AnchorDir, "anchor-dir", "", "a `DIR` that outlasts a reboot and is never restored with --data, by which an old copy of the metadata is noticed (default /var/tmp/drover-UID)")
 	f.StringVar(&cfg.MarkDir, "mark-dir", "", "a `DIR` on a tmpfs that outlives this process, where it notes how far its disk is synced (default /dev/shm/drover-UID)")
 	f.BoolVar(&cfg.TrustDisks, "trust-disks-never-roll-back", false, "after a power cut, do not wait for silent nodes; a disk that is restored from a snapshot can then lose confirmed messages")
 	f.IntVar(&cfg.Neighbours, "neighbours", 0, "about how many nodes each node shares queues with (0 lets Drover choose)")
-	f.IntVar(&cfg.MovesMax, "moves-max", 64, "how many moves this node leads at once, at most")
-	f.IntVar(&cfg.MoveRate, "move-rate", 0, "how many moves it starts in a second (0 adapts to commit latency)")
+	f.IntVar(&cfg.MovesMax, "moves-max", steward.DefaultMovesMax, "how many moves this node leads at once, at most")
 	f.Var(rateFlag{&cfg.ScrubRate}, "scrub-rate", "the `RATE` at which the node reads its files to find damage (default 8MiB/s)")
 	f.StringVar(&logLevel, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")
 	f.StringVar(&logFormat, "log-format", "text", "the log's `FORMAT`: text or json")
 	// A pipe closes however its holder dies, and on every operating system.
 	f.BoolVar(&stopWithStdin, "stop-with-stdin", false, "stop when standard input closes, so as not to outlive a parent")
 	return cmd
+}
+
+func parseCertLogin(field, clientCA string) (auth.NameSource, error) {
+	if field == "" {
+		return nil, nil
+	}
+	if clientCA == "" {
+		return nil, exitf(exitUsage, "--cert-login needs --tls-client-ca")
+	}
+	source, err := auth.ParseNameSource(field)
+	if err != nil {
+		return nil, exitf(exitUsage, "--cert-login: %v", err)
+	}
+	return source, nil
 }
 
 // memoryBytesMin is room for the log's cache and a few of the largest messages on their way.
@@ -103,6 +141,17 @@ func parseMemoryLimit(text string) (int64, error) {
 	size, err := humanize.ParseBytes(text)
 	if err != nil || size < memoryBytesMin || size > math.MaxInt64 {
 		return 0, exitf(exitUsage, "--memory-limit is a size of at least 256MiB, such as 4GiB; not %q", text)
+	}
+	return int64(size), nil
+}
+
+// messageBytesMax is RabbitMQ 3's default.
+const messageBytesMax = 128 << 20
+
+func parseMessageSize(text string) (int64, error) {
+	size, err := humanize.ParseBytes(text)
+	if err != nil || size == 0 || size > messageBytesMax {
+		return 0, exitf(exitUsage, "--max-message-size is a size of up to 128MiB; not %q", text)
 	}
 	return int64(size), nil
 }
@@ -143,10 +192,14 @@ func checkNodeConfig(cfg node.Config) error {
 		return exitf(exitUsage, "give both --tls-cert and --tls-key, or neither")
 	case cfg.AMQPTLS != "" && cfg.TLSCert == "":
 		return exitf(exitUsage, "--amqp-tls needs --tls-cert and --tls-key")
+	case cfg.ClientCA != "" && cfg.AMQPTLS == "":
+		return exitf(exitUsage, "--tls-client-ca needs --amqp-tls")
+	case cfg.RequireClientCert && cfg.ClientCA == "":
+		return exitf(exitUsage, "--tls-require-client-cert needs --tls-client-ca")
 	case cfg.RepairAfter <= 0:
 		return exitf(exitUsage, "--repair-after must be positive, such as 60s")
-	case min(cfg.Neighbours, cfg.MovesMax, cfg.MoveRate) < 0:
-		return exitf(exitUsage, "--neighbours, --moves-max and --move-rate must not be negative")
+	case min(cfg.Neighbours, cfg.MovesMax) < 0:
+		return exitf(exitUsage, "--neighbours and --moves-max must not be negative")
 	}
 	return nil
 }

@@ -30,10 +30,10 @@ func (c *Core) largestWrite() int64 { return c.Log.Room().FreeBytes / 2 }
 // disks implements queuehost.Disks.
 type disks struct{ *Core }
 
-func (d disks) Refusal(g ident.Group, config member.Config, bytes int64) string {
-	n := d.Steward.LacksRoom(g, config, bytes)
+func (d disks) Refusal(g ident.Group, config member.Config, aheadBytes, bytes int64, pastAlarm bool) string {
+	n := d.Steward.LacksRoom(g, config, aheadBytes, bytes, pastAlarm)
 	// A follower drops what its log cannot take, but a leader must write what it has proposed.
-	if n == 0 && !d.Log.Room().Accepts(int(bytes)) {
+	if n == 0 && !d.Log.Room().Accepts(int(aheadBytes+bytes)) {
 		n = d.Mesh.Self()
 	}
 	if n == 0 {

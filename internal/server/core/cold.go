@@ -3,10 +3,8 @@ package core
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/drover-mq/drover/internal/base/disk"
-	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/raft/cold"
 )
@@ -15,6 +13,8 @@ func (c *Core) newColdStore(fs disk.FS) *cold.Store {
 	log := c.config.Log
 	return cold.New(fs, c.loop, c.Log, cold.Options{
 		FileBlocks: c.config.FileBlocks,
+		Scheduler:  c.Scheduler,
+		Class:      c.classOfChores,
 		HasRoom:    c.hasRoom,
 		OnWritten:  c.Log.Spend,
 		OnDamage: func(n cold.Name, blocks cold.Set, cause error) {
@@ -37,21 +37,7 @@ func (c *Core) queueName(g ident.Group) string {
 	return fmt.Sprint("group ", g)
 }
 
-func (c *Core) warnOfColdDamage() {
-	const subject, warnAfter = "cold files", 5 * time.Second
-	damaged := c.Cold.Damaged(warnAfter)
-	if len(damaged) == 0 {
-		c.Health.Clear(health.DamageUnrepaired, subject)
-		return
-	}
-	c.Health.Raise(health.DamageUnrepaired, subject, fmt.Sprintf(
-		"the cold files of %d copies are damaged and no member in reach has made that good, so consumers will wait there; the first is of %s",
-		len(damaged), c.queueName(damaged[0].Group)))
-}
-
 func (c *Core) hasRoom(bytes int64) bool { return c.Log.Room().Allows(bytes) }
-
-func (c *Core) affords(bytes int64) bool { return c.Log.Room().Accepts(int(bytes)) }
 
 func (c *Core) departing(n ident.Node) bool {
 	cluster := c.Feed.Cluster()

@@ -4,12 +4,18 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/drover-mq/drover/internal/base/sched"
+	"github.com/drover-mq/drover/internal/base/trust"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/raft/member"
 
 	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/health"
@@ -21,6 +27,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/control/steward"
+	"github.com/drover-mq/drover/internal/control/wreck"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
@@ -28,9 +35,9 @@ import (
 	"github.com/drover-mq/drover/internal/queue/queuehost"
 	"github.com/drover-mq/drover/internal/queue/session"
 	"github.com/drover-mq/drover/internal/raft/cold"
+	"github.com/drover-mq/drover/internal/raft/fill"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
-	"github.com/drover-mq/drover/internal/raft/repair"
-	"github.com/drover-mq/drover/internal/raft/transfer"
+	"github.com/drover-mq/drover/internal/raft/scrub"
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
@@ -49,11 +56,15 @@ var (
 // Config describes a node. Zero values mean defaults, where there are any.
 type Config struct {
 	Name, Rack, Addr string
-	Seeds            []string
+	// Release is the version of the binary, for status to show.
+	Release string
+	// Versions are the cluster versions that it supports. Only the simulator pretends to an older binary.
+	Versions version.Range
+	Seeds    []string
 
-	RepairAfter        time.Duration
-	Neighbours         int
-	MovesMax, MoveRate int
+	RepairAfter time.Duration
+	Neighbours  int
+	MovesMax    int
 
 	SegmentBytes, CacheBytes int
 	CheckpointBytes          int64
@@ -64,9 +75,9 @@ type Config struct {
 	SpillAfter              time.Duration
 	FileBlocks, ChunkBlocks int
 
-	// Memory, if set, keeps the mark that tells a crash from a disk that went back in time.
-	Memory peer.Memory
-	// TrustDisk does without such evidence. See peer.Start.
+	// Memory and Anchor, if set, keep the marks that tell a restart from a disk that went back in time.
+	Memory, Anchor trust.Memory
+	// TrustDisk does without such evidence. See trust.Start.
 	TrustDisk bool
 
 	// Clients counts the node's AMQP connections.
@@ -86,12 +97,14 @@ type Config struct {
 type Core struct {
 	Log       *wal.Log
 	Health    *health.Monitor
-	Disk      *repair.Diagnosis
+	Disk      *scrub.Diagnosis
 	Cold      *cold.Store
+	Scheduler *sched.Scheduler
 	Mesh      *peer.Mesh
 	Raft      *multiraft.Host
-	Repair    *repair.Service
-	Scrub     *repair.Scrubber
+	Fill      *fill.Service
+	Scrub     *scrub.Scrubber
+	Wrecks    *wreck.Service
 	Queues    *queuehost.Host
 	Steward   *steward.Steward
 	Feed      *feed.Client
@@ -100,6 +113,8 @@ type Core struct {
 	Broker    *broker.Broker
 
 	loop           loop.Loop
+	run            *trust.Disk
+	pin            pin
 	aside          *asideKeeper
 	config         Config
 	controller     *controller.Controller
@@ -115,13 +130,15 @@ type Core struct {
 // Open recovers the node's disk, and has the loop start the node. It blocks, and
 // is called before the loop runs.
 func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) {
+	cfg.Latency = cmp.Or(cfg.Latency, new(latency.Recorder))
+	cfg.Versions = cmp.Or(cfg.Versions, version.Supported)
 	monitor := health.NewMonitor(cfg.Name, cfg.Log)
-	diagnosis := repair.NewDiagnosis(l, cfg.Log)
+	diagnosis := scrub.NewDiagnosis(l, cfg.Log)
 	var c *Core
 	log, err := wal.Open(fs, l, wal.Options{
-		SegmentBytes: cfg.SegmentBytes, CacheBytes: cfg.CacheBytes, Latency: cfg.Latency,
+		SegmentBytes: cfg.SegmentBytes, CacheBytes: cfg.CacheBytes, Ride: ride, Latency: cfg.Latency,
 		OnFault:    diagnosis.Fault,
-		OnDamage:   func(s *wal.Stream) { c.damageFound(s.Group()) },
+		OnDamage:   func(s *wal.Stream) { c.holesFound(s.Group()) },
 		Identified: func(log *wal.Log) bool { return peer.HasIdentity(log) },
 		OnSynced:   func(uint64) { c.synced() },
 	})
@@ -130,11 +147,16 @@ func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) 
 	} else if err != nil {
 		return nil, distrustIfCorrupt(err)
 	}
-	id, err := peer.BeginRun(log, peer.Start{Name: cfg.Name, Rand: l.Rand(), Memory: cfg.Memory, TrustDisk: cfg.TrustDisk, Forgot: log.LostRecords()})
+	pin, err := readPin(log, cfg.Versions)
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	c = &Core{Log: log, Health: monitor, Disk: diagnosis, checkup: checkup{monitor: monitor}, loop: l, config: cfg, aside: newAsideKeeper(l, fs, cfg.Log)}
+	id, run, err := beginRun(l, log, cfg)
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	c = &Core{Log: log, Health: monitor, Disk: diagnosis, checkup: checkup{monitor: monitor}, loop: l, run: run, pin: pin, config: cfg, aside: newAsideKeeper(l, fs, cfg.Log)}
+	c.Scheduler = sched.New(l, c.clientDelays)
 	c.Cold = c.newColdStore(fs)
 	// A peer that saw this run must never find the disk unaware of it.
 	log.Sync(func() {
@@ -147,9 +169,26 @@ func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) 
 	return c, nil
 }
 
+func beginRun(l loop.Loop, log *wal.Log, cfg Config) (peer.Identity, *trust.Disk, error) {
+	id, err := peer.Identify(log, cfg.Name, l.Rand())
+	if err != nil {
+		return id, nil, err
+	}
+	run, err := trust.Begin(log, trust.Start{
+		Node: id.Node, Memory: cfg.Memory, Anchor: cfg.Anchor,
+		Random: l.Rand().Uint32(), NeverRollsBack: cfg.TrustDisk, Holed: log.LostRecords(),
+	})
+	if err != nil {
+		return id, nil, fmt.Errorf("%w: %w", ErrUntrustedDisk, err)
+	}
+	log.AcceptLoss()
+	return id, run, nil
+}
+
+// synced leaves no mark until the run itself is on the disk.
 func (c *Core) synced() {
 	if c.Mesh != nil {
-		c.Mesh.Synced()
+		c.run.Synced()
 	}
 }
 
@@ -157,7 +196,7 @@ func (c *Core) synced() {
 func (c *Core) Close() error {
 	if c.Registrar != nil {
 		c.Raft.Stop()
-		c.Mesh.Identity().EndRun()
+		c.run.Stop()
 	}
 	return c.Log.Close()
 }
@@ -169,49 +208,57 @@ func distrustIfCorrupt(err error) error {
 	return err
 }
 
-func (c *Core) start(net peer.Network, id *peer.Identity) error {
+func (c *Core) start(net peer.Network, id peer.Identity) error {
 	l, cfg := c.loop, c.config
 	c.startedAt = l.Now()
 	c.Mesh = peer.New(l, net, c.Log, peer.Options{
-		Identity: id, Addr: cfg.Addr, Latency: cfg.Latency, Log: cfg.Log, OnForeign: c.turnedAway,
-		Room: c.roomForMessages, Largest: c.largestWrite,
-		OnOldDisk: c.exposed, Absorb: func() bool { return c.Raft.Evidence().Absorb() },
+		Identity: id, Disk: c.run, Addr: cfg.Addr, Latency: cfg.Latency, Log: cfg.Log, OnForeign: c.turnedAway,
+		Ride: ride, Room: c.roomForMessages, Burst: c.Log.BurstBytes, Largest: c.largestWrite,
+		OnOldDisk: c.exposed, Admits: c.admits, UnsyncedBytes: func() int64 { return c.Log.Stats().PendingBytes },
 	})
-	c.Feed = feed.New(l, c.Mesh, c.Log, feed.Options{Name: cfg.Name, Rack: cfg.Rack, Seeds: cfg.Seeds, Latency: cfg.Latency, Health: c.Health, Log: cfg.Log})
+	c.synced()
+	c.Feed = feed.New(l, c.Mesh, c.Log, feed.Options{Name: cfg.Name, Rack: cfg.Rack, Release: cfg.Release, Versions: cfg.Versions, Seeds: cfg.Seeds, Latency: cfg.Latency, Health: c.Health, Log: cfg.Log})
+	c.Feed.OnCluster(c.followUpgrade)
 	c.controller = controller.New(l, c.Mesh, controller.Options{
 		RepairAfter: cfg.RepairAfter, Neighbours: cfg.Neighbours, CatalogBytesMax: cfg.Plan.Catalog, Log: cfg.Log,
 	})
 	c.Sessions = session.NewClient(l, c.Mesh, c.Feed, session.Limits{SendingBytes: cfg.Plan.Sending, ReceivingBytes: cfg.Plan.Receiving})
 	c.Sessions.Latency = cfg.Latency
 	c.Broker = broker.New(l, c.Sessions, c.Feed, broker.Options{
-		Node: id.Node, Boot: id.Boot(), Mesh: c.Mesh,
+		Node: id.Node, Boot: c.run.Boot(), Mesh: c.Mesh,
 		FanOutBytesMax: cfg.Plan.FanOut, StandingBytesMax: cfg.Plan.Standing, ReplyBytesMax: cfg.Plan.Receiving / 2,
-		Health: c.Health, Log: cfg.Log,
+		TxBytesMax: cfg.Plan.Incoming, Health: c.Health, Log: cfg.Log,
 	})
 	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{
-		Courier: c.courier, Disks: disks{c}, Changed: c.Feed.Changed, ReadBytesMax: cfg.Plan.Reading,
+		Courier: c.courier, Disks: disks{c}, Changed: c.Feed.Changed, ReadBytesMax: cfg.Plan.Reading, FurtherBytesMax: cfg.Plan.Lines,
 		SpillBytes: cfg.SpillBytes, SpillAfter: cfg.SpillAfter, Latency: cfg.Latency, Log: cfg.Log,
 	})
 	c.Raft = multiraft.New(l, c.Mesh, c.Log, multiraft.Options{
 		NewMachine:      c.newMachine,
 		Decode:          decodeState,
-		OnChange:        c.replicaChanged,
-		OnCommit:        c.committed,
-		OnUnreadable:    c.damageFound,
+		AddsMessages:    queue.AddsMessages,
+		OnChange:        func(g ident.Group) { c.Steward.Changed(g) },
+		OnCommit:        func(took time.Duration) { cfg.Latency.Observe(latency.Quorum, took) },
+		OnHoles:         c.holesFound,
+		Disk:            c.run,
 		Holders:         c.holders,
 		EraNotice:       steward.EraNotice,
 		CheckpointBytes: cfg.CheckpointBytes, PendingBytesMax: cfg.Plan.Logging, Log: cfg.Log,
 		Volatile: c.Queues.Volatile,
 		Cold:     c.Cold,
-		Transfer: transfer.Options{Departing: c.departing, HasRoom: c.hasRoom, Affords: c.affords, ChunkBlocks: cfg.ChunkBlocks},
 	})
-	c.Steward = steward.New(l, c.Mesh, c.Raft, c.Feed, c.Queues, steward.Options{MovesMax: cfg.MovesMax, MoveRate: cfg.MoveRate, Health: c.Health, Log: cfg.Log})
+	c.Steward = steward.New(l, c.Mesh, c.Raft, c.Feed, c.Queues, steward.Options{MovesMax: cfg.MovesMax, Scheduler: c.Scheduler, Health: c.Health, Log: cfg.Log})
 	if err := c.Raft.Start(); err != nil {
 		return err
 	}
-	c.Repair = repair.New(l, c.Mesh, c.Log, c.Raft, repair.Options{Health: c.Health, Log: cfg.Log})
-	c.Scrub = repair.NewScrubber(l, c.Log, cfg.ScrubRate, c.Cold.Verifier())
-	c.Registrar = registrar.New(l, c.Mesh, c.Raft.Evidence(), c.Feed, c.Log, registrar.Options{Name: cfg.Name, Health: c.Health, Log: cfg.Log})
+	c.Fill = fill.New(l, c.Mesh, c.Log, c.Raft, fill.Options{Departing: c.departing, ChunkBlocks: cfg.ChunkBlocks, Scheduler: c.Scheduler, Health: c.Health, Log: cfg.Log})
+	c.Feed.OnCluster(c.setPace)
+	c.setPace(c.Feed.Cluster())
+	c.Scrub = scrub.New(l, c.Scheduler, c.Log, cfg.ScrubRate, c.Cold.Verifier())
+	c.Wrecks = wreck.New(l, c.Mesh, c.Raft, c.Queues)
+	c.Registrar = registrar.New(l, c.Mesh, c.Raft.Evidence(), c.Feed, c.Log, registrar.Options{
+		Name: cfg.Name, Seeds: cfg.Seeds, OnSeed: c.reconsiderMetadata, Health: c.Health, Log: cfg.Log,
+	})
 	c.Feed.Start(inventory{c.Steward, c})
 	c.reviewStorage()
 	loop.Every(l, storagePeriod, c.reviewStorage)
@@ -231,25 +278,46 @@ func (c *Core) exposed(by ident.Node) {
 	c.Log.Sync(func() { c.config.OnFatal(err) })
 }
 
+// admits stops a node whose metadata is a second history. Even its queues' IDs may be those of others,
+// so none of its copies can stay.
+func (c *Core) admits(n ident.Node, knewLostRun bool) bool {
+	if c.controller.IsDisprovedBy(n, knewLostRun) {
+		c.config.OnFatal(fmt.Errorf("%w: it has served with metadata from before other nodes joined", ErrUntrustedDisk))
+		return false
+	}
+	return true
+}
+
 func (c *Core) holders(g ident.Group) []ident.Node {
+	if g == ident.MetaGroup {
+		return c.metadataHolders()
+	}
 	if record := c.Steward.Record(g); record != nil {
 		return record.Holders()
 	}
-	cluster := c.Feed.Cluster()
-	if cluster == nil || g != ident.MetaGroup {
-		return nil
-	}
-	if len(cluster.Voters) > 1 {
-		return cluster.Voters // It cannot wait to hear from itself.
+	return nil
+}
+
+// metadataHolders goes by what this disk remembers, since the metadata cannot wait to hear from itself.
+func (c *Core) metadataHolders() []ident.Node {
+	cluster := cmp.Or(c.Feed.Cluster(), new(meta.Cluster))
+	nodes := append([]ident.Node{c.Mesh.Self()}, cluster.Voters...)
+	if c.Raft.Replica(ident.MetaGroup).Config().Voters() > 1 {
+		return nodes
 	}
 	// A sole voter can have made any other node a voter without asking anybody.
-	var nodes []ident.Node
 	for _, n := range slices.Concat(cluster.Nodes, c.controller.Nodes()) {
-		if !n.Hidden() && !n.Unwanted() && !slices.Contains(nodes, n.ID) {
+		if !n.Departing() {
 			nodes = append(nodes, n.ID)
 		}
 	}
-	return nodes
+	return append(nodes, c.Registrar.Waits.SeedNodes()...)
+}
+
+func (c *Core) reconsiderMetadata() {
+	if r := c.Raft.Replica(ident.MetaGroup); r != nil {
+		r.Reconsider()
+	}
 }
 
 func (c *Core) newMachine(g *multiraft.Replica) (m multiraft.Machine) {
@@ -262,11 +330,6 @@ func (c *Core) newMachine(g *multiraft.Replica) (m multiraft.Machine) {
 		m = c.config.Observe(g, m)
 	}
 	return m
-}
-
-func (c *Core) committed(took time.Duration) {
-	c.config.Latency.Observe(latency.Quorum, took)
-	c.Steward.Committed(took)
 }
 
 func decodeState(g ident.Group, state []byte) (any, error) {
@@ -317,8 +380,10 @@ func (c *Core) Init(admin meta.User, done func(bootstrapped bool, err error)) {
 		return
 	}
 	cluster := ident.Cluster(c.loop.Rand().Uint64() | 1)
-	self := meta.Node{ID: c.Mesh.Self(), Name: c.config.Name, Rack: c.config.Rack, Addr: c.config.Addr, Boot: c.Mesh.Boot()}
-	if err := c.Raft.Bootstrap(ident.MetaGroup, multiraft.Label{}, []ident.Node{self.ID}, controller.InitialState(cluster, self, admin)); err != nil {
+	self := meta.Node{ID: c.Mesh.Self(), Name: c.config.Name, Rack: c.config.Rack, Addr: c.config.Addr, Boot: c.Mesh.Boot(), Release: c.config.Release, Versions: c.config.Versions}
+	initial := member.Initial([]ident.Node{self.ID})
+	initial.Members[0].AddedIn = self.Boot
+	if err := c.Raft.Bootstrap(ident.MetaGroup, multiraft.Label{}, initial, controller.InitialState(cluster, self, admin)); err != nil {
 		done(false, err)
 		return
 	}

@@ -16,9 +16,10 @@ const (
 	// well before their publishes are nacked or the node is given up.
 	cutOffAfter = 15 * time.Second
 	// pollAfter is when a node that finds no majority starts to count the nodes that
-	// it can reach. It asks at most pollMax, so that an overloaded cluster is not
-	// made worse by everybody dialling everybody.
+	// it can reach. It asks at most pollMax, and in a large cluster as few as pollMin,
+	// so that an overloaded cluster is not made worse by everybody dialling everybody.
 	pollAfter = 10 * time.Second
+	pollMin   = 8
 	pollMax   = 32
 )
 
@@ -112,8 +113,9 @@ func hasMajority(g *multiraft.Replica, present func(ident.Node) bool) bool {
 
 // sample draws the nodes to poll from those that are meant to be there.
 func (c *Core) sample(cluster *meta.Cluster) (nodes []ident.Node) {
+	size := max(pollMax/int(c.Mesh.SizeStrain()), pollMin)
 	for _, i := range c.loop.Rand().Perm(len(cluster.Nodes)) {
-		if n := cluster.Nodes[i]; !n.Unwanted() && len(nodes) < pollMax {
+		if n := cluster.Nodes[i]; !n.Unwanted() && len(nodes) < size {
 			nodes = append(nodes, n.ID)
 		}
 	}
@@ -122,10 +124,10 @@ func (c *Core) sample(cluster *meta.Cluster) (nodes []ident.Node) {
 
 func (c *Core) poll(nodes []ident.Node) {
 	for _, n := range nodes {
-		c.Mesh.Watch(n)
+		c.Mesh.WatchWidely(n)
 	}
 	for _, n := range c.polled {
-		c.Mesh.Unwatch(n)
+		c.Mesh.UnwatchWidely(n)
 	}
 	c.polled = nodes
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/control/meta"
 )
 
 const (
@@ -40,12 +41,13 @@ func (c *checkup) run(now time.Duration, hasMetadata bool) {
 		c.monitor.Clear(health.NodeFrozen, "")
 	}
 	c.checkedAt = now
+	c.monitor.ReviewRefusals(now)
 
 	c.withoutMetadata += tidyPeriod
 	if hasMetadata {
 		c.withoutMetadata = 0
 	}
-	c.monitor.Set(health.NoMetadata, c.withoutMetadata >= noMetadataAfter, "cannot reach a metadata leader, so declarations, drains and repairs wait")
+	c.monitor.Set(health.NoMetadata, c.withoutMetadata >= noMetadataAfter, "cannot reach a metadata leader, so declarations, drains and repairs wait. %s", meta.NoLeaderRemedy)
 }
 
 // checkLinks warns of broken links. Relays hide them from clients, so nothing else would show them.

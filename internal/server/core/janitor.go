@@ -8,11 +8,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/steward"
 )
 
-const (
-	tidyPeriod = 100 * time.Millisecond
-	// arrivalWait spares a transfer that comes ahead of the news of an undrain.
-	arrivalWait = time.Second
-)
+const tidyPeriod = 100 * time.Millisecond
 
 // janitor removes what a node no longer needs from its disk.
 type janitor struct {
@@ -32,17 +28,17 @@ type inventory struct {
 func (i inventory) Vitals() meta.Vitals {
 	c, log := i.core, i.core.Log.Stats()
 	v := meta.Vitals{
-		Rejoining: !c.Raft.Evidence().Settled(),
-		Bytes:     log.LiveBytes + c.Cold.Stats().Bytes, Full: c.DiskFull(), ConfirmP99: c.Sessions.Stats().ConfirmP99,
+		Rejoining: !c.Raft.Evidence().Settled(), HoldsMetadata: c.Raft.Replica(ident.MetaGroup) != nil,
+		Bytes: log.LiveBytes + c.Cold.Bytes(), Full: c.DiskFull(), ConfirmP99: c.Sessions.Stats().ConfirmP99,
 		DiskBytes: log.TotalBytes, DiskFreeBytes: log.FreeBytes, DiskReserveBytes: c.Log.LowMarkBytes(),
+		Pinned: c.pin.durable, MissingBytes: c.Fill.Work().VoterBytes, LogGrowthBytes: c.Log.GrowthBytes(),
 		ClientLoad: int64(c.clientMessages.PerSecond * steward.ClientMessageLoad),
 		Empty:      c.bare() && c.expungedAt > c.Log.Position() && c.Cold.Empty(), Storage: c.storage, SyncTime: c.Disk.SyncTime(),
 	}
-	for _, g := range c.Raft.Replicas() {
-		if g.GroupID() != ident.MetaGroup {
-			if v.Copies++; g.Leading() {
-				v.Leaders++
-			}
+	v.Copies, v.Leaders = len(c.Raft.Replicas()), c.Raft.Leading()
+	if metadata := c.Raft.Replica(ident.MetaGroup); metadata != nil {
+		if v.Copies--; metadata.Leading() {
+			v.Leaders--
 		}
 	}
 	if c.config.Clients != nil {
@@ -51,7 +47,7 @@ func (i inventory) Vitals() meta.Vitals {
 	return v
 }
 
-func (c *Core) bare() bool { return len(c.Raft.Replicas()) == 0 && c.Raft.Arriving() == 0 }
+func (c *Core) bare() bool { return len(c.Raft.Replicas()) == 0 }
 
 func (c *Core) tidy() {
 	if !c.Feed.Synced() {
@@ -59,10 +55,6 @@ func (c *Core) tidy() {
 	}
 	c.joined.Store(true)
 	self, _ := c.Self()
-	if self.Departing() {
-		// Nobody will resume a transfer to this node, and its drain would wait for that.
-		c.Raft.ExpireArrivals(arrivalWait)
-	}
 	if self.Departing() && c.bare() && c.expungedAt <= c.Log.Position() && !c.expunging {
 		// An erased copy is only a tombstone. Its bytes are still in the log's files.
 		c.expunging = true

@@ -20,6 +20,8 @@ type MemoryPlan struct {
 	// Reading is bodies that leaders have read from disk, and Receiving is
 	// deliveries that wait for a client.
 	Reading, Receiving int64
+	// Lines is what queues keep in memory of their priorities and delays.
+	Lines int64
 	// Catalog is queues, exchanges and bindings.
 	Catalog int64
 }
@@ -35,6 +37,27 @@ func PlanMemory(limitBytes int64) MemoryPlan {
 		Logging:   limitBytes / 4,
 		Reading:   min(limitBytes/64, 64<<20),
 		Receiving: limitBytes / 12,
+		Lines:     limitBytes / 16,
 		Catalog:   limitBytes / 4,
 	}
+}
+
+// usualMessageBytes is the largest message that every node takes, whatever its memory.
+const usualMessageBytes = 16 << 20
+
+// MemoryBytesFor returns the least memory limit under which messages may be so large. An account
+// admits a message of any size in its turn, and on a leader each is in about seven buffers at once.
+func MemoryBytesFor(messageBytes int64) int64 {
+	if messageBytes <= usualMessageBytes {
+		return 0
+	}
+	return 32 * messageBytes
+}
+
+// CacheBytesFor sizes the log's cache. An entry that does not fit is read back from disk, on the loop.
+func CacheBytesFor(messageBytes int64) int {
+	if messageBytes <= usualMessageBytes {
+		return 2 * usualMessageBytes
+	}
+	return int(6 * messageBytes)
 }

@@ -191,7 +191,7 @@ func (c *client) Deliver(d session.Delivery) {
 func (c *client) send(body string) (tag uint64) {
 	c.sent++
 	tag = uint64(c.sent)
-	c.node.loop.Post(func() { c.queue.Publish([]byte(body), len(body), queue.Limit{}, c, tag) })
+	c.node.loop.Post(func() { c.queue.Publish([]byte(body), len(body), queue.Terms{}, c, tag) })
 	return tag
 }
 

@@ -91,8 +91,8 @@ func (r *rig) expectMended(nodes int) {
 	r.RunFor(2 * storagePeriod)
 	r.converge(r.nodes[0])
 	for _, n := range r.nodes {
-		if aside := wal.ListAside(n.disk); len(aside) > 0 || n.Repair.Damaged() > 0 {
-			r.Fatalf("%s has set aside %v, and has %d damaged copies", n.name, aside, n.Repair.Damaged())
+		if aside := wal.ListAside(n.disk); len(aside) > 0 || n.DamagedCopies() > 0 {
+			r.Fatalf("%s has set aside %v, and has %d damaged copies", n.name, aside, n.DamagedCopies())
 		}
 	}
 	if known := len(r.nodes[0].Feed.Cluster().Nodes); known != nodes {
@@ -198,7 +198,7 @@ func TestDamageToAckedMessagesIsHarmless(t *testing.T) {
 		r.await("the deliveries", func() bool { return len(c.got) == len(acked) })
 		c.ackAll() // All this is too quick for the group to count as idle.
 		r.client(r.nodes[0], q).publish(later[:5]...)
-		r.nodes[2].loop.Post(r.nodes[2].Raft.Replica(q.Group).ShedDamage)
+		r.nodes[2].loop.Post(r.nodes[2].Raft.Replica(q.Group).DropDeadHoles)
 		r.RunFor(time.Second)
 		r.crash(r.nodes...)
 		r.harm(r.nodes[0], memdisk.FlippedBit, acked[3])
@@ -453,7 +453,7 @@ func TestACopyWithAHoleWaitsForAMemberThatItHadSuspended(t *testing.T) {
 		}
 		r.start(n)
 		r.RunFor(10 * time.Second)
-		if g := n.Raft.Replica(q.Group); g != nil && g.TakesPart() {
+		if g := n.Raft.Replica(q.Group); g != nil && g.Status().TakesPart() {
 			r.Fatalf("the copy has rejoined without %s", down.name)
 		}
 		r.start(down)

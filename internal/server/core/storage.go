@@ -21,28 +21,23 @@ func (c *Core) reviewStorage() {
 	c.Mesh.SetSick(failing || self.Sick)
 
 	s := &meta.Storage{Failing: failing, Faults: c.Disk.Faults(), DamagedCopies: c.DamagedCopies(), ScrubbedAt: c.Scrub.FinishedAt()}
+	stuck := c.Fill.Unrepaired()
+	s.Unrepaired = stuck[:min(len(stuck), meta.UnrepairedMax)]
 	c.aside.describe(s)
 	if !reflect.DeepEqual(s, c.storage) {
 		c.storage = s
 	}
-	c.warnOfColdDamage()
 	c.Health.Set(health.DiskFailing, failing, "the disk is failing, so the node hands over its leaders; drain it. The last fault: %v", lastFault)
 	c.Health.Set(health.SetAsideFiles, s.SetAsideTotal > 0, "keeps files that may be the only copy of some messages; see `drover set-aside list`")
 }
 
-// DamagedCopies counts the copies that are being repaired.
-func (c *Core) DamagedCopies() int { return c.Repair.Damaged() + len(c.Cold.Damaged(0)) }
+// DamagedCopies counts the copies that are being repaired. A damaged segment of the log counts
+// as one too, since any copy may depend on it. So zero means that all known damage is repaired.
+func (c *Core) DamagedCopies() int { return c.Fill.Work().Damaged + c.Log.DamagedSegments() }
 
-// damageFound may be called before the node has started. The repair then looks at every replica.
-func (c *Core) damageFound(g ident.Group) {
-	if c.Repair != nil {
-		c.Repair.Found(g)
-	}
-}
-
-func (c *Core) replicaChanged(g ident.Group) {
-	c.Steward.Changed(g)
-	if c.Repair != nil {
-		c.Repair.Check(g) // A snapshot may have made it of bodies that were damaged as they waited.
+// holesFound may be called before the node has started. The fetcher then looks at every replica.
+func (c *Core) holesFound(g ident.Group) {
+	if c.Fill != nil {
+		c.Fill.Found(g)
 	}
 }

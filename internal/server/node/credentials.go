@@ -2,8 +2,10 @@ package node
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +29,7 @@ type Secrets struct {
 // credentials are what SIGHUP reloads. Connections that are open are not disturbed.
 type credentials struct {
 	certificate  atomic.Pointer[tls.Certificate] // nil without --tls-cert
+	clientCAs    atomic.Pointer[x509.CertPool]   // nil without --tls-client-ca
 	acceptsOther atomic.Bool
 }
 
@@ -52,6 +55,22 @@ func (n *node) loadCertificate() error {
 	return nil
 }
 
+func (n *node) loadClientCAs() error {
+	if n.config.ClientCA == "" {
+		return nil
+	}
+	text, err := os.ReadFile(n.config.ClientCA)
+	if err != nil {
+		return fmt.Errorf("--tls-client-ca: %w", err)
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(text) {
+		return fmt.Errorf("--tls-client-ca: %s has no PEM certificate", n.config.ClientCA)
+	}
+	n.clientCAs.Store(pool)
+	return nil
+}
+
 // tlsConfig returns nil if the node has no certificate.
 func (n *node) tlsConfig() *tls.Config {
 	if n.certificate.Load() == nil {
@@ -59,6 +78,24 @@ func (n *node) tlsConfig() *tls.Config {
 	}
 	latest := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.certificate.Load(), nil }
 	return &tls.Config{GetCertificate: latest, MinVersion: tls.VersionTLS12}
+}
+
+// amqpTLSConfig also asks clients for certificates, if the node has authorities for them.
+func (n *node) amqpTLSConfig() *tls.Config {
+	if n.clientCAs.Load() == nil {
+		return n.tlsConfig()
+	}
+	latest := func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		config := n.tlsConfig()
+		config.ClientCAs, config.ClientAuth = n.clientCAs.Load(), tls.VerifyClientCertIfGiven
+		if n.config.RequireClientCert {
+			config.ClientAuth = tls.RequireAndVerifyClientCert
+		}
+		// Each login is then checked against the authorities of that moment.
+		config.SessionTicketsDisabled = true
+		return config, nil
+	}
+	return &tls.Config{GetConfigForClient: latest, MinVersion: tls.VersionTLS12}
 }
 
 // keepCredentials reloads on SIGHUP and watches the certificate's expiry, until the node stops.
@@ -83,7 +120,7 @@ func (n *node) reload() {
 	if err == nil {
 		err = n.peers.SetSecrets(secrets)
 	}
-	err = errors.Join(err, n.loadCertificate())
+	err = errors.Join(err, n.loadCertificate(), n.loadClientCAs())
 	n.core.Health.Set(health.ReloadFailed, err != nil, "%v", err)
 	if err == nil {
 		n.config.Log.Info("reloaded the certificate and the secret", "accepts_other_secret", len(secrets.Other) > 0)

@@ -105,7 +105,7 @@ func (n *node) impaired() error {
 func (n *node) unready() error {
 	self, known := n.core.Self()
 	switch {
-	case self.State >= meta.Drained:
+	case self.State >= meta.Drained, self.Superseded:
 		return errRetired
 	case self.Maintenance:
 		return errMaintenance

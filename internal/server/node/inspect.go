@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -46,7 +47,9 @@ func Inspect(dir string) (admin.Replicas, error) {
 	}
 	defer lock.Close()
 	log, err := wal.OpenReadOnly(disk.OS(dir))
-	if err != nil {
+	if errors.Is(err, wal.ErrCorrupt) {
+		return admin.Replicas{}, fmt.Errorf("%w, so its copies cannot be listed. --salvage may still find messages", err)
+	} else if err != nil {
 		return admin.Replicas{}, err
 	}
 	defer log.Close()

@@ -2,9 +2,11 @@ package node
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"syscall"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
 	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/net/proxy"
 	"github.com/drover-mq/drover/internal/net/strangers"
 	"github.com/drover-mq/drover/internal/server/admin"
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -34,22 +37,25 @@ func amqpConnectionsAllowed() int {
 // listen starts the servers that clients and operators reach.
 func (n *node) listen() (closeAll func(), err error) {
 	cfg := n.config
-	if err := n.loadCertificate(); err != nil {
+	if err := errors.Join(n.loadCertificate(), n.loadClientCAs()); err != nil {
 		return nil, err
 	}
-	secure, verifier := n.tlsConfig(), auth.NewVerifier()
+	verifier := auth.NewVerifier()
 	go n.auditLogins(verifier)
+	n.loop.Post(func() { n.shareLogins(verifier) })
 	amqp := gateway.New(gateway.Options{
-		Loop: n.loop, Latency: &n.latency, Broker: n.core.Broker, Cluster: n.core.Feed.Cluster, Verifier: verifier,
+		Loop: n.loop, Latency: &n.latency, Broker: n.core.Broker, Cluster: n.core.Feed.Cluster, Verifier: verifier, Health: n.core.Health,
 		Node: cfg.Name, Version: admin.Version(), Product: cfg.Product, Log: cfg.Log, ConnectionsMax: amqpConnectionsAllowed(),
-		NodeBytesMax: core.PlanMemory(cfg.MemoryBytes).Incoming,
+		NodeBytesMax: core.PlanMemory(cfg.MemoryBytes).Incoming, MessageBytesMax: int(cfg.MessageBytes),
+		CertificateName: cfg.CertificateName, AnonymousUser: cfg.AnonymousUser,
 	})
 	n.gateway.Store(amqp)
 	n.loop.Post(func() { n.openClientsDesk(amqp) })
+	n.loop.Post(n.openBrowseDesk)
 	api := web.NewServer(admin.New(admin.Options{
 		Name: cfg.Name, Loop: n.loop, Feed: n.core.Feed, Broker: n.core.Broker, Local: local{n}, Health: n.core.Health,
 		Latency: &n.latency, Stuck: n.watchdog.stuck, MemoryBytes: cfg.MemoryBytes, Verifier: verifier, Log: cfg.Log,
-	}))
+	}), cfg.MemoryBytes)
 	api.ErrorLog = slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug)
 	closeAll = func() {
 		api.Close()
@@ -57,12 +63,13 @@ func (n *node) listen() (closeAll func(), err error) {
 	}
 	for _, port := range []struct {
 		flag, addr string
+		proxies    []netip.Prefix
 		tls        *tls.Config
 		serve      func(net.Listener) error
 	}{
-		{"--amqp", cfg.AMQP, nil, amqp.Serve},
-		{"--amqp-tls", cfg.AMQPTLS, secure, amqp.Serve},
-		{"--http", cfg.HTTP, secure, api.Serve},
+		{"--amqp", cfg.AMQP, cfg.AMQPProxies, nil, amqp.Serve},
+		{"--amqp-tls", cfg.AMQPTLS, cfg.AMQPProxies, n.amqpTLSConfig(), amqp.Serve},
+		{"--http", cfg.HTTP, cfg.HTTPProxies, n.tlsConfig(), api.Serve},
 	} {
 		if port.addr == "" {
 			continue
@@ -72,6 +79,7 @@ func (n *node) listen() (closeAll func(), err error) {
 			closeAll()
 			return nil, fmt.Errorf("%s: %w", port.flag, err)
 		}
+		l = proxy.Listen(l, port.proxies, cfg.Log)
 		if port.tls != nil {
 			l = strangers.ListenTLS(l, port.tls)
 		}

@@ -3,15 +3,19 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/sched"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/reconcile"
 	"github.com/drover-mq/drover/internal/control/steward"
+	"github.com/drover-mq/drover/internal/raft/multiraft"
 	"github.com/drover-mq/drover/internal/server/admin"
 )
 
@@ -27,6 +31,26 @@ func (n local) Ready() error {
 
 func (n local) Inventory(ctx context.Context) ([]steward.Copy, error) {
 	return onLoop(ctx, n.node, n.core.Steward.Inventory)
+}
+
+// StateHashes freezes one copy in each turn of the loop, and encodes it off the loop.
+func (n local) StateHashes(ctx context.Context) (hashes []admin.StateHash, err error) {
+	replicas, err := onLoop(ctx, n.node, func() []*multiraft.Replica { return slices.Clone(n.core.Raft.Replicas()) })
+	for _, r := range replicas {
+		var h admin.StateHash
+		encode, err := onLoop(ctx, n.node, func() func() []byte {
+			h = admin.StateHash{Group: r.GroupID(), VHost: r.Label().VHost, Queue: r.Label().Name, Applied: r.Applied()}
+			return r.FreezeState()
+		})
+		if err != nil {
+			return nil, err
+		}
+		if encode != nil {
+			h.SHA256 = fmt.Sprintf("%x", sha256.Sum256(encode()))
+			hashes = append(hashes, h)
+		}
+	}
+	return hashes, err
 }
 
 func (n local) Explain(ctx context.Context, g ident.Group, nodes []ident.Node) (admin.Explanation, error) {
@@ -61,7 +85,8 @@ func explanation(answers []steward.Testimony, asked []ident.Node, cluster *meta.
 	}
 	// To the others, a restarted copy that keeps silent only seems slow.
 	for _, t := range answers {
-		if t.Next.Reason == reconcile.Rejoining && best.Next.Action == reconcile.Wait && (best.Next.Node == t.Node || !best.Leading) {
+		waits := t.Next.Reason == reconcile.Rejoining || t.Next.Reason == reconcile.OldDisks
+		if waits && best.Next.Action == reconcile.Wait && (best.Next.Node == t.Node || !best.Leading) {
 			best.Next = t.Next
 		}
 	}
@@ -95,7 +120,7 @@ func (n local) Measure(ctx context.Context) ([]admin.Measurement, error) {
 		}
 		c := n.core
 		groups, moves, log, sessions := c.Raft.Stats(), c.Steward.Stats(), c.Log.Stats(), c.Sessions.Stats()
-		transfers, files := c.Raft.Transfers().Stats(), c.Cold.Stats()
+		transfers, files := c.Fill.Stats(), c.Cold.Stats()
 		clients, peers := n.gateway.Load().Stats(), n.peers.Stats()
 
 		add("connections", "AMQP connections to this node.", float64(clients.Connections))
@@ -111,13 +136,17 @@ func (n local) Measure(ctx context.Context) ([]admin.Measurement, error) {
 		add("raft_proposals_total", "Entries proposed.", float64(groups.Proposals))
 		add("raft_messages_total", "Messages sent between copies.", float64(groups.Messages))
 		add("raft_campaigns_total", "Elections started.", float64(groups.Campaigns))
-		add("snapshots_sent_total", "Snapshots offered to other copies.", float64(transfers.Offers))
+		add("snapshots_sent_total", "Snapshots offered to other copies.", float64(c.Raft.Stats().Offers))
 		add("snapshot_received_bytes_total", "Message bodies received for moves.", float64(transfers.ReceivedBytes))
 		add("snapshot_sent_bytes_total", "Message bodies sent for moves.", float64(transfers.SentBytes))
 
 		add("led_moves_running", "Moves that this node has admitted.", float64(moves.Running))
 		add("led_moves_waiting", "Moves that wait for admission here.", float64(moves.Waiting))
-		add("move_rate", "Moves that this node would start in a second.", moves.Rate)
+		background := c.Scheduler.Stats()
+		add("background_level", "The rate of background work that clients are thought to leave. 1 is 200 moves or 64 MiB a second.", float64(background.Level))
+		for class, spent := range background.Spent {
+			add("background_"+sched.Class(class).String()+"_seconds_total", "Background work of that class, in seconds at level 1.", float64(spent))
+		}
 		add("member_changes_total", "Membership changes proposed.", float64(moves.Changes))
 		add("handovers_total", "Leadership handovers begun.", float64(moves.Handovers))
 

@@ -1,19 +1,22 @@
 package node
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/net/peer"
 )
 
-const markBytes = 24
+const markBytes = 16
 
-// markFile is a peer.Memory: one small file in a directory that lives in memory. It
+// markFile is a trust.Memory: one small file in a directory that lives in memory. It
 // costs one system call for each sync of the log, which a kill cannot interrupt.
 type markFile struct {
 	dir   string
@@ -42,19 +45,26 @@ func openMarkDir(dir string, log *slog.Logger, fatal func(error)) *markFile {
 
 func (m *markFile) path(n ident.Node) string { return filepath.Join(m.dir, n.String()) }
 
-// Load implements peer.Memory.
-func (m *markFile) Load(n ident.Node) (peer.LocalMark, bool) {
-	b, err := os.ReadFile(m.path(n))
+// Load implements trust.Memory.
+func (m *markFile) Load(n ident.Node) ident.Mark { return loadMark(m.path(n)) }
+
+func loadMark(path string) ident.Mark {
+	b, err := os.ReadFile(path)
 	if err != nil || len(b) != markBytes {
-		return peer.LocalMark{}, false
+		return ident.Mark{}
 	}
-	word := func(i int) uint64 { return binary.LittleEndian.Uint64(b[8*i:]) }
-	return peer.LocalMark{Boot: ident.Boot(word(0)), Position: word(1), Starting: ident.Boot(word(2))}, true
+	return ident.Mark{Since: ident.Boot(binary.LittleEndian.Uint64(b)), Position: binary.LittleEndian.Uint64(b[8:])}
 }
 
-// Store implements peer.Memory. A mark that has fallen behind would pass an old disk,
+func encodeMark(mark ident.Mark) (b [markBytes]byte) {
+	binary.LittleEndian.PutUint64(b[0:], uint64(mark.Since))
+	binary.LittleEndian.PutUint64(b[8:], mark.Position)
+	return b
+}
+
+// Store implements trust.Memory. A mark that has fallen behind would pass an old disk,
 // so one that cannot be written is removed.
-func (m *markFile) Store(n ident.Node, mark peer.LocalMark) {
+func (m *markFile) Store(n ident.Node, mark ident.Mark) {
 	if m.failed {
 		return
 	}
@@ -69,16 +79,13 @@ func (m *markFile) Store(n ident.Node, mark peer.LocalMark) {
 	}
 }
 
-func (m *markFile) write(n ident.Node, mark peer.LocalMark) (err error) {
+func (m *markFile) write(n ident.Node, mark ident.Mark) (err error) {
 	if m.file == nil {
 		if m.file, err = os.OpenFile(m.path(n), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
 			return err
 		}
 	}
-	var b [markBytes]byte
-	binary.LittleEndian.PutUint64(b[0:], uint64(mark.Boot))
-	binary.LittleEndian.PutUint64(b[8:], mark.Position)
-	binary.LittleEndian.PutUint64(b[16:], uint64(mark.Starting))
+	b := encodeMark(mark)
 	_, err = m.file.WriteAt(b[:], 0)
 	return err
 }
@@ -87,4 +94,70 @@ func (m *markFile) close() {
 	if m.file != nil {
 		_ = m.file.Close() // There is nothing to flush.
 	}
+}
+
+// anchorFile is a trust.Memory that outlasts a reboot: one small file outside the data directory.
+// It is written only when the metadata's members change. One that has fallen behind does no harm.
+type anchorFile struct {
+	dir string
+	log *slog.Logger
+}
+
+// defaultAnchorDir is where a node keeps its anchor unless it is told otherwise.
+func defaultAnchorDir() string { return fmt.Sprintf("/var/tmp/drover-%d", os.Getuid()) }
+
+// Load implements trust.Memory. It ignores a directory in which another user could plant a mark.
+func (a anchorFile) Load(n ident.Node) ident.Mark {
+	if checkPrivate(a.dir) != nil {
+		return ident.Mark{}
+	}
+	return loadMark(filepath.Join(a.dir, n.String()))
+}
+
+// Store implements trust.Memory. The caller does not wait for the sync.
+func (a anchorFile) Store(n ident.Node, mark ident.Mark) {
+	f, err := a.write(n, mark)
+	go func() {
+		if err == nil {
+			err = errors.Join(f.Sync(), f.Close(), syncDir(a.dir))
+		}
+		if err != nil {
+			a.log.Warn("cannot keep an anchor, so a data directory that is put back in time may go unnoticed after a reboot; see --anchor-dir", "dir", a.dir, "cause", err)
+		}
+	}()
+}
+
+func (a anchorFile) write(n ident.Node, mark ident.Mark) (*os.File, error) {
+	if err := cmp.Or(os.MkdirAll(a.dir, 0o700), checkPrivate(a.dir)); err != nil {
+		return nil, err
+	}
+	f, err := os.OpenFile(filepath.Join(a.dir, n.String()), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	b := encodeMark(mark)
+	if _, err := f.WriteAt(b[:], 0); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// checkPrivate makes sure that nobody else can write to dir.
+func checkPrivate(dir string) error {
+	var file unix.Stat_t
+	if err := unix.Lstat(dir, &file); err != nil {
+		return err
+	}
+	if int(file.Uid) != os.Getuid() || file.Mode&0o022 != 0 {
+		return errors.New("another user can write to it")
+	}
+	return nil
 }

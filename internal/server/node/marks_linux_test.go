@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/base/ident"
 )
 
 func sharedMemory(t *testing.T) string {
@@ -22,22 +22,22 @@ func openMarks(t *testing.T, dir string) *markFile {
 }
 
 func TestAMarkOutlivesItsProcess(t *testing.T) {
-	dir, want := sharedMemory(t), peer.LocalMark{Boot: 5, Position: 9}
+	dir, want := sharedMemory(t), ident.Mark{Since: 5, Position: 9}
 	first := openMarks(t, dir)
-	first.Store(7, peer.LocalMark{Starting: 5})
+	first.Store(7, ident.Mark{Since: 5})
 	first.Store(7, want)
 	first.close()
-	if got, found := openMarks(t, dir).Load(7); !found || got != want {
+	if got := openMarks(t, dir).Load(7); got != want {
 		t.Errorf("found %+v", got)
 	}
 }
 
 func TestAMarkThatCannotBeKeptUpIsRemoved(t *testing.T) {
 	m := openMarks(t, sharedMemory(t))
-	m.Store(7, peer.LocalMark{Boot: 5, Position: 9})
+	m.Store(7, ident.Mark{Since: 5, Position: 9})
 	m.close()
-	m.Store(7, peer.LocalMark{Boot: 5, Position: 10})
-	if got, found := m.Load(7); found {
+	m.Store(7, ident.Mark{Since: 5, Position: 10})
+	if got := m.Load(7); got != (ident.Mark{}) {
 		t.Errorf("%+v would pass an old disk", got)
 	}
 }

@@ -24,9 +24,9 @@ const (
 	headroomBytes   = 40 << 20
 	headroomPercent = 40
 	// A node that allocates fast gets a heap of up to busyHeapBytesMax, to collect
-	// only busyCycles times in a pacePeriod.
+	// only once in busyPeriods. A collection slows every client for as long as it lasts.
 	busyHeapBytesMax = 400 << 20
-	busyCycles       = 3
+	busyPeriods      = 2
 	// goHeapMinBytes is the runtime's least heap at 100%. It scales with the percentage.
 	goHeapMinBytes = 4 << 20
 )
@@ -45,7 +45,7 @@ func paceCollector(ctx context.Context) {
 	for current := 100; os.Getenv("GOGC") == "" && ctx.Err() == nil; time.Sleep(pacePeriod) {
 		before, live := allocated, max(liveHeapBytes(), goHeapMinBytes)
 		allocated = readMetric("/gc/heap/allocs:bytes")
-		busyGoal := min(live+(allocated-before)/busyCycles, busyHeapBytesMax)
+		busyGoal := min(live+(allocated-before)*busyPeriods, busyHeapBytesMax)
 		goal := max(live+headroomBytes, live+live*headroomPercent/100, busyGoal)
 		if want := int(100 * (goal - live) / live); 4*want < 3*current || 4*want > 5*current { // Setting it stops the world.
 			current = want

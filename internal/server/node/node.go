@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"os/signal"
 	"runtime"
@@ -16,15 +17,19 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/trust"
+	"github.com/drover-mq/drover/internal/base/version"
+
 	"github.com/dustin/go-humanize"
 
+	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
-	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/net/transport"
 	"github.com/drover-mq/drover/internal/raft/wal"
+	"github.com/drover-mq/drover/internal/server/admin"
 	"github.com/drover-mq/drover/internal/server/core"
 )
 
@@ -35,15 +40,24 @@ type Config struct {
 	// ReadSecrets is called at the start, and on each SIGHUP.
 	ReadSecrets func() (Secrets, error)
 	// MemoryBytes is the memory limit. Zero means the cgroup's, or else the machine's.
-	MemoryBytes                                           int64
+	MemoryBytes int64
+	// MessageBytes is the largest body that clients may send. Zero means the gateway's default.
+	MessageBytes                                          int64
 	Join                                                  []string
 	AMQP, AMQPTLS, HTTP, Peer, Advertise, TLSCert, TLSKey string
-	MarkDir                                               string
-	TrustDisks                                            bool
-	RepairAfter                                           time.Duration
-	Neighbours, MovesMax, MoveRate                        int
-	ScrubRate                                             int64
-	Log                                                   *slog.Logger
+	// ClientCA is the file of the authorities that may sign AMQP clients' certificates.
+	ClientCA          string
+	RequireClientCert bool
+	// CertificateName and AnonymousUser are as in gateway.Options.
+	CertificateName          auth.NameSource
+	AnonymousUser            string
+	AMQPProxies, HTTPProxies []netip.Prefix
+	MarkDir, AnchorDir       string
+	TrustDisks               bool
+	RepairAfter              time.Duration
+	Neighbours, MovesMax     int
+	ScrubRate                int64
+	Log                      *slog.Logger
 }
 
 // handoverWait bounds each half of an orderly stop: leaders, then clients.
@@ -68,6 +82,10 @@ func Serve(ctx context.Context, cfg Config) error {
 		return err
 	}
 	cfg.MemoryBytes = limitMemory(cfg.MemoryBytes)
+	if need := core.MemoryBytesFor(cfg.MessageBytes); cfg.MemoryBytes < need {
+		return fmt.Errorf("a --max-message-size of %s needs a memory limit of %s, and this node has %s",
+			humanize.IBytes(uint64(cfg.MessageBytes)), humanize.IBytes(uint64(need)), humanize.IBytes(uint64(cfg.MemoryBytes)))
+	}
 	go paceCollector(ctx)
 	addPollerProcessor()
 	for {
@@ -85,6 +103,8 @@ func Serve(ctx context.Context, cfg Config) error {
 		switch {
 		case errors.Is(err, wal.ErrNewerFormat):
 			return fmt.Errorf("%w. Nothing was changed. Run the newer version, or start with an empty --data to be given fresh copies", err)
+		case errors.Is(err, version.ErrUnsupported):
+			return fmt.Errorf("%w. No message was touched", err)
 		case errors.Is(err, syscall.EADDRINUSE):
 			return fmt.Errorf("%w. Stop whatever listens there, or choose another port", err)
 		case errors.Is(err, core.ErrOldDisk):
@@ -104,6 +124,7 @@ var addPollerProcessor = sync.OnceFunc(func() { runtime.GOMAXPROCS(runtime.GOMAX
 // node is one run of a core.
 type node struct {
 	clientsDesk *clientsDesk // used on the loop
+	browseDesk  *browseDesk  // likewise
 
 	config  Config
 	loop    *loop.Real
@@ -128,16 +149,17 @@ func (n *node) run(ctx context.Context, l loop.Loop, fs disk.FS) (err error) {
 	alive, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
 	n.alive = alive
-	var memory peer.Memory
+	var memory trust.Memory
 	if marks := openMarkDir(cmp.Or(cfg.MarkDir, defaultMarkDir()), cfg.Log, fail); marks != nil {
 		defer marks.close()
 		memory = marks
 	}
 	n.core, err = core.Open(l, fs, network{n}, core.Config{
-		Name: cfg.Name, Rack: cfg.Rack, Addr: cfg.Advertise, Seeds: cfg.Join,
-		RepairAfter: cfg.RepairAfter, Memory: memory, TrustDisk: cfg.TrustDisks,
-		Neighbours: cfg.Neighbours, MovesMax: cfg.MovesMax, MoveRate: cfg.MoveRate, ScrubRate: cfg.ScrubRate, Log: cfg.Log,
-		Plan:    core.PlanMemory(cfg.MemoryBytes),
+		Name: cfg.Name, Rack: cfg.Rack, Addr: cfg.Advertise, Seeds: cfg.Join, Release: admin.Version(),
+		RepairAfter: cfg.RepairAfter, Memory: memory, Anchor: anchorFile{cmp.Or(cfg.AnchorDir, defaultAnchorDir()), cfg.Log},
+		TrustDisk:  cfg.TrustDisks,
+		Neighbours: cfg.Neighbours, MovesMax: cfg.MovesMax, ScrubRate: cfg.ScrubRate, Log: cfg.Log,
+		Plan: core.PlanMemory(cfg.MemoryBytes), CacheBytes: core.CacheBytesFor(cfg.MessageBytes),
 		Clients: n.clients, Latency: &n.latency, OnStart: func() { close(n.started) }, OnFatal: fail,
 	})
 	if err != nil {
@@ -149,7 +171,7 @@ func (n *node) run(ctx context.Context, l loop.Loop, fs disk.FS) (err error) {
 		return err
 	}
 	n.peers, err = transport.Listen(transport.Options{
-		Listen: cfg.Peer, Secrets: secrets, Handler: network{n}, Gather: n.loop.Gather, Answer: n.answer, Log: cfg.Log,
+		Listen: cfg.Peer, Secrets: secrets, Handler: network{n}, Gather: n.loop.Gather, Answer: n.answer, Versions: n.versions, Log: cfg.Log,
 	})
 	if err != nil {
 		return fmt.Errorf("--peer: %w", err)
@@ -197,15 +219,7 @@ func (n *node) handOver() {
 	n.config.Log.Info("stopping: handing over leaders and clients")
 	n.shut(errStopping)
 	n.loop.Post(n.core.StepDown)
-	// Some groups may have nobody to hand over to, so go on when progress stops.
-	for last, end := -1, time.Now().Add(handoverWait); time.Now().Before(end); {
-		leaders, err := onLoop(n.alive, n, n.core.Leaders)
-		if err != nil || leaders == 0 || leaders == last {
-			break
-		}
-		last = leaders
-		time.Sleep(250 * time.Millisecond)
-	}
+	n.awaitHandovers()
 	ctx, cancel := context.WithTimeout(n.alive, handoverWait)
 	defer cancel()
 	_ = n.gateway.Load().Evict(ctx, 0) // Whoever is left is cut off next.
@@ -218,6 +232,31 @@ func (n *node) handOver() {
 		time.Sleep(20 * time.Millisecond)
 	}
 	n.config.Log.Warn("stopping although some queues have not answered; their consumers may see flagged repeats")
+}
+
+// awaitHandovers waits until the node leads no group that another could. A busy moment, or a handover
+// that has to be tried again, must not end the wait, so only handoverWait does.
+func (n *node) awaitHandovers() {
+	for end := time.Now().Add(handoverWait); ; time.Sleep(20 * time.Millisecond) {
+		left, err := onLoop(n.alive, n, n.core.Steward.HandoversLeft)
+		if err != nil || left == 0 {
+			return
+		}
+		if time.Now().After(end) {
+			n.config.Log.Warn("stopping although some groups have not been handed over; they must elect a leader", "groups", left)
+			return
+		}
+	}
+}
+
+// versions leaves out those that the cluster is past, so that an older binary is refused before it is sent anything.
+func (n *node) versions() version.Range {
+	select {
+	case <-n.started:
+		return version.Supported.From(n.core.ActiveVersion())
+	default:
+		return version.Supported
+	}
 }
 
 func (n *node) clients() int {
@@ -235,8 +274,8 @@ func onLoop[T any](ctx context.Context, n *node, f func() T) (T, error) {
 // network joins the mesh, on the loop, to the transport's goroutines.
 type network struct{ *node }
 
-func (n network) Send(addr string, lane transport.Lane, frame []byte) {
-	n.peers.Send(addr, lane, frame)
+func (n network) Send(addr string, lane transport.Lane, frame, body []byte) {
+	n.peers.SendWithBody(addr, lane, frame, body)
 }
 func (n network) Drop(addr string) { n.peers.Drop(addr) }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/control/steward"
+	"github.com/drover-mq/drover/internal/control/wreck"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 	"github.com/drover-mq/drover/internal/server/admin"
 )
@@ -72,6 +73,14 @@ func (n local) ProceedWithout(ctx context.Context, disks []ident.Node, by string
 			waits.ProceedWithout(disks, by, finish)
 		}
 	})
+}
+
+func (n local) AskCopy(ctx context.Context, to ident.Node, q wreck.Question) wreck.Answer {
+	// The answer is not OK if the request has ended.
+	a, _ := loop.Await(ctx, n.loop, func(done func(wreck.Answer, error)) {
+		n.core.Wrecks.Ask(to, q, func(a wreck.Answer) { done(a, nil) })
+	})
+	return a
 }
 
 func recovery(p steward.Assessment, cluster *meta.Cluster) admin.Recovery {

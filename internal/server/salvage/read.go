@@ -164,7 +164,7 @@ func (r *reader) beyondTheQueue(files cold.Set) cold.Set {
 	if r.applied >= r.remains.Commit {
 		return nil
 	}
-	for id := range queue.Lines {
+	for id := range r.queue.Lines {
 		files = files.Minus(cold.SetOf(r.queue.Spent(id)))
 	}
 	return files

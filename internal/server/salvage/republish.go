@@ -141,10 +141,11 @@ func toPublishing(m *Message) (amqp091.Publishing, error) {
 	if p.Timestamp != 0 {
 		timestamp = time.Unix(int64(p.Timestamp), 0)
 	}
+	priority, _ := amqp.Header(m.Header).Priority()
 	headers, _ := toClientValue(p.Headers).(amqp091.Table)
 	return amqp091.Publishing{
 		Headers: headers, ContentType: p.ContentType, ContentEncoding: p.ContentEncoding, DeliveryMode: p.DeliveryMode,
-		Priority: p.Priority, CorrelationId: p.CorrelationID, ReplyTo: p.ReplyTo, Expiration: p.Expiration,
+		Priority: priority, CorrelationId: p.CorrelationID, ReplyTo: p.ReplyTo, Expiration: p.Expiration,
 		MessageId: p.MessageID, Timestamp: timestamp, Type: p.Type, AppId: p.AppID, Body: m.Body,
 	}, err
 }

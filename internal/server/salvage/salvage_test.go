@@ -53,7 +53,7 @@ func stoppedNode(t *testing.T, count, padding int, idle time.Duration) (*memdisk
 	for i := range count {
 		bodies = append(bodies, fmt.Sprintf("<%d>%s", i, strings.Repeat(".", padding)))
 		m := amqp.NewMessage("shop", "paid", nil, []byte(bodies[i]))
-		l.Post(func() { q.Publish(m, len(bodies[i]), queue.Limit{}, ignored{}, uint64(i)) })
+		l.Post(func() { q.Publish(m, len(bodies[i]), queue.Terms{}, ignored{}, uint64(i)) })
 		w.RunFor(10 * time.Millisecond)
 	}
 	w.RunFor(idle)

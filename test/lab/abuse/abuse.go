@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -42,6 +43,11 @@ type Config struct {
 	Duration time.Duration
 	// Procs is each node's GOMAXPROCS.
 	Procs int
+	// TLS makes attackers and the bystander speak TLS, over both AMQP and HTTP.
+	TLS bool
+	// Drain keeps replacing the node of the third rack while an act plays, so that every queue is always moving.
+	// Clients then use only the other two.
+	Drain bool
 	// Bystander, if set, is a command that runs Bystand. In the attackers' own process,
 	// a bystander would wait for the processor behind all of them.
 	Bystander []string
@@ -63,7 +69,7 @@ type Stage struct {
 
 // NewStage starts the cluster. Close ends it.
 func NewStage(ctx context.Context, config Config) (*Stage, error) {
-	shape := cluster.Config{Nodes: 3, Racks: 3, Procs: config.Procs, Binary: config.Binary, Parent: config.Dir}
+	shape := cluster.Config{Nodes: 3, Racks: 3, Procs: config.Procs, Binary: config.Binary, Parent: config.Dir, TLS: config.TLS}
 	if config.Cgroup != "" {
 		shape.Cgroup, shape.CgroupBytes = config.Cgroup, config.MemoryBytes
 	} else {
@@ -91,6 +97,8 @@ type Verdict struct {
 	LiveBytes int64
 	// These are the bystander's worst.
 	Confirm, Login, Probe time.Duration
+	// Drains has how long each took.
+	Drains []time.Duration
 }
 
 // Missed lists the targets for latency that were not met.
@@ -109,6 +117,9 @@ func (v Verdict) Missed() (missed []string) {
 func (v Verdict) String() string {
 	text := fmt.Sprintf("%-28s %5.1f s  peak %4d MiB  live %4d MiB  confirm %4d ms  login %4d ms  probe %4d ms", v.Act, v.Took.Seconds(),
 		v.PeakBytes>>20, v.LiveBytes>>20, v.Confirm.Milliseconds(), v.Login.Milliseconds(), v.Probe.Milliseconds())
+	if len(v.Drains) > 0 {
+		text += fmt.Sprintf("  drains %d, the longest %.1f s", len(v.Drains), slices.Max(v.Drains).Seconds())
+	}
 	return strings.Join(append([]string{text}, v.Broken...), "\n  BROKEN: ")
 }
 
@@ -128,13 +139,16 @@ func (s *Stage) Play(ctx context.Context, act Act) (Verdict, error) {
 	for _, n := range s.Nodes() {
 		n.ResetPeak()
 	}
+	stopDrains := s.startDrains(ctx)
 	began := time.Now()
 	wrong := act.Play(ctx, a)
 	took := time.Since(began)
-	wrong = errors.Join(wrong, a.leave(ctx))
+	drains := stopDrains() // The last must end while all that the attacker has made is still there.
+	wrong = errors.Join(wrong, drains.err, a.leave(ctx))
 
 	v := stopBystander()
-	v.Act, v.Took = act.Name, took
+	v.Act, v.Took, v.Login = act.Name, took, max(v.Login, a.neighbourLogin)
+	v.Drains, v.PeakBytes = drains.took, drains.peakBytes
 	if wrong != nil {
 		v.Broken = append(v.Broken, wrong.Error())
 	}

@@ -47,20 +47,70 @@ func costlyToParse(ctx context.Context, a *Attacker) error {
 }
 
 // costlyToMatch sets costly policies while they have nothing to match, adds long names,
-// and then has all of them matched again by a change to a cheap policy.
+// and then has all of them matched again by a change to a cheap policy. All of it must be served.
 func costlyToMatch(ctx context.Context, a *Attacker) error {
 	running := a.scaled(600) // of 600 optional letters; the names never reach the others
 	pattern := fmt.Sprintf("(?:x?){%d}[yz](?:y?){%d}", running, 600-running)
-	c, err := a.connect(0)
-	if err := errors.Join(err, a.becomePolicymaker(ctx), a.putPolicy(ctx, "costly", pattern, anyDefinition)); err != nil {
+	c, err := a.confirming(0)
+	if err := errors.Join(err, a.becomePolicymaker(ctx), a.putPolicy(ctx, "costly", pattern, anyDefinition), a.putPolicy(ctx, "second", pattern, anyDefinition)); err != nil {
 		return err
 	}
-	second := a.putPolicy(ctx, "second", pattern, anyDefinition)
+	name := func(i int) string { return fmt.Sprint(strings.Repeat("x", 250), i) }
 	for i := 0; i < 2000 && err == nil; i++ {
-		err = c.ExchangeDeclare(fmt.Sprint(strings.Repeat("x", 250), i), "direct", true, false, false, false, nil)
+		err = c.ExchangeDeclare(name(i), "direct", true, false, false, false, nil)
 	}
-	_ = a.putPolicy(ctx, "wide", "", anyDefinition) // It ranks last, and may be one too many.
-	return errors.Join(wantBadRequest(second, "too costly"), wantRefusal(err, amqp.PreconditionFailed, "too costly"))
+	if err := errors.Join(err, a.fanOut("spare", 1, nil), a.putPolicy(ctx, "wide", "", `{"alternate-exchange": "spare"}`)); err != nil { // It ranks last.
+		return err
+	}
+	return await(ctx, "the last exchange has the cheap policy", func() bool {
+		return c.send(ctx, name(999), "", amqp.Publishing{}, 1) == nil && c.depth("q0") > 0
+	})
+}
+
+// policyStorm fills the catalog with the costliest patterns, and keeps changing policies whose
+// patterns are the longest to compile, while names that are costly to match are declared.
+func policyStorm(ctx context.Context, a *Attacker) error {
+	var names []string
+	for i := range 900 {
+		names = append(names, fmt.Sprintf("%08x", uint32(i*2654435761)))
+	}
+	longest := "x|" + strings.Join(names, "-and-some-twenty-letters|")
+	err := errors.Join(a.becomePolicymaker(ctx), a.fanOut("all", a.scaled(1000), nil), a.putPolicy(ctx, "long", longest, anyDefinition))
+	for i := 0; err == nil; i++ {
+		err = a.putPolicy(ctx, fmt.Sprint("costly", i), "(?=[yz](?:x?){600})", anyDefinition)
+	}
+	if !strings.Contains(err.Error(), "catalog-memory") {
+		return err
+	}
+	a.flood(ctx, 16, func(ctx context.Context, i int) {
+		for n := 0; ctx.Err() == nil; n++ {
+			if i%2 == 0 {
+				_ = a.putPolicy(ctx, "long", longest, fmt.Sprintf(`{"max-length": %d}`, n))
+			} else if c, err := a.connect(i); err == nil {
+				_, _ = c.QueueDeclare(strings.Repeat("x", 255), true, false, false, false, nil)
+				c.socket.Close()
+			}
+		}
+	})
+	return nil
+}
+
+// costlyPermission has an ordinary topic permission, and publishes with as many long keys as fit a frame.
+func costlyPermission(ctx context.Context, a *Attacker) error {
+	var keys []any
+	for i := range 450 {
+		keys = append(keys, fmt.Sprint(strings.Repeat("x", 245), i))
+	}
+	const allButAudits = `{"exchange": "amq.topic", "read": "", "write": "^(?!secret[.])(?!.*[.]audit$).*"}`
+	if err := a.stage.put(ctx, "/api/topic-permissions/"+a.name+"/"+a.name, allButAudits); err != nil {
+		return err
+	}
+	a.flood(ctx, 12, func(_ context.Context, i int) {
+		if c, err := a.connect(i); err == nil {
+			_ = c.publishForEver("amq.topic", "", false, amqp.Publishing{Headers: amqp.Table{"CC": keys}})
+		}
+	})
+	return nil
 }
 
 // policyListing lists queues to which a large policy applies. Each has the definition in its document.

@@ -3,6 +3,7 @@ package abuse
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/drover-mq/drover/test/lab/cluster"
+	"github.com/drover-mq/drover/test/lab/observe"
 )
 
 // Attackers dial from one address, and everybody else from the usual one.
@@ -34,6 +36,8 @@ type Attacker struct {
 	mu      sync.Mutex
 	sockets map[*socket]struct{}
 	left    bool
+	// neighbourLogin is the slowest login of an ordinary client at the attacker's own address.
+	neighbourLogin time.Duration
 }
 
 func (s *Stage) newAttacker(ctx context.Context, name string) (*Attacker, error) {
@@ -42,10 +46,11 @@ func (s *Stage) newAttacker(ctx context.Context, name string) (*Attacker, error)
 	return a, err
 }
 
+// addUser sets the password through the last node, which remembers it. On the first, the user's first login then needs a hash.
 func (s *Stage) addUser(ctx context.Context, name, password, vhost string) error {
-	return errors.Join(
-		s.put(ctx, "/api/users/"+name, fmt.Sprintf(`{"password": %q, "tags": []}`, password)),
-		s.put(ctx, "/api/permissions/"+url.PathEscape(vhost)+"/"+name, `{"configure": ".*", "write": ".*", "read": ".*"}`))
+	last := s.serving()[len(s.serving())-1]
+	_, err := requestOf(ctx, last, "", http.MethodPut, "/api/users/"+name, fmt.Sprintf(`{"password": %q, "tags": []}`, password))
+	return errors.Join(err, s.put(ctx, "/api/permissions/"+url.PathEscape(vhost)+"/"+name, `{"configure": ".*", "write": ".*", "read": ".*"}`))
 }
 
 func (s *Stage) put(ctx context.Context, path, body string) error {
@@ -60,14 +65,20 @@ func (s *Stage) request(ctx context.Context, method, path, body string) (string,
 
 // requestAs is made by the named attacker, or for "" by the administrator.
 func (s *Stage) requestAs(ctx context.Context, attacker, method, path, body string) (string, error) {
-	r, err := http.NewRequestWithContext(ctx, method, s.Nodes()[0].API().URL+path, strings.NewReader(body))
+	return requestOf(ctx, s.Nodes()[0], attacker, method, path, body)
+}
+
+var apiClient = &http.Client{Transport: &http.Transport{TLSClientConfig: observe.AnyCertificate()}}
+
+func requestOf(ctx context.Context, n *cluster.Node, attacker, method, path, body string) (string, error) {
+	r, err := http.NewRequestWithContext(ctx, method, n.API().URL+path, strings.NewReader(body))
 	if err != nil {
 		return "", err
 	}
 	if attacker != "" {
 		r.SetBasicAuth(attacker, attackerPassword)
 	}
-	answer, err := http.DefaultClient.Do(r)
+	answer, err := apiClient.Do(r)
 	if err != nil {
 		return "", err
 	}
@@ -107,7 +118,7 @@ func (a *Attacker) scaled(n int) int {
 }
 
 func (a *Attacker) node(i int) *cluster.Node {
-	nodes := a.stage.Nodes()
+	nodes := a.stage.serving()
 	return nodes[i%len(nodes)]
 }
 
@@ -127,6 +138,7 @@ func (a *Attacker) flood(ctx context.Context, copies int, f func(ctx context.Con
 // socket is a connection that can stop reading.
 type socket struct {
 	net.Conn
+	tcp        *net.TCPConn // beneath any TLS
 	owner      *Attacker
 	deaf       atomic.Bool
 	discarding atomic.Bool                  // it reads, and passes nothing on
@@ -159,11 +171,20 @@ func (s *socket) Close() error {
 	s.owner.mu.Lock()
 	delete(s.owner.sockets, s)
 	s.owner.mu.Unlock()
-	_ = s.Conn.(*net.TCPConn).SetLinger(0) // Floods would otherwise use up the ports.
-	return s.Conn.Close()
+	_ = s.tcp.SetLinger(0) // Floods would otherwise use up the ports.
+	return s.tcp.Close()
 }
 
+// dial is for the ports of AMQP and HTTP. If those speak TLS, the first read or write shakes hands.
 func (a *Attacker) dial(addr string) (*socket, error) {
+	s, err := a.dialTCP(addr)
+	if err == nil && a.stage.config.TLS {
+		s.Conn = tls.Client(s.tcp, observe.AnyCertificate())
+	}
+	return s, err
+}
+
+func (a *Attacker) dialTCP(addr string) (*socket, error) {
 	c, err := fromAttacker.Dial("tcp", addr)
 	if err != nil {
 		return nil, err
@@ -174,7 +195,7 @@ func (a *Attacker) dial(addr string) (*socket, error) {
 		c.Close()
 		return nil, net.ErrClosed
 	}
-	s := &socket{Conn: c, owner: a, closed: make(chan struct{})}
+	s := &socket{Conn: c, tcp: c.(*net.TCPConn), owner: a, closed: make(chan struct{})}
 	a.sockets[s] = struct{}{}
 	return s, nil
 }
@@ -188,8 +209,12 @@ type client struct {
 
 func (a *Attacker) connect(node int) (client, error) { return a.logIn(node, attackerPassword) }
 
-func (a *Attacker) logIn(node int, password string) (c client, err error) {
-	c.socket, err = a.dial(a.node(node).AMQPAddress())
+func (a *Attacker) logIn(node int, password string) (client, error) {
+	return a.logInAt(a.node(node), password)
+}
+
+func (a *Attacker) logInAt(n *cluster.Node, password string) (c client, err error) {
+	c.socket, err = a.dial(n.AMQPAddress())
 	if err != nil {
 		return c, err
 	}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	amqp "github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/test/lab/observe"
 )
 
 const (
@@ -39,13 +41,14 @@ type errand struct {
 	Duration  time.Duration
 }
 
+// target has a node's URLs. Only AMQPURL has a login.
 type target struct{ Name, AMQPURL, AMQP, HTTP string }
 
 // startBystander returns once it is at work. Its stop may be called once.
 func (s *Stage) startBystander(ctx context.Context) (stop func() Verdict, err error) {
 	e := errand{Duration: s.config.Duration}
-	for _, n := range s.Nodes() {
-		e.Nodes = append(e.Nodes, target{n.Name, n.AMQPURL(), n.AMQPAddress(), n.HTTPAddress()})
+	for _, n := range s.serving() {
+		e.Nodes = append(e.Nodes, target{n.Name, n.AMQPURL(), s.Scheme("amqp") + "://" + n.AMQPAddress(), s.Scheme("http") + "://" + n.HTTPAddress()})
 	}
 	for i := range newcomers {
 		e.Newcomers = append(e.Newcomers, fmt.Sprintf("newcomer-%d-%d", s.acts, i))
@@ -147,7 +150,7 @@ func (b *bystander) note(worst *time.Duration, began time.Time, err error) {
 
 // startApplication publishes through an exchange without waiting for confirms, and consumes.
 func (b *bystander) startApplication(ctx context.Context, n target) error {
-	conn, err := amqp.Dial(n.AMQPURL)
+	conn, err := amqp.DialTLS(n.AMQPURL, observe.AnyCertificate())
 	if err != nil {
 		return err
 	}
@@ -207,8 +210,9 @@ func awaitMessage(ctx context.Context, d *amqp.DeferredConfirmation, confirmed f
 }
 
 func (b *bystander) logIn(n target, user string) {
+	login := []amqp.Authentication{&amqp.PlainAuth{Username: user, Password: newcomerPassword}}
 	began := time.Now()
-	conn, err := amqp.DialConfig("amqp://"+n.AMQP, amqp.Config{SASL: []amqp.Authentication{&amqp.PlainAuth{Username: user, Password: newcomerPassword}}})
+	conn, err := amqp.DialConfig(n.AMQP, amqp.Config{SASL: login, TLSClientConfig: observe.AnyCertificate()})
 	b.note(&b.verdict.Login, began, err)
 	if err == nil {
 		conn.Close()
@@ -216,13 +220,13 @@ func (b *bystander) logIn(n target, user string) {
 }
 
 // prober makes a new connection for each request, as a load balancer does.
-var prober = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+var prober = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: observe.AnyCertificate()}}
 
 // probe requires an answer. A node that is short of processor time may rightly say that it is not ready.
 func (b *bystander) probe(ctx context.Context, n target) {
 	for _, path := range []string{"/healthz", "/readyz", "/metrics"} {
 		began := time.Now()
-		status, body, err := get(ctx, "http://"+n.HTTP+path)
+		status, body, err := get(ctx, n.HTTP+path)
 		if err == nil && status != http.StatusOK && path != "/readyz" {
 			err = fmt.Errorf("%s of %s answered %d", path, n.Name, status)
 		}

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -24,8 +25,14 @@ var Findings = []Act{
 	{"costly-dead-letter", costlyDeadLetter},
 	{"dead-letter-cycle", deadLetterCycle},
 	{"dead-letter-headers", deadLetterHeaders},
+	{"dead-letter-fields", deadLetterFields},
+	{"many-keys", manyKeys("amq.direct", 13_000)},
+	{"unknown-names", manyKeys("", 2048)},
 	{"large-arguments", largeArguments},
+	{"long-arguments", longArguments},
+	{"many-bindings", manyBindings},
 	{"broadcast-many", broadcastMany},
+	{"broadcast-wide", broadcastWide},
 	{"broadcast-large", broadcastLarge},
 	{"broadcast-expires", broadcastExpires},
 	{"vhost-quota", vhostQuota},
@@ -36,12 +43,28 @@ var Findings = []Act{
 	{"rollback-storm", rollbackStorm},
 	{"costly-to-parse", costlyToParse},
 	{"costly-to-match", costlyToMatch},
+	{"policy-storm", policyStorm},
+	{"costly-permission", costlyPermission},
 	{"policy-listing", policyListing},
 	{"consumer-listing", consumerListing},
+	{"catalog-listing", catalogListing},
+	{"assigned-arrivals", assignedArrivals},
+	{"held-requests", heldRequests},
 	{"http-headers", httpHeaders},
 	{"idle-sockets", idleSockets},
 	{"peer-handshakes", peerHandshakes},
 	{"wrong-passwords", wrongPasswords},
+	{"guessing-crowd", guessingCrowd(0)},
+	{"hasty-guessers", guessingCrowd(20 * time.Millisecond)},
+	{"client-handshakes", clientHandshakes},
+	{"clinging-clients", clingingClients},
+	{"every-priority", everyPriority},
+	{"priority-churn", priorityChurn},
+	{"every-delay", everyDelay},
+	{"delays-due-together", delaysDueTogether},
+	{"delayed-broadcast", delayedBroadcast},
+	{"delayed-cycle", delayedCycle},
+	{"heavy-weights", heavyWeights},
 }
 
 const quarantine = "amq.quarantine"
@@ -159,6 +182,77 @@ func deadLetterHeaders(ctx context.Context, a *Attacker) error {
 	return nil
 }
 
+// deadLetterFields has many queues kill, at the same moment, a message with 25,000 headers.
+func deadLetterFields(ctx context.Context, a *Attacker) error {
+	queues, headers := a.scaled(a.scaled(200)), amqp.Table{}
+	for i := range 25_000 {
+		headers[strconv.FormatInt(int64(i), 36)] = nil
+	}
+	c, err := a.confirming(0)
+	if err != nil {
+		return err
+	}
+	_, err = c.QueueDeclare("target", true, false, false, false, nil)
+	return errors.Join(err,
+		a.fanOut("all", queues, amqp.Table{"x-message-ttl": a.scaled(2000), "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "target"}),
+		c.send(ctx, "all", "", amqp.Publishing{Headers: headers}, 2),
+		await(ctx, "all have expired", func() bool { return c.depth("target") == 2*queues }))
+}
+
+// longArguments fills the catalog with the arguments that are longest on the wire, and lists them.
+func longArguments(ctx context.Context, a *Attacker) error {
+	err := a.fanOut("all", 1_000_000, amqp.Table{"pad": strings.Repeat("<", 65_000)})
+	if err := errors.Join(wantRefusal(err, amqp.PreconditionFailed, "no memory for more"), a.becomePolicymaker(ctx)); err != nil {
+		return err
+	}
+	a.flood(ctx, 2, func(ctx context.Context, _ int) {
+		for ctx.Err() == nil {
+			_ = a.ask(ctx, http.MethodGet, "/api/queues?columns=name", "")
+		}
+	})
+	return nil
+}
+
+// manyBindings deletes a queue that has as many bindings as it may, while a node routes by them.
+func manyBindings(ctx context.Context, a *Attacker) error {
+	const clients = 100
+	c, err := a.confirming(0)
+	if err := errors.Join(err, a.fanOut("all", 1, nil)); err != nil {
+		return err
+	}
+	var binders errgroup.Group
+	for first := range clients {
+		binders.Go(func() error {
+			c, err := a.connect(first)
+			for i := 1 + first; i < a.scaled(a.scaled(100_000)) && err == nil; i += clients {
+				err = c.QueueBind("q0", fmt.Sprint("device.", i), "amq.topic", false, nil)
+			}
+			return err
+		})
+	}
+	if err := errors.Join(binders.Wait(), c.send(ctx, "amq.topic", "device.1", amqp.Publishing{}, 1)); err != nil {
+		return err
+	}
+	_, err = c.QueueDelete("q0", false, false, false)
+	return err
+}
+
+// manyKeys publishes with as many keys as an exchange takes. None leads to a queue.
+func manyKeys(exchange string, count int) func(context.Context, *Attacker) error {
+	return func(ctx context.Context, a *Attacker) error {
+		var keys []any
+		for i := range count {
+			keys = append(keys, fmt.Sprint(i))
+		}
+		a.flood(ctx, 12, func(_ context.Context, i int) {
+			if c, err := a.connect(i); err == nil {
+				_ = c.publishForEver(exchange, "", false, amqp.Publishing{Headers: amqp.Table{[]string{"CC", "BCC"}[i%2]: keys}})
+			}
+		})
+		return nil
+	}
+}
+
 func largeArguments(ctx context.Context, a *Attacker) error {
 	c, err := a.connect(0)
 	if err != nil {
@@ -214,6 +308,19 @@ func (a *Attacker) receive(ctx context.Context, queue string, count, bodyBytes i
 
 func broadcastMany(ctx context.Context, a *Attacker) error {
 	return broadcast(ctx, a, a.scaled(1000), a.scaled(a.scaled(100)), 100<<10)
+}
+
+// broadcastWide sends one empty message at a time to very many queues, so that each costs every queue an entry.
+func broadcastWide(ctx context.Context, a *Attacker) error {
+	if err := a.fanOut("all", a.scaled(10_000), nil); err != nil {
+		return err
+	}
+	a.flood(ctx, 3, func(ctx context.Context, i int) {
+		for c, err := a.confirming(i); err == nil; {
+			err = c.send(ctx, "all", "", amqp.Publishing{}, 1)
+		}
+	})
+	return nil
 }
 
 func broadcastLarge(ctx context.Context, a *Attacker) error {
@@ -347,8 +454,12 @@ func assignedBacklog(ctx context.Context, a *Attacker) error {
 
 // keepOpen holds a connection on which it has sent something, and opens another if the node closes it.
 func (a *Attacker) keepOpen(ctx context.Context, addr string, send []byte) {
+	dial := a.dial
+	if send == nil {
+		dial = a.dialTCP
+	}
 	for ctx.Err() == nil {
-		s, err := a.dial(addr)
+		s, err := dial(addr)
 		if err != nil {
 			return
 		}
@@ -382,7 +493,7 @@ func peerHandshakes(ctx context.Context, a *Attacker) error {
 	certificate := tls.Certificate{Certificate: [][]byte{make([]byte, 250<<10)}, PrivateKey: key}
 	config := &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{certificate}}
 	a.flood(ctx, a.scaled(1000), func(context.Context, int) {
-		for s, err := a.dial(a.node(0).PeerAddress()); err == nil; s, err = a.dial(a.node(0).PeerAddress()) {
+		for s, err := a.dialTCP(a.node(0).PeerAddress()); err == nil; s, err = a.dialTCP(a.node(0).PeerAddress()) {
 			_, _ = tls.Client(s, config).Read(make([]byte, 1))
 			s.Close()
 		}

@@ -22,6 +22,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/drover-mq/drover/test/lab/cluster"
@@ -102,15 +103,18 @@ type run struct {
 	// harsher draws what makes an episode worse: reboots, outages, and company for a destroyed
 	// disk. It is a stream of its own, so that a seed that once failed keeps its faults.
 	harsher   *rand.Rand
-	corrupted bool // some log was, so nodes may have set files aside
+	corrupted bool // some log was, or a disk was given up, so nodes may have set files aside
 	drained   map[string]bool
 	outages   map[string][]history.Outage
 	served    []period           // in which every publish must be confirmed promptly
 	inventory *history.Inventory // at the last convergence
 	harmed    *cluster.Node      // while it ran, in this episode
-	levels    []level
-	needs     []<-chan need
-	undo      []func() error // what the next heal must do
+	// In the last episode that could destroy a disk, this node has lost its disk, and these have been rebooted.
+	wiped    *cluster.Node
+	rebooted []*cluster.Node
+	levels   []level
+	needs    []<-chan need
+	undo     []func() error // what the next heal must do
 }
 
 // Run plays one seed. If it fails, it keeps the nodes' logs and its own story in the directory that it returns.
@@ -215,6 +219,7 @@ func (r *run) episode(ctx context.Context) error {
 		if err := r.converge(ctx); err != nil {
 			return err
 		}
+		r.wiped, r.rebooted = nil, nil
 	}
 	if !faults[0].atRest {
 		if err := r.operate(ctx); err != nil {
@@ -276,7 +281,11 @@ func (r *run) heal() error {
 // converge waits, for as long as promise 5 allows, until every queue is where it should be.
 func (r *run) converge(ctx context.Context) error {
 	began := time.Now()
-	for {
+	for looked := began; ; {
+		if time.Since(looked) > adviceStands {
+			r.giveUpWiped(ctx)
+			looked = time.Now()
+		}
 		objections := r.objections(ctx)
 		took := time.Since(began)
 		if len(objections) == 0 {
@@ -290,6 +299,28 @@ func (r *run) converge(ctx context.Context) error {
 		}
 		if err := rig.Sleep(ctx, 250*time.Millisecond); err != nil {
 			return err
+		}
+	}
+}
+
+// adviceStands is how long the cluster may fail to converge before the operator looks at its status.
+const adviceStands = 10 * time.Second
+
+// giveUpWiped does as status advises, if copies wait for a disk that was wiped, and another machine
+// was rebooted in the same episode. Nothing else can end that wait. No loss is excused for it.
+func (r *run) giveUpWiped(ctx context.Context) {
+	if r.wiped == nil || !slices.ContainsFunc(r.rebooted, func(n *cluster.Node) bool { return n != r.wiped }) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for _, via := range r.active() {
+		status, _ := r.Command(ctx, via, "status").CombinedOutput() // It advises even when it fails.
+		if strings.Contains(string(status), "`drover proceed-without "+r.wiped.Name+"`") {
+			r.corrupted = true
+			err := r.Command(ctx, via, "proceed-without", r.wiped.Name, "--accept-risk").Run()
+			r.Notef("proceed without the wiped disk of %s (error: %v)", r.wiped.Name, err)
+			return
 		}
 	}
 }

@@ -117,6 +117,7 @@ func (r *run) sometimesReboot(nodes ...*cluster.Node) (err error) {
 		return nil
 	}
 	r.Notef("reboot %s", list(nodes))
+	r.rebooted = append(r.rebooted, nodes...)
 	for _, n := range nodes {
 		err = errors.Join(err, n.Reboot())
 	}
@@ -246,7 +247,12 @@ func (r *run) sometimesRevive(n *cluster.Node, err error) error {
 
 func (r *run) emptyDisk(context.Context) error {
 	n := r.victims("empty the disk of", 1)[0]
-	return r.sometimesRevive(n, n.Wipe())
+	return r.sometimesRevive(n, r.wipe(n))
+}
+
+func (r *run) wipe(n *cluster.Node) error {
+	r.wiped = n
+	return n.Wipe()
 }
 
 func (r *run) corruptLog(context.Context) error {
@@ -278,7 +284,7 @@ func (r *run) amnesia(ctx context.Context) error {
 	voters := r.inventory.Queues[r.random.IntN(len(r.inventory.Queues))].Voters
 	trio := r.pick(r.Where(func(n *cluster.Node) bool { return slices.Contains(voters, n.Name) }), 3)
 	lagging, witness, forgetful := trio[0], trio[1], trio[2]
-	forget, disk := forgetful.Wipe, "an empty"
+	forget, disk := func() error { return r.wipe(forgetful) }, "an empty"
 	if r.random.IntN(2) == 0 {
 		forget, disk = forgetful.Restore, "an old"
 		if err := forgetful.Backup(); err != nil {

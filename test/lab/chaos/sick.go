@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/test/lab/cluster"
@@ -57,10 +58,11 @@ func (r *run) inflict(n *cluster.Node, h cluster.Harm) error {
 func (r *run) awaitScrub(ctx context.Context) error {
 	n, began := r.harmed, time.Now()
 	r.harmed = nil
-	// The first pass to end may have begun before the harm.
-	for since, passes := began, 0; n != nil && passes < 2; {
-		if last := r.status(ctx).Node(n.Name).ScrubbedAt; last.After(since) {
-			since, passes = last, passes+1
+	// The first time that status gives may be from before the harm, and the next pass to end may have begun before it.
+	// Times are only told apart, and not ordered, since a fault may have set the node's clock.
+	for seen := []time.Time{}; n != nil && len(seen) < 3; {
+		if last := r.status(ctx).Node(n.Name).ScrubbedAt; !last.IsZero() && !slices.ContainsFunc(seen, last.Equal) {
+			seen = append(seen, last)
 		}
 		if time.Since(began) > rig.HealLimit {
 			r.Report.Violate(history.Violationf(history.NotConverged, n.Name, "has not scrubbed its files"))

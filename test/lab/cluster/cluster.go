@@ -47,12 +47,16 @@ type Config struct {
 	Procs       int           `yaml:"gomaxprocs"`   // 0 gives each node twice its share of the cores
 	Args        []string      `yaml:"args"`         // added to `drover serve`
 	Env         []string      `yaml:"env"`
+	// CPUs, such as "0,1", confines all nodes together to those processors. It needs taskset.
+	CPUs string `yaml:"cpus"`
 	// Disks are dealt in turn to the nodes of each rack. They need a drover built with `-tags faults`.
 	Disks []load.Bytes `yaml:"disks"`
 
 	Binary  string `yaml:"-"`
 	Parent  string `yaml:"-"` // where to make the cluster's directory
 	Proxies bool   `yaml:"-"` // needed by Cut; they add a hop to all peer traffic
+	// TLS makes the ports for AMQP and HTTP speak only TLS.
+	TLS bool `yaml:"-"`
 	// Cgroup, if set, is where each node gets a cgroup with CgroupBytes of memory.
 	Cgroup      string `yaml:"-"`
 	CgroupBytes int64  `yaml:"-"`
@@ -91,6 +95,9 @@ func New(config Config) (*Cluster, error) {
 	err = errors.Join(c.claimAddresses(),
 		os.WriteFile(filepath.Join(dir, "secret"), []byte(rand.Text()+rand.Text()), 0o600),
 		os.WriteFile(filepath.Join(dir, "password"), []byte(c.password), 0o600))
+	if err == nil && config.TLS {
+		err = c.writeCertificate()
+	}
 	if err != nil {
 		c.Close()
 		return nil, err
@@ -154,8 +161,16 @@ func (c *Cluster) retry(ctx context.Context, try func() error) error {
 
 // Add starts one more node. It must not be called concurrently.
 func (c *Cluster) Add(rack string) (*Node, error) {
-	i := len(c.Nodes())
-	n := &Node{Name: fmt.Sprint("n", i+1), Rack: rack, cluster: c, ip: c.ip(i)}
+	n, err := c.Prepare(fmt.Sprint("n", len(c.Nodes())+1), rack)
+	if err != nil {
+		return nil, err
+	}
+	return n, n.Start()
+}
+
+// Prepare gives a node the next address, and does not start it. It must not be called concurrently.
+func (c *Cluster) Prepare(name, rack string) (*Node, error) {
+	n := &Node{Name: name, Rack: rack, cluster: c, ip: c.ip(len(c.Nodes()))}
 	if c.Proxies {
 		if err := c.network.serve(n.ip); err != nil {
 			return nil, err
@@ -164,7 +179,7 @@ func (c *Cluster) Add(rack string) (*Node, error) {
 	c.mu.Lock()
 	c.nodes = append(c.nodes, n)
 	c.mu.Unlock()
-	return n, n.Start()
+	return n, nil
 }
 
 func (c *Cluster) ip(i int) string {
@@ -224,6 +239,9 @@ func (c *Cluster) Command(ctx context.Context, via *Node, args ...string) *exec.
 	cmd.Env = append(cmd.Env, "DROVER_ALLOW_SHARED_RACKS=true")
 	if via != nil {
 		cmd.Env = append(cmd.Env, "DROVER_URL="+via.API().URL)
+	}
+	if via != nil && c.TLS {
+		cmd.Env = append(cmd.Env, "DROVER_CA_FILE="+c.certificatePath())
 	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	return cmd

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/drover-mq/drover/test/lab/load"
 )
 
 // Faults are obeyed by a drover built with `-tags faults`, within 100 ms.
@@ -125,6 +127,29 @@ func (n *Node) DiskUsed() (bytes int64, err error) {
 		return err
 	})
 	return bytes, err
+}
+
+// Occupy has another program's file take up the node's disk, until that is a given share full.
+func (n *Node) Occupy(share float64) error {
+	used, err := n.DiskUsed()
+	if err != nil {
+		return err
+	}
+	f, err := os.CreateTemp(n.DataDir(), "other-")
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Fallocate(int(f.Fd()), 0, 0, int64(share*float64(n.diskBytes()))-used), f.Close())
+}
+
+// diskBytes is the size of the node's disk, or zero if it has the machine's.
+func (n *Node) diskBytes() load.Bytes {
+	disks := n.cluster.Disks
+	if len(disks) == 0 {
+		return 0
+	}
+	inRack := n.cluster.Where(func(o *Node) bool { return o.Rack == n.Rack })
+	return disks[slices.Index(inRack, n)%len(disks)]
 }
 
 // DropCache makes the next reads of a stopped node's files come from the device.

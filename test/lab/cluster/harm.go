@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -53,6 +54,28 @@ func (n *Node) Inflict(h Harm, random *rand.Rand) (name string, err error) {
 	return name, err
 }
 
+// FlipBitInBlock finds the block of a cold file that holds some bytes, and flips a bit in the nth
+// mark of that block. It reports whether it did. The node may be running.
+func (n *Node) FlipBitInBlock(holding, mark []byte, nth int) (flipped bool, err error) {
+	const blockBytes = 4 << 10
+	err = eachFile(filepath.Join(n.DataDir(), "wal", "cold"), func(_ string, f *os.File) error {
+		data, err := io.ReadAll(f)
+		at := bytes.Index(data, holding)
+		if err != nil || at < 0 {
+			return err
+		}
+		at -= at % blockBytes
+		parts := bytes.SplitAfterN(data[at:min(at+blockBytes, len(data))], mark, nth+2)
+		if len(parts) < nth+2 {
+			return nil
+		}
+		at += len(bytes.Join(parts[:nth+1], nil)) - 1
+		flipped = true
+		return cmp.Or(overwrite(f.Name(), []byte{data[at] ^ 1}, at), fs.SkipAll)
+	})
+	return flipped, err
+}
+
 func inflict(h Harm, path string, data []byte, random *rand.Rand) error {
 	at := random.IntN(len(data))
 	length := min(1+random.IntN(harmBytesMax), len(data)-at)
@@ -69,6 +92,10 @@ func inflict(h Harm, path string, data []byte, random *rand.Rand) error {
 	case MisplacedWrite:
 		wrong = data[random.IntN(len(data)-length+1):][:length]
 	}
+	return overwrite(path, wrong, at)
+}
+
+func overwrite(path string, wrong []byte, at int) error {
 	f, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err

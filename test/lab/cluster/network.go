@@ -23,8 +23,8 @@ type network struct {
 	closed  bool
 }
 
-// route is a direction of travel between two IP addresses. A peer connection
-// carries data only from dialer to listener, so it lies on just one.
+// route is a direction of travel between two IP addresses. A peer connection lies on the
+// one from its dialer to its listener. If the listener sends frames too, those lie on both.
 type route struct{ from, to string }
 
 // Cut loses all that the nodes in from send to those in to. The cluster must have Proxies.
@@ -140,8 +140,10 @@ func (w *network) relay(caller net.Conn, ip string) {
 		return
 	}
 	defer w.track(callee, r)()
-	go w.copy(caller, callee, r, 1<<10)
-	w.copy(callee, caller, r, 32<<10)
+	back := route{ip, source.String()}
+	defer w.track(&struct{ io.Closer }{callee}, back)()
+	go w.copy(caller, callee, r, back)
+	w.copy(callee, caller, r, r)
 }
 
 // swallow keeps a call that cannot get through waiting, until the caller gives up or the cut heals.
@@ -154,11 +156,17 @@ func (w *network) swallow(caller net.Conn, r route) {
 	}
 }
 
-func (w *network) copy(to, from net.Conn, r route, bufferBytes int) {
+// handshakeBytes is a little more than a listener says before any frame.
+const handshakeBytes = 800
+
+func (w *network) copy(to, from net.Conn, r, ofFrames route) {
 	defer to.Close()
-	for buffer := make([]byte, bufferBytes); ; {
+	for buffer, total := make([]byte, 32<<10), 0; ; {
 		n, err := from.Read(buffer)
 		w.awaitHeal(r) // not even a close crosses a cut
+		if total += n; total > handshakeBytes {
+			w.awaitHeal(ofFrames)
+		}
 		if err != nil {
 			return
 		}

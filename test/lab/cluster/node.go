@@ -28,6 +28,8 @@ const (
 // Node is one name and one data directory, and the process that now serves them.
 type Node struct {
 	Name, Rack string
+	// Flags, such as "--data", replace or add to those that Start gives.
+	Flags map[string]string
 
 	cluster *Cluster
 	ip      string
@@ -53,12 +55,12 @@ func (n *Node) PeerAddress() string { return n.address(peerPort) }
 
 // AMQPURL is where clients connect.
 func (n *Node) AMQPURL() string {
-	return fmt.Sprintf("amqp://%s:%s@%s/", user, n.cluster.password, n.address(amqpPort))
+	return fmt.Sprintf("%s://%s:%s@%s/", n.cluster.Scheme("amqp"), user, n.cluster.password, n.address(amqpPort))
 }
 
 // API is the node's HTTP API.
 func (n *Node) API() observe.Client {
-	return observe.Client{URL: fmt.Sprintf("http://%s:%s@%s", user, n.cluster.password, n.address(httpPort))}
+	return observe.Client{URL: fmt.Sprintf("%s://%s:%s@%s", n.cluster.Scheme("http"), user, n.cluster.password, n.address(httpPort))}
 }
 
 // DataDir is the node's disk.
@@ -88,17 +90,33 @@ func (n *Node) Start() error {
 	if c.RepairAfter > 0 {
 		args = append(args, "--repair-after", c.RepairAfter.String())
 	}
+	if c.TLS {
+		args[slices.Index(args, "--amqp")] = "--amqp-tls"
+		args = append(args, "--amqp=", "--tls-cert", c.certificatePath(), "--tls-key", c.certificatePath())
+	}
+	for flag, value := range n.Flags {
+		if i := slices.Index(args, flag); i >= 0 {
+			args = slices.Delete(args, i, i+2)
+		}
+		args = append(args, flag+"="+value)
+	}
 	log, err := os.OpenFile(n.LogPath(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
 	cmd := c.Command(context.Background(), nil, append(args, c.Args...)...)
-	cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", c.Procs), "DROVER_FAULT_FILE="+n.faultPath(), "DROVER_MARK_DIR="+n.markDir())
+	cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", c.Procs), "DROVER_FAULT_FILE="+n.faultPath(), "DROVER_MARK_DIR="+n.markDir(),
+		"DROVER_ANCHOR_DIR="+filepath.Join(n.markDir(), "anchor")) // A reboot takes the anchor too, so that no old disk is spared the harder case.
 	cmd.Env = append(cmd.Env, c.Env...)
 	if len(c.Disks) > 0 {
-		inRack := c.Where(func(o *Node) bool { return o.Rack == n.Rack })
-		cmd.Env = append(cmd.Env, fmt.Sprint("DROVER_FAULT_DISK_BYTES=", c.Disks[slices.Index(inRack, n)%len(c.Disks)]))
+		cmd.Env = append(cmd.Env, fmt.Sprint("DROVER_FAULT_DISK_BYTES=", n.diskBytes()))
+	}
+	if c.CPUs != "" {
+		cmd.Args = append([]string{"taskset", "--cpu-list", c.CPUs}, cmd.Args...)
+		if cmd.Path, err = exec.LookPath("taskset"); err != nil {
+			return err
+		}
 	}
 	cmd.Stdout, cmd.Stderr = log, log
 	if c.Cgroup != "" {
@@ -156,6 +174,14 @@ func (n *Node) running() *process {
 	default:
 		return n.process
 	}
+}
+
+// PID is that of the node's process, or zero.
+func (n *Node) PID() int {
+	if p := n.running(); p != nil {
+		return p.cmd.Process.Pid
+	}
+	return 0
 }
 
 // Running reports whether the node has a process, paused or not.

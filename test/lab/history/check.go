@@ -34,6 +34,7 @@ type checker struct {
 
 // message is what the checker has learnt about one publish.
 type message struct {
+	firstAt      Time   // when its first delivery was received, or zero
 	lastConsumer uint32 // 1 + the latest consumer, in starting order, seen to get it
 	unflagged    bool   // it has had its one unflagged delivery
 	settled      bool   // some consumer acknowledged it
@@ -78,6 +79,10 @@ func (c *checker) checkDeliveries() [][]uint32 {
 		m := &c.messages[d.Message]
 		if !d.Redelivered && m.unflagged {
 			c.report(UnflaggedRepeat, "%s, unflagged for the second time", c.describeDelivery(d))
+		}
+		m.firstAt = cmp.Or(m.firstAt, d.At)
+		if !d.Redelivered && !m.unflagged && c.SocketTimeMax > 0 && d.At-m.firstAt > c.SocketTimeMax {
+			c.report(UnflaggedRepeat, "%s, unflagged although a consumer had got it at %v", c.describeDelivery(d), m.firstAt)
 		}
 		m.unflagged = m.unflagged || !d.Redelivered
 		m.settled = m.settled || !d.Requeued

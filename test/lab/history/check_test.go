@@ -106,6 +106,16 @@ func TestPlantedViolations(t *testing.T) {
 	}
 }
 
+func TestAnUnflaggedDeliveryIsLateOnlyByItsTimeInASocket(t *testing.T) {
+	q := parse(t, "A* B* s0 s0 +0 +1 B0' B1 A0")
+	for limit, want := range map[Time][]Rule{0: nil, 2: nil, 1: {UnflaggedRepeat}} {
+		q.SocketTimeMax = limit
+		if got := rules(q.Check()); !slices.Equal(got, want) {
+			t.Errorf("with a limit of %v: got %v, want %v", limit, got, want)
+		}
+	}
+}
+
 func soundInventory() *Inventory {
 	voters := []string{"a", "b", "c"}
 	held := func() []Replica { return []Replica{{Queue: "q", Role: "follower", Voters: voters}} }

@@ -15,7 +15,9 @@
 //
 // Deliveries to different consumers are compared only when one consumer
 // subscribed after the other's delivery, or when each had the queue to itself.
-// Old deliveries read late from a dead connection therefore prove nothing.
+// Old deliveries read late from a dead connection therefore prove nothing. But if
+// consumers are known to read promptly, an unflagged delivery must be its message's
+// first, as far as [Queue.SocketTimeMax] can tell.
 package history
 
 import (
@@ -85,6 +87,8 @@ type Queue struct {
 	Publishes  []Publish  // in the order sent, on each channel
 	Deliveries []Delivery // in the order received
 	Outages    []Outage
+	// SocketTimeMax, unless zero, is how long a delivery can have waited between the broker's write and its At.
+	SocketTimeMax Time
 }
 
 // Rule names a way of breaking a promise.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -12,6 +13,8 @@ type Placement struct {
 	Desired  []string `json:"desired"`
 	Voters   []string `json:"voters"`
 	Learners []string `json:"learners"`
+	// Copies is what its declaration asked for, if that differs from the Inventory's.
+	Copies int `json:"-"`
 }
 
 // Settled reports whether the queue has just the voters that it should, and so many of them.
@@ -21,9 +24,11 @@ func (q Placement) Settled(copies int) bool {
 
 // Replica is a copy that a node says it holds.
 type Replica struct {
-	Queue  string   `json:"queue"`
-	Role   string   `json:"role"`
-	Voters []string `json:"voters"`
+	Queue   string   `json:"queue"`
+	Role    string   `json:"role"`
+	Voters  []string `json:"voters"`
+	Applied uint64   `json:"applied"`
+	Bytes   int64    `json:"bytes"`
 }
 
 // Inventory is a cluster that claims to have finished moving.
@@ -94,12 +99,13 @@ func (inv *Inventory) checkPlacement(q Placement, racksInUse int) []Violation {
 			racks = append(racks, inv.Racks[node])
 		}
 	}
+	copies := cmp.Or(q.Copies, inv.Copies)
 	switch {
-	case len(q.Voters) < inv.Copies:
-		return []Violation{Violationf(ShortOfCopies, q.Name, "voters %v, want %d", q.Voters, inv.Copies)}
-	case !q.Settled(inv.Copies):
+	case len(q.Voters) < copies:
+		return []Violation{Violationf(ShortOfCopies, q.Name, "voters %v, want %d", q.Voters, copies)}
+	case !q.Settled(copies):
 		return []Violation{Violationf(NotConverged, q.Name, "voters %v and learners %v, desired %v", q.Voters, q.Learners, q.Desired)}
-	case len(racks) < min(inv.Copies, racksInUse):
+	case len(racks) < min(copies, racksInUse):
 		return []Violation{Violationf(NotConverged, q.Name, "voters %v share racks %v", q.Voters, racks)}
 	}
 	return nil

@@ -4,10 +4,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-mq/drover/test/lab/history"
 )
+
+const keepPoll = 2 * time.Millisecond
 
 // backlogs holds back the consumers of the queues that have a backlog.
 type backlogs struct {
@@ -17,6 +20,8 @@ type backlogs struct {
 	release             sync.Once
 	releasedAt          history.Time
 	share, rate         float64
+	// kept, once set, replaces both. It is the share of each backlog that must stay queued.
+	kept atomic.Pointer[float64]
 }
 
 func newBacklogs() backlogs {
@@ -33,11 +38,35 @@ func (e *Engine) ConsumeBacklogs(share, rate float64) {
 	})
 }
 
-func (e *Engine) allowed(q *queue) int { return int(e.backlogs.share * float64(q.target.backlog)) }
+// KeepBacklogs has the consumers of the backlogs take all but a share of what was filled, however
+// much more is confirmed. It may be called again, but not after ConsumeBacklogs.
+func (e *Engine) KeepBacklogs(share float64) {
+	e.backlogs.kept.Store(&share)
+	e.ConsumeBacklogs(0, 0)
+}
+
+func (e *Engine) allowed(q *queue) int {
+	if kept := e.backlogs.kept.Load(); kept != nil && q.target.backlog > 0 {
+		return int(max(0, float64(q.target.confirmed.Load())-*kept*float64(q.target.backlog)))
+	}
+	return int(e.backlogs.share * float64(q.target.backlog))
+}
 
 // paceBacklog waits until a backlog's consumer may take one more message.
 func (e *Engine) paceBacklog(ctx context.Context, q *queue) {
 	b, taken := &e.backlogs, int(q.taken.Add(1))
+	if b.kept.Load() != nil {
+		for taken > e.allowed(q) {
+			select {
+			case <-b.finishing:
+				return
+			case <-ctx.Done():
+				return
+			case <-time.After(keepPoll):
+			}
+		}
+		return
+	}
 	var turn <-chan time.Time
 	if taken <= e.allowed(q) {
 		wait := time.Duration(0)
@@ -75,6 +104,11 @@ func (e *Engine) AwaitFirstDeliveries(ctx context.Context, patience time.Duratio
 	})
 }
 
+// BacklogHeader returns how a message of the first backlog begins, so that it can be found on a disk.
+func (e *Engine) BacklogHeader(id int) []byte {
+	return e.bodies.appendHeader(nil, &target{index: e.spec.BacklogRank(0)}, uint32(id))
+}
+
 // BacklogState is what the clients know of one queue that has a backlog.
 type BacklogState struct {
 	// Bytes is the size of the bodies that were published and not yet consumed.
@@ -94,7 +128,7 @@ func (e *Engine) Backlogs() map[string]BacklogState {
 		}
 		t.mu.Lock()
 		q.mu.Lock()
-		s := BacklogState{Bytes: int64(t.publishes.len-q.deliveries.len) * int64(e.spec.Size), Consumed: q.deliveries.len, LongestGap: q.longestGap}
+		s := BacklogState{Bytes: int64(t.publishes.len-q.deliveries.len) * int64(e.spec.backlogSize()), Consumed: q.deliveries.len, LongestGap: q.longestGap}
 		q.mu.Unlock()
 		t.mu.Unlock()
 		states[q.name] = s

@@ -25,7 +25,7 @@ type bodies struct {
 }
 
 func newBodies(spec Spec) *bodies {
-	noise := make([]byte, noiseBytes+max(spec.Size, spec.LargeSize))
+	noise := make([]byte, noiseBytes+max(spec.Size, spec.LargeSize, spec.backlogSize()))
 	rand.Read(noise)
 	return &bodies{spec: spec, run: binary.BigEndian.Uint32(noise), noise: noise}
 }
@@ -37,18 +37,23 @@ func (b *bodies) filler(t *target, id uint32) []byte {
 	h ^= h >> 31
 	size := b.spec.Size
 	// Backlogs keep to one size, so that they come to the bytes asked for.
-	if b.spec.LargeOneIn > 0 && t.backlog == 0 && (h>>32)%uint64(b.spec.LargeOneIn) == 0 {
+	if t.backlog > 0 {
+		size = b.spec.backlogSize()
+	} else if b.spec.LargeOneIn > 0 && (h>>32)%uint64(b.spec.LargeOneIn) == 0 {
 		size = b.spec.LargeSize
 	}
 	return b.noise[h%noiseBytes:][:size-headerBytes]
 }
 
 func (b *bodies) append(dst []byte, t *target, id uint32) []byte {
+	return append(b.appendHeader(dst, t, id), b.filler(t, id)...)
+}
+
+func (b *bodies) appendHeader(dst []byte, t *target, id uint32) []byte {
 	dst = append(dst, Marker...)
 	dst = binary.BigEndian.AppendUint32(dst, b.run)
 	dst = binary.BigEndian.AppendUint32(dst, uint32(t.index))
-	dst = binary.BigEndian.AppendUint32(dst, id)
-	return append(dst, b.filler(t, id)...)
+	return binary.BigEndian.AppendUint32(dst, id)
 }
 
 // identify returns the number of the message, if it is an intact one of t's.

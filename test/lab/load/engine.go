@@ -43,6 +43,7 @@ type Engine struct {
 	connected, reconnects, blocked atomic.Int64
 	confirmed, nacked, delivered   atomic.Int64
 	shifts                         atomic.Int64
+	rate                           atomic.Int64 // a change that the open loop has yet to take up, or zero
 	lastError                      atomic.Pointer[error]
 }
 
@@ -248,10 +249,14 @@ func (e *Engine) await(ctx context.Context, patience time.Duration, done func() 
 	return true
 }
 
+// socketTimeMax is how long a consumer that never pauses is taken to need, at most, to read a delivery.
+const socketTimeMax = time.Second
+
 // Record is one queue's history, and what else the lab knows of it.
 type Record struct {
 	history.Queue
 	Backlogged bool // its consumer was held back on purpose
+	Untimed    bool // its confirms belong in no timeline
 	Mirror     bool // an earlier record has the same publishes, through an exchange
 	Garbled    int
 	// Entrance names the queue that confirmed its messages: itself, or a delay queue.
@@ -277,7 +282,10 @@ func (e *Engine) Histories() iter.Seq[*Record] {
 					Name: q.name, Channels: t.channels, Consumers: q.consumers,
 					Publishes: t.publishes.slice(), Deliveries: q.deliveries.slice(),
 				},
-				Backlogged: t.backlog > 0, Mirror: q != t.queues[0], Garbled: q.garbled, Entrance: q.name,
+				Backlogged: t.backlog > 0, Untimed: t.backlog > 0 && e.spec.Backlog.Untimed, Mirror: q != t.queues[0], Garbled: q.garbled, Entrance: q.name,
+			}
+			if !record.Backlogged { // The others' consumers never pause.
+				record.SocketTimeMax = socketTimeMax
 			}
 			if t.delay > 0 {
 				record.Entrance = t.key

@@ -17,6 +17,7 @@ type target struct {
 	queues        []*queue
 	publishers    []*publisher
 	waiting       atomic.Int32 // publishes queued in the client, or sent and not yet answered
+	confirmed     atomic.Int64
 
 	mu          sync.Mutex
 	channels    []history.Channel
@@ -64,6 +65,7 @@ func (t *target) answer(id uint32, outcome history.Outcome, at history.Time) {
 	p.Outcome, p.Answered = outcome, at
 	if outcome == history.Confirmed {
 		t.confirmedAt = max(t.confirmedAt, p.Sent)
+		t.confirmed.Add(1)
 	}
 	t.mu.Unlock()
 	t.waiting.Add(-1)

@@ -11,6 +11,7 @@
 package load
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -62,7 +63,15 @@ type Backlog struct {
 	Fixed bool `yaml:"fixed"`
 	// Rate, in bytes a second, fills all of them at once. Without it they are filled as fast as they confirm.
 	Rate Bytes `yaml:"rate"`
+	Size Bytes `yaml:"size"` // of their bodies, if that differs from the others'
+	Even bool  `yaml:"even"` // gives each the same share
+	// Flow, in bytes a second, passes through them while the load runs, and leaves their depth as it is.
+	Flow Bytes `yaml:"flow"`
+	// Untimed leaves their confirms out of the timelines, which then show what the other queues feel.
+	Untimed bool `yaml:"untimed"`
 }
+
+func (s Spec) backlogSize() Bytes { return cmp.Or(s.Backlog.Size, s.Size) }
 
 // DefaultSpec is the workload that scenario files and flags amend.
 func DefaultSpec() Spec {
@@ -82,7 +91,7 @@ func (s Spec) Validate() error {
 		return errors.New("every shard needs a queue")
 	case s.Publishers < 1 || s.Consumers < 1 || s.Prefetch < 1 || s.Prefetch > math.MaxUint16:
 		return errors.New("publishers and consumers must be positive, and prefetch from 1 to 65535")
-	case s.Size < headerBytes || s.LargeOneIn > 0 && s.LargeSize < headerBytes:
+	case min(s.Size, s.backlogSize()) < headerBytes || s.LargeOneIn > 0 && s.LargeSize < headerBytes:
 		return fmt.Errorf("a body needs at least %d bytes", headerBytes)
 	case s.Backlog.Bytes > 0 && (s.Backlog.Queues < 1 || s.Backlog.Queues > s.Queues || s.Backlog.Largest > s.Backlog.Bytes):
 		return errors.New("a backlog needs between one queue and all of them, and its largest part must fit in it")
@@ -105,16 +114,22 @@ func (s Spec) backlogMessages() map[int]int {
 	if b.Bytes == 0 {
 		return counts
 	}
-	first := 0
+	first, size := 0, s.backlogSize()
+	divisor := func(n int) float64 {
+		if b.Even {
+			return 1
+		}
+		return float64(n + 10)
+	}
 	if b.Largest > 0 {
-		counts[s.BacklogRank(0)], first = int(b.Largest/s.Size), 1
+		counts[s.BacklogRank(0)], first = int(b.Largest/size), 1
 	}
 	var shares float64
 	for n := first; n < b.Queues; n++ {
-		shares += 1 / float64(n+10)
+		shares += 1 / divisor(n)
 	}
 	for n := first; n < b.Queues; n++ {
-		counts[s.BacklogRank(n)] = int(math.Round(float64((b.Bytes-b.Largest)/s.Size) / float64(n+10) / shares))
+		counts[s.BacklogRank(n)] = int(math.Round(float64((b.Bytes-b.Largest)/size) / divisor(n) / shares))
 	}
 	return counts
 }

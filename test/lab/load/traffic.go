@@ -3,9 +3,11 @@ package load
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"sync"
 	"syscall"
 	"time"
 
@@ -25,6 +27,12 @@ const (
 // Run publishes from start, on the record's clock, until ctx ends.
 func (e *Engine) Run(ctx context.Context, start history.Time) {
 	sleep(ctx, start-e.Now())
+	var flowing sync.WaitGroup
+	defer flowing.Wait()
+	if flow := e.spec.Backlog.Flow; flow > 0 {
+		e.KeepBacklogs(1)
+		flowing.Go(func() { e.Refill(ctx, math.Inf(1), flow) })
+	}
 	if e.spec.Window > 0 {
 		e.saturate(ctx)
 	} else {
@@ -64,6 +72,9 @@ func (e *Engine) pace(ctx context.Context, start history.Time) {
 			random.Shuffle(len(byWeight), func(i, j int) { byWeight[i], byWeight[j] = byWeight[j], byWeight[i] })
 		}
 		now := e.Now()
+		if changed := e.rate.Swap(0); changed > 0 {
+			rate, due = float64(changed)*share, now
+		}
 		for ; rate > 0 && due <= now; due += time.Duration(random.ExpFloat64() / rate * 1e9) {
 			send(byWeight[sort.SearchFloat64s(e.weights, random.Float64()*share)], due)
 		}
@@ -76,12 +87,15 @@ func (e *Engine) pace(ctx context.Context, start history.Time) {
 // Shift deals the open loop's rates to the queues anew.
 func (e *Engine) Shift() { e.shifts.Add(1) }
 
+// SetRate changes the open loop's messages a second, which must be positive.
+func (e *Engine) SetRate(rate float64) { e.rate.Store(int64(rate)) }
+
 // Fill publishes the backlog, and returns its number of messages.
 func (e *Engine) Fill(ctx context.Context, patience time.Duration) (int, error) {
 	var total int
 	before := e.confirmed.Load()
 	if e.spec.Backlog.Rate > 0 {
-		total = e.fillAtRate(ctx)
+		total = e.Refill(ctx, 1, e.spec.Backlog.Rate)
 	} else {
 		total = e.startFilling()
 	}
@@ -92,14 +106,14 @@ func (e *Engine) Fill(ctx context.Context, patience time.Duration) (int, error) 
 	return total, nil
 }
 
-// fillAtRate has each backlog grow in proportion to its final size, in an open loop.
-func (e *Engine) fillAtRate(ctx context.Context) (total int) {
-	backlog := e.spec.Backlog
-	length, began := float64(backlog.Bytes)/float64(backlog.Rate), e.Now()
+// Refill publishes a share of each backlog in an open loop, at so many bytes a second for all
+// together. It returns the number of messages once the last is due, and waits for no confirm.
+func (e *Engine) Refill(ctx context.Context, share float64, rate Bytes) (total int) {
+	length, began := float64(e.spec.Backlog.Bytes)/float64(rate), e.Now()
 	targets := slices.DeleteFunc(slices.Clone(e.targets), func(t *target) bool { return t.backlog == 0 })
 	sent := make([]int, len(targets))
-	for part := 0.0; part < 1 && sleep(ctx, 5*time.Millisecond); {
-		part = min((e.Now()-began).Seconds()/length, 1)
+	for part := 0.0; part < share && sleep(ctx, 5*time.Millisecond); {
+		part = min((e.Now()-began).Seconds()/length, share)
 		for i, t := range targets {
 			for ; sent[i] < int(part*float64(t.backlog)); sent[i]++ {
 				t.publishers[sent[i]%len(t.publishers)].enqueue(t, e.Now())

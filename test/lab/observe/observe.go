@@ -4,6 +4,7 @@ package observe
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -22,7 +23,10 @@ const (
 )
 
 // direct ignores any proxy that the environment names, and asks for no compression, which would cost the broker CPU.
-var direct = &http.Client{Transport: &http.Transport{IdleConnTimeout: 10 * time.Second, DisableCompression: true}}
+var direct = &http.Client{Transport: &http.Transport{IdleConnTimeout: 10 * time.Second, DisableCompression: true, TLSClientConfig: AnyCertificate()}}
+
+// AnyCertificate is for clients of the lab's own nodes, whose certificates are made up for one run.
+func AnyCertificate() *tls.Config { return &tls.Config{InsecureSkipVerify: true} }
 
 // Client asks one node.
 type Client struct {
@@ -192,4 +196,13 @@ func (c Client) Metrics(ctx context.Context) (map[string]float64, error) {
 // Profile fetches one of Go's profiles, such as "heap" or "profile?seconds=5".
 func (c Client) Profile(ctx context.Context, name string) ([]byte, error) {
 	return c.get(ctx, "/debug/pprof/"+name, 10*time.Minute)
+}
+
+// Get decodes any other document.
+func (c Client) Get(ctx context.Context, path string, doc any) error {
+	body, err := c.get(ctx, path, time.Minute)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(body, doc)
 }

@@ -111,7 +111,9 @@ func (r *Report) Judge(e *load.Engine, b *timeline.Builder, outages map[string][
 		if record.Mirror {
 			continue
 		}
-		b.AddPublishes(&record.Queue)
+		if !record.Untimed {
+			b.AddPublishes(&record.Queue)
+		}
 		for _, p := range record.Publishes {
 			if p.Outcome == history.Unanswered || p.Outcome == history.Unsent {
 				r.Totals.Unanswered++

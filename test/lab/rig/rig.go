@@ -33,6 +33,8 @@ type Rig struct {
 	Engine *load.Engine
 	Report *report.Report
 	Start  history.Time // when the load started
+	// Untimed leaves the clocks out of the story, for a reader who watches it happen.
+	Untimed bool
 
 	log       io.Writer
 	began     time.Time
@@ -57,13 +59,21 @@ func New(name string, config cluster.Config, log io.Writer) (*Rig, error) {
 func (r *Rig) Logf(format string, args ...any) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	fmt.Fprintf(r.log, "%6.1fs  %s\n", time.Since(r.began).Seconds(), fmt.Sprintf(format, args...))
+	clock := fmt.Sprintf("%6.1fs  ", time.Since(r.began).Seconds())
+	if r.Untimed {
+		clock = "* "
+	}
+	fmt.Fprintln(r.log, clock+fmt.Sprintf(format, args...))
 }
 
 // Notef is Logf for an event during the load, which the report keeps too.
 func (r *Rig) Notef(format string, args ...any) {
 	what, at := fmt.Sprintf(format, args...), r.Engine.Now()
-	r.Logf("%s  [%.1fs on the record, %s]", what, at.Seconds(), time.Now().Format("15:04:05.000"))
+	if r.Untimed {
+		r.Logf("%s", what)
+	} else {
+		r.Logf("%s  [%.1fs on the record, %s]", what, at.Seconds(), time.Now().Format("15:04:05.000"))
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.Report.Events = append(r.Report.Events, report.Event{Second: (at - r.Start).Seconds(), What: what})

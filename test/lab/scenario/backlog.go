@@ -117,7 +117,12 @@ func (r *run) copyRaw(ctx context.Context) error {
 		return err
 	}
 	r.figures["moved_mb"] = float64(max(bodies, stored)) / 1e6
-	r.figures["raw_copy_s"], r.figures["done_over_raw"] = took.Seconds(), r.figures["done_s"]/took.Seconds()
+	r.figures["raw_copy_s"] = took.Seconds()
+	if whole, returned := r.figures["whole_s"]; returned {
+		r.figures["whole_less_twice_raw_s"] = whole - 2*took.Seconds()
+	} else {
+		r.figures["done_over_raw"] = r.figures["done_s"] / took.Seconds()
+	}
 	r.Logf("plain copies of the same %s MB took %s s", report.Number(r.figures["moved_mb"]), report.Number(took.Seconds()))
 	return nil
 }

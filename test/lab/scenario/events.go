@@ -50,6 +50,15 @@ var actions = map[string]struct {
 	"inject":          {true, (*run).inject},
 	"cold-restart":    {true, (*run).coldRestart},
 	"consume":         {false, (*run).consume},
+	"keep":            {false, (*run).keep},
+	"refill":          {false, (*run).refill},
+	"cycle":           {false, (*run).cycle},
+	"hold":            {false, (*run).hold},
+	"set-rate":        {false, (*run).setRate},
+	"limit-moves":     {false, (*run).limitMoves},
+	"occupy":          {true, (*run).occupy},
+	"rot":             {true, (*run).rot},
+	"await-whole":     {true, (*run).awaitWhole},
 	"measure-disk":    {false, (*run).measureDisk},
 	"await-consumed":  {false, (*run).awaitConsumed},
 	"shift":           {false, (*run).shift},
@@ -67,6 +76,9 @@ func (r *run) move(ctx context.Context) error {
 	r.watcher = newWatcher(r)
 	r.tasks.Go(func() { r.watcher.watch(watching) })
 	r.receivedBefore = r.receivedBytes(ctx)
+	if r.scenario.Load.Backlog.Flow > 0 {
+		defer r.watchGrowth(ctx)()
+	}
 	r.profile(ctx, "move", moveProfileLength)
 	_, err := r.measure(ctx, "move", func() error {
 		for _, e := range r.scenario.Events {
@@ -372,7 +384,12 @@ func (r *run) awaitDone(ctx context.Context, _ step) error {
 	r.figures["majority_done_s"] = (g.majorityAt - g.intendedAt).Seconds()
 	r.noteMoved(g.inventory.Queues)
 	r.noteExcessMoved(ctx, g.drained)
-	r.Notef("done in %s s: %.0f copies moved, as verified on every reachable node", report.Number(r.figures["done_s"]), r.figures["moved_copies"])
+	moved := fmt.Sprintf("%.0f copies moved, as verified on every reachable node", r.figures["moved_copies"])
+	if r.Untimed { // `drover drain` has just given its own time.
+		r.Notef("%s", moved)
+	} else {
+		r.Notef("done in %s s: %s", report.Number(r.figures["done_s"]), moved)
+	}
 	return nil
 }
 

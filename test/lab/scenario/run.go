@@ -29,7 +29,7 @@ type Options struct {
 	Keep        bool
 	ProfileDir  string    // where to save profiles, if anywhere
 	Log         io.Writer // the story of the run
-	Drain       io.Writer // what `drover drain` prints, if it is wanted in place of the lab's progress lines
+	Drain       io.Writer // what `drover drain` prints, if it is wanted in place of the lab's progress lines and clocks
 }
 
 // run is one playing of a scenario.
@@ -64,6 +64,7 @@ func Run(ctx context.Context, s *Scenario, options Options) (*report.Report, err
 	if err != nil {
 		return nil, err
 	}
+	base.Untimed = options.Drain != nil
 	r := &run{Rig: base, scenario: s, options: options, figures: base.Report.Figures,
 		harm: timeline.Harm{Leaving: map[string]bool{}, Failed: map[string]bool{}, Orphaned: map[string]history.Time{}}}
 	guarded, release := r.Guard(ctx)
@@ -141,6 +142,7 @@ func (r *run) prepare(ctx context.Context) error {
 	if err := r.Form(ctx, r.scenario.Load); err != nil {
 		return err
 	}
+	r.Logf("watch it in the console, at %s/", r.Nodes()[0].API().URL)
 	r.stopWatchingDisks = r.watchDisks(ctx)
 	empty := r.Usage()
 	if err := r.Declare(ctx); err != nil {

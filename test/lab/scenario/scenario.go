@@ -52,9 +52,11 @@ type Event struct {
 	Count  int            `yaml:"count"`  // add: how many
 	Rack   string         `yaml:"rack"`   // add: where; by default, spread over the first racks
 	Faults cluster.Faults `yaml:"faults"` // inject
-	Share  float64        `yaml:"share"`  // consume: how much of each backlog; by default all
-	Rate   float64        `yaml:"rate"`   // consume: messages a second from each; by default, full speed
-	For    time.Duration  `yaml:"for"`    // observe: how long
+	Share  float64        `yaml:"share"`  // consume, refill, keep: how much of each backlog; occupy: of the disk
+	Rate   float64        `yaml:"rate"`   // consume: messages a second from each; by default, full speed. set-rate: of the load
+	Pace   load.Bytes     `yaml:"pace"`   // refill, cycle, limit-moves: bytes a second
+	Every  time.Duration  `yaml:"every"`  // cycle: its period
+	For    time.Duration  `yaml:"for"`    // observe, cycle, hold: how long
 	As     string         `yaml:"as"`     // observe: the prefix of its figures
 }
 
@@ -139,6 +141,9 @@ func (s *Scenario) validate() error {
 		}
 		if action.needsNodes != (len(e.Nodes) > 0) {
 			return fmt.Errorf("event %d: %s has nodes that it does not take, or lacks those that it needs", i, e.Do)
+		}
+		if (e.Do == "refill" || e.Do == "cycle" || e.Do == "limit-moves") != (e.Pace > 0) {
+			return fmt.Errorf("event %d: %s has a pace that it does not take, or lacks one that it needs", i, e.Do)
 		}
 	}
 	return s.Load.Validate()

@@ -52,6 +52,10 @@ func (r *run) selectAll(ctx context.Context, name string) ([]*cluster.Node, erro
 		for _, n := range named(r.placement(spec.QueueName(spec.BacklogRank(0))).Leader) {
 			return named(n.Rack), nil
 		}
+	case "backlog-copies":
+		q := r.placement(spec.QueueName(spec.BacklogRank(0)))
+		followers := r.Where(func(n *cluster.Node) bool { return n.Name != q.Leader && slices.Contains(q.Voters, n.Name) })
+		return append(named(q.Leader), followers...), nil
 	case "down":
 		down := r.watcher.goal().down
 		return r.Where(func(n *cluster.Node) bool { return down[n.Name] }), nil

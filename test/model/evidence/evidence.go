@@ -1,12 +1,13 @@
 // Package evidence is a model of one node over several runs, and of all that is kept
 // about it elsewhere: marks in two machines' memories, its registration and suspensions
-// in the metadata, and what the metadata's other voters have noted.
+// in the metadata, and the runs and marks that two other nodes have noted.
 //
 // It checks what package group assumes. A replica that takes part and has forgotten a
 // promise is in doubt, and does not excuse the node that it made the promise to. It
-// also checks that evidence is not wasted: a disk that nothing has happened to is sound.
+// also checks that evidence is not wasted: a disk that nothing has happened to is sound,
+// however many of its starts have failed.
 //
-// The verdicts come from the real peer.Identity and rejoin.Doubts (real.go). The metadata
+// The verdicts come from the real trust.Disk (real.go). The metadata
 // is one register, whose requests and replies may be lost or late.
 package evidence
 
@@ -16,7 +17,6 @@ import (
 	"hash/maphash"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/test/model/search"
 )
 
@@ -24,17 +24,15 @@ import (
 var (
 	ErrUndoubted = errors.New("a replica that has forgotten a promise is sound")
 	ErrExcused   = errors.New("a replica excuses a node to which it has forgotten a promise")
-	ErrWronged   = errors.New("a disk is doubted, or found lost, without cause")
+	ErrWronged   = errors.New("a disk is doubted, or found old, without cause")
 )
 
 // Subject is the kind of replica that a scene follows.
 type Subject uint8
 
 const (
-	// Added is a queue's replica that a move adds to the node at some moment.
-	Added Subject = iota
-	// Declared is one of the first replicas of a queue that is declared at some moment.
-	Declared
+	// Queue is a queue's replica that a declaration or a move gives the node at some moment.
+	Queue Subject = iota
 	// Metadata is one of three voters of the metadata, from the start.
 	Metadata
 )
@@ -52,9 +50,17 @@ type Budget struct {
 	Starts, Promises, OldDisks, Restores, Suspensions uint8
 	// Moves are starts on the other machine.
 	Moves uint8
-	// Mishaps are starts that die before their first sync, deaths between a sync and its
-	// mark, and runs whose random number is lower than those before.
+	// Mishaps are deaths between a sync and its mark, and runs whose
+	// random number is lower than those before.
 	Mishaps uint8
+	// FailedStarts sync the record of a new run, and die before they leave a mark or join.
+	FailedStarts uint8
+	// Notes are frames from which another node takes the disk's mark.
+	Notes uint8
+	// Rewinds make the metadata forget its last registration, as a waiver in it may.
+	Rewinds uint8
+	// Drops delete an unreadable replica at a start, without a tombstone, so that it is made again.
+	Drops uint8
 }
 
 // Rule is a set of rules. A scene takes one out to show that it is needed.
@@ -65,7 +71,8 @@ const (
 	MarkFirst Rule = 1 << iota
 	// RegisterFirst: a run makes no promise in a queue before it is registered.
 	RegisterFirst
-	// VerdictFirst: it syncs the verdict on the last run before it registers.
+	// VerdictFirst: it syncs the verdict on the last run before it registers. Otherwise a
+	// crash would leave a registration that the disk does not know, and make it an old one.
 	VerdictFirst
 	// SuspensionPosition: a suspension names the position from which it holds.
 	SuspensionPosition
@@ -92,7 +99,7 @@ type Op uint8
 const (
 	opStart Op = iota
 	opStartLow
-	opFalseStart
+	opFailedStart
 	opKill
 	opKillBeforeMark
 	opStop
@@ -110,12 +117,15 @@ const (
 	opAsk
 	opPromise
 	opCatchUp
+	opNote
+	opRewind
+	opDrop
 	ops
 )
 
 var opNames = [ops]string{
-	"start", "start-low", "false-start", "kill", "kill-before-mark", "stop", "reboot", "copy-disk", "restore", "place",
-	"create", "judge", "register", "suspend", "commit", "reply", "meet", "ask", "promise", "catch-up",
+	"start", "start-low", "failed-start", "kill", "kill-before-mark", "stop", "reboot", "copy-disk", "restore", "place",
+	"create", "judge", "register", "suspend", "commit", "reply", "meet", "ask", "promise", "catch-up", "note", "rewind", "drop",
 }
 
 func (s Step) String() string { return fmt.Sprint(opNames[s.Op], " ", s.Arg) }
@@ -129,27 +139,33 @@ const (
 
 // disk is the node's, or a copy of it.
 type disk struct {
-	identity, doubts value
-	position         uint8
-	hasReplica       bool
+	stored
+	stopped    bool // its last run ended in an orderly stop
+	hasReplica bool
 	// forgot says to which members the replica has made promises that this disk lacks.
 	forgot [pair]bool
 }
 
-// registration is a rejoin.Registration.
+// registration is a trust.Registration.
 type registration struct {
-	boot          ident.Boot
-	seq, position uint8
-	suspends      bool
+	boot              ident.Boot
+	seq, position     uint8
+	suspends, rewound bool
+}
+
+// note is what another node remembers of the disk, as in package peer.
+type note struct {
+	boot             ident.Boot
+	highest, earlier ident.Mark
 }
 
 // run is the memory of the node's process. It is zero between runs.
 type run struct {
 	boot   ident.Boot
 	judged bool
-	// unsavedDoubts is the verdict, if the rule that syncs it is out.
-	unsavedDoubts value
-	confirmed     bool
+	// unsaved is the record with the verdict, if the rule that syncs it is out.
+	unsaved   value
+	confirmed bool
 	// proposed is its latest registration, and waiting says that there is no reply yet.
 	proposed registration
 	waiting  bool
@@ -160,22 +176,25 @@ type run struct {
 type State struct {
 	disk   disk
 	copies [pair]disk
-	marks  [pair]peer.LocalMark
+	marks  [pair]ident.Mark
 	run    run
 	// machine is where the disk last ran.
 	machine uint8
 
 	joined               ident.Boot
 	registered, inFlight registration
-	placed               bool
-	addedIn              ident.Boot
-	noted                [pair]ident.Boot
+	// previous is what a rewind goes back to.
+	previous registration
+	placed   bool
+	addedIn  ident.Boot
+	noted    [pair]note
 
 	// unproven says that some run has left no evidence, and restored that a disk came back.
 	unproven, restored bool
+	// promising says that the last run got so far that it may have made promises.
+	promising bool
 	// unmarked says that the last run's mark is gone, or was never on that machine.
 	unmarked [pair]bool
-	stopped  bool // the last run ended in an orderly stop
 	left     Budget
 }
 
@@ -222,8 +241,9 @@ var seed = maphash.MakeSeed()
 func (m *model) Fingerprint(s *State) uint64 {
 	relevant := *s
 	if s.left.Starts == 0 { // Nothing that is kept for the next run can matter.
-		relevant.copies, relevant.marks, relevant.unmarked = [pair]disk{}, [pair]peer.LocalMark{}, [pair]bool{}
+		relevant.copies, relevant.marks, relevant.unmarked = [pair]disk{}, [pair]ident.Mark{}, [pair]bool{}
 		relevant.left.OldDisks, relevant.left.Restores, relevant.left.Moves, relevant.left.Mishaps = 0, 0, 0, 0
+		relevant.left.FailedStarts = 0
 	}
 	return maphash.Comparable(seed, relevant)
 }

@@ -1,24 +1,21 @@
 package evidence
 
 import (
-	"math/rand/v2"
 	"sync"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/loop/virtual"
-	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/base/trust"
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
-	"github.com/drover-mq/drover/internal/raft/rejoin"
 )
 
-// A model's state holds no pointers, so it has the real types in their stored form,
+// A model's state holds no pointers, so it has the real record in its stored form,
 // and refers to that by number. Each call here decodes, acts and encodes again.
 
 const (
-	identityKey             = "identity"
-	self        ident.Node  = 1
-	member      ident.Node  = 2 // the one that may be suspended
-	queue       ident.Group = 7
+	recordKey             = "trust"
+	self      ident.Node  = 1
+	member    ident.Node  = 2 // the one that may be suspended
+	queue     ident.Group = 7
 )
 
 // value numbers a stored value. Zero is none.
@@ -49,12 +46,17 @@ func (v *values) put(b []byte) value {
 	return id
 }
 
+// stored is a disk as package trust sees it.
+type stored struct {
+	record   value
+	position uint8
+}
+
 // call names a call and its arguments.
 type call struct {
-	method           string
-	identity, doubts value
-	position         uint8
-	args             any
+	method string
+	on     stored
+	args   any
 }
 
 // real makes one goroutine's calls, and remembers their results.
@@ -65,23 +67,37 @@ type real struct {
 
 func newReal(v *values) real { return real{v, map[call]any{}} }
 
-// opened is a disk as the product sees it.
-type opened struct {
-	store    *memnet.Store
-	identity *peer.Identity
-	doubts   *rejoin.Doubts
+type outcome[T any] struct {
+	after  stored
+	result T
 }
 
-// on calls f with what d holds, unless the result of the same call is known.
-func on[T any](r real, d disk, method string, args any, f func(opened) T) T {
-	key := call{method, d.identity, d.doubts, d.position, args}
-	result, known := r.results[key]
+// onStore calls f with what s holds, unless the outcome of the same call is known.
+func onStore[T any](r real, s stored, method string, args any, f func(trust.Store) T) (stored, T) {
+	key := call{method, s, args}
+	o, known := r.results[key].(outcome[T])
 	if !known {
-		store := &memnet.Store{Values: map[string][]byte{identityKey: r.values.get(d.identity)}, Synced: uint64(d.position)}
-		result = f(opened{store, must(peer.ReadIdentity(store)), must(rejoin.DecodeDoubts(r.values.get(d.doubts)))})
-		r.results[key] = result
+		store := &memnet.Store{Values: map[string][]byte{recordKey: r.values.get(s.record)}, Synced: uint64(s.position)}
+		o.result = f(store)
+		o.after = stored{r.values.put(store.Get(recordKey)), uint8(store.Synced)}
+		r.results[key] = o
 	}
-	return result.(T)
+	return o.after, o.result
+}
+
+// read asks the run that s records.
+func read[T any](r real, s stored, method string, args any, f func(*trust.Disk) T) T {
+	_, result := onStore(r, s, method, args, func(store trust.Store) T { return f(must(trust.Resume(store, trust.Start{}))) })
+	return result
+}
+
+// change has the run that s records do something.
+func (r real) change(s stored, method string, args any, f func(*trust.Disk)) stored {
+	after, _ := onStore(r, s, method, args, func(store trust.Store) bool {
+		f(must(trust.Resume(store, trust.Start{})))
+		return true
+	})
+	return after
 }
 
 func must[T any](v T, err error) T {
@@ -91,98 +107,52 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// draws is a source of randomness that gives what it is told to: self's ID as a
-// 64-bit number, and then a run's random half as a 32-bit one.
-type draws []uint64
-
-func (d *draws) Uint64() uint64 {
-	next := (*d)[0]
-	*d = (*d)[1:]
-	return next
-}
-
-func (r real) beginRun(d disk, mark peer.LocalMark, random uint8) (identity value, _ peer.LocalMark) {
-	type begun struct {
-		identity value
-		mark     peer.LocalMark
-	}
-	d.doubts = 0
-	b := on(r, d, "begin", begun{value(random), mark}, func(o opened) begun {
-		memory, source := memnet.Memory{self: mark}, draws{uint64(random) << 32}
-		if o.identity == nil {
-			source = draws{uint64(self), source[0]}
-		}
-		must(peer.BeginRun(o.store, peer.Start{Rand: rand.New(&source), Memory: memory}))
-		return begun{r.values.put(o.store.Get(identityKey)), memory[self]}
-	})
-	return b.identity, b.mark
-}
-
-func (r real) boot(d disk) ident.Boot {
-	return on(r, disk{identity: d.identity}, "boot", nil, func(o opened) ident.Boot { return o.identity.Boot() })
-}
-
-func (r real) endRun(d disk) (identity value) {
-	return on(r, disk{identity: d.identity}, "end", nil, func(o opened) value {
-		o.identity.EndRun()
-		return r.values.put(o.store.Get(identityKey))
+func (r real) begin(s stored, remembered ident.Mark, random uint8) (stored, ident.Boot) {
+	return onStore(r, s, "begin", [2]any{remembered, random}, func(store trust.Store) ident.Boot {
+		return must(trust.Begin(store, trust.Start{Node: self, Memory: memnet.Memory{self: remembered}, Random: uint32(random)})).Boot()
 	})
 }
 
-// checkRun changes the identity only if it does not remember boot. The doubts change if they
-// absorb that proof, as multiraft.Evidence has them do.
-func (r real) checkRun(d disk, boot ident.Boot, hasMetadata bool) disk {
-	return on(r, d, "check", [2]any{boot, hasMetadata}, func(o opened) disk {
-		absorb := func() bool {
-			absorbed := o.doubts.Absorb(o.identity)
-			if absorbed && hasMetadata {
-				o.doubts.Add(ident.MetaGroup, rejoin.Doubt{Trust: rejoin.Doubted})
-			}
-			return absorbed
-		}
-		options := peer.Options{Identity: o.identity, OnOldDisk: func(ident.Node) {}, Absorb: absorb}
-		peer.New(virtual.NewWorld(0).NewLoop(), nil, o.store, options).CheckRun(member, boot)
-		return disk{identity: r.values.put(o.store.Get(identityKey)), doubts: r.values.put(o.doubts.Encode())}
+func (r real) mark(s stored) ident.Mark { return read(r, s, "mark", nil, (*trust.Disk).Mark) }
+
+func (r real) stop(s stored) stored { return r.change(s, "stop", nil, (*trust.Disk).Stop) }
+
+func (r real) show(s stored, n note) (_ stored, goesOn bool) {
+	return onStore(r, s, "show", n, func(store trust.Store) bool {
+		d := must(trust.Resume(store, trust.Start{}))
+		return d.Shown(n.boot, n.highest) && d.Shown(0, n.earlier)
 	})
 }
 
-func (r real) doubtOn(doubts value, g ident.Group) rejoin.Doubt {
-	return on(r, disk{doubts: doubts}, "of", g, func(o opened) rejoin.Doubt { return o.doubts.Of(g) })
+func (r real) doubtOn(s stored, g ident.Group) trust.Doubt {
+	return read(r, stored{record: s.record}, "of", g, func(d *trust.Disk) trust.Doubt { return d.Of(g) })
 }
 
-// changeDoubts returns d's record of doubts after a change.
-func (r real) changeDoubts(d disk, method string, args any, change func(opened)) (doubts value) {
-	return on(r, d, method, args, func(o opened) value {
-		change(o)
-		return r.values.put(o.doubts.Encode())
+func (r real) judge(s stored, registered registration, hasQueue bool, addedIn ident.Boot) stored {
+	return r.change(s, "judge", [3]any{registered, hasQueue, addedIn}, func(d *trust.Disk) {
+		d.Judge(registered.real(), func(yield func(ident.Group, ident.Boot) bool) { _ = hasQueue && yield(queue, addedIn) })
 	})
 }
 
-func (r real) judgeQueues(d disk, registered registration, nextGroup ident.Group, affected bool) (doubts value) {
-	return r.changeDoubts(d, "judge", [3]any{registered, nextGroup, affected}, func(o opened) {
-		doubt := o.doubts.JudgeQueues(o.identity, registered.real(), nextGroup)
-		if affected {
-			o.doubts.Add(queue, doubt)
-		}
+func (r real) create(s stored, addedIn ident.Boot) stored {
+	return r.change(s, "create", addedIn, func(d *trust.Disk) { d.Created(queue, addedIn) })
+}
+
+func (r real) distrust(s stored) stored {
+	return r.change(s, "distrust", nil, func(d *trust.Disk) { d.Add(queue, trust.Doubt{Level: trust.Old}) })
+}
+
+func (r real) clear(s stored, g ident.Group) stored {
+	return r.change(s, "clear", g, func(d *trust.Disk) {
+		d.Clear(g)
+		d.Flush()
 	})
 }
 
-func (r real) judgeMetadata(d disk) (doubts value) {
-	return r.changeDoubts(d, "judge metadata", nil, func(o opened) { o.doubts.Add(ident.MetaGroup, o.doubts.JudgeMetadata(o.identity)) })
-}
-
-func (r real) create(d disk, addedIn ident.Boot) (doubts value) {
-	return r.changeDoubts(d, "create", addedIn, func(o opened) { o.doubts.Add(queue, o.doubts.OnCreation(o.identity, queue, addedIn)) })
-}
-
-func (r real) clear(d disk, g ident.Group) (doubts value) {
-	return r.changeDoubts(disk{doubts: d.doubts}, "clear", g, func(o opened) { o.doubts.Clear(g) })
-}
-
-func (r registration) real() rejoin.Registration {
-	real := rejoin.Registration{Boot: r.boot, Seq: uint64(r.seq)}
+func (r registration) real() trust.Registration {
+	real := trust.Registration{Boot: r.boot, Seq: uint64(r.seq), Rewound: r.rewound}
 	if r.suspends {
-		real.Suspensions = []rejoin.Suspension{{Node: member, Position: uint64(r.position)}}
+		real.Suspensions = []trust.Suspension{{Node: member, Position: uint64(r.position)}}
 	}
 	return real
 }

@@ -4,20 +4,19 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/net/peer"
-	"github.com/drover-mq/drover/internal/raft/rejoin"
+	"github.com/drover-mq/drover/internal/base/trust"
 )
 
 // Check implements search.Model.
 func (m *model) Check(s *State) error {
-	doubt := m.real.doubtOn(s.disk.doubts, m.group())
-	wronged := doubt.Trust == rejoin.Lost && !s.restored || doubt.Trust == rejoin.Doubted && !s.restored && !s.unproven
+	doubt := m.real.doubtOn(s.disk.stored, m.group())
+	wronged := doubt.Level == trust.Old && !s.restored || doubt.Level == trust.Doubted && !s.restored && !s.unproven
 	switch {
-	case wronged && m.scene.Without == 0:
+	case wronged && m.scene.Without&^VerdictFirst == 0:
 		return ErrWronged
-	case !s.run.confirmed || !s.disk.hasReplica || s.run.unsavedDoubts != 0:
+	case !s.run.confirmed || !s.disk.hasReplica || s.run.unsaved != 0:
 		return nil
-	case doubt.Trust == rejoin.Sound && slices.Contains(s.disk.forgot[:], true):
+	case doubt.Level == trust.Sound && slices.Contains(s.disk.forgot[:], true):
 		return ErrUndoubted
 	case len(doubt.Excused) > 0 && s.disk.forgot[suspended]:
 		return ErrExcused
@@ -38,8 +37,12 @@ func (m *model) take(s Step) bool {
 	switch s.Op {
 	case opStart, opStartLow:
 		return !running && m.mayUse(s.Arg) && (s.Op == opStart || spend(&m.left.Mishaps)) && m.start(s.Arg, s.Op == opStartLow)
-	case opFalseStart:
-		return !running && m.mayUse(s.Arg) && spend(&m.left.Mishaps) && m.falseStart(s.Arg)
+	case opFailedStart:
+		return !running && m.left.Starts > 0 && m.mayUse(s.Arg) && spend(&m.left.FailedStarts) && m.failStart(s.Arg)
+	case opNote:
+		return running && spend(&m.left.Notes) && m.note(s.Arg)
+	case opRewind:
+		return spend(&m.left.Rewinds) && m.rewind()
 	case opReboot:
 		return m.left.Starts > 0 && m.reboot(s.Arg)
 	case opCopyDisk:
@@ -67,6 +70,8 @@ func (m *model) takeInRun(op Op) bool {
 		return m.left.Starts > 0 && spend(&m.left.Mishaps) && m.endRun(op)
 	case opCreate:
 		return m.create()
+	case opDrop:
+		return ofQueue && !m.run.judged && spend(&m.left.Drops) && m.drop()
 	case opJudge:
 		return m.judge()
 	case opRegister, opSuspend:
@@ -99,31 +104,32 @@ func (m *model) start(machine uint8, low bool) bool {
 	if low {
 		random = 10 + m.left.Starts
 	}
-	if m.stopped && !m.keeps(StopIsNoProof) {
-		m.marks[machine] = peer.LocalMark{Starting: m.real.boot(m.disk)}
-	}
-	provenByStop := m.stopped && m.scene.Subject != Metadata
-	m.unproven = m.unproven || m.unmarked[machine] && !provenByStop
-	m.disk.identity, m.marks[machine] = m.real.beginRun(m.disk, m.marks[machine], random)
-	m.run, m.stopped = run{boot: m.real.boot(m.disk)}, false
-	m.machine = machine
-	m.unmarked[machine], m.unmarked[1-machine] = false, true
+	m.run = run{boot: m.begin(machine, random)}
+	m.unmarked[machine] = false
 	m.mark()
-	if m.scene.Subject == Metadata {
-		m.save(m.real.judgeMetadata(m.disk))
+	return true
+}
+
+// failStart is a start that dies just after its first sync.
+func (m *model) failStart(machine uint8) bool {
+	m.begin(machine, 50+m.left.FailedStarts)
+	return true
+}
+
+// begin syncs the record of a new run. A queue's replica needs evidence only about a run
+// that may have made promises, and the metadata's replica may make them in any run.
+func (m *model) begin(machine, random uint8) (boot ident.Boot) {
+	if m.disk.stopped && !m.keeps(StopIsNoProof) {
+		m.marks[machine] = m.real.mark(m.disk.stored)
 	}
-	return true
+	needsMark := m.scene.Subject == Metadata || m.promising && !m.disk.stopped
+	m.unproven = m.unproven || needsMark && m.unmarked[machine]
+	m.disk.stored, boot = m.real.begin(m.disk.stored, m.marks[machine], random)
+	m.disk.stopped, m.promising, m.machine, m.unmarked[1-machine] = false, false, machine, true
+	return boot
 }
 
-// falseStart is a start that dies after it has written to memory, and before its first sync.
-func (m *model) falseStart(machine uint8) bool {
-	_, m.marks[machine] = m.real.beginRun(m.disk, m.marks[machine], 1)
-	return true
-}
-
-func (m *model) mark() {
-	m.marks[m.machine] = peer.LocalMark{Boot: m.run.boot, Position: uint64(m.disk.position)}
-}
+func (m *model) mark() { m.marks[m.machine] = m.real.mark(m.disk.stored) }
 
 // write syncs a batch that moves the log's position.
 func (m *model) write() {
@@ -131,10 +137,10 @@ func (m *model) write() {
 	m.mark()
 }
 
-func (m *model) save(doubts value) {
-	if doubts != m.disk.doubts {
-		m.disk.doubts = doubts
-		m.write()
+func (m *model) save(s stored) {
+	if s != m.disk.stored {
+		m.disk.stored = s
+		m.mark()
 	}
 }
 
@@ -144,7 +150,8 @@ func (m *model) endRun(how Op) bool {
 	case opKillBeforeMark:
 		m.disk.position++
 	case opStop:
-		m.disk.identity, m.stopped = m.real.endRun(m.disk), true
+		m.save(m.real.stop(m.disk.stored))
+		m.disk.stopped = true
 	}
 	m.run = run{}
 	return true
@@ -155,7 +162,7 @@ func (m *model) reboot(machine uint8) bool {
 	if m.machine == machine {
 		m.run = run{}
 	}
-	m.marks[machine], m.unmarked[machine] = peer.LocalMark{}, true
+	m.marks[machine], m.unmarked[machine] = ident.Mark{}, true
 	return true
 }
 
@@ -168,37 +175,54 @@ func (m *model) copyDisk(slot uint8) bool {
 // restore puts a copy back. The copy stays, and can be put back again.
 func (m *model) restore(slot uint8) bool {
 	m.disk, m.restored = m.copies[slot], true
-	m.stopped = m.disk.identity != 0 && m.real.endRun(m.disk) == m.disk.identity
-	return m.disk.identity != 0
+	return m.disk.record != 0
 }
 
 // place has the metadata or a leader decide that the node is to have the replica.
 func (m *model) place() bool {
 	possible := !m.placed
-	m.placed = true
-	if m.scene.Subject == Added {
-		m.addedIn = m.joined
-	}
+	m.placed, m.addedIn = true, m.joined
 	return possible
 }
 
 func (m *model) create() bool {
-	if !m.placed || m.disk.hasReplica || m.run.unsavedDoubts != 0 {
+	if !m.placed || m.disk.hasReplica || m.run.unsaved != 0 {
 		return false
 	}
-	m.disk.doubts, m.disk.hasReplica = m.real.create(m.disk, m.addedIn), true
+	m.disk.stored, m.disk.hasReplica = m.real.create(m.disk.stored, m.addedIn), true
 	m.write()
 	return true
 }
 
-// show tells the run of one that is remembered elsewhere, and reports whether it may go
-// on. If its disk lacks that one it ends, and leaves the proof for the next run.
-func (m *model) show(remembered ident.Boot) bool {
-	if after := m.real.checkRun(m.disk, remembered, m.scene.Subject == Metadata); after.identity != m.disk.identity {
-		m.save(after.doubts)
-		m.disk.identity, m.run = after.identity, run{}
+// drop deletes an unreadable replica, and with it any promise that it has made.
+func (m *model) drop() bool {
+	possible := m.disk.hasReplica && m.addedIn != m.run.boot
+	m.save(m.real.distrust(m.disk.stored))
+	m.disk.hasReplica, m.disk.forgot, m.restored = false, [pair]bool{true, true}, true
+	return possible
+}
+
+// note has another node take a frame of this run.
+func (m *model) note(peer uint8) bool {
+	n, mark := &m.noted[peer], m.real.mark(m.disk.stored)
+	if n.highest.Before(mark) {
+		if n.highest.Since != mark.Since && n.earlier.Since == 0 {
+			n.earlier = n.highest
+		}
+		n.highest = mark
 	}
-	return m.run.boot != 0 && m.run.boot >= remembered
+	n.boot = max(n.boot, m.run.boot)
+	return true
+}
+
+// show tells the run what is remembered of its disk elsewhere, and reports whether it may
+// go on. If not it ends, and leaves the proof for the next run.
+func (m *model) show(n note) bool {
+	after, goesOn := m.real.show(m.disk.stored, n)
+	if m.save(after); !goesOn {
+		m.run = run{}
+	}
+	return goesOn
 }
 
 // judge has the run join, read its registration and sync the verdict.
@@ -207,23 +231,20 @@ func (m *model) judge() bool {
 		return false
 	}
 	if m.run.boot < m.joined {
-		m.show(m.joined) // The metadata refuses it.
+		m.show(note{boot: m.joined}) // The metadata refuses it.
 		return true
 	}
 	m.joined = m.run.boot
-	if goesOn := m.show(m.registered.boot); !goesOn {
+	if goesOn := m.show(note{boot: m.registered.boot}); !goesOn {
 		return true
 	}
-	nextGroup := queue + 1
-	if m.scene.Subject == Declared && !m.placed {
-		nextGroup = queue
-	}
 	ofQueue := m.scene.Subject != Metadata
-	verdict := m.real.judgeQueues(m.disk, m.registered, nextGroup, ofQueue && m.disk.hasReplica && m.addedIn != m.run.boot)
+	verdict := m.real.judge(m.disk.stored, m.registered, ofQueue && m.disk.hasReplica, m.addedIn)
+	m.promising = true
 	if m.keeps(VerdictFirst) {
 		m.save(verdict)
 	} else {
-		m.run.unsavedDoubts = verdict
+		m.run.unsaved = verdict.record
 	}
 	m.run.judged, m.run.confirmed = true, m.run.confirmed || !m.keeps(RegisterFirst)
 	if !ofQueue {
@@ -252,9 +273,19 @@ func (m *model) register(suspends bool) bool {
 // commit has the metadata take the request that is on its way, perhaps from an earlier run.
 func (m *model) commit() bool {
 	if m.inFlight.boot >= m.joined && m.inFlight.real().Supersedes(m.registered.real()) {
+		if m.left.Rewinds > 0 {
+			m.previous = m.registered
+		}
 		m.registered = m.inFlight
 	}
 	m.inFlight = registration{}
+	return true
+}
+
+// rewind is a new era of the metadata, which has lost the last registration.
+func (m *model) rewind() bool {
+	m.registered, m.previous, m.inFlight, m.unproven = m.previous, registration{}, registration{}, true
+	m.registered.rewound = true
 	return true
 }
 
@@ -262,9 +293,9 @@ func (m *model) reply() bool {
 	r := &m.run
 	possible := r.waiting && m.registered == r.proposed
 	r.waiting, r.confirmed, r.shuns = false, true, r.proposed.suspends
-	if r.unsavedDoubts != 0 {
-		m.save(r.unsavedDoubts)
-		r.unsavedDoubts = 0
+	if r.unsaved != 0 {
+		m.save(stored{r.unsaved, m.disk.position + 1})
+		r.unsaved = 0
 	}
 	return possible
 }
@@ -273,7 +304,7 @@ func (m *model) reply() bool {
 // are a majority, so a sound replica is then confirmed.
 func (m *model) meet(voter uint8) bool {
 	goesOn := !m.keeps(Vouching) || m.show(m.noted[voter])
-	if goesOn && m.scene.Subject == Metadata && m.real.doubtOn(m.disk.doubts, ident.MetaGroup).Trust == rejoin.Sound {
+	if goesOn && m.scene.Subject == Metadata && m.real.doubtOn(m.disk.stored, ident.MetaGroup).Level == trust.Sound {
 		m.run.confirmed = true
 	}
 	return true
@@ -281,7 +312,7 @@ func (m *model) meet(voter uint8) bool {
 
 // ask has a doubted replica of the metadata ask both other voters, as it must.
 func (m *model) ask() bool {
-	if m.real.doubtOn(m.disk.doubts, ident.MetaGroup).Trust == rejoin.Sound {
+	if m.real.doubtOn(m.disk.stored, ident.MetaGroup).Level == trust.Sound {
 		return false
 	}
 	for voter := range m.noted {
@@ -289,7 +320,7 @@ func (m *model) ask() bool {
 			return true
 		}
 		if m.keeps(NoteAskers) {
-			m.noted[voter] = m.run.boot
+			m.note(uint8(voter))
 		}
 	}
 	m.run.confirmed = true
@@ -306,20 +337,20 @@ func (m *model) promise(to uint8) bool {
 		m.mark()
 	}
 	if m.scene.Subject != Metadata {
-		m.noted[to] = m.run.boot // It may never show that, which is as good as losing it.
+		m.note(to) // It may never show that, which is as good as losing it.
 	}
 	for i := range m.copies {
-		m.copies[i].forgot[to] = m.copies[i].identity != 0
+		m.copies[i].forgot[to] = m.copies[i].record != 0
 	}
 	return true
 }
 
 // catchUp has a doubted replica reach its floor, and so make good all that it forgot.
 func (m *model) catchUp() bool {
-	if !m.run.confirmed || !m.disk.hasReplica || m.real.doubtOn(m.disk.doubts, m.group()).Trust == rejoin.Sound {
+	if !m.run.confirmed || !m.disk.hasReplica || m.real.doubtOn(m.disk.stored, m.group()).Level == trust.Sound {
 		return false
 	}
 	m.disk.forgot = [pair]bool{}
-	m.save(m.real.clear(m.disk, m.group()))
+	m.save(m.real.clear(m.disk.stored, m.group()))
 	return true
 }

@@ -23,7 +23,7 @@ type config struct {
 	changesLeft int
 	// next is what each of the scene's changes leads to, and nextEra what BeginEra does.
 	next    []configID
-	nextEra [1 << (8 - termBits)]configID
+	nextEra [erasMax]configID
 
 	members, voters, voting, removed set
 	majority                         [1 << nodesMax]bool
@@ -52,7 +52,7 @@ func (cs *configs) add(sc *Scene, c member.Config, prior configID, changes int) 
 		ch.Version, ch.Generation = c.Version, c.Generation
 		next, err := c.Apply(ch)
 		addsAnother := ch.Op == member.AddLearner && nodeOf(ch.Node).Replica() != c.NextReplica
-		if err != nil || changes < 0 || addsAnother || next.Voters() < 2 { // One voter can survive no fault.
+		if err != nil || changes < 0 || addsAnother || next.Voters() < min(2, sc.Voters) { // One voter can survive no fault.
 			return 0
 		}
 		return cs.add(sc, next, id, changes)

@@ -76,14 +76,14 @@ func (s store) hash() uint64 {
 func (m *Model) addReplica(g *graph, s *State, n Node) {
 	r := &s.replicas[n]
 	d := &m.rejoiner.state(r.rejoin).digest
-	small := uint64(r.known)<<32 | uint64(r.role)<<24 | when(s.left.Campaigns > 0, uint64(s.reached[n])<<16) | when(r.caretaker, uint64(1<<8)) | bitsOf(n, s.damaged, s.unnoticed)
+	small := uint64(r.known)<<32 | uint64(r.role)<<24 | when(s.left.Campaigns > 0, uint64(s.reached[n])<<16) | when(r.caretaker, uint64(1<<8)) | bitsOf(n, s.damaged, s.away)
 	h := r.store.hash()
 	if r.disk != r.store {
 		h = mix(h, r.disk.hash())
 	}
 	g.nodes[n] = mix(mix(h, small), m.kinds[n]+d.common)
 	for o := range m.nodes {
-		g.pairs[n][o] = d.about[o] + uint64(r.match[o])<<8 + bitsOf(o, r.vote, r.disk.vote, r.excused, r.disk.excused, r.votes, r.suspended, r.searched)
+		g.pairs[n][o] = d.about[o] + uint64(r.match[o])<<8 + bitsOf(o, r.vote, r.disk.vote, r.excused, r.disk.excused, r.votes, r.suspended)
 	}
 }
 

@@ -8,8 +8,9 @@ import (
 
 // A state is a dead end if the group cannot recover from it when the faults stop. To
 // find out, all nodes return, late messages are lost, and everybody takes turns without
-// any budget. The group has recovered once a leader has committed its whole log on a
-// majority and no member is still rejoining. The invariants are checked meanwhile, so a
+// any budget. An operator waives each wait for a disk that is gone for good, and nothing
+// may be lost by that. The group has recovered once a leader has committed its whole log on a
+// majority and no member is still rejoining or filling. The invariants are checked meanwhile, so a
 // scene that heals sees one or two elections further than its budget.
 
 // healRounds is about twice what any state has needed.
@@ -58,8 +59,9 @@ func (m *Model) beyondRepair() bool {
 	for n := range m.nodes {
 		presence := m.replicas[n].presence
 		forgotten := presence == missing && m.damaged.has(n) // Only a leader can make it again.
-		abandoned := m.rejoinOf(n).Phase() == rejoin.Stopped || presence == erased && m.waived
-		gone |= when(presence == emptied || forgotten || abandoned, only(n))
+		abandoned := m.rejoinOf(n).Status() == rejoin.Diverged || presence == erased && m.waived
+		cramped := m.scene.NoRoom && m.replicas[n].fills()
+		gone |= when(presence == emptied || forgotten || abandoned || cramped, only(n))
 	}
 	for n := range m.nodes {
 		r := &m.replicas[n]
@@ -76,11 +78,22 @@ func (m *Model) beyondRepair() bool {
 func (m *Model) healRound() (recovered bool) {
 	for n := range m.nodes {
 		m.bootstrap(n)
+		for peer := range m.nodes {
+			m.fetch(n, peer)
+		}
 		m.finishWrites(n)
 		m.toAll(Tell, n)
 		m.toAll(Ask, n)
+		for gone := range m.nodes {
+			if m.replicas[gone].presence == emptied {
+				m.waive(n, gone)
+			}
+		}
 		m.advance(n, false)
 		m.toAll(Ask, n)
+	}
+	for n := range m.nodes {
+		m.toAll(Tell, n) // A fence may have reached only some. A refused pre-vote tells the others.
 	}
 	for n := range m.nodes {
 		if m.replicas[n].role == leader {
@@ -120,7 +133,7 @@ func (m *Model) tryElection(n Node, caretaker bool) bool {
 	}
 	r, grants := &m.replicas[n], only(n)
 	for o := range m.configOf(n).voting.all() {
-		listens := m.rejoinOf(o).TakesPart() && !m.configOf(o).removed.has(n) && m.replicas[o].term <= r.term
+		listens := m.rejoinOf(o).Status().TakesPart() && !m.configOf(o).removed.has(n) && m.replicas[o].term <= r.term
 		grants |= when(listens && m.supports(o, r.log.last()), only(o))
 	}
 	m.becomeFollower(n)
@@ -144,10 +157,15 @@ func (m *Model) lead(n Node) bool {
 		f := &m.replicas[o]
 		m.exchange(Step{Op: Append, Node: n, Peer: o, Arg: r.applied()}) // This creates it, if it is missing.
 		m.exchange(Step{Op: Append, Node: n, Peer: o, Arg: r.log.length})
-		phase := m.rejoinOf(o).Phase()
-		current |= when(phase == rejoin.Active && f.term == r.term && f.log == r.log, only(o))
-		rejoining = rejoining || f.presence == present && phase != rejoin.Stopped && !current.has(o)
+		phase := m.rejoinOf(o).Status()
+		current |= when(phase == rejoin.Active && f.term == r.term && f.log == r.log && !f.fills(), only(o))
+		rejoining = rejoining || f.presence == present && phase != rejoin.Diverged && !current.has(o) && !(m.scene.NoRoom && f.fills())
 	}
-	settled := m.serves(n) && !m.owesEra(n) && r.known == r.log.length && c == m.configOf(n)
+	if m.awaitsOwnCommit(n) && m.keeps(StandAgain) {
+		m.stepDown(n)
+	}
+	// A scene has no configurations for the eras that only its healing begins.
+	owesEra := m.owesEra(n) && c.nextEra[r.term.era()] != 0
+	settled := m.serves(n) && !owesEra && r.known == r.log.length && c == m.configOf(n)
 	return settled && c.majority[current] && !rejoining
 }

@@ -16,6 +16,7 @@ var (
 	ErrUncommitted = errors.New("an entry is applied that is not committed")
 	ErrTwoLeaders  = errors.New("a term has two leaders")
 	ErrMixed       = errors.New("two branches are mixed silently")
+	ErrBare        = errors.New("a committed body is not on a majority")
 	ErrDeadEnd     = errors.New("the group cannot recover")
 )
 
@@ -44,7 +45,7 @@ type shared struct {
 }
 
 func newShared(sc Scene) *shared {
-	sc.Notices = sc.Notices || sc.Changes != nil || sc.Waivers > 0
+	sc.Notices = sc.Notices || sc.Changes != nil || sc.Waivers > 0 || sc.Fills
 	prologue, err := ParseTrace(sc.Prologue)
 	if err != nil {
 		panic(fmt.Sprint("the scene's prologue: ", err))
@@ -157,6 +158,10 @@ func (m *Model) Successors(s *State, visit func(Step, *State, error)) {
 			}
 			try(Step{Op: Suspend, Node: n, Peer: peer})
 			try(Step{Op: Waive, Node: n, Peer: peer})
+			if m.scene.Fills {
+				tryFates(Step{Op: Offer, Node: n, Peer: peer})
+				try(Step{Op: Fetch, Node: n, Peer: peer})
+			}
 		}
 	}
 }
@@ -181,8 +186,16 @@ func (m *Model) variants(op Op, from Node) uint8 {
 
 // take takes a step, and reports whether it is possible. If not, nothing has changed.
 func (m *Model) take(s Step) bool {
+	possible := m.act(s)
+	if possible && m.scene.Fills {
+		m.auditBodies()
+	}
+	return possible
+}
+
+func (m *Model) act(s Step) bool {
 	n, left := s.Node, &m.left
-	if m.replicas[n].presence == emptied && s.Op != Deliver {
+	if (m.replicas[n].presence == emptied || m.away.has(n) && s.Op != PutBack) && s.Op != Deliver {
 		return false
 	}
 	switch s.Op {
@@ -208,6 +221,10 @@ func (m *Model) take(s Step) bool {
 		return m.giveUp(n)
 	case Waive:
 		return spend(&left.Waivers, func() bool { return m.waive(n, s.Peer) })
+	case Offer:
+		return spend(&left.Offers, func() bool { return m.exchange(s) })
+	case Fetch:
+		return m.fetch(n, s.Peer)
 	case Append, RequestVote, Tell, Ask, Deliver:
 		return m.exchange(s)
 	}

@@ -33,6 +33,7 @@ type message struct {
 
 	caretaker bool // the sender is one
 	byLeader  bool
+	snapshot  bool // an append has no bodies
 }
 
 // exchange sends a message and its reply, and reports whether that is possible.
@@ -74,6 +75,8 @@ func (m *Model) compose(s Step) (msg message) {
 	switch s.Op {
 	case Append:
 		msg = m.appendFor(s.Node, s.Peer, s.Arg)
+	case Offer:
+		msg = m.offerFor(s.Node, s.Peer)
 	case RequestVote:
 		msg = m.voteRequestFor(s.Node, s.Peer)
 	case Tell:
@@ -115,7 +118,7 @@ func (m *Model) receive(msg *message) (reply message) {
 	r := &m.replicas[msg.to]
 	shunned := msg.caretaker && r.suspended != 0 && m.keeps(CaretakerLifts)
 	switch {
-	case r.presence == emptied || r.suspended.has(msg.from) || shunned:
+	case r.presence == emptied || m.away.has(msg.to) && msg.kind != kindQuestion || r.suspended.has(msg.from) || shunned:
 	case msg.kind == kindQuestion:
 		reply = m.answerQuestion(msg)
 	case m.provesRemoval(max(msg.config, msg.answer.config), msg.to):
@@ -124,7 +127,7 @@ func (m *Model) receive(msg *message) (reply message) {
 		m.hear(msg)
 	case msg.kind == kindAppend && r.presence == missing:
 		reply = m.create(msg)
-	case m.rejoinOf(msg.to).TakesPart() && !m.configOf(msg.to).removed.has(msg.from):
+	case m.rejoinOf(msg.to).Status().TakesPart() && !m.configOf(msg.to).removed.has(msg.from):
 		reply = m.stepRaft(msg)
 	}
 	reply.from, reply.to = msg.to, msg.from

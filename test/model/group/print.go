@@ -28,8 +28,11 @@ func (m *Model) String() string {
 			continue
 		}
 		state := m.rejoinOf(n)
-		fmt.Fprintf(&b, "%v: %v %s in term %v, log %v, %d applied, voters %v", n, state.Phase(),
+		fmt.Fprintf(&b, "%v: %v %s in term %v, log %v, %d applied, voters %v", n, state.Status(),
 			[...]string{"follower", "candidate", "leader"}[r.role], r.term, r.log, r.applied(), m.configOf(n).voters)
+		if r.fills() {
+			fmt.Fprintf(&b, ", filling %b", r.holes)
+		}
 		if awaited := setOf(state.Awaited()); awaited != 0 {
 			fmt.Fprint(&b, ", awaits ", awaited)
 		}

@@ -1,8 +1,8 @@
 package group
 
 import (
+	"github.com/drover-mq/drover/internal/base/trust"
 	"github.com/drover-mq/drover/internal/raft/member"
-	"github.com/drover-mq/drover/internal/raft/rejoin"
 )
 
 // This is Raft as etcd's library runs it for Drover. A change takes effect when it is
@@ -60,7 +60,7 @@ func (m *Model) stepDown(n Node) bool {
 // mayStand reports whether n may ask for pre-votes. A learner may as a caretaker.
 func (m *Model) mayStand(n Node, caretaker bool) bool {
 	r, c, state := &m.replicas[n], m.configOf(n), m.rejoinOf(n)
-	if !state.TakesPart() || r.role == leader || !c.members.has(n) || c.voting.has(n) == caretaker {
+	if !state.Status().TakesPart() || r.role == leader || !c.members.has(n) || c.voting.has(n) == caretaker || r.fills() && m.keeps(WholeToStand) {
 		return false
 	}
 	return state.Supports(r.log.last().real()) || !m.keeps(FloorForStanding)
@@ -119,6 +119,9 @@ func (m *Model) review(n Node) {
 		m.erase(n)
 	}
 	m.reach(n)
+	if m.scene.Fills {
+		m.reviewFilling(n)
+	}
 }
 
 func (m *Model) becomeLeader(n Node) {
@@ -256,7 +259,7 @@ func (m *Model) appendFor(n, to Node, index uint8) message {
 // newsFor stands for heartbeats, notices, pre-votes, refusals and proof of removal.
 func (m *Model) newsFor(n, to Node) message {
 	r := &m.replicas[n]
-	if !m.rejoinOf(n).TakesPart() || !m.acquainted(n, to) {
+	if !m.rejoinOf(n).Status().TakesPart() || !m.acquainted(n, to) {
 		return message{}
 	}
 	commit := r.applied()
@@ -319,7 +322,7 @@ func (m *Model) learnCommit(msg *message) {
 // supports reports whether n would vote for a log that ends at last.
 func (m *Model) supports(n Node, last position) bool {
 	aboveFloor := m.rejoinOf(n).Supports(last.real()) || !m.keeps(FloorForVotes)
-	return aboveFloor && !last.behind(m.replicas[n].log.last())
+	return aboveFloor && !last.behind(m.counted(n, CountByCommit))
 }
 
 func (m *Model) vote(msg *message) message {
@@ -341,7 +344,8 @@ func (m *Model) follow(msg *message) message {
 		m.forgetAnswers(n)
 	}
 	if m.waived && m.keeps(StopDiverged) && msg.leavesBehind(r) {
-		m.castDoubt(n, rejoin.Diverged, 0)
+		r.diverged = true
+		m.castDoubt(n, trust.Old, 0)
 		return message{}
 	}
 	if !r.log.holds(msg.at) {
@@ -353,11 +357,14 @@ func (m *Model) follow(msg *message) message {
 	}
 	r.known = max(r.known, msg.commit)
 	if shared < msg.log.length {
+		if msg.snapshot {
+			m.leaveHoles(&r.store, &msg.log)
+		}
 		r.log = msg.log
 		m.write(n)
 	}
 	m.sync(n)
-	return message{kind: kindAck, term: r.term, at: msg.log.last()}
+	return message{kind: kindAck, term: r.term, at: msg.log.at(min(msg.log.length, m.counted(n, AckCommitted).index))}
 }
 
 // checkOverwrite is called when r is about to drop all of its log but the first kept entries.
@@ -392,8 +399,11 @@ func (msg *message) drops(e position) bool {
 // create makes a missing replica from a leader's snapshot.
 func (m *Model) create(msg *message) message {
 	n, r := msg.to, &m.replicas[msg.to]
-	m.install(n, store{term: msg.term, log: msg.log.upTo(msg.commit), commit: msg.commit})
-	return when(m.rejoinOf(n).TakesPart(), message{kind: kindAck, term: r.term, at: r.log.last()})
+	s := store{term: msg.term, log: msg.log.upTo(msg.commit), commit: msg.commit}
+	s.holes = when(m.scene.Fills, s.log.bodies())
+	s.filling = s.holes != 0
+	m.install(n, s)
+	return when(m.rejoinOf(n).Status().TakesPart(), message{kind: kindAck, term: r.term, at: r.log.last()})
 }
 
 // bootstrap makes one of the group's first replicas, as its node does on hearing of the group.
@@ -408,10 +418,10 @@ func (m *Model) bootstrap(n Node) bool {
 // install starts a new replica, under any doubt that its node has stored for it.
 func (m *Model) install(n Node, s store) {
 	r := &m.replicas[n]
-	s.presence, s.trust = present, r.trust
+	s.presence, s.level = present, r.level
 	r.store, r.known = s, s.commit
 	m.sync(n)
-	m.confirm(n)
+	m.start(n)
 }
 
 // provesRemoval reports whether a committed configuration makes n erase its replica.

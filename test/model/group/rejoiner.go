@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/trust"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
 )
@@ -62,7 +63,7 @@ func (d *digest) add(path string, v reflect.Value, fence uint64) {
 	case v.Type() == reflect.TypeFor[ident.Replica](), v.Type() == reflect.TypeFor[ident.Node]():
 		d.about[v.Uint()-1] += maphash.String(seed, path)
 	case v.Type() == reflect.TypeFor[member.Member]():
-		d.add(path, v.FieldByName("Replica"), fence)
+		d.add(path, v.FieldByName("Node"), fence)
 	case v.Kind() == reflect.Pointer:
 		d.common += maphash.String(seed, path)
 		d.add(path, v.Elem(), fence)
@@ -81,23 +82,21 @@ func (d *digest) add(path string, v reflect.Value, fence uint64) {
 	}
 }
 
-// addAnswer makes the one exception. Of an answer from before the fence only the
-// configurations still count, and the first of those is known to all.
+// addAnswer makes the one exception. Of an answer from before the fence only the sender
+// and the configurations still count, and the first of those is known to all.
 func (d *digest) addAnswer(heard reflect.Value, fence uint64) {
 	field := heard.FieldByName
 	text := fmt.Sprint(field("Answer"))
 	if field("Term").Uint() < fence && !field("Erased").Bool() {
-		if field("Config").FieldByName("Version").Uint() <= 1 && field("Pending").IsZero() {
-			return
-		}
-		text = fmt.Sprint(field("Prior"), field("Config"), field("Pending"))
+		isFirst := field("Config").FieldByName("Version").Uint() <= 1 && field("Pending").IsZero()
+		text = when(!isFirst, fmt.Sprint(field("Prior"), field("Config"), field("Pending")))
 	}
 	d.add(text, field("from"), fence)
 }
 
 // answer is a rejoin.Answer.
 type answer struct {
-	trust                  rejoin.Trust
+	level                  trust.Level
 	term                   term
 	last                   position
 	prior, config, pending configID
@@ -107,7 +106,8 @@ type answer struct {
 type method uint8
 
 const (
-	confirm method = iota
+	start method = iota
+	diverge
 	hear
 	advance
 	waive
@@ -118,13 +118,12 @@ const (
 
 // call is a method of rejoin.State with its arguments. Each uses only some of the fields.
 type call struct {
-	on         rejoinID
-	answer     answer // heard, or the replica's own
-	method     method
-	node       Node
-	nodes      set // excused, or replaced
-	unsearched set
-	patient    bool
+	on               rejoinID
+	answer           answer // heard, or the replica's own
+	method           method
+	node             Node
+	excused, holders set
+	patient          bool
 }
 
 type result struct {
@@ -165,14 +164,17 @@ func (j *rejoiner) do(r *replica, c call) term {
 
 func (j *rejoiner) invoke(s *rejoin.State, c call) (term uint64) {
 	switch c.method {
-	case confirm:
-		s.Confirm(c.node.Replica(), doubtOf(c.answer.trust, c.nodes))
+	case start:
+		s.Reset(rejoin.Starting)
+		s.Start(c.node.Replica(), c.node.id(), c.answer.level)
+	case diverge:
+		s.Reset(rejoin.Diverged)
 	case hear:
-		s.Meet(member.Member{Replica: c.node.Replica(), Node: c.node.id()})
-		s.Hear(c.node.Replica(), j.real(c.answer))
+		from := member.Member{Replica: c.node.Replica(), Node: c.node.id()}
+		s.Meet(from)
+		s.Hear(from, j.real(c.answer))
 	case advance:
-		replaced := func(n ident.Node) bool { return c.nodes.has(nodeOf(n)) }
-		return s.Advance(rejoin.View{Own: j.real(c.answer), Replaced: replaced, Unsearched: c.unsearched.ids(), Patient: c.patient})
+		return s.Advance(rejoin.View{Own: j.real(c.answer), Excused: c.excused.ids(), Holders: c.holders.ids(), Patient: c.patient})
 	case waive:
 		s.Waive(c.node.id())
 	case askAgain:
@@ -187,13 +189,13 @@ func (j *rejoiner) invoke(s *rejoin.State, c call) (term uint64) {
 
 func (j *rejoiner) real(a answer) rejoin.Answer {
 	return rejoin.Answer{
-		Trust: a.trust, Term: a.term.real(), Last: a.last.real(), Erased: a.erased,
+		Trust: a.level, Term: a.term.real(), Last: a.last.real(), Erased: a.erased,
 		Prior: j.configs[a.prior].Config, Config: j.configs[a.config].Config, Pending: j.configs[a.pending].Config,
 	}
 }
 
-func doubtOf(trust rejoin.Trust, excused set) rejoin.Doubt {
-	return rejoin.Doubt{Trust: trust, Excused: excused.ids()}
+func doubtOf(level trust.Level, excused set) trust.Doubt {
+	return trust.Doubt{Level: level, Excused: excused.ids()}
 }
 
 func (s set) ids() (nodes []ident.Node) {

@@ -3,6 +3,7 @@ package group
 import (
 	"slices"
 
+	"github.com/drover-mq/drover/internal/base/trust"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
 )
@@ -10,26 +11,29 @@ import (
 // This file does for package rejoin what multiraft does in the product.
 
 // castDoubt stores a doubt, and has the replica act on it if it exists.
-func (m *Model) castDoubt(n Node, trust rejoin.Trust, excused set) {
+func (m *Model) castDoubt(n Node, level trust.Level, excused set) {
 	r := &m.replicas[n]
-	d := doubtOf(r.trust, r.excused).Merge(doubtOf(trust, excused))
-	r.trust, r.excused = d.Trust, setOf(d.Excused)
+	d := doubtOf(r.level, r.excused).Merge(doubtOf(level, excused))
+	r.level, r.excused = d.Level, setOf(d.Excused)
 	m.sync(n)
 	if r.presence == present {
-		m.confirm(n)
+		m.start(n)
 	}
 }
 
-func (m *Model) confirm(n Node) {
+func (m *Model) start(n Node) {
 	r := &m.replicas[n]
-	m.rejoiner.do(r, call{method: confirm, node: n, answer: answer{trust: r.trust}, nodes: r.excused})
+	if r.diverged {
+		m.rejoiner.do(r, call{method: diverge})
+	} else {
+		m.rejoiner.do(r, call{method: start, node: n, answer: answer{level: r.level}})
+	}
 	m.forgetAnswers(n)
 	m.advance(n, true)
 }
 
 // forgetAnswers ends n's round. Late answers to it have the wrong nonce.
 func (m *Model) forgetAnswers(n Node) {
-	m.replicas[n].searched = 0
 	for i := range m.late {
 		if msg := &m.late[i]; msg.kind == kindAnswer && msg.to == n && m.keeps(Nonce) {
 			*msg = message{}
@@ -44,17 +48,22 @@ func (m *Model) questionFor(n, to Node) message {
 		return message{}
 	}
 	contacts, fence := state.Questions()
-	isContact := slices.ContainsFunc(contacts, func(c member.Member) bool { return c.Replica == to.Replica() })
+	isContact := slices.ContainsFunc(contacts, func(c member.Member) bool { return c.Node == to.id() })
+	if member.Era(fence) >= erasMax {
+		return message{} // Only a group that is beyond repair gets so far.
+	}
 	return when(isContact || setOf(state.Awaited()).has(to) || m.acquainted(n, to), message{kind: kindQuestion, term: termOf(fence)})
 }
 
 func (m *Model) answerQuestion(q *message) message {
 	n, r, fence := q.to, &m.replicas[q.to], q.term
-	blank := answer{trust: rejoin.Blank(0).Trust, term: fence}
+	blank := answer{level: rejoin.Blank(0).Trust, term: fence}
 	switch {
+	case m.away.has(n): // The disk in its place has nothing.
+		return when(!m.keeps(OwnDiskAnswers), message{kind: kindAnswer, answer: blank})
 	case r.presence == erased && m.keeps(ErasedIsSilent):
 		return message{kind: kindAnswer, answer: answer{erased: true}}
-	case r.presence != present || r.trust == rejoin.Diverged:
+	case r.presence != present || r.diverged:
 		return message{kind: kindAnswer, answer: blank}
 	}
 	if m.configOf(n).removed.has(q.from) {
@@ -70,7 +79,7 @@ func (m *Model) answerQuestion(q *message) message {
 		return m.answerQuestion(q)
 	}
 	a := m.describe(n)
-	a.term, a.trust = max(a.term, fence), when(m.keeps(HonestAnswers), a.trust)
+	a.term, a.level = max(a.term, fence), when(m.keeps(HonestAnswers), a.level)
 	return message{kind: kindAnswer, answer: a}
 }
 
@@ -88,7 +97,7 @@ func (m *Model) describe(n Node) answer {
 	r := &m.replicas[n]
 	config, pending := r.log.configAt(r.applied()), r.log.configAt(r.log.length)
 	return answer{
-		trust: r.trust, term: r.term, last: r.log.last(), config: config,
+		level: r.level, term: r.term, last: m.counted(n, CountByCommit), config: config,
 		prior:   when(m.keeps(PriorConfig), m.configs[config].prior),
 		pending: when(m.keeps(PendingConfig) && pending != config, pending),
 	}
@@ -97,13 +106,21 @@ func (m *Model) describe(n Node) answer {
 func (m *Model) hear(msg *message) {
 	if m.rejoinOf(msg.to).Inquiring() {
 		m.rejoiner.do(&m.replicas[msg.to], call{method: hear, node: msg.from, answer: msg.answer})
-		m.replicas[msg.to].searched |= when(m.searches(), only(msg.from))
 		m.advance(msg.to, true)
 	}
 }
 
-// searches reports whether the metadata can name a holder that a replica does not know of.
-func (m *Model) searches() bool { return m.scene.Changes != nil && m.keeps(Search) }
+// holders are the fewest nodes that the metadata can name: the members of the last committed
+// configuration. Without the search, it is as if the metadata named only n.
+func (m *Model) holders(n Node) (nodes set) {
+	if !m.keeps(Search) {
+		return only(n)
+	}
+	for i, branch := range m.branches {
+		nodes |= when(i == 0 || branch.length > 0, m.configs[branch.configAt(branch.length)].members)
+	}
+	return nodes
+}
 
 // advance has n draw its conclusions, and reports whether it has a round of questions.
 func (m *Model) advance(n Node, patient bool) bool {
@@ -111,19 +128,8 @@ func (m *Model) advance(n Node, patient bool) bool {
 		return false
 	}
 	r := &m.replicas[n]
-	var replaced set
-	for o := range m.nodes {
-		replaced |= when(m.replicas[o].presence == emptied, only(o))
-	}
-	// The metadata names every node of the scene as a holder.
-	unsearched := when(m.searches(), (only(m.nodes)-1)&^only(n)&^r.searched)
-	repeats := m.rejoinOf(n).Repeats()
-	t := m.rejoiner.do(r, call{method: advance, answer: m.describe(n), nodes: replaced, unsearched: unsearched, patient: patient})
-	switch {
-	case t == 0 && m.rejoinOf(n).Repeats() != repeats:
-		m.forgetAnswers(n)
-		return m.advance(n, true)
-	case t == 0:
+	t := m.rejoiner.do(r, call{method: advance, answer: m.describe(n), excused: r.excused, holders: m.holders(n), patient: patient})
+	if t == 0 {
 		return true
 	}
 	if m.keeps(EnterTerm) {
@@ -140,22 +146,25 @@ func (m *Model) advance(n Node, patient bool) bool {
 
 // reach ends n's doubt if its log has reached its floor.
 func (m *Model) reach(n Node) {
-	if m.rejoinOf(n).Phase() != rejoin.CatchingUp {
+	if m.rejoinOf(n).Status() != rejoin.CatchingUp {
 		return
 	}
 	r := &m.replicas[n]
-	m.rejoiner.do(r, call{method: reach, answer: answer{last: r.log.last()}})
-	if m.rejoinOf(n).Phase() == rejoin.Active {
-		r.trust, r.excused = rejoin.Sound, 0
+	m.rejoiner.do(r, call{method: reach, answer: answer{last: m.counted(n, CountByCommit)}})
+	if m.rejoinOf(n).Status() == rejoin.Active {
+		r.level, r.excused = trust.Sound, 0
+		if r.fills() && m.keeps(CommitBeforeTrust) {
+			m.write(n)
+		}
 		m.sync(n)
 		m.forgetAnswers(n)
-		m.recovered(n)
+		m.reviewFilling(n)
 	}
 }
 
 func (m *Model) askAgain(n Node) bool {
 	state := m.rejoinOf(n)
-	possible := state.Phase() == rejoin.CatchingUp && !state.Inquiring() && m.keeps(AskAgain)
+	possible := state.Status() == rejoin.CatchingUp && !state.Inquiring() && m.keeps(AskAgain)
 	if possible {
 		m.rejoiner.do(&m.replicas[n], call{method: askAgain})
 		m.advance(n, true)
@@ -167,18 +176,20 @@ func (m *Model) askAgain(n Node) bool {
 // disk for 30 s takes part.
 func (m *Model) giveUp(n Node) bool {
 	r := &m.replicas[n]
-	possible := !m.keeps(NoTimer) && r.trust == rejoin.Doubted && m.rejoinOf(n).Phase() == rejoin.Asking
+	possible := !m.keeps(NoTimer) && r.level == trust.Doubted && m.rejoinOf(n).Status() == rejoin.Asking
 	if possible {
-		r.trust, r.excused = rejoin.Sound, 0
-		m.castDoubt(n, rejoin.Sound, 0)
+		r.level, r.excused = trust.Sound, 0
+		m.castDoubt(n, trust.Sound, 0)
 	}
 	return possible
 }
 
+// waive is the operator's word. If the disk is really gone, the group has suffered no more
+// than the fault model allows, and so it must still lose nothing.
 func (m *Model) waive(n, awaited Node) bool {
 	possible := setOf(m.rejoinOf(n).Awaited()).has(awaited)
 	if possible {
-		m.waived = true
+		m.waived = m.waived || m.replicas[awaited].presence != emptied
 		m.rejoiner.do(&m.replicas[n], call{method: waive, node: awaited})
 		m.advance(n, true)
 	}

@@ -1,12 +1,14 @@
 package group
 
 // Rule is a set of the rules that Drover adds to Raft. A scene takes one out to show
-// that it is needed. docs/raft.md explains each.
+// that it is needed. docs/raft.md, or a page that it leads to, explains each.
 type Rule uint64
 
 const (
 	// NoTimer: no timer ends the wait for answers.
 	NoTimer Rule = 1 << iota
+	// OwnDiskAnswers: nor does another disk under the member's name.
+	OwnDiskAnswers
 	// DoubtStays: a doubt stays on disk until the replica has caught up.
 	DoubtStays
 	// FloorForVotes: a replica votes for no log below its floor.
@@ -43,7 +45,7 @@ const (
 	DoubtOnCreation
 	// ErasedIsSilent: an erased member's answer covers no quorum.
 	ErasedIsSilent
-	// Search: if a quorum is wiped but for the replica itself, it asks every holder.
+	// Search: if a quorum is covered without a sound answer, every holder must answer.
 	Search
 	// EraseOnProof: a replica is erased only once its removal is committed.
 	EraseOnProof
@@ -59,6 +61,14 @@ const (
 	StopDiverged
 	// KeepTail: if it merely holds that, it is set aside before its log is cut.
 	KeepTail
+	// AckCommitted: a filling replica acknowledges only what is committed already.
+	AckCommitted
+	// WholeToStand: it does not stand.
+	WholeToStand
+	// FillingStays: it is still filling after a restart.
+	FillingStays
+	// CommitBeforeTrust: it stores the commit index with which it has reached its floor.
+	CommitBeforeTrust
 
 	// The remaining rules prevent dead ends.
 
@@ -70,6 +80,10 @@ const (
 	Caretaker
 	// LearnCommit: leaderless replicas tell each other what is committed.
 	LearnCommit
+	// CountByCommit: a filling replica votes, and answers those that rejoin, by its commit index.
+	CountByCommit
+	// StandAgain: a leader does so if it waits for one that knows of a later commit.
+	StandAgain
 
 	// AllRules is every one of them.
 	AllRules Rule = 1<<iota - 1

@@ -30,19 +30,26 @@ type Scene struct {
 	Budget
 
 	// TwoFail lets two replicas have lost synced writes at one time, as a group of five
-	// must survive. Only one of them may have done so unnoticed.
+	// must survive. Those that have left the group do not count.
 	TwoFail bool
 	// Victims are the nodes that may lose synced writes. Nil means all.
 	Victims []Node
 	// Candidates are the nodes that may campaign. Nil means all.
 	Candidates []Node
-	// Noticed lets an old disk be found Lost, as well as merely Doubted.
+	// Noticed lets an old disk be found Old, as well as merely Doubted.
 	Noticed bool
 	// QuickDisks has leaders sync as they write, which makes fewer states.
 	QuickDisks bool
 	// Notices has followers learn what is committed. Changes and waivers imply it.
 	// Without them nothing depends on it, and it makes many more states.
 	Notices bool
+	// Fills has snapshots come without their bodies, and audits where those are. It implies Notices.
+	Fills bool
+	// Spills has each snapshot name its bodies as cold blocks. A replica that has them as log
+	// entries then cannot keep them, and can serve them only once it has applied as much.
+	Spills bool
+	// NoRoom keeps every replica from fetching. A majority of whole ones must then do without them.
+	NoRoom bool
 	// Heals also checks that no state is a dead end. See heal.go.
 	Heals bool
 	// Without are the rules that are taken out.
@@ -63,13 +70,17 @@ type Budget struct {
 	// OldDisks are copied at any moment, and restored at any later one. TornDisks
 	// lose their last entry.
 	OldDisks, TornDisks, EmptyDisks uint8
-	Suspensions, Waivers            uint8
+	// ShelvedDisks are away, intact, while another runs in their place. That is no failure.
+	ShelvedDisks         uint8
+	Suspensions, Waivers uint8
+	// Offers are snapshots for replicas that exist.
+	Offers uint8
 }
 
-func (b *Budget) items() [13]*uint8 {
+func (b *Budget) items() [15]*uint8 {
 	return [...]*uint8{
 		&b.Campaigns, &b.Proposals, &b.Reconfigurations, &b.StepDowns, &b.Late, &b.SecondRounds,
-		&b.Crashes, &b.PowerCuts, &b.OldDisks, &b.TornDisks, &b.EmptyDisks, &b.Suspensions, &b.Waivers,
+		&b.Crashes, &b.PowerCuts, &b.OldDisks, &b.TornDisks, &b.EmptyDisks, &b.ShelvedDisks, &b.Suspensions, &b.Waivers, &b.Offers,
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/trust"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
 )
@@ -55,7 +56,10 @@ func (s set) all() iter.Seq[Node] {
 // term holds an era in its high bits, and the term within that era in the others.
 type term uint8
 
-const termBits = 5
+const (
+	termBits = 5
+	erasMax  = 1 << (8 - termBits)
+)
 
 var eraSpan = member.NextEra(0, 0)
 
@@ -136,7 +140,7 @@ const (
 	missing presence = iota // not yet
 	present
 	erased  // no longer, and it has a tombstone
-	emptied // The disk is gone, and the node has come back as another.
+	emptied // The disk is gone for good.
 )
 
 // store is what a node has written about the group.
@@ -145,7 +149,10 @@ type store struct {
 	term     term
 	commit   uint8
 	log      log
-	trust    rejoin.Trust
+	level    trust.Level
+	diverged bool
+	filling  bool
+	holes    bodies
 	vote     set // at most one
 	excused  set
 }
@@ -170,7 +177,6 @@ type replica struct {
 	votes     set
 	match     [nodesMax]uint8
 	suspended set
-	searched  set // have answered in this round
 	rejoin    rejoinID
 }
 
@@ -189,9 +195,10 @@ type savedDisk struct {
 type history struct {
 	// branches[0] is all that has been committed. After a waiver there may be a second.
 	branches [2]log
-	waived   bool
+	// waived says that an operator has given up a disk that still exists.
+	waived bool
 	// led has a bit for each term that has had a leader.
-	led [1 << (8 - termBits)]uint32
+	led [erasMax]uint32
 }
 
 // State is a group, its network and what may still happen to it.
@@ -201,9 +208,10 @@ type State struct {
 	saved    [disksMax]savedDisk
 	// reached is the highest term that each node has ever been in.
 	reached [nodesMax]term
-	// damaged have lost synced writes, and have yet to catch up. Those in unnoticed
-	// are merely Doubted.
-	damaged, unnoticed set
-	left               Budget
+	// damaged have lost synced writes, and have yet to catch up.
+	damaged set
+	// away are the disks that are intact, but have another running in their place.
+	away set
+	left Budget
 	history
 }

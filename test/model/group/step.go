@@ -40,7 +40,9 @@ const (
 	Restore               // restarts it on that copy, unnoticed
 	RestoreLost           // the same, but it is noticed
 	Tear                  // restarts it without its last entry, which is noticed
-	Empty                 // replaces its disk
+	Empty                 // destroys its disk
+	Shelve                // cuts its power, and starts an empty disk under its name
+	PutBack               // starts it on its own disk again
 	Resume                // lifts its suspensions
 	Append                // sends entries and the commit index, or creates the replica
 	RequestVote           // asks for a vote
@@ -49,12 +51,14 @@ const (
 	Deliver               // hands over a late message
 	Suspend               // suspends the peer
 	Waive                 // is an operator's word not to wait for the peer
+	Offer                 // sends a snapshot of what is applied
+	Fetch                 // takes missing bodies from the peer
 )
 
 var opNames = []string{
 	"campaign", "caretake", "propose", "change", "begin-era", "sync", "step-down", "bootstrap", "hurry", "second-round", "give-up",
-	"crash", "power-cut", "copy-disk", "restore", "restore-lost", "tear", "empty", "resume",
-	"append", "request-vote", "tell", "ask", "deliver", "suspend", "waive",
+	"crash", "power-cut", "copy-disk", "restore", "restore-lost", "tear", "empty", "shelve", "put-back", "resume",
+	"append", "request-vote", "tell", "ask", "deliver", "suspend", "waive", "offer", "fetch",
 }
 
 // Fate is what becomes of a message and its reply.

@@ -53,6 +53,9 @@ func (sc Scene) Walk(walks uint64) (r search.Result[Step]) {
 // work. With the same odds throughout, all walks would be much alike.
 func (m *Model) walk(random *rand.Rand) (trace []Step, _ error) {
 	ops := drawOps(random)
+	if m.scene.Fills {
+		ops = slices.Concat(ops, slices.Repeat([]Op{Offer}, 5+random.IntN(40)), slices.Repeat([]Op{Fetch}, random.IntN(8)))
+	}
 	m.Start()
 	var reachable set
 	for try := 0; try < walkTries && m.hasRoom(); try++ {
@@ -82,7 +85,7 @@ func (m *Model) walk(random *rand.Rand) (trace []Step, _ error) {
 // drawOps returns a list to draw steps from. It leaves out about half of the rarer kinds,
 // since a walk with all of them spends its time waiting for answers.
 func drawOps(random *rand.Rand) (ops []Op) {
-	for op := range Op(len(opNames)) {
+	for op := range Offer {
 		weight := random.IntN(2)
 		switch op {
 		case Append, RequestVote, Ask:
@@ -102,7 +105,7 @@ func (m *Model) randomStep(op Op, random *rand.Rand) Step {
 	if op >= Append {
 		s.Peer = Node(random.IntN(int(m.nodes)))
 	}
-	if op >= Append && op <= Deliver && random.IntN(5) == 0 {
+	if (op >= Append && op <= Deliver || op == Offer) && random.IntN(5) == 0 {
 		s.Fate = Fate(random.IntN(len(fateNames)))
 	}
 	variants := m.variants(op, s.Node)

@@ -93,6 +93,15 @@ func (f *file) Sync() error {
 	})
 }
 
+func (f *file) CheckName(name string) error {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	if f.disk.find(name) != f.node {
+		return &fs.PathError{Op: "stat", Path: name, Err: fs.ErrNotExist}
+	}
+	return nil
+}
+
 func (f *file) Size() (size int64, err error) {
 	err = f.do(OpRead, func(n *node) error {
 		size = n.size

@@ -44,6 +44,7 @@ type node struct {
 
 	owned       []bool // for each block, whether it takes room
 	ownedBlocks int64
+	counted     uint64 // the last count of the disk's room that included it
 }
 
 // change is a creation (no from), a removal (no to) or a rename.

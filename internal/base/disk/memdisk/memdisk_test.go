@@ -81,3 +81,12 @@ func TestFaults(t *testing.T) {
 		t.Fatal("Corrupt missed the file, or hit its clone")
 	}
 }
+
+func TestASecondNameTakesNoRoom(t *testing.T) {
+	d := New()
+	d.SetCapacity(1 << 20)
+	err := errors.Join(must(d.Create("first")).Allocate(600<<10), d.Link("first", "second"), d.Link("first", "third"), d.Remove("first"))
+	if free, _, _ := d.Space(); err != nil || free != 424<<10 {
+		t.Fatalf("%d bytes are free: %v", free, err)
+	}
+}

@@ -41,13 +41,18 @@ func (d *Disk) free() int64 {
 	case d.capacity == 0:
 		return defaultCapacityBytes
 	}
-	return max(0, d.capacity-d.root.ownedBytes())
+	return max(0, d.capacity-d.root.ownedBytes(d.root.counted+1))
 }
 
-func (n *node) ownedBytes() int64 {
+// ownedBytes counts a file once, however many names it has.
+func (n *node) ownedBytes(count uint64) int64 {
+	if n.counted == count {
+		return 0
+	}
+	n.counted = count
 	bytes := n.ownedBlocks * blockBytes
 	for _, child := range n.names {
-		bytes += child.ownedBytes()
+		bytes += child.ownedBytes(count)
 	}
 	return bytes
 }

@@ -59,6 +59,8 @@ type Loop struct {
 	// WorkDelay says how long work given to Go takes. The work happens at the
 	// end of that time.
 	WorkDelay func() time.Duration
+	// FeignedLag is what Lag returns. A turn here takes no time.
+	FeignedLag time.Duration
 	// AfterTurn, if set, may look at what each turn has left behind.
 	AfterTurn func()
 
@@ -101,6 +103,9 @@ func (l *Loop) Wall() time.Time { return epoch.Add(l.world.now + l.WallOffset) }
 // Rand implements loop.Loop.
 func (l *Loop) Rand() *rand.Rand { return l.rand }
 
+// Lag implements loop.Loop.
+func (l *Loop) Lag() time.Duration { return l.FeignedLag }
+
 // Post implements loop.Loop.
 func (l *Loop) Post(f func()) {
 	if !l.killed {
@@ -130,6 +135,9 @@ func (l *Loop) After(d time.Duration, f func()) *loop.Timer {
 	l.wakeIn(d)
 	return l.timers.Add(l.world.now+d, f)
 }
+
+// Within implements loop.Loop. All loops have one clock here, so rounding would make nodes act together.
+func (l *Loop) Within(d time.Duration, f func()) { l.After(d, f) }
 
 // Go implements loop.Loop.
 func (l *Loop) Go(work, done func()) {

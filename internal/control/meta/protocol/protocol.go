@@ -19,6 +19,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
@@ -36,16 +37,22 @@ type ToFeed struct {
 	// Stray, with a Refusal, says that the holder of the node's name is running too.
 	// The node remembers that on its disk, and says so with each Subscribe.
 	Stray bool `cbor:"20,keyasint,omitempty"`
+	// Raised, with a Reply or Routes, is the cluster's version unless that is the first. The Update that says so may have
+	// been lost, and a node must not learn of a queue without learning what its messages may ask of it.
+	Raised version.Number `cbor:"21,keyasint,omitempty"`
 }
 
-// ToController is a message of kind peer.ToController. One field is set, but for Stray.
+// ToController is a message of kind peer.ToController. One of the first four fields is set.
 type ToController struct {
-	// Subscribe carries the sender's name, rack, address and boot.
+	// Subscribe carries the sender's name, rack, address, boot, release and versions.
 	Subscribe *meta.Node `cbor:"1,keyasint,omitempty"`
 	Reports   *Reports   `cbor:"2,keyasint,omitempty"`
 	Request   *Request   `cbor:"3,keyasint,omitempty"`
 	RouteAcks []RouteAck `cbor:"4,keyasint,omitempty"`
 	Stray     bool       `cbor:"20,keyasint,omitempty"`
+	// Joined, with Subscribe, says that the sender has been let in before, and Era is the metadata's latest then.
+	Joined bool   `cbor:"21,keyasint,omitempty"`
+	Era    uint64 `cbor:"22,keyasint,omitempty"`
 }
 
 // Pointer says where the metadata group is. From the leader itself, it invites
@@ -82,11 +89,12 @@ type Update struct {
 // ClusterChange holds the nodes that changed, in order of ID, and Access if it
 // did. The first of a stream holds everything.
 type ClusterChange struct {
-	ID     ident.Cluster
-	Nodes  []meta.Node
-	Voters []ident.Node
-	Moves  meta.Moves
-	Access *meta.Access
+	ID      ident.Cluster
+	Nodes   []meta.Node
+	Voters  []ident.Node
+	Moves   meta.Moves
+	Upgrade meta.Upgrade
+	Access  *meta.Access
 }
 
 // Removal is a committed Config that may prove the receiver's replica removed.
@@ -95,6 +103,9 @@ type Removal struct {
 	Group  ident.Group
 	Config member.Config
 }
+
+// StatsPeriod is how often a queue's leader reports its figures, if they have changed.
+const StatsPeriod = 5 * time.Second
 
 // Reports is a batch of a node's reports.
 type Reports struct {
@@ -125,26 +136,30 @@ const (
 	Lease                     // Name, Version: Grant
 	Status                    // meta.Status
 	Queues                    // Query: meta.QueueList
-	Preview                   // Selection: meta.Preview
+	Preview                   // Selection, AllowSharedRacks: meta.Preview
 	SafeToStop                // Selection: meta.StopVerdict
-	Catalog                   // meta.Definitions, without queues
+	Catalog                   // meta.Definitions, without queues, exchanges and bindings
 	Definitions               // meta.Definitions
 	Audit                     // []meta.AuditEntry
 	Census                    // Usage, the asker's own: []meta.Usage, all others'
+	Routing                   // Routing: meta.RoutingPart
 )
 
 // Request is a command or a question. Its ID grows within a run of the sender.
 type Request struct {
-	ID        uint64          `cbor:"1,keyasint"`
-	Op        Op              `cbor:"2,keyasint"`
-	Command   []byte          `cbor:"3,keyasint,omitempty"`
-	Floor     uint64          `cbor:"4,keyasint,omitempty"`
-	Name      meta.Name       `cbor:"5,keyasint,omitzero"`
-	Group     ident.Group     `cbor:"6,keyasint,omitempty"`
-	Version   uint64          `cbor:"7,keyasint,omitempty"`
-	Query     meta.QueueQuery `cbor:"8,keyasint,omitzero"`
-	Selection meta.Selection  `cbor:"9,keyasint,omitzero"`
-	Usage     []meta.Usage    `cbor:"12,keyasint,omitempty"`
+	ID        uint64            `cbor:"1,keyasint"`
+	Op        Op                `cbor:"2,keyasint"`
+	Command   []byte            `cbor:"3,keyasint,omitempty"`
+	Floor     uint64            `cbor:"4,keyasint,omitempty"`
+	Name      meta.Name         `cbor:"5,keyasint,omitzero"`
+	Group     ident.Group       `cbor:"6,keyasint,omitempty"`
+	Version   uint64            `cbor:"7,keyasint,omitempty"`
+	Query     meta.QueueQuery   `cbor:"8,keyasint,omitzero"`
+	Selection meta.Selection    `cbor:"9,keyasint,omitzero"`
+	Usage     []meta.Usage      `cbor:"12,keyasint,omitempty"`
+	Routing   meta.RoutingQuery `cbor:"13,keyasint,omitzero"`
+
+	AllowSharedRacks bool `cbor:"14,keyasint,omitempty"`
 }
 
 // CommandBytesMax bounds Request.Command.

@@ -14,7 +14,7 @@ import (
 
 var leaderReport = meta.Report{
 	Group: 2, Replica: 3, Revision: 4, Leading: true, Term: 5, Config: member.Initial([]ident.Node{6, 7}),
-	Moving: true, Reason: reconcile.TargetDown, ReasonNode: 8, Bytes: 9, BytesLeft: 10, Sealed: true,
+	Moving: true, Reason: reconcile.TargetDown, ReasonNode: 8, Bytes: 9, BytesLeft: 10, Sealed: true, Behind: []ident.Node{7},
 	Stats: queue.Stats{Ready: 1, Unacked: 2, Consumers: 3, Dead: 4, Bytes: 5, Published: 6, Delivered: 7, OldestUnixMillis: 8},
 }
 

@@ -33,11 +33,14 @@ func AppendReport(b []byte, r *meta.Report) []byte {
 	if hasConfig {
 		b = r.Config.Append(wire.Uint(b, r.Term))
 	}
+	if r.Leaderless {
+		b = wire.List(wire.Uint(b, r.Reason), r.Awaited)
+	}
 	if !r.Leading {
 		return b
 	}
 	b = wire.Int(wire.Int(wire.Uint(wire.Uint(b, r.Reason), r.ReasonNode), r.Bytes), r.BytesLeft)
-	b = wire.Int(wire.Int(b, r.GrowthBytes), r.Load)
+	b = wire.List(wire.Int(wire.Int(b, r.GrowthBytes), r.Load), r.Behind)
 	s := &r.Stats
 	b = wire.Int(wire.Int(wire.Int(wire.Int(wire.Int(b, s.Ready), s.Unacked), s.Consumers), s.Dead), s.Bytes)
 	return wire.Int(wire.Uint(wire.Uint(b, s.Published), s.Delivered), s.OldestUnixMillis)
@@ -52,11 +55,15 @@ func ReadReport(in *wire.Reader) meta.Report {
 	if flags&flagConfig != 0 {
 		r.Term, r.Config = in.Uint(), member.ReadConfig(in)
 	}
+	if r.Leaderless {
+		r.Reason, r.Awaited = reconcile.Reason(in.Uint()), wire.ReadList[ident.Node](in)
+	}
 	if !r.Leading {
 		return r
 	}
 	r.Reason, r.ReasonNode = reconcile.Reason(in.Uint()), ident.Node(in.Uint())
 	r.Bytes, r.BytesLeft, r.GrowthBytes, r.Load = in.Int(), in.Int(), in.Int(), in.Int()
+	r.Behind = wire.ReadList[ident.Node](in)
 	r.Stats = queue.Stats{
 		Ready: int(in.Int()), Unacked: int(in.Int()), Consumers: int(in.Int()), Dead: int(in.Int()),
 		Bytes: in.Int(), Published: in.Uint(), Delivered: in.Uint(), OldestUnixMillis: in.Int(),

@@ -3,8 +3,10 @@
 package memnet
 
 import (
-	"bytes"
+	"slices"
 	"time"
+
+	"github.com/drover-mq/drover/internal/base/trust"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
@@ -76,12 +78,12 @@ func (p *Port) Close() { p.closed = true }
 func (p *Port) Drop(string) {}
 
 // Send implements peer.Network.
-func (p *Port) Send(addr string, lane transport.Lane, frame []byte) {
+func (p *Port) Send(addr string, lane transport.Lane, frame, body []byte) {
 	n := p.net
 	if p.closed || n.NoRelays && peer.IsRelayed(frame) || n.Lose != nil && n.Lose(p.addr, addr) {
 		return
 	}
-	frame = bytes.Clone(frame)
+	frame = slices.Concat(frame, body)
 	r := route{p.addr, addr, lane}
 	p.sentBy = max(p.sentBy, n.world.Now())
 	if n.BytesPerSecond > 0 {
@@ -121,23 +123,26 @@ func (s *Store) Get(key string) []byte { return s.Values[key] }
 // Put implements peer.Store.
 func (s *Store) Put(key string, value []byte) { s.Values[key] = value }
 
-// Position implements peer.Store.
+// PutCounted implements trust.Store. The write is synced at once.
+func (s *Store) PutCounted(key string, value []byte) {
+	s.Values[key] = value
+	s.Synced++
+}
+
+// Position implements trust.Store.
 func (s *Store) Position() uint64 { return s.Synced }
 
 // Stalled implements peer.Store.
 func (s *Store) Stalled() time.Duration { return s.Stall }
 
-// Memory is a machine's peer.Memory. To clear it is to reboot the machine.
-type Memory map[ident.Node]peer.LocalMark
+// Memory is a machine's trust.Memory. To clear it is to reboot the machine.
+type Memory map[ident.Node]ident.Mark
 
-// Load implements peer.Memory.
-func (m Memory) Load(n ident.Node) (peer.LocalMark, bool) {
-	mark, ok := m[n]
-	return mark, ok
-}
+// Load implements trust.Memory.
+func (m Memory) Load(n ident.Node) ident.Mark { return m[n] }
 
-// Store implements peer.Memory.
-func (m Memory) Store(n ident.Node, mark peer.LocalMark) { m[n] = mark }
+// Store implements trust.Memory.
+func (m Memory) Store(n ident.Node, mark ident.Mark) { m[n] = mark }
 
 // Memory returns that of the machine at addr.
 func (n *Net) Memory(addr string) Memory {
@@ -147,14 +152,35 @@ func (n *Net) Memory(addr string) Memory {
 	return n.memories[addr]
 }
 
-// Mesh starts a run of the node whose disk is s, named after its address. A
-// cluster of zero leaves a new node unjoined.
-func (n *Net) Mesh(l loop.Loop, s peer.Store, cluster ident.Cluster, o peer.Options) (*peer.Mesh, *Port) {
-	id, err := peer.BeginRun(s, peer.Start{Name: o.Addr, Rand: l.Rand(), Memory: n.Memory(o.Addr)})
+// Log is a node's log, or a Store in its place.
+type Log interface {
+	peer.Store
+	trust.Store
+}
+
+// Begin starts a run of the node whose disk is s, named after its address. It returns o
+// with the Identity and the Disk filled in.
+func (n *Net) Begin(l loop.Loop, s Log, o peer.Options) (peer.Options, *trust.Disk) {
+	id, err := peer.Identify(s, o.Addr, l.Rand())
 	if err != nil {
 		panic(err)
 	}
-	o.Identity = id
+	disk, err := trust.Begin(s, trust.Start{Node: id.Node, Memory: n.Memory(o.Addr), Random: l.Rand().Uint32()})
+	if err != nil {
+		panic(err)
+	}
+	o.Identity, o.Disk = id, disk
+	return o, disk
+}
+
+// Mesh connects a run, after calling Begin if o has no Disk. A cluster of zero leaves a
+// new node unjoined.
+func (n *Net) Mesh(l loop.Loop, s Log, cluster ident.Cluster, o peer.Options) (*peer.Mesh, *Port) {
+	if o.Disk == nil {
+		var disk *trust.Disk
+		o, disk = n.Begin(l, s, o)
+		disk.Synced()
+	}
 	port := n.Listen(l, o.Addr)
 	m := peer.New(l, port, s, o)
 	m.SetCluster(cluster)

@@ -17,6 +17,8 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/queue"
@@ -70,6 +72,8 @@ type Request struct {
 	Answer uint64
 	// Term is the greatest in which the gateway has heard a leader, if any.
 	Term uint64
+	// SentAt is a reading of the gateway's clock, in which Update.LeaseEnd is given.
+	SentAt time.Duration
 	// Hello asks for an Update at once.
 	Hello bool
 	// Doubt says that the leader seems to be gone.
@@ -83,7 +87,7 @@ type Request struct {
 
 // Append encodes q.
 func (q *Request) Append(b []byte) []byte {
-	for _, v := range [...]uint64{q.First, q.Count, q.Round, q.Heard, q.Seen, q.Answer, q.Term} {
+	for _, v := range [...]uint64{q.First, q.Count, q.Round, q.Heard, q.Seen, q.Answer, q.Term, uint64(q.SentAt)} {
 		b = wire.Uint(b, v)
 	}
 	return wire.Bool(wire.Bool(wire.Bool(wire.Bool(b, q.Hello), q.Doubt), q.Rewind), q.Paused)
@@ -91,7 +95,10 @@ func (q *Request) Append(b []byte) []byte {
 
 // ReadRequest decodes what Append wrote.
 func ReadRequest(r *wire.Reader) Request {
-	return Request{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Bool(), r.Bool(), r.Bool(), r.Bool()}
+	return Request{
+		r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), time.Duration(r.Uint()),
+		r.Bool(), r.Bool(), r.Bool(), r.Bool(),
+	}
 }
 
 // Update is followed by deliveries. Since they never travel without it, a
@@ -117,11 +124,15 @@ type Update struct {
 	Previous uint64
 	// RewoundTerm is the first term after the queue last lost entries in a crash.
 	RewoundTerm uint64
+	// Until LeaseEnd, by the gateway's clock, nobody else gets the messages of the
+	// session's deliveries after RevokedThrough, unless the session gives them back.
+	LeaseEnd       time.Duration
+	RevokedThrough uint64
 }
 
 // Append encodes u.
 func (u *Update) Append(b []byte) []byte {
-	for _, v := range [...]uint64{u.Term, u.Applied, u.Fences, u.Resend, u.Probe, u.Previous, u.RewoundTerm} {
+	for _, v := range [...]uint64{u.Term, u.Applied, u.Fences, u.Resend, u.Probe, u.Previous, u.RewoundTerm, uint64(u.LeaseEnd), u.RevokedThrough} {
 		b = wire.Uint(b, v)
 	}
 	b = queue.AppendResults(wire.Bytes(wire.Bool(b, u.Sealed), u.NoRoom), u.Results)
@@ -132,7 +143,7 @@ func (u *Update) Append(b []byte) []byte {
 func ReadUpdate(r *wire.Reader) Update {
 	return Update{
 		Term: r.Uint(), Applied: r.Uint(), Fences: r.Uint(), Resend: r.Uint(), Probe: r.Uint(), Previous: r.Uint(),
-		RewoundTerm: r.Uint(), Sealed: r.Bool(), NoRoom: string(r.Bytes()),
+		RewoundTerm: r.Uint(), LeaseEnd: time.Duration(r.Uint()), RevokedThrough: r.Uint(), Sealed: r.Bool(), NoRoom: string(r.Bytes()),
 		Results: queue.ReadResults(r), TimedOut: readList[uint64](r), Members: readList[ident.Node](r),
 	}
 }
@@ -146,9 +157,12 @@ type Delivery struct {
 }
 
 // Append encodes d.
-func (d *Delivery) Append(b []byte) []byte {
+func (d *Delivery) Append(b []byte) []byte { return append(d.AppendHead(b), d.Payload...) }
+
+// AppendHead is Append without the payload, which comes last.
+func (d *Delivery) AppendHead(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, d.Number), d.Consumer), d.Attempts)
-	return wire.Bytes(wire.Bool(b, d.Redelivered), d.Payload)
+	return wire.Count(wire.Bool(b, d.Redelivered), len(d.Payload))
 }
 
 // ReadDelivery decodes what Append wrote. The payload is not copied.

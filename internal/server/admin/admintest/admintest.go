@@ -8,6 +8,7 @@ package admintest
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -19,11 +20,14 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/control/steward"
+	"github.com/drover-mq/drover/internal/control/wreck"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
+	"github.com/drover-mq/drover/internal/queue/queuehost"
 	"github.com/drover-mq/drover/internal/server/admin"
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 )
@@ -37,8 +41,10 @@ const (
 	Password      = "correct-horse"
 )
 
-// passwordHash is Password as RabbitMQ would store it. Unlike bcrypt, it is quick to check.
-var passwordHash, _ = auth.ImportHash("", "c2FsdB61lvOZN4gqkdo4at2jZbRkC0wKQ00H4Z7ezC/TDps3")
+// RabbitPasswordHash is Password as RabbitMQ would store it. Unlike bcrypt, it is quick to check.
+const RabbitPasswordHash = "c2FsdB61lvOZN4gqkdo4at2jZbRkC0wKQ00H4Z7ezC/TDps3"
+
+var passwordHash, _ = auth.ImportHash("", RabbitPasswordHash)
 
 // QueueBytes is the size of every queue.
 const QueueBytes = 1 << 20
@@ -77,7 +83,7 @@ func New(t testing.TB, racks, nodesPerRack, queues int) *Cluster {
 	go l.Run(t.Context())
 	c := &Cluster{t: t}
 	node := func(i int) meta.Node {
-		return meta.Node{ID: ident.Node(i + 1), Name: fmt.Sprint("n", i+1), Rack: fmt.Sprint("r", i%racks+1), Addr: fmt.Sprint("host", i+1, ":7672"), Boot: 1}
+		return meta.Node{ID: ident.Node(i + 1), Name: fmt.Sprint("n", i+1), Rack: fmt.Sprint("r", i%racks+1), Addr: fmt.Sprint("host", i+1, ":7672"), Boot: 1, Versions: version.Supported}
 	}
 	c.state = meta.Bootstrap(1, node(0), meta.User{Name: Administrator, PasswordHash: passwordHash})
 	for _, u := range []meta.User{{Name: Monitor, Tags: []string{"monitoring"}}, {Name: Application}, {Name: Guest, Tags: []string{"monitoring"}}} {
@@ -169,6 +175,10 @@ func (c *Cluster) apply(cmd meta.Command) (meta.Result, error) {
 	if outcomes[0].Err != nil {
 		return meta.Result{}, outcomes[0].Err
 	}
+	for _, change := range outcomes[0].Changes.Policies { // as the controller would
+		found := c.state.SweepVHost(change.VHost).Next(c.state.Policies(change.VHost), math.MaxInt, math.MaxInt)
+		c.must(meta.ApplyPolicies{VHost: change.VHost, Matches: found})
+	}
 	return outcomes[0].Result, nil
 }
 
@@ -209,6 +219,8 @@ func (l local) Ready() error {
 	return l.faults.Unready
 }
 
+func (l local) StateHashes(context.Context) ([]admin.StateHash, error) { return nil, nil }
+
 func (l local) Inventory(context.Context) (copies []steward.Copy, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -235,13 +247,19 @@ func (l local) Explain(_ context.Context, _ ident.Group, nodes []ident.Node) (ad
 func (l local) ProceedWithout(context.Context, []ident.Node, string) (registrar.Survey, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	survey := registrar.Survey{Waits: map[ident.Node]registrar.Wait{}}
+	survey := registrar.Survey{Waits: map[ident.Node]registrar.Wait{}, Names: map[ident.Node]string{}}
 	for _, n := range l.state.Nodes() {
 		if n.Down {
+			survey.Names[n.ID] = n.Name
 			survey.Waits[n.ID], survey.Silent = registrar.Wait{Queues: 1}, append(survey.Silent, n.ID)
 		}
 	}
 	return survey, nil
+}
+
+// AskCopy answers as a sound leader does.
+func (l local) AskCopy(context.Context, ident.Node, wreck.Question) wreck.Answer {
+	return wreck.Answer{OK: true, Condition: wreck.Condition{Leading: true}}
 }
 
 func (l local) Recover(_ context.Context, _ *meta.Queue, nodes []ident.Node, consent admin.Consent) (r admin.Recovery, _ error) {
@@ -273,6 +291,10 @@ func (local) Clients(_ context.Context, q gateway.Query) (found rabbit.Clients, 
 		found.Connections = append(found.Connections, c)
 	}
 	return found, nil
+}
+
+func (local) Browse(context.Context, ident.Node, queuehost.BrowseQuery) (queuehost.Browsed, error) {
+	return queuehost.Browsed{OK: true}, nil
 }
 
 func (local) Measure(context.Context) ([]admin.Measurement, error) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/reconcile"
@@ -32,7 +33,7 @@ func (c *Cluster) Cluster() *meta.Cluster {
 	if c.faults.Restarted {
 		return &meta.Cluster{ID: 1, Access: new(meta.Access)}
 	}
-	return &meta.Cluster{ID: 1, Nodes: slices.Clone(c.state.Nodes()), Leader: 1, Access: c.state.Access()}
+	return &meta.Cluster{ID: 1, Nodes: slices.Clone(c.state.Nodes()), Leader: 1, Access: c.state.Access(), Upgrade: c.state.Upgrade}
 }
 
 func (c *Cluster) Do(cmd meta.Command, done func(meta.Result, error)) {
@@ -105,8 +106,12 @@ func (c *Cluster) Status(done func(*meta.Status, error)) {
 			}
 		}
 		s.BlockedTotal, s.Totals.Ready = len(s.Blocked), int64(5*s.Queues)
+		warnings := health.NewMonitor("", nil)
+		warnings.Set(health.QueuesUnavailable, s.BlockedTotal > 0, "queues that have no leader, so that their clients wait: %d", s.BlockedTotal)
+		s.AddWarnings(warnings.Warnings())
 		s.Moves.Total, s.Moves.BytesLeft = s.Moves.Pending+c.moved, int64(s.Moves.Pending)*QueueBytes
 		s.Moves.Paused, s.Moves.BytesPerSecond = c.state.Moves.MovesPaused, c.state.Moves.MoveBytesPerSecond
+		s.Moves.Pace = c.state.Moves.MovePace.String()
 		for _, n := range c.state.Nodes() {
 			if desired, leaving := c.state.Load(n.ID); !n.Hidden() {
 				s.Nodes = append(s.Nodes, meta.NodeStatus{Name: n.Name, Rack: n.Rack, Live: !n.Down, State: n.State.String(),
@@ -146,11 +151,10 @@ func (c *Cluster) Queues(query meta.QueueQuery, done func(*meta.QueueList, error
 				list.Queues = append(list.Queues, c.describe(q))
 			}
 		}
-		meta.SortQueues(list.Queues, query, meta.RankOf)
-		list.Total, list.Queues = len(list.Queues), list.Queues[min(query.Offset, len(list.Queues)):]
-		if query.Limit > 0 {
-			list.Queues = list.Queues[:min(query.Limit, len(list.Queues))]
+		if query.Sums {
+			return &meta.QueueList{Total: len(list.Queues), Sums: meta.SumQueues(list.Queues, meta.RankOf)}, nil
 		}
+		list.Total, list.Queues = len(list.Queues), meta.PageOfQueues(list.Queues, query, meta.RankOf)
 		return list, nil
 	})
 }
@@ -164,9 +168,9 @@ func (c *Cluster) Queue(vhost, name string, done func(*meta.QueueStatus, error))
 	})
 }
 
-func (c *Cluster) PreviewDrain(sel meta.Selection, done func(*meta.Preview, error)) {
+func (c *Cluster) PreviewDrain(d meta.Drain, done func(*meta.Preview, error)) {
 	answer(c, done, func() (*meta.Preview, error) {
-		leaving, err := c.state.CheckDrain(sel)
+		leaving, err := c.state.CheckDrain(d.Selection)
 		if err != nil {
 			return nil, err
 		}
@@ -205,8 +209,12 @@ func (c *Cluster) SafeToStop(sel meta.Selection, done func(*meta.StopVerdict, er
 	})
 }
 
-func (c *Cluster) Definitions(withQueues bool, done func(*meta.Definitions, error)) {
-	answer(c, done, func() (*meta.Definitions, error) { return c.state.Definitions(withQueues), nil })
+func (c *Cluster) Definitions(whole bool, done func(*meta.Definitions, error)) {
+	answer(c, done, func() (*meta.Definitions, error) { return c.state.Definitions(whole), nil })
+}
+
+func (c *Cluster) Routing(q meta.RoutingQuery, done func(*meta.RoutingPart, error)) {
+	answer(c, done, func() (*meta.RoutingPart, error) { return new(c.state.Routing(q)), nil })
 }
 
 func (c *Cluster) Audit(done func([]meta.AuditEntry, error)) {

@@ -18,9 +18,10 @@ type Feed interface {
 	Status(func(*meta.Status, error))
 	Queues(meta.QueueQuery, func(*meta.QueueList, error))
 	Queue(vhost, name string, done func(*meta.QueueStatus, error))
-	PreviewDrain(meta.Selection, func(*meta.Preview, error))
+	PreviewDrain(meta.Drain, func(*meta.Preview, error))
 	SafeToStop(meta.Selection, func(*meta.StopVerdict, error))
-	Definitions(withQueues bool, done func(*meta.Definitions, error))
+	Routing(meta.RoutingQuery, func(*meta.RoutingPart, error))
+	Definitions(whole bool, done func(*meta.Definitions, error))
 	Audit(func([]meta.AuditEntry, error))
 }
 
@@ -66,8 +67,8 @@ func (m Metadata) Queue(ctx context.Context, vhost, name string) (*meta.QueueSta
 }
 
 // PreviewDrain says what a drain would do.
-func (m Metadata) PreviewDrain(ctx context.Context, s meta.Selection) (*meta.Preview, error) {
-	return await(ctx, m.Loop, func(done func(*meta.Preview, error)) { m.Feed.PreviewDrain(s, done) })
+func (m Metadata) PreviewDrain(ctx context.Context, d meta.Drain) (*meta.Preview, error) {
+	return await(ctx, m.Loop, func(done func(*meta.Preview, error)) { m.Feed.PreviewDrain(d, done) })
 }
 
 // SafeToStop says what stopping some nodes would make unavailable.
@@ -75,9 +76,9 @@ func (m Metadata) SafeToStop(ctx context.Context, s meta.Selection) (*meta.StopV
 	return await(ctx, m.Loop, func(done func(*meta.StopVerdict, error)) { m.Feed.SafeToStop(s, done) })
 }
 
-// Definitions returns the catalog.
-func (m Metadata) Definitions(ctx context.Context, withQueues bool) (*meta.Definitions, error) {
-	return await(ctx, m.Loop, func(done func(*meta.Definitions, error)) { m.Feed.Definitions(withQueues, done) })
+// Definitions returns the catalog: whole, or without queues, exchanges and bindings.
+func (m Metadata) Definitions(ctx context.Context, whole bool) (*meta.Definitions, error) {
+	return await(ctx, m.Loop, func(done func(*meta.Definitions, error)) { m.Feed.Definitions(whole, done) })
 }
 
 // Audit returns the record of operators' commands.

@@ -93,7 +93,16 @@ func (c *Channel) Publish(m amqp.Message) (routed bool, _ error) {
 // Get takes a message, which stays unsettled, or returns nil.
 func (c *Channel) Get(queue string) (*broker.Delivery, error) {
 	return Call(c, func(ch *broker.Channel, done func(*broker.Delivery, *amqp.Error)) {
-		ch.Get(queue, false, done)
+		ch.Get(queue, false, func(d *broker.Delivery, refusal *amqp.Error) {
+			if d == nil || d.Redelivered || c.loop.Now() < d.Lease.End() {
+				done(d, refusal)
+				return
+			}
+			d.Lease.Renew(func() {
+				d.Redelivered = d.Lease.End() <= c.loop.Now()
+				done(d, nil)
+			})
+		})
 	})
 }
 

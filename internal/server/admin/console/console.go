@@ -1,6 +1,7 @@
 // Package console is the web console: plain HTML, CSS and JavaScript modules,
 // embedded in the binary. It has no build step, fetches nothing from elsewhere,
-// and uses only the documented /v1 API.
+// and uses only the documented APIs. Its files are the same for everybody and need
+// no login. The page asks for one, and sends it with each request to an API.
 //
 // Clients choose the names of queues, so the scripts never turn text into HTML,
 // and the content security policy allows no inline script.

@@ -15,10 +15,10 @@ import (
 // TestEveryPartIsServed follows the page's links and imports, which must all stay within the binary.
 func TestEveryPartIsServed(t *testing.T) {
 	c := admintest.New(t, 3, 1, 0)
-	link := regexp.MustCompile(`(?:src=|href=|} from )"(.*?)"`)
+	link := regexp.MustCompile(`(?:src=|href=|} from )"([^#].*?)"`)
 	seen := map[string]bool{}
 	for paths := []string{"/"}; len(paths) > 0; paths = paths[1:] {
-		w := c.Call(admintest.Monitor, "GET", paths[0], "")
+		w := c.Call("", "GET", paths[0], "")
 		if w.Code != http.StatusOK || !strings.Contains(w.Header().Get("Content-Security-Policy"), "default-src 'self'") {
 			t.Fatalf("%s: %d %v", paths[0], w.Code, w.Header())
 		}
@@ -43,17 +43,22 @@ func TestInABrowser(t *testing.T) {
 	c.Call(admintest.Administrator, "PUT", "/api/queues/%2F/%3Cscript%3E", "")
 	c.Call(admintest.Administrator, "POST", "/v1/drain", `{"rack": "r3"}`)
 
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	page, err := exec.CommandContext(ctx, browser, "--headless", "--no-sandbox", "--disable-background-networking",
-		"--user-data-dir="+t.TempDir(), "--virtual-time-budget=2000", "--dump-dom", c.URL(admintest.Monitor)).Output()
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, want := range []string{"watcher (read only)", "7 queues blocked", `class="rack draining"`, `class="node down"`,
-		"a majority of the copies is unreachable (n2, n3)", "&lt;script&gt;", "1–21 of 21", `class="trace"`} {
-		if !strings.Contains(string(page), want) {
-			t.Errorf("the page lacks %s", want)
+	for address, wanted := range map[string][]string{
+		c.URL(admintest.Monitor): {"watcher (read only)", "Critical: queues unavailable", "so that their clients wait: 7",
+			`class="rack draining"`, `class="node down"`, "7 queues: a majority of the copies is unreachable (n2, n3)", `class="trace"`},
+		c.URL(admintest.Monitor) + "/#queues": {"&lt;script&gt;", "1–21 of 21", `class="trace"`},
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		page, err := exec.CommandContext(ctx, browser, "--headless", "--no-sandbox", "--disable-background-networking",
+			"--user-data-dir="+t.TempDir(), "--virtual-time-budget=2000", "--dump-dom", address).Output()
+		cancel()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, want := range wanted {
+			if !strings.Contains(string(page), want) {
+				t.Errorf("%s lacks %s", address, want)
+			}
 		}
 	}
 }

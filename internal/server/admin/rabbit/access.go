@@ -18,11 +18,14 @@ func (a *API) accessRoutes() []web.Route {
 		})},
 
 		a.look("/api/vhosts", a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
-			return listing(r, vhostsOf(d), func(v VHost) string { return v.Name })
+			sums, err := a.sums(r, "")
+			if err != nil {
+				return nil, err
+			}
+			show := func(v VHost) shownVHost { return a.showVHost(v, newTraffic(sums[v.Name], nil, nil)) }
+			return streaming(r, converted(listOf(vhostsOf(d)), show), func(v shownVHost) string { return v.Name })
 		})),
-		a.look("/api/vhosts/{vhost}", a.fromCatalog(func(_ *http.Request, d *meta.Definitions) (any, error) {
-			return vhostsOf(d)[0], nil
-		})),
+		a.look("/api/vhosts/{vhost}", a.fromCatalog(a.getVHost)),
 		web.Admin("PUT /api/vhosts/{vhost}", a.putVHost),
 		web.Admin("DELETE /api/vhosts/{vhost}", func(r *http.Request) (any, error) {
 			return a.delete(r, meta.DeleteVHost{Name: part(r, "vhost"), By: by(r)})
@@ -38,6 +41,7 @@ func (a *API) accessRoutes() []web.Route {
 		web.Admin("DELETE /api/users/{name}", func(r *http.Request) (any, error) {
 			return a.delete(r, meta.DeleteUser{Name: part(r, "name"), By: by(r)})
 		}),
+		web.Admin("POST /api/users/bulk-delete", a.deleteUsers),
 
 		web.Admin("GET /api/permissions", a.fromCatalog(listPermissions)),
 		web.Admin("GET /api/vhosts/{vhost}/permissions", a.fromCatalog(listPermissions)),
@@ -72,6 +76,39 @@ func vhostsOf(d *meta.Definitions) []VHost {
 		label := vhostLabel{l.Description, web.List(l.Tags), l.DefaultQueueType}
 		return VHost{Name: name, vhostLabel: label, Metadata: label}
 	})
+}
+
+// shownVHost is a VHost with what a file of definitions leaves out.
+type shownVHost struct {
+	VHost
+	traffic
+	// ClusterState says of each node whether it serves the vhost.
+	ClusterState map[string]string `json:"cluster_state"`
+}
+
+func (a *API) showVHost(v VHost, t traffic) shownVHost {
+	v.DefaultQueueType = cmp.Or(v.DefaultQueueType, "undefined") // as in RabbitMQ
+	doc := shownVHost{v, t, map[string]string{}}
+	for _, n := range a.Metadata.Cluster().Nodes {
+		switch {
+		case n.Hidden():
+		case n.Down:
+			doc.ClusterState[n.Name] = "nodedown"
+		default:
+			doc.ClusterState[n.Name] = "running"
+		}
+	}
+	return doc
+}
+
+func (a *API) getVHost(r *http.Request, d *meta.Definitions) (any, error) {
+	v := vhostsOf(d)[0]
+	sums, err := a.sums(r, v.Name)
+	if err != nil {
+		return nil, err
+	}
+	t, err := a.sampled(r, v.Name, sums[v.Name])
+	return columns[shownVHost](r)(a.showVHost(v, t)), err
 }
 
 func (v VHost) label() meta.VHostLabel {
@@ -171,7 +208,24 @@ func (a *API) putUser(r *http.Request, d *meta.Definitions) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if u.Password != "" {
+		a.Verifier.NotePassword(u.Name, record.PasswordHash, u.Password)
+	}
 	return a.put(r, meta.PutUser{User: record, By: by(r)}, missing == nil)
+}
+
+// deleteUsers passes over users that do not exist, and stops at any other refusal.
+func (a *API) deleteUsers(r *http.Request) (any, error) {
+	var body struct{ Users []string }
+	if err := read(r, &body); err != nil {
+		return nil, err
+	}
+	for _, name := range body.Users {
+		if _, err := a.delete(r, meta.DeleteUser{Name: name, By: by(r)}); err != nil && meta.KindOf(err) != meta.NotFound {
+			return nil, err
+		}
+	}
+	return web.Empty(http.StatusNoContent), nil
 }
 
 // Permission holds the patterns of the names that a user may touch in a vhost.
@@ -187,7 +241,8 @@ func newPermission(p meta.Permission) Permission { return Permission(p) }
 
 func listPermissions(r *http.Request, d *meta.Definitions) (any, error) {
 	user := part(r, "name")
-	return each(where(d.Permissions, func(p meta.Permission) bool { return user == "" || p.User == user }), newPermission), nil
+	found := where(d.Permissions, func(p meta.Permission) bool { return user == "" || p.User == user })
+	return listing(r, each(found, newPermission), func(p Permission) string { return p.User })
 }
 
 func getPermission(r *http.Request, d *meta.Definitions) (any, error) {

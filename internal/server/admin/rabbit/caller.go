@@ -22,7 +22,8 @@ func (a *API) owns(r *http.Request, vhost string) bool {
 	return ok
 }
 
-func (a *API) sees(r *http.Request, vhost string) bool { return seesAll(r) || a.owns(r, vhost) }
+// Sees reports whether the user may look at a vhost.
+func (a *API) Sees(r *http.Request, vhost string) bool { return seesAll(r) || a.owns(r, vhost) }
 
 // ownVHosts is never nil.
 func (a *API) ownVHosts(r *http.Request) []string {
@@ -40,7 +41,7 @@ var errForeignVHost = notAuthorised("User not authorised to access virtual host"
 // that the user may not see. Without one, f must leave out such vhosts itself.
 func (a *API) look(path string, f web.Func) web.Route {
 	return web.Route{Pattern: "GET " + path, Role: auth.Management, Handler: web.Func(func(r *http.Request) (any, error) {
-		if vhost := part(r, "vhost"); vhost != "" && !a.sees(r, vhost) {
+		if vhost := part(r, "vhost"); vhost != "" && !a.Sees(r, vhost) {
 			return nil, errForeignVHost
 		}
 		return f(r)
@@ -97,5 +98,7 @@ func (a *API) onChannelAs(r *http.Request, user string, use func(*ask.Channel) e
 	case amqp.InternalError:
 		return web.Errorf(http.StatusServiceUnavailable, "%s", refusal.Text)
 	}
-	return badRequest("%s", refusal.Text)
+	bad := web.Errorf(http.StatusBadRequest, "%s", refusal.Text)
+	bad.Limit = refusal.Limit
+	return bad
 }

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -99,7 +100,7 @@ func pathClients(r *http.Request, all bool) (gateway.Query, error) {
 	return q, nil
 }
 
-var errTooManyDetails = badRequest("there are too many channels and consumers to list at once: ask for those of one vhost, connection or queue")
+var errTooManyDetails = badRequest("there are too many channels and consumers to list at once: ask for those of one vhost, connection or queue (%w)", health.ListBytes)
 
 // clients runs a query. One for a connection by name fails if it finds none.
 func (a *API) clients(r *http.Request, q gateway.Query) ([]gateway.Connection, error) {
@@ -262,7 +263,7 @@ func (a *API) consumers(r *http.Request, vhost, queue string) ([]Consumer, error
 	found, err := a.clients(r, gateway.Query{VHost: vhost, Queue: queue, Details: true})
 	consumers := []Consumer{}
 	for _, ch := range channelsOf(found) {
-		if a.sees(r, ch.VHost) {
+		if a.Sees(r, ch.VHost) {
 			consumers = append(consumers, ch.Consumers...)
 		}
 	}

@@ -3,8 +3,12 @@ package rabbit
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"net/http"
+	"strconv"
+	"strings"
 
+	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -77,27 +81,40 @@ func (a *API) putClusterName(r *http.Request) (any, error) {
 	return a.put(r, meta.SetGlobalParameter{Parameter: record, By: by(r)}, true)
 }
 
-// totals are the counts in an overview.
-type totals struct {
-	meta.Totals
-	queues, connections int
-}
+// totals are the counts in an overview that do not come from the queues.
+type totals struct{ exchanges, connections int }
+
+// overviewOf is the subject of an overview's samples. It lists the vhosts, unless all are seen.
+type overviewOf string
 
 func (a *API) overview(r *http.Request) (any, error) {
 	s, err := a.Metadata.Status(r.Context())
 	if err != nil {
 		return nil, err
 	}
-	t := totals{Totals: s.Totals, queues: s.Queues}
+	t, subject := totals{exchanges: s.Totals.Exchanges}, overviewOf("")
 	for _, n := range s.Nodes {
 		if n.Live {
 			t.connections += n.Clients
 		}
 	}
 	if !seesAll(r) {
+		subject = overviewOf(fmt.Sprintf("%q", a.ownVHosts(r)))
 		if t, err = a.ownTotals(r); err != nil {
 			return nil, err
 		}
+	}
+	sums, err := a.sums(r, "")
+	if err != nil {
+		return nil, err
+	}
+	var all meta.Sum
+	for _, sum := range sums {
+		all = all.Plus(sum)
+	}
+	traffic, err := a.sampled(r, subject, all)
+	if err != nil {
+		return nil, err
 	}
 	return columns[object](r)(object{
 		"product_name": "Drover", "product_version": a.Version,
@@ -105,33 +122,33 @@ func (a *API) overview(r *http.Request) (any, error) {
 		"cluster_name": a.clusterName(s), "node": a.Node,
 		"disable_stats": false, "enable_queue_totals": true, "rates_mode": "basic",
 		"default_queue_type": "quorum", "is_op_policy_updating_enabled": true,
-		"exchange_types": each([]string{"direct", "fanout", "headers", "topic"}, func(name string) object {
+		"exchange_types": each(policy.ExchangeTypes, func(name string) object {
 			return object{"name": name, "enabled": true}
 		}),
 		"listeners": each(a.Local.Listeners(), func(l Listener) object {
 			host, port := splitAddr(l.Addr)
 			return object{"node": a.Node, "protocol": l.Protocol, "ip_address": cmp.Or(host, "::"), "port": port}
 		}),
-		"object_totals": object{"queues": t.queues, "exchanges": t.Exchanges, "consumers": t.Consumers, "connections": t.connections},
-		"queue_totals":  object{"messages": t.Ready + t.Unacked, "messages_ready": t.Ready, "messages_unacknowledged": t.Unacked},
+		"contexts": each(where(a.Local.Listeners(), func(l Listener) bool { return strings.HasPrefix(l.Protocol, "http") }), func(l Listener) object {
+			_, port := splitAddr(l.Addr)
+			return object{"node": a.Node, "description": "Drover's HTTP API", "path": "/", "port": strconv.Itoa(port)}
+		}),
+		"object_totals": object{"queues": all.Queues, "exchanges": t.exchanges, "consumers": all.Stats.Consumers, "connections": t.connections},
+		"queue_totals":  traffic.lengths, "message_stats": traffic.Stats,
 	}), nil
 }
 
 // ownTotals counts only what a user of some vhosts may see.
 func (a *API) ownTotals(r *http.Request) (t totals, _ error) {
-	list, listErr := a.queues(r, meta.QueueQuery{})
-	d, catalogErr := a.catalog(r)
-	own, clientsErr := a.clients(r, gateway.Query{User: by(r)})
-	if err := cmp.Or(listErr, catalogErr, clientsErr); err != nil {
-		return t, err
+	for _, err := range a.eachExchange(r, a.ownVHosts(r), "") {
+		if err != nil {
+			return t, err
+		}
+		t.exchanges++
 	}
-	for _, q := range list.Queues {
-		t.Ready += int64(q.Stats.Ready)
-		t.Unacked += int64(q.Stats.Unacked)
-		t.Consumers += int64(q.Stats.Consumers)
-	}
-	t.queues, t.Exchanges, t.connections = len(list.Queues), len(d.Exchanges), len(own)
-	return t, nil
+	own, err := a.clients(r, gateway.Query{User: by(r)})
+	t.connections = len(own)
+	return t, err
 }
 
 type node struct {

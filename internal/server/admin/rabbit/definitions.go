@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
@@ -46,7 +48,7 @@ func (a *API) export(r *http.Request) (any, error) {
 		"policies":   policiesIn(d, false),
 		"exchanges":  each(where(d.Exchanges, func(x meta.Exchange) bool { return !strings.HasPrefix(x.Name, "amq.") }), newExchange),
 		"queues":     each(queues, newDeclaredQueue),
-		"bindings": each(bindings, func(b meta.Binding) binding {
+		"bindings": each(bindings, func(b meta.Binding) Binding {
 			doc := newBinding(b)
 			doc.PropertiesKey = ""
 			return doc
@@ -78,7 +80,7 @@ func (a *API) importFile(r *http.Request) (any, error) {
 	if err := web.Read(r, cmp.Or(a.ImportBytesMax, DefinitionsBytesMax), &sections); err != nil {
 		return nil, err
 	}
-	in := importer{sections: sections, vhost: vhost, Imported: Imported{map[string]int{}, []string{}}}
+	in := importer{sections: sections, vhost: vhost, version: a.clusterVersion(), Imported: Imported{map[string]int{}, []string{}}}
 	defs := in.definitions()
 	if len(in.Read) == 0 {
 		return nil, badRequest("this is not a definitions file. Make one with `rabbitmqctl export_definitions FILE`")
@@ -93,12 +95,46 @@ func (a *API) importFile(r *http.Request) (any, error) {
 	return in.Imported, nil
 }
 
+// Rehearse returns what an import of file would skip, in a cluster of some version that has exported existing.
+// It runs the real import on metadata of its own, and so changes nothing.
+func Rehearse(existing, file map[string]json.RawMessage, active version.Number) (skipped []string, _ error) {
+	const node = 1
+	state := meta.Bootstrap(1, meta.Node{ID: node, Versions: version.Supported}, meta.User{Name: "rehearsal"})
+	for _, sections := range []map[string]json.RawMessage{existing, file} {
+		in := importer{sections: maps.Clone(sections), version: active, Imported: Imported{Read: map[string]int{}}}
+		defs := in.definitions()
+		for _, q := range defs.Queues {
+			q.InitialMembers = []ident.Node{node}
+		}
+		for i := range defs.Exchanges {
+			defs.Exchanges[i].InitialMembers = []ident.Node{node}
+		}
+		for _, batch := range (meta.Import{Definitions: defs}).Split() {
+			command, err := meta.EncodeCommand(batch)
+			if err != nil {
+				return nil, err
+			}
+			outcomes, err := state.Apply(meta.Entry{Requests: []meta.Request{{Command: command}}})
+			if err != nil {
+				return nil, err
+			}
+			if refusal := outcomes[0].Err; refusal != nil {
+				return nil, refusal
+			}
+			in.Skipped = append(in.Skipped, outcomes[0].Result.Skipped...)
+		}
+		skipped = in.Skipped
+	}
+	return skipped, nil
+}
+
 // importer reads a definitions file, and notes whatever it leaves behind.
 type importer struct {
 	Imported
 	sections map[string]json.RawMessage // those not yet read
 	// vhost, if set, is where everything goes, whatever the file says.
-	vhost string
+	vhost   string
+	version version.Number
 }
 
 func (in *importer) skip(format string, args ...any) {
@@ -153,15 +189,15 @@ func (in *importer) definitions() (d meta.Definitions) {
 		d.Policies = append(d.Policies, meta.Policy(p))
 		return nil
 	})
-	section(in, "exchanges", func(x exchange) error {
+	section(in, "exchanges", func(x Exchange) error {
 		x.VHost = cmp.Or(in.vhost, x.VHost)
-		return keep(&d.Exchanges, x.record(), checkName(x.Name))
+		return keep(&d.Exchanges, x.record(), cmp.Or(checkName(x.Name), checkVersion(exchangeDeclaration(x.record()), in.version)))
 	})
 	section(in, "queues", func(q declaredQueue) error {
 		q.VHost = cmp.Or(in.vhost, q.VHost)
-		return keep(&d.Queues, q.record(), checkName(q.Name))
+		return keep(&d.Queues, q.record(), cmp.Or(checkName(q.Name), checkVersion(declarationOf(q.record()), in.version)))
 	})
-	section(in, "bindings", func(b binding) error {
+	section(in, "bindings", func(b Binding) error {
 		b.VHost = cmp.Or(in.vhost, b.VHost)
 		record, err := b.record()
 		return keep(&d.Bindings, record, err)

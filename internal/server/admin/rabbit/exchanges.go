@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -20,29 +19,29 @@ import (
 func (a *API) exchangeRoutes() []web.Route {
 	const between = "/api/bindings/{vhost}/e/{source}/{kind}/{destination}"
 	return []web.Route{
-		a.look("/api/exchanges", a.fromCatalog(listExchanges)),
-		a.look("/api/exchanges/{vhost}", a.fromCatalog(listExchanges)),
-		a.look("/api/exchanges/{vhost}/{name}", a.fromCatalog(getExchange)),
+		a.look("/api/exchanges", a.fromCatalog(a.listExchanges)),
+		a.look("/api/exchanges/{vhost}", a.fromCatalog(a.listExchanges)),
+		a.look("/api/exchanges/{vhost}/{name}", a.fromCatalog(a.getExchange)),
 		a.manage("PUT /api/exchanges/{vhost}/{name}", a.putExchange),
 		a.manage("DELETE /api/exchanges/{vhost}/{name}", a.fromCatalog(a.deleteExchange)),
 
-		a.look("/api/bindings", a.allBindings),
-		a.look("/api/bindings/{vhost}", a.allBindings),
+		a.look("/api/bindings", a.fromCatalog(a.allBindings)),
+		a.look("/api/bindings/{vhost}", a.fromCatalog(a.allBindings)),
 		a.look("/api/queues/{vhost}/{name}/bindings", a.fromCatalog(a.queueBindings)),
-		a.look("/api/exchanges/{vhost}/{name}/bindings/source", a.bindings(func(r *http.Request, b meta.Binding) bool {
+		a.look("/api/exchanges/{vhost}/{name}/bindings/source", a.bindings("name", func(r *http.Request, b meta.Binding) bool {
 			return b.Source == part(r, "name")
 		})),
-		a.look("/api/exchanges/{vhost}/{name}/bindings/destination", a.bindings(func(r *http.Request, b meta.Binding) bool {
+		a.look("/api/exchanges/{vhost}/{name}/bindings/destination", a.bindings("", func(r *http.Request, b meta.Binding) bool {
 			return b.ToExchange && b.Destination == part(r, "name")
 		})),
-		a.look(between, a.bindings(joins)),
+		a.look(between, a.bindings("source", joins)),
 		a.manage("POST "+between, a.postBinding),
 		a.look(between+"/{name}", a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
-			b, err := pathBinding(r, d)
+			b, err := a.pathBinding(r, d)
 			return newBinding(b), err
 		})),
 		a.manage("DELETE "+between+"/{name}", a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
-			b, err := pathBinding(r, d)
+			b, err := a.pathBinding(r, d)
 			if err != nil {
 				return nil, err
 			}
@@ -51,7 +50,8 @@ func (a *API) exchangeRoutes() []web.Route {
 	}
 }
 
-type exchange struct {
+// Exchange is the document of one, and the body that declares it.
+type Exchange struct {
 	Name       string     `json:"name"`
 	VHost      string     `json:"vhost"`
 	Type       string     `json:"type"`
@@ -61,35 +61,51 @@ type exchange struct {
 	Arguments  amqp.Table `json:"arguments"`
 }
 
-func newExchange(x meta.Exchange) exchange {
-	return exchange{x.Name, x.VHost, x.Type, new(x.Durable), x.AutoDelete, x.Internal, x.Args}
+func newExchange(x meta.Exchange) Exchange {
+	return Exchange{x.Name, x.VHost, x.Type, new(x.Durable), x.AutoDelete, x.Internal, x.Args}
 }
 
-func (x exchange) record() meta.Exchange {
+func (x Exchange) record() meta.Exchange {
 	return meta.Exchange{VHost: x.VHost, Name: x.Name, Type: x.Type, Durable: x.Durable == nil || *x.Durable,
 		AutoDelete: x.AutoDelete, Internal: x.Internal, Args: x.Arguments}
 }
 
-func exchangeName(x exchange) string { return x.Name }
+func exchangeName(x Exchange) string { return x.Name }
 
 // defaultExchange has no record, but RabbitMQ lists it.
-func defaultExchange(vhost string) exchange {
-	return exchange{VHost: vhost, Type: "direct", Durable: new(true)}
+func defaultExchange(vhost string) Exchange {
+	return Exchange{VHost: vhost, Type: "direct", Durable: new(true)}
 }
 
-func listExchanges(r *http.Request, d *meta.Definitions) (any, error) {
-	return listing(r, slices.Concat(each(d.VHosts, defaultExchange), each(d.Exchanges, newExchange)), exchangeName)
+// eachExchange lists those of some vhosts that have a name, or with "" any.
+func (a *API) eachExchange(r *http.Request, vhosts []string, name string) list[Exchange] {
+	if len(vhosts) == 0 {
+		return listOf[Exchange](nil)
+	}
+	return converted(a.Metadata.EachExchange(r.Context(), meta.RoutingQuery{VHosts: vhosts, Exchange: name}), newExchange)
 }
 
-func getExchange(r *http.Request, d *meta.Definitions) (any, error) {
+func (a *API) listExchanges(r *http.Request, d *meta.Definitions) (any, error) {
+	return streaming(r, concat(listOf(each(d.VHosts, defaultExchange)), a.eachExchange(r, d.VHosts, "")), exchangeName)
+}
+
+func (a *API) pathExchange(r *http.Request, d *meta.Definitions) (Exchange, error) {
+	return first(a.eachExchange(r, d.VHosts, part(r, "name")), notFound("exchange", part(r, "name")))
+}
+
+func (a *API) getExchange(r *http.Request, d *meta.Definitions) (any, error) {
 	if part(r, "name") == "amq.default" {
 		return defaultExchange(part(r, "vhost")), nil
 	}
-	return one(r, "exchange", each(d.Exchanges, newExchange), exchangeName)
+	return a.pathExchange(r, d)
+}
+
+func exchangeDeclaration(x meta.Exchange) policy.Exchange {
+	return policy.Exchange{VHost: x.VHost, Name: x.Name, Type: x.Type, Durable: x.Durable, AutoDelete: x.AutoDelete, Internal: x.Internal, Args: x.Args}
 }
 
 func (a *API) putExchange(r *http.Request) (any, error) {
-	var x exchange
+	var x Exchange
 	if err := read(r, &x); err != nil {
 		return nil, err
 	}
@@ -100,14 +116,14 @@ func (a *API) putExchange(r *http.Request) (any, error) {
 	if !isAdministrator(r) {
 		return a.putOwnExchange(r, x.record())
 	}
+	if err := checkVersion(exchangeDeclaration(x.record()), a.clusterVersion()); err != nil {
+		return nil, err
+	}
 	result, err := a.Metadata.Do(r.Context(), meta.DeclareExchange{Exchange: x.record()})
 	if err != nil {
 		return nil, err
 	}
-	declaration := func(x meta.Exchange) policy.Exchange {
-		return policy.Exchange{VHost: x.VHost, Name: x.Name, Type: x.Type, Durable: x.Durable, AutoDelete: x.AutoDelete, Internal: x.Internal, Args: x.Args}
-	}
-	if differs := declaration(x.record()).Equivalent(declaration(*result.Exchange)); differs != nil {
+	if differs := exchangeDeclaration(x.record()).Equivalent(exchangeDeclaration(*result.Exchange)); differs != nil {
 		return nil, badRequest("%s", differs.Text)
 	}
 	return created(result.Changed), nil
@@ -119,7 +135,7 @@ func (a *API) putOwnExchange(r *http.Request, x meta.Exchange) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, missing := getExchange(r, d)
+	_, missing := a.getExchange(r, d)
 	return created(missing != nil), a.perform(r, func(ch *broker.Channel, done func(*amqp.Error)) {
 		ch.DeclareExchange(broker.ExchangeDeclare{
 			Name: x.Name, Type: x.Type, Durable: x.Durable, AutoDelete: x.AutoDelete, Internal: x.Internal, Args: x.Args,
@@ -133,7 +149,7 @@ func (a *API) perform(r *http.Request, operation func(*broker.Channel, func(*amq
 }
 
 func (a *API) deleteExchange(r *http.Request, d *meta.Definitions) (any, error) {
-	x, err := one(r, "exchange", d.Exchanges, func(x meta.Exchange) string { return x.Name })
+	x, err := a.pathExchange(r, d)
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +161,8 @@ func (a *API) deleteExchange(r *http.Request, d *meta.Definitions) (any, error) 
 	return a.delete(r, meta.DeleteExchange{VHost: x.VHost, Name: x.Name, IfUnused: web.Flag(r, "if-unused")})
 }
 
-type binding struct {
+// Binding leads from an exchange to a queue or to another exchange.
+type Binding struct {
 	VHost           string     `json:"vhost"`
 	Source          string     `json:"source"`
 	Destination     string     `json:"destination"`
@@ -155,15 +172,15 @@ type binding struct {
 	PropertiesKey   string     `json:"properties_key,omitempty"`
 }
 
-func newBinding(b meta.Binding) binding {
+func newBinding(b meta.Binding) Binding {
 	kind := "queue"
 	if b.ToExchange {
 		kind = "exchange"
 	}
-	return binding{b.VHost, b.Source, b.Destination, kind, b.Key, b.Args, propertiesKey(b)}
+	return Binding{b.VHost, b.Source, b.Destination, kind, b.Key, b.Args, propertiesKey(b)}
 }
 
-func (b binding) record() (meta.Binding, error) {
+func (b Binding) record() (meta.Binding, error) {
 	record := meta.Binding{VHost: b.VHost, Source: b.Source, Destination: b.Destination,
 		ToExchange: b.DestinationType == "exchange", Key: b.RoutingKey, Args: b.Arguments}
 	if !record.ToExchange && b.DestinationType != "queue" {
@@ -191,16 +208,22 @@ func propertiesKey(b meta.Binding) string {
 }
 
 // defaultBinding has no record, but RabbitMQ lists it.
-func defaultBinding(q *meta.Queue) binding {
+func defaultBinding(q *meta.Queue) Binding {
 	return newBinding(meta.Binding{VHost: q.VHost, Destination: q.Name, Key: q.Name})
 }
 
-func (a *API) allBindings(r *http.Request) (any, error) {
-	d, err := a.definitionsIn(r, true)
-	if err != nil {
-		return nil, err
+// eachBinding lists those in some vhosts that start at an exchange, or with "" at any.
+func (a *API) eachBinding(r *http.Request, vhosts []string, source string) list[meta.Binding] {
+	if len(vhosts) == 0 {
+		return listOf[meta.Binding](nil)
 	}
-	return listing(r, slices.Concat(each(d.Queues, defaultBinding), each(d.Bindings, newBinding)), func(b binding) string { return b.Destination })
+	return a.Metadata.EachBinding(r.Context(), meta.RoutingQuery{VHosts: vhosts, Exchange: source})
+}
+
+func (a *API) allBindings(r *http.Request, d *meta.Definitions) (any, error) {
+	defaults := converted(a.EachQueue(r, meta.QueueQuery{VHost: part(r, "vhost")}), func(q meta.QueueStatus) Binding { return defaultBinding(q.Record) })
+	made := converted(a.eachBinding(r, d.VHosts, ""), newBinding)
+	return streaming(r, concat(defaults, made), func(b Binding) string { return b.Destination })
 }
 
 func (a *API) queueBindings(r *http.Request, d *meta.Definitions) (any, error) {
@@ -208,14 +231,16 @@ func (a *API) queueBindings(r *http.Request, d *meta.Definitions) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	made := where(d.Bindings, func(b meta.Binding) bool { return !b.ToExchange && b.Destination == q.Name })
-	return append([]binding{defaultBinding(q.Record)}, each(made, newBinding)...), nil
+	made := filtered(a.eachBinding(r, d.VHosts, ""), func(b meta.Binding) bool { return !b.ToExchange && b.Destination == q.Name })
+	return streamOf(concat(listOf([]Binding{defaultBinding(q.Record)}), converted(made, newBinding))), nil
 }
 
-// bindings lists those that match, among those that have a record.
-func (a *API) bindings(match func(*http.Request, meta.Binding) bool) web.Func {
+// bindings lists those that match, among those that have a record. If the path names
+// their source, sourcePart is that wildcard.
+func (a *API) bindings(sourcePart string, match func(*http.Request, meta.Binding) bool) web.Func {
 	return a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
-		return each(where(d.Bindings, func(b meta.Binding) bool { return match(r, b) }), newBinding), nil
+		found := filtered(a.eachBinding(r, d.VHosts, part(r, sourcePart)), func(b meta.Binding) bool { return match(r, b) })
+		return streamOf(converted(found, newBinding)), nil
 	})
 }
 
@@ -228,18 +253,15 @@ func joins(r *http.Request, b meta.Binding) bool {
 	return b.Source == part(r, "source") && b.Destination == part(r, "destination") && newBinding(b).DestinationType == pathDestinationType(r)
 }
 
-func pathBinding(r *http.Request, d *meta.Definitions) (meta.Binding, error) {
-	for _, b := range d.Bindings {
+func (a *API) pathBinding(r *http.Request, d *meta.Definitions) (meta.Binding, error) {
+	return first(filtered(a.eachBinding(r, d.VHosts, part(r, "source")), func(b meta.Binding) bool {
 		// Clients differ on whether to escape the key, which is escaped already, once more.
-		if joins(r, b) && (propertiesKey(b) == part(r, "name") || propertiesKey(b) == r.PathValue("name")) {
-			return b, nil
-		}
-	}
-	return meta.Binding{}, notFound("binding", part(r, "name"))
+		return joins(r, b) && (propertiesKey(b) == part(r, "name") || propertiesKey(b) == r.PathValue("name"))
+	}), notFound("binding", part(r, "name")))
 }
 
 func (a *API) postBinding(r *http.Request) (any, error) {
-	var b binding
+	var b Binding
 	if err := read(r, &b); err != nil {
 		return nil, err
 	}

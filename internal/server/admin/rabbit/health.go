@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
@@ -44,6 +45,7 @@ func (a *API) healthRoutes() []web.Route {
 		route(checks+"ready-to-serve-clients", a.checkReady),
 		route(checks+"metadata-store/initialized", a.checkReady),
 		route("/api/healthchecks/node", a.checkReady),
+		route("/api/healthchecks/node/{name}", a.checkNode),
 		route(checks+"node-is-quorum-critical", a.checkQuorumCritical),
 		route(checks+"port-listener/{port}", a.checkListener),
 		route(checks+"protocol-listener/{protocol}", a.checkListener),
@@ -57,6 +59,21 @@ func (a *API) checkReady(*http.Request) (string, error) {
 		return err.Error(), nil
 	}
 	return "", nil
+}
+
+// checkNode can tell of another node only whether it is live.
+func (a *API) checkNode(r *http.Request) (string, error) {
+	if part(r, "name") == a.Node {
+		return a.checkReady(r)
+	}
+	s, err := a.Metadata.Status(r.Context())
+	if err != nil {
+		return err.Error(), nil
+	}
+	if slices.ContainsFunc(s.Nodes, func(n meta.NodeStatus) bool { return n.Name == part(r, "name") && n.Live }) {
+		return "", nil
+	}
+	return "no node of that name is running", nil
 }
 
 // alarm finds what RabbitMQ would call one: a node that is short of disk or memory.
@@ -124,17 +141,30 @@ func (a *API) checkCertificate(r *http.Request) (string, error) {
 	return "", nil
 }
 
+// alivenessQueue is the name that RabbitMQ uses, and so the one that monitors have permissions for.
+const alivenessQueue = "aliveness-test"
+
+func (a *API) mayTestAliveness(r *http.Request, vhost string) bool {
+	granted, _ := a.Metadata.Cluster().Permission(by(r), vhost)
+	p, _ := auth.Compile(granted.Configure, granted.Write, granted.Read) // Nil allows nothing.
+	return isAdministrator(r) || p.Allows(auth.Configure, alivenessQueue) && p.Allows(auth.Write, "amq.default") && p.Allows(auth.Read, alivenessQueue)
+}
+
 // checkAliveness sends a message through a queue of this node's own, which is left for
 // the next check and goes when checks stop.
 func (a *API) checkAliveness(r *http.Request) (string, error) {
-	if _, err := a.vhost(r); err != nil {
+	vhost, err := a.vhost(r)
+	if err != nil {
 		return "", err
+	}
+	if !a.mayTestAliveness(r, vhost) {
+		return "", notAuthorised("the test needs permission to configure and read the queue '" + alivenessQueue + "', and to write to 'amq.default'")
 	}
 	if err := a.Local.Ready(); err != nil {
 		return err.Error(), nil
 	}
-	q := broker.QueueDeclare{Name: "aliveness-test-" + a.Node, Args: amqp.Table{"x-expires": 300_000, "x-max-length": 1000}}
-	err := a.onChannelAs(r, "", func(ch *ask.Channel) error {
+	q := broker.QueueDeclare{Name: alivenessQueue + "-" + a.Node, Args: amqp.Table{"x-expires": 300_000, "x-max-length": 1000}}
+	err = a.onChannelAs(r, "", func(ch *ask.Channel) error {
 		if _, err := declareQueue(ch, q); err != nil {
 			return err
 		}

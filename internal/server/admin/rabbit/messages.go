@@ -21,6 +21,8 @@ func (a *API) messageRoutes() []web.Route {
 	return []web.Route{
 		a.manage("POST /api/exchanges/{vhost}/{name}/publish", a.publish),
 		a.manage("POST /api/queues/{vhost}/{name}/get", a.get),
+		a.manage("POST /api/queues/{vhost}/{name}/peek", a.peek),
+		a.manage("POST /api/queues/{vhost}/{name}/move-back", a.moveBack),
 	}
 }
 
@@ -30,7 +32,7 @@ type properties struct {
 	ContentEncoding string     `json:"content_encoding,omitempty"`
 	Headers         amqp.Table `json:"headers,omitempty"`
 	DeliveryMode    uint8      `json:"delivery_mode,omitempty"`
-	Priority        uint8      `json:"priority,omitempty"`
+	Priority        *uint8     `json:"priority,omitempty"`
 	CorrelationID   string     `json:"correlation_id,omitempty"`
 	ReplyTo         string     `json:"reply_to,omitempty"`
 	Expiration      string     `json:"expiration,omitempty"`
@@ -42,7 +44,8 @@ type properties struct {
 	ClusterID       string     `json:"cluster_id,omitempty"`
 }
 
-type message struct {
+// Message is one that is published over HTTP, or that a get or a peek shows.
+type Message struct {
 	Exchange        string     `json:"exchange"`
 	RoutingKey      string     `json:"routing_key"`
 	Properties      properties `json:"properties"`
@@ -54,7 +57,7 @@ type message struct {
 }
 
 // encode checks all that a client's frames could not have got wrong.
-func (m message) encode() (amqp.Message, error) {
+func (m Message) encode() (amqp.Message, error) {
 	p := m.Properties
 	for _, text := range []string{m.Exchange, m.RoutingKey, p.ContentType, p.ContentEncoding, p.CorrelationID,
 		p.ReplyTo, p.Expiration, p.MessageID, p.Type, p.UserID, p.AppID, p.ClusterID} {
@@ -84,7 +87,7 @@ func (m message) encode() (amqp.Message, error) {
 }
 
 func (a *API) publish(r *http.Request) (any, error) {
-	var doc message
+	var doc Message
 	if err := read(r, &doc); err != nil {
 		return nil, err
 	}
@@ -103,22 +106,27 @@ func (a *API) publish(r *http.Request) (any, error) {
 	return object{"routed": routed}, err
 }
 
-type getRequest struct {
+// GetRequest is the body of a get or, without AckMode, of a peek.
+type GetRequest struct {
 	Count    int    `json:"count"`
-	AckMode  string `json:"ackmode"`
+	AckMode  string `json:"ackmode,omitempty"`
 	Encoding string `json:"encoding"`
 	Truncate int    `json:"truncate"`
 }
 
-func (g getRequest) show(d *broker.Delivery) message {
+// show takes the size of the whole body, of which d may have only the start.
+func (g GetRequest) show(d *broker.Delivery, bodyBytes int) Message {
 	p, _ := d.Message.Properties() // They were checked when the message came in.
 	body := d.Message.Body()
-	m := message{
+	m := Message{
 		Exchange: string(d.Message.Exchange()), RoutingKey: string(d.Message.RoutingKey()), Properties: properties(p),
-		PayloadBytes: len(body), Redelivered: d.Redelivered, MessageCount: d.Remaining,
+		PayloadBytes: bodyBytes, Redelivered: d.Redelivered, MessageCount: d.Remaining,
 	}
 	if g.Truncate > 0 {
 		body = body[:min(len(body), g.Truncate)]
+	}
+	if len(body) < bodyBytes && g.Encoding != "base64" {
+		body = withoutCutRune(body)
 	}
 	if g.Encoding == "base64" || !utf8.Valid(body) {
 		m.Payload, m.PayloadEncoding = base64.StdEncoding.EncodeToString(body), "base64"
@@ -128,10 +136,20 @@ func (g getRequest) show(d *broker.Delivery) message {
 	return m
 }
 
+// withoutCutRune keeps a text from passing for binary because it was cut in the middle of a character.
+func withoutCutRune(start []byte) []byte {
+	for cut := range min(utf8.UTFMax, len(start)) {
+		if text := start[:len(start)-cut]; utf8.Valid(text) {
+			return text
+		}
+	}
+	return start
+}
+
 // get holds all of its messages until the last, so that each is another. Those that are
 // requeued regain their places, flagged, and no delivery attempt is counted.
 func (a *API) get(r *http.Request) (any, error) {
-	var g getRequest
+	var g GetRequest
 	if err := read(r, &g); err != nil {
 		return nil, err
 	}
@@ -142,7 +160,7 @@ func (a *API) get(r *http.Request) (any, error) {
 	if !known || g.Count < 1 {
 		return nil, badRequest(`the body must be like {"count": 1, "ackmode": "ack_requeue_true", "encoding": "auto"}`)
 	}
-	messages, name := []message{}, part(r, "name")
+	messages, name := []Message{}, part(r, "name")
 	err := a.onChannel(r, func(ch *ask.Channel) error {
 		for bytes := 0; len(messages) < min(g.Count, getMessagesMax) && bytes < getBytesMax; {
 			d, err := ch.Get(name)
@@ -152,7 +170,7 @@ func (a *API) get(r *http.Request) (any, error) {
 			if d == nil {
 				break
 			}
-			messages, bytes = append(messages, g.show(d)), bytes+len(d.Message)
+			messages, bytes = append(messages, g.show(d, len(d.Message.Body()))), bytes+len(d.Message)
 		}
 		return ch.SettleAll(name, outcome)
 	})

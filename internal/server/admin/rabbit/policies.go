@@ -18,13 +18,13 @@ func (a *API) policyRoutes() []web.Route {
 		a.look("/api/policies", a.fromCatalog(own.list)),
 		a.look("/api/policies/{vhost}", a.fromCatalog(own.list)),
 		a.look("/api/policies/{vhost}/{name}", a.fromCatalog(own.get)),
-		a.change("PUT /api/policies/{vhost}/{name}", auth.MayMakePolicies, a.fromCatalog(own.put)),
+		a.change("PUT /api/policies/{vhost}/{name}", auth.MayMakePolicies, own.put),
 		a.change("DELETE /api/policies/{vhost}/{name}", auth.MayMakePolicies, own.delete),
 
 		a.look("/api/operator-policies", a.fromCatalog(operators.list)),
 		a.look("/api/operator-policies/{vhost}", a.fromCatalog(operators.list)),
 		a.look("/api/operator-policies/{vhost}/{name}", a.fromCatalog(operators.get)),
-		web.Admin("PUT /api/operator-policies/{vhost}/{name}", a.fromCatalog(operators.put)),
+		web.Admin("PUT /api/operator-policies/{vhost}/{name}", operators.put),
 		web.Admin("DELETE /api/operator-policies/{vhost}/{name}", operators.delete),
 
 		a.look("/api/parameters", a.fromCatalog(listParameters)),
@@ -34,7 +34,8 @@ func (a *API) policyRoutes() []web.Route {
 			return one(r, "parameter", parametersIn(r, d), func(p parameter) string { return p.Name })
 		})),
 		web.Admin("PUT /api/parameters/{component}/{vhost}/{name}", func(r *http.Request) (any, error) {
-			return nil, badRequest("Drover has no shovels or federation. Set limits under /api/vhost-limits, and operator policies under /api/operator-policies")
+			return nil, badRequest("%s", cmp.Or(leftOut(part(r, "component")),
+				"no parameter can be set. Set limits under /api/vhost-limits, and operator policies under /api/operator-policies"))
 		}),
 
 		web.Get("/api/global-parameters", a.fromCatalog(func(_ *http.Request, d *meta.Definitions) (any, error) {
@@ -74,22 +75,23 @@ type policies struct {
 	operator bool
 }
 
-func (ps policies) list(_ *http.Request, d *meta.Definitions) (any, error) {
-	return policiesIn(d, ps.operator), nil
+func (ps policies) list(r *http.Request, d *meta.Definitions) (any, error) {
+	return listing(r, policiesIn(d, ps.operator), func(p Policy) string { return p.Name })
 }
 
 func (ps policies) get(r *http.Request, d *meta.Definitions) (any, error) {
 	return one(r, "policy", policiesIn(d, ps.operator), func(p Policy) string { return p.Name })
 }
 
-func (ps policies) put(r *http.Request, d *meta.Definitions) (any, error) {
+// put does not fetch the catalog, which may hold a policy for every queue.
+func (ps policies) put(r *http.Request) (any, error) {
 	var p Policy
 	if err := read(r, &p); err != nil {
 		return nil, err
 	}
 	p.VHost, p.Name, p.Operator = part(r, "vhost"), part(r, "name"), ps.operator
-	_, missing := ps.get(r, d)
-	return ps.api.put(r, meta.PutPolicy{Policy: meta.Policy(p), By: by(r)}, missing == nil)
+	result, err := ps.api.Metadata.Do(r.Context(), meta.PutPolicy{Policy: meta.Policy(p), By: by(r)})
+	return created(!result.Replaced), err
 }
 
 func (ps policies) delete(r *http.Request) (any, error) {

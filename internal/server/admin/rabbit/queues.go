@@ -1,7 +1,10 @@
 package rabbit
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"iter"
 	"maps"
 	"net/http"
 	"slices"
@@ -10,6 +13,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/server/admin/ask"
@@ -56,7 +60,8 @@ func (d declaredQueue) record() *meta.Queue {
 	return &meta.Queue{VHost: d.VHost, Name: d.Name, Durable: d.Durable == nil || *d.Durable, AutoDelete: d.AutoDelete, Args: args}
 }
 
-type queue struct {
+// Queue is a queue's declaration and what it holds.
+type Queue struct {
 	declaredQueue
 	Exclusive bool     `json:"exclusive"`
 	State     string   `json:"state"`
@@ -69,33 +74,16 @@ type queue struct {
 	Definition     amqp.Table `json:"effective_policy_definition"`
 	DeliveryLimit  any        `json:"delivery_limit"`
 
-	Consumers    int          `json:"consumers"`
-	Messages     int          `json:"messages"`
-	Ready        int          `json:"messages_ready"`
-	Unacked      int          `json:"messages_unacknowledged"`
-	Dead         int          `json:"messages_dlx"`
-	MessageBytes int64        `json:"message_bytes"`
-	Stats        messageStats `json:"message_stats"`
-	// The rates of change leave out what expires or is purged.
-	MessagesDetails rate  `json:"messages_details"`
-	ReadyDetails    rate  `json:"messages_ready_details"`
-	OldestSeconds   int64 `json:"oldest_message_seconds"`
+	traffic
+	Consumers     int   `json:"consumers"`
+	Dead          int   `json:"messages_dlx"`
+	MessageBytes  int64 `json:"message_bytes"`
+	OldestSeconds int64 `json:"oldest_message_seconds"`
 
 	ConsumerDetails []Consumer `json:"consumer_details,omitzero"` // only when one queue is asked for
 }
 
-type messageStats struct {
-	Publish           uint64 `json:"publish"`
-	PublishDetails    rate   `json:"publish_details"`
-	DeliverGet        uint64 `json:"deliver_get"`
-	DeliverGetDetails rate   `json:"deliver_get_details"`
-}
-
-type rate struct {
-	Rate float64 `json:"rate"`
-}
-
-func newQueue(q meta.QueueStatus) queue {
+func newQueue(q meta.QueueStatus) Queue {
 	state, s := "running", q.Stats
 	if q.Leader == "" {
 		state = "down"
@@ -104,14 +92,11 @@ func newQueue(q meta.QueueStatus) queue {
 	if limit := q.Record.Settings.DeliveryLimit; limit.Set {
 		deliveryLimit = limit.N
 	}
-	growth := rate{q.PublishRate - q.DeliverRate}
-	return queue{
+	return Queue{
 		declaredQueue: newDeclaredQueue(q.Record), Exclusive: q.Record.Exclusive(), Policy: q.Record.Policy,
 		State: state, Node: q.Leader, Leader: q.Leader, Members: web.List(q.Voters),
-		Consumers: s.Consumers, Messages: s.Ready + s.Unacked, Ready: s.Ready, Unacked: s.Unacked, Dead: s.Dead, MessageBytes: s.Bytes,
-		Stats:          messageStats{s.Published, rate{q.PublishRate}, s.Delivered, rate{q.DeliverRate}},
 		OperatorPolicy: q.Policies.OperatorPolicy, Definition: q.Policies.Definition, DeliveryLimit: deliveryLimit,
-		MessagesDetails: growth, ReadyDetails: growth, OldestSeconds: OldestSeconds(q),
+		traffic: newTraffic(sumOf(q), nil, nil), Consumers: s.Consumers, Dead: s.Dead, MessageBytes: s.Bytes, OldestSeconds: OldestSeconds(q),
 	}
 }
 
@@ -123,14 +108,29 @@ func OldestSeconds(q meta.QueueStatus) int64 {
 	return max(time.Now().UnixMilli()-q.Stats.OldestUnixMillis, 0) / 1000
 }
 
-// queues runs a query among the vhosts that the user may see.
-func (a *API) queues(r *http.Request, query meta.QueueQuery) (*meta.QueueList, error) {
-	if !seesAll(r) {
-		if query.VHosts = a.ownVHosts(r); len(query.VHosts) == 0 {
-			return new(meta.QueueList), nil
-		}
+// restrict narrows a query to the vhosts that the user may see, and reports whether there are any.
+func (a *API) restrict(r *http.Request, query *meta.QueueQuery) bool {
+	if seesAll(r) {
+		return true
+	}
+	query.VHosts = a.ownVHosts(r)
+	return len(query.VHosts) > 0
+}
+
+// Queues runs a query among the vhosts that the user may see.
+func (a *API) Queues(r *http.Request, query meta.QueueQuery) (*meta.QueueList, error) {
+	if !a.restrict(r, &query) {
+		return new(meta.QueueList), nil
 	}
 	return a.Metadata.Queues(r.Context(), query)
+}
+
+// EachQueue is ask.Metadata's, among the vhosts that the user may see.
+func (a *API) EachQueue(r *http.Request, query meta.QueueQuery) iter.Seq2[meta.QueueStatus, error] {
+	if !a.restrict(r, &query) {
+		return listOf[meta.QueueStatus](nil)
+	}
+	return a.Metadata.EachQueue(r.Context(), query)
 }
 
 // queueSorts are the fields that the metadata can sort by, so that only a page need be fetched.
@@ -149,36 +149,35 @@ func (a *API) listQueues(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	present, err := sampledOnce(r)
+	if err != nil {
+		return nil, err
+	}
+	describe := func(q meta.QueueStatus) Queue {
+		doc := newQueue(q)
+		doc.traffic = present(sumOf(q))
+		return doc
+	}
 	// The metadata can search, sort and page, but must not run a client's pattern on its loop.
 	field := r.URL.Query().Get("sort")
 	query := meta.QueueQuery{VHost: vhost, Search: p.text, Sort: queueSorts[field]}
 	query.Reverse = query.Sort != "" && !web.Flag(r, "sort_reverse")
 	sortedThere := field == "" || query.Sort != ""
-	pagedThere := p.page > 0 && p.pattern == nil && sortedThere
-	if pagedThere {
-		query.Offset, query.Limit = p.offset(), p.size
+	if p.page == 0 || p.pattern != nil || !sortedThere {
+		return streaming(r, converted(a.EachQueue(r, meta.QueueQuery{VHost: vhost}), describe), func(q Queue) string { return q.Name })
 	}
-	list, err := a.queues(r, query)
+	query.Offset, query.Limit = p.offset(), p.size
+	list, err := a.Queues(r, query)
 	if err != nil {
 		return nil, err
 	}
-	found := each(where(list.Queues, func(q meta.QueueStatus) bool { return p.matches(q.Name) }), newQueue)
-	if !sortedThere {
-		found = sortByField(r, found)
-	}
-	if p.page == 0 {
-		return each(found, columns[queue](r)), nil
-	}
-	filtered := list.Total
-	if !pagedThere {
-		filtered, found = len(found), cut(p, found)
-	}
+	found, filtered := each(list.Queues, describe), list.Total
 	if p.text != "" { // for the total, which the search hid
-		if list, err = a.queues(r, meta.QueueQuery{VHost: vhost, Limit: 1}); err != nil {
+		if list, err = a.Queues(r, meta.QueueQuery{VHost: vhost, Limit: 1}); err != nil {
 			return nil, err
 		}
 	}
-	return newPage(p, each(found, columns[queue](r)), filtered, list.Total), nil
+	return newPage(p, each(found, columns[Queue](r)), filtered, list.Total), nil
 }
 
 func (a *API) pathQueue(r *http.Request) (*meta.QueueStatus, error) {
@@ -191,6 +190,9 @@ func (a *API) getQueue(r *http.Request) (any, error) {
 		return nil, err
 	}
 	doc, asked := newQueue(*q), r.URL.Query().Get("columns")
+	if doc.traffic, err = a.sampled(r, q.Record.Group, sumOf(*q)); err != nil {
+		return nil, err
+	}
 	doc.ConsumerDetails = []Consumer{}
 	wantsConsumers := !web.Flag(r, "disable_stats") && (asked == "" || strings.Contains(asked, "consumer_details"))
 	if wantsConsumers && doc.Consumers > 0 {
@@ -199,7 +201,7 @@ func (a *API) getQueue(r *http.Request) (any, error) {
 	if errors.Is(err, errTooManyDetails) { // The queue's own figures must not depend on them.
 		doc.ConsumerDetails, err = nil, nil
 	}
-	return columns[queue](r)(doc), err
+	return columns[Queue](r)(doc), err
 }
 
 func (a *API) putQueue(r *http.Request) (any, error) {
@@ -219,6 +221,9 @@ func (a *API) putQueue(r *http.Request) (any, error) {
 			return err
 		})
 		return created(info.Created), err
+	}
+	if err := checkVersion(declarationOf(q), a.clusterVersion()); err != nil {
+		return nil, err
 	}
 	result, err := a.Metadata.Do(r.Context(), q.Declaration())
 	if err != nil {
@@ -248,23 +253,60 @@ func checkName(name string) error {
 	return nil
 }
 
+// clusterVersion is the active one, as far as this node has heard.
+func (a *API) clusterVersion() version.Number {
+	if cluster := a.Metadata.Cluster(); cluster != nil {
+		return cluster.Upgrade.Active
+	}
+	return version.First
+}
+
+func checkVersion(declared policy.Declaration, active version.Number) error {
+	if refusal := policy.CheckVersion(declared, active); refusal != nil {
+		return badRequest("%s", refusal.Text)
+	}
+	return nil
+}
+
 func (a *API) deleteQueue(r *http.Request) (any, error) {
 	q, err := a.pathQueue(r)
 	if err != nil {
 		return nil, err
 	}
-	return a.dropMessages(r, func(ch *broker.Channel, done func(int, *amqp.Error)) {
+	return a.dropMessages(r, "delete", func(ch *broker.Channel, done func(int, *amqp.Error)) {
 		ch.DeleteQueue(q.Name, web.Flag(r, "if-unused"), web.Flag(r, "if-empty"), done)
 	})
 }
 
 func (a *API) purgeQueue(r *http.Request) (any, error) {
-	return a.dropMessages(r, func(ch *broker.Channel, done func(int, *amqp.Error)) { ch.PurgeQueue(part(r, "name"), done) })
+	return a.dropMessages(r, "purge", func(ch *broker.Channel, done func(int, *amqp.Error)) { ch.PurgeQueue(part(r, "name"), done) })
 }
 
-func (a *API) dropMessages(r *http.Request, operation func(*broker.Channel, func(int, *amqp.Error))) (any, error) {
+// DelayQueuePrefix begins the name of a queue that is listed, but belongs to a delayed exchange.
+const DelayQueuePrefix = meta.DelayQueuePrefix
+
+// checkNotDelayed says why the queue of a delayed exchange is out of reach. A channel would deny that it exists, though it is listed.
+func checkNotDelayed(r *http.Request) error {
+	if exchange, is := strings.CutPrefix(part(r, "name"), DelayQueuePrefix); is {
+		return badRequest("the messages that wait in exchange '%s' cannot be read until they are due, and are dropped only with that exchange", exchange)
+	}
+	return nil
+}
+
+// dropMessages audits the operation afterwards, since only the queue knows whether the user may do
+// it, and how many messages it drops. It does so even if the user has hung up meanwhile.
+func (a *API) dropMessages(r *http.Request, verb string, operation func(*broker.Channel, func(int, *amqp.Error))) (any, error) {
+	if err := checkNotDelayed(r); err != nil {
+		return nil, err
+	}
+	r = r.WithContext(context.WithoutCancel(r.Context()))
 	return web.Empty(http.StatusNoContent), a.onChannel(r, func(ch *ask.Channel) error {
-		_, err := ask.Call(ch, operation)
+		dropped, err := ask.Call(ch, operation)
+		if err != nil {
+			return err
+		}
+		action := fmt.Sprintf("%s queue %q in vhost %q; ready messages dropped: %d", verb, part(r, "name"), part(r, "vhost"), dropped)
+		_, err = a.Metadata.Do(r.Context(), meta.Note{By: by(r), Action: action})
 		return err
 	})
 }

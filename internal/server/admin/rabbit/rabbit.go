@@ -14,15 +14,17 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/amqp/pattern"
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
+	"github.com/drover-mq/drover/internal/queue/queuehost"
 	"github.com/drover-mq/drover/internal/server/admin/ask"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
@@ -34,10 +36,14 @@ type API struct {
 	Broker        ask.Broker
 	Local         Local
 	Health        *health.Monitor
+	// Verifier is told of new passwords.
+	Verifier *auth.Verifier
 	// ImportBytesMax bounds a file of definitions. Zero means DefinitionsBytesMax.
 	ImportBytesMax int64
 	// DetailBytesMax bounds the memory for one list of channels or consumers. Zero is no bound.
 	DetailBytesMax int64
+
+	history history
 }
 
 // Local is what only the node itself knows, or can find out.
@@ -47,20 +53,48 @@ type Local interface {
 	Listeners() []Listener
 	// Clients asks every live node about its AMQP connections.
 	Clients(context.Context, gateway.Query) (Clients, error)
+	// Browse asks a node for the first messages of a queue that it leads.
+	Browse(context.Context, ident.Node, queuehost.BrowseQuery) (queuehost.Browsed, error)
+}
+
+// Routes lists all that is served under /api/.
+func (a *API) Routes() []web.Route {
+	return slices.Concat(
+		a.clusterRoutes(), a.healthRoutes(), a.clientRoutes(), a.queueRoutes(), a.messageRoutes(), a.exchangeRoutes(),
+		a.accessRoutes(), a.topicRoutes(), a.policyRoutes(), a.limitRoutes(), a.definitionRoutes(),
+	)
+}
+
+// leftOut says what Drover lacks by design, for the first part of a path under /api/ or a parameter's component.
+func leftOut(name string) string {
+	switch name {
+	case "shovel", "shovels":
+		return "Drover has no shovels. `drover migrate` moves messages between brokers, and `drover move-back` returns dead letters"
+	case "federation-links", "federation-upstream", "federation-upstream-set":
+		return "Drover has no federation"
+	case "stream":
+		return "Drover has no streams"
+	case "mqtt", "stomp":
+		return "Drover speaks only AMQP 0-9-1"
+	case "traces", "trace-files":
+		return "Drover does not trace messages"
+	}
+	return ""
+}
+
+func notServed(w http.ResponseWriter, r *http.Request) {
+	first, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/api/"), "/")
+	reason := cmp.Or(leftOut(first), "Drover does not serve "+r.Method+" "+r.URL.Path+" of RabbitMQ's management API")
+	web.Fail(w, web.Errorf(http.StatusNotFound, "%s", reason))
 }
 
 // Handler serves /api/, behind the gate.
 func (a *API) Handler(gate web.Gate) http.Handler {
 	mux := http.NewServeMux()
-	for _, route := range slices.Concat(
-		a.clusterRoutes(), a.healthRoutes(), a.clientRoutes(), a.queueRoutes(), a.messageRoutes(), a.exchangeRoutes(),
-		a.accessRoutes(), a.topicRoutes(), a.policyRoutes(), a.limitRoutes(), a.definitionRoutes(),
-	) {
+	for _, route := range a.Routes() {
 		mux.Handle(route.Pattern, gate.Require(route.Role, withRabbitsNotFound(route.Handler.(web.Func))))
 	}
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		web.Fail(w, web.Errorf(http.StatusNotFound, "Drover does not serve %s %s of RabbitMQ's management API", r.Method, r.URL.Path))
-	})
+	mux.HandleFunc("/", notServed)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// The usual vhost is "/". ServeMux would take that segment for a trailing
 		// slash once unescaped, so it gets the path still escaped. See part.
@@ -70,6 +104,9 @@ func (a *API) Handler(gate web.Gate) http.Handler {
 	})
 }
 
+// CodeNotFound is the web.Error.Code for an object that is missing.
+const CodeNotFound = "Object Not Found"
+
 // withRabbitsNotFound gives a missing object the body that tools compare with.
 func withRabbitsNotFound(f web.Func) web.Func {
 	return func(r *http.Request) (any, error) {
@@ -78,7 +115,7 @@ func withRabbitsNotFound(f web.Func) web.Func {
 			return doc, err
 		}
 		return web.Answer{
-			Status: http.StatusNotFound, Body: web.Error{Code: "Object Not Found", Reason: "Not Found"},
+			Status: http.StatusNotFound, Body: web.Error{Code: CodeNotFound, Reason: "Not Found"},
 			Header: map[string]string{web.ReasonHeader: strconv.QuoteToASCII(web.AsError(err).Reason)},
 		}, nil
 	}
@@ -125,12 +162,12 @@ func (a *API) vhost(r *http.Request) (string, error) {
 	return name, err
 }
 
-// catalog returns current definitions without queues, narrowed to the path's vhost if it has one,
-// and to those that the user may see.
+// catalog returns current definitions without queues, exchanges and bindings, narrowed to the path's
+// vhost if it has one, and to those that the user may see.
 func (a *API) catalog(r *http.Request) (*meta.Definitions, error) { return a.definitionsIn(r, false) }
 
-func (a *API) definitionsIn(r *http.Request, withQueues bool) (*meta.Definitions, error) {
-	d, err := a.Metadata.Definitions(r.Context(), withQueues)
+func (a *API) definitionsIn(r *http.Request, whole bool) (*meta.Definitions, error) {
+	d, err := a.Metadata.Definitions(r.Context(), whole)
 	name := part(r, "vhost")
 	switch {
 	case err != nil || name == "" && seesAll(r):
@@ -229,7 +266,7 @@ type paging struct {
 	page, size int
 	// text is in every name that matches. pattern, if any, decides.
 	text    string
-	pattern *regexp.Regexp
+	pattern *pattern.Pattern
 }
 
 type page[T any] struct {
@@ -253,37 +290,20 @@ func readPaging(r *http.Request) (p paging, err error) {
 		return p, badRequest("page_size must be from 1 to %d", pageSizeMax)
 	}
 	if p.text = r.URL.Query().Get("name"); web.Flag(r, "use_regex") {
-		if p.pattern, _, err = auth.CompilePattern(p.text); err != nil {
-			return p, badRequest("name: %v", err)
+		if p.pattern, err = pattern.Compile(p.text); err != nil {
+			return p, badRequest("name: %w", err)
 		}
-		p.text, _ = p.pattern.LiteralPrefix()
+		p.text = cmp.Or(p.pattern.Literals()...)
 	}
 	return p, nil
 }
 
 func (p paging) matches(name string) bool {
-	return strings.Contains(name, p.text) && (p.pattern == nil || p.pattern.MatchString(name))
+	return strings.Contains(name, p.text) && (p.pattern == nil || p.pattern.Matches(name))
 }
 
 func (p paging) offset() int { return (p.page - 1) * p.size }
 
 func newPage[T any](p paging, items []T, filtered, total int) page[T] {
 	return page[T]{items, p.page, p.size, (filtered + p.size - 1) / p.size, len(items), filtered, total}
-}
-
-func cut[T any](p paging, matches []T) []T {
-	return matches[min(p.offset(), len(matches)):min(p.offset()+p.size, len(matches))]
-}
-
-// listing answers with a list that is already in memory.
-func listing[T any](r *http.Request, all []T, nameOf func(T) string) (any, error) {
-	p, err := readPaging(r)
-	if err != nil {
-		return nil, err
-	}
-	matches := sortByField(r, where(all, func(item T) bool { return p.matches(nameOf(item)) }))
-	if p.page == 0 {
-		return each(matches, columns[T](r)), nil
-	}
-	return newPage(p, each(cut(p, matches), columns[T](r)), len(matches), len(all)), nil
 }

@@ -68,6 +68,9 @@ func TestProvisioning(t *testing.T) {
 		step{"PUT /api/users/ann", `{"tags": ["monitoring"]}`, 204, ""},
 		step{"PUT /api/users/root", `{"tags": []}`, 409, "last administrator"},
 		step{"DELETE /api/users/root", "", 409, "last administrator"},
+		step{"PUT /api/users/bob", `{"password_hash": ""}`, 201, ""},
+		step{"POST /api/users/bulk-delete", `{"users": ["nobody", "bob", "root"]}`, 409, "last administrator"},
+		step{"GET /api/users/bob", "", 404, ""},
 
 		step{"PUT /api/permissions/a%2Fb/ann", `{"configure": "(", "write": "", "read": ""}`, 400, "configure"},
 		step{"PUT /api/permissions/a%2Fb/ann", `{"configure": "^ann", "write": ".*", "read": ""}`, 201, ""},
@@ -106,7 +109,7 @@ func TestProvisioning(t *testing.T) {
 		step{"GET /api/nodes/n2", "", 200, `"running":true`},
 		step{"GET /api/connections", "", 200, `"peer_host":"10.0.0.9","peer_port":4000`},
 		step{"DELETE /api/connections/10.0.0.9:4000%20-%3E%2010.0.0.1:5672", "", 204, ""},
-		step{"GET /api/shovels", "", 404, "does not serve"},
+		step{"GET /api/shovels", "", 404, "no shovels"},
 	)
 	if w := c.Call("ann", "GET", "/api/whoami", ""); w.Code != http.StatusOK || !strings.Contains(w.Body.String(), "monitoring") {
 		t.Errorf("changing the tags should keep the password: %d %s", w.Code, w.Body)
@@ -130,7 +133,7 @@ func TestMovingIn(t *testing.T) {
 	c := admintest.New(t, 3, 1, 0)
 	first := importFile(t, c, string(file))
 	left := []string{"'odd': unknown hashing", "'to-backup'",
-		"user 'odd'", "'federate'", "queue 'events'", "queue 'urgent'", "exchange 'later'", "to 'events'"}
+		"user 'odd'", "'federate'", "queue 'events'", "exchange 'later'", "to 'events'"}
 	for _, text := range left {
 		if !strings.Contains(strings.Join(first.Skipped, "\n"), text) {
 			t.Errorf("nothing was said about %s", text)
@@ -188,6 +191,17 @@ func TestWhatToolsAskFor(t *testing.T) {
 		step{"PUT /api/vhosts/v", `{"description": "d", "tags": "a,b", "default_queue_type": "quorum"}`, 201, ""},
 		step{"PUT /api/vhosts/v", "", 204, ""},
 		step{"GET /api/vhosts/v", "", 200, `"description":"d","tags":["a","b"],"default_queue_type":"quorum"`},
+		step{"GET /api/vhosts/%2F", "", 200, `"default_queue_type":"undefined"`},
+		step{"GET /api/vhosts/%2F?columns=messages,cluster_state", "", 200, `{"cluster_state":{"n1":"running","n2":"running","n3":"running"},"messages":21}`},
+		step{"GET /api/vhosts?columns=name,messages_ready", "", 200, `[{"messages_ready":15,"name":"/"},{"messages_ready":0,"name":"v"}]`},
+		step{"GET /api/vhosts/%2F?lengths_age=60&lengths_incr=5", "", 200, `"messages_ready_details":{"rate":7.5,"samples":[{"sample":15,"timestamp":`},
+		step{"GET /api/overview?msg_rates_age=60&msg_rates_incr=5", "", 200, `"publish_details":{"rate":7.5,"samples":[{"sample":0,`},
+		step{"GET /api/queues/%2F/q0000?lengths_age=60&lengths_incr=5", "", 200, `"avg":7,"avg_rate":0}`},
+		step{"GET /api/queues?lengths_age=60&lengths_incr=5", "", 200, `"samples":[{"sample":7,`},
+		step{"GET /api/queues/%2F/q0000?lengths_age=60", "", 400, "Invalid range parameters"},
+		step{"GET /api/federation-links", "", 404, "no federation"},
+		step{"GET /api/stream/connections", "", 404, "no streams"},
+		step{"GET /api/top", "", 404, "does not serve GET /api/top"},
 		step{"PUT /api/vhosts/w", `{"default_queue_type": "stream"}`, 400, "classic or quorum"},
 		step{"GET /api/vhosts/w", "", 404, ""},
 		step{"PUT /api/cluster-name", `{"name": "east"}`, 204, ""},
@@ -196,6 +210,8 @@ func TestWhatToolsAskFor(t *testing.T) {
 		step{"PUT /api/parameters/shovel/%2F/s", `{}`, 400, "no shovels"},
 
 		step{"GET /api/health/checks/alarms", "", 200, `{"status":"ok"}`},
+		step{"GET /api/healthchecks/node/n2", "", 200, `{"status":"ok"}`},
+		step{"GET /api/healthchecks/node/n9", "", 503, "no node of that name"},
 		step{"GET /api/health/checks/node-is-quorum-critical", "", 200, `{"status":"ok"}`},
 		step{"GET /api/health/checks/protocol-listener/amqp", "", 200, `{"status":"ok"}`},
 		step{"GET /api/health/checks/port-listener/1883", "", 503, `"status":"failed"`},
@@ -259,7 +275,9 @@ func TestATeamSeesOnlyItsOwnVHosts(t *testing.T) {
 		step{"DELETE /api/connections/10.0.0.9:4000%20-%3E%2010.0.0.1:5672", "", 404, ""},
 		step{"DELETE /api/connections/username/app", "", 401, ""},
 		step{"GET /api/nodes", "", 403, ""},
-		step{"GET /v1/queues", "", 403, ""},
+		step{"GET /v1/status", "", 403, ""},
+		step{"GET /v1/queues", "", 200, `"total":1}`},
+		step{"GET /v1/queues?vhost=%2F", "", 404, "there is no vhost"},
 	)
 	playAs(t, c, "newcomer", step{"PUT /api/policies/team/p", policy, 403, ""})
 }

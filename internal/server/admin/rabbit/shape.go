@@ -1,17 +1,12 @@
 package rabbit
 
 import (
-	"cmp"
 	"encoding/json"
-	"fmt"
 	"net/http"
-	"slices"
 	"strings"
-
-	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
-// This file does what sort= and columns= ask. Both name fields of the JSON documents,
+// This file does what columns= asks. Like sort=, it names fields of the JSON documents,
 // with dots between the levels.
 
 // generic returns a document as a client would decode it.
@@ -28,28 +23,6 @@ func field(o object, path string) (value any, found bool) {
 	}
 	inner, _ := value.(object)
 	return field(inner, rest)
-}
-
-func sortByField[T any](r *http.Request, items []T) []T {
-	path := r.URL.Query().Get("sort")
-	if path == "" {
-		return items
-	}
-	type keyed struct {
-		number float64
-		text   string
-		item   T
-	}
-	all := each(items, func(item T) keyed {
-		value, _ := field(generic(item), path)
-		number, _ := value.(float64)
-		return keyed{number, fmt.Sprint(value), item}
-	})
-	slices.SortStableFunc(all, func(a, b keyed) int { return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.text, b.text)) })
-	if web.Flag(r, "sort_reverse") {
-		slices.Reverse(all)
-	}
-	return each(all, func(k keyed) T { return k.item })
 }
 
 // columns returns a function that cuts a document down to the columns asked for, if any.

@@ -2,11 +2,11 @@ package web
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/netip"
 	"strings"
-	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -39,9 +39,6 @@ type Gate struct {
 	Turns    *Turns
 }
 
-// loginPatience is how long a login waits for its turn.
-const loginPatience = 10 * time.Second
-
 type userKey struct{}
 
 // User returns who made a request that has passed a Gate.
@@ -55,18 +52,16 @@ func (g Gate) Require(role auth.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		user, err := g.login(r, role)
 		if err != nil {
-			if err.Status == http.StatusUnauthorized {
+			// The console asks for the login itself, and sends this header so that the browser does not.
+			if err.Status == http.StatusUnauthorized && r.Header.Get("X-Requested-With") == "" {
 				w.Header().Set("WWW-Authenticate", `Basic realm="Drover", charset="UTF-8"`)
 			}
 			Fail(w, err)
 			return
 		}
-		giveBack, ok := g.Turns.take(r.Context(), user)
-		if !ok {
-			return
-		}
-		defer giveBack()
-		visitorOf(r).asUser(func() { next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), userKey{}, user))) })
+		g.Turns.run(r.Context(), user.Name, func() {
+			visitorOf(r).asUser(func() { next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), userKey{}, user))) })
+		})
 	})
 }
 
@@ -87,15 +82,15 @@ func (g Gate) login(r *http.Request, role auth.Role) (meta.User, *Error) {
 		g.Verifier.NoteFailure(from, name)
 		return meta.User{}, Errorf(http.StatusUnauthorized, "guest may log in only at localhost, from the same machine")
 	}
-	user, known := cluster.User(name)
-	ctx, cancel := context.WithTimeout(r.Context(), loginPatience)
-	defer cancel()
-	verified := g.Verifier.Verify(ctx, from, name, user.PasswordHash, password) && known
-	if !verified && ctx.Err() != nil {
-		return meta.User{}, Errorf(http.StatusTooManyRequests, "too many logins from %s are failing; try again later", from)
-	}
-	if !verified {
-		return meta.User{}, Errorf(http.StatusUnauthorized, "wrong user name or password")
+	var user meta.User
+	err := g.Verifier.Verify(r.Context(), from, name, password, func() string {
+		user, _ = g.Cluster().User(name)
+		return user.PasswordHash
+	})
+	if errors.Is(err, auth.ErrRefused) {
+		return meta.User{}, Errorf(http.StatusUnauthorized, "%v", err)
+	} else if err != nil {
+		return meta.User{}, AsError(err)
 	}
 	if auth.RoleOf(user.Tags) < role {
 		need := `"administrator"`

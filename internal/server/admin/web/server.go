@@ -7,14 +7,18 @@ import (
 	"sync"
 	"time"
 
-	"github.com/drover-mq/drover/internal/amqp/auth"
-	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/net/strangers"
 )
 
 const (
 	// strangersMax bounds the connections on which no user's request is running.
 	strangersMax = 512
+	// A stranger's request whose headers are small waits for its turn and its verdict in a larger room, which has
+	// a place for each waitingShareBytes of the memory limit. Otherwise wrong passwords would take every place.
+	// A TLS handshake waits there for its turn too.
+	smallHeaderBytes  = 4 << 10
+	waitingShareBytes = 512 << 10
+	waitingMax        = 4096
 	// headerBytesMax leaves room for the cookies of a proxy that signs users on.
 	headerBytesMax = 24 << 10
 	// transferLimit leaves time for the largest import or export of definitions.
@@ -23,13 +27,18 @@ const (
 
 // NewServer returns a server on which strangers can hold little memory and few descriptors, and
 // cannot keep probes out. A connection is a stranger's except while a Gate is serving a user on it.
-func NewServer(handler http.Handler) *http.Server {
+func NewServer(handler http.Handler, memoryBytes int64) *http.Server {
 	room := strangers.NewRoom(strangersMax)
+	waiting := strangers.NewRoom(int(min(max(memoryBytes/waitingShareBytes, strangersMax), waitingMax)))
 	var visitors sync.Map // by net.Conn
 	return &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			v := visitorOf(r)
-			v.ticket.Pace(r.Context())
+			if hasSmallHeaders(r) {
+				v.moveTo(waiting)
+				defer v.moveTo(room)
+			}
+			v.ticket.Pace(r.Context(), strangers.Plain)
 			strangers.Allow(v.conn, requestRationBytes)
 			handler.ServeHTTP(w, r)
 		}),
@@ -37,6 +46,10 @@ func NewServer(handler http.Handler) *http.Server {
 			ctx, cancel := context.WithCancel(ctx)
 			v := &visitor{room: room, conn: c, cancel: cancel}
 			v.enter()
+			strangers.AroundWaits(c, func() func() {
+				v.moveTo(waiting)
+				return func() { v.moveTo(room) }
+			})
 			visitors.Store(c, v)
 			return context.WithValue(ctx, visitorKey{}, v)
 		},
@@ -51,6 +64,18 @@ func NewServer(handler http.Handler) *http.Server {
 		MaxHeaderBytes:    headerBytesMax,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: transferLimit, IdleTimeout: transferLimit,
 	}
+}
+
+// hasSmallHeaders goes by what they take in memory.
+func hasSmallHeaders(r *http.Request) bool {
+	const entryBytes = 64
+	size := len(r.Method) + 2*len(r.RequestURI) + len(r.Host) + entryBytes*len(r.Trailer)
+	for key, values := range r.Header {
+		for _, value := range values {
+			size += entryBytes + len(key) + len(value)
+		}
+	}
+	return size <= smallHeaderBytes
 }
 
 // requestRationBytes is what TLS may read between two requests of a stranger.
@@ -79,6 +104,12 @@ func (v *visitor) enter() {
 	})
 }
 
+func (v *visitor) moveTo(room *strangers.Room) {
+	v.ticket.Leave()
+	v.room = room
+	v.enter()
+}
+
 // asUser runs f with the connection safe from eviction.
 func (v *visitor) asUser(f func()) {
 	if v != nil {
@@ -88,46 +119,4 @@ func (v *visitor) asUser(f func()) {
 		defer v.enter()
 	}
 	f()
-}
-
-// Turns bounds the requests of users that run at once. No user gets more than half.
-// Administrators have turns of their own, or two users who never finish a request
-// could keep out the one who would delete them.
-type Turns struct {
-	others, administrators chan struct{}
-
-	mu     sync.Mutex
-	byUser map[string]chan struct{} // only users who have logged in get here
-}
-
-// NewTurns allows so many requests at once, and as many again of administrators.
-func NewTurns(n int) *Turns {
-	return &Turns{others: make(chan struct{}, n), administrators: make(chan struct{}, n), byUser: map[string]chan struct{}{}}
-}
-
-// take waits for a turn, and reports false if ctx ends first.
-func (t *Turns) take(ctx context.Context, user meta.User) (giveBack func(), ok bool) {
-	all := t.others
-	if auth.RoleOf(user.Tags) == auth.Administrator {
-		all = t.administrators
-	}
-	t.mu.Lock()
-	own := t.byUser[user.Name]
-	if own == nil {
-		own = make(chan struct{}, cap(all)/2)
-		t.byUser[user.Name] = own
-	}
-	t.mu.Unlock()
-	select {
-	case own <- struct{}{}:
-	case <-ctx.Done():
-		return nil, false
-	}
-	select {
-	case all <- struct{}{}:
-		return func() { <-all; <-own }, true
-	case <-ctx.Done():
-		<-own
-		return nil, false
-	}
 }

@@ -3,10 +3,12 @@
 package web
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"strconv"
 	"time"
@@ -34,7 +36,7 @@ func Get(path string, f Func) Route { return Route{"GET " + path, auth.Monitorin
 // Admin is a route for administrators alone.
 func Admin(pattern string, f Func) Route { return Route{pattern, auth.Administrator, f} }
 
-// Func is a handler that returns a JSON document, an Empty or an Answer.
+// Func is a handler that returns a JSON document, an Empty, an Answer or a Stream.
 type Func func(*http.Request) (any, error)
 
 // Empty is a response that has only a status code.
@@ -62,6 +64,9 @@ func (f Func) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		a = Answer{Status: int(doc)}
 	case Answer:
 		a = doc
+	case Stream:
+		doc.write(w)
+		return
 	}
 	for name, value := range a.Header {
 		w.Header().Set(name, value)
@@ -74,12 +79,53 @@ func (f Func) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func write(w http.ResponseWriter, status int, doc any) {
+	begin(w, status)
+	_ = json.NewEncoder(w).Encode(doc) // It fails only if the client has gone.
+}
+
+func begin(w http.ResponseWriter, status int) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
-	// A client that does not read must not keep its turn. Only tests' writers cannot do this.
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferLimit))
+	LimitTransfer(w)
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(doc) // It fails only if the client has gone.
+}
+
+// LimitTransfer ends a response that the client does not read, since that would keep its turn.
+func LimitTransfer(w http.ResponseWriter) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferLimit)) // Only tests' writers cannot do this.
+}
+
+// Stream is a JSON array that is written as its items come, and so is never in memory as a whole.
+type Stream iter.Seq2[any, error]
+
+func (s Stream) write(w http.ResponseWriter) {
+	out, before := bufio.NewWriterSize(w, 64<<10), byte('[')
+	for item, err := range s {
+		var text []byte
+		if err == nil {
+			text, err = json.Marshal(item)
+		}
+		switch begun := before != '['; {
+		case err != nil && begun:
+			panic(http.ErrAbortHandler) // The status has gone out. A broken response cannot be taken for the whole list.
+		case err != nil:
+			Fail(w, err)
+			return
+		case !begun:
+			begin(w, http.StatusOK)
+		}
+		_ = out.WriteByte(before) // The next write fails too.
+		if _, err := out.Write(text); err != nil {
+			return
+		}
+		before = ','
+	}
+	if before == '[' {
+		write(w, http.StatusOK, []any{})
+		return
+	}
+	_, _ = out.WriteString("]\n")
+	_ = out.Flush()
 }
 
 // Error is the body of every refusal. RabbitMQ's has the same two keys.
@@ -88,6 +134,8 @@ type Error struct {
 	// Code is for programs, and Reason for people.
 	Code   string `json:"error"`
 	Reason string `json:"reason"`
+	// Limit is the one that the request exceeded, if that is why.
+	Limit health.Limit `json:"limit,omitempty"`
 	// Health and Warnings are what the asked node knows by itself. Only
 	// /v1/status sets them, when the metadata does not answer.
 	Health   health.Severity  `json:"health,omitempty"`
@@ -102,6 +150,8 @@ const (
 	CodeUnavailable    = "unavailable"
 	// CodeWaiting says that the metadata cannot have a leader until some node returns.
 	CodeWaiting = "waiting"
+	// CodeTryAgain says that a queue was in no state to answer, and soon may be.
+	CodeTryAgain = "try_again"
 )
 
 var codes = map[int]string{
@@ -112,14 +162,14 @@ var codes = map[int]string{
 	http.StatusMethodNotAllowed:      "method_not_allowed",
 	http.StatusConflict:              "refused",
 	http.StatusRequestEntityTooLarge: "too_large",
-	http.StatusTooManyRequests:       "too_many_requests",
 	http.StatusInternalServerError:   "internal_error",
 	http.StatusServiceUnavailable:    CodeUnavailable,
 }
 
-// Errorf makes an Error.
+// Errorf makes an Error. It keeps a health.Limit that is wrapped with %w.
 func Errorf(status int, format string, args ...any) *Error {
-	return &Error{Status: status, Code: codes[status], Reason: fmt.Sprintf(format, args...)}
+	err := fmt.Errorf(format, args...)
+	return &Error{Status: status, Code: codes[status], Reason: err.Error(), Limit: health.LimitOf(err)}
 }
 
 // AsError says how an error is reported over HTTP.
@@ -129,19 +179,35 @@ func AsError(err error) *Error {
 	}
 	switch meta.KindOf(err) {
 	case meta.Invalid:
-		return Errorf(http.StatusBadRequest, "%v", err)
+		return Errorf(http.StatusBadRequest, "%w", err)
 	case meta.NotFound:
-		return Errorf(http.StatusNotFound, "%v", err)
+		return Errorf(http.StatusNotFound, "%w", err)
 	case meta.Precondition, meta.Refused, meta.Unsafe:
-		return Errorf(http.StatusConflict, "%v", err)
+		return Errorf(http.StatusConflict, "%w", err)
 	}
 	// What is left are timeouts and peers that did not answer: worth a retry.
-	return Errorf(http.StatusServiceUnavailable, "%v", err)
+	return Errorf(http.StatusServiceUnavailable, "%w", err)
+}
+
+// limitHeader names the limit that refused a request.
+const limitHeader = "Drover-Limit"
+
+// CountRefusals tells a monitor of each request that a limit refuses.
+func CountRefusals(m *health.Monitor, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		next.ServeHTTP(w, r)
+		if limit := w.Header().Get(limitHeader); limit != "" {
+			m.Refused(health.Limit(limit), r.Method+" "+r.URL.Path)
+		}
+	})
 }
 
 // Fail answers with an error.
 func Fail(w http.ResponseWriter, err error) {
 	e := AsError(err)
+	if e.Limit != "" {
+		w.Header().Set(limitHeader, string(e.Limit))
+	}
 	write(w, e.Status, e)
 }
 
@@ -165,7 +231,7 @@ func decode(d *json.Decoder, doc any) error {
 		return nil
 	}
 	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
-		return Errorf(http.StatusRequestEntityTooLarge, "the body is over the limit of %d bytes", tooLarge.Limit)
+		return Errorf(http.StatusRequestEntityTooLarge, "the body is over the limit of %d bytes (%w)", tooLarge.Limit, health.RequestBytes)
 	}
 	return Errorf(http.StatusBadRequest, "the body is not the expected JSON: %v", err)
 }

@@ -1,6 +1,6 @@
 // A line over time.
 
-import { duration } from "./common.js";
+import { card, duration, h, number, rate } from "./common.js";
 
 const SPAN_MIN_MS = 10_000;
 const LEFT = 48, BOTTOM = 20, TOP = 6;
@@ -35,4 +35,44 @@ export function drawChart(parent, samples, valueOf, tone, format) {
     svg("text", { x: width, y: height - 2, "text-anchor": "end" }, "now"),
     svg("polygon", { class: "area", points: `${x(samples[0].at)},${floor} ${points} ${width},${floor}` }),
     svg("polyline", { class: "trace", points })));
+}
+
+/** Asks a node for the samples that it has of the last ten minutes. */
+export const SAMPLES = "lengths_age=600&lengths_incr=5&msg_rates_age=600&msg_rates_incr=5";
+
+const short = new Intl.NumberFormat("en", { notation: "compact" }).format;
+
+const lengthsOf = (samples) => samples.map((s) => ({ at: s.timestamp, value: s.sample }));
+
+/** A sample's rate is that of its last moments, so a burst before them shows only in the counter. */
+function ratesOf(samples) {
+  let highest = samples[0].sample; // The counter falls when a queue is deleted, and for a moment under a new metadata leader.
+  return samples.map((s, i) => {
+    const rise = Math.max(0, s.sample - highest);
+    highest += rise;
+    return { at: s.timestamp, value: s.rate || (rise && (1000 * rise) / (s.timestamp - samples[i - 1].timestamp)) };
+  });
+}
+
+/** Makes the charts of a queue, a vhost or the cluster. draw takes its lengths and its message_stats. */
+export function trafficCharts() {
+  const [held, published, delivered] = ["Messages held", "Published a second", "Delivered a second"].map((title) => {
+    const now = h("strong"), chart = h("div.chart");
+    return {
+      element: card(title, [h("span.gap"), now], chart),
+      draw({ samples }, pointsOf, tone, format) {
+        const points = pointsOf(samples.toReversed());
+        now.textContent = format(points.at(-1).value);
+        drawChart(chart, points, (p) => p.value, tone, short);
+      },
+    };
+  });
+  return {
+    element: h("div.thirds.low", held.element, published.element, delivered.element),
+    draw(lengths, stats) {
+      held.draw(lengths.messages_details, lengthsOf, "busy", number);
+      published.draw(stats.publish_details, ratesOf, "active", rate);
+      delivered.draw(stats.deliver_get_details, ratesOf, "good", rate);
+    },
+  };
 }

@@ -1,19 +1,40 @@
 // What every part of the console uses: the API, building elements, and formats.
 
-/** Calls the API. A body makes it a POST. Throws an Error that a person can read. */
-export async function api(path, body) {
+// The login is kept for this tab alone, and sent with every request, so any node behind a load balancer will do.
+export const login = {
+  save(user, password) {
+    sessionStorage.login = btoa(String.fromCharCode(...new TextEncoder().encode(`${user}:${password}`)));
+  },
+  exists: () => "login" in sessionStorage,
+  forget: () => sessionStorage.clear(),
+};
+
+/** Calls the API with a request such as "GET v1/status". Throws an Error that a person can read. */
+export async function api(request, body, patienceMs = 35_000) {
+  const [method, path] = request.split(" ");
   // Not relative to the page's own URL, which may hold a login that fetch refuses.
-  const url = new URL(path, location.origin + location.pathname);
-  const post = body && { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body) };
-  const response = await fetch(url, { ...post, signal: AbortSignal.timeout(35_000) }).catch(() => {
+  const response = await fetch(new URL(path, location.origin + location.pathname), {
+    method, body: body && JSON.stringify(body), signal: AbortSignal.timeout(patienceMs),
+    headers: { "Content-Type": "application/json", Authorization: `Basic ${sessionStorage.login}`, "X-Requested-With": "console" },
+  }).catch(() => {
     throw new Error("This node does not answer. Any other node serves the same console.");
   });
   const doc = await response.json().catch(() => null);
-  if (!response.ok || !doc) {
-    throw Object.assign(new Error(doc?.reason ?? `The node answered ${response.status}.`), { warnings: doc?.warnings });
-  }
-  return doc;
+  if (response.ok && (doc || method !== "GET")) return doc;
+  if (doc?.error === "not_authorized") dispatchEvent(new Event("refused")); // A permission that is missing has another code.
+  const reason = response.headers.get("Drover-Reason")?.slice(1, -1) ?? doc?.reason ?? `The node answered ${response.status}.`;
+  throw Object.assign(new Error(reason), { warnings: doc?.warnings });
 }
+
+/** Builds a request from a template, each of whose values is one part of the path. */
+export function named(texts, ...names) {
+  // A browser would resolve these, even if escaped, and so act on another object.
+  if (names.some((name) => ["", ".", ".."].includes(name))) throw new Error("A browser cannot address an empty name, or one of dots. Use the command line.");
+  return String.raw(texts, ...names.map(encodeURIComponent));
+}
+
+/** The vhost that is chosen in the header, as the end of a path. It is empty for all. */
+export const inVHost = () => ($("vhost").value ? named`/${$("vhost").value}` : "");
 
 export const $ = (id) => document.getElementById(id);
 
@@ -34,13 +55,23 @@ export function show(parent, ...children) {
 }
 
 /** Makes a table. A heading that begins with # is of a column of numbers. */
-export function table(headings, rows) {
+export function table(headings, rows, drawHeading = (text) => text) {
   const cell = (tag, i, content) => h(headings[i].startsWith("#") ? `${tag}.number` : tag, content);
   return h("table",
-    h("thead", h("tr", headings.map((text, i) => cell("th", i, text.replace("#", ""))))),
+    h("thead", h("tr", headings.map((text, i) => cell("th", i, drawHeading(text.replace("#", ""), i))))),
     h("tbody", rows.map((row) => h("tr", row.map((content, i) => cell("td", i, content))))));
 }
 
+export const button = (spec, text, onclick) => h(`button.${spec}`, { type: "button", onclick }, text);
+export const card = (title, tools, ...body) => h("section.card", h("div.title", h("h2", title), tools), ...body);
+export const figure = (label, value, note, tone = "") => h(`div.card.figure.${tone}`, h("span", label), h("strong", value), h("span", note));
+export const failure = (error) => h("p.notice.bad", error.message);
+
+/** Shows a table of arguments or properties. */
+export const pairs = (object) => Object.entries(object ?? {}).map(([key, value]) =>
+  h("span.pair", h("span.quiet", `${key} `), typeof value === "string" ? value : JSON.stringify(value)));
+
+export const rate = (n) => (n && Math.abs(n) < 10 ? n.toFixed(1) : number(n));
 export const number = (n) => Math.round(n).toLocaleString("en");
 export const count = (n, one, many = one + "s") => `${number(n)} ${n === 1 ? one : many}`;
 export const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
@@ -54,7 +85,8 @@ export function size(bytes) {
 
 export function duration(seconds) {
   if (seconds < 90) return `${Math.ceil(seconds)} s`;
-  return seconds < 5400 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
+  if (seconds < 5400) return `${Math.round(seconds / 60)} min`;
+  return seconds < 172_800 ? `${Math.round(seconds / 3600)} h` : `${Math.round(seconds / 86_400)} days`;
 }
 
 /** Groups nodes by rack, both in order of name. */

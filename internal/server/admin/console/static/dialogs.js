@@ -1,6 +1,6 @@
-// What opens over the page: a drain's preview, a queue's explanation, a confirmation.
+// What opens over the page: a drain's preview, a queue's explanation, a confirmation, a form.
 
-import { $, api, byName, byRack, count, duration, h, number, size, sum, table } from "./common.js";
+import { $, api, button, byName, byRack, count, duration, failure, h, number, size, sum, table } from "./common.js";
 
 const dialog = $("dialog");
 let opened = 0; // numbers the dialogs, so that a slow answer cannot fill a later one
@@ -20,24 +20,79 @@ async function openFor(title, request, fill) {
     const doc = await request;
     if (current()) fill(doc);
   } catch (error) {
-    if (current()) open(title, [h("p.notice.bad", error.message)]);
+    if (current()) open(title, [failure(error)]);
   }
 }
 
 /** Sends a command, after asking the question if there is one. A refusal is always shown. */
-export async function command(path, body, question) {
-  if (question) return open(question, [], h("button.primary", { onclick: () => command(path, body) }, "Yes"));
+export async function command(request, body, question) {
+  if (question) return open(question, [], h("button.primary", { onclick: () => command(request, body) }, "Yes"));
   dialog.close();
-  await api(path, body).catch((error) => open("That did not work", [h("p.notice.bad", error.message)]));
+  await api(request, body).catch((error) => open("That did not work", [failure(error)]));
 }
+
+/**
+ * Asks for some values, and passes them to submit by name. If that returns a text, it is shown as the result.
+ * A field is a text, or {name, label} and any of: options, json, lines, mustBe and an input's own properties.
+ */
+export function form(title, fields, action, submit) {
+  const inputs = new Map(fields.filter((f) => f?.name).map((f) => [f, input(f)]));
+  const problem = h("div"), go = h("button.primary", action);
+  const element = h("form",
+    fields.map((f) => (f?.name ? h("label", h("span.quiet", f.label), inputs.get(f)) : f && h("p", f))),
+    problem, h("div.actions", button("", "Cancel", () => dialog.close()), go));
+  const mine = ++opened;
+  element.onsubmit = async (event) => {
+    event.preventDefault();
+    go.disabled = true;
+    problem.replaceChildren(h("p.quiet", "Working…"));
+    try {
+      const result = await submit(Object.fromEntries([...inputs].map(([f, field]) => [f.name, valueOf(f, field.value)])));
+      dispatchEvent(new Event("changed"));
+      if (opened === mine) typeof result === "string" ? open(title, [h("p.notice.good", result)]) : dialog.close();
+    } catch (error) {
+      problem.replaceChildren(failure(error));
+      if (!dialog.open) open(title, [failure(error)]);
+    }
+    go.disabled = false;
+  };
+  dialog.replaceChildren(h("h2", title), element);
+  if (!dialog.open) dialog.showModal();
+}
+
+function input({ label, options, json, lines, mustBe, ...properties }) {
+  if (options) return Object.assign(h("select", options.map((option) => h("option", { value: option }, option))), properties);
+  if (json || lines) return h("textarea", { rows: lines ?? 3, spellcheck: false, ...properties });
+  return h("input", { type: "text", autocomplete: "off", ...properties });
+}
+
+function valueOf({ label, json, mustBe }, text) {
+  if (mustBe !== undefined && text !== mustBe) throw new Error(`To go ahead, type ${mustBe}.`);
+  try {
+    return json ? JSON.parse(text.trim() || "{}") : text;
+  } catch (error) {
+    throw new Error(`${label}: ${error.message}`);
+  }
+}
+
+/** The field of a form that destroys messages. */
+export const typeToConfirm = (name) => ({ name: "confirm", label: "To confirm, type its name", mustBe: name });
+
+/** The field of a form that makes something. It offers the vhosts in the header. */
+export function vhostField(value = $("vhost").value) {
+  const options = [...$("vhost").options].slice(1).map((option) => option.value);
+  return { name: "vhost", label: "Vhost", options, value: value || options[0] };
+}
+
+export const argumentsField = (placeholder) => ({ name: "arguments", label: "Arguments, as JSON", json: true, placeholder });
 
 export function previewDrain(selection) {
   const title = selection.rack ? `Drain rack ${selection.rack}` : `Drain ${count(selection.nodes.length, "node")}`;
-  openFor(title, api("v1/drain/preview", selection), (preview) => {
+  openFor(title, api("POST v1/drain/preview", selection), (preview) => {
     const word = selection.rack ?? "drain";
     // It drains the nodes that were shown, not whatever the rack holds by the time of the click.
     const sharing = preview.shared_racks_total;
-    const start = () => command("v1/drain", { nodes: preview.draining, allow_shared_racks: sharing > 0 });
+    const start = () => command("POST v1/drain", { nodes: preview.draining, allow_shared_racks: sharing > 0 });
     const go = h("button.primary.admin", { disabled: true, onclick: start }, sharing ? "Drain, and share racks" : "Start the drain");
     const typed = h("input", { type: "text", autocomplete: "off", oninput: () => (go.disabled = typed.value !== word || !preview.fits) });
     open(title, [
@@ -84,8 +139,8 @@ export function members(q) {
   });
 }
 
-function explain(vhost, name) {
-  openFor(name, api(`v1/explain?${new URLSearchParams({ vhost, queue: name })}`), ({ queue, copies, next, recent }) => open(name, [
+export function explain(vhost, name) {
+  openFor(name, api(`GET v1/explain?${new URLSearchParams({ vhost, queue: name })}`), ({ queue, copies, next, recent }) => open(name, [
     h("p", h(`span.pill.${queue.state}`, queue.state), " ", members(queue), " ", queue.reason),
     next && h("p", h("b", "Next: "), next),
     table(["Node", "Rack", "Role", "Desired", "#Term", "#Last entry", "#Lag"], copies.map((c) => [

@@ -1,137 +1,109 @@
-// Polls the status and passes it to each part of the page.
+// Logs in, opens the page that the address names, and refreshes it while it is in view.
 
-import { $, api, count, duration, h, number, show, size, sum } from "./common.js";
-import { drawChart } from "./chart.js";
-import { blocker, command, queueLink } from "./dialogs.js";
-import { refreshQueues } from "./queues.js";
-import { drawRacks } from "./racks.js";
+import { $, api, failure, h, login, show } from "./common.js";
+import { accessPage } from "./access.js";
+import { clusterPage, refreshStatus } from "./cluster.js";
+import { connectionsPage } from "./connections.js";
+import { exchangesPage } from "./exchanges.js";
+import { policiesPage } from "./policies.js";
+import { queuePage } from "./queue.js";
+import { queuesPage } from "./queues.js";
 
-const POLL_MS = 1000;
-const POLL_MOVING_MS = 500;
-const LISTS_MS = 3000; // the lists cost the metadata leader a pass over its queues
-const HISTORY_MS = 10 * 60_000;
-const RATE_MS = 5000;
+const STATUS_MS = 1000;
+const STATUS_MOVING_MS = 500;
+const PAGE_MS = 3000; // a list costs the metadata leader a pass over its queues
+const REST_FACTOR = 10; // a slow answer comes from a large or busy cluster, which is then asked less often
 
-let history = []; // since the page was opened
-let degraded = [];
+// A page draws itself into an element, and returns what refreshes it. That is told whether
+// the user has just opened or changed something, and may otherwise leave out what seldom changes.
+const PAGES = {
+  cluster: clusterPage, queues: queuesPage, queue: queuePage, exchanges: exchangesPage,
+  connections: connectionsPage, policies: policiesPage, access: accessPage,
+};
 
-async function poll() {
-  let moving = false;
-  try {
-    const status = await api("v1/status?brief=true");
-    moving = !status.converged;
-    draw(status);
-  } catch (error) {
-    document.body.classList.add("stale");
-    setHealth("bad", "No answer");
-    show($("notices"), error.warnings?.map(warning) ?? h("p.notice.bad", error.message));
-  }
-  setTimeout(() => whenVisible(poll), moving ? POLL_MOVING_MS : POLL_MS);
+let may = {};
+let refreshPage = async () => {};
+
+function openPage() {
+  const [asked, query] = location.hash.slice(1).split("?");
+  const allowed = Object.hasOwn(PAGES, asked) && (asked !== "cluster" || may.monitor);
+  const name = allowed ? asked : may.monitor ? "cluster" : "queues";
+  for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash.startsWith(`#${name}`);
+  $("dialog").close();
+  $("cluster").hidden = true;
+  $("page").replaceChildren();
+  refreshPage = PAGES[name]($("page"), Object.fromEntries(new URLSearchParams(query)));
+  refresh(true);
+  if (name === "cluster") refreshStatus();
 }
 
-async function pollLists() {
-  const troubled = api("v1/queues?troubled=true&limit=200").then(({ queues }) => {
-    degraded = queues.filter((q) => q.state === "degraded");
-  });
-  await Promise.allSettled([troubled, refreshQueues()]); // poll() reports a failure
-  setTimeout(() => whenVisible(pollLists), LISTS_MS);
+async function refresh(whole) {
+  const mine = refreshPage;
+  const error = await mine(whole).then(() => null, (error) => error);
+  if (mine === refreshPage) show($("problem"), error && failure(error));
 }
 
-function whenVisible(f) {
-  if (document.hidden) document.addEventListener("visibilitychange", f, { once: true });
-  else f();
-}
-
-function draw(status) {
-  const now = Date.now();
-  const left = status.moves.pending + status.moves.running;
-  history = [...history.filter((s) => now - s.at < HISTORY_MS), { at: now, left, moved: left ? Math.max(0, status.moves.total - left) : 0, p99: status.confirm_p99_ms }];
-  document.body.classList.remove("stale");
-  drawHeader(status);
-  drawFigures(status, left);
-  drawRacks(status);
-  drawChart($("progress"), history, (s) => s.left, "busy", number);
-  drawChart($("latency"), history, (s) => s.p99, "active", (ms) => `${+ms.toFixed(1)} ms`);
-  drawRisks(status);
-}
-
-function setHealth(tone, text) {
-  $("health").className = `pill ${tone}`;
-  show($("health"), text);
-}
-
-const TONES = { ok: "active", degraded: "busy", critical: "bad" };
-
-function warning({ code, severity, message, nodes = [] }) {
-  const others = nodes.length > 1 ? `; likewise on ${count(nodes.length - 1, "other node")}` : "";
-  return h(`p.notice.${TONES[severity]}`, h("strong", code.replaceAll("_", " ")), ` ${message}${others}`);
-}
-
-function drawHeader(status) {
-  const draining = status.nodes.filter((n) => n.state === "draining").length;
-  const worst = status.warnings[0]?.code.replaceAll("_", " ");
-  if (status.health === "critical") setHealth("bad", `Critical: ${worst}`);
-  else if (status.health === "degraded") setHealth("busy", `Degraded: ${worst}`);
-  else if (draining) setHealth("busy", `Draining ${count(draining, "node")}`);
-  else if (!status.converged) setHealth("busy", "Moving copies");
-  else setHealth("good", "Converged");
-
-  const { paused, bytes_per_second_limit: limit } = status.moves;
-  show($("pause"), paused ? "Resume moves" : "Pause moves");
-  $("pause").onclick = () => command("v1/moves", { paused: !paused });
-  show($("notices"),
-    status.warnings.map(warning),
-    paused && h("p.notice.busy", "Moves are paused."),
-    limit > 0 && h("p.notice.active", `Moves are limited to ${size(limit)}/s a node.`));
-}
-
-function drawFigures(status, left) {
-  const { nodes, moves, totals } = status;
-  const figure = (label, value, note, tone = "") => h(`div.card.figure.${tone}`, h("span", label), h("strong", value), h("span", note));
-  const live = nodes.filter((n) => n.live).length;
-  const last = history.at(-1);
-  // What is left grows while a plan is being committed, so count what has moved, and only in this operation.
-  const recent = history.filter((s) => last.at - s.at <= RATE_MS);
-  const first = recent.findLast((s) => !s.left) ?? recent[0];
-  const { moved } = last;
-  const rate = first === last ? 0 : Math.max(0, (moved - first.moved) / ((last.at - first.at) / 1000));
-  const ending = status.blocked_total ? "some are blocked" : rate ? `about ${duration(left / rate)} to go` : "no progress just now";
-  show($("figures"),
-    figure("Nodes live", `${number(live)} / ${number(nodes.length)}`, `in ${count(new Set(nodes.map((n) => n.rack)).size, "rack")}`),
-    figure("Queues", number(status.queues), `${count(sum(nodes, (n) => n.copies), "copy", "copies")}, ${size(sum(nodes, (n) => n.bytes))}`),
-    figure("Messages held", number(totals.messages_ready + totals.messages_unacknowledged), count(totals.consumers, "consumer")),
-    left ? figure("Queues moved", `${Math.floor((100 * moved) / (moved + left))}%`, `${number(left)} left, ${size(moves.bytes_left)}`, "busy")
-         : figure("Queues moved", "–", status.waiting?.[0] ?? "nothing to move"),
-    figure("Queues moved a second", left ? number(rate) : "–", left ? ending : "at rest"),
-    figure("Confirm p99", status.confirm_p99_ms ? `${status.confirm_p99_ms.toFixed(1)} ms` : "–", count(sum(nodes, (n) => n.clients), "client")));
-}
-
-function drawRisks(status) {
-  const down = status.nodes.filter((n) => !n.live && n.desired + n.leaving > 0);
-  const copies = count(sum(down, (n) => n.desired + n.leaving), "copy is", "copies are");
-  const risks = status.blockers.map(blocker);
-  if (down.length) {
-    risks.push(h("div.notice.busy",
-      h("h3", `${copies} on nodes that are down`),
-      h("p", `${down.slice(0, 10).map((n) => n.name).join(", ")}${down.length > 10 ? " and others" : ""}. Their queues can bear fewer further failures.`),
-      h("p.names.quiet", degraded.slice(0, 5).map(queueLink))));
-  } else if (degraded.length) {
-    risks.push(h("div.notice.busy", h("h3", "Short of live copies"), h("p.names.quiet", degraded.slice(0, 10).map(queueLink))));
-  }
-  show($("risks"), risks.length ? risks : h("p.calm", "No queue is blocked or short of copies."));
-}
-
-async function identify() {
-  try {
-    const { name, tags } = await api("api/whoami");
-    const administrator = tags.includes("administrator");
-    document.body.classList.toggle("administrator", administrator);
-    show($("user"), administrator ? name : `${name} (read only)`);
-  } catch {
-    setTimeout(identify, POLL_MS);
+/** Calls step for as long as the user is logged in, and not while the tab is hidden. It returns the pause. */
+async function repeat(step, pauseMs = 0) {
+  for (;;) {
+    await new Promise((resume) => setTimeout(resume, pauseMs));
+    if (document.hidden) await new Promise((resume) => document.addEventListener("visibilitychange", resume, { once: true }));
+    pauseMs = await step();
   }
 }
 
-identify();
-poll();
-pollLists();
+async function listVHosts() {
+  const vhosts = await api("GET api/vhosts?columns=name").catch(() => null); // The page reports a failure.
+  const chosen = $("vhost").value, all = $("vhost").options[0];
+  if (!vhosts) return;
+  $("vhost").replaceChildren(all, ...vhosts.map(({ name }) => h("option", { value: name, selected: name === chosen }, name)));
+}
+
+async function enter() {
+  const { name, tags } = await api("GET api/whoami");
+  const any = (...wanted) => ["administrator", ...wanted].some((tag) => tags.includes(tag));
+  may = { admin: any(), monitor: any("monitoring"), manage: any("management", "policymaker"), policy: any("policymaker") };
+  if (!may.monitor && !may.manage) throw new Error(`The console takes the tag management, monitoring or administrator, which ${name} lacks.`);
+  for (const [what, allowed] of Object.entries(may)) document.body.classList.toggle(`may-${what}`, allowed);
+  show($("user"), may.manage ? name : `${name} (read only)`);
+  $("login").reset();
+  $("login").hidden = true;
+  $("header").hidden = false;
+
+  addEventListener("refused", logOut); // The password has changed, or the user is gone.
+  addEventListener("changed", () => Promise.all([refresh(true), listVHosts()]));
+  onhashchange = $("vhost").onchange = openPage;
+  openPage();
+  listVHosts();
+  if (may.monitor) repeat(async () => ((await refreshStatus()) && !$("cluster").hidden ? STATUS_MOVING_MS : STATUS_MS));
+  repeat(async () => {
+    const began = Date.now();
+    await Promise.all([refresh(false), $("vhost").length === 1 && listVHosts()]);
+    return Math.max(PAGE_MS, Math.min(REST_FACTOR * (Date.now() - began), REST_FACTOR * PAGE_MS));
+  }, PAGE_MS);
+}
+
+function askForLogin(error) {
+  login.forget();
+  $("login").hidden = false;
+  $("name").focus();
+  show($("refusal"), error && failure(error));
+}
+
+/** Loads the page anew, so that nothing that the user saw is left in it. */
+function logOut() {
+  login.forget();
+  location.replace(location.origin + location.pathname);
+}
+
+$("logout").onclick = logOut;
+$("login").onsubmit = (event) => {
+  event.preventDefault();
+  login.save($("name").value, $("password").value);
+  enter().catch(askForLogin);
+};
+
+const address = new URL(document.URL); // It may be a DROVER_URL.
+if (address.password) login.save(decodeURIComponent(address.username), decodeURIComponent(address.password));
+if (login.exists()) enter().catch(askForLogin);
+else askForLogin();

@@ -1,42 +1,56 @@
-// The list of queues. The server searches and pages, so the page holds a few rows however many there are.
+// The list of queues, at first with the deepest on top, under the traffic of them all.
 
-import { $, api, h, number, show, size, table } from "./common.js";
-import { members, queueLink } from "./dialogs.js";
+import { $, api, button, duration, h, inVHost, named, number, rate, size } from "./common.js";
+import { SAMPLES, trafficCharts } from "./chart.js";
+import { argumentsField, form, members, vhostField } from "./dialogs.js";
+import { list, wrapped } from "./list.js";
 
-const PAGE = 25;
-const TYPING_MS = 200;
+const queueAddress = ({ vhost, name }) => `#queue?${new URLSearchParams({ vhost, name })}`;
 
-let offset = 0;
-let asked = 0; // numbers the requests, so that a slow answer cannot replace a later one
+const open = (q) => wrapped(h("a", { href: queueAddress(q) }, q.name));
 
-export async function refreshQueues() {
-  const request = ++asked;
-  const query = new URLSearchParams({ search: $("search").value, troubled: $("troubled").checked, offset, limit: PAGE });
-  const { queues, total, error } = await api(`v1/queues?${query}`).catch((error) => ({ error }));
-  if (request !== asked) return;
-  if (error) return show($("queues"), h("p.notice.bad", error.message));
-  if (offset && offset >= total) return turnTo(Math.max(0, Math.ceil(total / PAGE) - 1) * PAGE);
-  show($("range"), total ? `${number(offset + 1)}–${number(offset + queues.length)} of ${number(total)}` : "");
-  $("previous").disabled = offset === 0;
-  $("next").disabled = offset + PAGE >= total;
-  show($("queues"), total === 0 ? h("p.quiet", "No queue matches.") : table(
-    ["Queue", "Vhost", "State", "Copies (leader in bold)", "#Ready", "#Unacked", "#Consumers", "#In/s", "#Size"],
-    queues.map((q) => [
-      queueLink(q), q.vhost, h(`span.pill.${q.state}`, { title: q.reason ?? "" }, q.state), members(q),
-      number(q.messages_ready), number(q.messages_unacknowledged), number(q.consumers), number(q.publish_rate), size(q.bytes),
-    ])));
+export function queuesPage(parent) {
+  const troubled = h("input", { type: "checkbox", onchange: () => queues.rewind() });
+  const queues = list({
+    title: "Queues", sort: "ready",
+    tools: [h("label.quiet", troubled, " only moving or at risk"), button("manage", "Declare a queue…", declare)],
+    columns: [
+      ["Queue", open, "name"],
+      ["Vhost", (q) => q.vhost],
+      ["State", (q) => h(`span.pill.${q.state}`, { title: q.reason ?? "" }, q.state)],
+      ["Copies (leader in bold)", members],
+      ["#Ready", (q) => number(q.messages_ready), "ready"],
+      ["#Unacked", (q) => number(q.messages_unacknowledged), "unacked"],
+      ["#Oldest", (q) => (q.messages_ready ? duration(q.oldest_message_seconds) : "–"), "age"],
+      ["#In/s", (q) => rate(q.publish_rate), "publish-rate"],
+      ["#Out/s", (q) => rate(q.deliver_rate), "deliver-rate"],
+      ["#Growth/s", (q) => rate(q.publish_rate - q.deliver_rate), "growth"],
+      ["#Consumers", (q) => number(q.consumers), "consumers"],
+      ["#Size", (q) => size(q.bytes), "bytes"],
+    ],
+    async load({ search, sort, descending, offset, limit }) {
+      const reverse = descending === (sort === "name");
+      const query = new URLSearchParams({ vhost: $("vhost").value, search, troubled: troubled.checked, sort, reverse, offset, limit });
+      const { queues: items, total } = await api(`GET v1/queues?${query}`);
+      return { items, total };
+    },
+  });
+  const charts = trafficCharts();
+  parent.append(charts.element, queues.element);
+
+  async function refreshCharts() {
+    const doc = await api(`GET api/${inVHost() ? `vhosts${inVHost()}` : "overview"}?${SAMPLES}`);
+    charts.draw(doc.queue_totals ?? doc, doc.message_stats);
+  }
+  return () => Promise.all([queues.refresh(), refreshCharts()]);
 }
 
-function turnTo(first) {
-  offset = Math.max(0, first);
-  return refreshQueues();
+function declare() {
+  form("Declare a durable queue", [
+    vhostField(), { name: "name", label: "Name", required: true, autofocus: true },
+    argumentsField('{"x-dead-letter-exchange": "failed", "x-message-ttl": 60000}'),
+  ], "Declare", async (q) => {
+    await api(named`PUT api/queues/${q.vhost}/${q.name}`, { arguments: q.arguments });
+    location.hash = queueAddress(q);
+  });
 }
-
-let typing;
-$("search").oninput = () => {
-  clearTimeout(typing);
-  typing = setTimeout(() => turnTo(0), TYPING_MS);
-};
-$("troubled").onchange = () => turnTo(0);
-$("previous").onclick = () => turnTo(offset - PAGE);
-$("next").onclick = () => turnTo(offset + PAGE);

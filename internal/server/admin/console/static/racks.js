@@ -48,7 +48,7 @@ function drawRack(rack, nodes) {
   if (!title.firstChild) title.append(h("h3", rack), h("span.quiet.gap"), h("span"));
   show(title.children[1], count(sum(nodes, (n) => n.copies), "copy", "copies"));
   show(title.children[2], retired
-    ? h("button.admin", { onclick: () => command("v1/undrain", { rack }, `Take rack ${rack} back? Copies will move onto it again.`) }, "Undrain")
+    ? h("button.admin", { onclick: () => command("POST v1/undrain", { rack }, `Take rack ${rack} back? Copies will move onto it again.`) }, "Undrain")
     : h("button", { onclick: () => previewDrain({ rack }) }, "Drain…"));
 }
 
@@ -66,7 +66,7 @@ function drawNode(node, most) {
   tile.className = `node ${state}`;
   tile.style.setProperty("--fill", `${(FILL_PERCENT_MAX * node.copies) / most}%`);
   tile.ariaPressed = selected.has(node.name);
-  tile.title = `${node.name}: ${node.live ? "live" : "down"}, ${node.state}\n${count(node.copies, "copy", "copies")}, ` +
+  tile.title = `${node.name}: ${node.live ? "live" : "down"}, ${node.state}, ${node.version}\n${count(node.copies, "copy", "copies")}, ` +
     `${count(node.leaders, "leader")}, ${size(node.bytes)}, ${count(node.clients, "client")}`;
   if (!tile.firstChild) tile.append(h("b", node.name), h("i"), h("span"));
   show(tile.children[1], words.filter(Boolean).join(" "));
@@ -81,7 +81,7 @@ function toggle(name) {
 function drawSelection() {
   const nodes = latest.nodes.filter((n) => selected.has(n.name));
   const chosen = () => ({ nodes: [...selected] });
-  const action = (label, path, question) => h("button.admin", { onclick: () => command(path, chosen(), `${question} ${[...selected].join(", ")}?`) }, label);
+  const action = (label, path, question) => h("button.admin", { onclick: () => command(`POST ${path}`, chosen(), `${question} ${[...selected].join(", ")}?`) }, label);
   show($("selection"),
     h("span.quiet", nodes.length ? `${count(nodes.length, "node")} selected` : "Select nodes to act on them"),
     nodes.some((n) => n.state === "active") && h("button", { onclick: () => previewDrain(chosen()) }, "Drain…"),

@@ -1,0 +1,67 @@
+package sched
+
+import "time"
+
+// Delays are running totals of what clients have waited for on this node.
+type Delays struct {
+	Sum   time.Duration
+	Count uint64
+}
+
+const (
+	// slack is a rise in delay that never counts. Without it a very fast disk would make
+	// scheduling noise look like overload.
+	slack = 500 * time.Microsecond
+	// A node that works at less than lightRate is taken to disturb nobody.
+	lightRate = 0.15
+	// memory is about how long the usual delay takes to follow a change in traffic.
+	memory = 4 * time.Second
+	// calmAfter is how long the work must have been light for the next to begin afresh.
+	calmAfter = time.Second
+	levelMin  = 0.05
+)
+
+// level is the rate of work that clients can spare. It begins high and is cut when their delay
+// grows, since most drains would be over before a cautious rate had found its way up. The delay is
+// compared with the node's own usual one, so the same rule suits fast and slow machines.
+type level struct {
+	rate Cost
+	// Since the last review so much was used, and more was or was not wanted.
+	used   Cost
+	wanted bool
+
+	seen     Delays
+	usual    time.Duration // zero until known
+	lightFor time.Duration
+}
+
+func (l *level) reset(t terms) { l.rate = t.start }
+
+func (l *level) review(t terms, total Delays, elapsed time.Duration) {
+	var mean time.Duration // stays zero, which is good, if there is nobody to disturb
+	if count := total.Count - l.seen.Count; count > 0 {
+		mean = (total.Sum - l.seen.Sum) / time.Duration(count)
+	}
+	light, wanted := l.used < lightRate*Cost(elapsed.Seconds()), l.wanted
+	l.seen, l.used, l.wanted = total, 0, false
+	if l.usual == 0 {
+		l.usual = mean // A node that has just joined has known no quiet time.
+	}
+	margin := time.Duration(t.tolerance*float64(l.usual)) + slack
+	if mean > 0 && (light || mean < l.usual) {
+		// One stall must not teach that stalls are normal.
+		weight := min(elapsed.Seconds()/memory.Seconds(), 1)
+		l.usual += time.Duration(weight * float64(min(mean, 2*l.usual)-l.usual))
+	}
+	if l.lightFor += elapsed; wanted || !light {
+		l.lightFor = 0
+	}
+	switch {
+	case l.lightFor >= calmAfter:
+		l.reset(t)
+	case mean > l.usual+margin:
+		l.rate = max(l.rate*0.75, levelMin)
+	case mean <= l.usual+margin/2 && wanted:
+		l.rate = min(l.rate*1.25, t.most)
+	}
+}

@@ -1,0 +1,260 @@
+// Package sched decides when a node does the work that no client has asked for: moves, fills,
+// repairs, spills, unlinking and the scrub. Nothing else paces any of those.
+//
+// All such work has one measure, [Cost], and belongs to a [Class]. Two things decide how much of
+// it is started in a second:
+//
+//   - Each class has a floor, which grows with its backlog. So it ends, whatever clients do.
+//   - What clients can spare beyond that goes to the most urgent class that has work. One signal
+//     says how much that is: their delay on this node, against its usual value (level.go).
+//
+// Work that has had to wait starts in waves, so that its frames and syncs are shared.
+package sched
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/loop"
+)
+
+// Class says what a piece of work is for. Less goes first.
+type Class uint8
+
+// The classes.
+const (
+	// Majority is what clients may be waiting for: a copy that its majority needs, or damage.
+	Majority Class = iota
+	// Repair gives a queue back a copy that it has lost.
+	Repair
+	// Relief frees room or memory that is short.
+	Relief
+	// Drain empties the nodes that an operator has named.
+	Drain
+	// Housekeeping is spills, unlinking and the scrub.
+	Housekeeping
+	// Balance is every other move.
+	Balance
+
+	// Classes is the number of classes.
+	Classes
+)
+
+func (c Class) String() string {
+	return [Classes]string{"majority", "repair", "relief", "drain", "housekeeping", "balance"}[c]
+}
+
+// Cost is how many seconds some work takes at the usual rate. So that rate is 1.
+type Cost float64
+
+// The usual rate is this many steps in a second, or this many bytes.
+const (
+	stepsPerSecond = 200
+	bytesPerSecond = 64 << 20
+)
+
+// Steps is the cost of work that takes a few syncs whatever its size: a move, or a change to a file.
+func Steps(n int) Cost { return Cost(n) / stepsPerSecond }
+
+// Bytes is the cost of reading, sending and writing so many.
+func Bytes(n int64) Cost { return Cost(n) / bytesPerSecond }
+
+// Backlog is the work that waits, by class.
+type Backlog [Classes]Cost
+
+// Source is a part of the node that has such work.
+type Source interface {
+	Backlog() Backlog
+	// Start begins one piece of a class, if it has one that can begin now. Once it
+	// has said no, it is not asked again until it calls Wake.
+	Start(Class) (cost Cost, started bool)
+}
+
+const (
+	// wave is how long work waits once the credit is used up.
+	wave = 20 * time.Millisecond
+	// reviewPeriod is how often the rates are set while there is work, and restPeriod otherwise.
+	reviewPeriod = 100 * time.Millisecond
+	restPeriod   = time.Second
+)
+
+// Scheduler is used only on the loop.
+type Scheduler struct {
+	loop   loop.Loop
+	delays func() Delays
+	pace   Pace
+	level  level
+	lanes  []*Lane
+	turn   [Classes]int // of lanes
+
+	// total is each class's backlog, with all that it has done since it last had none. So a floor
+	// does not sink as work gets done, and rises for work that comes late. What is done counts only
+	// up to the peak of the backlog, or endless work would raise its own floor for ever.
+	total, peak, spentAtRest Backlog
+	// Each class draws first on its own floor, and then on what is spare.
+	floors [Classes]bucket
+	spare  bucket
+
+	spent                [Classes]Cost // in this run
+	filledAt, reviewedAt time.Duration
+	nextWave             *loop.Timer
+	deferred             bool
+	dispatchFunc         func()
+}
+
+// bucket holds credit. It may go into debt by one piece of work, however large.
+type bucket struct{ rate, credit Cost }
+
+// fill allows for a wave that is late, but idleness earns no more than that.
+func (b *bucket) fill(elapsed time.Duration) {
+	b.credit = min(b.credit+b.rate*Cost(elapsed.Seconds()), b.rate*Cost(2*wave.Seconds()))
+}
+
+// New returns a scheduler at the balanced pace. delays returns running totals.
+func New(l loop.Loop, delays func() Delays) *Scheduler {
+	s := &Scheduler{loop: l, delays: delays, reviewedAt: l.Now()}
+	s.level.reset(s.pace.terms())
+	s.dispatchFunc = s.dispatch
+	s.setRates()
+	loop.Every(l, restPeriod, s.reviewIfDue)
+	return s
+}
+
+// SetPace takes an operator's choice.
+func (s *Scheduler) SetPace(p Pace) {
+	if p != s.pace {
+		s.pace = p
+		s.level.reset(p.terms())
+		s.setRates()
+	}
+}
+
+// Stats describe a scheduler.
+type Stats struct {
+	// Level is the rate that clients are thought to leave.
+	Level Cost
+	Spent [Classes]Cost
+}
+
+// Stats returns the present figures.
+func (s *Scheduler) Stats() Stats { return Stats{s.level.rate, s.spent} }
+
+// Lane is a source's place in a scheduler.
+type Lane struct {
+	scheduler *Scheduler
+	source    Source
+	// dry are the classes in which the source has had nothing to start since it last woke.
+	dry   [Classes]bool
+	limit bucket // none if its rate is zero
+}
+
+// Add takes a source. Within a class, sources take turns.
+func (s *Scheduler) Add(source Source) *Lane {
+	l := &Lane{scheduler: s, source: source}
+	s.lanes = append(s.lanes, l)
+	return l
+}
+
+// Limit caps the source's rate, floors included. Zero lifts the cap.
+func (l *Lane) Limit(rate Cost) {
+	if rate != l.limit.rate {
+		l.limit = bucket{rate: rate}
+		l.Wake()
+	}
+}
+
+// Wake says that the source may have more to start. It is asked in this turn if there is credit.
+func (l *Lane) Wake() {
+	s := l.scheduler
+	if l.dry = [Classes]bool{}; !s.deferred {
+		s.deferred = true
+		s.loop.Defer(s.dispatchFunc)
+	}
+}
+
+// Charge adds to the cost of a piece that has begun.
+func (l *Lane) Charge(c Class, cost Cost) {
+	s, from := l.scheduler, &l.scheduler.spare
+	if s.floors[c].credit > 0 && s.spare.credit <= 0 || s.spare.rate == 0 {
+		from = &s.floors[c]
+	}
+	from.credit -= cost
+	l.limit.credit -= cost
+	s.spent[c] += cost
+	s.level.used += cost
+}
+
+func (s *Scheduler) dispatch() {
+	s.deferred = false
+	s.reviewIfDue()
+	elapsed := s.loop.Now() - s.filledAt
+	s.filledAt += elapsed
+	s.spare.fill(elapsed)
+	for _, l := range s.lanes {
+		l.limit.fill(elapsed)
+	}
+	waiting := false
+	for c := range Classes {
+		s.floors[c].fill(elapsed)
+		waiting = s.serve(c) || waiting
+	}
+	if waiting && !s.nextWave.Pending() {
+		s.nextWave = s.loop.After(wave, s.dispatchFunc)
+	}
+}
+
+// serve starts what the class has credit for, and reports whether more may be waiting.
+func (s *Scheduler) serve(c Class) (waiting bool) {
+	for passed := 0; passed < len(s.lanes); passed++ {
+		l := s.lanes[s.turn[c]]
+		switch {
+		case l.dry[c]:
+		case l.limit.rate > 0 && l.limit.credit <= 0:
+			waiting = true
+		case s.floors[c].credit <= 0 && s.spare.credit <= 0:
+			s.level.wanted = true
+			return true // It keeps its turn.
+		default:
+			l.dry[c] = true // Unless it wakes meanwhile.
+			if cost, started := l.source.Start(c); started {
+				l.Charge(c, cost)
+				l.dry[c], passed = false, -1
+			}
+		}
+		s.turn[c] = (s.turn[c] + 1) % len(s.lanes)
+	}
+	return waiting
+}
+
+func (s *Scheduler) reviewIfDue() {
+	elapsed := s.loop.Now() - s.reviewedAt
+	if elapsed < reviewPeriod {
+		return
+	}
+	s.reviewedAt += elapsed
+	var backlog Backlog
+	for _, l := range s.lanes {
+		for c, cost := range l.source.Backlog() {
+			backlog[c] += cost
+		}
+	}
+	for c, cost := range backlog {
+		if s.peak[c] = max(s.peak[c], cost); cost == 0 {
+			s.peak[c], s.spentAtRest[c] = 0, s.spent[c]
+		}
+		s.total[c] = max(s.peak[c], cost+min(s.spent[c]-s.spentAtRest[c], s.peak[c]))
+	}
+	s.level.review(s.pace.terms(), s.delays(), elapsed)
+	s.setRates()
+}
+
+func (s *Scheduler) setRates() {
+	var floors, least Cost
+	for c := range Classes {
+		f := s.pace.floor(c)
+		s.floors[c].rate = f.rate(s.total[c])
+		if floors += s.floors[c].rate; s.total[c] > 0 {
+			least = max(least, f.least)
+		}
+	}
+	s.spare.rate = max(max(s.level.rate, least)-floors, 0)
+}

@@ -1,0 +1,71 @@
+package trust
+
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
+// Level says how far a replica's stored state can be believed. Greater is worse.
+type Level uint8
+
+const (
+	// Sound state holds every promise that the replica has made.
+	Sound Level = iota
+	// Doubted state is probably sound, but nothing shows it, as after a power cut.
+	Doubted
+	// Old state is known to lack something that was synced: the disk has gone back in
+	// time, or was damaged.
+	Old
+)
+
+// Doubt is what is known against a replica's stored state. Zero means nothing.
+type Doubt struct {
+	Level Level
+	// Excused are the nodes to which the replica promised nothing that it could
+	// have forgotten. It need not wait for them.
+	Excused []ident.Node
+}
+
+// Merge returns the doubt that covers both d and other.
+func (d Doubt) Merge(other Doubt) Doubt {
+	switch {
+	case d.Level == Sound:
+		return other
+	case other.Level == Sound:
+		return d
+	}
+	merged := Doubt{Level: max(d.Level, other.Level)}
+	for _, n := range d.Excused {
+		if slices.Contains(other.Excused, n) {
+			merged.Excused = append(merged.Excused, n)
+		}
+	}
+	return merged
+}
+
+// Registration is what the metadata holds about the latest run of a node. A run
+// makes no promise in any queue's group until the metadata has committed its
+// Registration, so no run after this one can have made any.
+type Registration struct {
+	Boot ident.Boot // zero if the node has never registered
+	// Seq orders the registrations of one run.
+	Seq         uint64
+	Suspensions []Suspension
+	// Rewound says that the metadata has since gone on at the risk of loss, and so may
+	// have forgotten a later run.
+	Rewound bool
+}
+
+// Suspension says that, from a position in its log on, a run exchanges nothing with
+// Node in any queue's group. The run stops before it proposes the Suspension, and
+// starts again only once the metadata has committed a Registration without it.
+type Suspension struct {
+	Node     ident.Node
+	Position uint64
+}
+
+// Supersedes reports whether r is a later statement than old.
+func (r Registration) Supersedes(old Registration) bool {
+	return r.Boot > old.Boot || r.Boot == old.Boot && r.Seq > old.Seq
+}

@@ -1,0 +1,64 @@
+// Package version numbers the rules by which a cluster sends, stores and decides.
+//
+// A binary supports a Range of versions, and a cluster has one active version. A binary that
+// knows a later version behaves exactly as an older binary would, until an operator finalizes
+// the upgrade. So until then any node can go back. docs/internals/upgrades.md has the protocol,
+// and says which changes need a new version.
+package version
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+)
+
+// Number is a cluster version. Zero means none.
+type Number uint8
+
+// The versions, each with the release that brought it.
+const (
+	First Number = iota + 1 // v0.1.0
+	// Ordering has priorities, delayed messages and the consistent-hash exchange.
+	Ordering // v0.2.0
+)
+
+// Supported is what this binary can run.
+var Supported = Range{Oldest: First, Newest: Ordering}
+
+// ErrUnsupported reports a cluster, a peer or data of a version outside a binary's range.
+var ErrUnsupported = errors.New("incompatible version")
+
+// Range is the versions from Oldest to Newest.
+type Range struct {
+	_              struct{} `cbor:",toarray"`
+	Oldest, Newest Number
+}
+
+// Has reports whether n is in the range.
+func (r Range) Has(n Number) bool { return r.Oldest <= n && n <= r.Newest }
+
+// Overlaps reports whether some version is in both ranges.
+func (r Range) Overlaps(other Range) bool {
+	return r.Oldest <= other.Newest && other.Oldest <= r.Newest
+}
+
+// From leaves out the versions before n.
+func (r Range) From(n Number) Range { return Range{Oldest: max(r.Oldest, n), Newest: r.Newest} }
+
+// Check says why a binary with this range cannot be used for something that has version n, if it cannot.
+func (r Range) Check(what string, n Number) error {
+	switch {
+	case n > r.Newest:
+		return fmt.Errorf("%w: %s has cluster version %d, and this release supports %v: run a newer release", ErrUnsupported, what, n, r)
+	case n < r.Oldest:
+		return fmt.Errorf("%w: %s has cluster version %d, and this release supports %v: upgrade through the releases in between, and finalize each", ErrUnsupported, what, n, r)
+	}
+	return nil
+}
+
+func (r Range) String() string {
+	if r.Oldest == r.Newest {
+		return strconv.Itoa(int(r.Newest))
+	}
+	return fmt.Sprintf("%d to %d", r.Oldest, r.Newest)
+}

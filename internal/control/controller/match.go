@@ -1,0 +1,262 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp/pattern"
+	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+const (
+	// matchStepsMax ends a round of matching, after about 100 ms of the costliest patterns. The
+	// next round uses the policies as they are then, so deleting a costly one helps at once.
+	matchStepsMax = 10_000_000
+	// Once so many patterns or single names have changed, every name is matched again instead.
+	patternsMax = 16
+	namesMax    = 10_000
+	// policyPatience is how long the answer to a change waits for it to reach all queues. The
+	// change is saved, and the status is not converged, whether or not the answer waits.
+	policyPatience = 5 * time.Second
+)
+
+// matcher matches names against policies off the loop, and commits what it finds in small
+// entries. It compares each record with the policies as they are, so nothing records its
+// progress: a new leader matches every name again.
+type matcher struct {
+	*term
+	proposer *proposer
+	lessor   *lessor
+
+	// vhosts are those with work to do. Each has one round under way at most, so costly
+	// patterns take one core and delay only their own vhost.
+	vhosts map[string]*matching
+	// No sweep starts until the entries of earlier leaders have been applied.
+	catchingUp, caughtUp bool
+}
+
+// matching is one vhost's work.
+type matching struct {
+	vhost        string
+	declarations []*declaration
+
+	// These have changed since the sweep began.
+	names    []string
+	patterns []*pattern.Pattern
+	all      bool
+	waiting  []func()
+
+	sweep *meta.Sweep
+	// These follow the end of the sweep.
+	rerouted []meta.Name
+	answers  []func()
+}
+
+// declaration is a command that waits for its policies.
+type declaration struct {
+	cmd      meta.Command
+	deadline time.Duration
+	dropped  func()
+	next     func(meta.Command)
+}
+
+func newMatcher(t *term, proposer *proposer, lessor *lessor) *matcher {
+	m := &matcher{term: t, proposer: proposer, lessor: lessor, vhosts: map[string]*matching{}}
+	if t.state.HadPolicies {
+		m.catchUp()
+	}
+	return m
+}
+
+// catchUp finishes whatever an earlier leader left.
+func (m *matcher) catchUp() {
+	if m.catchingUp || m.caughtUp {
+		return
+	}
+	m.catchingUp = true
+	m.proposer.barrier(func() {
+		m.catchingUp, m.caughtUp = false, true
+		for _, vhost := range m.state.Access().VHosts {
+			w := m.work(vhost)
+			w.all, w.waiting = true, append(w.waiting, func() {}) // The status waits for it too.
+		}
+	})
+}
+
+// work returns a vhost's work, for the caller to add to. It starts later in this turn.
+func (m *matcher) work(vhost string) *matching {
+	w := m.vhosts[vhost]
+	if w == nil {
+		w = &matching{vhost: vhost}
+		m.vhosts[vhost] = w
+		m.soon(func() { m.round(w) })
+	}
+	return w
+}
+
+// applying reports whether some change of policies has yet to reach all queues.
+func (m *matcher) applying() bool {
+	for _, w := range m.vhosts {
+		if len(w.waiting)+len(w.answers) > 0 {
+			return true
+		}
+	}
+	return m.catchingUp
+}
+
+// withMatch passes on a command, with its policies filled in if it is a declaration. It drops
+// one whose sender may have given up, or costly policies would fill the leader with requests.
+func (m *matcher) withMatch(cmd meta.Command, dropped func(), next func(meta.Command)) {
+	var vhost string
+	switch c := cmd.(type) {
+	case meta.DeclareQueue:
+		vhost = c.VHost
+	case meta.DeclareExchange:
+		vhost = c.Exchange.VHost
+	}
+	if m.state.Policies(vhost).Len() == 0 {
+		next(cmd)
+		return
+	}
+	w := m.work(vhost)
+	w.declarations = append(w.declarations, &declaration{cmd, m.loop.Now() + jobPatience, dropped, next})
+}
+
+func (d *declaration) match(policies *policy.Set) (steps int) {
+	switch c := d.cmd.(type) {
+	case meta.DeclareQueue:
+		c.Match, steps = policies.MatchQueue(c.Declaration())
+		d.cmd = c
+	case meta.DeclareExchange:
+		c.Match, steps = policies.MatchExchange(c.Exchange.Name)
+		d.cmd = c
+	}
+	return steps
+}
+
+func (m *matcher) changed(c meta.PolicyChange) {
+	if m.catchUp(); !m.caughtUp {
+		return // Every name is about to be matched.
+	}
+	switch w := m.work(c.VHost); {
+	case w.all:
+	case c.Pattern == nil:
+		w.names = append(w.names, c.Name)
+		w.all = len(w.names) > namesMax
+	default:
+		w.patterns = append(w.patterns, c.Pattern)
+		w.all = len(w.patterns) > patternsMax
+	}
+}
+
+// whenApplied calls done once the queues and exchanges follow the policies that a command
+// changed, or after policyPatience.
+func (m *matcher) whenApplied(cmd meta.Command, done func()) {
+	vhosts := policedVHosts(cmd)
+	if len(vhosts) == 0 || !m.state.HadPolicies {
+		done()
+		return
+	}
+	left, timer := len(vhosts), m.after(policyPatience, done)
+	wait := func() {
+		for _, vhost := range vhosts {
+			w := m.work(vhost)
+			w.waiting = append(w.waiting, func() {
+				if left--; left == 0 && timer.Pending() {
+					timer.Stop()
+					done()
+				}
+			})
+		}
+	}
+	if m.catchUp(); m.caughtUp {
+		wait()
+	} else {
+		m.proposer.barrier(wait)
+	}
+}
+
+// policedVHosts names those in which a command changes policies, or makes names without matching them.
+func policedVHosts(cmd meta.Command) (vhosts []string) {
+	switch c := cmd.(type) {
+	case meta.PutPolicy:
+		return []string{c.Policy.VHost}
+	case meta.DeletePolicy:
+		return []string{c.VHost}
+	case meta.Import:
+		for _, p := range c.Definitions.Policies {
+			vhosts = append(vhosts, p.VHost)
+		}
+		for _, x := range c.Definitions.Exchanges {
+			vhosts = append(vhosts, x.VHost)
+		}
+		for _, q := range c.Definitions.Queues {
+			if q != nil {
+				vhosts = append(vhosts, q.VHost)
+			}
+		}
+	}
+	slices.Sort(vhosts)
+	return slices.Compact(vhosts)
+}
+
+// round matches some of the declarations that wait, and some of the sweep's names. It commits
+// the latter, and starts the next round.
+func (m *matcher) round(w *matching) {
+	for len(w.declarations) > 0 && w.declarations[0].deadline < m.loop.Now() {
+		w.declarations[0].dropped()
+		w.declarations = w.declarations[1:]
+	}
+	if w.sweep.Done() {
+		m.nextSweep(w)
+	}
+	if w.sweep == nil && len(w.declarations) == 0 {
+		delete(m.vhosts, w.vhost)
+		return
+	}
+	policies, declarations, sweep, matchesMax := m.state.Policies(w.vhost), w.declarations, w.sweep, m.proposer.groupsPerEntry()
+	var found []meta.Matched
+	matched := 0
+	m.offLoop(func() {
+		for steps := 0; matched < len(declarations) && steps < matchStepsMax; matched++ {
+			steps += declarations[matched].match(policies)
+		}
+		if sweep != nil {
+			found = sweep.Next(policies, matchesMax, matchStepsMax)
+		}
+	}, func() {
+		w.declarations = w.declarations[matched:]
+		for _, d := range declarations[:matched] {
+			d.next(d.cmd)
+		}
+		if len(found) == 0 {
+			m.round(w)
+			return
+		}
+		cmd := meta.ApplyPolicies{VHost: w.vhost, Matches: found}
+		m.proposer.propose(cmd, func(out meta.Outcome) {
+			w.rerouted = append(w.rerouted, rerouted(cmd, out)...)
+			m.round(w)
+		})
+	})
+}
+
+// nextSweep answers those who waited for the last sweep, and begins one over all that has changed since.
+func (m *matcher) nextSweep(w *matching) {
+	for _, answer := range w.answers {
+		m.lessor.whenKnown(w.rerouted, answer)
+	}
+	switch {
+	case w.all, len(w.names) > 0 && len(w.patterns) > 0:
+		w.sweep = m.state.SweepVHost(w.vhost)
+	case len(w.patterns) > 0:
+		w.sweep = m.state.SweepVHost(w.vhost, w.patterns...)
+	case len(w.names)+len(w.waiting) > 0:
+		w.sweep = m.state.SweepNames(w.vhost, w.names)
+	default:
+		w.sweep = nil
+	}
+	w.rerouted, w.answers = nil, w.waiting
+	w.names, w.patterns, w.all, w.waiting = nil, nil, false, nil
+}

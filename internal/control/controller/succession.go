@@ -1,0 +1,53 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/placement"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// burdenLasts keeps a burst from costing the metadata a change of leader.
+const burdenLasts = 10 * time.Second
+
+// succession takes the metadata's leadership off a node whose own clients are busy.
+//
+// That node can be spared from leading queues, but not from its clients, and they wait for the
+// same loop as every node's reports. In a drain their delay would be the whole cluster's tail.
+type succession struct {
+	*term
+	roster  *roster
+	tracker *tracker
+	// calmAt is when no other voter was last much better placed.
+	calmAt time.Duration
+}
+
+// review hands over only while nothing moves, since a new leader must first hear from every node.
+func (s *succession) review() {
+	now := s.loop.Now()
+	heir, found := s.heir()
+	switch {
+	case !found:
+		s.calmAt = now
+	case now-max(s.calmAt, s.began) >= burdenLasts && s.tracker.atRest() && s.roster.unreported() == 0:
+		s.log.Info("handing the metadata to a node with fewer clients' messages", "node", s.roster.nodes[heir.Node].Name)
+		s.calmAt = now
+		s.group.HandOver(heir.Replica)
+	}
+}
+
+// heir returns the voter with the least client load, if that is far less than this node's.
+func (s *succession) heir() (heir member.Member, found bool) {
+	self := s.roster.nodes[s.mesh.Self()]
+	if self == nil || (&meta.Cluster{Nodes: s.state.Nodes(), Leader: self.ID}).Spared() == 0 {
+		return heir, false
+	}
+	least := self.vitals.ClientLoad
+	for _, m := range s.group.Config().Members {
+		if n := s.roster.nodes[m.Node]; m.Voter && n.Open() && !n.Sick && n.hasVitals && n.vitals.ClientLoad < least {
+			heir, least = m, n.vitals.ClientLoad
+		}
+	}
+	return heir, placement.FarBusier(float64(self.vitals.ClientLoad), float64(least))
+}

@@ -1,0 +1,61 @@
+package controller
+
+import (
+	"fmt"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// finishUpgrade raises the cluster's version once every node has pinned its disk to the target.
+func (r *roster) finishUpgrade() {
+	upgrade := r.state.Upgrade
+	if upgrade.Active == upgrade.Target || r.raising {
+		return
+	}
+	if pinned, awaited := r.pins(); len(awaited) == 0 {
+		r.raising = true
+		r.proposer.propose(meta.Raise{To: upgrade.Target, Pinned: pinned}, func(out meta.Outcome) {
+			if r.raising = false; out.Result.Changed {
+				r.log.Info("the upgrade is finalized", "cluster_version", upgrade.Target)
+			}
+		})
+	}
+}
+
+// pins returns the nodes that have said that they are pinned to the target, and the names of those that must yet.
+func (r *roster) pins() (pinned []ident.Node, awaited []string) {
+	target := r.state.Upgrade.Target
+	for _, record := range r.state.Nodes() {
+		switch n := r.nodes[record.ID]; {
+		case !n.CountsForUpgrade():
+		case n.vitals.Pinned >= target && n.Versions.Has(target):
+			pinned = append(pinned, n.ID)
+		default:
+			awaited = append(awaited, n.Name)
+		}
+	}
+	return pinned, awaited
+}
+
+// upgradeWaitsFor says in words what keeps an upgrade from being finalized, if one is under way.
+func (r *roster) upgradeWaitsFor() string {
+	upgrade := r.state.Upgrade
+	if upgrade.Active == upgrade.Target {
+		return ""
+	}
+	text := fmt.Sprint("the upgrade to cluster version ", upgrade.Target, " is being finalized")
+	if _, awaited := r.pins(); len(awaited) > 0 {
+		text += "; these nodes must run a release that knows it, or be drained and removed: " + firstFew(awaited)
+	}
+	return text
+}
+
+// raised is for protocol.ToFeed.
+func (t *term) raised() version.Number {
+	if active := t.state.Upgrade.Active; active > version.First {
+		return active
+	}
+	return 0
+}

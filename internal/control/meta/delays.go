@@ -1,0 +1,54 @@
+package meta
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// An exchange of the type routing.Delayed has a queue of its own, in which messages wait until they are due.
+// That is placed, moved and shown like any other, and comes and goes with its exchange. No client can name it.
+
+// DelayQueuePrefix and the name of an exchange make that of its queue.
+const DelayQueuePrefix = "amq.delayed."
+
+// Delays reports whether the queue is an exchange's own.
+func (q *Queue) Delays() bool { return q.Settings.Order.Delays }
+
+// delaySettings are all that such a queue has. No policy may drop its messages or send them elsewhere.
+func (q *Queue) delaySettings() queue.Settings {
+	exchange := cmp.Or(q.Settings.DeadLetterExchange, strings.TrimPrefix(q.Name, DelayQueuePrefix))
+	return queue.Settings{Order: queue.Order{Delays: true}, DeadLetter: true, DeadLetterExchange: exchange}
+}
+
+// DelayDeclaration returns the declaration of the exchange's queue, or nil if it needs none.
+func (e Exchange) DelayDeclaration() *DeclareQueue {
+	if e.Type != routing.Delayed {
+		return nil
+	}
+	return &DeclareQueue{VHost: e.VHost, Name: DelayQueuePrefix + e.Name, Durable: true, InitialMembers: e.InitialMembers}
+}
+
+// addDelayQueue gives a new exchange its queue, if it needs one. It finds one only after a recovery of the metadata.
+func (s *State) addDelayQueue(v *vhost, e *Exchange) *Error {
+	c := e.DelayDeclaration()
+	if e.DelayQueue, e.InitialMembers = 0, nil; c == nil {
+		return nil
+	}
+	q := s.Lookup(Name{c.VHost, c.Name})
+	switch {
+	case q != nil && !q.Delays():
+		return Errorf(Precondition, "exchange '%s' needs the name of queue '%s' in vhost '%s'", e.Name, c.Name, c.VHost)
+	case q == nil && !s.canTake(c.InitialMembers, nil):
+		return Errorf(Unavailable, "no node can take the messages of exchange '%s': see `drover status` for nodes that are down, full or drained", e.Name)
+	case q == nil:
+		if err := s.checkNewQueue(v, *c); err != nil {
+			return err
+		}
+		q = s.addQueue(v, *c, queue.Order{Delays: true})
+	}
+	e.DelayQueue = q.Group
+	return nil
+}

@@ -1,0 +1,241 @@
+package meta
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp/pattern"
+	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// The state machine never matches a name against a pattern. That can take any time, and a bound
+// on time would not be the same on every copy. The controller matches off the loop, and commands
+// carry the names of the policies that it found.
+
+// PolicyChange says that some of a vhost's names must be matched again: those that Pattern
+// matches or, without one, the queue and the exchange of that Name.
+type PolicyChange struct {
+	VHost, Name string
+	Pattern     *pattern.Pattern
+}
+
+func (p Policy) compile() (*policy.Compiled, error) {
+	return policy.Policy{Name: p.Name, Pattern: p.Pattern, ApplyTo: p.ApplyTo, Priority: p.Priority, Definition: p.Definition, Operator: p.Operator}.Compile()
+}
+
+func kindOfPolicy(operator bool) string {
+	if operator {
+		return "operator policy"
+	}
+	return "policy"
+}
+
+func (c PutPolicy) apply(s *State) (Result, *Error) {
+	p := c.Policy
+	v, err := s.vhost(p.VHost)
+	if err != nil {
+		return Result{}, err
+	}
+	compiled, wrong := p.compile()
+	if wrong != nil {
+		return Result{}, Errorf(Invalid, "%w", wrong)
+	}
+	old := v.policies.Get(p.Name, p.Operator)
+	if old == nil || compiled.Matcher.MemoryBytes() > old.Matcher.MemoryBytes() {
+		if err := s.checkRoom(v, p.VHost); err != nil {
+			return Result{}, err
+		}
+	}
+	if old != nil {
+		s.removePolicy(v, old)
+		s.notePattern(p.VHost, old.Matcher)
+	}
+	s.addPolicy(v, compiled)
+	s.notePattern(p.VHost, compiled.Matcher)
+	s.HadPolicies = true
+	s.note(c.By, fmt.Sprintf("set %s %.255q in vhost %q: pattern %.200q, priority %d, %v",
+		kindOfPolicy(p.Operator), p.Name, p.VHost, p.Pattern, p.Priority, p.Definition), nil)
+	return Result{Changed: true, Replaced: old != nil}, nil
+}
+
+func (c DeletePolicy) apply(s *State) (Result, *Error) {
+	v, err := s.vhost(c.VHost)
+	if err != nil {
+		return Result{}, err
+	}
+	old := v.policies.Get(c.Name, c.Operator)
+	if old == nil {
+		return Result{}, Errorf(NotFound, "no %s '%s' in vhost '%s'", kindOfPolicy(c.Operator), c.Name, c.VHost)
+	}
+	s.removePolicy(v, old)
+	s.notePattern(c.VHost, old.Matcher)
+	s.note(c.By, fmt.Sprintf("delete %s %.255q in vhost %q", kindOfPolicy(c.Operator), c.Name, c.VHost), nil)
+	return Result{Changed: true}, nil
+}
+
+func (s *State) addPolicy(v *vhost, p *policy.Compiled) {
+	v.policies = v.policies.With(p)
+	s.weigh(v, weight{recordBytes: p.MemoryBytes()}, +1)
+}
+
+func (s *State) removePolicy(v *vhost, p *policy.Compiled) {
+	v.policies = v.policies.Without(p.Name, p.Operator)
+	s.weigh(v, weight{recordBytes: p.MemoryBytes()}, -1)
+}
+
+func (s *State) notePattern(vhost string, p *pattern.Pattern) {
+	change := PolicyChange{VHost: vhost, Pattern: p}
+	if name, ok := p.Only(); ok {
+		change = PolicyChange{VHost: vhost, Name: name}
+	}
+	s.changes.Policies = append(s.changes.Policies, change)
+}
+
+// noteNewName has a new queue or exchange matched again. An import does not match its names, and
+// the policies may have changed since a declaration's was.
+func (s *State) noteNewName(v *vhost, vhost, name string) {
+	if v.policies.Len() > 0 {
+		s.changes.Policies = append(s.changes.Policies, PolicyChange{VHost: vhost, Name: name})
+	}
+}
+
+func (c ApplyPolicies) apply(s *State) (r Result, _ *Error) {
+	v, err := s.vhost(c.VHost)
+	if err != nil {
+		return r, err
+	}
+	for _, m := range c.Matches {
+		if old := v.records.Get(m.Group); old != nil {
+			if q := *old; q.takeUp(v.policies.Resolve(declaration(old), m.Match)) {
+				s.putQueue(q)
+				r.Changed = true
+			}
+		} else if x := v.exchanges[m.Exchange]; x != nil && x.takeUp(v.policies, m.Match) {
+			s.rerouted(x, nil, false)
+			r.Changed = true
+		}
+	}
+	return r, nil
+}
+
+// takeUp sets what follows from a queue's arguments and policies, and reports whether that changed it.
+func (q *Queue) takeUp(r policy.Resolved) (changed bool) {
+	if q.Name == QuarantineQueue {
+		// A policy for all queues was not written with this one in mind, and must not drop or turn away its letters.
+		r.Settings = queue.Settings{ConsumerTimeout: r.Settings.ConsumerTimeout}
+	}
+	if r.Settings.Order = q.Settings.Order; q.Delays() {
+		r.Settings, r.Match = q.delaySettings(), policy.Match{}
+	}
+	changed = q.Settings != r.Settings || q.Copies != r.Copies || q.Match != r.Match
+	q.Settings, q.Copies, q.Match = r.Settings, r.Copies, r.Match
+	return changed
+}
+
+// takeUp is Queue.takeUp for an exchange.
+func (e *Exchange) takeUp(policies *policy.Set, m policy.Match) (changed bool) {
+	alternate, ok := policies.Alternate(e.Args, m)
+	changed = e.Alternate != alternate || e.HasAlternate != ok
+	e.Alternate, e.HasAlternate = alternate, ok
+	return changed
+}
+
+// Policies returns a vhost's policies as they are now. Any goroutine may use them.
+func (s *State) Policies(vhost string) *policy.Set {
+	if v := s.vhosts[vhost]; v != nil {
+		return v.policies
+	}
+	return nil
+}
+
+// PolicySets holds the policies of the vhosts that have any. Any goroutine may use it.
+type PolicySets map[string]*policy.Set
+
+// PolicySets returns the policies as they are now.
+func (s *State) PolicySets() PolicySets {
+	sets := PolicySets{}
+	for name, v := range s.vhosts {
+		if v.policies.Len() > 0 {
+			sets[name] = v.policies
+		}
+	}
+	return sets
+}
+
+// Apply says what the policies make of a queue.
+func (sets PolicySets) Apply(q *Queue) policy.Applied { return sets[q.VHost].Apply(q.Match) }
+
+// Sweep is a pass that matches some of a vhost's queues and exchanges again. It shares nothing
+// that changes with the State, so any goroutine may run it.
+type Sweep struct {
+	queues    []*Queue
+	exchanges []Exchange
+	sorted    bool
+	// A name is passed over unless one of these matches it, or there are none.
+	filters []*pattern.Pattern
+}
+
+// SweepNames returns a Sweep over the queues and exchanges that have one of these names.
+func (s *State) SweepNames(vhost string, names []string) *Sweep {
+	w := new(Sweep)
+	for _, name := range names {
+		if q := s.Lookup(Name{vhost, name}); q != nil {
+			w.queues = append(w.queues, q)
+		}
+		if x := s.exchange(Name{vhost, name}); x != nil {
+			w.exchanges = append(w.exchanges, x.Exchange)
+		}
+	}
+	return w
+}
+
+// SweepVHost returns a Sweep over the names that any of the patterns matches or, without patterns, over all.
+func (s *State) SweepVHost(vhost string, patterns ...*pattern.Pattern) *Sweep {
+	w := &Sweep{filters: patterns}
+	if v := s.vhosts[vhost]; v != nil {
+		w.queues, w.exchanges = v.records.Values(), make([]Exchange, 0, len(v.exchanges))
+		for _, x := range v.exchanges {
+			w.exchanges = append(w.exchanges, x.Exchange)
+		}
+	}
+	return w
+}
+
+// Done reports whether every name has been matched.
+func (w *Sweep) Done() bool { return w == nil || len(w.queues)+len(w.exchanges) == 0 }
+
+// Next goes on until it has found matchesMax that need a change, or has taken stepsMax.
+func (w *Sweep) Next(policies *policy.Set, matchesMax, stepsMax int) (found []Matched) {
+	if !w.sorted { // The exchanges may be in the order of a map.
+		slices.SortFunc(w.exchanges, func(a, b Exchange) int { return cmp.Compare(a.Name, b.Name) })
+		w.sorted = true
+	}
+	steps := 0
+	wanted := func(name string) bool {
+		return len(w.filters) == 0 || slices.ContainsFunc(w.filters, func(p *pattern.Pattern) bool {
+			steps += p.Size() * len(name)
+			return p.Matches(name)
+		})
+	}
+	hasRoom := func() bool { return len(found) < matchesMax && steps < stepsMax }
+	for ; len(w.exchanges) > 0 && hasRoom(); w.exchanges = w.exchanges[1:] {
+		if x := w.exchanges[0]; wanted(x.Name) {
+			m, took := policies.MatchExchange(x.Name)
+			if steps += took; x.takeUp(policies, m) {
+				found = append(found, Matched{Exchange: x.Name, Match: m})
+			}
+		}
+	}
+	for ; len(w.queues) > 0 && hasRoom(); w.queues = w.queues[1:] {
+		if wanted(w.queues[0].Name) {
+			q := *w.queues[0]
+			m, took := policies.MatchQueue(declaration(&q))
+			if steps += took; q.takeUp(policies.Resolve(declaration(&q), m)) {
+				found = append(found, Matched{Group: q.Group, Match: m})
+			}
+		}
+	}
+	return found
+}

@@ -1,0 +1,121 @@
+package broker
+
+import (
+	"cmp"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue/session"
+)
+
+// maySee refuses a letter in quarantine to a user who may not read the queue in which it died.
+func (c *Conn) maySee(d Delivery) *amqp.Error {
+	if d.quarantinedFrom == "" {
+		return nil
+	}
+	return c.may(auth.Read, aQueue, d.quarantinedFrom)
+}
+
+// mayPurge leaves the quarantine to those who could delete it, since it holds other queues' letters.
+func (c *Conn) mayPurge(q *meta.Queue) *amqp.Error {
+	if q.Name != meta.QuarantineQueue {
+		return nil
+	}
+	return c.may(auth.Configure, aQueue, q.Name)
+}
+
+// MayRead checks that the user could get a queue's messages, and answers with the queue's name.
+func (ch *Channel) MayRead(name string, done func(string, *amqp.Error)) {
+	operate(ch, done, func(done answer[string]) {
+		ch.useQueue(name, auth.Read, done.refuse, func(q *meta.Queue, _ func(error)) { done(q.Name, nil) })
+	})
+}
+
+// Show gives a message that was browsed the form that a consumer would see, if the user may see it.
+func (ch *Channel) Show(payload []byte, attempts int) (Delivery, *amqp.Error) {
+	d := asDelivered(payload, attempts)
+	return d, ch.conn.maySee(d)
+}
+
+// MoveBack adds a dead letter that Get has taken to the queue in which it last died, and then
+// acknowledges it. The letter stays unsettled if that queue is gone or full, if the user may not write
+// to it or to the exchange that the letter came through, or if the letter cannot have died there.
+func (ch *Channel) MoveBack(d *Delivery, done func(moved bool, err *amqp.Error)) {
+	operate(ch, done, func(done answer[bool]) {
+		ch.Passed(d.Tag)
+		from := cmp.Or(d.quarantinedFrom, shortString(lastDeath(d.Message)["queue"]))
+		m := beforeDeath(d.Message, from)
+		if from == "" || ch.conn.may(auth.Write, aQueue, from) != nil || ch.conn.may(auth.Write, anExchange, string(m.Exchange())) != nil {
+			done(false, nil)
+			return
+		}
+		refuse := func(err *amqp.Error) {
+			if err.Code == amqp.ResourceLocked { // An exclusive queue is as good as gone.
+				err = nil
+			}
+			done(false, unlessNotFound(err))
+		}
+		ch.findQueue(from, refuse, func(q *meta.Queue, failed func(error)) {
+			if !mayHaveDiedIn(q, d) {
+				done(false, nil)
+				return
+			}
+			ch.b.handle(q).Publish(m, len(m.Body()), ch.b.sendable(termsOf(m.Header())), confirmFunc(func(err error) {
+				switch err {
+				case nil:
+					ch.Settle(d.Tag, false, Ack)
+					done(true, nil)
+				case session.ErrRejected:
+					done(false, nil)
+				default:
+					failed(err)
+				}
+			}), 0)
+		})
+	})
+}
+
+// mayHaveDiedIn does not take the word of x-death alone, which a client can write. The letter must also
+// have come through the queue's dead-letter exchange, so a forger needs the permission to write to that.
+func mayHaveDiedIn(q *meta.Queue, d *Delivery) bool {
+	return d.quarantinedFrom != "" || q.Settings.DeadLetter && q.Settings.DeadLetterExchange == string(d.Message.Exchange())
+}
+
+// lastDeath returns the first table of x-death, or nil.
+func lastDeath(m amqp.Message) (death amqp.Table) {
+	deaths, _ := m.Header().Field("x-death")
+	if history, _ := deaths.([]any); len(history) > 0 {
+		death, _ = history[0].(amqp.Table)
+	}
+	return death
+}
+
+type confirmFunc func(error)
+
+func (f confirmFunc) Confirm(_ uint64, err error) { f(err) }
+
+// beforeDeath gives a letter the exchange, routing key and expiration that it had in a queue, so
+// that it is treated there as it was the first time. Its deaths stay on record.
+func beforeDeath(m amqp.Message, from string) amqp.Message {
+	death := lastDeath(m)
+	keys, _ := death["routing-keys"].([]any)
+	if death["queue"] != from || len(keys) == 0 {
+		return m // There was no room to record the death, and so the letter is unchanged.
+	}
+	p, _ := m.Properties()
+	p.Expiration = shortString(death["original-expiration"])
+	header := p.Encode()
+	if len(header) > amqp.HeaderBytesMax {
+		header = m.Header()
+	}
+	return amqp.NewMessage(shortString(death["exchange"]), shortString(keys[0]), header, m.Body())
+}
+
+// shortString reads a value of x-death, which a client may have written.
+func shortString(v any) string {
+	if s, ok := v.(string); ok && len(s) <= amqp.ShortStringMax {
+		return s
+	}
+	return ""
+}

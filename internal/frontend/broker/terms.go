@@ -1,0 +1,68 @@
+package broker
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/deadletter"
+)
+
+// version is the cluster's, as far as this node has heard.
+func (b *Broker) version() version.Number {
+	if cluster := b.metadata.Cluster(); cluster != nil {
+		return cluster.Upgrade.Active
+	}
+	return version.First
+}
+
+// termsOf reads what a message asks of its queues. An expiration that is not valid is none.
+func termsOf(h amqp.Header) (t queue.Terms) {
+	if ttl, ok := h.TTL(); ok {
+		t.TTLMillis = queue.LimitOf(ttl.Milliseconds())
+	}
+	priority, hasPriority := h.Priority()
+	t.MessagePriority, t.DelayMillis = queue.Priority{Set: hasPriority, Value: priority}, routing.DelayMillis(h)
+	return t
+}
+
+// sendable leaves out what the cluster's version lacks. It must be asked only once the message's queue has been
+// found: the answer that names a queue with priorities or delays also brings news of that version.
+func (b *Broker) sendable(t queue.Terms) queue.Terms {
+	if t.HasOrdering() && b.version() < version.Ordering {
+		return queue.Terms{TTLMillis: t.TTLMillis}
+	}
+	return t
+}
+
+// toWait returns a letter as an exchange's own queue keeps it: with its keys in BCC, since it has yet to be routed.
+func (l *letter) toWait() amqp.Message {
+	m := l.stored()
+	if bcc, ok := l.keysIn.Field(routing.BCC); ok {
+		return m.WithHeader(m.Header().WithField(routing.BCC, bcc))
+	}
+	return m
+}
+
+// afterDelay makes a message that is due ready to be routed. Its delay turns negative, which
+// tells its consumer how long it waited, and keeps it from waiting again.
+func afterDelay(m amqp.Message) deadletter.Message {
+	h := m.Header()
+	cc, _, _ := routing.Copies(h, routing.CC)
+	bcc, _, _ := routing.Copies(h, routing.BCC)
+	delay := routing.DelayMillis(h)
+	h = h.WithoutField(routing.BCC).WithoutField(routing.DelayHeader)
+	if waited := h.WithField(routing.DelayHeader, -delay); len(waited) <= amqp.HeaderBytesMax {
+		h = waited
+	}
+	copies, _ := h.Field(copiesHeader)
+	return deadletter.Message{Payload: m.WithHeader(h), BodyBytes: len(m.Body()), MoreKeys: slices.Concat(cc, bcc), Copies: countOfCopies(copies)}
+}
+
+// firstExchange is where a letter's route begins.
+func (c *courier) firstExchange(m amqp.Message) string {
+	return cmp.Or(c.delayedExchange, view(m.Exchange()))
+}

@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+)
+
+// encoding is outputs as bytes. They can wait long for a slow client, so it remembers
+// where its unflagged deliveries are, and can still flag them.
+type encoding struct {
+	bytes     []byte
+	unflagged []unflagged
+}
+
+type unflagged struct {
+	flagAt int // an index into bytes
+	lease  broker.Lease
+}
+
+func (e *encoding) reset() {
+	clear(e.unflagged)
+	e.bytes, e.unflagged = e.bytes[:0], e.unflagged[:0]
+}
+
+func (e *encoding) add(o *output, frameBytesMax int) {
+	if o.kind == outAck || o.kind == outNack {
+		e.bytes = amqp.AppendConfirm(e.bytes, o.channel, o.tag, o.kind == outAck, o.multiple)
+		return
+	}
+	e.addMethod(o)
+	if o.message != nil {
+		_, _, header, body := o.message.Parts()
+		e.bytes = amqp.AppendContent(e.bytes, o.channel, header, body, frameBytesMax)
+	}
+}
+
+func (e *encoding) addMethod(o *output) {
+	start := len(e.bytes)
+	switch o.kind {
+	case outDelivery:
+		exchange, key, _, _ := o.message.Parts()
+		e.bytes = amqp.AppendDeliver(e.bytes, o.channel, o.consumerTag, o.tag, o.redelivered, exchange, key)
+	case outMethod:
+		e.bytes = amqp.AppendMethod(e.bytes, o.channel, o.method)
+	}
+	if o.passTo != nil && !o.redelivered {
+		e.unflagged = append(e.unflagged, unflagged{start + amqp.RedeliveredOffset(e.bytes[start:]), o.lease})
+	}
+}
+
+// fresh reports whether all that is unflagged may still be so. The last thing that it does
+// is to read the clock, so that as little as possible comes between that and a write.
+func (e *encoding) fresh(clock loop.Loop) bool {
+	end := time.Duration(math.MaxInt64)
+	for _, u := range e.unflagged {
+		end = min(end, u.lease.End())
+	}
+	return len(e.unflagged) == 0 || clock.Now() < end
+}
+
+// flagEnded flags the deliveries whose leases have ended.
+func (e *encoding) flagEnded(now time.Duration) {
+	e.unflagged = slices.DeleteFunc(e.unflagged, func(u unflagged) bool {
+		ended := u.lease.End() <= now
+		if ended {
+			e.bytes[u.flagAt] = 1
+		}
+		return ended
+	})
+}
+
+// refresh makes e fit to be written, from some byte on. It runs on the writer's goroutine.
+func (c *conn) refresh(e *encoding, sentBytes int) {
+	e.unflagged = slices.DeleteFunc(e.unflagged, func(u unflagged) bool { return u.flagAt < sentBytes })
+	for renewed := false; !e.fresh(c.loop); renewed = true {
+		if renewed {
+			e.flagEnded(c.loop.Now())
+		} else {
+			c.renewLeases(e)
+		}
+	}
+}
+
+// renewLeases waits for the queues' word, lest a slow client or a busy node see flags for nothing.
+func (c *conn) renewLeases(e *encoding) {
+	now := c.loop.Now()
+	ended := slices.DeleteFunc(slices.Clone(e.unflagged), func(u unflagged) bool { return u.lease.End() > now })
+	answers := make(chan struct{}, len(ended))
+	c.loop.Post(func() {
+		for _, u := range ended {
+			u.lease.Renew(func() { answers <- struct{}{} })
+		}
+	})
+	for range ended {
+		select {
+		case <-answers:
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/net/strangers"
+)
+
+// loopbackUser has a well-known password, and so may log in only from this machine.
+const loopbackUser = "guest"
+
+// mechanisms lists the ways in which this client may log in. As in RabbitMQ, EXTERNAL is
+// offered to a client without a certificate too, so that it can be told what it lacks.
+func (c *conn) mechanisms() []string {
+	offered := []string{"PLAIN", "AMQPLAIN"}
+	if c.server.opts.AnonymousUser != "" {
+		offered = append(offered, "ANONYMOUS")
+	}
+	if c.server.opts.CertificateName != nil && c.info.TLS {
+		offered = append(offered, "EXTERNAL")
+	}
+	return offered
+}
+
+// A claim says who a client wants to be.
+type claim struct {
+	user, password string
+	// vouched says that the name comes from a verified certificate or from the node's
+	// settings, and not from the client, so that it needs no password.
+	vouched bool
+}
+
+func (c *conn) logIn(m *amqp.ConnectionStartOk) error {
+	who, err := c.claimOf(m)
+	if err != nil {
+		return err
+	}
+	verifier, from := c.server.opts.Verifier, strangers.Origin(c.info.PeerAddr)
+	if who.user == loopbackUser && !isLoopback(c.sock.RemoteAddr()) {
+		verifier.NoteFailure(from, who.user)
+		return amqp.Errorf(amqp.AccessRefused, "user '%s' can only connect via localhost", who.user)
+	}
+	if who.vouched {
+		err = verifier.VerifyName(c.ctx, from, who.user, func() bool {
+			_, exists := c.server.opts.Cluster().User(who.user)
+			return exists
+		})
+	} else {
+		err = verifier.Verify(c.ctx, from, who.user, who.password, func() string {
+			user, _ := c.server.opts.Cluster().User(who.user)
+			return user.PasswordHash
+		})
+	}
+	switch {
+	case errors.Is(err, auth.ErrRefused) && m.Mechanism == "EXTERNAL":
+		return amqp.Errorf(amqp.AccessRefused, "Login was refused using authentication mechanism EXTERNAL: there is no user '%s'", who.user)
+	case errors.Is(err, auth.ErrRefused):
+		return amqp.Errorf(amqp.AccessRefused, "Login was refused using authentication mechanism %s", m.Mechanism)
+	case err == nil:
+		c.info.User, c.info.Mechanism = who.user, m.Mechanism
+	}
+	return err
+}
+
+// claimOf ignores, as RabbitMQ does, any name of somebody else that the client asks to act as.
+func (c *conn) claimOf(m *amqp.ConnectionStartOk) (claim, error) {
+	if offered := c.mechanisms(); !slices.Contains(offered, m.Mechanism) {
+		return claim{}, amqp.Errorf(amqp.AccessRefused, "the authentication mechanism is not one of %s", strings.Join(offered, ", "))
+	}
+	switch m.Mechanism {
+	case "PLAIN":
+		if parts := strings.SplitN(m.Response, "\x00", 3); len(parts) == 3 {
+			return claim{user: parts[1], password: parts[2]}, nil
+		}
+	case "AMQPLAIN":
+		var t amqp.Table
+		err := t.UnmarshalBinary([]byte(m.Response))
+		user, hasUser := t["LOGIN"].(string)
+		password, hasPassword := t["PASSWORD"].(string)
+		if err == nil && hasUser && hasPassword {
+			return claim{user: user, password: password}, nil
+		}
+	case "ANONYMOUS":
+		return claim{user: c.server.opts.AnonymousUser, vouched: true}, nil
+	case "EXTERNAL":
+		if user := c.certifiedName(); user != "" {
+			return claim{user: user, vouched: true}, nil
+		}
+		return claim{}, amqp.Errorf(amqp.AccessRefused, "Login was refused using authentication mechanism EXTERNAL: no certificate, or no user's name in it")
+	}
+	return claim{}, amqp.Errorf(amqp.AccessRefused, "malformed login")
+}
+
+// certifiedName is empty unless the client has shown a certificate that was verified, and has a name.
+func (c *conn) certifiedName() string {
+	secure, ok := c.sock.(*tls.Conn)
+	if !ok {
+		return ""
+	}
+	chains := secure.ConnectionState().VerifiedChains
+	if len(chains) == 0 {
+		return ""
+	}
+	return c.server.opts.CertificateName(chains[0][0])
+}
+
+func isLoopback(addr net.Addr) bool {
+	tcp, ok := addr.(*net.TCPAddr)
+	return ok && tcp.IP.IsLoopback()
+}

@@ -1,0 +1,64 @@
+package socket
+
+import (
+	"errors"
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// recordBytes is what one TLS record holds.
+const recordBytes = 16 << 10
+
+// WriteFresh writes all of p. Just before each part goes to the kernel, it tells refresh how
+// much has been written, and refresh may change the rest. An ordinary Write could wait for room
+// for any length of time, and then send what is no longer true. c must not belong to a Poller.
+func WriteFresh(c net.Conn, p []byte, refresh func(writtenBytes int)) error {
+	plain, isPlain := c.(*Conn)
+	for written := 0; written < len(p); {
+		var n int
+		var err error
+		if written > 0 || !isPlain {
+			if err := awaitRoom(c); err != nil {
+				return err
+			}
+		}
+		refresh(written)
+		if isPlain {
+			n, err = plain.writeOnce(p[written:])
+		} else { // TLS cannot take a write back, so it gets one record at a time.
+			n, err = c.Write(p[written:min(written+recordBytes, len(p))])
+		}
+		if errors.Is(err, syscall.EAGAIN) {
+			err = awaitRoom(c)
+		}
+		if err != nil {
+			return err
+		}
+		written += n
+	}
+	return nil
+}
+
+// awaitRoom waits until the socket beneath c is writable, or has failed.
+func awaitRoom(c net.Conn) error {
+	switch c := c.(type) {
+	case interface{ NetConn() net.Conn }:
+		return awaitRoom(c.NetConn())
+	case syscall.Conn:
+		raw, err := c.SyscallConn()
+		if err != nil {
+			return err
+		}
+		return raw.Write(func(fd uintptr) (done bool) {
+			for {
+				ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
+				if err != unix.EINTR {
+					return ready != 0
+				}
+			}
+		})
+	}
+	return nil
+}

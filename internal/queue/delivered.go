@@ -1,0 +1,163 @@
+package queue
+
+import (
+	"iter"
+	"sort"
+
+	"github.com/drover-mq/drover/internal/base/chunked"
+)
+
+// One consumer can hold millions of messages, and give them all back at once. The loop is shared
+// by every queue of the node, so neither growing nor freezing these collections may copy them whole.
+
+// returned holds the messages that were given back, and gives the oldest first.
+type returned struct {
+	// sorted has those that came back in order, as a departing consumer's do.
+	sorted fifo
+	// heap is a binary heap of the others. Each is older than the last of sorted.
+	heap chunked.Array[Message]
+}
+
+func (r *returned) len() int { return r.sorted.len + r.heap.Len() }
+
+func (r *returned) push(m Message) {
+	if r.sorted.len == 0 || r.sorted.at(r.sorted.len-1).place <= m.place {
+		r.sorted.push(m)
+		return
+	}
+	h, i := &r.heap, r.heap.Len()
+	for h.Push(m); i > 0 && m.place < h.At((i-1)/2).place; i = (i - 1) / 2 {
+		*h.Edit(i) = *h.At((i - 1) / 2)
+	}
+	*h.Edit(i) = m
+}
+
+func (r *returned) heapIsFirst() bool {
+	return r.heap.Len() > 0 && r.heap.At(0).place < r.sorted.at(0).place
+}
+
+// first and pop need a message to be there.
+func (r *returned) first() *Message {
+	if r.heapIsFirst() {
+		return r.heap.At(0)
+	}
+	return r.sorted.at(0)
+}
+
+func (r *returned) pop() Message {
+	if !r.heapIsFirst() {
+		return r.sorted.pop()
+	}
+	h, i := &r.heap, 0
+	first, last := *h.At(0), *h.At(h.Len() - 1)
+	for child := 1; child < h.Len(); i, child = child, 2*child+1 {
+		if child+1 < h.Len() && h.At(child+1).place < h.At(child).place {
+			child++
+		}
+		if last.place <= h.At(child).place {
+			break
+		}
+		*h.Edit(i) = *h.At(child)
+	}
+	*h.Edit(i) = last
+	h.Truncate(h.Len() - 1)
+	h.Shrink()
+	return first
+}
+
+// all yields the messages in an order in which pushing them builds the same again.
+func (r *returned) all(yield func(Message) bool) {
+	for m := range r.sorted.all {
+		if !yield(m) {
+			return
+		}
+	}
+	r.heap.All(yield)
+}
+
+func (r *returned) freeze() returned { return returned{r.sorted.freeze(), r.heap.Freeze()} }
+
+// Delivery is a message that a session holds.
+type Delivery struct {
+	Message
+	Number, Consumer uint64
+	atMillis         int64
+	settled          bool
+}
+
+// ledger holds a session's deliveries in order of number. Settled ones are
+// marked, and swept out once they are the majority, so that settling in any
+// order is cheap and one old delivery does not pin those after it.
+type ledger struct {
+	items chunked.Array[Delivery]
+	head  int // of the first that is not settled
+	live  int
+}
+
+func (l *ledger) add(d Delivery) {
+	l.items.Push(d)
+	l.live++
+}
+
+// oldest needs an unsettled delivery to be there.
+func (l *ledger) oldest() *Delivery { return l.items.At(l.head) }
+
+// search returns the position from which the unsettled deliveries have at least some number.
+func (l *ledger) search(number uint64) int {
+	if l.live == 0 || number <= l.oldest().Number {
+		return l.head
+	}
+	// Numbers have no holes until a sweep makes some.
+	left := l.items.Len() - l.head
+	if i := number - l.oldest().Number; i < uint64(left) && l.items.At(l.head+int(i)).Number == number {
+		return l.head + int(i)
+	}
+	return l.head + sort.Search(left, func(i int) bool { return l.items.At(l.head+i).Number >= number })
+}
+
+// from yields the unsettled deliveries from some number on. They may be settled meanwhile, but not swept.
+func (l *ledger) from(number uint64) iter.Seq[*Delivery] {
+	return func(yield func(*Delivery) bool) {
+		for i := l.search(number); i < l.items.Len(); i++ {
+			if d := l.items.At(i); !d.settled && !yield(d) {
+				return
+			}
+		}
+	}
+}
+
+func (l *ledger) find(number uint64) *Delivery {
+	if i := l.search(number); i < l.items.Len() && l.items.At(i).Number == number && !l.items.At(i).settled {
+		return l.items.At(i)
+	}
+	return nil
+}
+
+// edit returns an unsettled delivery in a form that may be changed.
+func (l *ledger) edit(d *Delivery) *Delivery { return l.items.Edit(l.search(d.Number)) }
+
+func (l *ledger) settle(d *Delivery) {
+	if d.Number != l.oldest().Number {
+		l.edit(d).settled = true
+	} else { // The oldest needs no mark, so settling in order copies no shared chunk.
+		for l.head++; l.head < l.items.Len() && l.oldest().settled; l.head++ {
+		}
+	}
+	l.live--
+}
+
+func (l *ledger) sweep() {
+	if 2*l.live >= l.items.Len() {
+		return
+	}
+	kept := 0
+	for d := range l.from(0) {
+		*l.items.Edit(kept) = *d
+		kept++
+	}
+	l.items.Truncate(kept)
+	l.items.Shrink()
+	l.head = 0
+}
+
+func (l *ledger) freeze() ledger { return ledger{l.items.Freeze(), l.head, l.live} }

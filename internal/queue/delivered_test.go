@@ -1,0 +1,113 @@
+package queue
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+)
+
+func TestReturnedMessagesComeOutOldestFirst(t *testing.T) {
+	rnd := rand.New(rand.NewPCG(1, 2))
+	var r returned
+	var want []int64
+	pop := func() {
+		if first := r.first().place; r.pop().place != first || first != want[0] {
+			t.Fatalf("%d came out, and not %d", first, want[0])
+		}
+		want = want[1:]
+	}
+	for _, place := range rnd.Perm(8 * chunkMessages) {
+		r.push(Message{place: int64(place)})
+		at, _ := slices.BinarySearch(want, int64(place))
+		if want = slices.Insert(want, at, int64(place)); rnd.IntN(3) == 0 {
+			pop()
+		}
+	}
+	for len(want) > 0 {
+		pop()
+	}
+	if r.len() > 0 || r.heap.Cap() > 8 {
+		t.Errorf("%d are left, and room for %d", r.len(), r.heap.Cap())
+	}
+}
+
+// holding returns a queue whose one session holds many deliveries, of some consumers in turn.
+func holding(deliveries, consumers int) (*Queue, *Session) {
+	q := new(Queue)
+	s := q.open(1, Epoch{})
+	for i := range deliveries {
+		q.deliver(s, uint64(i%consumers), Message{Index: uint64(1 + i/100), Offset: uint32(i % 100)})
+	}
+	return q, s
+}
+
+func release(q *Queue, s *Session, consumer uint64) {
+	q.cancel(s, &Command{Verb: Release, Consumer: consumer, N: s.lastDelivery, Outcome: Requeue})
+}
+
+func TestFrozenDeliveriesStayAsTheyWere(t *testing.T) {
+	const deliveries = 6 * chunkMessages
+	f, rnd := &freezer{T: t}, rand.New(rand.NewPCG(1, 2))
+	q, s := holding(deliveries, 3)
+	for step := range 30 {
+		switch f.freeze(q); step {
+		case 5, 10, 25:
+			release(q, s, uint64(step%3))
+		case 8, 15:
+			q.flagAll()
+		case 20:
+			q.restartTimers(&Settings{ConsumerTimeout: 1})
+		}
+		q.nowMillis++
+		for range 200 {
+			q.settleList(s, AppendDelivery(nil, 0, rnd.Uint64N(s.lastDelivery)), Outcome(rnd.IntN(4)))
+		}
+		for range min(100, q.ready()) {
+			q.deliver(s, 0, q.takeOldest())
+		}
+	}
+}
+
+func allocatedBy(f func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+// Memory stands in for time here, since it does not depend on the machine.
+func TestManyUnsettledMessagesCostTheLoopLittle(t *testing.T) {
+	const deliveries = 200_000
+	q, s := holding(deliveries, 1)
+	for _, step := range []struct {
+		what     string
+		do       func()
+		bytesMax uint64
+	}{
+		{"freezing them", func() { q.Freeze() }, deliveries / 4},
+		{"giving them back", func() { release(q, s, 0) }, deliveries * 52}, // A Message has 48.
+		{"freezing them again", func() { q.Freeze() }, deliveries / 4},
+	} {
+		if bytes := allocatedBy(step.do); bytes > step.bytesMax {
+			t.Errorf("%s took %d bytes", step.what, bytes)
+		}
+	}
+}
+
+func BenchmarkAConsumerLeavesMillions(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		q, s := holding(2_800_000, 1)
+		b.StartTimer()
+		release(q, s, 0)
+	}
+}
+
+func BenchmarkFreezeMillions(b *testing.B) {
+	q, _ := holding(2_800_000, 1)
+	for b.Loop() {
+		q.Freeze()
+	}
+}

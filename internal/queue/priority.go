@@ -1,0 +1,154 @@
+package queue
+
+import "slices"
+
+// Priorities and delays need more than one line of ready messages. A queue makes each further line
+// when it first needs it, and keeps it, since a line remembers which addresses it has used.
+//
+// With priorities, FreshLine has the default priority and every other priority has a line of its own.
+// So a queue whose messages set none costs what a plain one does.
+
+// Order is how a queue orders its messages. It is fixed when the queue is declared.
+// The zero value is first in, first out. Any other needs version.Ordering.
+type Order struct {
+	// A message counts as having at most MaxPriority, and DefaultPriority if it gives none.
+	MaxPriority, DefaultPriority uint8
+	// Delays says that the queue has no consumers, and passes each message on when its delay is over: see delay.go.
+	Delays bool
+}
+
+// furtherLine is a line beyond FreshLine and DeadLine.
+type furtherLine struct {
+	line
+	id     LineID
+	pushed uint64
+}
+
+// further returns a line, or nil if the queue has yet to make it.
+func (q *Queue) further(id LineID) *furtherLine {
+	if i, ok := q.findFurther(id); ok {
+		return q.others[i]
+	}
+	return nil
+}
+
+func (q *Queue) findFurther(id LineID) (int, bool) {
+	return slices.BinarySearchFunc(q.others, id, func(l *furtherLine, id LineID) int { return int(id) - int(l.id) })
+}
+
+func (q *Queue) pushFurther(id LineID, m Message) {
+	i, ok := q.findFurther(id)
+	if !ok {
+		q.others = slices.Insert(q.others, i, &furtherLine{id: id})
+	}
+	q.others[i].push(m)
+	q.others[i].pushed++
+	q.inOthers.atHand++
+}
+
+// othersCount sums up the further lines, since a pass over hundreds for each message would cost more than all else.
+// A push or a pop changes it by one. Whatever else changes a further line calls countOthers.
+type othersCount struct{ atHand, paged int }
+
+func (q *Queue) countOthers() {
+	q.inOthers = othersCount{}
+	for _, l := range q.others {
+		q.inOthers.atHand += l.head.len + l.tail.len
+		q.inOthers.paged += l.middle.count
+	}
+}
+
+// othersUnlessEmpty spares a queue whose consumers keep up the pass over its lines.
+func (q *Queue) othersUnlessEmpty() []*furtherLine {
+	if q.inOthers == (othersCount{}) {
+		return nil
+	}
+	return q.others
+}
+
+// FurtherMemoryBytes is about what the lines for priorities and delays take on each copy.
+func (q *Queue) FurtherMemoryBytes() int64 {
+	const messageBytes = 48
+	return furtherLineBytes*int64(len(q.others)) + messageBytes*int64(q.inOthers.atHand)
+}
+
+const furtherLineBytes = 320
+
+// EmptyLinesBytes is about what a copy's further lines take once it has made them all, without any message.
+func (o Order) EmptyLinesBytes() int64 {
+	if o.Delays {
+		last, _ := firstWait(DelayMillisMax)
+		return furtherLineBytes * int64(last-firstFurtherLine+1)
+	}
+	return furtherLineBytes * int64(o.MaxPriority)
+}
+
+// enqueue adds a new message to the line of its priority.
+func (q *Queue) enqueue(m Message, priority Priority) {
+	o := q.settings.Order
+	if p := min(priority.Value, o.MaxPriority); priority.Set && p != o.DefaultPriority {
+		q.pushFurther(firstFurtherLine+LineID(p), m)
+		q.diverted++
+	} else {
+		q.fresh.push(m)
+	}
+}
+
+// Priority is a message's, if it has one.
+type Priority struct {
+	Set   bool
+	Value uint8
+}
+
+// A place is a rank, above the number of the message's first delivery. The highest priority has the least rank, and
+// the default has zero. So the returned messages are sorted by priority too, and each goes back to its old place.
+const rankShift = 54
+
+func (m *Message) rank() int64 { return m.place >> rankShift }
+
+func (m *Message) wasDelivered() bool { return m.place&(1<<rankShift-1) != 0 }
+
+// nextLine returns the line from which the next message comes, and its rank. That is nil if it is a returned one.
+func (q *Queue) nextLine() (next *line, rank int64) {
+	next = &q.fresh
+	for _, l := range q.othersUnlessEmpty() {
+		if l.len() == 0 {
+			continue
+		}
+		if r := q.rankOf(l); r < 0 || q.fresh.len() == 0 {
+			next, rank = &l.line, r
+		}
+		break
+	}
+	if q.returned.len() > 0 && (next.len() == 0 || q.returned.first().rank() <= rank) {
+		return nil, 0
+	}
+	return next, rank
+}
+
+// nextToExpire returns the line whose first message expires soonest, and when. As in nextLine, nil means the returned messages.
+// Each priority has a head of its own, or a steady flow at a high one would keep the lower ones from ever expiring.
+func (q *Queue) nextToExpire() (next *line, atMillis int64) {
+	atMillis = Never
+	if q.settings.Order.Delays {
+		return nil, atMillis
+	}
+	consider := func(l *line, rank int64) {
+		behindReturned := q.returned.len() > 0 && q.returned.first().rank() == rank
+		if m := l.first(); m != nil && !behindReturned && m.expiresMillis != 0 && m.expiresMillis < atMillis {
+			next, atMillis = l, m.expiresMillis
+		}
+	}
+	if q.returned.len() > 0 && q.returned.first().expiresMillis != 0 {
+		atMillis = q.returned.first().expiresMillis
+	}
+	consider(&q.fresh, 0)
+	for _, l := range q.others {
+		consider(&l.line, q.rankOf(l))
+	}
+	return next, atMillis
+}
+
+func (q *Queue) rankOf(l *furtherLine) int64 {
+	return int64(q.settings.Order.DefaultPriority) - int64(l.id-firstFurtherLine)
+}

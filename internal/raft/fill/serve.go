@@ -1,0 +1,126 @@
+package fill
+
+import (
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-mq/drover/internal/base/disk"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/raft/cold"
+	"github.com/drover-mq/drover/internal/raft/multiraft"
+	"github.com/drover-mq/drover/internal/raft/rejoin"
+)
+
+// serve answers every request, with nothing if need be, so that the asker can turn to
+// another member at once. A replica answers even if it is stopped or in doubt: an old
+// disk may lack things, but those that it has are true.
+func (s *Service) serve(to ident.Node, q request) {
+	a := answer{header: header{group: q.group, number: q.number, era: q.era}, through: math.MaxUint64}
+	reply := func() {
+		s.stats.SentBytes += uint64(a.bytes())
+		s.mesh.SendBulk(to, peer.Fill, a.encode(), a.blocks)
+	}
+	// A recovery changes the members a moment before the era, so a removed replica gets nothing.
+	r := s.host.Replica(q.group)
+	if r == nil || r.Diverged() || r.Config().Removed(q.replica) {
+		reply()
+		return
+	}
+	a.replica, a.ownEra = r.ID(), r.Era()
+	if q.blocks.Len() > 0 {
+		serveBlocks(r, q, &a, reply)
+	} else {
+		serveEntries(r, q, &a, reply)
+	}
+}
+
+// serveBlocks reads the first run of the blocks that it has.
+func serveBlocks(r *multiraft.Replica, q request, a *answer, reply func()) {
+	if r.Era() != q.era {
+		reply()
+		return
+	}
+	run, found := r.Cold().Readable(q.blocks)
+	if !found {
+		run = cold.Extent{From: q.blocks.To, To: q.blocks.To}
+	}
+	r.Cold().ReadRemnants(cold.Extent{From: q.blocks.From, To: run.From}, remnantsMax, func(addresses []uint64, damaged []disk.Remnant) {
+		for i, address := range addresses {
+			a.remnants = append(a.remnants, remnant{hole{address: address}, damaged[i]})
+		}
+		if !found {
+			reply()
+			return
+		}
+		r.Cold().Read(run, func(data []byte, err error) {
+			a.through, a.blocks = run.From+uint64(len(data)), data
+			if err != nil {
+				a.through += cold.BlockBytes // Only that block is known to be bad.
+			}
+			reply()
+		})
+	})
+}
+
+func serveEntries(r *multiraft.Replica, q request, a *answer, reply func()) {
+	stream := r.Stream()
+	if a.verdict = judge(r, q.blocking); a.verdict == checkpointed {
+		c, err := stream.LoadCheckpoint()
+		if a.snapshot = stream.Snapshot(c); err != nil {
+			a.verdict = noVerdict
+		}
+	} else if a.verdict == absent {
+		a.config = r.Config()
+	}
+	held := slices.DeleteFunc(q.entries, func(e rejoin.EntryID) bool { return !has(r, e, q) })
+	indexes := make([]uint64, len(held))
+	for i, e := range held {
+		indexes[i] = e.Index
+	}
+	stream.FetchEach(indexes, entryBytesMax, func(entries []raftpb.Entry, damaged []disk.Remnant) {
+		for i, e := range entries {
+			if e.Index != 0 {
+				e.Term = held[i].Term
+				a.entries = append(a.entries, e)
+			} else if damaged[i].Data != nil && len(a.remnants) < remnantsMax {
+				a.remnants = append(a.remnants, remnant{hole{entry: held[i]}, damaged[i]})
+			}
+		}
+		if 0 < len(entries) && len(entries) < len(held) {
+			a.through = held[len(entries)].Index
+		}
+		reply()
+	})
+}
+
+// has reports whether a replica retains the very entry that is wanted.
+func has(r *multiraft.Replica, e rejoin.EntryID, q request) bool {
+	if term := r.Stream().KnownTerm(e.Index); term != 0 && e.Term != 0 {
+		return term == e.Term && r.Stream().Retains(e.Index)
+	}
+	committedOnBoth := e.Index <= min(q.applied, committed(r)) && q.era == r.Era()
+	return committedOnBoth && r.Stream().Retains(e.Index)
+}
+
+// committed is the highest index that a replica knows to be committed, and has in its log.
+func committed(r *multiraft.Replica) uint64 { return max(r.Applied(), r.Stream().HardState().Commit) }
+
+func judge(r *multiraft.Replica, e rejoin.EntryID) verdict {
+	stream := r.Stream()
+	term, err := stream.Term(e.Index)
+	commitTerm, _ := stream.Term(committed(r))
+	switch {
+	case e.Index == 0:
+		return noVerdict
+	case e.Index < stream.FirstIndex():
+		return checkpointed
+	case err == nil && term == e.Term:
+		return noVerdict
+	case e.Index <= committed(r) || commitTerm > e.Term:
+		return doomed // Terms never fall along a log.
+	}
+	return absent
+}

@@ -1,0 +1,344 @@
+package fill
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-mq/drover/internal/base/backoff"
+	"github.com/drover-mq/drover/internal/base/disk"
+	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/sched"
+	"github.com/drover-mq/drover/internal/raft/cold"
+	"github.com/drover-mq/drover/internal/raft/member"
+	"github.com/drover-mq/drover/internal/raft/multiraft"
+	"github.com/drover-mq/drover/internal/raft/rejoin"
+)
+
+// roundPause keeps apart the rounds that fill nothing.
+var roundPause = backoff.Policy{First: 50 * time.Millisecond, Most: 4 * time.Second}
+
+// warnAfter is how long damage may go unrepaired before an operator is told, and how long
+// a filling copy may fetch nothing before it counts as stalled.
+const warnAfter = 5 * time.Second
+
+// task fills the holes of one replica.
+type task struct {
+	service *Service
+	replica *multiraft.Replica
+
+	// These are as of the last review.
+	class     sched.Class
+	bytesLeft int64
+	hasRoom   bool
+	era       uint64 // of the replica's term
+
+	progressAt time.Duration
+	rounds     int // since then
+	nextAt     time.Duration
+	*round     // nil between rounds
+
+	// open is the blocks that have been asked for, or are being written, and busy counts
+	// all such requests. entriesOpen says that one of them is for entries.
+	open        cold.Set
+	busy        int
+	entriesOpen bool
+}
+
+// round is what the members have said since the task last began to ask them.
+type round struct {
+	sources  []*source
+	entries  []uint64 // the holes in the log, when it began
+	remnants map[hole][]disk.Remnant
+	// lacking are the voters that have said that they lack the entry lacked.
+	lacking []ident.Replica
+	lacked  rejoin.EntryID
+	newest  member.Config // the latest that this replica or any of those knows
+}
+
+// source is a node that may have a copy.
+type source struct {
+	node ident.Node
+	// It has been asked for these blocks, and for the entries below entriesFrom.
+	blocks      cold.Set
+	entriesFrom uint64
+}
+
+func newTask(s *Service, r *multiraft.Replica) *task {
+	if !r.Filling() {
+		s.opts.Log.Warn("repairing a damaged copy from the others", "queue", r.Label())
+		r.DropDeadHoles()
+	}
+	return &task{service: s, replica: r, progressAt: s.loop.Now()}
+}
+
+func hasWork(r *multiraft.Replica) bool {
+	return (r.AwaitsRepair() || r.Stream().CheckpointDamaged() || r.Stream().HasHoles() || len(r.Cold().Holes()) > 0) && !r.Diverged()
+}
+
+func (t *task) gone() bool {
+	return t.service.host.Replica(t.replica.GroupID()) != t.replica || t.replica.Diverged()
+}
+
+// hurry cuts short the pause between two rounds.
+func (t *task) hurry() { t.nextAt = min(t.nextAt, t.service.loop.Now()+roundPause.First) }
+
+func (t *task) advanced() { t.progressAt, t.rounds = t.service.loop.Now(), 0 }
+
+// review brings the task's figures and its warning up to date, and reports whether it is done.
+func (t *task) review() (done bool) {
+	s, r := t.service, t.replica
+	subject := fmt.Sprint(r.GroupID(), "/", r.ID())
+	if t.gone() || !hasWork(r) {
+		s.opts.Health.Clear(health.DamageUnrepaired, subject)
+		if s.tasks[r.GroupID()] == t {
+			delete(s.tasks, r.GroupID())
+		}
+		if !t.gone() {
+			r.Poke() // If it leads, a follower may be waiting for one of those entries.
+		}
+		return true
+	}
+	if era := member.Era(r.Term()); era != t.era {
+		t.era, t.progressAt = era, s.loop.Now() // Members that were waiting may only now be able to serve.
+	} else if s.loop.Now()-t.progressAt > warnAfter || r.LacksRoom() {
+		r.NoteStalled()
+	}
+	t.bytesLeft = r.MissingBytes()
+	switch spare := r.SpareVoters(); {
+	case !r.Filling() || spare < 0:
+		t.class = sched.Majority
+	case spare == 0, r.Votes():
+		t.class = sched.Repair
+	case slices.ContainsFunc(r.Peers(), s.opts.Departing):
+		t.class = sched.Drain
+	default:
+		t.class = sched.Balance
+	}
+	if t.unrepaired() {
+		s.opts.Health.Raise(health.DamageUnrepaired, subject, t.explain())
+	}
+	return false
+}
+
+// unrepaired reports whether the replica has damage that the members do not make good.
+func (t *task) unrepaired() bool {
+	return !t.replica.Filling() && t.rounds > 0 && t.service.loop.Now()-t.progressAt > warnAfter
+}
+
+func (t *task) explain() string {
+	cause := "no other copy in reach has them"
+	if t.service.log.Room().Low {
+		cause = "the disk may have no room for them"
+	}
+	effect := "its consumers wait when they reach them"
+	if t.replica.AwaitsRepair() {
+		effect = "this copy has stopped"
+	}
+	return fmt.Sprintf("%d log entries and %d cold blocks of %v are damaged and %s, so %s",
+		len(t.replica.Stream().Holes()), t.replica.Cold().Holes().Len()/cold.BlockBytes, t.replica.Label(), cause, effect)
+}
+
+// mayAsk lets a stopped copy without room ask for entries. Until it runs again it cannot learn
+// that the bodies which it has, and those that it lacks, are dead.
+func (t *task) mayAsk() bool { return t.hasRoom || t.replica.AwaitsRepair() }
+
+// next plans a request, or returns nil if there is none to make now.
+func (t *task) next() *asked {
+	now := t.service.loop.Now()
+	if !t.mayAsk() || now < t.nextAt || t.gone() {
+		return nil
+	}
+	if t.round == nil {
+		t.beginRound()
+	}
+	sources := t.rankSources()
+	q := t.nextEntries(sources)
+	if q == nil && t.hasRoom {
+		q = t.nextBlocks(sources)
+	}
+	switch {
+	case q != nil:
+		t.busy++
+	case t.busy == 0:
+		t.round, t.nextAt = nil, now+t.service.mesh.Strain().Stretch(roundPause.Pause(t.rounds))
+		t.rounds++
+		if hasWork(t.replica) {
+			t.replica.DropDeadHoles() // The members may have none of them because they are dead.
+		}
+	}
+	return q
+}
+
+// beginRound includes this node among the sources. A fault of its disk may have passed, and
+// what is left of its own copy may help to mend it.
+func (t *task) beginRound() {
+	t.round = &round{entries: t.replica.Stream().Holes(), remnants: map[hole][]disk.Remnant{}, newest: t.replica.Config()}
+	for _, n := range append(t.replica.Peers(), t.service.mesh.Self()) {
+		t.sources = append(t.sources, &source{node: n})
+	}
+	t.resumeIfAble()
+}
+
+// rankSources returns the live sources, best first.
+//
+// The least busy is the one that owes this node the fewest answers. That needs no
+// reports: a member whose disk or network is slow, or is shared with many other
+// receivers, answers later and so is asked less. Among equals a departing node
+// comes first, and the leader, which has clients to serve, last.
+func (t *task) rankSources() []*source {
+	s, r := t.service, t.replica
+	dependable := func(n ident.Node) bool {
+		return n != s.mesh.Self() && r.IsMember(n) && (n == r.Leader() || s.mesh.Heard(n)) && !s.mesh.Resting(n) && !s.mesh.Sick(n)
+	}
+	live := slices.DeleteFunc(slices.Clone(t.sources), func(m *source) bool { return !s.mesh.Alive(m.node) })
+	slices.SortStableFunc(live, func(a, b *source) int {
+		return cmp.Or(
+			trueFirst(dependable(a.node), dependable(b.node)),
+			cmp.Compare(s.owedBy(a.node), s.owedBy(b.node)),
+			trueFirst(s.opts.Departing(a.node), s.opts.Departing(b.node)),
+			trueFirst(a.node != r.Leader(), b.node != r.Leader()),
+		)
+	})
+	return live
+}
+
+func trueFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
+
+func (t *task) nextEntries(sources []*source) *asked {
+	stream := t.replica.Stream()
+	for len(t.entries) > 0 && !stream.IsHole(t.entries[0]) {
+		t.entries = t.entries[1:]
+	}
+	// They go through the log, whose syncs confirms wait for.
+	logKeepsUp := t.busy == 0 || t.service.log.Stats().PendingBytes < entryBytesMax
+	for i := 0; i < len(sources) && !t.entriesOpen && logKeepsUp; i++ {
+		q := &asked{task: t, source: sources[i]}
+		from, _ := slices.BinarySearch(t.entries, q.source.entriesFrom)
+		for _, index := range t.entries[from:] {
+			if len(q.entries) == requestEntriesMax {
+				break
+			}
+			if stream.IsHole(index) {
+				q.entries = append(q.entries, t.name(index))
+			}
+		}
+		if len(q.entries) > 0 {
+			q.applied, q.blocking, t.entriesOpen = t.replica.Applied(), t.blocking(), true
+			return q
+		}
+	}
+	return nil
+}
+
+func (t *task) name(index uint64) rejoin.EntryID {
+	return rejoin.EntryID{Index: index, Term: t.replica.Stream().KnownTerm(index)}
+}
+
+// nextBlocks takes damage oldest first, since consumers may be waiting for it.
+func (t *task) nextBlocks(sources []*source) *asked {
+	holes, chunk := t.replica.Cold().Holes().Minus(t.open), uint64(t.service.opts.ChunkBlocks)*cold.BlockBytes
+	for _, m := range sources {
+		unasked := holes.Minus(m.blocks)
+		if len(unasked) == 0 {
+			continue
+		}
+		e := unasked[0]
+		if t.replica.Filling() {
+			e = unasked[len(unasked)-1]
+			e.From = e.To - min(e.Len(), chunk)
+		}
+		e.To = min(e.To, e.From+chunk)
+		t.open = t.open.Union(cold.Set{e})
+		return &asked{request: request{blocks: e}, task: t, source: m}
+	}
+	return nil
+}
+
+// answered notes how far a source has dealt with a request. That is always some way.
+func (t *task) answered(q *asked, a answer) {
+	t.busy--
+	if len(q.entries) > 0 {
+		first, last := q.entries[0].Index, q.entries[len(q.entries)-1].Index
+		q.source.entriesFrom, t.entriesOpen = min(max(a.through, first+1), last+1), false
+		return
+	}
+	dealtWith := cold.Extent{From: q.blocks.From, To: min(max(a.through, q.blocks.From+cold.BlockBytes), q.blocks.To)}
+	q.source.blocks, t.open = q.source.blocks.Union(cold.Set{dealtWith}), t.open.Minus(cold.Set{q.blocks})
+}
+
+// believes reports whether an answer is from a member, and about this replica's history.
+func (t *task) believes(a answer) bool {
+	return !t.gone() && a.replica != 0 && !t.replica.Config().Removed(a.replica) && a.era == t.replica.Era()
+}
+
+func (t *task) store(a answer) {
+	for _, r := range a.remnants {
+		if t.round == nil {
+			break
+		}
+		t.remnants[r.hole] = append(t.remnants[r.hole], r.Remnant)
+		switch data := disk.Mend(t.remnants[r.hole]); {
+		case data == nil:
+		case r.entry.Index == 0:
+			t.storeBlocks(r.address, data)
+		default:
+			a.entries = append(a.entries, raftpb.Entry{Index: r.entry.Index, Term: r.entry.Term, Data: data})
+		}
+	}
+	t.storeBlocks(a.through-uint64(len(a.blocks)), a.blocks)
+	t.storeEntries(a.entries)
+}
+
+func (t *task) storeBlocks(address uint64, data []byte) {
+	blocks := cold.Extent{From: address, To: address + uint64(len(data))}
+	if len(data) == 0 || !wholeBlocks(blocks) || !t.service.hasRoom(t, int64(len(data))) {
+		return
+	}
+	t.open = t.open.Union(cold.Set{blocks})
+	finish, release := t.beginWrite(), t.service.log.Book(int64(len(data)))
+	t.replica.Cold().Fill(address, data, func(filled bool) {
+		release()
+		if t.open = t.open.Minus(cold.Set{blocks}); filled {
+			t.advanced()
+		}
+		finish()
+	})
+}
+
+// storeEntries writes as many as the log has room for.
+func (t *task) storeEntries(entries []raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	for _, e := range entries {
+		if t.replica.Affords(e) && t.service.log.Room().KeepsUp(0, len(e.Data)) && t.replica.Fill(e) {
+			t.advanced()
+		}
+	}
+	t.service.log.SyncSoon(t.beginWrite())
+}
+
+// beginWrite takes a place in the node's window, until finish is called.
+func (t *task) beginWrite() (finish func()) {
+	s := t.service
+	s.writing++
+	t.busy++
+	return func() {
+		s.writing--
+		t.busy--
+		s.lane.Wake()
+	}
+}

@@ -1,0 +1,127 @@
+// The cluster's page, and the health that every page shows.
+
+import { $, api, count, duration, failure, figure, h, number, show, size, sum } from "./common.js";
+import { drawChart } from "./chart.js";
+import { blocker, command, queueLink } from "./dialogs.js";
+import { drawRacks } from "./racks.js";
+
+const HISTORY_MS = 10 * 60_000;
+const RATE_MS = 5000;
+
+let history = []; // since the login
+let degraded = [];
+let calm = true;
+
+/** Returns whether copies are moving. */
+export async function refreshStatus() {
+  try {
+    const status = await api("GET v1/status?brief=true");
+    calm = status.converged && status.health === "ok";
+    draw(status);
+    return !status.converged;
+  } catch (error) {
+    document.body.classList.add("stale");
+    setHealth("bad", "No answer");
+    show($("notices"), error.warnings?.map(warning) ?? failure(error));
+  }
+}
+
+export function clusterPage() {
+  $("cluster").hidden = false;
+  return async () => {
+    // A list takes the metadata leader a pass over all queues, so it is not asked for without a reason. refreshStatus shows a failure.
+    const list = calm ? { queues: [] } : await api("GET v1/queues?troubled=true&limit=200").catch(() => null);
+    degraded = list?.queues.filter((q) => q.state === "degraded") ?? degraded;
+  };
+}
+
+function draw(status) {
+  const now = Date.now();
+  const planned = status.moves.pending + status.moves.running;
+  // A large plan is committed in parts. The copies that a draining node is still meant to have are yet to be planned.
+  const left = planned + sum(status.nodes, (n) => (n.state === "draining" ? n.desired : 0));
+  history = [...history.filter((s) => now - s.at < HISTORY_MS), { at: now, left, moved: left ? Math.max(0, status.moves.total - planned) : 0, p99: status.confirm_p99_ms }];
+  document.body.classList.remove("stale");
+  drawHeader(status);
+  if ($("cluster").hidden) return;
+  drawFigures(status, left);
+  drawRacks(status);
+  drawChart($("progress"), history, (s) => s.left, "busy", number);
+  drawChart($("latency"), history, (s) => s.p99, "active", (ms) => `${+ms.toFixed(1)} ms`);
+  drawRisks(status);
+}
+
+function setHealth(tone, text) {
+  $("health").className = `pill ${tone}`;
+  show($("health"), text);
+}
+
+const TONES = { ok: "active", degraded: "busy", critical: "bad" };
+
+function warning({ code, severity, message, nodes = [] }) {
+  const others = nodes.length > 1 ? `; likewise on ${count(nodes.length - 1, "other node")}` : "";
+  return h(`p.notice.${TONES[severity]}`, h("strong", code.replaceAll("_", " ")), ` ${message}${others}`);
+}
+
+function upgrade({ nodes, cluster_version: { active, target, newest } }) {
+  if (target > active) return h("p.notice.busy", `The upgrade to cluster version ${target} is being finalized.`);
+  if (newest === active) return false;
+  const ready = nodes.every((n) => n.live && n.newest_cluster_version === newest);
+  return h("p.notice.active", `The cluster has version ${active}, so any node can go back. `, ready
+    ? ["The upgrade can be finalized: ", h("code", "drover upgrade finalize"), ` raises it to ${newest}.`]
+    : "The upgrade cannot be finalized until every node is up and has the new release.");
+}
+
+function drawHeader(status) {
+  const draining = status.nodes.filter((n) => n.state === "draining").length;
+  const worst = status.warnings[0]?.code.replaceAll("_", " ");
+  if (status.health === "critical") setHealth("bad", `Critical: ${worst}`);
+  else if (status.health === "degraded") setHealth("busy", `Degraded: ${worst}`);
+  else if (draining) setHealth("busy", `Draining ${count(draining, "node")}`);
+  else if (!status.converged) setHealth("busy", "Moving copies");
+  else setHealth("good", "Converged");
+
+  const { paused, bytes_per_second_limit: limit } = status.moves;
+  show($("pause"), paused ? "Resume moves" : "Pause moves");
+  $("pause").onclick = () => command("POST v1/moves", { paused: !paused });
+  show($("notices"),
+    status.warnings.map(warning),
+    upgrade(status),
+    paused && h("p.notice.busy", "Moves are paused."),
+    limit > 0 && h("p.notice.active", `Moves are limited to ${size(limit)}/s a node.`));
+}
+
+function drawFigures(status, left) {
+  const { nodes, moves, totals } = status;
+  const live = nodes.filter((n) => n.live).length;
+  const last = history.at(-1);
+  // What is left grows while a plan is being committed, so count what has moved, and only in this operation.
+  const recent = history.filter((s) => last.at - s.at <= RATE_MS);
+  const first = recent.findLast((s) => !s.left) ?? recent[0];
+  const { moved } = last;
+  const rate = first === last ? 0 : Math.max(0, (moved - first.moved) / ((last.at - first.at) / 1000));
+  const ending = status.blocked_total ? "some are blocked" : rate ? `about ${duration(left / rate)} to go` : "no progress just now";
+  show($("figures"),
+    figure("Nodes live", `${number(live)} / ${number(nodes.length)}`, `in ${count(new Set(nodes.map((n) => n.rack)).size, "rack")}, cluster version ${status.cluster_version.active}`),
+    figure("Queues", number(status.queues), `${count(sum(nodes, (n) => n.copies), "copy", "copies")}, ${size(sum(nodes, (n) => n.bytes))}`),
+    figure("Messages held", number(totals.messages_ready + totals.messages_unacknowledged), count(totals.consumers, "consumer")),
+    left ? figure("Queues moved", `${Math.floor((100 * moved) / (moved + left))}%`, `${number(left)} left, ${size(moves.bytes_left)}`, "busy")
+         : figure("Queues moved", "–", status.waiting?.[0] ?? "nothing to move"),
+    figure("Queues moved a second", left ? number(rate) : "–", left ? ending : "at rest"),
+    figure("Confirm p99", status.confirm_p99_ms ? `${status.confirm_p99_ms.toFixed(1)} ms` : "–", count(sum(nodes, (n) => n.clients), "client")));
+}
+
+function drawRisks(status) {
+  const down = status.nodes.filter((n) => !n.live && n.desired + n.leaving > 0);
+  const copies = count(sum(down, (n) => n.desired + n.leaving), "copy is", "copies are");
+  const risks = status.blockers.map(blocker);
+  if (down.length) {
+    risks.push(h("div.notice.busy",
+      h("h3", `${copies} on nodes that are down`),
+      h("p", `${down.slice(0, 10).map((n) => n.name).join(", ")}${down.length > 10 ? " and others" : ""}. Their queues can bear fewer further failures.`),
+      h("p.names.quiet", degraded.slice(0, 5).map(queueLink))));
+  } else if (degraded.length) {
+    risks.push(h("div.notice.busy", h("h3", "Short of live copies"), h("p.names.quiet", degraded.slice(0, 10).map(queueLink))));
+  }
+  show($("risks"), risks.length ? risks : h("p.calm", "No queue is blocked or short of copies."));
+}

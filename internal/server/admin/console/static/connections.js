@@ -1,0 +1,42 @@
+// The AMQP connections of all nodes.
+
+import { api, button, duration, h, inVHost, named, number } from "./common.js";
+import { form } from "./dialogs.js";
+import { list, pagesOf, wrapped } from "./list.js";
+
+export function connectionsPage(parent) {
+  const user = h("input", { type: "search", placeholder: "Only this user", ariaLabel: "Only this user", onchange: () => connections.rewind() });
+  const connections = list({
+    title: "Connections", searchBy: "address", tools: [user, button("manage", "Close a user's…", () => closeAll(user.value))],
+    load: pagesOf(() => {
+      if (user.value) return named`GET api/connections/username/${user.value}`;
+      return inVHost() ? `GET api/vhosts${inVHost()}/connections` : "GET api/connections";
+    }),
+    columns: [
+      ["Connection", (c) => c.name, "name"],
+      ["Client", (c) => wrapped(c.user_provided_name ?? h("span.quiet", c.client_properties?.product)), "user_provided_name"],
+      ["User", (c) => c.user, "user"],
+      ["Vhost", (c) => c.vhost, "vhost"],
+      ["Node", (c) => c.node, "node"],
+      ["State", (c) => h(`span.pill.${c.state === "blocked" ? "bad" : "good"}`, { title: c.blocked_reason ?? "" }, c.state), "state"],
+      ["TLS", (c) => (c.ssl ? "yes" : "no")],
+      ["#Channels", (c) => number(c.channels), "channels"],
+      ["#Opened", (c) => `${duration(Math.max(0, Date.now() - c.connected_at) / 1000)} ago`, "connected_at"],
+      ["#", (c) => button("manage", "Close…", () => closeConnection(c.name))],
+    ],
+  });
+  parent.append(connections.element);
+  return connections.refresh;
+}
+
+const REASON = { name: "reason", label: "What the client is told", value: "closed by an operator" };
+const CONSEQUENCE = "Messages that are not yet acknowledged go back to their queues. Most clients reconnect at once.";
+
+export function closeConnection(name) {
+  form(`Close ${name}?`, [CONSEQUENCE, REASON], "Close it", (why) => api(named`DELETE api/connections/${name}` + `?${new URLSearchParams(why)}`));
+}
+
+function closeAll(value) {
+  form("Close all of a user's connections", [CONSEQUENCE, { name: "user", label: "User", value, required: true }, REASON], "Close them",
+    ({ user, ...why }) => api(named`DELETE api/connections/username/${user}` + `?${new URLSearchParams(why)}`));
+}

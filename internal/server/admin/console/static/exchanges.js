@@ -1,0 +1,46 @@
+// The list of exchanges, and publishing.
+
+import { api, button, inVHost, named, pairs } from "./common.js";
+import { argumentsField, form, vhostField } from "./dialogs.js";
+import { list, pagesOf, quietPage, wrapped } from "./list.js";
+
+export function exchangesPage(parent) {
+  return quietPage(parent, list({
+    title: "Exchanges", tools: [button("manage", "Declare an exchange…", declare)],
+    load: pagesOf(() => `GET api/exchanges${inVHost()}`),
+    columns: [
+      ["Exchange", (x) => wrapped(x.name || "(default)")],
+      ["Vhost", (x) => x.vhost],
+      ["Type", (x) => [x.type, x.internal && ", internal", x.auto_delete && ", auto-delete"]],
+      ["Arguments", (x) => wrapped(pairs(x.arguments))],
+      ["#", (x) => [
+        x.name && !x.name.startsWith("amq.") && button("manage", "Delete…", () => remove(x)),
+        button("manage", "Publish…", () => publish(x.vhost, x.name, "")),
+      ]],
+    ],
+  }));
+}
+
+function declare() {
+  form("Declare an exchange", [
+    vhostField(), { name: "name", label: "Name", required: true, autofocus: true },
+    { name: "type", label: "Type", options: ["direct", "fanout", "topic", "headers", "x-consistent-hash", "x-delayed-message"] },
+    argumentsField('{"alternate-exchange": "unrouted"} or {"x-delayed-type": "direct"}'),
+  ], "Declare", ({ vhost, name, ...body }) => api(named`PUT api/exchanges/${vhost}/${name}`, body));
+}
+
+function remove(x) {
+  form(`Delete ${x.name}?`, [x.type === "x-delayed-message" ? "Its bindings go with it, and the messages that wait in it are dropped for good." : "Its bindings go with it."], "Delete", () => api(named`DELETE api/exchanges/${x.vhost}/${x.name}`));
+}
+
+export function publish(vhost, exchange, key) {
+  form(`Publish to ${exchange || "the default exchange"}`, [
+    { name: "routing_key", label: "Routing key", value: key },
+    { name: "payload", label: "Body", lines: 6, autofocus: key !== "" },
+    { name: "properties", label: "Properties, as JSON", json: true, placeholder: '{"content_type": "application/json", "headers": {"by": "ann"}}' },
+  ], "Publish", async (message) => {
+    const { routed } = await api(named`POST api/exchanges/${vhost}/${exchange || "amq.default"}/publish`, { ...message, payload_encoding: "string" });
+    if (!routed) throw new Error("The message was dropped: that key leads to no queue.");
+    return "The message is saved.";
+  });
+}

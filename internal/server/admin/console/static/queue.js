@@ -1,0 +1,153 @@
+// One queue: its traffic, messages, consumers, bindings and settings, and what can be done to it.
+
+import { api, button, byName, card, count, duration, failure, figure, h, named, number, pairs, show, size, table } from "./common.js";
+import { SAMPLES, trafficCharts } from "./chart.js";
+import { closeConnection } from "./connections.js";
+import { argumentsField, explain, form, typeToConfirm } from "./dialogs.js";
+import { publish } from "./exchanges.js";
+import { wrapped } from "./list.js";
+
+const ROWS_MAX = 100;
+const BODY_BYTES = 10_000;
+const MOVE_BACK_MS = 24 * 3600_000; // letters are moved one at a time
+
+/** Returns the exchange whose messages wait in a queue, if there is one. */
+const delayedExchange = (queue) => queue.match(/^amq\.delayed\.(.+)/s)?.[1];
+
+export function queuePage(parent, { vhost = "/", name = "" }) {
+  const at = () => named`api/queues/${vhost}/${name}`;
+  const [figures, messages, consumers, bindings, settings] = [h("section.figures"), h("div"), h("div.scroll"), h("div.scroll"), h("div.scroll")];
+  const charts = trafficCharts();
+  const howMany = h("select", { ariaLabel: "How many messages" }, ["10", "100", "1000"].map((n) => h("option", { value: n }, `the first ${n}`)));
+
+  const actions = delayedExchange(name) ? [] : [
+    button("manage", "Publish…", () => publish(vhost, "", name)),
+    button("manage", "Move dead letters back…", () => moveBack(at, name)),
+    button("manage", "Purge…", () => purge(at, name)),
+    button("manage", "Delete…", () => remove(at, name)),
+  ];
+
+  async function peek() {
+    try {
+      const found = await api(`POST ${at()}/peek`, { count: +howMany.value, truncate: BODY_BYTES });
+      messages.replaceChildren(...(found.length ? found.map(message) : [h("p.quiet", "No message is ready.")]));
+    } catch (error) {
+      messages.replaceChildren(failure(error));
+    }
+  }
+
+  parent.append(
+    h("div.title.heading", h("h2", name), h("span.quiet", `in vhost ${vhost}`), h("span.gap"),
+      button("monitor", "Copies…", () => explain(vhost, name)),
+      ...actions),
+    figures, charts.element,
+    ...(delayedExchange(name) ? [] : [
+      h("div.manage", card("Messages", [button("", "Look at", peek), howMany, h("span.quiet", "Looking changes neither their order nor their flags.")], messages)),
+      card("Consumers", [], consumers),
+      card("Bindings", [button("manage", "Bind…", () => bind(vhost, name))], bindings),
+    ]),
+    card("Settings", [], settings));
+
+  return async (whole) => {
+    if (whole) messages.replaceChildren(); // They may be gone.
+    const q = await api(`GET ${at()}?${SAMPLES}`);
+    show(figures, summary(q));
+    charts.draw(q, q.message_stats);
+    show(consumers, consumerTable(q));
+    show(settings, settingTable(q));
+    if (whole || !bindings.firstChild) show(bindings, bindingTable(await api(`GET ${at()}/bindings`)));
+  };
+}
+
+function summary(q) {
+  const leader = figure("Leader", q.leader || "none", `copies on ${q.members.toSorted(byName).join(", ")}`, q.leader ? "" : "bad");
+  if (delayedExchange(q.name)) {
+    return [
+      figure("Waiting", number(q.messages_ready), `in the exchange ${delayedExchange(q.name)}, ${size(q.message_bytes)} in all`),
+      figure("Due", number(q.messages_dlx), "on their way to queues"), leader,
+    ];
+  }
+  const neglected = q.messages_ready > 0 && q.consumers === 0;
+  return [
+    figure("Ready", number(q.messages_ready), q.messages_dlx ? `and ${count(q.messages_dlx, "dead letter")} to pass on` : `${size(q.message_bytes)} held in all`),
+    figure("Unacknowledged", number(q.messages_unacknowledged), "held by clients"),
+    figure("Oldest", q.messages_ready ? duration(q.oldest_message_seconds) : "–", "of those that are ready"),
+    figure("Consumers", number(q.consumers), neglected ? "nobody takes these messages" : "on all nodes", neglected ? "busy" : ""),
+    leader,
+  ];
+}
+
+function message(m, i) {
+  const { headers, ...properties } = m.properties;
+  const death = headers?.["x-death"]?.[0];
+  const cut = m.payload_bytes > BODY_BYTES;
+  return h("div.message",
+    h("p", h("b.pair", `${i + 1}.`), pairs({ exchange: m.exchange || "(default)", key: m.routing_key, size: size(m.payload_bytes) }),
+      m.redelivered && h("span.pill.busy", "redelivered"), " ",
+      death && h("span.pill.bad", `${death.reason} in ${death.queue}`)),
+    h("p", pairs(properties), pairs(headers)),
+    h("pre", m.payload_encoding === "base64" && h("span.quiet", "base64: "), m.payload, cut && h("span.quiet", " … and more")));
+}
+
+/** Makes a table of the first few of some items. */
+function few(headings, items, row, none) {
+  if (!items.length) return h("p.quiet", none);
+  return [table(headings, items.slice(0, ROWS_MAX).map(row)), items.length > ROWS_MAX && h("p.quiet", `and ${number(items.length - ROWS_MAX)} more`)];
+}
+
+function consumerTable(q) {
+  const busiest = (q.consumer_details ?? []).toSorted((a, b) => b.messages_unacknowledged - a.messages_unacknowledged);
+  return few(["Tag", "Client", "Connection", "User", "Node", "Acks", "#Prefetch", "#Unacked", "#"], busiest, ({ channel_details: ch, ...c }) => [
+    wrapped(c.consumer_tag, " ", pairs(c.arguments)), ch.user_provided_name ?? "", ch.connection_name, ch.user, ch.node, c.ack_required ? "manual" : "automatic",
+    c.prefetch_count ? number(c.prefetch_count) : "no limit", number(c.messages_unacknowledged),
+    button("manage", "Close…", () => closeConnection(ch.connection_name)),
+  ], q.consumers ? "They cannot be listed just now." : "There are none.");
+}
+
+function bindingTable(all) {
+  return few(["From exchange", "Routing key", "Arguments", "#"], all, (b) => [
+    b.source || "(default)", wrapped(b.routing_key), wrapped(pairs(b.arguments)), b.source && button("manage", "Unbind…", () => unbind(b)),
+  ]);
+}
+
+function settingTable(q) {
+  const kind = [q.durable ? "durable" : "not durable", q.auto_delete && "auto-delete", q.exclusive && "exclusive"].filter(Boolean).join(", ");
+  const policies = [q.policy && `policy ${q.policy}`, q.operator_policy && `operator policy ${q.operator_policy}`].filter(Boolean).join(" and ");
+  return [
+    h("p", `It is ${kind}.`, !policies && " No policy applies."),
+    h("p", h("span.pair", "Arguments:"), Object.keys(q.arguments ?? {}).length ? pairs(q.arguments) : "none"),
+    policies && h("p", h("span.pair", `From ${policies}:`), pairs(q.effective_policy_definition)),
+  ];
+}
+
+function bind(vhost, name) {
+  form(`Bind ${name}`, [
+    { name: "source", label: "From exchange", required: true }, { name: "routing_key", label: "Routing key" }, argumentsField('{"x-match": "any"}'),
+  ], "Bind", ({ source, ...body }) => api(named`POST api/bindings/${vhost}/e/${source}/q/${name}`, body));
+}
+
+function unbind(b) {
+  form(`Unbind ${b.destination} from ${b.source}?`, [`Its routing key is "${b.routing_key}".`], "Unbind",
+    () => api(named`DELETE api/bindings/${b.vhost}/e/${b.source}/q/${b.destination}/${b.properties_key}`));
+}
+
+function moveBack(at, name) {
+  form(`Move the dead letters in ${name} back`, [
+    "Each goes to the end of the queue in which it last died, with the exchange and routing key that it had there. First mend what killed them.",
+    { name: "most", label: "How many", type: "number", min: 1, placeholder: "all" },
+  ], "Move back", async ({ most }) => {
+    const { moved, left } = await api(`POST ${at()}/move-back`, { count: +most }, MOVE_BACK_MS);
+    return `Moved ${count(moved, "message")} back.` + (left ? ` Left ${number(left)}, whose queues are unknown, gone, full or not yours to write to.` : "");
+  });
+}
+
+function purge(at, name) {
+  form(`Purge ${name}`, ["Its ready messages are dropped for good.", typeToConfirm(name)], "Purge", () => api(`DELETE ${at()}/contents`));
+}
+
+function remove(at, name) {
+  form(`Delete ${name}`, ["Its messages are dropped for good, and its consumers are cancelled.", typeToConfirm(name)], "Delete", async () => {
+    await api(`DELETE ${at()}`);
+    location.hash = "queues";
+  });
+}

@@ -1,0 +1,75 @@
+package admin
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/admin/rabbit"
+	"github.com/drover-mq/drover/internal/server/admin/web"
+)
+
+// scrapedQueues is how many queues a scrape of /metrics/queues has, unless it asks for another number.
+const scrapedQueues = 500
+
+// queueMetrics serves the metrics that name a queue. They are apart from /metrics so that they cost
+// nothing unless they are scraped, and behind a login because they hold the names of teams' queues.
+func (s *server) queueMetrics(w http.ResponseWriter, r *http.Request) {
+	found, err := s.measureQueues(r)
+	if err != nil {
+		web.Fail(w, err)
+		return
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		for _, m := range found {
+			out <- m
+		}
+	}))
+	web.LimitTransfer(w)
+	promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}).ServeHTTP(w, r)
+}
+
+// measureQueues takes the queues that hold the most messages, since any alert would be about those.
+func (s *server) measureQueues(r *http.Request) (found reading, _ error) {
+	limit, err := web.Count(r, "limit", scrapedQueues)
+	if err != nil || limit < 1 || limit > pageMax {
+		return nil, web.Errorf(http.StatusBadRequest, "limit must be from 1 to %d", pageMax)
+	}
+	query := meta.QueueQuery{VHost: r.URL.Query().Get("vhost"), Search: r.URL.Query().Get("search"), Sort: "messages", Limit: limit, Brief: true}
+	if err := s.checkFilters(r, query.VHost, ""); err != nil {
+		return nil, err
+	}
+	page, err := s.api.Queues(r, query)
+	if err != nil {
+		return nil, err
+	}
+	seen := map[[2]string]bool{}
+	for _, q := range page.Queues {
+		// A label must be UTF-8, which a name need not be. Two names may then become the same.
+		name := [2]string{strings.ToValidUTF8(q.VHost, "\uFFFD"), strings.ToValidUTF8(q.Name, "\uFFFD")}
+		if !seen[name] {
+			seen[name] = true
+			found.addQueue(q, prometheus.Labels{"vhost": name[0], "queue": name[1]})
+		}
+	}
+	found.add("queues_omitted", "Queues that match this scrape, and were beyond its limit.", float64(page.Total-len(seen)), nil)
+	return found, nil
+}
+
+func (r *reading) addQueue(q meta.QueueStatus, labels prometheus.Labels) {
+	for _, m := range []Measurement{
+		{"messages_ready", "Messages waiting for a consumer.", float64(q.Stats.Ready)},
+		{"messages_unacknowledged", "Messages delivered and not yet acknowledged.", float64(q.Stats.Unacked)},
+		{"bytes", "Size of the queue's messages.", float64(q.Stats.Bytes)},
+		{"consumers", "Consumers of the queue.", float64(q.Stats.Consumers)},
+		{"oldest_message_seconds", "Age of the first ready message, or 0.", float64(rabbit.OldestSeconds(q))},
+		{"published_total", "Messages that the queue has taken.", float64(q.Stats.Published)},
+		{"delivered_total", "Deliveries, repeats included.", float64(q.Stats.Delivered)},
+	} {
+		r.add("queue_"+m.Name, m.Help, m.Value, labels)
+	}
+}

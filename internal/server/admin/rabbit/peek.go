@@ -1,0 +1,87 @@
+package rabbit
+
+import (
+	"cmp"
+	"net/http"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/queue/queuehost"
+	"github.com/drover-mq/drover/internal/server/admin/ask"
+	"github.com/drover-mq/drover/internal/server/admin/web"
+)
+
+const (
+	// peekBodyBytes is how much of a body a peek shows, unless it asks for another amount.
+	peekBodyBytes = 64 << 10
+	// A peek asks again after peekPause, until peekPatience has passed. That outlasts an election.
+	peekPause    = 100 * time.Millisecond
+	peekPatience = 5 * time.Second
+)
+
+// peek answers like a get, but only reads: no consumer can tell that it happened.
+// RabbitMQ has no such endpoint.
+func (a *API) peek(r *http.Request) (any, error) {
+	var g GetRequest
+	if err := read(r, &g); err != nil {
+		return nil, err
+	}
+	if g.Count < 1 || g.Truncate < 0 {
+		return nil, badRequest(`the body must be like {"count": 10, "truncate": 50000}`)
+	}
+	messages := []Message{}
+	err := a.onChannel(r, func(ch *ask.Channel) error {
+		name, err := readableQueue(r, ch)
+		if err != nil {
+			return err
+		}
+		found, err := a.browse(r, name, queuehost.BrowseQuery{
+			Count: min(g.Count, getMessagesMax), BodyBytesMax: min(cmp.Or(g.Truncate, peekBodyBytes), getBytesMax),
+		})
+		if err != nil {
+			return err
+		}
+		for i, m := range found.Messages {
+			d, err := ask.Call(ch, func(ch *broker.Channel, done func(broker.Delivery, *amqp.Error)) {
+				done(ch.Show(m.Payload, m.Attempts))
+			})
+			if err != nil {
+				return err
+			}
+			d.Redelivered, d.Remaining = m.Redelivered, found.Ready-i-1
+			messages = append(messages, g.show(&d, m.BodyBytes))
+		}
+		return nil
+	})
+	return messages, err
+}
+
+// readableQueue returns the name of the path's queue, if the user may get its messages.
+func readableQueue(r *http.Request, ch *ask.Channel) (string, error) {
+	if err := checkNotDelayed(r); err != nil {
+		return "", err
+	}
+	return ask.Call(ch, func(ch *broker.Channel, done func(string, *amqp.Error)) { ch.MayRead(part(r, "name"), done) })
+}
+
+// browse asks whichever node leads a queue of the path's vhost.
+func (a *API) browse(r *http.Request, name string, query queuehost.BrowseQuery) (none queuehost.Browsed, _ error) {
+	for end := time.Now().Add(peekPatience); time.Now().Before(end); time.Sleep(peekPause) {
+		q, err := a.Metadata.Queue(r.Context(), part(r, "vhost"), name)
+		if err != nil {
+			return none, err
+		}
+		query.Group = q.Record.Group
+		for _, n := range q.Members {
+			if a.Metadata.Cluster().NodeName(n) != q.Leader {
+				continue
+			}
+			if found, err := a.Local.Browse(r.Context(), n, query); err != nil || found.OK {
+				return found, err
+			}
+		}
+	}
+	return none, &web.Error{Status: http.StatusServiceUnavailable, Code: web.CodeTryAgain,
+		Reason: "the queue has no leader that could show its messages just now"}
+}

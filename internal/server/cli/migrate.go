@@ -1,0 +1,265 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"regexp"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-mq/drover/internal/server/migrate"
+)
+
+// migrateFlags are the flags of `drover migrate`.
+type migrateFlags struct {
+	migrate.Config
+	from, to             []string
+	fromHTTP, only, skip string
+	dryRun               bool
+}
+
+func migrateCommand() *cobra.Command {
+	var m migrateFlags
+	cmd := &cobra.Command{
+		Use:   "migrate --from AMQP_URL --from-http URL",
+		Short: "Take over a live RabbitMQ's definitions and messages, or give them back",
+		Long: `Copy the source's definitions to the broker at --url, and then move each queue's messages,
+in order and with their properties. Either broker may be RabbitMQ or Drover. A queue that still
+has consumers at the source is left to them.
+
+A message leaves the source only once the target has confirmed it. If this command is killed, run it
+again. A kill, or the failure of a node, repeats at most --window messages in each of the --parallel
+queues that were moving; but a classic queue repeats more if RabbitMQ crashes. Repeats have the
+header ` + migrate.RepeatHeader + `.
+
+It exits with 3 if a definition was refused, or if the source still has messages or consumers.
+docs/runbooks/move-from-rabbitmq.md says when to move the clients.`,
+		Example: "  drover migrate --from amqp://admin:PASSWORD@rabbit --from-http http://rabbit:15672 --dry-run",
+		Args:    cobra.NoArgs,
+	}
+	f := cmd.Flags()
+	f.StringSliceVar(&m.from, "from", nil, "the `AMQP_URL` of one or more of the source's nodes, with a login that may use every vhost")
+	f.StringVar(&m.fromHTTP, "from-http", "", "the `URL` of the source's management API, with an administrator's login (default: that of --from)")
+	f.StringSliceVar(&m.to, "to", nil, "the `AMQP_URL` of one or more of the target's nodes, with no login (default: the node at --url)")
+	f.BoolVar(&m.dryRun, "dry-run", false, "show what would move and what would break; change nothing")
+	f.BoolVar(&m.Follow, "follow", false, "keep moving what arrives at the source, until interrupted")
+	f.StringVar(&m.only, "only", "", "move only the messages of queues whose VHOST/NAME matches this `PATTERN`")
+	f.StringVar(&m.skip, "skip", "", "leave the messages of queues whose VHOST/NAME matches this `PATTERN`")
+	f.IntVar(&m.Window, "window", 256, "how many of a queue's messages may be under way")
+	f.IntVar(&m.Parallel, "parallel", 32, "how many queues move at once")
+	return operate(cmd, func(o *operator, _ []string) error {
+		if err := m.configure(o); err != nil {
+			return &exit{exitUsage, err}
+		}
+		job, err := migrate.Survey(o.ctx, m.Config)
+		if err != nil {
+			return err
+		}
+		defer job.Close()
+		if m.dryRun {
+			return o.concludeDryRun(job.Report())
+		}
+		began := time.Now()
+		err = o.watchMigration(job, began)
+		if err == nil && o.ctx.Err() != nil && !m.Follow {
+			err = errors.New("interrupted. Run the same command to go on")
+		}
+		return o.concludeMigration(job.Report(), time.Since(began), err)
+	})
+}
+
+// configure checks the flags, and fills in m.Config.
+func (m *migrateFlags) configure(o *operator) error {
+	if len(m.from) == 0 || m.fromHTTP == "" {
+		return errors.New("say where the source is, with --from amqp://USER:PASSWORD@HOST and --from-http http://HOST:15672")
+	}
+	if m.Window < 1 || m.Window > 65535 || m.Parallel < 1 || m.Parallel > 1024 {
+		return errors.New("--window must be from 1 to 65535, and --parallel from 1 to 1024")
+	}
+	caFile, _ := o.cmd.Flags().GetString("ca-file")
+	source, err := newClient(m.fromHTTP, caFile)
+	if err != nil {
+		return fmt.Errorf("--from-http: %w", err)
+	}
+	from, fromErr := amqpURLs("--from", m.from, true)
+	to, toErr := amqpURLs("--to", m.to, false)
+	only, onlyErr := pattern("--only", m.only)
+	skip, skipErr := pattern("--skip", m.skip)
+	if err := cmp.Or(fromErr, toErr, onlyErr, skipErr); err != nil {
+		return err
+	}
+	source.login, source.form = cmp.Or(source.login, from[0].User), "--from-http, or else in --from"
+	m.From, m.To, m.Only, m.Skip = source.broker("source", from), o.broker("target", to), only, skip
+	return nil
+}
+
+func amqpURLs(flag string, given []string, withLogin bool) (urls []url.URL, _ error) {
+	for _, text := range given {
+		u, err := url.Parse(text)
+		if err != nil || u.Hostname() == "" || u.Scheme != "amqp" && u.Scheme != "amqps" || (u.User != nil) != withLogin {
+			login := map[bool]string{true: "USER:PASSWORD@"}[withLogin]
+			return nil, fmt.Errorf("%s should look like amqp://%sHOST:5672, with commas between several", flag, login)
+		}
+		urls = append(urls, *u)
+	}
+	return urls, nil
+}
+
+func pattern(flag, text string) (*regexp.Regexp, error) {
+	if text == "" {
+		return nil, nil
+	}
+	compiled, err := regexp.Compile(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", flag, err)
+	}
+	return compiled, nil
+}
+
+// broker makes the client's node one end of a migration.
+func (c *client) broker(role string, urls []url.URL) migrate.Broker {
+	return migrate.Broker{
+		API: func(ctx context.Context, method, path string, body, doc any) error {
+			if err := c.call(ctx, method, path, body, doc); err != nil {
+				return fmt.Errorf("the %s's API: %w", role, err)
+			}
+			return nil
+		},
+		APIUser: c.login.Username(), APIHost: (&url.URL{Host: c.host}).Hostname(),
+		URLs: urls, TLS: c.http.Transport.(*http.Transport).TLSClientConfig.Clone(),
+	}
+}
+
+// migrationTotals sums the accounts of the queues that are not skipped.
+type migrationTotals struct {
+	queues, pending, consumed, failed int
+	moved, repeats, left              int
+	bytes                             int64
+}
+
+func totalsOf(r migrate.Report) (t migrationTotals) {
+	for _, a := range r.Queues {
+		if a.Skipped != "" {
+			continue
+		}
+		t.queues, t.moved, t.repeats, t.left, t.bytes = t.queues+1, t.moved+a.Moved, t.repeats+a.Repeats, t.left+a.Left, t.bytes+a.MovedBytes
+		if a.Pending() {
+			t.pending++
+		}
+		if a.Consumers > 0 {
+			t.consumed++
+		}
+		if a.Error != "" {
+			t.failed++
+		}
+	}
+	return t
+}
+
+// watchMigration runs the job. It prints a line a second while something changes, and few when nothing does.
+func (o *operator) watchMigration(job *migrate.Job, began time.Time) error {
+	done := make(chan error)
+	go func() { done <- job.Run(o.ctx) }()
+	ticks := time.NewTicker(time.Second)
+	defer ticks.Stop()
+	for last, lastAt := (migrationTotals{}), began; ; {
+		select {
+		case err := <-done:
+			return err
+		case now := <-ticks.C:
+			t := totalsOf(job.Report())
+			if t == last && now.Sub(lastAt) < 10*time.Second {
+				continue
+			}
+			line := fmt.Sprintf("%6.1f s  %s moved (%s, %s/s); %s left; %s of %s done", now.Sub(began).Seconds(),
+				count(t.moved, "message", "messages"), size(t.bytes), size(int64(float64(t.bytes-last.bytes)/now.Sub(lastAt).Seconds())),
+				number(t.left), number(t.queues-t.pending), count(t.queues, "queue", "queues"))
+			if t.consumed > 0 {
+				line += fmt.Sprintf("; %s with consumers at the source", number(t.consumed))
+			}
+			if t.failed > 0 {
+				line += fmt.Sprintf("; %s FAILED", number(t.failed))
+			}
+			fmt.Fprintln(o.err, line)
+			last, lastAt = t, now
+		}
+	}
+}
+
+func (o *operator) concludeDryRun(r migrate.Report) error {
+	t := totalsOf(r)
+	err := o.show(r, func() {
+		table := newTable(o.out, "VHOST", "QUEUE", "MESSAGES", "REMARK")
+		for _, a := range r.Queues {
+			table.row(a.VHost, a.Name, a.Found, remark(a))
+		}
+		table.end()
+		o.printFindings(r, "The target would refuse:")
+		o.printf("\nThe source has %s in %s. This was a dry run: nothing has changed.\n",
+			count(t.left, "message", "messages"), count(t.queues, "queue", "queues"))
+	})
+	if err == nil && len(r.Refused)+t.failed > 0 {
+		return exitf(exitRefused, "%s would be refused, and %s cannot be read",
+			count(len(r.Refused), "definition", "definitions"), count(t.failed, "queue", "queues"))
+	}
+	return err
+}
+
+func (o *operator) concludeMigration(r migrate.Report, took time.Duration, failure error) error {
+	t := totalsOf(r)
+	if failure != nil && t.moved == 0 {
+		return failure
+	}
+	err := o.show(r, func() {
+		table := newTable(o.out, "VHOST", "QUEUE", "FOUND", "MOVED", "MAY REPEAT", "EXPIRED OR CONSUMED", "LEFT", "AT TARGET", "REMARK")
+		for _, a := range r.Queues {
+			table.row(a.VHost, a.Name, a.Found, a.Moved, a.Repeats, a.Gone, a.Left, a.AtTarget, remark(a))
+		}
+		table.end()
+		o.printFindings(r, "The target has refused:")
+		o.printf("\nMoved %s (%s) in %.1f s. %s of them may be repeats, and have the header %s.\n",
+			count(t.moved, "message", "messages"), size(t.bytes), took.Seconds(), number(t.repeats), migrate.RepeatHeader)
+	})
+	switch {
+	case failure != nil || err != nil:
+		return errors.Join(failure, err)
+	case t.failed > 0:
+		return fmt.Errorf("%s could not be moved. Mend the cause before you try again, since the source counts each try as a delivery attempt",
+			count(t.failed, "queue", "queues"))
+	case t.pending > 0:
+		return exitf(exitRefused, "the source still has messages or consumers in %s. Move its clients, and run this again", count(t.pending, "queue", "queues"))
+	case len(r.Refused) > 0:
+		return exitf(exitRefused, "%s could not be taken over; the rest was", count(len(r.Refused), "definition", "definitions"))
+	}
+	return nil
+}
+
+func remark(a migrate.Account) string {
+	switch {
+	case a.Error != "":
+		return "FAILED: " + a.Error
+	case a.Skipped != "":
+		return "skipped: " + a.Skipped
+	case a.Consumers > 0:
+		return "not moved while it has " + count(a.Consumers, "consumer", "consumers") + " at the source"
+	}
+	return ""
+}
+
+func (o *operator) printFindings(r migrate.Report, refusedHeading string) {
+	section := func(heading string, lines []string) {
+		if len(lines) > 0 {
+			o.printf("\n%s\n", heading)
+		}
+		for _, line := range lines {
+			o.printf("  %s\n", printable(line))
+		}
+	}
+	section("Notes:", r.Notes)
+	section(refusedHeading, r.Refused)
+}

@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/server/admin"
+)
+
+// downPatience is how long a node must look down to end a roll. A new metadata leader
+// may not have heard from it yet. The roll takes no step meanwhile.
+const downPatience = 3 * time.Second
+
+// rollWatch judges a roll from one status after another. It has no effects.
+type rollWatch struct {
+	version string         // that a restarted node must have, if any
+	nodes   []*watchedNode // those that were live at the start
+	// tolerated are the warnings that were there at the start. A restart may be their remedy.
+	tolerated []health.Code
+}
+
+type watchedNode struct {
+	name, disk string
+	run        ident.Boot
+	restarting bool      // It was told to restart, and no later run has joined yet.
+	downSince  time.Time // zero while it is live or restarting
+}
+
+// newRollWatch starts from a status, unless the cluster is not fit for a roll.
+func newRollWatch(s *admin.Status, version string) (*rollWatch, error) {
+	w := &rollWatch{version: version}
+	for _, warning := range s.Warnings {
+		if warning.Severity == health.Critical {
+			return nil, fmt.Errorf("the cluster's health is critical: [%s] %s", warning.Code, warning.Message)
+		}
+		w.tolerated = append(w.tolerated, warning.Code)
+	}
+	for _, n := range s.Nodes {
+		if n.Live {
+			w.nodes = append(w.nodes, &watchedNode{name: n.Name, disk: n.ID, run: n.Run})
+		} else if n.Copies > 0 {
+			return nil, fmt.Errorf("%s is down. Start it or drain it first", n.Name)
+		}
+	}
+	return w, nil
+}
+
+func (w *rollWatch) expectRestart(names []string) {
+	for _, n := range w.nodes {
+		n.restarting = slices.Contains(names, n.name)
+	}
+}
+
+// observe notes which nodes are back, and returns any trouble that must end the roll.
+// A deposed metadata leader may answer with an earlier run, which is neither news nor trouble.
+func (w *rollWatch) observe(s *admin.Status, now time.Time) error {
+	for _, n := range w.nodes {
+		seen, listed := nodeNamed(s, n.name)
+		isNewRun := seen.Run > n.run
+		switch {
+		case !listed:
+			return fmt.Errorf("%s was removed", n.name)
+		case seen.ID != n.disk:
+			return fmt.Errorf("%s came back with another disk", n.name)
+		case isNewRun && !n.restarting:
+			return fmt.Errorf("%s restarted unasked", n.name)
+		case isNewRun && w.version != "" && seen.Version != w.version:
+			return fmt.Errorf("%s came back with version %s, not %s", n.name, seen.Version, w.version)
+		case isNewRun:
+			n.run, n.restarting = seen.Run, false
+		}
+		switch {
+		case seen.Live || n.restarting:
+			n.downSince = time.Time{}
+		case n.downSince.IsZero():
+			n.downSince = now
+		case now.Sub(n.downSince) > downPatience:
+			return fmt.Errorf("%s went down", n.name)
+		}
+	}
+	return nil
+}
+
+// unsettled says why the roll may not go on after the status that was last observed, or returns "".
+func (w *rollWatch) unsettled(s *admin.Status) string {
+	for _, n := range w.nodes {
+		if n.restarting {
+			return n.name + " has not come back"
+		}
+		if !n.downSince.IsZero() {
+			return n.name + " is down"
+		}
+	}
+	if !s.Converged {
+		return "the cluster has not converged (" + strings.Join(slices.Concat(s.Waiting, blockerLines(s.Blockers, 1)), "; ") + ")"
+	}
+	for _, warning := range s.Warnings {
+		if warning.Severity != health.OK && !slices.Contains(w.tolerated, warning.Code) {
+			return fmt.Sprintf("there is a new warning, [%s] %s", warning.Code, warning.Message)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/admin"
+)
+
+func warningOf(code health.Code) health.Warning {
+	return health.Warning{Code: code, Severity: code.Severity()}
+}
+
+// fitStatus has a warning, and a dead node that holds nothing. Neither stands in the way of a roll.
+func fitStatus() *admin.Status {
+	return &admin.Status{Status: meta.Status{
+		Converged: true, Warnings: []health.Warning{warningOf(health.CertificateExpiring)},
+		Nodes: []meta.NodeStatus{
+			{Name: "n1", ID: "a", Run: 1, Version: "v1", Live: true},
+			{Name: "n2", ID: "b", Run: 1, Version: "v1", Live: true},
+			{Name: "n3", ID: "c", Run: 1, Version: "v1"},
+		},
+	}}
+}
+
+func TestARollWatchesOneStatusAfterAnother(t *testing.T) {
+	type change = func(*admin.Status)
+	same := func(*admin.Status) {}
+	back := func(s *admin.Status) { s.Nodes[0].Run, s.Nodes[0].Version = 2, "v2" }
+	down := func(s *admin.Status) { s.Nodes[1].Live = false }
+	warn := func(code health.Code) change {
+		return func(s *admin.Status) { s.Warnings = append(s.Warnings, warningOf(code)) }
+	}
+	for name, scene := range map[string]struct {
+		changes []change // two seconds apart, after n1 was told to restart
+		want    string
+	}{
+		"the command did nothing": {[]change{same, same, same, same}, "waits: n1 has not come back"},
+		"back":                    {[]change{back}, "goes on"},
+		"an answer from the past": {[]change{back, func(s *admin.Status) { s.Nodes[0].Run, s.Nodes[0].Version = 1, "v1" }, back}, "goes on"},
+		"catching up":             {[]change{back, func(s *admin.Status) { s.Converged = false }}, "waits: the cluster has not converged"},
+		"a new warning":           {[]change{back, warn(health.DiskFailing)}, "waits: there is a new warning, [disk_failing]"},
+		"mere advice":             {[]change{back, warn(health.RackLossIrreparable)}, "goes on"},
+		"another looks down":      {[]change{back, down}, "waits: n2 is down"},
+		"but is not":              {[]change{back, down, func(s *admin.Status) { s.Nodes[1].Live = true }, same}, "goes on"},
+		"another stays down":      {[]change{down, same, same}, "stops: n2 went down"},
+		"another restarts":        {[]change{func(s *admin.Status) { s.Nodes[1].Run++ }}, "stops: n2 restarted unasked"},
+		"a crash loop":            {[]change{back, func(s *admin.Status) { s.Nodes[0].Run++ }}, "stops: n1 restarted unasked"},
+		"the old version":         {[]change{func(s *admin.Status) { s.Nodes[0].Run++ }}, "stops: n1 came back with version v1"},
+		"an empty disk":           {[]change{func(s *admin.Status) { s.Nodes[0].ID = "d" }}, "stops: n1 came back with another disk"},
+	} {
+		s, now, got := fitStatus(), time.Now(), ""
+		w, err := newRollWatch(s, "v2")
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.expectRestart([]string{"n1"})
+		for _, change := range scene.changes {
+			change(s)
+			now, got = now.Add(2*time.Second), "goes on"
+			if err := w.observe(s, now); err != nil {
+				got = "stops: " + err.Error()
+				break
+			}
+			if why := w.unsettled(s); why != "" {
+				got = "waits: " + why
+			}
+		}
+		if !strings.HasPrefix(got, scene.want) {
+			t.Errorf("%s: the roll %s; want %q", name, got, scene.want)
+		}
+	}
+}
+
+func TestARollDoesNotBeginOnACriticalCluster(t *testing.T) {
+	s := fitStatus()
+	s.Warnings = append(s.Warnings, warningOf(health.MemoryLow))
+	if _, err := newRollWatch(s, ""); err == nil {
+		t.Error("it began")
+	}
+}

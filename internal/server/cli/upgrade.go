@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-mq/drover/internal/server/admin"
+)
+
+func upgrade() *cobra.Command {
+	finalize := &cobra.Command{
+		Use: "finalize", Short: "Raise the cluster's version, after which no node can go back", Args: cobra.NoArgs,
+		Long: `Raise the cluster's version to the newest that its nodes know, which turns on that release's new features.
+
+Until then the nodes behave as the earlier release does, and any of them can go back to it. Afterwards none can.
+It is refused while a node is down, or runs an earlier release.`,
+	}
+	timeout := finalize.Flags().Duration("timeout", time.Minute, "how long to wait; the upgrade goes on afterwards")
+	return parent("upgrade", "Finish an upgrade that `drover roll` has carried out",
+		operate(finalize, func(o *operator, _ []string) error { return o.finalize(*timeout) }))
+}
+
+func (o *operator) finalize(timeout time.Duration) error {
+	var outcome admin.Outcome
+	if err := o.post(o.ctx, "/v1/upgrade/finalize", struct{}{}, &outcome); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(timeout); ; sleep(o.ctx, 100*time.Millisecond) {
+		var s admin.Status
+		err := o.get(o.ctx, "/v1/status?brief=true", &s)
+		switch v := s.Version; {
+		case err == nil && v.Active == v.Target:
+			return o.show(v, func() {
+				o.printf("The cluster has version %d. No node can go back to a release that does not know it.\n", v.Active)
+			})
+		case o.ctx.Err() != nil:
+			return o.ctx.Err()
+		case time.Now().After(deadline):
+			return exitf(exitTimedOut, "the upgrade is not finalized yet, and goes on. `drover status` says which nodes it waits for")
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package core
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/latency"
+	"github.com/drover-mq/drover/internal/base/sched"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// ride is how long a frame or a write that no client waits for may wait for one that a client causes.
+const ride = 12 * time.Millisecond
+
+// unspilledBytesMax is how much of the backlogs may linger in the log, where it costs memory
+// and lengthens a restart.
+const unspilledBytesMax = 128 << 20
+
+// hurriedBytesMax is how much of the delayed messages may wait to be written. At 32 MiB their leader would stop loading more, and they would be late.
+const hurriedBytesMax = 4 << 20
+
+// clientDelays is the scheduler's signal: how long the entries that this node proposes take to commit.
+func (c *Core) clientDelays() sched.Delays {
+	sum, count := c.config.Latency.Total(latency.Quorum)
+	return sched.Delays{Sum: sum, Count: count}
+}
+
+// setPace applies the operator's settings.
+func (c *Core) setPace(cluster *meta.Cluster) {
+	if cluster != nil {
+		c.Scheduler.SetPace(cluster.MovePace)
+		c.Fill.Limit(cluster.MoveBytesPerSecond)
+	}
+}
+
+// classOfChores says how urgent it is to write spills and to free files.
+func (c *Core) classOfChores(pendingBytes, hurriedBytes int64) sched.Class {
+	switch {
+	case pendingBytes > unspilledBytesMax || hurriedBytes > hurriedBytesMax || !c.hasRoom(c.Log.LowMarkBytes()):
+		return sched.Relief
+	case c.Feed != nil && c.departing(c.Mesh.Self()):
+		return sched.Drain
+	}
+	return sched.Housekeeping
+}

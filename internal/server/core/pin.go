@@ -1,0 +1,60 @@
+package core
+
+import (
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/raft/wal"
+)
+
+// pinKey holds the cluster version that the data directory may have data of.
+const pinKey = "core/version"
+
+// pin keeps older binaries off a disk, from the moment that an upgrade is being finalized. It is a
+// record of the log, and so is durable before any later entry is.
+type pin struct {
+	log              *wal.Log
+	written, durable version.Number
+}
+
+// readPin refuses a data directory that a binary with the given range cannot use.
+func readPin(log *wal.Log, supported version.Range) (pin, error) {
+	n := version.Number(wire.NewReader(log.Get(pinKey)).Uint())
+	if n == 0 { // It has not joined a cluster yet.
+		return pin{log: log}, nil
+	}
+	return pin{log, n, n}, supported.Check("the data directory", n)
+}
+
+func (p *pin) raise(to version.Number, done func()) {
+	if to > p.written {
+		p.written = to
+		p.log.Put(pinKey, wire.Uint(nil, to))
+		p.log.Sync(func() {
+			p.durable = max(p.durable, to)
+			done()
+		})
+	}
+}
+
+// followUpgrade pins the disk to the cluster's target. A node that does not know the target
+// carries on under the active version, and the upgrade waits for it.
+func (c *Core) followUpgrade(cluster *meta.Cluster) {
+	supported, upgrade := c.config.Versions, cluster.Upgrade
+	if err := supported.Check("the cluster", upgrade.Active); err != nil {
+		c.config.OnFatal(err)
+	} else if supported.Has(upgrade.Target) {
+		c.pin.raise(upgrade.Target, c.Feed.VitalsChanged)
+	} else {
+		c.pin.raise(upgrade.Active, c.Feed.VitalsChanged)
+	}
+}
+
+// ActiveVersion is the cluster's, as far as this node has heard. It is zero until the node has joined once.
+// Any goroutine may ask.
+func (c *Core) ActiveVersion() version.Number {
+	if cluster := c.Feed.Cluster(); cluster != nil {
+		return cluster.Upgrade.Active
+	}
+	return 0
+}

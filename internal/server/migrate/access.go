@@ -1,0 +1,143 @@
+package migrate
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/rabbitmq/amqp091-go"
+)
+
+// ownName names all that the mover makes: its connections, its lock, its user and its exchanges.
+const ownName = "drover-migrate"
+
+// findTarget learns what the target is, and its AMQP address if none was given.
+func (j *Job) findTarget(ctx context.Context) error {
+	var overview struct {
+		Product   string `json:"product_name"`
+		Node      string
+		Listeners []struct {
+			Node, Protocol string
+			Port           int
+		}
+	}
+	if err := j.To.API(ctx, http.MethodGet, "/api/overview", nil, &overview); err != nil {
+		return err
+	}
+	j.toDrover = overview.Product == "Drover"
+	for _, kind := range []struct{ protocol, scheme string }{{"amqp/ssl", "amqps"}, {"amqp", "amqp"}} {
+		for _, l := range overview.Listeners {
+			if len(j.To.URLs) == 0 && l.Protocol == kind.protocol && l.Node == overview.Node {
+				j.To.URLs = []url.URL{{Scheme: kind.scheme, Host: net.JoinHostPort(j.To.APIHost, strconv.Itoa(l.Port))}}
+			}
+		}
+	}
+	if len(j.To.URLs) == 0 {
+		return errors.New("the target does not say where it takes AMQP connections. Give the address with --to")
+	}
+	return nil
+}
+
+// checkAddresses fails at once on a mistyped address or login, which later would be tried again in silence.
+// The mover has no login at the target yet, so there it only connects.
+func (j *Job) checkAddresses(context.Context) error {
+	if err := j.workers[0].from.connect(j.lockVHost()); err != nil {
+		return fmt.Errorf("at the source: %w", err)
+	}
+	var err error
+	for _, u := range j.To.URLs {
+		uri, _ := amqp091.ParseURI(u.String()) // It fills in the usual port.
+		var socket net.Conn
+		if socket, err = net.DialTimeout("tcp", net.JoinHostPort(uri.Host, strconv.Itoa(uri.Port)), dialPatience); err == nil {
+			return socket.Close()
+		}
+	}
+	return fmt.Errorf("the target takes no AMQP connection (%w). Give its address with --to", err)
+}
+
+// lockVHost is the vhost in the source's URL.
+func (j *Job) lockVHost() string {
+	uri, _ := amqp091.ParseURI(j.From.URLs[0].String()) // A bad URL also fails the connection, which says why.
+	return uri.Vhost
+}
+
+// lock declares an exclusive queue at the source, which keeps a second mover from starting beside this one.
+// It is a courtesy, and ends if its node fails. Order rests on a queue's having no other consumer.
+func (j *Job) lock(ctx context.Context) (*link, error) {
+	l := &link{broker: &j.From}
+	declare := func() error {
+		ch, err := l.channel(j.lockVHost())
+		if err == nil {
+			_, err = ch.QueueDeclare(ownName, false, false, true, false, nil)
+		}
+		return err
+	}
+	err := declare()
+	for began := time.Now(); isLocked(err) && time.Since(began) < releasePatience && sleep(ctx, retryEvery); {
+		err = declare()
+	}
+	if isLocked(err) {
+		err = errors.New("another migration is running at the source. If its machine has died, try again in a minute")
+	}
+	if err != nil {
+		l.close()
+		return nil, err
+	}
+	return l, nil
+}
+
+func isLocked(err error) bool {
+	e, ok := errors.AsType[*amqp091.Error](err)
+	return ok && e.Code == amqp091.ResourceLocked
+}
+
+// checkDistinct fails if the target has the lock, since each queue would then be moved into itself.
+func (j *Job) checkDistinct(ctx context.Context) error {
+	_, err := j.workers[0].to.inspect(ctx, &queue{Account: Account{VHost: j.lockVHost(), Name: ownName}})
+	switch {
+	case isLocked(err):
+		return errors.New("the target is the source itself, or is being moved elsewhere")
+	case refused(err):
+		return nil
+	}
+	return err
+}
+
+// addLogin makes the user that publishes at the target. An operator's own would need a permission in every
+// new vhost, and the tag impersonator, without which a broker refuses a message that has another's user ID.
+func (j *Job) addLogin(ctx context.Context) error {
+	password := rand.Text()
+	user := map[string]string{"password": password, "tags": "impersonator"}
+	if err := j.To.API(ctx, http.MethodPut, "/api/users/"+ownName, user, nil); err != nil {
+		return fmt.Errorf("making the user %s at the target: %w", ownName, err)
+	}
+	j.To.ownLogin = url.UserPassword(ownName, password)
+	vhosts := []string{j.lockVHost()}
+	for _, q := range j.queues {
+		vhosts = append(vhosts, q.VHost)
+	}
+	slices.Sort(vhosts)
+	everything := map[string]string{"configure": ".*", "write": ".*", "read": ".*"}
+	for _, vhost := range slices.Compact(vhosts) {
+		err := j.To.API(ctx, http.MethodPut, "/api/permissions/"+url.PathEscape(vhost)+"/"+ownName, everything, nil)
+		if err != nil {
+			j.removeLogin(context.WithoutCancel(ctx))
+			return fmt.Errorf("letting %s into the target's vhost '%s': %w", ownName, vhost, err)
+		}
+	}
+	return nil
+}
+
+func (j *Job) removeLogin(ctx context.Context) {
+	j.Close()
+	if err := j.To.API(ctx, http.MethodDelete, "/api/users/"+ownName, nil, nil); err != nil {
+		j.note("Delete the user %s at the target, whose password nobody knows. That failed: %v", ownName, err)
+	}
+}

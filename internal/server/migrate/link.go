@@ -1,0 +1,132 @@
+package migrate
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/rabbitmq/amqp091-go"
+)
+
+const (
+	// patience is how long the mover tries without progress. It covers an election or a restart,
+	// and is far below the 30 minutes after which RabbitMQ takes back what a consumer holds.
+	patience     = 2 * time.Minute
+	retryEvery   = 250 * time.Millisecond
+	dialPatience = 10 * time.Second
+	// releasePatience lets the source clear up after a channel or a connection that has just closed.
+	releasePatience = 5 * time.Second
+)
+
+var errUnreachable = errors.New("no node takes a connection")
+
+// Broker is one end of a migration.
+type Broker struct {
+	// API calls the management API as an administrator, whose name is APIUser.
+	// It sends body as JSON and decodes the answer into doc. Either may be nil.
+	API     func(ctx context.Context, method, path string, body, doc any) error
+	APIUser string
+	APIHost string
+	// URLs are the AMQP addresses of some nodes. Those of the source have a login. Those of the
+	// target need none, and if there are none, the API is asked for the port at APIHost.
+	URLs []url.URL
+	TLS  *tls.Config
+
+	// ownLogin, if set, is one that the mover has just made, and that a node may not know yet.
+	ownLogin *url.Userinfo
+}
+
+// link is one goroutine's connection to a broker. It moves on to the next node whenever it breaks.
+type link struct {
+	broker *Broker
+	next   int
+	vhost  string
+	conn   *amqp091.Connection
+	socket net.Conn
+}
+
+// channel opens a channel in a vhost, and first connects if need be.
+func (l *link) channel(vhost string) (*amqp091.Channel, error) {
+	if l.conn == nil || l.conn.IsClosed() || l.vhost != vhost {
+		l.close()
+		if err := l.connect(vhost); err != nil {
+			return nil, err
+		}
+	}
+	return l.conn.Channel()
+}
+
+// connect tries each node once.
+func (l *link) connect(vhost string) error {
+	var last error
+	for range l.broker.URLs {
+		u := l.broker.URLs[l.next%len(l.broker.URLs)]
+		l.next++
+		if l.broker.ownLogin != nil {
+			u.User = l.broker.ownLogin
+		}
+		config := amqp091.Config{Vhost: vhost, TLSClientConfig: l.broker.TLS.Clone(), Properties: amqp091.NewConnectionProperties()}
+		config.Properties.SetClientConnectionName(ownName)
+		config.Dial = func(network, addr string) (_ net.Conn, err error) {
+			l.socket, err = amqp091.DefaultDial(dialPatience)(network, addr)
+			return l.socket, err
+		}
+		conn, err := amqp091.DialConfig(u.String(), config)
+		if err == nil {
+			l.conn, l.vhost = conn, vhost
+			return nil
+		}
+		if refused(err) && l.broker.ownLogin == nil {
+			return fmt.Errorf("%s does not let %s into vhost '%s': %w", u.Host, u.User.Username(), vhost, err)
+		}
+		last = fmt.Errorf("%w; %s: %v", errUnreachable, u.Host, err)
+	}
+	return last
+}
+
+func (l *link) close() {
+	if l.conn != nil {
+		_ = l.conn.CloseDeadline(time.Now().Add(dialPatience)) // Whatever counts has been confirmed.
+		l.conn = nil
+	}
+}
+
+// inspect counts a queue's consumers, and its messages that none of them holds.
+func (l *link) inspect(ctx context.Context, q *queue) (state amqp091.Queue, _ error) {
+	err := retry(ctx, func() error {
+		ch, err := l.channel(q.VHost)
+		if err != nil {
+			return err
+		}
+		defer ch.Close()
+		state, err = look(ch, q.Name)
+		return err
+	})
+	return state, err
+}
+
+func look(ch *amqp091.Channel, name string) (amqp091.Queue, error) {
+	return ch.QueueDeclarePassive(name, false, false, false, false, nil)
+}
+
+// refused reports whether err is a broker's answer, which another try would not change.
+func refused(err error) bool {
+	e, ok := errors.AsType[*amqp091.Error](err)
+	return ok && slices.Contains([]int{amqp091.ContentTooLarge, amqp091.NoRoute, amqp091.AccessRefused, amqp091.NotFound,
+		amqp091.ResourceLocked, amqp091.PreconditionFailed, amqp091.NotAllowed}, e.Code)
+}
+
+// retry calls try until it succeeds or is refused, patience runs out, or ctx ends.
+func retry(ctx context.Context, try func() error) error {
+	for began := time.Now(); ; {
+		err := try()
+		if err == nil || refused(err) || time.Since(began) > patience || !sleep(ctx, retryEvery) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,243 @@
+// Package migrate moves definitions and messages from one live broker, the source, to another,
+// the target. Each may be RabbitMQ or Drover. It is an ordinary client of both.
+//
+// One worker at a time moves a queue, in order, and acknowledges a message at the source only
+// after the target has confirmed it. So the source's queue is the only record of progress, and a
+// mover that was killed resumes by being run again. The source lets a worker hold at most one
+// window of messages, so an interruption repeats at most that many in each queue that was moving.
+// The exception is a source that forgets acknowledgements, as RabbitMQ's classic queues do in a crash.
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"sync"
+	"time"
+)
+
+// followEvery is the rest between two passes over the queues, with Config.Follow.
+const followEvery = time.Second
+
+// Config says what to move.
+type Config struct {
+	From, To Broker
+	// Only and Skip, if set, choose the queues whose messages move, by VHOST/NAME.
+	Only, Skip *regexp.Regexp
+	// Window is how many messages of a queue may be under way, and Parallel how many queues.
+	Window, Parallel int
+	// Follow keeps moving what arrives at the source, until the context ends.
+	Follow bool
+}
+
+// Report is what a migration has found and done so far.
+type Report struct {
+	// Refused lists the definitions that the target does not take.
+	Refused []string `json:"refused"`
+	// Notes lists what works, but may surprise.
+	Notes  []string  `json:"notes"`
+	Queues []Account `json:"queues"`
+}
+
+// Account is what became of one queue's messages in this run. Brokers count
+// only the messages that no consumer holds.
+type Account struct {
+	VHost string `json:"vhost"`
+	Name  string `json:"name"`
+	// Found were at the source when the run began, and Left when it last looked.
+	Found int `json:"found"`
+	Left  int `json:"left"`
+	// Moved were confirmed by the target.
+	Moved      int   `json:"moved"`
+	MovedBytes int64 `json:"moved_bytes"`
+	// Repeats are those of the moved that carry RepeatHeader.
+	Repeats int `json:"possible_repeats"`
+	// Gone were found, but expired or were consumed at the source. New arrivals hide as many.
+	Gone int `json:"gone"`
+	// AtTarget were in the target's queue when the run ended.
+	AtTarget int `json:"at_target"`
+	// Consumers are those at the source. A queue that has any is not moved, since that would split its order.
+	Consumers int `json:"consumers"`
+	// Skipped says why the queue is left alone on purpose, and Error why it could not be moved.
+	Skipped string `json:"skipped,omitempty"`
+	Error   string `json:"error,omitempty"`
+}
+
+// Pending reports whether the source may still hold messages that should move.
+func (a Account) Pending() bool {
+	return a.Skipped == "" && (a.Left > 0 || a.Consumers > 0 || a.Error != "")
+}
+
+// queue is one of the source's. Only the worker that has it writes its account, under Job.mu.
+type queue struct {
+	Account
+	window int
+}
+
+// Job is one run of a migration. Report may be called from any goroutine.
+type Job struct {
+	Config
+	definitions definitions
+	toDrover    bool
+	workers     []*worker
+
+	mu             sync.Mutex
+	refused, notes []string
+	queues         []*queue
+}
+
+// Survey reads both brokers, and changes neither. The job's report then says
+// what would move and what would break. The caller must close the job.
+func Survey(ctx context.Context, c Config) (*Job, error) {
+	j := &Job{Config: c}
+	for i := range c.Parallel {
+		j.workers = append(j.workers, &worker{job: j, from: link{broker: &j.From, next: i}, to: link{broker: &j.To, next: i}})
+	}
+	for _, step := range []func(context.Context) error{j.findTarget, j.readDefinitions, j.checkAddresses, j.listQueues, j.countSource} {
+		if err := cmp.Or(step(ctx), ctx.Err()); err != nil {
+			j.Close()
+			return nil, err
+		}
+	}
+	for _, q := range j.queues {
+		q.Found = q.Left
+	}
+	return j, nil
+}
+
+// Run copies the definitions, and moves the messages that each queue holds when its turn comes.
+// When ctx ends, it finishes what is under way, so that nothing is repeated.
+func (j *Job) Run(ctx context.Context) error {
+	lock, err := j.lock(ctx)
+	if err != nil {
+		return err
+	}
+	defer lock.close()
+	if err := j.copyDefinitions(ctx); err != nil {
+		return err
+	}
+	if err := j.addLogin(ctx); err != nil {
+		return err
+	}
+	cleanup := context.WithoutCancel(ctx)
+	defer j.removeLogin(cleanup)
+	if err := j.checkDistinct(ctx); err != nil {
+		return err
+	}
+	for more := true; more; more = j.Follow && sleep(ctx, followEvery) {
+		if err := j.countSource(ctx); err != nil {
+			return err
+		}
+		if err := j.moveAll(ctx); err != nil {
+			return err
+		}
+	}
+	return errors.Join(j.countSource(cleanup), j.countTarget(cleanup))
+}
+
+// Close ends the job's connections.
+func (j *Job) Close() {
+	for _, w := range j.workers {
+		w.from.close()
+		w.to.close()
+	}
+}
+
+// Report returns the present state, with the queues sorted by name.
+func (j *Job) Report() Report {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	r := Report{Refused: append([]string{}, j.refused...), Notes: append([]string{}, j.notes...), Queues: []Account{}}
+	for _, q := range j.queues {
+		a := q.Account
+		a.Gone = max(0, a.Found-a.Moved-a.Left)
+		r.Queues = append(r.Queues, a)
+	}
+	return r
+}
+
+func (j *Job) update(change func()) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	change()
+}
+
+func (j *Job) note(format string, args ...any) {
+	j.update(func() { j.notes = append(j.notes, fmt.Sprintf(format, args...)) })
+}
+
+func (j *Job) countSource(ctx context.Context) error {
+	return j.each(ctx, j.queues, func(ctx context.Context, w *worker, q *queue) error {
+		state, err := w.from.inspect(ctx, q)
+		if err == nil {
+			j.update(func() { q.Left, q.Consumers = state.Messages, state.Consumers })
+		}
+		return err
+	})
+}
+
+func (j *Job) countTarget(ctx context.Context) error {
+	return j.each(ctx, j.queues, func(ctx context.Context, w *worker, q *queue) error {
+		state, err := w.to.inspect(ctx, q)
+		j.update(func() { q.AtTarget = state.Messages })
+		if refused(err) {
+			return nil // The report already lists the queues that the target did not take.
+		}
+		return err
+	})
+}
+
+// moveAll begins with the longest queues, which would otherwise decide the end alone.
+func (j *Job) moveAll(ctx context.Context) error {
+	movable := slices.DeleteFunc(slices.Clone(j.queues), func(q *queue) bool { return q.Left == 0 || q.Consumers > 0 })
+	slices.SortStableFunc(movable, func(a, b *queue) int { return cmp.Compare(b.Left, a.Left) })
+	return j.each(ctx, movable, func(ctx context.Context, w *worker, q *queue) error { return w.move(ctx, q) })
+}
+
+// each has the workers do something to the queues, and fails only if a broker cannot be reached.
+// A queue that fails is not tried again in this run: the source counts each try as a delivery
+// attempt, and may drop a message after too many.
+func (j *Job) each(ctx context.Context, queues []*queue, do func(context.Context, *worker, *queue) error) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	todo := make(chan *queue, len(queues))
+	for _, q := range queues {
+		if q.Skipped == "" && q.Error == "" {
+			todo <- q
+		}
+	}
+	close(todo)
+	var working sync.WaitGroup
+	for _, w := range j.workers {
+		working.Go(func() {
+			for q := range todo {
+				if ctx.Err() != nil {
+					return
+				}
+				if err := do(ctx, w, q); errors.Is(err, errUnreachable) {
+					stop(err)
+				} else if err != nil {
+					j.update(func() { q.Error = err.Error() })
+				}
+			}
+		})
+	}
+	working.Wait()
+	if err := context.Cause(ctx); errors.Is(err, errUnreachable) {
+		return err
+	}
+	return nil
+}
+
+// sleep waits for d, and reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

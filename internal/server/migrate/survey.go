@@ -1,0 +1,210 @@
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/server/admin/rabbit"
+)
+
+const (
+	// listPatience allows for 250,000 queues.
+	listPatience = 30 * time.Minute
+	// windowBytes narrows the window of a queue whose messages are large on average.
+	windowBytes = 16 << 20
+)
+
+// definitions is a file in RabbitMQ's format, by section.
+type definitions map[string]json.RawMessage
+
+// item is one entry of a section. Its values stay as they were written.
+type item map[string]json.RawMessage
+
+func (i item) text(key string) (s string) {
+	_ = json.Unmarshal(i[key], &s) // Anything but a string is no name.
+	return s
+}
+
+// items returns a section. One that is no list has none, and is the target's to refuse.
+func (d definitions) items(section string) (items []item) {
+	_ = json.Unmarshal(d[section], &items)
+	return items
+}
+
+// filter removes the items of a section that keep rejects. It may also alter them.
+func (d definitions) filter(section string, keep func(item) bool) {
+	if items := d.items(section); len(items) > 0 {
+		d[section], _ = json.Marshal(slices.DeleteFunc(items, func(i item) bool { return !keep(i) })) // It was JSON before.
+	}
+}
+
+func list(ctx context.Context, b Broker, method, path string, body, doc any) error {
+	ctx, cancel := context.WithTimeout(ctx, listPatience)
+	defer cancel()
+	return b.API(ctx, method, path, body, doc)
+}
+
+// readDefinitions fetches the source's definitions, and works out what the target would refuse.
+func (j *Job) readDefinitions(ctx context.Context) error {
+	var existing definitions
+	if err := list(ctx, j.From, http.MethodGet, "/api/definitions", nil, &j.definitions); err != nil {
+		return err
+	}
+	if err := list(ctx, j.To, http.MethodGet, "/api/definitions", nil, &existing); err != nil {
+		return err
+	}
+	j.keepTargetsOwn()
+	if !j.toDrover {
+		j.adaptToRabbitMQ(existing)
+		return nil
+	}
+	var status struct {
+		Version struct{ Active version.Number } `json:"cluster_version"`
+	}
+	err := list(ctx, j.To, http.MethodGet, "/v1/status?brief=true", nil, &status)
+	if err == nil {
+		j.refused, err = rabbit.Rehearse(existing, j.definitions, status.Version.Active)
+	}
+	return err
+}
+
+// keepTargetsOwn leaves out the login that the mover uses at the target, which it needs to resume,
+// and whatever a killed mover has left at the source.
+func (j *Job) keepTargetsOwn() {
+	d := j.definitions
+	for section, key := range map[string]string{"users": "name", "permissions": "user", "exchanges": "name", "bindings": "source"} {
+		d.filter(section, func(i item) bool { return i.text(key) != ownName && !strings.HasPrefix(i.text(key), ownName+".") })
+	}
+	d.filter("users", func(u item) bool {
+		switch u.text("name") {
+		case j.To.APIUser:
+			j.note("The user '%s' keeps the password and tags that it has at the target.", j.To.APIUser)
+			return false
+		case "guest":
+			j.note("The user 'guest' is copied. Delete it at the target unless you need it.")
+		}
+		return true
+	})
+}
+
+// adaptToRabbitMQ alters what RabbitMQ would misread in Drover's definitions.
+func (j *Job) adaptToRabbitMQ(existing definitions) {
+	j.note("RabbitMQ cannot be asked beforehand what it would refuse. If it refuses a definition, no message is moved.")
+	known := map[string]bool{}
+	for _, u := range existing.items("users") {
+		known[u.text("name")] = true
+	}
+	j.definitions.filter("users", func(u item) bool {
+		if !strings.Contains(u.text("hashing_algorithm"), "bcrypt") {
+			return true
+		}
+		if known[u.text("name")] {
+			j.note("The user '%s' keeps the password and tags that it has at the target.", u.text("name"))
+			return false
+		}
+		j.refused = append(j.refused, fmt.Sprintf("the password of user '%s': RabbitMQ cannot read bcrypt hashes, so set one there", u.text("name")))
+		u["password_hash"], u["hashing_algorithm"] = []byte(`""`), []byte(`"rabbit_password_hashing_sha256"`)
+		return true
+	})
+	// Drover calls every durable queue a quorum queue. RabbitMQ would refuse the applications that declare it as they always have.
+	j.definitions.filter("queues", func(q item) bool {
+		delete(q, "type")
+		return true
+	})
+}
+
+func (j *Job) copyDefinitions(ctx context.Context) error {
+	if !j.toDrover {
+		return list(ctx, j.To, http.MethodPost, "/api/definitions", j.definitions, nil)
+	}
+	var answer rabbit.Imported
+	if err := list(ctx, j.To, http.MethodPost, "/api/definitions", j.definitions, &answer); err != nil {
+		return err
+	}
+	j.update(func() { j.refused = answer.Skipped })
+	return nil
+}
+
+// listed is a queue in the management API. Its counts are some seconds old, or missing.
+type listed struct {
+	VHost, Name, Type string
+	Exclusive         bool
+	AutoDelete        bool `json:"auto_delete"`
+	Messages          int
+	Bytes             int `json:"message_bytes"`
+	Arguments         map[string]any
+	Policy            any `json:"effective_policy_definition"` // Some versions give an empty one as a list.
+}
+
+// has reports whether an argument or a policy gives the queue a setting.
+func (l listed) has(setting string) bool {
+	policy, _ := l.Policy.(map[string]any)
+	return l.Arguments["x-"+setting] != nil || policy[setting] != nil
+}
+
+func (j *Job) listQueues(ctx context.Context) error {
+	var all []listed
+	if err := list(ctx, j.From, http.MethodGet, "/api/queues", nil, &all); err != nil {
+		return err
+	}
+	// An exclusive queue ends with its connection, and no other may even count it.
+	all = slices.DeleteFunc(all, func(l listed) bool { return l.Exclusive })
+	slices.SortFunc(all, func(a, b listed) int { return cmp.Or(cmp.Compare(a.VHost, b.VHost), cmp.Compare(a.Name, b.Name)) })
+	var expiring, delaying, limited []string
+	for _, l := range all {
+		q := &queue{Account: Account{VHost: l.VHost, Name: l.Name, Left: l.Messages, Skipped: j.reasonToSkip(l)}, window: j.Window}
+		if l.Bytes > 0 {
+			q.window = min(j.Window, max(1, l.Messages*windowBytes/l.Bytes))
+		}
+		j.queues = append(j.queues, q)
+		switch {
+		case q.Skipped != "":
+			continue
+		case l.has("message-ttl") && l.has("dead-letter-exchange"):
+			delaying = append(delaying, l.path())
+		case l.has("message-ttl"):
+			expiring = append(expiring, l.path())
+		}
+		if l.has("delivery-limit") {
+			limited = append(limited, l.path())
+		}
+	}
+	j.noteQueues(expiring, "The TTL of a moved message starts again")
+	j.noteQueues(delaying, "The TTL of a moved message starts again. If it serves as a delay, use --skip to let it run out at the source")
+	j.noteQueues(limited, "If the mover is killed, what it holds loses a delivery attempt. Raise a low delivery limit first")
+	return nil
+}
+
+// path is what Config.Only and Config.Skip match. The usual vhost is a slash already.
+func (l listed) path() string { return strings.TrimSuffix(l.VHost, "/") + "/" + l.Name }
+
+func (j *Job) reasonToSkip(l listed) string {
+	switch {
+	case j.Only != nil && !j.Only.MatchString(l.path()), j.Skip != nil && j.Skip.MatchString(l.path()):
+		return "it was not chosen"
+	case l.Type == "stream":
+		return "it is a stream"
+	case strings.HasPrefix(l.Name, rabbit.DelayQueuePrefix):
+		return "its messages wait in a delayed exchange, and move once they are due"
+	case l.AutoDelete:
+		return "it is auto-delete, and would vanish with its messages if the mover were interrupted"
+	}
+	return ""
+}
+
+func (j *Job) noteQueues(names []string, what string) {
+	const shownMax = 5
+	if len(names) > shownMax {
+		names = append(names[:shownMax], fmt.Sprintf("and %d more", len(names)-shownMax))
+	}
+	if len(names) > 0 {
+		j.note("%s: %s.", what, strings.Join(names, ", "))
+	}
+}

@@ -1,0 +1,17 @@
+# busy-move.yaml, with an operator's limit on moves that is a quarter of the queue's inflow. It must finish.
+nodes: 4
+racks: 4
+cpus: "0,1"
+gomaxprocs: 2
+queues: 100
+rate: 0
+backlog: {bytes: 300MiB, queues: 1, size: 64KiB, flow: 40MiB, fixed: true}
+steady: 5s
+timeout: 2m
+events:
+  - {do: limit-moves, pace: 10MiB}
+  - {do: drain, nodes: ["backlog-copies:1"]}
+  - {after: 1s, do: set-rate, rate: 3000}
+at_most:
+  peak_disk_growth_mib: 556 # the backlog, and an allowance of 256 MiB
+  connections_blocked: 0

@@ -1,0 +1,60 @@
+package runbooks
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/test/lab/cluster"
+)
+
+// Most warnings lead to another page. These are the ones that have a command of their own.
+func TestWarnings(t *testing.T) {
+	p := open(t, "warnings.md")
+	s := play(t, p, cluster.Config{Nodes: 6, RepairAfter: time.Hour})
+	s.fill["QUEUE"], s.fill["NODE"] = s.Engine.QueueNames()[0], "n4"
+	mend := func(code string, remedy func()) {
+		t.Helper()
+		s.until("drover status", p.quotes(t, code))
+		remedy()
+		s.awaitNoWarning(code)
+		s.serves()
+	}
+
+	n := s.node("n4")
+	s.setUp("install -m 644 secret exposed")
+	s.restart(n, map[string]string{"--secret-file": filepath.Join(s.Dir, "exposed"), "--rack": "r2"})
+	mend("wrong_rack", func() { s.run("drover admit NODE") })
+	mend("secret_exposed", func() {
+		s.run("chmod o-rwx", "exposed")
+		n.Reload()
+	})
+	s.setUp("mv exposed elsewhere")
+	n.Reload()
+	mend("reload_failed", func() {
+		s.setUp("mv elsewhere exposed")
+		n.Reload()
+	})
+
+	s.setUp("drover limit set max-stored-bytes 1000 --vhost /")
+	mend("vhost_full", func() { s.run("drover limit set", "max-stored-bytes 1000000000 --vhost /") })
+
+	dead := s.node("n6")
+	s.awaitWhole(6)
+	dead.Kill()
+	mend("copies_missing", func() {
+		s.until("drover queues --troubled", "n6")
+		s.run("drover explain QUEUE")
+		s.run("drover drain", "n6")
+	})
+	s.awaitNoWarning("node_down")
+	s.has(s.run("drover audit"), "drain")
+	s.fill["VHOST"] = "/"
+	s.run("drover quarantine move-back --vhost VHOST")
+
+	// The section on diverged copies only mentions these. Their own pages play them in full.
+	s.has(s.exits(refused, "drover proceed-without", "n6"), "No copy is waiting")
+	s.exits(refused, "drover recover", "QUEUE")
+	s.has(s.run("drover inspect", dead.DataDir()), "lab-")
+	s.finish()
+}

@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/core"
+)
+
+// tighten gives the scene's queue 4 MiB, and twelve others 512 KiB each. It then leaves
+// every node room for only 3 MiB more. It returns all the queues.
+func (s scene) tighten() []*queue {
+	queues := []*queue{s.queue}
+	for i := range 12 {
+		q := s.declareNow(fmt.Sprint("small", i), nil)
+		s.hoard(q, 512<<10)
+		queues = append(queues, q)
+	}
+	s.hoard(s.queue, 4<<20)
+	s.pass(20 * time.Second)
+	for _, n := range s.nodes {
+		s.occupy(n, n.Log.LowMarkBytes()+smallDisk/50+3<<20)
+	}
+	s.pass(3 * time.Second)
+	return queues
+}
+
+// copiesMade counts the copies that some queues have ever had, plus one for each queue.
+func (s scene) copiesMade(queues []*queue) (copies int) {
+	for _, q := range queues {
+		most := 0
+		for _, n := range s.where((*node).running) {
+			if r := n.Raft.Replica(s.recordOf(q).Group); r != nil {
+				most = max(most, int(r.Config().NextReplica))
+			}
+		}
+		copies += most
+	}
+	return copies
+}
+
+// drainWhereNothingFits retires a node, dead or alive, whose largest queue fits on no other.
+func (s scene) drainWhereNothingFits(dead bool) {
+	queues := s.tighten()
+	_, followers := s.copies()
+	leaving := followers[0]
+	var preview *meta.Preview
+	leaving.loop.Post(func() {
+		leaving.Feed.PreviewDrain(meta.Drain{Selection: named(leaving)}, func(p *meta.Preview, _ error) { preview = p })
+	})
+	s.await("a preview", time.Second, func() bool { return preview != nil })
+	s.expect(preview.Refusal(false) == nil, "it is refused: %v", preview.Refusal(false))
+
+	before, id := s.copiesMade(queues[1:]), leaving.Mesh.Self()
+	if dead {
+		s.kill(leaving)
+	}
+	s.drain(leaving)
+	s.await("the large queue is given a place", time.Minute, func() bool {
+		s.expect(!slices.ContainsFunc(s.where((*node).running), func(n *node) bool { return n.DiskFull() }), "a disk is full")
+		return !slices.Contains(s.recordOf(s.queue).Desired, id)
+	})
+	moved := s.copiesMade(queues[1:]) - before
+	s.expect(moved < preview.Copies, "%d small copies moved, and the dry run said %d", moved, preview.Copies-1)
+	s.awaitDrained(leaving, time.Minute)
+	s.expect(s.counts["channels blocked"] == 0, "a publisher was blocked")
+	for _, q := range queues {
+		s.consume(q, s.any(func(n *node) bool { return n != leaving }))
+	}
+}
+
+func TestRoomIsMadeForALargeQueue(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(seed, nil)
+			err := c.play(func() {
+				c.found(shape{
+					nodes: 9, racks: 9, netDelay: 500 * time.Microsecond, diskDelay: time.Millisecond, diskBytes: []int64{smallDisk},
+					config: core.Config{SegmentBytes: 128 << 10, CacheBytes: 16 << 10, CheckpointBytes: 4 << 10},
+				})
+				q := c.declareNow("q", nil)
+				c.awaitRest(time.Minute)
+				scene{c, q, c.recordOf(q).Group}.drainWhereNothingFits(seed%2 == 1)
+				c.settle()
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

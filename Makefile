@@ -5,7 +5,7 @@ SEEDS ?= 0:10000
 RUNS ?= 20
 FUZZTIME ?= 20s
 
-.PHONY: build faults demo test race interop lint sim chaos blackbox soak model planted fuzz clean
+.PHONY: build faults demo test race interop lint sim chaos blackbox promises soak model planted fuzz clean
 
 build: ## bin/drover and bin/drover-lab, both static
 	$(BUILD) -o bin/ ./cmd/...
@@ -66,6 +66,9 @@ chaos: build faults ## faults and hostile clients on real processes, from SEED o
 blackbox: build faults ## the independent check's scenes for past failures, restarts, waits and old disks
 	release/previous.sh
 	for set in regressions restarts waits rollbacks mistakes fills strains anchors features releases; do $(GO) run ./test/blackbox --set $$set --parallel 8 --seed $(or $(SEED),1) || exit 1; done
+
+promises: build ## every promise, on real processes that fail under load; needs root, and what test/promises/PROMISES.md lists
+	test/promises/check-promises bin/drover $(or $(SEED),1) --out out/promises-$(or $(SEED),1)
 
 soak: build faults ## two hours, half of it without restarts
 	bin/drover-lab chaos --soak --duration 1h --seed $(or $(SEED),1) $(SOAK)

@@ -9,7 +9,7 @@
 set -eu
 
 heading=$(grep -m 1 '^## v[0-9]' CHANGELOG.md || echo '## v0.0.0 (none)')
-release=$(echo "$heading" | cut -d ' ' -f 2)
+release=$(echo "$heading" | cut -d ' ' -f 2 | tr -d ,)
 commit=unknown
 version=$release+dev.unknown
 

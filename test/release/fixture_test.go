@@ -1,8 +1,11 @@
 package release_test
 
 import (
+	"crypto/sha256"
 	"flag"
 	"fmt"
+	"io/fs"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -98,7 +101,12 @@ func TestWriteFixture(t *testing.T) {
 	if *fixtureOf == "" {
 		t.Skip("CONTRIBUTING.md says when to run this")
 	}
-	c := clusterOfOne(t, *fixtureOf)
+	version := strings.Fields(command(t, *fixtureOf, "version"))[1]
+	writeFixture(t, *fixtureOf, filepath.Join("testdata", version+".tar.gz"))
+}
+
+func writeFixture(t *testing.T, binary, path string) {
+	c := clusterOfOne(t, binary)
 	check(t, c.Form(t.Context()))
 	n := c.Nodes()[0]
 	put(t, n, "/api/users/"+fixtureUser, `{"password": "`+fixtureUser+`", "tags": "monitoring"}`)
@@ -120,23 +128,72 @@ func TestWriteFixture(t *testing.T) {
 	check(t, ch.Close())
 	time.Sleep(15 * time.Second) // for the spill
 	n.Terminate(time.Minute)
-	version := strings.Fields(command(t, *fixtureOf, "version"))[1]
-	command(t, "tar", "--sparse", "--owner=0", "--group=0", "-czf", filepath.Join("testdata", version+".tar.gz"), "-C", n.DataDir(), ".")
+	command(t, "tar", "--sparse", "--owner=0", "--group=0", "-czf", path, "-C", n.DataDir(), ".")
 }
 
-func TestEveryReleasesDataDirectoryStillServes(t *testing.T) {
+func build(t *testing.T) string {
 	if testing.Short() {
 		t.Skip("it starts real nodes")
 	}
 	binary := filepath.Join(t.TempDir(), "drover")
 	command(t, "go", "build", "-o", binary, "../../cmd/drover")
+	return binary
+}
+
+func nodeOn(t *testing.T, binary, fixture string) *cluster.Node {
+	n, err := clusterOfOne(t, binary).Prepare("n1", "r1")
+	check(t, err)
+	check(t, os.MkdirAll(n.DataDir(), 0o700))
+	command(t, "tar", "-xzf", fixture, "-C", n.DataDir())
+	return n
+}
+
+// hashes has a hash of each file under dir that is not empty.
+func hashes(t *testing.T, dir string) map[string][sha256.Size]byte {
+	found := map[string][sha256.Size]byte{}
+	check(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		b, err := os.ReadFile(path)
+		if len(b) > 0 {
+			found[path] = sha256.Sum256(b)
+		}
+		return err
+	}))
+	return found
+}
+
+func TestADataDirectoryFromBeforeTheFirstReleaseIsRefusedAndLeftAlone(t *testing.T) {
+	binary := build(t)
+	for _, name := range []string{"v0.1.0", "v0.2.0"} {
+		t.Run(name, func(t *testing.T) {
+			n := nodeOn(t, binary, "testdata/unpublished/"+name+".tar.gz")
+			before := hashes(t, n.DataDir())
+			check(t, n.Start())
+			for deadline := time.Now().Add(time.Minute); n.Running(); time.Sleep(20 * time.Millisecond) {
+				if time.Now().After(deadline) {
+					t.Fatal("the node runs")
+				}
+			}
+			if log, _ := os.ReadFile(n.LogPath()); !strings.Contains(string(log), "from before the first release") {
+				t.Errorf("the node exited with:\n%s", log)
+			}
+			if !maps.Equal(before, hashes(t, n.DataDir())) {
+				t.Error("the data directory has changed")
+			}
+		})
+	}
+}
+
+func TestEveryReleasesDataDirectoryStillServes(t *testing.T) {
+	binary := build(t)
+	own := filepath.Join(t.TempDir(), "unreleased.tar.gz")
+	writeFixture(t, binary, own)
 	fixtures, _ := filepath.Glob("testdata/*.tar.gz")
-	for _, fixture := range fixtures {
+	for _, fixture := range append(fixtures, own) {
 		t.Run(filepath.Base(fixture), func(t *testing.T) {
-			n, err := clusterOfOne(t, binary).Prepare("n1", "r1")
-			check(t, err)
-			check(t, os.MkdirAll(n.DataDir(), 0o700))
-			command(t, "tar", "-xzf", fixture, "-C", n.DataDir())
+			n := nodeOn(t, binary, fixture)
 			check(t, n.Start())
 			ch := openChannel(t, n)
 			for queue, messages := range fixtureQueues {
@@ -148,9 +205,7 @@ func TestEveryReleasesDataDirectoryStillServes(t *testing.T) {
 					}
 				}
 			}
-			if filepath.Base(fixture) != "v0.1.0.tar.gz" { // That release had neither priorities nor delays.
-				readOrdered(t, n, ch)
-			}
+			readOrdered(t, n, ch)
 		})
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/drover-mq/drover/test/lab/observe"
 )
 
-// From v0.2.0 on, a fixture has a queue with priorities and an exchange with delayed messages. Each line is long enough to have been spilled.
+// A fixture has a queue with priorities and an exchange with delayed messages. Each line is long enough to have been spilled.
 const (
 	priorities, perLine = 3, 300
 	// Some messages still wait when the node stops, and are due soon after. They pass through two lines.

@@ -36,7 +36,8 @@ func TestTheVersionFollowsTheChangelogAndNeedsNoTags(t *testing.T) {
 		{`echo more >> CHANGELOG.md` + commit, "v0.1.0+dev.HEAD"},
 		{`printf '## Unreleased\n## v0.1.0 (1234567)\n' > CHANGELOG.md` + commit, "v0.1.0+dev.HEAD"},
 		{`printf '## v0.2.0\n## v0.1.0 (1234567)\n' > CHANGELOG.md` + commit, "v0.2.0"},
-		{`git checkout -q HEAD~3`, "v0.1.0"},
+		{`printf '## Unreleased\n## v0.2.0, never published\n' > CHANGELOG.md` + commit, "v0.2.0+dev.HEAD"},
+		{`git checkout -q HEAD~4`, "v0.1.0"},
 		{`mkdir copy; cp CHANGELOG.md copy; cd copy`, "v0.1.0+dev.unknown"},
 	} {
 		got := run(step.line + `; sh "$SCRIPT"`)

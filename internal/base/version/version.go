@@ -15,15 +15,15 @@ import (
 // Number is a cluster version. Zero means none.
 type Number uint8
 
-// The versions, each with the release that brought it.
+// The versions.
 const (
-	First Number = iota + 1 // v0.1.0
+	First Number = iota + 1
 	// Ordering has priorities, delayed messages and the consistent-hash exchange.
-	Ordering // v0.2.0
+	Ordering
 )
 
 // Supported is what this binary can run.
-var Supported = Range{Oldest: First, Newest: Ordering}
+var Supported = Range{Oldest: First, Newest: newest}
 
 // ErrUnsupported reports a cluster, a peer or data of a version outside a binary's range.
 var ErrUnsupported = errors.New("incompatible version")

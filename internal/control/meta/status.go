@@ -75,7 +75,7 @@ type NodeStatus struct {
 	// Version is that of the binary it last joined with. Run is greater after each of its starts.
 	Version string     `json:"version"`
 	Run     ident.Boot `json:"run"`
-	// NewestVersion is the newest cluster version that its binary knows. A metadata leader of v0.1.0 does not say.
+	// NewestVersion is the newest cluster version that its binary knows.
 	NewestVersion version.Number `json:"newest_cluster_version"`
 
 	ID      string `json:"id"`

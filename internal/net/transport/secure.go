@@ -16,8 +16,8 @@ import (
 	"github.com/drover-mq/drover/internal/net/socket"
 )
 
-// handshakeFormat is the first byte that each end says. Those below 9 were never released.
-const handshakeFormat = 9
+// handshakeFormat is the first byte that each end says. Those below 10 were never published.
+const handshakeFormat = 10
 
 // ErrWrongSecret is one reason for which a handshake is refused. The other is version.ErrUnsupported.
 var ErrWrongSecret = errors.New("the peer has a different cluster secret")

@@ -14,8 +14,8 @@ import (
 
 const (
 	magic = "DROVRWAL"
-	// formatVersion is that of the files. Versions below 5 were never released.
-	formatVersion = 5
+	// formatVersion is that of the files, and of what callers store in them. Versions below 6 were never published.
+	formatVersion = 6
 
 	segmentHeaderBytes = 28
 	batchHeaderBytes   = 32
@@ -56,7 +56,7 @@ func decodeSegmentHeader(b []byte, number uint32) (salt uint64, err error) {
 	if version := le.Uint32(b[8:]); version > formatVersion {
 		return 0, fmt.Errorf("%w: it has version %d, and this build reads up to %d", ErrNewerFormat, version, formatVersion)
 	} else if version < formatVersion {
-		return 0, fmt.Errorf("the log has version %d, from before the first release, which this build cannot read", version)
+		return 0, fmt.Errorf("%w: it has version %d, and this build reads only %d", ErrOlderFormat, version, formatVersion)
 	}
 	if claimed := le.Uint32(b[12:]); claimed != number {
 		return 0, corrupt("the file of segment %d holds segment %d", number, claimed)

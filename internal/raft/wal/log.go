@@ -19,6 +19,8 @@ var (
 	ErrCorrupt = errors.New("the log is corrupt")
 	// ErrNewerFormat reports files that this build must leave alone.
 	ErrNewerFormat = errors.New("the log was written by a newer version of drover")
+	// ErrOlderFormat reports files from before the first release, which this build must leave alone too.
+	ErrOlderFormat = errors.New("the log is from before the first release")
 	// ErrGone reports a read of something that the stream does not retain.
 	ErrGone = errors.New("no longer in the log")
 

@@ -438,7 +438,7 @@ components:
         disk_free_bytes: {type: integer}
         version: {type: string, description: "That of the binary it last joined with, as `drover version` prints it."}
         run: {type: integer, description: Greater after each start on the same disk.}
-        newest_cluster_version: {type: integer, description: "The newest cluster version that its binary knows, or 0 while the metadata leader runs v0.1.0."}
+        newest_cluster_version: {type: integer, description: "The newest cluster version that its binary knows."}
         id: {type: string, description: The identity of its disk.}
         address: {type: string}
         clients: {type: integer}

@@ -103,6 +103,8 @@ func Serve(ctx context.Context, cfg Config) error {
 		switch {
 		case errors.Is(err, wal.ErrNewerFormat):
 			return fmt.Errorf("%w. Nothing was changed. Run the newer version, or start with an empty --data to be given fresh copies", err)
+		case errors.Is(err, wal.ErrOlderFormat):
+			return fmt.Errorf("%w. Nothing was changed. Run the version that wrote it, and move its messages to a new cluster with `drover migrate`", err)
 		case errors.Is(err, version.ErrUnsupported):
 			return fmt.Errorf("%w. No message was touched", err)
 		case errors.Is(err, syscall.EADDRINUSE):

@@ -1,0 +1,5 @@
+//go:build !previous
+
+package version
+
+const newest = Ordering

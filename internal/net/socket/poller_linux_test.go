@@ -86,6 +86,59 @@ func TestEveryArrivalIsReadWhileThePollerFillsAndEmpties(t *testing.T) {
 	served.Wait()
 }
 
+// Holding p.mu stands for a poller that loses its processor in the middle of a round. What arrives
+// meanwhile must be read, also if that round is the last before the poller goes back to sleep.
+// The pauses only bring that state about: nothing is judged by them.
+func TestAnArrivalAsTheCrowdThinsIsRead(t *testing.T) {
+	p, _ := newPoller(t)
+	var served sync.WaitGroup
+	defer served.Wait()
+	var senders []net.Conn
+	taken := make(chan bool, 2*crowdReaders)
+	for range cap(taken) {
+		far, near := connect(t)
+		defer far.Close()
+		defer near.Close()
+		senders = append(senders, far)
+		served.Go(func() {
+			_ = p.Serve(near, func() {
+				for b := make([]byte, 2); ; taken <- true {
+					if _, err := near.Read(b); err != nil {
+						return
+					}
+				}
+			})
+		})
+	}
+	await := func(arrivals int) {
+		for range arrivals {
+			select {
+			case <-taken:
+			case <-time.After(30 * time.Second):
+				t.Fatal("an arrival was never read")
+			}
+		}
+	}
+	for range 10 {
+		for began := time.Now(); time.Since(began) < 3*crowdWindow; await(len(senders)) {
+			for _, far := range senders {
+				far.Write([]byte{0})
+			}
+		}
+		// After a pause, a single arrival starts the poller, so the runtime has no stale news that would wake it again.
+		time.Sleep(2 * lingerMillis * time.Millisecond)
+		senders[0].Write([]byte{0})
+		await(1)
+		for began := time.Now(); time.Since(began) < 3*crowdWindow; await(2) {
+			p.mu.Lock()
+			senders[0].Write([]byte{0})
+			time.Sleep(time.Millisecond)
+			senders[1].Write([]byte{0})
+			p.mu.Unlock()
+		}
+	}
+}
+
 func TestAnEndThatComesWithTheLastBytesIsSeen(t *testing.T) {
 	p, _ := newPoller(t)
 	for range 200 {

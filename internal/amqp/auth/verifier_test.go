@@ -65,6 +65,7 @@ func (d *desk) crowd(clients int, try func(ctx context.Context, client, attempt 
 
 func TestIdenticalLoginsHashOnce(t *testing.T) {
 	withDesk(t, func(d *desk) {
+		d.freeSlots = 4 // One slot would let only one login be hashed, whether or not the others are identical.
 		var wg sync.WaitGroup
 		for range 1000 {
 			wg.Go(func() { d.expect("here", "u", "pw", nil, hashTime) })
@@ -120,6 +121,18 @@ func TestEveryRefusalTakesAsLong(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Two timers that are already due crash the race detector in a bubble, but only now and then.
+// A select would choose at random between such a timer and the context, which shows it without the detector.
+func TestARefusalThatHasWaitedLongEnoughStartsNoTimer(t *testing.T) {
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 100 {
+		if err := NewVerifier().delayRefusal(ended, "here", time.Now().Add(-refusalDelay)); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
 
 func TestAPasswordThatIsStillOnItsWayToTheNodeIsNotRefused(t *testing.T) {

@@ -130,7 +130,7 @@ func (c *Conn) Close(done func()) {
 	channels := slices.Clone(c.channels)
 	// First, or what one channel gives back would be delivered to the next.
 	for _, ch := range channels {
-		ch.stopConsumers()
+		ch.pauseConsumers()
 	}
 	for _, ch := range channels {
 		ch.Close(nil)

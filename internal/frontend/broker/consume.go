@@ -258,21 +258,25 @@ func (ch *Channel) Recover(requeue bool, done func(*amqp.Error)) {
 	})
 }
 
-func (ch *Channel) stopConsumers() {
+// pauseConsumers precedes their release. A cancel in its place would let a single active consumer's
+// successor have later messages before those that the release gives back.
+func (ch *Channel) pauseConsumers() {
 	ch.dropReplyBox()
 	if ch.stopGet != nil {
 		ch.stopGet()
 	}
 	for _, con := range ch.consumers {
 		ch.limiter.forget(con)
-		con.session.Cancel(nil)
+		if con.session.Options().Prefetch != queue.Paused {
+			con.session.SetPrefetch(queue.Paused, nil)
+		}
 	}
 }
 
 // releaseDeliveries gives back all that a closing channel holds.
 func (ch *Channel) releaseDeliveries() {
 	// First, or what one consumer gives back would be delivered to the next.
-	ch.stopConsumers()
+	ch.pauseConsumers()
 	ch.unsettle()
 	release := func(con *consumer) {
 		if !con.released {
@@ -280,16 +284,17 @@ func (ch *Channel) releaseDeliveries() {
 			con.session.Release(ch.conn.giveBack)
 		}
 	}
+	// What belongs to Get, or to consumers that were cancelled, goes back while the others still keep their successors waiting.
+	ch.ledger.clear(func(e entry) {
+		switch {
+		case e.consumer == nil:
+			e.delivery.Settle(ch.conn.giveBack)
+		case ch.byTag[e.consumer.tag] != e.consumer:
+			release(e.consumer)
+		}
+	})
 	for _, con := range ch.consumers {
 		release(con)
 	}
 	ch.consumers, ch.byTag = nil, nil
-	// What is left belongs to consumers that were cancelled, or to Get.
-	ch.ledger.clear(func(e entry) {
-		if e.consumer != nil {
-			release(e.consumer)
-		} else {
-			e.delivery.Settle(ch.conn.giveBack)
-		}
-	})
 }

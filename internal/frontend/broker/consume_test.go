@@ -179,3 +179,24 @@ func TestAGetOfAClosedChannelIsNotOvertaken(t *testing.T) {
 		t.Errorf("the closed channel's get had %d answers", answers)
 	}
 }
+
+func TestASingleActiveConsumersSuccessorStartsWithWhatItLeft(t *testing.T) {
+	ends := map[string]func(*app){
+		"channel":    func(a *app) { a.Close(nil) },
+		"connection": func(a *app) { a.conn.Close(nil) },
+		"eviction":   func(a *app) { a.conn.Evict(nil) },
+	}
+	for name, end := range ends {
+		r := newRig(t)
+		active, next := r.connect(1), r.connect(0)
+		active.fill("q", amqp.Table{"x-single-active-consumer": true}, "1", "2", "3", "4")
+		active.mustGet("q", false)
+		active.do(func(done func(*amqp.Error)) { active.Qos(2, 0, false, done) })
+		active.ok(active.consume(Consume{Queue: "q"}))
+		next.ok(next.consume(Consume{Queue: "q"}))
+		r.settle()
+		end(active)
+		r.settle()
+		wantStrings(t, name, bodies(next.deliveries), "1*", "2*", "3*", "4")
+	}
+}

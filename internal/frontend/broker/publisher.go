@@ -84,6 +84,8 @@ type publisher struct {
 	lanes   map[string]*lane
 	inLanes int // publishes waiting in them
 
+	sequence sequence
+
 	line             []*publish
 	leasing, pumping bool
 	// missingThrough says, by seq, for which of those now in line an exchange does not
@@ -110,6 +112,7 @@ type publish struct {
 	id       uint64 // in the pool, and its tag in sessions
 	seq      uint64
 	deadline time.Duration // for its leases
+	place    *place        // in the sequence, if it needs one
 
 	legs          int // queues that have yet to answer
 	chargedLegs   int // those of them that the brake counts
@@ -252,6 +255,7 @@ func (pb *publisher) dispatch(p *publish) bool {
 		return true
 	}
 	p.hasFallback = route.HasFallback
+	only := len(route.Queues) == 1 && !route.ByName
 	var waiting amqp.Message // It may be a copy, so all that delay it share one.
 	for _, t := range route.Queues {
 		m := p.stored()
@@ -262,6 +266,7 @@ func (pb *publisher) dispatch(p *publish) bool {
 			m = waiting
 		}
 		p.legs++
+		pb.sequence.enter(p, t.Name, only)
 		p.sendTo(pb.b, pb.b.sessions.Queue(t.Group, nil).Of(pb.vhost), len(route.Queues), m, pb)
 	}
 	if route.ByName {
@@ -311,6 +316,7 @@ func (pb *publisher) abandonIfHeld() {
 
 func (pb *publisher) dispatchByName(p *publish, key string, moreKeys []string, reached []routing.Target) {
 	if len(moreKeys)+len(reached) == 0 {
+		pb.sequence.enterByKey(p, key, true)
 		pb.enterLane(p, key)
 		return
 	}
@@ -323,6 +329,7 @@ func (pb *publisher) dispatchByName(p *publish, key string, moreKeys []string, r
 	}
 	names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return skip[name] })
 	for _, name := range names {
+		pb.sequence.enterByKey(p, name, false)
 		pb.enterLane(p, name)
 	}
 }
@@ -389,9 +396,18 @@ func (pb *publisher) legEnded(p *publish) {
 		p.chargedLegs--
 		pb.brake.memory.Give(legBytes)
 	}
-	if p.legs--; p.legs > 0 {
+	if p.legs--; p.legs > 0 || p.place.waits() {
 		return
 	}
+	due := pb.sequence.leave(p, nil)
+	pb.answer(p)
+	for i := 0; i < len(due); i++ {
+		due = pb.sequence.leave(due[i], due)
+		pb.answer(due[i])
+	}
+}
+
+func (pb *publisher) answer(p *publish) {
 	l, f := p.letter, unroutable
 	if p.failed {
 		f = unsaved

@@ -38,7 +38,7 @@ func (in *inspector) listQueues(q meta.QueueQuery) (func() any, *meta.Error) {
 }
 
 func (s *scene) rank(v *view) meta.Rank {
-	r := meta.Rank{VHost: v.record.VHost, Name: v.record.Name, Stats: v.stats}
+	r := meta.Rank{VHost: v.record.VHost, Name: v.record.Name, Stats: v.stats, Uncounted: !v.counted}
 	r.PublishRate, r.DeliverRate = v.rates(s.now)
 	return r
 }
@@ -104,7 +104,7 @@ func (s *scene) describe(v *view) meta.QueueStatus {
 	q := meta.QueueStatus{
 		VHost: v.record.VHost, Name: v.record.Name,
 		Desired: s.names(v.record.Desired), Voters: s.names(v.voters()), Learners: s.names(nodesOf(v.config, false)),
-		Bytes: v.bytes, Stats: v.stats,
+		Bytes: v.bytes, Stats: v.stats, Uncounted: !v.counted,
 	}
 	q.PublishRate, q.DeliverRate = v.rates(s.now)
 	if v.leader != 0 {

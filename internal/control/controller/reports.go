@@ -118,7 +118,7 @@ func (tr *tracker) believe(t *track, from ident.Node, report *meta.Report) {
 	if leads {
 		v.leader, v.term, v.settled, v.moving = from, report.Term, report.Settled, report.Moving
 		v.reason, v.reasonNode, v.behind = report.Reason, report.ReasonNode, report.Behind
-		v.bytes, v.bytesLeft, v.stats = report.Bytes, report.BytesLeft, report.Stats
+		v.bytes, v.bytesLeft, v.stats, v.counted = report.Bytes, report.BytesLeft, report.Stats, true
 		if report.Load != meta.UnknownLoad { // Otherwise the last leader's figures are the best there are.
 			v.growthBytes, v.load = report.GrowthBytes, report.Load
 		}

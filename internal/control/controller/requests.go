@@ -89,9 +89,11 @@ func (a *answerer) read(q asked) {
 	case protocol.Lease:
 		a.reply(q, a.lessor.grant(q.from.ID, request.Name, request.Version))
 	case protocol.Status:
-		a.answerOffLoop(q, a.inspector.status())
+		a.whenInformed(func() { a.answerOffLoop(q, a.inspector.status()) })
 	case protocol.Queues:
-		a.job(q, func() (func() any, *meta.Error) { return a.inspector.listQueues(request.Query) })
+		a.whenInformed(func() {
+			a.job(q, func() (func() any, *meta.Error) { return a.inspector.listQueues(request.Query) })
+		})
 	case protocol.Preview:
 		drain := meta.Drain{Selection: request.Selection, AllowSharedRacks: request.AllowSharedRacks}
 		a.job(q, func() (func() any, *meta.Error) { return a.inspector.preview(drain) })
@@ -112,6 +114,16 @@ func (a *answerer) read(q asked) {
 		a.answerOffLoop(q, func() any { return entries })
 	default:
 		a.refuse(q, meta.Errorf(meta.Invalid, "the metadata leader does not know request %d: it runs an older Drover", request.Op))
+	}
+}
+
+// whenInformed gives the nodes up to reportsWait to report to a new leader. Until they have, it
+// knows of no warning and no count, and would describe any cluster as healthy.
+func (a *answerer) whenInformed(answer func()) {
+	if a.tracker.roster.isInformed() || a.loop.Now()-a.began > reportsWait {
+		answer()
+	} else {
+		a.after(refreshWait, func() { a.whenInformed(answer) })
 	}
 }
 

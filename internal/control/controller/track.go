@@ -30,6 +30,8 @@ type view struct {
 	bytes, bytesLeft  int64
 	growthBytes, load int64
 	stats             queue.Stats
+	// counted says that stats are known: in this term of the metadata, the queue was declared or a leader has reported.
+	counted bool
 	// The rates were measured at sampled. Read them through rates.
 	publishRate, deliverRate float64
 	sampled                  time.Duration
@@ -142,7 +144,7 @@ type tracker struct {
 func newTracker(t *term, roster *roster, proposer *proposer, publisher *publisher) *tracker {
 	r := &tracker{term: t, roster: roster, proposer: proposer, publisher: publisher, suspects: map[ident.Group]*track{}}
 	for _, q := range t.state.Records() {
-		r.addTrack(q)
+		r.addTrack(view{record: q})
 	}
 	return r
 }
@@ -176,6 +178,7 @@ func (t *tally) add(v *view, sign int) {
 	} else if v.pending() {
 		t.bytesLeft += int64(sign) * max(v.bytesLeft, v.bytes*int64(len(v.newcomers(v.record.Desired))))
 	}
+	count(&t.totals.Uncounted, !v.counted && v.record.Group != ident.MetaGroup)
 	t.totals.Ready += int64(sign * v.stats.Ready)
 	t.totals.Unacked += int64(sign * v.stats.Unacked)
 	t.totals.Consumers += int64(sign * v.stats.Consumers)
@@ -196,10 +199,10 @@ func (tr *tracker) views() []*view {
 	return views
 }
 
-func (tr *tracker) addTrack(q *meta.Queue) *track {
+func (tr *tracker) addTrack(v view) *track {
 	t := &track{}
-	tr.tracks.Put(q.Group, t)
-	tr.setView(t, view{record: q})
+	tr.tracks.Put(v.record.Group, t)
+	tr.setView(t, v)
 	if t.pending() {
 		tr.countMove()
 	}
@@ -341,7 +344,7 @@ func (tr *tracker) recordChanged(change meta.QueueChange) (replan bool) {
 	q := change.New
 	t := tr.tracks.Get(q.Group)
 	if t == nil {
-		t = tr.addTrack(q)
+		t = tr.addTrack(view{record: q, counted: true})
 		// Its initial members were chosen a moment ago, and may have been overtaken by events.
 		replan = t.stranded || t.degraded || len(q.Desired) < min(q.Copies, tr.roster.expected)
 	} else {

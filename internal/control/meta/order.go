@@ -14,6 +14,7 @@ type Rank struct {
 	VHost, Name              string
 	Stats                    queue.Stats
 	PublishRate, DeliverRate float64
+	Uncounted                bool
 }
 
 // measures are the values of QueueQuery.Sort. Each puts the greatest first.
@@ -94,13 +95,20 @@ func PageOfQueues[T any](queues []T, q QueueQuery, rank func(T) Rank) []T {
 }
 
 // RankOf is for lists of QueueStatus.
-func RankOf(q QueueStatus) Rank { return Rank{q.VHost, q.Name, q.Stats, q.PublishRate, q.DeliverRate} }
+func RankOf(q QueueStatus) Rank {
+	return Rank{q.VHost, q.Name, q.Stats, q.PublishRate, q.DeliverRate, q.Uncounted}
+}
+
+// Sum is that of this queue alone.
+func (r Rank) Sum() Sum { return Sum{1, r.Stats, r.PublishRate, r.DeliverRate, r.Uncounted} }
 
 // Sum adds up some queues. Its Stats have no OldestUnixMillis.
 type Sum struct {
 	Queues                   int
 	Stats                    queue.Stats
 	PublishRate, DeliverRate float64
+	// Partial says that the figures of some of the queues are not known.
+	Partial bool
 }
 
 // Plus returns the sum of two.
@@ -109,7 +117,7 @@ func (s Sum) Plus(o Sum) Sum {
 	return Sum{s.Queues + o.Queues, queue.Stats{
 		Ready: a.Ready + b.Ready, Unacked: a.Unacked + b.Unacked, Consumers: a.Consumers + b.Consumers, Dead: a.Dead + b.Dead,
 		Bytes: a.Bytes + b.Bytes, Published: a.Published + b.Published, Delivered: a.Delivered + b.Delivered,
-	}, s.PublishRate + o.PublishRate, s.DeliverRate + o.DeliverRate}
+	}, s.PublishRate + o.PublishRate, s.DeliverRate + o.DeliverRate, s.Partial || o.Partial}
 }
 
 // SumQueues adds up the queues of each vhost.
@@ -117,7 +125,7 @@ func SumQueues[T any](queues []T, rank func(T) Rank) map[string]Sum {
 	sums := map[string]Sum{}
 	for _, q := range queues {
 		r := rank(q)
-		sums[r.VHost] = sums[r.VHost].Plus(Sum{1, r.Stats, r.PublishRate, r.DeliverRate})
+		sums[r.VHost] = sums[r.VHost].Plus(r.Sum())
 	}
 	return sums
 }

@@ -56,6 +56,8 @@ type Totals struct {
 	Unacked   int64 `json:"messages_unacknowledged"`
 	Consumers int64 `json:"consumers"`
 	Exchanges int   `json:"exchanges"`
+	// Uncounted is how many queues the sums leave out: see QueueStatus.Uncounted.
+	Uncounted int `json:"queues_uncounted"`
 }
 
 // NodeStatus is one node in a Status.
@@ -186,7 +188,10 @@ type QueueStatus struct {
 	State  string `json:"state"`
 	Reason string `json:"reason,omitempty"`
 	Remedy string `json:"-" cbor:"remedy,omitempty"` // if it is blocked
-	Bytes  int64  `json:"bytes"`
+	// Uncounted says that Bytes, the rates and Stats are not known, since no leader of
+	// the queue has reported to the metadata's present leader.
+	Uncounted bool  `json:"uncounted,omitempty"`
+	Bytes     int64 `json:"bytes"`
 	// PublishRate and DeliverRate are in messages a second, between the last two reports. They are
 	// zero once the reports have stopped, as they do for an idle queue.
 	PublishRate float64        `json:"publish_rate"`

@@ -57,6 +57,8 @@ type QueueDeclare struct {
 	Name                                    string
 	Passive, Durable, Exclusive, AutoDelete bool
 	Args                                    amqp.Table
+	// IgnoresCounts says that nobody will see the answer's counts, which then need not be known.
+	IgnoresCounts bool
 }
 
 // QueueInfo is queue.declare-ok.
@@ -64,6 +66,7 @@ type QueueInfo struct {
 	Name                string
 	Messages, Consumers int
 	Created             bool
+	uncounted           bool // The counts are not known.
 }
 
 // ExchangeDeclare is exchange.declare.

@@ -19,6 +19,10 @@ import (
 // for an election.
 const countWait = 3 * time.Second
 
+// uncountedWait is how long it waits if the metadata does not know the counts either.
+// Other operations wait as long for a majority.
+const uncountedWait = 30 * time.Second
+
 // forfeitWaits is how many times it waits for a queue that may turn out to be forfeit.
 // If the metadata's leader died too, its successor takes a while to say which nodes are down.
 const forfeitWaits = 3
@@ -39,24 +43,42 @@ func (ch *Channel) DeclareQueue(d QueueDeclare, done func(QueueInfo, *amqp.Error
 		}
 		done(info, err)
 	}
-	operate(ch, remember, func(done answer[QueueInfo]) {
-		switch name := cleanName(d.Name); {
-		case name == replyTo || isReplyAddress(name):
-			ch.declareReplyTo(name, done)
-		case d.Passive:
-			ch.declarePassive(name, done)
-		case strings.HasPrefix(name, reservedPrefix):
-			done.refuse(reservedName(aQueue, name))
+	operate(ch, remember, func(done answer[QueueInfo]) { ch.declareBy(ch.b.loop.Now()+uncountedWait, d, done) })
+}
+
+// declareBy declares again while nobody knows the queue's counts, since the answer cannot say so.
+func (ch *Channel) declareBy(deadline time.Duration, d QueueDeclare, done answer[QueueInfo]) {
+	ch.declareOnce(d, func(info QueueInfo, err *amqp.Error) {
+		switch {
+		case err != nil || !info.uncounted || d.IgnoresCounts:
+			done(info, err)
+		case ch.closed.begun:
+			done.refuse(errClosed)
+		case ch.b.loop.Now() < deadline:
+			ch.declareBy(deadline, d, done)
 		default:
-			if name == "" {
-				name = ch.b.randomName("amq.gen-")
-			}
-			ch.declareActive(policy.Queue{
-				VHost: ch.conn.vhost, Name: name,
-				Durable: d.Durable, Exclusive: d.Exclusive, AutoDelete: d.AutoDelete, Args: d.Args,
-			}, done)
+			done.refuse(amqp.Errorf(amqp.InternalError, "queue '%s' in vhost '%s' has no leader, and the number of its messages is not known", info.Name, ch.conn.vhost))
 		}
 	})
+}
+
+func (ch *Channel) declareOnce(d QueueDeclare, done answer[QueueInfo]) {
+	switch name := cleanName(d.Name); {
+	case name == replyTo || isReplyAddress(name):
+		ch.declareReplyTo(name, done)
+	case d.Passive:
+		ch.declarePassive(name, done)
+	case strings.HasPrefix(name, reservedPrefix):
+		done.refuse(reservedName(aQueue, name))
+	default:
+		if name == "" {
+			name = ch.b.randomName("amq.gen-")
+		}
+		ch.declareActive(policy.Queue{
+			VHost: ch.conn.vhost, Name: name,
+			Durable: d.Durable, Exclusive: d.Exclusive, AutoDelete: d.AutoDelete, Args: d.Args,
+		}, done)
+	}
 }
 
 func (ch *Channel) declarePassive(name string, done answer[QueueInfo]) {
@@ -159,6 +181,8 @@ func (ch *Channel) countWithin(waits int, q *meta.Queue, done answer[QueueInfo],
 				done.refuse(fromMetadata(err))
 			case goesWithItsNode(q) && waits > 1:
 				ch.countWithin(waits-1, q, done, gone)
+			case status.Uncounted:
+				done(QueueInfo{Name: q.Name, uncounted: true}, nil)
 			default:
 				counted(status.Stats)
 			}

@@ -61,6 +61,24 @@ func TestDeclareWithoutAMajority(t *testing.T) {
 	wantRefusal(t, refusal(a.purge("q")), "541 did not answer")
 }
 
+func TestADeclareNeverAnswersWithCountsThatNobodyKnows(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("q", nil)
+	a.send("", "q", "1")
+	r.settle()
+	r.groups[r.record("q").Group].stalled, r.uncounted = true, true
+	r.connect(1).send("", "q", "2") // The count waits behind this.
+	a.mustDeclare(QueueDeclare{Name: "q", Durable: true, IgnoresCounts: true})
+	for _, d := range []QueueDeclare{{Name: "q", Durable: true}, {Name: "q", Passive: true}} {
+		wantRefusal(t, refusal(r.connect(1).declare(d)), "541 the number of its messages is not known")
+	}
+	r.world.After(10*time.Second, func() { r.uncounted = false })
+	if info := a.durable("q", nil); info.Messages != 1 {
+		t.Errorf("%+v", info)
+	}
+}
+
 func TestSealedQueueIsDeclaredAnew(t *testing.T) {
 	r := newRig(t)
 	a := r.connect(1)

@@ -29,6 +29,8 @@ import (
 // state. Only consensus is left out: the first node leads every queue, and each
 // node reaches the metadata through a link that a test can slow down or cut.
 type rig struct {
+	uncounted bool // The metadata knows no queue's counts.
+
 	t      testing.TB
 	world  *virtual.World
 	nodes  []*node
@@ -234,7 +236,7 @@ func (n *node) Queue(vhost, name string, done func(*meta.QueueStatus, error)) {
 			return
 		}
 		stats, _ := n.r.host.Stats(q.Group)
-		done(&meta.QueueStatus{Record: q, Stats: stats}, nil)
+		done(&meta.QueueStatus{Record: q, Stats: stats, Uncounted: n.r.uncounted}, nil)
 	})
 }
 

@@ -47,7 +47,7 @@ func TestEveryMethodReachesTheBroker(t *testing.T) {
 	check(t, c.UpdateSecret("new", "why"))
 	check(t, c.Close())
 	same(t, r.calls(), []string{
-		"declare {q false true true false map[k:v]}", "declare {q true false false true map[]}",
+		"declare {q false true true false map[k:v] false}", "declare {q true false false true map[] true}",
 		"exchange {e topic false true false true map[k:v]}",
 		"bind {e q false key map[k:v]}", "unbind {e q false key map[k:v]}",
 		"bind {from to true key map[]}", "unbind {from to true key map[]}",

@@ -110,7 +110,7 @@ func (ch *channel) callQueue(m amqp.Method, id amqp.MethodID) (known bool) {
 	switch m := m.(type) {
 	case *amqp.QueueDeclare:
 		r := ch.begin(id, m.NoWait)
-		d := broker.QueueDeclare{Name: m.Queue, Passive: m.Passive, Durable: m.Durable, Exclusive: m.Exclusive, AutoDelete: m.AutoDelete, Args: m.Arguments}
+		d := broker.QueueDeclare{Name: m.Queue, Passive: m.Passive, Durable: m.Durable, Exclusive: m.Exclusive, AutoDelete: m.AutoDelete, Args: m.Arguments, IgnoresCounts: m.NoWait}
 		ch.broker.DeclareQueue(d, func(q broker.QueueInfo, err *amqp.Error) {
 			r.reply(&amqp.QueueDeclareOk{Queue: q.Name, Messages: uint32(q.Messages), Consumers: uint32(q.Consumers)}, err)
 		})

@@ -97,6 +97,11 @@ type Queues struct {
 // Queue is a queue's members, wanted and actual, and what it holds.
 type Queue struct {
 	meta.QueueStatus
+	*Counts // left out if the queue is Uncounted
+}
+
+// Counts are what a queue's leader last reported.
+type Counts struct {
 	Ready     int `json:"messages_ready"`
 	Unacked   int `json:"messages_unacknowledged"`
 	Consumers int `json:"consumers"`
@@ -106,7 +111,10 @@ type Queue struct {
 
 func newQueue(q meta.QueueStatus) Queue {
 	q.Desired, q.Voters, q.Learners = web.List(q.Desired), web.List(q.Voters), web.List(q.Learners)
-	return Queue{q, q.Stats.Ready, q.Stats.Unacked, q.Stats.Consumers, rabbit.OldestSeconds(q)}
+	if q.Uncounted {
+		return Queue{QueueStatus: q}
+	}
+	return Queue{q, &Counts{q.Stats.Ready, q.Stats.Unacked, q.Stats.Consumers, rabbit.OldestSeconds(q)}}
 }
 
 // Explained is the document of GET /v1/explain.

@@ -494,6 +494,7 @@ components:
         messages_unacknowledged: {type: integer}
         consumers: {type: integer}
         exchanges: {type: integer}
+        queues_uncounted: {type: integer, description: "Queues whose figures are not known, and which these sums leave out."}
     Blocked:
       type: object
       properties:
@@ -531,6 +532,7 @@ components:
         learners: {$ref: "#/components/schemas/Names"}
         state: {type: string, enum: [settled, pending, moving, degraded, blocked]}
         reason: {type: string}
+        uncounted: {type: boolean, description: "Its figures are not known. Its counts are then left out, and its bytes and rates mean nothing."}
         bytes: {type: integer}
         publish_rate: {type: number}
         deliver_rate: {type: number}

@@ -61,6 +61,9 @@ func (s *server) measureQueues(r *http.Request) (found reading, _ error) {
 }
 
 func (r *reading) addQueue(q meta.QueueStatus, labels prometheus.Labels) {
+	if q.Uncounted {
+		return
+	}
 	for _, m := range []Measurement{
 		{"messages_ready", "Messages waiting for a consumer.", float64(q.Stats.Ready)},
 		{"messages_unacknowledged", "Messages delivered and not yet acknowledged.", float64(q.Stats.Unacked)},

@@ -93,6 +93,21 @@ func TestLooking(t *testing.T) {
 	}
 }
 
+func TestCountsThatAreNotKnownAreNotShownAsZero(t *testing.T) {
+	c := admintest.New(t, 3, 1, 2)
+	c.SetFaults(admintest.Faults{Uncounted: true})
+	sh := newShell(t, c.URL(admintest.Administrator))
+	sh.run("queues").expect(0, "?")
+	sh.run("queues --sort ready").expect(0, "?")
+	sh.run("explain q0000").expect(0, "is not known")
+	sh.run("queue show q0000").expect(0, "not known")
+	for _, path := range []string{"/v1/queues", "/api/queues", "/api/queues/%2F/q0000", "/api/vhosts", "/api/overview", "/metrics/queues"} {
+		if answer := c.Call(admintest.Administrator, "GET", path, ""); answer.Code != 200 || strings.Contains(answer.Body.String(), "messages_ready") {
+			t.Errorf("%s answers %d: %s", path, answer.Code, answer.Body)
+		}
+	}
+}
+
 func TestChanging(t *testing.T) {
 	c := admintest.New(t, 3, 2, 1)
 	sh := newShell(t, c.URL(admintest.Administrator))

@@ -68,6 +68,9 @@ func (o *operator) printStatus(s admin.Status) {
 	t.end()
 	o.printf("\n%d of %s live in %s; %s holding %s.\n", live, count(len(s.Nodes), "node", "nodes"), count(len(racks), "rack", "racks"),
 		count(s.Queues, "queue", "queues"), count(int(s.Totals.Ready+s.Totals.Unacked), "message", "messages"))
+	if s.Totals.Uncounted > 0 {
+		o.printf("That leaves out the messages of %s, whose number is not known.\n", count(s.Totals.Uncounted, "queue", "queues"))
+	}
 	if s.Converged {
 		o.printf("Converged: every copy is where it is wanted.\n")
 	} else {
@@ -165,9 +168,16 @@ func queues() *cobra.Command {
 	})
 }
 
+// unknown stands in a table for a figure that is not known.
+const unknown = "?"
+
 func (o *operator) printMembers(queues []admin.Queue) {
 	t := newTable(o.out, "VHOST", "QUEUE", "STATE", "LEADER", "DESIRED", "VOTERS", "LEARNERS", "READY", "UNACKED", "SIZE")
 	for _, q := range queues {
+		if q.Counts == nil {
+			t.row(q.VHost, q.Name, q.State, q.Leader, q.Desired, q.Voters, q.Learners, unknown, unknown, unknown)
+			continue
+		}
 		t.row(q.VHost, q.Name, q.State, q.Leader, q.Desired, q.Voters, q.Learners, q.Ready, q.Unacked, size(q.Bytes))
 	}
 	t.end()
@@ -181,6 +191,10 @@ func (o *operator) printMembers(queues []admin.Queue) {
 func (o *operator) printTraffic(queues []admin.Queue) {
 	t := newTable(o.out, "VHOST", "QUEUE", "READY", "UNACKED", "SIZE", "OLDEST", "IN/S", "OUT/S", "CONSUMERS")
 	for _, q := range queues {
+		if q.Counts == nil {
+			t.row(q.VHost, q.Name, unknown, unknown, unknown, unknown, unknown, unknown, unknown)
+			continue
+		}
 		oldest := ""
 		if q.Ready > 0 {
 			oldest = (time.Duration(q.OldestSeconds) * time.Second).String()
@@ -211,8 +225,12 @@ func (o *operator) printExplained(doc admin.Explained) {
 	if q.Reason != "" {
 		o.printf(": %s", q.Reason)
 	}
-	o.printf(".\nIt holds %s ready and %s unacknowledged messages (%s), and has %s.\n\n",
-		number(q.Ready), number(q.Unacked), size(q.Bytes), count(q.Consumers, "consumer", "consumers"))
+	if q.Counts == nil {
+		o.printf(".\nHow many messages it holds is not known until it has a leader.\n\n")
+	} else {
+		o.printf(".\nIt holds %s ready and %s unacknowledged messages (%s), and has %s.\n\n",
+			number(q.Ready), number(q.Unacked), size(q.Bytes), count(q.Consumers, "consumer", "consumers"))
+	}
 	t := newTable(o.out)
 	t.row("Desired:", list(q.Desired))
 	t.row("Voters:", list(q.Voters))

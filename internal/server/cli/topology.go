@@ -32,10 +32,14 @@ func showQueue() *cobra.Command {
 			return printJSON(o.out, q)
 		}
 		t := newTable(o.out)
-		t.row("Messages:", fmt.Sprintf("%s ready, %s unacknowledged, %s", number(q.Ready), number(q.Unacked), size(q.MessageBytes)))
-		t.row("Oldest:", time.Duration(q.OldestSeconds)*time.Second)
-		t.row("Rates:", fmt.Sprintf("%.1f/s in, %.1f/s out", q.Stats.PublishDetails.Rate, q.Stats.DeliverGetDetails.Rate))
-		t.row("Consumers:", q.Consumers)
+		if q.Lengths == nil {
+			t.row("Messages:", "not known until the queue has a leader")
+		} else {
+			t.row("Messages:", fmt.Sprintf("%s ready, %s unacknowledged, %s", number(q.Ready), number(q.Unacked), size(q.MessageBytes)))
+			t.row("Oldest:", time.Duration(q.OldestSeconds)*time.Second)
+			t.row("Rates:", fmt.Sprintf("%.1f/s in, %.1f/s out", q.Stats.PublishDetails.Rate, q.Stats.DeliverGetDetails.Rate))
+			t.row("Consumers:", q.Consumers)
+		}
 		t.row("Copies:", q.Members)
 		t.row("Arguments:", jsonText(q.Arguments))
 		t.row("Policy:", q.Policy)

@@ -70,6 +70,8 @@ type Faults struct {
 	Restarted bool
 	// Leaderless makes every question to the metadata fail.
 	Leaderless bool
+	// Uncounted says that no queue's figures are known.
+	Uncounted bool
 	// MissingBytes and SharingRacks are what a drain's preview finds.
 	MissingBytes int64
 	SharingRacks int

@@ -136,6 +136,9 @@ func (c *Cluster) describe(q *meta.Queue) meta.QueueStatus {
 	case len(c.absent(q, nil)) > 0:
 		s.State = "degraded"
 	}
+	if c.faults.Uncounted {
+		s.Bytes, s.PublishRate, s.Stats, s.Uncounted = 0, 0, queue.Stats{}, true
+	}
 	return s
 }
 

@@ -134,7 +134,7 @@ func (a *API) overview(r *http.Request) (any, error) {
 			return object{"node": a.Node, "description": "Drover's HTTP API", "path": "/", "port": strconv.Itoa(port)}
 		}),
 		"object_totals": object{"queues": all.Queues, "exchanges": t.exchanges, "consumers": all.Stats.Consumers, "connections": t.connections},
-		"queue_totals":  traffic.lengths, "message_stats": traffic.Stats,
+		"queue_totals":  struct{ *Lengths }{traffic.Lengths}, "message_stats": traffic.Stats,
 	}), nil
 }
 

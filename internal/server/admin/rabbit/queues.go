@@ -75,16 +75,28 @@ type Queue struct {
 	DeliveryLimit  any        `json:"delivery_limit"`
 
 	traffic
-	Consumers     int   `json:"consumers"`
-	Dead          int   `json:"messages_dlx"`
-	MessageBytes  int64 `json:"message_bytes"`
-	OldestSeconds int64 `json:"oldest_message_seconds"`
+	*Figures // left out if they are not known
 
 	ConsumerDetails []Consumer `json:"consumer_details,omitzero"` // only when one queue is asked for
 }
 
+// Figures are a queue's, besides its Lengths.
+type Figures struct {
+	Consumers     int   `json:"consumers"`
+	Dead          int   `json:"messages_dlx"`
+	MessageBytes  int64 `json:"message_bytes"`
+	OldestSeconds int64 `json:"oldest_message_seconds"`
+}
+
+func figuresOf(q meta.QueueStatus) *Figures {
+	if q.Uncounted {
+		return nil
+	}
+	return &Figures{q.Stats.Consumers, q.Stats.Dead, q.Stats.Bytes, OldestSeconds(q)}
+}
+
 func newQueue(q meta.QueueStatus) Queue {
-	state, s := "running", q.Stats
+	state := "running"
 	if q.Leader == "" {
 		state = "down"
 	}
@@ -96,7 +108,7 @@ func newQueue(q meta.QueueStatus) Queue {
 		declaredQueue: newDeclaredQueue(q.Record), Exclusive: q.Record.Exclusive(), Policy: q.Record.Policy,
 		State: state, Node: q.Leader, Leader: q.Leader, Members: web.List(q.Voters),
 		OperatorPolicy: q.Policies.OperatorPolicy, Definition: q.Policies.Definition, DeliveryLimit: deliveryLimit,
-		traffic: newTraffic(sumOf(q), nil, nil), Consumers: s.Consumers, Dead: s.Dead, MessageBytes: s.Bytes, OldestSeconds: OldestSeconds(q),
+		traffic: newTraffic(sumOf(q), nil, nil), Figures: figuresOf(q),
 	}
 }
 
@@ -195,7 +207,7 @@ func (a *API) getQueue(r *http.Request) (any, error) {
 	}
 	doc.ConsumerDetails = []Consumer{}
 	wantsConsumers := !web.Flag(r, "disable_stats") && (asked == "" || strings.Contains(asked, "consumer_details"))
-	if wantsConsumers && doc.Consumers > 0 {
+	if wantsConsumers && (q.Uncounted || q.Stats.Consumers > 0) {
 		doc.ConsumerDetails, err = a.consumers(r, q.VHost, q.Name)
 	}
 	if errors.Is(err, errTooManyDetails) { // The queue's own figures must not depend on them.
@@ -217,7 +229,7 @@ func (a *API) putQueue(r *http.Request) (any, error) {
 	if !isAdministrator(r) {
 		var info broker.QueueInfo
 		err := a.onChannel(r, func(ch *ask.Channel) (err error) {
-			info, err = declareQueue(ch, broker.QueueDeclare{Name: q.Name, Durable: q.Durable, AutoDelete: q.AutoDelete, Args: q.Args})
+			info, err = declareQueue(ch, broker.QueueDeclare{Name: q.Name, Durable: q.Durable, AutoDelete: q.AutoDelete, Args: q.Args, IgnoresCounts: true})
 			return err
 		})
 		return created(info.Created), err

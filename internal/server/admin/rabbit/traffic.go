@@ -15,12 +15,12 @@ import (
 
 // traffic is what a queue, a vhost or the cluster holds, and how fast that changes.
 type traffic struct {
-	lengths
-	Stats messageStats `json:"message_stats"`
+	*Lengths              // left out unless every queue's are known, as RabbitMQ does
+	Stats    messageStats `json:"message_stats"`
 }
 
-// lengths have rates of change that leave out what expires or is purged.
-type lengths struct {
+// Lengths have rates of change that leave out what expires or is purged.
+type Lengths struct {
 	Messages        int  `json:"messages"`
 	Ready           int  `json:"messages_ready"`
 	Unacked         int  `json:"messages_unacknowledged"`
@@ -57,16 +57,14 @@ type reading struct {
 	meta.Sum
 }
 
-func sumOf(q meta.QueueStatus) meta.Sum {
-	return meta.Sum{Queues: 1, Stats: q.Stats, PublishRate: q.PublishRate, DeliverRate: q.DeliverRate}
-}
+func sumOf(q meta.QueueStatus) meta.Sum { return meta.RankOf(q).Sum() }
 
 // newTraffic takes the readings, if any, that are to be the samples of lengths and of rates.
 func newTraffic(now meta.Sum, ofLengths, ofRates []reading) traffic {
 	s := now.Stats
 	growth := func(s meta.Sum) float64 { return s.PublishRate - s.DeliverRate }
-	return traffic{
-		lengths{
+	t := traffic{
+		&Lengths{
 			s.Ready + s.Unacked, s.Ready, s.Unacked,
 			newRate(now, ofLengths, func(s meta.Sum) (int64, float64) { return int64(s.Stats.Ready + s.Stats.Unacked), growth(s) }),
 			newRate(now, ofLengths, func(s meta.Sum) (int64, float64) { return int64(s.Stats.Ready), growth(s) }),
@@ -77,6 +75,10 @@ func newTraffic(now meta.Sum, ofLengths, ofRates []reading) traffic {
 			s.Delivered, newRate(now, ofRates, func(s meta.Sum) (int64, float64) { return int64(s.Stats.Delivered), s.DeliverRate }),
 		},
 	}
+	if now.Partial {
+		t.Lengths = nil
+	}
+	return t
 }
 
 func newRate(now meta.Sum, readings []reading, measure func(meta.Sum) (value int64, rate float64)) (r rate) {
@@ -104,7 +106,10 @@ func (a *API) sampled(r *http.Request, subject any, now meta.Sum) (traffic, erro
 	if err := cmp.Or(lengthsErr, ratesErr); err != nil || ofLengths.age == 0 && ofRates.age == 0 {
 		return newTraffic(now, nil, nil), err
 	}
-	readings := a.history.add(subject, reading{time.Now(), now})
+	readings := []reading{{time.Now(), now}}
+	if !now.Partial {
+		readings = a.history.add(subject, readings[0])
+	}
 	return newTraffic(now, ofLengths.pick(readings), ofRates.pick(readings)), nil
 }
 

@@ -60,7 +60,11 @@ export function trafficCharts() {
     const now = h("strong"), chart = h("div.chart");
     return {
       element: card(title, [h("span.gap"), now], chart),
-      draw({ samples }, pointsOf, tone, format) {
+      draw({ samples } = {}, pointsOf, tone, format) {
+        if (!samples) {
+          now.textContent = "?";
+          return;
+        }
         const points = pointsOf(samples.toReversed());
         now.textContent = format(points.at(-1).value);
         drawChart(chart, points, (p) => p.value, tone, short);

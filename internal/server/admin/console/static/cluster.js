@@ -104,7 +104,8 @@ function drawFigures(status, left) {
   show($("figures"),
     figure("Nodes live", `${number(live)} / ${number(nodes.length)}`, `in ${count(new Set(nodes.map((n) => n.rack)).size, "rack")}, cluster version ${status.cluster_version.active}`),
     figure("Queues", number(status.queues), `${count(sum(nodes, (n) => n.copies), "copy", "copies")}, ${size(sum(nodes, (n) => n.bytes))}`),
-    figure("Messages held", number(totals.messages_ready + totals.messages_unacknowledged), count(totals.consumers, "consumer")),
+    figure("Messages held", number(totals.messages_ready + totals.messages_unacknowledged),
+      totals.queues_uncounted ? `without ${count(totals.queues_uncounted, "queue")} not counted` : count(totals.consumers, "consumer")),
     left ? figure("Queues moved", `${Math.floor((100 * moved) / (moved + left))}%`, `${number(left)} left, ${size(moves.bytes_left)}`, "busy")
          : figure("Queues moved", "–", status.waiting?.[0] ?? "nothing to move"),
     figure("Queues moved a second", left ? number(rate) : "–", left ? ending : "at rest"),

@@ -72,12 +72,14 @@ export const pairs = (object) => Object.entries(object ?? {}).map(([key, value])
   h("span.pair", h("span.quiet", `${key} `), typeof value === "string" ? value : JSON.stringify(value)));
 
 export const rate = (n) => (n && Math.abs(n) < 10 ? n.toFixed(1) : number(n));
-export const number = (n) => Math.round(n).toLocaleString("en");
+/** The API leaves out a figure that is not known. */
+export const number = (n) => (n === undefined ? "?" : Math.round(n).toLocaleString("en"));
 export const count = (n, one, many = one + "s") => `${number(n)} ${n === 1 ? one : many}`;
 export const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
 export const byName = new Intl.Collator("en", { numeric: true }).compare;
 
 export function size(bytes) {
+  if (bytes === undefined) return "?";
   const power = Math.min(4, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));
   const value = bytes / 1024 ** power;
   return `${value.toFixed(power && value < 10 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;

@@ -26,7 +26,7 @@ export function queuesPage(parent) {
       ["#Out/s", (q) => rate(q.deliver_rate), "deliver-rate"],
       ["#Growth/s", (q) => rate(q.publish_rate - q.deliver_rate), "growth"],
       ["#Consumers", (q) => number(q.consumers), "consumers"],
-      ["#Size", (q) => size(q.bytes), "bytes"],
+      ["#Size", (q) => (q.uncounted ? "?" : size(q.bytes)), "bytes"],
     ],
     async load({ search, sort, descending, offset, limit }) {
       const reverse = descending === (sort === "name");

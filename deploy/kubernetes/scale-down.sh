@@ -26,13 +26,32 @@ if [ -z "$leaving" ]; then
 fi
 
 # shellcheck disable=SC2086 # $leaving is a list of names.
-{
-	drover drain $leaving
-	kubectl scale statefulset drover --replicas "$replicas"
-	for node in $leaving; do
-		kubectl wait --for=delete "pod/$node" --timeout 5m
-		# A pod that came back to this volume would come back as a removed node.
-		kubectl delete pvc "data-$node" --ignore-not-found
-	done
-	drover remove $leaving
-}
+drover drain $leaving
+
+# A volume may hold set-aside files, which can be the only copy of some messages. Only a running node can say that it has none.
+status=$(drover status --json)
+clean=
+for node in $leaving; do
+	files=$(printf '%s' "$status" | jq -r --arg node "$node" \
+		'.nodes[] | select(.name == $node) | if .live then .set_aside_total // 0 else "unknown" end')
+	case $files in
+	0) clean="$clean $node " ;;
+	unknown) ;;
+	*)
+		echo "$node has set-aside files. See \`drover set-aside list\`, save or delete them, and run this again." >&2
+		exit 3
+		;;
+	esac
+done
+
+kubectl scale statefulset drover --replicas "$replicas"
+for node in $leaving; do
+	kubectl wait --for=delete "pod/$node" --timeout 5m
+	case $clean in
+	# A pod that came back to this volume would come back as a removed node.
+	*" $node "*) kubectl delete pvc "data-$node" --ignore-not-found ;;
+	*) echo "$node was not running, so data-$node is kept. Look for set-aside-* in it before you delete it." >&2 ;;
+	esac
+done
+# shellcheck disable=SC2086
+drover remove $leaving

@@ -259,6 +259,8 @@ func (in *inspector) status() func() any {
 		if !record.Hidden() {
 			n := in.nodeStatus(in.roster.nodes[record.ID], voters)
 			s.Nodes, s.ConfirmP99Millis = append(s.Nodes, n), max(s.ConfirmP99Millis, n.ConfirmP99Millis)
+		} else if files := in.roster.nodes[record.ID].vitals.Storage; !record.Down && files != nil && files.SetAsideTotal > 0 {
+			s.FormerNodes = append(s.FormerNodes, meta.Keeper{Name: record.Name, SetAside: files.SetAside, SetAsideTotal: files.SetAsideTotal})
 		}
 	}
 	scene, suspects := in.scene(), make([]*view, 0, len(in.tracker.suspects))

@@ -137,8 +137,10 @@ func (in *inspector) allWarnings() []health.Warning {
 	in.checkWarnings()
 	list := slices.Clone(in.warnings.Warnings())
 	for _, record := range in.state.Nodes() {
-		if !record.Down && record.State != meta.Removed {
-			list = append(list, in.roster.nodes[record.ID].warnings...)
+		for _, w := range in.roster.nodes[record.ID].warnings {
+			if !record.Down && (record.State != meta.Removed || w.Code == health.SetAsideFiles) {
+				list = append(list, w)
+			}
 		}
 	}
 	return list

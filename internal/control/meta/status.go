@@ -23,8 +23,10 @@ type Status struct {
 	Warnings       []health.Warning `json:"warnings"`
 	MetadataLeader string           `json:"metadata_leader"`
 	Nodes          []NodeStatus     `json:"nodes"`
-	Moves          MoveStatus       `json:"moves"`
-	Version        VersionStatus    `json:"cluster_version"`
+	// FormerNodes were removed or replaced, but run, and keep files that were set aside.
+	FormerNodes []Keeper      `json:"former_nodes,omitempty"`
+	Moves       MoveStatus    `json:"moves"`
+	Version     VersionStatus `json:"cluster_version"`
 	// Blocked lists at most BlockedMax of the BlockedTotal queues that cannot go on.
 	Blocked      []Blocked `json:"blocked"`
 	BlockedTotal int       `json:"blocked_total"`
@@ -96,6 +98,33 @@ type NodeStatus struct {
 	Sick bool `json:"disk_sick,omitempty"`
 	// Storage is what the node last said.
 	Storage
+}
+
+// Keeper is a node that keeps set-aside files. A former node may share its name with another.
+type Keeper struct {
+	Name          string     `json:"name"`
+	SetAside      []SetAside `json:"set_aside"`
+	SetAsideTotal int        `json:"set_aside_total"`
+}
+
+// SetAsideOn returns the directories that nodes of that name list, present or former, and how many more they have.
+func (s *Status) SetAsideOn(name string) (listed []SetAside, unlisted int) {
+	for _, n := range s.Keepers() {
+		if n.Name == name {
+			listed, unlisted = append(listed, n.SetAside...), unlisted+n.SetAsideTotal-len(n.SetAside)
+		}
+	}
+	return listed, unlisted
+}
+
+// Keepers returns all the nodes that keep set-aside files.
+func (s *Status) Keepers() (keepers []Keeper) {
+	for _, n := range s.Nodes {
+		if n.SetAsideTotal > 0 {
+			keepers = append(keepers, Keeper{n.Name, n.SetAside, n.SetAsideTotal})
+		}
+	}
+	return append(keepers, s.FormerNodes...)
 }
 
 // VersionStatus is the cluster's version. See Upgrade.

@@ -93,10 +93,17 @@ type DeleteSetAside struct {
 }
 
 func (c DeleteSetAside) apply(s *State) (Result, *Error) {
-	nodes, err := s.Select(Selection{Nodes: []string{c.Node}})
-	if err != nil {
-		return Result{}, err
+	nodes := s.nodesWhere(func(n Node) bool { return n.Name == c.Node }) // Removed ones too.
+	if len(nodes) == 0 {
+		return Result{}, Errorf(NotFound, "there is no node %q", c.Node)
 	}
-	names := strings.Join(c.Names, " ")
-	return s.editNodes(nodes, c.By, fmt.Sprintf("delete set-aside files (%s)", names), func(n *Node) { n.DeleteSetAside = names }), nil
+	r, names := Result{Nodes: []string{c.Node}}, strings.Join(c.Names, " ")
+	for _, n := range nodes {
+		n.DeleteSetAside = names
+		r.Changed = s.putNode(n) || r.Changed
+	}
+	if r.Changed {
+		s.note(c.By, fmt.Sprintf("delete set-aside files (%s)", names), r.Nodes)
+	}
+	return r, nil
 }

@@ -26,12 +26,12 @@ func (s *server) deleteSetAside(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	i := slices.IndexFunc(status.Nodes, func(n meta.NodeStatus) bool { return n.Name == req.Node })
-	if i < 0 {
+	listed, _ := status.SetAsideOn(req.Node)
+	if len(listed) == 0 && !slices.ContainsFunc(status.Nodes, func(n meta.NodeStatus) bool { return n.Name == req.Node }) {
 		return nil, web.Errorf(http.StatusNotFound, "there is no node %q", req.Node)
 	}
 	for _, name := range req.Names {
-		if !slices.ContainsFunc(status.Nodes[i].SetAside, func(a meta.SetAside) bool { return a.Name == name }) {
+		if !slices.ContainsFunc(listed, func(a meta.SetAside) bool { return a.Name == name }) {
 			return nil, web.Errorf(http.StatusNotFound, "node %q reports no directory %q. `drover set-aside list` shows what there is", req.Node, name)
 		}
 	}

@@ -413,6 +413,7 @@ components:
         whole: {type: boolean, description: "Every queue has all its copies, whatever else is still to do."}
         metadata_leader: {type: string}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+        former_nodes: {type: array, items: {$ref: "#/components/schemas/Keeper"}, description: "Nodes that were removed or replaced, but run, and keep set-aside files."}
         moves: {$ref: "#/components/schemas/MoveStatus"}
         cluster_version: {$ref: "#/components/schemas/VersionStatus"}
         blocked: {$ref: "#/components/schemas/BlockedQueues"}
@@ -423,6 +424,12 @@ components:
         queues: {type: integer}
         totals: {$ref: "#/components/schemas/Totals"}
         confirm_p99_ms: {type: number, description: On the worst live node.}
+    Keeper:
+      type: object
+      properties:
+        name: {type: string}
+        set_aside: {type: array, items: {type: object, properties: {name: {type: string}, bytes: {type: integer}, reason: {type: string}}}}
+        set_aside_total: {type: integer}
     NodeStatus:
       type: object
       properties:

@@ -25,7 +25,7 @@ type asideRow struct {
 func (o *operator) asideRows() (rows []asideRow, unlisted int, err error) {
 	status, err := o.briefStatus(o.ctx)
 	rows = []asideRow{}
-	for _, n := range status.Nodes {
+	for _, n := range status.Keepers() {
 		for _, a := range n.SetAside {
 			rows = append(rows, asideRow{n.Name, a})
 		}
@@ -37,14 +37,9 @@ func (o *operator) asideRows() (rows []asideRow, unlisted int, err error) {
 // asideOn returns the names that a node lists, and how many more directories it has.
 func (o *operator) asideOn(node string) (names []string, unlisted int, err error) {
 	status, err := o.briefStatus(o.ctx)
-	for _, n := range status.Nodes {
-		if n.Name != node {
-			continue
-		}
-		for _, a := range n.SetAside {
-			names = append(names, a.Name)
-		}
-		unlisted += n.SetAsideTotal - len(n.SetAside)
+	listed, unlisted := status.SetAsideOn(node)
+	for _, a := range listed {
+		names = append(names, a.Name)
 	}
 	return names, unlisted, err
 }
@@ -63,7 +58,7 @@ func listSetAside() *cobra.Command {
 				}
 				t.end()
 				if len(rows) == 0 {
-					o.printf("No node has set anything aside.\n")
+					o.printf("No running node has set anything aside.\n")
 				} else if unlisted > 0 {
 					o.printf("%s newer ones are listed once these have gone.\n", number(unlisted))
 				}

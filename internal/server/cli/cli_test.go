@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/google/go-cmp/cmp"
@@ -258,6 +259,18 @@ func TestInitWaitsForAStartingNodeButNotForAWrongSecret(t *testing.T) {
 	answers = []error{nobody}
 	sh.run(line+"- --wait 0").expect(exitError, "Start `drover serve`")
 	sh.run(line+file(t, "\n")).expect(exitError, "is empty")
+}
+
+func TestInitGivesUpOnAFrozenNode(t *testing.T) {
+	line := "init --at h:7672 --user root --password-file - --secret-file " + file(t, secret)
+	synctest.Test(t, func(t *testing.T) {
+		sh := newShell(t, "")
+		sh.Init = func(ctx context.Context, _ string, _ []byte, _, _ string) (bool, error) {
+			<-ctx.Done()
+			return false, ctx.Err()
+		}
+		sh.run(line).expect(exitError, "did not answer within")
+	})
 }
 
 func TestInspectAnEmptyDirectory(t *testing.T) {

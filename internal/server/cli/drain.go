@@ -61,9 +61,8 @@ it again resumes watching. "drover undrain" cancels it.`,
 			return o.previewDrain(sel, allowSharedRacks)
 		}
 		began := time.Now()
-		var accepted admin.Outcome
-		// The timeout does not cut this short: exit code 4 promises that the work goes on.
-		if err := o.post(o.ctx, "/v1/drain", admin.DrainRequest{Selection: sel, AllowSharedRacks: allowSharedRacks}, &accepted); err != nil {
+		accepted, err := o.requestDrain(admin.DrainRequest{Selection: sel, AllowSharedRacks: allowSharedRacks}, timeout)
+		if err != nil {
 			return err
 		}
 		if detach {
@@ -71,6 +70,22 @@ it again resumes watching. "drover undrain" cancels it.`,
 		}
 		return o.awaitDrain(newProgress(accepted.Nodes, began), timeout)
 	})
+}
+
+// requestDrain waits for pollPatience, however short the timeout. If it gets no
+// answer, it does not exit with code 4, which promises that the work goes on.
+func (o *operator) requestDrain(request admin.DrainRequest, timeout time.Duration) (accepted admin.Outcome, err error) {
+	ctx := o.ctx
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, max(timeout, pollPatience))
+		defer cancel()
+	}
+	err = o.post(ctx, "/v1/drain", request, &accepted)
+	if _, passing := errors.AsType[*transient](err); passing && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		err = fmt.Errorf("the time ran out before the drain was known to be accepted, so run the same command again: %w", err)
+	}
+	return accepted, err
 }
 
 // awaitDrain shows progress until the drain is done. With --json it prints the

@@ -51,6 +51,12 @@ func TestDrainOutlastsAbsentNodesAndLeaders(t *testing.T) {
 	sh.run("remove n4 n8").expect(0, "so already")
 }
 
+func TestDrainKeepsToItsTimeoutWhileTheMetadataHasNoLeader(t *testing.T) {
+	c := admintest.New(t, 4, 2, 40)
+	c.SetFaults(admintest.Faults{Leaderless: true})
+	scripted(t, c).run("drain n4 --timeout 1s").expect(exitError, "the time ran out before the drain was known to be accepted")
+}
+
 func TestBlockedDrainSaysWhyAndFinishesUnaided(t *testing.T) {
 	c := admintest.New(t, 4, 2, 40)
 	c.SetDown(true, "n3", "n4")

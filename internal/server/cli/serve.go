@@ -276,9 +276,15 @@ Repeating it changes nothing.`,
 // right after starting the node.
 func (p Program) bootstrap(ctx context.Context, wait time.Duration, at string, secret []byte, user, password string) (bool, error) {
 	for deadline := time.Now().Add(wait); ; {
-		bootstrapped, err := p.Init(ctx, at, secret, user, password)
+		call, cancel := context.WithTimeout(ctx, callPatience)
+		bootstrapped, err := p.Init(call, at, secret, user, password)
+		late := errors.Is(call.Err(), context.DeadlineExceeded)
+		cancel()
 		if err == nil {
 			return bootstrapped, nil
+		}
+		if late {
+			return false, fmt.Errorf("the node at %s did not answer within %v, and may be frozen. Repeat the command at that node once it runs", at, callPatience)
 		}
 		if op, ok := errors.AsType[*net.OpError](err); !ok || op.Op != "dial" {
 			return false, fmt.Errorf("%w. Check that --at is the node's --peer address, and that both have the same --secret-file", err)

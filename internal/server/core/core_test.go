@@ -2,10 +2,12 @@ package core
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/loop/virtual"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
@@ -67,4 +69,27 @@ func TestFilesThatWereSetAsideGoOnlyWhenAnOperatorSaysSo(t *testing.T) {
 	if _, err := n.disk.List("wal"); err != nil {
 		t.Errorf("the order reached beyond what was set aside: %v", err)
 	}
+}
+
+func TestARemovedNodesSetAsideFilesAreListedAndCanBeDeleted(t *testing.T) {
+	r := newRig(t, 1, 4)
+	asked, n := r.nodes[0], r.nodes[1]
+	r.crash(n)
+	r.must(SetAside(n.disk, r.NewLoop(), ErrUntrustedDisk))
+	r.start(n)
+	r.await("the join", n.Joined)
+	r.converge(asked)
+	r.crash(n)
+	r.drain(asked, n)
+	r.do(asked, meta.Remove{Selection: meta.Selection{Nodes: []string{n.name}}})
+	r.start(n)
+	r.RunFor(15 * time.Second)
+
+	status := call(r, asked, asked.Feed.Status)
+	kept, _ := status.SetAsideOn(n.name)
+	if len(kept) != 1 || !slices.ContainsFunc(status.Warnings, func(w health.Warning) bool { return w.Code == health.SetAsideFiles }) {
+		t.Fatalf("status lists %+v, and warns of %+v", kept, status.Warnings)
+	}
+	r.do(asked, meta.DeleteSetAside{Node: n.name, Names: []string{kept[0].Name}})
+	r.await("the deletion", func() bool { return len(wal.ListAside(n.disk)) == 0 })
 }

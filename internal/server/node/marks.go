@@ -150,11 +150,17 @@ func syncDir(path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// checkPrivate makes sure that nobody else can write to dir.
+// checkPrivate makes sure that nobody else can write to dir. It may be a symbolic link
+// that root or this user made, as systemd's directories are for a DynamicUser.
 func checkPrivate(dir string) error {
 	var file unix.Stat_t
 	if err := unix.Lstat(dir, &file); err != nil {
 		return err
+	}
+	if file.Mode&unix.S_IFMT == unix.S_IFLNK && (file.Uid == 0 || int(file.Uid) == os.Getuid()) {
+		if err := unix.Stat(dir, &file); err != nil {
+			return err
+		}
 	}
 	if int(file.Uid) != os.Getuid() || file.Mode&0o022 != 0 {
 		return errors.New("another user can write to it")

@@ -3,6 +3,7 @@ package node
 import (
 	"log/slog"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -49,5 +50,25 @@ func TestMarksAreNotKeptWhereOthersCanWrite(t *testing.T) {
 	}
 	if openMarks(t, dir) != nil {
 		t.Error("it trusts the directory")
+	}
+}
+
+func TestMarksAreKeptBehindALinkSuchAsSystemdMakes(t *testing.T) {
+	private, link := sharedMemory(t), filepath.Join(t.TempDir(), "drover")
+	if err := os.Symlink(private, link); err != nil {
+		t.Fatal(err)
+	}
+	if openMarks(t, link) == nil {
+		t.Error("it does not trust a link of its own to a private directory")
+	}
+	if os.Lchown(link, os.Getuid()+1, -1) == nil && openMarks(t, link) != nil { // Only root can try this.
+		t.Error("it trusts another user's link")
+	}
+	_ = os.Lchown(link, os.Getuid(), -1)
+	if err := os.Chmod(private, 0o777); err != nil {
+		t.Fatal(err)
+	}
+	if openMarks(t, link) != nil {
+		t.Error("it trusts a link to a directory that others can write to")
 	}
 }

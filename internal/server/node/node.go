@@ -192,6 +192,8 @@ func (n *node) run(ctx context.Context, l loop.Loop, fs disk.FS) (err error) {
 	select {
 	case <-n.started:
 		return n.serve(ctx)
+	case <-ctx.Done(): // The first sync may never succeed. There is nothing to hand over yet.
+		return nil
 	case <-alive.Done():
 		return context.Cause(alive)
 	}

@@ -40,11 +40,15 @@ func TestEitherEndCanDropASharedConnection(t *testing.T) {
 		for _, p := range []*peer{a, b} {
 			p.with(func() { p.frames, p.broken = nil, nil })
 		}
-		talk(t, a, b, 100*round, 100*round+100)
+		talk(t, a, b, 200*round, 200*round+100)
 		a.awaitFrames(t, 100)
 		b.awaitFrames(t, 100)
 		a.awaitLinks(t, 1)
 		b.awaitLinks(t, 1)
+		// An end that has sent everything on its own connection borrows the other only for its next frame.
+		talk(t, a, b, 200*round+100, 200*round+101)
+		a.awaitFrames(t, 101)
+		b.awaitFrames(t, 101)
 		other := map[*peer]*peer{a: b, b: a}[dropper]
 		dropper.Drop(other.Addr())
 		other.await(t, "word of the break", func() bool { return len(other.broken) > 0 })

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -78,13 +79,20 @@ func TestAStalePasswordBehindABalancerThroughADrain(t *testing.T) {
 				})
 			}
 			eventually(t, "the failures are audited under "+seenAs, func() bool { return strings.Contains(h.command(t, "audit"), seenAs) })
-			h.drain(t, h.node(0))
+			drained := h.node(0)
+			h.drain(t, drained)
 			moving.Wait()
 
-			var listed []struct {
+			type connection struct {
+				Node string
 				Host string `json:"peer_host"`
 			}
-			admin.do(t, "GET /api/connections", "", &listed)
+			var listed []connection
+			// A client can be back before the drained node has seen the end of its old connection.
+			eventually(t, "the drained node has no clients", func() bool {
+				admin.do(t, "GET /api/connections", "", &listed)
+				return !slices.ContainsFunc(listed, func(c connection) bool { return c.Node == drained.Name })
+			})
 			wantEqual(t, "connections", len(listed), len(sound))
 			for _, c := range listed {
 				wantEqual(t, "a client's address", c.Host, seenAs)

@@ -21,7 +21,8 @@ type PolicyChange struct {
 	Pattern     *pattern.Pattern
 }
 
-func (p Policy) compile() (*policy.Compiled, error) {
+// Compile says why a policy cannot be accepted, if it cannot.
+func (p Policy) Compile() (*policy.Compiled, error) {
 	return policy.Policy{Name: p.Name, Pattern: p.Pattern, ApplyTo: p.ApplyTo, Priority: p.Priority, Definition: p.Definition, Operator: p.Operator}.Compile()
 }
 
@@ -38,7 +39,7 @@ func (c PutPolicy) apply(s *State) (Result, *Error) {
 	if err != nil {
 		return Result{}, err
 	}
-	compiled, wrong := p.compile()
+	compiled, wrong := p.Compile()
 	if wrong != nil {
 		return Result{}, Errorf(Invalid, "%w", wrong)
 	}

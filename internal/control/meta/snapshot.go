@@ -107,7 +107,7 @@ func (s *State) restoreHead(head *snapshotHead) bool {
 		s.vhosts[name] = newVHost()
 	}
 	for _, p := range d.Policies {
-		compiled, err := p.compile()
+		compiled, err := p.Compile()
 		if err != nil || s.vhosts[p.VHost] == nil {
 			return false
 		}

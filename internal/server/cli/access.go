@@ -146,6 +146,7 @@ func definitions() *cobra.Command {
 		Short: "Add the definitions in a file (- for standard input), and list what was not taken over",
 		Long: `Add the definitions in a file that RabbitMQ or Drover exported, and list what was not taken over.
 It deletes nothing and is safe to repeat. Users, permissions and policies of the same name are replaced.
+With --only-vhost it takes that vhost's part of a whole cluster's file, or all of a file that was exported from one vhost.
 It exits with 3 if anything was left out.`,
 		Args: exactly("FILE"),
 	}

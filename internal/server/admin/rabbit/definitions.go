@@ -3,6 +3,7 @@ package rabbit
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -85,6 +86,13 @@ func (a *API) importFile(r *http.Request) (any, error) {
 	if len(in.Read) == 0 {
 		return nil, badRequest("this is not a definitions file. Make one with `rabbitmqctl export_definitions FILE`")
 	}
+	if mayMisplace(defs.Policies) {
+		existing, err := a.Metadata.Definitions(r.Context(), true)
+		if err != nil {
+			return nil, err
+		}
+		in.skipMisplaced(&defs, existing.Queues)
+	}
 	for _, batch := range (meta.Import{Definitions: defs, By: by(r)}).Split() {
 		result, err := a.Metadata.Do(r.Context(), batch)
 		if err != nil {
@@ -103,6 +111,9 @@ func Rehearse(existing, file map[string]json.RawMessage, active version.Number) 
 	for _, sections := range []map[string]json.RawMessage{existing, file} {
 		in := importer{sections: maps.Clone(sections), version: active, Imported: Imported{Read: map[string]int{}}}
 		defs := in.definitions()
+		if mayMisplace(defs.Policies) {
+			in.skipMisplaced(&defs, state.Definitions(true).Queues)
+		}
 		for _, q := range defs.Queues {
 			q.InitialMembers = []ident.Node{node}
 		}
@@ -132,9 +143,51 @@ func Rehearse(existing, file map[string]json.RawMessage, active version.Number) 
 type importer struct {
 	Imported
 	sections map[string]json.RawMessage // those not yet read
-	// vhost, if set, is where everything goes, whatever the file says.
-	vhost   string
-	version version.Number
+	// vhost, if set, is the only one that is imported into: see place.
+	vhost string
+	// spansVHosts says that the file is of a whole cluster, or of several vhosts.
+	spansVHosts bool
+	version     version.Number
+}
+
+var errOtherVHost = errors.New("this is an import into one vhost")
+
+// place decides the vhost of an item. In an import into one vhost, a file that was exported from one goes there whole,
+// as in RabbitMQ. Of any other file only that vhost's items go there, since a stranger's policy could drop its messages.
+func (in *importer) place(vhost *string) error {
+	if in.spansVHosts && *vhost != "" && *vhost != in.vhost {
+		return errOtherVHost
+	}
+	*vhost = cmp.Or(in.vhost, *vhost)
+	return nil
+}
+
+func spansVHosts(sections map[string]json.RawMessage) bool {
+	named := map[string]bool{}
+	for _, raw := range sections {
+		var items []struct{ VHost string }
+		_ = json.Unmarshal(raw, &items) // What cannot be read is not imported either.
+		for _, item := range items {
+			named[item.VHost] = true
+		}
+	}
+	delete(named, "")
+	return len(named) > 1 || sections["vhosts"] != nil
+}
+
+// impliedTypes returns, for a file in RabbitMQ's format, what RabbitMQ would make of a queue without a type, by vhost.
+// Its older releases export a classic queue so. A file that names no release is taken as a client's declarations are.
+func (in *importer) impliedTypes() func(vhost string) string {
+	if in.sections["rabbit_version"] == nil && in.sections["rabbitmq_version"] == nil {
+		return func(string) string { return "" }
+	}
+	var vhosts []VHost
+	_ = json.Unmarshal(in.sections["vhosts"], &vhosts) // The section's own turn reports that.
+	defaults := map[string]string{}
+	for _, v := range vhosts {
+		defaults[v.Name] = v.label().DefaultQueueType
+	}
+	return func(vhost string) string { return cmp.Or(defaults[vhost], "classic") }
 }
 
 func (in *importer) skip(format string, args ...any) {
@@ -181,31 +234,39 @@ func label(raw json.RawMessage, index int) string {
 }
 
 func (in *importer) definitions() (d meta.Definitions) {
+	impliedType := in.impliedTypes()
 	if in.vhost == "" {
 		in.access(&d)
+	} else {
+		in.spansVHosts = spansVHosts(in.sections)
 	}
 	section(in, "policies", func(p Policy) error {
-		p.VHost = cmp.Or(in.vhost, p.VHost)
-		d.Policies = append(d.Policies, meta.Policy(p))
-		return nil
+		err := in.place(&p.VHost)
+		return keep(&d.Policies, meta.Policy(p), err)
 	})
 	section(in, "exchanges", func(x Exchange) error {
-		x.VHost = cmp.Or(in.vhost, x.VHost)
-		return keep(&d.Exchanges, x.record(), cmp.Or(checkName(x.Name), checkVersion(exchangeDeclaration(x.record()), in.version)))
+		err := in.place(&x.VHost)
+		return keep(&d.Exchanges, x.record(), cmp.Or(err, checkName(x.Name), checkVersion(exchangeDeclaration(x.record()), in.version)))
 	})
 	section(in, "queues", func(q declaredQueue) error {
-		q.VHost = cmp.Or(in.vhost, q.VHost)
-		return keep(&d.Queues, q.record(), cmp.Or(checkName(q.Name), checkVersion(declarationOf(q.record()), in.version)))
+		err := in.place(&q.VHost)
+		q.Type = cmp.Or(q.Type, impliedType(q.VHost))
+		return keep(&d.Queues, q.record(), cmp.Or(err, checkName(q.Name), checkVersion(declarationOf(q.record()), in.version)))
 	})
 	section(in, "bindings", func(b Binding) error {
-		b.VHost = cmp.Or(in.vhost, b.VHost)
+		if err := in.place(&b.VHost); err != nil {
+			return err
+		}
 		record, err := b.record()
 		return keep(&d.Bindings, record, err)
 	})
 	section(in, "parameters", func(p parameter) error {
-		p.VHost = cmp.Or(in.vhost, p.VHost)
+		if err := in.place(&p.VHost); err != nil {
+			return err
+		}
 		return p.addTo(&d)
 	})
+	slices.SortStableFunc(d.Policies, byRank)
 	in.skipRest()
 	return d
 }
@@ -244,7 +305,7 @@ func (in *importer) skipRest() {
 	for _, name := range slices.Sorted(maps.Keys(in.sections)) {
 		reason := "Drover does not know this section"
 		if slices.Contains([]string{"vhosts", "users", "permissions", "topic_permissions", "global_parameters"}, name) {
-			reason = "this is an import into one vhost"
+			reason = errOtherVHost.Error()
 		}
 		var items []json.RawMessage
 		_ = json.Unmarshal(in.sections[name], &items)

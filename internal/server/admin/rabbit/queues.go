@@ -49,15 +49,15 @@ func newDeclaredQueue(q *meta.Queue) declaredQueue {
 	return declaredQueue{q.Name, q.VHost, declarationOf(q).Type(), new(q.Durable), q.AutoDelete, q.Args}
 }
 
-// record treats an unknown type beside the arguments as one among them, so that a stream
-// is refused and does not quietly become a queue.
+// record puts the type among the arguments, unless the queue has it anyway. So a classic
+// queue keeps the policies for classic queues, and a stream is refused and does not quietly become a queue.
 func (d declaredQueue) record() *meta.Queue {
-	args := d.Arguments
-	if _, given := args["x-queue-type"]; !given && !slices.Contains([]string{"", "classic", "quorum"}, d.Type) {
-		args = amqp.Table{"x-queue-type": d.Type}
-		maps.Copy(args, d.Arguments)
+	q := &meta.Queue{VHost: d.VHost, Name: d.Name, Durable: d.Durable == nil || *d.Durable, AutoDelete: d.AutoDelete, Args: d.Arguments}
+	if _, given := q.Args["x-queue-type"]; !given && !slices.Contains([]string{"", "quorum", declarationOf(q).Type()}, d.Type) {
+		q.Args = amqp.Table{"x-queue-type": d.Type}
+		maps.Copy(q.Args, d.Arguments)
 	}
-	return &meta.Queue{VHost: d.VHost, Name: d.Name, Durable: d.Durable == nil || *d.Durable, AutoDelete: d.AutoDelete, Args: args}
+	return q
 }
 
 // Queue is a queue's declaration and what it holds.

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
 
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/server/admin/admintest"
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -166,6 +168,94 @@ func TestMovingIn(t *testing.T) {
 		step{"POST /api/definitions", `{"apiVersion": "v1"}`, 400, "not a definitions file"},
 		step{"POST /api/definitions/nope", `{"queues": []}`, 404, "no vhost"},
 	)
+}
+
+func TestAnImportIntoOneVHostLeavesOutTheOthersItems(t *testing.T) {
+	const items = `"queues": [{"name": "orders", "vhost": "shop"}, {"name": "samples", "vhost": "gauges"}],
+		"exchanges": [{"name": "x", "vhost": "gauges", "type": "topic"}],
+		"bindings": [{"source": "amq.fanout", "vhost": "gauges", "destination": "orders", "destination_type": "queue"}],
+		"policies": [{"name": "latest", "vhost": "gauges", "pattern": "", "definition": {"max-length": 10}}],
+		"parameters": [{"component": "operator_policy", "name": "cap", "vhost": "gauges", "value": {"pattern": "", "definition": {"max-length": 10}}}]`
+	const onlyAStranger = `"vhosts": [{"name": "shop"}, {"name": "gauges"}], "queues": [{"name": "samples", "vhost": "gauges"}]`
+	play(t, admintest.New(t, 3, 1, 0),
+		step{"PUT /api/vhosts/shop", "", 201, ""},
+		step{"POST /api/definitions/shop", "{" + items + "}", 200, "'latest' in vhost 'gauges': this is an import into one vhost"},
+		step{"POST /api/definitions/shop", "{" + onlyAStranger + "}", 200, "'samples' in vhost 'gauges'"},
+		step{"GET /api/queues?columns=name,vhost", "", 200, `[{"name":"orders","vhost":"shop"}]`},
+		step{"GET /api/definitions/shop", "", 200, `"bindings":[],"exchanges":[],"parameters":[],"policies":[]`},
+	)
+}
+
+const policiesByType = `"policies": [
+	{"vhost": "/", "name": "classic", "pattern": "", "apply-to": "classic_queues", "definition": {"dead-letter-exchange": "amq.fanout"}},
+	{"vhost": "/", "name": "quorum", "pattern": "", "apply-to": "quorum_queues", "definition": {"max-length": 100}}]`
+
+func TestAnImportedQueueKeepsItsType(t *testing.T) {
+	c := admintest.New(t, 3, 1, 0)
+	doc := importFile(t, c, `{"rabbit_version": "3.10.8", "vhosts": [{"name": "new", "default_queue_type": "quorum"}], "queues": [
+		{"vhost": "/", "name": "named", "type": "classic"}, {"vhost": "/", "name": "implied"},
+		{"vhost": "/", "name": "raft", "arguments": {"x-queue-type": "quorum"}}, {"vhost": "new", "name": "default"}], `+policiesByType+"}")
+	if len(doc.Skipped) > 0 {
+		t.Errorf("skipped: %q", doc.Skipped)
+	}
+	play(t, c,
+		step{"GET /api/queues/%2F/named?columns=policy,type", "", 200, `{"policy":"classic","type":"classic"}`},
+		step{"GET /api/queues/%2F/implied?columns=policy,type", "", 200, `{"policy":"classic","type":"classic"}`},
+		step{"GET /api/queues/%2F/raft?columns=policy,type", "", 200, `{"policy":"quorum","type":"quorum"}`},
+		step{"GET /api/queues/new/default?columns=type", "", 200, `{"type":"quorum"}`},
+		step{"PUT /api/queues/%2F/named", "", 204, ""},
+	)
+}
+
+func TestAnImportLeavesOutAPolicyThatWouldDropAnotherQueuesMessages(t *testing.T) {
+	const fallbacks = `{"vhost": "/", "name": "short", "pattern": "", "priority": 1, "definition": {"max-length": 1}},
+		{"vhost": "/", "name": "brief", "pattern": "^ord", "definition": {"message-ttl": 1}},
+		{"vhost": "/", "name": "unrelated", "pattern": "^other", "priority": 9, "definition": {"max-length": 1}}]}`
+	for name, scene := range map[string]struct {
+		file, why string
+		skipped   int
+	}{
+		"the queue exists with another type": {
+			`{"queues": [{"vhost": "/", "name": "orders", "type": "classic"}], ` + policiesByType + "}",
+			"policy 'quorum' in vhost '/': it could drop messages of queue 'orders', since it is a classic queue at the source", 1,
+		},
+		"a key of its own policy is refused": {
+			`{"policies": [{"vhost": "/", "name": "own", "pattern": "^orders", "priority": 5, "definition": {"federation-upstream": "x"}}, ` + fallbacks,
+			"since the target lacks its own policy 'own'", 3,
+		},
+		"the pattern of its own policy is refused": {
+			`{"policies": [{"vhost": "/", "name": "own", "pattern": "^(?>orders)", "priority": 5, "definition": {"max-length": 9999}}, ` + fallbacks,
+			"since the target lacks its own policy 'own'", 3,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := admintest.New(t, 3, 1, 0)
+			play(t, c, step{"PUT /api/queues/%2F/orders", "", 201, ""})
+			var existing, file map[string]json.RawMessage
+			exported := c.Call(admintest.Administrator, "GET", "/api/definitions", "").Body.Bytes()
+			if err := errors.Join(json.Unmarshal(exported, &existing), json.Unmarshal([]byte(scene.file), &file)); err != nil {
+				t.Fatal(err)
+			}
+			skipped := importFile(t, c, scene.file).Skipped
+			if len(skipped) != scene.skipped || !strings.Contains(skipped[0], scene.why) {
+				t.Errorf("skipped: %q", skipped)
+			}
+			if rehearsed, err := rabbit.Rehearse(existing, file, version.Supported.Newest); err != nil || !slices.Equal(rehearsed, skipped) {
+				t.Errorf("a rehearsal skips %q, %v", rehearsed, err)
+			}
+			play(t, c, step{"GET /api/queues/%2F/orders", "", 200, `"effective_policy_definition":{}`})
+		})
+	}
+}
+
+func TestAnImportSetsThePoliciesThatOutrankOthersFirst(t *testing.T) {
+	c := admintest.New(t, 3, 1, 0)
+	importFile(t, c, `{"policies": [{"vhost": "/", "name": "all", "pattern": "", "definition": {"max-length": 1}},
+		{"vhost": "/", "name": "exception", "pattern": "^orders", "priority": 1, "definition": {"max-length": 9999}}]}`)
+	audit := c.Call(admintest.Administrator, "GET", "/v1/audit", "").Body.String()
+	if _, later, _ := strings.Cut(audit, `policy \"exception\"`); !strings.Contains(later, `policy \"all\"`) {
+		t.Errorf("the audit is %s", audit)
+	}
 }
 
 func TestWhatToolsAskFor(t *testing.T) {

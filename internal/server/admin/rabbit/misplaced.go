@@ -1,0 +1,149 @@
+package rabbit
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// A policy is misplaced if it drops messages, and would govern a queue at the target that it does not govern at the source.
+// That happens where the target has the queue with another type, or refuses the policy that the queue has at the source.
+
+// droppingKeys are those by which a policy makes a queue drop messages that were confirmed.
+var droppingKeys = []string{"max-length", "max-length-bytes", "message-ttl", "expires", "delivery-limit"}
+
+func drops(p meta.Policy) bool {
+	return slices.ContainsFunc(droppingKeys, func(key string) bool { return p.Definition[key] != nil })
+}
+
+func isRefused(p meta.Policy) bool {
+	_, err := p.Compile()
+	return err != nil
+}
+
+// mayMisplace spares most imports a look at the queues that exist.
+func mayMisplace(policies []meta.Policy) bool {
+	return slices.ContainsFunc(policies, drops) && slices.ContainsFunc(policies, func(p meta.Policy) bool {
+		return p.ApplyTo == "classic_queues" || p.ApplyTo == "quorum_queues" || isRefused(p)
+	})
+}
+
+// byRank orders policies so that none governs a queue only until one that outranks it has been imported.
+func byRank(a, b meta.Policy) int {
+	return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.Name, b.Name))
+}
+
+type policyName struct {
+	vhost, name string
+	operator    bool
+}
+
+func nameOfPolicy(p meta.Policy) policyName { return policyName{p.VHost, p.Name, p.Operator} }
+
+// side is the policies and the queues of a source or a target.
+type side struct {
+	policies map[string]*policy.Set // by vhost
+	dropping map[policyName]bool
+	queues   map[meta.Name]policy.Queue
+}
+
+func newSide(policies []meta.Policy, queues []*meta.Queue) side {
+	s := side{map[string]*policy.Set{}, map[policyName]bool{}, map[meta.Name]policy.Queue{}}
+	for _, p := range policies {
+		if compiled := standIn(p); compiled != nil {
+			s.policies[p.VHost], s.dropping[nameOfPolicy(p)] = s.policies[p.VHost].With(compiled), drops(p)
+		}
+	}
+	for _, q := range queues {
+		s.queues[meta.Name{VHost: q.VHost, Name: q.Name}] = declarationOf(q)
+	}
+	return s
+}
+
+// standIn matches what p does, even if Drover refuses p. If Drover cannot read its pattern, it matches every name.
+// It is nil for a policy that no broker would take.
+func standIn(p meta.Policy) *policy.Compiled {
+	p.Definition = amqp.Table{"max-length": int64(0)}
+	compiled, err := p.Compile()
+	if err != nil {
+		p.Pattern = ""
+		compiled, _ = p.Compile()
+	}
+	return compiled
+}
+
+// governors returns the policy and the operator policy of a queue. Either name may be empty.
+func (s side) governors(q policy.Queue) [2]policyName {
+	m, _ := s.policies[q.VHost].MatchQueue(q)
+	return [2]policyName{{q.VHost, m.Policy, false}, {q.VHost, m.OperatorPolicy, true}}
+}
+
+// misplacement is one of the source's policies, and a queue that it wrongly governs at the target.
+type misplacement struct {
+	policy policyName
+	queue  meta.Name
+	why    string
+}
+
+func misplacements(source, target side) (found []misplacement) {
+	for name, meant := range source.queues {
+		actual, exists := target.queues[name]
+		if !exists {
+			continue
+		}
+		wanted := source.governors(meant)
+		for i, got := range target.governors(actual) {
+			if _, isSources := source.dropping[got]; got == wanted[i] || !isSources || !target.dropping[got] {
+				continue
+			}
+			why := fmt.Sprintf("the target lacks its own policy '%s'", wanted[i].name)
+			if meant.Type() != actual.Type() {
+				why = fmt.Sprintf("it is a %s queue at the source, and a %s queue at the target", meant.Type(), actual.Type())
+			}
+			found = append(found, misplacement{got, name, why})
+		}
+	}
+	slices.SortStableFunc(found, func(a, b misplacement) int {
+		return cmp.Or(cmp.Compare(a.queue.VHost, b.queue.VHost), cmp.Compare(a.queue.Name, b.queue.Name))
+	})
+	return found
+}
+
+// skipMisplaced takes the misplaced policies out of d. The queues that exist keep their types.
+func (in *importer) skipMisplaced(d *meta.Definitions, existing []*meta.Queue) {
+	source := newSide(d.Policies, slices.Concat(existing, d.Queues))
+	target := newSide(slices.DeleteFunc(slices.Clone(d.Policies), isRefused), slices.Concat(d.Queues, existing))
+	skipped := map[policyName]bool{}
+	// The queues of a policy that is left out fall to the next, which may drop messages too.
+	for found := misplacements(source, target); len(found) > 0; found = misplacements(source, target) {
+		for _, m := range found {
+			if p := m.policy; !skipped[p] {
+				skipped[p], target.policies[p.vhost] = true, target.policies[p.vhost].Without(p.name, p.operator)
+				in.skip("policy '%s' in vhost '%s': it could drop messages of queue '%s', since %s", p.name, p.vhost, m.queue.Name, m.why)
+			}
+		}
+	}
+	d.Policies = slices.DeleteFunc(d.Policies, func(p meta.Policy) bool { return skipped[nameOfPolicy(p)] })
+}
+
+// Endangered compares the definitions of two brokers. It says, by vhost and name, which
+// queues of the target could drop messages under a misplaced policy, and why.
+func Endangered(source, target map[string]json.RawMessage) map[[2]string]string {
+	read := func(sections map[string]json.RawMessage) side {
+		in := importer{sections: maps.Clone(sections), version: version.Supported.Newest, Imported: Imported{Read: map[string]int{}}}
+		d := in.definitions()
+		return newSide(d.Policies, d.Queues)
+	}
+	reasons := map[[2]string]string{}
+	for _, m := range misplacements(read(source), read(target)) {
+		reasons[[2]string{m.queue.VHost, m.queue.Name}] = fmt.Sprintf("the policy '%s' could drop its messages, since %s", m.policy.name, m.why)
+	}
+	return reasons
+}

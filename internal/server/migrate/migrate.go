@@ -74,15 +74,18 @@ func (a Account) Pending() bool {
 // queue is one of the source's. Only the worker that has it writes its account, under Job.mu.
 type queue struct {
 	Account
-	window int
+	window           int
+	limitsDeliveries bool
 }
 
 // Job is one run of a migration. Report may be called from any goroutine.
 type Job struct {
 	Config
-	definitions definitions
-	toDrover    bool
-	workers     []*worker
+	// source is what the source has exported, and definitions what the target is given.
+	source, definitions definitions
+	listed              []listed
+	toDrover            bool
+	workers             []*worker
 
 	mu             sync.Mutex
 	refused, notes []string
@@ -119,6 +122,9 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := j.copyDefinitions(ctx); err != nil {
 		return err
 	}
+	if err := j.failEndangered(ctx); err != nil {
+		return err
+	}
 	if err := j.addLogin(ctx); err != nil {
 		return err
 	}
@@ -135,7 +141,10 @@ func (j *Job) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	return errors.Join(j.countSource(cleanup), j.countTarget(cleanup))
+	if interrupted := ctx.Err() != nil && !j.Follow; interrupted {
+		return errors.Join(j.countSource(cleanup), j.countTarget(cleanup))
+	}
+	return errors.Join(j.proveCounts(cleanup), j.countTarget(cleanup))
 }
 
 // Close ends the job's connections.
@@ -169,12 +178,21 @@ func (j *Job) note(format string, args ...any) {
 	j.update(func() { j.notes = append(j.notes, fmt.Sprintf(format, args...)) })
 }
 
+// countSource takes the source's word, though it may wrongly say that a queue is empty.
 func (j *Job) countSource(ctx context.Context) error {
 	return j.each(ctx, j.queues, func(ctx context.Context, w *worker, q *queue) error {
 		state, err := w.from.inspect(ctx, q)
 		if err == nil {
 			j.update(func() { q.Left, q.Consumers = state.Messages, state.Consumers })
 		}
+		return err
+	})
+}
+
+// proveCounts is countSource for the last count, on which an operator may switch the source off.
+func (j *Job) proveCounts(ctx context.Context) error {
+	return j.each(ctx, j.queues, func(ctx context.Context, w *worker, q *queue) error {
+		_, err := w.count(ctx, q)
 		return err
 	})
 }
@@ -191,8 +209,9 @@ func (j *Job) countTarget(ctx context.Context) error {
 }
 
 // moveAll begins with the longest queues, which would otherwise decide the end alone.
+// A queue that is said to be empty has its turn too, unless a later pass will count it again.
 func (j *Job) moveAll(ctx context.Context) error {
-	movable := slices.DeleteFunc(slices.Clone(j.queues), func(q *queue) bool { return q.Left == 0 || q.Consumers > 0 })
+	movable := slices.DeleteFunc(slices.Clone(j.queues), func(q *queue) bool { return q.Left == 0 && j.Follow || q.Consumers > 0 })
 	slices.SortStableFunc(movable, func(a, b *queue) int { return cmp.Compare(b.Left, a.Left) })
 	return j.each(ctx, movable, func(ctx context.Context, w *worker, q *queue) error { return w.move(ctx, q) })
 }

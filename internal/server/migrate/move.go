@@ -36,20 +36,20 @@ type worker struct {
 
 // move moves as many messages as the queue has now.
 func (w *worker) move(ctx context.Context, q *queue) error {
+	if state, err := w.count(ctx, q); err != nil || state.Messages == 0 || state.Consumers > 0 {
+		return err
+	}
 	// The target comes first, so that the source delivers nothing that has nowhere to go.
 	out := &sender{link: &w.to, queue: q}
 	defer out.close()
 	if err := retry(ctx, out.open); err != nil {
 		return fmt.Errorf("at the target: %w", err)
 	}
-	if state, err := w.from.inspect(ctx, q); err != nil || state.Consumers > 0 {
-		return err
-	}
 	defer w.awaitRelease(ctx, q)
 	for fruitless := 0; ; {
 		var in *receiver
 		err := retry(ctx, func() (err error) {
-			in, err = w.consume(q)
+			in, err = w.consume(ctx, q)
 			return err
 		})
 		if err != nil {
@@ -63,16 +63,6 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 		}
 		if !errors.Is(err, errSourceLost) || fruitless == fruitlessMax || !sleep(ctx, retryEvery) {
 			return err
-		}
-	}
-}
-
-// awaitRelease waits until the source no longer counts the worker's consumer. A quorum queue does until it has
-// applied the last acknowledgement, and the next count would take it for an application's.
-func (w *worker) awaitRelease(ctx context.Context, q *queue) {
-	for began := time.Now(); time.Since(began) < releasePatience; time.Sleep(retryEvery / 10) {
-		if state, err := w.from.inspect(ctx, q); err != nil || state.Consumers == 0 {
-			return
 		}
 	}
 }
@@ -92,17 +82,24 @@ type receiver struct {
 
 // consume fails while the queue has another consumer. After a broken connection that is the worker's
 // own old one, which holds earlier messages than any that a new one would get.
-func (w *worker) consume(q *queue) (*receiver, error) {
+func (w *worker) consume(ctx context.Context, q *queue) (*receiver, error) {
+	state, err := w.count(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	if state.Consumers > 0 {
+		return nil, errors.New("the queue has another consumer")
+	}
+	return w.subscribe(q, state.Messages)
+}
+
+func (w *worker) subscribe(q *queue, quota int) (*receiver, error) {
 	ch, err := w.from.channel(q.VHost)
 	if err != nil {
 		return nil, err
 	}
-	state, err := look(ch, q.Name)
-	in := &receiver{Channel: ch, quota: uint64(state.Messages), window: uint64(min(q.window, state.Messages))}
-	if err == nil && state.Consumers > 0 {
-		err = errors.New("the queue has another consumer")
-	}
-	if err == nil && in.quota > 0 {
+	in := &receiver{Channel: ch, quota: uint64(quota), window: uint64(min(q.window, quota))}
+	if in.quota > 0 {
 		err = ch.Qos(int(in.window), 0, false)
 	}
 	if err == nil && in.quota > 0 {
@@ -112,7 +109,6 @@ func (w *worker) consume(q *queue) (*receiver, error) {
 		_ = ch.Close()
 		return nil, err
 	}
-	w.job.update(func() { q.Left = state.Messages })
 	return in, nil
 }
 
@@ -124,11 +120,11 @@ func (r *receiver) ack(tag uint64) {
 }
 
 // take returns the deliveries that have arrived, up to a number, and whether more can come.
-// It waits at most idleAfter for the first.
-func (r *receiver) take(most int) (batch []amqp091.Delivery, open bool) {
+// It waits a limited time for the first.
+func (r *receiver) take(most int, wait time.Duration) (batch []amqp091.Delivery, open bool) {
 	// The client library hands over deliveries one by one, so the next is never ready at once.
 	const gap = time.Millisecond
-	timer := time.NewTimer(idleAfter)
+	timer := time.NewTimer(wait)
 	defer timer.Stop()
 	for len(batch) < most {
 		select {
@@ -149,7 +145,7 @@ func (r *receiver) take(most int) (batch []amqp091.Delivery, open bool) {
 func (w *worker) pump(ctx context.Context, q *queue, in *receiver, out *sender) error {
 	defer func() { in.ack(in.confirmed) }()
 	for lastMoved, seenEmpty := time.Now(), false; in.confirmed < in.quota; {
-		batch, open := in.take(max(1, q.window/2))
+		batch, open := in.take(max(1, q.window/2), idleAfter)
 		switch {
 		case !open || in.IsClosed():
 			return errSourceLost
@@ -168,7 +164,7 @@ func (w *worker) pump(ctx context.Context, q *queue, in *receiver, out *sender) 
 			return fmt.Errorf("the source has delivered nothing for %v", patience)
 		default:
 			state, err := look(in.Channel, q.Name)
-			seenEmpty = err == nil && (state.Messages == 0 || state.Consumers > 1)
+			seenEmpty = err == nil && (isEmptyToItsConsumer(state) || state.Consumers > 1)
 		}
 	}
 	if in.quota > 0 && in.Cancel(ownName, false) != nil {

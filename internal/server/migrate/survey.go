@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -51,15 +52,35 @@ func list(ctx context.Context, b Broker, method, path string, body, doc any) err
 	return b.API(ctx, method, path, body, doc)
 }
 
-// readDefinitions fetches the source's definitions, and works out what the target would refuse.
-func (j *Job) readDefinitions(ctx context.Context) error {
-	var existing definitions
-	if err := list(ctx, j.From, http.MethodGet, "/api/definitions", nil, &j.definitions); err != nil {
+// export returns a broker's definitions, and its list of queues. It adds their types to the former, which RabbitMQ 3 leaves out.
+func export(ctx context.Context, b Broker) (d definitions, queues []listed, _ error) {
+	if err := list(ctx, b, http.MethodGet, "/api/definitions", nil, &d); err != nil {
+		return nil, nil, err
+	}
+	if err := list(ctx, b, http.MethodGet, "/api/queues", nil, &queues); err != nil {
+		return nil, nil, err
+	}
+	types := map[[2]string]string{}
+	for _, l := range queues {
+		types[[2]string{l.VHost, l.Name}] = l.Type
+	}
+	d.filter("queues", func(q item) bool {
+		q["type"], _ = json.Marshal(cmp.Or(q.text("type"), types[[2]string{q.text("vhost"), q.text("name")}])) // A string always encodes.
+		return true
+	})
+	return d, queues, nil
+}
+
+// readDefinitions fetches the source's definitions and queues, and works out what the target would refuse.
+func (j *Job) readDefinitions(ctx context.Context) (err error) {
+	if j.source, j.listed, err = export(ctx, j.From); err != nil {
 		return err
 	}
+	var existing definitions
 	if err := list(ctx, j.To, http.MethodGet, "/api/definitions", nil, &existing); err != nil {
 		return err
 	}
+	j.definitions = maps.Clone(j.source)
 	j.keepTargetsOwn()
 	if !j.toDrover {
 		j.adaptToRabbitMQ(existing)
@@ -68,7 +89,7 @@ func (j *Job) readDefinitions(ctx context.Context) error {
 	var status struct {
 		Version struct{ Active version.Number } `json:"cluster_version"`
 	}
-	err := list(ctx, j.To, http.MethodGet, "/v1/status?brief=true", nil, &status)
+	err = list(ctx, j.To, http.MethodGet, "/v1/status?brief=true", nil, &status)
 	if err == nil {
 		j.refused, err = rabbit.Rehearse(existing, j.definitions, status.Version.Active)
 	}
@@ -132,6 +153,27 @@ func (j *Job) copyDefinitions(ctx context.Context) error {
 	return nil
 }
 
+// failEndangered keeps the messages of a queue at the source, if one of the source's policies
+// governs it only at the target, and could drop them there.
+func (j *Job) failEndangered(ctx context.Context) error {
+	if len(j.source.items("policies"))+len(j.source.items("parameters")) == 0 {
+		return nil
+	}
+	target, _, err := export(ctx, j.To)
+	if err != nil {
+		return err
+	}
+	reasons := rabbit.Endangered(j.source, target)
+	j.update(func() {
+		for _, q := range j.queues {
+			if reason, found := reasons[[2]string{q.VHost, q.Name}]; found && q.Skipped == "" {
+				q.Error = "at the target: " + reason
+			}
+		}
+	})
+	return nil
+}
+
 // listed is a queue in the management API. Its counts are some seconds old, or missing.
 type listed struct {
 	VHost, Name, Type string
@@ -149,17 +191,14 @@ func (l listed) has(setting string) bool {
 	return l.Arguments["x-"+setting] != nil || policy[setting] != nil
 }
 
-func (j *Job) listQueues(ctx context.Context) error {
-	var all []listed
-	if err := list(ctx, j.From, http.MethodGet, "/api/queues", nil, &all); err != nil {
-		return err
-	}
+func (j *Job) listQueues(context.Context) error {
 	// An exclusive queue ends with its connection, and no other may even count it.
-	all = slices.DeleteFunc(all, func(l listed) bool { return l.Exclusive })
+	all := slices.DeleteFunc(j.listed, func(l listed) bool { return l.Exclusive })
 	slices.SortFunc(all, func(a, b listed) int { return cmp.Or(cmp.Compare(a.VHost, b.VHost), cmp.Compare(a.Name, b.Name)) })
 	var expiring, delaying, limited []string
 	for _, l := range all {
 		q := &queue{Account: Account{VHost: l.VHost, Name: l.Name, Left: l.Messages, Skipped: j.reasonToSkip(l)}, window: j.Window}
+		q.limitsDeliveries = l.has("delivery-limit")
 		if l.Bytes > 0 {
 			q.window = min(j.Window, max(1, l.Messages*windowBytes/l.Bytes))
 		}
@@ -172,7 +211,7 @@ func (j *Job) listQueues(ctx context.Context) error {
 		case l.has("message-ttl"):
 			expiring = append(expiring, l.path())
 		}
-		if l.has("delivery-limit") {
+		if q.limitsDeliveries {
 			limited = append(limited, l.path())
 		}
 	}

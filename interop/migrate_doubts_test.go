@@ -1,0 +1,138 @@
+package interop
+
+import (
+	"bufio"
+	"bytes"
+	encoding "encoding/binary"
+	"io"
+	"net"
+	"net/url"
+	"strings"
+	"sync"
+	"testing"
+)
+
+// The class and method numbers of the frames that a leaderless proxy looks for.
+var (
+	declareOK = []byte{0, 50, 0, 11}
+	consumeOK = []byte{0, 60, 0, 21}
+	deliver   = []byte{0, 60, 0, 60}
+)
+
+// leaderless is a proxy that answers as a RabbitMQ that has just started. Until a queue has had
+// a consumer, which takes a leader, the proxy says that it has no messages and no consumers.
+type leaderless struct {
+	mu    sync.Mutex
+	lying bool
+	// restartAfter, unless it is zero, is the delivery at which the connection breaks and the lies begin again.
+	restartAfter int
+}
+
+func (p *leaderless) before(t *testing.T, s side) side {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { l.Close() })
+	u, _ := url.Parse(s.urls[0])
+	go func(address string) {
+		for client, err := l.Accept(); err == nil; client, err = l.Accept() {
+			go p.forward(client, address)
+		}
+	}(u.Host)
+	u.Host = l.Addr().String()
+	s.urls = []string{u.String()}
+	return s
+}
+
+func (p *leaderless) forward(client net.Conn, address string) {
+	defer client.Close()
+	server, err := net.Dial("tcp", address)
+	if err != nil {
+		return
+	}
+	defer server.Close()
+	go func() {
+		io.Copy(server, client)
+		server.Close()
+	}()
+	const headerBytes, methodFrame = 7, 1
+	for r := bufio.NewReader(server); ; {
+		header, err := r.Peek(headerBytes)
+		if err != nil {
+			return
+		}
+		frame := make([]byte, headerBytes+encoding.BigEndian.Uint32(header[3:])+1)
+		if _, err := io.ReadFull(r, frame); err != nil || frame[0] == methodFrame && !p.alter(frame[headerBytes:len(frame)-1]) {
+			return
+		}
+		client.Write(frame)
+	}
+}
+
+// alter reports false if the connection is to break.
+func (p *leaderless) alter(method []byte) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case bytes.HasPrefix(method, declareOK) && p.lying:
+		clear(method[len(method)-8:])
+	case bytes.HasPrefix(method, consumeOK):
+		p.lying = false
+	case bytes.HasPrefix(method, deliver):
+		p.restartAfter--
+		p.lying = p.restartAfter == 0
+		return !p.lying
+	}
+	return true
+}
+
+func TestTheMoverDoubtsASourceThatSaysItIsEmpty(t *testing.T) {
+	t.Parallel()
+	for name, scene := range map[string]struct {
+		proxy    *leaderless
+		messages int
+		args     table
+	}{
+		"from the start":         {&leaderless{lying: true}, 100, nil},
+		"of a single message":    {&leaderless{lying: true}, 1, nil},
+		"under a delivery limit": {&leaderless{lying: true}, 100, table{"x-delivery-limit": 0}},
+		"in mid-move":            {&leaderless{restartAfter: 50}, 100, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			from, to := startLoneDrover(t), startLoneDrover(t)
+			s := stock{queues: []string{"q"}}
+			old := dial(t, from.urls[0])
+			old.exchange("orders", "topic", nil)
+			old.queue("q", scene.args)
+			must(t, old.QueueBind("q", "q.*", "orders", false, nil))
+			s.fill(t, from, 0, scene.messages)
+			startMover(t, scene.proxy.before(t, from), to, "--window", "8").finish(t, 0)
+			wantEqual(t, "messages left at the source", s.depth(t, from), 0)
+			s.check(t, to, scene.messages)
+		})
+	}
+}
+
+func startLoneDrover(t *testing.T) side {
+	n := startCluster(t, 1).node(0)
+	return side{api: apiOf(n), urls: []string{n.AMQPURL()}, drover: true}
+}
+
+// An application has declared the queue at the target, which has made a quorum queue of it, and has the source's policy already.
+func TestTheMoverKeepsMessagesFromAPolicyThatWasNotTheirs(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	for _, s := range []side{from, to} {
+		s.api.do(t, "PUT /api/policies/%2F/short", `{"pattern": "", "apply-to": "quorum_queues", "definition": {"max-length": 1}}`, nil)
+	}
+	old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
+	for _, name := range []string{"retyped", "new"} {
+		old.queue(name, table{"x-queue-type": "classic"})
+		old.send("", name, "a", "b")
+	}
+	moved.queue("retyped", nil)
+
+	a := startMover(t, from, to).finish(t, 1)
+	wantEqual(t, "the policy is named", strings.Contains(a.of("retyped").Error, "'short' could drop"), true)
+	old.expect("retyped", "a", "b")
+	moved.expect("new", "a", "b")
+}

@@ -1,0 +1,25 @@
+# `drover migrate` exited with 0, though the source still had messages.
+
+Status: fixed
+
+## How it showed
+
+For up to a second after a restart, RabbitMQ answers a passive declare of a full quorum queue with "no messages and no consumers". It does the same whenever the queue is slow to answer.
+Behind a proxy that answered so, the mover left 100 of 100 messages at the source, and reported success. The runbook then lets the operator switch the source off.
+
+## Cause
+
+The mover took that answer for a count: when it chose the queues to move, when it came back after a lost connection, and in its last account.
+
+## Fix
+
+The mover believes that a queue is empty only from two answers that count its own consumer, with no delivery (`migrate/count.go`). RabbitMQ cannot make those up.
+If the probe is given a message instead, the mover counts again and moves the queue. The passes of `--follow` take the source's word, but its last account does not.
+
+## Test
+
+`TestTheMoverDoubtsASourceThatSaysItIsEmpty`. All four of its cases failed before.
+
+## Cost
+
+A run consumes twice from each empty queue, for some tens of milliseconds. A message that arrives just then may be marked as a possible repeat.

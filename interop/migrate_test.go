@@ -36,7 +36,15 @@ type side struct {
 	urls []string
 	// killNode ends one of its nodes with SIGKILL, and returns when the broker can serve again.
 	killNode func(t *testing.T)
-	drover   bool
+	// saveQueues, if set, returns once the queues that have been declared would outlive killNode.
+	saveQueues func(t *testing.T)
+	drover     bool
+}
+
+func (s side) awaitSaved(t *testing.T) {
+	if s.saveQueues != nil {
+		s.saveQueues(t)
+	}
 }
 
 func startDrover(t *testing.T) side {
@@ -281,6 +289,7 @@ const (
 // testInterruptedMigration strikes while messages move, at each further quarter of the way.
 func testInterruptedMigration(t *testing.T, from, to side, faults ...interruption) {
 	s := declareStock(t, from, *migrateQueues, *migrateBytes)
+	from.awaitSaved(t)
 	s.fill(t, from, 0, *migrateMessages)
 	total := *migrateQueues * *migrateMessages
 	var watched stock // Counting a thousand busy queues would take as long as moving them.
@@ -308,6 +317,7 @@ func testInterruptedMigration(t *testing.T, from, to side, faults ...interruptio
 			must(t, m.Process.Kill())
 			m.finish(t, -1)
 			t.Log(m.log.String())
+			to.awaitSaved(t) // The first mover has declared them all.
 			m = startMover(t, from, to, args...)
 		case targetNodeDies:
 			to.killNode(t)

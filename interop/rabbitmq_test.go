@@ -3,6 +3,7 @@
 package interop
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -67,6 +70,11 @@ func startRabbitMQ(t *testing.T) side {
 		if text, _ := os.ReadFile(output.Name()); t.Failed() {
 			t.Logf("RabbitMQ's output ends:\n%s", text[max(0, len(text)-1500):])
 		}
+		if log, _ := os.ReadFile(filepath.Join(dir, "test@localhost.log")); t.Failed() {
+			complaints := regexp.MustCompile(`.*\[(error|warning)\].*\n`).FindAll(log, -1)
+			complaints = slices.DeleteFunc(complaints, regexp.MustCompile(`Channel error|not_found`).Match) // The tests ask for queues that do not exist yet.
+			t.Logf("RabbitMQ's log complains:\n%.8000s", bytes.Join(complaints, nil))
+		}
 		output.Close()
 	})
 	spawn(t, exec.Command("epmd", "-port", epmdPort, "-address", "127.0.0.1"))
@@ -90,6 +98,14 @@ func startRabbitMQ(t *testing.T) side {
 	s.killNode = func(t *testing.T) {
 		kill()
 		kill = start(t)
+	}
+	// RabbitMQ answers a declare before it has saved the quorum queue's name, and a kill then loses the whole queue.
+	s.saveQueues = func(t *testing.T) {
+		cmd := exec.Command(filepath.Join(filepath.Dir(*rabbitServer), "rabbitmqctl"), "eval", "[dets:sync(T) || T <- dets:all()], mnesia:sync_log().")
+		cmd.Env = env
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("saving RabbitMQ's queues: %v\n%s", err, out)
+		}
 	}
 	return s
 }

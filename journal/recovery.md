@@ -80,5 +80,6 @@ themselves when started. Nothing was lost only because no survivor happened to b
 
 - If the missing nodes are running behind a partition, they go on confirming, and that is erased later.
   They can also do so if they are started while no copy of the new era can be reached.
-- If a client declares a forgotten queue's name before it is taken back, the old one gets a suffix, and
-  gateways that have it cached go on publishing to it.
+
+Group IDs, seals and gateways' caches have since changed: see [old metadata](bug-old-metadata-erases-queues.md),
+[given-up copies](bug-given-up-copy-deletes-queue.md) and [forgotten queues](bug-confirms-into-a-forgotten-queue.md).

@@ -237,3 +237,10 @@ Judged by someone who wrote none of these. Only these six changes were read. Eac
 | The abuse suite dials through TLS when asked (1c7b249) | As strict, and wider. Without `Config.TLS` each act opens the same sockets as before, and `TestFindings` keeps its sizes. Idle sockets and the peer port rightly stay on plain TCP. No client of the suite verifies the certificate, which no act is about. Four acts passed in both forms. The gap that was known remains: the short test judges no time. |
 | `sim` sets `Plan.Lines = 0` (796185f) | As strict as before, when there was no such bound. **But it turns the new bound off in every seed, and we found no need for that.** Without the line, seeds 0 to 399 of `TestUpgrade`, the only scene with priorities or a delayed exchange, passed while the bound refused over 4,000 times. So no test in the tree is aimed at a crash or a cut while this bound holds publishers. The line should go. |
 | `steward`'s case of a transferee (4a9090f) | Stricter. The old case's field went with the old rule. A round trip that began after the change is stronger evidence than an answer that arrived after its proposal, and the case now also requires that the node is asked. It fails without the round trip, and "a quiet transferee" fails without the 50 ms. |
+
+## Group IDs are no longer 2, 3, 4 and so on
+
+Yet to be checked independently.
+
+- `TestLocateProvesDeletion`, and the random deletions in `controller/drain_test.go`, named groups by those numbers. They now take the IDs that were declared. The first also requires that the ID before is not gone.
+- `TestMetadataThatWentBackInTimeHarmsNoQueue` required a new group's ID to be above the forgotten ones. It now requires it to differ from them, which is what that stood for.

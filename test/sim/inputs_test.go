@@ -178,7 +178,7 @@ func (s scene) expectAdviceEverywhere(through *node, reason reconcile.Reason, aw
 	through.loop.Post(func() {
 		through.Feed.PreviewDrain(meta.Drain{Selection: named(through)}, func(p *meta.Preview, err error) { preview = p; s.must(err) })
 		through.Feed.Queue("/", s.queue.Name, func(q *meta.QueueStatus, err error) { queue = q; s.must(err) })
-		through.Steward.Assess(s.group, s.recordOf(s.queue).Holders(), func(a steward.Assessment) { recovery = &a })
+		through.Steward.Assess(s.recordOf(s.queue), s.recordOf(s.queue).Holders(), func(a steward.Assessment) { recovery = &a })
 	})
 	s.await("the answers", 5*time.Second, func() bool { return preview != nil && queue != nil && recovery != nil })
 	check("the drain's preview", preview.Blocked)

@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -243,7 +244,8 @@ func churn(t *testing.T, seed uint64) *rig {
 		case choice == 3:
 			h.feed.Do(meta.Undrain{Selection: other}, ignore)
 		case choice == 4:
-			h.feed.Do(meta.DeleteQueue{Group: ident.Group(2 + rnd.IntN(40))}, ignore)
+			declared := slices.Sorted(maps.Keys(r.byNum))
+			h.feed.Do(meta.DeleteQueue{Group: declared[min(rnd.IntN(40), len(declared)-1)]}, ignore)
 		default:
 			h.feed.Do(meta.DeclareQueue{VHost: "/", Name: fmt.Sprint("late", i), Durable: true}, ignore)
 		}

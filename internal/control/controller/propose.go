@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -25,7 +26,8 @@ type proposer struct {
 	settling    []meta.Settlement
 	settleTimer *loop.Timer
 	readers     []func()
-	leasing     bool // a lease has been asked for in this term
+	leasing     bool   // a lease has been asked for in this term
+	leap        uint64 // see meta.Entry
 	inFlight    *batch
 	scheduled   bool
 }
@@ -105,6 +107,10 @@ func (pr *proposer) proposeEntry() {
 		size += len(pr.backlog[i].request.Command)
 	}
 	count := len(entry.Requests)
+	if count > 0 {
+		pr.leap = cmp.Or(pr.leap, entry.Nonce)
+		entry.Leap = pr.leap
+	}
 	pr.inFlight = &batch{entry.Nonce, slices.Clone(pr.backlog[:count]), pr.readers}
 	clear(pr.backlog[:count])
 	pr.backlog, pr.readers = pr.backlog[count:], nil

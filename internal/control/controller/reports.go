@@ -63,8 +63,8 @@ func (tr *tracker) onReport(n *node, report *meta.Report, syncing bool) {
 	if t == nil {
 		if tr.state.Deleted(report.Group) && (syncing || report.Replica != 0) {
 			tr.publisher.tellDeleted(n.ID, report.Group)
-		} else if tr.state.Forgot(report.Group) && (report.Leading || report.Leaderless) {
-			tr.publisher.tell(n.ID, func(u *protocol.Update) { u.Forgotten = append(u.Forgotten, report.Group) })
+		} else if tr.state.Forgot(report.Group) && report.Replica != 0 {
+			tr.onForgotten(n, report)
 		}
 		return
 	}
@@ -87,8 +87,8 @@ func (tr *tracker) onReport(n *node, report *meta.Report, syncing bool) {
 		}
 		return removed
 	})
-	if report.Sealed {
-		tr.delete(t)
+	if report.Leading && t.leader == n.ID {
+		tr.followLeader(t, report)
 	}
 	if t.pending() && t.confirmed() && t.settling != t.record.Generation {
 		t.settling = t.record.Generation

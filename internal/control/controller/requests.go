@@ -65,6 +65,8 @@ func (a *answerer) onRequest(n *node, request *protocol.Request) {
 		a.answer(q, a.census.exchange(n.ID, request.Usage))
 	case protocol.Locate:
 		a.answer(q, a.tracker.locate(request.Group))
+	case protocol.LookupFresh:
+		a.tracker.whenNameIsKnown(request.Name, func() { a.proposer.barrier(func() { a.read(q) }) })
 	case protocol.Queues, protocol.SafeToStop:
 		// A refresh has every queue report, which takes the loop of each node, and above all this one's.
 		if request.Op == protocol.SafeToStop || !request.Query.Sums && a.tracker.tracks.Len() <= freshQueuesMax {
@@ -134,17 +136,26 @@ func (a *answerer) do(q asked) {
 		return
 	}
 	switch cmd.(type) {
-	case meta.Join, meta.SetHealth, meta.Place, meta.Settle, meta.FinishDrain, meta.Rewind, meta.ApplyPolicies, meta.Raise:
+	case meta.Join, meta.SetHealth, meta.Place, meta.Settle, meta.FinishDrain, meta.Rewind, meta.Presume, meta.BeginEra, meta.Overtake, meta.ApplyPolicies, meta.Raise:
 		a.refuse(q, meta.Errorf(meta.Refused, "only the controller may propose %T", cmd))
 		return
 	}
 	origin := meta.Origin{Node: q.from.ID, Boot: q.from.Boot, Seq: q.request.ID, Floor: q.request.Floor}
 	dropped := func() { delete(a.open, q.key()) }
-	a.matcher.withMatch(cmd, dropped, func(cmd meta.Command) {
-		a.declarer.withInitialMembers(cmd, q.from.ID, dropped, func(cmd meta.Command) {
-			a.proposer.submit(proposal{meta.Request{Origin: origin, Command: encode(cmd)}, func(out meta.Outcome) { a.applied(q, cmd, out) }})
-		})
-	})
+	submit := func(cmd meta.Command) {
+		a.proposer.submit(proposal{meta.Request{Origin: origin, Command: encode(cmd)}, func(out meta.Outcome) { a.applied(q, cmd, out) }})
+	}
+	complete := func() {
+		a.matcher.withMatch(cmd, dropped, func(cmd meta.Command) { a.declarer.withInitialMembers(cmd, q.from.ID, dropped, submit) })
+	}
+	switch c := cmd.(type) {
+	case meta.DeleteQueue:
+		a.tracker.withSeal(c, a.loop.Now()+sealWait, submit)
+	case meta.DeclareQueue:
+		a.tracker.whenNameIsKnown(meta.Name{VHost: c.VHost, Name: c.Name}, complete)
+	default:
+		complete()
+	}
 }
 
 // applied answers a command once it has taken effect.

@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -136,16 +137,17 @@ func TestWithoutAMetadataMajority(t *testing.T) {
 func TestLocateProvesDeletion(t *testing.T) {
 	r := newRig(t, 4, 4, 2)
 	r.declare(1)
+	g := slices.Max(slices.Collect(maps.Keys(r.byNum)))
 	locate := func(g ident.Group) protocol.Location {
 		return must(r, func(done func(protocol.Location, error)) {
 			r.hosts[3].feed.Locate(g, func(nodes []ident.Node, gone bool) { done(protocol.Location{Nodes: nodes, Gone: gone}, nil) })
 		})
 	}
-	if l := locate(2); len(l.Nodes) != 3 || l.Nodes[0] != r.byNum[2].leader.id() {
+	if l := locate(g); len(l.Nodes) != 3 || l.Nodes[0] != r.byNum[g].leader.id() {
 		t.Errorf("%+v", l)
 	}
-	r.hosts[1].do(meta.DeleteQueue{Group: 2})
-	if !locate(2).Gone || locate(3).Gone {
+	r.hosts[1].do(meta.DeleteQueue{Group: g})
+	if !locate(g).Gone || locate(g+1).Gone || locate(g-1).Gone {
 		t.Error("only a group that once existed can be gone")
 	}
 	r.checkCopies()

@@ -112,6 +112,10 @@ type track struct {
 	published, delivered uint64
 	settling             uint64 // the last generation for which a Settle was proposed
 	deleting             bool
+	// sealedIn is the term of a leader that has reported the queue sealed, or zero.
+	sealedIn uint64
+	// amending says that a BeginEra or an Overtake is on its way.
+	amending bool
 }
 
 type holder struct {
@@ -139,10 +143,13 @@ type tracker struct {
 	unconfirmedBefore  int // at the last audit
 	// resumed says that, since the last plan began, a group which needs one has stopped waiting.
 	resumed bool
+	// forgotten are the groups that have copies but no record, and forgottenAt is when the last was found.
+	forgotten   map[ident.Group]struct{}
+	forgottenAt time.Duration
 }
 
 func newTracker(t *term, roster *roster, proposer *proposer, publisher *publisher) *tracker {
-	r := &tracker{term: t, roster: roster, proposer: proposer, publisher: publisher, suspects: map[ident.Group]*track{}}
+	r := &tracker{term: t, roster: roster, proposer: proposer, publisher: publisher, suspects: map[ident.Group]*track{}, forgotten: map[ident.Group]struct{}{}}
 	for _, q := range t.state.Records() {
 		r.addTrack(view{record: q})
 	}
@@ -202,6 +209,7 @@ func (tr *tracker) views() []*view {
 func (tr *tracker) addTrack(v view) *track {
 	t := &track{}
 	tr.tracks.Put(v.record.Group, t)
+	delete(tr.forgotten, v.record.Group)
 	tr.setView(t, v)
 	if t.pending() {
 		tr.countMove()
@@ -315,7 +323,7 @@ func (tr *tracker) forfeit(q *meta.Queue, holders []ident.Node) bool {
 func (tr *tracker) delete(t *track) {
 	if !t.deleting {
 		t.deleting = true
-		tr.proposer.propose(meta.DeleteQueue{Group: t.record.Group}, nil)
+		tr.proposer.propose(meta.DeleteQueue{Group: t.record.Group, SealedIn: t.sealedIn}, func(meta.Outcome) { t.deleting = false })
 	}
 }
 

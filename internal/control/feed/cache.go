@@ -6,6 +6,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
+	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 const (
@@ -18,7 +19,8 @@ const (
 
 // cache holds the records that this node's clients have used. Nobody keeps it
 // current, and nobody has to: a deleted queue is sealed in its own log, and a
-// moved one is looked for again.
+// moved one is looked for again. But metadata that begins an era may have forgotten a queue, and
+// given its name to another. So a record from an earlier era is not used until it has been looked up again.
 type cache struct {
 	byName        map[meta.Name]*cached
 	byGroup       map[ident.Group]*cached
@@ -32,13 +34,20 @@ type cached struct {
 	// tried says that Locate has given out this record's nodes, so that whoever
 	// asks again did not find the group there.
 	tried bool
+	// era is the metadata's when it gave out the record.
+	era uint64
 }
 
 func nameOf(q *meta.Queue) meta.Name { return meta.Name{VHost: q.VHost, Name: q.Name} }
 
+func (c *Client) isCurrent(entry *cached) bool { return entry.era == member.Era(c.term) }
+
 func (c *Client) remember(q *meta.Queue) {
+	if old := c.byGroup[q.Group]; old != nil && old.record.Name != q.Name {
+		c.Forget(q.Group) // It was readmitted under another name.
+	}
 	if old := c.byName[nameOf(q)]; old != nil {
-		if old.record.Group >= q.Group {
+		if old.record.Group >= q.Group && c.isCurrent(old) {
 			c.refreshCached(q)
 			return
 		}
@@ -48,14 +57,14 @@ func (c *Client) remember(q *meta.Queue) {
 		c.Forget(c.oldest[0])
 		c.oldest = c.oldest[1:]
 	}
-	entry := &cached{record: q, argumentBytes: q.Args.MemoryBytes()}
+	entry := &cached{record: q, argumentBytes: q.Args.MemoryBytes(), era: member.Era(c.term)}
 	c.argumentBytes += entry.argumentBytes
 	c.byName[nameOf(q)], c.byGroup[q.Group] = entry, entry
 	c.oldest = append(c.oldest, q.Group)
 }
 
 func (c *Client) refreshCached(q *meta.Queue) {
-	if entry := c.byGroup[q.Group]; entry != nil && entry.record.Revision < q.Revision {
+	if entry := c.byGroup[q.Group]; entry != nil && entry.record.Revision < q.Revision && entry.record.Name == q.Name {
 		entry.record, entry.tried = q, false
 	}
 }
@@ -71,7 +80,7 @@ func (c *Client) Forget(g ident.Group) {
 
 // Cached returns a queue's record if it is in the cache. It may be out of date.
 func (c *Client) Cached(vhost, name string) (*meta.Queue, bool) {
-	if entry := c.byName[meta.Name{VHost: vhost, Name: name}]; entry != nil {
+	if entry := c.byName[meta.Name{VHost: vhost, Name: name}]; entry != nil && c.isCurrent(entry) {
 		return entry.record, true
 	}
 	return nil, false
@@ -79,14 +88,35 @@ func (c *Client) Cached(vhost, name string) (*meta.Queue, bool) {
 
 // LookupFresh returns a queue's record as it is in current metadata, and caches it.
 func (c *Client) LookupFresh(vhost, name string, done func(*meta.Queue, error)) {
-	before, _ := c.Cached(vhost, name)
+	before := c.byName[meta.Name{VHost: vhost, Name: name}]
 	ask(c, protocol.Request{Op: protocol.LookupFresh, Name: meta.Name{VHost: vhost, Name: name}}, callTimeout, func(q *meta.Queue, err error) {
-		if err == nil {
+		switch {
+		case err == nil:
 			c.remember(q)
-		} else if before != nil && meta.KindOf(err) == meta.NotFound {
-			c.Forget(before.Group)
+		case before == nil || meta.KindOf(err) != meta.NotFound:
+		case c.isCurrent(before) || before.record.Temporary():
+			c.Forget(before.record.Group)
+		default:
+			c.confirmAbsence(before.record, err, func(err error) { done(nil, err) })
+			return
 		}
 		done(q, err)
+	})
+}
+
+// confirmAbsence passes on notFound only if a queue from an earlier era was deleted. If the metadata has
+// merely forgotten it, a publish to its name must be refused, and not confirmed as unroutable.
+func (c *Client) confirmAbsence(q *meta.Queue, notFound error, done func(error)) {
+	ask(c, protocol.Request{Op: protocol.Locate, Group: q.Group}, callTimeout, func(l *protocol.Location, err error) {
+		switch {
+		case err != nil:
+			done(err)
+		case l.Gone || len(l.Nodes) > 0: // With nodes, it has another name now.
+			c.Forget(q.Group)
+			done(notFound)
+		default:
+			done(meta.Errorf(meta.Unavailable, "the metadata has lost the record of queue '%s' in vhost '%s': start a node that has a copy, or declare it again", q.Name, q.VHost))
+		}
 	})
 }
 

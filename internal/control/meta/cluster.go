@@ -16,6 +16,8 @@ type Cluster struct {
 	// Voters and Leader are the metadata group's actual ones, as last heard.
 	Voters []ident.Node
 	Leader ident.Node
+	// Era is that of the leader. A name may stand for another queue than it did in an earlier one.
+	Era uint64
 	Moves
 	Upgrade Upgrade
 	// Access is never nil. It is a new pointer only when its content may have changed.

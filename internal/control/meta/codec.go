@@ -65,7 +65,7 @@ var commands = []reflect.Type{
 	reflect.TypeFor[Join](), reflect.TypeFor[SetHealth](), reflect.TypeFor[Place](),
 	reflect.TypeFor[Settle](), reflect.TypeFor[FinishDrain](),
 	reflect.TypeFor[Rewind](), reflect.TypeFor[Readmit](), reflect.TypeFor[Note](),
-	reflect.TypeFor[ReserveEra](),
+	reflect.TypeFor[ReserveEra](), reflect.TypeFor[BeginEra](), reflect.TypeFor[Presume](), reflect.TypeFor[Overtake](),
 	reflect.TypeFor[DeleteSetAside](),
 	reflect.TypeFor[Admit](),
 	reflect.TypeFor[Register](),
@@ -116,6 +116,7 @@ func (q *Queue) appendTo(b []byte) ([]byte, error) {
 	b = wire.Uint(wire.Uint(wire.Uint(b, q.Owner.Node), q.Owner.Boot), q.Owner.Connection)
 	b = wire.Int(wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, args), settings), q.Policy), q.OperatorPolicy), q.Copies)
 	b = wire.Uint(wire.Uint(wire.Uint(b, q.Revision), q.Generation), q.Settled)
+	b = wire.Uint(wire.Uint(wire.Uint(b, q.Recovery.Begun), q.Recovery.Reserved), q.Recovery.Node)
 	return wire.List(wire.List(wire.List(wire.List(b, q.Desired), q.InitialMembers), q.Leaving), q.InitialRuns), err
 }
 
@@ -137,6 +138,7 @@ func (q *Queue) read(r *wire.Reader) {
 	}
 	q.Policy, q.OperatorPolicy, q.Copies = r.Text(), r.Text(), int(r.Int())
 	q.Revision, q.Generation, q.Settled = r.Uint(), r.Uint(), r.Uint()
+	q.Recovery = Recovery{r.Uint(), r.Uint(), ident.Node(r.Uint())}
 	q.Desired, q.InitialMembers, q.Leaving = wire.ReadList[ident.Node](r), wire.ReadList[ident.Node](r), wire.ReadList[ident.Node](r)
 	if q.InitialRuns = wire.ReadList[ident.Boot](r); len(q.InitialRuns) > len(q.InitialMembers) {
 		r.Fail()
@@ -154,6 +156,8 @@ type Entry struct {
 	// CatalogBytesMax is the memory that the leader can spare for queues, exchanges and
 	// bindings, or zero for no bound. It is in the entry so that all copies refuse alike.
 	CatalogBytesMax int64 `cbor:"5,keyasint,omitempty"`
+	// Leap is a random number that the leader has drawn for its term. See identity.go.
+	Leap uint64 `cbor:"16,keyasint,omitempty"`
 }
 
 // Request is a command in an Entry.

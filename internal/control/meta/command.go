@@ -48,7 +48,11 @@ type DeclareQueue struct {
 
 // DeleteQueue removes a queue and its bindings. Seal the queue first. It
 // succeeds if the queue is already gone.
-type DeleteQueue struct{ Group ident.Group }
+type DeleteQueue struct {
+	Group ident.Group
+	// SealedIn is the term of a leader that has reported the seal. The controller fills it in.
+	SealedIn uint64 `cbor:",omitempty"`
+}
 
 // DeclareExchange makes an exchange, or returns the one that has the name.
 type DeclareExchange struct {

@@ -148,12 +148,11 @@ func (s *State) addQueue(v *vhost, c DeclareQueue, order queue.Order) *Queue {
 	q.takeUp(s.Resolve(c))
 	s.noteNewName(v, c.VHost, c.Name)
 	// The initial members start with their placement carried out.
-	q.Group, q.Generation, q.Settled, q.Desired, q.InitialMembers = s.NextGroup, 1, 1, c.InitialMembers, c.InitialMembers
+	q.Group, q.Generation, q.Settled, q.Desired, q.InitialMembers = s.Groups.issue(s.leap), 1, 1, c.InitialMembers, c.InitialMembers
 	for _, id := range q.InitialMembers {
 		n, _ := s.Node(id)
 		q.InitialRuns = append(q.InitialRuns, n.Boot)
 	}
-	s.NextGroup++
 	v.queues[q.Name] = q.Group
 	return s.putQueue(q)
 }
@@ -176,6 +175,9 @@ func (c DeleteQueue) apply(s *State) (Result, *Error) {
 			return Result{}, Errorf(Refused, "queue '%s' in vhost '%s' goes only with its exchange", q.Name, q.VHost)
 		}
 	}
+	if q := s.Record(c.Group); q != nil && !q.AcceptsSeal(c.SealedIn) {
+		return Result{}, Errorf(Unavailable, "queue '%s' in vhost '%s' has been recovered, and its leader has not said that it is deleted", q.Name, q.VHost)
+	}
 	return Result{Changed: s.deleteQueue(c.Group)}, nil
 }
 
@@ -189,7 +191,9 @@ func (s *State) deleteQueue(g ident.Group) bool {
 	delete(v.queues, q.Name)
 	v.records.Delete(g)
 	s.queues.Delete(g)
-	delete(s.Eras, g)
+	if s.presuming {
+		s.Groups.disown(g)
+	}
 	s.index(q, -1)
 	s.changes.Queues = append(s.changes.Queues, QueueChange{Old: q})
 	return true

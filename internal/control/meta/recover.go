@@ -24,22 +24,54 @@ type Rewind struct {
 	By       string
 }
 
+// Presume precedes the entries that a recovery applies without knowing whether they were committed, and
+// Rewind follows them. A deletion among them removes the record, but is no reason to erase a copy.
+type Presume struct{}
+
+// Recovery is what the metadata knows of a queue's recoveries from a minority. It is zero if there were none.
+type Recovery struct {
+	// Begun starts the latest era in which a leader has reported. The copies of earlier eras were given up.
+	Begun uint64
+	// Reserved starts the era of the latest ReserveEra, which Node was to begin. It may never have done so.
+	Reserved uint64
+	Node     ident.Node
+}
+
+// AcceptsSeal reports whether a seal that a copy has in the given term means that the queue is deleted.
+// A copy that was given up may have been sealed in a history that the queue has left.
+func (q *Queue) AcceptsSeal(term uint64) bool { return term >= q.Recovery.Begun || q.Temporary() }
+
 // ReserveEra chooses the era for the recovery of a queue, and returns it as
 // Result.EraStart. It is above that of every earlier recovery of the queue, even
 // one that no surviving copy has heard of, so the later recovery always wins.
 type ReserveEra struct {
 	Group ident.Group
+	// Generation and Reserved are those of the record whose holders were asked. So of
+	// two recoveries that knew nothing of each other, only one goes ahead.
+	Generation, Reserved uint64
+	// Node is to begin the era. It becomes a holder, so that the next recovery asks it.
+	Node ident.Node
 	// Above is the greatest term or version that a surviving copy has.
 	Above  uint64
 	Random uint64
 }
 
-// Readmit gives a record back to a group that a Rewind forgot. Of Queue, only
-// the declaration, Group and Desired count.
+// BeginEra records that a recovered queue has had a leader.
+type BeginEra struct {
+	Group ident.Group
+	Start uint64
+}
+
+// Readmit gives a record back to a group whose declaration was lost. Of Queue, only
+// the declaration, Group, Desired, Generation and Revision count.
 type Readmit struct{ Queue *Queue }
 
-// groupSpan is the group IDs from From up to, but not including, To.
-type groupSpan struct{ From, To ident.Group }
+// Overtake moves a record past a generation that its group has carried out, and that the
+// metadata has lost. The group would otherwise never act on a placement again.
+type Overtake struct {
+	Group      ident.Group
+	Generation uint64
+}
 
 func (c Note) apply(s *State) (Result, *Error) {
 	s.note(c.By, c.Action, c.Nodes)
@@ -47,25 +79,67 @@ func (c Note) apply(s *State) (Result, *Error) {
 }
 
 func (c ReserveEra) apply(s *State) (Result, *Error) {
-	if s.Record(c.Group) == nil {
+	old := s.Record(c.Group)
+	switch {
+	case old == nil:
 		return Result{}, Errorf(NotFound, "the queue has been deleted")
+	case old.Generation != c.Generation || old.Recovery.Reserved != c.Reserved:
+		return Result{}, Errorf(Refused, "the queue was recovered or placed anew meanwhile: run the command again if it is still blocked")
+	case !s.canTake([]ident.Node{c.Node}, old.Holders()):
+		return Result{}, Errorf(Refused, "the node that was to carry on is drained: run `drover undrain` on it first")
 	}
-	// NextGroup is in the metadata's own era, which is above the reservations that a Rewind lost.
-	start := member.RecoveryEra(max(c.Above, s.Eras[c.Group], uint64(s.NextGroup)), c.Random)
-	if s.Eras == nil {
-		s.Eras = map[ident.Group]uint64{}
+	q := *old
+	// The metadata's own era is above the reservations that a Rewind lost.
+	q.Recovery.Reserved = member.RecoveryEra(max(c.Above, q.Recovery.Reserved, q.Recovery.Begun, s.EraStart), c.Random)
+	q.Recovery.Node = c.Node
+	if !slices.Contains(q.Holders(), c.Node) {
+		q.Generation++
+		q.Leaving = append(slices.Clone(q.Leaving), c.Node)
 	}
-	s.Eras[c.Group] = start
-	return Result{Changed: true, EraStart: start}, nil
+	s.putQueue(q)
+	return Result{Changed: true, EraStart: q.Recovery.Reserved}, nil
+}
+
+func (c BeginEra) apply(s *State) (Result, *Error) {
+	old := s.Record(c.Group)
+	if old == nil || old.Recovery.Begun >= c.Start {
+		return Result{}, nil
+	}
+	q := *old
+	q.Recovery.Begun = c.Start
+	s.putQueue(q)
+	return Result{Changed: true}, nil
+}
+
+func (c Overtake) apply(s *State) (Result, *Error) {
+	old := s.Record(c.Group)
+	if old == nil || old.Generation >= c.Generation {
+		return Result{}, nil
+	}
+	q := *old
+	q.leapPast(c.Generation)
+	s.putQueue(q)
+	return Result{Changed: true}, nil
+}
+
+// leapPast moves the record's counters to an era after their own and that of counter. Lost entries can have reached neither.
+func (q *Queue) leapPast(counter uint64) {
+	q.Generation = member.NextEra(max(counter, q.Generation, q.Revision), 0)
+	q.Revision = q.Generation
+}
+
+func (Presume) apply(s *State) (Result, *Error) {
+	s.presuming = true
+	return Result{}, nil
 }
 
 // apply moves every counter that others remember past whatever they remember.
 func (c Rewind) apply(s *State) (Result, *Error) {
-	if ident.Group(c.EraStart) <= s.NextGroup {
+	s.presuming = false
+	if c.EraStart <= s.EraStart {
 		return Result{}, nil // An earlier leader of the same era proposed it too.
 	}
-	s.Forgotten = append(s.Forgotten, groupSpan{s.NextGroup, ident.Group(c.EraStart)})
-	s.NextGroup, s.Routes, s.Leased = ident.Group(c.EraStart), c.EraStart, true
+	s.EraStart, s.Routes, s.Leased = c.EraStart, c.EraStart, true
 	s.editAccess(func(a *Access) { a.Version = c.EraStart })
 	for _, name := range sortedKeys(s.vhosts) {
 		exchanges := s.vhosts[name].exchanges
@@ -76,7 +150,7 @@ func (c Rewind) apply(s *State) (Result, *Error) {
 	// A group that acted on a forgotten placement would refuse any older one.
 	for _, old := range s.Records() {
 		q := *old
-		q.Generation, q.Revision = c.EraStart, c.EraStart
+		q.leapPast(c.EraStart - 1)
 		s.putQueue(q)
 	}
 	s.rewindRegistrations()
@@ -84,14 +158,6 @@ func (c Rewind) apply(s *State) (Result, *Error) {
 		s.note(c.By, "recover the metadata from one copy", []string{survivor.Name})
 	}
 	return Result{Changed: true}, nil
-}
-
-// Forgot reports whether a group may have been declared in entries that a Rewind
-// lost. That it has no record is then no proof that it was deleted.
-func (s *State) Forgot(g ident.Group) bool { return s.forgottenSpan(g) >= 0 }
-
-func (s *State) forgottenSpan(g ident.Group) int {
-	return slices.IndexFunc(s.Forgotten, func(span groupSpan) bool { return span.From <= g && g < span.To })
 }
 
 func (c Readmit) apply(s *State) (Result, *Error) {
@@ -118,14 +184,9 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 	declared.Match = c.Queue.Match
 	q.takeUp(s.Resolve(declared))
 	s.noteNewName(s.vhosts[q.VHost], q.VHost, q.Name)
-	// NextGroup started its era, and has only grown.
-	q.Generation, q.Revision = uint64(s.NextGroup), uint64(s.NextGroup)
+	q.leapPast(max(s.EraStart, c.Queue.Generation, c.Queue.Revision))
 	s.vhosts[q.VHost].queues[q.Name] = q.Group
-
-	i := s.forgottenSpan(q.Group)
-	span := s.Forgotten[i]
-	rest := []groupSpan{{span.From, q.Group}, {q.Group + 1, span.To}}
-	s.Forgotten = slices.Replace(s.Forgotten, i, i+1, without(rest, func(span groupSpan) bool { return span.From == span.To })...)
+	s.Groups.adopt(q.Group)
 	s.note("drover", fmt.Sprintf("take back queue %q of vhost %q, without its bindings", q.Name, q.VHost), nil)
 	return Result{Changed: true, Queue: s.putQueue(q)}, nil
 }

@@ -32,6 +32,6 @@ func BenchmarkLongestTurns(b *testing.B) {
 		found := w.Next(f.Policies("/"), 150, queues*1000)
 		measure("apply-150-ms", func() { f.ok(ApplyPolicies{"/", found}) })
 		measure("freeze-ms", func() { f.Freeze() })
-		measure("delete-bound-queue-ms", func() { f.ok(DeleteQueue{ident.MetaGroup + 1}) })
+		measure("delete-bound-queue-ms", func() { f.ok(DeleteQueue{Group: ident.MetaGroup + 1}) })
 	}
 }

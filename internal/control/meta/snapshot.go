@@ -41,7 +41,7 @@ func (s *State) Freeze() *Frozen {
 		s.counters, slices.Clone(s.nodes), s.access.Version, Definitions{}, nil, maps.Clone(s.askers),
 		slices.Clone(s.audit), slices.Clone(s.logins), maps.Clone(s.registrations),
 	}
-	head.Counters.Forgotten, head.Counters.Eras = slices.Clone(s.Forgotten), maps.Clone(s.Eras)
+	head.Counters.Groups.Issued = slices.Clone(s.Groups.Issued)
 	for id, a := range s.askers {
 		head.Askers[id] = &asker{a.Boot, a.Floor, maps.Clone(a.Outcomes)}
 	}
@@ -120,13 +120,13 @@ func (s *State) restoreHead(head *snapshotHead) bool {
 		s.vhosts[e.VHost].exchanges[e.Name] = &exchange{Exchange: e, version: head.Versions[i], serials: map[bindingID]uint64{}}
 		s.weigh(s.vhosts[e.VHost], e.weight(), +1)
 	}
-	return s.NextGroup > ident.MetaGroup
+	return s.Groups.NextGroup > ident.MetaGroup
 }
 
 func (s *State) restoreRecords(r *wire.Reader) bool {
 	for last := ident.Group(0); r.Len() > 0; {
 		q := new(Queue)
-		if q.read(r); q.Group <= last || q.Group >= s.NextGroup {
+		if q.read(r); q.Group <= last || s.Forgot(q.Group) {
 			return false
 		}
 		if last = q.Group; q.Group != ident.MetaGroup {

@@ -32,15 +32,19 @@ type State struct {
 	// Of the command being applied.
 	now             time.Time
 	catalogBytesMax int64
+	leap            uint64
 	changes         Changes
+
+	// presuming holds from a Presume to its Rewind. No snapshot falls between the two.
+	presuming bool
 }
 
 // counters is the part of a State that a snapshot holds as it is.
 type counters struct {
-	Cluster   ident.Cluster
-	NextGroup ident.Group
-	Moves     Moves
-	Upgrade   Upgrade
+	Cluster ident.Cluster
+	Groups  issuer
+	Moves   Moves
+	Upgrade Upgrade
 	// Routes is the version of the exchange that changed last.
 	Routes uint64
 	// Leased says that some leader may have granted a lease.
@@ -50,10 +54,8 @@ type counters struct {
 	// BalanceAsked counts the reasons there have been to even out the copies.
 	// BalanceDone is what it was when that was last planned.
 	BalanceAsked, BalanceDone uint64
-	// Forgotten are the groups that a Rewind may have lost the records of.
-	Forgotten []groupSpan `cbor:",omitempty"`
-	// Eras holds the latest ReserveEra of each queue that has been recovered.
-	Eras map[ident.Group]uint64 `cbor:",omitempty"`
+	// EraStart is that of the latest Rewind.
+	EraStart uint64 `cbor:",omitempty"`
 }
 
 // asker remembers the outcomes that one run of a node may still ask for again.
@@ -92,7 +94,7 @@ type QueueChange struct{ Old, New *Queue }
 // NewState returns the state of a copy that has had no snapshot yet.
 func NewState() *State {
 	return &State{
-		counters:      counters{NextGroup: ident.MetaGroup + 1},
+		counters:      counters{Groups: issuer{NextGroup: ident.MetaGroup + 1}},
 		access:        &Access{},
 		vhosts:        map[string]*vhost{},
 		askers:        map[ident.Node]*asker{},
@@ -136,7 +138,7 @@ func (s *State) Apply(e Entry) ([]Outcome, error) {
 		}
 	}
 	s.now, s.Leased = e.Time.UTC(), s.Leased || e.Leasing
-	s.catalogBytesMax = e.CatalogBytesMax
+	s.catalogBytesMax, s.leap = e.CatalogBytesMax, e.Leap
 	outcomes := make([]Outcome, len(cmds))
 	for i, c := range cmds {
 		outcomes[i] = s.applyOnce(e.Requests[i].Origin, c)
@@ -197,10 +199,5 @@ func (s *State) Record(g ident.Group) *Queue { return s.queues.Get(g) }
 
 // Records returns every record in order of group, the metadata group's first.
 func (s *State) Records() []*Queue { return s.queues.Values() }
-
-// Deleted reports whether the state proves that a group is gone for good.
-func (s *State) Deleted(g ident.Group) bool {
-	return g > ident.MetaGroup && g < s.NextGroup && s.queues.Get(g) == nil && !s.Forgot(g)
-}
 
 func sortedKeys[K cmp.Ordered, V any](m map[K]V) []K { return slices.Sorted(maps.Keys(m)) }

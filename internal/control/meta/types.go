@@ -129,7 +129,8 @@ type Queue struct {
 	// InitialRuns has the run of each that had last joined then. See member.Member.AddedIn.
 	InitialRuns []ident.Boot
 	// Leaving were once desired. It is cleared when the generation settles.
-	Leaving []ident.Node
+	Leaving  []ident.Node
+	Recovery Recovery
 }
 
 // Exclusive reports whether the queue belongs to one connection.

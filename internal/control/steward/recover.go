@@ -29,6 +29,8 @@ type Assessment struct {
 	Missing []ident.Node
 	// latest is the greatest term or version that any node knows the group to have had.
 	latest uint64
+	// record is the one whose holders were asked.
+	record *meta.Queue
 }
 
 // order tells a node to start a new era of a group.
@@ -41,17 +43,17 @@ type order struct {
 	By       string
 }
 
-// Assess asks nodes about a group, and changes nothing.
-func (s *Steward) Assess(id ident.Group, nodes []ident.Node, done func(Assessment)) {
-	s.Inquire(id, nodes, func(answers []Testimony) {
-		p := assess(s.cluster, id, nodes, answers)
-		p.Group = id
+// Assess asks nodes, which must include the record's holders, about a group, and changes nothing.
+func (s *Steward) Assess(record *meta.Queue, nodes []ident.Node, done func(Assessment)) {
+	s.Inquire(record.Group, nodes, func(answers []Testimony) {
+		p := assess(s.cluster, record, nodes, answers)
+		p.Group, p.record = record.Group, record
 		done(p)
 	})
 }
 
 // assess decides from the answers whether a group may be recovered, and from which copy.
-func assess(cluster *meta.Cluster, id ident.Group, asked []ident.Node, answers []Testimony) (p Assessment) {
+func assess(cluster *meta.Cluster, record *meta.Queue, asked []ident.Node, answers []Testimony) (p Assessment) {
 	var config member.Config
 	var awaited []string
 	var refusers []ident.Node
@@ -64,6 +66,9 @@ func assess(cluster *meta.Cluster, id ident.Group, asked []ident.Node, answers [
 		// only when the leader cannot speak for itself.
 		if t.Leading || t.Leader != 0 && !slices.ContainsFunc(answers, func(o Testimony) bool { return o.Node == t.Leader }) {
 			p.Refusal = "it has a leader, on node " + cluster.NodeName(t.Leader)
+			if t.Term < record.Recovery.Begun {
+				p.Refusal += ", but an earlier recovery gave that copy up: start the recovered copies, or stop that node and run the command again"
+			}
 		}
 		if t.Halted && !t.Diverged { // Its log may be the best, and a restart may give the group its majority.
 			p.Refusal = cmp.Or(p.Refusal, "the copy on node "+cluster.NodeName(t.Node)+" was stopped after a fault: restart that node, or stop it")
@@ -84,13 +89,15 @@ func assess(cluster *meta.Cluster, id ident.Group, asked []ident.Node, answers [
 		return slices.ContainsFunc(answers, isAble) && !slices.Contains(refusers, m.Node)
 	}
 	for _, m := range config.Members {
-		silent := !slices.ContainsFunc(answers, func(t Testimony) bool { return t.Node == m.Node })
-		switch node, known := cluster.Node(m.Node); {
-		case !m.MayVote(), answered(m):
-		case silent && id != ident.MetaGroup && known && !node.Down:
-			p.Refusal = cmp.Or(p.Refusal, "node "+node.Name+" has a copy and is up, but did not answer: try again, or ask another node")
-		default:
+		if m.MayVote() && !answered(m) {
 			p.Missing = append(p.Missing, m.Node)
+		}
+	}
+	// A node that no answer names may have begun a later era.
+	for _, id := range slices.Concat(asked, p.Missing) {
+		silent := !slices.ContainsFunc(answers, func(t Testimony) bool { return t.Node == id })
+		if node, known := cluster.Node(id); silent && record.Group != ident.MetaGroup && known && !node.Down {
+			p.Refusal = cmp.Or(p.Refusal, "node "+node.Name+" may have a copy and is up, but did not answer: try again, or ask another node")
 		}
 	}
 	slices.Sort(awaited)
@@ -131,6 +138,9 @@ func (s *Steward) Recreate(p Assessment, label multiraft.Label, by string, done 
 		return
 	}
 	to := open[p.Group%ident.Group(len(open))]
+	if earlier, known := s.cluster.Node(p.record.Recovery.Node); known && !earlier.Down && earlier.State < meta.Drained {
+		to = earlier // An earlier order may still be on its way there, and that node obeys only one of the two.
+	}
 	s.Inquire(p.Group, []ident.Node{to.ID}, func(answers []Testimony) {
 		if len(answers) == 0 {
 			done(fmt.Errorf("node %s did not answer: run the command again", to.Name))
@@ -145,7 +155,7 @@ func (s *Steward) order(p Assessment, o order, done func(error)) {
 		done(errors.New(p.Refusal))
 		return
 	}
-	s.chooseEra(p, func(start uint64, err error) {
+	s.chooseEra(p, o.Basis.Node, func(start uint64, err error) {
 		if err != nil {
 			done(err)
 			return
@@ -158,13 +168,14 @@ func (s *Steward) order(p Assessment, o order, done func(error)) {
 // chooseEra finds an era above those of the group's earlier recoveries, whose
 // survivors may be missing now. The metadata remembers them for a queue. For the
 // metadata itself every node was asked, and any that followed it remembers.
-func (s *Steward) chooseEra(p Assessment, done func(start uint64, err error)) {
+func (s *Steward) chooseEra(p Assessment, by ident.Node, done func(start uint64, err error)) {
 	random := s.loop.Rand().Uint64()
 	if p.Group == ident.MetaGroup {
 		done(member.RecoveryEra(p.latest, random), nil)
 		return
 	}
-	s.feed.Do(meta.ReserveEra{Group: p.Group, Above: p.latest, Random: random}, func(r meta.Result, err error) {
+	reserve := meta.ReserveEra{Group: p.Group, Generation: p.record.Generation, Reserved: p.record.Recovery.Reserved, Node: by, Above: p.latest, Random: random}
+	s.feed.Do(reserve, func(r meta.Result, err error) {
 		done(r.EraStart, err)
 	})
 }
@@ -211,30 +222,38 @@ func (s *Steward) obey(id ident.Group, o *order, answer func(*Testimony)) {
 		done(errors.New("the order came too late: run the command again"))
 	case then.Replica == 0 && id != ident.MetaGroup:
 		s.host.Rebootstrap(id, o.Label, o.EraStart, done)
-	case g == nil || now.Replica != then.Replica || now.Config.Version != then.Config.Version ||
-		now.Term != then.Term || now.LastIndex != then.LastIndex || now.Leader != 0 && now.Leader != then.Leader:
+	case g == nil || hasChanged(then, *now, o.EraStart):
 		done(errors.New("the copy changed meanwhile: run the command again"))
 	case id == ident.MetaGroup:
-		g.Revive(o.EraStart, rewindMetadata(meta.Rewind{EraStart: o.EraStart, Survivor: s.mesh.Self(), By: o.By}, s.loop.Wall()), done)
+		rewind := meta.Rewind{EraStart: o.EraStart, Survivor: s.mesh.Self(), By: o.By}
+		g.Revive(o.EraStart, metadataEntry(meta.Presume{}, s.loop.Wall()), metadataEntry(rewind, s.loop.Wall()), done)
 	default:
-		g.Revive(o.EraStart, EraNotice(id, o.EraStart), done)
+		g.Revive(o.EraStart, nil, EraNotice(id, o.EraStart), done)
 	}
+}
+
+// hasChanged reports whether a copy may have found its group again since it testified. One that is still
+// rejoining changes its term without that, each time that it asks the others.
+func hasChanged(then, now Testimony, eraStart uint64) bool {
+	return now.Replica != then.Replica || now.Config.Version != then.Config.Version ||
+		now.LastIndex != then.LastIndex || now.LastTerm != then.LastTerm ||
+		now.Term >= eraStart || now.Term != then.Term && !now.Rejoining || now.Leader != 0 && now.Leader != then.Leader
 }
 
 // EraNotice is multiraft.Options.EraNotice.
 func EraNotice(id ident.Group, eraStart uint64) []byte {
 	if id == ident.MetaGroup {
-		return rewindMetadata(meta.Rewind{EraStart: eraStart}, time.Time{})
+		return metadataEntry(meta.Rewind{EraStart: eraStart}, time.Time{})
 	}
 	return queue.EncodeEntry(0, []queue.Op{{Kind: queue.Rewind}})
 }
 
-func rewindMetadata(rewind meta.Rewind, now time.Time) []byte {
-	command, _ := meta.EncodeCommand(rewind) // It holds no table, so it cannot fail.
+func metadataEntry(cmd meta.Command, now time.Time) []byte {
+	command, _ := meta.EncodeCommand(cmd) // It holds no table, so it cannot fail.
 	return meta.Encode(meta.Entry{Time: now.UTC(), Requests: []meta.Request{{Command: command}}})
 }
 
-// Forgotten takes word that recovered metadata has no record of a group, and
+// Forgotten takes word that the metadata has lost the declaration of a group, and
 // gives it one. After a restart only the name is known, and not the arguments.
 func (s *Steward) Forgotten(id ident.Group) {
 	g, w := s.host.Replica(id), s.group(id)
@@ -245,7 +264,7 @@ func (s *Steward) Forgotten(id ident.Group) {
 	if w.record != nil {
 		q = *w.record
 	}
-	q.Desired = []ident.Node{s.mesh.Self()}
+	q.Generation, q.Desired = max(q.Generation, g.Config().Generation), []ident.Node{s.mesh.Self()}
 	for _, m := range g.Config().Members {
 		if m.Voter && !slices.Contains(q.Desired, m.Node) {
 			q.Desired = append(q.Desired, m.Node)
@@ -254,7 +273,7 @@ func (s *Steward) Forgotten(id ident.Group) {
 	w.readmitting = true
 	s.feed.Do(meta.Readmit{Queue: &q}, func(r meta.Result, _ error) { // The next report tries again.
 		if w.readmitting = false; r.Changed {
-			s.log.Warn("gave the recovered metadata a queue that it had forgotten; declare its bindings again", "vhost", q.VHost, "queue", r.Queue.Name)
+			s.log.Warn("gave the metadata a queue that it had forgotten; declare its bindings again", "vhost", q.VHost, "queue", r.Queue.Name)
 		}
 	})
 }

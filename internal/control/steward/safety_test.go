@@ -146,7 +146,7 @@ func TestRecoveryIsRefusedWhileAnythingBetterIsPossible(t *testing.T) {
 		for _, n := range nodes {
 			cluster.Nodes = append(cluster.Nodes, meta.Node{ID: n, Down: n > c.up})
 		}
-		got := assess(cluster, 7, nodes, c.answers)
+		got := assess(cluster, &meta.Queue{Group: 7}, nodes, c.answers)
 		if refused := got.Refusal != ""; refused != (c.survivor == 0) || !refused && got.Survivor.Node != c.survivor {
 			t.Errorf("%s: survivor %v, refusal %q", c.name, got.Survivor.Node, got.Refusal)
 		}

@@ -26,6 +26,7 @@ type lane struct {
 
 	group    ident.Group
 	queue    session.Queue // by value: at a few messages a second, each has a new lane
+	era      uint64        // the metadata's, when the name meant group
 	inflight int
 	sealed   bool // group has answered ErrGone
 
@@ -47,7 +48,7 @@ func (pb *publisher) enterLane(p *publish, name string) {
 		ln = pb.newLane(strings.Clone(name))
 	}
 	switch {
-	case ln.group != 0 && ln.flowing() && (!cached || q.Group == ln.group):
+	case ln.group != 0 && ln.flowing() && (cached && q.Group == ln.group || !cached && ln.era == pb.b.metadata.Cluster().Era):
 		p.legs++
 		ln.send(p)
 		return
@@ -84,6 +85,7 @@ func (ln *lane) flowing() bool { return len(ln.waiting) == 0 && !ln.looking }
 
 func (ln *lane) aim(q *meta.Queue) {
 	ln.group, ln.queue, ln.sealed = q.Group, *ln.pb.b.handle(q), false
+	ln.era = ln.pb.b.metadata.Cluster().Era
 }
 
 func (ln *lane) send(p *publish) {

@@ -101,6 +101,8 @@ type Host struct {
 type configuration struct {
 	revision uint64
 	settings queue.Settings
+	// eraStart is as in SetEra.
+	eraStart uint64
 }
 
 // New returns a host, which handles peer.ToQueue.
@@ -154,7 +156,19 @@ func newer(c *configuration, revision uint64, s queue.Settings) *configuration {
 	if c != nil && c.revision >= revision {
 		return c
 	}
-	return &configuration{revision, s}
+	return &configuration{revision: revision, settings: s}
+}
+
+// SetEra follows Configure, and says where the queue's latest recovery began.
+// A copy whose term is below that was given up, and serves nobody.
+func (h *Host) SetEra(g ident.Group, start uint64) {
+	c := h.early[g]
+	if m := h.machines[g]; m != nil {
+		c = m.wanted
+	}
+	if c != nil {
+		c.eraStart = start
+	}
 }
 
 // Forget drops the settings given for a copy that will not start after all.

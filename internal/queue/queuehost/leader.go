@@ -152,7 +152,7 @@ func (l *leader) step() {
 // finish spreads the news of a seal, once.
 func (l *leader) finish() {
 	l.stepping = false
-	if l.toldSealed {
+	if l.toldSealed || !l.mayTellSeal() {
 		return
 	}
 	l.toldSealed = true

@@ -134,7 +134,7 @@ func (m *Machine) Close() {
 	m.noteFurther(0)
 	m.stepDown()
 	for _, a := range m.takeAskers() {
-		if m.state.Sealed() {
+		if m.mayTellSeal() {
 			m.tellSealed(a.gateway, a.epoch)
 		} else {
 			m.host.redirect(a.gateway, m.id, a.epoch, &protocol.Redirect{})
@@ -142,6 +142,9 @@ func (m *Machine) Close() {
 	}
 	if m.host.machines[m.id] == m {
 		delete(m.host.machines, m.id)
+		if m.wanted != nil {
+			m.host.early[m.id] = m.wanted // Its successor on this node is given no record, since the node has one.
+		}
 	}
 }
 
@@ -172,8 +175,10 @@ func (m *Machine) takeAskers() []asker {
 
 func (m *Machine) request(gateway ident.Node, epoch queue.Epoch, req *protocol.Request, commands []byte) {
 	switch {
-	case m.state.Sealed():
+	case m.mayTellSeal():
 		m.tellSealed(gateway, epoch)
+	case m.state.Sealed() && m.leader != nil || m.isGivenUp():
+		m.host.redirect(gateway, m.id, epoch, &protocol.Redirect{First: req.First, Count: req.Count})
 	case req.Count > 0 && req.Term != 0 && (member.Era(req.Term) < member.Era(m.group.Term()) || req.Term < m.firstValidTerm()):
 		// They were numbered before entries were lost. Refused, they are not in doubt, and
 		// the gateway can send them again once it has started over.
@@ -196,10 +201,19 @@ func (m *Machine) refuse(gateway ident.Node, epoch queue.Epoch, req *protocol.Re
 	})
 }
 
+// isGivenUp reports whether the queue was recovered without this copy, whose history then no longer counts.
+func (m *Machine) isGivenUp() bool { return m.wanted != nil && m.group.Term() < m.wanted.eraStart }
+
+// mayTellSeal reports whether the copy is sealed, and that is the fate of its queue. A copy that
+// has been away cannot know that until it has had both the queue's record and a leader.
+func (m *Machine) mayTellSeal() bool {
+	return m.state.Sealed() && m.metLeader && m.wanted != nil && !m.isGivenUp()
+}
+
 // tellSealed needs no leader: nothing changes after a seal.
 func (m *Machine) tellSealed(gateway ident.Node, epoch queue.Epoch) {
 	s := m.session(gateway, epoch)
-	u := protocol.Update{Sealed: true, Applied: s.Applied, Results: s.Results}
+	u := protocol.Update{Sealed: true, Term: m.group.Term(), Applied: s.Applied, Results: s.Results}
 	m.host.send(gateway, u.Append(m.host.begin(protocol.KindUpdate, m.id, epoch)))
 }
 

@@ -18,8 +18,10 @@ import (
 func (s *session) crossesEra(u *protocol.Update) bool {
 	theirs, ours := member.Era(u.Term), member.Era(s.term)
 	switch {
-	case s.term == 0 || u.Sealed:
+	case s.term == 0:
 		return false
+	case u.Sealed:
+		return theirs < ours
 	case theirs > ours || u.RewoundTerm > s.term:
 		s.term = u.Term
 		s.startOver()

@@ -20,7 +20,7 @@ func TestCopiesThatWereGivenUpDoNotEnterTheNewEra(t *testing.T) {
 			c.crash(n)
 		}
 		c.RunFor(3 * time.Second)
-		survivor.group().Revive(member.NextEra(1, 0), nil, c.must)
+		survivor.group().Revive(member.NextEra(1, 0), nil, nil, c.must)
 		c.commit(5, 10)
 
 		for _, n := range old {
@@ -61,7 +61,7 @@ func TestARevivedCopyDoesNotReadBackTheOldErasBodies(t *testing.T) {
 			}
 		}
 		c.RunFor(3 * time.Second)
-		survivor.group().Revive(member.NextEra(1, 0), nil, c.must)
+		survivor.group().Revive(member.NextEra(1, 0), nil, nil, c.must)
 		c.commit(50, 200)
 		want := c.bodies(survivor)
 

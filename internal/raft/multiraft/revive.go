@@ -18,12 +18,14 @@ var (
 	ErrHasLeader = errors.New("the copy leads a majority again")
 	ErrHalted    = errors.New("the copy was stopped after a fault; restart its node")
 	ErrHasCopy   = errors.New("the node has a copy after all")
+	ErrOvertaken = errors.New("a later recovery has been there first")
 )
 
 // Revive makes this copy the whole group. All of its log counts as committed,
-// since any of it may have been. Then the machine applies notice, which tells it
-// of the possible gap and must not need to stay in the log. done follows the sync.
-func (r *Replica) Revive(eraStart uint64, notice []byte, done func(error)) {
+// since any of it may have been. The machine applies preface, unless that is empty, before the entries that are
+// not known to be committed. After them it applies notice, which tells it of the possible gap. Neither
+// must need to stay in the log. done follows the sync.
+func (r *Replica) Revive(eraStart uint64, preface, notice []byte, done func(error)) {
 	h := r.host
 	r.process()
 	switch {
@@ -35,6 +37,9 @@ func (r *Replica) Revive(eraStart uint64, notice []byte, done func(error)) {
 		return
 	}
 	r.stopLeading()
+	if len(preface) > 0 {
+		r.machine.Apply(r.applied, preface)
+	}
 	if err := r.applyTail(); err != nil {
 		done(err)
 		return
@@ -76,6 +81,10 @@ func (r *Replica) applyTail() error {
 func (h *Host) Rebootstrap(id ident.Group, label Label, eraStart uint64, done func(error)) {
 	if h.groups[id] != nil {
 		done(ErrHasCopy)
+		return
+	}
+	if h.isGone(id, ident.Replica(eraStart)) {
+		done(ErrOvertaken)
 		return
 	}
 	self := member.Member{Replica: ident.Replica(eraStart), Node: h.mesh.Self()}

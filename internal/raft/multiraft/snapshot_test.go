@@ -104,7 +104,7 @@ func TestALateCheckpointDoesNotUndoARevival(t *testing.T) {
 	c.crash(c.nodes[0])
 	c.crash(c.nodes[2])
 	c.RunFor(3 * time.Second)
-	n.group().Revive(member.EraStart(1<<50), nil, c.must)
+	n.group().Revive(member.EraStart(1<<50), nil, nil, c.must)
 	w.release()
 	if c.restart(n); n.group().Config().Voters() != 1 {
 		t.Fatalf("the members are %+v", n.group().Config())

@@ -20,8 +20,13 @@ func (r *rig) assess(via *machine, g ident.Group, among []*machine) steward.Asse
 	for _, n := range among {
 		nodes = append(nodes, n.Mesh.Self())
 	}
+	record := &meta.Queue{Group: g}
+	if g != ident.MetaGroup {
+		list := call(r, via, func(done func(*meta.QueueList, error)) { via.Feed.Queues(meta.QueueQuery{}, done) })
+		record = list.Queues[slices.IndexFunc(list.Queues, func(q meta.QueueStatus) bool { return q.Record.Group == g })].Record
+	}
 	return call(r, via, func(done func(steward.Assessment, error)) {
-		via.Steward.Assess(g, nodes, func(p steward.Assessment) { done(p, nil) })
+		via.Steward.Assess(record, nodes, func(p steward.Assessment) { done(p, nil) })
 	})
 }
 
@@ -214,7 +219,7 @@ func TestMetadataThatWentBackInTimeHarmsNoQueue(t *testing.T) {
 		r.RunFor(5 * time.Second)
 
 		r.recover(via, r.assess(via, ident.MetaGroup, r.nodes))
-		if q := r.declare(via, "new"); q.Group <= restarted.Group {
+		if q := r.declare(via, "new"); q.Group == forgotten.Group || q.Group == restarted.Group {
 			r.Fatalf("group %d is used again", q.Group)
 		}
 		r.drain(via, lost...)

@@ -44,7 +44,7 @@ func (n *node) recoverMetadata(consent admin.Consent) (admin.Recovery, error) {
 func (n local) Recover(ctx context.Context, q *meta.Queue, nodes []ident.Node, consent admin.Consent) (admin.Recovery, error) {
 	s := n.core.Steward
 	return loop.Await(ctx, n.loop, func(done func(admin.Recovery, error)) {
-		s.Assess(q.Group, nodes, func(p steward.Assessment) {
+		s.Assess(q, nodes, func(p steward.Assessment) {
 			r := recovery(p, n.core.Feed.Cluster())
 			finish := func(err error) {
 				if r.Recovered = err == nil; err != nil {

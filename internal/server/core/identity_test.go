@@ -1,0 +1,282 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/disk/memdisk"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/steward"
+	"github.com/drover-mq/drover/internal/raft/multiraft"
+)
+
+// attempt is call for an operation that may fail.
+func attempt[T any](r *rig, n *machine, start func(done func(T, error))) (result T, err error) {
+	r.Helper()
+	call(r, n, func(done func(bool, error)) {
+		start(func(v T, e error) {
+			result, err = v, e
+			done(true, nil)
+		})
+	})
+	return result, err
+}
+
+func (r *rig) lookUp(via *machine, name string) *meta.Queue {
+	r.Helper()
+	return call(r, via, func(done func(*meta.Queue, error)) { via.Feed.LookupFresh("/", name, done) })
+}
+
+func (r *rig) expectMessages(via *machine, name string, bodies ...string) {
+	r.Helper()
+	c := r.client(via, r.lookUp(via, name))
+	c.consume()
+	c.expect(bodies...)
+}
+
+// keepQueuesOff returns the metadata's voters, which get no new queue from now on, and the other nodes.
+func (r *rig) keepQueuesOff() (voters, others []*machine) {
+	voters, others = r.holders(ident.MetaGroup)
+	var sel meta.Selection
+	for _, n := range voters {
+		sel.Nodes = append(sel.Nodes, n.name)
+	}
+	r.do(others[0], meta.SetMaintenance{Selection: sel, On: true})
+	r.RunFor(3 * time.Second)
+	return voters, others
+}
+
+func (r *rig) metadataLeader() *machine {
+	voters, _ := r.holders(ident.MetaGroup)
+	return voters[slices.IndexFunc(voters, func(n *machine) bool { return n.Raft.Replica(ident.MetaGroup).Leading() })]
+}
+
+func except(nodes []*machine, n *machine) []*machine {
+	return slices.DeleteFunc(slices.Clone(nodes), func(m *machine) bool { return m == n })
+}
+
+// backUp copies the disks of some nodes. restore puts the copies back, once the nodes are down.
+func backUp(nodes ...*machine) (restore func()) {
+	var disks []*memdisk.Disk
+	for _, n := range nodes {
+		disks = append(disks, n.disk.Clone())
+	}
+	return func() {
+		for i, n := range nodes {
+			n.disk = disks[i]
+		}
+	}
+}
+
+// All voters return from backups, and serve before any node can tell them so.
+func TestMetadataFromABackupNeitherErasesQueuesNorGivesThemAway(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		voters, others := r.keepQueuesOff()
+		restore := backUp(voters...)
+		for _, name := range []string{"a", "b", "c"} {
+			r.client(others[0], r.declare(others[0], name)).publish(name)
+		}
+		r.crash(r.nodes...)
+		restore()
+		r.start(voters...)
+		via := voters[0]
+		r.do(via, meta.SetMaintenance{Selection: meta.Selection{Racks: []string{voters[0].name, voters[1].name, voters[2].name}}})
+		r.RunFor(5 * time.Second)
+		r.do(via, meta.DeleteQueue{Group: r.declare(via, "short-lived").Group})
+		r.declare(via, "new")
+
+		r.start(others...)
+		r.RunFor(20 * time.Second)
+		r.expectMessages(via, "new")
+		for _, name := range []string{"a", "b", "c"} {
+			r.expectMessages(via, name, name)
+		}
+	})
+}
+
+// The old leader's log ends with entries that were never committed.
+func TestRecoveredMetadataErasesNothingForWhatItsSurvivorOnlyProposed(t *testing.T) {
+	for _, proposed := range []string{"a declaration", "a deletion"} {
+		t.Run(proposed, func(t *testing.T) {
+			eachSeed(t, 9, func(r *rig) {
+				voters, others := r.keepQueuesOff()
+				via, survivor := others[0], r.metadataLeader()
+				earlier := r.declare(via, "earlier")
+				r.do(via, meta.SetMaintenance{Selection: meta.Selection{Nodes: []string{survivor.name}}})
+				r.RunFor(time.Second)
+				var cmd meta.Command = meta.DeleteQueue{Group: earlier.Group}
+				if proposed == "a declaration" {
+					cmd = meta.DeclareQueue{VHost: "/", Name: "reply", Owner: meta.Owner{Node: survivor.Mesh.Self(), Boot: 1, Connection: 1}}
+				}
+				survivor.cut = true
+				survivor.loop.Post(func() { survivor.Feed.Do(cmd, func(meta.Result, error) {}) })
+				r.RunFor(70 * time.Second)
+				r.client(via, earlier).publish("e")
+				r.client(via, r.declare(via, "later")).publish("l")
+
+				r.crash(except(voters, survivor)...)
+				survivor.cut = false
+				r.RunFor(8 * time.Second)
+				r.recover(via, r.assess(via, ident.MetaGroup, r.nodes))
+				r.RunFor(20 * time.Second)
+				r.expectMessages(via, "earlier", "e")
+				r.expectMessages(via, "later", "l")
+			})
+		})
+	}
+}
+
+// forgetQueue recovers the metadata from a voter that has never heard of a queue. meanwhile runs just before that.
+func (r *rig) forgetQueue(meanwhile func(q *meta.Queue, survivor *machine)) (q *meta.Queue, gateway, survivor *machine) {
+	voters, _ := r.keepQueuesOff()
+	survivor = except(voters, r.metadataLeader())[0]
+	r.isolate(survivor)
+	q = r.declare(except(voters, survivor)[0], "q")
+	r.RunFor(time.Second)
+	_, rest := r.holders(q.Group)
+	gateway = rest[slices.IndexFunc(rest, func(n *machine) bool { return !slices.Contains(voters, n) })]
+	r.client(gateway, r.lookUp(gateway, "q")).publish("old")
+	r.crash(except(voters, survivor)...)
+	survivor.cut = false
+	meanwhile(q, survivor)
+	r.RunFor(8 * time.Second)
+	r.recover(survivor, r.assess(survivor, ident.MetaGroup, r.nodes))
+	return q, gateway, survivor
+}
+
+func TestADeclarationAfterARecoveryFindsTheForgottenQueue(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		var declared *meta.Queue
+		q, _, _ := r.forgetQueue(func(_ *meta.Queue, survivor *machine) {
+			r.RunFor(8 * time.Second)
+			survivor.loop.After(7*time.Second, func() { // It is waiting as the recovery ends.
+				survivor.Feed.Do(meta.DeclareQueue{VHost: "/", Name: "q", Durable: true}, func(result meta.Result, _ error) { declared = result.Queue })
+			})
+		})
+		r.await("the declaration", func() bool { return declared != nil })
+		if declared.Group != q.Group {
+			r.Fatal("a new queue has taken the name")
+		}
+	})
+}
+
+func TestAGatewayDoesNotKeepANameForAForgottenQueue(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		var away []*machine
+		q, gateway, survivor := r.forgetQueue(func(q *meta.Queue, _ *machine) {
+			away, _ = r.holders(q.Group)
+			r.crash(away...)
+		})
+		r.RunFor(5 * time.Second)
+		_, err := attempt(r, gateway, func(done func(*meta.Queue, error)) { gateway.Feed.LookupFresh("/", "q", done) })
+		if meta.KindOf(err) != meta.Unavailable {
+			r.Fatalf("the gateway would drop publishes as unroutable: %v", err)
+		}
+		successor := r.declare(survivor, "q")
+		r.start(away...)
+		r.RunFor(10 * time.Second)
+		if cached, ok := gateway.Feed.Cached("/", "q"); ok && cached.Group != successor.Group {
+			r.Fatal("the gateway would confirm publishes into the forgotten queue")
+		}
+		r.expectMessages(gateway, fmt.Sprint("q.recovered-", q.Group), "old")
+	})
+}
+
+func TestAQueueThatMovedInLostEntriesCanMoveAgain(t *testing.T) {
+	eachSeed(t, 10, func(r *rig) {
+		voters, others := r.keepQueuesOff()
+		q := r.declare(others[0], "q")
+		r.client(others[0], q).publish("a")
+		r.RunFor(2 * time.Second)
+		restore := backUp(voters...)
+		copies, _ := r.holders(q.Group)
+		for _, n := range copies {
+			r.drain(voters[0], n)
+			r.do(voters[0], meta.Undrain{Selection: meta.Selection{Nodes: []string{n.name}}})
+		}
+		r.crash(r.nodes...)
+		restore()
+		r.start(voters...)
+		r.RunFor(5 * time.Second)
+		r.start(others...)
+		copies, _ = r.holders(q.Group)
+		r.drain(voters[0], copies[0])
+		r.expectMessages(voters[0], "q", "a")
+	})
+}
+
+// Two copies seal the queue behind a partition. They are switched off, and the queue is recovered from the third.
+func TestACopyThatWasGivenUpDoesNotDeleteTheRecoveredQueue(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		q := r.declareApartFromTheMetadata()
+		copies, others := r.holders(q.Group)
+		survivor, lost, via := copies[0], copies[1:], others[0]
+		r.island = map[string]bool{lost[0].name: true, lost[1].name: true}
+		r.RunFor(5 * time.Second)
+		call(r, lost[0], func(done func(int, error)) { r.client(lost[0], q).queue.Seal(false, false, done) })
+		r.RunFor(3 * time.Second)
+		r.crash(lost...)
+		r.island = nil
+		r.RunFor(3 * time.Second)
+		r.recover(via, r.assess(via, q.Group, copies))
+		r.client(via, q).publish("a")
+		r.RunFor(time.Second)
+
+		// Nobody can tell them that they were given up, and a new leader of the metadata has not heard from the survivor.
+		r.crash(survivor)
+		leader := r.metadataLeader()
+		r.crash(leader)
+		r.start(leader)
+		for _, n := range lost {
+			n.flags = func(c *Config) { c.TrustDisk = true }
+		}
+		r.start(lost...)
+		r.RunFor(10 * time.Second)
+		late := r.client(others[1], q)
+		tag := late.send("b")
+		via.loop.Post(func() { via.Feed.Do(meta.DeleteQueue{Group: q.Group}, func(meta.Result, error) {}) })
+		r.RunFor(5 * time.Second)
+		r.start(survivor)
+		r.must(late.fate(tag))
+		r.RunFor(70 * time.Second)
+		r.expectMessages(via, q.Name, "a", "b")
+
+		call(r, via, func(done func(int, error)) { r.client(via, q).queue.Seal(false, false, done) })
+		r.do(via, meta.DeleteQueue{Group: q.Group})
+		r.await("the real deletion", func() bool { with, _ := r.holders(q.Group); return len(with) == 0 })
+	})
+}
+
+func TestRecreatingAQueueTwiceKeepsWhatItConfirmedMeanwhile(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		q := r.declareApartFromTheMetadata()
+		copies, others := r.holders(q.Group)
+		via := others[0]
+		r.crash(copies...)
+		r.RunFor(8 * time.Second)
+		recreate := func(p steward.Assessment) error {
+			_, err := attempt(r, via, func(done func(bool, error)) {
+				via.Steward.Recreate(p, multiraft.Label{VHost: "/", Name: q.Name}, "test", func(err error) { done(true, err) })
+			})
+			return err
+		}
+		first, second := r.assess(via, q.Group, copies), r.assess(via, q.Group, copies)
+		r.must(recreate(first))
+		founders, _ := r.holders(q.Group)
+		if holders := r.lookUp(via, q.Name).Holders(); !slices.Contains(holders, founders[0].Mesh.Self()) {
+			r.Error("a further recovery would not ask the node that has the new copy")
+		}
+		r.client(via, q).publish("a")
+		r.do(via, meta.Drain{Selection: meta.Selection{Nodes: []string{founders[0].name}}})
+		r.await("the copy leaves", func() bool { return founders[0].Raft.Replica(q.Group) == nil })
+
+		if err := recreate(second); err == nil || !strings.Contains(err.Error(), "meanwhile") {
+			r.Errorf("the second order ended with %v", err)
+		}
+		r.expectMessages(via, q.Name, "a")
+	})
+}

@@ -47,7 +47,9 @@ func (o *orders) body(n int) []byte {
 	return slices.Concat([]byte(orderName(n)), bytes.Repeat([]byte{'.'}, o.padding), []byte(orderName(n)))
 }
 
+// channel waits for n1, which may have been restarted while the other nodes went on serving.
 func (s *scene) channel() *amqp.Channel {
+	s.eventually("n1 is ready", func() bool { return s.node("n1").API().Ready(s.t.Context()) == nil })
 	conn, err := amqp.Dial(s.node("n1").AMQPURL())
 	must(s.t, err)
 	s.t.Cleanup(func() { conn.Close() })

@@ -9,8 +9,9 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
-// wrecked returns the queues whose leader has damage that it cannot repair, or that have no leader
-// and a copy with such damage. A follower's damage alone holds nobody up.
+// wrecked returns the queues that have a copy with damage that it cannot repair, and no sound leader.
+// A follower's damage alone holds nobody up. The leader's own damage may be too new to count as
+// unrepaired: a copy finds it only when it reads there, and forgets it in a restart.
 func (in *inspector) wrecked() map[ident.Group]bool {
 	wrecked := map[ident.Group]bool{}
 	for id, n := range in.roster.nodes {
@@ -18,12 +19,21 @@ func (in *inspector) wrecked() map[ident.Group]bool {
 			continue
 		}
 		for _, g := range n.vitals.Storage.Unrepaired {
-			if t := in.tracker.tracks.Get(g); t != nil && (t.leader == id || t.leader == 0 || t.leaderlessSince != 0) {
+			if t := in.tracker.tracks.Get(g); t != nil && (t.leader == id || !in.hasSoundLeader(t.view)) {
 				wrecked[g] = true
 			}
 		}
 	}
 	return wrecked
+}
+
+func (in *inspector) hasSoundLeader(v *view) bool {
+	leader := in.roster.nodes[v.leader]
+	if leader == nil || v.leaderlessSince != 0 {
+		return false
+	}
+	storage := leader.vitals.Storage
+	return storage == nil || !slices.Contains(storage.Damaged, v.record.Group)
 }
 
 func (in *inspector) warnOfWrecks() {

@@ -21,6 +21,8 @@ type Storage struct {
 	DamagedCopies int `json:"damaged_copies" cbor:"5,keyasint,omitempty"`
 	// Unrepaired lists the first UnrepairedMax queues whose copy has damage that repair gets nowhere with.
 	Unrepaired []ident.Group `json:"-" cbor:"7,keyasint,omitempty"`
+	// Damaged lists, in order, as many queues whose copy has any damage.
+	Damaged []ident.Group `json:"-" cbor:"8,keyasint,omitempty"`
 	// ScrubbedAt is when it last finished reading all that it stores. It is zero if it never has.
 	ScrubbedAt time.Time `json:"scrubbed_at,omitzero" cbor:"6,keyasint"`
 	// SetAside lists the oldest SetAsideMax of the node's SetAsideTotal set-aside directories.

@@ -136,9 +136,16 @@ func (s *Service) Work() (w Work) {
 }
 
 // Unrepaired returns, in order, the queues whose copy has damage that no member in reach makes good.
-func (s *Service) Unrepaired() (groups []ident.Group) {
+func (s *Service) Unrepaired() []ident.Group { return s.queuesWhere((*task).unrepaired) }
+
+// Damaged returns, in order, the queues whose copy has damage, however lately that was found.
+func (s *Service) Damaged() []ident.Group {
+	return s.queuesWhere(func(t *task) bool { return !t.replica.Filling() })
+}
+
+func (s *Service) queuesWhere(matches func(*task) bool) (groups []ident.Group) {
 	for _, t := range s.ranked {
-		if id := t.replica.GroupID(); t.unrepaired() && id != ident.MetaGroup {
+		if id := t.replica.GroupID(); matches(t) && id != ident.MetaGroup {
 			groups = append(groups, id)
 		}
 	}

@@ -21,7 +21,8 @@ func (c *Core) reviewStorage() {
 	c.Mesh.SetSick(failing || self.Sick)
 
 	s := &meta.Storage{Failing: failing, Faults: c.Disk.Faults(), DamagedCopies: c.DamagedCopies(), ScrubbedAt: c.Scrub.FinishedAt()}
-	stuck := c.Fill.Unrepaired()
+	damaged, stuck := c.Fill.Damaged(), c.Fill.Unrepaired()
+	s.Damaged = damaged[:min(len(damaged), meta.UnrepairedMax)]
 	s.Unrepaired = stuck[:min(len(stuck), meta.UnrepairedMax)]
 	c.aside.describe(s)
 	if !reflect.DeepEqual(s, c.storage) {

@@ -311,3 +311,31 @@ func TestAQueueWithOneCopyIsSalvagedAgainAndAgain(t *testing.T) {
 		c.expectAllBut(q, sent, lost)
 	})
 }
+
+// A copy that has just restarted has forgotten its damage, and calls it unrepaired only some seconds after finding it again.
+func TestAWreckStaysOneWhenACopyThatHasJustRestartedLeads(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		sent := padded("message", 200)
+		q := r.backlog(sent)
+		r.wreck(q, nameOf(sent[50]))
+		r.awaitWrecked()
+		successor := r.leaderOf(q.Group) // Any other would hand the queue back to it at once.
+		r.crash(successor)
+		r.start(successor)
+		r.RunFor(3 * time.Second)
+
+		r.await("the handover", func() bool {
+			from, to := r.leaderOf(q.Group), successor.Raft.Replica(q.Group).ID()
+			from.loop.Post(func() { from.Raft.Replica(q.Group).HandOver(to) })
+			return from == successor
+		})
+		for began := r.Now(); r.Now()-began < 10*time.Second; r.RunFor(100 * time.Millisecond) {
+			list := call(r, r.nodes[0], func(done func(*meta.QueueList, error)) {
+				r.nodes[0].Feed.Queues(meta.QueueQuery{VHost: q.VHost, Name: q.Name}, done)
+			})
+			if got := list.Queues[0]; got.Reason != meta.Wrecked {
+				r.Fatalf("%v after the handover the queue is %s", r.Now()-began, got.State)
+			}
+		}
+	})
+}

@@ -11,6 +11,7 @@ package disk
 import (
 	"errors"
 	"io"
+	"slices"
 	"syscall"
 )
 
@@ -20,7 +21,13 @@ var ErrFull error = syscall.ENOSPC
 // IsFailure reports whether an error is the system's word that the device or the file
 // system has failed, as opposed to a file that is missing, short or not as it was written.
 func IsFailure(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.ENXIO)
+	return slices.ContainsFunc(failures, func(failure error) bool { return errors.Is(err, failure) })
+}
+
+// The last four are how storage that is reached over a network goes away.
+var failures = []error{
+	syscall.EIO, syscall.EROFS, syscall.EBADMSG, syscall.ENXIO,
+	syscall.ENODEV, syscall.ENOTCONN, syscall.ESTALE, syscall.ETIMEDOUT,
 }
 
 // FS is a directory tree. Names are relative to its root, which is ".", and

@@ -140,8 +140,8 @@ func (s soundEntries) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 	return entries, err
 }
 
-// dropUnreadable gives up a stream whose checkpoint could be read when the log was opened,
-// and cannot now. It leaves no tombstone, so the leader makes the replica again.
+// dropUnreadable gives up a stream whose checkpoint was sound when the log was opened,
+// and is damaged now. It leaves no tombstone, so the leader makes the replica again.
 func (h *Host) dropUnreadable(s *wal.Stream, cause error) {
 	id := s.Group()
 	h.opts.Log.Warn("dropping a copy whose checkpoint cannot be read", "group", id, "cause", cause)

@@ -32,6 +32,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/net/peer"
@@ -147,7 +148,9 @@ func New(l loop.Loop, mesh *peer.Mesh, log *wal.Log, o Options) *Host {
 func (h *Host) Start() error {
 	for _, s := range h.log.Streams() {
 		c, err := s.LoadCheckpoint()
-		if err != nil {
+		if disk.IsFailure(err) {
+			return err // The log has just read it, so the error may pass.
+		} else if err != nil {
 			h.dropUnreadable(s, err)
 			continue
 		}

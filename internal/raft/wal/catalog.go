@@ -150,7 +150,12 @@ func (s *segment) readCatalog() ([]byte, error) {
 		return nil, err
 	}
 	defer f.Close()
-	return readFile(f, nil)
+	size, err := sizeOf(f)
+	if err != nil {
+		return nil, err
+	}
+	file, _, err := readFile(f, size, nil)
+	return file, err
 }
 
 // catalogued returns the catalog's copy of a record, or nil if it has no whole one.
@@ -159,8 +164,11 @@ func (s *segment) catalogued(at place) []byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.listing) == 0 || c.listingEnd != c.end {
-		file, _ := s.readCatalog()
+		file, err := s.readCatalog()
 		c.listing, c.listingEnd, c.offsets = parseCatalog(file, s.salt), c.end, nil
+		if err != nil {
+			c.listingEnd = -1 // The next attempt may read more of it.
+		}
 		for offset := range c.listing {
 			c.offsets = append(c.offsets, offset)
 		}

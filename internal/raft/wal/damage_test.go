@@ -366,10 +366,10 @@ func TestARetryThatCannotCopyTheFileReportsTheDamage(t *testing.T) {
 	r := newRig(t, 1, Options{OnFault: tolerate})
 	s := found(r.log, 1)
 	r.sync()
-	head := r.log.head()
-	name := head.name
+	name := r.log.head().name
+	r.disk.Inflict(memdisk.BadSectors, memdisk.Spot{Name: name, Offset: segmentHeaderBytes}, 1, nil)
 	r.disk.Intercept(func(op memdisk.Op, file string) error {
-		if file == name && (op == memdisk.OpRead || op == memdisk.OpWrite) {
+		if file == name && op == memdisk.OpWrite {
 			return syscall.EIO
 		}
 		return nil

@@ -12,8 +12,8 @@ const exportBatchBytes = 1 << 20
 
 // SetAside copies all that the stream retains now into a new set-aside
 // directory, off the loop, and passes done its name once it is durable. Records
-// that cannot be read are left out. The stream itself is unchanged, and may be
-// erased at any time; a caller that wants the copy first waits for done.
+// that are damaged are left out, but it fails while a whole file cannot be read. The stream
+// itself is unchanged, and may be erased at any time; a caller that wants the copy first waits for done.
 func (s *Stream) SetAside(reason string, done func(name string, err error)) {
 	s.log.setAside(slices.Concat([]place{s.checkpointAt, s.stateAt}, s.held.places, s.entries), reason, done)
 }
@@ -75,6 +75,11 @@ func (e *export) copy(list []wanted) error {
 	}
 	for _, w := range list {
 		w.readAlone()
+		if w.raw == nil && isDeviceError(w.fault) {
+			if err := w.segment.checkReadable(); err != nil {
+				return err
+			}
+		}
 		if w.raw == nil {
 			continue
 		}

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -153,6 +154,7 @@ func (s *Stream) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 }
 
 // LoadCheckpoint blocks to read the checkpoint. Without one it returns ErrGone.
+// If the device fails the read, it returns that error and not ErrCorrupt.
 func (s *Stream) LoadCheckpoint() (Checkpoint, error) {
 	c, _, err := s.loadCheckpoint()
 	return c, err
@@ -165,7 +167,9 @@ func (s *Stream) loadCheckpoint() (Checkpoint, Terms, error) {
 	list := []wanted{s.log.want(s.checkpointIndex, s.checkpointAt)}
 	s.load(list)
 	s.noteDamage(list)
-	if list[0].raw == nil {
+	if fault := list[0].fault; list[0].raw == nil && disk.IsFailure(fault) {
+		return Checkpoint{}, nil, fmt.Errorf("group %d cannot read its checkpoint: %w", s.group, fault)
+	} else if list[0].raw == nil {
 		return Checkpoint{}, nil, corrupt("group %d cannot read its checkpoint", s.group)
 	}
 	found, _ := decodeRecord(list[0].raw)

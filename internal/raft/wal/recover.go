@@ -57,8 +57,7 @@ func (l *Log) probe() error {
 	s := newSegment(l.fs, l.dir, 0, l.newSalt())
 	err := s.fill([]byte{0}, 1)
 	if err == nil {
-		disk.DropCache(s.file)
-		err = s.read(make([]byte, 1), 0)
+		err = s.readBack()
 	}
 	return errors.Join(err, s.remove())
 }
@@ -162,17 +161,57 @@ func isEnvironmental(err error) bool {
 		errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
+// readSegment replays a segment. It fails, and changes nothing, if an error of the device that
+// may pass hides records which the catalog does not name.
 func (r *recovery) readSegment(s *segment) error {
-	f, err := r.open(s.name)
-	if isEnvironmental(err) {
+	u, err := r.load(s)
+	if err != nil {
 		return err
 	}
+	holesBefore := len(r.replay.holes)
+	if err := r.replaySegment(s); err != nil {
+		return err
+	}
+	isHidden := func(hole place) bool {
+		offset := int(hole.offset)
+		h, _ := decodeBatchHeader(r.buffer[min(offset, len(r.buffer)):], s.salt, offset)
+		return u.overlaps(offset, offset+max(h.length, batchHeaderBytes))
+	}
+	if r.log.loop == nil || !slices.ContainsFunc(r.replay.holes[holesBefore:], isHidden) {
+		return nil
+	}
+	if err := s.confirmBadSectors(u, len(r.buffer), r.log.probe); err != nil {
+		return errUnreadable(s, err)
+	}
+	return nil
+}
+
+func errUnreadable(s *segment, cause error) error {
+	return fmt.Errorf("%s may hold confirmed messages, and cannot be read, so the node waits until it can: %w", s.path(segmentSuffix), cause)
+}
+
+// load opens the segment's file, if there is one, and reads what it can of it into the buffer.
+func (r *recovery) load(s *segment) (u unread, err error) {
 	r.buffer = r.buffer[:0]
+	var size int64
+	f, err := r.open(s.name)
 	if err == nil {
 		s.file = f
-		r.buffer, err = readFile(f, r.buffer)
+		size, err = sizeOf(f)
+	}
+	switch {
+	case err == nil:
+		r.buffer, u, err = readFile(f, size, r.buffer)
+	case isEnvironmental(err):
+		return u, err
+	case !errors.Is(err, fs.ErrNotExist) && r.log.loop != nil:
+		return u, errUnreadable(s, err)
 	}
 	r.fault(s, err)
+	return u, nil
+}
+
+func (r *recovery) replaySegment(s *segment) error {
 	// A catalog may have gaps after any crash, and what it lacks is added again.
 	catalog, err := s.readCatalog()
 	if !errors.Is(err, fs.ErrNotExist) {

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/ident"
 )
 
@@ -192,7 +193,9 @@ func (p *replay) build(d *draft, s *Stream) error {
 	s.checkpointIndex = d.checkpointIndex
 	s.setCheckpointPlace(d.checkpointAt)
 	c, terms, err := s.loadCheckpoint()
-	if err != nil {
+	if disk.IsFailure(err) && p.log.loop != nil {
+		return err // It was read a moment ago, so the error may pass.
+	} else if err != nil {
 		// It was readable a moment ago, or never was well formed.
 		p.lost = true
 		p.orphan(d, true)

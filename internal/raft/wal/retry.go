@@ -18,6 +18,7 @@ import (
 //
 // Attempts alternate between the same file and a new one that takes its place,
 // since the fault may be a passing one, or the file's own. They go on for ever.
+// A file that cannot be read is not replaced, unless it has bad sectors (unreadable.go).
 // Meanwhile no Sync ends, so the node acknowledges nothing, and its peers treat
 // it as down once it has been Stalled for long.
 
@@ -51,14 +52,14 @@ func (l *Log) writeAgain() {
 		l.giveSpare(other)
 	}
 	moved := false
-	var unread error
+	var readFault error
 	l.loop.Go(func() {
 		var err error
 		switch {
 		case makeRoom:
 			err = cmp.Or(other.remove(), b.write())
 		case elsewhere:
-			unread, err = b.writeTo(other, size)
+			readFault, err = b.writeTo(other, size)
 			if moved = err == nil; moved {
 				err = b.segment.checkName()
 			}
@@ -75,8 +76,8 @@ func (l *Log) writeAgain() {
 		if s := b.segment; moved {
 			l.noteGrowth(max(size, other.fileBytes) - s.fileBytes)
 			s.fileBytes = max(size, other.fileBytes)
-			if unread != nil {
-				l.distrust(s, unread)
+			if readFault != nil {
+				l.distrust(s, readFault)
 			}
 		}
 		l.written()
@@ -85,24 +86,28 @@ func (l *Log) writeAgain() {
 
 // writeTo writes the batch to the file of another segment, or a new one if that
 // has none, and makes it the file of its own. What precedes the batch is copied,
-// and what cannot be read of that is damaged in the copy, for the reason in unread.
+// and what cannot be read of that is damaged in the copy, for the reason in fault.
 // It blocks. If it fails, the other file is deleted.
-func (b *batch) writeTo(other *segment, size int) (unread, err error) {
+func (b *batch) writeTo(other *segment, size int) (fault, err error) {
 	s := b.segment
 	start := make([]byte, b.offset, b.offset+len(b.data))
+	var u unread
 	if b.offset > segmentHeaderBytes {
-		unread = readAround(start, s.read)
+		u, fault = readAround(start, s.read)
 	}
 	copy(start, encodeSegmentHeader(formatVersion, s.number, s.salt))
 	b.seal()
 	err = other.fill(append(start, b.data...), size)
+	if err == nil && u.cause != nil {
+		err = s.confirmBadSectors(u, b.offset, other.readBack)
+	}
 	if err == nil {
 		err = s.fs.Rename(other.name, s.path(segmentSuffix))
 	}
 	if err != nil {
-		return unread, errors.Join(err, other.remove())
+		return fault, errors.Join(err, other.remove())
 	}
 	s.name = s.path(segmentSuffix)
 	_ = s.setFile(other.file) // The old file has no name any more.
-	return unread, nil
+	return fault, nil
 }

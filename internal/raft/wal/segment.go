@@ -126,33 +126,40 @@ func insistOnRead(read func(buffer []byte, offset int) error, buffer []byte, off
 
 func sizeOf(f disk.File) (int64, error) { return insist(disk.File.Size, f) }
 
-// readAround fills a buffer from the start of a file, with zeros for the blocks
-// that cannot be read. It returns the first error.
-func readAround(buffer []byte, read func(buffer []byte, offset int) error) error {
-	err := read(buffer, 0)
-	if err == nil {
-		return nil
+func (s *segment) size() (int64, error) {
+	s.fileLock.RLock()
+	defer s.fileLock.RUnlock()
+	if s.file == nil {
+		return 0, s.missing()
+	}
+	return sizeOf(s.file)
+}
+
+// readAround fills a buffer from the start of a file, with zeros for the blocks that cannot
+// be read. It returns the first error, even if a second attempt has made up for it.
+func readAround(buffer []byte, read func(buffer []byte, offset int) error) (u unread, err error) {
+	if err = read(buffer, 0); err == nil {
+		return u, nil
 	}
 	for offset := 0; offset < len(buffer); offset += blockBytes {
 		block := buffer[offset:min(offset+blockBytes, len(buffer))]
-		clear(block)
-		_ = insistOnRead(read, block, offset) // What it does not deliver stays zero, and fails its checksum.
+		clear(block) // What is not delivered stays zero, and fails its checksum.
+		if err := insistOnRead(read, block, offset); isDeviceError(err) {
+			u.blocks, u.cause = append(u.blocks, offset), err
+		}
 	}
-	return err
+	return u, err
 }
 
-// readFile returns all that can be read of a file, in buffer if that has room.
-func readFile(f disk.File, buffer []byte) ([]byte, error) {
-	size, err := sizeOf(f)
-	if err != nil {
-		return buffer[:0], err
-	}
+// readFile returns all that can be read of a file of some size, in buffer if that has room.
+func readFile(f disk.File, size int64, buffer []byte) ([]byte, unread, error) {
 	size = min(size, segmentBytesMax+writeBytesMax)
 	buffer = slices.Grow(buffer[:0], int(size))[:size]
-	return buffer, readAround(buffer, func(b []byte, offset int) error {
+	u, err := readAround(buffer, func(b []byte, offset int) error {
 		_, err := f.ReadAt(b, int64(offset))
 		return err
 	})
+	return buffer, u, err
 }
 
 // prepare makes the segment's file, out of s.file if there is one.

@@ -142,10 +142,8 @@ func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) 
 		Identified: func(log *wal.Log) bool { return peer.HasIdentity(log) },
 		OnSynced:   func(uint64) { c.synced() },
 	})
-	if errors.Is(err, disk.ErrFull) || disk.IsFailure(err) {
-		return nil, fmt.Errorf("%w: %w", ErrDiskRefuses, err)
-	} else if err != nil {
-		return nil, distrustIfCorrupt(err)
+	if err != nil {
+		return nil, blameDisk(err)
 	}
 	pin, err := readPin(log, cfg.Versions)
 	if err != nil {
@@ -161,7 +159,7 @@ func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) 
 	// A peer that saw this run must never find the disk unaware of it.
 	log.Sync(func() {
 		if err := c.start(net, id); err != nil {
-			cfg.OnFatal(distrustIfCorrupt(err))
+			cfg.OnFatal(blameDisk(err))
 			return
 		}
 		cfg.OnStart()
@@ -201,8 +199,12 @@ func (c *Core) Close() error {
 	return c.Log.Close()
 }
 
-func distrustIfCorrupt(err error) error {
-	if errors.Is(err, wal.ErrCorrupt) {
+// blameDisk says of a failure to start whether the disk may yet work, or holds nothing that can be trusted.
+func blameDisk(err error) error {
+	switch {
+	case errors.Is(err, disk.ErrFull) || disk.IsFailure(err):
+		return fmt.Errorf("%w: %w", ErrDiskRefuses, err)
+	case errors.Is(err, wal.ErrCorrupt):
 		return fmt.Errorf("%w: %w", ErrUntrustedDisk, err)
 	}
 	return err

@@ -68,9 +68,6 @@ func Serve(ctx context.Context, cfg Config) error {
 	hangUps := make(chan os.Signal, 1) // First, since the signal would otherwise end the process.
 	signal.Notify(hangUps, syscall.SIGHUP)
 	defer signal.Stop(hangUps)
-	if err := os.MkdirAll(cfg.DataDir, 0o700); err != nil {
-		return err
-	}
 	lock, err := disk.Lock(cfg.DataDir)
 	if errors.Is(err, disk.ErrInUse) {
 		return fmt.Errorf("%w. Stop that node first, or give this one its own --data", err)

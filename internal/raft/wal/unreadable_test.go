@@ -1,0 +1,123 @@
+package wal
+
+import (
+	"fmt"
+	"math"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/disk"
+	"github.com/drover-mq/drover/internal/base/disk/memdisk"
+)
+
+// spread commits entries over several segments. The catalog has yet to list the last.
+func (r *rig) spread() (s *Stream, indexes []uint64) {
+	s = found(r.log, 1)
+	for i := range 12 {
+		r.world.RunFor(time.Second)
+		indexes = append(indexes, commit(s, body(fmt.Sprint("entry ", i), 5<<10)))
+		r.sync()
+	}
+	return s, indexes
+}
+
+// expectWhole restarts the log on a disk that works, and requires it to have every entry.
+func (r *rig) expectWhole(indexes []uint64) {
+	r.t.Helper()
+	r.disk.Intercept(nil)
+	r.powerCycle()
+	if len(r.log.Streams()) != 1 || r.log.LostRecords() || len(ListAside(r.disk)) > 0 {
+		r.t.Fatalf("the log has %d streams; lost records: %t; set aside: %v", len(r.log.Streams()), r.log.LostRecords(), ListAside(r.disk))
+	}
+	if got, err := r.fetch(r.log.Streams()[0], indexes...); len(got) != len(indexes) {
+		r.t.Fatalf("%d of %d entries can be read: %v", len(got), len(indexes), err)
+	}
+}
+
+// outage fails some calls, from one of them on, and up to another.
+func outage(from, to int, strikes func(memdisk.Op, string) bool) func(memdisk.Op, string) error {
+	calls := 0
+	return func(op memdisk.Op, name string) error {
+		if !strikes(op, name) {
+			return nil
+		}
+		if calls++; from < calls && calls <= to {
+			return syscall.EIO
+		}
+		return nil
+	}
+}
+
+func TestErrorsThatPassDuringAStartCostNothing(t *testing.T) {
+	for which, strikes := range map[string]func(op memdisk.Op, name, head string) bool{
+		"reads of the head": func(op memdisk.Op, name, head string) bool { return op == memdisk.OpRead && name == head },
+		"opens of the head": func(op memdisk.Op, name, head string) bool { return op == memdisk.OpOpen && name == head },
+		"reads":             func(op memdisk.Op, _, _ string) bool { return op == memdisk.OpRead },
+		"opens":             func(op memdisk.Op, _, _ string) bool { return op == memdisk.OpOpen },
+		"all calls":         func(memdisk.Op, string, string) bool { return true },
+	} {
+		t.Run(which, func(t *testing.T) {
+			t.Parallel()
+			for from := range 30 {
+				for _, to := range []int{from + 5, from + 20, from + 40, math.MaxInt} {
+					r := newRig(t, 1, Options{SegmentBytes: 24 << 10, OnFault: tolerate})
+					_, indexes := r.spread()
+					head := r.log.head().name
+					r.loop.Kill()
+					r.disk.Intercept(outage(from, to, func(op memdisk.Op, name string) bool { return strikes(op, name, head) }))
+					r.loop = r.world.NewLoop()
+					if _, err := Open(r.disk, r.loop, r.options); err != nil && !disk.IsFailure(err) {
+						t.Fatalf("with errors from call %d to %d: %v", from, to, err)
+					}
+					r.world.RunFor(5 * time.Second)
+					r.expectWhole(indexes)
+				}
+			}
+		})
+	}
+}
+
+func TestARunningLogDoesNotReplaceAFileThatItCannotRead(t *testing.T) {
+	r := newRig(t, 1, Options{OnFault: tolerate})
+	s, indexes := r.spread()
+	head := r.log.head().name
+	r.disk.Intercept(outage(0, math.MaxInt, func(op memdisk.Op, name string) bool {
+		return name == head && (op == memdisk.OpRead || op == memdisk.OpWrite)
+	}))
+	indexes = append(indexes, commit(s, []byte("waits")))
+	r.world.RunFor(5 * time.Second)
+	r.disk.Intercept(nil)
+	r.sync()
+	r.expectWhole(indexes)
+}
+
+func TestAStreamIsNotSetAsideWithoutTheRecordsOfAnUnreadableFile(t *testing.T) {
+	r := newRig(t, 1, Options{OnFault: tolerate})
+	s, _ := r.spread()
+	r.settle()
+	r.disk.Intercept(outage(0, math.MaxInt, func(op memdisk.Op, _ string) bool { return op == memdisk.OpRead }))
+	r.await(func(done func()) {
+		s.SetAside("a test", func(_ string, err error) {
+			if done(); err == nil {
+				t.Error("the caller was told that it may erase the stream")
+			}
+		})
+	})
+}
+
+func TestOnlyAFewUnreadableBlocksAreTakenForBadSectors(t *testing.T) {
+	for _, blocks := range []int{1, 2 * badBlocksMax} {
+		r := newRig(t, 1, Options{OnFault: tolerate})
+		s := found(r.log, 1)
+		commit(s, body("first", 2*blockBytes))
+		r.settle()
+		commit(s, body("not catalogued", blocks*blockBytes))
+		r.sync()
+		r.disk.Inflict(memdisk.BadSectors, r.disk.Find([]byte("not catalogued"))[0], blocks*blockBytes, nil)
+		r.loop.Kill()
+		if _, err := Open(r.disk, r.world.NewLoop(), r.options); (err == nil) != (blocks == 1) {
+			t.Errorf("with %d blocks unreadable, the start gave %v", blocks, err)
+		}
+	}
+}

@@ -49,6 +49,35 @@ func (t Table) MemoryBytes() int64 {
 	return total
 }
 
+// EncodedBytesMax bounds the size of the table's encoding.
+func (t Table) EncodedBytesMax() int64 {
+	total := int64(valueHeadBytesMax)
+	for key, v := range t {
+		total += 1 + int64(len(key)) + encodedBytesMax(v)
+	}
+	return total
+}
+
+// valueHeadBytesMax covers a type and a length, or a type and any value of a fixed size.
+const valueHeadBytesMax = 9
+
+func encodedBytesMax(v any) int64 {
+	total := int64(valueHeadBytesMax)
+	switch v := v.(type) {
+	case string:
+		total += int64(len(v))
+	case []byte:
+		total += int64(len(v))
+	case Table:
+		return v.EncodedBytesMax()
+	case []any:
+		for _, item := range v {
+			total += encodedBytesMax(item)
+		}
+	}
+	return total
+}
+
 func valueBytes(v any) int64 {
 	total := int64(32)
 	switch v := v.(type) {

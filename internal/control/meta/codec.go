@@ -24,7 +24,7 @@ var ErrFormat = errors.New("the metadata is in a format that this version of Dro
 var (
 	encoding = must(cbor.EncOptions{Sort: cbor.SortCoreDeterministic, Time: cbor.TimeRFC3339Nano}.EncMode())
 	// AMQP's names and routing keys need not be UTF-8.
-	decoding = must(cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32}.DecMode())
+	decoding = must(cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode())
 )
 
 // must is for errors that only our own bugs can cause.

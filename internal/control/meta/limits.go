@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/health"
 )
 
@@ -132,12 +133,29 @@ const (
 	exchangeBytes  = 1 << 10
 	bindingBytes   = 1 << 10
 	topicWordBytes = 400
+
+	// snapshotBytesMax bounds the catalog's part of a snapshot, whatever memory the nodes have.
+	// A new voter gets the snapshot in one frame, which may be twice as large.
+	snapshotBytesMax = 256 << 20
+	// What a snapshot takes for a queue, and for anything else, beyond names and arguments.
+	encodedQueueBytes = 384
+	encodedItemBytes  = 96
 )
 
 // weight is what some of the catalog takes in memory. A voter holds all of its
 // records, and about its share of its queues' copies.
 type weight struct {
 	recordBytes, copies int64
+	// encodedBytes is what it takes in a snapshot.
+	encodedBytes int64
+}
+
+func encodedBytes(fixedBytes int64, args amqp.Table, names ...string) int64 {
+	total := fixedBytes + args.EncodedBytesMax()
+	for _, name := range names {
+		total += int64(len(name))
+	}
+	return total
 }
 
 func (w weight) bytes(nodes int) int64 {
@@ -154,11 +172,17 @@ func argumentsWeight(args amqp.Table) int64 {
 // weight counts each copy several times if it may have very many lines.
 func (q *Queue) weight() weight {
 	times := 1 + q.Settings.Order.EmptyLinesBytes()/copyBytes
-	return weight{queueBytes + int64(len(q.Name)) + argumentsWeight(q.Args), times * int64(q.Copies)}
+	return weight{
+		recordBytes: queueBytes + int64(len(q.Name)) + argumentsWeight(q.Args), copies: times * int64(q.Copies),
+		encodedBytes: encodedBytes(encodedQueueBytes, q.Args, q.VHost, q.Name, q.Policy, q.OperatorPolicy),
+	}
 }
 
 func (e *Exchange) weight() weight {
-	return weight{recordBytes: exchangeBytes + int64(len(e.Name)) + argumentsWeight(e.Args)}
+	return weight{
+		recordBytes:  exchangeBytes + int64(len(e.Name)) + argumentsWeight(e.Args),
+		encodedBytes: encodedBytes(encodedItemBytes, e.Args, e.VHost, e.Name, e.Type),
+	}
 }
 
 // weight counts the metadata's record and a leaseholder's index, which may be on one node.
@@ -167,7 +191,12 @@ func (b *Binding) weight(from *exchange) weight {
 	if from.declaration().RoutingType() == "topic" {
 		bytes += topicWordBytes * int64(strings.Count(b.Key, "."))
 	}
-	return weight{recordBytes: bytes}
+	return weight{recordBytes: bytes, encodedBytes: encodedBytes(encodedItemBytes, b.Args, b.VHost, b.Source, b.Destination, b.Key)}
+}
+
+// policyWeight allows for the longest name of a vhost, which a compiled policy does not have.
+func policyWeight(p *policy.Compiled) weight {
+	return weight{recordBytes: p.MemoryBytes(), encodedBytes: encodedBytes(encodedItemBytes+amqp.ShortStringMax, p.Definition, p.Name, p.Pattern)}
 }
 
 // weigh adds something to the catalog's weight, or with a sign of -1 takes it out.
@@ -175,12 +204,26 @@ func (s *State) weigh(v *vhost, w weight, sign int64) {
 	for _, total := range []*weight{&s.weight, &v.weight} {
 		total.recordBytes += sign * w.recordBytes
 		total.copies += sign * w.copies
+		total.encodedBytes += sign * w.encodedBytes
 	}
 }
 
-// checkRoom refuses to add to a catalog that has reached the bound which came with the entry.
-// A vhost with less than an equal share may take it a quarter further.
+// checkRoom refuses to add to a catalog that has reached one of its bounds.
 func (s *State) checkRoom(v *vhost, name string) *Error {
+	if total, own := s.weight.encodedBytes, v.weight.encodedBytes; !s.mayGrow(total, own, snapshotBytesMax) {
+		return Errorf(Precondition, "the cluster has no room for more queues, exchanges, bindings or policies: with their arguments they take %d MiB "+
+			"of the metadata, %d MiB of it for vhost '%s'. Delete some (%w)", total>>20, own>>20, name, health.CatalogMemory)
+	}
+	return s.checkMemory(v, name)
+}
+
+// mayGrow lets a vhost with less than an equal share take the total a quarter beyond its limit.
+func (s *State) mayGrow(total, own, limit int64) bool {
+	return total < limit || own < limit/int64(len(s.vhosts)) && total < limit+limit/4
+}
+
+// checkMemory applies the bound that came with the entry.
+func (s *State) checkMemory(v *vhost, name string) *Error {
 	limit := s.catalogBytesMax
 	if limit == 0 || s.weight.bytes(1) < limit {
 		return nil
@@ -192,7 +235,7 @@ func (s *State) checkRoom(v *vhost, name string) *Error {
 		}
 	}
 	total, own := s.weight.bytes(nodes), v.weight.bytes(nodes)
-	if total < limit || own < limit/int64(len(s.vhosts)) && total < limit+limit/4 {
+	if s.mayGrow(total, own, limit) {
 		return nil
 	}
 	return Errorf(Precondition, "the cluster has no memory for more queues, exchanges, bindings or policies: they take %d MiB on a node, "+

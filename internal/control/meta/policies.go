@@ -44,7 +44,9 @@ func (c PutPolicy) apply(s *State) (Result, *Error) {
 		return Result{}, Errorf(Invalid, "%w", wrong)
 	}
 	old := v.policies.Get(p.Name, p.Operator)
-	if old == nil || compiled.Matcher.MemoryBytes() > old.Matcher.MemoryBytes() {
+	hasGrown := old == nil || compiled.Matcher.MemoryBytes() > old.Matcher.MemoryBytes() ||
+		policyWeight(compiled).encodedBytes > policyWeight(old).encodedBytes
+	if hasGrown {
 		if err := s.checkRoom(v, p.VHost); err != nil {
 			return Result{}, err
 		}
@@ -78,12 +80,12 @@ func (c DeletePolicy) apply(s *State) (Result, *Error) {
 
 func (s *State) addPolicy(v *vhost, p *policy.Compiled) {
 	v.policies = v.policies.With(p)
-	s.weigh(v, weight{recordBytes: p.MemoryBytes()}, +1)
+	s.weigh(v, policyWeight(p), +1)
 }
 
 func (s *State) removePolicy(v *vhost, p *policy.Compiled) {
 	v.policies = v.policies.Without(p.Name, p.Operator)
-	s.weigh(v, weight{recordBytes: p.MemoryBytes()}, -1)
+	s.weigh(v, policyWeight(p), -1)
 }
 
 func (s *State) notePattern(vhost string, p *pattern.Pattern) {

@@ -686,3 +686,17 @@ func TestWhatTheScrubHasPassedSurvivesAPowerCut(t *testing.T) {
 		r.mustRead(r.live)
 	}
 }
+
+func TestAScrubGetsPastASpaceThatGrowsFasterThanItIsRead(t *testing.T) {
+	r := newRig(t, 1)
+	r.spill(4)
+	verify, finished := r.store.Verifier(), false
+	for step := 0; !finished; step++ {
+		if r.spill(2); step == 20 {
+			t.Fatal("the pass never ends, so no later space is checked")
+		}
+		r.settle()
+		verify(BlockBytes, func(_ int, last bool) { finished = last })
+		r.settle()
+	}
+}

@@ -202,13 +202,15 @@ func (st *Store) Verifier() func(maxBytes int, done func(bytes int, finished boo
 	// The pass has reached this address of this space.
 	var name Name
 	var address uint64
+	// due is what that space held when the pass reached it, since it may grow faster than it is read.
+	var due Set
 	return func(maxBytes int, done func(int, bool)) {
 		i, _ := st.search(name)
 		for _, s := range st.spaces[i:] {
 			if s.name != name {
-				name, address = s.name, 0
+				name, address, due = s.name, 0, s.stored
 			}
-			if rest := s.stored.from(address); len(rest) > 0 {
+			if rest := s.stored.Intersect(due).from(address); len(rest) > 0 {
 				start := max(address, rest[0].From)
 				e := Extent{start, min(start+uint64(max(maxBytes, 1)), rest[0].To, st.files.file(start).To)}.Blocks()
 				s.syncOnce(start, func() {
@@ -218,7 +220,7 @@ func (st *Store) Verifier() func(maxBytes int, done func(bytes int, finished boo
 				return
 			}
 		}
-		name, address = Name{}, 0
+		name, address, due = Name{}, 0, nil
 		st.loop.Defer(func() { done(0, true) })
 	}
 }

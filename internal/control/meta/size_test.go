@@ -1,0 +1,65 @@
+package meta
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
+// Whatever state the commands can reach, its snapshot must fit in a frame, and be readable again.
+// Otherwise no voter can be added, and none that has checkpointed it can start.
+
+func TestACatalogStopsGrowingBeforeItIsTooLargeToSend(t *testing.T) {
+	const argumentBytes = 100 << 10
+	f, args := newFixture(t, 3), amqp.Table{"note": strings.Repeat("x", argumentBytes)}
+	accepted := 0
+	for ; accepted*argumentBytes < 2*snapshotBytesMax; accepted++ {
+		if out := f.run(DeclareExchange{Exchange: Exchange{VHost: "/", Name: fmt.Sprint(accepted), Type: "direct", Args: args}}); out.Err != nil {
+			break
+		}
+	}
+	if bytes := accepted * argumentBytes; bytes < snapshotBytesMax*9/10 || bytes > snapshotBytesMax+argumentBytes {
+		t.Fatalf("the catalog took %d MiB of arguments", bytes>>20)
+	}
+}
+
+func TestTheCatalogsWeightBoundsItsSnapshot(t *testing.T) {
+	long := strings.Repeat("n", 200)
+	args := amqp.Table{"text": long, "list": []any{int64(1), 0.5, amqp.Table{long: []byte(long)}}}
+	for kind, command := range map[string]func(name string) Command{
+		"queues": func(name string) Command {
+			return DeclareQueue{VHost: "/", Name: name, Durable: true, Args: args, InitialMembers: []ident.Node{1, 2, 3}}
+		},
+		"exchanges": func(name string) Command {
+			return DeclareExchange{Exchange: Exchange{VHost: "/", Name: name, Type: "headers", Durable: true, AutoDelete: true, Internal: true, Args: args}}
+		},
+		"bindings": func(name string) Command {
+			return Bind{Binding{VHost: "/", Source: "amq.direct", Destination: "amq.fanout", ToExchange: true, Key: name, Args: args}}
+		},
+		"policies": func(name string) Command { return policyOf(name, name) },
+	} {
+		f := newFixture(t, 3)
+		bytes, weight := len(f.Snapshot()), f.weight.encodedBytes
+		for i := range 100 {
+			f.ok(command(fmt.Sprint(long, i)))
+		}
+		f.audit = nil // It has a bound of its own.
+		if grown, weighed := int64(len(f.Snapshot())-bytes), f.weight.encodedBytes-weight; grown > weighed {
+			t.Errorf("%s take %d bytes, and weigh %d", kind, grown, weighed)
+		}
+	}
+}
+
+func TestASnapshotWithALargeMapCanBeRead(t *testing.T) {
+	const pastTheDecodersDefault = 1<<17 + 1
+	f := newFixture(t, 3)
+	for i := range uint64(pastTheDecodersDefault) {
+		f.applyOnce(Origin{Node: 1, Boot: 1, Seq: 2 + i, Floor: 1}, DeleteExchange{VHost: "/", Name: "absent"})
+	}
+	if _, err := Restore(f.Snapshot()); err != nil {
+		t.Fatal(err)
+	}
+}

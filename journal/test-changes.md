@@ -244,3 +244,10 @@ Yet to be checked independently.
 
 - `TestLocateProvesDeletion`, and the random deletions in `controller/drain_test.go`, named groups by those numbers. They now take the IDs that were declared. The first also requires that the ID before is not gone.
 - `TestMetadataThatWentBackInTimeHarmsNoQueue` required a new group's ID to be above the forgotten ones. It now requires it to differ from them, which is what that stood for.
+## Read errors, and the sick-disk runbook
+
+Not yet checked by anybody else.
+
+- `TestARetryThatCannotCopyTheFileReportsTheDamage` failed every read of a file, and required the log to replace it, which is [the bug](bug-passing-read-errors.md). It now uses a bad sector, with the same check.
+  Its old fault moved to `TestARunningLogDoesNotReplaceAFileThatItCannotRead`, which requires that nothing is lost.
+- In `test/runbooks`, `channel` waits until n1 is ready before it connects. `TestASickDisk/dead_letters` may just have restarted that node, and once in 40 runs was refused. No fault, limit or check changed.

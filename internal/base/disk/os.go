@@ -22,7 +22,7 @@ var ErrInUse = errors.New("in use by another process")
 // Lock claims dir, creating it if need be, until the result is closed or the
 // process ends. It locks the directory itself, so it leaves no file behind.
 func Lock(dir string) (io.Closer, error) {
-	if err := makeDurably(filepath.Clean(dir)); err != nil {
+	if err := makeDurably(dir, func(dir string) error { return osFS(dir).SyncDir(".") }); err != nil {
 		return nil, err
 	}
 	f, err := os.Open(dir)
@@ -39,20 +39,25 @@ func Lock(dir string) (io.Closer, error) {
 	return f, nil
 }
 
-// makeDurably is os.MkdirAll, but syncs each new name: a synced file is no
-// safer than the path to it.
-func makeDurably(dir string) error {
-	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+// makeDurably is os.MkdirAll, but syncs every name on the way: a synced file is no safer than
+// the path to it. Names that exist may be unsynced too, if somebody has only just made them.
+func makeDurably(dir string, syncDir func(string) error) error {
+	dir, err := filepath.Abs(dir)
+	parent := filepath.Dir(dir)
+	if err != nil || parent == dir {
 		return err
 	}
-	parent := filepath.Dir(dir)
-	if err := makeDurably(parent); err != nil {
+	if err := makeDurably(parent, syncDir); err != nil {
+		return err
+	}
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+		_ = syncDir(parent) // It may be another user's, or on a file system that is read-only.
 		return err
 	}
 	if err := os.Mkdir(dir, dirPermissions); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
-	return osFS(parent).SyncDir(".")
+	return syncDir(parent)
 }
 
 // OS returns the tree under dir, which must exist.

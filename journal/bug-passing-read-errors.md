@@ -1,0 +1,28 @@
+# A read error that passed made nodes destroy sound logs
+
+Status: fixed
+
+## How it showed
+
+Every node's newest files gave EIO for 5 s, as shared storage may, at a start or while running. Up to all of 500 confirmed messages were lost, and status said converged.
+
+## Cause
+
+Four places took "cannot be read" for "is not there". A start cut off unreadable batches as a torn write, and replaced or deleted their file. A retried write replaced its file by a copy with zeros for what
+it could not read. A copy whose checkpoint could not be read at the start was dropped. And a copy was set aside without the records that could not be read, and then erased.
+Cold files were not affected: an unreadable block is only ever overwritten with the same bytes.
+
+## Fix
+
+All four now wait, and try again. A start waits only if a segment cannot be opened, or if the error hides records that no catalog names. Errors of networked storage, such as ESTALE, count as the device's too.
+
+Bad sectors never pass, and must not stop a node for good. So unreadable blocks are still taken for damage if there are at most 64, the file's start or end can be read, the device writes and reads back a new file,
+and the same blocks then fail again. An error that passes, and yet looks like that, costs what rot in those blocks would. We tried to keep such a file in a set-aside directory, but then an ordinary repair left files for an operator.
+
+## Test
+
+`TestErrorsThatPassDuringAStartCostNothing`, `TestARunningLogDoesNotReplaceAFileThatItCannotRead`, `TestAStreamIsNotSetAsideWithoutTheRecordsOfAnUnreadableFile` and `TestOnlyAFewUnreadableBlocksAreTakenForBadSectors`.
+
+## Cost
+
+A node whose newest segment stays unreadable does not start, and a running one stalls. Its peers treat it as down. [The runbook](../docs/runbooks/sick-disk.md#a-failing-or-slow-disk) says how to end that.

@@ -1,23 +1,24 @@
-# A power cut soon after a first start could take the whole data directory
+# A power cut soon after a first start or a restore could take the data directory
 
 Status: fixed
 
 ## How it showed
 
-By reading. On ext4 any later sync commits the name too, so no test on real disks saw it.
+An independent check restored every node from a backup, as the runbook says, and cut the power 3 s after they had started. Every backlog was wrecked.
+By reading, the name of a new data directory was not durable either. On ext4 any later sync commits it too.
 
 ## Cause
 
-The node made its data directory with `os.MkdirAll` before it called the function that would have made it durably. Nor did that function sync a directory which somebody else had just made.
+A node took the files that it found for durable, though `tar` syncs nothing. And it made its data directory with `os.MkdirAll`, before it called the function that would have made it durably.
 
 ## Fix
 
-Every name on the way to the data directory is synced at each start.
+A start syncs every name on the way to the data directory, and all in it that has changed in the last five minutes. By then the system has written back the rest.
 
 ## Test
 
-`TestEveryNameOnTheWayToADataDirectoryIsSynced`.
+`TestAPowerCutJustAfterARestoreLosesNothing` and `TestEveryNameOnTheWayToADataDirectoryIsSynced`.
 
 ## Cost
 
-A few syncs at each start.
+A start looks at every file once, and syncs those that the last run wrote lately.

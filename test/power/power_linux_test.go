@@ -228,6 +228,7 @@ func (s *scene) finish(backlogs ...*stream) {
 
 // Every disk returns after each cut, so no message may be lost, and no operator be needed.
 func TestPowerCutsLoseNoConfirmedMessage(t *testing.T) {
+	t.Parallel()
 	s := newScene(t)
 	flowing, delayed := &stream{queue: "flowing"}, &stream{queue: "delayed", delayed: true}
 	backlog, ranked := &stream{queue: "backlog"}, &stream{queue: "ranked", priorities: 3}
@@ -257,4 +258,27 @@ func TestPowerCutsLoseNoConfirmedMessage(t *testing.T) {
 	s.operate("drain", nodes[2].Name, "--timeout", "10s")
 	s.flow()
 	s.finish(backlog, ranked)
+}
+
+func TestAPowerCutJustAfterARestoreLosesNothing(t *testing.T) {
+	t.Parallel()
+	s := newScene(t)
+	backlog := &stream{queue: "backlog"}
+	s.publish(backlog)
+	s.flow()
+	s.eventually("the backlog leaves the log", func() bool {
+		return !slices.ContainsFunc(s.Nodes(), func(n *cluster.Node) bool { return !s.hasColdFiles(n) })
+	})
+	for _, n := range s.Nodes() {
+		n.Terminate(patience)
+	}
+	for _, n := range s.Nodes() {
+		files, backup := filepath.Join(n.DataDir(), "wal"), t.TempDir()
+		must(t, errors.Join(os.CopyFS(backup, os.DirFS(files)), os.RemoveAll(files), os.CopyFS(files, os.DirFS(backup))))
+	}
+	for _, n := range s.Nodes() {
+		must(t, n.Start())
+	}
+	s.flow()
+	s.finish(backlog)
 }

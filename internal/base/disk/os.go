@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -58,6 +60,30 @@ func makeDurably(dir string, syncDir func(string) error) error {
 		return err
 	}
 	return syncDir(parent)
+}
+
+// writeBackTime is several times what a system takes to write back its cache unasked.
+const writeBackTime = 5 * time.Minute
+
+// SyncRecent syncs whatever under dir has changed lately. Files that were only just restored or
+// copied there read as sound, and a power cut would still take them. It passes over what it cannot
+// sync, since a failing disk must not keep a node from starting.
+func SyncRecent(dir string) {
+	_ = fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		var stat unix.Stat_t
+		name = filepath.Join(dir, name)
+		if err != nil || !entry.IsDir() && !entry.Type().IsRegular() || unix.Stat(name, &stat) != nil {
+			return nil
+		}
+		// Unlike the time of modification, no tool carries the time of change over from a backup.
+		if time.Since(time.Unix(stat.Ctim.Unix())) > writeBackTime {
+			return nil
+		}
+		if f, err := os.Open(name); err == nil {
+			_ = errors.Join(f.Sync(), f.Close())
+		}
+		return nil
+	})
 }
 
 // OS returns the tree under dir, which must exist.

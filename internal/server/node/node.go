@@ -75,6 +75,7 @@ func Serve(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer lock.Close()
+	disk.SyncRecent(cfg.DataDir)
 	if cfg.Advertise, err = advertised(cfg); err != nil {
 		return err
 	}

@@ -251,3 +251,7 @@ Not yet checked by anybody else.
 - `TestARetryThatCannotCopyTheFileReportsTheDamage` failed every read of a file, and required the log to replace it, which is [the bug](bug-passing-read-errors.md). It now uses a bad sector, with the same check.
   Its old fault moved to `TestARunningLogDoesNotReplaceAFileThatItCannotRead`, which requires that nothing is lost.
 - In `test/runbooks`, `channel` waits until n1 is ready before it connects. `TestASickDisk/dead_letters` may just have restarted that node, and once in 40 runs was refused. No fault, limit or check changed.
+## Purges and deletes take two steps
+
+Not yet judged by anybody else. `TestSealTellsEveryone`, `TestBindingToASealedQueue` and `TestAHashExchangeConfirmsNothingIntoADeletedQueue` called `Seal` and then published at once, counting on the
+seal to go first. A seal now [follows a claim](bug-late-purge-or-delete.md), so they publish once it has been proposed or applied. What they expect is unchanged.

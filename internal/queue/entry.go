@@ -242,11 +242,11 @@ const (
 	Cancel
 	// Release is Cancel, and gives Outcome to the other deliveries.
 	Release
-	// Purge drops the ready messages.
+	// Purge drops the ready messages. N, unless it is zero, is the number of a Claim that must still stand.
 	Purge
 	// Inspect counts messages and consumers.
 	Inspect
-	// Seal ends the queue: IfUnused, IfEmpty.
+	// Seal ends the queue: IfUnused, IfEmpty. N is as for Purge.
 	Seal
 	// Forward is Publish for a dead letter, which may be sent many times: Stamp.
 	Forward
@@ -260,6 +260,9 @@ const (
 	Defer
 	// Resume lets the session's messages in again.
 	Resume
+	// Claim precedes a Purge or a Seal: see claim.go. If N is not zero, the claim is firm, and
+	// asks the leader to defer other gateways' messages for up to N milliseconds.
+	Claim
 )
 
 // AddsMessage reports whether commands with this verb carry a message.
@@ -325,8 +328,10 @@ func (c *Command) AppendHead(b []byte) []byte {
 		b = wire.Uint(wire.Uint(b, c.Consumer), c.N)
 	case Release:
 		b = append(wire.Uint(wire.Uint(b, c.Consumer), c.N), byte(c.Outcome))
+	case Claim, Purge:
+		b = wire.Uint(b, c.N)
 	case Seal:
-		b = wire.Bool(wire.Bool(b, c.IfUnused), c.IfEmpty)
+		b = wire.Bool(wire.Bool(wire.Uint(b, c.N), c.IfUnused), c.IfEmpty)
 	}
 	return b
 }
@@ -338,7 +343,7 @@ func (c *Command) Read(r *wire.Reader) {
 		c.MessagePriority, c.DelayMillis = Priority{r.Bool(), r.Byte()}, r.Int()
 	}
 	switch c.Verb {
-	case Skip, Defer, Resume, Purge, Inspect:
+	case Skip, Defer, Resume, Inspect:
 	case Forward:
 		c.Stamp = readStamp(r)
 		fallthrough
@@ -358,8 +363,10 @@ func (c *Command) Read(r *wire.Reader) {
 		c.Consumer, c.N = r.Uint(), r.Uint()
 	case Release:
 		c.Consumer, c.N, c.Outcome = r.Uint(), r.Uint(), Outcome(r.Byte())
+	case Claim, Purge:
+		c.N = r.Uint()
 	case Seal:
-		c.IfUnused, c.IfEmpty = r.Bool(), r.Bool()
+		c.N, c.IfUnused, c.IfEmpty = r.Uint(), r.Bool(), r.Bool()
 	default:
 		r.Fail()
 	}
@@ -383,6 +390,8 @@ const (
 	Outdated       // Forward: the round is over, or may have been forgotten
 	Deferred       // Defer: the first since the last Resume. Later refusals have no Result.
 	Loading        // Get: the first message is not at hand yet, so ask again
+	Claimed        // Claim
+	Overtaken      // Purge, Seal: the claim has ended
 )
 
 // Result is the answer to a command. One without a Result went well.

@@ -71,6 +71,7 @@ type Queue struct {
 	outbox   Outbox
 	inbox    inbox
 	losses   losses
+	claims   claims
 
 	sessions  []*Session  // by gateway
 	consumers []*consumer // in the order in which they get their turns

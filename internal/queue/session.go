@@ -83,6 +83,7 @@ func (q *Queue) open(gateway ident.Node, epoch Epoch) *Session {
 	case +1:
 		q.evict(s)
 		*s = Session{Gateway: gateway, Epoch: epoch}
+		q.claims.drop(gateway)
 		if q.streak.gateway == gateway { // The new session numbers its consumers and deliveries afresh.
 			q.streak = streak{}
 		}
@@ -132,7 +133,14 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 	if s.Deferring && (c.Verb.AddsMessage() || c.Verb == Defer) {
 		return Result{}
 	}
+	q.claims.overtake(s.Gateway, c.Verb)
+	if (c.Verb == Purge || c.Verb == Seal) && c.N != 0 && !q.claims.stands(s.Gateway, c.N) {
+		return Result{Code: Overtaken}
+	}
 	switch c.Verb {
+	case Claim:
+		q.claims.add(claim{gateway: s.Gateway, from: s.Applied, firm: c.N != 0})
+		return Result{Code: Claimed}
 	case Defer:
 		s.Deferring = true
 		return Result{Code: Deferred}

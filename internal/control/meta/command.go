@@ -32,6 +32,8 @@ type Result struct {
 	EraStart uint64 `cbor:"6,keyasint,omitempty"`
 	// Replaced says that a PutPolicy found a policy of that name.
 	Replaced bool `cbor:"30,keyasint,omitempty"`
+	// OvertakenAt, if not zero, says that a removal did nothing, and is the AsOf for another try.
+	OvertakenAt uint64 `cbor:"31,keyasint,omitempty"`
 }
 
 // DeclareQueue makes a queue, or returns the one that has the name. The name
@@ -65,13 +67,19 @@ type DeclareExchange struct {
 type DeleteExchange struct {
 	VHost, Name string
 	IfUnused    bool
+	// AsOf is filled in by DoWhile.
+	AsOf uint64 `cbor:",omitempty"`
 }
 
 // Bind adds a binding. Both ends must exist.
 type Bind struct{ Binding Binding }
 
 // Unbind removes a binding. It succeeds if there is none.
-type Unbind struct{ Binding Binding }
+type Unbind struct {
+	Binding Binding
+	// AsOf is filled in by DoWhile.
+	AsOf uint64 `cbor:",omitempty"`
+}
 
 // PutVHost makes a virtual host, with its amq.* exchanges. By, here and below, says who
 // asked, for the audit list.

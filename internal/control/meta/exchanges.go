@@ -113,6 +113,8 @@ func (c DeclareExchange) apply(s *State) (r Result, _ *Error) {
 		x, r.Changed = s.addExchange(v, e), true
 		s.noteNewName(v, e.VHost, e.Name)
 	}
+	s.Routes++
+	x.AskedForAt = s.Routes
 	r.Exchange = new(x.Exchange)
 	return r, nil
 }
@@ -126,6 +128,8 @@ func (c DeleteExchange) apply(s *State) (Result, *Error) {
 		return Result{}, Errorf(Refused, "deletion of system exchange '%s' in vhost '%s' not allowed", c.Name, c.VHost)
 	case c.IfUnused && x.bindings.Len() > 0:
 		return Result{}, Errorf(Precondition, "exchange '%s' in vhost '%s' in use", c.Name, c.VHost)
+	case overtaken(c.AsOf, x.AskedForAt):
+		return Result{OvertakenAt: s.Routes}, nil
 	}
 	s.deleteExchange(s.vhosts[c.VHost], x)
 	return Result{Changed: true}, nil
@@ -171,12 +175,15 @@ func (c Bind) apply(s *State) (Result, *Error) {
 			return Result{}, invalid(err)
 		}
 	}
-	if x.serials[b.id()] != 0 {
+	if serial := x.serials[b.id()]; serial != 0 {
+		s.askFor(v, &b)
+		x.bindings.Put(serial, &b)
 		return Result{}, nil
 	}
 	if err := s.checkNewBinding(v, x, &b); err != nil {
 		return Result{}, err
 	}
+	s.askFor(v, &b)
 	s.link(v, x, &b)
 	s.rerouted(x, &b, false)
 	return Result{Changed: true}, nil
@@ -230,6 +237,9 @@ func (c Unbind) apply(s *State) (Result, *Error) {
 	x := s.exchange(Name{c.Binding.VHost, id.source})
 	if x == nil || x.serials[id] == 0 {
 		return Result{}, nil
+	}
+	if overtaken(c.AsOf, x.bindings.Get(x.serials[id]).AskedForAt) {
+		return Result{OvertakenAt: s.Routes}, nil
 	}
 	s.rerouted(x, s.unlink(v, x, id), true)
 	if x.deserted() {

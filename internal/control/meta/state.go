@@ -45,7 +45,7 @@ type counters struct {
 	Groups  issuer
 	Moves   Moves
 	Upgrade Upgrade
-	// Routes is the version of the exchange that changed last.
+	// Routes grows whenever an exchange or a binding is changed or asked for. Versions of exchanges are taken from it.
 	Routes uint64
 	// Leased says that some leader may have granted a lease.
 	Leased bool

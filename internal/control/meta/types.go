@@ -163,6 +163,8 @@ type Exchange struct {
 	// DelayQueue is as in delays.go. InitialMembers are that queue's, and are only in commands, where the controller fills them in.
 	DelayQueue     ident.Group  `cbor:",omitempty"`
 	InitialMembers []ident.Node `cbor:",omitempty"`
+	// AskedForAt, here and in a Binding, is as in removal.go. Commands need not set it.
+	AskedForAt uint64 `cbor:",omitempty"`
 }
 
 // Binding leads from an exchange to a queue or to another exchange.
@@ -172,9 +174,10 @@ type Binding struct {
 	Destination string `cbor:"3,keyasint,omitempty"`
 	ToExchange  bool   `cbor:"4,keyasint,omitempty"`
 	// Group is the destination queue's. Commands may leave it zero.
-	Group ident.Group `cbor:"5,keyasint,omitempty"`
-	Key   string      `cbor:"6,keyasint,omitempty"`
-	Args  amqp.Table  `cbor:"7,keyasint,omitzero"`
+	Group      ident.Group `cbor:"5,keyasint,omitempty"`
+	Key        string      `cbor:"6,keyasint,omitempty"`
+	Args       amqp.Table  `cbor:"7,keyasint,omitzero"`
+	AskedForAt uint64      `cbor:"8,keyasint,omitempty"`
 }
 
 // User is a login.

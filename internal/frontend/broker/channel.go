@@ -72,6 +72,9 @@ func (c *Conn) OpenChannel(sink Sink) *Channel {
 	return ch
 }
 
+// isOpen reports whether the client may still be waiting for an answer.
+func (ch *Channel) isOpen() bool { return !ch.closed.begun }
+
 // answer is how an operation ends: with a result, or a refusal.
 type answer[T any] func(T, *amqp.Error)
 

@@ -186,7 +186,7 @@ func (ch *Channel) changeBinding(b meta.Binding, cmd meta.Command, done func(*am
 }
 
 func (ch *Channel) command(cmd meta.Command, done func(*amqp.Error)) {
-	ch.b.metadata.Do(cmd, func(_ meta.Result, err error) { done(fromMetadata(err)) })
+	meta.DoWhile(ch.b.metadata.Do, cmd, ch.isOpen, func(_ meta.Result, err error) { done(fromMetadata(err)) })
 }
 
 // cleanName drops line ends, as RabbitMQ does.

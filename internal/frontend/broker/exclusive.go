@@ -73,7 +73,7 @@ func (c *Conn) tryDiscard(name string, done func(gone bool)) {
 			done(err == nil || meta.KindOf(err) == meta.NotFound)
 			return
 		}
-		c.b.handle(q).Seal(false, false, func(_ int, err error) {
+		c.b.handle(q).Seal(session.SealOptions{}, always, func(_ int, err error) {
 			if err != nil && err != session.ErrGone {
 				done(false)
 				return
@@ -82,3 +82,6 @@ func (c *Conn) tryDiscard(name string, done func(gone bool)) {
 		})
 	})
 }
+
+// always stands for a wish that is never withdrawn.
+func always() bool { return true }

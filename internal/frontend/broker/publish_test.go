@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/queue/session"
 )
 
 func TestFanOutIsConfirmedWhenAllHaveSaved(t *testing.T) {
@@ -141,7 +142,8 @@ func TestAHashExchangeConfirmsNothingIntoADeletedQueue(t *testing.T) {
 	}
 	a.send("x", "k", "1")
 	r.settle()
-	a.b.handle(r.record("chosen")).Seal(false, false, func(int, error) {})
+	a.b.handle(r.record("chosen")).Seal(session.SealOptions{}, always, func(int, error) {})
+	r.settle()
 	a.send("x", "k", "2")
 	r.settle()
 	a.wantConfirms("+-")
@@ -178,7 +180,8 @@ func TestBindingToASealedQueue(t *testing.T) {
 	a.ok(a.exchange(ExchangeDeclare{Name: "x", Type: "fanout", Args: amqp.Table{"alternate-exchange": "amq.direct"}}))
 	a.ok(a.bind(Binding{Source: "x", Destination: "q"}))
 	a.ok(a.bind(Binding{Source: "amq.fanout", Destination: "q"}))
-	a.b.handle(r.record("q")).Seal(false, false, func(int, error) {})
+	a.b.handle(r.record("q")).Seal(session.SealOptions{}, always, func(int, error) {})
+	r.settle()
 	a.send("amq.fanout", "", "unroutable")
 	a.send("x", "", "meant for the alternate")
 	r.settle()

@@ -81,7 +81,7 @@ func (ch *Channel) tryQueue(q *meta.Queue, refuse func(*amqp.Error), try attempt
 	})
 }
 
-// PurgeQueue is queue.purge.
+// PurgeQueue is queue.purge. Like a delete, it is withdrawn if the channel closes first.
 func (ch *Channel) PurgeQueue(name string, done func(messages int, err *amqp.Error)) {
 	operate(ch, done, func(done answer[int]) {
 		ch.useQueue(name, auth.Read, done.refuse, func(q *meta.Queue, failed func(error)) {
@@ -89,7 +89,7 @@ func (ch *Channel) PurgeQueue(name string, done func(messages int, err *amqp.Err
 				done.refuse(err)
 				return
 			}
-			ch.b.handle(q).Purge(func(dropped int, err error) {
+			ch.b.handle(q).Purge(ch.isOpen, func(dropped int, err error) {
 				if err != nil {
 					failed(err)
 					return
@@ -122,7 +122,7 @@ func (ch *Channel) DeleteQueue(name string, ifUnused, ifEmpty bool, done func(me
 		}
 		refuse := func(err *amqp.Error) { done(0, unlessNotFound(err)) }
 		ch.useQueue(name, auth.Configure, refuse, func(q *meta.Queue, failed func(error)) {
-			ch.b.handle(q).Seal(ifUnused, ifEmpty, func(dropped int, err error) {
+			ch.b.handle(q).Seal(session.SealOptions{IfUnused: ifUnused, IfEmpty: ifEmpty}, ch.isOpen, func(dropped int, err error) {
 				if err != nil {
 					failed(err)
 					return

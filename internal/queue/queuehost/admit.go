@@ -25,7 +25,7 @@ func (l *leader) admit(k *link, b *batch) {
 	if b.messageBytes == 0 {
 		return
 	}
-	if k.deferring || l.refusal(queue.Publish, b.messageBytes, 0) != "" {
+	if k.deferring || l.refusal(k, queue.Publish, b.messageBytes, 0) != "" {
 		l.deferSome(k, b)
 	}
 	if disks := l.host.options.Disks; disks != nil && b.messageBytes > 0 {
@@ -37,7 +37,10 @@ func (l *leader) admit(k *link, b *batch) {
 // Those may be what fills the disk, and nobody can consume them where they are. Their source then frees as much.
 const lettersPastAlarmBytes = 1 << 20
 
-func (l *leader) refusal(verb queue.Verb, aheadBytes, bytes int64) string {
+func (l *leader) refusal(k *link, verb queue.Verb, aheadBytes, bytes int64) string {
+	if l.yieldsToAClaim(k) {
+		return "a queue is being purged or deleted"
+	}
 	if l.crowdsMemory() {
 		return "low on memory for the priorities or delays of a queue"
 	}
@@ -64,7 +67,7 @@ func (l *leader) deferSome(k *link, b *batch) {
 		if c.Read(r); !c.Verb.AddsMessage() {
 			continue
 		}
-		if !k.deferring && l.refusal(c.Verb, b.messageBytes, messageBytes(&c)) != "" {
+		if !k.deferring && l.refusal(k, c.Verb, b.messageBytes, messageBytes(&c)) != "" {
 			k.deferring, k.deferredVerb, k.deferredBytes = true, c.Verb, messageBytes(&c)
 		}
 		// Once one message is deferred the queue refuses the rest, so their bodies need not be logged.

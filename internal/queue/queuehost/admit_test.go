@@ -51,7 +51,7 @@ func TestWithoutRoomPublishesWaitAndAcksAndPurgesGoPast(t *testing.T) {
 	c.got[0].Settle(queue.Ack)
 	w.await("the delivery that the ack makes room for", time.Second, c.has(2))
 	purged := -1
-	gateway.queue.Purge(func(dropped int, _ error) { purged = dropped })
+	gateway.queue.Purge(always, func(dropped int, _ error) { purged = dropped })
 	w.await("the purge", time.Second, func() bool { return purged == 1 })
 
 	p.send(gateway, 2)
@@ -78,7 +78,7 @@ func TestHeldPublishesFailWhenNothingIsLeftToWaitFor(t *testing.T) {
 	}{
 		"the client has gone":      {func(_ *world, p *waiter) { p.abandoned = true }, session.ErrNoRoom},
 		"the queue has no leader":  {func(w *world, _ *waiter) { w.elect(nil) }, session.ErrUnavailable},
-		"the queue has been ended": {func(w *world, _ *waiter) { w.nodes[4].queue.Seal(false, false, func(int, error) {}) }, session.ErrGone},
+		"the queue has been ended": {func(w *world, _ *waiter) { w.nodes[4].queue.Seal(session.SealOptions{}, always, func(int, error) {}) }, session.ErrGone},
 	} {
 		w, p := newWorld(t, 1, queue.Settings{}), new(waiter)
 		w.noRoom = true

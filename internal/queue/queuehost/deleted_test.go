@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session"
 )
 
 // erase deletes the queue without a word to any gateway.
@@ -99,7 +100,7 @@ func TestAPublishToADeletedQueueWhoseLeaderHasStopped(t *testing.T) {
 			n := w.nodes[3]
 			new(publisher).send(n, 1, 0)
 			w.RunFor(10*ms + quiet)
-			w.nodes[4].queue.Seal(false, false, func(int, error) {})
+			w.nodes[4].queue.Seal(session.SealOptions{}, always, func(int, error) {})
 			w.RunFor(20 * ms)
 			w.erase()
 			w.nodes[0].loop.Post(w.nodes[0].mesh.Rest)

@@ -128,8 +128,7 @@ func (l *leader) tickLink(k *link, now time.Duration) {
 // needsBarrier reports whether a command would go wrong if a dead gateway's consumers
 // and messages were still counted as in use.
 func needsBarrier(c *queue.Command) bool {
-	conditionalSeal := c.Verb == queue.Seal && (c.IfEmpty || c.IfUnused)
-	return c.Verb == queue.Consume || c.Verb == queue.Get || c.Verb == queue.Purge || conditionalSeal
+	return c.Verb == queue.Consume || c.Verb == queue.Get || c.Verb == queue.Claim
 }
 
 // hold puts commands behind the barrier.

@@ -221,7 +221,7 @@ func TestRequestsFailInAnOutageAndLeaveNothingBehind(t *testing.T) {
 	w.cut["n4"] = true // It never hears that the Consume applied.
 	w.elect(nil)
 	var answers []any
-	n.queue.Purge(func(dropped int, err error) { answers = append(answers, dropped, err) })
+	n.queue.Purge(always, func(dropped int, err error) { answers = append(answers, dropped, err) })
 	w.RunFor(32 * time.Second)
 	want(t, c.ended, "queue did not answer")
 
@@ -272,9 +272,11 @@ func TestSealTellsEveryone(t *testing.T) {
 	w, c := holding(t, queue.Settings{})
 	var answers []any
 	for _, ifUnused := range []bool{true, false, false} {
-		w.nodes[4].queue.Seal(ifUnused, false, func(n int, err error) { answers = append(answers, n, err) })
+		w.nodes[4].queue.Seal(session.SealOptions{IfUnused: ifUnused}, always, func(n int, err error) { answers = append(answers, n, err) })
 	}
 	var p publisher
+	claimed := func() bool { return w.leader.machine.state.Session(w.nodes[4].mesh.Self()) != nil }
+	w.await("the proposal of the seals", 10*ms, func() bool { return claimed() && len(w.proposed) > 0 })
 	p.send(w.nodes[4], 1, 0)
 	w.RunFor(10 * ms)
 	want(t, answers, "[0 queue has consumers 1 <nil> 0 queue was deleted]")

@@ -56,6 +56,7 @@ type leader struct {
 	census     census
 	lessor     lessor
 	peeks      []peek
+	claimants  []claimantWait
 	// stamped is the last SetClock proposed in this spell.
 	stamped queue.Clock
 	// expiryMillis is the queue's deadline for which the timer is set.

@@ -165,6 +165,7 @@ func (l *leader) accept(k *link, req *protocol.Request, commands []byte) bool {
 	}
 	op := queue.Op{Kind: queue.Batch, Gateway: k.gateway, Epoch: k.epoch, First: k.accepted + 1, Heard: req.Heard, Commands: b.commands, Ordering: b.ordering}
 	k.accepted += b.count
+	l.noteClaims(k, &b)
 	if b.joins || len(k.held) > 0 {
 		l.hold(k, op, b)
 	} else {
@@ -182,7 +183,9 @@ type batch struct {
 	returns      bool // it may give messages back
 	resumes      bool // it has a Resume
 	ordering     bool // see queue.Op
+	usesClaim    bool // it has a Purge or a Seal
 	messageBytes int64
+	claimWait    time.Duration // see claimantWait
 }
 
 // scan checks a request's commands, and leaves out the first few.
@@ -201,6 +204,10 @@ func scan(commands []byte, count, known uint64) (b batch, ok bool) {
 				b.messageBytes += messageBytes(&c)
 				b.ordering = b.ordering || c.HasOrdering()
 			}
+			if c.Verb == queue.Claim {
+				b.claimWait = max(b.claimWait, time.Duration(c.N)*time.Millisecond)
+			}
+			b.usesClaim = b.usesClaim || c.Verb == queue.Purge || c.Verb == queue.Seal
 			b.joins = b.joins || needsBarrier(&c)
 			b.returns = b.returns || settles(c.Verb) && (c.Verb != queue.Settle || c.Outcome != queue.Ack)
 		}
@@ -270,7 +277,7 @@ func (l *leader) sendUpdate(k *link, s *queue.Session) (more bool) {
 		LeaseEnd: l.leaseEnd(k), RevokedThrough: s.RevokedThrough,
 	}
 	if s.Deferring {
-		u.NoRoom = l.refusal(k.deferredVerb, 0, k.deferredBytes)
+		u.NoRoom = l.refusal(k, k.deferredVerb, 0, k.deferredBytes)
 	}
 	if k.probed > k.answered {
 		u.Probe = k.probed

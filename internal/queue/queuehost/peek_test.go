@@ -96,9 +96,9 @@ func TestADeleteOrAPurgeSeesWhatADeadGatewayHeld(t *testing.T) {
 		name, want string
 		ask        func(*session.Queue, answer)
 	}{
-		{"if empty", "[0 queue has messages]", func(q *session.Queue, done answer) { q.Seal(false, true, done) }},
-		{"if unused", "[1 <nil>]", func(q *session.Queue, done answer) { q.Seal(true, false, done) }},
-		{"purge", "[1 <nil>]", (*session.Queue).Purge},
+		{"if empty", "[0 queue has messages]", func(q *session.Queue, done answer) { q.Seal(session.SealOptions{IfEmpty: true}, always, done) }},
+		{"if unused", "[1 <nil>]", func(q *session.Queue, done answer) { q.Seal(session.SealOptions{IfUnused: true}, always, done) }},
+		{"purge", "[1 <nil>]", func(q *session.Queue, done answer) { q.Purge(always, done) }},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			w := newWorld(t, 1, queue.Settings{})

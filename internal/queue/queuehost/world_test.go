@@ -346,3 +346,5 @@ func (w *world) Refusal(_ ident.Group, _ member.Config, aheadBytes, _ int64, _ b
 	}
 	return ""
 }
+
+func always() bool { return true }

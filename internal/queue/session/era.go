@@ -79,8 +79,10 @@ func (p *pending) outlivesEpoch() bool {
 	case queue.Cancel, queue.Release:
 		p.N = 0
 		return true
-	case queue.Consume, queue.Get, queue.Inspect:
+	case queue.Consume, queue.Get, queue.Inspect, queue.Claim:
 		return true
+	case queue.Purge, queue.Seal:
+		return false // Its claim belongs to the old epoch.
 	}
 	return p.sends == 0
 }

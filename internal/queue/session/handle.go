@@ -117,11 +117,6 @@ func (q *Queue) Get(autoAck bool, done func(d *Delivery, ready int, err error)) 
 	}
 }
 
-// Purge drops the ready messages.
-func (q *Queue) Purge(done func(dropped int, err error)) {
-	q.session().ask(queue.Command{Verb: queue.Purge}, func(r queue.Result, err error) { done(int(r.Messages), err) })
-}
-
 // Stats fills in Ready and Consumers. They are exact,
 // and it counts as a use of a queue that expires.
 func (q *Queue) Stats(done func(queue.Stats, error)) {
@@ -134,10 +129,4 @@ func (q *Queue) Stats(done func(queue.Stats, error)) {
 			done(queue.Stats{Ready: int(r.Messages), Consumers: int(r.Consumers)}, err)
 		})
 	})
-}
-
-// Seal ends the queue for good. One that was sealed already gives ErrGone.
-func (q *Queue) Seal(ifUnused, ifEmpty bool, done func(dropped int, err error)) {
-	seal := queue.Command{Verb: queue.Seal, IfUnused: ifUnused, IfEmpty: ifEmpty}
-	q.session().ask(seal, func(r queue.Result, err error) { done(int(r.Messages), err) })
 }

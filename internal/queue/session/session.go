@@ -40,6 +40,8 @@ type pending struct {
 	// lasting marks a command that must apply however late: without it the
 	// queue would hold messages or consumers for this gateway for ever.
 	lasting bool
+	// wanted, if set, is asked before each sending.
+	wanted func() bool
 	// wide marks one copy of a message that goes to over WideQueues. If it begins a request,
 	// paidForEntry says that it is charged for the entry which that will cause.
 	wide, paidForEntry bool
@@ -170,6 +172,7 @@ func (s *session) sendRequest() {
 	var body []byte // of a large message, which ends the request
 	for ; s.canSend() && len(commands) < requestBytes && body == nil; s.sent++ {
 		p, before := s.pending.at(s.sent), len(commands)
+		s.withdrawIfUnwanted(p)
 		p.paidForEntry = p.wide && req.Count == 0
 		if !s.payToSend(p) {
 			break

@@ -14,14 +14,16 @@ import (
 // This file makes Cluster an ask.Feed.
 
 func answer[T any](c *Cluster, done func(T, error), f func() (T, error)) {
+	done(locked(c, f)) // It may ask again.
+}
+
+func locked[T any](c *Cluster, f func() (T, error)) (none T, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.faults.Leaderless {
-		var none T
-		done(none, meta.Errorf(meta.Unavailable, "the metadata has no leader"))
-		return
+		return none, meta.Errorf(meta.Unavailable, "the metadata has no leader")
 	}
-	done(f())
+	return f()
 }
 
 func (c *Cluster) Cluster() *meta.Cluster {

@@ -48,7 +48,10 @@ func (m Metadata) Cluster() *meta.Cluster { return m.Feed.Cluster() }
 
 // Do applies a command.
 func (m Metadata) Do(ctx context.Context, cmd meta.Command) (meta.Result, error) {
-	return await(ctx, m.Loop, func(done func(meta.Result, error)) { m.Feed.Do(cmd, done) })
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	awaited := func() bool { return ctx.Err() == nil }
+	return await(ctx, m.Loop, func(done func(meta.Result, error)) { meta.DoWhile(m.Feed.Do, cmd, awaited, done) })
 }
 
 // Status describes the cluster.

@@ -306,13 +306,15 @@ func checkNotDelayed(r *http.Request) error {
 }
 
 // dropMessages audits the operation afterwards, since only the queue knows whether the user may do
-// it, and how many messages it drops. It does so even if the user has hung up meanwhile.
+// it, and how many messages it drops. If the user hangs up, the operation is withdrawn, but is audited if it was carried out.
 func (a *API) dropMessages(r *http.Request, verb string, operation func(*broker.Channel, func(int, *amqp.Error))) (any, error) {
 	if err := checkNotDelayed(r); err != nil {
 		return nil, err
 	}
-	r = r.WithContext(context.WithoutCancel(r.Context()))
+	client := r.Context()
+	r = r.WithContext(context.WithoutCancel(client))
 	return web.Empty(http.StatusNoContent), a.onChannel(r, func(ch *ask.Channel) error {
+		defer context.AfterFunc(client, ch.Close)()
 		dropped, err := ask.Call(ch, operation)
 		if err != nil {
 			return err

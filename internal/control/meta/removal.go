@@ -1,0 +1,56 @@
+package meta
+
+// An Unbind or a DeleteExchange can arrive long after its client has given up, connected elsewhere,
+// and made its exchanges and bindings again. To remove those would leave confirmed messages without a route.
+//
+// So each exchange and binding records when a client last asked for it, as a value of State.Routes. A
+// removal carries a value that was read while its client still waited, and spares what was asked for since.
+
+// removal is a command that has such a value.
+type removal interface{ asOf(routes uint64) Command }
+
+func (c Unbind) asOf(routes uint64) Command         { c.AsOf = routes; return c }
+func (c DeleteExchange) asOf(routes uint64) Command { c.AsOf = routes; return c }
+
+// beforeAll is earlier than anything that can be removed, so a removal as of then only reads the counter.
+const beforeAll = 1
+
+// removalTriesMax ends the removal of something that other clients keep asking for.
+const removalTriesMax = 1000
+
+// DoWhile has do apply a command. If that is a removal, it spares whatever is declared or bound once wanted has reported false.
+func DoWhile(do func(Command, func(Result, error)), cmd Command, wanted func() bool, done func(Result, error)) {
+	r, isRemoval := cmd.(removal)
+	if !isRemoval {
+		do(cmd, done)
+		return
+	}
+	var try func(asOf uint64, tries int)
+	try = func(asOf uint64, tries int) {
+		do(r.asOf(asOf), func(result Result, err error) {
+			switch {
+			case err != nil || result.OvertakenAt == 0:
+				done(result, err)
+			case !wanted():
+				done(Result{}, Errorf(Unavailable, "the request was withdrawn"))
+			case tries == removalTriesMax:
+				done(Result{}, Errorf(Precondition, "other clients keep declaring or binding it"))
+			default:
+				try(result.OvertakenAt, tries+1)
+			}
+		})
+	}
+	try(beforeAll, 1)
+}
+
+// overtaken reports whether a removal must spare something. One without AsOf spares nothing.
+func overtaken(asOf, askedForAt uint64) bool { return asOf != 0 && asOf < askedForAt }
+
+// askFor notes that a client counts on both ends of a binding, and on the binding itself.
+func (s *State) askFor(v *vhost, b *Binding) {
+	s.Routes++
+	b.AskedForAt, v.exchanges[b.Source].AskedForAt = s.Routes, s.Routes
+	if b.ToExchange {
+		v.exchanges[b.Destination].AskedForAt = s.Routes
+	}
+}

@@ -1,0 +1,38 @@
+package queuehost
+
+import (
+	"slices"
+	"time"
+)
+
+// claimantWait is how long other gateways' messages are deferred for the sake of one session's claim.
+// A message would end that claim, so a queue that is always published to could never be purged or deleted.
+// This only helps the claim to stand. Whether it does is decided by the queue: see claim.go there.
+type claimantWait struct {
+	link  *link
+	until time.Duration
+	// usedBy is the number of the command with which the claim has served its purpose, or zero.
+	usedBy uint64
+}
+
+// noteClaims follows the acceptance of a batch.
+func (l *leader) noteClaims(k *link, b *batch) {
+	i := slices.IndexFunc(l.claimants, func(w claimantWait) bool { return w.link == k })
+	wait := claimantWait{link: k, until: l.now() + b.claimWait}
+	switch {
+	case b.claimWait > 0 && i < 0:
+		l.claimants = append(l.claimants, wait)
+	case b.claimWait > 0:
+		l.claimants[i] = wait
+	case b.usesClaim && i >= 0:
+		l.claimants[i].usedBy = k.accepted
+	}
+}
+
+// yieldsToAClaim reports whether k's messages must wait. Its gateway keeps asking until they need not.
+func (l *leader) yieldsToAClaim(k *link) bool {
+	l.claimants = slices.DeleteFunc(l.claimants, func(w claimantWait) bool {
+		return l.now() >= w.until || w.usedBy != 0 && l.session(w.link.gateway, w.link.epoch).Applied >= w.usedBy
+	})
+	return slices.ContainsFunc(l.claimants, func(w claimantWait) bool { return w.link != k })
+}

@@ -255,3 +255,5 @@ Not yet checked by anybody else.
 
 Not yet judged by anybody else. `TestSealTellsEveryone`, `TestBindingToASealedQueue` and `TestAHashExchangeConfirmsNothingIntoADeletedQueue` called `Seal` and then published at once, counting on the
 seal to go first. A seal now [follows a claim](bug-late-purge-or-delete.md), so they publish once it has been proposed or applied. What they expect is unchanged.
+
+The last step of `queue/testdata/returns.txt` required that waiting letters are dropped when their queue loses its dead-letter exchange, which [was the bug](bug-letters-die-with-their-queue.md). It now requires that they stay.

@@ -244,7 +244,7 @@ const (
 	Release
 	// Purge drops the ready messages. N, unless it is zero, is the number of a Claim that must still stand.
 	Purge
-	// Inspect counts messages and consumers.
+	// Inspect counts messages and consumers. With Declares it also saves an auto-delete queue that is about to end.
 	Inspect
 	// Seal ends the queue: IfUnused, IfEmpty. N is as for Purge.
 	Seal
@@ -289,6 +289,7 @@ type Command struct {
 	Outcome           Outcome
 	Exclusive         bool
 	IfUnused, IfEmpty bool
+	Declares          bool
 }
 
 // AppendDelivery adds a delivery's number to the Data of a Settle. Previous is
@@ -328,6 +329,8 @@ func (c *Command) AppendHead(b []byte) []byte {
 		b = wire.Uint(wire.Uint(b, c.Consumer), c.N)
 	case Release:
 		b = append(wire.Uint(wire.Uint(b, c.Consumer), c.N), byte(c.Outcome))
+	case Inspect:
+		b = wire.Bool(b, c.Declares)
 	case Claim, Purge:
 		b = wire.Uint(b, c.N)
 	case Seal:
@@ -343,7 +346,9 @@ func (c *Command) Read(r *wire.Reader) {
 		c.MessagePriority, c.DelayMillis = Priority{r.Bool(), r.Byte()}, r.Int()
 	}
 	switch c.Verb {
-	case Skip, Defer, Resume, Inspect:
+	case Skip, Defer, Resume:
+	case Inspect:
+		c.Declares = r.Bool()
 	case Forward:
 		c.Stamp = readStamp(r)
 		fallthrough
@@ -401,13 +406,15 @@ type Result struct {
 	// Messages are those left by Get, dropped by Purge and Seal, or ready for Inspect.
 	// With Outdated it is a ticket for later rounds.
 	Messages, Consumers uint64
+	// Buried, with Claimed, counts the dead letters that have left. Messages are then those that wait.
+	Buried uint64
 }
 
 // AppendResults encodes a list.
 func AppendResults(b []byte, results []Result) []byte {
 	b = wire.Count(b, len(results))
 	for _, r := range results {
-		b = wire.Uint(wire.Uint(append(wire.Uint(b, r.Number), byte(r.Code)), r.Messages), r.Consumers)
+		b = wire.Uint(wire.Uint(wire.Uint(append(wire.Uint(b, r.Number), byte(r.Code)), r.Messages), r.Consumers), r.Buried)
 	}
 	return b
 }
@@ -416,7 +423,7 @@ func AppendResults(b []byte, results []Result) []byte {
 func ReadResults(r *wire.Reader) []Result {
 	var results []Result
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		results = append(results, Result{r.Uint(), Code(r.Byte()), r.Uint(), r.Uint()})
+		results = append(results, Result{r.Uint(), Code(r.Byte()), r.Uint(), r.Uint(), r.Uint()})
 	}
 	return results
 }

@@ -31,13 +31,41 @@ func (q *Queue) replan(buryBelow uint64, plan []byte) {
 	q.outbox = Outbox{q.outbox.Version + 1, bytes.Clone(plan)}
 }
 
-func (q *Queue) dropLetters() {
-	if q.dead.len() > 0 {
-		dropped := q.dead.clear()
-		q.buried, q.bytes = q.buried+uint64(dropped.count), q.bytes-dropped.bytes
-		q.replan(q.buried, nil)
+// keepLetterSettings precedes a change of settings. Letters that wait keep their route if the new settings have none.
+func (q *Queue) keepLetterSettings(next *Settings) {
+	if next.DeadLetter || q.dead.len() == 0 {
+		q.formerSettings = nil
+	} else {
+		q.formerSettings = new(q.LetterSettings())
 	}
 }
+
+// LetterSettings returns the settings that say where the dead messages go.
+func (q *Queue) LetterSettings() Settings {
+	if q.formerSettings != nil {
+		return *q.formerSettings
+	}
+	return q.settings
+}
+
+// reviewDesertion reports whether an auto-delete queue ends now. Its messages may go with it, but not the
+// letters that died before its last consumer left. If it is used or declared while those leave, it stays.
+func (q *Queue) reviewDesertion(inUse bool) bool {
+	deserted := q.deserted && q.settings.AutoDelete
+	switch q.deserted = false; {
+	case inUse:
+		q.endsAtLetter = 0
+		return false
+	case deserted:
+		q.endsAtLetter = q.buried + uint64(q.dead.len())
+	case !q.Ending():
+		return false
+	}
+	return q.buried >= q.endsAtLetter || q.dead.len() == 0
+}
+
+// Ending reports whether an auto-delete queue has lost its last consumer, and waits only for its dead letters to leave.
+func (q *Queue) Ending() bool { return q.endsAtLetter != 0 }
 
 // Round names one batch of a queue's dead letters. Count alone orders rounds,
 // until a recovery from a minority sets it back. Term still grows then.
@@ -167,6 +195,9 @@ func (in *inbox) makeRoom() {
 }
 
 func (q *Queue) appendLetterState(b []byte) []byte {
+	if b = wire.Bool(wire.Uint(b, q.endsAtLetter), q.formerSettings != nil); q.formerSettings != nil {
+		b = appendSettings(b, *q.formerSettings)
+	}
 	b = wire.Bytes(wire.Uint(b, q.outbox.Version), q.outbox.Plan)
 	b = wire.Count(wire.Uint(wire.Uint(b, q.inbox.rounds), q.inbox.horizon), len(q.inbox.receipts))
 	for _, r := range q.inbox.receipts {
@@ -179,6 +210,9 @@ func (q *Queue) appendLetterState(b []byte) []byte {
 }
 
 func (q *Queue) readLetterState(r *wire.Reader) {
+	if q.endsAtLetter = r.Uint(); r.Bool() {
+		q.formerSettings = new(readSettings(r))
+	}
 	q.outbox = Outbox{r.Uint(), bytes.Clone(r.Bytes())}
 	in := &q.inbox
 	in.rounds, in.horizon = r.Uint(), r.Uint()

@@ -81,6 +81,10 @@ type Queue struct {
 	streak  streak
 	// deserted says that the last consumer left during this entry.
 	deserted bool
+	// endsAtLetter, unless it is zero, is the value of buried at which an auto-delete queue ends.
+	endsAtLetter uint64
+	// formerSettings, if set, are the last that had a dead-letter exchange.
+	formerSettings *Settings
 
 	unacked               int
 	bytes, readyBodyBytes int64
@@ -167,15 +171,13 @@ func (q *Queue) configure(revision uint64, s *Settings) {
 		return
 	}
 	q.restartTimers(s)
+	q.keepLetterSettings(s)
 	order := q.settings.Order
 	if !q.configured {
 		order = s.Order
 	}
 	q.settings, q.revision, q.configured, q.starved = *s, revision, true, false
 	q.settings.Order = order
-	if !s.DeadLetter {
-		q.dropLetters()
-	}
 }
 
 // finishEntry does what time has made due. It comes after the commands, so an
@@ -187,10 +189,10 @@ func (q *Queue) finishEntry() {
 	q.timeOutConsumers()
 	q.dispatch()
 	q.passOn()
-	if q.deserted && q.settings.AutoDelete && len(q.consumers) == 0 || q.unusedDeadline() <= q.nowMillis {
+	isDeserted := q.reviewDesertion(len(q.consumers) > 0)
+	if isDeserted || q.unusedDeadline() <= q.nowMillis {
 		q.seal()
 	}
-	q.deserted = false
 }
 
 func (q *Queue) publish(c *Command, index uint64, offset int) Code {

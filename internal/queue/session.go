@@ -140,7 +140,7 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 	switch c.Verb {
 	case Claim:
 		q.claims.add(claim{gateway: s.Gateway, from: s.Applied, firm: c.N != 0})
-		return Result{Code: Claimed}
+		return Result{Code: Claimed, Messages: uint64(q.dead.len()), Buried: q.buried}
 	case Defer:
 		s.Deferring = true
 		return Result{Code: Deferred}
@@ -181,7 +181,9 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 	case Purge:
 		return Result{Messages: uint64(q.purge())}
 	case Inspect:
-		q.usedMillis = q.nowMillis
+		if q.usedMillis = q.nowMillis; c.Declares {
+			q.deserted, q.endsAtLetter = false, 0
+		}
 		return Result{Messages: uint64(q.ready()), Consumers: uint64(len(q.consumers))}
 	case Seal:
 		return q.sealIf(c.IfUnused, c.IfEmpty)
@@ -194,7 +196,7 @@ func (q *Queue) sealIf(unused, empty bool) Result {
 	switch {
 	case unused && len(q.consumers) > 0:
 		return Result{Code: InUse}
-	case empty && ready > 0:
+	case empty && ready+q.dead.len() > 0:
 		return Result{Code: NotEmpty}
 	}
 	q.seal()

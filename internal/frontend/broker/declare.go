@@ -87,7 +87,7 @@ func (ch *Channel) declarePassive(name string, done answer[QueueInfo]) {
 		done.refuse(err)
 		return
 	}
-	ch.findQueue(name, done.refuse, func(q *meta.Queue, failed func(error)) { ch.count(q, done, failed) })
+	ch.findQueue(name, done.refuse, func(q *meta.Queue, failed func(error)) { ch.count(q, (*session.Queue).Stats, done, failed) })
 }
 
 func (ch *Channel) declareActive(want policy.Queue, done answer[QueueInfo]) {
@@ -151,7 +151,11 @@ func (ch *Channel) redeclare(want policy.Queue, q *meta.Queue, done answer[Queue
 		}
 		done(info, nil)
 	}
-	ch.count(q, counted, func(error) {
+	ask := (*session.Queue).Redeclare
+	if conflict != nil {
+		ask = (*session.Queue).Stats
+	}
+	ch.count(q, ask, counted, func(error) {
 		ch.command(meta.DeleteQueue{Group: q.Group}, func(err *amqp.Error) {
 			if err != nil {
 				done.refuse(err)
@@ -162,15 +166,18 @@ func (ch *Channel) redeclare(want policy.Queue, q *meta.Queue, done answer[Queue
 	})
 }
 
+// A counter asks a queue for its counts.
+type counter func(*session.Queue, func(queue.Stats, error))
+
 // count answers a declare with the queue's counts, or calls gone with
 // session.ErrGone. An application declares its queues as it starts, and must
 // not be kept from all of them by one without a majority. For such a queue the
 // counts are those last reported to the metadata, unless it is forfeit.
-func (ch *Channel) count(q *meta.Queue, done answer[QueueInfo], gone func(error)) {
-	ch.countWithin(forfeitWaits, q, done, gone)
+func (ch *Channel) count(q *meta.Queue, ask counter, done answer[QueueInfo], gone func(error)) {
+	ch.countWithin(forfeitWaits, q, ask, done, gone)
 }
 
-func (ch *Channel) countWithin(waits int, q *meta.Queue, done answer[QueueInfo], gone func(error)) {
+func (ch *Channel) countWithin(waits int, q *meta.Queue, ask counter, done answer[QueueInfo], gone func(error)) {
 	counted := func(s queue.Stats) { done(QueueInfo{Name: q.Name, Messages: s.Ready, Consumers: s.Consumers}, nil) }
 	askMetadata := func() {
 		ch.b.metadata.Queue(q.VHost, q.Name, func(status *meta.QueueStatus, err error) {
@@ -180,7 +187,7 @@ func (ch *Channel) countWithin(waits int, q *meta.Queue, done answer[QueueInfo],
 			case err != nil:
 				done.refuse(fromMetadata(err))
 			case goesWithItsNode(q) && waits > 1:
-				ch.countWithin(waits-1, q, done, gone)
+				ch.countWithin(waits-1, q, ask, done, gone)
 			case status.Uncounted:
 				done(QueueInfo{Name: q.Name, uncounted: true}, nil)
 			default:
@@ -189,7 +196,7 @@ func (ch *Channel) countWithin(waits int, q *meta.Queue, done answer[QueueInfo],
 		})
 	}
 	timer := ch.b.loop.After(countWait, askMetadata)
-	ch.b.handle(q).Stats(func(s queue.Stats, err error) {
+	ask(ch.b.handle(q), func(s queue.Stats, err error) {
 		if !timer.Pending() {
 			return
 		}

@@ -46,7 +46,7 @@ func (c *Conn) disown(name string, g ident.Group) {
 }
 
 // discard deletes an exclusive queue, if it is this connection's, and keeps
-// trying until it is gone.
+// trying until it is gone. Its dead letters must leave first.
 func (c *Conn) discard(name string) {
 	if _, held := c.exclusive[name]; !held {
 		return
@@ -73,7 +73,7 @@ func (c *Conn) tryDiscard(name string, done func(gone bool)) {
 			done(err == nil || meta.KindOf(err) == meta.NotFound)
 			return
 		}
-		c.b.handle(q).Seal(session.SealOptions{}, always, func(_ int, err error) {
+		c.b.handle(q).Seal(session.SealOptions{IfLettersLeave: true}, always, func(_ int, err error) {
 			if err != nil && err != session.ErrGone {
 				done(false)
 				return

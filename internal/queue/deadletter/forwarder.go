@@ -202,7 +202,7 @@ func (f *Forwarder) unfinished(yield func(letter, *queue.Message) bool) {
 // load brings the first few unfinished letters into memory: until enough says so.
 // It reports false if it must be called again in a later step.
 func (f *Forwarder) load(enough func(l letter, loadedBytes int) bool) (letters []letter, ok bool) {
-	if settings, _, _ := f.source.State().Settings(); settings != f.settings {
+	if settings := f.source.State().LetterSettings(); settings != f.settings {
 		f.settings = settings
 		clear(f.messages)
 	}
@@ -351,7 +351,7 @@ func (f *Forwarder) finishDraft(now time.Duration) {
 
 // planRound makes parcels of a draft's letters.
 func (f *Forwarder) planRound(d *draft) plan {
-	settings, _, _ := f.source.State().Settings()
+	settings := f.source.State().LetterSettings()
 	next := plan{next: f.plan.next}
 	parcels := make(map[ident.Group]int) // indexes into next.parcels
 	sentBytes := 0

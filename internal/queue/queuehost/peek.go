@@ -64,7 +64,7 @@ func (m *Machine) electors() (nodes []ident.Node) {
 // the state as it is.
 func (l *leader) canAnswer(gateway ident.Node, epoch queue.Epoch, req protocol.Peek) bool {
 	settings, _, configured := l.state.Settings()
-	countsAsUse := settings.Expires > 0
+	countsAsUse := settings.Expires > 0 || l.state.Ending()
 	hasNewSettings := l.wanted != nil && l.wanted.settings != settings
 	if !configured || hasNewSettings || countsAsUse || l.state.Sealed() || l.state.EndsAClaim(gateway, queue.Inspect) ||
 		!l.takeover.done || l.state.Deadline() <= l.clock.nowMillis() {

@@ -119,13 +119,18 @@ func (q *Queue) Get(autoAck bool, done func(d *Delivery, ready int, err error)) 
 
 // Stats fills in Ready and Consumers. They are exact,
 // and it counts as a use of a queue that expires.
-func (q *Queue) Stats(done func(queue.Stats, error)) {
+func (q *Queue) Stats(done func(queue.Stats, error)) { q.inspect(false, done) }
+
+// Redeclare is Stats for a client that will count on the queue. An auto-delete queue that is about to end then stays.
+func (q *Queue) Redeclare(done func(queue.Stats, error)) { q.inspect(true, done) }
+
+func (q *Queue) inspect(declares bool, done func(queue.Stats, error)) {
 	q.session().peek(false, func(c protocol.Counts, ok bool) {
 		if ok {
 			done(queue.Stats{Ready: int(c.Ready), Consumers: int(c.Consumers)}, nil)
 			return
 		}
-		q.session().ask(queue.Command{Verb: queue.Inspect}, func(r queue.Result, err error) {
+		q.session().ask(queue.Command{Verb: queue.Inspect, Declares: declares}, func(r queue.Result, err error) {
 			done(queue.Stats{Ready: int(r.Messages), Consumers: int(r.Consumers)}, err)
 		})
 	})

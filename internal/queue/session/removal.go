@@ -11,6 +11,12 @@ import (
 // claim of a removal. The wait ends sooner unless this gateway fails or is very slow.
 var claimWaits = backoff.Policy{First: time.Second, Most: 8 * time.Second}
 
+// letterPauses space the claims with which a Seal watches the queue's dead letters leave.
+var letterPauses = backoff.Policy{First: 5 * time.Millisecond, Most: 500 * time.Millisecond}
+
+// letterPatience is how long a Seal waits while no dead letter leaves. It is enough for their target to elect a leader.
+const letterPatience = 10 * time.Second
+
 // A removal is a Purge or a Seal, which drop messages that nobody has named. It must not drop
 // any that were published after its client stopped waiting, so it takes two commands: see queue.Claim.
 type removal struct {
@@ -21,6 +27,29 @@ type removal struct {
 
 	overtaken int // how often its claim has ended too soon
 	deadline  time.Duration
+	letters   *letterWait // nil once that is over, and for a Purge, which leaves them alone
+}
+
+// letterWait is a Seal's wait for the messages that had died when it was asked for.
+type letterWait struct {
+	// required says that the Seal must fail if they do not leave.
+	required        bool
+	through, buried uint64 // positions among the queue's dead
+	looks           int
+	progressAt      time.Duration
+}
+
+// look takes the answer to a claim, and reports whether the letters have left, and if not whether they are stuck.
+func (w *letterWait) look(claim queue.Result, now time.Duration) (left, stuck bool) {
+	if w.looks == 0 {
+		w.through = claim.Buried + claim.Messages
+	}
+	if w.looks == 0 || claim.Buried != w.buried {
+		w.buried, w.progressAt = claim.Buried, now
+	}
+	w.looks++
+	left = claim.Messages == 0 || w.buried >= w.through
+	return left, !left && now-w.progressAt >= letterPatience
 }
 
 // Purge drops the ready messages. Once wanted has reported false, it drops none that
@@ -30,11 +59,17 @@ func (q *Queue) Purge(wanted func() bool, done func(dropped int, err error)) {
 }
 
 // SealOptions say when a queue may be sealed.
-type SealOptions struct{ IfUnused, IfEmpty bool }
+type SealOptions struct {
+	IfUnused, IfEmpty bool
+	// IfLettersLeave gives ErrNotEmpty if dead letters are stuck in the queue. Otherwise those are dropped.
+	IfLettersLeave bool
+}
 
-// Seal ends the queue for good. One that was sealed already gives ErrGone. wanted is as for Purge.
+// Seal ends the queue for good, once its dead letters have left. One that was
+// sealed already gives ErrGone. wanted is as for Purge.
 func (q *Queue) Seal(o SealOptions, wanted func() bool, done func(dropped int, err error)) {
-	q.remove(&removal{command: queue.Command{Verb: queue.Seal, IfUnused: o.IfUnused, IfEmpty: o.IfEmpty}, wanted: wanted, done: done})
+	seal := queue.Command{Verb: queue.Seal, IfUnused: o.IfUnused, IfEmpty: o.IfEmpty}
+	q.remove(&removal{command: seal, wanted: wanted, done: done, letters: &letterWait{required: o.IfLettersLeave}})
 }
 
 func (q *Queue) remove(r *removal) {
@@ -47,7 +82,25 @@ func (r *removal) claim() {
 	if r.overtaken > 0 {
 		c.N = uint64(claimWaits.Pause(r.overtaken - 1).Milliseconds())
 	}
-	r.submit(c, r.claimed)
+	r.submit(c, r.awaitLetters)
+}
+
+func (r *removal) awaitLetters(claim queue.Result) {
+	if r.letters == nil {
+		r.claimed(claim)
+		return
+	}
+	l := r.queue.client.loop
+	switch left, stuck := r.letters.look(claim, l.Now()); {
+	case stuck && r.letters.required:
+		r.done(0, ErrNotEmpty)
+	case left || stuck:
+		r.letters = nil
+		r.claimed(claim)
+	default:
+		r.deadline = l.Now() + patience
+		l.After(letterPauses.Pause(r.letters.looks-1), r.claim)
+	}
 }
 
 func (r *removal) claimed(claim queue.Result) {

@@ -40,8 +40,8 @@ type Settings struct {
 	Overflow            Overflow
 
 	// DeadLetter says whether dead messages go to DeadLetterExchange, whose
-	// name may be empty. An empty DeadLetterKey keeps a message's own key.
-	DeadLetter                        bool
+	// name may be empty. With ReplacesKey they go under DeadLetterKey, which may be empty too.
+	DeadLetter, ReplacesKey           bool
 	DeadLetterExchange, DeadLetterKey string
 	// KeepUnroutable makes a dead message wait until its exchange has a queue
 	// for it. Otherwise having none is the end of it.
@@ -123,7 +123,7 @@ func appendSettings(b []byte, s Settings) []byte {
 	}
 	b = wire.Int(wire.Int(b, s.Expires), s.ConsumerTimeout)
 	b = wire.Bool(append(b, byte(s.Overflow)), s.DeadLetter)
-	b = wire.Bytes(wire.Bytes(b, s.DeadLetterExchange), s.DeadLetterKey)
+	b = wire.Bool(wire.Bytes(wire.Bytes(b, s.DeadLetterExchange), s.DeadLetterKey), s.ReplacesKey)
 	return wire.Bool(wire.Bool(wire.Bool(wire.Bool(b, s.SingleActiveConsumer), s.AutoDelete), s.KeepUnroutable), s.Transient)
 }
 
@@ -133,7 +133,7 @@ func readSettings(r *wire.Reader) (s Settings) {
 	if s.Overflow = Overflow(r.Byte()); s.Overflow > RejectPublishDLX {
 		r.Fail()
 	}
-	s.DeadLetter, s.DeadLetterExchange, s.DeadLetterKey = r.Bool(), r.Text(), r.Text()
+	s.DeadLetter, s.DeadLetterExchange, s.DeadLetterKey, s.ReplacesKey = r.Bool(), r.Text(), r.Text(), r.Bool()
 	s.SingleActiveConsumer, s.AutoDelete, s.KeepUnroutable, s.Transient = r.Bool(), r.Bool(), r.Bool(), r.Bool()
 	return s
 }

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -62,7 +63,7 @@ func (x Exchange) Check(v version.Number) *amqp.Error {
 			return invalidArgument(alternateExchange, x, err)
 		}
 	}
-	return amqp.CheckArguments(x.Args)
+	return cmp.Or(checkName(x.Name), amqp.CheckArguments(x.Args))
 }
 
 // Equivalent refuses a redeclaration that differs from the current exchange.

@@ -38,7 +38,7 @@ func TestPrecedence(t *testing.T) {
 		"a delivery limit against none": {table{"x-delivery-limit": -1}, table{"delivery-limit": 4}, queue.Settings{DeliveryLimit: queue.LimitOf(4)}},
 		"the default exchange as a dead-letter exchange": {
 			table{"x-dead-letter-exchange": ""}, table{"dead-letter-exchange": "dlx", "dead-letter-routing-key": "k"},
-			queue.Settings{DeadLetter: true, DeadLetterKey: "k"},
+			queue.Settings{DeadLetter: true, ReplacesKey: true, DeadLetterKey: "k"},
 		},
 		"quorum overflow": {table{"x-overflow": "drop-head"}, table{"overflow": "reject-publish"}, queue.Settings{Overflow: queue.RejectPublish}},
 		"classic overflow": {

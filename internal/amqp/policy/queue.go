@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -82,7 +83,7 @@ func (q Queue) Order(v version.Number) queue.Order {
 
 // Check refuses a declaration that is malformed, or that a cluster of some version cannot honour.
 func (q Queue) Check(v version.Number) *amqp.Error {
-	if err := amqp.CheckArguments(q.Args); err != nil {
+	if err := cmp.Or(checkName(q.Name), amqp.CheckArguments(q.Args)); err != nil {
 		return err
 	}
 	if _, has := q.Args[argMaxPriority]; has && q.Args[argQueueType] == quorum && v >= version.Ordering {
@@ -171,7 +172,7 @@ func (s sources) settings(q Queue) queue.Settings {
 		Transient:            q.Exclusive || !q.Durable,
 	}
 	if out.DeadLetterExchange, out.DeadLetter = s.argumentOrPolicy(deadLetterExchange); out.DeadLetter {
-		out.DeadLetterKey, _ = s.argumentOrPolicy(deadLetterKey)
+		out.DeadLetterKey, out.ReplacesKey = s.argumentOrPolicy(deadLetterKey)
 		strategy, _ := s.argumentOrPolicy(deadLetterStrategy)
 		out.KeepUnroutable = strategy == "at-least-once"
 	}
@@ -225,4 +226,12 @@ func inequivalent(name string, of fmt.Stringer, received, current any) *amqp.Err
 	}
 	return amqp.Errorf(amqp.PreconditionFailed, "inequivalent arg '%s' for %s: received %s but current is %s",
 		name, of, quote(received), quote(current))
+}
+
+// checkName refuses a name that no client could use, since AMQP's methods drop line ends from names. They would reach its namesake without them.
+func checkName(name string) *amqp.Error {
+	if strings.ContainsAny(name, "\r\n") {
+		return amqp.Errorf(amqp.PreconditionFailed, "the name %q contains a line end", name)
+	}
+	return nil
 }

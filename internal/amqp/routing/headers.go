@@ -1,7 +1,9 @@
 package routing
 
 import (
+	"math"
 	"strings"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 )
@@ -49,9 +51,27 @@ func headersMatch(args, have amqp.Table) bool {
 			continue
 		}
 		got, present := have[name]
-		if matched := present && (want == nil || amqp.EqualValues(want, got)); matched == oneWillDo {
+		if matched := present && (want == nil || amqp.EqualValues(plainValue(want), plainValue(got))); matched == oneWillDo {
 			return matched
 		}
 	}
 	return !oneWillDo
+}
+
+// plainValue drops the differences of type that RabbitMQ ignores. Clients in
+// different languages encode one value as text or as bytes, and as an integer or a float.
+func plainValue(v any) any {
+	switch v := v.(type) {
+	case []byte:
+		return string(v)
+	case time.Time:
+		return v.Unix()
+	case float32:
+		return plainValue(float64(v))
+	case float64:
+		if v == math.Trunc(v) && math.Abs(v) < 1<<63 {
+			return int64(v)
+		}
+	}
+	return v
 }

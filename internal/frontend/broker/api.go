@@ -16,7 +16,7 @@ type Sink interface {
 	// with an empty reason, that it may again. It too can come after the channel has closed.
 	Blocked(reason string)
 	// Returned hands back a mandatory message that had no route (312 NO_ROUTE).
-	// It comes before that message's Published.
+	// It comes before that message's Published, even if the channel has begun to close.
 	Returned(m amqp.Message)
 	// Deliver is basic.deliver. It never comes before its Consume is answered.
 	Deliver(d Delivery)

@@ -28,7 +28,10 @@ const trailHeader = "x-drover-trail"
 // queues that dead-letter to each other have 12! paths that visit none twice.
 const copiesHeader = trailHeader + "-copies"
 
-// These bound that product. A single death may exceed them, so that they limit no fan-out.
+// bccHeader keeps the keys of BCC, by which a message is routed again if it dies or is delayed. Clients never see it either.
+const bccHeader = trailHeader + "-bcc"
+
+// These bound the product in copiesHeader. A single death may exceed them, so that they limit no fan-out.
 const (
 	// copiesMax stops chains of queues in which each doubles a message.
 	copiesMax = 1_000_000
@@ -203,9 +206,11 @@ func deadLetter(m amqp.Message, p amqp.Properties, from string, s queue.Settings
 	}
 	recordDeath(p.Headers, death)
 	avoid := extendTrail(p.Headers, from, why)
-	if s.DeadLetterKey != "" {
-		key, cc = s.DeadLetterKey, nil
+	bcc, _, _ := routing.Copies(m.Header(), bccHeader)
+	if s.ReplacesKey {
+		key, cc, bcc = s.DeadLetterKey, nil, nil
 		delete(p.Headers, routing.CC)
+		delete(p.Headers, bccHeader)
 	}
 	header, fits := encodeWithin(p)
 	if !fits {
@@ -213,7 +218,7 @@ func deadLetter(m amqp.Message, p amqp.Properties, from string, s queue.Settings
 	}
 	return deadletter.Message{
 		Payload: amqp.NewMessage(s.DeadLetterExchange, key, header, m.Body()), BodyBytes: len(m.Body()),
-		MoreKeys: cc, Avoid: avoid, Copies: countOfCopies(p.Headers[copiesHeader]),
+		MoreKeys: slices.Concat(cc, bcc), Avoid: avoid, Copies: countOfCopies(p.Headers[copiesHeader]),
 	}
 }
 
@@ -297,7 +302,7 @@ func extendTrail(headers amqp.Table, from string, why queue.Reason) (avoid []str
 
 func withoutTrail(m amqp.Message) amqp.Message {
 	if h := m.Header(); bytes.Contains(h, []byte(trailHeader)) {
-		return m.WithHeader(h.WithoutField(trailHeader).WithoutField(copiesHeader))
+		return m.WithHeader(h.WithoutField(trailHeader).WithoutField(copiesHeader).WithoutField(bccHeader))
 	}
 	return m
 }

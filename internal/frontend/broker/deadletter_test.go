@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"bytes"
 	"fmt"
 	"strconv"
 	"testing"
@@ -305,4 +306,25 @@ func TestLettersWithManyHeadersAreReaddressedAFewAtATime(t *testing.T) {
 	if r.world.RunFor(time.Minute); len(turns) < 5 {
 		t.Errorf("letters at each instant: %v", turns)
 	}
+}
+
+func TestADeadLetterIsRoutedByAnEmptyKeyOrByItsBCC(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	for queue, key := range map[string]string{"empty": "", "audit": "hidden"} {
+		a.durable(queue, nil)
+		a.ok(a.bind(Binding{Source: "amq.direct", Destination: queue, Key: key}))
+	}
+	a.durable("keyed", amqp.Table{"x-message-ttl": 0, "x-dead-letter-exchange": "amq.direct", "x-dead-letter-routing-key": ""})
+	a.durable("plain", amqp.Table{"x-message-ttl": 0, "x-dead-letter-exchange": "amq.direct"})
+	for _, name := range []string{"keyed", "plain"} {
+		a.sendWith("", name, name, amqp.Properties{Headers: amqp.Table{"BCC": []any{"hidden"}}})
+	}
+	a.sendWith("", "plain", "forged", amqp.Properties{Headers: amqp.Table{bccHeader: []any{"hidden"}}})
+	r.settle()
+	r.wantQueue("empty", "keyed")
+	if m := a.mustGet("audit", true).Message; string(m.Body()) != "plain" || bytes.Contains(m, []byte("hidden")) {
+		t.Errorf("%q", m)
+	}
+	r.wantQueue("audit")
 }

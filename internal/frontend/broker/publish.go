@@ -92,7 +92,10 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 		}
 	}
 	if hasBCC {
-		l.message = m.WithHeader(header.WithoutField(routing.BCC))
+		keys, _ := header.Field(routing.BCC)
+		l.message = m.WithHeader(header.WithoutField(routing.BCC).WithoutField(bccHeader).WithField(bccHeader, keys))
+	} else if !ch.conn.impersonates && header.HasField(bccHeader) { // Its keys would escape the topic permissions.
+		l.message = m.WithHeader(header.WithoutField(bccHeader))
 	}
 	if !ch.conn.impersonates && header.HasField(amqp.OriginField) { // Or it would be believed when an impersonator passes the message on.
 		l.message = l.message.WithHeader(l.message.Header().WithoutField(amqp.OriginField))
@@ -152,7 +155,7 @@ func (ch *Channel) rejects(err *amqp.Error) { ch.fail(err) }
 
 // answered implements client.
 func (ch *Channel) answered(l letter, f fate) {
-	if f == unroutable && l.mandatory && !ch.closed.begun {
+	if f == unroutable && l.mandatory {
 		ch.sink.Returned(l.message)
 	}
 	if l.committing {

@@ -287,3 +287,24 @@ func TestPublishingHardlyAllocates(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnroutableMessageIsReturnedToAChannelThatIsClosing(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.send("", "nowhere", "1")
+	a.Close(nil)
+	r.settle()
+	a.wantConfirms("+")
+	wantStrings(t, "returned", a.returned, "1")
+}
+
+func TestHeadersMatchWhateverTheirTypes(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("q", nil)
+	a.ok(a.bind(Binding{Source: "amq.headers", Destination: "q", Args: amqp.Table{"region": "eu", "size": 2}}))
+	a.sendWith("amq.headers", "", "equal", amqp.Properties{Headers: amqp.Table{"region": []byte("eu"), "size": 2.0}})
+	a.sendWith("amq.headers", "", "larger", amqp.Properties{Headers: amqp.Table{"region": "eu", "size": 2.5}})
+	r.settle()
+	r.wantQueue("q", "equal")
+}

@@ -256,15 +256,8 @@ func (pb *publisher) dispatch(p *publish) bool {
 	}
 	p.hasFallback = route.HasFallback
 	only := len(route.Queues) == 1 && !route.ByName
-	var waiting amqp.Message // It may be a copy, so all that delay it share one.
 	for _, t := range route.Queues {
 		m := p.stored()
-		if t.Delays {
-			if waiting == nil {
-				waiting = p.toWait()
-			}
-			m = waiting
-		}
 		p.legs++
 		pb.sequence.enter(p, t.Name, only)
 		p.sendTo(pb.b, pb.b.sessions.Queue(t.Group, nil).Of(pb.vhost), len(route.Queues), m, pb)

@@ -197,3 +197,16 @@ func TestADeleteIsAnsweredBeforeItsOwnConsumerIsCancelled(t *testing.T) {
 	r.settle()
 	wantStrings(t, "events", a.cancelled, "the answer", "own")
 }
+
+// An administrator's requests and imports go to the metadata, and not through a channel, which would drop the line ends.
+func TestNoNameHasALineEnd(t *testing.T) {
+	r := newRig(t)
+	for _, cmd := range []meta.Command{
+		meta.DeclareQueue{VHost: "/", Name: "orders\r", Durable: true},
+		meta.DeclareExchange{Exchange: meta.Exchange{VHost: "/", Name: "orders\n", Type: "direct"}},
+	} {
+		if _, err := r.apply(cmd); meta.KindOf(err) != meta.Invalid {
+			t.Errorf("%+v: %v", cmd, err)
+		}
+	}
+}

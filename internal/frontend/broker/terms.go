@@ -38,23 +38,14 @@ func (b *Broker) sendable(t queue.Terms) queue.Terms {
 	return t
 }
 
-// toWait returns a letter as an exchange's own queue keeps it: with its keys in BCC, since it has yet to be routed.
-func (l *letter) toWait() amqp.Message {
-	m := l.stored()
-	if bcc, ok := l.keysIn.Field(routing.BCC); ok {
-		return m.WithHeader(m.Header().WithField(routing.BCC, bcc))
-	}
-	return m
-}
-
 // afterDelay makes a message that is due ready to be routed. Its delay turns negative, which
 // tells its consumer how long it waited, and keeps it from waiting again.
 func afterDelay(m amqp.Message) deadletter.Message {
 	h := m.Header()
 	cc, _, _ := routing.Copies(h, routing.CC)
-	bcc, _, _ := routing.Copies(h, routing.BCC)
+	bcc, _, _ := routing.Copies(h, bccHeader)
 	delay := routing.DelayMillis(h)
-	h = h.WithoutField(routing.BCC).WithoutField(routing.DelayHeader)
+	h = h.WithoutField(routing.DelayHeader)
 	if waited := h.WithField(routing.DelayHeader, -delay); len(waited) <= amqp.HeaderBytesMax {
 		h = waited
 	}

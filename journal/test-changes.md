@@ -257,3 +257,5 @@ Not yet judged by anybody else. `TestSealTellsEveryone`, `TestBindingToASealedQu
 seal to go first. A seal now [follows a claim](bug-late-purge-or-delete.md), so they publish once it has been proposed or applied. What they expect is unchanged.
 
 The last step of `queue/testdata/returns.txt` required that waiting letters are dropped when their queue loses its dead-letter exchange, which [was the bug](bug-letters-die-with-their-queue.md). It now requires that they stay.
+
+In `policy`, `TestCopies` and `TestRefusedDeclarations` required that a durable auto-delete queue has one copy, which [was the bug](bug-queue-in-use-is-deleted.md). It must now have three, and the refusal is asked of one that is not durable.

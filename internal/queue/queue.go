@@ -145,7 +145,7 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 			q.replan(op.First, op.Commands)
 		}
 	case SetClock:
-		q.clock = op.Clock
+		q.setClock(op.Clock)
 	case Spill:
 		q.spill(op.Line, op.First)
 	case Load:

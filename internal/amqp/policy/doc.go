@@ -17,7 +17,7 @@
 //
 // Arguments only: x-single-active-consumer, x-queue-type (quorum or classic)
 // and x-quorum-initial-group-size (1, 3 or 5). A durable queue has three copies
-// whatever its type. An exclusive, auto-delete or non-durable one is temporary,
+// whatever its type. An exclusive or non-durable one is temporary,
 // and has one. Unlike RabbitMQ there is no default delivery limit or consumer
 // timeout.
 //

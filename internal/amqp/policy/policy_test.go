@@ -67,7 +67,7 @@ func TestCopies(t *testing.T) {
 		{durable(table{"x-quorum-initial-group-size": int16(5), "x-queue-leader-locator": "client-local"}), Resolved{Copies: 5, Local: true}},
 		{Queue{}, Resolved{Copies: 1, Local: true, Settings: queue.Settings{Transient: true}}},
 		{Queue{Durable: true, Exclusive: true}, Resolved{Copies: 1, Local: true, Settings: queue.Settings{Transient: true}}},
-		{Queue{Durable: true, AutoDelete: true}, Resolved{Copies: 1, Local: true, Settings: queue.Settings{AutoDelete: true}}},
+		{Queue{Durable: true, AutoDelete: true}, Resolved{Copies: 3, Settings: queue.Settings{AutoDelete: true}}},
 	} {
 		if got := (*Set)(nil).Resolve(c.q, Match{}); got != c.want {
 			t.Errorf("%#v: %+v", c.q, got)
@@ -120,7 +120,7 @@ func TestRefusedDeclarations(t *testing.T) {
 	replicated := table{"x-queue-type": "quorum"}
 	wantRefusal(t, Queue{Args: replicated}.Check(version.Ordering), "invalid property 'non-durable'")
 	wantRefusal(t, Queue{Durable: true, Exclusive: true, Args: replicated}.Check(version.Ordering), "invalid property 'exclusive-owner'")
-	wantRefusal(t, Queue{Durable: true, AutoDelete: true, Args: table{"x-quorum-initial-group-size": 3}}.Check(version.Ordering), "invalid property 'auto-delete'")
+	wantRefusal(t, Queue{AutoDelete: true, Args: table{"x-quorum-initial-group-size": 3}}.Check(version.Ordering), "invalid property 'auto-delete'")
 	wantRefusal(t, Exchange{Type: "topic", Args: table{"alternate-exchange": 1}}.Check(version.Ordering), "invalid arg 'alternate-exchange'")
 	if err := durable(table{"x-queue-mode": "lazy", "x-queue-type": "quorum", "mine": []any{}}).Check(version.Ordering); err != nil {
 		t.Error(err)

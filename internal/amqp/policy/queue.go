@@ -24,8 +24,11 @@ type Queue struct {
 
 func (q Queue) String() string { return fmt.Sprintf("queue '%s' in vhost '%s'", q.Name, q.VHost) }
 
-// temporaryBecause names the property that makes the queue temporary, if any does.
-func (q Queue) temporaryBecause() string {
+// temporary reports whether the queue has one copy, and may go with its node.
+func (q Queue) temporary() bool { return q.Exclusive || !q.Durable }
+
+// classicBecause names a property that RabbitMQ's quorum queues cannot have, if the queue has any.
+func (q Queue) classicBecause() string {
 	switch {
 	case q.AutoDelete:
 		return "auto-delete"
@@ -39,7 +42,7 @@ func (q Queue) temporaryBecause() string {
 
 // Type is "quorum" or "classic", as the management API shows it.
 func (q Queue) Type() string {
-	if q.Args[argQueueType] == classic || q.temporaryBecause() != "" {
+	if q.Args[argQueueType] == classic || q.classicBecause() != "" {
 		return classic
 	}
 	return quorum
@@ -100,7 +103,7 @@ func (q Queue) Check(v version.Number) *amqp.Error {
 		return invalidArgument("x-"+deadLetterKey, q, "routing_key_but_no_dlx_defined")
 	}
 	size, _ := amqp.Int(q.Args[argGroupSize])
-	if property := q.temporaryBecause(); property != "" && (q.Args[argQueueType] == quorum || size > 1) {
+	if property := q.classicBecause(); property != "" && (q.Args[argQueueType] == quorum || size > 1 && q.temporary()) {
 		return amqp.Errorf(amqp.PreconditionFailed, "invalid property '%s' for %s", property, q)
 	}
 	return nil
@@ -147,7 +150,7 @@ func (s *Set) Resolve(q Queue, m Match) Resolved {
 		r.Copies = int(size)
 	}
 	r.Local = cmp.Or(from.policyFirst(leaderLocator), from.policyFirst(masterLocator)) == "client-local"
-	if q.temporaryBecause() != "" {
+	if q.temporary() {
 		// Its one copy then lives and dies with the node that its client uses.
 		r.Copies, r.Local = 1, true
 	}
@@ -169,7 +172,7 @@ func (s sources) settings(q Queue) queue.Settings {
 		ConsumerTimeout:      time.Duration(s.smaller(consumerTimeout).N) * time.Millisecond,
 		SingleActiveConsumer: q.Args[argSingleActive] == true,
 		AutoDelete:           q.AutoDelete,
-		Transient:            q.Exclusive || !q.Durable,
+		Transient:            q.temporary(),
 	}
 	if out.DeadLetterExchange, out.DeadLetter = s.argumentOrPolicy(deadLetterExchange); out.DeadLetter {
 		out.DeadLetterKey, out.ReplacesKey = s.argumentOrPolicy(deadLetterKey)

@@ -23,9 +23,8 @@ import (
 
 // Target is where a binding leads.
 type Target struct {
-	Name   string
-	Group  ident.Group // of the queue; zero for an exchange
-	Delays bool        // it is an Exchange.DelayQueue
+	Name  string
+	Group ident.Group // of the queue; zero for an exchange
 }
 
 func (t Target) compare(u Target) int {

@@ -137,7 +137,7 @@ type Queue struct {
 func (q *Queue) Exclusive() bool { return q.Owner != Owner{} }
 
 // Temporary reports whether the queue has one copy and dies with it.
-func (q *Queue) Temporary() bool { return q.Exclusive() || q.AutoDelete || !q.Durable }
+func (q *Queue) Temporary() bool { return q.Exclusive() || !q.Durable }
 
 // Holders returns Desired, then Leaving.
 func (q *Queue) Holders() []ident.Node {

@@ -163,7 +163,7 @@ func (ch *Channel) reportCancelled() {
 // handOver gives a delivery its tag, and its message the form that clients see.
 func (ch *Channel) handOver(d session.Delivery, q *meta.Queue, con *consumer, noAck bool) Delivery {
 	attempts := int(d.Attempts)
-	if attempts > 0 && q.Temporary() {
+	if isClassic := q.Temporary() || q.AutoDelete; isClassic {
 		attempts = 0
 	}
 	out := asDelivered(d.Payload, attempts)

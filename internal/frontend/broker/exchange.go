@@ -23,7 +23,7 @@ type router struct{ routing.Exchange }
 func newRouter(x meta.Exchange) feed.Router {
 	return &router{routing.Exchange{
 		Table: routing.NewTable(declaredExchange(x).RoutingType(), x.Args), Alternate: x.Alternate, HasAlternate: x.HasAlternate,
-		DelayQueue: routing.Target{Name: meta.DelayQueuePrefix + x.Name, Group: x.DelayQueue, Delays: true},
+		DelayQueue: routing.Target{Name: meta.DelayQueuePrefix + x.Name, Group: x.DelayQueue},
 	}}
 }
 

@@ -80,6 +80,9 @@ func newLeader(m *Machine, askers []asker) *leader {
 		m.rewoundTerm = l.term
 		l.add(queue.Op{Kind: queue.Rewind, First: l.term}, true)
 	}
+	if settings, _, _ := m.state.Settings(); settings.Expires > 0 {
+		l.urgent = true // Its wait starts again with this leader's first entry.
+	}
 	for _, s := range m.state.Sessions() {
 		if s.Busy() {
 			l.probe(l.link(s.Gateway, s.Epoch))

@@ -11,6 +11,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/steward"
+	"github.com/drover-mq/drover/internal/queue/session"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 )
 
@@ -217,7 +218,9 @@ func TestACopyThatWasGivenUpDoesNotDeleteTheRecoveredQueue(t *testing.T) {
 		survivor, lost, via := copies[0], copies[1:], others[0]
 		r.island = map[string]bool{lost[0].name: true, lost[1].name: true}
 		r.RunFor(5 * time.Second)
-		call(r, lost[0], func(done func(int, error)) { r.client(lost[0], q).queue.Seal(false, false, done) })
+		call(r, lost[0], func(done func(int, error)) {
+			r.client(lost[0], q).queue.Seal(session.SealOptions{}, func() bool { return true }, done)
+		})
 		r.RunFor(3 * time.Second)
 		r.crash(lost...)
 		r.island = nil
@@ -245,7 +248,9 @@ func TestACopyThatWasGivenUpDoesNotDeleteTheRecoveredQueue(t *testing.T) {
 		r.RunFor(70 * time.Second)
 		r.expectMessages(via, q.Name, "a", "b")
 
-		call(r, via, func(done func(int, error)) { r.client(via, q).queue.Seal(false, false, done) })
+		call(r, via, func(done func(int, error)) {
+			r.client(via, q).queue.Seal(session.SealOptions{}, func() bool { return true }, done)
+		})
 		r.do(via, meta.DeleteQueue{Group: q.Group})
 		r.await("the real deletion", func() bool { with, _ := r.holders(q.Group); return len(with) == 0 })
 	})

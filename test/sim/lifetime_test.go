@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+)
+
+func TestAQueueDoesNotExpireWhileItIsDown(t *testing.T) {
+	for name, stopped := range map[string]int{"a majority": 2, "all": 3} {
+		t.Run(name, func(t *testing.T) {
+			stage(t, 3, 3, 3, func(s scene) {
+				q := s.declareNow("expiring", amqp.Table{"x-expires": 20_000})
+				q.transient = true
+				s.confirm(q, s.nodes[0], 5, time.Second)
+				for _, n := range s.nodes[:stopped] {
+					s.stopInOrder(n)
+				}
+				s.pass(time.Minute)
+				for _, n := range s.nodes[:stopped] {
+					s.start(n)
+				}
+				s.pass(15 * time.Second)
+				s.expect(s.recordOf(q) != nil, "the queue has expired")
+				q.optional = true
+				s.await("the queue expires", 20*time.Second, func() bool { return s.recordOf(q) == nil })
+			})
+		})
+	}
+}
+
+func TestADurableAutoDeleteQueueOutlivesTheNodeThatDeclaredIt(t *testing.T) {
+	stage(t, 3, 4, 4, func(s scene) {
+		home := s.bystander()
+		s.perform(home, "declare", time.Second, func(ch *broker.Channel, done func(*amqp.Error)) {
+			ch.DeclareQueue(broker.QueueDeclare{Name: "auto", Durable: true, AutoDelete: true}, func(_ broker.QueueInfo, err *amqp.Error) { done(err) })
+		})
+		q := s.addQueue("auto")
+		s.confirm(q, home, 5, time.Second)
+		s.kill(home)
+		s.pass(10 * time.Minute)
+		s.expect(s.recordOf(q) != nil, "the queue is gone")
+		s.confirm(q, s.any(s.serving), 1, time.Second)
+		s.start(home)
+		q.transient = true
+		o := s.newConsumer(q)
+		o.gets = true // A subscription that ended would end the queue.
+		o.start()
+	})
+}

@@ -259,3 +259,5 @@ seal to go first. A seal now [follows a claim](bug-late-purge-or-delete.md), so 
 The last step of `queue/testdata/returns.txt` required that waiting letters are dropped when their queue loses its dead-letter exchange, which [was the bug](bug-letters-die-with-their-queue.md). It now requires that they stay.
 
 In `policy`, `TestCopies` and `TestRefusedDeclarations` required that a durable auto-delete queue has one copy, which [was the bug](bug-queue-in-use-is-deleted.md). It must now have three, and the refusal is asked of one that is not durable.
+
+`TestMetricsOfQueuesAreBounded` declared two names that end in a line end, which [is now refused](bug-line-end-in-a-name.md). They end in a backslash, which a label must escape too.

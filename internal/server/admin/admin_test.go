@@ -244,8 +244,8 @@ func TestMetricsDoNotGrowWithQueues(t *testing.T) {
 
 func TestMetricsOfQueuesAreBounded(t *testing.T) {
 	c := admintest.New(t, 3, 1, 620)
-	c.Call(root, "PUT", "/api/queues/%2F/%FF%22%0A", "") // Neither name is UTF-8, and they must not clash.
-	c.Call(root, "PUT", "/api/queues/%2F/%FE%22%0A", "")
+	c.Call(root, "PUT", "/api/queues/%2F/%FF%22%5C", "") // Neither name is UTF-8, and they must not clash.
+	c.Call(root, "PUT", "/api/queues/%2F/%FE%22%5C", "")
 	for query, want := range map[string]struct{ queues, omitted int }{"": {500, 122}, "limit=600": {600, 22}, "limit=5000": {621, 1}, "search=q000": {10, 0}} {
 		w := c.Call(watcher, "GET", "/metrics/queues?"+query, "")
 		expect(t, w, 200, `drover_queue_messages_ready{queue="q0003",vhost="/"} 5`)

@@ -261,3 +261,13 @@ The last step of `queue/testdata/returns.txt` required that waiting letters are 
 In `policy`, `TestCopies` and `TestRefusedDeclarations` required that a durable auto-delete queue has one copy, which [was the bug](bug-queue-in-use-is-deleted.md). It must now have three, and the refusal is asked of one that is not durable.
 
 `TestMetricsOfQueuesAreBounded` declared two names that end in a line end, which [is now refused](bug-line-end-in-a-name.md). They end in a backslash, which a label must escape too.
+## The promise check is extended
+
+By its independent checker. No rule or limit was eased. On the saved record of the first run, the extended judge gives the same evidence as the old one, line for line.
+
+| change | reason |
+|---|---|
+| `storm-3` and `storm-8` run more applications | They now include priorities, delays, a hash exchange, and the requests behind the known bugs. No application or fault was taken out, but a seed no longer makes the same choices. |
+| The judge holds order within each priority, each delay and each source of dead letters | The documents promise no more there. Every older queue has one such part, and is judged as before. |
+| The limit on a whole run is 20 minutes, not 13 | There are 45 acts, not 26. No act's own limits have changed. |
+| Each node has an anchor directory of its own | All nodes of all acts shared the default, outside their namespaces, and left files there. |

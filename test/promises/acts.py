@@ -13,6 +13,7 @@ import pika
 from harness import PASSWORD, MiB, Node, names, need, wait_for
 from judge import DEADLINE
 from stage import MAGIC, Unsettled
+from workloads import features, mishaps, straight
 
 ACTS = {}
 
@@ -23,10 +24,6 @@ def act(name, load, cores=None, **options):
         ACTS[name] = play, options, load, cores
         return play
     return register
-
-
-def straight(*queues):
-    return [{"key": q, "to": [q]} for q in queues]
 
 
 def workload(s):
@@ -104,8 +101,17 @@ def workload(s):
         run("ledger", queue=queue, rate=15, size=(20, 500), settle="purge")
     for queue in s.declare(["capped"], {"x-max-length": 20, "x-overflow": "reject-publish"}, stream=False, single=True, ledger=True, cap=20):
         run("ledger", queue=queue, rate=6, count=4, size=(20, 500), settle="purge")
-    s.churning = True
+    s.churn.append(("lifecycle", {"queue": "life", "rate": 2}))
     time.sleep(3)
+    survey = s.rest()
+    for node in s.members():
+        s.bodies(node)
+    return survey
+
+
+def newer_workload(s):
+    """Priorities, delays and the hash exchange, with backlogs that are deep enough to leave memory."""
+    features(s, scale=3)
     survey = s.rest()
     for node in s.members():
         s.bodies(node)
@@ -260,10 +266,12 @@ def failed_starts(s):
 
 @act("changes-1", load=1, half=0)
 @act("changes-2", load=1, half=1)
-def changes(s, half, seconds=330):
+@act("changes-features", load=1, half=None, applications=newer_workload, seconds=240)
+def changes(s, half, seconds=330, applications=workload):
     """Nodes are drained and added by turns. Each kind of fault strikes in the middle of each, at the departing node, a target or another."""
     s.boot(7, 4)
-    before = workload(s)["queues"]
+    before = applications(s)["queues"]
+    half = s.r.randrange(2) if half is None else half
     drains = [("drain", fault, role) for fault in FAULTS[half::2] for role in ("mover", "target", "other")]
     adds = [("add", fault, role) for fault in FAULTS[1 - half::2] for role in ("mover", "target", "other")]
     for rounds in drains, adds:
@@ -359,12 +367,18 @@ def dead(s, passes, more):
 
 @act("storm-3", load=0.7, nodes=3, racks=3)
 @act("storm-8", load=1, nodes=8, racks=4)
-def storm(s, nodes, racks, seconds=300):
+@act("storm-features", load=1, nodes=5, racks=5, applications=newer_workload, seconds=240)
+def storm(s, nodes, racks, seconds=300, applications=None):
     """Faults at random, several at a time, amid drains, adds and repairs. At most one disk is old or empty at a time."""
     r = s.r
     s.lab.env["DROVER_REPAIR_AFTER"] = "8s"
     s.boot(nodes, racks)
-    workload(s)
+    if applications:
+        applications(s)
+    else:
+        features(s, scale=1)
+        mishaps(s)
+        workload(s)
     end, snapshots = time.time() + seconds, set()
     while time.time() < end:
         if nodes > 3:
@@ -489,7 +503,8 @@ def outage(s):
 @act("thaw", load=0.6, fault="pause")
 @act("short-cuts", load=0.6, fault="isolate")
 @act("waivers", load=0.6, fault=None)
-def thaw(s, fault, seconds=130):
+@act("waivers-features", load=0.8, fault=None, more=True)
+def thaw(s, fault, seconds=130, more=False):
     """Nodes freeze, or are cut off, for seconds at a time, under busy and competing consumers.
     With waivers the operator also gives up the silent node; no disk goes back."""
     r, nodes = s.r, s.boot(3, 3)
@@ -500,6 +515,8 @@ def thaw(s, fault, seconds=130):
     for queue in s.declare(names(6, "walker"), single=True):
         s.order("publisher", group="load", routes=straight(queue), rate=15, size=[20, 200], window=16, impatient=True)
         s.order("consumer", group="load", queue=queue, prefetch=5, requeue=0.05, leave=0.02, impatient=True)
+    if more:
+        features(s, scale=2)
     s.rest()
     end = time.time() + seconds
     while time.time() < end:
@@ -624,10 +641,10 @@ def counts(s):
     s.rest()
 
 
-def damaged(s, copies, count=6000):
+def damaged(s, copies, count=6000, **disks):
     """Stores a backlog, and returns the nodes that hold it. Its messages are m1, m2, ..."""
     s.lab.env["DROVER_REPAIR_AFTER"] = "10m"
-    s.boot(copies, copies, tmpfs=500 * MiB)
+    s.boot(copies, copies, **disks or {"tmpfs": 500 * MiB})
     s.fill(s.declare(["deep"], single=True), count, size=200)
     time.sleep(6)
     return [s.lab.node(n) for n in s.rest()["queues"]["deep"]["voters"]]

@@ -192,6 +192,218 @@ def a_nack_over_a_broken_link(j, events, r):
                             and j.messages[e["id"]].to == ["solo0"] and j.messages[e["id"]].nacked == NEVER]), events, e="nack")
 
 
+# Priorities, delays and the hash exchange
+
+def swap(a, b, events):
+    """Exchanges what two deliveries carried."""
+    for field in "id", "size", "priority", "delay", "key":
+        a[field], b[field] = b.get(field), a.get(field)
+    return events
+
+
+def in_one_lane(j, r, q):
+    """Two first deliveries on one channel, of which the first must come first."""
+    found = plain(j, q)
+    return r.choice([(a, b) for i, a in enumerate(found) for b in found[i + 1:i + 40] if a["s"] == b["s"] and j.messages[a["id"]].before(j.messages[b["id"]])])
+
+
+def delayed(j, r, q):
+    return r.choice([d for d in plain(j, q) if j.messages[d["id"]].delay >= 1000])
+
+
+def waited(j, q):
+    return [d for d in plain(j, q) if j.messages[d["id"]].delay > 0]
+
+
+@plant("priority-first", act="deep-features")
+def a_low_priority_before_a_high_one(j, events, r):
+    found = [d for d in plain(j, "ranked") if j.messages[d["id"]].n < 20000]
+    return swap(*r.choice([(a, b) for a, b in zip(found, found[500:]) if j.messages[a["id"]].lane > j.messages[b["id"]].lane]), events)
+
+
+@plant("priority-kept", act="deep-features")
+def a_priority_that_is_dropped(j, events, r):
+    return change(r.choice([d for d in plain(j, "ranked") if d.get("priority") == 0]), events, priority=None)
+
+
+@plant("priority-lost", act="deep-features")
+def a_loss_in_a_queue_with_priorities(j, events, r):
+    return without(events, r.choice(plain(j, "ranked")))
+
+
+@plant("priority-order", act="deep-features")
+def a_reorder_within_a_priority(j, events, r):
+    return swap(*in_one_lane(j, r, "ranked"), events)
+
+
+@plant("delay-lost", act="deep-features")
+def a_delayed_message_that_never_comes(j, events, r):
+    return without(events, delayed(j, r, "due"))
+
+
+@plant("delay-once", act="deep-features")
+def a_delayed_message_that_arrives_twice(j, events, r):
+    d = delayed(j, r, "due-unread")
+    return events + [{**d, "flag": True, "tag": d["tag"] + 1, "t": d["t"] + 1e-6}]
+
+
+@plant("delay-early", act="deep-features")
+def a_message_that_comes_20_ms_early(j, events, r):
+    m = j.messages[(d := delayed(j, r, "due"))["id"]]
+    return change(d, events, t=m.sent + m.delay / 1000 - 0.02)
+
+
+@plant("delay-late", act="deep-features")
+def a_message_that_comes_two_minutes_late(j, events, r):
+    d = r.choice([d for d in waited(j, "due") if d["q"] == "due" and d["t"] < j.kind["away"][0]["t"]])
+    return change(d, events, t=d["t"] + 120 + sum(b - a + 10 for a, b, _ in j.faults()))
+
+
+@plant("delay-order", act="deep-features")
+def a_reorder_of_equal_delays(j, events, r):
+    found = waited(j, "due-unread")
+    return swap(*r.choice([(a, b) for a, b in zip(found, found[1:]) if j.messages[a["id"]].before(j.messages[b["id"]])]), events)
+
+
+@plant("delay-header", act="deep-features")
+def a_delay_that_stays_positive(j, events, r):
+    return change(d := delayed(j, r, "due"), events, delay=-d["delay"])
+
+
+@plant("delay-return", act="storm-features")
+def a_return_of_a_message_that_was_to_wait(j, events, r):
+    m = r.choice([m for m in j.messages.values() if m.delay and m.saved() and not m.to])
+    return events + [{"e": "return", "id": m.id, "t": m.confirmed - 1e-6}]
+
+
+@plant("hash-stable", act="storm-features")
+def a_key_that_goes_to_another_queue(j, events, r):
+    return change(r.choice(plain(j, "hashed0")), events, q="hashed1")
+
+
+@plant("hash-lost", act="storm-features")
+def a_loss_behind_a_hash_exchange(j, events, r):
+    return without(events, r.choice(plain(j, "hashed")))
+
+
+@plant("hash-order", act="storm-features")
+def a_reorder_behind_a_hash_exchange(j, events, r):
+    return swap(*in_one_lane(j, r, "hashed2"), events)
+
+
+# Commands that move messages
+
+def plant_copying(tool, act, queue):
+    def lose(j, events, r):
+        return without(events, r.choice(plain(j, queue)))
+
+    def reorder(j, events, r):
+        return swap(*in_one_lane(j, r, queue), events)
+
+    def repeat(j, events, r):
+        return events + [{**d, "marked": True, "t": d["t"] + 1e-6} for d in r.sample(plain(j, queue), 1 + sum(e["repeats"] for e in j.kind["interruption"] if queue in e["queues"]))]
+
+    def reroute(j, events, r):
+        return change(r.choice([d for d in plain(j, queue) if "x" in d]), events, key=queue)
+
+    PLANTS[f"a loss in {tool}"] = lose, f"{tool}-lost", act
+    PLANTS[f"a reorder in {tool}"] = reorder, f"{tool}-order", act
+    PLANTS[f"one repeat too many in {tool}"] = repeat, f"{tool}-repeats", act
+    if tool != "republish":
+        PLANTS[f"a routing key that {tool} changes"] = reroute, f"{tool}-route", act
+
+
+plant_copying("migrate", "migrate-in", "interrupt-quorum")
+plant_copying("move-back", "daily", "work0")
+plant_copying("republish", "back-up", "orders")
+
+
+@plant("migrate-marked", act="migrate-in")
+def an_unmarked_repeat_in_migrate(j, events, r):
+    d = r.choice([d for d in plain(j, "mover-") if not d.get("marked")])
+    return events + [{**d, "t": d["t"] + 1e-6}]
+
+
+@plant("peek", act="daily")
+def a_peek_that_skips_a_message(j, events, r):
+    r.choice(j.kind["peek"])["ids"].pop(0)
+    return events
+
+
+@plant("peek-trace", act="daily")
+def a_peek_that_flags(j, events, r):
+    return change(r.choice(plain(j, "deep")), events, flag=True)
+
+
+@plant("wreck", act="wreck")
+def a_salvage_that_gives_up_more_than_it_lists(j, events, r):
+    victim = j.messages[j.kind["wrecked"][0]["id"]]
+    return without(events, r.choice([d for d in plain(j, "deep") if abs(j.messages[d["id"]].n - victim.n) < 60]))
+
+
+# Runbooks, attacks, and what outlives its time
+
+def plant_loss(rule, act, prefix):
+    def lose(j, events, r):
+        last = max([e["t"] for e in j.kind["hazard"] if e["rule"] == rule], default=NEVER)
+        return without(events, r.choice([d for d in plain(j, prefix) if j.messages[d["id"]].confirmed < last < d["t"] or last == NEVER]))
+    PLANTS[f"a loss in {act}, under {rule}"] = lose, rule, act
+
+
+for place in [("late-purge", "unanswered", "left-purge"), ("late-delete", "unanswered", "left-delete"), ("orphaned", "unanswered", "orphans"),
+              ("founded", "founding", "founded"), ("after-recovery", "after-recovery", "q"), ("restore", "back-up", "q"), ("sick-disk", "sick-disks", "deep")]:
+    plant_loss(*place)
+
+
+@plant("founded", act="founding")
+def a_queue_that_is_founded_on_one_disk(j, events, r):
+    e, q = r.choice([(e, q) for e in j.kind["replicas"] for q, c in e["copies"].items() if c[0] == "leader" and q in j.traits and q.startswith("founded")])
+    e["copies"][q][1] = [e["node"]]
+    return events
+
+
+@plant("in-use", act="unanswered")
+def a_queue_that_expires_under_its_consumer(j, events, r):
+    return change(r.choice([e for e in j.kind["tenancy"] if e["kind"] == "expires" and e["result"] == "ok"]), events, result="cancelled")
+
+
+@plant("revoked-in-fault", act="storm-3")
+def a_login_after_a_revocation(j, events, r):
+    e = r.choice(j.kind["revocation"])
+    return events + [{"e": "login", "user": e["user"], "node": "n1", "t0": e["t"] + 61, "t": e["t"] + 61.1, "ok": True}]
+
+
+@plant("roll-nack", act="roll")
+def a_nack_in_a_roll(j, events, r):
+    calm = r.choice(j.kind["calm"])
+    return change(r.choice([e for e in j.kind["confirm"] if calm["t0"] < (m := j.messages[e["id"]]).sent and e["t"] < calm["t"]
+                            and m.to[:1] == ["shared0"] and j.node[m.session] not in calm["but"]]), events, e="nack")
+
+
+def plant_wait(rule, act):
+    def wait(j, events, r):
+        span = r.choice(j.kind["undisturbed"])
+        e = r.choice([e for e in j.kind["confirm"] if span["t0"] < j.messages[e["id"]].sent < span["t"]])
+        return change(e, events, t=e["t"] + 10)
+    PLANTS[f"a publish that waits 10 s in {act}"] = wait, rule, act
+
+
+plant_wait("bystander", "attacks")
+plant_wait("rotation", "rotation")
+
+
+def plant_answer(rule, act):
+    """For a rule whose act compares an answer with those that keep the promise."""
+    def answer(j, events, r):
+        return change(r.choice([e for e in j.kind["expect"] if e["rule"] == rule and e["got"] in e["wanted"]]), events, got="something else")
+    PLANTS[f"a wrong answer under {rule}"] = answer, rule, act
+
+
+for place in [("delay-due", "exchanges"), ("delay-hidden", "exchanges"), ("hash-minimal", "exchanges"), ("migrate-ends", "migrate-out"), ("migrate-dry-run", "migrate-in"),
+              ("roll", "roll"), ("roll-stops", "roll"), ("import", "back-up"), ("memory", "attacks"), ("sick-disk", "sick-disks")]:
+    plant_answer(*place)
+
+
 def attempt(job):
     """Returns the rules' findings for the act with this plant in it, or as it is."""
     folder, name, place = job

@@ -1,5 +1,6 @@
 """One cluster, its faults, and the record of all that is done to it and seen of it. Runs inside an act's namespaces."""
 import fcntl
+import itertools
 import json
 import os
 import random
@@ -10,6 +11,7 @@ import subprocess
 import threading
 import time
 import warnings
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pika
@@ -32,8 +34,9 @@ class Stage:
         self.witness = subprocess.Popen([witness, f"-password={PASSWORD}", f"-record={folder / 'clients.jsonl'}", f"-seed={seed}"],
                                         stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self.queues, self.streams, self.disks = {}, [], {}
+        self.others, self.churn, self.delaying, self.tools = {}, [], [], Path(witness).parent
         self.paused, self.severed, self.retired, self.removed, self.held_bodies = set(), set(), set(), set(), set()
-        self.throttled = self.churning = self.over = False
+        self.throttled = self.over = False
         # A connection keeps its owner's mark, so a cut also stops what the kernel sends for a socket that was closed.
         self.nft("table ip owners { chain out { type filter hook output priority -1; }; }")
 
@@ -56,6 +59,8 @@ class Stage:
         for i in range(count):
             self.make(i % racks + 1)
         nodes, lab = self.lab.nodes, self.lab
+        after = lab.env.get("DROVER_REPAIR_AFTER", "60s")
+        self.record("boot", repair_after=int(after[:-1]) * {"s": 1, "m": 60}[after[-1]])
         self.start(*nodes)
         need(wait_for(lambda: all(n.http("/healthz", login=False)[0] for n in nodes), 60), "the nodes did not start")
         need(lab.run("init", "--at", nodes[0].peer, "--secret-file", lab.secret, "--user", "admin", "--password-file", lab.password) == 0, "init failed")
@@ -74,7 +79,7 @@ class Stage:
 
     def announce(self):
         self.lab.nodes = sorted(self.lab.nodes, key=self.retired.__contains__)  # Each node is told to join the first six.
-        self.order("nodes", nodes={n.name: n.ip for n in self.members()})
+        self.order("nodes", nodes={n.name: n.ip for n in self.members()}, others=self.others)
 
     def members(self):
         return [n for n in self.lab.nodes if n not in self.retired]
@@ -220,13 +225,30 @@ class Stage:
     def cli(self, *words, at=None, timeout=DEADLINE + 30):
         at, t0 = at or self.any(), time.time()
         try:
-            done = subprocess.run([self.lab.drover, *words, "--url", f"http://admin:{PASSWORD}@{at.ip}:15672"],
+            done = subprocess.run([self.lab.drover, *words, "--url", at.url()],
                                   capture_output=True, text=True, env=self.lab.env, timeout=timeout)
             code, self.output = done.returncode, done.stdout + done.stderr
         except subprocess.TimeoutExpired:
             code, self.output = None, ""
         self.record("cli", t0=t0, words=words, at=at.name, code=code, text=self.output[-1500:])
         need(code != 2, f"this binary does not know `drover {' '.join(words)}`")
+        return code
+
+    def begin(self, *words, at=None):
+        """Starts a command in the background. `end` waits for it."""
+        at = at or self.any()
+        with open(self.lab.work / "commands.log", "a") as log:
+            process = subprocess.Popen([self.lab.drover, *words, "--url", at.url()], stdout=log, stderr=log, env=self.lab.env)
+        process.account = {"t0": time.time(), "words": words, "at": at.name}
+        return process
+
+    def end(self, process, timeout=DEADLINE):
+        try:
+            code = process.wait(timeout)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            code = None
+        self.record("cli", code=code, text="", **process.account)
         return code
 
     def insist(self, *words, but=()):
@@ -326,8 +348,8 @@ class Stage:
         if restless or silent:
             self.cli("status", timeout=20)
             raise Unsettled
-        if self.churning:
-            self.order("lifecycle", group="churn", queue="life", rate=2)
+        for do, fields in self.churn:
+            self.order(do, group="churn", **fields)
         return survey
 
     # Applications
@@ -364,15 +386,30 @@ class Stage:
         self.record("probe", rule=rule, t0=t0, queues=queues, silent=silent, node=node and node.name)
         return silent
 
+    def await_due(self, exchange, limit):
+        """Waits until no message waits in a delayed exchange. Counts may be 5 s old, so it must say so for longer."""
+        queue, end, since = f"amq.delayed.{exchange}", time.time() + limit, time.time()
+        while time.time() < end:
+            counts = self.any().get(f"/api/queues/%2F/{queue}") or {}
+            if counts.get("messages") != 0 or counts.get("messages_dlx"):
+                since = time.time()
+            if time.time() > since + 6:
+                return self.record("swept", q=queue)
+            time.sleep(0.5)
+
     def finish(self, limit):
         """Stops the applications, and consumes all that is left."""
         self.mend()
+        self.record("stopping")
         for group in "churn", "load":
             self.order("stop", group=group, limit=15)
+        with ThreadPoolExecutor(64) as pool:
+            list(pool.map(lambda exchange: self.await_due(exchange, limit + 60), self.delaying))
+        self.queues.update({q: {} for q in self.order("adopted")})
         for patience in limit, 20:  # twice, for what was on its way
-            for settle in "wait", "reject", "ack":
-                self.order("sweep", group="sweep", queues=[q for q, traits in self.queues.items() if traits.get("sweep", "ack") == settle],
-                           settle=settle, limit=patience)
+            for settle, node in itertools.product(["wait", "reject", "ack"], ["", *self.others]):
+                queues = [q for q, traits in self.queues.items() if (traits.get("sweep", "ack"), traits.get("at", "")) == (settle, node)]
+                self.order("sweep", group="sweep", queues=queues, node=node, settle=settle, limit=patience)
             self.order("await", group="sweep", limit=patience + 5)
             time.sleep(3)
         self.over = True

@@ -63,6 +63,8 @@ func encode(b []byte, fields ...any) []byte {
 					t = encode(t, key, byte('S'), long(value))
 				case bool:
 					t = encode(t, key, byte('t'), byte(1))
+				case int:
+					t = encode(t, key, byte('I'), uint32(value))
 				case table:
 					t = encode(t, key, byte('F'), value)
 				}
@@ -87,8 +89,9 @@ func method(id uint32, fields ...any) []byte {
 
 func short(b []byte) (string, []byte) { return string(b[1 : 1+int(b[0])]), b[1+int(b[0]):] }
 
-// properties returns the message-id and the type.
-func properties(b []byte) (id, kind string) {
+// properties returns the message-id, the type, and the priority or -1.
+func properties(b []byte) (id, kind string, priority int) {
+	priority = -1
 	flags, b := be.Uint16(b), b[2:]
 	for i, format := range "ssTbbssssLs" {
 		var text string
@@ -99,6 +102,9 @@ func properties(b []byte) (id, kind string) {
 		case format == 'T':
 			b = b[4+be.Uint32(b):]
 		case format == 'b':
+			if i == 4 {
+				priority = int(b[0])
+			}
 			b = b[1:]
 		default:
 			b = b[8:]
@@ -108,7 +114,7 @@ func properties(b []byte) (id, kind string) {
 		}
 		kind = text
 	}
-	return id, kind
+	return id, kind, priority
 }
 
 // attempts is the header x-delivery-count.
@@ -117,6 +123,35 @@ func attempts(header []byte) uint64 {
 		return be.Uint64(rest)
 	}
 	return 0
+}
+
+// delay is the header x-delay, if that is a signed integer of 32 or 64 bits.
+func delay(header []byte) int64 {
+	if _, rest, found := bytes.Cut(header, []byte("\x07x-delayI")); found {
+		return int64(int32(be.Uint32(rest)))
+	}
+	if _, rest, found := bytes.Cut(header, []byte("\x07x-delayl")); found {
+		return int64(be.Uint64(rest))
+	}
+	return 0
+}
+
+// particulars adds to a delivery's event what only some deliveries have. The fields are those after its flag.
+func particulars(e event, fields, header []byte, priority int) event {
+	if exchange, rest := short(fields); exchange != "" {
+		e["x"] = exchange
+		e["key"], _ = short(rest)
+	}
+	if priority >= 0 {
+		e["priority"] = priority
+	}
+	if ms := delay(header); ms != 0 {
+		e["delay"] = ms
+	}
+	if bytes.Contains(header, []byte("\x15x-migrate-redelivered")) {
+		e["marked"] = true
+	}
+	return e
 }
 
 var noise = func() []byte {
@@ -152,7 +187,8 @@ type session struct {
 	deliveries chan delivery
 	answered   chan struct{} // a confirm or a nack has come
 	over       chan struct{}
-	code       int // why the broker ended it; read after over
+	code       int  // why the broker ended it; read after over
+	cancelled  bool // the broker cancelled its consumer; read after over
 
 	writing sync.Mutex
 	sync.Mutex
@@ -302,7 +338,7 @@ func (s *session) read() {
 			case blocked, unblocked:
 				record("blocked", event{"s": s.number, "on": id == blocked})
 			case basicCancel:
-				text = "the consumer was cancelled"
+				text, s.cancelled = "the consumer was cancelled", true
 				go s.write(method(connectionClose, uint16(200), "", uint32(0)))
 			case channelClose:
 				s.code = int(be.Uint16(rest))
@@ -332,7 +368,7 @@ func (s *session) read() {
 		if uint64(len(content)) < be.Uint64(header[4:]) {
 			continue
 		}
-		id, kind := properties(header[12:])
+		id, kind, priority := properties(header[12:])
 		if current == basicReturn {
 			record("return", event{"id": id})
 			continue
@@ -345,8 +381,8 @@ func (s *session) read() {
 		s.Lock()
 		queue, automatic := s.queue, s.automatic
 		s.Unlock()
-		record("deliver", event{"s": s.number, "q": queue, "id": id, "tag": d.tag, "flag": fields[8]&1 != 0, "get": current == basicGetOK,
-			"size": size, "intact": bytes.Equal(content, body(id, size)), "attempts": attempts(header), "wire": arrival(key, offset)})
+		record("deliver", particulars(event{"s": s.number, "q": queue, "id": id, "tag": d.tag, "flag": fields[8]&1 != 0, "get": current == basicGetOK,
+			"size": size, "intact": bytes.Equal(content, body(id, size)), "attempts": attempts(header), "wire": arrival(key, offset)}, fields[9:], header, priority))
 		if automatic {
 			record("settle", event{"s": s.number, "q": queue, "id": id, "tag": d.tag, "how": "auto"})
 		}
@@ -395,6 +431,11 @@ type route struct {
 	Headers       table
 	To            []string
 	Changing      bool // its binding comes and goes
+	Priority      *int
+	Delay         int      // milliseconds
+	Among         []string // for a hash exchange: it must reach one of these queues
+	Via           string   // the queue that saves it, if it reaches the others only from there
+	Arguments     table    // for a declare
 }
 
 func straight(queue string) route { return route{Key: queue, To: []string{queue}} }
@@ -406,7 +447,21 @@ func (s *session) publish(r route, size int) string {
 	id := "m" + strconv.FormatInt(messages.Add(1), 10)
 	content := body(id, size)
 	b := method(basicPublish, uint16(0), r.Exchange, r.Key, byte(1))
-	b = frame(b, 2, 1, encode(nil, uint32(60<<16), uint64(len(content)), uint16(0x30A0), r.Headers, byte(2), id, strconv.Itoa(size)))
+	e := event{"s": s.number, "id": id, "to": append([]string{}, r.To...), "size": size}
+	flags, headers, priority := uint16(0x30A0), r.Headers, any(nil)
+	if r.Priority != nil {
+		flags, priority, e["priority"] = flags|0x0800, byte(*r.Priority), *r.Priority
+	}
+	if r.Delay != 0 {
+		headers, e["delay"] = table{"x-delay": r.Delay}, r.Delay
+	}
+	if r.Among != nil {
+		e["among"] = r.Among
+	}
+	if r.Via != "" {
+		e["via"] = r.Via
+	}
+	b = frame(b, 2, 1, encode(nil, uint32(60<<16), uint64(len(content)), flags, headers, byte(2), priority, id, strconv.Itoa(size)))
 	for part := range slices.Chunk(content, frameMax-8) {
 		b = frame(b, 3, 1, part)
 	}
@@ -414,7 +469,6 @@ func (s *session) publish(r route, size int) string {
 	s.published++
 	s.unconfirmed[s.published] = id
 	s.Unlock()
-	e := event{"s": s.number, "id": id, "to": append([]string{}, r.To...), "size": size}
 	if r.Exchange != "" {
 		e["x"], e["key"], e["changing"] = r.Exchange, r.Key, r.Changing
 	}
@@ -476,7 +530,11 @@ func (s *session) op(name, queue string, r route) (result string, answer reply) 
 	var err error
 	switch name {
 	case "declare":
-		answer, err = s.call(queueDeclare, uint16(0), queue, byte(0b10), table{})
+		answer, err = s.call(queueDeclare, uint16(0), queue, byte(0b10), r.Arguments)
+	case "declare-auto-delete":
+		answer, err = s.call(queueDeclare, uint16(0), queue, byte(0b1010), table{})
+	case "delete-if-empty":
+		answer, err = s.call(queueDelete, uint16(0), queue, byte(0b10))
 	case "count":
 		answer, err = s.call(queueDeclare, uint16(0), queue, byte(0b1), table{})
 	case "purge":

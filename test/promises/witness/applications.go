@@ -13,6 +13,7 @@ import (
 var applications = map[string]func(order) any{
 	"publisher": publisher, "consumer": consumer, "ledger": ledger, "router": router, "lifecycle": lifecycle,
 	"publish": publish, "probe": probe, "take": take, "consume": consume, "sweep": sweep, "ask": ask,
+	"abandoner": abandoner, "tenant": tenant, "founder": founder, "orphaner": orphaner, "hasty": hasty, "adopted": adoptedQueues,
 }
 
 func (o order) going() bool { return sleep(o.stop, 0) }
@@ -21,6 +22,14 @@ func (o order) going() bool { return sleep(o.stop, 0) }
 func (o order) size() int {
 	f := o.Float64()
 	return o.Size[0] + int(f*f*f*float64(o.Size[1]-o.Size[0]))
+}
+
+// route is one of the order's routes, or the straight one to this queue if it has none.
+func (o order) route(queue string) route {
+	if len(o.Routes) == 0 {
+		return straight(queue)
+	}
+	return o.Routes[o.IntN(len(o.Routes))]
 }
 
 // connected runs f on one session after another, until f returns true or the order is stopped.
@@ -191,7 +200,7 @@ func ledger(o order) any {
 			switch chance := o.IntN(100); {
 			case chance < 30:
 				for range o.Count {
-					s.publish(straight(o.Queue), o.size())
+					s.publish(o.route(o.Queue), o.size())
 				}
 				s.atMost(0, nil)
 			case chance < 70 && o.Count == 1:
@@ -296,7 +305,7 @@ func publish(o order) any {
 	confirmed, turn := 0, o.pacer()
 	o.connected(0, func(s *session) bool {
 		for i, ok := 0, s.confirming(); ok && i < o.Count*len(o.Queues) && turn() && s.atMost(o.Window-1, o.stop); i++ {
-			s.publish(straight(o.Queues[i%len(o.Queues)]), o.size())
+			s.publish(o.route(o.Queues[i%len(o.Queues)]), o.size())
 		}
 		s.atMost(0, o.stop)
 		confirmed = s.confirmed()

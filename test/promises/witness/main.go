@@ -6,6 +6,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -35,6 +36,7 @@ type order struct {
 	Queues    []string
 	Routes    []route
 	Nodes     map[string]string
+	Others    map[string]string // brokers that are used only by name
 	Count     int
 	Size      [2]int
 	Rate      float64
@@ -75,7 +77,7 @@ func flush() {
 
 var nodes struct {
 	sync.Mutex
-	addresses map[string]string
+	addresses, others map[string]string
 }
 
 func addressOf(node string) (name, address string) {
@@ -85,7 +87,7 @@ func addressOf(node string) (name, address string) {
 		all := slices.Collect(maps.Keys(nodes.addresses))
 		node = all[rand.IntN(len(all))]
 	}
-	return node, nodes.addresses[node]
+	return node, cmp.Or(nodes.addresses[node], nodes.others[node])
 }
 
 func now() float64 { return float64(time.Now().UnixMicro()) / 1e6 }
@@ -137,7 +139,7 @@ func main() {
 		switch g := groups[o.Group]; o.Do {
 		case "nodes":
 			nodes.Lock()
-			nodes.addresses = o.Nodes
+			nodes.addresses, nodes.others = o.Nodes, o.Others
 			nodes.Unlock()
 		case "stop", "await": // answers whether all ended within the limit
 			if answer = true; g != nil {

@@ -271,3 +271,8 @@ By its independent checker. No rule or limit was eased. On the saved record of t
 | The judge holds order within each priority, each delay and each source of dead letters | The documents promise no more there. Every older queue has one such part, and is judged as before. |
 | The limit on a whole run is 20 minutes, not 13 | There are 45 acts, not 26. No act's own limits have changed. |
 | Each node has an anchor directory of its own | All nodes of all acts shared the default, outside their namespaces, and left files there. |
+## Founding a queue
+
+To be judged by somebody else.
+
+- `TestPlace` expected a queue of one copy when two nodes of three are down. That was [the bug](bug-founded-on-one-disk.md), and it now expects all three.

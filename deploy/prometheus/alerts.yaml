@@ -194,6 +194,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} is close to its memory limit", runbook: "docs/runbooks/warnings.md#memory_low"}
 
+      - alert: DroverMetadataVotersFew
+        expr: max by (job) (drover_warning{code="metadata_voters_few"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The metadata has too few voters for a cluster of this size", runbook: "docs/runbooks/warnings.md#metadata_voters_few"}
+
       - alert: DroverMovesBlocked
         expr: max by (job) (drover_warning{code="moves_blocked"}) == 1
         for: 2m

@@ -39,6 +39,8 @@ var (
 
 	MemoryLow = define("memory_low", Critical)
 
+	MetadataVotersFew = define("metadata_voters_few", Degraded)
+
 	MovesBlocked = define("moves_blocked", Degraded)
 
 	NoMetadata = define("no_metadata", Critical)

@@ -137,7 +137,7 @@ func (d *declarer) placeOnLiveNodes(queues []*meta.DeclareQueue, asker ident.Nod
 		var look func()
 		look = func() {
 			queues = slices.DeleteFunc(queues, func(c *meta.DeclareQueue) bool {
-				return d.answered(c.InitialMembers, chosen-answerAge, tries > 0)
+				return d.answered(c.InitialMembers, chosen-answerAge, tries > 0) && !d.tooFew(*c)
 			})
 			switch waited := d.loop.Now() - chosen; {
 			case len(queues) == 0:
@@ -152,6 +152,16 @@ func (d *declarer) placeOnLiveNodes(queues []*meta.DeclareQueue, asker ident.Nod
 		}
 		look()
 	})
+}
+
+// tooFew reports whether a queue would start with fewer copies than it asks for, although more
+// nodes are meant to hold copies. The Placer may be from before some of them joined.
+func (d *declarer) tooFew(c meta.DeclareQueue) bool {
+	chosen := len(c.InitialMembers)
+	if chosen == 0 || chosen >= d.state.Resolve(c).Copies {
+		return false
+	}
+	return slices.ContainsFunc(d.state.Nodes(), func(n meta.Node) bool { return !n.Departing() && !slices.Contains(c.InitialMembers, n.ID) })
 }
 
 // answered reports whether a majority of the nodes has been heard since a time. The others

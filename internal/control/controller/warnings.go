@@ -111,12 +111,21 @@ func (in *inspector) checkWarnings() {
 	// With a single rack the operator has not asked for rack safety.
 	w.Set(health.SharedRacks, in.tracker.sharingRacks > 0 && len(racks) > 1,
 		"queues that have a majority of their copies in one rack, and would stop if it failed: %d", in.tracker.sharingRacks)
+	in.warnOfFewVoters()
 	in.warnOfWrecks()
 	slow := in.roster.slowDisks()
 	w.Set(health.DiskSlow, len(slow) > 0, "disks that are far slower than the others, so that their nodes hand over their leaders: %s", firstFew(slow))
 	w.Set(health.Quarantine, len(quarantining) > 0,
 		"vhosts with dead letters that could not be passed on, in the queue %s: %s", meta.QuarantineQueue, firstFew(quarantining))
 	w.Set(health.ClockSkew, len(skewed) > 0, "clocks that differ from the cluster's, so that recorded times are wrong: %s", firstFew(skewed))
+}
+
+// warnOfFewVoters is silent while the voters are growing, since status then says that it waits.
+func (in *inspector) warnOfFewVoters() {
+	own := in.tracker.tracks.Get(ident.MetaGroup)
+	voters, wanted := len(in.voters()), placement.MetaSize(max(in.roster.expected, 1))
+	growing := !in.planner.planned() || len(own.record.Desired) >= wanted && !own.reason.Blocked()
+	in.warnings.Set(health.MetadataVotersFew, voters < wanted && !growing, "the metadata has %d of the %d voters that it should have", voters, wanted)
 }
 
 func (in *inspector) vhostsWithQuarantine() (vhosts []string) {

@@ -79,7 +79,7 @@ func TestMostEndangeredFirst(t *testing.T) {
 
 func TestPlace(t *testing.T) {
 	for nodes, want := range map[string]string{
-		"A1 B1 C2 D3 E4c F5x": "ACD", "A1 B1 C2 D3d": "ABC", "A1 B2 C1d D3d": "ABD", "A1 B2d C3d": "A", "A1 B2": "AB", "A1d": "",
+		"A1 B1 C2 D3 E4c F5x": "ACD", "A1 B1 C2 D3d": "ABC", "A1 B2 C1d D3d": "ABD", "A1 B2d C3d": "ABC", "A1 B2": "AB", "A1d": "",
 	} {
 		got := NewPlacer(parseNodes(nodes), nil, Options{}).Place(3, 'A')
 		if sorted(got) != want || len(got) > 0 && got[0] != 'A' {
@@ -93,6 +93,16 @@ func TestTheMetadataMayMoveToADiskThatIsNearItsAlarm(t *testing.T) {
 	nodes := parseNodes("A1 B2 C3x D3")
 	nodes[3].DiskBytes, nodes[3].OtherBytes, nodes[3].ReserveBytes = 1000, 940, 50
 	if got := sorted(MetaVoters(nodes, parseIDs("ABC"))); got != "ABD" {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestTheMetadataGrowsOntoLargeDisksWithLittleFree(t *testing.T) {
+	nodes := parseNodes("A1 B2 C3")
+	for i := range nodes {
+		nodes[i].DiskBytes, nodes[i].OtherBytes, nodes[i].ReserveBytes = 2000<<30, 1990<<30, 1<<30
+	}
+	if got := sorted(MetaVoters(nodes, parseIDs("A"))); got != "ABC" {
 		t.Errorf("got %s", got)
 	}
 }

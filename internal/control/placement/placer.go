@@ -24,7 +24,7 @@ func NewPlacer(nodes []Node, queues []Queue, o Options) *Placer {
 // Place returns the nodes for a new queue, preferred leader first, and counts
 // them against later calls. That leader is first, if it is not zero and can
 // take a copy. If too few can, closed or full nodes make up the number, then draining ones,
-// and then down ones for as long as the live ones stay a majority.
+// and then down ones, even if those are the majority. The caller must then wait for them.
 func (p *Placer) Place(copies int, first ident.Node) []ident.Node {
 	return p.c.ids(p.c.place(copies, first))
 }
@@ -43,18 +43,15 @@ func (c *cluster) place(copies int, first ident.Node) set {
 			break
 		}
 	}
-	for live := q.members.size; q.members.size < q.copies; {
+	for q.members.size < q.copies {
 		n := c.bestStopgap(&q)
-		if n != none && c.nodes[n].Down {
-			if draining := c.lightestDraining(&q); draining != none || q.members.size >= 2*live-1 {
-				n = draining
-			}
-		}
 		if n == none {
 			break
 		}
+		if draining := c.lightestDraining(&q); draining != none && c.nodes[n].Down {
+			n = draining
+		}
 		c.join(&q, n)
-		live += int32(count(!c.nodes[n].Down))
 	}
 	return q.members
 }
@@ -126,17 +123,19 @@ func MetaVoters(nodes []Node, current []ident.Node) []ident.Node {
 		usable += count(n.open() || !n.Departing && slices.Contains(current, n.ID))
 	}
 	// A dead third voter is better than none: with two, either one is fatal.
-	meta := Queue{Copies: max(metaSize(usable), min(expected, 3)), Desired: current, Holders: current}
-	c := newCluster(nodes, []Queue{meta}, Options{Neighbours: -1})
-	for i := range c.nodes {
-		c.nodes[i].ReserveBytes = 0 // The metadata is small, so any node that is not Full can take it.
+	meta := Queue{Copies: max(MetaSize(usable), min(expected, 3)), Desired: current, Holders: current}
+	nodes = slices.Clone(nodes)
+	for i := range nodes {
+		nodes[i].DiskBytes = 0 // The metadata is small, so any node that is not Full can take it.
 	}
+	c := newCluster(nodes, []Queue{meta}, Options{Neighbours: -1})
 	c.repair()
 	c.spreadOverRacks()
 	return c.ids(c.queues[0].members)
 }
 
-func metaSize(nodes int) int {
+// MetaSize is how many voters the metadata should have among so many nodes.
+func MetaSize(nodes int) int {
 	switch nodes {
 	case 0:
 		return maxCopies // There is nowhere to go, so all stay.

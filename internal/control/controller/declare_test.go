@@ -1,0 +1,66 @@
+package controller_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// The metadata has its majority back a moment before its record says that the node is up.
+func TestAQueueDeclaredAsAnOutageEndsHasAllItsCopies(t *testing.T) {
+	r := newRig(t, 1, 3, 3)
+	stayer := r.metaLeader()
+	others := slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return h == stayer })
+	for _, h := range others {
+		h.kill()
+		r.world.RunFor(3 * time.Second)
+	}
+	others[0].start()
+	const queues = 400
+	declared := 0
+	for i := range queues {
+		stayer.feed.Do(meta.DeclareQueue{VHost: "/", Name: fmt.Sprint("q", i), Durable: true}, func(res meta.Result, err error) {
+			if declared++; err != nil || len(res.Queue.InitialMembers) != 3 {
+				t.Fatalf("queue %d: %+v, %v", i, res.Queue, err)
+			}
+		})
+		r.world.RunFor(5 * time.Millisecond)
+	}
+	r.until("the declarations", 10*time.Second, func() bool { return declared == queues })
+}
+
+func TestADeclareDoesNotWaitForOneNodeOfThree(t *testing.T) {
+	r := newRig(t, 1, 3, 3)
+	stayer := r.metaLeader()
+	r.hosts[slices.IndexFunc(r.hosts, func(h *host) bool { return h != stayer })].kill()
+	r.world.RunFor(3 * time.Second)
+	began := r.world.Now()
+	q := stayer.do(meta.DeclareQueue{VHost: "/", Name: "q", Durable: true}).Queue
+	if took := r.world.Now() - began; len(q.InitialMembers) != 3 || took > 200*time.Millisecond {
+		t.Errorf("it was declared on %v after %v", q.InitialMembers, took)
+	}
+}
+
+func TestStatusWarnsWhileTheMetadataHasTooFewVoters(t *testing.T) {
+	r := newRig(t, 1, 4, 4)
+	warns := func() bool {
+		return slices.ContainsFunc(r.status().Warnings, func(w health.Warning) bool { return w.Code == health.MetadataVotersFew })
+	}
+	spare := r.bystander()
+	spare.do(meta.SetMaintenance{Selection: named(spare.name), On: true})
+	if r.converge(5 * time.Second); warns() {
+		t.Error("three voters are enough for four nodes")
+	}
+	r.add("r4")
+	if r.world.RunFor(20 * time.Second); !warns() {
+		t.Error("five nodes have three voters, without a warning")
+	}
+	spare.do(meta.SetMaintenance{Selection: named(spare.name)})
+	if r.converge(20 * time.Second); warns() {
+		t.Error("the warning outlasts its cause")
+	}
+}

@@ -79,3 +79,5 @@ off also count only the pair. All of these are by reading, and end with the prom
 The simulator later found the same gap among the metadata's five. One voter's disk was lost and another was cut off and being drained. The leader demoted
 that one, and lost its own disk before it could promote the successor. Two of four voters were left, for good, although only two of five disks had failed.
 Five have no reserves, and need none: by way of six they bear any two losses. So they now always promote first.
+
+Since then every replacement goes by way of reserves, in groups of five too, and the stalls under "What is left" are mended: see [the bug](bug-rack-dies-in-drain.md).

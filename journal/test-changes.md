@@ -276,3 +276,14 @@ By its independent checker. No rule or limit was eased. On the saved record of t
 To be judged by somebody else.
 
 - `TestPlace` expected a queue of one copy when two nodes of three are down. That was [the bug](bug-founded-on-one-disk.md), and it now expects all three.
+
+## Every replacement by way of reserves
+
+To be judged by somebody else. [The bug](bug-rack-dies-in-drain.md) was the step with four voters, which these tests expected or aimed at.
+
+- `TestMoves` lists the new steps, and names the successor in each demotion. The two tests in `expected_test.go` asked for the old order, and `survival_test.go` replaces them.
+- `TestEveryState` lets a reserve lead, counts the margin with reserves as the worse of before and after, and requires the successor to be ready.
+  It no longer runs twice, since whether a dead node is expected back is no longer an input. `TestEveryStateWithReserves` also has four voters.
+- `TestAStepWaitsForTheEvidenceThatItDependsOn` uses the one repair that is left for its quiet learner.
+- `TestATargetThatDiesForGood` waited for four voters. It now kills the target as a learner, as a reserve and as a voter.
+- The black box's `four-voters` is now `two-voters-expected`. It has the same faults and rules, and strikes at the step with two voters, which has taken the place of the other.

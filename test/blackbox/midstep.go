@@ -14,27 +14,26 @@ import (
 var aimedScenes = []scene{
 	{name: "two-voters", play: twoVoters},
 	{name: "two-voters-mixed", play: twoVotersMixed},
-	{name: "four-voters", play: fourVoters, setting: setting{defaults: true}},
+	{name: "two-voters-expected", play: twoVotersExpected, setting: setting{defaults: true}},
 	{name: "housekeeping", play: housekeeping},
 }
 
-// An ambush takes a node away, waits until the queues that replace it have an even number of voters, and strikes one of those.
+// An ambush takes a node away, waits until the queues that replace it have two voters, and strikes one of those.
 type ambush struct {
-	voters int              // how many the step has
-	begin  func(away *node) // what starts the moves
-	harm   func(r *run, victim *node)
+	begin func(away *node) // what starts the moves
+	harm  func(r *run, victim *node)
 }
 
 // twoVoters drains a node that is away, and destroys a disk of the pairs that are left.
 // Had nothing been moved, the other voter and the returning node would have been a majority.
 func twoVoters(r *run) {
-	r.ambushes(func() ambush { return ambush{2, r.retire, wipe} })
+	r.ambushes(func() ambush { return ambush{r.retire, wipe} })
 }
 
 // twoVotersMixed also lets repair start the moves, and strikes in ways that leave the voter something to return with.
 func twoVotersMixed(r *run) {
 	r.ambushes(func() ambush {
-		a := ambush{2, r.retire, []func(*run, *node){
+		a := ambush{r.retire, []func(*run, *node){
 			wipe,
 			func(r *run, n *node) { r.kill(n) },
 			func(r *run, n *node) { r.isolate(n) },
@@ -47,11 +46,11 @@ func twoVotersMixed(r *run) {
 	})
 }
 
-// fourVoters drains one node while another is away but expected back, so that its replacement is promoted first.
-func fourVoters(r *run) {
+// twoVotersExpected drains one node while another is away but expected back, so that the latter is replaced first.
+func twoVotersExpected(r *run) {
 	// No queue has two copies in one rack, so a neighbour of the absent node would share none with it.
 	retireAFellow := func(away *node) { r.retire(r.fellowOf(away)) }
-	r.ambushes(func() ambush { return ambush{4, retireAFellow, wipe} })
+	r.ambushes(func() ambush { return ambush{retireAFellow, wipe} })
 }
 
 // retire is drain without the questions, which would outlast the first moves.
@@ -104,7 +103,7 @@ func (r *run) spring(a ambush) bool {
 		r.pause(away)
 	}
 	a.begin(away)
-	victim := r.mostExposed(a.voters, away)
+	victim := r.mostExposed(away)
 	if victim != nil {
 		a.harm(r, victim)
 	}
@@ -113,8 +112,8 @@ func (r *run) spring(a ambush) bool {
 		return false
 	}
 	r.sleep(6 * time.Second) // Whatever can still commit or be elected has been.
-	caught := r.caught(a.voters, away, victim)
-	r.say("%s is away and %s is struck; %d queues are caught with %d voters: %v", away, victim, len(caught), a.voters, caught)
+	caught := r.caught(away, victim)
+	r.say("%s is away and %s is struck; %d queues are caught with two voters: %v", away, victim, len(caught), caught)
 	r.tempt(caught)
 	r.linger(4)
 	victimReturns := victim.cmd == nil && r.rng.IntN(2) == 0
@@ -203,19 +202,19 @@ func (r *run) views(but ...*node) map[string][]Replica {
 	return views
 }
 
-// inStep tells the step that replaces the node from any other: a pair is without it, and four voters include it.
-func (c Replica) inStep(voters int, away *node) bool {
-	return len(c.Voters) == voters && slices.Contains(c.Voters, away.name) == (voters == 4)
+// inStep tells the step that replaces the node from any other: a pair is without it.
+func (c Replica) inStep(away *node) bool {
+	return len(c.Voters) == 2 && !slices.Contains(c.Voters, away.name)
 }
 
 // mostExposed waits until some node votes in several queues that are in the step, and returns it, or nil if none ever does.
-func (r *run) mostExposed(voters int, away *node) *node {
+func (r *run) mostExposed(away *node) *node {
 	const enough = 4
 	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); r.sleep(5 * time.Millisecond) {
 		votes := map[string]int{}
 		for _, copies := range r.views(away) {
 			for _, c := range copies {
-				if c.Role == "leader" && c.inStep(voters, away) {
+				if c.Role == "leader" && c.inStep(away) {
 					for _, name := range c.Voters {
 						votes[name]++
 					}
@@ -233,9 +232,9 @@ func (r *run) mostExposed(voters int, away *node) *node {
 
 // caught lists the queues that the strike has stopped in the step: a copy is still in it, with the victim
 // as a voter, and none knows of a later one.
-func (r *run) caught(voters int, away, victim *node) (queues []string) {
+func (r *run) caught(away, victim *node) (queues []string) {
 	for queue, copies := range r.views(away, victim) {
-		stopped := func(c Replica) bool { return c.inStep(voters, away) && slices.Contains(c.Voters, victim.name) }
+		stopped := func(c Replica) bool { return c.inStep(away) && slices.Contains(c.Voters, victim.name) }
 		later := func(c Replica) bool { return len(c.Voters) == copiesPerQueue && !slices.Contains(c.Voters, away.name) }
 		if slices.ContainsFunc(copies, stopped) && !slices.ContainsFunc(copies, later) {
 			queues = append(queues, queue)

@@ -110,6 +110,10 @@ var groupScenes = []groupScene{
 	{"reserves/one election", small, Scene{
 		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Reserve(C, D)}, Prologue: pairWithReserves, Budget: Budget{Campaigns: 1, Proposals: 1},
 	}},
+	{"reserves/the leader becomes one", small, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Reserve(A, D), Promote(D), Promote(A)}, Candidates: []Node{D},
+		Budget: Budget{Reconfigurations: 2, Campaigns: 1},
+	}},
 	{"reserves/elections", large, Scene{
 		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Reserve(C, D), Promote(D), Promote(C), Remove(C)},
 		Budget: Budget{Reconfigurations: 2, Campaigns: 1, Crashes: 1},
@@ -169,6 +173,9 @@ func walkScenes() []groupScene {
 		}},
 		{name: "reserves", scene: Scene{
 			Voters: 3, Learners: 2, Changes: Changes{Reserve(C, D), Reserve(D, E), Promote(C), Promote(D), Promote(E), Remove(C), Remove(D)}, Budget: faults,
+		}},
+		{name: "reserves of five", scene: Scene{
+			Voters: 5, Learners: 1, TwoFail: true, Changes: Changes{Reserve(E, F), Reserve(A, F), Promote(A), Promote(E), Promote(F), Remove(E)}, Budget: faults,
 		}},
 		{name: "waiver", scene: Scene{Voters: 3, Learners: 1, Changes: Changes{Promote(D), Demote(C), Remove(C)}, Budget: waiver}},
 	}

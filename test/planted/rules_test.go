@@ -141,7 +141,7 @@ var ruleBugs = []bug{
 	},
 	{
 		name: "one reserve without the other", file: "internal/raft/member/reserves.go",
-		old: "voters == 1 && reserves == 2", new: "voters == 1 && reserves >= 1",
+		old: "&& reserves == 2", new: "&& reserves >= 1",
 		caughtBy: []catcher{searched("reserves/one_election", "is lost")},
 	},
 	{

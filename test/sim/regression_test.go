@@ -73,14 +73,15 @@ func (s scene) lastLeader(id ident.Group) *node {
 }
 
 func TestATargetThatDiesForGood(t *testing.T) {
-	for when, voters := range map[string]int{"before its promotion": 3, "after its promotion": 4} {
+	// The learner is added in version 2 of the configuration.
+	for when, version := range map[string]uint64{"as a learner": 2, "as a reserve": 3, "as a voter": 4} {
 		t.Run(when, func(t *testing.T) {
 			stage(t, 5, 6, 6, func(s scene) {
 				s.traffic()
 				_, followers := s.copies()
 				s.drain(followers[0])
 				s.at(when, func(event string) bool {
-					return event == "changed" && len(s.config().Members) == 4 && s.config().Voters() == voters
+					return event == "changed" && len(s.config().Members) == 4 && s.config().Version == version
 				}, func() {
 					target := s.target()
 					s.cutPower(target)

@@ -184,9 +184,10 @@ func (m *Machine) stepDown() {
 // voters returns the metadata group's actual voters.
 func (m *Machine) voters() []ident.Node { return nodesOf(m.group.Config(), true) }
 
+// nodesOf returns the nodes of the voters and the reserves, or else of the other members.
 func nodesOf(c member.Config, voters bool) (nodes []ident.Node) {
 	for _, m := range c.Members {
-		if m.Voter == voters {
+		if m.MayVote() == voters {
 			nodes = append(nodes, m.Node)
 		}
 	}

@@ -87,6 +87,7 @@ type node struct {
 	freeing   freeing
 	slow      bool // see checkDisks
 	warnings  []health.Warning
+	detours   []protocol.Detour
 	clock     clock
 }
 

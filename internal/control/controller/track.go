@@ -73,9 +73,14 @@ func (v *view) awaitsMajority() bool {
 	return v.outage != 0 || v.leaderlessSince != 0 && len(v.waits) > 0
 }
 
-// voters returns the group's voters, or nil if they are anybody's guess.
+// knowsConfig reports whether config is the best guess at the group's members.
+func (v *view) knowsConfig() bool {
+	return v.config.Version != 0 && (v.pending() || v.config.Generation == v.record.Generation)
+}
+
+// voters returns the group's voters and reserves, or nil if they are anybody's guess.
 func (v *view) voters() []ident.Node {
-	if v.config.Version != 0 && (v.pending() || v.config.Generation == v.record.Generation) {
+	if v.knowsConfig() {
 		return nodesOf(v.config, true)
 	}
 	if !v.pending() {
@@ -90,6 +95,14 @@ func (v *view) possibleVoters() []ident.Node {
 		return voters
 	}
 	return v.record.Holders()
+}
+
+// bestConfig is config if that is known, and otherwise has every node that may be a voter.
+func (v *view) bestConfig() member.Config {
+	if v.knowsConfig() {
+		return v.config
+	}
+	return member.Initial(v.possibleVoters())
 }
 
 // unavailable reports whether the group has been unable to commit for longer than an election takes.
@@ -270,7 +283,7 @@ func (tr *tracker) assess(v *view) {
 	v.short = live < len(voters) && v.record.Group != ident.MetaGroup
 	if len(voters) > 0 && live == 0 {
 		v.outage = reconcile.NoCopyReachable
-	} else if len(voters) > 0 && live <= len(voters)/2 {
+	} else if live < len(voters) && !v.bestConfig().Majority(func(m member.Member) bool { return !tr.roster.isDown(m.Node) }) {
 		v.outage = reconcile.NoMajority
 	} else if voters == nil {
 		// No copy has told us its members. If enough of the possible ones are down, that is why.

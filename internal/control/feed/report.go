@@ -35,6 +35,7 @@ type reporter struct {
 	nextSync     time.Duration
 	sentVitals   meta.Vitals
 	sentWarnings []health.Warning
+	sentDetours  []protocol.Detour
 	sentSeq      uint64
 	sentAt       time.Duration
 	syncs        int // counts the reports of every group that have begun
@@ -78,7 +79,7 @@ func (c *Client) reportChanged() {
 	// after the last update that it was sent.
 	departing, vitals := c.departing(), c.local.Vitals()
 	vitalsDue := vitals != c.sentVitals || c.loop.Now()-c.sentAt >= vitalsPeriod ||
-		!slices.EqualFunc(c.opts.Health.Warnings(), c.sentWarnings, health.Warning.Equal)
+		!slices.EqualFunc(c.opts.Health.Warnings(), c.sentWarnings, health.Warning.Equal) || !slices.Equal(c.detours(), c.sentDetours)
 	if len(c.changed) > 0 || vitalsDue || departing && c.seq != c.sentSeq {
 		groups := slices.Sorted(maps.Keys(c.changed))
 		c.changed = map[ident.Group]struct{}{}
@@ -87,6 +88,13 @@ func (c *Client) reportChanged() {
 	if departing && !vitals.Empty && !c.emptyTimer.Pending() {
 		c.emptyTimer = c.loop.After(departingDelay, c.reportChanged)
 	}
+}
+
+func (c *Client) detours() (detours []protocol.Detour) {
+	for _, n := range c.mesh.Detours(0) {
+		detours = append(detours, protocol.Detour{Peer: n, Relay: c.mesh.RelayTo(n)})
+	}
+	return detours
 }
 
 func (c *Client) reportAll() {
@@ -133,11 +141,11 @@ func (c *Client) sendReports(groups []ident.Group, all bool) {
 }
 
 func (c *Client) sendPart(groups []ident.Group, first, last bool) {
-	c.sentVitals, c.sentWarnings = c.local.Vitals(), c.opts.Health.Warnings()
+	c.sentVitals, c.sentWarnings, c.sentDetours = c.local.Vitals(), c.opts.Health.Warnings(), c.detours()
 	c.sentSeq, c.sentAt = c.seq, c.loop.Now()
 	batch := protocol.Reports{
 		Stream: c.stream, Seq: c.seq, First: first,
-		Vitals: c.sentVitals, Warnings: c.sentWarnings, WallMillis: c.loop.Wall().UnixMilli(),
+		Vitals: c.sentVitals, Warnings: c.sentWarnings, WallMillis: c.loop.Wall().UnixMilli(), Detours: c.sentDetours,
 	}
 	for _, g := range groups {
 		r, ok := c.local.Report(g)

@@ -129,14 +129,6 @@ func eachLeadership(w world, visit func(world)) {
 // checkWorld runs a group three times: as it is, after its silent members have
 // answered, and after the planner has replaced its dead desired nodes.
 func checkWorld(w world) error {
-	err := checkRun(w)
-	if w.expected = true; err == nil && w.dead != 0 {
-		err = checkRun(w)
-	}
-	return err
-}
-
-func checkRun(w world) error {
 	majority, fewest := w.margin(isUp) >= 0, w.fewestChanges()
 	undisturbed := w.silent|w.mayNotLead == 0 && !slices.ContainsFunc(w.desired, w.dead.has)
 	onlyLeaversSilent := w.margin(isReady) >= 0 && !slices.ContainsFunc(w.desired, (w.silent|w.dead).has)
@@ -214,6 +206,7 @@ func (w *world) applySafely(s Step) error {
 		return err
 	}
 	subject, _ := w.config.Find(max(s.To, s.Change.Replica))
+	successor, _ := w.config.Find(s.Change.Successor)
 	leader, _ := w.config.Find(w.leader)
 	asked := (len(w.desired) - 1) / 2 // the margin of the desired size
 	switch {
@@ -221,10 +214,12 @@ func (w *world) applySafely(s Step) error {
 		return errors.New("lacks a fresh majority of the old or the new voters")
 	case w.margin(isUp) < min(before.margin(isUp), asked), w.margin(isReady) < min(before.margin(isReady), asked):
 		return errors.New("lowers the margin")
-	case !leader.Voter:
+	case !leader.MayVote():
 		return errors.New("leaves a leader that is no voter")
 	case (s.Action == Transfer || s.Change.Op == member.Promote) && !w.health(subject).Ready:
 		return errors.New("relies on a member that is not ready")
+	case s.Change.Successor != 0 && !w.health(successor).Ready:
+		return errors.New("relies on a successor that is not ready")
 	case s.Action == Transfer && w.config.Generation != w.generation:
 		return errors.New("hands over before adopting the generation")
 	case s.Change.Op == member.AddLearner && (w.dead.has(s.Change.Node) || !slices.Contains(w.desired, s.Change.Node)):
@@ -236,12 +231,15 @@ func (w *world) applySafely(s Step) error {
 func isUp(h Health) bool    { return h.Live && !h.Lost }
 func isReady(h Health) bool { return h.Ready }
 
+// margin is how many more members may fail, whichever they are. Reserves count as the worse of
+// the voters before and the voters after.
 func (w *world) margin(good func(Health) bool) int {
-	n := 0
+	voters, reserves := 0, 0
 	for _, m := range w.config.Members {
-		n += count(m.Voter && good(w.health(m)))
+		voters += count(m.Voter && good(w.health(m)))
+		reserves += count(m.Reserve && good(w.health(m)))
 	}
-	return n - w.config.Voters()/2 - 1
+	return voters + count(reserves == 2) - w.config.Voters()/2 - 1
 }
 
 // fewestChanges counts the changes that no order could do without.

@@ -1,25 +1,20 @@
 package reconcile
 
 import (
-	"slices"
-
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 // choose picks the step for a group that has a live majority, most urgent first.
 func (g *group) choose() Step {
-	mayLead := g.MayLead(g.leader.Node)
-	if !mayLead {
+	vote, mayLead := g.changeVoters(), g.MayLead(g.leader.Node)
+	due := vote.Action == Change || vote.Action == Transfer
+	if !mayLead && !(due && g.Config.HasReserves()) {
 		if to := g.successor(); to.ready {
 			return transfer(to)
 		}
 	}
-	vote := g.changeVoters()
-	if vote.Action == Change && g.Config.HasReserves() {
-		vote = g.keepReserves(vote)
-	}
-	if vote.Action == Change || vote.Action == Transfer {
+	if due {
 		return vote
 	}
 	if r := g.first(g.removable); r.exists() {
@@ -48,7 +43,10 @@ func (g *group) choose() Step {
 
 // changeVoters returns the promotion or demotion that is due, or Done if none is.
 func (g *group) changeVoters() Step {
-	if g.voters%2 == 0 {
+	switch {
+	case g.Config.HasReserves():
+		return g.endReserves()
+	case g.voters%2 == 0:
 		return g.leaveEven()
 	}
 	return g.leaveOdd()
@@ -82,18 +80,11 @@ func (g *group) leaveEven() Step {
 func (g *group) leaveOdd() Step {
 	if r := g.first(replica.deadWeight); r.exists() {
 		// Until its replacement is ready the dead voter stays: it may come back.
-		if g.promotable > 0 && (g.expected(r) || g.voters > 3) {
-			// It will probably be back in a moment, and then the group has four voters
-			// of which any may fail, where demoting first would leave it with two.
-			// Five never go by way of four, which has no reserves and cannot lose two.
-			return g.change(member.Promote, g.first(replica.promotable))
+		if g.promotable > 0 {
+			return g.replace(replica.deadWeight)
 		}
-		if g.promotable > 0 || g.complete() {
-			s := g.change(member.Demote, r)
-			if g.voters == 3 {
-				s.Change.Successor = g.first(replica.promotable).Replica
-			}
-			return s
+		if g.complete() {
+			return g.change(member.Demote, r)
 		}
 		return Step{}
 	}
@@ -101,17 +92,14 @@ func (g *group) leaveOdd() Step {
 	switch {
 	case short <= 0 && g.first(replica.downStayer).exists():
 		return Step{} // Every live voter is needed until that one is back or replaced.
+	case short <= 0 && g.promotable > 0 && g.voters > 1:
+		return g.replace(replica.leaver)
 	case g.promotable >= 2, g.promotable == 1 && short < 2:
 		return g.change(member.Promote, g.first(replica.promotable))
 	case short < 0 && g.complete():
 		return g.shrink()
 	}
 	return Step{}
-}
-
-func (g *group) expected(r replica) bool {
-	h := g.Health[slices.Index(g.Config.Members, r.Member)]
-	return h.Expected && !h.Lost
 }
 
 // shrink lowers the margin, to what the desired size gives. It waits if voters

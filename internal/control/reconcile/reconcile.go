@@ -19,8 +19,11 @@
 // when the following step is ready too. The one step that lowers the margin is
 // taken only to reach a smaller size that was asked for, and last.
 //
-// Replacing a dead voter of three leaves two for one step. If one of those fails
-// just then, the group goes on with its reserves (reserves.go).
+// The margin says how many failures a group bears, but not which. Four voters
+// stop when the leaver and its successor fail together, as they do if they share
+// a rack, although the three before and the three after would both go on. So one
+// voter replaces another by way of reserves (reserves.go), with which exactly
+// those sets can decide that can both before and after.
 package reconcile
 
 import (
@@ -38,9 +41,8 @@ type Health struct {
 	Ready bool
 	// Lost says that the replica is gone for good. Its node may take a new one.
 	Lost bool
-	// Expected says that a node which is not Live has been neither retired nor
-	// given up on, so that it is more likely to return than not.
-	Expected bool
+	// Rack is that of its node.
+	Rack string
 }
 
 // View is a group as its leader sees it.
@@ -69,18 +71,13 @@ func Next(v View) Step {
 	}
 	var buf [8]replica
 	g := survey(v, buf[:0])
-	if v.Config.HasReserves() && (g.upVoters < g.voters || g.leader.Reserve) {
-		return g.promoteReserve()
-	}
-	if g.upVoters < quorum(g.voters) {
+	if !g.majority(replica.isUp) {
 		return wait(NoMajority, g.first(replica.downVoter).Node)
 	}
 	s := g.choose()
-	if s.Action != Change && s.Action != Transfer {
-		return s
-	}
-	if g.readyVoters < quorum(g.voters) {
-		return wait(Unconfirmed, g.first(replica.silentVoter).Node)
+	acts := s.Action == Change || s.Action == Transfer
+	if (acts || v.Config.HasReserves()) && !g.majority(replica.isReady) {
+		return wait(Unconfirmed, g.first(replica.silentElector).Node)
 	}
 	if s.Action == Transfer && v.Config.Generation < v.Generation {
 		// A successor that has yet to hear of this placement would hand straight back.
@@ -113,19 +110,23 @@ type replica struct {
 	wanted bool // on a desired node, and not lost
 	up     bool // live, and not lost
 	ready  bool // up, answering and caught up
+	rack   string
 }
 
-func (r replica) exists() bool       { return r.Replica != 0 }
-func (r replica) downVoter() bool    { return r.Voter && !r.up }
-func (r replica) silentVoter() bool  { return r.Voter && r.up && !r.ready }
-func (r replica) deadWeight() bool   { return r.downVoter() && !r.wanted }
-func (r replica) downStayer() bool   { return r.downVoter() && r.wanted }
-func (r replica) leaver() bool       { return r.Voter && r.up && !r.wanted }
-func (r replica) promotable() bool   { return !r.Voter && r.wanted && r.ready }
-func (r replica) catchingUp() bool   { return !r.Voter && r.wanted && r.up && !r.ready }
-func (r replica) strayLearner() bool { return !r.Voter && !r.wanted }
-func (r replica) silentStayer() bool { return r.silentVoter() && r.wanted }
-func (r replica) silentLeaver() bool { return r.silentVoter() && !r.wanted }
+func (r replica) exists() bool        { return r.Replica != 0 }
+func (r replica) isUp() bool          { return r.up }
+func (r replica) isReady() bool       { return r.ready }
+func (r replica) silentElector() bool { return r.MayVote() && r.up && !r.ready }
+func (r replica) downVoter() bool     { return r.Voter && !r.up }
+func (r replica) silentVoter() bool   { return r.Voter && r.up && !r.ready }
+func (r replica) deadWeight() bool    { return r.downVoter() && !r.wanted }
+func (r replica) downStayer() bool    { return r.downVoter() && r.wanted }
+func (r replica) leaver() bool        { return r.Voter && r.up && !r.wanted }
+func (r replica) promotable() bool    { return !r.Voter && r.wanted && r.ready }
+func (r replica) catchingUp() bool    { return !r.Voter && r.wanted && r.up && !r.ready }
+func (r replica) strayLearner() bool  { return !r.Voter && !r.wanted }
+func (r replica) silentStayer() bool  { return r.silentVoter() && r.wanted }
+func (r replica) silentLeaver() bool  { return r.silentVoter() && !r.wanted }
 
 // group is a View, counted.
 type group struct {
@@ -141,7 +142,7 @@ func survey(v View, buf []replica) group {
 	for i, m := range v.Config.Members {
 		h := v.Health[i]
 		lost := h.Lost || v.displaced(i)
-		r := replica{Member: m, wanted: !lost && slices.Contains(v.Desired, m.Node), up: h.Live && !lost}
+		r := replica{Member: m, wanted: !lost && slices.Contains(v.Desired, m.Node), up: h.Live && !lost, rack: h.Rack}
 		r.ready = r.up && h.Ready
 		if m.Replica == v.Leader {
 			r.up, r.ready = true, true
@@ -180,6 +181,11 @@ func count(b bool) int {
 
 // complete reports whether every desired node has a voter.
 func (g *group) complete() bool { return g.wantedVoters == len(g.Desired) }
+
+// majority reports whether the replicas that match can decide without the others.
+func (g *group) majority(match func(replica) bool) bool {
+	return g.Config.Majority(func(m member.Member) bool { return match(g.replicas[slices.Index(g.Config.Members, m)]) })
+}
 
 // first returns the oldest replica that matches.
 func (g *group) first(match func(replica) bool) replica {

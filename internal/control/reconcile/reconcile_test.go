@@ -24,14 +24,14 @@ type world struct {
 	generation uint64
 
 	dead, silent, mayNotLead nodeSet
-	expected                 bool   // the dead are likely to return
+	racks                    map[ident.Node]string
 	lost                     uint32 // a bit for each replica
 	erased                   uint32 // likewise, of those whose loss the leader has not been told
 }
 
 func (w *world) health(m member.Member) Health {
 	lost := w.lost&(1<<m.Replica) != 0
-	return Health{Live: !w.dead.has(m.Node), Ready: !lost && w.erased&(1<<m.Replica) == 0 && !(w.dead | w.silent).has(m.Node), Lost: lost, Expected: w.expected}
+	return Health{Live: !w.dead.has(m.Node), Ready: !lost && w.erased&(1<<m.Replica) == 0 && !(w.dead | w.silent).has(m.Node), Lost: lost, Rack: w.racks[m.Node]}
 }
 
 func (w *world) view() View {
@@ -89,28 +89,30 @@ func TestMoves(t *testing.T) {
 		name, members, desired, conditions, steps string
 		waits                                     Reason
 	}{
-		{"nobody dead", "ABC", "ABD", "", "add D, promote D, demote C, remove C", 0},
-		{"the leaver is dead", "ABC", "ABD", "dead=C", "add D, demote C, promote D, remove C", 0},
+		{"nobody dead", "ABC", "ABD", "", "add D, demote C for D, promote D, remove C", 0},
+		{"the leaver is dead", "ABC", "ABD", "dead=C", "add D, demote C for D, promote D, remove C", 0},
 		{"a dead leaver stays until its replacement is ready", "ABC", "ABD", "dead=C silent=D", "add D", CatchingUp},
 		{"a stayer is dead", "ABC", "ABD", "dead=B", "add D", MemberDown},
-		{"and is replaced first", "ABCd", "ADE", "dead=B", "demote B, promote D, remove B, add E, promote E, demote C, remove C", 0},
+		{"and is replaced first", "ABCd", "ADE", "dead=B", "demote B for D, promote D, remove B, add E, demote C for E, promote E, remove C", 0},
 		{"the target dies as a learner", "ABCd", "ABD", "dead=D", "", TargetDown},
-		{"and another is picked", "ABCd", "ABE", "dead=D", "remove D, add E, promote E, demote C, remove C", 0},
+		{"and another is picked", "ABCd", "ABE", "dead=D", "remove D, add E, demote C for E, promote E, remove C", 0},
 		{"the target dies as a voter", "ABCD", "ABD", "dead=D", "demote D", TargetDown},
 		{"the target falls silent as a voter", "ABCD", "ABD", "silent=D", "", Unconfirmed},
-		{"a slow stayer holds nothing up", "ABC", "ABD", "silent=B", "add D, promote D, demote C, remove C", 0},
-		{"a slow leaver holds nothing up", "ABC", "ABD", "silent=C", "add D, promote D, demote C, remove C", 0},
+		{"a slow stayer holds nothing up", "ABC", "ABD", "silent=B", "add D, demote C for D, promote D, remove C", 0},
+		{"a slow leaver holds nothing up", "ABC", "ABD", "silent=C", "add D, demote C for D, promote D, remove C", 0},
 		{"two of three are dead", "ABCd", "ABD", "dead=BC", "", NoMajority},
 		{"two of three are silent", "ABCd", "ABD", "silent=BC", "", Unconfirmed},
-		{"the leader leaves", "ABC", "DBC", "", "add D, promote D, lead D, demote A, remove A", 0},
-		{"all three leave", "ABCdef", "FED", "", "promote D, demote B, promote E, demote C, promote F, lead F, demote A, remove A, remove B, remove C", 0},
+		{"the leader leaves", "ABC", "DBC", "", "add D, demote A for D, lead D, promote D, remove A", 0},
+		{"all three leave", "ABCdef", "FED", "", "demote B for D, promote D, demote C for E, promote E, demote A for F, lead F, promote F, remove A, remove B, remove C", 0},
+		{"one of five leaves", "ABCDE", "ABCDF", "", "add F, demote E for F, promote F, remove E", 0},
+		{"one of five is dead", "ABCDE", "ABCDF", "dead=E", "add F, demote E for F, promote F, remove E", 0},
 		{"one copy moves", "A", "B", "noLead=B", "add B, promote B, lead B, demote A, remove A", 0},
 		{"one grows to three", "A", "ABC", "", "add B, add C, promote B, promote C", 0},
 		{"but does not rest at two", "A", "ABC", "dead=C", "add B", TargetDown},
 		{"five shrink to three", "ABCDE", "ABC", "", "demote D, demote E, remove D, remove E", 0},
 		{"but not onto a dead one", "ABCDE", "ABC", "dead=C", "", MemberDown},
-		{"a lost copy returns to its node", "ABC", "ABC", "lost=B", "add B, demote B, promote B, remove B", 0},
-		{"a new leader infers the loss", "ABCb", "ABC", "erased=B", "demote B, promote B, remove B", 0},
+		{"a lost copy returns to its node", "ABC", "ABC", "lost=B", "add B, demote B for B, promote B, remove B", 0},
+		{"a new leader infers the loss", "ABCb", "ABC", "erased=B", "demote B for B, promote B, remove B", 0},
 		{"a lost copy is back on an old disk", "ABCb", "ABC", "erased=b", "remove B", 0},
 		{"a drain is undone", "ABCD", "ABC", "", "demote D, remove D", 0},
 		{"only the generation differs", "ABC", "ABC", "", "adopt", 0},
@@ -128,6 +130,9 @@ func TestMoves(t *testing.T) {
 					steps = append(steps, "lead "+letter(s.Node))
 				case s.Change.Op == member.Adopt:
 					steps = append(steps, "adopt")
+				case s.Change.Successor != 0:
+					successor, _ := w.config.Find(s.Change.Successor)
+					steps = append(steps, "demote "+letter(s.Node)+" for "+letter(successor.Node))
 				default:
 					steps = append(steps, ops[s.Change.Op]+letter(s.Node))
 				}

@@ -1,59 +1,96 @@
 package reconcile
 
-import "github.com/drover-mq/drover/internal/raft/member"
+import (
+	"math"
 
-// A pair with reserves (see package member) keeps them until it has a third voter
-// to promote, and relies on them if it must.
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// One voter replaces another in two steps. The first makes both of them reserves (see package
+// member), and the second promotes the successor. If that has failed, the leaver is promoted again.
 
 func (r replica) readyReserve() bool      { return r.Reserve && r.ready }
 func (r replica) promotableReserve() bool { return r.Reserve && r.promotable() }
-func (r replica) strayReserve() bool      { return r.Reserve && !r.wanted }
+func (r replica) catchingUpReserve() bool { return r.Reserve && r.catchingUp() }
 
-// promoteReserve is the only step of a pair that needs its reserves for a majority,
-// or is led by one. Even the voter that was leaving will do: from three voters, the
-// ordinary rules take over.
-func (g *group) promoteReserve() Step {
-	var up, ready int
-	for _, r := range g.replicas {
-		up += count(r.MayVote() && r.up)
-		ready += count(r.MayVote() && r.ready)
+// replace demotes one of the voters that leave, in favour of a learner that is ready.
+func (g *group) replace(leaves func(replica) bool) (s Step) {
+	least := math.MaxInt
+	for _, successor := range g.replicas {
+		for _, r := range g.replicas {
+			if !successor.promotable() || !leaves(r) {
+				continue
+			}
+			// A silent voter goes before one that answers. The leader goes last, so that it hands over only once.
+			if cost := 4*count(g.crowds(r, successor)) + 2*count(r.ready) + count(r.Replica == g.Leader); cost < least {
+				s, least = g.change(member.Demote, r), cost
+				s.Change.Successor = successor.Replica
+			}
+		}
 	}
-	switch needed := quorum(g.voters + 2); {
-	case up < needed:
-		return wait(NoMajority, g.first(replica.downVoter).Node)
-	case ready < needed:
-		return wait(Unconfirmed, g.first(func(r replica) bool { return r.MayVote() && r.up && !r.ready }).Node)
-	case g.leader.Reserve:
-		return g.change(member.Promote, g.leader)
-	}
-	if r := g.first(replica.promotableReserve); r.exists() {
-		return g.change(member.Promote, r)
-	}
-	return g.change(member.Promote, g.first(replica.readyReserve))
+	return s
 }
 
-// keepReserves fits a change of voters to a pair with reserves.
-func (g *group) keepReserves(vote Step) Step {
-	if vote.Change.Op == member.Demote { // One copy is wanted, and the reserves must go first.
-		return g.change(member.Remove, g.first(replica.strayReserve))
+// crowds reports whether replacing leaver would put its successor in a rack that another voter has yet to
+// leave. If no step does, a rack never holds more voters than it did before the move or will after it.
+func (g *group) crowds(leaver, successor replica) bool {
+	leavesThatRack := func(r replica) bool { return r.Voter && !r.wanted && r.rack == successor.rack }
+	return leaver.rack != successor.rack && g.first(leavesThatRack).exists()
+}
+
+// endReserves returns the step that leads back to an odd number of voters, or Done if none is due.
+func (g *group) endReserves() Step {
+	successor, late := g.first(replica.promotableReserve), g.first(replica.catchingUpReserve)
+	votersUp := g.upVoters == g.voters
+	switch {
+	case g.leader.promotableReserve():
+		return g.change(member.Promote, g.leader)
+	case votersUp && successor.exists() && g.leader.Reserve:
+		return transfer(g.stayer(successor)) // The promotion would leave this leader a learner.
+	case votersUp && !successor.exists() && late.exists():
+		return wait(CatchingUp, late.Node)
+	case g.leader.Reserve:
+		return g.change(member.Promote, g.leader)
+	case successor.exists():
+		return g.change(member.Promote, successor)
+	case votersUp && g.complete():
+		return wait(Unconfirmed, g.first(replica.silentVoter).Node) // Fewer copies are wanted now. See removable.
 	}
-	if r := g.first(replica.promotableReserve); r.exists() {
+	// Even the voter that was leaving will do: from an odd number, the ordinary rules take over.
+	if r := g.first(replica.readyReserve); r.exists() {
 		return g.change(member.Promote, r)
 	}
-	// Only a reserve can be promoted, so one has to give way. Dismissing both would
-	// do too, but if a voter has died unnoticed they would commit their own dismissal.
+	if r := g.first(replica.promotable); r.exists() {
+		return g.giveWay(r)
+	}
+	return Step{}
+}
+
+// stayer returns the best of the ready members that stay and may lead, or else fallback.
+func (g *group) stayer(fallback replica) replica {
+	for _, n := range g.Desired {
+		if r := g.on(n); r.MayVote() && r.ready && g.MayLead(n) {
+			return r
+		}
+	}
+	return fallback
+}
+
+// giveWay makes a learner a reserve in place of the newer one, unless only that one is up. Only a reserve can be
+// promoted. Dismissing both would do too, but if a voter has died unnoticed they would commit their own dismissal.
+func (g *group) giveWay(learner replica) Step {
 	var spare replica
 	for _, r := range g.replicas {
-		if r.Reserve && (!spare.exists() || spare.ready || !r.ready) {
+		if r.Reserve && (!spare.exists() || spare.up || !r.up) {
 			spare = r
 		}
 	}
 	s := g.change(member.Demote, spare)
-	s.Change.Successor = vote.Change.Replica
+	s.Change.Successor = learner.Replica
 	return s
 }
 
-// removable is false for a reserve while a third voter is still to come.
+// removable is false for a reserve while another voter is still to come, or the voters cannot do without it.
 func (g *group) removable(r replica) bool {
-	return r.strayLearner() && !(r.Reserve && len(g.Desired) > g.voters)
+	return r.strayLearner() && (!r.Reserve || g.complete() && g.readyVoters >= quorum(g.voters))
 }

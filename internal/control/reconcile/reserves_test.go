@@ -10,7 +10,7 @@ import (
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
-// TestEveryStateWithReserves is TestEveryState for a pair with reserves, and perhaps
+// TestEveryStateWithReserves is TestEveryState for two or four voters with reserves, and perhaps
 // another learner, under each leader that it can have.
 func TestEveryStateWithReserves(t *testing.T) {
 	var voters, learners []kind
@@ -25,22 +25,35 @@ func TestEveryStateWithReserves(t *testing.T) {
 	for i := range len(voters) * len(voters) * len(learners) * len(learners) * len(extras) {
 		draw := func(n int) (k int) { k, i = i%n, i/n; return k }
 		a, b, c, d := voters[draw(len(voters))], voters[draw(len(voters))], learners[draw(len(learners))], learners[draw(len(learners))]
-		eachWorld(append([]kind{a, b, c, d}, extras[i]...), func(w world) {
-			w.config.Members = slices.Clone(w.config.Members)
-			w.config.Members[2].Reserve, w.config.Members[3].Reserve = true, true
-			for _, leader := range []ident.Replica{w.leader, w.leader + 2} {
-				if w.leader = leader; !w.health(w.config.Members[leader-1]).Ready {
-					continue
-				}
-				if err := checkPair(w); err != nil {
-					t.Fatalf("%+v: %v", w, err)
-				}
-			}
-		})
+		groups := [][]kind{append([]kind{a, b, c, d}, extras[i]...)}
+		if i < 2 || *deep {
+			groups = append(groups, append(slices.Clone(groups[0]), voters[0], voters[0]))
+		}
+		for _, members := range groups {
+			eachWorld(members, func(w world) { checkEachLeader(t, w) })
+		}
 	}
 }
 
-// checkPair runs a group until its reserves are gone or it stops, and then as checkRun does.
+// checkEachLeader makes the third and fourth members reserves, and lets them lead too.
+func checkEachLeader(t *testing.T, w world) {
+	w.config.Members = slices.Clone(w.config.Members)
+	w.config.Members[2].Reserve, w.config.Members[3].Reserve = true, true
+	leaders := []ident.Replica{w.leader}
+	if w.leader <= 2 {
+		leaders = append(leaders, w.leader+2)
+	}
+	for _, w.leader = range leaders {
+		if !w.health(w.config.Members[w.leader-1]).Ready {
+			continue
+		}
+		if err := checkPair(w); err != nil {
+			t.Fatalf("%+v: %v", w, err)
+		}
+	}
+}
+
+// checkPair runs a group until its reserves are gone or it stops, and then as checkWorld does.
 func checkPair(w world) error {
 	has := func(good func(Health) bool) bool {
 		config := w.config

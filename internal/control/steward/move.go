@@ -180,13 +180,13 @@ func (s *Steward) view(w *group, g *multiraft.Replica, assumeFresh bool) reconci
 	v.Health = make([]reconcile.Health, len(v.Config.Members))
 	for i, m := range v.Config.Members {
 		h := g.Health(m.Replica)
-		var expected bool
+		var node meta.Node
 		if s.cluster != nil {
-			// A new disk can take a node's name before the old one has been silent for long enough to seem dead.
-			node, known := s.cluster.Node(m.Node)
-			h.Live, expected = h.Live && !(node.Superseded && node.Down), known && !node.Unwanted()
+			node, _ = s.cluster.Node(m.Node)
 		}
-		v.Health[i] = reconcile.Health{Live: h.Live, Lost: h.Lost, Expected: expected, Ready: h.Live && h.CaughtUp && (h.Fresh || assumeFresh)}
+		// A new disk can take a node's name before the old one has been silent for long enough to seem dead.
+		live := h.Live && !(node.Superseded && node.Down)
+		v.Health[i] = reconcile.Health{Live: live, Lost: h.Lost, Ready: live && h.CaughtUp && (h.Fresh || assumeFresh), Rack: node.Rack}
 	}
 	return v
 }

@@ -20,7 +20,8 @@ type summary struct {
 	reason                               reconcile.Reason
 	reasonNode                           ident.Node
 	bytesLeft16MiB                       int64
-	awaited, behind                      int
+	awaited                              int
+	behind                               ident.Node // all of them, combined by exclusive or
 }
 
 // Groups lists the groups that this node holds a copy of.
@@ -77,7 +78,7 @@ func (s *Steward) report(w *group, g *multiraft.Replica) meta.Report {
 	r.Moving = !r.Settled && !w.queued && !r.Reason.Blocked()
 	for i, m := range r.Config.Members {
 		r.Settled = r.Settled && view.Health[i].Ready
-		if m.Voter && !view.Health[i].Ready {
+		if m.MayVote() && !view.Health[i].Ready {
 			r.Behind = append(r.Behind, m.Node)
 		}
 		r.BytesLeft += g.Health(m.Replica).Bytes
@@ -92,7 +93,10 @@ func (s *Steward) reportIfChanged(w *group, g *multiraft.Replica) {
 	r := s.report(w, g)
 	now := summary{sent: w.record != nil, leading: r.Leading, leaderless: r.Leaderless}
 	if r.Leading || r.Leaderless {
-		now = summary{true, r.Leading, r.Leaderless, r.Settled, r.Moving, r.Term, r.Config.Version, r.Reason, r.ReasonNode, r.BytesLeft >> 24, len(r.Awaited), len(r.Behind)}
+		now = summary{true, r.Leading, r.Leaderless, r.Settled, r.Moving, r.Term, r.Config.Version, r.Reason, r.ReasonNode, r.BytesLeft >> 24, len(r.Awaited), 0}
+		for _, n := range r.Behind {
+			now.behind ^= n
+		}
 	}
 	if r.Moving && r.BytesLeft == 0 {
 		// The steps of a healthy move follow each other in milliseconds.

@@ -53,7 +53,7 @@ func (e evidence) confirm(v reconcile.View, step reconcile.Step) (confirmed reco
 	v.Health = slices.Clone(v.Health)
 	for i, m := range v.Config.Members {
 		heard := e.members[i]
-		promoted := step.Change.Op == member.Promote && m.Replica == step.Change.Replica
+		promoted := step.Change.Op == member.Promote && m.Replica == step.Change.Replica || m.Replica == step.Change.Successor
 		acknowledged, tripMade := true, true
 		if step.Action == reconcile.Transfer && m.Replica == step.To {
 			// A handover closes the queue until it succeeds or is given up. A whole
@@ -78,9 +78,9 @@ func (e evidence) confirm(v reconcile.View, step reconcile.Step) (confirmed reco
 }
 
 // leavesNoSpareVoter reports whether a step may leave a quorum that needs every
-// live voter. Demoting one of three does: its help is given up for good. So does
-// promoting a fourth while one of three is down. From an even number of voters no
-// step lowers the margin (see package reconcile).
+// live voter. Demoting one of three without a successor does: its help is given up for
+// good. So does any change of voters while one of three is down. From an even number
+// of voters no step lowers the margin (see package reconcile).
 func leavesNoSpareVoter(v reconcile.View, step reconcile.Step) bool {
 	if step.Action != reconcile.Change || v.Config.Voters()%2 == 0 {
 		return false
@@ -89,7 +89,8 @@ func leavesNoSpareVoter(v reconcile.View, step reconcile.Step) bool {
 	for i, m := range v.Config.Members {
 		voterDown = voterDown || m.Voter && !v.Health[i].Live
 	}
-	return step.Change.Op == member.Demote || step.Change.Op == member.Promote && voterDown
+	demotes := step.Change.Op == member.Demote
+	return demotes && step.Change.Successor == 0 || (demotes || step.Change.Op == member.Promote) && voterDown
 }
 
 // silenceMax is the oldest acknowledgement that counts for a risky change. Nodes

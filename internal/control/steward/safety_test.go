@@ -45,8 +45,6 @@ func TestAStepWaitsForTheEvidenceThatItDependsOn(t *testing.T) {
 		demotion  = func() *scene { return newScene("vvvv", 1, 2, 4) }
 		repair    = func() *scene { return newScene("vvvl", 1, 2, 4).died(3, time.Minute) }
 		handover  = func() *scene { return newScene("vvv", 2, 1, 3) }
-		// The dead voter is expected back, so the learner is promoted before it is demoted.
-		hopefulRepair = func() *scene { s := repair(); s.view.Health[2].Expected = true; return s }
 	)
 	for _, c := range []struct {
 		name  string
@@ -64,7 +62,7 @@ func TestAStepWaitsForTheEvidenceThatItDependsOn(t *testing.T) {
 			s.node(2).silence, s.node(3).downFor = 100*time.Millisecond, 50*time.Millisecond
 		}, true, nil},
 		{"a survivor last asked before the placement", repair, func(s *scene) { s.node(2).tripSinceChange = false }, true, []ident.Node{2}},
-		{"a quiet learner that every quorum would need", hopefulRepair, func(s *scene) { s.node(4).silence = 300 * time.Millisecond }, true, nil},
+		{"a quiet learner that every quorum would need", repair, func(s *scene) { s.node(4).silence = 300 * time.Millisecond }, true, nil},
 		{"a quiet transferee", handover, func(s *scene) { s.node(2).silence = 60 * time.Millisecond }, true, nil},
 		{"a transferee last reached before the last change", handover, func(s *scene) {
 			s.node(2).tripSinceChange = false

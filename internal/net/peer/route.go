@@ -141,3 +141,6 @@ func (m *Mesh) Detours(d time.Duration) (peers []ident.Node) {
 	}
 	return peers
 }
+
+// RelayTo returns the node through which this one reaches n, or zero if it needs none.
+func (m *Mesh) RelayTo(n ident.Node) ident.Node { return m.link(n).route.relay }

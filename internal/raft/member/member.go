@@ -16,7 +16,7 @@ type Member struct {
 	Replica ident.Replica
 	Node    ident.Node
 	Voter   bool
-	// Reserve marks a learner that may help a pair of voters. See reserves.go.
+	// Reserve marks a learner that may help an even number of voters. See reserves.go.
 	Reserve bool
 	// AddedIn is a run of Node that had begun before this member was added, or zero.
 	// No earlier run can have held the replica, so none can have lost it.
@@ -98,7 +98,7 @@ type Change struct {
 	EraStart uint64        // for BeginEra
 	Replica  ident.Replica // for Promote, Demote and Remove
 	// Successor is the learner that is to take a demoted member's place. A reserve's
-	// demotion must name one, and that of one of three voters may.
+	// demotion must name one, and that of one of three or five voters may.
 	Successor ident.Replica
 	// Version is that of the Config which the change was decided on.
 	Version uint64
@@ -136,7 +136,7 @@ func (c Config) Apply(ch Change) (Config, error) {
 		next.Members[i].Voter = true
 	case ch.Op == Demote && voter && ch.Successor == 0 && c.Voters() > 1:
 		next.Members[i].Voter = false
-	case ch.Op == Demote && voter && maySucceed && c.Voters() == 3:
+	case ch.Op == Demote && voter && maySucceed && c.Voters() > 1 && c.Voters()%2 == 1:
 		next.Members[i].Voter = false
 		next.Members[i].Reserve, next.Members[successor].Reserve = true, true
 	case ch.Op == Remove && learner:
@@ -186,7 +186,7 @@ func ReadConfig(r *wire.Reader) Config {
 		c.Members, last = append(c.Members, m), m.Replica
 	}
 	reserves := c.count(func(m Member) bool { return m.Reserve })
-	if c.Voters() == 0 || c.NextReplica >= 1<<62 || reserves > 0 && (reserves != 2 || c.Voters() != 2) {
+	if c.Voters() == 0 || c.NextReplica >= 1<<62 || reserves > 0 && (reserves != 2 || c.Voters()%2 == 1) {
 		r.Fail()
 	}
 	return c

@@ -4,25 +4,35 @@ import "slices"
 
 // Replacing voter C by learner D in {A, B, C} passes through an even number of
 // voters: {A, B} if C is demoted first, and {A, B, C, D} if D is promoted first.
-// Each has a failure that only the other survives: the loss of A or B while C is
-// merely away, and the loss of D while C is dead.
+// Each has a failure that only the other survives: the loss of A or B, and the
+// loss of C and D together, as when they share a rack.
 //
-// But any three of those four include A or B, and two of any other three. So their
-// majorities meet the pair's, and those of {A, B, C} before and {A, B, D} after. A
-// copy may therefore count in either way, whenever it likes and without telling
-// anybody, and still no entry or election is decided twice.
+// Any three of {A, B, C, D} include A or B, and a majority of both {A, B, C} and {A, B, D}.
+// So does the pair. A copy may therefore count in either way, whenever it likes and without
+// telling anybody, and still no entry or election is decided twice. Together the two ways
+// give exactly the sets that are a majority both before and after the move.
 //
 // A demotion that names D as the successor makes C and D the pair's reserves. They stay
 // so until one is promoted or removed. Meanwhile the voters may change in no other
 // way, since {A} and {A, B, E} have majorities that miss some three of the four.
 // But D may give way to E: {A, C, D} and {B, C, E} still meet, in C.
+//
+// All of this holds for five voters too. Four stay, and a majority is three of those or four of the six.
 
-// HasReserves reports whether the voters are a pair with two reserves.
+// HasReserves reports whether the voters are an even number with two reserves.
 func (c Config) HasReserves() bool {
 	return slices.ContainsFunc(c.Members, func(m Member) bool { return m.Reserve })
 }
 
-// CalledUp returns c as a copy counts it when the pair cannot agree: the reserves
+// FailuresBorne is how many members may fail, whichever they are, and leave a majority.
+func (c Config) FailuresBorne() int {
+	if c.HasReserves() {
+		return c.Voters() / 2
+	}
+	return (c.Voters() - 1) / 2
+}
+
+// CalledUp returns c as a copy counts it when the voters cannot agree: the reserves
 // vote. It is not a configuration to store or to change.
 func (c Config) CalledUp() Config {
 	c.Members = slices.Clone(c.Members)
@@ -36,7 +46,7 @@ func (c Config) CalledUp() Config {
 func (c Config) Majority(chosen func(Member) bool) bool {
 	voters := c.count(func(m Member) bool { return m.Voter && chosen(m) })
 	reserves := c.count(func(m Member) bool { return m.Reserve && chosen(m) })
-	return voters > c.Voters()/2 || voters == 1 && reserves == 2
+	return 2*voters > c.Voters() || 2*voters == c.Voters() && reserves == 2
 }
 
 // Quorums lists the majorities that have no member to spare.

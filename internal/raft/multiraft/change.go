@@ -66,12 +66,13 @@ func (r *Replica) Change(ch member.Change) error {
 	return r.lead.change(ch)
 }
 
-// HandOver passes leadership to another voter. Proposals stop until that has
-// happened, or has been given up.
+// HandOver passes leadership to another voter, or from one reserve to the other.
+// Proposals stop until that has happened, or has been given up.
 func (r *Replica) HandOver(to ident.Replica) {
 	defer r.surviveCorruption()
 	f := r.members.remote(to)
-	if !r.leading || r.lead == nil || f == nil || !f.Voter {
+	self, _ := r.Config().Find(r.replica)
+	if !r.leading || r.lead == nil || f == nil || !f.Voter && !(f.Reserve && self.Reserve) {
 		return
 	}
 	r.lead.handOver(to)

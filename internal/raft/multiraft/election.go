@@ -119,6 +119,7 @@ func (el *election) campaign() {
 		return
 	}
 	el.failures++
+	r.members.reviewReserves()
 	r.touch()
 	if !r.rejoin.Supports(r.countedEnd()) {
 		r.rejoin.seekLeader(el.failures)

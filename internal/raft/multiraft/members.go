@@ -97,24 +97,50 @@ func (ms *membership) electorate() member.Config {
 	return ms.config
 }
 
-// countsReserves says how to count a group that is down to two voters in mid-move.
-// Each replica chooses for itself (see package member). It counts the pair for as long
-// as both are there, since that is the smaller majority. A reserve always counts all
-// four: if it has the longest log, nobody else can be elected.
+// countsReserves says how to count a group that has reserves. Each replica chooses for itself
+// (see package member). A reserve always counts them: if it has the longest log, nobody else can
+// be elected. A voter counts in the way that has a majority in reach. If both have, a member may
+// still be slow, or silent after a restart. So a leader counts in the way that can commit, and
+// a candidate tries each in turn.
 func (ms *membership) countsReserves() bool {
 	if !ms.config.HasReserves() {
 		return false
 	}
 	self, _ := ms.config.Find(ms.r.replica)
-	voterAbsent := slices.ContainsFunc(ms.remotes, func(f *remote) bool { return f.Voter && (!ms.present(f) || f.vanished) })
-	return self.Reserve || voterAbsent
+	byVoters, byAll := ms.majorities(func(f *remote) bool { return ms.present(f) && !f.vanished })
+	switch failures := ms.r.election.failures; {
+	case self.Reserve || !byVoters:
+		return true
+	case !byAll || !self.Voter:
+		return false
+	case ms.r.lead == nil:
+		return failures > 0 && failures%2 == 0
+	}
+	byVoters, byAll = ms.majorities(func(f *remote) bool { return f.match > ms.r.hard.Commit })
+	if byVoters == byAll {
+		return ms.calledUp
+	}
+	return byAll
+}
+
+// majorities reports whether this replica and the chosen members are a majority
+// of the voters, and of the voters together with the reserves.
+func (ms *membership) majorities(chosen func(*remote) bool) (byVoters, byAll bool) {
+	voters, all := 0, 0
+	for _, m := range ms.config.Members {
+		if f := ms.remote(m.Replica); m.MayVote() && (f == nil || chosen(f)) {
+			if all++; m.Voter {
+				voters++
+			}
+		}
+	}
+	return 2*voters > ms.config.Voters(), 2*all > ms.config.Voters()+2
 }
 
 func (ms *membership) reviewReserves() {
 	if needed := ms.countsReserves(); needed != ms.calledUp {
 		ms.calledUp = needed
 		ms.r.raft.SetElectorate(ms.electorate())
-		ms.r.wakeLeader()
 	}
 }
 

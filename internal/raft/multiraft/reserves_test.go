@@ -157,3 +157,21 @@ func TestAVoterWhosePartnerHasVanishedStandsWithTheReserves(t *testing.T) {
 		c.agree(p.c, p.d)
 	})
 }
+
+// The partner has restarted, and stays silent until its run is registered.
+func TestAVoterWhosePartnerIsSilentStandsWithTheReserves(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		p := c.pairWithReserves()
+		c.cut[p.d.addr] = true
+		c.commit(3, 10)
+		c.kill(p.a)
+		c.start(p.a)
+		p.a.log.Sync(func() { p.a.evidence.confirmed = false; p.a.group().rejoin.restart() })
+		c.RunFor(time.Second)
+		clear(c.cut)
+		if leader := c.awaitLeader(); leader != p.b {
+			c.Fatalf("%s leads", leader.addr)
+		}
+		c.commit(3, 10)
+	})
+}

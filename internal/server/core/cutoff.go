@@ -8,6 +8,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 )
 
@@ -102,13 +103,8 @@ func count(nodes []ident.Node, present func(ident.Node) bool) (count int) {
 // hasMajority is false for a group with one voter, or else a single temporary
 // queue would hold all of a node's clients.
 func hasMajority(g *multiraft.Replica, present func(ident.Node) bool) bool {
-	config, voters := g.Config(), 0
-	for _, m := range config.Members {
-		if m.Voter && present(m.Node) {
-			voters++
-		}
-	}
-	return voters > 1 && 2*voters > config.Voters()
+	config := g.Config()
+	return config.Voters() > 1 && config.Majority(func(m member.Member) bool { return present(m.Node) })
 }
 
 // sample draws the nodes to poll from those that are meant to be there.

@@ -129,7 +129,7 @@ func (s *Survey) compare(subject copyOf, heard []ident.Node) (entries []rejoin.E
 		bytes = bytes.Minus(c.Held.Minus(c.Unreadable))
 	}
 	for _, m := range subject.Config.Members {
-		if m.Voter && !slices.Contains(told, m.Node) {
+		if m.MayVote() && !slices.Contains(told, m.Node) {
 			s.Unheard = append(s.Unheard, m.Node)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 // The sizes of a state's arrays. A scene's budget must stay within them.
 const (
-	nodesMax   = 5
+	nodesMax   = 6
 	entriesMax = 12
 	lateMax    = 2
 	disksMax   = 2
@@ -28,6 +28,7 @@ const (
 	C
 	D
 	E
+	F
 )
 
 func (n Node) String() string { return string(rune('A' + n)) }

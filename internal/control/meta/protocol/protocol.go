@@ -122,7 +122,12 @@ type Reports struct {
 	Warnings []health.Warning `cbor:"7,keyasint,omitempty"`
 	// WallMillis is the node's clock, so that the leader can tell if it is skewed.
 	WallMillis int64 `cbor:"8,keyasint,omitempty"`
+	// Detours are the links that the node has routed around.
+	Detours []Detour `cbor:"9,keyasint,omitempty"`
 }
+
+// Detour says that a node reaches Peer only through Relay.
+type Detour struct{ Peer, Relay ident.Node }
 
 // Op is a kind of Request.
 type Op uint8

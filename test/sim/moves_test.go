@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// withCopies returns the scene with a new queue of so many copies in place of its own.
+func (s scene) withCopies(copies int) scene {
+	s.queue = s.declareNow("sized", amqp.Table{"x-quorum-initial-group-size": int64(copies)})
+	s.group = s.recordOf(s.queue).Group
+	s.awaitRest(time.Minute)
+	return s
+}
+
+// The two may share a rack. A queue of five loses one of the copies that stay as well.
+func TestTheLeaverAndItsSuccessorDieTogether(t *testing.T) {
+	for _, copies := range []int{3, 5} {
+		for _, leaderLeaves := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d copies, the leader leaves: %t", copies, leaderLeaves), func(t *testing.T) {
+				stage(t, 3, 7, 7, func(s scene) {
+					s = s.withCopies(copies)
+					s.confirm(s.queue, s.bystander(), 1, 5*time.Second)
+					leader, stayers := s.copies()
+					if stayers = append(stayers, leader); leaderLeaves {
+						slices.Reverse(stayers)
+					}
+					dying, survivor := slices.Clone(stayers[:copies/2]), stayers[copies-1]
+					s.drain(dying[0])
+					s.at("the voters change", func(string) bool { return s.config().Voters() != copies }, func() {
+						dying = append(dying, s.target())
+						for _, n := range dying {
+							s.kill(n)
+						}
+					})
+					s.confirm(s.queue, survivor, 1, 8*time.Second)
+					for _, n := range dying {
+						s.start(n)
+					}
+					s.consume(s.queue, survivor)
+				}, func(c *cluster) { c.copiesAsked = map[string]int{"sized": copies} })
+			})
+		}
+	}
+}
+
+// Its node is up, so nothing but its silence tells the leader to count on the reserves.
+func TestAStalledStayerHoldsUpNoMove(t *testing.T) {
+	stage(t, 3, 7, 7, func(s scene) {
+		leader, followers := s.copies()
+		s.confirm(s.queue, leader, 1, 5*time.Second)
+		s.drain(followers[0])
+		s.at("two voters", func(string) bool { return s.config().Voters() == 2 }, func() { s.stall(followers[1], 10*time.Second) })
+		s.confirm(s.queue, leader, 1, 500*time.Millisecond)
+		s.consume(s.queue, leader)
+	})
+}
+
+func (s scene) safeToStop(through, n *node) bool {
+	var verdict *meta.StopVerdict
+	through.loop.Post(func() {
+		through.Feed.SafeToStop(named(n), func(v *meta.StopVerdict, _ error) { verdict = cmp.Or(v, &meta.StopVerdict{}) })
+	})
+	s.await("a verdict", 15*time.Second, func() bool { return verdict != nil })
+	return verdict.Safe
+}
+
+func TestItIsNotSafeToStopTheOnlyRelay(t *testing.T) {
+	stage(t, 3, 3, 3, func(s scene) {
+		relay, others := s.copies()
+		s.traffic()
+		mend := s.sever(others[:1], others[1:])
+		s.pass(10 * time.Second)
+		s.expect(!s.safeToStop(relay, relay), "it is safe to stop %s", relay.name)
+		s.expect(s.safeToStop(relay, others[0]), "it is not safe to stop %s", others[0].name)
+		mend()
+		s.pass(time.Minute)
+		s.expect(s.safeToStop(relay, relay), "it is not safe to stop %s once the link works", relay.name)
+	})
+}
+
+// Stopping a node whose copy waits does no harm at once, but the queue needs that copy to resume.
+func TestItIsNotSafeToStopANodeThatIsRejoining(t *testing.T) {
+	stage(t, 4, 9, 9, func(s scene) {
+		leader, followers := s.copies()
+		s.cutPower(followers[0])
+		s.cutPower(followers[1])
+		s.start(followers[0])
+		s.pass(10 * time.Second)
+		s.expect(!s.safeToStop(leader, followers[0]), "it is safe to stop %s", followers[0].name)
+	})
+}

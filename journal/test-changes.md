@@ -287,3 +287,10 @@ To be judged by somebody else. [The bug](bug-rack-dies-in-drain.md) was the step
 - `TestAStepWaitsForTheEvidenceThatItDependsOn` uses the one repair that is left for its quiet learner.
 - `TestATargetThatDiesForGood` waited for four voters. It now kills the target as a learner, as a reserve and as a voter.
 - The black box's `four-voters` is now `two-voters-expected`. It has the same faults and rules, and strikes at the step with two voters, which has taken the place of the other.
+
+## The record of a name that was removed and admitted again
+
+To be judged by somebody else.
+
+- The simulator's `record` took the first disk under a name that was not superseded, and that could be a removed one. It then called the admitted successor departing, and
+  the cluster never at rest (Upgrade 40009170). It now takes the name's holder if there is one, so that successor is held to every check of a node that stays.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -94,5 +95,29 @@ func TestItIsNotSafeToStopANodeThatIsRejoining(t *testing.T) {
 		s.start(followers[0])
 		s.pass(10 * time.Second)
 		s.expect(!s.safeToStop(leader, followers[0]), "it is safe to stop %s", followers[0].name)
+	})
+}
+
+// A voter of the metadata stores nothing of a move, and restarts. The node that left is gone, and so are two
+// of the five that vote now. Most of the voters that its own log names can therefore never vouch for its disk.
+func TestAVoterWithAnOutdatedConfigurationIsVouchedForByTheNewOne(t *testing.T) {
+	stage(t, 4, 8, 8, func(s scene) {
+		leader := s.leader(ident.MetaGroup)
+		others := slices.DeleteFunc(s.voters(ident.MetaGroup), func(n *node) bool { return n == leader })
+		outdated, leaver := others[0], others[1]
+		s.stall(outdated, 5*time.Second)
+		s.drain(leaver)
+		s.await("the metadata has moved", 4*time.Second, func() bool {
+			config := s.groups[ident.MetaGroup].config()
+			return len(config.Members) == 5 && !slices.Contains(s.voters(ident.MetaGroup), leaver)
+		})
+		s.pass(time.Second)
+		s.kill(outdated)
+		for _, n := range others[1:] {
+			s.scrapOf(n)
+		}
+		s.pass(5 * time.Second)
+		s.start(outdated)
+		s.await("a leader", 20*time.Second, func() bool { return s.leader(ident.MetaGroup) != nil })
 	})
 }

@@ -33,6 +33,9 @@ func named(nodes ...*node) (s meta.Selection) {
 
 // record is what the metadata says of the disk that holds a machine's name.
 func (c *cluster) record(n *node) (meta.Node, bool) {
+	if holder, held := c.metadata.Holder(n.claim); held {
+		return holder, true // A removed disk may have had the name before.
+	}
 	i := slices.IndexFunc(c.metadata.Nodes(), func(m meta.Node) bool { return m.Name == n.claim && !m.Superseded })
 	if i < 0 {
 		return meta.Node{}, false

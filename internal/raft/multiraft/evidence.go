@@ -100,9 +100,10 @@ func (ev *Evidence) hasVerdict(r *Replica) bool {
 		return ev.confirmed
 	}
 	vouched := func(m member.Member) bool { return ev.host.mesh.Vouched(m.Node) }
-	// After a long absence, the voters that its own log names may all be gone.
+	// The voters that its own log names may be gone. Later ones count too, as the metadata's
+	// leader has named them or, if there is none, as another member has.
 	return ev.disk.Of(r.id).Level != trust.Sound || ev.disk.IsNew() ||
-		r.Config().Majority(vouched) || member.Initial(ev.metadataVoters).Majority(vouched)
+		r.Config().Majority(vouched) || member.Initial(ev.metadataVoters).Majority(vouched) || r.rejoin.newest.Majority(vouched)
 }
 
 // levelOf is what a replica says of itself.

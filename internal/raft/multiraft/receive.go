@@ -40,6 +40,7 @@ func (h *Host) receive(from ident.Node, msg []byte) {
 		r.rejoin.receiveAnswer(e, in)
 	case !r.takesPart():
 		r.rejoin.meet(e)
+		r.rejoin.askForConfig(e)
 	default:
 		r.receive(e, in)
 	}

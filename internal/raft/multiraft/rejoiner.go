@@ -20,6 +20,8 @@ const (
 	// Questions are repeated after askPeriod, and then ever more rarely.
 	askPeriod    = 250 * time.Millisecond
 	askPeriodMax = 4 * time.Second
+	// vouchingMax is how long the metadata's replica waits for the voters that it knows before it looks for others.
+	vouchingMax = time.Second
 	// askAgainAfter failed campaigns, a replica suspects that its floor is out of reach.
 	askAgainAfter = 3
 )
@@ -37,6 +39,9 @@ type rejoiner struct {
 	fence   uint64 // that they had it with
 	stale   bool   // something has changed since the last Advance
 	timer   *loop.Timer
+
+	// newest is the latest configuration that a member has shown this replica while it was Starting.
+	newest member.Config
 }
 
 // Status says what the copy may do.
@@ -216,6 +221,17 @@ func (j *rejoiner) meet(e envelope) {
 	}
 }
 
+// askForConfig has the metadata's replica, while too few voters have vouched for its disk,
+// ask a sender who the voters are now. See Evidence.hasVerdict.
+func (j *rejoiner) askForConfig(e envelope) {
+	r, mesh, now := j.r, j.r.host.mesh, j.r.host.loop.Now()
+	overdue := r.id == ident.MetaGroup && j.Status() == rejoin.Starting && mesh.Since(mesh.Self()) >= vouchingMax
+	if overdue && now-j.beganAt >= askPeriod {
+		j.nonce, j.fence, j.beganAt = 0, 0, now
+		j.askOne(member.Member{Replica: e.from, Node: e.node})
+	}
+}
+
 // seekLeader is what a replica does in place of a campaign while it is below its floor.
 func (j *rejoiner) seekLeader(failures int) {
 	r, holder := j.r, j.Holder()
@@ -311,6 +327,13 @@ func (j *rejoiner) receiveAnswer(e envelope, in *wire.Reader) {
 		return
 	}
 	j.r.host.EraseIfRemoved(j.r.id, a.Config)
+	if nonce == 0 { // It answers askForConfig.
+		if a.Config.Version > max(j.newest.Version, j.r.Config().Version) {
+			j.newest = a.Config
+		}
+		j.r.touch()
+		return
+	}
 	j.Hear(member.Member{Replica: e.from, Node: e.node}, a)
 	j.r.Reconsider()
 }

@@ -21,7 +21,7 @@ and the same blocks then fail again. An error that passes, and yet looks like th
 
 ## Test
 
-`TestErrorsThatPassDuringAStartCostNothing`, `TestARunningLogDoesNotReplaceAFileThatItCannotRead`, `TestAStreamIsNotSetAsideWithoutTheRecordsOfAnUnreadableFile` and `TestOnlyAFewUnreadableBlocksAreTakenForBadSectors`.
+`TestErrorsThatPassDuringAStartCostNothing`, `TestACopyIsKeptIfItsCheckpointCannotBeReadDuringAStart`, `TestARunningLogDoesNotReplaceAFileThatItCannotRead`, `TestAStreamIsNotSetAsideWithoutTheRecordsOfAnUnreadableFile` and `TestOnlyAFewUnreadableBlocksAreTakenForBadSectors`.
 
 ## Cost
 

@@ -96,6 +96,9 @@ Batches that had not ended when their machines were needed gave no verdict: 3,80
 - **K, mended.** A node that had missed the news of a finalized upgrade left delays and priorities out of its commands, so messages came early or out of order.
   Our first cure was a special case for delays, and the next batch found the priorities. Now every answer from the metadata carries the version.
 
+The three `Cramped` seeds have since been traced. 34563473 is [a full voter that refuses old entries](bug-full-voter-refuses-old-entries.md), and 34567457 [a copy that cannot be set aside](bug-no-room-to-set-a-copy-aside.md).
+In 34562738 a promotion made four voters, of which two were filling and had no room to finish, so that no majority could commit.
+
 ## Open
 
 - By reading: `drover set-aside list` leaves out a disk that has lost its name, although status warns of its files.

@@ -26,7 +26,7 @@ So a restart still forgets damage to cold blocks, until a read finds it again.
 ## What is not mended
 
 A copy that adopts a checkpoint drops the log entries which that checkpoint has spilled, and then fetches the blocks. If those are damaged on both other copies, it has dropped the only sound one.
-The skipped test `TestACopyThatAdoptsACheckpointKeepsTheOnlySoundCopyOfAMessage` shows that. A leader's snapshot is installed by the same code. We reasoned about three remedies, and built none.
+The test `TestACopyThatAdoptsACheckpointKeepsTheOnlySoundCopyOfAMessage` shows that. A leader's snapshot is installed by the same code. We reasoned about three remedies, and built none.
 
 | remedy | why not |
 |---|---|

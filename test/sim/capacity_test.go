@@ -14,6 +14,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/server/core"
+	"github.com/drover-mq/drover/test/known"
 	"github.com/drover-mq/drover/test/lab/history"
 )
 
@@ -229,6 +230,32 @@ func TestAQueueWhoseOnlyOtherVoterHasNoRoomToFillIsConsumedAfterAWaiver(t *testi
 		s.await("it is filling", 10*time.Second, followers[0].Raft.Replica(s.group).Filling)
 		s.expect(s.scrapOf(followers[1]), "the third machine lives")
 		s.consume(s.queue, gateway)
+	})
+}
+
+// The leader cannot withdraw entries of an earlier term, since the voter that is gone may have committed them.
+func TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries(t *testing.T) {
+	known.Bug(t, "full-voter-refuses-old-entries", "the backlog is consumed")
+	stageOnSmallDisks(t, 3, func(s scene) {
+		s.hoard(s.queue, 1<<20)
+		backlog := len(s.queue.Publishes)
+		leader, followers := s.copies()
+		p := s.flood(leader, heavyBytes, "", s.queue)
+		s.pass(10 * time.Second)
+		mend := s.isolate(leader)
+		p.bodyBytesMax = 2 << 20 // No spare file of the log holds such a message.
+		p.publish()
+		s.pass(200 * time.Millisecond)
+		s.kill(leader)
+		s.expect(s.scrapOf(followers[1]), "the third machine lives")
+		undo := s.occupy(followers[0], 0)
+		s.pass(3 * time.Second)
+		mend()
+		s.start(leader)
+		s.pass(5 * time.Second)
+		s.consume(s.queue, leader)
+		s.await("the backlog is consumed", time.Minute, func() bool { return s.queue.fates[backlog-1].acked })
+		undo()
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
+	"github.com/drover-mq/drover/test/known"
 )
 
 func TestAPacedCopyComesOnceAndMostlyFromTheDepartingMember(t *testing.T) {
@@ -246,7 +247,7 @@ func TestACopyThatAdoptsACheckpointBeyondItsLogHelpsToCommitNothingUntilItIsWhol
 }
 
 func TestACopyThatAdoptsACheckpointKeepsTheOnlySoundCopyOfAMessage(t *testing.T) {
-	t.Skip("this fails, with damage to a majority: see journal/repaired-too-soon.md")
+	known.Bug(t, "snapshot-frees-the-only-sound-copy", "not within 1m0s: a whole copy")
 	c, first := newCluster(t, 1), uint64(backlogBlocks+backlogEntries)
 	c.publish(2)
 	c.RunFor(100 * time.Millisecond)

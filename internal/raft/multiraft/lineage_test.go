@@ -8,6 +8,7 @@ import (
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
 	"github.com/drover-mq/drover/internal/raft/wal"
+	"github.com/drover-mq/drover/test/known"
 )
 
 // rollBackAMajority leaves entries that were committed on the third node alone, and cuts
@@ -189,5 +190,18 @@ func TestAReplicaThatItsDiskHasForgottenIsMadeAgain(t *testing.T) {
 			c.Fatalf("replica %d is %v at once", n.group().ID(), n.group().Status())
 		}
 		c.agree(c.nodes...)
+	})
+}
+
+func TestADivergedCopyIsSetAsideOnADiskWithNoRoom(t *testing.T) {
+	known.Bug(t, "no-room-to-set-a-copy-aside", "not within 1m0s: erasure")
+	seeds(t, 3, func(c *testCluster) {
+		dissenter := c.rollBackAMajority(10)
+		c.commit(1, 20)
+		c.change(member.Change{Op: member.Demote, Replica: 3})
+		c.change(member.Change{Op: member.Remove, Replica: 3})
+		dissenter.disk.SetFull(true)
+		clear(c.cut)
+		c.await("erasure", time.Minute, func() bool { return dissenter.group() == nil })
 	})
 }

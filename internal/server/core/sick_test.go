@@ -1,7 +1,9 @@
 package core
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
 	"path"
 	"slices"
 	"strings"
@@ -457,6 +459,31 @@ func TestACopyWithAHoleWaitsForAMemberThatItHadSuspended(t *testing.T) {
 			r.Fatalf("the copy has rejoined without %s", down.name)
 		}
 		r.start(down)
+		r.expectAll(n, q, bodies)
+	})
+}
+
+func TestACopyIsKeptIfItsCheckpointCannotBeReadDuringAStart(t *testing.T) {
+	eachSeed(t, 1, func(r *rig) {
+		bodies, n := numbered("message", 10), r.nodes[0]
+		q := r.backlog(bodies)
+		r.crash(n)
+
+		var outcome error
+		n.loop = r.NewLoop()
+		n.port = r.net.Listen(n.loop, n.name)
+		_, err := Open(n.loop, n.disk, n.port, Config{
+			Name: n.name, Addr: n.name, SegmentBytes: 64 << 10, Log: slog.New(slog.DiscardHandler),
+			OnStart: func() { r.Fatal("it started without its copies") }, OnFatal: func(err error) { outcome = err },
+		})
+		r.must(err)
+		n.disk.Intercept(failReads) // The log has been recovered, and the copies have yet to be opened.
+		if r.RunFor(time.Second); !errors.Is(outcome, ErrDiskRefuses) {
+			r.Fatalf("the start ended with %v", outcome)
+		}
+		n.disk.Intercept(nil)
+		r.crash(n)
+		r.start(n)
 		r.expectAll(n, q, bodies)
 	})
 }

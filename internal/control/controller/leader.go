@@ -23,6 +23,7 @@ type leaderState struct {
 	planner    *planner    // decides where copies are wanted
 	declarer   *declarer   // places new queues
 	lessor     *lessor     // leases on exchanges
+	revoker    *revoker    // waits for the nodes to hear that a right is gone
 	matcher    *matcher    // matches names against policies
 	inspector  *inspector  // status, queries and warnings
 	census     *census     // what tenants with limits use
@@ -37,6 +38,7 @@ func newLeaderState(m *Machine) *leaderState {
 	l := &leaderState{term: t, proposer: &proposer{term: t}, lessor: newLessor(t)}
 	l.roster = newRoster(t, l.proposer)
 	l.publisher = newPublisher(t, l.roster)
+	l.revoker = &revoker{term: t, roster: l.roster}
 	l.lobby = &lobby{term: t, publisher: l.publisher}
 	l.tracker = newTracker(t, l.roster, l.proposer, l.publisher)
 	l.declarer = &declarer{term: t, roster: l.roster, tracker: l.tracker, placerStale: true}
@@ -48,7 +50,7 @@ func newLeaderState(m *Machine) *leaderState {
 	l.inspector = &inspector{term: t, roster: l.roster, tracker: l.tracker, planner: l.planner, matcher: l.matcher, warnings: health.NewMonitor("", t.log)}
 	l.census = newCensus(t, l.tracker)
 	l.answerer = &answerer{
-		term: t, proposer: l.proposer, publisher: l.publisher, tracker: l.tracker,
+		term: t, proposer: l.proposer, publisher: l.publisher, tracker: l.tracker, revoker: l.revoker,
 		declarer: l.declarer, lessor: l.lessor, matcher: l.matcher, inspector: l.inspector, census: l.census, open: map[requestKey]struct{}{},
 	}
 	l.succession = &succession{term: t, roster: l.roster, tracker: l.tracker}
@@ -71,6 +73,7 @@ func (l *leaderState) tick() {
 	}
 	l.publisher.checkVoters()
 	l.lessor.check()
+	l.revoker.check()
 	l.tracker.audit()
 	l.inspector.tick()
 	l.census.tick()
@@ -109,7 +112,11 @@ func (l *leaderState) receive(from ident.Node, msg *protocol.ToController) {
 	case n == nil || !n.subscribed(): // it will be invited
 	case msg.Reports != nil && msg.Reports.Stream == n.id:
 		l.declarer.vitalsChanging(n, &msg.Reports.Vitals)
+		known := n.accessVersion
 		l.tracker.onReports(n, msg.Reports)
+		if n.accessVersion != known {
+			l.revoker.check()
+		}
 		if msg.Reports.Last {
 			l.lobby.admit()
 		}

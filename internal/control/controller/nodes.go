@@ -82,6 +82,9 @@ type node struct {
 	admittedAt         time.Duration
 	questionedAt       time.Duration // when it was last asked, as a founder, whether it lives
 
+	// accessVersion is that of the rights which it last said it enforces.
+	accessVersion uint64
+
 	vitals    meta.Vitals
 	hasVitals bool
 	freeing   freeing

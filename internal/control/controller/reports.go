@@ -34,7 +34,7 @@ func (tr *tracker) onReports(n *node, batch *protocol.Reports) {
 	}
 	n.freeing.update(&n.vitals, &batch.Vitals, tr.loop.Now())
 	n.acked, n.vitals, n.hasVitals = batch.Seq, batch.Vitals, true
-	n.warnings, n.detours = batch.Warnings, batch.Detours
+	n.warnings, n.detours, n.accessVersion = batch.Warnings, batch.Detours, batch.AccessVersion
 	n.clock.sample(batch.WallMillis, tr.loop.Now())
 	if batch.First {
 		n.missing = map[ident.Group]struct{}{}

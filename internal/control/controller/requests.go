@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -30,6 +31,7 @@ type answerer struct {
 	tracker   *tracker
 	declarer  *declarer
 	lessor    *lessor
+	revoker   *revoker
 	matcher   *matcher
 	inspector *inspector
 	census    *census
@@ -143,7 +145,7 @@ func (a *answerer) do(q asked) {
 	origin := meta.Origin{Node: q.from.ID, Boot: q.from.Boot, Seq: q.request.ID, Floor: q.request.Floor}
 	dropped := func() { delete(a.open, q.key()) }
 	submit := func(cmd meta.Command) {
-		a.proposer.submit(proposal{meta.Request{Origin: origin, Command: encode(cmd)}, func(out meta.Outcome) { a.applied(q, cmd, out) }})
+		a.proposer.submit(proposal{meta.Request{Origin: origin, Command: encode(cmd)}, func(out meta.Outcome) { a.enforce(q, cmd, out) }})
 	}
 	complete := func() {
 		a.matcher.withMatch(cmd, dropped, func(cmd meta.Command) { a.declarer.withInitialMembers(cmd, q.from.ID, dropped, submit) })
@@ -156,6 +158,14 @@ func (a *answerer) do(q asked) {
 	default:
 		complete()
 	}
+}
+
+// enforce goes on to applied once every node knows of any right that a command has taken away.
+func (a *answerer) enforce(q asked, cmd meta.Command, out meta.Outcome) {
+	a.revoker.whenKnown(cmd, out, func(err *meta.Error) {
+		out.Err = cmp.Or(err, out.Err)
+		a.applied(q, cmd, out)
+	})
 }
 
 // applied answers a command once it has taken effect.

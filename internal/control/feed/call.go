@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -54,18 +55,20 @@ type call struct {
 	turn               fair.Holder // its place in calls.sent
 	// refusal is why the last attempt was certainly not applied.
 	refusal *meta.Error
-	done    func(body []byte, err *meta.Error)
+	// wanted, unless it is nil, is asked before each attempt. Its error ends the call.
+	wanted func() error
+	done   func(body []byte, err error)
 }
 
 // ask sends a request until it is answered or has expired, which takes at least timeout.
 func ask[T any](c *Client, r protocol.Request, timeout time.Duration, done func(*T, error)) {
-	askFor(c, r.Name.VHost, r, timeout, done)
+	askFor(c, r.Name.VHost, r, timeout, nil, done)
 }
 
 // askFor is ask on behalf of a vhost, or of none for "".
-func askFor[T any](c *Client, vhost string, r protocol.Request, timeout time.Duration, done func(*T, error)) {
+func askFor[T any](c *Client, vhost string, r protocol.Request, timeout time.Duration, wanted func() error, done func(*T, error)) {
 	began := c.loop.Now()
-	k := &call{request: r, deadline: began + timeout, turn: c.sent.Holder(vhost)}
+	k := &call{request: r, deadline: began + timeout, turn: c.sent.Holder(vhost), wanted: wanted}
 	if !k.turn.Take(1) {
 		if c.pending.Len() >= callsMax {
 			done(nil, meta.Errorf(meta.Unavailable, "too many requests are waiting for the metadata (%w)", health.MetadataRequests))
@@ -73,7 +76,7 @@ func askFor[T any](c *Client, vhost string, r protocol.Request, timeout time.Dur
 		}
 		k.turn.Wait(1, func() { c.sendCall(k) })
 	}
-	k.done = func(body []byte, err *meta.Error) {
+	k.done = func(body []byte, err error) {
 		k.turn.Reset()
 		if r.Op == protocol.LookupFresh || r.Op == protocol.Lease || r.Op == protocol.Locate {
 			c.opts.Latency.Observe(latency.Metadata, c.loop.Now()-began)
@@ -117,6 +120,13 @@ func (c *Client) sendCall(k *call) {
 	if !c.subscribed() || k.turn.Waiting() {
 		return
 	}
+	if k.wanted != nil {
+		if err := k.wanted(); err != nil {
+			c.pending.Delete(k.request.ID)
+			k.done(nil, err)
+			return
+		}
+	}
 	for c.floor < k.request.ID && c.pending.Get(c.floor) == nil {
 		c.floor++
 	}
@@ -130,7 +140,7 @@ func (c *Client) sendCall(k *call) {
 }
 
 func (c *Client) resendAll() {
-	for k := range c.pending.All() {
+	for _, k := range c.pending.Values() {
 		c.sendCall(k)
 	}
 }
@@ -196,25 +206,33 @@ func (c *Client) onReply(from ident.Node, r *protocol.Reply) {
 		c.enlist(k)
 		return
 	}
-	k.done(r.Body, r.Err)
+	if r.Err != nil {
+		k.done(nil, r.Err)
+	} else {
+		k.done(r.Body, nil)
+	}
 }
 
 // Do applies a command at most once, retrying across changes of leader. After
 // an error of kind meta.Unavailable it may or may not have been applied. A
 // change of nodes or users is in Cluster by the time done is called.
-func (c *Client) Do(cmd meta.Command, done func(meta.Result, error)) {
+func (c *Client) Do(cmd meta.Command, done func(meta.Result, error)) { c.DoIf(cmd, nil, done) }
+
+// DoIf is Do for a command that is not sent, or sent again, once wanted returns an error. It may have been applied by then.
+// A node that was out of touch has the current Cluster before it sends anything, so wanted can check rights against that.
+func (c *Client) DoIf(cmd meta.Command, wanted func() error, done func(meta.Result, error)) {
 	switch cmd := cmd.(type) {
 	case meta.Import:
-		c.doImport(cmd.Split(), meta.Result{}, done)
+		c.doImport(cmd.Split(), meta.Result{}, wanted, done)
 	case meta.DeleteQueue:
 		c.Forget(cmd.Group)
-		c.do(cmd, done)
+		c.do(cmd, wanted, done)
 	default:
-		c.do(cmd, done)
+		c.do(cmd, wanted, done)
 	}
 }
 
-func (c *Client) do(cmd meta.Command, done func(meta.Result, error)) {
+func (c *Client) do(cmd meta.Command, wanted func() error, done func(meta.Result, error)) {
 	b, err := meta.EncodeCommand(cmd)
 	if err != nil {
 		done(meta.Result{}, meta.Errorf(meta.Invalid, "%v", err))
@@ -224,7 +242,7 @@ func (c *Client) do(cmd meta.Command, done func(meta.Result, error)) {
 		done(meta.Result{}, meta.Errorf(meta.Invalid, "the request is larger than %d bytes (%w)", protocol.CommandBytesMax, health.RequestBytes))
 		return
 	}
-	askFor(c, onBehalfOf(cmd), protocol.Request{Op: protocol.Do, Command: b}, callTimeout, func(r *meta.Result, err error) {
+	askFor(c, onBehalfOf(cmd), protocol.Request{Op: protocol.Do, Command: b}, callTimeout, wanted, func(r *meta.Result, err error) {
 		if err != nil {
 			done(meta.Result{}, err)
 			return
@@ -255,21 +273,25 @@ func onBehalfOf(cmd meta.Command) (vhost string) {
 	return ""
 }
 
-func (c *Client) doImport(parts []meta.Import, total meta.Result, done func(meta.Result, error)) {
+func (c *Client) doImport(parts []meta.Import, total meta.Result, wanted func() error, done func(meta.Result, error)) {
 	if len(parts) == 0 {
 		done(total, nil)
 		return
 	}
 	if smaller := parts[0].Refine(); len(smaller) > 1 {
-		c.doImport(append(smaller, parts[1:]...), total, done)
+		c.doImport(append(smaller, parts[1:]...), total, wanted, done)
 		return
 	}
-	c.do(parts[0], func(r meta.Result, err error) {
+	c.do(parts[0], wanted, func(r meta.Result, err error) {
+		if meta.KindOf(err) == meta.Incomplete { // The part was applied, so the rest follows.
+			c.doImport(parts[1:], total, wanted, func(total meta.Result, later error) { done(total, cmp.Or(later, err)) })
+			return
+		}
 		if err != nil {
 			done(total, err)
 			return
 		}
 		total.Changed, total.Skipped = total.Changed || r.Changed, append(total.Skipped, r.Skipped...)
-		c.doImport(parts[1:], total, done)
+		c.doImport(parts[1:], total, wanted, done)
 	})
 }

@@ -37,6 +37,7 @@ type reporter struct {
 	sentWarnings []health.Warning
 	sentDetours  []protocol.Detour
 	sentSeq      uint64
+	sentAccess   uint64 // a Version
 	sentAt       time.Duration
 	syncs        int // counts the reports of every group that have begun
 }
@@ -80,7 +81,8 @@ func (c *Client) reportChanged() {
 	departing, vitals := c.departing(), c.local.Vitals()
 	vitalsDue := vitals != c.sentVitals || c.loop.Now()-c.sentAt >= vitalsPeriod ||
 		!slices.EqualFunc(c.opts.Health.Warnings(), c.sentWarnings, health.Warning.Equal) || !slices.Equal(c.detours(), c.sentDetours)
-	if len(c.changed) > 0 || vitalsDue || departing && c.seq != c.sentSeq {
+	revocationDue := c.sentAccess < c.Cluster().Revoked
+	if len(c.changed) > 0 || vitalsDue || revocationDue || departing && c.seq != c.sentSeq {
 		groups := slices.Sorted(maps.Keys(c.changed))
 		c.changed = map[ident.Group]struct{}{}
 		c.sendReports(groups, false)
@@ -142,9 +144,9 @@ func (c *Client) sendReports(groups []ident.Group, all bool) {
 
 func (c *Client) sendPart(groups []ident.Group, first, last bool) {
 	c.sentVitals, c.sentWarnings, c.sentDetours = c.local.Vitals(), c.opts.Health.Warnings(), c.detours()
-	c.sentSeq, c.sentAt = c.seq, c.loop.Now()
+	c.sentSeq, c.sentAt, c.sentAccess = c.seq, c.loop.Now(), c.Cluster().Version
 	batch := protocol.Reports{
-		Stream: c.stream, Seq: c.seq, First: first,
+		Stream: c.stream, Seq: c.seq, First: first, AccessVersion: c.sentAccess,
 		Vitals: c.sentVitals, Warnings: c.sentWarnings, WallMillis: c.loop.Wall().UnixMilli(), Detours: c.sentDetours,
 	}
 	for _, g := range groups {

@@ -84,8 +84,8 @@ func MergeNodes(nodes, changed []Node) []Node {
 
 // Access says who may do what. It is immutable, and each list is sorted.
 type Access struct {
-	// Version grows with each change.
-	Version          uint64
+	// Version grows with each change. Revoked is that of the last one which may have taken a right away.
+	Version, Revoked uint64
 	VHosts           []string
 	Users            []User
 	Permissions      []Permission

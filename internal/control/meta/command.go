@@ -34,6 +34,8 @@ type Result struct {
 	Replaced bool `cbor:"30,keyasint,omitempty"`
 	// OvertakenAt, if not zero, says that a removal did nothing, and is the AsOf for another try.
 	OvertakenAt uint64 `cbor:"31,keyasint,omitempty"`
+	// Revoked says that the command may have taken a right away.
+	Revoked bool `cbor:"40,keyasint,omitempty"`
 }
 
 // DeclareQueue makes a queue, or returns the one that has the name. The name

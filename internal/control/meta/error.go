@@ -19,6 +19,7 @@ const (
 	Refused                           // the name is reserved or taken
 	Unsafe                            // it would endanger data, or cannot be carried out
 	Unavailable                       // the metadata did not answer; a command may or may not have been applied
+	Incomplete                        // the command was applied, but is not in force on every node
 )
 
 // Error is a refusal, in words meant for the person who asked.

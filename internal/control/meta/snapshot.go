@@ -22,6 +22,7 @@ type snapshotHead struct {
 	Askers        map[ident.Node]*asker
 	Audit, Logins []AuditEntry
 	Registrations map[ident.Node]trust.Registration
+	AccessRevoked uint64
 }
 
 const typicalRecordBytes = 128
@@ -39,7 +40,7 @@ func (s *State) Freeze() *Frozen {
 	catalog := s.catalog()
 	head := snapshotHead{
 		s.counters, slices.Clone(s.nodes), s.access.Version, Definitions{}, nil, maps.Clone(s.askers),
-		slices.Clone(s.audit), slices.Clone(s.logins), maps.Clone(s.registrations),
+		slices.Clone(s.audit), slices.Clone(s.logins), maps.Clone(s.registrations), s.access.Revoked,
 	}
 	head.Counters.Groups.Issued = slices.Clone(s.Groups.Issued)
 	for id, a := range s.askers {
@@ -94,7 +95,7 @@ func Restore(snapshot []byte) (*State, error) {
 func (s *State) restoreHead(head *snapshotHead) bool {
 	d := &head.Catalog
 	s.counters, s.nodes, s.audit, s.logins = head.Counters, head.Nodes, head.Audit, head.Logins
-	s.access = &Access{head.AccessVersion, d.VHosts, d.Users, d.Permissions, d.Limits, d.TopicPermissions}
+	s.access = &Access{head.AccessVersion, head.AccessRevoked, d.VHosts, d.Users, d.Permissions, d.Limits, d.TopicPermissions}
 	s.labels = d.Labels
 	maps.Copy(s.registrations, head.Registrations)
 	for id, a := range head.Askers {

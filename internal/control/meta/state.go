@@ -181,7 +181,9 @@ func (a *asker) forgetBelow(floor uint64) {
 
 func (s *State) run(c Command) Outcome {
 	s.changes = Changes{}
+	before := s.access
 	result, err := c.apply(s)
+	result.Revoked = s.access.Revoked != before.Revoked
 	return Outcome{result, err, s.changes}
 }
 

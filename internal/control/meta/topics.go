@@ -62,7 +62,7 @@ func (c PutTopicPermission) apply(s *State) (Result, *Error) {
 	case len(p.Exchange) > 255:
 		return Result{}, Errorf(Invalid, "an exchange's name has at most 255 bytes")
 	}
-	s.editAccess(func(a *Access) { a.TopicPermissions = with(a.TopicPermissions, p, compareTopicPermissions) })
+	s.revokeAccess(func(a *Access) { a.TopicPermissions = with(a.TopicPermissions, p, compareTopicPermissions) })
 	s.note(c.By, fmt.Sprintf("set the topic permission of user %q for exchange %q in vhost %q: write %.200q, read %.200q",
 		p.User, p.Exchange, p.VHost, p.Write, p.Read), nil)
 	return Result{Changed: true}, nil

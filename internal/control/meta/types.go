@@ -186,6 +186,8 @@ type User struct {
 	// PasswordHash is in the form that package auth reads. Empty allows no login.
 	PasswordHash string
 	Tags         []string
+	// Serial tells it from earlier users of the same name. Commands need not set it.
+	Serial uint64 `cbor:",omitempty"`
 }
 
 // Permission holds the patterns of the names that a user may touch in a virtual host.

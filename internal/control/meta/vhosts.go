@@ -85,7 +85,7 @@ func (c DeleteVHost) apply(s *State) (Result, *Error) {
 	}
 	s.weigh(v, v.weight, -1) // What is left of it is its policies'.
 	delete(s.vhosts, c.Name)
-	s.editAccess(func(a *Access) {
+	s.revokeAccess(func(a *Access) {
 		a.VHosts = without(a.VHosts, func(name string) bool { return name == c.Name })
 		a.Permissions = without(a.Permissions, func(p Permission) bool { return p.VHost == c.Name })
 		a.Limits = without(a.Limits, func(l Limit) bool { return l.Tenant == Tenant{VHost: c.Name} })
@@ -125,7 +125,11 @@ func (c PutUser) apply(s *State) (Result, *Error) {
 	default:
 		return Result{}, nil
 	}
-	s.editAccess(func(a *Access) { a.Users = with(a.Users, c.User, compareUsers) })
+	if c.User.Serial = old.Serial; !existed {
+		c.User.Serial = s.access.Version
+	}
+	revokes := existed && (old.PasswordHash != c.User.PasswordHash || !c.User.HasTags(old.Tags))
+	s.accessEditor(revokes)(func(a *Access) { a.Users = with(a.Users, c.User, compareUsers) })
 	s.note(c.By, fmt.Sprintf(action, c.User.Name, c.User.Tags), nil)
 	return Result{Changed: true}, nil
 }
@@ -137,7 +141,7 @@ func (c DeleteUser) apply(s *State) (Result, *Error) {
 	if err := s.keepAdministrator(c.Name); err != nil {
 		return Result{}, err
 	}
-	s.editAccess(func(a *Access) {
+	s.revokeAccess(func(a *Access) {
 		a.Users = without(a.Users, func(u User) bool { return u.Name == c.Name })
 		a.Permissions = without(a.Permissions, func(p Permission) bool { return p.User == c.Name })
 		a.Limits = without(a.Limits, func(l Limit) bool { return l.Tenant == Tenant{User: c.Name} })
@@ -158,10 +162,11 @@ func (c PutPermission) apply(s *State) (Result, *Error) {
 	if _, err := auth.Compile(p.Configure, p.Write, p.Read); err != nil {
 		return Result{}, Errorf(Invalid, "%w", err)
 	}
-	if old, _ := s.access.Permission(p.User, p.VHost); old == p {
+	old, replaces := s.access.Permission(p.User, p.VHost)
+	if old == p {
 		return Result{}, nil
 	}
-	s.editAccess(func(a *Access) { a.Permissions = with(a.Permissions, p, comparePermissions) })
+	s.accessEditor(replaces)(func(a *Access) { a.Permissions = with(a.Permissions, p, comparePermissions) })
 	s.note(c.By, fmt.Sprintf("set the permissions of user %q in vhost %q: configure %.200q, write %.200q, read %.200q",
 		p.User, p.VHost, p.Configure, p.Write, p.Read), nil)
 	return Result{Changed: true}, nil
@@ -172,7 +177,7 @@ func (c DeletePermission) apply(s *State) (Result, *Error) {
 	if !ok {
 		return Result{}, Errorf(NotFound, "user '%s' has no permission in vhost '%s'", c.User, c.VHost)
 	}
-	s.editAccess(func(a *Access) { a.Permissions = without(a.Permissions, func(p Permission) bool { return p == old }) })
+	s.revokeAccess(func(a *Access) { a.Permissions = without(a.Permissions, func(p Permission) bool { return p == old }) })
 	s.note(c.By, fmt.Sprintf("delete the permissions of user %q in vhost %q", c.User, c.VHost), nil)
 	return Result{Changed: true}, nil
 }

@@ -22,6 +22,7 @@ type Conn struct {
 	b            *Broker
 	owner        meta.Owner
 	user, vhost  string
+	userSerial   uint64 // see meta.User
 	trusted      bool
 	permission   *auth.Permission
 	revoked      func(*amqp.Error)
@@ -59,7 +60,8 @@ func (b *Broker) Connect(user, vhost string, revoked func(*amqp.Error)) (*Conn, 
 		return nil, amqp.Errorf(amqp.NotAllowed, "%s", refusal)
 	}
 	c := b.newConn(user, vhost)
-	c.permission, c.revoked = permission, revoked
+	record, _ := b.access.User(user)
+	c.permission, c.revoked, c.userSerial = permission, revoked, record.Serial
 	c.takeUpUser()
 	b.conns[c.owner.Connection] = c
 	return c, nil
@@ -89,11 +91,37 @@ func (b *Broker) newConn(user, vhost string) *Conn {
 // review takes up the permission that the user has now.
 func (c *Conn) review() {
 	c.takeUpUser()
-	var refusal string
-	if c.permission, refusal = c.b.admit(c.user, c.vhost); refusal != "" {
+	permission, refusal := c.b.admit(c.user, c.vhost)
+	// This node may hear of a deletion only together with a new user of the same name.
+	if now, _ := c.b.access.User(c.user); refusal == "" && now.Serial != c.userSerial {
+		permission, refusal = nil, "user '"+c.user+"' was deleted"
+	}
+	changed := permission != c.permission
+	c.permission = permission
+	switch {
+	case refusal != "":
 		delete(c.b.conns, c.owner.Connection)
 		if c.revoked != nil {
 			c.revoked(amqp.Errorf(amqp.ConnectionForced, "%s", refusal))
+		}
+	case changed:
+		for _, ch := range slices.Clone(c.channels) {
+			ch.reviewConsumers()
+		}
+	}
+}
+
+// reviewConsumers fails a channel that consumes from a queue which its user may no longer read.
+func (ch *Channel) reviewConsumers() {
+	checked := map[ident.Group]bool{}
+	for _, con := range ch.consumers {
+		if checked[con.queue.Group] {
+			continue
+		}
+		checked[con.queue.Group] = true
+		if err := ch.conn.may(auth.Read, aQueue, con.queue.Name); err != nil {
+			ch.fail(err)
+			return
 		}
 	}
 }

@@ -200,3 +200,34 @@ func TestAccessIsWithdrawnFromOpenConnections(t *testing.T) {
 
 	r.open(b.ConnectTrusted("/")).durable("q", nil)
 }
+
+func TestAConnectionDoesNotPassToANewUserOfTheSameName(t *testing.T) {
+	r := newRig(t)
+	r.addUser("clerk", "^own")
+	n := r.nodes[1]
+	var revoked *amqp.Error
+	c, _ := n.broker.Connect("clerk", "/", func(err *amqp.Error) { revoked = err })
+
+	hear := n.onCluster
+	n.onCluster = func(*meta.Cluster) {}
+	r.apply(meta.DeleteUser{Name: "clerk"})
+	r.addUser("clerk", ".*")
+	hear(n.Cluster())
+
+	wantRefusal(t, revoked, "320 user 'clerk' was deleted")
+	_, err := r.open(c).declare(QueueDeclare{Name: "payroll"})
+	wantRefusal(t, err, "403 configure access")
+}
+
+func TestAConsumerEndsWithTheRightToReadItsQueue(t *testing.T) {
+	r := newRig(t)
+	r.addUser("clerk", ".*")
+	kept, lost := r.connectAs(1, "clerk"), r.connectAs(1, "clerk")
+	kept.durable("own", nil)
+	kept.ok(kept.consume(Consume{Queue: "own"}))
+	lost.durable("payroll", nil)
+	lost.ok(lost.consume(Consume{Queue: "payroll"}))
+	r.addUser("clerk", "^own")
+	kept.ok(kept.failed)
+	wantRefusal(t, lost.failed, "403 read access to queue 'payroll'")
+}

@@ -45,6 +45,7 @@ type conn struct {
 	// The handshake fills these in, and then they stay as they are.
 	info     Connection
 	terms    terms
+	login    login
 	loggedIn atomic.Bool
 	isShed   atomic.Bool
 
@@ -149,6 +150,10 @@ func (c *conn) open(done func()) {
 	}
 	if s.open.Load() >= int64(s.opts.ConnectionsMax) {
 		answer(amqp.Errorf(amqp.NotAllowed, "connection refused: node connection limit (%d) is reached (%w)", s.opts.ConnectionsMax, health.NodeConnections))
+		return
+	}
+	if !c.login.holds(s.opts.Cluster().Access) {
+		answer(amqp.Errorf(amqp.ConnectionForced, "user '%s' was deleted or given a new password during the login", c.info.User))
 		return
 	}
 	b, err := s.connect(c.info.User, c.info.VHost, func(err *amqp.Error) { c.fail(err, 0) })

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -61,6 +62,7 @@ type rig struct {
 	t      testing.TB
 	broker *fakeBroker
 	addr   string
+	users  *atomic.Pointer[meta.Cluster]
 }
 
 // newRig's server knows the users guest and ann, both with the password "secret".
@@ -74,16 +76,18 @@ func newRig(t testing.TB, o Options) *rig {
 	digest := sha256.Sum256([]byte("saltsecret")) // a cheap hash, as RabbitMQ makes them
 	hash := must(auth.ImportHash("", base64.StdEncoding.EncodeToString(append([]byte("salt"), digest[:]...))))
 	cluster := &meta.Cluster{Access: &meta.Access{Users: []meta.User{{Name: "ann", PasswordHash: hash}, {Name: "guest", PasswordHash: hash}}}}
+	users := new(atomic.Pointer[meta.Cluster])
+	users.Store(cluster)
 	onLookup := o.Cluster
 	o.Loop, o.Log = l, slog.New(slog.DiscardHandler)
 	o.Cluster = func() *meta.Cluster {
 		if onLookup != nil {
 			onLookup()
 		}
-		return cluster
+		return users.Load()
 	}
 
-	r := &rig{Server: New(o), t: t, broker: &fakeBroker{consumers: map[string]func(amqp.Message){}, ready: map[string][]amqp.Message{}}}
+	r := &rig{Server: New(o), t: t, users: users, broker: &fakeBroker{consumers: map[string]func(amqp.Message){}, ready: map[string][]amqp.Message{}}}
 	r.connect = r.broker.connect
 	r.addr = r.listen(func(l net.Listener) net.Listener { return l })
 	t.Cleanup(func() {

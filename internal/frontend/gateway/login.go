@@ -9,6 +9,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/net/strangers"
 )
 
@@ -46,14 +47,15 @@ func (c *conn) logIn(m *amqp.ConnectionStartOk) error {
 		verifier.NoteFailure(from, who.user)
 		return amqp.Errorf(amqp.AccessRefused, "user '%s' can only connect via localhost", who.user)
 	}
+	var user meta.User
 	if who.vouched {
-		err = verifier.VerifyName(c.ctx, from, who.user, func() bool {
-			_, exists := c.server.opts.Cluster().User(who.user)
+		err = verifier.VerifyName(c.ctx, from, who.user, func() (exists bool) {
+			user, exists = c.server.opts.Cluster().User(who.user)
 			return exists
 		})
 	} else {
 		err = verifier.Verify(c.ctx, from, who.user, who.password, func() string {
-			user, _ := c.server.opts.Cluster().User(who.user)
+			user, _ = c.server.opts.Cluster().User(who.user)
 			return user.PasswordHash
 		})
 	}
@@ -64,8 +66,21 @@ func (c *conn) logIn(m *amqp.ConnectionStartOk) error {
 		return amqp.Errorf(amqp.AccessRefused, "Login was refused using authentication mechanism %s", m.Mechanism)
 	case err == nil:
 		c.info.User, c.info.Mechanism = who.user, m.Mechanism
+		c.login = login{user, who.vouched}
 	}
 	return err
+}
+
+// login is the user as it was when the client proved to be that user.
+type login struct {
+	user    meta.User
+	vouched bool
+}
+
+// holds reports whether the same proof would still do. The client decides how long the rest of its handshake takes.
+func (l login) holds(access *meta.Access) bool {
+	now, exists := access.Current(l.user)
+	return exists && (l.vouched || now.PasswordHash == l.user.PasswordHash)
 }
 
 // claimOf ignores, as RabbitMQ does, any name of somebody else that the client asks to act as.

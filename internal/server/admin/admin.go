@@ -46,6 +46,8 @@ type Options struct {
 	Latency *latency.Recorder
 	// Stuck reports whether the node's loop has stopped taking turns. It may be nil.
 	Stuck func() bool
+	// CutOff reports whether the node has let its clients go for being out of touch. It may be nil.
+	CutOff func() bool
 	// MemoryBytes is the node's memory limit, or zero for none. It bounds the largest requests.
 	MemoryBytes int64
 	// Broker does what /api/ asks of messages and of teams. Without it that is refused.
@@ -90,7 +92,7 @@ func New(opts Options) http.Handler {
 	memoryBytes := cmp.Or(opts.MemoryBytes, math.MaxInt64)
 	s.api = &rabbit.API{
 		Node: opts.Name, Version: Version(), Metadata: s.metadata, Local: opts.Local, Health: opts.Health,
-		Broker:         ask.Broker{Loop: opts.Loop, Broker: opts.Broker},
+		Broker:         ask.Broker{Loop: opts.Loop, Broker: opts.Broker, CutOff: opts.CutOff},
 		Verifier:       opts.Verifier,
 		ImportBytesMax: min(memoryBytes/32, rabbit.DefinitionsBytesMax),
 		DetailBytesMax: opts.MemoryBytes / 16,

@@ -33,7 +33,8 @@ const (
 //   - It hears fewer than half of the nodes. One that holds nothing can still be
 //     a gateway to queues that work.
 //
-// No promise depends on the verdict: to a queue, the clients have merely left.
+// To a queue, the clients have merely left. But the metadata leader counts on the verdict when it reports a
+// revocation as done without this node (package controller). So it lasts until the node has the feed again.
 type isolation struct {
 	// aloneFor adds up checks, and not the clock, so that a pause does not count.
 	aloneFor time.Duration
@@ -78,7 +79,7 @@ func (c *Core) checkIsolation() {
 			c.aloneFor = pollAfter
 		}
 	}
-	cutOff := c.aloneFor >= cutOffAfter
+	cutOff := c.aloneFor >= cutOffAfter || c.CutOff() && !c.Feed.Connected()
 	c.Health.Set(health.CutOff, cutOff, "cut off from the cluster, so it turns clients away")
 	switch {
 	case c.cutOff.Swap(cutOff) == cutOff:

@@ -154,3 +154,20 @@ func TestABrokenLinkIsBypassedAndReported(t *testing.T) {
 	r.net.Lose = nil
 	r.awaitWarnings(r.nodes[0])
 }
+
+func TestACutOffNodeStaysShutUntilItKnowsWhatWasRevokedMeanwhile(t *testing.T) {
+	r := newRig(t, 1, 7)
+	holders, rest := r.holders(r.declare(r.nodes[0], "q").Group)
+	r.do(rest[0], meta.PutUser{User: meta.User{Name: "clerk"}})
+	r.converge(rest[0])
+	r.partition(holders[0])
+	r.RunFor(cutOffAfter + 2*time.Second)
+	r.do(rest[0], meta.DeleteUser{Name: "clerk"})
+
+	r.partition(holders[0], holders[1]) // They are a majority of the queue, and not of the metadata.
+	r.RunFor(5 * time.Second)
+	r.expectCutOff(time.Minute, holders[0])
+	r.partition()
+	r.RunFor(5 * time.Second)
+	r.expectCutOff(time.Second)
+}

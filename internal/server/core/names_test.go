@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -130,5 +131,28 @@ func TestAMistypedRackMakesNoNewRack(t *testing.T) {
 	r.do(via, meta.Admit{Selection: named(n)})
 	if rack := r.record(n).Rack; rack != "typo" {
 		t.Fatalf("once admitted it is in rack %q", rack)
+	}
+}
+
+func TestAReplacedMachineThatReturnsHearsOfItAndGivesUpItsCopies(t *testing.T) {
+	r := newRig(t, 1, 6)
+	via, old := r.nodes[0], r.nodes[5]
+	r.do(via, meta.PutUser{User: meta.User{Name: "leaver"}})
+	for i := range 10 {
+		r.declare(via, fmt.Sprint("q", i))
+	}
+	r.crash(old)
+	r.RunFor(3 * time.Second)
+	r.do(via, meta.Admit{Selection: named(old)})
+	r.await("the spare joins", r.namesake(old).Joined)
+	r.do(via, meta.DeleteUser{Name: "leaver"}) // The replaced machine does not hold that up.
+
+	r.start(old)
+	r.await("the old machine knows what it is, and holds nothing", func() bool {
+		self, _ := old.Self()
+		return old.Joined() && self.Superseded && len(old.Raft.Replicas()) == 0
+	})
+	if _, known := old.Feed.Cluster().User("leaver"); known {
+		t.Error("it still knows a deleted user")
 	}
 }

@@ -54,7 +54,7 @@ func (n *node) listen() (closeAll func(), err error) {
 	n.loop.Post(n.openBrowseDesk)
 	api := web.NewServer(admin.New(admin.Options{
 		Name: cfg.Name, Loop: n.loop, Feed: n.core.Feed, Broker: n.core.Broker, Local: local{n}, Health: n.core.Health,
-		Latency: &n.latency, Stuck: n.watchdog.stuck, MemoryBytes: cfg.MemoryBytes, Verifier: verifier, Log: cfg.Log,
+		Latency: &n.latency, Stuck: n.watchdog.stuck, CutOff: n.core.CutOff, MemoryBytes: cfg.MemoryBytes, Verifier: verifier, Log: cfg.Log,
 	}), cfg.MemoryBytes)
 	api.ErrorLog = slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug)
 	closeAll = func() {

@@ -124,6 +124,8 @@ type Reports struct {
 	WallMillis int64 `cbor:"8,keyasint,omitempty"`
 	// Detours are the links that the node has routed around.
 	Detours []Detour `cbor:"9,keyasint,omitempty"`
+	// AccessVersion is that of the rights which the node enforces.
+	AccessVersion uint64 `cbor:"30,keyasint,omitempty"`
 }
 
 // Detour says that a node reaches Peer only through Relay.

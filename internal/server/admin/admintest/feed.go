@@ -38,6 +38,10 @@ func (c *Cluster) Cluster() *meta.Cluster {
 	return &meta.Cluster{ID: 1, Nodes: slices.Clone(c.state.Nodes()), Leader: 1, Access: c.state.Access(), Upgrade: c.state.Upgrade}
 }
 
+func (c *Cluster) DoIf(cmd meta.Command, _ func() error, done func(meta.Result, error)) {
+	c.Do(cmd, done)
+}
+
 func (c *Cluster) Do(cmd meta.Command, done func(meta.Result, error)) {
 	answer(c, done, func() (meta.Result, error) {
 		first := []ident.Node{1, 2, 3}

@@ -13,13 +13,18 @@ import (
 type Broker struct {
 	Loop   loop.Loop
 	Broker *broker.Broker
+	// CutOff, unless it is nil, reports whether the node has let its AMQP clients go, and so may not know of a revocation.
+	CutOff func() bool
 }
+
+var errCutOff = meta.Errorf(meta.Unavailable, "this node is cut off from its cluster; ask another")
 
 // Channel is a channel on a connection of its own, for one goroutine. Its errors
 // are *amqp.Error if the broker refused, and the first ends it.
 type Channel struct {
-	ctx  context.Context
-	loop loop.Loop
+	ctx    context.Context
+	loop   loop.Loop
+	cutOff func() bool
 
 	// These belong to the loop.
 	conn    *broker.Conn
@@ -32,7 +37,7 @@ func (b Broker) Open(ctx context.Context, user, vhost string) (*Channel, error) 
 	if b.Broker == nil {
 		return nil, meta.Errorf(meta.Refused, "this node cannot do that over HTTP: use an AMQP client")
 	}
-	c := &Channel{ctx: ctx, loop: b.Loop}
+	c := &Channel{ctx: ctx, loop: b.Loop, cutOff: b.CutOff}
 	err := c.Do(func(_ *broker.Channel, done func(*amqp.Error)) {
 		var refusal *amqp.Error
 		if user == "" {
@@ -72,6 +77,10 @@ func (c *Channel) Do(operation func(*broker.Channel, func(*amqp.Error))) error {
 // Call is Do for an operation that has a result.
 func Call[T any](c *Channel, operation func(*broker.Channel, func(T, *amqp.Error))) (T, error) {
 	return await(c.ctx, c.loop, func(done func(T, error)) {
+		if c.cutOff != nil && c.cutOff() {
+			done(*new(T), errCutOff)
+			return
+		}
 		operation(c.channel, func(result T, refusal *amqp.Error) {
 			if refusal != nil {
 				done(result, refusal)

@@ -40,7 +40,7 @@ func (m Metadata) EachBinding(ctx context.Context, q meta.RoutingQuery) iter.Seq
 
 func routing[T any](ctx context.Context, m Metadata, q meta.RoutingQuery, items func(*meta.RoutingPart) []T) iter.Seq2[T, error] {
 	return inParts(q, func(q meta.RoutingQuery) ([]T, *meta.RoutingQuery, error) {
-		part, err := await(ctx, m.Loop, func(done func(*meta.RoutingPart, error)) { m.Feed.Routing(q, done) })
+		part, err := query(ctx, m.Loop, func(done func(*meta.RoutingPart, error)) { m.Feed.Routing(q, done) })
 		if err != nil {
 			return nil, nil, err
 		}

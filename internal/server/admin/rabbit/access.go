@@ -220,12 +220,16 @@ func (a *API) deleteUsers(r *http.Request) (any, error) {
 	if err := read(r, &body); err != nil {
 		return nil, err
 	}
+	var incomplete error
 	for _, name := range body.Users {
-		if _, err := a.delete(r, meta.DeleteUser{Name: name, By: by(r)}); err != nil && meta.KindOf(err) != meta.NotFound {
+		switch _, err := a.delete(r, meta.DeleteUser{Name: name, By: by(r)}); {
+		case meta.KindOf(err) == meta.Incomplete:
+			incomplete = err
+		case err != nil && meta.KindOf(err) != meta.NotFound:
 			return nil, err
 		}
 	}
-	return web.Empty(http.StatusNoContent), nil
+	return web.Empty(http.StatusNoContent), incomplete
 }
 
 // Permission holds the patterns of the names that a user may touch in a vhost.

@@ -41,24 +41,38 @@ var errForeignVHost = notAuthorised("User not authorised to access virtual host"
 // that the user may not see. Without one, f must leave out such vhosts itself.
 func (a *API) look(path string, f web.Func) web.Route {
 	return web.Route{Pattern: "GET " + path, Role: auth.Management, Handler: web.Func(func(r *http.Request) (any, error) {
-		if vhost := part(r, "vhost"); vhost != "" && !a.Sees(r, vhost) {
-			return nil, errForeignVHost
+		if seesAll(r) {
+			return f(r)
 		}
-		return f(r)
+		return a.inOwnVHost(r, f)
 	})}
+}
+
+// inOwnVHost runs f for as long as the vhost in the path, if there is one, is the user's own.
+func (a *API) inOwnVHost(r *http.Request, f web.Func) (any, error) {
+	vhost := part(r, "vhost")
+	check := func() error {
+		if vhost != "" && !a.owns(r, vhost) {
+			return errForeignVHost
+		}
+		return nil
+	}
+	if err := check(); err != nil {
+		return nil, err
+	}
+	return f(web.While(r, check))
 }
 
 // change is a route for administrators, and for users whose tags pass a test, in their own vhosts.
 func (a *API) change(pattern string, allowed func(tags []string) bool, f web.Func) web.Route {
 	return web.Route{Pattern: pattern, Role: auth.Management, Handler: web.Func(func(r *http.Request) (any, error) {
-		switch vhost := part(r, "vhost"); {
+		switch {
 		case isAdministrator(r):
+			return f(r)
 		case !allowed(web.User(r).Tags):
 			return nil, web.Errorf(http.StatusForbidden, "the tags of user %q do not allow this", by(r))
-		case vhost != "" && !a.owns(r, vhost):
-			return nil, errForeignVHost
 		}
-		return f(r)
+		return a.inOwnVHost(r, f)
 	})}
 }
 

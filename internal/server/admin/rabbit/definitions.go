@@ -93,14 +93,17 @@ func (a *API) importFile(r *http.Request) (any, error) {
 		}
 		in.skipMisplaced(&defs, existing.Queues)
 	}
+	var incomplete error
 	for _, batch := range (meta.Import{Definitions: defs, By: by(r)}).Split() {
 		result, err := a.Metadata.Do(r.Context(), batch)
-		if err != nil {
+		if meta.KindOf(err) == meta.Incomplete {
+			incomplete = err
+		} else if err != nil {
 			return nil, fmt.Errorf("the import stopped part of the way, and is safe to repeat: %w", err)
 		}
 		in.Skipped = append(in.Skipped, result.Skipped...)
 	}
-	return in.Imported, nil
+	return in.Imported, incomplete
 }
 
 // Rehearse returns what an import of file would skip, in a cluster of some version that has exported existing.

@@ -2,7 +2,6 @@ package rabbit
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"math"
 	"net/http"
@@ -44,7 +43,7 @@ func (a *API) moveBack(r *http.Request) (any, error) {
 	})
 	if doc.Moved > 0 { // It is audited even if it was cut short.
 		action := fmt.Sprintf("move dead letters back from queue %q in vhost %q; moved: %d", part(r, "name"), part(r, "vhost"), doc.Moved)
-		_, noteErr := a.Metadata.Do(context.WithoutCancel(r.Context()), meta.Note{By: by(r), Action: action})
+		_, noteErr := a.Metadata.Do(web.Regardless(r.Context()), meta.Note{By: by(r), Action: action})
 		err = cmp.Or(err, noteErr)
 	}
 	return doc, err

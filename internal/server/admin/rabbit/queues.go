@@ -1,7 +1,6 @@
 package rabbit
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"iter"
@@ -311,16 +310,14 @@ func (a *API) dropMessages(r *http.Request, verb string, operation func(*broker.
 	if err := checkNotDelayed(r); err != nil {
 		return nil, err
 	}
-	client := r.Context()
-	r = r.WithContext(context.WithoutCancel(client))
 	return web.Empty(http.StatusNoContent), a.onChannel(r, func(ch *ask.Channel) error {
-		defer context.AfterFunc(client, ch.Close)()
+		defer web.OnHangUp(r, ch.Close)()
 		dropped, err := ask.Call(ch, operation)
 		if err != nil {
 			return err
 		}
 		action := fmt.Sprintf("%s queue %q in vhost %q; ready messages dropped: %d", verb, part(r, "name"), part(r, "vhost"), dropped)
-		_, err = a.Metadata.Do(r.Context(), meta.Note{By: by(r), Action: action})
+		_, err = a.Metadata.Do(web.Regardless(r.Context()), meta.Note{By: by(r), Action: action})
 		return err
 	})
 }

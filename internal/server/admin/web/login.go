@@ -60,9 +60,43 @@ func (g Gate) Require(role auth.Role, next http.Handler) http.Handler {
 			return
 		}
 		g.Turns.run(r.Context(), user.Name, func() {
-			visitorOf(r).asUser(func() { next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), userKey{}, user))) })
+			visitorOf(r).asUser(func() { g.serve(w, r, user, next) })
 		})
 	})
+}
+
+// serve runs a request that has its turn. The login may be old by now, and older still when the body has come.
+func (g Gate) serve(w http.ResponseWriter, r *http.Request, user meta.User, next http.Handler) {
+	asked, release := lingering(r)
+	defer release()
+	asked = While(asked, func() error { return g.checkRights(user) })
+	asked = asked.WithContext(context.WithValue(asked.Context(), userKey{}, user))
+	proven := user.PasswordHash
+	logInAgain := func() error {
+		if now, exists := g.Cluster().Current(user); exists && now.PasswordHash != proven {
+			again, err := g.login(r, auth.None)
+			if err != nil {
+				return err
+			}
+			proven = again.PasswordHash
+		}
+		return g.checkRights(user)
+	}
+	if err := logInAgain(); err != nil {
+		Fail(w, err)
+		return
+	}
+	asked.Body = checkedBody{r.Body, logInAgain}
+	next.ServeHTTP(w, asked)
+}
+
+// checkRights refuses a user who has been deleted or has lost a tag since its login.
+func (g Gate) checkRights(user meta.User) error {
+	now, exists := g.Cluster().Current(user)
+	if keptAll := now.HasTags(user.Tags) || auth.RoleOf(now.Tags) == auth.Administrator; !exists || !keptAll {
+		return Errorf(http.StatusUnauthorized, "user %q was deleted or lost a tag during the request", user.Name)
+	}
+	return nil
 }
 
 func (g Gate) login(r *http.Request, role auth.Role) (meta.User, *Error) {

@@ -230,6 +230,9 @@ func decode(d *json.Decoder, doc any) error {
 	if err == nil || err == io.EOF {
 		return nil
 	}
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return refusal
+	}
 	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return Errorf(http.StatusRequestEntityTooLarge, "the body is over the limit of %d bytes (%w)", tooLarge.Limit, health.RequestBytes)
 	}

@@ -1,0 +1,127 @@
+package controller
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+const (
+	// revocationPatience is how long the answer to a revocation waits for the nodes. It is less than a feed waits for an answer.
+	revocationPatience = 8 * time.Second
+	// strandedMax is the most nodes that are sure to find out that they are cut off. Each asks at least
+	// eight nodes, itself perhaps included, and serves on if it hears half of them (package core).
+	strandedMax = 3
+)
+
+// revoker holds back the answer to a command that takes a right away, until no node can go on granting it.
+//
+// A node checks rights against its own copy of them, also while it hears no metadata leader. So a node
+// that is out of reach cannot be made to stop, and the most that can be done is to say so.
+type revoker struct {
+	*term
+	roster  *roster
+	waiters []revocation
+}
+
+type revocation struct {
+	version  uint64 // of the Access that every node must have
+	deadline time.Duration
+	done     func(*meta.Error)
+}
+
+// whenKnown calls done once an applied command is in force everywhere, or with an error that names the nodes where it may not be.
+// A repeated command changes nothing, but the first may still not have reached them.
+func (rv *revoker) whenKnown(cmd meta.Command, out meta.Outcome, done func(*meta.Error)) {
+	onlyGrants := out.Result.Changed && !out.Result.Revoked
+	failed := out.Err != nil && out.Err.Kind != meta.NotFound
+	if !meta.MayRevoke(cmd) || onlyGrants || failed {
+		done(nil)
+		return
+	}
+	r := revocation{rv.state.Access().Revoked, rv.loop.Now() + revocationPatience, done}
+	if !rv.conclude(r) {
+		rv.waiters = append(rv.waiters, r)
+	}
+}
+
+// check answers the waiters whose time has come. A later one needs all that an earlier one does.
+func (rv *revoker) check() {
+	for len(rv.waiters) > 0 && rv.conclude(rv.waiters[0]) {
+		rv.waiters = rv.waiters[1:]
+	}
+}
+
+// conclude answers a revocation if it can be answered now.
+func (rv *revoker) conclude(r revocation) bool {
+	isUnaware := func(n *node) bool { return n.accessVersion < r.version }
+	unaware := rv.nodesWhere(isUnaware)
+	switch {
+	// A node that went down after it had heard may be keeping the unaware ones company.
+	case len(unaware) == 0, rv.willStopServing(rv.nodesWhere(func(n *node) bool { return isUnaware(n) || n.Down })):
+		r.done(nil)
+	case rv.loop.Now() >= r.deadline:
+		r.done(unreached(unaware))
+	default:
+		return false
+	}
+	return true
+}
+
+// nodesWhere leaves out the nodes that are down and have been replaced.
+func (rv *revoker) nodesWhere(match func(*node) bool) (nodes []*node) {
+	for _, record := range rv.state.Nodes() {
+		n := rv.roster.nodes[record.ID]
+		desired, leaving := rv.state.Load(n.ID)
+		replaced := n.Down && (n.Hidden() || n.Unwanted() && desired+leaving == 0)
+		if match(n) && !replaced {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// willStopServing reports whether some nodes are either dead, or will let their clients go because they are cut off.
+// That is so if they are silent, few, and have no queue that they could keep running among themselves.
+func (rv *revoker) willStopServing(nodes []*node) bool {
+	answers := func(n *node) bool { return !n.Down || rv.mesh.Alive(n.ID) }
+	if len(nodes) > strandedMax || len(nodes) >= rv.others(nodes) || slices.ContainsFunc(nodes, answers) {
+		return false
+	}
+	if len(nodes) == 1 {
+		return true
+	}
+	held := map[ident.Group]bool{}
+	for _, n := range nodes {
+		for _, g := range rv.state.Held(n.ID) {
+			if held[g] && g != ident.MetaGroup {
+				return false
+			}
+			held[g] = true
+		}
+	}
+	return true
+}
+
+// others counts the nodes that are meant to be there, apart from some.
+func (rv *revoker) others(nodes []*node) (count int) {
+	for _, n := range rv.roster.nodes {
+		if !n.Unwanted() && !slices.Contains(nodes, n) {
+			count++
+		}
+	}
+	return count
+}
+
+func unreached(nodes []*node) *meta.Error {
+	var names []string
+	for _, n := range nodes {
+		names = append(names, n.Name)
+	}
+	slices.Sort(names)
+	return meta.Errorf(meta.Incomplete, "the change is saved, but these nodes have not confirmed it, and may still serve clients under the old rights: %s. "+
+		"Stop them, or restore their network. They take up the change before anything else when they return", strings.Join(names, ", "))
+}

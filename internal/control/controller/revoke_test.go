@@ -1,0 +1,98 @@
+package controller_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+var (
+	addClerk    = meta.PutUser{User: meta.User{Name: "clerk", PasswordHash: "old"}}
+	deleteClerk = meta.DeleteUser{Name: "clerk"}
+)
+
+func (h *host) knowsClerk() bool {
+	_, known := h.feed.Cluster().User("clerk")
+	return known
+}
+
+// followers returns the hosts that do not lead the metadata.
+func (r *rig) followers() []*host {
+	return slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return h == r.metaLeader() })
+}
+
+func TestARevocationIsAnsweredOnceEveryNodeKnows(t *testing.T) {
+	r := newRig(t, 1, 7, 3)
+	leader, late := r.metaLeader(), r.bystander()
+	leader.do(addClerk)
+	r.until("the user is known", time.Second, late.knowsClerk)
+
+	late.cut = true
+	r.world.After(300*time.Millisecond, func() { late.cut = false })
+	if leader.do(deleteClerk); late.knowsClerk() {
+		t.Error("the deletion was answered while a node still knows the user")
+	}
+}
+
+func TestARevocationNamesTheNodesThatMayServeOnWithoutIt(t *testing.T) {
+	r := newRig(t, 1, 5, 5)
+	r.declare(20)
+	leader, apart := r.metaLeader(), r.followers()[:2]
+	leader.do(addClerk)
+	apart[0].cut, apart[1].cut = true, true
+	r.world.RunFor(5 * time.Second)
+
+	leader.do(meta.PutUser{User: meta.User{Name: "newcomer"}}) // A grant waits for nobody.
+	newPassword := meta.PutUser{User: meta.User{Name: "clerk", PasswordHash: "new"}}
+	for _, cmd := range []meta.Command{newPassword, newPassword, deleteClerk, deleteClerk} {
+		_, err := leader.try(cmd)
+		if meta.KindOf(err) != meta.Incomplete || !strings.Contains(err.Error(), apart[0].name+", "+apart[1].name) {
+			t.Errorf("%T was answered with %v", cmd, err)
+		}
+	}
+
+	apart[0].cut, apart[1].cut = false, false
+	r.until("both hear of it", 5*time.Second, func() bool { return !apart[0].knowsClerk() && !apart[1].knowsClerk() })
+	if _, err := leader.try(deleteClerk); meta.KindOf(err) != meta.NotFound {
+		t.Errorf("after the heal: %v", err)
+	}
+}
+
+func TestOneDeadNodeDoesNotHoldUpARevocation(t *testing.T) {
+	for _, deadFor := range []time.Duration{0, 2 * repairAfter} {
+		r := newRig(t, 1, 3, 3)
+		r.declare(5)
+		r.metaLeader().do(addClerk)
+		r.bystander().kill()
+		r.world.RunFor(deadFor)
+		r.metaLeader().do(deleteClerk)
+	}
+}
+
+func TestACommandThatWaitedOutACutIsNotSentForADeletedUser(t *testing.T) {
+	r := newRig(t, 1, 5, 5)
+	leader, away := r.metaLeader(), r.bystander()
+	leader.do(addClerk)
+	r.until("the user is known", time.Second, away.knowsClerk)
+	away.cut = true
+	leader.do(deleteClerk)
+
+	errDeleted := errors.New("the user is gone")
+	wanted := func() error {
+		if !away.knowsClerk() {
+			return errDeleted
+		}
+		return nil
+	}
+	r.world.After(2*time.Second, func() { away.cut = false })
+	_, err := await(r, func(done func(meta.Result, error)) {
+		away.feed.DoIf(meta.PutUser{User: meta.User{Name: "ghost"}}, wanted, done)
+	})
+	if _, made := leader.feed.Cluster().User("ghost"); made || err != errDeleted {
+		t.Errorf("made: %t; answered with %v", made, err)
+	}
+}

@@ -1,0 +1,67 @@
+package admin_test
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/drover-mq/drover/internal/server/admin/admintest"
+)
+
+// lateBody lets something happen after a request's login, and before its body.
+type lateBody struct {
+	meanwhile func()
+	io.Reader
+}
+
+func (b *lateBody) Read(p []byte) (int, error) {
+	if b.meanwhile != nil {
+		b.meanwhile()
+		b.meanwhile = nil
+	}
+	return b.Reader.Read(p)
+}
+
+func TestASlowRequestDoesNotOutliveTheRightToIt(t *testing.T) {
+	type call struct{ method, path, body string }
+	leaver := func(tags string) call {
+		return call{"PUT", "/api/users/leaver", `{"password_hash": "` + admintest.RabbitPasswordHash + `", "tags": "` + tags + `"}`}
+	}
+	var (
+		deletion    = call{"DELETE", "/api/users/leaver", ""}
+		permission  = call{"PUT", "/api/permissions/%2F/leaver", `{"configure": ".*", "write": ".*", "read": ".*"}`}
+		makesUser   = call{"PUT", "/api/users/ghost", `{"password_hash": "", "tags": "administrator"}`}
+		makesPolicy = call{"PUT", "/api/policies/%2F/ghost", `{"pattern": ".*", "definition": {"max-length": 0}}`}
+	)
+	for name, scene := range map[string]struct {
+		tags      string
+		request   call
+		meanwhile []call
+	}{
+		"deleted":              {"administrator", makesUser, []call{deletion}},
+		"made again":           {"administrator", makesUser, []call{deletion, leaver("administrator")}},
+		"demoted":              {"administrator", makesUser, []call{leaver("monitoring")}},
+		"given a new password": {"administrator", makesUser, []call{{"PUT", "/api/users/leaver", `{"password_hash": ""}`}}},
+		"put out of the vhost": {"policymaker", makesPolicy, []call{{"DELETE", permission.path, ""}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := admintest.New(t, 3, 1, 0)
+			administer := func(calls ...call) {
+				for _, k := range calls {
+					if w := c.Call(admintest.Administrator, k.method, k.path, k.body); w.Code >= 300 {
+						t.Fatalf("%v: %d %s", k, w.Code, w.Body)
+					}
+				}
+			}
+			administer(leaver(scene.tags), permission)
+			r := admintest.Request("leaver", scene.request.method, scene.request.path, "")
+			r.Body = io.NopCloser(&lateBody{func() { administer(scene.meanwhile...) }, strings.NewReader(scene.request.body)})
+			answer := admintest.Serve(c.Handler, r)
+			made := c.Call(admintest.Administrator, "GET", scene.request.path, "")
+			if answer.Code != http.StatusUnauthorized || made.Code != http.StatusNotFound {
+				t.Errorf("it was answered with %d %s, and left %s", answer.Code, answer.Body, made.Body)
+			}
+		})
+	}
+}

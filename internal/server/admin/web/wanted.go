@@ -1,0 +1,75 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"time"
+)
+
+// lingerAfterHangUp is how long a request keeps its turn for work that it began before its client hung up.
+// Every such piece of work ends or fails sooner.
+const lingerAfterHangUp = 35 * time.Second
+
+type (
+	wantedKey struct{}
+	clientKey struct{} // holds the context that ends at the hang-up
+)
+
+// Wanted returns why no more work may be started for a request: its client has gone, or its user
+// has lost the right to it. It does not block, and any goroutine may call it.
+func Wanted(ctx context.Context) error {
+	if check, ok := ctx.Value(wantedKey{}).(func() error); ok {
+		return check()
+	}
+	return nil
+}
+
+// While returns a request that is Wanted only as long as check returns nil too.
+func While(r *http.Request, check func() error) *http.Request {
+	outer := r.Context()
+	return r.WithContext(context.WithValue(outer, wantedKey{}, func() error { return cmp.Or(Wanted(outer), check()) }))
+}
+
+// Regardless returns a context for work that must follow what a request has done, whatever becomes of its client.
+func Regardless(ctx context.Context) context.Context {
+	return context.WithValue(context.WithoutCancel(ctx), wantedKey{}, func() error { return nil })
+}
+
+// OnHangUp calls f, on a goroutine of its own, when the client of a request that has passed a Gate hangs up.
+func OnHangUp(r *http.Request, f func()) (stop func() bool) {
+	return context.AfterFunc(r.Context().Value(clientKey{}).(context.Context), f)
+}
+
+// lingering returns a request that stops being Wanted when its client hangs up, but whose context ends only later.
+// Its handler therefore waits for the work that is under way, which would otherwise escape the bound on requests.
+func lingering(r *http.Request) (_ *http.Request, release func()) {
+	client := r.Context()
+	ctx, cancel := context.WithCancel(context.WithValue(context.WithoutCancel(client), clientKey{}, client))
+	stop := context.AfterFunc(client, func() {
+		select {
+		case <-time.After(lingerAfterHangUp):
+			cancel()
+		case <-ctx.Done():
+		}
+	})
+	return While(r.WithContext(ctx), client.Err), func() {
+		stop()
+		cancel()
+	}
+}
+
+// checkedBody runs a check after each read, since the client decides how long a body takes to arrive.
+type checkedBody struct {
+	io.ReadCloser
+	check func() error
+}
+
+func (b checkedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if refusal := b.check(); refusal != nil {
+		return 0, refusal
+	}
+	return n, err
+}

@@ -1,0 +1,33 @@
+# A user's deletion was reported as done while the user still logged in beyond a partition
+
+Status: fixed
+
+## How it showed
+
+Two of five nodes were cut off, with a queue's majority. A minute after the deletion was answered with 204, the user logged in there and took a message.
+
+## Cause
+
+A node checks rights against its own copy, so that queues outlive the metadata's majority. The metadata leader answered as soon as it had committed.
+
+## Fix
+
+Nodes report which version of the rights they enforce. The answer to a command that may take a right away waits until all have it. After 8 s it is an error, HTTP 503,
+which says that the change is saved and names the nodes. To repeat the command gives the same error until they have heard.
+
+Dead machines are common, so two kinds of node are not waited for: those that are down and have been replaced, and up to three silent nodes that are a minority and share no queue.
+The latter let their clients go within about 15 s if they are running. Such a node now also refuses to touch queues over HTTP, and stays shut until it has the feed again.
+
+We did not give the rights a lease, since every queue would then stop a minute after the metadata had lost its majority.
+
+A node that is cut off still lets the administrators that it knows run `drover recover` and `proceed-without`, since those exist for just that case.
+
+## Test
+
+`TestARevocationIsAnsweredOnceEveryNodeKnows`, `TestARevocationNamesTheNodesThatMayServeOnWithoutIt` and `TestOneDeadNodeDoesNotHoldUpARevocation` (`controller`), and
+`TestACutOffNodeStaysShutUntilItKnowsWhatWasRevokedMeanwhile` (`core`).
+
+## Cost
+
+A revocation takes about 50 ms longer, and 8 s with an error while more nodes are down than the above allows. A node that was cut off no longer opens again for a queue's majority alone.
+Reports, results and the metadata's snapshot each have a new field.

@@ -294,3 +294,13 @@ To be judged by somebody else.
 
 - The simulator's `record` took the first disk under a name that was not superseded, and that could be a removed one. It then called the admitted successor departing, and
   the cluster never at rest (Upgrade 40009170). It now takes the name's holder if there is one, so that successor is held to every check of a node that stays.
+## Pacing guesses
+
+These are the author's reasons, and still need another reader. Each test required that a right password be accepted at once while the same user is being guessed at from the same address.
+That is [the bug](bug-passwords-guessed-quickly.md): it lets a guesser take silence for a no.
+
+| change | reason |
+|---|---|
+| `TestGuessesDelayAFirstLoginByOneHash` lets the two guessed users wait in line at the guessers' address | Their bound is now the length of the line. The old bound of no wait at all is kept for a known user at that address who is not guessed at, and for a guessed one elsewhere. Both are new cases. |
+| `TestAFirstLoginAmongGuessesIsHashedFirst...` allows 21 s, and not two hashes | The login waits in line first. Without hints it takes 50 s, so the test still fails then. |
+| `guessing-crowd` and `hasty-guessers` hold another user at the guessers' address to the target of 2 s | The guessed user still logs in throughout, must never be refused, and must get in within 30 s. The crowds are unchanged. |

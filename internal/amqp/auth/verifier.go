@@ -32,8 +32,8 @@ var ErrRefused = errors.New("wrong user name or password")
 // test guesses against, and so is kept only in the memory of nodes.
 type Fingerprint [sha256.Size]byte
 
-// A Verifier checks passwords. It never rations attempts, since behind a load balancer the right
-// and the wrong ones come from one address. It makes them cheap instead.
+// A Verifier checks passwords. It never shuts out an origin, since behind a load balancer the right
+// and the wrong ones come from one address. It makes attempts cheap, and paces the guesses (pace.go).
 //
 // It hashes a password once, and remembers the verdict. Once it has seen a user's right
 // password, it needs no hash for any other. What must be hashed gets half of the cores. The next
@@ -53,7 +53,8 @@ type Verifier struct {
 	// An origin's total is under an empty user.
 	suspicion map[source]int
 	failures  failureLog
-	refusing  map[string]int // how many refusals wait, by origin
+	refusing  map[string]int        // how many refusals wait, by origin
+	lines     map[Fingerprint]*line // by source
 }
 
 type source struct{ origin, user string }
@@ -70,27 +71,40 @@ func NewVerifier() *Verifier {
 	return &Verifier{
 		matches: matches, freeSlots: max(1, runtime.GOMAXPROCS(0)/2), suspicion: map[source]int{}, refusing: map[string]int{},
 		right: map[Fingerprint]Fingerprint{}, wrong: map[Fingerprint]struct{}{}, hashing: map[Fingerprint]bool{},
-		hints: map[Fingerprint]Fingerprint{},
+		hints: map[Fingerprint]Fingerprint{}, lines: map[Fingerprint]*line{},
 	}
 }
 
 // Verify returns nil if the password is right, and ErrRefused if it is wrong. If ctx ends
-// first it returns that error, which is no verdict. Stored returns the user's current hash,
+// first it returns that error, which is no verdict but counts as a failure. Stored returns the user's current hash,
 // or an empty one if there is no such user.
 func (v *Verifier) Verify(ctx context.Context, from, user, password string, stored func() string) error {
 	for {
-		began, hash := time.Now(), stored()
-		if right, err := v.check(ctx, source{from, user}, hash, password); right || err != nil {
-			return err
-		}
-		v.NoteFailure(from, user)
-		if err := v.delayRefusal(ctx, from, began); err != nil {
-			return err
-		}
-		if stored() == hash {
-			return ErrRefused
+		hash := stored()
+		verdict := v.judge(ctx, source{from, user}, hash, password)
+		if isVerdict := verdict == nil || verdict == ErrRefused; !isVerdict || stored() == hash {
+			return verdict
 		}
 	}
+}
+
+// judge is Verify against one stored hash, which may have been replaced by the time it returns.
+func (v *Verifier) judge(ctx context.Context, from source, stored, password string) error {
+	a := &attempt{source: from, account: fingerprint(from.user, stored), login: fingerprint(from.user, stored, password)}
+	err := v.awaitTurn(ctx, a, func() bool { return v.isKnownRight(a, stored, password) })
+	began, right := time.Now(), false
+	if err == nil {
+		right, err = v.check(ctx, a, stored, password)
+	}
+	if right {
+		return nil
+	}
+	v.NoteFailure(from.origin, from.user)
+	if err != nil {
+		return err
+	}
+	v.noteWrong(a)
+	return cmp.Or(v.delayRefusal(ctx, from.origin, began), ErrRefused)
 }
 
 // VerifyName is Verify for a client that needs no password, so that only its user must exist.
@@ -108,16 +122,7 @@ func (v *Verifier) VerifyName(ctx context.Context, from, user string, exists fun
 func (v *Verifier) delayRefusal(ctx context.Context, from string, began time.Time) error {
 	waiting := v.countRefusing(from, +1)
 	defer v.countRefusing(from, -1)
-	// A timer that is already due would do no harm here, but under testing/synctest two
-	// of them at once crash the race detector: journal/race-detector.md.
-	if rest := max(refusalDelay, time.Duration(waiting)*refusalSpacing) - time.Since(began); rest > 0 {
-		select {
-		case <-time.After(rest):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
+	return sleep(ctx, max(refusalDelay, time.Duration(waiting)*refusalSpacing)-time.Since(began))
 }
 
 func (v *Verifier) countRefusing(from string, change int) int {
@@ -129,11 +134,27 @@ func (v *Verifier) countRefusing(from string, change int) int {
 	return v.refusing[from]
 }
 
-func (v *Verifier) check(ctx context.Context, from source, stored, password string) (right bool, _ error) {
+func (v *Verifier) noteWrong(a *attempt) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	remember(v.wrong, a.login, struct{}{})
+}
+
+// isKnownRight is check without a costly hash, and false where that would take one.
+func (v *Verifier) isKnownRight(a *attempt, stored, password string) bool {
+	if !costly(stored) {
+		return v.matches(stored, password)
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	right, _ := v.recall(a)
+	return right
+}
+
+func (v *Verifier) check(ctx context.Context, a *attempt, stored, password string) (right bool, _ error) {
 	if !costly(stored) {
 		return v.matches(stored, password), nil
 	}
-	a := &attempt{source: from, account: fingerprint(from.user, stored), login: fingerprint(from.user, stored, password)}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for {
@@ -254,7 +275,7 @@ func (v *Verifier) suspect(a *attempt, n int) {
 
 // remember forgets an arbitrary entry if the map is full.
 func remember[K comparable, V any](m map[K]V, key K, value V) {
-	if len(m) >= rememberedMax {
+	if _, replaces := m[key]; !replaces && len(m) >= rememberedMax {
 		for victim := range m {
 			delete(m, victim)
 			break

@@ -98,16 +98,19 @@ func TestAStalePasswordHoldsUpNobodyAtItsAddress(t *testing.T) {
 func TestGuessesDelayAFirstLoginByOneHash(t *testing.T) {
 	withDesk(t, func(d *desk) {
 		d.expect("elsewhere", "known", "pw", nil, hashTime)
+		d.expect("elsewhere", "unguessed", "pw", nil, hashTime)
 		guess := func(ctx context.Context, i, n int) {
 			user := []string{"known", "victim", fmt.Sprint("nobody", i, n)}[i%3]
 			stored := []string{"pw", "pw", ""}[i%3]
 			_ = d.Verify(ctx, "balancer", user, fmt.Sprint(i, n), is(stored))
 		}
 		d.crowd(1000, guess, func() {
-			d.expect("balancer", "known", "pw", nil, 0)
+			d.expect("balancer", "unguessed", "pw", nil, 0)
+			d.expect("elsewhere", "known", "pw", nil, 0)
 			d.expect("balancer", "newcomer", "pw", nil, 2*hashTime)
 			d.expect("elsewhere", "victim", "pw", nil, 2*hashTime)
-			d.expect("balancer", "victim", "pw", nil, 0)
+			d.expect("balancer", "known", "pw", nil, refusalDelay+334*guessSpacing)
+			d.expect("balancer", "victim", "pw", nil, refusalDelay+334*guessSpacing)
 		})
 	})
 }
@@ -189,7 +192,8 @@ func TestAFirstLoginAmongGuessesIsHashedFirstOnceAnotherNodeHasSeenIt(t *testing
 		}
 		d.crowd(1000, guess, func() {
 			time.AfterFunc(time.Millisecond, func() { d.Learn(other.Known(d.Wanted())) })
-			d.expect("balancer", "victim", "pw", nil, 2*hashTime+time.Millisecond)
+			// Behind the guesses that have had their turn and wait for a hash, it would take 50 s.
+			d.expect("balancer", "victim", "pw", nil, refusalDelay+1000*guessSpacing)
 		})
 	})
 }

@@ -16,35 +16,47 @@ import (
 // guessedNode is where the bystander's newcomers log in too. Passwords are set through another.
 const guessedNode = 0
 
-// guessingCrowd has thousands guess a user's password, over AMQP and HTTP, while that user logs in from the
-// same address, for the first time on that node. If haste is not zero, a guesser over AMQP takes that much silence for a refusal.
+// guessedLoginMax is the 21 s that a login may wait among guesses for its own user, and some time to spare.
+const guessedLoginMax = 30 * time.Second
+
+// guessingCrowd has thousands guess a user's password, over AMQP and HTTP, while that user and another log in from the
+// same address, for the first time on that node. The other must be quick, and the guessed one must get in after its wait among the guesses.
+// If haste is not zero, a guesser over AMQP takes that much silence for a refusal.
 func guessingCrowd(haste time.Duration) func(context.Context, *Attacker) error {
 	return func(ctx context.Context, a *Attacker) error {
 		user := fmt.Sprintf(`{"password": %q, "tags": ["management"]}`, attackerPassword)
 		if _, err := requestOf(ctx, a.node(guessedNode+1), "", http.MethodPut, "/api/users/"+a.name, user); err != nil {
 			return err
 		}
-		time.Sleep(time.Second) // for the node to hear of it, since to ask would be a login
+		other, err := a.stage.newAttacker(ctx, a.name+"-neighbour")
+		if err != nil {
+			return err
+		}
+		time.Sleep(time.Second) // for the node to hear of them, since to ask would be a login
 		overAMQP, overHTTP := a.scaled(2500), a.scaled(1500)
-		var refused error
-		a.flood(ctx, 1+overAMQP+overHTTP, func(ctx context.Context, i int) {
+		sound, refused := []*Attacker{a, other}, make([]error, 2)
+		a.flood(ctx, len(sound)+overAMQP+overHTTP, func(ctx context.Context, i int) {
 			for n := 0; ctx.Err() == nil; n++ {
 				switch guess := fmt.Sprint("guess ", i, n); {
-				case i == 0 && n == 0:
+				case i < len(sound) && n == 0:
 					time.Sleep(a.stage.config.Duration / 10) // The guesses are ahead of it.
-				case i == 0:
-					if err := a.logInAsNeighbour(ctx); refused == nil && ctx.Err() == nil {
-						refused = err
+				case i < len(sound):
+					if err := sound[i].logInAsNeighbour(ctx); refused[i] == nil && ctx.Err() == nil {
+						refused[i] = err
 					}
 					time.Sleep(publishPeriod)
-				case i <= overAMQP:
+				case i < len(sound)+overAMQP:
 					a.guess(guess, haste)
 				default:
 					_ = a.whoAmI(ctx, guess)
 				}
 			}
 		})
-		return refused
+		if a.neighbourLogin > guessedLoginMax {
+			refused[0] = errors.Join(refused[0], fmt.Errorf("the guessed user's right password took %v", a.neighbourLogin))
+		}
+		a.neighbourLogin = other.neighbourLogin
+		return errors.Join(refused[0], refused[1], other.leave(ctx))
 	}
 }
 

@@ -1,0 +1,107 @@
+package auth
+
+import (
+	"context"
+	"time"
+)
+
+// To delay refusals does not slow a guesser down, since it can take silence for a no. So the attempts for one user
+// from one origin are judged in turn, right and wrong alike, and a new wrong password holds up the next. An attempt
+// that is abandoned before its turn is never judged, and so tells its sender nothing.
+//
+// A right password costs those behind it no time, and neither does one that has been refused before.
+// So clients wait only while somebody at their own address keeps trying new passwords for their own user.
+
+const (
+	// guessSpacing is how long a new wrong password holds up the next attempt.
+	guessSpacing = 20 * time.Millisecond
+	// turnWaitMax is the longest wait for a turn, so that a crowd of guessers can delay a right password but not keep it out.
+	turnWaitMax = 20 * time.Second
+	// After guessesFree new passwords, each within guessMemory of the last, every attempt first waits for refusalDelay.
+	guessesFree = 10
+	guessMemory = 30 * time.Second
+)
+
+// line is the attempts of one source. Verifier.mu guards all but turn.
+type line struct {
+	turn      chan struct{} // full while an attempt has the turn, or holds up the next
+	guesses   int
+	lastGuess Fingerprint // a login
+	guessedAt time.Time
+}
+
+func (l *line) recentGuesses() int {
+	if time.Since(l.guessedAt) > guessMemory {
+		return 0
+	}
+	return l.guesses
+}
+
+// awaitTurn returns nil once an attempt may be judged. isRight says whether it is right, if that takes no hash to tell.
+func (v *Verifier) awaitTurn(ctx context.Context, a *attempt, isRight func() bool) error {
+	l, guessing := v.lineFor(a)
+	if l == nil {
+		return nil
+	}
+	if guessing {
+		if err := sleep(ctx, refusalDelay); err != nil {
+			return err
+		}
+	}
+	overdue := time.NewTimer(turnWaitMax)
+	defer overdue.Stop()
+	select {
+	case l.turn <- struct{}{}:
+	case <-overdue.C:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if isRight() || !v.noteGuess(l, a) {
+		<-l.turn
+	} else {
+		time.AfterFunc(guessSpacing, func() { <-l.turn })
+	}
+	return nil
+}
+
+// lineFor returns the line in which an attempt must wait, or nil if it has been refused before.
+func (v *Verifier) lineFor(a *attempt) (_ *line, guessing bool) {
+	key := fingerprint(a.origin, a.user)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if _, refused := v.wrong[a.login]; refused {
+		return nil, false
+	}
+	l := v.lines[key]
+	if l == nil {
+		l = &line{turn: make(chan struct{}, 1)}
+		remember(v.lines, key, l)
+	}
+	return l, l.recentGuesses() >= guessesFree
+}
+
+// noteGuess counts an attempt that may be wrong, and reports whether it is a new one.
+func (v *Verifier) noteGuess(l *line, a *attempt) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if _, refused := v.wrong[a.login]; refused || a.login == l.lastGuess {
+		return false
+	}
+	l.guesses, l.lastGuess, l.guessedAt = l.recentGuesses()+1, a.login, time.Now()
+	return true
+}
+
+// sleep starts no timer that is already due. That would do no harm here, but under testing/synctest
+// two of them at once crash the race detector: journal/race-detector.md.
+func sleep(ctx context.Context, d time.Duration) error {
+	if d <= 0 {
+		return nil
+	}
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -36,7 +36,7 @@ func newLessor(t *term) *lessor {
 	return r
 }
 
-// lease is the holders of one exchange.
+// lease is the holders of one exchange, and those whose leases have run out but who keep its bindings.
 type lease struct {
 	holders map[ident.Node]*tenancy
 	changes []meta.RouteChange // not yet pushed
@@ -107,9 +107,7 @@ func (ls *lessor) pushRoutes() {
 		msg := meta.Encode(protocol.ToFeed{Routes: l.changes, Raised: ls.raised()})
 		l.changes = nil
 		for _, id := range slices.Sorted(maps.Keys(l.holders)) {
-			if l.holders[id].expires > ls.loop.Now() {
-				ls.mesh.Send(id, peer.ToFeed, msg)
-			}
+			ls.mesh.Send(id, peer.ToFeed, msg)
 		}
 	}
 	ls.unsent = nil
@@ -198,9 +196,17 @@ func (ls *lessor) check() {
 	})
 	if now-ls.leasesSwept > leaseHold {
 		ls.leasesSwept = now
-		maps.DeleteFunc(ls.leases, func(_ meta.Name, l *lease) bool {
-			maps.DeleteFunc(l.holders, func(_ ident.Node, t *tenancy) bool { return t.expires <= now })
-			return len(l.holders) == 0
-		})
+		maps.DeleteFunc(ls.leases, ls.sweep)
 	}
+}
+
+// sweep forgets the holders that no longer keep an exchange's bindings, and reports whether none is left.
+func (ls *lessor) sweep(name meta.Name, l *lease) bool {
+	kept := protocol.RouteKept
+	if _, version := ls.state.Exchange(name); version == 0 {
+		kept = 0 // They have been told that it is gone.
+	}
+	maps.DeleteFunc(l.holders, func(_ ident.Node, t *tenancy) bool { return t.expires+kept <= ls.loop.Now() })
+	l.grant = nil
+	return len(l.holders) == 0
 }

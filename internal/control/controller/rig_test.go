@@ -66,16 +66,17 @@ type host struct {
 	handedTo             []ident.Replica
 	keepsSpares          bool
 
-	loop    *virtual.Loop
-	port    *memnet.Port
-	mesh    *peer.Mesh
-	feed    *feed.Client
-	control *controller.Controller
-	machine *controller.Machine
-	applied int
-	leading bool
-	records map[ident.Group]*meta.Queue
-	sealed  ident.Group
+	loop     *virtual.Loop
+	feedLoop *slowLoop
+	port     *memnet.Port
+	mesh     *peer.Mesh
+	feed     *feed.Client
+	control  *controller.Controller
+	machine  *controller.Machine
+	applied  int
+	leading  bool
+	records  map[ident.Group]*meta.Queue
+	sealed   ident.Group
 }
 
 func newRig(t testing.TB, seed uint64, nodes, racks int) *rig {
@@ -130,7 +131,8 @@ func (h *host) start() {
 	h.mesh, h.port = h.r.net.Mesh(h.loop, h.store, 0, peer.Options{Addr: h.name})
 	h.r.byID[h.id()] = h
 	h.control = controller.New(h.loop, h.mesh, controller.Options{RepairAfter: repairAfter})
-	h.feed = feed.New(h.loop, h.mesh, h.store, feed.Options{Name: h.name, Rack: h.rack, Seeds: []string{"n0", "n1", "n9999"}})
+	h.feedLoop = &slowLoop{Loop: h.loop}
+	h.feed = feed.New(h.feedLoop, h.mesh, h.store, feed.Options{Name: h.name, Rack: h.rack, Seeds: []string{"n0", "n1", "n9999"}})
 	h.feed.SetRouters(func(meta.Exchange) feed.Router { return keys{} })
 	h.feed.Start(h)
 }

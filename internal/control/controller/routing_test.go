@@ -10,6 +10,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
@@ -229,5 +230,67 @@ func TestLongListsComeInPartsWithEveryItemOnce(t *testing.T) {
 		if distinct := len(slices.Compact(slices.Sorted(slices.Values(names)))); len(names) != count || distinct != count {
 			t.Errorf("%d %s were listed, and %d are distinct", len(names), kind, distinct)
 		}
+	}
+}
+
+func TestANodeDoesNotKeepTheRoutesOfWhatWasDeletedAfterItsLease(t *testing.T) {
+	r := newRig(t, 1, 3, 3)
+	r.declare(1)
+	holder := r.bystander()
+	holder.do(meta.Bind{Binding: binding("key")})
+	router := holder.lease().Router.(keys)
+	r.world.RunFor(4 * protocol.LeasePeriod)
+
+	r.metaLeader().do(meta.Unbind{Binding: binding("key")})
+	r.world.RunFor(time.Second)
+	if router["key"] != 0 {
+		t.Error("a node whose lease has run out still holds the binding")
+	}
+}
+
+// slowLoop holds back the work that is sent off the loop, while held is not nil.
+type slowLoop struct {
+	loop.Loop
+	held *[]func()
+}
+
+func (l *slowLoop) Go(work, then func()) {
+	if l.held == nil {
+		l.Loop.Go(work, then)
+		return
+	}
+	*l.held = append(*l.held, func() {
+		work()
+		then()
+	})
+}
+
+func TestALargeRouterIsBuiltOffTheLoopAndMissesNoChange(t *testing.T) {
+	r := newRig(t, 1, 3, 3)
+	r.declare(1)
+	holder, binder := r.bystander(), r.metaLeader()
+	var many meta.Import
+	for i := range 2000 {
+		many.Definitions.Bindings = append(many.Definitions.Bindings, binding(fmt.Sprintf("%0200d", i)))
+	}
+	binder.do(many)
+
+	var built []keys
+	var held []func()
+	holder.feed.SetRouters(func(meta.Exchange) feed.Router {
+		built, holder.feedLoop.held = append(built, keys{}), &held
+		return built[len(built)-1]
+	})
+	var route *feed.Route
+	holder.feed.Lease("/", "amq.direct", func(leased *feed.Route, _ error) { route = leased })
+	r.until("the grant", time.Second, func() bool { return len(built) > 0 })
+	if len(built[0]) > 0 {
+		t.Fatalf("%d bindings were added on the loop", len(built[0]))
+	}
+
+	binder.do(meta.Bind{Binding: binding("late")})
+	held[0]()
+	if route == nil || len(built) != 1 || len(built[0]) != 2001 || built[0]["late"] != 1 {
+		t.Errorf("leased: %t, with %d bindings in the first of %d routers", route != nil, len(built[0]), len(built))
 	}
 }

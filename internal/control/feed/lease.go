@@ -13,13 +13,16 @@ import (
 const (
 	// renewAfter leaves time for an election before the lease runs out.
 	renewAfter = protocol.LeasePeriod / 4
-	// keepExpired is how long an unused Router is kept, so that the next lease
-	// on an unchanged exchange need not carry its bindings.
-	keepExpired = time.Minute
-	earlyMax    = 1 << 14
+	earlyMax   = 1 << 14
+	// A Router is built off the loop if its bindings weigh more than inlineWeightMax. It is built anew, and not changed in
+	// place, if one message's changes weigh more than changeWeightMax, which is beyond what one entry of commands can add.
+	inlineWeightMax = 128 << 10
+	changeWeightMax = 512 << 10
+	// buildRoundsMax bounds how often a new Router is sent off the loop again, to catch up with the changes that came meanwhile.
+	buildRoundsMax = 8
 )
 
-// Router is the broker's index of one exchange's bindings.
+// Router is the broker's index of one exchange's bindings. Until it is in a Route, it may be filled on any goroutine.
 type Router interface {
 	Add(meta.Binding)
 	Remove(meta.Binding)
@@ -90,16 +93,23 @@ func (c *Client) askLease(key meta.Name, l *lease, deadline time.Duration) {
 	asked, asking := c.loop.Now(), len(l.waiters)
 	l.asking = true
 	ask(c, protocol.Request{Op: protocol.Lease, Name: key, Version: l.version}, deadline-asked, func(g *protocol.Grant, err error) {
-		served := len(l.waiters)
+		finish := func(served int) {
+			l.asking, l.early = false, nil
+			c.serveWaiters(key, l, served, err, deadline)
+		}
 		switch {
 		case err == nil:
-			c.takeGrant(key, l, g, asked)
+			c.takeGrant(key, l, g, func() {
+				l.granted = asked
+				finish(len(l.waiters))
+			})
 		case meta.KindOf(err) == meta.NotFound:
 			// The exchange may have been declared before a later waiter came.
-			l.version, served = 0, asking
+			l.version = 0
+			finish(asking)
+		default:
+			finish(len(l.waiters))
 		}
-		l.asking, l.early = false, nil
-		c.serveWaiters(key, l, served, err, deadline)
 	})
 }
 
@@ -126,23 +136,68 @@ func (c *Client) serveWaiters(key meta.Name, l *lease, count int, err error, dea
 	}
 }
 
-func (c *Client) takeGrant(key meta.Name, l *lease, g *protocol.Grant, asked time.Duration) {
-	if g.Version > l.version && g.Exchange != nil {
-		l.Route, l.version = Route{*g.Exchange, c.newRouter(*g.Exchange)}, g.Version
-		for _, b := range g.Bindings {
+// takeGrant calls done once the lease has the granted version or a later one, or else is void.
+func (c *Client) takeGrant(key meta.Name, l *lease, g *protocol.Grant, done func()) {
+	l.promised = max(l.promised, g.Version)
+	adopt := func(route Route, version uint64) {
+		if l.Route, l.version = route, version; version < l.promised {
+			l.version = 0
+		}
+		done()
+	}
+	if g.Version <= l.version || g.Exchange == nil {
+		adopt(l.Route, l.version)
+		return
+	}
+	l.Route, l.version = Route{}, 0
+	c.send(c.leader, protocol.ToController{RouteAcks: []protocol.RouteAck{{Exchange: key, Version: g.Version}}})
+	draft := &lease{Route: Route{*g.Exchange, c.newRouter(*g.Exchange)}, version: g.Version}
+	c.build(l, draft, g.Bindings, buildRoundsMax, func() { adopt(draft.Route, draft.version) })
+}
+
+// build gives a draft some bindings, and then the changes that its lease has gathered.
+func (c *Client) build(l, draft *lease, bindings []*meta.Binding, roundsLeft int, done func()) {
+	changes := l.early
+	l.early = nil
+	fill := func() {
+		for _, b := range bindings {
 			if b != nil {
-				l.Router.Add(*b)
+				draft.Router.Add(*b)
 			}
 		}
-		for _, change := range l.early {
-			l.apply(change)
+		for _, change := range changes {
+			draft.apply(change)
 		}
-		c.send(c.leader, protocol.ToController{RouteAcks: []protocol.RouteAck{{Exchange: key, Version: g.Version}}})
 	}
-	if l.promised = max(l.promised, g.Version); l.version < l.promised {
-		l.version = 0
+	total := weightOfChanges(changes)
+	for _, b := range bindings {
+		total += weight(b)
 	}
-	l.granted = asked
+	switch {
+	case total <= inlineWeightMax:
+		fill()
+		done()
+	case roundsLeft == 0:
+		done() // The draft is behind what was promised, and so void.
+	default:
+		c.loop.Go(fill, func() { c.build(l, draft, nil, roundsLeft-1, done) })
+	}
+}
+
+// weight is roughly in proportion to the work of adding a binding to a Router, or of removing it.
+func weight(b *meta.Binding) int {
+	const perItem = 64
+	if b == nil {
+		return 0
+	}
+	return len(b.Key) + perItem*(1+len(b.Args))
+}
+
+func weightOfChanges(changes []meta.RouteChange) (total int) {
+	for _, change := range changes {
+		total += weight(change.Binding)
+	}
+	return total
 }
 
 // apply follows a change, or voids the route if one was missed.
@@ -165,8 +220,12 @@ func (l *lease) apply(change meta.RouteChange) {
 // onRoutes takes changes from any leader: they are committed, whoever sent them.
 func (c *Client) onRoutes(from ident.Node, changes []meta.RouteChange) {
 	var acks []protocol.RouteAck
+	tooHeavy := weightOfChanges(changes) > changeWeightMax
 	for i, change := range changes {
 		if l := c.routes[change.Exchange]; l != nil {
+			if tooHeavy {
+				l.version = 0
+			}
 			if l.apply(change); l.version == 0 && l.asking && len(l.early) < earlyMax {
 				l.early = append(l.early, change)
 			}
@@ -181,6 +240,6 @@ func (c *Client) onRoutes(from ident.Node, changes []meta.RouteChange) {
 func (c *Client) tickLeases() {
 	now := c.loop.Now()
 	maps.DeleteFunc(c.routes, func(_ meta.Name, l *lease) bool {
-		return !l.asking && (l.version == 0 || now-l.granted > keepExpired)
+		return !l.asking && (l.version == 0 || now-l.granted > protocol.RouteKept)
 	})
 }

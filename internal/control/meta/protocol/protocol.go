@@ -188,6 +188,10 @@ type Location struct {
 // LeasePeriod is how long a node may route through an exchange without asking again.
 const LeasePeriod = 5 * time.Second
 
+// RouteKept is how long a node keeps the bindings of an exchange that it does not use, so that the next lease
+// need not carry them. It is told of changes for as long, or it would keep what has been deleted.
+const RouteKept = time.Minute
+
 // Grant is a lease on an exchange, good for LeasePeriod from when it was asked
 // for. It has only a Version if that is the one the asker has.
 type Grant struct {

@@ -16,7 +16,7 @@ func main() {
 	// The first signal asks for an orderly stop. A second one kills.
 	context.AfterFunc(ctx, stop)
 	os.Exit(cli.Program{
-		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, Getenv: os.Getenv,
+		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, LookupEnv: os.LookupEnv,
 		Serve:   node.Serve,
 		Init:    node.Init,
 		Inspect: node.Inspect,

@@ -5,6 +5,8 @@ join: [n1.example.net:7672, n2.example.net:7672, n3.example.net:7672]
 
 # With a certificate, HTTP becomes HTTPS. An empty amqp closes the port that has no TLS.
 # tls-cert: /etc/drover/tls.crt
-# tls-key: /run/credentials/drover.service/tls.key   # add LoadCredential=tls.key:/etc/drover/tls.key to the unit
+# Give the key a group of its own and mode 640, and add SupplementaryGroups=THAT_GROUP to the unit.
+# Do not pass it as a credential: systemd copies those only at the start, so a reload would find the old key.
+# tls-key: /etc/drover/tls.key
 # amqp-tls: ":5671"
 # amqp: ""

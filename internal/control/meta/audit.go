@@ -18,6 +18,8 @@ type AuditEntry struct {
 	By     string    `json:"by"`
 	Action string    `json:"action"`
 	Nodes  []string  `json:"nodes,omitempty"`
+	// OfAccess says that it tells of users or permissions, which only administrators may read.
+	OfAccess bool `json:"-" cbor:"access,omitempty"`
 }
 
 // NoteLogins adds a node's failed logins to the audit list.
@@ -32,7 +34,15 @@ func (c NoteLogins) apply(s *State) (Result, *Error) {
 }
 
 func (s *State) note(by, action string, nodes []string) {
-	e := AuditEntry{s.now, by, action, nodes}
+	s.record(AuditEntry{Time: s.now, By: by, Action: action, Nodes: nodes})
+}
+
+// noteAccess is note for a change of users or permissions.
+func (s *State) noteAccess(by, action string) {
+	s.record(AuditEntry{Time: s.now, By: by, Action: action, OfAccess: true})
+}
+
+func (s *State) record(e AuditEntry) {
 	s.audit = append(s.audit[max(0, len(s.audit)+1-auditMax):], e)
 	s.changes.Audit = append(s.changes.Audit, e)
 }

@@ -63,8 +63,8 @@ func (c PutTopicPermission) apply(s *State) (Result, *Error) {
 		return Result{}, Errorf(Invalid, "an exchange's name has at most 255 bytes")
 	}
 	s.revokeAccess(func(a *Access) { a.TopicPermissions = with(a.TopicPermissions, p, compareTopicPermissions) })
-	s.note(c.By, fmt.Sprintf("set the topic permission of user %q for exchange %q in vhost %q: write %.200q, read %.200q",
-		p.User, p.Exchange, p.VHost, p.Write, p.Read), nil)
+	s.noteAccess(c.By, fmt.Sprintf("set the topic permission of user %q for exchange %q in vhost %q: write %.200q, read %.200q",
+		p.User, p.Exchange, p.VHost, p.Write, p.Read))
 	return Result{Changed: true}, nil
 }
 
@@ -76,6 +76,6 @@ func (c DeleteTopicPermissions) apply(s *State) (Result, *Error) {
 		return Result{}, Errorf(NotFound, "user '%s' has no such topic permission in vhost '%s'", c.User, c.VHost)
 	}
 	s.editAccess(func(a *Access) { a.TopicPermissions = without(a.TopicPermissions, isMeant) })
-	s.note(c.By, fmt.Sprintf("delete topic permissions of user %q in vhost %q", c.User, c.VHost), nil)
+	s.noteAccess(c.By, fmt.Sprintf("delete topic permissions of user %q in vhost %q", c.User, c.VHost))
 	return Result{Changed: true}, nil
 }

@@ -130,7 +130,7 @@ func (c PutUser) apply(s *State) (Result, *Error) {
 	}
 	revokes := existed && (old.PasswordHash != c.User.PasswordHash || !c.User.HasTags(old.Tags))
 	s.accessEditor(revokes)(func(a *Access) { a.Users = with(a.Users, c.User, compareUsers) })
-	s.note(c.By, fmt.Sprintf(action, c.User.Name, c.User.Tags), nil)
+	s.noteAccess(c.By, fmt.Sprintf(action, c.User.Name, c.User.Tags))
 	return Result{Changed: true}, nil
 }
 
@@ -147,7 +147,7 @@ func (c DeleteUser) apply(s *State) (Result, *Error) {
 		a.Limits = without(a.Limits, func(l Limit) bool { return l.Tenant == Tenant{User: c.Name} })
 		a.TopicPermissions = without(a.TopicPermissions, func(p TopicPermission) bool { return p.User == c.Name })
 	})
-	s.note(c.By, fmt.Sprintf("delete user %q", c.Name), nil)
+	s.noteAccess(c.By, fmt.Sprintf("delete user %q", c.Name))
 	return Result{Changed: true}, nil
 }
 
@@ -167,8 +167,8 @@ func (c PutPermission) apply(s *State) (Result, *Error) {
 		return Result{}, nil
 	}
 	s.accessEditor(replaces)(func(a *Access) { a.Permissions = with(a.Permissions, p, comparePermissions) })
-	s.note(c.By, fmt.Sprintf("set the permissions of user %q in vhost %q: configure %.200q, write %.200q, read %.200q",
-		p.User, p.VHost, p.Configure, p.Write, p.Read), nil)
+	s.noteAccess(c.By, fmt.Sprintf("set the permissions of user %q in vhost %q: configure %.200q, write %.200q, read %.200q",
+		p.User, p.VHost, p.Configure, p.Write, p.Read))
 	return Result{Changed: true}, nil
 }
 
@@ -178,6 +178,6 @@ func (c DeletePermission) apply(s *State) (Result, *Error) {
 		return Result{}, Errorf(NotFound, "user '%s' has no permission in vhost '%s'", c.User, c.VHost)
 	}
 	s.revokeAccess(func(a *Access) { a.Permissions = without(a.Permissions, func(p Permission) bool { return p == old }) })
-	s.note(c.By, fmt.Sprintf("delete the permissions of user %q in vhost %q", c.User, c.VHost), nil)
+	s.noteAccess(c.By, fmt.Sprintf("delete the permissions of user %q in vhost %q", c.User, c.VHost))
 	return Result{Changed: true}, nil
 }

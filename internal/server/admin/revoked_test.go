@@ -65,3 +65,21 @@ func TestASlowRequestDoesNotOutliveTheRightToIt(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAdministratorsReadOfUsersAndPermissionsInTheAudit(t *testing.T) {
+	c := admintest.New(t, 3, 1, 0)
+	for _, change := range [][3]string{
+		{"PUT", "/api/users/hidden", `{"password_hash": ""}`},
+		{"PUT", "/api/permissions/%2F/hidden", `{"read": "^payroll$"}`},
+		{"PUT", "/api/topic-permissions/%2F/hidden", `{"exchange": "amq.topic", "read": "^payroll$"}`},
+		{"DELETE", "/api/topic-permissions/%2F/hidden"}, {"DELETE", "/api/permissions/%2F/hidden"}, {"DELETE", "/api/users/hidden"},
+		{"PUT", "/api/vhosts/shown"},
+	} {
+		c.Call(admintest.Administrator, change[0], change[1], change[2])
+	}
+	for user, want := range map[string]int{admintest.Administrator: 6, admintest.Monitor: 0} {
+		if audit := c.Call(user, "GET", "/v1/audit", "").Body.String(); strings.Count(audit, "hidden") != want || !strings.Contains(audit, "shown") {
+			t.Errorf("%s reads %s", user, audit)
+		}
+	}
+}

@@ -234,6 +234,9 @@ func (c CopyState) role(leader ident.Node) string {
 
 func (s *server) audit(r *http.Request) (any, error) {
 	entries, err := s.metadata.Audit(r.Context())
+	if auth.RoleOf(web.User(r).Tags) < auth.Administrator {
+		entries = slices.DeleteFunc(slices.Clone(entries), func(e meta.AuditEntry) bool { return e.OfAccess })
+	}
 	return Audit{web.List(entries)}, err
 }
 

@@ -37,7 +37,7 @@ func onNodes(cmd *cobra.Command, run func(*operator, admin.Selection) error) *co
 // complete offers the shell a word for each node, if a cluster answers quickly.
 func complete(word func(meta.NodeStatus) string) cobra.CompletionFunc {
 	return func(cmd *cobra.Command, _ []string, _ string) (words []string, _ cobra.ShellCompDirective) {
-		_ = fillFlags(cmd, os.Getenv)
+		_ = fillFlags(cmd, os.LookupEnv)
 		if o, err := connect(cmd); err == nil {
 			ctx, cancel := context.WithTimeout(o.ctx, 2*time.Second)
 			defer cancel()

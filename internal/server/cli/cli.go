@@ -35,7 +35,7 @@ const (
 type Program struct {
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer
-	Getenv         func(string) string
+	LookupEnv      func(string) (string, bool)
 
 	// These are the functions of package node, unless a test replaces them.
 	Serve   func(context.Context, node.Config) error
@@ -52,7 +52,7 @@ func (p Program) Run(ctx context.Context, args []string) int {
 	started := false
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
 		started = true
-		return fillFlags(cmd, p.Getenv)
+		return fillFlags(cmd, p.LookupEnv)
 	}
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {

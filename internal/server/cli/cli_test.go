@@ -44,7 +44,11 @@ type result struct {
 func (s *shell) runContext(ctx context.Context, line string) result {
 	var stdout, stderr bytes.Buffer
 	p := s.Program
-	p.Stdin, p.Stdout, p.Stderr, p.Getenv = strings.NewReader("from-stdin\n"), &stdout, &stderr, func(key string) string { return s.env[key] }
+	p.Stdin, p.Stdout, p.Stderr = strings.NewReader("from-stdin\n"), &stdout, &stderr
+	p.LookupEnv = func(key string) (string, bool) {
+		value, set := s.env[key]
+		return value, set
+	}
 	code := p.Run(ctx, strings.Fields(line))
 	return result{s.t, line, code, stdout.String(), stderr.String()}
 }
@@ -238,6 +242,18 @@ func TestServeTakesFlagsThenEnvironmentThenFile(t *testing.T) {
 	sh.env["DROVER_REPAIR_AFTER"] = "soon"
 	sh.run("serve").expect(exitUsage, "DROVER_REPAIR_AFTER")
 	newShell(t, "").run("serve --name n1").expect(exitUsage, "--rack (or DROVER_RACK)", "--join")
+}
+
+func TestAnEmptyVariableClosesAWayIn(t *testing.T) {
+	sh := newShell(t, "")
+	var got node.Config
+	sh.Serve = func(_ context.Context, c node.Config) error { got = c; return nil }
+	sh.env = map[string]string{"DROVER_AMQP": "", "DROVER_ANONYMOUS_USER": "", "DROVER_AMQP_PROXIES": "", "DROVER_LOG_LEVEL": "", "DROVER_SECRET_FILE": file(t, secret),
+		"DROVER_CONFIG": file(t, "name: n1\nrack: r1\ndata: /d\njoin: [a:1]\nanonymous_user: anybody\namqp_proxies: [10.0.0.1]\n")}
+	sh.run("serve").expect(0)
+	if got.AMQP != "" || got.AnonymousUser != "" || len(got.AMQPProxies) > 0 {
+		t.Errorf("the plain port is %q, the anonymous user %q, and the proxies %v", got.AMQP, got.AnonymousUser, got.AMQPProxies)
+	}
 }
 
 func TestInitWaitsForAStartingNodeButNotForAWrongSecret(t *testing.T) {

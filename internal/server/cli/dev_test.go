@@ -17,7 +17,7 @@ import (
 // TestMain lets the test binary stand in for drover, which `dev` runs again for each node.
 func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && (os.Args[1] == "dev" || os.Args[1] == "serve") {
-		p := Program{Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, Getenv: os.Getenv, Serve: node.Serve, Init: node.Init}
+		p := Program{Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, LookupEnv: os.LookupEnv, Serve: node.Serve, Init: node.Init}
 		os.Exit(p.Run(context.Background(), os.Args[1:]))
 	}
 	os.Exit(m.Run())

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -19,6 +20,9 @@ const typedOnly = "typed-only"
 func envName(flag string) string {
 	return "DROVER_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
 }
+
+// offWhenEmpty are the flags that open a way in, and for which an empty variable closes it. For any other it counts as unset.
+var offWhenEmpty = []string{"amqp", "amqp-tls", "amqp-proxies", "http-proxies", "cert-login", "anonymous-user"}
 
 // targetFlags say what a command acts on, and take one value.
 var targetFlags = []string{"vhost", "only-vhost", "node", "search", "role", "configure", "write", "read", "at", "user", "exchange", "key"}
@@ -52,9 +56,10 @@ func (v *singleValue) Set(text string) error {
 
 // fillFlags gives the flags that were not typed their values from the
 // environment, or else from the --config file.
-func fillFlags(cmd *cobra.Command, getenv func(string) string) error {
+func fillFlags(cmd *cobra.Command, lookupEnv func(string) (string, bool)) error {
 	path, _ := cmd.Flags().GetString("config")
-	path = cmp.Or(path, getenv(envName("config")))
+	fromEnv, _ := lookupEnv(envName("config"))
+	path = cmp.Or(path, fromEnv)
 	file, err := readConfig(path, cmd.Root())
 	if err != nil {
 		return &exit{exitUsage, err}
@@ -66,7 +71,7 @@ func fillFlags(cmd *cobra.Command, getenv func(string) string) error {
 		}
 		value, ok := file[f.Name]
 		source := fmt.Sprintf("%s in %s", f.Name, path)
-		if env := getenv(envName(f.Name)); env != "" {
+		if env, set := lookupEnv(envName(f.Name)); env != "" || set && slices.Contains(offWhenEmpty, f.Name) {
 			value, ok, source = env, true, envName(f.Name)
 		}
 		if ok {

@@ -12,7 +12,7 @@ A node built the exchange's index on the loop, in one turn.
 
 ## Fix
 
-A large index is built off the loop, and catches up there with the changes that came meanwhile. A message with very many changes, as when a queue with many bindings is deleted, voids the index, which is then built anew.
+A large index is built off the loop, and catches up there with the changes that came meanwhile. Very many changes in one turn, as when a queue with many bindings is deleted, void the index, which is then built anew.
 
 ## Test
 

@@ -14,8 +14,8 @@ const (
 	// renewAfter leaves time for an election before the lease runs out.
 	renewAfter = protocol.LeasePeriod / 4
 	earlyMax   = 1 << 14
-	// A Router is built off the loop if its bindings weigh more than inlineWeightMax. It is built anew, and not changed in
-	// place, if one message's changes weigh more than changeWeightMax, which is beyond what one entry of commands can add.
+	// A Router is built off the loop if its bindings weigh more than inlineWeightMax. It is built anew, and not changed
+	// in place, once the changes of one turn weigh more than changeWeightMax. That is beyond what one entry of commands can add.
 	inlineWeightMax = 128 << 10
 	changeWeightMax = 512 << 10
 	// buildRoundsMax bounds how often a new Router is sent off the loop again, to catch up with the changes that came meanwhile.
@@ -37,6 +37,8 @@ type Route struct {
 type leases struct {
 	routes    map[meta.Name]*lease
 	newRouter func(meta.Exchange) Router
+	// turnWeight is that of the changes made to Routers in this turn.
+	turnWeight int
 }
 
 type lease struct {
@@ -169,7 +171,10 @@ func (c *Client) build(l, draft *lease, bindings []*meta.Binding, roundsLeft int
 			draft.apply(change)
 		}
 	}
-	total := weightOfChanges(changes)
+	total := 0
+	for _, change := range changes {
+		total += weight(change.Binding)
+	}
 	for _, b := range bindings {
 		total += weight(b)
 	}
@@ -193,13 +198,6 @@ func weight(b *meta.Binding) int {
 	return len(b.Key) + perItem*(1+len(b.Args))
 }
 
-func weightOfChanges(changes []meta.RouteChange) (total int) {
-	for _, change := range changes {
-		total += weight(change.Binding)
-	}
-	return total
-}
-
 // apply follows a change, or voids the route if one was missed.
 func (l *lease) apply(change meta.RouteChange) {
 	l.promised = max(l.promised, change.To)
@@ -220,10 +218,15 @@ func (l *lease) apply(change meta.RouteChange) {
 // onRoutes takes changes from any leader: they are committed, whoever sent them.
 func (c *Client) onRoutes(from ident.Node, changes []meta.RouteChange) {
 	var acks []protocol.RouteAck
-	tooHeavy := weightOfChanges(changes) > changeWeightMax
+	if c.turnWeight == 0 {
+		c.loop.Defer(func() { c.turnWeight = 0 })
+	}
 	for i, change := range changes {
 		if l := c.routes[change.Exchange]; l != nil {
-			if tooHeavy {
+			if l.version != 0 {
+				c.turnWeight += weight(change.Binding)
+			}
+			if c.turnWeight > changeWeightMax {
 				l.version = 0
 			}
 			if l.apply(change); l.version == 0 && l.asking && len(l.early) < earlyMax {

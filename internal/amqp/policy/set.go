@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	iradix "github.com/hashicorp/go-immutable-radix/v2"
@@ -38,6 +39,19 @@ func (s *Set) Len() int {
 func (s *Set) All(yield func(*Compiled) bool) {
 	if s != nil {
 		s.byName.Root().Walk(func(_ []byte, c *Compiled) (stop bool) { return !yield(c) })
+	}
+}
+
+// After yields the policies that All would yield after the given one, which need not exist.
+func (s *Set) After(name string, operator bool) iter.Seq[*Compiled] {
+	return func(yield func(*Compiled) bool) {
+		if s == nil {
+			return
+		}
+		rest := s.byName.Root().Iterator()
+		rest.SeekLowerBound(append(nameKey(name, operator), 0))
+		for _, c, more := rest.Next(); more && yield(c); _, c, more = rest.Next() {
+		}
 	}
 }
 

@@ -79,7 +79,7 @@ func (c *Client) Routing(q meta.RoutingQuery, done func(*meta.RoutingPart, error
 	ask(c, protocol.Request{Op: protocol.Routing, Routing: q}, callTimeout, done)
 }
 
-// Definitions returns the catalog: whole, or without queues, exchanges and bindings.
+// Definitions returns the catalog: whole, or without queues, exchanges, bindings and policies.
 func (c *Client) Definitions(whole bool, done func(*meta.Definitions, error)) {
 	op := protocol.Catalog
 	if whole {

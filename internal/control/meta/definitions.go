@@ -127,7 +127,7 @@ func (e Exchange) declaration() policy.Exchange {
 }
 
 // Definitions returns the catalog, with queues and bindings in the order they were made. Unless
-// whole is set it leaves out what clients declare: queues, exchanges and bindings. It shares only
+// whole is set it leaves out what tenants make: queues, exchanges, bindings and policies. It shares only
 // immutable parts with the state.
 func (s *State) Definitions(whole bool) *Definitions { return s.FreezeDefinitions(whole)() }
 
@@ -150,9 +150,9 @@ type catalog struct {
 	policies PolicySets
 }
 
-// administered leaves out what clients declare.
+// administered leaves out what tenants make.
 func (s *State) administered() *catalog {
-	c := &catalog{policies: s.PolicySets()}
+	c := new(catalog)
 	c.Definitions = Definitions{VHosts: s.access.VHosts, Users: s.access.Users, Permissions: s.access.Permissions, Limits: s.access.Limits}
 	c.Labels, c.TopicPermissions = s.labels, s.access.TopicPermissions
 	return c
@@ -161,6 +161,7 @@ func (s *State) administered() *catalog {
 // catalog leaves out the queues.
 func (s *State) catalog() *catalog {
 	c := s.administered()
+	c.policies = s.PolicySets()
 	for _, name := range c.VHosts {
 		v := s.vhosts[name]
 		for _, name := range sortedKeys(v.exchanges) {
@@ -177,10 +178,14 @@ func (c *catalog) complete() *Definitions {
 	d.Bindings = copyBindings(c.bindings)
 	for _, vhost := range d.VHosts {
 		for p := range c.policies[vhost].All {
-			d.Policies = append(d.Policies, Policy{vhost, p.Name, p.Pattern, p.ApplyTo, p.Priority, p.Definition, p.Operator})
+			d.Policies = append(d.Policies, policyRecord(vhost, p))
 		}
 	}
 	return &d
+}
+
+func policyRecord(vhost string, p *policy.Compiled) Policy {
+	return Policy{vhost, p.Name, p.Pattern, p.ApplyTo, p.Priority, p.Definition, p.Operator}
 }
 
 func copyBindings(bindings []*Binding) (copies []Binding) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/policy"
 )
 
 // A long list is fetched in parts. Each has at most PartItems items, and ends with the one
@@ -14,23 +15,25 @@ const (
 	PartBytes = 4 << 20
 )
 
-// RoutingQuery asks for the next part of the exchanges, or of the bindings. They are in
-// order of vhost and exchange, and an exchange's bindings in the order they were made.
+// RoutingQuery asks for the next part of the exchanges, of the bindings or of the policies. They are in
+// order of vhost and name, and an exchange's bindings in the order they were made.
 type RoutingQuery struct {
 	// VHosts must be sorted. If it is empty, it selects all.
 	VHosts []string
-	// Exchange, if not empty, selects those of that name.
-	Exchange string
-	Bindings bool
-	// The part begins after this exchange, or after this binding of it.
-	After       Name
-	AfterSerial uint64
+	// Exchange, if not empty, selects those of that name. Policy does the same for policies.
+	Exchange, Policy   string
+	Bindings, Policies bool
+	// The part begins after this exchange or policy, or after this binding of the exchange.
+	After         Name
+	AfterSerial   uint64
+	AfterOperator bool
 }
 
 // RoutingPart answers a RoutingQuery. Next is nil in the last part.
 type RoutingPart struct {
 	Exchanges []Exchange
 	Bindings  []Binding
+	Policies  []Policy
 	Next      *RoutingQuery
 }
 
@@ -38,9 +41,16 @@ type RoutingPart struct {
 func (s *State) Routing(q RoutingQuery) RoutingPart {
 	p := partBuilder{query: q}
 	for _, vhost := range s.access.VHosts {
-		for _, x := range s.exchangesFor(&q, vhost) {
-			if p.take(x); p.Next != nil {
-				return p.RoutingPart
+		_, listed := slices.BinarySearch(q.VHosts, vhost)
+		switch {
+		case p.Next != nil, vhost < q.After.VHost, !listed && len(q.VHosts) > 0:
+		case q.Policies:
+			p.takePolicies(vhost, s.vhosts[vhost].policies)
+		default:
+			for _, x := range s.exchangesFor(&q, vhost) {
+				if p.take(x); p.Next != nil {
+					break
+				}
 			}
 		}
 	}
@@ -74,9 +84,32 @@ func (p *partBuilder) take(x *exchange) {
 	}
 }
 
+// takePolicies adds as many of a vhost's policies as fit.
+func (p *partBuilder) takePolicies(vhost string, set *policy.Set) {
+	selected := set.All
+	switch name := p.query.Policy; {
+	case name != "":
+		for _, operator := range []bool{true, false} {
+			if c := set.Get(name, operator); c != nil {
+				p.Policies = append(p.Policies, policyRecord(vhost, c))
+			}
+		}
+		return
+	case vhost == p.query.After.VHost:
+		selected = set.After(p.query.After.Name, p.query.AfterOperator)
+	}
+	for c := range selected {
+		p.Policies, p.bytes = append(p.Policies, policyRecord(vhost, c)), p.bytes+int64(len(c.Pattern))
+		if p.count(Name{vhost, c.Name}, 0, c.Definition); p.Next != nil {
+			p.Next.AfterOperator = c.Operator
+			return
+		}
+	}
+}
+
 // count ends the part after the item that was just added, if that has filled it.
 func (p *partBuilder) count(exchange Name, serial uint64, args amqp.Table) {
-	if p.bytes += args.MemoryBytes(); p.bytes >= PartBytes || len(p.Exchanges)+len(p.Bindings) >= PartItems {
+	if p.bytes += args.MemoryBytes(); p.bytes >= PartBytes || len(p.Exchanges)+len(p.Bindings)+len(p.Policies) >= PartItems {
 		next := p.query
 		next.After, next.AfterSerial = exchange, serial
 		p.Next = &next
@@ -85,9 +118,6 @@ func (p *partBuilder) count(exchange Name, serial uint64, args amqp.Table) {
 
 // exchangesFor returns those of a vhost that a query selects, from its After on.
 func (s *State) exchangesFor(q *RoutingQuery, vhost string) (found []*exchange) {
-	if _, listed := slices.BinarySearch(q.VHosts, vhost); vhost < q.After.VHost || !listed && len(q.VHosts) > 0 {
-		return nil
-	}
 	all, names := s.vhosts[vhost].exchanges, []string{q.Exchange}
 	if q.Exchange == "" {
 		names = sortedKeys(all)

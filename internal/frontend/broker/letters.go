@@ -40,13 +40,13 @@ func (ch *Channel) Show(payload []byte, attempts int) (Delivery, *amqp.Error) {
 
 // MoveBack adds a dead letter that Get has taken to the queue in which it last died, and then
 // acknowledges it. The letter stays unsettled if that queue is gone or full, if the user may not write
-// to it or to the exchange that the letter came through, or if the letter cannot have died there.
+// to it or to the exchange and key that the letter came through, or if the letter cannot have died there.
 func (ch *Channel) MoveBack(d *Delivery, done func(moved bool, err *amqp.Error)) {
 	operate(ch, done, func(done answer[bool]) {
 		ch.Passed(d.Tag)
 		from := cmp.Or(d.quarantinedFrom, shortString(lastDeath(d.Message)["queue"]))
 		m := beforeDeath(d.Message, from)
-		if from == "" || ch.conn.may(auth.Write, aQueue, from) != nil || ch.conn.may(auth.Write, anExchange, string(m.Exchange())) != nil {
+		if from == "" || !ch.conn.mayPutBack(m, from) {
 			done(false, nil)
 			return
 		}
@@ -74,6 +74,13 @@ func (ch *Channel) MoveBack(d *Delivery, done func(moved bool, err *amqp.Error))
 			}), 0)
 		})
 	})
+}
+
+// mayPutBack reports whether the user could have sent m to a queue by the exchange and the key that m shows.
+// Those come from x-death, which the user may have written.
+func (c *Conn) mayPutBack(m amqp.Message, queue string) bool {
+	exchange := string(m.Exchange())
+	return cmp.Or(c.may(auth.Write, aQueue, queue), c.may(auth.Write, anExchange, exchange), c.mayUseKeys(auth.Write, exchange, string(m.RoutingKey()))) == nil
 }
 
 // mayHaveDiedIn does not take the word of x-death alone, which a client can write. The letter must also

@@ -231,3 +231,20 @@ func TestAConsumerEndsWithTheRightToReadItsQueue(t *testing.T) {
 	kept.ok(kept.failed)
 	wantRefusal(t, lost.failed, "403 read access to queue 'payroll'")
 }
+
+func TestMovingAForgedLetterBackDoesNotEscapeATopicPermission(t *testing.T) {
+	r := newRig(t)
+	r.addUser("clerk", ".*")
+	r.apply(meta.PutTopicPermission{Permission: meta.TopicPermission{User: "clerk", VHost: "/", Exchange: "amq.topic", Write: "^own"}})
+	a := r.connectAs(1, "clerk")
+	a.durable("dead", nil)
+	a.durable("work", amqp.Table{"x-dead-letter-exchange": "", "x-dead-letter-routing-key": "dead"})
+	for _, key := range []string{"own.key", "foreign.key"} {
+		death := amqp.Table{"queue": "work", "exchange": "amq.topic", "routing-keys": []any{key}}
+		a.sendWith("", "dead", key, amqp.Properties{Headers: amqp.Table{"x-death": []any{death}}})
+		letter := a.mustGet("dead", false)
+		_, err := call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) })
+		a.ok(err)
+	}
+	r.wantQueue("work", "own.key")
+}

@@ -145,7 +145,7 @@ const (
 	Queues                    // Query: meta.QueueList
 	Preview                   // Selection, AllowSharedRacks: meta.Preview
 	SafeToStop                // Selection: meta.StopVerdict
-	Catalog                   // meta.Definitions, without queues, exchanges and bindings
+	Catalog                   // meta.Definitions, without queues, exchanges, bindings and policies
 	Definitions               // meta.Definitions
 	Audit                     // []meta.AuditEntry
 	Census                    // Usage, the asker's own: []meta.Usage, all others'

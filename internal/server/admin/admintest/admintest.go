@@ -100,7 +100,7 @@ func New(t testing.TB, racks, nodesPerRack, queues int) *Cluster {
 		c.must(meta.DeclareQueue{VHost: "/", Name: fmt.Sprintf("q%04d", i), Durable: true,
 			InitialMembers: []ident.Node{node(i % nodes).ID, node((i + 1) % nodes).ID, node((i + 2) % nodes).ID}})
 	}
-	c.Handler = admin.New(admin.Options{Name: "n1", Loop: l, Feed: c, Local: local{c}})
+	c.Handler = admin.New(admin.Options{Name: "n1", Loop: l, Feed: c, Local: local{c}, MemoryBytes: 1 << 30})
 	c.Server = httptest.NewServer(c.Handler)
 	t.Cleanup(c.Server.Close)
 	return c

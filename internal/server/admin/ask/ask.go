@@ -98,7 +98,7 @@ func (m Metadata) SafeToStop(ctx context.Context, s meta.Selection) (*meta.StopV
 	return query(ctx, m.Loop, func(done func(*meta.StopVerdict, error)) { m.Feed.SafeToStop(s, done) })
 }
 
-// Definitions returns the catalog: whole, or without queues, exchanges and bindings.
+// Definitions returns the catalog: whole, or without queues, exchanges, bindings and policies.
 func (m Metadata) Definitions(ctx context.Context, whole bool) (*meta.Definitions, error) {
 	return query(ctx, m.Loop, func(done func(*meta.Definitions, error)) { m.Feed.Definitions(whole, done) })
 }

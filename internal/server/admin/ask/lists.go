@@ -38,6 +38,12 @@ func (m Metadata) EachBinding(ctx context.Context, q meta.RoutingQuery) iter.Seq
 	return routing(ctx, m, q, func(part *meta.RoutingPart) []meta.Binding { return part.Bindings })
 }
 
+// EachPolicy lists policies, those of operators included.
+func (m Metadata) EachPolicy(ctx context.Context, q meta.RoutingQuery) iter.Seq2[meta.Policy, error] {
+	q.Policies = true
+	return routing(ctx, m, q, func(part *meta.RoutingPart) []meta.Policy { return part.Policies })
+}
+
 func routing[T any](ctx context.Context, m Metadata, q meta.RoutingQuery, items func(*meta.RoutingPart) []T) iter.Seq2[T, error] {
 	return inParts(q, func(q meta.RoutingQuery) ([]T, *meta.RoutingQuery, error) {
 		part, err := query(ctx, m.Loop, func(done func(*meta.RoutingPart, error)) { m.Feed.Routing(q, done) })

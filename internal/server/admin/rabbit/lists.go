@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"iter"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
@@ -81,7 +83,7 @@ func streaming[T any](r *http.Request, all list[T], nameOf func(T) string) (any,
 	})
 	docs := list[any](streamOf(matches))
 	if path := r.URL.Query().Get("sort"); path != "" {
-		if docs, err = sorted(docs, path, web.Flag(r, "sort_reverse")); err != nil {
+		if docs, err = sorted(docs, allowanceFor(r, 1), path, web.Flag(r, "sort_reverse")); err != nil {
 			return nil, err
 		}
 	}
@@ -90,19 +92,49 @@ func streaming[T any](r *http.Request, all list[T], nameOf func(T) string) (any,
 		return web.Stream(converted(docs, shape)), nil
 	}
 	items, count := []any{}, 0
+	room := allowanceFor(r, pageCopies)
 	for doc, err := range docs {
 		if err != nil {
 			return nil, err
 		}
 		if count++; count > p.offset() && len(items) < p.size {
-			items = append(items, shape(doc))
+			encoded, err := room.hold(shape(doc))
+			if err != nil {
+				return nil, err
+			}
+			items = append(items, encoded)
 		}
 	}
 	return newPage(p, items, count, total), nil
 }
 
+// pageCopies is how many times a page is in memory while it is written.
+const pageCopies = 4
+
+// allowance is the memory that is left for the documents of a list that is held whole. The
+// catalog is no bound on that, since JSON can take six bytes for each byte of an argument.
+type allowance struct{ leftBytes int64 }
+
+// listBytesKey holds API.DetailBytesMax in a request's context.
+type listBytesKey struct{}
+
+func allowanceFor(r *http.Request, copies int64) *allowance {
+	bytesMax, _ := r.Context().Value(listBytesKey{}).(int64)
+	return &allowance{cmp.Or(bytesMax, math.MaxInt64) / copies}
+}
+
+// hold encodes a document, unless the allowance is used up.
+func (a *allowance) hold(doc any) (json.RawMessage, error) {
+	if a.leftBytes < 0 {
+		return nil, badRequest("the list is too large to hold at once: ask for smaller pages or fewer columns, or do not sort it (%w)", health.ListBytes)
+	}
+	encoded, _ := json.Marshal(doc) // It is about to be sent, so it encodes.
+	a.leftBytes -= int64(len(encoded))
+	return encoded, nil
+}
+
 // sorted holds the documents as JSON, which can be fifty times smaller than their tables.
-func sorted(docs list[any], path string, reverse bool) (list[any], error) {
+func sorted(docs list[any], room *allowance, path string, reverse bool) (list[any], error) {
 	type keyed struct {
 		number float64
 		text   string
@@ -113,10 +145,14 @@ func sorted(docs list[any], path string, reverse bool) (list[any], error) {
 		if err != nil {
 			return nil, err
 		}
-		encoded, _ := json.Marshal(doc) // It is about to be sent, so it encodes.
+		encoded, err := room.hold(doc)
+		if err != nil {
+			return nil, err
+		}
 		value := encodedField(encoded, path)
 		number, _ := value.(float64)
-		all = append(all, keyed{number, fmt.Sprint(value), encoded})
+		text := fmt.Sprint(value)
+		all, room.leftBytes = append(all, keyed{number, text, encoded}), room.leftBytes-int64(len(text))
 	}
 	slices.SortStableFunc(all, func(a, b keyed) int { return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.text, b.text)) })
 	if reverse {

@@ -27,10 +27,10 @@ func (a *API) policyRoutes() []web.Route {
 		web.Admin("PUT /api/operator-policies/{vhost}/{name}", operators.put),
 		web.Admin("DELETE /api/operator-policies/{vhost}/{name}", operators.delete),
 
-		a.look("/api/parameters", a.fromCatalog(listParameters)),
-		a.look("/api/parameters/{component}", a.fromCatalog(listParameters)),
-		a.look("/api/parameters/{component}/{vhost}", a.fromCatalog(listParameters)),
-		a.look("/api/parameters/{component}/{vhost}/{name}", a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
+		a.look("/api/parameters", a.withOperatorPolicies(listParameters)),
+		a.look("/api/parameters/{component}", a.withOperatorPolicies(listParameters)),
+		a.look("/api/parameters/{component}/{vhost}", a.withOperatorPolicies(listParameters)),
+		a.look("/api/parameters/{component}/{vhost}/{name}", a.withOperatorPolicies(func(r *http.Request, d *meta.Definitions) (any, error) {
 			return one(r, "parameter", parametersIn(r, d), func(p parameter) string { return p.Name })
 		})),
 		web.Admin("PUT /api/parameters/{component}/{vhost}/{name}", func(r *http.Request) (any, error) {
@@ -76,14 +76,36 @@ type policies struct {
 }
 
 func (ps policies) list(r *http.Request, d *meta.Definitions) (any, error) {
-	return listing(r, policiesIn(d, ps.operator), func(p Policy) string { return p.Name })
+	return streaming(r, converted(ps.each(r, d.VHosts), newPolicy), func(p Policy) string { return p.Name })
 }
 
 func (ps policies) get(r *http.Request, d *meta.Definitions) (any, error) {
-	return one(r, "policy", policiesIn(d, ps.operator), func(p Policy) string { return p.Name })
+	return first(converted(ps.each(r, d.VHosts), newPolicy), notFound("policy", part(r, "name")))
 }
 
-// put does not fetch the catalog, which may hold a policy for every queue.
+// each lists those of some vhosts that have the name in the path, if there is one.
+func (ps policies) each(r *http.Request, vhosts []string) list[meta.Policy] {
+	if len(vhosts) == 0 {
+		return listOf[meta.Policy](nil)
+	}
+	all := ps.api.Metadata.EachPolicy(r.Context(), meta.RoutingQuery{VHosts: vhosts, Policy: part(r, "name")})
+	return filtered(all, func(p meta.Policy) bool { return p.Operator == ps.operator })
+}
+
+// withOperatorPolicies is fromCatalog for a handler that needs those too.
+func (a *API) withOperatorPolicies(f func(*http.Request, *meta.Definitions) (any, error)) web.Func {
+	return a.fromCatalog(func(r *http.Request, catalog *meta.Definitions) (any, error) {
+		d := *catalog
+		for p, err := range (policies{a, true}).each(r, d.VHosts) {
+			if err != nil {
+				return nil, err
+			}
+			d.Policies = append(d.Policies, p)
+		}
+		return f(r, &d)
+	})
+}
+
 func (ps policies) put(r *http.Request) (any, error) {
 	var p Policy
 	if err := read(r, &p); err != nil {

@@ -1,6 +1,7 @@
 package rabbit
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -182,13 +183,19 @@ func (a *API) listQueues(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	found, filtered := each(list.Queues, describe), list.Total
+	found, filtered := make([]json.RawMessage, len(list.Queues)), list.Total
+	shape, room := columns[Queue](r), allowanceFor(r, pageCopies)
+	for i, q := range list.Queues {
+		if found[i], err = room.hold(shape(describe(q))); err != nil {
+			return nil, err
+		}
+	}
 	if p.text != "" { // for the total, which the search hid
 		if list, err = a.Queues(r, meta.QueueQuery{VHost: vhost, Limit: 1}); err != nil {
 			return nil, err
 		}
 	}
-	return newPage(p, each(found, columns[Queue](r)), filtered, list.Total), nil
+	return newPage(p, found, filtered, list.Total), nil
 }
 
 func (a *API) pathQueue(r *http.Request) (*meta.QueueStatus, error) {

@@ -40,7 +40,7 @@ type API struct {
 	Verifier *auth.Verifier
 	// ImportBytesMax bounds a file of definitions. Zero means DefinitionsBytesMax.
 	ImportBytesMax int64
-	// DetailBytesMax bounds the memory for one list of channels or consumers. Zero is no bound.
+	// DetailBytesMax bounds the memory for one list that is held whole: channels, consumers, or any that is sorted. Zero is no bound.
 	DetailBytesMax int64
 
 	history history
@@ -98,7 +98,7 @@ func (a *API) Handler(gate web.Gate) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// The usual vhost is "/". ServeMux would take that segment for a trailing
 		// slash once unescaped, so it gets the path still escaped. See part.
-		r = r.Clone(r.Context())
+		r = r.Clone(context.WithValue(r.Context(), listBytesKey{}, a.DetailBytesMax))
 		r.URL.Path, r.URL.RawPath = strings.TrimSuffix(r.URL.EscapedPath(), "/"), ""
 		mux.ServeHTTP(w, r)
 	})
@@ -162,7 +162,7 @@ func (a *API) vhost(r *http.Request) (string, error) {
 	return name, err
 }
 
-// catalog returns current definitions without queues, exchanges and bindings, narrowed to the path's
+// catalog returns current definitions without queues, exchanges, bindings and policies, narrowed to the path's
 // vhost if it has one, and to those that the user may see.
 func (a *API) catalog(r *http.Request) (*meta.Definitions, error) { return a.definitionsIn(r, false) }
 

@@ -145,6 +145,9 @@ func (l *leaderState) applied(nonce uint64, outcomes []meta.Outcome) {
 		for _, change := range out.Changes.Policies {
 			l.matcher.changed(change)
 		}
+		for _, deletion := range out.Changes.Deserted {
+			l.proposer.propose(deletion, nil)
+		}
 		for _, e := range out.Changes.Audit {
 			l.log.Info("audit", "by", e.By, "action", e.Action, "nodes", e.Nodes)
 		}

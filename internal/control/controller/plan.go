@@ -197,7 +197,7 @@ func (p *planner) commit(commands [][]byte) {
 		p.finished()
 		return
 	}
-	p.proposer.submit(proposal{meta.Request{Command: commands[0]}, func(out meta.Outcome) {
+	p.proposer.submit(proposal{request: meta.Request{Command: commands[0]}, done: func(out meta.Outcome) {
 		if out.Result.Changed {
 			p.placed()
 		}

@@ -33,8 +33,9 @@ type proposer struct {
 }
 
 type proposal struct {
-	request meta.Request
-	done    func(meta.Outcome) // may be nil
+	request  meta.Request
+	done     func(meta.Outcome) // may be nil
+	removals int                // see meta.RemovalsPerEntry
 }
 
 type batch struct {
@@ -53,7 +54,7 @@ func encode(cmd meta.Command) []byte {
 
 // propose submits a command of the controller's own.
 func (pr *proposer) propose(cmd meta.Command, done func(meta.Outcome)) {
-	pr.submit(proposal{meta.Request{Command: encode(cmd)}, done})
+	pr.submit(proposal{meta.Request{Command: encode(cmd)}, done, pr.state.Removals(cmd)})
 }
 
 func (pr *proposer) submit(p proposal) {
@@ -102,9 +103,10 @@ func (pr *proposer) proposeEntry() {
 		return
 	}
 	entry := meta.Entry{Nonce: pr.loop.Rand().Uint64(), Time: pr.loop.Wall().UTC(), Leasing: pr.leasing, CatalogBytesMax: pr.c.opts.CatalogBytesMax}
-	for size, i := 0, 0; i < min(len(pr.backlog), entryRequestsMax) && size < entryBytesMax; i++ {
+	for size, removals, i := 0, 0, 0; i < min(len(pr.backlog), entryRequestsMax) && size < entryBytesMax && removals < meta.RemovalsPerEntry; i++ {
 		entry.Requests = append(entry.Requests, pr.backlog[i].request)
 		size += len(pr.backlog[i].request.Command)
+		removals += pr.backlog[i].removals
 	}
 	count := len(entry.Requests)
 	if count > 0 {

@@ -145,7 +145,8 @@ func (a *answerer) do(q asked) {
 	origin := meta.Origin{Node: q.from.ID, Boot: q.from.Boot, Seq: q.request.ID, Floor: q.request.Floor}
 	dropped := func() { delete(a.open, q.key()) }
 	submit := func(cmd meta.Command) {
-		a.proposer.submit(proposal{meta.Request{Origin: origin, Command: encode(cmd)}, func(out meta.Outcome) { a.enforce(q, cmd, out) }})
+		done := func(out meta.Outcome) { a.enforce(q, cmd, out) }
+		a.proposer.submit(proposal{meta.Request{Origin: origin, Command: encode(cmd)}, done, a.state.Removals(cmd)})
 	}
 	complete := func() {
 		a.matcher.withMatch(cmd, dropped, func(cmd meta.Command) { a.declarer.withInitialMembers(cmd, q.from.ID, dropped, submit) })

@@ -294,3 +294,41 @@ func TestALargeRouterIsBuiltOffTheLoopAndMissesNoChange(t *testing.T) {
 		t.Errorf("leased: %t, with %d bindings in the first of %d routers", route != nil, len(built[0]), len(built))
 	}
 }
+
+func TestNoEntryRemovesMoreThanItsShareOfBindings(t *testing.T) {
+	const count = 4 * meta.RemovalsPerEntry
+	exchange := func(i int) string { return fmt.Sprint("x", i) }
+	for _, chains := range []int{1, 500} {
+		r := newRig(t, 1, 3, 3)
+		var all meta.Import
+		d := &all.Definitions
+		for i := range count {
+			d.Exchanges = append(d.Exchanges, meta.Exchange{VHost: "/", Name: exchange(i), Type: "fanout", AutoDelete: true})
+			// One long chain, or many wide ones.
+			if to := map[int]int{1: i - 1, 500: i % 500}[chains]; i >= chains {
+				d.Bindings = append(d.Bindings, meta.Binding{VHost: "/", Source: exchange(i), Destination: exchange(to), ToExchange: true})
+			}
+		}
+		leader, standard := r.metaLeader(), r.status().Totals.Exchanges
+		leader.do(all)
+		for i := range chains {
+			leader.feed.Do(meta.DeleteExchange{VHost: "/", Name: exchange(i)}, func(meta.Result, error) {})
+		}
+		r.world.RunFor(time.Second)
+
+		state, _ := meta.Restore(r.founding)
+		for _, data := range r.log {
+			var entry meta.Entry
+			before := state.ExchangeCount()
+			if err := meta.Decode(data, &entry); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := state.Apply(entry); err != nil || before-state.ExchangeCount() > meta.RemovalsPerEntry+500 {
+				t.Errorf("with %d chains, one entry deleted %d exchanges: %v", chains, before-state.ExchangeCount(), err)
+			}
+		}
+		if left := state.ExchangeCount() - standard; left != 0 {
+			t.Errorf("of %d chains, %d exchanges are left", chains, left)
+		}
+	}
+}

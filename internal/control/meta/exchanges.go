@@ -242,14 +242,46 @@ func (c Unbind) apply(s *State) (Result, *Error) {
 		return Result{OvertakenAt: s.Routes}, nil
 	}
 	s.rerouted(x, s.unlink(v, x, id), true)
-	if x.deserted() {
-		s.deleteExchange(v, x)
+	if s.dropIfDeserted(v, x) {
+		s.unbindAll(v, destination{x.Name, true})
 	}
 	return Result{Changed: true}, nil
 }
 
-// deserted reports whether an exchange that has just lost a binding goes with it.
-func (x *exchange) deserted() bool { return x.AutoDelete && x.bindings.Len() == 0 }
+// RemovalsPerEntry is about the most bindings that one entry removes, unless one command names more. An entry is applied
+// in one turn on every voter. It bounds the commands that share an entry, and apart from them what follows by auto-delete.
+const RemovalsPerEntry = 5000
+
+// Removals counts the bindings that go with what a command deletes, apart from those that follow by auto-delete.
+func (s *State) Removals(cmd Command) int {
+	switch c := cmd.(type) {
+	case DeleteQueue:
+		if q := s.Record(c.Group); q != nil && s.vhosts[q.VHost] != nil {
+			return len(s.vhosts[q.VHost].inbound[destination{name: q.Name}])
+		}
+	case DeleteExchange:
+		if x := s.exchange(Name{c.VHost, c.Name}); x != nil {
+			return x.bindings.Len() + len(s.vhosts[c.VHost].inbound[destination{c.Name, true}])
+		}
+	}
+	return 0
+}
+
+// dropIfDeserted drops an auto-delete exchange that has just lost its last binding, and reports whether it did.
+// If the bindings that lead to it are too many for this entry, it leaves it to a later command.
+func (s *State) dropIfDeserted(v *vhost, x *exchange) bool {
+	if !x.AutoDelete || x.bindings.Len() > 0 {
+		return false
+	}
+	inbound := len(v.inbound[destination{x.Name, true}])
+	if s.cascaded+inbound > RemovalsPerEntry {
+		s.changes.Deserted = append(s.changes.Deserted, DeleteExchange{VHost: x.VHost, Name: x.Name, IfUnused: true, AsOf: s.Routes})
+		return false
+	}
+	s.cascaded += inbound
+	s.dropExchange(v, x)
+	return true
+}
 
 // unlink undoes link, and returns the binding.
 func (s *State) unlink(v *vhost, x *exchange, id bindingID) *Binding {
@@ -274,8 +306,7 @@ func (s *State) unbindAll(v *vhost, to destination) {
 		for _, source := range sortedKeys(bySource) {
 			x := v.exchanges[source]
 			s.unlinkAll(v, x, bySource[source])
-			if x.deserted() {
-				s.dropExchange(v, x)
+			if s.dropIfDeserted(v, x) {
 				gone = append(gone, destination{x.Name, true})
 			}
 		}

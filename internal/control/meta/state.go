@@ -33,6 +33,7 @@ type State struct {
 	now             time.Time
 	catalogBytesMax int64
 	leap            uint64
+	cascaded        int // the bindings that auto-delete has removed in this entry
 	changes         Changes
 
 	// presuming holds from a Presume to its Rewind. No snapshot falls between the two.
@@ -81,6 +82,8 @@ type Changes struct {
 	Audit  []AuditEntry
 	// Policies lists what may not have the settings of its policies yet.
 	Policies []PolicyChange
+	// Deserted are for the controller to propose. They finish the deletion of auto-delete exchanges.
+	Deserted []DeleteExchange
 	// Cluster says that Access, Moves or Upgrade changed.
 	Cluster bool
 }
@@ -138,7 +141,7 @@ func (s *State) Apply(e Entry) ([]Outcome, error) {
 		}
 	}
 	s.now, s.Leased = e.Time.UTC(), s.Leased || e.Leasing
-	s.catalogBytesMax, s.leap = e.CatalogBytesMax, e.Leap
+	s.catalogBytesMax, s.leap, s.cascaded = e.CatalogBytesMax, e.Leap, 0
 	outcomes := make([]Outcome, len(cmds))
 	for i, c := range cmds {
 		outcomes[i] = s.applyOnce(e.Requests[i].Origin, c)

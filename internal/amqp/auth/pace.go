@@ -25,6 +25,7 @@ const (
 // line is the attempts of one source. Verifier.mu guards all but turn.
 type line struct {
 	turn      chan struct{} // full while an attempt has the turn, or holds up the next
+	doubtful  int           // how many of the waiting attempts may be wrong
 	guesses   int
 	lastGuess Fingerprint // a login
 	guessedAt time.Time
@@ -39,9 +40,13 @@ func (l *line) recentGuesses() int {
 
 // awaitTurn returns nil once an attempt may be judged. isRight says whether it is right, if that takes no hash to tell.
 func (v *Verifier) awaitTurn(ctx context.Context, a *attempt, isRight func() bool) error {
-	l, guessing := v.lineFor(a)
+	right := isRight()
+	l, guessing := v.lineFor(a, right)
 	if l == nil {
 		return nil
+	}
+	if !right {
+		defer v.leave(l)
 	}
 	if guessing {
 		if err := sleep(ctx, refusalDelay); err != nil {
@@ -65,8 +70,9 @@ func (v *Verifier) awaitTurn(ctx context.Context, a *attempt, isRight func() boo
 	return nil
 }
 
-// lineFor returns the line in which an attempt must wait, or nil if it has been refused before.
-func (v *Verifier) lineFor(a *attempt) (_ *line, guessing bool) {
+// lineFor returns the line in which an attempt must wait, or nil if it need not. It need not if it has been refused before,
+// or if it would have its turn at once and hold up nobody. A crowd of right passwords thus does not pass in single file.
+func (v *Verifier) lineFor(a *attempt, right bool) (_ *line, guessing bool) {
 	key := fingerprint(a.origin, a.user)
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -78,7 +84,21 @@ func (v *Verifier) lineFor(a *attempt) (_ *line, guessing bool) {
 		l = &line{turn: make(chan struct{}, 1)}
 		remember(v.lines, key, l)
 	}
-	return l, l.recentGuesses() >= guessesFree
+	guessing = l.recentGuesses() >= guessesFree
+	isClear := l.doubtful == 0 && time.Since(l.guessedAt) >= guessSpacing
+	if !guessing && (right && isClear || a.login == l.lastGuess) {
+		return nil, false
+	}
+	if !right {
+		l.doubtful++
+	}
+	return l, guessing
+}
+
+func (v *Verifier) leave(l *line) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	l.doubtful--
 }
 
 // noteGuess counts an attempt that may be wrong, and reports whether it is a new one.

@@ -233,8 +233,9 @@ func FuzzConnection(f *testing.F) {
 }
 
 // The server has 266 places for handshakes, and nobody answers it until all have connected.
+// A busy machine can take longer than the usual grace for that, so package strangers tests the grace, on a false clock.
 func TestACrowdFromOneAddressWaitsForPlaces(t *testing.T) {
-	r := newRig(t, Options{NodeBytesMax: 1 << 20})
+	r := newRig(t, Options{NodeBytesMax: 1 << 20, HandshakeGrace: time.Hour})
 	var crowd []*raw
 	for range 400 {
 		crowd = append(crowd, r.socket(r.addr))

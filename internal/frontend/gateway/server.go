@@ -61,6 +61,8 @@ type Options struct {
 	// message or transaction. The default is 10 s.
 	PinTimeout       time.Duration
 	HandshakeTimeout time.Duration // default 10 s
+	// HandshakeGrace is how long a handshake is safe from newcomers at its own address. The default is 1 s.
+	HandshakeGrace time.Duration
 	// CloseTimeout bounds each wait of a closing connection: for the broker to finish,
 	// and for the client to answer. The default is 10 s.
 	CloseTimeout time.Duration
@@ -81,6 +83,7 @@ func (o Options) withDefaults() Options {
 	o.ConnectionBytesMax = cmp.Or(o.ConnectionBytesMax, min(o.NodeBytesMax/2, 64<<20))
 	o.PinTimeout = cmp.Or(o.PinTimeout, 10*time.Second)
 	o.HandshakeTimeout = cmp.Or(o.HandshakeTimeout, 10*time.Second)
+	o.HandshakeGrace = cmp.Or(o.HandshakeGrace, strangers.HandshakeGrace)
 	o.CloseTimeout = cmp.Or(o.CloseTimeout, 10*time.Second)
 	return o
 }
@@ -119,7 +122,7 @@ func New(o Options) *Server {
 		opts: o, connect: connectTo(o.Broker), conns: map[*conn]struct{}{},
 		lender:     make(lender, o.NodeBytesMax/4/largeBufferBytes),
 		processors: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
-		strangers:  strangers.NewLobby(int(o.NodeBytesMax/strangerBytes)+spareSockets/4, strangersMax),
+		strangers:  strangers.NewLobby(int(o.NodeBytesMax/strangerBytes)+spareSockets/4, strangersMax, o.HandshakeGrace),
 		logLines:   rate.NewLimiter(10, 200), sheds: rate.NewLimiter(10, 1),
 	}
 	s.accounts.memory = fair.NewAccount(o.NodeBytesMax, min(lightBytes, o.NodeBytesMax/16))

@@ -11,8 +11,8 @@ const (
 	// lobbyShare is how many connections may wait for each that may shake hands. One
 	// that waits has read nothing, and costs about a tenth as much.
 	lobbyShare = 4
-	// handshakeGrace is how long a handshake is safe from the newcomers of its own origin.
-	handshakeGrace = time.Second
+	// HandshakeGrace is how long a handshake is usually safe from the newcomers of its own origin.
+	HandshakeGrace = time.Second
 )
 
 // A Lobby is a Room in which a crowd from one origin waits its turn. In a plain Room it would push
@@ -20,11 +20,12 @@ const (
 type Lobby struct {
 	*Room      // has every stranger
 	handshakes *Room
+	grace      time.Duration
 }
 
 // NewLobby has places for so many handshakes, and for up to placesMax strangers in all.
-func NewLobby(handshakes, placesMax int) *Lobby {
-	l := &Lobby{NewRoom(min(lobbyShare*handshakes, placesMax)), NewRoom(min(handshakes, placesMax))}
+func NewLobby(handshakes, placesMax int, grace time.Duration) *Lobby {
+	l := &Lobby{NewRoom(min(lobbyShare*handshakes, placesMax)), NewRoom(min(handshakes, placesMax)), grace}
 	l.freshMax = l.handshakes.places
 	return l
 }
@@ -44,8 +45,8 @@ func (l *Lobby) Handshake(ctx context.Context, t *Ticket, c net.Conn, f func(ste
 		return ctx.Err()
 	}
 	release := func() { <-t.origin.fresh }
-	aging := time.AfterFunc(handshakeGrace, release)
-	AroundWaits(c, func() func() { return pause(aging) }) // A wait for the processors is not the client's fault.
+	aging := time.AfterFunc(l.grace, release)
+	AroundWaits(c, func() func() { return l.pause(aging) }) // A wait for the processors is not the client's fault.
 	place := l.handshakes.Enter(t.origin.name, t.hangUp)
 	stepAside := func() {
 		place.Leave()
@@ -58,9 +59,9 @@ func (l *Lobby) Handshake(ctx context.Context, t *Ticket, c net.Conn, f func(ste
 }
 
 // pause stops a handshake's aging, unless its grace is over. Resume starts the grace afresh.
-func pause(aging *time.Timer) (resume func()) {
+func (l *Lobby) pause(aging *time.Timer) (resume func()) {
 	if !aging.Stop() {
 		return func() {}
 	}
-	return func() { aging.Reset(handshakeGrace) }
+	return func() { aging.Reset(l.grace) }
 }

@@ -63,7 +63,7 @@ type origin struct {
 	name    string
 	tickets list.List // oldest first
 	pace    *rate.Limiter
-	fresh   chan struct{} // a token for each of its handshakes that is within handshakeGrace
+	fresh   chan struct{} // a token for each of its handshakes that is within its grace
 }
 
 func (o *origin) oldest() *Ticket { return o.tickets.Front().Value.(*Ticket) }

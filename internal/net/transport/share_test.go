@@ -65,6 +65,12 @@ func TestASharedConnectionThatIsIdleClosesQuietly(t *testing.T) {
 		for _, p := range []*peer{a, b} {
 			p.awaitFrames(t, 50*round+50)
 			p.awaitLinks(t, 0)
+			// A borrower lets go a moment after the connection has ended, and would report a frame of the next round as lost.
+			p.await(t, "the link to be freed", func() bool {
+				p.Transport.mu.RLock()
+				defer p.Transport.mu.RUnlock()
+				return len(p.outgoing) == 0
+			})
 			p.wantUnbroken(t)
 		}
 	}

@@ -94,6 +94,7 @@ func TestRetireARack(t *testing.T) {
 	if len(s.Report.Violations) > 0 {
 		t.Fatal(s.Report.Violations)
 	}
+	s.run("drover set-aside list")
 	s.finish()
 }
 

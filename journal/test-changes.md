@@ -304,3 +304,17 @@ That is [the bug](bug-passwords-guessed-quickly.md): it lets a guesser take sile
 | `TestGuessesDelayAFirstLoginByOneHash` lets the two guessed users wait in line at the guessers' address | Their bound is now the length of the line. The old bound of no wait at all is kept for a known user at that address who is not guessed at, and for a guessed one elsewhere. Both are new cases. |
 | `TestAFirstLoginAmongGuessesIsHashedFirst...` allows 21 s, and not two hashes | The login waits in line first. Without hints it takes 50 s, so the test still fails then. |
 | `guessing-crowd` and `hasty-guessers` hold another user at the guessers' address to the target of 2 s | The guessed user still logs in throughout, must never be refused, and must get in within 30 s. The crowds are unchanged. |
+
+## Tests that failed now and then
+
+These are the author's reasons, and still need another reader. No limit, workload or seed has changed.
+
+| change | what was wrong, and the counts |
+|---|---|
+| `TestMigrateWithRabbitMQ` has RabbitMQ save its tables once the queues are declared | [RabbitMQ alone loses a queue](bug-test-kills-rabbitmq-too-soon.md) that it has just made. The kills come at the same points of the move, and the checks are the same. |
+| `TestEitherEndCanDropASharedConnection` sends one more frame each way before it drops | An end that had sent everything on its own connection had not borrowed the other yet, and rightly heard of no break. It failed 9 of 200 runs before, and none of 400 after. |
+| `TestASharedConnectionThatIsIdleClosesQuietly` also waits until both links are freed | A frame that is sent just as an idle connection ends may be lost, and is then reported. With that moment stretched to 50 ms, it failed 23 of 40 runs before, and none of 40 after. |
+| `TestACrowdFromOneAddressWaitsForPlaces` gives handshakes an hour's grace | It needed 400 logins to end within the usual second, and failed 2 of 60 runs on a busy machine. The new `TestAHandshakeIsSafeFromItsOwnOriginForASecond` checks that second exactly, on a false clock. |
+| `TestAStalePasswordBehindABalancerThroughADrain` counts the connections once the drained node has none | A client can be back before its old node has seen the end of its old connection, which made 16 of 15. It still requires exactly 15, and each client back within a second. |
+| Celery's `countdown.py` asks for confirms when it sends a task. Its worker keeps the defaults | It sent without confirms through a drain and a kill, and required every task to run. No broker promises that. With no pause between tasks it failed 11 of 16 runs before, and none of 16 after. |
+| `TestIdenticalLoginsHashOnce` has four slots | Stricter. With one slot it passed even if identical logins were hashed side by side. |

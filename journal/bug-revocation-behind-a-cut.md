@@ -20,11 +20,11 @@ The latter let their clients go within about 15 s if they are running. Such a no
 
 We did not give the rights a lease, since every queue would then stop a minute after the metadata had lost its majority.
 
-A node that is cut off still lets the administrators that it knows run `drover recover` and `proceed-without`, since those exist for just that case.
+A node that is cut off still lets the administrators that it knows look at it, close its connections and run `drover proceed-without`, which exists for just that case.
 
 ## Test
 
-`TestARevocationIsAnsweredOnceEveryNodeKnows`, `TestARevocationNamesTheNodesThatMayServeOnWithoutIt` and `TestOneDeadNodeDoesNotHoldUpARevocation` (`controller`), and
+`TestARevocationIsAnsweredOnceEveryNodeKnows`, `TestARevocationNamesTheNodesThatMayServeOnWithoutIt`, `TestAReplacedNodeStillCountsAsCompanyForOneThatIsCutOff` and `TestOneDeadNodeDoesNotHoldUpARevocation` (`controller`), and
 `TestACutOffNodeStaysShutUntilItKnowsWhatWasRevokedMeanwhile` (`core`).
 
 ## Cost

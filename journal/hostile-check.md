@@ -174,6 +174,20 @@ After the fixes, most acts were played once at full size with both flags. The lo
 - **Costly dead letters starve while their leader changes every two seconds.** In five of six runs of `dead-letter-fields`, up to a quarter of the letters had not arrived after about a minute. In the three in which we then stopped the drains,
   exactly all arrived. By reading, a new leader must decode a round's letters again, behind those of all other queues, and is replaced before it has. That is not mended.
 
+## A fifth look
+
+This one read the PROXY protocol, logins by certificate, the console, peeking, moving dead letters back, salvage and `upgrade finalize`, for each role and across vhosts. It then tried on three nodes what
+[limits.md](../docs/limits.md) listed as not bounded. These are single runs on three cores, at a load average of 200 or more. The same reader wrote the fixes.
+
+| what | result |
+|---|---|
+| the PROXY header, certificates, the console, peek, salvage, `upgrade finalize` | Nothing found, by reading. `TestEveryRouteAdmitsOnlyTheRolesThatItShould` and `TestNoRouteShowsATeamAnothersVHost` call every route as every role. |
+| moving a forged dead letter back | [It escaped a topic permission](bug-move-back-escapes-topic-permission.md). |
+| sorted lists and pages of large arguments | [1,098 MiB, and a confirm of 30 s](bug-lists-fill-memory.md). Now 846 MiB and 0.3 s, of which the catalog had taken 789 MiB before. |
+| listing beside 4,350 policies of 30 KB | 798 MiB and 0.1 s, after the same fix. We have no figure from before it. |
+| deleting a chain of 472,000 auto-delete exchanges | [8.4 s](bug-mass-deletion-freezes-voters.md). Now 0.6 s. |
+| a requeue of 5.6 million messages, at a limit of 8 GiB | 0.7 s. Unchanged. |
+
 ## Verdicts on the tests that changed since 5234f1b
 
 The fourth check read each change, and wrote none of them. The bystander's workload, its three targets and what counts as broken are unchanged.

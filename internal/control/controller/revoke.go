@@ -58,10 +58,11 @@ func (rv *revoker) check() {
 // conclude answers a revocation if it can be answered now.
 func (rv *revoker) conclude(r revocation) bool {
 	isUnaware := func(n *node) bool { return n.accessVersion < r.version }
-	unaware := rv.nodesWhere(isUnaware)
+	unaware := rv.nodesWhere(func(n *node) bool { return isUnaware(n) && !(n.Down && n.Hidden()) })
+	// Any node that is down may be keeping them company, even if it has heard, or has been replaced.
+	apart := func(n *node) bool { return isUnaware(n) || n.Down }
 	switch {
-	// A node that went down after it had heard may be keeping the unaware ones company.
-	case len(unaware) == 0, rv.willStopServing(rv.nodesWhere(func(n *node) bool { return isUnaware(n) || n.Down })):
+	case len(unaware) == 0, rv.willStopServing(rv.nodesWhere(apart)):
 		r.done(nil)
 	case rv.loop.Now() >= r.deadline:
 		r.done(unreached(unaware))
@@ -71,13 +72,12 @@ func (rv *revoker) conclude(r revocation) bool {
 	return true
 }
 
-// nodesWhere leaves out the nodes that are down and have been replaced.
+// nodesWhere leaves out the nodes that are down, and whose copies have all been replaced.
 func (rv *revoker) nodesWhere(match func(*node) bool) (nodes []*node) {
 	for _, record := range rv.state.Nodes() {
 		n := rv.roster.nodes[record.ID]
 		desired, leaving := rv.state.Load(n.ID)
-		replaced := n.Down && (n.Hidden() || n.Unwanted() && desired+leaving == 0)
-		if match(n) && !replaced {
+		if vacated := n.Down && n.Unwanted() && desired+leaving == 0; match(n) && !vacated {
 			nodes = append(nodes, n)
 		}
 	}

@@ -62,6 +62,31 @@ func TestARevocationNamesTheNodesThatMayServeOnWithoutIt(t *testing.T) {
 	}
 }
 
+func TestAReplacedNodeStillCountsAsCompanyForOneThatIsCutOff(t *testing.T) {
+	r := newRig(t, 1, 5, 5)
+	r.declare(20)
+	leader, apart := r.metaLeader(), r.followers()[:2]
+	leader.do(addClerk)
+	apart[0].cut, apart[1].cut = true, true
+	r.world.RunFor(5 * time.Second)
+
+	leader.do(meta.Admit{Selection: named(apart[1].name)})
+	spare := &host{r: r, name: "n5", claim: apart[1].name, rack: apart[1].rack}
+	r.hosts = append(r.hosts, spare)
+	spare.wipe()
+	spare.start()
+	r.until("the spare joins", 5*time.Second, spare.feed.Synced)
+
+	if _, err := leader.try(deleteClerk); meta.KindOf(err) != meta.Incomplete {
+		t.Errorf("with a majority of some queues beyond the cut, the deletion was answered with %v", err)
+	}
+	apart[0].cut = false
+	r.until("the other returns", 5*time.Second, func() bool { return !apart[0].knowsClerk() })
+	if _, err := leader.try(deleteClerk); meta.KindOf(err) != meta.NotFound {
+		t.Errorf("with only the replaced node away: %v", err)
+	}
+}
+
 func TestOneDeadNodeDoesNotHoldUpARevocation(t *testing.T) {
 	for _, deadFor := range []time.Duration{0, 2 * repairAfter} {
 		r := newRig(t, 1, 3, 3)

@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -57,6 +58,7 @@ type group struct {
 type host struct {
 	r                    *rig
 	name, rack           string
+	claim                string // the name that it asks for, if that is not its address
 	store                *memnet.Store
 	copies               map[ident.Group]ident.Replica
 	up, cut              bool
@@ -132,7 +134,7 @@ func (h *host) start() {
 	h.r.byID[h.id()] = h
 	h.control = controller.New(h.loop, h.mesh, controller.Options{RepairAfter: repairAfter})
 	h.feedLoop = &slowLoop{Loop: h.loop}
-	h.feed = feed.New(h.feedLoop, h.mesh, h.store, feed.Options{Name: h.name, Rack: h.rack, Seeds: []string{"n0", "n1", "n9999"}})
+	h.feed = feed.New(h.feedLoop, h.mesh, h.store, feed.Options{Name: cmp.Or(h.claim, h.name), Rack: h.rack, Seeds: []string{"n0", "n1", "n9999"}})
 	h.feed.SetRouters(func(meta.Exchange) feed.Router { return keys{} })
 	h.feed.Start(h)
 }

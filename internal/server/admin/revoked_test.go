@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"strings"
@@ -80,6 +81,18 @@ func TestOnlyAdministratorsReadOfUsersAndPermissionsInTheAudit(t *testing.T) {
 	for user, want := range map[string]int{admintest.Administrator: 6, admintest.Monitor: 0} {
 		if audit := c.Call(user, "GET", "/v1/audit", "").Body.String(); strings.Count(audit, "hidden") != want || !strings.Contains(audit, "shown") {
 			t.Errorf("%s reads %s", user, audit)
+		}
+	}
+}
+
+func TestARequestThatWasNotCarriedOutIsNotAnsweredAsDone(t *testing.T) {
+	c := admintest.New(t, 3, 1, 0)
+	halfClosed, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 50 { // Whether it gets a turn is up to a select.
+		r := admintest.Request(admintest.Administrator, "DELETE", "/api/users/"+admintest.Application, "")
+		if w := admintest.Serve(c.Handler, r.WithContext(halfClosed)); w.Code < 300 {
+			t.Fatalf("it was answered with %d", w.Code)
 		}
 	}
 }

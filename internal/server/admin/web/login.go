@@ -59,9 +59,14 @@ func (g Gate) Require(role auth.Role, next http.Handler) http.Handler {
 			Fail(w, err)
 			return
 		}
+		served := false
 		g.Turns.run(r.Context(), user.Name, func() {
+			served = true
 			visitorOf(r).asUser(func() { g.serve(w, r, user, next) })
 		})
+		if !served { // A client that has closed only its own half still reads, and would take no answer for a 200.
+			Fail(w, r.Context().Err())
+		}
 	})
 }
 

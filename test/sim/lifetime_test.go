@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
@@ -48,5 +50,34 @@ func TestADurableAutoDeleteQueueOutlivesTheNodeThatDeclaredIt(t *testing.T) {
 		o := s.newConsumer(q)
 		o.gets = true // A subscription that ended would end the queue.
 		o.start()
+	})
+}
+
+func TestAVHostIsNotDeletedWhileItsQueueCanGoOnConfirming(t *testing.T) {
+	stage(t, 3, 7, 7, func(s scene) {
+		leader, followers := s.copies()
+		near := s.any(func(n *node) bool { return n != leader && n != followers[0] })
+		deleteVHost := func() (err error) {
+			answered := false
+			near.loop.Post(func() {
+				near.Broker.DeleteVHost(meta.DeleteVHost{Name: "/"}, func() bool { return true }, func(_ meta.Result, e error) { err, answered = e, true })
+			})
+			s.await("an answer", time.Minute, func() bool { return answered })
+			return err
+		}
+		s.confirm(s.queue, leader, 1, time.Second)
+		mend := s.isolate(leader, followers[0])
+		s.pass(5 * time.Second)
+		err := deleteVHost()
+		s.expect(err != nil && strings.Contains(err.Error(), "its queue 'q' did not answer"), "the deletion gave %v", err)
+		s.confirm(s.queue, leader, 5, time.Second)
+		mend()
+		o := s.newConsumer(s.queue)
+		o.start()
+		s.await("the messages", time.Minute, func() bool { return s.queue.outstanding() < 0 })
+		o.stop()
+		s.queue.transient = true
+		s.must(deleteVHost())
+		s.expect(!s.metadata.Access().HasVHost("/"), "the vhost is still there")
 	})
 }

@@ -36,6 +36,8 @@ type Result struct {
 	OvertakenAt uint64 `cbor:"31,keyasint,omitempty"`
 	// Revoked says that the command may have taken a right away.
 	Revoked bool `cbor:"40,keyasint,omitempty"`
+	// Remaining are queues that must be deleted before their vhost is.
+	Remaining []*Queue `cbor:"32,keyasint,omitempty"`
 }
 
 // DeclareQueue makes a queue, or returns the one that has the name. The name
@@ -88,7 +90,12 @@ type Unbind struct {
 type PutVHost struct{ Name, By string }
 
 // DeleteVHost removes a virtual host and everything in it.
-type DeleteVHost struct{ Name, By string }
+type DeleteVHost struct {
+	Name, By string
+	// QueuesFirst makes it stop short while the vhost has replicated queues, which might go on confirming beyond
+	// a partition. It then only shuts the vhost's users out, and answers with some of those queues.
+	QueuesFirst bool `cbor:",omitempty"`
+}
 
 // PutUser adds or replaces a user.
 type PutUser struct {

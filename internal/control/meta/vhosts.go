@@ -75,6 +75,9 @@ func (c DeleteVHost) apply(s *State) (Result, *Error) {
 	if err != nil {
 		return Result{}, err
 	}
+	if remaining := v.queuesToSeal(); c.QueuesFirst && len(remaining) > 0 {
+		return Result{Changed: s.shutOut(c.Name, c.By), Remaining: remaining}, nil
+	}
 	for _, name := range sortedKeys(v.exchanges) {
 		if x := v.exchanges[name]; x != nil { // one may take an auto-delete exchange with it
 			s.deleteExchange(v, x)
@@ -94,6 +97,33 @@ func (c DeleteVHost) apply(s *State) (Result, *Error) {
 	s.labels.VHostLabels = without(s.labels.VHostLabels, func(l VHostLabel) bool { return l.Name == c.Name })
 	s.note(c.By, fmt.Sprintf("delete vhost %q", c.Name), nil)
 	return Result{Changed: true}, nil
+}
+
+// remainingMax bounds Result.Remaining.
+const remainingMax = 512
+
+// queuesToSeal leaves out a delayed exchange's own queue, which takes nothing once the leases on that exchange have ended.
+func (v *vhost) queuesToSeal() (queues []*Queue) {
+	for q := range v.records.All() {
+		if len(queues) == remainingMax {
+			break
+		}
+		if !q.Temporary() && !q.Delays() {
+			queues = append(queues, q)
+		}
+	}
+	return queues
+}
+
+// shutOut ends all permissions in a vhost, or its clients would declare their queues again as those are deleted.
+func (s *State) shutOut(vhost, by string) (changed bool) {
+	isThere := func(p Permission) bool { return p.VHost == vhost }
+	if !slices.ContainsFunc(s.access.Permissions, isThere) {
+		return false
+	}
+	s.editAccess(func(a *Access) { a.Permissions = without(a.Permissions, isThere) })
+	s.note(by, fmt.Sprintf("delete all permissions in vhost %q, which is being deleted", vhost), nil)
+	return true
 }
 
 func isAdministrator(u User) bool { return auth.RoleOf(u.Tags) == auth.Administrator }

@@ -73,13 +73,7 @@ func (c *Conn) tryDiscard(name string, done func(gone bool)) {
 			done(err == nil || meta.KindOf(err) == meta.NotFound)
 			return
 		}
-		c.b.handle(q).Seal(session.SealOptions{IfLettersLeave: true}, always, func(_ int, err error) {
-			if err != nil && err != session.ErrGone {
-				done(false)
-				return
-			}
-			c.b.metadata.Do(meta.DeleteQueue{Group: q.Group}, func(_ meta.Result, err error) { done(err == nil) })
-		})
+		c.b.deleteQueue(q, session.SealOptions{Letters: session.KeepLetters}, always, done)
 	})
 }
 

@@ -61,15 +61,27 @@ func (q *Queue) Purge(wanted func() bool, done func(dropped int, err error)) {
 // SealOptions say when a queue may be sealed.
 type SealOptions struct {
 	IfUnused, IfEmpty bool
-	// IfLettersLeave gives ErrNotEmpty if dead letters are stuck in the queue. Otherwise those are dropped.
-	IfLettersLeave bool
+	Letters           LetterRule
 }
 
-// Seal ends the queue for good, once its dead letters have left. One that was
-// sealed already gives ErrGone. wanted is as for Purge.
+// LetterRule says what a Seal does about the dead letters that wait in its queue.
+type LetterRule uint8
+
+// The rules.
+const (
+	AwaitLetters LetterRule = iota // it waits while they leave, and drops them if they are stuck
+	KeepLetters                    // it waits likewise, and gives ErrNotEmpty if they are stuck
+	DropLetters                    // it does not wait
+)
+
+// Seal ends the queue for good. One that was sealed already gives ErrGone. wanted is as for Purge.
 func (q *Queue) Seal(o SealOptions, wanted func() bool, done func(dropped int, err error)) {
 	seal := queue.Command{Verb: queue.Seal, IfUnused: o.IfUnused, IfEmpty: o.IfEmpty}
-	q.remove(&removal{command: seal, wanted: wanted, done: done, letters: &letterWait{required: o.IfLettersLeave}})
+	r := &removal{command: seal, wanted: wanted, done: done}
+	if o.Letters != DropLetters {
+		r.letters = &letterWait{required: o.Letters == KeepLetters}
+	}
+	q.remove(r)
 }
 
 func (q *Queue) remove(r *removal) {

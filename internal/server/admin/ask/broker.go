@@ -143,3 +143,12 @@ func (s *sink) Failed(err *amqp.Error) { s.refusal = err }
 func (*sink) Blocked(string)           {}
 func (*sink) Deliver(broker.Delivery)  {}
 func (*sink) Cancelled(string)         {}
+
+// DeleteVHost is broker.Broker.DeleteVHost.
+func (b Broker) DeleteVHost(ctx context.Context, cmd meta.DeleteVHost) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	awaited := func() bool { return ctx.Err() == nil }
+	_, err := await(ctx, b.Loop, func(done func(meta.Result, error)) { b.Broker.DeleteVHost(cmd, awaited, done) })
+	return err
+}

@@ -27,9 +27,7 @@ func (a *API) accessRoutes() []web.Route {
 		})),
 		a.look("/api/vhosts/{vhost}", a.fromCatalog(a.getVHost)),
 		web.Admin("PUT /api/vhosts/{vhost}", a.putVHost),
-		web.Admin("DELETE /api/vhosts/{vhost}", func(r *http.Request) (any, error) {
-			return a.delete(r, meta.DeleteVHost{Name: part(r, "vhost"), By: by(r)})
-		}),
+		web.Admin("DELETE /api/vhosts/{vhost}", a.deleteVHost),
 
 		web.Admin("GET /api/users", a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
 			return listing(r, each(d.Users, newUser), userName)
@@ -52,6 +50,14 @@ func (a *API) accessRoutes() []web.Route {
 			return a.delete(r, meta.DeletePermission{User: part(r, "name"), VHost: part(r, "vhost"), By: by(r)})
 		}),
 	}
+}
+
+func (a *API) deleteVHost(r *http.Request) (any, error) {
+	cmd := meta.DeleteVHost{Name: part(r, "vhost"), By: by(r)}
+	if a.Broker.Broker == nil {
+		return a.delete(r, cmd)
+	}
+	return web.Empty(http.StatusNoContent), a.Broker.DeleteVHost(r.Context(), cmd)
 }
 
 // VHost is a virtual host.

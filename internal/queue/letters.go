@@ -79,7 +79,7 @@ func (r Round) compare(o Round) int {
 type Stamp struct {
 	Source ident.Group
 	Round  Round
-	// Number counts, from 1, the letters that the round has for this queue.
+	// Number counts, from 1, the letters that the round has for this queue. Zero is no letter, and only asks for a verdict.
 	Number uint64
 	// Ticket is zero, or what an Outdated result gave before the round was planned.
 	Ticket uint64

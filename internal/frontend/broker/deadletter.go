@@ -154,11 +154,21 @@ func (c *courier) Multiply(m deadletter.Message, targets int) deadletter.Message
 	return m
 }
 
-func (c *courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.Stamp, done func(deadletter.Answer)) {
+func (c *courier) handle(to deadletter.Target) *session.Queue {
 	var hint []ident.Node
 	if q, ok := c.b.metadata.Cached(c.vhost, to.Name); ok && q.Group == to.Group {
 		hint = q.Desired
 	}
+	return c.b.sessions.Queue(to.Group, hint).Of(c.vhost)
+}
+
+func (c *courier) Stalled(to deadletter.Target) bool { return c.handle(to).Stalled() }
+
+func (c *courier) Knock(to deadletter.Target, stamp queue.Stamp, done func(deadletter.Answer)) {
+	c.handle(to).Forward(nil, 0, queue.Terms{}, stamp, func(r queue.Result, err error) { done(answerOf(r, err)) })
+}
+
+func (c *courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.Stamp, done func(deadletter.Answer)) {
 	if to.Name == meta.QuarantineQueue {
 		m.Payload, m.Terms = amqp.Message(m.Payload).Quarantined(c.queue), queue.Terms{}
 	}
@@ -167,17 +177,20 @@ func (c *courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.S
 		c.planEnds.Stop()
 		c.b.loop.Defer(c.forgetPlan)
 	}
-	c.b.sessions.Queue(to.Group, hint).Of(c.vhost).Forward(m.Payload, m.BodyBytes, c.b.sendable(m.Terms), stamp, func(r queue.Result, err error) {
+	c.handle(to).Forward(m.Payload, m.BodyBytes, c.b.sendable(m.Terms), stamp, func(r queue.Result, err error) {
 		c.memory.Give(legBytes)
-		switch err {
-		case session.ErrGone:
-			done(deadletter.Answer{Verdict: deadletter.Gone})
-		case nil, session.ErrRejected:
-			done(deadletter.AnswerOf(r))
-		default:
-			done(deadletter.Answer{Verdict: deadletter.Unknown})
-		}
+		done(answerOf(r, err))
 	})
+}
+
+func answerOf(r queue.Result, err error) deadletter.Answer {
+	switch err {
+	case session.ErrGone:
+		return deadletter.Answer{Verdict: deadletter.Gone}
+	case nil, session.ErrRejected:
+		return deadletter.AnswerOf(r)
+	}
+	return deadletter.Answer{Verdict: deadletter.Unknown}
 }
 
 func (c *courier) Forget(t deadletter.Target) {

@@ -95,6 +95,10 @@ type Courier interface {
 	// Tenant says whose share of the node's memory the letters use.
 	Tenant() string
 	Send(to Target, m Message, stamp queue.Stamp, done func(Answer))
+	// Stalled reports whether letters that this node has for a target are not getting in.
+	Stalled(Target) bool
+	// Knock is Send for the number zero, which is no letter. A verdict shows that the target takes letters again.
+	Knock(to Target, stamp queue.Stamp, done func(Answer))
 	// Forget says that a target has been deleted, so Route should look again.
 	Forget(Target)
 }

@@ -49,6 +49,8 @@ type shipment struct {
 	answers    []Answer // to the latest attempt; nil between attempts
 	awaited    int
 	resendAt   time.Duration
+	// stalled says that the last attempt brought no verdict. The next waits until a knock has had one.
+	stalled, knocking bool
 
 	outcome
 	final bool
@@ -58,19 +60,27 @@ type shipment struct {
 	refusal Answer
 }
 
-// ship sends what needs sending, and ends the round once every outcome is final.
+// ship sends what needs sending, and ends the round once every outcome is final. While it only
+// waits for stalled targets, it gives back its memory, which all of the node's queues share.
 func (f *Forwarder) ship(now time.Duration) {
+	sending, stalled := false, false
 	for _, s := range f.shipments {
 		if s.answers != nil && s.awaited == 0 {
 			s.judge(now)
 		}
 		switch {
-		case s.final || s.answers != nil:
+		case s.final || s.answers != nil || s.knocking:
 		case now < s.resendAt:
 			f.source.StepBy(s.resendAt)
+		case s.stalled || f.courier.Stalled(s.Target):
+			f.knock(s, now)
 		default:
 			f.send(s)
 		}
+		sending, stalled = sending || !s.final && !s.stalled, stalled || !s.final && s.stalled
+	}
+	if stalled && !sending {
+		f.unload()
 	}
 	var endAt time.Duration
 	for _, s := range f.shipments {
@@ -84,6 +94,16 @@ func (f *Forwarder) ship(now time.Duration) {
 		return
 	}
 	f.endRound(now)
+}
+
+func (f *Forwarder) knock(s *shipment, now time.Duration) {
+	s.stalled, s.knocking = true, true
+	f.courier.Knock(s.Target, queue.Stamp{Source: f.group, Round: f.plan.round, Ticket: s.ticket}, func(a Answer) {
+		if s.knocking, s.stalled = false, a.Verdict == Unknown; s.stalled {
+			s.resendAt = now + resendPause
+		}
+		f.source.StepSoon()
+	})
 }
 
 // send makes an attempt with the whole parcel, once its letters are in memory.
@@ -136,6 +156,7 @@ func (s *shipment) judge(now time.Duration) {
 		s.refusal = s.answers[s.taken]
 	}
 	s.final = s.taken == len(s.answers) || s.refusal.Verdict != Unknown
+	s.stalled = !s.final
 	// Gone and Outdated say nothing of earlier attempts. A later leader's need no
 	// thought: if there is one, our outcome is never committed.
 	s.inDoubt = s.sentBefore && (s.refusal.Verdict == Gone || s.refusal.Verdict == Outdated)

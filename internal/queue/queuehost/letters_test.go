@@ -81,6 +81,12 @@ func (c courier) Tenant() string { return "" }
 
 func (c courier) Multiply(m deadletter.Message, _ int) deadletter.Message { return m }
 
+func (c courier) Stalled(deadletter.Target) bool { return false }
+
+func (c courier) Knock(to deadletter.Target, stamp queue.Stamp, done func(deadletter.Answer)) {
+	c.Send(to, deadletter.Message{}, stamp, done)
+}
+
 func (c courier) Forget(deadletter.Target) {}
 
 func (c courier) Route(messages []deadletter.Message, _ int, done func([][]deadletter.Target)) {

@@ -68,6 +68,12 @@ func (q *Queue) Forward(payload []byte, bodyBytes int, terms queue.Terms, stamp 
 	q.session().ask(queue.Command{Verb: queue.Forward, Data: payload, N: uint64(bodyBytes), Terms: terms, Stamp: &stamp}, done)
 }
 
+// Stalled reports whether this node's messages for the queue wait for a leader, or for room.
+func (q *Queue) Stalled() bool {
+	s := q.client.sessions[q.group]
+	return s != nil && (s.hold.on || s.leaderless(q.client.loop.Now()))
+}
+
 // Consume starts a consumer, and calls done before its first delivery. After
 // an error the consumer is over.
 func (q *Queue) Consume(o ConsumeOptions, to Receiver, done func(error)) *Consumer {

@@ -15,6 +15,8 @@ import (
 const (
 	// patience is how long a command waits on a queue that makes no progress.
 	patience = 30 * time.Second
+	// forwardPatience is that of a dead letter, while its target has no leader. Its own queue has it, and can give its memory to others.
+	forwardPatience = 2 * time.Second
 	// idleAfter is when an unused session is forgotten. One with consumers
 	// instead checks, this often, that the queue still has them.
 	idleAfter = time.Minute
@@ -318,14 +320,14 @@ func (s *session) answer(p *pending, now time.Duration, result queue.Result, err
 	}
 }
 
-// giveUp fails the commands that have waited too long. One that has a number
+// giveUp fails the commands that match, which have waited too long. One that has a number
 // leaves a Skip in its place, since the queue waits for that number. Whichever
 // of the two arrives first applies, so nothing is ever reordered.
-func (s *session) giveUp(now time.Duration) {
+func (s *session) giveUp(now time.Duration, match func(*pending) bool) {
 	var failed []pending
 	for i, n := 0, s.pending.len; i < n; i++ {
 		p := s.pending.pop()
-		if now-p.at >= patience && (p.confirmer != nil || p.done != nil) {
+		if match(&p) && (p.confirmer != nil || p.done != nil) {
 			failed = append(failed, p)
 			p.confirmer, p.done = nil, nil
 			if !p.lasting && i >= s.numbered {
@@ -345,6 +347,11 @@ func (s *session) giveUp(now time.Duration) {
 		}
 		s.answer(p, now, queue.Result{}, ErrUnavailable)
 	}
+}
+
+// leaderless reports whether commands have waited for forwardPatience, and the queue has no leader in reach.
+func (s *session) leaderless(now time.Duration) bool {
+	return s.pending.len > 0 && now-s.progressAt >= forwardPatience && (!s.found || !s.client.mesh.Alive(s.leader))
 }
 
 // close ends the session of a queue that is gone. If a sealed copy said so,
@@ -397,8 +404,11 @@ func (s *session) tick() {
 		return
 	}
 	if s.pending.len > 0 && now-s.progressAt >= patience {
-		s.giveUp(now)
+		s.giveUp(now, func(p *pending) bool { return now-p.at >= patience })
 		s.sending.refund(s.sending.Held()) // What was sent is lost by now, or is on a disk.
+	}
+	if s.leaderless(now) {
+		s.giveUp(now, func(p *pending) bool { return p.Verb == queue.Forward && p.Stamp.Number != 0 })
 	}
 	s.pending.shrink()
 	switch {

@@ -53,7 +53,9 @@ type courier struct {
 	memory fair.Holder
 	// plannedBytes is the part of memory that is for a round which has yet to be sent.
 	plannedBytes int64
-	planEnds     *loop.Timer
+	// plannedGrowth is what that round will add to the bytes that the vhost stores, if those have a limit.
+	plannedGrowth int64
+	planEnds      *loop.Timer
 	// brake charges for readdressing letters. waiting is what it holds back.
 	brake   brake
 	waiting []func()
@@ -87,7 +89,7 @@ func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte, 
 			c.brake.noteWork(fieldSteps * countValues(p.Headers))
 			m = deadLetter(payload, p, c.queue, s, why, c.b.loop.Wall())
 		}
-		m.Terms = termsOf(amqp.Message(m.Payload).Header())
+		m.Terms, m.FreedBytes = termsOf(amqp.Message(m.Payload).Header()), len(payload)
 		if why == queue.Due {
 			m.Terms.DelayMillis = queue.WasDelayed
 		}
@@ -133,10 +135,12 @@ func (c *courier) Route(messages []deadletter.Message, copiesMax int, done func(
 
 // notePlan charges for a round's further copies until they are sent. The plan is committed in
 // between, and any number of queues could be routed meanwhile. It may never be sent at all.
-func (c *courier) notePlan(copies int) {
-	if copies <= 0 {
+func (c *courier) notePlan(copies int, growthBytes int64) {
+	if copies = max(copies, 0); copies == 0 && growthBytes == 0 {
 		return
 	}
+	c.plannedGrowth += growthBytes
+	c.noteGrowth(growthBytes, 0)
 	c.plannedBytes += int64(copies) * legBytes
 	c.memory.Force(int64(copies) * legBytes)
 	c.planEnds.Stop()
@@ -145,11 +149,13 @@ func (c *courier) notePlan(copies int) {
 
 func (c *courier) forgetPlan() {
 	c.memory.Give(c.plannedBytes)
-	c.plannedBytes = 0
+	c.noteGrowth(-c.plannedGrowth, 0)
+	c.plannedBytes, c.plannedGrowth = 0, 0
 }
 
 func (c *courier) Multiply(m deadletter.Message, targets int) deadletter.Message {
 	payload := amqp.Message(m.Payload)
+	m.FreedBytes /= targets
 	m.Payload = payload.WithHeader(payload.Header().WithField(copiesHeader, int64(m.Copies*targets)))
 	return m
 }
@@ -173,13 +179,24 @@ func (c *courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.S
 		m.Payload, m.Terms = amqp.Message(m.Payload).Quarantined(c.queue), queue.Terms{}
 	}
 	c.memory.Force(legBytes)
+	var growthBytes int64
+	if _, limited := c.storageLimit(); limited {
+		growthBytes = growthOf(&m, 1)
+	}
+	c.noteGrowth(growthBytes, 0)
 	if c.planEnds.Pending() { // The whole round is sent in this turn.
 		c.planEnds.Stop()
 		c.b.loop.Defer(c.forgetPlan)
 	}
 	c.handle(to).Forward(m.Payload, m.BodyBytes, c.b.sendable(m.Terms), stamp, func(r queue.Result, err error) {
 		c.memory.Give(legBytes)
-		done(answerOf(r, err))
+		answer := answerOf(r, err)
+		if answer.Verdict == deadletter.Taken {
+			c.noteGrowth(-growthBytes, growthBytes)
+		} else {
+			c.noteGrowth(-growthBytes, 0)
+		}
+		done(answer)
 	})
 }
 

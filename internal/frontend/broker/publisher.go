@@ -284,7 +284,7 @@ func (pb *publisher) charge(p *publish, queues int) {
 	}
 	if pb.tenant.bounded {
 		p.storedBytes = int64(len(p.message) * queues)
-		pb.tenant.sendingBytes += p.storedBytes
+		pb.tenant.published.sendingBytes += p.storedBytes
 		pb.b.tenants.reviewStorage(pb.tenant)
 	}
 }
@@ -408,8 +408,8 @@ func (pb *publisher) answer(p *publish) {
 		f = saved
 	}
 	if p.storedBytes > 0 {
-		pb.tenant.sendingBytes -= p.storedBytes
-		pb.tenant.recentBytes[0] += p.storedBytes
+		pb.tenant.published.sendingBytes -= p.storedBytes
+		pb.tenant.published.recentBytes[0] += p.storedBytes
 	}
 	pb.b.publishes.put(p)
 	pb.unanswered--

@@ -190,7 +190,21 @@ func (n *node) Cluster() *meta.Cluster {
 func (n *node) OnCluster(f func(*meta.Cluster))              { n.onCluster = f }
 func (n *node) SetRouters(f func(meta.Exchange) feed.Router) { n.newRouter = f }
 
-func (n *node) Census(own []meta.Usage, done func([]meta.Usage, error)) { done(nil, nil) }
+func (n *node) Census(own []meta.Usage, done func([]meta.Usage, error)) {
+	var others []meta.Usage
+	for _, u := range own {
+		others = append(others, meta.Usage{Tenant: u.Tenant, StoredBytes: n.r.storedBytes()})
+	}
+	done(others, nil)
+}
+
+func (r *rig) storedBytes() (total int64) {
+	for g := range r.groups {
+		stats, _ := r.host.Stats(g)
+		total += stats.Bytes
+	}
+	return total
+}
 
 func (n *node) Locate(g ident.Group, done func([]ident.Node, bool)) {
 	n.loop.Post(func() { done([]ident.Node{n.r.nodes[0].mesh.Self()}, false) })

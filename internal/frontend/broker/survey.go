@@ -46,11 +46,14 @@ func (s *survey) try() {
 	}
 	s.wantedExchange, s.wantedQueues, s.steps = "", nil, 0
 	var routes [][]deadletter.Target
-	copies := 0
+	copies, growthBytes := 0, int64(0)
 	for i := 0; i < len(s.messages) && copies < s.copiesMax && s.steps < routing.StepsMax && s.wantedExchange == ""; i++ {
 		targets := s.routeOrQuarantine(&s.messages[i])
-		if len(targets) > 1 && s.vhostIsOverfull() {
-			break // To move a message takes no more room, but to multiply it does.
+		if s.mustWaitForRoom(&s.messages[i], len(targets), growthBytes) {
+			break
+		}
+		if _, limited := s.storageLimit(); limited {
+			growthBytes += growthOf(&s.messages[i], len(targets))
 		}
 		routes = append(routes, targets)
 		copies += len(targets) + len(s.messages[i].MoreKeys)
@@ -61,7 +64,7 @@ func (s *survey) try() {
 		// A queue outlives its exchange only if a recovery of the metadata has forgotten that. The messages wait until it is declared again.
 		s.done(nil)
 	case s.wantedExchange == "" && len(s.wantedQueues) == 0:
-		s.notePlan(copies - len(routes))
+		s.notePlan(copies-len(routes), growthBytes)
 		s.done(routes)
 	case s.b.loop.Now() >= s.deadline:
 		s.done(nil)
@@ -70,13 +73,6 @@ func (s *survey) try() {
 	default:
 		s.lookUp(s.wantedQueues)
 	}
-}
-
-// vhostIsOverfull reports whether the vhost stores twice its limit. The letters count too, and nobody can
-// consume them where they are. If they stopped at the limit itself, those that had filled it would stay for ever.
-func (s *survey) vhostIsOverfull() bool {
-	t := s.b.tenants.all[meta.Tenant{VHost: s.vhost}]
-	return t != nil && t.bounded && t.others.StoredBytes/2 >= t.limitBytes
 }
 
 func (s *survey) routeOrQuarantine(m *deadletter.Message) []deadletter.Target {
@@ -92,6 +88,8 @@ func (s *survey) routeOrQuarantine(m *deadletter.Message) []deadletter.Target {
 			reason = "it is too costly to route"
 		case len(targets) > 1 && m.Copies > 1 && len(targets)*m.Copies > limit:
 			reason = "dead-lettering has multiplied it too often"
+		case s.couldNeverFit(m, len(targets)):
+			reason = "its copies would take more than the vhost's max-stored-bytes"
 		default:
 			return targets
 		}

@@ -31,11 +31,12 @@ type tenants struct {
 	timer  *loop.Timer
 }
 
-// tenant is a vhost or a user that has clients on this node, or is known to be full.
+// tenant is a vhost or a user that has clients on this node, or whose stored bytes it must know.
 type tenant struct {
 	meta.Tenant
 	conns        int // that point to it, admitted or not
 	here, others meta.Usage
+	counted      bool // a census has told it others
 	storage
 	hasCostlyChecks bool // only of a user
 }
@@ -71,7 +72,7 @@ func (ts *tenants) join(name meta.Tenant) *tenant {
 
 func (ts *tenants) leave(t *tenant) {
 	t.conns--
-	if t.conns == 0 && !ts.limited(t) {
+	if t.conns == 0 && !ts.limited(t) && t.letters.sendingBytes == 0 {
 		delete(ts.all, t.Tenant)
 	}
 }
@@ -152,9 +153,10 @@ func (ts *tenants) limitsChanged() {
 
 func (ts *tenants) tick() {
 	for _, t := range ts.sorted() {
-		t.age()
+		t.published.age()
+		t.letters.age()
 		ts.reviewStorage(t)
-		if t.conns == 0 && t.full == "" && t.unreportedBytes() == 0 {
+		if t.conns == 0 && !t.bounded && t.letters.sendingBytes == 0 {
 			delete(ts.all, t.Tenant)
 		}
 	}
@@ -216,7 +218,7 @@ func (ts *tenants) usageWith(claims []claim) []meta.Usage {
 func (ts *tenants) learn(others []meta.Usage) {
 	for _, u := range others {
 		t := ts.get(u.Tenant)
-		t.others = u
+		t.others, t.counted = u, true
 		ts.reviewStorage(t)
 	}
 }
@@ -229,20 +231,26 @@ func (ts *tenants) learn(others []meta.Usage) {
 type storage struct {
 	bounded    bool
 	limitBytes int64
-	// sendingBytes is unanswered. recentBytes was saved in this censusPeriod and the three before.
-	sendingBytes int64
-	recentBytes  [4]int64
+	// published is what clients have sent, and letters what dead letters have added.
+	published, letters unreported
 	// full says why publishers are held, or is empty.
 	full string
 	held []*publisher
 }
 
-func (s *storage) age() {
+// unreported is what this node has added to a vhost, and the leader's figure may lack.
+type unreported struct {
+	// sendingBytes is unanswered. recentBytes was saved in this censusPeriod and the three before.
+	sendingBytes int64
+	recentBytes  [4]int64
+}
+
+func (s *unreported) age() {
 	copy(s.recentBytes[1:], s.recentBytes[:])
 	s.recentBytes[0] = 0
 }
 
-func (s *storage) unreportedBytes() int64 {
+func (s *unreported) total() int64 {
 	total := s.sendingBytes
 	for _, n := range s.recentBytes {
 		total += n
@@ -253,7 +261,7 @@ func (s *storage) unreportedBytes() int64 {
 // reviewStorage blocks or unblocks a vhost's publishers on this node.
 func (ts *tenants) reviewStorage(t *tenant) {
 	t.limitBytes, t.bounded = ts.limit(t, meta.MaxStoredBytes)
-	isFull := t.bounded && t.others.StoredBytes+t.unreportedBytes() >= t.limitBytes
+	isFull := t.bounded && t.others.StoredBytes+t.published.total() >= t.limitBytes
 	if isFull == (t.full != "") {
 		return
 	}

@@ -73,7 +73,9 @@ type Target struct {
 type Message struct {
 	Payload   []byte
 	BodyBytes int
-	Terms     queue.Terms // what Payload asks of its targets
+	// FreedBytes is what its own queue frees once it has left. Multiply shares that among the targets.
+	FreedBytes int
+	Terms      queue.Terms // what Payload asks of its targets
 	// MoreKeys are further routing keys. Avoid names queues that it must not reach.
 	MoreKeys, Avoid []string
 	// Copies is how many messages its earlier deaths have made of one. Quarantine, if

@@ -1,0 +1,63 @@
+package broker
+
+import (
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue/deadletter"
+)
+
+// Dead letters add to what a vhost stores, although nobody publishes: each gains a record of its death, and may be
+// copied to many queues. So they wait before they would take the vhost past twice its max-stored-bytes. They count
+// where they wait, and nobody can consume them there. If they stopped at the limit itself, those that had filled it would stay for ever.
+const letterRoomFactor = 2
+
+func (c *courier) storageLimit() (bytes int64, limited bool) {
+	return c.b.access.Limit(meta.Tenant{VHost: c.vhost}, meta.MaxStoredBytes)
+}
+
+func (c *courier) tenant() *tenant { return c.b.tenants.get(meta.Tenant{VHost: c.vhost}) }
+
+// growthOf is how much more the vhost stores once a letter has reached so many queues.
+func growthOf(m *deadletter.Message, targets int) int64 {
+	return max(int64(len(m.Payload))*int64(targets)-int64(m.FreedBytes), 0)
+}
+
+// onlyMoves reports whether a letter goes to one queue, and is mostly body. However often such letters die, they at most double.
+func onlyMoves(m *deadletter.Message, targets int) bool {
+	return targets <= 1 && len(m.Payload) <= 2*m.BodyBytes
+}
+
+// mustWaitForRoom reports whether a letter does not fit now, behind others of its round that add aheadBytes.
+func (c *courier) mustWaitForRoom(m *deadletter.Message, targets int, aheadBytes int64) bool {
+	_, limited := c.storageLimit()
+	growth := growthOf(m, targets)
+	if !limited || growth == 0 || onlyMoves(m, targets) {
+		return false
+	}
+	if !c.tenant().counted {
+		c.b.tenants.census()
+		return true
+	}
+	return !c.hasRoom(aheadBytes + growth)
+}
+
+func (c *courier) hasRoom(bytes int64) bool {
+	limit, _ := c.storageLimit()
+	t := c.tenant()
+	return (t.others.StoredBytes+t.letters.total()+bytes)/letterRoomFactor <= limit
+}
+
+// couldNeverFit reports whether a letter's copies might wait for ever, since publishers may keep the vhost at its limit.
+func (c *courier) couldNeverFit(m *deadletter.Message, targets int) bool {
+	limit, limited := c.storageLimit()
+	growth := growthOf(m, targets)
+	return limited && targets > 1 && growth > limit && !c.hasRoom(growth)
+}
+
+// noteGrowth changes what this node's letters are about to add to the vhost, and adds to what they have lately added.
+func (c *courier) noteGrowth(sendingBytes, savedBytes int64) {
+	if sendingBytes != 0 {
+		letters := &c.tenant().letters
+		letters.sendingBytes += sendingBytes
+		letters.recentBytes[0] += savedBytes
+	}
+}

@@ -17,15 +17,17 @@ type Clock struct {
 	Term uint64
 	// WallAheadMillis is how far Unix time, by the copies' wall clocks, was ahead of the queue's.
 	WallAheadMillis int64
+	// Corroborated says that WallAheadMillis rests on the wall clocks of most copies. Otherwise it must not be used to time an outage.
+	Corroborated bool
 	// LeaseMillis is how long after an entry gateways may go on writing its deliveries unflagged.
 	LeaseMillis int64
 }
 
 func (c Clock) append(b []byte) []byte {
-	return wire.Int(wire.Int(wire.Uint(b, c.Term), c.WallAheadMillis), c.LeaseMillis)
+	return wire.Int(wire.Bool(wire.Int(wire.Uint(b, c.Term), c.WallAheadMillis), c.Corroborated), c.LeaseMillis)
 }
 
-func readClock(r *wire.Reader) Clock { return Clock{r.Uint(), r.Int(), r.Int()} }
+func readClock(r *wire.Reader) Clock { return Clock{r.Uint(), r.Int(), r.Bool(), r.Int()} }
 
 // setClock starts the wait for Settings.Expires again under each new leader. Nobody
 // could use the queue while it had none, and no copy knows how long that was.

@@ -17,6 +17,8 @@ const (
 	readingLasts = time.Minute
 	// wallGrain is how far the wall clock may move before the log is told.
 	wallGrain = 250 * time.Millisecond
+	// wallsAgree is how far apart wall clocks may be that are all right.
+	wallsAgree = time.Second
 )
 
 // clock is one copy's reading of its queue's time.
@@ -29,8 +31,8 @@ const (
 // is behind by its delay, which makes waits longer and never shorter.
 //
 // Wall clocks are used only when no copy in reach has run since the last entry.
-// They then say how long the queue was down. Both ends of that span are the median
-// of the copies' clocks, so one that is wrong makes nothing early.
+// They then say how long the queue was down. That span begins by the latest of the copies'
+// clocks, and ends by the earliest: see outageMillis. It is not counted without most of them.
 type clock struct {
 	copy *Machine
 	// offset is the queue's time less the loop's. With accuracy Guessed it is only a
@@ -141,15 +143,26 @@ func (c *clock) set(offset time.Duration, term uint64) {
 	c.askAt = c.loopNow() + readingLasts
 }
 
-// wallMillis returns the two middle readings of the copies' wall clocks, which are
-// one and the same if their number is odd.
-func (c *clock) wallMillis() (earlier, later int64) {
-	all := append(make([]int64, 0, 8), c.copy.host.loop.Wall().UnixMilli())
+// wallsMillis returns what the copies' wall clocks read now, in order, and whether that is most of the voters'.
+func (c *clock) wallsMillis() (all []int64, most bool) {
+	all = append(make([]int64, 0, 8), c.copy.host.loop.Wall().UnixMilli())
 	for _, w := range c.walls {
 		all = append(all, c.loopNow().Milliseconds()+w.offsetMillis)
 	}
 	slices.Sort(all)
-	return all[(len(all)-1)/2], all[len(all)/2]
+	return all, 2*len(all) > c.copy.group.Config().Voters()
+}
+
+// outageMillis says how long ago the last entry was made, given its wall time and the copies' wall clocks in order.
+//
+// It believes the earliest clock, so nothing is early unless all are wrong. It passes over those that read
+// earlier than the entry, and so have been set back, only if the others are most of them and agree.
+func outageMillis(entryMillis int64, walls []int64) int64 {
+	setBack, _ := slices.BinarySearch(walls, entryMillis)
+	if rest := walls[setBack:]; len(rest) > setBack && rest[len(rest)-1]-rest[0] <= wallsAgree.Milliseconds() {
+		walls = rest
+	}
+	return max(walls[0]-entryMillis, 0)
 }
 
 // takeover is a new leader's search for the queue's time. It proposes nothing
@@ -197,9 +210,9 @@ func (t *takeover) finish(term uint64) bool {
 	if mayHearBetter && c.loopNow() < t.until {
 		return false
 	}
-	if t.accuracy == protocol.Guessed {
-		wallMillis, _ := c.wallMillis() // In doubt, the outage ended early.
-		t.offset = max(t.offset, c.offsetOf(wallMillis-state.Clock().WallAheadMillis))
+	if walls, most := c.wallsMillis(); t.accuracy == protocol.Guessed && most && state.Clock().Corroborated {
+		outage := outageMillis(state.NowMillis()+state.Clock().WallAheadMillis, walls)
+		t.offset = max(t.offset, c.offsetOf(state.NowMillis()+outage))
 	}
 	t.done, t.awaited = true, nil
 	c.set(t.offset, term)
@@ -211,12 +224,10 @@ func (t *takeover) finish(term uint64) bool {
 
 // newStamp returns what the log should say of this leader's clock, and whether that is news.
 func (l *leader) newStamp() (_ queue.Clock, isNews bool) {
-	// In doubt, an outage begins late. Others' readings are behind by their delay, so they may not overrule ours downwards.
-	_, wallMillis := l.clock.wallMillis()
-	wallMillis = max(wallMillis, l.host.loop.Wall().UnixMilli())
-	c := queue.Clock{Term: l.term, WallAheadMillis: wallMillis - l.clock.nowMillis()}
+	walls, most := l.clock.wallsMillis()
+	c := queue.Clock{Term: l.term, WallAheadMillis: slices.Max(walls) - l.clock.nowMillis(), Corroborated: most} // In doubt, an outage begins late.
 	wallMoved := time.Duration(c.WallAheadMillis-l.stamped.WallAheadMillis) * time.Millisecond
-	return c, c.Term != l.stamped.Term || wallMoved.Abs() > wallGrain
+	return c, c.Term != l.stamped.Term || c.Corroborated != l.stamped.Corroborated || wallMoved.Abs() > wallGrain
 }
 
 // stamp has the next entry describe this leader's clock, if the log does not yet.

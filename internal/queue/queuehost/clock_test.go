@@ -88,3 +88,42 @@ func TestATTLIsTheSameWhateverClocksDo(t *testing.T) {
 		})
 	}
 }
+
+// Each case leaves a TTL of ten minutes to the wall clocks, by restarting all copies. It may then end late.
+func TestWrongClocksEndNoTTLEarlyWhileOneInReachIsRight(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, after [3]time.Duration
+		mute          bool // the other copies are not heard before the restart
+	}{
+		"two run ahead during the outage":      {after: [3]time.Duration{0, time.Hour, time.Hour}},
+		"two are behind until the outage":      {before: [3]time.Duration{-time.Hour, -time.Hour, 0}},
+		"the leader is behind, and hears none": {before: [3]time.Duration{-time.Hour, 0, 0}, mute: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const ttl = 10 * time.Minute
+			w := newWorld(t, 1, queue.Settings{})
+			for i, n := range w.nodes[:3] {
+				n.loop.WallOffset, w.cut[n.addr] = c.before[i], c.mute && i > 0
+			}
+			w.nodes[3].queue.Publish(nil, 0, queue.Terms{TTLMillis: queue.LimitOf(ttl.Milliseconds())}, new(publisher), 0)
+			sent := w.Now()
+			w.RunFor(10 * ms)
+			for _, n := range w.nodes[:3] {
+				n.loop.Post(n.catchUp)
+			}
+			w.RunFor(time.Second)
+			for i, n := range w.nodes[:3] {
+				n.kill()
+				n.restart()
+				n.catchUp()
+				n.loop.WallOffset, w.cut[n.addr] = c.after[i], false
+			}
+			w.RunFor(5 * time.Second)
+			w.elect(w.nodes[1])
+			w.await("the expiry", 2*time.Hour, func() bool { return w.stats().Ready == 0 })
+			if took := w.Now() - sent; took < ttl || took > ttl+10*time.Second {
+				t.Errorf("it expired after %v", took)
+			}
+		})
+	}
+}

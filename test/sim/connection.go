@@ -21,6 +21,8 @@ type connection struct {
 
 	onPublished func(tag uint64, saved bool)
 	onDelivery  func(broker.Delivery)
+	// onCancel is set by a client whose queue may end under it.
+	onCancel func()
 	// onEnd follows a refusal, a close or the death of the node.
 	onEnd func()
 }
@@ -137,7 +139,9 @@ func (k *connection) Returned(amqp.Message) { k.c.failf("a message that is not m
 
 // Cancelled implements broker.Sink.
 func (k *connection) Cancelled(string) {
-	if !k.closed {
+	if k.onCancel != nil {
+		k.onCancel()
+	} else if !k.closed {
 		k.c.failf("a consumer on %s was cancelled", k.node.name)
 	}
 }

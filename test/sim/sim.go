@@ -17,6 +17,7 @@
 //	go test ./test/sim -run Partial -seeds=0:10000   broken links, and clients that must not notice (partial.go)
 //	go test ./test/sim -run Cramped -seeds=0:10000   small disks of different sizes, which fill up (cramped.go)
 //	go test ./test/sim -run Drains -seeds=0:10000    one drain under load, which must finish if it is accepted (drains.go)
+//	go test ./test/sim -run Lifetimes -seeds=0:10000 queues that are purged, deleted and left to end while they hold messages (lifetimes.go)
 //	go test ./test/sim -run Upgrade -seeds=0:10000   two releases in one storm, and then priorities and delays (upgrade.go)
 package sim
 

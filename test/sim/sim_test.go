@@ -35,6 +35,8 @@ func TestAmbush(t *testing.T)   { runChosenSeeds(t, Ambush) }
 
 func TestUpgrade(t *testing.T) { runChosenSeeds(t, Upgrade) }
 
+func TestLifetimes(t *testing.T) { runChosenSeeds(t, Lifetimes) }
+
 func TestPartialPartitions(t *testing.T) { runChosenSeeds(t, Partial) }
 
 func runChosenSeeds(t *testing.T, play player) {

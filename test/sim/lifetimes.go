@@ -1,0 +1,231 @@
+package sim
+
+import (
+	"io"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/test/lab/history"
+)
+
+// Lifetimes is Run with applications whose queues are purged, deleted, auto-deleted and left to expire while they hold
+// messages. Each works in steps, so that it is always known which messages may go, and which must be delivered.
+func Lifetimes(seed uint64, w io.Writer) Result {
+	return run(seed, w, func(c *cluster) {
+		of := func(name string) *lifetime {
+			return &lifetime{c: c, declaration: broker.QueueDeclare{Name: name, Durable: true}}
+		}
+		of("source").emptiedSources()
+		of("purged").purges()
+		of("deleted").deletes()
+		of("auto-delete").autoDeletes()
+		of("expiring").expiries()
+	})
+}
+
+// lifetime is one such application. All the queues that it declares share a name and a history.
+type lifetime struct {
+	c           *cluster
+	declaration broker.QueueDeclare
+	queue       *queue
+}
+
+// step is part of a script. It calls next when it is over.
+type step func(next func())
+
+// repeat runs the steps in turn, again and again until the heal.
+func (l *lifetime) repeat(steps ...step) {
+	if l.queue == nil {
+		l.queue = l.c.addQueue(l.declaration.Name)
+		l.queue.transient = true
+	}
+	l.c.cycle(func(next func()) {
+		var from func(i int)
+		from = func(i int) {
+			if i == len(steps) {
+				l.c.counts["lifetimes: "+l.declaration.Name]++
+				next()
+				return
+			}
+			steps[i](func() { from(i + 1) })
+		}
+		from(0)
+	})
+}
+
+func (l *lifetime) purges() {
+	purge := func(ch *broker.Channel, done func(int, *amqp.Error)) { ch.PurgeQueue(l.declaration.Name, done) }
+	l.repeat(l.declare, l.publish, l.forfeit, l.tryOnce(purge), l.publish, l.linger, l.drain)
+}
+
+func (l *lifetime) deletes() {
+	remove := func(ch *broker.Channel, done func(int, *amqp.Error)) {
+		ch.DeleteQueue(l.declaration.Name, false, false, done)
+	}
+	l.repeat(l.declare, l.publish, l.forfeit, l.tryOnce(remove), l.declare, l.publish, l.linger, l.drain)
+}
+
+// autoDeletes has a queue that must keep its messages until it has had a consumer, and must then go.
+func (l *lifetime) autoDeletes() {
+	l.declaration.AutoDelete = true
+	l.repeat(l.declare, l.publish, l.linger, l.drain, l.publish, l.forfeit, l.subscribeAndLeave, l.awaitEnd)
+}
+
+// expiries has a queue that must go, but not before its time.
+func (l *lifetime) expiries() {
+	c := l.c
+	expires := pick(c, 2*time.Second, 10*time.Second)
+	l.declaration.Args = amqp.Table{"x-expires": expires.Milliseconds()}
+	var usedAt time.Duration
+	use := func(next func()) {
+		usedAt = c.Now()
+		l.declare(next)
+	}
+	check := func(next func()) {
+		if unused := c.Now() - usedAt; unused < expires {
+			c.failf("%s expired after %v, of %v", l.declaration.Name, unused, expires)
+		}
+		next()
+	}
+	l.repeat(use, l.publish, l.awaitEnd, check)
+	l.queue.optional = true
+}
+
+// emptiedSources has a queue that is deleted as soon as it is empty. All that has died in it must reach its target.
+func (l *lifetime) emptiedSources() {
+	c := l.c
+	l.queue = c.declareNow(l.declaration.Name+"-target", nil)
+	l.queue.entrance, l.declaration.Args = l.declaration.Name, toQueue(l.queue.Name)
+	l.declaration.Args["x-message-ttl"] = pick(c, 0, 50)
+	c.newConsumer(l.queue).start()
+	var deleteIfEmpty step
+	deleteIfEmpty = func(next func()) {
+		then := next
+		c.insist("delete "+l.declaration.Name, func(ch *broker.Channel, done func(*amqp.Error)) {
+			ch.DeleteQueue(l.declaration.Name, false, true, func(_ int, err *amqp.Error) {
+				if err != nil && err.Code == amqp.PreconditionFailed {
+					then, err = func() { deleteIfEmpty(next) }, nil
+				}
+				done(err)
+			})
+		}, func() { then() })
+	}
+	l.repeat(l.declare, l.publish, deleteIfEmpty)
+}
+
+// promptAnswer is how soon a declare must be answered to have come from the queue. A later answer
+// may be the metadata's, which does not know whether the queue has a deletion in its log.
+const promptAnswer = 3 * time.Second
+
+func (l *lifetime) declare(next func()) {
+	c, prompt := l.c, false
+	c.insist("declare "+l.declaration.Name, func(ch *broker.Channel, done func(*amqp.Error)) {
+		asked := c.Now()
+		ch.DeclareQueue(l.declaration, func(_ broker.QueueInfo, err *amqp.Error) {
+			prompt = c.Now()-asked < promptAnswer
+			done(err)
+		})
+	}, func() {
+		if prompt {
+			next()
+		} else {
+			l.declare(next)
+		}
+	})
+}
+
+// publish sends some messages, and ends once all have been answered.
+func (l *lifetime) publish(next func()) {
+	p := l.c.newPublisher(l.queue)
+	p.key, p.gapMax = l.declaration.Name, 100*time.Millisecond
+	p.start()
+	l.c.After(l.c.between(0, 300*time.Millisecond), func() { p.winding = true })
+	l.c.when(func() bool { return p.stopped }, next)
+}
+
+// forfeit lets the messages that the queue holds now be lost.
+func (l *lifetime) forfeit(next func()) {
+	for id := range l.queue.Publishes {
+		if p := &l.queue.Publishes[id]; p.Outcome == history.Confirmed && !l.queue.fates[id].acked {
+			p.Outcome = history.Unanswered
+		}
+	}
+	next()
+}
+
+// tryOnce has a client ask for something, and perhaps give up. It ends once its node has seen the connection close, or has died.
+func (l *lifetime) tryOnce(operation func(*broker.Channel, func(int, *amqp.Error))) step {
+	c := l.c
+	return func(next func()) {
+		c.connect(nil, func(k *connection) {
+			c.tell("a client of %s asks to empty %s", k.node.name, l.declaration.Name)
+			k.send(func(ch *broker.Channel) {
+				operation(ch, func(dropped int, err *amqp.Error) {
+					if k.ok(err) {
+						c.counts["lifetimes: messages dropped"] += dropped
+						k.abandon()
+					}
+				})
+			})
+			c.After(c.between(0, pick(c, 4*c.shape.netDelay+2*c.shape.diskDelay, 5*time.Second)), k.abandon)
+			k.onEnd = func() { c.awaitTurn(k, next) }
+		})
+	}
+}
+
+// awaitTurn calls then once a connection's node has done all that the client has sent, or has died.
+func (c *cluster) awaitTurn(k *connection, then func()) {
+	done := false
+	k.process.loop.Post(func() { done = true })
+	c.when(func() bool { return done || k.node.process != k.process }, then)
+}
+
+// linger leaves time for a request that is still on its way.
+func (l *lifetime) linger(next func()) { l.c.After(l.c.between(0, 6*time.Second), next) }
+
+// drain takes every message by basic.get, which does not make the queue's first consumer.
+func (l *lifetime) drain(next func()) {
+	c := l.c
+	o := c.newConsumer(l.queue)
+	o.gets, o.autoAck, o.workMax, o.shared = true, false, time.Millisecond, true
+	o.start()
+	isEmpty := func() bool {
+		record := c.recordOf(l.queue)
+		if record == nil || c.leader(record.Group) == nil {
+			return false
+		}
+		s, _ := c.leader(record.Group).Queues.Stats(record.Group)
+		return s.Ready+s.Unacked == 0
+	}
+	c.when(func() bool { return l.queue.outstanding() < 0 && (!c.healed || isEmpty()) }, func() {
+		o.stop()
+		if o.connection == nil {
+			next()
+		} else {
+			c.awaitTurn(o.connection, next)
+		}
+	})
+}
+
+func (l *lifetime) subscribeAndLeave(next func()) {
+	c := l.c
+	c.connect(nil, func(k *connection) {
+		then := func() { l.subscribeAndLeave(next) }
+		k.toleratesNotFound, k.onDelivery = true, func(broker.Delivery) {}
+		k.onEnd = func() { c.awaitTurn(k, func() { c.After(100*time.Millisecond, then) }) }
+		k.onCancel = k.abandon
+		k.send(func(ch *broker.Channel) {
+			ch.Consume(broker.Consume{Queue: l.declaration.Name}, func(_ string, err *amqp.Error) {
+				if k.ok(err) || err != nil && err.Code == amqp.NotFound {
+					then = next
+					k.abandon()
+				}
+			})
+		})
+	})
+}
+
+func (l *lifetime) awaitEnd(next func()) {
+	l.c.when(func() bool { return l.c.recordOf(l.queue) == nil }, next)
+}

@@ -38,7 +38,8 @@ type revocation struct {
 func (rv *revoker) whenKnown(cmd meta.Command, out meta.Outcome, done func(*meta.Error)) {
 	onlyGrants := out.Result.Changed && !out.Result.Revoked
 	failed := out.Err != nil && out.Err.Kind != meta.NotFound
-	if !meta.MayRevoke(cmd) || onlyGrants || failed {
+	continues := len(out.Result.Remaining) > 0 // The command that ends the vhost's deletion waits for all of it.
+	if !meta.MayRevoke(cmd) || onlyGrants || failed || continues {
 		done(nil)
 		return
 	}

@@ -121,7 +121,7 @@ func (s *State) shutOut(vhost, by string) (changed bool) {
 	if !slices.ContainsFunc(s.access.Permissions, isThere) {
 		return false
 	}
-	s.editAccess(func(a *Access) { a.Permissions = without(a.Permissions, isThere) })
+	s.revokeAccess(func(a *Access) { a.Permissions = without(a.Permissions, isThere) })
 	s.note(by, fmt.Sprintf("delete all permissions in vhost %q, which is being deleted", vhost), nil)
 	return true
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
 // Broker does for HTTP handlers what an AMQP client would.
@@ -148,7 +149,7 @@ func (*sink) Cancelled(string)         {}
 func (b Broker) DeleteVHost(ctx context.Context, cmd meta.DeleteVHost) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	awaited := func() bool { return ctx.Err() == nil }
+	awaited := func() bool { return ctx.Err() == nil && web.Wanted(ctx) == nil }
 	_, err := await(ctx, b.Loop, func(done func(meta.Result, error)) { b.Broker.DeleteVHost(cmd, awaited, done) })
 	return err
 }

@@ -12,7 +12,7 @@ Time without a leader counted as time without use. Every auto-delete queue count
 
 ## Fix
 
-The wait for `x-expires` starts again with each new leader. A durable auto-delete queue is replicated and kept like any other durable queue.
+The wait for `x-expires` starts again when the queue has had no leader for 2 s, or its leader finds the expiry that long overdue ([queuehost/outage.go](../internal/queue/queuehost/outage.go)). A durable auto-delete queue is replicated and kept like any other durable queue.
 
 ## Test
 
@@ -20,4 +20,4 @@ The wait for `x-expires` starts again with each new leader. A durable auto-delet
 
 ## Cost
 
-An unused queue expires later if its leader changes, and each change costs such a queue an entry. Durable auto-delete queues have three copies.
+An unused queue expires later after an outage. Queues' entries have a new op. Durable auto-delete queues have three copies.

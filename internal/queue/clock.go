@@ -29,15 +29,6 @@ func (c Clock) append(b []byte) []byte {
 
 func readClock(r *wire.Reader) Clock { return Clock{r.Uint(), r.Int(), r.Bool(), r.Int()} }
 
-// setClock starts the wait for Settings.Expires again under each new leader. Nobody
-// could use the queue while it had none, and no copy knows how long that was.
-func (q *Queue) setClock(c Clock) {
-	if c.Term != q.clock.Term {
-		q.usedMillis = q.nowMillis
-	}
-	q.clock = c
-}
-
 // Clock returns what the last SetClock said.
 func (q *Queue) Clock() Clock { return q.clock }
 

@@ -89,6 +89,8 @@ const (
 	// Congest sets a session's Congested, and Decongest clears it: Gateway, Epoch.
 	Congest
 	Decongest
+	// Reopen follows a time in which nobody could use the queue. The wait for Settings.Expires starts again.
+	Reopen
 )
 
 // Op is one part of an entry. An entry without any only moves time on.
@@ -209,6 +211,7 @@ func readOp(r *wire.Reader) Op {
 		o.Gateway, o.Epoch, o.Commands = ident.Node(r.Fixed()), ReadEpoch(r), r.Bytes()
 	case Rewind, Gap:
 		o.First = r.Uint()
+	case Reopen:
 	case GiveUp:
 		if o.Revision, o.Loss = r.Uint(), readLoss(r); further {
 			o.Loss.readPages(r, r.Count())

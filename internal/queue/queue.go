@@ -145,7 +145,9 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 			q.replan(op.First, op.Commands)
 		}
 	case SetClock:
-		q.setClock(op.Clock)
+		q.clock = op.Clock
+	case Reopen:
+		q.usedMillis = q.nowMillis
 	case Spill:
 		q.spill(op.Line, op.First)
 	case Load:

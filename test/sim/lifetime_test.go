@@ -11,19 +11,38 @@ import (
 )
 
 func TestAQueueDoesNotExpireWhileItIsDown(t *testing.T) {
-	for name, stopped := range map[string]int{"a majority": 2, "all": 3} {
+	restart := func(s scene, nodes []*node, outage time.Duration) {
+		for _, n := range nodes {
+			s.stopInOrder(n)
+		}
+		s.pass(outage)
+		for _, n := range nodes {
+			s.start(n)
+		}
+	}
+	for name, outage := range map[string]func(s scene, leader *node){
+		"the followers": func(s scene, leader *node) {
+			restart(s, s.where(func(n *node) bool { return n != leader }), time.Minute)
+		},
+		"a majority":           func(s scene, _ *node) { restart(s, s.nodes[:2], time.Minute) },
+		"all":                  func(s scene, _ *node) { restart(s, s.nodes, time.Minute) },
+		"for most of its time": func(s scene, _ *node) { restart(s, s.nodes[:2], 15*time.Second) },
+		"frozen": func(s scene, _ *node) {
+			for _, n := range s.nodes {
+				n.loop.Pause()
+			}
+			s.pass(time.Minute)
+			for _, n := range s.nodes {
+				n.loop.Resume()
+			}
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
 			stage(t, 3, 3, 3, func(s scene) {
 				q := s.declareNow("expiring", amqp.Table{"x-expires": 20_000})
 				q.transient = true
 				s.confirm(q, s.nodes[0], 5, time.Second)
-				for _, n := range s.nodes[:stopped] {
-					s.stopInOrder(n)
-				}
-				s.pass(time.Minute)
-				for _, n := range s.nodes[:stopped] {
-					s.start(n)
-				}
+				outage(s, s.leader(s.recordOf(q).Group))
 				s.pass(15 * time.Second)
 				s.expect(s.recordOf(q) != nil, "the queue has expired")
 				q.optional = true

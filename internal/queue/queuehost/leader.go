@@ -80,8 +80,8 @@ func newLeader(m *Machine, askers []asker) *leader {
 		m.rewoundTerm = l.term
 		l.add(queue.Op{Kind: queue.Rewind, First: l.term}, true)
 	}
-	if settings, _, _ := m.state.Settings(); settings.Expires > 0 {
-		l.urgent = true // Its wait starts again with this leader's first entry.
+	if !m.metLeader || m.leaderless.until(l.now()) >= outageMin {
+		l.reopen()
 	}
 	for _, s := range m.state.Sessions() {
 		if s.Busy() {
@@ -195,6 +195,7 @@ func (l *leader) propose() {
 	// Ready messages may be waiting for the credit that acks bring.
 	l.urgent = l.urgent || len(l.ops) > 0 && l.state.Stats().Ready > 0
 	for l.urgent && !l.deposed() {
+		l.reopenIfOverdue()
 		l.stamp()
 		n, size := 0, 0
 		// A stamp never goes alone ahead of a large request, which Raft may take only when nothing is uncommitted.

@@ -35,7 +35,8 @@ type Machine struct {
 	clock  clock
 	leases leases
 	// metLeader says that some copy has led since this one was started.
-	metLeader bool
+	metLeader  bool
+	leaderless leaderless
 	// rewoundTerm is that of the Rewind which this copy has proposed, if any.
 	rewoundTerm uint64
 	// askers, one for each gateway at most, want to know who leads next.
@@ -117,6 +118,7 @@ func (m *Machine) LeaderChanged() {
 		}
 	}
 	m.metLeader = m.metLeader || m.group.Leader() != 0
+	m.leaderless.note(m.group.Leader() == 0, m.host.loop.Now())
 }
 
 // volatile reports whether the queue may lose its last entries in a crash.

@@ -18,12 +18,13 @@ Each now takes two steps, and the second is taken only if the client still waits
 - A purge or a delete first logs a *claim* in its queue ([queue/claim.go](../internal/queue/claim.go)). It applies only if no other gateway has used the queue since.
   If one has, the gateway claims again, and the leader defers other gateways' messages until the command has applied, so a busy queue can still be purged.
 - An unbind or an `exchange.delete` first reads a counter of the metadata, and spares what has been declared or bound since ([meta/removal.go](../internal/control/meta/removal.go)).
+  An `exchange.delete` also marks its exchange, so that a declare goes to the metadata and is not answered from a lease.
 
 A deadline on the command was the other option. It leaves a window as long as the deadline, and fails on a slow cluster.
 
 ## Test
 
-`sim`: `TestAnAbandonedRemovalTakesNothingNewer` and `TestAQueueInConstantUseCanBePurgedAndDeleted`.
+`sim`: `TestAnAbandonedRemovalTakesNothingNewer` and `TestAQueueInConstantUseCanBePurgedAndDeleted`, and the storm `TestLifetimes`. `broker`: `TestADeclareSavesAnExchangeFromADeleteThatIsStillOnItsWay`.
 
 ## Cost
 

@@ -115,6 +115,7 @@ func (c DeclareExchange) apply(s *State) (r Result, _ *Error) {
 	}
 	s.Routes++
 	x.AskedForAt = s.Routes
+	s.setDoomed(x, false)
 	r.Exchange = new(x.Exchange)
 	return r, nil
 }
@@ -129,6 +130,7 @@ func (c DeleteExchange) apply(s *State) (Result, *Error) {
 	case c.IfUnused && x.bindings.Len() > 0:
 		return Result{}, Errorf(Precondition, "exchange '%s' in vhost '%s' in use", c.Name, c.VHost)
 	case overtaken(c.AsOf, x.AskedForAt):
+		s.setDoomed(x, true)
 		return Result{OvertakenAt: s.Routes}, nil
 	}
 	s.deleteExchange(s.vhosts[c.VHost], x)

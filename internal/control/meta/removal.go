@@ -54,3 +54,11 @@ func (s *State) askFor(v *vhost, b *Binding) {
 		v.exchanges[b.Destination].AskedForAt = s.Routes
 	}
 }
+
+// setDoomed has the holders of leases on an exchange fetch it again. The command is answered once they know.
+func (s *State) setDoomed(x *exchange, doomed bool) {
+	if x.Doomed != doomed {
+		x.Doomed = doomed
+		s.rerouted(x, nil, false)
+	}
+}

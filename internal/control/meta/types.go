@@ -165,6 +165,8 @@ type Exchange struct {
 	InitialMembers []ident.Node `cbor:",omitempty"`
 	// AskedForAt, here and in a Binding, is as in removal.go. Commands need not set it.
 	AskedForAt uint64 `cbor:",omitempty"`
+	// Doomed says that a DeleteExchange may be on its way, so a declare must reach the metadata. Commands need not set it.
+	Doomed bool `cbor:",omitempty"`
 }
 
 // Binding leads from an exchange to a queue or to another exchange.

@@ -85,6 +85,8 @@ func (ch *Channel) declareExchange(x meta.Exchange, done func(*amqp.Error)) {
 	}
 	ch.b.metadata.Lease(x.VHost, x.Name, func(r *feed.Route, err error) {
 		switch {
+		case err == nil && r.Exchange.Doomed:
+			ch.createExchange(x, done)
 		case err == nil:
 			done(want.Equivalent(declaredExchange(r.Exchange)))
 		case meta.KindOf(err) != meta.NotFound:

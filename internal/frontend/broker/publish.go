@@ -156,7 +156,7 @@ func (ch *Channel) rejects(err *amqp.Error) { ch.fail(err) }
 // answered implements client.
 func (ch *Channel) answered(l letter, f fate) {
 	if f == unroutable && l.mandatory {
-		ch.sink.Returned(l.message)
+		ch.sink.Returned(withoutTrail(l.message))
 	}
 	if l.committing {
 		ch.tx.answered(ch, f != unsaved)

@@ -291,7 +291,7 @@ func TestPublishingHardlyAllocates(t *testing.T) {
 func TestAnUnroutableMessageIsReturnedToAChannelThatIsClosing(t *testing.T) {
 	r := newRig(t)
 	a := r.connect(1)
-	a.send("", "nowhere", "1")
+	a.sendWith("", "nowhere", "1", amqp.Properties{Headers: amqp.Table{"BCC": []any{"nobody"}}})
 	a.Close(nil)
 	r.settle()
 	a.wantConfirms("+")

@@ -210,3 +210,21 @@ func TestNoNameHasALineEnd(t *testing.T) {
 		}
 	}
 }
+
+// A repeated declare is usually answered from a lease, of which the metadata hears nothing.
+func TestADeclareSavesAnExchangeFromADeleteThatIsStillOnItsWay(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	x := ExchangeDeclare{Name: "x", Type: "fanout", Durable: true}
+	a.ok(a.exchange(x))
+	var late meta.Command
+	meta.DoWhile(func(cmd meta.Command, done func(meta.Result, error)) {
+		isFirst := late == nil
+		if late = cmd; isFirst {
+			done(r.apply(cmd))
+		}
+	}, meta.DeleteExchange{VHost: "/", Name: "x"}, always, nil)
+	a.ok(a.exchange(x))
+	r.apply(late)
+	a.ok(a.exchange(ExchangeDeclare{Name: "x", Passive: true}))
+}

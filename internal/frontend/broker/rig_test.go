@@ -320,10 +320,9 @@ func (a *app) Deliver(d Delivery) {
 	a.b.loop.Post(func() { a.Passed(d.Tag) })
 }
 
-func (a *app) Blocked(string)          {}
-func (a *app) Returned(m amqp.Message) { a.returned = append(a.returned, string(m.Body())) }
-func (a *app) Cancelled(tag string)    { a.cancelled = append(a.cancelled, tag) }
-func (a *app) Failed(err *amqp.Error)  { a.failed = err }
+func (a *app) Blocked(string)         {}
+func (a *app) Cancelled(tag string)   { a.cancelled = append(a.cancelled, tag) }
+func (a *app) Failed(err *amqp.Error) { a.failed = err }
 
 // call waits for an operation's answer.
 func call[T any](a *app, start func(done func(T, *amqp.Error))) (result T, err *amqp.Error) {
@@ -483,3 +482,10 @@ func refusal[T any](_ T, err *amqp.Error) *amqp.Error { return err }
 func (g *group) Spill(*cold.Spill)                         { panic("no queue here is deep enough") }
 func (g *group) ReadCold(cold.Extent, func([]byte, error)) {}
 func (g *group) PendingBytes(cold.Extent) int64            { return 0 }
+
+func (a *app) Returned(m amqp.Message) {
+	if m.Header().HasField(bccHeader) {
+		a.r.t.Errorf("a returned message shows a header of Drover's: %q", m)
+	}
+	a.returned = append(a.returned, string(m.Body()))
+}

@@ -81,6 +81,16 @@ func TestBlockedQueuesAreNamedAndResume(t *testing.T) {
 	}
 }
 
+func TestAQueueWhoseNodesAreAllUpIsNotSaidToBeUnreachable(t *testing.T) {
+	r := newRig(t, 2, 5, 5)
+	r.declare(1)
+	r.byNum[r.queues(meta.QueueQuery{}).Queues[0].Record.Group].stopped = true
+	r.world.RunFor(10 * time.Second)
+	if s := r.status(); len(s.Blocked) != 1 || !strings.Contains(s.Blocked[0].Reason, "elected no leader") {
+		t.Errorf("status lists %+v", s.Blocked)
+	}
+}
+
 func TestLeaderKilledMidDrain(t *testing.T) {
 	for delay := 0 * time.Millisecond; delay < 120*time.Millisecond; delay += 20 * time.Millisecond {
 		r := newRig(t, uint64(delay), 12, 4)

@@ -48,6 +48,8 @@ type group struct {
 	config member.Config
 	leader *host
 	term   uint64
+	// stopped says that its copies elect nobody, although their nodes run.
+	stopped bool
 	// These are what its leader reports. Its size is 100 bytes more.
 	bytes, growthBytes, load int64
 	cramped                  ident.Node
@@ -186,7 +188,7 @@ func (r *rig) liveVoters(g *group) (live []*host) {
 			live = append(live, h)
 		}
 	}
-	if len(live) <= len(g.config.Members)/2 {
+	if len(live) <= len(g.config.Members)/2 || g.stopped {
 		return nil
 	}
 	return live

@@ -87,7 +87,7 @@ func (s *server) selectQueues(ctx context.Context, req RecoverRequest) (queues [
 			return nil, err
 		}
 		return slices.DeleteFunc(slices.Clone(list.Queues), func(q meta.QueueStatus) bool {
-			return q.Reason != reconcile.NoMajority.String() && q.Reason != reconcile.NoCopyReachable.String()
+			return !slices.Contains([]string{reconcile.NoMajority.String(), reconcile.NoCopyReachable.String(), reconcile.NoLeader.String()}, q.Reason)
 		}), nil
 	}
 	for i, name := range req.Queues {

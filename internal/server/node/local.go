@@ -80,6 +80,8 @@ func explanation(answers []steward.Testimony, asked []ident.Node, cluster *meta.
 		for _, n := range asked {
 			e.Copies = append(e.Copies, admin.CopyState{Node: n})
 		}
+	case len(answers) == len(asked):
+		best.Next.Action, best.Next.Reason = reconcile.Wait, cmp.Or(best.Next.Reason, reconcile.NoLeader)
 	default:
 		best.Next.Action, best.Next.Reason = reconcile.Wait, cmp.Or(best.Next.Reason, reconcile.NoMajority)
 	}

@@ -163,7 +163,7 @@ func (a *API) checkAliveness(r *http.Request) (string, error) {
 	if err := a.Local.Ready(); err != nil {
 		return err.Error(), nil
 	}
-	q := broker.QueueDeclare{Name: alivenessQueue + "-" + a.Node, Args: amqp.Table{"x-expires": 300_000, "x-max-length": 1000}}
+	q := broker.QueueDeclare{Name: alivenessQueue + "-" + a.Node, Args: amqp.Table{"x-expires": 300_000, "x-max-length": 1000}, IgnoresCounts: true}
 	err = a.onChannelAs(r, "", func(ch *ask.Channel) error {
 		if _, err := declareQueue(ch, q); err != nil {
 			return err

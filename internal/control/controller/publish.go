@@ -145,7 +145,8 @@ func (p *publisher) tellRecord(id ident.Node, q *meta.Queue) {
 }
 
 func (p *publisher) tellDeleted(id ident.Node, g ident.Group) {
-	p.tell(id, func(u *protocol.Update) { u.Deleted = append(u.Deleted, g) })
+	d := protocol.Deletion{Group: g, EraStart: p.state.LastEras[g]}
+	p.tell(id, func(u *protocol.Update) { u.Deleted = append(u.Deleted, d) })
 }
 
 func (p *publisher) tellRemoved(id ident.Node, v *view) {

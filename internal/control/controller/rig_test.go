@@ -344,7 +344,7 @@ func (h *host) Placed(q *meta.Queue) {
 	h.feed.Changed(q.Group)
 }
 
-func (h *host) Deleted(id ident.Group) {
+func (h *host) Deleted(id ident.Group, _ uint64) {
 	if g := h.r.byNum[id]; g != nil {
 		g.config.Members, g.leader = nil, nil
 	}

@@ -63,8 +63,8 @@ type Local interface {
 	// Placed gives the current record of a group that this node holds, should
 	// hold or is leaving.
 	Placed(*meta.Queue)
-	// Deleted is committed proof that a queue is gone.
-	Deleted(ident.Group)
+	// Deleted is committed proof that a queue is gone. See protocol.Deletion.
+	Deleted(g ident.Group, eraStart uint64)
 	// Removed gives a committed Config which shows that this node's replica was removed.
 	Removed(ident.Group, member.Config)
 	// Forgotten says that the metadata lost a group's record in a recovery.

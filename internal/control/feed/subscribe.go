@@ -211,9 +211,9 @@ func (c *Client) applyGroups(u *protocol.Update) {
 			c.local.Removed(r.Group, r.Config)
 		}
 	}
-	for _, g := range u.Deleted {
-		c.Forget(g)
-		c.local.Deleted(g)
+	for _, d := range u.Deleted {
+		c.Forget(d.Group)
+		c.local.Deleted(d.Group, d.EraStart)
 	}
 	for _, g := range u.Forgotten {
 		c.local.Forgotten(g)

@@ -194,6 +194,13 @@ func (s *State) deleteQueue(g ident.Group) bool {
 	if s.presuming {
 		s.Groups.disown(g)
 	}
+	// The seal may have come before the news that a reserved era had begun.
+	if eraStart := max(q.Recovery.Begun, q.Recovery.Reserved); eraStart > 0 && !q.Temporary() {
+		if s.LastEras == nil {
+			s.LastEras = map[ident.Group]uint64{}
+		}
+		s.LastEras[g] = eraStart
+	}
 	s.index(q, -1)
 	s.changes.Queues = append(s.changes.Queues, QueueChange{Old: q})
 	return true

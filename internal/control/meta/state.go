@@ -44,8 +44,10 @@ type State struct {
 type counters struct {
 	Cluster ident.Cluster
 	Groups  issuer
-	Moves   Moves
-	Upgrade Upgrade
+	// LastEras has, for each deleted queue that had ever been recovered, the start of its last era.
+	LastEras map[ident.Group]uint64 `cbor:",omitempty"`
+	Moves    Moves
+	Upgrade  Upgrade
 	// Routes grows whenever an exchange or a binding is changed or asked for. Versions of exchanges are taken from it.
 	Routes uint64
 	// Leased says that some leader may have granted a lease.

@@ -89,7 +89,8 @@ func assess(cluster *meta.Cluster, record *meta.Queue, asked []ident.Node, answe
 		return slices.ContainsFunc(answers, isAble) && !slices.Contains(refusers, m.Node)
 	}
 	for _, m := range config.Members {
-		if m.MayVote() && !answered(m) {
+		hasNoCopy := slices.ContainsFunc(answers, func(t Testimony) bool { return t.Node == m.Node && t.Replica == 0 })
+		if m.MayVote() && !answered(m) && !hasNoCopy {
 			p.Missing = append(p.Missing, m.Node)
 		}
 	}

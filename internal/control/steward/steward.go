@@ -191,11 +191,11 @@ func (s *Steward) Record(id ident.Group) *meta.Queue {
 }
 
 // Deleted takes committed proof that a queue is gone.
-func (s *Steward) Deleted(id ident.Group) {
+func (s *Steward) Deleted(id ident.Group, eraStart uint64) {
 	if id == ident.MetaGroup {
 		return
 	}
-	s.host.Erase(id)
+	s.host.EraseDeleted(id, eraStart)
 	if w := s.groups[id]; w != nil {
 		w.record = nil
 		s.touch(w)

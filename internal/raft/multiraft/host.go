@@ -267,16 +267,31 @@ func (h *Host) Erase(id ident.Group) {
 // of the group, proves that it was removed. A copy that may hold the last of some
 // messages stops at once, but is erased only when it has been set aside.
 func (h *Host) EraseIfRemoved(id ident.Group, c member.Config) {
-	switch r := h.groups[id]; {
-	case r == nil || !r.isRemovedBy(c):
-	case r.mayHoldLastCopy(c):
-		if !r.Diverged() {
-			r.diverge(errors.New("the group went on without it"))
-		}
-		r.setAside(r.export, func() { h.Erase(id) })
-	default:
+	if r := h.groups[id]; r != nil && r.isRemovedBy(c) {
+		h.eraseOrSetAside(r, c.Version)
+	}
+}
+
+// EraseDeleted erases this node's copy of a group that was deleted in the era that begins at
+// eraStart. As in EraseIfRemoved, a copy that the group had given up is first set aside.
+func (h *Host) EraseDeleted(id ident.Group, eraStart uint64) {
+	if r := h.groups[id]; r != nil {
+		h.eraseOrSetAside(r, eraStart)
+	} else {
 		h.Erase(id)
 	}
+}
+
+// eraseOrSetAside takes a term or a version that the group has reached.
+func (h *Host) eraseOrSetAside(r *Replica, reached uint64) {
+	if !r.mayHoldLastCopy(reached) {
+		h.Erase(r.id)
+		return
+	}
+	if !r.Diverged() {
+		r.diverge(errors.New("the group went on without it"))
+	}
+	r.setAside(r.export, func() { h.Erase(r.id) })
 }
 
 func (r *Replica) isRemovedBy(c member.Config) bool {

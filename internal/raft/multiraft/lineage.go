@@ -246,10 +246,10 @@ func (r *Replica) diverge(cause error) {
 // Diverged reports whether the copy was stopped because its history is not the group's.
 func (r *Replica) Diverged() bool { return r.Status() == rejoin.Diverged }
 
-// mayHoldLastCopy reports whether a replica that c has removed may hold messages that the
-// group does not. A group that has begun an era did so without hearing from everybody.
-func (r *Replica) mayHoldLastCopy(c member.Config) bool {
-	missedEra := member.Era(c.Version) > member.Era(r.LastTerm())
+// mayHoldLastCopy reports whether a replica may hold messages that its group, which has reached the given
+// term or version, does not. A group that has begun an era did so without hearing from everybody.
+func (r *Replica) mayHoldLastCopy(reached uint64) bool {
+	missedEra := member.Era(reached) > member.Era(r.LastTerm())
 	holdsData := r.machine.LiveBytes() > 0 || r.LastIndex() > r.applied
 	return r.Diverged() || missedEra && holdsData
 }

@@ -79,11 +79,19 @@ type Update struct {
 	Cluster []byte        `cbor:"4,keyasint,omitempty"`
 	Removed []Removal     `cbor:"5,keyasint,omitempty"`
 	Records []*meta.Queue `cbor:"6,keyasint,omitempty"`
-	Deleted []ident.Group `cbor:"7,keyasint,omitempty"`
+	Deleted []Deletion    `cbor:"7,keyasint,omitempty"`
 	// Refresh asks for a report of every group that the node leads.
 	Refresh bool `cbor:"8,keyasint,omitempty"`
 	// Forgotten asks for a meta.Readmit of each of these groups.
 	Forgotten []ident.Group `cbor:"15,keyasint,omitempty"`
+}
+
+// Deletion is committed proof that a queue is gone. It does not cover what copies hold that
+// were given up before the era that begins at EraStart: whoever deleted it never saw that.
+type Deletion struct {
+	_        struct{} `cbor:",toarray"`
+	Group    ident.Group
+	EraStart uint64
 }
 
 // ClusterChange holds the nodes that changed, in order of ID, and Access if it

@@ -318,3 +318,13 @@ These are the author's reasons, and still need another reader. No limit, workloa
 | `TestAStalePasswordBehindABalancerThroughADrain` counts the connections once the drained node has none | A client can be back before its old node has seen the end of its old connection, which made 16 of 15. It still requires exactly 15, and each client back within a second. |
 | Celery's `countdown.py` asks for confirms when it sends a task. Its worker keeps the defaults | It sent without confirms through a drain and a kill, and required every task to run. No broker promises that. With no pause between tasks it failed 11 of 16 runs before, and none of 16 after. |
 | `TestIdenticalLoginsHashOnce` has four slots | Stricter. With one slot it passed even if identical logins were hashed side by side. |
+## What a gateway may do after a fence
+
+These await the verdict of someone who did not write them.
+
+| change | reason |
+|---|---|
+| `queuehost`'s `TestFalselyFencedGatewayResubscribes` | It required four unacked deliveries under a prefetch of 2, which is [the bug](bug-prefetch-after-fence.md). It has the same fault and the same 2 s to subscribe again. It now requires each repeat only after an ack, and none before. |
+| `queue`'s `testdata/seal.txt` | It required an auto-delete queue to go while a fenced consumer was unaccounted for, which is [the bug](bug-pause-deletes-queue.md). The queue must now stay, and go at the `Dismiss`. |
+| The lab no longer counts a consumer as shared for a minute after it left an open connection | Stricter: an excuse is gone. |
+| `sim` judges every empty get against the committed state, and the flag of a delivery to a closed connection. A client's close can be lost | Stricter. The older rules stay, and nothing more is drawn from the seed. |

@@ -59,6 +59,7 @@ func (q *Queue) subscribe(s *Session, cmd *Command) Code {
 	if len(q.consumers) > 0 && (cmd.Exclusive || q.consumers[0].exclusive) || q.settings.Order.Delays {
 		return Exclusive
 	}
+	s.stopAwaiting(cmd.Consumer)
 	c := &consumer{session: s, id: cmd.Consumer, prefetch: cmd.N, priority: cmd.Priority, exclusive: cmd.Exclusive}
 	s.consumers = slices.Insert(s.consumers, at, c)
 
@@ -82,6 +83,10 @@ func (q *Queue) unsubscribe(s *Session, id uint64) {
 	turn := slices.Index(q.consumers, s.consumers[at])
 	q.consumers = slices.Delete(q.consumers, turn, turn+1)
 	s.consumers = slices.Delete(s.consumers, at, at+1)
+	q.noteLeft()
+}
+
+func (q *Queue) noteLeft() {
 	q.usedMillis, q.starved, q.deserted = q.nowMillis, false, len(q.consumers) == 0
 }
 
@@ -114,6 +119,9 @@ func (q *Queue) takeTurn() *consumer {
 // overtake them. They stay unflagged, unless another consumer already has.
 func (q *Queue) cancel(s *Session, c *Command) {
 	q.unsubscribe(s, c.Consumer)
+	if s.stopAwaiting(c.Consumer) {
+		q.noteLeft()
+	}
 	s.TimedOut = slices.DeleteFunc(s.TimedOut, func(id uint64) bool { return id == c.Consumer })
 	q.recall(s, c)
 }

@@ -91,6 +91,8 @@ const (
 	Decongest
 	// Reopen follows a time in which nobody could use the queue. The wait for Settings.Expires starts again.
 	Reopen
+	// Dismiss gives up on a session's Awaited consumers: Gateway, Epoch.
+	Dismiss
 )
 
 // Op is one part of an entry. An entry without any only moves time on.
@@ -141,7 +143,7 @@ func EncodeEntry(nowMillis int64, ops []Op) []byte {
 		case Batch:
 			b = o.Epoch.Append(wire.Fixed(b, o.Gateway))
 			b = wire.Bytes(wire.Uint(wire.Uint(b, o.First), o.Heard), o.Commands)
-		case Fence, Congest, Decongest:
+		case Fence, Dismiss, Congest, Decongest:
 			b = o.Epoch.Append(wire.Fixed(b, o.Gateway))
 		case Configure:
 			if b = appendSettings(wire.Uint(b, o.Revision), *o.Settings); further {
@@ -189,7 +191,7 @@ func readOp(r *wire.Reader) Op {
 	case Batch:
 		o.Gateway, o.Epoch = ident.Node(r.Fixed()), ReadEpoch(r)
 		o.First, o.Heard, o.Commands = r.Uint(), r.Uint(), r.Bytes()
-	case Fence, Congest, Decongest:
+	case Fence, Dismiss, Congest, Decongest:
 		o.Gateway, o.Epoch = ident.Node(r.Fixed()), ReadEpoch(r)
 	case Configure:
 		o.Revision = r.Uint()

@@ -106,7 +106,10 @@ const rankShift = 54
 
 func (m *Message) rank() int64 { return m.place >> rankShift }
 
-func (m *Message) wasDelivered() bool { return m.place&(1<<rankShift-1) != 0 }
+// Serial is the number of the message's first delivery among the queue's, which no other message has.
+func (m *Message) Serial() uint64 { return uint64(m.place & (1<<rankShift - 1)) }
+
+func (m *Message) wasDelivered() bool { return m.Serial() != 0 }
 
 // nextLine returns the line from which the next message comes, and its rank. That is nil if it is a returned one.
 func (q *Queue) nextLine() (next *line, rank int64) {

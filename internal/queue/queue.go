@@ -133,6 +133,10 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 			q.evict(s)
 			s.Fences++
 		}
+	case Dismiss:
+		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {
+			q.dismiss(s)
+		}
 	case Congest, Decongest:
 		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {
 			s.Congested, q.starved = op.Kind == Congest, false
@@ -191,7 +195,7 @@ func (q *Queue) finishEntry() {
 	q.timeOutConsumers()
 	q.dispatch()
 	q.passOn()
-	isDeserted := q.reviewDesertion(len(q.consumers) > 0)
+	isDeserted := q.reviewDesertion(q.inUse())
 	if isDeserted || q.unusedDeadline() <= q.nowMillis {
 		q.seal()
 	}
@@ -351,7 +355,7 @@ func (q *Queue) purge() int {
 // gateway can still tell exactly which of its commands applied.
 func (q *Queue) seal() {
 	for _, s := range q.sessions {
-		s.consumers, s.held, s.TimedOut = nil, ledger{}, nil
+		s.consumers, s.held, s.TimedOut, s.Awaited = nil, ledger{}, nil, nil
 		q.touch(s)
 	}
 	q.returned, q.fresh, q.others, q.dead, q.consumers = returned{}, line{}, nil, line{}, nil
@@ -383,7 +387,7 @@ func (q *Queue) Deadline() int64 {
 // unusedDeadline spares a queue that has dead messages to pass on: a delay
 // queue's TTL and expiry are often close together.
 func (q *Queue) unusedDeadline() int64 {
-	if q.settings.Expires <= 0 || len(q.consumers) > 0 || q.dead.len() > 0 || q.sealed {
+	if q.settings.Expires <= 0 || q.inUse() || q.dead.len() > 0 || q.sealed {
 		return Never
 	}
 	return q.usedMillis + q.settings.Expires.Milliseconds()

@@ -140,6 +140,8 @@ func (s *script) parse(t *testing.T, w words) Op {
 		return Op{Kind: Configure, Revision: w.uint("revision"), Settings: parseSettings(w)}
 	case "fence":
 		return Op{Kind: Fence, Gateway: ident.Node(number(w[1])), Epoch: epoch}
+	case "dismiss":
+		return Op{Kind: Dismiss, Gateway: ident.Node(number(w[1])), Epoch: epoch}
 	case "congest":
 		return Op{Kind: Congest, Gateway: ident.Node(number(w[1])), Epoch: epoch}
 	case "decongest":
@@ -245,6 +247,9 @@ func (s *script) showSession(b *strings.Builder, session *Session) {
 	}
 	for _, id := range session.TimedOut {
 		fmt.Fprintf(b, " c%d:timed-out", id)
+	}
+	for _, id := range session.Awaited {
+		fmt.Fprintf(b, " c%d:awaited", id)
 	}
 	for _, r := range session.Results {
 		codes := []string{"ok", "full", "exclusive", "empty", "in-use", "not-empty"}

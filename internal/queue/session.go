@@ -20,6 +20,11 @@ type Session struct {
 	Results []Result
 	// Fences counts the times that the queue ended all its consumers.
 	Fences uint64
+	// FencedThrough is the last delivery before the latest of them.
+	FencedThrough uint64
+	// Awaited lists consumers that the queue ended although their clients may still be there.
+	// They keep it from being deleted as unused, until they subscribe again or are cancelled or dismissed.
+	Awaited []uint64
 	// RevokedThrough is the last delivery that the queue took back unasked, or flagged after it was made.
 	RevokedThrough uint64
 	// TimedOut lists consumers that the queue ended, until they are cancelled.
@@ -38,6 +43,9 @@ type Session struct {
 
 // Busy reports whether the gateway's death would call for a Fence.
 func (s *Session) Busy() bool { return len(s.consumers) > 0 || s.held.live > 0 || len(s.TimedOut) > 0 }
+
+// Watched reports whether the gateway's death would call for a Fence or a Dismiss.
+func (s *Session) Watched() bool { return s.Busy() || len(s.Awaited) > 0 }
 
 // Unsettled counts the deliveries that the session holds.
 func (s *Session) Unsettled() int { return s.held.live }
@@ -82,7 +90,10 @@ func (q *Queue) open(gateway ident.Node, epoch Epoch) *Session {
 		return nil
 	case +1:
 		q.evict(s)
-		*s = Session{Gateway: gateway, Epoch: epoch}
+		if epoch.Boot != s.Epoch.Boot {
+			q.dismiss(s)
+		}
+		*s = Session{Gateway: gateway, Epoch: epoch, Awaited: s.Awaited}
 		q.claims.drop(gateway)
 		if q.streak.gateway == gateway { // The new session numbers its consumers and deliveries afresh.
 			q.streak = streak{}
@@ -300,11 +311,37 @@ func (q *Queue) takeBack(s *Session, d *Delivery) Message {
 // died is not the application's doing, so the attempts do not count.
 func (q *Queue) evict(s *Session) {
 	for len(s.consumers) > 0 {
-		q.unsubscribe(s, s.consumers[0].id)
+		id := s.consumers[0].id
+		if q.unsubscribe(s, id); q.settings.AutoDelete || q.settings.Expires > 0 {
+			s.Awaited = append(s.Awaited, id)
+		}
 	}
 	for d := range s.Deliveries(0) {
 		q.revoke(s, d, Return)
 	}
-	s.held, s.TimedOut = ledger{}, nil
+	s.held, s.TimedOut, s.FencedThrough = ledger{}, nil, s.lastDelivery
 	q.touch(s)
+}
+
+// dismiss takes a session's awaited consumers to have left.
+func (q *Queue) dismiss(s *Session) {
+	if len(s.Awaited) > 0 {
+		s.Awaited = nil
+		q.noteLeft()
+		q.touch(s)
+	}
+}
+
+// stopAwaiting reports whether a consumer was awaited.
+func (s *Session) stopAwaiting(id uint64) bool {
+	i := slices.Index(s.Awaited, id)
+	if i >= 0 {
+		s.Awaited = slices.Delete(s.Awaited, i, i+1)
+	}
+	return i >= 0
+}
+
+// inUse reports whether the queue has a consumer, or awaits one.
+func (q *Queue) inUse() bool {
+	return len(q.consumers) > 0 || slices.ContainsFunc(q.sessions, func(s *Session) bool { return len(s.Awaited) > 0 })
 }

@@ -134,6 +134,10 @@ func (w *messageWriter) session(s *Session) {
 	for _, id := range s.TimedOut {
 		w.b = wire.Uint(w.b, id)
 	}
+	w.b = wire.Count(wire.Uint(w.b, s.FencedThrough), len(s.Awaited))
+	for _, id := range s.Awaited {
+		w.b = wire.Uint(w.b, id)
+	}
 	w.b = wire.Count(w.b, s.held.live)
 }
 
@@ -292,6 +296,8 @@ func (r *messageReader) session() {
 	s.Deferring, s.Congested, s.Results = r.Bool(), r.Bool(), ReadResults(r.Reader)
 	r.require(s.lastDelivery < 1<<63)
 	r.each(func() { s.TimedOut = append(s.TimedOut, r.Uint()) })
+	s.FencedThrough = r.Uint()
+	r.each(func() { s.Awaited = append(s.Awaited, r.Uint()) })
 	var last Delivery
 	r.each(func() {
 		d := Delivery{Number: last.Number + r.Uint(), Consumer: r.Uint(), atMillis: r.time(last.atMillis), Message: r.delivered()}

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -188,7 +189,7 @@ func (o *consumer) connect() {
 		}
 		c.tell("%s: consumer %d connects to %s", q.Name, s.index, k.node.name)
 		q.Consumers = append(q.Consumers, history.Consumer{Node: k.node.name, Started: c.Now(), Window: window, Shared: o.shared})
-		k.onDelivery, k.onEnd = s.receive, s.end
+		k.onDelivery, k.onUnheard, k.onEnd = s.receive, s.overhear, s.end
 		if o.gets {
 			s.get()
 			return
@@ -222,13 +223,14 @@ func (s *subscription) end() {
 
 func (s *subscription) get() {
 	c := s.consumer.c
-	asked := c.Now()
+	asked, tally := c.Now(), c.takeTally(s.name())
 	s.send(func(ch *broker.Channel) {
 		ch.Get(s.name(), s.autoAck, func(d *broker.Delivery, err *amqp.Error) {
 			switch {
 			case !s.ok(err):
 			case d == nil:
 				s.checkEmpty(asked)
+				tally.checkEmpty(c)
 				c.After(c.between(0, time.Second), s.get)
 			default:
 				s.receive(*d)
@@ -238,7 +240,7 @@ func (s *subscription) get() {
 }
 
 // checkEmpty requires of a queue with one reader, which has found it empty, that all
-// that was confirmed by then has been dealt with.
+// that was confirmed by then has been dealt with. empty.go has the rules for any queue.
 func (s *subscription) checkEmpty(asked time.Duration) {
 	q := s.queue
 	if s.shared || q.entrance != q.Name || q.source != nil {
@@ -264,6 +266,18 @@ func (s *subscription) receive(d broker.Delivery) {
 		s.settle()
 	} else if len(s.holding) == 1 {
 		s.work()
+	}
+}
+
+// overhear checks a delivery that no client reads. It could have been read, had the close come later.
+func (s *subscription) overhear(d broker.Delivery) {
+	c, q := s.consumer.c, s.queue
+	number, ok := numberOf(d.Message.Body())
+	if !ok || number >= len(c.messages) || !slices.Contains(c.messages[number].queues, q) {
+		return
+	}
+	if id := c.messages[number].id; q.fates[id].delivered && !d.Redelivered && c.Now() < d.Lease.End() {
+		c.failf("%s: %s could write message %d unflagged to a closed connection, after it was delivered", q.Name, s.node.name, id)
 	}
 }
 

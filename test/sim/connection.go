@@ -16,6 +16,8 @@ type connection struct {
 	conn    *broker.Conn
 	channel *broker.Channel
 	closed  bool
+	// vanished says that the node has yet to learn that it is closed.
+	vanished bool
 	// toleratesNotFound is for a client whose queue another may delete.
 	toleratesNotFound bool
 
@@ -23,6 +25,8 @@ type connection struct {
 	onDelivery  func(broker.Delivery)
 	// onCancel is set by a client whose queue may end under it.
 	onCancel func()
+	// onUnheard is given the deliveries that come after the close.
+	onUnheard func(broker.Delivery)
 	// onEnd follows a refusal, a close or the death of the node.
 	onEnd func()
 }
@@ -67,6 +71,20 @@ func (k *connection) close() {
 func (k *connection) abandon() {
 	k.drop()
 	k.process.loop.Post(func() { k.conn.Close(nil) })
+}
+
+// vanish ends the connection for the client, whose close is lost. The node learns of it only by writing.
+func (k *connection) vanish() {
+	k.drop()
+	k.vanished = true
+}
+
+// reset answers what the node has written to a client that has vanished.
+func (k *connection) reset() {
+	if k.vanished {
+		k.vanished = false
+		k.process.loop.After(time.Millisecond, func() { k.conn.Close(nil) })
+	}
 }
 
 func (k *connection) drop() {
@@ -124,7 +142,12 @@ func (k *connection) Published(tag uint64, _ int, saved bool) {
 func (k *connection) Deliver(d broker.Delivery) {
 	if !k.closed {
 		k.onDelivery(d)
+		return
 	}
+	if k.onUnheard != nil {
+		k.onUnheard(d)
+	}
+	k.reset()
 }
 
 // Blocked implements broker.Sink.
@@ -144,6 +167,12 @@ func (k *connection) Cancelled(string) {
 	} else if !k.closed {
 		k.c.failf("a consumer on %s was cancelled", k.node.name)
 	}
+}
+
+// Ping implements broker.Sink.
+func (k *connection) Ping(answered func()) {
+	k.send(func(*broker.Channel) { answered() })
+	k.reset()
 }
 
 // Failed implements broker.Sink.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	machine "github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 	"github.com/drover-mq/drover/internal/raft/wal"
@@ -55,6 +56,8 @@ type account struct {
 	states  map[uint64]uint32
 	configs []member.Config // from version 1
 	commits []commit
+	// state has applied every committed entry of a queue's group.
+	state machine.Queue
 	// reached is the end of each replica's log, at its furthest, while it lacked no body that it had yet to fetch.
 	reached map[ident.Replica]uint64
 	// replicas are those of each node's latest run.
@@ -186,6 +189,7 @@ func (w *watcher) committed(index uint64, data []byte) {
 	if w.group.GroupID() != ident.MetaGroup {
 		c.noteSaved(w.group.Label().Name, data)
 		w.checkVersion(index, data)
+		c.must(a.state.Apply(index, data))
 		return
 	}
 	c.declaring = slices.DeleteFunc(c.declaring, func(d declaration) bool { return d.index <= index })

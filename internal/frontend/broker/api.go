@@ -22,6 +22,8 @@ type Sink interface {
 	Deliver(d Delivery)
 	// Cancelled says that the broker ended a consumer, as when its queue is deleted.
 	Cancelled(consumerTag string)
+	// Ping calls answered, on the loop, if the client shows after this call that it is still connected.
+	Ping(answered func())
 	// Failed reports a refused Publish or Settle, or a consumer's timeout. The
 	// channel takes no more work, and the caller must Close it.
 	Failed(err *amqp.Error)

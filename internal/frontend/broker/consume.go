@@ -71,7 +71,7 @@ func (ch *Channel) subscription(c Consume, done answer[string]) attempt {
 		con := &consumer{ch: ch, tag: c.Tag, noAck: c.NoAck, prefetch: ch.prefetch, queue: q}
 		o.Prefetch = ch.limiter.prefetchOf(con)
 		ch.addConsumer(con)
-		con.session = ch.b.handle(q).Consume(o, con, func(err error) {
+		con.session = ch.b.handle(q).Pinging(ch.ping).Consume(o, con, func(err error) {
 			if err != nil {
 				ch.removeConsumer(con)
 				failed(err)
@@ -81,6 +81,8 @@ func (ch *Channel) subscription(c Consume, done answer[string]) attempt {
 		})
 	}
 }
+
+func (ch *Channel) ping(answered func()) { ch.sink.Ping(answered) }
 
 func (ch *Channel) addConsumer(con *consumer) {
 	if ch.byTag == nil {
@@ -126,6 +128,9 @@ func (con *consumer) Deliver(d session.Delivery) { con.ch.limiter.admit(con, d) 
 
 func (con *consumer) send(d session.Delivery) {
 	ch := con.ch
+	if adopted := !con.noAck && ch.ledger.adopt(d, con); adopted {
+		return
+	}
 	out := ch.handOver(d, con.queue, con, con.noAck)
 	out.ConsumerTag = con.tag
 	if err := ch.conn.maySee(out); err != nil {
@@ -185,34 +190,41 @@ func asDelivered(payload []byte, attempts int) Delivery {
 // Get is basic.get. It answers with nil if the queue is empty.
 func (ch *Channel) Get(name string, noAck bool, done func(*Delivery, *amqp.Error)) {
 	operate(ch, done, func(done answer[*Delivery]) {
-		ch.useQueue(name, auth.Read, done.refuse, func(q *meta.Queue, failed func(error)) {
-			if ch.closed.begun {
-				done.refuse(errClosed)
-				return
-			}
-			abandon := ch.b.handle(q).Get(noAck, func(d *session.Delivery, ready int, err error) {
-				switch ch.stopGet = nil; {
-				case err != nil:
-					failed(err)
-				case d == nil:
-					done(nil, nil)
-				default:
-					out := ch.handOver(*d, q, nil, noAck)
-					out.Remaining = ready
-					if err := ch.conn.maySee(out); err != nil {
-						done.refuse(err) // The channel closes, and gives it back.
-						return
-					}
-					done(&out, nil)
-				}
-			})
-			ch.stopGet = func() {
-				ch.stopGet = nil
-				abandon()
-				ch.b.loop.Defer(func() { done.refuse(errClosed) })
-			}
-		})
+		ch.useQueue(name, auth.Read, done.refuse, func(q *meta.Queue, failed func(error)) { ch.getFrom(q, noAck, done, failed) })
 	})
+}
+
+func (ch *Channel) getFrom(q *meta.Queue, noAck bool, done answer[*Delivery], failed func(error)) {
+	if ch.closed.begun {
+		done.refuse(errClosed)
+		return
+	}
+	abandon := ch.b.handle(q).Pinging(ch.ping).Get(noAck, func(d *session.Delivery, ready int, err error) {
+		switch ch.stopGet = nil; {
+		case err != nil:
+			failed(err)
+			return
+		case d == nil:
+			done(nil, nil)
+			return
+		}
+		if adopted := !noAck && ch.ledger.adopt(*d, nil); adopted {
+			ch.getFrom(q, noAck, done, failed)
+			return
+		}
+		out := ch.handOver(*d, q, nil, noAck)
+		out.Remaining = ready
+		if err := ch.conn.maySee(out); err != nil {
+			done.refuse(err) // The channel closes, and gives it back.
+			return
+		}
+		done(&out, nil)
+	})
+	ch.stopGet = func() {
+		ch.stopGet = nil
+		abandon()
+		ch.b.loop.Defer(func() { done.refuse(errClosed) })
+	}
 }
 
 // Passed says that all deliveries up to tag, those of Get included, have been

@@ -22,6 +22,10 @@ type ledger struct {
 	prefetched int
 	// Every entry before these has been passed, or settled.
 	passedBefore, settledBefore int
+
+	// tags finds the entries through indexedTag by their messages. It is built only after a fence.
+	tags       map[session.MessageID]uint64
+	indexedTag uint64
 }
 
 type entry struct {
@@ -39,6 +43,44 @@ func (l *ledger) add(d session.Delivery, con *consumer, noAck bool) (tag uint64)
 		l.prefetched++
 	}
 	return l.lastTag
+}
+
+// adopt reports whether the client still holds d's message, from before a fence. That tag then stands
+// for d, so the client does not get the message twice, and what it decides about it counts.
+func (l *ledger) adopt(d session.Delivery, con *consumer) bool {
+	if !d.MayRepeat() {
+		return false
+	}
+	l.index()
+	i, found := l.find(l.tags[d.Message()])
+	if !found {
+		return false
+	}
+	e := l.entries.Edit(i)
+	if e.settled || e.consumer != con || !d.Repeats(e.delivery) {
+		return false
+	}
+	if i < l.passedBefore {
+		d.Passed()
+	} else {
+		e.delivery.Passed()
+	}
+	e.delivery.Settle(queue.Ack) // The queue has taken it back, so this only frees its room.
+	d.Payload = nil
+	e.delivery = d
+	return true
+}
+
+func (l *ledger) index() {
+	if l.tags == nil {
+		l.tags, l.indexedTag = make(map[session.MessageID]uint64), 0
+	}
+	for i, _ := l.find(l.indexedTag + 1); i < l.entries.Len(); i++ {
+		if e := l.entries.At(i); !e.settled {
+			l.tags[e.delivery.Message()] = e.tag
+		}
+	}
+	l.indexedTag = l.lastTag
 }
 
 // skip takes a tag for a delivery that comes from no queue.
@@ -146,4 +188,5 @@ func (l *ledger) compact() {
 	}
 	l.passedBefore, l.settledBefore, l.finished = l.passedBefore-(l.entries.Len()-kept), 0, 0
 	l.entries.Truncate(kept)
+	l.tags = nil
 }

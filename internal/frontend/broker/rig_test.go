@@ -290,6 +290,7 @@ type app struct {
 	deliveries []Delivery
 	cancelled  []string
 	failed     *amqp.Error
+	gone       bool // Its client has left, and the node has not noticed.
 }
 
 func (r *rig) connect(node int) *app { return r.connectAs(node, "admin") }
@@ -318,6 +319,12 @@ func (a *app) Published(tag uint64, _ int, saved bool) {
 func (a *app) Deliver(d Delivery) {
 	a.deliveries = append(a.deliveries, d)
 	a.b.loop.Post(func() { a.Passed(d.Tag) })
+}
+
+func (a *app) Ping(answered func()) {
+	if !a.gone {
+		a.b.loop.Post(answered)
+	}
 }
 
 func (a *app) Blocked(string)         {}

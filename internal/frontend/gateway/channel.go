@@ -244,6 +244,9 @@ func (ch *channel) Cancelled(consumerTag string) {
 	}
 }
 
+// Ping implements broker.Sink.
+func (ch *channel) Ping(answered func()) { ch.conn.pinger.ping(answered) }
+
 // Failed implements broker.Sink.
 func (ch *channel) Failed(err *amqp.Error) { ch.fail(err, ch.lastID) }
 
@@ -301,10 +304,16 @@ func (ch *channel) leave() {
 
 // finishLeaving first waits for the writer. The client can answer a delivery before
 // the writer has reported it, and a no-ack message would then be given back.
+// It also waits for the kernel, lest an unflagged delivery leave after its repeat.
 func (ch *channel) finishLeaving() {
 	if b := ch.broker; b != nil && ch.passedTag >= ch.sentTag {
 		ch.broker = nil
-		b.Close(ch.confirmLeaving)
+		closeBroker := func() { b.Close(ch.confirmLeaving) }
+		if ch.sentTag == 0 {
+			closeBroker()
+		} else {
+			ch.conn.afterSending(closeBroker)
+		}
 	}
 }
 

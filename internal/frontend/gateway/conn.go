@@ -67,6 +67,7 @@ type conn struct {
 	timer           *loop.Timer // bounds a state that waits
 	toldBlocked     bool
 	blockedChannels int
+	pinger          pinger
 
 	// What this turn has produced.
 	outputs    *batch[output]
@@ -81,7 +82,7 @@ func newConn(s *Server, sock net.Conn) *conn {
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.budget.server, c.budget.done, c.budget.wake = s, c.ctx.Done(), make(chan struct{}, 1)
 	c.outbox.wake = make(chan struct{}, 1)
-	c.flushFunc = c.flush
+	c.flushFunc, c.pinger.conn = c.flush, c
 	_, secure := sock.(*tls.Conn)
 	peer, local := sock.RemoteAddr().String(), sock.LocalAddr().String()
 	c.info = Connection{Name: peer + " -> " + local, PeerAddr: peer, LocalAddr: local, TLS: secure, ConnectedUnixMillis: time.Now().UnixMilli()}

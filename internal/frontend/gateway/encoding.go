@@ -45,6 +45,8 @@ func (e *encoding) addMethod(o *output) {
 	case outDelivery:
 		exchange, key, _, _ := o.message.Parts()
 		e.bytes = amqp.AppendDeliver(e.bytes, o.channel, o.consumerTag, o.tag, o.redelivered, exchange, key)
+	case outHeartbeat:
+		e.bytes = amqp.AppendFrame(e.bytes, amqp.FrameHeartbeat, 0, nil)
 	case outMethod:
 		e.bytes = amqp.AppendMethod(e.bytes, o.channel, o.method)
 	}

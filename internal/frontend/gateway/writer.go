@@ -35,6 +35,7 @@ const (
 	outDelivery                   // basic.deliver and message
 	outAck
 	outNack
+	outHeartbeat
 	outEnd // close the socket
 )
 

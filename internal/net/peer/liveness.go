@@ -169,6 +169,12 @@ func (m *Mesh) Alive(n ident.Node) bool {
 	return k == nil || !k.down
 }
 
+// Refuses reports whether nothing has listened at n's address since it was last heard.
+func (m *Mesh) Refuses(n ident.Node) bool {
+	k := m.links[n]
+	return k != nil && k.down && k.refused
+}
+
 // Since is how long Alive has had its present value, in n's present run.
 func (m *Mesh) Since(n ident.Node) time.Duration {
 	if k := m.links[n]; k != nil {

@@ -26,3 +26,29 @@ func turnOffQuickAcks(fd int) {
 	_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), syscall.IPPROTO_TCP, syscall.TCP_QUICKACK,
 		uintptr(unsafe.Pointer(&off)), unsafe.Sizeof(off), 0)
 }
+
+func progressOf(fd int) Progress {
+	for {
+		before, errBefore := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		waitingBytes, errWaiting := unix.IoctlGetUint32(fd, unix.SIOCOUTQ)
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if errBefore != nil || errWaiting != nil || err != nil {
+			return Progress{}
+		}
+		if info.Bytes_acked == before.Bytes_acked { // Otherwise the two counts are from different moments.
+			written := info.Bytes_acked + uint64(waitingBytes)
+			return Progress{
+				WrittenBytes: written, SentBytes: written - uint64(min(info.Notsent_bytes, waitingBytes)), AcknowledgedBytes: info.Bytes_acked,
+				Packets: info.Segs_in, Open: info.State == unix.BPF_TCP_ESTABLISHED,
+			}
+		}
+	}
+}
+
+// swapKeepAlive sets the silence after which the kernel probes. The calls fail only on a socket that is not TCP's.
+func swapKeepAlive(fd, seconds int) (before int) {
+	before, _ = unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE)
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1)
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, seconds)
+	return before
+}

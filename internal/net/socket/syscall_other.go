@@ -17,3 +17,7 @@ func transfer(call func(int, []byte) (int, error), fd uintptr, p []byte) (int, s
 }
 
 func turnOffQuickAcks(int) {}
+
+func progressOf(int) Progress { return Progress{} }
+
+func swapKeepAlive(int, int) (before int) { return 0 }

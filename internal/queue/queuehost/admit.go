@@ -1,6 +1,8 @@
 package queuehost
 
 import (
+	"time"
+
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/queue"
@@ -32,6 +34,13 @@ func (l *leader) admit(k *link, b *batch) {
 		disks.Charge(l.id, l.group.Config(), b.messageBytes)
 	}
 }
+
+// roomPause is how often a leader looks for room on behalf of a gateway that waits for it. The gateway
+// asks more rarely, since that takes messages, and could miss room that comes and goes for any length of time.
+const roomPause = 100 * time.Millisecond
+
+// awaitsRoom reports whether k's gateway was last told that there is none, and is still asking.
+func (l *leader) awaitsRoom(k *link) bool { return k.told.noRoom && l.now()-k.heardAt < retryAfter }
 
 // lettersPastAlarmBytes is how much a queue may hold, and still take dead or delayed letters while a disk's alarm is on.
 // Those may be what fills the disk, and nobody can consume them where they are. Their source then frees as much.

@@ -160,3 +160,14 @@ func TestAQueueWhosePrioritiesCrowdMemoryHoldsItsPublishesUntilItIsEmpty(t *test
 		t.Error(err)
 	}
 }
+
+func TestHeldPublishesUseRoomThatComesBetweenTwoPolls(t *testing.T) {
+	for _, after := range []time.Duration{0, 170 * ms, 340 * ms} {
+		w, p := newWorld(t, 1, queue.Settings{}), new(waiter)
+		w.noRoom = true
+		p.send(w.nodes[3], 2)
+		w.RunFor(10*time.Second + after)
+		w.noRoom = false
+		w.await("the confirms", 150*ms, p.answered)
+	}
+}

@@ -1,6 +1,7 @@
 package queuehost
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,12 +16,28 @@ import (
 // costs flagged repeats.
 const fenceAfter = 5 * time.Second
 
+// A fence does not say that a gateway's clients have left, so a queue that deletes itself when
+// it is unused awaits their consumers (queue.Session.Awaited). It stops once the gateway has
+// restarted, or once no client can still be connected.
+const (
+	// awaitRefusing is for a gateway that refuses connections. If that is only a firewall's doing, it has let its clients go by then.
+	awaitRefusing = 30 * time.Second
+	// awaitSilent is for any other. It is well beyond the two minutes after which clients give up on a frozen node.
+	awaitSilent = 5 * time.Minute
+)
+
 // fate is the part of a link that decides whether its gateway lives.
 type fate struct {
 	watched bool
 	retired bool
 	// fenced is the session's Fences once the last fence proposed has applied.
 	fenced uint64
+
+	// forgotten says that the gateway no longer has the session.
+	forgotten bool
+	// awaitedSince is when this leader first saw awaited consumers, or zero. dismissed says that it has given up on them.
+	awaitedSince time.Duration
+	dismissed    bool
 
 	// probed and answered are readings of Host.probes.
 	probed, answered uint64
@@ -73,9 +90,14 @@ func (l *leader) fence(k *link) {
 
 // unknown takes a gateway's word that it has no such session.
 func (l *leader) unknown(gateway ident.Node, epoch queue.Epoch) {
-	if k := l.find(gateway); k != nil && k.epoch == epoch && l.busy(k) {
+	k := l.find(gateway)
+	if k == nil || k.epoch != epoch {
+		return
+	}
+	if k.forgotten = true; l.busy(k) {
 		l.fence(k)
 	}
+	l.mark(k)
 }
 
 func (l *leader) peerChanged(k *link, e peer.Event) {
@@ -89,7 +111,8 @@ func (l *leader) peerChanged(k *link, e peer.Event) {
 // judge fences a gateway that is dead, and sets the timer if one is in doubt.
 func (l *leader) judge(k *link, s *queue.Session) {
 	mesh, busy := l.host.mesh, l.busy(k)
-	l.watch(k, busy || len(k.held) > 0)
+	l.watch(k, busy || len(k.held) > 0 || len(s.Awaited) > 0)
+	l.judgeAwaited(k, s)
 	switch {
 	case !busy && len(k.held) > 0:
 		l.wakeBy(l.now() + retryAfter) // Its probe may be lost, or it may be dead.
@@ -108,14 +131,37 @@ func (l *leader) judge(k *link, s *queue.Session) {
 	}
 }
 
+// judgeAwaited dismisses the consumers that cannot come back.
+func (l *leader) judgeAwaited(k *link, s *queue.Session) {
+	if len(s.Awaited) == 0 {
+		k.awaitedSince, k.dismissed = 0, false
+		return
+	}
+	mesh := l.host.mesh
+	k.awaitedSince = cmp.Or(k.awaitedSince, l.now())
+	waited := l.now() - k.awaitedSince
+	ended := k.forgotten || mesh.BootOf(k.gateway) > k.epoch.Boot
+	switch {
+	case k.dismissed:
+	case ended || waited >= awaitSilent || waited >= awaitRefusing && mesh.Refuses(k.gateway):
+		k.dismissed = true
+		l.add(queue.Op{Kind: queue.Dismiss, Gateway: k.gateway, Epoch: k.epoch}, true)
+	default:
+		l.wakeBy(l.now() + retryAfter)
+	}
+}
+
 // unsure reports whether the gateway may have missed something, with nothing
 // to follow that would show it.
 func (k *link) unsure(s *queue.Session) bool {
-	return !k.synced || k.paused || k.seen < k.sent || k.answered < k.probed || len(s.TimedOut) > 0
+	return !k.synced || k.paused || k.seen < k.sent || k.answered < k.probed || len(s.TimedOut)+len(s.Awaited) > 0
 }
 
 func (l *leader) tickLink(k *link, now time.Duration) {
 	l.tickBodies(&k.bodies, now)
+	if l.awaitsRoom(k) {
+		l.mark(k)
+	}
 	if !k.watched {
 		return
 	}

@@ -168,8 +168,13 @@ func TestFalselyFencedGatewayResubscribes(t *testing.T) {
 	want(t, w.stats().Consumers, "0")
 	w.elect(w.nodes[1])
 	w.cut["n3"] = false
-	w.await("delivery", 2*time.Second, c.has(4))
+	w.await("a subscription", 2*time.Second, func() bool { return w.stats().Consumers == 1 })
+	w.RunFor(2 * time.Second)
+	want(t, c, "[0 1]") // These fill its prefetch, although the queue has taken them back.
 	c.got[0].Settle(queue.Ack)
+	w.RunFor(2 * time.Second)
+	want(t, c, "[0 1 0*]")
+	c.got[1].Settle(queue.Ack)
 	w.RunFor(2 * time.Second)
 	want(t, c, "[0 1 0* 1*]")
 	want(t, c.ended, "<nil>")

@@ -84,7 +84,7 @@ func newLeader(m *Machine, askers []asker) *leader {
 		l.reopen()
 	}
 	for _, s := range m.state.Sessions() {
-		if s.Busy() {
+		if s.Watched() {
 			l.probe(l.link(s.Gateway, s.Epoch))
 		}
 	}
@@ -114,7 +114,7 @@ func (l *leader) stepSoon() {
 func (l *leader) applied(touched []ident.Node) {
 	l.inFlight = max(l.inFlight-1, 0) // The entry may be from an earlier spell.
 	for _, gateway := range touched {
-		if s := l.state.Session(gateway); s.Busy() {
+		if s := l.state.Session(gateway); s.Watched() {
 			l.link(gateway, s.Epoch)
 		}
 		if k := l.find(gateway); k != nil {

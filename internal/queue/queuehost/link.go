@@ -72,6 +72,7 @@ type link struct {
 type news struct {
 	applied, fences uint64
 	timedOut        int
+	noRoom          bool
 }
 
 func (l *leader) search(gateway ident.Node) (int, bool) {
@@ -95,7 +96,7 @@ func (l *leader) link(gateway ident.Node, epoch queue.Epoch) *link {
 	if linked && epoch.Compare(l.links[i].epoch) < 0 || s != nil && epoch.Compare(s.Epoch) < 0 {
 		return nil
 	}
-	replacesBusy := s != nil && s.Epoch != epoch && s.Busy()
+	replacesBusy := s != nil && s.Epoch != epoch && s.Watched()
 	k := &link{gateway: gateway, epoch: epoch, heardAt: l.now()}
 	k.reads.Holder = l.host.reads.Holder(gateway.String())
 	if linked {
@@ -221,6 +222,9 @@ func (l *leader) serve(k *link) {
 		s := l.session(k.gateway, k.epoch)
 		for l.sendUpdate(k, s) {
 		}
+		if l.awaitsRoom(k) {
+			l.wakeBy(l.now() + roomPause)
+		}
 		l.settleReads(k)
 		l.reviewCongestion(k, s)
 		l.judge(k, s)
@@ -270,15 +274,15 @@ func (l *leader) settleReads(k *link) {
 
 // sendUpdate reports whether another may be needed.
 func (l *leader) sendUpdate(k *link, s *queue.Session) (more bool) {
-	now := news{s.Applied, s.Fences, len(s.TimedOut)}
 	u := protocol.Update{
 		Term: l.term, Applied: s.Applied, Fences: s.Fences, Results: s.Results, TimedOut: s.TimedOut,
 		Resend: k.resend, Previous: k.sent, RewoundTerm: l.firstValidTerm(),
-		LeaseEnd: l.leaseEnd(k), RevokedThrough: s.RevokedThrough,
+		LeaseEnd: l.leaseEnd(k), RevokedThrough: s.RevokedThrough, FencedThrough: s.FencedThrough,
 	}
 	if s.Deferring {
 		u.NoRoom = l.refusal(k, k.deferredVerb, 0, k.deferredBytes)
 	}
+	now := news{s.Applied, s.Fences, len(s.TimedOut), u.NoRoom != ""}
 	if k.probed > k.answered {
 		u.Probe = k.probed
 	}
@@ -327,7 +331,7 @@ func (l *leader) appendDeliveries(msg []byte, k *link, s *queue.Session) (_, bod
 			}
 			break
 		}
-		out := protocol.Delivery{Number: d.Number, Consumer: d.Consumer, Attempts: d.Attempts, Redelivered: d.Redelivered, Payload: payload}
+		out := protocol.Delivery{Number: d.Number, Consumer: d.Consumer, Serial: d.Serial(), Attempts: d.Attempts, Redelivered: d.Redelivered, Payload: payload}
 		k.sent = d.Number
 		k.unseenBytes += l.host.unseenCost(payload)
 		if len(payload) >= peer.LargeBytes {

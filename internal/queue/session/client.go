@@ -72,6 +72,7 @@ type Client struct {
 	sessions map[ident.Group]*session
 	epochs   uint64
 	peeks    uint64
+	thaw     thaw
 
 	sending, receiving *fair.Account // see flow.go
 
@@ -102,13 +103,16 @@ type Stats struct {
 // NewClient returns a client, which handles peer.ToGateway.
 func NewClient(l loop.Loop, mesh *peer.Mesh, dir Directory, limits Limits) *Client {
 	c := &Client{
-		loop: l, mesh: mesh, dir: dir,
+		loop: l, mesh: mesh, dir: dir, thaw: thaw{ranAt: l.Now()},
 		sessions:  make(map[ident.Group]*session),
 		latencies: hdrhistogram.NewWindowed(2, 1, patience.Microseconds(), 2),
 	}
 	c.sending, c.receiving = limits.accounts()
 	t := &throttle{account: c.sending, limit: limits.sendingBytes(), limitMax: limits.sendingBytes()}
-	loop.Every(l, throttlePeriod, func() { t.adjust(l.Now(), mesh.Lag()) })
+	loop.Every(l, throttlePeriod, func() {
+		t.adjust(l.Now(), mesh.Lag())
+		c.thaw.note(l.Now())
+	})
 	c.flushAll = c.flush
 	mesh.Handle(peer.ToGateway, c.receive)
 	mesh.Subscribe(c.peerChanged)

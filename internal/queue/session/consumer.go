@@ -39,6 +39,8 @@ type consumption struct {
 	// voided counts the deliveries of earlier epochs (era.go). Consumers add it
 	// to the queue's numbers, so that a late ack cannot name a later message.
 	voided uint64
+	// voidThrough is the last delivery that a fence or a new epoch took back (fence.go). It includes voided.
+	voidThrough uint64
 
 	// settlements is the next Settle command in the making.
 	settlements struct {
@@ -74,8 +76,14 @@ type Consumer struct {
 	id      uint64
 	options ConsumeOptions
 	to      Receiver
+	ping    Ping
 	// started says that the queue has applied its Consume or Get.
 	started, stopped bool
+	// suspended says that it gets nothing, because its client has not been heard since the last of its restarts.
+	suspended bool
+	restarts  uint64
+	// void counts those of unsettled that the queue has taken back.
+	void int
 
 	unsettled     map[uint64]uint64 // the cost of each, by number
 	ignoreThrough uint64            // the last delivery that Withhold has undone
@@ -107,6 +115,7 @@ type Delivery struct {
 
 	consumer     *Consumer
 	number, cost uint64
+	serial       uint64
 }
 
 // Lease says until when the delivery may be written unflagged.
@@ -119,6 +128,9 @@ func (d Delivery) Passed() {
 	c.refund(int64(d.cost))
 	if c.options.AutoAck {
 		d.Settle(queue.Ack)
+	}
+	if d.void() {
+		return
 	}
 	if c.passedBytes += d.cost; c.passedBytes >= creditBytes && !c.stopped {
 		c.session.submit(pending{Command: queue.Command{Verb: queue.Credit, Consumer: c.id, N: c.passedBytes}, lasting: true})
@@ -145,7 +157,8 @@ func (d Delivery) Settle(o queue.Outcome) {
 		return
 	}
 	s.unsettled--
-	if d.number <= s.voided {
+	if d.void() {
+		c.settledVoid()
 		return
 	}
 	s.addSettlement(d.number-s.voided, o)
@@ -225,7 +238,7 @@ func (c *Consumer) Release(o queue.Outcome) {
 	}
 	c.noteReturned(math.MaxUint64)
 	s.unsettled -= len(c.unsettled)
-	c.unsettled = nil
+	c.unsettled, c.void = nil, 0
 	s.submit(pending{Command: queue.Command{Verb: queue.Release, Consumer: c.id, N: s.seen, Outcome: o}, lasting: true})
 }
 
@@ -258,12 +271,12 @@ func (s *session) findConsumer(id uint64) (int, bool) {
 	return slices.BinarySearchFunc(s.consumers, id, func(c *Consumer, id uint64) int { return cmp.Compare(c.id, id) })
 }
 
-func (s *session) newConsumer(o ConsumeOptions) *Consumer {
+func (s *session) newConsumer(o ConsumeOptions, ping Ping) *Consumer {
 	if o.AutoAck {
 		o.Prefetch = 0
 	}
 	s.lastConsumer++
-	c := &Consumer{session: s, id: s.lastConsumer, options: o}
+	c := &Consumer{session: s, id: s.lastConsumer, options: o, ping: ping}
 	s.consumers = append(s.consumers, c)
 	return c
 }
@@ -271,7 +284,7 @@ func (s *session) newConsumer(o ConsumeOptions) *Consumer {
 func (c *Consumer) subscription() queue.Command {
 	o := c.options
 	return queue.Command{
-		Verb: queue.Consume, Consumer: c.id, N: uint64(max(o.Prefetch, 0)), Exclusive: o.Exclusive,
+		Verb: queue.Consume, Consumer: c.id, N: c.allowance(), Exclusive: o.Exclusive,
 		Priority: int32(min(max(o.Priority, math.MinInt32), math.MaxInt32)),
 	}
 }
@@ -288,8 +301,8 @@ func (c *Consumer) subscribed(err error) {
 	}
 }
 
-func (s *session) get(autoAck bool, done func(*Delivery, int, error)) *Consumer {
-	c := s.newConsumer(ConsumeOptions{AutoAck: autoAck})
+func (s *session) get(autoAck bool, ping Ping, done func(*Delivery, int, error)) *Consumer {
+	c := s.newConsumer(ConsumeOptions{AutoAck: autoAck}, ping)
 	c.got = done
 	c.askForOne(s.client.loop.Now() + patience)
 	return c
@@ -369,7 +382,7 @@ func (c *Consumer) deliver(in *protocol.Delivery) {
 	}
 	d := Delivery{
 		Payload: in.Payload, Redelivered: in.Redelivered, Attempts: int(in.Attempts),
-		consumer: c, number: s.voided + in.Number, cost: queue.Cost(len(in.Payload)),
+		consumer: c, number: s.voided + in.Number, cost: queue.Cost(len(in.Payload)), serial: in.Serial,
 	}
 	c.charge(int64(d.cost) + unsettledBytes)
 	if c.got == nil {
@@ -397,31 +410,10 @@ func (s *session) notice(u *protocol.Update) {
 			s.consumers[i].end(ErrTimedOut)
 		}
 	}
-	if u.Fences <= s.fences {
-		return
+	if u.Fences > s.fences {
+		s.fences = u.Fences
+		s.fenced(u.FencedThrough)
 	}
-	// The queue took this gateway for dead. Clients need not know: they get
-	// flagged repeats, and their acks for the originals are ignored.
-	s.fences = u.Fences
-	for _, c := range slices.Clone(s.consumers) {
-		if c.started {
-			c.restart()
-		}
-	}
-}
-
-func (c *Consumer) restart() {
-	s := c.session
-	if c.got != nil {
-		c.Cancel(nil)
-		c.again = s.get(c.options.AutoAck, c.got)
-		return
-	}
-	s.submit(pending{Command: c.subscription(), lasting: true, done: func(_ queue.Result, err error) {
-		if err == ErrExclusive {
-			c.end(err)
-		}
-	}})
 }
 
 func (s *session) tickConsumers(now time.Duration) {

@@ -38,6 +38,7 @@ func (s *session) startOver() {
 	c.epochs++
 	s.epoch.Counter = c.epochs
 	s.voided += s.seen
+	s.voidThrough = s.voided
 	s.lease.revokedThrough.Store(s.voided)
 	s.lease.end.Store(0) // The entries that it rested on may be lost.
 	s.hold.last = 0

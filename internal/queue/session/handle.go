@@ -13,6 +13,7 @@ type Queue struct {
 	group  ident.Group
 	hint   []ident.Node
 	tenant string
+	ping   Ping
 	last   *session
 }
 
@@ -78,7 +79,7 @@ func (q *Queue) Stalled() bool {
 // an error the consumer is over.
 func (q *Queue) Consume(o ConsumeOptions, to Receiver, done func(error)) *Consumer {
 	s := q.session()
-	c := s.newConsumer(o)
+	c := s.newConsumer(o, q.ping)
 	c.to = to
 	s.ask(c.subscription(), func(_ queue.Result, err error) {
 		c.subscribed(err)
@@ -107,7 +108,7 @@ func (q *Queue) Get(autoAck bool, done func(d *Delivery, ready int, err error)) 
 		case empty:
 			done(nil, 0, nil)
 		default:
-			getter = q.session().get(autoAck, done)
+			getter = q.session().get(autoAck, q.ping, done)
 		}
 	}
 	if s := q.session(); s.backlogged {

@@ -12,7 +12,7 @@ func (c *Consumer) SetPrefetch(count int, done func()) (sent bool) {
 		return false
 	}
 	c.options.Prefetch = count
-	p := pending{Command: queue.Command{Verb: queue.Throttle, Consumer: c.id, N: uint64(count)}, lasting: true}
+	p := pending{Command: queue.Command{Verb: queue.Throttle, Consumer: c.id, N: c.allowance()}, lasting: true}
 	if done != nil {
 		p.done = func(queue.Result, error) { done() }
 	}
@@ -28,6 +28,9 @@ func (c *Consumer) Withhold(first Delivery) {
 		if number >= first.number {
 			delete(c.unsettled, number)
 			c.session.unsettled--
+			if number <= c.session.voidThrough && c.void > 0 {
+				c.void--
+			}
 			chargedBytes += int64(cost) + unsettledBytes
 		}
 	}

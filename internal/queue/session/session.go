@@ -251,8 +251,7 @@ func (s *session) update(from ident.Node, u *protocol.Update, deliveries *wire.R
 		s.resend()
 	}
 	if current && u.Probe != 0 {
-		s.owed.Answer, s.settleNow = u.Probe, true
-		s.flushSoon()
+		s.answerProbe(u.Probe)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,43 +15,20 @@ import (
 const (
 	requeueOneIn = 10
 	pollDelay    = 100 * time.Millisecond
-	// ghostLife is how long a broker is allowed to notice that a client has left.
-	ghostLife = time.Minute
 )
 
 // consumer is a connection whose subscriptions share one channel.
 type consumer struct {
 	engine *Engine
 	queues []*queue
-	ghosts []ghost
-}
-
-// ghost is a connection that the client gave up on, and the broker may think alive.
-type ghost struct {
-	endpoint *Endpoint
-	left     history.Time
-}
-
-// competes reports whether the broker could take the ghost for a live consumer.
-// It cannot if the ghost's node has been frozen all along: then it must fence
-// the ghost before it serves a new consumer.
-func (g ghost) competes() bool {
-	since := history.Time(g.endpoint.frozenSince.Load())
-	return since == 0 || since > g.left
 }
 
 func (c *consumer) serve(l *link) error {
-	c.ghosts = slices.DeleteFunc(c.ghosts, func(g ghost) bool {
-		return g.endpoint.frozenSince.Load() == 0 && c.engine.Now()-g.left > ghostLife
-	})
 	ctx, stop := context.WithCancelCause(context.Background())
 	s := &session{consumer: c, link: l, ctx: ctx, stop: stop}
 	stop(s.subscribeAll())
 	l.close()
 	s.readers.Wait()
-	if !l.socket.brokerKnows.Load() {
-		c.ghosts = append(c.ghosts, ghost{l.endpoint, c.engine.Now()})
-	}
 	return context.Cause(ctx)
 }
 
@@ -179,7 +155,7 @@ func (s *subscription) receive(d *amqp.Delivery) {
 func (s *subscription) describe() history.Consumer {
 	c := history.Consumer{
 		Node: s.link.endpoint.Name, Started: s.started, Window: s.engine.spec.Prefetch,
-		Shared: s.queue.competing || s.engine.spec.AllowOvertaking || slices.ContainsFunc(s.ghosts, ghost.competes),
+		Shared: s.queue.competing || s.engine.spec.AllowOvertaking,
 	}
 	if s.queue.polled {
 		c.Window = 1

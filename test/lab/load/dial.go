@@ -12,8 +12,6 @@ import (
 	"time"
 
 	amqp "github.com/rabbitmq/amqp091-go"
-
-	"github.com/drover-mq/drover/test/lab/history"
 )
 
 const (
@@ -28,16 +26,11 @@ const (
 type Endpoint struct {
 	Name, URL string
 
-	avoided     atomic.Bool
-	frozenSince atomic.Int64
+	avoided atomic.Bool
 }
 
 // Avoid says whether reconnecting clients should pass the node over, as a load balancer would.
 func (p *Endpoint) Avoid(avoid bool) { p.avoided.Store(avoid) }
-
-// Frozen says that the node's process has been stopped since at; 0 says that it may run.
-// A frozen node cannot vouch for its old consumers, which lets the checker be stricter.
-func (p *Endpoint) Frozen(at history.Time) { p.frozenSince.Store(int64(at)) }
 
 // endpoints is the list that clients choose from.
 type endpoints struct {

@@ -3,11 +3,8 @@ package load
 import (
 	"bufio"
 	"encoding/binary"
-	"errors"
 	"net"
-	"os"
 	"sync"
-	"sync/atomic"
 )
 
 // socket sits under amqp091-go and mends two things that would spoil a measurement.
@@ -21,8 +18,6 @@ type socket struct {
 	reader    *bufio.Reader
 	onConfirm func(tag uint64, multiple, ack bool)
 	onBlocked func()
-	// brokerKnows is set once the broker has closed, or agreed to close, the connection.
-	brokerKnows atomic.Bool
 
 	frame     [frameHeaderBytes + confirmBytes]byte // the start of the frame being read
 	frameRead int
@@ -39,8 +34,6 @@ const (
 	unsentBytesMax   = 256 << 10
 
 	frameMethod       = 1
-	connectionClose   = 10<<16 | 50
-	connectionCloseOK = 10<<16 | 51
 	connectionBlocked = 10<<16 | 60
 	basicAck          = 60<<16 | 80
 	basicNack         = 60<<16 | 120
@@ -57,17 +50,10 @@ func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.reader.Read(p)
 	s.scan(p[:n])
 	if err != nil {
-		s.note(err)
 		// The library cannot shut down while one of its writers waits for a silent peer.
 		s.fail(err)
 	}
 	return n, err
-}
-
-func (s *socket) note(err error) {
-	if !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, net.ErrClosed) {
-		s.brokerKnows.Store(true)
-	}
 }
 
 // scan follows the frame boundaries in the bytes that the library is about to parse.
@@ -93,8 +79,6 @@ func (s *socket) scan(p []byte) {
 
 func (s *socket) method(m []byte) {
 	switch id := binary.BigEndian.Uint32(m); id {
-	case connectionClose, connectionCloseOK:
-		s.brokerKnows.Store(true)
 	case connectionBlocked:
 		s.onBlocked()
 	case basicAck, basicNack:
@@ -133,7 +117,6 @@ func (s *socket) flush() {
 			return
 		}
 		if _, err := s.Conn.Write(batch); err != nil {
-			s.note(err)
 			s.fail(err)
 		}
 	}

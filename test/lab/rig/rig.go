@@ -168,14 +168,10 @@ func (r *Rig) Add(rack string) (*cluster.Node, error) {
 }
 
 // Pause freezes a node.
-func (r *Rig) Pause(n *cluster.Node) {
-	n.Pause()
-	r.Endpoint(n).Frozen(r.Engine.Now())
-}
+func (r *Rig) Pause(n *cluster.Node) { n.Pause() }
 
 // Revive resumes a paused node, or starts a stopped one.
 func (r *Rig) Revive(n *cluster.Node) error {
-	r.Endpoint(n).Frozen(0)
 	n.Resume()
 	return n.Start()
 }

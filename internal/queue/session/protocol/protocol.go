@@ -128,11 +128,13 @@ type Update struct {
 	// session's deliveries after RevokedThrough, unless the session gives them back.
 	LeaseEnd       time.Duration
 	RevokedThrough uint64
+	// FencedThrough is that of the queue.Session.
+	FencedThrough uint64
 }
 
 // Append encodes u.
 func (u *Update) Append(b []byte) []byte {
-	for _, v := range [...]uint64{u.Term, u.Applied, u.Fences, u.Resend, u.Probe, u.Previous, u.RewoundTerm, uint64(u.LeaseEnd), u.RevokedThrough} {
+	for _, v := range [...]uint64{u.Term, u.Applied, u.Fences, u.Resend, u.Probe, u.Previous, u.RewoundTerm, uint64(u.LeaseEnd), u.RevokedThrough, u.FencedThrough} {
 		b = wire.Uint(b, v)
 	}
 	b = queue.AppendResults(wire.Bytes(wire.Bool(b, u.Sealed), u.NoRoom), u.Results)
@@ -143,14 +145,15 @@ func (u *Update) Append(b []byte) []byte {
 func ReadUpdate(r *wire.Reader) Update {
 	return Update{
 		Term: r.Uint(), Applied: r.Uint(), Fences: r.Uint(), Resend: r.Uint(), Probe: r.Uint(), Previous: r.Uint(),
-		RewoundTerm: r.Uint(), LeaseEnd: time.Duration(r.Uint()), RevokedThrough: r.Uint(), Sealed: r.Bool(), NoRoom: string(r.Bytes()),
-		Results: queue.ReadResults(r), TimedOut: readList[uint64](r), Members: readList[ident.Node](r),
+		RewoundTerm: r.Uint(), LeaseEnd: time.Duration(r.Uint()), RevokedThrough: r.Uint(), FencedThrough: r.Uint(),
+		Sealed: r.Bool(), NoRoom: string(r.Bytes()), Results: queue.ReadResults(r), TimedOut: readList[uint64](r), Members: readList[ident.Node](r),
 	}
 }
 
 // Delivery is one message for one consumer.
 type Delivery struct {
 	Number, Consumer uint64
+	Serial           uint64 // see queue.Message
 	Attempts         uint16
 	Redelivered      bool
 	Payload          []byte
@@ -161,13 +164,13 @@ func (d *Delivery) Append(b []byte) []byte { return append(d.AppendHead(b), d.Pa
 
 // AppendHead is Append without the payload, which comes last.
 func (d *Delivery) AppendHead(b []byte) []byte {
-	b = wire.Uint(wire.Uint(wire.Uint(b, d.Number), d.Consumer), d.Attempts)
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.Number), d.Consumer), d.Serial), d.Attempts)
 	return wire.Count(wire.Bool(b, d.Redelivered), len(d.Payload))
 }
 
 // ReadDelivery decodes what Append wrote. The payload is not copied.
 func ReadDelivery(r *wire.Reader) Delivery {
-	return Delivery{r.Uint(), r.Uint(), uint16(r.Uint()), r.Bool(), r.Bytes()}
+	return Delivery{r.Uint(), r.Uint(), r.Uint(), uint16(r.Uint()), r.Bool(), r.Bytes()}
 }
 
 // Redirect says that its sender does not lead the queue.

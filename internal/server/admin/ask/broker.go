@@ -145,6 +145,9 @@ func (*sink) Blocked(string)           {}
 func (*sink) Deliver(broker.Delivery)  {}
 func (*sink) Cancelled(string)         {}
 
+// Ping is answered at once: a request that has ended closes its channel.
+func (*sink) Ping(answered func()) { answered() }
+
 // DeleteVHost is broker.Broker.DeleteVHost.
 func (b Broker) DeleteVHost(ctx context.Context, cmd meta.DeleteVHost) error {
 	ctx, cancel := context.WithCancel(ctx)

@@ -1,0 +1,75 @@
+package broker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/loop/virtual"
+)
+
+// fence has the second node stand still until its queues have given up on it.
+func (r *rig) fence() {
+	l := r.nodes[1].loop.(*virtual.Loop)
+	l.Pause()
+	r.world.RunFor(8 * time.Second)
+	l.Resume()
+	r.world.RunFor(3 * time.Second)
+}
+
+func TestAFenceGrantsNoFurtherPrefetch(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fill("q", nil, "1", "2", "3", "4", "5")
+	a.do(func(done func(*amqp.Error)) { a.Qos(2, 0, false, done) })
+	a.ok(a.consume(Consume{Queue: "q"}))
+	r.settle()
+	r.fence()
+	r.fence()
+	wantStrings(t, "deliveries", bodies(a.deliveries), "1", "2")
+
+	a.Settle(2, true, Ack) // It comes too late.
+	r.settle()
+	wantStrings(t, "deliveries", bodies(a.deliveries), "1", "2", "1*", "2*")
+}
+
+// An application that acks in batches would wait for ever if it had to settle first.
+func TestAConsumerKeepsWhatItHeldThroughAFence(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fill("q", nil, "1", "2", "3")
+	a.do(func(done func(*amqp.Error)) { a.Qos(4, 0, false, done) })
+	a.ok(a.consume(Consume{Queue: "q"}))
+	r.settle()
+	r.fence()
+	a.fill("q", nil, "4", "5")
+	wantStrings(t, "deliveries", bodies(a.deliveries), "1", "2", "3", "4")
+
+	a.Settle(4, true, Ack)
+	r.settle()
+	a.Close(nil)
+	r.wantQueue("q", "5*")
+}
+
+func TestAMessageThatWasGotBeforeAFenceCanStillBeGivenBack(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fill("q", nil, "1", "2", "3")
+	first := a.mustGet("q", false)
+	r.fence()
+	second := a.mustGet("q", false)
+	a.Settle(first.Tag, false, Requeue)
+	wantStrings(t, "gets", bodies([]Delivery{*second, *a.mustGet("q", false)}), "2", "1*")
+}
+
+func TestAFencedConsumerWhoseClientHasGoneTakesNothing(t *testing.T) {
+	r := newRig(t)
+	ghost, successor := r.connect(1), r.connect(0)
+	ghost.durable("q", nil)
+	ghost.ok(ghost.consume(Consume{Queue: "q"}))
+	ghost.gone = true
+	r.fence()
+	successor.ok(successor.consume(Consume{Queue: "q"}))
+	successor.fill("q", nil, "1", "2", "3")
+	wantStrings(t, "deliveries", bodies(successor.deliveries), "1", "2", "3")
+}

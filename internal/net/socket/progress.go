@@ -1,0 +1,42 @@
+package socket
+
+import (
+	"net"
+	"syscall"
+)
+
+// Progress is how far a TCP connection has got, by its kernel.
+type Progress struct {
+	WrittenBytes, SentBytes, AcknowledgedBytes uint64
+	// Packets counts all that have come from the other end, and wraps around.
+	Packets uint32
+	// Open says that the other end has neither closed nor reset it.
+	Open bool
+}
+
+// ProgressOf asks about the socket beneath c, and does not wait. Not every kernel knows, and none does before the
+// first acknowledgement. c must not belong to a Poller.
+func ProgressOf(c net.Conn) (p Progress, known bool) {
+	control(c, func(fd int) { p = progressOf(fd) })
+	return p, p.AcknowledgedBytes > 0
+}
+
+// HastenKeepAlive has the kernel probe the other end after a second of silence, until undo is called.
+// It does nothing where ProgressOf could not show the answer.
+func HastenKeepAlive(c net.Conn) (undo func()) {
+	var seconds int
+	control(c, func(fd int) { seconds = swapKeepAlive(fd, 1) })
+	return func() { control(c, func(fd int) { swapKeepAlive(fd, seconds) }) }
+}
+
+// control calls f with the socket beneath c, if there is one and it is not closed.
+func control(c net.Conn, f func(fd int)) {
+	switch c := c.(type) {
+	case interface{ NetConn() net.Conn }:
+		control(c.NetConn(), f)
+	case syscall.Conn:
+		if raw, err := c.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { f(int(fd)) }) // It fails only if the socket is closed.
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package session
+
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// A queue that takes this gateway for dead fences it: it ends its consumers, and takes back
+// what they hold. AMQP has no way to tell their clients so. Instead:
+//
+//   - Each consumer subscribes again, but gets nothing until its client has shown that it is
+//     still there. It may have gone to another node, and would then be led past what this one took.
+//   - The deliveries that it holds are void. Settling one does nothing to the queue, but
+//     until then it counts against the prefetch.
+//   - If the message of a void delivery comes again, Message lets the caller see that.
+
+// A Ping calls answered if a client shows, after the call, that it is still connected.
+type Ping func(answered func())
+
+// Pinging says how to reach the client on whose behalf the handle consumes and gets.
+func (q *Queue) Pinging(p Ping) *Queue {
+	q.ping = p
+	return q
+}
+
+// fenced takes word that the queue has ended the consumers, and taken back the deliveries through some number.
+func (s *session) fenced(through uint64) {
+	s.seen = max(s.seen, through) // A deposed leader may yet send some of them.
+	s.voidThrough = s.voided + through
+	for _, c := range slices.Clone(s.consumers) {
+		if c.started {
+			c.restart()
+		}
+	}
+}
+
+func (c *Consumer) restart() {
+	if c.got != nil {
+		c.getAgain()
+		return
+	}
+	c.suspended, c.void = true, 0
+	c.restarts++
+	for number := range c.unsettled {
+		if number <= c.session.voidThrough {
+			c.void++
+		}
+	}
+	c.resubscribe(c.restarts)
+}
+
+// resubscribe asks for the client only once the queue has answered, so that both are known to be there at about one time.
+func (c *Consumer) resubscribe(restart uint64) {
+	isCurrent := func() bool { return !c.stopped && c.restarts == restart }
+	c.session.submit(pending{Command: c.subscription(), lasting: true, done: func(_ queue.Result, err error) {
+		switch {
+		case !isCurrent() || err == ErrGone:
+		case err == ErrExclusive:
+			c.end(err)
+		case err != nil:
+			c.resubscribe(restart)
+		default:
+			c.awaitClient(func() {
+				if isCurrent() {
+					c.suspended = false
+					c.SetPrefetch(c.options.Prefetch, nil)
+				}
+			})
+		}
+	}})
+}
+
+func (c *Consumer) getAgain() {
+	s := c.session
+	c.Cancel(nil)
+	again := s.newConsumer(c.options, c.ping)
+	c.again, again.got, again.giveUp = again, c.got, s.client.loop.Now()+patience
+	s.wakeBy(again.giveUp)
+	again.awaitClient(func() {
+		if !again.stopped {
+			again.giveUp = 0
+			again.askForOne(s.client.loop.Now() + patience)
+		}
+	})
+}
+
+func (c *Consumer) awaitClient(answered func()) {
+	if c.ping == nil {
+		answered()
+		return
+	}
+	c.ping(answered)
+}
+
+// allowance is the prefetch count that the queue is to enforce. It knows nothing of void deliveries.
+func (c *Consumer) allowance() uint64 {
+	count := max(c.options.Prefetch, 0)
+	switch {
+	case c.suspended || count == queue.Paused || count > 0 && count <= c.void:
+		return queue.Paused
+	case count == 0:
+		return 0
+	}
+	return uint64(count - c.void)
+}
+
+// settledVoid gives the consumer the room that a void delivery took.
+func (c *Consumer) settledVoid() {
+	if c.void == 0 { // It is a Get, or had stopped before the fence.
+		return
+	}
+	before := c.allowance()
+	if c.void--; c.allowance() != before {
+		c.SetPrefetch(c.options.Prefetch, nil)
+	}
+}
+
+func (d Delivery) void() bool { return d.number <= d.consumer.session.voidThrough }
+
+// A MessageID is the same for all deliveries of one message to one session.
+type MessageID struct {
+	session *session
+	serial  uint64
+}
+
+// Message identifies the delivery's message. The serials of an earlier epoch may since have gone to other
+// messages, so only Repeats is sure.
+func (d Delivery) Message() MessageID { return MessageID{d.consumer.session, d.serial} }
+
+// MayRepeat is false if Repeats would be, whatever it was given.
+func (d Delivery) MayRepeat() bool {
+	s := d.consumer.session
+	return d.Redelivered && s.voidThrough > s.voided
+}
+
+// Repeats reports whether d brings again the message of a delivery that a fence took back.
+func (d Delivery) Repeats(earlier Delivery) bool {
+	return d.Message() == earlier.Message() && earlier.void() && earlier.number > d.consumer.session.voided
+}

@@ -1,0 +1,45 @@
+package session
+
+import "time"
+
+const (
+	// standstillMin is how long the loop must have missed its chores for the node to count as having been frozen.
+	standstillMin = 2 * throttlePeriod
+	// thawTime is how long the node then gets to read what its clients have sent meanwhile.
+	thawTime = 200 * time.Millisecond
+)
+
+// A thaw is the time just after this node has stood still. Its clients may have left for other
+// nodes, and it has yet to read so. An answer to a probe would tell the queue that they are still
+// here, and their new consumers would be led past the messages that they held.
+type thaw struct{ ranAt, until time.Duration }
+
+// note is called at least every throttlePeriod. It returns what is left of the thaw.
+func (t *thaw) note(now time.Duration) (left time.Duration) {
+	if now-t.ranAt >= standstillMin {
+		t.until = now + thawTime
+	}
+	t.ranAt = now
+	return max(t.until-now, 0)
+}
+
+// answerProbe tells the leader that the gateway lives, behind all that its clients have given back.
+func (s *session) answerProbe(probe uint64) {
+	l := s.client.loop
+	left := s.client.thaw.note(l.Now())
+	if left == 0 {
+		s.oweAnswer(probe)
+		return
+	}
+	leader, term := s.leader, s.term
+	l.After(left, func() {
+		if s.leader == leader && s.term == term {
+			s.oweAnswer(max(probe, s.owed.Answer))
+		}
+	})
+}
+
+func (s *session) oweAnswer(probe uint64) {
+	s.owed.Answer, s.settleNow = probe, true
+	s.flushSoon()
+}

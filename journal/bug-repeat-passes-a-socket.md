@@ -1,0 +1,26 @@
+# An unflagged delivery reached a closing channel just after its flagged repeat had reached another consumer.
+
+Status: fixed
+
+## How it showed
+
+By packet capture, for 2 of 82,006 messages in a storm on one starved core. Both came in one packet, 5 and 73 ms after their repeats, from a node that had no fault.
+
+## Cause
+
+A closing channel gave its messages back once they were written to the socket. But TCP may not have sent them yet, if the client's window or the congestion window is full.
+That this is what happened in the storm is an inference, since the capture was not kept. The test shows that it could.
+
+## Fix
+
+The channel also waits until the kernel has sent them, for up to a minute. The client would not have got `close-ok` sooner, since that follows them.
+
+A node that is fenced cannot take back what its kernel holds. So bytes that were written under a lease can still arrive after a repeat, as [the guarantees](../docs/guarantees.md) say.
+
+## Test
+
+`gateway`: `TestAClosingChannelGivesNothingBackThatItsKernelHasYetToSend`.
+
+## Cost
+
+Three system calls when a channel that has had deliveries closes. It works only on Linux.

@@ -399,7 +399,7 @@ const (
 	Early          // Forward: an earlier letter of the round has not arrived
 	Outdated       // Forward: the round is over, or may have been forgotten
 	Deferred       // Defer: the first since the last Resume. Later refusals have no Result.
-	Loading        // Get: the first message is not at hand yet, so ask again
+	Loading        // Get, Inspect: the first message is not at hand yet, so ask again
 	Claimed        // Claim
 	Overtaken      // Purge, Seal: the claim has ended
 )

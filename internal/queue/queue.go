@@ -156,6 +156,7 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 		q.spill(op.Line, op.First)
 	case Load:
 		q.load(op.Line, op.Commands)
+		q.dropExcess()
 	case GiveUp:
 		q.giveUp(op.Revision, op.Loss)
 	case Gap:
@@ -291,13 +292,32 @@ func (q *Queue) dispatch() {
 		if q.deliverOldest() {
 			continue
 		}
-		s := &q.settings
-		tooLong := s.MaxLength.exceededBy(int64(q.ready())) || s.MaxBytes.exceededBy(q.readyBodyBytes)
-		if s.Overflow != DropHead || !tooLong {
+		if !q.HasExcess() {
 			return
 		}
 		q.kill(q.takeOldest(), MaxLen)
 	}
+}
+
+// HasExcess reports whether a length limit must drop messages from the head. Between entries that
+// is so only while they wait for a Load. No client may be given them, or a count that includes them.
+func (q *Queue) HasExcess() bool {
+	s := &q.settings
+	return s.Overflow == DropHead && (s.MaxLength.exceededBy(int64(q.ready())) || s.MaxBytes.exceededBy(q.readyBodyBytes))
+}
+
+func (q *Queue) dropExcess() {
+	for q.expire(); q.oldest() != nil && q.HasExcess(); q.expire() {
+		q.kill(q.takeOldest(), MaxLen)
+	}
+}
+
+// Length counts the ready messages without the excess over MaxLength. What exceeds MaxBytes cannot be counted before its Load.
+func (q *Queue) Length() int {
+	if limit := q.settings.MaxLength; q.HasExcess() && limit.Set && !q.settings.Order.Delays {
+		return int(min(int64(q.ready()), limit.N))
+	}
+	return q.ready()
 }
 
 // deliverOldest reports whether a consumer could take the first ready message.
@@ -336,7 +356,7 @@ func (q *Queue) bury(below uint64) {
 }
 
 func (q *Queue) purge() int {
-	n := q.ready()
+	n := q.Length()
 	for m := range q.returned.all {
 		q.bytes -= int64(m.Length)
 	}

@@ -172,7 +172,7 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 			return Result{Code: Loading}
 		}
 		q.deliver(s, c.Consumer, q.takeOldest())
-		return Result{Messages: uint64(q.ready())}
+		return Result{Messages: uint64(q.Length())}
 	case Settle:
 		q.settleList(s, c.Data, c.Outcome)
 	case Credit:
@@ -195,15 +195,23 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 		if q.usedMillis = q.nowMillis; c.Declares {
 			q.deserted, q.endsAtLetter = false, 0
 		}
-		return Result{Messages: uint64(q.ready()), Consumers: uint64(len(q.consumers))}
+		return q.inspect()
 	case Seal:
 		return q.sealIf(c.IfUnused, c.IfEmpty)
 	}
 	return Result{}
 }
 
+func (q *Queue) inspect() Result {
+	r := Result{Messages: uint64(q.Length()), Consumers: uint64(len(q.consumers))}
+	if q.HasExcess() && q.settings.MaxBytes.Set {
+		r.Code = Loading
+	}
+	return r
+}
+
 func (q *Queue) sealIf(unused, empty bool) Result {
-	ready := q.ready()
+	ready := q.Length()
 	switch {
 	case unused && len(q.consumers) > 0:
 		return Result{Code: InUse}

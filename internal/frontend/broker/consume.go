@@ -20,6 +20,9 @@ type consumer struct {
 	session  *session.Consumer
 	released bool
 	paused   bool // it is in its limiter's paused
+	// held are the deliveries that its limiter has no room for, and giveBacks counts the times that those went back.
+	held      []session.Delivery
+	giveBacks uint64
 }
 
 // Consume is basic.consume.
@@ -277,8 +280,8 @@ func (ch *Channel) pauseConsumers() {
 	if ch.stopGet != nil {
 		ch.stopGet()
 	}
+	ch.limiter.forgetAll()
 	for _, con := range ch.consumers {
-		ch.limiter.forget(con)
 		if con.session.Options().Prefetch != queue.Paused {
 			con.session.SetPrefetch(queue.Paused, nil)
 		}

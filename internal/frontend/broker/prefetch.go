@@ -48,7 +48,9 @@ type limiter struct {
 	ch    *Channel
 	limit int // zero is none
 
-	held []heldDelivery // in order of arrival
+	// held has a turn for each delivery that a consumer holds, in order of arrival. Those of
+	// deliveries that were given back stay until they reach the front, where there is never one.
+	held []turn
 	// paused consumers have nothing in held. They resume one at a time, and have the
 	// first claim on room, or a queue with a backlog would keep the others out.
 	paused []*consumer
@@ -62,10 +64,19 @@ type limiter struct {
 	caughtUp  func() // ends awaitChanges, if that is waiting
 }
 
-type heldDelivery struct {
-	session.Delivery
+type turn struct {
 	to    *consumer
 	until time.Duration
+	// giveBacks is the consumer's count when the delivery came.
+	giveBacks uint64
+}
+
+// trim drops the turns at the front that have lapsed.
+func (l *limiter) trim() {
+	for len(l.held) > 0 && l.held[0].giveBacks != l.held[0].to.giveBacks {
+		l.held[0] = turn{}
+		l.held = l.held[1:]
+	}
 }
 
 // prefetchOf is the count that a consumer's queue enforces. Zero is none.
@@ -124,7 +135,7 @@ func (l *limiter) admit(con *consumer, d session.Delivery) {
 	if con.noAck || itsTurn && l.hasRoom() {
 		con.send(d)
 	} else {
-		l.held = append(l.held, heldDelivery{d, con, l.ch.b.loop.Now() + holdMax})
+		l.held, con.held = append(l.held, turn{con, l.ch.b.loop.Now() + holdMax, con.giveBacks}), append(con.held, d)
 		l.wakeSoon()
 	}
 	l.resumed(con)
@@ -137,10 +148,12 @@ func (l *limiter) release() {
 			l.resume()
 			return
 		}
-		h := l.held[0]
-		l.held[0] = heldDelivery{}
-		l.held = l.held[1:]
-		h.to.send(h.Delivery)
+		con := l.held[0].to
+		d := con.held[0]
+		l.held[0], con.held[0] = turn{}, session.Delivery{}
+		l.held, con.held = l.held[1:], con.held[1:]
+		l.trim()
+		con.send(d)
 	}
 }
 
@@ -186,11 +199,21 @@ func (l *limiter) tick() {
 
 // giveBack returns all that is held for a consumer, and pauses it if there was any.
 func (l *limiter) giveBack(con *consumer) {
-	isIts := func(h heldDelivery) bool { return h.to == con }
-	if i := slices.IndexFunc(l.held, isIts); i >= 0 {
-		con.session.Withhold(l.held[i].Delivery)
-		l.held = slices.DeleteFunc(l.held, isIts)
+	if len(con.held) > 0 {
+		con.session.Withhold(con.held[0])
+		con.held = nil
+		con.giveBacks++
+		l.trim()
 	}
+}
+
+// forgetAll precedes the end of all the channel's consumers.
+func (l *limiter) forgetAll() {
+	for _, con := range l.ch.consumers {
+		l.giveBack(con)
+		con.paused = false
+	}
+	l.paused, l.resuming = nil, nil
 }
 
 // forget precedes the end of a consumer. The next tick uses any room that was kept for it.

@@ -186,3 +186,27 @@ func (r *rig) wantAnswerInALaterTurn(t *testing.T, start func(done func(*amqp.Er
 		t.Errorf("%d answers at once and %d in all, want 0 and 1", atOnce, answers)
 	}
 }
+
+// A pass over all that the channel holds, for each of thousands of consumers, would stop the node.
+func TestWhatOneConsumerGivesBackLeavesTheOthersAlone(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.qos(2, true)
+	for _, name := range []string{"a", "b", "c", "d"} {
+		a.durable(name, nil)
+		a.ok(a.consume(Consume{Queue: name, Tag: name}))
+	}
+	for _, body := range []string{"a1", "a2", "b1", "c1", "d1", "c2", "b2"} {
+		a.send("", body[:1], body)
+		r.world.RunFor(10 * time.Millisecond)
+	}
+	turns := len(a.limiter.held)
+	a.do(func(done func(*amqp.Error)) { a.Cancel("c", done) })
+	if len(a.limiter.held) != turns {
+		t.Errorf("the list of %d held deliveries was rewritten", turns)
+	}
+	a.Settle(2, true, Ack)
+	a.Settle(4, true, Ack)
+	wantStrings(t, "deliveries", bodies(a.deliveries), "a1", "a2", "b1", "d1", "b2")
+	r.wantQueue("c", "c1", "c2")
+}

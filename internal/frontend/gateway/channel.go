@@ -333,7 +333,7 @@ func (ch *channel) sendCloseOk() {
 
 // drop forgets the channel. The broker's side is closed already, or with its connection.
 func (ch *channel) drop() {
-	rest := ch.backlog
+	rest, methods := ch.backlog, ch.backlogMethods
 	ch.state, ch.broker, ch.backlog, ch.confirms = channelEnded, nil, nil, confirms{}
 	c := ch.conn
 	ch.Blocked("")
@@ -342,6 +342,16 @@ func (ch *channel) drop() {
 	}
 	c.removeChannel(ch)
 	for i := range rest {
-		c.receive(&rest[i]) // which may open the channel's number again
+		if rest[i].message == nil {
+			methods--
+		}
+		c.receive(&rest[i])
+		// If that has opened the number again, the rest is handed over whole. Event by event, each reopening would copy it.
+		if next := c.channels[ch.id]; next != nil {
+			clear(rest[:i+1])
+			next.backlog, next.backlogMethods = rest[i+1:], methods
+			next.resumeLater()
+			return
+		}
 	}
 }

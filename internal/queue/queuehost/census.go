@@ -39,7 +39,7 @@ func (h *Host) Figures(g ident.Group) (s queue.Stats, current bool) {
 		return s, true
 	}
 	s = m.state.Stats()
-	s.OldestUnixMillis = m.state.OldestUnixMillis()
+	s.Ready, s.OldestUnixMillis = m.state.Length(), m.state.OldestUnixMillis()
 	l := m.leader
 	if l == nil || s.Unacked == 0 {
 		return s, true
@@ -84,7 +84,7 @@ func (l *leader) counted(gateway ident.Node, epoch queue.Epoch, answer protocol.
 		return
 	}
 	stats, wasShown := l.state.Stats(), c.ended != 0
-	c.ended, c.ready, c.unacked = l.now(), stats.Ready, c.sum
+	c.ended, c.ready, c.unacked = l.now(), l.state.Length(), c.sum
 	if c.unacked >= stats.Unacked {
 		c.ended = 0
 	}

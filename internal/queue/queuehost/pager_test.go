@@ -156,3 +156,21 @@ func TestABacklogOfTinyMessagesLeavesEveryCopysMemory(t *testing.T) {
 		check("partly read", 512)
 	}
 }
+
+func TestALengthLimitIsExactWhileTheHeadIsOnDisk(t *testing.T) {
+	for _, s := range []queue.Settings{{MaxLength: queue.LimitOf(4000)}, {MaxBytes: queue.LimitOf(4000 << 10)}} {
+		w := backlog(t, 1, s, 4000)
+		w.RunFor(5 * time.Second)
+		p, count := publisher{sent: 4000}, -1
+		p.send(w.nodes[3], 2500, 1016)
+		w.nodes[3].queue.Stats(func(s queue.Stats, _ error) { count = s.Ready })
+		w.await("the count", time.Second, func() bool { return count >= 0 })
+		want(t, count, "4000")
+
+		w.RunFor(10 * time.Second)
+		p.send(w.nodes[3], 2500, 1016)
+		c := w.nodes[3].consume(session.ConsumeOptions{}, true)
+		w.RunFor(5 * time.Second)
+		want(t, []int{len(c.got), idOf(c.got[0].Payload)}, "[4000 5000]")
+	}
+}

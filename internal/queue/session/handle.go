@@ -1,6 +1,8 @@
 package session
 
 import (
+	"time"
+
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
@@ -137,8 +139,17 @@ func (q *Queue) inspect(declares bool, done func(queue.Stats, error)) {
 			done(queue.Stats{Ready: int(c.Ready), Consumers: int(c.Consumers)}, nil)
 			return
 		}
-		q.session().ask(queue.Command{Verb: queue.Inspect, Declares: declares}, func(r queue.Result, err error) {
-			done(queue.Stats{Ready: int(r.Messages), Consumers: int(r.Consumers)}, err)
-		})
+		q.count(declares, q.client.loop.Now()+retryAfter, done)
+	})
+}
+
+// count asks again, until some time, while the queue reads from disk what its length limit is about to drop.
+func (q *Queue) count(declares bool, until time.Duration, done func(queue.Stats, error)) {
+	q.session().ask(queue.Command{Verb: queue.Inspect, Declares: declares}, func(r queue.Result, err error) {
+		if r.Code == queue.Loading && q.client.loop.Now() < until {
+			q.count(declares, until, done)
+			return
+		}
+		done(queue.Stats{Ready: int(r.Messages), Consumers: int(r.Consumers)}, err)
 	})
 }

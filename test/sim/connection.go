@@ -79,11 +79,11 @@ func (k *connection) vanish() {
 	k.vanished = true
 }
 
-// reset answers what the node has written to a client that has vanished.
+// reset answers what the node has written to a client that has vanished, once TCP has sent it again.
 func (k *connection) reset() {
 	if k.vanished {
 		k.vanished = false
-		k.process.loop.After(time.Millisecond, func() { k.conn.Close(nil) })
+		k.process.loop.After(300*time.Millisecond, func() { k.conn.Close(nil) })
 	}
 }
 

@@ -16,7 +16,7 @@ func TestAConsumerThatLeftACutOffNodeIsNotLedPastMessagesAfterTheHeal(t *testing
 		mend := s.isolate(far)
 		o.suits = s.on(leader)
 		o.connection.vanish()
-		s.confirm(s.queue, leader, 60, 5*time.Second)
+		s.confirm(s.queue, leader, 200, 5*time.Second)
 		s.await("a delivery", 5*time.Second, func() bool { return len(s.queue.Deliveries) > 0 })
 		mend()
 		s.pass(5 * time.Second)

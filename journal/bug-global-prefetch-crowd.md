@@ -13,6 +13,7 @@ Each consumer that was paused took a pass over all the deliveries that the chann
 ## Fix
 
 Each consumer keeps its own deliveries. The channel keeps only their order, and skips those that have gone back when it reaches them.
+The queue also remembers how many of its first consumers lack credit, and no longer looks at them all for each message.
 
 ## Test
 

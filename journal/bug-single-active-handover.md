@@ -16,10 +16,13 @@ was given later messages, before the unacked ones were back.
 The channel pauses its consumers, which keeps the active one in its place. It then gives back what its gets and cancelled consumers hold. One `Release` ends each
 consumer and returns its messages in the same step.
 
+Some clients, such as pika, cancel before they close. So the successor of a cancelled consumer waits until that has settled or given back all that it holds, for up to 500 ms.
+A longer wait would stop applications that cancel and keep their messages, which RabbitMQ serves at once. Such a consumer then competes with its successor, as it does there.
+
 ## Test
 
 `broker`: `TestASingleActiveConsumersSuccessorStartsWithWhatItLeft`.
 
 ## Cost
 
-None: a `Throttle` takes the place of the `Cancel`.
+Up to 500 ms after a cancel with unacked messages. A queue's snapshot has the handover in it, which changes its format.

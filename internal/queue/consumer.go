@@ -71,7 +71,7 @@ func (q *Queue) subscribe(s *Session, cmd *Command) Code {
 		turn = max(turn, 1) // The active consumer stays so until it leaves.
 	}
 	q.consumers = slices.Insert(q.consumers, turn, c)
-	q.starved = false
+	q.starved = 0
 	return OK
 }
 
@@ -87,22 +87,31 @@ func (q *Queue) unsubscribe(s *Session, id uint64) {
 }
 
 func (q *Queue) noteLeft() {
-	q.usedMillis, q.starved, q.deserted = q.nowMillis, false, len(q.consumers) == 0
+	q.usedMillis, q.starved, q.deserted = q.nowMillis, 0, len(q.consumers) == 0
+}
+
+// noteCredit follows a change that may have given a consumer credit.
+func (q *Queue) noteCredit(c *consumer) {
+	if c.hasCredit() {
+		q.starved = 0
+	}
 }
 
 // takeTurn returns the consumer that gets the next message, if any, and sends
 // it to the back of those with its priority.
 func (q *Queue) takeTurn() *consumer {
-	if q.starved {
+	if q.handover.unsettled > 0 {
 		return nil
 	}
 	line := q.consumers
 	if q.settings.SingleActiveConsumer && len(line) > 1 {
 		line = line[:1]
 	}
-	i := slices.IndexFunc(line, (*consumer).hasCredit)
-	if i < 0 {
-		q.starved = true
+	for q.starved < len(line) && !line[q.starved].hasCredit() {
+		q.starved++
+	}
+	i := q.starved
+	if i == len(line) {
 		return nil
 	}
 	c, last := line[i], len(line)-1
@@ -118,6 +127,7 @@ func (q *Queue) takeTurn() *consumer {
 // gateway returned them one by one as they arrived, the next consumer could
 // overtake them. They stay unflagged, unless another consumer already has.
 func (q *Queue) cancel(s *Session, c *Command) {
+	q.beginHandover(s.consumer(c.Consumer))
 	q.unsubscribe(s, c.Consumer)
 	if s.stopAwaiting(c.Consumer) {
 		q.noteLeft()

@@ -75,10 +75,10 @@ type Queue struct {
 
 	sessions  []*Session  // by gateway
 	consumers []*consumer // in the order in which they get their turns
-	// starved saves looking for a consumer when none has gained credit since
-	// the last look.
-	starved bool
-	streak  streak
+	// starved is how many of the first consumers are known to lack credit. It only saves looking at them.
+	starved  int
+	handover handover
+	streak   streak
 	// deserted says that the last consumer left during this entry.
 	deserted bool
 	// endsAtLetter, unless it is zero, is the value of buried at which an auto-delete queue ends.
@@ -139,7 +139,7 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 		}
 	case Congest, Decongest:
 		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {
-			s.Congested, q.starved = op.Kind == Congest, false
+			s.Congested, q.starved = op.Kind == Congest, 0
 			q.touch(s)
 		}
 	case Configure:
@@ -183,7 +183,7 @@ func (q *Queue) configure(revision uint64, s *Settings) {
 	if !q.configured {
 		order = s.Order
 	}
-	q.settings, q.revision, q.configured, q.starved = *s, revision, true, false
+	q.settings, q.revision, q.configured, q.starved = *s, revision, true, 0
 	q.settings.Order = order
 }
 
@@ -194,6 +194,9 @@ func (q *Queue) finishEntry() {
 		return
 	}
 	q.timeOutConsumers()
+	if q.handover.deadline() <= q.nowMillis {
+		q.handover = handover{}
+	}
 	q.dispatch()
 	q.passOn()
 	isDeserted := q.reviewDesertion(q.inUse())
@@ -380,7 +383,7 @@ func (q *Queue) seal() {
 	}
 	q.returned, q.fresh, q.others, q.dead, q.consumers = returned{}, line{}, nil, line{}, nil
 	q.unacked, q.bytes, q.readyBodyBytes, q.inOthers = 0, 0, 0, othersCount{}
-	q.outbox.Plan, q.inbox = nil, inbox{}
+	q.outbox.Plan, q.inbox, q.handover = nil, inbox{}, handover{}
 	q.sealed, q.deserted = true, false
 }
 
@@ -391,7 +394,7 @@ const Never = math.MaxInt64
 // one, would make something expire.
 func (q *Queue) Deadline() int64 {
 	_, due := q.nextToExpire()
-	due = min(due, q.unusedDeadline())
+	due = min(due, q.unusedDeadline(), q.handover.deadline())
 	if q.settings.Order.Delays {
 		_, leaves := q.nextToLeave()
 		due = min(due, leaves)

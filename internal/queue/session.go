@@ -178,11 +178,12 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 	case Credit:
 		if con := s.consumer(c.Consumer); con != nil {
 			con.windowUsed -= min(c.N, con.windowUsed)
-			q.starved = false
+			q.noteCredit(con)
 		}
 	case Throttle:
 		if con := s.consumer(c.Consumer); con != nil {
-			con.prefetch, q.starved = c.N, false
+			con.prefetch = c.N
+			q.noteCredit(con)
 		}
 	case Withhold:
 		q.withhold(s, c)
@@ -308,8 +309,9 @@ func (q *Queue) HasRepeats() bool {
 func (q *Queue) takeBack(s *Session, d *Delivery) Message {
 	if c := s.consumer(d.Consumer); c != nil && c.unacked > 0 {
 		c.unacked--
-		q.starved = false
+		q.noteCredit(c)
 	}
+	q.handover.noteSettled(s, d)
 	s.held.settle(d)
 	q.unacked--
 	return d.Message

@@ -44,7 +44,7 @@ func (q *Queue) Freeze() *Frozen {
 	w.b = wire.Uint(wire.Uint(wire.Uint(w.b, q.published), q.delivered), q.buried)
 	w.b = wire.Uint(wire.Uint(wire.Fixed(w.b, q.streak.gateway), q.streak.consumer), q.streak.from)
 	w.b = q.appendLetterState(wire.Uint(wire.Int(q.clock.append(w.b), q.lastExpiryMillis), q.rewoundTerm))
-	w.b = q.claims.append(q.arrivals.append(w.b))
+	w.b = q.handover.append(q.claims.append(q.arrivals.append(w.b)))
 
 	w.b = wire.Count(w.b, len(q.sessions))
 	for _, s := range q.sessions {
@@ -246,7 +246,7 @@ func Restore(state []byte) (*Queue, error) {
 	q.streak = streak{ident.Node(r.Fixed()), r.Uint(), r.Uint()}
 	q.clock, q.lastExpiryMillis, q.rewoundTerm = readClock(r.Reader), r.time(0), r.Uint()
 	q.readLetterState(r.Reader)
-	q.arrivals, q.claims = readArrivals(r.Reader), readClaims(r.Reader)
+	q.arrivals, q.claims, q.handover = readArrivals(r.Reader), readClaims(r.Reader), readHandover(r.Reader)
 
 	r.each(r.session)
 	r.each(r.consumer)

@@ -184,7 +184,11 @@ func TestASingleActiveConsumersSuccessorStartsWithWhatItLeft(t *testing.T) {
 	ends := map[string]func(*app){
 		"channel":    func(a *app) { a.Close(nil) },
 		"connection": func(a *app) { a.conn.Close(nil) },
-		"eviction":   func(a *app) { a.conn.Evict(nil) },
+		"cancel first": func(a *app) {
+			a.do(func(done func(*amqp.Error)) { a.Cancel("active", done) })
+			a.Close(nil)
+		},
+		"eviction": func(a *app) { a.conn.Evict(nil) },
 	}
 	for name, end := range ends {
 		r := newRig(t)
@@ -192,11 +196,23 @@ func TestASingleActiveConsumersSuccessorStartsWithWhatItLeft(t *testing.T) {
 		active.fill("q", amqp.Table{"x-single-active-consumer": true}, "1", "2", "3", "4")
 		active.mustGet("q", false)
 		active.do(func(done func(*amqp.Error)) { active.Qos(2, 0, false, done) })
-		active.ok(active.consume(Consume{Queue: "q"}))
+		active.ok(active.consume(Consume{Queue: "q", Tag: "active"}))
 		next.ok(next.consume(Consume{Queue: "q"}))
 		r.settle()
 		end(active)
 		r.settle()
 		wantStrings(t, name, bodies(next.deliveries), "1*", "2*", "3*", "4")
 	}
+}
+
+func TestASingleActiveConsumerThatCancelsAndKeepsItsMessagesStopsNobody(t *testing.T) {
+	r := newRig(t)
+	active, next := r.connect(1), r.connect(0)
+	active.fill("q", amqp.Table{"x-single-active-consumer": true}, "1", "2")
+	active.qos(1, false)
+	active.ok(active.consume(Consume{Queue: "q", Tag: "active"}))
+	next.ok(next.consume(Consume{Queue: "q"}))
+	active.do(func(done func(*amqp.Error)) { active.Cancel("active", done) })
+	r.world.RunFor(time.Second)
+	wantStrings(t, "deliveries", bodies(next.deliveries), "2")
 }

@@ -328,3 +328,10 @@ These await the verdict of someone who did not write them.
 | `queue`'s `testdata/seal.txt` | It required an auto-delete queue to go while a fenced consumer was unaccounted for, which is [the bug](bug-pause-deletes-queue.md). The queue must now stay, and go at the `Dismiss`. |
 | The lab no longer counts a consumer as shared for a minute after it left an open connection | Stricter: an excuse is gone. |
 | `sim` judges every empty get against the committed state, and the flag of a delivery to a closed connection. A client's close can be lost | Stricter. The older rules stay, and nothing more is drawn from the seed. |
+## Founding, and late joins
+
+Yet to be checked independently.
+
+- `TestALateJoinFromAWipedDiskDoesNotKeepItsSuccessorOut` waited for the wiped disk to take the name back, which was the bug, and then for the successor to regain it.
+  It now requires the successor to hold the name at every moment.
+- The black box's `foundAlone` ran `init` while the other nodes in `--join` were off, which is now refused. The founder's first run now names only itself. Its later runs, which the scenes judge, have the same flags as before.

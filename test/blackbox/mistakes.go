@@ -163,6 +163,8 @@ func twoOldDisks(r *run) {
 // foundAlone starts the cluster on its first node, and keeps a copy of the disk that knows no other.
 func (r *run) foundAlone() {
 	founder := r.add()
+	r.stop(founder)
+	r.launch(founder, "--join", founder.advertised()) // init waits for every node in --join, and the others do not run yet.
 	r.mustInit()
 	r.eventually(promptLimit, func() bool { return founder.get("/readyz", nil) == nil })
 	r.restoreFirstDisk = r.snapshotDisk(founder)

@@ -146,9 +146,11 @@ func TestALateJoinFromAWipedDiskDoesNotKeepItsSuccessorOut(t *testing.T) {
 		s.await("the successor takes the name", backWithin, func() bool { return s.nameless(wiped) })
 		s.pass(time.Second)
 		wiped.loop.Resume()
-		s.await("the wiped disk takes it back", backWithin, func() bool { return s.nameless(successor) })
+		for range 200 {
+			s.pass(50 * time.Millisecond)
+			s.expect(!s.nameless(successor), "the wiped disk has taken the name back")
+		}
 		s.scrapOf(wiped)
-		s.await("the successor has it again, after its next report", 5*time.Second+backWithin, func() bool { return !s.nameless(successor) })
 	})
 }
 

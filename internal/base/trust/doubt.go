@@ -52,8 +52,8 @@ type Registration struct {
 	// Seq orders the registrations of one run.
 	Seq         uint64
 	Suspensions []Suspension
-	// Rewound says that the metadata has since gone on at the risk of loss, and so may
-	// have forgotten a later run.
+	// Rewound says that the metadata has since gone on at the risk of loss, or without a sound
+	// copy in some quorum, and so may have forgotten a later run.
 	Rewound bool
 }
 

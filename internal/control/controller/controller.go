@@ -38,7 +38,9 @@ type Options struct {
 	Neighbours int
 	// CatalogBytesMax is as in meta.Entry.
 	CatalogBytesMax int64
-	Log             *slog.Logger
+	// RefusalToGrow, if set, says why a cluster of one node must not take another, or returns "".
+	RefusalToGrow func() string
+	Log           *slog.Logger
 }
 
 // Group is this node's copy of the metadata group, as *multiraft.Replica provides it.

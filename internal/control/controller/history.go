@@ -3,7 +3,6 @@ package controller
 import (
 	"time"
 
-	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -51,7 +50,7 @@ func (tr *tracker) followLeader(t *track, report *meta.Report) {
 	case report.Sealed && t.record.AcceptsSeal(report.Term):
 		t.sealedIn = report.Term
 		tr.delete(t)
-	case eraStart > t.record.Recovery.Begun && g != ident.MetaGroup:
+	case eraStart == t.record.Recovery.Reserved && eraStart > t.record.Recovery.Begun: // The eras of waivers have no order.
 		tr.amend(t, meta.BeginEra{Group: g, Start: eraStart})
 	case report.Config.Generation > t.record.Generation:
 		tr.amend(t, meta.Overtake{Group: g, Generation: report.Config.Generation})

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -14,6 +15,9 @@ import (
 const otherHistory = "this node has joined the cluster before, but the metadata leader knows nothing of that, so the disks of the metadata's " +
 	"voters have gone back in time. Start the voters that have the current metadata. If there are none, salvage this node's messages and empty its data directory"
 
+// claimPatience is how long a disk that claims the name of another has to show that it runs.
+const claimPatience = 3 * time.Second
+
 // onSubscribe calls admit once the node's record is as it claims, which may take
 // a Join. That is also the only way for a node to stop being Down.
 func (r *roster) onSubscribe(from ident.Node, msg *protocol.ToController, admit func(*node)) {
@@ -22,6 +26,10 @@ func (r *roster) onSubscribe(from ident.Node, msg *protocol.ToController, admit 
 	n := r.nodes[from]
 	if n == nil && msg.Joined && msg.Era >= member.Era(r.number) {
 		r.c.send(from, protocol.ToFeed{Refusal: otherHistory})
+		return
+	}
+	if refusal := r.refusalToGrow(from); refusal != "" {
+		r.c.send(from, protocol.ToFeed{Refusal: refusal})
 		return
 	}
 	if n != nil && n.watched && !r.mesh.Alive(from) {
@@ -43,7 +51,41 @@ func (r *roster) onSubscribe(from ident.Node, msg *protocol.ToController, admit 
 		return
 	}
 	r.joining[from] = claim
-	r.proposer.propose(meta.Join{Node: claim, Stray: msg.Stray || besideHolder}, func(out meta.Outcome) {
+	r.joinIfRunning(meta.Join{Node: claim, Stray: msg.Stray || besideHolder}, r.loop.Now(), admit)
+}
+
+// refusalToGrow says why a new node cannot join, if it cannot.
+func (r *roster) refusalToGrow(id ident.Node) string {
+	if r.nodes[id] != nil || len(r.nodes) > 1 || r.c.opts.RefusalToGrow == nil {
+		return ""
+	}
+	refusal := r.c.opts.RefusalToGrow()
+	if refusal != "" && !r.refusedToGrow {
+		r.refusedToGrow = true
+		r.log.Warn("refusing to let another node join", "reason", refusal)
+	}
+	return refusal
+}
+
+// joinIfRunning has a disk that claims another's name first answer a question that was asked after its claim came.
+// The network may deliver the claim of a dead process after its successor has joined.
+func (r *roster) joinIfRunning(c meta.Join, claimedAt time.Duration, admit func(*node)) {
+	id := c.Node.ID
+	switch holder, held := r.state.Holder(c.Node.Name); {
+	case r.joining[id] != c.Node:
+	case !held || holder.ID == id || r.mesh.AnsweredSince(id, claimedAt):
+		r.join(c, admit)
+	case r.loop.Now()-claimedAt < claimPatience:
+		r.after(waitPoll, func() { r.joinIfRunning(c, claimedAt, admit) })
+	default:
+		delete(r.joining, id) // If it runs, it asks again.
+	}
+}
+
+func (r *roster) join(c meta.Join, admit func(*node)) {
+	claim, from := c.Node, c.Node.ID
+	first := r.nodes[from] == nil
+	r.proposer.propose(c, func(out meta.Outcome) {
 		if r.joining[from] != claim {
 			return
 		}
@@ -53,7 +95,7 @@ func (r *roster) onSubscribe(from ident.Node, msg *protocol.ToController, admit 
 			return
 		}
 		delete(r.claimedAt, from)
-		r.logJoin(r.nodes[from].Node, n == nil)
+		r.logJoin(r.nodes[from].Node, first)
 		admit(r.nodes[from])
 	})
 }

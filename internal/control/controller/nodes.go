@@ -40,6 +40,7 @@ type roster struct {
 	// Repair is held while vanished of expected nodes are down.
 	vanished, expected int
 	repairResumes      time.Duration
+	refusedToGrow      bool          // that has been logged in this term
 	raising            bool          // a Raise is on its way
 	joinedAt           time.Duration // when a new node last joined in this term
 }

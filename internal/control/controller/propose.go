@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 // An entry is small enough to apply in a few milliseconds.
@@ -108,6 +109,7 @@ func (pr *proposer) proposeEntry() {
 		size += len(pr.backlog[i].request.Command)
 		removals += pr.backlog[i].removals
 	}
+	entry.Stage = member.Stage(pr.number)
 	count := len(entry.Requests)
 	if count > 0 {
 		pr.leap = cmp.Or(pr.leap, entry.Nonce)

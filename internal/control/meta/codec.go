@@ -158,6 +158,8 @@ type Entry struct {
 	CatalogBytesMax int64 `cbor:"5,keyasint,omitempty"`
 	// Leap is a random number that the leader has drawn for its term. See identity.go.
 	Leap uint64 `cbor:"16,keyasint,omitempty"`
+	// Stage is that of the leader's term. See member.Stage.
+	Stage uint64 `cbor:"17,keyasint,omitempty"`
 }
 
 // Request is a command in an Entry.

@@ -30,7 +30,7 @@ type Presume struct{}
 
 // Recovery is what the metadata knows of a queue's recoveries from a minority. It is zero if there were none.
 type Recovery struct {
-	// Begun starts the latest era in which a leader has reported. The copies of earlier eras were given up.
+	// Begun is the latest Reserved in whose era a leader has reported. The copies of earlier eras were given up.
 	Begun uint64
 	// Reserved starts the era of the latest ReserveEra, which Node was to begin. It may never have done so.
 	Reserved uint64

@@ -27,7 +27,7 @@ func (c Register) apply(s *State) (Result, *Error) {
 	return Result{Changed: changed, Registration: &current}, nil
 }
 
-// rewindRegistrations follows a Rewind, whose lost entries may have registered later
+// rewindRegistrations follows a Rewind or a new stage. Entries may then have been lost that registered later
 // runs, and lifted any suspension.
 func (s *State) rewindRegistrations() {
 	for n, r := range s.registrations {

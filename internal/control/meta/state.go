@@ -59,6 +59,8 @@ type counters struct {
 	BalanceAsked, BalanceDone uint64
 	// EraStart is that of the latest Rewind.
 	EraStart uint64 `cbor:",omitempty"`
+	// Stage is the greatest Entry.Stage.
+	Stage uint64 `cbor:",omitempty"`
 }
 
 // asker remembers the outcomes that one run of a node may still ask for again.
@@ -144,6 +146,10 @@ func (s *State) Apply(e Entry) ([]Outcome, error) {
 	}
 	s.now, s.Leased = e.Time.UTC(), s.Leased || e.Leasing
 	s.catalogBytesMax, s.leap, s.cascaded = e.CatalogBytesMax, e.Leap, 0
+	if e.Stage > s.Stage {
+		s.Stage = e.Stage
+		s.rewindRegistrations()
+	}
 	outcomes := make([]Outcome, len(cmds))
 	for i, c := range cmds {
 		outcomes[i] = s.applyOnce(e.Requests[i].Origin, c)

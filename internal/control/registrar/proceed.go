@@ -19,18 +19,22 @@ type Survey struct {
 	Waits map[ident.Node]Wait
 	// Names has what an operator calls each of those nodes.
 	Names map[ident.Node]string
-	// Silent did not answer.
-	Silent []ident.Node
+	// Silent did not answer, and Running did.
+	Silent, Running []ident.Node
 }
 
 // Waivable returns the disks that an operator gives up by naming some nodes. A name stands for each
 // disk that has had it, and that is awaited or silent. A silent one counts even if nothing waits
 // for it yet, since the copies that now wait for the metadata will need the waiver next.
+// It refuses to give up the answer of a disk that is running.
 func (s Survey) Waivable(known []meta.Node, names []string) (disks []ident.Node, _ error) {
 	for _, name := range names {
 		named := s.disksCalled(name, known)
 		if len(named) == 0 {
 			return nil, meta.Errorf(meta.NotFound, "there is no node %q", name)
+		}
+		if slices.ContainsFunc(named, s.isDue) {
+			return nil, meta.Errorf(meta.Refused, "node %q is running, so its answer will come and cannot be given up: see `drover status` for what holds it up", name)
 		}
 		disks = append(disks, named...)
 	}
@@ -40,6 +44,8 @@ func (s Survey) Waivable(known []meta.Node, names []string) (disks []ident.Node,
 		return !awaited && !slices.Contains(s.Silent, n)
 	}), nil
 }
+
+func (s Survey) isDue(n ident.Node) bool { return s.Waits[n].Silent && slices.Contains(s.Running, n) }
 
 func (s Survey) disksCalled(name string, known []meta.Node) (disks []ident.Node) {
 	for _, n := range known {
@@ -141,6 +147,7 @@ func (w *Waits) answer(req request, send func(reply)) {
 
 func (w *Waits) collect(s *Survey, from ident.Node, r reply) {
 	s.Silent = slices.DeleteFunc(s.Silent, func(n ident.Node) bool { return n == from })
+	s.Running = append(s.Running, from)
 	for n, wait := range r.Waits {
 		sum := s.Waits[n]
 		if s.Names[n] = r.Names[n]; w.recordOf(n) != nil {

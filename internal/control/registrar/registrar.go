@@ -7,7 +7,8 @@
 // cut does not make it wait for them (this file).
 //
 // When replicas must wait all the same, it says for whom, and carries an operator's
-// decision to go on without them (waits.go).
+// decision to go on without them (waits.go). It also gets the evidence that a node needs
+// before it founds a cluster (founding.go).
 package registrar
 
 import (
@@ -77,8 +78,8 @@ type Registrar struct {
 	suspended map[ident.Node]uint64
 	// recorded says that the metadata is known to have exactly those.
 	recorded bool
-	// era is the metadata's. A new one has rewound the record.
-	era uint64
+	// stage is that of the metadata's term. A new one has rewound the record.
+	stage uint64
 
 	Waits *Waits
 }
@@ -120,8 +121,8 @@ func (r *Registrar) review() {
 		r.judge()
 		return
 	}
-	if era := member.Era(r.feed.HighestTerm()); era != r.era {
-		r.era, r.recorded = era, false
+	if stage := member.Stage(r.feed.HighestTerm()); stage != r.stage {
+		r.stage, r.recorded = stage, false
 	}
 	wanted := r.wanted()
 	if !r.recorded || !slices.Equal(wanted, slices.Sorted(maps.Keys(r.suspended))) {

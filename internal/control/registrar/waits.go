@@ -23,6 +23,8 @@ const (
 	warnAfter = time.Second
 	// surveyPatience is how long a node that does not answer holds up a survey.
 	surveyPatience = 1500 * time.Millisecond
+	// newcomersMin lost disks, beside an old one here, would be a majority of the most voters that the metadata has.
+	newcomersMin = meta.VotersMax / 2
 	// notesKey holds the waivers that are yet to reach the metadata's audit list.
 	notesKey = "registrar/notes"
 )
@@ -43,6 +45,8 @@ type Waits struct {
 
 	// atSeed has the node of this cluster that has answered at each address in Options.Seeds.
 	atSeed map[string]ident.Node
+	// newcomers has, likewise, the nodes that have answered without ever having joined.
+	newcomers map[string]ident.Node
 	// strangers are awaited nodes that joined after this node's last news of the cluster.
 	strangers []meta.Node
 	// These are zero while nothing waits.
@@ -60,6 +64,8 @@ type message struct {
 	// Who asks whoever is at a seed's address to send that back as Here.
 	Who  string `cbor:"1,keyasint,omitempty"`
 	Here string `cbor:"2,keyasint,omitempty"`
+	// Newcomer takes the place of Here if the sender has never joined a cluster.
+	Newcomer string `cbor:"5,keyasint,omitempty"`
 	// Stranger asks about a node that the sender has no record of. Record is the answer.
 	Stranger ident.Node `cbor:"3,keyasint,omitempty"`
 	Record   *meta.Node `cbor:"4,keyasint,omitempty"`
@@ -68,7 +74,7 @@ type message struct {
 func newWaits(l loop.Loop, mesh *peer.Mesh, evidence *multiraft.Evidence, feed Feed, store Store, o Options) *Waits {
 	w := &Waits{
 		loop: l, mesh: mesh, evidence: evidence, feed: feed, store: store, opts: o, log: o.Log,
-		atSeed: map[string]ident.Node{},
+		atSeed: map[string]ident.Node{}, newcomers: map[string]ident.Node{},
 	}
 	if b := store.Get(notesKey); b != nil && meta.Decode(b, &w.notes) != nil {
 		w.log.Warn("cannot read the record of an earlier proceed-without; only this node's log has it")
@@ -100,10 +106,14 @@ func (w *Waits) review() {
 // SeedNodes returns the nodes at the addresses in --join. A sole voter's disk may be from
 // before it knew of any other node, and its command line is then all that tells of them.
 // An address at which no node of the cluster is known stands for itself, as ident.AtAddress.
+//
+// A node that has never joined may be a member that has lost its disk, so one such answer shows nothing. But
+// newcomers cannot join while the metadata waits for them. So they are left out if there are newcomersMin.
 func (w *Waits) SeedNodes() (nodes []ident.Node) {
+	growing := len(slices.Compact(slices.Sorted(maps.Values(w.newcomers)))) >= newcomersMin
 	for _, seed := range w.opts.Seeds {
 		known := seed == w.mesh.Addr() || slices.ContainsFunc(w.records(), func(n meta.Node) bool { return n.Addr == seed })
-		if !known {
+		if isNewcomer := growing && w.newcomers[seed] != 0; !known && !isNewcomer {
 			nodes = append(nodes, cmp.Or(w.atSeed[seed], ident.AtAddress(seed)))
 		}
 	}
@@ -251,8 +261,14 @@ func (w *Waits) receive(from ident.Node, data []byte) {
 	case err != nil:
 	case m.Who != "" && w.mesh.Cluster() != 0:
 		w.mesh.Send(from, peer.Registrar, meta.Encode(message{Here: m.Who}))
+	case m.Who != "":
+		w.mesh.Send(from, peer.Registrar, meta.Encode(message{Newcomer: m.Who}))
+	case slices.Contains(w.opts.Seeds, m.Newcomer):
+		w.newcomers[m.Newcomer] = from
+		w.opts.OnSeed()
 	case slices.Contains(w.opts.Seeds, m.Here):
 		w.atSeed[m.Here] = from
+		delete(w.newcomers, m.Here)
 		w.opts.OnSeed()
 	case m.Stranger != 0:
 		w.mesh.Send(from, peer.Registrar, meta.Encode(message{Record: w.recordOf(m.Stranger)}))

@@ -7,7 +7,6 @@ import (
 	"github.com/drover-mq/drover/internal/control/reconcile"
 	"github.com/drover-mq/drover/internal/net/inquiry"
 	"github.com/drover-mq/drover/internal/raft/member"
-	"github.com/drover-mq/drover/internal/raft/rejoin"
 )
 
 // inquiryWait is how long a node that does not answer holds up an explanation.
@@ -25,17 +24,17 @@ type Testimony struct {
 	History []Event
 
 	// The rest is for recover.go.
-	Leader             ident.Node
-	Halted, Diverged   bool
-	Filling, Rejoining bool
-	Awaited            []ident.Node
-	Refusers           []ident.Node
-	LastTerm           uint64
-	HighestTerm        uint64 // only about the metadata: see Steward.highestTerm
-	Messages           int
-	AppliedMillis      int64
-	At                 time.Duration // by the node's own clock
-	Failure            string        // of an order
+	Leader           ident.Node
+	Halted, Diverged bool
+	Filling          bool
+	Awaited          []ident.Node
+	Refusers         []ident.Node
+	LastTerm         uint64
+	HighestTerm      uint64 // only about the metadata: see Steward.highestTerm
+	Messages         int
+	AppliedMillis    int64
+	At               time.Duration // by the node's own clock
+	Failure          string        // of an order
 }
 
 // Event is a step that a node took while it led the group.
@@ -89,7 +88,7 @@ func (s *Steward) testify(id ident.Group) *Testimony {
 		Replica: g.ID(), Leading: g.Leading(), Config: g.Config(),
 		Term: g.Term(), LastIndex: g.LastIndex(), History: w.history, At: s.loop.Now(),
 		Leader: g.Leader(), Halted: g.Status().Stopped(), Diverged: g.Diverged(), Awaited: g.Awaited(), Filling: g.Filling(), LastTerm: g.LastTerm(), AppliedMillis: s.queues.AppliedMillis(id),
-		Refusers: g.Refusers(), Rejoining: g.Status() < rejoin.Active,
+		Refusers: g.Refusers(),
 	}
 	stats, _ := s.queues.Stats(id)
 	t.Messages = stats.Ready + stats.Unacked

@@ -233,12 +233,13 @@ func (s *Steward) obey(id ident.Group, o *order, answer func(*Testimony)) {
 	}
 }
 
-// hasChanged reports whether a copy may have found its group again since it testified. One that is still
-// rejoining changes its term without that, each time that it asks the others.
+// hasChanged reports whether a copy may have found its group again since it testified. While
+// a waiver's era has had no leader, a new term means only that some copy has asked the others again.
 func hasChanged(then, now Testimony, eraStart uint64) bool {
+	stillAsking := member.Era(now.Term) > member.Era(now.LastTerm) && now.Term < eraStart
 	return now.Replica != then.Replica || now.Config.Version != then.Config.Version ||
 		now.LastIndex != then.LastIndex || now.LastTerm != then.LastTerm ||
-		now.Term >= eraStart || now.Term != then.Term && !now.Rejoining || now.Leader != 0 && now.Leader != then.Leader
+		now.Term != then.Term && !stillAsking || now.Leader != 0 && now.Leader != then.Leader
 }
 
 // EraNotice is multiraft.Options.EraNotice.

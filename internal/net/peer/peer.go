@@ -49,6 +49,7 @@ const (
 	Waits
 	Browse
 	Logins
+	Founding
 	parcelStep // the mesh's own, and the last
 	kinds
 )

@@ -38,6 +38,16 @@ func RecoveryEra(counter, random uint64) uint64 {
 	return NextEra(counter+recoveryLead*eraSpan, random)
 }
 
+// stageSpan divides an era's terms into stages. The metadata's group begins one when it goes on
+// without proof that it has lost nothing. So does one election in that many, which does no harm.
+const stageSpan = 1000
+
+// Stage returns the stage of a term.
+func Stage(term uint64) uint64 { return term / stageSpan }
+
+// NextStage returns the first term of the stage after that of term.
+func NextStage(term uint64) uint64 { return (Stage(term) + 1) * stageSpan }
+
 // Alone returns the first Config of an era, which proves all but m removed.
 func Alone(m Member, eraStart, generation uint64) Config {
 	m.Voter, m.Reserve = true, false

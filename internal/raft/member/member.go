@@ -60,6 +60,9 @@ func (c Config) Find(r ident.Replica) (Member, bool) {
 // Voters counts the voting members.
 func (c Config) Voters() int { return c.count(func(m Member) bool { return m.Voter }) }
 
+// Electors counts the voters and the reserves.
+func (c Config) Electors() int { return c.count(Member.MayVote) }
+
 func (c Config) count(match func(Member) bool) (n int) {
 	for _, m := range c.Members {
 		if match(m) {

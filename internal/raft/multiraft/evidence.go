@@ -35,6 +35,8 @@ type Evidence struct {
 	suspended      map[ident.Node]bool
 	blocked        map[ident.Group]bool // those whose leaders here may await a node
 	liftedUntil    time.Duration
+	// waived are the nodes that an operator has given up in this run.
+	waived []ident.Node
 }
 
 // Evidence returns the host's.
@@ -140,8 +142,21 @@ func (ev *Evidence) SetMetadataVoters(voters []ident.Node) {
 
 // Waive has every replica that has yet to rejoin go on without n, at the risk of loss.
 func (ev *Evidence) Waive(n ident.Node) {
+	if !slices.Contains(ev.waived, n) {
+		ev.waived = append(ev.waived, n)
+	}
 	for _, r := range ev.host.sorted {
 		r.Waive(n)
+	}
+}
+
+// applyWaivers takes a replica that has just been created. If it was added to its group before this run, it
+// shares the doubt on the whole disk. The operator's waivers were for that doubt, and so apply to it too.
+func (ev *Evidence) applyWaivers(r *Replica, addedIn ident.Boot) {
+	if addedIn != ev.disk.Boot() {
+		for _, n := range ev.waived {
+			r.Waive(n)
+		}
 	}
 }
 

@@ -227,6 +227,7 @@ func (h *Host) create(id ident.Group, replica ident.Replica, d decoded, term uin
 	r := newReplica(h, h.log.Create(id, replica))
 	r.install(d, raftpb.HardState{Term: term, Commit: d.Index}, true)
 	h.add(r)
+	h.evidence.applyWaivers(r, self.AddedIn)
 	r.unhurried = !self.Voter // A learner.
 	r.afterSync(nil, true)
 	return r

@@ -150,7 +150,7 @@ func (j *rejoiner) advance() {
 	j.stale = false
 	term := j.Advance(rejoin.View{
 		Own: j.answer(), Excused: r.host.evidence.disk.Of(r.id).Excused, Holders: r.host.opts.Holders(r.id),
-		Patient: j.patient(), Running: j.running(), Random: j.nonce >> 1,
+		Patient: j.patient(), Running: j.running(), Random: j.nonce >> 1, Vouches: r.id == ident.MetaGroup,
 	})
 	r.changed()
 	if term == 0 {

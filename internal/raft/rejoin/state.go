@@ -23,6 +23,8 @@ type State struct {
 	// yet be, committed with an acknowledgement that this replica has forgotten.
 	floor  EntryID
 	holder member.Member
+	// era is the one that a waiver has had this replica begin, or zero.
+	era uint64
 
 	// inquiry is not nil while Asking. While CatchingUp it is a second round of
 	// questions, for a floor that nobody present can reach.
@@ -61,6 +63,9 @@ type View struct {
 	Running []ident.Node
 	// Random tells apart the eras that two replicas may begin unknown to each other.
 	Random uint64
+	// Vouches says that other groups rely on this one to have lost nothing. If no sound answer
+	// shows that, the replica begins a stage of terms, so that each later leader knows.
+	Vouches bool
 }
 
 // Status is where the replica is.
@@ -186,6 +191,9 @@ func (s *State) Advance(v View) (term uint64) {
 		s.Meet(member.Member{Replica: AnyReplica, Node: n})
 	}
 	q.awaited = o.awaited
+	if s.hasUnusedEra(v.Own, o) {
+		o.atRisk = false
+	}
 	needsFence := o.unaccounted && q.fence == 0 || o.atRisk && !q.newEra
 	switch {
 	case len(o.awaited) > 0, o.needsHolders && v.Holders == nil, needsFence && o.unanswered && v.Patient:
@@ -196,7 +204,19 @@ func (s *State) Advance(v View) (term uint64) {
 	}
 	s.status.become(CatchingUp)
 	s.floor, s.holder, s.inquiry = o.last, o.holder, nil
-	return max(o.term, q.fence)
+	if q.newEra {
+		s.era = member.Era(q.fence)
+	}
+	if v.Vouches && o.needsHolders {
+		term = member.NextStage(max(o.last.Term, v.Own.Last.Term))
+	}
+	return max(term, o.term, q.fence)
+}
+
+// hasUnusedEra reports whether an earlier round of questions has begun an era in which no entry
+// is known yet. A further waiver needs no other, since the group's history has still to fork.
+func (s *State) hasUnusedEra(own Answer, o outcome) bool {
+	return s.era != 0 && member.Era(max(own.Last.Term, o.last.Term, s.floor.Term)) < s.era
 }
 
 // raiseFence deals with members whose answers are missing, or may have forgotten something.

@@ -233,7 +233,7 @@ func (p Program) initCluster() *cobra.Command {
 		Use:   "init --at HOST:PEERPORT --secret-file FILE --user NAME --password-file FILE",
 		Short: "Bootstrap a cluster, once",
 		Long: `Bootstrap a cluster at a running node, with its first administrator, who has full access to the vhost "/".
-Repeating it changes nothing.`,
+Repeating it changes nothing. Every node in that node's --join must be running, to confirm that there is no cluster yet.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := require(cmd, "at", "secret-file", "user", "password-file"); err != nil {

@@ -77,6 +77,8 @@ type Config struct {
 
 	// Memory and Anchor, if set, keep the marks that tell a restart from a disk that went back in time.
 	Memory, Anchor trust.Memory
+	// AnchorMayVanish says that no operator has chosen where the anchor is kept. See Core.refusalToGrow.
+	AnchorMayVanish bool
 	// TrustDisk does without such evidence. See trust.Start.
 	TrustDisk bool
 
@@ -118,6 +120,7 @@ type Core struct {
 	aside          *asideKeeper
 	config         Config
 	controller     *controller.Controller
+	founding       *registrar.Founding
 	startedAt      time.Duration
 	joined         atomic.Bool
 	wasFull        bool
@@ -221,8 +224,10 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 	c.synced()
 	c.Feed = feed.New(l, c.Mesh, c.Log, feed.Options{Name: cfg.Name, Rack: cfg.Rack, Release: cfg.Release, Versions: cfg.Versions, Seeds: cfg.Seeds, Latency: cfg.Latency, Health: c.Health, Log: cfg.Log})
 	c.Feed.OnCluster(c.followUpgrade)
+	c.founding = registrar.NewFounding(l, c.Mesh, cfg.Seeds, c.Feed.Known)
 	c.controller = controller.New(l, c.Mesh, controller.Options{
-		RepairAfter: cfg.RepairAfter, Neighbours: cfg.Neighbours, CatalogBytesMax: cfg.Plan.Catalog, Log: cfg.Log,
+		RefusalToGrow: c.refusalToGrow,
+		RepairAfter:   cfg.RepairAfter, Neighbours: cfg.Neighbours, CatalogBytesMax: cfg.Plan.Catalog, Log: cfg.Log,
 	})
 	c.Sessions = session.NewClient(l, c.Mesh, c.Feed, session.Limits{SendingBytes: cfg.Plan.Sending, ReceivingBytes: cfg.Plan.Receiving})
 	c.Sessions.Latency = cfg.Latency
@@ -262,6 +267,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 		Name: cfg.Name, Seeds: cfg.Seeds, OnSeed: c.reconsiderMetadata, Health: c.Health, Log: cfg.Log,
 	})
 	c.Feed.Start(inventory{c.Steward, c})
+	c.refusalToGrow() // It finds out which seeds are this node, before any other asks to join.
 	c.reviewStorage()
 	loop.Every(l, storagePeriod, c.reviewStorage)
 	loop.Every(l, time.Second, c.measureClients)
@@ -304,16 +310,26 @@ func (c *Core) holders(g ident.Group) []ident.Node {
 func (c *Core) metadataHolders() []ident.Node {
 	cluster := cmp.Or(c.Feed.Cluster(), new(meta.Cluster))
 	nodes := append([]ident.Node{c.Mesh.Self()}, cluster.Voters...)
-	if c.Raft.Replica(ident.MetaGroup).Config().Voters() > 1 {
+	if c.Raft.Replica(ident.MetaGroup).Config().Electors() > 2 {
 		return nodes
 	}
-	// A sole voter can have made any other node a voter without asking anybody.
+	// One or two founders can have made any other node a voter without asking a third.
 	for _, n := range slices.Concat(cluster.Nodes, c.controller.Nodes()) {
 		if !n.Departing() {
 			nodes = append(nodes, n.ID)
 		}
 	}
 	return append(nodes, c.Registrar.Waits.SeedNodes()...)
+}
+
+// refusalToGrow says why a cluster of this one node must not take a second, if it must not. Were its disk later put back
+// to now, only the anchor or --join could tell it that it is not alone. The default anchor does not outlast a container.
+func (c *Core) refusalToGrow() string {
+	if !c.config.AnchorMayVanish || c.founding.NamesOthers() {
+		return ""
+	}
+	return fmt.Sprintf("the cluster's only node, %s, has no other node in its --join, so it could not notice if its disk were later put back in time: "+
+		"restart it with a --join that names other nodes too, or with an --anchor-dir that is never lost or restored with its data", c.config.Name)
 }
 
 func (c *Core) reconsiderMetadata() {
@@ -362,10 +378,10 @@ func (c *Core) turnedAway(addr string, other ident.Cluster) {
 	}
 }
 
-// initWait gives the seeds time to say that there is a cluster already.
+// initWait gives the members of a cluster that are not among the seeds time to speak to this address.
 const initWait = time.Second
 
-// Init bootstraps a cluster with this node as its only member, unless it knows of one.
+// Init bootstraps a cluster with this node as its only member, unless it or one of its seeds knows of one.
 func (c *Core) Init(admin meta.User, done func(bootstrapped bool, err error)) {
 	if c.Feed.Known() {
 		done(false, nil)
@@ -381,6 +397,19 @@ func (c *Core) Init(admin meta.User, done func(bootstrapped bool, err error)) {
 			"start that cluster's other nodes, or stop this one and move the set-aside-* directories out of its data directory"))
 		return
 	}
+	c.founding.Await(func(err error) {
+		switch {
+		case errors.Is(err, registrar.ErrClusterExists):
+			done(false, nil)
+		case err != nil:
+			done(false, err)
+		default:
+			c.found(admin, done)
+		}
+	})
+}
+
+func (c *Core) found(admin meta.User, done func(bootstrapped bool, err error)) {
 	cluster := ident.Cluster(c.loop.Rand().Uint64() | 1)
 	self := meta.Node{ID: c.Mesh.Self(), Name: c.config.Name, Rack: c.config.Rack, Addr: c.config.Addr, Boot: c.Mesh.Boot(), Release: c.config.Release, Versions: c.config.Versions}
 	initial := member.Initial([]ident.Node{self.ID})

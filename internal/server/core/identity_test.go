@@ -7,11 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/control/steward"
 	"github.com/drover-mq/drover/internal/queue/session"
+	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 )
 
@@ -283,5 +286,103 @@ func TestRecreatingAQueueTwiceKeepsWhatItConfirmedMeanwhile(t *testing.T) {
 			r.Errorf("the second order ended with %v", err)
 		}
 		r.expectMessages(via, q.Name, "a")
+	})
+}
+
+// Four nodes have three voters. Two of those return from a backup, beside the third, which was off since.
+func TestOldMetadataDoesNotVouchForAnOldCopy(t *testing.T) {
+	eachSeed(t, 4, func(r *rig) {
+		voters, others := r.holders(ident.MetaGroup)
+		laggard, old, current := voters[0], voters[1:], others[0]
+		r.do(current, meta.SetMaintenance{Selection: meta.Selection{Nodes: []string{old[1].name}}, On: true})
+		q := r.declare(current, "q")
+		r.client(current, q).publish("a")
+		r.RunFor(2 * time.Second)
+		r.stop(voters...)
+		restore := backUp(old...)
+		r.start(old...)
+		for _, n := range old {
+			n.loop.Post(func() { n.Raft.Evidence().Waive(laggard.Mesh.Self()) })
+		}
+		r.RunFor(10 * time.Second)
+		r.client(current, q).publish("b")
+		r.crash(old[0], old[1], current)
+
+		restore()
+		r.start(voters...)
+		r.RunFor(20 * time.Second)
+		if laggard.Raft.Replica(q.Group).Leader() != 0 {
+			r.Fatal("the queue has gone on without the only copy that has all its messages")
+		}
+	})
+}
+
+// Two of five survive a blackout. The operator first proceeds without the others, which gives no majority.
+func TestAWaiverThatGivesNoMajorityBeginsOneEraAndLetsARecoveryThrough(t *testing.T) {
+	eachSeed(t, 5, func(r *rig) {
+		laggard, survivor, dead := r.nodes[0], r.nodes[1], r.nodes[2:]
+		r.crash(laggard)
+		r.RunFor(3 * time.Second)
+		r.declare(survivor, "later")
+		r.RunFor(time.Second)
+		r.crash(r.nodes[1:]...)
+		r.start(laggard, survivor)
+		r.RunFor(5 * time.Second)
+		r.proceedWithout(survivor, dead...)
+		r.RunFor(10 * time.Second)
+		era := member.Era(survivor.Raft.Replica(ident.MetaGroup).Term())
+		p := r.assess(survivor, ident.MetaGroup, r.nodes)
+		r.RunFor(5 * time.Second)
+		if now := member.Era(survivor.Raft.Replica(ident.MetaGroup).Term()); now != era {
+			r.Errorf("era %d has followed era %d", now, era)
+		}
+		r.recover(survivor, p)
+	})
+}
+
+func (r *rig) proceedWithout(via *machine, nodes ...*machine) {
+	var disks []ident.Node
+	for _, n := range nodes {
+		disks = append(disks, n.Mesh.Self())
+	}
+	call(r, via, func(done func(bool, error)) {
+		via.Registrar.Waits.ProceedWithout(disks, "test", func(registrar.Survey) { done(true, nil) })
+	})
+}
+
+// The queue is declared while two of its nodes cannot hear of it, so they create their copies only after the waiver.
+func TestAWaiverCoversTheCopiesThatAreCreatedAfterIt(t *testing.T) {
+	eachSeed(t, 5, func(r *rig) {
+		r.do(r.nodes[0], meta.SetMaintenance{Selection: meta.Selection{Nodes: []string{"n3", "n4"}}, On: true})
+		restore := backUp(r.nodes[1], r.nodes[2])
+		q := r.declare(r.nodes[0], "q")
+		r.RunFor(time.Second)
+		r.crash(r.nodes...)
+		restore()
+		r.start(r.nodes[1:]...)
+		r.RunFor(5 * time.Second)
+		if r.nodes[1].Raft.Replica(q.Group) != nil {
+			r.Fatal("the copy exists before the waiver")
+		}
+		r.proceedWithout(r.nodes[3], r.nodes[:3]...)
+		r.RunFor(10 * time.Second)
+		r.client(r.nodes[3], q).publish("a")
+	})
+}
+
+func TestAQueueOfOneCopyDoesNotWaitForANodeThatWasRetired(t *testing.T) {
+	eachSeed(t, 8, func(r *rig) {
+		voters, _ := r.keepQueuesOff()
+		via := voters[0]
+		q := r.do(via, meta.DeclareQueue{VHost: "/", Name: "q", Durable: true, Args: amqp.Table{"x-quorum-initial-group-size": int32(1)}}).Queue
+		r.client(via, q).publish("a")
+		retired, _ := r.holders(q.Group)
+		r.drain(via, retired...)
+		r.stop(retired...)
+		r.do(via, meta.Remove{Selection: meta.Selection{Nodes: []string{retired[0].name}}})
+		host, _ := r.holders(q.Group)
+		r.crash(host...)
+		r.start(host...)
+		r.expectMessages(via, "q", "a")
 	})
 }

@@ -47,13 +47,19 @@ func eachSeed(t *testing.T, size int, test func(*rig)) {
 	}
 }
 
-func newRig(t *testing.T, seed uint64, size int) *rig {
+// newWorld returns a rig without machines.
+func newWorld(t *testing.T, seed uint64) *rig {
 	r := &rig{T: t, World: virtual.NewWorld(seed)}
 	r.net = memnet.New(r.World)
 	r.net.Lose = func(from, to string) bool {
 		return slices.ContainsFunc(r.nodes, func(n *machine) bool { return n.cut && (n.name == from || n.name == to) }) ||
 			r.island[from] != r.island[to]
 	}
+	return r
+}
+
+func newRig(t *testing.T, seed uint64, size int) *rig {
+	r := newWorld(t, seed)
 	for i := range size {
 		r.nodes = append(r.nodes, &machine{name: fmt.Sprint("n", i), disk: memdisk.New()})
 		r.start(r.nodes[i])
@@ -95,6 +101,16 @@ func (r *rig) crash(nodes ...*machine) {
 		n.loop.Kill()
 		n.port.Close()
 		n.disk.Crash(r.Rand())
+	}
+}
+
+// stop ends the processes in order. The machines keep no marks, so that is as a reboot.
+func (r *rig) stop(nodes ...*machine) {
+	for _, n := range nodes {
+		n.running = false
+		n.loop.Kill()
+		n.port.Close()
+		r.must(n.Close())
 	}
 }
 

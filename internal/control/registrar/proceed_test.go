@@ -1,0 +1,23 @@
+package registrar
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+func TestNoWaiverIsAcceptedForTheAnswerOfANodeThatRuns(t *testing.T) {
+	known := []meta.Node{{ID: 1, Name: "running"}, {ID: 3, Name: "old"}, {ID: 5, Name: "off"}}
+	s := Survey{
+		Waits:   map[ident.Node]Wait{1: {Queues: 1, Silent: true}, 3: {Queues: 1}, 5: {Queues: 1, Silent: true}},
+		Running: []ident.Node{1, 3}, Silent: []ident.Node{5},
+	}
+	if disks, err := s.Waivable(known, []string{"off", "running"}); meta.KindOf(err) != meta.Refused {
+		t.Errorf("for a node that runs, the result is %v and %v", disks, err)
+	}
+	if disks, err := s.Waivable(known, []string{"old", "off"}); err != nil || !slices.Equal(disks, []ident.Node{3, 5}) {
+		t.Errorf("for an old disk and a silent one, the result is %v and %v", disks, err)
+	}
+}

@@ -1,0 +1,179 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/disk/memdisk"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+	"github.com/drover-mq/drover/internal/net/peer"
+)
+
+func joining(seeds ...string) func(*Config) { return func(c *Config) { c.Seeds = seeds } }
+
+// add starts a further machine.
+func (r *rig) add(flags func(*Config)) *machine {
+	n := &machine{name: fmt.Sprint("n", len(r.nodes)), disk: memdisk.New(), flags: flags}
+	r.nodes = append(r.nodes, n)
+	r.start(n)
+	return n
+}
+
+func (r *rig) tryInit(n *machine) (bool, error) {
+	return attempt(r, n, func(done func(bool, error)) { n.Init(meta.User{Name: "admin"}, done) })
+}
+
+func TestInitFoundsNothingWhileASeedIsSilent(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		n := r.nodes[0]
+		r.crash(n)
+		n.disk, n.flags, r.island = memdisk.New(), joining("n0", "n1", "n2"), map[string]bool{n.name: true}
+		r.start(n)
+		if founded, err := r.tryInit(n); founded || err == nil || !strings.Contains(err.Error(), "n1, n2") {
+			r.Fatalf("init returned %t and %v", founded, err)
+		}
+		r.After(3*time.Second, func() { r.island = nil })
+		if founded, err := r.tryInit(n); founded || err != nil {
+			r.Fatalf("once the seeds answered, init returned %t and %v", founded, err)
+		}
+		r.await("the node joins", n.Joined)
+	})
+}
+
+func TestInitAtSeveralNodesAtOnceFoundsOneCluster(t *testing.T) {
+	for _, seeds := range [][]string{{"n0", "n1", "n2"}, {"n0"}} {
+		for seed := range uint64(12) {
+			r := newWorld(t, seed)
+			for range 3 {
+				r.add(joining(seeds...))
+			}
+			r.RunFor(2 * time.Second)
+			founders, answers := 0, 0
+			for _, n := range r.nodes {
+				n.loop.Post(func() {
+					n.Init(meta.User{Name: "admin"}, func(founded bool, err error) {
+						r.must(err)
+						if answers++; founded {
+							founders++
+						}
+					})
+				})
+			}
+			r.await("the answers", func() bool { return answers == 3 })
+			if founders != 1 {
+				t.Fatalf("with the seeds %v, %d nodes have founded a cluster", seeds, founders)
+			}
+			r.await("all join", func() bool { return !slices.ContainsFunc(r.nodes, func(n *machine) bool { return !n.Joined() }) })
+		}
+	}
+}
+
+func TestAClusterDoesNotGrowUntilItsFounderCouldKnowToWait(t *testing.T) {
+	r := newWorld(t, 1)
+	withoutAnchor := func(seeds ...string) func(*Config) {
+		return func(c *Config) { c.Seeds, c.AnchorMayVanish = seeds, true }
+	}
+	founder := r.add(withoutAnchor("n0"))
+	_, err := r.tryInit(founder)
+	r.must(err)
+	r.converge(founder)
+	restore := backUp(founder)
+	second := r.add(withoutAnchor("n0"))
+	_, err = attempt(r, second, second.Feed.Status)
+	if second.Joined() || err == nil || !strings.Contains(err.Error(), "restart it with a --join that names other nodes") {
+		t.Fatalf("the second node was not refused: %v", err)
+	}
+
+	r.stop(founder)
+	founder.flags = func(c *Config) { c.Seeds, c.AnchorMayVanish, c.TrustDisk = []string{"n0", "n1"}, true, true } // Only the process restarts.
+	r.start(founder)
+	founder.flags = withoutAnchor("n0", "n1")
+	r.add(withoutAnchor("n0"))
+	r.await("all join", func() bool { return second.Joined() && r.nodes[2].Joined() })
+	r.converge(founder)
+	r.crash(r.nodes...)
+	restore()
+	r.start(founder)
+	if r.RunFor(time.Minute); founder.Raft.Replica(ident.MetaGroup).Leading() {
+		t.Fatal("the founder's old disk serves alone")
+	}
+}
+
+// The founder's machine reboots with a --join that names the nodes which are to join it.
+func TestARebootedFounderGoesOnOnceTwoNewcomersHaveAnswered(t *testing.T) {
+	eachSeed(t, 1, func(r *rig) {
+		founder := r.nodes[0]
+		r.stop(founder)
+		founder.flags = joining("n0", "n1", "n2")
+		r.start(founder)
+		first := r.add(nil)
+		if r.RunFor(time.Minute); first.Joined() {
+			r.Fatal("the founder has not waited for a silent seed")
+		}
+		r.await("the newcomers join", r.add(nil).Joined)
+	})
+}
+
+func TestOneEmptyDiskAtASeedDoesNotEndTheFoundersWait(t *testing.T) {
+	eachSeed(t, 1, func(r *rig) {
+		founder := r.nodes[0]
+		r.stop(founder)
+		founder.flags = joining("n0", "n1")
+		r.start(founder)
+		r.add(nil)
+		if r.RunFor(time.Minute); founder.Raft.Replica(ident.MetaGroup).Leading() {
+			r.Fatal("the founder serves alone")
+		}
+	})
+}
+
+func TestTheLateJoinOfADeadProcessDoesNotTakeTheNameOfItsSuccessor(t *testing.T) {
+	eachSeed(t, 4, func(r *rig) {
+		leader := r.metadataLeader()
+		_, others := r.holders(ident.MetaGroup)
+		n := others[0]
+		claim, _ := n.Self()
+		claim.Versions = n.config.Versions
+
+		// The frame is the last that the old process sends, and is held up until its successor has joined.
+		var late [][]byte
+		r.crash(n)
+		r.start(n)
+		r.await("a second run", n.Joined)
+		claim.Boot = n.Mesh.Boot()
+		leader.port.Receiver = holdingReceiver{leader.Mesh, &late}
+		n.loop.Post(func() {
+			n.Mesh.Send(leader.Mesh.Self(), peer.ToController, meta.Encode(protocol.ToController{Subscribe: &claim, Joined: true}))
+		})
+		r.RunFor(20 * time.Millisecond)
+		r.crash(n)
+		r.RunFor(20 * time.Millisecond)
+		leader.port.Receiver = leader.Mesh
+		n.disk = memdisk.New()
+		r.start(n)
+		r.await("the successor joins", n.Joined)
+		r.RunFor(time.Second)
+		for _, frame := range late {
+			leader.loop.Post(func() { leader.Mesh.Receive(frame) })
+		}
+		for range 100 {
+			r.RunFor(50 * time.Millisecond)
+			if old, _ := leader.Feed.Cluster().Node(claim.ID); !old.Superseded {
+				r.Fatal("the dead process has taken its name back")
+			}
+		}
+	})
+}
+
+// holdingReceiver keeps the frames that arrive.
+type holdingReceiver struct {
+	*peer.Mesh
+	frames *[][]byte
+}
+
+func (h holdingReceiver) Receive(frame []byte) { *h.frames = append(*h.frames, slices.Clone(frame)) }

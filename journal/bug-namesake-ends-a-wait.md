@@ -1,0 +1,23 @@
+# A spare machine, or an unmounted volume, ended the wait for an intact disk, and confirmed messages were lost.
+
+Status: fixed
+
+## How it showed
+
+A copy on an old disk waited for the only current one. Another disk came up under that node's name, and the queue went on without the messages.
+
+## Cause
+
+A node whose name had passed to another disk counted as lost, and so was not waited for.
+
+## Fix
+
+This had been mended already: only the member's own disk or a waiver ends a wait. See [answer-or-waiver.md](answer-or-waiver.md). On real processes, both cases now lose 0 of 260.
+
+## Test
+
+`TestAnotherDiskUnderItsNameDoesNotEndTheWaitForANode`, in `test/sim`.
+
+## Cost
+
+A blackout from which one machine returns with an empty disk waits for an operator.

@@ -1,0 +1,23 @@
+# Status advised `drover proceed-without` for a node that was running, and the command accepted it.
+
+Status: fixed
+
+## How it showed
+
+The advice showed for up to 4 s after a start, and beside a node that had founded a second cluster.
+
+## Cause
+
+A node that had not yet answered counted as silent. The advice had been mended since, for nodes that the waiting copy hears. The command still recorded a waiver for a node that had just answered its own survey.
+
+## Fix
+
+The command refuses to give up the answer of a node that answers it. A running node whose disk is old can still be named, since only that ends such a wait.
+
+## Test
+
+`TestNoWaiverIsAcceptedForTheAnswerOfANodeThatRuns`, in `internal/control/registrar`, and `TestANodeThatRunsIsNeitherAdvisedAgainstNorGivenUp`, in `test/sim`.
+
+## Cost
+
+None.

@@ -24,4 +24,4 @@ Nodes also report the queues that have any damage. A queue is wrecked if any cop
 
 ## Cost
 
-A node's report has one more list. A copy that is elected within a second of its start can still hide the wreck for that second.
+A node's report has one more list. A leader counts as sound only 6 s after its node has subscribed, since it may not have found its damage again before that.

@@ -3,11 +3,15 @@ package controller
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
+
+// refindWait is how long a node that may have restarted takes to find its damage again, and to report it.
+const refindWait = 6 * time.Second
 
 // wrecked returns the queues that have a copy with damage that it cannot repair, and no sound leader.
 // A follower's damage alone holds nobody up. The leader's own damage may be too new to count as
@@ -29,7 +33,7 @@ func (in *inspector) wrecked() map[ident.Group]bool {
 
 func (in *inspector) hasSoundLeader(v *view) bool {
 	leader := in.roster.nodes[v.leader]
-	if leader == nil || v.leaderlessSince != 0 {
+	if leader == nil || v.leaderlessSince != 0 || in.loop.Now()-leader.admittedAt < refindWait {
 		return false
 	}
 	storage := leader.vitals.Storage

@@ -287,6 +287,9 @@ To be judged by somebody else. [The bug](bug-rack-dies-in-drain.md) was the step
 - `TestAStepWaitsForTheEvidenceThatItDependsOn` uses the one repair that is left for its quiet learner.
 - `TestATargetThatDiesForGood` waited for four voters. It now kills the target as a learner, as a reserve and as a voter.
 - The black box's `four-voters` is now `two-voters-expected`. It has the same faults and rules, and strikes at the step with two voters, which has taken the place of the other.
+  Its first form failed on `false-confirm` in its only run, whose logs were lost: a queue that was taken for caught confirmed. By reading, it took any pair for caught, and so also one that
+  replaces the running, drained node and rightly has a majority with its reserves.
+  All three scenes now catch only a queue that had the absent node as a voter, and whose pair still has the drained one. Two runs of it then caught 112 queues, and passed.
 
 ## The record of a name that was removed and admitted again
 

@@ -20,27 +20,28 @@ var aimedScenes = []scene{
 
 // An ambush takes a node away, waits until the queues that replace it have two voters, and strikes one of those.
 type ambush struct {
-	begin func(away *node) // what starts the moves
+	// begin starts the moves. If it drains a node other than the one that is away, it returns that.
+	begin func(away *node) *node
 	harm  func(r *run, victim *node)
 }
 
 // twoVoters drains a node that is away, and destroys a disk of the pairs that are left.
 // Had nothing been moved, the other voter and the returning node would have been a majority.
 func twoVoters(r *run) {
-	r.ambushes(func() ambush { return ambush{r.retire, wipe} })
+	r.ambushes(func() ambush { return ambush{r.retireTheAbsent, wipe} })
 }
 
 // twoVotersMixed also lets repair start the moves, and strikes in ways that leave the voter something to return with.
 func twoVotersMixed(r *run) {
 	r.ambushes(func() ambush {
-		a := ambush{r.retire, []func(*run, *node){
+		a := ambush{r.retireTheAbsent, []func(*run, *node){
 			wipe,
 			func(r *run, n *node) { r.kill(n) },
 			func(r *run, n *node) { r.isolate(n) },
 			func(r *run, n *node) { r.pause(n) },
 		}[r.rng.IntN(4)]}
 		if r.repairAfter < time.Minute {
-			a.begin = func(*node) {}
+			a.begin = func(*node) *node { return nil }
 		}
 		return a
 	})
@@ -49,8 +50,17 @@ func twoVotersMixed(r *run) {
 // twoVotersExpected drains one node while another is away but expected back, so that the latter is replaced first.
 func twoVotersExpected(r *run) {
 	// No queue has two copies in one rack, so a neighbour of the absent node would share none with it.
-	retireAFellow := func(away *node) { r.retire(r.fellowOf(away)) }
+	retireAFellow := func(away *node) *node {
+		fellow := r.fellowOf(away)
+		r.retire(fellow)
+		return fellow
+	}
 	r.ambushes(func() ambush { return ambush{retireAFellow, wipe} })
+}
+
+func (r *run) retireTheAbsent(away *node) *node {
+	r.retire(away)
+	return nil
 }
 
 // retire is drain without the questions, which would outlast the first moves.
@@ -96,14 +106,15 @@ func (r *run) ambushes(next func() ambush) {
 // spring plays one ambush, and reports whether it caught a queue.
 func (r *run) spring(a ambush) bool {
 	away, dies := r.working()[0], r.rng.IntN(2) == 0
+	aim := replacement{away: away, before: r.views()}
 	r.net.slow(20 * time.Millisecond)
 	if dies {
 		r.kill(away)
 	} else {
 		r.pause(away)
 	}
-	a.begin(away)
-	victim := r.mostExposed(away)
+	aim.fellow = a.begin(away)
+	victim := r.mostExposed(aim)
 	if victim != nil {
 		a.harm(r, victim)
 	}
@@ -112,7 +123,7 @@ func (r *run) spring(a ambush) bool {
 		return false
 	}
 	r.sleep(6 * time.Second) // Whatever can still commit or be elected has been.
-	caught := r.caught(away, victim)
+	caught := r.caught(aim, victim)
 	r.say("%s is away and %s is struck; %d queues are caught with two voters: %v", away, victim, len(caught), caught)
 	r.tempt(caught)
 	r.linger(4)
@@ -202,19 +213,29 @@ func (r *run) views(but ...*node) map[string][]Replica {
 	return views
 }
 
-// inStep tells the step that replaces the node from any other: a pair is without it.
-func (c Replica) inStep(away *node) bool {
-	return len(c.Voters) == 2 && !slices.Contains(c.Voters, away.name)
+// A replacement is the step that an ambush aims at: the one that replaces the node that is away.
+type replacement struct {
+	away   *node
+	fellow *node                // another node that is drained, and replaced afterwards; or nil
+	before map[string][]Replica // the copies before the ambush
+}
+
+// isAt tells that step from any other. A pair that replaces a running node has both of its reserves, and rightly goes on.
+func (p replacement) isAt(c Replica) bool {
+	hadIt := slices.ContainsFunc(p.before[c.Queue], func(c Replica) bool { return slices.Contains(c.Voters, p.away.name) })
+	hasFellow := p.fellow == nil || slices.Contains(c.Voters, p.fellow.name)
+	return len(c.Voters) == 2 && hadIt && hasFellow && !slices.Contains(c.Voters, p.away.name)
 }
 
 // mostExposed waits until some node votes in several queues that are in the step, and returns it, or nil if none ever does.
-func (r *run) mostExposed(away *node) *node {
+func (r *run) mostExposed(aim replacement) *node {
+	away := aim.away
 	const enough = 4
 	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); r.sleep(5 * time.Millisecond) {
 		votes := map[string]int{}
 		for _, copies := range r.views(away) {
 			for _, c := range copies {
-				if c.Role == "leader" && c.inStep(away) {
+				if c.Role == "leader" && aim.isAt(c) {
 					for _, name := range c.Voters {
 						votes[name]++
 					}
@@ -232,9 +253,10 @@ func (r *run) mostExposed(away *node) *node {
 
 // caught lists the queues that the strike has stopped in the step: a copy is still in it, with the victim
 // as a voter, and none knows of a later one.
-func (r *run) caught(away, victim *node) (queues []string) {
+func (r *run) caught(aim replacement, victim *node) (queues []string) {
+	away := aim.away
 	for queue, copies := range r.views(away, victim) {
-		stopped := func(c Replica) bool { return c.inStep(away) && slices.Contains(c.Voters, victim.name) }
+		stopped := func(c Replica) bool { return aim.isAt(c) && slices.Contains(c.Voters, victim.name) }
 		later := func(c Replica) bool { return len(c.Voters) == copiesPerQueue && !slices.Contains(c.Voters, away.name) }
 		if slices.ContainsFunc(copies, stopped) && !slices.ContainsFunc(copies, later) {
 			queues = append(queues, queue)

@@ -329,12 +329,13 @@ def dead(s, passes, more):
     s.boot(8, 4)
     if more:
         s.order("publisher", group="load", routes=straight(*s.declare(names(more), single=True)), rate=200, size=[20, 3000], window=256, impatient=True)
-    before = workload(s)["queues"]
+    workload(s)
     for case in s.r.sample(["departing", "target", "both", "rack"] * passes, 4 * passes):
         first = s.any()
         leaving = [n for n in s.members() if n.rack == first.rack] if case == "rack" else [first]
         gone = [first] * (case != "target")
         s.throttle("1MiB/s")
+        before = s.must(s.placement)  # Copies may have moved to a new node since the cluster was last seen at rest.
         s.kill(*gone, how=s.r.choice(["kill", "power"]))
         time.sleep(s.r.uniform(0, 3))
         need(begin_drain(s, *leaving), f"the drain was refused: {s.output[:200]}")
@@ -362,7 +363,7 @@ def dead(s, passes, more):
             for node in leaving:
                 s.retire(node)
                 s.start(s.make(int(node.rack[1:])))
-        before = s.rest()["queues"]
+        s.rest()
 
 
 @act("storm-3", load=0.7, nodes=3, racks=3)

@@ -14,7 +14,7 @@ import pika
 
 from acts import act, begin_drain, end_drain, inflict, states, workload
 from harness import ATTACKER, PASSWORD, GiB, MiB, Node, fresh_secret, names, need, shell, wait_for
-from workloads import add_user, features, mishaps, revoke, straight, try_login
+from workloads import add_user, features, mishaps, ranked, revoke, straight, try_login
 
 
 def steady(s, count=12):
@@ -69,6 +69,7 @@ def roll(s):
     s.expect("roll-stops", "the exit code and the number of steps, with a node dead", [code, len(steps)], [3, 0])
     s.rest()
     for what, trouble in {"another node loses power": lambda step: s.kill(s.any(*step), how="power"), "a node returns with an empty disk": lambda step: s.wipe(step[0])}.items():
+        s.expect("roll", "a dry run exits with 0 within a minute of the last restart", wait_for(lambda: rolled("--dry-run")[0] == 0, 60), True)
         code, steps = rolled("--timeout", "20s", meanwhile=trouble)
         s.expect("roll-stops", f"the exit code and the number of steps, when {what} in the first", [code, len(steps)], [1, 1])
         s.rest()
@@ -134,6 +135,24 @@ def unanswered(s):
     wait_for(s.lab.converged, 10)
     time.sleep(2)
     s.expect("in-use", "the length of a queue with x-expires of 20 s, which had a consumer until all nodes stopped for 25 s", length("kept"), 0)
+    s.rest()
+
+
+@act("slow-consumers", load=0.2)
+def slow_consumers(s):
+    """Consumers on every node always hold their whole prefetch, while nodes freeze or are cut off for just long enough to be given up."""
+    nodes = s.boot(3, 3)
+    queues = s.declare(names(6, "slow"), single=True) + s.declare(names(3, "ranked"), {"x-max-priority": 5}, single=True, ranks=[0, 5])
+    active = s.declare(["active"], {"x-single-active-consumer": True}, active=True)
+    s.fill(queues + active, 600, routes=straight(*queues[:6], *active) * 3 + [route for q in queues[6:] for route in ranked(q, 1, 2, 5)])
+    for queue, node in [*zip(queues, nodes * 3), *zip(active * 3, nodes)]:
+        s.order("consumer", group="load", node=node.name, queue=queue, prefetch=5, rate=s.r.choice([0.3, 1, 3]), requeue=0.1)
+    s.rest()
+    for fault, node in s.r.sample([(fault, node) for fault in ("pause", "isolate", "one-way") for node in nodes], 9):
+        inflict(s, fault, node)
+        time.sleep(s.r.uniform(5.5, 9))
+        s.mend()
+        time.sleep(s.r.uniform(3, 7))
     s.rest()
 
 

@@ -254,9 +254,11 @@ def a_message_that_comes_20_ms_early(j, events, r):
 
 
 @plant("delay-late", act="deep-features")
-def a_message_that_comes_two_minutes_late(j, events, r):
+def a_message_that_is_later_than_all_faults_explain(j, events, r):
     d = r.choice([d for d in waited(j, "due") if d["q"] == "due" and d["t"] < j.kind["away"][0]["t"]])
-    return change(d, events, t=d["t"] + 120 + sum(b - a + 10 for a, b, _ in j.faults()))
+    late = d["t"] + 15 + sum(b - a + 10 for a, b, _ in j.faults())
+    j.kind["stopping"][0]["t"] = late
+    return change(d, events, t=late)
 
 
 @plant("delay-order", act="deep-features")

@@ -341,3 +341,6 @@ Yet to be checked independently.
 - `TestALateJoinFromAWipedDiskDoesNotKeepItsSuccessorOut` waited for the wiped disk to take the name back, which was the bug, and then for the successor to regain it.
   It now requires the successor to hold the name at every moment.
 - The black box's `foundAlone` ran `init` while the other nodes in `--join` were off, which is now refused. The founder's first run now names only itself. Its later runs, which the scenes judge, have the same flags as before.
+
+The new storm `TestLifetimes` failed on seed 535, of 560, with a queue that was not empty at the end. Its reader had left just as the faults ended, and its last ack was lost, so nobody
+read that message again. A reader now stays after the last round. Every check is unchanged.

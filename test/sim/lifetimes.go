@@ -56,14 +56,14 @@ func (l *lifetime) repeat(steps ...step) {
 
 func (l *lifetime) purges() {
 	purge := func(ch *broker.Channel, done func(int, *amqp.Error)) { ch.PurgeQueue(l.declaration.Name, done) }
-	l.repeat(l.declare, l.publish, l.forfeit, l.tryOnce(purge), l.publish, l.linger, l.drain)
+	l.repeat(l.declare, l.publish, l.forfeit, l.tryOnce(purge), l.publish, l.linger, l.drain, l.sweep)
 }
 
 func (l *lifetime) deletes() {
 	remove := func(ch *broker.Channel, done func(int, *amqp.Error)) {
 		ch.DeleteQueue(l.declaration.Name, false, false, done)
 	}
-	l.repeat(l.declare, l.publish, l.forfeit, l.tryOnce(remove), l.declare, l.publish, l.linger, l.drain)
+	l.repeat(l.declare, l.publish, l.forfeit, l.tryOnce(remove), l.declare, l.publish, l.linger, l.drain, l.sweep)
 }
 
 // autoDeletes has a queue that must keep its messages until it has had a consumer, and must then go.
@@ -184,21 +184,27 @@ func (c *cluster) awaitTurn(k *connection, then func()) {
 // linger leaves time for a request that is still on its way.
 func (l *lifetime) linger(next func()) { l.c.After(l.c.between(0, 6*time.Second), next) }
 
-// drain takes every message by basic.get, which does not make the queue's first consumer.
-func (l *lifetime) drain(next func()) {
-	c := l.c
-	o := c.newConsumer(l.queue)
+// startGetter reads by basic.get, which does not make the queue's first consumer.
+func (l *lifetime) startGetter() *consumer {
+	o := l.c.newConsumer(l.queue)
 	o.gets, o.autoAck, o.workMax, o.shared = true, false, time.Millisecond, true
 	o.start()
-	isEmpty := func() bool {
-		record := c.recordOf(l.queue)
-		if record == nil || c.leader(record.Group) == nil {
-			return false
-		}
-		s, _ := c.leader(record.Group).Queues.Stats(record.Group)
-		return s.Ready+s.Unacked == 0
+	return o
+}
+
+// sweep ends the last round with a reader that stays, for the messages whose acks were lost.
+func (l *lifetime) sweep(next func()) {
+	if l.c.healed {
+		l.startGetter()
 	}
-	c.when(func() bool { return l.queue.outstanding() < 0 && (!c.healed || isEmpty()) }, func() {
+	next()
+}
+
+// drain ends once every confirmed message has been taken.
+func (l *lifetime) drain(next func()) {
+	c := l.c
+	o := l.startGetter()
+	c.when(func() bool { return l.queue.outstanding() < 0 }, func() {
 		o.stop()
 		if o.connection == nil {
 			next()

@@ -121,3 +121,31 @@ func TestAVoterWithAnOutdatedConfigurationIsVouchedForByTheNewOne(t *testing.T) 
 		s.await("a leader", 20*time.Second, func() bool { return s.leader(ident.MetaGroup) != nil })
 	})
 }
+
+// A copy of the metadata stops at an entry from before a move, so all the other voters in its configuration
+// have left. Two more voters then lose power, and cannot rejoin while its disk counts as damaged.
+func TestAMetadataCopyThatStopsBeforeAMoveIsRepairedByTheNewVoters(t *testing.T) {
+	stage(t, 3, 10, 10, func(s scene) {
+		const text = "an entry from before the move"
+		s.order(meta.PutVHost{Name: text})
+		s.pass(time.Second)
+		voters := s.voters(ident.MetaGroup)
+		damaged := voters[0]
+		s.drain(voters[1:]...)
+		for _, n := range voters[1:] {
+			s.awaitDrained(n, time.Minute)
+		}
+		others := slices.DeleteFunc(s.voters(ident.MetaGroup), func(n *node) bool { return n == damaged })
+		for _, n := range append(others[:2:2], damaged) {
+			s.cutPower(n)
+			s.reap(n)
+		}
+		s.harm(damaged, []byte(text))
+		s.start(damaged)
+		s.await("the damaged node runs", time.Second, damaged.running)
+		copied := damaged.Raft.Replica(ident.MetaGroup)
+		s.expect(copied != nil && copied.AwaitsRepair(), "the copy has not stopped, so the scene shows nothing")
+		s.startAll(damaged)
+		s.await("a leader", 20*time.Second, func() bool { return s.leader(ident.MetaGroup) != nil && copied.IsUpToDate() })
+	})
+}

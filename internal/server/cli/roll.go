@@ -23,6 +23,9 @@ import (
 // rollLeaderlessPatience is far longer than an election. No step of a roll takes the metadata's majority away.
 const rollLeaderlessPatience = 10 * time.Second
 
+// rollVerdictsMax is how often a plan asks whether some nodes can be spared. That takes about 3 s.
+const rollVerdictsMax = 30
+
 func roll() *cobra.Command {
 	var r roller
 	cmd := &cobra.Command{
@@ -128,7 +131,7 @@ func (r *roller) plan(sel admin.Selection) (steps [][]meta.NodeStatus, err error
 		return nil, err
 	}
 	for _, rack := range racks {
-		verdict, err := r.verdict(rack)
+		verdict, err := r.lastingVerdict(rack)
 		if err != nil {
 			return nil, err
 		}
@@ -137,7 +140,7 @@ func (r *roller) plan(sel admin.Selection) (steps [][]meta.NodeStatus, err error
 			continue
 		}
 		for one := range slices.Chunk(rack, 1) {
-			if verdict, err = r.verdict(one); err != nil {
+			if verdict, err = r.lastingVerdict(one); err != nil {
 				return nil, err
 			}
 			if !verdict.Safe {
@@ -178,6 +181,17 @@ func (r *roller) choose(nodes []meta.NodeStatus, sel admin.Selection) (racks [][
 func (r *roller) verdict(nodes []meta.NodeStatus) (verdict admin.StopVerdict, err error) {
 	err = r.post(r.ctx, "/v1/safe-to-stop", admin.Selection{Nodes: namesOf(nodes)}, &verdict)
 	return verdict, err
+}
+
+// lastingVerdict believes a no only once it has lasted. The cluster also says no while it is in doubt,
+// as it is of a copy that has just restarted, and that is no reason to refuse a roll or to split a rack.
+func (r *roller) lastingVerdict(nodes []meta.NodeStatus) (admin.StopVerdict, error) {
+	for asked := 1; ; asked++ {
+		if verdict, err := r.verdict(nodes); err != nil || verdict.Safe || asked == rollVerdictsMax {
+			return verdict, err
+		}
+		sleep(r.ctx, pollEvery)
+	}
 }
 
 // take restarts some nodes together, and returns once the cluster has been seen to be well with them.

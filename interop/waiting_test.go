@@ -81,6 +81,7 @@ func TestDelaysHoldThroughFaults(t *testing.T) {
 	tr.consume()
 	tr.publish()
 	tr.loseLeaders(h, delayQueue)
+	tr.stopPublishing()
 	tr.finish(spread)
 }
 
@@ -102,17 +103,20 @@ func TestPrioritiesHoldThroughFaults(t *testing.T) {
 			tr.loseLeaders(h, tr.streams[0].queue)
 
 			// Once the consumers have left and all is given back, the rest must come strictly by priority.
+			// On a busy machine the publishers may not have got ahead of the consumers, so they go on until there is a backlog.
 			tr.stopConsuming()
 			for _, s := range tr.streams {
-				eventually(t, "nothing is held", func() bool {
+				eventually(t, "nothing is held, and there is a backlog", func() bool {
 					var q struct {
 						Consumers int
 						Held      int `json:"messages_unacknowledged"`
+						Ready     int `json:"messages_ready"`
 					}
-					return apiOf(h.node(0)).try(t, "GET /api/queues/%2F/"+s.queue, "", &q) == 200 && q.Held+q.Consumers == 0
+					return apiOf(h.node(0)).try(t, "GET /api/queues/%2F/"+s.queue, "", &q) == 200 && q.Held+q.Consumers == 0 && q.Ready >= 1000
 				})
 				s.sortedFrom = len(s.arrivals)
 			}
+			tr.stopPublishing()
 			tr.slow.Store(false)
 			tr.consume()
 			tr.finish(0)
@@ -304,7 +308,7 @@ func (tr *traffic) consume() {
 	}
 }
 
-// loseLeaders drains a queue's leader and kills the next, with traffic before, between and after. Then it stops the publishers.
+// loseLeaders drains a queue's leader and kills the next, with traffic before, between and after.
 func (tr *traffic) loseLeaders(h *herd, queue string) {
 	awaitTraffic := func() {
 		confirmed, arrived := tr.confirmed.Load()+50_000, tr.arrived.Load()+10_000
@@ -315,6 +319,9 @@ func (tr *traffic) loseLeaders(h *herd, queue string) {
 	awaitTraffic()
 	h.kill(h.named(h.placement(tr.t, queue).Leader))
 	awaitTraffic()
+}
+
+func (tr *traffic) stopPublishing() {
 	tr.stop.Store(true)
 	tr.publishers.Wait()
 }

@@ -323,6 +323,7 @@ These are the author's reasons, and still need another reader. No limit, workloa
 | `TestACrowdFromOneAddressWaitsForPlaces` gives handshakes an hour's grace | It needed 400 logins to end within the usual second, and failed 2 of 60 runs on a busy machine. The new `TestAHandshakeIsSafeFromItsOwnOriginForASecond` checks that second exactly, on a false clock. |
 | `TestAStalePasswordBehindABalancerThroughADrain` counts the connections once the drained node has none | A client can be back before its old node has seen the end of its old connection, which made 16 of 15. It still requires exactly 15, and each client back within a second. |
 | Celery's `countdown.py` asks for confirms when it sends a task. Its worker keeps the defaults | It sent without confirms through a drain and a kill, and required every task to run. No broker promises that. With no pause between tasks it failed 11 of 16 runs before, and none of 16 after. |
+| `TestPrioritiesHoldThroughFaults` stops its publishers after its consumers, once each queue has a backlog of 1,000 | It took for granted that they outrun the consumers, and on an overloaded machine they did not. The faults, the traffic around them and the checks are the same. |
 | `TestIdenticalLoginsHashOnce` has four slots | Stricter. With one slot it passed even if identical logins were hashed side by side. |
 ## What a gateway may do after a fence
 

@@ -118,6 +118,13 @@ func (s *scene) blockedWaiting(v *view) meta.Blocked {
 			reason = w.reason // An answer may yet be enough.
 		}
 	}
+	if reason == reconcile.Rejoining {
+		// A copy's report may be from before it heard from a node that is up. No waiver gives up such a node's answer.
+		isUp := func(id ident.Node) bool { n, known := s.Node(id); return known && !n.Down }
+		if awaited = slices.DeleteFunc(awaited, isUp); len(awaited) == 0 {
+			return blockedFor(v, reconcile.Unregistered, nil)
+		}
+	}
 	slices.Sort(awaited)
 	names := s.names(awaited)
 	slices.SortFunc(names, compareNames)

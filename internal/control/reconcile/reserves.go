@@ -41,6 +41,7 @@ func (g *group) crowds(leaver, successor replica) bool {
 // endReserves returns the step that leads back to an odd number of voters, or Done if none is due.
 func (g *group) endReserves() Step {
 	successor, late := g.first(replica.promotableReserve), g.first(replica.catchingUpReserve)
+	leaver := g.first(func(r replica) bool { return r.readyReserve() && !r.wanted })
 	votersUp := g.upVoters == g.voters
 	switch {
 	case g.leader.promotableReserve():
@@ -51,6 +52,8 @@ func (g *group) endReserves() Step {
 		return wait(CatchingUp, late.Node)
 	case g.leader.Reserve:
 		return g.change(member.Promote, g.leader)
+	case leaver.exists() && g.first(replica.downStayer).exists():
+		return g.change(member.Promote, leaver) // Its copy is needed until that voter is back or replaced.
 	case successor.exists():
 		return g.change(member.Promote, successor)
 	case votersUp && g.complete():

@@ -26,6 +26,10 @@ type leaderless struct {
 	lying bool
 	// restartAfter, unless it is zero, is the delivery at which the connection breaks and the lies begin again.
 	restartAfter int
+	// replaying has it answer as a queue that has not yet replayed its log. It counts the messages, but not the
+	// consumer of the broken connection, which keeps its messages until another has had a delivery.
+	replaying bool
+	ghost     net.Conn
 }
 
 func (p *leaderless) before(t *testing.T, s side) side {
@@ -49,10 +53,13 @@ func (p *leaderless) forward(client net.Conn, address string) {
 	if err != nil {
 		return
 	}
-	defer server.Close()
 	go func() {
 		io.Copy(server, client)
-		server.Close()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if server != p.ghost {
+			server.Close()
+		}
 	}()
 	const headerBytes, methodFrame = 7, 1
 	for r := bufio.NewReader(server); ; {
@@ -61,7 +68,7 @@ func (p *leaderless) forward(client net.Conn, address string) {
 			return
 		}
 		frame := make([]byte, headerBytes+encoding.BigEndian.Uint32(header[3:])+1)
-		if _, err := io.ReadFull(r, frame); err != nil || frame[0] == methodFrame && !p.alter(frame[headerBytes:len(frame)-1]) {
+		if _, err := io.ReadFull(r, frame); err != nil || frame[0] == methodFrame && !p.alter(server, frame[headerBytes:len(frame)-1]) {
 			return
 		}
 		client.Write(frame)
@@ -69,17 +76,24 @@ func (p *leaderless) forward(client net.Conn, address string) {
 }
 
 // alter reports false if the connection is to break.
-func (p *leaderless) alter(method []byte) bool {
+func (p *leaderless) alter(server net.Conn, method []byte) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
+	case bytes.HasPrefix(method, declareOK) && p.lying && p.replaying:
+		clear(method[len(method)-4:])
 	case bytes.HasPrefix(method, declareOK) && p.lying:
 		clear(method[len(method)-8:])
 	case bytes.HasPrefix(method, consumeOK):
 		p.lying = false
 	case bytes.HasPrefix(method, deliver):
+		if p.ghost != nil {
+			p.ghost.Close()
+		}
 		p.restartAfter--
-		p.lying = p.restartAfter == 0
+		if p.lying = p.restartAfter == 0; p.lying && p.replaying {
+			p.ghost = server
+		}
 		return !p.lying
 	}
 	return true
@@ -96,6 +110,7 @@ func TestTheMoverDoubtsASourceThatSaysItIsEmpty(t *testing.T) {
 		"of a single message":    {&leaderless{lying: true}, 1, nil},
 		"under a delivery limit": {&leaderless{lying: true}, 100, table{"x-delivery-limit": 0}},
 		"in mid-move":            {&leaderless{restartAfter: 50}, 100, nil},
+		"of consumers":           {&leaderless{restartAfter: 50, replaying: true}, 100, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			from, to := startLoneDrover(t), startLoneDrover(t)

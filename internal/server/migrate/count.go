@@ -11,6 +11,9 @@ import (
 
 // RabbitMQ says "no messages and no consumers" of a quorum queue that has no leader, or is slow to answer.
 // So the mover believes that a queue is empty only from an answer that counts a consumer of its own.
+//
+// Just after a crash it may also answer from an older state, which lacks the mover's last consumer. A new consumer
+// would then pass the messages that the old one still holds. So a probe also comes first after a lost source.
 
 // probeWait is how long a probe waits for a delivery, before each question and after the last.
 const probeWait = 5 * time.Millisecond
@@ -26,13 +29,14 @@ func isEmptyToItsConsumer(state amqp091.Queue) bool {
 // count returns a queue's true counts at the source, and puts them in its account.
 func (w *worker) count(ctx context.Context, q *queue) (state amqp091.Queue, err error) {
 	err = retry(ctx, func() error {
-		if state, err = w.from.inspect(ctx, q); err != nil || !mayBeMadeUp(state) {
+		if state, err = w.from.inspect(ctx, q); err != nil || state.Consumers > 0 || state.Messages > 0 && !q.lostSource {
 			return err
 		}
 		empty, err := w.probe(ctx, q)
 		if err != nil {
 			return err
 		}
+		q.lostSource = false
 		if state, err = w.awaitRelease(ctx, q); err == nil && !empty && mayBeMadeUp(state) {
 			return errUncounted
 		}
@@ -66,7 +70,7 @@ func (w *worker) probe(ctx context.Context, q *queue) (empty bool, _ error) {
 			return true, nil
 		}
 		state, err := look(in.Channel, q.Name)
-		if err != nil || state.Consumers > 1 {
+		if err != nil {
 			return false, err
 		}
 		if answers++; !isEmptyToItsConsumer(state) {
@@ -80,7 +84,7 @@ func (w *worker) probe(ctx context.Context, q *queue) (empty bool, _ error) {
 //
 // A consumer that died with its node may still hold earlier messages, so a message's first delivery waits for
 // that consumer's end, and returns behind them. But a redelivery is the first of those that have returned, and
-// RabbitMQ 3 would return it behind the others. And under a delivery limit, a return could drop the message.
+// RabbitMQ 3 would return it behind the others. And under a delivery limit of zero, a return would drop the message.
 func (w *worker) settleProbed(ctx context.Context, q *queue, in *receiver, batch []amqp091.Delivery) error {
 	alone := false
 	for began := time.Now(); time.Since(began) < releasePatience; time.Sleep(retryEvery / 10) {
@@ -92,7 +96,7 @@ func (w *worker) settleProbed(ctx context.Context, q *queue, in *receiver, batch
 			break
 		}
 	}
-	if isFirst := alone && batch[0].Redelivered; !isFirst && !q.limitsDeliveries {
+	if isFirst := alone && batch[0].Redelivered; !isFirst && !q.dropsReturns {
 		return nil
 	}
 	if err := in.Cancel(ownName, false); err != nil {

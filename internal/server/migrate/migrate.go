@@ -74,8 +74,11 @@ func (a Account) Pending() bool {
 // queue is one of the source's. Only the worker that has it writes its account, under Job.mu.
 type queue struct {
 	Account
-	window           int
-	limitsDeliveries bool
+	window int
+	// dropsReturns says that its delivery limit is zero.
+	dropsReturns bool
+	// lostSource says that its last consumer was lost, and that no probe has seen that consumer gone.
+	lostSource bool
 }
 
 // Job is one run of a migration. Report may be called from any goroutine.

@@ -61,7 +61,7 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 		if fruitless++; q.Moved > before {
 			fruitless = 0
 		}
-		if !errors.Is(err, errSourceLost) || fruitless == fruitlessMax || !sleep(ctx, retryEvery) {
+		if q.lostSource = errors.Is(err, errSourceLost); !q.lostSource || fruitless == fruitlessMax || !sleep(ctx, retryEvery) {
 			return err
 		}
 	}

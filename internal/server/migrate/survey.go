@@ -185,11 +185,13 @@ type listed struct {
 	Policy            any `json:"effective_policy_definition"` // Some versions give an empty one as a list.
 }
 
-// has reports whether an argument or a policy gives the queue a setting.
-func (l listed) has(setting string) bool {
+// values returns what the queue's argument and its policy give for a setting, if they give it.
+func (l listed) values(setting string) []any {
 	policy, _ := l.Policy.(map[string]any)
-	return l.Arguments["x-"+setting] != nil || policy[setting] != nil
+	return slices.DeleteFunc([]any{l.Arguments["x-"+setting], policy[setting]}, func(v any) bool { return v == nil })
 }
+
+func (l listed) has(setting string) bool { return len(l.values(setting)) > 0 }
 
 func (j *Job) listQueues(context.Context) error {
 	// An exclusive queue ends with its connection, and no other may even count it.
@@ -198,7 +200,7 @@ func (j *Job) listQueues(context.Context) error {
 	var expiring, delaying, limited []string
 	for _, l := range all {
 		q := &queue{Account: Account{VHost: l.VHost, Name: l.Name, Left: l.Messages, Skipped: j.reasonToSkip(l)}, window: j.Window}
-		q.limitsDeliveries = l.has("delivery-limit")
+		q.dropsReturns = slices.Contains(l.values("delivery-limit"), any(0.0))
 		if l.Bytes > 0 {
 			q.window = min(j.Window, max(1, l.Messages*windowBytes/l.Bytes))
 		}
@@ -211,7 +213,7 @@ func (j *Job) listQueues(context.Context) error {
 		case l.has("message-ttl"):
 			expiring = append(expiring, l.path())
 		}
-		if q.limitsDeliveries {
+		if l.has("delivery-limit") {
 			limited = append(limited, l.path())
 		}
 	}

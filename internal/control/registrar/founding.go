@@ -19,6 +19,8 @@ const (
 	canvassPeriod    = 100 * time.Millisecond
 	// A node keeps a pledge for pledgeLasts after it was asked. The asker counts on it for half as long.
 	pledgeLasts = 4 * time.Second
+	// supportersKey holds the disks whose pledges let this node found its cluster.
+	supportersKey = "registrar/supporters"
 	// probesMax is more addresses than one node has. Some operators list every node as a seed.
 	probesMax = 4
 )
@@ -32,6 +34,7 @@ var ErrClusterExists = errors.New("there is a cluster already")
 type Founding struct {
 	loop  loop.Loop
 	mesh  *peer.Mesh
+	store Store
 	seeds []string
 	known func() bool
 
@@ -40,6 +43,8 @@ type Founding struct {
 
 	// support has, for each seed, when the question was asked that it last answered with a pledge.
 	support map[string]time.Duration
+	// supporters has the node that gave each of those answers.
+	supporters map[string]ident.Node
 	// resumeAt is when this node may ask again, after it has given way to another.
 	resumeAt   time.Duration
 	metCluster bool
@@ -59,8 +64,8 @@ type canvass struct {
 }
 
 // NewFounding starts answering other founders. known reports whether this node has heard of a cluster.
-func NewFounding(l loop.Loop, mesh *peer.Mesh, seeds []string, known func() bool) *Founding {
-	f := &Founding{loop: l, mesh: mesh, seeds: seeds, known: known, support: map[string]time.Duration{}}
+func NewFounding(l loop.Loop, mesh *peer.Mesh, store Store, seeds []string, known func() bool) *Founding {
+	f := &Founding{loop: l, mesh: mesh, store: store, seeds: seeds, known: known, support: map[string]time.Duration{}, supporters: map[string]ident.Node{}}
 	mesh.Handle(peer.Founding, f.receive)
 	return f
 }
@@ -79,6 +84,7 @@ func (f *Founding) await(deadline time.Duration, done func(error)) {
 	case f.metCluster || f.known():
 		done(ErrClusterExists)
 	case contends && len(lacking) == 0:
+		f.store.Put(supportersKey, meta.Encode(f.supporters))
 		done(nil)
 	case now >= deadline && contends:
 		done(fmt.Errorf("no cluster was bootstrapped, because %s in the node's --join did not confirm that there is none yet: "+
@@ -144,6 +150,6 @@ func (f *Founding) receive(from ident.Node, data []byte) {
 	case c.InCluster:
 		f.metCluster = true
 	case f.heed(c.PledgedTo) && c.AskedAt <= f.loop.Now():
-		f.support[c.Seed] = max(f.support[c.Seed], c.AskedAt)
+		f.support[c.Seed], f.supporters[c.Seed] = max(f.support[c.Seed], c.AskedAt), from
 	}
 }

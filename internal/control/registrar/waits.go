@@ -109,15 +109,29 @@ func (w *Waits) review() {
 //
 // A node that has never joined may be a member that has lost its disk, so one such answer shows nothing. But
 // newcomers cannot join while the metadata waits for them. So they are left out if there are newcomersMin.
+// So is one that has the disk with which it supported the founding, if some other node has joined and so must answer.
 func (w *Waits) SeedNodes() (nodes []ident.Node) {
 	growing := len(slices.Compact(slices.Sorted(maps.Values(w.newcomers)))) >= newcomersMin
 	for _, seed := range w.opts.Seeds {
 		known := seed == w.mesh.Addr() || slices.ContainsFunc(w.records(), func(n meta.Node) bool { return n.Addr == seed })
-		if isNewcomer := growing && w.newcomers[seed] != 0; !known && !isNewcomer {
+		isNewcomer := w.newcomers[seed] != 0 && (growing || w.isSupporter(seed) && w.hasOtherMember())
+		if !known && !isNewcomer {
 			nodes = append(nodes, cmp.Or(w.atSeed[seed], ident.AtAddress(seed)))
 		}
 	}
 	return nodes
+}
+
+// isSupporter reports whether the newcomer at a seed is the disk that was there when this node founded the cluster.
+func (w *Waits) isSupporter(seed string) bool {
+	var supporters map[string]ident.Node
+	return meta.Decode(w.store.Get(supportersKey), &supporters) == nil && supporters[seed] == w.newcomers[seed]
+}
+
+func (w *Waits) hasOtherMember() bool {
+	isOther := func(n ident.Node) bool { return n != w.mesh.Self() }
+	return slices.ContainsFunc(slices.Collect(maps.Values(w.atSeed)), isOther) ||
+		slices.ContainsFunc(w.records(), func(n meta.Node) bool { return isOther(n.ID) && !n.Departing() })
 }
 
 func (w *Waits) seedOf(n ident.Node) string {

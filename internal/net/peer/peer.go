@@ -228,6 +228,13 @@ func (m *Mesh) SetCluster(c ident.Cluster) {
 	}
 }
 
+// StoreCluster writes what SetCluster would, but no frame names the cluster until that is called or the node restarts.
+func (m *Mesh) StoreCluster(c ident.Cluster) {
+	id := m.id
+	id.Cluster = c
+	id.save(m.store)
+}
+
 // Handle names the receiver of one kind of message. It may keep the message,
 // which pins the frame that it came in, but must not change it.
 func (m *Mesh) Handle(k Kind, f func(from ident.Node, msg []byte)) { m.handlers[k] = f }

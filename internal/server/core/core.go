@@ -224,7 +224,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 	c.synced()
 	c.Feed = feed.New(l, c.Mesh, c.Log, feed.Options{Name: cfg.Name, Rack: cfg.Rack, Release: cfg.Release, Versions: cfg.Versions, Seeds: cfg.Seeds, Latency: cfg.Latency, Health: c.Health, Log: cfg.Log})
 	c.Feed.OnCluster(c.followUpgrade)
-	c.founding = registrar.NewFounding(l, c.Mesh, cfg.Seeds, c.Feed.Known)
+	c.founding = registrar.NewFounding(l, c.Mesh, c.Log, cfg.Seeds, c.knowsOfCluster)
 	c.controller = controller.New(l, c.Mesh, controller.Options{
 		RefusalToGrow: c.refusalToGrow,
 		RepairAfter:   cfg.RepairAfter, Neighbours: cfg.Neighbours, CatalogBytesMax: cfg.Plan.Catalog, Log: cfg.Log,
@@ -383,7 +383,7 @@ const initWait = time.Second
 
 // Init bootstraps a cluster with this node as its only member, unless it or one of its seeds knows of one.
 func (c *Core) Init(admin meta.User, done func(bootstrapped bool, err error)) {
-	if c.Feed.Known() {
+	if c.knowsOfCluster() {
 		done(false, nil)
 		return
 	}
@@ -418,11 +418,18 @@ func (c *Core) found(admin meta.User, done func(bootstrapped bool, err error)) {
 		done(false, err)
 		return
 	}
-	c.Mesh.SetCluster(cluster)
-	c.Feed.Bootstrapped()
-	c.config.Log.Info("bootstrapped a cluster", "cluster", cluster)
-	c.Log.Sync(func() { done(true, nil) })
+	// No node may hear of a cluster that a power cut could take back, since it would support no other founder.
+	c.Mesh.StoreCluster(cluster)
+	c.Log.Sync(func() {
+		c.Mesh.SetCluster(cluster)
+		c.Feed.Bootstrapped()
+		c.config.Log.Info("bootstrapped a cluster", "cluster", cluster)
+		done(true, nil)
+	})
 }
+
+// knowsOfCluster also counts one that this node is in the middle of founding.
+func (c *Core) knowsOfCluster() bool { return c.Feed.Known() || c.Raft.Replica(ident.MetaGroup) != nil }
 
 // Joined reports whether the node has had the feed in this run. Any goroutine may ask.
 func (c *Core) Joined() bool { return c.joined.Load() }

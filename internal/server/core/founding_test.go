@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -117,6 +118,50 @@ func TestARebootedFounderGoesOnOnceTwoNewcomersHaveAnswered(t *testing.T) {
 		}
 		r.await("the newcomers join", r.add(nil).Joined)
 	})
+}
+
+func TestAPowerCutBeforeTheLastSeedHasJoinedNeedsNoOperator(t *testing.T) {
+	for seed := range uint64(12) {
+		r := newWorld(t, seed)
+		for range 3 {
+			r.add(joining("n0", "n1", "n2"))
+		}
+		founder, early, late := r.nodes[0], r.nodes[1], r.nodes[2]
+		founder.loop.Post(func() { founder.Init(meta.User{Name: "admin"}, func(bool, error) { late.cut = true }) })
+		r.await("one node joins", early.Joined)
+		r.crash(r.nodes...)
+		if keepsItsDisk := seed%2 == 0; keepsItsDisk {
+			r.start(r.nodes...)
+			r.await("the last node joins", late.Joined)
+			continue
+		}
+		late.disk = memdisk.New()
+		r.start(r.nodes...)
+		if r.RunFor(time.Minute); late.Joined() {
+			r.Fatal("an empty disk has ended the wait")
+		}
+	}
+}
+
+func TestInitCanBeRepeatedIfAPowerCutTookTheFirstBack(t *testing.T) {
+	for seed := range uint64(12) {
+		r := newWorld(t, seed)
+		for range 3 {
+			r.add(joining("n0", "n1", "n2"))
+		}
+		founder := r.nodes[0]
+		r.RunFor(2 * time.Second)
+		founder.disk.Intercept(func(memdisk.Op, string) error { return syscall.EIO })
+		founder.loop.Post(func() { founder.Init(meta.User{Name: "admin"}, func(bool, error) { r.Fatal("init has answered") }) })
+		r.RunFor(time.Second)
+		r.crash(founder)
+		founder.disk.Intercept(nil)
+		r.start(founder)
+		if founded, err := r.tryInit(founder); !founded {
+			r.Fatalf("the second init founded nothing, and returned %v", err)
+		}
+		r.await("the others join", r.nodes[2].Joined)
+	}
 }
 
 func TestOneEmptyDiskAtASeedDoesNotEndTheFoundersWait(t *testing.T) {

@@ -269,7 +269,7 @@ By its independent checker. No rule or limit was eased. On the saved record of t
 |---|---|
 | `storm-3` and `storm-8` run more applications | They now include priorities, delays, a hash exchange, and the requests behind the known bugs. No application or fault was taken out, but a seed no longer makes the same choices. |
 | The judge holds order within each priority, each delay and each source of dead letters | The documents promise no more there. Every older queue has one such part, and is judged as before. |
-| The limit on a whole run is 20 minutes, not 13 | There are 46 acts, not 26. No act's own limits have changed. |
+| The limit on a whole run is 20 minutes, not 13 | There are 47 acts, not 26. No act's own limits have changed. |
 | `dead` reads where the copies are just before its first kill, and not at the last rest | It was wrong. A copy moved to a new node in between, the act then killed two of that queue's three nodes, and P3 was called broken. Every queue that has a majority of its lasting copies up must still confirm. |
 | The rule `late-purge` no longer excuses a loss by the unanswered purge | Stricter. It had excused every loss, which its planted violation showed. |
 | `roll` waits until a dry run succeeds before each roll that is to be stopped | A roll may rightly refuse to begin while a restarted copy catches up. The act then staged nothing. The wait is limited to a minute. |

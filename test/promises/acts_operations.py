@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pika
 
-from acts import act, begin_drain, end_drain, inflict, states, workload
+from acts import act, begin_drain, end_drain, inflict, states, storm, workload
 from harness import ATTACKER, PASSWORD, GiB, MiB, Node, fresh_secret, names, need, shell, wait_for
 from workloads import add_user, features, mishaps, ranked, revoke, straight, try_login
 
@@ -203,10 +203,8 @@ def recovered(s, *words):
     s.expect("after-recovery", f"recover {' '.join(words[-3:])} exits with 0 within a minute", wait_for(lambda: s.cli("recover", *words, timeout=60) == 0, 60), True)
 
 
-@act("after-recovery", load=0.3)
-def after_recovery(s):
+def recoveries(s):
     """Queues are recovered, twice over, and go on confirming. The disks that were given up return, one of them with a deletion. Then the power goes."""
-    s.boot(9, 9)
     s.fill(s.declare(names(120), single=True), 2)
     indirect = []  # Sources of dead letters and delayed exchanges are recovered too, and so are their targets.
     with s.connect(s.any()) as connection:
@@ -258,6 +256,19 @@ def after_recovery(s):
     inflict(s, "blackout", None)
     s.rest()
     s.delaying += [r["exchange"] for r in indirect if "delay" in r]
+
+
+@act("after-recovery", load=0.3)
+def after_recovery(s):
+    s.boot(9, 9)
+    recoveries(s)
+
+
+@act("storm-recovered", load=0.8)
+def storm_recovered(s):
+    """A storm over queues that have been recovered, while publishers go on."""
+    storm(s, 9, 9, seconds=100, applications=recoveries)
+    s.record("hazard", rule="after-recovery")
 
 
 @act("metadata-recovery", load=0.3)

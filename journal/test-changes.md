@@ -273,6 +273,8 @@ By its independent checker. No rule or limit was eased. On the saved record of t
 | `dead` reads where the copies are just before its first kill, and not at the last rest | It was wrong. A copy moved to a new node in between, the act then killed two of that queue's three nodes, and P3 was called broken. Every queue that has a majority of its lasting copies up must still confirm. |
 | The rule `late-purge` no longer excuses a loss by the unanswered purge | Stricter. It had excused every loss, which its planted violation showed. |
 | `roll` waits until a dry run succeeds before each roll that is to be stopped | A roll may rightly refuse to begin while a restarted copy catches up. The act then staged nothing. The wait is limited to a minute. |
+| `rotation` waits 10 s before its power cut | It was wrong. It cut the power 50 ms after the span that is judged, and a publish that was in flight counted as never confirmed. The limit of 10 s stands. |
+| `metadata-recovery` finishes the runbook before its blackout | It cut the power while four dead nodes still held copies. Queues must now wait for such nodes, because metadata that may have gone back vouches for no disk. That fix's cost is in the guarantees. **The act no longer demands that queues go on in that state.** It now drains the dead nodes first, and demands that they go on unaided then. |
 | Each node has an anchor directory of its own | All nodes of all acts shared the default, outside their namespaces, and left files there. |
 ## Founding a queue
 

@@ -300,6 +300,9 @@ def metadata_recovery(s):
     time.sleep(20)
     s.probe("after-recovery", s.streams, limit=60)
     s.record("hazard", rule="after-recovery")
+    recovered(s, "--all-blocked", "--accept-loss", "--recreate-empty")  # the runbook's other two steps
+    need(begin_drain(s, *dead), "the drain was refused")
+    end_drain(s, "drain-dead-departing", *dead)
     inflict(s, "blackout", None)
     s.mend()
     s.probe("after-recovery", s.streams, limit=60)
@@ -411,6 +414,7 @@ def rotation(s):
             s.expect("rotation", f"{node.name} shows the new certificate on {port}", ssl.get_server_certificate((node.ip, port)) == certificate.read_text(), True)
     old = replace_secret(fresh_secret())
     s.record("undisturbed", rule="rotation", what="a rotation", t0=t0)
+    time.sleep(10)  # The last of those publishes have this long to be confirmed, before the next fault.
     s.expect("rotation", "a TLS connection from before still works", kept.channel().is_open, True)
     s.kill(s.any(), how="power")
     replace_secret(fresh_secret())

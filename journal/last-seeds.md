@@ -88,16 +88,52 @@ Two more were found alongside.
 
 Batches that had not ended when their machines were needed gave no verdict: 3,800 Seeds, 30,400 Upgrade and 30,400 Cramped in the first, and about 4,300 in the later ones. No seed lost a message.
 
-- **G, open.** The metadata had lost two disks of five, or one of a pair, and needed every other voter. One of those had restarted with an outdated configuration. It waits for a majority of *that* to vouch for its disk
+- **G, [since mended](bug-metadata-voter-waits-for-old-voters.md).** The metadata had lost two disks of five, or one of a pair, and needed every other voter. One of those had restarted with an outdated configuration. It waits for a majority of *that* to vouch for its disk
   (`Evidence.hasVerdict`), and those are gone. We read this from the three final states. The cure would let a newer configuration from a peer count too, but an old disk can name an old one, so it needs the model first.
 - **H, mended.** A sick node and one that wrongly thought itself in maintenance handed the metadata back and forth 20,000 times, and so neither got news. We had let a group that comes back be handed over again at once.
-- **I, open.** The drain was accepted on disks with almost no room, and then a target had none. Status says so. Where the room went is not traced.
-- **J, open.** Two of three copies call their disks old, and status advises a waiver. The simulated operator does not agree that a majority has failed, and does nothing. Which of them is right is not traced.
+- **I, open.** The drain was accepted on disks with almost no room, and then a target had none. Status says so. See below for where the room went.
+- **J, open.** Two of three copies call their disks old, and status advises a waiver. The simulated operator does not agree that a majority has failed, and does nothing. [The operator is right](bug-late-mark-of-a-forgotten-run.md).
 - **K, mended.** A node that had missed the news of a finalized upgrade left delays and priorities out of its commands, so messages came early or out of order.
   Our first cure was a special case for delays, and the next batch found the priorities. Now every answer from the metadata carries the version.
 
 The three `Cramped` seeds have since been traced. 34563473 is [a full voter that refuses old entries](bug-full-voter-refuses-old-entries.md), and 34567457 [a copy that cannot be set aside](bug-no-room-to-set-a-copy-aside.md).
 In 34562738 a promotion made four voters, of which two were filling and had no room to finish, so that no majority could commit.
+
+## Those seeds, traced
+
+Each was played again at `c0b141e`.
+
+| seeds | cause | state |
+|---|---|---|
+| Seeds 20365676, Ambush 20371545, SickDisks 20434086 | G | [mended](bug-metadata-voter-waits-for-old-voters.md) |
+| SickDisks 9001015, at `5234f1b` | A copy of the metadata had stopped before a move, and asked only voters that had left. | [mended before](bug-stopped-metadata-copy-asks-old-voters.md) |
+| Ambush 39082754 | J | [open](bug-late-mark-of-a-forgotten-run.md) |
+| Cramped 34562738 | A move had four voters, and two of them had no room to fill. | A replacement [no longer has four](bug-rack-dies-in-drain.md). A change of size [still does](bug-steps-between-sizes.md). |
+| Cramped 34563473 | One voter is gone, and another's disk is quite full. | [open](bug-full-voter-refuses-old-entries.md) |
+| Cramped 34567457 | A diverged copy has no room to be set aside. | [open](bug-no-room-to-set-a-copy-aside.md) |
+| Upgrade 40009170 | The simulator took a node for its removed namesake. The metadata was quiet. | [the simulator is mended](test-changes.md) |
+| Drains 20325933 (I) | A queue on the target grew from 1.4 to 3.2 MB of cold files after the drain began, while its messages stayed at about 1.1 MB. Its backlog came in a burst, and was replaced by a trickle. We suspect the padding of many small spills. | The drain waits, and status names the queue and the lack of room, as [promised](../docs/capacity.md). Not changed. |
+| Drains 20353700, 20201515, 20293131 (I) | In the first, one queue's cold files also fill the target. The other two are not traced beyond a target without room. In both, the planner gave another queue 90 or more placements in five minutes. | Status names the lack of room. Not changed. |
+
+Cramped 9000002, 9000038, 9000047, 9000128, 9000176 and 9000227 failed at `5234f1b` and pass at `c0b141e`. They take another course there, so that shows little.
+
+## With reserves in every move
+
+| commit | kind | seeds | failed |
+|---|---|---|---|
+| just before `a0cb991` | the five | 41000000:41000300 | 0 |
+| `a0cb991` | Ambush, Drains, Cramped, Upgrade | 41100000:41100200 | 0 |
+| `e853ad9` | Ambush, Seeds, SickDisks, Blackout | 41200000:41200500 | 0 |
+| `e853ad9` | Ambush | 41300000:41301000 | 0. SickDisks was begun, and stopped unread. |
+| `e853ad9` | Lifetimes | 41200000:41200400 | 41200056, 41200147, 41200186 (L). The next hundred were stopped unread. |
+| `4e4d3af` | Lifetimes | 41200000:41200200 | 0 |
+| `4e4d3af` | the five, and Lifetimes | 41400000:41400300 | 0 |
+| `4e4d3af` | Drains, Cramped | 41400000:41400100, 41500000:41500300 | 0 |
+| `4e4d3af` | Ambush, Seeds, SickDisks, Blackout | 41500000:41500600 | 0 |
+
+That is 10,900 seeds, which is too few to find a failure that comes once in 30,000, as G did.
+
+- **L.** One message was left in a queue after the storm's own reader had stopped. `a044428` leaves a reader, for messages whose last ack was lost. We put these seeds with it by their last state.
 
 ## Open
 

@@ -23,7 +23,7 @@ After it has lost the source, the mover also probes before it goes on. The probe
 
 ## Test
 
-`TestTheMoverDoubtsASourceThatSaysItIsEmpty`. All five of its cases failed before.
+`TestTheMoverDoubtsASourceThatSaysItIsEmpty`. Each of its five cases failed before its fix.
 
 ## Cost
 

@@ -13,7 +13,7 @@ In a `testing/synctest` bubble, two timers that are already due corrupt the race
 
 ## Fix
 
-A refusal starts a timer only if some of its delay is left. With a runtime altered to stop at any such timer, all four packages that have a bubble pass.
+A refusal starts a timer only if some of its delay is left. With a runtime altered to stop at any such timer, every package that has a bubble passes.
 
 ## Test
 

@@ -22,3 +22,11 @@ A publish is answered only after the channel's earlier publishes with which it s
 
 A queue without a majority can now delay the confirms of a sound one, on a channel that has sent one message to both. That lasts until the message is nacked, which is 30 s.
 A message for several queues, and one that waits behind it, takes one allocation and one write to a map for each queue. A channel that sends each message to one queue pays a lookup in an empty map.
+
+Three runs in turn on a busy machine, in microseconds for a publish through a broker and its queues, without Raft, disks or sockets:
+
+| queues | before | after |
+|---|---|---|
+| 1 | 1.1, 1.3, 0.9 | 1.2, 1.1, 1.1 |
+| 3 | 2.0, 1.9, 1.4 | 2.0, 2.0, 2.3 |
+| 100 | 86, 82, 70 | 91, 78, 88 |

@@ -248,9 +248,12 @@ func (ch *Channel) Settle(tag uint64, multiple bool, o Outcome) {
 	}
 	outcome := [...]queue.Outcome{Ack: queue.Ack, Requeue: queue.Requeue, Reject: queue.Reject, Return: queue.Return}[o]
 	known := ch.ledger.take(tag, multiple, func(e entry) {
-		if ch.tx != nil {
+		switch {
+		case ch.tx != nil:
 			ch.tx.settlements = append(ch.tx.settlements, settlement{e, outcome})
-		} else {
+		case o == Requeue:
+			ch.ledger.settle(ch.ledger.trade(e), outcome)
+		default:
 			ch.ledger.settle(e, outcome)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/loop/virtual"
+	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 // fence has the second node stand still until its queues have given up on it.
@@ -72,4 +73,21 @@ func TestAFencedConsumerWhoseClientHasGoneTakesNothing(t *testing.T) {
 	successor.ok(successor.consume(Consume{Queue: "q"}))
 	successor.fill("q", nil, "1", "2", "3")
 	wantStrings(t, "deliveries", bodies(successor.deliveries), "1", "2", "3")
+}
+
+func TestAMessageThatWasGotBeforeARecoveryCanStillBeGivenBack(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fill("q", nil, "1", "2")
+	first := a.mustGet("q", false)
+	g := r.groups[r.record("q").Group]
+	g.term = member.NextEra(1, 0)
+	g.node.loop.Post(g.machine.LeaderChanged)
+	r.settle()
+
+	second := a.mustGet("q", false)
+	a.Settle(first.Tag, false, Requeue)
+	third := a.mustGet("q", false)
+	a.Settle(second.Tag, false, Requeue)
+	wantStrings(t, "gets", bodies([]Delivery{*second, *third, *a.mustGet("q", false)}), "1*", "1*", "1*")
 }

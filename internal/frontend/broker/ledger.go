@@ -71,6 +71,24 @@ func (l *ledger) adopt(d session.Delivery, con *consumer) bool {
 	return true
 }
 
+// trade is for an entry that is being given back. If it is void, and a later tag seems to have its message, the two
+// change deliveries, so that the message does go back. That is so after a recovery, when adopt cannot be sure of a
+// message. A wrong guess here costs only a flagged repeat.
+func (l *ledger) trade(e entry) entry {
+	if !e.delivery.Void() {
+		return e
+	}
+	l.index()
+	i, found := l.find(l.tags[e.delivery.Message()])
+	if !found || i >= l.passedBefore {
+		return e
+	}
+	if later := l.entries.Edit(i); later.tag > e.tag && !later.settled && later.consumer == e.consumer {
+		e.delivery, later.delivery = later.delivery, e.delivery
+	}
+	return e
+}
+
 func (l *ledger) index() {
 	if l.tags == nil {
 		l.tags, l.indexedTag = make(map[session.MessageID]uint64), 0

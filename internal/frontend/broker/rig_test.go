@@ -134,11 +134,12 @@ type group struct {
 	log     [][]byte
 	applied int
 	stalled bool
+	term    uint64
 }
 
 func (g *group) GroupID() ident.Group  { return g.record.Group }
 func (g *group) Config() member.Config { return member.Config{} }
-func (g *group) Term() uint64          { return 1 }
+func (g *group) Term() uint64          { return max(g.term, 1) }
 func (g *group) Leading() bool         { return true }
 func (g *group) Leader() ident.Node    { return g.node.mesh.Self() }
 func (g *group) Poke()                 {}

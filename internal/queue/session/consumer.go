@@ -129,7 +129,7 @@ func (d Delivery) Passed() {
 	if c.options.AutoAck {
 		d.Settle(queue.Ack)
 	}
-	if d.void() {
+	if d.Void() {
 		return
 	}
 	if c.passedBytes += d.cost; c.passedBytes >= creditBytes && !c.stopped {
@@ -157,7 +157,7 @@ func (d Delivery) Settle(o queue.Outcome) {
 		return
 	}
 	s.unsettled--
-	if d.void() {
+	if d.Void() {
 		c.settledVoid()
 		return
 	}

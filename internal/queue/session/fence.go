@@ -116,7 +116,8 @@ func (c *Consumer) settledVoid() {
 	}
 }
 
-func (d Delivery) void() bool { return d.number <= d.consumer.session.voidThrough }
+// Void reports whether the queue has taken the delivery back, at a fence or with a new epoch.
+func (d Delivery) Void() bool { return d.number <= d.consumer.session.voidThrough }
 
 // A MessageID is the same for all deliveries of one message to one session.
 type MessageID struct {
@@ -136,5 +137,5 @@ func (d Delivery) MayRepeat() bool {
 
 // Repeats reports whether d brings again the message of a delivery that a fence took back.
 func (d Delivery) Repeats(earlier Delivery) bool {
-	return d.Message() == earlier.Message() && earlier.void() && earlier.number > d.consumer.session.voided
+	return d.Message() == earlier.Message() && earlier.Void() && earlier.number > d.consumer.session.voided
 }

@@ -131,6 +131,17 @@ func TestMigrateWithRabbitMQ(t *testing.T) {
 	t.Run("refusals, and the way back", func(t *testing.T) { testThereAndBack(t, startRabbitMQ(t), startDrover(t)) })
 }
 
+// After the break a probe moves one message, through the exchange that the rest then needs.
+func TestRabbitMQIsGivenTheRestAfterAProbe(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startRabbitMQ(t)
+	s := declareStock(t, from, 1, 100)
+	s.fill(t, from, 0, 100)
+	const passwordRefused = 3
+	startMover(t, (&leaderless{restartAfter: 50}).before(t, from), to, "--window", "8").finish(t, passwordRefused)
+	s.check(t, to, 100)
+}
+
 // testThereAndBack moves a vhost that has things which Drover lacks, and then moves it back.
 func testThereAndBack(t *testing.T, rabbit, drover side) {
 	rabbit.api.do(t, "PUT /api/vhosts/shop", "", nil)

@@ -23,7 +23,7 @@ After it has lost the source, the mover also probes before it goes on. The probe
 
 ## Test
 
-`TestTheMoverDoubtsASourceThatSaysItIsEmpty`. Each of its five cases failed before its fix.
+`TestTheMoverDoubtsASourceThatSaysItIsEmpty`. Each of its five cases failed before its fix. `TestRabbitMQIsGivenTheRestAfterAProbe` guards against a fault of the first fix, whose probe deleted an exchange that the move still needed.
 
 ## Cost
 

@@ -102,8 +102,11 @@ func (w *worker) settleProbed(ctx context.Context, q *queue, in *receiver, batch
 	if err := in.Cancel(ownName, false); err != nil {
 		return err
 	}
-	out := &sender{link: &w.to, queue: q}
-	defer out.close()
+	out := w.out // A second sender would delete the exchange that both use.
+	if out == nil {
+		out = &sender{link: &w.to, queue: q}
+		defer out.close()
+	}
 	if err := w.forward(ctx, q, in, batch, out); err != nil {
 		return fmt.Errorf("at the target: %w", err)
 	}

@@ -32,6 +32,8 @@ var errSourceLost = errors.New("the source has stopped delivering")
 type worker struct {
 	job      *Job
 	from, to link
+	// out is the sender of the move that is under way, if one is.
+	out *sender
 }
 
 // move moves as many messages as the queue has now.
@@ -41,6 +43,8 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 	}
 	// The target comes first, so that the source delivers nothing that has nowhere to go.
 	out := &sender{link: &w.to, queue: q}
+	w.out = out
+	defer func() { w.out = nil }()
 	defer out.close()
 	if err := retry(ctx, out.open); err != nil {
 		return fmt.Errorf("at the target: %w", err)

@@ -240,7 +240,8 @@ Judged by someone who wrote none of these. Only these six changes were read. Eac
 
 ## Group IDs are no longer 2, 3, 4 and so on
 
-Yet to be checked independently.
+An independent check found, by reading, that the old tests took the counter for granted, and that the new ones are as strict. The random deletions now always name a group that was declared, and `TestLocateProvesDeletion` covers one that never was.
+The last test could pass by chance, but so can the design: `TestMetadataFromABackupNeitherErasesQueuesNorGivesThemAway` checks what the order stood for.
 
 - `TestLocateProvesDeletion`, and the random deletions in `controller/drain_test.go`, named groups by those numbers. They now take the IDs that were declared. The first also requires that the ID before is not gone.
 - `TestMetadataThatWentBackInTimeHarmsNoQueue` required a new group's ID to be above the forgotten ones. It now requires it to differ from them, which is what that stood for.
@@ -339,7 +340,7 @@ These await the verdict of someone who did not write them.
 | `sim` judges every empty get against the committed state, and the flag of a delivery to a closed connection. A client's close can be lost | Stricter. The older rules stay, and nothing more is drawn from the seed. |
 ## Founding, and late joins
 
-Yet to be checked independently.
+An independent check found, by reading, that the first old test required the bug, and that its successor is stricter. `foundAlone` saves the same first disk, and the run that is judged has the same flags, so it is as strict.
 
 - `TestALateJoinFromAWipedDiskDoesNotKeepItsSuccessorOut` waited for the wiped disk to take the name back, which was the bug, and then for the successor to regain it.
   It now requires the successor to hold the name at every moment.

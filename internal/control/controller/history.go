@@ -3,6 +3,7 @@ package controller
 import (
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -45,27 +46,37 @@ func (tr *tracker) whenNameIsKnown(name meta.Name, next func()) {
 // followLeader acts on a report that has been believed to come from the group's leader. Any
 // other copy may have been given up, and what it has committed may be no part of the group's history.
 func (tr *tracker) followLeader(t *track, report *meta.Report) {
-	g, eraStart := report.Group, member.EraStart(report.Config.Version)
-	switch {
-	case report.Sealed && t.record.AcceptsSeal(report.Term):
+	if report.Sealed && t.record.AcceptsSeal(report.Term) {
 		t.sealedIn = report.Term
 		tr.delete(t)
-	case eraStart == t.record.Recovery.Reserved && eraStart > t.record.Recovery.Begun: // The eras of waivers have no order.
-		tr.amend(t, meta.BeginEra{Group: g, Start: eraStart})
-	case report.Config.Generation > t.record.Generation:
-		tr.amend(t, meta.Overtake{Group: g, Generation: report.Config.Generation})
+	} else if t.amending == 0 {
+		for _, cmd := range amendments(t.record, report) {
+			t.amending++
+			tr.proposer.propose(cmd, func(meta.Outcome) { t.amending-- })
+		}
 	}
 }
 
-func (tr *tracker) amend(t *track, cmd meta.Command) {
-	if !t.amending {
-		t.amending = true
-		tr.proposer.propose(cmd, func(meta.Outcome) { t.amending = false })
+// amendments returns the commands that give a record what its leader's report shows it to lack.
+func amendments(q *meta.Queue, report *meta.Report) (commands []meta.Command) {
+	known := q.Recovery
+	if start := member.EraStart(report.Config.Version); start == known.Reserved && start > known.Begun {
+		commands = append(commands, meta.BeginEra{Group: q.Group, Start: start})
+	} else if start := member.EraStart(report.Term); start > max(known.Begun, known.Waived) && !q.Temporary() && q.Group != ident.MetaGroup {
+		commands = append(commands, meta.BeginEra{Group: q.Group, Start: start, Waiver: true})
 	}
+	reached := report.Config.Generation
+	if report.Revision >= q.Revision { // No newer record is on its way there.
+		reached = max(reached, report.Outrun)
+	}
+	if reached > q.Generation {
+		commands = append(commands, meta.Overtake{Group: q.Group, Counter: reached})
+	}
+	return commands
 }
 
 // withSeal fills in a deletion that a node has asked for. That node may have heard of the seal from a copy
-// that was given up. So a recovered queue waits, until a deadline, for its leader to report the seal too.
+// that was given up. So a queue that has had a recovery or a waiver waits, until a deadline, for its leader to report the seal too.
 func (tr *tracker) withSeal(c meta.DeleteQueue, deadline time.Duration, next func(meta.Command)) {
 	c.SealedIn = 0
 	t := tr.tracks.Get(c.Group)

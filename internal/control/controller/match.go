@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -114,6 +115,8 @@ func (m *matcher) withMatch(cmd meta.Command, dropped func(), next func(meta.Com
 		vhost = c.VHost
 	case meta.DeclareExchange:
 		vhost = c.Exchange.VHost
+	case meta.Readmit:
+		vhost = cmp.Or(c.Queue, new(meta.Queue)).VHost
 	}
 	if m.state.Policies(vhost).Len() == 0 {
 		next(cmd)
@@ -131,6 +134,8 @@ func (d *declaration) match(policies *policy.Set) (steps int) {
 	case meta.DeclareExchange:
 		c.Match, steps = policies.MatchExchange(c.Exchange.Name)
 		d.cmd = c
+	case meta.Readmit:
+		c.Queue.Match, steps = policies.MatchQueue(c.Queue.Declaration().Declaration())
 	}
 	return steps
 }

@@ -127,8 +127,8 @@ type track struct {
 	deleting             bool
 	// sealedIn is the term of a leader that has reported the queue sealed, or zero.
 	sealedIn uint64
-	// amending says that a BeginEra or an Overtake is on its way.
-	amending bool
+	// amending counts the BeginEra and Overtake commands that are on their way.
+	amending int
 }
 
 type holder struct {

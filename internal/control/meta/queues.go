@@ -195,7 +195,7 @@ func (s *State) deleteQueue(g ident.Group) bool {
 		s.Groups.disown(g)
 	}
 	// The seal may have come before the news that a reserved era had begun.
-	if eraStart := max(q.Recovery.Begun, q.Recovery.Reserved); eraStart > 0 && !q.Temporary() {
+	if eraStart := max(q.Recovery.Begun, q.Recovery.Reserved, q.Recovery.Waived); eraStart > 0 && !q.Temporary() {
 		if s.LastEras == nil {
 			s.LastEras = map[ident.Group]uint64{}
 		}

@@ -28,18 +28,24 @@ type Rewind struct {
 // Rewind follows them. A deletion among them removes the record, but is no reason to erase a copy.
 type Presume struct{}
 
-// Recovery is what the metadata knows of a queue's recoveries from a minority. It is zero if there were none.
+// Recovery is what the metadata knows of a queue's recoveries from a minority, and of its waivers. It is zero if there were none.
 type Recovery struct {
 	// Begun is the latest Reserved in whose era a leader has reported. The copies of earlier eras were given up.
 	Begun uint64
 	// Reserved starts the era of the latest ReserveEra, which Node was to begin. It may never have done so.
 	Reserved uint64
 	Node     ident.Node
+	// Waived starts the highest other era in which a leader has reported. The eras of waivers
+	// have no order, so it shows only that some copy was given up, and not which.
+	Waived uint64
 }
 
 // AcceptsSeal reports whether a seal that a copy has in the given term means that the queue is deleted.
 // A copy that was given up may have been sealed in a history that the queue has left.
-func (q *Queue) AcceptsSeal(term uint64) bool { return term >= q.Recovery.Begun || q.Temporary() }
+func (q *Queue) AcceptsSeal(term uint64) bool {
+	beforeWaiver := q.Recovery.Waived > 0 && member.Era(term) == 0
+	return term >= q.Recovery.Begun && !beforeWaiver || q.Temporary()
+}
 
 // ReserveEra chooses the era for the recovery of a queue, and returns it as
 // Result.EraStart. It is above that of every earlier recovery of the queue, even
@@ -56,21 +62,22 @@ type ReserveEra struct {
 	Random uint64
 }
 
-// BeginEra records that a recovered queue has had a leader.
+// BeginEra records that a queue has had a leader in the era of a recovery, or of a waiver.
 type BeginEra struct {
-	Group ident.Group
-	Start uint64
+	Group  ident.Group
+	Start  uint64
+	Waiver bool
 }
 
 // Readmit gives a record back to a group whose declaration was lost. Of Queue, only
-// the declaration, Group, Desired, Generation and Revision count.
+// the declaration, Group, Desired, Generation and Revision count. The controller fills in Match.
 type Readmit struct{ Queue *Queue }
 
-// Overtake moves a record past a generation that its group has carried out, and that the
-// metadata has lost. The group would otherwise never act on a placement again.
+// Overtake moves a record past a generation or a revision that its group has carried out, and that
+// the metadata has lost. The group would otherwise ignore the placements or the settings that follow.
 type Overtake struct {
-	Group      ident.Group
-	Generation uint64
+	Group   ident.Group
+	Counter uint64
 }
 
 func (c Note) apply(s *State) (Result, *Error) {
@@ -102,22 +109,26 @@ func (c ReserveEra) apply(s *State) (Result, *Error) {
 
 func (c BeginEra) apply(s *State) (Result, *Error) {
 	old := s.Record(c.Group)
-	if old == nil || old.Recovery.Begun >= c.Start {
+	if old == nil || old.Recovery.Begun >= c.Start || c.Waiver && old.Recovery.Waived >= c.Start {
 		return Result{}, nil
 	}
 	q := *old
-	q.Recovery.Begun = c.Start
+	if c.Waiver {
+		q.Recovery.Waived = c.Start
+	} else {
+		q.Recovery.Begun = c.Start
+	}
 	s.putQueue(q)
 	return Result{Changed: true}, nil
 }
 
 func (c Overtake) apply(s *State) (Result, *Error) {
 	old := s.Record(c.Group)
-	if old == nil || old.Generation >= c.Generation {
+	if old == nil || old.Generation >= c.Counter {
 		return Result{}, nil
 	}
 	q := *old
-	q.leapPast(c.Generation)
+	q.leapPast(c.Counter)
 	s.putQueue(q)
 	return Result{Changed: true}, nil
 }
@@ -168,7 +179,7 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 	declared.Owner = c.Queue.Owner
 	q := declared.record()
 	q.Group, q.Settings = c.Queue.Group, c.Queue.Settings // takeUp keeps what is fixed of those.
-	if strings.HasPrefix(q.Name, DelayQueuePrefix) {      // A node that has restarted knows only the name.
+	if strings.HasPrefix(q.Name, DelayQueuePrefix) {
 		q.Settings = q.delaySettings()
 	}
 	q.Desired = without(c.Queue.Desired, func(n ident.Node) bool { return !s.canTake([]ident.Node{n}, nil) })

@@ -250,6 +250,9 @@ type Report struct {
 	GrowthBytes, Load int64
 	Stats             queue.Stats
 	Sealed            bool
+	// Outrun, unless zero, is the revision of the leader's settings. They are from entries that the metadata
+	// has lost, or else from a record that is still on its way to this node.
+	Outrun uint64
 }
 
 // UnknownLoad is reported by a leader that has yet to measure its queue.

@@ -132,7 +132,7 @@ func (s *Steward) Recover(p Assessment, by string, done func(error)) {
 
 // Recreate starts a queue that has no survivor again, empty. It keeps its group,
 // and so its bindings and its clients.
-func (s *Steward) Recreate(p Assessment, label multiraft.Label, by string, done func(error)) {
+func (s *Steward) Recreate(p Assessment, by string, done func(error)) {
 	open := slices.DeleteFunc(slices.Clone(s.cluster.Nodes), func(n meta.Node) bool { return !n.Open() })
 	if len(open) == 0 {
 		done(errors.New("no node can take a copy: add one first"))
@@ -147,7 +147,7 @@ func (s *Steward) Recreate(p Assessment, label multiraft.Label, by string, done 
 			done(fmt.Errorf("node %s did not answer: run the command again", to.Name))
 			return
 		}
-		s.order(p, order{Basis: Testimony{Node: to.ID, At: answers[0].At}, Label: label, By: by}, done)
+		s.order(p, order{Basis: Testimony{Node: to.ID, At: answers[0].At}, Label: labelOf(p.record), By: by}, done)
 	})
 }
 
@@ -255,14 +255,29 @@ func metadataEntry(cmd meta.Command, now time.Time) []byte {
 	return meta.Encode(meta.Entry{Time: now.UTC(), Requests: []meta.Request{{Command: command}}})
 }
 
-// Forgotten takes word that the metadata has lost the declaration of a group, and
-// gives it one. After a restart only the name is known, and not the arguments.
+// labelOf keeps a queue's declaration in each of its copies, in case the metadata loses it.
+func labelOf(q *meta.Queue) multiraft.Label {
+	declared := meta.Queue{Durable: q.Durable, AutoDelete: q.AutoDelete, Owner: q.Owner, Args: q.Args, Settings: queue.Settings{Order: q.Settings.Order}}
+	encoded, _ := declared.MarshalBinary() // Its table was decoded, so it cannot fail.
+	return multiraft.Label{VHost: q.VHost, Name: q.Name, Declaration: string(encoded)}
+}
+
+// recordOf reverses labelOf.
+func recordOf(id ident.Group, label multiraft.Label) (q meta.Queue) {
+	if q.UnmarshalBinary([]byte(label.Declaration)) != nil {
+		q = meta.Queue{Durable: true}
+	}
+	q.Group, q.VHost, q.Name = id, label.VHost, label.Name
+	return q
+}
+
+// Forgotten takes word that the metadata has lost the declaration of a group, and gives it one.
 func (s *Steward) Forgotten(id ident.Group) {
 	g, w := s.host.Replica(id), s.group(id)
 	if g == nil || w.readmitting {
 		return
 	}
-	q := meta.Queue{Group: id, VHost: g.Label().VHost, Name: g.Label().Name, Durable: true}
+	q := recordOf(id, g.Label())
 	if w.record != nil {
 		q = *w.record
 	}

@@ -16,7 +16,7 @@ const leaderlessAfter = time.Second
 type summary struct {
 	sent                                 bool
 	leading, leaderless, settled, moving bool
-	term, version                        uint64
+	term, version, outrun                uint64
 	reason                               reconcile.Reason
 	reasonNode                           ident.Node
 	bytesLeft16MiB                       int64
@@ -73,6 +73,7 @@ func (s *Steward) report(w *group, g *multiraft.Replica) meta.Report {
 	if r.Revision = w.record.Revision; !r.Leading {
 		return r
 	}
+	r.Outrun = s.queues.Outrun(w.id, w.record.Revision, w.record.Settings)
 	view := s.view(w, g, true)
 	r.Settled = reconcile.Settled(view)
 	r.Moving = !r.Settled && !w.queued && !r.Reason.Blocked()
@@ -93,7 +94,7 @@ func (s *Steward) reportIfChanged(w *group, g *multiraft.Replica) {
 	r := s.report(w, g)
 	now := summary{sent: w.record != nil, leading: r.Leading, leaderless: r.Leaderless}
 	if r.Leading || r.Leaderless {
-		now = summary{true, r.Leading, r.Leaderless, r.Settled, r.Moving, r.Term, r.Config.Version, r.Reason, r.ReasonNode, r.BytesLeft >> 24, len(r.Awaited), 0}
+		now = summary{true, r.Leading, r.Leaderless, r.Settled, r.Moving, r.Term, r.Config.Version, r.Outrun, r.Reason, r.ReasonNode, r.BytesLeft >> 24, len(r.Awaited), 0}
 		for _, n := range r.Behind {
 			now.behind ^= n
 		}

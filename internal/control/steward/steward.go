@@ -42,6 +42,7 @@ type Feed interface {
 type Queues interface {
 	Configure(g ident.Group, revision uint64, s queue.Settings)
 	SetEra(g ident.Group, start uint64)
+	Outrun(g ident.Group, revision uint64, s queue.Settings) uint64
 	Forget(ident.Group)
 	Stats(ident.Group) (queue.Stats, bool)
 	Figures(ident.Group) (s queue.Stats, current bool)
@@ -169,7 +170,7 @@ func (s *Steward) bootstrap(w *group) (later bool) {
 	if q.Group == ident.MetaGroup || !s.wanted(w) {
 		return false
 	}
-	err := s.host.Bootstrap(q.Group, multiraft.Label{VHost: q.VHost, Name: q.Name}, q.InitialConfig(), nil)
+	err := s.host.Bootstrap(q.Group, labelOf(q), q.InitialConfig(), nil)
 	if err != nil {
 		s.log.Error("cannot bootstrap a queue", "vhost", q.VHost, "queue", q.Name, "cause", err)
 	}

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -26,6 +27,10 @@ const uncountedWait = 30 * time.Second
 // forfeitWaits is how many times it waits for a queue that may turn out to be forfeit.
 // If the metadata's leader died too, its successor takes a while to say which nodes are down.
 const forfeitWaits = 3
+
+// errNameLost says that a name no longer means a queue. That is no reason to delete the
+// queue: metadata that had forgotten it may have taken it back since.
+var errNameLost = errors.New("the name no longer means that queue")
 
 func declaredQueue(q *meta.Queue) policy.Queue {
 	return policy.Queue{
@@ -155,7 +160,11 @@ func (ch *Channel) redeclare(want policy.Queue, q *meta.Queue, done answer[Queue
 	if conflict != nil {
 		ask = (*session.Queue).Stats
 	}
-	ch.count(q, ask, counted, func(error) {
+	ch.count(q, ask, counted, func(why error) {
+		if why == errNameLost {
+			ch.create(want, done)
+			return
+		}
 		ch.command(meta.DeleteQueue{Group: q.Group}, func(err *amqp.Error) {
 			if err != nil {
 				done.refuse(err)
@@ -170,7 +179,7 @@ func (ch *Channel) redeclare(want policy.Queue, q *meta.Queue, done answer[Queue
 type counter func(*session.Queue, func(queue.Stats, error))
 
 // count answers a declare with the queue's counts, or calls gone with
-// session.ErrGone. An application declares its queues as it starts, and must
+// session.ErrGone or errNameLost. An application declares its queues as it starts, and must
 // not be kept from all of them by one without a majority. For such a queue the
 // counts are those last reported to the metadata, unless it is forfeit.
 func (ch *Channel) count(q *meta.Queue, ask counter, done answer[QueueInfo], gone func(error)) {
@@ -182,7 +191,9 @@ func (ch *Channel) countWithin(waits int, q *meta.Queue, ask counter, done answe
 	askMetadata := func() {
 		ch.b.metadata.Queue(q.VHost, q.Name, func(status *meta.QueueStatus, err error) {
 			switch {
-			case meta.KindOf(err) == meta.NotFound, err == nil && (status.Record.Group != q.Group || ch.b.isForfeit(status.Record)):
+			case meta.KindOf(err) == meta.NotFound, err == nil && status.Record.Group != q.Group:
+				gone(errNameLost)
+			case err == nil && ch.b.isForfeit(status.Record):
 				gone(session.ErrGone)
 			case err != nil:
 				done.refuse(fromMetadata(err))

@@ -69,6 +69,8 @@ func (ch *Channel) tryQueue(q *meta.Queue, refuse func(*amqp.Error), try attempt
 		case session.ErrGone:
 			ch.b.bury(q.Group)
 			ch.useCurrentQueue(q.Name, q.Group, refuse, try)
+		case errNameLost:
+			ch.useCurrentQueue(q.Name, 0, refuse, try)
 		case session.ErrExclusive:
 			refuse(amqp.Errorf(amqp.AccessRefused, "queue '%s' in vhost '%s' in exclusive use", q.Name, q.VHost))
 		case session.ErrInUse:

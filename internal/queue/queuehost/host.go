@@ -159,6 +159,20 @@ func newer(c *configuration, revision uint64, s queue.Settings) *configuration {
 	return &configuration{revision: revision, settings: s}
 }
 
+// Outrun returns the revision of the local copy's settings if it would ignore these, or their successors, and otherwise zero.
+func (h *Host) Outrun(g ident.Group, revision uint64, s queue.Settings) uint64 {
+	m := h.machines[g]
+	if m == nil {
+		return 0
+	}
+	own, reached, _ := m.state.Settings()
+	s.Order = own.Order // It never changes.
+	if reached > revision || reached == revision && own != s {
+		return reached
+	}
+	return 0
+}
+
 // SetEra follows Configure, and says where the queue's latest recovery began.
 // A copy whose term is below that was given up, and serves nobody.
 func (h *Host) SetEra(g ident.Group, start uint64) {

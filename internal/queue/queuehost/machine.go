@@ -208,8 +208,9 @@ func (m *Machine) isGivenUp() bool { return m.wanted != nil && m.group.Term() < 
 
 // mayTellSeal reports whether the copy is sealed, and that is the fate of its queue. A copy that
 // has been away cannot know that until it has had both the queue's record and a leader.
+// One that has lost its leader for longer than an election may have been given up meanwhile.
 func (m *Machine) mayTellSeal() bool {
-	return m.state.Sealed() && m.metLeader && m.wanted != nil && !m.isGivenUp()
+	return m.state.Sealed() && m.metLeader && m.leaderless.until(m.host.loop.Now()) < outageMin && m.wanted != nil && !m.isGivenUp()
 }
 
 // tellSealed needs no leader: nothing changes after a seal.

@@ -156,7 +156,7 @@ func newCluster(t testing.TB, seed uint64, size int) *testCluster {
 	initialMembers := []ident.Node{c.nodes[0].id(), c.nodes[1].id(), c.nodes[2].id()}
 	c.holders = slices.Clone(initialMembers)
 	for _, n := range c.nodes[:3] {
-		c.must(n.Bootstrap(testGroup, Label{"/", "q"}, member.Initial(initialMembers), nil))
+		c.must(n.Bootstrap(testGroup, Label{VHost: "/", Name: "q"}, member.Initial(initialMembers), nil))
 	}
 	c.leader()
 	return c

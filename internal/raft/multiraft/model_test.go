@@ -76,7 +76,7 @@ func newReplay(t *testing.T, scene group.Scene) *replay {
 		p.extras[n] = &replayed{takesOffers: !unborn}
 		p.intercept(n)
 		if !unborn {
-			p.must(n.Bootstrap(testGroup, Label{"/", "q"}, member.Initial(p.holders), nil))
+			p.must(n.Bootstrap(testGroup, Label{VHost: "/", Name: "q"}, member.Initial(p.holders), nil))
 		}
 	}
 	for _, n := range p.nodes[scene.Voters:][:scene.Learners] {

@@ -31,7 +31,11 @@ func (h *Host) convert(stateBytes int, work, done func()) {
 }
 
 // Label says what a group is, so that a copy can be named without metadata.
-type Label struct{ VHost, Name string }
+type Label struct {
+	VHost, Name string
+	// Declaration is the owner's own encoding of whatever else never changes about the group.
+	Declaration string
+}
 
 func (l Label) String() string {
 	if l == (Label{}) {
@@ -59,7 +63,7 @@ func (im image) encode() []byte {
 // head encodes all that comes before the manifest.
 func (im image) head() []byte {
 	b := make([]byte, 0, 128)
-	b = wire.Bytes(wire.Bytes(append(b, imageVersion), im.label.VHost), im.label.Name)
+	b = wire.Bytes(wire.Bytes(wire.Bytes(append(b, imageVersion), im.label.VHost), im.label.Name), im.label.Declaration)
 	return wire.Bool(im.lineage.append(im.config.Append(im.prior.AppendOptional(b))), im.filling)
 }
 
@@ -68,7 +72,7 @@ func decodeImage(b []byte) (image, error) {
 	if v := in.Byte(); v > imageVersion {
 		return image{}, fmt.Errorf("snapshot version %d: %w", v, wal.ErrNewerFormat)
 	}
-	im := image{label: Label{in.Text(), in.Text()}, prior: member.ReadOptionalConfig(in), config: member.ReadConfig(in), lineage: readLineage(in)}
+	im := image{label: Label{in.Text(), in.Text(), in.Text()}, prior: member.ReadOptionalConfig(in), config: member.ReadConfig(in), lineage: readLineage(in)}
 	im.filling, im.manifest = in.Bool(), cold.ReadManifest(in)
 	im.state = in.Take(in.Len())
 	return im, in.Err()

@@ -1,7 +1,9 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -15,7 +17,6 @@ import (
 	"github.com/drover-mq/drover/internal/control/steward"
 	"github.com/drover-mq/drover/internal/queue/session"
 	"github.com/drover-mq/drover/internal/raft/member"
-	"github.com/drover-mq/drover/internal/raft/multiraft"
 )
 
 // attempt is call for an operation that may fail.
@@ -268,7 +269,7 @@ func TestRecreatingAQueueTwiceKeepsWhatItConfirmedMeanwhile(t *testing.T) {
 		r.RunFor(8 * time.Second)
 		recreate := func(p steward.Assessment) error {
 			_, err := attempt(r, via, func(done func(bool, error)) {
-				via.Steward.Recreate(p, multiraft.Label{VHost: "/", Name: q.Name}, "test", func(err error) { done(true, err) })
+				via.Steward.Recreate(p, "test", func(err error) { done(true, err) })
 			})
 			return err
 		}
@@ -385,4 +386,80 @@ func TestAQueueOfOneCopyDoesNotWaitForANodeThatWasRetired(t *testing.T) {
 		r.start(host...)
 		r.expectMessages(via, "q", "a")
 	})
+}
+
+// restoreMetadata cuts all power, and has the voters serve from a backup before any node can tell them that it is one.
+func (r *rig) restoreMetadata(restore func(), voters []*machine) {
+	r.crash(r.nodes...)
+	restore()
+	r.start(voters...)
+	r.RunFor(5 * time.Second)
+}
+
+func (r *rig) setPolicy(via *machine, definition amqp.Table) {
+	r.Helper()
+	r.do(via, meta.PutPolicy{Policy: meta.Policy{VHost: "/", Name: "all", Pattern: ".*", ApplyTo: "queues", Definition: definition}})
+	r.RunFor(2 * time.Second)
+}
+
+// The lost entries had limited the queue, and had taken its record to the revision that lifts the limit, or past it.
+func TestAQueueFollowsThePoliciesOfMetadataFromABackup(t *testing.T) {
+	for lost := 1; lost <= 2; lost++ {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			eachSeed(t, 9, func(r *rig) {
+				voters, others := r.keepQueuesOff()
+				via := voters[0]
+				q := r.declare(via, "q")
+				r.RunFor(2 * time.Second)
+				restore := backUp(voters...)
+				for limit := lost; limit > 0; limit-- {
+					r.setPolicy(via, amqp.Table{"max-length": int32(limit)})
+				}
+				r.restoreMetadata(restore, voters)
+				r.setPolicy(via, amqp.Table{"max-length": int32(100)})
+				r.start(others...)
+				r.RunFor(10 * time.Second)
+				r.client(via, q).publish("a", "b", "c")
+				r.expectMessages(via, "q", "a", "b", "c")
+			})
+		})
+	}
+}
+
+// A full queue refuses messages, and drops none, by one setting from its arguments and one from a policy.
+func TestAForgottenQueueKeepsItsArgumentsAndPoliciesThroughARestart(t *testing.T) {
+	for name, c := range map[string]struct{ args, policy amqp.Table }{
+		"the policy limits":   {amqp.Table{"x-overflow": "reject-publish", "x-max-priority": int32(3)}, amqp.Table{"max-length": int32(2)}},
+		"the argument limits": {amqp.Table{"x-max-length": int32(2)}, amqp.Table{"overflow": "reject-publish"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 9, func(r *rig) {
+				voters, others := r.keepQueuesOff()
+				via := voters[0]
+				r.setPolicy(via, c.policy)
+				restore := backUp(voters...)
+				q := r.do(via, meta.DeclareQueue{VHost: "/", Name: "q", Durable: true, Args: c.args}).Queue
+				r.client(via, q).publish("a", "b")
+				r.restoreMetadata(restore, voters)
+				r.start(others...)
+
+				var first *meta.Queue
+				r.await("the queue has a record again", func() bool {
+					for _, n := range others {
+						first = cmp.Or(first, n.Steward.Record(q.Group))
+					}
+					return first != nil
+				})
+				r.RunFor(5 * time.Second)
+				publisher := r.client(via, q)
+				if err := publisher.fate(publisher.send("c")); err != session.ErrRejected {
+					r.Errorf("a publish to the full queue ended with %v", err)
+				}
+				r.expectMessages(via, "q", "a", "b")
+				if first.Settings != q.Settings || first.Revision != member.EraStart(first.Revision)+1 || !reflect.DeepEqual(first.Args, q.Args) {
+					r.Errorf("it was taken back as %+v, and declared as %+v", first, q)
+				}
+			})
+		})
+	}
 }

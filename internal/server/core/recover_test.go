@@ -12,7 +12,6 @@ import (
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 	"github.com/drover-mq/drover/internal/raft/member"
-	"github.com/drover-mq/drover/internal/raft/multiraft"
 )
 
 func (r *rig) assess(via *machine, g ident.Group, among []*machine) steward.Assessment {
@@ -175,7 +174,7 @@ func TestAQueueWithNoCopyLeftStartsAgainEmpty(t *testing.T) {
 			r.Fatalf("the assessment is %+v", p)
 		}
 		call(r, via, func(done func(bool, error)) {
-			via.Steward.Recreate(p, multiraft.Label{VHost: "/", Name: q.Name}, "test", func(err error) { done(true, err) })
+			via.Steward.Recreate(p, "test", func(err error) { done(true, err) })
 		})
 		c.publish("a")
 		c.expect("a")

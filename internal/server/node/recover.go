@@ -12,7 +12,6 @@ import (
 	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/control/steward"
 	"github.com/drover-mq/drover/internal/control/wreck"
-	"github.com/drover-mq/drover/internal/raft/multiraft"
 	"github.com/drover-mq/drover/internal/server/admin"
 )
 
@@ -56,7 +55,7 @@ func (n local) Recover(ctx context.Context, q *meta.Queue, nodes []ident.Node, c
 			case consent.By != "" && r.Survivor != "":
 				s.Recover(p, consent.By, finish)
 			case consent.By != "" && consent.RecreateEmpty:
-				s.Recreate(p, multiraft.Label{VHost: q.VHost, Name: q.Name}, consent.By, finish)
+				s.Recreate(p, consent.By, finish)
 			default:
 				done(r, nil)
 			}

@@ -40,7 +40,7 @@ func AppendReport(b []byte, r *meta.Report) []byte {
 		return b
 	}
 	b = wire.Int(wire.Int(wire.Uint(wire.Uint(b, r.Reason), r.ReasonNode), r.Bytes), r.BytesLeft)
-	b = wire.List(wire.Int(wire.Int(b, r.GrowthBytes), r.Load), r.Behind)
+	b = wire.Uint(wire.List(wire.Int(wire.Int(b, r.GrowthBytes), r.Load), r.Behind), r.Outrun)
 	s := &r.Stats
 	b = wire.Int(wire.Int(wire.Int(wire.Int(wire.Int(b, s.Ready), s.Unacked), s.Consumers), s.Dead), s.Bytes)
 	return wire.Int(wire.Uint(wire.Uint(b, s.Published), s.Delivered), s.OldestUnixMillis)
@@ -63,7 +63,7 @@ func ReadReport(in *wire.Reader) meta.Report {
 	}
 	r.Reason, r.ReasonNode = reconcile.Reason(in.Uint()), ident.Node(in.Uint())
 	r.Bytes, r.BytesLeft, r.GrowthBytes, r.Load = in.Int(), in.Int(), in.Int(), in.Int()
-	r.Behind = wire.ReadList[ident.Node](in)
+	r.Behind, r.Outrun = wire.ReadList[ident.Node](in), in.Uint()
 	r.Stats = queue.Stats{
 		Ready: int(in.Int()), Unacked: int(in.Int()), Consumers: int(in.Int()), Dead: int(in.Int()),
 		Bytes: in.Int(), Published: in.Uint(), Delivered: in.Uint(), OldestUnixMillis: in.Int(),

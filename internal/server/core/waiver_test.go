@@ -1,0 +1,76 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue/session"
+	"github.com/drover-mq/drover/internal/raft/wal"
+)
+
+func (r *rig) seal(via *machine, q *meta.Queue) {
+	r.Helper()
+	call(r, via, func(done func(int, error)) {
+		r.client(via, q).queue.Seal(session.SealOptions{}, func() bool { return true }, done)
+	})
+}
+
+// forkByWaiver has two copies do something behind a partition. One of them is put back to before that,
+// and the operator proceeds without the other, which stays cut off.
+func (r *rig) forkByWaiver(q *meta.Queue, behindThePartition func(via *machine)) (givenUp, via *machine) {
+	copies, others := r.holders(q.Group)
+	givenUp, old, via := copies[0], copies[1], others[0]
+	restore := backUp(old)
+	r.island = map[string]bool{givenUp.name: true, old.name: true}
+	r.RunFor(5 * time.Second)
+	behindThePartition(givenUp)
+	r.RunFor(time.Second)
+	r.crash(old)
+	restore()
+	givenUp.cut, r.island = true, nil
+	r.start(old)
+	r.RunFor(10 * time.Second)
+	r.proceedWithout(via, givenUp)
+	r.RunFor(10 * time.Second)
+	return givenUp, via
+}
+
+func TestACopyThatAWaiverGaveUpDoesNotEndTheLivingQueue(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		q := r.declareApartFromTheMetadata()
+		givenUp, via := r.forkByWaiver(q, func(via *machine) { r.seal(via, q) })
+		r.client(via, q).publish("a")
+
+		late := r.client(givenUp, q)
+		tag := late.send("b")
+		givenUp.loop.Post(func() { givenUp.Feed.Do(meta.DeleteQueue{Group: q.Group}, func(meta.Result, error) {}) })
+		r.RunFor(time.Second)
+		givenUp.cut = false
+		r.RunFor(20 * time.Second)
+		if with, _ := r.holders(q.Group); len(with) == 0 {
+			r.Fatal("the living queue was erased")
+		}
+		r.must(late.fate(tag)) // A gateway that is told of a seal confirms the message as unroutable.
+		r.expectMessages(via, q.Name, "a", "b")
+
+		r.seal(via, q)
+		r.do(via, meta.DeleteQueue{Group: q.Group})
+		r.await("the real deletion", func() bool { with, _ := r.holders(q.Group); return len(with) == 0 })
+	})
+}
+
+func TestWhatAWaiverGaveUpIsSetAsideEvenIfTheQueueWasDeletedSince(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		q := r.declareApartFromTheMetadata()
+		givenUp, via := r.forkByWaiver(q, func(via *machine) { r.client(via, q).publish("only one copy has this") })
+		r.seal(via, q)
+		r.do(via, meta.DeleteQueue{Group: q.Group})
+
+		givenUp.cut = false
+		r.await("the old copy has gone", func() bool { return givenUp.Raft.Replica(q.Group) == nil })
+		if len(wal.ListAside(givenUp.disk)) == 0 {
+			r.Error("the copy was erased")
+		}
+	})
+}

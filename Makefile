@@ -33,11 +33,19 @@ waiting: ## ten million delayed messages through a drain and a kill; it takes ni
 demo: build ## retire a rack under load, with a node dead
 	bin/drover-lab demo
 
+# Tests on simulated time use every core that they get. Beside them, and beside many of their own kind,
+# the tests on real time would wait for the CPU and the disk, and measure that. So those run afterwards, two packages at a time.
+REAL_TIME = /cmd/|/interop|/internal/(frontend/gateway|net/(socket|strangers|transport)|server/(admin|cli|node))|/test/(blackbox|deploy|lab|power|release|runbooks)
+define in_two_phases
+	$(GO) test $(1) $$($(GO) list ./... | grep -vE '$(REAL_TIME)')
+	$(GO) test $(1) -p 2 $$($(GO) list ./... | grep -E '$(REAL_TIME)')
+endef
+
 test: ## everything that needs only Go
-	$(GO) test -timeout 30m ./...
+	$(call in_two_phases,-timeout 30m)
 
 race: ## the quick tests under the race detector, which needs a C compiler
-	$(GO) test -race -short -timeout 30m ./...
+	$(call in_two_phases,-race -short -timeout 30m)
 	$(GO) test -race ./test/sim -run '^TestSeeds$$' -seeds=0:8 # each has one goroutine, so this finds only what clusters share
 
 interop: ## other people's clients; needs Python, Node, Java, Maven, Debian's rabbitmq-server and chromium, and the ports of `drover dev`

@@ -348,3 +348,8 @@ An independent check found, by reading, that the first old test required the bug
 
 The new storm `TestLifetimes` failed on seed 535, of 560, with a queue that was not empty at the end. Its reader had left just as the faults ended, and its last ack was lost, so nobody
 read that message again. A reader now stays after the last round. Every check is unchanged.
+
+## Tests on real time run after the others
+
+Yet to be checked independently. `make test` and `make race` started every package at once, so that a dozen packages of real clusters ran beside the simulator and the model.
+They now run the packages on simulated time first, and the others two at a time. The same tests run, with the same limits.

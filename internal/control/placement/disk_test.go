@@ -242,3 +242,17 @@ func TestRandomDisks(t *testing.T) {
 		})
 	}
 }
+
+// B is about to fill, so its copy is on its way to D, in the same rack. C's alarm has come and gone meanwhile,
+// and B was wanted again for that time. To call off D's copy would only have the next plan begin it anew.
+func TestAnAlarmThatPassesCallsOffNoMoveFromADiskThatIsAboutToFill(t *testing.T) {
+	nodes := parseNodes("A1 B2 C3 D2")
+	for i, other := range []int64{50, 85, 80, 10} {
+		nodes[i].DiskBytes, nodes[i].ReserveBytes, nodes[i].OtherBytes = 100*gib, 5*gib, other*gib
+	}
+	q := Queue{Copies: 3, Desired: parseIDs("ADB"), Holders: parseIDs("ABC"), Moving: true, Bytes: 9 * gib}
+	moves := Plan(nodes, []Queue{q}, Options{}).Moves
+	if len(moves) != 1 || sorted(moves[0].Desired) != "ACD" {
+		t.Errorf("the moves are %+v", moves)
+	}
+}

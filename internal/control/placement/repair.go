@@ -224,9 +224,16 @@ func (c *cluster) mostCrowded(q *queue) (worst index, crowding int) {
 		if others == 0 || others < crowding || !n.open() {
 			continue
 		}
-		if others > crowding || cmp.Or(count(q.holders.has(worst))-count(q.holders.has(m)), n.copies-c.nodes[worst].copies) > 0 {
+		if others > crowding || c.betterMoved(q, m, worst) {
 			worst, crowding = m, others
 		}
 	}
 	return worst, crowding
+}
+
+// betterMoved reports whether q's copy on one node should move rather than that on another. A copy that has yet to
+// arrive is the cheaper, unless the other's node is about to fill: the next plan would only send it off again, from the start.
+func (c *cluster) betterMoved(q *queue, i, j index) bool {
+	a, b := &c.nodes[i], &c.nodes[j]
+	return cmp.Or(count(a.aboutToFill())-count(b.aboutToFill()), count(q.holders.has(j))-count(q.holders.has(i)), a.copies-b.copies) > 0
 }

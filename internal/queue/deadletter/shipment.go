@@ -1,6 +1,7 @@
 package deadletter
 
 import (
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -108,8 +109,13 @@ func (f *Forwarder) knock(s *shipment, now time.Duration) {
 
 // send makes an attempt with the whole parcel, once its letters are in memory.
 func (f *Forwarder) send(s *shipment) {
-	last := f.plan.letters[s.letters[len(s.letters)-1]].position
-	if _, loaded := f.messages[last]; !loaded {
+	// That the last is in memory says nothing of the others: they may have been freed while it was being readdressed.
+	isMissing := func(index uint64) bool {
+		_, loaded := f.messages[f.plan.letters[index].position]
+		return !loaded
+	}
+	if slices.ContainsFunc(s.letters, isMissing) {
+		last := f.plan.letters[s.letters[len(s.letters)-1]].position
 		if f.reserve() == 0 {
 			return
 		}

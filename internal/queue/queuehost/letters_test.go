@@ -20,6 +20,8 @@ type targets struct {
 	delayMax  time.Duration
 	lostOneIn int
 	sendings  int
+	// fickle has letters wait to be readdressed, and targets seem stalled now and then.
+	fickle bool
 }
 
 type target struct {
@@ -74,6 +76,10 @@ func (t *target) consume() {
 type courier struct{ *node }
 
 func (c courier) Readdress(_ queue.Settings, _ queue.Reason, payload []byte, done func(deadletter.Message)) {
+	if c.w.targets.fickle {
+		c.loop.After(time.Duration(c.w.Rand().IntN(5))*ms, func() { done(deadletter.Message{Payload: payload}) })
+		return
+	}
 	done(deadletter.Message{Payload: payload})
 }
 
@@ -81,7 +87,9 @@ func (c courier) Tenant() string { return "" }
 
 func (c courier) Multiply(m deadletter.Message, _ int) deadletter.Message { return m }
 
-func (c courier) Stalled(deadletter.Target) bool { return false }
+func (c courier) Stalled(deadletter.Target) bool {
+	return c.w.targets.fickle && c.w.Rand().IntN(4) == 0
+}
 
 func (c courier) Knock(to deadletter.Target, stamp queue.Stamp, done func(deadletter.Answer)) {
 	c.Send(to, deadletter.Message{}, stamp, done)
@@ -96,6 +104,9 @@ func (c courier) Route(messages []deadletter.Message, _ int, done func([][]deadl
 func (c courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.Stamp, done func(deadletter.Answer)) {
 	w, ts := c.w, &c.w.targets
 	ts.sendings++
+	if stamp.Number != 0 && len(m.Payload) == 0 {
+		w.t.Fatalf("letter %d of a round is empty", stamp.Number)
+	}
 	lost := func() bool { return ts.lostOneIn > 0 && w.Rand().IntN(ts.lostOneIn) == 0 }
 	arrive := func() deadletter.Answer {
 		if ts.all[to.Group].deleted {
@@ -127,6 +138,26 @@ func numbers(count int) string {
 		all[i] = i
 	}
 	return fmt.Sprint(all)
+}
+
+// A source frees its letters when their target stalls, perhaps while the last of them is being readdressed.
+func TestLettersThatWereFreedAreAllReadAgain(t *testing.T) {
+	for seed := range uint64(3) {
+		w := newDelayQueue(t, seed)
+		w.targets.fickle = true
+		target := w.targets.add("target", queue.Settings{})
+		var p publisher
+		for range 100 {
+			p.send(w.nodes[3], 3, 0)
+			for range 200 { // Whatever happens to a queue has its forwarder look at the targets.
+				w.leader.loop.Post(func() { w.leader.machine.leader.stepSoon() })
+				w.RunFor(ms)
+			}
+			w.awaitEmpty(&p)
+		}
+		target.consume()
+		want(t, target.got, numbers(300))
+	}
 }
 
 func TestDeadLettersArriveOnceAndInOrder(t *testing.T) {

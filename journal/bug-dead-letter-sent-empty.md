@@ -1,0 +1,24 @@
+# A dead letter could reach its target empty, in place of the message
+
+Status: fixed
+
+## How it showed
+
+By reading, and then in a test. It needs a target that stalls just as the last letter for it waits for its turn to be readdressed, which happens only on a busy node.
+
+## Cause
+
+A queue [frees its letters](bug-letters-stalled-by-others.md) while their target is stalled. The one that was being readdressed came back into memory afterwards.
+Before sending, the queue looked only for the last letter, and took the others to be there too.
+
+## Fix
+
+It looks for each of them ([deadletter/shipment.go](../internal/queue/deadletter/shipment.go)).
+
+## Test
+
+`queuehost`: `TestLettersThatWereFreedAreAllReadAgain`.
+
+## Cost
+
+None.

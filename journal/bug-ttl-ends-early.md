@@ -25,3 +25,7 @@ Never to count an outage would deliver messages that have long expired, and woul
 ## Cost
 
 One clock that is ahead before an outage, or a little behind after it, makes TTLs and delays late by as much, up to the time since the queue's last entry. A queue's first timer costs one more entry.
+
+## Attack
+
+An independent check narrowed the simulator's excuse for an early TTL, which no longer covers a rolling restart. The simulator's tests pass with that.

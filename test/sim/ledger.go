@@ -62,6 +62,10 @@ type account struct {
 	reached map[ident.Replica]uint64
 	// replicas are those of each node's latest run.
 	replicas map[ident.Replica]*multiraft.Replica
+	// informed are the replicas that have known a leader in their latest run. coldStartAt is the
+	// last time that a leader was elected by copies that had not, and so could not know the queue's time.
+	informed    map[ident.Replica]bool
+	coldStartAt time.Duration
 	// owed is what the learner must have, if the change in flight promotes one.
 	owed    uint64
 	addedAt map[ident.Replica]uint64
@@ -105,6 +109,7 @@ func (c *cluster) watch(n *node, g *multiraft.Replica, m multiraft.Machine) mult
 		a = &account{
 			leaders: map[uint64]ident.Replica{}, entries: map[uint64]uint32{}, states: map[uint64]uint32{},
 			reached: map[ident.Replica]uint64{}, addedAt: map[ident.Replica]uint64{}, replicas: map[ident.Replica]*multiraft.Replica{},
+			informed: map[ident.Replica]bool{},
 		}
 		c.groups[g.GroupID()] = a
 	}
@@ -113,6 +118,7 @@ func (c *cluster) watch(n *node, g *multiraft.Replica, m multiraft.Machine) mult
 			c.failf("%s made replica %d of group %d after replica %d", n.name, g.ID(), g.GroupID(), old.group.ID())
 		}
 	}
+	delete(a.informed, g.ID())
 	w := &watcher{Machine: m, c: c, node: n, group: g, account: a}
 	n.copies = append(n.copies, w)
 	return w
@@ -315,11 +321,17 @@ func (w *watcher) check() {
 			if self, _ := g.Config().Find(g.ID()); self.Reserve {
 				c.counts["reserves elected"]++
 			}
+			if w.startsCold() {
+				a.coldStartAt = c.Now()
+			}
 			c.tell("  group %d: %s leads in term %d", g.GroupID(), w.node.name, g.Term())
 			w.event("elected")
 		default:
 			w.failf("leads in term %d, as replica %d did", g.Term(), a.leaders[g.Term()])
 		}
+	}
+	if g.Leader() != 0 {
+		a.informed[g.ID()] = true
 	}
 	if was := w.changing; g.Changing() != was {
 		if w.changing = !was; w.changing {
@@ -329,6 +341,14 @@ func (w *watcher) check() {
 			w.event("proposed")
 		}
 	}
+}
+
+// startsCold reports whether a new leader, and some other copy that may have elected it, have known no leader since they started.
+func (w *watcher) startsCold() bool {
+	isOtherElector := func(m member.Member) bool {
+		return m.Replica != w.group.ID() && m.MayVote() && !w.account.informed[m.Replica]
+	}
+	return !w.account.informed[w.group.ID()] && slices.ContainsFunc(w.group.Config().Members, isOtherElector)
 }
 
 // erasBegun reports whether an operator has had the cluster go on without some node.

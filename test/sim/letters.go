@@ -176,11 +176,21 @@ func (c *cluster) checkDelay(q *queue, id uint32) {
 	// Only wall clocks can tell how long all of a queue's copies in reach were down.
 	mayMisjudgeOutage := func() bool {
 		restarted, wrongClock := func(n *node) bool { return n.startedAt > sent }, func(n *node) bool { return n.clockError != 0 }
-		return c.countHolders(q.entrance, restarted) >= 2 && c.countHolders(q.entrance, wrongClock) >= 2
+		return c.startedColdSince(q.entrance, sent) && c.countHolders(q.entrance, restarted) >= 2 && c.countHolders(q.entrance, wrongClock) >= 2
 	}
 	if waited := c.Now() - sent; waited+grain < q.delay && !mayMisjudgeOutage() {
 		c.failf("%s: message %d came after %v, of a delay of %v", q.Name, id, waited, q.delay)
 	}
+}
+
+// startedColdSince reports whether a queue has since had a leader that was elected by copies which had all just started.
+func (c *cluster) startedColdSince(queue string, since time.Duration) bool {
+	for _, a := range c.ledger.groups {
+		if a.name == queue && a.coldStartAt > since {
+			return true
+		}
+	}
+	return false
 }
 
 // countHolders counts the matching nodes that have ever had a copy of a queue.

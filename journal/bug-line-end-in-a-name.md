@@ -21,3 +21,7 @@ The metadata refuses a queue or an exchange with a line end in its name.
 ## Cost
 
 Such a declaration over HTTP gets 400, and an import skips it.
+
+## Attack
+
+An independent check found that a purge of `orders\r` over HTTP still emptied `orders`, on real processes. Such a request, like a get, now gives 400: `TestANameWithALineEndStandsForNoOtherQueue` in `rabbit`.

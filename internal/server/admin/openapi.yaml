@@ -273,7 +273,7 @@ components:
       type: object
       properties:
         moved: {type: integer}
-        left: {type: integer, description: "Those whose queues are unknown, gone, full or not the user's to write to. They keep their places, and are flagged as redelivered."}
+        left: {type: integer, description: "Those whose queues are unknown, gone, full or not the user's to write to, or no longer dead-letter to the exchange that the messages came through. They keep their places, and are flagged as redelivered."}
     Names: {type: array, items: {type: string}}
     BlockedQueues: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Blocked"}}
     Blockers: {type: array, items: {$ref: "#/components/schemas/Blocker"}, description: "The listed queues grouped by cause, the largest group first."}

@@ -101,7 +101,7 @@ messages, so first mend what killed them. An interruption loses none, and may le
 		if err != nil {
 			return err
 		}
-		return o.showMovedBack(doc, "Left %s, whose queues are unknown, gone, full or not yours to write to.\n")
+		return o.showMovedBack(doc, "Left %s, whose queues are unknown, gone, full or not yours to write to, or no longer dead-letter to the exchange that the messages came through.\n")
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
@@ -94,6 +95,9 @@ func (a *API) onChannelAs(r *http.Request, user string, use func(*ask.Channel) e
 	vhost, err := a.vhost(r)
 	if err != nil {
 		return err
+	}
+	if name := part(r, "name"); strings.ContainsAny(name, "\r\n") { // The channel would drop those, and act on another queue.
+		return badRequest("the name %q has a line end", name)
 	}
 	ch, err := a.Broker.Open(r.Context(), user, vhost)
 	if err == nil {

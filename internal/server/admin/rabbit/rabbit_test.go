@@ -190,6 +190,15 @@ const policiesByType = `"policies": [
 	{"vhost": "/", "name": "classic", "pattern": "", "apply-to": "classic_queues", "definition": {"dead-letter-exchange": "amq.fanout"}},
 	{"vhost": "/", "name": "quorum", "pattern": "", "apply-to": "quorum_queues", "definition": {"max-length": 100}}]`
 
+// A script with DOS line ends must not empty the queue whose name lacks the carriage return.
+func TestANameWithALineEndStandsForNoOtherQueue(t *testing.T) {
+	play(t, admintest.New(t, 3, 1, 1),
+		step{"DELETE /api/queues/%2F/q0000%0D/contents", "", 400, "has a line end"},
+		step{"POST /api/queues/%2F/q0000%0D/get", `{"count": 1, "ackmode": "ack_requeue_false", "encoding": "auto"}`, 400, "has a line end"},
+		step{"DELETE /api/queues/%2F/q0000%0D", "", 404, ""},
+	)
+}
+
 func TestAnImportedQueueKeepsItsType(t *testing.T) {
 	c := admintest.New(t, 3, 1, 0)
 	doc := importFile(t, c, `{"rabbit_version": "3.10.8", "vhosts": [{"name": "new", "default_queue_type": "quorum"}], "queues": [

@@ -137,7 +137,7 @@ function moveBack(at, name) {
     { name: "most", label: "How many", type: "number", min: 1, placeholder: "all" },
   ], "Move back", async ({ most }) => {
     const { moved, left } = await api(`POST ${at()}/move-back`, { count: +most }, MOVE_BACK_MS);
-    return `Moved ${count(moved, "message")} back.` + (left ? ` Left ${number(left)}, whose queues are unknown, gone, full or not yours to write to.` : "");
+    return `Moved ${count(moved, "message")} back.` + (left ? ` Left ${number(left)}, whose queues are unknown, gone, full or not yours to write to, or no longer dead-letter to the exchange that the messages came through.` : "");
   });
 }
 

@@ -23,3 +23,7 @@ A letter for one queue that is mostly body never waits, since such letters can a
 
 In a vhost with a limit, letters on one node add at most twice that limit in four seconds. Each node counts only its own, so several can pass the bound together, as publishers can.
 If a vhost holds twice its limit in nothing but small letters that wait, only a higher limit or a delete frees it.
+
+## Attack
+
+An independent check reran the scenes on three nodes: the vhost stored at most 8 MiB under a limit of 2. It found that the stall under "Cost" needs only two delay queues in a row, and that is [an open bug](bug-small-letters-stall-a-vhost.md).

@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/test/known"
 )
 
 const storedMax = 100_000
@@ -61,5 +62,22 @@ func TestCopiesOfDeadLettersDoNotTakeAVHostFarPastItsLimit(t *testing.T) {
 	}
 	if !r.world.RunUntil(5*time.Minute, func() bool { return len(a.deliveries) == 200 }) {
 		t.Errorf("%d of 200 copies came once they were consumed", len(a.deliveries))
+	}
+}
+
+// The messages fit the limit. Their first deaths take the vhost to twice that, so there is no room for their second.
+func TestSmallMessagesGetThroughTwoDelaysInAVHostThatTheyFill(t *testing.T) {
+	known.Bug(t, "small-letters-stall-a-vhost", `\d+ of 3000 messages came`)
+	const count = 3000
+	r, a := newLimitedRig(t)
+	a.durable("last", nil)
+	a.durable("second", deadLetterTo("last", 60_000))
+	a.durable("first", deadLetterTo("second", 5000))
+	a.ok(a.consume(Consume{Queue: "last", NoAck: true}))
+	for range count {
+		a.send("", "first", "")
+	}
+	if !r.world.RunUntil(5*time.Minute, func() bool { return len(a.deliveries) == count }) {
+		t.Errorf("%d of %d messages came", len(a.deliveries), count)
 	}
 }

@@ -30,3 +30,8 @@ A deadline on the command was the other option. It leaves a window as long as th
 
 Each of these operations takes two commits where it took one, and four if the queue is in use through other nodes. Their publishes then wait for two of those, or for 1 to 8 s if the
 purging node fails at that moment. The formats of queues' entries and snapshots, and of the metadata, have changed.
+
+## Attack
+
+An independent check found [three ways to lose messages after a declare](bug-declare-of-a-queue-that-is-ending.md), which are fixed. On real processes, with ten clients on five nodes that published, declared and bound without a pause,
+no purge, delete, unbind or `exchange.delete` took over a quarter of a second, and no connection was blocked. The first test fails without the check of the claim.

@@ -22,3 +22,7 @@ A session gives dead letters back after 2 s without a leader. Their queue then f
 ## Cost
 
 After an attempt without a verdict, letters take one more commit, and are read again.
+
+## Attack
+
+An independent check reran the scene, which passes, and saw the test fail without the limit of 2 s. It found that freeing the letters could [send one empty](bug-dead-letter-sent-empty.md), which is fixed.

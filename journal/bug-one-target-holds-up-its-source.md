@@ -14,7 +14,7 @@ A queue passes on its letters in one round at a time, and a round ends only when
 
 None yet. The same outage [no longer holds up other sources](bug-letters-stalled-by-others.md).
 
-Worked out on paper only: the round could carry its unanswered parcel along, and go on without that target. But the window then fills with that target's letters, so this helps for 1,023 of them.
+Worked out on paper only: the round could carry its unanswered parcel along, and go on without that target. But the window begins at the oldest unfinished letter, and counts the finished ones too, so only 1,023 more would leave.
 What is left to try is a line on disk for each stalled target, into which its letters move out of the window, and a round for each such line.
 
 ## Test

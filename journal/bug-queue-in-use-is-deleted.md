@@ -21,3 +21,7 @@ The wait for `x-expires` starts again when the queue has had no leader for 2 s, 
 ## Cost
 
 An unused queue expires later after an outage. Queues' entries have a new op. Durable auto-delete queues have three copies.
+
+## Attack
+
+An independent check reran the scenes, which pass, and saw the first test fail when the wait did not start again. It found that a queue could [expire soon after a declare](bug-declare-of-a-queue-that-is-ending.md) that the metadata had answered, which is fixed.

@@ -21,3 +21,7 @@ It sends both.
 ## Cost
 
 None.
+
+## Attack
+
+An independent check reran the scene on real processes: 20 of 20 were returned.

@@ -254,7 +254,10 @@ Not yet checked by anybody else.
 - In `test/runbooks`, `channel` waits until n1 is ready before it connects. `TestASickDisk/dead_letters` may just have restarted that node, and once in 40 runs was refused. No fault, limit or check changed.
 ## Purges and deletes take two steps
 
-Not yet judged by anybody else. `TestSealTellsEveryone`, `TestBindingToASealedQueue` and `TestAHashExchangeConfirmsNothingIntoADeletedQueue` called `Seal` and then published at once, counting on the
+An independent check found all of these justified. The two tests in `broker` still fail if a publish to a sealed queue is confirmed. The refusal of a durable auto-delete queue
+had lost its only case, so one with `x-queue-type: quorum` was added. The test of metrics never looked at how a name is escaped, so it is as strict.
+
+`TestSealTellsEveryone`, `TestBindingToASealedQueue` and `TestAHashExchangeConfirmsNothingIntoADeletedQueue` called `Seal` and then published at once, counting on the
 seal to go first. A seal now [follows a claim](bug-late-purge-or-delete.md), so they publish once it has been proposed or applied. What they expect is unchanged.
 
 The last step of `queue/testdata/returns.txt` required that waiting letters are dropped when their queue loses its dead-letter exchange, which [was the bug](bug-letters-die-with-their-queue.md). It now requires that they stay.
@@ -353,3 +356,12 @@ read that message again. A reader now stays after the last round. Every check is
 
 Yet to be checked independently. `make test` and `make race` started every package at once, so that a dozen packages of real clusters ran beside the simulator and the model.
 They now run the packages on simulated time first, and the others two at a time. The same tests run, with the same limits.
+read that message again. A reader now stays after the last round. Every check is unchanged. An independent check found it as strict: the queue must still be empty at the end.
+
+## The storm of lifetimes, and early TTLs
+
+To be judged by somebody else.
+
+- `TestLifetimes` failed on seeds 700476 and 701187, of 1,200, with a queue that was not empty. Its script waited for a node to answer or to restart, and that node had been scrapped. It now also goes on once the node has stopped. No check has changed.
+- It repeated a declare that took over 3 s, which hid [a bug](bug-declare-of-a-queue-that-is-ending.md). It now believes every answer, which is stricter.
+- The excuse for an early delay now also needs a leader that was elected since the publish, while it and another voter had known no leader since they started. That is stricter: it leaves out a rolling restart.

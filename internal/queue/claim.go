@@ -19,16 +19,16 @@ import (
 type claim struct {
 	gateway ident.Node
 	from    uint64
-	// firm says that only a message ends it. Otherwise any use of the queue does, since an
-	// application that has found its queue will count on it. A queue that is in constant use needs a firm one.
-	firm bool
+	// Any use of the queue ends a claim, since an application that has found its queue will count on it. A queue that is
+	// in constant use needs one that is firm for a while: only a message ends that, and an Inspect is told to ask again.
+	firmUntilMillis int64
 }
 
 type claims []claim
 
 func (cs *claims) add(c claim) {
 	if i := cs.find(c.gateway); i >= 0 {
-		(*cs)[i].firm = c.firm
+		(*cs)[i].firmUntilMillis = c.firmUntilMillis
 	} else {
 		*cs = append(*cs, c)
 	}
@@ -48,34 +48,41 @@ func (cs *claims) drop(gateway ident.Node) {
 	*cs = slices.DeleteFunc(*cs, func(c claim) bool { return c.gateway == gateway })
 }
 
-// overtake ends the claims that a gateway's command conflicts with.
-func (cs *claims) overtake(by ident.Node, v Verb) {
-	if len(*cs) > 0 {
-		*cs = slices.DeleteFunc(*cs, func(c claim) bool { return c.endsWith(by, v) })
+// relax ends the firmness of a claim that has served its purpose.
+func (cs *claims) relax(gateway ident.Node) {
+	if i := cs.find(gateway); i >= 0 {
+		(*cs)[i].firmUntilMillis = 0
 	}
 }
 
-func (c claim) endsWith(by ident.Node, v Verb) bool {
-	isUse := v == Consume || v == Get || v == Inspect
-	return by != c.gateway && (v.AddsMessage() || isUse && !c.firm)
+// overtake ends the claims that a gateway's command conflicts with.
+func (cs *claims) overtake(by ident.Node, v Verb, nowMillis int64) {
+	if len(*cs) > 0 {
+		*cs = slices.DeleteFunc(*cs, func(c claim) bool { return c.endsWith(by, v, nowMillis) })
+	}
 }
 
-// EndsAClaim reports whether a gateway's command would end the claim of another.
-func (q *Queue) EndsAClaim(by ident.Node, v Verb) bool {
-	return slices.ContainsFunc(q.claims, func(c claim) bool { return c.endsWith(by, v) })
+func (c claim) endsWith(by ident.Node, v Verb, nowMillis int64) bool {
+	isUse := v == Consume || v == Get || v == Inspect
+	return by != c.gateway && (v.AddsMessage() || isUse && nowMillis >= c.firmUntilMillis)
+}
+
+// ClaimedAgainst reports whether any gateway but the given one has a claim.
+func (q *Queue) ClaimedAgainst(gateway ident.Node) bool {
+	return slices.ContainsFunc(q.claims, func(c claim) bool { return c.gateway != gateway })
 }
 
 func (cs *claims) append(b []byte) []byte {
 	b = wire.Count(b, len(*cs))
 	for _, c := range *cs {
-		b = wire.Bool(wire.Uint(wire.Fixed(b, c.gateway), c.from), c.firm)
+		b = wire.Int(wire.Uint(wire.Fixed(b, c.gateway), c.from), c.firmUntilMillis)
 	}
 	return b
 }
 
 func readClaims(r *wire.Reader) (cs claims) {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		cs = append(cs, claim{ident.Node(r.Fixed()), r.Uint(), r.Bool()})
+		cs = append(cs, claim{ident.Node(r.Fixed()), r.Uint(), r.Int()})
 	}
 	return cs
 }

@@ -402,6 +402,7 @@ const (
 	Loading        // Get, Inspect: the first message is not at hand yet, so ask again
 	Claimed        // Claim
 	Overtaken      // Purge, Seal: the claim has ended
+	Contested      // Inspect: another gateway has a firm claim, so ask again
 )
 
 // Result is the answer to a command. One without a Result went well.

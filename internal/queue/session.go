@@ -144,13 +144,16 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 	if s.Deferring && (c.Verb.AddsMessage() || c.Verb == Defer) {
 		return Result{}
 	}
-	q.claims.overtake(s.Gateway, c.Verb)
-	if (c.Verb == Purge || c.Verb == Seal) && c.N != 0 && !q.claims.stands(s.Gateway, c.N) {
-		return Result{Code: Overtaken}
+	q.claims.overtake(s.Gateway, c.Verb, q.nowMillis)
+	if (c.Verb == Purge || c.Verb == Seal) && c.N != 0 {
+		if !q.claims.stands(s.Gateway, c.N) {
+			return Result{Code: Overtaken}
+		}
+		q.claims.relax(s.Gateway)
 	}
 	switch c.Verb {
 	case Claim:
-		q.claims.add(claim{gateway: s.Gateway, from: s.Applied, firm: c.N != 0})
+		q.claims.add(claim{gateway: s.Gateway, from: s.Applied, firmUntilMillis: q.nowMillis + int64(min(c.N, millisMax))})
 		return Result{Code: Claimed, Messages: uint64(q.dead.len()), Buried: q.buried}
 	case Defer:
 		s.Deferring = true
@@ -195,6 +198,9 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 	case Inspect:
 		if q.usedMillis = q.nowMillis; c.Declares {
 			q.deserted, q.endsAtLetter = false, 0
+		}
+		if q.ClaimedAgainst(s.Gateway) {
+			return Result{Code: Contested}
 		}
 		return q.inspect()
 	case Seal:

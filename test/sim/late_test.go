@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/queue/session"
 )
 
 // operation is something that a client asks of the queue "q" or of the exchange "x".
@@ -58,12 +61,7 @@ func TestAnAbandonedRemovalTakesNothingNewer(t *testing.T) {
 				})
 				s.pass(holdAt)
 				holdAt += time.Millisecond / 2
-				s.net.Delay = func(from, to string) time.Duration {
-					if from == stranded.addr {
-						return 3 * time.Second
-					}
-					return s.frameDelay(from, to)
-				}
+				s.hold(3*time.Second, stranded)
 				s.pass(200 * time.Millisecond)
 				s.perform(sound, "set up again", time.Minute, setUpQ)
 				s.confirm(s.queue, sound, 5, time.Minute)
@@ -106,5 +104,89 @@ func TestAQueueInConstantUseCanBePurgedAndDeleted(t *testing.T) {
 		s.expect(nacks == 0, "%d publishes were nacked", nacks)
 		s.perform(s.bystander(), "delete", 500*time.Millisecond, deleteQ)
 		publishing, s.queue.transient = false, true
+	})
+}
+
+// hold delays the frames that a node sends from now on.
+func (s scene) hold(delay time.Duration, sender *node) {
+	s.net.Delay = func(from, to string) time.Duration {
+		if from == sender.addr {
+			return delay
+		}
+		return s.frameDelay(from, to)
+	}
+}
+
+// declareAndPublish has an application declare a queue, and then publish to it, however long that takes. All that is confirmed must be delivered.
+func (s scene) declareAndPublish(q *queue, through *node, d broker.QueueDeclare) {
+	s.perform(through, "declare", 2*time.Minute, func(ch *broker.Channel, done func(*amqp.Error)) {
+		ch.DeclareQueue(d, func(_ broker.QueueInfo, err *amqp.Error) { done(err) })
+	})
+	s.confirm(q, through, 5, time.Minute)
+	s.expect(s.recordOf(q) != nil, "the queue that was declared is gone")
+}
+
+// The followers stop at some point of a delete, later with each seed. The leader may then have a seal that it cannot commit.
+func TestADeclareDoesNotVouchForAQueueWhoseDeleteIsInDoubt(t *testing.T) {
+	stopAt := time.Duration(0)
+	stage(t, 24, 5, 5, func(s scene) {
+		for i := 0; slices.Contains(s.voters(s.group), s.metadataLeader()[0]); i++ { // A new one would not know the counts, and so not answer.
+			s.queue = s.declareNow(fmt.Sprint("q", i), nil)
+			s.group = s.recordOf(s.queue).Group
+			s.awaitRest(time.Minute)
+		}
+		leader, followers := s.copies()
+		s.connect(only(leader), func(k *connection) {
+			k.send(func(ch *broker.Channel) { ch.DeleteQueue(s.queue.Name, false, false, func(int, *amqp.Error) {}) })
+			s.After(100*time.Millisecond, k.abandon)
+		})
+		s.pass(stopAt)
+		stopAt += time.Millisecond / 2
+		s.After(20*time.Second, s.isolate(followers[0]))
+		s.After(25*time.Second, s.isolate(followers[1]))
+		s.pass(5 * time.Second)
+		s.declareAndPublish(s.queue, leader, broker.QueueDeclare{Name: s.queue.Name, Durable: true})
+		s.newConsumer(s.queue).start()
+	})
+}
+
+func TestADeclareDoesNotVouchForAQueueThatMayHaveExpired(t *testing.T) {
+	stage(t, 3, 7, 7, func(s scene) {
+		d := broker.QueueDeclare{Name: "expiring", Durable: true, Args: amqp.Table{"x-expires": 15_000}}
+		q := s.declareNow(d.Name, d.Args)
+		q.transient = true
+		s.pass(time.Second)
+		copies := s.voters(s.recordOf(q).Group)[:2]
+		near := s.any(func(n *node) bool { return !slices.Contains(s.voters(s.recordOf(q).Group), n) })
+		s.After(25*time.Second, s.isolate(copies...))
+		s.pass(10 * time.Second)
+		s.declareAndPublish(q, near, d)
+		s.newConsumer(q).start()
+	})
+}
+
+// Gets overtake the first claim of a delete. The frames of its node are held up at some later point, and its client gives up.
+func TestADeclareIsNotUndoneByADeleteThatIsTriedAgain(t *testing.T) {
+	holdAt := time.Duration(0)
+	stage(t, 24, 4, 4, func(s scene) {
+		sound, _ := s.copies()
+		stranded := s.any(func(n *node) bool { return n != sound && n != s.metadataLeader()[0] })
+		s.perform(stranded, "set up", time.Second, setUpQ)
+		s.connect(only(stranded), func(k *connection) {
+			k.send(func(ch *broker.Channel) { deleteQ(ch, func(*amqp.Error) {}) })
+			s.After(100*time.Millisecond, k.abandon)
+		})
+		for i := range 40 {
+			sound.loop.After(time.Duration(i)*time.Millisecond/2, func() {
+				sound.Sessions.Queue(s.group, nil).Get(true, func(*session.Delivery, int, error) {})
+			})
+		}
+		s.pass(holdAt)
+		holdAt += time.Millisecond
+		s.hold(700*time.Millisecond, stranded)
+		s.pass(200 * time.Millisecond)
+		s.declareAndPublish(s.queue, sound, broker.QueueDeclare{Name: "q", Durable: true})
+		s.net.Delay = s.frameDelay
+		s.newConsumer(s.queue).start()
 	})
 }

@@ -114,25 +114,10 @@ func (l *lifetime) emptiedSources() {
 	l.repeat(l.declare, l.publish, deleteIfEmpty)
 }
 
-// promptAnswer is how soon a declare must be answered to have come from the queue. A later answer
-// may be the metadata's, which does not know whether the queue has a deletion in its log.
-const promptAnswer = 3 * time.Second
-
 func (l *lifetime) declare(next func()) {
-	c, prompt := l.c, false
-	c.insist("declare "+l.declaration.Name, func(ch *broker.Channel, done func(*amqp.Error)) {
-		asked := c.Now()
-		ch.DeclareQueue(l.declaration, func(_ broker.QueueInfo, err *amqp.Error) {
-			prompt = c.Now()-asked < promptAnswer
-			done(err)
-		})
-	}, func() {
-		if prompt {
-			next()
-		} else {
-			l.declare(next)
-		}
-	})
+	l.c.insist("declare "+l.declaration.Name, func(ch *broker.Channel, done func(*amqp.Error)) {
+		ch.DeclareQueue(l.declaration, func(_ broker.QueueInfo, err *amqp.Error) { done(err) })
+	}, next)
 }
 
 // publish sends some messages, and ends once all have been answered.
@@ -178,7 +163,7 @@ func (l *lifetime) tryOnce(operation func(*broker.Channel, func(int, *amqp.Error
 func (c *cluster) awaitTurn(k *connection, then func()) {
 	done := false
 	k.process.loop.Post(func() { done = true })
-	c.when(func() bool { return done || k.node.process != k.process }, then)
+	c.when(func() bool { return done || k.process.halted }, then)
 }
 
 // linger leaves time for a request that is still on its way.

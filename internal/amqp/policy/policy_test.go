@@ -120,6 +120,7 @@ func TestRefusedDeclarations(t *testing.T) {
 	replicated := table{"x-queue-type": "quorum"}
 	wantRefusal(t, Queue{Args: replicated}.Check(version.Ordering), "invalid property 'non-durable'")
 	wantRefusal(t, Queue{Durable: true, Exclusive: true, Args: replicated}.Check(version.Ordering), "invalid property 'exclusive-owner'")
+	wantRefusal(t, Queue{Durable: true, AutoDelete: true, Args: replicated}.Check(version.Ordering), "invalid property 'auto-delete'")
 	wantRefusal(t, Queue{AutoDelete: true, Args: table{"x-quorum-initial-group-size": 3}}.Check(version.Ordering), "invalid property 'auto-delete'")
 	wantRefusal(t, Exchange{Type: "topic", Args: table{"alternate-exchange": 1}}.Check(version.Ordering), "invalid arg 'alternate-exchange'")
 	if err := durable(table{"x-queue-mode": "lazy", "x-queue-type": "quorum", "mine": []any{}}).Check(version.Ordering); err != nil {

@@ -74,6 +74,7 @@ var commands = []reflect.Type{
 	reflect.TypeFor[LabelVHost](), reflect.TypeFor[SetGlobalParameter](),
 	reflect.TypeFor[ApplyPolicies](),
 	reflect.TypeFor[Finalize](), reflect.TypeFor[Raise](),
+	reflect.TypeFor[ExpectSeal](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in
@@ -115,7 +116,7 @@ func (q *Queue) appendTo(b []byte) ([]byte, error) {
 	b = wire.Bool(wire.Bool(b, q.Durable), q.AutoDelete)
 	b = wire.Uint(wire.Uint(wire.Uint(b, q.Owner.Node), q.Owner.Boot), q.Owner.Connection)
 	b = wire.Int(wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, args), settings), q.Policy), q.OperatorPolicy), q.Copies)
-	b = wire.Uint(wire.Uint(wire.Uint(b, q.Revision), q.Generation), q.Settled)
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, q.Revision), q.Generation), q.Settled), q.Deleters)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, q.Recovery.Begun), q.Recovery.Reserved), q.Recovery.Node), q.Recovery.Waived)
 	return wire.List(wire.List(wire.List(wire.List(b, q.Desired), q.InitialMembers), q.Leaving), q.InitialRuns), err
 }
@@ -137,7 +138,7 @@ func (q *Queue) read(r *wire.Reader) {
 		r.Fail()
 	}
 	q.Policy, q.OperatorPolicy, q.Copies = r.Text(), r.Text(), int(r.Int())
-	q.Revision, q.Generation, q.Settled = r.Uint(), r.Uint(), r.Uint()
+	q.Revision, q.Generation, q.Settled, q.Deleters = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	q.Recovery = Recovery{r.Uint(), r.Uint(), ident.Node(r.Uint()), r.Uint()}
 	q.Desired, q.InitialMembers, q.Leaving = wire.ReadList[ident.Node](r), wire.ReadList[ident.Node](r), wire.ReadList[ident.Node](r)
 	if q.InitialRuns = wire.ReadList[ident.Boot](r); len(q.InitialRuns) > len(q.InitialMembers) {

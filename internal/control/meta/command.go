@@ -60,6 +60,13 @@ type DeleteQueue struct {
 	SealedIn uint64 `cbor:",omitempty"`
 }
 
+// ExpectSeal comes before a client's delete seals a replicated queue, which may then lose its majority before the metadata
+// hears of that. It is Withdrawn if the queue has refused the seal. It succeeds if the queue is already gone.
+type ExpectSeal struct {
+	Group     ident.Group
+	Withdrawn bool `cbor:",omitempty"`
+}
+
 // DeclareExchange makes an exchange, or returns the one that has the name.
 type DeclareExchange struct {
 	Exchange Exchange

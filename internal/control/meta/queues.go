@@ -181,6 +181,21 @@ func (c DeleteQueue) apply(s *State) (Result, *Error) {
 	return Result{Changed: s.deleteQueue(c.Group)}, nil
 }
 
+func (c ExpectSeal) apply(s *State) (Result, *Error) {
+	old := s.queues.Get(c.Group)
+	if old == nil || c.Withdrawn && old.Deleters == 0 {
+		return Result{}, nil
+	}
+	q := *old
+	if c.Withdrawn {
+		q.Deleters--
+	} else {
+		q.Deleters++
+	}
+	s.putQueue(q)
+	return Result{Changed: true}, nil
+}
+
 func (s *State) deleteQueue(g ident.Group) bool {
 	q := s.queues.Get(g)
 	if q == nil || g == ident.MetaGroup {

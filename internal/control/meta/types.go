@@ -131,6 +131,8 @@ type Queue struct {
 	// Leaving were once desired. It is cleared when the generation settles.
 	Leaving  []ident.Node
 	Recovery Recovery
+	// Deleters counts the deletes that may have sent the queue a seal. See ExpectSeal.
+	Deleters uint64
 }
 
 // Exclusive reports whether the queue belongs to one connection.
@@ -138,6 +140,11 @@ func (q *Queue) Exclusive() bool { return q.Owner != Owner{} }
 
 // Temporary reports whether the queue has one copy and dies with it.
 func (q *Queue) Temporary() bool { return q.Exclusive() || !q.Durable }
+
+// MayHaveEnded reports whether only the queue itself can say that it still exists. The record outlives a seal of which the metadata has not heard.
+func (q *Queue) MayHaveEnded() bool {
+	return !q.Temporary() && (q.Deleters > 0 || q.AutoDelete || q.Settings.Expires > 0)
+}
 
 // Holders returns Desired, then Leaving.
 func (q *Queue) Holders() []ident.Node {

@@ -92,7 +92,7 @@ func (ch *Channel) declarePassive(name string, done answer[QueueInfo]) {
 		done.refuse(err)
 		return
 	}
-	ch.findQueue(name, done.refuse, func(q *meta.Queue, failed func(error)) { ch.count(q, (*session.Queue).Stats, done, failed) })
+	ch.findQueue(name, done.refuse, func(q *meta.Queue, failed func(error)) { ch.count(q, false, done, failed) })
 }
 
 func (ch *Channel) declareActive(want policy.Queue, done answer[QueueInfo]) {
@@ -156,11 +156,7 @@ func (ch *Channel) redeclare(want policy.Queue, q *meta.Queue, done answer[Queue
 		}
 		done(info, nil)
 	}
-	ask := (*session.Queue).Redeclare
-	if conflict != nil {
-		ask = (*session.Queue).Stats
-	}
-	ch.count(q, ask, counted, func(why error) {
+	ch.count(q, conflict == nil, counted, func(why error) {
 		if why == errNameLost {
 			ch.create(want, done)
 			return
@@ -175,19 +171,35 @@ func (ch *Channel) redeclare(want policy.Queue, q *meta.Queue, done answer[Queue
 	})
 }
 
-// A counter asks a queue for its counts.
-type counter func(*session.Queue, func(queue.Stats, error))
-
 // count answers a declare with the queue's counts, or calls gone with
 // session.ErrGone or errNameLost. An application declares its queues as it starts, and must
 // not be kept from all of them by one without a majority. For such a queue the
 // counts are those last reported to the metadata, unless it is forfeit.
-func (ch *Channel) count(q *meta.Queue, ask counter, done answer[QueueInfo], gone func(error)) {
-	ch.countWithin(forfeitWaits, q, ask, done, gone)
+//
+// A declare that would make a missing queue is active. It waits for a queue that may have
+// ended, or its client's later messages would be confirmed for want of a route.
+func (ch *Channel) count(q *meta.Queue, active bool, done answer[QueueInfo], gone func(error)) {
+	ch.countWithin(forfeitWaits, q, active, done, gone)
 }
 
-func (ch *Channel) countWithin(waits int, q *meta.Queue, ask counter, done answer[QueueInfo], gone func(error)) {
+func (ch *Channel) countWithin(waits int, q *meta.Queue, active bool, done answer[QueueInfo], gone func(error)) {
+	ask := (*session.Queue).Stats
+	if active {
+		ask = (*session.Queue).Redeclare
+	}
 	counted := func(s queue.Stats) { done(QueueInfo{Name: q.Name, Messages: s.Ready, Consumers: s.Consumers}, nil) }
+	awaitQueue := func() {
+		ask(ch.b.handle(q), func(s queue.Stats, err error) {
+			switch err {
+			case nil:
+				counted(s)
+			case session.ErrGone:
+				gone(err)
+			default:
+				done.refuse(unavailable(q.Name, q.VHost))
+			}
+		})
+	}
 	askMetadata := func() {
 		ch.b.metadata.Queue(q.VHost, q.Name, func(status *meta.QueueStatus, err error) {
 			switch {
@@ -198,7 +210,9 @@ func (ch *Channel) countWithin(waits int, q *meta.Queue, ask counter, done answe
 			case err != nil:
 				done.refuse(fromMetadata(err))
 			case goesWithItsNode(q) && waits > 1:
-				ch.countWithin(waits-1, q, ask, done, gone)
+				ch.countWithin(waits-1, q, active, done, gone)
+			case active && status.Record.MayHaveEnded():
+				awaitQueue()
 			case status.Uncounted:
 				done(QueueInfo{Name: q.Name, uncounted: true}, nil)
 			default:

@@ -124,7 +124,7 @@ func (ch *Channel) DeleteQueue(name string, ifUnused, ifEmpty bool, done func(me
 		}
 		refuse := func(err *amqp.Error) { done(0, unlessNotFound(err)) }
 		ch.useQueue(name, auth.Configure, refuse, func(q *meta.Queue, failed func(error)) {
-			ch.b.handle(q).Seal(session.SealOptions{IfUnused: ifUnused, IfEmpty: ifEmpty}, ch.isOpen, func(dropped int, err error) {
+			ch.seal(q, session.SealOptions{IfUnused: ifUnused, IfEmpty: ifEmpty}, done.refuse, func(dropped int, err error) {
 				if err != nil {
 					failed(err)
 					return
@@ -136,6 +136,26 @@ func (ch *Channel) DeleteQueue(name string, ifUnused, ifEmpty bool, done func(me
 					done(dropped, err)
 				})
 			})
+		})
+	})
+}
+
+// seal first warns the metadata, which must not vouch for a replicated queue whose seal may be in its log: see count.
+func (ch *Channel) seal(q *meta.Queue, o session.SealOptions, refuse func(*amqp.Error), done func(dropped int, err error)) {
+	if q.Temporary() {
+		ch.b.handle(q).Seal(o, ch.isOpen, done)
+		return
+	}
+	ch.command(meta.ExpectSeal{Group: q.Group}, func(err *amqp.Error) {
+		if err != nil {
+			refuse(err)
+			return
+		}
+		ch.b.handle(q).Seal(o, ch.isOpen, func(dropped int, err error) {
+			if err == session.ErrInUse || err == session.ErrNotEmpty {
+				ch.b.metadata.Do(meta.ExpectSeal{Group: q.Group, Withdrawn: true}, func(meta.Result, error) {})
+			}
+			done(dropped, err)
 		})
 	})
 }

@@ -66,7 +66,7 @@ func (l *leader) canAnswer(gateway ident.Node, epoch queue.Epoch, req protocol.P
 	settings, _, configured := l.state.Settings()
 	countsAsUse := settings.Expires > 0 || l.state.Ending()
 	hasNewSettings := l.wanted != nil && l.wanted.settings != settings
-	if !configured || hasNewSettings || countsAsUse || l.state.Sealed() || l.state.HasExcess() || l.state.EndsAClaim(gateway, queue.Inspect) ||
+	if !configured || hasNewSettings || countsAsUse || l.state.Sealed() || l.state.HasExcess() || l.state.ClaimedAgainst(gateway) ||
 		!l.takeover.done || l.state.Deadline() <= l.clock.nowMillis() {
 		return false
 	}

@@ -144,9 +144,10 @@ func (q *Queue) inspect(declares bool, done func(queue.Stats, error)) {
 }
 
 // count asks again, until some time, while the queue reads from disk what its length limit is about to drop.
+// It also does while another gateway may be about to seal the queue, which is for at most the longest of claimWaits.
 func (q *Queue) count(declares bool, until time.Duration, done func(queue.Stats, error)) {
 	q.session().ask(queue.Command{Verb: queue.Inspect, Declares: declares}, func(r queue.Result, err error) {
-		if r.Code == queue.Loading && q.client.loop.Now() < until {
+		if r.Code == queue.Contested || r.Code == queue.Loading && q.client.loop.Now() < until {
 			q.count(declares, until, done)
 			return
 		}

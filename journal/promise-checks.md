@@ -3,13 +3,20 @@
 [test/promises](../test/promises/PROMISES.md) lists what the brief and the documents promise, and judges each promise from a record of what clients sent and got back
 while nodes failed. This page has every run, the failed ones too.
 
-Each run had 8 of a machine's 32 cores, which other work also used: the load average was between 50 and 250.
+Each run had 8 of a machine's 32 cores, which other work also used: the load average was between 50 and 1,000.
 
 ## Whole runs
 
 | commit | seed | minutes | held | broken | not exercised | notes |
 |---|---|---|---|---|---|---|
 | c0b141e | 88991 | 7 | 62 | P2 P12 P16 P21 P22 | P61 P69 P70 | The list had 70 rows, and the check 26 acts. A full CI run shared the machine. |
+| 7c34878 | 32077 | 13 | 85 | P1 P8 P28 P48 P49 P90 P91 P92 P93 P95 | none | The first with 95 rows. P21 held by luck, so the act `slow-consumers` was added. |
+| a0cb991 | 1379 | 13 | 88 | P21 P80 P91 P95; wrongly also P3 P89 | P90 | The rule `late-purge` saw nothing. Mended, it finds losses in the records of seeds 101 and 32077, and none in this one. |
+| a0d569b | 11893 | 12 | 90 | P12 P31 P80 P94; wrongly also P70 | none | Nothing was lost. |
+| 3a5ed9a | 12702 | 13 | 95 | none | none | **P12 held by luck:** its bug was mended only by 47b1c88. |
+
+Where a verdict was wrong, [test-changes.md](test-changes.md#the-promise-check-is-extended) says why, and how the act was mended.
+All 80 planted violations are caught in the record of seed 11893.
 
 What was broken at c0b141e:
 
@@ -18,6 +25,16 @@ What was broken at c0b141e:
 - **P16.** Queues of 50 messages that had lost their majority were said to hold none.
 - **P21.** After a freeze or a cut, a consumer held one message more than its prefetch.
 - **P22.** When a single active consumer closed, the next got later messages before those that the first had held.
+
+What was broken later:
+
+- **P1, P8, P48, P49, P90 and P93 at 7c34878.** Every loss was a dead letter whose source had been deleted, or was due to a purge or a delete that outlived its connection.
+- **P28 and P92 at 7c34878.** A return was dropped when its channel closed, and queues were founded on one voter.
+- **P91 and P95, up to a0cb991.** Queues were deleted under a consumer whose node was frozen or cut off, and revoked users logged in beyond a cut.
+- **P80 at a0cb991 and a0d569b.** After RabbitMQ was killed, the mover passed 8 messages that the restarted queue still held for its old consumer.
+- **P12 at a0d569b.** After a waiver, a channel held one message under two tags, and giving back the older did nothing.
+- **P31 and P94 at a0d569b.** After `recover --metadata` and a blackout, 27 of 31 queues waited for nodes that had been dead for 30 s. They had gone on at a0cb991.
+  That wait is the documented cost of a fix, and it remains. The act now drains those nodes first.
 
 ## Runs of some acts
 
@@ -29,6 +46,12 @@ These were made while the acts for P61, P69, P70 and P71 to P95 were being writt
 | c0b141e | 101 | the 18 new ones | P1 P8 P22 P28 P90 P91 P93 P94 P95; wrongly also P3 P31 P74 P82 P83 P84 | See below. |
 | f5190a6 | 102 | `storm-3` `storm-8` `changes-1` `thaw` `short-cuts` `counts` | P1 P8 P21 P28 P48 P49 P90 P93 | Every loss was a dead letter of a deleted source, or due to a late delete. P2, P16 and P22 now held. |
 | f5190a6 | 103 | `daily` `back-up` `after-recovery` `deep-features` | none | With the mended staging. |
+| a0cb991 | 104 | `slow-consumers` | P21 | |
+| a0d569b | 105 | `storm-recovered` `unanswered` `slow-consumers` `revoked-beyond-cut` | none | |
+| 416284f | 106 | `metadata-recovery` `rotation` `waivers-features` | P12 P31 P94 | As with seed 11893, and before `metadata-recovery` was changed. |
+| 416284f | 107 | `metadata-recovery` `rotation` | none | After it was changed. |
+| 47b1c88 | 108, 109 | `waivers-features` `migrate-in` `slow-consumers` | none | |
+| 45f5c7a | 110 | `migrate-in` `migrate-out` `waivers` `back-up` `founding` `after-recovery` `given-up` `full` | none | |
 
 Seed 101 showed these bugs: a recovery of the metadata erased 200 of 200 messages; dead letters went with their source; a delete ran after its connection had ended;
 a return was dropped when its channel closed; queues expired under a frozen consumer, and during a restart; and revoked users logged in beyond a cut.

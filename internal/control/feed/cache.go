@@ -43,7 +43,7 @@ func nameOf(q *meta.Queue) meta.Name { return meta.Name{VHost: q.VHost, Name: q.
 func (c *Client) isCurrent(entry *cached) bool { return entry.era == member.Era(c.term) }
 
 func (c *Client) remember(q *meta.Queue) {
-	if old := c.byGroup[q.Group]; old != nil && old.record.Name != q.Name {
+	if old := c.byGroup[q.Group]; old != nil && nameOf(old.record) != nameOf(q) {
 		c.Forget(q.Group) // It was readmitted under another name.
 	}
 	if old := c.byName[nameOf(q)]; old != nil {
@@ -64,7 +64,7 @@ func (c *Client) remember(q *meta.Queue) {
 }
 
 func (c *Client) refreshCached(q *meta.Queue) {
-	if entry := c.byGroup[q.Group]; entry != nil && entry.record.Revision < q.Revision && entry.record.Name == q.Name {
+	if entry := c.byGroup[q.Group]; entry != nil && entry.record.Revision < q.Revision && nameOf(entry.record) == nameOf(q) {
 		entry.record, entry.tried = q, false
 	}
 }

@@ -144,7 +144,7 @@ func (c DeclareQueue) apply(s *State) (Result, *Error) {
 
 func (s *State) addQueue(v *vhost, c DeclareQueue, order queue.Order) *Queue {
 	q := c.record()
-	q.Settings.Order = order
+	q.Settings.Order, q.VHostID = order, s.VHostIDs[c.VHost]
 	q.takeUp(s.Resolve(c))
 	s.noteNewName(v, c.VHost, c.Name)
 	// The initial members start with their placement carried out.

@@ -70,7 +70,7 @@ type BeginEra struct {
 }
 
 // Readmit gives a record back to a group whose declaration was lost. Of Queue, only
-// the declaration, Group, Desired, Generation and Revision count. The controller fills in Match.
+// the declaration, VHostID, Group, Desired, Generation and Revision count. The controller fills in Match.
 type Readmit struct{ Queue *Queue }
 
 // Overtake moves a record past a generation or a revision that its group has carried out, and that
@@ -186,8 +186,12 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 	if !s.canTake(q.Desired, nil) {
 		return Result{}, Errorf(Unavailable, "no node that holds queue '%s' has joined yet", q.Name)
 	}
+	if q.VHostID = c.Queue.VHostID; s.vhosts[q.VHost] != nil && s.VHostIDs[q.VHost] != q.VHostID {
+		q.VHost = fmt.Sprintf("%.200s.recovered-%d", q.VHost, q.VHostID)
+		declared.VHost = q.VHost
+	}
 	if s.vhosts[q.VHost] == nil {
-		s.addVHost(q.VHost)
+		s.addVHost(q.VHost, q.VHostID)
 	}
 	if s.Lookup(Name{q.VHost, q.Name}) != nil {
 		q.Name = fmt.Sprintf("%.200s.recovered-%d", q.Name, q.Group)

@@ -43,7 +43,7 @@ func (s *State) Freeze() *Frozen {
 		slices.Clone(s.audit), slices.Clone(s.logins), maps.Clone(s.registrations), s.access.Revoked,
 	}
 	head.Counters.Groups.Issued = slices.Clone(s.Groups.Issued)
-	head.Counters.LastEras = maps.Clone(s.LastEras)
+	head.Counters.LastEras, head.Counters.VHostIDs = maps.Clone(s.LastEras), maps.Clone(s.VHostIDs)
 	for id, a := range s.askers {
 		head.Askers[id] = &asker{a.Boot, a.Floor, maps.Clone(a.Outcomes)}
 	}

@@ -44,8 +44,10 @@ type State struct {
 type counters struct {
 	Cluster ident.Cluster
 	Groups  issuer
-	// LastEras has, for each deleted queue that had ever been recovered, the start of its last era.
+	// LastEras has, for each deleted queue that had ever had a recovery or a waiver, the start of its last era.
 	LastEras map[ident.Group]uint64 `cbor:",omitempty"`
+	// VHostIDs has a random number for each vhost, so that a forgotten queue is not given to another tenant of its vhost's name.
+	VHostIDs map[string]uint64 `cbor:",omitempty"`
 	Moves    Moves
 	Upgrade  Upgrade
 	// Routes grows whenever an exchange or a binding is changed or asked for. Versions of exchanges are taken from it.
@@ -126,7 +128,7 @@ func Bootstrap(cluster ident.Cluster, self Node, admin User) *State {
 	if !isAdministrator(admin) {
 		admin.Tags = append(slices.Clone(admin.Tags), "administrator")
 	}
-	s.addVHost("/")
+	s.addVHost("/", 0)
 	s.editAccess(func(a *Access) {
 		a.Users = []User{admin}
 		a.Permissions = []Permission{{User: admin.Name, VHost: "/", Configure: ".*", Write: ".*", Read: ".*"}}

@@ -133,6 +133,8 @@ type Queue struct {
 	Recovery Recovery
 	// Deleters counts the deletes that may have sent the queue a seal. See ExpectSeal.
 	Deleters uint64
+	// VHostID tells its vhost from others that have had the same name. See State.VHostIDs.
+	VHostID uint64
 }
 
 // Exclusive reports whether the queue belongs to one connection.

@@ -55,12 +55,16 @@ func (c PutVHost) apply(s *State) (Result, *Error) {
 	if s.vhosts[c.Name] != nil {
 		return Result{}, nil
 	}
-	s.addVHost(c.Name)
+	s.addVHost(c.Name, s.leap+s.access.Version)
 	s.note(c.By, fmt.Sprintf("add vhost %q", c.Name), nil)
 	return Result{Changed: true}, nil
 }
 
-func (s *State) addVHost(name string) {
+func (s *State) addVHost(name string, id uint64) {
+	if s.VHostIDs == nil {
+		s.VHostIDs = map[string]uint64{}
+	}
+	s.VHostIDs[name] = id
 	v := newVHost()
 	s.vhosts[name] = v
 	for _, e := range standardExchanges {
@@ -88,6 +92,7 @@ func (c DeleteVHost) apply(s *State) (Result, *Error) {
 	}
 	s.weigh(v, v.weight, -1) // What is left of it is its policies'.
 	delete(s.vhosts, c.Name)
+	delete(s.VHostIDs, c.Name)
 	s.revokeAccess(func(a *Access) {
 		a.VHosts = without(a.VHosts, func(name string) bool { return name == c.Name })
 		a.Permissions = without(a.Permissions, func(p Permission) bool { return p.VHost == c.Name })

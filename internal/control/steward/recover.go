@@ -257,7 +257,9 @@ func metadataEntry(cmd meta.Command, now time.Time) []byte {
 
 // labelOf keeps a queue's declaration in each of its copies, in case the metadata loses it.
 func labelOf(q *meta.Queue) multiraft.Label {
-	declared := meta.Queue{Durable: q.Durable, AutoDelete: q.AutoDelete, Owner: q.Owner, Args: q.Args, Settings: queue.Settings{Order: q.Settings.Order}}
+	declared := meta.Queue{
+		VHostID: q.VHostID, Durable: q.Durable, AutoDelete: q.AutoDelete, Owner: q.Owner, Args: q.Args, Settings: queue.Settings{Order: q.Settings.Order},
+	}
 	encoded, _ := declared.MarshalBinary() // Its table was decoded, so it cannot fail.
 	return multiraft.Label{VHost: q.VHost, Name: q.Name, Declaration: string(encoded)}
 }
@@ -290,7 +292,7 @@ func (s *Steward) Forgotten(id ident.Group) {
 	w.readmitting = true
 	s.feed.Do(meta.Readmit{Queue: &q}, func(r meta.Result, _ error) { // The next report tries again.
 		if w.readmitting = false; r.Changed {
-			s.log.Warn("gave the metadata a queue that it had forgotten; declare its bindings again", "vhost", q.VHost, "queue", r.Queue.Name)
+			s.log.Warn("gave the metadata a queue that it had forgotten; declare its bindings again", "vhost", r.Queue.VHost, "queue", r.Queue.Name)
 		}
 	})
 }

@@ -463,3 +463,32 @@ func TestAForgottenQueueKeepsItsArgumentsAndPoliciesThroughARestart(t *testing.T
 		})
 	}
 }
+
+// The lost entries had deleted one tenant's vhost, and had made one of the same name for another.
+func TestAForgottenQueueDoesNotJoinAnotherVHostOfTheSameName(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		voters, others := r.keepQueuesOff()
+		via := voters[0]
+		declare := func(vhost string) *meta.Queue {
+			r.do(via, meta.PutVHost{Name: vhost})
+			return r.do(via, meta.DeclareQueue{VHost: vhost, Name: "q", Durable: true}).Queue
+		}
+		r.do(via, meta.PutVHost{Name: "kept"})
+		r.do(via, meta.PutVHost{Name: "reused"})
+		r.RunFor(time.Second)
+		restore := backUp(voters...)
+		r.do(via, meta.DeleteVHost{Name: "reused"})
+		queues := []*meta.Queue{declare("kept"), declare("new"), declare("reused")}
+		r.RunFor(time.Second)
+		r.restoreMetadata(restore, voters)
+		r.start(others...)
+		r.RunFor(20 * time.Second)
+
+		for _, q := range queues {
+			copies, _ := r.holders(q.Group)
+			if now := copies[0].Steward.Record(q.Group).VHost; now == "reused" || now != q.VHost && q.VHost != "reused" {
+				r.Errorf("a queue of vhost %s is now in %s", q.VHost, now)
+			}
+		}
+	})
+}

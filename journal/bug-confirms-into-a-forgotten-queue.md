@@ -24,3 +24,7 @@ queues are readmitted. So a queue is renamed only if its nodes were away.
 ## Cost
 
 Once the metadata has had a new era, each new leader holds requests about unknown names until the nodes have reported, for 3 s at most. A forgotten queue can add 5 s.
+
+## Attack
+
+An independent check read the gateway's other uses of a missing name, and found that [a declare could delete the forgotten queue](bug-declare-deletes-forgotten-queue.md). That is now fixed.

@@ -26,3 +26,7 @@ It stops and sets its files aside when a member reaches it.
 ## Cost
 
 A node that was started with only its own address in `--join` must be restarted once before others can join it. After a reboot, a cluster of two waits for every address in `--join`.
+
+## Attack
+
+An independent check reran the scenes with one founder and with two on real processes, and lost nothing. It also grew clusters node by node, and rebooted all machines in order, with no operator.

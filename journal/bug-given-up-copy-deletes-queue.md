@@ -24,3 +24,7 @@ A copy from before the recorded era serves nobody, so two such copies can no lon
 ## Cost
 
 Records and the deletion command have new fields. Deleting a recovered queue takes about 40 ms longer. A sealed queue whose copies restart without a majority stays listed as blocked.
+
+## Attack
+
+An independent check reran the scene on real processes, which held. It found [the same loss after a waiver](bug-waived-copy-deletes-queue.md), which is now fixed.

@@ -22,3 +22,7 @@ The metadata remembers the last era of each deleted queue that had been recovere
 ## Cost
 
 About 20 bytes of metadata, for ever, for each such queue. The metadata's snapshot and its updates to nodes changed.
+
+## Attack
+
+An independent check reran the scene on real processes, which held. It found that [a copy which a waiver had given up](bug-waived-copy-deletes-queue.md) was still erased, which is now fixed.

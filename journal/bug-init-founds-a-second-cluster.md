@@ -25,3 +25,7 @@ In `internal/server/core`: `TestInitFoundsNothingWhileASeedIsSilent` and `TestIn
 ## Cost
 
 There is a new kind of message between nodes. `init` needs every node in that node's `--join` to be running.
+
+## Attack
+
+An independent check reran the scenes on real processes, and ran `init` six seconds before the other nodes in `--join` were started. Those held. The case of a node that names only itself [is open](bug-init-with-only-itself-to-ask.md).

@@ -21,3 +21,7 @@ A disk that claims another's name must first answer a question that was asked af
 ## Cost
 
 A replacement joins about 20 ms later.
+
+## Attack
+
+An independent check reran the scene on real processes, and the running node kept its name.

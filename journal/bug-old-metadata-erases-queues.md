@@ -31,3 +31,8 @@ and `TestAQueueThatMovedInLostEntriesCanMoveAgain`.
 
 The metadata's entries, records and snapshots change their format. A group's ID takes 7 to 9 bytes in each message and log record, where it took 1 to 3.
 The metadata keeps one span for each leader that has declared a queue. Two histories that each declare 100,000 queues share an ID about once in 40 million times.
+
+## Attack
+
+An independent check reran the scenes on real processes, which held. In simulated time it then broke what happens to a forgotten queue in four ways, all since fixed:
+[its arguments](bug-forgotten-queue-loses-arguments.md), [its policies](bug-queue-ignores-its-policy.md), [its vhost](bug-forgotten-queue-changes-tenant.md) and [a waiting declare](bug-declare-deletes-forgotten-queue.md).

@@ -24,3 +24,7 @@ A flag on the voter's disk was rejected, since that voter could die before a lea
 ## Cost
 
 Entries and snapshots of the metadata have a new field. After a majority of the metadata's voters has rebooted together, even in order, the queues on rebooted nodes wait for a copy whose node is missing.
+
+## Attack
+
+An independent check reran the scene on real processes, and lost nothing. It also restored clusters of three and six by the runbook, twice from the same backup, and they served.

@@ -22,3 +22,7 @@ A copy begins no further era while its last one has no entry. In such an era a n
 ## Cost
 
 None.
+
+## Attack
+
+An independent check reran the scene on real processes, and no recovery was refused.

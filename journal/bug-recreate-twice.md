@@ -22,3 +22,7 @@ A later order goes to the same node while that is up, and a node obeys only one.
 ## Cost
 
 A recovery is refused, and must be repeated, if the queue's placement changes while it is being assessed.
+
+## Attack
+
+An independent check reran the scenes on real processes, with each of their four timings, and lost nothing.

@@ -21,3 +21,7 @@ This had been mended already, by the rules in [rejoin.md](../docs/internals/rejo
 ## Cost
 
 None.
+
+## Attack
+
+An independent check reran the scene on real processes, and the queue served.

@@ -97,3 +97,9 @@ Half were ambushes ([reserves](reserves.md)). They ran on 32 to 128 cores, and e
 
 Even the last batch could miss a bug as rare as the two that were found last, which came once in about 600,000. We had been running the large batch *after* freezing the product,
 and each find cost us the hour-long soak. Run it first.
+
+## Bad sectors smaller than a block
+
+`TestOneSoundCopyOfEachMessageIsEnough` plays 30 seeds. An independent check played 1,500, and 11 did not come to rest, because some message was damaged on all three copies. At c0b141e 4 did not.
+The scene makes a few bytes unreadable, but a start reads in blocks of 4 KiB, as real disks fail. So it can lose a neighbouring message that the scene meant to spare.
+With a start that reads around bad sectors byte by byte, as a trial, all 1,500 passed. Neither the product nor the test was changed. Any change of code may bring such a seed among the 30.

@@ -302,7 +302,7 @@ To be judged by somebody else. [The bug](bug-rack-dies-in-drain.md) was the step
 
 ## The record of a name that was removed and admitted again
 
-To be judged by somebody else.
+An independent check found, by reading, that the old look-up was wrong and the new one is stricter: a successor is no longer excused as departing, and a name without a holder is judged as before.
 
 - The simulator's `record` took the first disk under a name that was not superseded, and that could be a removed one. It then called the admitted successor departing, and
   the cluster never at rest (Upgrade 40009170). It now takes the name's holder if there is one, so that successor is held to every check of a node that stays.

@@ -13,6 +13,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/test/known"
 )
 
 func joining(seeds ...string) func(*Config) { return func(c *Config) { c.Seeds = seeds } }
@@ -44,6 +45,19 @@ func TestInitFoundsNothingWhileASeedIsSilent(t *testing.T) {
 		}
 		r.await("the node joins", n.Joined)
 	})
+}
+
+// The founder names only itself in --join, and has grown because it was given an anchor directory.
+func TestInitFoundsNothingOnTheReplacementOfAFounderThatNamesOnlyItself(t *testing.T) {
+	known.Bug(t, "init-with-only-itself-to-ask", "a second cluster was founded")
+	r := newRig(t, 1, 3)
+	n := r.nodes[0]
+	r.crash(n)
+	n.disk, r.island = memdisk.New(), map[string]bool{n.name: true}
+	r.start(n)
+	if founded, _ := r.tryInit(n); founded {
+		t.Fatal("a second cluster was founded")
+	}
 }
 
 func TestInitAtSeveralNodesAtOnceFoundsOneCluster(t *testing.T) {

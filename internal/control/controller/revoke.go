@@ -12,9 +12,12 @@ import (
 const (
 	// revocationPatience is how long the answer to a revocation waits for the nodes. It is less than a feed waits for an answer.
 	revocationPatience = 8 * time.Second
-	// strandedMax is the most nodes that are sure to find out that they are cut off. Each asks at least
-	// eight nodes, itself perhaps included, and serves on if it hears half of them (package core).
-	strandedMax = 3
+	// A node that may be cut off asks 32 nodes, itself perhaps included, and serves on if it hears half of them (package core).
+	// Once it knows of 250 it asks fewer, down to eight. So this many nodes together are sure to find out that they are cut off.
+	strandedMax        = 15
+	strandedMaxIfLarge = 3
+	// largeAbove leaves a margin for the nodes that they remember, and the metadata does not.
+	largeAbove = 125
 )
 
 // revoker holds back the answer to a command that takes a right away, until no node can go on granting it.
@@ -87,9 +90,14 @@ func (rv *revoker) nodesWhere(match func(*node) bool) (nodes []*node) {
 
 // willStopServing reports whether some nodes are either dead, or will let their clients go because they are cut off.
 // That is so if they are silent, few, and have no queue that they could keep running among themselves.
+// If they find other company first, they learn the rights from that (package feed).
 func (rv *revoker) willStopServing(nodes []*node) bool {
 	answers := func(n *node) bool { return !n.Down || rv.mesh.Alive(n.ID) }
-	if len(nodes) > strandedMax || len(nodes) >= rv.others(nodes) || slices.ContainsFunc(nodes, answers) {
+	most := strandedMax
+	if len(rv.state.Nodes()) > largeAbove {
+		most = strandedMaxIfLarge
+	}
+	if len(nodes) > most || len(nodes) >= rv.others(nodes) || slices.ContainsFunc(nodes, answers) {
 		return false
 	}
 	if len(nodes) == 1 {

@@ -121,3 +121,17 @@ func TestACommandThatWaitedOutACutIsNotSentForADeletedUser(t *testing.T) {
 		t.Errorf("made: %t; answered with %v", made, err)
 	}
 }
+
+func TestADeadRackDoesNotHoldUpARevocation(t *testing.T) {
+	r := newRig(t, 1, 24, 3)
+	r.declare(100)
+	r.metaLeader().do(addClerk)
+	rack := r.metaLeader().rack
+	for _, h := range r.hosts {
+		if h.rack == rack {
+			h.kill()
+		}
+	}
+	r.world.RunFor(5 * time.Second)
+	r.metaLeader().do(deleteClerk)
+}

@@ -174,6 +174,7 @@ func (c *Client) Bootstrapped() {
 
 func (c *Client) tick() {
 	c.tickSubscription()
+	c.tickRights()
 	c.tickReports()
 	c.tickLeases()
 }
@@ -200,6 +201,8 @@ func (c *Client) receive(from ident.Node, msg []byte) {
 		c.onReply(from, m.Reply)
 	case m.Routes != nil:
 		c.onRoutes(from, m.Routes)
+	case m.Rights != nil:
+		c.onRights(from, m.Rights)
 	case m.Refusal != "":
 		c.setStray(c.stray || m.Stray)
 		c.complain(m.Refusal)
@@ -237,6 +240,10 @@ func (c *Client) applyCluster(change *protocol.ClusterChange, whole bool) {
 	} else if !c.saveTimer.Pending() {
 		c.saveTimer = c.loop.After(savePeriod, c.save)
 	}
+	c.announce(next)
+}
+
+func (c *Client) announce(next *meta.Cluster) {
 	for _, f := range c.listeners {
 		f(next)
 	}

@@ -30,6 +30,7 @@ type subscription struct {
 	stream, seq uint64
 	hints       []ident.Node // whom the last pointer named
 
+	unfedTicks             int // see tickRights
 	heardOfCluster         bool
 	stray                  bool // see protocol.ToFeed.Stray
 	soughtAt, lastGreeting time.Duration

@@ -171,3 +171,31 @@ func TestACutOffNodeStaysShutUntilItKnowsWhatWasRevokedMeanwhile(t *testing.T) {
 	r.RunFor(5 * time.Second)
 	r.expectCutOff(time.Second)
 }
+
+// The deletion is reported as done, since one silent node must either be dead or find itself cut off. But it finds company.
+func TestANodeThatMissedARevocationLearnsItFromItsCompany(t *testing.T) {
+	absences := map[string]func(*rig, *machine) (end func()){
+		"cut off": func(r *rig, n *machine) func() { r.partition(n); return func() {} },
+		"frozen":  func(r *rig, n *machine) func() { r.partition(n); n.loop.Pause(); return n.loop.Resume },
+	}
+	for name, leave := range absences {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 7, func(r *rig) {
+				holders, rest := r.holders(r.declare(r.nodes[0], "q").Group)
+				r.do(rest[0], meta.PutUser{User: meta.User{Name: "clerk"}})
+				r.converge(rest[0])
+				comeBack := leave(r, holders[0])
+				r.RunFor(5 * time.Second)
+				r.do(rest[0], meta.DeleteUser{Name: "clerk"})
+
+				r.partition(holders[0], holders[1]) // They are a majority of the queue, and not of the metadata.
+				r.RunFor(2 * time.Second)
+				comeBack()
+				r.expectCutOff(cutOffAfter)
+				if _, known := holders[0].Feed.Cluster().User("clerk"); known {
+					r.Fatal("the node serves on, and still knows the user")
+				}
+			})
+		})
+	}
+}

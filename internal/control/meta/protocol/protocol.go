@@ -40,6 +40,14 @@ type ToFeed struct {
 	// Raised, with a Reply or Routes, is the cluster's version unless that is the first. The Update that says so may have
 	// been lost, and a node must not learn of a queue without learning what its messages may ask of it.
 	Raised version.Number `cbor:"21,keyasint,omitempty"`
+	Rights *Rights        `cbor:"30,keyasint,omitempty"`
+}
+
+// Rights names the version of the rights that a node enforces. One that has no feed sends it to others without
+// Access, and they answer with theirs if they know of a later revocation.
+type Rights struct {
+	Version uint64
+	Access  *meta.Access
 }
 
 // ToController is a message of kind peer.ToController. One of the first four fields is set.

@@ -21,4 +21,8 @@ Those spare an exchange that has been declared or bound meanwhile.
 
 ## Cost
 
-The far end of so long a chain goes a moment after the deletion is answered. If the metadata's leader changes just then, it stays until somebody deletes it.
+The far end of so long a chain goes a moment after the deletion is answered. An exchange's record has a new field, and a new leader looks at every exchange once.
+
+## Attack
+
+An independent check killed the metadata's leader in the middle of a chain of 20,000, and the rest stayed. A new leader now finishes it: `TestANewLeaderFinishesTheDeletionOfAChainOfExchanges`.

@@ -55,6 +55,9 @@ func newLeaderState(m *Machine) *leaderState {
 	}
 	l.succession = &succession{term: t, roster: l.roster, tracker: l.tracker}
 	l.log.Info("leading the metadata", "term", t.number, "nodes", len(l.roster.nodes), "queues", l.tracker.tracks.Len()-1)
+	for _, deletion := range t.state.Deserted() {
+		l.proposer.propose(deletion, nil)
+	}
 	l.soon(l.tick)
 	return l
 }

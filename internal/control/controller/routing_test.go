@@ -332,3 +332,26 @@ func TestNoEntryRemovesMoreThanItsShareOfBindings(t *testing.T) {
 		}
 	}
 }
+
+func TestANewLeaderFinishesTheDeletionOfAChainOfExchanges(t *testing.T) {
+	r := newRig(t, 1, 3, 3)
+	exchange := func(i int) string { return fmt.Sprint("x", i) }
+	var all meta.Import
+	d := &all.Definitions
+	for i := range 4 * meta.RemovalsPerEntry {
+		d.Exchanges = append(d.Exchanges, meta.Exchange{VHost: "/", Name: exchange(i), Type: "fanout", AutoDelete: true})
+		if i > 0 {
+			d.Bindings = append(d.Bindings, meta.Binding{VHost: "/", Source: exchange(i), Destination: exchange(i - 1), ToExchange: true})
+		}
+	}
+	leader := r.metaLeader()
+	leader.do(meta.DeclareExchange{Exchange: meta.Exchange{VHost: "/", Name: "never bound", Type: "fanout", AutoDelete: true}})
+	before := r.status().Totals.Exchanges
+	leader.do(all)
+	leader.do(meta.DeleteExchange{VHost: "/", Name: exchange(0)})
+	leader.kill()
+	r.world.RunFor(10 * time.Second)
+	if left := r.status().Totals.Exchanges - before; left != 0 {
+		t.Errorf("%d exchanges are left", left)
+	}
+}

@@ -277,12 +277,32 @@ func (s *State) dropIfDeserted(v *vhost, x *exchange) bool {
 	}
 	inbound := len(v.inbound[destination{x.Name, true}])
 	if s.cascaded+inbound > RemovalsPerEntry {
-		s.changes.Deserted = append(s.changes.Deserted, DeleteExchange{VHost: x.VHost, Name: x.Name, IfUnused: true, AsOf: s.Routes})
+		x.DesertedAt = s.Routes
+		s.changes.Deserted = append(s.changes.Deserted, x.desertion())
 		return false
 	}
 	s.cascaded += inbound
 	s.dropExchange(v, x)
 	return true
+}
+
+func (x *exchange) desertion() DeleteExchange {
+	return DeleteExchange{VHost: x.VHost, Name: x.Name, IfUnused: true, AsOf: x.DesertedAt}
+}
+
+// Deserted returns what is still to be done of all Changes.Deserted, for a new leader.
+func (s *State) Deserted() (due []DeleteExchange) {
+	for _, v := range s.vhosts {
+		for _, x := range v.exchanges {
+			if x.DesertedAt != 0 && !overtaken(x.DesertedAt, x.AskedForAt) {
+				due = append(due, x.desertion())
+			}
+		}
+	}
+	slices.SortFunc(due, func(a, b DeleteExchange) int {
+		return cmp.Or(cmp.Compare(a.VHost, b.VHost), cmp.Compare(a.Name, b.Name))
+	})
+	return due
 }
 
 // unlink undoes link, and returns the binding.

@@ -176,6 +176,8 @@ type Exchange struct {
 	AskedForAt uint64 `cbor:",omitempty"`
 	// Doomed says that a DeleteExchange may be on its way, so a declare must reach the metadata. Commands need not set it.
 	Doomed bool `cbor:",omitempty"`
+	// DesertedAt is the AsOf of the last deletion by auto-delete that was left to a later command. Commands must not set it.
+	DesertedAt uint64 `cbor:",omitempty"`
 }
 
 // Binding leads from an exchange to a queue or to another exchange.

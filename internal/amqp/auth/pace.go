@@ -2,6 +2,8 @@ package auth
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -17,6 +19,10 @@ const (
 	guessSpacing = 20 * time.Millisecond
 	// turnWaitMax is the longest wait for a turn, so that a crowd of guessers can delay a right password but not keep it out.
 	turnWaitMax = 20 * time.Second
+	// A client that gives up before it reaches the head of a long line would never get in, however often it tried.
+	// So while more than drawAbove attempts wait, one is drawn by lot every drawSpacing, and judged out of turn.
+	drawAbove   = 100
+	drawSpacing = 100 * time.Millisecond
 	// After guessesFree new passwords, each within guessMemory of the last, every attempt first waits for refusalDelay.
 	guessesFree = 10
 	guessMemory = 30 * time.Second
@@ -29,6 +35,8 @@ type line struct {
 	guesses   int
 	lastGuess Fingerprint // a login
 	guessedAt time.Time
+	lots      []chan struct{} // of the attempts that wait for the turn; one is closed when it is drawn
+	drawing   bool
 }
 
 func (l *line) recentGuesses() int {
@@ -55,8 +63,12 @@ func (v *Verifier) awaitTurn(ctx context.Context, a *attempt, isRight func() boo
 	}
 	overdue := time.NewTimer(turnWaitMax)
 	defer overdue.Stop()
+	drawn := v.addLot(l)
+	defer v.removeLot(l, drawn)
 	select {
 	case l.turn <- struct{}{}:
+	case <-drawn:
+		return nil
 	case <-overdue.C:
 		return nil
 	case <-ctx.Done():
@@ -99,6 +111,36 @@ func (v *Verifier) leave(l *line) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	l.doubtful--
+}
+
+func (v *Verifier) addLot(l *line) chan struct{} {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	lot := make(chan struct{})
+	if l.lots = append(l.lots, lot); len(l.lots) > drawAbove && !l.drawing {
+		l.drawing = true
+		time.AfterFunc(drawSpacing, func() { v.draw(l) })
+	}
+	return lot
+}
+
+func (v *Verifier) removeLot(l *line, lot chan struct{}) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if i := slices.Index(l.lots, lot); i >= 0 {
+		l.lots = slices.Delete(l.lots, i, i+1)
+	}
+}
+
+func (v *Verifier) draw(l *line) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if l.drawing = len(l.lots) > drawAbove; l.drawing {
+		i := rand.IntN(len(l.lots))
+		close(l.lots[i])
+		l.lots = slices.Delete(l.lots, i, i+1)
+		time.AfterFunc(drawSpacing, func() { v.draw(l) })
+	}
 }
 
 // noteGuess counts an attempt that may be wrong, and reports whether it is a new one.

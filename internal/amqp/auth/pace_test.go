@@ -52,3 +52,40 @@ func TestARightPasswordGetsInAmongGuessesForItsOwnUser(t *testing.T) {
 		})
 	}
 }
+
+// RabbitMQ's Java client waits 5 s for the answer to its password, and the line here takes twice that.
+// One try in 14 is drawn, so all 500 miss less than once in 10^15 runs.
+func TestAnImpatientClientGetsInAmongGuessesForItsOwnUser(t *testing.T) {
+	withDesk(t, func(d *desk) {
+		d.NotePassword("admin", "pw", "pw")
+		guess := func(ctx context.Context, i, n int) {
+			_ = d.Verify(ctx, "balancer", "admin", fmt.Sprint(i, " ", n), is("pw"))
+		}
+		d.crowd(600, guess, func() {
+			for range 500 {
+				ctx, hangUp := context.WithTimeout(d.t.Context(), 5*time.Second)
+				err := d.Verify(ctx, "balancer", "admin", "pw", is("pw"))
+				if hangUp(); err == nil {
+					return
+				}
+			}
+			t.Error("it was kept out")
+		})
+	})
+}
+
+// Here the line for turns is empty, so the login's wait is all for hashes.
+func TestAHintedLoginPassesTheGuessesThatWaitForAHash(t *testing.T) {
+	withDesk(t, func(d *desk) {
+		other := NewVerifier()
+		other.NotePassword("victim", "pw", "pw")
+		guess := func(ctx context.Context, i, _ int) {
+			_ = d.Verify(ctx, "balancer", "victim", fmt.Sprint(i), is("pw"))
+			<-ctx.Done()
+		}
+		d.crowd(1000, guess, func() {
+			time.AfterFunc(refusalDelay+time.Millisecond, func() { d.Learn(other.Known(d.Wanted())) })
+			d.expect("balancer", "victim", "pw", nil, refusalDelay+2*hashTime+time.Millisecond)
+		})
+	})
+}

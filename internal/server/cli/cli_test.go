@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -106,8 +107,9 @@ func TestCountsThatAreNotKnownAreNotShownAsZero(t *testing.T) {
 	sh.run("queues --sort ready").expect(0, "?")
 	sh.run("explain q0000").expect(0, "is not known")
 	sh.run("queue show q0000").expect(0, "not known")
+	counts := regexp.MustCompile(`messages_ready|"consumers"|"publish"|"deliver_get"`)
 	for _, path := range []string{"/v1/queues", "/api/queues", "/api/queues/%2F/q0000", "/api/vhosts", "/api/overview", "/metrics/queues"} {
-		if answer := c.Call(admintest.Administrator, "GET", path, ""); answer.Code != 200 || strings.Contains(answer.Body.String(), "messages_ready") {
+		if answer := c.Call(admintest.Administrator, "GET", path, ""); answer.Code != 200 || counts.MatchString(answer.Body.String()) {
 			t.Errorf("%s answers %d: %s", path, answer.Code, answer.Body)
 		}
 	}

@@ -63,7 +63,7 @@ func (o *operator) printStatus(s admin.Status) {
 			health = "live"
 			live++
 		}
-		t.row(n.Name, n.Rack, health, n.State, n.Copies, n.Leaders, size(n.Bytes), diskUse(n), scrubbed(n), n.Clients, n.Version, nodeNotes(n, s.MetadataLeader))
+		t.row(n.Name, n.Rack, health, n.State, n.Copies, n.Leaders, stored(n), diskUse(n), scrubbed(n), n.Clients, n.Version, nodeNotes(n, s.MetadataLeader))
 	}
 	t.end()
 	o.printf("\n%d of %s live in %s; %s holding %s.\n", live, count(len(s.Nodes), "node", "nodes"), count(len(racks), "rack", "racks"),
@@ -83,6 +83,14 @@ func (o *operator) printStatus(s admin.Status) {
 		o.printf("The cluster has version %d, so any node can go back. `drover upgrade finalize` raises it to %d.\n", v.Active, v.Newest)
 	}
 	printBlockers(o.out, "Blocked:", s.Blockers)
+}
+
+// stored is unknown for a node that has been down since the metadata's leader took over.
+func stored(n meta.NodeStatus) string {
+	if !n.Live && n.DiskBytes == 0 {
+		return unknown
+	}
+	return size(n.Bytes)
 }
 
 func diskUse(n meta.NodeStatus) string {

@@ -2,6 +2,8 @@ package ask
 
 import (
 	"context"
+	"errors"
+	"net/http"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/loop"
@@ -19,6 +21,10 @@ type Broker struct {
 }
 
 var errCutOff = meta.Errorf(meta.Unavailable, "this node is cut off from its cluster; ask another")
+
+// errQueueSilent is not errSilent, which the command line takes for a sign that the metadata may be lost.
+var errQueueSilent = &web.Error{Status: http.StatusServiceUnavailable, Code: web.CodeTryAgain,
+	Reason: "no answer came in time, so this may or may not have been done. The queue may have no majority: see `drover status`"}
 
 // Channel is a channel on a connection of its own, for one goroutine. Its errors
 // are *amqp.Error if the broker refused, and the first ends it.
@@ -77,7 +83,7 @@ func (c *Channel) Do(operation func(*broker.Channel, func(*amqp.Error))) error {
 
 // Call is Do for an operation that has a result.
 func Call[T any](c *Channel, operation func(*broker.Channel, func(T, *amqp.Error))) (T, error) {
-	return await(c.ctx, c.loop, func(done func(T, error)) {
+	answer, err := await(c.ctx, c.loop, func(done func(T, error)) {
 		if c.cutOff != nil && c.cutOff() {
 			done(*new(T), errCutOff)
 			return
@@ -90,6 +96,10 @@ func Call[T any](c *Channel, operation func(*broker.Channel, func(T, *amqp.Error
 			done(result, nil)
 		})
 	})
+	if errors.Is(err, errSilent) {
+		return answer, errQueueSilent
+	}
+	return answer, err
 }
 
 // Publish waits until m is saved, and reports whether it had a route.

@@ -116,6 +116,10 @@ func (a *API) overview(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	counts, stats := object{"queues": all.Queues, "exchanges": t.exchanges, "connections": t.connections}, any(object{})
+	if !all.Partial {
+		counts["consumers"], stats = all.Stats.Consumers, traffic.Stats
+	}
 	return columns[object](r)(object{
 		"product_name": "Drover", "product_version": a.Version,
 		"rabbitmq_version": apiVersion, "management_version": apiVersion,
@@ -133,8 +137,8 @@ func (a *API) overview(r *http.Request) (any, error) {
 			_, port := splitAddr(l.Addr)
 			return object{"node": a.Node, "description": "Drover's HTTP API", "path": "/", "port": strconv.Itoa(port)}
 		}),
-		"object_totals": object{"queues": all.Queues, "exchanges": t.exchanges, "consumers": all.Stats.Consumers, "connections": t.connections},
-		"queue_totals":  struct{ *Lengths }{traffic.Lengths}, "message_stats": traffic.Stats,
+		"object_totals": counts,
+		"queue_totals":  struct{ *Lengths }{traffic.Lengths}, "message_stats": stats,
 	}), nil
 }
 
@@ -156,7 +160,7 @@ type node struct {
 	Type          string   `json:"type"`
 	Running       bool     `json:"running"`
 	BeingDrained  bool     `json:"being_drained"`
-	DiskFree      int64    `json:"disk_free"`
+	DiskFree      *int64   `json:"disk_free,omitempty"` // left out until the node has reported it
 	DiskFreeAlarm bool     `json:"disk_free_alarm"`
 	Partitions    []string `json:"partitions"`
 }
@@ -167,7 +171,11 @@ func (a *API) nodes(r *http.Request) (any, error) {
 		return nil, err
 	}
 	nodes := each(s.Nodes, func(n meta.NodeStatus) node {
-		return node{n.Name, "disc", n.Live, n.Maintenance || n.State != meta.Active.String(), n.DiskFreeBytes, n.Full, []string{}}
+		doc := node{n.Name, "disc", n.Live, n.Maintenance || n.State != meta.Active.String(), nil, n.Full, []string{}}
+		if n.DiskBytes > 0 {
+			doc.DiskFree = &n.DiskFreeBytes
+		}
+		return doc
 	})
 	nameOf := func(n node) string { return n.Name }
 	if part(r, "name") == "" {

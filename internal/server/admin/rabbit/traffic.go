@@ -15,8 +15,9 @@ import (
 
 // traffic is what a queue, a vhost or the cluster holds, and how fast that changes.
 type traffic struct {
-	*Lengths              // left out unless every queue's are known, as RabbitMQ does
-	Stats    messageStats `json:"message_stats"`
+	// Both are left out unless every queue's are known, as RabbitMQ does.
+	*Lengths
+	Stats *messageStats `json:"message_stats,omitempty"`
 }
 
 // Lengths have rates of change that leave out what expires or is purged.
@@ -61,24 +62,23 @@ func sumOf(q meta.QueueStatus) meta.Sum { return meta.RankOf(q).Sum() }
 
 // newTraffic takes the readings, if any, that are to be the samples of lengths and of rates.
 func newTraffic(now meta.Sum, ofLengths, ofRates []reading) traffic {
+	if now.Partial {
+		return traffic{}
+	}
 	s := now.Stats
 	growth := func(s meta.Sum) float64 { return s.PublishRate - s.DeliverRate }
-	t := traffic{
+	return traffic{
 		&Lengths{
 			s.Ready + s.Unacked, s.Ready, s.Unacked,
 			newRate(now, ofLengths, func(s meta.Sum) (int64, float64) { return int64(s.Stats.Ready + s.Stats.Unacked), growth(s) }),
 			newRate(now, ofLengths, func(s meta.Sum) (int64, float64) { return int64(s.Stats.Ready), growth(s) }),
 			newRate(now, ofLengths, func(s meta.Sum) (int64, float64) { return int64(s.Stats.Unacked), 0 }),
 		},
-		messageStats{
+		&messageStats{
 			s.Published, newRate(now, ofRates, func(s meta.Sum) (int64, float64) { return int64(s.Stats.Published), s.PublishRate }),
 			s.Delivered, newRate(now, ofRates, func(s meta.Sum) (int64, float64) { return int64(s.Stats.Delivered), s.DeliverRate }),
 		},
 	}
-	if now.Partial {
-		t.Lengths = nil
-	}
-	return t
 }
 
 func newRate(now meta.Sum, readings []reading, measure func(meta.Sum) (value int64, rate float64)) (r rate) {
@@ -103,13 +103,10 @@ func newRate(now meta.Sum, readings []reading, measure func(meta.Sum) (value int
 func (a *API) sampled(r *http.Request, subject any, now meta.Sum) (traffic, error) {
 	ofLengths, lengthsErr := readWindow(r, "lengths")
 	ofRates, ratesErr := readWindow(r, "msg_rates")
-	if err := cmp.Or(lengthsErr, ratesErr); err != nil || ofLengths.age == 0 && ofRates.age == 0 {
+	if err := cmp.Or(lengthsErr, ratesErr); err != nil || now.Partial || ofLengths.age == 0 && ofRates.age == 0 {
 		return newTraffic(now, nil, nil), err
 	}
-	readings := []reading{{time.Now(), now}}
-	if !now.Partial {
-		readings = a.history.add(subject, readings[0])
-	}
+	readings := a.history.add(subject, reading{time.Now(), now})
 	return newTraffic(now, ofLengths.pick(readings), ofRates.pick(readings)), nil
 }
 

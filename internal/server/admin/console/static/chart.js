@@ -73,7 +73,7 @@ export function trafficCharts() {
   });
   return {
     element: h("div.thirds.low", held.element, published.element, delivered.element),
-    draw(lengths, stats) {
+    draw(lengths, stats = {}) {
       held.draw(lengths.messages_details, lengthsOf, "busy", number);
       published.draw(stats.publish_details, ratesOf, "active", rate);
       delivered.draw(stats.deliver_get_details, ratesOf, "good", rate);

@@ -74,6 +74,7 @@ export const pairs = (object) => Object.entries(object ?? {}).map(([key, value])
 export const rate = (n) => (n && Math.abs(n) < 10 ? n.toFixed(1) : number(n));
 /** The API leaves out a figure that is not known. */
 export const number = (n) => (n === undefined ? "?" : Math.round(n).toLocaleString("en"));
+export const oldest = (q) => (q.messages_ready === undefined ? "?" : q.messages_ready ? duration(q.oldest_message_seconds) : "–");
 export const count = (n, one, many = one + "s") => `${number(n)} ${n === 1 ? one : many}`;
 export const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
 export const byName = new Intl.Collator("en", { numeric: true }).compare;

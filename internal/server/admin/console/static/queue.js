@@ -1,6 +1,6 @@
 // One queue: its traffic, messages, consumers, bindings and settings, and what can be done to it.
 
-import { api, button, byName, card, count, duration, failure, figure, h, named, number, pairs, show, size, table } from "./common.js";
+import { api, button, byName, card, count, failure, figure, h, named, number, oldest, pairs, show, size, table } from "./common.js";
 import { SAMPLES, trafficCharts } from "./chart.js";
 import { closeConnection } from "./connections.js";
 import { argumentsField, explain, form, typeToConfirm } from "./dialogs.js";
@@ -71,7 +71,7 @@ function summary(q) {
   return [
     figure("Ready", number(q.messages_ready), q.messages_dlx ? `and ${count(q.messages_dlx, "dead letter")} to pass on` : `${size(q.message_bytes)} held in all`),
     figure("Unacknowledged", number(q.messages_unacknowledged), "held by clients"),
-    figure("Oldest", q.messages_ready ? duration(q.oldest_message_seconds) : "–", "of those that are ready"),
+    figure("Oldest", oldest(q), "of those that are ready"),
     figure("Consumers", number(q.consumers), neglected ? "nobody takes these messages" : "on all nodes", neglected ? "busy" : ""),
     leader,
   ];
@@ -101,7 +101,7 @@ function consumerTable(q) {
     wrapped(c.consumer_tag, " ", pairs(c.arguments)), ch.user_provided_name ?? "", ch.connection_name, ch.user, ch.node, c.ack_required ? "manual" : "automatic",
     c.prefetch_count ? number(c.prefetch_count) : "no limit", number(c.messages_unacknowledged),
     button("manage", "Close…", () => closeConnection(ch.connection_name)),
-  ], q.consumers ? "They cannot be listed just now." : "There are none.");
+  ], q.consumers !== 0 ? "They cannot be listed just now." : "There are none.");
 }
 
 function bindingTable(all) {

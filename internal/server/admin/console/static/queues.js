@@ -1,6 +1,6 @@
 // The list of queues, at first with the deepest on top, under the traffic of them all.
 
-import { $, api, button, duration, h, inVHost, named, number, rate, size } from "./common.js";
+import { $, api, button, h, inVHost, named, number, oldest, rate, size } from "./common.js";
 import { SAMPLES, trafficCharts } from "./chart.js";
 import { argumentsField, form, members, vhostField } from "./dialogs.js";
 import { list, wrapped } from "./list.js";
@@ -8,6 +8,8 @@ import { list, wrapped } from "./list.js";
 const queueAddress = ({ vhost, name }) => `#queue?${new URLSearchParams({ vhost, name })}`;
 
 const open = (q) => wrapped(h("a", { href: queueAddress(q) }, q.name));
+
+const ifCounted = (text) => (q) => (q.uncounted ? "?" : text(q));
 
 export function queuesPage(parent) {
   const troubled = h("input", { type: "checkbox", onchange: () => queues.rewind() });
@@ -21,12 +23,12 @@ export function queuesPage(parent) {
       ["Copies (leader in bold)", members],
       ["#Ready", (q) => number(q.messages_ready), "ready"],
       ["#Unacked", (q) => number(q.messages_unacknowledged), "unacked"],
-      ["#Oldest", (q) => (q.messages_ready ? duration(q.oldest_message_seconds) : "–"), "age"],
-      ["#In/s", (q) => rate(q.publish_rate), "publish-rate"],
-      ["#Out/s", (q) => rate(q.deliver_rate), "deliver-rate"],
-      ["#Growth/s", (q) => rate(q.publish_rate - q.deliver_rate), "growth"],
+      ["#Oldest", oldest, "age"],
+      ["#In/s", ifCounted((q) => rate(q.publish_rate)), "publish-rate"],
+      ["#Out/s", ifCounted((q) => rate(q.deliver_rate)), "deliver-rate"],
+      ["#Growth/s", ifCounted((q) => rate(q.publish_rate - q.deliver_rate)), "growth"],
       ["#Consumers", (q) => number(q.consumers), "consumers"],
-      ["#Size", (q) => (q.uncounted ? "?" : size(q.bytes)), "bytes"],
+      ["#Size", ifCounted((q) => size(q.bytes)), "bytes"],
     ],
     async load({ search, sort, descending, offset, limit }) {
       const reverse = descending === (sort === "name");

@@ -12,7 +12,7 @@ A node built the exchange's index on the loop, in one turn.
 
 ## Fix
 
-A large index is built off the loop, and catches up there with the changes that came meanwhile. Very many changes in one turn, as when a queue with many bindings is deleted, void the index, which is then built anew.
+A large index is built off the loop, and catches up with the changes that came meanwhile. If those are heavy, or would void it, they are not acknowledged until it has served its waiting publishes. Very many changes in one turn, as when a queue with many bindings is deleted, void the index, which is then built anew.
 
 ## Test
 
@@ -20,4 +20,9 @@ A large index is built off the loop, and catches up there with the changes that 
 
 ## Cost
 
-Publishes to such an exchange wait for the index, as before. After a mass deletion of its bindings they wait for it again.
+Publishes to such an exchange wait for the index, as before. After a mass deletion of its bindings they wait for it again, and so may further binds and deletions.
+
+## Attack
+
+An independent check published to an exchange of 3,000 long bindings while another client kept binding thousands more, and deleting their queue. The fix had brought a new bug: each index was void before it was ready,
+so a publish was nacked where it had waited 2 s at most. Such changes now wait for the index (`TestHeavyChangesWaitUntilTheRouterThatIsBeingBuiltHasServed`).

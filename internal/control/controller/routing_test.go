@@ -295,6 +295,52 @@ func TestALargeRouterIsBuiltOffTheLoopAndMissesNoChange(t *testing.T) {
 	}
 }
 
+// Either kind of change would leave the Router void, and the next change could do the same to the next one.
+func TestHeavyChangesWaitUntilTheRouterThatIsBeingBuiltHasServed(t *testing.T) {
+	bindings := func(queue string) (many meta.Import) {
+		for i := range 2000 {
+			b := binding(fmt.Sprintf("%s%0100d", queue, i))
+			b.Destination = queue
+			many.Definitions.Bindings = append(many.Definitions.Bindings, b)
+		}
+		return many
+	}
+	for _, deletes := range []bool{true, false} {
+		r := newRig(t, 1, 3, 3)
+		holder, binder := r.bystander(), r.metaLeader()
+		r.declare(2)
+		binder.do(bindings("q0"))
+		var change meta.Command = bindings("q1")
+		want := 4000
+		if deletes {
+			binder.do(change)
+			q := binder.do(meta.DeclareQueue{VHost: "/", Name: "q1", Durable: true}).Queue
+			change, want = meta.DeleteQueue{Group: q.Group}, 2000
+		}
+
+		var held []func()
+		holder.feed.SetRouters(func(meta.Exchange) feed.Router {
+			if held == nil {
+				holder.feedLoop.held = &held
+			}
+			return keys{}
+		})
+		served, answered := false, false
+		holder.feed.Lease("/", "amq.direct", func(_ *feed.Route, err error) { served = err == nil })
+		r.until("the build", time.Second, func() bool { return len(held) > 0 })
+		binder.feed.Do(change, func(meta.Result, error) { answered = true })
+		r.world.RunFor(time.Second)
+		holder.feedLoop.held = nil
+		if held[0](); !served || answered {
+			t.Errorf("as the build ended, %T was answered: %t; the publisher was served: %t", change, answered, served)
+		}
+		r.until("the answer", time.Second, func() bool { return answered })
+		if got := len(holder.lease().Router.(keys)); got != want {
+			t.Errorf("after %T the router has %d keys", change, got)
+		}
+	}
+}
+
 func TestNoEntryRemovesMoreThanItsShareOfBindings(t *testing.T) {
 	const count = 4 * meta.RemovalsPerEntry
 	exchange := func(i int) string { return fmt.Sprint("x", i) }

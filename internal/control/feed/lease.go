@@ -18,8 +18,6 @@ const (
 	// in place, once the changes of one turn weigh more than changeWeightMax. That is beyond what one entry of commands can add.
 	inlineWeightMax = 128 << 10
 	changeWeightMax = 512 << 10
-	// buildRoundsMax bounds how often a new Router is sent off the loop again, to catch up with the changes that came meanwhile.
-	buildRoundsMax = 8
 )
 
 // Router is the broker's index of one exchange's bindings. Until it is in a Route, it may be filled on any goroutine.
@@ -51,6 +49,28 @@ type lease struct {
 	// early holds changes that overtook the grant they follow.
 	early   []meta.RouteChange
 	waiters []func(*Route, error)
+	// behind is set while a Router is built off the loop.
+	behind *backlog
+}
+
+// backlog is what has changed since a Router was sent off the loop. Changes that it could not catch up with in one turn
+// are postponed, and so not acknowledged. Their authors wait, and the Router serves first: else they could keep it void for ever.
+type backlog struct {
+	weight    int
+	postponed []meta.RouteChange
+	from      ident.Node
+}
+
+// postpone reports whether a change has to wait. One that is dropped counts as lost, and voids the route with the next.
+func (b *backlog) postpone(from ident.Node, change meta.RouteChange) bool {
+	b.weight += weight(change.Binding)
+	if len(b.postponed) == 0 && change.Binding != nil && b.weight <= inlineWeightMax {
+		return false
+	}
+	if len(b.postponed) < earlyMax {
+		b.postponed, b.from = append(b.postponed, change), from
+	}
+	return true
 }
 
 func (l *lease) valid(now time.Duration) bool {
@@ -154,11 +174,11 @@ func (c *Client) takeGrant(key meta.Name, l *lease, g *protocol.Grant, done func
 	l.Route, l.version = Route{}, 0
 	c.send(c.leader, protocol.ToController{RouteAcks: []protocol.RouteAck{{Exchange: key, Version: g.Version}}})
 	draft := &lease{Route: Route{*g.Exchange, c.newRouter(*g.Exchange)}, version: g.Version}
-	c.build(l, draft, g.Bindings, buildRoundsMax, func() { adopt(draft.Route, draft.version) })
+	c.build(l, draft, g.Bindings, func() { adopt(draft.Route, draft.version) })
 }
 
 // build gives a draft some bindings, and then the changes that its lease has gathered.
-func (c *Client) build(l, draft *lease, bindings []*meta.Binding, roundsLeft int, done func()) {
+func (c *Client) build(l, draft *lease, bindings []*meta.Binding, done func()) {
 	changes := l.early
 	l.early = nil
 	fill := func() {
@@ -178,15 +198,20 @@ func (c *Client) build(l, draft *lease, bindings []*meta.Binding, roundsLeft int
 	for _, b := range bindings {
 		total += weight(b)
 	}
-	switch {
-	case total <= inlineWeightMax:
+	if total <= inlineWeightMax {
 		fill()
 		done()
-	case roundsLeft == 0:
-		done() // The draft is behind what was promised, and so void.
-	default:
-		c.loop.Go(fill, func() { c.build(l, draft, nil, roundsLeft-1, done) })
+		return
 	}
+	behind := &backlog{}
+	l.behind = behind
+	c.loop.Go(fill, func() {
+		l.behind = nil
+		c.build(l, draft, nil, done) // The backlog has let through no more than is done at once.
+		if len(behind.postponed) > 0 {
+			c.onRoutes(behind.from, behind.postponed)
+		}
+	})
 }
 
 // weight is roughly in proportion to the work of adding a binding to a Router, or of removing it.
@@ -223,6 +248,9 @@ func (c *Client) onRoutes(from ident.Node, changes []meta.RouteChange) {
 	}
 	for i, change := range changes {
 		if l := c.routes[change.Exchange]; l != nil {
+			if l.behind != nil && l.behind.postpone(from, change) {
+				continue
+			}
 			if l.version != 0 {
 				c.turnWeight += weight(change.Binding)
 			}

@@ -43,7 +43,12 @@ func TestInABrowser(t *testing.T) {
 	c.Call(admintest.Administrator, "PUT", "/api/queues/%2F/%3Cscript%3E", "")
 	c.Call(admintest.Administrator, "POST", "/v1/drain", `{"rack": "r3"}`)
 
+	uncounted := admintest.New(t, 3, 1, 2)
+	uncounted.SetFaults(admintest.Faults{Uncounted: true})
+
 	for address, wanted := range map[string][]string{
+		uncounted.URL(admintest.Monitor) + "/#queues":           {"1–2 of 2", ">?</td>", ">?</strong>"},
+		uncounted.URL(admintest.Monitor) + "/#queue?name=q0001": {"They cannot be listed just now.", "No policy applies.", ">?</strong>"},
 		c.URL(admintest.Monitor): {"watcher (read only)", "Critical: queues unavailable", "so that their clients wait: 7",
 			`class="rack draining"`, `class="node down"`, "7 queues: a majority of the copies is unreachable (n2, n3)", `class="trace"`},
 		c.URL(admintest.Monitor) + "/#queues": {"&lt;script&gt;", "1–21 of 21", `class="trace"`},

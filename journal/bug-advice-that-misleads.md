@@ -25,3 +25,7 @@ The last two were mended with [the waiver](answer-or-waiver.md) and [the planner
 ## Cost
 
 None.
+
+## Attack
+
+An independent check reran the scenes that first showed this, on real processes, and they passed. It tried no variant.

@@ -23,3 +23,7 @@ A node that has not started yet stops on SIGTERM.
 ## Cost
 
 A drain with a short timeout may have to be repeated after an election of the metadata.
+
+## Attack
+
+An independent check reran `init` at a frozen node, which exited with 1, and saw `drain --timeout 2s` end after 2 s while queues were blocked.

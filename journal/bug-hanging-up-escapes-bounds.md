@@ -21,3 +21,7 @@ After a hang-up a handler begins nothing new, but waits for the step that is und
 ## Cost
 
 An abandoned request can keep one of its user's turns for up to 35 s.
+
+## Attack
+
+An independent check reran the scenes that first showed this, on real processes, and they passed. It saw the test fail without the fix.

@@ -23,3 +23,7 @@ A link that root or the node's own user made is followed, and the directory behi
 ## Cost
 
 None.
+
+## Attack
+
+An independent check reran the scenes that first showed this, on real processes, and they passed. It saw the test fail without the fix.

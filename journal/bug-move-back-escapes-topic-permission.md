@@ -21,3 +21,7 @@ It checks that too, and leaves a letter that fails.
 ## Cost
 
 A user with a topic permission cannot move back letters with other keys. An administrator can.
+
+## Attack
+
+An independent check tried move-back on real processes with each role, across vhosts, and with a forged `x-death`. No letter reached a queue that its user could not write to. It did not try topic permissions.

@@ -21,3 +21,7 @@ Such a disk joins like a removed node. It gets the feed, lets its clients go, an
 ## Cost
 
 None.
+
+## Attack
+
+An independent check reran the scenes that first showed this, on real processes, and they passed. It tried no variant.

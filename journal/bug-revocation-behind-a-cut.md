@@ -32,3 +32,9 @@ A node that is cut off still lets the administrators that it knows look at it, c
 
 A revocation takes about 50 ms longer, and 8 s with an error while more nodes are down than the above allows. A node that was cut off no longer opens again for a queue's majority alone.
 Reports, results and the metadata's snapshot each have a new field, and nodes without a feed have a new message.
+
+## Attack
+
+An independent check broke this twice, in the simulator and on real processes. A node that missed a deletion, and then found itself with a queue's majority, went on letting the user in, though the deletion had been answered with 204.
+And with a rack of four dead, every change of a password or permission, import and deletion of a vhost took 8 s and gave a 503. Both are mended as above.
+They still give that 503 while two dead nodes share a queue, since those cannot be told from two that serve it beyond a cut.

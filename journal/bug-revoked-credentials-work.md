@@ -28,3 +28,8 @@ A login was checked once, at the start, and then stood for a name.
 ## Cost
 
 A user's record has a new field. RabbitMQ lets a running consumer keep its queue, and Drover now does not. A login that is under way when its password is set again is closed with 320.
+
+## Attack
+
+An independent check reran the scenes, and saw the tests of handshakes and slow requests fail without the fix. On real processes it tried peek, move-back, salvage, finalize and the lists with seven kinds of user across two vhosts,
+and 21 logins by certificate or through the PROXY protocol. Nobody got more than is documented.

@@ -21,3 +21,7 @@ The metadata leader tells a node of changes for as long as it may keep the bindi
 ## Cost
 
 A change of bindings goes to the nodes that used the exchange in the last minute, and not in the last 5 s.
+
+## Attack
+
+An independent check reran the scenes that first showed this, on real processes, and they passed. It tried no variant.

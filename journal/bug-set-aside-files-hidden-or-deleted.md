@@ -23,3 +23,7 @@ The script stops before it scales if a pod has such files, and keeps the volume 
 ## Cost
 
 The volume of a pod that was dead during a scale-down must be deleted by hand.
+
+## Attack
+
+An independent check reran the scenes that first showed this, on real processes, and they passed. It tried no variant.

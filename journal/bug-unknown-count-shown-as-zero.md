@@ -28,3 +28,9 @@ A queue is *uncounted* until it is declared, or one of its leaders reports, in t
 ## Cost
 
 An application that declares such a queue as it starts now fails after 30 s, where it used to be told "empty" after 3 s. Scripts must allow for missing counts.
+
+## Attack
+
+An independent check read the commands, the HTTP API and the metrics of a real cluster in this state, and the console in a browser. Nothing crashed. Zeros were still given for `message_stats`, the overview's consumers, the console's rates, and a dead node's
+`disk_free` and size in `drover status`; they are now left out or shown as `?`. That node's bytes are still 0 in `/v1/status` and the metrics, beside the flag that says that it is down.
+A purge or delete of such a queue blamed the metadata, and pointed to `drover recover --metadata`. It now points to the queue (`TestASilentQueueIsNotBlamedOnTheMetadata`).

@@ -308,7 +308,11 @@ An independent check found, by reading, that the old look-up was wrong and the n
   the cluster never at rest (Upgrade 40009170). It now takes the name's holder if there is one, so that successor is held to every check of a node that stays.
 ## Pacing guesses
 
-These are the author's reasons, and still need another reader. Each test required that a right password be accepted at once while the same user is being guessed at from the same address.
+An independent check found the old tests wrong, and the new ones **weaker for the guessed user at the guessers' address, as they must be, and as strict for everybody else.** No bound on guesses can let a right password pass
+at once. The crowds are unchanged, and each new limit is the length of the line. It found two gaps, and closed both. The 21 s hid whether a hinted login waits for two hashes or 400, so `TestAHintedLoginPassesTheGuessesThatWaitForAHash`
+holds it to two again; both tests fail without hints. And every client in these tests waits for ever, which hid that one with a timeout [never got in](bug-passwords-guessed-quickly.md#attack).
+
+Each test required that a right password be accepted at once while the same user is being guessed at from the same address.
 That is [the bug](bug-passwords-guessed-quickly.md): it lets a guesser take silence for a no.
 
 | change | reason |
@@ -365,3 +369,14 @@ To be judged by somebody else.
 - `TestLifetimes` failed on seeds 700476 and 701187, of 1,200, with a queue that was not empty. Its script waited for a node to answer or to restart, and that node had been scrapped. It now also goes on once the node has stopped. No check has changed.
 - It repeated a declare that took over 3 s, which hid [a bug](bug-declare-of-a-queue-that-is-ending.md). It now believes every answer, which is stricter.
 - The excuse for an early delay now also needs a leader that was elected since the publish, while it and another voter had known no leader since they started. That is stricter: it leaves out a rolling restart.
+## Refusing what was never published, and the order of CI
+
+Judged by an independent check.
+
+| change | verdict |
+|---|---|
+| `TestEveryReleasesDataDirectoryStillServes` reads a directory that this tree wrote, and not those of v0.1.0 and v0.2.0 | **The old test asserted what is now refused on purpose. The new one shows less:** its checks are the same, but until there is a release no test reads another build's files. The old fixtures must now be refused, with no byte changed. A directory of the last build, left by a kill, was also refused and unchanged, and so were its peers. |
+| The upgrade test rolls from this tree, built with the tag `previous` | **Likewise.** Its workload, faults and limits are unchanged, and CI can no longer skip it. It still crosses a cluster version, but both sides share their code, so it cannot notice a format that changed without one. `release/previous.sh` goes back to a real release once the changelog names one. |
+| `TestTheVersionFollowsTheChangelogAndNeedsNoTags` | Stricter. It has one more case, and the next goes back one more commit, to the same one as before. |
+| `TestEveryMethodReachesTheBroker` | Stricter. The declare has a new field, which must be set for `no-wait` and only then. |
+| `.ci/run` runs `make race` and `make interop` one after the other | As strict. Both still run in full and must pass, with the same limits. The race detector was never part of interop's workload, only a neighbour. |

@@ -199,3 +199,14 @@ func TestANodeThatMissedARevocationLearnsItFromItsCompany(t *testing.T) {
 		})
 	}
 }
+
+// The metadata leader counts on this when it reports a revocation as done without them.
+func TestFifteenNodesThatShareNoQueueFindThemselvesCutOff(t *testing.T) {
+	for _, size := range []int{31, pollMax + 8} {
+		r := newRig(t, 1, size)
+		_, others := r.split(r.nodes[0].Feed.Cluster().Voters)
+		r.partition(others[:15]...)
+		r.RunFor(cutOffAfter + 3*time.Second)
+		r.expectCutOff(cutOffAfter, others[:15]...)
+	}
+}

@@ -13,7 +13,7 @@ Each run had 8 of a machine's 32 cores, which other work also used: the load ave
 | 7c34878 | 32077 | 13 | 85 | P1 P8 P28 P48 P49 P90 P91 P92 P93 P95 | none | The first with 95 rows. P21 held by luck, so the act `slow-consumers` was added. |
 | a0cb991 | 1379 | 13 | 88 | P21 P80 P91 P95; wrongly also P3 P89 | P90 | The rule `late-purge` saw nothing. Mended, it finds losses in the records of seeds 101 and 32077, and none in this one. |
 | a0d569b | 11893 | 12 | 90 | P12 P31 P80 P94; wrongly also P70 | none | Nothing was lost. |
-| 3a5ed9a | 12702 | 13 | 95 | none | none | **P12 held by luck:** its bug was mended only by 47b1c88. |
+| 3a5ed9a | 12702 | 13 | 95 | none | none | **P12 held by luck:** its bug was mended only by 47b1c88. **P31 and P94 held only because `metadata-recovery` had been eased.** |
 
 Where a verdict was wrong, [test-changes.md](test-changes.md#the-promise-check-is-extended) says why, and how the act was mended.
 All 80 planted violations are caught in the record of seed 11893.
@@ -34,7 +34,7 @@ What was broken later:
 - **P80 at a0cb991 and a0d569b.** After RabbitMQ was killed, the mover passed 8 messages that the restarted queue still held for its old consumer.
 - **P12 at a0d569b.** After a waiver, a channel held one message under two tags, and giving back the older did nothing.
 - **P31 and P94 at a0d569b.** After `recover --metadata` and a blackout, 27 of 31 queues waited for nodes that had been dead for 30 s. They had gone on at a0cb991.
-  That wait is the documented cost of a fix, and it remains. The act now drains those nodes first.
+  That wait is the cost of a fix, and is [an open bug](bug-blackout-waits-for-long-dead-nodes.md). For a while the act drained those nodes first, which hid it. That has been undone.
 
 ## Runs of some acts
 
@@ -56,7 +56,7 @@ These were made while the acts for P61, P69, P70 and P71 to P95 were being writt
 Seed 101 showed these bugs: a recovery of the metadata erased 200 of 200 messages; dead letters went with their source; a delete ran after its connection had ended;
 a return was dropped when its channel closed; queues expired under a frozen consumer, and during a restart; and revoked users logged in beyond a cut.
 
-Six of its verdicts were faults of the new acts, which were mended before they were first committed:
+Six of its verdicts were taken for faults of the new acts, which were changed before they were first committed. That of P31 was a real bug, and its act [has been restored](test-changes.md#the-promise-check-is-extended).
 
 | | what was wrong |
 |---|---|

@@ -267,7 +267,7 @@ In `policy`, `TestCopies` and `TestRefusedDeclarations` required that a durable 
 `TestMetricsOfQueuesAreBounded` declared two names that end in a line end, which [is now refused](bug-line-end-in-a-name.md). They end in a backslash, which a label must escape too.
 ## The promise check is extended
 
-By its independent checker. No rule or limit was eased. On the saved record of the first run, the extended judge gives the same evidence as the old one, line for line.
+By its independent checker, with the reasons that it gave. On the saved record of the first run, the extended judge gives the same evidence as the old one, line for line.
 
 | change | reason |
 |---|---|
@@ -280,6 +280,25 @@ By its independent checker. No rule or limit was eased. On the saved record of t
 | `rotation` waits 10 s before its power cut | It was wrong. It cut the power 50 ms after the span that is judged, and a publish that was in flight counted as never confirmed. The limit of 10 s stands. |
 | `metadata-recovery` finishes the runbook before its blackout | It cut the power while four dead nodes still held copies. Queues must now wait for such nodes, because metadata that may have gone back vouches for no disk. That fix's cost is in the guarantees. **The act no longer demands that queues go on in that state.** It now drains the dead nodes first, and demands that they go on unaided then. |
 | Each node has an anchor directory of its own | All nodes of all acts shared the default, outside their namespaces, and left files there. |
+
+A second independent check judged those changes, and the six that [promise-checks.md](promise-checks.md#runs-of-some-acts) lists for seed 101. Three had eased an act, and are undone.
+
+| change | verdict |
+|---|---|
+| `metadata-recovery` finishes the runbook before its blackout | **Weakened; restored.** The old act was right. A majority of each queue's copies was back, and the guarantees of c0b141e listed no wait for a node that had been dead for 30 s. A fix added that wait, and the guarantees were changed to fit. It is [an open bug](bug-blackout-waits-for-long-dead-nodes.md). The new form stays beside the old, as `metadata-runbook`. |
+| `roll` waits until a dry run succeeds | **Weakened; restored.** The refusal came on a converged cluster, and was [a real bug](bug-roll-refused-by-a-passing-doubt.md), though not one of P89. The wait would hide its return. The dry run is now required after the last roll. |
+| `back-up` syncs the files that it has restored | **Weakened; restored.** The act followed the runbook, which has no such step, and had found [a real bug](bug-unsynced-data-directory.md). With the sync it no longer guarded that fix. |
+| `daily` keeps the source's dead-letter exchange until the letters are back | **The act was right by the documents of its time, which have since been narrowed.** It is not restored: `move-back` refuses on purpose, because `x-death` can be forged, and the letters stay where they are. No act checks that refusal. |
+| `rotation` waits 10 s before its power cut | Sound. In the failed record, the publish was sent 5 ms before the judged span ended and was delivered 11 ms later. Its node lost power 77 ms after it was sent. The limit stands. A power cut no longer follows the rotation at once, which no rule was about. |
+| `dead` reads the placement just before its first kill | Sound, by reading; the failed record was not kept. The rule and its 40 s are the same, and are applied to where the copies really were. |
+| `late-purge` excuses no loss | Stricter. |
+| Order is held within each priority, delay and source | As strict, by reading. A message with none of these has one lane, as before. No row that had a rule was changed. |
+| The storms run more applications | Stricter in what they cover. A seed now makes other choices, so the first run cannot be repeated, but each bug that it found has a test of its own. |
+| A whole run may take 20 minutes | As strict. That limit judges nothing, and an act that it cuts short is an error. |
+| The planted late message also moves the moment at which consumers stop (da57182) | Sound, and it was not listed. The message is now less late than before, so it is harder to catch. |
+| The judge knows of recovered queues; lateness ends when the consumers stop; the power cut follows the mover's last acks by 3 s; only a peek at rest must be whole | Sound, by reading. The documents say that a recovered queue has one copy, and that an ack may wait a second. They promise no length for a peek, and what it shows must still be the first messages, in order. |
+| Each node has its own anchor directory | Sound. It is what a machine has. |
+
 ## Founding a queue
 
 To be judged by somebody else.
@@ -354,13 +373,16 @@ An independent check found, by reading, that the first old test required the bug
 - The black box's `foundAlone` ran `init` while the other nodes in `--join` were off, which is now refused. The founder's first run now names only itself. Its later runs, which the scenes judge, have the same flags as before.
 
 The new storm `TestLifetimes` failed on seed 535, of 560, with a queue that was not empty at the end. Its reader had left just as the faults ended, and its last ack was lost, so nobody
-read that message again. A reader now stays after the last round. Every check is unchanged.
+read that message again. A reader now stays after the last round. Every check is unchanged. An independent check found it as strict: the queue must still be empty at the end.
 
 ## Tests on real time run after the others
 
-Yet to be checked independently. `make test` and `make race` started every package at once, so that a dozen packages of real clusters ran beside the simulator and the model.
+`make test` and `make race` started every package at once, so that a dozen packages of real clusters ran beside the simulator and the model.
 They now run the packages on simulated time first, and the others two at a time. The same tests run, with the same limits.
-read that message again. A reader now stays after the last round. Every check is unchanged. An independent check found it as strict: the queue must still be empty at the end.
+
+An independent check found that it drops no test and changes no limit, seed or workload: the two lists are complements, of 60 and 32 packages, the flags are the same, and a failure in either phase fails the target.
+**It is kinder in one way.** The tests on real time no longer meet a starved machine by accident, and that had shown real bugs, such as [the refused roll](bug-roll-refused-by-a-passing-doubt.md).
+No promise is made about times on such a machine, and the load was no part of any test, so the change stands. A test that has failed under load still needs its cause found.
 
 ## The storm of lifetimes, and early TTLs
 

@@ -69,10 +69,10 @@ def roll(s):
     s.expect("roll-stops", "the exit code and the number of steps, with a node dead", [code, len(steps)], [3, 0])
     s.rest()
     for what, trouble in {"another node loses power": lambda step: s.kill(s.any(*step), how="power"), "a node returns with an empty disk": lambda step: s.wipe(step[0])}.items():
-        s.expect("roll", "a dry run exits with 0 within a minute of the last restart", wait_for(lambda: rolled("--dry-run")[0] == 0, 60), True)
         code, steps = rolled("--timeout", "20s", meanwhile=trouble)
         s.expect("roll-stops", f"the exit code and the number of steps, when {what} in the first", [code, len(steps)], [1, 1])
         s.rest()
+    s.expect("roll", "a dry run exits with 0 within a minute of the last restart", wait_for(lambda: rolled("--dry-run")[0] == 0, 60), True)
 
 
 @act("unanswered", load=0.8)
@@ -272,8 +272,10 @@ def storm_recovered(s):
 
 
 @act("metadata-recovery", load=0.3)
-def metadata_recovery(s):
-    """The metadata's leader is cut off with declares in its log. Others declare and fill queues, and the other voters die. It is recovered from that leader."""
+@act("metadata-runbook", load=0.3, finish=True)
+def metadata_recovery(s, finish=False):
+    """The metadata's leader is cut off with declares in its log. Others declare and fill queues, and the other voters die. It is recovered from that leader.
+    Then the power goes: at once, or when the operator has finished the runbook."""
     s.boot(9, 9)
     survivor = s.lab.node(s.must(s.status).get("metadata_leader") or "n1")
     voters, plain = s.lab.voters_and_plain()
@@ -300,9 +302,10 @@ def metadata_recovery(s):
     time.sleep(20)
     s.probe("after-recovery", s.streams, limit=60)
     s.record("hazard", rule="after-recovery")
-    recovered(s, "--all-blocked", "--accept-loss", "--recreate-empty")  # the runbook's other two steps
-    need(begin_drain(s, *dead), "the drain was refused")
-    end_drain(s, "drain-dead-departing", *dead)
+    if finish:
+        recovered(s, "--all-blocked", "--accept-loss", "--recreate-empty")
+        need(begin_drain(s, *dead), "the drain was refused")
+        end_drain(s, "drain-dead-departing", *dead)
     inflict(s, "blackout", None)
     s.mend()
     s.probe("after-recovery", s.streams, limit=60)
@@ -352,7 +355,6 @@ def back_up(s):
         shutil.rmtree(node.data)
         node.data.mkdir(0o700)
         shell("tar", "--extract", "--file", node.disk / "backup.tar", "--directory", node.data)
-        shell("sync", "-f", node.disk)
     s.mend()
     if not wait_for(s.lab.converged, 15):
         s.insist("proceed-without", *[n.name for n in nodes], "--accept-risk")

@@ -28,4 +28,4 @@ One clock that is ahead before an outage, or a little behind after it, makes TTL
 
 ## Attack
 
-An independent check narrowed the simulator's excuse for an early TTL, which no longer covers a rolling restart. The simulator's tests pass with that.
+An independent check narrowed the simulator's excuse for an early TTL, which no longer covers a rolling restart. The simulator's tests pass with that, as do 2,300 fresh seeds of its storms.

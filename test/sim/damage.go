@@ -53,11 +53,11 @@ func (c *cluster) membership(q *meta.Queue) (config member.Config, holders []ide
 	return config, holders
 }
 
-// lossesBorne is how many members a group can do without, now and when it has moved. A
-// pair can do without one, if it has reserves and is not meant to stay a pair.
+// lossesBorne is how many members a group can do without, now and when it has moved. With
+// reserves it bears as many as before, unless it is meant to shrink.
 func lossesBorne(config member.Config, desired []ident.Node) int {
 	if config.HasReserves() && len(desired) >= 3 {
-		return 1
+		return min(config.Voters(), len(desired)-1) / 2
 	}
 	if config.Voters() >= 5 && len(desired) >= 5 {
 		return 2

@@ -23,3 +23,8 @@ The controller also refuses a choice that is too small because the placer was ma
 ## Cost
 
 A declare waits while most of the nodes that the queue needs are down, and fails if they stay down. That includes a queue of five copies on four nodes of which two are down.
+
+## Attack
+
+An independent check found that the fix made an import hang, on a cluster of six or more nodes, if one of its queues asked for seven copies: no choice of nodes was enough.
+Such a queue is skipped again, with its reason (`TestAnImportSkipsAQueueThatAsksForTooManyCopies`). The original scene passed on real processes.

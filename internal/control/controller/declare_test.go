@@ -3,9 +3,11 @@ package controller_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
@@ -62,5 +64,15 @@ func TestStatusWarnsWhileTheMetadataHasTooFewVoters(t *testing.T) {
 	spare.do(meta.SetMaintenance{Selection: named(spare.name)})
 	if r.converge(20 * time.Second); warns() {
 		t.Error("the warning outlasts its cause")
+	}
+}
+
+// RabbitMQ allows seven copies. No choice of nodes is enough for that, and the rest of the import must not wait for one.
+func TestAnImportSkipsAQueueThatAsksForTooManyCopies(t *testing.T) {
+	r := newRig(t, 1, 7, 7)
+	q := &meta.Queue{VHost: "/", Name: "q", Durable: true, Args: amqp.Table{"x-quorum-initial-group-size": int64(7)}}
+	skipped := r.metaLeader().do(meta.Import{Definitions: meta.Definitions{Queues: []*meta.Queue{q}}}).Skipped
+	if len(skipped) != 1 || !strings.Contains(skipped[0], "1, 3 or 5") {
+		t.Errorf("it skipped %q", skipped)
 	}
 }

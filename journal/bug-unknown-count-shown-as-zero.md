@@ -32,5 +32,5 @@ An application that declares such a queue as it starts now fails after 30 s, whe
 ## Attack
 
 An independent check read the commands, the HTTP API and the metrics of a real cluster in this state, and the console in a browser. Nothing crashed. Zeros were still given for `message_stats`, the overview's consumers, the console's rates, and a dead node's
-`disk_free` and size in `drover status`; they are now left out or shown as `?`. That node's bytes are still 0 in `/v1/status` and the metrics, beside the flag that says that it is down.
+`disk_free` and size in `drover status`; they are now left out or shown as `?`. `/v1/status` calls such a node `unreported`, and the metrics leave out its bytes.
 A purge or delete of such a queue blamed the metadata, and pointed to `drover recover --metadata`. It now points to the queue (`TestASilentQueueIsNotBlamedOnTheMetadata`).

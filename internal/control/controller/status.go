@@ -220,7 +220,7 @@ func (in *inspector) nodeStatus(n *node, voters []ident.Node) meta.NodeStatus {
 		DiskBytes: n.vitals.DiskBytes, DiskFreeBytes: n.vitals.DiskFreeBytes, Version: n.Release, Run: n.Boot,
 		ID: n.ID.String(), Addr: n.Addr, ClaimedRack: n.ClaimedRack, Lost: n.Lost, Maintenance: n.Maintenance, Full: n.Full,
 	}
-	s.Sick, s.NewestVersion = n.Sick, n.Versions.Newest
+	s.Sick, s.NewestVersion, s.Unreported = n.Sick, n.Versions.Newest, !n.hasVitals
 	if n.vitals.Storage != nil {
 		s.Storage = *n.vitals.Storage
 	}

@@ -73,6 +73,8 @@ type NodeStatus struct {
 	Copies  int   `json:"copies"`
 	Leaders int   `json:"leaders"`
 	Bytes   int64 `json:"bytes"`
+	// Unreported says that it has said nothing to the metadata's present leader, so its bytes and its disk are not known.
+	Unreported bool `json:"unreported,omitempty"`
 	// DiskBytes and DiskFreeBytes describe the file system that holds its data.
 	DiskBytes     int64 `json:"disk_bytes"`
 	DiskFreeBytes int64 `json:"disk_free_bytes"`

@@ -193,9 +193,11 @@ func (r *reading) addNodes(nodes []meta.NodeStatus) {
 			{"copies", "Queue copies on the node.", float64(n.Copies)},
 			{"leaders", "Queues that the node leads.", float64(n.Leaders)},
 			{"clients", "AMQP connections to the node.", float64(n.Clients)},
-			{"bytes", "Bytes of messages on the node.", float64(n.Bytes)},
 		} {
 			r.add("cluster_node_"+m.Name, m.Help, m.Value, labels)
+		}
+		if !n.Unreported {
+			r.add("cluster_node_bytes", "Bytes of messages on the node.", float64(n.Bytes), labels)
 		}
 	}
 }

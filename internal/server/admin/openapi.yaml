@@ -441,6 +441,7 @@ components:
         copies: {type: integer, description: As the node last reported.}
         leaders: {type: integer}
         bytes: {type: integer}
+        unreported: {type: boolean, description: "It has not reported to the metadata's present leader, so its bytes and the figures of its disk mean nothing."}
         disk_bytes: {type: integer, description: The size of the file system that holds its data.}
         disk_free_bytes: {type: integer}
         version: {type: string, description: "That of the binary it last joined with, as `drover version` prints it."}

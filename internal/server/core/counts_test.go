@@ -32,6 +32,12 @@ func TestAQueueThatLosesItsMajorityWithTheMetadatasLeaderIsNotSaidToBeEmpty(t *t
 			r.Errorf("the cluster is said to hold %+v", totals)
 		}
 
+		for _, n := range call(r, asked, asked.Feed.Status).Nodes {
+			if n.Unreported == n.Live {
+				r.Errorf("%s is live: %v, and its figures are said to be unknown: %v", n.Name, n.Live, n.Unreported)
+			}
+		}
+
 		r.start(chief, other)
 		r.RunFor(10 * time.Second)
 		status = call(r, asked, func(done func(*meta.QueueStatus, error)) { asked.Feed.Queue("/", q.Name, done) })

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
@@ -282,7 +284,8 @@ func (c *cluster) stopInOrder(n *node) {
 	c.tell("%s stops in order", n.name)
 	c.kill(n)
 	c.reap(n)
-	if err := n.Close(); !n.full && n.writeErrorOneIn == 0 {
+	// A log that has to replace its file cannot finish while that file cannot be read, and says so.
+	if err := n.Close(); !n.full && n.writeErrorOneIn == 0 && (n.readErrorOneIn == 0 || !errors.Is(err, syscall.EIO)) {
 		c.must(err)
 	}
 	if c.oneIn(2) {

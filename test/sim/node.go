@@ -176,6 +176,10 @@ func (c *cluster) exit(n *node, p *process, cause error) {
 	case errors.Is(cause, core.ErrOldDisk) && n.identity.damaged:
 		c.counts["old disks exposed by a peer"]++
 		c.After(time.Millisecond, func() { c.start(n) })
+	case errors.Is(cause, core.ErrDiskRefuses) && c.healed && n.namesRuinedFile(cause):
+		c.tell("OPERATOR: treats %s as a dead machine, as the runbook says", n.name)
+		c.counts["disks given up as unreadable"]++
+		n.scrapped = true
 	case errors.Is(cause, core.ErrDiskRefuses) && (n.identity == nil || n.identity.damaged || n.writeErrorOneIn > 0):
 		c.After(time.Second, func() { c.start(n) })
 	case errors.Is(cause, version.ErrUnsupported) && n.process.older && c.finalizing:

@@ -1,7 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"io"
+	"path"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -80,6 +84,26 @@ func (c *cluster) condemnSick(n *node) {
 func (n *node) repaired() bool {
 	scrubbed := n.harmedAt == 0 || n.Scrub.CoveredFrom() > n.harmedAt
 	return scrubbed && n.readErrorOneIn == 0 && n.DamagedCopies() == 0
+}
+
+// namesRuinedFile reports whether a node's complaint is about a file of its log of which neither end will ever be read again.
+// The node cannot tell that from an error that may pass. Any other bad sectors must not stop it.
+func (n *node) namesRuinedFile(complaint error) bool {
+	names, _ := n.disk.List("wal")
+	return n.readErrorOneIn == 0 && slices.ContainsFunc(names, func(name string) bool {
+		if !strings.Contains(complaint.Error(), name+" may hold confirmed messages") {
+			return false
+		}
+		f, err := n.disk.OpenRead(path.Join("wal", name))
+		if err != nil {
+			return false
+		}
+		defer f.Close()
+		size, _ := f.Size()
+		_, first := f.ReadAt(make([]byte, 1), 0)
+		_, last := f.ReadAt(make([]byte, 1), max(size-1, 0))
+		return errors.Is(first, syscall.EIO) && errors.Is(last, syscall.EIO)
+	})
 }
 
 // sickness is what is wrong with a machine's disk.

@@ -27,4 +27,4 @@ A declare waits while most of the nodes that the queue needs are down, and fails
 ## Attack
 
 An independent check found that the fix made an import hang, on a cluster of six or more nodes, if one of its queues asked for seven copies: no choice of nodes was enough.
-Such a queue is skipped again, with its reason (`TestAnImportSkipsAQueueThatAsksForTooManyCopies`). The original scene passed on real processes.
+Such a queue is skipped again, with its reason (`TestAnImportSkipsAQueueThatAsksForTooManyCopies`). The original scene passed on real processes. No test yet shows the refusal of a choice that was made before a node joined.

@@ -21,3 +21,7 @@ Any node that is not past its disk alarm can take a voter. The warning `metadata
 ## Cost
 
 None.
+
+## Attack
+
+An independent check started three real nodes with 5 GB free of 252. All three became voters, and the cluster survived the death of the first.

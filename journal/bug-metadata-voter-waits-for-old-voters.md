@@ -25,3 +25,7 @@ however long ago it named them, and a configuration from a member counts only if
 ## Cost
 
 None.
+
+## Attack
+
+An independent check saw the test fail without the fix, and found no harm by reading or in [the seeds](last-seeds.md#after-the-last-fixes), which also move disks between machines. The argument is still not modelled.

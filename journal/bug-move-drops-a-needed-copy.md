@@ -16,8 +16,12 @@ While such a voter is down, the leaver is promoted again. The successor stays a 
 
 ## Test
 
-`TestALearnerIsNotPromotedOnItsLastWords`, in `test/sim`, unchanged.
+`TestALearnerIsNotPromotedOnItsLastWords`, in `test/sim`, unchanged, and `TestALeaverIsKeptIfAVoterThatStaysDiesInMidMove`.
 
 ## Cost
 
 Such a move waits until that voter is back or is replaced, as one that had not begun does.
+
+## Attack
+
+An independent check found that the first test had come to pass without the fix, since its seeds take another course now. It added the second, which fails without it.

@@ -28,3 +28,8 @@ and `TestAVoterWhosePartnerIsSilentStandsWithTheReserves`. The model searches a 
 ## Cost
 
 A move has as many entries and handovers as before. A configuration may now have reserves beside four voters, which earlier builds cannot read.
+
+## Attack
+
+An independent check struck sets of a group's members at the step with reserves, in 2,736 simulated runs: three and five copies, with the leader leaving or staying, by kills, power cuts, cuts and stalled disks.
+Each majority confirmed within 4 s, and no set did that was a minority both before and after the move. The four original scenes, the demo and two drains of a rack under load lost nothing, and [the seeds](last-seeds.md#after-the-last-fixes) found nothing in the reserves.

@@ -22,3 +22,7 @@ The plan believes a no only once it has lasted for 3 s. Each step still waits fo
 ## Cost
 
 A plan takes 3 s longer for each rack that really cannot be spared whole.
+
+## Attack
+
+An independent check restarted a node in 72 simulated runs, by kills, power cuts and orderly stops, with disks up to 500 ms slow. A no that began while status was converged lasted 1.5 s at most. Those clusters had 21 queues.

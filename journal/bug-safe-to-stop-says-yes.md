@@ -26,3 +26,7 @@ Nodes report their relays for this. A group that is moving needs a majority at i
 ## Cost
 
 It says no for a queue's only bridge even where another node could take over as the relay. Mending the link ends that. Reports have a new field.
+
+## Attack
+
+An independent check ran the three original scenes on real processes, which passed, and saw the first two tests fail without their parts of the fix.

@@ -113,7 +113,7 @@ Each was played again at `c0b141e`.
 | Cramped 34567457 | A diverged copy has no room to be set aside. | [open](bug-no-room-to-set-a-copy-aside.md) |
 | Upgrade 40009170 | The simulator took a node for its removed namesake. The metadata was quiet. | [the simulator is mended](test-changes.md) |
 | Drains 20325933 (I) | A queue on the target grew from 1.4 to 3.2 MB of cold files after the drain began, while its messages stayed at about 1.1 MB. Its backlog came in a burst, and was replaced by a trickle. We suspect the padding of many small spills. | The drain waits, and status names the queue and the lack of room, as [promised](../docs/capacity.md). Not changed. |
-| Drains 20353700, 20201515, 20293131 (I) | In the first, one queue's cold files also fill the target. The other two are not traced beyond a target without room. In both, the planner gave another queue 90 or more placements in five minutes. | Status names the lack of room. Not changed. |
+| Drains 20353700, 20201515, 20293131 (I) | In the first, one queue's cold files also fill the target. In the other two the planner began one move again and again, so room was never made. | The first is not changed, and status names the lack of room. The other two are [mended](bug-move-begun-again-and-again.md). |
 
 Cramped 9000002, 9000038, 9000047, 9000128, 9000176 and 9000227 failed at `5234f1b` and pass at `c0b141e`. They take another course there, so that shows little.
 
@@ -134,6 +134,19 @@ Cramped 9000002, 9000038, 9000047, 9000128, 9000176 and 9000227 failed at `5234f
 That is 10,900 seeds, which is too few to find a failure that comes once in 30,000, as G did.
 
 - **L.** One message was left in a queue after the storm's own reader had stopped. `a044428` leaves a reader, for messages whose last ack was lost. We put these seeds with it by their last state.
+
+## After the last fixes
+
+By an independent check. A round is 894 seeds: 200 Ambush; 150 each of Seeds, SickDisks and Blackout; 60 each of Lifetimes, PartialPartitions and Upgrade; and 32 each of Drains and Cramped.
+Each kind's seeds count up from the round's first, which is a multiple of 1,000.
+
+| commit | rounds that begin at | seeds | failed |
+|---|---|---|---|
+| `aff81cf` | 52000000 to 52002000 | 2,288 | 0 |
+| `45f5c7a` | 52002000 to 52003000 | 894 | SickDisks 52003042 (M) |
+| `45f5c7a`, with two disks of five lost in mid-move | 52003000 to 52006000 | 2,892 | SickDisks 52006011 (M) |
+
+- **M.** The simulator did not know that a node now [waits for a log file that it cannot read](bug-passing-read-errors.md). Both nodes did as documented, and no message was lost. [The simulator is changed](test-changes.md#the-simulator-and-log-files-that-cannot-be-read), and both pass with that change alone.
 
 ## Open
 

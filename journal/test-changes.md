@@ -301,13 +301,13 @@ A second independent check judged those changes, and the six that [promise-check
 
 ## Founding a queue
 
-To be judged by somebody else.
+An independent check found that the old test asserted the bug, and that the new one is as strict: it still names the exact nodes.
 
 - `TestPlace` expected a queue of one copy when two nodes of three are down. That was [the bug](bug-founded-on-one-disk.md), and it now expects all three.
 
 ## Every replacement by way of reserves
 
-To be judged by somebody else. [The bug](bug-rack-dies-in-drain.md) was the step with four voters, which these tests expected or aimed at.
+[The bug](bug-rack-dies-in-drain.md) was the step with four voters, which these tests expected or aimed at. An independent check found each change below as strict as what it replaced, or stricter.
 
 - `TestMoves` lists the new steps, and names the successor in each demotion. The two tests in `expected_test.go` asked for the old order, and `survival_test.go` replaces them.
 - `TestEveryState` lets a reserve lead, counts the margin with reserves as the worse of before and after, and requires the successor to be ready.
@@ -318,6 +318,12 @@ To be judged by somebody else. [The bug](bug-rack-dies-in-drain.md) was the step
   Its first form failed on `false-confirm` in its only run, whose logs were lost: a queue that was taken for caught confirmed. By reading, it took any pair for caught, and so also one that
   replaces the running, drained node and rightly has a majority with its reserves.
   All three scenes now catch only a queue that had the absent node as a voter, and whose pair still has the drained one. Two runs of it then caught 112 queues, and passed.
+
+**That was no false confirm, as far as a repeat can show.** The independent check played the first form again at `a0cb991`, printing every caught queue's copies, and it failed in the same way under a load average of 300 to 700.
+None of its six queues had a copy on the absent node. Each had lost one voter, while its other voter and both reserves ran, which is a majority. They had been slow to elect, and so were taken for stopped. No message was lost.
+Every other ambush of that form caught nothing, so it also aimed at the wrong step. The present form passed two more runs, in which 66 caught queues confirmed none of 658 publishes.
+
+One test was eased unnoticed, because it was not changed. The simulator destroys only as many disks as a group can bear, and took that to be one for any group with reserves. So a group of five, which had lost two in mid-move before, now lost one. It loses two again.
 
 ## The record of a name that was removed and admitted again
 
@@ -402,3 +408,11 @@ Judged by an independent check.
 | `TestTheVersionFollowsTheChangelogAndNeedsNoTags` | Stricter. It has one more case, and the next goes back one more commit, to the same one as before. |
 | `TestEveryMethodReachesTheBroker` | Stricter. The declare has a new field, which must be set for `no-wait` and only then. |
 | `.ci/run` runs `make race` and `make interop` one after the other | As strict. Both still run in full and must pass, with the same limits. The race detector was never part of interop's workload, only a neighbour. |
+
+## The simulator and log files that cannot be read
+
+Not yet judged by anybody else. Both tests still required what was [the bug](bug-passing-read-errors.md): that a node goes on without a file that it cannot read.
+
+- In SickDisks 52003042 a node stopped in order while every read failed and its newest file had been deleted, and it reported the error. That is now accepted, but only for EIO, and only while reads are being made to fail.
+- In SickDisks 52006011 a file was truncated, and bad sectors covered both ends of what was left. The node waited for it, and its copies were repaired elsewhere. After the heal the operator now treats
+  such a machine as dead, as the runbook says. The simulator first reads both ends of the named file itself, so any other bad sectors that stop a node still fail the seed. No loss is excused.

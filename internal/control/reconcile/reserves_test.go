@@ -96,3 +96,15 @@ func checkPair(w world) error {
 	}
 	return w.checkEnd(last)
 }
+
+func TestALeaverIsKeptIfAVoterThatStaysDiesInMidMove(t *testing.T) {
+	w := parse("ABCd", "ABD", "")
+	if err := w.apply(Next(w.view())); err != nil || !w.config.HasReserves() {
+		t.Fatalf("the first step led to %+v, %v", w.config, err)
+	}
+	stayer, leaver := w.config.Members[1], w.config.Members[2]
+	w.dead.add(stayer.Node)
+	if s := Next(w.view()); s.Change.Op != member.Promote || s.Node != leaver.Node {
+		t.Errorf("the next step is %v", s)
+	}
+}

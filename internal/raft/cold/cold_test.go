@@ -594,7 +594,8 @@ func TestWhatIsSetAsideOutlivesErasureAndCanBeRead(t *testing.T) {
 }
 
 func FuzzManifest(f *testing.F) {
-	f.Add(Manifest{Set{blocks(1, 3)}, Set{blocks(4, 6)}, []*Spill{{Address: BlockBytes, Head: []byte("head"), Pieces: []Piece{{2, Extent{3, 9}}}}}}.Append(nil))
+	spills := []*Spill{{Address: BlockBytes, Head: []byte("head"), Pieces: []Piece{{2, Extent{3, 9}}}}}
+	f.Add(Manifest{Stored: Set{blocks(1, 3)}, Missing: Set{blocks(4, 6)}, Pending: spills, Recipes: spills}.Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		r := wire.NewReader(b)
 		m := ReadManifest(r)

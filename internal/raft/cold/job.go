@@ -297,9 +297,18 @@ func (s *Space) noteStored(blocks Set) {
 	s.setStored(s.stored.Union(blocks))
 	s.missing, s.damaged = s.missing.Minus(blocks), s.damaged.Minus(blocks)
 	s.repairing = s.repairing.Intersect(s.damaged)
+	s.finishSpills(func(p *pendingSpill) bool { return blocks.overlaps(p.blocks) })
+}
+
+// finishSpills is done with those of some spills that have all their blocks.
+func (s *Space) finishSpills(among func(*pendingSpill) bool) {
 	before := s.PendingBytes(Extent{0, AddressMax})
 	s.pending = slices.DeleteFunc(s.pending, func(p *pendingSpill) bool {
-		return blocks.overlaps(p.blocks) && len(Set{p.blocks}.Minus(s.stored)) == 0
+		isWritten := among(p) && len(p.wanted().Minus(s.stored)) == 0
+		if isWritten {
+			s.remember(p.Spill)
+		}
+		return isWritten
 	})
 	if written := before - s.PendingBytes(Extent{0, AddressMax}); written > 0 {
 		s.owner.Spilled(written)

@@ -66,7 +66,14 @@ type Manifest struct {
 	// Missing is needed, and has yet to be fetched from another replica.
 	Missing Set
 	Pending []*Spill
+	// Recipes say how some of the other blocks were made. Their entries are not retained.
+	Recipes []*Spill
+	// live is what the state refers to, in a manifest that Trim has returned.
+	live Set
 }
+
+// MissingBytes is the size on disk of Missing.
+func (m Manifest) MissingBytes() int64 { return diskBytes(m.Missing.Len()) }
 
 // Trim returns the part of m that a state needs, given the blocks that it refers to.
 func (m Manifest) Trim(live Set) Manifest {
@@ -83,8 +90,10 @@ func (m Manifest) Trim(live Set) Manifest {
 			}
 		}
 	}
+	needed.Recipes = slices.DeleteFunc(slices.Clone(m.Recipes), func(s *Spill) bool { return !live.overlaps(s.Blocks()) })
 	live = live.Union(SetOf(sources...))
 	needed.Stored, needed.Missing = m.Stored.Intersect(live), m.Missing.Intersect(live)
+	needed.live = live
 	return needed
 }
 
@@ -109,7 +118,7 @@ func (m Manifest) WithEntries(indexes []uint64) []uint64 {
 // RoughBytes guesses the size of the encoding.
 func (m Manifest) RoughBytes() int {
 	n := 4 * (len(m.Stored) + len(m.Missing))
-	for _, s := range m.Pending {
+	for _, s := range slices.Concat(m.Pending, m.Recipes) {
 		n += len(s.Head) + 4*len(s.Pieces)
 	}
 	return n
@@ -117,8 +126,12 @@ func (m Manifest) RoughBytes() int {
 
 // Append encodes m.
 func (m Manifest) Append(b []byte) []byte {
-	b = wire.Count(m.Missing.append(m.Stored.append(b)), len(m.Pending))
-	for _, s := range m.Pending {
+	return appendSpills(appendSpills(m.Missing.append(m.Stored.append(b)), m.Pending), m.Recipes)
+}
+
+func appendSpills(b []byte, spills []*Spill) []byte {
+	b = wire.Count(b, len(spills))
+	for _, s := range spills {
 		b = wire.Count(wire.Bytes(wire.Uint(b, s.Address/BlockBytes), s.Head), len(s.Pieces))
 		var last Piece
 		for _, p := range s.Pieces {
@@ -131,11 +144,14 @@ func (m Manifest) Append(b []byte) []byte {
 
 // ReadManifest decodes what Append wrote.
 func ReadManifest(r *wire.Reader) Manifest {
-	m := Manifest{Stored: readSet(r), Missing: readSet(r)}
+	return Manifest{Stored: readSet(r), Missing: readSet(r), Pending: readSpills(r), Recipes: readSpills(r)}
+}
+
+func readSpills(r *wire.Reader) (spills []*Spill) {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		m.Pending = append(m.Pending, readSpill(r))
+		spills = append(spills, readSpill(r))
 	}
-	return m
+	return spills
 }
 
 func readSpill(r *wire.Reader) *Spill {

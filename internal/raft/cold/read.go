@@ -30,6 +30,8 @@ func (s *Space) Readable(e Extent) (Extent, bool) {
 	for _, p := range s.pending {
 		if !p.stuck {
 			pending = append(pending, p.blocks)
+		} else if p.blocks.From < e.To && e.From < p.blocks.To {
+			pending = append(pending, s.soundBlocks(p).Minus(s.stored)...)
 		}
 	}
 	found := Set{e}.Intersect(s.stored.Minus(s.damaged).Union(SetOf(pending...)))

@@ -40,6 +40,10 @@ type Space struct {
 	// synced are the files that the scrub has synced in this run.
 	synced Set
 
+	// Manifests carry those of the recipes that use an entry up to recipesThrough.
+	recipes        []recipe
+	recipesThrough uint64
+
 	// released are kept in the files too, each until the log has synced the record that let it go.
 	released []Set
 	// untidy may be in files, and is probably dead.
@@ -62,7 +66,12 @@ type pendingSpill struct {
 	// stuck says that its pieces could not be read. Other replicas may have written
 	// it and freed the pieces by now, so it is asked for as a whole.
 	stuck bool
+	// dead are the blocks of a stuck spill that are needed no more. Other replicas have freed them.
+	dead Set
 }
+
+// wanted returns the blocks that must be stored for the spill to be done with.
+func (p *pendingSpill) wanted() Set { return Set{p.blocks}.Minus(p.dead) }
 
 // received is blocks from another replica that wait to be written.
 type received struct {
@@ -98,7 +107,7 @@ func (s *Space) PendingBytes(within Extent) (n int64) {
 // Localize returns what another replica's manifest comes to here. Whatever that needs and
 // the space does not hold is missing. The two must share their history.
 func (s *Space) Localize(m Manifest) Manifest {
-	var local Manifest
+	local := Manifest{Recipes: m.Recipes}
 	needed := m.Stored.Union(m.Missing)
 	for _, spill := range m.Pending {
 		if blocks := (Set{spill.Blocks()}); len(blocks.Minus(s.stored)) == 0 {
@@ -120,6 +129,10 @@ func (s *Space) Open(owner Owner, m Manifest) {
 	s.dropPending(func(*Spill) bool { return true })
 	for _, spill := range m.Pending {
 		s.pending = append(s.pending, &pendingSpill{Spill: spill, blocks: spill.Blocks()})
+	}
+	s.forgetRecipes(func(recipe) bool { return true })
+	for _, spill := range m.Recipes {
+		s.remember(spill)
 	}
 	s.work()
 }
@@ -171,6 +184,11 @@ func (s *Space) Manifest() Manifest {
 	for _, p := range s.pending {
 		m.Pending = append(m.Pending, p.Spill)
 	}
+	for _, r := range s.recipes {
+		if r.firstEntry <= s.recipesThrough {
+			m.Recipes = append(m.Recipes, r.Spill)
+		}
+	}
 	return m
 }
 
@@ -189,6 +207,12 @@ func (s *Space) Release(all, kept Manifest) {
 	s.release(dead.Intersect(s.stored))
 	s.setStored(s.stored.Minus(dead))
 	s.missing, s.damaged = s.missing.Minus(dead), s.damaged.Minus(dead)
+	for _, p := range s.pending {
+		if _, isInManifest := dropped[p.Spill]; isInManifest && p.stuck {
+			p.dead = Set{p.blocks}.Minus(kept.live)
+		}
+	}
+	s.finishSpills(func(p *pendingSpill) bool { return len(p.dead) > 0 })
 	s.work()
 }
 
@@ -230,7 +254,7 @@ func (s *Space) Holes() Set {
 	var stuck []Extent
 	for _, p := range s.pending {
 		if p.stuck {
-			stuck = append(stuck, p.blocks)
+			stuck = append(stuck, p.wanted()...)
 		}
 	}
 	return SetOf(stuck...).Minus(s.stored).Union(s.damaged).Union(s.missing)

@@ -83,6 +83,8 @@ type Store struct {
 
 	spaces []*Space // in order of name
 	swept  bool
+	// recipeBytes is the memory of all their recipes.
+	recipeBytes int
 
 	jobs    int
 	waiting []*Space // for a job

@@ -3,6 +3,7 @@ package fill
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -56,6 +57,33 @@ func TestMembersThatDieOrCannotReadAreLeftOut(t *testing.T) {
 	c.finish(c.d, 3*time.Second)
 }
 
+func TestErrorsThatPassOnEveryCopysColdFilesCostNothing(t *testing.T) {
+	for _, ops := range [][]memdisk.Op{{memdisk.OpRead}, {memdisk.OpOpen}, {memdisk.OpRead, memdisk.OpOpen, memdisk.OpList, memdisk.OpWrite}} {
+		c := newCluster(t, 1)
+		copies := c.nodes[:3]
+		for _, n := range copies {
+			c.crash(n)
+			n.disk.Intercept(func(op memdisk.Op, name string) error {
+				if slices.Contains(ops, op) && strings.HasPrefix(name, cold.Directory) {
+					return syscall.EIO
+				}
+				return nil
+			})
+			c.start(n)
+		}
+		for _, n := range copies {
+			c.scrub(n)
+		}
+		c.RunFor(time.Minute)
+		for _, n := range copies {
+			n.disk.Intercept(nil)
+		}
+		for _, n := range copies {
+			c.finish(n, time.Minute)
+		}
+	}
+}
+
 func TestAnswersThatTakeLongerThanAnyPatienceStillCount(t *testing.T) {
 	c := newCluster(t, 1)
 	c.take(backlogBlocks - 40)
@@ -93,6 +121,20 @@ func TestASpillOfEntriesThatTheCopyLacksIsFetchedAsBlocks(t *testing.T) {
 	}
 	c.d.disk.SetCapacity(1 << 30)
 	c.finish(c.d, 10*time.Second)
+}
+
+// The others have freed the blocks that were consumed, and the entries that they were made from.
+func TestASpillThatIsPartlyConsumedBeforeItIsFetchedDoesNotStopAFilling(t *testing.T) {
+	c := newCluster(t, 1)
+	c.d.disk.SetCapacity(1 << 20)
+	c.RunFor(2 * time.Second)
+	c.addCopy()
+	c.propose([]byte(opSpill))
+	c.RunFor(10 * time.Second)
+	c.take(backlogBlocks + backlogEntries/2)
+	c.RunFor(10 * time.Second)
+	c.d.disk.SetCapacity(1 << 30)
+	c.finish(c.d, time.Minute)
 }
 
 func TestAReturningCopyKeepsWhatIsLiveAndFreesTheRestFirst(t *testing.T) {
@@ -247,7 +289,6 @@ func TestACopyThatAdoptsACheckpointBeyondItsLogHelpsToCommitNothingUntilItIsWhol
 }
 
 func TestACopyThatAdoptsACheckpointKeepsTheOnlySoundCopyOfAMessage(t *testing.T) {
-	known.Bug(t, "snapshot-frees-the-only-sound-copy", "not within 1m0s: a whole copy")
 	c, first := newCluster(t, 1), uint64(backlogBlocks+backlogEntries)
 	c.publish(2)
 	c.RunFor(100 * time.Millisecond)
@@ -261,6 +302,62 @@ func TestACopyThatAdoptsACheckpointKeepsTheOnlySoundCopyOfAMessage(t *testing.T)
 	c.rot(c.c, first+1, 100)
 	c.start(c.b)
 	c.RunFor(time.Second)
+	c.finish(c.b, time.Minute)
+}
+
+// spillWithout has b miss the spill of its entries, which share their page with later ones. It returns one of its messages.
+func (c *cluster) spillWithout() (number uint64) {
+	c.crash(c.b)
+	c.RunFor(3 * time.Second)
+	c.publish(5)
+	c.propose([]byte(opSpill))
+	c.RunFor(2 * time.Minute)
+	return backlogBlocks + backlogEntries - 1
+}
+
+func TestACopyThatReturnsToASnapshotKeepsTheOnlySoundCopyOfAMessage(t *testing.T) {
+	for name, meanwhile := range map[string]func(*cluster){
+		"at once":                            func(*cluster) {},
+		"with half of its page taken":        func(c *cluster) { c.take(backlogBlocks + backlogEntries/2) },
+		"with damage that it is yet to find": func(c *cluster) { c.rot(c.b, backlogBlocks+1, 100) },
+		"after the others have restarted": func(c *cluster) {
+			for _, n := range []*node{c.a, c.c} {
+				c.crash(n)
+				c.start(n)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			number := c.spillWithout()
+			meanwhile(c)
+			c.RunFor(10 * time.Second)
+			c.rot(c.a, number, 100)
+			c.rot(c.c, number, 100)
+			c.start(c.b)
+			c.await("a snapshot", 5*time.Second, c.b.replica().Filling)
+			c.finish(c.b, time.Minute)
+			c.finish(c.a, time.Minute)
+			c.RunFor(2 * time.Minute)
+			for _, n := range c.nodes[:3] {
+				if m := n.replica().Cold().Manifest(); len(m.Recipes)+len(m.Pending) > 0 {
+					t.Errorf("%s still keeps %d recipes and %d spills", n.addr, len(m.Recipes), len(m.Pending))
+				}
+			}
+		})
+	}
+}
+
+func TestACopyOnANearlyFullDiskKeepsTheOnlySoundCopyOfAMessage(t *testing.T) {
+	known.Bug(t, "snapshot-frees-the-only-sound-copy", "not within 1m0s: a whole copy")
+	c := newCluster(t, 1)
+	number := c.spillWithout()
+	c.rot(c.a, number, 100)
+	c.rot(c.c, number, 100)
+	c.b.disk.SetCapacity(backlogBytes + 512<<10)
+	c.start(c.b)
+	c.await("a snapshot", 5*time.Second, c.b.replica().Filling)
+	c.b.disk.SetCapacity(1 << 30)
 	c.finish(c.b, time.Minute)
 }
 

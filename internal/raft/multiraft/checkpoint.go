@@ -30,7 +30,8 @@ type checkpoints struct {
 	peakBytes      int64 // the most that was live since the last checkpoint
 	// saving is being encoded. It is the only one, so nothing that it refers to
 	// is released before it is written.
-	saving *frozen
+	saving  *frozen
+	absence absence
 }
 
 func (r *Replica) checkpointIfDue() {
@@ -40,6 +41,7 @@ func (r *Replica) checkpointIfDue() {
 	if r.saving != nil || !r.worthCheckpoint(liveBytes) {
 		return
 	}
+	r.reviewAbsence()
 	f := r.freeze()
 	r.saving, r.peakBytes, r.checkpointSoon, r.filledBytes, r.spilledBytes = f, liveBytes, false, 0, 0
 	r.host.convert(f.roughBytes, f.encode, func() {
@@ -177,6 +179,7 @@ func (h *Host) checkpointIdle() {
 	for range min(len(h.sorted), idleLooksMax) {
 		h.idleCursor = (h.idleCursor + 1) % len(h.sorted)
 		r := h.sorted[h.idleCursor]
+		r.reviewAbsence()
 		absent := func(f *remote) bool { return !r.members.present(f) }
 		if h.loop.Now()-r.appliedAt < idleAfter || slices.ContainsFunc(r.members.remotes, absent) {
 			continue

@@ -54,7 +54,7 @@ type image struct {
 	state         []byte // the machine's
 }
 
-const imageVersion = 4
+const imageVersion = 5
 
 func (im image) encode() []byte {
 	return append(im.manifest.Append(im.head()), im.state...)
@@ -156,6 +156,7 @@ func (h *Host) decode(id ident.Group, s wal.Snapshot) decoded {
 // that it has, and the rest are holes. If mayFill is false they count as damage: see filling.go.
 func (r *Replica) install(d decoded, hard raftpb.HardState, mayFill bool) {
 	d.image.manifest = r.cold.Localize(d.image.manifest)
+	r.keepSpilledEntries(&d)
 	lacks := len(d.image.manifest.Missing) > 0 || r.stream.WouldLack(d.Snapshot)
 	d.image.filling = r.fill != nil || mayFill && lacks
 	d.State = d.image.encode()
@@ -179,4 +180,8 @@ func (r *Replica) restore(d decoded) {
 	r.checkpointed, r.saving = d.Index, nil
 	r.lineage = d.image.lineage
 	r.members.set(d.image.prior, d.image.config)
+	if len(d.image.manifest.Recipes) > 0 {
+		r.absence = absence{through: d.Index, until: r.host.loop.Now() + returnGrace}
+		r.cold.KeepRecipes(d.Index)
+	}
 }

@@ -54,6 +54,12 @@ func (s *Stream) agreedThrough(snap Snapshot) uint64 {
 	return index
 }
 
+// Shares returns a test of whether an entry is one that Install could keep, and is not known to be damaged.
+func (s *Stream) Shares(snap Snapshot) func(index uint64) bool {
+	agreed := s.agreedThrough(snap)
+	return func(index uint64) bool { return index <= agreed && s.Retains(index) && !s.IsHole(index) }
+}
+
 // WouldLack reports whether Install would leave the stream without an entry that it does not lack now.
 func (s *Stream) WouldLack(snap Snapshot) bool {
 	agreed := s.agreedThrough(snap)

@@ -487,3 +487,18 @@ func TestACopyIsKeptIfItsCheckpointCannotBeReadDuringAStart(t *testing.T) {
 		r.expectAll(n, q, bodies)
 	})
 }
+
+func TestAMessageThatOnlyAnAbsentCopysLogStillHasIsDelivered(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		bodies := numbered(strings.Repeat("long ", 200), 300)
+		q, away := r.backlog(bodies[:40]), r.nodes[2]
+		r.crash(away)
+		r.client(r.nodes[0], q).publish(bodies[40:]...)
+		r.RunFor(2 * time.Minute)
+		for _, n := range r.nodes[:2] {
+			r.harm(n, memdisk.BadSectors, "long  20>")
+		}
+		r.start(away)
+		r.expectAll(r.nodes[0], q, bodies)
+	})
+}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin"
+	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 	// pollPatience bounds one poll. A fresh one may find the new metadata
 	// leader sooner than the node's own retries of the old one.
 	pollPatience = 5 * time.Second
-	// silencePatience is how long the asked node may be away. It covers a restart.
+	// silencePatience is how long the asked node, or one that the metadata waits for, may be away. It covers a restart.
 	silencePatience = 2 * time.Minute
 	// undrainedPatience is how long a node must look active before the drain
 	// counts as cancelled: a deposed metadata leader answers from old state.
@@ -132,6 +133,8 @@ func (o *operator) watchDrain(p *progress, v view, timeout time.Duration) error 
 		case err == nil:
 			p.observe(status, time.Now())
 			answeredAt = time.Now()
+		case refusedWith(err, web.CodeWaiting) && time.Since(answeredAt) <= silencePatience:
+			p.trouble = "No news at present, since " + err.Error() // That node may be booting.
 		case !passing || t.absent && time.Since(answeredAt) > silencePatience:
 			return fmt.Errorf("the drain goes on, but cannot be watched: %w", err)
 		default:

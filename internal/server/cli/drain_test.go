@@ -11,7 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/server/admin"
 	"github.com/drover-mq/drover/internal/server/admin/admintest"
 )
@@ -49,6 +51,14 @@ func TestDrainOutlastsAbsentNodesAndLeaders(t *testing.T) {
 	sh.run("drain --rack r4 --timeout 1ns").expect(0, "Drained")
 	sh.run("remove n4 n8").expect(0, "Removed n4, n8")
 	sh.run("remove n4 n8").expect(0, "so already")
+}
+
+func TestDrainOutlastsAVoterThatIsStillBooting(t *testing.T) {
+	c := admintest.New(t, 4, 2, 40)
+	waits := func() { c.Health.Raise(health.CopiesWaiting, registrar.MetadataSubject, "the metadata waits for n2") }
+	booted := func() { c.Health.Clear(health.CopiesWaiting, registrar.MetadataSubject) }
+	sh := scripted(t, c, pass, pass, waits, pass, booted, func() { c.Step(100) })
+	sh.run("drain --rack r4").expect(0, "Drained n4, n8 in")
 }
 
 func TestDrainKeepsToItsTimeoutWhileTheMetadataHasNoLeader(t *testing.T) {

@@ -8,6 +8,7 @@ package admintest
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/version"
@@ -54,6 +56,8 @@ const QueueBytes = 1 << 20
 type Cluster struct {
 	Handler http.Handler
 	Server  *httptest.Server
+	// Health has the asked node's own warnings.
+	Health *health.Monitor
 
 	t      testing.TB
 	mu     sync.Mutex
@@ -83,7 +87,7 @@ type Faults struct {
 func New(t testing.TB, racks, nodesPerRack, queues int) *Cluster {
 	l := loop.NewReal()
 	go l.Run(t.Context())
-	c := &Cluster{t: t}
+	c := &Cluster{t: t, Health: health.NewMonitor("n1", slog.New(slog.DiscardHandler))}
 	node := func(i int) meta.Node {
 		return meta.Node{ID: ident.Node(i + 1), Name: fmt.Sprint("n", i+1), Rack: fmt.Sprint("r", i%racks+1), Addr: fmt.Sprint("host", i+1, ":7672"), Boot: 1, Versions: version.Supported}
 	}
@@ -100,7 +104,7 @@ func New(t testing.TB, racks, nodesPerRack, queues int) *Cluster {
 		c.must(meta.DeclareQueue{VHost: "/", Name: fmt.Sprintf("q%04d", i), Durable: true,
 			InitialMembers: []ident.Node{node(i % nodes).ID, node((i + 1) % nodes).ID, node((i + 2) % nodes).ID}})
 	}
-	c.Handler = admin.New(admin.Options{Name: "n1", Loop: l, Feed: c, Local: local{c}, MemoryBytes: 1 << 30})
+	c.Handler = admin.New(admin.Options{Name: "n1", Loop: l, Feed: c, Local: local{c}, Health: c.Health, MemoryBytes: 1 << 30})
 	c.Server = httptest.NewServer(c.Handler)
 	t.Cleanup(c.Server.Close)
 	return c

@@ -44,10 +44,13 @@ func Lock(dir string) (io.Closer, error) {
 // makeDurably is os.MkdirAll, but syncs every name on the way: a synced file is no safer than
 // the path to it. Names that exist may be unsynced too, if somebody has only just made them.
 func makeDurably(dir string, syncDir func(string) error) error {
-	dir, err := filepath.Abs(dir)
+	dir = filepath.Clean(dir)
 	parent := filepath.Dir(dir)
-	if err != nil || parent == dir {
-		return err
+	if parent == dir {
+		if abs, err := filepath.Abs(dir); err == nil && abs != dir {
+			_ = makeDurably(abs, syncDir) // The names above the working directory may be closed to this user.
+		}
+		return nil
 	}
 	if err := makeDurably(parent, syncDir); err != nil {
 		return err

@@ -1,9 +1,11 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -23,4 +25,19 @@ func TestEveryNameOnTheWayToADataDirectoryIsSynced(t *testing.T) {
 			t.Errorf("%s is not among %q: %v", dir, synced, err)
 		}
 	}
+}
+
+// A path that is too long stands for one that the user may not search, since root may search any.
+func TestARelativeDataDirectoryNeedsNoWayFromTheRoot(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for name, depth := strings.Repeat("d", 250), 0; depth < 20; depth++ {
+		if err := errors.Join(os.Mkdir(name, dirPermissions), os.Chdir(name)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	lock, err := Lock("data")
+	if err != nil {
+		t.Fatalf("%.100v", err)
+	}
+	lock.Close()
 }

@@ -86,7 +86,7 @@ func (a *API) importFile(r *http.Request) (any, error) {
 	if len(in.Read) == 0 {
 		return nil, badRequest("this is not a definitions file. Make one with `rabbitmqctl export_definitions FILE`")
 	}
-	if mayMisplace(defs.Policies) {
+	if in.mayMisplace(defs.Policies) {
 		existing, err := a.Metadata.Definitions(r.Context(), true)
 		if err != nil {
 			return nil, err
@@ -114,7 +114,7 @@ func Rehearse(existing, file map[string]json.RawMessage, active version.Number) 
 	for _, sections := range []map[string]json.RawMessage{existing, file} {
 		in := importer{sections: maps.Clone(sections), version: active, Imported: Imported{Read: map[string]int{}}}
 		defs := in.definitions()
-		if mayMisplace(defs.Policies) {
+		if in.mayMisplace(defs.Policies) {
 			in.skipMisplaced(&defs, state.Definitions(true).Queues)
 		}
 		for _, q := range defs.Queues {
@@ -151,6 +151,8 @@ type importer struct {
 	// spansVHosts says that the file is of a whole cluster, or of several vhosts.
 	spansVHosts bool
 	version     version.Number
+	// unread stand for the policies that could not be read.
+	unread []meta.Policy
 }
 
 var errOtherVHost = errors.New("this is an import into one vhost")
@@ -238,6 +240,7 @@ func label(raw json.RawMessage, index int) string {
 
 func (in *importer) definitions() (d meta.Definitions) {
 	impliedType := in.impliedTypes()
+	in.findUnreadPolicies()
 	if in.vhost == "" {
 		in.access(&d)
 	} else {

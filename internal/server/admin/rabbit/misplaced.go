@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -29,10 +30,30 @@ func isRefused(p meta.Policy) bool {
 }
 
 // mayMisplace spares most imports a look at the queues that exist.
-func mayMisplace(policies []meta.Policy) bool {
-	return slices.ContainsFunc(policies, drops) && slices.ContainsFunc(policies, func(p meta.Policy) bool {
+func (in *importer) mayMisplace(policies []meta.Policy) bool {
+	isDoubtful := func(p meta.Policy) bool {
 		return p.ApplyTo == "classic_queues" || p.ApplyTo == "quorum_queues" || isRefused(p)
-	})
+	}
+	return slices.ContainsFunc(policies, drops) && (len(in.unread) > 0 || slices.ContainsFunc(policies, isDoubtful))
+}
+
+// findUnreadPolicies takes each policy that is malformed to be meant for every queue of its vhost, ahead of all others.
+func (in *importer) findUnreadPolicies() {
+	for _, name := range []string{"policies", "parameters"} {
+		var items []json.RawMessage
+		_ = json.Unmarshal(in.sections[name], &items) // The section's own turn reports that, and each item.
+		for _, raw := range items {
+			var p parameter
+			_ = json.Unmarshal(raw, &p)
+			isOperators := p.Component == operatorPolicyComponent
+			if isOperators {
+				raw = p.Value
+			}
+			if (isOperators || name == "policies") && json.Unmarshal(raw, new(Policy)) != nil {
+				in.unread = append(in.unread, meta.Policy{VHost: cmp.Or(in.vhost, p.VHost), Name: p.Name, Priority: math.MaxInt32, Operator: isOperators})
+			}
+		}
+	}
 }
 
 // byRank orders policies so that none governs a queue only until one that outranks it has been imported.
@@ -118,7 +139,7 @@ func misplacements(source, target side) (found []misplacement) {
 
 // skipMisplaced takes the misplaced policies out of d. The queues that exist keep their types.
 func (in *importer) skipMisplaced(d *meta.Definitions, existing []*meta.Queue) {
-	source := newSide(d.Policies, slices.Concat(existing, d.Queues))
+	source := newSide(slices.Concat(d.Policies, in.unread), slices.Concat(existing, d.Queues))
 	target := newSide(slices.DeleteFunc(slices.Clone(d.Policies), isRefused), slices.Concat(d.Queues, existing))
 	skipped := map[policyName]bool{}
 	// The queues of a policy that is left out fall to the next, which may drop messages too.

@@ -232,6 +232,10 @@ func TestAnImportLeavesOutAPolicyThatWouldDropAnotherQueuesMessages(t *testing.T
 			`{"policies": [{"vhost": "/", "name": "own", "pattern": "^orders", "priority": 5, "definition": {"federation-upstream": "x"}}, ` + fallbacks,
 			"since the target lacks its own policy 'own'", 3,
 		},
+		"its own policy is malformed": {
+			`{"policies": [{"vhost": "/", "name": "own", "pattern": "^orders", "priority": "5", "definition": {"max-length": 9999}}, ` + fallbacks,
+			"'own' in vhost '/': json", 3,
+		},
 		"the pattern of its own policy is refused": {
 			`{"policies": [{"vhost": "/", "name": "own", "pattern": "^(?>orders)", "priority": 5, "definition": {"max-length": 9999}}, ` + fallbacks,
 			"since the target lacks its own policy 'own'", 3,

@@ -157,6 +157,23 @@ func TestAPowerCutBeforeTheLastSeedHasJoinedNeedsNoOperator(t *testing.T) {
 	}
 }
 
+// The pair may have served for long since, and nobody else can tell.
+func TestASupporterThatGoesBackWithItsFounderDoesNotEndTheWait(t *testing.T) {
+	r := newWorld(t, 1)
+	founder, other := r.add(joining("n0", "n1")), r.add(joining("n0", "n1"))
+	var backups []*memdisk.Disk
+	founder.loop.Post(func() {
+		founder.Init(meta.User{Name: "admin"}, func(bool, error) { backups = []*memdisk.Disk{founder.disk.Clone(), other.disk.Clone()} })
+	})
+	r.await("the other node joins", other.Joined)
+	r.crash(founder, other)
+	founder.disk, other.disk = backups[0], backups[1]
+	r.start(founder, other)
+	if r.RunFor(time.Minute); founder.Raft.Replica(ident.MetaGroup).Leading() {
+		r.Fatal("the founder serves from its old disk")
+	}
+}
+
 func TestInitCanBeRepeatedIfAPowerCutTookTheFirstBack(t *testing.T) {
 	for seed := range uint64(12) {
 		r := newWorld(t, seed)

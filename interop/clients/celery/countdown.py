@@ -10,7 +10,6 @@ import sys
 import threading
 import time
 
-from amqp.exceptions import MessageNacked
 from celery import Celery
 
 app = Celery("countdown", broker=os.environ["AMQP_URL"], backend="file://" + os.environ["SCRATCH"])
@@ -21,25 +20,17 @@ def clock():
     return time.time()
 
 
-def submit():
-    """Sends a task until the broker has confirmed it. Only then is it promised to arrive."""
-    while True:
-        try:
-            return clock.delay()
-        except MessageNacked:
-            pass
-
-
 def drive():
-    app.conf.broker_transport_options = {"confirm_publish": True}  # in the client's process only
+    # Only a confirmed task is promised to arrive. A nack raises an error. The worker's process keeps the defaults.
+    app.conf.broker_transport_options = {"confirm_publish": True}
     stop = threading.Event()
     threading.Thread(target=lambda: (sys.stdin.read(), stop.set()), daemon=True).start()
-    submit().get(timeout=60, interval=0.01)
+    clock.delay().get(timeout=60, interval=0.01)
     for _ in range(30):
         clock.apply_async(countdown=3600)
     while not stop.is_set():
         sent = time.time()
-        print(f"round trip after {submit().get(timeout=60, interval=0.01) - sent:.3f} s", flush=True)
+        print(f"round trip after {clock.delay().get(timeout=60, interval=0.01) - sent:.3f} s", flush=True)
         time.sleep(0.1)
 
 

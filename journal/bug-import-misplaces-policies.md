@@ -32,3 +32,8 @@ And policies were set in the file's order, so a general one could govern a queue
 
 A client that declares an imported classic queue as a quorum queue is now refused, as RabbitMQ refuses it.
 A policy that is left out is missing from its own queues too, until the operator has mended the cause. An import that could misplace a policy reads all the definitions first.
+
+## Attack
+
+An independent check tried ten more files on a real node. In one, a queue's own policy was malformed, so it fell to a general one and dropped 90 of 100 messages.
+A malformed policy now counts as meant for every queue of its vhost, so no policy that would drop their messages is imported beside it. That is a new case of the third test.

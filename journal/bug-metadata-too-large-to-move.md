@@ -21,3 +21,8 @@ The catalog also counts what it takes in a snapshot, and refuses to grow beyond 
 ## Cost
 
 A cluster holds at most about 500,000 queues, or 2 million bindings, whatever its memory. Users and their permissions are not counted, since only an administrator can add them.
+
+## Attack
+
+An independent check reran the scene, which took 64,776 exchanges of 4 KB and then moved the metadata. The test of a large map fails without its fix.
+By reading, a vhost that fills the catalog stops the declares of those that have more than an equal share, as the bound on memory already did.

@@ -28,3 +28,7 @@ After it has lost the source, the mover also probes before it goes on. The probe
 ## Cost
 
 A run consumes twice from each empty queue, for some tens of milliseconds. A message that arrives just then may be marked as a possible repeat, as may one more after each loss of the source.
+
+## Attack
+
+An independent check of the storage fixes read this one, and saw its tests and `TestMigrateWithRabbitMQ` pass once. It added no case of its own.

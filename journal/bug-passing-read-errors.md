@@ -26,3 +26,8 @@ and the same blocks then fail again. An error that passes, and yet looks like th
 ## Cost
 
 A node whose newest segment stays unreadable does not start, and a running one stalls. Its peers treat it as down. [The runbook](../docs/runbooks/sick-disk.md#a-failing-or-slow-disk) says how to end that.
+
+## Attack
+
+An independent check reran the four scenes on real processes, and had every copy's cold files fail for a minute (`TestErrorsThatPassOnEveryCopysColdFilesCostNothing`). Nothing was lost.
+By reading, a mark that cannot be read puts the disk in doubt, and an anchor that cannot be read counts as none. It found no way to tell a passing error of a few blocks from bad sectors.

@@ -22,3 +22,7 @@ The poller makes one more round after it has turned the watch on. Whatever arriv
 ## Cost
 
 One system call each time that a crowd thins.
+
+## Attack
+
+An independent check saw the test fail without the fix.

@@ -26,3 +26,7 @@ The founder names its cluster only once the bootstrap is synced.
 ## Cost
 
 The founder's log has one more value.
+
+## Attack
+
+An independent check cut the power of 24 new clusters, and all formed. No test guarded the condition that another node has joined, so it added `TestASupporterThatGoesBackWithItsFounderDoesNotEndTheWait`, which fails without it.

@@ -21,3 +21,7 @@ A pass reads only what the queue held when the pass reached it.
 ## Cost
 
 None. Newer blocks wait for the next pass.
+
+## Attack
+
+An independent check saw the test fail without the fix, and the scene pass on real processes.

@@ -247,7 +247,7 @@ The last test could pass by chance, but so can the design: `TestMetadataFromABac
 - `TestMetadataThatWentBackInTimeHarmsNoQueue` required a new group's ID to be above the forgotten ones. It now requires it to differ from them, which is what that stood for.
 ## Read errors, and the sick-disk runbook
 
-Not yet checked by anybody else.
+An independent check found both as strict. The first asserted the bug, and its old fault now has the stricter check. The second only waits for a node to be ready.
 
 - `TestARetryThatCannotCopyTheFileReportsTheDamage` failed every read of a file, and required the log to replace it, which is [the bug](bug-passing-read-errors.md). It now uses a bad sector, with the same check.
   Its old fault moved to `TestARunningLogDoesNotReplaceAFileThatItCannotRead`, which requires that nothing is lost.
@@ -348,7 +348,8 @@ That is [the bug](bug-passwords-guessed-quickly.md): it lets a guesser take sile
 
 ## Tests that failed now and then
 
-These are the author's reasons, and still need another reader. No limit, workload or seed has changed.
+An independent check read each change, and found each old test wrong in the way that is stated. One new test was weaker: Celery's client sent a nacked task again, where the old one would have missed it.
+A nack now fails it, and with no pause between tasks it passed 11 runs of 11. The others are as strict, and the backlog of 1,000 is stricter. No limit, workload or seed has changed.
 
 | change | what was wrong, and the counts |
 |---|---|

@@ -412,7 +412,8 @@ Judged by an independent check.
 
 ## The simulator and log files that cannot be read
 
-Not yet judged by anybody else. Both tests still required what was [the bug](bug-passing-read-errors.md): that a node goes on without a file that it cannot read.
+An independent check read both, and found them eased by exactly the stated cost of that fix: no check of messages has changed. The second seed no longer reaches its case, so it could not see that one run.
+Both tests still required what was [the bug](bug-passing-read-errors.md): that a node goes on without a file that it cannot read.
 
 - In SickDisks 52003042 a node stopped in order while every read failed and its newest file had been deleted, and it reported the error. That is now accepted, but only for EIO, and only while reads are being made to fail.
 - In SickDisks 52006011 a file was truncated, and bad sectors covered both ends of what was left. The node waited for it, and its copies were repaired elsewhere. After the heal the operator now treats

@@ -14,6 +14,7 @@ A node that thawed before it was fenced could likewise tell the queue that it li
 ## Fix
 
 A fenced consumer subscribes again paused, and resumes when its client has answered a ping. A get that was under way waits for one too.
+So does a consumer whose first subscription has gone unanswered for a second, since the queue may have had nothing of it to fence. [A get that never reached the queue](bug-get-after-cut.md) still does not.
 
 | what counts as an answer | |
 |---|---|
@@ -31,9 +32,10 @@ node can know, like one that its client has walked away from.
 ## Test
 
 `sim`: `TestAConsumerThatLeftACutOffNodeIsNotLedPastMessagesAfterTheHeal`. `broker`: `TestAFencedConsumerWhoseClientHasGoneTakesNothing`.
-`queuehost`: `TestAFencedConsumerGetsNothingUntilItsClientAnswers`, `TestAGatewayThatThawsReadsItsClientsBeforeItVouchesForThem`.
+`queuehost`: `TestAFencedConsumerGetsNothingUntilItsClientAnswers`, `TestAGatewayThatThawsReadsItsClientsBeforeItVouchesForThem`,
+`TestAConsumerThatBeganInACutGetsNothingUntilItsClientAnswers`, `TestAConsumeThatItsGatewayHasSincePausedPassesTheBarrierPaused`.
 `gateway`: `TestAPingIsAnsweredForAClientThatSaysNothing`. `socket`: `TestProgressShowsWhetherTheOtherEndIsStillThere`.
 
 ## Cost
 
-After a fence, a consumer resumes one entry and 25 to 100 ms later, or up to 1.3 s later without heartbeats. A new consumer can wait 200 ms for a node that has just thawed.
+After a fence or a slow start, a consumer resumes one entry and 25 to 100 ms later, or up to 1.3 s later without heartbeats. A new consumer can wait 200 ms for a node that has just thawed.

@@ -18,11 +18,12 @@ simpler, but would stop an application that acks in batches.
 Each delivery now names its message. If one comes again for a consumer that still holds it, or for a channel that still holds it from a get, the old tag stands for it, and nothing is written.
 
 After a recovery or a waiver, a name may have gone to another message, and to hold that back would lose it. So the message does come under a second tag. But giving back
-either tag gives it back, outside a transaction.
+either tag gives it back. In a transaction that happens at the commit.
 
 ## Test
 
-`broker`: `TestAFenceGrantsNoFurtherPrefetch`, `TestAConsumerKeepsWhatItHeldThroughAFence`, `TestAMessageThatWasGotBeforeAFenceCanStillBeGivenBack`, `TestAMessageThatWasGotBeforeARecoveryCanStillBeGivenBack`.
+`broker`: `TestAFenceGrantsNoFurtherPrefetch`, `TestAConsumerKeepsWhatItHeldThroughAFence`, `TestAMessageThatWasGotBeforeAFenceCanStillBeGivenBack`, `TestAMessageThatWasGotBeforeARecoveryCanStillBeGivenBack`,
+`TestATransactionGivesBackAMessageThatWasGotBeforeARecovery`.
 
 ## Cost
 

@@ -363,7 +363,7 @@ A nack now fails it, and with no pause between tasks it passed 11 runs of 11. Th
 | `TestIdenticalLoginsHashOnce` has four slots | Stricter. With one slot it passed even if identical logins were hashed side by side. |
 ## What a gateway may do after a fence
 
-These await the verdict of someone who did not write them.
+An independent check found, by reading, that the first two required their bugs. Their successors keep the faults and the limits, and still require both repeats and the queue's end. The other two only add rules or remove an excuse.
 
 | change | reason |
 |---|---|
@@ -371,6 +371,16 @@ These await the verdict of someone who did not write them.
 | `queue`'s `testdata/seal.txt` | It required an auto-delete queue to go while a fenced consumer was unaccounted for, which is [the bug](bug-pause-deletes-queue.md). The queue must now stay, and go at the `Dismiss`. |
 | The lab no longer counts a consumer as shared for a minute after it left an open connection | Stricter: an excuse is gone. |
 | `sim` judges every empty get against the committed state, and the flag of a delivery to a closed connection. A client's close can be lost | Stricter. The older rules stay, and nothing more is drawn from the seed. |
+
+### The short cut that was only half a cut
+
+The scene that first showed [unflagged repeats](bug-unflagged-repeats.md), which is not in this tree, dropped only packets *to* a peer port. Two nodes now share one connection, so that
+leaves one direction open, and the scene failed after the fix. Its cut now drops packets from that port too.
+
+An independent check found that the old staging was wrong, and the new one as strict. It kept the one-way cut, and looked into the first consumer's socket just before the second subscribed.
+In three runs the scene called 0, 40 and 20 deliveries unflagged repeats. **Every one was in that socket already,** and the second consumer got all of those flagged. So they were first deliveries, which the
+scene read late. With both directions cut it passed, with the same times and the same rule.
+
 ## Founding, and late joins
 
 An independent check found, by reading, that the first old test required the bug, and that its successor is stricter. `foundAlone` saves the same first disk, and the run that is judged has the same flags, so it is as strict.

@@ -220,7 +220,7 @@ func (q *Queue) inspect() Result {
 func (q *Queue) sealIf(unused, empty bool) Result {
 	ready := q.Length()
 	switch {
-	case unused && len(q.consumers) > 0:
+	case unused && q.inUse():
 		return Result{Code: InUse}
 	case empty && ready+q.dead.len() > 0:
 		return Result{Code: NotEmpty}

@@ -91,3 +91,22 @@ func TestAMessageThatWasGotBeforeARecoveryCanStillBeGivenBack(t *testing.T) {
 	a.Settle(second.Tag, false, Requeue)
 	wantStrings(t, "gets", bodies([]Delivery{*second, *third, *a.mustGet("q", false)}), "1*", "1*", "1*")
 }
+
+func TestATransactionGivesBackAMessageThatWasGotBeforeARecovery(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fill("q", nil, "1", "2")
+	a.do(a.TxSelect)
+	first := a.mustGet("q", false)
+	g := r.groups[r.record("q").Group]
+	g.term = member.NextEra(1, 0)
+	g.node.loop.Post(g.machine.LeaderChanged)
+	r.settle()
+
+	second := a.mustGet("q", false)
+	a.Settle(first.Tag, false, Requeue)
+	a.do(a.TxRollback)
+	a.Settle(first.Tag, false, Requeue)
+	a.do(a.TxCommit)
+	wantStrings(t, "gets", bodies([]Delivery{*second, *a.mustGet("q", false)}), "1*", "1*")
+}

@@ -69,6 +69,9 @@ func (ch *Channel) TxCommit(done func(*amqp.Error)) {
 				if err != nil {
 					s.outcome = queue.Return
 				}
+				if s.outcome == queue.Requeue { // Not before now, since a rollback could not undo it.
+					s.entry = ch.ledger.trade(s.entry)
+				}
 				ch.ledger.settle(s.entry, s.outcome)
 			}
 			done(err)

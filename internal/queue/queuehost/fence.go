@@ -264,21 +264,26 @@ func (l *leader) letReturnsPass(k *link) {
 // skipAbandoned leaves out each Consume or Get that a later command of ops ends. Its
 // client has gone, perhaps to another node, and until that command applied it would
 // take turns from the consumer there, which would then get those messages late.
+// A consumer that a later command pauses starts paused, since its client may have gone too.
 func skipAbandoned(ops []queue.Op) []queue.Op {
-	ended := map[uint64]bool{}
+	ended, paused := map[uint64]bool{}, map[uint64]bool{}
 	var c queue.Command
 	for _, op := range ops {
 		for r := wire.NewReader(op.Commands); r.Len() > 0; { // scan has checked them
 			if c.Read(r); c.Verb == queue.Cancel || c.Verb == queue.Release {
 				ended[c.Consumer] = true
+			} else if c.Verb == queue.Throttle && c.N == queue.Paused {
+				paused[c.Consumer] = true
 			}
 		}
 	}
-	for i := 0; i < len(ops) && len(ended) > 0; i++ {
+	for i := 0; i < len(ops) && len(ended)+len(paused) > 0; i++ {
 		var commands []byte
 		for r := wire.NewReader(ops[i].Commands); r.Len() > 0; commands = c.Append(commands) {
 			if c.Read(r); (c.Verb == queue.Consume || c.Verb == queue.Get) && ended[c.Consumer] {
 				c = queue.Command{Verb: queue.Skip}
+			} else if c.Verb == queue.Consume && paused[c.Consumer] {
+				c.N = queue.Paused
 			}
 		}
 		ops[i].Commands = commands

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
+	"github.com/drover-mq/drover/test/known"
 )
 
 // fence pauses a gateway until the queue has given up on it.
@@ -91,4 +93,82 @@ func TestAnAutoDeleteQueueEndsOnceItsConsumerCannotComeBack(t *testing.T) {
 			w.await("the queue's end", fault.limit, w.sealed)
 		})
 	}
+}
+
+// leaveBehind cuts off the third node just as its client asks for messages, and lets another consumer take over.
+// The client never answers a ping, unless the test calls what this returns.
+func (w *world) leaveBehind(ask func(*node)) (successor *consumer, answer func()) {
+	w.t.Helper()
+	var answered func()
+	w.nodes[3].queue.Pinging(func(f func()) { answered = f })
+	var p publisher
+	p.send(w.nodes[3], 4, 0)
+	w.RunFor(time.Second)
+	w.nodes[3].queue.Get(false, func(d *session.Delivery, _ int, _ error) { d.Settle(queue.Ack) })
+	w.RunFor(time.Second)
+
+	w.cut["n3"] = true
+	ask(w.nodes[3])
+	successor = w.nodes[4].consume(session.ConsumeOptions{Prefetch: 1}, false)
+	w.RunFor(3 * time.Second)
+	w.cut["n3"] = false
+	w.RunFor(5 * time.Second)
+	successor.eager = true
+	successor.got[0].Settle(queue.Ack)
+	w.RunFor(time.Second)
+	return successor, func() { w.nodes[3].loop.Post(answered) }
+}
+
+func TestAConsumerThatBeganInACutGetsNothingUntilItsClientAnswers(t *testing.T) {
+	w := newWorld(t, 1, queue.Settings{})
+	var ghost *consumer
+	successor, answer := w.leaveBehind(func(n *node) {
+		ghost = n.consume(session.ConsumeOptions{}, true)
+	})
+	want(t, []any{ghost.began, ghost, successor}, "[true [] [1 2 3]]")
+
+	successor.Cancel(nil)
+	answer()
+	new(publisher).send(w.nodes[5], 1, 0)
+	w.RunFor(time.Second)
+	want(t, len(ghost.got), "1")
+}
+
+func TestAGetThatBeganInACutTakesNothingUntilItsClientAnswers(t *testing.T) {
+	known.Bug(t, "get-after-cut", `\[1 3\]`)
+	w := newWorld(t, 1, queue.Settings{})
+	successor, _ := w.leaveBehind(func(n *node) {
+		n.queue.Get(false, func(*session.Delivery, int, error) {})
+	})
+	want(t, successor, "[1 2 3]")
+}
+
+// deleteIfUnused tries that while the consumer's node stands still.
+func deleteIfUnused(t *testing.T, settings queue.Settings) {
+	w, _ := holding(t, settings)
+	w.fence(w.nodes[3])
+	var refusal error
+	w.nodes[4].queue.Seal(session.SealOptions{IfUnused: true}, always, func(_ int, err error) { refusal = err })
+	w.RunFor(10 * time.Second)
+	if w.sealed() || refusal != session.ErrInUse {
+		t.Errorf("a queue with a consumer was taken for unused: %v", refusal)
+	}
+}
+
+func TestAQueueThatAwaitsAConsumerIsNotUnused(t *testing.T) {
+	deleteIfUnused(t, queue.Settings{AutoDelete: true})
+}
+
+func TestAPlainQueueWhoseConsumerWasFencedIsNotUnused(t *testing.T) {
+	known.Bug(t, "if-unused-after-fence", "taken for unused: <nil>")
+	deleteIfUnused(t, queue.Settings{})
+}
+
+// The consume was sent before the cut, so the leader has it as it was first written.
+func TestAConsumeThatItsGatewayHasSincePausedPassesTheBarrierPaused(t *testing.T) {
+	consume := queue.Command{Verb: queue.Consume, Consumer: 1, N: 5}
+	pause := queue.Command{Verb: queue.Throttle, Consumer: 1, N: queue.Paused}
+	ops := skipAbandoned([]queue.Op{{Commands: consume.Append(nil)}, {Commands: pause.Append(nil)}})
+	consume.Read(wire.NewReader(ops[0].Commands))
+	want(t, []any{consume.Verb == queue.Consume, consume.N == queue.Paused}, "[true true]")
 }

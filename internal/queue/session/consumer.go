@@ -79,7 +79,7 @@ type Consumer struct {
 	ping    Ping
 	// started says that the queue has applied its Consume or Get.
 	started, stopped bool
-	// suspended says that it gets nothing, because its client has not been heard since the last of its restarts.
+	// suspended says that it gets nothing, because its client has not been heard since a late start, or the last of its restarts.
 	suspended bool
 	restarts  uint64
 	// void counts those of unsettled that the queue has taken back.
@@ -293,7 +293,9 @@ func (c *Consumer) subscription() queue.Command {
 func (c *Consumer) subscribed(err error) {
 	switch err {
 	case nil:
-		c.started = true
+		if c.started = true; c.suspended {
+			c.resumeWhenHeard()
+		}
 	case ErrUnavailable:
 		c.Cancel(nil) // The command may yet apply.
 	default:
@@ -424,6 +426,7 @@ func (s *session) tickConsumers(now time.Duration) {
 	} else if b.count > 0 {
 		s.wakeBy(b.due)
 	}
+	s.suspendLateStarters(now)
 	var late []*Consumer
 	for _, c := range s.consumers {
 		if c.giveUp != 0 && now >= c.giveUp {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"slices"
+	"time"
 
 	"github.com/drover-mq/drover/internal/queue"
 )
@@ -52,23 +53,51 @@ func (c *Consumer) restart() {
 
 // resubscribe asks for the client only once the queue has answered, so that both are known to be there at about one time.
 func (c *Consumer) resubscribe(restart uint64) {
-	isCurrent := func() bool { return !c.stopped && c.restarts == restart }
 	c.session.submit(pending{Command: c.subscription(), lasting: true, done: func(_ queue.Result, err error) {
 		switch {
-		case !isCurrent() || err == ErrGone:
+		case c.stopped || c.restarts != restart || err == ErrGone:
 		case err == ErrExclusive:
 			c.end(err)
 		case err != nil:
 			c.resubscribe(restart)
 		default:
-			c.awaitClient(func() {
-				if isCurrent() {
-					c.suspended = false
-					c.SetPrefetch(c.options.Prefetch, nil)
-				}
-			})
+			c.resumeWhenHeard()
 		}
 	}})
+}
+
+// resumeWhenHeard ends a suspension once the client has answered, unless the consumer has restarted by then.
+func (c *Consumer) resumeWhenHeard() {
+	restart := c.restarts
+	c.awaitClient(func() {
+		if c.restarts == restart {
+			c.suspended = false
+			c.SetPrefetch(c.options.Prefetch, nil)
+		}
+	})
+}
+
+// suspendLateStarters suspends each consumer whose first Consume has waited for long, as it does in a cut.
+// The queue has nothing of it to fence, but its client may have gone to another node all the same.
+func (s *session) suspendLateStarters(now time.Duration) {
+	var sent []*Consumer
+	for i := 0; i < s.pending.len && now-s.pending.at(i).at >= retryAfter; i++ {
+		p := s.pending.at(i)
+		if p.Verb != queue.Consume {
+			continue
+		}
+		at, ok := s.findConsumer(p.Consumer)
+		if !ok || s.consumers[at].started || s.consumers[at].suspended {
+			continue
+		}
+		s.consumers[at].suspended, p.N = true, queue.Paused
+		if p.sends > 0 {
+			sent = append(sent, s.consumers[at])
+		}
+	}
+	for _, c := range sent { // What was sent may yet arrive. The leader then finds this behind it, at the barrier.
+		c.SetPrefetch(c.options.Prefetch, nil)
+	}
 }
 
 func (c *Consumer) getAgain() {

@@ -336,15 +336,28 @@ func (c *conn) release(done func()) {
 	}
 	c.broker = nil
 	c.server.open.Add(-1)
+	delivering := c.state == connFailed && c.mayHaveUnsentDeliveries()
 	c.eachChannel((*channel).drop)
 	closeBroker := b.Close
 	if c.eviction != nil {
 		closeBroker = b.Evict // our doing must not count against a delivery limit
 	}
 	c.closeBroker = func() { closeBroker(done) }
-	if c.state != connFailed || !c.backedUp() {
+	if c.state != connFailed || !c.backedUp() && !delivering {
 		c.finishRelease()
 	}
+}
+
+// mayHaveUnsentDeliveries reports whether a consumer's socket is behind. The kernel cannot flag what it
+// holds, so a failure then gives nothing back until the client has read that far, or the connection has ended.
+func (c *conn) mayHaveUnsentDeliveries() bool {
+	for _, ch := range c.channels {
+		if ch.sentTag > 0 {
+			progress, _ := socket.ProgressOf(c.sock)
+			return progress.Open && progress.SentBytes < progress.WrittenBytes
+		}
+	}
+	return false
 }
 
 func (c *conn) finishRelease() {

@@ -4,8 +4,10 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/test/known"
 )
 
 func TestAClosingChannelGivesNothingBackThatItsKernelHasYetToSend(t *testing.T) {
@@ -24,4 +26,53 @@ func TestAClosingChannelGivesNothingBackThatItsKernelHasYetToSend(t *testing.T) 
 
 	next[*amqp.BasicDeliver](c)
 	c.expect(&amqp.ChannelOpenOk{}, &amqp.TxSelectOk{}, &amqp.ChannelCloseOk{})
+}
+
+// clog leaves most of a delivery in the node's socket.
+func (r *rig) clog() *raw {
+	c, publisher := r.open(), r.open()
+	check(r.t, c.Conn.(*net.TCPConn).SetReadBuffer(32<<10))
+	c.send(1, &amqp.BasicConsume{Queue: "q"})
+	next[*amqp.BasicConsumeOk](c)
+	publisher.write(publish(1, "q", 200_000))
+	r.awaitCall("passed 1")
+	return c
+}
+
+// finishTurn waits for all that the loop has been given or has deferred so far.
+func (r *rig) finishTurn() {
+	r.onLoop(func() {})
+	r.onLoop(func() {})
+}
+
+func TestAnEvictionGivesNothingBackThatItsKernelHasYetToSend(t *testing.T) {
+	r := newRig(t, Options{CloseTimeout: time.Hour})
+	c := r.clog()
+	var evicted *conn
+	r.onLoop(func() {
+		evicted = r.broker.sinks[0].(*channel).conn
+		evicted.force("a test")
+	})
+	eventually(t, "the close", func() (closed bool) {
+		r.onLoop(func() { closed = evicted.state == connFailed })
+		return closed
+	})
+	r.finishTurn()
+	same(t, slices.Contains(r.calls(), "evict"), false)
+
+	next[*amqp.BasicDeliver](c)
+	next[*amqp.ConnectionClose](c)
+	c.send(0, &amqp.ConnectionCloseOk{})
+	r.awaitCall("evict")
+}
+
+func TestAFailedChannelGivesNothingBackThatItsKernelHasYetToSend(t *testing.T) {
+	known.Bug(t, "kernel-sends-after-a-repeat", "given back too soon")
+	r := newRig(t, Options{})
+	r.clog()
+	r.onLoop(func() { r.broker.sinks[0].Failed(amqp.Errorf(amqp.PreconditionFailed, "a test")) })
+	r.finishTurn()
+	if slices.Contains(r.calls(), "close") {
+		t.Error("the delivery was given back too soon")
+	}
 }

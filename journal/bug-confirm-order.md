@@ -30,3 +30,7 @@ Three runs in turn on a busy machine, in microseconds for a publish through a br
 | 1 | 1.1, 1.3, 0.9 | 1.2, 1.1, 1.1 |
 | 3 | 2.0, 1.9, 1.4 | 2.0, 2.0, 2.3 |
 | 100 | 86, 82, 70 | 91, 78, 88 |
+
+## Attack
+
+An independent check found, by reading, no way for a confirm to wait for ever: a publish waits only for earlier ones, and each of those is answered. The test fails without the wait.

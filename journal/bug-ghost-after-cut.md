@@ -39,3 +39,10 @@ node can know, like one that its client has walked away from.
 ## Cost
 
 After a fence or a slow start, a consumer resumes one entry and 25 to 100 ms later, or up to 1.3 s later without heartbeats. A new consumer can wait 200 ms for a node that has just thawed.
+
+## Attack
+
+An independent check found that a consumer which began during the cut was not checked, which is fixed, and [nor is a get](bug-get-after-cut.md). It paused and cut a node three times under 36 kinds of consumer: plain, TLS and
+proxied, with and without heartbeats, with auto-ack, batches, transactions and a global prefetch. All got every message.
+
+One earlier run on an overloaded machine had left 95,963 messages unread after 60 s. The check found no stall by reading, nor in four more runs, one of them on a third of a core. That run stays unexplained.

@@ -22,3 +22,7 @@ The queue also remembers how many of its first consumers lack credit, and no lon
 ## Cost
 
 32 more bytes for each consumer.
+
+## Attack
+
+An independent check ran it again on a busy machine, and another vhost waited 1.2 s for a confirm. It tried no variant.

@@ -25,3 +25,7 @@ Only a client without heartbeats, on a node that is frozen for over 5 minutes, i
 ## Cost
 
 The auto-delete queue of a dead node's consumer lasts 35 s or 5 minutes, and not 5 s. Formats change: entries have the op `Dismiss`, and snapshots list the awaited consumers.
+
+## Attack
+
+An independent check ran the pause again, and saw the first test fail without the fix. [A delete with `if-unused`](bug-if-unused-after-fence.md) did not await a fenced consumer, which is fixed only in part.

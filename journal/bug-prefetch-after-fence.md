@@ -29,3 +29,7 @@ either tag gives it back. In a transaction that happens at the commit.
 
 Formats change: a delivery between nodes has a few more bytes, and an update and a queue's snapshot have one more number. A channel keeps 8 more bytes for each unacked delivery.
 After a fence, each old delivery that is settled takes a command.
+
+## Attack
+
+An independent check found that a transaction could not give back the older tag, which is fixed. No consumer of 36 kinds passed its prefetch through three pauses or cuts. The first test fails without the count of what was taken back.

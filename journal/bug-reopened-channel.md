@@ -21,3 +21,7 @@ The next channel takes over the list whole.
 ## Cost
 
 None.
+
+## Attack
+
+An independent check ran it again, and another vhost waited 0.3 s for a confirm. It tried no variant.

@@ -15,12 +15,19 @@ That this is what happened in the storm is an inference, since the capture was n
 
 The channel also waits until the kernel has sent them, for up to a minute. The client would not have got `close-ok` sooner, since that follows them.
 
-A node that is fenced cannot take back what its kernel holds. So bytes that were written under a lease can still arrive after a repeat, as [the guarantees](../docs/guarantees.md) say.
+A connection that the node closes, as in an orderly stop, waits too if its socket is behind: until the client has answered the close, or for 10 s.
+
+[Other ways remain](bug-kernel-sends-after-a-repeat.md). A node that is fenced cannot take back what its kernel holds. So bytes that were written under a lease can still arrive after a repeat, as [the guarantees](../docs/guarantees.md) say.
 
 ## Test
 
-`gateway`: `TestAClosingChannelGivesNothingBackThatItsKernelHasYetToSend`.
+`gateway`: `TestAClosingChannelGivesNothingBackThatItsKernelHasYetToSend`, `TestAnEvictionGivesNothingBackThatItsKernelHasYetToSend`.
 
 ## Cost
 
-Three system calls when a channel that has had deliveries closes. It works only on Linux.
+Three system calls when a channel that has had deliveries closes. It works only on Linux. What a slow consumer holds when its node stops can come again up to 10 s later.
+
+## Attack
+
+An independent check stopped and started three nodes in turn under load, on one core with twelve busy loops. Two runs of three showed faults, 125 and 2. The 22 that were printed were unflagged deliveries from a node
+that was stopping, up to 3 s after their repeats. Its evictions did not wait for the kernel, and now do. That this was the cause is an inference from the times. After the fix, 6 runs showed none.

@@ -26,3 +26,7 @@ A longer wait would stop applications that cancel and keep their messages, which
 ## Cost
 
 Up to 500 ms after a cancel with unacked messages. A queue's snapshot has the handover in it, which changes its format.
+
+## Attack
+
+An independent check ran the drain, the dead client and both closes again, and all kept their order. The test fails without the handover.

@@ -22,3 +22,7 @@ The lease rests on the log and not on noticing a stall, so it covers cuts too.
 ## Cost
 
 What a dead node held comes again up to 1.5 s later.
+
+## Attack
+
+An independent check cut one direction and both, and found no unflagged repeat: see [test-changes.md](test-changes.md). It did find [some that waited in a kernel](bug-repeat-passes-a-socket.md).

@@ -52,6 +52,8 @@ These were made while the acts for P61, P69, P70 and P71 to P95 were being writt
 | 416284f | 107 | `metadata-recovery` `rotation` | none | After it was changed. |
 | 47b1c88 | 108, 109 | `waivers-features` `migrate-in` `slow-consumers` | none | |
 | 45f5c7a | 110 | `migrate-in` `migrate-out` `waivers` `back-up` `founding` `after-recovery` `given-up` `full` | none | |
+| 1eece31 | 4711 | `storm-recovered` `waivers-features` `metadata-recovery` `back-up` | wrongly P5 | Reported by another check. A removed node kept copies that `recover` had given up, which N5 allows and the rule `erased` does not. |
+| c671408 | 111 | `roll` `back-up` `metadata-recovery` `metadata-runbook` | P31 P94 | With the eased acts restored. Only `metadata-recovery` broke anything, by [the open bug](bug-blackout-waits-for-long-dead-nodes.md). |
 
 Seed 101 showed these bugs: a recovery of the metadata erased 200 of 200 messages; dead letters went with their source; a delete ran after its connection had ended;
 a return was dropped when its channel closed; queues expired under a frozen consumer, and during a restart; and revoked users logged in beyond a cut.
@@ -66,3 +68,21 @@ Six of its verdicts were taken for faults of the new acts, which were changed be
 | P82 | The power was cut within a second of the mover's last acks, which are not confirmed. Those 48 messages came back at the source, and none was lost. |
 | P83 | A peek in the middle of a change of leader showed the right first 343 of 1,000. Only a peek at rest must now show all that were asked for. |
 | P84 | The act deleted the policy that gave the source its dead-letter exchange. `move-back` then leaves the letters where they are, which the documents did not say. |
+
+## The reproductions of the known bugs
+
+Each bug that was known before these fixes came with scenes: scripts, not kept in this repository, that stage it on real processes. An independent check played them once each on 8a24d8d,
+on 8 cores, while a full CI run shared the machine. Those that hunt a race are meant to be played three times, so one pass is weak evidence there.
+
+| scenes about | passed | notes |
+|---|---|---|
+| lost messages | 46 of 46 | |
+| wrong answers, outages and security | 45 of 45 | The late join of a wiped disk could not be staged at first, and passed when it was played again. |
+| controls, which are the same without the fault | 76 of 78 | See below. |
+
+- **The control with a long cut failed,** as it does on c0b141e: 20 of 40 messages seemed to come again unflagged. The scene is wrong. Its cut leaks in one direction, and it does not look at when a message arrived.
+  In six runs that did look, every unflagged delivery came before the second consumer had subscribed. With a cut in both directions it passed three times of three, and the scene with the short cut twice of twice.
+- **The control of the late join could not be staged,** twice. The scene blocks the connections that a node has dialled, and since two nodes share one, that node had dialled none. It passed once on c0b141e.
+- Dead letters that grow made a vhost store 8 MiB under a limit of 2 MiB. The scene allows five times the limit, and [several nodes can pass the bound together](bug-letters-fill-the-disks.md).
+
+The other groups were not played: random storms, power cuts, overload, large backlogs and ordinary applications.

@@ -145,8 +145,20 @@ Each kind's seeds count up from the round's first, which is a multiple of 1,000.
 | `aff81cf` | 52000000 to 52002000 | 2,288 | 0 |
 | `45f5c7a` | 52002000 to 52003000 | 894 | SickDisks 52003042 (M) |
 | `45f5c7a`, with two disks of five lost in mid-move | 52003000 to 52006000 | 2,892 | SickDisks 52006011 (M) |
+| `8ca601a` | 52006000 to 52007000 | 384 | 0 |
+| `8ca601a`, with M mended | 52007000 to 52008000 | 1,194 | 0 |
+| `2a9eb30` | 52008000 to 52011000 | 3,076 | Drains 52008024 (I), Cramped 52009021 (N) |
+| `c671408` | 52012000 to 52016000 | 4,076 | 0 |
+
+That is 14,804 seeds, and none lost a message or gave a wrong answer.
 
 - **M.** The simulator did not know that a node now [waits for a log file that it cannot read](bug-passing-read-errors.md). Both nodes did as documented, and no message was lost. [The simulator is changed](test-changes.md#the-simulator-and-log-files-that-cannot-be-read), and both pass with that change alone.
+- **I, again.** The drain was accepted though it would leave four disks 89 to 92% full. One reached its alarm, and status names the lack of room. The metadata was given 71 placements as alarms came and went.
+  The seed also fails without [the planner's last fix](bug-move-begun-again-and-again.md). Not changed.
+- **N, open in the simulator.** The only node of the third rack had 471 KiB free, which is above its alarm but within the margin that moves keep. So queues stayed on two racks, which the simulator's check of racks does not excuse.
+
+A variant of Ambush, which is not in the tree, mostly drained running nodes, struck more members at each step, and gave half of the queues five copies. Two of its 3,400 seeds failed. One was M.
+The other ran out of time as the last of 1,000 letters passed through a queue of length two. Its first 200 seeds were run before it was mended: 32 failed, by its own redeclares, or, as far as we looked, for want of a fifth node.
 
 ## Open
 

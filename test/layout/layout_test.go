@@ -88,6 +88,34 @@ func TestEveryPackageSaysWhatItIs(t *testing.T) {
 	}
 }
 
+func TestEveryBugIsIndexedAndEveryOpenOneIsShown(t *testing.T) {
+	var tests strings.Builder
+	for _, line := range list(t, `{{.Dir}}`, "./...") {
+		files, _ := filepath.Glob(filepath.Join(line, "*_test.go"))
+		for _, file := range files {
+			tests.WriteString(read(t, file))
+		}
+	}
+	index := read(t, root+"/journal/README.md")
+	_, known, _ := strings.Cut(read(t, root+"/README.md"), "## Known issues")
+	known, _, _ = strings.Cut(known, "\n###")
+	entries, _ := filepath.Glob(root + "/journal/bug-*.md")
+	for _, entry := range entries {
+		file := filepath.Base(entry)
+		name := strings.TrimSuffix(strings.TrimPrefix(file, "bug-"), ".md")
+		open := strings.Contains(read(t, entry), "\nStatus: open\n")
+		if !strings.Contains(index, "("+file+")") {
+			t.Errorf("the journal's index lacks %s", file)
+		}
+		if listed := strings.Contains(known, file); listed != open {
+			t.Errorf("%s is open: %v; the README lists it: %v", file, open, listed)
+		}
+		if marked := strings.Contains(tests.String(), `known.Bug(t, "`+name+`"`); marked != open {
+			t.Errorf("%s is open: %v; a test is expected to fail for it: %v", file, open, marked)
+		}
+	}
+}
+
 func TestLinksLeadSomewhere(t *testing.T) {
 	link := regexp.MustCompile(`\]\(([^):#]+)[#)]`)
 	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "deploy/*.md"} {

@@ -104,6 +104,119 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [operator-surface](operator-surface.md) | the commands, the API and the console |
 | [daily-work](daily-work.md) | peeking, moving back and metrics for each queue; what a list of queues cost; the console at 100,000 queues |
 
+## Bugs
+
+One file for each: how it showed, its cause, its fix, its test and what the fix cost. Those of earlier rounds are in [bugs](bugs.md), and the runs that check the promises in [promise-checks](promise-checks.md).
+
+| open | |
+|---|---|
+| [snapshot-frees-the-only-sound-copy](bug-snapshot-frees-the-only-sound-copy.md) | A copy that catches up by a snapshot can free the only sound copy of a message |
+| [init-with-only-itself-to-ask](bug-init-with-only-itself-to-ask.md) | A repeated `drover init` founds a second cluster on a replaced first node that is cut off, if its `--join` names only itself |
+| [blackout-waits-for-long-dead-nodes](bug-blackout-waits-for-long-dead-nodes.md) | After a blackout, a queue waits for a node that had died long before, although two of its three copies are back |
+| [steps-between-sizes](bug-steps-between-sizes.md) | While a queue changes its number of copies, or moves several at once, failures can stop it that would not have before or after |
+| [late-mark-of-a-forgotten-run](bug-late-mark-of-a-forgotten-run.md) | A queue waits for an operator although only one of its copies has lost anything |
+| [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
+| [small-letters-stall-a-vhost](bug-small-letters-stall-a-vhost.md) | In a vhost that small messages have filled to its `max-stored-bytes`, those that must die twice stop until the limit is raised |
+| [full-voter-refuses-old-entries](bug-full-voter-refuses-old-entries.md) | A queue cannot be consumed while one voter is gone and the other's disk is completely full |
+| [no-room-to-set-a-copy-aside](bug-no-room-to-set-a-copy-aside.md) | A copy that its queue has given up stays on a completely full disk, and keeps it full |
+
+| fixed | |
+|---|---|
+| [acknowledged-into-a-deleted-file](bug-acknowledged-into-a-deleted-file.md) | A copy acknowledged messages into a file that had been deleted |
+| [advice-that-misleads](bug-advice-that-misleads.md) | Status, `drover recover` and a runbook gave advice that misled |
+| [aliveness-test-ignores-permissions](bug-aliveness-test-ignores-permissions.md) | A `monitoring` user could make a queue in another's vhost with `aliveness-test` |
+| [commands-outlast-their-timeouts](bug-commands-outlast-their-timeouts.md) | `init` hung at a frozen node, `drain --timeout` overran, and a starting node ignored SIGTERM |
+| [confirm-order](bug-confirm-order.md) | On one channel, a queue's messages were confirmed in another order than its consumers got them |
+| [confirms-into-a-forgotten-queue](bug-confirms-into-a-forgotten-queue.md) | After `drover recover --metadata`, messages were confirmed into `NAME.recovered-N` |
+| [consumers-that-never-read](bug-consumers-that-never-read.md) | Any user could take every node past its memory limit, with consumers that never read |
+| [dead-letter-sent-empty](bug-dead-letter-sent-empty.md) | A dead letter could reach its target empty, in place of the message |
+| [declare-deletes-forgotten-queue](bug-declare-deletes-forgotten-queue.md) | A declare could delete an intact queue that the metadata had just taken back |
+| [declare-of-a-queue-that-is-ending](bug-declare-of-a-queue-that-is-ending.md) | A declare succeeded for a queue that was about to end, and later messages were confirmed and dropped as unroutable |
+| [deleted-vhost-goes-on-confirming](bug-deleted-vhost-goes-on-confirming.md) | The queue of a deleted vhost went on confirming beyond a partition, after the vhost had been made again |
+| [drain-gives-up-on-a-booting-voter](bug-drain-gives-up-on-a-booting-voter.md) | `drover drain` exited with 1, and advised a waiver, while a voter was only booting |
+| [drains-that-never-finish](bug-drains-that-never-finish.md) | Drains and copies of deep queues never finished |
+| [empty-get](bug-empty-get.md) | Just after a crash, `basic.get` said that a queue was empty while a confirmed message was unacked |
+| [empty-variable-leaves-port-open](bug-empty-variable-leaves-port-open.md) | `DROVER_AMQP=""` left the plain port open |
+| [filling-waits-for-consumed-blocks](bug-filling-waits-for-consumed-blocks.md) | A new copy never became whole, if its queue's consumers stopped in the middle of a page |
+| [forgotten-queue-changes-tenant](bug-forgotten-queue-changes-tenant.md) | A queue that the metadata had forgotten was handed to another tenant, whose vhost had the same name |
+| [forgotten-queue-loses-arguments](bug-forgotten-queue-loses-arguments.md) | A queue that the metadata had forgotten came back without its arguments, and dropped confirmed messages |
+| [founded-on-one-disk](bug-founded-on-one-disk.md) | A durable queue that was declared as an outage ended had one copy, and lost its messages with that disk |
+| [founder-serves-alone](bug-founder-serves-alone.md) | The first node's old disk served as a cluster of one, and what it confirmed was lost |
+| [ghost-after-cut](bug-ghost-after-cut.md) | After a heal, a consumer that had left took messages from its successor, which saw gaps |
+| [given-up-copy-deletes-queue](bug-given-up-copy-deletes-queue.md) | A copy that a recovery had given up deleted the recovered queue when its node was started |
+| [given-up-copy-erased-with-its-queue](bug-given-up-copy-erased-with-its-queue.md) | Messages that were promised for salvage were erased, if their queue had been deleted since |
+| [global-prefetch-crowd](bug-global-prefetch-crowd.md) | Any user could freeze a node for 13 s with thousands of consumers under one global prefetch count |
+| [half-closed-request-answered-as-done](bug-half-closed-request-answered-as-done.md) | A user's deletion could be answered with 200 though nothing was done |
+| [hanging-up-escapes-bounds](bug-hanging-up-escapes-bounds.md) | A user who hung up on each HTTP request could take a node past its memory limit |
+| [import-misplaces-policies](bug-import-misplaces-policies.md) | After an import, queues dropped confirmed messages under a policy that was not theirs |
+| [init-founds-a-second-cluster](bug-init-founds-a-second-cluster.md) | A repeated `drover init` founded a second cluster, and the messages that it confirmed were stranded |
+| [large-topic-exchange-freezes-a-node](bug-large-topic-exchange-freezes-a-node.md) | One publish to a large topic exchange froze a node for seconds |
+| [late-join-takes-a-name](bug-late-join-takes-a-name.md) | A dead process's late request to join took the name of the node that had replaced it |
+| [late-purge-or-delete](bug-late-purge-or-delete.md) | A purge, delete or unbind ran after its connection had been closed, and took messages that were confirmed later |
+| [length-limit-overshoot](bug-length-limit-overshoot.md) | A queue that was limited to 4,000 messages reported 6,250 |
+| [letters-die-with-their-queue](bug-letters-die-with-their-queue.md) | Dead letters were lost when their queue ended or lost its policy, with no fault |
+| [letters-fill-the-disks](bug-letters-fill-the-disks.md) | Any user could fill every disk with dead letters, whatever the vhost's limit |
+| [letters-stalled-by-others](bug-letters-stalled-by-others.md) | One dead-letter queue without a majority stopped the dead letters of sound queues |
+| [line-end-in-a-name](bug-line-end-in-a-name.md) | To delete a queue whose name ended in a carriage return deleted the queue without it |
+| [lists-fill-memory](bug-lists-fill-memory.md) | A `management` user could take a node past its memory limit by listing its own queues |
+| [mark-dir-behind-a-link](bug-mark-dir-behind-a-link.md) | Under the shipped systemd unit, a crash beside a dead node stopped every queue |
+| [mass-deletion-freezes-voters](bug-mass-deletion-freezes-voters.md) | Any user could freeze the metadata's voters by deleting a chain of auto-delete exchanges |
+| [metadata-on-one-voter](bug-metadata-on-one-voter.md) | On disks that were 98% full the metadata stayed on one voter, and status said that all was well |
+| [metadata-too-large-to-move](bug-metadata-too-large-to-move.md) | Any user could make the metadata too large to move, or to read back |
+| [metadata-voter-waits-for-old-voters](bug-metadata-voter-waits-for-old-voters.md) | The metadata had three sound voters of five and no leader, for good, so every restarted queue waited too |
+| [migrate-believes-empty](bug-migrate-believes-empty.md) | `drover migrate` exited with 0, though the source still had messages |
+| [monitoring-reads-permissions](bug-monitoring-reads-permissions.md) | A user with the tag `monitoring` could read users and permissions in the audit |
+| [move-back-escapes-topic-permission](bug-move-back-escapes-topic-permission.md) | Moving a forged dead letter back escaped a topic permission |
+| [move-begun-again-and-again](bug-move-begun-again-and-again.md) | On nearly full disks a drain never ended, while one queue's move was called off and begun again every few seconds |
+| [move-drops-a-needed-copy](bug-move-drops-a-needed-copy.md) | A move dropped a live copy just after another copy had died, so that a second failure stopped the queue |
+| [namesake-ends-a-wait](bug-namesake-ends-a-wait.md) | A spare machine, or an unmounted volume, ended the wait for an intact disk, and confirmed messages were lost |
+| [old-metadata-erases-queues](bug-old-metadata-erases-queues.md) | Metadata that had lost entries erased intact queues, or gave their messages to another vhost |
+| [old-metadata-vouches](bug-old-metadata-vouches.md) | Two old disks of the metadata vouched for an old copy of a queue, which then lost confirmed messages |
+| [ordinary-dead-letters-quarantined](bug-ordinary-dead-letters-quarantined.md) | The dead letters of an ordinary delayed broadcast were quarantined |
+| [passing-read-errors](bug-passing-read-errors.md) | A read error that passed made nodes destroy sound logs |
+| [passwords-guessed-quickly](bug-passwords-guessed-quickly.md) | Behind a load balancer, an administrator's password could be guessed at thousands of tries a second |
+| [pause-deletes-queue](bug-pause-deletes-queue.md) | A pause of 8 s of its consumer's node deleted an auto-delete queue, with its messages |
+| [policies-stop-a-vhost](bug-policies-stop-a-vhost.md) | Forty ordinary policies stopped a vhost at 8,373 queues, and costly ones stalled the metadata's voters |
+| [poller-misses-an-arrival](bug-poller-misses-an-arrival.md) | A message from a peer stayed unread until another arrived, and tests that waited for it hung |
+| [power-cut-while-a-cluster-forms](bug-power-cut-while-a-cluster-forms.md) | A power cut just after `init` left a new cluster waiting for an operator |
+| [prefetch-after-fence](bug-prefetch-after-fence.md) | After three cuts of its node, a consumer held 20 unacked deliveries under a prefetch of 5 |
+| [queue-ignores-its-policy](bug-queue-ignores-its-policy.md) | After the metadata returned from a backup, a queue ignored its policy and dropped confirmed messages |
+| [queue-in-use-is-deleted](bug-queue-in-use-is-deleted.md) | A queue with confirmed messages was deleted because its nodes had been down |
+| [race-detector-crashes](bug-race-detector-crashes.md) | CI failed now and then, because the race detector itself crashed in the tests of logins |
+| [rack-dies-in-drain](bug-rack-dies-in-drain.md) | A rack failed during a drain, and queues stopped although two of their three copies were healthy |
+| [rebooted-founder-cannot-grow](bug-rebooted-founder-cannot-grow.md) | A cluster of one that was rebooted with new nodes in its `--join` waited for them for ever |
+| [recover-refused-after-a-waiver](bug-recover-refused-after-a-waiver.md) | After `drover proceed-without` had given no majority, `drover recover` was refused again and again |
+| [recreate-twice](bug-recreate-twice.md) | Running `drover recover --recreate-empty` twice emptied the queue again |
+| [reload-misses-the-key](bug-reload-misses-the-key.md) | With the shipped systemd example, a reload could not pick up a new TLS key |
+| [reopened-channel](bug-reopened-channel.md) | Any user could freeze a node for 6 s by reopening one channel number |
+| [repeat-passes-a-socket](bug-repeat-passes-a-socket.md) | An unflagged delivery reached a closing channel just after its flagged repeat had reached another consumer |
+| [replaced-machine-serves-on](bug-replaced-machine-serves-on.md) | A replaced machine that woke up went on serving a deleted user, and kept its messages |
+| [return-lost-at-close](bug-return-lost-at-close.md) | An unroutable mandatory message was acknowledged and not returned if its channel closed next |
+| [revocation-behind-a-cut](bug-revocation-behind-a-cut.md) | A user's deletion was reported as done while the user still logged in beyond a partition |
+| [revoked-credentials-work](bug-revoked-credentials-work.md) | A deleted user, an old password and a withdrawn permission went on working |
+| [roll-refused-by-a-passing-doubt](bug-roll-refused-by-a-passing-doubt.md) | `drover roll` was refused on a sound cluster, because some queues "would have no majority" |
+| [room-between-polls](bug-room-between-polls.md) | Publishes that were held for disk space could miss room that came and went |
+| [routes-of-deleted-exchanges](bug-routes-of-deleted-exchanges.md) | Any user could take every node past its memory limit with the routes of deleted exchanges |
+| [routing-drops](bug-routing-drops.md) | Routing dropped confirmed messages that RabbitMQ delivers |
+| [safe-to-stop-says-yes](bug-safe-to-stop-says-yes.md) | `drover safe-to-stop` said yes, and queues stopped with the node |
+| [scrub-behind-a-busy-queue](bug-scrub-behind-a-busy-queue.md) | A busy queue stopped the scrub, so damage to other queues was never found |
+| [secret-guessed-offline](bug-secret-guessed-offline.md) | Any stranger could test guesses of the cluster secret offline |
+| [set-aside-files-hidden-or-deleted](bug-set-aside-files-hidden-or-deleted.md) | Files that were kept for salvage were not listed on a removed node, and `scale-down.sh` deleted them |
+| [sick-disk-runbook-deletes-messages](bug-sick-disk-runbook-deletes-messages.md) | The runbook for a sick disk had the operator delete confirmed messages |
+| [single-active-handover](bug-single-active-handover.md) | When a single active consumer closed, its successor got messages 11 to 20 and then 1 to 10 |
+| [stale-password-locks-out-neighbours](bug-stale-password-locks-out-neighbours.md) | Behind a load balancer, one stale password turned a drain into an outage |
+| [stopped-metadata-copy-asks-old-voters](bug-stopped-metadata-copy-asks-old-voters.md) | The whole cluster stopped for good when two of the metadata's five disks were damaged |
+| [test-kills-rabbitmq-too-soon](bug-test-kills-rabbitmq-too-soon.md) | CI failed now and then, because a queue of RabbitMQ was empty after `TestMigrateWithRabbitMQ` had killed it |
+| [ttl-ends-early](bug-ttl-ends-early.md) | Wrong wall clocks could end a TTL early after an outage of all of a queue's copies |
+| [unflagged-repeats](bug-unflagged-repeats.md) | After a freeze or a short cut of its node, a consumer got messages unflagged that another had already acked |
+| [unknown-count-shown-as-zero](bug-unknown-count-shown-as-zero.md) | A full queue was said to be empty, when it had lost its majority and the metadata its leader |
+| [unsynced-data-directory](bug-unsynced-data-directory.md) | A power cut soon after a first start or a restore could take the data directory |
+| [waits-for-a-retired-node](bug-waits-for-a-retired-node.md) | After a power cut, a queue of one copy waited for a node that had long been removed |
+| [waived-copy-deletes-queue](bug-waived-copy-deletes-queue.md) | A copy that `drover proceed-without` had given up deleted the living queue when it came back |
+| [waiver-for-a-running-node](bug-waiver-for-a-running-node.md) | Status advised `drover proceed-without` for a node that was running, and the command accepted it |
+| [waiver-misses-a-new-copy](bug-waiver-misses-a-new-copy.md) | A queue that was being declared during `drover proceed-without` needed the command again |
+| [wreck-shown-as-settled](bug-wreck-shown-as-settled.md) | Status said that a queue was wrecked, and `explain` then said that it was settled |
+
 ## Targets that the first round missed
 
 These figures are history: see [docs/performance.md](../docs/performance.md) for the current ones. Median (worst) of three runs at `b691ee7`, unless a row says otherwise.

@@ -8,7 +8,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 
 | the main job | |
 |---|---|
-| [where-we-stand](where-we-stand.md) | what is done, missed, noticed and left |
+| [where-we-stand](where-we-stand.md) | what to do next, what was seen, and which targets were missed |
 | [scheduler](scheduler.md) | one scheduler, its two candidate signals, and what makes a move cheap |
 | [headline-tail](headline-tail.md) | whose clients feel a drain, and why going slowly did not help them; overturns the pace of 15 s, and "what we would try next", in [scheduler](scheduler.md) |
 | [holes](holes.md) | a new copy follows the log first, and why a filling copy counts only for what is committed |
@@ -112,6 +112,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 |---|---|
 | [snapshot-frees-the-only-sound-copy](bug-snapshot-frees-the-only-sound-copy.md) | A copy that catches up by a snapshot can free the only sound copy of a message |
 | [init-with-only-itself-to-ask](bug-init-with-only-itself-to-ask.md) | A repeated `drover init` founds a second cluster on a replaced first node that is cut off, if its `--join` names only itself |
+| [if-unused-after-fence](bug-if-unused-after-fence.md) | A delete with `if-unused` deletes a queue whose only consumer is on a node that is paused or cut off |
+| [get-after-cut](bug-get-after-cut.md) | A get that was sent into a cut can take one message from a later consumer, which then sees a gap |
+| [kernel-sends-after-a-repeat](bug-kernel-sends-after-a-repeat.md) | An unflagged delivery that waits in a node's kernel can reach a slow client after its flagged repeat has reached another |
 | [blackout-waits-for-long-dead-nodes](bug-blackout-waits-for-long-dead-nodes.md) | After a blackout, a queue waits for a node that had died long before, although two of its three copies are back |
 | [steps-between-sizes](bug-steps-between-sizes.md) | While a queue changes its number of copies, or moves several at once, failures can stop it that would not have before or after |
 | [late-mark-of-a-forgotten-run](bug-late-mark-of-a-forgotten-run.md) | A queue waits for an operator although only one of its copies has lost anything |

@@ -50,6 +50,6 @@ The reviewer also thinks that *voting* by the commit index is not needed, and th
 A bound on the size of batches seemed to cure one more case, and an independent check showed that it had only changed the test's random draws. With it 144 of 3,600 failed. More spare files took its place, for small segments only. Their rules (only on a disk that is half full, none added once it is low)
 were shaped over several tries to satisfy three existing tests. That is a special case and no cure: 2 of 20 seeds still stall, and a message larger than a segment is not helped.
 
-Copying a segment that had overflowed its file was two of those nine, and is now checked too. **The target of none in 20,000 is missed.** [where-we-stand.md](where-we-stand.md) has the last count.
+Copying a segment that had overflowed its file was two of those nine, and is now checked too. **The target of none in 20,000 is missed.** [last-seeds.md](last-seeds.md) has the last count.
 Nearly all that remain are on disks of 2 MiB, where one entry can be a third of the disk. A leader then holds an uncommitted entry that no majority has room for, and the acknowledgements that would
 make room are behind it. The cure that we would try next is to let a leader drop its own uncommitted tail when it steps down. None of these seeds loses a message.

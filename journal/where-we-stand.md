@@ -29,7 +29,7 @@ No release has been published, and no earlier data directory can be upgraded in 
 
 ## CI
 
-`.ci/run` takes about 20 minutes on 32 cores. Its tests on real time need a machine that does little else: beside a load of several hundred, many time out.
+`.ci/run` takes 20 to 25 minutes on 32 cores. Its tests on real time need a machine that does little else: beside a load of several hundred, many time out.
 
 ## Targets for speed that were missed
 

@@ -403,11 +403,19 @@ No promise is made about times on such a machine, and the load was no part of an
 
 ## The storm of lifetimes, and early TTLs
 
-To be judged by somebody else.
+An independent check found, by reading, that the old script was wrong in both ways, and that none of these three changes makes a test weaker. It ran nothing, so it did not replay the two seeds.
+
+A scrapped node neither answers nor restarts, so the script could wait for ever, and never start its last reader. Every run that is replaced has stopped first, so the new wait ends wherever the old one did.
+It does change the timing: the script now publishes while the node is still down, and those messages must survive whatever that node had begun. The repeated declare excused a wrong answer, and nothing does now.
+With both changes a seed may make other choices than before, so a pass of those two seeds would not by itself show the cause.
+
+The excuse only gained a condition, so it covers no case that it did not cover before. **It is still wider than the fix.** It covers two wrong clocks of three after a cold start, even if the right one was in reach.
+So the storms would not notice the return of [that bug](bug-ttl-ends-early.md), and `TestWrongClocksEndNoTTLEarlyWhileOneInReachIsRight` has to guard it.
 
 - `TestLifetimes` failed on seeds 700476 and 701187, of 1,200, with a queue that was not empty. Its script waited for a node to answer or to restart, and that node had been scrapped. It now also goes on once the node has stopped. No check has changed.
 - It repeated a declare that took over 3 s, which hid [a bug](bug-declare-of-a-queue-that-is-ending.md). It now believes every answer, which is stricter.
 - The excuse for an early delay now also needs a leader that was elected since the publish, while it and another voter had known no leader since they started. That is stricter: it leaves out a rolling restart.
+
 ## Refusing what was never published, and the order of CI
 
 Judged by an independent check.
@@ -428,3 +436,20 @@ Both tests still required what was [the bug](bug-passing-read-errors.md): that a
 - In SickDisks 52003042 a node stopped in order while every read failed and its newest file had been deleted, and it reported the error. That is now accepted, but only for EIO, and only while reads are being made to fail.
 - In SickDisks 52006011 a file was truncated, and bad sectors covered both ends of what was left. The node waited for it, and its copies were repaired elsewhere. After the heal the operator now treats
   such a machine as dead, as the runbook says. The simulator first reads both ends of the named file itself, so any other bad sectors that stop a node still fail the seed. No loss is excused.
+
+## What the independent checks changed themselves
+
+Those who attacked the fixes, or judged the changes above, also changed some tests. An independent check that wrote none of them found, by reading, that none became weaker, apart from the two easings
+in the section above, which say so. It read the changes to existing tests from `56c79f6` to `a1aa6af`, and ran nothing.
+
+| change | verdict |
+|---|---|
+| A nack fails Celery's client (96ad801) | Stricter. The loop that sent a nacked task again is gone, and the 60 s for each task stand. |
+| The simulator lets a group of five lose two disks while it has reserves (59706a4) | Stricter. The old bound of one was too kind to four voters with reserves. Every other group keeps its bound. |
+| `roll`, `back-up` and `metadata-recovery` are restored (184407d) | Stricter than the eased forms. The wait before each roll and the sync are gone, and the blackout again comes before the runbook is finished. So `metadata-recovery` breaks two promises for as long as [its bug](bug-blackout-waits-for-long-dead-nodes.md) is open. |
+| `TestACopyThatAdoptsACheckpointKeepsTheOnlySoundCopyOfAMessage` is no longer expected to fail (f833f5f) | Stricter. Its body is the same, and must now pass. The mark went to a new test, of a nearly full disk. |
+| `TestCountsThatAreNotKnownAreNotShownAsZero` forbids three more figures (417cdde) | Stricter. It still forbids the first. |
+| The metadata's random commands include `ExpectSeal`, and `TestRefusedDeclarations` has one more case (4ed18b1) | Wider. No command or case was taken out, though a seed now draws other commands. |
+| `TestAnAbandonedRemovalTakesNothingNewer` holds its frames through a helper (4ed18b1) | As strict. It holds the same node's frames for the same 3 s. |
+| The dead-letter tests' courier can be fickle, and refuses an empty letter (d04eff4) | Stricter. Only the new test is fickle, and the older ones draw nothing more from their seeds. |
+| The rigs of `multiraft`, `core` and `admintest`, and the first input of `FuzzManifest` | As strict. They follow new fields and signatures, and no check has changed. |

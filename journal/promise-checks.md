@@ -3,7 +3,7 @@
 [test/promises](../test/promises/PROMISES.md) lists what the brief and the documents promise, and judges each promise from a record of what clients sent and got back
 while nodes failed. This page has every run, the failed ones too.
 
-Each run had 8 of a machine's 32 cores, which other work also used: the load average was between 50 and 1,000.
+Each run but the last had 8 of a machine's 32 cores, which other work also used: the load average was between 50 and 1,000.
 
 ## Whole runs
 
@@ -14,6 +14,7 @@ Each run had 8 of a machine's 32 cores, which other work also used: the load ave
 | a0cb991 | 1379 | 13 | 88 | P21 P80 P91 P95; wrongly also P3 P89 | P90 | The rule `late-purge` saw nothing. Mended, it finds losses in the records of seeds 101 and 32077, and none in this one. |
 | a0d569b | 11893 | 12 | 90 | P12 P31 P80 P94; wrongly also P70 | none | Nothing was lost. |
 | 3a5ed9a | 12702 | 13 | 95 | none | none | **P12 held by luck:** its bug was mended only by 47b1c88. **P31 and P94 held only because `metadata-recovery` had been eased.** |
+| a1aa6af | 54376 | 12 | 92 | P31 P94; wrongly also P5 | none | **After the last fixes,** by a second checker, with the eased acts restored. All 48 acts were staged. It had 12 cores, and a full CI run shared the machine. |
 
 Where a verdict was wrong, [test-changes.md](test-changes.md#the-promise-check-is-extended) says why, and how the act was mended.
 All 80 planted violations are caught in the record of seed 11893.
@@ -35,6 +36,17 @@ What was broken later:
 - **P12 at a0d569b.** After a waiver, a channel held one message under two tags, and giving back the older did nothing.
 - **P31 and P94 at a0d569b.** After `recover --metadata` and a blackout, 27 of 31 queues waited for nodes that had been dead for 30 s. They had gone on at a0cb991.
   That wait is the cost of a fix, and is [an open bug](bug-blackout-waits-for-long-dead-nodes.md). For a while the act drained those nodes first, which hid it. That has been undone.
+
+What the last run found, at a1aa6af. It was made once, and no act or rule was changed after it.
+
+- **P31 and P94 are really broken,** in `metadata-recovery`, by [the open bug](bug-blackout-waits-for-long-dead-nodes.md). 27 of 31 queues waited after the blackout.
+  Their 297 confirmed messages were never delivered, so they count neither as kept nor as lost. No other message was missing.
+- **P94 was also called broken in `after-recovery`, by a fault of the act.** It starts two `recover` commands on purpose, and requires the first to exit with 0. The second won, and recovered all 57 queues.
+  The first was rightly refused, and every queue then served. The act should require that one of the two succeeds.
+- **P5 was called broken in `storm-recovered`, by a fault of the rule.** A drained node still had bodies in 40 files, all of them set aside after `recover` had given up its copies, and status reported them.
+  That is the one exception that N5 allows, but `erased` does not apply it. The rule should excuse only copies that an operator gave up. The act ended at that wait, so the rest of its storm was not played.
+
+`HELD` speaks only of these acts. Other bugs are open, and have tests of their own. The planted violations were not tried on this record.
 
 ## Runs of some acts
 

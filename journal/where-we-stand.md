@@ -20,16 +20,25 @@ No release has been published, and no earlier data directory can be upgraded in 
 - A read error that passes is still taken for damage if it looks like [a few bad sectors](bug-passing-read-errors.md). An anchor that cannot be read counts as none.
 - An exclusive queue whose dead letters cannot leave keeps its name locked, even against an administrator.
 - By reading, one vhost can use so much of the catalog's 256 MiB that others which hold more than their share cannot declare.
+- Drains 52008024 never ends, for want of room, and status says so. Cramped 52009021 leaves queues on two racks beside a node without room. [Neither](last-seeds.md#after-the-last-fixes) has a scene of its own.
 - Twice, on an overloaded machine, a storm ended with a backlog unread. It was draining slowly in one of them. No stall was found, and none is ruled out.
 - Storms that wipe one disk and cut the power of another end with queues that wait for `proceed-without`. That is the price of [not believing a namesake](bug-namesake-ends-a-wait.md).
 - `TestOneSoundCopyOfEachMessageIsEnough` fails 11 of 1,500 seeds beyond its own 30, [by a fault of its staging](simulator.md). Any change can move such a seed into the 30.
-- The promise check's rule `erased` does not make its stated exception for what an operator gave up, and once called P5 broken for that.
+- The promise check's rule `erased` does not make its stated exception for what an operator gave up, and so calls P5 broken now and then. Its own rival `recover` can also win a race, which it takes for a breach of P94. Both need mending.
 - The stages of the metadata's terms, the fix for its stall, and anchors are not in the model. Four voters with reserves get only random walks there.
 - Nothing was run under systemd, Docker or Kubernetes, nor `migrate`'s new proof of emptiness against RabbitMQ 4.
 
 ## CI
 
 `.ci/run` takes 20 to 25 minutes on 32 cores. Its tests on real time need a machine that does little else: beside a load of several hundred, many time out.
+
+| commit | result | cause |
+|---|---|---|
+| `c0b141e` | failed | Two tests raced with themselves, and [were mended](test-changes.md). |
+| `6fc0586` | failed | Two simulated tests found fresh bugs, and one runbook had a command that no test ran. All were mended. The rest timed out under a load of 600 from other work. |
+| `aff81cf` | failed | Tests on real time timed out under a load of about 300. That starvation was the cause is inferred, not proved. They now run after the simulated ones. |
+| `8a24d8d` | passed | Under a load of about 100. |
+| `a1aa6af` | passed | |
 
 ## Targets for speed that were missed
 

@@ -111,7 +111,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | open | |
 |---|---|
 | [snapshot-frees-the-only-sound-copy](bug-snapshot-frees-the-only-sound-copy.md) | A copy that catches up by a snapshot can free the only sound copy of a message |
-| [init-with-only-itself-to-ask](bug-init-with-only-itself-to-ask.md) | A repeated `drover init` founds a second cluster on a replaced first node that is cut off, if its `--join` names only itself |
 | [if-unused-after-fence](bug-if-unused-after-fence.md) | A delete with `if-unused` deletes a queue whose only consumer is on a node that is paused or cut off |
 | [get-after-cut](bug-get-after-cut.md) | A get that was sent into a cut can take one message from a later consumer, which then sees a gap |
 | [kernel-sends-after-a-repeat](bug-kernel-sends-after-a-repeat.md) | An unflagged delivery that waits in a node's kernel can reach a slow client after its flagged repeat has reached another |
@@ -153,6 +152,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [hanging-up-escapes-bounds](bug-hanging-up-escapes-bounds.md) | A user who hung up on each HTTP request could take a node past its memory limit |
 | [import-misplaces-policies](bug-import-misplaces-policies.md) | After an import, queues dropped confirmed messages under a policy that was not theirs |
 | [init-founds-a-second-cluster](bug-init-founds-a-second-cluster.md) | A repeated `drover init` founded a second cluster, and the messages that it confirmed were stranded |
+| [init-with-only-itself-to-ask](bug-init-with-only-itself-to-ask.md) | A repeated `drover init` founded a second cluster on a replaced first node that was cut off, if its `--join` named only itself |
 | [large-topic-exchange-freezes-a-node](bug-large-topic-exchange-freezes-a-node.md) | One publish to a large topic exchange froze a node for seconds |
 | [late-join-takes-a-name](bug-late-join-takes-a-name.md) | A dead process's late request to join took the name of the node that had replaced it |
 | [late-purge-or-delete](bug-late-purge-or-delete.md) | A purge, delete or unbind ran after its connection had been closed, and took messages that were confirmed later |

@@ -13,8 +13,8 @@ Such a founder has the disk, the flags and the machine of a true cluster of one 
 
 ## Fix
 
-A cluster of one refuses a second node, and says why, until its `--join` names another node or its operator has chosen an `--anchor-dir`. Doubted metadata with one or two voters waits for `--join`.
-The Docker example has both.
+A cluster of one refuses a second node, and says why, until its `--join` names another node. Doubted metadata with one or two voters waits for `--join`.
+The Docker example names other nodes.
 
 No fix exists if the whole machine goes back, with its flags and its anchor. It is then in every respect the cluster of one that it was, which must serve after a power cut.
 It stops and sets its files aside when a member reaches it.

@@ -28,4 +28,4 @@ There is a new kind of message between nodes. `init` needs every node in that no
 
 ## Attack
 
-An independent check reran the scenes on real processes, and ran `init` six seconds before the other nodes in `--join` were started. Those held. The case of a node that names only itself [is open](bug-init-with-only-itself-to-ask.md).
+An independent check reran the scenes on real processes, and ran `init` six seconds before the other nodes in `--join` were started. Those held. The case of a node that names only itself [was mended later](bug-init-with-only-itself-to-ask.md).

@@ -1,26 +1,27 @@
-# A repeated `drover init` founds a second cluster on a replaced first node that is cut off, if its `--join` names only itself.
+# A repeated `drover init` founded a second cluster on a replaced first node that was cut off, if its `--join` named only itself.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
-An independent check staged it in simulated time. It is what is left of [an earlier bug](bug-init-founds-a-second-cluster.md). What that node confirms is stranded in a cluster of its own.
+An independent check staged it in simulated time. It was what remained of [an earlier bug](bug-init-founds-a-second-cluster.md). What that node confirmed was stranded in a cluster of its own.
 
 ## Cause
 
-The node has an empty disk and nobody to ask, just as at the true first start. Such a founder may grow a cluster only if it was given an `--anchor-dir`, as the systemd unit does.
-Every shipped example names other nodes in `--join`, and is safe.
+The node had an empty disk and nobody to ask, just as at the true first start. Such a founder could grow a cluster if it was given an `--anchor-dir`, as the systemd unit does. But a new machine has no anchor.
 
 ## Fix
 
-None yet. Nothing on the replaced machine can tell the two starts apart. An anchor that has outlived the disk could refuse `init`, but not once the whole machine is new, and it would refuse anybody who starts again on purpose.
+No cluster takes a second node until its founder's `--join` names another, whatever its anchor. So the line with which a founder has grown a cluster has somebody for `init` to ask,
+and a line that names nobody else has only ever run a cluster of one. The refusal tells the operator to keep the other nodes in that line.
 
-What is left to try is that no cluster grows until its founder's `--join` names another node, whatever its anchor. The black box's scenes about anchors found their clusters in just that way, and would need new staging.
+Nothing can help if the operator takes them out again, and then runs `init` on a new machine that is cut off. Compare that with the first start of a cluster of one, on a network where no other node exists.
+Both have an empty disk, a new machine, the same line and the same `init`, and neither ever receives a packet. The second must found a cluster within some time, so the first does too.
 
 ## Test
 
-`TestInitFoundsNothingOnTheReplacementOfAFounderThatNamesOnlyItself`, in `internal/server/core`, is expected to fail.
+`TestInitFoundsNothingOnTheReplacementOfAFounderThatNamesOnlyItself`, in `internal/server/core`.
 
 ## Cost
 
-None.
+A first node that has an `--anchor-dir`, and only its own address in `--join`, must now be restarted once before others can join it. No shipped example is such a node.

@@ -453,3 +453,15 @@ in the section above, which say so. It read the changes to existing tests from `
 | `TestAnAbandonedRemovalTakesNothingNewer` holds its frames through a helper (4ed18b1) | As strict. It holds the same node's frames for the same 3 s. |
 | The dead-letter tests' courier can be fickle, and refuses an empty letter (d04eff4) | Stricter. Only the new test is fickle, and the older ones draw nothing more from their seeds. |
 | The rigs of `multiraft`, `core` and `admintest`, and the first input of `FuzzManifest` | As strict. They follow new fields and signatures, and no check has changed. |
+
+## No cluster grows until its founder names another node
+
+These tests grew a cluster from a founder whose `--join` named only itself, which [was the bug](bug-init-with-only-itself-to-ask.md). Only their staging has changed.
+
+| change | why it is as strict |
+|---|---|
+| `TestInitFoundsNothingOnTheReplacementOfAFounderThatNamesOnlyItself` | It founds its own cluster, and changes the founder's line only if growth is refused. The replacement has the founder's last line. Its assertion is the same, and it fails without the fix. |
+| `TestInitAtSeveralNodesAtOnceFoundsOneCluster` | The founders are counted as before. One that names only itself is then restarted with another in `--join`, and all must still join. |
+| The rig of `core` names `n0` and `n1` in `--join` | No check has changed. |
+| The simulator's and the black box's scenes with anchors | The founder names others while the cluster grows. Every later start names only the founder, as before, so the anchor is still all that can expose its first disk. |
+| The black box's `foundAlone` restarts the founder with its usual line | The disk that it keeps is copied before that, as it was. |

@@ -67,6 +67,7 @@ type run struct {
 	unread            sync.Map // the queues to empty at the end
 
 	restoreFirstDisk func() // with keepsFirstDisk
+	grown            bool   // all the founders have joined
 }
 
 // abort is the panic that ends a scene which cannot go on.
@@ -105,7 +106,8 @@ func (r *run) add() *node {
 
 func (r *run) serveArgs(n *node) []string {
 	join := r.nodeAt(0).advertised()
-	for i := 1; i < r.founders && !r.anchored; i++ {
+	namesOthers := !r.anchored || !r.grown // A cluster does not grow until its founder names others.
+	for i := 1; i < r.founders && namesOthers; i++ {
 		join += "," + r.nodeAt(i).advertised()
 	}
 	return []string{"serve", "--name", n.name, "--rack", n.rack, "--data", n.dir, "--secret-file", r.path("secret"),

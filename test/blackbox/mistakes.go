@@ -168,6 +168,8 @@ func (r *run) foundAlone() {
 	r.mustInit()
 	r.eventually(promptLimit, func() bool { return founder.get("/readyz", nil) == nil })
 	r.restoreFirstDisk = r.snapshotDisk(founder)
+	r.stop(founder)
+	r.launch(founder)
 }
 
 // firstDisk takes the founder back to that copy while the others are off. It must not serve as a cluster of one.

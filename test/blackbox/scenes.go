@@ -31,7 +31,7 @@ type setting struct {
 	env      []string
 	// keepsFirstDisk has the first node found the cluster before any other starts.
 	keepsFirstDisk bool
-	anchored       bool // machines keep their anchors across reboots, and --join names only the founder
+	anchored       bool // machines keep their anchors across reboots, and --join names only the founder once the cluster has grown
 	// previousPercent is how many starts in a hundred are of the previous release. A scene may change it.
 	previousPercent int
 }
@@ -111,6 +111,7 @@ func (r *run) found() {
 	}
 	r.mustInit()
 	r.settle()
+	r.grown = true
 	queues := []string{backlogQueue}
 	for _, s := range styles {
 		queues = append(queues, s.queue)

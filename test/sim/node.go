@@ -134,7 +134,10 @@ func (c *cluster) configOf(n *node) core.Config {
 		config.Versions = olderBinary
 	}
 	if c.anchored {
-		config.Anchor, config.Seeds = c.net.Memory("anchor of "+n.addr), []string{"n0"}
+		config.Anchor = c.net.Memory("anchor of " + n.addr)
+	}
+	if c.anchored && c.founding.disk != nil { // The founder's first run names others, or its cluster would not grow.
+		config.Seeds = []string{"n0"}
 	}
 	config.Log = slog.New(logHandler{c: c, node: n.name})
 	return config

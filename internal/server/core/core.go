@@ -77,8 +77,6 @@ type Config struct {
 
 	// Memory and Anchor, if set, keep the marks that tell a restart from a disk that went back in time.
 	Memory, Anchor trust.Memory
-	// AnchorMayVanish says that no operator has chosen where the anchor is kept. See Core.refusalToGrow.
-	AnchorMayVanish bool
 	// TrustDisk does without such evidence. See trust.Start.
 	TrustDisk bool
 
@@ -322,14 +320,14 @@ func (c *Core) metadataHolders() []ident.Node {
 	return append(nodes, c.Registrar.Waits.SeedNodes()...)
 }
 
-// refusalToGrow says why a cluster of this one node must not take a second, if it must not. Were its disk later put back
-// to now, only the anchor or --join could tell it that it is not alone. The default anchor does not outlast a container.
+// refusalToGrow says why a cluster of this one node must not take a second, if it must not. Were the machine later
+// replaced, or put back to now, only --join could tell it that it is not alone. An anchor goes with its machine.
 func (c *Core) refusalToGrow() string {
-	if !c.config.AnchorMayVanish || c.founding.NamesOthers() {
+	if c.founding.NamesOthers() {
 		return ""
 	}
-	return fmt.Sprintf("the cluster's only node, %s, has no other node in its --join, so it could not notice if its disk were later put back in time: "+
-		"restart it with a --join that names other nodes too, or with an --anchor-dir that is never lost or restored with its data", c.config.Name)
+	return fmt.Sprintf("the cluster's only node, %s, has no other node in its --join, so on a new or an old disk it could begin a second cluster: "+
+		"restart it with a --join that names other nodes too, and keep them there", c.config.Name)
 }
 
 func (c *Core) reconsiderMetadata() {

@@ -13,7 +13,6 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/net/peer"
-	"github.com/drover-mq/drover/test/known"
 )
 
 func joining(seeds ...string) func(*Config) { return func(c *Config) { c.Seeds = seeds } }
@@ -47,13 +46,24 @@ func TestInitFoundsNothingWhileASeedIsSilent(t *testing.T) {
 	})
 }
 
-// The founder names only itself in --join, and has grown because it was given an anchor directory.
+// The founder has an anchor, and names only itself in --join. Its operator changes that only if the cluster refuses to grow.
 func TestInitFoundsNothingOnTheReplacementOfAFounderThatNamesOnlyItself(t *testing.T) {
-	known.Bug(t, "init-with-only-itself-to-ask", "a second cluster was founded")
-	r := newRig(t, 1, 3)
-	n := r.nodes[0]
+	r := newWorld(t, 1)
+	seeds := []string{"n0"}
+	n := r.add(func(c *Config) { c.Seeds, c.Memory, c.Anchor = seeds, r.net.Memory("marks"), r.net.Memory("anchors") })
+	_, err := r.tryInit(n)
+	r.must(err)
+	second, third := r.add(nil), r.add(nil)
+	if r.RunFor(time.Minute); !second.Joined() {
+		r.stop(n)
+		seeds = []string{"n0", "n1"}
+		r.start(n)
+	}
+	r.await("all join", func() bool { return second.Joined() && third.Joined() })
+	r.converge(n)
+
 	r.crash(n)
-	n.disk, r.island = memdisk.New(), map[string]bool{n.name: true}
+	n.disk, n.flags, r.island = memdisk.New(), joining(seeds...), map[string]bool{n.name: true}
 	r.start(n)
 	if founded, _ := r.tryInit(n); founded {
 		t.Fatal("a second cluster was founded")
@@ -83,6 +93,11 @@ func TestInitAtSeveralNodesAtOnceFoundsOneCluster(t *testing.T) {
 			if founders != 1 {
 				t.Fatalf("with the seeds %v, %d nodes have founded a cluster", seeds, founders)
 			}
+			if n := r.nodes[0]; len(seeds) == 1 && n.Raft.Replica(ident.MetaGroup) != nil { // Its cluster does not grow until it names others.
+				r.stop(n)
+				n.flags = func(c *Config) { c.Seeds, c.TrustDisk = []string{"n0", "n1"}, true }
+				r.start(n)
+			}
 			r.await("all join", func() bool { return !slices.ContainsFunc(r.nodes, func(n *machine) bool { return !n.Joined() }) })
 		}
 	}
@@ -90,25 +105,22 @@ func TestInitAtSeveralNodesAtOnceFoundsOneCluster(t *testing.T) {
 
 func TestAClusterDoesNotGrowUntilItsFounderCouldKnowToWait(t *testing.T) {
 	r := newWorld(t, 1)
-	withoutAnchor := func(seeds ...string) func(*Config) {
-		return func(c *Config) { c.Seeds, c.AnchorMayVanish = seeds, true }
-	}
-	founder := r.add(withoutAnchor("n0"))
+	founder := r.add(joining("n0"))
 	_, err := r.tryInit(founder)
 	r.must(err)
 	r.converge(founder)
 	restore := backUp(founder)
-	second := r.add(withoutAnchor("n0"))
+	second := r.add(joining("n0"))
 	_, err = attempt(r, second, second.Feed.Status)
 	if second.Joined() || err == nil || !strings.Contains(err.Error(), "restart it with a --join that names other nodes") {
 		t.Fatalf("the second node was not refused: %v", err)
 	}
 
 	r.stop(founder)
-	founder.flags = func(c *Config) { c.Seeds, c.AnchorMayVanish, c.TrustDisk = []string{"n0", "n1"}, true, true } // Only the process restarts.
+	founder.flags = func(c *Config) { c.Seeds, c.TrustDisk = []string{"n0", "n1"}, true } // Only the process restarts.
 	r.start(founder)
-	founder.flags = withoutAnchor("n0", "n1")
-	r.add(withoutAnchor("n0"))
+	founder.flags = joining("n0", "n1")
+	r.add(joining("n0"))
 	r.await("all join", func() bool { return second.Joined() && r.nodes[2].Joined() })
 	r.converge(founder)
 	r.crash(r.nodes...)

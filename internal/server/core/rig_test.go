@@ -23,6 +23,8 @@ type rig struct {
 	*virtual.World
 	net   *memnet.Net
 	nodes []*machine
+	// seeds are the --join of every machine whose flags do not change it.
+	seeds []string
 	// island names the nodes that reach only each other.
 	island map[string]bool
 }
@@ -49,7 +51,7 @@ func eachSeed(t *testing.T, size int, test func(*rig)) {
 
 // newWorld returns a rig without machines.
 func newWorld(t *testing.T, seed uint64) *rig {
-	r := &rig{T: t, World: virtual.NewWorld(seed)}
+	r := &rig{T: t, World: virtual.NewWorld(seed), seeds: []string{"n0"}}
 	r.net = memnet.New(r.World)
 	r.net.Lose = func(from, to string) bool {
 		return slices.ContainsFunc(r.nodes, func(n *machine) bool { return n.cut && (n.name == from || n.name == to) }) ||
@@ -60,6 +62,7 @@ func newWorld(t *testing.T, seed uint64) *rig {
 
 func newRig(t *testing.T, seed uint64, size int) *rig {
 	r := newWorld(t, seed)
+	r.seeds = []string{"n0", "n1"}[:min(size, 2)]
 	for i := range size {
 		r.nodes = append(r.nodes, &machine{name: fmt.Sprint("n", i), disk: memdisk.New()})
 		r.start(r.nodes[i])
@@ -81,7 +84,7 @@ func (r *rig) start(nodes ...*machine) {
 		n.loop, n.cut = r.NewLoop(), false
 		n.port = r.net.Listen(n.loop, n.name)
 		config := Config{
-			Name: n.name, Rack: n.name, Addr: n.name, Seeds: []string{"n0"}, RepairAfter: time.Hour, SegmentBytes: 64 << 10,
+			Name: n.name, Rack: n.name, Addr: n.name, Seeds: r.seeds, RepairAfter: time.Hour, SegmentBytes: 64 << 10,
 			OnStart: func() { n.running, n.port.Receiver = true, n.Mesh }, OnFatal: r.must, Log: slog.New(slog.DiscardHandler),
 		}
 		if n.flags != nil {

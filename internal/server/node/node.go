@@ -157,9 +157,8 @@ func (n *node) run(ctx context.Context, l loop.Loop, fs disk.FS) (err error) {
 	n.core, err = core.Open(l, fs, network{n}, core.Config{
 		Name: cfg.Name, Rack: cfg.Rack, Addr: cfg.Advertise, Seeds: cfg.Join, Release: admin.Version(),
 		RepairAfter: cfg.RepairAfter, Memory: memory, Anchor: anchorFile{cmp.Or(cfg.AnchorDir, defaultAnchorDir()), cfg.Log},
-		AnchorMayVanish: cfg.AnchorDir == "",
-		TrustDisk:       cfg.TrustDisks,
-		Neighbours:      cfg.Neighbours, MovesMax: cfg.MovesMax, ScrubRate: cfg.ScrubRate, Log: cfg.Log,
+		TrustDisk:  cfg.TrustDisks,
+		Neighbours: cfg.Neighbours, MovesMax: cfg.MovesMax, ScrubRate: cfg.ScrubRate, Log: cfg.Log,
 		Plan: core.PlanMemory(cfg.MemoryBytes), CacheBytes: core.CacheBytesFor(cfg.MessageBytes),
 		Clients: n.clients, Latency: &n.latency, OnStart: func() { close(n.started) }, OnFatal: fail,
 	})

@@ -144,6 +144,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [forgotten-queue-loses-arguments](bug-forgotten-queue-loses-arguments.md) | A queue that the metadata had forgotten came back without its arguments, and dropped confirmed messages |
 | [founded-on-one-disk](bug-founded-on-one-disk.md) | A durable queue that was declared as an outage ended had one copy, and lost its messages with that disk |
 | [founder-serves-alone](bug-founder-serves-alone.md) | The first node's old disk served as a cluster of one, and what it confirmed was lost |
+| [full-catalog-stops-other-vhosts](bug-full-catalog-stops-other-vhosts.md) | A user who filled the catalog stopped the declarations of other vhosts |
 | [ghost-after-cut](bug-ghost-after-cut.md) | After a heal, a consumer that had left took messages from its successor, which saw gaps |
 | [given-up-copy-deletes-queue](bug-given-up-copy-deletes-queue.md) | A copy that a recovery had given up deleted the recovered queue when its node was started |
 | [given-up-copy-erased-with-its-queue](bug-given-up-copy-erased-with-its-queue.md) | Messages that were promised for salvage were erased, if their queue had been deleted since |

@@ -25,4 +25,4 @@ A cluster holds at most about 500,000 queues, or 2 million bindings, whatever it
 ## Attack
 
 An independent check reran the scene, which took 64,776 exchanges of 4 KB and then moved the metadata. The test of a large map fails without its fix.
-By reading, a vhost that fills the catalog stops the declares of those that have more than an equal share, as the bound on memory already did.
+By reading, a vhost that fills the catalog stops the declares of those that have more than an equal share, as the bound on memory already did. That is [fixed](bug-full-catalog-stops-other-vhosts.md).

@@ -217,9 +217,14 @@ func (s *State) checkRoom(v *vhost, name string) *Error {
 	return s.checkMemory(v, name)
 }
 
-// mayGrow lets a vhost with less than an equal share take the total a quarter beyond its limit.
+// mayGrow decides whether a vhost may add to the catalog. Every vhost may while the total is under the limit.
+//
+// Beyond the limit there is a margin of a quarter. The more a vhost holds, the more of that margin it must leave
+// free, so the largest is refused first, and none can use it up. Half of it is kept for those with less than an equal share.
 func (s *State) mayGrow(total, own, limit int64) bool {
-	return total < limit || own < limit/int64(len(s.vhosts)) && total < limit+limit/4
+	const parts = 8 // Each half of the margin is one part of the limit.
+	leftForAll, leftForSmall := limit+limit/parts-total, limit+2*limit/parts-total
+	return own < parts*leftForAll || own < min(limit/int64(len(s.vhosts)), leftForSmall)
 }
 
 // checkMemory applies the bound that came with the entry.

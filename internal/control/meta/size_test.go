@@ -2,6 +2,7 @@ package meta
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -61,5 +62,43 @@ func TestASnapshotWithALargeMapCanBeRead(t *testing.T) {
 	}
 	if _, err := Restore(f.Snapshot()); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// fillCatalog declares exchanges in a vhost until it has made so many, or one is refused. It returns how many it made.
+func (f *fixture) fillCatalog(vhost string, most int) (made int) {
+	for ; made < most; made++ {
+		declare := DeclareExchange{Exchange: Exchange{VHost: vhost, Name: fmt.Sprint(f.ExchangeCount()), Type: "direct"}}
+		if must(f.Apply(Entry{CatalogBytesMax: 4 << 20, Requests: []Request{{Command: must(EncodeCommand(declare))}}}))[0].Err != nil {
+			break
+		}
+	}
+	return made
+}
+
+func TestAVHostThatFillsTheCatalogDoesNotStopALargeNeighbour(t *testing.T) {
+	f := newFixture(t, 3)
+	for i := range 10 {
+		f.ok(PutVHost{Name: fmt.Sprint(i)})
+	}
+	f.fillCatalog("0", 1200) // That is about three times an equal share.
+	f.fillCatalog("1", math.MaxInt)
+	if made := f.fillCatalog("0", 100); made < 100 {
+		t.Errorf("the neighbour could declare only %d more exchanges", made)
+	}
+}
+
+func TestTwoVHostsThatFillTheCatalogDoNotStopAThird(t *testing.T) {
+	f := newFixture(t, 3)
+	for _, name := range []string{"first", "second"} {
+		f.ok(PutVHost{Name: name})
+	}
+	f.fillCatalog("first", math.MaxInt)
+	f.fillCatalog("second", math.MaxInt)
+	if made := f.fillCatalog("/", math.MaxInt); made < 100 {
+		t.Errorf("the third vhost could declare only %d exchanges", made)
+	}
+	if bytes := f.weight.bytes(3); bytes > 5<<20 {
+		t.Errorf("the catalog takes %d bytes, under a limit of 4 MiB", bytes)
 	}
 }

@@ -118,7 +118,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [steps-between-sizes](bug-steps-between-sizes.md) | While a queue changes its number of copies, or moves several at once, failures can stop it that would not have before or after |
 | [late-mark-of-a-forgotten-run](bug-late-mark-of-a-forgotten-run.md) | A queue waits for an operator although only one of its copies has lost anything |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
-| [small-letters-stall-a-vhost](bug-small-letters-stall-a-vhost.md) | In a vhost that small messages have filled to its `max-stored-bytes`, those that must die twice stop until the limit is raised |
 | [full-voter-refuses-old-entries](bug-full-voter-refuses-old-entries.md) | A queue cannot be consumed while one voter is gone and the other's disk is completely full |
 | [no-room-to-set-a-copy-aside](bug-no-room-to-set-a-copy-aside.md) | A copy that its queue has given up stays on a completely full disk, and keeps it full |
 
@@ -208,6 +207,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [set-aside-files-hidden-or-deleted](bug-set-aside-files-hidden-or-deleted.md) | Files that were kept for salvage were not listed on a removed node, and `scale-down.sh` deleted them |
 | [sick-disk-runbook-deletes-messages](bug-sick-disk-runbook-deletes-messages.md) | The runbook for a sick disk had the operator delete confirmed messages |
 | [single-active-handover](bug-single-active-handover.md) | When a single active consumer closed, its successor got messages 11 to 20 and then 1 to 10 |
+| [small-letters-stall-a-vhost](bug-small-letters-stall-a-vhost.md) | In a vhost that small messages had filled to its `max-stored-bytes`, those that had to die twice stopped until the limit was raised |
 | [stale-password-locks-out-neighbours](bug-stale-password-locks-out-neighbours.md) | Behind a load balancer, one stale password turned a drain into an outage |
 | [stopped-metadata-copy-asks-old-voters](bug-stopped-metadata-copy-asks-old-voters.md) | The whole cluster stopped for good when two of the metadata's five disks were damaged |
 | [test-kills-rabbitmq-too-soon](bug-test-kills-rabbitmq-too-soon.md) | CI failed now and then, because a queue of RabbitMQ was empty after `TestMigrateWithRabbitMQ` had killed it |

@@ -26,4 +26,4 @@ If a vhost holds twice its limit in nothing but small letters that wait, only a 
 
 ## Attack
 
-An independent check reran the scenes on three nodes: the vhost stored at most 8 MiB under a limit of 2. It found that the stall under "Cost" needs only two delay queues in a row, and that is [an open bug](bug-small-letters-stall-a-vhost.md).
+An independent check reran the scenes on three nodes: the vhost stored at most 8 MiB under a limit of 2. It found that the stall under "Cost" needs only two delay queues in a row, which is [fixed](bug-small-letters-stall-a-vhost.md).

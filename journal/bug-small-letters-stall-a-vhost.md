@@ -1,29 +1,33 @@
-# In a vhost that small messages have filled to its `max-stored-bytes`, those that must die twice stop until the limit is raised
+# In a vhost that small messages had filled to its `max-stored-bytes`, those that had to die twice stopped until the limit was raised
 
-Status: open
+Status: fixed
 
 ## How it showed
 
-In a test, 3,000 empty messages fitted a limit of 100,000 bytes, and had to pass through two delay queues. They had not all arrived after an hour, although a consumer waited. None is lost, and the warning `vhost_full` shows.
-By reading, a retry queue meets the same if its consumers reject a backlog that fills the vhost, of messages with bodies under about 500 bytes.
+In a test, 3,000 empty messages fitted a limit of 100,000 bytes, and had to pass through two delay queues. They had not all arrived after an hour, although a consumer waited.
+A retry queue met the same when its consumer rejected a backlog of small messages. None was lost.
 
 ## Cause
 
-Each death adds a record to a message, and [letters wait](bug-letters-fill-the-disks.md) before they would take the vhost past twice its limit. First deaths can use all of that room.
-Every message is then a letter that waits for more, so nothing can be consumed.
+Each death adds a record to a message, and [letters wait](bug-letters-fill-the-disks.md) before they would take the vhost past twice its limit. First deaths could use all of that room.
+Every message was then a letter that waited for more, so nothing could be consumed.
 
 ## Fix
 
-None yet. An operator ends it by raising the limit. These were worked out on paper only:
+The room is kept when the message is published. One in a queue with a dead-letter exchange counts as at least 1 KiB, so each can grow to 2 KiB ([broker/growth.go](../internal/frontend/broker/growth.go)).
+That is about ten deaths in different queues with names of ordinary length. Further deaths in the same queues only raise a count.
+The first 1 MiB of this reserve is not charged, so that a small limit still admits a thousand messages. Letters may use 2 MiB beyond their room instead, unless messages that have arrived fill the limit.
 
-- More room for later deaths does not help a retry queue, where those wait in line behind first ones.
-- To let a few letters through regardless ends the stall, but lets any user fill the disks again, only more slowly.
-- What is left to try is to count about 512 bytes for each message in a queue that has a dead-letter exchange, when publishers are held to the limit. The room for its deaths is then there.
+More room for later deaths alone would not help a retry queue, where those wait in line behind first ones. To let a few letters through regardless would let any user fill the disks again.
+
+What is left follows from having a limit. After a message is confirmed, its application can still send it through any number of queues, until its records take 128 KiB.
+If a full vhost's messages all outgrow their reserve, they must wait, or pass the limit, or lose records that retry limits rely on. They wait, and `vhost_full` shows.
+Only a reserve of 128 KiB for each message would prevent that, and a limit of 1 GiB would then admit 16,000.
 
 ## Test
 
-`broker`: `TestSmallMessagesGetThroughTwoDelaysInAVHostThatTheyFill`, which is expected to fail.
+`broker`: `TestSmallMessagesGetThroughTwoDelaysInAVHostThatTheyFill` and `TestABacklogOfSmallMessagesGetsThroughARetryQueue`.
 
 ## Cost
 
-None.
+A vhost with a limit and a dead-letter exchange holds about one small message for each KiB of its limit, and a node sends at most so many in four seconds. Other vhosts are unchanged. The format of the census has changed.

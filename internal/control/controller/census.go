@@ -25,7 +25,7 @@ type census struct {
 	counts map[ident.Node]nodeCount
 	totals map[meta.Tenant]meta.Usage // the sum of counts
 
-	stored   map[string]int64 // by vhost, for those with a limit on it
+	stored   map[string]meta.Stored // by vhost, for those with a limit on it
 	storedAt time.Duration
 }
 
@@ -45,13 +45,13 @@ func (c *census) exchange(from ident.Node, own []meta.Usage) (others []meta.Usag
 	stored, named := c.storedBytes(), map[string]bool{}
 	for _, u := range own {
 		total := c.totals[u.Tenant]
-		total.Tenant, total.StoredBytes = u.Tenant, stored[u.Tenant.VHost]
+		total.Tenant, total.Stored = u.Tenant, stored[u.Tenant.VHost]
 		others, named[u.Tenant.VHost] = append(others, total), true
 	}
 	for _, vhost := range slices.Sorted(maps.Keys(stored)) {
 		t := meta.Tenant{VHost: vhost}
-		if limit, _ := c.state.Access().Limit(t, meta.MaxStoredBytes); stored[vhost] >= limit && !named[vhost] {
-			others = append(others, meta.Usage{Tenant: t, StoredBytes: stored[vhost]})
+		if limit, _ := c.state.Access().Limit(t, meta.MaxStoredBytes); stored[vhost].Bytes >= limit && !named[vhost] {
+			others = append(others, meta.Usage{Tenant: t, Stored: stored[vhost]})
 		}
 	}
 	c.counts[from] = nodeCount{own, c.loop.Now()}
@@ -86,14 +86,14 @@ func (c *census) tick() {
 }
 
 // storedBytes keeps the queues' statistics fresh for as long as some vhost has a limit on them.
-func (c *census) storedBytes() map[string]int64 {
+func (c *census) storedBytes() map[string]meta.Stored {
 	if c.storedAt != 0 && c.loop.Now()-c.storedAt < storedReuse {
 		return c.stored
 	}
-	c.stored, c.storedAt = map[string]int64{}, c.loop.Now()
+	c.stored, c.storedAt = map[string]meta.Stored{}, c.loop.Now()
 	for _, l := range c.state.Access().Limits {
 		if l.Kind == meta.MaxStoredBytes && l.Value >= 0 {
-			c.stored[l.Tenant.VHost] = 0
+			c.stored[l.Tenant.VHost] = meta.Stored{}
 		}
 	}
 	if len(c.stored) == 0 {
@@ -101,8 +101,9 @@ func (c *census) storedBytes() map[string]int64 {
 	}
 	c.tracker.refresh()
 	for t := range c.tracker.tracks.All() {
-		if _, limited := c.stored[t.record.VHost]; limited {
-			c.stored[t.record.VHost] += t.stats.Bytes
+		if stored, limited := c.stored[t.record.VHost]; limited {
+			stored.Add(t.record.Settings, t.stats)
+			c.stored[t.record.VHost] = stored
 		}
 	}
 	return c.stored

@@ -9,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/queue"
 )
 
 // LimitKind is what a Limit counts. The names are RabbitMQ's, but for MaxStoredBytes.
@@ -74,7 +75,31 @@ type Usage struct {
 	_                     struct{} `cbor:",toarray"`
 	Tenant                Tenant
 	Connections, Channels int64
-	StoredBytes           int64
+	Stored                Stored
+}
+
+// MortalBytesMin is what a message that may be dead-lettered counts for, at least, when publishers are held to
+// MaxStoredBytes. Each death adds a record to it, and there must be room for those once it has been confirmed.
+const MortalBytesMin = 1 << 10
+
+// Stored sums up the messages in a vhost's queues.
+type Stored struct {
+	_     struct{} `cbor:",toarray"`
+	Bytes int64
+	// MortalQueues counts the queues that have a dead-letter exchange, and MortalBytes is their part of Bytes.
+	MortalQueues, MortalBytes int64
+	// ReservedBytes is how much more their messages count for than they take.
+	ReservedBytes int64
+}
+
+// Add counts one queue.
+func (s *Stored) Add(settings queue.Settings, stats queue.Stats) {
+	s.Bytes += stats.Bytes
+	if settings.DeadLetter {
+		s.MortalQueues++
+		s.MortalBytes += stats.Bytes
+		s.ReservedBytes += max(int64(stats.Ready+stats.Unacked+stats.Dead)*MortalBytesMin-stats.Bytes, 0)
+	}
 }
 
 // SetLimit adds or replaces a limit or, with Clear, removes it.

@@ -10,6 +10,19 @@ import (
 // where they wait, and nobody can consume them there. If they stopped at the limit itself, those that had filled it would stay for ever.
 const letterRoomFactor = 2
 
+// A small message grows many times over, so its publisher is held as if it took meta.MortalBytesMin. That leaves room for its
+// deaths. The first reserveAllowanceBytes of that are not charged to the limit, and letters may pass their room by twice as much instead.
+const reserveAllowanceBytes = 1 << 20
+
+// reservedForDeaths is the part of a vhost's limit that is kept for the records of deaths. A node
+// does not know which of its latest publishes may die, so in a vhost where any may it counts them all.
+func (t *tenant) reservedForDeaths() int64 {
+	if t.others.Stored.MortalQueues == 0 {
+		return 0
+	}
+	return max(t.others.Stored.ReservedBytes+t.reserved.total()-reserveAllowanceBytes, 0)
+}
+
 func (c *courier) storageLimit() (bytes int64, limited bool) {
 	return c.b.access.Limit(meta.Tenant{VHost: c.vhost}, meta.MaxStoredBytes)
 }
@@ -40,10 +53,16 @@ func (c *courier) mustWaitForRoom(m *deadletter.Message, targets int, aheadBytes
 	return !c.hasRoom(aheadBytes + growth)
 }
 
+// hasRoom reports whether letters may add so many bytes. The allowance is for messages that have further to go,
+// so it cannot be used while the vhost's limit is taken by those that have arrived, which only consumers can free.
 func (c *courier) hasRoom(bytes int64) bool {
 	limit, _ := c.storageLimit()
 	t := c.tenant()
-	return (t.others.StoredBytes+t.letters.total()+bytes)/letterRoomFactor <= limit
+	total := t.others.Stored.Bytes + t.letters.total() + bytes
+	if mayHaveArrived := total - t.others.Stored.MortalBytes; mayHaveArrived <= limit {
+		total -= letterRoomFactor * reserveAllowanceBytes
+	}
+	return total/letterRoomFactor <= limit
 }
 
 // couldNeverFit reports whether a letter's copies might wait for ever, since publishers may keep the vhost at its limit.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/test/known"
 )
 
 const storedMax = 100_000
@@ -65,9 +64,8 @@ func TestCopiesOfDeadLettersDoNotTakeAVHostFarPastItsLimit(t *testing.T) {
 	}
 }
 
-// The messages fit the limit. Their first deaths take the vhost to twice that, so there is no room for their second.
+// The messages fit the limit. Their first deaths alone would take the vhost past twice that.
 func TestSmallMessagesGetThroughTwoDelaysInAVHostThatTheyFill(t *testing.T) {
-	known.Bug(t, "small-letters-stall-a-vhost", `\d+ of 3000 messages came`)
 	const count = 3000
 	r, a := newLimitedRig(t)
 	a.durable("last", nil)
@@ -79,5 +77,38 @@ func TestSmallMessagesGetThroughTwoDelaysInAVHostThatTheyFill(t *testing.T) {
 	}
 	if !r.world.RunUntil(5*time.Minute, func() bool { return len(a.deliveries) == count }) {
 		t.Errorf("%d of %d messages came", len(a.deliveries), count)
+	}
+}
+
+// The consumer rejects each message three times, so later deaths wait in line behind first ones.
+func TestABacklogOfSmallMessagesGetsThroughARetryQueue(t *testing.T) {
+	const count, limit, retries = 20_000, 1 << 20, 3
+	r := newRig(t)
+	r.apply(meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: limit}})
+	producer, worker := r.connect(1), r.connect(1)
+	worker.durable("work", deadLetterTo("retry", 0))
+	worker.durable("retry", deadLetterTo("work", 1000))
+	r.settle()
+	for i := range count {
+		producer.send("", "work", fmt.Sprint(i))
+	}
+	r.world.RunFor(10 * time.Second)
+	worker.ok(worker.consume(Consume{Queue: "work"}))
+	attempts, finished := map[string]int{}, 0
+	for deadline := r.world.Now() + 20*time.Minute; finished < count && r.world.Now() < deadline; r.world.RunFor(time.Second) {
+		for _, d := range worker.deliveries {
+			body, outcome := string(d.Message.Body()), Reject
+			if attempts[body]++; attempts[body] > retries {
+				outcome, finished = Ack, finished+1
+			}
+			worker.Settle(d.Tag, false, outcome)
+		}
+		worker.deliveries = nil
+		if stored := r.storedBytes(); stored > letterRoomFactor*(limit+reserveAllowanceBytes) {
+			t.Fatalf("the vhost stores %d bytes", stored)
+		}
+	}
+	if finished < count {
+		t.Errorf("%d of %d messages were finished", finished, count)
 	}
 }

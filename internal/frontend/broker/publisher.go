@@ -119,6 +119,7 @@ type publish struct {
 	saved, failed bool
 	hasFallback   bool
 	storedBytes   int64 // what it adds to a vhost that has a limit on that
+	reservedBytes int64 // what it counts for there beyond that, if it may be dead-lettered
 }
 
 func (p *publish) sendTo(b *Broker, q *session.Queue, among int, m amqp.Message, answer session.Confirmer) {
@@ -284,7 +285,9 @@ func (pb *publisher) charge(p *publish, queues int) {
 	}
 	if pb.tenant.bounded {
 		p.storedBytes = int64(len(p.message) * queues)
+		p.reservedBytes = int64(max(meta.MortalBytesMin-len(p.message), 0) * queues)
 		pb.tenant.published.sendingBytes += p.storedBytes
+		pb.tenant.reserved.sendingBytes += p.reservedBytes
 		pb.b.tenants.reviewStorage(pb.tenant)
 	}
 }
@@ -408,8 +411,8 @@ func (pb *publisher) answer(p *publish) {
 		f = saved
 	}
 	if p.storedBytes > 0 {
-		pb.tenant.published.sendingBytes -= p.storedBytes
-		pb.tenant.published.recentBytes[0] += p.storedBytes
+		pb.tenant.published.noteAnswered(p.storedBytes)
+		pb.tenant.reserved.noteAnswered(p.reservedBytes)
 	}
 	pb.b.publishes.put(p)
 	pb.unanswered--

@@ -194,15 +194,17 @@ func (n *node) SetRouters(f func(meta.Exchange) feed.Router) { n.newRouter = f }
 func (n *node) Census(own []meta.Usage, done func([]meta.Usage, error)) {
 	var others []meta.Usage
 	for _, u := range own {
-		others = append(others, meta.Usage{Tenant: u.Tenant, StoredBytes: n.r.storedBytes()})
+		others = append(others, meta.Usage{Tenant: u.Tenant, Stored: n.r.stored()})
 	}
 	done(others, nil)
 }
 
-func (r *rig) storedBytes() (total int64) {
-	for g := range r.groups {
-		stats, _ := r.host.Stats(g)
-		total += stats.Bytes
+func (r *rig) storedBytes() int64 { return r.stored().Bytes }
+
+func (r *rig) stored() (total meta.Stored) {
+	for id, g := range r.groups {
+		stats, _ := r.host.Stats(id)
+		total.Add(g.record.Settings, stats)
 	}
 	return total
 }

@@ -154,6 +154,7 @@ func (ts *tenants) limitsChanged() {
 func (ts *tenants) tick() {
 	for _, t := range ts.sorted() {
 		t.published.age()
+		t.reserved.age()
 		t.letters.age()
 		ts.reviewStorage(t)
 		if t.conns == 0 && !t.bounded && t.letters.sendingBytes == 0 {
@@ -232,7 +233,8 @@ type storage struct {
 	bounded    bool
 	limitBytes int64
 	// published is what clients have sent, and letters what dead letters have added.
-	published, letters unreported
+	// reserved is what the former count for beyond their size, if they may be dead-lettered.
+	published, reserved, letters unreported
 	// full says why publishers are held, or is empty.
 	full string
 	held []*publisher
@@ -243,6 +245,11 @@ type unreported struct {
 	// sendingBytes is unanswered. recentBytes was saved in this censusPeriod and the three before.
 	sendingBytes int64
 	recentBytes  [4]int64
+}
+
+func (s *unreported) noteAnswered(bytes int64) {
+	s.sendingBytes -= bytes
+	s.recentBytes[0] += bytes
 }
 
 func (s *unreported) age() {
@@ -261,13 +268,16 @@ func (s *unreported) total() int64 {
 // reviewStorage blocks or unblocks a vhost's publishers on this node.
 func (ts *tenants) reviewStorage(t *tenant) {
 	t.limitBytes, t.bounded = ts.limit(t, meta.MaxStoredBytes)
-	isFull := t.bounded && t.others.StoredBytes+t.published.total() >= t.limitBytes
+	isFull := t.bounded && t.others.Stored.Bytes+t.published.total()+t.reservedForDeaths() >= t.limitBytes
 	if isFull == (t.full != "") {
 		return
 	}
 	t.full = ""
 	if isFull {
 		t.full = fmt.Sprintf("vhost '%s' has reached its limit of %d stored bytes", t.VHost, t.limitBytes)
+		if t.reservedForDeaths() > 0 {
+			t.full += fmt.Sprintf("; a message that may be dead-lettered counts as at least %d", meta.MortalBytesMin)
+		}
 	}
 	ts.b.opts.Health.Clear(health.VHostFull, t.VHost)
 	if isFull {

@@ -159,6 +159,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [length-limit-overshoot](bug-length-limit-overshoot.md) | A queue that was limited to 4,000 messages reported 6,250 |
 | [letters-die-with-their-queue](bug-letters-die-with-their-queue.md) | Dead letters were lost when their queue ended or lost its policy, with no fault |
 | [letters-fill-the-disks](bug-letters-fill-the-disks.md) | Any user could fill every disk with dead letters, whatever the vhost's limit |
+| [letters-lock-an-exclusive-name](bug-letters-lock-an-exclusive-name.md) | An exclusive queue whose dead letters could not leave kept its name locked, even against an administrator |
 | [letters-stalled-by-others](bug-letters-stalled-by-others.md) | One dead-letter queue without a majority stopped the dead letters of sound queues |
 | [line-end-in-a-name](bug-line-end-in-a-name.md) | To delete a queue whose name ended in a carriage return deleted the queue without it |
 | [lists-fill-memory](bug-lists-fill-memory.md) | A `management` user could take a node past its memory limit by listing its own queues |

@@ -24,9 +24,9 @@ A dead message stays in its queue until its targets have it, and nothing that en
 
 ## Cost
 
-A delete of a queue whose letters are stuck takes 10 s. The name of an exclusive queue stays locked while its letters wait. The formats of queues' entries and snapshots have changed.
+A delete of a queue whose letters are stuck takes 10 s. The formats of queues' entries and snapshots have changed.
 
 ## Attack
 
 An independent check reran the scenes, which pass. On real processes an exclusive queue whose dead-letter queue was full outlived its connection, as intended.
-Its name then gave 405, and an administrator could not delete it either; [compatibility.md](../docs/compatibility.md) now says so.
+Its name then gave 405, and an administrator could not delete it either. That is [fixed](bug-letters-lock-an-exclusive-name.md).

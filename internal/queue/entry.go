@@ -249,9 +249,10 @@ const (
 	Release
 	// Purge drops the ready messages. N, unless it is zero, is the number of a Claim that must still stand.
 	Purge
-	// Inspect counts messages and consumers. With Declares it also saves an auto-delete queue that is about to end.
+	// Inspect counts messages and consumers. With Declares it also saves a queue that is Ending.
 	Inspect
-	// Seal ends the queue: IfUnused, IfEmpty. N is as for Purge.
+	// Seal ends the queue: IfUnused, IfEmpty. N is as for Purge. With KeepsLetters, a queue
+	// that has dead letters gives NotEmpty, drops its ready messages, and ends once the letters have left.
 	Seal
 	// Forward is Publish for a dead letter, which may be sent many times: Stamp.
 	Forward
@@ -294,6 +295,7 @@ type Command struct {
 	Outcome           Outcome
 	Exclusive         bool
 	IfUnused, IfEmpty bool
+	KeepsLetters      bool
 	Declares          bool
 }
 
@@ -339,7 +341,7 @@ func (c *Command) AppendHead(b []byte) []byte {
 	case Claim, Purge:
 		b = wire.Uint(b, c.N)
 	case Seal:
-		b = wire.Bool(wire.Bool(wire.Uint(b, c.N), c.IfUnused), c.IfEmpty)
+		b = wire.Bool(wire.Bool(wire.Bool(wire.Uint(b, c.N), c.IfUnused), c.IfEmpty), c.KeepsLetters)
 	}
 	return b
 }
@@ -376,7 +378,7 @@ func (c *Command) Read(r *wire.Reader) {
 	case Claim, Purge:
 		c.N = r.Uint()
 	case Seal:
-		c.N, c.IfUnused, c.IfEmpty = r.Uint(), r.Bool(), r.Bool()
+		c.N, c.IfUnused, c.IfEmpty, c.KeepsLetters = r.Uint(), r.Bool(), r.Bool(), r.Bool()
 	default:
 		r.Fail()
 	}

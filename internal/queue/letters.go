@@ -64,7 +64,7 @@ func (q *Queue) reviewDesertion(inUse bool) bool {
 	return q.buried >= q.endsAtLetter || q.dead.len() == 0
 }
 
-// Ending reports whether an auto-delete queue has lost its last consumer, and waits only for its dead letters to leave.
+// Ending reports whether an auto-delete queue has lost its last consumer, or an exclusive one its owner, and waits only for its dead letters to leave.
 func (q *Queue) Ending() bool { return q.endsAtLetter != 0 }
 
 // Round names one batch of a queue's dead letters. Count alone orders rounds,

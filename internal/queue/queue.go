@@ -81,7 +81,7 @@ type Queue struct {
 	streak   streak
 	// deserted says that the last consumer left during this entry.
 	deserted bool
-	// endsAtLetter, unless it is zero, is the value of buried at which an auto-delete queue ends.
+	// endsAtLetter, unless it is zero, is the value of buried at which the queue ends.
 	endsAtLetter uint64
 	// formerSettings, if set, are the last that had a dead-letter exchange.
 	formerSettings *Settings

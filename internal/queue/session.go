@@ -204,6 +204,11 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 		}
 		return q.inspect()
 	case Seal:
+		if c.KeepsLetters && q.dead.len() > 0 {
+			q.purge()
+			q.endsAtLetter = q.buried + uint64(q.dead.len())
+			return Result{Code: NotEmpty}
+		}
 		return q.sealIf(c.IfUnused, c.IfEmpty)
 	}
 	return Result{}

@@ -324,7 +324,7 @@ func (tr *tracker) forfeit(q *meta.Queue, holders []ident.Node) bool {
 	if !q.Temporary() {
 		return false
 	}
-	if owner := tr.roster.nodes[q.Owner.Node]; owner != nil && (owner.abandoned || owner.Lost || owner.Boot > q.Owner.Boot) {
+	if owner := tr.roster.nodes[q.Owner.Node]; owner != nil && !q.Abandoned && (owner.abandoned || owner.Lost || owner.Boot > q.Owner.Boot) {
 		return true
 	}
 	return slices.ContainsFunc(holders, func(id ident.Node) bool {

@@ -267,7 +267,7 @@ func onBehalfOf(cmd meta.Command) (vhost string) {
 		return c.Binding.VHost
 	case meta.Unbind:
 		return c.Binding.VHost
-	case meta.DeleteQueue, meta.ExpectSeal:
+	case meta.DeleteQueue, meta.ExpectSeal, meta.Abandon:
 		return "\x00deletions" // It names no vhost, and must not hold up operators.
 	}
 	return ""

@@ -74,7 +74,7 @@ var commands = []reflect.Type{
 	reflect.TypeFor[LabelVHost](), reflect.TypeFor[SetGlobalParameter](),
 	reflect.TypeFor[ApplyPolicies](),
 	reflect.TypeFor[Finalize](), reflect.TypeFor[Raise](),
-	reflect.TypeFor[ExpectSeal](),
+	reflect.TypeFor[ExpectSeal](), reflect.TypeFor[Abandon](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in
@@ -114,7 +114,7 @@ func (q *Queue) appendTo(b []byte) ([]byte, error) {
 	}
 	b = wire.Bytes(wire.Bytes(wire.Uint(b, q.Group), q.VHost), q.Name)
 	b = wire.Bool(wire.Bool(b, q.Durable), q.AutoDelete)
-	b = wire.Uint(wire.Uint(wire.Uint(b, q.Owner.Node), q.Owner.Boot), q.Owner.Connection)
+	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, q.Owner.Node), q.Owner.Boot), q.Owner.Connection), q.Abandoned)
 	b = wire.Int(wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, args), settings), q.Policy), q.OperatorPolicy), q.Copies)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, q.Revision), q.Generation), q.Settled), q.Deleters)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, q.Recovery.Begun), q.Recovery.Reserved), q.Recovery.Node), q.Recovery.Waived)
@@ -131,7 +131,7 @@ func (q *Queue) UnmarshalBinary(b []byte) error {
 
 func (q *Queue) read(r *wire.Reader) {
 	*q = Queue{Group: ident.Group(r.Uint()), VHost: r.Text(), Name: r.Text(), Durable: r.Bool(), AutoDelete: r.Bool()}
-	q.Owner = Owner{ident.Node(r.Uint()), ident.Boot(r.Uint()), r.Uint()}
+	q.Owner, q.Abandoned = Owner{ident.Node(r.Uint()), ident.Boot(r.Uint()), r.Uint()}, r.Bool()
 	if q.Args.UnmarshalBinary(slices.Clone(r.Bytes())) != nil {
 		r.Fail()
 	}

@@ -108,10 +108,15 @@ func (s *State) Resolve(c DeclareQueue) policy.Resolved {
 // queue again elsewhere, so such a queue does not count.
 func (s *State) Existing(c DeclareQueue) *Queue {
 	q := s.Lookup(Name{c.VHost, c.Name})
-	if q != nil && q.Exclusive() && q.Owner.Node != c.Owner.Node {
-		if owner, _ := s.Node(q.Owner.Node); owner.Down {
-			return nil
-		}
+	if q == nil || !q.Exclusive() {
+		return q
+	}
+	needed := q.Owner.Node
+	if q.Abandoned {
+		needed = q.Desired[0]
+	}
+	if n, _ := s.Node(needed); n.Down && needed != c.Owner.Node {
+		return nil
 	}
 	return q
 }
@@ -123,6 +128,8 @@ func (c DeclareQueue) apply(s *State) (Result, *Error) {
 	}
 	if q := s.Existing(c); q != nil && q.Delays() {
 		return Result{}, Errorf(Refused, "queue '%s' in vhost '%s' belongs to an exchange", c.Name, c.VHost)
+	} else if s.mayTakeOver(c, q) {
+		return s.takeOver(v, c, *q)
 	} else if q != nil {
 		return Result{Queue: q}, nil
 	}

@@ -111,9 +111,11 @@ type Queue struct {
 	Durable    bool
 	AutoDelete bool
 	Owner      Owner
-	Args       amqp.Table
-	Copies     int
-	Settings   queue.Settings
+	// Abandoned says that the Owner has closed, and that the queue is kept only for its dead letters.
+	Abandoned bool
+	Args      amqp.Table
+	Copies    int
+	Settings  queue.Settings
 	// Match names the policies that went into Settings, if any.
 	policy.Match
 	// Revision grows with any change that holders must see.

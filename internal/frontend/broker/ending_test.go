@@ -101,3 +101,56 @@ func TestWaitingLettersOutlastTheirPolicy(t *testing.T) {
 	r.world.RunFor(time.Minute)
 	r.wantQueue("dead", "1")
 }
+
+// abandon closes the connection of an exclusive queue "q", which has a binding, a ready message, and two letters that are stuck.
+func abandon(t *testing.T) (r *rig, dead *group) {
+	r, a, dead := rejectInto(t, QueueDeclare{Exclusive: true})
+	a.ok(a.bind(Binding{Source: "amq.fanout", Destination: "q"}))
+	a.send("", "q", "old")
+	r.settle()
+	a.conn.Close(nil)
+	r.settle()
+	r.nodes[0].delay = time.Millisecond
+	return r, dead
+}
+
+func TestAnExclusiveQueueCanBeDeclaredAgainWhileItsLettersAreStuck(t *testing.T) {
+	for name, args := range map[string]amqp.Table{"as before": deadLetterTo("dead", 0), "without arguments": nil} {
+		t.Run(name, func(t *testing.T) {
+			r, dead := abandon(t)
+			a := r.connect(0)
+			a.mustDeclare(QueueDeclare{Name: "q", Exclusive: true, Args: args})
+			wantRefusal(t, refusal(r.connect(1).delete("q", false, false)), "405 locked")
+			a.send("amq.fanout", "", "unbound")
+			a.send("", "q", "new")
+			dead.resume()
+			r.world.RunFor(time.Minute)
+			r.wantQueue("dead", "1", "2")
+			a.ok(a.consume(Consume{Queue: "q", NoAck: true}))
+			r.settle()
+			wantStrings(t, "q", bodies(a.deliveries), "new")
+			a.conn.Close(nil)
+			if r.settle(); r.record("q") != nil {
+				t.Error("the queue has outlived its second owner")
+			}
+		})
+	}
+}
+
+func TestAnAbandonedExclusiveQueueEndsOnceItsLettersHaveLeft(t *testing.T) {
+	r, dead := abandon(t)
+	dead.resume()
+	r.world.RunFor(time.Minute)
+	r.wantQueue("dead", "1", "2")
+	if info := r.connect(1).durable("q", nil); !info.Created {
+		t.Error("the queue is still there")
+	}
+}
+
+func TestAnAbandonedExclusiveQueueCanBeDeleted(t *testing.T) {
+	r, _ := abandon(t)
+	a := r.connect(1)
+	if a.ok(refusal(a.delete("q", false, false))); r.record("q") != nil {
+		t.Error("the queue is still there")
+	}
+}

@@ -46,7 +46,7 @@ func (c *Conn) disown(name string, g ident.Group) {
 }
 
 // discard deletes an exclusive queue, if it is this connection's, and keeps
-// trying until it is gone. Its dead letters must leave first.
+// trying until it is gone, or waits only for its dead letters.
 func (c *Conn) discard(name string) {
 	if _, held := c.exclusive[name]; !held {
 		return
@@ -73,7 +73,28 @@ func (c *Conn) tryDiscard(name string, done func(gone bool)) {
 			done(err == nil || meta.KindOf(err) == meta.NotFound)
 			return
 		}
-		c.b.deleteQueue(q, session.SealOptions{Letters: session.KeepLetters}, always, done)
+		c.b.handle(q).Seal(session.SealOptions{Letters: session.KeepLetters}, always, func(_ int, err error) {
+			switch err {
+			case nil, session.ErrGone:
+				c.b.metadata.Do(meta.DeleteQueue{Group: q.Group}, func(_ meta.Result, err error) { done(err == nil) })
+			case session.ErrNotEmpty:
+				c.abandon(q, func() { done(true) })
+			default:
+				done(false)
+			}
+		})
+	})
+}
+
+// abandon frees the name of a queue that has dead letters to pass on. No seal may follow
+// even an attempt that failed, since another connection may have taken the queue over by then.
+func (c *Conn) abandon(q *meta.Queue, done func()) {
+	c.b.metadata.Do(meta.Abandon{Group: q.Group, Owner: c.owner}, func(_ meta.Result, err error) {
+		if err != nil {
+			c.b.loop.After(discardRetry, func() { c.abandon(q, done) })
+			return
+		}
+		done()
 	})
 }
 

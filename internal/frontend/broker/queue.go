@@ -55,6 +55,10 @@ func (ch *Channel) useCurrentQueue(name string, sealed ident.Group, refuse func(
 			refuse(notFound(aQueue, name, ch.conn.vhost))
 		case err != nil:
 			refuse(fromMetadata(err))
+		case q.Abandoned && ch.deleting:
+			ch.tryQueue(q, refuse, try)
+		case q.Abandoned:
+			refuse(notFound(aQueue, name, ch.conn.vhost))
 		case ch.conn.lockedOutOf(q):
 			refuse(ch.conn.locked(name))
 		default:

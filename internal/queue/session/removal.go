@@ -32,8 +32,6 @@ type removal struct {
 
 // letterWait is a Seal's wait for the messages that had died when it was asked for.
 type letterWait struct {
-	// required says that the Seal must fail if they do not leave.
-	required        bool
 	through, buried uint64 // positions among the queue's dead
 	looks           int
 	progressAt      time.Duration
@@ -70,16 +68,16 @@ type LetterRule uint8
 // The rules.
 const (
 	AwaitLetters LetterRule = iota // it waits while they leave, and drops them if they are stuck
-	KeepLetters                    // it waits likewise, and gives ErrNotEmpty if they are stuck
-	DropLetters                    // it does not wait
+	KeepLetters                    // it gives ErrNotEmpty, and the queue ends by itself once they have left
+	DropLetters                    // it drops them at once
 )
 
 // Seal ends the queue for good. One that was sealed already gives ErrGone. wanted is as for Purge.
 func (q *Queue) Seal(o SealOptions, wanted func() bool, done func(dropped int, err error)) {
-	seal := queue.Command{Verb: queue.Seal, IfUnused: o.IfUnused, IfEmpty: o.IfEmpty}
+	seal := queue.Command{Verb: queue.Seal, IfUnused: o.IfUnused, IfEmpty: o.IfEmpty, KeepsLetters: o.Letters == KeepLetters}
 	r := &removal{command: seal, wanted: wanted, done: done}
-	if o.Letters != DropLetters {
-		r.letters = &letterWait{required: o.Letters == KeepLetters}
+	if o.Letters == AwaitLetters {
+		r.letters = new(letterWait)
 	}
 	q.remove(r)
 }
@@ -104,8 +102,6 @@ func (r *removal) awaitLetters(claim queue.Result) {
 	}
 	l := r.queue.client.loop
 	switch left, stuck := r.letters.look(claim, l.Now()); {
-	case stuck && r.letters.required:
-		r.done(0, ErrNotEmpty)
 	case left || stuck:
 		r.letters = nil
 		r.claimed(claim)

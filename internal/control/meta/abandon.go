@@ -1,0 +1,43 @@
+package meta
+
+import "github.com/drover-mq/drover/internal/base/ident"
+
+// Abandon says that an exclusive queue's connection has closed, and that the queue will end by itself once its dead
+// letters have left. It loses its bindings, and the next exclusive declaration of its name takes it over.
+// It does nothing if the queue is gone, or has another owner.
+type Abandon struct {
+	Group ident.Group
+	Owner Owner
+}
+
+func (c Abandon) apply(s *State) (Result, *Error) {
+	old := s.queues.Get(c.Group)
+	if old == nil || !old.Exclusive() || old.Owner != c.Owner || old.Abandoned {
+		return Result{}, nil
+	}
+	q := *old
+	q.Abandoned = true
+	s.unbindAll(s.vhosts[q.VHost], destination{name: q.Name})
+	s.putQueue(q)
+	return Result{Changed: true}, nil
+}
+
+// mayTakeOver reports whether a declaration can have an abandoned queue in place of a new one. A queue cannot change its order.
+func (s *State) mayTakeOver(c DeclareQueue, q *Queue) bool {
+	return q != nil && q.Abandoned && c.Declaration().Exclusive && c.Declaration().Order(s.Upgrade.Active) == q.Settings.Order
+}
+
+// takeOver gives an abandoned queue a new owner and declaration. The result says that
+// the queue was found, since it may have ended already, and only the queue knows that.
+func (s *State) takeOver(v *vhost, c DeclareQueue, q Queue) (Result, *Error) {
+	if err := c.Declaration().Check(s.Upgrade.Active); err != nil {
+		return Result{}, invalid(err)
+	}
+	if err := s.checkNewQueue(v, c); err != nil {
+		return Result{}, err
+	}
+	q.Owner, q.Abandoned, q.Durable, q.AutoDelete, q.Args = c.Owner, false, c.Durable, c.AutoDelete, c.Args
+	q.takeUp(s.Resolve(c))
+	s.noteNewName(v, c.VHost, c.Name)
+	return Result{Queue: s.putQueue(q)}, nil
+}

@@ -16,7 +16,7 @@ Every message was then a letter that waited for more, so nothing could be consum
 
 The room is kept when the message is published. One in a queue with a dead-letter exchange counts as at least 1 KiB, so each can grow to 2 KiB ([broker/growth.go](../internal/frontend/broker/growth.go)).
 That is about ten deaths in different queues with names of ordinary length. Further deaths in the same queues only raise a count.
-The first 1 MiB of this reserve is not charged, so that a small limit still admits a thousand messages. Letters may use 2 MiB beyond their room instead, unless messages that have arrived fill the limit.
+A limit under 1 MiB still admits a thousand messages, whose letters may take 2 MiB unless messages that have arrived fill the limit. At first every limit had that allowance on top, and an attack on three nodes then stored 10 MiB under a limit of 2.
 
 More room for later deaths alone would not help a retry queue, where those wait in line behind first ones. To let a few letters through regardless would let any user fill the disks again.
 

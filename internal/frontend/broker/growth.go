@@ -11,8 +11,10 @@ import (
 const letterRoomFactor = 2
 
 // A small message grows many times over, so its publisher is held as if it took meta.MortalBytesMin. That leaves room for its
-// deaths. The first reserveAllowanceBytes of that are not charged to the limit, and letters may pass their room by twice as much instead.
-const reserveAllowanceBytes = 1 << 20
+// deaths. A limit under smallLimitBytes would then admit very few, so the difference is added to it for this purpose alone.
+const smallLimitBytes = 1 << 20
+
+func allowanceBytes(limitBytes int64) int64 { return max(smallLimitBytes-limitBytes, 0) }
 
 // reservedForDeaths is the part of a vhost's limit that is kept for the records of deaths. A node
 // does not know which of its latest publishes may die, so in a vhost where any may it counts them all.
@@ -20,7 +22,7 @@ func (t *tenant) reservedForDeaths() int64 {
 	if t.others.Stored.MortalQueues == 0 {
 		return 0
 	}
-	return max(t.others.Stored.ReservedBytes+t.reserved.total()-reserveAllowanceBytes, 0)
+	return max(t.others.Stored.ReservedBytes+t.reserved.total()-allowanceBytes(t.limitBytes), 0)
 }
 
 func (c *courier) storageLimit() (bytes int64, limited bool) {
@@ -60,7 +62,7 @@ func (c *courier) hasRoom(bytes int64) bool {
 	t := c.tenant()
 	total := t.others.Stored.Bytes + t.letters.total() + bytes
 	if mayHaveArrived := total - t.others.Stored.MortalBytes; mayHaveArrived <= limit {
-		total -= letterRoomFactor * reserveAllowanceBytes
+		total -= letterRoomFactor * allowanceBytes(limit)
 	}
 	return total/letterRoomFactor <= limit
 }

@@ -104,7 +104,7 @@ func TestABacklogOfSmallMessagesGetsThroughARetryQueue(t *testing.T) {
 			worker.Settle(d.Tag, false, outcome)
 		}
 		worker.deliveries = nil
-		if stored := r.storedBytes(); stored > letterRoomFactor*(limit+reserveAllowanceBytes) {
+		if stored := r.storedBytes(); stored > letterRoomFactor*limit {
 			t.Fatalf("the vhost stores %d bytes", stored)
 		}
 	}

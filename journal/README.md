@@ -110,7 +110,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
-| [snapshot-frees-the-only-sound-copy](bug-snapshot-frees-the-only-sound-copy.md) | A copy that catches up by a snapshot can free the only sound copy of a message |
 | [if-unused-after-fence](bug-if-unused-after-fence.md) | A delete with `if-unused` deletes a queue whose only consumer is on a node that is paused or cut off |
 | [get-after-cut](bug-get-after-cut.md) | A get that was sent into a cut can take one message from a later consumer, which then sees a gap |
 | [kernel-sends-after-a-repeat](bug-kernel-sends-after-a-repeat.md) | An unflagged delivery that waits in a node's kernel can reach a slow client after its flagged repeat has reached another |
@@ -209,6 +208,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [sick-disk-runbook-deletes-messages](bug-sick-disk-runbook-deletes-messages.md) | The runbook for a sick disk had the operator delete confirmed messages |
 | [single-active-handover](bug-single-active-handover.md) | When a single active consumer closed, its successor got messages 11 to 20 and then 1 to 10 |
 | [small-letters-stall-a-vhost](bug-small-letters-stall-a-vhost.md) | In a vhost that small messages had filled to its `max-stored-bytes`, those that had to die twice stopped until the limit was raised |
+| [snapshot-frees-the-only-sound-copy](bug-snapshot-frees-the-only-sound-copy.md) | A copy that catches up by a snapshot could free the only sound copy of a message |
 | [stale-password-locks-out-neighbours](bug-stale-password-locks-out-neighbours.md) | Behind a load balancer, one stale password turned a drain into an outage |
 | [stopped-metadata-copy-asks-old-voters](bug-stopped-metadata-copy-asks-old-voters.md) | The whole cluster stopped for good when two of the metadata's five disks were damaged |
 | [test-kills-rabbitmq-too-soon](bug-test-kills-rabbitmq-too-soon.md) | CI failed now and then, because a queue of RabbitMQ was empty after `TestMigrateWithRabbitMQ` had killed it |

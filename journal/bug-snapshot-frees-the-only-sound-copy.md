@@ -1,6 +1,6 @@
-# A copy that catches up by a snapshot can free the only sound copy of a message
+# A copy that catches up by a snapshot could free the only sound copy of a message
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -9,27 +9,29 @@ A majority of the copies has failed for that message, so the first promise does 
 
 ## Cause
 
-A snapshot said which cold blocks are live, but not which log entries they were made from. So the copy dropped those entries, and asked the others for the blocks.
+A copy that installed a snapshot freed all that the snapshot did not name, and only then asked the others for the blocks that it lacked.
 
 ## Fix
 
-The case that showed it is mended. Each copy remembers its written spills for 5 s, as *recipes*. While a voter is away, checkpoints and snapshots carry those that use entries which it may have.
-A copy that installs one takes such a page for a spill that it has yet to write, and so keeps the entries. If it lacks some of them, it fetches the page, and makes for itself each block that nobody else can give.
+A copy now keeps what a snapshot replaces until it has every block (`cold/replaced.go`). Its checkpoints record that, so it holds through restarts and further snapshots.
 
-These cases are left, and each still needs the same message damaged on a majority:
+- **It keeps its log entries,** and its old cold blocks too if the queue has since copied messages from one page to another, as dead letters and delays do. Otherwise those blocks are dead, and go at once as before.
+- **If it has no room for the new blocks,** it asks the others only to read them. Once each has been found sound somewhere, it frees what it kept. So a full disk waits only while some block is sound nowhere, and status then names the queue as wrecked.
+- **It makes a damaged block itself** if it has the *recipe* of that page and the entries, and serves it to the others. Snapshots carry recipes while a voter is away.
+- **Otherwise `drover salvage --accept-loss` first has it set aside what it kept,** and refuses if that fails. `drover inspect` gives those messages the state `replaced`.
 
-- A disk is nearly full, at either end. The entries would take room twice, which brings back [the stalls](tiny-disks.md) that we removed.
-- The message shares its damaged block with one that the copy never had. To mend that, a copy would have to store and serve a part of a block.
-- The message went from one cold page to another meanwhile, as dead letters and delayed messages do. There is no bound on how many do.
-- The node's recipes have reached their 8 MiB.
+The first fix had only the recipes, and dropped the entries if there was none or if the disk was nearly full. [Three other remedies](repaired-too-soon.md#what-is-not-mended) had failed on paper.
 
-[Three other remedies](repaired-too-soon.md#what-is-not-mended) fail on paper.
+The message survives, but needs an operator, if its block also holds one that the copy never had, if it went from page to page, or if the others kept no recipe for want of room or memory.
+A copy that has freed its data on another's word no longer helps if that other is damaged afterwards. It had no room to keep both.
 
 ## Test
 
-`TestACopyThatAdoptsACheckpointKeepsTheOnlySoundCopyOfAMessage`, `TestACopyThatReturnsToASnapshotKeepsTheOnlySoundCopyOfAMessage` and `TestAMessageThatOnlyAnAbsentCopysLogStillHasIsDelivered` fail without the fix.
-`TestACopyOnANearlyFullDiskKeepsTheOnlySoundCopyOfAMessage` shows the first case that is left, and is expected to fail.
+`TestACopyOnANearlyFullDiskKeepsTheOnlySoundCopyOfAMessage`, `TestACopyKeepsTheOnlySoundCopyOfAMessageThroughRestartsAndFurtherSnapshots`, `TestACopyWithoutRoomFreesWhatASnapshotReplacedOnceTheOthersCanReadEveryBlock`,
+`TestTheOnlySoundCopyOfAMessageIsSetAsideBeforeItsBlockIsGivenUp` and `TestACopyWithNoRoomKeepsTheOnlySoundCopyOfAMessageUntilItCanSetItAside`.
+Those of the first fix are `TestACopyThatAdoptsACheckpointKeepsTheOnlySoundCopyOfAMessage`, `TestACopyThatReturnsToASnapshotKeepsTheOnlySoundCopyOfAMessage` and `TestAMessageThatOnlyAnAbsentCopysLogStillHasIsDelivered`.
 
 ## Cost
 
-The checkpoint has a new format. A queue that has just spilled writes one more when a voter goes away, and another a minute after it is back. In between they are larger, by about as much as those messages took in the state before the spill.
+The checkpoint and the fetcher's messages have new formats. A copy that returns holds its old entries while it fills, and in a queue with waiting dead letters or delays its old blocks too.
+If it lacks the room for that, the others read its missing blocks once more. A queue that has just spilled writes one more checkpoint when a voter goes away, and another a minute after it is back.

@@ -152,6 +152,9 @@ func (d readDisks) read(queue string, of copyOf) map[int]bool {
 	image := c.disks[of.node].node.disk.Clone()
 	image.Crash(rand.New(rand.NewPCG(uint64(c.Now()), uint64(of.node))))
 	_, err := salvage.Read(image, c.shape.config.FileBlocks, salvage.Filter{Queue: queue}, func(m *salvage.Message) error {
+		if m.State == salvage.Replaced {
+			return nil // The copy cannot deliver it.
+		}
 		if number, ok := numberOf(m.Body); ok && m.Group == uint64(of.group) && len(m.Body) == c.messages[number].sizeBytes {
 			found[number] = true
 		}

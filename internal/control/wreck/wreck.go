@@ -45,6 +45,8 @@ const (
 	Fill
 	// Bridge has a copy that has stopped write Data in place of each of Entries that is damaged.
 	Bridge
+	// SetAside has a copy set aside what a snapshot replaced.
+	SetAside
 )
 
 // Question is about a node's copy of a queue.
@@ -79,6 +81,8 @@ type Condition struct {
 	// Held are its cold addresses, and Unreadable are those of them whose bytes it has lost.
 	// Lacking are the blocks that it is trying to fetch, which includes whole pages that it cannot write.
 	Held, Unreadable, Lacking cold.Set
+	// KeepsReplaced says that it may have some of the messages in those blocks among what a snapshot replaced.
+	KeepsReplaced bool
 }
 
 // Service is used only on the loop.
@@ -124,6 +128,8 @@ func (s *Service) answer(q Question, reply func(Answer)) {
 		r.Cold().Fill(q.Extent.From, q.Data, func(filled bool) { reply(Answer{OK: filled}) })
 	case Bridge:
 		reply(Answer{OK: bridge(r, q.Entries, q.Data)})
+	case SetAside:
+		r.SetReplacedAside(func(ok bool) { reply(Answer{OK: ok}) })
 	}
 }
 
@@ -146,7 +152,7 @@ func describe(r *multiraft.Replica, wanted []rejoin.EntryID) Condition {
 		}
 	}
 	manifest := r.Cold().Manifest()
-	c.Lacking = r.Cold().Holes()
+	c.Lacking, c.KeepsReplaced = r.Cold().Holes(), r.Cold().KeepsReplaced()
 	damaged.Bytes = c.Lacking.Intersect(manifest.Stored)
 	c.Held, c.Unreadable = manifest.Stored, damaged.Bytes
 	var pending, unreadable []cold.Extent

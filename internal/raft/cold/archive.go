@@ -21,7 +21,7 @@ const orphansRetryAfter = 10 * time.Second
 // SetAside gives the space's files a second name, inside a directory that the log has
 // set aside. They take no more room, and outlive Erase. The replica must have stopped.
 func (s *Space) SetAside(dir string, done func(error)) {
-	st, held := s.store, s.stored
+	st, held := s.store, s.stored.Union(s.replaced.blocks())
 	var err error
 	st.loop.Go(func() { err = st.files.link(s.name, held, dir) }, func() { done(err) })
 }

@@ -147,7 +147,7 @@ func (j *job) chooseFiles() {
 	if len(j.tidy) == 0 {
 		return
 	}
-	keep := slices.Concat(s.stored, slices.Concat(s.released...))
+	keep := slices.Concat(s.stored, s.replaced.blocks(), slices.Concat(s.released...))
 	for _, p := range s.pending {
 		keep = append(keep, p.blocks)
 	}

@@ -35,6 +35,11 @@ func (s *Spill) Add(p Piece) {
 	}
 }
 
+// CopiesBlocks reports whether some piece is from an earlier spill.
+func (s *Spill) CopiesBlocks() bool {
+	return slices.ContainsFunc(s.Pieces, func(p Piece) bool { return p.Entry == 0 })
+}
+
 // Blocks returns the addresses that the spill fills.
 func (s *Spill) Blocks() Extent {
 	end := s.Address + uint64(len(s.Head))
@@ -68,6 +73,8 @@ type Manifest struct {
 	Pending []*Spill
 	// Recipes say how some of the other blocks were made. Their entries are not retained.
 	Recipes []*Spill
+	// Replaced is nil unless the replica keeps something for the sake of Missing.
+	Replaced *Replaced
 	// live is what the state refers to, in a manifest that Trim has returned.
 	live Set
 }
@@ -93,14 +100,16 @@ func (m Manifest) Trim(live Set) Manifest {
 	needed.Recipes = slices.DeleteFunc(slices.Clone(m.Recipes), func(s *Spill) bool { return !live.overlaps(s.Blocks()) })
 	live = live.Union(SetOf(sources...))
 	needed.Stored, needed.Missing = m.Stored.Intersect(live), m.Missing.Intersect(live)
-	needed.live = live
+	needed.Replaced, needed.live = m.Replaced.neededFor(needed.Missing), live
 	return needed
 }
 
-// WithEntries adds the log entries that the pending spills need to an ascending
-// list, which it reuses.
+// WithEntries adds the log entries that the pending spills need, and those that were replaced, to an
+// ascending list, which it reuses.
 func (m Manifest) WithEntries(indexes []uint64) []uint64 {
-	if len(m.Pending) == 0 {
+	if m.Replaced != nil {
+		indexes = append(indexes, m.Replaced.Entries...)
+	} else if len(m.Pending) == 0 {
 		return indexes
 	}
 	for _, s := range m.Pending {
@@ -118,7 +127,11 @@ func (m Manifest) WithEntries(indexes []uint64) []uint64 {
 // RoughBytes guesses the size of the encoding.
 func (m Manifest) RoughBytes() int {
 	n := 4 * (len(m.Stored) + len(m.Missing))
-	for _, s := range slices.Concat(m.Pending, m.Recipes) {
+	spills := slices.Concat(m.Pending, m.Recipes)
+	if r := m.Replaced; r != nil {
+		n, spills = n+len(r.Entries)+4*len(r.Blocks)+len(r.State), append(spills, r.Recipes...)
+	}
+	for _, s := range spills {
 		n += len(s.Head) + 4*len(s.Pieces)
 	}
 	return n
@@ -126,7 +139,7 @@ func (m Manifest) RoughBytes() int {
 
 // Append encodes m.
 func (m Manifest) Append(b []byte) []byte {
-	return appendSpills(appendSpills(m.Missing.append(m.Stored.append(b)), m.Pending), m.Recipes)
+	return m.Replaced.append(appendSpills(appendSpills(m.Missing.append(m.Stored.append(b)), m.Pending), m.Recipes))
 }
 
 func appendSpills(b []byte, spills []*Spill) []byte {
@@ -144,7 +157,7 @@ func appendSpills(b []byte, spills []*Spill) []byte {
 
 // ReadManifest decodes what Append wrote.
 func ReadManifest(r *wire.Reader) Manifest {
-	return Manifest{Stored: readSet(r), Missing: readSet(r), Pending: readSpills(r), Recipes: readSpills(r)}
+	return Manifest{Stored: readSet(r), Missing: readSet(r), Pending: readSpills(r), Recipes: readSpills(r), Replaced: readReplaced(r)}
 }
 
 func readSpills(r *wire.Reader) (spills []*Spill) {

@@ -6,8 +6,8 @@ import (
 )
 
 // A recipe is a spill that has been written, and is remembered for the sake of a member that was away.
-// That member has its entries, and would otherwise drop them for blocks that may be damaged everywhere.
-// With the recipe it writes the page itself, as if it had applied the spill.
+// That member keeps its entries (replaced.go), and with the recipe it makes for itself any block that is
+// damaged everywhere else.
 //
 // Recipes only add to the copies that a majority has, so any of them may be forgotten.
 
@@ -69,35 +69,20 @@ func (s *Space) KeepRecipes(through uint64) (changed bool) {
 	return changed
 }
 
-// Remake changes a manifest that Localize has returned. Blocks that are missing become pending, if one
-// of its recipes or of the space's own spills makes them from at least one entry that the replica has.
-func (s *Space) Remake(m Manifest, has func(entry uint64) bool) Manifest {
-	known, needed := slices.Concat(m.Recipes, s.Manifest().Pending), m.Stored.Union(m.Missing)
-	for _, spill := range m.Pending {
-		needed = needed.Minus(Set{spill.Blocks()})
-	}
-	for _, spill := range known {
-		for _, run := range needed.Intersect(Set{spill.Blocks()}) {
-			part := &Spill{Address: run.From}
-			part.Head, part.Pieces = spill.slice(run)
-			isUseful := part.firstEntry() != 0 && slices.ContainsFunc(part.Pieces, func(p Piece) bool { return has(p.Entry) })
-			if isUseful && m.Missing.overlaps(run) {
-				m.Pending, m.Missing = append(m.Pending, part), m.Missing.Minus(Set{run})
-			}
-		}
-	}
-	return m
-}
-
 // soundBlocks returns those of a stuck spill that can be made all the same.
 func (s *Space) soundBlocks(p *pendingSpill) Set {
+	return p.blocksFrom(func(entry uint64) bool { return !s.owner.IsHole(entry) }).Minus(p.dead)
+}
+
+// blocksFrom returns the blocks that can be made out of some entries alone.
+func (s *Spill) blocksFrom(has func(entry uint64) bool) Set {
 	var lacking []Extent
-	at := p.Address + uint64(len(p.Head))
-	for _, piece := range p.Pieces {
-		if piece.Entry == 0 || s.owner.IsHole(piece.Entry) {
+	at := s.Address + uint64(len(s.Head))
+	for _, piece := range s.Pieces {
+		if piece.Entry == 0 || !has(piece.Entry) {
 			lacking = append(lacking, Extent{at, at + piece.Len()}.Blocks())
 		}
 		at += piece.Len()
 	}
-	return p.wanted().Minus(SetOf(lacking...))
+	return Set{s.Blocks()}.Minus(SetOf(lacking...))
 }

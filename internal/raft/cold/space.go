@@ -44,6 +44,10 @@ type Space struct {
 	recipes        []recipe
 	recipesThrough uint64
 
+	// replaced is kept until each missing block is among those that other members have vouched for.
+	replaced *Replaced
+	vouched  Set
+
 	// released are kept in the files too, each until the log has synced the record that let it go.
 	released []Set
 	// untidy may be in files, and is probably dead.
@@ -126,6 +130,7 @@ func (s *Space) Open(owner Owner, m Manifest) {
 	s.release(s.stored.Minus(m.Stored))
 	s.setStored(m.Stored)
 	s.owner, s.missing, s.damaged = owner, m.Missing, s.damaged.Intersect(m.Stored)
+	s.setReplaced(m.Replaced)
 	s.dropPending(func(*Spill) bool { return true })
 	for _, spill := range m.Pending {
 		s.pending = append(s.pending, &pendingSpill{Spill: spill, blocks: spill.Blocks()})
@@ -146,7 +151,7 @@ func (s *Space) Erase() {
 // Spill has some bytes written. Until they are, the replica's log must retain their
 // entries, which Manifest.WithEntries sees to.
 func (s *Space) Spill(spill *Spill) {
-	if slices.ContainsFunc(spill.Pieces, func(p Piece) bool { return p.Entry == 0 }) {
+	if spill.CopiesBlocks() {
 		spill = s.bypassPending(spill)
 	}
 	s.pending = append(s.pending, &pendingSpill{Spill: spill, blocks: spill.Blocks()})
@@ -181,6 +186,9 @@ func (s *Space) pendingAt(address uint64) *pendingSpill {
 // Manifest returns all that the space holds now. It is quick.
 func (s *Space) Manifest() Manifest {
 	m := Manifest{Stored: s.stored, Missing: s.missing}
+	if len(s.Unvouched()) > 0 {
+		m.Replaced = s.replaced
+	}
 	for _, p := range s.pending {
 		m.Pending = append(m.Pending, p.Spill)
 	}
@@ -207,6 +215,7 @@ func (s *Space) Release(all, kept Manifest) {
 	s.release(dead.Intersect(s.stored))
 	s.setStored(s.stored.Minus(dead))
 	s.missing, s.damaged = s.missing.Minus(dead), s.damaged.Minus(dead)
+	s.setReplaced(kept.Replaced)
 	for _, p := range s.pending {
 		if _, isInManifest := dropped[p.Spill]; isInManifest && p.stuck {
 			p.dead = Set{p.blocks}.Minus(kept.live)

@@ -12,7 +12,6 @@ import (
 	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
-	"github.com/drover-mq/drover/test/known"
 )
 
 func TestAPacedCopyComesOnceAndMostlyFromTheDepartingMember(t *testing.T) {
@@ -349,7 +348,6 @@ func TestACopyThatReturnsToASnapshotKeepsTheOnlySoundCopyOfAMessage(t *testing.T
 }
 
 func TestACopyOnANearlyFullDiskKeepsTheOnlySoundCopyOfAMessage(t *testing.T) {
-	known.Bug(t, "snapshot-frees-the-only-sound-copy", "not within 1m0s: a whole copy")
 	c := newCluster(t, 1)
 	number := c.spillWithout()
 	c.rot(c.a, number, 100)
@@ -359,6 +357,48 @@ func TestACopyOnANearlyFullDiskKeepsTheOnlySoundCopyOfAMessage(t *testing.T) {
 	c.await("a snapshot", 5*time.Second, c.b.replica().Filling)
 	c.b.disk.SetCapacity(1 << 30)
 	c.finish(c.b, time.Minute)
+}
+
+func TestACopyKeepsTheOnlySoundCopyOfAMessageThroughRestartsAndFurtherSnapshots(t *testing.T) {
+	c := newCluster(t, 1)
+	number := c.spillWithout()
+	c.rot(c.a, number, 100)
+	c.rot(c.c, number, 100)
+	c.b.limit = 1
+	for range 2 {
+		c.start(c.b)
+		c.await("a snapshot", 5*time.Second, func() bool { return c.b.queue.end() == c.a.queue.end() })
+		c.RunFor(time.Second)
+		c.spillWithout()
+	}
+	c.b.limit = 0
+	c.start(c.b)
+	c.RunFor(time.Second)
+	if c.finish(c.b, time.Minute); c.b.replica().Cold().KeepsReplaced() {
+		t.Error("the copy is whole, and still keeps what the snapshots replaced")
+	}
+}
+
+func TestACopyWithoutRoomFreesWhatASnapshotReplacedOnceTheOthersCanReadEveryBlock(t *testing.T) {
+	for name, isDamaged := range map[string]bool{"as they can": false, "after it has mended them": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			number := c.spillWithout()
+			if isDamaged {
+				c.rot(c.a, number, 100)
+				c.rot(c.c, number, 100)
+			}
+			c.b.disk.SetFull(true)
+			c.start(c.b)
+			c.await("a snapshot", 5*time.Second, c.b.replica().Cold().KeepsReplaced)
+			c.await("the freeing", time.Minute, func() bool { return c.b.replica().Stream().Bytes() < backlogEntries*cold.BlockBytes/2 })
+			if c.b.received() > 0 {
+				t.Errorf("%d bytes were sent to a full disk", c.b.received())
+			}
+			c.b.disk.SetFull(false)
+			c.finish(c.b, time.Minute)
+		})
+	}
 }
 
 // beginEraWhileFilling leaves c filling slowly, and b lost for good. a has lost power, and goes on without b.

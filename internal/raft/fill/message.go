@@ -47,6 +47,8 @@ func readHeader(in *wire.Reader) header {
 type request struct {
 	header
 	blocks cold.Extent
+	// check asks the member to read the blocks, and only to say whether they are sound.
+	check bool
 	// entries is ascending. Those up to applied are committed, and may have no term.
 	applied uint64
 	entries []rejoin.EntryID
@@ -55,7 +57,7 @@ type request struct {
 }
 
 func (q request) encode() []byte {
-	b := wire.Uint(wire.Uint(q.header.append(kindRequest), q.blocks.From), q.blocks.To)
+	b := wire.Bool(wire.Uint(wire.Uint(q.header.append(kindRequest), q.blocks.From), q.blocks.To), q.check)
 	b = wire.Count(wire.Uint(q.blocking.Append(b), q.applied), len(q.entries))
 	for _, e := range q.entries {
 		b = e.Append(b)
@@ -64,7 +66,8 @@ func (q request) encode() []byte {
 }
 
 func readRequest(in *wire.Reader) request {
-	q := request{header: readHeader(in), blocks: cold.Extent{From: in.Uint(), To: in.Uint()}, blocking: rejoin.ReadEntryID(in), applied: in.Uint()}
+	q := request{header: readHeader(in), blocks: cold.Extent{From: in.Uint(), To: in.Uint()}, check: in.Bool()}
+	q.blocking, q.applied = rejoin.ReadEntryID(in), in.Uint()
 	for range min(in.Count(), requestEntriesMax) {
 		q.entries = append(q.entries, rejoin.ReadEntryID(in))
 	}
@@ -100,6 +103,8 @@ type answer struct {
 	entries  []raftpb.Entry // with the terms that they were asked for by
 	blocks   []byte         // which end at through
 	remnants []remnant
+	// soundBytes stands for blocks in the answer to a check.
+	soundBytes uint64
 
 	verdict verdict
 	// ownEra is that of the last entry that the member has applied.
@@ -122,7 +127,7 @@ type remnant struct {
 
 // encode leaves out the blocks, which follow it without being copied.
 func (a answer) encode() []byte {
-	b := wire.Count(wire.Uint(a.header.append(kindAnswer), a.through), len(a.entries))
+	b := wire.Count(wire.Uint(wire.Uint(a.header.append(kindAnswer), a.through), a.soundBytes), len(a.entries))
 	for _, e := range a.entries {
 		b = wire.Bytes(append(wire.Uint(wire.Uint(b, e.Index), e.Term), byte(e.Type)), e.Data)
 	}
@@ -137,7 +142,7 @@ func (a answer) encode() []byte {
 }
 
 func readAnswer(in *wire.Reader) answer {
-	a := answer{header: readHeader(in), through: in.Uint()}
+	a := answer{header: readHeader(in), through: in.Uint(), soundBytes: in.Uint()}
 	for range min(in.Count(), requestEntriesMax) {
 		a.entries = append(a.entries, raftpb.Entry{Index: in.Uint(), Term: in.Uint(), Type: raftpb.EntryType(in.Byte()), Data: in.Bytes()})
 	}

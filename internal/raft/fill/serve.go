@@ -44,6 +44,11 @@ func serveBlocks(r *multiraft.Replica, q request, a *answer, reply func()) {
 		return
 	}
 	run, found := r.Cold().Readable(q.blocks)
+	read := r.Cold().Read
+	// What is remade vouches for nothing, or two copies could each free theirs on the other's word.
+	if remade, ok := r.Cold().Remakable(q.blocks); ok && !q.check && (!found || remade.From < run.From) {
+		run, found, read = remade, true, r.Cold().Remake
+	}
 	if !found {
 		run = cold.Extent{From: q.blocks.To, To: q.blocks.To}
 	}
@@ -55,10 +60,13 @@ func serveBlocks(r *multiraft.Replica, q request, a *answer, reply func()) {
 			reply()
 			return
 		}
-		r.Cold().Read(run, func(data []byte, err error) {
+		read(run, func(data []byte, err error) {
 			a.through, a.blocks = run.From+uint64(len(data)), data
 			if err != nil {
 				a.through += cold.BlockBytes // Only that block is known to be bad.
+			}
+			if q.check {
+				a.blocks, a.soundBytes = nil, uint64(len(data))
 			}
 			reply()
 		})

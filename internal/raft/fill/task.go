@@ -145,7 +145,11 @@ func (t *task) explain() string {
 
 // mayAsk lets a stopped copy without room ask for entries. Until it runs again it cannot learn
 // that the bodies which it has, and those that it lacks, are dead.
-func (t *task) mayAsk() bool { return t.hasRoom || t.replica.AwaitsRepair() }
+func (t *task) mayAsk() bool { return t.hasRoom || t.replica.AwaitsRepair() || t.mustCheck() }
+
+// mustCheck reports whether the copy has no room for its blocks, and keeps what they replace. It
+// then has the other members read them, since it may free that room once they have a sound copy of each.
+func (t *task) mustCheck() bool { return !t.hasRoom && len(t.replica.Cold().Unvouched()) > 0 }
 
 // next plans a request, or returns nil if there is none to make now.
 func (t *task) next() *asked {
@@ -157,9 +161,14 @@ func (t *task) next() *asked {
 		t.beginRound()
 	}
 	sources := t.rankSources()
-	q := t.nextEntries(sources)
+	var q *asked
+	if t.hasRoom || t.replica.AwaitsRepair() {
+		q = t.nextEntries(sources)
+	}
 	if q == nil && t.hasRoom {
-		q = t.nextBlocks(sources)
+		q = t.nextBlocks(sources, t.replica.Cold().Holes())
+	} else if q == nil {
+		q = t.nextBlocks(sources, t.replica.Cold().Unvouched())
 	}
 	switch {
 	case q != nil:
@@ -248,8 +257,8 @@ func (t *task) name(index uint64) rejoin.EntryID {
 }
 
 // nextBlocks takes damage oldest first, since consumers may be waiting for it.
-func (t *task) nextBlocks(sources []*source) *asked {
-	holes, chunk := t.replica.Cold().Holes().Minus(t.open), uint64(t.service.opts.ChunkBlocks)*cold.BlockBytes
+func (t *task) nextBlocks(sources []*source, holes cold.Set) *asked {
+	holes, chunk := holes.Minus(t.open), uint64(t.service.opts.ChunkBlocks)*cold.BlockBytes
 	for _, m := range sources {
 		unasked := holes.Minus(m.blocks)
 		if len(unasked) == 0 {
@@ -262,7 +271,7 @@ func (t *task) nextBlocks(sources []*source) *asked {
 		}
 		e.To = min(e.To, e.From+chunk)
 		t.open = t.open.Union(cold.Set{e})
-		return &asked{request: request{blocks: e}, task: t, source: m}
+		return &asked{request: request{blocks: e, check: !t.hasRoom}, task: t, source: m}
 	}
 	return nil
 }
@@ -300,6 +309,10 @@ func (t *task) store(a answer) {
 	}
 	t.storeBlocks(a.through-uint64(len(a.blocks)), a.blocks)
 	t.storeEntries(a.entries)
+	if sound := (cold.Extent{From: a.through - a.soundBytes, To: a.through}); a.soundBytes > 0 && wholeBlocks(sound) {
+		t.replica.Cold().Vouch(cold.Set{sound})
+		t.advanced()
+	}
 }
 
 func (t *task) storeBlocks(address uint64, data []byte) {

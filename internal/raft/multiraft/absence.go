@@ -1,9 +1,15 @@
 package multiraft
 
-import "time"
+import (
+	"slices"
+	"time"
 
-// A member that returns to a snapshot must not drop entries which may be the last sound copy of a message.
-// So while one is away, checkpoints say how the entries that it may have were spilled (cold/recipe.go).
+	"github.com/drover-mq/drover/internal/raft/cold"
+)
+
+// A member that returns to a snapshot must not drop what may be the last sound copy of a message. So it keeps
+// what the snapshot replaces until it has the new blocks (cold/replaced.go). And while it is away, the others'
+// checkpoints say how the entries that it may have were spilled, so that it can make those blocks (cold/recipe.go).
 
 // returnGrace is how long a member that has returned may take to get its snapshot.
 const returnGrace = time.Minute
@@ -39,15 +45,61 @@ func (r *Replica) reviewAbsence() {
 	}
 }
 
-// keepSpilledEntries has the replica write for itself the pages of a snapshot that it has entries for.
-// It needs the room for those entries beside all that it lacks, since they stay until their page is whole.
-func (r *Replica) keepSpilledEntries(d *decoded) {
-	m := d.image.manifest
-	if len(m.Missing) == 0 || !r.host.log.Room().Allows(m.MissingBytes()) {
+// keepReplaced adds to a snapshot what the replica holds now, if the snapshot calls for blocks that it lacks.
+func (r *Replica) keepReplaced(d *decoded) {
+	m := &d.image.manifest
+	if len(m.Missing) == 0 {
 		return
 	}
-	d.image.manifest = r.cold.Remake(m, r.stream.Shares(d.Snapshot))
-	if len(d.image.manifest.Pending) > len(m.Pending) {
-		d.Live, d.Bodies = d.image.manifest.WithEntries(d.Live), nil // The bodies were the first of the old list.
+	if m.Replaced = r.cold.Replace(*m, r.sourcesOf(d)); m.Replaced != nil {
+		d.Live, d.Bodies = m.WithEntries(d.Live), nil // The bodies were the first of the old list.
 	}
+}
+
+// sourcesOf returns all that the replica holds, and that may have gone into a snapshot's pages. Most
+// queues never copy a message from one page to another, and then the old blocks need no room beside the new.
+func (r *Replica) sourcesOf(d *decoded) (held cold.Replaced) {
+	if r.machine.LiveBytes() == 0 && !r.cold.KeepsReplaced() {
+		return cold.Replaced{Entries: r.stream.Shared(d.Snapshot, r.applied)}
+	}
+	held.Entries = r.stream.Shared(d.Snapshot, 0)
+	own := r.cold.Manifest()
+	if d.image.respilledAt > r.applied || slices.ContainsFunc(own.Pending, (*cold.Spill).CopiesBlocks) {
+		c, _ := r.stream.LoadCheckpoint() // Without it the heads of the pages still name most messages.
+		old, _ := decodeImage(c.State)
+		held.Blocks, held.State = own.Stored, old.state
+	}
+	return held
+}
+
+// mayDropReplaced reports whether a checkpoint would now let go of what a snapshot replaced.
+func (r *Replica) mayDropReplaced() bool {
+	return r.cold.KeepsReplaced() && len(r.cold.Unvouched()) == 0
+}
+
+// SetReplacedAside copies what a snapshot replaced to where an operator can salvage it, and then lets go of it.
+// It fails while an earlier call is under way.
+func (r *Replica) SetReplacedAside(done func(ok bool)) {
+	if r.settingAside {
+		done(false)
+		return
+	}
+	r.settingAside = true
+	unvouched := r.cold.Unvouched()
+	finish := func(name string, err error) {
+		if r.settingAside = false; err != nil {
+			r.host.opts.Log.Warn("cannot set aside what a snapshot replaced", "queue", r.label, "cause", err)
+		} else {
+			r.host.opts.Log.Warn("set aside what a snapshot replaced; `drover inspect` can salvage its messages", "queue", r.label, "name", name)
+			r.cold.Vouch(unvouched)
+		}
+		done(err == nil)
+	}
+	r.stream.SetAside("its messages in the state `replaced` may include those that were given up", func(name string, err error) {
+		if err != nil {
+			finish(name, err)
+			return
+		}
+		r.cold.SetReplacedAside(name, func(err error) { finish(name, err) })
+	})
 }

@@ -32,6 +32,8 @@ type checkpoints struct {
 	// is released before it is written.
 	saving  *frozen
 	absence absence
+	// respilledAt is the last entry that had messages copied from one page to another. It is the same on every copy.
+	respilledAt uint64
 }
 
 func (r *Replica) checkpointIfDue() {
@@ -60,7 +62,7 @@ func (r *Replica) worthCheckpoint(liveBytes int64) bool {
 	// back at once, so they are held to a closer bound.
 	freed := r.peakBytes - liveBytes
 	switch {
-	case r.checkpointSoon, freed > r.peakBytes/4+least/8:
+	case r.checkpointSoon, r.mayDropReplaced(), freed > r.peakBytes/4+least/8:
 		return true
 	case r.filledBytes > max(8*least, 16*stateBytes): // A restart fetches again what no checkpoint has.
 		return true
@@ -129,7 +131,12 @@ func (r *Replica) save(f *frozen, keepFrom uint64) {
 
 // Spill has some of what the machine has applied written to cold files. The machine's
 // state may refer to those addresses from now on.
-func (r *Replica) Spill(s *cold.Spill) { r.cold.Spill(s) }
+func (r *Replica) Spill(s *cold.Spill) {
+	if s.CopiesBlocks() {
+		r.respilledAt = r.applied
+	}
+	r.cold.Spill(s)
+}
 
 // Cold is the replica's share of the cold files.
 func (r *Replica) Cold() *cold.Space { return r.cold }

@@ -21,8 +21,8 @@ import (
 //
 // Invariant: whatever is committed was acknowledged by a majority that lacked no body.
 // So a majority holds every live body, whichever copies are filling, and one of any
-// majority can be elected. For the same reason a replica may drop what it holds when it
-// installs a snapshot: some other majority committed that snapshot.
+// majority can be elected. For the same reason only damage makes it matter what a replica held
+// before it installed a snapshot (absence.go): some other majority committed that snapshot.
 //
 // Damage is another matter. A replica that has had a body, and lost it, goes on counting.
 // Its disk has failed, and a group that stopped for that could not even purge the message.

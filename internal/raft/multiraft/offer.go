@@ -54,6 +54,7 @@ func (r *Replica) makeOffer(f *remote, patience time.Duration) {
 		r.lead.setTarget(f) // A new leader's state can be well behind what is committed.
 	}
 	state := r.freeze()
+	state.manifest.Replaced = nil
 	h.convert(state.roughBytes, state.encode, func() {
 		snapshot := r.stream.Snapshot(state.checkpoint)
 		r.stream.Fetch(snapshot.Live, inlineBytesMax, func(bodies [][]byte, _ error) {

@@ -49,12 +49,13 @@ type image struct {
 	label         Label
 	prior, config member.Config // see membership
 	lineage       lineage
-	filling       bool // see filling.go
+	filling       bool   // see filling.go
+	respilledAt   uint64 // see checkpoints
 	manifest      cold.Manifest
 	state         []byte // the machine's
 }
 
-const imageVersion = 5
+const imageVersion = 6
 
 func (im image) encode() []byte {
 	return append(im.manifest.Append(im.head()), im.state...)
@@ -64,7 +65,7 @@ func (im image) encode() []byte {
 func (im image) head() []byte {
 	b := make([]byte, 0, 128)
 	b = wire.Bytes(wire.Bytes(wire.Bytes(append(b, imageVersion), im.label.VHost), im.label.Name), im.label.Declaration)
-	return wire.Bool(im.lineage.append(im.config.Append(im.prior.AppendOptional(b))), im.filling)
+	return wire.Uint(wire.Bool(im.lineage.append(im.config.Append(im.prior.AppendOptional(b))), im.filling), im.respilledAt)
 }
 
 func decodeImage(b []byte) (image, error) {
@@ -73,7 +74,7 @@ func decodeImage(b []byte) (image, error) {
 		return image{}, fmt.Errorf("snapshot version %d: %w", v, wal.ErrNewerFormat)
 	}
 	im := image{label: Label{in.Text(), in.Text(), in.Text()}, prior: member.ReadOptionalConfig(in), config: member.ReadConfig(in), lineage: readLineage(in)}
-	im.filling, im.manifest = in.Bool(), cold.ReadManifest(in)
+	im.filling, im.respilledAt, im.manifest = in.Bool(), in.Uint(), cold.ReadManifest(in)
 	im.state = in.Take(in.Len())
 	return im, in.Err()
 }
@@ -110,7 +111,7 @@ func (r *Replica) freeze() *frozen {
 	if r.fill != nil && r.fill.ending {
 		f.ends = r.fill
 	}
-	f.head = image{label: r.label, prior: r.members.prior, config: r.Config(), lineage: r.lineage, filling: r.fill != f.ends}.head()
+	f.head = image{label: r.label, prior: r.members.prior, config: r.Config(), lineage: r.lineage, filling: r.fill != f.ends, respilledAt: r.respilledAt}.head()
 	f.roughBytes, f.encodeState = r.machine.Snapshot()
 	f.manifest = r.cold.Manifest()
 	f.roughBytes += f.manifest.RoughBytes()
@@ -156,7 +157,7 @@ func (h *Host) decode(id ident.Group, s wal.Snapshot) decoded {
 // that it has, and the rest are holes. If mayFill is false they count as damage: see filling.go.
 func (r *Replica) install(d decoded, hard raftpb.HardState, mayFill bool) {
 	d.image.manifest = r.cold.Localize(d.image.manifest)
-	r.keepSpilledEntries(&d)
+	r.keepReplaced(&d)
 	lacks := len(d.image.manifest.Missing) > 0 || r.stream.WouldLack(d.Snapshot)
 	d.image.filling = r.fill != nil || mayFill && lacks
 	d.State = d.image.encode()
@@ -178,7 +179,7 @@ func (r *Replica) restore(d decoded) {
 	r.cold.Open(coldOwner{r}, d.image.manifest)
 	r.label, r.applied, r.appliedTerm = d.image.label, d.Index, d.Term
 	r.checkpointed, r.saving = d.Index, nil
-	r.lineage = d.image.lineage
+	r.lineage, r.respilledAt = d.image.lineage, d.image.respilledAt
 	r.members.set(d.image.prior, d.image.config)
 	if len(d.image.manifest.Recipes) > 0 {
 		r.absence = absence{through: d.Index, until: r.host.loop.Now() + returnGrace}

@@ -54,10 +54,13 @@ func (s *Stream) agreedThrough(snap Snapshot) uint64 {
 	return index
 }
 
-// Shares returns a test of whether an entry is one that Install could keep, and is not known to be damaged.
-func (s *Stream) Shares(snap Snapshot) func(index uint64) bool {
-	agreed := s.agreedThrough(snap)
-	return func(index uint64) bool { return index <= agreed && s.Retains(index) && !s.IsHole(index) }
+// Shared returns, ascending, the entries after one that Install could keep, and that are not known to be damaged.
+func (s *Stream) Shared(snap Snapshot, after uint64) []uint64 {
+	agreed, indexes := s.agreedThrough(snap), slices.Clone(s.held.indexes)
+	for index := s.first; index <= agreed; index++ {
+		indexes = append(indexes, index)
+	}
+	return slices.DeleteFunc(indexes, func(index uint64) bool { return index <= after || index > agreed || s.IsHole(index) })
 }
 
 // WouldLack reports whether Install would leave the stream without an entry that it does not lack now.

@@ -78,11 +78,18 @@ func (s *server) salvage(r *http.Request) (any, error) {
 	if req.Accept != doc.Digest {
 		return doc, nil
 	}
-	awaited := slices.DeleteFunc(slices.Clone(doc.Unheard), func(n string) bool { return slices.Contains(req.Without, n) })
+	awaited := func(nodes []ident.Node) string {
+		names := nodeNames(nodes, s.metadata.Cluster().NodeName)
+		return strings.Join(slices.DeleteFunc(names, func(n string) bool { return slices.Contains(req.Without, n) }), ",")
+	}
 	if survey.Loses() {
-		if names := strings.Join(awaited, ","); names != "" {
+		if names := awaited(survey.Unheard); names != "" {
 			return nil, web.Errorf(http.StatusConflict, "the copies on %s are silent or far behind, and may have what the others have lost. "+
 				"Start those that are down, which may be all that it takes. To give them up, add --without %[1]s", names)
+		}
+		if names := awaited(survey.SetAside()); names != "" {
+			return nil, web.Errorf(http.StatusConflict, "the copies on %s keep older files that may have what the others have lost, and have not set them aside. "+
+				"Their logs say why. Make room on those disks if need be, and try again. To give those files up, add --without %[1]s", names)
 		}
 		// The record comes first: there must be no loss without one.
 		note := meta.Note{By: requester(r), Action: fmt.Sprintf("salvage %s, and give up %s", req.Queue, doc.Loss()), Nodes: doc.Unheard}

@@ -74,6 +74,9 @@ func (r *rig) salvage(q *meta.Queue, between func()) (messages, entries int) {
 		if !s.Damaged {
 			return messages, entries
 		}
+		if failed := s.SetAside(); len(failed) > 0 {
+			r.Fatalf("%v cannot set their older files aside", failed)
+		}
 		if err := s.Accept(); !errors.Is(err, salvage.ErrChanged) {
 			messages, entries = messages+s.Messages, entries+len(s.Entries)
 		}

@@ -17,6 +17,9 @@ const (
 	// Unknown messages are not known to be committed, or follow damage. They may have been
 	// settled or refused, or may be repeats.
 	Unknown State = "unknown"
+	// Replaced messages are what a copy held before a snapshot. It keeps them until it has caught up,
+	// in case the others have lost one. Most have been settled since, or are repeats.
+	Replaced State = "replaced"
 )
 
 // Message is one line of a salvage file.

@@ -117,6 +117,37 @@ func (r *reader) run() {
 		}
 	}
 	r.takeRestOfLog()
+	if manifest.Replaced != nil {
+		r.takeReplaced(manifest.Replaced, read)
+	}
+}
+
+// takeReplaced passes over what cannot be read, since the queue is not known to need any of it.
+func (r *reader) takeReplaced(old *cold.Replaced, read func(cold.Piece) []byte) {
+	taken := map[cold.Piece]bool{}
+	takePaged := func(m queue.Message) {
+		if p := m.Piece(); p.Entry == 0 && !taken[p] {
+			if payload := read(p); payload != nil {
+				taken[p] = true
+				r.take(Replaced, payload)
+			}
+		}
+	}
+	if q, err := queue.Restore(old.State); err == nil {
+		for m := range q.Messages(read) {
+			takePaged(m)
+		}
+	}
+	for _, blocks := range old.Blocks {
+		for m := range queue.PagedMessages(blocks, read) {
+			takePaged(m)
+		}
+	}
+	for _, index := range old.Entries {
+		for payload := range queue.Published(r.entryData(index)) {
+			r.take(Replaced, payload)
+		}
+	}
 }
 
 // entryData returns nil if the entry cannot be read, or is a change of members.

@@ -154,7 +154,18 @@ func (s *Survey) Digest() string {
 	return fmt.Sprintf("%016x", h.Sum64())
 }
 
-// Accept takes the next step.
+// SetAside has each copy set aside what a snapshot replaced, since that may include messages which are about
+// to be given up. It returns the nodes that have not done so.
+func (s *Survey) SetAside() (failed []ident.Node) {
+	for _, c := range s.copies {
+		if c.KeepsReplaced && len(s.Pieces) > 0 && !s.ask(c.node, wreck.Question{Verb: wreck.SetAside, Group: s.group}).OK {
+			failed = append(failed, c.node)
+		}
+	}
+	return failed
+}
+
+// Accept takes the next step. SetAside comes first.
 func (s *Survey) Accept() (err error) {
 	switch {
 	case len(s.Entries) > 0:

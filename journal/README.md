@@ -110,7 +110,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
-| [if-unused-after-fence](bug-if-unused-after-fence.md) | A delete with `if-unused` deletes a queue whose only consumer is on a node that is paused or cut off |
 | [get-after-cut](bug-get-after-cut.md) | A get that was sent into a cut can take one message from a later consumer, which then sees a gap |
 | [kernel-sends-after-a-repeat](bug-kernel-sends-after-a-repeat.md) | An unflagged delivery that waits in a node's kernel can reach a slow client after its flagged repeat has reached another |
 | [blackout-waits-for-long-dead-nodes](bug-blackout-waits-for-long-dead-nodes.md) | After a blackout, a queue waits for a node that had died long before, although two of its three copies are back |
@@ -149,6 +148,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [global-prefetch-crowd](bug-global-prefetch-crowd.md) | Any user could freeze a node for 13 s with thousands of consumers under one global prefetch count |
 | [half-closed-request-answered-as-done](bug-half-closed-request-answered-as-done.md) | A user's deletion could be answered with 200 though nothing was done |
 | [hanging-up-escapes-bounds](bug-hanging-up-escapes-bounds.md) | A user who hung up on each HTTP request could take a node past its memory limit |
+| [if-unused-after-fence](bug-if-unused-after-fence.md) | A delete with `if-unused` deleted a queue whose only consumer was on a node that was paused or cut off |
 | [import-misplaces-policies](bug-import-misplaces-policies.md) | After an import, queues dropped confirmed messages under a policy that was not theirs |
 | [init-founds-a-second-cluster](bug-init-founds-a-second-cluster.md) | A repeated `drover init` founded a second cluster, and the messages that it confirmed were stranded |
 | [init-with-only-itself-to-ask](bug-init-with-only-itself-to-ask.md) | A repeated `drover init` founded a second cluster on a replaced first node that was cut off, if its `--join` named only itself |

@@ -1,26 +1,29 @@
-# A delete with `if-unused` deletes a queue whose only consumer is on a node that is paused or cut off.
+# A delete with `if-unused` deleted a queue whose only consumer was on a node that was paused or cut off.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
-In a test only. The consumer stays connected and never cancels. Its node is silent for long enough to be fenced, another client deletes the queue if it is unused, and the queue goes with its messages.
-The consumer is sent `basic.cancel` when its node returns.
+In a test only. The consumer stayed connected and never cancelled. Its node was silent for long enough to be fenced, another client deleted the queue if it was unused, and the queue went with its messages.
 
 ## Cause
 
-A fence ends a node's consumers, and `if-unused` counted only those that were left.
+A fence ends a node's consumers, and `if-unused` counted only those that were left. Only auto-delete and expiring queues [awaited their fenced consumers](bug-pause-deletes-queue.md).
 
 ## Fix
 
-Only in part. An auto-delete or expiring queue [awaits its fenced consumers](bug-pause-deletes-queue.md), and `if-unused` now counts those. Other queues keep no such list.
+Every queue awaits them, and the refusal says so. The leader no longer probes such a node every second. It sends nothing until the mesh says that the node is back, looks at its own
+clock every 30 s, and writes one entry at the end.
 
-What is left to try is to have every queue keep it. The leader of each would then probe a dead node every second for up to 5 minutes, and write an entry at the end. That needs a test with many queues first.
+A node that refuses connections has usually died, but a firewall does the same to one whose clients are still connected. So that case waits its 30 s too.
+
+A declare's count of consumers leaves the awaited ones out. AMQP defines it as the active consumers, and an application that has reconnected elsewhere would otherwise be counted twice.
 
 ## Test
 
-`queuehost`: `TestAQueueThatAwaitsAConsumerIsNotUnused`, and `TestAPlainQueueWhoseConsumerWasFencedIsNotUnused`, which is expected to fail.
+`queuehost`: `TestAPlainQueueWhoseConsumerWasFencedIsNotUnused`, `TestAQueueIsUnusedOnceItsConsumerCannotComeBack`, `TestAQueueIsUnusedOnceItsFencedConsumerHasLeft`, `TestAwaitingADeadGatewayCostsOneEntryAndNoProbe`.
 
 ## Cost
 
-After its consumer's node has died, `if-unused` is refused for an auto-delete or expiring queue until that node restarts, or for up to 5 minutes.
+After its consumer's node has died, `if-unused` is refused until that node restarts, for 30 s if only its process has ended, or for 5 minutes. A new leader starts that wait again. A plain delete does not wait.
+Each queue that had a consumer there writes one more entry. A result between nodes has a new code.

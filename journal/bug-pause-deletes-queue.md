@@ -28,4 +28,4 @@ The auto-delete queue of a dead node's consumer lasts 35 s or 5 minutes, and not
 
 ## Attack
 
-An independent check ran the pause again, and saw the first test fail without the fix. [A delete with `if-unused`](bug-if-unused-after-fence.md) did not await a fenced consumer, which is fixed only in part.
+An independent check ran the pause again, and saw the first test fail without the fix. [A delete with `if-unused`](bug-if-unused-after-fence.md) did not await a fenced consumer, which is fixed too.

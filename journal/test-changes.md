@@ -465,3 +465,9 @@ These tests grew a cluster from a founder whose `--join` named only itself, whic
 | The rig of `core` names `n0` and `n1` in `--join` | No check has changed. |
 | The simulator's and the black box's scenes with anchors | The founder names others while the cluster grows. Every later start names only the founder, as before, so the anchor is still all that can expose its first disk. |
 | The black box's `foundAlone` restarts the founder with its usual line | The disk that it keeps is copied before that, as it was. |
+## A delete with `if-unused` beside a node that refuses connections
+
+The case `if unused` of `TestADeleteOrAPurgeSeesWhatADeadGatewayHeld` killed the consumer's node, and required the delete to succeed within 2 s. To the queue that looks the same as a firewall
+before a node whose consumer is still connected, so it required [the bug](bug-if-unused-after-fence.md). The node now restarts too, and the limit and the answer are unchanged.
+`TestAQueueIsUnusedOnceItsConsumerCannotComeBack` has the node that stays dead, and requires both the refusal and its end. `testdata/returns.txt` shows the awaited consumer, and
+`deleteIfUnused` accepts the more exact error that wraps `ErrInUse`.

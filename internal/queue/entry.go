@@ -405,6 +405,7 @@ const (
 	Claimed        // Claim
 	Overtaken      // Purge, Seal: the claim has ended
 	Contested      // Inspect: another gateway has a firm claim, so ask again
+	Awaiting       // Seal: its only consumers are Awaited
 )
 
 // Result is the answer to a command. One without a Result went well.

@@ -225,8 +225,10 @@ func (q *Queue) inspect() Result {
 func (q *Queue) sealIf(unused, empty bool) Result {
 	ready := q.Length()
 	switch {
-	case unused && q.inUse():
+	case unused && len(q.consumers) > 0:
 		return Result{Code: InUse}
+	case unused && q.inUse():
+		return Result{Code: Awaiting}
 	case empty && ready+q.dead.len() > 0:
 		return Result{Code: NotEmpty}
 	}
@@ -333,9 +335,8 @@ func (q *Queue) takeBack(s *Session, d *Delivery) Message {
 func (q *Queue) evict(s *Session) {
 	for len(s.consumers) > 0 {
 		id := s.consumers[0].id
-		if q.unsubscribe(s, id); q.settings.AutoDelete || q.settings.Expires > 0 {
-			s.Awaited = append(s.Awaited, id)
-		}
+		q.unsubscribe(s, id)
+		s.Awaited = append(s.Awaited, id)
 	}
 	for d := range s.Deliveries(0) {
 		q.revoke(s, d, Return)

@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"errors"
+
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -79,6 +81,9 @@ func (ch *Channel) tryQueue(q *meta.Queue, refuse func(*amqp.Error), try attempt
 			refuse(amqp.Errorf(amqp.AccessRefused, "queue '%s' in vhost '%s' in exclusive use", q.Name, q.VHost))
 		case session.ErrInUse:
 			refuse(amqp.Errorf(amqp.PreconditionFailed, "queue '%s' in vhost '%s' in use", q.Name, q.VHost))
+		case session.ErrAwaited:
+			refuse(amqp.Errorf(amqp.PreconditionFailed, "queue '%s' in vhost '%s' in use by a consumer whose node is out of reach; "+
+				"that ends when the node is back, or after about 5 minutes at most", q.Name, q.VHost))
 		case session.ErrNotEmpty:
 			refuse(amqp.Errorf(amqp.PreconditionFailed, "queue '%s' in vhost '%s' not empty", q.Name, q.VHost))
 		default:
@@ -156,7 +161,7 @@ func (ch *Channel) seal(q *meta.Queue, o session.SealOptions, refuse func(*amqp.
 			return
 		}
 		ch.b.handle(q).Seal(o, ch.isOpen, func(dropped int, err error) {
-			if err == session.ErrInUse || err == session.ErrNotEmpty {
+			if errors.Is(err, session.ErrInUse) || err == session.ErrNotEmpty {
 				ch.b.metadata.Do(meta.ExpectSeal{Group: q.Group, Withdrawn: true}, func(meta.Result, error) {})
 			}
 			done(dropped, err)

@@ -16,9 +16,10 @@ import (
 // costs flagged repeats.
 const fenceAfter = 5 * time.Second
 
-// A fence does not say that a gateway's clients have left, so a queue that deletes itself when
-// it is unused awaits their consumers (queue.Session.Awaited). It stops once the gateway has
-// restarted, or once no client can still be connected.
+// A fence does not say that a gateway's clients have left, so a queue awaits their consumers
+// (queue.Session.Awaited), and is not deleted as unused meanwhile. It stops once the gateway has
+// restarted, or once no client can still be connected. Thousands of queues may await one dead
+// node, so they send it nothing until the mesh says that it is back.
 const (
 	// awaitRefusing is for a gateway that refuses connections. If that is only a firewall's doing, it has let its clients go by then.
 	awaitRefusing = 30 * time.Second
@@ -146,8 +147,10 @@ func (l *leader) judgeAwaited(k *link, s *queue.Session) {
 	case ended || waited >= awaitSilent || waited >= awaitRefusing && mesh.Refuses(k.gateway):
 		k.dismissed = true
 		l.add(queue.Op{Kind: queue.Dismiss, Gateway: k.gateway, Epoch: k.epoch}, true)
-	default:
+	case mesh.Alive(k.gateway):
 		l.wakeBy(l.now() + retryAfter)
+	default:
+		l.wakeBy(l.now() + awaitRefusing - waited%awaitRefusing)
 	}
 }
 
@@ -165,7 +168,9 @@ func (l *leader) tickLink(k *link, now time.Duration) {
 	if !k.watched {
 		return
 	}
-	if now >= k.sentAt+retryAfter && k.unsure(l.session(k.gateway, k.epoch)) {
+	onlyAwaited := !l.busy(k) && len(k.held) == 0
+	worthAsking := !onlyAwaited || l.host.mesh.Alive(k.gateway)
+	if worthAsking && now >= k.sentAt+retryAfter && k.unsure(l.session(k.gateway, k.epoch)) {
 		l.probe(k)
 	}
 	l.mark(k)

@@ -1,6 +1,7 @@
 package queuehost
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -150,7 +151,7 @@ func deleteIfUnused(t *testing.T, settings queue.Settings) {
 	var refusal error
 	w.nodes[4].queue.Seal(session.SealOptions{IfUnused: true}, always, func(_ int, err error) { refusal = err })
 	w.RunFor(10 * time.Second)
-	if w.sealed() || refusal != session.ErrInUse {
+	if w.sealed() || !errors.Is(refusal, session.ErrInUse) {
 		t.Errorf("a queue with a consumer was taken for unused: %v", refusal)
 	}
 }
@@ -160,8 +161,55 @@ func TestAQueueThatAwaitsAConsumerIsNotUnused(t *testing.T) {
 }
 
 func TestAPlainQueueWhoseConsumerWasFencedIsNotUnused(t *testing.T) {
-	known.Bug(t, "if-unused-after-fence", "taken for unused: <nil>")
 	deleteIfUnused(t, queue.Settings{})
+}
+
+// sealIfUnused asks from the fifth node, and returns the answer.
+func (w *world) sealIfUnused() (refusal error) {
+	w.t.Helper()
+	answered := false
+	w.nodes[4].queue.Seal(session.SealOptions{IfUnused: true}, always, func(_ int, err error) { answered, refusal = true, err })
+	w.await("an answer", 2*time.Second, func() bool { return answered })
+	return refusal
+}
+
+// A firewall can make a node refuse its peers while its clients are still connected, so that too takes a wait.
+func TestAQueueIsUnusedOnceItsConsumerCannotComeBack(t *testing.T) {
+	for name, fault := range map[string]struct {
+		do   func(*node)
+		wait time.Duration
+	}{
+		"refusing": {(*node).kill, awaitRefusing},
+		"silent":   {func(n *node) { n.loop.Pause() }, awaitSilent},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, _ := holding(t, queue.Settings{})
+			fault.do(w.nodes[3])
+			want(t, w.sealIfUnused() == session.ErrAwaited, "true")
+			w.RunFor(fault.wait - time.Second)
+			want(t, w.sealIfUnused() == session.ErrAwaited, "true")
+			w.RunFor(2 * time.Second)
+			want(t, []any{w.sealIfUnused(), w.sealed()}, "[<nil> true]")
+		})
+	}
+}
+
+func TestAQueueIsUnusedOnceItsFencedConsumerHasLeft(t *testing.T) {
+	w, c := holding(t, queue.Settings{})
+	w.fence(w.nodes[3])
+	c.Release(queue.Requeue)
+	w.nodes[3].loop.Resume()
+	w.RunFor(time.Second)
+	want(t, w.sealIfUnused(), "<nil>")
+}
+
+func TestAwaitingADeadGatewayCostsOneEntryAndNoProbe(t *testing.T) {
+	w, _ := holding(t, queue.Settings{})
+	w.fence(w.nodes[3])
+	w.RunFor(time.Second)
+	entries, probes := len(w.log), w.leader.host.probes
+	w.RunFor(2 * awaitSilent)
+	want(t, []any{len(w.log) - entries, w.leader.host.probes - probes, w.leader.machine.leader.timer.Pending()}, "[1 0 false]")
 }
 
 // The consume was sent before the cut, so the leader has it as it was first written.

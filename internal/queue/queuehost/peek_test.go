@@ -105,6 +105,9 @@ func TestADeleteOrAPurgeSeesWhatADeadGatewayHeld(t *testing.T) {
 			new(publisher).send(w.nodes[4], 1, 0)
 			w.await("a delivery", time.Second, w.nodes[3].consume(session.ConsumeOptions{}, false).has(1))
 			w.nodes[3].kill()
+			if c.name == "if unused" { // Only that shows at once that the consumer is gone.
+				w.nodes[3].restart()
+			}
 			var got []any
 			c.ask(w.nodes[4].queue, func(messages int, err error) { got = []any{messages, err} })
 			w.await("an answer", 2*time.Second, func() bool { return got != nil })

@@ -19,6 +19,7 @@ package session
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -50,6 +51,8 @@ var (
 	// ErrInUse and ErrNotEmpty refuse a conditional Seal.
 	ErrInUse    = errors.New("queue has consumers")
 	ErrNotEmpty = errors.New("queue has messages")
+	// ErrAwaited is ErrInUse for a queue whose only consumers are on nodes that it has fenced.
+	ErrAwaited = fmt.Errorf("%w on nodes that are out of reach", ErrInUse)
 	// ErrTimedOut ends a consumer, whose deliveries the queue has taken back.
 	ErrTimedOut = errors.New("delivery was not settled in time")
 )

@@ -256,7 +256,7 @@ func (s *session) update(from ident.Node, u *protocol.Update, deliveries *wire.R
 }
 
 var codeErrors = [...]error{
-	queue.Full: ErrRejected, queue.Exclusive: ErrExclusive, queue.InUse: ErrInUse, queue.NotEmpty: ErrNotEmpty,
+	queue.Full: ErrRejected, queue.Exclusive: ErrExclusive, queue.InUse: ErrInUse, queue.Awaiting: ErrAwaited, queue.NotEmpty: ErrNotEmpty,
 }
 
 // advance answers the commands through a number.

@@ -110,7 +110,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
-| [get-after-cut](bug-get-after-cut.md) | A get that was sent into a cut can take one message from a later consumer, which then sees a gap |
 | [kernel-sends-after-a-repeat](bug-kernel-sends-after-a-repeat.md) | An unflagged delivery that waits in a node's kernel can reach a slow client after its flagged repeat has reached another |
 | [blackout-waits-for-long-dead-nodes](bug-blackout-waits-for-long-dead-nodes.md) | After a blackout, a queue waits for a node that had died long before, although two of its three copies are back |
 | [steps-between-sizes](bug-steps-between-sizes.md) | While a queue changes its number of copies, or moves several at once, failures can stop it that would not have before or after |
@@ -142,6 +141,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [founded-on-one-disk](bug-founded-on-one-disk.md) | A durable queue that was declared as an outage ended had one copy, and lost its messages with that disk |
 | [founder-serves-alone](bug-founder-serves-alone.md) | The first node's old disk served as a cluster of one, and what it confirmed was lost |
 | [full-catalog-stops-other-vhosts](bug-full-catalog-stops-other-vhosts.md) | A user who filled the catalog stopped the declarations of other vhosts |
+| [get-after-cut](bug-get-after-cut.md) | A get that was sent into a cut took one message from a later consumer, which then saw a gap |
 | [ghost-after-cut](bug-ghost-after-cut.md) | After a heal, a consumer that had left took messages from its successor, which saw gaps |
 | [given-up-copy-deletes-queue](bug-given-up-copy-deletes-queue.md) | A copy that a recovery had given up deleted the recovered queue when its node was started |
 | [given-up-copy-erased-with-its-queue](bug-given-up-copy-erased-with-its-queue.md) | Messages that were promised for salvage were erased, if their queue had been deleted since |

@@ -1,25 +1,31 @@
-# A get that was sent into a cut can take one message from a later consumer, which then sees a gap.
+# A get that was sent into a cut took one message from a later consumer, which then saw a gap.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
-In a test only. A client asks a node that has just been cut off, gives up, and subscribes at another. The cut also loses its close. After the heal the get takes a message,
-which comes back flagged once the node has found the connection closed. Nothing is lost, but later messages may have passed it.
+In a test only. A client asked a node that had just been cut off, gave up, and subscribed at another. The cut also lost its close. After the heal the get took a message,
+which came back flagged once the node had found the connection closed. With auto-ack it would not have come back.
 
 ## Cause
 
-The get never reached the queue, so no fence concerned it, and only a fence makes a get [wait for a sign of its client](bug-ghost-after-cut.md).
+The get never reached the queue, so no fence concerned it, and only a fence made a get [wait for a sign of its client](bug-ghost-after-cut.md).
+A get or a consumer that spent the cut waiting for the metadata, to find its queue, had the same fault.
 
 ## Fix
 
-None yet. A consumer that is slow to start is now paused until its client answers, but a get cannot be paused. What is left to try is to cancel a get that has waited for a second,
-and to ask again once the queue and then the client have answered, within the get's old time limit. That changes every get that meets an election, and there was no time to test it.
+A get that has gone unanswered for a second is withdrawn. If it was sent, a cancel follows it, and the leader's barrier drops the two together. It asks again once the queue and then the client
+have answered, within its old 30 s. Each further try gets as much more time as the get has waited so far, or a slow queue could never answer one.
+
+A get or a consumer that reaches its session a second late waits for its client first.
+
+A client that gives up within about a second is not noticed. It is then a competing consumer, like any that has walked away from an open connection.
 
 ## Test
 
-`queuehost`: `TestAGetThatBeganInACutTakesNothingUntilItsClientAnswers`, which is expected to fail.
+`queuehost`: `TestAGetThatBeganInACutTakesNothingUntilItsClientAnswers`, `TestAGetThatBeganInACutIsServedOnceItsClientAnswers`, `TestAGetOutlastsAQueueThatIsSlowOrHasNoLeader`, `TestAGetThatWasWithdrawnFailsAtItsOldTime`.
+`broker`: `TestAClientThatLeftDuringASlowLookupTakesNothing`, `TestAClientThatWaitsThroughASlowLookupIsServed`.
 
 ## Cost
 
-None.
+A get that meets an election or a slow queue takes one more commit and 25 to 100 ms more, or up to 1.3 s more without heartbeats. If it had been given a message that competitors have since passed, that comes flagged.

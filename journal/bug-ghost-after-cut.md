@@ -14,7 +14,7 @@ A node that thawed before it was fenced could likewise tell the queue that it li
 ## Fix
 
 A fenced consumer subscribes again paused, and resumes when its client has answered a ping. A get that was under way waits for one too.
-So does a consumer whose first subscription has gone unanswered for a second, since the queue may have had nothing of it to fence. [A get that never reached the queue](bug-get-after-cut.md) still does not.
+So does a consumer whose first subscription has gone unanswered for a second, since the queue may have had nothing of it to fence. So does [a get that never reached the queue](bug-get-after-cut.md).
 
 | what counts as an answer | |
 |---|---|
@@ -42,7 +42,7 @@ After a fence or a slow start, a consumer resumes one entry and 25 to 100 ms lat
 
 ## Attack
 
-An independent check found that a consumer which began during the cut was not checked, which is fixed, and [nor is a get](bug-get-after-cut.md). It paused and cut a node three times under 36 kinds of consumer: plain, TLS and
+An independent check found that a consumer which began during the cut was not checked, and [nor was a get](bug-get-after-cut.md). Both are fixed. It paused and cut a node three times under 36 kinds of consumer: plain, TLS and
 proxied, with and without heartbeats, with auto-ack, batches, transactions and a global prefetch. All got every message.
 
 One earlier run on an overloaded machine had left 95,963 messages unread after 60 s. The check found no stall by reading, nor in four more runs, one of them on a third of a core. That run stays unexplained.

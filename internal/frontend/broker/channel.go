@@ -32,6 +32,7 @@ type Channel struct {
 	steps             []step
 	waitingOperations int
 	busy, advancing   bool
+	askedAt           time.Duration // of the operation that is running
 
 	publisher publisher
 	// writable is the last exchange that passed the write check, under
@@ -97,13 +98,14 @@ func operate[T any](ch *Channel, done answer[T], run func(answer[T])) {
 		return
 	}
 	ch.waitingOperations++
+	askedAt := ch.b.loop.Now()
 	ch.steps = append(ch.steps, step{operation: true, run: func() {
 		ch.waitingOperations--
 		if ch.err != nil {
 			done.refuse(ch.err)
 			return
 		}
-		ch.busy = true
+		ch.busy, ch.askedAt = true, askedAt
 		run(func(result T, err *amqp.Error) {
 			if ch.err == nil && err != errClosed {
 				ch.err = err

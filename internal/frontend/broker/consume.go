@@ -74,7 +74,7 @@ func (ch *Channel) subscription(c Consume, done answer[string]) attempt {
 		con := &consumer{ch: ch, tag: c.Tag, noAck: c.NoAck, prefetch: ch.prefetch, queue: q}
 		o.Prefetch = ch.limiter.prefetchOf(con)
 		ch.addConsumer(con)
-		con.session = ch.b.handle(q).Pinging(ch.ping).Consume(o, con, func(err error) {
+		con.session = ch.taking(q).Consume(o, con, func(err error) {
 			if err != nil {
 				ch.removeConsumer(con)
 				failed(err)
@@ -83,6 +83,11 @@ func (ch *Channel) subscription(c Consume, done answer[string]) attempt {
 			done(c.Tag, nil)
 		})
 	}
+}
+
+// taking returns a handle for the operation that is running, through which it takes messages.
+func (ch *Channel) taking(q *meta.Queue) *session.Queue {
+	return ch.b.handle(q).Pinging(ch.ping).Late(ch.b.loop.Now() - ch.askedAt)
 }
 
 func (ch *Channel) ping(answered func()) { ch.sink.Ping(answered) }
@@ -202,7 +207,7 @@ func (ch *Channel) getFrom(q *meta.Queue, noAck bool, done answer[*Delivery], fa
 		done.refuse(errClosed)
 		return
 	}
-	abandon := ch.b.handle(q).Pinging(ch.ping).Get(noAck, func(d *session.Delivery, ready int, err error) {
+	abandon := ch.taking(q).Get(noAck, func(d *session.Delivery, ready int, err error) {
 		switch ch.stopGet = nil; {
 		case err != nil:
 			failed(err)

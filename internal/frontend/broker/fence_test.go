@@ -110,3 +110,33 @@ func TestATransactionGivesBackAMessageThatWasGotBeforeARecovery(t *testing.T) {
 	a.do(a.TxCommit)
 	wantStrings(t, "gets", bodies([]Delivery{*second, *a.mustGet("q", false)}), "1*", "1*")
 }
+
+// The node must look the queue up, which a cut delays. The client has left by the time that it is found.
+func TestAClientThatLeftDuringASlowLookupTakesNothing(t *testing.T) {
+	for name, ask := range map[string]func(*app){
+		"get":     func(a *app) { a.Get("q", true, func(*Delivery, *amqp.Error) {}) },
+		"consume": func(a *app) { a.Consume(Consume{Queue: "q", NoAck: true}, func(string, *amqp.Error) {}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.connect(0).fill("q", nil, "1", "2")
+			ghost := r.connect(1)
+			ghost.gone, r.nodes[1].delay = true, 2*time.Second
+			ask(ghost)
+			r.world.RunFor(10 * time.Second)
+			r.wantQueue("q", "1", "2")
+		})
+	}
+}
+
+func TestAClientThatWaitsThroughASlowLookupIsServed(t *testing.T) {
+	r := newRig(t)
+	r.connect(0).fill("q", nil, "1", "2")
+	a := r.connect(1)
+	r.nodes[1].delay = 2 * time.Second
+	got := a.mustGet("q", false)
+	delete(r.nodes[1].cache, "q")
+	a.ok(a.consume(Consume{Queue: "q"}))
+	r.settle()
+	wantStrings(t, "deliveries", bodies(append([]Delivery{*got}, a.deliveries...)), "1", "2")
+}

@@ -8,7 +8,6 @@ import (
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // fence pauses a gateway until the queue has given up on it.
@@ -136,12 +135,58 @@ func TestAConsumerThatBeganInACutGetsNothingUntilItsClientAnswers(t *testing.T) 
 }
 
 func TestAGetThatBeganInACutTakesNothingUntilItsClientAnswers(t *testing.T) {
-	known.Bug(t, "get-after-cut", `\[1 3\]`)
 	w := newWorld(t, 1, queue.Settings{})
 	successor, _ := w.leaveBehind(func(n *node) {
 		n.queue.Get(false, func(*session.Delivery, int, error) {})
 	})
 	want(t, successor, "[1 2 3]")
+}
+
+func TestAGetThatBeganInACutIsServedOnceItsClientAnswers(t *testing.T) {
+	w := newWorld(t, 1, queue.Settings{})
+	var getter consumer
+	successor, answer := w.leaveBehind(func(n *node) {
+		n.queue.Get(false, func(d *session.Delivery, _ int, _ error) { getter.Deliver(*d) })
+	})
+	successor.Cancel(nil)
+	new(publisher).send(w.nodes[5], 1, 0)
+	w.RunFor(time.Second)
+	want(t, &getter, "[]")
+	answer()
+	w.RunFor(time.Second)
+	want(t, &getter, "[0]")
+}
+
+func TestAGetOutlastsAQueueThatIsSlowOrHasNoLeader(t *testing.T) {
+	for name, fault := range map[string]func(*world){
+		"slow": func(w *world) { w.slowness = 4 * time.Second },
+		"leaderless": func(w *world) {
+			w.elect(nil)
+			w.After(20*time.Second, func() { w.elect(w.nodes[1]) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, queue.Settings{})
+			new(publisher).send(w.nodes[3], 2, 0)
+			w.RunFor(time.Second)
+			fault(w)
+			var getter consumer
+			w.nodes[3].queue.Get(false, func(d *session.Delivery, _ int, _ error) { getter.Deliver(*d) })
+			w.RunFor(time.Minute)
+			want(t, []any{&getter, w.stats().Unacked}, "[[0] 1]")
+		})
+	}
+}
+
+func TestAGetThatWasWithdrawnFailsAtItsOldTime(t *testing.T) {
+	w := newWorld(t, 1, queue.Settings{})
+	w.cut["n3"] = true
+	var answers []error
+	w.nodes[3].queue.Get(false, func(_ *session.Delivery, _ int, err error) { answers = append(answers, err) })
+	w.RunFor(29 * time.Second)
+	want(t, answers, "[]")
+	w.RunFor(2 * time.Second)
+	want(t, answers, "[queue did not answer]")
 }
 
 // deleteIfUnused tries that while the consumer's node stands still.

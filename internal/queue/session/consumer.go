@@ -101,7 +101,10 @@ type Consumer struct {
 	got    func(*Delivery, int, error)
 	ready  int
 	giveUp time.Duration
-	again  *Consumer // what took its place after a fence
+	again  *Consumer // what took its place, after a fence or a long wait
+	// askedAt is when the wait began, and waited is how long that had lasted when it asked. A Get that
+	// asks again gets that much more time before it is withdrawn, or a slow queue could never answer.
+	askedAt, waited time.Duration
 }
 
 // Delivery is one message in a consumer's hands. It may be copied; set Payload
@@ -303,20 +306,19 @@ func (c *Consumer) subscribed(err error) {
 	}
 }
 
-func (s *session) get(autoAck bool, ping Ping, done func(*Delivery, int, error)) *Consumer {
-	c := s.newConsumer(ConsumeOptions{AutoAck: autoAck}, ping)
-	c.got = done
-	c.askForOne(s.client.loop.Now() + patience)
+func (s *session) newGet(o ConsumeOptions, ping Ping, askedAt time.Duration, done func(*Delivery, int, error)) *Consumer {
+	c := s.newConsumer(o, ping)
+	c.got, c.askedAt = done, askedAt
 	return c
 }
 
-// askForOne asks again, until some time, while the queue reads its next messages from disk.
-func (c *Consumer) askForOne(until time.Duration) {
+// askForOne asks again, for a time, while the queue reads its next messages from disk.
+func (c *Consumer) askForOne() {
 	s := c.session
 	s.ask(queue.Command{Verb: queue.Get, Consumer: c.id}, func(r queue.Result, err error) {
 		if err == nil && r.Code == queue.Loading {
-			if !c.stopped && s.client.loop.Now() < until {
-				c.askForOne(until)
+			if !c.stopped && s.client.loop.Now() < c.askedAt+patience {
+				c.askForOne()
 				return
 			}
 			err = ErrUnavailable
@@ -426,7 +428,7 @@ func (s *session) tickConsumers(now time.Duration) {
 	} else if b.count > 0 {
 		s.wakeBy(b.due)
 	}
-	s.suspendLateStarters(now)
+	s.reviewLateStarters(now)
 	var late []*Consumer
 	for _, c := range s.consumers {
 		if c.giveUp != 0 && now >= c.giveUp {

@@ -25,6 +25,13 @@ func (q *Queue) Pinging(p Ping) *Queue {
 	return q
 }
 
+// Late says that the client asked some time ago, as when the queue's record had to be looked up in a cut.
+// If that is long, the handle takes no message until the client has answered a ping.
+func (q *Queue) Late(by time.Duration) *Queue {
+	q.late = by >= retryAfter
+	return q
+}
+
 // fenced takes word that the queue has ended the consumers, and taken back the deliveries through some number.
 func (s *session) fenced(through uint64) {
 	s.seen = max(s.seen, through) // A deposed leader may yet send some of them.
@@ -77,39 +84,82 @@ func (c *Consumer) resumeWhenHeard() {
 	})
 }
 
-// suspendLateStarters suspends each consumer whose first Consume has waited for long, as it does in a cut.
+// reviewLateStarters sees to each Consume or Get that has waited for long, as it does in a cut.
 // The queue has nothing of it to fence, but its client may have gone to another node all the same.
-func (s *session) suspendLateStarters(now time.Duration) {
-	var sent []*Consumer
+func (s *session) reviewLateStarters(now time.Duration) {
+	var followUps []func() // They add commands.
 	for i := 0; i < s.pending.len && now-s.pending.at(i).at >= retryAfter; i++ {
 		p := s.pending.at(i)
-		if p.Verb != queue.Consume {
+		if p.Verb != queue.Consume && p.Verb != queue.Get {
 			continue
 		}
 		at, ok := s.findConsumer(p.Consumer)
 		if !ok || s.consumers[at].started || s.consumers[at].suspended {
 			continue
 		}
-		s.consumers[at].suspended, p.N = true, queue.Paused
-		if p.sends > 0 {
-			sent = append(sent, s.consumers[at])
+		switch c := s.consumers[at]; {
+		case p.Verb == queue.Consume:
+			c.suspended, p.N = true, queue.Paused
+			if p.sends > 0 { // What was sent may yet arrive. The leader then finds this behind it, at the barrier.
+				followUps = append(followUps, func() { c.SetPrefetch(c.options.Prefetch, nil) })
+			}
+		case now-p.at >= retryAfter+c.waited+s.client.mesh.Slack(s.leader):
+			sent := p.sends > 0
+			p.Command, p.done = queue.Command{Verb: queue.Skip}, nil
+			followUps = append(followUps, func() { c.withdrawGet(sent) })
 		}
 	}
-	for _, c := range sent { // What was sent may yet arrive. The leader then finds this behind it, at the barrier.
-		c.SetPrefetch(c.options.Prefetch, nil)
+	for _, f := range followUps {
+		f()
 	}
 }
 
+// withdrawGet stands in for a pause, which a Get cannot have. It asks again once the queue and then the client have answered.
+func (c *Consumer) withdrawGet(sent bool) {
+	if sent {
+		c.Cancel(nil)
+	} else {
+		c.stop()
+	}
+	c.renewGet(c.askedAt).askWhenBothAnswer()
+}
+
+func (c *Consumer) askWhenBothAnswer() {
+	c.session.ask(queue.Command{Verb: queue.Skip}, func(_ queue.Result, err error) {
+		switch {
+		case c.stopped || c.session.closed:
+		case err != nil:
+			c.askWhenBothAnswer()
+		default:
+			c.askWhenHeard()
+		}
+	})
+}
+
 func (c *Consumer) getAgain() {
-	s := c.session
 	c.Cancel(nil)
-	again := s.newConsumer(c.options, c.ping)
-	c.again, again.got, again.giveUp = again, c.got, s.client.loop.Now()+patience
-	s.wakeBy(again.giveUp)
-	again.awaitClient(func() {
-		if !again.stopped {
-			again.giveUp = 0
-			again.askForOne(s.client.loop.Now() + patience)
+	c.renewGet(c.session.client.loop.Now()).askWhenHeard()
+}
+
+// renewGet returns a Get that takes the place of one that has stopped. It has yet to ask.
+func (c *Consumer) renewGet(askedAt time.Duration) *Consumer {
+	c.again = c.session.newGet(c.options, c.ping, askedAt, c.got)
+	c.got = func(*Delivery, int, error) {}
+	c.again.giveUpIfUnheard()
+	return c.again
+}
+
+func (c *Consumer) giveUpIfUnheard() {
+	c.giveUp = c.askedAt + patience
+	c.session.wakeBy(c.giveUp)
+}
+
+// askWhenHeard asks for a Get's message once its client has answered.
+func (c *Consumer) askWhenHeard() {
+	c.awaitClient(func() {
+		if !c.stopped {
+			c.giveUp, c.waited = 0, c.session.client.loop.Now()-c.askedAt
+			c.askForOne()
 		}
 	})
 }

@@ -16,6 +16,7 @@ type Queue struct {
 	hint   []ident.Node
 	tenant string
 	ping   Ping
+	late   bool
 	last   *session
 }
 
@@ -82,7 +83,7 @@ func (q *Queue) Stalled() bool {
 func (q *Queue) Consume(o ConsumeOptions, to Receiver, done func(error)) *Consumer {
 	s := q.session()
 	c := s.newConsumer(o, q.ping)
-	c.to = to
+	c.to, c.suspended = to, q.late
 	s.ask(c.subscription(), func(_ queue.Result, err error) {
 		c.subscribed(err)
 		done(err)
@@ -110,7 +111,7 @@ func (q *Queue) Get(autoAck bool, done func(d *Delivery, ready int, err error)) 
 		case empty:
 			done(nil, 0, nil)
 		default:
-			getter = q.session().get(autoAck, q.ping, done)
+			getter = q.take(autoAck, done)
 		}
 	}
 	if s := q.session(); s.backlogged {
@@ -124,6 +125,17 @@ func (q *Queue) Get(autoAck bool, done func(d *Delivery, ready int, err error)) 
 			getter.abandon()
 		}
 	}
+}
+
+func (q *Queue) take(autoAck bool, done func(*Delivery, int, error)) *Consumer {
+	c := q.session().newGet(ConsumeOptions{AutoAck: autoAck}, q.ping, q.client.loop.Now(), done)
+	if q.late {
+		c.giveUpIfUnheard()
+		c.askWhenHeard()
+	} else {
+		c.askForOne()
+	}
+	return c
 }
 
 // Stats fills in Ready and Consumers. They are exact,

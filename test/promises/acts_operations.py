@@ -203,6 +203,28 @@ def recovered(s, *words):
     s.expect("after-recovery", f"recover {' '.join(words[-3:])} exits with 0 within a minute", wait_for(lambda: s.cli("recover", *words, timeout=60) == 0, 60), True)
 
 
+def recover_twice_at_once(s, queues, *flags):
+    """A second operator gives the same command a moment later. Either may be refused what the other has done, but one of them must recover each queue."""
+    done = set()
+
+    def attempt(at):
+        t0 = time.time()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            run = subprocess.run([s.lab.drover, "recover", *queues, *flags, "--json", "--url", at.url()], capture_output=True, text=True, env=s.lab.env, timeout=60)
+            answers = json.loads(run.stdout or "{}").get("queues") or []
+            recovered = {q["name"] for q in answers if q["recovered"]}
+            s.record("cli", t0=t0, words=["recover", *queues, *flags], at=at.name, code=run.returncode, text=run.stderr[-1500:], recovered=sorted(recovered))
+            s.expect("after-recovery", f"recover exits with 0 if, and only if, it has recovered all {len(queues)} queues", run.returncode == 0, recovered == set(queues))
+            done.update(recovered)
+        return done >= set(queues)
+
+    second = threading.Timer(s.r.choice([0.1, 0.4, 1.5]), attempt, [s.any()])
+    second.start()
+    wait_for(lambda: attempt(s.any()), 60)
+    s.expect("after-recovery", "the queues that neither command has recovered within a minute", sorted(set(queues) - done), [])
+    return second
+
+
 def recoveries(s):
     """Queues are recovered, twice over, and go on confirming. The disks that were given up return, one of them with a deletion. Then the power goes."""
     s.fill(s.declare(names(120), single=True), 2)
@@ -235,14 +257,13 @@ def recoveries(s):
     s.record("given-up", t0=0, queues=emptied + stuck[:3], only=True)
     time.sleep(4)
     s.record("hazard", rule="after-recovery", queues=emptied + stuck)
-    words = *sources, *emptied, *stuck, "--accept-loss", "--recreate-empty"
-    second = threading.Timer(s.r.choice([0.1, 0.4, 1.5]), lambda: s.end(s.begin("recover", *words), 60))
-    second.start()
-    recovered(s, *words)
+    lost, flags = [*sources, *emptied, *stuck], ["--accept-loss", "--recreate-empty"]
+    s.given_up = {n.name: [q for q in lost if n.name in placement[q]["voters"]] for n in gone}
+    second = recover_twice_at_once(s, lost, *flags)
     s.order("publisher", group="load", routes=straight(*emptied, *stuck), rate=200, size=[20, 500], window=64, impatient=True)
     s.order("publisher", group="load", routes=indirect, rate=200, size=[20, 500], window=64, impatient=True)
     second.join()
-    s.cli("recover", *words, timeout=60)
+    s.cli("recover", *lost, *flags, timeout=60)
     s.probe("after-recovery", s.streams, limit=60)
     s.record("hazard", rule="after-recovery")
     need(begin_drain(s, *gone), "the drain was refused")
@@ -262,6 +283,17 @@ def recoveries(s):
 def after_recovery(s):
     s.boot(9, 9)
     recoveries(s)
+
+
+@act("salvage-stays", load=0.3)
+def salvage_stays(s):
+    """The nodes whose copies were given up are drained again. They keep what they have set aside, and nothing else."""
+    s.boot(9, 9)
+    recoveries(s)
+    gone = [s.lab.node(name) for name in s.given_up]
+    need(begin_drain(s, *gone), "the drain was refused")
+    end_drain(s, None, *gone)
+    s.rest()
 
 
 @act("storm-recovered", load=0.8)

@@ -132,6 +132,37 @@ def data_on_a_removed_node(j, events, r):
     return events
 
 
+def kept_files(j, r):
+    """What is known of a drained node's set-aside folders, and the files there that hold bodies."""
+    surveys = [e["survey"] for e in j.kind["rest"]]
+    return r.choice([(survey["aside"][n], files) for survey in surveys for n, files in survey["bodies"].items() if files])
+
+
+@plant("erased", act="salvage-stays")
+def data_beside_the_set_aside_files(j, events, r):
+    kept_files(j, r)[1].append("./some/file")
+    return events
+
+
+@plant("erased", act="salvage-stays")
+def set_aside_files_that_status_does_not_count(j, events, r):
+    kept_files(j, r)[0]["total"] -= 1
+    return events
+
+
+@plant("erased", act="salvage-stays")
+def set_aside_files_that_status_does_not_name(j, events, r):
+    kept_files(j, r)[0]["listed"].pop()
+    return events
+
+
+@plant("erased", act="salvage-stays")
+def a_copy_that_is_set_aside_though_nobody_gave_it_up(j, events, r):
+    aside, files = kept_files(j, r)
+    aside["given_up"].remove(aside["folders"][files[0].split("/")[1]][0])
+    return events
+
+
 @plant("too-few-voters")
 def a_queue_down_to_one_copy(j, events, r):
     e = r.choice([e for e in j.kind["replicas"] if e["t"] > j.kind["rest"][0]["t"] and e["copies"].get("solo0", [""])[0] == "leader"])
@@ -402,8 +433,33 @@ def plant_answer(rule, act):
 
 
 for place in [("delay-due", "exchanges"), ("delay-hidden", "exchanges"), ("hash-minimal", "exchanges"), ("migrate-ends", "migrate-out"), ("migrate-dry-run", "migrate-in"),
-              ("roll", "roll"), ("roll-stops", "roll"), ("import", "back-up"), ("memory", "attacks"), ("sick-disk", "sick-disks")]:
+              ("roll", "roll"), ("roll-stops", "roll"), ("import", "back-up"), ("memory", "attacks"), ("sick-disk", "sick-disks"), ("after-recovery", "after-recovery")]:
     plant_answer(*place)
+
+
+# Features in combination
+
+@plant("spilled", act="storm-combined")
+def a_letter_of_a_length_limit_that_never_arrives(j, events, r):
+    return without(events, r.choice([d for d in plain(j, "drop-head-dead") if ("drop-head", d["id"]) not in j.done]))
+
+
+@plant("retried", act="storm-combined")
+def a_message_that_is_lost_between_retries(j, events, r):
+    e = r.choice([e for e in j.kind["settle"] if e["how"] == "reject" and e["q"] == "retry" and j.messages[e["id"]].saved()
+                  and all(d["t"] > e["t"] for d in j.copies["retry", e["id"]][1:])])
+    return [x for x in events if not (x["e"] in ("deliver", "settle") and x["id"] == e["id"] and x["t"] > e["t"])]
+
+
+@plant("attended", act="attended")
+def a_consumer_that_stalls(j, events, r):
+    e = r.choice(j.kind["attended"])
+    return [x for x in events if not (x["e"] == "settle" and x["q"] == "patient0" and e["t0"] - 20 < x["t"])]
+
+
+@plant("tags", act="storm-combined")
+def an_ack_that_is_refused(j, events, r):
+    return change(j.end[r.choice([e["s"] for e in j.kind["subscribe"] if e["s"] in j.end])], events, text="PRECONDITION_FAILED - unknown delivery tag 7")
 
 
 def attempt(job):

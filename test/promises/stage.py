@@ -36,6 +36,7 @@ class Stage:
         self.queues, self.streams, self.disks = {}, [], {}
         self.others, self.churn, self.delaying, self.tools = {}, [], [], Path(witness).parent
         self.paused, self.severed, self.retired, self.removed, self.held_bodies = set(), set(), set(), set(), set()
+        self.given_up = {}  # node: the queues whose copies there the operator gave up
         self.throttled = self.over = False
         # A connection keeps its owner's mark, so a cut also stops what the kernel sends for a socket that was closed.
         self.nft("table ip owners { chain out { type filter hook output priority -1; }; }")
@@ -321,7 +322,17 @@ class Stage:
         return {"converged": bool(status and status["converged"]), "queues": queues, "states": states,
                 "racks": {n.name: n.rack for n in running}, "wanted": {q: o["copies"] for q, o in self.queues.items() if "copies" in o},
                 "replicas": {n.name: self.replicas(n) for n in running}, "bodies": {n.name: self.bodies(n) for n in left},
-                "held": sorted(self.held_bodies)}
+                "aside": {n.name: self.set_aside(n, status) for n in left if status}, "held": sorted(self.held_bodies)}
+
+    def set_aside(self, node, status):
+        """The queues in each of its set-aside folders, what status says of those folders, and the queues whose copies on it were given up."""
+        def queues(folder):
+            listing = subprocess.run([self.lab.drover, "inspect", folder, "--json"], capture_output=True, text=True, env=self.lab.env).stdout
+            return [r["queue"] for r in json.loads(listing or "{}").get("replicas", [])]
+
+        reports = [n for n in status["nodes"] + status.get("former_nodes", []) if n["name"] == node.name]
+        return {"folders": {f.name: queues(f) for f in node.data.glob("set-aside-*")}, "given_up": self.given_up.get(node.name, []),
+                "listed": [a["name"] for n in reports for a in n.get("set_aside") or []], "total": sum(n.get("set_aside_total", 0) for n in reports)}
 
     def mend(self, but=()):
         self.heal()
@@ -387,8 +398,11 @@ class Stage:
         return silent
 
     def await_due(self, exchange, limit):
-        """Waits until no message waits in a delayed exchange. Counts may be 5 s old, so it must say so for longer."""
-        queue, end, since = f"amq.delayed.{exchange}", time.time() + limit, time.time()
+        self.await_empty(f"amq.delayed.{exchange}", limit)
+
+    def await_empty(self, queue, limit):
+        """Waits until a queue has neither messages nor dead letters. Counts may be 5 s old, so it must say so for longer."""
+        end, since = time.time() + limit, time.time()
         while time.time() < end:
             counts = self.any().get(f"/api/queues/%2F/{queue}") or {}
             if counts.get("messages") != 0 or counts.get("messages_dlx"):
@@ -405,6 +419,11 @@ class Stage:
             self.order("stop", group=group, limit=15)
         with ThreadPoolExecutor(64) as pool:
             list(pool.map(lambda exchange: self.await_due(exchange, limit + 60), self.delaying))
+        for queue, traits in self.queues.items():
+            if "fed_by" in traits:  # Its letters wait at their source while it is full.
+                self.order("consumer", group="last", queue=queue, prefetch=200)
+                self.await_empty(traits["fed_by"], limit)
+        self.order("stop", group="last", limit=15)
         self.queues.update({q: {} for q in self.order("adopted")})
         for patience in limit, 20:  # twice, for what was on its way
             for settle, node in itertools.product(["wait", "reject", "ack"], ["", *self.others]):

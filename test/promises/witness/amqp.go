@@ -31,7 +31,7 @@ const (
 	basicPublish, basicReturn, basicDeliver         = 60<<16 | 40, 60<<16 | 50, 60<<16 | 60
 	basicGet, basicGetOK, basicGetEmpty             = 60<<16 | 70, 60<<16 | 71, 60<<16 | 72
 	basicAck, basicReject, basicNack                = 60<<16 | 80, 60<<16 | 90, 60<<16 | 120
-	confirmSelect                                   = 85<<16 | 10
+	basicRecover, confirmSelect                     = 60<<16 | 110, 85<<16 | 10
 	txSelect, txCommit, txRollback                  = 90<<16 | 10, 90<<16 | 20, 90<<16 | 30
 
 	frameMax = 128 << 10
@@ -155,7 +155,7 @@ func particulars(e event, fields, header []byte, priority int) event {
 }
 
 var noise = func() []byte {
-	b := make([]byte, 4<<20)
+	b := make([]byte, 18<<20)
 	rand.NewChaCha8([32]byte{}).Read(b)
 	return b
 }()
@@ -163,7 +163,7 @@ var noise = func() []byte {
 // body is "WITNESS:id:", and then bytes that follow from the id and do not compress.
 func body(id string, size int) []byte {
 	from := crc32.ChecksumIEEE([]byte(id)) % (2 << 20)
-	return append([]byte("WITNESS:"+id+":"), noise[from:int(from)+min(max(size, 0), 2<<20)]...)
+	return append([]byte("WITNESS:"+id+":"), noise[from:int(from)+min(max(size, 0), 16<<20)]...)
 }
 
 type delivery struct {
@@ -433,6 +433,7 @@ type route struct {
 	Changing      bool // its binding comes and goes
 	Priority      *int
 	Delay         int      // milliseconds
+	Expiration    int      // milliseconds
 	Among         []string // for a hash exchange: it must reach one of these queues
 	Via           string   // the queue that saves it, if it reaches the others only from there
 	Arguments     table    // for a declare
@@ -455,13 +456,17 @@ func (s *session) publish(r route, size int) string {
 	if r.Delay != 0 {
 		headers, e["delay"] = table{"x-delay": r.Delay}, r.Delay
 	}
+	var expiration any
+	if r.Expiration != 0 {
+		flags, expiration, e["expiration"] = flags|0x0100, strconv.Itoa(r.Expiration), r.Expiration
+	}
 	if r.Among != nil {
 		e["among"] = r.Among
 	}
 	if r.Via != "" {
 		e["via"] = r.Via
 	}
-	b = frame(b, 2, 1, encode(nil, uint32(60<<16), uint64(len(content)), flags, headers, byte(2), priority, id, strconv.Itoa(size)))
+	b = frame(b, 2, 1, encode(nil, uint32(60<<16), uint64(len(content)), flags, headers, byte(2), priority, expiration, id, strconv.Itoa(size)))
 	for part := range slices.Chunk(content, frameMax-8) {
 		b = frame(b, 3, 1, part)
 	}

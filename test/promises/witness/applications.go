@@ -14,6 +14,7 @@ var applications = map[string]func(order) any{
 	"publisher": publisher, "consumer": consumer, "ledger": ledger, "router": router, "lifecycle": lifecycle,
 	"publish": publish, "probe": probe, "take": take, "consume": consume, "sweep": sweep, "ask": ask,
 	"abandoner": abandoner, "tenant": tenant, "founder": founder, "orphaner": orphaner, "hasty": hasty, "adopted": adoptedQueues,
+	"batcher": batcher, "service": service,
 }
 
 func (o order) going() bool { return sleep(o.stop, 0) }
@@ -177,6 +178,8 @@ func consumer(o order) any {
 					return false
 				case chance < o.Leave+o.Requeue:
 					s.settle(d, "requeue")
+				case chance < o.Leave+o.Requeue+o.Reject:
+					s.settle(d, "reject")
 				default:
 					s.settle(d, o.Settle)
 					if o.Coupled && len(settled) < cap(settled) {

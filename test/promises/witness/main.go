@@ -47,13 +47,21 @@ type order struct {
 	Tx        bool
 	Impatient bool
 	Abrupt    bool
+	Exclusive bool    // of a consumer
 	Coupled   bool    // a publisher sends one message for each that a coupled consumer has settled
 	Settle    string  // by default "ack"
 	Requeue   float64 // the share of deliveries that it gives back
+	Reject    float64 // the share that it rejects
 	Leave     float64 // the share after which it reconnects
 
 	*rand.Rand `json:"-"`
 	stop       <-chan struct{}
+}
+
+// forked is the order for another goroutine, with random choices of its own.
+func (o order) forked() order {
+	o.Rand = rand.New(rand.NewPCG(o.Uint64(), 0))
+	return o
 }
 
 var journal struct {

@@ -82,6 +82,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [era-order](era-order.md) | two recoveries are ordered by the metadata, not by the clock; overturns that part of [recovery](recovery.md) |
 | [names](names.md) | a removed name stays removed, and a stray cannot take one |
 | [level-soak](level-soak.md) | what grew in the soaks, and what grows for good |
+| [limits-audit](limits-audit.md) | every limit that the documents state, and whether it is fixed, plain AMQP, impossible to fix, a known issue or a bug |
 | [shields](shields.md) | every place where a check steered around a fault, and what became of it |
 | [black-box-check](black-box-check.md) | the independent check of rejoining; overturns the clean bill of [checking](checking.md#the-black-box), whose scenes had shields; the rules that it checked have been replaced by [the present rules](../docs/internals/rejoin.md) |
 | [hostile-check](hostile-check.md) | the second attack on the limits; overturns their list being complete, and the bound on policies, in [limits](limits.md) |

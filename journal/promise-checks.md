@@ -3,7 +3,7 @@
 [test/promises](../test/promises/PROMISES.md) lists what the brief and the documents promise, and judges each promise from a record of what clients sent and got back
 while nodes failed. This page has every run, the failed ones too.
 
-Each run but the last had 8 of a machine's 32 cores, which other work also used: the load average was between 50 and 1,000.
+Each run but that of seed 54376 had 8 of a machine's 32 cores, which other work also used: the load average was between 50 and 1,000.
 
 ## Whole runs
 
@@ -15,6 +15,7 @@ Each run but the last had 8 of a machine's 32 cores, which other work also used:
 | a0d569b | 11893 | 12 | 90 | P12 P31 P80 P94; wrongly also P70 | none | Nothing was lost. |
 | 3a5ed9a | 12702 | 13 | 95 | none | none | **P12 held by luck:** its bug was mended only by 47b1c88. **P31 and P94 held only because `metadata-recovery` had been eased.** |
 | a1aa6af | 54376 | 12 | 92 | P31 P94; wrongly also P5 | none | **After the last fixes,** by a second checker, with the eased acts restored. All 48 acts were staged. It had 12 cores, and a full CI run shared the machine. |
+| 7f1db28 | 86206 | 12 | 93 | P31 P94 | none | By a third checker. Both broke in `metadata-recovery`, as before. P94 also broke wrongly in `after-recovery`, whose rule [has since been mended](test-changes.md#two-faults-of-the-promise-check). Nothing was lost. |
 
 Where a verdict was wrong, [test-changes.md](test-changes.md#the-promise-check-is-extended) says why, and how the act was mended.
 All 80 planted violations are caught in the record of seed 11893.
@@ -37,7 +38,7 @@ What was broken later:
 - **P31 and P94 at a0d569b.** After `recover --metadata` and a blackout, 27 of 31 queues waited for nodes that had been dead for 30 s. They had gone on at a0cb991.
   That wait is the cost of a fix, and is [an open bug](bug-blackout-waits-for-long-dead-nodes.md). For a while the act drained those nodes first, which hid it. That has been undone.
 
-What the last run found, at a1aa6af. It was made once, and no act or rule was changed after it.
+What the run at a1aa6af found. It was made once.
 
 - **P31 and P94 are really broken,** in `metadata-recovery`, by [the open bug](bug-blackout-waits-for-long-dead-nodes.md). 27 of 31 queues waited after the blackout.
   Their 297 confirmed messages were never delivered, so they count neither as kept nor as lost. No other message was missing.
@@ -48,9 +49,17 @@ What the last run found, at a1aa6af. It was made once, and no act or rule was ch
 
 `HELD` speaks only of these acts. Other bugs are open, and have tests of their own. The planted violations were not tried on this record.
 
+## Runs of the first list
+
+The list began with 70 rows and 26 acts. That first check, unchanged, has no rule for P61, P69 and P70.
+
+| commit | seed | held | broken |
+|---|---|---|---|
+| 7f1db28 | 32181 | 67 | none |
+
 ## Runs of some acts
 
-These were made while the acts for P61, P69, P70 and P71 to P95 were being written, or to look again at one finding.
+These were made while the acts for P61, P69, P70 and P71 to P99 were being written, or to look again at one finding.
 
 | commit | seed | acts | broken | notes |
 |---|---|---|---|---|
@@ -66,6 +75,11 @@ These were made while the acts for P61, P69, P70 and P71 to P95 were being writt
 | 45f5c7a | 110 | `migrate-in` `migrate-out` `waivers` `back-up` `founding` `after-recovery` `given-up` `full` | none | |
 | 1eece31 | 4711 | `storm-recovered` `waivers-features` `metadata-recovery` `back-up` | wrongly P5 | Reported by another check. A removed node kept copies that `recover` had given up, which N5 allows and the rule `erased` does not. |
 | c671408 | 111 | `roll` `back-up` `metadata-recovery` `metadata-runbook` | P31 P94 | With the eased acts restored. Only `metadata-recovery` broke anything, by [the open bug](bug-blackout-waits-for-long-dead-nodes.md). |
+| 7f1db28 | 54376 | `salvage-stays` | none | The old rule `erased` calls P5 broken in this record. |
+| 7f1db28 | 201 | `storm-combined` | wrongly P1 P2 P10 P25 | [Faults of the new act](test-changes.md#two-faults-of-the-promise-check). |
+| 7f1db28 | 202 | `moves-combined` `storm-large` | none | |
+| 7f1db28 | 203 | `attended` | wrongly P99 | A fault of the new act. |
+| 08a04fb | 204, 205 | `attended` `changes-combined`; `deep-combined` | none | |
 
 Seed 101 showed these bugs: a recovery of the metadata erased 200 of 200 messages; dead letters went with their source; a delete ran after its connection had ended;
 a return was dropped when its channel closed; queues expired under a frozen consumer, and during a restart; and revoked users logged in beyond a cut.

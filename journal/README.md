@@ -129,6 +129,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [confirms-into-a-forgotten-queue](bug-confirms-into-a-forgotten-queue.md) | After `drover recover --metadata`, messages were confirmed into `NAME.recovered-N` |
 | [consumers-that-never-read](bug-consumers-that-never-read.md) | Any user could take every node past its memory limit, with consumers that never read |
 | [dead-letter-sent-empty](bug-dead-letter-sent-empty.md) | A dead letter could reach its target empty, in place of the message |
+| [declare-deletes-a-paused-queue](bug-declare-deletes-a-paused-queue.md) | A declare, even a passive one, deleted a non-durable queue whose node was only paused |
 | [declare-deletes-forgotten-queue](bug-declare-deletes-forgotten-queue.md) | A declare could delete an intact queue that the metadata had just taken back |
 | [declare-of-a-queue-that-is-ending](bug-declare-of-a-queue-that-is-ending.md) | A declare succeeded for a queue that was about to end, and later messages were confirmed and dropped as unroutable |
 | [deleted-vhost-goes-on-confirming](bug-deleted-vhost-goes-on-confirming.md) | The queue of a deleted vhost went on confirming beyond a partition, after the vhost had been made again |
@@ -136,6 +137,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [drains-that-never-finish](bug-drains-that-never-finish.md) | Drains and copies of deep queues never finished |
 | [empty-get](bug-empty-get.md) | Just after a crash, `basic.get` said that a queue was empty while a confirmed message was unacked |
 | [empty-variable-leaves-port-open](bug-empty-variable-leaves-port-open.md) | `DROVER_AMQP=""` left the plain port open |
+| [exclusive-queue-goes-unnoticed](bug-exclusive-queue-goes-unnoticed.md) | After a pause of its node, a client's exclusive queue was gone while its connection lived on |
 | [filling-waits-for-consumed-blocks](bug-filling-waits-for-consumed-blocks.md) | A new copy never became whole, if its queue's consumers stopped in the middle of a page |
 | [forgotten-queue-changes-tenant](bug-forgotten-queue-changes-tenant.md) | A queue that the metadata had forgotten was handed to another tenant, whose vhost had the same name |
 | [forgotten-queue-loses-arguments](bug-forgotten-queue-loses-arguments.md) | A queue that the metadata had forgotten came back without its arguments, and dropped confirmed messages |

@@ -137,7 +137,9 @@ func (l *leaderState) applied(nonce uint64, outcomes []meta.Outcome) {
 	for _, out := range outcomes {
 		for _, change := range out.Changes.Nodes {
 			l.nodeChanged(change)
-			touched = append(touched, change.New.ID)
+			if change.New.Forfeits == change.Old.Forfeits { // A forfeit matters to no other queue, and thousands may come at once.
+				touched = append(touched, change.New.ID)
+			}
 		}
 		for _, change := range out.Changes.Queues {
 			l.queueChanged(change)

@@ -336,7 +336,7 @@ func (tr *tracker) forfeit(q *meta.Queue, holders []ident.Node) bool {
 func (tr *tracker) delete(t *track) {
 	if !t.deleting {
 		t.deleting = true
-		tr.proposer.propose(meta.DeleteQueue{Group: t.record.Group, SealedIn: t.sealedIn}, func(meta.Outcome) { t.deleting = false })
+		tr.proposer.propose(meta.DeleteQueue{Group: t.record.Group, SealedIn: t.sealedIn, Forfeit: t.sealedIn == 0}, func(meta.Outcome) { t.deleting = false })
 	}
 }
 

@@ -58,6 +58,8 @@ type DeleteQueue struct {
 	Group ident.Group
 	// SealedIn is the term of a leader that has reported the seal. The controller fills it in.
 	SealedIn uint64 `cbor:",omitempty"`
+	// Forfeit says that nobody asked for this: the queue is temporary, and a node that it needs is gone.
+	Forfeit bool `cbor:",omitempty"`
 }
 
 // ExpectSeal comes before a client's delete seals a replicated queue, which may then lose its majority before the metadata

@@ -145,6 +145,7 @@ func (c DeclareQueue) apply(s *State) (Result, *Error) {
 	if !s.canTake(c.InitialMembers, nil) {
 		return Result{}, Errorf(Unavailable, "no node can take queue '%s': see `drover status` for nodes that are down, full or drained", c.Name)
 	}
+	s.noteForfeit(v.queues[c.Name])
 	s.deleteQueue(v.queues[c.Name])
 	return Result{Changed: true, Queue: s.addQueue(v, c, c.Declaration().Order(s.Upgrade.Active))}, nil
 }
@@ -185,7 +186,22 @@ func (c DeleteQueue) apply(s *State) (Result, *Error) {
 	if q := s.Record(c.Group); q != nil && !q.AcceptsSeal(c.SealedIn) {
 		return Result{}, Errorf(Unavailable, "queue '%s' in vhost '%s' has been recovered, and its leader has not said that it is deleted", q.Name, q.VHost)
 	}
+	if c.Forfeit {
+		s.noteForfeit(c.Group)
+	}
 	return Result{Changed: s.deleteQueue(c.Group)}, nil
+}
+
+// noteForfeit tells the node of an exclusive queue's owner that the queue is being taken from it.
+func (s *State) noteForfeit(g ident.Group) {
+	q := s.queues.Get(g)
+	if q == nil || q.Abandoned {
+		return
+	}
+	if n, known := s.Node(q.Owner.Node); known && n.Boot == q.Owner.Boot {
+		n.Forfeits++
+		s.putNode(n)
+	}
 }
 
 func (c ExpectSeal) apply(s *State) (Result, *Error) {

@@ -72,6 +72,8 @@ type Node struct {
 	Sick bool `cbor:"21,keyasint,omitempty"`
 	// DeleteSetAside names, with spaces between, the directories that an operator last told it to delete.
 	DeleteSetAside string `cbor:"20,keyasint,omitempty"`
+	// Forfeits counts the exclusive queues that were taken from its connections, which may still be open. It then ends those.
+	Forfeits uint64 `cbor:"41,keyasint,omitempty"`
 }
 
 // Departing reports whether an operator has retired the node, or another disk has its name.

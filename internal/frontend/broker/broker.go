@@ -101,6 +101,7 @@ type Broker struct {
 
 	conns    map[uint64]*Conn
 	lastConn uint64
+	forfeits uint64 // see meta.Node
 
 	access *meta.Access
 	// permissions are compiled from access when first needed. A long pattern takes milliseconds,
@@ -144,9 +145,12 @@ func New(l loop.Loop, sessions *session.Client, metadata Metadata, o Options) *B
 	return b
 }
 
-// clusterChanged applies changed permissions to the connections that are open.
+// clusterChanged applies changed permissions, and the loss of exclusive queues, to the connections that are open.
 func (b *Broker) clusterChanged(c *meta.Cluster) {
-	if c == nil || c.Access == b.access {
+	if c == nil {
+		return
+	}
+	if b.noteForfeits(c); c.Access == b.access {
 		return
 	}
 	b.access = c.Access

@@ -50,7 +50,7 @@ type Conn struct {
 // Connect opens a connection for a user whose password the caller has checked
 // (530 if the vhost is missing or the user has no permission there). revoked,
 // which may be nil, is called if the user, the vhost or the permission is later
-// deleted (320); the caller must then Close.
+// deleted, or an exclusive queue is forfeit (320); the caller must then Close.
 func (b *Broker) Connect(user, vhost string, revoked func(*amqp.Error)) (*Conn, *amqp.Error) {
 	if b.clusterChanged(b.metadata.Cluster()); b.access == nil {
 		return nil, amqp.Errorf(amqp.InternalError, "this node has not yet heard from its cluster")
@@ -100,14 +100,22 @@ func (c *Conn) review() {
 	c.permission = permission
 	switch {
 	case refusal != "":
-		delete(c.b.conns, c.owner.Connection)
-		if c.revoked != nil {
-			c.revoked(amqp.Errorf(amqp.ConnectionForced, "%s", refusal))
-		}
+		c.revoke(refusal)
 	case changed:
 		for _, ch := range slices.Clone(c.channels) {
 			ch.reviewConsumers()
 		}
+	}
+}
+
+// revoke tells the caller, once, that it must close the connection.
+func (c *Conn) revoke(why string) {
+	if c.b.conns[c.owner.Connection] != c {
+		return
+	}
+	delete(c.b.conns, c.owner.Connection)
+	if c.revoked != nil {
+		c.revoked(amqp.Errorf(amqp.ConnectionForced, "%s", why))
 	}
 }
 

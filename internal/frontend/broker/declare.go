@@ -51,16 +51,18 @@ func (ch *Channel) DeclareQueue(d QueueDeclare, done func(QueueInfo, *amqp.Error
 	operate(ch, remember, func(done answer[QueueInfo]) { ch.declareBy(ch.b.loop.Now()+uncountedWait, d, done) })
 }
 
-// declareBy declares again while nobody knows the queue's counts, since the answer cannot say so.
+// declareBy declares again while nobody knows the queue's counts, or whether it will return, since the answer cannot say so.
 func (ch *Channel) declareBy(deadline time.Duration, d QueueDeclare, done answer[QueueInfo]) {
 	ch.declareOnce(d, func(info QueueInfo, err *amqp.Error) {
 		switch {
-		case err != nil || !info.uncounted || d.IgnoresCounts:
+		case err != nil || !info.mayBeLost && (!info.uncounted || d.IgnoresCounts):
 			done(info, err)
 		case ch.closed.begun:
 			done.refuse(errClosed)
 		case ch.b.loop.Now() < deadline:
 			ch.declareBy(deadline, d, done)
+		case info.mayBeLost:
+			done.refuse(amqp.Errorf(amqp.InternalError, "queue '%s' in vhost '%s' is not durable and its node is silent: it can be declared once that node is back or has been given up", info.Name, ch.conn.vhost))
 		default:
 			done.refuse(amqp.Errorf(amqp.InternalError, "queue '%s' in vhost '%s' has no leader, and the number of its messages is not known", info.Name, ch.conn.vhost))
 		}
@@ -211,6 +213,8 @@ func (ch *Channel) countWithin(waits int, q *meta.Queue, active bool, done answe
 				done.refuse(fromMetadata(err))
 			case goesWithItsNode(q) && waits > 1:
 				ch.countWithin(waits-1, q, active, done, gone)
+			case active && ch.b.isStranded(status.Record):
+				done(QueueInfo{Name: q.Name, mayBeLost: true}, nil)
 			case active && status.Record.MayHaveEnded():
 				awaitQueue()
 			case status.Uncounted:
@@ -240,13 +244,20 @@ func (ch *Channel) countWithin(waits int, q *meta.Queue, active bool, done answe
 // goesWithItsNode leaves out exclusive queues, which go with their owner's node.
 func goesWithItsNode(q *meta.Queue) bool { return !q.Durable && !q.Exclusive() }
 
-// isForfeit reports whether a queue that does not answer should be deleted, since its node is down.
-// RabbitMQ deletes a non-durable queue at once. An application that reconnects declares
-// it again, and could not use it until that node came back or was given up.
-func (b *Broker) isForfeit(current *meta.Queue) bool {
+// isStranded reports whether a queue goes with its node, and that node is down.
+func (b *Broker) isStranded(current *meta.Queue) bool {
 	mayBeUp := func(id ident.Node) bool {
 		n, _ := b.metadata.Cluster().Node(id)
 		return !n.Down
 	}
 	return goesWithItsNode(current) && !slices.ContainsFunc(current.Holders(), mayBeUp)
+}
+
+// isForfeit reports whether a queue that does not answer should be deleted, since its node has stopped.
+// RabbitMQ deletes a non-durable queue at once. An application that reconnects declares
+// it again, and could not use it until that node came back or was given up.
+// Silence is no evidence: a node that is paused or cut off returns with the queue.
+func (b *Broker) isForfeit(current *meta.Queue) bool {
+	mayRun := func(id ident.Node) bool { return !b.opts.Mesh.Refuses(id) }
+	return b.isStranded(current) && !slices.ContainsFunc(current.Holders(), mayRun)
 }

@@ -45,6 +45,39 @@ func (c *Conn) disown(name string, g ident.Group) {
 	}
 }
 
+// noteForfeits ends the connections whose exclusive queues were deleted while this node, or the queue's, was
+// out of reach. Clients declare such a queue again only on a new connection, so they would hear nothing for good.
+func (b *Broker) noteForfeits(c *meta.Cluster) {
+	self, _ := c.Node(b.opts.Node)
+	if self.Forfeits == b.forfeits {
+		return
+	}
+	b.forfeits = self.Forfeits
+	for _, id := range slices.Sorted(maps.Keys(b.conns)) {
+		conn := b.conns[id]
+		for _, name := range slices.Sorted(maps.Keys(conn.exclusive)) {
+			b.loop.Post(func() { conn.endIfForfeit(name) })
+		}
+	}
+}
+
+// endIfForfeit cannot tell a forfeit queue from one that has ended by itself. A needless reconnection is the lesser harm.
+func (c *Conn) endIfForfeit(name string) {
+	g := c.exclusive[name]
+	if g == 0 {
+		return
+	}
+	c.b.metadata.LookupFresh(c.vhost, name, func(q *meta.Queue, err error) {
+		switch {
+		case c.exclusive[name] != g, err == nil && q.Group == g:
+		case err == nil, meta.KindOf(err) == meta.NotFound:
+			c.revoke("exclusive queue '" + name + "' was deleted while its node was out of reach")
+		default:
+			c.b.loop.After(discardRetry, func() { c.endIfForfeit(name) })
+		}
+	})
+}
+
 // discard deletes an exclusive queue, if it is this connection's, and keeps
 // trying until it is gone, or waits only for its dead letters.
 func (c *Conn) discard(name string) {

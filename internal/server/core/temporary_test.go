@@ -1,0 +1,121 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+)
+
+// declarer is a connection that only declares.
+type declarer struct {
+	broker.Sink
+	r       *rig
+	node    *machine
+	channel *broker.Channel
+	ended   *amqp.Error
+}
+
+func (r *rig) declarer(n *machine) *declarer {
+	d := &declarer{r: r, node: n}
+	d.channel = call(r, n, func(done func(*broker.Channel, error)) {
+		conn, err := n.Broker.Connect("admin", "/", func(why *amqp.Error) { d.ended = why })
+		if err != nil {
+			r.Fatal(err)
+		}
+		done(conn.OpenChannel(d), nil)
+	})
+	return d
+}
+
+func (d *declarer) declare(what broker.QueueDeclare) (info broker.QueueInfo, refusal *amqp.Error) {
+	info = call(d.r, d.node, func(done func(broker.QueueInfo, error)) {
+		d.channel.DeclareQueue(what, func(info broker.QueueInfo, err *amqp.Error) {
+			refusal = err
+			done(info, nil)
+		})
+	})
+	return info, refusal
+}
+
+// create declares a queue that must be new, and returns its record.
+func (d *declarer) create(what broker.QueueDeclare) *meta.Queue {
+	d.r.Helper()
+	if info, err := d.declare(what); err != nil || !info.Created {
+		d.r.Fatalf("%s is not made: %+v, %v", what.Name, info, err)
+	}
+	return call(d.r, d.node, func(done func(*meta.Queue, error)) { d.node.Feed.LookupFresh("/", what.Name, done) })
+}
+
+func TestAConnectionEndsWithAnExclusiveQueueThatWasTakenFromIt(t *testing.T) {
+	mine := broker.QueueDeclare{Name: "mine", Exclusive: true}
+	for _, scene := range []struct {
+		name      string
+		cutFor    time.Duration
+		takenOver bool
+		// ends and otherEnds are for the owners of that queue, and of another on the same node.
+		ends, otherEnds bool
+	}{
+		{name: "a short cut", cutFor: 5 * time.Second},
+		{name: "a long cut", cutFor: 14 * time.Second, ends: true, otherEnds: true},
+		{name: "declared elsewhere", cutFor: 5 * time.Second, takenOver: true, ends: true},
+	} {
+		t.Run(scene.name, func(t *testing.T) {
+			eachSeed(t, 3, func(r *rig) {
+				away := r.nodes[2]
+				owner, other, bystander := r.declarer(away), r.declarer(away), r.declarer(away)
+				owner.create(mine)
+				other.create(broker.QueueDeclare{Name: "other", Exclusive: true})
+				away.cut = true
+				r.RunFor(scene.cutFor)
+				if scene.takenOver {
+					r.declarer(r.nodes[0]).create(mine)
+				}
+				away.cut = false
+				r.RunFor(10 * time.Second)
+				if (owner.ended != nil) != scene.ends || (other.ended != nil) != scene.otherEnds || bystander.ended != nil {
+					r.Errorf("the owner was told %v, the other %v, and the bystander %v", owner.ended, other.ended, bystander.ended)
+				}
+			})
+		})
+	}
+}
+
+func TestADeclareDeletesNoQueueOfANodeThatIsMerelySilent(t *testing.T) {
+	for name, passive := range map[string]bool{"passive": true, "active": false} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 3, func(r *rig) {
+				away, here := r.nodes[2], r.nodes[0]
+				q := r.declarer(away).create(broker.QueueDeclare{Name: "q"})
+				r.client(here, q).publish("1", "2", "3")
+				r.RunFor(10 * time.Second)
+				away.cut = true
+				r.After(14*time.Second, func() { away.cut = false })
+				if info, err := r.declarer(here).declare(broker.QueueDeclare{Name: "q", Passive: passive}); err != nil || info.Messages != 3 {
+					r.Fatalf("the declare got %+v, %v", info, err)
+				}
+				r.RunFor(15 * time.Second)
+				c := r.client(here, q)
+				c.consume()
+				c.expect("1", "2", "3")
+			})
+		})
+	}
+}
+
+func TestANonDurableQueueOfASilentNodeIsMadeAnewOnceThatIsGivenUp(t *testing.T) {
+	eachSeed(t, 4, func(r *rig) {
+		away, here := r.nodes[3], r.nodes[0]
+		q := broker.QueueDeclare{Name: "q"}
+		r.declarer(away).create(q)
+		r.RunFor(10 * time.Second)
+		away.cut = true
+		if _, err := r.declarer(here).declare(q); err == nil || err.Code != amqp.InternalError {
+			r.Fatalf("the declare got %v", err)
+		}
+		r.drain(here, away)
+		r.declarer(here).create(q)
+	})
+}

@@ -21,7 +21,7 @@ A letter for one queue that is mostly body never waits, since such letters can a
 
 ## Cost
 
-In a vhost with a limit, letters on one node add at most twice that limit in four seconds. Each node counts only its own, so several can pass the bound together, as publishers can.
+In a vhost with a limit, letters on one node add at most that limit in four seconds. Each node counts only its own, so several can pass the bound together, as publishers can.
 If a vhost holds twice its limit in nothing but small letters that wait, only a higher limit or a delete frees it.
 
 ## Attack

@@ -16,7 +16,10 @@ Every message was then a letter that waited for more, so nothing could be consum
 
 The room is kept when the message is published. One in a queue with a dead-letter exchange counts as at least 1 KiB, so each can grow to 2 KiB ([broker/growth.go](../internal/frontend/broker/growth.go)).
 That is about ten deaths in different queues with names of ordinary length. Further deaths in the same queues only raise a count.
-A limit under 1 MiB still admits a thousand messages, whose letters may take 2 MiB unless messages that have arrived fill the limit. At first every limit had that allowance on top, and an attack on three nodes then stored 10 MiB under a limit of 2.
+A limit under 1 MiB still admits a thousand messages, whose letters may take 2 MiB unless messages that have arrived fill the limit.
+
+The fix at first let an attack on three nodes store over 10 MiB under a limit of 2. The vhost now held few bytes when its letters began, so each node saw twice the limit as free.
+A node's letters therefore add at most the limit in four seconds, as its publishers do.
 
 More room for later deaths alone would not help a retry queue, where those wait in line behind first ones. To let a few letters through regardless would let any user fill the disks again.
 
@@ -26,7 +29,7 @@ Only a reserve of 128 KiB for each message would prevent that, and a limit of 1 
 
 ## Test
 
-`broker`: `TestSmallMessagesGetThroughTwoDelaysInAVHostThatTheyFill` and `TestABacklogOfSmallMessagesGetsThroughARetryQueue`.
+`broker`: `TestSmallMessagesGetThroughTwoDelaysInAVHostThatTheyFill`, `TestABacklogOfSmallMessagesGetsThroughARetryQueue` and `TestOneNodesLettersAddNoMoreThanTheLimitAtATime`.
 
 ## Cost
 

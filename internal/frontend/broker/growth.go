@@ -43,7 +43,7 @@ func onlyMoves(m *deadletter.Message, targets int) bool {
 
 // mustWaitForRoom reports whether a letter does not fit now, behind others of its round that add aheadBytes.
 func (c *courier) mustWaitForRoom(m *deadletter.Message, targets int, aheadBytes int64) bool {
-	_, limited := c.storageLimit()
+	limit, limited := c.storageLimit()
 	growth := growthOf(m, targets)
 	if !limited || growth == 0 || onlyMoves(m, targets) {
 		return false
@@ -52,7 +52,9 @@ func (c *courier) mustWaitForRoom(m *deadletter.Message, targets int, aheadBytes
 		c.b.tenants.census()
 		return true
 	}
-	return !c.hasRoom(aheadBytes + growth)
+	// Other nodes may be filling the same room, so this one adds no more than the limit until it has heard of that.
+	unreportedBytes := c.tenant().letters.total() + aheadBytes
+	return unreportedBytes > 0 && unreportedBytes+growth > limit || !c.hasRoom(aheadBytes+growth)
 }
 
 // hasRoom reports whether letters may add so many bytes. The allowance is for messages that have further to go,

@@ -112,3 +112,19 @@ func TestABacklogOfSmallMessagesGetsThroughARetryQueue(t *testing.T) {
 		t.Errorf("%d of %d messages were finished", finished, count)
 	}
 }
+
+// Each node decides by a figure that lacks what the others have just added, so none may take all the room at once.
+func TestOneNodesLettersAddNoMoreThanTheLimitAtATime(t *testing.T) {
+	r, a := newLimitedRig(t)
+	a.durable("dead", nil)
+	a.durable("q", deadLetterTo("dead", 5000))
+	for range 1000 {
+		a.send("", "q", "")
+	}
+	r.settle()
+	before := r.storedBytes()
+	r.world.RunFor(5 * time.Second)
+	if added := r.storedBytes() - before; added <= 0 || added > storedMax {
+		t.Errorf("letters added %d bytes, under a limit of %d", added, storedMax)
+	}
+}

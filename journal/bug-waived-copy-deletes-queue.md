@@ -16,7 +16,7 @@ The metadata recorded only the eras of recoveries. So it believed a gateway that
 The record also notes that a leader has reported from a waiver's era. Such a queue is deleted only once a leader has reported the seal, and its deletion names that era.
 A sealed copy that has had no leader for 2 s no longer tells gateways of the seal, since they would confirm messages to it as unroutable.
 
-Waivers' eras have no order, so any leader from after the first waiver is believed. A given-up node that was frozen while it had a leader can still tell a gateway of its seal, until it notices the gap. That cannot delete the queue.
+Waivers' eras have no order, so any leader from after the first waiver is believed. A given-up node that was frozen could still tell a gateway of its seal, which [was mended later](bug-stale-seal-drops-a-publish.md).
 
 ## Test
 

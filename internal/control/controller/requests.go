@@ -90,6 +90,9 @@ func (a *answerer) read(q asked) {
 		} else {
 			a.refuse(q, meta.NoQueue(request.Name))
 		}
+	case protocol.CheckSeal:
+		record := a.state.Record(request.Group)
+		a.answer(q, record == nil || record.AcceptsSeal(request.Version))
 	case protocol.Lease:
 		a.reply(q, a.lessor.grant(q.from.ID, request.Name, request.Version))
 	case protocol.Status:

@@ -143,3 +143,14 @@ func (c *Client) Locate(g ident.Group, done func(nodes []ident.Node, gone bool))
 		done(l.Nodes, l.Gone)
 	})
 }
+
+// CheckSeal says whether a seal that a copy has in the given term has ended the queue. It says no if the metadata does not answer.
+func (c *Client) CheckSeal(g ident.Group, term uint64, done func(stands bool)) {
+	if entry := c.byGroup[g]; entry != nil && entry.record.Temporary() {
+		done(true) // It accepts any seal.
+		return
+	}
+	ask(c, protocol.Request{Op: protocol.CheckSeal, Group: g, Version: term}, locateTimeout, func(stands *bool, err error) {
+		done(err == nil && *stands)
+	})
+}

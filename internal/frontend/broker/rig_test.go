@@ -213,6 +213,10 @@ func (n *node) Locate(g ident.Group, done func([]ident.Node, bool)) {
 	n.loop.Post(func() { done([]ident.Node{n.r.nodes[0].mesh.Self()}, false) })
 }
 
+func (n *node) CheckSeal(_ ident.Group, _ uint64, done func(bool)) {
+	n.loop.Post(func() { done(true) })
+}
+
 func (n *node) Do(cmd meta.Command, done func(meta.Result, error)) {
 	if d, ok := cmd.(meta.DeleteQueue); ok {
 		if name := n.r.groups[d.Group].record.Name; n.cache[name] != nil && n.cache[name].Group == d.Group {

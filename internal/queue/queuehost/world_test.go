@@ -200,6 +200,10 @@ func (n *node) Locate(_ ident.Group, done func([]ident.Node, bool)) {
 	n.loop.After(time.Millisecond, func() { done(n.w.members(), n.w.deleted) })
 }
 
+func (n *node) CheckSeal(_ ident.Group, _ uint64, done func(bool)) {
+	n.loop.After(time.Millisecond, func() { done(true) })
+}
+
 func (n *node) GroupID() ident.Group  { return group }
 func (n *node) Config() member.Config { return member.Initial(n.w.members()) }
 func (n *node) Term() uint64          { return n.term }

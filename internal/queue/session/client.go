@@ -62,6 +62,8 @@ var (
 // means that it does not know.
 type Directory interface {
 	Locate(g ident.Group, done func(nodes []ident.Node, gone bool))
+	// CheckSeal says whether a seal that a copy has in the given term has ended the queue. It says no if it does not know.
+	CheckSeal(g ident.Group, term uint64, done func(stands bool))
 }
 
 // Client holds a node's sessions.

@@ -220,7 +220,7 @@ func (s *session) relocate(nodes []ident.Node, gone bool) {
 	s.locateAt = 0
 	switch {
 	case s.closed:
-	case gone && s.awaitsAnswer():
+	case gone && (s.awaitsAnswer() || s.checkingSeal):
 		// To close now would leave in doubt what the old leader is about to refuse.
 		// Its refusal, or its silence, leads to the Directory again.
 	case gone:

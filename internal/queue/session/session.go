@@ -75,6 +75,8 @@ type session struct {
 	// owed is what the next request must say, even if it has no command.
 	owed  protocol.Request
 	peeks []*peek
+	// checkingSeal says that a copy has told of a seal, and the Directory has yet to say whether it stands.
+	checkingSeal bool
 
 	hold               hold
 	lease              lease
@@ -233,13 +235,13 @@ func (s *session) update(from ident.Node, u *protocol.Update, deliveries *wire.R
 	if u.Applied > s.applied+uint64(s.numbered) {
 		return // It speaks of commands that were never sent.
 	}
-	current := !u.Sealed && s.heardFromLeader(from, u)
-	s.extendLease(u)
-	s.advance(u.Applied, u.Results)
 	if u.Sealed {
-		s.close(true)
+		s.takeSeal(u)
 		return
 	}
+	current := s.heardFromLeader(from, u)
+	s.extendLease(u)
+	s.advance(u.Applied, u.Results)
 	if !s.accept(u.Previous, deliveries) && current {
 		s.askRewind(u.Probe != 0)
 	}

@@ -74,3 +74,23 @@ func TestWhatAWaiverGaveUpIsSetAsideEvenIfTheQueueWasDeletedSince(t *testing.T) 
 		}
 	})
 }
+
+// The given-up copy was frozen while it had a leader, and takes a publish before it notices how long ago that was.
+func TestTheSealOfAFrozenCopyThatWasGivenUpDropsNoPublish(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		q := r.declareApartFromTheMetadata()
+		givenUp, via := r.forkByWaiver(q, func(via *machine) {
+			r.seal(via, q)
+			r.RunFor(100 * time.Millisecond)
+			via.loop.Pause()
+		})
+		r.client(via, q).publish("a")
+
+		late := r.client(givenUp, q)
+		tag := late.send("b")
+		givenUp.cut = false
+		givenUp.loop.Resume()
+		r.must(late.fate(tag)) // A gateway that believes the seal confirms the message as unroutable.
+		r.expectMessages(via, q.Name, "a", "b")
+	})
+}

@@ -166,6 +166,7 @@ const (
 	Audit                     // []meta.AuditEntry
 	Census                    // Usage, the asker's own: []meta.Usage, all others'
 	Routing                   // Routing: meta.RoutingPart
+	CheckSeal                 // Group, Version, the term of the seal: bool
 )
 
 // Request is a command or a question. Its ID grows within a run of the sender.

@@ -112,7 +112,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | open | |
 |---|---|
 | [kernel-sends-after-a-repeat](bug-kernel-sends-after-a-repeat.md) | An unflagged delivery that waits in a node's kernel can reach a slow client after its flagged repeat has reached another |
-| [blackout-waits-for-long-dead-nodes](bug-blackout-waits-for-long-dead-nodes.md) | After a blackout, a queue waits for a node that had died long before, although two of its three copies are back |
 | [steps-between-sizes](bug-steps-between-sizes.md) | While a queue changes its number of copies, or moves several at once, failures can stop it that would not have before or after |
 | [late-mark-of-a-forgotten-run](bug-late-mark-of-a-forgotten-run.md) | A queue waits for an operator although only one of its copies has lost anything |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
@@ -124,6 +123,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [acknowledged-into-a-deleted-file](bug-acknowledged-into-a-deleted-file.md) | A copy acknowledged messages into a file that had been deleted |
 | [advice-that-misleads](bug-advice-that-misleads.md) | Status, `drover recover` and a runbook gave advice that misled |
 | [aliveness-test-ignores-permissions](bug-aliveness-test-ignores-permissions.md) | A `monitoring` user could make a queue in another's vhost with `aliveness-test` |
+| [blackout-waits-for-long-dead-nodes](bug-blackout-waits-for-long-dead-nodes.md) | After a blackout, a queue waited for a node that had died long before, although two of its three copies were back |
 | [commands-outlast-their-timeouts](bug-commands-outlast-their-timeouts.md) | `init` hung at a frozen node, `drain --timeout` overran, and a starting node ignored SIGTERM |
 | [confirm-order](bug-confirm-order.md) | On one channel, a queue's messages were confirmed in another order than its consumers got them |
 | [confirms-into-a-forgotten-queue](bug-confirms-into-a-forgotten-queue.md) | After `drover recover --metadata`, messages were confirmed into `NAME.recovered-N` |
@@ -219,6 +219,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [ttl-ends-early](bug-ttl-ends-early.md) | Wrong wall clocks could end a TTL early after an outage of all of a queue's copies |
 | [unflagged-repeats](bug-unflagged-repeats.md) | After a freeze or a short cut of its node, a consumer got messages unflagged that another had already acked |
 | [unknown-count-shown-as-zero](bug-unknown-count-shown-as-zero.md) | A full queue was said to be empty, when it had lost its majority and the metadata its leader |
+| [unreadable-anchor-counts-as-none](bug-unreadable-anchor-counts-as-none.md) | A node whose anchor could not be read started as if it had none, so an old disk of the metadata could go unnoticed |
 | [unsynced-data-directory](bug-unsynced-data-directory.md) | A power cut soon after a first start or a restore could take the data directory |
 | [waits-for-a-retired-node](bug-waits-for-a-retired-node.md) | After a power cut, a queue of one copy waited for a node that had long been removed |
 | [waived-copy-deletes-queue](bug-waived-copy-deletes-queue.md) | A copy that `drover proceed-without` had given up deleted the living queue when it came back |

@@ -1,35 +1,40 @@
-# After a blackout, a queue waits for a node that had died long before, although two of its three copies are back.
+# After a blackout, a queue waited for a node that had died long before, although two of its three copies were back.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
 An independent check recovered the metadata of nine nodes, four of which were dead, and cut the power 30 s after they had died. All five others returned on their own disks.
 27 of 31 queues then confirmed and delivered nothing, and status asked for the dead nodes or for `proceed-without`. At a0cb991 they had gone on. No message is known to be lost.
-That breaks P31 and P94 of [the list of promises](../test/promises/PROMISES.md).
+That broke P31 and P94 of [the list of promises](../test/promises/PROMISES.md).
 
 No recovery is needed. One dead node that has not been replaced yet is enough, and it need not be a voter of the metadata.
 
 ## Cause
 
 [Another bug's fix](bug-old-metadata-vouches.md) marks all registrations as rewound whenever the metadata rejoins without a sound answer, as it does after every blackout.
-That also drops their suspensions, which are the evidence that a disk has forgotten no promise to a node that was already down.
-
-The guarantees now list this wait. Before that fix they listed it only for a node that was not yet down about 2 s before the power cut, so the promise was made weaker.
+That also dropped their suspensions, which are the evidence that a disk has forgotten no promise to a node that was already down. Old metadata may have forgotten that a suspension was lifted.
 
 ## Fix
 
-None yet, and none was tried. An operator ends the wait with `drover proceed-without`, which loses nothing if no disk went back.
+A rewound registration keeps its suspensions. They count if the node's machine has a [receipt](../docs/internals/rejoin.md#receipts) in `--anchor-dir`, which shows that the node has acted on no later registration.
+The disk is still doubted, so its copies ask all the others.
 
-The other fix must stay, since its bug lost confirmed messages. With its rule taken out, the test below passes on 12 of 12 seeds, and `TestOldMetadataDoesNotVouchForAnOldCopy` fails on all 12.
+| option | why not |
+|---|---|
+| Keep the suspensions without further evidence. | Old metadata then excuses a node that has returned since, and confirmed messages are lost. |
+| Begin no stage if every voter has answered. | They had all answered in the other bug too. |
+| Let the third copy, or other nodes, witness that the node never returned. | They may all have been off. To lift no suspension without them would stop a queue whose majority is back. |
 
-What is left to try is to begin no stage when every voter of the metadata has answered and none is known to be old. In the other bug all three voters answered too, so that alone is not enough:
-the rule would have to tell a power cut from a majority of old disks. If that cannot be done, it should be shown, as for [the wait that cannot be avoided](../docs/internals/rejoin.md#the-wait-that-cannot-be-avoided).
+Machines that lose their anchors in the blackout still wait. [No rule can avoid that](../docs/internals/rejoin.md#a-blackout-beside-a-dead-node-without-anchors).
 
 ## Test
 
-`core`: `TestAQueueResumesAfterABlackoutBesideANodeThatWasLongDead`, which is expected to fail. On real processes, the act `metadata-recovery` of the promise check.
+In `internal/server/core`: `TestAQueueResumesAfterABlackoutBesideANodeThatWasLongDead`, `TestOldMetadataDoesNotExcuseANodeThatHasReturnedSince` and `TestASuspensionIsNotLiftedWhileItsReceiptCannotBeRemoved`.
+In `test/sim`: `TestABlackoutBesideANodeThatWasDeadAlready`, and every other seed of `Blackout`. In the model of evidence: `ReceiptFirst`.
 
 ## Cost
 
-None.
+A node syncs one small file in `--anchor-dir` when a peer goes down, and again before it deals with that peer on its return. If it can neither write nor remove that file, it waits and says so.
+
+It now matters more that the anchor is not restored with the data. If a whole machine is, and a majority of the metadata's disks goes back to the same time, its copies do not wait for a node that was down then.

@@ -20,7 +20,11 @@ This had been mended already: only the member's own disk or a waiver ends a wait
 
 ## Cost
 
-A blackout from which one machine returns with an empty disk waits for an operator.
+A blackout from which one machine returns with an empty disk waits for an operator. So does a queue of which one copy is wiped while another loses power.
+
+We traced five storms on real processes that end so. In each, one node is killed, two others or all lose power, and one of those two returns with an empty disk. With three nodes the metadata waits for that disk,
+and with eight the 12 queues that were on both. [No evidence can end that wait](../docs/internals/rejoin.md#a-power-cut-beside-a-wiped-disk), since the nodes see just what they see in this bug.
+`TestAWipedDiskCannotBeToldFromAnUnmountedOne`, in `internal/server/core`, plays both from the same disks.
 
 ## Attack
 

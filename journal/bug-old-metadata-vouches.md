@@ -24,6 +24,7 @@ A flag on the voter's disk was rejected, since that voter could die before a lea
 ## Cost
 
 Entries and snapshots of the metadata have a new field. After a majority of the metadata's voters has rebooted together, even in order, the queues on rebooted nodes wait for a copy whose node is missing.
+They also waited for one that was dead already, which [was mended later](bug-blackout-waits-for-long-dead-nodes.md).
 
 ## Attack
 

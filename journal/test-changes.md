@@ -489,3 +489,11 @@ These faults of the new acts were mended before they were committed:
 | 201 | P1 P10 P25 | The last 102 dead letters for a queue of length 15 still waited at their source, which tries again every 4 s, when the sweep took that queue for empty. It now reads until the source is empty. |
 | 201 | P2 | The judge had not been told that one queue has priorities. |
 | 203 | P99 | With a shared prefetch of 1, the application could settle 16 messages a second, and was sent 23. Its deliveries never stopped. It now also settles as each arrives. |
+
+## Machines keep receipts
+
+| change | why it is as strict |
+|---|---|
+| `TestAQueueResumesAfterABlackoutBesideANodeThatWasLongDead` is no longer expected to fail | Its body is the same. The machines of its rig now have an anchor directory, as real ones have by default. |
+| The rig of `core` and the simulator give each machine an anchor that keeps receipts | It keeps no marks, so no old disk is noticed that was not before. A receipt only ends waits, so it can only add ways to lose a message. |
+| Every other seed of `Blackout` has one more fault | Wider. No fault or check was taken out, though those seeds take another course. |

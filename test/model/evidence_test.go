@@ -25,6 +25,10 @@ func TestEvidence(t *testing.T) {
 		{"queue/a dropped replica", small, evidence.Queue, budget{Starts: 2, Promises: 1, Drops: 1}},
 		{"queue/a rewind", small, evidence.Queue, budget{Starts: 1, Promises: 1, OldDisks: 1, Restores: 1, Suspensions: 1, Rewinds: 1}},
 		{"queue/rewound metadata", large, evidence.Queue, budget{Starts: 2, Promises: 1, OldDisks: 1, Restores: 1, Suspensions: 1, Rewinds: 1}},
+		{"queue/a stage", small, evidence.Queue, budget{Starts: 1, Promises: 1, OldDisks: 1, Restores: 1, Suspensions: 1, Stages: 1, LostAnchors: 1}},
+		{"queue/receipts", large, evidence.Queue, budget{
+			Starts: 2, Promises: 1, OldDisks: 1, Restores: 1, Suspensions: 2, Rewinds: 1, Stages: 1, LostAnchors: 1,
+		}},
 		{"queue/marks and failed starts on two machines", large, evidence.Queue, budget{
 			Starts: 2, FailedStarts: 1, Promises: 1, OldDisks: 1, Restores: 1, Moves: 1, Notes: 1,
 		}},
@@ -47,6 +51,8 @@ func TestEachRuleOfEvidenceIsNeeded(t *testing.T) {
 	twice := evidence.Budget{Starts: 2, Promises: 1, OldDisks: 1, Restores: 1}
 	moving := twice
 	moving.Moves = 2
+	rewound := once
+	rewound.Rewinds = 1
 	for _, c := range []struct {
 		name  string
 		scene evidence.Scene
@@ -57,6 +63,7 @@ func TestEachRuleOfEvidenceIsNeeded(t *testing.T) {
 		{"VerdictFirst", evidence.Scene{Without: evidence.VerdictFirst, Budget: evidence.Budget{Starts: 2}}, evidence.ErrWronged},
 		{"SuspensionPosition", evidence.Scene{Without: evidence.SuspensionPosition, Budget: once}, evidence.ErrExcused},
 		{"LiftFirst", evidence.Scene{Without: evidence.LiftFirst, Budget: once}, evidence.ErrExcused},
+		{"ReceiptFirst", evidence.Scene{Without: evidence.ReceiptFirst, Budget: rewound}, evidence.ErrExcused},
 		{"StopIsNoProof", evidence.Scene{Without: evidence.StopIsNoProof, Subject: evidence.Metadata, Budget: twice}, evidence.ErrUndoubted},
 		{"Vouching", evidence.Scene{Without: evidence.Vouching, Subject: evidence.Metadata, Budget: moving}, evidence.ErrUndoubted},
 		{"NoteAskers", evidence.Scene{Without: evidence.NoteAskers, Subject: evidence.Metadata, Budget: moving}, evidence.ErrUndoubted},

@@ -226,6 +226,11 @@ var ruleBugs = []bug{
 		caughtBy: []catcher{judged("queue/a_rewind", "(is sound|excuses)")},
 	},
 	{
+		name: "a rewound suspension needs no receipt", file: trustDir + "disk.go",
+		old: "if forgetful && !d.receipt.covers(registered) {", new: "if false {",
+		caughtBy: []catcher{judged("queue/a_rewind", "excuses")},
+	},
+	{
 		name: "a failed start leaves a trace", file: trustDir + "disk.go",
 		old: "level == Doubted && d.boot == d.judged.by &&", new: "level == Doubted &&",
 		caughtBy: []catcher{judged("queue/failed_starts", wronged), {"internal/base/trust", "TestFailedStartsChangeNoVerdict", "has level 1, not 0"}},

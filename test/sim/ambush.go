@@ -79,6 +79,9 @@ func Blackout(seed uint64, w io.Writer) Result {
 	return run(seed, w, func(c *cluster) {
 		c.shape.outageMax = pick(c, 45*time.Second, 45*time.Second, 150*time.Second)
 		c.shape.storm /= 2
+		if seed%2 == 1 {
+			c.After(c.shape.storm/2, c.blackoutBesideADeadNode)
+		}
 		c.After(c.between(0, c.shape.storm/2), func() {
 			c.repeat(400*time.Millisecond, func() {
 				if c.counts[blackoutCount] == 0 && !c.calm {

@@ -268,6 +268,35 @@ func (c *cluster) blackoutAndOldDiskThen(then func(late *node)) bool {
 	return false
 }
 
+// blackoutBesideADeadNode has the others suspend a node, and then lose power. Half the time that node has
+// returned just before, so that a disk goes back to when it was still suspended.
+func (c *cluster) blackoutBesideADeadNode() {
+	dead := c.any((*node).running)
+	if dead == nil {
+		return
+	}
+	c.cutPower(dead)
+	c.mendAfter(pick(c, 3*time.Second, 10*time.Second), func() { c.start(dead) })
+	c.After(c.between(2*time.Second, 3*time.Second), func() {
+		n := c.any((*node).running)
+		if n == nil || c.calm {
+			return
+		}
+		old := c.snapshotOf(n)
+		c.After(c.between(0, 2*time.Second), func() {
+			if c.calm {
+				return
+			}
+			c.counts["blackouts beside a dead node"]++
+			restorable := c.restorable(old)
+			c.blackout(c.any(func(n *node) bool { return n == dead && !n.halted }))
+			if restorable {
+				c.restore(old)
+			}
+		})
+	})
+}
+
 // blackout cuts the power of every node. One, unless late is nil, returns well after the others.
 func (c *cluster) blackout(late *node) {
 	c.stopAll((*cluster).cutPower, late, time.Second, 10*time.Second)

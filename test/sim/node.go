@@ -133,9 +133,7 @@ func (c *cluster) configOf(n *node) core.Config {
 	if n.older {
 		config.Versions = olderBinary
 	}
-	if c.anchored {
-		config.Anchor = c.net.Memory("anchor of " + n.addr)
-	}
+	config.Anchor = c.anchor(n)
 	if c.anchored && c.founding.disk != nil { // The founder's first run names others, or its cluster would not grow.
 		config.Seeds = []string{"n0"}
 	}
@@ -144,6 +142,18 @@ func (c *cluster) configOf(n *node) core.Config {
 }
 
 func (c *cluster) memory(n *node) memnet.Memory { return c.net.Memory(fmt.Sprint(n.addr, n.elsewhere)) }
+
+// anchor returns that of the machine on which n now runs. It keeps marks only if the cluster is anchored.
+func (c *cluster) anchor(n *node) *memnet.Anchor {
+	machine := fmt.Sprint(n.addr, n.elsewhere)
+	if c.anchors[machine] == nil {
+		c.anchors[machine] = memnet.NewAnchor()
+		if !c.anchored {
+			c.anchors[machine].Marks = nil
+		}
+	}
+	return c.anchors[machine]
+}
 
 func (c *cluster) identify(n *node) {
 	id := n.Mesh.Self()

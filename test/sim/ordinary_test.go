@@ -102,6 +102,22 @@ func TestARackLosesPowerAndOneOfItsMachines(t *testing.T) {
 	})
 }
 
+func TestABlackoutBesideANodeThatWasDeadAlready(t *testing.T) {
+	for _, name := range []string{"stopped and rebooted", "without power"} {
+		ordinary(t, name, []int{4, 6, 9}, func(s scene) {
+			dead := s.any(func(n *node) bool { return !slices.Contains(s.voters(ident.MetaGroup), n) })
+			s.cutPower(dead)
+			for range 2 {
+				s.pass(3 * time.Second) // The others have to notice.
+				for _, n := range s.where((*node).running) {
+					stops[name](s.cluster, n)
+				}
+				s.startAll(dead)
+			}
+		})
+	}
+}
+
 func TestFailedStartsLeaveNoTrace(t *testing.T) {
 	for name, stop := range stops {
 		for _, oneMissing := range []bool{false, true} {

@@ -76,6 +76,7 @@ type cluster struct {
 	// anchored gives machines an anchor, and leaves only the founder in --join. Storms go without,
 	// so that their old disks are as hard to notice as can be.
 	anchored bool
+	anchors  map[string]*memnet.Anchor
 	// founding is the first node's disk just after it has bootstrapped the cluster.
 	founding snapshot
 
@@ -110,6 +111,7 @@ func newCluster(seed uint64, story io.Writer) *cluster {
 	w := virtual.NewWorld(seed)
 	c := &cluster{World: w, rand: w.Rand(), net: memnet.New(w), story: story, counts: map[string]int{}}
 	c.disks = map[ident.Node]*identity{}
+	c.anchors = map[string]*memnet.Anchor{}
 	c.advised = map[string][2]time.Duration{}
 	c.ledger, c.weather = newLedger(), newWeather()
 	c.net.Delay, c.net.Lose = c.frameDelay, c.frameLost

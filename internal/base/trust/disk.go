@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"fmt"
 	"iter"
 	"maps"
 
@@ -30,9 +31,9 @@ type Memory interface {
 type Start struct {
 	Node ident.Node
 	// Memory takes every mark, and is lost in a reboot. Anchor outlasts a reboot, and takes only
-	// the marks of Disk.Anchor. So it can show that a disk is old, and never that it is sound.
-	// Either may be nil.
-	Memory, Anchor Memory
+	// the marks of Disk.Anchor, and receipts. Either may be nil.
+	Memory Memory
+	Anchor Anchor
 	// Random tells apart two runs that begin from copies of one disk.
 	Random uint32
 	// NeverRollsBack takes the disk to be current unless there is proof that it is not.
@@ -50,6 +51,9 @@ type Disk struct {
 	start   Start
 	isNew   bool
 	unsaved bool
+	// anchored and receipt are what the anchor held when the run began.
+	anchored ident.Mark
+	receipt  Receipt
 }
 
 // Begin records a new run. The caller syncs the store, and calls Synced, before it sends anything.
@@ -91,14 +95,23 @@ func Begin(s Store, start Start) (*Disk, error) {
 // Resume returns the run that the store records, without beginning another.
 func Resume(s Store, start Start) (*Disk, error) {
 	r, err := decodeRecord(s.Get(recordKey))
-	return &Disk{record: r, store: s, start: start}, err
+	d := &Disk{record: r, store: s, start: start}
+	if err == nil && start.Anchor != nil {
+		if d.anchored, d.receipt, err = start.Anchor.Load(start.Node); err != nil {
+			err = fmt.Errorf("%w: %w", ErrAnchorUnreadable, err)
+		}
+	}
+	return d, err
 }
 
 // judgeRestart says what the machine's memory, and the last run, show of the disk.
 func (d *Disk) judgeRestart() Level {
-	remembered := d.load(d.start.Memory)
+	var remembered ident.Mark
+	if d.start.Memory != nil {
+		remembered = d.start.Memory.Load(d.start.Node)
+	}
 	switch {
-	case d.start.Holed, d.Mark().Before(remembered), d.Mark().Before(d.load(d.start.Anchor)):
+	case d.start.Holed, d.Mark().Before(remembered), d.Mark().Before(d.anchored):
 		return Old
 	case d.outrunBy != 0:
 		return Doubted // Shown has recorded what is certain.
@@ -108,12 +121,8 @@ func (d *Disk) judgeRestart() Level {
 	return Sound
 }
 
-func (d *Disk) load(m Memory) ident.Mark {
-	if m == nil {
-		return ident.Mark{}
-	}
-	return m.Load(d.start.Node)
-}
+// Receipt is the one that the anchor held when the run began.
+func (d *Disk) Receipt() Receipt { return d.receipt }
 
 // Boot is the present run.
 func (d *Disk) Boot() ident.Boot { return d.boot }
@@ -137,7 +146,7 @@ func (d *Disk) Synced() {
 // went back, such as the founder alone, they would otherwise take that for a power cut.
 func (d *Disk) Anchor() {
 	if d.start.Anchor != nil {
-		d.start.Anchor.Store(d.start.Node, d.Mark())
+		d.start.Anchor.StoreMark(d.start.Node, d.Mark())
 	}
 }
 
@@ -216,8 +225,12 @@ func (d *Disk) doubtOn(registered Registration) Doubt {
 		return Doubt{Level: Old}
 	}
 	doubt := Doubt{Level: d.unjudged}
-	if forgetful := registered.Rewound || registered.Boot < d.judged.on; forgetful && d.since > d.judged.by {
-		return Doubt{Level: max(doubt.Level, Doubted)} // The metadata cannot say which stop was the last.
+	forgetful := registered.Rewound || registered.Boot < d.judged.on
+	if forgetful && d.since > d.judged.by {
+		doubt.Level = max(doubt.Level, Doubted) // The metadata cannot say which stop was the last.
+	}
+	if forgetful && !d.receipt.covers(registered) {
+		return doubt // Nor can it say that no suspension was lifted.
 	}
 	for _, s := range registered.Suspensions {
 		if s.Position > d.judged.end {

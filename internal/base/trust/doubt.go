@@ -53,7 +53,7 @@ type Registration struct {
 	Seq         uint64
 	Suspensions []Suspension
 	// Rewound says that the metadata has since gone on at the risk of loss, or without a sound
-	// copy in some quorum, and so may have forgotten a later run.
+	// copy in some quorum, and so may have forgotten a later run. Its Suspensions then count only with a Receipt.
 	Rewound bool
 }
 

@@ -31,7 +31,7 @@ func (c Register) apply(s *State) (Result, *Error) {
 // runs, and lifted any suspension.
 func (s *State) rewindRegistrations() {
 	for n, r := range s.registrations {
-		r.Suspensions, r.Rewound = nil, true
+		r.Rewound = true
 		s.registrations[n] = r
 	}
 }

@@ -12,6 +12,7 @@
 package registrar
 
 import (
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -52,9 +53,15 @@ type Options struct {
 	Seeds []string
 	// OnSeed follows a change of Waits.SeedNodes.
 	OnSeed func()
-	Health *health.Monitor
-	Log    *slog.Logger
+	// Anchor may be nil. Receipt is the one that it holds.
+	Anchor  trust.Anchor
+	Receipt trust.Receipt
+	Health  *health.Monitor
+	Log     *slog.Logger
 }
+
+// anchorSubject is that of health.CopiesWaiting while they wait for a receipt to be stored.
+const anchorSubject = "anchor"
 
 // reviewPeriod is how often the registrar looks for work that no event has announced.
 const reviewPeriod = 250 * time.Millisecond
@@ -66,6 +73,8 @@ type Registrar struct {
 	evidence *multiraft.Evidence
 	feed     Feed
 	store    Store
+	anchor   trust.Anchor
+	health   *health.Monitor
 	log      *slog.Logger
 
 	judged bool // the verdict on the last run has been taken
@@ -80,13 +89,18 @@ type Registrar struct {
 	recorded bool
 	// stage is that of the metadata's term. A new one has rewound the record.
 	stage uint64
+	// receipt is the one that the anchor may hold.
+	receipt trust.Receipt
 
 	Waits *Waits
 }
 
 // New starts a registrar.
 func New(l loop.Loop, mesh *peer.Mesh, evidence *multiraft.Evidence, feed Feed, store Store, o Options) *Registrar {
-	r := &Registrar{loop: l, mesh: mesh, evidence: evidence, feed: feed, store: store, log: o.Log, suspended: map[ident.Node]uint64{}}
+	r := &Registrar{
+		loop: l, mesh: mesh, evidence: evidence, feed: feed, store: store, anchor: o.Anchor, health: o.Health, log: o.Log,
+		suspended: map[ident.Node]uint64{}, receipt: o.Receipt,
+	}
 	r.Waits = newWaits(l, mesh, evidence, feed, store, o)
 	if c := feed.Cluster(); c != nil {
 		evidence.SetMetadataVoters(c.Voters)
@@ -192,20 +206,45 @@ func (r *Registrar) propose(wanted []ident.Node) {
 		registration.Suspensions = append(registration.Suspensions, trust.Suspension{Node: n, Position: r.suspended[n]})
 	}
 	r.feed.Do(meta.Register{Node: r.mesh.Self(), Registration: registration}, func(result meta.Result, err error) {
-		r.busy = false
 		if err != nil || !r.mesh.CheckRun(r.feed.Cluster().Leader, result.Registration.Boot) {
+			r.busy = false
 			return
 		}
-		r.recorded = true
-		for _, n := range slices.Sorted(maps.Keys(r.suspended)) {
-			if !slices.Contains(wanted, n) {
-				delete(r.suspended, n)
-				r.evidence.Resume(n)
-			}
-		}
-		if !r.evidence.Confirmed() {
-			r.evidence.Confirm()
-		}
-		r.review()
+		r.storeReceipt(registration.Receipt(), func() { r.actOn(wanted) })
 	})
+}
+
+// storeReceipt calls next once the anchor holds no other receipt.
+func (r *Registrar) storeReceipt(receipt trust.Receipt, next func()) {
+	if r.anchor == nil || receipt == r.receipt {
+		next()
+		return
+	}
+	var err error
+	self := r.mesh.Self()
+	r.loop.Go(func() { err = r.anchor.StoreReceipt(self, receipt) }, func() {
+		if err != nil {
+			r.health.Raise(health.CopiesWaiting, anchorSubject, fmt.Sprintf("copies wait until this node can write to its --anchor-dir: %v", err))
+			r.loop.After(reviewPeriod, func() { r.storeReceipt(receipt, next) })
+			return
+		}
+		r.health.Clear(health.CopiesWaiting, anchorSubject)
+		r.receipt = receipt
+		next()
+	})
+}
+
+// actOn follows the registration in which just the given nodes are suspended.
+func (r *Registrar) actOn(wanted []ident.Node) {
+	r.busy, r.recorded = false, true
+	for _, n := range slices.Sorted(maps.Keys(r.suspended)) {
+		if !slices.Contains(wanted, n) {
+			delete(r.suspended, n)
+			r.evidence.Resume(n)
+		}
+	}
+	if !r.evidence.Confirmed() {
+		r.evidence.Confirm()
+	}
+	r.review()
 }

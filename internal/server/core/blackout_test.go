@@ -1,15 +1,17 @@
 package core
 
 import (
+	"errors"
+	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
-	"github.com/drover-mq/drover/test/known"
+	"github.com/drover-mq/drover/internal/base/disk/memdisk"
 )
 
 // The dead node has a copy of the queue, and none of the metadata. Every other node returns on its own disk.
 func TestAQueueResumesAfterABlackoutBesideANodeThatWasLongDead(t *testing.T) {
-	known.Bug(t, "blackout-waits-for-long-dead-nodes", "copies are back, and it does not confirm")
 	eachSeed(t, 9, func(r *rig) {
 		voters, _ := r.keepQueuesOff()
 		via := voters[0]
@@ -30,4 +32,123 @@ func TestAQueueResumesAfterABlackoutBesideANodeThatWasLongDead(t *testing.T) {
 			r.Fatalf("two of the queue's three copies are back, and it does not confirm: %v", err)
 		}
 	})
+}
+
+// The disks that return are those of a blackout beside a dead node. But that node had come back since, and has confirmed a message.
+func TestOldMetadataDoesNotExcuseANodeThatHasReturnedSince(t *testing.T) {
+	for _, anchorsLost := range []bool{false, true} {
+		t.Run(fmt.Sprint("anchors lost: ", anchorsLost), func(t *testing.T) {
+			eachSeed(t, 9, func(r *rig) {
+				voters, _ := r.keepQueuesOff()
+				q := r.declare(voters[0], "q")
+				r.client(voters[0], q).publish("a")
+				r.RunFor(time.Second)
+				copies, _ := r.holders(q.Group)
+				current, old, laggard := copies[0], copies[1], copies[2]
+				r.crash(current)
+				r.RunFor(30 * time.Second)
+				r.crash(except(r.nodes, current)...)
+
+				goBack := append([]*machine{old}, voters...)
+				restore := backUp(goBack...)
+				r.start(goBack...)
+				r.start(current)
+				for _, n := range []*machine{old, current} { // They would wait for the third copy, had the power really failed.
+					n.loop.Post(func() { n.Raft.Evidence().Waive(laggard.Mesh.Self()) })
+				}
+				r.RunFor(10 * time.Second)
+				r.client(current, q).publish("b")
+				r.crash(append(goBack, current)...)
+
+				restore()
+				if anchorsLost {
+					old.anchor = nil
+				}
+				r.start(except(r.nodes, current)...)
+				r.RunFor(30 * time.Second)
+				if r.metadataLeader(); laggard.Raft.Replica(q.Group).Leader() != 0 {
+					r.Fatal("the queue has gone on without the only copy that has all its messages")
+				}
+			})
+		})
+	}
+}
+
+// Were it to go on, the receipt that is left would excuse a node to which it has made promises.
+func TestASuspensionIsNotLiftedWhileItsReceiptCannotBeRemoved(t *testing.T) {
+	r := newRig(t, 1, 9)
+	voters, _ := r.keepQueuesOff()
+	q := r.declare(voters[0], "q")
+	r.client(voters[0], q).publish("a")
+	copies, _ := r.holders(q.Group)
+	returning, stuck := copies[0], copies[1]
+	r.crash(returning)
+	r.RunFor(10 * time.Second)
+	stuck.anchor.Err = syscall.EROFS
+	r.start(returning)
+	r.RunFor(10 * time.Second)
+	r.crash(copies[2])
+
+	c := r.client(voters[0], q)
+	tag := c.send("b")
+	if r.RunFor(10 * time.Second); len(c.fates) > 0 {
+		t.Fatal("the two have dealt with each other")
+	}
+	stuck.anchor.Err = nil
+	r.must(c.fate(tag))
+}
+
+func TestANodeDoesNotStartWhileItsAnchorCannotBeRead(t *testing.T) {
+	r := newRig(t, 1, 1)
+	n := r.nodes[0]
+	r.stop(n)
+	n.anchor.Err = syscall.EIO
+	if _, err := Open(r.NewLoop(), n.disk, nil, Config{Name: n.name, Anchor: n.anchor, Log: n.config.Log}); !errors.Is(err, ErrDiskRefuses) {
+		t.Fatalf("the start returned %v", err)
+	}
+	n.anchor.Err = nil
+	r.start(n)
+	r.await("it serves", n.Joined)
+}
+
+// The same disks start in both histories. So the wait that the second needs cannot be spared the first.
+func TestAWipedDiskCannotBeToldFromAnUnmountedOne(t *testing.T) {
+	for _, wiped := range []bool{true, false} {
+		t.Run(fmt.Sprint("wiped: ", wiped), func(t *testing.T) {
+			eachSeed(t, 9, func(r *rig) {
+				voters, _ := r.keepQueuesOff()
+				q := r.declare(voters[0], "q")
+				r.client(voters[0], q).publish("a")
+				r.RunFor(time.Second)
+				copies, _ := r.holders(q.Group)
+				vanishing, other, laggard := copies[0], copies[1], copies[2]
+				r.crash(laggard)
+				c := r.client(other, q)
+				c.publish("b")
+				r.crash(except(except(except(r.nodes, laggard), vanishing), other)...)
+				restore := backUp(other)
+				if !wiped {
+					c.publish("c")
+				}
+				r.crash(vanishing, other)
+				restore()
+				gone := *vanishing
+				vanishing.disk = memdisk.New()
+
+				r.start(r.nodes...)
+				if r.RunFor(time.Minute); other.Raft.Replica(q.Group).Leader() != 0 {
+					r.Fatal("the queue has not waited")
+				}
+				if wiped {
+					r.proceedWithout(voters[0], &gone)
+					r.expectMessages(voters[0], q.Name, "a*", "b*")
+					return
+				}
+				r.crash(vanishing)
+				vanishing.disk = gone.disk
+				r.start(vanishing)
+				r.expectMessages(voters[0], q.Name, "a", "b", "c")
+			})
+		})
+	}
 }

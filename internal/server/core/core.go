@@ -49,7 +49,7 @@ var (
 	// caller starts it again, and its replicas then catch up before they take part.
 	ErrOldDisk = errors.New("the data directory is an old copy")
 	// ErrDiskRefuses stops a start that the disk's errors do not allow: a new node's on a full
-	// disk, or one that cannot read whose the disk is. That may pass, so the caller tries again.
+	// disk, or one that cannot read whose the disk is, or its anchor. That may pass, so the caller tries again.
 	ErrDiskRefuses = errors.New("the disk does not let the node start")
 )
 
@@ -76,7 +76,8 @@ type Config struct {
 	FileBlocks, ChunkBlocks int
 
 	// Memory and Anchor, if set, keep the marks that tell a restart from a disk that went back in time.
-	Memory, Anchor trust.Memory
+	Memory trust.Memory
+	Anchor trust.Anchor
 	// TrustDisk does without such evidence. See trust.Start.
 	TrustDisk bool
 
@@ -177,6 +178,9 @@ func beginRun(l loop.Loop, log *wal.Log, cfg Config) (peer.Identity, *trust.Disk
 		Node: id.Node, Memory: cfg.Memory, Anchor: cfg.Anchor,
 		Random: l.Rand().Uint32(), NeverRollsBack: cfg.TrustDisk, Holed: log.LostRecords(),
 	})
+	if errors.Is(err, trust.ErrAnchorUnreadable) {
+		return id, nil, fmt.Errorf("%w: %w", ErrDiskRefuses, err)
+	}
 	if err != nil {
 		return id, nil, fmt.Errorf("%w: %w", ErrUntrustedDisk, err)
 	}
@@ -262,7 +266,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 	c.Scrub = scrub.New(l, c.Scheduler, c.Log, cfg.ScrubRate, c.Cold.Verifier())
 	c.Wrecks = wreck.New(l, c.Mesh, c.Raft, c.Queues)
 	c.Registrar = registrar.New(l, c.Mesh, c.Raft.Evidence(), c.Feed, c.Log, registrar.Options{
-		Name: cfg.Name, Seeds: cfg.Seeds, OnSeed: c.reconsiderMetadata, Health: c.Health, Log: cfg.Log,
+		Name: cfg.Name, Seeds: cfg.Seeds, OnSeed: c.reconsiderMetadata, Anchor: cfg.Anchor, Receipt: c.run.Receipt(), Health: c.Health, Log: cfg.Log,
 	})
 	c.Feed.Start(inventory{c.Steward, c})
 	c.refusalToGrow() // It finds out which seeds are this node, before any other asks to join.

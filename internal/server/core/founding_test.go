@@ -13,6 +13,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/net/peer/memnet"
 )
 
 func joining(seeds ...string) func(*Config) { return func(c *Config) { c.Seeds = seeds } }
@@ -50,7 +51,7 @@ func TestInitFoundsNothingWhileASeedIsSilent(t *testing.T) {
 func TestInitFoundsNothingOnTheReplacementOfAFounderThatNamesOnlyItself(t *testing.T) {
 	r := newWorld(t, 1)
 	seeds := []string{"n0"}
-	n := r.add(func(c *Config) { c.Seeds, c.Memory, c.Anchor = seeds, r.net.Memory("marks"), r.net.Memory("anchors") })
+	n := r.add(func(c *Config) { c.Seeds, c.Memory, c.Anchor = seeds, r.net.Memory("marks"), memnet.NewAnchor() })
 	_, err := r.tryInit(n)
 	r.must(err)
 	second, third := r.add(nil), r.add(nil)

@@ -33,8 +33,10 @@ type machine struct {
 	*Core
 	name string // also its address
 	// flags, if set, changes what it is started with.
-	flags        func(*Config)
-	disk         *memdisk.Disk
+	flags func(*Config)
+	disk  *memdisk.Disk
+	// anchor keeps receipts, and no marks, so that old disks are as hard to notice as they can be.
+	anchor       *memnet.Anchor
 	loop         *virtual.Loop
 	port         *memnet.Port
 	running, cut bool
@@ -83,8 +85,12 @@ func (r *rig) start(nodes ...*machine) {
 	for _, n := range nodes {
 		n.loop, n.cut = r.NewLoop(), false
 		n.port = r.net.Listen(n.loop, n.name)
+		if n.anchor == nil {
+			n.anchor = memnet.NewAnchor()
+			n.anchor.Marks = nil
+		}
 		config := Config{
-			Name: n.name, Rack: n.name, Addr: n.name, Seeds: r.seeds, RepairAfter: time.Hour, SegmentBytes: 64 << 10,
+			Name: n.name, Rack: n.name, Addr: n.name, Seeds: r.seeds, RepairAfter: time.Hour, SegmentBytes: 64 << 10, Anchor: n.anchor,
 			OnStart: func() { n.running, n.port.Receiver = true, n.Mesh }, OnFatal: r.must, Log: slog.New(slog.DiscardHandler),
 		}
 		if n.flags != nil {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -15,6 +14,8 @@ import (
 )
 
 const markBytes = 16
+
+var errNotPrivate = errors.New("another user can write to it")
 
 // markFile is a trust.Memory: one small file in a directory that lives in memory. It
 // costs one system call for each sync of the log, which a kill cannot interrupt.
@@ -46,11 +47,14 @@ func openMarkDir(dir string, log *slog.Logger, fatal func(error)) *markFile {
 func (m *markFile) path(n ident.Node) string { return filepath.Join(m.dir, n.String()) }
 
 // Load implements trust.Memory.
-func (m *markFile) Load(n ident.Node) ident.Mark { return loadMark(m.path(n)) }
+func (m *markFile) Load(n ident.Node) ident.Mark {
+	b, _ := os.ReadFile(m.path(n)) // Without a mark the disk is doubted, which is safe.
+	return decodeMark(b)
+}
 
-func loadMark(path string) ident.Mark {
-	b, err := os.ReadFile(path)
-	if err != nil || len(b) != markBytes {
+// decodeMark returns zero for a file that is not whole.
+func decodeMark(b []byte) ident.Mark {
+	if len(b) != markBytes {
 		return ident.Mark{}
 	}
 	return ident.Mark{Since: ident.Boot(binary.LittleEndian.Uint64(b)), Position: binary.LittleEndian.Uint64(b[8:])}
@@ -96,52 +100,6 @@ func (m *markFile) close() {
 	}
 }
 
-// anchorFile is a trust.Memory that outlasts a reboot: one small file outside the data directory.
-// It is written only when the metadata's members change. One that has fallen behind does no harm.
-type anchorFile struct {
-	dir string
-	log *slog.Logger
-}
-
-// defaultAnchorDir is where a node keeps its anchor unless it is told otherwise.
-func defaultAnchorDir() string { return fmt.Sprintf("/var/tmp/drover-%d", os.Getuid()) }
-
-// Load implements trust.Memory. It ignores a directory in which another user could plant a mark.
-func (a anchorFile) Load(n ident.Node) ident.Mark {
-	if checkPrivate(a.dir) != nil {
-		return ident.Mark{}
-	}
-	return loadMark(filepath.Join(a.dir, n.String()))
-}
-
-// Store implements trust.Memory. The caller does not wait for the sync.
-func (a anchorFile) Store(n ident.Node, mark ident.Mark) {
-	f, err := a.write(n, mark)
-	go func() {
-		if err == nil {
-			err = errors.Join(f.Sync(), f.Close(), syncDir(a.dir))
-		}
-		if err != nil {
-			a.log.Warn("cannot keep an anchor, so a data directory that is put back in time may go unnoticed after a reboot; see --anchor-dir", "dir", a.dir, "cause", err)
-		}
-	}()
-}
-
-func (a anchorFile) write(n ident.Node, mark ident.Mark) (*os.File, error) {
-	if err := cmp.Or(os.MkdirAll(a.dir, 0o700), checkPrivate(a.dir)); err != nil {
-		return nil, err
-	}
-	f, err := os.OpenFile(filepath.Join(a.dir, n.String()), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	b := encodeMark(mark)
-	if _, err := f.WriteAt(b[:], 0); err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	return f, nil
-}
-
 func syncDir(path string) error {
 	dir, err := os.Open(path)
 	if err != nil {
@@ -163,7 +121,7 @@ func checkPrivate(dir string) error {
 		}
 	}
 	if int(file.Uid) != os.Getuid() || file.Mode&0o022 != 0 {
-		return errors.New("another user can write to it")
+		return errNotPrivate
 	}
 	return nil
 }

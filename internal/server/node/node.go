@@ -109,6 +109,9 @@ func Serve(ctx context.Context, cfg Config) error {
 			return fmt.Errorf("%w. Stop whatever listens there, or choose another port", err)
 		case errors.Is(err, core.ErrOldDisk):
 			cfg.Log.Warn("starting again, so that each copy catches up before it takes part", "cause", err)
+		case errors.Is(err, trust.ErrAnchorUnreadable) && ctx.Err() == nil:
+			cfg.Log.Error("cannot start yet", "cause", err)
+			time.Sleep(time.Second)
 		case errors.Is(err, core.ErrDiskRefuses) && ctx.Err() == nil:
 			cfg.Log.Error("cannot start yet; make room on the disk, or replace it", "cause", err)
 			time.Sleep(time.Second)
@@ -156,7 +159,7 @@ func (n *node) run(ctx context.Context, l loop.Loop, fs disk.FS) (err error) {
 	}
 	n.core, err = core.Open(l, fs, network{n}, core.Config{
 		Name: cfg.Name, Rack: cfg.Rack, Addr: cfg.Advertise, Seeds: cfg.Join, Release: admin.Version(),
-		RepairAfter: cfg.RepairAfter, Memory: memory, Anchor: anchorFile{cmp.Or(cfg.AnchorDir, defaultAnchorDir()), cfg.Log},
+		RepairAfter: cfg.RepairAfter, Memory: memory, Anchor: openAnchorDir(cmp.Or(cfg.AnchorDir, defaultAnchorDir()), cfg.DataDir, cfg.Log),
 		TrustDisk:  cfg.TrustDisks,
 		Neighbours: cfg.Neighbours, MovesMax: cfg.MovesMax, ScrubRate: cfg.ScrubRate, Log: cfg.Log,
 		Plan: core.PlanMemory(cfg.MemoryBytes), CacheBytes: core.CacheBytesFor(cfg.MessageBytes),

@@ -1,5 +1,5 @@
 // Package evidence is a model of one node over several runs, and of all that is kept
-// about it elsewhere: marks in two machines' memories, its registration and suspensions
+// about it elsewhere: marks in two machines' memories, receipts in their anchors, its registration and suspensions
 // in the metadata, and the runs and marks that two other nodes have noted.
 //
 // It checks what package group assumes. A replica that takes part and has forgotten a
@@ -17,6 +17,7 @@ import (
 	"hash/maphash"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/trust"
 	"github.com/drover-mq/drover/test/model/search"
 )
 
@@ -57,14 +58,18 @@ type Budget struct {
 	FailedStarts uint8
 	// Notes are frames from which another node takes the disk's mark.
 	Notes uint8
-	// Rewinds make the metadata forget its last registration, as a waiver in it may.
+	// Rewinds make the metadata forget its last registration, as a waiver in it or old disks may.
 	Rewinds uint8
+	// Stages mark the registration as rewound although nothing was forgotten, as a blackout does.
+	Stages uint8
+	// LostAnchors erase a machine's anchor.
+	LostAnchors uint8
 	// Drops delete an unreadable replica at a start, without a tombstone, so that it is made again.
 	Drops uint8
 }
 
 // Rule is a set of rules. A scene takes one out to show that it is needed.
-type Rule uint8
+type Rule uint16
 
 const (
 	// MarkFirst: the mark is stored before a promise is sent.
@@ -84,6 +89,8 @@ const (
 	Vouching
 	// NoteAskers: a voter durably notes a run before it answers its question.
 	NoteAskers
+	// ReceiptFirst: the anchor has a registration's receipt before the run acts on it.
+	ReceiptFirst
 )
 
 // Step is one thing that happens. Arg is a machine, a peer or a copy of the disk.
@@ -120,12 +127,15 @@ const (
 	opNote
 	opRewind
 	opDrop
+	opStage
+	opLoseAnchor
 	ops
 )
 
 var opNames = [ops]string{
 	"start", "start-low", "failed-start", "kill", "kill-before-mark", "stop", "reboot", "copy-disk", "restore", "place",
 	"create", "judge", "register", "suspend", "commit", "reply", "meet", "ask", "promise", "catch-up", "note", "rewind", "drop",
+	"stage", "lose-anchor",
 }
 
 func (s Step) String() string { return fmt.Sprint(opNames[s.Op], " ", s.Arg) }
@@ -174,10 +184,11 @@ type run struct {
 
 // State is the node, and all that is kept about it.
 type State struct {
-	disk   disk
-	copies [pair]disk
-	marks  [pair]ident.Mark
-	run    run
+	disk     disk
+	copies   [pair]disk
+	marks    [pair]ident.Mark
+	receipts [pair]trust.Receipt
+	run      run
 	// machine is where the disk last ran.
 	machine uint8
 

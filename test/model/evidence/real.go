@@ -128,10 +128,13 @@ func (r real) doubtOn(s stored, g ident.Group) trust.Doubt {
 	return read(r, stored{record: s.record}, "of", g, func(d *trust.Disk) trust.Doubt { return d.Of(g) })
 }
 
-func (r real) judge(s stored, registered registration, hasQueue bool, addedIn ident.Boot) stored {
-	return r.change(s, "judge", [3]any{registered, hasQueue, addedIn}, func(d *trust.Disk) {
-		d.Judge(registered.real(), func(yield func(ident.Group, ident.Boot) bool) { _ = hasQueue && yield(queue, addedIn) })
+func (r real) judge(s stored, registered registration, receipt trust.Receipt, hasQueue bool, addedIn ident.Boot) stored {
+	after, _ := onStore(r, s, "judge", [4]any{registered, receipt, hasQueue, addedIn}, func(store trust.Store) trust.Doubt {
+		anchor := &memnet.Anchor{Receipts: map[ident.Node]trust.Receipt{self: receipt}}
+		d := must(trust.Resume(store, trust.Start{Node: self, Anchor: anchor}))
+		return d.Judge(registered.real(), func(yield func(ident.Group, ident.Boot) bool) { _ = hasQueue && yield(queue, addedIn) })
 	})
+	return after
 }
 
 func (r real) create(s stored, addedIn ident.Boot) stored {

@@ -43,6 +43,10 @@ func (m *model) take(s Step) bool {
 		return running && spend(&m.left.Notes) && m.note(s.Arg)
 	case opRewind:
 		return spend(&m.left.Rewinds) && m.rewind()
+	case opStage:
+		return s.Arg == 0 && spend(&m.left.Stages) && m.stage()
+	case opLoseAnchor:
+		return spend(&m.left.LostAnchors) && m.loseAnchor(s.Arg)
 	case opReboot:
 		return m.left.Starts > 0 && m.reboot(s.Arg)
 	case opCopyDisk:
@@ -239,7 +243,7 @@ func (m *model) judge() bool {
 		return true
 	}
 	ofQueue := m.scene.Subject != Metadata
-	verdict := m.real.judge(m.disk.stored, m.registered, ofQueue && m.disk.hasReplica, m.addedIn)
+	verdict := m.real.judge(m.disk.stored, m.registered, m.receipts[m.machine], ofQueue && m.disk.hasReplica, m.addedIn)
 	m.promising = true
 	if m.keeps(VerdictFirst) {
 		m.save(verdict)
@@ -289,10 +293,25 @@ func (m *model) rewind() bool {
 	return true
 }
 
+// stage is a new stage of the metadata, which has lost nothing.
+func (m *model) stage() bool {
+	m.registered.rewound, m.unproven = true, true
+	return true
+}
+
+func (m *model) loseAnchor(machine uint8) bool {
+	m.receipts[machine] = trust.Receipt{}
+	return true
+}
+
+// reply has the run hear that it is registered, store the receipt, and act on the registration.
 func (m *model) reply() bool {
 	r := &m.run
 	possible := r.waiting && m.registered == r.proposed
 	r.waiting, r.confirmed, r.shuns = false, true, r.proposed.suspends
+	if r.proposed.suspends || m.keeps(ReceiptFirst) {
+		m.receipts[m.machine] = r.proposed.real().Receipt()
+	}
 	if r.unsaved != 0 {
 		m.save(stored{r.unsaved, m.disk.position + 1})
 		r.unsaved = 0

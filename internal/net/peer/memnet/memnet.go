@@ -152,6 +152,38 @@ func (n *Net) Memory(addr string) Memory {
 	return n.memories[addr]
 }
 
+// Anchor is a machine's trust.Anchor.
+type Anchor struct {
+	// Marks may be nil, and none is then kept.
+	Marks    Memory
+	Receipts map[ident.Node]trust.Receipt
+	// Err, if set, is returned by every call that can fail.
+	Err error
+}
+
+// NewAnchor returns an empty Anchor.
+func NewAnchor() *Anchor { return &Anchor{Marks: Memory{}, Receipts: map[ident.Node]trust.Receipt{}} }
+
+// Load implements trust.Anchor.
+func (a *Anchor) Load(n ident.Node) (ident.Mark, trust.Receipt, error) {
+	return a.Marks[n], a.Receipts[n], a.Err
+}
+
+// StoreMark implements trust.Anchor.
+func (a *Anchor) StoreMark(n ident.Node, mark ident.Mark) {
+	if a.Marks != nil && a.Err == nil {
+		a.Marks[n] = mark
+	}
+}
+
+// StoreReceipt implements trust.Anchor.
+func (a *Anchor) StoreReceipt(n ident.Node, r trust.Receipt) error {
+	if a.Err == nil {
+		a.Receipts[n] = r
+	}
+	return a.Err
+}
+
 // Log is a node's log, or a Store in its place.
 type Log interface {
 	peer.Store

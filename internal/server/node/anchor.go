@@ -1,0 +1,128 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/trust"
+)
+
+// anchorDir is a trust.Anchor: two small files outside the data directory. The mark is written when the
+// metadata's members change. The receipt exists while the node has suspended another, and is encoded as a mark is.
+type anchorDir struct {
+	dir string
+	log *slog.Logger
+}
+
+// defaultAnchorDir is where a node keeps its anchor unless it is told otherwise.
+func defaultAnchorDir() string { return fmt.Sprintf("/var/tmp/drover-%d", os.Getuid()) }
+
+// openAnchorDir returns nil, and says why, if dir would go back in time with the data.
+func openAnchorDir(dir, dataDir string, log *slog.Logger) trust.Anchor {
+	if below, err := filepath.Rel(resolved(dataDir), resolved(dir)); err == nil && filepath.IsLocal(below) {
+		log.Warn("keeping no anchor, because --anchor-dir is inside --data and would be restored with it", "dir", dir)
+		return nil
+	}
+	return anchorDir{dir, log}
+}
+
+// resolved returns an absolute path, without symbolic links in the part of it that exists.
+func resolved(path string) string {
+	path, _ = filepath.Abs(path)
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		return target
+	}
+	if parent := filepath.Dir(path); parent != path {
+		return filepath.Join(resolved(parent), filepath.Base(path))
+	}
+	return path
+}
+
+func (a anchorDir) markPath(n ident.Node) string    { return filepath.Join(a.dir, n.String()) }
+func (a anchorDir) receiptPath(n ident.Node) string { return a.markPath(n) + ".receipt" }
+
+// Load implements trust.Anchor.
+func (a anchorDir) Load(n ident.Node) (ident.Mark, trust.Receipt, error) {
+	mark, markErr := a.read(a.markPath(n))
+	receipt, receiptErr := a.read(a.receiptPath(n))
+	if err := cmp.Or(markErr, receiptErr); err != nil {
+		return ident.Mark{}, trust.Receipt{}, fmt.Errorf("%w; mend --anchor-dir, or empty it if you are sure that --data has not been put back in time", err)
+	}
+	return mark, trust.Receipt{Boot: receipt.Since, Seq: receipt.Position}, nil
+}
+
+// read returns zero if there is no file. It ignores a directory that this user cannot
+// have written to, or in which another could plant a file.
+func (a anchorDir) read(path string) (ident.Mark, error) {
+	var b []byte
+	err := checkPrivate(a.dir)
+	if err == nil {
+		b, err = os.ReadFile(path)
+	} else if errors.Is(err, errNotPrivate) || errors.Is(err, fs.ErrPermission) {
+		err = nil
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		err = nil
+	}
+	return decodeMark(b), err
+}
+
+// StoreMark implements trust.Anchor. The caller does not wait for the sync.
+func (a anchorDir) StoreMark(n ident.Node, mark ident.Mark) {
+	f, err := a.write(a.markPath(n), mark)
+	go func() {
+		if err == nil {
+			err = a.sync(f)
+		}
+		if err != nil {
+			a.log.Warn("cannot keep an anchor, so a data directory that is put back in time may go unnoticed after a reboot; see --anchor-dir", "dir", a.dir, "cause", err)
+		}
+	}()
+}
+
+// StoreReceipt implements trust.Anchor. A receipt that cannot be written is removed.
+func (a anchorDir) StoreReceipt(n ident.Node, r trust.Receipt) error {
+	path := a.receiptPath(n)
+	if r != (trust.Receipt{}) {
+		f, err := a.write(path, ident.Mark{Since: r.Boot, Position: r.Seq})
+		if err == nil {
+			err = a.sync(f)
+		}
+		if err == nil {
+			return nil
+		}
+		a.log.Warn("cannot keep an anchor, so after a blackout copies may wait for a node that is down already; see --anchor-dir", "dir", a.dir, "cause", err)
+	}
+	if left, err := a.read(path); err == nil && left == (ident.Mark{}) {
+		return nil
+	}
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return syncDir(a.dir)
+}
+
+func (a anchorDir) write(path string, mark ident.Mark) (*os.File, error) {
+	if err := cmp.Or(os.MkdirAll(a.dir, 0o700), checkPrivate(a.dir)); err != nil {
+		return nil, err
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	b := encodeMark(mark)
+	if _, err := f.WriteAt(b[:], 0); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+// sync makes a file that was just written durable, and closes it.
+func (a anchorDir) sync(f *os.File) error { return errors.Join(f.Sync(), f.Close(), syncDir(a.dir)) }

@@ -113,7 +113,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 |---|---|
 | [kernel-sends-after-a-repeat](bug-kernel-sends-after-a-repeat.md) | An unflagged delivery that waits in a node's kernel can reach a slow client after its flagged repeat has reached another |
 | [steps-between-sizes](bug-steps-between-sizes.md) | While a queue changes its number of copies, or moves several at once, failures can stop it that would not have before or after |
-| [late-mark-of-a-forgotten-run](bug-late-mark-of-a-forgotten-run.md) | A queue waits for an operator although only one of its copies has lost anything |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
 | [full-voter-refuses-old-entries](bug-full-voter-refuses-old-entries.md) | A queue cannot be consumed while one voter is gone and the other's disk is completely full |
 | [no-room-to-set-a-copy-aside](bug-no-room-to-set-a-copy-aside.md) | A copy that its queue has given up stays on a completely full disk, and keeps it full |
@@ -157,6 +156,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [init-with-only-itself-to-ask](bug-init-with-only-itself-to-ask.md) | A repeated `drover init` founded a second cluster on a replaced first node that was cut off, if its `--join` named only itself |
 | [large-topic-exchange-freezes-a-node](bug-large-topic-exchange-freezes-a-node.md) | One publish to a large topic exchange froze a node for seconds |
 | [late-join-takes-a-name](bug-late-join-takes-a-name.md) | A dead process's late request to join took the name of the node that had replaced it |
+| [late-mark-of-a-forgotten-run](bug-late-mark-of-a-forgotten-run.md) | A queue waited for an operator although only one of its copies had lost anything |
 | [late-purge-or-delete](bug-late-purge-or-delete.md) | A purge, delete or unbind ran after its connection had been closed, and took messages that were confirmed later |
 | [length-limit-overshoot](bug-length-limit-overshoot.md) | A queue that was limited to 4,000 messages reported 6,250 |
 | [letters-die-with-their-queue](bug-letters-die-with-their-queue.md) | Dead letters were lost when their queue ended or lost its policy, with no fault |
@@ -212,6 +212,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [single-active-handover](bug-single-active-handover.md) | When a single active consumer closed, its successor got messages 11 to 20 and then 1 to 10 |
 | [small-letters-stall-a-vhost](bug-small-letters-stall-a-vhost.md) | In a vhost that small messages had filled to its `max-stored-bytes`, those that had to die twice stopped until the limit was raised |
 | [snapshot-frees-the-only-sound-copy](bug-snapshot-frees-the-only-sound-copy.md) | A copy that catches up by a snapshot could free the only sound copy of a message |
+| [stale-mark-beside-old-metadata](bug-stale-mark-beside-old-metadata.md) | Old metadata and a stale mark together vouched for an old copy of a queue, which then lost confirmed messages |
 | [stale-password-locks-out-neighbours](bug-stale-password-locks-out-neighbours.md) | Behind a load balancer, one stale password turned a drain into an outage |
 | [stale-seal-drops-a-publish](bug-stale-seal-drops-a-publish.md) | A publish to a living queue was confirmed as unroutable, when a frozen node that had been given up thawed |
 | [stopped-metadata-copy-asks-old-voters](bug-stopped-metadata-copy-asks-old-voters.md) | The whole cluster stopped for good when two of the metadata's five disks were damaged |

@@ -1,6 +1,6 @@
-# A queue waits for an operator although only one of its copies has lost anything.
+# A queue waited for an operator although only one of its copies had lost anything.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -13,17 +13,19 @@ In the simulator, Ambush 39082754 at `c0b141e`. Nothing is lost. Status names th
 
 ## Cause
 
-`trust.Disk.Shown` takes any unknown mark as proof that every copy may have lost writes, unless this run began without evidence.
+`trust.Disk.Shown` took any unknown mark as proof that every copy may have lost writes, unless this run began without evidence.
 
-## What was tried
+## Fix
 
-We traced it and wrote the scene, and changed no code. A run that never registered has promised a queue nothing, so a mark of it could be held against the metadata's copy alone.
-But a peer's mark is also the only evidence that is left when the registrations have gone back in time, and a wait is better than a loss.
+A run promises a queue nothing until it has registered. If the lost run had done so, the verdict on the present run would have found the disk old. So once that verdict is in,
+a mark of another run makes only the metadata's copy old. The queues' copies are doubted, and still ask the others before they take part.
 
-## What is left to try
-
-Spare the queues' copies only if this run was judged by metadata that has never gone back. That needs the model of evidence first.
+That needs metadata which has gone back never to call a disk sound. The model showed that it could, which was [a bug of its own](bug-stale-mark-beside-old-metadata.md).
 
 ## Test
 
-`TestALateMarkDoesNotFailASoundCopy`, which is expected to fail.
+`TestALateMarkDoesNotFailASoundCopy`, in `test/sim`, and the scene `queue/a late mark` of the model of evidence.
+
+## Cost
+
+None.

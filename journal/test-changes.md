@@ -497,3 +497,11 @@ These faults of the new acts were mended before they were committed:
 | `TestAQueueResumesAfterABlackoutBesideANodeThatWasLongDead` is no longer expected to fail | Its body is the same. The machines of its rig now have an anchor directory, as real ones have by default. |
 | The rig of `core` and the simulator give each machine an anchor that keeps receipts | It keeps no marks, so no old disk is noticed that was not before. A receipt only ends waits, so it can only add ways to lose a message. |
 | Every other seed of `Blackout` has one more fault | Wider. No fault or check was taken out, though those seeds take another course. |
+
+## What a mark proves
+
+| change | why it is as strict |
+|---|---|
+| In `trust`, "a kill after a rewind" expects a doubted queue | Stricter. It required a sound one, which [was the bug](bug-stale-mark-beside-old-metadata.md). |
+| `TestARunThatIsShownItsFutureEndsAndTheNextOutranksIt` has four cases for two | One of the two required [the other bug](bug-late-mark-of-a-forgotten-run.md): an old queue, after a run that had never registered. It now requires a doubted one. Two new cases require an old one if that run had registered, or if there was no verdict yet. |
+| `TestALateMarkDoesNotFailASoundCopy` is no longer expected to fail | Its body is the same. |

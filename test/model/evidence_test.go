@@ -25,6 +25,8 @@ func TestEvidence(t *testing.T) {
 		{"queue/a dropped replica", small, evidence.Queue, budget{Starts: 2, Promises: 1, Drops: 1}},
 		{"queue/a rewind", small, evidence.Queue, budget{Starts: 1, Promises: 1, OldDisks: 1, Restores: 1, Suspensions: 1, Rewinds: 1}},
 		{"queue/rewound metadata", large, evidence.Queue, budget{Starts: 2, Promises: 1, OldDisks: 1, Restores: 1, Suspensions: 1, Rewinds: 1}},
+		{"queue/a rewind and two machines", small, evidence.Queue, budget{Starts: 2, Promises: 1, OldDisks: 1, Restores: 1, Moves: 2, Rewinds: 1}},
+		{"queue/a late mark", large, evidence.Queue, budget{Starts: 3, Promises: 1, OldDisks: 1, Restores: 1, Moves: 2, Notes: 1, Rewinds: 1}},
 		{"queue/a stage", small, evidence.Queue, budget{Starts: 1, Promises: 1, OldDisks: 1, Restores: 1, Suspensions: 1, Stages: 1, LostAnchors: 1}},
 		{"queue/receipts", large, evidence.Queue, budget{
 			Starts: 2, Promises: 1, OldDisks: 1, Restores: 1, Suspensions: 2, Rewinds: 1, Stages: 1, LostAnchors: 1,

@@ -222,7 +222,7 @@ var ruleBugs = []bug{
 	},
 	{
 		name: "a rewound registration is believed", file: trustDir + "disk.go",
-		old: "forgetful && d.since > d.judged.by {", new: "forgetful && false {",
+		old: "forgetful && !d.isNew && !d.start.NeverRollsBack {", new: "forgetful && false {",
 		caughtBy: []catcher{judged("queue/a_rewind", "(is sound|excuses)")},
 	},
 	{

@@ -3,14 +3,11 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/drover-mq/drover/test/known"
 )
 
 // A disk goes back to before a run that never registered, and so promised its queues nothing. A node that was cut off
 // later shows it a mark of that run. If another disk goes back just then, one copy has lost writes, and not two.
 func TestALateMarkDoesNotFailASoundCopy(t *testing.T) {
-	known.Bug(t, "late-mark-of-a-forgotten-run", "not within 30s: n[0-9]+ confirms")
 	stage(t, 6, 7, 7, func(s scene) {
 		leader, followers := s.copies()
 		first, second, witness := followers[0], followers[1], s.bystander()

@@ -169,7 +169,7 @@ func (d *Disk) Shown(run ident.Boot, mark ident.Mark) bool {
 		d.confirmDoubts()
 		if madeGood := !d.isNew && d.since == d.boot && d.judged.by == d.boot && mark.Since != d.since; !madeGood {
 			d.add(ident.MetaGroup, Doubt{Level: Old})
-			d.unjudged = Old
+			d.unjudged = max(d.unjudged, d.levelAfterLosing(mark))
 		}
 		d.save()
 		return false
@@ -180,6 +180,15 @@ func (d *Disk) Shown(run ident.Boot, mark ident.Mark) bool {
 		d.save()
 	}
 	return true
+}
+
+// levelAfterLosing is what a mark that the disk has not reached shows against the queues' replicas.
+// Another run can have promised them something only if it had registered, and a verdict on this run has allowed for that.
+func (d *Disk) levelAfterLosing(mark ident.Mark) Level {
+	if isOfAnotherRun := mark.Since > d.since; isOfAnotherRun && d.judged.by == d.boot {
+		return Doubted
+	}
+	return Old
 }
 
 // WentBackAfter reports whether a mark is from before the latest start without evidence, and Shown
@@ -226,11 +235,12 @@ func (d *Disk) doubtOn(registered Registration) Doubt {
 	}
 	doubt := Doubt{Level: d.unjudged}
 	forgetful := registered.Rewound || registered.Boot < d.judged.on
-	if forgetful && d.since > d.judged.by {
-		doubt.Level = max(doubt.Level, Doubted) // The metadata cannot say which stop was the last.
+	if forgetful && !d.isNew && !d.start.NeverRollsBack {
+		// The metadata cannot say which run was the last. Nor can a mark, since a later run may have been on another machine.
+		doubt.Level = max(doubt.Level, Doubted)
 	}
 	if forgetful && !d.receipt.covers(registered) {
-		return doubt // Nor can it say that no suspension was lifted.
+		return doubt // A suspension may have been lifted.
 	}
 	for _, s := range registered.Suspensions {
 		if s.Position > d.judged.end {

@@ -122,7 +122,8 @@ var events = map[string]struct {
 		n.store = old
 		n.reboot()
 	}, Old, Doubted, false},
-	"a kill after a rewind":            {func(n *node) { n.registered.Rewound = true }, Sound, Sound, false},
+	"a kill after a rewind":            {func(n *node) { n.registered.Rewound = true }, Doubted, Sound, false},
+	"a rewind beside a trusted disk":   {func(n *node) { n.options.NeverRollsBack, n.registered.Rewound = true, true }, Sound, Sound, false},
 	"an orderly reboot after a rewind": {func(n *node) { n.suspend(); n.registered.Rewound = true; n.Stop(); n.reboot() }, Doubted, Doubted, false},
 }
 
@@ -218,13 +219,29 @@ func TestALateProofConfirmsOnlyTheDoubtsThatRemain(t *testing.T) {
 
 func TestARunThatIsShownItsFutureEndsAndTheNextOutranksIt(t *testing.T) {
 	const later = ident.Boot(9 << 32)
-	for _, mark := range []ident.Mark{{}, {Since: later}} {
+	for _, c := range []struct {
+		mark ident.Mark
+		// judged says that the run which is shown has had its verdict, and registered that the later run had registered.
+		judged, registered bool
+		want               Level
+	}{
+		{ident.Mark{}, true, false, Old},
+		{ident.Mark{Since: later}, false, false, Old},
+		{ident.Mark{Since: later}, true, true, Old},
+		{ident.Mark{Since: later}, true, false, Doubted},
+	} {
 		n := newNode(t)
-		if n.Shown(later-mark.Since, mark) {
+		if !c.judged {
+			n.begin()
+		}
+		if c.registered {
+			n.registered.Boot = later
+		}
+		if n.Shown(later-c.mark.Since, c.mark) {
 			t.Fatal("the run goes on")
 		}
 		n.restart()
-		n.expect(queue, Old)
+		n.expect(queue, c.want)
 		n.expect(ident.MetaGroup, Old)
 		if !n.Shown(later, ident.Mark{Since: later, Position: 100}) {
 			t.Error("the next run ends too")

@@ -19,7 +19,10 @@ func (c Register) apply(s *State) (Result, *Error) {
 	if _, known := s.Node(c.Node); !known {
 		return Result{}, Errorf(NotFound, "node %v has not joined", c.Node)
 	}
-	current := s.registrations[c.Node]
+	current, has := s.registrations[c.Node]
+	if !has {
+		current.Rewound = s.Stage > 0 || s.EraStart > 0 // The lost entries may have held all of the node's registrations.
+	}
 	changed := c.Registration.Supersedes(current)
 	if changed {
 		current, s.registrations[c.Node] = c.Registration, c.Registration

@@ -152,3 +152,40 @@ func TestAWipedDiskCannotBeToldFromAnUnmountedOne(t *testing.T) {
 		})
 	}
 }
+
+// The disk's first machine has not rebooted, so its mark still matches the disk that is put back.
+func TestOldMetadataAndAStaleMarkDoNotVouchForAnOldCopy(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		voters, _ := r.keepQueuesOff()
+		q := r.declare(voters[0], "q")
+		r.client(voters[0], q).publish("a")
+		r.RunFor(time.Second)
+		copies, _ := r.holders(q.Group)
+		current, old, laggard := copies[0], copies[1], copies[2]
+		firstMachine := func(c *Config) { c.Memory = r.net.Memory("first") }
+		r.stop(old)
+		old.flags = firstMachine
+		r.start(old)
+		r.RunFor(5 * time.Second)
+		r.stop(r.nodes...)
+
+		goBack := append([]*machine{old}, voters...)
+		restore := backUp(goBack...)
+		old.flags = nil
+		r.start(append(goBack, current)...)
+		for _, n := range []*machine{old, current} {
+			n.loop.Post(func() { n.Raft.Evidence().Waive(laggard.Mesh.Self()) })
+		}
+		r.RunFor(10 * time.Second)
+		r.client(current, q).publish("b")
+		r.crash(append(goBack, current)...)
+
+		restore()
+		old.flags, laggard.flags = firstMachine, func(c *Config) { c.TrustDisk = true } // Only its process had stopped.
+		r.start(except(r.nodes, current)...)
+		r.RunFor(30 * time.Second)
+		if r.metadataLeader(); laggard.Raft.Replica(q.Group).Leader() != 0 {
+			r.Fatal("the queue has gone on without the only copy that has all its messages")
+		}
+	})
+}

@@ -112,6 +112,12 @@ groups:
   # One rule for each warning in /v1/status, in order of code. docs/runbooks/warnings.md says what to do.
   - name: drover-warnings
     rules:
+      - alert: DroverBindingsLost
+        expr: max by (job) (drover_warning{code="bindings_lost"}) == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "Some queues were taken back without their bindings", runbook: "docs/runbooks/warnings.md#bindings_lost"}
+
       - alert: DroverCertificateExpiring
         expr: drover_warning{code="certificate_expiring"} == 1
         for: 1m

@@ -11,6 +11,8 @@ type Code string
 // The codes, in alphabetical order. Each needs a rule in deploy/prometheus/alerts.yaml
 // and a section in docs/runbooks/warnings.md, which a test checks.
 var (
+	BindingsLost = define("bindings_lost", OK)
+
 	CertificateExpiring = define("certificate_expiring", Degraded)
 
 	ClientsRefused = define("clients_refused", Degraded)

@@ -25,6 +25,8 @@ const (
 	// skewMax is how far a node's clock may be from the median.
 	skewMax       = 2 * time.Second
 	defaultCopies = 3
+	// bindingsWarningLasts bounds a warning that nothing can end, since nobody knows which bindings there were.
+	bindingsWarningLasts = 24 * time.Hour
 )
 
 func (in *inspector) tick() {
@@ -113,6 +115,9 @@ func (in *inspector) checkWarnings() {
 		"queues that have a majority of their copies in one rack, and would stop if it failed: %d", in.tracker.sharingRacks)
 	in.warnOfFewVoters()
 	in.warnOfWrecks()
+	readmitted := in.state.ReadmittedSince(in.loop.Wall().Add(-bindingsWarningLasts))
+	w.Set(health.BindingsLost, readmitted > 0, "queues that the metadata had forgotten, and has taken back in the last day without their bindings: %d. "+
+		"Messages that needed those are dropped as unroutable until they are declared again; `drover audit` names the queues", readmitted)
 	slow := in.roster.slowDisks()
 	w.Set(health.DiskSlow, len(slow) > 0, "disks that are far slower than the others, so that their nodes hand over their leaders: %s", firstFew(slow))
 	w.Set(health.Quarantine, len(quarantining) > 0,

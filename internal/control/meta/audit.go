@@ -20,6 +20,8 @@ type AuditEntry struct {
 	Nodes  []string  `json:"nodes,omitempty"`
 	// OfAccess says that it tells of users or permissions, which only administrators may read.
 	OfAccess bool `json:"-" cbor:"access,omitempty"`
+	// OfReadmission says that it tells of a queue that was taken back. See Readmit.
+	OfReadmission bool `json:"-" cbor:"readmission,omitempty"`
 }
 
 // NoteLogins adds a node's failed logins to the audit list.
@@ -54,4 +56,17 @@ func (s *State) Audit() []AuditEntry {
 		slices.SortStableFunc(all, func(a, b AuditEntry) int { return a.Time.Compare(b.Time) })
 	}
 	return all
+}
+
+// ReadmittedSince counts the queues that were taken back after a time, as far as the audit list remembers.
+func (s *State) ReadmittedSince(t time.Time) (count int) {
+	for _, e := range slices.Backward(s.audit) {
+		if e.Time.Before(t) {
+			break
+		}
+		if e.OfReadmission {
+			count++
+		}
+	}
+	return count
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/registrar"
@@ -99,6 +100,10 @@ func TestMetadataFromABackupNeitherErasesQueuesNorGivesThemAway(t *testing.T) {
 		r.expectMessages(via, "new")
 		for _, name := range []string{"a", "b", "c"} {
 			r.expectMessages(via, name, name)
+		}
+		isAboutBindings := func(w health.Warning) bool { return w.Code == health.BindingsLost }
+		if !slices.ContainsFunc(call(r, via, via.Feed.Status).Warnings, isAboutBindings) {
+			r.Error("the status does not say that their bindings are lost")
 		}
 	})
 }

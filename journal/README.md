@@ -43,6 +43,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [overload](overload.md) | a detector that follows the round trips, and a throttle; overturns the fixed 1.25 s, and "what still fails" in [declare-storms](declare-storms.md) |
 | [packets](packets.md) | where the CPU goes on separate machines, and frames kept apart; overturns "never waits for more" in [scale](scale.md) |
 | [fewer-packets](fewer-packets.md) | one connection for both directions, few sets of nodes, and leaders near publishers; why half the CPU is out of reach |
+| [one-way-cuts](one-way-cuts.md) | what a blocked peer port did to a shared connection, and why each direction has its own again |
 | [thousand-nodes-down](thousand-nodes-down.md) | one back-off, and why 1,000 nodes stayed down after their clients had left; overturns the heartbeats in [overload](overload.md) |
 | [cut-off-nodes](cut-off-nodes.md) | when a node should let its clients go; partly overturned by [relays](relays.md) |
 | [gateway](gateway.md), [transport](transport.md) | what a connection and a frame cost; the one budget is overturned by [limits](limits.md) |

@@ -3,7 +3,7 @@
 **Problem.** At the headline's load a 2-core machine uses 1.3 cores, of which Drover has 0.5. The rest is the kernel and the network's tunnel, and follows packets and not bytes.
 The target was half of the whole. [Three designs](scheduler.md#a-cheaper-message-three-designs-that-lost) had saved 2% at most. These are the other three.
 
-**One connection for both directions** (`0b4c1d4`) was kept. A link used to be two one-way connections, so every read was answered by a bare acknowledgement.
+**One connection for both directions** (`0b4c1d4`) was kept at first, and [later taken out](one-way-cuts.md). A link used to be two one-way connections, so every read was answered by a bare acknowledgement.
 Sharing one halved those between nodes. It also halves the sockets.
 
 **Fewer busy links.** Each row is one run on the same 48 virtual machines, under 60,000 messages a second with no backlog.

@@ -505,3 +505,8 @@ These faults of the new acts were mended before they were committed:
 | In `trust`, "a kill after a rewind" expects a doubted queue | Stricter. It required a sound one, which [was the bug](bug-stale-mark-beside-old-metadata.md). |
 | `TestARunThatIsShownItsFutureEndsAndTheNextOutranksIt` has four cases for two | One of the two required [the other bug](bug-late-mark-of-a-forgotten-run.md): an old queue, after a run that had never registered. It now requires a doubted one. Two new cases require an old one if that run had registered, or if there was no verdict yet. |
 | `TestALateMarkDoesNotFailASoundCopy` is no longer expected to fail | Its body is the same. |
+## Connections are no longer shared
+
+[That mechanism is gone](one-way-cuts.md), and `TestEitherEndCanDropASharedConnection` and `TestASharedConnectionThatIsIdleClosesQuietly` with it. `TestIdleLinksCloseWithoutLoss` has the idle case.
+`TestEachDirectionHasAConnectionOfItsOwn` is the old test of loss and order, and requires two connections in place of one. `TestToDropOneDirectionLeavesTheOther` is new.
+`TestAReaderThatIsBehindHoldsUpOnlyItsOwnDirection` runs once and not twice, since the two ends no longer differ.

@@ -21,8 +21,6 @@ const shareBytes = 16 << 10
 // ackTimer is the least time for which Linux delays an acknowledgement.
 const ackTimer = 40 * time.Millisecond
 
-const roomWaitMillis = 100
-
 // The states of a reader.
 const (
 	running = iota
@@ -151,8 +149,8 @@ func (r *reader) read(p []byte) (int, error) {
 
 // delayAcks has the kernel acknowledge every other segment, and not each as it is read.
 //
-// Linux does so by itself on a connection that answers what it reads. A link may carry data
-// one way, so that each frame would cost a second packet. The kernel forgets the setting whenever an
+// Linux does so by itself on a connection that answers what it reads. A link carries data
+// one way, so each frame would cost a second packet. The kernel forgets the setting whenever an
 // acknowledgement has waited for its timer, so it is renewed that often.
 func (r *reader) delayAcks() {
 	if now := time.Now(); now.Sub(r.acksDelayedAt) >= ackTimer {
@@ -161,32 +159,13 @@ func (r *reader) delayAcks() {
 	}
 }
 
-// write blocks its thread while it waits for room, since the runtime no longer watches the socket.
-// It holds no lock meanwhile, so the descriptor may be closed. That costs one roomWaitMillis.
-func (r *reader) write(p []byte) (written int, _ error) {
-	for {
-		n, fd, errno := r.writeOnce(p[written:])
-		switch written += n; {
-		case written == len(p):
-			return written, nil
-		case errno != 0 && errno != syscall.EAGAIN:
-			return written, os.NewSyscallError("write", errno)
-		}
-		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, roomWaitMillis)
+func (r *reader) write(p []byte) (int, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if n, _ := write(uintptr(r.fd), p); n < len(p) {
+		return max(n, 0), io.ErrShortWrite
 	}
-}
-
-func (r *reader) writeOnce(p []byte) (n, fd int, errno syscall.Errno) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	n, errno = write(uintptr(r.fd), p)
-	return max(n, 0), r.fd, errno
-}
-
-func (r *reader) discardAtClose() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	_ = unix.SetsockoptLinger(r.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	return len(p), nil
 }
 
 // shutdown wakes the reader to find the end of the stream.

@@ -103,14 +103,10 @@ func (c *Conn) Write(p []byte) (int, error) {
 }
 
 // TryWrite writes as much of p as it can without waiting. It leaves any error
-// for the Write of the rest to find.
+// for the Write of the rest to find. c must not belong to a Poller.
 func (c *Conn) TryWrite(p []byte) int {
 	if len(p) == 0 {
 		return 0
-	}
-	if r := c.reader.Load(); r != nil {
-		n, _, _ := r.writeOnce(p)
-		return n
 	}
 	n, _ := c.writeOnce(p)
 	return n
@@ -138,13 +134,9 @@ func (c *Conn) Unshare() {
 	}
 }
 
-// Abort is Close, and also discards what the kernel has yet to send.
+// Abort is Close, and also discards what the kernel has yet to send. c must not belong to a Poller.
 func (c *Conn) Abort() error {
-	if r := c.reader.Load(); r != nil {
-		r.discardAtClose()
-	} else {
-		_ = c.SetLinger(0) // If it fails, the bytes only arrive late.
-	}
+	_ = c.SetLinger(0) // If it fails, the bytes only arrive late.
 	return c.Close()
 }
 

@@ -20,9 +20,6 @@ const (
 
 var errMalformed = errors.New("malformed batch of frames")
 
-// errReceipt is an empty batch, by which a listener says that it has read all.
-var errReceipt = errors.New("receipt")
-
 // batch is frames on their way out, already in wire format.
 type batch struct {
 	bytes []byte
@@ -79,10 +76,7 @@ func (fr *frameReader) next() (frames [][]byte, size int, err error) {
 		return nil, 0, err
 	}
 	claimed := binary.BigEndian.Uint32(fr.header[:])
-	if claimed == 0 {
-		return nil, 0, errReceipt
-	}
-	if claimed > MaxFrameBytes+binary.MaxVarintLen32 {
+	if claimed == 0 || claimed > MaxFrameBytes+binary.MaxVarintLen32 {
 		return nil, 0, errMalformed
 	}
 	body, err := readGrowing(fr.r, int(claimed))

@@ -52,9 +52,8 @@ func (t *Transport) serve(raw net.Conn, stranger *strangers.Ticket) {
 	keys := t.keys.Load()
 	giveUpEarly(raw)
 	rationed := strangers.Ration(sock)
-	under := &corked{Conn: rationed, raw: sock}
-	c := tls.Server(under, keys.listening)
-	h, err := welcome(c, keys, t.salt, t.opts.Versions())
+	c := tls.Server(rationed, keys.listening)
+	h, err := welcome(c, keys, t.opts.Versions())
 	_ = raw.SetDeadline(time.Time{})
 	stranger.Leave()
 	if err != nil {
@@ -68,29 +67,13 @@ func (t *Transport) serve(raw net.Conn, stranger *strangers.Ticket) {
 	switch h.why {
 	case forCall:
 		t.answer(ctx, c)
-	case forFrames, forSharing:
+	case forFrames:
 		in := &inbound{hangUp: hangUp, ended: make(chan struct{}), room: make(chan struct{}, 1)}
 		t.takeOver(h.link, in)
 		defer t.release(h.link, in)
-		t.poll(sock, func() {
-			o := &offered{conn: conn{Conn: c, socket: under}, ctx: ctx}
-			if h.why == forSharing && h.process < t.salt {
-				withdraw := t.offer(h.process, o)
-				defer withdraw()
-			}
-			if t.receive(ctx, c, sock, in) == io.EOF {
-				o.finished.Store(true)
-				sock.Unshare()                            // The write may have to wait behind a link's.
-				_, _ = c.Write(make([]byte, headerBytes)) // If the receipt is lost, the sender assumes the worst.
-			}
-		})
-	}
-}
-
-// poll runs a connection's reader, and then closes it.
-func (t *Transport) poll(sock *socket.Conn, read func()) {
-	if err := t.poller.Serve(sock, read); err != nil && !errors.Is(err, net.ErrClosed) {
-		t.warn("cannot read a peer's link", "error", err)
+		if err := t.poller.Serve(sock, func() { t.receive(ctx, c, sock, in) }); err != nil && !errors.Is(err, net.ErrClosed) {
+			t.warn("cannot read a peer's link", "error", err)
+		}
 	}
 }
 
@@ -119,15 +102,17 @@ func (t *Transport) release(link uint64, in *inbound) {
 }
 
 // receive runs on the poller's thread, which it must leave before it waits.
-func (t *Transport) receive(ctx context.Context, c *tls.Conn, sock *socket.Conn, in *inbound) error {
+func (t *Transport) receive(ctx context.Context, c *tls.Conn, sock *socket.Conn, in *inbound) {
 	reader, limit := frameReader{r: c}, int64(t.limits.undoneBytes)
 	for {
 		frames, size, err := reader.next()
-		if errors.Is(err, errMalformed) {
+		if err == io.EOF {
+			_, _ = c.Write([]byte{0}) // If the receipt is lost, the sender assumes the worst.
+		} else if errors.Is(err, errMalformed) {
 			t.warn("closed a link that carried a malformed frame", "peer", c.RemoteAddr().String())
 		}
 		if err != nil {
-			return err
+			return
 		}
 		t.receivedBytes.Add(uint64(size))
 		cost := int64(size + len(frames)*frameOverheadBytes)
@@ -138,7 +123,7 @@ func (t *Transport) receive(ctx context.Context, c *tls.Conn, sock *socket.Conn,
 			select {
 			case <-in.room:
 			case <-ctx.Done():
-				return ctx.Err()
+				return
 			}
 		}
 	}

@@ -30,9 +30,8 @@ const writeNowBytes = 8 << 10
 type link struct {
 	t *Transport
 	route
-	wake        chan struct{}
-	peerProcess atomic.Uint64 // that last answered at the address
-	timedOut    bool          // its last dial did; used only by run
+	wake     chan struct{}
+	timedOut bool // its last dial did; used only by run
 
 	mu          sync.Mutex
 	queue       []*batch
@@ -210,17 +209,10 @@ func (l *link) dial() (conn, error) {
 		case <-l.t.ctx.Done():
 		}
 	}
-	h := hello{forFrames, l.id(), l.t.salt, l.t.opts.Versions()}
-	if l.lane == Main {
-		h.why = forSharing
-	}
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(l.t.ctx, max(dialTimeout, l.t.limits.handshake))
 	defer cancel()
-	c, err := dial(ctx, &l.t.dialer, l.t.keys.Load(), l.addr, h)
-	if l.lane == Main {
-		l.peerProcess.Store(c.peerProcess)
-	}
+	c, err := dial(ctx, &l.t.dialer, l.t.keys.Load(), l.addr, hello{forFrames, l.id(), l.t.opts.Versions()})
 	l.timedOut = err != nil && time.Since(began) >= dialTimeout
 	return c, err
 }
@@ -228,9 +220,6 @@ func (l *link) dial() (conn, error) {
 // connect makes one connection and uses it to its end. It returns how long that
 // took, and why it ended.
 func (l *link) connect() (time.Duration, error) {
-	if o := l.offered(); o != nil && o.taken.CompareAndSwap(false, true) {
-		return l.borrow(o)
-	}
 	c, err := l.dial()
 	if err != nil {
 		return 0, err
@@ -251,41 +240,20 @@ func (l *link) connect() (time.Duration, error) {
 		close(closed)
 	})
 	var finishing atomic.Bool
-	begun, read := make(chan struct{}), make(chan struct{})
 	l.t.wg.Go(func() {
-		defer close(read)
-		if err := l.read(ctx, c, begun); err == errReceipt && finishing.Load() {
+		// All that a peer ever says is its receipt.
+		if n, _ := c.Read(make([]byte, 1)); n == 1 && finishing.Load() {
 			hangUp(errIdle)
 		}
 		hangUp(errClosed)
 	})
-	select {
-	case <-begun:
-	case <-read:
-	}
-	if err = l.pump(ctx, c, true); err == nil {
+	if err = l.pump(ctx, c); err == nil {
 		finishing.Store(true)
 		err = finish(ctx, c)
 	}
 	hangUp(err)
 	<-closed
-	<-read
 	return time.Since(start), context.Cause(ctx)
-}
-
-// read takes what the listener says, until its receipt or an error. It closes begun once c may be written to.
-func (l *link) read(ctx context.Context, c conn, begun chan<- struct{}) error {
-	err := errClosed
-	receive := func() {
-		close(begun)
-		err = l.t.receive(ctx, c.Conn, c.socket.raw, &inbound{room: make(chan struct{}, 1)})
-	}
-	if l.lane == Main && l.t.salt < c.peerProcess {
-		l.t.poll(c.socket.raw, receive) // The listener's frames may come this way.
-	} else {
-		receive()
-	}
-	return err
 }
 
 func (l *link) setHangUp(f context.CancelCauseFunc) {
@@ -294,20 +262,18 @@ func (l *link) setHangUp(f context.CancelCauseFunc) {
 	l.hangUp, l.busy, l.idle = f, false, nil
 }
 
-// pump writes what is queued until that fails, or returns nil if the link is idle. It also
-// returns nil, with frames still queued, to leave a connection of its own for one that is offered.
-func (l *link) pump(ctx context.Context, c conn, own bool) error {
+// pump writes what is queued until that fails, or returns nil if the link is idle.
+func (l *link) pump(ctx context.Context, c conn) error {
 	var taken []*batch
 	for {
 		l.mu.Lock()
 		// Checked under the lock: frames sent after a Drop are for the next connection.
 		err, idle := ctx.Err(), l.idleSweeps > idleSweeps
-		leaves := own && l.offered() != nil
-		if err == nil && !leaves {
+		if err == nil {
 			taken, l.queue = l.queue, taken
 			l.queuedBytes, l.giant, l.busy = 0, false, len(taken) > 0
 		}
-		if l.idle = nil; err == nil && !l.busy && !idle && !leaves {
+		if l.idle = nil; err == nil && !l.busy && !idle {
 			l.idle = &c
 		}
 		l.mu.Unlock()
@@ -319,7 +285,7 @@ func (l *link) pump(ctx context.Context, c conn, own bool) error {
 				return err
 			}
 			taken = taken[:0]
-		case idle, leaves:
+		case idle:
 			return nil
 		default:
 			<-l.wake

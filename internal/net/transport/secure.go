@@ -16,8 +16,8 @@ import (
 	"github.com/drover-mq/drover/internal/net/socket"
 )
 
-// handshakeFormat is the first byte that each end says. Those below 10 were never published.
-const handshakeFormat = 10
+// handshakeFormat is the first byte that each end says. Those below 11 were never published.
+const handshakeFormat = 11
 
 // ErrWrongSecret is one reason for which a handshake is refused. The other is version.ErrUnsupported.
 var ErrWrongSecret = errors.New("the peer has a different cluster secret")
@@ -28,37 +28,34 @@ type purpose uint8
 const (
 	forFrames purpose = iota + 1
 	forCall
-	// forSharing is forFrames on a connection that the listener may write its own frames to.
-	forSharing
 )
 
 // hello is what a dialer says first.
 type hello struct {
 	why purpose
-	// link is the same for each connection of one link, and process for all of one Transport.
-	link, process uint64
-	versions      version.Range
+	// link is the same for each connection of one link.
+	link     uint64
+	versions version.Range
 }
 
-const helloBytes = 1 + 1 + 8 + introductionBytes
+const (
+	helloBytes    = 1 + 1 + 8 + versionsBytes
+	versionsBytes = 2
+)
 
-// introductionBytes is what both ends say of themselves: the process and the versions.
-const introductionBytes = 8 + 2
-
-func introduce(b []byte, process uint64, versions version.Range) []byte {
-	return append(binary.BigEndian.AppendUint64(b, process), byte(versions.Oldest), byte(versions.Newest))
+func appendVersions(b []byte, versions version.Range) []byte {
+	return append(b, byte(versions.Oldest), byte(versions.Newest))
 }
 
-func readIntroduction(b []byte) (process uint64, versions version.Range) {
-	return binary.BigEndian.Uint64(b), version.Range{Oldest: version.Number(b[8]), Newest: version.Number(b[9])}
+func readVersions(b []byte) version.Range {
+	return version.Range{Oldest: version.Number(b[0]), Newest: version.Number(b[1])}
 }
 
 // conn is an authenticated connection.
 type conn struct {
 	*tls.Conn
-	socket      *corked
-	peerKey     ed25519.PublicKey
-	peerProcess uint64
+	socket  *corked
+	peerKey ed25519.PublicKey
 }
 
 // close ends the connection at once. If that is for Drop, what the kernel holds is discarded too.
@@ -97,7 +94,7 @@ func (c *conn) greet(keys *keyring, h hello) error {
 		return err
 	}
 	// If the listener has refused us this may fail, and the read then says why.
-	_, _ = c.Write(introduce(binary.BigEndian.AppendUint64([]byte{handshakeFormat, byte(h.why)}, h.link), h.process, h.versions))
+	_, _ = c.Write(appendVersions(binary.BigEndian.AppendUint64([]byte{handshakeFormat, byte(h.why)}, h.link), h.versions))
 	var reply [1 + ed25519.SignatureSize]byte
 	if _, err := io.ReadFull(c, reply[:]); err != nil {
 		// The listener checks our key first, so its alert is all we see of a wrong secret.
@@ -112,28 +109,25 @@ func (c *conn) greet(keys *keyring, h hello) error {
 	if err := checkFormat(reply[0]); err != nil {
 		return err
 	}
-	var b [introductionBytes]byte
+	var b [versionsBytes]byte
 	if _, err := io.ReadFull(c, b[:]); err != nil {
 		return err
 	}
-	var theirs version.Range
-	c.peerProcess, theirs = readIntroduction(b[:])
-	return checkVersions(h.versions, theirs)
+	return checkVersions(h.versions, readVersions(b[:]))
 }
 
 // welcome is the listener's half of the handshake.
-func welcome(c *tls.Conn, keys *keyring, process uint64, versions version.Range) (hello, error) {
+func welcome(c *tls.Conn, keys *keyring, versions version.Range) (hello, error) {
 	var b [helloBytes]byte
 	if _, err := io.ReadFull(c, b[:1]); err != nil {
 		return hello{}, err
 	}
 	// Reply even to the wrong version, so that both ends can say what is wrong.
-	_, err := c.Write(introduce(append([]byte{handshakeFormat}, keys.sign(c)...), process, versions))
+	_, err := c.Write(appendVersions(append([]byte{handshakeFormat}, keys.sign(c)...), versions))
 	if err = cmp.Or(err, checkFormat(b[0])); err == nil {
 		_, err = io.ReadFull(c, b[1:])
 	}
-	h := hello{why: purpose(b[1]), link: binary.BigEndian.Uint64(b[2:])}
-	h.process, h.versions = readIntroduction(b[10:])
+	h := hello{why: purpose(b[1]), link: binary.BigEndian.Uint64(b[2:]), versions: readVersions(b[10:])}
 	return h, cmp.Or(err, checkVersions(versions, h.versions))
 }
 

@@ -6,20 +6,18 @@
 // whose ends both prove the secret (see keyring). The sender dials it in the background
 // at the first Send, and closes it after a minute without one.
 //
-//	dialer    hello   format:u8 purpose:u8 link:u64 process:u64 oldest:u8 newest:u8
-//	listener  reply   format:u8 signature:64 process:u64 oldest:u8 newest:u8
+//	dialer    hello   format:u8 purpose:u8 link:u64 oldest:u8 newest:u8
+//	listener  reply   format:u8 signature:64 oldest:u8 newest:u8
 //	dialer    batch*  size:u32 (length:uvarint frame)+
 //	dialer    TLS close_notify
-//	listener  receipt 0:u32
+//	listener  receipt 0:u8
 //
 // Each end gives the cluster versions that it can speak, and hangs up unless they have one in common.
 //
-// When two transports have dialled each other on the Main lane, one closes its connection and writes
-// its batches to the other's (share.go).
+// Frames go only from the dialer to the listener, so a node whose port is blocked hears nothing.
 //
-// Frames for one address and lane arrive at most once, and in the order sent. The one
-// exception is that the last frames of a shared connection which has broken may be
-// overtaken. Some may be missing, and then the sender is told through
+// Frames for one address and lane arrive at most once, and in the order sent.
+// Some may be missing, and then the sender is told through
 // [Handler.Broken], after the loss. A peer that vanishes silently breaks nothing
 // until TCP gives up, so callers run their own heartbeats and use [Transport.Drop].
 //
@@ -126,7 +124,7 @@ type Transport struct {
 	poller    *socket.Poller
 	dialer    net.Dialer
 	redials   chan struct{}
-	salt      uint64 // names this process, and makes its link IDs differ from others'
+	salt      uint64 // makes this process's link IDs differ from others'
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -138,7 +136,6 @@ type Transport struct {
 
 	inMu          sync.Mutex
 	incoming      map[uint64]*inbound
-	offers        sync.Map          // of *offered, by the process that dialled
 	authenticated map[*proof]func() // how to hang up each link, in either direction
 	warned        map[string]time.Time
 

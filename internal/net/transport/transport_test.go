@@ -322,7 +322,7 @@ func TestAStrangerIsShownNothingThatDependsOnTheSecret(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	c.Write(introduce(append([]byte{handshakeFormat, byte(forFrames)}, make([]byte, 8)...), 0, version.Supported))
+	c.Write(appendVersions(append([]byte{handshakeFormat, byte(forFrames)}, make([]byte, 8)...), version.Supported))
 	if reply, _ := io.ReadAll(c); len(reply) > 0 || b.keys.Load().verify(c.ConnectionState()) == nil {
 		t.Errorf("it got the key, or %x", reply)
 	}

@@ -265,3 +265,18 @@ func TestAConsumeThatItsGatewayHasSincePausedPassesTheBarrierPaused(t *testing.T
 	consume.Read(wire.NewReader(ops[0].Commands))
 	want(t, []any{consume.Verb == queue.Consume, consume.N == queue.Paused}, "[true true]")
 }
+
+func TestAGatewayThatHearsButCannotAnswerWritesNothingUnflaggedAfterARepeat(t *testing.T) {
+	w := newWorld(t, 1, queue.Settings{})
+	mute := w.nodes[3].consume(session.ConsumeOptions{}, false)
+	w.RunFor(2 * time.Second)
+	w.net.Lose = func(from, _ string) bool { return from == "n3" }
+	new(publisher).send(w.nodes[5], 2, 0)
+	w.RunFor(time.Second)
+	successor := w.nodes[4].consume(session.ConsumeOptions{}, true)
+	w.await("a repeat", 5*time.Second, successor.has(1))
+	want(t, []any{mute, successor}, "[[0 1] [0* 1*]]")
+	for _, d := range mute.got {
+		want(t, d.Lease().End() <= w.nodes[3].loop.Now(), "true")
+	}
+}

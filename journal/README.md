@@ -112,7 +112,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
-| [kernel-sends-after-a-repeat](bug-kernel-sends-after-a-repeat.md) | An unflagged delivery that waits in a node's kernel can reach a slow client after its flagged repeat has reached another |
 | [steps-between-sizes](bug-steps-between-sizes.md) | While a queue changes its number of copies, or moves several at once, failures can stop it that would not have before or after |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
 | [full-voter-refuses-old-entries](bug-full-voter-refuses-old-entries.md) | A queue cannot be consumed while one voter is gone and the other's disk is completely full |
@@ -156,6 +155,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [import-misplaces-policies](bug-import-misplaces-policies.md) | After an import, queues dropped confirmed messages under a policy that was not theirs |
 | [init-founds-a-second-cluster](bug-init-founds-a-second-cluster.md) | A repeated `drover init` founded a second cluster, and the messages that it confirmed were stranded |
 | [init-with-only-itself-to-ask](bug-init-with-only-itself-to-ask.md) | A repeated `drover init` founded a second cluster on a replaced first node that was cut off, if its `--join` named only itself |
+| [kernel-sends-after-a-repeat](bug-kernel-sends-after-a-repeat.md) | An unflagged delivery that waited in a node's kernel could reach a slow client after its flagged repeat had reached another |
 | [large-topic-exchange-freezes-a-node](bug-large-topic-exchange-freezes-a-node.md) | One publish to a large topic exchange froze a node for seconds |
 | [late-join-takes-a-name](bug-late-join-takes-a-name.md) | A dead process's late request to join took the name of the node that had replaced it |
 | [late-mark-of-a-forgotten-run](bug-late-mark-of-a-forgotten-run.md) | A queue waited for an operator although only one of its copies had lost anything |

@@ -17,7 +17,7 @@ The channel also waits until the kernel has sent them, for up to a minute. The c
 
 A connection that the node closes, as in an orderly stop, waits too if its socket is behind: until the client has answered the close, or for 10 s.
 
-[Other ways remain](bug-kernel-sends-after-a-repeat.md). A node that is fenced cannot take back what its kernel holds. So bytes that were written under a lease can still arrive after a repeat, as [the guarantees](../docs/guarantees.md) say.
+[There were other ways](bug-kernel-sends-after-a-repeat.md), which were fixed later.
 
 ## Test
 

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"cmp"
+
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/latency"
@@ -22,7 +24,7 @@ type channel struct {
 	id     uint16
 	state  channelState
 	broker brokerChannel // nil once closed
-	// closing is the broker's side of a failed channel, until its deliveries are written: see backedUp.
+	// closing is the broker's side of a failed channel, until its deliveries have been sent: see fail.
 	closing brokerChannel
 
 	busy           bool          // the broker is working on a method
@@ -45,6 +47,9 @@ type channel struct {
 
 // receive runs an event now if nothing is in its way, and otherwise later.
 func (ch *channel) receive(e *event) {
+	if e.id == idChannelCloseOk { // The client has read all, and may consume again in its next frame.
+		ch.closeBroker()
+	}
 	// Acknowledgements may pass publishes that are held back: they are what frees
 	// the disk. Not so in a transaction, where the order decides what is committed.
 	first := len(ch.backlog) == 0 || e.isSettlement() && ch.backlogMethods == 0 && !ch.txMode
@@ -60,7 +65,8 @@ func (ch *channel) receive(e *event) {
 
 func (ch *channel) canRun(e *event) bool {
 	if ch.state != channelOpen {
-		return ch.state == channelFailed
+		_, crosses := e.method.(*amqp.ChannelClose) // Its answer says that the deliveries have gone back.
+		return ch.state == channelFailed && (!crosses || ch.closing == nil)
 	}
 	// Waiting until a get has been written keeps a client that does not read from
 	// fetching a whole queue into memory.
@@ -221,18 +227,19 @@ func (ch *channel) fits(m amqp.Message) bool {
 
 // passed hears from the writer.
 func (ch *channel) passed(tag uint64) {
-	if tag >= ch.sentTag {
-		ch.closeBroker()
-	}
+	b := cmp.Or(ch.broker, ch.closing)
 	// The writer's news can arrive after that of a later write by the loop.
-	if ch.broker == nil || tag < ch.passedTag {
+	if b == nil || tag < ch.passedTag {
 		return
 	}
 	ch.passedTag = tag
-	ch.broker.Passed(tag)
-	if ch.state == channelLeaving {
+	b.Passed(tag)
+	switch {
+	case ch.closing != nil:
+		ch.finishFailing()
+	case ch.state == channelLeaving:
 		ch.finishLeaving()
-	} else {
+	default:
 		ch.resume()
 	}
 }
@@ -252,7 +259,8 @@ func (ch *channel) Failed(err *amqp.Error) { ch.fail(err, ch.lastID) }
 
 func (ch *channel) send(m amqp.Method) { ch.conn.send(ch.id, m) }
 
-// fail closes the channel with an error, or the connection if the error is hard.
+// fail closes the channel with an error, or the connection if the error is hard. If the socket is
+// behind, the channel gives nothing back until its deliveries have been sent, lest their repeats come first.
 func (ch *channel) fail(err *amqp.Error, cause amqp.MethodID) {
 	if ch.state >= channelFailed {
 		return
@@ -266,9 +274,15 @@ func (ch *channel) fail(err *amqp.Error, cause amqp.MethodID) {
 	if ch.conn.state != connLeaving {
 		ch.send(&amqp.ChannelClose{Code: err.Code, Text: err.Text, Cause: cause})
 	}
+	behind := ch.sentTag > 0 && (ch.conn.backedUp() || ch.conn.hasUnsentBytes())
+	if behind && ch.state == channelLeaving {
+		return // It is waiting for that already.
+	}
 	ch.broker, ch.closing = nil, ch.broker
-	if ch.passedTag >= ch.sentTag || !ch.conn.backedUp() {
-		ch.closeBroker()
+	if behind {
+		ch.conn.loop.Defer(ch.finishFailing)
+	} else {
+		ch.conn.loop.Defer(ch.closeBroker)
 	}
 	if ch.state == channelLeaving {
 		ch.confirmLeaving()
@@ -278,10 +292,18 @@ func (ch *channel) fail(err *amqp.Error, cause amqp.MethodID) {
 	ch.resumeLater()
 }
 
+func (ch *channel) finishFailing() {
+	if ch.passedTag >= ch.sentTag {
+		ch.conn.afterSending(ch.closeBroker)
+	}
+}
+
+// closeBroker closes the broker's side of a failed channel. It must not run inside one of the broker's callbacks.
 func (ch *channel) closeBroker() {
 	if b := ch.closing; b != nil {
 		ch.closing = nil
-		ch.conn.loop.Defer(func() { b.Close(nil) })
+		b.Close(nil)
+		ch.resumeLater()
 	}
 }
 

@@ -41,6 +41,9 @@ type conn struct {
 	sock   net.Conn
 	ctx    context.Context // ends when the socket is closed
 	cancel context.CancelFunc
+	// serving ends with ctx, or sooner, when the connection begins to close.
+	serving     context.Context
+	stopServing context.CancelFunc
 
 	// The handshake fills these in, and then they stay as they are.
 	info     Connection
@@ -80,6 +83,7 @@ type conn struct {
 func newConn(s *Server, sock net.Conn) *conn {
 	c := &conn{server: s, loop: s.opts.Loop, sock: socket.Wrap(sock), channels: map[uint16]*channel{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.serving, c.stopServing = context.WithCancel(c.ctx)
 	c.budget.server, c.budget.done, c.budget.wake = s, c.ctx.Done(), make(chan struct{}, 1)
 	c.outbox.wake = make(chan struct{}, 1)
 	c.flushFunc, c.pinger.conn = c.flush, c
@@ -101,6 +105,7 @@ func (c *conn) serve(stranger *strangers.Ticket) {
 	strangers.Allow(c.sock, strangers.Unrationed)
 	in.lender = c.server.lender
 	c.budget.join(c.tenant())
+	c.outbox.window = socket.WindowOf(c.sock)
 	opened := make(chan struct{})
 	c.loop.Post(func() { c.open(func() { close(opened) }) })
 	c.loggedIn.Store(true)
@@ -284,6 +289,7 @@ func (c *conn) sendCloseOk() {
 func (c *conn) evict(reason *amqp.Error) {
 	if c.state <= connOpen {
 		c.eviction = reason
+		c.stopServing()
 		c.enter(connEvicting, c.cutEvictionShort)
 		c.flushLater()
 	}
@@ -335,6 +341,7 @@ func (c *conn) release(done func()) {
 		return
 	}
 	c.broker = nil
+	c.stopServing()
 	c.server.open.Add(-1)
 	delivering := c.state == connFailed && c.mayHaveUnsentDeliveries()
 	c.eachChannel((*channel).drop)
@@ -353,11 +360,15 @@ func (c *conn) release(done func()) {
 func (c *conn) mayHaveUnsentDeliveries() bool {
 	for _, ch := range c.channels {
 		if ch.sentTag > 0 {
-			progress, _ := socket.ProgressOf(c.sock)
-			return progress.Open && progress.SentBytes < progress.WrittenBytes
+			return c.hasUnsentBytes()
 		}
 	}
 	return false
+}
+
+func (c *conn) hasUnsentBytes() bool {
+	progress, _ := socket.ProgressOf(c.sock)
+	return progress.Open && progress.SentBytes < progress.WrittenBytes
 }
 
 func (c *conn) finishRelease() {

@@ -27,5 +27,6 @@
 // stops reading, and TCP stops the client. Package fair decides who waits. Deliveries
 // are not charged here, so that a client with a full socket can still acknowledge.
 // Package session bounds them instead: queues send more only when told that earlier
-// ones have passed to the socket.
+// ones have passed to the socket. An unflagged one passes only when the client's TCP
+// window has room for it: see awaitWindow.
 package gateway

@@ -76,9 +76,35 @@ func (e *encoding) flagEnded(now time.Duration) {
 	})
 }
 
+// forgetWritten forgets the deliveries whose flags lie before some byte.
+func (e *encoding) forgetWritten(sentBytes int) {
+	e.unflagged = slices.DeleteFunc(e.unflagged, func(u unflagged) bool { return u.flagAt < sentBytes })
+}
+
+// awaitWindow returns where the next write ends, which may cover e.bytes[from:to]. It runs on the writer's goroutine.
+//
+// An unflagged delivery is written only once the client's TCP window has room for its flag. Otherwise it would wait in
+// the kernel for as long as the client does not read, and could leave after its lease had ended, or this process.
+// If the connection is closing, or the client reads nothing for long, the deliveries are flagged and written
+// instead, so that the confirms and the close behind them still arrive.
+func (c *conn) awaitWindow(e *encoding, from, to int) (end int) {
+	window := &c.outbox.window
+	for e.forgetWritten(from); len(e.unflagged) > 0 && e.unflagged[0].flagAt < to; {
+		switch next, roomEnd := e.unflagged[0].flagAt, from+window.Takes(to-from); {
+		case next < roomEnd:
+			return roomEnd
+		case next > from:
+			return next
+		case !window.Await(c.serving, writeTimeout):
+			e.flagEnded(math.MaxInt64)
+		}
+	}
+	return to
+}
+
 // refresh makes e fit to be written, from some byte on. It runs on the writer's goroutine.
 func (c *conn) refresh(e *encoding, sentBytes int) {
-	e.unflagged = slices.DeleteFunc(e.unflagged, func(u unflagged) bool { return u.flagAt < sentBytes })
+	e.forgetWritten(sentBytes)
 	for renewed := false; !e.fresh(c.loop); renewed = true {
 		if renewed {
 			e.flagEnded(c.loop.Now())

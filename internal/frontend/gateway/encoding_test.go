@@ -47,13 +47,17 @@ func (l tightListener) Accept() (net.Conn, error) {
 
 // openTight returns a client that has channel 1 open, and whose socket holds less than the writer encodes at once.
 func (r *rig) openTight(secure bool) *raw {
+	return r.openThrough(secure, func(l net.Listener) net.Listener { return tightListener{l} })
+}
+
+func (r *rig) openThrough(secure bool, wrap func(net.Listener) net.Listener) *raw {
 	https := httptest.NewTLSServer(nil) // for its certificate
 	defer https.Close()
 	c := r.socket(r.listen(func(l net.Listener) net.Listener {
 		if secure {
-			return tls.NewListener(tightListener{l}, https.TLS)
+			return tls.NewListener(wrap(l), https.TLS)
 		}
-		return tightListener{l}
+		return wrap(l)
 	}))
 	if secure {
 		c.Conn = tls.Client(c.Conn, &tls.Config{InsecureSkipVerify: true})

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/test/known"
 )
 
 func TestAClosingChannelGivesNothingBackThatItsKernelHasYetToSend(t *testing.T) {
@@ -67,7 +66,6 @@ func TestAnEvictionGivesNothingBackThatItsKernelHasYetToSend(t *testing.T) {
 }
 
 func TestAFailedChannelGivesNothingBackThatItsKernelHasYetToSend(t *testing.T) {
-	known.Bug(t, "kernel-sends-after-a-repeat", "given back too soon")
 	r := newRig(t, Options{})
 	r.clog()
 	r.onLoop(func() { r.broker.sinks[0].Failed(amqp.Errorf(amqp.PreconditionFailed, "a test")) })
@@ -75,4 +73,33 @@ func TestAFailedChannelGivesNothingBackThatItsKernelHasYetToSend(t *testing.T) {
 	if slices.Contains(r.calls(), "close") {
 		t.Error("the delivery was given back too soon")
 	}
+}
+
+func TestAFailedChannelGivesBackBeforeItsClientConsumesAgain(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.clog()
+	c.send(2, &amqp.ChannelOpen{})
+	c.send(1, &amqp.QueueDeclare{Queue: "missing"})
+	next[*amqp.BasicDeliver](c)
+	next[*amqp.ChannelOpenOk](c)
+	next[*amqp.ChannelClose](c)
+	c.write(methods(1, &amqp.ChannelCloseOk{}), methods(2, &amqp.BasicGet{Queue: "q"}))
+	next[*amqp.BasicGetEmpty](c)
+	same(t, r.calls()[3:], []string{"close", "get q false"})
+}
+
+func TestACloseThatCrossesAFailureIsAnsweredOnceAllIsGivenBack(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.clog()
+	c.send(1, &amqp.QueueDeclare{Queue: "missing"}, &amqp.ChannelClose{})
+	c.send(2, &amqp.ChannelOpen{}, &amqp.TxSelect{})
+	r.awaitCall("tx")
+	r.finishTurn()
+	same(t, slices.Contains(r.calls(), "close"), false)
+
+	next[*amqp.BasicDeliver](c)
+	for m := next[amqp.Method](c); amqp.IDOf(m) != idChannelCloseOk; {
+		m = next[amqp.Method](c)
+	}
+	same(t, slices.Contains(r.calls(), "close"), true)
 }

@@ -73,6 +73,8 @@ type outbox struct {
 	writing sync.Mutex
 	// sentBytes is how much of the waiting batch the loop has already written.
 	sentBytes int
+	// window belongs to whoever holds writing.
+	window socket.Window
 }
 
 // writeNow saves waking the writer for a small batch, if the socket is free and
@@ -95,10 +97,12 @@ func (c *conn) writeNow(b *batch[output]) bool {
 	for i := range b.items {
 		e.add(&b.items[i], c.terms.frameBytesMax)
 	}
-	if !e.fresh(c.loop) {
+	fits := len(e.unflagged) == 0 || o.window.Takes(len(e.bytes)) == len(e.bytes)
+	if !fits || !e.fresh(c.loop) {
 		return false
 	}
-	if n := sock.TryWrite(e.bytes); n < len(e.bytes) {
+	n := sock.TryWrite(e.bytes)
+	if o.window.Wrote(n); n < len(e.bytes) {
 		o.sentBytes = n
 		return false
 	}
@@ -283,12 +287,14 @@ func (c *conn) notePassed(written []output) {
 // writeOut writes all of e but the bytes already sent, and empties it.
 func (c *conn) writeOut(e *encoding, sentBytes int) (open bool) {
 	defer e.reset()
-	for ; sentBytes < len(e.bytes); sentBytes += 2 * writeBytes {
-		part := e.bytes[sentBytes:min(sentBytes+2*writeBytes, len(e.bytes))]
+	for sentBytes < len(e.bytes) {
+		part := e.bytes[sentBytes:c.awaitWindow(e, sentBytes, min(sentBytes+2*writeBytes, len(e.bytes)))]
 		refresh := func(n int) { c.refresh(e, sentBytes+n) }
 		if c.sock.SetWriteDeadline(time.Now().Add(writeTimeout)) != nil || socket.WriteFresh(c.sock, part, refresh) != nil {
 			return false
 		}
+		c.outbox.window.Wrote(len(part))
+		sentBytes += len(part)
 	}
 	return true
 }

@@ -8,6 +8,8 @@ import (
 // Progress is how far a TCP connection has got, by its kernel.
 type Progress struct {
 	WrittenBytes, SentBytes, AcknowledgedBytes uint64
+	// RoomBytes is how far the other end's window reaches beyond what is written. Linux reports it from 5.4 on.
+	RoomBytes int
 	// Packets counts all that have come from the other end, and wraps around.
 	Packets uint32
 	// Open says that the other end has neither closed nor reset it.

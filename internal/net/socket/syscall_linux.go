@@ -39,7 +39,7 @@ func progressOf(fd int) Progress {
 			written := info.Bytes_acked + uint64(waitingBytes)
 			return Progress{
 				WrittenBytes: written, SentBytes: written - uint64(min(info.Notsent_bytes, waitingBytes)), AcknowledgedBytes: info.Bytes_acked,
-				Packets: info.Segs_in, Open: info.State == unix.BPF_TCP_ESTABLISHED,
+				RoomBytes: max(int(info.Snd_wnd)-int(waitingBytes), 0), Packets: info.Segs_in, Open: info.State == unix.BPF_TCP_ESTABLISHED,
 			}
 		}
 	}
@@ -51,4 +51,9 @@ func swapKeepAlive(fd, seconds int) (before int) {
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1)
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, seconds)
 	return before
+}
+
+// limitUnsent makes a socket writable only while fewer bytes than that wait to be sent. Zero is the default.
+func limitUnsent(fd, bytes int) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) // It fails only on a socket that is not TCP's.
 }

@@ -21,3 +21,5 @@ func turnOffQuickAcks(int) {}
 func progressOf(int) Progress { return Progress{} }
 
 func swapKeepAlive(int, int) (before int) { return 0 }
+
+func limitUnsent(int, int) {}

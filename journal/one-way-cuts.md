@@ -17,4 +17,6 @@ queue's leader for one TCP window. It wrote those deliveries at once and under a
 **This does not change what a cut that is truly one-way does.** A node that hears its queue and cannot answer still writes deliveries unflagged while its lease lasts, and the queue repeats them only after that, flagged.
 `TestAGatewayThatHearsButCannotAnswerWritesNothingUnflaggedAfterARepeat` shows it.
 
-**Cost.** Twice as many sockets between nodes, and about twice as many bare acknowledgements, as at `5234f1b`. The handshake has a new format. We did not measure it on separate machines, where packets cost most.
+**Cost.** Twice as many sockets between nodes, and about twice as many bare acknowledgements, as at `5234f1b`. The handshake has a new format. Three nodes on one machine, in three runs in turn, with this and
+[the wait for a client's window](bug-kernel-sends-after-a-repeat.md), moved 238, 245 and 248 thousand messages a second through one queue, against 157, 254 and 249. Through 1,000 queues they moved 154, 145 and 151, against 154, 145 and 160.
+We did not measure it on separate machines, where packets cost most.

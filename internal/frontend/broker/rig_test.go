@@ -33,6 +33,7 @@ type rig struct {
 
 	t      testing.TB
 	world  *virtual.World
+	net    *memnet.Net
 	nodes  []*node
 	host   *queuehost.Host
 	state  *meta.State
@@ -56,11 +57,11 @@ type node struct {
 
 func newRig(t testing.TB) *rig {
 	r := &rig{t: t, world: virtual.NewWorld(1), groups: map[ident.Group]*group{}}
-	net := memnet.New(r.world)
+	r.net = memnet.New(r.world)
 	for _, addr := range []string{"a", "b"} {
 		l := r.world.NewLoop()
 		n := &node{r: r, loop: l, delay: time.Millisecond, cache: map[string]*meta.Queue{}, routes: map[string]*feed.Route{}}
-		n.mesh, _ = net.Mesh(l, memnet.NewStore(), 1, peer.Options{Addr: addr})
+		n.mesh, _ = r.net.Mesh(l, memnet.NewStore(), 1, peer.Options{Addr: addr})
 		n.broker = New(l, session.NewClient(l, n.mesh, n, session.Limits{}), n, Options{Node: n.mesh.Self(), Boot: n.mesh.Boot(), Mesh: n.mesh})
 		r.nodes = append(r.nodes, n)
 	}

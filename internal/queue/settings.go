@@ -18,6 +18,14 @@ func LimitOf(n int64) Limit { return Limit{Set: true, N: n} }
 
 func (l Limit) exceededBy(n int64) bool { return l.Set && n > l.N }
 
+// looser returns the bound that allows more.
+func (l Limit) looser(o Limit) Limit {
+	if !l.Set || !o.Set {
+		return Limit{}
+	}
+	return LimitOf(max(l.N, o.N))
+}
+
 // Overflow says what a full queue does with one more message.
 type Overflow uint8
 
@@ -59,6 +67,23 @@ type Settings struct {
 	Transient bool
 
 	Order Order `cbor:",omitzero"`
+}
+
+// LoosenedTo returns s, changed so that it drops no message that other would keep.
+func (s Settings) LoosenedTo(other Settings) Settings {
+	s.MessageTTLMillis, s.DeliveryLimit = s.MessageTTLMillis.looser(other.MessageTTLMillis), s.DeliveryLimit.looser(other.DeliveryLimit)
+	s.MaxLength, s.MaxBytes = s.MaxLength.looser(other.MaxLength), s.MaxBytes.looser(other.MaxBytes)
+	if s.Expires > 0 && (other.Expires == 0 || other.Expires > s.Expires) {
+		s.Expires = other.Expires
+	}
+	if s.Overflow == DropHead {
+		s.Overflow = other.Overflow
+	}
+	if other.DeadLetter && !s.DeadLetter {
+		s.DeadLetter, s.DeadLetterExchange, s.ReplacesKey, s.DeadLetterKey = true, other.DeadLetterExchange, other.ReplacesKey, other.DeadLetterKey
+	}
+	s.KeepUnroutable = s.KeepUnroutable || other.KeepUnroutable
+	return s
 }
 
 // Stats are a queue's gauges and counters.

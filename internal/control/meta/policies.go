@@ -129,6 +129,9 @@ func (q *Queue) takeUp(r policy.Resolved) (changed bool) {
 		// A policy for all queues was not written with this one in mind, and must not drop or turn away its letters.
 		r.Settings = queue.Settings{ConsumerTimeout: r.Settings.ConsumerTimeout}
 	}
+	if q.Renamed { // Its messages wait for an operator, and its policies were written for other names.
+		r.Settings = r.Settings.LoosenedTo(queue.Settings{})
+	}
 	if r.Settings.Order = q.Settings.Order; q.Delays() {
 		r.Settings, r.Match = q.delaySettings(), policy.Match{}
 	}

@@ -72,7 +72,9 @@ func (s *State) putQueue(q Queue) *Queue {
 	if old != nil {
 		s.index(old, -1)
 	}
-	q.Revision++
+	if q.Revision++; old != nil && old.Settings != q.Settings {
+		q.SettingsSince = q.Revision
+	}
 	s.queues.Put(q.Group, &q)
 	s.index(&q, +1)
 	s.changes.Queues = append(s.changes.Queues, QueueChange{old, &q})

@@ -70,7 +70,7 @@ type BeginEra struct {
 }
 
 // Readmit gives a record back to a group whose declaration was lost. Of Queue, only
-// the declaration, VHostID, Group, Desired, Generation and Revision count. The controller fills in Match.
+// the declaration, VHostID, Renamed, Group, Desired, Generation and Revision count. The controller fills in Match.
 type Readmit struct{ Queue *Queue }
 
 // Overtake moves a record past a generation or a revision that its group has carried out, and that
@@ -196,6 +196,7 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 	if s.Lookup(Name{q.VHost, q.Name}) != nil {
 		q.Name = fmt.Sprintf("%.200s.recovered-%d", q.Name, q.Group)
 	}
+	q.Renamed = c.Queue.Renamed || q.VHost != c.Queue.VHost || q.Name != c.Queue.Name
 	declared.Match = c.Queue.Match
 	q.takeUp(s.Resolve(declared))
 	s.noteNewName(s.vhosts[q.VHost], q.VHost, q.Name)

@@ -122,6 +122,8 @@ type Queue struct {
 	policy.Match
 	// Revision grows with any change that holders must see.
 	Revision uint64
+	// SettingsSince is the revision that last changed Settings, or zero.
+	SettingsSince uint64
 	// Generation grows with each change of Desired. Settled is the last
 	// generation that the group has carried out.
 	Generation uint64
@@ -139,6 +141,8 @@ type Queue struct {
 	Deleters uint64
 	// VHostID tells its vhost from others that have had the same name. See State.VHostIDs.
 	VHostID uint64
+	// Renamed says that it was readmitted under a name, or in a vhost, that its applications do not know.
+	Renamed bool
 }
 
 // Exclusive reports whether the queue belongs to one connection.

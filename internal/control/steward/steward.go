@@ -40,7 +40,7 @@ type Feed interface {
 
 // Queues is what runs inside the groups.
 type Queues interface {
-	Configure(g ident.Group, revision uint64, s queue.Settings)
+	Configure(g ident.Group, revision, since uint64, s queue.Settings)
 	SetEra(g ident.Group, start uint64)
 	Outrun(g ident.Group, revision uint64, s queue.Settings) uint64
 	Forget(ident.Group)
@@ -152,7 +152,7 @@ func (s *Steward) Placed(q *meta.Queue) {
 	}
 	w.record = q
 	if q.Group != ident.MetaGroup {
-		s.queues.Configure(q.Group, q.Revision, q.Settings)
+		s.queues.Configure(q.Group, q.Revision, q.SettingsSince, q.Settings)
 		s.queues.SetEra(q.Group, q.Recovery.Begun)
 	}
 	// Bootstrap at once: the client that declared it may already be publishing.

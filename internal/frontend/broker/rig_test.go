@@ -115,7 +115,7 @@ func (r *rig) record(name string) *meta.Queue {
 }
 
 func (r *rig) place(q *meta.Queue) {
-	r.host.Configure(q.Group, q.Revision, q.Settings)
+	r.host.Configure(q.Group, q.Revision, q.SettingsSince, q.Settings)
 	if r.groups[q.Group] == nil {
 		g := &group{node: r.nodes[0], record: q}
 		r.groups[q.Group], g.machine = g, r.host.Machine(g)

@@ -99,10 +99,20 @@ type Host struct {
 }
 
 type configuration struct {
-	revision uint64
-	settings queue.Settings
+	// revision is the record's, and since the first that had these settings.
+	revision, since uint64
+	settings        queue.Settings
 	// eraStart is as in SetEra.
 	eraStart uint64
+}
+
+// over returns what is to replace the settings that a queue took at some revision. If those are no older than c's and yet
+// differ, they are from entries that the metadata has lost. Nobody has chosen to go back, so that must drop nothing.
+func (c *configuration) over(own queue.Settings, revision uint64, configured bool) queue.Settings {
+	if configured && revision >= c.since {
+		return c.settings.LoosenedTo(own)
+	}
+	return c.settings
 }
 
 // New returns a host, which handles peer.ToQueue.
@@ -137,26 +147,26 @@ func (h *Host) Machine(g Replica) *Machine {
 	return m
 }
 
-// Configure gives a queue's settings, before or after Machine. They take
-// effect through the log. A queue that never had any serves nothing.
-func (h *Host) Configure(g ident.Group, revision uint64, s queue.Settings) {
-	m := h.machines[g]
+// Configure gives a queue's settings, before or after Machine, and the revision since which its record has had
+// them. They take effect through the log. A queue that never had any serves nothing.
+func (h *Host) Configure(g ident.Group, revision, since uint64, s queue.Settings) {
+	m, next := h.machines[g], &configuration{revision: revision, since: since, settings: s}
 	switch {
 	case m == nil:
-		h.early[g] = newer(h.early[g], revision, s)
+		h.early[g] = newer(h.early[g], next)
 	case m.leader != nil:
 		m.leader.stepSoon()
 		fallthrough
 	default:
-		m.wanted = newer(m.wanted, revision, s)
+		m.wanted = newer(m.wanted, next)
 	}
 }
 
-func newer(c *configuration, revision uint64, s queue.Settings) *configuration {
-	if c != nil && c.revision >= revision {
+func newer(c, next *configuration) *configuration {
+	if c != nil && c.revision >= next.revision {
 		return c
 	}
-	return &configuration{revision: revision, settings: s}
+	return next
 }
 
 // Outrun returns the revision of the local copy's settings if it would ignore these, or their successors, and otherwise zero.
@@ -167,7 +177,7 @@ func (h *Host) Outrun(g ident.Group, revision uint64, s queue.Settings) uint64 {
 	}
 	own, reached, _ := m.state.Settings()
 	s.Order = own.Order // It never changes.
-	if reached > revision || reached == revision && own != s {
+	if reached > revision || reached == revision && own != s.LoosenedTo(own) {
 		return reached
 	}
 	return 0

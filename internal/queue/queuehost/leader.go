@@ -252,9 +252,13 @@ func (l *leader) configure() bool {
 	if w == nil || configured && w.revision <= revision {
 		return configured
 	}
-	if l.urgent = l.urgent || w.settings != settings; l.urgent || len(l.ops) > 0 {
-		l.addFirst(queue.Op{Kind: queue.Configure, Revision: w.revision, Settings: &w.settings})
-		l.proposed = w
+	next := w.over(settings, revision, configured)
+	if l.urgent = l.urgent || next != settings || next != w.settings; l.urgent || len(l.ops) > 0 {
+		l.proposed = &configuration{revision: w.revision, settings: next}
+		l.addFirst(queue.Op{Kind: queue.Configure, Revision: w.revision, Settings: &l.proposed.settings})
+	}
+	if next != w.settings {
+		l.host.options.Log.Warn("the metadata has lost a change of this queue's policy, so the looser of each limit holds until the policy is changed", "group", l.id)
 	}
 	return true
 }

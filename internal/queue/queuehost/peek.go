@@ -63,9 +63,9 @@ func (m *Machine) electors() (nodes []ident.Node) {
 // canAnswer reports whether an Inspect or a Get would change nothing, and would see
 // the state as it is.
 func (l *leader) canAnswer(gateway ident.Node, epoch queue.Epoch, req protocol.Peek) bool {
-	settings, _, configured := l.state.Settings()
+	settings, revision, configured := l.state.Settings()
 	countsAsUse := settings.Expires > 0 || l.state.Ending()
-	hasNewSettings := l.wanted != nil && l.wanted.settings != settings
+	hasNewSettings := l.wanted != nil && l.wanted.over(settings, revision, configured) != settings
 	if !configured || hasNewSettings || countsAsUse || l.state.Sealed() || l.state.HasExcess() || l.state.ClaimedAgainst(gateway) ||
 		!l.takeover.done || l.state.Deadline() <= l.clock.nowMillis() {
 		return false

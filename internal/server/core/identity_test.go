@@ -497,3 +497,85 @@ func TestAForgottenQueueDoesNotJoinAnotherVHostOfTheSameName(t *testing.T) {
 		}
 	})
 }
+
+// The lost entries had raised a limit, or lifted it, and the queue has grown since.
+func TestAPolicyThatTheMetadataBringsBackDropsNothing(t *testing.T) {
+	raise := meta.PutPolicy{Policy: meta.Policy{VHost: "/", Name: "all", Pattern: ".*", Definition: amqp.Table{"max-length": int32(100)}}}
+	exempt := meta.PutPolicy{Policy: meta.Policy{VHost: "/", Name: "own", Pattern: "^q$", Priority: 1, Definition: amqp.Table{"delivery-limit": int32(9)}}}
+	for name, c := range map[string]struct {
+		lost                 meta.Command
+		forgotten, recovered bool
+	}{
+		"raised":                  {lost: raise},
+		"deleted":                 {lost: meta.DeletePolicy{VHost: "/", Name: "all"}},
+		"a forgotten exemption":   {lost: exempt, forgotten: true},
+		"raised before a recover": {lost: raise, recovered: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 9, func(r *rig) {
+				voters, others := r.keepQueuesOff()
+				via := voters[0]
+				r.setPolicy(via, amqp.Table{"max-length": int32(1), "expires": int32(25_000)})
+				if !c.forgotten {
+					r.declare(via, "q")
+					r.RunFor(2 * time.Second)
+				}
+				restore := backUp(voters...)
+				r.do(via, c.lost)
+				r.RunFor(2 * time.Second)
+				q := r.declare(via, "q")
+				r.client(via, q).publish("a", "b", "c")
+				if c.recovered {
+					r.crash(voters...)
+					restore()
+					r.start(via)
+					r.RunFor(8 * time.Second)
+					r.recover(via, r.assess(via, ident.MetaGroup, r.nodes))
+				} else {
+					r.restoreMetadata(restore, voters)
+					r.start(others...)
+				}
+				r.RunFor(40 * time.Second)
+				revision := r.lookUp(via, "q").Revision
+				for _, body := range []string{"d", "e"} {
+					r.client(via, q).publish(body)
+					r.RunFor(2 * time.Second)
+				}
+				if now := r.lookUp(via, "q").Revision; member.Era(now) != member.Era(revision) {
+					r.Errorf("the record goes on leaping, from %d to %d", revision, now)
+				}
+
+				r.setPolicy(via, amqp.Table{"max-length": int32(4)}) // This one is meant.
+				r.expectMessages(via, "q", "b", "c", "d", "e")
+			})
+		})
+	}
+}
+
+// No application knows the queue's new name, and no policy was written for it.
+func TestAQueueThatIsTakenBackUnderAnotherNameDropsNothing(t *testing.T) {
+	for name, c := range map[string]struct{ args, policy amqp.Table }{
+		"it would expire":      {amqp.Table{"x-expires": int32(30_000)}, amqp.Table{"delivery-limit": int32(9)}},
+		"it would be cut down": {nil, amqp.Table{"max-length": int32(1)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 9, func(r *rig) {
+				voters, others := r.keepQueuesOff()
+				via := voters[0]
+				r.setPolicy(via, c.policy)
+				r.do(via, meta.PutPolicy{Policy: meta.Policy{VHost: "/", Name: "own", Pattern: "^q$", Priority: 1, Definition: amqp.Table{"max-length": int32(100)}}})
+				r.RunFor(2 * time.Second)
+				restore := backUp(voters...)
+				q := r.do(via, meta.DeclareQueue{VHost: "/", Name: "q", Durable: true, Args: c.args}).Queue
+				r.client(via, q).publish("a", "b", "c")
+				r.restoreMetadata(restore, voters)
+				r.do(via, meta.SetMaintenance{Selection: meta.Selection{Racks: []string{voters[0].name, voters[1].name, voters[2].name}}})
+				r.RunFor(5 * time.Second)
+				r.declare(via, "q")
+				r.start(others...)
+				r.RunFor(time.Minute)
+				r.expectMessages(via, fmt.Sprint("q.recovered-", q.Group), "a", "b", "c")
+			})
+		})
+	}
+}

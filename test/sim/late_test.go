@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
@@ -187,6 +188,59 @@ func TestADeclareIsNotUndoneByADeleteThatIsTriedAgain(t *testing.T) {
 		s.pass(200 * time.Millisecond)
 		s.declareAndPublish(s.queue, sound, broker.QueueDeclare{Name: "q", Durable: true})
 		s.net.Delay = s.frameDelay
+		s.newConsumer(s.queue).start()
+	})
+}
+
+// The policy is deleted on the near side, where the queue's majority cannot hear of that.
+func TestADeclareDoesNotVouchForAQueueThatMayHaveExpiredUnderAFormerPolicy(t *testing.T) {
+	stage(t, 3, 7, 7, func(s scene) {
+		s.order(meta.PutPolicy{Policy: meta.Policy{VHost: "/", Name: "p", Pattern: "^q$", Definition: amqp.Table{"expires": int32(15_000)}}})
+		s.queue.transient = true
+		s.pass(time.Second)
+		copies := s.voters(s.group)
+		near := s.any(func(n *node) bool { return !slices.Contains(copies, n) })
+		s.After(25*time.Second, s.isolate(copies[:2]...))
+		s.pass(5 * time.Second)
+		near.loop.Post(func() { near.Feed.Do(meta.DeletePolicy{VHost: "/", Name: "p"}, func(meta.Result, error) {}) })
+		s.pass(5 * time.Second)
+		s.declareAndPublish(s.queue, near, broker.QueueDeclare{Name: "q", Durable: true})
+		s.newConsumer(s.queue).start()
+	})
+}
+
+// As in the test of a queue's delete. The operator then gives up on the vhost, and lets its application in again.
+func TestADeclareDoesNotVouchForAQueueWhoseVHostWasPartlyDeleted(t *testing.T) {
+	stopAt := time.Duration(0)
+	stage(t, 24, 5, 5, func(s scene) {
+		for i := 0; slices.Contains(s.voters(s.group), s.metadataLeader()[0]); i++ {
+			s.queue = s.declareNow(fmt.Sprint("q", i), nil)
+			s.group = s.recordOf(s.queue).Group
+			s.awaitRest(time.Minute)
+		}
+		for _, q := range s.queues {
+			q.transient = true
+		}
+		leader, followers := s.copies()
+		permissions, wanted := s.metadata.Access().Permissions, true
+		leader.loop.Post(func() {
+			leader.Broker.DeleteVHost(meta.DeleteVHost{Name: "/"}, func() bool { return wanted }, func(meta.Result, error) {})
+		})
+		s.After(100*time.Millisecond, func() { wanted = false })
+		s.pass(stopAt)
+		stopAt += time.Millisecond / 2
+		s.After(20*time.Second, s.isolate(followers[0]))
+		s.After(25*time.Second, s.isolate(followers[1]))
+		s.pass(10 * time.Second)
+		leader.loop.Post(func() {
+			leader.Feed.Do(meta.PutVHost{Name: "/"}, func(meta.Result, error) {
+				for _, p := range permissions {
+					leader.Feed.Do(meta.PutPermission{Permission: p}, func(meta.Result, error) {})
+				}
+			})
+		})
+		s.pass(time.Second)
+		s.declareAndPublish(s.queue, leader, broker.QueueDeclare{Name: s.queue.Name, Durable: true})
 		s.newConsumer(s.queue).start()
 	})
 }

@@ -135,6 +135,9 @@ func (q *Queue) takeUp(r policy.Resolved) (changed bool) {
 	if r.Settings.Order = q.Settings.Order; q.Delays() {
 		r.Settings, r.Match = q.delaySettings(), policy.Match{}
 	}
+	if q.Settings.Expires > 0 && r.Settings.Expires == 0 {
+		q.Deleters++
+	}
 	changed = q.Settings != r.Settings || q.Copies != r.Copies || q.Match != r.Match
 	q.Settings, q.Copies, q.Match = r.Settings, r.Copies, r.Match
 	return changed

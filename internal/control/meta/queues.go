@@ -211,14 +211,18 @@ func (c ExpectSeal) apply(s *State) (Result, *Error) {
 	if old == nil || c.Withdrawn && old.Deleters == 0 {
 		return Result{}, nil
 	}
-	q := *old
-	if c.Withdrawn {
+	if q := *old; c.Withdrawn {
 		q.Deleters--
+		s.putQueue(q)
 	} else {
-		q.Deleters++
+		s.expectSeal(q)
 	}
-	s.putQueue(q)
 	return Result{Changed: true}, nil
+}
+
+func (s *State) expectSeal(q Queue) {
+	q.Deleters++
+	s.putQueue(q)
 }
 
 func (s *State) deleteQueue(g ident.Group) bool {

@@ -137,7 +137,8 @@ type Queue struct {
 	// Leaving were once desired. It is cleared when the generation settles.
 	Leaving  []ident.Node
 	Recovery Recovery
-	// Deleters counts the deletes that may have sent the queue a seal. See ExpectSeal.
+	// Deleters counts the deletes that may have sent the queue a seal: see ExpectSeal. The deletion of its vhost
+	// counts too, and so does an expiry that was taken away, which the queue may have heard of too late.
 	Deleters uint64
 	// VHostID tells its vhost from others that have had the same name. See State.VHostIDs.
 	VHostID uint64

@@ -80,6 +80,9 @@ func (c DeleteVHost) apply(s *State) (Result, *Error) {
 		return Result{}, err
 	}
 	if remaining := v.queuesToSeal(); c.QueuesFirst && len(remaining) > 0 {
+		for _, q := range remaining {
+			s.expectSeal(*q)
+		}
 		return Result{Changed: s.shutOut(c.Name, c.By), Remaining: remaining}, nil
 	}
 	for _, name := range sortedKeys(v.exchanges) {

@@ -84,7 +84,8 @@ func (j *Job) lock(ctx context.Context) (*link, error) {
 		err = declare()
 	}
 	if isLocked(err) {
-		err = errors.New("another migration is running at the source. If its machine has died, try again in a minute")
+		err = fmt.Errorf("another migration is running at the source. If its machine has died, try again in a minute. "+
+			"If there is none, somebody has declared a queue '%s' in vhost '%s': name another vhost in --from", ownName, j.lockVHost())
 	}
 	if err != nil {
 		l.close()

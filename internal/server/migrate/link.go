@@ -117,6 +117,9 @@ func look(ch *amqp091.Channel, name string) (amqp091.Queue, error) {
 // refused reports whether err is a broker's answer, which another try would not change.
 func refused(err error) bool {
 	e, ok := errors.AsType[*amqp091.Error](err)
+	if ok && e.Code == amqp091.FrameError {
+		return e.Server // The client library gives a broken connection this code too.
+	}
 	return ok && slices.Contains([]int{amqp091.ContentTooLarge, amqp091.NoRoute, amqp091.AccessRefused, amqp091.NotFound,
 		amqp091.ResourceLocked, amqp091.PreconditionFailed, amqp091.NotAllowed}, e.Code)
 }

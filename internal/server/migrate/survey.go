@@ -198,9 +198,16 @@ func (j *Job) listQueues(context.Context) error {
 	all := slices.DeleteFunc(j.listed, func(l listed) bool { return l.Exclusive })
 	slices.SortFunc(all, func(a, b listed) int { return cmp.Or(cmp.Compare(a.VHost, b.VHost), cmp.Compare(a.Name, b.Name)) })
 	var expiring, delaying, limited []string
+	namesakes := map[[2]string]int{}
+	for _, l := range all {
+		namesakes[[2]string{l.VHost, l.Name}]++
+	}
 	for _, l := range all {
 		q := &queue{Account: Account{VHost: l.VHost, Name: l.Name, Left: l.Messages, Skipped: j.reasonToSkip(l)}, window: j.Window}
 		q.dropsReturns = slices.Contains(l.values("delivery-limit"), any(0.0))
+		if q.Skipped == "" && namesakes[[2]string{l.VHost, l.Name}] > 1 { // One would be counted twice, and the other never.
+			q.Error = "the source lists several queues under this name, so some name is not UTF-8"
+		}
 		if l.Bytes > 0 {
 			q.window = min(j.Window, max(1, l.Messages*windowBytes/l.Bytes))
 		}

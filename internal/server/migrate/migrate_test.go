@@ -1,0 +1,30 @@
+package migrate
+
+import (
+	"testing"
+
+	"github.com/rabbitmq/amqp091-go"
+)
+
+// JSON shows each byte that is not UTF-8 as U+FFFD, which another queue may really have in its name.
+func TestQueuesThatTheSourceListsUnderOneNameFail(t *testing.T) {
+	j := &Job{listed: []listed{{VHost: "a", Name: "n\uFFFD"}, {VHost: "b", Name: "n\uFFFD"}, {VHost: "a", Name: "n\uFFFD"}}}
+	if err := j.listQueues(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	for _, a := range j.Report().Queues {
+		if a.Pending() != (a.VHost == "a") {
+			t.Errorf("the account is %+v", a)
+		}
+	}
+}
+
+// A header can fill its frame, so that the mover's own field does not fit. All other queues would wait for the retries.
+func TestAFrameThatTheTargetRefusesIsNotSentAgain(t *testing.T) {
+	if !refused(&amqp091.Error{Code: amqp091.FrameError, Server: true}) {
+		t.Error("a frame that is too large is tried again")
+	}
+	if refused(&amqp091.Error{Code: amqp091.FrameError, Reason: "EOF"}) {
+		t.Error("a broken connection is not tried again")
+	}
+}

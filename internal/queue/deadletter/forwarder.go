@@ -237,11 +237,11 @@ func (f *Forwarder) readdress(position uint64, why queue.Reason, payload []byte)
 	if f.readdressing {
 		return false
 	}
-	settings, waited := f.settings, false
+	settings, version, waited := f.settings, f.version, false
 	f.readdressing = true
 	f.courier.Readdress(settings, why, payload, func(m Message) {
 		f.readdressing = false
-		if settings == f.settings {
+		if settings == f.settings && version == f.version { // A salvage changes the version, and the positions.
 			f.messages[position] = m
 		}
 		if waited {

@@ -9,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
+	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
 // targets are the queues that the world's queue dead-letters to: real state
@@ -157,6 +158,35 @@ func TestLettersThatWereFreedAreAllReadAgain(t *testing.T) {
 		}
 		target.consume()
 		want(t, target.got, numbers(300))
+	}
+}
+
+// A salvage gives up the first letter, later each time, and so the others change their positions.
+func TestASalvageLetsNoLetterTakeAnothersPlace(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newDelayQueue(t, seed)
+		w.targets.fickle = true
+		var p publisher
+		p.send(w.nodes[3], 1, 0)
+		w.await("the confirm", time.Second, p.answered)
+		p.send(w.nodes[3], 30, 0)
+		w.await("their deaths", time.Second, func() bool { return w.leader.machine.state.Stats().Dead == p.sent })
+		var loss queue.Loss
+		for _, m := range w.leader.machine.state.Dead(0) {
+			loss.Holes = queue.Holes{Entries: []uint64{m.Index}, Bytes: cold.SetOf(m.Piece().Extent)}
+			break
+		}
+		w.leader.loop.After(time.Duration(seed)*ms/2, func() { w.leader.host.GiveUp(group, 0, &loss, func(bool) {}) })
+		w.await("the salvage", time.Second, func() bool { return w.leader.machine.state.Stats().Dead == p.sent-1 })
+		w.targets.fickle = false
+		target := w.targets.add("target", queue.Settings{})
+		w.awaitEmpty(&p)
+		target.consume()
+		for id := 1; id < p.sent; id++ {
+			if !slices.Contains(target.got, fmt.Sprint(id)) && !slices.Contains(target.got, fmt.Sprint(id, "*")) {
+				t.Errorf("seed %d: letter %d is not among %v", seed, id, target.got)
+			}
+		}
 	}
 }
 

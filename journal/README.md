@@ -173,6 +173,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [metadata-too-large-to-move](bug-metadata-too-large-to-move.md) | Any user could make the metadata too large to move, or to read back |
 | [metadata-voter-waits-for-old-voters](bug-metadata-voter-waits-for-old-voters.md) | The metadata had three sound voters of five and no leader, for good, so every restarted queue waited too |
 | [migrate-believes-empty](bug-migrate-believes-empty.md) | `drover migrate` exited with 0, though the source still had messages |
+| [migrate-misses-a-namesake](bug-migrate-misses-a-namesake.md) | `drover migrate` exited with 0, and left behind the messages of a queue whose name was not UTF-8 |
 | [monitoring-reads-permissions](bug-monitoring-reads-permissions.md) | A user with the tag `monitoring` could read users and permissions in the audit |
 | [move-back-escapes-topic-permission](bug-move-back-escapes-topic-permission.md) | Moving a forged dead letter back escaped a topic permission |
 | [move-begun-again-and-again](bug-move-begun-again-and-again.md) | On nearly full disks a drain never ended, while one queue's move was called off and begun again every few seconds |
@@ -180,6 +181,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [namesake-ends-a-wait](bug-namesake-ends-a-wait.md) | A spare machine, or an unmounted volume, ended the wait for an intact disk, and confirmed messages were lost |
 | [old-metadata-erases-queues](bug-old-metadata-erases-queues.md) | Metadata that had lost entries erased intact queues, or gave their messages to another vhost |
 | [old-metadata-vouches](bug-old-metadata-vouches.md) | Two old disks of the metadata vouched for an old copy of a queue, which then lost confirmed messages |
+| [old-policy-drops-messages](bug-old-policy-drops-messages.md) | After the metadata had lost entries, a limit that had been lifted came back and dropped confirmed messages |
 | [ordinary-dead-letters-quarantined](bug-ordinary-dead-letters-quarantined.md) | The dead letters of an ordinary delayed broadcast were quarantined |
 | [passing-read-errors](bug-passing-read-errors.md) | A read error that passed made nodes destroy sound logs |
 | [passwords-guessed-quickly](bug-passwords-guessed-quickly.md) | Behind a load balancer, an administrator's password could be guessed at thousands of tries a second |
@@ -196,6 +198,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [recover-refused-after-a-waiver](bug-recover-refused-after-a-waiver.md) | After `drover proceed-without` had given no majority, `drover recover` was refused again and again |
 | [recreate-twice](bug-recreate-twice.md) | Running `drover recover --recreate-empty` twice emptied the queue again |
 | [reload-misses-the-key](bug-reload-misses-the-key.md) | With the shipped systemd example, a reload could not pick up a new TLS key |
+| [renamed-queue-drops-messages](bug-renamed-queue-drops-messages.md) | A forgotten queue that was taken back under another name expired, or was cut down by a policy for other queues |
 | [reopened-channel](bug-reopened-channel.md) | Any user could freeze a node for 6 s by reopening one channel number |
 | [repeat-passes-a-socket](bug-repeat-passes-a-socket.md) | An unflagged delivery reached a closing channel just after its flagged repeat had reached another consumer |
 | [replaced-machine-serves-on](bug-replaced-machine-serves-on.md) | A replaced machine that woke up went on serving a deleted user, and kept its messages |
@@ -207,6 +210,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [routes-of-deleted-exchanges](bug-routes-of-deleted-exchanges.md) | Any user could take every node past its memory limit with the routes of deleted exchanges |
 | [routing-drops](bug-routing-drops.md) | Routing dropped confirmed messages that RabbitMQ delivers |
 | [safe-to-stop-says-yes](bug-safe-to-stop-says-yes.md) | `drover safe-to-stop` said yes, and queues stopped with the node |
+| [salvage-swaps-dead-letters](bug-salvage-swaps-dead-letters.md) | After `drover salvage`, one dead letter could arrive twice in place of another, which was lost |
 | [scrub-behind-a-busy-queue](bug-scrub-behind-a-busy-queue.md) | A busy queue stopped the scrub, so damage to other queues was never found |
 | [secret-guessed-offline](bug-secret-guessed-offline.md) | Any stranger could test guesses of the cluster secret offline |
 | [set-aside-files-hidden-or-deleted](bug-set-aside-files-hidden-or-deleted.md) | Files that were kept for salvage were not listed on a removed node, and `scale-down.sh` deleted them |

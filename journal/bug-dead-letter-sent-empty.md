@@ -22,3 +22,7 @@ It looks for each of them ([deadletter/shipment.go](../internal/queue/deadletter
 ## Cost
 
 None.
+
+## Attack
+
+An independent check looked for other changes during the wait to be readdressed, and found that [a salvage could swap two letters](bug-salvage-swaps-dead-letters.md). That is mended.

@@ -29,3 +29,9 @@ The other option was to answer, and to close the connection if the queue proved 
 
 While a durable queue with `x-expires` or auto-delete has no majority, its declare waits and gives 541 after 30 s, where it succeeded after 3 s. So does that of a queue which has outlived a delete that was abandoned.
 To delete a replicated queue takes one more commit of the metadata, and two if it is refused. The formats of queues' records and snapshots have changed.
+
+## Attack
+
+An independent check got confirms for messages that no queue had in two more ways, in the simulator. A policy with `expires` was deleted where the queue's majority could not hear of it.
+And the deletion of a vhost left a seal in doubt, after which its users were let in again. Both now count as a delete that is not finished, so a declare of such a queue also waits while it has no majority.
+The tests are `TestADeclareDoesNotVouchForAQueueThatMayHaveExpiredUnderAFormerPolicy` and `TestADeclareDoesNotVouchForAQueueWhoseVHostWasPartlyDeleted`.

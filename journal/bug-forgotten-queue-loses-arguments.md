@@ -24,3 +24,7 @@ The bindings are still lost. They change, and only the metadata ever has them.
 ## Cost
 
 The format of a checkpoint has changed. Each copy holds about 25 bytes more, and its queue's arguments, in memory and in each checkpoint.
+
+## Attack
+
+An independent check lost messages in two more ways, which are mended: the metadata had also forgotten [the policy that exempted the queue](bug-old-policy-drops-messages.md), or [the name had been taken](bug-renamed-queue-drops-messages.md).

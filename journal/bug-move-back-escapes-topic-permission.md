@@ -25,3 +25,5 @@ A user with a topic permission cannot move back letters with other keys. An admi
 ## Attack
 
 An independent check tried move-back on real processes with each role, across vhosts, and with a forged `x-death`. No letter reached a queue that its user could not write to. It did not try topic permissions.
+
+A later one tried those, with seven forged letters. Only the one with a permitted key was moved.

@@ -21,4 +21,8 @@ A leader reports it if its settings are ahead of its record, or have the same re
 
 ## Cost
 
-A leader's report has one more byte. A policy that the lost entries had removed applies again, as it does after `drover recover --metadata`.
+A leader's report has one more byte.
+
+## Attack
+
+An independent check had the lost entries loosen a limit instead. The fix then brought the old limit back, which [dropped messages](bug-old-policy-drops-messages.md). That is mended.

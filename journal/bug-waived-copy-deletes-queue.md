@@ -26,3 +26,7 @@ In `internal/server/core`: `TestACopyThatAWaiverGaveUpDoesNotEndTheLivingQueue` 
 
 Records have a new field, and a waiver costs one command of the metadata for each queue. Deleting such a queue takes about 40 ms longer, and leaves 20 bytes in the metadata.
 A sealed queue that loses its majority before the metadata has heard of the seal is listed as blocked.
+
+## Attack
+
+An independent check played both tests after an earlier waiver of the same queue, and the first also with a restart of the metadata's leader, on 12 seeds each. Nothing was erased.

@@ -188,6 +188,25 @@ This one read the PROXY protocol, logins by certificate, the console, peeking, m
 | deleting a chain of 472,000 auto-delete exchanges | [8.4 s](bug-mass-deletion-freezes-voters.md). Now 0.6 s. |
 | a requeue of 5.6 million messages, at a limit of 8 GiB | 0.7 s. Unchanged. |
 
+## A sixth attack
+
+This independent check ran `drover migrate` and `drover upgrade finalize` on real processes over TLS, and tried again what the fifth had only read. The migrations were between two Drovers of one node each.
+The roles were no tag, `management`, `policymaker`, `monitoring` and `impersonator`. Nobody got more than is documented, and no node exited.
+
+| what | result |
+|---|---|
+| `upgrade finalize` on three nodes that had been rolled: by each role, a deleted and a demoted administrator and another site, and by disguised paths and methods | Refused, and the version stayed. So was an administrator while two nodes ran the older build. |
+| `migrate` with each role at either end | Refused, with nothing changed. An administrator without a permission in one vhost moves only the others. |
+| `migrate` with an untrusted certificate at each of its four addresses | Refused, and no message left the source. No error showed a password. |
+| a tenant's messages with 26 odd headers, among them `CC`, `BCC` and `x-drover-origin`, each also given twice | None reached another queue or kept a forged exchange. One was refused when it was published. Four failed their own queues, and stayed at the source. |
+| a header that fills its frame | The mover tried it again for two minutes, which would hold up every other queue's next round of `--follow`. It now gives up at once (`TestAFrameThatTheTargetRefusesIsNotSentAgain`). |
+| a tenant's queue names | Control characters are quoted. [One that was not UTF-8 was missed](bug-migrate-misses-a-namesake.md). |
+| a tenant's queue named `drover-migrate` | It keeps the mover from starting. The error now says to name another vhost in `--from`. |
+| the requests behind the console's actions: 760, by each role, against queues and a vhost that were not theirs | All refused. |
+| 13 logins by certificate or through the PROXY protocol | Only the sound ones got in. |
+
+The mover's client library cannot read a header with the field type `L`, nor one that nests 120 deep. A queue with such a message fails until somebody consumes that.
+
 ## Verdicts on the tests that changed since 5234f1b
 
 The fourth check read each change, and wrote none of them. The bystander's workload, its three targets and what counts as broken are unchanged.

@@ -21,3 +21,7 @@ Entries about users and permissions are marked, and only administrators are show
 ## Cost
 
 An audit entry has a new field.
+
+## Attack
+
+An independent check read 13 paths as such a user, on real processes. The audit still showed the limits of users, which it now does not (`TestOnlyAdministratorsReadOfAUsersLimitsInTheAudit`). It shows the names in failed logins, which anybody can choose.

@@ -121,14 +121,19 @@ func (c SetLimit) apply(s *State) (Result, *Error) {
 	switch {
 	case c.Clear && existed:
 		s.editAccess(func(a *Access) { a.Limits = without(a.Limits, func(l Limit) bool { return l == old }) })
-		s.note(c.By, fmt.Sprintf("clear limit %s of %v", l.Kind, l.Tenant), nil)
+		s.noteLimit(l, c.By, fmt.Sprintf("clear limit %s of %v", l.Kind, l.Tenant))
 	case !c.Clear && old != l:
 		s.editAccess(func(a *Access) { a.Limits = with(a.Limits, l, compareLimits) })
-		s.note(c.By, fmt.Sprintf("set limit %s of %v to %d", l.Kind, l.Tenant, l.Value), nil)
+		s.noteLimit(l, c.By, fmt.Sprintf("set limit %s of %v to %d", l.Kind, l.Tenant, l.Value))
 	default:
 		return Result{}, nil
 	}
 	return Result{Changed: true}, nil
+}
+
+// noteLimit keeps a user's limits for administrators, as the API does.
+func (s *State) noteLimit(l Limit, by, action string) {
+	s.record(AuditEntry{Time: s.now, By: by, Action: action, OfAccess: l.Tenant.User != ""})
 }
 
 func (s *State) checkTenant(t Tenant) *Error {

@@ -85,6 +85,18 @@ func TestOnlyAdministratorsReadOfUsersAndPermissionsInTheAudit(t *testing.T) {
 	}
 }
 
+func TestOnlyAdministratorsReadOfAUsersLimitsInTheAudit(t *testing.T) {
+	c := admintest.New(t, 3, 1, 0)
+	c.Call(admintest.Administrator, "PUT", "/api/users/hidden", `{"password_hash": ""}`)
+	c.Call(admintest.Administrator, "PUT", "/api/user-limits/hidden/max-connections", `{"value": 3}`)
+	c.Call(admintest.Administrator, "DELETE", "/api/user-limits/hidden/max-connections", "")
+	for user, want := range map[string]int{admintest.Administrator: 3, admintest.Monitor: 0} {
+		if audit := c.Call(user, "GET", "/v1/audit", "").Body.String(); strings.Count(audit, "hidden") != want {
+			t.Errorf("%s reads %s", user, audit)
+		}
+	}
+}
+
 func TestARequestThatWasNotCarriedOutIsNotAnsweredAsDone(t *testing.T) {
 	c := admintest.New(t, 3, 1, 0)
 	halfClosed, cancel := context.WithCancel(t.Context())

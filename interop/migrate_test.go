@@ -471,6 +471,23 @@ func testMigrationSurprises(t *testing.T, from, to side) {
 	eventually(t, "the source has all that did not arrive", func() bool { return s.depth(t, from) >= 5000-arrived })
 }
 
+// The mover's client library drops its connection at a header that nests this deep. Each try costs a delivery attempt.
+func TestTheMoverDoesNotWearOutAMessageThatItCannotRead(t *testing.T) {
+	t.Parallel()
+	from, to := startDrover(t), startDrover(t)
+	old := dial(t, from.urls[0])
+	old.queue("q", table{"x-queue-type": "quorum", "x-delivery-limit": int64(10)})
+	deep := table{}
+	for range 40 {
+		deep = table{"k": deep}
+	}
+	old.sendMessage("", "q", amqp.Publishing{Headers: deep})
+
+	a := startMover(t, from, to).finish(t, 1)
+	wantEqual(t, "the queue is reported", a.of("q").Error != "", true)
+	eventually(t, "the message is still at the source", func() bool { state, _ := old.inspect("q"); return state.Messages == 1 })
+}
+
 // TestOnlyAnImpersonatorNamesAnOrigin guards topic permissions: consumers may trust a routing key.
 func TestOnlyAnImpersonatorNamesAnOrigin(t *testing.T) {
 	t.Parallel()

@@ -174,6 +174,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [metadata-voter-waits-for-old-voters](bug-metadata-voter-waits-for-old-voters.md) | The metadata had three sound voters of five and no leader, for good, so every restarted queue waited too |
 | [migrate-believes-empty](bug-migrate-believes-empty.md) | `drover migrate` exited with 0, though the source still had messages |
 | [migrate-misses-a-namesake](bug-migrate-misses-a-namesake.md) | `drover migrate` exited with 0, and left behind the messages of a queue whose name was not UTF-8 |
+| [migrate-wears-out-a-message](bug-migrate-wears-out-a-message.md) | `drover migrate` made the source drop a message that it could not read, and exited with 0 |
 | [monitoring-reads-permissions](bug-monitoring-reads-permissions.md) | A user with the tag `monitoring` could read users and permissions in the audit |
 | [move-back-escapes-topic-permission](bug-move-back-escapes-topic-permission.md) | Moving a forged dead letter back escaped a topic permission |
 | [move-begun-again-and-again](bug-move-begun-again-and-again.md) | On nearly full disks a drain never ended, while one queue's move was called off and begun again every few seconds |

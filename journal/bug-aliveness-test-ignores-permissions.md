@@ -21,3 +21,7 @@ The case "the aliveness test needs RabbitMQ's permissions" in `interop/daily_tes
 ## Cost
 
 None.
+
+## Attack
+
+An independent check called it on real processes with no permission, with only `read`, and with all but `read`. Each was refused.

@@ -21,3 +21,7 @@ Such a get goes through the log, which ends the earlier session and returns its 
 ## Cost
 
 One entry for a gateway's first get after a restart.
+
+## Attack
+
+An independent check killed three real nodes four times while 30 queues each had an unacked message, and sent gets as soon as it could connect. None was empty.

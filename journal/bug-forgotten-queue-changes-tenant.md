@@ -22,3 +22,7 @@ Each vhost has a random ID, which is in its queues' records and copies. If the n
 ## Cost
 
 Records, copies and the metadata's snapshot hold up to 10 bytes more. If an operator makes a forgotten vhost again while its queues' nodes are away, those queues come back in the new vhost too.
+
+## Attack
+
+An independent check tried the vhost `/` in simulated time: after a backup, after `drover recover --metadata`, and after the name had passed to a third tenant. The queue went to a vhost of its own each time, with its message.

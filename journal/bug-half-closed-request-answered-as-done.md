@@ -21,3 +21,7 @@ Such a request is answered with 503.
 ## Cost
 
 None.
+
+## Attack
+
+An independent check sent 60 deletions over TLS, and closed its sending half up to 30 ms after each. All were answered with 503, and none was carried out.

@@ -22,3 +22,7 @@ so a declare waits for that, for up to a second.
 ## Cost
 
 A declare of such a queue takes an entry or a few while it has an excess.
+
+## Attack
+
+An independent check sent a burst to full queues that had lain for 5 s, on three real nodes: limited by length, by bytes, and by length with priorities. Each count was exact.

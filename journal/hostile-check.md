@@ -205,7 +205,7 @@ The roles were no tag, `management`, `policymaker`, `monitoring` and `impersonat
 | the requests behind the console's actions: 760, by each role, against queues and a vhost that were not theirs | All refused. |
 | 13 logins by certificate or through the PROXY protocol | Only the sound ones got in. |
 
-The mover's client library cannot read a header with the field type `L`, nor one that nests 120 deep. A queue with such a message fails until somebody consumes that.
+The mover's client library cannot read two of those headers. Under a delivery limit [that lost the message](bug-migrate-wears-out-a-message.md), which is mended.
 
 ## Verdicts on the tests that changed since 5234f1b
 

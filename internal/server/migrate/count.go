@@ -18,7 +18,11 @@ import (
 // probeWait is how long a probe waits for a delivery, before each question and after the last.
 const probeWait = 5 * time.Millisecond
 
-var errUncounted = errors.New("the source does not say how many messages the queue has")
+var (
+	errUncounted = errors.New("the source does not say how many messages the queue has")
+	// errUnreadable ends the probes of a queue, since each may cost its first message a delivery attempt.
+	errUnreadable = errors.New("the mover loses its channel whenever it consumes, perhaps at a header that it cannot read")
+)
 
 func mayBeMadeUp(state amqp091.Queue) bool { return state.Messages == 0 && state.Consumers == 0 }
 
@@ -28,12 +32,20 @@ func isEmptyToItsConsumer(state amqp091.Queue) bool {
 
 // count returns a queue's true counts at the source, and puts them in its account.
 func (w *worker) count(ctx context.Context, q *queue) (state amqp091.Queue, err error) {
+	lostProbes := 0
 	err = retry(ctx, func() error {
 		if state, err = w.from.inspect(ctx, q); err != nil || state.Consumers > 0 || state.Messages > 0 && !q.lostSource {
 			return err
 		}
-		empty, err := w.probe(ctx, q)
+		in, err := w.subscribe(q, 1)
 		if err != nil {
+			return err
+		}
+		empty, err := w.probe(ctx, q, in)
+		if err != nil {
+			if lostProbes++; lostProbes == fruitlessMax {
+				return fmt.Errorf("%w: %w", errUnreadable, err)
+			}
 			return err
 		}
 		q.lostSource = false
@@ -52,11 +64,7 @@ func (w *worker) count(ctx context.Context, q *queue) (state amqp091.Queue, err 
 
 // probe reports whether a queue is empty, by consuming at most one message. It ends by closing its
 // channel, since RabbitMQ 3 would put a delivery that crosses a cancel at the back of the queue.
-func (w *worker) probe(ctx context.Context, q *queue) (empty bool, _ error) {
-	in, err := w.subscribe(q, 1)
-	if err != nil {
-		return false, err
-	}
+func (w *worker) probe(ctx context.Context, q *queue, in *receiver) (empty bool, _ error) {
 	defer in.Close()
 	// The second answer comes after any delivery that the first did not count.
 	for answers, began := 0, time.Now(); ctx.Err() == nil && time.Since(began) < releasePatience; {

@@ -1,0 +1,25 @@
+# `drover migrate` made the source drop a message that it could not read, and exited with 0
+
+Status: fixed
+
+## How it showed
+
+On real processes, in an independent check. A queue had a delivery limit, as every quorum queue of RabbitMQ 4 has, and a message whose header the mover's client library cannot read:
+one with the field type `L`, or nested more than 32 deep. Within seconds the message was gone, and the mover reported it as expired or consumed.
+
+## Cause
+
+The library drops its connection at such a header. The mover gives up after three lost consumers, but [the probe](bug-migrate-believes-empty.md) that follows a lost consumer was tried four times a second, for two minutes.
+Each try was a delivery attempt.
+
+## Fix
+
+A queue fails after three lost probes too, and keeps its messages.
+
+## Test
+
+`TestTheMoverDoesNotWearOutAMessageThatItCannotRead`, in `interop`.
+
+## Cost
+
+Each run still costs such a message about four attempts, and it must be consumed at the source before its queue can move. A source that breaks three probes in a row for another reason fails that queue for the run.

@@ -56,6 +56,12 @@ The list began with 70 rows and 26 acts. That first check, unchanged, has no rul
 | commit | seed | held | broken |
 |---|---|---|---|
 | 7f1db28 | 32181 | 67 | none |
+| 7f1db28 | 21000 | 66 | P59 |
+| 7f1db28 | 52697 | 67 | none |
+
+P2, P12, P15, P16, P21 and P22 held in all three. P59 broke by the timing of the act `full`, which requires `connection.blocked` within 8 s of a disk having under 25 MiB free.
+On the busy machine its publisher had half its rate, and the log freed room four times, so it was still confirmed 7.4 s into that wait. It was told 1.9 s after its last confirm, and nothing was nacked.
+The act is unchanged, and was not played again.
 
 ## Runs of some acts
 
@@ -80,6 +86,8 @@ These were made while the acts for P61, P69, P70 and P71 to P99 were being writt
 | 7f1db28 | 202 | `moves-combined` `storm-large` | none | |
 | 7f1db28 | 203 | `attended` | wrongly P99 | A fault of the new act. |
 | 08a04fb | 204, 205 | `attended` `changes-combined`; `deep-combined` | none | |
+| 098fc17 | 206, 208 | `storm-combined` `storm-large`; `growing` | none | |
+| 098fc17 | 207 | `flaky` `flaky-combined` | wrongly P96 | One message was dropped [as RabbitMQ drops it](test-changes.md#two-faults-of-the-promise-check). |
 
 Seed 101 showed these bugs: a recovery of the metadata erased 200 of 200 messages; dead letters went with their source; a delete ran after its connection had ended;
 a return was dropped when its channel closed; queues expired under a frozen consumer, and during a restart; and revoked users logged in beyond a cut.

@@ -510,3 +510,6 @@ These faults of the new acts were mended before they were committed:
 [That mechanism is gone](one-way-cuts.md), and `TestEitherEndCanDropASharedConnection` and `TestASharedConnectionThatIsIdleClosesQuietly` with it. `TestIdleLinksCloseWithoutLoss` has the idle case.
 `TestEachDirectionHasAConnectionOfItsOwn` is the old test of loss and order, and requires two connections in place of one. `TestToDropOneDirectionLeavesTheOther` is new.
 `TestAReaderThatIsBehindHoldsUpOnlyItsOwnDirection` runs once and not twice, since the two ends no longer differ.
+One was changed after it was committed, and is **not yet checked** either. With seed 207, `flaky-combined` lost one message whose queue's policy, with a TTL and a dead-letter exchange, was deleted just after it had arrived.
+It kept its TTL, and had nowhere to go. RabbitMQ 3.10.8 dropped 10 of 10 such messages too, from classic and from quorum queues. That queue's policy is now replaced, with the same limits and exchanges, and never deleted.
+A second queue's policy is still deleted, and has every limit but the TTL. `deep-combined` also set TTLs by a policy, which killed no backlog. Those cases now use an argument and a length limit.

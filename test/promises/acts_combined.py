@@ -4,7 +4,7 @@ import random
 import threading
 import time
 
-from acts import act, begin_drain, changes, end_drain, inflict, storm
+from acts import act, begin_drain, changes, end_drain, in_mid_move, inflict, remove, storm, workload
 from acts_features import leader_of
 from harness import MiB, names, need
 from workloads import ranked, straight
@@ -82,23 +82,28 @@ def policies(s, a):
     bounds = [{"max-length": 10}, {"max-length": 20, "overflow": "reject-publish"}, {"max-length": 20, "overflow": "reject-publish-dlx"},
               {"message-ttl": 300}, {"delivery-limit": 0}, {"max-length-bytes": 5000, "message-ttl": 2000}]
     a.spilling("governed", {}, cap=10)
-    s.declare(["redirected-dead"], stream=False, spilled="redirected", once="spilled")
-    s.declare(["redirected"], stream=False, spills="redirected-dead", cap=10)
+    for queue in "redirected", "repealed":
+        s.declare([f"{queue}-dead"], stream=False, spilled=queue, once="spilled")
+        s.declare([queue], stream=False, spills=f"{queue}-dead", cap=10)
     s.declare(["unrouted"], single=True)
     with s.connect(s.any()) as connection:
         c = connection.channel()
-        for exchange, queue in ("dead0", "redirected-dead"), ("dead1", "redirected-dead"), ("alternate", "unrouted"):
+        for exchange, queue in ("dead0", "redirected-dead"), ("dead1", "redirected-dead"), ("dead2", "repealed-dead"), ("alternate", "unrouted"):
             c.exchange_declare(exchange, "fanout", durable=True)
             c.queue_bind(queue, exchange)
         c.exchange_declare("unbound", "direct", durable=True)
-    for queue in "governed", "redirected":
+    for queue in "governed", "redirected", "repealed":
         a.publish(straight(queue), 15)
         for prefetch in 1, 5:
             a.consume(queue, 5, prefetch=prefetch, abrupt=True)
     a.publish([{"exchange": "unbound", "key": "key", "to": ["unrouted"], "changing": True}], 15)
     a.consume("unrouted")
-    for change in [("governed", bounds), ("redirected", [b | {"dead-letter-exchange": x} for b in bounds for x in names(2, "dead")]), ("unbound", [{"alternate-exchange": "alternate"}])]:
-        threading.Thread(target=keep_changing, args=[change[0], [*change[1], None]], daemon=True).start()
+    # A message keeps its TTL when the policy goes, and is then rightly dropped if the dead-letter exchange has gone too.
+    choices = {"governed": [*bounds, None], "unbound": [{"alternate-exchange": "alternate"}, None],
+               "redirected": [b | {"dead-letter-exchange": x} for b in [*bounds, {}] for x in names(2, "dead")],
+               "repealed": [*[b | {"dead-letter-exchange": "dead2"} for b in bounds if "message-ttl" not in b], None]}
+    for name, definitions in choices.items():
+        threading.Thread(target=keep_changing, args=[name, definitions], daemon=True).start()
 
 
 def chains(s, a):
@@ -223,10 +228,10 @@ def moves_combined(s, seconds=60):
 
 @act("deep-combined", load=1.5)
 def deep_combined(s, count=12000):
-    """A policy makes a backlog on disk die all at once, while its leader, or that of its dead-letter queue, is drained or struck."""
+    """A policy or a TTL makes a backlog on disk die all at once, while its leader, or that of its dead-letter queue, is drained or struck."""
     s.boot(6, 6)
     a = Applications(s, 1)
-    cases = [({}, {"max-length": 100}), (FIVE, {"message-ttl": 1000}), ({"x-max-priority": 3}, {"max-length-bytes": 100_000}), ({}, {"message-ttl": 0})]
+    cases = [({}, {"max-length": 100}), (FIVE, {"max-length": 1}), ({"x-max-priority": 3}, {"max-length-bytes": 100_000}), ({"x-message-ttl": 6000}, None)]
     for i, (fault, (arguments, definition)) in enumerate(zip(s.r.sample(["drain", "power", "pause", "isolate", "blackout", "empty"], 6), itertools.cycle(cases))):
         is_ranked = "x-max-priority" in arguments
         queue = a.spilling(f"deep{i}", arguments, **{"ranks": [0, 3]} if is_ranked else {})
@@ -284,3 +289,61 @@ def attended(s, seconds=240):
         t0 = time.time()
         time.sleep(20)
         s.record("attended", t0=t0, queues=queues)
+
+
+@act("flaky", load=1.2, applications=workload)
+@act("flaky-combined", load=1.2, applications=combined)
+def flaky(s, applications, seconds=180):
+    """Faults that are never complete, amid drains: links lose packets, or are reset, or carry them one way only, and nodes freeze for moments."""
+    s.lab.env["DROVER_REPAIR_AFTER"] = "8s"
+    nodes = s.boot(6, 6)
+    applications(s)
+    end = time.time() + seconds
+    while time.time() < end:
+        leaving = s.any()
+        s.throttle("2MiB/s")
+        need(begin_drain(s, leaving), "the drain was refused")
+        for _ in range(3):
+            fault, victims = s.r.choice(["loss", "loss", "resets", "mute", "stutter", "flap"]), s.r.sample(nodes, s.r.choice([1, 2, 6]))
+            s.record("round", fault=fault, victim=[n.name for n in victims])
+            until = time.time() + s.r.uniform(3, 10)
+            if fault == "loss":
+                s.impair(victims, f"numgen random mod 100 < {s.r.choice([2, 10, 30])} drop")
+            elif fault == "resets":
+                s.impair(victims, f"numgen random mod 1000 < {s.r.choice([2, 20])} reject with tcp reset")
+            elif fault == "mute":
+                s.impair(victims[:2], f"meta length > {s.r.choice([80, 400, 1500])} drop")
+            while time.time() < until:
+                if fault in ("stutter", "flap"):
+                    inflict(s, "pause" if fault == "stutter" else "isolate", s.r.choice(victims))
+                    time.sleep(s.r.uniform(0.2, 1.3))
+                    s.mend()
+                time.sleep(s.r.uniform(0.02, 0.4))
+            s.mend()
+        s.throttle("off")
+        end_drain(s, "change-after-fault", leaving)
+        s.insist("undrain", leaving.name)
+        s.rest()
+
+
+@act("growing", load=1.2)
+def growing(s):
+    """Three nodes grow to six, so that queues get the five copies that they ask for. Then the first three are retired. A fault strikes at each step."""
+    first = s.boot(3, 3)
+    combined(s)
+    for joining, leaving in [(4, None), (5, None), (6, None), (7, first[0]), (8, first[1]), (None, first[2])]:
+        s.throttle("200KiB/s")
+        if joining:
+            s.start(s.make(joining))
+        if leaving:
+            need(begin_drain(s, leaving), "the drain was refused")
+        _, target = in_mid_move(s)
+        time.sleep(s.r.uniform(0, 1))
+        inflict(s, s.r.choice(["kill", "pause", "isolate", "power", "reboot", "blackout"]), s.r.choice([target or s.any(), s.any()]))
+        time.sleep(s.r.uniform(1, 6))
+        s.rest()
+        if leaving:
+            end_drain(s, "change-after-fault", leaving)
+            remove(s, leaving)
+            s.rest()
+            s.retire(leaving)

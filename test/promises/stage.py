@@ -173,6 +173,14 @@ class Stage:
         self.cut([(a, b) for a in side for b in self.members() if b not in side], both)
         self.severed = set(side)
 
+    def impair(self, nodes, rule):
+        """Applies a rule of nftables to the packets that other nodes send to these."""
+        self.heal()
+        rules = "".join(f"ip daddr {n.ip} tcp dport 7672 {rule}; ct mark {n.gid} tcp sport 7672 {rule}; " for n in nodes)
+        self.nft("table ip cut { chain out { type filter hook output priority 0; " + rules + "}; }")
+        self.severed = {None}
+        self.record("cut", links=[], nodes=[n.name for n in nodes], rule=rule)
+
     def heal(self):
         if self.severed:
             self.record("heal")

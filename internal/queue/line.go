@@ -31,8 +31,9 @@ type LineID uint16
 const (
 	FreshLine LineID = iota // ready messages that were never delivered
 	DeadLine
-	firstFurtherLine // see priority.go
-	linesMax         = firstFurtherLine + 256
+	firstFurtherLine                          // see priority.go
+	firstSiding      = firstFurtherLine + 256 // see siding.go
+	linesMax         = firstSiding + SidingsMax
 
 	lineAddresses        = cold.BlockBytes << 42
 	furtherLineAddresses = cold.BlockBytes << 40
@@ -51,11 +52,19 @@ func (q *Queue) Lines(yield func(LineID) bool) {
 	if !yield(FreshLine) || !yield(DeadLine) {
 		return
 	}
-	for i := 0; i < len(q.others) && yield(q.others[i].id); i++ {
+	for _, l := range q.others {
+		if !yield(l.id) {
+			return
+		}
+	}
+	for i := 0; i < len(q.sidings) && yield(firstSiding+LineID(i)); i++ {
 	}
 }
 
-// DeadAtHand is how many dead messages a Spill leaves at hand. One that Dead has
+// HoldsLetters reports whether the line is DeadLine or a siding.
+func (id LineID) HoldsLetters() bool { return id == DeadLine || id >= firstSiding }
+
+// DeadAtHand is how many dead messages a Spill leaves at hand in a line. One that Letters has
 // yielded among the first so many is therefore never hidden again.
 //
 // It bounds a round of package deadletter, which takes two commits however few it carries.
@@ -149,6 +158,14 @@ func (l *line) atHand(from int) iter.Seq2[int, *Message] {
 	}
 }
 
+// at returns the message at some position, or nil if that is not ahead of the middle.
+func (l *line) at(i int) *Message {
+	for _, m := range l.atHand(i) {
+		return m
+	}
+	return nil
+}
+
 // clear empties the line, and returns what it held. It reads no page.
 func (l *line) clear() totals {
 	dropped := l.middle.totals
@@ -211,11 +228,11 @@ func (l *line) load(head []byte) {
 
 // line returns an empty one, which is not kept, for a line that the queue does not have.
 func (q *Queue) line(id LineID) *line {
-	switch id {
-	case FreshLine:
+	switch {
+	case id == FreshLine:
 		return &q.fresh
-	case DeadLine:
-		return &q.dead
+	case id.HoldsLetters():
+		return &q.letterLine(id).line
 	}
 	if l := q.further(id); l != nil {
 		return &l.line
@@ -231,7 +248,7 @@ func (q *Queue) spill(id LineID, below uint64) {
 		l.middle.Extent = cold.Extent{From: id.start(), To: id.start()}
 	}
 	atHand := 1
-	if id == DeadLine {
+	if id.HoldsLetters() {
 		atHand = q.DeadAtHand()
 	}
 	for left := int(min(max(below, stats.TailFrom)-stats.TailFrom, uint64(l.tail.len))); left > 0; {
@@ -258,11 +275,12 @@ type LineStats struct {
 
 // Line describes one of the queue's lines.
 func (q *Queue) Line(id LineID) LineStats {
-	switch id {
-	case FreshLine:
+	switch {
+	case id == FreshLine:
 		return q.fresh.stats(q.published - q.diverted)
-	case DeadLine:
-		return q.dead.stats(q.buried + uint64(q.dead.len()))
+	case id.HoldsLetters():
+		l := q.letterLine(id)
+		return l.stats(l.end())
 	}
 	if l := q.further(id); l != nil && l.len() > 0 {
 		return l.stats(l.pushed)
@@ -270,16 +288,23 @@ func (q *Queue) Line(id LineID) LineStats {
 	return q.line(id).stats(0)
 }
 
-// LinesToPage yields FreshLine, DeadLine, and the further lines that have a middle, or a tail of at least
+// LinesToPage yields FreshLine, DeadLine, and the other lines that have a middle, or a tail of at least
 // so many messages or bytes. A leader asks at every step, and a queue may have hundreds that need nothing.
 func (q *Queue) LinesToPage(tailMessages int, tailBytes int64) iter.Seq2[LineID, LineStats] {
 	return func(yield func(LineID, LineStats) bool) {
 		if !yield(FreshLine, q.Line(FreshLine)) || !yield(DeadLine, q.Line(DeadLine)) {
 			return
 		}
+		worthALook := func(l *line) bool {
+			return l.middle.From < l.middle.To || l.tail.len >= tailMessages || l.tailBytes >= tailBytes
+		}
 		for _, l := range q.othersUnlessEmpty() {
-			worthALook := l.middle.From < l.middle.To || l.tail.len >= tailMessages || l.tailBytes >= tailBytes
-			if worthALook && !yield(l.id, l.stats(l.pushed)) {
+			if worthALook(&l.line) && !yield(l.id, l.stats(l.pushed)) {
+				return
+			}
+		}
+		for i, s := range q.sidings {
+			if worthALook(&s.line) && !yield(firstSiding+LineID(i), s.stats(s.end())) {
 				return
 			}
 		}

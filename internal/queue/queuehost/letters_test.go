@@ -23,6 +23,8 @@ type targets struct {
 	sendings  int
 	// fickle has letters wait to be readdressed, and targets seem stalled now and then.
 	fickle bool
+	// matches, if set, says whether a bound target gets a letter.
+	matches func(t *target, id int) bool
 }
 
 type target struct {
@@ -30,6 +32,7 @@ type target struct {
 	state   queue.Queue
 	log     [][]byte
 	deleted bool
+	down    bool
 	got     []string // its messages, with * if flagged
 }
 
@@ -96,10 +99,18 @@ func (c courier) Knock(to deadletter.Target, stamp queue.Stamp, done func(deadle
 	c.Send(to, deadletter.Message{}, stamp, done)
 }
 
+func (c courier) NoteCopy(deadletter.Message) {}
+
 func (c courier) Forget(deadletter.Target) {}
 
 func (c courier) Route(messages []deadletter.Message, _ int, done func([][]deadletter.Target)) {
-	done(slices.Repeat([][]deadletter.Target{slices.Clone(c.w.targets.bound)}, len(messages)))
+	ts, routes := &c.w.targets, make([][]deadletter.Target, len(messages))
+	for i, m := range messages {
+		routes[i] = slices.DeleteFunc(slices.Clone(ts.bound), func(t deadletter.Target) bool {
+			return ts.matches != nil && !ts.matches(ts.all[t.Group], idOf(m.Payload))
+		})
+	}
+	done(routes)
 }
 
 func (c courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.Stamp, done func(deadletter.Answer)) {
@@ -114,6 +125,10 @@ func (c courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.St
 			return deadletter.Answer{Verdict: deadletter.Gone}
 		}
 		return deadletter.AnswerOf(ts.all[to.Group].do(queue.Command{Verb: queue.Forward, Data: m.Payload, Stamp: &stamp}))
+	}
+	if ts.all[to.Group].down {
+		c.loop.After(500*ms, func() { done(deadletter.Answer{}) })
+		return
 	}
 	if lost() {
 		w.After(time.Duration(w.Rand().Int64N(int64(ts.delayMax)+1)), func() { arrive() })
@@ -172,7 +187,7 @@ func TestASalvageLetsNoLetterTakeAnothersPlace(t *testing.T) {
 		p.send(w.nodes[3], 30, 0)
 		w.await("their deaths", time.Second, func() bool { return w.leader.machine.state.Stats().Dead == p.sent })
 		var loss queue.Loss
-		for _, m := range w.leader.machine.state.Dead(0) {
+		for _, m := range w.leader.machine.state.Letters(queue.DeadLine) {
 			loss.Holes = queue.Holes{Entries: []uint64{m.Index}, Bytes: cold.SetOf(m.Piece().Extent)}
 			break
 		}

@@ -75,6 +75,11 @@ func (l *leader) releaseReads() {
 	for _, k := range l.links {
 		k.reads.Reset()
 	}
-	l.letters.Release()
+	for _, t := range l.letters {
+		t.memory.StopWaiting()
+	}
+	for _, t := range l.letters {
+		t.Release()
+	}
 	l.dropColdReads(len(l.coldBodies.reads))
 }

@@ -10,17 +10,20 @@ With three vhosts, a user who had two of them stopped the third, although that w
 ## Cause
 
 Beyond the catalog's bound only a vhost with less than an equal share could grow, however much more another held. Such a vhost could also take the whole margin.
+And a `policymaker` could pass the bound afterwards, since a policy's name and settings are copied into records, and nothing refused that.
 
 ## Fix
 
 The more a vhost holds, the more of the margin it must leave free (`mayGrow` in [meta/limits.go](../internal/control/meta/limits.go)). So a vhost is refused before any that holds less.
 One rule serves both bounds, that on memory and that on the snapshot. A vhost that is alone may take as much as before.
 
+Each queue and exchange also weighs as if it had the longest of its vhost's policies, and a policy is refused if that would not fit.
+
 A vhost that holds over 56% of the bound can still be refused because of a smaller one. Some vhost must be when the catalog is full, and it is then the largest. `max-queues` sets fixed shares.
 
 ## Test
 
-`meta`: `TestAVHostThatFillsTheCatalogDoesNotStopALargeNeighbour` and `TestTwoVHostsThatFillTheCatalogDoNotStopAThird`.
+`meta`: `TestAVHostThatFillsTheCatalogDoesNotStopALargeNeighbour`, `TestTwoVHostsThatFillTheCatalogDoNotStopAThird` and `TestTheCatalogsWeightCoversWhatAPolicyAddsToRecords`.
 
 ## Cost
 

@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -178,6 +179,8 @@ type weight struct {
 	recordBytes, copies int64
 	// encodedBytes is what it takes in a snapshot.
 	encodedBytes int64
+	// subjects counts the queues and exchanges, to which policies may apply.
+	subjects int64
 }
 
 func encodedBytes(fixedBytes int64, args amqp.Table, names ...string) int64 {
@@ -204,14 +207,14 @@ func (q *Queue) weight() weight {
 	times := 1 + q.Settings.Order.EmptyLinesBytes()/copyBytes
 	return weight{
 		recordBytes: queueBytes + int64(len(q.Name)) + argumentsWeight(q.Args), copies: times * int64(q.Copies),
-		encodedBytes: encodedBytes(encodedQueueBytes, q.Args, q.VHost, q.Name, q.Policy, q.OperatorPolicy),
+		encodedBytes: encodedBytes(encodedQueueBytes, q.Args, q.VHost, q.Name, q.OperatorPolicy), subjects: 1,
 	}
 }
 
 func (e *Exchange) weight() weight {
 	return weight{
 		recordBytes:  exchangeBytes + int64(len(e.Name)) + argumentsWeight(e.Args),
-		encodedBytes: encodedBytes(encodedItemBytes, e.Args, e.VHost, e.Name, e.Type),
+		encodedBytes: encodedBytes(encodedItemBytes, e.Args, e.VHost, e.Name, e.Type), subjects: 1,
 	}
 }
 
@@ -234,13 +237,48 @@ func (s *State) weigh(v *vhost, w weight, sign int64) {
 	for _, total := range []*weight{&s.weight, &v.weight} {
 		total.recordBytes += sign * w.recordBytes
 		total.copies += sign * w.copies
-		total.encodedBytes += sign * w.encodedBytes
+		total.encodedBytes += sign * (w.encodedBytes + w.subjects*v.imprints.largest)
+		total.subjects += sign * w.subjects
 	}
 }
 
+// imprintBytes is the most that a policy's name and settings add to a record that it applies to.
+func imprintBytes(p *policy.Compiled) int64 {
+	bytes := len(p.Name)
+	for _, value := range p.Definition {
+		text, _ := value.(string)
+		bytes += len(text)
+	}
+	return int64(bytes)
+}
+
+// imprints counts a vhost's policies by their imprintBytes. A change of policies can give any of them to any
+// queue or exchange, and is not refused for each. So each of those weighs as if it had the largest.
+type imprints struct {
+	counts  map[int64]int
+	largest int64
+}
+
+// weighPolicy is weigh for a policy.
+func (s *State) weighPolicy(v *vhost, p *policy.Compiled, sign int) {
+	s.weigh(v, policyWeight(p), int64(sign))
+	im, bytes := &v.imprints, imprintBytes(p)
+	before := im.largest
+	if im.counts[bytes] += sign; im.counts[bytes] == 0 {
+		delete(im.counts, bytes)
+	}
+	if im.largest = max(im.largest, bytes); im.counts[im.largest] == 0 {
+		im.largest = slices.Max(append(slices.Collect(maps.Keys(im.counts)), 0))
+	}
+	s.weigh(v, weight{encodedBytes: v.weight.subjects * (im.largest - before)}, +1)
+}
+
 // checkRoom refuses to add to a catalog that has reached one of its bounds.
-func (s *State) checkRoom(v *vhost, name string) *Error {
-	if total, own := s.weight.encodedBytes, v.weight.encodedBytes; !s.mayGrow(total, own, snapshotBytesMax) {
+func (s *State) checkRoom(v *vhost, name string) *Error { return s.checkRoomFor(v, name, 0) }
+
+// checkRoomFor is checkRoom for a change that adds much to the snapshot at once.
+func (s *State) checkRoomFor(v *vhost, name string, addedBytes int64) *Error {
+	if total, own := s.weight.encodedBytes, v.weight.encodedBytes; !s.mayGrow(total+addedBytes, own+addedBytes, snapshotBytesMax) {
 		return Errorf(Precondition, "the cluster has no room for more queues, exchanges, bindings or policies: with their arguments they take %d MiB "+
 			"of the metadata, %d MiB of it for vhost '%s'. Delete some (%w)", total>>20, own>>20, name, health.CatalogMemory)
 	}

@@ -44,10 +44,11 @@ func (c PutPolicy) apply(s *State) (Result, *Error) {
 		return Result{}, Errorf(Invalid, "%w", wrong)
 	}
 	old := v.policies.Get(p.Name, p.Operator)
-	hasGrown := old == nil || compiled.Matcher.MemoryBytes() > old.Matcher.MemoryBytes() ||
+	imprinted := v.weight.subjects * max(imprintBytes(compiled)-v.imprints.largest, 0)
+	hasGrown := old == nil || imprinted > 0 || compiled.Matcher.MemoryBytes() > old.Matcher.MemoryBytes() ||
 		policyWeight(compiled).encodedBytes > policyWeight(old).encodedBytes
 	if hasGrown {
-		if err := s.checkRoom(v, p.VHost); err != nil {
+		if err := s.checkRoomFor(v, p.VHost, imprinted); err != nil {
 			return Result{}, err
 		}
 	}
@@ -80,12 +81,12 @@ func (c DeletePolicy) apply(s *State) (Result, *Error) {
 
 func (s *State) addPolicy(v *vhost, p *policy.Compiled) {
 	v.policies = v.policies.With(p)
-	s.weigh(v, policyWeight(p), +1)
+	s.weighPolicy(v, p, +1)
 }
 
 func (s *State) removePolicy(v *vhost, p *policy.Compiled) {
 	v.policies = v.policies.Without(p.Name, p.Operator)
-	s.weigh(v, policyWeight(p), -1)
+	s.weighPolicy(v, p, -1)
 }
 
 func (s *State) notePattern(vhost string, p *pattern.Pattern) {

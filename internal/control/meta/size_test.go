@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/ident"
 )
 
@@ -101,4 +102,31 @@ func TestTwoVHostsThatFillTheCatalogDoNotStopAThird(t *testing.T) {
 	if bytes := f.weight.bytes(3); bytes > 5<<20 {
 		t.Errorf("the catalog takes %d bytes, under a limit of 4 MiB", bytes)
 	}
+}
+
+// A policy's name and settings are copied into every record that it applies to.
+func TestTheCatalogsWeightCoversWhatAPolicyAddsToRecords(t *testing.T) {
+	const count = 100
+	f, long := newFixture(t, 3), strings.Repeat("n", 255)
+	bytes, before := len(f.Snapshot()), f.weight
+	apply := ApplyPolicies{VHost: "/"}
+	for i := range count {
+		q := f.ok(DeclareQueue{VHost: "/", Name: fmt.Sprint(i), Durable: true, InitialMembers: []ident.Node{1, 2, 3}}).Queue
+		f.ok(DeclareExchange{Exchange: Exchange{VHost: "/", Name: fmt.Sprint(i), Type: "direct"}})
+		match := policy.Match{Policy: long}
+		apply.Matches = append(apply.Matches, Matched{Group: q.Group, Match: match}, Matched{Exchange: fmt.Sprint(i), Match: match})
+	}
+	put := PutPolicy{Policy: Policy{VHost: "/", Name: long, Definition: amqp.Table{"dead-letter-exchange": long, "dead-letter-routing-key": long, "alternate-exchange": long}}}
+	without := f.weight
+	f.ok(put)
+	f.ok(apply)
+	f.audit = nil
+	if grown, weighed := int64(len(f.Snapshot())-bytes), f.weight.encodedBytes-before.encodedBytes; grown > weighed {
+		t.Errorf("the records take %d bytes, and weigh %d", grown, weighed)
+	}
+	if f.ok(DeletePolicy{VHost: "/", Name: long}); f.weight != without {
+		t.Errorf("the catalog weighs %v, and weighed %v", f.weight, without)
+	}
+	f.weigh(f.vhosts["/"], weight{encodedBytes: snapshotBytesMax - f.weight.encodedBytes - count*int64(len(long))}, +1)
+	f.refused(put, Precondition, "no room")
 }

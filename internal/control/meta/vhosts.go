@@ -19,6 +19,7 @@ type vhost struct {
 	records   Ordered[ident.Group, Queue]
 	policies  *policy.Set
 	weight    weight
+	imprints  imprints
 }
 
 func newVHost() *vhost {
@@ -26,6 +27,7 @@ func newVHost() *vhost {
 		queues:    map[string]ident.Group{},
 		exchanges: map[string]*exchange{},
 		inbound:   map[destination]map[bindingID]struct{}{},
+		imprints:  imprints{counts: map[int64]int{}},
 	}
 }
 

@@ -17,14 +17,15 @@ A get or a consumer that spent the cut waiting for the metadata, to find its que
 A get that has gone unanswered for a second is withdrawn. If it was sent, a cancel follows it, and the leader's barrier drops the two together. It asks again once the queue and then the client
 have answered, within its old 30 s. Each further try gets as much more time as the get has waited so far, or a slow queue could never answer one.
 
-A get or a consumer that reaches its session a second late waits for its client first.
+A get or a consumer that reaches its session a second late waits for its client first. So does one that has waited as long behind a method that was sent with `no-wait`.
 
 A client that gives up within about a second is not noticed. It is then a competing consumer, like any that has walked away from an open connection.
 
 ## Test
 
 `queuehost`: `TestAGetThatBeganInACutTakesNothingUntilItsClientAnswers`, `TestAGetThatBeganInACutIsServedOnceItsClientAnswers`, `TestAGetOutlastsAQueueThatIsSlowOrHasNoLeader`, `TestAGetThatWasWithdrawnFailsAtItsOldTime`.
-`broker`: `TestAClientThatLeftDuringASlowLookupTakesNothing`, `TestAClientThatWaitsThroughASlowLookupIsServed`.
+`broker`: `TestAClientThatLeftDuringASlowLookupTakesNothing`, `TestAClientThatWaitsThroughASlowLookupIsServed`, `TestASlowGetThatMeetsWhatItsChannelHoldsPingsOnce`.
+`gateway`: `TestAGetThatWaitedLongBehindAnotherMethodFollowsAPing`.
 
 ## Cost
 

@@ -217,6 +217,7 @@ func (ch *Channel) getFrom(q *meta.Queue, noAck bool, done answer[*Delivery], fa
 			return
 		}
 		if adopted := !noAck && ch.ledger.adopt(*d, nil); adopted {
+			ch.askedAt = ch.b.loop.Now() // Or each of a long run of these would wait for a ping.
 			ch.getFrom(q, noAck, done, failed)
 			return
 		}

@@ -140,3 +140,19 @@ func TestAClientThatWaitsThroughASlowLookupIsServed(t *testing.T) {
 	r.settle()
 	wantStrings(t, "deliveries", bodies(append([]Delivery{*got}, a.deliveries...)), "1", "2")
 }
+
+func TestASlowGetThatMeetsWhatItsChannelHoldsPingsOnce(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fill("q", nil, "1", "2", "3", "4")
+	for range 3 {
+		a.mustGet("q", false)
+	}
+	r.fence()
+	delete(r.nodes[1].cache, "q")
+	r.nodes[1].delay = time.Second
+	wantStrings(t, "the get", bodies([]Delivery{*a.mustGet("q", false)}), "4")
+	if a.pings != 1 {
+		t.Errorf("%d pings", a.pings)
+	}
+}

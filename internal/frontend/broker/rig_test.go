@@ -298,6 +298,7 @@ type app struct {
 	deliveries []Delivery
 	cancelled  []string
 	failed     *amqp.Error
+	pings      int
 	gone       bool // Its client has left, and the node has not noticed.
 }
 
@@ -330,7 +331,7 @@ func (a *app) Deliver(d Delivery) {
 }
 
 func (a *app) Ping(answered func()) {
-	if !a.gone {
+	if a.pings++; !a.gone {
 		a.b.loop.Post(answered)
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/health"
@@ -31,6 +32,9 @@ type channel struct {
 	lastID         amqp.MethodID // of the last publish or settlement: the likely cause of a failure
 	backlog        []event
 	backlogMethods int // how much of the backlog is not publishes
+	// heardAt is when the client last answered a ping that the backlog waited for.
+	heardAt time.Duration
+	pinging bool
 
 	blocked             bool // by the broker
 	confirmMode, txMode bool
@@ -76,6 +80,10 @@ func (ch *channel) canRun(e *event) bool {
 // resume runs as much of the backlog as it can.
 func (ch *channel) resume() {
 	for len(ch.backlog) > 0 && ch.canRun(&ch.backlog[0]) {
+		if ch.isStale(&ch.backlog[0]) {
+			ch.resumeWhenHeard()
+			return
+		}
 		e := ch.backlog[0]
 		ch.backlog[0] = event{}
 		if ch.backlog = ch.backlog[1:]; len(ch.backlog) == 0 {
@@ -86,6 +94,24 @@ func (ch *channel) resume() {
 		}
 		ch.run(&e)
 	}
+}
+
+// isStale reports whether e would take messages for a client that has not been heard for long. If a cut
+// held up the method before it, the client may have gone to another node, and its close may have been lost.
+func (ch *channel) isStale(e *event) bool {
+	takes := e.id == idBasicConsume || e.id == idBasicGet
+	return takes && ch.state == channelOpen && ch.conn.loop.Now()-max(e.readAt, ch.heardAt) >= staleAfter
+}
+
+func (ch *channel) resumeWhenHeard() {
+	if ch.pinging {
+		return
+	}
+	ch.pinging = true
+	ch.Ping(func() {
+		ch.pinging, ch.heardAt = false, ch.conn.loop.Now()
+		ch.resume()
+	})
 }
 
 // resumeLater is resume for the broker's callbacks, which must not call the broker.

@@ -50,7 +50,7 @@ func (e *encoding) addMethod(o *output) {
 	case outMethod:
 		e.bytes = amqp.AppendMethod(e.bytes, o.channel, o.method)
 	}
-	if o.passTo != nil && !o.redelivered {
+	if mayBeRepeated := o.lease.Holder != nil; mayBeRepeated && !o.redelivered {
 		e.unflagged = append(e.unflagged, unflagged{start + amqp.RedeliveredOffset(e.bytes[start:]), o.lease})
 	}
 }

@@ -12,6 +12,8 @@ const (
 	blindPing = time.Second
 	// pingSettle is how long an answer must stand.
 	pingSettle = 20 * time.Millisecond
+	// staleAfter is how long a consume or a get may wait in a backlog without needing a ping.
+	staleAfter = time.Second
 	// sendingWaitMax is how long a client that closes a channel, and does not read, can keep its messages from others.
 	sendingWaitMax = writeTimeout
 )

@@ -219,6 +219,8 @@ func (r *reader) method(f amqp.Frame) (err *amqp.Error) {
 }
 
 var (
+	idBasicConsume   = amqp.IDOf(&amqp.BasicConsume{})
+	idBasicGet       = amqp.IDOf(&amqp.BasicGet{})
 	idTxCommit       = amqp.IDOf(&amqp.TxCommit{})
 	idTxRollback     = amqp.IDOf(&amqp.TxRollback{})
 	idChannelOpen    = amqp.IDOf(&amqp.ChannelOpen{})

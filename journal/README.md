@@ -112,7 +112,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
-| [steps-between-sizes](bug-steps-between-sizes.md) | While a queue changes its number of copies, or moves several at once, failures can stop it that would not have before or after |
 | [full-voter-refuses-old-entries](bug-full-voter-refuses-old-entries.md) | A queue cannot be consumed while one voter is gone and the other's disk is completely full |
 | [no-room-to-set-a-copy-aside](bug-no-room-to-set-a-copy-aside.md) | A copy that its queue has given up stays on a completely full disk, and keeps it full |
 
@@ -222,6 +221,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [stale-mark-beside-old-metadata](bug-stale-mark-beside-old-metadata.md) | Old metadata and a stale mark together vouched for an old copy of a queue, which then lost confirmed messages |
 | [stale-password-locks-out-neighbours](bug-stale-password-locks-out-neighbours.md) | Behind a load balancer, one stale password turned a drain into an outage |
 | [stale-seal-drops-a-publish](bug-stale-seal-drops-a-publish.md) | A publish to a living queue was confirmed as unroutable, when a frozen node that had been given up thawed |
+| [steps-between-sizes](bug-steps-between-sizes.md) | While a queue changes its number of copies, or moves several at once, failures could stop it that would not have before or after |
 | [stopped-metadata-copy-asks-old-voters](bug-stopped-metadata-copy-asks-old-voters.md) | The whole cluster stopped for good when two of the metadata's five disks were damaged |
 | [test-kills-rabbitmq-too-soon](bug-test-kills-rabbitmq-too-soon.md) | CI failed now and then, because a queue of RabbitMQ was empty after `TestMigrateWithRabbitMQ` had killed it |
 | [ttl-ends-early](bug-ttl-ends-early.md) | Wrong wall clocks could end a TTL early after an outage of all of a queue's copies |

@@ -1,6 +1,6 @@
-# While a queue changes its number of copies, or moves several at once, failures can stop it that would not have before or after.
+# While a queue changes its number of copies, or moves several at once, failures could stop it that would not have before or after.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -14,15 +14,28 @@ By checking every step against every set of failed nodes. It has not been seen o
 
 The sets that can decide both before and after such a change are no majority of any set of voters, with or without one pair of reserves.
 
-## What was tried
+No order of plain promotions and demotions can help. From {A, B, C} towards five, the first step gives {A, B, C, D}, which {A, B, E} cannot decide for, or a pair, which {A, C, E} or {B, C, E} cannot.
 
-We tried every first step on paper. Each promotion, demotion or replacement of one voter is stopped by some failure that both ends survive.
+## Fix
 
-## What is left to try
+[Reserves](reserves.md) already had the majorities of joint consensus, for one voter on each side. Now each side may be any odd set. One entry (`Regroup`) makes reserves of all who leave or come,
+and a second leaves for one side. Learners are still added and removed one at a time. The new copies wait for one another, unless one is down or has no room, or a voter that leaves is down.
 
-Full joint consensus closes it, but the design asks for changes of one server at a time, and rejoining is proved only for those. For a change of size alone, a second kind of
-reserve would do: the voters with either one of two reserves.
+A copy used to choose between counting the voters and counting all, which cannot express these majorities. Now the library counts both sides, for a single replacement too, and that choice is gone.
+Rejoining needed no new rule, since it goes by a configuration's list of majorities.
+
+We first thought of a second kind of reserve for changes of size, with a double move by way of five voters. That fails for five copies: {A, B, C} decides for both {A, B, C, D, E} and {A, B, C, F, G},
+and is no majority of the seven.
 
 ## Test
 
-`TestAResizeOrADoubleMoveSurvivesEveryFailureThatItsEndsDo`, which is expected to fail.
+`TestAResizeOrADoubleMoveSurvivesEveryFailureThatItsEndsDo`. `TestEveryChangeSurvivesEveryFailureThatItsEndsDo` takes every pair of sets of up to five voters, and `TestEveryStateOfARegrouping` every state between them.
+`TestAnyStepServesThroughEveryFailureThatItsEndsDo` and the storm `TestRegroups` strike whole clusters in that step. The model has the scenes `regroup`, and takes random walks with six nodes.
+
+`TestAnOperatorGivesUpMembersInMidStep` gives up members in that step, by `drover recover` and `drover proceed-without`, as status advises. With `-every-set` it does so for every set of members, in five kinds of step.
+It leaves out the sets that also take the metadata's majority.
+
+## Cost
+
+Configurations and changes have a new format. A move of several copies frees the first leaver's disk only when the slowest new copy is whole, and takes fewer entries than before.
+A leader steps down and stands again if its group goes back, or gains or loses a learner, while it has reserves. That is one more election, in a move that a failure has already disturbed.

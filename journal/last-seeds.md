@@ -108,7 +108,7 @@ Each was played again at `c0b141e`.
 | Seeds 20365676, Ambush 20371545, SickDisks 20434086 | G | [mended](bug-metadata-voter-waits-for-old-voters.md) |
 | SickDisks 9001015, at `5234f1b` | A copy of the metadata had stopped before a move, and asked only voters that had left. | [mended before](bug-stopped-metadata-copy-asks-old-voters.md) |
 | Ambush 39082754 | J | [open](bug-late-mark-of-a-forgotten-run.md) |
-| Cramped 34562738 | A move had four voters, and two of them had no room to fill. | A replacement [no longer has four](bug-rack-dies-in-drain.md). A change of size [still does](bug-steps-between-sizes.md). |
+| Cramped 34562738 | A move had four voters, and two of them had no room to fill. | A replacement [no longer has four](bug-rack-dies-in-drain.md). Nor does [a change of size](bug-steps-between-sizes.md). |
 | Cramped 34563473 | One voter is gone, and another's disk is quite full. | [open](bug-full-voter-refuses-old-entries.md) |
 | Cramped 34567457 | A diverged copy has no room to be set aside. | [open](bug-no-room-to-set-a-copy-aside.md) |
 | Upgrade 40009170 | The simulator took a node for its removed namesake. The metadata was quiet. | [the simulator is mended](test-changes.md) |

@@ -81,3 +81,4 @@ that one, and lost its own disk before it could promote the successor. Two of fo
 Five have no reserves, and need none: by way of six they bear any two losses. So they now always promote first.
 
 Since then every replacement goes by way of reserves, in groups of five too, and the stalls under "What is left" are mended: see [the bug](bug-rack-dies-in-drain.md).
+Later still, the library came to count both sides itself, and reserves to serve [any change of voters](bug-steps-between-sizes.md).

@@ -513,3 +513,14 @@ These faults of the new acts were mended before they were committed:
 One was changed after it was committed, and is **not yet checked** either. With seed 207, `flaky-combined` lost one message whose queue's policy, with a TTL and a dead-letter exchange, was deleted just after it had arrived.
 It kept its TTL, and had nowhere to go. RabbitMQ 3.10.8 dropped 10 of 10 such messages too, from classic and from quorum queues. That queue's policy is now replaced, with the same limits and exchanges, and never deleted.
 A second queue's policy is still deleted, and has every limit but the TTL. `deep-combined` also set TTLs by a policy, which killed no backlog. Those cases now use an argument and a length limit.
+## Reserves for any change of voters
+
+These follow [the fix](bug-steps-between-sizes.md), and have yet to be checked by somebody else.
+
+| change | reason |
+|---|---|
+| The simulator's audits of commits and bodies, its `lossesBorne`, and the `margin` of `TestEveryState` count a majority of each side | For one reserve on each side the answers are the same. For more, the old sums would have accepted too few. |
+| The simulator checks that the new copies of a regrouping are up to date when they become reserves, and not when that step ends | They vote from then on. A group may go back to a voter that lags, since it never lost its vote. Promotions and swaps are checked as before. |
+| `TestEveryState` allows fewer changes than single steps would need, and `TestMoves` expects a regrouping in three cases | More are still refused. The three old sequences were the bug. |
+| `TestEveryStateWithReserves` and `TestMajoritiesMeetWithinAConfigAndAcrossAChange` no longer use `CalledUp` | That way of counting is gone. A leader that is a reserve must now also go on with the voters alone, and the second test also visits every regrouping. |
+| The planted bug "one reserve without the other" | It has the same effect, in the new words of `Majority`. |

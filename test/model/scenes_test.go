@@ -16,6 +16,12 @@ const movedPastASuspension = "suspend A D, copy-disk A, copy-disk C, campaign C,
 const leftBehind = "copy-disk A, copy-disk C, change A 0, append A B 1, append A D 1, change A 1, append A C 2, change A 2, append A C 3, " +
 	"restore C, ask C D, append A D 3, change A 3, append A D 4"
 
+// twoMove replaces B and C by D and E, or goes back.
+var twoMove = Changes{Regroup(A, D, E), Regroup(A, B, C)}
+
+// regrouping has five nodes apply a scene's first change.
+const regrouping = "change A 0, append A B 1, append A C 1, append A B 1, append A C 1, append A D 1, append A E 1"
+
 // groupScenes are searched exhaustively. A queue has three voters, and the metadata three
 // or five. Only queues suspend members.
 var groupScenes = []groupScene{
@@ -146,6 +152,35 @@ var groupScenes = []groupScene{
 		Prologue: pairWithReserves + ", change A 1, copy-disk A, append A B 2, tell A C", Budget: Budget{PowerCuts: 1},
 	}},
 
+	{"regroup/one grows to three", large, Scene{
+		Voters: 1, Learners: 2, QuickDisks: true, Changes: Changes{Regroup(A, B, C), Regroup(A)}, Budget: Budget{Reconfigurations: 2, Campaigns: 1, OldDisks: 1},
+	}},
+	{"regroup/three shrink to one", small, Scene{
+		Voters: 3, QuickDisks: true, Changes: Changes{Regroup(B), Regroup(A, B, C)}, Budget: Budget{Reconfigurations: 2, Campaigns: 1, Proposals: 1},
+	}},
+	{"regroup/one leaves for three", large, Scene{
+		Voters: 1, Learners: 3, QuickDisks: true, Changes: Changes{Regroup(B, C, D), Regroup(A)}, Candidates: []Node{A, B},
+		Budget: Budget{Reconfigurations: 2, Campaigns: 1},
+	}},
+	{"regroup/three grow to five", large, Scene{
+		Voters: 3, Learners: 2, QuickDisks: true, Changes: Changes{Regroup(A, B, C, D, E), Regroup(A, B, C)}, Candidates: []Node{D},
+		Prologue: regrouping, Budget: Budget{Reconfigurations: 1, Campaigns: 1},
+	}},
+	{"regroup/five shrink to three", large, Scene{
+		Voters: 5, QuickDisks: true, Changes: Changes{Regroup(A, B, C), Regroup(A, B, C, D, E)}, Candidates: []Node{D},
+		Prologue: regrouping, Budget: Budget{Reconfigurations: 1, Campaigns: 1},
+	}},
+	{"regroup/two begin to move", large, Scene{
+		Voters: 3, Learners: 2, QuickDisks: true, Changes: twoMove, Candidates: []Node{B}, Budget: Budget{Reconfigurations: 1, Campaigns: 1},
+	}},
+	{"regroup/two move", large, Scene{
+		Voters: 3, Learners: 2, QuickDisks: true, Changes: twoMove, Candidates: []Node{B, D}, Prologue: regrouping, Budget: Budget{Reconfigurations: 1, Campaigns: 1},
+	}},
+	{"regroup/two move, and an old disk", large, Scene{
+		Voters: 3, Learners: 2, QuickDisks: true, Changes: twoMove, Victims: []Node{D}, Candidates: []Node{E},
+		Prologue: regrouping + ", copy-disk D, change A 0, append A B 2, append A D 2, restore D", Budget: Budget{Campaigns: 1},
+	}},
+
 	{"waiver/old disk", small, Scene{Voters: 3, QuickDisks: true, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, Waivers: 1}}},
 	{"waiver/a disk on a shelf", large, Scene{Voters: 3, QuickDisks: true, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, ShelvedDisks: 1, Waivers: 1}}},
 	{"waiver/a disk that is gone", large, Scene{Voters: 3, Budget: Budget{Campaigns: 1, Proposals: 1, EmptyDisks: 1, PowerCuts: 2, Waivers: 2}}},
@@ -177,6 +212,17 @@ func walkScenes() []groupScene {
 		{name: "reserves of five", scene: Scene{
 			Voters: 5, Learners: 1, TwoFail: true, Changes: Changes{Reserve(E, F), Reserve(A, F), Promote(A), Promote(E), Promote(F), Remove(E)}, Budget: faults,
 		}},
+		{name: "regroup from one", scene: Scene{
+			Voters: 1, Learners: 4, Changes: Changes{Regroup(A), Regroup(A, B, C), Regroup(B, C, D), Regroup(A, B, C, D, E)}, Budget: faults,
+		}},
+		{name: "regroup from three", scene: Scene{
+			Voters: 3, Learners: 3, Changes: Changes{Regroup(A, B, C), Regroup(A, D, E), Regroup(D, E, F), Regroup(A, B, C, D, E), Remove(F)}, Budget: faults,
+		}},
+		{name: "regroup from five", scene: Scene{
+			Voters: 5, Learners: 1, Changes: Changes{Regroup(A, B, C, D, E), Regroup(A, B, C), Regroup(D, E, F), Regroup(B, C, D, E, F)}, Budget: faults,
+		}},
+		{name: "waiver in a regrouping", scene: Scene{Voters: 3, Learners: 2, Changes: twoMove, Budget: waiver}},
+		{name: "waiver in a swap", scene: Scene{Voters: 3, Learners: 1, Changes: Changes{Reserve(C, D), Promote(D), Promote(C)}, Budget: waiver}},
 		{name: "waiver", scene: Scene{Voters: 3, Learners: 1, Changes: Changes{Promote(D), Demote(C), Remove(C)}, Budget: waiver}},
 	}
 }

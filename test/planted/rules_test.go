@@ -141,7 +141,7 @@ var ruleBugs = []bug{
 	},
 	{
 		name: "one reserve without the other", file: "internal/raft/member/reserves.go",
-		old: "&& reserves == 2", new: "&& reserves >= 1",
+		old: "before > 0 && after > 0", new: "before > 0 || after > 0",
 		caughtBy: []catcher{searched("reserves/one_election", "is lost")},
 	},
 	{

@@ -5,27 +5,71 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
-// Ambush is Run, with faults aimed at the one step in which a group has two voters.
+// Ambush is Run, with faults aimed at the one step in which a group has reserves.
 // That lasts a round trip, so chance alone finds it in one run of many thousands.
 func Ambush(seed uint64, w io.Writer) Result {
 	return run(seed, w, func(c *cluster) {
 		c.repeat(6*time.Second, c.retireWhileAway)
-		var lastStruck time.Duration
-		c.onReserves = func(config member.Config) {
-			if c.Now()-lastStruck < time.Second {
-				return // The retired node's other groups have come to the same step.
-			}
-			lastStruck = c.Now()
-			for range pick(c, 1, 1, 2, 3) {
-				victim := c.disks[pick(c, config.Members...).Node].node
-				c.After(c.between(0, pick(c, 0, c.shape.netDelay, 2*(c.shape.netDelay+c.shape.diskDelay))), func() { c.waylay(victim) })
-			}
-		}
+		c.ambushReserves()
 	})
+}
+
+// Regroups is Ambush, with queues of three and five copies and several nodes that leave or return at once.
+// So groups move more than one copy in a step, and grow and shrink with the cluster.
+func Regroups(seed uint64, w io.Writer) Result {
+	return run(seed, w, func(c *cluster) {
+		c.copiesAsked = map[string]int{"five": 5}
+		q := c.declareNow("five", amqp.Table{"x-quorum-initial-group-size": int64(5)})
+		c.newPublisher(q).start()
+		c.newConsumer(q).start()
+		c.repeat(5*time.Second, c.turnOver)
+		c.ambushReserves()
+		c.atHeal = append(c.atHeal, c.keepFiveNodes)
+	})
+}
+
+func (c *cluster) ambushReserves() {
+	var lastStruck time.Duration
+	c.onReserves = func(config member.Config) {
+		if c.Now()-lastStruck < time.Second {
+			return // The retired node's other groups have come to the same step.
+		}
+		lastStruck = c.Now()
+		for range pick(c, 1, 1, 2, 3) {
+			victim := c.disks[pick(c, config.Members...).Node].node
+			c.After(c.between(0, pick(c, 0, c.shape.netDelay, 2*(c.shape.netDelay+c.shape.diskDelay))), func() { c.waylay(victim) })
+		}
+	}
+}
+
+func (c *cluster) staying() []*node {
+	return c.where(func(n *node) bool { return !n.scrapped && !c.departing(n) })
+}
+
+// turnOver drains several nodes with one command, or takes back all that are drained, or adds two.
+func (c *cluster) turnOver() {
+	switch staying, gone := c.staying(), c.where(c.departing); {
+	case c.calm:
+	case len(staying) >= 5 && !c.oneIn(4):
+		c.rand.Shuffle(len(staying), func(i, j int) { staying[i], staying[j] = staying[j], staying[i] })
+		c.order(meta.Drain{Selection: named(staying[:min(2+c.rand.IntN(3), len(staying)-3)]...)})
+	case len(gone) >= 2:
+		c.order(meta.Undrain{Selection: named(gone...)})
+	case len(c.nodes) < 10:
+		c.tell("OPERATOR: adds %s and %s", c.addNode().name, c.addNode().name)
+	}
+}
+
+func (c *cluster) keepFiveNodes() {
+	if len(c.staying()) < 5 {
+		c.tell("OPERATOR: adds %s", c.addNode().name)
+	}
+	c.After(2*time.Second, c.keepFiveNodes)
 }
 
 // retireWhileAway drains a node that is out of reach, but will return.
@@ -33,7 +77,7 @@ func (c *cluster) retireWhileAway() {
 	if c.calm {
 		return
 	}
-	staying := c.where(func(n *node) bool { return !n.scrapped && !c.departing(n) })
+	staying := c.staying()
 	if len(staying) <= 3 {
 		if n := c.any(c.departing); n != nil {
 			c.order(meta.Undrain{Selection: named(n)})

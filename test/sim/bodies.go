@@ -61,32 +61,16 @@ func lacksBodies(g *multiraft.Replica) bool {
 	return g.Stream().HasHoles() || g.Cold().MissingBytes() > 0
 }
 
-// onMost reports whether a majority of a group's voters have something. For a pair with reserves,
-// that may be three of the four. A change is committed by the voters that came before it. So if
+// onMost reports whether a majority of a group's voters have something. With reserves, that is a
+// majority of each side. A change is committed by the voters that came before it. So if
 // it leaves an even number, half of them will do while a majority of the earlier ones has it too.
 func (c *cluster) onMost(a *account, has func(member.Member) bool) bool {
-	count := func(config member.Config, reserves bool) (having, all int) {
-		for _, m := range config.Members {
-			if m.Voter || reserves && m.Reserve {
-				if all++; c.disks[m.Node].failed || c.disks[m.Node].rotten || has(m) {
-					having++
-				}
-			}
-		}
-		return having, all
-	}
-	most := func(config member.Config) bool {
-		having, all := count(config, false)
-		if 2*having <= all && config.HasReserves() {
-			having, all = count(config, true)
-		}
-		return 2*having > all
-	}
-	if most(a.config()) {
+	counts := func(m member.Member) bool { return c.disks[m.Node].failed || c.disks[m.Node].rotten || has(m) }
+	if mostOfEachSide(a.config(), counts) {
 		return true
 	}
-	having, all := count(a.config(), false)
-	return 2*having == all && len(a.configs) > 1 && most(a.configs[len(a.configs)-2])
+	having := a.config().Select(func(m member.Member) bool { return m.Voter && counts(m) })
+	return 2*having.Len() == a.config().Voters() && len(a.configs) > 1 && mostOfEachSide(a.configs[len(a.configs)-2], counts)
 }
 
 // route names the queues of which one must have a message until q's consumers have it.

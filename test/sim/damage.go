@@ -57,7 +57,7 @@ func (c *cluster) membership(q *meta.Queue) (config member.Config, holders []ide
 // reserves it bears as many as before, unless it is meant to shrink.
 func lossesBorne(config member.Config, desired []ident.Node) int {
 	if config.HasReserves() && len(desired) >= 3 {
-		return min(config.Voters(), len(desired)-1) / 2
+		return (min(config.Size(member.Before), config.Size(member.After), len(desired)) - 1) / 2
 	}
 	if config.Voters() >= 5 && len(desired) >= 5 {
 		return 2

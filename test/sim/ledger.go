@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
@@ -32,7 +33,7 @@ type ledger struct {
 	metadata *meta.State
 	// onEvent, if set, is told of each step in the life of a group.
 	onEvent func(g ident.Group, event string)
-	// onReserves, if set, is told when a group is left with two voters and reserves.
+	// onReserves, if set, is told when a group gets reserves.
 	onReserves func(member.Config)
 	commits    int
 	// credit is what the audit of bodies may spend.
@@ -226,29 +227,41 @@ func (c *cluster) tellChanges(changes meta.Changes) {
 }
 
 // audit checks that a committed entry would survive a power cut on a majority.
-// For a pair with reserves, that may be three of the four. A change that is applied
+// With reserves, that is a majority of each side. A change that is applied
 // just before it may not have had a say in its commit.
 func (w *watcher) audit(index uint64) {
 	w.c.counts["commits audited"]++
 	configs := w.account.configs
 	for _, config := range slices.Backward(configs[max(0, len(configs)-2):]) {
-		if w.survivesOnMost(config, index, func(m member.Member) bool { return m.Voter }) ||
-			config.HasReserves() && w.survivesOnMost(config, index, func(m member.Member) bool { return m.Voter || m.Reserve }) {
+		if w.survivesOnMost(config, index) {
 			return
 		}
 	}
 	w.failf("entry %d is committed, but not synced on a majority", index)
 }
 
-func (w *watcher) survivesOnMost(config member.Config, index uint64, counts func(member.Member) bool) bool {
-	members := slices.DeleteFunc(slices.Clone(config.Members), func(m member.Member) bool { return !counts(m) })
-	missing := len(members)/2 + 1
-	for _, m := range members {
-		if missing > 0 && w.survives(m, index) {
-			missing--
+// survivesOnMost reads no more disks than it must.
+func (w *watcher) survivesOnMost(config member.Config, index uint64) bool {
+	var having []member.Member
+	for _, m := range config.Members {
+		if !m.MayVote() || !w.survives(m, index) {
+			continue
+		}
+		if having = append(having, m); mostOfEachSide(config, func(m member.Member) bool { return slices.Contains(having, m) }) {
+			return true
 		}
 	}
-	return missing == 0
+	return false
+}
+
+// mostOfEachSide is the simulator's own count of a majority.
+func mostOfEachSide(config member.Config, has func(member.Member) bool) bool {
+	having := config.Select(func(m member.Member) bool { return m.MayVote() && has(m) })
+	most := func(side member.Side) bool {
+		voters := config.Select(func(m member.Member) bool { return m.VotesOn(side) })
+		return 2*(voters&having).Len() > voters.Len()
+	}
+	return most(member.Before) && most(member.After)
 }
 
 func (w *watcher) survives(m member.Member, index uint64) bool {
@@ -414,7 +427,8 @@ func (w *watcher) checkChange(before, after member.Config) {
 	a := w.account
 	w.c.counts["membership changes"]++
 	if after.HasReserves() && !before.HasReserves() {
-		if w.c.counts["pairs with reserves"]++; w.c.onReserves != nil {
+		w.c.counts[fmt.Sprintf("steps with reserves, from %d voters to %d, of which %d stay", before.Voters(), after.Size(member.After), after.Voters())]++
+		if w.c.onReserves != nil {
 			w.c.onReserves(after)
 		}
 	}
@@ -432,7 +446,9 @@ func (w *watcher) checkChange(before, after member.Config) {
 			a.addedAt[m.Replica] = a.committedBy(w.c.Now())
 		case old.Node != m.Node:
 			w.failf("replica ID %d is used again, on %s", m.Replica, w.c.name(m.Node))
-		case m.Voter && !old.Voter:
+		case old.Reserve && !before.IsSwap():
+			// It has voted since it became a reserve, and was checked then if it was a learner.
+		case m.Voter && !old.Voter, m.Reserve && !old.MayVote() && !after.IsSwap():
 			if owed := max(1, a.owed, a.addedAt[m.Replica]); a.reached[m.Replica] < owed {
 				w.failf("replica %d is promoted with a log that ends at %d, before %d", m.Replica, a.reached[m.Replica], owed)
 			}

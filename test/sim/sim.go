@@ -14,6 +14,7 @@
 //	go test ./test/sim -run Seeds -seed=41      one seed, with the story of the run
 //	go test ./test/sim -run Seeds -seeds=0:10000
 //	go test ./test/sim -run Ambush -seeds=0:10000    the same, with faults aimed by ambush.go
+//	go test ./test/sim -run Regroups -seeds=0:10000  such faults, while several copies move at once and groups change size
 //	go test ./test/sim -run Partial -seeds=0:10000   broken links, and clients that must not notice (partial.go)
 //	go test ./test/sim -run Cramped -seeds=0:10000   small disks of different sizes, which fill up (cramped.go)
 //	go test ./test/sim -run Drains -seeds=0:10000    one drain under load, which must finish if it is accepted (drains.go)

@@ -33,6 +33,8 @@ func TestSeeds(t *testing.T)    { runChosenSeeds(t, Run) }
 func TestBlackout(t *testing.T) { runChosenSeeds(t, Blackout) }
 func TestAmbush(t *testing.T)   { runChosenSeeds(t, Ambush) }
 
+func TestRegroups(t *testing.T) { runChosenSeeds(t, Regroups) }
+
 func TestUpgrade(t *testing.T) { runChosenSeeds(t, Upgrade) }
 
 func TestLifetimes(t *testing.T) { runChosenSeeds(t, Lifetimes) }

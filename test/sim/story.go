@@ -64,8 +64,10 @@ func (c *cluster) describe(config member.Config) string {
 	var members []string
 	for _, m := range config.Members {
 		text := fmt.Sprintf("%d:%s", m.Replica, c.name(m.Node))
-		if m.Reserve {
-			text += " in reserve"
+		if m.Incoming {
+			text += " coming"
+		} else if m.Reserve {
+			text += " going"
 		}
 		if !m.Voter {
 			text = "(" + text + ")"

@@ -141,7 +141,7 @@ func checkWorld(w world) error {
 		return fmt.Errorf("without a majority: %v", last)
 	case !majority:
 		return nil
-	case undisturbed && (changes != fewest || transfers > 1):
+	case undisturbed && (changes > fewest || transfers > 1):
 		return fmt.Errorf("%d changes where %d would do, and %d transfers", changes, fewest, transfers)
 	case onlyLeaversSilent && !Settled(w.view()):
 		return fmt.Errorf("held up by a member that is leaving: %v", last)
@@ -220,6 +220,8 @@ func (w *world) applySafely(s Step) error {
 		return errors.New("relies on a member that is not ready")
 	case s.Change.Successor != 0 && !w.health(successor).Ready:
 		return errors.New("relies on a successor that is not ready")
+	case w.config.Select(func(m member.Member) bool { return m.Incoming && !w.health(m).Ready }) != 0 && !before.config.HasReserves():
+		return errors.New("makes a reserve of a learner that is not ready")
 	case s.Action == Transfer && w.config.Generation != w.generation:
 		return errors.New("hands over before adopting the generation")
 	case s.Change.Op == member.AddLearner && (w.dead.has(s.Change.Node) || !slices.Contains(w.desired, s.Change.Node)):
@@ -234,15 +236,13 @@ func isReady(h Health) bool { return h.Ready }
 // margin is how many more members may fail, whichever they are. Reserves count as the worse of
 // the voters before and the voters after.
 func (w *world) margin(good func(Health) bool) int {
-	voters, reserves := 0, 0
-	for _, m := range w.config.Members {
-		voters += count(m.Voter && good(w.health(m)))
-		reserves += count(m.Reserve && good(w.health(m)))
+	of := func(side member.Side) int {
+		return w.config.Select(func(m member.Member) bool { return m.VotesOn(side) && good(w.health(m)) }).Len() - w.config.Size(side)/2 - 1
 	}
-	return voters + count(reserves == 2) - w.config.Voters()/2 - 1
+	return min(of(member.Before), of(member.After))
 }
 
-// fewestChanges counts the changes that no order could do without.
+// fewestChanges counts the changes that no order of single-server steps could do without.
 func (w *world) fewestChanges() int {
 	n := 2 * len(w.desired)
 	for _, m := range w.config.Members {

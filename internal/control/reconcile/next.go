@@ -44,8 +44,10 @@ func (g *group) choose() Step {
 // changeVoters returns the promotion or demotion that is due, or Done if none is.
 func (g *group) changeVoters() Step {
 	switch {
-	case g.Config.HasReserves():
+	case g.Config.IsSwap():
 		return g.endReserves()
+	case g.Config.HasReserves():
+		return g.endRegroup()
 	case g.voters%2 == 0:
 		return g.leaveEven()
 	}
@@ -88,13 +90,20 @@ func (g *group) leaveOdd() Step {
 		}
 		return Step{}
 	}
-	short := len(g.Desired) - g.voters
-	switch {
-	case short <= 0 && g.first(replica.downStayer).exists():
+	short, stayerDown := len(g.Desired)-g.voters, g.first(replica.downStayer).exists()
+	if short <= 0 && stayerDown {
 		return Step{} // Every live voter is needed until that one is back or replaced.
-	case short <= 0 && g.promotable > 0 && g.voters > 1:
+	}
+	if g.awaitsLearner() {
+		return Step{}
+	}
+	next := g.nextVoters()
+	switch leave, come := g.differences(next); {
+	case leave > 1 || come > 1:
+		return g.regroup(next)
+	case come == 1 && g.voters > 1 && !stayerDown:
 		return g.replace(replica.leaver)
-	case g.promotable >= 2, g.promotable == 1 && short < 2:
+	case g.promotable > 0 && short < 2:
 		return g.change(member.Promote, g.first(replica.promotable))
 	case short < 0 && g.complete():
 		return g.shrink()

@@ -1,5 +1,5 @@
 // Package reconcile decides how a Raft group gets from the members it has to
-// the ones it should have, one single-server change at a time.
+// the ones it should have, one change at a time.
 //
 // [Next] is a pure function of what the group's leader can see. It remembers
 // nothing, so a new leader carries on exactly where the old one stopped.
@@ -23,10 +23,12 @@
 // stop when the leaver and its successor fail together, as they do if they share
 // a rack, although the three before and the three after would both go on. So one
 // voter replaces another by way of reserves (reserves.go), with which exactly
-// those sets can decide that can both before and after.
+// those sets can decide that can both before and after. A change of size, or of
+// several voters, goes by way of reserves too (regroup.go).
 package reconcile
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -41,6 +43,8 @@ type Health struct {
 	Ready bool
 	// Lost says that the replica is gone for good. Its node may take a new one.
 	Lost bool
+	// NoRoom says that the member cannot catch up, since its disk is too full.
+	NoRoom bool
 	// Rack is that of its node.
 	Rack string
 }
@@ -72,7 +76,7 @@ func Next(v View) Step {
 	var buf [8]replica
 	g := survey(v, buf[:0])
 	if !g.majority(replica.isUp) {
-		return wait(NoMajority, g.first(replica.downVoter).Node)
+		return wait(NoMajority, cmp.Or(g.first(replica.downVoter), g.first(replica.downElector)).Node)
 	}
 	s := g.choose()
 	acts := s.Action == Change || s.Action == Transfer
@@ -110,6 +114,7 @@ type replica struct {
 	wanted bool // on a desired node, and not lost
 	up     bool // live, and not lost
 	ready  bool // up, answering and caught up
+	noRoom bool
 	rack   string
 }
 
@@ -117,6 +122,7 @@ func (r replica) exists() bool        { return r.Replica != 0 }
 func (r replica) isUp() bool          { return r.up }
 func (r replica) isReady() bool       { return r.ready }
 func (r replica) silentElector() bool { return r.MayVote() && r.up && !r.ready }
+func (r replica) downElector() bool   { return r.MayVote() && !r.up }
 func (r replica) downVoter() bool     { return r.Voter && !r.up }
 func (r replica) silentVoter() bool   { return r.Voter && r.up && !r.ready }
 func (r replica) deadWeight() bool    { return r.downVoter() && !r.wanted }
@@ -142,7 +148,7 @@ func survey(v View, buf []replica) group {
 	for i, m := range v.Config.Members {
 		h := v.Health[i]
 		lost := h.Lost || v.displaced(i)
-		r := replica{Member: m, wanted: !lost && slices.Contains(v.Desired, m.Node), up: h.Live && !lost, rack: h.Rack}
+		r := replica{Member: m, wanted: !lost && slices.Contains(v.Desired, m.Node), up: h.Live && !lost, noRoom: h.NoRoom, rack: h.Rack}
 		r.ready = r.up && h.Ready
 		if m.Replica == v.Leader {
 			r.up, r.ready = true, true
@@ -184,7 +190,11 @@ func (g *group) complete() bool { return g.wantedVoters == len(g.Desired) }
 
 // majority reports whether the replicas that match can decide without the others.
 func (g *group) majority(match func(replica) bool) bool {
-	return g.Config.Majority(func(m member.Member) bool { return match(g.replicas[slices.Index(g.Config.Members, m)]) })
+	return g.Config.Majority(func(m member.Member) bool { return match(g.replicaOf(m)) })
+}
+
+func (g *group) replicaOf(m member.Member) replica {
+	return g.replicas[slices.Index(g.Config.Members, m)]
 }
 
 // first returns the oldest replica that matches.

@@ -103,13 +103,16 @@ func TestMoves(t *testing.T) {
 		{"two of three are dead", "ABCd", "ABD", "dead=BC", "", NoMajority},
 		{"two of three are silent", "ABCd", "ABD", "silent=BC", "", Unconfirmed},
 		{"the leader leaves", "ABC", "DBC", "", "add D, demote A for D, lead D, promote D, remove A", 0},
-		{"all three leave", "ABCdef", "FED", "", "demote B for D, promote D, demote C for E, promote E, demote A for F, lead F, promote F, remove A, remove B, remove C", 0},
+		{"all three leave", "ABCdef", "FED", "", "regroup DEF, lead F, regroup DEF, remove A, remove B, remove C", 0},
+		{"two wait for each other", "ABCde", "ADE", "silent=E", "", CatchingUp},
+		{"but not for a dead one", "ABCde", "ADE", "dead=E", "demote B for D, promote D, remove B", TargetDown},
+		{"nor while a leaver is dead", "ABCde", "ADE", "dead=C silent=E", "demote C for D, promote D, remove C", CatchingUp},
 		{"one of five leaves", "ABCDE", "ABCDF", "", "add F, demote E for F, promote F, remove E", 0},
 		{"one of five is dead", "ABCDE", "ABCDF", "dead=E", "add F, demote E for F, promote F, remove E", 0},
 		{"one copy moves", "A", "B", "noLead=B", "add B, promote B, lead B, demote A, remove A", 0},
-		{"one grows to three", "A", "ABC", "", "add B, add C, promote B, promote C", 0},
+		{"one grows to three", "A", "ABC", "", "add B, add C, regroup ABC, regroup ABC", 0},
 		{"but does not rest at two", "A", "ABC", "dead=C", "add B", TargetDown},
-		{"five shrink to three", "ABCDE", "ABC", "", "demote D, demote E, remove D, remove E", 0},
+		{"five shrink to three", "ABCDE", "ABC", "", "regroup ABC, regroup ABC, remove D, remove E", 0},
 		{"but not onto a dead one", "ABCDE", "ABC", "dead=C", "", MemberDown},
 		{"a lost copy returns to its node", "ABC", "ABC", "lost=B", "add B, demote B for B, promote B, remove B", 0},
 		{"a new leader infers the loss", "ABCb", "ABC", "erased=B", "demote B for B, promote B, remove B", 0},
@@ -130,6 +133,12 @@ func TestMoves(t *testing.T) {
 					steps = append(steps, "lead "+letter(s.Node))
 				case s.Change.Op == member.Adopt:
 					steps = append(steps, "adopt")
+				case s.Change.Op == member.Regroup:
+					step := "regroup "
+					for i, m := range w.config.Members {
+						step += strings.Repeat(letter(m.Node), count(s.Change.Voters.Has(i)))
+					}
+					steps = append(steps, step)
 				case s.Change.Successor != 0:
 					successor, _ := w.config.Find(s.Change.Successor)
 					steps = append(steps, "demote "+letter(s.Node)+" for "+letter(successor.Node))

@@ -21,8 +21,10 @@ func (g *group) replace(leaves func(replica) bool) (s Step) {
 			if !successor.promotable() || !leaves(r) {
 				continue
 			}
-			// A silent voter goes before one that answers. The leader goes last, so that it hands over only once.
-			if cost := 4*count(g.crowds(r, successor)) + 2*count(r.ready) + count(r.Replica == g.Leader); cost < least {
+			// A silent voter goes before one that answers. The leader goes last, so that it hands over only once,
+			// and for the same reason the preferred leader comes first.
+			cost := 8*count(g.crowds(r, successor)) + 4*count(r.ready) + 2*count(r.Replica == g.Leader) + count(successor.Node != g.Desired[0])
+			if cost < least {
 				s, least = g.change(member.Demote, r), cost
 				s.Change.Successor = successor.Replica
 			}
@@ -95,5 +97,5 @@ func (g *group) giveWay(learner replica) Step {
 
 // removable is false for a reserve while another voter is still to come, or the voters cannot do without it.
 func (g *group) removable(r replica) bool {
-	return r.strayLearner() && (!r.Reserve || g.complete() && g.readyVoters >= quorum(g.voters))
+	return r.strayLearner() && (!r.Reserve || g.Config.IsSwap() && g.complete() && g.readyVoters >= quorum(g.voters))
 }

@@ -38,7 +38,7 @@ func TestEveryStateWithReserves(t *testing.T) {
 // checkEachLeader makes the third and fourth members reserves, and lets them lead too.
 func checkEachLeader(t *testing.T, w world) {
 	w.config.Members = slices.Clone(w.config.Members)
-	w.config.Members[2].Reserve, w.config.Members[3].Reserve = true, true
+	w.config.Members[2].Reserve, w.config.Members[3].Reserve, w.config.Members[3].Incoming = true, true, true
 	leaders := []ident.Replica{w.leader}
 	if w.leader <= 2 {
 		leaders = append(leaders, w.leader+2)
@@ -56,11 +56,7 @@ func checkEachLeader(t *testing.T, w world) {
 // checkPair runs a group until its reserves are gone or it stops, and then as checkWorld does.
 func checkPair(w world) error {
 	has := func(good func(Health) bool) bool {
-		config := w.config
-		if config.Members[slices.IndexFunc(config.Members, func(m member.Member) bool { return m.Replica == w.leader })].Reserve {
-			config = config.CalledUp()
-		}
-		return config.Majority(func(m member.Member) bool { return good(w.health(m)) })
+		return w.config.Majority(func(m member.Member) bool { return good(w.health(m)) })
 	}
 	for steps := 0; w.config.HasReserves(); steps++ {
 		s, up, ready := Next(w.view()), has(isUp), has(isReady)

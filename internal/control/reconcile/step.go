@@ -46,6 +46,8 @@ func (s Step) String() string {
 		return fmt.Sprintf("promote replica %d", s.Change.Replica)
 	case member.Demote:
 		return fmt.Sprintf("demote replica %d", s.Change.Replica)
+	case member.Regroup:
+		return fmt.Sprintf("regroup to %d voters", s.Change.Voters.Len())
 	case member.Remove:
 		return fmt.Sprintf("remove replica %d", s.Change.Replica)
 	}

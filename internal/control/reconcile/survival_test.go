@@ -1,13 +1,16 @@
 package reconcile
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/raft/member"
-	"github.com/drover-mq/drover/test/known"
 )
+
+var errStopped = errors.New("stopped")
 
 func survives(c member.Config, failed nodeSet) bool {
 	return c.Majority(func(m member.Member) bool { return !failed.has(m.Node) })
@@ -26,7 +29,7 @@ func checkSurvival(w world, failures []nodeSet) error {
 		case w.silent != 0:
 			w.silent &= w.silent - 1
 		case !Settled(w.view()):
-			return fmt.Errorf("stopped: %v", s)
+			return fmt.Errorf("%w: %v", errStopped, s)
 		default:
 			return nil
 		}
@@ -95,12 +98,42 @@ func TestAMoveOfSeveralCopiesSurvivesEveryRackThatItsEndsDo(t *testing.T) {
 	}
 }
 
-// With changes of one voter at a time, these have to pass through a set that some failure stops.
 func TestAResizeOrADoubleMoveSurvivesEveryFailureThatItsEndsDo(t *testing.T) {
-	known.Bug(t, "steps-between-sizes", "stop only the step")
 	for _, c := range [][2]string{{"A", "ABC"}, {"ABC", "ABCDE"}, {"ABCDE", "ABC"}, {"ABC", "ADE"}} {
 		if err := checkSurvival(*parse(c[0], c[1], ""), anyFailure(5)); err != nil {
 			t.Errorf("%s to %s: %v", c[0], c[1], err)
 		}
+	}
+}
+
+// Any of the new copies are slow, and any one node is dead throughout.
+func TestEveryChangeSurvivesEveryFailureThatItsEndsDo(t *testing.T) {
+	const letters = "ABCDEFGHIJ"
+	for from := 1; from <= 5; from++ {
+		for leave := range from + 1 {
+			for nodes := max(from, leave+1); nodes <= leave+5; nodes++ {
+				for dead := range ident.Node(nodes + 1) {
+					w, failures := parse(letters[:from], letters[leave:nodes], ""), anyFailure(nodes)
+					if dead > 1 {
+						w.dead.add(dead)
+						failures = slices.DeleteFunc(failures, func(failed nodeSet) bool { return !failed.has(dead) })
+					}
+					for slow := range nodeSet(1) << min(nodes-from, 10-nodes) {
+						w.silent = slow << (from + 1)
+						if err := checkSurvival(*w, failures); err != nil && !(dead > 1 && errors.Is(err, errStopped)) {
+							t.Fatalf("%s to %s, nodes %b dead and %b slow: %v", letters[:from], letters[leave:nodes], w.dead, w.silent, err)
+						}
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAMoveOfTwoCopiesDoesNotWaitForOneThatHasNoRoom(t *testing.T) {
+	v := parse("ABCde", "ADE", "silent=E").view()
+	v.Health[4].NoRoom = true
+	if s := Next(v); s.Change.Successor != 4 {
+		t.Errorf("the next step is %v", s)
 	}
 }

@@ -148,7 +148,7 @@ func (s *Steward) Inventory() []Copy {
 func Describe(c multiraft.Stored, bytes int64) Copy {
 	r := Copy{Group: c.Group, VHost: c.Label.VHost, Queue: c.Label.Name, Role: "learner", Applied: c.Commit, Bytes: bytes}
 	for _, m := range c.Config.Members {
-		if m.Voter {
+		if m.MayVote() {
 			if r.Voters = append(r.Voters, m.Node); m.Replica == c.Replica {
 				r.Role = "follower"
 			}

@@ -53,7 +53,8 @@ func (e evidence) confirm(v reconcile.View, step reconcile.Step) (confirmed reco
 	v.Health = slices.Clone(v.Health)
 	for i, m := range v.Config.Members {
 		heard := e.members[i]
-		promoted := step.Change.Op == member.Promote && m.Replica == step.Change.Replica || m.Replica == step.Change.Successor
+		promoted := step.Change.Op == member.Promote && m.Replica == step.Change.Replica || m.Replica == step.Change.Successor ||
+			step.Change.Voters.Has(i) && !m.VotesOn(member.Before)
 		acknowledged, tripMade := true, true
 		if step.Action == reconcile.Transfer && m.Replica == step.To {
 			// A handover closes the queue until it succeeds or is given up. A whole
@@ -79,18 +80,23 @@ func (e evidence) confirm(v reconcile.View, step reconcile.Step) (confirmed reco
 
 // leavesNoSpareVoter reports whether a step may leave a quorum that needs every
 // live voter. Demoting one of three without a successor does: its help is given up for
-// good. So does any change of voters while one of three is down. From an even number
-// of voters no step lowers the margin (see package reconcile).
+// good. So does a regrouping to fewer, and any change of voters while one of three is down.
+// From an even number of voters, or from reserves, no step lowers the margin (see package reconcile).
 func leavesNoSpareVoter(v reconcile.View, step reconcile.Step) bool {
-	if step.Action != reconcile.Change || v.Config.Voters()%2 == 0 {
+	if step.Action != reconcile.Change || v.Config.Voters()%2 == 0 || v.Config.HasReserves() {
 		return false
 	}
 	voterDown := false
 	for i, m := range v.Config.Members {
 		voterDown = voterDown || m.Voter && !v.Health[i].Live
 	}
-	demotes := step.Change.Op == member.Demote
-	return demotes && step.Change.Successor == 0 || (demotes || step.Change.Op == member.Promote) && voterDown
+	switch ch := step.Change; ch.Op {
+	case member.Demote:
+		return voterDown || ch.Successor == 0
+	case member.Regroup:
+		return voterDown || ch.Voters.Len() < v.Config.Voters()
+	}
+	return voterDown && step.Change.Op == member.Promote
 }
 
 // silenceMax is the oldest acknowledgement that counts for a risky change. Nodes

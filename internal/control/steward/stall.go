@@ -98,7 +98,7 @@ func (s *Steward) checkStall(w *group, g *multiraft.Replica) {
 // fillingVoter returns the node of a voter that is filling, if this copy has been elected and knows of one.
 func fillingVoter(g *multiraft.Replica) ident.Node {
 	for _, m := range g.Config().Members {
-		if h := g.Health(m.Replica); m.Voter && h.Live && h.Filling {
+		if h := g.Health(m.Replica); m.MayVote() && h.Live && h.Filling {
 			return m.Node
 		}
 	}

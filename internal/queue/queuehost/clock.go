@@ -8,6 +8,7 @@ import (
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
+	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 const (
@@ -150,7 +151,8 @@ func (c *clock) wallsMillis() (all []int64, most bool) {
 		all = append(all, c.loopNow().Milliseconds()+w.offsetMillis)
 	}
 	slices.Sort(all)
-	return all, 2*len(all) > c.copy.group.Config().Voters()
+	config := c.copy.group.Config()
+	return all, 2*len(all) > max(config.Size(member.Before), config.Size(member.After))
 }
 
 // outageMillis says how long ago the last entry was made, given its wall time and the copies' wall clocks in order.

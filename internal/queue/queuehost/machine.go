@@ -233,7 +233,7 @@ func (m *Machine) session(gateway ident.Node, epoch queue.Epoch) *queue.Session 
 func (m *Machine) voters() []ident.Node {
 	var nodes []ident.Node
 	for _, o := range m.group.Config().Members {
-		if o.Voter {
+		if o.MayVote() {
 			nodes = append(nodes, o.Node)
 		}
 	}

@@ -50,6 +50,6 @@ func NextStage(term uint64) uint64 { return (Stage(term) + 1) * stageSpan }
 
 // Alone returns the first Config of an era, which proves all but m removed.
 func Alone(m Member, eraStart, generation uint64) Config {
-	m.Voter, m.Reserve = true, false
+	m.Voter, m.Reserve, m.Incoming = true, false, false
 	return Config{Version: eraStart, Generation: generation, NextReplica: ident.Replica(eraStart + 1), Members: []Member{m}}
 }

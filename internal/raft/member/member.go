@@ -1,4 +1,4 @@
-// Package member describes who is in a Raft group, and the single-server
+// Package member describes who is in a Raft group, and the
 // changes that alter it. A group's committed Config is the only truth about
 // where its copies are.
 package member
@@ -11,13 +11,14 @@ import (
 	"github.com/drover-mq/drover/internal/base/wire"
 )
 
-// Member is one copy of a group. One that is not a voter is a learner.
+// Member is one copy of a group. One that is neither a voter nor a reserve is a learner.
 type Member struct {
 	Replica ident.Replica
 	Node    ident.Node
 	Voter   bool
-	// Reserve marks a learner that may help an even number of voters. See reserves.go.
-	Reserve bool
+	// Reserve marks a member that votes on only one side of a move, and Incoming that
+	// this is the side after it. See reserves.go.
+	Reserve, Incoming bool
 	// AddedIn is a run of Node that had begun before this member was added, or zero.
 	// No earlier run can have held the replica, so none can have lost it.
 	AddedIn ident.Boot
@@ -91,6 +92,7 @@ const (
 	Remove                   // a learner
 	Adopt                    // nothing but the generation
 	BeginEra                 // nothing but the counters, which move to Change.EraStart
+	Regroup                  // to Change.Voters: once to make reserves of all who differ, and once to leave for a side
 )
 
 // Change is one step from one Config to the next.
@@ -103,6 +105,7 @@ type Change struct {
 	// Successor is the learner that is to take a demoted member's place. A reserve's
 	// demotion must name one, and that of one of three or five voters may.
 	Successor ident.Replica
+	Voters    Set // for Regroup
 	// Version is that of the Config which the change was decided on.
 	Version uint64
 	// Generation is that of the placement which it works towards.
@@ -123,13 +126,23 @@ func (c Config) Apply(ch Change) (Config, error) {
 	next := Config{c.Version + 1, ch.Generation, c.NextReplica, slices.Clone(c.Members)}
 	i, successor := c.index(ch.Replica), c.index(ch.Successor)
 	voter, learner := i >= 0 && c.Members[i].Voter, i >= 0 && !c.Members[i].Voter
-	if learner && c.Members[i].Reserve && (ch.Op == Promote || ch.Op == Remove) {
+	reserve := i >= 0 && c.Members[i].Reserve
+	if reserve && !c.IsSwap() {
+		return c, ErrInvalid
+	}
+	if reserve && (ch.Op == Promote || ch.Op == Remove) {
 		next.dismissReserves()
 	}
 	maySucceed := successor >= 0 && !c.Members[successor].Voter && !c.Members[successor].Reserve
 	switch {
-	case ch.Op == Demote && learner && c.Members[i].Reserve && maySucceed:
+	case ch.Op == Regroup:
+		var valid bool
+		if next.Members, valid = c.regroup(ch.Voters); !valid {
+			return c, ErrInvalid
+		}
+	case ch.Op == Demote && reserve && maySucceed:
 		next.Members[i].Reserve, next.Members[successor].Reserve = false, true
+		next.Members[i].Incoming, next.Members[successor].Incoming = false, c.Members[i].Incoming
 	case (ch.Op == Promote || ch.Op == Demote) && next.HasReserves():
 		return c, ErrInvalid
 	case ch.Op == AddLearner && ch.Node != 0:
@@ -140,8 +153,8 @@ func (c Config) Apply(ch Change) (Config, error) {
 	case ch.Op == Demote && voter && ch.Successor == 0 && c.Voters() > 1:
 		next.Members[i].Voter = false
 	case ch.Op == Demote && voter && maySucceed && c.Voters() > 1 && c.Voters()%2 == 1:
-		next.Members[i].Voter = false
-		next.Members[i].Reserve, next.Members[successor].Reserve = true, true
+		next.Members[i].Voter, next.Members[i].Reserve = false, true
+		next.Members[successor].Reserve, next.Members[successor].Incoming = true, true
 	case ch.Op == Remove && learner:
 		next.Members = slices.Delete(next.Members, i, i+1)
 	case ch.Op == BeginEra && Era(ch.EraStart) > Era(c.Version):
@@ -156,7 +169,8 @@ func (c Config) Apply(ch Change) (Config, error) {
 const (
 	roleLearner byte = iota
 	roleVoter
-	roleReserve
+	roleOutgoing
+	roleIncoming
 )
 
 // Append encodes c.
@@ -165,10 +179,13 @@ func (c Config) Append(b []byte) []byte {
 	b = wire.Count(b, len(c.Members))
 	for _, m := range c.Members {
 		role := roleLearner
-		if m.Voter {
+		switch {
+		case m.Voter:
 			role = roleVoter
-		} else if m.Reserve {
-			role = roleReserve
+		case m.Incoming:
+			role = roleIncoming
+		case m.Reserve:
+			role = roleOutgoing
 		}
 		b = wire.Uint(append(wire.Fixed(wire.Uint(b, m.Replica), m.Node), role), m.AddedIn)
 	}
@@ -182,14 +199,14 @@ func ReadConfig(r *wire.Reader) Config {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		m := Member{Replica: ident.Replica(r.Uint()), Node: ident.Node(r.Fixed())}
 		role := r.Byte()
-		m.Voter, m.Reserve, m.AddedIn = role == roleVoter, role == roleReserve, ident.Boot(r.Uint())
-		if m.Replica <= last || m.Replica >= c.NextReplica || role > roleReserve {
+		m.Voter, m.Reserve, m.Incoming = role == roleVoter, role >= roleOutgoing, role == roleIncoming
+		m.AddedIn = ident.Boot(r.Uint())
+		if m.Replica <= last || m.Replica >= c.NextReplica || role > roleIncoming {
 			r.Fail()
 		}
 		c.Members, last = append(c.Members, m), m.Replica
 	}
-	reserves := c.count(func(m Member) bool { return m.Reserve })
-	if c.Voters() == 0 || c.NextReplica >= 1<<62 || reserves > 0 && (reserves != 2 || c.Voters()%2 == 1) {
+	if c.Electors() == 0 || c.NextReplica >= 1<<62 || c.HasReserves() && !c.sidesAreOdd() {
 		r.Fail()
 	}
 	return c
@@ -215,7 +232,7 @@ func ReadOptionalConfig(r *wire.Reader) Config {
 func (ch Change) Append(b []byte) []byte {
 	b = wire.Uint(wire.Fixed(wire.Uint(b, ch.Op), ch.Node), ch.Replica)
 	b = wire.Uint(wire.Uint(wire.Uint(b, ch.Version), ch.Generation), ch.Successor)
-	return wire.Uint(wire.Uint(b, ch.AddedIn), ch.EraStart)
+	return wire.Uint(wire.Uint(wire.Uint(b, ch.AddedIn), ch.EraStart), ch.Voters)
 }
 
 // ReadChange decodes a Change.
@@ -223,6 +240,6 @@ func ReadChange(r *wire.Reader) Change {
 	return Change{
 		Op: Op(r.Uint()), Node: ident.Node(r.Fixed()), Replica: ident.Replica(r.Uint()),
 		Version: r.Uint(), Generation: r.Uint(), Successor: ident.Replica(r.Uint()),
-		AddedIn: ident.Boot(r.Uint()), EraStart: r.Uint(),
+		AddedIn: ident.Boot(r.Uint()), EraStart: r.Uint(), Voters: Set(r.Uint()),
 	}
 }

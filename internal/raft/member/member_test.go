@@ -20,17 +20,25 @@ func eachChange(visit func(before Config, ch Change, after Config)) {
 	}
 	for seen := map[string]bool{}; len(open) > 0; open = open[1:] {
 		c := open[0]
+		try := func(ch Change) {
+			ch.Version, ch.Generation = c.Version, 1
+			next, err := c.Apply(ch)
+			if err != nil || next.NextReplica > replicasMax+1 {
+				return
+			}
+			visit(c, ch, next)
+			if key := fmt.Sprint(next.NextReplica, next.Members); !seen[key] {
+				seen[key], open = true, append(open, next)
+			}
+		}
+		for voters := range Set(2) << len(c.Members) {
+			try(Change{Op: Regroup, Voters: voters})
+		}
 		for op := AddLearner; op <= Adopt; op++ {
 			for r := range c.NextReplica {
 				for successor := range c.NextReplica {
-					ch := Change{Op: op, Node: ident.Node(c.NextReplica), Replica: r, Successor: successor, Version: c.Version, Generation: 1}
-					next, err := c.Apply(ch)
-					if err != nil || next.NextReplica > replicasMax+1 || op != Demote && successor != 0 {
-						continue
-					}
-					visit(c, ch, next)
-					if key := fmt.Sprint(next.NextReplica, next.Members); !seen[key] {
-						seen[key], open = true, append(open, next)
+					if op == Demote || successor == 0 {
+						try(Change{Op: op, Node: ident.Node(c.NextReplica), Replica: r, Successor: successor})
 					}
 				}
 			}
@@ -38,7 +46,7 @@ func eachChange(visit func(before Config, ch Change, after Config)) {
 	}
 }
 
-// Raft is safe under single-server changes because of this and nothing else.
+// Raft is safe under these changes because of this and nothing else.
 func TestMajoritiesMeetWithinAConfigAndAcrossAChange(t *testing.T) {
 	withReserves := 0
 	eachChange(func(before Config, ch Change, after Config) {
@@ -51,8 +59,8 @@ func TestMajoritiesMeetWithinAConfigAndAcrossAChange(t *testing.T) {
 			if after.Majority(inside) && (after.Majority(outside) || before.Majority(outside)) {
 				t.Fatalf("%+v, then %+v: replicas %b and the rest could both decide", before, ch, set)
 			}
-			if after.CalledUp().Majority(inside) && !after.Majority(inside) {
-				t.Fatalf("%+v: a copy that has called up the reserves takes %b for a majority", after, set)
+			if after.Majority(inside) != (after.Only(Before).Majority(inside) && after.Only(After).Majority(inside)) {
+				t.Fatalf("%+v: Raft, which counts each side, disagrees on whether %b are a majority", after, set)
 			}
 		}
 	})

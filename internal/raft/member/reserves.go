@@ -1,52 +1,118 @@
 package member
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
-// Replacing voter C by learner D in {A, B, C} passes through an even number of
-// voters: {A, B} if C is demoted first, and {A, B, C, D} if D is promoted first.
-// Each has a failure that only the other survives: the loss of A or B, and the
-// loss of C and D together, as when they share a rack.
+// Any way from one set of voters to another, one voter at a time, passes through a set that some
+// failure stops although both ends survive it. From {A, B, C} to {A, B, D}, that is {A, B} if C is
+// demoted first, and {A, B, C, D}, without C and D, if D is promoted first.
 //
-// Any three of {A, B, C, D} include A or B, and a majority of both {A, B, C} and {A, B, D}.
-// So does the pair. A copy may therefore count in either way, whenever it likes and without
-// telling anybody, and still no entry or election is decided twice. Together the two ways
-// give exactly the sets that are a majority both before and after the move.
+// So for one step the members that leave and those that come are reserves. The group then has two
+// sides: the voters with the outgoing reserves, and the voters with the incoming ones. Each is an odd
+// number, and a majority is one of both. This is Raft's joint consensus. Exactly those sets can decide
+// that can both before and after, and each of them meets every majority of either side. So the
+// group may leave for either side.
 //
-// A demotion that names D as the successor makes C and D the pair's reserves. They stay
-// so until one is promoted or removed. Meanwhile the voters may change in no other
-// way, since {A} and {A, B, E} have majorities that miss some three of the four.
-// But D may give way to E: {A, C, D} and {B, C, E} still meet, in C.
-//
-// All of this holds for five voters too. Four stay, and a majority is three of those or four of the six.
+// A swap has one reserve on each side, and two more ways on. A reserve may give way to a learner,
+// since the other side stays as it is. Or one is removed, which leaves the voters alone: their
+// majorities are majorities of both sides.
 
-// HasReserves reports whether the voters are an even number with two reserves.
-func (c Config) HasReserves() bool {
-	return slices.ContainsFunc(c.Members, func(m Member) bool { return m.Reserve })
+// HasReserves reports whether the group is between two sets of voters.
+func (c Config) HasReserves() bool { return slices.ContainsFunc(c.Members, isReserve) }
+
+// IsSwap reports whether there is one reserve on each side, beside some voters.
+func (c Config) IsSwap() bool {
+	return c.count(isReserve) == 2 && c.count(func(m Member) bool { return m.Incoming }) == 1 && c.Voters() > 0
 }
 
-// FailuresBorne is how many members may fail, whichever they are, and leave a majority.
-func (c Config) FailuresBorne() int {
-	if c.HasReserves() {
-		return c.Voters() / 2
-	}
-	return (c.Voters() - 1) / 2
-}
+func isReserve(m Member) bool { return m.Reserve }
 
-// CalledUp returns c as a copy counts it when the voters cannot agree: the reserves
-// vote. It is not a configuration to store or to change.
-func (c Config) CalledUp() Config {
+// Side is one of the two sets of voters that a group with reserves is between.
+// Without reserves, both are the voters.
+type Side bool
+
+// The sides are named for the move that made the reserves.
+const (
+	Before Side = false
+	After  Side = true
+)
+
+// VotesOn reports whether m counts towards a side's majority.
+func (m Member) VotesOn(s Side) bool { return m.Voter || m.Reserve && Side(m.Incoming) == s }
+
+// Size counts the members that vote on a side.
+func (c Config) Size(s Side) int { return c.count(func(m Member) bool { return m.VotesOn(s) }) }
+
+// Only returns c with the voters of one side, and no reserves.
+func (c Config) Only(s Side) Config {
 	c.Members = slices.Clone(c.Members)
 	for i, m := range c.Members {
-		c.Members[i].Voter, c.Members[i].Reserve = m.MayVote(), false
+		c.Members[i].Voter, c.Members[i].Reserve, c.Members[i].Incoming = m.VotesOn(s), false, false
 	}
 	return c
 }
 
+// Set has a bit for each place in Config.Members.
+type Set uint64
+
+// Has reports whether the set includes the member in place i.
+func (s Set) Has(i int) bool { return s>>i&1 != 0 }
+
+// Len counts the members of the set.
+func (s Set) Len() int { return bits.OnesCount64(uint64(s)) }
+
+// Select returns the members that match.
+func (c Config) Select(match func(Member) bool) (s Set) {
+	for i, m := range c.Members {
+		if match(m) {
+			s |= 1 << i
+		}
+	}
+	return s
+}
+
+// regroup returns the members after a Regroup, and whether it is valid.
+func (c Config) regroup(voters Set) ([]Member, bool) {
+	if c.HasReserves() {
+		for _, side := range []Side{Before, After} {
+			if voters == c.Select(func(m Member) bool { return m.VotesOn(side) }) {
+				return c.Only(side).Members, true
+			}
+		}
+		return nil, false
+	}
+	c.Members = slices.Clone(c.Members)
+	for i, m := range c.Members {
+		if m.Voter != voters.Has(i) {
+			c.Members[i].Voter, c.Members[i].Reserve, c.Members[i].Incoming = false, true, !m.Voter
+		}
+	}
+	return c.Members, c.HasReserves() && c.sidesAreOdd() && voters>>len(c.Members) == 0
+}
+
+func (c Config) sidesAreOdd() bool { return c.Size(Before)%2 == 1 && c.Size(After)%2 == 1 }
+
+// FailuresBorne is how many members may fail, whichever they are, and leave a majority of the larger side.
+func (c Config) FailuresBorne() int { return (max(c.Size(Before), c.Size(After)) - 1) / 2 }
+
 // Majority reports whether the chosen members can elect and commit without the others.
 func (c Config) Majority(chosen func(Member) bool) bool {
-	voters := c.count(func(m Member) bool { return m.Voter && chosen(m) })
-	reserves := c.count(func(m Member) bool { return m.Reserve && chosen(m) })
-	return 2*voters > c.Voters() || 2*voters == c.Voters() && reserves == 2
+	before, after := 0, 0 // the votes for, less those against
+	for _, m := range c.Members {
+		vote := -1
+		if m.MayVote() && chosen(m) {
+			vote = 1
+		}
+		if m.VotesOn(Before) {
+			before += vote
+		}
+		if m.VotesOn(After) {
+			after += vote
+		}
+	}
+	return before > 0 && after > 0
 }
 
 // Quorums lists the majorities that have no member to spare.
@@ -69,6 +135,6 @@ func (c Config) Quorums() (quorums [][]Member) {
 
 func (c Config) dismissReserves() {
 	for i := range c.Members {
-		c.Members[i].Reserve = false
+		c.Members[i].Reserve, c.Members[i].Incoming = false, false
 	}
 }

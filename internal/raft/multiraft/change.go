@@ -66,13 +66,12 @@ func (r *Replica) Change(ch member.Change) error {
 	return r.lead.change(ch)
 }
 
-// HandOver passes leadership to another voter, or from one reserve to the other.
+// HandOver passes leadership to another voter, or to a reserve.
 // Proposals stop until that has happened, or has been given up.
 func (r *Replica) HandOver(to ident.Replica) {
 	defer r.surviveCorruption()
 	f := r.members.remote(to)
-	self, _ := r.Config().Find(r.replica)
-	if !r.leading || r.lead == nil || f == nil || !f.Voter && !(f.Reserve && self.Reserve) {
+	if !r.leading || r.lead == nil || f == nil || !f.MayVote() {
 		return
 	}
 	r.lead.handOver(to)

@@ -85,7 +85,7 @@ func (el *election) delay() time.Duration {
 func (el *election) rank() int {
 	r, before, voters := el.r, 0, 1
 	for _, f := range r.members.remotes {
-		if !f.Voter || !r.inReach(f.Node) {
+		if !f.MayVote() || !r.inReach(f.Node) {
 			continue
 		}
 		voters++
@@ -119,7 +119,6 @@ func (el *election) campaign() {
 		return
 	}
 	el.failures++
-	r.members.reviewReserves()
 	r.touch()
 	if !r.rejoin.Supports(r.countedEnd()) {
 		r.rejoin.seekLeader(el.failures)

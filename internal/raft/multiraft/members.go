@@ -20,8 +20,6 @@ type membership struct {
 	remotes       []*remote // the other members
 	// newcomer is the latest sender that config does not know yet. It may be the leader.
 	newcomer member.Member
-	// calledUp says that Raft counts the reserves of config as voters.
-	calledUp bool
 
 	// pending is what pendingConfig last found, for a log that ended at pendingAt.
 	pending   member.Config
@@ -33,8 +31,6 @@ type remote struct {
 	member.Member
 	// By its own word, and until it next takes part, it is halted or is asking to rejoin.
 	halted, rejoining bool
-	// vanished says that its node has denied holding it since it last spoke.
-	vanished bool
 	progress
 }
 
@@ -68,7 +64,6 @@ func (ms *membership) present(f *remote) bool { return ms.reachable(f) && !f.hal
 // setStatus takes a member's word on whether it takes part. One that does not is
 // counted as down. It is not lost: it may be back when the group needs it.
 func (ms *membership) setStatus(f *remote, halted, rejoining bool) {
-	f.vanished = false
 	if f.halted != halted || f.rejoining != rejoining {
 		f.halted, f.rejoining, f.caughtUp = halted, rejoining, false
 		ms.r.changed()
@@ -83,65 +78,10 @@ func (ms *membership) majorityPresent() bool {
 	})
 }
 
-// isVoter reports whether Raft counts this replica as one.
+// isVoter reports whether Raft counts this replica as one, as it does a reserve.
 func (ms *membership) isVoter() bool {
 	self, _ := ms.config.Find(ms.r.replica)
-	return self.Voter || self.Reserve && ms.calledUp
-}
-
-// electorate is the configuration as this replica's Raft has it.
-func (ms *membership) electorate() member.Config {
-	if ms.calledUp {
-		return ms.config.CalledUp()
-	}
-	return ms.config
-}
-
-// countsReserves says how to count a group that has reserves. Each replica chooses for itself
-// (see package member). A reserve always counts them: if it has the longest log, nobody else can
-// be elected. A voter counts in the way that has a majority in reach. If both have, a member may
-// still be slow, or silent after a restart. So a leader counts in the way that can commit, and
-// a candidate tries each in turn.
-func (ms *membership) countsReserves() bool {
-	if !ms.config.HasReserves() {
-		return false
-	}
-	self, _ := ms.config.Find(ms.r.replica)
-	byVoters, byAll := ms.majorities(func(f *remote) bool { return ms.present(f) && !f.vanished })
-	switch failures := ms.r.election.failures; {
-	case self.Reserve || !byVoters:
-		return true
-	case !byAll || !self.Voter:
-		return false
-	case ms.r.lead == nil:
-		return failures > 0 && failures%2 == 0
-	}
-	byVoters, byAll = ms.majorities(func(f *remote) bool { return f.match > ms.r.hard.Commit })
-	if byVoters == byAll {
-		return ms.calledUp
-	}
-	return byAll
-}
-
-// majorities reports whether this replica and the chosen members are a majority
-// of the voters, and of the voters together with the reserves.
-func (ms *membership) majorities(chosen func(*remote) bool) (byVoters, byAll bool) {
-	voters, all := 0, 0
-	for _, m := range ms.config.Members {
-		if f := ms.remote(m.Replica); m.MayVote() && (f == nil || chosen(f)) {
-			if all++; m.Voter {
-				voters++
-			}
-		}
-	}
-	return 2*voters > ms.config.Voters(), 2*all > ms.config.Voters()+2
-}
-
-func (ms *membership) reviewReserves() {
-	if needed := ms.countsReserves(); needed != ms.calledUp {
-		ms.calledUp = needed
-		ms.r.raft.SetElectorate(ms.electorate())
-	}
+	return self.MayVote()
 }
 
 // apply carries out a committed change.
@@ -154,9 +94,8 @@ func (ms *membership) apply(ch member.Change) {
 	removed := r.envelope(kindRemoved, ch.Replica)
 	added := ms.config.NextReplica
 	ms.set(ms.config, next)
-	ms.calledUp = ms.countsReserves()
-	r.raft.SetElectorate(ms.electorate())
-	thirdVoter := ch.Op == member.Promote && next.Voters()%2 == 1
+	deposed := r.raft.SetElectorate(next)
+	thirdVoter := (ch.Op == member.Promote || ch.Op == member.Regroup && !next.HasReserves()) && next.Voters()%2 == 1
 	if ch.Op == member.Remove || ch.Op == member.Adopt || thirdVoter {
 		// Commit indexes ride on the next entry, and after a move none may come.
 		// Copies that forgot such a promotion would need a voter that the group can spare.
@@ -171,6 +110,10 @@ func (ms *membership) apply(ch member.Change) {
 	case member.Remove:
 		r.tellRemoved(removed)
 	}
+	if deposed {
+		r.lead.forgetMatches()
+		return
+	}
 	if r.lead.wokeAt == 0 {
 		r.lead.wake() // An earlier leader proposed it.
 	}
@@ -182,7 +125,7 @@ func (ms *membership) apply(ch member.Change) {
 // set takes a configuration. The caller sees to it that Raft has it too.
 func (ms *membership) set(prior, c member.Config) {
 	h := ms.r.host
-	ms.prior, ms.config, ms.calledUp, ms.pendingAt = prior, c, false, rejoin.EntryID{}
+	ms.prior, ms.config, ms.pendingAt = prior, c, rejoin.EntryID{}
 	for _, m := range c.Members {
 		if f := ms.remote(m.Replica); f != nil {
 			f.Member = m

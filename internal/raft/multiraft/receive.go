@@ -110,12 +110,7 @@ func (r *Replica) receive(e envelope, in *wire.Reader) {
 		}
 	case kindMissing, kindGone, kindDiverged:
 		r.election.notLeader(e, rejoin.EntryID{})
-		if f == nil {
-			return
-		}
-		f.vanished = true
-		r.touch()
-		if r.lead != nil {
+		if f != nil && r.lead != nil {
 			r.lead.absent(f, e.kind != kindMissing)
 		}
 	}

@@ -169,7 +169,7 @@ func (r *Replica) startRaft() {
 	}
 	r.raft = rawnode.New(rawnode.Config{
 		ID: r.replica, Log: storage{r}, HardState: r.hard, Applied: r.applied,
-		Electorate: r.members.electorate(), Logger: r.host.opts.Log, Group: r.id,
+		Electorate: r.members.config, Logger: r.host.opts.Log, Group: r.id,
 	})
 }
 
@@ -402,7 +402,6 @@ func (r *Replica) apply(entries []raftpb.Entry) {
 // review lets each part act on what has changed, and then tells the machine who leads.
 func (r *Replica) review() {
 	r.rejoin.review()
-	r.members.reviewReserves()
 	var leader ident.Node
 	switch {
 	case r.stopped():

@@ -16,7 +16,7 @@ import (
 var turmoilSeeds = flag.Uint64("turmoil", 20, "how many seeds of turmoil to run")
 
 // turmoil does what no reconciler and no detector would: its leaders make any change
-// that is valid, whoever is down, and its voters call up the reserves on a whim.
+// that is valid, whoever is down, and its members give up on one another on a whim.
 type turmoil struct {
 	*testCluster
 	severed map[[2]string]bool
@@ -25,6 +25,8 @@ type turmoil struct {
 	terms   map[uint64]uint64        // of the applied entries, by index
 	version uint64                   // the newest configuration's
 	calm    bool
+	// regroups lets leaders change any number of voters at once.
+	regroups bool
 }
 
 func newTurmoil(c *testCluster) *turmoil {
@@ -41,11 +43,15 @@ func newTurmoil(c *testCluster) *turmoil {
 	return u
 }
 
-func TestAnyChangesAndAnyCountingAreSafe(t *testing.T) {
+func TestAnyChangesAndAnyCountingAreSafe(t *testing.T) { playTurmoil(t, false) }
+func TestAnyRegroupingIsSafe(t *testing.T)             { playTurmoil(t, true) }
+
+func playTurmoil(t *testing.T, regroups bool) {
 	for seed := range *turmoilSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			u := newTurmoil(newCluster(t, seed, 5))
+			u.regroups = regroups
 			for range 1000 {
 				u.act()
 				u.RunUntil(time.Duration(u.Rand().IntN(1<<u.Rand().IntN(20)))*time.Microsecond, u.check)
@@ -149,17 +155,32 @@ func (u *turmoil) lead(g *Replica, to ident.Node) {
 		if (c.Voters() == 3 || c.HasReserves()) && u.Rand().IntN(4) > 0 {
 			ch.Op, ch.Successor = member.Demote, anyMember()
 		}
+		if u.regroups && u.Rand().IntN(2) == 0 {
+			ch = u.anyRegroup(g)
+		}
 		if unborn(g, ch.Successor) || ch.Op == member.Promote && unborn(g, ch.Replica) {
 			continue
 		}
 		taken := slices.ContainsFunc(c.Members, func(m member.Member) bool { return m.Node == to })
 		// Keep the group where it is most at risk: at three voters, or two with reserves.
-		rare := c.Voters() < 3 && ch.Op != member.AddLearner && ch.Successor == 0 && (c.HasReserves() || ch.Op != member.Promote)
+		rare := c.Voters() < 3 && ch.Op != member.AddLearner && ch.Op != member.Regroup && ch.Successor == 0 && (c.HasReserves() || ch.Op != member.Promote)
 		if _, err := c.Apply(ch); err == nil && (ch.Op != member.AddLearner || !taken) && (!rare || u.Rand().IntN(8) == 0) {
 			_ = g.Change(ch)
 			return
 		}
 	}
+}
+
+// anyRegroup leaves the reserves for either side, or else aims at any set of the members that exist.
+func (u *turmoil) anyRegroup(g *Replica) member.Change {
+	c, side := g.Config(), member.Side(u.Rand().IntN(2) == 0)
+	voters := c.Select(func(m member.Member) bool {
+		if c.HasReserves() {
+			return m.VotesOn(side)
+		}
+		return !unborn(g, m.Replica) && u.Rand().IntN(3) > 0
+	})
+	return member.Change{Op: member.Regroup, Voters: voters, Version: c.Version, Generation: 1}
 }
 
 // restart has the new run on disk before it can crash again, as a real node does.

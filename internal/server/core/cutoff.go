@@ -105,7 +105,7 @@ func count(nodes []ident.Node, present func(ident.Node) bool) (count int) {
 // queue would hold all of a node's clients.
 func hasMajority(g *multiraft.Replica, present func(ident.Node) bool) bool {
 	config := g.Config()
-	return config.Voters() > 1 && config.Majority(func(m member.Member) bool { return present(m.Node) })
+	return config.Electors() > 1 && config.Majority(func(m member.Member) bool { return present(m.Node) })
 }
 
 // sample draws the nodes to poll from those that are meant to be there.

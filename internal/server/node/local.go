@@ -94,7 +94,7 @@ func explanation(answers []steward.Testimony, asked []ident.Node, cluster *meta.
 	}
 	e.Next = describe(best.Next, cluster)
 	for _, m := range best.Config.Members {
-		c := admin.CopyState{Node: m.Node, Replica: m.Replica, Voter: m.Voter}
+		c := admin.CopyState{Node: m.Node, Replica: m.Replica, Voter: m.MayVote()}
 		if i := slices.IndexFunc(answers, func(t steward.Testimony) bool { return t.Replica == m.Replica }); i >= 0 {
 			t := answers[i]
 			c.Answered, c.Term, c.LastIndex, c.Lag = true, t.Term, t.LastIndex, max(best.LastIndex, t.LastIndex)-t.LastIndex

@@ -25,8 +25,8 @@ type config struct {
 	next    []configID
 	nextEra [erasMax]configID
 
-	members, voters, voting, removed set
-	majority                         [1 << nodesMax]bool
+	members, voters, voting, incoming, removed set
+	majority                                   [1 << nodesMax]bool
 }
 
 func newConfigs(sc *Scene) configs {
@@ -52,7 +52,8 @@ func (cs *configs) add(sc *Scene, c member.Config, prior configID, changes int) 
 		ch.Version, ch.Generation = c.Version, c.Generation
 		next, err := c.Apply(ch)
 		addsAnother := ch.Op == member.AddLearner && nodeOf(ch.Node).Replica() != c.NextReplica
-		if err != nil || changes < 0 || addsAnother || next.Voters() < min(2, sc.Voters) { // One voter can survive no fault.
+		isAlone := next.Electors() < min(2, sc.Voters) // One voter can survive no fault.
+		if err != nil || changes < 0 || addsAnother || isAlone {
 			return 0
 		}
 		return cs.add(sc, next, id, changes)
@@ -76,10 +77,10 @@ func describe(sc *Scene, c member.Config, prior configID) config {
 		d.members |= when(isMember, only(n))
 		d.voters |= when(m.Voter, only(n))
 		d.voting |= when(m.MayVote(), only(n))
+		d.incoming |= when(m.Incoming, only(n))
 		d.removed |= when(c.Removed(n.Replica()), only(n))
 	}
 	for s := range set(len(d.majority)) {
-		// A replica counts the pair or all four as it likes, so either will do.
 		d.majority[s] = c.Majority(func(m member.Member) bool { return s.has(nodeOf(m.Replica)) })
 		if sc.Without&BothReserves != 0 && c.HasReserves() {
 			d.majority[s] = d.majority[s] || s&d.voters != 0 && (s&d.voting).size() >= 2
@@ -104,7 +105,7 @@ func (cs configs) kinds(victims, candidates set) (kinds [nodesMax]uint64) {
 	for n := range Node(nodesMax) {
 		kinds[n] = bitsOf(n, victims, candidates)
 		for _, c := range cs {
-			kinds[n] = mix(kinds[n], bitsOf(n, c.members, c.voters, c.voting, c.removed))
+			kinds[n] = mix(kinds[n], bitsOf(n, c.members, c.voters, c.voting, c.incoming, c.removed))
 		}
 	}
 	return kinds

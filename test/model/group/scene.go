@@ -128,5 +128,15 @@ func Reserve(n, successor Node) member.Change {
 	return member.Change{Op: member.Demote, Replica: n.Replica(), Successor: successor.Replica()}
 }
 
+// Regroup is the change that makes reserves on the way to these voters, or leaves for their side.
+// No member before the last of them may have been removed.
+func Regroup(voters ...Node) member.Change {
+	ch := member.Change{Op: member.Regroup}
+	for _, n := range voters {
+		ch.Voters |= 1 << n
+	}
+	return ch
+}
+
 // Remove is the change that removes n.
 func Remove(n Node) member.Change { return member.Change{Op: member.Remove, Replica: n.Replica()} }

@@ -22,7 +22,7 @@ const (
 
 // AppendReport encodes r.
 func AppendReport(b []byte, r *meta.Report) []byte {
-	hasConfig := (r.Leading || r.Leaderless) && r.Config.Voters() > 0
+	hasConfig := (r.Leading || r.Leaderless) && r.Config.Electors() > 0
 	var flags byte
 	for i, set := range [...]bool{r.Leading, r.Leaderless, r.Settled, r.Moving, r.Sealed, hasConfig} {
 		if set {

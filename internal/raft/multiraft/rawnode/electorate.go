@@ -1,6 +1,9 @@
 package rawnode
 
 import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -9,11 +12,41 @@ import (
 
 // SetElectorate changes whose votes and acknowledgements count, in one step however
 // many members differ. A leader that no longer votes steps down.
-func (n *Node) SetElectorate(c member.Config) {
+//
+// Reserves are a joint configuration to the library, which can leave one only for the side after it. A leader
+// would commit by that side alone on its way to anything else. So it steps down first, and should stand again.
+func (n *Node) SetElectorate(c member.Config) (deposed bool) {
 	n.EndCaretaking()
-	changes := changesBetween(n.electorate, c)
+	from := n.electorate
 	n.electorate = c
-	n.change(changes)
+	if !from.HasReserves() {
+		n.enter(from, c)
+		return false
+	}
+	if slices.Equal(from.Members, c.Members) {
+		return false
+	}
+	from = from.Only(member.After)
+	if deposed = n.Status().RaftState == raft.StateLeader && !slices.Equal(from.Members, c.Members); deposed {
+		n.StepDown()
+	}
+	n.leaveJoint()
+	n.enter(from, c)
+	return deposed
+}
+
+// enter takes the library from a configuration without reserves to any other.
+func (n *Node) enter(from, to member.Config) {
+	if to.HasReserves() {
+		n.enterJoint(from, to.Only(member.Before), to.Only(member.After))
+	} else {
+		n.change(changesBetween(from, to))
+	}
+}
+
+func (n *Node) enterJoint(from, before, after member.Config) {
+	n.change(changesBetween(from, before))
+	n.raw.ApplyConfChange(raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit, Changes: changesBetween(before, after)})
 }
 
 // change applies several changes through a joint configuration, which it leaves at once.
@@ -34,20 +67,20 @@ func (n *Node) leaveJoint() { n.raw.ApplyConfChange(raftpb.ConfChangeV2{}) }
 // So each of its quorums contains one of the group's.
 func (n *Node) BeginCaretaking() {
 	self, _ := n.electorate.Find(ident.Replica(n.id))
-	if n.caretaking || self.Voter {
+	if n.caretaking || self.MayVote() {
 		return
 	}
-	// The library's words for that are a joint configuration, from this replica alone.
-	alone := n.electorate
-	alone.Members = nil
-	for _, m := range n.electorate.Members {
-		m.Voter = m.Replica == self.Replica
-		alone.Members = append(alone.Members, m)
+	// The library's words for that are a joint configuration, from this replica alone. If it is in one already,
+	// the replica joins the side before. That is an odd number, so its majority still needs as many of the others.
+	before, after := n.electorate.Only(member.Before), n.electorate.Only(member.After)
+	hasReserves := n.electorate.HasReserves()
+	for i, m := range before.Members {
+		before.Members[i].Voter = m.Replica == self.Replica || m.Voter && hasReserves
 	}
-	n.change(changesBetween(n.electorate, alone))
-	n.raw.ApplyConfChange(raftpb.ConfChangeV2{
-		Transition: raftpb.ConfChangeTransitionJointExplicit, Changes: changesBetween(alone, n.electorate),
-	})
+	if hasReserves {
+		n.leaveJoint()
+	}
+	n.enterJoint(after, before, after)
 	n.caretaking = true
 }
 
@@ -60,6 +93,7 @@ func (n *Node) EndCaretaking() {
 		n.caretaking = false
 		n.StepDown()
 		n.leaveJoint()
+		n.enter(n.electorate.Only(member.After), n.electorate)
 	}
 }
 
@@ -86,10 +120,17 @@ func changesBetween(from, to member.Config) (changes []raftpb.ConfChangeSingle) 
 
 func confState(c member.Config) (cs raftpb.ConfState) {
 	for _, m := range c.Members {
-		if m.Voter {
-			cs.Voters = append(cs.Voters, uint64(m.Replica))
-		} else {
-			cs.Learners = append(cs.Learners, uint64(m.Replica))
+		id := uint64(m.Replica)
+		switch {
+		case m.VotesOn(member.After):
+			cs.Voters = append(cs.Voters, id)
+		case m.Reserve:
+			cs.LearnersNext = append(cs.LearnersNext, id)
+		default:
+			cs.Learners = append(cs.Learners, id)
+		}
+		if m.VotesOn(member.Before) && c.HasReserves() {
+			cs.VotersOutgoing = append(cs.VotersOutgoing, id)
 		}
 	}
 	return cs

@@ -1,7 +1,7 @@
 // Package rawnode is Drover's only way into etcd's Raft library.
 //
-// Drover never ticks the library, sends its heartbeats and snapshots itself, and lets
-// each replica choose among several equivalent sets of voters. So it needs operations
+// Drover never ticks the library, sends its heartbeats and snapshots itself, and keeps
+// the configuration itself. So it needs operations
 // that the library offers only as side effects of messages from a leader. Each is a
 // method here, named for what it does. The tests pin the library's behaviour that they
 // rest on, so an upgrade which changes that fails here first.
@@ -44,7 +44,7 @@ type Config struct {
 type Node struct {
 	id  uint64
 	raw *raft.RawNode
-	// electorate is whose votes and acknowledgements count. Reserves in it are learners.
+	// electorate is whose votes and acknowledgements count.
 	electorate member.Config
 	caretaking bool
 }
@@ -65,6 +65,9 @@ func New(c Config) *Node {
 		MaxUncommittedEntriesSize: 32 << 20,
 		MaxInflightMsgs:           128,
 		MaxInflightBytes:          8 << 20,
+		// The library would drop every change while there are reserves. Of two that are pending
+		// at once, member.Config.Apply refuses the second, since both name the same version.
+		DisableConfChangeValidation: true,
 	})
 	if err != nil {
 		panic(fmt.Sprintf("group %d: %v", c.Group, err))

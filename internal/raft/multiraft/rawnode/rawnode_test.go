@@ -171,7 +171,7 @@ func TestCancelTransferTakesProposalsAgain(t *testing.T) {
 	g.expect(g.commits(1), "they are taken again")
 }
 
-// A leader of {1, 2} calls up 3 and 4, of which only 3 has its last entry.
+// A leader of {1, 2} gains the voters 3 and 4, of which only 3 has its last entry.
 func TestALeaderNeverCommitsUnderHalfOfAChange(t *testing.T) {
 	g := newGroup(t)
 	g.campaign(1)
@@ -197,6 +197,60 @@ func TestACaretakerNeedsAMajorityBesidesItself(t *testing.T) {
 	g.nodes[4].EndCaretaking()
 	clear(g.cut)
 	g.expect(!g.campaign(4) && g.campaign(3), "it is a learner again")
+}
+
+// regroup has every node apply a Regroup, and reports whether that deposed a leader.
+func (g *group) regroup(voters ...ident.Replica) (deposed bool) {
+	next, err := g.config.Apply(member.Change{
+		Op: member.Regroup, Version: g.config.Version, Generation: 1,
+		Voters: g.config.Select(func(m member.Member) bool { return slices.Contains(voters, m.Replica) }),
+	})
+	g.expect(err == nil, "the change is valid")
+	g.config = next
+	for _, n := range g.nodes {
+		deposed = n.SetElectorate(next) || deposed
+	}
+	return deposed
+}
+
+func TestReservesNeedAMajorityOfEachSide(t *testing.T) {
+	for down := range 1 << 4 {
+		g := newGroup(t)
+		g.regroup(1, 4, 5)
+		for id := uint64(2); id <= 5; id++ {
+			g.cut[id] = down>>(id-2)&1 == 1
+		}
+		isMajority := g.config.Majority(func(m member.Member) bool { return !g.cut[uint64(m.Replica)] })
+		g.expect((g.campaign(1) && g.commits(1)) == isMajority, "the library counts as package member does")
+	}
+}
+
+func TestALeaderThatGoesBackNeverCommitsByTheSideAfter(t *testing.T) {
+	g := newGroup(t)
+	g.campaign(1)
+	g.expect(!g.regroup(1, 4, 5), "it goes on leading")
+	g.cut[2], g.cut[3] = true, true
+	g.expect(!g.commits(1), "the side after cannot commit alone")
+	before := g.nodes[1].Status().Commit
+	g.expect(g.regroup(1, 2, 3) && g.nodes[1].Status().Commit == before, "it steps down, and commits nothing")
+	g.cut = map[uint64]bool{3: true, 4: true, 5: true}
+	g.expect(g.campaign(1) && g.commits(1), "the side before can elect it")
+}
+
+func TestACaretakerAmongReservesNeedsAMajorityOfEachSide(t *testing.T) {
+	for down := range 1 << 4 {
+		g := newGroup(t)
+		g.regroup(1, 2, 4)
+		g.nodes[5].BeginCaretaking()
+		for id := uint64(1); id <= 4; id++ {
+			g.cut[id] = down>>(id-1)&1 == 1
+		}
+		isMajority := g.config.Majority(func(m member.Member) bool { return !g.cut[uint64(m.Replica)] })
+		g.expect((g.campaign(5) && g.commits(5)) == isMajority, "it does not count itself")
+		g.nodes[5].EndCaretaking()
+		clear(g.cut)
+		g.expect(!g.campaign(5), "it is a learner again")
+	}
 }
 
 func TestAChangeEndsCaretaking(t *testing.T) {

@@ -72,6 +72,26 @@ func TestADurableAutoDeleteQueueOutlivesTheNodeThatDeclaredIt(t *testing.T) {
 	})
 }
 
+// The address answers again, but for another node, so the consumer's own neither restarts nor refuses connections.
+func TestAnAutoDeleteQueueEndsSoonAfterItsConsumersNodeIsReplaced(t *testing.T) {
+	stage(t, 3, 4, 4, func(s scene) {
+		home, subscribed := s.bystander(), false
+		s.perform(home, "declare", time.Second, func(ch *broker.Channel, done func(*amqp.Error)) {
+			ch.DeclareQueue(broker.QueueDeclare{Name: "auto", Durable: true, AutoDelete: true}, func(_ broker.QueueInfo, err *amqp.Error) { done(err) })
+		})
+		s.connect(only(home), func(k *connection) {
+			k.onEnd = func() {}
+			k.send(func(ch *broker.Channel) {
+				ch.Consume(broker.Consume{Queue: "auto"}, func(_ string, err *amqp.Error) { subscribed = k.ok(err) })
+			})
+		})
+		s.await("a consumer", 5*time.Second, func() bool { return subscribed })
+		s.emptyDiskOf(home)
+		s.start(home)
+		s.await("the queue's end", 2*time.Minute, func() bool { return s.metadata.Lookup(meta.Name{VHost: "/", Name: "auto"}) == nil })
+	})
+}
+
 func TestAVHostIsNotDeletedWhileItsQueueCanGoOnConfirming(t *testing.T) {
 	stage(t, 3, 7, 7, func(s scene) {
 		leader, followers := s.copies()

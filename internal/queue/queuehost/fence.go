@@ -22,6 +22,7 @@ const fenceAfter = 5 * time.Second
 // node, so they send it nothing until the mesh says that it is back.
 const (
 	// awaitRefusing is for a gateway that refuses connections. If that is only a firewall's doing, it has let its clients go by then.
+	// It is also for one that has been replaced, which serves no client even if it still runs.
 	awaitRefusing = 30 * time.Second
 	// awaitSilent is for any other. It is well beyond the two minutes after which clients give up on a frozen node.
 	awaitSilent = 5 * time.Minute
@@ -142,9 +143,10 @@ func (l *leader) judgeAwaited(k *link, s *queue.Session) {
 	k.awaitedSince = cmp.Or(k.awaitedSince, l.now())
 	waited := l.now() - k.awaitedSince
 	ended := k.forgotten || mesh.BootOf(k.gateway) > k.epoch.Boot
+	replaced := l.host.options.Replaced != nil && l.host.options.Replaced(k.gateway)
 	switch {
 	case k.dismissed:
-	case ended || waited >= awaitSilent || waited >= awaitRefusing && mesh.Refuses(k.gateway):
+	case ended || waited >= awaitSilent || waited >= awaitRefusing && (mesh.Refuses(k.gateway) || replaced):
 		k.dismissed = true
 		l.add(queue.Op{Kind: queue.Dismiss, Gateway: k.gateway, Epoch: k.epoch}, true)
 	case mesh.Alive(k.gateway):

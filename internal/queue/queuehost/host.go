@@ -39,6 +39,8 @@ type Options struct {
 	Courier func(ident.Group) deadletter.Courier
 	// Disks decides whether a queue may take messages. Nil lets in all.
 	Disks Disks
+	// Replaced reports whether a node is down, and another disk has its name. It may be nil.
+	Replaced func(ident.Node) bool
 	// Changed says that a queue which this node leads should be reported: it has new
 	// Figures, or is sealed. Each new leader tells of a seal again.
 	Changed func(ident.Group)

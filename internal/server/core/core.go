@@ -240,7 +240,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 	})
 	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{
 		Courier: c.courier, Disks: disks{c}, Changed: c.Feed.Changed, ReadBytesMax: cfg.Plan.Reading, FurtherBytesMax: cfg.Plan.Lines,
-		SpillBytes: cfg.SpillBytes, SpillAfter: cfg.SpillAfter, Latency: cfg.Latency, Log: cfg.Log,
+		SpillBytes: cfg.SpillBytes, SpillAfter: cfg.SpillAfter, Latency: cfg.Latency, Log: cfg.Log, Replaced: c.isReplaced,
 	})
 	c.Raft = multiraft.New(l, c.Mesh, c.Log, multiraft.Options{
 		NewMachine:      c.newMachine,
@@ -296,6 +296,11 @@ func (c *Core) admits(n ident.Node, knewLostRun bool) bool {
 		return false
 	}
 	return true
+}
+
+func (c *Core) isReplaced(id ident.Node) bool {
+	n, _ := cmp.Or(c.Feed.Cluster(), new(meta.Cluster)).Node(id)
+	return n.Superseded && n.Down
 }
 
 func (c *Core) holders(g ident.Group) []ident.Node {

@@ -283,16 +283,27 @@ func (s *Steward) Forgotten(id ident.Group) {
 	if w.record != nil {
 		q = *w.record
 	}
-	q.Generation, q.Desired = max(q.Generation, g.Config().Generation), []ident.Node{s.mesh.Self()}
-	for _, m := range g.Config().Members {
-		if m.Voter && !slices.Contains(q.Desired, m.Node) {
-			q.Desired = append(q.Desired, m.Node)
-		}
-	}
+	q.Generation, q.Desired = max(q.Generation, g.Config().Generation), presentPlacement(g.Config(), s.mesh.Self())
 	w.readmitting = true
 	s.feed.Do(meta.Readmit{Queue: &q}, func(r meta.Result, _ error) { // The next report tries again.
 		if w.readmitting = false; r.Changed {
 			s.log.Warn("gave the metadata a queue that it had forgotten; declare its bindings again", "vhost", r.Queue.VHost, "queue", r.Queue.Name)
 		}
 	})
+}
+
+// presentPlacement returns self and the nodes of the voters. With reserves it names a whole
+// side, since a group that was wanted on its voters alone would shrink to them.
+func presentPlacement(c member.Config, self ident.Node) []ident.Node {
+	side := member.Before
+	if slices.ContainsFunc(c.Members, func(m member.Member) bool { return m.Node == self && m.Incoming }) {
+		side = member.After
+	}
+	nodes := []ident.Node{self}
+	for _, m := range c.Members {
+		if m.VotesOn(side) && !slices.Contains(nodes, m.Node) {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	return nodes
 }

@@ -1,0 +1,23 @@
+package steward
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+func TestAQueueThatIsForgottenInMidStepKeepsItsNumberOfCopies(t *testing.T) {
+	c := member.Initial([]ident.Node{1, 2, 3, 4, 5})
+	c.Members[3].Voter, c.Members[4].Voter = false, false
+	c, err := c.Apply(member.Change{Op: member.Regroup, Voters: 0b11001, Version: 1, Generation: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for self, want := range map[ident.Node][]ident.Node{1: {1, 2, 3}, 3: {3, 1, 2}, 4: {4, 1, 5}} {
+		if got := presentPlacement(c, self); !slices.Equal(got, want) {
+			t.Errorf("node %v wants it on %v, and not %v", self, got, want)
+		}
+	}
+}

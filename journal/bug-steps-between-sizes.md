@@ -31,6 +31,8 @@ and is no majority of the seven.
 
 `TestAResizeOrADoubleMoveSurvivesEveryFailureThatItsEndsDo`. `TestEveryChangeSurvivesEveryFailureThatItsEndsDo` takes every pair of sets of up to five voters, and `TestEveryStateOfARegrouping` every state between them.
 `TestAnyStepServesThroughEveryFailureThatItsEndsDo` and the storm `TestRegroups` strike whole clusters in that step. The model has the scenes `regroup`, and takes random walks with six nodes.
+One walk failed, before any change of members: a sole voter elected itself, went back to an old disk, and won the same term again. That is the failure of a majority, so those walks now spare its disk.
+The exhaustive scene from one voter to three does not.
 
 `TestAnOperatorGivesUpMembersInMidStep` gives up members in that step, by `drover recover` and `drover proceed-without`, as status advises. With `-every-set` it does so for every set of members, in five kinds of step.
 It leaves out the sets that also take the metadata's majority.

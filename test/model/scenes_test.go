@@ -214,6 +214,7 @@ func walkScenes() []groupScene {
 		}},
 		{name: "regroup from one", scene: Scene{
 			Voters: 1, Learners: 4, Changes: Changes{Regroup(A), Regroup(A, B, C), Regroup(B, C, D), Regroup(A, B, C, D, E)}, Budget: faults,
+			Victims: []Node{B, C, D, E}, // A is a majority, and could forget that it has elected itself.
 		}},
 		{name: "regroup from three", scene: Scene{
 			Voters: 3, Learners: 3, Changes: Changes{Regroup(A, B, C), Regroup(A, D, E), Regroup(D, E, F), Regroup(A, B, C, D, E), Remove(F)}, Budget: faults,

@@ -125,6 +125,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [commands-outlast-their-timeouts](bug-commands-outlast-their-timeouts.md) | `init` hung at a frozen node, `drain --timeout` overran, and a starting node ignored SIGTERM |
 | [confirm-order](bug-confirm-order.md) | On one channel, a queue's messages were confirmed in another order than its consumers got them |
 | [confirms-into-a-forgotten-queue](bug-confirms-into-a-forgotten-queue.md) | After `drover recover --metadata`, messages were confirmed into `NAME.recovered-N` |
+| [consumed-blocks-stay-on-disk](bug-consumed-blocks-stay-on-disk.md) | Consumed messages stayed in the cold files of a copy that had fetched them, and nothing freed them |
 | [consumers-that-never-read](bug-consumers-that-never-read.md) | Any user could take every node past its memory limit, with consumers that never read |
 | [dead-letter-sent-empty](bug-dead-letter-sent-empty.md) | A dead letter could reach its target empty, in place of the message |
 | [declare-deletes-a-paused-queue](bug-declare-deletes-a-paused-queue.md) | A declare, even a passive one, deleted a non-durable queue whose node was only paused |

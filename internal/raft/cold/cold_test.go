@@ -400,6 +400,20 @@ func TestASpillOfMissingBlocksIsAHoleUntilEitherHasCome(t *testing.T) {
 	}
 }
 
+// The spill's source is missing, so its blocks are fetched. The first is consumed before the second comes.
+func TestBlocksThatDieWhileTheirSpillIsFetchedLeaveTheDisk(t *testing.T) {
+	r := newRig(t, 1)
+	r.install(Manifest{Stored: Set{blocks(8, 10)}, Pending: []*Spill{{Address: 0, Pieces: []Piece{{0, blocks(8, 10)}}}}})
+	r.settle()
+	r.fill(blocks(0, 1))
+	r.settle()
+	r.consume(blocks(0, 1))
+	r.settle()
+	r.fill(blocks(1, 2))
+	r.settle()
+	r.mustHoldOnly(Set{blocks(1, 2)})
+}
+
 func TestASpillThatIsPendingElsewhereIsNotWrittenAgain(t *testing.T) {
 	r := newRig(t, 1)
 	e := r.spill(2)

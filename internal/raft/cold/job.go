@@ -307,6 +307,7 @@ func (s *Space) finishSpills(among func(*pendingSpill) bool) {
 		isWritten := among(p) && len(p.wanted().Minus(s.stored)) == 0
 		if isWritten {
 			s.remember(p.Spill)
+			s.untidy = s.untidy.Union(p.dead) // They were kept in the files for as long as it was pending.
 		}
 		return isWritten
 	})

@@ -192,6 +192,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [poller-misses-an-arrival](bug-poller-misses-an-arrival.md) | A message from a peer stayed unread until another arrived, and tests that waited for it hung |
 | [power-cut-while-a-cluster-forms](bug-power-cut-while-a-cluster-forms.md) | A power cut just after `init` left a new cluster waiting for an operator |
 | [prefetch-after-fence](bug-prefetch-after-fence.md) | After three cuts of its node, a consumer held 20 unacked deliveries under a prefetch of 5 |
+| [publishes-keep-consumers-out](bug-publishes-keep-consumers-out.md) | On an overloaded node, waiting publishes kept a queue's new consumers from starting |
 | [queue-ignores-its-policy](bug-queue-ignores-its-policy.md) | After the metadata returned from a backup, a queue ignored its policy and dropped confirmed messages |
 | [queue-in-use-is-deleted](bug-queue-in-use-is-deleted.md) | A queue with confirmed messages was deleted because its nodes had been down |
 | [race-detector-crashes](bug-race-detector-crashes.md) | CI failed now and then, because the race detector itself crashed in the tests of logins |

@@ -1,10 +1,12 @@
 package queuehost
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
@@ -107,4 +109,73 @@ func TestGatewaysWithStalledDisksDoNotFenceEachOtherForEver(t *testing.T) {
 	delivered := w.stats().Delivered
 	w.RunFor(time.Second)
 	want(t, w.stats().Delivered-delivered, "0")
+}
+
+// throttled gives a gateway as little room for sending as an overloaded one has.
+func (n *node) throttled() *node {
+	n.client = session.NewClient(n.loop, n.mesh, n, session.Limits{SendingBytes: 64 << 10})
+	n.queue = n.client.Queue(group, n.w.members())
+	return n
+}
+
+// flood publishes another message for each answer, and so always has some waiting for their turn.
+type flood struct {
+	publisher
+	via *node
+}
+
+func (f *flood) Confirm(tag uint64, err error) {
+	f.publisher.Confirm(tag, err)
+	f.publish()
+}
+
+func (f *flood) publish() { f.via.queue.Publish(make([]byte, 4<<10), 4<<10, queue.Terms{}, f, 0) }
+
+// The busy gateway's own consumer keeps giving a message back.
+func TestAGatewayWithWaitingPublishesDoesNotKeepNewConsumersOut(t *testing.T) {
+	w := newWorld(t, 1, queue.Settings{})
+	w.slowness = 50 * ms
+	f := &flood{via: w.nodes[3].throttled()}
+	old := f.via.consume(session.ConsumeOptions{Prefetch: 1}, false)
+	for range 100 {
+		f.publish()
+	}
+	w.await("a delivery", time.Second, old.has(1))
+	loop.Every(f.via.loop, 100*ms, func() { old.got[len(old.got)-1].Settle(queue.Requeue) })
+	c := w.nodes[4].consume(session.ConsumeOptions{}, true)
+	w.await("a delivery to the new consumer", 2*time.Second, c.has(1))
+}
+
+// The first publishes wait behind the Consume, and take all the room that the others wait for.
+func TestAConsumerIsNotKeptOutByThePublishesBehindIt(t *testing.T) {
+	for _, cancels := range []bool{false, true} {
+		w, _ := holding(t, queue.Settings{})
+		n := w.nodes[4].throttled()
+		leaving := n.consume(session.ConsumeOptions{}, false)
+		w.RunFor(20 * ms)
+		c := n.consume(session.ConsumeOptions{}, true)
+		var p publisher
+		p.send(n, 100, 4<<10)
+		if cancels {
+			leaving.Cancel(nil)
+		}
+		w.await("the confirms", 3*time.Second, p.answered)
+		want(t, []any{c.began, c.ended, errors.Join(p.answers...)}, "[true <nil> <nil>]")
+	}
+}
+
+// A Release waits for its turn behind publishes, and its client starts again elsewhere.
+func TestNewConsumerDoesNotOvertakeAReleaseBehindWaitingPublishes(t *testing.T) {
+	w := newWorld(t, 1, queue.Settings{})
+	w.slowness = 50 * ms
+	n := w.nodes[3].throttled()
+	old := n.consume(session.ConsumeOptions{Prefetch: 1}, false)
+	var p publisher
+	p.send(n, 1, 0)
+	w.await("a delivery", time.Second, old.has(1))
+	p.send(n, 100, 4<<10)
+	old.Release(queue.Requeue)
+	c := w.nodes[4].consume(session.ConsumeOptions{Prefetch: 1}, false)
+	w.await("a delivery", 5*time.Second, c.has(1))
+	want(t, c, "[0*]")
 }

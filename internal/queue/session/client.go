@@ -71,13 +71,14 @@ type Client struct {
 	// Latency may be set before the client is used.
 	Latency *latency.Recorder
 
-	loop     loop.Loop
-	mesh     *peer.Mesh
-	dir      Directory
-	sessions map[ident.Group]*session
-	epochs   uint64
-	peeks    uint64
-	thaw     thaw
+	loop       loop.Loop
+	mesh       *peer.Mesh
+	dir        Directory
+	sessions   map[ident.Group]*session
+	overdrewAt time.Duration // see session.overdrawIfStuck
+	epochs     uint64
+	peeks      uint64
+	thaw       thaw
 
 	sending, receiving *fair.Account // see flow.go
 

@@ -74,6 +74,13 @@ func (p *purse) await(n int64, granted func()) {
 	})
 }
 
+// overdraw ends a wait with a credit of n, whatever the account holds.
+func (p *purse) overdraw(n int64) {
+	p.withdraw()
+	p.Force(n)
+	p.creditBytes = n
+}
+
 func (p *purse) returnCredit() {
 	if unused := p.creditBytes; unused > 0 {
 		p.creditBytes = 0

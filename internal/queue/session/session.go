@@ -77,6 +77,9 @@ type session struct {
 	peeks []*peek
 	// checkingSeal says that a copy has told of a seal, and the Directory has yet to say whether it stands.
 	checkingSeal bool
+	// lastReturn is at least the number of the last command that gives something back, and
+	// vouchedThrough what it was when owed.Answer was asked for.
+	lastReturn, vouchedThrough uint64
 
 	hold               hold
 	lease              lease
@@ -120,6 +123,9 @@ func (s *session) push(p pending) {
 		s.wakeBy(s.chaseAt())
 	}
 	s.pending.push(p)
+	if p.givesBack() {
+		s.lastReturn = s.applied + uint64(s.pending.len)
+	}
 	s.client.stats.Unanswered++
 	s.flushSoon()
 }
@@ -155,11 +161,10 @@ func (s *session) flush() {
 	s.unhurried = false
 }
 
-// owedNow is the part of owed that the next request may say. An answer vouches for the
-// commands before it, so it waits for those that wait for their turn.
+// owedNow is the part of owed that the next request may say.
 func (s *session) owedNow() protocol.Request {
 	owed := s.owed
-	if s.sending.Waiting() {
+	if s.answerWaits() {
 		owed.Answer = 0
 	}
 	return owed

@@ -22,24 +22,3 @@ func (t *thaw) note(now time.Duration) (left time.Duration) {
 	t.ranAt = now
 	return max(t.until-now, 0)
 }
-
-// answerProbe tells the leader that the gateway lives, behind all that its clients have given back.
-func (s *session) answerProbe(probe uint64) {
-	l := s.client.loop
-	left := s.client.thaw.note(l.Now())
-	if left == 0 {
-		s.oweAnswer(probe)
-		return
-	}
-	leader, term := s.leader, s.term
-	l.After(left, func() {
-		if s.leader == leader && s.term == term {
-			s.oweAnswer(max(probe, s.owed.Answer))
-		}
-	})
-}
-
-func (s *session) oweAnswer(probe uint64) {
-	s.owed.Answer, s.settleNow = probe, true
-	s.flushSoon()
-}

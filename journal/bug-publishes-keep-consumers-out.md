@@ -1,0 +1,32 @@
+# On an overloaded node, waiting publishes kept a queue's new consumers from starting.
+
+Status: fixed
+
+## How it showed
+
+It was found by reading, in a search for [backlogs that stayed unread](where-we-stand.md) on overloaded machines, and then shown in simulated time. Nothing shows that it caused those.
+
+- While one node had a consumer of a queue and more publishes for it than it could send, no other node could start a consumer or a get there, nor resume a fenced consumer.
+  That lasted as long as the publishing did. The waiting node's own publishes and acks for that queue waited too.
+- A node that started a consumer and then published a burst to the same queue could wait for itself, until its requests failed after 30 s.
+
+## Cause
+
+A new consumer waits at the barrier until each gateway has answered a probe. A gateway withheld that answer while any publish of the session waited for its sending account,
+which is small under [overload](overload.md). With steady publishing one always waits. And publishes behind the barrier keep their part of the account, so they could hold up the very answer that they waited for.
+
+## Fix
+
+- An answer waits only for the commands that give something back, such as a requeue or a cancel, and only for those made before the probe came.
+- If such a command is behind waiting publishes, and the session has made no progress for a second, those are sent beyond the account.
+
+Sending the command ahead of the publishes was rejected. A client may publish a message again and then reject the first, and that order must hold.
+
+## Test
+
+`queuehost`: `TestAGatewayWithWaitingPublishesDoesNotKeepNewConsumersOut` and `TestAConsumerIsNotKeptOutByThePublishesBehindIt`.
+`TestNewConsumerDoesNotOvertakeAReleaseBehindWaitingPublishes` guards what the wait was for.
+
+## Cost
+
+A node may exceed its sending account by one session's window, 8 MiB, once a second.

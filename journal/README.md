@@ -228,6 +228,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [steps-between-sizes](bug-steps-between-sizes.md) | While a queue changes its number of copies, or moves several at once, failures could stop it that would not have before or after |
 | [stopped-metadata-copy-asks-old-voters](bug-stopped-metadata-copy-asks-old-voters.md) | The whole cluster stopped for good when two of the metadata's five disks were damaged |
 | [test-kills-rabbitmq-too-soon](bug-test-kills-rabbitmq-too-soon.md) | CI failed now and then, because a queue of RabbitMQ was empty after `TestMigrateWithRabbitMQ` had killed it |
+| [tombstones-grow-for-ever](bug-tombstones-grow-for-ever.md) | Every deleted queue left something in its nodes' memory and logs, so temporary queues made them grow for ever |
 | [ttl-ends-early](bug-ttl-ends-early.md) | Wrong wall clocks could end a TTL early after an outage of all of a queue's copies |
 | [unflagged-repeats](bug-unflagged-repeats.md) | After a freeze or a short cut of its node, a consumer got messages unflagged that another had already acked |
 | [unknown-count-shown-as-zero](bug-unknown-count-shown-as-zero.md) | A full queue was said to be empty, when it had lost its majority and the metadata its leader |

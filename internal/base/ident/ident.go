@@ -25,6 +25,9 @@ type Group uint64
 // MetaGroup is the group that holds the metadata. Queues have greater IDs.
 const MetaGroup Group = 1
 
+// GroupSpan is the group IDs from From up to, but not including, To.
+type GroupSpan struct{ From, To Group }
+
 // Replica is one copy of a Group, and its Raft ID. It is unique in its group.
 type Replica uint64
 

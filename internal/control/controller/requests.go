@@ -116,6 +116,8 @@ func (a *answerer) read(q asked) {
 			part := a.state.Routing(request.Routing)
 			return func() any { return part }, nil
 		})
+	case protocol.Deleted:
+		a.answer(q, a.state.DeletedSpans(request.Groups))
 	case protocol.Audit:
 		entries := a.state.Audit()
 		a.answerOffLoop(q, func() any { return entries })

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 )
@@ -107,5 +108,29 @@ func (c *Client) Census(own []meta.Usage, done func(others []meta.Usage, err err
 			return
 		}
 		done(*list, nil)
+	})
+}
+
+// groupsAskedMax keeps the leader's turns short.
+const groupsAskedMax = 4096
+
+// DeletedSpans returns spans of groups that have all been deleted. They include every one of some groups, given
+// in order, that has been deleted. If the metadata does not answer, they include fewer.
+func (c *Client) DeletedSpans(groups []ident.Group, done func([]ident.GroupSpan)) {
+	c.gatherSpans(groups, nil, done)
+}
+
+func (c *Client) gatherSpans(groups []ident.Group, spans []ident.GroupSpan, done func([]ident.GroupSpan)) {
+	if len(groups) == 0 {
+		done(spans)
+		return
+	}
+	count := min(len(groups), groupsAskedMax)
+	ask(c, protocol.Request{Op: protocol.Deleted, Groups: groups[:count]}, callTimeout, func(part *[]ident.GroupSpan, err error) {
+		if err != nil {
+			done(spans)
+			return
+		}
+		c.gatherSpans(groups[count:], append(spans, *part...), done)
 	})
 }

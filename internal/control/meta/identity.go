@@ -25,11 +25,8 @@ type issuer struct {
 	// Leap is the Entry.Leap of the leader that may continue at NextGroup.
 	Leap uint64
 	// Issued is in order, and has one span for each leader that has declared a queue.
-	Issued []groupSpan
+	Issued []ident.GroupSpan
 }
-
-// groupSpan is the group IDs from From up to, but not including, To.
-type groupSpan struct{ From, To ident.Group }
 
 // issue returns a new ID. leap is that of the entry which is being applied.
 func (is *issuer) issue(leap uint64) ident.Group {
@@ -53,7 +50,7 @@ func (is *issuer) adopt(g ident.Group) {
 
 // search returns the span that has g, or the place where such a span would be.
 func (is *issuer) search(g ident.Group) (int, bool) {
-	i, _ := slices.BinarySearchFunc(is.Issued, g, func(span groupSpan, g ident.Group) int { return cmp.Compare(span.To-1, g) })
+	i, _ := slices.BinarySearchFunc(is.Issued, g, func(span ident.GroupSpan, g ident.Group) int { return cmp.Compare(span.To-1, g) })
 	return i, i < len(is.Issued) && is.Issued[i].From <= g
 }
 
@@ -67,24 +64,39 @@ func (is *issuer) insert(g ident.Group) {
 	if i > 0 && is.Issued[i-1].To == g {
 		is.Issued[i-1].To++
 	} else {
-		is.Issued = slices.Insert(is.Issued, i, groupSpan{g, g + 1})
+		is.Issued = slices.Insert(is.Issued, i, ident.GroupSpan{From: g, To: g + 1})
 	}
 	if i > 0 && i < len(is.Issued) && is.Issued[i-1].To == is.Issued[i].From {
-		is.Issued = slices.Replace(is.Issued, i-1, i+1, groupSpan{is.Issued[i-1].From, is.Issued[i].To})
+		is.Issued = slices.Replace(is.Issued, i-1, i+1, ident.GroupSpan{From: is.Issued[i-1].From, To: is.Issued[i].To})
 	}
 }
 
 // disown takes an ID off the list, as if another history had issued it.
 func (is *issuer) disown(g ident.Group) {
 	if i, found := is.search(g); found {
-		rest := []groupSpan{{is.Issued[i].From, g}, {g + 1, is.Issued[i].To}}
-		is.Issued = slices.Replace(is.Issued, i, i+1, without(rest, func(span groupSpan) bool { return span.From == span.To })...)
+		rest := []ident.GroupSpan{{From: is.Issued[i].From, To: g}, {From: g + 1, To: is.Issued[i].To}}
+		is.Issued = slices.Replace(is.Issued, i, i+1, without(rest, func(span ident.GroupSpan) bool { return span.From == span.To })...)
 	}
 }
 
 // Deleted reports whether this history has both declared a group and committed its deletion.
 // Nothing else is a reason to erase all of a queue's copies.
 func (s *State) Deleted(g ident.Group) bool { return s.Groups.hasIssued(g) && s.queues.Get(g) == nil }
+
+// DeletedSpans returns the widest spans of Deleted groups that include any of some groups, which are in order.
+func (s *State) DeletedSpans(groups []ident.Group) (spans []ident.GroupSpan) {
+	for _, g := range groups {
+		isCovered := len(spans) > 0 && g < spans[len(spans)-1].To
+		if isCovered || !s.Deleted(g) {
+			continue
+		}
+		i, _ := s.Groups.search(g)
+		issued := s.Groups.Issued[i]
+		below, above := s.queues.neighbours(g)
+		spans = append(spans, ident.GroupSpan{From: max(issued.From, below+1), To: min(issued.To, above)})
+	}
+	return spans
+}
 
 // Forgot reports whether this history has never declared a group. If the group has copies
 // all the same, the entries that declared it were lost.

@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 )
 
@@ -56,6 +57,22 @@ func (o *Ordered[K, V]) Delete(id K) {
 	if len(o.slots) > 2*o.len+16 {
 		o.slots = slices.DeleteFunc(o.slots, func(s slot[K, V]) bool { return s.value == nil })
 	}
+}
+
+// neighbours returns the IDs of the nearest records on either side of an ID that has none.
+// Without such a record they are zero, and the greatest ID.
+func (o *Ordered[K, V]) neighbours(id K) (below, above K) {
+	i, _ := o.search(id)
+	for _, s := range slices.Backward(o.slots[:i]) {
+		if s.value != nil {
+			below = s.id
+			break
+		}
+	}
+	for above := range o.From(id) {
+		return below, above
+	}
+	return below, math.MaxUint64
 }
 
 // From yields the records whose ID is at least the given one, in order.

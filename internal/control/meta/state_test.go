@@ -335,3 +335,24 @@ func BenchmarkSnapshot250000(b *testing.B) {
 		}
 	})
 }
+
+func TestDeletedSpansEndAtLivingQueuesAndAtIDsThatWereNeverIssued(t *testing.T) {
+	f := newFixture(t, 3)
+	var groups []ident.Group
+	for i := range 12 {
+		if i == 9 {
+			f.Groups.NextGroup += 5
+		}
+		groups = append(groups, f.declare(fmt.Sprint("q", i), 1).Group)
+	}
+	for _, g := range slices.Concat(groups[:3], groups[4:6], groups[7:]) {
+		f.ok(DeleteQueue{Group: g})
+	}
+	span := func(first, last int) ident.GroupSpan {
+		return ident.GroupSpan{From: groups[first], To: groups[last] + 1}
+	}
+	got := f.DeletedSpans([]ident.Group{ident.MetaGroup, groups[1], groups[2], groups[3], groups[7], groups[8] + 1, groups[10], groups[11] + 1})
+	if want := []ident.GroupSpan{span(0, 2), span(7, 8), span(9, 11)}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}

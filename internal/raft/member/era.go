@@ -18,6 +18,9 @@ const (
 	recoveryLead = 16 * eraSpread
 )
 
+// FirstEraReplicaMax is the highest replica ID of a group that has had no recovery.
+const FirstEraReplicaMax ident.Replica = eraSpan - 1
+
 // Era returns the era of a term or version. It is zero until a recovery.
 func Era(counter uint64) uint64 { return counter / eraSpan }
 

@@ -90,6 +90,7 @@ type Log struct {
 
 	streams    map[ident.Group]*Stream
 	tombstones map[ident.Group]tombstone
+	merged     []mergedTombstone // in order, and disjoint
 	values     map[string]value
 	drafts     []namedDraft // only if read-only
 
@@ -101,11 +102,6 @@ type Log struct {
 	cache      cache
 
 	ticker *loop.Timer
-}
-
-type tombstone struct {
-	replica ident.Replica
-	at      place
 }
 
 type value struct {
@@ -242,6 +238,3 @@ func (l *Log) Create(g ident.Group, r ident.Replica) *Stream {
 	l.streams[g] = s
 	return s
 }
-
-// Erased returns the highest replica of g ever erased here, or 0.
-func (l *Log) Erased(g ident.Group) ident.Replica { return l.tombstones[g].replica }

@@ -138,6 +138,9 @@ func (p *replay) finish(inUse func(segment uint32) bool) error {
 	l := p.log
 	p.holes = slices.DeleteFunc(p.holes, func(h place) bool { return !inUse(h.segment) })
 	p.lost = len(p.holes) > 0
+	if err := l.readMerged(); err != nil {
+		return err
+	}
 	for _, t := range l.tombstones {
 		l.retain(t.at)
 	}

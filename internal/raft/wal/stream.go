@@ -189,12 +189,6 @@ func (s *Stream) Erase() {
 	s.Forget()
 }
 
-func (l *Log) writeTombstone(g ident.Group, r ident.Replica) place {
-	at := l.replace(l.tombstones[g].at, l.endRecord(l.beginRecord(kindTombstone, g, r)))
-	l.tombstones[g] = tombstone{r, at}
-	return at
-}
-
 // Forget drops the stream without a tombstone, so it can be created again. Until its
 // records are overwritten, a restart may find it.
 func (s *Stream) Forget() {

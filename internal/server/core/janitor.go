@@ -6,9 +6,14 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/steward"
+	"github.com/drover-mq/drover/internal/raft/member"
 )
 
-const tidyPeriod = 100 * time.Millisecond
+const (
+	tidyPeriod = 100 * time.Millisecond
+	// tombstonesMin is how many tombstones are not worth merging.
+	tombstonesMin = 256
+)
 
 // janitor removes what a node no longer needs from its disk.
 type janitor struct {
@@ -17,6 +22,9 @@ type janitor struct {
 	expungedAt uint64
 	expunging  bool
 	storage    *meta.Storage // as last reported
+	// tombstonesLeft is how many the last merge left. The next waits for twice as many, so each costs little.
+	tombstonesLeft int
+	merging        bool
 }
 
 // inventory is what the feed reports about the node.
@@ -54,6 +62,7 @@ func (c *Core) tidy() {
 		return
 	}
 	c.joined.Store(true)
+	c.mergeTombstones()
 	self, _ := c.Self()
 	if self.Departing() && c.bare() && c.expungedAt <= c.Log.Position() && !c.expunging {
 		// An erased copy is only a tombstone. Its bytes are still in the log's files.
@@ -61,4 +70,17 @@ func (c *Core) tidy() {
 		covers := c.Log.Position() + 1
 		c.Log.Expunge(func() { c.expunging, c.expungedAt = false, covers })
 	}
+}
+
+// mergeTombstones keeps deleted queues from leaving something behind for ever. The replica IDs of a recovery are
+// left out. If the metadata ever lost a deletion, a tombstone that high would bar the queue from this node for good.
+func (c *Core) mergeTombstones() {
+	if c.merging || c.Log.Tombstones() < tombstonesMin+2*c.tombstonesLeft {
+		return
+	}
+	c.merging = true
+	c.Feed.DeletedSpans(c.Log.ErasedGroups(), func(deleted []ident.GroupSpan) {
+		c.Log.MergeTombstones(deleted, member.FirstEraReplicaMax)
+		c.merging, c.tombstonesLeft = false, c.Log.Tombstones()
+	})
 }

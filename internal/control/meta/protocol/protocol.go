@@ -167,6 +167,7 @@ const (
 	Census                    // Usage, the asker's own: []meta.Usage, all others'
 	Routing                   // Routing: meta.RoutingPart
 	CheckSeal                 // Group, Version, the term of the seal: bool
+	Deleted                   // Groups, in order: []ident.GroupSpan
 )
 
 // Request is a command or a question. Its ID grows within a run of the sender.
@@ -182,6 +183,7 @@ type Request struct {
 	Selection meta.Selection    `cbor:"9,keyasint,omitzero"`
 	Usage     []meta.Usage      `cbor:"12,keyasint,omitempty"`
 	Routing   meta.RoutingQuery `cbor:"13,keyasint,omitzero"`
+	Groups    []ident.Group     `cbor:"15,keyasint,omitempty"`
 
 	AllowSharedRacks bool `cbor:"14,keyasint,omitempty"`
 }

@@ -185,6 +185,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [old-policy-drops-messages](bug-old-policy-drops-messages.md) | After the metadata had lost entries, a limit that had been lifted came back and dropped confirmed messages |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, was down, its other targets got nothing either |
 | [ordinary-dead-letters-quarantined](bug-ordinary-dead-letters-quarantined.md) | The dead letters of an ordinary delayed broadcast were quarantined |
+| [overtaken-behind-a-full-window](bug-overtaken-behind-a-full-window.md) | A consumer that reconnected elsewhere got later messages before those that it had held, if its old node was publishing fast |
 | [passing-read-errors](bug-passing-read-errors.md) | A read error that passed made nodes destroy sound logs |
 | [passwords-guessed-quickly](bug-passwords-guessed-quickly.md) | Behind a load balancer, an administrator's password could be guessed at thousands of tries a second |
 | [pause-deletes-queue](bug-pause-deletes-queue.md) | A pause of 8 s of its consumer's node deleted an auto-delete queue, with its messages |

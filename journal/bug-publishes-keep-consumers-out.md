@@ -18,7 +18,7 @@ which is small under [overload](overload.md). With steady publishing one always 
 ## Fix
 
 - An answer waits only for the commands that give something back, such as a requeue or a cancel, and only for those made before the probe came.
-- If such a command is behind waiting publishes, and the session has made no progress for a second, those are sent beyond the account.
+- If such a command is behind waiting publishes, and the session has made no progress for a second, those are sent beyond the account and the window.
 
 Sending the command ahead of the publishes was rejected. A client may publish a message again and then reject the first, and that order must hold.
 
@@ -29,4 +29,4 @@ Sending the command ahead of the publishes was rejected. A client may publish a 
 
 ## Cost
 
-A node may exceed its sending account by one session's window, 8 MiB, once a second.
+A node may exceed its sending account by one session's window, 8 MiB, once a second. So a consumer that has both many publishes and a cancel behind it waits about a second for each 8 MiB of them.

@@ -179,3 +179,27 @@ func TestNewConsumerDoesNotOvertakeAReleaseBehindWaitingPublishes(t *testing.T) 
 	w.await("a delivery", 5*time.Second, c.has(1))
 	want(t, c, "[0*]")
 }
+
+// The same, but the publishes fill the session's window.
+func TestNewConsumerDoesNotOvertakeAReleaseBehindAFullWindow(t *testing.T) {
+	w, old := holding(t, queue.Settings{})
+	w.slowness = 50 * ms
+	new(publisher).send(w.nodes[3], 300, 64<<10)
+	old.Release(queue.Requeue)
+	c := w.nodes[4].consume(session.ConsumeOptions{Prefetch: 3}, false)
+	w.await("delivery", 5*time.Second, c.has(3))
+	want(t, c, "[0* 1* 2]")
+}
+
+// That window cannot empty before the barrier opens, and the barrier waits for the Cancel.
+func TestAConsumerIsNotKeptOutByAFullWindowBehindIt(t *testing.T) {
+	w, old := holding(t, queue.Settings{})
+	w.nodes[4].consume(session.ConsumeOptions{Prefetch: 1}, false)
+	w.RunFor(20 * ms)
+	c := w.nodes[3].consume(session.ConsumeOptions{}, true)
+	var p publisher
+	p.send(w.nodes[3], 300, 64<<10)
+	old.Cancel(nil)
+	w.await("the confirms", 3*time.Second, p.answered)
+	want(t, []any{c.began, c.ended, errors.Join(p.answers...)}, "[true <nil> <nil>]")
+}

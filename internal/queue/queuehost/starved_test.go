@@ -31,6 +31,8 @@ type starvation struct {
 	publisher
 	readers []*slowReader
 	over    bool
+	// delayedUntil is when the last of its delays ends.
+	delayedUntil time.Duration
 }
 
 func newStarvation(t *testing.T, seed uint64) *starvation {
@@ -54,7 +56,9 @@ func (s *starvation) delay() time.Duration {
 		return ms
 	}
 	usual := []time.Duration{ms, ms, 30 * ms, 30 * ms, 300 * ms, 3 * time.Second}[s.Rand().IntN(6)]
-	return time.Duration(s.Rand().ExpFloat64() * float64(usual))
+	d := time.Duration(s.Rand().ExpFloat64() * float64(usual))
+	s.delayedUntil = max(s.delayedUntil, s.Now()+d)
+	return d
 }
 
 func (s *starvation) starve(n *node) {
@@ -96,7 +100,7 @@ func (s *starvation) end() {
 	for _, n := range s.nodes {
 		n.loop.Resume()
 	}
-	s.RunFor(20 * time.Second) // What was delayed has come by then.
+	s.RunFor(max(s.delayedUntil-s.Now(), 0) + 20*time.Second) // Leases and pauses that have grown end by then.
 }
 
 func (s *starvation) expectFlow() {

@@ -23,21 +23,22 @@ func (s *session) answerProbe(probe uint64) {
 }
 
 func (s *session) oweAnswer(probe uint64) {
-	if s.answerWaits() { // The older answer is kept, or a client that keeps giving back would put it off for ever.
+	// An older answer is kept, or a client that keeps giving back would put it off for ever.
+	if s.answerWaits() && !s.canSend() {
 		s.overdrawIfStuck()
 		return
 	}
 	s.submitSettlements()
-	s.owed.Answer, s.vouchedThrough = probe, s.lastReturn
+	s.owed.Answer, s.vouchedThrough, s.overdrafts = probe, s.lastReturn, 0
 	s.flushSoon()
 }
 
-// answerWaits reports whether the answer that is owed vouches for a command which is behind a message that waits for its turn.
+// answerWaits reports whether the answer that is owed vouches for a command which has yet to be sent.
 func (s *session) answerWaits() bool {
-	return s.owed.Answer != 0 && s.sending.Waiting() && s.nextNumber() <= s.vouchedThrough
+	return s.owed.Answer != 0 && s.sent < s.pending.len && s.nextNumber() <= s.vouchedThrough
 }
 
-// overdrawIfStuck pays for the messages that keep the answer waiting, if the session has made no progress. The account may
+// overdrawIfStuck sends more of what keeps the answer waiting, if the session has made no progress. Its window or the account may
 // be spent on messages that are behind a barrier, and so wait for that answer. A node overdraws by one window a second at most.
 func (s *session) overdrawIfStuck() {
 	c, now := s.client, s.client.loop.Now()
@@ -49,6 +50,7 @@ func (s *session) overdrawIfStuck() {
 		bytes += s.costBytes(s.pending.at(i))
 	}
 	c.overdrewAt = now
+	s.overdrafts++
 	s.sending.overdraw(bytes)
 	s.sendingGranted()
 }

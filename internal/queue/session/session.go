@@ -80,6 +80,8 @@ type session struct {
 	// lastReturn is at least the number of the last command that gives something back, and
 	// vouchedThrough what it was when owed.Answer was asked for.
 	lastReturn, vouchedThrough uint64
+	// overdrafts counts the further windows that it may send for the sake of that answer.
+	overdrafts int
 
 	hold               hold
 	lease              lease
@@ -171,7 +173,11 @@ func (s *session) owedNow() protocol.Request {
 }
 
 func (s *session) canSend() bool {
-	return s.sent < s.pending.len && s.sent < windowCommands && s.sentBytes < windowBytes && !s.sending.Waiting()
+	windows := 1
+	if s.answerWaits() {
+		windows += s.overdrafts
+	}
+	return s.sent < s.pending.len && s.sent < windows*windowCommands && s.sentBytes < windows*windowBytes && !s.sending.Waiting()
 }
 
 func (s *session) sendRequest() {

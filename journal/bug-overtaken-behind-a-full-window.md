@@ -1,0 +1,26 @@
+# A consumer that reconnected elsewhere got later messages before those that it had held, if its old node was publishing fast.
+
+Status: fixed
+
+## How it showed
+
+In simulated time, a node had 19 MiB of publishes waiting for a queue when one of its consumers closed with two unacked messages. The consumer started again on another node, and got the third message first.
+
+## Cause
+
+A new consumer waits until each gateway has answered a probe, and that answer vouches for all that the gateway's clients have given back.
+A session whose window of 8 MiB was full answered at once, although its `Release` was still behind the publishes.
+
+## Fix
+
+The answer waits until such a command has been sent. If the window cannot empty because it is itself behind the barrier, the session [sends beyond it](bug-publishes-keep-consumers-out.md).
+
+A leader keeps at most 64 MiB of a queue's waiting commands. Beyond that it still takes a gateway's answer without them, since the barrier could otherwise never open.
+
+## Test
+
+`queuehost`: `TestNewConsumerDoesNotOvertakeAReleaseBehindAFullWindow`. `TestAConsumerIsNotKeptOutByAFullWindowBehindIt` guards against a deadlock.
+
+## Cost
+
+A new consumer can wait for the publishes that another node had taken before the old one closed.

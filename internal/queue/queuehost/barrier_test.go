@@ -203,3 +203,20 @@ func TestAConsumerIsNotKeptOutByAFullWindowBehindIt(t *testing.T) {
 	w.await("the confirms", 3*time.Second, p.answered)
 	want(t, []any{c.began, c.ended, errors.Join(p.answers...)}, "[true <nil> <nil>]")
 }
+
+// The leader has so much waiting that it drops the Release.
+func TestNewConsumerDoesNotOvertakeAReleaseThatTheLeaderHadNoRoomFor(t *testing.T) {
+	w, old := holding(t, queue.Settings{})
+	w.slowness = 2 * time.Second
+	w.nodes[3].loop.Pause()
+	old.Release(queue.Requeue)
+	c := w.nodes[4].consume(session.ConsumeOptions{Prefetch: 3}, false)
+	w.RunFor(20 * ms)
+	for _, i := range []int{0, 1, 2, 5} {
+		new(publisher).send(w.nodes[i], 1, waitingBytesMax/3+1)
+	}
+	w.await("a full leader", 300*ms, func() bool { return w.leader.machine.leader.waitingBytes >= waitingBytesMax })
+	w.nodes[3].loop.Resume()
+	w.await("delivery", 25*time.Second, c.has(3))
+	want(t, c, "[0* 1* 2]")
+}

@@ -43,6 +43,8 @@ type fate struct {
 
 	// probed and answered are readings of Host.probes.
 	probed, answered uint64
+	// vouched is the last command that any answer has vouched for.
+	vouched uint64
 
 	// held are commands behind the barrier, until the other gateways have
 	// answered a probe of at least heldFor.

@@ -131,7 +131,9 @@ func (l *leader) request(gateway ident.Node, epoch queue.Epoch, req *protocol.Re
 		k.owed, k.toldVersion = true, 0
 	}
 	l.noteSeen(k, req)
-	if l.accept(k, req, commands) && req.Answer > k.answered && req.Answer <= k.probed {
+	k.vouched = max(k.vouched, req.Vouched)
+	l.accept(k, req, commands)
+	if k.accepted >= req.Vouched && req.Answer > k.answered && req.Answer <= k.probed {
 		k.answered, k.unseenBytes = req.Answer, 0
 	}
 	l.mark(k)
@@ -144,21 +146,22 @@ func (l *leader) noteSeen(k *link, req *protocol.Request) {
 	}
 }
 
-// accept sends the commands that are new towards the log. It reports whether
-// the leader now has all that the gateway has sent.
-func (l *leader) accept(k *link, req *protocol.Request, commands []byte) bool {
+// accept sends the commands that are new towards the log.
+func (l *leader) accept(k *link, req *protocol.Request, commands []byte) {
 	k.accepted = max(k.accepted, l.session(k.gateway, k.epoch).Applied)
-	if l.waitingBytes >= waitingBytesMax {
-		return req.Count == 0 // A gateway that has more must not hold up the barrier.
+	// What waits may all be behind the barrier, and so cannot make room for what the barrier needs.
+	barrierNeedsIt := len(l.barrier) > 0 && k.accepted < k.vouched
+	if l.waitingBytes >= waitingBytesMax && !barrierNeedsIt {
+		return
 	}
 	if req.First > k.accepted+1 {
 		k.resend, k.owed = req.Round, true
-		return false
+		return
 	}
 	b, ok := scan(commands, req.Count, k.accepted+1-req.First)
 	if !ok || b.count == 0 {
 		k.owed = k.owed || req.Count > 0
-		return ok
+		return
 	}
 	l.admit(k, &b)
 	if !b.urgent {
@@ -172,7 +175,6 @@ func (l *leader) accept(k *link, req *protocol.Request, commands []byte) bool {
 	} else {
 		l.add(op, b.urgent)
 	}
-	return true
 }
 
 // batch is the new part of a request.

@@ -206,6 +206,9 @@ func (s *session) sendRequest() {
 	if !s.canSend() { // An answer vouches for the commands before it, so it goes last.
 		owed := s.owedNow()
 		req.Answer, req.Hello, req.Rewind = owed.Answer, owed.Hello, owed.Rewind
+		if req.Answer != 0 {
+			req.Vouched = min(s.vouchedThrough, s.nextNumber()-1)
+		}
 		s.owed = protocol.Request{Answer: s.owed.Answer - owed.Answer}
 	}
 	if req != (protocol.Request{First: req.First}) {

@@ -68,8 +68,9 @@ type Request struct {
 	Heard uint64
 	// Seen is the number of the last delivery that it accepted.
 	Seen uint64
-	// Answer repeats an Update.Probe, after all the commands that were waiting.
-	Answer uint64
+	// Answer repeats an Update.Probe. It counts once the leader has the commands through Vouched,
+	// which include all that the gateway's clients had given back when the probe came.
+	Answer, Vouched uint64
 	// Term is the greatest in which the gateway has heard a leader, if any.
 	Term uint64
 	// SentAt is a reading of the gateway's clock, in which Update.LeaseEnd is given.
@@ -87,7 +88,7 @@ type Request struct {
 
 // Append encodes q.
 func (q *Request) Append(b []byte) []byte {
-	for _, v := range [...]uint64{q.First, q.Count, q.Round, q.Heard, q.Seen, q.Answer, q.Term, uint64(q.SentAt)} {
+	for _, v := range [...]uint64{q.First, q.Count, q.Round, q.Heard, q.Seen, q.Answer, q.Vouched, q.Term, uint64(q.SentAt)} {
 		b = wire.Uint(b, v)
 	}
 	return wire.Bool(wire.Bool(wire.Bool(wire.Bool(b, q.Hello), q.Doubt), q.Rewind), q.Paused)
@@ -96,7 +97,7 @@ func (q *Request) Append(b []byte) []byte {
 // ReadRequest decodes what Append wrote.
 func ReadRequest(r *wire.Reader) Request {
 	return Request{
-		r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), time.Duration(r.Uint()),
+		r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), time.Duration(r.Uint()),
 		r.Bool(), r.Bool(), r.Bool(), r.Bool(),
 	}
 }

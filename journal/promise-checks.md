@@ -65,7 +65,7 @@ The act is unchanged, and was not played again.
 
 ## Runs of some acts
 
-These were made while the acts for P61, P69, P70 and P71 to P99 were being written, or to look again at one finding.
+These were made while the acts for P61, P69, P70 and P71 to P100 were being written, or to look again at one finding.
 
 | commit | seed | acts | broken | notes |
 |---|---|---|---|---|
@@ -88,6 +88,8 @@ These were made while the acts for P61, P69, P70 and P71 to P99 were being writt
 | 08a04fb | 204, 205 | `attended` `changes-combined`; `deep-combined` | none | |
 | 098fc17 | 206, 208 | `storm-combined` `storm-large`; `growing` | none | |
 | 098fc17 | 207 | `flaky` `flaky-combined` | wrongly P96 | One message was dropped [as RabbitMQ drops it](test-changes.md#two-faults-of-the-promise-check). |
+| 7f1db28 | 210 | `temporary` `died-later` | P31 P100 | These acts keep three bugs that [the audit of limits](limits-audit.md) found. |
+| f97ff81 | 210 | `temporary` | none | |
 
 Seed 101 showed these bugs: a recovery of the metadata erased 200 of 200 messages; dead letters went with their source; a delete ran after its connection had ended;
 a return was dropped when its channel closed; queues expired under a frozen consumer, and during a restart; and revoked users logged in beyond a cut.

@@ -481,7 +481,7 @@ before a node whose consumer is still connected, so it required [the bug](bug-if
 | `erased` excuses a drained node's file if it lies in a set-aside folder, status counts exactly the folders that are on the disk and names the 32 that it can, and the folder holds only copies that `recover` gave up on that node | The list has always made that exception to P5, and the rule did not. In the new act `salvage-stays`, three drained nodes kept 101 such folders, all reported, and the old rule called P5 broken. Any other file still breaks it, and so does a folder that is unreported, or whose copy nobody gave up. Each of those is planted. Acts without `recover` have no excuse at all. |
 | Of two `recover` commands at once, one or the other must report each queue as recovered within the same minute | The first had to exit with 0, which it does only if it recovers every queue itself. With seed 86206 the second, begun 0.1 s later, recovered 41 of 49, and the first was rightly refused those. Each command must now also exit with 0 exactly if it has recovered all. The timing, the third command and the probes are unchanged. |
 
-The same change adds acts and the rows P96 to P99, and lets a run take 25 minutes and not 20 for them. It touches older rules only for queues with the new traits `spills` and `spilled`, and for a hashed message that is also delayed, which no older act has.
+The same change adds acts and the rows P96 to P100, and lets a run take 25 minutes and not 20 for them. It touches older rules only for queues with the new traits `spills` and `spilled`, and for a hashed message that is also delayed, which no older act has.
 These faults of the new acts were mended before they were committed:
 
 | seed | seemed broken | what was wrong |

@@ -527,3 +527,58 @@ def attacks(s, seconds=15):
         s.mend()
         s.any().http(f"/api/vhosts/{kind}", "DELETE", timeout=60)
         s.rest()
+
+
+@act("temporary", load=0.1)
+def temporary(s):
+    """A node is frozen or cut off, and lives on. Its non-durable queue is asked for meanwhile, and its client owns an exclusive one."""
+    s.boot(3, 3)
+    s.declare(["other"], single=True)
+    for fault, seconds in ("pause", 5), ("isolate", 5), ("pause", 14), ("isolate", 13):
+        node, plain, own = s.any(), f"plain-{fault}{seconds}", f"own-{fault}{seconds}"
+        connection = s.connect(node)
+        channel = connection.channel()
+        channel.confirm_delivery()
+        for queue in plain, own:
+            channel.queue_declare(queue, exclusive=queue == own)
+            channel.basic_publish("", queue, b"kept")
+        time.sleep(3)
+        inflict(s, fault, node)
+        s.order("ask", group="asking", queue=plain, settle="count", node=s.any(node).name, limit=40)
+        time.sleep(seconds)
+        s.mend()
+        s.order("await", group="asking", limit=40)
+        time.sleep(6)
+
+        def length(channel, queue):
+            try:
+                return channel.queue_declare(queue, passive=True).method.message_count
+            except pika.exceptions.ChannelClosedByBroker as e:
+                return f"refused with {e.reply_code}"
+            except pika.exceptions.AMQPConnectionError:
+                return "its connection has ended"
+
+        s.expect("temporary", f"the length of an exclusive queue after a {fault} of {seconds} s", length(channel, own), 1, "its connection has ended")
+        with s.connect(s.any()) as other:
+            s.expect("temporary", f"the length of a non-durable queue after a {fault} of {seconds} s", length(other.channel(), plain), 1)
+        with contextlib.suppress(pika.exceptions.AMQPError):
+            connection.close()
+        s.rest()
+
+
+@act("died-later", load=0.2)
+def died_later(s):
+    """One of a queue's nodes loses power, and another dies while it is down. The first boots on its own disk."""
+    s.boot(7, 7)
+    s.fill(s.declare(names(40), single=True), 5)
+    for _ in range(3):
+        first, second = [s.lab.node(n) for n in s.r.sample(s.rest()["queues"][s.r.choice(s.streams)]["voters"], 2)]
+        s.kill(first, how="power")
+        time.sleep(6)
+        s.fill(s.streams, 5)
+        time.sleep(2)
+        s.kill(second, how="power")
+        time.sleep(2)
+        s.start(first)
+        s.probe("resumes", s.streams, limit=45)
+    s.rest()

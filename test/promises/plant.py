@@ -433,7 +433,8 @@ def plant_answer(rule, act):
 
 
 for place in [("delay-due", "exchanges"), ("delay-hidden", "exchanges"), ("hash-minimal", "exchanges"), ("migrate-ends", "migrate-out"), ("migrate-dry-run", "migrate-in"),
-              ("roll", "roll"), ("roll-stops", "roll"), ("import", "back-up"), ("memory", "attacks"), ("sick-disk", "sick-disks"), ("after-recovery", "after-recovery")]:
+              ("roll", "roll"), ("roll-stops", "roll"), ("import", "back-up"), ("memory", "attacks"), ("sick-disk", "sick-disks"), ("after-recovery", "after-recovery"),
+              ("temporary", "temporary")]:
     plant_answer(*place)
 
 

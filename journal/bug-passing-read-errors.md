@@ -17,17 +17,25 @@ Cold files were not affected: an unreadable block is only ever overwritten with 
 All four now wait, and try again. A start waits only if a segment cannot be opened, or if the error hides records that no catalog names. Errors of networked storage, such as ESTALE, count as the device's too.
 
 Bad sectors never pass, and must not stop a node for good. So unreadable blocks are still taken for damage if there are at most 64, the file's start or end can be read, the device writes and reads back a new file,
-and the same blocks then fail again. An error that passes, and yet looks like that, costs what rot in those blocks would. We tried to keep such a file in a set-aside directory, but then an ordinary repair left files for an operator.
+and the same blocks fail again. At first that took no time, so an error of a few blocks that passed in seconds still cut off or zeroed them, on every node of a shared store at once. Now two more things hold:
+
+- The same blocks must have failed for 30 s. A shorter error costs nothing.
+- The log then goes on in a copy of the file, and sets the file itself aside. So does a copy that is set aside without a record that could not be read. A longer error needs a salvage, and destroys nothing.
+
+Both apply only where the blocks would be overwritten or dropped. The ordinary repair of a catalogued entry does not wait, and leaves no files.
 
 ## Test
 
 `TestErrorsThatPassDuringAStartCostNothing`, `TestACopyIsKeptIfItsCheckpointCannotBeReadDuringAStart`, `TestARunningLogDoesNotReplaceAFileThatItCannotRead`, `TestAStreamIsNotSetAsideWithoutTheRecordsOfAnUnreadableFile` and `TestOnlyAFewUnreadableBlocksAreTakenForBadSectors`.
+For a few blocks: `TestAFewBlocksThatFailOnEveryDiskForAFewSecondsCostNothing`, `TestAStartWaitsForAFewUnreadableBlocksAndThenKeepsTheirFile`, `TestARunningLogWaitsForAFewUnreadableBlocksAndThenKeepsTheirFile`
+and `TestAStreamIsSetAsideWithTheFileOfARecordThatCannotBeRead`.
 
 ## Cost
 
 A node whose newest segment stays unreadable does not start, and a running one stalls. Its peers treat it as down. [The runbook](../docs/runbooks/sick-disk.md#a-failing-or-slow-disk) says how to end that.
+Bad sectors at the very end of the log delay a start by 30 s, and leave a file for an operator to delete.
 
 ## Attack
 
 An independent check reran the four scenes on real processes, and had every copy's cold files fail for a minute (`TestErrorsThatPassOnEveryCopysColdFilesCostNothing`). Nothing was lost.
-By reading, a mark that cannot be read puts the disk in doubt, and an anchor that cannot be read counts as none. It found no way to tell a passing error of a few blocks from bad sectors.
+By reading, a mark that cannot be read puts the disk in doubt, and an anchor that cannot be read counts as none.

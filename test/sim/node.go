@@ -17,6 +17,7 @@ import (
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
 	"github.com/drover-mq/drover/internal/net/transport"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
+	"github.com/drover-mq/drover/internal/raft/wal"
 	"github.com/drover-mq/drover/internal/server/core"
 )
 
@@ -35,6 +36,8 @@ type node struct {
 	startedAt         time.Duration // of the latest run
 	// asideUnsynced says that a power cut may bring back the log that was last set aside.
 	asideUnsynced bool
+	// suspicion is what its attempts to start have seen of unreadable blocks, since one last succeeded.
+	suspicion wal.Suspicion
 	// older says that its binary knows only the first cluster version: see upgrade.go.
 	older bool
 	ailments
@@ -108,7 +111,7 @@ func (c *cluster) start(n *node) {
 	config := c.configOf(n)
 	config.Observe = func(g *multiraft.Replica, m multiraft.Machine) multiraft.Machine { return c.watch(n, g, m) }
 	config.OnStart = func() {
-		p.started, p.port.Receiver, n.asideUnsynced = true, p.Mesh, false
+		p.started, p.port.Receiver, n.asideUnsynced, n.suspicion = true, p.Mesh, false, wal.Suspicion{}
 		c.identify(n)
 	}
 	config.OnFatal = func(err error) { c.After(0, func() { c.exit(n, p, err) }) }
@@ -129,7 +132,7 @@ func (c *cluster) configOf(n *node) core.Config {
 			}
 		}
 	}
-	config.Memory = c.memory(n)
+	config.Memory, config.Suspicion = c.memory(n), &n.suspicion
 	if n.older {
 		config.Versions = olderBinary
 	}

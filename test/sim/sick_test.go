@@ -48,5 +48,28 @@ func TestOneSoundCopyOfEachMessageIsEnough(t *testing.T) {
 	})
 }
 
+// All the disks are on one shared store. The nodes die before their catalogs list the last batch.
+func TestAFewBlocksThatFailOnEveryDiskForAFewSecondsCostNothing(t *testing.T) {
+	stage(t, 3, 3, 3, func(s scene) {
+		s.confirm(s.queue, s.nodes[0], 1, time.Second)
+		s.pass(3 * time.Millisecond)
+		for _, n := range s.nodes {
+			s.kill(n)
+			n.identity.damaged = true
+			for _, spot := range n.disk.Find([]byte(bodyMark)) {
+				n.disk.Inflict(memdisk.BadSectors, spot, 1, s.rand)
+			}
+		}
+		for _, n := range s.nodes {
+			s.start(n)
+		}
+		s.pass(10 * time.Second)
+		for _, n := range s.nodes {
+			n.disk.ClearBadSectors()
+		}
+		s.newConsumer(s.queue).start()
+	})
+}
+
 // Two nodes passed the metadata back and forth 20,000 times, so that neither learned why it need not.
 func TestTheMetadataIsNotHandedBackAndForth(t *testing.T) { runSeeds(t, Sick, []uint64{20281905}) }

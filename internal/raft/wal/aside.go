@@ -6,13 +6,14 @@ import (
 	"io"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/loop"
 )
 
 // A set-aside directory is a log like any other, which OpenReadOnly can read.
-// It is either a node's whole former log, or one stream that was exported.
+// It is a node's whole former log, one stream that was exported, or one file with bad sectors.
 
 const (
 	asidePrefix = "set-aside-"
@@ -30,8 +31,10 @@ type Aside struct {
 	Reason string
 }
 
-func newAsideName(l loop.Loop) string {
-	return fmt.Sprintf("%s%s-%08x", asidePrefix, l.Wall().UTC().Format("20060102-150405"), l.Rand().Uint32())
+func newAsideName(l loop.Loop) string { return asideName(l.Wall(), l.Rand().Uint32()) }
+
+func asideName(now time.Time, random uint32) string {
+	return fmt.Sprintf("%s%s-%08x", asidePrefix, now.UTC().Format("20060102-150405"), random)
 }
 
 // SetAside moves a log that is not open out of the way. The next Open starts an

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/drover-mq/drover/internal/base/disk"
 )
@@ -12,7 +13,7 @@ const exportBatchBytes = 1 << 20
 
 // SetAside copies all that the stream retains now into a new set-aside
 // directory, off the loop, and passes done its name once it is durable. Records
-// that are damaged are left out, but it fails while a whole file cannot be read. The stream
+// that are damaged are left out. If the device fails to read one, its whole file is set aside too. The stream
 // itself is unchanged, and may be erased at any time; a caller that wants the copy first waits for done.
 func (s *Stream) SetAside(reason string, done func(name string, err error)) {
 	s.log.setAside(slices.Concat([]place{s.checkpointAt, s.stateAt}, s.held.places, s.entries), reason, done)
@@ -26,7 +27,7 @@ func (l *Log) setAside(places []place, reason string, done func(name string, err
 		}
 	}
 	name := newAsideName(l.loop)
-	e := &export{fs: l.fs, dir: exportPrefix + name, salt: l.newSalt(), segmentBytes: l.options.SegmentBytes}
+	e := &export{fs: l.fs, dir: exportPrefix + name, salt: l.newSalt(), segmentBytes: l.options.SegmentBytes, now: l.loop.Wall()}
 	var err error
 	l.readOffLoop(list, func() { err = e.run(list, name, reason) }, func() {
 		if err != nil {
@@ -52,6 +53,7 @@ type export struct {
 	dir          string
 	salt         uint64
 	segmentBytes int
+	now          time.Time
 
 	segment *segment
 	data    []byte // the next batch, with room for its header
@@ -77,6 +79,9 @@ func (e *export) copy(list []wanted) error {
 		w.readAlone()
 		if w.raw == nil && isDeviceError(w.fault) {
 			if err := w.segment.checkReadable(); err != nil {
+				return err
+			}
+			if err := w.segment.setFileAside(e.now); err != nil {
 				return err
 			}
 		}

@@ -49,6 +49,9 @@ type Options struct {
 	// Identified says whether a log that has lost records is still worth opening.
 	// If it is set and says no, Open changes nothing and returns ErrCorrupt.
 	Identified func(*Log) bool
+	// Suspicion, if set, has Open fail for a while before it takes unreadable blocks for bad sectors.
+	// The caller passes the same one to each attempt.
+	Suspicion *Suspicion
 	// OnFault is told of each failure of the disk, and of damage as it is found.
 	// The log carries on. It may be called during Open.
 	OnFault func(error)

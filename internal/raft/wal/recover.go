@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path"
 	"slices"
 	"strconv"
@@ -180,10 +181,51 @@ func (r *recovery) readSegment(s *segment) error {
 	if r.log.loop == nil || !slices.ContainsFunc(r.replay.holes[holesBefore:], isHidden) {
 		return nil
 	}
-	if err := s.confirmBadSectors(u, len(r.buffer), r.log.probe); err != nil {
+	if err = s.confirmBadSectors(u, len(r.buffer), r.log.probe, r.log.options.Suspicion, r.log.loop.Wall()); err == nil {
+		r.readListedAgain(s, u)
+		err = r.goOnInCopy(s)
+	}
+	if err != nil {
 		return errUnreadable(s, err)
 	}
 	return nil
+}
+
+// readListedAgain reads by itself each catalogued record that touches an unreadable block, as the running log would.
+func (r *recovery) readListedAgain(s *segment, u unread) {
+	file, _ := s.readCatalog()
+	catalog := parseCatalog(file, s.salt)
+	for _, offset := range slices.Sorted(maps.Keys(catalog)) {
+		batch, _ := catalog.summary(offset)
+		offset += batchHeaderBytes
+		for _, known := range batch.records {
+			if end := offset + known.size; end <= len(r.buffer) && u.overlaps(offset, end) {
+				_ = insistOnRead(s.read, r.buffer[offset:end], offset) // What is not delivered fails its checksum.
+			}
+			offset += known.size
+		}
+	}
+}
+
+// goOnInCopy sets a segment's file aside, and replaces it by what could be read of it.
+func (r *recovery) goOnInCopy(s *segment) error {
+	l := r.log
+	other := newSegment(l.fs, l.dir, 0, l.newSalt())
+	if i := slices.IndexFunc(r.leftover, func(spare *segment) bool { return spare.fileBytes == len(r.buffer) }); i >= 0 {
+		other, r.leftover = r.leftover[i], slices.Delete(r.leftover, i, i+1) // The disk may be full.
+		l.noteGrowth(-other.fileBytes)
+	}
+	err := other.fill(r.buffer, len(r.buffer))
+	if err == nil {
+		err = s.setFileAside(l.loop.Wall())
+	}
+	if err == nil {
+		err = s.takeFileOf(other)
+	}
+	if err != nil {
+		return errors.Join(err, other.remove())
+	}
+	return l.syncNames()
 }
 
 func errUnreadable(s *segment, cause error) error {

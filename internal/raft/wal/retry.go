@@ -29,6 +29,8 @@ type retry struct {
 	failures int
 	full     bool // the last was for lack of room
 	timer    *loop.Timer
+	// suspicion belongs to the attempt that is under way, if there is one.
+	suspicion Suspicion
 }
 
 func (l *Log) writeFailed() {
@@ -51,7 +53,7 @@ func (l *Log) writeAgain() {
 	if elsewhere {
 		l.giveSpare(other)
 	}
-	moved := false
+	moved, now := false, l.loop.Wall()
 	var readFault error
 	l.loop.Go(func() {
 		var err error
@@ -59,7 +61,7 @@ func (l *Log) writeAgain() {
 		case makeRoom:
 			err = cmp.Or(other.remove(), b.write())
 		case elsewhere:
-			readFault, err = b.writeTo(other, size)
+			readFault, err = b.writeTo(other, size, &l.retry.suspicion, now)
 			if moved = err == nil; moved {
 				err = b.segment.checkName()
 			}
@@ -88,7 +90,7 @@ func (l *Log) writeAgain() {
 // has none, and makes it the file of its own. What precedes the batch is copied,
 // and what cannot be read of that is damaged in the copy, for the reason in fault.
 // It blocks. If it fails, the other file is deleted.
-func (b *batch) writeTo(other *segment, size int) (fault, err error) {
+func (b *batch) writeTo(other *segment, size int, earlier *Suspicion, now time.Time) (fault, err error) {
 	s := b.segment
 	start := make([]byte, b.offset, b.offset+len(b.data))
 	var u unread
@@ -99,15 +101,15 @@ func (b *batch) writeTo(other *segment, size int) (fault, err error) {
 	b.seal()
 	err = other.fill(append(start, b.data...), size)
 	if err == nil && u.cause != nil {
-		err = s.confirmBadSectors(u, b.offset, other.readBack)
+		if err = s.confirmBadSectors(u, b.offset, other.readBack, earlier, now); err == nil {
+			err = s.setFileAside(now)
+		}
 	}
 	if err == nil {
-		err = s.fs.Rename(other.name, s.path(segmentSuffix))
+		err = s.takeFileOf(other)
 	}
 	if err != nil {
 		return fault, errors.Join(err, other.remove())
 	}
-	s.name = s.path(segmentSuffix)
-	_ = s.setFile(other.file) // The old file has no name any more.
 	return fault, nil
 }

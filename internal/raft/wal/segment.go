@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/drover-mq/drover/internal/base/disk"
 )
@@ -46,6 +47,8 @@ type segment struct {
 	file     disk.File
 	fileLock sync.RWMutex
 	catalog  catalog
+	// isAside says that the file is also in a set-aside directory, and so must never be recycled.
+	isAside atomic.Bool
 
 	// The rest belongs to the loop.
 

@@ -3,7 +3,10 @@ package wal
 import (
 	"errors"
 	"io"
+	"io/fs"
+	"path"
 	"slices"
+	"time"
 
 	"github.com/drover-mq/drover/internal/base/disk"
 )
@@ -13,11 +16,39 @@ import (
 // start and while it runs.
 //
 // Bad sectors never pass, and must not stop a node for good. They show in that they are few,
-// the device works, the rest of the file can be read, and the same blocks fail again. Only
-// then does the log take those blocks for damage.
+// the device works, the rest of the file can be read, and the same blocks go on failing. Only
+// then does the log take those blocks for damage. That may still be wrong, so it goes on in a
+// copy of the file, and sets the file itself aside.
 
-// badBlocksMax is far less than the part of a volume that one server of a shared store holds.
-const badBlocksMax = 64
+const (
+	// badBlocksMax is far less than the part of a volume that one server of a shared store holds.
+	badBlocksMax = 64
+	// badBlocksAfter is how long they must have failed. It only spares an operator the salvage.
+	badBlocksAfter = 30 * time.Second
+)
+
+// Suspicion remembers since when blocks have been unreadable. Its zero value is ready for use.
+type Suspicion struct{ segments map[uint32]suspected }
+
+type suspected struct {
+	blocks []int
+	since  time.Time
+}
+
+// hasLasted notes that some blocks fail now, and reports whether just those have done so for long enough.
+// A nil Suspicion has no patience.
+func (s *Suspicion) hasLasted(segment uint32, blocks []int, now time.Time) bool {
+	if s == nil {
+		return true
+	}
+	if s.segments == nil {
+		s.segments = map[uint32]suspected{}
+	}
+	if known := s.segments[segment]; !slices.Equal(known.blocks, blocks) || now.Before(known.since) {
+		s.segments[segment] = suspected{blocks, now}
+	}
+	return now.Sub(s.segments[segment].since) >= badBlocksAfter
+}
 
 // unread is what the device failed to deliver of a file. It is zero if that is nothing.
 type unread struct {
@@ -50,7 +81,7 @@ func (s *segment) checkReadable() error {
 
 // confirmBadSectors fails unless u is bad sectors, among the first so many bytes of the segment's
 // file. probe checks that the device works. It blocks.
-func (s *segment) confirmBadSectors(u unread, bytes int, probe func() error) error {
+func (s *segment) confirmBadSectors(u unread, bytes int, probe func() error, earlier *Suspicion, now time.Time) error {
 	if len(u.blocks) > badBlocksMax {
 		return u.cause
 	}
@@ -60,9 +91,48 @@ func (s *segment) confirmBadSectors(u unread, bytes int, probe func() error) err
 	if err := probe(); err != nil {
 		return err
 	}
-	if again, _ := readAround(make([]byte, bytes), s.read); !slices.Equal(again.blocks, u.blocks) {
+	if again, _ := readAround(make([]byte, bytes), s.read); !slices.Equal(again.blocks, u.blocks) || !earlier.hasLasted(s.number, u.blocks, now) {
 		return u.cause
 	}
+	return nil
+}
+
+// setFileAside gives the segment's file a second name, in a new set-aside directory, unless it has
+// one or has no name at all. Nothing that it holds may be overwritten afterwards. It blocks.
+func (s *segment) setFileAside(now time.Time) error {
+	if s.isAside.Load() {
+		return nil
+	}
+	file, name := s.path(segmentSuffix), asideName(now, uint32(s.salt>>20))
+	dir := exportPrefix + name
+	err := s.fs.Mkdir(dir)
+	if err != nil {
+		return err
+	}
+	if err = s.fs.Link(file, path.Join(dir, path.Base(file))); errors.Is(err, fs.ErrNotExist) {
+		return removeDirectory(s.fs, dir)
+	} else if err == nil {
+		err = writeReason(s.fs, dir, "a file of the log, of which some blocks could not be read")
+	}
+	if err == nil {
+		err = s.fs.Rename(dir, name)
+	}
+	if err != nil {
+		return errors.Join(err, removeDirectory(s.fs, dir))
+	}
+	err = s.fs.SyncDir(".")
+	s.isAside.Store(err == nil)
+	return err
+}
+
+// takeFileOf replaces the segment's file by a copy, which another segment has. It blocks.
+func (s *segment) takeFileOf(other *segment) error {
+	if err := s.fs.Rename(other.name, s.path(segmentSuffix)); err != nil {
+		return err
+	}
+	s.name = s.path(segmentSuffix)
+	_ = s.setFile(other.file) // The old file has no name in the log any more.
+	s.isAside.Store(false)
 	return nil
 }
 

@@ -3,6 +3,8 @@ package wal
 import (
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -120,4 +122,87 @@ func TestOnlyAFewUnreadableBlocksAreTakenForBadSectors(t *testing.T) {
 			t.Errorf("with %d blocks unreadable, the start gave %v", blocks, err)
 		}
 	}
+}
+
+// hide has the block in which some text begins fail every read.
+func (r *rig) hide(text string) {
+	r.disk.Inflict(memdisk.BadSectors, r.disk.Find([]byte(text))[0], 1, nil)
+}
+
+// expectAside lets the errors pass, and requires some text to be left in a set-aside directory.
+func (r *rig) expectAside(text string) {
+	r.t.Helper()
+	r.disk.ClearBadSectors()
+	r.disk.Crash(r.world.Rand())
+	if !slices.ContainsFunc(r.disk.Find([]byte(text)), func(s memdisk.Spot) bool { return strings.HasPrefix(s.Name, asidePrefix) }) {
+		r.t.Fatalf("%q was sound, and has been destroyed", text)
+	}
+}
+
+func TestAStartWaitsForAFewUnreadableBlocksAndThenKeepsTheirFile(t *testing.T) {
+	for _, lasts := range []time.Duration{badBlocksAfter / 2, 2 * badBlocksAfter} {
+		r := newRig(t, 1, Options{SegmentBytes: 24 << 10, OnFault: tolerate, Suspicion: new(Suspicion)})
+		_, indexes := r.spread()
+		r.loop.Kill()
+		r.hide("entry 11")
+		var err error
+		for end := r.world.Now() + lasts; r.world.Now() < end; r.world.RunFor(time.Second) {
+			r.loop = r.world.NewLoop()
+			if r.log, err = Open(r.disk, r.loop, r.options); err == nil {
+				break
+			}
+		}
+		if lasts < badBlocksAfter {
+			r.disk.ClearBadSectors()
+			r.expectWhole(indexes)
+		} else if err != nil {
+			t.Fatalf("bad sectors have stopped the node for good: %v", err)
+		} else {
+			r.churn(found(r.log, 9), 20)
+			r.expectAside("entry 11")
+		}
+	}
+}
+
+func TestARunningLogWaitsForAFewUnreadableBlocksAndThenKeepsTheirFile(t *testing.T) {
+	for _, lasts := range []time.Duration{badBlocksAfter / 2, 2 * badBlocksAfter} {
+		r := newRig(t, 1, Options{OnFault: tolerate})
+		s, indexes := r.spread()
+		r.hide("entry 5")
+		failing := r.log.head().file
+		r.disk.Intercept(func(op memdisk.Op, name string) error {
+			if head := r.log.head(); op == memdisk.OpWrite && name == head.name && head.file == failing {
+				return syscall.EIO
+			}
+			return nil
+		})
+		indexes = append(indexes, commit(s, []byte("waits")))
+		r.log.Sync(func() {})
+		if r.world.RunFor(lasts); lasts < badBlocksAfter {
+			r.disk.ClearBadSectors()
+			r.disk.Intercept(nil)
+			r.sync()
+			r.expectWhole(indexes)
+		} else {
+			r.sync()
+			r.expectAside("entry 5")
+		}
+	}
+}
+
+func TestAStreamIsSetAsideWithTheFileOfARecordThatCannotBeRead(t *testing.T) {
+	r := newRig(t, 1, Options{SegmentBytes: 24 << 10, OnFault: tolerate})
+	s, _ := r.spread()
+	r.settle()
+	r.hide("entry 5")
+	r.await(func(done func()) {
+		s.SetAside("a test", func(_ string, err error) {
+			if done(); err != nil {
+				t.Error(err)
+			}
+		})
+	})
+	s.Erase()
+	r.churn(found(r.log, 9), 20)
+	r.expectAside("entry 5")
 }

@@ -299,7 +299,7 @@ func (l *Log) written() {
 	l.flight, l.flightStart, l.lastStart = batch{}, 0, l.flightStart
 	l.closed = slices.Delete(l.closed, 0, 1)
 	l.durable, l.durablePosition = b.number, b.position
-	l.waitingSince, l.retry.failures = 0, 0
+	l.waitingSince, l.retry.failures, l.retry.suspicion = 0, 0, Suspicion{}
 	b.segment.syncedBytes = b.offset + len(b.data)
 	l.cataloguer.add(b.segment, b.offset, b.data)
 	if b.next != nil {
@@ -355,7 +355,7 @@ func (l *Log) writeRemainder() error {
 		}
 		err := b.write()
 		if b.segment.file == nil || errors.Is(err, fs.ErrNotExist) { // At most the open file is left of the segment.
-			_, err = b.writeTo(newSegment(l.fs, l.dir, b.segment.number, l.newSalt()), l.options.SegmentBytes)
+			_, err = b.writeTo(newSegment(l.fs, l.dir, b.segment.number, l.newSalt()), l.options.SegmentBytes, nil, l.loop.Wall())
 			err = cmp.Or(err, l.syncNames())
 		}
 		if err != nil {

@@ -75,6 +75,8 @@ type Config struct {
 	SpillAfter              time.Duration
 	FileBlocks, ChunkBlocks int
 
+	// Suspicion is as in wal.Options. It lasts from one attempt to start until the next.
+	Suspicion *wal.Suspicion
 	// Memory and Anchor, if set, keep the marks that tell a restart from a disk that went back in time.
 	Memory trust.Memory
 	Anchor trust.Anchor
@@ -138,7 +140,7 @@ func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) 
 	diagnosis := scrub.NewDiagnosis(l, cfg.Log)
 	var c *Core
 	log, err := wal.Open(fs, l, wal.Options{
-		SegmentBytes: cfg.SegmentBytes, CacheBytes: cfg.CacheBytes, Ride: ride, Latency: cfg.Latency,
+		SegmentBytes: cfg.SegmentBytes, CacheBytes: cfg.CacheBytes, Ride: ride, Latency: cfg.Latency, Suspicion: cfg.Suspicion,
 		OnFault:    diagnosis.Fault,
 		OnDamage:   func(s *wal.Stream) { c.holesFound(s.Group()) },
 		Identified: func(log *wal.Log) bool { return peer.HasIdentity(log) },

@@ -86,8 +86,9 @@ func Serve(ctx context.Context, cfg Config) error {
 	}
 	go paceCollector(ctx)
 	addPollerProcessor()
+	suspicion := new(wal.Suspicion)
 	for {
-		n := &node{config: cfg, loop: loop.NewReal(), started: make(chan struct{}), hangUps: hangUps}
+		n := &node{suspicion: suspicion, config: cfg, loop: loop.NewReal(), started: make(chan struct{}), hangUps: hangUps}
 		n.loop.Latency = &n.latency
 		l, fs := instrument(ctx, n.loop, disk.OS(cfg.DataDir), cfg.DataDir)
 		err := n.run(ctx, l, fs)
@@ -129,6 +130,8 @@ type node struct {
 	clientsDesk *clientsDesk // used on the loop
 	browseDesk  *browseDesk  // likewise
 
+	suspicion *wal.Suspicion // shared with the earlier attempts to start
+
 	config  Config
 	loop    *loop.Real
 	core    *core.Core
@@ -160,7 +163,7 @@ func (n *node) run(ctx context.Context, l loop.Loop, fs disk.FS) (err error) {
 	n.core, err = core.Open(l, fs, network{n}, core.Config{
 		Name: cfg.Name, Rack: cfg.Rack, Addr: cfg.Advertise, Seeds: cfg.Join, Release: admin.Version(),
 		RepairAfter: cfg.RepairAfter, Memory: memory, Anchor: openAnchorDir(cmp.Or(cfg.AnchorDir, defaultAnchorDir()), cfg.DataDir, cfg.Log),
-		TrustDisk:  cfg.TrustDisks,
+		TrustDisk: cfg.TrustDisks, Suspicion: n.suspicion,
 		Neighbours: cfg.Neighbours, MovesMax: cfg.MovesMax, ScrubRate: cfg.ScrubRate, Log: cfg.Log,
 		Plan: core.PlanMemory(cfg.MemoryBytes), CacheBytes: core.CacheBytesFor(cfg.MessageBytes),
 		Clients: n.clients, Latency: &n.latency, OnStart: func() { close(n.started) }, OnFatal: fail,

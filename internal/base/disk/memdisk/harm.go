@@ -103,6 +103,13 @@ func (d *Disk) Inflict(h Harm, at Spot, length int, r *rand.Rand) {
 	}
 }
 
+// ClearBadSectors lets them all be read again, as when a fault of shared storage has passed.
+func (d *Disk) ClearBadSectors() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.root.eachFile(".", func(_ string, f *node) { f.bad = nil })
+}
+
 // Corrupt flips one bit at AnySpot, and returns that file's name.
 func (d *Disk) Corrupt(r *rand.Rand) (name string) {
 	spot := d.AnySpot(r)

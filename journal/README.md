@@ -122,6 +122,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [aliveness-test-ignores-permissions](bug-aliveness-test-ignores-permissions.md) | A `monitoring` user could make a queue in another's vhost with `aliveness-test` |
 | [bindings-lost-in-silence](bug-bindings-lost-in-silence.md) | Status did not say that queues had been taken back without their bindings, although messages for them were being dropped |
 | [blackout-waits-for-long-dead-nodes](bug-blackout-waits-for-long-dead-nodes.md) | After a blackout, a queue waited for a node that had died long before, although two of its three copies were back |
+| [catalog-synced-late](bug-catalog-synced-late.md) | On a nearly idle node, a bad sector and a power cut could cost records that were up to 10 s old |
 | [commands-outlast-their-timeouts](bug-commands-outlast-their-timeouts.md) | `init` hung at a frozen node, `drain --timeout` overran, and a starting node ignored SIGTERM |
 | [confirm-order](bug-confirm-order.md) | On one channel, a queue's messages were confirmed in another order than its consumers got them |
 | [confirms-into-a-forgotten-queue](bug-confirms-into-a-forgotten-queue.md) | After `drover recover --metadata`, messages were confirmed into `NAME.recovered-N` |

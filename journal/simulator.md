@@ -102,4 +102,7 @@ and each find cost us the hour-long soak. Run it first.
 
 `TestOneSoundCopyOfEachMessageIsEnough` plays 30 seeds. An independent check played 1,500, and 11 did not come to rest, because some message was damaged on all three copies. At c0b141e 4 did not.
 The scene makes a few bytes unreadable, but a start reads in blocks of 4 KiB, as real disks fail. So it can lose a neighbouring message that the scene meant to spare.
-With a start that reads around bad sectors byte by byte, as a trial, all 1,500 passed. Neither the product nor the test was changed. Any change of code may bring such a seed among the 30.
+With a start that reads around bad sectors byte by byte, as a trial, all 1,500 passed.
+
+That was only half of the cause. In each seed that we traced, a power cut had also torn the catalog, which would have named the neighbour, 3 to 5 s after it was written.
+That is [mended](bug-catalog-synced-late.md), and the test is unchanged.

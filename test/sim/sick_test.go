@@ -55,7 +55,7 @@ func TestAFewBlocksThatFailOnEveryDiskForAFewSecondsCostNothing(t *testing.T) {
 		s.pass(3 * time.Millisecond)
 		for _, n := range s.nodes {
 			s.kill(n)
-			n.identity.damaged = true
+			n.identity.damaged, n.identity.rotten = true, true
 			for _, spot := range n.disk.Find([]byte(bodyMark)) {
 				n.disk.Inflict(memdisk.BadSectors, spot, 1, s.rand)
 			}

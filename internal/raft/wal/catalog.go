@@ -27,8 +27,8 @@ import (
 
 const (
 	// Summaries are gathered into one write, for catalogDelay after a pause and for up to
-	// catalogDelayMax while the log stays busy. Until then, and after a power loss for up to
-	// catalogSyncPeriod, a batch has only its own identity checksums.
+	// catalogDelayMax while the log stays busy. They are synced after a tick or two, or after
+	// catalogSyncPeriod while it stays busy. Until then a batch may have only its own identity checksums.
 	catalogDelay      = 10 * time.Millisecond
 	catalogDelayMax   = 250 * time.Millisecond
 	catalogSyncPeriod = 10 * time.Second
@@ -271,11 +271,17 @@ func (c *cataloguer) flushSoon() {
 	}
 }
 
-func (c *cataloguer) syncDue() bool { return c.log.loop.Now()-c.syncedAt >= catalogSyncPeriod }
+func (c *cataloguer) syncDue() bool {
+	now := c.log.loop.Now()
+	if isBusy := c.delay == catalogDelayMax && now-c.flushedAt < tickPeriod; isBusy {
+		return now-c.syncedAt >= catalogSyncPeriod
+	}
+	return now-c.syncedAt >= tickPeriod
+}
 
-// tick syncs the catalog of a log that has fallen quiet.
+// tick syncs the catalog if no write is about to.
 func (c *cataloguer) tick() {
-	if len(c.pending) == 0 && c.log.loop.Now()-c.flushedAt >= tickPeriod {
+	if len(c.pending) == 0 && c.syncDue() {
 		c.flush()
 	}
 }

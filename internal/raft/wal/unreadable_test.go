@@ -206,3 +206,22 @@ func TestAStreamIsSetAsideWithTheFileOfARecordThatCannotBeRead(t *testing.T) {
 	r.churn(found(r.log, 9), 20)
 	r.expectAside("entry 5")
 }
+
+// A write now and then must not put off the catalog's sync, as a busy log does.
+func TestABadSectorAndAPowerCutCostNoRecordThatIsThreeSecondsOld(t *testing.T) {
+	for seed := range uint64(10) {
+		r := newRig(t, seed, Options{OnFault: tolerate})
+		s := found(r.log, 1)
+		commit(s, body("old", 2*blockBytes))
+		for range 4 {
+			r.sync()
+			r.world.RunFor(750 * time.Millisecond)
+			commit(s, body("later", blockBytes))
+		}
+		r.sync()
+		r.hide("old")
+		if r.powerCycle(); r.log.LostRecords() {
+			t.Fatalf("seed %d: records are lost", seed)
+		}
+	}
+}

@@ -122,6 +122,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [aliveness-test-ignores-permissions](bug-aliveness-test-ignores-permissions.md) | A `monitoring` user could make a queue in another's vhost with `aliveness-test` |
 | [bindings-lost-in-silence](bug-bindings-lost-in-silence.md) | Status did not say that queues had been taken back without their bindings, although messages for them were being dropped |
 | [blackout-waits-for-long-dead-nodes](bug-blackout-waits-for-long-dead-nodes.md) | After a blackout, a queue waited for a node that had died long before, although two of its three copies were back |
+| [backlog-grows-on-disk](bug-backlog-grows-on-disk.md) | An accepted drain never ended, because a backlog doubled on disk while its messages did not |
 | [catalog-synced-late](bug-catalog-synced-late.md) | On a nearly idle node, a bad sector and a power cut could cost records that were up to 10 s old |
 | [commands-outlast-their-timeouts](bug-commands-outlast-their-timeouts.md) | `init` hung at a frozen node, `drain --timeout` overran, and a starting node ignored SIGTERM |
 | [confirm-order](bug-confirm-order.md) | On one channel, a queue's messages were confirmed in another order than its consumers got them |
@@ -220,6 +221,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [scrub-behind-a-busy-queue](bug-scrub-behind-a-busy-queue.md) | A busy queue stopped the scrub, so damage to other queues was never found |
 | [secret-guessed-offline](bug-secret-guessed-offline.md) | Any stranger could test guesses of the cluster secret offline |
 | [set-aside-files-hidden-or-deleted](bug-set-aside-files-hidden-or-deleted.md) | Files that were kept for salvage were not listed on a removed node, and `scale-down.sh` deleted them |
+| [shared-racks-name-no-cause](bug-shared-racks-name-no-cause.md) | Queues stayed on two racks beside a node of the third, and status did not say that it lacked room |
 | [sick-disk-runbook-deletes-messages](bug-sick-disk-runbook-deletes-messages.md) | The runbook for a sick disk had the operator delete confirmed messages |
 | [single-active-handover](bug-single-active-handover.md) | When a single active consumer closed, its successor got messages 11 to 20 and then 1 to 10 |
 | [small-letters-stall-a-vhost](bug-small-letters-stall-a-vhost.md) | In a vhost that small messages had filled to its `max-stored-bytes`, those that had to die twice stopped until the limit was raised |

@@ -154,8 +154,8 @@ That is 14,804 seeds, and none lost a message or gave a wrong answer.
 
 - **M.** The simulator did not know that a node now [waits for a log file that it cannot read](bug-passing-read-errors.md). Both nodes did as documented, and no message was lost. [The simulator is changed](test-changes.md#the-simulator-and-log-files-that-cannot-be-read), and both pass with that change alone.
 - **I, again.** The drain was accepted though it would leave four disks 89 to 92% full. One reached its alarm, and status names the lack of room. The metadata was given 71 placements as alarms came and went.
-  The seed also fails without [the planner's last fix](bug-move-begun-again-and-again.md). Not changed.
-- **N, open in the simulator.** The only node of the third rack had 471 KiB free, which is above its alarm but within the margin that moves keep. So queues stayed on two racks, which the simulator's check of racks does not excuse.
+  The seed also fails without [the planner's last fix](bug-move-begun-again-and-again.md). One queue had nearly doubled on disk, which is [since mended](bug-backlog-grows-on-disk.md).
+- **N, [since mended](bug-shared-racks-name-no-cause.md).** The only node of the third rack had 471 KiB free, which is above its alarm but within the margin that moves keep. So queues stayed on two racks, which the simulator's check of racks does not excuse.
 
 A variant of Ambush, which is not in the tree, mostly drained running nodes, struck more members at each step, and gave half of the queues five copies. Two of its 3,400 seeds failed. One was M.
 The other ran out of time as the last of 1,000 letters passed through a queue of length two. Its first 200 seeds were run before it was mended: 32 failed, by its own redeclares, or, as far as we looked, for want of a fifth node.

@@ -524,3 +524,13 @@ These follow [the fix](bug-steps-between-sizes.md), and have yet to be checked b
 | `TestEveryState` allows fewer changes than single steps would need, and `TestMoves` expects a regrouping in three cases | More are still refused. The three old sequences were the bug. |
 | `TestEveryStateWithReserves` and `TestMajoritiesMeetWithinAConfigAndAcrossAChange` no longer use `CalledUp` | That way of counting is gone. A leader that is a reserve must now also go on with the voters alone, and the second test also visits every regrouping. |
 | The planted bug "one reserve without the other" | It has the same effect, in the new words of `Majority`. |
+## The simulator's operator, and nodes without room
+
+No independent check has read these yet.
+
+| change | reason |
+|---|---|
+| The operator also deletes the set-aside files of a node on which `shared_racks` asks for room | It did so only for a node past its alarm. It still acts only on what status prints, and only in a run that gave cause to set files aside. No check has changed. |
+| The audit of bodies passes over messages in the state `replaced` | Salvage now also reads what a snapshot replaced. The audit counts exactly what it counted before. |
+| The simulator's nodes wait 30 s for a few unreadable blocks, as real ones now do | It follows [the fix](bug-passing-read-errors.md). No limit or check has changed. |
+| The salvage in `core`'s tests first has the copies set aside what a snapshot replaced | It follows the command, and fails if a copy cannot. |

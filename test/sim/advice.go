@@ -23,12 +23,17 @@ const (
 	adviceStands = 10 * time.Second
 )
 
-var proceedCommand = regexp.MustCompile("`drover proceed-without ([^`]+)`")
+var (
+	proceedCommand = regexp.MustCompile("`drover proceed-without ([^`]+)`")
+	roomAdvice     = regexp.MustCompile("Make room for them on (.+)")
+)
 
 // operator is what the operator remembers.
 type operator struct {
 	// advised says when each message was first and last read, without a break.
 	advised map[string][2]time.Duration
+	// crowded are the nodes on which status last asked for room.
+	crowded []string
 }
 
 // readStatus asks one node. If that cannot reach the metadata, it reads the node's own warnings.
@@ -59,6 +64,9 @@ func (c *cluster) readStatus() {
 func (c *cluster) readWarnings(n *node, warnings []health.Warning) {
 	for _, w := range warnings {
 		c.readAdvice(n, w.Message)
+		if names := roomAdvice.FindStringSubmatch(w.Message); names != nil {
+			c.crowded = strings.Split(names[1], ", ")
+		}
 	}
 }
 

@@ -80,8 +80,8 @@ func (c *cluster) operate() {
 }
 
 // lookAfter does, after the heal, the few things that are the operator's to do:
-// it ends maintenance, retires machines that were scrapped together, deletes what retired or full nodes have set aside, and sees that
-// there are machines enough for three copies.
+// it ends maintenance, retires machines that were scrapped together, deletes what retired or full nodes have set aside,
+// and those on which status asks for room, and sees that there are machines enough for three copies.
 func (c *cluster) lookAfter() {
 	working := c.where(func(n *node) bool { return !n.scrapped && !c.departing(n) })
 	if len(working) < 3 {
@@ -95,7 +95,7 @@ func (c *cluster) lookAfter() {
 		if m, joined := c.record(n); n.scrapped && joined && !c.nameless(n) && !m.Unwanted() && len(c.where(func(n *node) bool { return n.scrapped })) > 1 {
 			c.order(meta.Drain{Selection: named(n)})
 		}
-		if n.running() && (c.departing(n) || n.DiskFull()) && c.mayHaveSetAside() {
+		if n.running() && (c.departing(n) || n.DiskFull() || slices.Contains(c.crowded, n.claim)) && c.mayHaveSetAside() {
 			c.deleteSetAside(n)
 		}
 	}

@@ -47,9 +47,10 @@ type planner struct {
 	plannedAt time.Duration
 	// imbalancedSince has the imbalances that the last plan left.
 	imbalancedSince map[placement.Imbalance]time.Duration
-	// homeless and awaitingRoom, which are never altered, and missingBytes are from the last plan.
+	// homeless and awaitingRoom, which are never altered, missingBytes and crowded are from the last plan.
 	homeless, awaitingRoom map[ident.Group]bool
 	missingBytes           int64
+	crowded                []ident.Node
 }
 
 // balanceDue reports whether to even out now. Placement avoids changing groups
@@ -155,7 +156,7 @@ func (p *planner) plan() {
 		}
 		commands = encodePlan(made.changes, balanced, placementsMax)
 	}, func() {
-		p.homeless, p.awaitingRoom, p.missingBytes = made.homeless, made.awaitingRoom, made.MissingBytes
+		p.homeless, p.awaitingRoom, p.missingBytes, p.crowded = made.homeless, made.awaitingRoom, made.MissingBytes, made.Crowded
 		p.noteImbalances(made.Imbalances)
 		if len(made.changes) > 0 {
 			p.log.Info("planned moves", "groups", len(made.changes), "cause", cause(p.needed, o, made))

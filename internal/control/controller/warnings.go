@@ -112,7 +112,7 @@ func (in *inspector) checkWarnings() {
 	w.Set(health.RepairHeld, in.roster.repairHeld(), "%d of %d nodes are down, so none is replaced automatically", in.roster.vanished, in.roster.expected)
 	// With a single rack the operator has not asked for rack safety.
 	w.Set(health.SharedRacks, in.tracker.sharingRacks > 0 && len(racks) > 1,
-		"queues that have a majority of their copies in one rack, and would stop if it failed: %d", in.tracker.sharingRacks)
+		"queues that have a majority of their copies in one rack, and would stop if it failed: %d%s", in.tracker.sharingRacks, in.adviceOnRacks())
 	in.warnOfFewVoters()
 	in.warnOfWrecks()
 	readmitted := in.state.ReadmittedSince(in.loop.Wall().Add(-bindingsWarningLasts))
@@ -123,6 +123,20 @@ func (in *inspector) checkWarnings() {
 	w.Set(health.Quarantine, len(quarantining) > 0,
 		"vhosts with dead letters that could not be passed on, in the queue %s: %s", meta.QuarantineQueue, firstFew(quarantining))
 	w.Set(health.ClockSkew, len(skewed) > 0, "clocks that differ from the cluster's, so that recorded times are wrong: %s", firstFew(skewed))
+}
+
+// adviceOnRacks names the nodes whose lack of room keeps copies in one rack. They need not have reached their alarm.
+func (in *inspector) adviceOnRacks() string {
+	var names []string
+	for _, id := range in.planner.crowded {
+		if n := in.roster.nodes[id]; n != nil {
+			names = append(names, n.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return ". Make room for them on " + firstFew(names)
 }
 
 // warnOfFewVoters is silent while the voters are growing, since status then says that it waits.

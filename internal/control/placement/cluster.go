@@ -55,6 +55,7 @@ type node struct {
 	perByte       float64 // the fullness that one byte adds
 	tolerance     float64 // how much fuller than the cluster it may be
 	load          float64
+	crowded       bool // as in Result
 }
 
 func (n *node) excess() float64 { return float64(n.copies) - n.share }

@@ -155,6 +155,8 @@ type Result struct {
 	MissingBytes int64
 	// Waiting are the queues with a copy that room is being made for. A later plan moves it.
 	Waiting []ident.Group
+	// Crowded are the nodes that would give some queue another rack, if they had room for it.
+	Crowded []ident.Node
 	// Imbalances are those that remain once the moves are done.
 	Imbalances []Imbalance
 	// UsedBytes is what each node's disk will hold once the moves are done.
@@ -209,6 +211,9 @@ func (c *cluster) plan(o Options) Result {
 	}
 	for i := range c.nodes {
 		r.UsedBytes[c.nodes[i].ID] = c.nodes[i].OtherBytes + c.nodes[i].bytes
+		if c.nodes[i].crowded {
+			r.Crowded = append(r.Crowded, c.nodes[i].ID)
+		}
 	}
 	return r
 }

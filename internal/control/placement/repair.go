@@ -208,10 +208,19 @@ func (c *cluster) spreadOverRacks() {
 			}
 			to := c.choose(q, others)
 			if to == none || c.inRack(&others, c.nodes[to].rack) >= crowding {
-				break // The other racks lack room.
+				c.noteCrowded(q, &others, crowding)
+				break
 			}
 			c.replace(q, from, to)
 		}
+	}
+}
+
+// noteCrowded marks the nodes that share their rack with fewer of q's other members, and so must lack room.
+func (c *cluster) noteCrowded(q *queue, others *set, crowding int) {
+	for _, i := range c.open {
+		n := &c.nodes[i]
+		n.crowded = n.crowded || c.inRack(others, n.rack) < crowding && !q.members.has(i)
 	}
 }
 

@@ -30,6 +30,11 @@ const (
 	// once for a moment, which must fit on a disk that is nearly full. And a page is loaded
 	// whole, which must not bring most of a shallow backlog back into memory.
 	spillShare = 16
+	// A page is padded to a whole block. So that a backlog does not grow on disk while a trickle replaces it,
+	// its next page waits for one part in paddedShare of it, or for paddedBytes, or for paddedMessages.
+	paddedShare    = 32
+	paddedBytes    = 8 * cold.BlockBytes
+	paddedMessages = 1024
 	// spillMessagesMax bounds the work of applying one Spill.
 	spillMessagesMax = 8192
 
@@ -98,7 +103,9 @@ func (l *leader) spillIfDue(id queue.LineID, line *queue.LineStats) {
 	}
 	count, messageBytes := int64(line.End-from), max(line.TailBytes/int64(line.End-line.TailFrom), 1)
 	bytes := count * messageBytes
-	if bytes < o.SpillBytes && count < spillMessages {
+	isFew := bytes < o.SpillBytes && count < spillMessages
+	wastesRoom := bytes < min(int64(line.Middle.Len())/paddedShare, paddedBytes) && count < paddedMessages
+	if isFew || wastesRoom {
 		return
 	}
 	if p.mark <= from { // All that was there at the last look has gone in time.

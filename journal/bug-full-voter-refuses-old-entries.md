@@ -1,6 +1,6 @@
-# A queue cannot be consumed while one voter is gone and the other's disk is completely full
+# A queue could not be consumed while one voter was gone and the other's disk was completely full
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -13,13 +13,18 @@ So nothing commits, not even an ack. It takes a dead voter, a disk with no free 
 
 ## Fix
 
-None yet. Making room on the full disk ends it, and so does the return of the absent voter, or `drover recover`.
-Left to try: once the absent voter is waived, let the full one take those entries as holes. That leaves bodies on one disk, so it needs the model first.
+The leader now names the absent voter in `copies_waiting`, as it does beside a voter with no room to fill. After `drover proceed-without` it sends those entries without their data, and the full voter stores them as holes.
+To Raft that is a follower whose disk has damaged an entry that it acknowledged, so no rule of it has changed. The follower stops there, says that it has no room for the entry, and takes a checkpoint in its place.
+
+It takes a waiver because the leader cannot tell whether those entries were committed. If they were not, it would confirm messages that one disk alone has.
+Making room on the full disk still ends the wait too, and so does the return of the absent voter.
+
+If the leader dies after the follower has stopped and before it has stored that commit, the queue waits for room as before. That is by reading.
 
 ## Test
 
-`TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries`, which is expected to fail.
+`TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries`, whose operator [now does what status says](test-changes.md#the-simulators-operator-and-nodes-without-room).
 
 ## Cost
 
-None.
+Appends, the log's entries and the fetcher's requests have new formats. After the waiver, the messages in those entries are on one disk until there is room.

@@ -534,3 +534,4 @@ No independent check has read these yet.
 | The audit of bodies passes over messages in the state `replaced` | Salvage now also reads what a snapshot replaced. The audit counts exactly what it counted before. |
 | The simulator's nodes wait 30 s for a few unreadable blocks, as real ones now do | It follows [the fix](bug-passing-read-errors.md). No limit or check has changed. |
 | The salvage in `core`'s tests first has the copies set aside what a snapshot replaced | It follows the command, and fails if a copy cannot. |
+| `TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries` is no longer expected to fail, and has an operator | Its faults, limit and assertion are the same. The operator runs the waiver that status prints, since [no safe fix does without one](bug-full-voter-refuses-old-entries.md). |

@@ -14,7 +14,6 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/server/core"
-	"github.com/drover-mq/drover/test/known"
 	"github.com/drover-mq/drover/test/lab/history"
 )
 
@@ -234,8 +233,8 @@ func TestAQueueWhoseOnlyOtherVoterHasNoRoomToFillIsConsumedAfterAWaiver(t *testi
 }
 
 // The leader cannot withdraw entries of an earlier term, since the voter that is gone may have committed them.
+// The operator knows only what status prints, and that the third machine will never return.
 func TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries(t *testing.T) {
-	known.Bug(t, "full-voter-refuses-old-entries", "the backlog is consumed")
 	stageOnSmallDisks(t, 3, func(s scene) {
 		s.hoard(s.queue, 1<<20)
 		backlog := len(s.queue.Publishes)
@@ -254,6 +253,7 @@ func TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries(t *testin
 		s.start(leader)
 		s.pass(5 * time.Second)
 		s.consume(s.queue, leader)
+		s.lookAfter()
 		s.await("the backlog is consumed", time.Minute, func() bool { return s.queue.fates[backlog-1].acked })
 		undo()
 	})

@@ -54,11 +54,13 @@ type request struct {
 	entries []rejoin.EntryID
 	// blocking is the entry at which the sender has stopped, or zero.
 	blocking rejoin.EntryID
+	// noRoom says that its log could not take that entry, so that only a checkpoint will get it past.
+	noRoom bool
 }
 
 func (q request) encode() []byte {
 	b := wire.Bool(wire.Uint(wire.Uint(q.header.append(kindRequest), q.blocks.From), q.blocks.To), q.check)
-	b = wire.Count(wire.Uint(q.blocking.Append(b), q.applied), len(q.entries))
+	b = wire.Count(wire.Uint(wire.Bool(q.blocking.Append(b), q.noRoom), q.applied), len(q.entries))
 	for _, e := range q.entries {
 		b = e.Append(b)
 	}
@@ -67,7 +69,7 @@ func (q request) encode() []byte {
 
 func readRequest(in *wire.Reader) request {
 	q := request{header: readHeader(in), blocks: cold.Extent{From: in.Uint(), To: in.Uint()}, check: in.Bool()}
-	q.blocking, q.applied = rejoin.ReadEntryID(in), in.Uint()
+	q.blocking, q.noRoom, q.applied = rejoin.ReadEntryID(in), in.Bool(), in.Uint()
 	for range min(in.Count(), requestEntriesMax) {
 		q.entries = append(q.entries, rejoin.ReadEntryID(in))
 	}

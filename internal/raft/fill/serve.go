@@ -82,6 +82,8 @@ func serveEntries(r *multiraft.Replica, q request, a *answer, reply func()) {
 		}
 	} else if a.verdict == absent {
 		a.config = r.Config()
+	} else if q.noRoom && q.blocking.Index <= r.Applied() {
+		r.ShedLog()
 	}
 	held := slices.DeleteFunc(q.entries, func(e rejoin.EntryID) bool { return !has(r, e, q) })
 	indexes := make([]uint64, len(held))

@@ -47,6 +47,8 @@ type task struct {
 	open        cold.Set
 	busy        int
 	entriesOpen bool
+	// refused is the first entry of the last answer that the log had no room for, or zero.
+	refused uint64
 }
 
 // round is what the members have said since the task last began to ask them.
@@ -246,6 +248,7 @@ func (t *task) nextEntries(sources []*source) *asked {
 		}
 		if len(q.entries) > 0 {
 			q.applied, q.blocking, t.entriesOpen = t.replica.Applied(), t.blocking(), true
+			q.noRoom = q.blocking.Index != 0 && t.refused == q.blocking.Index
 			return q
 		}
 	}
@@ -336,8 +339,11 @@ func (t *task) storeEntries(entries []raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
+	t.refused = 0
 	for _, e := range entries {
-		if t.replica.Affords(e) && t.service.log.Room().KeepsUp(0, len(e.Data)) && t.replica.Fill(e) {
+		if !t.replica.Affords(e) {
+			t.refused = cmp.Or(t.refused, e.Index)
+		} else if t.service.log.Room().KeepsUp(0, len(e.Data)) && t.replica.Fill(e) {
 			t.advanced()
 		}
 	}

@@ -105,6 +105,12 @@ func (r *Replica) DropDeadHoles() {
 	r.touch()
 }
 
+// ShedLog asks for a checkpoint that keeps no log for followers.
+func (r *Replica) ShedLog() {
+	r.shedding, r.checkpointSoon = true, true
+	r.touch()
+}
+
 // Discard drops the log of a copy that AwaitsRepair, from an uncommitted entry on.
 func (r *Replica) Discard(from uint64) { r.stream.Discard(from) }
 

@@ -47,7 +47,8 @@ type leaderState struct {
 	// forks are where the log leaves each era before that of this term.
 	forks forks
 
-	waived []ident.Node // see waive
+	waived    []ident.Node // see waive
+	withholds bool         // see withhold
 
 	transferee ident.Replica
 	handoverAt time.Duration
@@ -209,9 +210,11 @@ func (l *leaderState) round() {
 		l.forgetMatches()
 		return
 	}
-	if allWaived := l.reviewWaivers(); allWaived {
+	if allWaived := l.reviewWaivers(); allWaived && l.awaitsFilling() {
 		l.standInNewEra()
 		return
+	} else if allWaived {
+		l.withholds = true
 	}
 	if l.mustWithdraw() {
 		l.withdraw()
@@ -405,6 +408,7 @@ func (l *leaderState) admitAppend(m *raftpb.Message) bool {
 	case len(m.Entries) == 0 && !l.prompt && f.caughtUp && f.Replica != l.transferee:
 		return false // It would carry only the commit index.
 	}
+	l.withhold(f, m)
 	m.Commit = min(m.Commit, l.commit())
 	f.told = max(f.told, min(m.Commit, m.Index+uint64(len(m.Entries))))
 	return true

@@ -10,6 +10,7 @@ import (
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/raft/multiraft/rawnode"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
+	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
 // kind is the type of a message between replicas.
@@ -180,7 +181,7 @@ func (r *Replica) transmit(e envelope, m *raftpb.Message) {
 	b = wire.Count(b, len(m.Entries))
 	for i := range m.Entries {
 		entry := &m.Entries[i]
-		b = wire.Bool(wire.Uint(b, entry.Term), entry.Type != raftpb.EntryNormal)
+		b = append(wire.Uint(b, entry.Term), byte(entry.Type))
 		b = h.attach(b, entry.Data)
 	}
 	h.sendAtEase(e, b, flags&flagUnhurried != 0 || e.kind == kindNotice && r.lead.transferee == 0)
@@ -224,10 +225,9 @@ func readEntries(in *wire.Reader, n int, m *raftpb.Message) []raftpb.Entry {
 	for i := range entries {
 		entry := &entries[i]
 		entry.Index, entry.Term = m.Index+1+uint64(i), in.Uint()
-		if in.Bool() {
-			entry.Type = raftpb.EntryConfChange
-		}
-		if entry.Term < term || entry.Term > m.Term {
+		entry.Type = raftpb.EntryType(in.Byte())
+		isKnown := entry.Type == raftpb.EntryNormal || entry.Type == raftpb.EntryConfChange || entry.Type == wal.EntryWithheld
+		if !isKnown || entry.Term < term || entry.Term > m.Term {
 			in.Fail()
 		}
 		sizes, term = append(sizes, in.Count()), entry.Term

@@ -19,7 +19,7 @@ import (
 // The first half is the log's reserve, which no message may use (see wal.Room). For the second,
 // a follower tells its leader which entry it has no room for. If that entry is committed, the
 // leader sends a snapshot in its place. If it cannot be committed, the leader withdraws it,
-// or leaves the lead to those that lack it.
+// or leaves the lead to those that lack it. If it may do neither, an operator can have it withhold the data.
 
 // Affords reports whether the log has room for an entry.
 func (r *Replica) Affords(e raftpb.Entry) bool {
@@ -162,18 +162,50 @@ func (l *leaderState) abstain() {
 	l.r.election.abstainsUntil = l.now() + 2*campaignWaitMax
 }
 
-// absentees returns the absent voters without which the group can commit nothing, because another
-// has no room to finish filling. Only consuming would make that room, and an ack is an entry.
+// awaitsFilling reports whether a voter has long had no room to finish filling, and a new era would help.
+// If the leader's term has begun one already, that voter is about to count in full.
+func (l *leaderState) awaitsFilling() bool {
+	return member.Era(l.r.hard.Term) <= l.r.Era() && l.hasStuckVoter(func(f *remote) bool { return f.backlog.NoRoom })
+}
+
+// awaitsOldEntries reports whether a voter has long had no room for uncommitted entries of an earlier term.
+func (l *leaderState) awaitsOldEntries() bool {
+	return !l.withholds && l.hasStuckVoter(l.refusesOldEntries)
+}
+
+func (l *leaderState) refusesOldEntries(f *remote) bool {
+	return l.r.appliedTerm != l.r.hard.Term && f.refused > l.r.hard.Commit
+}
+
+func (l *leaderState) hasStuckVoter(lacksRoom func(*remote) bool) bool {
+	return slices.ContainsFunc(l.r.members.remotes, func(f *remote) bool {
+		return f.MayVote() && l.r.members.present(f) && lacksRoom(f) && l.now()-f.advanced > lagMax
+	})
+}
+
+// withhold takes the data out of the old entries in an append to a follower that has no room for them,
+// once an operator has given up the absentees. They may have committed those entries, so none can be withdrawn.
+//
+// To Raft it is as if the follower had written them, and its disk had then damaged them. It stops there, and takes
+// the leader's checkpoint in their place. The risk is that of standInNewEra: their bodies are left on a minority.
+func (l *leaderState) withhold(f *remote, m *raftpb.Message) {
+	if !l.withholds || !l.refusesOldEntries(f) {
+		return
+	}
+	m.Entries = slices.Clone(m.Entries)
+	for i, e := range m.Entries {
+		if l.r.host.addsMessages(e) {
+			m.Entries[i] = raftpb.Entry{Index: e.Index, Term: e.Term, Type: wal.EntryWithheld}
+		}
+	}
+}
+
+// absentees returns the absent voters without which the group can commit nothing, because another has no room
+// to finish filling, or for old entries. Only consuming would make that room, and an ack is an entry.
 // A node that is running is never among them, so no waiver applies to it.
 func (l *leaderState) absentees() (nodes []ident.Node) {
 	r := l.r
-	isStuck := func(f *remote) bool {
-		return f.MayVote() && r.members.present(f) && f.backlog.NoRoom && l.now()-f.advanced > lagMax
-	}
-	if member.Era(r.hard.Term) > r.Era() {
-		return nil // That voter is about to count in full, and another waiver would only begin again.
-	}
-	if r.hard.Commit == r.LastIndex() || !slices.ContainsFunc(r.members.remotes, isStuck) || l.couldCommit() {
+	if r.hard.Commit == r.LastIndex() || !l.awaitsFilling() && !l.awaitsOldEntries() || l.couldCommit() {
 		return nil
 	}
 	for _, f := range r.members.remotes {

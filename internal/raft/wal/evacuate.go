@@ -232,7 +232,7 @@ func (s *Stream) rescue(r record, v survivor) {
 			*at = l.copyToHead(v)
 			l.countEntry(v.at, -1)
 			l.countEntry(*at, 1)
-			if r.kind == kindLost {
+			if r.isHole() {
 				s.addHole(r.index, *at)
 			}
 		}

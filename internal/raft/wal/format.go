@@ -178,6 +178,14 @@ type record struct {
 	payload     []byte // all that follows the fields above
 }
 
+// EntryWithheld is the type of an entry that came without its data. It is a hole from the start.
+const EntryWithheld raftpb.EntryType = 0x7f
+
+// isHole reports whether the record stands in for data that this node has never had.
+func (r *record) isHole() bool {
+	return r.kind == kindLost || r.kind == kindEntry && r.entryType == EntryWithheld
+}
+
 // isBulk reports whether the record's payload is the data of an ordinary entry,
 // which is the one thing that a catalog leaves out.
 func (r *record) isBulk() bool {

@@ -76,7 +76,7 @@ func (s *Stream) load(list []wanted) {
 		switch r, ok := decodeRecord(w.raw); {
 		case !ok || r.group != s.group || r.replica != s.replica || r.index != w.index:
 			w.raw, w.fault = nil, w.damage()
-		case r.kind == kindLost:
+		case r.isHole():
 			w.raw = nil
 		}
 	}
@@ -191,7 +191,7 @@ func (s *Stream) Cached(index uint64) ([]byte, bool) {
 		return nil, false
 	}
 	r, ok := decodeRecord(raw)
-	return r.payload, ok && r.kind != kindLost
+	return r.payload, ok && !r.isHole()
 }
 
 // Fetch reads, off the loop, the data of as many of indexes as fit in maxBytes,

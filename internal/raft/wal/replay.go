@@ -127,9 +127,9 @@ func (p *replay) addTo(d *draft, r record, at place, sound bool) {
 	case kindCheckpoint:
 		d.checkpointIndex, d.checkpointAt = r.index, at
 	case kindEntry:
-		d.entries = append(d.entries, version{r.index, r.term, at, !sound})
+		d.entries = append(d.entries, version{r.index, r.term, at, !sound || r.isHole()})
 	case kindBody, kindLost:
-		d.bodies = append(d.bodies, version{r.index, 0, at, !sound || r.kind == kindLost})
+		d.bodies = append(d.bodies, version{r.index, 0, at, !sound || r.isHole()})
 	}
 }
 

@@ -1,6 +1,6 @@
-# A copy that its queue has given up stays on a completely full disk, and keeps it full
+# A copy that its queue has given up stayed on a completely full disk, and kept it full
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -12,12 +12,14 @@ Such a copy may hold messages that its queue has lost, so it is erased only once
 
 ## Fix
 
-None yet. The node tries again until there is room, and logs why it waits. Erasing the copy instead could lose messages.
-Left to try: write the export into the log's spare files, or let an operator delete such a copy as if it had been set aside.
+Such a copy now counts as set aside where it is. `drover set-aside list` shows it as `set-aside-in-place-…`, and status warns of it. An operator can salvage it from the data directory, and delete it as any set-aside files.
+To set a copy aside never frees its room, so a full disk needs that deletion in any case. The node also tries the export again every 10 s, where it used to wait for another word of its removal.
+
+We also wrote the export into a spare file of the log. It failed, since a disk with no free block cannot make the directory either, and we took it out.
 
 ## Test
 
-`TestADivergedCopyIsSetAsideOnADiskWithNoRoom`, which is expected to fail.
+`TestADivergedCopyIsSetAsideOnADiskWithNoRoom`, which [was changed](test-changes.md#the-simulators-operator-and-nodes-without-room), and `TestACopyWithNoRoomToBeSetAsideIsListedAndCanBeDeleted`.
 
 ## Cost
 

@@ -20,9 +20,10 @@ Bad sectors never pass, and must not stop a node for good. So unreadable blocks 
 and the same blocks fail again. At first that took no time, so an error of a few blocks that passed in seconds still cut off or zeroed them, on every node of a shared store at once. Now two more things hold:
 
 - The same blocks must have failed for 30 s. A shorter error costs nothing.
-- The log then goes on in a copy of the file, and sets the file itself aside. So does a copy that is set aside without a record that could not be read. A longer error needs a salvage, and destroys nothing.
+- The log then goes on in a copy of the file, and keeps the file itself in a directory `unreadable-*`. So does a copy that is set aside without a record that could not be read.
+  The node tries that file again, at least once an hour. If it can be read it becomes a set-aside one, so a longer error needs a salvage, and destroys nothing. A drain deletes it if it still cannot.
 
-Both apply only where the blocks would be overwritten or dropped. The ordinary repair of a catalogued entry does not wait, and leaves no files.
+Both apply only where the blocks would be overwritten or dropped. We first set such a file aside at once, but then an ordinary repair left files for an operator.
 
 ## Test
 
@@ -33,7 +34,7 @@ and `TestAStreamIsSetAsideWithTheFileOfARecordThatCannotBeRead`.
 ## Cost
 
 A node whose newest segment stays unreadable does not start, and a running one stalls. Its peers treat it as down. [The runbook](../docs/runbooks/sick-disk.md#a-failing-or-slow-disk) says how to end that.
-Bad sectors at the very end of the log delay a start by 30 s, and leave a file for an operator to delete.
+Bad sectors at the very end of the log delay a start by 30 s, and take the room of one segment until the node is drained.
 
 ## Attack
 

@@ -110,7 +110,7 @@ Each was played again at `c0b141e`.
 | Ambush 39082754 | J | [open](bug-late-mark-of-a-forgotten-run.md) |
 | Cramped 34562738 | A move had four voters, and two of them had no room to fill. | A replacement [no longer has four](bug-rack-dies-in-drain.md). Nor does [a change of size](bug-steps-between-sizes.md). |
 | Cramped 34563473 | One voter is gone, and another's disk is quite full. | [mended](bug-full-voter-refuses-old-entries.md) |
-| Cramped 34567457 | A diverged copy has no room to be set aside. | [open](bug-no-room-to-set-a-copy-aside.md) |
+| Cramped 34567457 | A diverged copy has no room to be set aside. | [mended](bug-no-room-to-set-a-copy-aside.md) |
 | Upgrade 40009170 | The simulator took a node for its removed namesake. The metadata was quiet. | [the simulator is mended](test-changes.md) |
 | Drains 20325933 (I) | A queue on the target grew from 1.4 to 3.2 MB of cold files after the drain began, while its messages stayed at about 1.1 MB. Its backlog came in a burst, and was replaced by a trickle. We suspect the padding of many small spills. | The drain waits, and status names the queue and the lack of room, as [promised](../docs/capacity.md). Not changed. |
 | Drains 20353700, 20201515, 20293131 (I) | In the first, one queue's cold files also fill the target. In the other two the planner began one move again and again, so room was never made. | The first is not changed, and status names the lack of room. The other two are [mended](bug-move-begun-again-and-again.md). |

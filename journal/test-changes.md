@@ -535,3 +535,5 @@ No independent check has read these yet.
 | The simulator's nodes wait 30 s for a few unreadable blocks, as real ones now do | It follows [the fix](bug-passing-read-errors.md). No limit or check has changed. |
 | The salvage in `core`'s tests first has the copies set aside what a snapshot replaced | It follows the command, and fails if a copy cannot. |
 | `TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries` is no longer expected to fail, and has an operator | Its faults, limit and assertion are the same. The operator runs the waiver that status prints, since [no safe fix does without one](bug-full-voter-refuses-old-entries.md). |
+| `TestADivergedCopyIsSetAsideOnADiskWithNoRoom` is no longer expected to fail | It required erasure with no operator on a disk that cannot even make a directory, which could only lose the messages. It now requires the copy to be listed and kept, and then erased within the same minute once it is deleted, or once there is room to move it. |
+| The operator's deletion includes the copies that are listed as `set-aside-in-place-…` | So does `drover set-aside delete --all`. |

@@ -122,6 +122,9 @@ func (c *cluster) deleteSetAside(n *node) {
 			order.Names = append(order.Names, a.Name)
 		}
 	}
+	for _, unsaved := range n.Raft.Unsaved() {
+		order.Names = append(order.Names, unsaved.Name)
+	}
 	if len(order.Names) > 0 {
 		c.order(order)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
+	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
 // A group's history can fork only outside Raft's assumptions: an operator went on
@@ -150,6 +151,7 @@ func (r *Replica) keepTail(c claim, term uint64) bool {
 		last = r.lastFork() // An earlier leader of this era may have built on that tail, in vain.
 	}
 	if !c.drops(last, term) || r.lineage.keptTail == last {
+		r.whenAside = nil
 		return false
 	}
 	r.setAside(r.stream.SetAside, func() {
@@ -160,7 +162,8 @@ func (r *Replica) keepTail(c claim, term uint64) bool {
 }
 
 // setAside copies the replica to where an operator can salvage it, and then calls done.
-// If that fails, or is under way already, done is not called. The caller tries again.
+// It does nothing if that is under way already. If it fails it tries again, and meanwhile
+// an operator can do without the copy: see Unsaved.
 func (r *Replica) setAside(export func(reason string, done func(name string, err error)), done func()) {
 	h := r.host
 	if r.settingAside {
@@ -170,15 +173,45 @@ func (r *Replica) setAside(export func(reason string, done func(name string, err
 	export("it may hold messages that its group has lost", func(name string, err error) {
 		if err != nil {
 			h.opts.Log.Warn("cannot set a copy aside, so it stays as it is", "queue", r.label, "cause", err)
-			h.loop.After(setAsideRetry, func() { r.settingAside = false })
+			r.whenAside = done
+			h.loop.After(setAsideRetry, func() {
+				if r.settingAside = false; r.whenAside != nil && h.groups[r.id] == r {
+					r.setAside(export, done)
+				}
+			})
 			return
 		}
-		r.settingAside = false
+		r.settingAside, r.whenAside = false, nil
 		h.opts.Log.Warn("set aside a copy that may hold messages which its queue has lost; `drover inspect` can salvage them", "queue", r.label, "name", name)
 		if h.groups[r.id] == r {
 			done()
 		}
 	})
+}
+
+// Unsaved is a copy that waits to be set aside, after that has failed, as on a full disk.
+// It is listed with the set-aside directories, and an operator can delete it like one.
+type Unsaved struct {
+	wal.Aside
+	// Delete goes on as if it had been set aside.
+	Delete func()
+}
+
+// Unsaved returns those copies. A name stands for one state of one copy, since an order may come late.
+func (h *Host) Unsaved() (list []Unsaved) {
+	for _, r := range h.sorted {
+		if done := r.whenAside; done != nil {
+			list = append(list, Unsaved{wal.Aside{
+				Name:   fmt.Sprintf("set-aside-in-place-%d-%d-%d-%d", r.id, r.replica, r.LastTerm(), r.LastIndex()),
+				Bytes:  r.Bytes(),
+				Reason: fmt.Sprintf("a copy of %v that could not be moved, and is still in the data directory itself", r.label),
+			}, func() {
+				r.whenAside = nil
+				done()
+			}})
+		}
+	}
+	return list
 }
 
 // claim is what a leader says of its own history.

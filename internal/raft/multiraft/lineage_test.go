@@ -8,7 +8,6 @@ import (
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
 	"github.com/drover-mq/drover/internal/raft/wal"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // rollBackAMajority leaves entries that were committed on the third node alone, and cuts
@@ -194,14 +193,30 @@ func TestAReplicaThatItsDiskHasForgottenIsMadeAgain(t *testing.T) {
 }
 
 func TestADivergedCopyIsSetAsideOnADiskWithNoRoom(t *testing.T) {
-	known.Bug(t, "no-room-to-set-a-copy-aside", "not within 1m0s: erasure")
-	seeds(t, 3, func(c *testCluster) {
-		dissenter := c.rollBackAMajority(10)
-		c.commit(1, 20)
-		c.change(member.Change{Op: member.Demote, Replica: 3})
-		c.change(member.Change{Op: member.Remove, Replica: 3})
-		dissenter.disk.SetFull(true)
-		clear(c.cut)
-		c.await("erasure", time.Minute, func() bool { return dissenter.group() == nil })
-	})
+	for name, isDeleted := range map[string]bool{"until it is deleted": true, "until there is room to move it": false} {
+		t.Run(name, func(t *testing.T) {
+			seeds(t, 3, func(c *testCluster) {
+				dissenter := c.rollBackAMajority(10)
+				c.commit(1, 20)
+				c.change(member.Change{Op: member.Demote, Replica: 3})
+				c.change(member.Change{Op: member.Remove, Replica: 3})
+				dissenter.disk.SetFull(true)
+				clear(c.cut)
+				c.await("its listing", time.Minute, func() bool { return len(dissenter.Unsaved()) == 1 })
+				if c.RunFor(time.Minute); dissenter.group() == nil {
+					c.Fatal("it was erased unasked")
+				}
+
+				if isDeleted {
+					dissenter.loop.Post(dissenter.Unsaved()[0].Delete)
+				} else {
+					dissenter.disk.SetFull(false)
+				}
+				c.await("erasure", time.Minute, func() bool { return dissenter.group() == nil })
+				if aside := wal.ListAside(dissenter.disk); isDeleted != (len(aside) == 0) {
+					c.Fatalf("it has set aside %v", aside)
+				}
+			})
+		})
+	}
 }

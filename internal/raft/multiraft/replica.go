@@ -64,6 +64,8 @@ type Replica struct {
 	settingAside bool // an export is under way
 	dirty        bool // it is in Host.dirty, or is being processed
 
+	whenAside func() // follows an export that has failed so far
+
 	offered *decoded // the snapshot that Raft is being shown
 	checkpoints
 }

@@ -32,10 +32,13 @@ func (l *Log) createIfAbsent() error {
 	return l.fs.Rename(newDirectory, directory)
 }
 
-// removeUnfinishedExports deletes what a crash left of calls to Stream.SetAside.
-func (l *Log) removeUnfinishedExports() {
+// reviewDirectories deletes what a crash left of calls to Stream.SetAside, and notices files that were unreadable.
+func (l *Log) reviewDirectories() {
 	names, _ := l.fs.List(".")
 	for _, name := range names {
+		if strings.HasPrefix(name, unreadablePrefix) {
+			l.rereadSoon()
+		}
 		if strings.HasPrefix(name, exportPrefix) {
 			_ = removeDirectory(l.fs, name) // It only takes up room, and the next start tries again.
 		}

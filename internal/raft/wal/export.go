@@ -13,7 +13,7 @@ const exportBatchBytes = 1 << 20
 
 // SetAside copies all that the stream retains now into a new set-aside
 // directory, off the loop, and passes done its name once it is durable. Records
-// that are damaged are left out. If the device fails to read one, its whole file is set aside too. The stream
+// that are damaged are left out. If the device fails to read one, its whole file is kept. The stream
 // itself is unchanged, and may be erased at any time; a caller that wants the copy first waits for done.
 func (s *Stream) SetAside(reason string, done func(name string, err error)) {
 	s.log.setAside(slices.Concat([]place{s.checkpointAt, s.stateAt}, s.held.places, s.entries), reason, done)
@@ -30,6 +30,9 @@ func (l *Log) setAside(places []place, reason string, done func(name string, err
 	e := &export{fs: l.fs, dir: exportPrefix + name, salt: l.newSalt(), segmentBytes: l.options.SegmentBytes, now: l.loop.Wall()}
 	var err error
 	l.readOffLoop(list, func() { err = e.run(list, name, reason) }, func() {
+		if slices.ContainsFunc(list, func(w wanted) bool { return w.segment != nil && w.segment.isKept.Load() }) {
+			l.rereadSoon()
+		}
 		if err != nil {
 			l.removeExport(e.dir)
 		}
@@ -81,7 +84,7 @@ func (e *export) copy(list []wanted) error {
 			if err := w.segment.checkReadable(); err != nil {
 				return err
 			}
-			if err := w.segment.setFileAside(e.now); err != nil {
+			if err := w.segment.keepFile(e.now); err != nil {
 				return err
 			}
 		}

@@ -101,6 +101,7 @@ type Log struct {
 	writer
 	reclaimer
 	cataloguer cataloguer
+	rereader   rereader
 	space      space
 	cache      cache
 
@@ -144,7 +145,7 @@ func Open(fs disk.FS, lp loop.Loop, o Options) (*Log, error) {
 		l.closeFiles()
 		return nil, err
 	}
-	l.removeUnfinishedExports()
+	l.reviewDirectories()
 	l.reviewDue = true
 	l.ticker = lp.After(tickPeriod, l.tick)
 	return l, nil
@@ -184,6 +185,7 @@ func (l *Log) tick() {
 	l.ageCache()
 	l.measureSpace()
 	l.cataloguer.tick()
+	l.rereadIfDue()
 	l.disposeFailed = false
 	l.disposeOfRetired()
 	l.prepareFiles()

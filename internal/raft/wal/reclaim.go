@@ -191,7 +191,7 @@ func (l *Log) advanceExpunge() {
 		l.roll()
 		l.expungeBelow = l.head().number
 	}
-	if l.expungeBelow == 0 || l.segments[0].number < l.expungeBelow {
+	if l.expungeBelow == 0 || l.segments[0].number < l.expungeBelow || l.rereader.wanted || l.rereader.busy {
 		return
 	}
 	expunged := l.expunged

@@ -207,7 +207,7 @@ func (r *recovery) readListedAgain(s *segment, u unread) {
 	}
 }
 
-// goOnInCopy sets a segment's file aside, and replaces it by what could be read of it.
+// goOnInCopy keeps a segment's file, and replaces it in the log by what could be read of it.
 func (r *recovery) goOnInCopy(s *segment) error {
 	l := r.log
 	other := newSegment(l.fs, l.dir, 0, l.newSalt())
@@ -217,7 +217,7 @@ func (r *recovery) goOnInCopy(s *segment) error {
 	}
 	err := other.fill(r.buffer, len(r.buffer))
 	if err == nil {
-		err = s.setFileAside(l.loop.Wall())
+		err = s.keepFile(l.loop.Wall())
 	}
 	if err == nil {
 		err = s.takeFileOf(other)

@@ -72,6 +72,9 @@ func (l *Log) writeAgain() {
 		l.flightErr = cmp.Or(err, l.syncNames())
 	}, func() {
 		l.noteGrowth(-other.fileBytes)
+		if readFault != nil {
+			l.rereadSoon()
+		}
 		if !moved {
 			l.deleteLater(other)
 		}
@@ -102,7 +105,7 @@ func (b *batch) writeTo(other *segment, size int, earlier *Suspicion, now time.T
 	err = other.fill(append(start, b.data...), size)
 	if err == nil && u.cause != nil {
 		if err = s.confirmBadSectors(u, b.offset, other.readBack, earlier, now); err == nil {
-			err = s.setFileAside(now)
+			err = s.keepFile(now)
 		}
 	}
 	if err == nil {

@@ -47,8 +47,8 @@ type segment struct {
 	file     disk.File
 	fileLock sync.RWMutex
 	catalog  catalog
-	// isAside says that the file is also in a set-aside directory, and so must never be recycled.
-	isAside atomic.Bool
+	// isKept says that the file is also kept for its unreadable blocks, and so must never be recycled.
+	isKept atomic.Bool
 
 	// The rest belongs to the loop.
 

@@ -3,8 +3,6 @@ package wal
 import (
 	"errors"
 	"io"
-	"io/fs"
-	"path"
 	"slices"
 	"time"
 
@@ -18,7 +16,7 @@ import (
 // Bad sectors never pass, and must not stop a node for good. They show in that they are few,
 // the device works, the rest of the file can be read, and the same blocks go on failing. Only
 // then does the log take those blocks for damage. That may still be wrong, so it goes on in a
-// copy of the file, and sets the file itself aside.
+// copy of the file, and keeps the file itself (reread.go).
 
 const (
 	// badBlocksMax is far less than the part of a volume that one server of a shared store holds.
@@ -97,34 +95,6 @@ func (s *segment) confirmBadSectors(u unread, bytes int, probe func() error, ear
 	return nil
 }
 
-// setFileAside gives the segment's file a second name, in a new set-aside directory, unless it has
-// one or has no name at all. Nothing that it holds may be overwritten afterwards. It blocks.
-func (s *segment) setFileAside(now time.Time) error {
-	if s.isAside.Load() {
-		return nil
-	}
-	file, name := s.path(segmentSuffix), asideName(now, uint32(s.salt>>20))
-	dir := exportPrefix + name
-	err := s.fs.Mkdir(dir)
-	if err != nil {
-		return err
-	}
-	if err = s.fs.Link(file, path.Join(dir, path.Base(file))); errors.Is(err, fs.ErrNotExist) {
-		return removeDirectory(s.fs, dir)
-	} else if err == nil {
-		err = writeReason(s.fs, dir, "a file of the log, of which some blocks could not be read")
-	}
-	if err == nil {
-		err = s.fs.Rename(dir, name)
-	}
-	if err != nil {
-		return errors.Join(err, removeDirectory(s.fs, dir))
-	}
-	err = s.fs.SyncDir(".")
-	s.isAside.Store(err == nil)
-	return err
-}
-
 // takeFileOf replaces the segment's file by a copy, which another segment has. It blocks.
 func (s *segment) takeFileOf(other *segment) error {
 	if err := s.fs.Rename(other.name, s.path(segmentSuffix)); err != nil {
@@ -132,7 +102,7 @@ func (s *segment) takeFileOf(other *segment) error {
 	}
 	s.name = s.path(segmentSuffix)
 	_ = s.setFile(other.file) // The old file has no name in the log any more.
-	s.isAside.Store(false)
+	s.isKept.Store(false)
 	return nil
 }
 

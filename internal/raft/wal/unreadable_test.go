@@ -132,8 +132,13 @@ func (r *rig) hide(text string) {
 // expectAside lets the errors pass, and requires some text to be left in a set-aside directory.
 func (r *rig) expectAside(text string) {
 	r.t.Helper()
+	if r.world.RunFor(time.Minute); slices.ContainsFunc(ListAside(r.disk), func(a Aside) bool { return a.Reason != "a test" }) {
+		r.t.Fatal("a file that cannot be read is left for an operator")
+	}
+	r.powerCycle()
+	r.world.RunFor(time.Minute)
 	r.disk.ClearBadSectors()
-	r.disk.Crash(r.world.Rand())
+	r.world.RunFor(2 * time.Minute)
 	if !slices.ContainsFunc(r.disk.Find([]byte(text)), func(s memdisk.Spot) bool { return strings.HasPrefix(s.Name, asidePrefix) }) {
 		r.t.Fatalf("%q was sound, and has been destroyed", text)
 	}
@@ -223,5 +228,16 @@ func TestABadSectorAndAPowerCutCostNoRecordThatIsThreeSecondsOld(t *testing.T) {
 		if r.powerCycle(); r.log.LostRecords() {
 			t.Fatalf("seed %d: records are lost", seed)
 		}
+	}
+}
+
+func TestAnExpungeLeavesNoFileThatWasKeptForItsBadSectors(t *testing.T) {
+	r := newRig(t, 1, Options{SegmentBytes: 24 << 10, OnFault: tolerate})
+	r.spread()
+	r.hide("entry 11")
+	r.powerCycle()
+	r.log.Streams()[0].Erase()
+	if r.await(r.log.Expunge); r.disk.Contains([]byte("entry 11")) {
+		t.Error("the message is still on the disk")
 	}
 }

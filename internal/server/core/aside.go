@@ -9,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/raft/multiraft"
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
@@ -29,7 +30,9 @@ type asideKeeper struct {
 	log  *slog.Logger
 
 	list []wal.Aside
-	busy bool // refresh is working off the loop
+	// unsaved are the copies that could not be moved to such a directory.
+	unsaved []wal.Aside
+	busy    bool // refresh is working off the loop
 }
 
 func newAsideKeeper(l loop.Loop, fs disk.FS, log *slog.Logger) *asideKeeper {
@@ -69,10 +72,24 @@ func (k *asideKeeper) refresh(order string) {
 	})
 }
 
+// review carries out an order for the copies that wait to be set aside, and lists the others.
+func (k *asideKeeper) review(order string, copies []multiraft.Unsaved) {
+	k.unsaved = nil
+	for _, c := range copies {
+		if !slices.Contains(strings.Fields(order), c.Name) {
+			k.unsaved = append(k.unsaved, c.Aside)
+			continue
+		}
+		k.log.Info("deleting a copy that could not be set aside, as an operator asked", "name", c.Name)
+		c.Delete()
+	}
+}
+
 // describe fills in the keeper's part of the node's report.
 func (k *asideKeeper) describe(s *meta.Storage) {
-	s.SetAsideTotal = len(k.list)
-	for _, a := range k.list[:min(len(k.list), meta.SetAsideMax)] {
+	all := slices.Concat(k.list, k.unsaved)
+	s.SetAsideTotal = len(all)
+	for _, a := range all[:min(len(all), meta.SetAsideMax)] {
 		s.SetAside = append(s.SetAside, meta.SetAside(a))
 	}
 }

@@ -16,6 +16,7 @@ const storagePeriod = time.Second
 func (c *Core) reviewStorage() {
 	self, _ := c.Self()
 	c.aside.refresh(self.DeleteSetAside)
+	c.aside.review(self.DeleteSetAside, c.Raft.Unsaved())
 	c.Disk.Observe(c.Log.Stats())
 	failing, lastFault := c.Disk.Failing()
 	c.Mesh.SetSick(failing || self.Sick)

@@ -94,3 +94,25 @@ func TestTheSealOfAFrozenCopyThatWasGivenUpDropsNoPublish(t *testing.T) {
 		r.expectMessages(via, q.Name, "a", "b")
 	})
 }
+
+func TestACopyWithNoRoomToBeSetAsideIsListedAndCanBeDeleted(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		q := r.declareApartFromTheMetadata()
+		givenUp, via := r.forkByWaiver(q, func(via *machine) { r.client(via, q).publish(padded("only here", 80)...) })
+		givenUp.disk.SetFull(true)
+		givenUp.cut = false
+		var listed []meta.SetAside
+		r.await("its listing", func() bool {
+			r.RunFor(time.Second)
+			listed, _ = call(r, via, via.Feed.Status).SetAsideOn(givenUp.name)
+			return len(listed) > 0
+		})
+		old := givenUp.Raft.Replica(q.Group)
+		if r.RunFor(time.Minute); old == nil || givenUp.Raft.Replica(q.Group) != old {
+			r.Fatal("the copy was erased unasked")
+		}
+
+		r.do(via, meta.DeleteSetAside{Node: givenUp.name, Names: []string{listed[0].Name}})
+		r.await("its erasure", func() bool { return givenUp.Raft.Replica(q.Group) != old })
+	})
+}

@@ -1,0 +1,106 @@
+package wal
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/backoff"
+	"github.com/drover-mq/drover/internal/base/disk"
+)
+
+// A file whose blocks were taken for bad sectors is kept in a directory of its own, and is tried again now and then.
+// While they stay unreadable it has nothing for an operator. If they can be read after all, it becomes a set-aside one.
+
+const unreadablePrefix = "unreadable-"
+
+// rereadPause grows long, since a disk may take seconds over a bad sector.
+var rereadPause = backoff.Policy{First: time.Second, Most: time.Hour}
+
+// rereader is the part of a Log that looks after those directories.
+type rereader struct {
+	// wanted says that there may be one.
+	wanted, busy bool
+	attempts     int
+	nextAt       time.Duration
+}
+
+// keepFile gives the segment's file a second name in such a directory, unless it has one, or has
+// no name at all. Nothing that it holds may be overwritten afterwards. It blocks.
+func (s *segment) keepFile(now time.Time) error {
+	if s.isKept.Load() {
+		return nil
+	}
+	file, dir := s.path(segmentSuffix), unreadablePrefix+asideName(now, uint32(s.salt>>20))
+	if err := s.fs.Mkdir(dir); err != nil {
+		return err
+	}
+	err := s.fs.Link(file, path.Join(dir, path.Base(file)))
+	if errors.Is(err, fs.ErrNotExist) {
+		return removeDirectory(s.fs, dir)
+	} else if err == nil {
+		err = errors.Join(s.fs.SyncDir(dir), s.fs.SyncDir("."))
+	}
+	if err != nil {
+		return errors.Join(err, removeDirectory(s.fs, dir))
+	}
+	s.isKept.Store(true)
+	return nil
+}
+
+// rereadSoon follows work that may have kept a file.
+func (l *Log) rereadSoon() { l.rereader.wanted, l.rereader.attempts, l.rereader.nextAt = true, 0, 0 }
+
+// rereadIfDue tries each file that is kept. An Expunge deletes those that still cannot be read.
+func (l *Log) rereadIfDue() {
+	r, expunging := &l.rereader, l.expunging()
+	if !r.wanted || r.busy || l.loop.Now() < r.nextAt && !expunging {
+		return
+	}
+	r.wanted, r.busy, r.nextAt = false, true, l.loop.Now()+rereadPause.Pause(r.attempts)
+	r.attempts++
+	var err error
+	l.loop.Go(func() {
+		var names []string
+		names, err = l.fs.List(".")
+		for _, name := range names {
+			if strings.HasPrefix(name, unreadablePrefix) {
+				err = errors.Join(err, reread(l.fs, name, expunging))
+			}
+		}
+	}, func() { r.wanted, r.busy = r.wanted || err != nil, false })
+}
+
+// reread fails if the directory is still there afterwards. It blocks.
+func reread(d disk.FS, dir string, giveUp bool) error {
+	names, err := d.List(dir)
+	if err != nil {
+		return err
+	}
+	if len(names) > 0 {
+		err = readThrough(d, path.Join(dir, names[0])) // It comes before any reason.
+	}
+	if len(names) == 0 || err != nil && giveUp {
+		return removeDirectory(d, dir)
+	} else if err != nil {
+		return err
+	}
+	_ = writeReason(d, dir, "a file of the log that was given up for its bad sectors, and can be read again") // The disk may be full.
+	return errors.Join(d.Rename(dir, strings.TrimPrefix(dir, unreadablePrefix)), d.SyncDir("."))
+}
+
+func readThrough(d disk.FS, name string) error {
+	f, err := d.OpenRead(name)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err == nil {
+		_, err = io.Copy(io.Discard, io.NewSectionReader(f, 0, size))
+	}
+	return err
+}

@@ -34,9 +34,9 @@ and `TestAStreamIsSetAsideWithTheFileOfARecordThatCannotBeRead`.
 ## Cost
 
 A node whose newest segment stays unreadable does not start, and a running one stalls. Its peers treat it as down. [The runbook](../docs/runbooks/sick-disk.md#a-failing-or-slow-disk) says how to end that.
-Bad sectors at the very end of the log delay a start by 30 s, and take the room of one segment until the node is drained.
+Bad sectors at the very end of the log delay a start by 30 s, and take the room of one segment until the node is drained. Without that room the start waits.
 
 ## Attack
 
 An independent check reran the four scenes on real processes, and had every copy's cold files fail for a minute (`TestErrorsThatPassOnEveryCopysColdFilesCostNothing`). Nothing was lost.
-By reading, a mark that cannot be read puts the disk in doubt, and an anchor that cannot be read counts as none.
+By reading, a mark that cannot be read puts the disk in doubt. An anchor that could not be read counted as none, and now stops the start.

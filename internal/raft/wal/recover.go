@@ -211,10 +211,6 @@ func (r *recovery) readListedAgain(s *segment, u unread) {
 func (r *recovery) goOnInCopy(s *segment) error {
 	l := r.log
 	other := newSegment(l.fs, l.dir, 0, l.newSalt())
-	if i := slices.IndexFunc(r.leftover, func(spare *segment) bool { return spare.fileBytes == len(r.buffer) }); i >= 0 {
-		other, r.leftover = r.leftover[i], slices.Delete(r.leftover, i, i+1) // The disk may be full.
-		l.noteGrowth(-other.fileBytes)
-	}
 	err := other.fill(r.buffer, len(r.buffer))
 	if err == nil {
 		err = s.keepFile(l.loop.Wall())

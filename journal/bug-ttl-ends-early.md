@@ -15,7 +15,12 @@ The outage was timed by the median of whichever clocks had been heard, even if t
 It now begins by the latest of the copies' clocks and ends by the earliest, and is not counted unless most copies were heard at both ends ([queuehost/clock.go](../internal/queue/queuehost/clock.go)).
 A clock that reads earlier than the last entry is passed over, but only if most are later and agree.
 
-No fix exists for what is left: every clock in reach is wrong, or most of them jump ahead together while the rest seem to have been set back. No process ran during such an outage, so it cannot be told from a long one.
+A later check found two more cases that could be told apart: two clocks that were ahead, and ran further ahead beside a right one; and clocks that all ran ahead while no machine rebooted.
+So the log now records each machine's own wall clock and its uptime. An outage is no longer than the uptime of any machine has advanced, or after a reboot its wall clock, unless that has run backwards.
+One machine that is heard before and after the outage is therefore enough, if it has not rebooted or if its clock is right both times.
+
+No fix exists for what is left: every machine in reach has rebooted or is new, and each has a wrong clock at one end. Take a reboot of one minute in which all clocks gain an hour, and a power cut of 61 minutes with right clocks.
+Disks, clocks and uptimes then read the same on every node. The first must not end a TTL of ten minutes, and the second must.
 Never to count an outage would deliver messages that have long expired, and would make a delay of a day up to a day late after each restart of the cluster.
 
 ## Test
@@ -24,7 +29,8 @@ Never to count an outage would deliver messages that have long expired, and woul
 
 ## Cost
 
-One clock that is ahead before an outage, or a little behind after it, makes TTLs and delays late by as much, up to the time since the queue's last entry. A queue's first timer costs one more entry.
+One clock that is ahead before an outage, or a little behind after it, makes TTLs and delays late by as much, up to the time since the queue's last entry. A queue's first timer costs one more entry for each other copy, and so does a new leader of a queue that has timers.
+The formats of queues' entries and snapshots, and of the copies' messages about the time, have changed. Only Linux tells the uptime.
 
 ## Attack
 

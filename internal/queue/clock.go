@@ -3,6 +3,7 @@ package queue
 import (
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
 )
 
@@ -21,13 +22,35 @@ type Clock struct {
 	Corroborated bool
 	// LeaseMillis is how long after an entry gateways may go on writing its deliveries unflagged.
 	LeaseMillis int64
+	// Readings has the clocks of each copy's machine that had been heard. It is replaced, never changed.
+	Readings []Reading
+}
+
+// Reading is how far a machine's clocks are ahead of some other, such as the queue's.
+type Reading struct {
+	Node       ident.Node
+	WallMillis int64
+	// UptimeMillis counts from the machine's Boot. It means nothing if that is zero.
+	Boot         uint64
+	UptimeMillis int64
 }
 
 func (c Clock) append(b []byte) []byte {
-	return wire.Int(wire.Bool(wire.Int(wire.Uint(b, c.Term), c.WallAheadMillis), c.Corroborated), c.LeaseMillis)
+	b = wire.Int(wire.Bool(wire.Int(wire.Uint(b, c.Term), c.WallAheadMillis), c.Corroborated), c.LeaseMillis)
+	b = wire.Count(b, len(c.Readings))
+	for _, r := range c.Readings {
+		b = wire.Int(wire.Uint(wire.Int(wire.Fixed(b, r.Node), r.WallMillis), r.Boot), r.UptimeMillis)
+	}
+	return b
 }
 
-func readClock(r *wire.Reader) Clock { return Clock{r.Uint(), r.Int(), r.Bool(), r.Int()} }
+func readClock(r *wire.Reader) Clock {
+	c := Clock{Term: r.Uint(), WallAheadMillis: r.Int(), Corroborated: r.Bool(), LeaseMillis: r.Int()}
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		c.Readings = append(c.Readings, Reading{ident.Node(r.Fixed()), r.Int(), r.Uint(), r.Int()})
+	}
+	return c
+}
 
 // Clock returns what the last SetClock said.
 func (q *Queue) Clock() Clock { return q.clock }

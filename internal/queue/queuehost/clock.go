@@ -1,6 +1,7 @@
 package queuehost
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -34,6 +35,7 @@ const (
 // Wall clocks are used only when no copy in reach has run since the last entry.
 // They then say how long the queue was down. That span begins by the latest of the copies'
 // clocks, and ends by the earliest: see outageMillis. It is not counted without most of them.
+// Nor is it longer than any one machine's clock has advanced: see longestOutageMillis.
 type clock struct {
 	copy *Machine
 	// offset is the queue's time less the loop's. With accuracy Guessed it is only a
@@ -45,13 +47,8 @@ type clock struct {
 	term    uint64
 	started bool          // offset has been set
 	askAt   time.Duration // the earliest time to ask again
-	walls   []wall
-}
-
-// wall is another member's wall clock, as last heard.
-type wall struct {
-	node         ident.Node
-	offsetMillis int64 // from the loop's time
+	// heard has the other members' clocks as last heard, against the loop's time.
+	heard []queue.Reading
 }
 
 func (c *clock) loopNow() time.Duration { return c.copy.host.loop.Now() }
@@ -115,6 +112,7 @@ func (c *clock) others() []ident.Node {
 func (c *clock) tell(nodes []ident.Node, asks bool) {
 	h := c.copy.host
 	t := protocol.Time{NowMillis: c.nowMillis(), WallMillis: h.loop.Wall().UnixMilli(), Term: c.term, Accuracy: c.accuracy, Asks: asks}
+	t.Boot, t.UptimeMillis = h.options.Uptime.Boot, (h.options.Uptime.AtStart + c.loopNow()).Milliseconds()
 	for _, n := range nodes {
 		h.mesh.Send(n, peer.ToQueue, t.Append(h.begin(protocol.KindTime, c.copy.id, queue.Epoch{})))
 	}
@@ -125,8 +123,9 @@ func (c *clock) receive(from ident.Node, t protocol.Time) {
 		c.tell([]ident.Node{from}, false)
 	}
 	others := c.others()
-	c.walls = slices.DeleteFunc(c.walls, func(w wall) bool { return w.node == from || !slices.Contains(others, w.node) })
-	c.walls = append(c.walls, wall{from, t.WallMillis - c.loopNow().Milliseconds()})
+	now := c.loopNow().Milliseconds()
+	c.heard = slices.DeleteFunc(c.heard, func(r queue.Reading) bool { return r.Node == from || !slices.Contains(others, r.Node) })
+	c.heard = append(c.heard, queue.Reading{Node: from, WallMillis: t.WallMillis - now, Boot: t.Boot, UptimeMillis: t.UptimeMillis - now})
 	switch l := c.copy.leader; {
 	case l != nil:
 		l.takeover.hear(from, t)
@@ -147,8 +146,8 @@ func (c *clock) set(offset time.Duration, term uint64) {
 // wallsMillis returns what the copies' wall clocks read now, in order, and whether that is most of the voters'.
 func (c *clock) wallsMillis() (all []int64, most bool) {
 	all = append(make([]int64, 0, 8), c.copy.host.loop.Wall().UnixMilli())
-	for _, w := range c.walls {
-		all = append(all, c.loopNow().Milliseconds()+w.offsetMillis)
+	for _, r := range c.heard {
+		all = append(all, c.loopNow().Milliseconds()+r.WallMillis)
 	}
 	slices.Sort(all)
 	config := c.copy.group.Config()
@@ -165,6 +164,46 @@ func outageMillis(entryMillis int64, walls []int64) int64 {
 		walls = rest
 	}
 	return max(walls[0]-entryMillis, 0)
+}
+
+// readings yields how far the clocks of this machine, and of those heard, are now ahead of some time.
+func (c *clock) readings(ofMillis int64) iter.Seq[queue.Reading] {
+	return func(yield func(queue.Reading) bool) {
+		h, now := c.copy.host, c.loopNow().Milliseconds()
+		uptime := h.options.Uptime
+		own := queue.Reading{Node: h.mesh.Self(), WallMillis: h.loop.Wall().UnixMilli() - ofMillis, Boot: uptime.Boot, UptimeMillis: uptime.AtStart.Milliseconds() + now - ofMillis}
+		if !yield(own) {
+			return
+		}
+		for _, r := range c.heard {
+			r.WallMillis, r.UptimeMillis = r.WallMillis+now-ofMillis, r.UptimeMillis+now-ofMillis
+			if !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+func readingOf(stamp *queue.Clock, n ident.Node) (queue.Reading, bool) {
+	if i := slices.IndexFunc(stamp.Readings, func(r queue.Reading) bool { return r.Node == n }); i >= 0 {
+		return stamp.Readings[i], true
+	}
+	return queue.Reading{}, false
+}
+
+// longestOutageMillis is the most that one machine allows for the time since the last entry, given its
+// reading against that entry's time. Only a clock that has run backwards is certainly wrong, and allows anything.
+func longestOutageMillis(stamp *queue.Clock, now queue.Reading) int64 {
+	then, wasHeard := readingOf(stamp, now.Node)
+	switch {
+	case !wasHeard:
+		return max(now.WallMillis-stamp.WallAheadMillis, 0)
+	case now.Boot != 0 && now.Boot == then.Boot:
+		return max(now.UptimeMillis-then.UptimeMillis, 0)
+	case now.WallMillis-then.WallMillis < -wallsAgree.Milliseconds():
+		return queue.Never
+	}
+	return max(now.WallMillis-then.WallMillis, 0)
 }
 
 // takeover is a new leader's search for the queue's time. It proposes nothing
@@ -213,7 +252,11 @@ func (t *takeover) finish(term uint64) bool {
 		return false
 	}
 	if walls, most := c.wallsMillis(); t.accuracy == protocol.Guessed && most && state.Clock().Corroborated {
-		outage := outageMillis(state.NowMillis()+state.Clock().WallAheadMillis, walls)
+		stamp := state.Clock()
+		outage := outageMillis(state.NowMillis()+stamp.WallAheadMillis, walls)
+		for r := range c.readings(state.NowMillis()) {
+			outage = min(outage, longestOutageMillis(&stamp, r))
+		}
 		t.offset = max(t.offset, c.offsetOf(state.NowMillis()+outage))
 	}
 	t.done, t.awaited = true, nil
@@ -224,12 +267,20 @@ func (t *takeover) finish(term uint64) bool {
 	return true
 }
 
-// newStamp returns what the log should say of this leader's clock, and whether that is news.
+// newStamp returns what the log should say of this leader's clock, without the readings, and whether that is news.
 func (l *leader) newStamp() (_ queue.Clock, isNews bool) {
 	walls, most := l.clock.wallsMillis()
 	c := queue.Clock{Term: l.term, WallAheadMillis: slices.Max(walls) - l.clock.nowMillis(), Corroborated: most} // In doubt, an outage begins late.
-	wallMoved := time.Duration(c.WallAheadMillis-l.stamped.WallAheadMillis) * time.Millisecond
-	return c, c.Term != l.stamped.Term || c.Corroborated != l.stamped.Corroborated || wallMoved.Abs() > wallGrain
+	isNews = c.Term != l.stamped.Term || c.Corroborated != l.stamped.Corroborated || hasMoved(c.WallAheadMillis, l.stamped.WallAheadMillis)
+	for now := range l.clock.readings(l.clock.nowMillis()) {
+		then, wasHeard := readingOf(&l.stamped, now.Node)
+		isNews = isNews || !wasHeard || now.Boot != then.Boot || hasMoved(now.WallMillis, then.WallMillis)
+	}
+	return c, isNews
+}
+
+func hasMoved(millis, fromMillis int64) bool {
+	return (time.Duration(millis-fromMillis) * time.Millisecond).Abs() > wallGrain
 }
 
 // stamp has the next entry describe this leader's clock, if the log does not yet.
@@ -237,6 +288,7 @@ func (l *leader) stamp() {
 	c, isNews := l.newStamp()
 	c.LeaseMillis = l.nextLeaseMillis()
 	if isNews || c.LeaseMillis != l.stamped.LeaseMillis {
+		c.Readings = slices.Collect(l.clock.readings(l.clock.nowMillis()))
 		l.stamped = c
 		l.addFirst(queue.Op{Kind: queue.SetClock, Clock: c})
 	}

@@ -94,14 +94,25 @@ func TestWrongClocksEndNoTTLEarlyWhileOneInReachIsRight(t *testing.T) {
 	for name, c := range map[string]struct {
 		before, after [3]time.Duration
 		mute          bool // the other copies are not heard before the restart
+		sameBoot      bool // no machine reboots
 	}{
-		"two run ahead during the outage":      {after: [3]time.Duration{0, time.Hour, time.Hour}},
-		"two are behind until the outage":      {before: [3]time.Duration{-time.Hour, -time.Hour, 0}},
-		"the leader is behind, and hears none": {before: [3]time.Duration{-time.Hour, 0, 0}, mute: true},
+		"two run ahead during the outage":       {after: [3]time.Duration{0, time.Hour, time.Hour}},
+		"two are behind until the outage":       {before: [3]time.Duration{-time.Hour, -time.Hour, 0}},
+		"the leader is behind, and hears none":  {before: [3]time.Duration{-time.Hour, 0, 0}, mute: true},
+		"two are ahead, and then further ahead": {before: [3]time.Duration{0, time.Hour, time.Hour}, after: [3]time.Duration{0, 2 * time.Hour, 2 * time.Hour}},
+		"all run ahead, but no machine reboots": {after: [3]time.Duration{time.Hour, time.Hour, time.Hour}, sameBoot: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const ttl = 10 * time.Minute
 			w := newWorld(t, 1, queue.Settings{})
+			noteBoots := func() {
+				for i, n := range w.nodes[:3] {
+					if c.sameBoot {
+						n.host.options.Uptime = Uptime{Boot: uint64(i + 1), AtStart: time.Hour}
+					}
+				}
+			}
+			noteBoots()
 			for i, n := range w.nodes[:3] {
 				n.loop.WallOffset, w.cut[n.addr] = c.before[i], c.mute && i > 0
 			}
@@ -118,6 +129,7 @@ func TestWrongClocksEndNoTTLEarlyWhileOneInReachIsRight(t *testing.T) {
 				n.catchUp()
 				n.loop.WallOffset, w.cut[n.addr] = c.after[i], false
 			}
+			noteBoots()
 			w.RunFor(5 * time.Second)
 			w.elect(w.nodes[1])
 			w.await("the expiry", 2*time.Hour, func() bool { return w.stats().Ready == 0 })

@@ -55,6 +55,16 @@ type Options struct {
 	Log        *slog.Logger
 	// Latency may be nil.
 	Latency *latency.Recorder
+	// Uptime may be zero.
+	Uptime Uptime
+}
+
+// Uptime is a clock of the machine's that nobody can set, and that runs on while this process does not.
+type Uptime struct {
+	// Boot tells this boot of the machine from all others.
+	Boot uint64
+	// AtStart is what the clock read when the loop's time was zero.
+	AtStart time.Duration
 }
 
 // Replica is what a queue needs of a multiraft.Replica.

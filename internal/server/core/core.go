@@ -80,6 +80,8 @@ type Config struct {
 	// Memory and Anchor, if set, keep the marks that tell a restart from a disk that went back in time.
 	Memory trust.Memory
 	Anchor trust.Anchor
+	// Uptime, if set, keeps wrong wall clocks from ending TTLs early while the machine stays up.
+	Uptime queuehost.Uptime
 	// TrustDisk does without such evidence. See trust.Start.
 	TrustDisk bool
 
@@ -241,7 +243,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 		TxBytesMax: cfg.Plan.Incoming, Health: c.Health, Log: cfg.Log,
 	})
 	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{
-		Courier: c.courier, Disks: disks{c}, Changed: c.Feed.Changed, ReadBytesMax: cfg.Plan.Reading, FurtherBytesMax: cfg.Plan.Lines,
+		Courier: c.courier, Disks: disks{c}, Changed: c.Feed.Changed, ReadBytesMax: cfg.Plan.Reading, FurtherBytesMax: cfg.Plan.Lines, Uptime: cfg.Uptime,
 		SpillBytes: cfg.SpillBytes, SpillAfter: cfg.SpillAfter, Latency: cfg.Latency, Log: cfg.Log, Replaced: c.isReplaced,
 	})
 	c.Raft = multiraft.New(l, c.Mesh, c.Log, multiraft.Options{

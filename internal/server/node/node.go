@@ -165,7 +165,7 @@ func (n *node) run(ctx context.Context, l loop.Loop, fs disk.FS) (err error) {
 		RepairAfter: cfg.RepairAfter, Memory: memory, Anchor: openAnchorDir(cmp.Or(cfg.AnchorDir, defaultAnchorDir()), cfg.DataDir, cfg.Log),
 		TrustDisk: cfg.TrustDisks, Suspicion: n.suspicion,
 		Neighbours: cfg.Neighbours, MovesMax: cfg.MovesMax, ScrubRate: cfg.ScrubRate, Log: cfg.Log,
-		Plan: core.PlanMemory(cfg.MemoryBytes), CacheBytes: core.CacheBytesFor(cfg.MessageBytes),
+		Uptime: uptime(l), Plan: core.PlanMemory(cfg.MemoryBytes), CacheBytes: core.CacheBytesFor(cfg.MessageBytes),
 		Clients: n.clients, Latency: &n.latency, OnStart: func() { close(n.started) }, OnFatal: fail,
 	})
 	if err != nil {

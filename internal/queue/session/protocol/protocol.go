@@ -207,6 +207,9 @@ type Time struct {
 	Accuracy Accuracy
 	// Asks says that the sender wants a reading in return.
 	Asks bool
+	// UptimeMillis is how long ago the sender's machine had its Boot. Both are zero if it does not know.
+	Boot         uint64
+	UptimeMillis int64
 }
 
 // Accuracy says where a reading comes from. Greater is better.
@@ -221,12 +224,13 @@ const (
 
 // Append encodes t.
 func (t Time) Append(b []byte) []byte {
-	return wire.Bool(append(wire.Uint(wire.Int(wire.Int(b, t.NowMillis), t.WallMillis), t.Term), byte(t.Accuracy)), t.Asks)
+	b = wire.Bool(append(wire.Uint(wire.Int(wire.Int(b, t.NowMillis), t.WallMillis), t.Term), byte(t.Accuracy)), t.Asks)
+	return wire.Int(wire.Uint(b, t.Boot), t.UptimeMillis)
 }
 
 // ReadTime decodes what Append wrote.
 func ReadTime(r *wire.Reader) Time {
-	return Time{r.Int(), r.Int(), r.Uint(), Accuracy(r.Byte()), r.Bool()}
+	return Time{r.Int(), r.Int(), r.Uint(), Accuracy(r.Byte()), r.Bool(), r.Uint(), r.Int()}
 }
 
 // Peek asks for Counts.

@@ -117,12 +117,13 @@ func TestLettersThatAreShuntedArriveOnceAndInOrder(t *testing.T) {
 			}
 			sidingsMax = max(sidingsMax, w.sidingsInUse())
 		}
-		for range 2000 {
+		for left, isEmpty := 2000, false; left > 0 && !isEmpty; left-- {
+			w.RunFor(time.Second)
+			isEmpty = p.answered() && w.stats().Bytes == 0
 			for _, target := range all {
 				target.down = false
 				target.consume()
 			}
-			w.RunFor(time.Second)
 		}
 		for _, target := range all {
 			var ids []int

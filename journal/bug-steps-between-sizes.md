@@ -22,7 +22,8 @@ No order of plain promotions and demotions can help. From {A, B, C} towards five
 and a second leaves for one side. Learners are still added and removed one at a time. The new copies wait for one another, unless one is down or has no room, or a voter that leaves is down.
 
 A copy used to choose between counting the voters and counting all, which cannot express these majorities. Now the library counts both sides, for a single replacement too, and that choice is gone.
-Rejoining needed no new rule, since it goes by a configuration's list of majorities.
+Rejoining goes by a configuration's list of majorities, and needed one change. It allows for as many lost disks as are a minority of all who vote, which is two while two of three copies move.
+At first we kept it at one, and the exhaustive check of `rejoin` objected.
 
 We first thought of a second kind of reserve for changes of size, with a double move by way of five voters. That fails for five copies: {A, B, C} decides for both {A, B, C, D, E} and {A, B, C, F, G},
 and is no majority of the seven.
@@ -35,7 +36,7 @@ One walk failed, before any change of members: a sole voter elected itself, went
 The exhaustive scene from one voter to three does not.
 
 `TestAnOperatorGivesUpMembersInMidStep` gives up members in that step, by `drover recover` and `drover proceed-without`, as status advises. With `-every-set` it does so for every set of members, in five kinds of step.
-It leaves out the sets that also take the metadata's majority.
+It leaves out the sets that also take the metadata's majority. `TestTheMetadataIsRecoveredInMidStep` recovers the metadata itself.
 
 ## Cost
 

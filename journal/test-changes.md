@@ -523,6 +523,7 @@ These follow [the fix](bug-steps-between-sizes.md), and have yet to be checked b
 | The simulator checks that the new copies of a regrouping are up to date when they become reserves, and not when that step ends | They vote from then on. A group may go back to a voter that lags, since it never lost its vote. Promotions and swaps are checked as before. |
 | `TestEveryState` allows fewer changes than single steps would need, and `TestMoves` expects a regrouping in three cases | More are still refused. The three old sequences were the bug. |
 | `TestEveryStateWithReserves` and `TestMajoritiesMeetWithinAConfigAndAcrossAChange` no longer use `CalledUp` | That way of counting is gone. A leader that is a reserve must now also go on with the voters alone, and the second test also visits every regrouping. |
+| `TestEveryState` of `rejoin` has a move of two copies. It treats five who vote as a group of five, and three of them as a failed majority | For every earlier shape both tests give the same answers. |
 | The planted bug "one reserve without the other" | It has the same effect, in the new words of `Majority`. |
 ## The simulator's operator, and nodes without room
 

@@ -222,6 +222,7 @@ func walkScenes() []groupScene {
 		{name: "regroup from five", scene: Scene{
 			Voters: 5, Learners: 1, Changes: Changes{Regroup(A, B, C, D, E), Regroup(A, B, C), Regroup(D, E, F), Regroup(B, C, D, E, F)}, Budget: faults,
 		}},
+		{name: "regroup, and a disk of each side", scene: Scene{Voters: 3, Learners: 2, TwoFail: true, Victims: []Node{B, D}, Changes: twoMove, Budget: faults}},
 		{name: "waiver in a regrouping", scene: Scene{Voters: 3, Learners: 2, Changes: twoMove, Budget: waiver}},
 		{name: "waiver in a swap", scene: Scene{Voters: 3, Learners: 1, Changes: Changes{Reserve(C, D), Promote(D), Promote(C)}, Budget: waiver}},
 		{name: "waiver", scene: Scene{Voters: 3, Learners: 1, Changes: Changes{Promote(D), Demote(C), Remove(C)}, Budget: waiver}},

@@ -94,8 +94,8 @@ func (c Config) regroup(voters Set) ([]Member, bool) {
 
 func (c Config) sidesAreOdd() bool { return c.Size(Before)%2 == 1 && c.Size(After)%2 == 1 }
 
-// FailuresBorne is how many members may fail, whichever they are, and leave a majority of the larger side.
-func (c Config) FailuresBorne() int { return (max(c.Size(Before), c.Size(After)) - 1) / 2 }
+// MinorityMax is the most of the voters and reserves that are fewer than half of them.
+func (c Config) MinorityMax() int { return (c.Electors() - 1) / 2 }
 
 // Majority reports whether the chosen members can elect and commit without the others.
 func (c Config) Majority(chosen func(Member) bool) bool {

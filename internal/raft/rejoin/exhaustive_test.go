@@ -68,6 +68,7 @@ func shapes() map[string]Answer {
 	for name, changes := range map[string][]member.Change{
 		"four voters": {add, promote, {Op: member.Demote, Replica: 3}, remove},
 		"reserves":    {add, {Op: member.Demote, Replica: 3, Successor: 4}, promote, remove},
+		"two move":    {add, {Op: member.AddLearner, Node: 5}, {Op: member.Regroup, Voters: 0b11001}, {Op: member.Regroup, Voters: 0b11001}, remove},
 	} {
 		a := Answer{Config: voters(3)}
 		for i, ch := range changes {
@@ -191,11 +192,11 @@ func (w world) check() error {
 func (w world) checkCovered() error {
 	self, known, unnoticed := nodeSet(1)<<w.self, w.those(lost), w.those(doubted)
 	for failed := range allSets {
-		if failed&^unnoticed != self|known || slices.ContainsFunc(w.configs(), failed.decides) {
+		if failed&^unnoticed != self|known || slices.ContainsFunc(w.configs(), failed.isMostOf) {
 			continue
 		}
 		// Two failed disks are a majority of a group of three, also while it has a fourth voter.
-		twoUnnoticed := w.Config.Voters() < 5 && w.level == trust.Doubted && failed&unnoticed != 0
+		twoUnnoticed := !w.isOfFive() && w.level == trust.Doubted && failed&unnoticed != 0
 		witnesses, absent := w.those(sound, doubted)&^failed, w.those(silent, excused)
 		for deciders := range allSets {
 			excluded := twoUnnoticed && deciders&absent != 0
@@ -208,6 +209,16 @@ func (w world) checkCovered() error {
 		}
 	}
 	return nil
+}
+
+// isMostOf reports whether the nodes hold most of the copies that vote. With four reserves, not every such set can decide.
+func (s nodeSet) isMostOf(c member.Config) bool {
+	return s.decides(c) || 2*c.Select(func(m member.Member) bool { return m.MayVote() && s.has(m.Node) }).Len() > c.Electors()
+}
+
+// isOfFive reports whether five members vote in some configuration, as voters or as reserves.
+func (w world) isOfFive() bool {
+	return slices.ContainsFunc(w.configs(), func(c member.Config) bool { return c.Electors() == 5 })
 }
 
 // isMinimal reports whether the nodes are a majority of some configuration with none to spare.
@@ -239,7 +250,7 @@ func (w world) checkFloor(r rejoined) error {
 // of five it also expects one if a second member may have lost writes. In a move that allows one.
 func (w world) checkFence(r rejoined) error {
 	unaccounted := w.those(silent)
-	if w.Config.Voters() == 5 {
+	if w.isOfFive() {
 		unaccounted |= w.those(doubted, lost)
 	}
 	for n := range w.others {
@@ -279,7 +290,7 @@ func (w world) mustNotWait() bool {
 		}
 	}
 	// An answer that is in doubt can stand in only for a voter that is excused, and not in a group of five.
-	if w.Config.Voters() == 5 || w.level == trust.Old || absent&^(w.those(excused)&voters) != 0 {
+	if w.isOfFive() || w.level == trust.Old || absent&^(w.those(excused)&voters) != 0 {
 		unvouched |= w.those(doubted)
 	}
 	spareAbsent := failed == 0 && !decides(unvouched)

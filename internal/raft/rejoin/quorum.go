@@ -78,7 +78,7 @@ func newTally(self member.Member, v View, answers []heard, waived []ident.Node, 
 	}
 	t.configs = append(t.configs, newest.Config)
 	for _, c := range t.configs {
-		t.failuresMax = max(t.failuresMax, c.FailuresBorne())
+		t.failuresMax = max(t.failuresMax, c.MinorityMax())
 	}
 	return t
 }

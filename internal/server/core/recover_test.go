@@ -342,3 +342,30 @@ func TestTheLaterOfTwoRecoveriesOfTheMetadataWins(t *testing.T) {
 		}
 	})
 }
+
+// Two of the metadata's voters are being replaced at once, when all but one or two of the seven members die.
+func TestTheMetadataIsRecoveredInMidStep(t *testing.T) {
+	eachSeed(t, 10, func(r *rig) {
+		voters, others := r.holders(ident.MetaGroup)
+		via := others[0]
+		r.Rand().Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+		via.loop.Post(func() {
+			via.Feed.Do(meta.Drain{Selection: meta.Selection{Nodes: []string{voters[0].name, voters[1].name}}}, func(meta.Result, error) {})
+		})
+		inMidStep := func(n *machine) bool { return n.Raft.Replica(ident.MetaGroup).Config().Electors() == 7 }
+		if !r.RunUntil(time.Minute, func() bool { return slices.ContainsFunc(voters, inMidStep) }) {
+			r.Fatal("the two did not move at once")
+		}
+		members, _ := r.holders(ident.MetaGroup)
+		r.Rand().Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+		survivor, dead := members[0], members[1+r.Rand().IntN(2):]
+		r.crash(dead...)
+		r.RunFor(8 * time.Second)
+		r.recover(survivor, r.assess(survivor, ident.MetaGroup, r.nodes))
+		q := r.declare(survivor, "q")
+		r.client(survivor, q).publish("a")
+		r.start(dead...)
+		r.converge(survivor)
+		r.expectMessages(survivor, "q", "a")
+	})
+}

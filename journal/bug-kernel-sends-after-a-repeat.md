@@ -51,4 +51,4 @@ Only Linux from 5.4 on reports the window. Elsewhere the kernel's send buffer co
 ## Cost
 
 Three system calls for each window of bytes, and about five more when it is full. [Saturated throughput](one-way-cuts.md) did not change. A slow client's deliveries wait in the node's memory, under the same bounds, and no longer in the kernel's.
-A client that takes nothing for a minute sees flags on first deliveries, and is dropped a minute later than before. A failed channel whose client does not read keeps its messages for up to three minutes.
+A client that takes nothing for a minute sees flags on first deliveries, and is dropped a minute later than before. A failed channel whose client does not read keeps its messages for two to three minutes.

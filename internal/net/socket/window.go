@@ -15,6 +15,9 @@ const (
 	recordBytesMin      = 1024
 )
 
+// Only a look shows when the other end last took something, so a wait has several.
+const looksPerPatience = 8
+
 var windowPauses = backoff.Policy{First: time.Millisecond, Most: 250 * time.Millisecond}
 
 // A Window follows how many more bytes the other end of a connection has said that it will take. Those leave as fast
@@ -76,12 +79,11 @@ func (w *Window) costBytes(n int) int {
 // Await follows a Takes that found no room, and waits until there may be some. It reports false at once
 // if ctx has ended, or if the other end has taken nothing for some time. It changes the write deadline.
 func (w *Window) Await(ctx context.Context, patience time.Duration) bool {
-	deadline := w.movedAt.Add(patience)
 	switch {
-	case ctx.Err() != nil || time.Now().After(deadline):
+	case ctx.Err() != nil || time.Since(w.movedAt) >= patience:
 		return false
 	case w.last.SentBytes < w.last.WrittenBytes:
-		w.awaitSent(ctx, deadline)
+		w.awaitSent(ctx, time.Now().Add(patience/looksPerPatience))
 	default: // The kernel tells nobody when a window opens that no byte waits for.
 		select {
 		case <-ctx.Done():

@@ -28,7 +28,7 @@ var bugs = []bug{
 		old:  "return !r.Voter && r.wanted && r.ready }",
 		new:  "return !r.Voter && r.wanted && r.up }",
 		caughtBy: []catcher{
-			{"internal/control/reconcile", "TestEveryState", `promote replica \d+ in .*: lacks a fresh majority`},
+			{"internal/control/reconcile", "TestEveryState", `promote replica \d+ in .*: relies on a member that is not ready`},
 			{"test/sim", "TestSeeds", `is promoted with a log that ends at`},
 		},
 	},

@@ -539,3 +539,7 @@ No independent check has read these yet.
 | `TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries` is no longer expected to fail, and has an operator | Its faults, limit and assertion are the same. The operator runs the waiver that status prints, since [no safe fix does without one](bug-full-voter-refuses-old-entries.md). |
 | `TestADivergedCopyIsSetAsideOnADiskWithNoRoom` is no longer expected to fail | It required erasure with no operator on a disk that cannot even make a directory, which could only lose the messages. It now requires the copy to be listed and kept, and then erased within the same minute once it is deleted, or once there is room to move it. |
 | The operator's deletion includes the copies that are listed as `set-aside-in-place-…` | So does `drover set-aside delete --all`. |
+
+## Testaments
+
+The model's random walks may also leave two testaments. They are wider, and no fault or check was taken out, though each walk takes another course.

@@ -36,6 +36,14 @@ var groupScenes = []groupScene{
 	{"three/suspension and power cut", large, Scene{
 		Voters: 3, QuickDisks: true, Noticed: true, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, Suspensions: 1, PowerCuts: 1},
 	}},
+	{"three/a testament", small, Scene{Voters: 3, QuickDisks: true, Victims: []Node{B}, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, Testaments: 1}}},
+	{"three/a testament and a late message", large, Scene{Voters: 3, Victims: []Node{B}, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, Testaments: 1, Late: 1}}},
+	{"three/a testament and power cuts", large, Scene{
+		Voters: 3, QuickDisks: true, Noticed: true, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, Testaments: 1, PowerCuts: 1},
+	}},
+	{"three/a testament and two elections", large, Scene{
+		Voters: 3, QuickDisks: true, Victims: []Node{B}, Budget: Budget{Campaigns: 2, Proposals: 1, OldDisks: 1, Testaments: 1},
+	}},
 	{"three/a disk on a shelf", small, Scene{Voters: 3, QuickDisks: true, Budget: Budget{Campaigns: 1, Proposals: 1, OldDisks: 1, ShelvedDisks: 1}}},
 	{"three/empty and torn disks", large, Scene{
 		Voters: 3, Budget: Budget{Campaigns: 1, Proposals: 1, EmptyDisks: 1, TornDisks: 1, PowerCuts: 1, SecondRounds: 1, StepDowns: 1},
@@ -61,6 +69,9 @@ var groupScenes = []groupScene{
 		Voters: 5, QuickDisks: true, Victims: []Node{B}, Candidates: []Node{B, E}, Prologue: "suspend B C, suspend B D, copy-disk B",
 		Budget: Budget{Campaigns: 1, Proposals: 1},
 	}},
+	{"five/two testaments", large, Scene{
+		Voters: 5, QuickDisks: true, Victims: []Node{B}, Candidates: []Node{B}, Prologue: "copy-disk B, testify C B", Budget: Budget{Campaigns: 1, Proposals: 1, Testaments: 1},
+	}},
 	{"five/old disk and power cut", large, Scene{Voters: 5, QuickDisks: true, Victims: []Node{B}, Prologue: forgottenAck, Budget: Budget{PowerCuts: 1}}},
 
 	{"move/caretaker and suspension", large, Scene{
@@ -83,6 +94,13 @@ var groupScenes = []groupScene{
 	{"move/suspension", large, Scene{
 		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Promote(D), Demote(A)}, Victims: []Node{B}, Candidates: []Node{B, D},
 		Prologue: "suspend B C, copy-disk B", Budget: Budget{Reconfigurations: 2, Campaigns: 1},
+	}},
+	{"move/a testament", large, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Promote(D), Demote(C)}, Victims: []Node{B}, Candidates: []Node{B, D},
+		Prologue: "copy-disk B", Budget: Budget{Reconfigurations: 2, Campaigns: 1, Testaments: 1},
+	}},
+	{"move/caretaker and testament", small, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Victims: []Node{B}, Candidates: []Node{D}, Budget: Budget{Campaigns: 1, Testaments: 1, OldDisks: 1},
 	}},
 	{"move/removal and erasure", large, Scene{
 		Voters: 4, QuickDisks: true, Changes: Changes{Demote(C), Remove(C)}, Victims: []Node{B}, Prologue: demotedOfFour,
@@ -196,7 +214,7 @@ var groupScenes = []groupScene{
 func walkScenes() []groupScene {
 	faults := Budget{
 		Campaigns: 5, Proposals: 2, Reconfigurations: 4, StepDowns: 1, Late: 4, SecondRounds: 2,
-		Crashes: 2, PowerCuts: 3, OldDisks: 3, TornDisks: 1, EmptyDisks: 1, ShelvedDisks: 1, Suspensions: 2,
+		Crashes: 2, PowerCuts: 3, OldDisks: 3, TornDisks: 1, EmptyDisks: 1, ShelvedDisks: 1, Suspensions: 2, Testaments: 2,
 	}
 	waiver := faults
 	waiver.Waivers, waiver.SecondRounds, waiver.Reconfigurations = 1, 1, 2

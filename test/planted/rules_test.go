@@ -190,6 +190,16 @@ var ruleBugs = []bug{
 		caughtBy: []catcher{replayed("FenceAnErasedMember", lost), searched("move/an_erased_caretaker", "is lost")},
 	},
 	{
+		name: "a testament that nobody has reached", file: rejoinDir + "quorum.go",
+		old: "answered && a.reaches(testament)", new: "answered && a.Term > 0",
+		caughtBy: []catcher{searched("three/a_testament$", "is lost")},
+	},
+	{
+		name: "a testament spares a caretaker", file: rejoinDir + "quorum.go",
+		old: "|| restsOnTestament &&", new: "|| false && restsOnTestament &&",
+		caughtBy: []catcher{searched("move/caretaker_and_testament", "is lost")},
+	},
+	{
 		name: "an excused quorum has no other leader", file: rejoinDir + "quorum.go",
 		old: "range t.quorumsOf(c) {", new: "range c.Quorums() {",
 		caughtBy: []catcher{replayed("AskAReserveThatMayHaveLed", lost)},

@@ -89,6 +89,19 @@ func TestADeathDuringAnOrderlyReboot(t *testing.T) {
 	}
 }
 
+func TestADeathWhileAnotherNodeIsWithoutPower(t *testing.T) {
+	for _, name := range []string{"killed", "without power"} {
+		ordinary(t, name, []int{5, 8}, func(s scene) {
+			dark := s.anyVoter()
+			s.cutPower(dark)
+			s.pass(s.between(3*time.Second, 8*time.Second)) // The others have to notice.
+			stops[name](s.cluster, s.any(func(n *node) bool { return n.rack != dark.rack }))
+			s.pass(s.between(0, 3*time.Second))
+			s.start(dark)
+		})
+	}
+}
+
 func TestARackLosesPowerAndOneOfItsMachines(t *testing.T) {
 	ordinary(t, "three racks", []int{5, 6, 9}, func(s scene) {
 		lost := s.anyVoter()

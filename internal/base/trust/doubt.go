@@ -63,6 +63,15 @@ type Registration struct {
 type Suspension struct {
 	Node     ident.Node
 	Position uint64
+	// Seq is that of the first Registration that had it. It tells apart the run's suspensions of one node.
+	Seq uint64
+}
+
+// Standing names a Suspension that is in force, by the node and the run that have made it.
+type Standing struct {
+	By   ident.Node
+	Boot ident.Boot
+	Seq  uint64
 }
 
 // Supersedes reports whether r is a later statement than old.

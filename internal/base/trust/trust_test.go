@@ -75,7 +75,7 @@ func (n *node) promise() {
 }
 
 func (n *node) suspend() {
-	n.registered.Suspensions = []Suspension{{dead, n.store.position}}
+	n.registered.Suspensions = []Suspension{{Node: dead, Position: n.store.position}}
 }
 
 func (n *node) reboot() { clear(n.memory) }

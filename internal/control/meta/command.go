@@ -24,8 +24,9 @@ type Result struct {
 	Exchange *Exchange `cbor:"3,keyasint,omitempty"`
 	// Nodes names the nodes that a Selection matched.
 	Nodes []string `cbor:"4,keyasint,omitempty"`
-	// Registration answers a Register.
+	// Registration answers a Register. Standing are the other nodes' suspensions of that node.
 	Registration *trust.Registration `cbor:"20,keyasint,omitempty"`
+	Standing     []trust.Standing    `cbor:"21,keyasint,omitempty"`
 	// Skipped says what an Import did not take over, and why.
 	Skipped []string `cbor:"5,keyasint,omitempty"`
 	// EraStart is what a ReserveEra chose.

@@ -1,6 +1,9 @@
 package meta
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/trust"
 )
@@ -27,7 +30,24 @@ func (c Register) apply(s *State) (Result, *Error) {
 	if changed {
 		current, s.registrations[c.Node] = c.Registration, c.Registration
 	}
-	return Result{Changed: changed, Registration: &current}, nil
+	result := Result{Changed: changed, Registration: &current}
+	if onlyReads := c.Registration.Boot == 0; onlyReads {
+		result.Standing = s.suspensionsOf(c.Node)
+	}
+	return result, nil
+}
+
+// suspensionsOf returns, in order of node, those that are known to be in force. A rewound one may have been lifted.
+func (s *State) suspensionsOf(n ident.Node) (standing []trust.Standing) {
+	for by, r := range s.registrations {
+		for _, suspension := range r.Suspensions {
+			if suspension.Node == n && !r.Rewound {
+				standing = append(standing, trust.Standing{By: by, Boot: r.Boot, Seq: suspension.Seq})
+			}
+		}
+	}
+	slices.SortFunc(standing, func(a, b trust.Standing) int { return cmp.Compare(a.By, b.By) })
+	return standing
 }
 
 // rewindRegistrations follows a Rewind or a new stage. Entries may then have been lost that registered later

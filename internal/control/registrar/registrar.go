@@ -84,7 +84,7 @@ type Registrar struct {
 	down []meta.Node
 	// suspended are the nodes that the host does not deal with, and from which position.
 	// Invariant: it includes every node that the metadata may have as suspended by this run.
-	suspended map[ident.Node]uint64
+	suspended map[ident.Node]trust.Suspension
 	// recorded says that the metadata is known to have exactly those.
 	recorded bool
 	// stage is that of the metadata's term. A new one has rewound the record.
@@ -99,7 +99,7 @@ type Registrar struct {
 func New(l loop.Loop, mesh *peer.Mesh, evidence *multiraft.Evidence, feed Feed, store Store, o Options) *Registrar {
 	r := &Registrar{
 		loop: l, mesh: mesh, evidence: evidence, feed: feed, store: store, anchor: o.Anchor, health: o.Health, log: o.Log,
-		suspended: map[ident.Node]uint64{}, receipt: o.Receipt,
+		suspended: map[ident.Node]trust.Suspension{}, receipt: o.Receipt,
 	}
 	r.Waits = newWaits(l, mesh, evidence, feed, store, o)
 	if c := feed.Cluster(); c != nil {
@@ -154,6 +154,7 @@ func (r *Registrar) judge() {
 			return
 		}
 		doubt := r.evidence.Judge(*result.Registration)
+		r.evidence.HeedTestaments(result.Standing)
 		r.judged = true
 		switch doubt.Level {
 		case trust.Doubted:
@@ -192,7 +193,8 @@ func (r *Registrar) register(wanted []ident.Node) {
 	r.loop.After(0, func() {
 		r.store.Sync(func() {
 			for _, n := range added {
-				r.suspended[n] = r.store.Position()
+				r.suspended[n] = trust.Suspension{Node: n, Position: r.store.Position(), Seq: r.seq + 1}
+				r.evidence.Testify(r.suspended[n])
 			}
 			r.propose(wanted)
 		})
@@ -203,7 +205,7 @@ func (r *Registrar) propose(wanted []ident.Node) {
 	r.seq++
 	registration := trust.Registration{Boot: r.mesh.Boot(), Seq: r.seq}
 	for _, n := range wanted {
-		registration.Suspensions = append(registration.Suspensions, trust.Suspension{Node: n, Position: r.suspended[n]})
+		registration.Suspensions = append(registration.Suspensions, r.suspended[n])
 	}
 	r.feed.Do(meta.Register{Node: r.mesh.Self(), Registration: registration}, func(result meta.Result, err error) {
 		if err != nil || !r.mesh.CheckRun(r.feed.Cluster().Leader, result.Registration.Boot) {

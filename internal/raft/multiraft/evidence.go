@@ -35,6 +35,10 @@ type Evidence struct {
 	suspended      map[ident.Node]bool
 	blocked        map[ident.Group]bool // those whose leaders here may await a node
 	liftedUntil    time.Duration
+	// testifying has the trust.Suspension.Seq of each suspended node for which testaments are left.
+	testifying map[ident.Node]uint64
+	// standing are the suspensions of this node that have held since before any promise that it can have forgotten.
+	standing []trust.Standing
 	// waived are the nodes that an operator has given up in this run.
 	waived []ident.Node
 }
@@ -48,6 +52,7 @@ func (h *Host) Evidence() *Evidence { return &h.evidence }
 // reaches the disk after the record.
 func (h *Host) Distrust(id ident.Group) {
 	h.evidence.disk.Add(id, trust.Doubt{Level: trust.Old})
+	h.evidence.standing = nil // This run may have made promises since one was lifted.
 	if r := h.groups[id]; r != nil && !r.stopped() {
 		r.rejoin.restart()
 	}
@@ -172,6 +177,7 @@ func (ev *Evidence) Suspend(n ident.Node) {
 // Resume undoes Suspend.
 func (ev *Evidence) Resume(n ident.Node) {
 	delete(ev.suspended, n)
+	delete(ev.testifying, n)
 	if ev.host.mesh.Alive(n) {
 		ev.host.peerChanged(n, peer.Up)
 	}

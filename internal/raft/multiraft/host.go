@@ -138,7 +138,7 @@ func New(l loop.Loop, mesh *peer.Mesh, log *wal.Log, o Options) *Host {
 		loop: l, mesh: mesh, log: log, opts: o,
 		groups: map[ident.Group]*Replica{}, shared: map[ident.Node]int{}, decoding: map[ident.Group]*offered{},
 	}
-	h.evidence = Evidence{host: h, disk: o.Disk, suspended: map[ident.Node]bool{}, blocked: map[ident.Group]bool{}}
+	h.evidence = Evidence{host: h, disk: o.Disk, suspended: map[ident.Node]bool{}, testifying: map[ident.Node]uint64{}, blocked: map[ident.Group]bool{}}
 	h.campaigns.loop = l
 	h.processFunc = h.process
 	return h

@@ -35,6 +35,8 @@ const (
 	kindAnswer
 
 	kindNoRoom // the index of an entry that the sender's disk cannot take
+
+	kindTestament // a suspended node, and a rejoin.Testament for it
 )
 
 // counterMax keeps terms and indexes far from overflow.

@@ -38,6 +38,8 @@ func (h *Host) receive(from ident.Node, msg []byte) {
 		r.tellHalted(e)
 	case e.kind == kindAnswer:
 		r.rejoin.receiveAnswer(e, in)
+	case e.kind == kindTestament:
+		r.rejoin.receiveTestament(e, in)
 	case !r.takesPart():
 		r.rejoin.meet(e)
 		r.rejoin.askForConfig(e)

@@ -42,6 +42,10 @@ type rejoiner struct {
 
 	// newest is the latest configuration that a member has shown this replica while it was Starting.
 	newest member.Config
+
+	// bequests are the testaments that it keeps for others, and inherited are those for itself.
+	bequests  []bequest
+	inherited []rejoin.Testament
 }
 
 // Status says what the copy may do.
@@ -119,6 +123,7 @@ func (j *rejoiner) review() {
 		}
 		evidence.clear(r.id)
 		r.changed()
+		j.testify()
 	}
 }
 
@@ -130,11 +135,13 @@ func (j *rejoiner) start() {
 	if j.Status() == rejoin.Active && r.hard.Term > 1 && !disk.IsNew() {
 		r.election.pokeAll() // What the leader has sent so far was ignored.
 	}
+	j.testify()
 }
 
 // restart has the next review start afresh, from the doubt that the disk then records.
 func (j *rejoiner) restart() {
 	j.Reset(rejoin.Starting)
+	j.inherited = nil
 	j.r.touch()
 }
 
@@ -149,7 +156,7 @@ func (j *rejoiner) advance() {
 	}
 	j.stale = false
 	term := j.Advance(rejoin.View{
-		Own: j.answer(), Excused: r.host.evidence.disk.Of(r.id).Excused, Holders: r.host.opts.Holders(r.id),
+		Own: j.answer(), Excused: r.host.evidence.disk.Of(r.id).Excused, Testaments: j.inherited, Holders: r.host.opts.Holders(r.id),
 		Patient: j.patient(), Running: j.running(), Random: j.nonce >> 1, Vouches: r.id == ident.MetaGroup,
 	})
 	r.changed()
@@ -202,6 +209,9 @@ func (j *rejoiner) repeatAfter(repeats int) {
 }
 
 func (j *rejoiner) peerChanged(n ident.Node, e peer.Event) {
+	if e == peer.Up {
+		j.testify() // That member may have missed it, or have restarted.
+	}
 	if j.nonce == 0 || e == peer.Down {
 		return
 	}
@@ -307,7 +317,7 @@ func (j *rejoiner) receiveQuestion(e envelope, q question) {
 	}
 	r.process()
 	if r.host.groups[r.id] == r {
-		r.host.answer(e, q, j.answer())
+		r.host.answer(e, q, j.answer(), j.testamentsFor(e.node)...)
 	}
 }
 
@@ -334,19 +344,24 @@ func (j *rejoiner) receiveAnswer(e envelope, in *wire.Reader) {
 		j.r.touch()
 		return
 	}
+	j.inherit(in)
 	j.Hear(member.Member{Replica: e.from, Node: e.node}, a)
 	j.r.Reconsider()
 }
 
 // answer sends a once all that it describes is durable.
-func (h *Host) answer(e envelope, q question, a rejoin.Answer) {
+func (h *Host) answer(e envelope, q question, a rejoin.Answer, testaments ...rejoin.Testament) {
 	if e.group == ident.MetaGroup {
 		// If the asker's disk is later put back to before this run, we must be able to say so.
 		h.mesh.SaveMarks()
 	}
 	h.log.Sync(func() {
 		reply := e.reply(kindAnswer, a.Term)
-		h.send(reply, a.Append(wire.Fixed(h.begin(reply), q.nonce)))
+		b := a.Append(wire.Fixed(h.begin(reply), q.nonce))
+		for _, t := range testaments {
+			b = t.Append(b)
+		}
+		h.send(reply, b)
 	})
 }
 

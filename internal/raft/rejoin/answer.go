@@ -3,8 +3,8 @@ package rejoin
 import (
 	"cmp"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/trust"
-
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
@@ -54,3 +54,24 @@ func ReadAnswer(in *wire.Reader) Answer {
 		Prior: member.ReadOptionalConfig(in), Config: member.ReadOptionalConfig(in), Pending: member.ReadOptionalConfig(in),
 	}
 }
+
+// Testament is how far a sound member was at some moment after it had suspended the replica that now rejoins.
+// If that suspension has held until the replica's restart, every promise to the member came before the testament.
+type Testament struct {
+	trust.Standing
+	Term uint64
+	Last EntryID
+}
+
+// Append encodes t.
+func (t Testament) Append(b []byte) []byte {
+	return t.Last.Append(wire.Uint(wire.Uint(wire.Uint(wire.Fixed(b, t.By), t.Boot), t.Seq), t.Term))
+}
+
+// ReadTestament reverses Append.
+func ReadTestament(in *wire.Reader) Testament {
+	return Testament{trust.Standing{By: ident.Node(in.Fixed()), Boot: ident.Boot(in.Uint()), Seq: in.Uint()}, in.Uint(), ReadEntryID(in)}
+}
+
+// reaches reports whether a shows whatever the author of t can have decided before it.
+func (a Answer) reaches(t Testament) bool { return a.Term >= t.Term && !a.Last.Behind(t.Last) }

@@ -120,14 +120,19 @@ func (t *tally) count() outcome {
 // quorumsOf returns the sets of members that must be covered. A quorum of this replica and
 // those that it has excused can still decide something that it forgets, under a leader
 // from outside. So that quorum also counts together with each member that may lead it.
+//
+// That includes a learner if the quorum rests on a testament. This replica had suspended nobody, so it may have
+// acknowledged a caretaker's entries, and the testament's author may yet complete their majority.
 func (t *tally) quorumsOf(c member.Config) [][]member.Member {
 	quorums := c.Quorums()
 	for _, quorum := range quorums {
 		if !t.isSelfAndExcused(quorum) {
 			continue
 		}
+		restsOnTestament := slices.ContainsFunc(quorum, func(m member.Member) bool { return t.isSpokenFor(m) && !t.isExcused(m) })
 		for _, m := range c.Members {
-			if m.MayVote() && !slices.Contains(quorum, m) {
+			mayLead := m.MayVote() || restsOnTestament && !t.isShunned(m)
+			if mayLead && !slices.Contains(quorum, m) {
 				quorums = append(quorums, append(slices.Clone(quorum), m))
 			}
 		}
@@ -161,7 +166,7 @@ func (t *tally) cover(quorum []member.Member, o *outcome) {
 	}
 	switch {
 	case t.isSelfAndExcused(quorum):
-		// It has decided nothing that this disk has forgotten.
+		// It has decided nothing that this disk has forgotten and no answer shows.
 	case len(silent) == 0 && len(old) < len(quorum), suspects > t.failuresMax:
 		o.needsHolders = true // More would have failed together than any promise covers.
 	case len(silent) > 0:
@@ -225,9 +230,21 @@ func (t *tally) isWaived(n ident.Node) bool { return slices.Contains(t.waived, n
 
 func (t *tally) isExcused(m member.Member) bool { return slices.Contains(t.view.Excused, m.Node) }
 
-// isSelfAndExcused reports whether a quorum is this replica and some members that it has excused.
+// isSpokenFor reports whether m has left a testament, and a member's answer has reached it. The floor and
+// the term then make good every promise to m, so m need not answer. It may still need a fence.
+func (t *tally) isSpokenFor(m member.Member) bool {
+	reached := func(testament Testament) bool {
+		return testament.By == m.Node && slices.ContainsFunc(t.configs[len(t.configs)-1].Members, func(heir member.Member) bool {
+			a, answered := t.answerOf(heir.Replica)
+			return answered && a.reaches(testament)
+		})
+	}
+	return slices.ContainsFunc(t.view.Testaments, reached)
+}
+
+// isSelfAndExcused reports whether a quorum is this replica and some members that it has excused, or that are spoken for.
 func (t *tally) isSelfAndExcused(quorum []member.Member) bool {
-	others := slices.DeleteFunc(slices.Clone(quorum), t.isExcused)
+	others := slices.DeleteFunc(slices.Clone(quorum), func(m member.Member) bool { return t.isExcused(m) || t.isSpokenFor(m) })
 	return len(quorum) > 1 && len(others) == 1 && others[0].Replica == t.self.Replica
 }
 

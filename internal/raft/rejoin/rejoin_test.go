@@ -241,3 +241,31 @@ func TestAWaiverOfOneNodeDoesNotEndTheWaitForAHolder(t *testing.T) {
 	s.hear(Answer{Term: 2}, A)
 	s.expect(Asking, D)
 }
+
+func TestATestamentEndsAWaitOnceAnAnswerHasReachedIt(t *testing.T) {
+	testament := Testament{Standing: trust.Standing{By: A, Boot: 7, Seq: 2}, Term: 2, Last: EntryID{Index: 5, Term: 1}}
+	if got := ReadTestament(wire.NewReader(testament.Append(nil))); got != testament {
+		t.Errorf("it was read back as %+v", got)
+	}
+	for name, c := range map[string]struct {
+		answer Answer
+		waits  bool
+	}{
+		"a shorter log":   {Answer{Term: 2, Last: EntryID{Index: 4, Term: 1}}, true},
+		"an earlier term": {Answer{Term: 1, Last: testament.Last}, true},
+		"as far":          {Answer{Term: 2, Last: testament.Last}, false},
+	} {
+		s := restart(t, voters(3), trust.Doubt{Level: trust.Doubted})
+		s.view.Testaments = []Testament{testament}
+		s.hear(c.answer, C)
+		if _, fence := s.Questions(); fence != 0 {
+			c.answer.Term = fence
+			s.hear(c.answer, C)
+		} else if !c.waits {
+			t.Errorf("%s: there was no fence", name)
+		}
+		if waits := s.Status() == Asking; waits != c.waits {
+			t.Errorf("%s: it is %v, and waits for %v", name, s.Status(), s.Awaited())
+		}
+	}
+}

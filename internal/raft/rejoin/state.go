@@ -53,6 +53,8 @@ type View struct {
 	// Own is the answer that it would give itself, and Excused is trust.Doubt.Excused.
 	Own     Answer
 	Excused []ident.Node
+	// Testaments are those whose suspensions are known to have held until this replica restarted.
+	Testaments []Testament
 	// Holders are the nodes on which the metadata says that the group has, had or is to
 	// have a replica. It is nil for as long as the metadata has not said.
 	Holders []ident.Node

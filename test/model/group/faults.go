@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/trust"
+	"github.com/drover-mq/drover/internal/raft/rejoin"
 )
 
 // fault takes a step that concerns a node as a whole, and reports whether it is possible.
@@ -32,6 +33,8 @@ func (m *Model) fault(s Step) bool {
 		return wasAway
 	case Suspend:
 		return spend(&left.Suspensions, func() bool { return m.suspend(n, s.Peer) })
+	case Testify:
+		return spend(&left.Testaments, func() bool { return m.testify(n, s.Peer) })
 	}
 	return m.resume(n)
 }
@@ -39,6 +42,11 @@ func (m *Model) fault(s Step) bool {
 // restart loses all but n's disk, and starts it again under a verdict.
 func (m *Model) restart(n Node, verdict trust.Level, excused set) bool {
 	m.resume(n)
+	for i := range m.testaments {
+		if t := &m.testaments[i]; t.heir.has(n) {
+			t.heeded = t.standing
+		}
+	}
 	r := &m.replicas[n]
 	*r = replica{store: r.disk, known: r.disk.commit}
 	r.filling = r.filling && m.keeps(FillingStays)
@@ -130,11 +138,21 @@ func (m *Model) suspend(n, peer Node) bool {
 	return true
 }
 
+func (m *Model) testify(n, peer Node) bool {
+	r := &m.replicas[n]
+	if r.presence != present || m.rejoinOf(n).Status() != rejoin.Active || !m.victims.has(peer) {
+		return false
+	}
+	r.suspended |= only(peer)
+	m.testaments[n] = testament{heir: only(peer), term: r.term, last: r.log.last(), standing: true}
+	return true
+}
+
 // resume lifts n's suspensions, and reports whether it had any.
 func (m *Model) resume(n Node) bool {
 	r := &m.replicas[n]
 	had := r.suspended != 0
-	r.suspended = 0
+	r.suspended, m.testaments[n].standing = 0, false
 	for i := range m.saved {
 		if m.saved[i].of.has(n) {
 			m.saved[i].suspended = 0

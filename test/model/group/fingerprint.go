@@ -85,6 +85,12 @@ func (m *Model) addReplica(g *graph, s *State, n Node) {
 	for o := range m.nodes {
 		g.pairs[n][o] = d.about[o] + uint64(r.match[o])<<8 + bitsOf(o, r.vote, r.disk.vote, r.excused, r.disk.excused, r.votes, r.suspended)
 	}
+	if t := s.testaments[n]; t.standing || t.heeded {
+		for heir := range t.heir.all() {
+			t.heir = 0
+			g.pairs[n][heir] += maphash.Comparable(seed, t)
+		}
+	}
 }
 
 func (g *graph) addSavedDisk(d *savedDisk) {

@@ -124,6 +124,7 @@ type call struct {
 	node             Node
 	excused, holders set
 	patient          bool
+	testaments       [nodesMax]testament
 }
 
 type result struct {
@@ -174,7 +175,9 @@ func (j *rejoiner) invoke(s *rejoin.State, c call) (term uint64) {
 		s.Meet(from)
 		s.Hear(from, j.real(c.answer))
 	case advance:
-		return s.Advance(rejoin.View{Own: j.real(c.answer), Excused: c.excused.ids(), Holders: c.holders.ids(), Patient: c.patient})
+		return s.Advance(rejoin.View{
+			Own: j.real(c.answer), Excused: c.excused.ids(), Testaments: realTestaments(c.testaments), Holders: c.holders.ids(), Patient: c.patient,
+		})
 	case waive:
 		s.Waive(c.node.id())
 	case askAgain:
@@ -192,6 +195,15 @@ func (j *rejoiner) real(a answer) rejoin.Answer {
 		Trust: a.level, Term: a.term.real(), Last: a.last.real(), Erased: a.erased,
 		Prior: j.configs[a.prior].Config, Config: j.configs[a.config].Config, Pending: j.configs[a.pending].Config,
 	}
+}
+
+func realTestaments(testaments [nodesMax]testament) (heeded []rejoin.Testament) {
+	for n, t := range testaments {
+		if t.heeded {
+			heeded = append(heeded, rejoin.Testament{Standing: trust.Standing{By: Node(n).id()}, Term: t.term.real(), Last: t.last.real()})
+		}
+	}
+	return heeded
 }
 
 func doubtOf(level trust.Level, excused set) trust.Doubt {

@@ -128,7 +128,11 @@ func (m *Model) advance(n Node, patient bool) bool {
 		return false
 	}
 	r := &m.replicas[n]
-	t := m.rejoiner.do(r, call{method: advance, answer: m.describe(n), excused: r.excused, holders: m.holders(n), patient: patient})
+	c := call{method: advance, answer: m.describe(n), excused: r.excused, holders: m.holders(n), patient: patient}
+	for by, t := range m.testaments {
+		c.testaments[by] = when(t.heir.has(n), t)
+	}
+	t := m.rejoiner.do(r, c)
 	if t == 0 {
 		return true
 	}

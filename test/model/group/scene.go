@@ -71,16 +71,17 @@ type Budget struct {
 	// lose their last entry.
 	OldDisks, TornDisks, EmptyDisks uint8
 	// ShelvedDisks are away, intact, while another runs in their place. That is no failure.
-	ShelvedDisks         uint8
-	Suspensions, Waivers uint8
+	ShelvedDisks                     uint8
+	Suspensions, Testaments, Waivers uint8
 	// Offers are snapshots for replicas that exist.
 	Offers uint8
 }
 
-func (b *Budget) items() [15]*uint8 {
+func (b *Budget) items() [16]*uint8 {
 	return [...]*uint8{
 		&b.Campaigns, &b.Proposals, &b.Reconfigurations, &b.StepDowns, &b.Late, &b.SecondRounds,
 		&b.Crashes, &b.PowerCuts, &b.OldDisks, &b.TornDisks, &b.EmptyDisks, &b.ShelvedDisks, &b.Suspensions, &b.Waivers, &b.Offers,
+		&b.Testaments,
 	}
 }
 

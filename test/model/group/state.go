@@ -192,6 +192,15 @@ type savedDisk struct {
 	suspended set
 }
 
+// testament is what a replica has said of itself after it suspended a member. Any answer may pass it on.
+type testament struct {
+	heir set // at most one
+	term term
+	last position
+	// standing says that the suspension has held ever since, and heeded that it had when the heir last restarted.
+	standing, heeded bool
+}
+
 // history is what no node knows. It serves the checks and the fault model.
 type history struct {
 	// branches[0] is all that has been committed. After a waiver there may be a second.
@@ -207,6 +216,8 @@ type State struct {
 	replicas [nodesMax]replica
 	late     [lateMax]message
 	saved    [disksMax]savedDisk
+	// testaments has the last that each node has left.
+	testaments [nodesMax]testament
 	// reached is the highest term that each node has ever been in.
 	reached [nodesMax]term
 	// damaged have lost synced writes, and have yet to catch up.

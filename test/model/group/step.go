@@ -50,6 +50,7 @@ const (
 	Ask                   // sends a rejoining replica's question
 	Deliver               // hands over a late message
 	Suspend               // suspends the peer
+	Testify               // suspends the peer, and leaves a testament for it
 	Waive                 // is an operator's word not to wait for the peer
 	Offer                 // sends a snapshot of what is applied
 	Fetch                 // takes missing bodies from the peer
@@ -58,7 +59,7 @@ const (
 var opNames = []string{
 	"campaign", "caretake", "propose", "change", "begin-era", "sync", "step-down", "bootstrap", "hurry", "second-round", "give-up",
 	"crash", "power-cut", "copy-disk", "restore", "restore-lost", "tear", "empty", "shelve", "put-back", "resume",
-	"append", "request-vote", "tell", "ask", "deliver", "suspend", "waive", "offer", "fetch",
+	"append", "request-vote", "tell", "ask", "deliver", "suspend", "testify", "waive", "offer", "fetch",
 }
 
 // Fate is what becomes of a message and its reply.

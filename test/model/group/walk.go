@@ -92,7 +92,7 @@ func drawOps(random *rand.Rand) (ops []Op) {
 			weight = 20 + random.IntN(100)
 		case Sync, Change, Hurry, Tell, BeginEra:
 			weight = 2 + random.IntN(20)
-		case Campaign, Propose, CopyDisk, Restore, Suspend:
+		case Campaign, Propose, CopyDisk, Restore, Suspend, Testify:
 			weight = 1 + random.IntN(4)
 		}
 		ops = append(ops, slices.Repeat([]Op{op}, weight)...)

@@ -525,6 +525,7 @@ These follow [the fix](bug-steps-between-sizes.md), and have yet to be checked b
 | `TestEveryStateWithReserves` and `TestMajoritiesMeetWithinAConfigAndAcrossAChange` no longer use `CalledUp` | That way of counting is gone. A leader that is a reserve must now also go on with the voters alone, and the second test also visits every regrouping. |
 | `TestEveryState` of `rejoin` has a move of two copies. It treats five who vote as a group of five, and three of them as a failed majority | For every earlier shape both tests give the same answers. |
 | The planted bug "promote before catch-up, in the rule" expects another complaint from `TestEveryState` | The test still fails on the planted bug, at a promotion. Its first complaint is now that the promoted member is not ready. |
+| During a regrouping, the simulator accepts a body that is on a majority of the side before | Regroups 61100195 failed at the instant that the step began, on a message that the old voters had just committed. The side after gets it before the step can end, and the audit then requires it there. A swap had the same allowance already. |
 | The planted bug "one reserve without the other" | It has the same effect, in the new words of `Majority`. |
 ## The simulator's operator, and nodes without room
 

@@ -64,10 +64,14 @@ func lacksBodies(g *multiraft.Replica) bool {
 // onMost reports whether a majority of a group's voters have something. With reserves, that is a
 // majority of each side. A change is committed by the voters that came before it. So if
 // it leaves an even number, half of them will do while a majority of the earlier ones has it too.
+// Likewise the side before a regrouping will do, since the side after cannot decide without it.
 func (c *cluster) onMost(a *account, has func(member.Member) bool) bool {
 	counts := func(m member.Member) bool { return c.disks[m.Node].failed || c.disks[m.Node].rotten || has(m) }
 	if mostOfEachSide(a.config(), counts) {
 		return true
+	}
+	if config := a.config(); config.HasReserves() && !config.IsSwap() {
+		return mostOfEachSide(config.Only(member.Before), counts)
 	}
 	having := a.config().Select(func(m member.Member) bool { return m.Voter && counts(m) })
 	return 2*having.Len() == a.config().Voters() && len(a.configs) > 1 && mostOfEachSide(a.configs[len(a.configs)-2], counts)

@@ -257,6 +257,9 @@ func (j *job) finish(freeErr, writeErr error) {
 	for _, r := range j.received {
 		r.done(writeErr == nil && holes.overlaps(r.extent()))
 	}
+	if writeErr == nil {
+		j.spend() // Only now have all the bookings for those bytes been released.
+	}
 	s.busy = false
 	st.jobs--
 	s.work()
@@ -265,9 +268,8 @@ func (j *job) finish(freeErr, writeErr error) {
 	}
 }
 
-// account notes that the job's chunks are durable.
-func (j *job) account(holes Set) {
-	s, st := j.space, j.space.store
+func (j *job) spend() {
+	st := j.space.store
 	var bytes int64
 	for _, c := range j.chunks {
 		bytes += diskBytes(c.extent().Len())
@@ -276,6 +278,11 @@ func (j *job) account(holes Set) {
 	if st.options.OnWritten != nil {
 		st.options.OnWritten(bytes)
 	}
+}
+
+// account notes that the job's chunks are durable.
+func (j *job) account(holes Set) {
+	s, st := j.space, j.space.store
 	var sound Set
 	for _, p := range j.spills {
 		if slices.Contains(s.pending, p) {

@@ -569,3 +569,22 @@ func FuzzReceive(f *testing.F) {
 		c.RunFor(time.Second)
 	})
 }
+
+func TestACopyThatJustFitsRaisesNoAlarmWhileItIsFilled(t *testing.T) {
+	c := newCluster(t, 1)
+	c.d.disk.SetCapacity(32 << 20)
+	c.RunFor(2 * time.Second)
+	free, _, _ := c.d.disk.Space()
+	other, err := c.d.disk.Create("other")
+	c.must(err)
+	c.must(other.Allocate(free - c.d.log.LowMarkBytes() - backlogBytes - 192<<10))
+	c.RunFor(2 * time.Second)
+	c.d.loop.AfterTurn = func() {
+		if c.d.log.Room().Low {
+			t.Fatalf("the disk is taken for low, with %+v", c.d.log.Room())
+		}
+	}
+	c.d.opts.ChunkBlocks = 128
+	c.addCopy()
+	c.finish(c.d, 10*time.Second)
+}

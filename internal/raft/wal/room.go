@@ -111,6 +111,8 @@ type space struct {
 	grownBytes int64
 	// bookedBytes are on their way to files other than the log's.
 	bookedBytes int64
+	// twiceBytes were booked during the last measurement, which may have seen them too. They must raise no alarm.
+	twiceBytes int64
 	// expectedBytes are on their way to the log.
 	expectedBytes int64
 	low           bool
@@ -131,9 +133,9 @@ func (l *Log) Room() Room {
 	r := Room{PendingBytes: l.stats.PendingBytes, segmentBytes: size}
 	r.spareBytes, r.looseBytes = l.unclaimed()
 	r.FreeBytes = max(0, min(l.freeBytes()-r.PendingBytes, r.looseBytes))
-	r.Low = l.space.low || r.FreeBytes < l.LowMarkBytes()
+	r.Low = l.space.low || r.FreeBytes < l.alarmBytes()
 	if !r.Low {
-		r.AboveLowBytes = r.FreeBytes - l.LowMarkBytes()
+		r.AboveLowBytes = max(0, r.FreeBytes-l.LowMarkBytes())
 	}
 	r.headBytes, r.expectedBytes = max(0, size-int64(l.head().usedBytes)), l.space.expectedBytes
 	r.crowded = l.crowded()
@@ -188,6 +190,11 @@ func (l *Log) LowMarkBytes() int64 {
 	return max(min(lowBytesMax, l.stats.TotalBytes/lowShare), reserveSegments*int64(l.options.SegmentBytes))
 }
 
+// alarmBytes is LowMarkBytes, less what the ledger may have counted twice. It still leaves the log its reserve.
+func (l *Log) alarmBytes() int64 {
+	return max(l.LowMarkBytes()-l.space.twiceBytes, reserveSegments*int64(l.options.SegmentBytes))
+}
+
 // GrowthBytes is how much more room the log will take under steady traffic, with no more that is
 // live. It then has the segments that are too young to be freed, its head, the next, and its spare files.
 // The figure is in whole segments, so that a quiet node has no news to report.
@@ -232,13 +239,14 @@ func (l *Log) measureSpace() {
 		return
 	}
 	l.space.measuring = true
-	counted := l.space.grownBytes
+	counted, booked := l.space.grownBytes, l.space.bookedBytes
 	var free, total int64
 	var err error
 	l.loop.Go(func() { free, total, err = l.fs.Space() }, func() {
 		l.space.measuring = false
 		if err == nil {
 			l.space.grownBytes -= counted
+			l.space.twiceBytes = max(booked, l.space.bookedBytes)
 			l.setSpace(free, total)
 		}
 	})
@@ -253,6 +261,8 @@ func (l *Log) reviewLow() {
 	mark, was := l.LowMarkBytes(), l.space.low
 	if was {
 		mark += mark / 8
+	} else {
+		mark = l.alarmBytes()
 	}
 	l.space.low = l.freeBytes() < mark
 	l.askDue = l.askDue || l.space.low && !was

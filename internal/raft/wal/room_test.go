@@ -166,3 +166,26 @@ func TestRoomBesideTheLogLeavesOutTheFilesThatPendingWritesNeed(t *testing.T) {
 		t.Fatalf("the log promised %d bytes, and left %d", promised, free)
 	}
 }
+
+func TestAWriteBesideTheLogThatIsMeasuredWhileItIsBookedRaisesNoAlarm(t *testing.T) {
+	r := newRig(t, 1, Options{SegmentBytes: 24 << 10})
+	r.disk.SetCapacity(32 << 20)
+	r.settle()
+	leave := func(name string, bytes int64) int64 {
+		free, _, _ := r.disk.Space()
+		if err := must(r.disk.Create(name)).Allocate(free - r.log.LowMarkBytes() - bytes); err != nil {
+			t.Fatal(err)
+		}
+		return free - r.log.LowMarkBytes() - bytes
+	}
+	leave("other", 1<<20)
+	r.world.RunFor(2 * tickPeriod)
+
+	release := r.log.Book(768 << 10)
+	written := leave("cold", 256<<10)
+	r.world.RunFor(tickPeriod)
+	release()
+	if r.log.Spend(written); r.log.Room().Low {
+		t.Fatal("the alarm is raised with 256 KiB to spare")
+	}
+}

@@ -219,6 +219,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [routing-drops](bug-routing-drops.md) | Routing dropped confirmed messages that RabbitMQ delivers |
 | [safe-to-stop-says-yes](bug-safe-to-stop-says-yes.md) | `drover safe-to-stop` said yes, and queues stopped with the node |
 | [salvage-swaps-dead-letters](bug-salvage-swaps-dead-letters.md) | After `drover salvage`, one dead letter could arrive twice in place of another, which was lost |
+| [scrub-begins-anew](bug-scrub-begins-anew.md) | A node that restarted more often than a pass of the scrub takes never checked the end of its disk |
 | [scrub-behind-a-busy-queue](bug-scrub-behind-a-busy-queue.md) | A busy queue stopped the scrub, so damage to other queues was never found |
 | [secret-guessed-offline](bug-secret-guessed-offline.md) | Any stranger could test guesses of the cluster secret offline |
 | [set-aside-files-hidden-or-deleted](bug-set-aside-files-hidden-or-deleted.md) | Files that were kept for salvage were not listed on a removed node, and `scale-down.sh` deleted them |

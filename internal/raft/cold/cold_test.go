@@ -715,3 +715,20 @@ func TestAScrubGetsPastASpaceThatGrowsFasterThanItIsRead(t *testing.T) {
 		r.settle()
 	}
 }
+
+func TestAScrubThatNeverFinishesAPassStillReachesTheEndOfTheDisk(t *testing.T) {
+	r := newRig(t, 1)
+	r.spill(20)
+	r.settle()
+	r.scribble(19)
+	for range 50 {
+		verify := r.store.Verifier() // As after a restart.
+		for range 5 {
+			verify(BlockBytes, func(int, bool) {})
+			r.settle()
+		}
+	}
+	if !slices.Equal(r.damage, Set{blocks(19, 20)}) {
+		t.Errorf("the scrubs found %v", r.damage)
+	}
+}

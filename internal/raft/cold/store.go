@@ -201,30 +201,58 @@ func (st *Store) writeFailed(err error) {
 // the damage that it finds repaired. It tells done how much it read, and whether that
 // ended a pass. done never runs before the function returns.
 func (st *Store) Verifier() func(maxBytes int, done func(bytes int, finished bool)) {
-	// The pass has reached this address of this space.
-	var name Name
-	var address uint64
-	// due is what that space held when the pass reached it, since it may grow faster than it is read.
-	var due Set
+	var pass []stretch
+	begun := false
 	return func(maxBytes int, done func(int, bool)) {
-		i, _ := st.search(name)
-		for _, s := range st.spaces[i:] {
-			if s.name != name {
-				name, address, due = s.name, 0, s.stored
-			}
-			if rest := s.stored.Intersect(due).from(address); len(rest) > 0 {
-				start := max(address, rest[0].From)
+		if !begun {
+			pass, begun = st.planPass(), true
+		}
+		for ; len(pass) > 0; pass = pass[1:] {
+			next, s := &pass[0], pass[0].space
+			if rest := s.stored.Intersect(next.blocks); len(rest) > 0 {
+				start := rest[0].From
 				e := Extent{start, min(start+uint64(max(maxBytes, 1)), rest[0].To, st.files.file(start).To)}.Blocks()
+				next.blocks = rest.Minus(Set{e})
 				s.syncOnce(start, func() {
-					address = e.To
 					s.readFrom(device, e, func([]byte, error) { done(int(diskBytes(e.Len())), false) })
 				})
 				return
 			}
 		}
-		name, address, due = Name{}, 0, nil
+		pass, begun = nil, false
 		st.loop.Defer(func() { done(0, true) })
 	}
+}
+
+// stretch is some blocks of a space that a pass has yet to check.
+type stretch struct {
+	space  *Space
+	blocks Set
+}
+
+// planPass takes what is stored now, since a space may grow faster than it is read. It begins at a random
+// block and goes round, so that a node which never runs for a whole pass still checks all of its disk in time.
+func (st *Store) planPass() (pass []stretch) {
+	var total uint64
+	for _, s := range st.spaces {
+		if len(s.stored) > 0 {
+			pass, total = append(pass, stretch{s, s.stored}), total+s.stored.Len()
+		}
+	}
+	if total == 0 {
+		return nil
+	}
+	skip := st.loop.Rand().Uint64N(total/BlockBytes) * BlockBytes
+	for i, first := range pass {
+		for _, e := range first.blocks {
+			if skip < e.Len() {
+				before := SetOf(Extent{0, e.From + skip})
+				return slices.Concat([]stretch{{first.space, first.blocks.Minus(before)}}, pass[i+1:], pass[:i], []stretch{{first.space, first.blocks.Intersect(before)}})
+			}
+			skip -= e.Len()
+		}
+	}
+	return pass
 }
 
 // syncOnce calls done once the file that holds an address has been synced in this run. An earlier

@@ -67,12 +67,17 @@ func (e *encoding) fresh(clock loop.Loop) bool {
 
 // flagEnded flags the deliveries whose leases have ended.
 func (e *encoding) flagEnded(now time.Duration) {
+	e.flag(func(l broker.Lease) bool { return l.End() <= now })
+}
+
+// flag flags the deliveries whose leases are chosen.
+func (e *encoding) flag(choose func(broker.Lease) bool) {
 	e.unflagged = slices.DeleteFunc(e.unflagged, func(u unflagged) bool {
-		ended := u.lease.End() <= now
-		if ended {
+		chosen := choose(u.lease)
+		if chosen {
 			e.bytes[u.flagAt] = 1
 		}
-		return ended
+		return chosen
 	})
 }
 
@@ -86,7 +91,8 @@ func (e *encoding) forgetWritten(sentBytes int) {
 // An unflagged delivery is written only once the client's TCP window has room for its flag. Otherwise it would wait in
 // the kernel for as long as the client does not read, and could leave after its lease had ended, or this process.
 // If the connection is closing, or the client reads nothing for long, the deliveries are flagged and written
-// instead, so that the confirms and the close behind them still arrive.
+// instead, so that the confirms and the close behind them still arrive. So are those of a slow client on a node
+// that is short of memory for deliveries, lest its other consumers get nothing.
 func (c *conn) awaitWindow(e *encoding, from, to int) (end int) {
 	window := &c.outbox.window
 	for e.forgetWritten(from); len(e.unflagged) > 0 && e.unflagged[0].flagAt < to; {
@@ -95,6 +101,9 @@ func (c *conn) awaitWindow(e *encoding, from, to int) (end int) {
 			return roomEnd
 		case next > from:
 			return next
+		case e.unflagged[0].lease.Holder.CrowdsOthers() && time.Since(c.outbox.takenSince) >= slowAfter:
+			slow := e.unflagged[0].lease.Holder
+			e.flag(func(l broker.Lease) bool { return l.Holder == slow })
 		case !window.Await(c.serving, writeTimeout):
 			e.flagEnded(math.MaxInt64)
 		}

@@ -16,9 +16,11 @@ import (
 
 // fakeLease holds until it is ended.
 type fakeLease struct {
-	ended     atomic.Bool
-	renewable bool
+	ended, crowds atomic.Bool
+	renewable     bool
 }
+
+func (l *fakeLease) CrowdsOthers() bool { return l.crowds.Load() }
 
 func (l *fakeLease) LeaseEnd(uint64) time.Duration {
 	if l.ended.Load() {

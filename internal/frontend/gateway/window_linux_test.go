@@ -64,6 +64,19 @@ func TestAClientThatIsOnlySlowSeesNoFlag(t *testing.T) {
 	}
 }
 
+func TestASlowClientsDeliveriesAreFlaggedAndWrittenWhenOthersNeedTheirMemory(t *testing.T) {
+	r, lease := newRig(t, Options{}), new(fakeLease)
+	c, _ := r.stall(false, lease)
+	lease.crowds.Store(true)
+	eventually(t, "the writes", func() bool { return r.Stats().Delivered == stalledCount })
+
+	var last bool
+	for range stalledCount {
+		last = next[*amqp.BasicDeliver](c).Redelivered
+	}
+	same(t, last, true)
+}
+
 func TestWhatWaitsForTheWindowIsFlaggedAndSentWhenTheNodeCloses(t *testing.T) {
 	r := newRig(t, Options{})
 	c, server := r.stall(false, new(fakeLease))

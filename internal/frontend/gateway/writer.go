@@ -20,6 +20,8 @@ const (
 	writeTimeout = time.Minute
 	// stuckAfter is when output that the writer has not taken is expected to stay for long.
 	stuckAfter = 100 * time.Millisecond
+	// slowAfter is how long deliveries may wait for a client's window while other consumers need their memory.
+	slowAfter = time.Second
 )
 
 // The collector empties a pool often, so a new buffer starts at its working size.
@@ -75,6 +77,8 @@ type outbox struct {
 	sentBytes int
 	// window belongs to whoever holds writing.
 	window socket.Window
+	// takenSince is the waitingSince of the batch that is being written, and belongs to the writer.
+	takenSince time.Time
 }
 
 // writeNow saves waking the writer for a small batch, if the socket is free and
@@ -162,7 +166,7 @@ func (o *outbox) take(last bool) *batch[output] {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	b := o.waiting
-	o.waiting, o.closed = nil, last
+	o.waiting, o.closed, o.takenSince = nil, last, o.waitingSince
 	return b
 }
 

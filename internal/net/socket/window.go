@@ -15,8 +15,8 @@ const (
 	recordBytesMin      = 1024
 )
 
-// Only a look shows when the other end last took something, so a wait has several.
-const looksPerPatience = 8
+// Only a look shows when the other end last took something, and the caller may stop waiting for reasons of its own. So a wait has many.
+const looksPerPatience = 60
 
 var windowPauses = backoff.Policy{First: time.Millisecond, Most: 250 * time.Millisecond}
 

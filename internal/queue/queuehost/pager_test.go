@@ -1,6 +1,7 @@
 package queuehost
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -173,4 +174,33 @@ func TestALengthLimitIsExactWhileTheHeadIsOnDisk(t *testing.T) {
 		w.RunFor(5 * time.Second)
 		want(t, []int{len(c.got), idOf(c.got[0].Payload)}, "[4000 5000]")
 	}
+}
+
+func TestOnlyConsumersWhosePrefetchFitsASocketCrowdOthers(t *testing.T) {
+	w, p := newWorld(t, 1, queue.Settings{}), new(publisher)
+	gateway := w.nodes[4]
+	gateway.client = session.NewClient(gateway.loop, gateway.mesh, gateway, session.Limits{ReceivingBytes: 1 << 20})
+	gateway.meet()
+	bounded := gateway.consume(session.ConsumeOptions{Prefetch: 30}, false)
+	vast := gateway.consume(session.ConsumeOptions{Prefetch: 1000}, false)
+	unlimited := gateway.consume(session.ConsumeOptions{}, false)
+	expect := func(when string, want ...bool) {
+		t.Helper()
+		if got := []bool{bounded.CrowdsOthers(), vast.CrowdsOthers(), unlimited.CrowdsOthers()}; !slices.Equal(got, want) {
+			t.Errorf("%s: %v, and not %v", when, got, want)
+		}
+	}
+	deliver := func(count int) {
+		p.send(w.nodes[3], count, 10_000)
+		w.await("the deliveries", 5*time.Second, func() bool { return len(bounded.got)+len(vast.got)+len(unlimited.got) == p.sent })
+	}
+
+	deliver(30)
+	expect("with room to spare", false, false, false)
+	deliver(60)
+	expect("near the limit", true, false, false)
+	for _, d := range unlimited.got {
+		d.Passed()
+	}
+	expect("after some were written", false, false, false)
 }

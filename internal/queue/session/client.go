@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -81,6 +82,7 @@ type Client struct {
 	thaw       thaw
 
 	sending, receiving *fair.Account // see flow.go
+	crowded            atomic.Bool   // receiving is nearly spent
 
 	dirty    []*session // those with something to send in this turn
 	flushAll func()

@@ -32,6 +32,8 @@ const (
 	// receives in batches.
 	sendingGrantBytes   = 64 << 10
 	receivingGrantBytes = 1 << 20
+	// socketBytes is how much Linux takes for a client that does not read, by default.
+	socketBytes = 4 << 20
 )
 
 // Limits bound what all of a client's sessions hold together. Zero means a default.
@@ -161,10 +163,25 @@ func (s *session) receivingGranted() {
 func (c *Consumer) charge(n int64) {
 	c.chargedBytes += n
 	c.session.receiving.Force(n)
+	c.session.client.noteCrowding()
+	prefetch := int64(c.options.Prefetch)
+	c.fitsSocket.Store(prefetch > 0 && prefetch <= socketBytes/n)
 }
 
 func (c *Consumer) refund(n int64) {
 	n = min(n, c.chargedBytes)
 	c.chargedBytes -= n
 	c.session.receiving.refund(n)
+	c.session.client.noteCrowding()
 }
+
+// noteCrowding leaves a quarter of the account to the consumers that keep up.
+func (c *Client) noteCrowding() {
+	if crowded := c.receiving.Held() > c.receiving.Limit()/4*3; crowded != c.crowded.Load() {
+		c.crowded.Store(crowded)
+	}
+}
+
+// CrowdsOthers implements LeaseHolder. To write the deliveries of a consumer whose prefetch
+// does not fit its socket would free nothing, since others would take their place.
+func (c *Consumer) CrowdsOthers() bool { return c.session.client.crowded.Load() && c.fitsSocket.Load() }

@@ -22,6 +22,8 @@ type Lease struct {
 type LeaseHolder interface {
 	LeaseEnd(number uint64) time.Duration
 	RenewLease(number uint64, done func())
+	// CrowdsOthers says that its deliveries should not wait in memory for a slow client. Any goroutine may ask.
+	CrowdsOthers() bool
 }
 
 // End is a time on the loop's clock. Every update from the queue moves it on, and it

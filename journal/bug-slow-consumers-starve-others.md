@@ -1,0 +1,28 @@
+# A few hundred slow consumers with an ordinary prefetch stopped every consumer of their vhost on their node.
+
+Status: fixed
+
+## How it showed
+
+An independent check gave a node 1 GiB and 300 consumers, each with a prefetch of 100 messages of 15 KB, which read two messages a second or none. A new consumer of another queue got nothing in 25 s.
+Before [deliveries waited for their client's window](bug-kernel-sends-after-a-repeat.md), it got 20,000 messages in 0.4 s beside those that read none.
+
+## Cause
+
+The kernel used to take such a consumer's whole prefetch. Since that fix it waited in the node's memory, and so in the *receiving* [account](../docs/limits.md). A tenant that has spent that gets no more deliveries.
+
+## Fix
+
+While that account is three quarters spent, deliveries that have waited a second and find the window shut are flagged and handed to the kernel. A flag is always safe.
+That is done only for a consumer whose prefetch comes to at most 4 MiB, which a socket can take. With any other, more deliveries would take their place, and all would be flagged for nothing.
+
+The same check then got its 20,000 messages in 0.3 s, none flagged. This fix has not been attacked.
+
+## Test
+
+`gateway`: `TestASlowClientsDeliveriesAreFlaggedAndWrittenWhenOthersNeedTheirMemory`. `queuehost`: `TestOnlyConsumersWhosePrefetchFitsASocketCrowdOthers`.
+
+## Cost
+
+On such a node, slow consumers see flags on first deliveries: 1,170 of 3,900 in that check.
+Slow consumers with no prefetch, or with auto-ack, could always spend the account. They now do so once their backlogs exceed their TCP windows, and no longer only once they exceed the kernel's 4 MiB each.

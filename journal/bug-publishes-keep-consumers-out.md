@@ -4,7 +4,7 @@ Status: fixed
 
 ## How it showed
 
-It was found by reading, in a search for [backlogs that stayed unread](where-we-stand.md) on overloaded machines, and then shown in simulated time. Nothing shows that it caused those.
+It was found by reading, in a search for [backlogs that stayed unread](load-scenes.md#backlogs-that-stayed-unread) on overloaded machines, and then shown in simulated time. Nothing shows that it caused those.
 
 - While one node had a consumer of a queue and more publishes for it than it could send, no other node could start a consumer or a get there, nor resume a fenced consumer.
   That lasted as long as the publishing did. The waiting node's own publishes and acks for that queue waited too.

@@ -5,7 +5,7 @@ Status: fixed
 ## How it showed
 
 Three nodes were put through 82,000 short-lived queues: exclusive, auto-delete, expiring and deleted ones, some with an exchange of their own. Each node's tombstones then took 3 to 6 MB more of its heap.
-No limit was ever reached, and nothing was refused. The growth would have ended with the node's memory or disk.
+With the fix, the same run left none in a heap profile. No limit was ever reached, and nothing was refused. The growth would have ended with the node's memory or disk.
 
 Nothing else grew without a bound:
 

@@ -1,0 +1,43 @@
+# Backlogs, overload and ordinary events, on real processes
+
+An independent check played these scenes, which are scripts that are not kept in this repository. Each ran once unless the table says otherwise.
+It had 1 to 5 of a machine's 32 cores, which other work also used: the load average was between 13 and 450.
+
+## Backlogs and ordinary applications
+
+| scene | commit | verdict |
+|---|---|---|
+| A queue that is written and read at one rate is moved, on two cores | 7f1db28; twice more just before 59ef3fd | passed three times |
+| A node returns after half a disk of backlog has been replaced | 7f1db28 | passed |
+| A queue of 42% of a disk is moved among nearly full disks | 7f1db28 | passed |
+| A queue of five copies is moved, and its rack has no room | 7f1db28 | passed |
+| One bit flips in each copy's cold files | 7f1db28 | passed |
+| Eight million small messages wait in 2,000 queues, under a limit of 512 MiB | 7f1db28 | passed, with 117 to 133 MiB a node |
+| A stale password behind a balancer; a delayed broadcast; forty policies | 7f1db28 and 59ef3fd | all passed, both times |
+
+## Reboots and power cuts with no operator
+
+At 7f1db28, 26 of 37 scenes passed. None of the other eleven broke the order or the flags.
+
+- Ten waited for `proceed-without` beside a node that stayed away, and then delivered every confirmed message. Eight of those followed power cuts. In two, a majority of
+  three voters of the metadata had been rebooted in order, which is [the wait that cannot be avoided](../docs/internals/rejoin.md#the-wait-that-cannot-be-avoided). They were not played again after later fixes.
+- In one, two machines in different racks died for good as a drain began. The 31 queues with a copy on both had lost their majority, and status said so.
+
+## Overload that outlasts its cause
+
+**The scenes with 200 nodes say nothing.** They want 12 quiet cores, and had 5 busy ones. At 59ef3fd their control failed, by taking 12 s where 10 are allowed, and the other two could not be staged.
+
+A smaller scene took their place. Of 48 nodes with 4,800 queues, only two ran at a time for 35 s, for 100 ms each. Within a second of the end, all 192 queues of a sample served, and the cluster had converged.
+That does not show what [1,000 nodes](thousand-nodes-down.md) do.
+
+## Backlogs that stayed unread
+
+Twice a storm on an overloaded machine had ended with a backlog unread. We looked for a stall in three ways.
+
+| | result |
+|---|---|
+| Five storms of [the promise check](promise-checks.md), each with all its nodes and clients on one busy core: seeds 7118 to 7120 just before c66dee4, and 7218 and 7219 at 59ef3fd | No promise was broken. |
+| `TestNoConsumerStallsOnceStarvationEnds`, which is new: 6,000 seeds just before c66dee4 | Six failed, each because one of the test's own delays outlasted its wait. It now waits for them. |
+| Reading the way of credit, prefetch, pings, fences and cold reads | [Waiting publishes kept new consumers out](bug-publishes-keep-consumers-out.md), and [a consumer could be overtaken](bug-overtaken-behind-a-full-window.md). Both are fixed. |
+
+The first of those stalls ends when publishing does, or after 30 s. So it can leave a large backlog, but does not explain one that stays unread for longer after the publishers have stopped.

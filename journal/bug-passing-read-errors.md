@@ -21,7 +21,7 @@ and the same blocks fail again. At first that took no time, so an error of a few
 
 - The same blocks must have failed for 30 s. A shorter error costs nothing.
 - The log then goes on in a copy of the file, and keeps the file itself in a directory `unreadable-*`. So does a copy that is set aside without a record that could not be read.
-  The node tries that file again, at least once an hour. If it can be read it becomes a set-aside one, so a longer error needs a salvage, and destroys nothing. A drain deletes it if it still cannot.
+  The node tries that file again, at least once an hour. If it can be read it becomes a set-aside one, so a longer error needs a salvage, and destroys nothing. A drain deletes it if it still cannot, and it is set aside if the whole log is.
 
 Both apply only where the blocks would be overwritten or dropped. We first set such a file aside at once, but then an ordinary repair left files for an operator.
 

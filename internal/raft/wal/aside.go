@@ -40,6 +40,9 @@ func asideName(now time.Time, random uint32) string {
 // SetAside moves a log that is not open out of the way. The next Open starts an
 // empty one. It blocks.
 func SetAside(d disk.FS, l loop.Loop, reason string) error {
+	if err := setUnreadableAside(d); err != nil {
+		return err
+	}
 	name := newAsideName(l)
 	if err := d.Rename(directory, name); err != nil {
 		return err

@@ -88,7 +88,23 @@ func reread(d disk.FS, dir string, giveUp bool) error {
 	} else if err != nil {
 		return err
 	}
-	_ = writeReason(d, dir, "a file of the log that was given up for its bad sectors, and can be read again") // The disk may be full.
+	return promote(d, dir, "a file of the log that was given up for its bad sectors, and can be read again")
+}
+
+// setUnreadableAside is for when the whole log is. The node may never join again, and so never expunge them. It blocks.
+func setUnreadableAside(d disk.FS) error {
+	names, err := d.List(".")
+	for _, name := range names {
+		if strings.HasPrefix(name, unreadablePrefix) {
+			err = errors.Join(err, promote(d, name, "a file with bad sectors, of a log that was set aside"))
+		}
+	}
+	return err
+}
+
+// promote makes such a directory a set-aside one.
+func promote(d disk.FS, dir, reason string) error {
+	_ = writeReason(d, dir, reason) // The disk may be full.
 	return errors.Join(d.Rename(dir, strings.TrimPrefix(dir, unreadablePrefix)), d.SyncDir("."))
 }
 

@@ -241,3 +241,19 @@ func TestAnExpungeLeavesNoFileThatWasKeptForItsBadSectors(t *testing.T) {
 		t.Error("the message is still on the disk")
 	}
 }
+
+func TestAFileThatWasKeptForItsBadSectorsIsSetAsideWithItsLog(t *testing.T) {
+	r := newRig(t, 1, Options{SegmentBytes: 24 << 10, OnFault: tolerate})
+	r.spread()
+	r.hide("entry 11")
+	r.powerCycle()
+	r.loop.Kill()
+	if err := SetAside(r.disk, r.world.NewLoop(), "a test"); err != nil {
+		t.Fatal(err)
+	}
+	for _, spot := range r.disk.Find([]byte("entry 11")) {
+		if !strings.HasPrefix(spot.Name, asidePrefix) {
+			t.Errorf("nothing lists %s", spot.Name)
+		}
+	}
+}

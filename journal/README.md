@@ -184,6 +184,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [move-drops-a-needed-copy](bug-move-drops-a-needed-copy.md) | A move dropped a live copy just after another copy had died, so that a second failure stopped the queue |
 | [namesake-ends-a-wait](bug-namesake-ends-a-wait.md) | A spare machine, or an unmounted volume, ended the wait for an intact disk, and confirmed messages were lost |
 | [no-room-to-set-a-copy-aside](bug-no-room-to-set-a-copy-aside.md) | A copy that its queue has given up stayed on a completely full disk, and kept it full |
+| [old-disks-around-a-removal](bug-old-disks-around-a-removal.md) | Two disks that went back around the removal of one of them could lose confirmed messages, although only one was still a copy |
 | [old-metadata-erases-queues](bug-old-metadata-erases-queues.md) | Metadata that had lost entries erased intact queues, or gave their messages to another vhost |
 | [old-metadata-vouches](bug-old-metadata-vouches.md) | Two old disks of the metadata vouched for an old copy of a queue, which then lost confirmed messages |
 | [old-policy-drops-messages](bug-old-policy-drops-messages.md) | After the metadata had lost entries, a limit that had been lifted came back and dropped confirmed messages |

@@ -26,11 +26,14 @@ The disk is still doubted, so its copies ask all the others.
 | Begin no stage if every voter has answered. | They had all answered in the other bug too. |
 | Let the third copy, or other nodes, witness that the node never returned. | They may all have been off. To lift no suspension without them would stop a queue whose majority is back. |
 
+A dead node that was only a learner, in the middle of a move, was still waited for as a holder. Answers now say whom their sender has excused, and a node that all have excused is spared.
+
 Machines that lose their anchors in the blackout still wait. [No rule can avoid that](../docs/internals/rejoin.md#a-blackout-beside-a-dead-node-without-anchors).
 
 ## Test
 
-In `internal/server/core`: `TestAQueueResumesAfterABlackoutBesideANodeThatWasLongDead`, `TestOldMetadataDoesNotExcuseANodeThatHasReturnedSince` and `TestASuspensionIsNotLiftedWhileItsReceiptCannotBeRemoved`.
+In `internal/server/core`: `TestAQueueResumesAfterABlackoutBesideANodeThatWasLongDead`, `TestAQueueResumesAfterABlackoutBesideADeadLearner`,
+`TestOldMetadataDoesNotExcuseANodeThatHasReturnedSince` and `TestASuspensionIsNotLiftedWhileItsReceiptCannotBeRemoved`.
 In `test/sim`: `TestABlackoutBesideANodeThatWasDeadAlready`, and every other seed of `Blackout`. In the model of evidence: `ReceiptFirst`.
 
 ## Cost

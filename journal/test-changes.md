@@ -544,3 +544,6 @@ No independent check has read these yet.
 ## Testaments
 
 The model's random walks may also leave two testaments. They are wider, and no fault or check was taken out, though each walk takes another course.
+
+`TestEveryState` forbade a fence that was thought needless. It now allows one if some copy is in doubt while a learner is being added, or in a group of four voters. To forbid those [was a bug](bug-old-disks-around-a-removal.md).
+Its checks of safety are unchanged.

@@ -99,8 +99,13 @@ var groupScenes = []groupScene{
 		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Promote(D), Demote(C)}, Victims: []Node{B}, Candidates: []Node{B, D},
 		Prologue: "copy-disk B", Budget: Budget{Reconfigurations: 2, Campaigns: 1, Testaments: 1},
 	}},
-	{"move/caretaker and testament", small, Scene{
-		Voters: 3, Learners: 1, QuickDisks: true, Victims: []Node{B}, Candidates: []Node{D}, Budget: Budget{Campaigns: 1, Testaments: 1, OldDisks: 1},
+	{"move/a testament beside a caretaker", small, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Victims: []Node{B}, Candidates: []Node{A}, Budget: Budget{Campaigns: 1},
+		Prologue: "copy-disk B, testify C B, caretake D, request-vote D A, request-vote D B",
+	}},
+	{"move/caretaker and testament", large, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Victims: []Node{B}, Candidates: []Node{D}, Prologue: "copy-disk B",
+		Budget: Budget{Campaigns: 1, Proposals: 1, Testaments: 1},
 	}},
 	{"move/removal and erasure", large, Scene{
 		Voters: 4, QuickDisks: true, Changes: Changes{Demote(C), Remove(C)}, Victims: []Node{B}, Prologue: demotedOfFour,
@@ -124,6 +129,21 @@ var groupScenes = []groupScene{
 		Voters: 3, QuickDisks: true, Changes: move, Prologue: "copy-disk C, " + movedWithoutB + ", restore C, restore A, ask A B, ask C B",
 	}},
 	{"move/a failed disk is left behind", small, Scene{Voters: 3, QuickDisks: true, Changes: move, Victims: []Node{A, C}, Prologue: leftBehind + ", restore A"}},
+	{"move/a failed disk is left behind by shrinking", small, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Promote(D), Demote(C), Remove(C)}, Victims: []Node{A, C},
+		Prologue: "copy-disk A, copy-disk C, change A 0, append A B 1, change A 1, append A C 2, append A D 1, restore C, ask C D, " +
+			"append A D 2, change A 2, append A D 3, restore A",
+	}},
+	{"move/a disk that has left has excused its successor", small, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Promote(D), Demote(C), Remove(C)}, Victims: []Node{A, C},
+		Prologue: "suspend C D, copy-disk A, copy-disk C, change A 0, append A B 1, change A 1, append A C 2, append A D 2, change A 2, append A D 3, " +
+			"restore A, restore C",
+	}},
+	{"move/a caretaker leaves and goes back", small, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Promote(D), Demote(C), Remove(C)}, Victims: []Node{A, C},
+		Prologue: "copy-disk A, copy-disk C, change A 1, append A C 1, change A 0, append A B 2, change A 2, append A C 3, caretake C, request-vote C A, " +
+			"request-vote C B, append C D 2 reply-lost, append C A 4, restore A, ask A D, append C D 4, restore C",
+	}},
 	{"move/a wipe and a waiver", small, Scene{
 		Voters: 3, QuickDisks: true, Changes: move, Prologue: movedWithoutB + ", empty C, restore A", Budget: Budget{Waivers: 1, Campaigns: 1},
 	}},
@@ -156,6 +176,10 @@ var groupScenes = []groupScene{
 	}},
 	{"reserves/a suspended one has it all", small, Scene{
 		Voters: 3, QuickDisks: true, Changes: move, Prologue: movedPastASuspension + ", restore C, restore A",
+	}},
+	{"move/a learner that all have suspended", large, Scene{
+		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Promote(D), Demote(C), Remove(C)}, Victims: []Node{A, C},
+		Prologue: "suspend A D, suspend C D, copy-disk A, copy-disk C", Budget: Budget{Reconfigurations: 3},
 	}},
 	{"reserves/a suspension and two old disks", large, Scene{
 		Voters: 3, Learners: 1, QuickDisks: true, Changes: Changes{Reserve(C, D), Remove(C)}, Victims: []Node{A, C},

@@ -181,7 +181,7 @@ var ruleBugs = []bug{
 	},
 	{
 		name: "no fence for a member that has lost writes", file: rejoinDir + "quorum.go",
-		old: " || a.Trust != trust.Sound && t.failuresMax > 1", new: "",
+		old: "t.failuresMax > 1 || !t.isVoter", new: "!t.isVoter",
 		caughtBy: []catcher{replayed("FenceALostMember", lost), searched("five/the_leader's_old_disk_too", "is lost")},
 	},
 	{
@@ -197,7 +197,7 @@ var ruleBugs = []bug{
 	{
 		name: "a testament spares a caretaker", file: rejoinDir + "quorum.go",
 		old: "|| restsOnTestament &&", new: "|| false && restsOnTestament &&",
-		caughtBy: []catcher{searched("move/caretaker_and_testament", "is lost")},
+		caughtBy: []catcher{searched("move/a_testament_beside_a_caretaker", "is lost")},
 	},
 	{
 		name: "an excused quorum has no other leader", file: rejoinDir + "quorum.go",
@@ -288,6 +288,21 @@ var ruleBugs = []bug{
 		name: "no fence for a group that may have moved", file: rejoinDir + "quorum.go",
 		old: "{ return !t.isVoter(n) }", new: "{ return false }",
 		caughtBy: []catcher{searched("move/a_failed_disk_is_left_behind", "is lost")},
+	},
+	{
+		name: "no fence for a group that may have shrunk", file: rejoinDir + "quorum.go",
+		old: ".Voters() > 3", new: ".Voters() > 5",
+		caughtBy: []catcher{searched("move/a_failed_disk_is_left_behind_by_shrinking", "is lost")},
+	},
+	{
+		name: "no fence for a learner that has lost writes", file: rejoinDir + "quorum.go",
+		old: " || !t.isVoter(m.Node)", new: "",
+		caughtBy: []catcher{searched("move/a_caretaker_leaves_and_goes_back", "is lost")},
+	},
+	{
+		name: "an excused successor is not waited for", file: rejoinDir + "quorum.go",
+		old: " && hasVoterOn(t.view.Own.Config, n)", new: "",
+		caughtBy: []catcher{searched("move/a_disk_that_has_left_has_excused_its_successor", "is lost")},
 	},
 	{
 		name: "a waiver ends the search", file: rejoinDir + "quorum.go",

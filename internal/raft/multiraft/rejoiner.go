@@ -283,6 +283,8 @@ func (j *rejoiner) answer() rejoin.Answer {
 	a.Pending, err = r.members.pendingConfig()
 	if err != nil || r.applied < r.hard.Commit {
 		a.Trust = trust.Old // It cannot tell which changes its log holds.
+	} else if r.Status() != rejoin.Starting {
+		a.Excused = r.host.evidence.disk.Of(r.id).Excused
 	}
 	return a
 }

@@ -27,8 +27,10 @@ func ReadEntryID(in *wire.Reader) EntryID { return EntryID{in.Uint(), in.Uint()}
 // all that it describes is synced. Any member may answer, whatever its own state.
 type Answer struct {
 	Trust trust.Level
-	Term  uint64
-	Last  EntryID
+	// Excused is trust.Doubt.Excused, if the member is in doubt.
+	Excused []ident.Node
+	Term    uint64
+	Last    EntryID
 	// Config is the latest configuration that the member knows to be committed, and
 	// Prior the one before it. Pending is what would follow if all of its log
 	// committed. Each is zero if there is none.
@@ -44,13 +46,14 @@ func Blank(term uint64) Answer { return Answer{Trust: trust.Old, Term: term} }
 // Append encodes a.
 func (a Answer) Append(b []byte) []byte {
 	b = a.Last.Append(wire.Uint(wire.Uint(wire.Bool(b, a.Erased), a.Trust), a.Term))
+	b = wire.List(b, a.Excused)
 	return a.Pending.AppendOptional(a.Config.AppendOptional(a.Prior.AppendOptional(b)))
 }
 
 // ReadAnswer reverses Append.
 func ReadAnswer(in *wire.Reader) Answer {
 	return Answer{
-		Erased: in.Bool(), Trust: trust.Level(in.Byte()), Term: in.Uint(), Last: ReadEntryID(in),
+		Erased: in.Bool(), Trust: trust.Level(in.Byte()), Term: in.Uint(), Last: ReadEntryID(in), Excused: wire.ReadList[ident.Node](in),
 		Prior: member.ReadOptionalConfig(in), Config: member.ReadOptionalConfig(in), Pending: member.ReadOptionalConfig(in),
 	}
 }

@@ -258,7 +258,7 @@ func (w world) checkFence(r rejoined) error {
 			unaccounted &^= 1 << n
 		}
 	}
-	isMoving := w.Config.Voters() < len(w.Config.Members)
+	isMoving := w.Config.Voters() < max(len(w.Config.Members), len(w.Pending.Members)) || w.Config.Voters() > 3 // It may be shrinking.
 	switch {
 	case member.Era(r.term) != 0:
 		return errors.New("begins an era without a waiver")

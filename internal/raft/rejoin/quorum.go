@@ -99,7 +99,9 @@ func (t *tally) count() outcome {
 	if o.needsHolders || o.atRisk {
 		t.await(t.silentHolders(), &o)
 		// The group may have moved since a holder answered, and left this replica behind.
-		o.unaccounted = slices.ContainsFunc(t.view.Holders, func(n ident.Node) bool { return !t.isVoter(n) })
+		// With more than three voters it can do that by shrinking, and still bear another failure.
+		mayShrink := t.configs[len(t.configs)-1].Voters() > 3
+		o.unaccounted = mayShrink || slices.ContainsFunc(t.view.Holders, func(n ident.Node) bool { return !t.isVoter(n) })
 	}
 	slices.Sort(o.awaited)
 	o.awaited = slices.Compact(o.awaited)
@@ -107,7 +109,9 @@ func (t *tally) count() outcome {
 		a, answered := t.answerOf(m.Replica)
 		if !t.isExcused(m) && !t.isShunned(m) {
 			o.unanswered = o.unanswered || !answered
-			o.unaccounted = o.unaccounted || !answered || a.Erased || a.Trust != trust.Sound && t.failuresMax > 1
+			// A learner may have led as a caretaker, and left the group before its disk went back.
+			mayHaveFailedToo := t.failuresMax > 1 || !t.isVoter(m.Node)
+			o.unaccounted = o.unaccounted || !answered || a.Erased || a.Trust != trust.Sound && mayHaveFailedToo
 		}
 		o.term = max(o.term, a.Term)
 		if o.last.Behind(a.Last) {
@@ -195,14 +199,32 @@ func (t *tally) levelOf(m member.Member) (_ trust.Level, answered bool) {
 // its members cannot all have failed, or by a waiver. A disk that goes back after it has left the group is
 // no failure of the group's. So that quorum may have moved the group and forgotten it, and a
 // member that no answer knows of may have it all. A sole voter can have done so by itself.
-// An excused node is spared only if it is a voter, since that quorum can have moved the group to any other.
+// An excused node is spared only if it is a voter, and was one on this disk, since that quorum can have moved the group to any other.
+// But it cannot have done so with a node that all have excused.
 func (t *tally) silentHolders() []ident.Node {
 	return slices.DeleteFunc(slices.Clone(t.view.Holders), func(n ident.Node) bool {
 		wasGivenUp := slices.ContainsFunc(t.givenUp, func(m member.Member) bool { return m.Node == n })
-		answered := slices.ContainsFunc(t.answers, func(h heard) bool { return h.from.Node == n && h.counts(t.termMin) })
-		isExcused := t.isVoter(n) && slices.Contains(t.view.Excused, n)
-		return n == t.self.Node || answered || isExcused || wasGivenUp
+		answered := t.hasAnswered(n)
+		isExcused := t.isVoter(n) && hasVoterOn(t.view.Own.Config, n) && slices.Contains(t.view.Excused, n)
+		return n == t.self.Node || answered || isExcused || wasGivenUp || t.isExcusedByAll(n)
 	})
+}
+
+// isExcusedByAll reports whether every other member and holder has answered, and none can have forgotten a promise to n.
+// Whatever n has helped to decide, it did so with one of them that remembers it.
+func (t *tally) isExcusedByAll(n ident.Node) bool {
+	if !slices.Contains(t.view.Excused, n) {
+		return false
+	}
+	others := slices.Clone(t.view.Holders)
+	for _, c := range t.configs {
+		for _, m := range c.Members {
+			others = append(others, m.Node)
+		}
+	}
+	mayHaveForgotten := func(h heard) bool { return h.Erased || h.Trust != trust.Sound && !slices.Contains(h.Excused, n) }
+	isSilent := func(o ident.Node) bool { return o != n && o != t.self.Node && !t.hasAnswered(o) }
+	return !slices.ContainsFunc(others, isSilent) && !slices.ContainsFunc(t.answers, mayHaveForgotten)
 }
 
 // await adds to o the nodes that must answer, unless an operator has waived them and they are away.
@@ -210,6 +232,10 @@ func (t *tally) await(nodes []ident.Node, o *outcome) {
 	isGivenUp := func(n ident.Node) bool { return t.isWaived(n) && !slices.Contains(t.view.Running, n) }
 	o.atRisk = o.atRisk || slices.ContainsFunc(nodes, isGivenUp)
 	o.awaited = append(o.awaited, slices.DeleteFunc(nodes, isGivenUp)...)
+}
+
+func (t *tally) hasAnswered(n ident.Node) bool {
+	return slices.ContainsFunc(t.answers, func(h heard) bool { return h.from.Node == n && h.counts(t.termMin) })
 }
 
 func (t *tally) answerOf(r ident.Replica) (Answer, bool) {
@@ -222,8 +248,10 @@ func (t *tally) answerOf(r ident.Replica) (Answer, bool) {
 }
 
 // isVoter reports whether n has a voter in the newest configuration.
-func (t *tally) isVoter(n ident.Node) bool {
-	return slices.ContainsFunc(t.configs[len(t.configs)-1].Members, func(m member.Member) bool { return m.Node == n && m.Voter })
+func (t *tally) isVoter(n ident.Node) bool { return hasVoterOn(t.configs[len(t.configs)-1], n) }
+
+func hasVoterOn(c member.Config, n ident.Node) bool {
+	return slices.ContainsFunc(c.Members, func(m member.Member) bool { return m.Node == n && m.Voter })
 }
 
 func (t *tally) isWaived(n ident.Node) bool { return slices.Contains(t.waived, n) }

@@ -3,11 +3,13 @@ package core
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
+	"github.com/drover-mq/drover/internal/control/meta"
 )
 
 // The dead node has a copy of the queue, and none of the metadata. Every other node returns on its own disk.
@@ -187,5 +189,35 @@ func TestOldMetadataAndAStaleMarkDoNotVouchForAnOldCopy(t *testing.T) {
 		if r.metadataLeader(); laggard.Raft.Replica(q.Group).Leader() != 0 {
 			r.Fatal("the queue has gone on without the only copy that has all its messages")
 		}
+	})
+}
+
+// The dead node was to take a copy, and is a learner still, since the moves are paused.
+func TestAQueueResumesAfterABlackoutBesideADeadLearner(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		voters, _ := r.keepQueuesOff()
+		via := voters[0]
+		q := r.declare(via, "q")
+		r.client(via, q).publish("a")
+		r.RunFor(time.Second)
+		copies, rest := r.holders(q.Group)
+		via.loop.Post(func() {
+			via.Feed.Do(meta.Drain{Selection: meta.Selection{Nodes: []string{copies[0].name}}}, func(meta.Result, error) {})
+		})
+		var dead *machine
+		r.RunUntil(time.Minute, func() bool {
+			i := slices.IndexFunc(rest, func(n *machine) bool { return n.Raft.Replica(q.Group) != nil })
+			if i >= 0 {
+				dead = rest[i]
+			}
+			return i >= 0
+		})
+		r.crash(dead)
+		r.do(via, meta.SetMoves{Paused: new(true)})
+		r.RunFor(10 * time.Second)
+
+		r.crash(except(r.nodes, dead)...)
+		r.start(except(r.nodes, dead)...)
+		r.client(via, q).publish("b")
 	})
 }

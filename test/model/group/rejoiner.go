@@ -101,6 +101,7 @@ type answer struct {
 	last                   position
 	prior, config, pending configID
 	erased                 bool
+	excused                set
 }
 
 type method uint8
@@ -192,7 +193,7 @@ func (j *rejoiner) invoke(s *rejoin.State, c call) (term uint64) {
 
 func (j *rejoiner) real(a answer) rejoin.Answer {
 	return rejoin.Answer{
-		Trust: a.level, Term: a.term.real(), Last: a.last.real(), Erased: a.erased,
+		Trust: a.level, Term: a.term.real(), Last: a.last.real(), Erased: a.erased, Excused: a.excused.ids(),
 		Prior: j.configs[a.prior].Config, Config: j.configs[a.config].Config, Pending: j.configs[a.pending].Config,
 	}
 }

@@ -97,7 +97,7 @@ func (m *Model) describe(n Node) answer {
 	r := &m.replicas[n]
 	config, pending := r.log.configAt(r.applied()), r.log.configAt(r.log.length)
 	return answer{
-		level: r.level, term: r.term, last: m.counted(n, CountByCommit), config: config,
+		level: r.level, term: r.term, last: m.counted(n, CountByCommit), config: config, excused: r.excused,
 		prior:   when(m.keeps(PriorConfig), m.configs[config].prior),
 		pending: when(m.keeps(PendingConfig) && pending != config, pending),
 	}

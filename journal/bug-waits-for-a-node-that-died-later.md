@@ -20,12 +20,12 @@ The wait remains in these cases:
 - The second node dies within about 2 s of the first, before it has recorded a suspension. It may then have confirmed a message with the first alone, as in [the case of a wiped disk](../docs/internals/rejoin.md#a-power-cut-beside-a-wiped-disk).
 - The queue is moving, and a learner is away too.
 - The third copy has not caught up with the testament, and so may lack a confirmed message.
-- The third copy's process restarts after the second node's death, or the metadata is rewound after it. A testament is kept only in memory, and has no receipt.
+- The third copy loses power too, or the metadata is rewound after the second node's death. That node may then have run again and been forgotten, as in [the case without anchors](../docs/internals/rejoin.md#a-blackout-beside-a-dead-node-without-anchors).
 
 ## Test
 
-`TestADeathWhileAnotherNodeIsWithoutPower`, in `test/sim`, `TestATestamentEndsAWaitOnceAnAnswerHasReachedIt`, in `internal/raft/rejoin`, and the model's scenes with testaments.
+`TestADeathWhileAnotherNodeIsWithoutPower`, in `test/sim`, `TestATestamentEndsAWaitOnceAnAnswerHasReachedIt`, in `internal/raft/rejoin`, `TestATestamentOutlastsARestartOfTheCopyThatKeepsIt`, in `internal/server/core`, and the model's scenes with testaments.
 
 ## Cost
 
-There is a new kind of message, and answers and registrations have new fields. When a node goes down, each other copy of its queues sends one small message to each remaining member.
+There is a new kind of message, and answers and registrations have new fields. When a node goes down, each other copy of its queues sends one small message to each remaining member. Each node then writes those to its log, in one record of at most 64 KiB. That holds about 1,400, and any more are kept only in memory.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/trust"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -38,7 +39,8 @@ type Evidence struct {
 	// testifying has the trust.Suspension.Seq of each suspended node for which testaments are left.
 	testifying map[ident.Node]uint64
 	// standing are the suspensions of this node that have held since before any promise that it can have forgotten.
-	standing []trust.Standing
+	standing      []trust.Standing
+	bequestsTimer *loop.Timer
 	// waived are the nodes that an operator has given up in this run.
 	waived []ident.Node
 }

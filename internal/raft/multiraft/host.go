@@ -167,6 +167,7 @@ func (h *Host) Start() error {
 			r.process() // It stops before anybody can take it for a source.
 		}
 	}
+	h.evidence.loadBequests()
 	h.opts.Cold.Sweep()
 	h.mesh.Handle(peer.Raft, h.receive)
 	h.mesh.Subscribe(h.peerChanged)

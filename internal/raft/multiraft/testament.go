@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"slices"
+	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/trust"
@@ -10,8 +11,16 @@ import (
 	"github.com/drover-mq/drover/internal/raft/rejoin"
 )
 
-// A replica that has suspended a member tells the others how far it is. They keep that testament in memory, and
+// A replica that has suspended a member tells the others how far it is. They keep that testament, and
 // pass it on with their answers when the member rejoins. So the member need not wait for a replica that has died meanwhile.
+
+const (
+	bequestsKey = "testaments"
+	// bequestsBytesMax keeps that value small. The testaments beyond it last only as long as the run.
+	bequestsBytesMax = 64 << 10
+	// bequestsGather lets the testaments for one node share a write.
+	bequestsGather = 250 * time.Millisecond
+)
 
 // bequest is a testament that a replica keeps for the member on a node.
 type bequest struct {
@@ -67,6 +76,32 @@ func (j *rejoiner) receiveTestament(e envelope, in *wire.Reader) {
 	j.bequests = append(slices.DeleteFunc(j.bequests, func(old bequest) bool {
 		return old.to == b.to && old.By == b.By || !isMember(old.to) || !isMember(old.By)
 	}), b)
+	if ev := &j.r.host.evidence; !ev.bequestsTimer.Pending() {
+		ev.bequestsTimer = j.r.host.loop.After(bequestsGather, ev.saveBequests)
+	}
+}
+
+// saveBequests stores the testaments for nodes that are away. One that is lost costs only a wait, so nothing waits for the sync.
+func (ev *Evidence) saveBequests() {
+	var data []byte
+	for _, r := range ev.host.sorted {
+		for _, b := range r.rejoin.bequests {
+			if len(data) < bequestsBytesMax && !ev.host.mesh.Heard(b.to) {
+				data = b.Append(wire.Fixed(wire.Uint(data, r.id), b.to))
+			}
+		}
+	}
+	ev.host.log.Put(bequestsKey, data)
+}
+
+// loadBequests reverses saveBequests. A testament stays true, however old the disk is.
+func (ev *Evidence) loadBequests() {
+	for in := wire.NewReader(ev.host.log.Get(bequestsKey)); in.Len() > 0 && in.Err() == nil; {
+		r, b := ev.host.groups[ident.Group(in.Uint())], bequest{ident.Node(in.Fixed()), rejoin.ReadTestament(in)}
+		if r != nil && in.Err() == nil {
+			r.rejoin.bequests = append(r.rejoin.bequests, b)
+		}
+	}
 }
 
 // testamentsFor returns those that this replica keeps for the member on n.

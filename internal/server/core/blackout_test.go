@@ -10,6 +10,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/test/known"
 )
 
 // The dead node has a copy of the queue, and none of the metadata. Every other node returns on its own disk.
@@ -192,32 +193,63 @@ func TestOldMetadataAndAStaleMarkDoNotVouchForAnOldCopy(t *testing.T) {
 	})
 }
 
-// The dead node was to take a copy, and is a learner still, since the moves are paused.
+// killALearner has the target of a move die, and pauses the moves, so that it stays a learner.
+func (r *rig) killALearner() (q *meta.Queue, via, dead *machine) {
+	voters, _ := r.keepQueuesOff()
+	via = voters[0]
+	q = r.declare(via, "q")
+	r.client(via, q).publish("a")
+	r.RunFor(time.Second)
+	copies, rest := r.holders(q.Group)
+	via.loop.Post(func() {
+		via.Feed.Do(meta.Drain{Selection: meta.Selection{Nodes: []string{copies[0].name}}}, func(meta.Result, error) {})
+	})
+	r.RunUntil(time.Minute, func() bool {
+		i := slices.IndexFunc(rest, func(n *machine) bool { return n.Raft.Replica(q.Group) != nil })
+		if i >= 0 {
+			dead = rest[i]
+		}
+		return i >= 0
+	})
+	r.crash(dead)
+	r.do(via, meta.SetMoves{Paused: new(true)})
+	r.RunFor(10 * time.Second)
+	return q, via, dead
+}
+
 func TestAQueueResumesAfterABlackoutBesideADeadLearner(t *testing.T) {
 	eachSeed(t, 9, func(r *rig) {
-		voters, _ := r.keepQueuesOff()
-		via := voters[0]
-		q := r.declare(via, "q")
-		r.client(via, q).publish("a")
-		r.RunFor(time.Second)
-		copies, rest := r.holders(q.Group)
-		via.loop.Post(func() {
-			via.Feed.Do(meta.Drain{Selection: meta.Selection{Nodes: []string{copies[0].name}}}, func(meta.Result, error) {})
-		})
-		var dead *machine
-		r.RunUntil(time.Minute, func() bool {
-			i := slices.IndexFunc(rest, func(n *machine) bool { return n.Raft.Replica(q.Group) != nil })
-			if i >= 0 {
-				dead = rest[i]
-			}
-			return i >= 0
-		})
-		r.crash(dead)
-		r.do(via, meta.SetMoves{Paused: new(true)})
-		r.RunFor(10 * time.Second)
-
+		q, via, dead := r.killALearner()
 		r.crash(except(r.nodes, dead)...)
 		r.start(except(r.nodes, dead)...)
 		r.client(via, q).publish("b")
+	})
+}
+
+func TestAQueueResumesAfterABlackoutBesideADeadLearnerWhoseSuccessorHasNoCopyYet(t *testing.T) {
+	known.Bug(t, "blackout-waits-for-a-dead-learner", "queue did not answer")
+	eachSeed(t, 12, func(r *rig) {
+		q, via, dead := r.killALearner()
+		r.do(via, meta.Drain{Selection: meta.Selection{Nodes: []string{dead.name}}})
+		r.RunFor(5 * time.Second)
+		r.crash(except(r.nodes, dead)...)
+		r.start(except(r.nodes, dead)...)
+		r.client(via, q).publish("b")
+	})
+}
+
+func TestATestamentOutlastsARestartOfTheCopyThatKeepsIt(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		voters, _ := r.keepQueuesOff()
+		q := r.declare(voters[0], "q")
+		r.client(voters[0], q).publish("a")
+		copies, _ := r.holders(q.Group)
+		dark, dead, keeper := copies[0], copies[1], copies[2]
+		r.crash(dark)
+		r.RunFor(8 * time.Second)
+		r.crash(dead)
+		r.stop(keeper)
+		r.start(keeper, dark)
+		r.client(voters[0], q).publish("b")
 	})
 }

@@ -17,6 +17,7 @@ Each run but that of seed 54376 had 8 of a machine's 32 cores, which other work 
 | a1aa6af | 54376 | 12 | 92 | P31 P94; wrongly also P5 | none | **After the last fixes,** by a second checker, with the eased acts restored. All 48 acts were staged. It had 12 cores, and a full CI run shared the machine. |
 | 7f1db28 | 86206 | 12 | 93 | P31 P94 | none | By a third checker. Both broke in `metadata-recovery`, as before. P94 also broke wrongly in `after-recovery`, whose rule [has since been mended](test-changes.md#two-faults-of-the-promise-check). Nothing was lost. |
 | f97ff81 | 70727 | 17 | 99 | none | none | The first with features in combination: 99 rows and 58 acts. It came after the fix for the wait after a blackout. |
+| 1469c76 | 87555 | 17 | 100 | none | none | 100 rows and 60 acts, all of which were staged. |
 
 Where a verdict was wrong, [test-changes.md](test-changes.md#the-promise-check-is-extended) says why, and how the act was mended.
 All 80 planted violations are caught in the record of seed 11893. So are the 12 that bear on the mended rules and on P96 to P100, in those of seeds 70727 and 210.

@@ -20,7 +20,7 @@ A verdict says "run" if the case was staged on real processes for this page. The
 |---|---|---|
 | An exclusive queue goes if its owner's node is silent for 10 s. | AMQP ends such a queue with its connection. Run: after a freeze of 14 s, or a cut of 13 s, the connection lived on, and the queue, its confirmed message and its binding were gone. | [fixed](bug-exclusive-queue-goes-unnoticed.md): the connection now ends with it. Run again |
 | A non-durable queue is deleted if it is declared while its node is down. | AMQP ends such a queue when its server restarts. Run: its node was frozen or cut off for 5 s, and a passive declare deleted 50 confirmed messages. | [fixed](bug-declare-deletes-a-paused-queue.md). Run again |
-| A node loses power, and another copy's node dies before it is back. The queue waits for the dead one. | Run: 9 of 40 queues on seven nodes were still stopped after 90 s, with two copies up and one of them current. [A rule had been sketched](rejoining.md#what-is-left), so it was not impossible. | [fixed](bug-waits-for-a-node-that-died-later.md). **A bug remains,** by reading: it still waits if the third copy's process restarts after that death |
+| A node loses power, and another copy's node dies before it is back. The queue waits for the dead one. | Run: 9 of 40 queues on seven nodes were still stopped after 90 s, with two copies up and one of them current. [A rule had been sketched](rejoining.md#what-is-left), so it was not impossible. | [fixed](bug-waits-for-a-node-that-died-later.md), which lists the cases that must still wait |
 | Each deleted queue leaves about 50 bytes of memory for good, on each node that had a copy. | So a client that declares and deletes for months can exhaust a node, which the limits deny. A hundred queues a second cost a cluster 1.4 GB a day. | [fixed](bug-tombstones-grow-for-ever.md) |
 | A drain that was accepted can run out of room. | It breaks the five minutes of promise 5. The README mentions it, but no test showed it. | The one cause that was known is [fixed](bug-backlog-grows-on-disk.md). If publishers fill the disks meanwhile, no drain can end |
 | Each restart begins the scrub anew, and forgets which cold blocks were damaged. | A node that restarts more often than a pass takes, which is 35 hours for a terabyte, never checks the end of its disk. A pass now begins at a random place. | [fixed](bug-scrub-begins-anew.md) |
@@ -66,6 +66,7 @@ A verdict says "run" if the case was staged on real processes for this page. The
 | Every machine reboots, and a metadata voter stays away. | impossible with three voters. With five, [another wait](rejoining.md) would have to take its place: that of a voter which restarts while two are down |
 | A sole voter in doubt waits for the nodes that it may have grown to. | impossible: its disk is the same whether or not it did |
 | After a blackout, a queue waits for a node that had long been dead. | [fixed](bug-blackout-waits-for-long-dead-nodes.md), if the anchor outlasts the reboot. Otherwise impossible: all that is left may have gone back |
+| After a blackout, a queue in mid-move waits for a learner that had died. | [known issue](bug-blackout-waits-for-a-dead-learner.md) |
 | After a blackout, a queue waits for a node that stays away or returns empty. | impossible: the two that remain may be a laggard and one old disk |
 | A majority that is known to be old waits for an operator, in mid-move also if one of the two had left. | no exception: a majority of one configuration has failed |
 | A restarted node's queues wait for the metadata's majority, and other exchanges than the default stop without it. | no exception: publishes may be refused, and all resumes unaided |

@@ -40,3 +40,6 @@ Bad sectors at the very end of the log delay a start by 30 s, and take the room 
 
 An independent check reran the four scenes on real processes, and had every copy's cold files fail for a minute (`TestErrorsThatPassOnEveryCopysColdFilesCostNothing`). Nothing was lost.
 By reading, a mark that cannot be read puts the disk in doubt. An anchor that could not be read counted as none, and now stops the start.
+
+A later check found that the log forgot at a restart which of its files it had kept. A file that was kept for a set-aside copy is still in the log, under a second name, and was then recycled:
+that overwrote the record which it was kept for. A start now finds such files by the names of their directories (`TestAFileThatWasKeptIsNotRecycledAfterARestart`). That change has not been attacked.

@@ -32,13 +32,14 @@ func (l *Log) createIfAbsent() error {
 	return l.fs.Rename(newDirectory, directory)
 }
 
-// reviewDirectories deletes what a crash left of calls to Stream.SetAside, and notices files that were unreadable.
+// reviewDirectories deletes what a crash left of calls to Stream.SetAside, and notices files that were kept as unreadable.
 func (l *Log) reviewDirectories() {
 	names, _ := l.fs.List(".")
 	for _, name := range names {
 		if strings.HasPrefix(name, unreadablePrefix) {
 			l.rereadSoon()
 		}
+		l.noteKept(name)
 		if strings.HasPrefix(name, exportPrefix) {
 			_ = removeDirectory(l.fs, name) // It only takes up room, and the next start tries again.
 		}

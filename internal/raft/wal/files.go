@@ -212,7 +212,7 @@ const (
 
 func (l *Log) chooseDisposal(s *segment) disposal {
 	usual := l.options.SegmentBytes
-	usable := s.file != nil && !s.isKept.Load() && usual <= s.fileBytes && s.fileBytes <= usual+usual/8
+	usable := s.file != nil && !s.isKept.Load() && !s.wasKept && usual <= s.fileBytes && s.fileBytes <= usual+usual/8
 	needed := l.space.low && len(l.spares) < sparesMin
 	switch {
 	case !usable || s.suspect && !needed:

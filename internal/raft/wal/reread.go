@@ -5,6 +5,8 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -34,7 +36,7 @@ func (s *segment) keepFile(now time.Time) error {
 	if s.isKept.Load() {
 		return nil
 	}
-	file, dir := s.path(segmentSuffix), unreadablePrefix+asideName(now, uint32(s.salt>>20))
+	file, dir := s.path(segmentSuffix), unreadablePrefix+asideName(now, s.tag())
 	if err := s.fs.Mkdir(dir); err != nil {
 		return err
 	}
@@ -49,6 +51,17 @@ func (s *segment) keepFile(now time.Time) error {
 	}
 	s.isKept.Store(true)
 	return nil
+}
+
+// tag ends the name of a directory in which the segment's file is kept.
+func (s *segment) tag() uint32 { return uint32(s.salt >> 20) }
+
+// noteKept finds the segment whose file an earlier run may have kept in a directory, set aside since or not.
+func (l *Log) noteKept(dir string) {
+	tag, err := strconv.ParseUint(dir[strings.LastIndex(dir, "-")+1:], 16, 32)
+	for _, s := range slices.Concat(l.segments, l.retired) {
+		s.wasKept = s.wasKept || err == nil && s.tag() == uint32(tag)
+	}
 }
 
 // rereadSoon follows work that may have kept a file.

@@ -52,6 +52,9 @@ type segment struct {
 
 	// The rest belongs to the loop.
 
+	// wasKept says that an earlier run kept this file, or the one of which it is a copy.
+	wasKept bool
+
 	ready bool // it has been prepared: the file exists, under its name and with its header
 	blank bool // a spare that holds nothing of an earlier use
 	// suspect says that part of the file is damaged. What is live is copied out of

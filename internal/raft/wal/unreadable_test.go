@@ -257,3 +257,19 @@ func TestAFileThatWasKeptForItsBadSectorsIsSetAsideWithItsLog(t *testing.T) {
 		}
 	}
 }
+
+// The log's own name for the file outlasts a restart, and the error may have passed by then.
+func TestAFileThatWasKeptIsNotRecycledAfterARestart(t *testing.T) {
+	r := newRig(t, 1, Options{SegmentBytes: 24 << 10, OnFault: tolerate})
+	s, _ := r.spread()
+	r.settle()
+	r.hide("entry 5")
+	r.await(func(done func()) { s.SetAside("a test", func(string, error) { done() }) })
+	r.disk.ClearBadSectors()
+	r.powerCycle()
+	r.log.Streams()[0].Erase()
+	r.churn(found(r.log, 9), 200)
+	if !r.disk.Contains([]byte("entry 5")) {
+		t.Fatal("the record was sound, and has been destroyed")
+	}
+}

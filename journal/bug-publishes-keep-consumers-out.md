@@ -30,3 +30,11 @@ Sending the command ahead of the publishes was rejected. A client may publish a 
 ## Cost
 
 A node may exceed its sending account by one session's window, 8 MiB, once a second. So a consumer that has both many publishes and a cancel behind it waits about a second for each 8 MiB of them.
+
+## Attack
+
+An independent check brought the stall back by another way. With a full window, each update from the leader let the gateway send a little, and it then replaced its waiting answer by one that vouched for more.
+So a node that published faster than the queue took it, and whose consumer kept requeueing or rejecting, kept every new consumer and get out. A waiting answer is now sent or kept, and never replaced
+(`TestAGatewayWithAFullWindowDoesNotKeepNewConsumersOut`). That change has not been attacked.
+
+By reading, `giveUp` and a hold can only leave the vouched number too high, which delays an answer, and a new epoch drops the answer. No command that returns a message is missing from `givesBack`.

@@ -121,7 +121,8 @@ func (n *node) throttled() *node {
 // flood publishes another message for each answer, and so always has some waiting for their turn.
 type flood struct {
 	publisher
-	via *node
+	via   *node
+	bytes int
 }
 
 func (f *flood) Confirm(tag uint64, err error) {
@@ -129,13 +130,13 @@ func (f *flood) Confirm(tag uint64, err error) {
 	f.publish()
 }
 
-func (f *flood) publish() { f.via.queue.Publish(make([]byte, 4<<10), 4<<10, queue.Terms{}, f, 0) }
+func (f *flood) publish() { f.via.queue.Publish(make([]byte, f.bytes), f.bytes, queue.Terms{}, f, 0) }
 
 // The busy gateway's own consumer keeps giving a message back.
 func TestAGatewayWithWaitingPublishesDoesNotKeepNewConsumersOut(t *testing.T) {
 	w := newWorld(t, 1, queue.Settings{})
 	w.slowness = 50 * ms
-	f := &flood{via: w.nodes[3].throttled()}
+	f := &flood{via: w.nodes[3].throttled(), bytes: 4 << 10}
 	old := f.via.consume(session.ConsumeOptions{Prefetch: 1}, false)
 	for range 100 {
 		f.publish()
@@ -219,4 +220,25 @@ func TestNewConsumerDoesNotOvertakeAReleaseThatTheLeaderHadNoRoomFor(t *testing.
 	w.nodes[3].loop.Resume()
 	w.await("delivery", 25*time.Second, c.has(3))
 	want(t, c, "[0* 1* 2]")
+}
+
+// The busy gateway's window is full, though each update opens it a little, and its consumer keeps giving messages back.
+func TestAGatewayWithAFullWindowDoesNotKeepNewConsumersOut(t *testing.T) {
+	w := newWorld(t, 1, queue.Settings{})
+	f := &flood{via: w.nodes[3], bytes: 64 << 10}
+	old := f.via.consume(session.ConsumeOptions{Prefetch: 100}, false)
+	new(publisher).send(f.via, 100, 0)
+	w.await("the deliveries", time.Second, old.has(100))
+	w.slowness = 200 * ms
+	for range 400 {
+		f.publish()
+	}
+	settled := 0
+	loop.Every(f.via.loop, 100*ms, func() {
+		old.got[settled].Settle(queue.Requeue)
+		settled++
+	})
+	w.RunFor(200 * ms)
+	c := w.nodes[4].consume(session.ConsumeOptions{Prefetch: 1}, false)
+	w.await("a delivery to the new consumer", 5*time.Second, c.has(1))
 }

@@ -23,8 +23,11 @@ func (s *session) answerProbe(probe uint64) {
 }
 
 func (s *session) oweAnswer(probe uint64) {
-	// An older answer is kept, or a client that keeps giving back would put it off for ever.
-	if s.answerWaits() && !s.canSend() {
+	// An older answer is sent or kept, and never replaced, or a client that keeps giving back would put it off for ever.
+	if s.answerWaits() && s.canSend() {
+		s.flush()
+	}
+	if s.answerWaits() {
 		s.overdrawIfStuck()
 		return
 	}

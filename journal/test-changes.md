@@ -526,6 +526,7 @@ These follow [the fix](bug-steps-between-sizes.md), and have yet to be checked b
 | `TestEveryState` of `rejoin` has a move of two copies. It treats five who vote as a group of five, and three of them as a failed majority | For every earlier shape both tests give the same answers. |
 | The planted bug "promote before catch-up, in the rule" expects another complaint from `TestEveryState` | The test still fails on the planted bug, at a promotion. Its first complaint is now that the promoted member is not ready. |
 | During a regrouping, the simulator accepts a body that is on a majority of the side before | Regroups 61100195 failed at the instant that the step began, on a message that the old voters had just committed. The side after gets it before the step can end, and the audit then requires it there. A swap had the same allowance already. |
+| Two planted bugs about filling name a test of `fill`, and two about rejoining use names that still exist | At `7f1db28` the first two were not caught by the test that they named, and the others did not compile. The two about a kept tail are still not caught. |
 | The planted bug "one reserve without the other" | It has the same effect, in the new words of `Majority`. |
 ## The simulator's operator, and nodes without room
 

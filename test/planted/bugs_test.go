@@ -65,7 +65,7 @@ var bugs = []bug{
 		old:  "whole := !r.stream.HasHoles() && r.cold.MissingBytes() == 0",
 		new:  "whole := !r.stream.HasHoles()",
 		caughtBy: []catcher{
-			{"test/sim", "TestTwoCopiesOfABacklogMoveAtOnce", `is promoted with a log that ends at`},
+			{"internal/raft/fill", "TestACopyThatAdoptsACheckpointBeyondItsLogHelpsToCommitNothingUntilItIsWhole", `committed with a copy that lacks bodies`},
 		},
 	},
 	{
@@ -74,7 +74,7 @@ var bugs = []bug{
 		old:  "d.image.filling = r.fill != nil || mayFill && lacks",
 		new:  "d.image.filling = false",
 		caughtBy: []catcher{
-			{"test/sim", "TestTwoCopiesOfABacklogMoveAtOnce", `is promoted with a log that ends at`},
+			{"internal/raft/fill", "TestACopyThatAdoptsACheckpointBeyondItsLogHelpsToCommitNothingUntilItIsWhole", `committed with a copy that lacks bodies`},
 		},
 	},
 	{

@@ -36,7 +36,7 @@ const (
 var ruleBugs = []bug{
 	{
 		name: "the timer", file: multiraftDir + "rejoiner.go",
-		old: "j.asked = 0\n", new: "j.asked = 0\nif d >= askPeriodMax { j.r.host.evidence.clear(j.r.id); j.restart() }\n",
+		old: "j.asked = 0\n", new: "j.asked = 0\nif pause >= askPeriodMax { j.r.host.evidence.clear(j.r.id); j.restart() }\n",
 		caughtBy: []catcher{replayed("NoTimer", lost)},
 	},
 	{
@@ -270,7 +270,7 @@ var ruleBugs = []bug{
 	{
 		name: "a silent member counts as an empty disk", file: rejoinDir + "quorum.go",
 		old: "t := &tally{",
-		new: "for _, m := range v.Own.Config.Members { if m.Node != self.Node && !hasAnswered(answers, m.Node) {\n" +
+		new: "for _, m := range v.Own.Config.Members { if m.Node != self.Node && !slices.ContainsFunc(answers, func(h heard) bool { return h.from.Node == m.Node }) {\n" +
 			"answers = append(slices.Clone(answers), heard{m, Blank(termMin)}) } }\nt := &tally{",
 		caughtBy: []catcher{searched("three/a_disk_on_a_shelf", "(is lost|two leaders)")},
 	},

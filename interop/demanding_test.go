@@ -20,7 +20,9 @@ import (
 var (
 	otherAMQP = flag.String("other-amqp", "", "run TestDemandingApplications against the fresh broker at this `URL`, with an administrator's login")
 	otherHTTP = flag.String("other-http", "", "the `URL` of that broker's management API")
-	fullSize  = flag.Bool("full-size", false, "run TestDemandingApplications at full size, and not at a tenth where that is quicker")
+	// Full size brings the applications nearest to the limits. It is off because it is slower; neither that nor the gain was measured. Turn
+	// it on after changing a limit. See journal/ordinary-applications.md.
+	fullSize = flag.Bool("full-size", false, "run TestDemandingApplications at full size, and not at a tenth where that is quicker")
 )
 
 // tenant is a vhost of its own for one application, on Drover or on RabbitMQ.

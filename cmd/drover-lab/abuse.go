@@ -56,6 +56,8 @@ func abuseCommand() *cobra.Command {
 	flags.StringVar(&config.Cgroup, "cgroup", "", "a `DIR` of the memory controller, under which the kernel is to enforce that")
 	flags.IntVar(&config.Procs, "gomaxprocs", 2, "each node's")
 	flags.DurationVar(&config.Duration, "duration", 15*time.Second, "how long a flood lasts")
+	// With these two, the acts found stalls such as one of 1.6 s beside 1,000 sockets that repeat one TLS greeting. They are off so that each
+	// act is first judged by itself. Turn them on after a change to handshakes, limits or moves. See journal/hostile-check.md.
 	flags.BoolVar(&config.TLS, "tls", false, "speak TLS over AMQP and HTTP")
 	flags.BoolVar(&config.Drain, "drain", false, "keep replacing one of the nodes meanwhile")
 	clusterFlags(cmd, &config.Binary, &config.Dir)

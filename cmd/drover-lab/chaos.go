@@ -49,8 +49,14 @@ func chaosCommand() *cobra.Command {
 	flags.DurationVar(&config.Duration, "duration", config.Duration, "about how long to strike, not counting outages and waits for convergence")
 	flags.DurationVar(&config.Outage, "outage", config.Outage, "one episode in six holds its faults for up to this long")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "draw only from these: "+strings.Join(chaos.FaultNames(), ", "))
+	// This tells a leak from a backlog that grows, as the soak's did from 8 MiB to 54 MB in 47 minutes. It is off so that the soak's workload
+	// stays as it was. Turn it on for a control beside the soak. See journal/level-soak.md.
 	flags.BoolVar(&config.FixedBacklog, "fixed-backlog", false, "write no more to the queues that have no consumer, so that what is stored stays the same")
+	// This finds slow leaks, such as send buffers that had grown to 9 MiB a node after 43 minutes. It is off because it needs about an hour.
+	// Turn it on before a release. See journal/level-soak.md.
 	flags.BoolVar(&config.Soak, "soak", false, "go on for --duration by the clock, and require level memory, disk and open files")
+	// This leaves the evidence of a run that passes. It is off because that fills the disk. Turn it on to see whether the faults bit. The
+	// gain was not measured. See journal/checking.md.
 	flags.BoolVar(&config.Keep, "keep", false, "keep the nodes' disks and logs, even of a run that passes")
 	clusterFlags(cmd, &config.Binary, &config.Dir)
 	return cmd

@@ -75,6 +75,8 @@ func awaitCommand() *cobra.Command {
 	flags.StringSliceVar(&urls, "urls", nil, fleetURLsHelp)
 	flags.StringSliceVar(&gone, "gone", nil, "the `NAMES` of nodes that are being drained or replaced")
 	flags.StringSliceVar(&down, "down", nil, "the `NAMES` of nodes that cannot answer")
+	// This ends the wait although some queues cannot recover. It is off because it would hide those. Turn it on after a fault that was meant
+	// to take majorities. The gain was not measured, and no journal entry covers it.
 	flags.BoolVar(&goal.Majority, "majority", false, "wait only for the queues that have a majority")
 	flags.DurationVar(&timeout, "timeout", 5*time.Minute, "how long to wait; running out is a violation")
 	flags.StringVar(&jsonPath, "json", "", "save the figures to this `FILE`")

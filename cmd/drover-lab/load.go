@@ -56,7 +56,11 @@ func loadCommand() *cobra.Command {
 	flags.StringArrayVar(&j.settings, "set", nil, "change the workload, as `KEY=VALUE`: queues, rate, window, connections, ...")
 	flags.StringVar(&j.shard, "shard", "0/1", "be shard `I/N`, with every Nth queue and its part of the rate and connections")
 	flags.Int64Var(&j.startAt, "start-at", 0, "start the load at this Unix `TIME`, having declared and filled before it")
+	// This starts the shards of a load together, however long each takes to connect. It is off because it needs a program to answer. Turn it
+	// on across machines. The gain was not measured. See journal/figures-many-machines.md.
 	flags.BoolVar(&j.askStart, "ask-start", false, "say when ready, and only then read --start-at from standard input")
+	// This keeps declaring out of a measured run. It is off because it sends no load. Turn it on once, before the shards start. The gain was
+	// not measured, and no journal entry covers it.
 	flags.BoolVar(&j.declareOnly, "declare-only", false, "declare the queues, and stop")
 	flags.DurationVar(&j.duration, "duration", 30*time.Second, "how long to run the load")
 	flags.DurationVar(&j.warmUp, "warm-up", 2*time.Second, "how much of that to leave out of the figures")

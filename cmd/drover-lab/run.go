@@ -45,6 +45,8 @@ func runCommand() *cobra.Command {
 	flags.StringArrayVar(&settings, "set", nil, "change the scenario, as `KEY=VALUE`; may be repeated")
 	flags.StringVar(&jsonPath, "json", "", "save the report, with latency second by second, to this `FILE`")
 	flags.StringVar(&options.ProfileDir, "profile", "", "save CPU and heap profiles of a few nodes, steady and moving, in this `DIR`")
+	// This leaves the evidence of a run. It is off because that fills the disk. Turn it on to trace a result. The gain was not measured, and
+	// no journal entry covers it.
 	flags.BoolVar(&options.Keep, "keep", false, "keep the nodes' disks and logs")
 	clusterFlags(cmd, &options.Binary, &options.Dir)
 	return cmd

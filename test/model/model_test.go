@@ -12,6 +12,8 @@ import (
 )
 
 var (
+	// This exhausts scenes of up to tens of millions of states. It is off because `make model` took about 16 minutes on six busy cores. Turn
+	// it on after changing a rule of rejoining or membership. See journal/model.md.
 	all   = flag.Bool("all", false, "search the large scenes too, which takes minutes")
 	walks = flag.Uint64("walks", 300, "how many random walks to take in each scene that is too large to search")
 )

@@ -22,6 +22,8 @@ import (
 	"testing"
 )
 
+// plant shows that the tests still catch each bug; that gain was not measured. It is off because each bug needs a build of its own. Turn
+// it on after changing a test or the code that a bug is planted in. See journal/checking.md.
 var plant = flag.Bool("plant", false, "build each bug and run the tests that should catch it, which takes minutes")
 
 const root = "../.."

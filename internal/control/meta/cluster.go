@@ -31,6 +31,8 @@ type Cluster struct {
 type Moves struct {
 	MovesPaused bool
 	// MoveBytesPerSecond caps what each node receives for moves. Zero is no cap.
+	// A cap leaves a slow network or disk to the clients; that gain was not measured. It is off because the scheduler paces moves by itself,
+	// and a cap also slows repairs. Set one if moves crowd out traffic that Drover cannot see. See journal/scheduler.md.
 	MoveBytesPerSecond int64
 	MovePace           sched.Pace
 }

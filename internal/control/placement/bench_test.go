@@ -132,6 +132,8 @@ func BenchmarkPlace(b *testing.B) {
 	}
 }
 
+// report gives the planner's counts and times. It is off because it only prints them, and has no gain to measure. Turn it on after
+// changing the planner. See journal/placement.md.
 var report = flag.Bool("report", false, "print the figures in journal/placement.md")
 
 func TestReport(t *testing.T) {

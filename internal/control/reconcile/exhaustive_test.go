@@ -11,6 +11,8 @@ import (
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
+// deep checked 110,120,315 states, and not a subset. It is off because that took about 20 CPU-minutes. Turn it on after changing the
+// order of steps. See journal/single-server-changes.md.
 var deep = flag.Bool("deep", false, "check every order of up to 5 members, and every mix of up to 7")
 
 // kind is all that can be true of one member.

@@ -58,6 +58,8 @@ func setUser() *cobra.Command {
 		Use: "set USER", Aliases: []string{"add"}, Short: "Add a user, or change its password or role", Args: exactly("USER"),
 	}
 	passwordFile := cmd.Flags().String("password-file", "", "a `FILE` with the password, or - for standard input (only ever typed)")
+	// This leaves no password to guess or leak. It is off because the user then needs a node with --cert-login or --anonymous-user. Turn it
+	// on for such users. The gain was not measured. See journal/clients-own-suites.md.
 	noPassword := cmd.Flags().Bool("no-password", false, "give it no password, so that it logs in only by certificate or as the anonymous user (only ever typed)")
 	_ = cmd.Flags().SetAnnotation("no-password", typedOnly, nil)
 	role := cmd.Flags().String("role", "", "its `ROLE` over HTTP: administrator, monitoring (read only), management or policymaker (its own vhosts), or none, which a new user has")
@@ -90,6 +92,8 @@ func setUser() *cobra.Command {
 
 func vhosts() *cobra.Command {
 	remove := &cobra.Command{Use: "delete VHOST", Short: "Delete a virtual host, with its queues and their messages", Args: exactly("VHOST")}
+	// This saves deleting a vhost's queues one by one. It is off because their messages are destroyed. Turn it on if nobody needs them. The
+	// gain was not measured. See journal/operator-surface.md.
 	sure := remove.Flags().Bool("delete-queues", false, "go ahead although it has queues (only ever typed)")
 	_ = remove.Flags().SetAnnotation("delete-queues", typedOnly, nil)
 	return parent("vhost", "List, add or delete virtual hosts",

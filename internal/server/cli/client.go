@@ -219,6 +219,8 @@ func operate(cmd *cobra.Command, run func(o *operator, args []string) error) *co
 	cmd.Flags().SortFlags = false
 	cmd.Flags().String("url", "", "any node's `URL`, as http://USER:PASSWORD@HOST:15672")
 	cmd.Flags().String("ca-file", "", "a PEM `FILE` of the authorities to trust for https")
+	// This gives scripts the API's own keys. It is off because people read tables more easily. Turn it on in scripts. The gain was not
+	// measured, and no journal entry covers it.
 	cmd.Flags().Bool("json", false, "print the API's JSON document")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		o, err := connect(cmd)

@@ -86,6 +86,8 @@ func policies() *cobra.Command {
 		cmd.Flags().StringVar(&p.VHost, "vhost", "/", "the `VHOST`")
 	}
 	for _, cmd := range []*cobra.Command{list, set, remove} {
+		// This selects the policies that a vhost's users cannot override. It is off because most policies are a team's own. Turn it on to cap
+		// theirs. The gain was not measured. See journal/policies.md.
 		cmd.Flags().BoolVar(&p.Operator, "operator", false, "operator policies, which cap the others")
 	}
 	path := func(parts ...string) string {

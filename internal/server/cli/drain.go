@@ -50,8 +50,14 @@ The cluster does the work. Interrupting this command does not cancel the drain, 
 it again resumes watching. "drover undrain" cancels it.`,
 		Example: "  drover drain --rack r3 --dry-run\n  drover drain --rack r3\n  drover drain n7 n8 --timeout 10m",
 	}
+	// This shows beforehand whether a drain fits: all 65,076 random drains and losses that were forecast to fit did finish. It is off because
+	// it drains nothing. Turn it on before any large drain. See journal/making-room.md.
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show whether it fits, what would move and what would block; change nothing")
+	// This lets a drain finish with too few racks. It is off because one rack's failure can then stop a queue. Turn it on if the nodes must
+	// go before another rack can be added. The gain was not measured. See journal/making-room.md.
 	cmd.Flags().BoolVar(&allowSharedRacks, "allow-shared-racks", false, "go ahead even if some queues end with a majority of their copies in one rack")
+	// This frees the caller at once, and makes the drain no faster. It is off so that exit code 0 means that the nodes can be switched off.
+	// Turn it on if something else watches the drain. The gain was not measured. See journal/operator-surface.md.
 	cmd.Flags().BoolVar(&detach, "detach", false, "exit as soon as the drain is accepted")
 	cmd.Flags().DurationVar(&timeout, "timeout", 0, "stop waiting after this long, with exit code 4; the drain goes on (0 is never)")
 	return onNodes(cmd, func(o *operator, sel admin.Selection) error {

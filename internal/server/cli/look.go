@@ -153,6 +153,8 @@ func queues() *cobra.Command {
 	cmd.Flags().StringVar(&vhost, "vhost", "", "only those in this `VHOST`")
 	cmd.Flags().StringVar(&search, "search", "", "only those with this `TEXT` in their name")
 	cmd.Flags().StringVar(&node, "node", "", "only those that have or want a copy on this `NODE`")
+	// This hides the sound queues. It is off so that a list is whole. Turn it on to find a few among thousands. The gain was not measured,
+	// and no journal entry covers it.
 	cmd.Flags().BoolVar(&troubled, "troubled", false, "only those that are moving, blocked or short of live copies")
 	cmd.Flags().StringVar(&sort, "sort", "", "show traffic, with the greatest `MEASURE` first: "+strings.Join(meta.QueueSorts(), ", "))
 	cmd.Flags().IntVar(&limit, "limit", 0, "at most this many (0 is all)")
@@ -280,7 +282,11 @@ func safeToStop() *cobra.Command {
 		Long: `Say whether every queue, and the metadata, keeps a majority if these nodes stop now.
 Exits with 0 if so, and with 3 if not. It changes and reserves nothing.`,
 	}
+	// This names the node without a shell. It is off because elsewhere DROVER_NAME need not be the node that is meant. Turn it on in a pod's
+	// hook. The gain was not measured. See journal/six-pods.md.
 	self := cmd.Flags().Bool("self", false, "the node that DROVER_NAME names, for a hook that has no shell")
+	// This holds a pod's stop until its queues can spare it, which a fixed pause of 30 s did not. It is off because it may wait for ever,
+	// even through a wrong password. Turn it on in a preStop hook. The gain was not measured. See journal/six-pods.md.
 	wait := cmd.Flags().Bool("wait", false, "ask until the answer is yes, even while no node answers or the login fails")
 	onNodes(cmd, func(o *operator, sel admin.Selection) error {
 		if *self {

@@ -46,7 +46,11 @@ docs/runbooks/move-from-rabbitmq.md says when to move the clients.`,
 	f.StringSliceVar(&m.from, "from", nil, "the `AMQP_URL` of one or more of the source's nodes, with a login that may use every vhost")
 	f.StringVar(&m.fromHTTP, "from-http", "", "the `URL` of the source's management API, with an administrator's login (default: that of --from)")
 	f.StringSliceVar(&m.to, "to", nil, "the `AMQP_URL` of one or more of the target's nodes, with no login (default: the node at --url)")
+	// This shows what would break before anything moves. It is off because it moves nothing. Turn it on before the first real run. The gain
+	// was not measured. See journal/migrate.md.
 	f.BoolVar(&m.dryRun, "dry-run", false, "show what would move and what would break; change nothing")
+	// This lets publishers move over later than consumers. It is off because the command then never ends by itself. Turn it on while any
+	// publisher still uses the source. The gain was not measured. See journal/migrate.md.
 	f.BoolVar(&m.Follow, "follow", false, "keep moving what arrives at the source, until interrupted")
 	f.StringVar(&m.only, "only", "", "move only the messages of queues whose VHOST/NAME matches this `PATTERN`")
 	f.StringVar(&m.skip, "skip", "", "leave the messages of queues whose VHOST/NAME matches this `PATTERN`")

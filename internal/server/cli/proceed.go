@@ -27,6 +27,8 @@ lack. Starting that node ends the wait, and loses nothing. This command goes on 
 the metadata has no majority, and is audited. Without --accept-risk it only says what waits, and the risk.`,
 		Args: cobra.MinimumNArgs(1),
 	}
+	// This ends a wait that would last until the nodes return. It is off because, if a remaining disk is an old one, only they may have some
+	// confirmed messages. Turn it on if they cannot return soon enough. The gain was not measured. See journal/answer-or-waiver.md.
 	cmd.Flags().BoolVar(&req.AcceptRisk, "accept-risk", false, "do it, and give up whatever only those nodes have")
 	_ = cmd.Flags().SetAnnotation("accept-risk", typedOnly, nil) // Consent must not lie about in an environment.
 	return operate(cmd, func(o *operator, args []string) error {

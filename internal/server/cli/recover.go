@@ -47,10 +47,18 @@ This can lose confirmed messages. Without --accept-loss it only says what may
 be lost. It refuses while a majority answers. Recover the metadata first, if it is down too.`,
 	}
 	f := cmd.Flags()
+	// This saves naming each queue. It is off because a queue whose nodes will return should be left to wait. Turn it on when all the missing
+	// nodes are gone for good. The gain was not measured. See journal/recovery.md.
 	f.BoolVar(&req.AllBlocked, "all-blocked", false, "every queue that has lost its majority")
 	f.StringVar(&vhost, "vhost", "/", "the named queues' `VHOST`")
+	// This has a minority serve again. It is off because confirmed messages can be lost. Turn it on after reading what would be, if the
+	// missing copies cannot return. The gain was not measured. See journal/recovery.md.
 	f.BoolVar(&req.AcceptLoss, "accept-loss", false, "do it, and give up whatever only the missing copies have")
+	// This keeps the bindings and clients of a queue that has no copy left. It is off because the machines may merely be switched off. Turn
+	// it on once their disks are known to be lost. The gain was not measured. See journal/recovery.md.
 	f.BoolVar(&req.RecreateEmpty, "recreate-empty", false, "also start again, empty, the queues that have no copy left")
+	// This recovers the metadata, without a login. It is off because it can lose recent declarations and users. Turn it on if a majority of
+	// the metadata's voters is gone for good. The gain was not measured. See journal/recovery.md.
 	f.BoolVar(&metadata, "metadata", false, "the metadata itself; the cluster's secret takes the place of a login")
 	f.StringVar(&at, "at", "", "with --metadata: any running node's peer address, as `HOST:PORT`")
 	f.StringVar(&secretFile, "secret-file", "", "with --metadata: a `FILE` with the secret that all nodes share")

@@ -51,6 +51,8 @@ Nothing is stored in the cluster, so interrupting the command ends the roll. Run
 	f.StringVar(&r.version, "to-version", "", "the `VERSION` that each node must come back with; nodes that have it already are left alone")
 	f.DurationVar(&r.pause, "pause", 5*time.Second, "how long to watch the cluster after each step")
 	f.DurationVar(&r.timeout, "timeout", 5*time.Minute, "the limit on each command, and on each wait")
+	// This shows the order of a roll beforehand. It is off because it restarts nothing. Turn it on before a cluster's first roll. The gain
+	// was not measured. See journal/rolling-restarts.md.
 	f.BoolVar(&r.dryRun, "dry-run", false, "show the steps; restart nothing")
 	onNodes(cmd, func(o *operator, sel admin.Selection) error {
 		if r.pause < 0 || r.timeout <= 0 {

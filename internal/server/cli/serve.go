@@ -91,13 +91,27 @@ On SIGHUP it reads its certificates and its secret again.`,
 	f.StringVar(&cfg.HTTP, "http", ":15672", "the `ADDRESS` for the API, console and metrics")
 	f.StringVar(&cfg.Peer, "peer", ":7672", "the `ADDRESS` for other nodes")
 	f.StringVar(&cfg.Advertise, "advertise", "", "the `HOST:PORT` at which other nodes reach --peer")
+	// TLS hides clients' passwords and messages from the network. It is off because it needs a certificate that only the operator can supply.
+	// Turn it on, with --tls-cert for HTTP, wherever the network is not trusted. Its cost in throughput was not measured. See
+	// journal/hostile-check.md.
 	f.StringVar(&cfg.AMQPTLS, "amqp-tls", "", "an `ADDRESS` for AMQP over TLS, such as :5671")
 	f.StringVar(&cfg.TLSCert, "tls-cert", "", "a PEM certificate `FILE` for --amqp-tls and --http")
 	f.StringVar(&cfg.TLSKey, "tls-key", "", "the PEM `FILE` with its key")
+	// With authorities, clients' certificates are verified. It is off because only the operator knows whom to trust. Turn it on for either of
+	// the next two flags. There is no measured gain. See journal/clients-own-suites.md.
 	f.StringVar(&cfg.ClientCA, "tls-client-ca", "", "a PEM `FILE` of the authorities that may sign the certificates of --amqp-tls clients")
+	// This keeps strangers from reaching the login over TLS. It is off because most clients have no certificate. Turn it on once all have
+	// one. The gain was not measured. See journal/clients-own-suites.md.
 	f.BoolVar(&cfg.RequireClientCert, "tls-require-client-cert", false, "refuse --amqp-tls clients that show no certificate")
+	// This spares clients a password. It is off because an authority that was meant only to admit connections could then sign for the
+	// administrator. Turn it on if the authorities may speak for every user. The gain was not measured. See journal/clients-own-suites.md.
 	f.StringVar(&certLogin, "cert-login", "", "let clients log in by certificate (SASL EXTERNAL), as the user named in this `FIELD`: dn, cn, san-dns, san-email or san-uri")
+	// This admits clients that send no credentials. It is off because whoever reaches the port gets that user's rights. Turn it on only on a
+	// trusted network, for a user with few rights. The gain was not measured. See journal/clients-own-suites.md.
 	f.StringVar(&cfg.AnonymousUser, "anonymous-user", "", "let AMQP clients log in without credentials (SASL ANONYMOUS), as this `USER`")
+	// With these two lists a node sees each client's own address. Without them a balancer's clients share a guesser's pace: their logins as
+	// that user take 1 s, and up to 21 s behind a thousand guessers. They are empty because a listed address can claim to be anybody, and is
+	// refused without the header. List the balancers that send one. See journal/logins.md and journal/bug-passwords-guessed-quickly.md.
 	f.StringSliceVar(&amqpProxies, "amqp-proxies", nil, "load balancers, as `IP[/BITS],...`, whose AMQP connections begin with a PROXY header")
 	f.StringSliceVar(&httpProxies, "http-proxies", nil, "load balancers, as `IP[/BITS],...`, whose HTTP connections begin with a PROXY header")
 	f.StringVar(&cfg.Product, "product-name", "Drover", "the `NAME` that AMQP clients are told; some behave differently for RabbitMQ")
@@ -106,13 +120,19 @@ On SIGHUP it reads its certificates and its secret again.`,
 	f.DurationVar(&cfg.RepairAfter, "repair-after", time.Minute, "how long a node may stay dead before its copies are replaced")
 	f.StringVar(&cfg.AnchorDir, "anchor-dir", "", "a `DIR` that outlasts a reboot and is never restored with --data, by which an old copy of the metadata is noticed (default /var/tmp/drover-UID)")
 	f.StringVar(&cfg.MarkDir, "mark-dir", "", "a `DIR` on a tmpfs that outlives this process, where it notes how far its disk is synced (default /dev/shm/drover-UID)")
+	// This lets queues resume after a power cut without the nodes that stay away. Otherwise they wait for those, or for an operator. The gain
+	// was not measured with this flag: the wait that it ends has no bound. It is off because a restored disk then loses confirmed messages
+	// without a word; a 30 s timer with the same flaw lost 1,000 of 1,120. Turn it on only if no disk is ever restored from a snapshot or a
+	// backup. See journal/rejoining.md.
 	f.BoolVar(&cfg.TrustDisks, "trust-disks-never-roll-back", false, "after a power cut, do not wait for silent nodes; a disk that is restored from a snapshot can then lose confirmed messages")
 	f.IntVar(&cfg.Neighbours, "neighbours", 0, "about how many nodes each node shares queues with (0 lets Drover choose)")
 	f.IntVar(&cfg.MovesMax, "moves-max", steward.DefaultMovesMax, "how many moves this node leads at once, at most")
 	f.Var(rateFlag{&cfg.ScrubRate}, "scrub-rate", "the `RATE` at which the node reads its files to find damage (default 8MiB/s)")
 	f.StringVar(&logLevel, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")
 	f.StringVar(&logFormat, "log-format", "text", "the log's `FORMAT`: text or json")
-	// A pipe closes however its holder dies, and on every operating system.
+	// This leaves no node behind when its parent is killed: a pipe closes however its holder dies, and on every operating system.
+	// It is off because a service's standard input is empty, so the node would stop at once. Turn it on where a program starts
+	// nodes, as `drover dev` does. The gain was not measured, and no journal entry covers it.
 	f.BoolVar(&stopWithStdin, "stop-with-stdin", false, "stop when standard input closes, so as not to outlive a parent")
 	return cmd
 }
@@ -326,6 +346,8 @@ func (p Program) inspect() *cobra.Command {
 			return nil
 		},
 	}
+	// This gives scripts the API's own keys. It is off because people read tables more easily. Turn it on in scripts. The gain was not
+	// measured, and no journal entry covers it.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the same document as /v1/replicas")
 	cmd.Flags().StringVar(&salvagePath, "salvage", "", "write every message that can be read to this new `FILE`")
 	cmd.Flags().StringVar(&filter.VHost, "vhost", "", "salvage only the queues in this `VHOST`")

@@ -45,6 +45,8 @@ It is audited, and safe to interrupt and to repeat. Without --accept-loss it onl
 	}
 	f := cmd.Flags()
 	f.StringVar(&req.Queue.VHost, "vhost", "/", "the queue's `VHOST`")
+	// This gets a wrecked queue going again. It is off because it gives up the damaged messages. Turn it on after reading what would be lost.
+	// The gain was not measured. See journal/wrecked-queues.md.
 	f.BoolVar(&accept, "accept-loss", false, "do it")
 	f.StringSliceVar(&req.Without, "without", nil, "do not wait for the copies on these `NODES`, which may have the messages")
 	f.StringVar(&file, "save", "salvaged.jsonl", "add what can be read of the messages to this `FILE`")

@@ -1,5 +1,8 @@
 //go:build faults
 
+// The tag `faults` lets the lab break a node's disk and clock without root. It is off because a variable could then make a real node
+// fail. Turn it on, by `make faults`, only for tests. It is no optimisation, and no gain was measured. See journal/checking.md.
+
 package node
 
 import (

@@ -1,5 +1,7 @@
 //go:build faults
 
+// faults.go says what the tag `faults` gains, why it is off, and when to turn it on.
+
 package node
 
 import (

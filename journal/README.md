@@ -114,6 +114,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | open | |
 |---|---|
 | [blackout-waits-for-a-dead-learner](bug-blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
+| [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
 
 | fixed | |
 |---|---|
@@ -189,7 +190,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [old-metadata-erases-queues](bug-old-metadata-erases-queues.md) | Metadata that had lost entries erased intact queues, or gave their messages to another vhost |
 | [old-metadata-vouches](bug-old-metadata-vouches.md) | Two old disks of the metadata vouched for an old copy of a queue, which then lost confirmed messages |
 | [old-policy-drops-messages](bug-old-policy-drops-messages.md) | After the metadata had lost entries, a limit that had been lifted came back and dropped confirmed messages |
-| [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, was down, its other targets got nothing either |
 | [ordinary-dead-letters-quarantined](bug-ordinary-dead-letters-quarantined.md) | The dead letters of an ordinary delayed broadcast were quarantined |
 | [overtaken-behind-a-full-window](bug-overtaken-behind-a-full-window.md) | A consumer that reconnected elsewhere got later messages before those that it had held, if its old node was publishing fast |
 | [passing-read-errors](bug-passing-read-errors.md) | A read error that passed made nodes destroy sound logs |
@@ -228,6 +228,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [set-aside-files-hidden-or-deleted](bug-set-aside-files-hidden-or-deleted.md) | Files that were kept for salvage were not listed on a removed node, and `scale-down.sh` deleted them |
 | [shared-racks-name-no-cause](bug-shared-racks-name-no-cause.md) | Queues stayed on two racks beside a node of the third, and status did not say that it lacked room |
 | [sick-disk-runbook-deletes-messages](bug-sick-disk-runbook-deletes-messages.md) | The runbook for a sick disk had the operator delete confirmed messages |
+| [sidings-lose-letters](bug-sidings-lose-letters.md) | Dead letters were lost, or arrived out of order, when a target that was down or full was replaced |
 | [single-active-handover](bug-single-active-handover.md) | When a single active consumer closed, its successor got messages 11 to 20 and then 1 to 10 |
 | [slow-consumers-starve-others](bug-slow-consumers-starve-others.md) | A few hundred slow consumers with an ordinary prefetch stopped every consumer of their vhost on their node |
 | [small-letters-stall-a-vhost](bug-small-letters-stall-a-vhost.md) | In a vhost that small messages had filled to its `max-stored-bytes`, those that had to die twice stopped until the limit was raised |

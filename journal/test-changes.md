@@ -548,3 +548,8 @@ The model's random walks may also leave two testaments. They are wider, and no f
 
 `TestEveryState` forbade a fence that was thought needless. It now allows one if some copy is in doubt while a learner is being added, or in a group of four voters. To forbid those [was a bug](bug-old-disks-around-a-removal.md).
 Its checks of safety are unchanged.
+
+## Sidings are undone
+
+These changes are **not yet checked**. Sidings [lost letters, and were taken out](bug-sidings-lose-letters.md), and the tests that came with them went too: `siding_test.go` in `queue` and `queuehost`, and `TestASidingOutlastsMovesAndCrashesOfItsQueue`.
+`TestATargetThatIsDownHoldsUpNoOtherTargetOfADelayedExchange` is expected to fail again, with the same steps and limits. The other tests of `queue` are as they were before sidings.

@@ -67,8 +67,8 @@ const (
 	Fence
 	// Configure replaces older settings: Revision, Settings.
 	Configure
-	// Bury makes the Shunts, forgets the letters of Line at positions below First, and makes
-	// Commands the plan in that line's Outbox, if the Outbox has the version Revision.
+	// Bury forgets the dead messages at positions below First, and makes Commands
+	// the Outbox's plan, if the Outbox has the version Revision.
 	Bury
 	// GiveBack returns, ahead of their turn, the messages that some commands of
 	// a session return. The commands still apply later: Gateway, Epoch, Commands.
@@ -112,7 +112,6 @@ type Op struct {
 	Settings *Settings
 	Clock    Clock
 	Loss     *Loss
-	Shunts   []Shunt
 }
 
 // hasFurtherFields reports whether the op's kind is marked withOrdering.
@@ -121,13 +120,7 @@ func (o *Op) hasFurtherFields() bool {
 }
 
 // Size is about how many bytes the op adds to an entry.
-func (o *Op) Size() int {
-	size := 40 + len(o.Commands)
-	for i := range o.Shunts {
-		size += o.Shunts[i].size()
-	}
-	return size
-}
+func (o *Op) Size() int { return 40 + len(o.Commands) }
 
 // EncodeEntry returns a log entry that does ops at the given time of the queue. A time
 // earlier than the last entry's means the same as that.
@@ -140,7 +133,7 @@ func EncodeEntry(nowMillis int64, ops []Op) []byte {
 	for i := range ops {
 		o := &ops[i]
 		further := o.hasFurtherFields()
-		if further || o.Ordering || o.Line >= firstFurtherLine && !o.Line.HoldsLetters() {
+		if further || o.Ordering || o.Line >= firstFurtherLine {
 			b[0] = orderingFormat
 		}
 		if b = append(b, byte(o.Kind)); further {
@@ -158,7 +151,6 @@ func EncodeEntry(nowMillis int64, ops []Op) []byte {
 			}
 		case Bury:
 			b = wire.Bytes(wire.Uint(wire.Uint(b, o.First), o.Revision), o.Commands)
-			b = appendShunts(wire.Uint(b, o.Line), o.Shunts)
 		case Rewind, Gap:
 			b = wire.Uint(b, o.First)
 		case GiveUp:
@@ -210,9 +202,11 @@ func readOp(r *wire.Reader) Op {
 		o.Settings = &s
 	case Bury:
 		o.First, o.Revision, o.Commands = r.Uint(), r.Uint(), r.Bytes()
-		o.Line, o.Shunts = readLine(r), readShunts(r)
 	case Spill, Load:
-		o.Line, o.First, o.Commands = readLine(r), r.Uint(), r.Bytes()
+		o.Line, o.First, o.Commands = LineID(min(r.Uint(), uint64(linesMax))), r.Uint(), r.Bytes()
+		if o.Line == linesMax {
+			r.Fail()
+		}
 	case SetClock:
 		o.Clock = readClock(r)
 	case GiveBack:
@@ -228,14 +222,6 @@ func readOp(r *wire.Reader) Op {
 		r.Fail()
 	}
 	return o
-}
-
-func readLine(r *wire.Reader) LineID {
-	id := r.Uint()
-	if id >= uint64(linesMax) {
-		r.Fail()
-	}
-	return LineID(id)
 }
 
 // Verb is a kind of Command.
@@ -429,7 +415,7 @@ type Result struct {
 	// Messages are those left by Get, dropped by Purge and Seal, or ready for Inspect.
 	// With Outdated it is a ticket for later rounds.
 	Messages, Consumers uint64
-	// Buried, with Claimed, is the position below which all dead letters have left. Messages then counts those from there on.
+	// Buried, with Claimed, counts the dead letters that have left. Messages are then those that wait.
 	Buried uint64
 }
 

@@ -3,7 +3,6 @@ package queue
 import (
 	"bytes"
 	"cmp"
-	"iter"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -14,7 +13,7 @@ import (
 // the Outbox of the queue that it leaves, and the inbox of each queue that it
 // reaches. Package deadletter explains the protocol.
 
-// Outbox is how far a line has got with passing on its dead messages.
+// Outbox is how far a queue has got with passing on its dead messages.
 type Outbox struct {
 	// Version counts the changes. A Bury applies only to the version that its
 	// leader saw, so of two that were proposed in parallel only one does.
@@ -23,104 +22,18 @@ type Outbox struct {
 	Plan []byte
 }
 
-// letterLine is DeadLine or a siding. Each passes on its letters by itself.
-type letterLine struct {
-	line
-	buried uint64 // the position of its first letter
-	outbox Outbox
+// Outbox returns the queue's outbox.
+func (q *Queue) Outbox() Outbox { return q.outbox }
+
+// replan forgets the dead messages below a position, and replaces the plan for the rest.
+func (q *Queue) replan(buryBelow uint64, plan []byte) {
+	q.bury(buryBelow)
+	q.outbox = Outbox{q.outbox.Version + 1, bytes.Clone(plan)}
 }
-
-func (l *letterLine) end() uint64 { return l.buried + uint64(l.len()) }
-
-// letterLine returns an empty one, which is not kept, for a line that the queue does not have.
-func (q *Queue) letterLine(id LineID) *letterLine {
-	if id == DeadLine {
-		return &q.dead
-	}
-	if s := q.siding(id); s != nil {
-		return &s.letterLine
-	}
-	return new(letterLine)
-}
-
-// LetterLines yields the lines in which letters wait.
-func (q *Queue) LetterLines(yield func(LineID) bool) {
-	if q.dead.len() > 0 && !yield(DeadLine) {
-		return
-	}
-	for i, s := range q.sidings {
-		if s.len() > 0 && !yield(firstSiding+LineID(i)) {
-			return
-		}
-	}
-}
-
-// Letters yields the messages of a line that wait to be dead-lettered, each with its position. It stops at those that wait for a Load.
-func (q *Queue) Letters(id LineID) iter.Seq2[uint64, *Message] {
-	return func(yield func(uint64, *Message) bool) {
-		l := q.letterLine(id)
-		for i, m := range l.atHand(0) {
-			if !yield(l.buried+uint64(i), m) {
-				return
-			}
-		}
-	}
-}
-
-// Outbox returns that of DeadLine, or of a siding.
-func (q *Queue) Outbox(id LineID) Outbox { return q.letterLine(id).outbox }
-
-func (q *Queue) letterCount() int {
-	count := q.dead.len()
-	for _, s := range q.sidings {
-		count += s.len()
-	}
-	return count
-}
-
-// lettersLeftBelow is a position in DeadLine below which every letter has left the queue.
-func (q *Queue) lettersLeftBelow() uint64 {
-	below := q.dead.buried
-	for _, s := range q.sidings {
-		if s.len() > 0 {
-			below = min(below, s.oldestOrigin())
-		}
-	}
-	return below
-}
-
-// describeLetters gives the result of a Claim.
-func (q *Queue) describeLetters() Result {
-	r := Result{Code: Claimed, Buried: q.lettersLeftBelow()}
-	if q.letterCount() > 0 {
-		r.Messages = max(q.dead.end()-r.Buried, 1)
-	}
-	return r
-}
-
-// bury applies a Bury. One whose shunts cannot be made changes only the version, so that its leader plans again.
-func (q *Queue) bury(op *Op) {
-	l := q.letterLine(op.Line)
-	switch {
-	case op.Revision != l.outbox.Version:
-	case slices.ContainsFunc(op.Shunts, q.cannotShunt):
-		l.replan(l.outbox.Plan)
-	default:
-		for i := range op.Shunts {
-			q.shunt(&op.Shunts[i], op.First)
-		}
-		for ; l.buried < op.First && l.first() != nil; l.buried++ {
-			q.bytes -= int64(l.pop().Length)
-		}
-		l.replan(op.Commands)
-	}
-}
-
-func (l *letterLine) replan(plan []byte) { l.outbox = Outbox{l.outbox.Version + 1, bytes.Clone(plan)} }
 
 // keepLetterSettings precedes a change of settings. Letters that wait keep their route if the new settings have none.
 func (q *Queue) keepLetterSettings(next *Settings) {
-	if next.DeadLetter || q.letterCount() == 0 {
+	if next.DeadLetter || q.dead.len() == 0 {
 		q.formerSettings = nil
 	} else {
 		q.formerSettings = new(q.LetterSettings())
@@ -144,11 +57,11 @@ func (q *Queue) reviewDesertion(inUse bool) bool {
 		q.endsAtLetter = 0
 		return false
 	case deserted:
-		q.endsAtLetter = q.dead.end()
+		q.endsAtLetter = q.buried + uint64(q.dead.len())
 	case !q.Ending():
 		return false
 	}
-	return q.lettersLeftBelow() >= q.endsAtLetter || q.letterCount() == 0
+	return q.buried >= q.endsAtLetter || q.dead.len() == 0
 }
 
 // Ending reports whether an auto-delete queue has lost its last consumer, or an exclusive one its owner, and waits only for its dead letters to leave.
@@ -156,11 +69,7 @@ func (q *Queue) Ending() bool { return q.endsAtLetter != 0 }
 
 // Round names one batch of a queue's dead letters. Count alone orders rounds,
 // until a recovery from a minority sets it back. Term still grows then.
-// Each line of letters has rounds of its own, and to a target is a source of its own.
-type Round struct {
-	Term, Count uint64
-	Line        LineID
-}
+type Round struct{ Term, Count uint64 }
 
 func (r Round) compare(o Round) int {
 	return cmp.Or(cmp.Compare(r.Term, o.Term), cmp.Compare(r.Count, o.Count))
@@ -179,14 +88,14 @@ type Stamp struct {
 }
 
 func (s *Stamp) append(b []byte) []byte {
-	for _, v := range [...]uint64{uint64(s.Source), s.Round.Term, s.Round.Count, uint64(s.Round.Line), s.Number, s.Ticket} {
+	for _, v := range [...]uint64{uint64(s.Source), s.Round.Term, s.Round.Count, s.Number, s.Ticket} {
 		b = wire.Uint(b, v)
 	}
 	return wire.Bool(b, s.Redelivered)
 }
 
 func readStamp(r *wire.Reader) *Stamp {
-	return &Stamp{ident.Group(r.Uint()), Round{r.Uint(), r.Uint(), LineID(r.Uint())}, r.Uint(), r.Uint(), r.Bool()}
+	return &Stamp{ident.Group(r.Uint()), Round{r.Uint(), r.Uint()}, r.Uint(), r.Uint(), r.Bool()}
 }
 
 // receiptsMax is how many sources an inbox remembers. Past that it forgets the
@@ -200,7 +109,7 @@ const receiptsMax = 1 << 14
 // round was planned, so it is less than the serial of that round's receipt.
 // Invariant: every round that was forgotten has a ticket below horizon.
 type inbox struct {
-	receipts []receipt // by source and line
+	receipts []receipt // by source
 	rounds   uint64    // how many have begun
 	horizon  uint64    // the greatest serial that was forgotten
 }
@@ -251,7 +160,7 @@ func (q *Queue) forward(c *Command, index uint64, offset int) Result {
 // open returns the receipt of a letter's round, or nil if that round has been
 // replaced, or may have been forgotten.
 func (in *inbox) open(s *Stamp) *receipt {
-	i, known := in.find(s)
+	i, known := in.find(s.Source)
 	switch {
 	case known && s.Round == in.receipts[i].round:
 		return &in.receipts[i]
@@ -259,7 +168,7 @@ func (in *inbox) open(s *Stamp) *receipt {
 		return nil
 	case !known:
 		in.makeRoom()
-		i, _ = in.find(s)
+		i, _ = in.find(s.Source)
 		in.receipts = slices.Insert(in.receipts, i, receipt{})
 	}
 	in.rounds++
@@ -268,10 +177,8 @@ func (in *inbox) open(s *Stamp) *receipt {
 	return &in.receipts[i]
 }
 
-func (in *inbox) find(s *Stamp) (int, bool) {
-	return slices.BinarySearchFunc(in.receipts, s, func(r receipt, s *Stamp) int {
-		return cmp.Or(cmp.Compare(r.source, s.Source), cmp.Compare(r.round.Line, s.Round.Line))
-	})
+func (in *inbox) find(source ident.Group) (int, bool) {
+	return slices.BinarySearchFunc(in.receipts, source, func(r receipt, g ident.Group) int { return cmp.Compare(r.source, g) })
 }
 
 func (in *inbox) makeRoom() {
@@ -291,10 +198,10 @@ func (q *Queue) appendLetterState(b []byte) []byte {
 	if b = wire.Bool(wire.Uint(b, q.endsAtLetter), q.formerSettings != nil); q.formerSettings != nil {
 		b = appendSettings(b, *q.formerSettings)
 	}
-	b = wire.Bytes(wire.Uint(b, q.dead.outbox.Version), q.dead.outbox.Plan)
+	b = wire.Bytes(wire.Uint(b, q.outbox.Version), q.outbox.Plan)
 	b = wire.Count(wire.Uint(wire.Uint(b, q.inbox.rounds), q.inbox.horizon), len(q.inbox.receipts))
 	for _, r := range q.inbox.receipts {
-		for _, v := range [...]uint64{uint64(r.source), r.round.Term, r.round.Count, uint64(r.round.Line), r.serial, r.taken} {
+		for _, v := range [...]uint64{uint64(r.source), r.round.Term, r.round.Count, r.serial, r.taken} {
 			b = wire.Uint(b, v)
 		}
 		b = wire.Bool(wire.Bool(b, r.refused), r.flagged)
@@ -306,10 +213,10 @@ func (q *Queue) readLetterState(r *wire.Reader) {
 	if q.endsAtLetter = r.Uint(); r.Bool() {
 		q.formerSettings = new(readSettings(r))
 	}
-	q.dead.outbox = Outbox{r.Uint(), bytes.Clone(r.Bytes())}
+	q.outbox = Outbox{r.Uint(), bytes.Clone(r.Bytes())}
 	in := &q.inbox
 	in.rounds, in.horizon = r.Uint(), r.Uint()
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		in.receipts = append(in.receipts, receipt{ident.Group(r.Uint()), Round{r.Uint(), r.Uint(), LineID(r.Uint())}, r.Uint(), r.Uint(), r.Bool(), r.Bool()})
+		in.receipts = append(in.receipts, receipt{ident.Group(r.Uint()), Round{r.Uint(), r.Uint()}, r.Uint(), r.Uint(), r.Bool(), r.Bool()})
 	}
 }

@@ -31,9 +31,8 @@ type LineID uint16
 const (
 	FreshLine LineID = iota // ready messages that were never delivered
 	DeadLine
-	firstFurtherLine                          // see priority.go
-	firstSiding      = firstFurtherLine + 256 // see siding.go
-	linesMax         = firstSiding + SidingsMax
+	firstFurtherLine // see priority.go
+	linesMax         = firstFurtherLine + 256
 
 	lineAddresses        = cold.BlockBytes << 42
 	furtherLineAddresses = cold.BlockBytes << 40
@@ -52,19 +51,11 @@ func (q *Queue) Lines(yield func(LineID) bool) {
 	if !yield(FreshLine) || !yield(DeadLine) {
 		return
 	}
-	for _, l := range q.others {
-		if !yield(l.id) {
-			return
-		}
-	}
-	for i := 0; i < len(q.sidings) && yield(firstSiding+LineID(i)); i++ {
+	for i := 0; i < len(q.others) && yield(q.others[i].id); i++ {
 	}
 }
 
-// HoldsLetters reports whether the line is DeadLine or a siding.
-func (id LineID) HoldsLetters() bool { return id == DeadLine || id >= firstSiding }
-
-// DeadAtHand is how many dead messages a Spill leaves at hand in a line. One that Letters has
+// DeadAtHand is how many dead messages a Spill leaves at hand. One that Dead has
 // yielded among the first so many is therefore never hidden again.
 //
 // It bounds a round of package deadletter, which takes two commits however few it carries.
@@ -158,14 +149,6 @@ func (l *line) atHand(from int) iter.Seq2[int, *Message] {
 	}
 }
 
-// at returns the message at some position, or nil if that is not ahead of the middle.
-func (l *line) at(i int) *Message {
-	for _, m := range l.atHand(i) {
-		return m
-	}
-	return nil
-}
-
 // clear empties the line, and returns what it held. It reads no page.
 func (l *line) clear() totals {
 	dropped := l.middle.totals
@@ -228,11 +211,11 @@ func (l *line) load(head []byte) {
 
 // line returns an empty one, which is not kept, for a line that the queue does not have.
 func (q *Queue) line(id LineID) *line {
-	switch {
-	case id == FreshLine:
+	switch id {
+	case FreshLine:
 		return &q.fresh
-	case id.HoldsLetters():
-		return &q.letterLine(id).line
+	case DeadLine:
+		return &q.dead
 	}
 	if l := q.further(id); l != nil {
 		return &l.line
@@ -248,7 +231,7 @@ func (q *Queue) spill(id LineID, below uint64) {
 		l.middle.Extent = cold.Extent{From: id.start(), To: id.start()}
 	}
 	atHand := 1
-	if id.HoldsLetters() {
+	if id == DeadLine {
 		atHand = q.DeadAtHand()
 	}
 	for left := int(min(max(below, stats.TailFrom)-stats.TailFrom, uint64(l.tail.len))); left > 0; {
@@ -275,12 +258,11 @@ type LineStats struct {
 
 // Line describes one of the queue's lines.
 func (q *Queue) Line(id LineID) LineStats {
-	switch {
-	case id == FreshLine:
+	switch id {
+	case FreshLine:
 		return q.fresh.stats(q.published - q.diverted)
-	case id.HoldsLetters():
-		l := q.letterLine(id)
-		return l.stats(l.end())
+	case DeadLine:
+		return q.dead.stats(q.buried + uint64(q.dead.len()))
 	}
 	if l := q.further(id); l != nil && l.len() > 0 {
 		return l.stats(l.pushed)
@@ -288,23 +270,16 @@ func (q *Queue) Line(id LineID) LineStats {
 	return q.line(id).stats(0)
 }
 
-// LinesToPage yields FreshLine, DeadLine, and the other lines that have a middle, or a tail of at least
+// LinesToPage yields FreshLine, DeadLine, and the further lines that have a middle, or a tail of at least
 // so many messages or bytes. A leader asks at every step, and a queue may have hundreds that need nothing.
 func (q *Queue) LinesToPage(tailMessages int, tailBytes int64) iter.Seq2[LineID, LineStats] {
 	return func(yield func(LineID, LineStats) bool) {
 		if !yield(FreshLine, q.Line(FreshLine)) || !yield(DeadLine, q.Line(DeadLine)) {
 			return
 		}
-		worthALook := func(l *line) bool {
-			return l.middle.From < l.middle.To || l.tail.len >= tailMessages || l.tailBytes >= tailBytes
-		}
 		for _, l := range q.othersUnlessEmpty() {
-			if worthALook(&l.line) && !yield(l.id, l.stats(l.pushed)) {
-				return
-			}
-		}
-		for i, s := range q.sidings {
-			if worthALook(&s.line) && !yield(firstSiding+LineID(i), s.stats(s.end())) {
+			worthALook := l.middle.From < l.middle.To || l.tail.len >= tailMessages || l.tailBytes >= tailBytes
+			if worthALook && !yield(l.id, l.stats(l.pushed)) {
 				return
 			}
 		}

@@ -187,12 +187,12 @@ func TestADeepBacklogExpiresIntoADeepDeadLine(t *testing.T) {
 	}
 	for q.Stats().Dead > 0 {
 		var next uint64
-		for position, m := range q.Letters(DeadLine) {
+		for position, m := range q.Dead(0) {
 			if next = position + 1; string(q.read(m.Piece())) != "0123456789" || m.Reason != Expired {
 				t.Fatalf("dead message %d is %+v", position, m)
 			}
 		}
-		q.apply(0, Op{Kind: Bury, Line: DeadLine, First: next, Revision: q.dead.outbox.Version})
+		q.apply(0, Op{Kind: Bury, First: next, Revision: q.outbox.Version})
 		q.load(DeadLine)
 	}
 	if q.Stats().Bytes != 0 {

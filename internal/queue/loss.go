@@ -120,30 +120,26 @@ func (q *Queue) giveUp(revision uint64, loss *Loss) {
 	}
 	q.dropDelivered(loss.Holes)
 	q.losses.bytes = q.losses.bytes.Union(loss.Bytes)
+	deadBefore := q.dead.head.len + q.dead.tail.len
 	for id := range q.Lines {
 		l, pages := q.line(id), *loss.PagesOf(id)
-		before := l.head.len + l.tail.len
 		l.middle.totals = totals{l.middle.count - pages.Messages, l.middle.bytes - pages.Bytes, l.middle.bodyBytes - pages.BodyBytes}
 		q.forget(id, totals{pages.Messages, pages.Bytes, pages.BodyBytes})
 		fromTail := l.tail.drop(loss.Holes)
 		l.tailBytes -= fromTail.bytes
 		q.forget(id, fromTail)
 		q.forget(id, l.head.drop(loss.Holes))
-		if id.HoldsLetters() && l.head.len+l.tail.len < before {
-			q.dropPlan(q.letterLine(id))
-		}
 	}
 	q.passLostPages()
 	q.countOthers()
-}
-
-// dropPlan follows the loss of some letters. A plan names letters by position, and the positions have changed. Its letters may have arrived.
-func (q *Queue) dropPlan(l *letterLine) {
-	if len(l.outbox.Plan) > 0 {
-		l.flagAll()
-		q.rewoundTerm = max(q.rewoundTerm, 1) // So the flags are passed on. No session has heard a lower term.
+	if q.dead.head.len+q.dead.tail.len < deadBefore {
+		// A plan names letters by position, and the positions have changed. Its letters may have arrived.
+		if len(q.outbox.Plan) > 0 {
+			q.dead.flagAll()
+			q.rewoundTerm = max(q.rewoundTerm, 1) // So the flags are passed on. No session has heard a lower term.
+		}
+		q.replan(q.buried, nil)
 	}
-	l.replan(nil)
 }
 
 // dropDelivered drops the messages that were given to a consumer, and touch the holes.
@@ -175,7 +171,7 @@ func (q *Queue) dropDelivered(h Holes) {
 // forget takes dropped messages of a line out of the queue's sums.
 func (q *Queue) forget(id LineID, dropped totals) {
 	q.bytes -= dropped.bytes
-	if !id.HoldsLetters() {
+	if id != DeadLine {
 		q.readyBodyBytes -= dropped.bodyBytes
 	}
 }

@@ -94,7 +94,7 @@ func TestAfterAGapEveryMessageIsTakenOnceAndNoneIsDropped(t *testing.T) {
 func TestADeadLetterThatAGapLetsInTwiceIsFlaggedBothTimes(t *testing.T) {
 	q := newPagedQueue(t)
 	forward := func(round, number uint64) {
-		q.command(Command{Verb: Forward, Data: []byte("letter"), Stamp: &Stamp{Source: 9, Round: Round{Term: 1, Count: round}, Number: number}}, 1)
+		q.command(Command{Verb: Forward, Data: []byte("letter"), Stamp: &Stamp{Source: 9, Round: Round{1, round}, Number: number}}, 1)
 	}
 	q.apply(0, Op{Kind: Gap, First: 1}) // It had the first letter.
 	forward(1, 2)

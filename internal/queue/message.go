@@ -16,7 +16,7 @@ type Message struct {
 	Index, Address uint64
 	// place orders the messages that have been delivered (priority.go). It is zero in the others, unless they are Waiting.
 	place          int64
-	expiresMillis  int64 // zero is never; see also Queue.shunt
+	expiresMillis  int64 // zero is never
 	Offset, Length uint32
 	bodyBytes      uint32
 	// Attempts counts the deliveries that the application gave back.

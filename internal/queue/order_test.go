@@ -107,13 +107,13 @@ func TestADelayedMessageLeavesOnTime(t *testing.T) {
 			}
 			for q.apply(q.now); q.loadAll(); {
 			}
-			for _, m := range q.Letters(DeadLine) {
+			for _, m := range q.Dead(0) {
 				if at := due[q.numberOf(m)]; q.now < at || q.now > max(at, resumedAt)+2*delayGrainMillis {
 					t.Fatalf("seed %d: a message that was due at %d left at %d", seed, at, q.now)
 				}
 				left++
 			}
-			q.apply(q.now, Op{Kind: Bury, Line: DeadLine, First: uint64(left), Revision: q.dead.outbox.Version})
+			q.apply(q.now, Op{Kind: Bury, First: uint64(left), Revision: q.outbox.Version})
 		}
 	}
 }

@@ -66,14 +66,10 @@ func (q *Queue) othersUnlessEmpty() []*furtherLine {
 	return q.others
 }
 
-// FurtherMemoryBytes is about what the lines for priorities and delays, and the sidings, take on each copy.
+// FurtherMemoryBytes is about what the lines for priorities and delays take on each copy.
 func (q *Queue) FurtherMemoryBytes() int64 {
 	const messageBytes = 48
-	bytes := furtherLineBytes*int64(len(q.others)+len(q.sidings)) + messageBytes*int64(q.inOthers.atHand)
-	for _, s := range q.sidings {
-		bytes += messageBytes*int64(s.head.len+s.tail.len) + int64(s.namesBytes)
-	}
-	return bytes
+	return furtherLineBytes*int64(len(q.others)) + messageBytes*int64(q.inOthers.atHand)
 }
 
 const furtherLineBytes = 320

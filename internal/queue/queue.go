@@ -19,11 +19,12 @@
 // So a delivery needs no entry of its own, and every copy knows what was
 // delivered to whom under which number. Apply returns no effects, because they
 // could be lost with a leader: whoever leads reads from the state what each
-// session is owed (results, deliveries) and what is due (Deadline, Letters).
+// session is owed (results, deliveries) and what is due (Deadline, Dead).
 package queue
 
 import (
 	"fmt"
+	"iter"
 	"math"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -65,8 +66,9 @@ type Queue struct {
 	others   []*furtherLine // by falling ID, and so by falling priority
 	inOthers othersCount
 	diverted uint64 // how many published messages went to those
-	dead     letterLine
-	sidings  []*siding // by rising ID, without gaps
+	dead     line
+	buried   uint64 // the position of the first dead message
+	outbox   Outbox
 	inbox    inbox
 	losses   losses
 	claims   claims
@@ -79,7 +81,7 @@ type Queue struct {
 	streak   streak
 	// deserted says that the last consumer left during this entry.
 	deserted bool
-	// endsAtLetter, unless it is zero, is the position in DeadLine below which all letters must have left for the queue to end.
+	// endsAtLetter, unless it is zero, is the value of buried at which the queue ends.
 	endsAtLetter uint64
 	// formerSettings, if set, are the last that had a dead-letter exchange.
 	formerSettings *Settings
@@ -143,7 +145,9 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 	case Configure:
 		q.configure(op.Revision, op.Settings)
 	case Bury:
-		q.bury(op)
+		if op.Revision == q.outbox.Version {
+			q.replan(op.First, op.Commands)
+		}
 	case SetClock:
 		q.clock = op.Clock
 	case Reopen:
@@ -348,6 +352,12 @@ func (q *Queue) kill(m Message, why Reason) {
 	q.dead.push(m)
 }
 
+func (q *Queue) bury(below uint64) {
+	for ; q.buried < below && q.dead.first() != nil; q.buried++ {
+		q.bytes -= int64(q.dead.pop().Length)
+	}
+}
+
 func (q *Queue) purge() int {
 	n := q.Length()
 	for m := range q.returned.all {
@@ -355,7 +365,7 @@ func (q *Queue) purge() int {
 	}
 	q.returned = returned{}
 	for id := range q.Lines {
-		if !id.HoldsLetters() {
+		if id != DeadLine {
 			q.bytes -= q.line(id).clear().bytes
 		}
 	}
@@ -371,10 +381,9 @@ func (q *Queue) seal() {
 		s.consumers, s.held, s.TimedOut, s.Awaited = nil, ledger{}, nil, nil
 		q.touch(s)
 	}
-	q.returned, q.fresh, q.others, q.consumers = returned{}, line{}, nil, nil
-	q.dead.line, q.sidings = line{}, nil
+	q.returned, q.fresh, q.others, q.dead, q.consumers = returned{}, line{}, nil, line{}, nil
 	q.unacked, q.bytes, q.readyBodyBytes, q.inOthers = 0, 0, 0, othersCount{}
-	q.dead.outbox.Plan, q.inbox, q.handover = nil, inbox{}, handover{}
+	q.outbox.Plan, q.inbox, q.handover = nil, inbox{}, handover{}
 	q.sealed, q.deserted = true, false
 }
 
@@ -401,10 +410,23 @@ func (q *Queue) Deadline() int64 {
 // unusedDeadline spares a queue that has dead messages to pass on: a delay
 // queue's TTL and expiry are often close together.
 func (q *Queue) unusedDeadline() int64 {
-	if q.settings.Expires <= 0 || q.inUse() || q.letterCount() > 0 || q.sealed {
+	if q.settings.Expires <= 0 || q.inUse() || q.dead.len() > 0 || q.sealed {
 		return Never
 	}
 	return q.usedMillis + q.settings.Expires.Milliseconds()
+}
+
+// Dead yields the messages that wait to be dead-lettered, from a position on,
+// each with its position. It stops at those that wait for a Load.
+func (q *Queue) Dead(from uint64) iter.Seq2[uint64, *Message] {
+	return func(yield func(uint64, *Message) bool) {
+		skip := min(max(from, q.buried)-q.buried, uint64(q.dead.len()))
+		for i, m := range q.dead.atHand(int(skip)) {
+			if !yield(q.buried+uint64(i), m) {
+				return
+			}
+		}
+	}
 }
 
 // Settings returns the settings in force, and whether there have been any.
@@ -418,7 +440,7 @@ func (q *Queue) Sealed() bool { return q.sealed }
 // Stats returns the queue's gauges and counters.
 func (q *Queue) Stats() Stats {
 	return Stats{
-		Ready: q.ready(), Unacked: q.unacked, Consumers: len(q.consumers), Dead: q.letterCount(),
+		Ready: q.ready(), Unacked: q.unacked, Consumers: len(q.consumers), Dead: q.dead.len(),
 		Bytes: q.bytes, Published: q.published, Delivered: q.delivered,
 	}
 }

@@ -25,7 +25,7 @@ func randomCommand(rnd *rand.Rand, lastDelivery uint64) Command {
 			c.MessagePriority, c.DelayMillis = Priority{true, uint8(rnd.IntN(5))}, rnd.Int64N(200)
 		}
 		if rnd.IntN(4) == 0 {
-			c.Verb, c.Stamp = Forward, &Stamp{Source: ident.Group(rnd.IntN(20)), Round: Round{Term: 1, Count: rnd.Uint64N(9)}, Number: rnd.Uint64N(3)}
+			c.Verb, c.Stamp = Forward, &Stamp{Source: ident.Group(rnd.IntN(20)), Round: Round{1, rnd.Uint64N(9)}, Number: rnd.Uint64N(3)}
 		}
 	case Settle:
 		c.Data = AppendDelivery(nil, 0, lastDelivery-rnd.Uint64N(6))
@@ -46,7 +46,7 @@ func randomOp(rnd *rand.Rand, q *Queue, index uint64) Op {
 	case 0:
 		op.Kind = Fence
 	case 1:
-		op.Kind, op.Line, op.First, op.Revision = Bury, DeadLine, q.dead.buried+rnd.Uint64N(9), q.dead.outbox.Version+rnd.Uint64N(2)
+		op.Kind, op.First, op.Revision = Bury, q.buried+rnd.Uint64N(9), q.outbox.Version+rnd.Uint64N(2)
 	case 2:
 		op.Epoch.Counter, op.First = op.Epoch.Counter+1, 1
 	case 3:

@@ -86,7 +86,7 @@ func applyTwice(t testing.TB, q *Queue, index uint64, entry []byte) error {
 func (q *Queue) readyMessages() []Message {
 	ms := slices.SortedFunc(q.returned.all, func(a, b Message) int { return cmp.Compare(a.place, b.place) })
 	for id := range q.Lines {
-		if !id.HoldsLetters() {
+		if id != DeadLine {
 			ms = append(ms, q.line(id).inMemory()...)
 		}
 	}
@@ -103,10 +103,7 @@ func (l *line) inMemory() (ms []Message) {
 }
 
 func (q *Queue) messages() []Message {
-	ms := q.readyMessages()
-	for id := range q.LetterLines {
-		ms = append(ms, q.line(id).inMemory()...)
-	}
+	ms := append(q.readyMessages(), q.dead.inMemory()...)
 	for _, s := range q.sessions {
 		for d := range s.Deliveries(0) {
 			ms = append(ms, d.Message)
@@ -150,7 +147,7 @@ func (s *script) parse(t *testing.T, w words) Op {
 	case "decongest":
 		return Op{Kind: Decongest, Gateway: ident.Node(number(w[1])), Epoch: epoch}
 	case "bury":
-		return Op{Kind: Bury, Line: DeadLine, First: number(w[1]), Revision: s.queue.dead.outbox.Version}
+		return Op{Kind: Bury, First: number(w[1]), Revision: s.queue.outbox.Version}
 	}
 	key, n := fmt.Sprint(w[0], epoch), w.uint("n")
 	if n == 0 {
@@ -225,7 +222,7 @@ func (s *script) show() string {
 	for _, m := range q.readyMessages() {
 		fmt.Fprint(&b, " ", s.name(&m))
 	}
-	for position, m := range q.Letters(DeadLine) {
+	for position, m := range q.Dead(0) {
 		fmt.Fprintf(&b, "\ndead %d: %s %v", position, s.name(m), m.Reason)
 	}
 	for _, session := range q.sessions {

@@ -154,7 +154,7 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 	switch c.Verb {
 	case Claim:
 		q.claims.add(claim{gateway: s.Gateway, from: s.Applied, firmUntilMillis: q.nowMillis + int64(min(c.N, millisMax))})
-		return q.describeLetters()
+		return Result{Code: Claimed, Messages: uint64(q.dead.len()), Buried: q.buried}
 	case Defer:
 		s.Deferring = true
 		return Result{Code: Deferred}
@@ -204,9 +204,9 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 		}
 		return q.inspect()
 	case Seal:
-		if c.KeepsLetters && q.letterCount() > 0 {
+		if c.KeepsLetters && q.dead.len() > 0 {
 			q.purge()
-			q.endsAtLetter = q.dead.end()
+			q.endsAtLetter = q.buried + uint64(q.dead.len())
 			return Result{Code: NotEmpty}
 		}
 		return q.sealIf(c.IfUnused, c.IfEmpty)
@@ -229,7 +229,7 @@ func (q *Queue) sealIf(unused, empty bool) Result {
 		return Result{Code: InUse}
 	case unused && q.inUse():
 		return Result{Code: Awaiting}
-	case empty && ready+q.letterCount() > 0:
+	case empty && ready+q.dead.len() > 0:
 		return Result{Code: NotEmpty}
 	}
 	q.seal()

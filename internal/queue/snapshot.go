@@ -20,7 +20,6 @@ type Frozen struct {
 	returned    returned
 	dead, fresh line
 	others      []*furtherLine
-	sidings     []*siding
 	ordered     bool // it has orderingFormat
 	losses      losses
 }
@@ -33,7 +32,7 @@ type frozenLedger struct {
 
 // Freeze encodes what is changed in place: sessions and consumers. Messages cost it next to nothing.
 func (q *Queue) Freeze() *Frozen {
-	f := &Frozen{returned: q.returned.freeze(), dead: q.dead.freeze(), fresh: q.fresh.freeze(), sidings: q.freezeSidings(), losses: q.losses}
+	f := &Frozen{returned: q.returned.freeze(), dead: q.dead.freeze(), fresh: q.fresh.freeze(), losses: q.losses}
 	w := messageWriter{b: make([]byte, 0, 64+32*len(q.sessions))}
 	w.b = wire.Bool(wire.Bool(append(w.b, plainFormat), q.configured), q.sealed)
 	w.b = appendSettings(wire.Uint(w.b, q.revision), q.settings)
@@ -42,7 +41,7 @@ func (q *Queue) Freeze() *Frozen {
 		w.b[0], f.others = orderingFormat, q.freezeOthers()
 	}
 	w.b = wire.Int(wire.Int(wire.Int(w.b, q.nowMillis), q.usedMillis), q.repeatsFromMillis)
-	w.b = wire.Uint(wire.Uint(wire.Uint(w.b, q.published), q.delivered), q.dead.buried)
+	w.b = wire.Uint(wire.Uint(wire.Uint(w.b, q.published), q.delivered), q.buried)
 	w.b = wire.Uint(wire.Uint(wire.Fixed(w.b, q.streak.gateway), q.streak.consumer), q.streak.from)
 	w.b = q.appendLetterState(wire.Uint(wire.Int(q.clock.append(w.b), q.lastExpiryMillis), q.rewoundTerm))
 	w.b = q.handover.append(q.claims.append(q.arrivals.append(w.b)))
@@ -76,9 +75,6 @@ func (f *Frozen) RoughBytes() int {
 	for _, l := range f.others {
 		messages += l.head.len + l.tail.len
 	}
-	for _, s := range f.sidings {
-		messages += s.head.len + s.tail.len
-	}
 	for _, h := range f.held {
 		messages += 2 * h.live
 	}
@@ -99,10 +95,6 @@ func (f *Frozen) Encode() (state []byte, live []uint64, blocks cold.Set) {
 	}
 	w.line(&f.dead)
 	w.line(&f.fresh)
-	w.b = wire.Count(w.b, len(f.sidings))
-	for _, s := range f.sidings {
-		w.siding(s)
-	}
 	if f.ordered {
 		w.b = wire.Count(w.b, len(f.others))
 	}
@@ -250,7 +242,7 @@ func Restore(state []byte) (*Queue, error) {
 		q.settings.Order, q.diverted = readOrder(r.Reader), r.Uint()
 	}
 	q.nowMillis, q.usedMillis, q.repeatsFromMillis = r.time(0), r.time(0), r.time(0)
-	q.published, q.delivered, q.dead.buried = r.Uint(), r.Uint(), r.Uint()
+	q.published, q.delivered, q.buried = r.Uint(), r.Uint(), r.Uint()
 	q.streak = streak{ident.Node(r.Fixed()), r.Uint(), r.Uint()}
 	q.clock, q.lastExpiryMillis, q.rewoundTerm = readClock(r.Reader), r.time(0), r.Uint()
 	q.readLetterState(r.Reader)
@@ -259,9 +251,8 @@ func Restore(state []byte) (*Queue, error) {
 	r.each(r.session)
 	r.each(r.consumer)
 	r.each(func() { q.putBack(r.delivered()) })
-	r.line(&q.dead.line)
+	r.line(&q.dead)
 	q.readyBodyBytes += r.line(&q.fresh).bodyBytes
-	r.each(r.siding)
 	if format == orderingFormat {
 		r.each(r.furtherLine)
 		q.countOthers()
@@ -353,7 +344,7 @@ func (r *messageReader) line(l *line) totals {
 
 func (r *messageReader) furtherLine() {
 	q, id := r.q, r.Uint()
-	r.require(uint64(firstFurtherLine) <= id && id < uint64(firstSiding) && (len(q.others) == 0 || id < uint64(q.others[len(q.others)-1].id)))
+	r.require(uint64(firstFurtherLine) <= id && id < uint64(linesMax) && (len(q.others) == 0 || id < uint64(q.others[len(q.others)-1].id)))
 	l := &furtherLine{id: LineID(id), pushed: r.Uint()}
 	q.readyBodyBytes += r.line(&l.line).bodyBytes
 	q.others = append(q.others, l)

@@ -84,9 +84,3 @@ func (c *courier) noteGrowth(sendingBytes, savedBytes int64) {
 		letters.recentBytes[0] += savedBytes
 	}
 }
-
-func (c *courier) NoteCopy(m deadletter.Message) {
-	if _, limited := c.storageLimit(); limited {
-		c.tenant().letters.recentBytes[0] += int64(m.FreedBytes)
-	}
-}

@@ -79,9 +79,6 @@ func (s *survey) routeOrQuarantine(m *deadletter.Message) []deadletter.Target {
 	reason := m.Quarantine
 	if reason == "" {
 		targets, returns, tooCostly := s.route(m)
-		if i := slices.IndexFunc(targets, func(t deadletter.Target) bool { return t.Name == m.OwedTo }); i >= 0 {
-			return targets[i : i+1] // It passed the checks below when it was first routed.
-		}
 		limit := copiesMax
 		if returns > 1 {
 			limit = circulatingCopiesMax
@@ -105,7 +102,7 @@ func (s *survey) routeOrQuarantine(m *deadletter.Message) []deadletter.Target {
 		return nil // The survey starts again once the queue is declared.
 	}
 	s.b.noteQuarantine(s.courier, reason)
-	return []deadletter.Target{{Name: q.Name, Group: q.Group, LastResort: true}}
+	return []deadletter.Target{{Name: q.Name, Group: q.Group}}
 }
 
 // noteQuarantine logs at most once a second.

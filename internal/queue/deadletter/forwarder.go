@@ -15,9 +15,6 @@
 // one that has not heard. Neither routes again, so a change of bindings cannot
 // send a letter two ways, and the targets drop the repeats.
 //
-// A target that is down or full would hold up the others. Its letters are shunted to
-// a line of their own, which has its own Forwarder and rounds: see siding.go.
-//
 // One case has no exact answer: the verdict was lost, and the target has since been
 // deleted, or has forgotten the round. The letters are then routed again and
 // flagged as redelivered, since to drop them could lose them.
@@ -27,6 +24,7 @@ import (
 	"bytes"
 	"iter"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/backoff"
@@ -60,8 +58,6 @@ type Source interface {
 	// how many it has, which may be fewer. If none, a step follows when it has some.
 	Reserve(bytes int) int
 	Release()
-	// MayShunt reports whether the node has memory for the queue's sidings to grow.
-	MayShunt() bool
 	// StepSoon and StepBy ask for a call of Forwarder.Step, and do not make it.
 	StepSoon()
 	StepBy(at time.Duration)
@@ -71,8 +67,6 @@ type Source interface {
 type Target struct {
 	Name  string
 	Group ident.Group
-	// LastResort says that it takes a letter in place of all that were meant. It is not kept in a plan.
-	LastResort bool
 }
 
 // Message is a dead message, readdressed for its dead-letter exchange.
@@ -88,10 +82,6 @@ type Message struct {
 	// set, says why it cannot be passed on. Both are for the Courier.
 	Copies     int
 	Quarantine string
-	// OwedTo is set for a letter in a siding. If its route leads to the queue of that name, it goes to no other.
-	OwedTo string
-
-	mark mark
 }
 
 // Courier knows AMQP, and reaches other queues. It calls each done once, perhaps at once.
@@ -104,8 +94,6 @@ type Courier interface {
 	Route(messages []Message, copiesMax int, done func(routes [][]Target))
 	// Multiply records in a message that it goes to several targets.
 	Multiply(m Message, targets int) Message
-	// NoteCopy says that a letter's own queue is about to store it once more.
-	NoteCopy(Message)
 	// Tenant says whose share of the node's memory the letters use.
 	Tenant() string
 	Send(to Target, m Message, stamp queue.Stamp, done func(Answer))
@@ -117,12 +105,11 @@ type Courier interface {
 	Forget(Target)
 }
 
-// Forwarder passes on the letters of one line, for one spell of leading its queue. Callbacks
+// Forwarder passes on one queue's letters, for one spell of leading it. Callbacks
 // only take notes, and Step acts on them. So a forwarder that is no longer stepped
 // starts nothing, and needs no closing.
 type Forwarder struct {
 	group   ident.Group
-	line    queue.LineID
 	term    uint64
 	source  Source
 	courier Courier
@@ -134,11 +121,10 @@ type Forwarder struct {
 	draft     *draft
 	proposal  *proposal
 	shipments []*shipment
-	shippedAt time.Duration // when they began
 	// targets counts, for each of the plan's letters, the parcels that have it.
 	targets []int
 
-	// messages are the letters in memory, by position, as readdressed under settings. It is nil until the first Step.
+	// messages are the letters in memory, by position, as readdressed under settings.
 	// multiplied holds those that this round sends to several targets, as they are sent.
 	messages, multiplied map[uint64]Message
 	settings             queue.Settings
@@ -146,15 +132,11 @@ type Forwarder struct {
 	// tickets and quotas hold what the last round's targets asked of the next.
 	tickets map[ident.Group]uint64
 	quotas  map[ident.Group]int
-	// fullSince says for how long each target in quotas has had one.
-	fullSince map[ident.Group]time.Duration
 
 	pause, resumeAt time.Duration
 	idleRounds      int // in a row, that achieved nothing
 	// triedThrough is the last letter that had died when the last draft began.
 	triedThrough uint64
-	// resting says that a siding has nothing to do until resumeAt.
-	resting bool
 }
 
 // draft is a round that is being routed.
@@ -162,22 +144,22 @@ type draft struct {
 	letters  []letter
 	routes   [][]Target
 	answered bool
-	// leavesSomeOut says that later letters wait, or soon will, because these have not been finished.
-	leavesSomeOut bool
 }
 
 // proposal is a plan on its way through the log.
 type proposal struct{ encoded []byte }
 
 // NewForwarder returns a forwarder for a leader of the given term.
-func NewForwarder(g ident.Group, line queue.LineID, term uint64, s Source, c Courier) *Forwarder {
-	return &Forwarder{group: g, line: line, term: term, source: s, courier: c}
+func NewForwarder(g ident.Group, term uint64, s Source, c Courier) *Forwarder {
+	f := &Forwarder{group: g, term: term, source: s, courier: c}
+	f.adopt(s.State().Outbox())
+	return f
 }
 
 // Step does whatever can be done now. It must follow each change of the state.
 func (f *Forwarder) Step(now time.Duration) {
-	if outbox := f.source.State().Outbox(f.line); outbox.Version != f.version || f.messages == nil {
-		f.adopt(outbox, now)
+	if outbox := f.source.State().Outbox(); outbox.Version != f.version {
+		f.adopt(outbox)
 	}
 	if len(f.shipments) > 0 {
 		f.ship(now)
@@ -191,12 +173,11 @@ func (f *Forwarder) Step(now time.Duration) {
 }
 
 // adopt carries on from a plan that has been committed, by this spell or another.
-func (f *Forwarder) adopt(outbox queue.Outbox, now time.Duration) {
+func (f *Forwarder) adopt(outbox queue.Outbox) {
 	ours := f.proposal != nil && bytes.Equal(f.proposal.encoded, outbox.Plan)
 	// An unreadable plan is like none: every dead message is routed afresh.
 	f.plan, _ = decodePlan(outbox.Plan)
 	f.version, f.draft, f.proposal, f.shipments = outbox.Version, nil, nil, nil
-	f.shippedAt, f.resting = now, false
 	if !ours {
 		f.unload()
 	}
@@ -214,10 +195,10 @@ func (f *Forwarder) adopt(outbox queue.Outbox, now time.Duration) {
 func (f *Forwarder) unfinished(yield func(letter, *queue.Message) bool) {
 	state := f.source.State()
 	left := state.DeadAtHand()
-	for position, m := range state.Letters(f.line) {
+	for position, m := range state.Dead(0) {
 		l, ok := f.plan.unfinished(position)
 		// A crash may have taken the plan in which it was sent. All that was there then is flagged.
-		l.inDoubt = l.inDoubt || m.Redelivered && state.RewoundTerm() != 0 || f.markOf(m).inDoubt
+		l.inDoubt = l.inDoubt || m.Redelivered && state.RewoundTerm() != 0
 		if left--; ok && !yield(l, m) || left == 0 {
 			return
 		}
@@ -242,7 +223,7 @@ func (f *Forwarder) load(enough func(l letter, loadedBytes int) bool) (letters [
 				f.source.Fetch(f.unloaded)
 				return nil, false
 			}
-			if !f.readdress(l.position, m, payload) {
+			if !f.readdress(l.position, m.Reason, payload) {
 				return nil, false
 			}
 		}
@@ -252,16 +233,14 @@ func (f *Forwarder) load(enough func(l letter, loadedBytes int) bool) (letters [
 }
 
 // readdress puts a letter in f.messages. If it reports false, a step follows when the Courier is ready.
-func (f *Forwarder) readdress(position uint64, dead *queue.Message, payload []byte) bool {
+func (f *Forwarder) readdress(position uint64, why queue.Reason, payload []byte) bool {
 	if f.readdressing {
 		return false
 	}
 	settings, version, waited := f.settings, f.version, false
-	siding, _ := f.source.State().Siding(f.line)
-	mark := f.markOf(dead)
 	f.readdressing = true
-	f.courier.Readdress(settings, dead.Reason, payload, func(m Message) {
-		f.readdressing, m.OwedTo, m.mark = false, siding.Target, mark
+	f.courier.Readdress(settings, why, payload, func(m Message) {
+		f.readdressing = false
 		if settings == f.settings && version == f.version { // A salvage changes the version, and the positions.
 			f.messages[position] = m
 		}
@@ -327,25 +306,20 @@ func (f *Forwarder) unloaded(yield func(*queue.Message) bool) {
 }
 
 // beginDraft starts to route the next round. A pause ends early for a new letter,
-// which may have another target, unless this is a siding.
+// which may have another target.
 func (f *Forwarder) beginDraft(now time.Duration) {
-	if f.resting = f.resting && now < f.resumeAt; f.resting {
-		f.source.StepBy(f.resumeAt)
-		return
-	}
 	var last uint64
 	count := 0
 	for l := range f.unfinished {
 		last, count = l.position, count+1
 	}
-	paused := now < f.resumeAt && (last <= f.triedThrough || f.isSiding())
+	paused := now < f.resumeAt && last <= f.triedThrough
 	if paused {
-		f.resting = f.isSiding()
 		f.source.StepBy(f.resumeAt)
 	}
 	if paused || count == 0 {
 		f.keepIfSoon(count)
-		f.propose(f.plan, nil)
+		f.propose(f.plan)
 		return
 	}
 	reserved := f.reserve()
@@ -357,8 +331,7 @@ func (f *Forwarder) beginDraft(now time.Duration) {
 	if !ok {
 		return
 	}
-	line := f.source.State().Line(f.line)
-	d := &draft{letters: letters, leavesSomeOut: len(letters) < count || int(line.End-line.HeadFrom) >= f.source.State().DeadAtHand()}
+	d := &draft{letters: letters}
 	f.draft, f.triedThrough = d, last
 	messages := make([]Message, len(letters))
 	for i, l := range letters {
@@ -371,20 +344,19 @@ func (f *Forwarder) beginDraft(now time.Duration) {
 }
 
 func (f *Forwarder) finishDraft(now time.Duration) {
-	yard := f.yardFor(f.draft, now)
-	next := f.planRound(f.draft, yard)
+	next := f.planRound(f.draft)
 	f.draft = nil
 	if len(next.parcels) == 0 {
-		routed := next.next > f.plan.next || len(next.letters) < len(f.plan.letters) || len(yard.shunts) > 0
+		routed := next.next > f.plan.next || len(next.letters) < len(f.plan.letters)
 		f.pace(now, routed)
 		f.unload()
 		f.source.StepBy(f.resumeAt)
 	}
-	f.propose(next, yard.shunts)
+	f.propose(next)
 }
 
-// planRound makes parcels of a draft's letters, and has the yard shunt those that it can.
-func (f *Forwarder) planRound(d *draft, yard *yard) plan {
+// planRound makes parcels of a draft's letters.
+func (f *Forwarder) planRound(d *draft) plan {
 	settings := f.source.State().LetterSettings()
 	next := plan{next: f.plan.next}
 	parcels := make(map[ident.Group]int) // indexes into next.parcels
@@ -396,15 +368,9 @@ func (f *Forwarder) planRound(d *draft, yard *yard) plan {
 		}
 		l := d.letters[i]
 		l.stays = len(targets)+len(l.takenBy) == 0 && settings.KeepUnroutable
-		through = l.position + 1
-		targets = f.stillOwed(l, targets)
-		if yard.shunt(l, targets) {
-			continue
-		}
 		sent := false
 		for _, t := range targets {
-			if yard.holdsBack(t) {
-				l.stays = true
+			if slices.Contains(l.takenBy, t.Name) {
 				continue
 			}
 			if _, ok := parcels[t.Group]; !ok {
@@ -422,6 +388,7 @@ func (f *Forwarder) planRound(d *draft, yard *yard) plan {
 		if sent || l.stays {
 			next.letters = append(next.letters, l)
 		}
+		through = l.position + 1
 	}
 	for _, l := range f.plan.letters {
 		if l.position >= through {
@@ -430,22 +397,22 @@ func (f *Forwarder) planRound(d *draft, yard *yard) plan {
 	}
 	next.next = max(next.next, through)
 	if len(next.parcels) > 0 {
-		next.round = queue.Round{Term: f.term, Count: f.version + 1, Line: f.line}
+		next.round = queue.Round{Term: f.term, Count: f.version + 1}
 	}
 	return next
 }
 
 // propose commits a plan, unless that would change nothing.
-func (f *Forwarder) propose(p plan, shunts []queue.Shunt) {
+func (f *Forwarder) propose(p plan) {
 	state, encoded := f.source.State(), p.encode()
 	buries := false
-	for position := range state.Letters(f.line) {
+	for position := range state.Dead(0) {
 		buries = position < p.finishedBelow()
 		break
 	}
-	if buries || len(shunts) > 0 || !bytes.Equal(encoded, state.Outbox(f.line).Plan) {
+	if buries || !bytes.Equal(encoded, state.Outbox().Plan) {
 		f.proposal = &proposal{encoded}
-		f.source.Propose(queue.Op{Kind: queue.Bury, Line: f.line, Revision: f.version, First: p.finishedBelow(), Commands: encoded, Shunts: shunts})
+		f.source.Propose(queue.Op{Kind: queue.Bury, Revision: f.version, First: p.finishedBelow(), Commands: encoded})
 	}
 }
 

@@ -50,11 +50,6 @@ type outcome struct {
 
 // settled returns the plan that is left once the round's parcels have had their outcomes.
 func (p *plan) settled(outcomes []outcome) plan {
-	return plan{next: p.next, letters: slices.DeleteFunc(p.lettersAfter(outcomes), func(l letter) bool { return !l.stays })}
-}
-
-// lettersAfter returns all of the plan's letters as the outcomes leave them. Those that do not stay are finished.
-func (p *plan) lettersAfter(outcomes []outcome) []letter {
 	letters := slices.Clone(p.letters)
 	for i, parcel := range p.parcels {
 		for n, index := range parcel.letters {
@@ -66,7 +61,7 @@ func (p *plan) lettersAfter(outcomes []outcome) []letter {
 			}
 		}
 	}
-	return letters
+	return plan{next: p.next, letters: slices.DeleteFunc(letters, func(l letter) bool { return !l.stays })}
 }
 
 // finishedBelow is the position below which the queue may forget its dead.
@@ -94,7 +89,7 @@ func (p *plan) encode() []byte {
 	if len(p.letters) == 0 {
 		return nil // The queue has forgotten all that is finished.
 	}
-	b := wire.Uint(wire.Uint(wire.Uint(wire.Uint(nil, p.round.Term), p.round.Count), p.round.Line), p.next)
+	b := wire.Uint(wire.Uint(wire.Uint(nil, p.round.Term), p.round.Count), p.next)
 	b = wire.Count(b, len(p.letters))
 	numbers := make(map[string]int)
 	for _, l := range p.letters {
@@ -122,7 +117,7 @@ func decodePlan(b []byte) (plan, error) {
 		return plan{}, nil
 	}
 	r := wire.NewReader(b)
-	p := plan{round: queue.Round{Term: r.Uint(), Count: r.Uint(), Line: queue.LineID(r.Uint())}, next: r.Uint()}
+	p := plan{round: queue.Round{Term: r.Uint(), Count: r.Uint()}, next: r.Uint()}
 	var names []string
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		l := letter{position: p.next - r.Uint(), inDoubt: r.Bool(), stays: r.Bool()}

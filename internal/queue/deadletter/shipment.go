@@ -1,7 +1,6 @@
 package deadletter
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -62,7 +61,7 @@ type shipment struct {
 	refusal Answer
 }
 
-// ship sends what needs sending, and ends the round once every outcome is final or can be left to a siding. While it only
+// ship sends what needs sending, and ends the round once every outcome is final. While it only
 // waits for stalled targets, it gives back its memory, which all of the node's queues share.
 func (f *Forwarder) ship(now time.Duration) {
 	sending, stalled := false, false
@@ -84,24 +83,18 @@ func (f *Forwarder) ship(now time.Duration) {
 	if stalled && !sending {
 		f.unload()
 	}
-	if sending || stalled && !f.mayLeaveBehind() {
-		return
-	}
 	var endAt time.Duration
-	if stalled {
-		endAt = f.shippedAt + shuntAfter
-	}
 	for _, s := range f.shipments {
+		if !s.final {
+			return
+		}
 		endAt = max(endAt, s.endAt)
 	}
 	if now < endAt {
 		f.source.StepBy(endAt)
 		return
 	}
-	shunts := f.leaveBehind()
-	if f.endRound(now); len(shunts) > 0 {
-		f.propose(f.plan, shunts)
-	}
+	f.endRound(now)
 }
 
 func (f *Forwarder) knock(s *shipment, now time.Duration) {
@@ -149,9 +142,6 @@ func (f *Forwarder) send(s *shipment) {
 func (f *Forwarder) message(index uint64) Message {
 	l := &f.plan.letters[index]
 	targets := f.targets[index] + len(l.takenBy)
-	if f.isSiding() {
-		targets = max(targets, f.messages[l.position].mark.targets)
-	}
 	if targets <= 1 {
 		return f.messages[l.position]
 	}
@@ -184,14 +174,14 @@ func (s *shipment) judge(now time.Duration) {
 
 func (f *Forwarder) endRound(now time.Duration) {
 	tickets, quotas := make(map[ident.Group]uint64), make(map[ident.Group]int)
-	fullSince := make(map[ident.Group]time.Duration)
+	outcomes := make([]outcome, len(f.shipments))
 	progressed := false
-	for _, s := range f.shipments {
-		progressed = progressed || s.taken > 0
+	for i, s := range f.shipments {
+		outcomes[i], progressed = s.outcome, progressed || s.taken > 0
 		// What a full queue refuses still goes through its log. So it is offered
 		// one letter, and twice as many each time that it takes them all.
 		if s.refusal.Verdict == Refused || len(s.letters) == f.quotas[s.Group] {
-			quotas[s.Group], fullSince[s.Group] = max(2*s.taken, 1), cmp.Or(f.fullSince[s.Group], now)
+			quotas[s.Group] = max(2*s.taken, 1)
 		}
 		switch s.refusal.Verdict {
 		case Outdated:
@@ -200,15 +190,7 @@ func (f *Forwarder) endRound(now time.Duration) {
 			f.courier.Forget(s.Target)
 		}
 	}
-	f.plan, f.shipments, f.tickets, f.quotas, f.fullSince = f.plan.settled(f.outcomes()), nil, tickets, quotas, fullSince
+	f.plan, f.shipments, f.tickets, f.quotas = f.plan.settled(outcomes), nil, tickets, quotas
 	f.unloadFinished()
 	f.pace(now, progressed)
-}
-
-func (f *Forwarder) outcomes() []outcome {
-	outcomes := make([]outcome, len(f.shipments))
-	for i, s := range f.shipments {
-		outcomes[i] = s.outcome
-	}
-	return outcomes
 }

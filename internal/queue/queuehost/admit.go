@@ -64,11 +64,9 @@ func (l *leader) refusal(k *link, verb queue.Verb, aheadBytes, bytes int64) stri
 // crowdsMemory reports whether the node's further lines have reached their bound, and this queue has more than an equal share.
 // A spill cannot help: each line keeps a head and a tail, and a queue may have hundreds. The other copies hold what this one does.
 // An empty queue never waits, since nothing would end that. The catalog counts its lines.
-func (l *leader) crowdsMemory() bool { return l.exceedsShareOfLines() && l.state.Stats().Ready > 0 }
-
-func (l *leader) exceedsShareOfLines() bool {
+func (l *leader) crowdsMemory() bool {
 	all, bound := l.host.further, l.host.options.FurtherBytesMax
-	return bound > 0 && all.bytes >= bound && l.furtherBytes >= bound/all.copies
+	return bound > 0 && all.bytes >= bound && l.furtherBytes >= bound/all.copies && l.state.Stats().Ready > 0
 }
 
 func (l *leader) deferSome(k *link, b *batch) {

@@ -49,7 +49,7 @@ type leader struct {
 	lastProposal time.Duration
 	proposed     *configuration
 
-	letters    []*letters // one for each line in which some wait
+	letters    *letters // nil unless there are dead messages
 	pagers     pagers
 	coldBodies coldBodies
 	takeover   takeover
@@ -299,8 +299,8 @@ func (l *leader) tick() {
 		l.tickLink(k, now)
 	}
 	l.tickColdBodies(now)
-	for _, t := range l.letters {
-		l.tickBodies(&t.bodies, now)
+	if l.letters != nil {
+		l.tickBodies(&l.letters.bodies, now)
 	}
 	l.stepSoon()
 }

@@ -2,7 +2,6 @@ package queuehost
 
 import (
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/fair"
@@ -13,7 +12,6 @@ import (
 // letters is the deadletter.Source through which a Forwarder sees its leader.
 type letters struct {
 	leader    *leader
-	line      queue.LineID
 	forwarder *deadletter.Forwarder
 	bodies    bodies
 	memory    fair.Holder
@@ -23,37 +21,22 @@ func (l *leader) passLetters() {
 	if l.deposed() {
 		return
 	}
-	l.letters = slices.DeleteFunc(l.letters, (*letters).releaseIfDone)
-	for line := range l.state.LetterLines {
-		if !slices.ContainsFunc(l.letters, func(t *letters) bool { return t.line == line }) {
-			l.beginLetters(line)
-		}
-	}
-	for _, t := range l.letters {
-		t.forwarder.Step(l.now())
-	}
-}
-
-func (l *leader) beginLetters(line queue.LineID) {
-	courier := l.host.options.Courier(l.id)
-	if courier == nil {
-		l.wakeBy(l.now() + retryAfter/4)
+	if l.state.Stats().Dead == 0 {
+		l.letters.Release()
+		l.letters = nil
 		return
 	}
-	t := &letters{leader: l, line: line, memory: l.host.letters.Holder(courier.Tenant())}
-	t.forwarder = deadletter.NewForwarder(l.id, line, l.term, t, courier)
-	l.letters = append(l.letters, t)
-}
-
-func (t *letters) releaseIfDone() (done bool) {
-	line := t.State().Line(t.line)
-	if done = line.HeadFrom == line.End; done {
-		t.Release()
+	if l.letters == nil {
+		courier := l.host.options.Courier(l.id)
+		if courier == nil {
+			l.wakeBy(l.now() + retryAfter/4)
+			return
+		}
+		l.letters = &letters{leader: l, memory: l.host.letters.Holder(courier.Tenant())}
+		l.letters.forwarder = deadletter.NewForwarder(l.id, l.term, l.letters, courier)
 	}
-	return done
+	l.letters.forwarder.Step(l.now())
 }
-
-func (t *letters) MayShunt() bool { return !t.leader.exceedsShareOfLines() }
 
 func (t *letters) State() *queue.Queue { return t.leader.state }
 func (t *letters) Propose(op queue.Op) { t.leader.add(op, true) }
@@ -74,7 +57,11 @@ func (t *letters) Reserve(bytes int) int {
 	return int(t.memory.Held())
 }
 
+// Release may be called on nil.
 func (t *letters) Release() {
+	if t == nil {
+		return
+	}
 	if t.leader.host.letters.Spent() {
 		t.bodies.drop()
 	}

@@ -99,8 +99,6 @@ func (c courier) Knock(to deadletter.Target, stamp queue.Stamp, done func(deadle
 	c.Send(to, deadletter.Message{}, stamp, done)
 }
 
-func (c courier) NoteCopy(deadletter.Message) {}
-
 func (c courier) Forget(deadletter.Target) {}
 
 func (c courier) Route(messages []deadletter.Message, _ int, done func([][]deadletter.Target)) {
@@ -187,7 +185,7 @@ func TestASalvageLetsNoLetterTakeAnothersPlace(t *testing.T) {
 		p.send(w.nodes[3], 30, 0)
 		w.await("their deaths", time.Second, func() bool { return w.leader.machine.state.Stats().Dead == p.sent })
 		var loss queue.Loss
-		for _, m := range w.leader.machine.state.Letters(queue.DeadLine) {
+		for _, m := range w.leader.machine.state.Dead(0) {
 			loss.Holes = queue.Holes{Entries: []uint64{m.Index}, Bytes: cold.SetOf(m.Piece().Extent)}
 			break
 		}

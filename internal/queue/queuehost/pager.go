@@ -150,7 +150,7 @@ func (l *leader) loadIfDue(id queue.LineID, line *queue.LineStats) {
 	if p.reading || next == line.Middle.To || atHand >= wanted {
 		return
 	}
-	if due := p.readAt + laggingPause; !id.HoldsLetters() && l.now() < due && l.rewritingLags() {
+	if due := p.readAt + laggingPause; id != queue.DeadLine && l.now() < due && l.rewritingLags() {
 		l.wakeBy(due)
 		return
 	}
@@ -177,7 +177,7 @@ func (l *leader) headWanted(id queue.LineID, line *queue.LineStats) uint64 {
 		p.headFrom, p.periodAt = [2]uint64{p.headFrom[1], line.HeadFrom}, l.now()
 	}
 	least := max(spillBytes/headMinDivisor, 1)
-	if id.HoldsLetters() {
+	if id == queue.DeadLine {
 		least = uint64(l.state.DeadAtHand())
 	}
 	return max(least, min(line.HeadFrom-p.headFrom[0], spillBytes/headMaxDivisor))

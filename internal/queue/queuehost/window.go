@@ -75,11 +75,6 @@ func (l *leader) releaseReads() {
 	for _, k := range l.links {
 		k.reads.Reset()
 	}
-	for _, t := range l.letters {
-		t.memory.StopWaiting()
-	}
-	for _, t := range l.letters {
-		t.Release()
-	}
+	l.letters.Release()
 	l.dropColdReads(len(l.coldBodies.reads))
 }

@@ -213,6 +213,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [repeat-passes-a-socket](bug-repeat-passes-a-socket.md) | An unflagged delivery reached a closing channel just after its flagged repeat had reached another consumer |
 | [replaced-machine-serves-on](bug-replaced-machine-serves-on.md) | A replaced machine that woke up went on serving a deleted user, and kept its messages |
 | [replaced-node-keeps-a-queue](bug-replaced-node-keeps-a-queue.md) | An auto-delete queue lasted five minutes after its consumer's machine had come back on an empty disk |
+| [restored-machine-keeps-its-receipt](bug-restored-machine-keeps-its-receipt.md) | Machines that were restored whole from snapshots brought their receipts back, and queues went on without confirmed messages |
 | [return-lost-at-close](bug-return-lost-at-close.md) | An unroutable mandatory message was acknowledged and not returned if its channel closed next |
 | [revocation-behind-a-cut](bug-revocation-behind-a-cut.md) | A user's deletion was reported as done while the user still logged in beyond a partition |
 | [revoked-credentials-work](bug-revoked-credentials-work.md) | A deleted user, an old password and a withdrawn permission went on working |

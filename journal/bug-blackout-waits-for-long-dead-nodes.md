@@ -28,7 +28,7 @@ The disk is still doubted, so its copies ask all the others.
 
 A dead node that was only a learner, in the middle of a move, was still waited for as a holder. Answers now say whom their sender has excused, and a node that all have excused is spared.
 
-Machines that lose their anchors in the blackout still wait. [No rule can avoid that](../docs/internals/rejoin.md#a-blackout-beside-a-dead-node-without-anchors).
+Machines that were given no `--anchor-dir`, or lose it in the blackout, still wait. [No rule can avoid that](../docs/internals/rejoin.md#a-blackout-beside-a-dead-node-without-anchors).
 
 ## Test
 
@@ -40,4 +40,9 @@ In `test/sim`: `TestABlackoutBesideANodeThatWasDeadAlready`, and every other see
 
 A node syncs one small file in `--anchor-dir` when a peer goes down, and again before it deals with that peer on its return. If it can neither write nor remove that file, it waits and says so.
 
-It now matters more that the anchor is not restored with the data. If a whole machine is, and a majority of the metadata's disks goes back to the same time, its copies do not wait for a node that was down then.
+An operator who names an `--anchor-dir` must keep it with the data, and never restore it. Otherwise, if a majority of the metadata's disks goes back to the same time, that machine's copies do not wait for a node that was down then.
+
+## Attack
+
+An independent check restored machines together with their anchors, on real processes, and [lost confirmed messages](bug-restored-machine-keeps-its-receipt.md) in the default directory. That now keeps no receipts.
+With a named directory that was kept, or was lost, the same faults lost nothing. It found the argument that nothing on the disks could replace the receipt to be sound, and to hold for whole machines too.

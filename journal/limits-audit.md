@@ -65,7 +65,7 @@ A verdict says "run" if the case was staged on real processes for this page. The
 | With three metadata voters, a reboot beside an absent voter waits. | [impossible](../docs/internals/rejoin.md#the-wait-that-cannot-be-avoided) |
 | Every machine reboots, and a metadata voter stays away. | impossible with three voters. With five, [another wait](rejoining.md) would have to take its place: that of a voter which restarts while two are down |
 | A sole voter in doubt waits for the nodes that it may have grown to. | impossible: its disk is the same whether or not it did |
-| After a blackout, a queue waits for a node that had long been dead. | [fixed](bug-blackout-waits-for-long-dead-nodes.md), if the anchor outlasts the reboot. Otherwise impossible: all that is left may have gone back |
+| After a blackout, a queue waits for a node that had long been dead. | [fixed](bug-blackout-waits-for-long-dead-nodes.md), if an operator has named an `--anchor-dir` that outlasts the reboot. Otherwise impossible: all that is left may have gone back |
 | After a blackout, a queue in mid-move waits for a learner that had died. | [known issue](bug-blackout-waits-for-a-dead-learner.md) |
 | After a blackout, a queue waits for a node that stays away or returns empty. | impossible: the two that remain may be a laggard and one old disk |
 | A majority that is known to be old waits for an operator, in mid-move also if one of the two had left. | no exception: a majority of one configuration has failed |

@@ -553,3 +553,10 @@ Its checks of safety are unchanged.
 
 These changes are **not yet checked**. Sidings [lost letters, and were taken out](bug-sidings-lose-letters.md), and the tests that came with them went too: `siding_test.go` in `queue` and `queuehost`, and `TestASidingOutlastsMovesAndCrashesOfItsQueue`.
 `TestATargetThatIsDownHoldsUpNoOtherTargetOfADelayedExchange` is expected to fail again, with the same steps and limits. The other tests of `queue` are as they were before sidings.
+## Receipts only in a named directory
+
+Not yet checked.
+
+| change | reason |
+|---|---|
+| The helper `newAnchor` of `internal/server/node` makes an anchor that keeps receipts | It stands for a named `--anchor-dir`, since [the default one keeps none now](bug-restored-machine-keeps-its-receipt.md). No assertion has changed. |

@@ -118,7 +118,8 @@ On SIGHUP it reads its certificates and its secret again.`,
 	f.StringVar(&memoryLimit, "memory-limit", "", "the most memory that the node may use, as a `SIZE` such as 4GiB (default: the cgroup's, else the machine's)")
 	f.StringVar(&messageSize, "max-message-size", "16MiB", "the largest message body that clients may send, as a `SIZE` of up to 128MiB")
 	f.DurationVar(&cfg.RepairAfter, "repair-after", time.Minute, "how long a node may stay dead before its copies are replaced")
-	f.StringVar(&cfg.AnchorDir, "anchor-dir", "", "a `DIR` that outlasts a reboot and is never restored with --data, by which an old copy of the metadata is noticed (default /var/tmp/drover-UID)")
+	// Naming a directory also turns receipts on. node.anchorDir says why they are off by default.
+	f.StringVar(&cfg.AnchorDir, "anchor-dir", "", "a `DIR` that outlasts a reboot and is never restored with --data, by which an old copy of the metadata is noticed (default /var/tmp/drover-UID). Name one only if no snapshot of the machine holds it: a blackout then waits for no node that was dead already")
 	f.StringVar(&cfg.MarkDir, "mark-dir", "", "a `DIR` on a tmpfs that outlives this process, where it notes how far its disk is synced (default /dev/shm/drover-UID)")
 	// This lets queues resume after a power cut without the nodes that stay away. Otherwise they wait for those, or for an operator. The gain
 	// was not measured with this flag: the wait that it ends has no bound. It is off because a restored disk then loses confirmed messages

@@ -18,19 +18,31 @@ import (
 // metadata's members change. The receipt exists while the node has suspended another, and is encoded as a mark is.
 type anchorDir struct {
 	dir string
-	log *slog.Logger
+	// keepsReceipts spares a blackout the wait for nodes that were dead already. It is off by default, because a snapshot
+	// of the machine restores the default directory, and a stale receipt can lose messages, which a stale mark cannot.
+	// An operator turns it on by naming an --anchor-dir, and should do so if there is a place that is never restored
+	// with the data. See journal/bug-restored-machine-keeps-its-receipt.md.
+	keepsReceipts bool
+	log           *slog.Logger
 }
 
 // defaultAnchorDir is where a node keeps its anchor unless it is told otherwise.
-func defaultAnchorDir() string { return fmt.Sprintf("/var/tmp/drover-%d", os.Getuid()) }
+// Under systemd that is the service's cache directory, since its /var/tmp may go when it stops.
+func defaultAnchorDir() string {
+	if cache := filepath.SplitList(os.Getenv("CACHE_DIRECTORY")); len(cache) > 0 {
+		return filepath.Join(cache[0], "anchors")
+	}
+	return fmt.Sprintf("/var/tmp/drover-%d", os.Getuid())
+}
 
-// openAnchorDir returns nil, and says why, if dir would go back in time with the data.
-func openAnchorDir(dir, dataDir string, log *slog.Logger) trust.Anchor {
+// openAnchorDir takes --anchor-dir, which may be empty. It returns nil, and says why, if the anchor would be inside the data directory.
+func openAnchorDir(named, dataDir string, log *slog.Logger) trust.Anchor {
+	dir := cmp.Or(named, defaultAnchorDir())
 	if below, err := filepath.Rel(resolved(dataDir), resolved(dir)); err == nil && filepath.IsLocal(below) {
 		log.Warn("keeping no anchor, because --anchor-dir is inside --data and would be restored with it", "dir", dir)
 		return nil
 	}
-	return anchorDir{dir, log}
+	return anchorDir{dir: dir, keepsReceipts: named != "", log: log}
 }
 
 // resolved returns an absolute path, without symbolic links in the part of it that exists.
@@ -51,11 +63,19 @@ func (a anchorDir) receiptPath(n ident.Node) string { return a.markPath(n) + ".r
 // Load implements trust.Anchor.
 func (a anchorDir) Load(n ident.Node) (ident.Mark, trust.Receipt, error) {
 	mark, markErr := a.read(a.markPath(n))
-	receipt, receiptErr := a.read(a.receiptPath(n))
+	receipt, receiptErr := a.readReceipt(n)
 	if err := cmp.Or(markErr, receiptErr); err != nil {
 		return ident.Mark{}, trust.Receipt{}, fmt.Errorf("%w; mend --anchor-dir, or empty it if you are sure that --data has not been put back in time", err)
 	}
 	return mark, trust.Receipt{Boot: receipt.Since, Seq: receipt.Position}, nil
+}
+
+func (a anchorDir) readReceipt(n ident.Node) (ident.Mark, error) {
+	if !a.keepsReceipts {
+		return ident.Mark{}, nil
+	}
+	_ = syncDir(a.dir) // The last run may have died just after it removed one. A directory that is missing has none.
+	return a.read(a.receiptPath(n))
 }
 
 // read returns zero if there is no file. It ignores a directory that this user cannot
@@ -89,6 +109,9 @@ func (a anchorDir) StoreMark(n ident.Node, mark ident.Mark) {
 
 // StoreReceipt implements trust.Anchor. A receipt that cannot be written is removed.
 func (a anchorDir) StoreReceipt(n ident.Node, r trust.Receipt) error {
+	if !a.keepsReceipts {
+		return nil
+	}
 	path := a.receiptPath(n)
 	if r != (trust.Receipt{}) {
 		f, err := a.write(path, ident.Mark{Since: r.Boot, Position: r.Seq})

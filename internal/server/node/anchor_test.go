@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -11,7 +12,7 @@ import (
 )
 
 func newAnchor(t *testing.T) anchorDir {
-	return anchorDir{filepath.Join(t.TempDir(), "anchors"), slog.New(slog.DiscardHandler)}
+	return anchorDir{dir: filepath.Join(t.TempDir(), "anchors"), keepsReceipts: true, log: slog.New(slog.DiscardHandler)}
 }
 
 func TestAReceiptLastsUntilTheNextIsStored(t *testing.T) {
@@ -23,6 +24,26 @@ func TestAReceiptLastsUntilTheNextIsStored(t *testing.T) {
 		if _, got, err := a.Load(7); got != want || err != nil {
 			t.Errorf("stored %v, and found %v and %v", want, got, err)
 		}
+	}
+}
+
+// A snapshot of the machine would bring the receipt back with the disk, to excuse a node that has returned since.
+func TestOnlyAnAnchorDirThatWasNamedKeepsReceipts(t *testing.T) {
+	t.Setenv("CACHE_DIRECTORY", t.TempDir())
+	log, receipt, mark := slog.New(slog.DiscardHandler), trust.Receipt{Boot: 5, Seq: 2}, ident.Mark{Since: 5, Position: 9}
+	named, unnamed := openAnchorDir(defaultAnchorDir(), t.TempDir(), log), openAnchorDir("", t.TempDir(), log)
+	if err := errors.Join(named.StoreReceipt(7, receipt), unnamed.StoreReceipt(8, receipt)); err != nil {
+		t.Fatal(err)
+	}
+	if _, got, err := named.Load(7); got != receipt || err != nil {
+		t.Errorf("the named directory has %v and %v", got, err)
+	}
+	if _, got, err := named.Load(8); got != (trust.Receipt{}) || err != nil {
+		t.Errorf("the default directory has stored %v and %v", got, err)
+	}
+	unnamed.StoreMark(7, mark)
+	if gotMark, got, err := unnamed.Load(7); gotMark != mark || got != (trust.Receipt{}) || err != nil {
+		t.Errorf("the default directory has %v, %v and %v", gotMark, got, err)
 	}
 }
 

@@ -162,7 +162,7 @@ func (n *node) run(ctx context.Context, l loop.Loop, fs disk.FS) (err error) {
 	}
 	n.core, err = core.Open(l, fs, network{n}, core.Config{
 		Name: cfg.Name, Rack: cfg.Rack, Addr: cfg.Advertise, Seeds: cfg.Join, Release: admin.Version(),
-		RepairAfter: cfg.RepairAfter, Memory: memory, Anchor: openAnchorDir(cmp.Or(cfg.AnchorDir, defaultAnchorDir()), cfg.DataDir, cfg.Log),
+		RepairAfter: cfg.RepairAfter, Memory: memory, Anchor: openAnchorDir(cfg.AnchorDir, cfg.DataDir, cfg.Log),
 		TrustDisk: cfg.TrustDisks, Suspicion: n.suspicion,
 		Neighbours: cfg.Neighbours, MovesMax: cfg.MovesMax, ScrubRate: cfg.ScrubRate, Log: cfg.Log,
 		Uptime: uptime(l), Plan: core.PlanMemory(cfg.MemoryBytes), CacheBytes: core.CacheBytesFor(cfg.MessageBytes),

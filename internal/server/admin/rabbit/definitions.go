@@ -86,24 +86,56 @@ func (a *API) importFile(r *http.Request) (any, error) {
 	if len(in.Read) == 0 {
 		return nil, badRequest("this is not a definitions file. Make one with `rabbitmqctl export_definitions FILE`")
 	}
-	if in.mayMisplace(defs.Policies) {
-		existing, err := a.Metadata.Definitions(r.Context(), true)
-		if err != nil {
-			return nil, err
-		}
-		in.skipMisplaced(&defs, existing.Queues)
-	}
 	var incomplete error
-	for _, batch := range (meta.Import{Definitions: defs, By: by(r)}).Split() {
+	err = in.run(defs, func() (*meta.Definitions, error) { return a.Metadata.Definitions(r.Context(), true) }, func(batch meta.Import) (meta.Result, error) {
+		batch.By = by(r)
 		result, err := a.Metadata.Do(r.Context(), batch)
 		if meta.KindOf(err) == meta.Incomplete {
-			incomplete = err
-		} else if err != nil {
-			return nil, fmt.Errorf("the import stopped part of the way, and is safe to repeat: %w", err)
+			incomplete, err = err, nil
 		}
-		in.Skipped = append(in.Skipped, result.Skipped...)
+		return result, err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the import stopped part of the way, and is safe to repeat: %w", err)
 	}
 	return in.Imported, incomplete
+}
+
+// run imports d in two stages, by the commands that it gives to do. It reads the catalog only for the sake of policies.
+func (in *importer) run(d meta.Definitions, catalog func() (*meta.Definitions, error), do func(meta.Import) (meta.Result, error)) (err error) {
+	apply := func(stage meta.Definitions) error {
+		for _, batch := range (meta.Import{Definitions: stage}).Split() {
+			result, err := do(batch)
+			if err != nil {
+				return err
+			}
+			in.Skipped = append(in.Skipped, result.Skipped...)
+		}
+		return nil
+	}
+	existing := new(meta.Definitions)
+	if len(d.Policies) > 0 {
+		if existing, err = catalog(); err != nil {
+			return err
+		}
+	}
+	first, rest := stages(d, existing)
+	if err := apply(first); err != nil {
+		return err
+	}
+	var stranded map[policyName]string
+	if len(in.Skipped) > 0 && slices.ContainsFunc(d.Policies, drops) {
+		made, err := catalog()
+		if err != nil {
+			return err
+		}
+		stranded = stranding(rest, made, brokenStops(&first, made))
+	}
+	if len(stranded) > 0 || in.mayMisplace(d.Policies) {
+		in.skipMisplaced(&d, existing.Queues, stranded)
+	}
+	rest.Policies = d.Policies
+	return apply(rest)
 }
 
 // Rehearse returns what an import of file would skip, in a cluster of some version that has exported existing.
@@ -114,28 +146,28 @@ func Rehearse(existing, file map[string]json.RawMessage, active version.Number) 
 	for _, sections := range []map[string]json.RawMessage{existing, file} {
 		in := importer{sections: maps.Clone(sections), version: active, Imported: Imported{Read: map[string]int{}}}
 		defs := in.definitions()
-		if in.mayMisplace(defs.Policies) {
-			in.skipMisplaced(&defs, state.Definitions(true).Queues)
-		}
 		for _, q := range defs.Queues {
 			q.InitialMembers = []ident.Node{node}
 		}
 		for i := range defs.Exchanges {
 			defs.Exchanges[i].InitialMembers = []ident.Node{node}
 		}
-		for _, batch := range (meta.Import{Definitions: defs}).Split() {
+		err := in.run(defs, func() (*meta.Definitions, error) { return state.Definitions(true), nil }, func(batch meta.Import) (meta.Result, error) {
 			command, err := meta.EncodeCommand(batch)
 			if err != nil {
-				return nil, err
+				return meta.Result{}, err
 			}
 			outcomes, err := state.Apply(meta.Entry{Requests: []meta.Request{{Command: command}}})
 			if err != nil {
-				return nil, err
+				return meta.Result{}, err
 			}
 			if refusal := outcomes[0].Err; refusal != nil {
-				return nil, refusal
+				return meta.Result{}, refusal
 			}
-			in.Skipped = append(in.Skipped, outcomes[0].Result.Skipped...)
+			return outcomes[0].Result, nil
+		})
+		if err != nil {
+			return nil, err
 		}
 		skipped = in.Skipped
 	}

@@ -29,7 +29,7 @@ func isRefused(p meta.Policy) bool {
 	return err != nil
 }
 
-// mayMisplace spares most imports a look at the queues that exist.
+// mayMisplace spares most imports the matching of every queue.
 func (in *importer) mayMisplace(policies []meta.Policy) bool {
 	isDoubtful := func(p meta.Policy) bool {
 		return p.ApplyTo == "classic_queues" || p.ApplyTo == "quorum_queues" || isRefused(p)
@@ -137,18 +137,26 @@ func misplacements(source, target side) (found []misplacement) {
 	return found
 }
 
-// skipMisplaced takes the misplaced policies out of d. The queues that exist keep their types.
-func (in *importer) skipMisplaced(d *meta.Definitions, existing []*meta.Queue) {
+// skipMisplaced takes the stranded policies out of d, and then the misplaced ones. The queues that exist keep their types.
+func (in *importer) skipMisplaced(d *meta.Definitions, existing []*meta.Queue, stranded map[policyName]string) {
 	source := newSide(slices.Concat(d.Policies, in.unread), slices.Concat(existing, d.Queues))
 	target := newSide(slices.DeleteFunc(slices.Clone(d.Policies), isRefused), slices.Concat(d.Queues, existing))
 	skipped := map[policyName]bool{}
+	leaveOut := func(p policyName, queue, why string) {
+		if !skipped[p] {
+			skipped[p], target.policies[p.vhost] = true, target.policies[p.vhost].Without(p.name, p.operator)
+			in.skip("policy '%s' in vhost '%s': it could drop messages of queue '%s', since %s", p.name, p.vhost, queue, why)
+		}
+	}
+	for _, p := range d.Policies {
+		if queue, ok := stranded[nameOfPolicy(p)]; ok && !isRefused(p) {
+			leaveOut(nameOfPolicy(p), queue, "a part of the route of its dead letters was not taken over")
+		}
+	}
 	// The queues of a policy that is left out fall to the next, which may drop messages too.
 	for found := misplacements(source, target); len(found) > 0; found = misplacements(source, target) {
 		for _, m := range found {
-			if p := m.policy; !skipped[p] {
-				skipped[p], target.policies[p.vhost] = true, target.policies[p.vhost].Without(p.name, p.operator)
-				in.skip("policy '%s' in vhost '%s': it could drop messages of queue '%s', since %s", p.name, p.vhost, m.queue.Name, m.why)
-			}
+			leaveOut(m.policy, m.queue.Name, m.why)
 		}
 	}
 	d.Policies = slices.DeleteFunc(d.Policies, func(p meta.Policy) bool { return skipped[nameOfPolicy(p)] })

@@ -1,0 +1,30 @@
+# An import dropped confirmed messages that its own file said were to be dead-lettered
+
+Status: fixed
+
+## How it showed
+
+Found by an independent tester of the operator's tools. A queue held 1,000 confirmed messages. The imported file had a policy with `max-length` 100 and a dead-letter exchange, and that exchange with its queue and binding.
+The import reported success, and 900 messages were gone, in three runs of three on real nodes. Now all 900 are in the dead-letter queue.
+
+## Cause
+
+An import set its policies first, and waited until they were in force. The queue then shed its messages into an exchange that did not exist yet.
+
+## Fix
+
+An import has two stages ([rabbit/fallback.go](../internal/server/admin/rabbit/fallback.go)). The first makes everything that can be reached from a dead-letter exchange that the file or the cluster names, or from a policy's alternate exchange.
+The second sets the policies, and makes the rest. So a new queue with a TTL of its own does not exist before its route either.
+
+If a part of such a route is refused, the policies that would make a queue shed messages into it are left out, and listed.
+
+To set all policies last would have left every new queue without its policy for most of a large import.
+
+## Test
+
+`rabbit`: `TestAnImportMakesTheRouteOfDeadLettersBeforeWhatNeedsIt` and `TestAnImportLeavesOutALimitWhoseDeadLettersWouldHaveNoRoute`.
+
+## Cost
+
+A file with policies makes the node read the whole catalog once, or twice if something is refused.
+A new queue that itself takes dead letters is without its policy until the second stage. If clients publish to it in that moment, only its own arguments govern it.

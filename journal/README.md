@@ -149,6 +149,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [founder-serves-alone](bug-founder-serves-alone.md) | The first node's old disk served as a cluster of one, and what it confirmed was lost |
 | [full-catalog-stops-other-vhosts](bug-full-catalog-stops-other-vhosts.md) | A user who filled the catalog stopped the declarations of other vhosts |
 | [get-after-cut](bug-get-after-cut.md) | A get that was sent into a cut took one message from a later consumer, which then saw a gap |
+| [full-copy-called-wrecked](bug-full-copy-called-wrecked.md) | Status called a queue wrecked, and advised a salvage, when one copy was sound and the other only lacked room |
 | [full-voter-refuses-old-entries](bug-full-voter-refuses-old-entries.md) | A queue could not be consumed while one voter was gone and the other's disk was completely full |
 | [ghost-after-cut](bug-ghost-after-cut.md) | After a heal, a consumer that had left took messages from its successor, which saw gaps |
 | [given-up-copy-deletes-queue](bug-given-up-copy-deletes-queue.md) | A copy that a recovery had given up deleted the recovered queue when its node was started |

@@ -19,7 +19,7 @@ To Raft that is a follower whose disk has damaged an entry that it acknowledged,
 It takes a waiver because the leader cannot tell whether those entries were committed. If they were not, it would confirm messages that one disk alone has.
 Making room on the full disk still ends the wait too, and so does the return of the absent voter.
 
-If the leader dies after the follower has stopped and before it has stored that commit, the queue waits for room as before. That is by reading.
+If the leader dies after the follower has stopped and before it has stored that commit, the queue waits for room as before, and [status says so](bug-full-copy-called-wrecked.md).
 
 ## Test
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -256,6 +257,46 @@ func TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries(t *testin
 		s.lookAfter()
 		s.await("the backlog is consumed", time.Minute, func() bool { return s.queue.fates[backlog-1].acked })
 		undo()
+	})
+}
+
+// The voter stops at the withheld entry before it has heard of a commit. It then elects nobody, so no checkpoint can come.
+func TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding(t *testing.T) {
+	stageOnSmallDisks(t, 3, func(s scene) {
+		s.hoard(s.queue, 1<<20)
+		backlog := len(s.queue.Publishes)
+		leader, followers := s.copies()
+		p := s.flood(leader, heavyBytes, "", s.queue)
+		s.pass(10 * time.Second)
+		mend := s.isolate(leader)
+		p.bodyBytesMax = 2 << 20
+		p.publish()
+		s.pass(200 * time.Millisecond)
+		s.kill(leader)
+		s.expect(s.scrapOf(followers[1]), "the third machine lives")
+		undo := s.occupy(followers[0], 0)
+		s.pass(3 * time.Second)
+		mend()
+		s.start(leader)
+		s.pass(5 * time.Second)
+		s.consume(s.queue, leader)
+		s.lookAfter()
+		for deadline := s.Now() + time.Minute; !followers[0].Raft.Replica(s.group).Stream().HasHoles(); s.pass(250 * time.Microsecond) {
+			s.expect(s.Now() < deadline, "no entry is withheld")
+		}
+		s.kill(leader)
+		s.pass(3 * time.Second)
+		s.start(leader)
+		s.pass(20 * time.Second)
+
+		saysWhatToDo := false
+		for _, w := range s.awaitWarning(health.DamageUnrepaired).Warnings {
+			s.expect(w.Code != health.QueuesWrecked, "one copy is sound, and status says: %s", w.Message)
+			saysWhatToDo = saysWhatToDo || strings.Contains(w.Message, "until you make room")
+		}
+		s.expect(saysWhatToDo, "status does not say what ends the wait")
+		undo()
+		s.await("the backlog is consumed", time.Minute, func() bool { return s.queue.fates[backlog-1].acked })
 	})
 }
 

@@ -136,7 +136,10 @@ func (s *Service) Work() (w Work) {
 }
 
 // Unrepaired returns, in order, the queues whose copy has damage that no member in reach makes good.
-func (s *Service) Unrepaired() []ident.Group { return s.queuesWhere((*task).unrepaired) }
+// It leaves out a copy that lacks only the room to go on, since its queue is no wreck.
+func (s *Service) Unrepaired() []ident.Group {
+	return s.queuesWhere(func(t *task) bool { return t.unrepaired() && !t.awaitsRoom() })
+}
 
 // Damaged returns, in order, the queues whose copy has damage, however lately that was found.
 func (s *Service) Damaged() []ident.Group {

@@ -132,9 +132,14 @@ func (t *task) unrepaired() bool {
 	return !t.replica.Filling() && t.rounds > 0 && t.service.loop.Now()-t.progressAt > warnAfter
 }
 
+// awaitsRoom reports whether the replica has stopped at an entry that a member has sent, and for which the log had no room.
+func (t *task) awaitsRoom() bool { return t.refused != 0 && t.refused == t.blocking().Index }
+
 func (t *task) explain() string {
 	cause := "no other copy in reach has them"
-	if t.service.log.Room().Low {
+	if t.awaitsRoom() {
+		cause = "cannot be fetched from a sound copy until you make room on this disk"
+	} else if t.service.log.Room().Low {
 		cause = "the disk may have no room for them"
 	}
 	effect := "its consumers wait when they reach them"
@@ -248,7 +253,7 @@ func (t *task) nextEntries(sources []*source) *asked {
 		}
 		if len(q.entries) > 0 {
 			q.applied, q.blocking, t.entriesOpen = t.replica.Applied(), t.blocking(), true
-			q.noRoom = q.blocking.Index != 0 && t.refused == q.blocking.Index
+			q.noRoom = t.awaitsRoom()
 			return q
 		}
 	}

@@ -206,6 +206,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [queue-in-use-is-deleted](bug-queue-in-use-is-deleted.md) | A queue with confirmed messages was deleted because its nodes had been down |
 | [race-detector-crashes](bug-race-detector-crashes.md) | CI failed now and then, because the race detector itself crashed in the tests of logins |
 | [rack-dies-in-drain](bug-rack-dies-in-drain.md) | A rack failed during a drain, and queues stopped although two of their three copies were healthy |
+| [readmitted-queue-is-not-abandoned](bug-readmitted-queue-is-not-abandoned.md) | An abandoned exclusive queue that the metadata took back belonged to its closed connection again |
 | [rebooted-founder-cannot-grow](bug-rebooted-founder-cannot-grow.md) | A cluster of one that was rebooted with new nodes in its `--join` waited for them for ever |
 | [recover-refused-after-a-waiver](bug-recover-refused-after-a-waiver.md) | After `drover proceed-without` had given no majority, `drover recover` was refused again and again |
 | [recreate-twice](bug-recreate-twice.md) | Running `drover recover --recreate-empty` twice emptied the queue again |

@@ -70,7 +70,7 @@ type BeginEra struct {
 }
 
 // Readmit gives a record back to a group whose declaration was lost. Of Queue, only
-// the declaration, VHostID, Renamed, Group, Desired, Generation and Revision count. The controller fills in Match.
+// the declaration, VHostID, Renamed, Abandoned, Group, Desired, Generation and Revision count. The controller fills in Match.
 type Readmit struct{ Queue *Queue }
 
 // Overtake moves a record past a generation or a revision that its group has carried out, and that
@@ -179,6 +179,7 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 	declared.Owner = c.Queue.Owner
 	q := declared.record()
 	q.Group, q.Settings = c.Queue.Group, c.Queue.Settings // takeUp keeps what is fixed of those.
+	q.Abandoned = c.Queue.Abandoned
 	if strings.HasPrefix(q.Name, DelayQueuePrefix) {
 		q.Settings = q.delaySettings()
 	}

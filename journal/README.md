@@ -158,6 +158,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [half-closed-request-answered-as-done](bug-half-closed-request-answered-as-done.md) | A user's deletion could be answered with 200 though nothing was done |
 | [hanging-up-escapes-bounds](bug-hanging-up-escapes-bounds.md) | A user who hung up on each HTTP request could take a node past its memory limit |
 | [if-unused-after-fence](bug-if-unused-after-fence.md) | A delete with `if-unused` deleted a queue whose only consumer was on a node that was paused or cut off |
+| [import-applies-what-rabbitmq-skips](bug-import-applies-what-rabbitmq-skips.md) | `drover migrate` dropped confirmed messages under a policy that RabbitMQ had not applied to their queue |
 | [import-misplaces-policies](bug-import-misplaces-policies.md) | After an import, queues dropped confirmed messages under a policy that was not theirs |
 | [import-sets-limits-before-routes](bug-import-sets-limits-before-routes.md) | An import dropped confirmed messages that its own file said were to be dead-lettered |
 | [init-founds-a-second-cluster](bug-init-founds-a-second-cluster.md) | A repeated `drover init` founded a second cluster, and the messages that it confirmed were stranded |

@@ -183,6 +183,7 @@ type importer struct {
 	// spansVHosts says that the file is of a whole cluster, or of several vhosts.
 	spansVHosts bool
 	version     version.Number
+	origin      origin
 	// unread stand for the policies that could not be read.
 	unread []meta.Policy
 }
@@ -272,6 +273,7 @@ func label(raw json.RawMessage, index int) string {
 
 func (in *importer) definitions() (d meta.Definitions) {
 	impliedType := in.impliedTypes()
+	in.origin = originOf(in.sections)
 	in.findUnreadPolicies()
 	if in.vhost == "" {
 		in.access(&d)

@@ -141,7 +141,7 @@ func stranding(d meta.Definitions, made *meta.Definitions, broken map[stop]bool)
 	for _, p := range policies {
 		definitions[nameOfPolicy(p)] = p.Definition
 	}
-	target, found := newSide(policies, nil), map[policyName]string{}
+	target, found := newSide(origin{}, policies, nil), map[policyName]string{}
 	for _, q := range slices.Concat(made.Queues, d.Queues) {
 		governors := target.governors(declarationOf(q))
 		if s, ok := letterStop(q.VHost, q.Args, definitions[governors[0]]); !ok || !broken[s] {

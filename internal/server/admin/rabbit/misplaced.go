@@ -15,13 +15,19 @@ import (
 )
 
 // A policy is misplaced if it drops messages, and would govern a queue at the target that it does not govern at the source.
-// That happens where the target has the queue with another type, or refuses the policy that the queue has at the source.
+// That happens where the target has the queue with another type, refuses the policy that the queue has at the source, or applies
+// a policy that the source does not (see applicable.go). Such a one is also misplaced if it displaces a policy that saves messages.
 
 // droppingKeys are those by which a policy makes a queue drop messages that were confirmed.
 var droppingKeys = []string{"max-length", "max-length-bytes", "message-ttl", "expires", "delivery-limit"}
 
 func drops(p meta.Policy) bool {
 	return slices.ContainsFunc(droppingKeys, func(key string) bool { return p.Definition[key] != nil })
+}
+
+// saves reports whether a policy can keep a queue from dropping messages.
+func saves(p meta.Policy) bool {
+	return p.Definition["dead-letter-exchange"] != nil || p.Definition["overflow"] != nil
 }
 
 func isRefused(p meta.Policy) bool {
@@ -32,9 +38,10 @@ func isRefused(p meta.Policy) bool {
 // mayMisplace spares most imports the matching of every queue.
 func (in *importer) mayMisplace(policies []meta.Policy) bool {
 	isDoubtful := func(p meta.Policy) bool {
-		return p.ApplyTo == "classic_queues" || p.ApplyTo == "quorum_queues" || isRefused(p)
+		return p.ApplyTo == "classic_queues" || p.ApplyTo == "quorum_queues" || isRefused(p) || in.origin.applyTo(p) != p.ApplyTo
 	}
-	return slices.ContainsFunc(policies, drops) && (len(in.unread) > 0 || slices.ContainsFunc(policies, isDoubtful))
+	matters := slices.ContainsFunc(policies, drops) || slices.ContainsFunc(policies, saves)
+	return matters && (len(in.unread) > 0 || slices.ContainsFunc(policies, isDoubtful))
 }
 
 // findUnreadPolicies takes each policy that is malformed to be meant for every queue of its vhost, ahead of all others.
@@ -72,12 +79,14 @@ func nameOfPolicy(p meta.Policy) policyName { return policyName{p.VHost, p.Name,
 type side struct {
 	policies map[string]*policy.Set // by vhost
 	dropping map[policyName]bool
+	saving   map[policyName]bool
 	queues   map[meta.Name]policy.Queue
 }
 
-func newSide(policies []meta.Policy, queues []*meta.Queue) side {
-	s := side{map[string]*policy.Set{}, map[policyName]bool{}, map[meta.Name]policy.Queue{}}
+func newSide(o origin, policies []meta.Policy, queues []*meta.Queue) side {
+	s := side{map[string]*policy.Set{}, map[policyName]bool{}, map[policyName]bool{}, map[meta.Name]policy.Queue{}}
 	for _, p := range policies {
+		p.ApplyTo, s.saving[nameOfPolicy(p)] = o.applyTo(p), saves(p)
 		if compiled := standIn(p); compiled != nil {
 			s.policies[p.VHost], s.dropping[nameOfPolicy(p)] = s.policies[p.VHost].With(compiled), drops(p)
 		}
@@ -106,6 +115,16 @@ func (s side) governors(q policy.Queue) [2]policyName {
 	return [2]policyName{{q.VHost, m.Policy, false}, {q.VHost, m.OperatorPolicy, true}}
 }
 
+// passesOver reports whether a policy would not govern a queue even if there were no other.
+func (s side) passesOver(p policyName, q policy.Queue) bool {
+	var alone *policy.Set
+	if compiled := s.policies[p.vhost].Get(p.name, p.operator); compiled != nil {
+		alone = alone.With(compiled)
+	}
+	m, _ := alone.MatchQueue(q)
+	return m == policy.Match{}
+}
+
 // misplacement is one of the source's policies, and a queue that it wrongly governs at the target.
 type misplacement struct {
 	policy policyName
@@ -121,14 +140,18 @@ func misplacements(source, target side) (found []misplacement) {
 		}
 		wanted := source.governors(meant)
 		for i, got := range target.governors(actual) {
-			if _, isSources := source.dropping[got]; got == wanted[i] || !isSources || !target.dropping[got] {
+			if _, isSources := source.dropping[got]; got == wanted[i] || !isSources {
 				continue
 			}
-			why := fmt.Sprintf("the target lacks its own policy '%s'", wanted[i].name)
+			why, harms := fmt.Sprintf("the target lacks its own policy '%s'", wanted[i].name), target.dropping[got]
 			if meant.Type() != actual.Type() {
 				why = fmt.Sprintf("it is a %s queue at the source, and a %s queue at the target", meant.Type(), actual.Type())
+			} else if source.passesOver(got, meant) {
+				why, harms = fmt.Sprintf("the source does not apply it to a %s queue", meant.Type()), harms || source.saving[wanted[i]]
 			}
-			found = append(found, misplacement{got, name, why})
+			if harms {
+				found = append(found, misplacement{got, name, why})
+			}
 		}
 	}
 	slices.SortStableFunc(found, func(a, b misplacement) int {
@@ -139,8 +162,8 @@ func misplacements(source, target side) (found []misplacement) {
 
 // skipMisplaced takes the stranded policies out of d, and then the misplaced ones. The queues that exist keep their types.
 func (in *importer) skipMisplaced(d *meta.Definitions, existing []*meta.Queue, stranded map[policyName]string) {
-	source := newSide(slices.Concat(d.Policies, in.unread), slices.Concat(existing, d.Queues))
-	target := newSide(slices.DeleteFunc(slices.Clone(d.Policies), isRefused), slices.Concat(d.Queues, existing))
+	source := newSide(in.origin, slices.Concat(d.Policies, in.unread), slices.Concat(existing, d.Queues))
+	target := newSide(origin{}, slices.DeleteFunc(slices.Clone(d.Policies), isRefused), slices.Concat(d.Queues, existing))
 	skipped := map[policyName]bool{}
 	leaveOut := func(p policyName, queue, why string) {
 		if !skipped[p] {
@@ -163,15 +186,26 @@ func (in *importer) skipMisplaced(d *meta.Definitions, existing []*meta.Queue, s
 }
 
 // Endangered compares the definitions of two brokers. It says, by vhost and name, which
-// queues of the target could drop messages under a misplaced policy, and why.
+// queues of the target could drop messages under a misplaced policy, or for want of one that saves them, and why.
 func Endangered(source, target map[string]json.RawMessage) map[[2]string]string {
 	read := func(sections map[string]json.RawMessage) side {
 		in := importer{sections: maps.Clone(sections), version: version.Supported.Newest, Imported: Imported{Read: map[string]int{}}}
 		d := in.definitions()
-		return newSide(d.Policies, d.Queues)
+		return newSide(in.origin, d.Policies, d.Queues)
 	}
 	reasons := map[[2]string]string{}
-	for _, m := range misplacements(read(source), read(target)) {
+	from, to := read(source), read(target)
+	for name, actual := range to.queues {
+		meant, exists := from.queues[name]
+		if !exists || !slices.ContainsFunc(droppingKeys, func(key string) bool { return actual.Args["x-"+key] != nil }) {
+			continue
+		}
+		own := from.governors(meant)[0]
+		if _, has := to.saving[own]; from.saving[own] && !has {
+			reasons[[2]string{name.VHost, name.Name}] = fmt.Sprintf("its arguments could drop its messages, since the target lacks its policy '%s'", own.name)
+		}
+	}
+	for _, m := range misplacements(from, to) {
 		reasons[[2]string{m.queue.VHost, m.queue.Name}] = fmt.Sprintf("the policy '%s' could drop its messages, since %s", m.policy.name, m.why)
 	}
 	return reasons

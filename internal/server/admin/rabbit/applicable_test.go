@@ -1,0 +1,53 @@
+package rabbit
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/drover-mq/drover/internal/base/version"
+)
+
+func TestAPolicyThatRabbitMQDoesNotApplyToAQueueDropsNoneOfItsMessages(t *testing.T) {
+	const old, rabbit3, rabbit4 = `'rabbit_version': '3.9.29'`, `'rabbit_version': '3.10.8'`, `'rabbit_version': '4.1.0'`
+	const drover, harmless, saving = rabbit3 + `, 'product_name': 'Drover'`, `'consumer-timeout': 9000`, `'dead-letter-exchange': 'amq.fanout'`
+	for _, scene := range []struct {
+		origin, kind, upper, lower string
+		isMisplaced                bool
+	}{
+		{rabbit3, "quorum", `'ha-mode': 'all', 'max-length': 1`, harmless, true},
+		{rabbit3, "quorum", `'queue-mode': 'lazy', 'message-ttl': 1`, harmless, true},
+		{rabbit3, "classic", `'delivery-limit': 5, 'max-length': 1`, harmless, true},
+		{rabbit3, "classic", `'queue-leader-locator': 'balanced', 'max-length': 1`, harmless, true},
+		{rabbit3, "quorum", `'ha-mode': 'all'`, saving, true},
+		{old, "quorum", `'message-ttl': 1`, harmless, true},
+		{rabbit3, "quorum", `'message-ttl': 1`, harmless, false},
+		{rabbit3, "quorum", `'ha-mode': 'all'`, harmless, false},
+		{rabbit3, "classic", `'ha-mode': 'all', 'max-length': 1`, saving, false},
+		{rabbit4, "classic", `'queue-leader-locator': 'balanced', 'max-length': 1`, harmless, false},
+		{drover, "quorum", `'ha-mode': 'all', 'max-length': 1`, saving, false},
+	} {
+		items := fmt.Sprintf(`, 'queues': [{'name': 'q', 'durable': true, 'type': '%s'}],
+			'policies': [{'name': 'upper', 'pattern': '', 'priority': 1, 'definition': {%s}}, {'name': 'lower', 'pattern': '', 'definition': {%s}}]`, scene.kind, scene.upper, scene.lower)
+		file := sectionsOf(t, scene.origin+items)
+		skipped, err := Rehearse(sectionsOf(t, ""), file, version.Supported.Newest)
+		isLeftOut := len(skipped) == 1 && strings.HasPrefix(skipped[0], "policy 'upper'") && strings.Contains(skipped[0], "does not apply it")
+		if err != nil || isLeftOut != scene.isMisplaced || !isLeftOut && len(skipped) > 0 {
+			t.Errorf("%+v: an import skips %q, %v", scene, skipped, err)
+		}
+		if reasons := Endangered(file, sectionsOf(t, drover+items)); (len(reasons) > 0) != scene.isMisplaced {
+			t.Errorf("%+v: at a target that has the policy, the mover fails %q", scene, reasons)
+		}
+	}
+}
+
+func TestTheMoverFailsAQueueWithALimitWhoseDeadLetterPolicyWasLeftOut(t *testing.T) {
+	const queues = `'queues': [{'name': 'limited', 'durable': true, 'arguments': {'x-message-ttl': 1}}, {'name': 'plain', 'durable': true}]`
+	source := sectionsOf(t, queues+`, 'policies': [{'name': 'save', 'pattern': '', 'definition': {'dead-letter-exchange': 'amq.fanout'}}]`)
+	if reasons := Endangered(source, sectionsOf(t, queues)); len(reasons) != 1 || reasons[[2]string{"/", "limited"}] == "" {
+		t.Errorf("without the policy, the mover fails %q", reasons)
+	}
+	if reasons := Endangered(source, source); len(reasons) > 0 {
+		t.Errorf("with it, the mover fails %q", reasons)
+	}
+}

@@ -140,6 +140,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [empty-get](bug-empty-get.md) | Just after a crash, `basic.get` said that a queue was empty while a confirmed message was unacked |
 | [empty-variable-leaves-port-open](bug-empty-variable-leaves-port-open.md) | `DROVER_AMQP=""` left the plain port open |
 | [exclusive-queue-goes-unnoticed](bug-exclusive-queue-goes-unnoticed.md) | After a pause of its node, a client's exclusive queue was gone while its connection lived on |
+| [failure-while-closing-crashes-the-node](bug-failure-while-closing-crashes-the-node.md) | A channel that failed while it was closing could crash its node |
 | [false-alarm-on-a-target](bug-false-alarm-on-a-target.md) | A node that had just room for a copy raised `disk_full` while it received it, and was emptied for nothing |
 | [filling-waits-for-consumed-blocks](bug-filling-waits-for-consumed-blocks.md) | A new copy never became whole, if its queue's consumers stopped in the middle of a page |
 | [forgotten-in-mid-step](bug-forgotten-in-mid-step.md) | A queue that the metadata forgot in the middle of a move could be cut to fewer copies for a while |

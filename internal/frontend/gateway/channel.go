@@ -27,6 +27,8 @@ type channel struct {
 	broker brokerChannel // nil once closed
 	// closing is the broker's side of a failed channel, until its deliveries have been sent: see fail.
 	closing brokerChannel
+	// hasFailed outlasts a state of channelLeaving, which a failure does not end while the socket is behind.
+	hasFailed bool
 
 	busy           bool          // the broker is working on a method
 	lastID         amqp.MethodID // of the last publish or settlement: the likely cause of a failure
@@ -178,7 +180,7 @@ func (ch *channel) Published(tag uint64, sizeBytes int, isSaved bool) {
 		return
 	}
 	c.free(costBytes)
-	if tag == 0 || ch.state >= channelFailed {
+	if tag == 0 || ch.isOver() {
 		return
 	}
 	if len(ch.confirms.fresh) == 0 {
@@ -222,7 +224,7 @@ func (ch *channel) Blocked(reason string) {
 
 // Returned implements broker.Sink. Confirms leave at the end of the turn, and so after it.
 func (ch *channel) Returned(m amqp.Message) {
-	if ch.state < channelFailed {
+	if !ch.isOver() {
 		method := &amqp.BasicReturn{Code: amqp.NoRoute, Text: "NO_ROUTE", Exchange: string(m.Exchange()), RoutingKey: string(m.RoutingKey())}
 		ch.conn.push(output{channel: ch.id, method: method, message: m})
 	}
@@ -288,9 +290,10 @@ func (ch *channel) send(m amqp.Method) { ch.conn.send(ch.id, m) }
 // fail closes the channel with an error, or the connection if the error is hard. If the socket is
 // behind, the channel gives nothing back until its deliveries have been sent, lest their repeats come first.
 func (ch *channel) fail(err *amqp.Error, cause amqp.MethodID) {
-	if ch.state >= channelFailed {
+	if ch.isOver() {
 		return
 	}
+	ch.hasFailed = true
 	ch.confirms.flushSaved(ch.sendConfirm)
 	if err.Hard() {
 		ch.conn.fail(err, cause)
@@ -317,6 +320,9 @@ func (ch *channel) fail(err *amqp.Error, cause amqp.MethodID) {
 	ch.state = channelFailed
 	ch.resumeLater()
 }
+
+// isOver reports whether the client has had its last confirm, return and error.
+func (ch *channel) isOver() bool { return ch.hasFailed || ch.state == channelEnded }
 
 func (ch *channel) finishFailing() {
 	if ch.passedTag >= ch.sentTag {

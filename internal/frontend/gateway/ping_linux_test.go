@@ -103,3 +103,25 @@ func TestACloseThatCrossesAFailureIsAnsweredOnceAllIsGivenBack(t *testing.T) {
 	}
 	same(t, slices.Contains(r.calls(), "close"), true)
 }
+
+func TestAChannelFailsOnceWhileItsCloseWaitsForTheSocket(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.clog()
+	c.send(1, &amqp.ConfirmSelect{NoWait: true})
+	c.write(publish(1, "slow", 1))
+	c.send(1, &amqp.ChannelClose{})
+	c.send(2, &amqp.ChannelOpen{}, &amqp.TxSelect{})
+	r.awaitCall("tx")
+	r.onLoop(func() {
+		sink := r.broker.sinks[0]
+		sink.Failed(errMissing)
+		sink.Failed(errMissing)
+		sink.Returned(nil)
+		r.broker.resume() // The publish is answered after the failure.
+	})
+
+	next[*amqp.BasicDeliver](c)
+	c.expect(&amqp.ChannelOpenOk{}, &amqp.TxSelectOk{})
+	next[*amqp.ChannelClose](c)
+	c.expect(&amqp.ChannelCloseOk{})
+}

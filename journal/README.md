@@ -251,6 +251,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [unknown-count-shown-as-zero](bug-unknown-count-shown-as-zero.md) | A full queue was said to be empty, when it had lost its majority and the metadata its leader |
 | [unreadable-anchor-counts-as-none](bug-unreadable-anchor-counts-as-none.md) | A node whose anchor could not be read started as if it had none, so an old disk of the metadata could go unnoticed |
 | [unsynced-data-directory](bug-unsynced-data-directory.md) | A power cut soon after a first start or a restore could take the data directory |
+| [user-change-undoes-a-revocation](bug-user-change-undoes-a-revocation.md) | A change of a user's password undid a demotion or a deletion that overlapped it |
 | [waits-for-a-node-that-died-later](bug-waits-for-a-node-that-died-later.md) | A queue waited for a node that had died while another was without power, although two of its three copies were up and current |
 | [waits-for-a-retired-node](bug-waits-for-a-retired-node.md) | After a power cut, a queue of one copy waited for a node that had long been removed |
 | [waived-copy-deletes-queue](bug-waived-copy-deletes-queue.md) | A copy that `drover proceed-without` had given up deleted the living queue when it came back |

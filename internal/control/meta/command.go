@@ -111,6 +111,9 @@ type DeleteVHost struct {
 type PutUser struct {
 	User User
 	By   string
+	// KeepsPassword and KeepsTags take those from the user as it is when the command is applied, and not from User.
+	// A copy that the sender had read could undo a revocation. A user that does not exist has no tags, and no password to keep.
+	KeepsPassword, KeepsTags bool `cbor:",omitempty"`
 }
 
 // DeleteUser removes a user and its permissions. The last administrator stays.

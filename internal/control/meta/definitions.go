@@ -73,7 +73,7 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 		try("vhost '"+name+"'", PutVHost{name, c.By})
 	}
 	for _, u := range d.Users {
-		try("user '"+u.Name+"'", PutUser{u, c.By})
+		try("user '"+u.Name+"'", PutUser{User: u, By: c.By})
 	}
 	for _, p := range d.Permissions {
 		try(in("permission of", p.User, p.VHost), PutPermission{p, c.By})

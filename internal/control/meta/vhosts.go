@@ -151,10 +151,19 @@ func (c PutUser) apply(s *State) (Result, *Error) {
 	if c.User.Name == "" || len(c.User.Name) > 255 || len(strings.Join(c.User.Tags, ",")) > 1024 {
 		return Result{}, Errorf(Invalid, "a user needs a name of 1 to 255 bytes, and at most 1024 bytes of tags (%w)", health.NameBytes)
 	}
+	old, existed := s.access.User(c.User.Name)
+	if c.KeepsPassword && !existed {
+		return Result{}, Errorf(Invalid, "a new user needs a password or a password_hash")
+	}
+	if c.KeepsPassword {
+		c.User.PasswordHash = old.PasswordHash
+	}
+	if c.KeepsTags {
+		c.User.Tags = old.Tags
+	}
 	if err := s.keepAdministrator(c.User.Name); err != nil && !isAdministrator(c.User) {
 		return Result{}, err
 	}
-	old, existed := s.access.User(c.User.Name)
 	action := "add user %q, with the tags %q"
 	switch {
 	case !existed:

@@ -108,3 +108,27 @@ func TestARequestThatWasNotCarriedOutIsNotAnsweredAsDone(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeToAUserUndoesNoneThatOverlapsIt(t *testing.T) {
+	const path, password = "/api/users/bob", `"password_hash": "` + admintest.RabbitPasswordHash + `"`
+	for name, scene := range map[string]struct{ slow, method, meanwhile string }{
+		"a password beside a demotion": {"{" + password + "}", "PUT", `{"tags": ""}`},
+		"a password beside a deletion": {"{" + password + "}", "DELETE", ""},
+		"a role beside a password":     {`{"tags": "administrator"}`, "PUT", `{"password_hash": ""}`},
+		"a role beside a deletion":     {`{"tags": "administrator"}`, "DELETE", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := admintest.New(t, 3, 1, 0)
+			c.Call(admintest.Administrator, "PUT", path, `{"tags": "administrator", `+password+"}")
+			isAdministrator := func() bool { return c.Call("bob", "GET", "/api/users", "").Code == http.StatusOK }
+			if !isAdministrator() {
+				t.Fatal("the user was not made")
+			}
+			r := admintest.Request(admintest.Administrator, "PUT", path, "")
+			r.Body = io.NopCloser(&lateBody{func() { c.Call(admintest.Administrator, scene.method, path, scene.meanwhile) }, strings.NewReader(scene.slow)})
+			if admintest.Serve(c.Handler, r); isAdministrator() {
+				t.Error("the old password is an administrator's again")
+			}
+		})
+	}
+}

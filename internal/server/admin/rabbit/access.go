@@ -183,18 +183,17 @@ func newUser(u meta.User) User {
 
 func userName(u User) string { return u.Name }
 
-// record returns what u makes of the present user, which is zero if there is none.
-func (u User) record(present meta.User) (record meta.User, err error) {
-	record = meta.User{Name: u.Name, PasswordHash: present.PasswordHash, Tags: u.Tags}
-	if u.Tags == nil {
-		record.Tags = present.Tags
-	}
+func (u User) keepsPassword() bool { return u.Password == "" && u.PasswordHash == nil }
+
+// record returns what u gives of a user. Only one that exists can do without a password.
+func (u User) record(exists bool) (record meta.User, err error) {
+	record = meta.User{Name: u.Name, Tags: u.Tags}
 	switch {
 	case u.Password != "":
 		record.PasswordHash, err = auth.HashPassword(u.Password)
 	case u.PasswordHash != nil:
 		record.PasswordHash, err = auth.ImportHash(u.HashingAlgorithm, *u.PasswordHash)
-	case present.Name == "":
+	case !exists:
 		return record, badRequest("a new user needs a password or a password_hash")
 	}
 	if err != nil {
@@ -209,15 +208,15 @@ func (a *API) putUser(r *http.Request, d *meta.Definitions) (any, error) {
 		return nil, err
 	}
 	u.Name = part(r, "name")
-	present, missing := one(r, "user", d.Users, func(u meta.User) string { return u.Name })
-	record, err := u.record(present)
+	_, missing := one(r, "user", d.Users, func(u meta.User) string { return u.Name })
+	record, err := u.record(missing == nil)
 	if err != nil {
 		return nil, err
 	}
 	if u.Password != "" {
 		a.Verifier.NotePassword(u.Name, record.PasswordHash, u.Password)
 	}
-	return a.put(r, meta.PutUser{User: record, By: by(r)}, missing == nil)
+	return a.put(r, meta.PutUser{User: record, By: by(r), KeepsPassword: u.keepsPassword(), KeepsTags: u.Tags == nil}, missing == nil)
 }
 
 // deleteUsers passes over users that do not exist, and stops at any other refusal.

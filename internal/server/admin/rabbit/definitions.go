@@ -326,7 +326,7 @@ func (in *importer) access(d *meta.Definitions) {
 	})
 	section(in, "users", func(u User) error {
 		d.Limits = append(d.Limits, u.Limits.records(meta.Tenant{User: u.Name})...)
-		record, err := u.record(meta.User{})
+		record, err := u.record(false)
 		return keep(&d.Users, record, err)
 	})
 	section(in, "permissions", func(p Permission) error { return keep(&d.Permissions, meta.Permission(p), nil) })

@@ -247,6 +247,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [test-kills-rabbitmq-too-soon](bug-test-kills-rabbitmq-too-soon.md) | CI failed now and then, because a queue of RabbitMQ was empty after `TestMigrateWithRabbitMQ` had killed it |
 | [tombstones-grow-for-ever](bug-tombstones-grow-for-ever.md) | Every deleted queue left something in its nodes' memory and logs, so temporary queues made them grow for ever |
 | [ttl-ends-early](bug-ttl-ends-early.md) | Wrong wall clocks could end a TTL early after an outage of all of a queue's copies |
+| [two-unreadable-files-share-a-name](bug-two-unreadable-files-share-a-name.md) | A start failed if it had to keep two unreadable files in one second |
 | [unflagged-repeats](bug-unflagged-repeats.md) | After a freeze or a short cut of its node, a consumer got messages unflagged that another had already acked |
 | [unknown-count-shown-as-zero](bug-unknown-count-shown-as-zero.md) | A full queue was said to be empty, when it had lost its majority and the metadata its leader |
 | [unreadable-anchor-counts-as-none](bug-unreadable-anchor-counts-as-none.md) | A node whose anchor could not be read started as if it had none, so an old disk of the metadata could go unnoticed |

@@ -37,7 +37,9 @@ func (s *segment) keepFile(now time.Time) error {
 		return nil
 	}
 	file, dir := s.path(segmentSuffix), unreadablePrefix+asideName(now, s.tag())
-	if err := s.fs.Mkdir(dir); err != nil {
+	if err := s.fs.Mkdir(dir); errors.Is(err, fs.ErrExist) { // Files whose headers cannot be read all have one tag.
+		return s.keepFile(now.Add(time.Second))
+	} else if err != nil {
 		return err
 	}
 	err := s.fs.Link(file, path.Join(dir, path.Base(file)))

@@ -273,3 +273,15 @@ func TestAFileThatWasKeptIsNotRecycledAfterARestart(t *testing.T) {
 		t.Fatal("the record was sound, and has been destroyed")
 	}
 }
+
+// Files whose headers cannot be read have no salt to tell them apart.
+func TestFilesThatAreKeptInOneSecondGetDirectoriesOfTheirOwn(t *testing.T) {
+	r := newRig(t, 1, Options{SegmentBytes: 24 << 10})
+	r.spread()
+	for _, s := range r.log.segments[:2] {
+		s.salt = 0
+		if err := s.keepFile(r.loop.Wall()); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -211,6 +211,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [readmitted-queue-is-not-abandoned](bug-readmitted-queue-is-not-abandoned.md) | An abandoned exclusive queue that the metadata took back belonged to its closed connection again |
 | [rebooted-founder-cannot-grow](bug-rebooted-founder-cannot-grow.md) | A cluster of one that was rebooted with new nodes in its `--join` waited for them for ever |
 | [recover-refused-after-a-waiver](bug-recover-refused-after-a-waiver.md) | After `drover proceed-without` had given no majority, `drover recover` was refused again and again |
+| [recover-refused-in-mid-step](bug-recover-refused-in-mid-step.md) | `drover recover` was refused again and again for a queue that had lost its majority while two of its copies moved |
 | [recreate-twice](bug-recreate-twice.md) | Running `drover recover --recreate-empty` twice emptied the queue again |
 | [reload-misses-the-key](bug-reload-misses-the-key.md) | With the shipped systemd example, a reload could not pick up a new TLS key |
 | [renamed-queue-drops-messages](bug-renamed-queue-drops-messages.md) | A forgotten queue that was taken back under another name expired, or was cut down by a policy for other queues |

@@ -13,7 +13,7 @@ The terms would also have run out within days.
 
 ## Fix
 
-A copy begins no further era while its last one has no entry. In such an era a new term alone does not refuse an order, though a new entry, leader or configuration does.
+A copy begins no further era while its last one has no entry. A new term [alone](bug-recover-refused-in-mid-step.md) does not refuse an order, though a new entry, leader or configuration does.
 
 ## Test
 

@@ -223,7 +223,7 @@ func (s *Steward) obey(id ident.Group, o *order, answer func(*Testimony)) {
 		done(errors.New("the order came too late: run the command again"))
 	case then.Replica == 0 && id != ident.MetaGroup:
 		s.host.Rebootstrap(id, o.Label, o.EraStart, done)
-	case g == nil || hasChanged(then, *now, o.EraStart):
+	case g == nil || hasChanged(then, *now, g.VotedForAnother(), o.EraStart):
 		done(errors.New("the copy changed meanwhile: run the command again"))
 	case id == ident.MetaGroup:
 		rewind := meta.Rewind{EraStart: o.EraStart, Survivor: s.mesh.Self(), By: o.By}
@@ -233,10 +233,10 @@ func (s *Steward) obey(id ident.Group, o *order, answer func(*Testimony)) {
 	}
 }
 
-// hasChanged reports whether a copy may have found its group again since it testified. While
-// a waiver's era has had no leader, a new term means only that some copy has asked the others again.
-func hasChanged(then, now Testimony, eraStart uint64) bool {
-	stillAsking := member.Era(now.Term) > member.Era(now.LastTerm) && now.Term < eraStart
+// hasChanged reports whether a copy may have found its group again since it testified. A new term shows that
+// only if the copy has voted in it. Otherwise it is the fence of some copy that finds no leader, and keeps asking the others.
+func hasChanged(then, now Testimony, voted bool, eraStart uint64) bool {
+	stillAsking := !voted && now.Term < eraStart
 	return now.Replica != then.Replica || now.Config.Version != then.Config.Version ||
 		now.LastIndex != then.LastIndex || now.LastTerm != then.LastTerm ||
 		now.Term != then.Term && !stillAsking || now.Leader != 0 && now.Leader != then.Leader

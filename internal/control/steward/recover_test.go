@@ -21,3 +21,13 @@ func TestAQueueThatIsForgottenInMidStepKeepsItsNumberOfCopies(t *testing.T) {
 		}
 	}
 }
+
+func TestANewTermRefusesARecoveryOnlyIfItHasAnElectionOrOvertakesTheNewEra(t *testing.T) {
+	then, now := Testimony{Term: 5, LastTerm: 3}, Testimony{Term: 7, LastTerm: 3}
+	if hasChanged(then, now, false, 100) || hasChanged(then, then, true, 100) {
+		t.Error("a fence or an earlier vote refuses it")
+	}
+	if !hasChanged(then, now, true, 100) || !hasChanged(then, now, false, 7) {
+		t.Error("an election or a later era does not refuse it")
+	}
+}

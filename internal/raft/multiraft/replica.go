@@ -94,6 +94,11 @@ func (r *Replica) Config() member.Config { return r.members.config }
 // Term is the latest that this copy knows of.
 func (r *Replica) Term() uint64 { return r.hard.Term }
 
+// VotedForAnother reports whether it has done so in that term. A pre-vote had then found a majority.
+func (r *Replica) VotedForAnother() bool {
+	return r.hard.Vote != raft.None && r.hard.Vote != uint64(r.replica)
+}
+
 // Applied is the index of the last entry applied.
 func (r *Replica) Applied() uint64 { return r.applied }
 

@@ -346,6 +346,42 @@ func TestAWaiverThatGivesNoMajorityBeginsOneEraAndLetsARecoveryThrough(t *testin
 	})
 }
 
+// The two that are leaving cover every quorum for the newcomer that reboots, but are no majority with it.
+// So it never reaches its floor, and asks again and again, each time with a fence.
+func TestACopyThatKeepsAskingInMidStepLetsARecoveryThrough(t *testing.T) {
+	eachSeed(t, 10, func(r *rig) {
+		voters, _ := r.keepQueuesOff()
+		via := voters[0]
+		q := r.declare(via, "q")
+		c := r.client(via, q)
+		c.publish("a")
+		r.RunFor(time.Second)
+		copies, _ := r.holders(q.Group)
+		staying, leaving := copies[0], copies[1:]
+		drain := meta.Drain{Selection: meta.Selection{Nodes: []string{leaving[0].name, leaving[1].name}}}
+		via.loop.Post(func() { via.Feed.Do(drain, func(meta.Result, error) {}) })
+		var coming []*machine
+		r.RunUntil(time.Minute, func() bool {
+			with, _ := r.holders(q.Group)
+			coming = slices.DeleteFunc(with, func(n *machine) bool { return slices.Contains(copies, n) })
+			return slices.ContainsFunc(leaving[0].Raft.Replica(q.Group).Config().Members, func(m member.Member) bool { return m.Incoming })
+		})
+		r.crash(coming[0])
+		c.publish("b")
+		r.crash(staying, coming[1])
+		r.RunFor(2 * time.Second)
+		r.start(coming[0])
+		r.RunFor(15 * time.Second)
+
+		p := r.assess(via, q.Group, r.nodes)
+		if r.RunFor(5 * time.Second); leaving[0].Raft.Replica(q.Group).Term() == p.Survivor.Term {
+			r.Fatal("the term stands still")
+		}
+		r.recover(via, p)
+		r.expectMessages(via, "q", "a*", "b*")
+	})
+}
+
 func (r *rig) proceedWithout(via *machine, nodes ...*machine) {
 	var disks []ident.Node
 	for _, n := range nodes {

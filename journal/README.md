@@ -137,6 +137,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [deleted-vhost-goes-on-confirming](bug-deleted-vhost-goes-on-confirming.md) | The queue of a deleted vhost went on confirming beyond a partition, after the vhost had been made again |
 | [drain-gives-up-on-a-booting-voter](bug-drain-gives-up-on-a-booting-voter.md) | `drover drain` exited with 1, and advised a waiver, while a voter was only booting |
 | [drains-that-never-finish](bug-drains-that-never-finish.md) | Drains and copies of deep queues never finished |
+| [edited-policy-limits-old-matches](bug-edited-policy-limits-old-matches.md) | An edited policy gave its new limits to queues that only its old pattern matched |
 | [empty-get](bug-empty-get.md) | Just after a crash, `basic.get` said that a queue was empty while a confirmed message was unacked |
 | [empty-variable-leaves-port-open](bug-empty-variable-leaves-port-open.md) | `DROVER_AMQP=""` left the plain port open |
 | [exclusive-queue-goes-unnoticed](bug-exclusive-queue-goes-unnoticed.md) | After a pause of its node, a client's exclusive queue was gone while its connection lived on |

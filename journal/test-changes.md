@@ -560,3 +560,5 @@ Not yet checked.
 | change | reason |
 |---|---|
 | The helper `newAnchor` of `internal/server/node` makes an anchor that keeps receipts | It stands for a named `--anchor-dir`, since [the default one keeps none now](bug-restored-machine-keeps-its-receipt.md). No assertion has changed. |
+
+`meta`'s `state_test.go` names the field in one `Readmit`, which has gained [a digest](bug-edited-policy-limits-old-matches.md). Nothing else in it changed. This is **not yet checked**.

@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -48,6 +50,7 @@ type Compiled struct {
 	Matcher *pattern.Pattern
 	// literal is where a Set has indexed it.
 	literal string
+	digest  Digest
 }
 
 // MemoryBytes estimates what the policy takes in a Set.
@@ -83,5 +86,20 @@ func (p Policy) Compile() (*Compiled, error) {
 	if err != nil {
 		return nil, fmt.Errorf("pattern: %w", err)
 	}
-	return &Compiled{Policy: p, Matcher: matcher}, nil
+	return &Compiled{Policy: p, Matcher: matcher, digest: p.digest()}, nil
+}
+
+// A Digest tells some policies from others of the same names. That of no policy is zero.
+type Digest uint64
+
+// digest must be the same on every node, so it covers only the keys that have an effect. Their values are integers and strings.
+func (p Policy) digest() Digest {
+	text := fmt.Appendf(nil, "%q %q %q %d %t", p.Name, p.Pattern, p.ApplyTo, p.Priority, p.Operator)
+	for _, key := range slices.Sorted(maps.Keys(p.Definition)) {
+		if !isIgnoredPolicyKey(key) {
+			text = fmt.Appendf(text, " %q %q", key, fmt.Sprint(p.Definition[key]))
+		}
+	}
+	sum := sha256.Sum256(text)
+	return Digest(binary.BigEndian.Uint64(sum[:]))
 }

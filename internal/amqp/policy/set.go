@@ -64,6 +64,16 @@ func (s *Set) Get(name string, operator bool) *Compiled {
 	return c
 }
 
+// Digest returns that of the policies which a Match names, as they are in this Set.
+func (s *Set) Digest(m Match) (d Digest) {
+	for _, c := range [...]*Compiled{s.Get(m.Policy, false), s.Get(m.OperatorPolicy, true)} {
+		if c != nil {
+			d ^= c.digest
+		}
+	}
+	return d
+}
+
 // named returns a policy, or the zero Policy.
 func (s *Set) named(name string, operator bool) Policy {
 	if c := s.Get(name, operator); c != nil {

@@ -116,7 +116,8 @@ func (m *matcher) withMatch(cmd meta.Command, dropped func(), next func(meta.Com
 	case meta.DeclareExchange:
 		vhost = c.Exchange.VHost
 	case meta.Readmit:
-		vhost = cmp.Or(c.Queue, new(meta.Queue)).VHost
+		q := cmp.Or(c.Queue, new(meta.Queue))
+		vhost, q.Match = q.VHost, policy.Match{} // Its old record may name a policy that is about to be set anew.
 	}
 	if m.state.Policies(vhost).Len() == 0 {
 		next(cmd)
@@ -130,12 +131,16 @@ func (d *declaration) match(policies *policy.Set) (steps int) {
 	switch c := d.cmd.(type) {
 	case meta.DeclareQueue:
 		c.Match, steps = policies.MatchQueue(c.Declaration())
+		c.Digest = policies.Digest(c.Match)
 		d.cmd = c
 	case meta.DeclareExchange:
 		c.Match, steps = policies.MatchExchange(c.Exchange.Name)
+		c.Digest = policies.Digest(c.Match)
 		d.cmd = c
 	case meta.Readmit:
 		c.Queue.Match, steps = policies.MatchQueue(c.Queue.Declaration().Declaration())
+		c.Digest = policies.Digest(c.Queue.Match)
+		d.cmd = c
 	}
 	return steps
 }

@@ -94,3 +94,55 @@ func TestANewLeaderFinishesAChangeOfPolicy(t *testing.T) {
 		}
 	}
 }
+
+// Neither form of the policy limits these queues. The edit comes at each stage of the first form's sweep, and of some declarations.
+func TestAnEditedPolicyNeverLimitsAQueueThatOnlyItsOldPatternMatched(t *testing.T) {
+	for step := range 12 {
+		r := newRig(t, uint64(step), 5, 3)
+		r.declare(600)
+		asker, asked, answers := r.bystander(), 0, 0
+		ask := func(cmd meta.Command) {
+			asked++
+			asker.feed.Do(cmd, func(result meta.Result, err error) {
+				if answers++; err != nil || result.Queue != nil && result.Queue.Settings.MaxLength.Set {
+					t.Errorf("step %d: %+v gives %+v, %v", step, cmd, result.Queue, err)
+				}
+			})
+		}
+		first := meta.PutPolicy{Policy: meta.Policy{VHost: "/", Name: "p", Pattern: "^q", Definition: amqp.Table{"consumer-timeout": 9000}}}
+		began := len(r.log)
+		ask(first)
+		r.world.RunUntil(time.Second, func() bool { return len(r.log) > began+step/2 })
+		if step%2 == 1 {
+			for i := range 5 {
+				ask(meta.DeclareQueue{VHost: "/", Name: fmt.Sprint("q-", i), Durable: true})
+			}
+		}
+		ask(meta.PutPolicy{Policy: lengthPolicy("p", "^other", 1)})
+		r.until("the answers", 20*time.Second, func() bool { return answers == asked })
+		r.replay(func(s *meta.State) {
+			if slices.ContainsFunc(s.Records(), func(q *meta.Queue) bool { return q.Settings.MaxLength.Set }) {
+				t.Fatalf("step %d: a queue was limited", step)
+			}
+		})
+		r.converge(repairAfter)
+		if slices.ContainsFunc(r.queues(meta.QueueQuery{}).Queues, func(q meta.QueueStatus) bool { return q.Record.Policy != "" }) {
+			t.Errorf("step %d: a queue still has the policy", step)
+		}
+	}
+}
+
+// replay shows the metadata as it was after each entry.
+func (r *rig) replay(look func(*meta.State)) {
+	state, err := meta.Restore(r.founding)
+	for i := 0; err == nil && i < len(r.log); i++ {
+		var entry meta.Entry
+		if err = meta.Decode(r.log[i], &entry); err == nil {
+			_, err = state.Apply(entry)
+			look(state)
+		}
+	}
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}

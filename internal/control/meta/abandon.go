@@ -33,6 +33,9 @@ func (s *State) takeOver(v *vhost, c DeclareQueue, q Queue) (Result, *Error) {
 	if err := c.Declaration().Check(s.Upgrade.Active); err != nil {
 		return Result{}, invalid(err)
 	}
+	if err := s.checkMatch(c.VHost, c.Match, c.Digest); err != nil {
+		return Result{}, err
+	}
 	if err := s.checkNewQueue(v, c); err != nil {
 		return Result{}, err
 	}

@@ -48,8 +48,9 @@ type DeclareQueue struct {
 	Durable, AutoDelete bool
 	Owner               Owner
 	Args                amqp.Table
-	// Match and InitialMembers are filled in by the controller.
-	Match          policy.Match `cbor:",omitzero"`
+	// Match, Digest and InitialMembers are filled in by the controller.
+	Match          policy.Match  `cbor:",omitzero"`
+	Digest         policy.Digest `cbor:",omitempty"`
 	InitialMembers []ident.Node
 }
 
@@ -73,8 +74,9 @@ type ExpectSeal struct {
 // DeclareExchange makes an exchange, or returns the one that has the name.
 type DeclareExchange struct {
 	Exchange Exchange
-	// Match is filled in by the controller.
-	Match policy.Match `cbor:",omitzero"`
+	// Match and Digest are filled in by the controller.
+	Match  policy.Match  `cbor:",omitzero"`
+	Digest policy.Digest `cbor:",omitempty"`
 }
 
 // DeleteExchange removes an exchange and its bindings. It succeeds if there is none.
@@ -236,7 +238,7 @@ type Settlement struct {
 }
 
 // ApplyPolicies gives some of a vhost's queues and exchanges the settings of the policies that
-// they match. Those that are gone are ignored.
+// they match. Those that are gone are ignored, and so are those whose policies have changed since they were matched.
 type ApplyPolicies struct {
 	VHost   string
 	Matches []Matched
@@ -248,6 +250,7 @@ type Matched struct {
 	Group    ident.Group
 	Exchange string
 	Match    policy.Match
+	Digest   policy.Digest
 }
 
 // FinishDrain marks a draining node drained, unless a record still names it.

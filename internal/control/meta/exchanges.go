@@ -103,6 +103,9 @@ func (c DeclareExchange) apply(s *State) (r Result, _ *Error) {
 		if err := e.declaration().Check(s.Upgrade.Active); err != nil {
 			return r, invalid(err)
 		}
+		if err := s.checkMatch(e.VHost, c.Match, c.Digest); err != nil {
+			return r, err
+		}
 		if err := s.checkRoom(v, e.VHost); err != nil {
 			return r, err
 		}

@@ -12,7 +12,7 @@ import (
 
 // The state machine never matches a name against a pattern. That can take any time, and a bound
 // on time would not be the same on every copy. The controller matches off the loop, and commands
-// carry the names of the policies that it found.
+// carry the names of the policies that it found, with their digest.
 
 // PolicyChange says that some of a vhost's names must be matched again: those that Pattern
 // matches or, without one, the queue and the exchange of that Name.
@@ -105,12 +105,24 @@ func (s *State) noteNewName(v *vhost, vhost, name string) {
 	}
 }
 
+// checkMatch refuses a match whose policies have been replaced or deleted since it was made, since a new
+// definition must never govern what only an old pattern matched. A declaration is then sent, and matched, again.
+func (s *State) checkMatch(vhost string, m policy.Match, digest policy.Digest) *Error {
+	if digest != 0 && digest != s.Policies(vhost).Digest(m) {
+		return Errorf(Unavailable, "a policy of vhost '%s' changed meanwhile: try again", vhost)
+	}
+	return nil
+}
+
 func (c ApplyPolicies) apply(s *State) (r Result, _ *Error) {
 	v, err := s.vhost(c.VHost)
 	if err != nil {
 		return r, err
 	}
 	for _, m := range c.Matches {
+		if s.checkMatch(c.VHost, m.Match, m.Digest) != nil {
+			continue // That change has another sweep go over the names of its old pattern.
+		}
 		if old := v.records.Get(m.Group); old != nil {
 			if q := *old; q.takeUp(v.policies.Resolve(declaration(old), m.Match)) {
 				s.putQueue(q)
@@ -234,7 +246,7 @@ func (w *Sweep) Next(policies *policy.Set, matchesMax, stepsMax int) (found []Ma
 		if x := w.exchanges[0]; wanted(x.Name) {
 			m, took := policies.MatchExchange(x.Name)
 			if steps += took; x.takeUp(policies, m) {
-				found = append(found, Matched{Exchange: x.Name, Match: m})
+				found = append(found, Matched{Exchange: x.Name, Match: m, Digest: policies.Digest(m)})
 			}
 		}
 	}
@@ -243,7 +255,7 @@ func (w *Sweep) Next(policies *policy.Set, matchesMax, stepsMax int) (found []Ma
 			q := *w.queues[0]
 			m, took := policies.MatchQueue(declaration(&q))
 			if steps += took; q.takeUp(policies.Resolve(declaration(&q), m)) {
-				found = append(found, Matched{Group: q.Group, Match: m})
+				found = append(found, Matched{Group: q.Group, Match: m, Digest: policies.Digest(m)})
 			}
 		}
 	}

@@ -141,6 +141,9 @@ func (c DeclareQueue) apply(s *State) (Result, *Error) {
 	if err := c.Declaration().Check(s.Upgrade.Active); err != nil {
 		return Result{}, invalid(err)
 	}
+	if err := s.checkMatch(c.VHost, c.Match, c.Digest); err != nil {
+		return Result{}, err
+	}
 	if err := s.checkNewQueue(v, c); err != nil {
 		return Result{}, err
 	}

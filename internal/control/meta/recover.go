@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
@@ -70,8 +71,11 @@ type BeginEra struct {
 }
 
 // Readmit gives a record back to a group whose declaration was lost. Of Queue, only
-// the declaration, VHostID, Renamed, Abandoned, Group, Desired, Generation and Revision count. The controller fills in Match.
-type Readmit struct{ Queue *Queue }
+// the declaration, VHostID, Renamed, Abandoned, Group, Desired, Generation and Revision count. The controller fills in its Match, and Digest.
+type Readmit struct {
+	Queue  *Queue
+	Digest policy.Digest `cbor:",omitempty"`
+}
 
 // Overtake moves a record past a generation or a revision that its group has carried out, and that
 // the metadata has lost. The group would otherwise ignore the placements or the settings that follow.
@@ -174,6 +178,9 @@ func (c Rewind) apply(s *State) (Result, *Error) {
 func (c Readmit) apply(s *State) (Result, *Error) {
 	if c.Queue == nil || !s.Forgot(c.Queue.Group) {
 		return Result{}, nil
+	}
+	if err := s.checkMatch(c.Queue.VHost, c.Queue.Match, c.Digest); err != nil {
+		return Result{}, err
 	}
 	declared := c.Queue.Declaration()
 	declared.Owner = c.Queue.Owner

@@ -248,7 +248,7 @@ func TestAFrozenStateStaysAsItWas(t *testing.T) {
 			case 200:
 				c = Rewind{EraStart: 1 << 40}
 			case 210:
-				c = Readmit{&Queue{Group: 1<<40 - 1, VHost: "/", Name: "back", Desired: f.Record(ident.MetaGroup).Desired}}
+				c = Readmit{Queue: &Queue{Group: 1<<40 - 1, VHost: "/", Name: "back", Desired: f.Record(ident.MetaGroup).Desired}}
 			}
 			f.from(Origin{Node: 1, Boot: 1, Seq: i + 3, Floor: i}, c)
 		}

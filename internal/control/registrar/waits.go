@@ -204,7 +204,8 @@ func describe(subject string, waits map[ident.Node]Wait, nameOf map[ident.Node]s
 	}
 	names, why := silent, "which may hold confirmed writes that the others lack. Start them on the disks that they had, since another disk under the same name does not end the wait; if that cannot be done,"
 	if len(silent) == 0 {
-		names, why = old, "whose disks are old or damaged, so that confirmed writes may be missing. Put the current disks back if you have them, and in either case"
+		names, why = old, "whose disks are old or damaged, or whose copies have moved to nodes that are away, so that confirmed writes may be missing. "+
+			"Start any node that is down, and put the current disks back if you have them. If the wait goes on,"
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)

@@ -227,11 +227,22 @@ func (t *tally) isExcusedByAll(n ident.Node) bool {
 	return !slices.ContainsFunc(others, isSilent) && !slices.ContainsFunc(t.answers, mayHaveForgotten)
 }
 
-// await adds to o the nodes that must answer, unless an operator has waived them and they are away.
+// await adds to o the nodes that must answer, unless an operator has waived them and no answer is due.
 func (t *tally) await(nodes []ident.Node, o *outcome) {
-	isGivenUp := func(n ident.Node) bool { return t.isWaived(n) && !slices.Contains(t.view.Running, n) }
+	isGivenUp := func(n ident.Node) bool { return t.isWaived(n) && !t.isDue(n) }
 	o.atRisk = o.atRisk || slices.ContainsFunc(nodes, isGivenUp)
 	o.awaited = append(o.awaited, slices.DeleteFunc(nodes, isGivenUp)...)
+}
+
+// isDue reports whether n runs, and has yet to answer. One that has said that all its members are erased will say no more.
+func (t *tally) isDue(n ident.Node) bool {
+	var members []member.Member
+	for _, c := range t.configs {
+		members = append(members, c.Members...)
+	}
+	members = slices.DeleteFunc(members, func(m member.Member) bool { return m.Node != n })
+	allErased := len(members) > 0 && len(slices.DeleteFunc(members, t.hasErased)) == 0
+	return slices.Contains(t.view.Running, n) && !allErased
 }
 
 func (t *tally) hasAnswered(n ident.Node) bool {

@@ -168,6 +168,26 @@ func TestAnAnswerShowsMembersThatJoinedMeanwhile(t *testing.T) {
 	s.expect(Asking, C, D)
 }
 
+// Status advises that waiver, and the node has nothing more to say. The copies that took its place are still awaited.
+func TestAWaiverAppliesToARunningNodeThatHasErasedItsCopy(t *testing.T) {
+	s := restart(t, voters(3), trust.Doubt{Level: trust.Doubted})
+	s.view.Holders, s.view.Running = []ident.Node{A, B, C, D}, []ident.Node{A, C}
+	s.hear(Answer{Erased: true}, C)
+	s.Waive(A)
+	s.Waive(C)
+	s.advance()
+	s.expect(Asking, A, D)
+	s.require(s.Silent(A), "A's answer is still due")
+
+	s.view.Running = []ident.Node{C}
+	s.advance()
+	s.expect(Asking, D)
+	s.Waive(D)
+	s.advance()
+	s.expect(CatchingUp)
+	s.require(member.Era(s.term) > 0, "the waiver begins an era")
+}
+
 func TestAnErasedVoterIsNoWitness(t *testing.T) {
 	s := restart(t, voters(3), trust.Doubt{Level: trust.Doubted})
 	s.hear(Answer{Term: 2}, A)

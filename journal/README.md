@@ -196,6 +196,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [old-metadata-vouches](bug-old-metadata-vouches.md) | Two old disks of the metadata vouched for an old copy of a queue, which then lost confirmed messages |
 | [old-policy-drops-messages](bug-old-policy-drops-messages.md) | After the metadata had lost entries, a limit that had been lifted came back and dropped confirmed messages |
 | [ordinary-dead-letters-quarantined](bug-ordinary-dead-letters-quarantined.md) | The dead letters of an ordinary delayed broadcast were quarantined |
+| [outage-elsewhere-counts-an-attempt](bug-outage-elsewhere-counts-an-attempt.md) | One queue's outage used up the delivery limit of other queues' messages |
 | [overtaken-behind-a-full-window](bug-overtaken-behind-a-full-window.md) | A consumer that reconnected elsewhere got later messages before those that it had held, if its old node was publishing fast |
 | [passing-read-errors](bug-passing-read-errors.md) | A read error that passed made nodes destroy sound logs |
 | [passwords-guessed-quickly](bug-passwords-guessed-quickly.md) | Behind a load balancer, an administrator's password could be guessed at thousands of tries a second |

@@ -67,6 +67,7 @@ type conn struct {
 	channels        map[uint16]*channel
 	unanswered      int         // publishes and methods that the broker has
 	eviction        *amqp.Error // what to close with
+	isBlameless     bool        // it has failed for a reason that was not its client's
 	timer           *loop.Timer // bounds a state that waits
 	toldBlocked     bool
 	blockedChannels int
@@ -317,6 +318,7 @@ func (c *conn) fail(err *amqp.Error, cause amqp.MethodID) {
 		c.confirmLeaving()
 		return
 	}
+	c.isBlameless = err.Code == amqp.InternalError || err.Code == amqp.ConnectionForced && err != errEnded
 	c.enter(connFailed, c.abort)
 	c.release(nil)
 }
@@ -346,7 +348,7 @@ func (c *conn) release(done func()) {
 	delivering := c.state == connFailed && c.mayHaveUnsentDeliveries()
 	c.eachChannel((*channel).drop)
 	closeBroker := b.Close
-	if c.eviction != nil {
+	if c.eviction != nil || c.isBlameless {
 		closeBroker = b.Evict // our doing must not count against a delivery limit
 	}
 	c.closeBroker = func() { closeBroker(done) }

@@ -288,3 +288,17 @@ func TestAClientMaySendItsWholeHandshakeAtOnce(t *testing.T) {
 	next[*amqp.ConnectionTune](c)
 	next[*amqp.ConnectionOpenOk](c)
 }
+
+func TestOnlyAFailureThatTheClientCausedCountsAsADeliveryAttempt(t *testing.T) {
+	for code, counts := range map[uint16]bool{amqp.InternalError: false, amqp.ConnectionForced: false, amqp.NotAllowed: true} {
+		r := newRig(t, Options{})
+		c := r.open()
+		r.onLoop(func() { r.broker.sinks[0].Failed(amqp.Errorf(code, "a test")) })
+		next[*amqp.ConnectionClose](c)
+		eventually(t, "the broker's close", func() (closed bool) {
+			r.onLoop(func() { closed = r.broker.conns == 0 })
+			return closed
+		})
+		same(t, slices.Contains(r.calls(), "evict"), !counts)
+	}
+}

@@ -215,6 +215,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [recover-refused-after-a-waiver](bug-recover-refused-after-a-waiver.md) | After `drover proceed-without` had given no majority, `drover recover` was refused again and again |
 | [recover-refused-in-mid-step](bug-recover-refused-in-mid-step.md) | `drover recover` was refused again and again for a queue that had lost its majority while two of its copies moved |
 | [recreate-twice](bug-recreate-twice.md) | Running `drover recover --recreate-empty` twice emptied the queue again |
+| [redeclared-exchange-vanishes](bug-redeclared-exchange-vanishes.md) | A subscriber that reconnected got 404 for the auto-delete exchange that it had just declared |
 | [reload-misses-the-key](bug-reload-misses-the-key.md) | With the shipped systemd example, a reload could not pick up a new TLS key |
 | [renamed-queue-drops-messages](bug-renamed-queue-drops-messages.md) | A forgotten queue that was taken back under another name expired, or was cut down by a policy for other queues |
 | [reopened-channel](bug-reopened-channel.md) | Any user could freeze a node for 6 s by reopening one channel number |

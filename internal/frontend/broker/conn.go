@@ -217,15 +217,20 @@ func (c *closing) begin(b *Broker, done func()) (first bool) {
 	case c.ended:
 		done()
 	default:
-		timer := b.loop.After(closeWait, done)
-		c.waiting = append(c.waiting, func() {
-			if timer.Pending() {
-				timer.Stop()
-				done()
-			}
-		})
+		c.waiting = append(c.waiting, b.withinCloseWait(done))
 	}
 	return first
+}
+
+// withinCloseWait calls done once: when the function that it returns is called, or after closeWait.
+func (b *Broker) withinCloseWait(done func()) func() {
+	timer := b.loop.After(closeWait, done)
+	return func() {
+		if timer.Pending() {
+			timer.Stop()
+			done()
+		}
+	}
 }
 
 func (c *closing) end() {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
@@ -121,14 +122,32 @@ func (ch *Channel) Cancel(consumerTag string, done func(*amqp.Error)) {
 		}
 		ch.removeConsumer(con)
 		// Deliveries stop at once, so a queue without a majority need not hold the channel.
-		timer := ch.b.loop.After(closeWait, func() { done(nil) })
-		con.session.Cancel(func() {
-			if timer.Pending() {
-				timer.Stop()
-				done(nil)
+		answer := ch.b.withinCloseWait(func() { done(nil) })
+		con.session.Cancel(func() { ch.b.awaitAutoDelete(con.queue, answer) })
+	})
+}
+
+// awaitAutoDelete follows the end of a consumer. If that has ended its queue, it calls done only once the record has gone.
+// The queue's bindings go with the record, and could otherwise take an auto-delete exchange that the client has declared again.
+func (b *Broker) awaitAutoDelete(q *meta.Queue, done func()) {
+	if !q.AutoDelete {
+		done()
+		return
+	}
+	var look func(looksLeft int)
+	look = func(looksLeft int) {
+		b.handle(q).Stats(func(s queue.Stats, err error) {
+			switch {
+			case err == session.ErrGone:
+				b.metadata.Do(meta.DeleteQueue{Group: q.Group}, func(meta.Result, error) { done() })
+			case err == nil && s.Consumers == 0 && looksLeft > 0: // A queue ends only after the whole entry, which may have held this look.
+				look(looksLeft - 1)
+			default:
+				done()
 			}
 		})
-	})
+	}
+	look(1)
 }
 
 // Deliver implements session.Receiver.
@@ -319,6 +338,17 @@ func (ch *Channel) releaseDeliveries() {
 	})
 	for _, con := range ch.consumers {
 		release(con)
+	}
+	awaited := map[ident.Group]bool{}
+	for _, con := range ch.consumers {
+		if q := con.queue; q.AutoDelete && !awaited[q.Group] {
+			awaited[q.Group] = true
+			ch.autoDeleting++
+			ch.b.awaitAutoDelete(q, ch.b.withinCloseWait(func() {
+				ch.autoDeleting--
+				ch.advance()
+			}))
+		}
 	}
 	ch.consumers, ch.byTag = nil, nil
 }

@@ -154,3 +154,31 @@ func TestAnAbandonedExclusiveQueueCanBeDeleted(t *testing.T) {
 		t.Error("the queue is still there")
 	}
 }
+
+// Its bindings would otherwise go later, and take an auto-delete exchange that the client has declared again.
+func TestAnAutoDeleteQueueHasGoneWhenItsLastConsumerIsAnswered(t *testing.T) {
+	for name, leave := range map[string]func(a *app, done func(*amqp.Error)){
+		"cancel":           func(a *app, done func(*amqp.Error)) { a.Cancel("c", done) },
+		"channel.close":    func(a *app, done func(*amqp.Error)) { a.Close(func() { done(nil) }) },
+		"connection.close": func(a *app, done func(*amqp.Error)) { a.conn.Close(func() { done(nil) }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			a := r.connect(1)
+			subscribe := func(a *app) {
+				a.ok(a.exchange(ExchangeDeclare{Name: "x", Type: "fanout", AutoDelete: true}))
+				a.mustDeclare(QueueDeclare{Name: "q", AutoDelete: true})
+				a.ok(a.bind(Binding{Source: "x", Destination: "q"}))
+				a.ok(a.consume(Consume{Queue: "q", Tag: "c"}))
+			}
+			subscribe(a)
+			r.settle()
+			began := r.world.Now()
+			a.do(func(done func(*amqp.Error)) { leave(a, done) })
+			if took := r.world.Now() - began; took >= closeWait {
+				t.Errorf("the answer took %v", took)
+			}
+			subscribe(r.connect(0))
+		})
+	}
+}

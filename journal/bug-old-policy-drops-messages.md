@@ -15,7 +15,7 @@ A record that had been moved past the lost entries looked like a new choice of t
 ## Fix
 
 A record notes the revision that last changed its settings. If a queue took other settings at that revision or later, those are from lost entries. Its leader then takes the looser of each limit,
-keeps a dead-letter exchange that only one of the two has, and logs a warning. The next change of that queue's settings applies in full.
+keeps a dead-letter exchange that only one of the two has, and logs a warning. The next change of a limit applies in full, [to that limit](bug-one-limit-brings-back-the-others.md).
 
 To keep the queue's own settings would be simpler. But they may be the stricter ones, and the operator may have lifted them just before the queue's nodes returned.
 
@@ -26,4 +26,3 @@ To keep the queue's own settings would be simpler. But they may be the stricter 
 ## Cost
 
 Records have a new field. Until the policy is changed, such a queue can hold more than the policy that is shown for it allows, and only the log says so.
-If both a policy and an operator policy were lost, setting one of them again brings back the old limits of the other.

@@ -562,3 +562,11 @@ Not yet checked.
 | The helper `newAnchor` of `internal/server/node` makes an anchor that keeps receipts | It stands for a named `--anchor-dir`, since [the default one keeps none now](bug-restored-machine-keeps-its-receipt.md). No assertion has changed. |
 
 `meta`'s `state_test.go` names the field in one `Readmit`, which has gained [a digest](bug-edited-policy-limits-old-matches.md). Nothing else in it changed. This is **not yet checked**.
+
+## A revision for each limit
+
+Not yet checked.
+
+| change | reason |
+|---|---|
+| Two helpers of `queuehost`'s tests pass `queue.Since{}` to `Configure`, where they passed 0 | The argument's [type has changed](bug-one-limit-brings-back-the-others.md), and its value is still zero. |

@@ -86,6 +86,49 @@ func (s Settings) LoosenedTo(other Settings) Settings {
 	return s
 }
 
+// aspects copy, one each, the parts of Settings that LoosenedTo may change.
+var aspects = [...]func(to, from *Settings){
+	func(to, from *Settings) { to.MessageTTLMillis = from.MessageTTLMillis },
+	func(to, from *Settings) { to.DeliveryLimit = from.DeliveryLimit },
+	func(to, from *Settings) { to.MaxLength = from.MaxLength },
+	func(to, from *Settings) { to.MaxBytes = from.MaxBytes },
+	func(to, from *Settings) { to.Expires = from.Expires },
+	func(to, from *Settings) { to.Overflow = from.Overflow },
+	func(to, from *Settings) { to.KeepUnroutable = from.KeepUnroutable },
+	func(to, from *Settings) {
+		to.DeadLetter, to.DeadLetterExchange, to.ReplacesKey, to.DeadLetterKey = from.DeadLetter, from.DeadLetterExchange, from.ReplacesKey, from.DeadLetterKey
+	},
+}
+
+// Since has, for each of aspects, the revision of a queue's record that last changed it, or zero.
+type Since [len(aspects)]uint64
+
+// After returns what follows from a revision that replaces old by next.
+func (s Since) After(revision uint64, old, next Settings) Since {
+	for i, take := range aspects {
+		changed := old
+		if take(&changed, &next); changed != old {
+			s[i] = revision
+		}
+	}
+	return s
+}
+
+// Over returns what is to replace the settings that a queue took at some revision. Where those are no older than s and yet
+// differ, they are from entries that the metadata has lost. Nobody has chosen to go back, so that must drop nothing.
+func (s Settings) Over(own Settings, revision uint64, since Since) Settings {
+	if s.LoosenedTo(own) == s {
+		return s
+	}
+	next, loose := s, s.LoosenedTo(own)
+	for i, take := range aspects {
+		if revision >= since[i] {
+			take(&next, &loose)
+		}
+	}
+	return next
+}
+
 // Stats are a queue's gauges and counters.
 type Stats struct {
 	Ready, Unacked, Consumers int

@@ -73,7 +73,7 @@ func (s *State) putQueue(q Queue) *Queue {
 		s.index(old, -1)
 	}
 	if q.Revision++; old != nil && old.Settings != q.Settings {
-		q.SettingsSince = q.Revision
+		q.SettingsSince = old.SettingsSince.After(q.Revision, old.Settings, q.Settings)
 	}
 	s.queues.Put(q.Group, &q)
 	s.index(&q, +1)

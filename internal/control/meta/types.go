@@ -122,8 +122,8 @@ type Queue struct {
 	policy.Match
 	// Revision grows with any change that holders must see.
 	Revision uint64
-	// SettingsSince is the revision that last changed Settings, or zero.
-	SettingsSince uint64
+	// SettingsSince has the revision that last changed each limit in Settings.
+	SettingsSince queue.Since
 	// Generation grows with each change of Desired. Settled is the last
 	// generation that the group has carried out.
 	Generation uint64

@@ -40,7 +40,7 @@ type Feed interface {
 
 // Queues is what runs inside the groups.
 type Queues interface {
-	Configure(g ident.Group, revision, since uint64, s queue.Settings)
+	Configure(g ident.Group, revision uint64, since queue.Since, s queue.Settings)
 	SetEra(g ident.Group, start uint64)
 	Outrun(g ident.Group, revision uint64, s queue.Settings) uint64
 	Forget(ident.Group)

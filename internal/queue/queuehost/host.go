@@ -111,20 +111,20 @@ type Host struct {
 }
 
 type configuration struct {
-	// revision is the record's, and since the first that had these settings.
-	revision, since uint64
-	settings        queue.Settings
+	// revision and since are the record's.
+	revision uint64
+	since    queue.Since
+	settings queue.Settings
 	// eraStart is as in SetEra.
 	eraStart uint64
 }
 
-// over returns what is to replace the settings that a queue took at some revision. If those are no older than c's and yet
-// differ, they are from entries that the metadata has lost. Nobody has chosen to go back, so that must drop nothing.
+// over returns what is to replace the settings that a queue took at some revision, if it has taken any.
 func (c *configuration) over(own queue.Settings, revision uint64, configured bool) queue.Settings {
-	if configured && revision >= c.since {
-		return c.settings.LoosenedTo(own)
+	if !configured {
+		return c.settings
 	}
-	return c.settings
+	return c.settings.Over(own, revision, c.since)
 }
 
 // New returns a host, which handles peer.ToQueue.
@@ -159,9 +159,9 @@ func (h *Host) Machine(g Replica) *Machine {
 	return m
 }
 
-// Configure gives a queue's settings, before or after Machine, and the revision since which its record has had
+// Configure gives a queue's settings, before or after Machine, and the revisions since which its record has had
 // them. They take effect through the log. A queue that never had any serves nothing.
-func (h *Host) Configure(g ident.Group, revision, since uint64, s queue.Settings) {
+func (h *Host) Configure(g ident.Group, revision uint64, since queue.Since, s queue.Settings) {
 	m, next := h.machines[g], &configuration{revision: revision, since: since, settings: s}
 	switch {
 	case m == nil:

@@ -114,7 +114,7 @@ func TestUnconfiguredQueueServesNothing(t *testing.T) {
 	p.send(w.nodes[3], 2, 0)
 	w.RunFor(3 * time.Second)
 	want(t, p.answers, "[]")
-	n.host.Configure(group, 1, 0, queue.Settings{MaxLength: queue.LimitOf(1), Overflow: queue.RejectPublish})
+	n.host.Configure(group, 1, queue.Since{}, queue.Settings{MaxLength: queue.LimitOf(1), Overflow: queue.RejectPublish})
 	w.await("answers", 10*ms, p.answered)
 	want(t, p.answers, "[<nil> queue is full]")
 }

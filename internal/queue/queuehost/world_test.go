@@ -177,7 +177,7 @@ func (n *node) meet() {
 }
 
 func (n *node) startCopy() {
-	n.host.Configure(group, 1, 0, n.w.settings)
+	n.host.Configure(group, 1, queue.Since{}, n.w.settings)
 	n.pages = nil
 	n.machine, n.applied, n.believes = n.host.Machine(n), 0, 0
 }

@@ -588,6 +588,28 @@ func TestAPolicyThatTheMetadataBringsBackDropsNothing(t *testing.T) {
 	}
 }
 
+// The operator declares the lost policies again, one at a time.
+func TestAChangeOfOneLimitDoesNotBringBackAnotherThatTheMetadataHasLost(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		voters, others := r.keepQueuesOff()
+		via := voters[0]
+		r.setPolicy(via, amqp.Table{"max-length": int32(1)})
+		q := r.declare(via, "q")
+		r.RunFor(2 * time.Second)
+		restore := backUp(voters...)
+		r.setPolicy(via, amqp.Table{"max-length": int32(100)})
+		r.RunFor(2 * time.Second)
+		r.client(via, q).publish("a", "b", "c")
+		r.restoreMetadata(restore, voters)
+		r.start(others...)
+		r.RunFor(20 * time.Second)
+
+		r.do(via, meta.PutPolicy{Policy: meta.Policy{VHost: "/", Name: "poison", Pattern: ".*", Operator: true, Definition: amqp.Table{"delivery-limit": int32(50)}}})
+		r.RunFor(5 * time.Second)
+		r.expectMessages(via, "q", "a", "b", "c")
+	})
+}
+
 // No application knows the queue's new name, and no policy was written for it.
 func TestAQueueThatIsTakenBackUnderAnotherNameDropsNothing(t *testing.T) {
 	for name, c := range map[string]struct{ args, policy amqp.Table }{

@@ -1,0 +1,27 @@
+# After the metadata had lost a change of policy, a change of any other setting brought the old limit back, and messages were dropped.
+
+Status: fixed
+
+## How it showed
+
+Found by an independent tester who attacked [an earlier fix](bug-old-policy-drops-messages.md) on real processes. A `max-length` had been raised from 10, and the metadata was recovered from a voter that had missed that.
+The queue kept its 300 messages. The operator then set an operator policy with only a `delivery-limit` or a TTL, and 10 were left.
+
+## Cause
+
+The record noted one revision for all its settings, so a change of one counted as the operator's choice of all.
+
+## Fix
+
+It notes a revision for each limit. A queue keeps the looser value of a limit until that very limit changes.
+
+The tester also lost two changes, a general limit that went from 10 to 20 and an exemption from it, and set them again in that order. The first command still cuts the queue to 20.
+It is a new limit for that queue, set by an operator, and does the same in a cluster that has lost nothing. To ignore it would leave no way to tighten such a queue. The runbook now gives the safe order.
+
+## Test
+
+`TestAChangeOfOneLimitDoesNotBringBackAnotherThatTheMetadataHasLost`, in `internal/server/core`.
+
+## Cost
+
+A record has eight revisions in place of one, which is 56 more bytes in memory. The format of the metadata has changed.

@@ -151,3 +151,26 @@ func TestTheMoverKeepsMessagesFromAPolicyThatWasNotTheirs(t *testing.T) {
 	old.expect("retyped", "a", "b")
 	moved.expect("new", "a", "b")
 }
+
+// Neither message is ready, and neither queue has a consumer.
+func TestTheMoverDoesNotCallASourceEmptyWhileItHoldsMessages(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	old := dial(t, from.urls[0])
+	old.queue("polled", nil)
+	old.queue("letters", table{"x-message-ttl": 1, "x-dead-letter-exchange": "absent", "x-dead-letter-strategy": "at-least-once"})
+	old.queue("plain", nil)
+	for _, name := range []string{"polled", "letters", "plain"} {
+		old.send("", name, "a")
+	}
+	_, found, err := old.Get("polled", false)
+	must(t, err)
+	wantEqual(t, "the get", found, true)
+	eventually(t, "the letter has died", func() bool {
+		q, err := old.QueueDeclarePassive("letters", true, false, false, false, nil)
+		return err == nil && q.Messages == 0
+	})
+
+	a := startMover(t, from, to).finish(t, 3)
+	wantEqual(t, "what is held", [3]int{a.of("polled").Held, a.of("letters").Held, a.of("plain").Held}, [3]int{1, 1, 0})
+}

@@ -66,6 +66,7 @@ type account struct {
 type queueAccount struct {
 	Name                                string
 	Found, Moved, Left, Gone, Consumers int
+	Held                                int
 	AtTarget                            int `json:"at_target"`
 	Skipped, Error                      string
 }

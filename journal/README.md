@@ -184,7 +184,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [metadata-too-large-to-move](bug-metadata-too-large-to-move.md) | Any user could make the metadata too large to move, or to read back |
 | [metadata-voter-waits-for-old-voters](bug-metadata-voter-waits-for-old-voters.md) | The metadata had three sound voters of five and no leader, for good, so every restarted queue waited too |
 | [migrate-believes-empty](bug-migrate-believes-empty.md) | `drover migrate` exited with 0, though the source still had messages |
+| [migrate-changes-bindings](bug-migrate-changes-bindings.md) | After `drover migrate`, a headers binding routed otherwise, or could not be removed |
 | [migrate-misses-a-namesake](bug-migrate-misses-a-namesake.md) | `drover migrate` exited with 0, and left behind the messages of a queue whose name was not UTF-8 |
+| [migrate-misses-held-messages](bug-migrate-misses-held-messages.md) | `drover migrate` exited with 0 while the source still held messages |
 | [migrate-wears-out-a-message](bug-migrate-wears-out-a-message.md) | `drover migrate` made the source drop a message that it could not read, and exited with 0 |
 | [monitoring-reads-permissions](bug-monitoring-reads-permissions.md) | A user with the tag `monitoring` could read users and permissions in the audit |
 | [move-back-escapes-topic-permission](bug-move-back-escapes-topic-permission.md) | Moving a forged dead letter back escaped a topic permission |

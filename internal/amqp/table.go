@@ -95,6 +95,33 @@ func widen(v any) any {
 	return v
 }
 
+// Widened returns a copy in which each number has the greatest width, so that tables which are Equal encode alike.
+func (t Table) Widened() Table {
+	if len(t) == 0 {
+		return t
+	}
+	wide := make(Table, len(t))
+	for key, v := range t {
+		wide[key] = widenAll(v)
+	}
+	return wide
+}
+
+func widenAll(v any) any {
+	switch v := widen(v).(type) {
+	case Table:
+		return v.Widened()
+	case []any:
+		wide := make([]any, len(v))
+		for i := range v {
+			wide[i] = widenAll(v[i])
+		}
+		return wide
+	default:
+		return v
+	}
+}
+
 // MarshalBinary returns the table's fields as they are on the wire, without the
 // length before them. It lets other encodings keep the exact types.
 func (t Table) MarshalBinary() ([]byte, error) { return appendFields(make([]byte, 0, 32*len(t)), t) }

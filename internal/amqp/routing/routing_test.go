@@ -133,7 +133,7 @@ func TestWalkStopsAtItsBound(t *testing.T) {
 	}
 }
 
-// The metadata keeps both of these, so removing one must leave the other.
+// A table removes only the binding that the metadata names.
 func TestBindingsDifferByTheWidthOfANumber(t *testing.T) {
 	narrow, wide := Binding{Args: amqp.Table{"n": int8(1)}, To: toQueue(2)}, Binding{Args: amqp.Table{"n": int64(1)}, To: toQueue(2)}
 	x := table("headers", narrow, wide)

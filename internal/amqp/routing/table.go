@@ -67,7 +67,7 @@ func NewTable(exchangeType string, args amqp.Table) Table {
 	return &direct{positions: positions{}, byKey: map[string]bindings{}}
 }
 
-// identity tells bindings apart as the metadata does: by the bytes of their arguments.
+// identity tells bindings apart by the bytes of their arguments, which the metadata never changes.
 type identity struct {
 	key, args string
 	to        Target

@@ -23,7 +23,7 @@ type destination struct {
 	exchange bool
 }
 
-// bindingID tells the bindings of one virtual host apart.
+// bindingID tells the bindings of one virtual host apart. It ignores the width of numbers, which an import cannot know.
 type bindingID struct {
 	source    string
 	to        destination
@@ -31,7 +31,7 @@ type bindingID struct {
 }
 
 func (b *Binding) id() bindingID {
-	return bindingID{b.Source, destination{b.Destination, b.ToExchange}, b.Key, string(must(b.Args.MarshalBinary()))}
+	return bindingID{b.Source, destination{b.Destination, b.ToExchange}, b.Key, string(must(b.Args.Widened().MarshalBinary()))}
 }
 
 // RouteChange takes an exchange from one version to the next. Without a
@@ -181,6 +181,7 @@ func (c Bind) apply(s *State) (Result, *Error) {
 		}
 	}
 	if serial := x.serials[b.id()]; serial != 0 {
+		b.Args = x.bindings.Get(serial).Args // Routing tables know it by those bytes.
 		s.askFor(v, &b)
 		x.bindings.Put(serial, &b)
 		return Result{}, nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -354,5 +355,24 @@ func TestDeletedSpansEndAtLivingQueuesAndAtIDsThatWereNeverIssued(t *testing.T) 
 	got := f.DeletedSpans([]ident.Group{ident.MetaGroup, groups[1], groups[2], groups[3], groups[7], groups[8] + 1, groups[10], groups[11] + 1})
 	if want := []ident.GroupSpan{span(0, 2), span(7, 8), span(9, 11)}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+// An import makes every integer an int64, and a client may use any width.
+func TestABindingIsTheSameWhateverTheWidthOfItsNumbers(t *testing.T) {
+	f := newFixture(t, 3)
+	f.declare("q", 1, 2, 3)
+	binding := func(n, fraction any) Binding {
+		return Binding{VHost: "/", Source: "amq.headers", Destination: "q", Args: amqp.Table{"n": n, "deep": amqp.Table{"list": []any{n, fraction}}}}
+	}
+	imported := binding(int64(5), 0.5)
+	f.ok(Bind{imported})
+	if f.ok(Bind{binding(int32(5), float32(0.5))}).Changed {
+		t.Error("it is bound twice")
+	}
+	// Routing tables tell bindings apart by their bytes.
+	routes := f.from(Origin{}, Unbind{Binding: binding(int8(5), 0.5)}).Changes.Routes
+	if len(routes) != 1 || !reflect.DeepEqual(routes[0].Binding.Args, imported.Args) || len(f.Bindings(Name{"/", "amq.headers"})) > 0 {
+		t.Errorf("the unbind changes %+v", routes)
 	}
 }

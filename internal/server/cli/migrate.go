@@ -251,6 +251,10 @@ func remark(a migrate.Account) string {
 		return "skipped: " + a.Skipped
 	case a.Consumers > 0:
 		return "not moved while it has " + count(a.Consumers, "consumer", "consumers") + " at the source"
+	case a.Held > 0:
+		return "the source still has " + count(a.Held, "message", "messages") + ": unacknowledged, waiting to be dead-lettered, or new"
+	case a.Uncounted:
+		return "the source's API does not count its messages, so clients may hold some. Start the queue's nodes, or turn statistics on"
 	}
 	return ""
 }

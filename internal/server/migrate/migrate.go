@@ -61,6 +61,10 @@ type Account struct {
 	AtTarget int `json:"at_target"`
 	// Consumers are those at the source. A queue that has any is not moved, since that would split its order.
 	Consumers int `json:"consumers"`
+	// Held are the source's other messages at the end: those that clients have not acknowledged, and dead letters that wait.
+	// Uncounted says that the source does not tell. Both are found out only if nothing else is left in any queue.
+	Held      int  `json:"held"`
+	Uncounted bool `json:"uncounted,omitempty"`
 	// Skipped says why the queue is left alone on purpose, and Error why it could not be moved.
 	Skipped string `json:"skipped,omitempty"`
 	Error   string `json:"error,omitempty"`
@@ -68,7 +72,7 @@ type Account struct {
 
 // Pending reports whether the source may still hold messages that should move.
 func (a Account) Pending() bool {
-	return a.Skipped == "" && (a.Left > 0 || a.Consumers > 0 || a.Error != "")
+	return a.Skipped == "" && (a.Left > 0 || a.Consumers > 0 || a.Held > 0 || a.Uncounted || a.Error != "")
 }
 
 // queue is one of the source's. Only the worker that has it writes its account, under Job.mu.
@@ -147,7 +151,10 @@ func (j *Job) Run(ctx context.Context) error {
 	if interrupted := ctx.Err() != nil && !j.Follow; interrupted {
 		return errors.Join(j.countSource(cleanup), j.countTarget(cleanup))
 	}
-	return errors.Join(j.proveCounts(cleanup), j.countTarget(cleanup))
+	if err := errors.Join(j.proveCounts(cleanup), j.countTarget(cleanup)); err != nil {
+		return err
+	}
+	return j.countHeld(cleanup)
 }
 
 // Close ends the job's connections.

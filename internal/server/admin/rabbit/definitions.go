@@ -298,6 +298,7 @@ func (in *importer) definitions() (d meta.Definitions) {
 			return err
 		}
 		record, err := b.record()
+		in.unmangle(record)
 		return keep(&d.Bindings, record, err)
 	})
 	section(in, "parameters", func(p parameter) error {

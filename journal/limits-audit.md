@@ -22,7 +22,7 @@ A verdict says "run" if the case was staged on real processes for this page. The
 | A non-durable queue is deleted if it is declared while its node is down. | AMQP ends such a queue when its server restarts. Run: its node was frozen or cut off for 5 s, and a passive declare deleted 50 confirmed messages. | [fixed](bug-declare-deletes-a-paused-queue.md). Run again |
 | A node loses power, and another copy's node dies before it is back. The queue waits for the dead one. | Run: 9 of 40 queues on seven nodes were still stopped after 90 s, with two copies up and one of them current. [A rule had been sketched](rejoining.md#what-is-left), so it was not impossible. | [fixed](bug-waits-for-a-node-that-died-later.md), which lists the cases that must still wait |
 | Each deleted queue leaves about 50 bytes of memory for good, on each node that had a copy. | So a client that declares and deletes for months can exhaust a node, which the limits deny. A hundred queues a second cost a cluster 1.4 GB a day. | [fixed](bug-tombstones-grow-for-ever.md) |
-| A drain that was accepted can run out of room. | It breaks the five minutes of promise 5. The README mentions it, but no test showed it. | The one cause that was known is [fixed](bug-backlog-grows-on-disk.md). If publishers fill the disks meanwhile, no drain can end |
+| A drain that was accepted can run out of room. | It breaks the five minutes of promise 5. The README mentions it, but no test showed it. | The one cause that was known is [fixed](bug-backlog-grows-on-disk.md). If its queues outgrow the room meanwhile, that is a [known issue](bug-drain-runs-out-of-room.md) |
 | Each restart begins the scrub anew, and forgets which cold blocks were damaged. | A node that restarts more often than a pass takes, which is 35 hours for a terabyte, never checks the end of its disk. A pass now begins at a random place. | [fixed](bug-scrub-begins-anew.md) |
 
 ## Messages
@@ -109,7 +109,8 @@ A verdict says "run" if the case was staged on real processes for this page. The
 | Each node can pass `max-stored-bytes` by what was left. | no exception: the excess is bounded, and the setting is defined so. [Dead letters](bug-letters-fill-the-disks.md) no longer escape it |
 | With records of deaths of over 2 KiB in a full vhost, dead letters wait. | no exception: nothing is lost, and they go on with a higher limit |
 | A target that is down or full holds up the other targets of its source. | [known issue](bug-one-target-holds-up-its-source.md) |
-| A vhost without that limit can fill the disks. Processor time, disk bandwidth and socket buffers have no shares. | AMQP: RabbitMQ has none either |
+| A vhost without that limit can fill the disks. | [known issue](bug-one-vhost-fills-the-disks.md); run |
+| Processor time, disk bandwidth and socket buffers have no shares. | AMQP: RabbitMQ has none either |
 | A mass requeue, and an administrator's deletion of a vhost, take one turn of the loop. | no exception: it is a pause, of 0.7 s for [5.6 million messages](hostile-check.md) |
 | A node that is cut off lets a deleted administrator run `proceed-without`. | impossible: it sees the same if the others are dead, which is what that command is for |
 

@@ -281,7 +281,7 @@ func skipAbandoned(ops []queue.Op) []queue.Op {
 		for r := wire.NewReader(op.Commands); r.Len() > 0; { // scan has checked them
 			if c.Read(r); c.Verb == queue.Cancel || c.Verb == queue.Release {
 				ended[c.Consumer] = true
-			} else if c.Verb == queue.Throttle && c.N == queue.Paused {
+			} else if c.Verb == queue.Withhold || c.Verb == queue.Throttle && c.N == queue.Paused {
 				paused[c.Consumer] = true
 			}
 		}

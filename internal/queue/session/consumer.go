@@ -363,14 +363,28 @@ func (s *session) accept(previous uint64, deliveries *wire.Reader) bool {
 		if deliveries.Err() != nil || d.Number <= s.seen {
 			continue
 		}
+		to := s.recipient(d.Consumer)
 		s.seen = d.Number
 		s.client.stats.Delivered++
-		// If the consumer has stopped, its Cancel takes the delivery back.
-		if i, ok := s.findConsumer(d.Consumer); ok && s.consumers[i].started {
-			s.consumers[i].deliver(&d)
+		if to != nil {
+			to.deliver(&d)
 		}
 	}
 	return true
+}
+
+// recipient returns the consumer to which the next delivery is handed. If there is none, a Cancel takes the delivery back.
+func (s *session) recipient(id uint64) *Consumer {
+	i, ok := s.findConsumer(id)
+	if !ok || !s.consumers[i].started {
+		return nil
+	}
+	c := s.consumers[i]
+	if c.got != nil && c.getIsStale() {
+		c.withdrawGet(true)
+		return nil
+	}
+	return c
 }
 
 func (c *Consumer) deliver(in *protocol.Delivery) {

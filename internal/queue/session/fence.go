@@ -28,8 +28,14 @@ func (q *Queue) Pinging(p Ping) *Queue {
 // Late says that the client asked some time ago, as when the queue's record had to be looked up in a cut.
 // If that is long, the handle takes no message until the client has answered a ping.
 func (q *Queue) Late(by time.Duration) *Queue {
-	q.late = by >= retryAfter
+	q.lateBy = by
 	return q
+}
+
+// isLate also holds for a request that came just after a standstill, since it may have lain unread through that.
+func (q *Queue) isLate() bool {
+	now := q.client.loop.Now()
+	return q.lateBy >= retryAfter || q.client.thaw.wokeAfter(now-q.lateBy-retryAfter, now)
 }
 
 // fenced takes word that the queue has ended the consumers, and taken back the deliveries through some number.
@@ -100,8 +106,8 @@ func (s *session) reviewLateStarters(now time.Duration) {
 		switch c := s.consumers[at]; {
 		case p.Verb == queue.Consume:
 			c.suspended, p.N = true, queue.Paused
-			if p.sends > 0 { // What was sent may yet arrive. The leader then finds this behind it, at the barrier.
-				followUps = append(followUps, func() { c.SetPrefetch(c.options.Prefetch, nil) })
+			if p.sends > 0 { // What was sent may have applied, or may yet.
+				followUps = append(followUps, c.undoStart)
 			}
 		case now-p.at >= retryAfter+c.waited+s.client.mesh.Slack(s.leader):
 			sent := p.sends > 0
@@ -112,6 +118,19 @@ func (s *session) reviewLateStarters(now time.Duration) {
 	for _, f := range followUps {
 		f()
 	}
+}
+
+// undoStart pauses a consumer that has been handed nothing, and has the queue take back whatever it has assigned to it.
+func (c *Consumer) undoStart() {
+	c.suspended = true
+	c.recall(0)
+}
+
+// getIsStale reports whether a Get's message comes too late to be written without a sign of its client.
+func (c *Consumer) getIsStale() bool {
+	client := c.session.client
+	now, sentAt := client.loop.Now(), c.askedAt+c.waited
+	return now-sentAt >= retryAfter+c.waited+client.mesh.Slack(c.session.leader) || c.waited == 0 && client.thaw.wokeAfter(sentAt, now)
 }
 
 // withdrawGet stands in for a pause, which a Get cannot have. It asks again once the queue and then the client have answered.

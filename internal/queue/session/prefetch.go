@@ -53,8 +53,10 @@ func (c *Consumer) recall(seen uint64) {
 			c.ignoreThrough = s.voided + r.Messages
 			return
 		}
-		c.recall(seen)
-		c.SetPrefetch(c.options.Prefetch, nil)
+		if !c.stopped {
+			c.recall(seen)
+			c.SetPrefetch(c.options.Prefetch, nil)
+		}
 	}})
 }
 

@@ -12,13 +12,26 @@ const (
 // A thaw is the time just after this node has stood still. Its clients may have left for other
 // nodes, and it has yet to read so. An answer to a probe would tell the queue that they are still
 // here, and their new consumers would be led past the messages that they held.
-type thaw struct{ ranAt, until time.Duration }
+type thaw struct {
+	ranAt, until time.Duration
+	// wokeAt is the end of the last standstill of at least retryAfter, or zero.
+	wokeAt time.Duration
+}
 
 // note is called at least every throttlePeriod. It returns what is left of the thaw.
 func (t *thaw) note(now time.Duration) (left time.Duration) {
 	if now-t.ranAt >= standstillMin {
 		t.until = now + thawTime
 	}
+	if now-t.ranAt >= retryAfter {
+		t.wokeAt = now
+	}
 	t.ranAt = now
 	return max(t.until-now, 0)
+}
+
+// wokeAfter reports whether a long standstill has ended since some time.
+func (t *thaw) wokeAfter(then, now time.Duration) bool {
+	t.note(now)
+	return t.wokeAt > max(then, 0)
 }

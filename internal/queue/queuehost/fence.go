@@ -9,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session/protocol"
 )
 
 // fenceAfter is how long a gateway must seem dead before it loses its
@@ -45,6 +46,10 @@ type fate struct {
 	probed, answered uint64
 	// vouched is the last command that any answer has vouched for.
 	vouched uint64
+	// unheededSince is when the gateway was first probed since it last showed that it hears this leader, or zero.
+	unheededSince time.Duration
+	// heard is the last command whose result it has said that it has.
+	heard uint64
 
 	// held are commands behind the barrier, until the other gateways have
 	// answered a probe of at least heldFor.
@@ -83,7 +88,24 @@ func (l *leader) probe(k *link) {
 	l.host.mesh.Doubt(k.gateway)
 	l.host.probes++
 	k.probed, k.owed = l.host.probes, true
+	k.unheededSince = cmp.Or(k.unheededSince, l.now())
 	l.mark(k)
+}
+
+// noteHearing looks in a request for a sign that its gateway hears this leader. One whose port is blocked
+// goes on sending, and can never answer a probe, so to speak is not enough to be spared.
+func (l *leader) noteHearing(k *link, req *protocol.Request) {
+	switch {
+	case req.Answer > k.answered || req.Seen > k.seen || req.Heard > k.heard:
+		k.unheededSince, k.heard = 0, max(k.heard, req.Heard)
+	case k.watched && k.unheededSince == 0 && !l.host.mesh.Alive(k.gateway):
+		l.probe(k)
+	}
+}
+
+// silence is how long the gateway has either said nothing, or shown no sign of a probe.
+func (l *leader) silence(k *link) time.Duration {
+	return l.now() - min(k.heardAt, cmp.Or(k.unheededSince, k.heardAt))
 }
 
 func (l *leader) fence(k *link) {
@@ -125,7 +147,7 @@ func (l *leader) judge(k *link, s *queue.Session) {
 		l.fence(k)
 	case !mesh.Alive(k.gateway):
 		// A gateway whose disk has stalled is not alive, yet may serve well.
-		if min(mesh.Since(k.gateway), l.now()-k.heardAt) >= fenceAfter {
+		if min(mesh.Since(k.gateway), l.silence(k)) >= fenceAfter {
 			l.fence(k)
 		} else {
 			l.wakeBy(l.now() + retryAfter/4)
@@ -325,8 +347,9 @@ func (l *leader) cleared(k *link) bool {
 
 // down spares a gateway that has just spoken although it is not alive. Two
 // such would otherwise fence each other with every resubscription. One that a
-// new leader knows only from the state has not spoken.
+// new leader knows only from the state has not spoken. One that does not hear is not spared.
 func (l *leader) down(k *link) bool {
 	mesh := l.host.mesh
-	return !mesh.Alive(k.gateway) && (!k.spoke || l.now()-k.heardAt >= min(mesh.Since(k.gateway), retryAfter))
+	quiet := !k.spoke || l.now()-k.heardAt >= min(mesh.Since(k.gateway), retryAfter)
+	return !mesh.Alive(k.gateway) && (quiet || l.silence(k) >= retryAfter+mesh.Slack(k.gateway))
 }

@@ -130,6 +130,7 @@ func (l *leader) request(gateway ident.Node, epoch queue.Epoch, req *protocol.Re
 	if req.Hello {
 		k.owed, k.toldVersion = true, 0
 	}
+	l.noteHearing(k, req)
 	l.noteSeen(k, req)
 	k.vouched = max(k.vouched, req.Vouched)
 	l.accept(k, req, commands)

@@ -154,6 +154,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [founder-serves-alone](bug-founder-serves-alone.md) | The first node's old disk served as a cluster of one, and what it confirmed was lost |
 | [full-catalog-stops-other-vhosts](bug-full-catalog-stops-other-vhosts.md) | A user who filled the catalog stopped the declarations of other vhosts |
 | [get-after-cut](bug-get-after-cut.md) | A get that was sent into a cut took one message from a later consumer, which then saw a gap |
+| [timeout-counts-outage](bug-timeout-counts-outage.md) | A consumer timeout counted an attempt, and could drop a message, when it was Drover that had been away |
 | [deaf-node-stalls-queues](bug-deaf-node-stalls-queues.md) | A node whose peer port was blocked stalled every queue that it had a consumer of |
 | [late-consume-takes-messages](bug-late-consume-takes-messages.md) | A consume that waited through a short cut or a pause took messages for a client that had left |
 | [full-copy-called-wrecked](bug-full-copy-called-wrecked.md) | Status called a queue wrecked, and advised a salvage, when one copy was sound and the other only lacked room |

@@ -564,9 +564,11 @@ Not yet checked.
 `meta`'s `state_test.go` names the field in one `Readmit`, which has gained [a digest](bug-edited-policy-limits-old-matches.md). Nothing else in it changed. This is **not yet checked**.
 
 ## A revision for each limit
+## A timeout is an op
 
 Not yet checked.
 
 | change | reason |
 |---|---|
 | Two helpers of `queuehost`'s tests pass `queue.Since{}` to `Configure`, where they passed 0 | The argument's [type has changed](bug-one-limit-brings-back-the-others.md), and its value is still zero. |
+| `TestScripts` and `randomHistory` of `internal/queue` end each entry with a `TimeOut` for every session. The scripts' `deadline` includes `SettleDeadline` | [Time alone no longer ends a delivery](bug-timeout-counts-outage.md). No script, expected output or seed has changed. |

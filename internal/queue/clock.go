@@ -78,4 +78,9 @@ func (q *Queue) restartTimers(s *Settings) {
 			}
 		}
 	}
+	if s.ConsumerTimeout != q.settings.ConsumerTimeout {
+		for _, session := range q.sessions {
+			q.touch(session) // Its SettleDeadline changes.
+		}
+	}
 }

@@ -186,24 +186,27 @@ func (q *Queue) recall(s *Session, c *Command) {
 	s.held.sweep()
 }
 
-// settleDeadline is when a session's oldest delivery times out.
-func (q *Queue) settleDeadline(s *Session) int64 {
-	if s.held.live == 0 {
+// SettleDeadline is when a session's oldest delivery may time out. Time alone does not end it, since its ack
+// may be on its way, or its gateway dead: that takes a TimeOut.
+func (q *Queue) SettleDeadline(s *Session) int64 {
+	if q.settings.ConsumerTimeout <= 0 || s.held.live == 0 {
 		return Never
 	}
 	return s.held.oldest().atMillis + q.settings.ConsumerTimeout.Milliseconds()
 }
 
-func (q *Queue) timeOutConsumers() {
-	if q.settings.ConsumerTimeout <= 0 || q.unacked == 0 {
-		return
+func (q *Queue) timeOutThrough(s *Session, number uint64) {
+	for q.SettleDeadline(s) <= q.nowMillis && s.held.oldest().Number <= number {
+		q.timeOut(s, s.held.oldest())
 	}
-	for _, s := range q.sessions {
-		for q.settleDeadline(s) <= q.nowMillis {
-			q.timeOut(s, s.held.oldest())
-		}
-		s.held.sweep()
+	s.held.sweep()
+}
+
+func (q *Queue) postpone(s *Session, after uint64) {
+	for d := range s.Deliveries(after) {
+		s.held.edit(d).atMillis = max(d.atMillis, q.nowMillis)
 	}
+	q.touch(s)
 }
 
 func (q *Queue) timeOut(s *Session, late *Delivery) {

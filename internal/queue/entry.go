@@ -93,6 +93,10 @@ const (
 	Reopen
 	// Dismiss gives up on a session's Awaited consumers: Gateway, Epoch.
 	Dismiss
+	// TimeOut takes back those of a session's deliveries through First that have outlasted Settings.ConsumerTimeout: Gateway, Epoch.
+	TimeOut
+	// Postpone starts that timeout again for a session's deliveries after First: Gateway, Epoch.
+	Postpone
 )
 
 // Op is one part of an entry. An entry without any only moves time on.
@@ -145,6 +149,8 @@ func EncodeEntry(nowMillis int64, ops []Op) []byte {
 			b = wire.Bytes(wire.Uint(wire.Uint(b, o.First), o.Heard), o.Commands)
 		case Fence, Dismiss, Congest, Decongest:
 			b = o.Epoch.Append(wire.Fixed(b, o.Gateway))
+		case TimeOut, Postpone:
+			b = wire.Uint(o.Epoch.Append(wire.Fixed(b, o.Gateway)), o.First)
 		case Configure:
 			if b = appendSettings(wire.Uint(b, o.Revision), *o.Settings); further {
 				b = o.Settings.Order.append(b)
@@ -193,6 +199,8 @@ func readOp(r *wire.Reader) Op {
 		o.First, o.Heard, o.Commands = r.Uint(), r.Uint(), r.Bytes()
 	case Fence, Dismiss, Congest, Decongest:
 		o.Gateway, o.Epoch = ident.Node(r.Fixed()), ReadEpoch(r)
+	case TimeOut, Postpone:
+		o.Gateway, o.Epoch, o.First = ident.Node(r.Fixed()), ReadEpoch(r), r.Uint()
 	case Configure:
 		o.Revision = r.Uint()
 		s := readSettings(r)

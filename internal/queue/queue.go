@@ -137,6 +137,14 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {
 			q.dismiss(s)
 		}
+	case TimeOut:
+		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {
+			q.timeOutThrough(s, op.First)
+		}
+	case Postpone:
+		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {
+			q.postpone(s, op.First)
+		}
 	case Congest, Decongest:
 		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {
 			s.Congested, q.starved = op.Kind == Congest, 0
@@ -193,7 +201,6 @@ func (q *Queue) finishEntry() {
 	if q.sealed || q.InGap() {
 		return
 	}
-	q.timeOutConsumers()
 	if q.handover.deadline() <= q.nowMillis {
 		q.handover = handover{}
 	}
@@ -398,11 +405,6 @@ func (q *Queue) Deadline() int64 {
 	if q.settings.Order.Delays {
 		_, leaves := q.nextToLeave()
 		due = min(due, leaves)
-	}
-	if q.settings.ConsumerTimeout > 0 && q.unacked > 0 {
-		for _, s := range q.sessions {
-			due = min(due, q.settleDeadline(s))
-		}
 	}
 	return due
 }

@@ -71,7 +71,7 @@ func ordering(seed uint64) []Op {
 func randomHistory(t testing.TB, seed, entries uint64, each func(q *Queue, entry []byte)) {
 	rnd, q := rand.New(rand.NewPCG(seed, 0)), new(Queue)
 	for index := uint64(1); index <= entries; index++ {
-		entry := EncodeEntry(int64(index), []Op{randomOp(rnd, q, index)})
+		entry := EncodeEntry(int64(index), append([]Op{randomOp(rnd, q, index)}, timeOuts(q)...))
 		if index == 1 {
 			entry = EncodeEntry(1, ordering(seed))
 		}

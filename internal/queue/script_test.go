@@ -47,12 +47,20 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) string {
 	for line := range strings.Lines(d.Input) {
 		ops = append(ops, s.parse(t, strings.Fields(line)))
 	}
-	entry := EncodeEntry(s.now, ops)
+	entry := EncodeEntry(s.now, append(ops, timeOuts(&s.queue)...))
 	s.log = append(s.log, entry)
 	if err := applyTwice(t, &s.queue, uint64(len(s.log)), entry); err != nil {
 		t.Fatal(err)
 	}
 	return s.show()
+}
+
+// timeOuts are what a leader would add to an entry if every gateway answered at once.
+func timeOuts(q *Queue) (ops []Op) {
+	for _, s := range q.sessions {
+		ops = append(ops, Op{Kind: TimeOut, Gateway: s.Gateway, Epoch: s.Epoch, First: s.lastDelivery})
+	}
+	return ops
 }
 
 // applyTwice applies an entry to q and to a copy made from q's snapshot, which
@@ -225,10 +233,12 @@ func (s *script) show() string {
 	for position, m := range q.Dead(0) {
 		fmt.Fprintf(&b, "\ndead %d: %s %v", position, s.name(m), m.Reason)
 	}
+	due := q.Deadline()
 	for _, session := range q.sessions {
 		s.showSession(&b, session)
+		due = min(due, q.SettleDeadline(session))
 	}
-	if due := q.Deadline(); due != Never {
+	if due != Never {
 		fmt.Fprint(&b, "\ndeadline: ", due)
 	}
 	if q.Sealed() {

@@ -65,6 +65,7 @@ type link struct {
 	// toldVersion is that of the last members told.
 	toldVersion uint64
 
+	overdue overdue
 	fate
 }
 
@@ -131,11 +132,12 @@ func (l *leader) request(gateway ident.Node, epoch queue.Epoch, req *protocol.Re
 		k.owed, k.toldVersion = true, 0
 	}
 	l.noteHearing(k, req)
+	l.postponeIfLate(k, req)
 	l.noteSeen(k, req)
 	k.vouched = max(k.vouched, req.Vouched)
 	l.accept(k, req, commands)
 	if k.accepted >= req.Vouched && req.Answer > k.answered && req.Answer <= k.probed {
-		k.answered, k.unseenBytes = req.Answer, 0
+		k.answered, k.unseenBytes, k.overdue.ahead = req.Answer, 0, req.First+req.Count-1
 	}
 	l.mark(k)
 }
@@ -224,6 +226,10 @@ func (l *leader) serve(k *link) {
 	if !k.retired {
 		s := l.session(k.gateway, k.epoch)
 		for l.sendUpdate(k, s) {
+		}
+		l.reviewTimeouts(k, s)
+		for more := k.owed; more; { // That may have added a probe.
+			more = l.sendUpdate(k, s)
 		}
 		if l.awaitsRoom(k) {
 			l.wakeBy(l.now() + roomPause)

@@ -14,8 +14,8 @@ import (
 
 const (
 	magic = "DROVRWAL"
-	// formatVersion is that of the files, and of what callers store in them. Versions below 6 were never published.
-	formatVersion = 6
+	// formatVersion is that of the files, and of what callers store in them. Versions below 7 were never published.
+	formatVersion = 7
 
 	segmentHeaderBytes = 28
 	batchHeaderBytes   = 32

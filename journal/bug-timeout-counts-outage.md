@@ -1,0 +1,31 @@
+# A consumer timeout counted an attempt, and could drop a message, when it was Drover that had been away.
+
+Status: fixed
+
+## How it showed
+
+Found by an independent tester of the core promises. A queue had a consumer timeout of 3 s and a delivery limit of 0. Its consumer's node was killed, and then a message was confirmed. It was dropped, although no client
+ever got it. So was one that had been delivered just before all nodes were killed. And a consumer that acked in time, while its queue had no majority, had its channel closed.
+
+## Cause
+
+Any entry that was made after the deadline timed the delivery out. That came before a dead gateway's fence, which counts no attempt, and before a living gateway's acks. It did not matter whether the delivery had ever arrived.
+
+## Fix
+
+Time alone no longer ends a delivery. At the deadline the leader probes the gateway, which sends its acks ahead of its answer. Only after those does the leader propose a `TimeOut`, and only for deliveries that the gateway has seen.
+A gateway that does not answer is fenced. For a delivery that reaches its gateway 2 s late or more, the leader proposes a `Postpone`, which starts its timeout again.
+
+To start all timeouts again after an outage would not have covered a gateway that dies just before a deadline, nor an ack that waits for company.
+
+A delay of under 2 s still counts towards the timeout. So does the time for which an ack waits behind publishes that its overloaded node cannot yet send.
+
+## Test
+
+`queuehost`: `TestATimeoutCountsNoAttemptAgainstAGatewayThatIsAway`, `TestAnAckThatWasInTimeIsNotTimedOut`, `TestADeliveryThatAnOutageHeldUpGetsItsWholeTimeout`,
+`TestATimeoutIsNotPutOffByLaterDeliveriesOrByANewLeader`, `TestATimeoutThatAPolicyBringsInNeedsNoOtherTraffic`.
+
+## Cost
+
+A timeout comes a round trip later, and up to 250 ms later just after another. What a dead node held comes back at its fence, after 5 s, even if the timeout is shorter.
+A queue with a timeout probes a quiet gateway once a second while it delivers to it. A queue's log has two new kinds of op, so the shared log and the peers' handshake have new format numbers.

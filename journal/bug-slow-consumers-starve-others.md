@@ -14,15 +14,15 @@ The kernel used to take such a consumer's whole prefetch. Since that fix it wait
 ## Fix
 
 While that account is three quarters spent, deliveries that have waited a second and find the window shut are flagged and handed to the kernel. A flag is always safe.
-That is done only for a consumer whose prefetch comes to at most 4 MiB, which a socket can take. With any other, more deliveries would take their place, and all would be flagged for nothing.
+At first that was done only for a consumer whose prefetch came to at most 4 MiB, which [left the same bug for the others](bug-large-prefetch-starves-others.md).
 
-The same check then got its 20,000 messages in 0.3 s, none flagged. This fix has not been attacked.
+The same check then got its 20,000 messages in 0.3 s, none flagged.
 
 ## Test
 
-`gateway`: `TestASlowClientsDeliveriesAreFlaggedAndWrittenWhenOthersNeedTheirMemory`. `queuehost`: `TestOnlyConsumersWhosePrefetchFitsASocketCrowdOthers`.
+`gateway`: `TestASlowClientsDeliveriesAreFlaggedAndWrittenWhenOthersNeedTheirMemory`. `queuehost`: `TestConsumersCrowdOthersNearTheLimitWhateverTheirPrefetch`.
 
 ## Cost
 
 On such a node, slow consumers see flags on first deliveries: 1,170 of 3,900 in that check.
-Slow consumers with no prefetch, or with auto-ack, could always spend the account. They now do so once their backlogs exceed their TCP windows, and no longer only once they exceed the kernel's 4 MiB each.
+Slow consumers with no prefetch, or with auto-ack, could always spend the account. They do so once their backlogs exceed the kernel's 4 MiB each.

@@ -176,7 +176,7 @@ func TestALengthLimitIsExactWhileTheHeadIsOnDisk(t *testing.T) {
 	}
 }
 
-func TestOnlyConsumersWhosePrefetchFitsASocketCrowdOthers(t *testing.T) {
+func TestConsumersCrowdOthersNearTheLimitWhateverTheirPrefetch(t *testing.T) {
 	w, p := newWorld(t, 1, queue.Settings{}), new(publisher)
 	gateway := w.nodes[4]
 	gateway.client = session.NewClient(gateway.loop, gateway.mesh, gateway, session.Limits{ReceivingBytes: 1 << 20})
@@ -198,7 +198,7 @@ func TestOnlyConsumersWhosePrefetchFitsASocketCrowdOthers(t *testing.T) {
 	deliver(30)
 	expect("with room to spare", false, false, false)
 	deliver(60)
-	expect("near the limit", true, false, false)
+	expect("near the limit", true, true, true)
 	for _, d := range unlimited.got {
 		d.Passed()
 	}

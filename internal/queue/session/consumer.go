@@ -92,8 +92,6 @@ type Consumer struct {
 	returnedThrough atomic.Uint64
 	// chargedBytes is its part of what the session holds for deliveries.
 	chargedBytes int64
-	// fitsSocket says that a socket would take its whole prefetch, in messages like the last.
-	fitsSocket atomic.Bool
 	// heldAcks counts its share of the session's settlements, if heldIn is
 	// still the session's settleCommands.
 	heldAcks int

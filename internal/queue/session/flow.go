@@ -32,8 +32,6 @@ const (
 	// receives in batches.
 	sendingGrantBytes   = 64 << 10
 	receivingGrantBytes = 1 << 20
-	// socketBytes is how much Linux takes for a client that does not read, by default.
-	socketBytes = 4 << 20
 )
 
 // Limits bound what all of a client's sessions hold together. Zero means a default.
@@ -164,8 +162,6 @@ func (c *Consumer) charge(n int64) {
 	c.chargedBytes += n
 	c.session.receiving.Force(n)
 	c.session.client.noteCrowding()
-	prefetch := int64(c.options.Prefetch)
-	c.fitsSocket.Store(prefetch > 0 && prefetch <= socketBytes/n)
 }
 
 func (c *Consumer) refund(n int64) {
@@ -182,6 +178,6 @@ func (c *Client) noteCrowding() {
 	}
 }
 
-// CrowdsOthers implements LeaseHolder. To write the deliveries of a consumer whose prefetch
-// does not fit its socket would free nothing, since others would take their place.
-func (c *Consumer) CrowdsOthers() bool { return c.session.client.crowded.Load() && c.fitsSocket.Load() }
+// CrowdsOthers implements LeaseHolder. It holds whatever the consumer's prefetch, which does not say how much
+// its queue has left for it: a socket may well take all of that.
+func (c *Consumer) CrowdsOthers() bool { return c.session.client.crowded.Load() }

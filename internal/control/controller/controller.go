@@ -38,8 +38,8 @@ type Options struct {
 	Neighbours int
 	// CatalogBytesMax is as in meta.Entry.
 	CatalogBytesMax int64
-	// RefusalToGrow, if set, says why a cluster of one node must not take another, or returns "".
-	RefusalToGrow func() string
+	// RefusalToGrow, if set, says why a cluster of one node must not take another, at the given address, or returns "".
+	RefusalToGrow func(joiner string) string
 	Log           *slog.Logger
 }
 

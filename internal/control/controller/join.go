@@ -28,7 +28,7 @@ func (r *roster) onSubscribe(from ident.Node, msg *protocol.ToController, admit 
 		r.c.send(from, protocol.ToFeed{Refusal: otherHistory})
 		return
 	}
-	if refusal := r.refusalToGrow(from); refusal != "" {
+	if refusal := r.refusalToGrow(claim); refusal != "" {
 		r.c.send(from, protocol.ToFeed{Refusal: refusal})
 		return
 	}
@@ -55,11 +55,11 @@ func (r *roster) onSubscribe(from ident.Node, msg *protocol.ToController, admit 
 }
 
 // refusalToGrow says why a new node cannot join, if it cannot.
-func (r *roster) refusalToGrow(id ident.Node) string {
-	if r.nodes[id] != nil || len(r.nodes) > 1 || r.c.opts.RefusalToGrow == nil {
+func (r *roster) refusalToGrow(claim meta.Node) string {
+	if r.nodes[claim.ID] != nil || len(r.nodes) > 1 || r.c.opts.RefusalToGrow == nil {
 		return ""
 	}
-	refusal := r.c.opts.RefusalToGrow()
+	refusal := r.c.opts.RefusalToGrow(claim.Addr)
 	if refusal != "" && !r.refusedToGrow {
 		r.refusedToGrow = true
 		r.log.Warn("refusing to let another node join", "reason", refusal)

@@ -21,7 +21,7 @@ const (
 	pledgeLasts = 4 * time.Second
 	// supportersKey holds the disks whose pledges let this node found its cluster.
 	supportersKey = "registrar/supporters"
-	// probesMax is more addresses than one node has. Some operators list every node as a seed.
+	// probesMax bounds the questions of a start. Some operators list every node as a seed.
 	probesMax = 4
 )
 
@@ -50,6 +50,8 @@ type Founding struct {
 	metCluster bool
 	// aliases are the seeds that have turned out to be this node.
 	aliases []string
+	// metOther says that some seed has answered a probe as another node.
+	metOther bool
 }
 
 // canvass asks the node at Seed for a pledge, and comes back as the answer.
@@ -99,11 +101,24 @@ func (f *Founding) await(deadline time.Duration, done func(error)) {
 	}
 }
 
-// NamesOthers reports whether some seed may be another node. It asks, so that a later call can tell this node's other addresses.
-func (f *Founding) NamesOthers() bool {
+// Probe asks the first seeds who is there, so that NamesOthers need not refuse a node while it finds out.
+func (f *Founding) Probe() {
 	others := f.others()
 	f.ask(others[:min(len(others), probesMax)], canvass{Probe: true})
-	return len(others) > 0
+}
+
+// NamesOthers reports whether some seed is known to be another node: it has answered as one, now or at the founding, or is the
+// address of a node that asks to join. Silence shows nothing, since a name of this node's may fail to resolve for a while.
+// If none is known it asks them all, for a later call.
+func (f *Founding) NamesOthers(joiner string) bool {
+	var supporters map[string]ident.Node
+	_ = meta.Decode(f.store.Get(supportersKey), &supporters) // Without them, a seed must answer again.
+	others := f.others()
+	if f.metOther || slices.ContainsFunc(others, func(seed string) bool { return seed == joiner || supporters[seed] != 0 }) {
+		return true
+	}
+	f.ask(others, canvass{Probe: true})
+	return false
 }
 
 func (f *Founding) others() []string {
@@ -141,7 +156,11 @@ func (f *Founding) receive(from ident.Node, data []byte) {
 		if !slices.Contains(f.aliases, c.Seed) {
 			f.aliases = append(f.aliases, c.Seed)
 		}
+	case c.Probe && c.Answered:
+		f.metOther = true
 	case c.Probe:
+		c.Answered = true
+		f.mesh.Send(from, peer.Founding, meta.Encode(c))
 	case !c.Answered:
 		if c.Answered, c.InCluster = true, f.known(); !c.InCluster {
 			c.PledgedTo = f.pledge(from)

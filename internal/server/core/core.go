@@ -273,7 +273,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 		Name: cfg.Name, Seeds: cfg.Seeds, OnSeed: c.reconsiderMetadata, Anchor: cfg.Anchor, Receipt: c.run.Receipt(), Health: c.Health, Log: cfg.Log,
 	})
 	c.Feed.Start(inventory{c.Steward, c})
-	c.refusalToGrow() // It finds out which seeds are this node, before any other asks to join.
+	c.founding.Probe()
 	c.reviewStorage()
 	loop.Every(l, storagePeriod, c.reviewStorage)
 	loop.Every(l, time.Second, c.measureClients)
@@ -335,12 +335,12 @@ func (c *Core) metadataHolders() []ident.Node {
 
 // refusalToGrow says why a cluster of this one node must not take a second, if it must not. Were the machine later
 // replaced, or put back to now, only --join could tell it that it is not alone. An anchor goes with its machine.
-func (c *Core) refusalToGrow() string {
-	if c.founding.NamesOthers() {
+func (c *Core) refusalToGrow(joiner string) string {
+	if c.founding.NamesOthers(joiner) {
 		return ""
 	}
-	return fmt.Sprintf("the cluster's only node, %s, has no other node in its --join, so on a new or an old disk it could begin a second cluster: "+
-		"restart it with a --join that names other nodes too, and keep them there", c.config.Name)
+	return fmt.Sprintf("the cluster's only node, %s, has no other node in its --join that has answered, so on a new or an old disk it could begin a second cluster: "+
+		"restart it with a --join that names other nodes too, start one of those, and keep them there", c.config.Name)
 }
 
 func (c *Core) reconsiderMetadata() {

@@ -71,6 +71,24 @@ func TestInitFoundsNothingOnTheReplacementOfAFounderThatNamesOnlyItself(t *testi
 	}
 }
 
+// The founder's only other seed is a name of its own that does not resolve for now. The same line must found a cluster once it does.
+func TestASeedThatIsSilentDoesNotLetAClusterOfOneGrow(t *testing.T) {
+	r := newWorld(t, 1)
+	founder := r.add(joining("n0"))
+	_, err := r.tryInit(founder)
+	r.must(err)
+	r.converge(founder)
+	r.stop(founder)
+	founder.flags = func(c *Config) { c.Seeds, c.TrustDisk = []string{"n2"}, true }
+	r.start(founder)
+	second := r.add(joining("n0"))
+	if r.RunFor(time.Minute); second.Joined() {
+		t.Fatal("the cluster has grown, though no seed is known to be another node")
+	}
+	r.add(joining("n1")) // This one turns out to be another, and does not ask the founder.
+	r.await("the second node joins", second.Joined)
+}
+
 func TestInitAtSeveralNodesAtOnceFoundsOneCluster(t *testing.T) {
 	for _, seeds := range [][]string{{"n0", "n1", "n2"}, {"n0"}} {
 		for seed := range uint64(12) {

@@ -365,7 +365,7 @@ func (tr *tracker) recordChanged(change meta.QueueChange) (replan bool) {
 	q := change.New
 	t := tr.tracks.Get(q.Group)
 	if t == nil {
-		t = tr.addTrack(view{record: q, counted: true})
+		t = tr.addTrack(view{record: q, counted: len(q.InitialMembers) > 0}) // One that is taken back has none, and is not empty.
 		// Its initial members were chosen a moment ago, and may have been overtaken by events.
 		replan = t.stranded || t.degraded || len(q.Desired) < min(q.Copies, tr.roster.expected)
 	} else {

@@ -33,6 +33,7 @@ type Testimony struct {
 	HighestTerm      uint64 // only about the metadata: see Steward.highestTerm
 	Messages         int
 	AppliedMillis    int64
+	Unapplied        uint64        // the entries that Messages and AppliedMillis leave out
 	At               time.Duration // by the node's own clock
 	Failure          string        // of an order
 }
@@ -88,7 +89,7 @@ func (s *Steward) testify(id ident.Group) *Testimony {
 		Replica: g.ID(), Leading: g.Leading(), Config: g.Config(),
 		Term: g.Term(), LastIndex: g.LastIndex(), History: w.history, At: s.loop.Now(),
 		Leader: g.Leader(), Halted: g.Status().Stopped(), Diverged: g.Diverged(), Awaited: g.Awaited(), Filling: g.Filling(), LastTerm: g.LastTerm(), AppliedMillis: s.queues.AppliedMillis(id),
-		Refusers: g.Refusers(),
+		Refusers: g.Refusers(), Unapplied: g.LastIndex() - min(g.Applied(), g.LastIndex()),
 	}
 	stats, _ := s.queues.Stats(id)
 	t.Messages = stats.Ready + stats.Unacked

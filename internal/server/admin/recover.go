@@ -39,6 +39,8 @@ type Recovery struct {
 	// Messages are in that copy, which knows itself to be complete up to AsOf.
 	Messages int       `json:"messages"`
 	AsOf     time.Time `json:"as_of,omitzero"`
+	// UnappliedEntries follow in its log. A recovery keeps them, and each may add or remove many messages.
+	UnappliedEntries uint64 `json:"unapplied_entries"`
 	// Missing are the nodes whose copies are given up.
 	Missing []string `json:"missing"`
 	// Refusal says why it cannot be done.

@@ -137,6 +137,7 @@ func printRecoveries(w io.Writer, queues []admin.Recovery) {
 		return cmp.Or(cmp.Compare(b.Refusal, a.Refusal), cmp.Compare(min(len(a.Survivor), 1), min(len(b.Survivor), 1)))
 	})
 	t := newTable(w, "QUEUE", "SURVIVOR", "MESSAGES", "COMPLETE UP TO", "GIVEN UP", "RESULT")
+	uncertain := false
 	for _, q := range queues[:min(len(queues), shownMax)] {
 		name, asOf, result := admin.QueueName{VHost: q.VHost, Name: q.Name}, "", "can be recovered"
 		if !q.AsOf.IsZero() {
@@ -153,10 +154,17 @@ func printRecoveries(w io.Writer, queues []admin.Recovery) {
 		case q.Survivor == "":
 			result = "no copy is left: every message would be lost"
 		}
-		t.row(name, q.Survivor, q.Messages, asOf, q.Missing, result)
+		var messages any = q.Messages
+		if q.UnappliedEntries > 0 {
+			messages, uncertain = fmt.Sprintf("? (%s, then %s)", number(q.Messages), count(int(q.UnappliedEntries), "entry", "entries")), true
+		}
+		t.row(name, q.Survivor, messages, asOf, q.Missing, result)
 	}
 	if t.end(); len(queues) > shownMax {
 		fmt.Fprintf(w, "and %s more: --json lists all.\n", number(len(queues)-shownMax))
+	}
+	if uncertain {
+		fmt.Fprintln(w, "A copy with a ? has later entries that it does not know to be committed. The recovery keeps them too, and each may add or remove many messages.")
 	}
 }
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"github.com/drover-mq/drover/internal/server/admin"
@@ -39,4 +40,12 @@ func TestRecoveringTheMetadataNeedsNoLogin(t *testing.T) {
 	sh.run("recover --metadata").expect(exitUsage, "--at")
 	sh.run(line).expect(exitRefused, "n2, n3 do not answer", "are undone", "--accept-loss")
 	sh.run(line+" --accept-loss").expect(0, "Recovered the metadata from n1")
+}
+
+func TestACountThatLeavesOutEntriesIsNotShownAsCertain(t *testing.T) {
+	var out strings.Builder
+	printRecoveries(&out, []admin.Recovery{{VHost: "/", Name: "q", Survivor: "n1", UnappliedEntries: 3}})
+	if got := out.String(); !strings.Contains(got, "? (0, then 3 entries)") || !strings.Contains(got, "The recovery keeps them") {
+		t.Error(got)
+	}
 }

@@ -174,6 +174,40 @@ func TestADeclarationAfterARecoveryFindsTheForgottenQueue(t *testing.T) {
 	})
 }
 
+func TestAQueueThatIsTakenBackWithoutALeaderIsNotSaidToBeEmpty(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		q, _, survivor := r.forgetQueue(func(q *meta.Queue, _ *machine) {
+			copies, _ := r.holders(q.Group)
+			r.crash(copies[1:]...)
+		})
+		r.RunFor(10 * time.Second)
+		list := call(r, survivor, func(done func(*meta.QueueList, error)) { survivor.Feed.Queues(meta.QueueQuery{}, done) })
+		if got := list.Queues[slices.IndexFunc(list.Queues, func(s meta.QueueStatus) bool { return s.Record.Group == q.Group })]; !got.Uncounted {
+			r.Errorf("it has a message, and is said to have %d", got.Stats.Ready)
+		}
+	})
+}
+
+// The survivor's majority dies before it has heard that the last message is committed.
+func TestAnAssessmentSaysThatItsCountLeavesOutEntries(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		voters, _ := r.keepQueuesOff()
+		via := voters[0]
+		q := r.declare(via, "q")
+		r.client(via, q).publish("a")
+		copies, _ := r.holders(q.Group)
+		leader := copies[slices.IndexFunc(copies, func(n *machine) bool { return n.Raft.Replica(q.Group).Leading() })]
+		r.crash(leader, except(copies, leader)[0])
+		r.RunFor(10 * time.Second)
+		p := r.assess(via, q.Group, r.nodes)
+		if p.Survivor.Messages == 0 && p.Survivor.Unapplied == 0 {
+			r.Error("the survivor is said to be empty")
+		}
+		r.recover(via, p)
+		r.expectMessages(via, "q", "a*")
+	})
+}
+
 func TestAGatewayDoesNotKeepANameForAForgottenQueue(t *testing.T) {
 	eachSeed(t, 9, func(r *rig) {
 		var away []*machine

@@ -1,0 +1,23 @@
+# A queue that the metadata had taken back was said to be empty while it had no leader.
+
+Status: fixed
+
+## How it showed
+
+Found by an independent tester of recovery. After `drover recover --metadata`, five forgotten queues each had one copy with 50 messages. A passive declare, the HTTP API and `drover explain` all said 0.
+
+## Cause
+
+The controller took every new record for a fresh declaration, whose count is known to be 0.
+
+## Fix
+
+A record that is taken back has [no known count](bug-unknown-count-shown-as-zero.md) until its leader reports.
+
+## Test
+
+`TestAQueueThatIsTakenBackWithoutALeaderIsNotSaidToBeEmpty`, in `internal/server/core`.
+
+## Cost
+
+None.

@@ -1,0 +1,24 @@
+# `drover recover` said that the best copy held 0 messages, when it held 100.
+
+Status: fixed
+
+## How it showed
+
+Found by an independent tester of the operator's tools. The majority was lost just after the last confirms, and the count was wrong for 7 queues of 9. The recovery kept every message, but an operator might have deleted such a queue instead.
+
+## Cause
+
+The count and the time were those of the entries that the survivor had applied. A follower also has entries that it does not know to be committed, and the recovery keeps those.
+
+## Fix
+
+The command shows such a count as `?`, with the messages that are applied and the number of later entries. Its JSON has `unapplied_entries`. Only applying those would give the true count, and that cannot be undone.
+The time stays the one up to which the copy is sure to be complete, which errs on the safe side.
+
+## Test
+
+`TestAnAssessmentSaysThatItsCountLeavesOutEntries`, in `internal/server/core`, and `TestACountThatLeavesOutEntriesIsNotShownAsCertain`, in `internal/server/cli`.
+
+## Cost
+
+None.

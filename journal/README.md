@@ -198,6 +198,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [migrate-wears-out-a-message](bug-migrate-wears-out-a-message.md) | `drover migrate` made the source drop a message that it could not read, and exited with 0 |
 | [monitoring-reads-permissions](bug-monitoring-reads-permissions.md) | A user with the tag `monitoring` could read users and permissions in the audit |
 | [move-back-escapes-topic-permission](bug-move-back-escapes-topic-permission.md) | Moving a forged dead letter back escaped a topic permission |
+| [move-back-evicts-messages](bug-move-back-evicts-messages.md) | `drover move-back` into a full queue pushed its live messages out |
 | [move-begun-again-and-again](bug-move-begun-again-and-again.md) | On nearly full disks a drain never ended, while one queue's move was called off and begun again every few seconds |
 | [move-drops-a-needed-copy](bug-move-drops-a-needed-copy.md) | A move dropped a live copy just after another copy had died, so that a second failure stopped the queue |
 | [namesake-ends-a-wait](bug-namesake-ends-a-wait.md) | A spare machine, or an unmounted volume, ended the wait for an intact disk, and confirmed messages were lost |

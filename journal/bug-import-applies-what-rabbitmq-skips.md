@@ -6,6 +6,7 @@ Status: fixed
 
 Found by an independent tester of clients and migration. A quorum queue in RabbitMQ 3.10.8 held 100 messages, and matched a policy with `ha-mode` and `max-length` 10.
 The mover reported success, and 90 messages were gone. Three other pairs of keys lost 90 or 100. Now all arrive, and the policies are listed as left out.
+The tester then found a second trigger. Of two policies with the same priority RabbitMQ applies either, and Drover the first by name. Four queues of eight lost 90 of 100.
 
 ## Cause
 
@@ -17,12 +18,13 @@ The check for [misplaced policies](bug-import-misplaces-policies.md) worked out 
 For a file that RabbitMQ wrote, that check uses RabbitMQ's rule ([rabbit/applicable.go](../internal/server/admin/rabbit/applicable.go)). So the import leaves such a policy out, and the mover fails the queue if the target has it anyway.
 That also holds for a policy that drops nothing itself, but would displace one with a dead-letter exchange or an overflow.
 The mover also fails a queue that has a TTL or a limit among its arguments, if the target lacks the policy that gives it one of those two.
+A tie counts in the same way, if the choice could cost messages. That also holds when RabbitMQ is the target.
 
 The keys are those that RabbitMQ 3.10.8 reports, and those in the sources of some later releases. `message-ttl` is added for quorum queues before 3.10, which had no TTL. Only 3.10.8 was run.
 
 ## Test
 
-`rabbit`: `TestAPolicyThatRabbitMQDoesNotApplyToAQueueDropsNoneOfItsMessages` and `TestTheMoverFailsAQueueWithALimitWhoseDeadLetterPolicyWasLeftOut`.
+`rabbit`: `TestAPolicyThatRabbitMQDoesNotApplyToAQueueDropsNoneOfItsMessages`, `TestAPolicyThatTiesWithAnotherInRabbitMQDropsNoMessages` and `TestTheMoverFailsAQueueWithALimitWhoseDeadLetterPolicyWasLeftOut`.
 
 ## Cost
 

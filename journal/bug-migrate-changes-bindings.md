@@ -6,6 +6,7 @@ Status: fixed
 
 Found by an independent tester of clients and migration. A binding that asked only that a header exist matched nothing after the move, and nor did one with bytes that are not UTF-8, or with a decimal.
 A binding with a 32-bit integer went on routing after its client had unbound it. The mover exited with 0.
+An independent tester of the operator's tools found that Drover's own export changed such bytes and decimals too.
 
 ## Cause
 
@@ -14,13 +15,13 @@ RabbitMQ's export writes the first three as `undefined`, as a sentence and as an
 ## Fix
 
 An import of RabbitMQ's file restores the first two ([rabbit/mangled.go](../internal/server/admin/rabbit/mangled.go)). A decimal cannot be told from a floating-point number, so such a binding is listed, and the exit code is 3.
-The identity of a binding ignores the width of numbers, as routing does.
+The identity of a binding ignores the width of numbers, as routing does. Drover's export writes those bytes as RabbitMQ's does, and a decimal in words, and its import restores both.
 
 ## Test
 
-`rabbit`: `TestABindingFromRabbitMQHasTheArgumentsThatItsClientGaveIt`. `meta`: `TestABindingIsTheSameWhateverTheWidthOfItsNumbers`.
+`rabbit`: `TestABindingFromRabbitMQHasTheArgumentsThatItsClientGaveIt` and `TestABindingComesThroughDroversOwnExportUnchanged`. `meta`: `TestABindingIsTheSameWhateverTheWidthOfItsNumbers`.
 
 ## Cost
 
 A binding whose value really is the text `undefined` now matches any value of that header. One with a true floating-point number is listed needlessly.
-Two bindings that differ only in the width of a number are one, so one unbind removes both.
+Two bindings that differ only in the width of a number are one, so one unbind removes both. On the way back, RabbitMQ still takes such bytes and decimals as text, and nothing lists that.

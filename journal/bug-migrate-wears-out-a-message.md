@@ -23,3 +23,11 @@ A queue fails after three lost probes too, and keeps its messages.
 ## Cost
 
 Each run still costs such a message about four attempts, and it must be consumed at the source before its queue can move. A source that breaks three probes in a row for another reason fails that queue for the run.
+
+## Attack
+
+An independent tester put such a message first of 1,000, in a quorum queue of RabbitMQ 3.10.8 with a delivery limit of 6. It was lost in six runs of six, and the mover exited with 0.
+RabbitMQ delivered other messages ahead of it each time, and that counted as progress.
+
+The mover now also counts every lost consumer and probe of a queue, whatever they moved. It fails the queue at half of its delivery limit, or at eight (`TestLostConsumersUseAtMostHalfOfAMessagesDeliveryAttempts`).
+So a queue with a low limit can fail after one or two real faults, and must then be run again.

@@ -285,7 +285,7 @@ func (v Verb) AddsMessage() bool { return v == Publish || v == Forward }
 // Terms are what a message asks of a queue. One whose Order has no use for a priority or a delay ignores it.
 type Terms struct {
 	TTLMillis       Limit
-	DelayMillis     int64 // or WasDelayed
+	DelayMillis     int64 // or WasDelayed, or MovedBack
 	MessagePriority Priority
 }
 

@@ -290,6 +290,26 @@ func TestALetterThatIsMovedBackDiesAgainAndArrives(t *testing.T) {
 	}
 }
 
+func TestALetterIsNotMovedBackIntoAFullQueueWhateverItsOverflow(t *testing.T) {
+	for _, overflow := range []string{"drop-head", "reject-publish-dlx"} {
+		r := newRig(t)
+		a := r.connect(1)
+		a.durable("dead", nil)
+		a.durable("q", amqp.Table{"x-queue-type": "classic", "x-max-length": 1, "x-overflow": overflow, "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "dead"})
+		a.send("", "q", "first")
+		a.send("", "q", "second")
+		r.world.RunFor(time.Second)
+		letter := a.mustGet("dead", false)
+		for _, hasRoom := range []bool{false, true} {
+			moved, err := call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) })
+			if r.world.RunFor(time.Second); moved != hasRoom || err != nil || r.ready("dead") != 0 {
+				t.Fatalf("%s: moved is %v, %v, and %d more have died", overflow, moved, err, r.ready("dead"))
+			}
+			a.mustGet("q", true)
+		}
+	}
+}
+
 // The simulated loop takes no time, so this sees only the rests between letters.
 func TestLettersWithManyHeadersAreReaddressedAFewAtATime(t *testing.T) {
 	r := newRig(t)

@@ -6,6 +6,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
@@ -61,7 +62,11 @@ func (ch *Channel) MoveBack(d *Delivery, done func(moved bool, err *amqp.Error))
 				done(false, nil)
 				return
 			}
-			ch.b.handle(q).Publish(m, len(m.Body()), ch.b.sendable(termsOf(m.Header())), confirmFunc(func(err error) {
+			terms := termsOf(m.Header())
+			if !q.Delays() {
+				terms.DelayMillis = queue.MovedBack
+			}
+			ch.b.handle(q).Publish(m, len(m.Body()), ch.b.sendable(terms), confirmFunc(func(err error) {
 				switch err {
 				case nil:
 					ch.Settle(d.Tag, false, Ack)

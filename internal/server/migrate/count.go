@@ -21,7 +21,7 @@ const probeWait = 5 * time.Millisecond
 var (
 	errUncounted = errors.New("the source does not say how many messages the queue has")
 	// errUnreadable ends the probes of a queue, since each may cost its first message a delivery attempt.
-	errUnreadable = errors.New("the mover loses its channel whenever it consumes, perhaps at a header that it cannot read")
+	errUnreadable = errors.New("the mover loses its channel too often when it consumes, perhaps at a header that it cannot read")
 )
 
 func mayBeMadeUp(state amqp091.Queue) bool { return state.Messages == 0 && state.Consumers == 0 }
@@ -43,7 +43,7 @@ func (w *worker) count(ctx context.Context, q *queue) (state amqp091.Queue, err 
 		}
 		empty, err := w.probe(ctx, q, in)
 		if err != nil {
-			if lostProbes++; lostProbes == fruitlessMax {
+			if lostProbes++; q.noteLoss() || lostProbes == fruitlessMax {
 				return fmt.Errorf("%w: %w", errUnreadable, err)
 			}
 			return err

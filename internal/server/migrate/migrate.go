@@ -81,6 +81,8 @@ type queue struct {
 	window int
 	// dropsReturns says that its delivery limit is zero.
 	dropsReturns bool
+	// losses counts its consumers and probes that were lost since it was last moved to the end. It fails at lossesMax.
+	losses, lossesMax int
 	// lostSource says that its last consumer was lost, and that no probe has seen that consumer gone.
 	lostSource bool
 }

@@ -28,3 +28,19 @@ func TestAFrameThatTheTargetRefusesIsNotSentAgain(t *testing.T) {
 		t.Error("a broken connection is not tried again")
 	}
 }
+
+func TestLostConsumersUseAtMostHalfOfAMessagesDeliveryAttempts(t *testing.T) {
+	for limit, want := range map[any]int{nil: 8, -1.0: 8, 100.0: 8, 6.0: 3, 1.0: 1} {
+		j := &Job{listed: []listed{{Name: "q", Arguments: map[string]any{"x-delivery-limit": limit}}}}
+		if err := j.listQueues(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		losses := 1
+		for !j.queues[0].noteLoss() {
+			losses++
+		}
+		if losses != want {
+			t.Errorf("under a limit of %v the queue fails at loss %d, not %d", limit, losses, want)
+		}
+	}
+}

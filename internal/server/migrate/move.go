@@ -24,6 +24,8 @@ const (
 	// fruitlessMax bounds the consumers in a row that are lost before they move anything.
 	// Each costs a delivery attempt, and RabbitMQ 4 drops a message after 20.
 	fruitlessMax = 3
+	// lossesMax bounds them whatever they move, since RabbitMQ delivers other messages ahead of one that has come back.
+	lossesMax = 8
 )
 
 var errSourceLost = errors.New("the source has stopped delivering")
@@ -65,10 +67,23 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 		if fruitless++; q.Moved > before {
 			fruitless = 0
 		}
-		if q.lostSource = errors.Is(err, errSourceLost); !q.lostSource || fruitless == fruitlessMax || !sleep(ctx, retryEvery) {
+		if q.lostSource = errors.Is(err, errSourceLost); !q.lostSource {
+			q.losses = 0
+			return err
+		}
+		if q.noteLoss() {
+			return fmt.Errorf("%w: %w", errUnreadable, err)
+		}
+		if fruitless == fruitlessMax || !sleep(ctx, retryEvery) {
 			return err
 		}
 	}
+}
+
+// noteLoss counts a consumer that was lost with whatever it held, and reports whether another would risk too much.
+func (q *queue) noteLoss() (isLast bool) {
+	q.losses++
+	return q.losses >= q.lossesMax
 }
 
 // receiver is the consumer of one queue at the source. Its channel has no other,

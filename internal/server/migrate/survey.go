@@ -193,6 +193,17 @@ func (l listed) values(setting string) []any {
 
 func (l listed) has(setting string) bool { return len(l.values(setting)) > 0 }
 
+// lossesMax leaves a message half of its delivery attempts.
+func (l listed) lossesMax() int {
+	most := lossesMax
+	for _, v := range l.values("delivery-limit") {
+		if limit, _ := v.(float64); limit >= 0 && limit < 2*lossesMax {
+			most = min(most, max(int(limit)/2, 1))
+		}
+	}
+	return most
+}
+
 func (j *Job) listQueues(context.Context) error {
 	// An exclusive queue ends with its connection, and no other may even count it.
 	all := slices.DeleteFunc(j.listed, func(l listed) bool { return l.Exclusive })
@@ -204,6 +215,7 @@ func (j *Job) listQueues(context.Context) error {
 	}
 	for _, l := range all {
 		q := &queue{Account: Account{VHost: l.VHost, Name: l.Name, Left: l.Messages, Skipped: j.reasonToSkip(l)}, window: j.Window}
+		q.lossesMax = l.lossesMax()
 		q.dropsReturns = slices.Contains(l.values("delivery-limit"), any(0.0))
 		if q.Skipped == "" && namesakes[[2]string{l.VHost, l.Name}] > 1 { // One would be counted twice, and the other never.
 			q.Error = "the source lists several queues under this name, so some name is not UTF-8"

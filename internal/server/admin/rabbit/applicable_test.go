@@ -1,6 +1,7 @@
 package rabbit
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -49,5 +50,22 @@ func TestTheMoverFailsAQueueWithALimitWhoseDeadLetterPolicyWasLeftOut(t *testing
 	}
 	if reasons := Endangered(source, source); len(reasons) > 0 {
 		t.Errorf("with it, the mover fails %q", reasons)
+	}
+}
+
+func TestAPolicyThatTiesWithAnotherInRabbitMQDropsNoMessages(t *testing.T) {
+	const rabbitMQ, drover = `'rabbit_version': '3.10.8'`, `'product_name': 'Drover'`
+	file := func(origin string, priority int) map[string]json.RawMessage {
+		return sectionsOf(t, fmt.Sprintf(`%s, 'queues': [{'name': 'q', 'durable': true, 'type': 'classic'}], 'policies': [{'name': 'cap', 'pattern': '', 'priority': %d, 'definition': {'max-length': 1}}, {'name': 'keep', 'pattern': '', 'definition': {'max-length': 999}}]`, origin, priority))
+	}
+	for _, scene := range []struct {
+		from, to                  string
+		priority, leftOut, failed int
+	}{{rabbitMQ, drover, 0, 2, 1}, {drover, rabbitMQ, 0, 0, 1}, {rabbitMQ, drover, 1, 0, 0}, {drover, drover, 0, 0, 0}} {
+		source := file(scene.from, scene.priority)
+		skipped, err := Rehearse(sectionsOf(t, ""), source, version.Supported.Newest)
+		if reasons := Endangered(source, file(scene.to, scene.priority)); err != nil || len(skipped) != scene.leftOut || len(reasons) != scene.failed {
+			t.Errorf("%+v: an import skips %q, %v, and the mover fails %q", scene, skipped, err, reasons)
+		}
 	}
 }

@@ -51,7 +51,7 @@ func (a *API) export(r *http.Request) (any, error) {
 		"queues":     each(queues, newDeclaredQueue),
 		"bindings": each(bindings, func(b meta.Binding) Binding {
 			doc := newBinding(b)
-			doc.PropertiesKey = ""
+			doc.PropertiesKey, doc.Arguments = "", spelledOut(b.Args)
 			return doc
 		}),
 	}
@@ -298,7 +298,7 @@ func (in *importer) definitions() (d meta.Definitions) {
 			return err
 		}
 		record, err := b.record()
-		in.unmangle(record)
+		in.unmangle(&record)
 		return keep(&d.Bindings, record, err)
 	})
 	section(in, "parameters", func(p parameter) error {

@@ -1,6 +1,7 @@
 package rabbit
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -27,5 +28,14 @@ func TestABindingFromRabbitMQHasTheArgumentsThatItsClientGaveIt(t *testing.T) {
 		if args := in.definitions().Bindings[0].Args; !args.Equal(amqp.Table{"k": scene.want}) || len(in.Skipped) != scene.listed {
 			t.Errorf("%s became %#v, and listed are %q", scene.exported, args, in.Skipped)
 		}
+	}
+}
+
+func TestABindingComesThroughDroversOwnExportUnchanged(t *testing.T) {
+	args := amqp.Table{"bytes": []byte{0xff, 1}, "list": []any{amqp.Decimal{Scale: 2, Value: 150}}, "void": nil, "float": 0.5, "text": "undefined"}
+	bindings, err := json.Marshal([]Binding{{VHost: "/", Source: "amq.headers", Destination: "q", DestinationType: "queue", Arguments: spelledOut(args)}})
+	in := importer{sections: map[string]json.RawMessage{"bindings": bindings}, Imported: Imported{Read: map[string]int{}}}
+	if got := in.definitions().Bindings[0].Args; err != nil || !got.Equal(args) || len(in.Skipped) > 0 {
+		t.Errorf("they became %#v, %v, and listed are %q", got, err, in.Skipped)
 	}
 }

@@ -40,8 +40,9 @@ func (in *importer) mayMisplace(policies []meta.Policy) bool {
 	isDoubtful := func(p meta.Policy) bool {
 		return p.ApplyTo == "classic_queues" || p.ApplyTo == "quorum_queues" || isRefused(p) || in.origin.applyTo(p) != p.ApplyTo
 	}
+	mayTie := in.origin.isRabbitMQ && len(policies) > 1
 	matters := slices.ContainsFunc(policies, drops) || slices.ContainsFunc(policies, saves)
-	return matters && (len(in.unread) > 0 || slices.ContainsFunc(policies, isDoubtful))
+	return matters && (mayTie || len(in.unread) > 0 || slices.ContainsFunc(policies, isDoubtful))
 }
 
 // findUnreadPolicies takes each policy that is malformed to be meant for every queue of its vhost, ahead of all others.
@@ -77,6 +78,7 @@ func nameOfPolicy(p meta.Policy) policyName { return policyName{p.VHost, p.Name,
 
 // side is the policies and the queues of a source or a target.
 type side struct {
+	origin   origin
 	policies map[string]*policy.Set // by vhost
 	dropping map[policyName]bool
 	saving   map[policyName]bool
@@ -84,7 +86,7 @@ type side struct {
 }
 
 func newSide(o origin, policies []meta.Policy, queues []*meta.Queue) side {
-	s := side{map[string]*policy.Set{}, map[policyName]bool{}, map[policyName]bool{}, map[meta.Name]policy.Queue{}}
+	s := side{o, map[string]*policy.Set{}, map[policyName]bool{}, map[policyName]bool{}, map[meta.Name]policy.Queue{}}
 	for _, p := range policies {
 		p.ApplyTo, s.saving[nameOfPolicy(p)] = o.applyTo(p), saves(p)
 		if compiled := standIn(p); compiled != nil {
@@ -125,6 +127,38 @@ func (s side) passesOver(p policyName, q policy.Queue) bool {
 	return m == policy.Match{}
 }
 
+// rivals returns the other policies that RabbitMQ might apply to a queue in place of its governor. Among equal priorities it takes any.
+func (s side) rivals(governor policyName, q policy.Queue) (found []policyName) {
+	rest := s.policies[q.VHost]
+	own := rest.Get(governor.name, governor.operator)
+	for p := governor; s.origin.isRabbitMQ && own != nil; found = append(found, p) {
+		rest = rest.Without(p.name, p.operator)
+		m, _ := rest.MatchQueue(q)
+		if p.name = m.Policy; p.operator {
+			p.name = m.OperatorPolicy
+		}
+		if next := rest.Get(p.name, p.operator); next == nil || next.Priority != own.Priority {
+			break
+		}
+	}
+	return found
+}
+
+// tie says why it matters that either side may apply another policy of the same priority, if it does.
+func tie(source, target side, p policyName, meant, actual policy.Queue) (harmful policyName, why string) {
+	for _, rival := range source.rivals(p, meant) {
+		if target.dropping[p] || source.saving[rival] {
+			return p, fmt.Sprintf("the source may apply '%s' in its place, which has the same priority", rival.name)
+		}
+	}
+	for _, rival := range target.rivals(p, actual) {
+		if source.dropping[rival] || source.saving[p] {
+			return rival, fmt.Sprintf("the target may apply it in place of '%s', which has the same priority", p.name)
+		}
+	}
+	return p, ""
+}
+
 // misplacement is one of the source's policies, and a queue that it wrongly governs at the target.
 type misplacement struct {
 	policy policyName
@@ -140,7 +174,13 @@ func misplacements(source, target side) (found []misplacement) {
 		}
 		wanted := source.governors(meant)
 		for i, got := range target.governors(actual) {
-			if _, isSources := source.dropping[got]; got == wanted[i] || !isSources {
+			if _, isSources := source.dropping[got]; !isSources {
+				continue
+			}
+			if got == wanted[i] {
+				if p, why := tie(source, target, got, meant, actual); why != "" {
+					found = append(found, misplacement{p, name, why})
+				}
 				continue
 			}
 			why, harms := fmt.Sprintf("the target lacks its own policy '%s'", wanted[i].name), target.dropping[got]

@@ -188,6 +188,15 @@ func TestAWaiverAppliesToARunningNodeThatHasErasedItsCopy(t *testing.T) {
 	s.require(member.Era(s.term) > 0, "the waiver begins an era")
 }
 
+// D was asked as a holder while it had no copy. It has become a member since, and then died.
+func TestAMemberIsSilentThoughItsNodeAnsweredBeforeItHadACopy(t *testing.T) {
+	s := restart(t, voters(3), trust.Doubt{Level: trust.Doubted})
+	s.Hear(member.Member{Replica: AnyReplica, Node: D}, Blank(0))
+	s.hear(Answer{Term: 2, Config: member.Config{Version: 9, NextReplica: E, Members: slices.Delete(voters(4).Members, 2, 3)}}, A)
+	s.expect(Asking, D)
+	s.require(s.Silent(D), "D's answer is said to be missing, and not its disk to be old")
+}
+
 func TestAnErasedVoterIsNoWitness(t *testing.T) {
 	s := restart(t, voters(3), trust.Doubt{Level: trust.Doubted})
 	s.hear(Answer{Term: 2}, A)

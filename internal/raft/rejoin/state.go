@@ -36,7 +36,9 @@ type inquiry struct {
 	answers []heard
 	// contacts are the members to ask: all that this replica has ever heard of.
 	contacts []member.Member
-	awaited  []ident.Node
+	// members and awaited are those of the last outcome.
+	members []member.Member
+	awaited []ident.Node
 	// fence is the term that the members are asked to enter, or zero. newEra says
 	// that it starts an era.
 	fence  uint64
@@ -125,7 +127,14 @@ func (s *State) Awaited() []ident.Node {
 // If it has answered, it lacks what it should have, and only an operator can end the wait.
 func (s *State) Silent(n ident.Node) bool {
 	q := s.inquiry
-	return n != s.self.Node && q != nil && !slices.ContainsFunc(q.answers, func(h heard) bool { return h.from.Node == n && h.counts(q.fence) })
+	if n == s.self.Node || q == nil {
+		return false
+	}
+	// What it said before it had a replica is no answer for that one.
+	lacksAnswer := func(m member.Member) bool {
+		return m.Node == n && !slices.ContainsFunc(q.answers, func(h heard) bool { return h.from.Replica == m.Replica && h.counts(q.fence) })
+	}
+	return slices.ContainsFunc(q.members, lacksAnswer) || !slices.ContainsFunc(q.answers, func(h heard) bool { return h.from.Node == n && h.counts(q.fence) })
 }
 
 // counts is false for an answer from before the fence.
@@ -192,7 +201,7 @@ func (s *State) Advance(v View) (term uint64) {
 	for _, n := range v.Holders {
 		s.Meet(member.Member{Replica: AnyReplica, Node: n})
 	}
-	q.awaited = o.awaited
+	q.members, q.awaited = o.members, o.awaited
 	if s.hasUnusedEra(v.Own, o) {
 		o.atRisk = false
 	}

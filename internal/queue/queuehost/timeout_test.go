@@ -113,7 +113,7 @@ func TestATimeoutThatAPolicyBringsInNeedsNoOtherTraffic(t *testing.T) {
 	w, c := holding(t, queue.Settings{})
 	w.RunFor(10 * time.Second)
 	for _, n := range w.nodes[:3] {
-		n.host.Configure(group, 2, 0, queue.Settings{ConsumerTimeout: time.Second})
+		n.host.Configure(group, 2, queue.Since{}, queue.Settings{ConsumerTimeout: time.Second})
 	}
 	w.await("the timeout", 1200*ms, func() bool { return c.ended == session.ErrTimedOut })
 }

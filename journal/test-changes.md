@@ -570,7 +570,7 @@ Not yet checked.
 
 | change | reason |
 |---|---|
-| Two helpers of `queuehost`'s tests pass `queue.Since{}` to `Configure`, where they passed 0 | The argument's [type has changed](bug-one-limit-brings-back-the-others.md), and its value is still zero. |
+| Three callers in `queuehost`'s tests pass `queue.Since{}` to `Configure`, where they passed 0 | The argument's [type has changed](bug-one-limit-brings-back-the-others.md), and its value is still zero. |
 | `TestScripts` and `randomHistory` of `internal/queue` end each entry with a `TimeOut` for every session. The scripts' `deadline` includes `SettleDeadline` | [Time alone no longer ends a delivery](bug-timeout-counts-outage.md). No script, expected output or seed has changed. |
 
 ## Every slow consumer leaves its deliveries to the kernel

@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/test/known"
 )
 
 const storedMax = 100_000
@@ -126,5 +127,28 @@ func TestOneNodesLettersAddNoMoreThanTheLimitAtATime(t *testing.T) {
 	r.world.RunFor(5 * time.Second)
 	if added := r.storedBytes() - before; added <= 0 || added > storedMax {
 		t.Errorf("letters added %d bytes, under a limit of %d", added, storedMax)
+	}
+}
+
+// Each message is multiplied at its first death, so those take all the room, and no second death has any.
+func TestRetriesThatFanOutGetThroughAVHostThatTheyFill(t *testing.T) {
+	known.Bug(t, "retries-stall-a-full-vhost", "[0-9]+ of [0-9]+ copies came")
+	const count, fan = 1000, 8
+	r := newRig(t)
+	r.apply(meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: 1 << 20}})
+	producer, consumer := r.connect(1), r.connect(1)
+	consumer.durable("done", nil)
+	for i := range fan {
+		consumer.durable(fmt.Sprint("retry", i), deadLetterTo("done", 20_000))
+		consumer.ok(consumer.bind(Binding{Source: "amq.fanout", Destination: fmt.Sprint("retry", i)}))
+	}
+	consumer.durable("work", amqp.Table{"x-message-ttl": 10_000, "x-dead-letter-exchange": "amq.fanout"})
+	consumer.ok(consumer.consume(Consume{Queue: "done", NoAck: true}))
+	r.settle()
+	for range count {
+		producer.send("", "work", strings.Repeat("m", 300))
+	}
+	if !r.world.RunUntil(5*time.Minute, func() bool { return len(consumer.deliveries) == count*fan }) {
+		t.Errorf("%d of %d copies came", len(consumer.deliveries), count*fan)
 	}
 }

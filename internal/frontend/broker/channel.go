@@ -23,8 +23,6 @@ type Channel struct {
 
 	err    *amqp.Error // what ended the channel
 	closed closing
-	// autoDeleting counts the queues that its close may have ended, and waits for.
-	autoDeleting int
 
 	admitted      bool
 	standingBytes int64 // its part of the connection's
@@ -161,7 +159,7 @@ func (ch *Channel) advance() {
 		run()
 	}
 	ch.advancing = false
-	if ch.closed.begun && !ch.closed.ended && !ch.busy && len(ch.steps) == 0 && ch.publisher.unanswered == 0 && ch.autoDeleting == 0 {
+	if ch.closed.begun && !ch.closed.ended && !ch.busy && len(ch.steps) == 0 && ch.publisher.unanswered == 0 {
 		ch.releaseAdmission()
 		ch.closed.end()
 		ch.conn.channelFinished(ch)

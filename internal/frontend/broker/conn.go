@@ -207,6 +207,7 @@ func (c *Conn) finishClosing() {
 type closing struct {
 	begun, ended bool
 	waiting      []func()
+	holds        int // on their answer
 }
 
 // begin reports whether this is the first request.
@@ -214,7 +215,7 @@ func (c *closing) begin(b *Broker, done func()) (first bool) {
 	first, c.begun = !c.begun, true
 	switch {
 	case done == nil:
-	case c.ended:
+	case c.ended && c.holds == 0:
 		done()
 	default:
 		c.waiting = append(c.waiting, b.withinCloseWait(done))
@@ -233,9 +234,26 @@ func (b *Broker) withinCloseWait(done func()) func() {
 	}
 }
 
+// hold keeps back the answer until the function that it returns is called.
+func (c *closing) hold() (release func()) {
+	c.holds++
+	return func() {
+		c.holds--
+		c.answer()
+	}
+}
+
 func (c *closing) end() {
+	c.ended = true
+	c.answer()
+}
+
+func (c *closing) answer() {
+	if !c.ended || c.holds > 0 {
+		return
+	}
 	waiting := c.waiting
-	c.ended, c.waiting = true, nil
+	c.waiting = nil
 	for _, f := range waiting {
 		f()
 	}

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -127,27 +128,20 @@ func (ch *Channel) Cancel(consumerTag string, done func(*amqp.Error)) {
 	})
 }
 
-// awaitAutoDelete follows the end of a consumer. If that has ended its queue, it calls done only once the record has gone.
+// awaitAutoDelete follows the entry that has ended a consumer. If that has ended its queue, it calls done only once the record has gone.
 // The queue's bindings go with the record, and could otherwise take an auto-delete exchange that the client has declared again.
 func (b *Broker) awaitAutoDelete(q *meta.Queue, done func()) {
 	if !q.AutoDelete {
 		done()
 		return
 	}
-	var look func(looksLeft int)
-	look = func(looksLeft int) {
-		b.handle(q).Stats(func(s queue.Stats, err error) {
-			switch {
-			case err == session.ErrGone:
-				b.metadata.Do(meta.DeleteQueue{Group: q.Group}, func(meta.Result, error) { done() })
-			case err == nil && s.Consumers == 0 && looksLeft > 0: // A queue ends only after the whole entry, which may have held this look.
-				look(looksLeft - 1)
-			default:
-				done()
-			}
-		})
-	}
-	look(1)
+	b.handle(q).Stats(func(_ queue.Stats, err error) {
+		if err != session.ErrGone {
+			done()
+			return
+		}
+		b.metadata.Do(meta.DeleteQueue{Group: q.Group}, func(meta.Result, error) { done() })
+	})
 }
 
 // Deliver implements session.Receiver.
@@ -295,9 +289,57 @@ func (ch *Channel) Recover(requeue bool, done func(*amqp.Error)) {
 			done(amqp.Errorf(amqp.NotImplemented, "requeue=false"))
 			return
 		}
-		ch.ledger.take(0, true, func(e entry) { ch.ledger.settle(e, queue.Requeue) })
-		done(nil)
+		left := leftQueues{}
+		ch.ledger.take(0, true, func(e entry) {
+			left.add(e.delivery)
+			ch.ledger.settle(e, queue.Requeue)
+		})
+		if len(ch.consumers) > 0 { // Their client takes every delivery before the answer for one that will come again.
+			left = nil
+		}
+		ch.b.awaitApplied(left, ch.b.withinCloseWait(func() { done(nil) }))
 		ch.limiter.release()
+	})
+}
+
+// leftQueues are those that a client has given messages back to. Each has its record if the client has also ended a consumer there.
+type leftQueues map[ident.Group]*meta.Queue
+
+func (left leftQueues) add(d session.Delivery) {
+	if _, has := left[d.Group()]; !has {
+		left[d.Group()] = nil
+	}
+}
+
+// awaitApplied calls done once those queues have applied all that this node has sent them. Until then another node could count them as they were.
+func (b *Broker) awaitApplied(left leftQueues, done func()) {
+	awaited := 1 + len(left)
+	applied := func() {
+		if awaited--; awaited == 0 {
+			done()
+		}
+	}
+	for _, g := range slices.Sorted(maps.Keys(left)) {
+		b.sessions.Flush(g, func() {
+			if q := left[g]; q != nil {
+				b.awaitAutoDelete(q, applied)
+			} else {
+				applied()
+			}
+		})
+	}
+	applied()
+}
+
+// holdCloseFor keeps back the answer to a close, if anybody waits for one, until some queues have applied it. The rest of the close goes on.
+func (ch *Channel) holdCloseFor(left leftQueues) {
+	if len(ch.closed.waiting)+len(ch.conn.closed.waiting) == 0 {
+		return
+	}
+	own, connections := ch.closed.hold(), ch.conn.closed.hold()
+	ch.b.awaitApplied(left, func() {
+		own()
+		connections()
 	})
 }
 
@@ -321,8 +363,10 @@ func (ch *Channel) releaseDeliveries() {
 	// First, or what one consumer gives back would be delivered to the next.
 	ch.pauseConsumers()
 	ch.unsettle()
+	left := leftQueues{}
 	release := func(con *consumer) {
 		if !con.released {
+			left[con.queue.Group] = con.queue
 			con.released = true
 			con.session.Release(ch.conn.giveBack)
 		}
@@ -331,6 +375,7 @@ func (ch *Channel) releaseDeliveries() {
 	ch.ledger.clear(func(e entry) {
 		switch {
 		case e.consumer == nil:
+			left.add(e.delivery)
 			e.delivery.Settle(ch.conn.giveBack)
 		case ch.byTag[e.consumer.tag] != e.consumer:
 			release(e.consumer)
@@ -339,16 +384,6 @@ func (ch *Channel) releaseDeliveries() {
 	for _, con := range ch.consumers {
 		release(con)
 	}
-	awaited := map[ident.Group]bool{}
-	for _, con := range ch.consumers {
-		if q := con.queue; q.AutoDelete && !awaited[q.Group] {
-			awaited[q.Group] = true
-			ch.autoDeleting++
-			ch.b.awaitAutoDelete(q, ch.b.withinCloseWait(func() {
-				ch.autoDeleting--
-				ch.advance()
-			}))
-		}
-	}
+	ch.holdCloseFor(left)
 	ch.consumers, ch.byTag = nil, nil
 }

@@ -182,3 +182,29 @@ func TestAnAutoDeleteQueueHasGoneWhenItsLastConsumerIsAnswered(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatAClientGivesBackIsInItsQueueWhenItIsAnswered(t *testing.T) {
+	for name, leave := range map[string]func(a *app, done func(*amqp.Error)){
+		"recover":          func(a *app, done func(*amqp.Error)) { a.Recover(true, done) },
+		"channel.close":    func(a *app, done func(*amqp.Error)) { a.Close(func() { done(nil) }) },
+		"connection.close": func(a *app, done func(*amqp.Error)) { a.conn.Close(func() { done(nil) }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			a := r.connect(1)
+			a.fill("q", nil, "1")
+			a.mustGet("q", false)
+			g := r.groups[r.record("q").Group]
+			g.stalled = true
+			isAnswered := false
+			leave(a, func(*amqp.Error) { isAnswered = true })
+			if r.world.RunFor(closeWait / 3); isAnswered {
+				t.Error("it was answered before the queue had the message again")
+			}
+			g.resume()
+			if r.world.RunFor(closeWait / 3); !isAnswered {
+				t.Error("it was not answered")
+			}
+		})
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
@@ -120,6 +121,9 @@ type Delivery struct {
 	number, cost uint64
 	serial       uint64
 }
+
+// Group returns the delivery's queue.
+func (d Delivery) Group() ident.Group { return d.consumer.session.group }
 
 // Lease says until when the delivery may be written unflagged.
 func (d Delivery) Lease() Lease { return Lease{d.consumer, d.number} }

@@ -170,3 +170,13 @@ func (q *Queue) count(declares bool, until time.Duration, done func(queue.Stats,
 		done(queue.Stats{Ready: int(r.Messages), Consumers: int(r.Consumers)}, err)
 	})
 }
+
+// Flush calls done, perhaps at once, when a queue has applied all that it has been sent, or has proved gone or unavailable.
+func (c *Client) Flush(g ident.Group, done func()) {
+	s := c.sessions[g]
+	if s == nil || s.pending.len == 0 && s.settlements.count == 0 {
+		done()
+		return
+	}
+	s.ask(queue.Command{Verb: queue.Skip}, func(queue.Result, error) { done() })
+}

@@ -1,0 +1,25 @@
+# After a close was answered, another node could still count the queue as it had been.
+
+Status: fixed
+
+## How it showed
+
+An independent tester of clients found it. One client held a queue's only message, and closed its channel or connection, or called `basic.recover`. After the answer, a declare on another node
+counted no message in 78 of 90 tries, and a consumer that had gone in 192 of 200. It was right 50 ms later. That breaks P16.
+
+## Cause
+
+The answer was given once the messages had been sent back, and not once the queue had them.
+
+## Fix
+
+A close waits for those queues, for 3 s at most. So does a `basic.recover` on a channel without consumers. On one with consumers it does not: Java's client, for one, takes
+each delivery before that answer for one that will come again.
+
+## Test
+
+`TestWhatAClientGivesBackIsInItsQueueWhenItIsAnswered` in `internal/frontend/broker`.
+
+## Cost
+
+To close a channel that has consumers or unacknowledged messages takes a commit, or 3 s if such a queue has no majority.

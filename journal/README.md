@@ -133,15 +133,18 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [blackout-waits-for-long-dead-nodes](bug-blackout-waits-for-long-dead-nodes.md) | After a blackout, a queue waited for a node that had died long before, although two of its three copies were back |
 | [backlog-grows-on-disk](bug-backlog-grows-on-disk.md) | An accepted drain never ended, because a backlog doubled on disk while its messages did not |
 | [catalog-synced-late](bug-catalog-synced-late.md) | On a nearly idle node, a bad sector and a power cut could cost records that were up to 10 s old |
+| [close-passes-over-a-paused-node](bug-close-passes-over-a-paused-node.md) | `drover connection close --user` reported success, and passed over a node that was paused |
 | [commands-outlast-their-timeouts](bug-commands-outlast-their-timeouts.md) | `init` hung at a frozen node, `drain --timeout` overran, and a starting node ignored SIGTERM |
 | [confirm-order](bug-confirm-order.md) | On one channel, a queue's messages were confirmed in another order than its consumers got them |
 | [confirms-into-a-forgotten-queue](bug-confirms-into-a-forgotten-queue.md) | After `drover recover --metadata`, messages were confirmed into `NAME.recovered-N` |
 | [consumed-blocks-stay-on-disk](bug-consumed-blocks-stay-on-disk.md) | Consumed messages stayed in the cold files of a copy that had fetched them, and nothing freed them |
 | [consumers-that-never-read](bug-consumers-that-never-read.md) | Any user could take every node past its memory limit, with consumers that never read |
+| [count-stale-after-close](bug-count-stale-after-close.md) | After a close was answered, another node could still count the queue as it had been |
 | [dead-letter-sent-empty](bug-dead-letter-sent-empty.md) | A dead letter could reach its target empty, in place of the message |
 | [declare-deletes-a-paused-queue](bug-declare-deletes-a-paused-queue.md) | A declare, even a passive one, deleted a non-durable queue whose node was only paused |
 | [declare-deletes-forgotten-queue](bug-declare-deletes-forgotten-queue.md) | A declare could delete an intact queue that the metadata had just taken back |
 | [declare-of-a-queue-that-is-ending](bug-declare-of-a-queue-that-is-ending.md) | A declare succeeded for a queue that was about to end, and later messages were confirmed and dropped as unroutable |
+| [delete-drops-held-messages](bug-delete-drops-held-messages.md) | `drover queue delete` without `--force` destroyed messages that a client held |
 | [deleted-vhost-goes-on-confirming](bug-deleted-vhost-goes-on-confirming.md) | The queue of a deleted vhost went on confirming beyond a partition, after the vhost had been made again |
 | [drain-gives-up-on-a-booting-voter](bug-drain-gives-up-on-a-booting-voter.md) | `drover drain` exited with 1, and advised a waiver, while a voter was only booting |
 | [drains-that-never-finish](bug-drains-that-never-finish.md) | Drains and copies of deep queues never finished |
@@ -170,6 +173,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [global-prefetch-crowd](bug-global-prefetch-crowd.md) | Any user could freeze a node for 13 s with thousands of consumers under one global prefetch count |
 | [half-closed-request-answered-as-done](bug-half-closed-request-answered-as-done.md) | A user's deletion could be answered with 200 though nothing was done |
 | [hanging-up-escapes-bounds](bug-hanging-up-escapes-bounds.md) | A user who hung up on each HTTP request could take a node past its memory limit |
+| [http-get-drops-what-it-acknowledged](bug-http-get-drops-what-it-acknowledged.md) | An HTTP get acknowledged its messages, and then answered 503 without them |
 | [if-unused-after-fence](bug-if-unused-after-fence.md) | A delete with `if-unused` deleted a queue whose only consumer was on a node that was paused or cut off |
 | [import-applies-what-rabbitmq-skips](bug-import-applies-what-rabbitmq-skips.md) | `drover migrate` dropped confirmed messages under a policy that RabbitMQ had not applied to their queue |
 | [import-misplaces-policies](bug-import-misplaces-policies.md) | After an import, queues dropped confirmed messages under a policy that was not theirs |
@@ -234,6 +238,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [renamed-queue-drops-messages](bug-renamed-queue-drops-messages.md) | A forgotten queue that was taken back under another name expired, or was cut down by a policy for other queues |
 | [reopened-channel](bug-reopened-channel.md) | Any user could freeze a node for 6 s by reopening one channel number |
 | [repeat-passes-a-socket](bug-repeat-passes-a-socket.md) | An unflagged delivery reached a closing channel just after its flagged repeat had reached another consumer |
+| [repeated-delete-fails](bug-repeated-delete-fails.md) | A delete that was repeated exited with 1 |
 | [replaced-machine-serves-on](bug-replaced-machine-serves-on.md) | A replaced machine that woke up went on serving a deleted user, and kept its messages |
 | [replaced-node-keeps-a-queue](bug-replaced-node-keeps-a-queue.md) | An auto-delete queue lasted five minutes after its consumer's machine had come back on an empty disk |
 | [restored-machine-keeps-its-receipt](bug-restored-machine-keeps-its-receipt.md) | Machines that were restored whole from snapshots brought their receipts back, and queues went on without confirmed messages |

@@ -229,7 +229,7 @@ func (q *Queue) sealIf(unused, empty bool) Result {
 		return Result{Code: InUse}
 	case unused && q.inUse():
 		return Result{Code: Awaiting}
-	case empty && ready+q.dead.len() > 0:
+	case empty && ready+q.dead.len() > 0, empty && unused && q.unacked > 0:
 		return Result{Code: NotEmpty}
 	}
 	q.seal()

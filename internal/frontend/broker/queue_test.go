@@ -228,3 +228,14 @@ func TestADeclareSavesAnExchangeFromADeleteThatIsStillOnItsWay(t *testing.T) {
 	r.apply(late)
 	a.ok(a.exchange(ExchangeDeclare{Name: "x", Passive: true}))
 }
+
+func TestAQueueIsNotBothUnusedAndEmptyWhileAClientHoldsItsMessage(t *testing.T) {
+	r := newRig(t)
+	poller := r.connect(0)
+	poller.fill("q", nil, "1")
+	held := poller.mustGet("q", false)
+	wantRefusal(t, refusal(r.connect(1).delete("q", true, true)), "406 not empty")
+	poller.Settle(held.Tag, false, Ack)
+	a := r.connect(1)
+	a.ok(refusal(a.delete("q", true, true)))
+}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
+	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
 // apiPath builds a path under /api/. Names may hold slashes.
@@ -35,6 +37,23 @@ func (o *operator) edit(method, path string, body any, format string, args ...an
 	return o.show(struct{}{}, func() { o.printf(format+"\n", args...) })
 }
 
+// remove is edit for a deletion, which succeeds also when it is repeated.
+func (o *operator) remove(path, format string, args ...any) error {
+	return o.unlessGone(o.edit(http.MethodDelete, path, nil, format, args...))
+}
+
+// unlessGone passes on any error of a deletion but that its object does not exist.
+func (o *operator) unlessGone(err error) error {
+	if refusal, ok := errors.AsType[*web.Error](err); ok && refusal.Code == rabbit.CodeNotFound {
+		return o.nothingToDelete(refusal.Reason)
+	}
+	return err
+}
+
+func (o *operator) nothingToDelete(why string) error {
+	return o.show(struct{}{}, func() { o.printf("Nothing to delete: %s.\n", printable(why)) })
+}
+
 // lister makes a "list" command for a collection under /api/.
 func lister[T any](collection string, heading []string, row func(T) []any) *cobra.Command {
 	return operate(&cobra.Command{Use: "list", Short: "List " + collection, Args: cobra.NoArgs}, func(o *operator, _ []string) error {
@@ -48,7 +67,7 @@ func users() *cobra.Command {
 		setUser(),
 		operate(&cobra.Command{Use: "delete USER", Short: "Delete a user and its permissions", Args: exactly("USER")},
 			func(o *operator, args []string) error {
-				return o.edit(http.MethodDelete, apiPath("users", args[0]), nil, "Deleted user %q.", args[0])
+				return o.remove(apiPath("users", args[0]), "Deleted user %q.", args[0])
 			}),
 	)
 }
@@ -105,14 +124,14 @@ func vhosts() *cobra.Command {
 			}),
 		operate(remove, func(o *operator, args []string) error {
 			var queues struct{ Total int }
-			if err := o.get(o.ctx, "/v1/queues?limit=1&vhost="+url.QueryEscape(args[0]), &queues); err != nil {
+			if err := o.get(o.ctx, "/v1/queues?limit=1&vhost="+url.QueryEscape(args[0]), &queues); err != nil && !refusedWith(err, "not_found") {
 				return err
 			}
 			if queues.Total > 0 && !*sure {
 				return exitf(exitRefused, "vhost %q has %s, whose messages would be lost. Add --delete-queues if you mean that",
 					args[0], count(queues.Total, "queue", "queues"))
 			}
-			return o.edit(http.MethodDelete, apiPath("vhosts", args[0]), nil, "Deleted vhost %q.", args[0])
+			return o.remove(apiPath("vhosts", args[0]), "Deleted vhost %q.", args[0])
 		}),
 	)
 }
@@ -134,7 +153,7 @@ func permissions() *cobra.Command {
 				"In vhost %q, %q may configure %q, write %q and read %q.", p.VHost, args[0], p.Configure, p.Write, p.Read)
 		}),
 		operate(remove, func(o *operator, args []string) error {
-			return o.edit(http.MethodDelete, apiPath("permissions", p.VHost, args[0]), nil, "%q has no access to vhost %q now.", args[0], p.VHost)
+			return o.remove(apiPath("permissions", p.VHost, args[0]), "%q has no access to vhost %q now.", args[0], p.VHost)
 		}),
 	)
 }

@@ -297,3 +297,10 @@ func TestInspectAnEmptyDirectory(t *testing.T) {
 	sh.run("inspect dir --json").expect(0, `"replicas": []`)
 	sh.run("inspect dir").expect(0, "0 copies in dir")
 }
+
+func TestADeleteThatIsRepeatedSucceeds(t *testing.T) {
+	sh := newShell(t, admintest.New(t, 3, 1, 0).URL(admintest.Administrator))
+	for _, what := range []string{"user delete bob", "vhost delete shop", "permission delete app", "policy delete p", "queue delete q", "binding delete amq.direct q"} {
+		sh.run(what).expect(0, "Nothing to delete")
+	}
+}

@@ -110,7 +110,7 @@ func policies() *cobra.Command {
 			return o.edit(http.MethodPut, path(p.VHost, args[0]), p, "Saved policy %q in vhost %q.", args[0], p.VHost)
 		}),
 		operate(remove, func(o *operator, args []string) error {
-			return o.edit(http.MethodDelete, path(p.VHost, args[0]), nil, "Deleted policy %q in vhost %q.", args[0], p.VHost)
+			return o.remove(path(p.VHost, args[0]), "Deleted policy %q in vhost %q.", args[0], p.VHost)
 		}),
 	)
 }

@@ -75,7 +75,7 @@ func deleteQueue() *cobra.Command {
 	_ = cmd.Flags().SetAnnotation("force", typedOnly, nil)
 	return operate(cmd, func(o *operator, args []string) error {
 		path := apiPath("queues", *vhost, args[0]) + fmt.Sprintf("?if-empty=%t&if-unused=%[1]t", !*force)
-		err := o.edit(http.MethodDelete, path, nil, "Deleted queue %q in vhost %q.", args[0], *vhost)
+		err := o.remove(path, "Deleted queue %q in vhost %q.", args[0], *vhost)
 		if !*force && refusedWith(err, "bad_request") {
 			return exitf(exitRefused, "%w. Add --force if you mean that", err)
 		}
@@ -98,7 +98,7 @@ func exchanges() *cobra.Command {
 			return o.edit(http.MethodPut, apiPath("exchanges", *declareIn, args[0]), x, "Declared exchange %q in vhost %q.", args[0], *declareIn)
 		}),
 		operate(remove, func(o *operator, args []string) error {
-			return o.edit(http.MethodDelete, apiPath("exchanges", *removeIn, args[0]), nil, "Deleted exchange %q in vhost %q.", args[0], *removeIn)
+			return o.remove(apiPath("exchanges", *removeIn, args[0]), "Deleted exchange %q in vhost %q.", args[0], *removeIn)
 		}),
 	)
 }
@@ -125,15 +125,15 @@ func bindings() *cobra.Command {
 		operate(remove, func(o *operator, args []string) error {
 			var found []rabbit.Binding
 			if err := o.get(o.ctx, path(args), &found); err != nil {
-				return err
+				return o.unlessGone(err)
 			}
 			i := slices.IndexFunc(found, func(f rabbit.Binding) bool {
 				return f.RoutingKey == b.RoutingKey && jsonText(f.Arguments) == jsonText(b.Arguments)
 			})
 			if i < 0 {
-				return fmt.Errorf("there is no such binding. `drover queue show %s` lists the queue's", printable(args[1]))
+				return o.nothingToDelete(fmt.Sprintf("there is no such binding. `drover queue show %s` lists the queue's", printable(args[1])))
 			}
-			return o.edit(http.MethodDelete, path(args, found[i].PropertiesKey), nil, "Unbound queue %q from exchange %q.", args[1], args[0])
+			return o.remove(path(args, found[i].PropertiesKey), "Unbound queue %q from exchange %q.", args[1], args[0])
 		}),
 	)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/loop"
@@ -133,6 +134,27 @@ func (c *Channel) SettleAll(queue string, o broker.Outcome) error {
 		ch.DeclareQueue(broker.QueueDeclare{Name: queue, Passive: true}, done)
 	})
 	return err
+}
+
+// disposePatience is how long DisposeOfAll waits for the queue. Longer, and the request's client might give up.
+const disposePatience = time.Second
+
+// DisposeOfAll is SettleAll for an outcome that takes the messages for good. That applies however late, so it
+// fails only if it has certainly settled nothing. Otherwise the caller has the last of them, and must show them.
+func (c *Channel) DisposeOfAll(queue string, o broker.Outcome) error {
+	err := c.Do(func(ch *broker.Channel, done func(*amqp.Error)) {
+		ch.Settle(0, true, o)
+		done(nil)
+	})
+	if err != nil && err != errQueueSilent {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, disposePatience)
+	defer cancel()
+	_, _ = await(ctx, c.loop, func(done func(struct{}, error)) {
+		c.channel.DeclareQueue(broker.QueueDeclare{Name: queue, Passive: true}, func(broker.QueueInfo, *amqp.Error) { done(struct{}{}, nil) })
+	})
+	return nil
 }
 
 // sink is the broker.Sink of a channel that publishes one message at a time, and does not consume.

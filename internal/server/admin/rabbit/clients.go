@@ -18,7 +18,7 @@ import (
 // Clients is what the live nodes have answered to a gateway.Query.
 type Clients struct {
 	Connections []gateway.Connection
-	// Silent names the nodes that are not known to be down, and did not answer.
+	// Silent names the nodes that did not answer. Only a close asks those that are known to be down.
 	Silent []string
 }
 
@@ -112,7 +112,10 @@ func (a *API) clients(r *http.Request, q gateway.Query) ([]gateway.Connection, e
 	switch {
 	case err != nil:
 		return nil, err
-	case len(found.Silent) > 0 && (isMissing || leftOpen):
+	case len(found.Silent) > 0 && leftOpen:
+		return nil, web.Errorf(http.StatusServiceUnavailable, "%s did not answer, and may still have such connections; all others are closed. "+
+			"Make sure that it is stopped, or repeat this when it is back or has been removed", strings.Join(found.Silent, ", "))
+	case len(found.Silent) > 0 && isMissing:
 		return nil, web.Errorf(http.StatusServiceUnavailable, "%s did not answer", strings.Join(found.Silent, ", "))
 	case isMissing:
 		return nil, notFound("connection", q.Name)

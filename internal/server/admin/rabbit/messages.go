@@ -172,7 +172,10 @@ func (a *API) get(r *http.Request) (any, error) {
 			}
 			messages, bytes = append(messages, g.show(d, len(d.Message.Body()))), bytes+len(d.Message)
 		}
-		return ch.SettleAll(name, outcome)
+		if outcome == broker.Return || len(messages) == 0 {
+			return ch.SettleAll(name, outcome)
+		}
+		return ch.DisposeOfAll(name, outcome)
 	})
 	return messages, err
 }

@@ -13,7 +13,7 @@ Nodes that were down were not asked, and not reported as silent. A close is not 
 
 ## Fix
 
-A close asks those nodes too. If one does not answer, the request fails with 503 and names it. The connections on all other nodes are closed.
+A close asks those nodes too. If one does not answer, the request fails with 503 and names it. The connections on all other nodes are closed. In the tester's script the command now fails, and the old connection takes nothing.
 
 ## Test
 

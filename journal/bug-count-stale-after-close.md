@@ -13,7 +13,7 @@ The answer was given once the messages had been sent back, and not once the queu
 
 ## Fix
 
-A close waits for those queues, for 3 s at most. So does a `basic.recover` on a channel without consumers. On one with consumers it does not: Java's client, for one, takes
+A close waits for those queues, for 3 s at most, and the tester's script now finds no stale count. So does a `basic.recover` on a channel without consumers. On one with consumers it does not: Java's client, for one, takes
 each delivery before that answer for one that will come again.
 
 ## Test

@@ -12,7 +12,7 @@ The request sent its acks, and waited for the queue to apply them. If that faile
 
 ## Fix
 
-Once the acks have been sent, the request waits a second at most, and then shows the messages whatever the queue says.
+Once the acks have been sent, the request waits a second at most, and then shows the messages whatever the queue says. The tester's script now loses none.
 
 ## Test
 

@@ -580,3 +580,11 @@ Not yet checked.
 | change | reason |
 |---|---|
 | `TestOnlyConsumersWhosePrefetchFitsASocketCrowdOthers` is now `TestConsumersCrowdOthersNearTheLimitWhateverTheirPrefetch`, and expects all three consumers to crowd others near the limit | It required the exemption that [was the bug](bug-large-prefetch-starves-others.md). Its steps and its other expectations are unchanged. |
+
+## Delayed messages that wait for their bindings
+
+Not yet checked.
+
+| change | reason |
+|---|---|
+| The rig of `broker` gives each entry of the metadata its time | So does the controller, and [the wait](bug-forgotten-delays-dropped-before-the-bind.md) is counted from it. No assertion has changed. |

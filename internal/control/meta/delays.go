@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"strings"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/queue"
@@ -13,6 +14,10 @@ import (
 
 // DelayQueuePrefix and the name of an exchange make that of its queue.
 const DelayQueuePrefix = "amq.delayed."
+
+// RebindWait follows the declaration of an exchange that the metadata had forgotten. Its backlog may be due, and its bindings can
+// only come later. So for that long a message without a route waits, with those behind it, where it would otherwise be dropped.
+const RebindWait = 10 * time.Minute
 
 // Delays reports whether the queue is an exchange's own.
 func (q *Queue) Delays() bool { return q.Settings.Order.Delays }
@@ -34,7 +39,7 @@ func (e Exchange) DelayDeclaration() *DeclareQueue {
 // addDelayQueue gives a new exchange its queue, if it needs one. It finds one only after a recovery of the metadata.
 func (s *State) addDelayQueue(v *vhost, e *Exchange) *Error {
 	c := e.DelayDeclaration()
-	if e.DelayQueue, e.InitialMembers = 0, nil; c == nil {
+	if e.DelayQueue, e.InitialMembers, e.BindingsDueMillis = 0, nil, 0; c == nil {
 		return nil
 	}
 	q := s.Lookup(Name{c.VHost, c.Name})
@@ -48,6 +53,8 @@ func (s *State) addDelayQueue(v *vhost, e *Exchange) *Error {
 			return err
 		}
 		q = s.addQueue(v, *c, queue.Order{Delays: true})
+	default:
+		e.BindingsDueMillis = s.now.Add(RebindWait).UnixMilli()
 	}
 	e.DelayQueue = q.Group
 	return nil

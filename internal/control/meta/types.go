@@ -181,6 +181,8 @@ type Exchange struct {
 	// DelayQueue is as in delays.go. InitialMembers are that queue's, and are only in commands, where the controller fills them in.
 	DelayQueue     ident.Group  `cbor:",omitempty"`
 	InitialMembers []ident.Node `cbor:",omitempty"`
+	// BindingsDueMillis is as in delays.go, in Unix time. Commands need not set it.
+	BindingsDueMillis int64 `cbor:",omitempty"`
 	// AskedForAt, here and in a Binding, is as in removal.go. Commands need not set it.
 	AskedForAt uint64 `cbor:",omitempty"`
 	// Doomed says that a DeleteExchange may be on its way, so a declare must reach the metadata. Commands need not set it.

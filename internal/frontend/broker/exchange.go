@@ -18,13 +18,16 @@ const reservedPrefix = "amq."
 var errDefaultExchange = amqp.Errorf(amqp.AccessRefused, "operation not permitted on the default exchange")
 
 // router is the feed.Router of a leased exchange.
-type router struct{ routing.Exchange }
+type router struct {
+	routing.Exchange
+	bindingsDueMillis int64
+}
 
 func newRouter(x meta.Exchange) feed.Router {
 	return &router{routing.Exchange{
 		Table: routing.NewTable(declaredExchange(x).RoutingType(), x.Args), Alternate: x.Alternate, HasAlternate: x.HasAlternate,
 		DelayQueue: routing.Target{Name: meta.DelayQueuePrefix + x.Name, Group: x.DelayQueue},
-	}}
+	}, x.BindingsDueMillis}
 }
 
 func (r *router) Add(b meta.Binding)    { r.Table.Add(tableEntry(b)) }

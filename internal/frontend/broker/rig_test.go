@@ -88,7 +88,7 @@ func (r *rig) apply(cmd meta.Command) (meta.Result, error) {
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	outcomes, err := r.state.Apply(meta.Entry{Requests: []meta.Request{{Command: encoded}}})
+	outcomes, err := r.state.Apply(meta.Entry{Time: r.nodes[0].loop.Wall(), Requests: []meta.Request{{Command: encoded}}})
 	if err != nil {
 		r.t.Fatal(err)
 	}

@@ -49,7 +49,7 @@ func (s *survey) try() {
 	copies, growthBytes := 0, int64(0)
 	for i := 0; i < len(s.messages) && copies < s.copiesMax && s.steps < routing.StepsMax && s.wantedExchange == ""; i++ {
 		targets := s.routeOrQuarantine(&s.messages[i])
-		if s.mustWaitForRoom(&s.messages[i], len(targets), growthBytes) {
+		if len(targets) == 0 && s.awaitsBindings() || s.mustWaitForRoom(&s.messages[i], len(targets), growthBytes) {
 			break
 		}
 		if _, limited := s.storageLimit(); limited {
@@ -73,6 +73,23 @@ func (s *survey) try() {
 	default:
 		s.lookUp(s.wantedQueues)
 	}
+}
+
+// awaitsBindings reports whether a due message must wait for a route, and then says so in the log. See meta.RebindWait.
+func (s *survey) awaitsBindings() bool {
+	if s.delayedExchange == "" {
+		return false
+	}
+	leased, ok := s.b.metadata.Leased(s.vhost, s.delayedExchange)
+	if !ok || s.b.loop.Wall().UnixMilli() >= leased.Router.(*router).bindingsDueMillis {
+		return false
+	}
+	if now := s.b.loop.Now(); now >= s.b.quietUntil {
+		s.b.quietUntil = now + time.Second
+		s.b.opts.Log.Warn("delayed messages wait for the bindings of an exchange that the metadata had forgotten; those without a route are then dropped",
+			"vhost", s.vhost, "exchange", s.delayedExchange, "until", time.UnixMilli(leased.Router.(*router).bindingsDueMillis))
+	}
+	return true
 }
 
 func (s *survey) routeOrQuarantine(m *deadletter.Message) []deadletter.Target {

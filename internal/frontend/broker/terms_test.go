@@ -65,6 +65,39 @@ func forgetDelayedExchange(t *testing.T, restarted bool) {
 	r.wantQueue("q", "m")
 }
 
+// The bindings can only follow the declaration, one at a time. One message is due that never gets a route.
+func TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("q", nil)
+	before := r.state.Snapshot()
+	declare := ExchangeDeclare{Name: "later", Type: routing.Delayed, Args: amqp.Table{routing.DelayedType: "direct"}}
+	a.ok(a.exchange(declare))
+	for _, m := range [][2]string{{"a", "1"}, {"b", "2"}, {"nowhere", "3"}, {"a", "4"}} {
+		a.sendWith("later", m[0], m[1], amqp.Properties{Headers: amqp.Table{routing.DelayHeader: 10_000}})
+	}
+	r.settle()
+
+	forgotten := r.record(meta.DelayQueuePrefix + "later")
+	r.state, _ = meta.Restore(before)
+	for _, n := range r.nodes {
+		clear(n.routes)
+	}
+	for _, cmd := range []meta.Command{meta.Rewind{EraStart: 1 << 40}, meta.Readmit{Queue: forgotten}} {
+		if _, err := r.apply(cmd); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.world.RunFor(time.Minute)
+	a.ok(a.exchange(declare))
+	for _, key := range []string{"a", "b"} {
+		r.world.RunFor(time.Minute)
+		a.ok(a.bind(Binding{Source: "later", Destination: "q", Key: key}))
+	}
+	r.world.RunFor(meta.RebindWait)
+	r.wantQueue("q", "1", "2", "4")
+}
+
 func (a *app) delayedFanOut(name string) {
 	a.ok(a.exchange(ExchangeDeclare{Name: name, Type: routing.Delayed, Args: amqp.Table{routing.DelayedType: "fanout"}}))
 }

@@ -1,0 +1,27 @@
+# The backlog of a delayed exchange that the metadata had forgotten was dropped between its declaration and its first binding.
+
+Status: fixed
+
+## How it showed
+
+Found by an independent tester of recovery, on real processes. After `drover recover --metadata`, 50 due messages waited for their exchange. It was declared again, and bound 5 s later. None was delivered.
+
+The tester also found that the runbook promised too much for [a renamed queue](bug-renamed-queue-drops-messages.md). Its messages keep the TTLs with which they were confirmed, as their publisher and their queue had asked. The runbook now says so.
+
+## Cause
+
+The messages waited only while the exchange was missing. Its bindings can only follow its declaration, and a due message without a route is dropped.
+
+## Fix
+
+For ten minutes after such an exchange is declared again, a due message without a route waits, and the log says so.
+
+To wait only for the first binding would drop the messages that need the second. To wait without end would let one message that never had a route stop the exchange for good.
+
+## Test
+
+`TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten`, in `internal/frontend/broker`.
+
+## Cost
+
+An exchange's record has a new field. In those ten minutes, one message without a route holds up those behind it. A binding that comes later still is too late for what is due.

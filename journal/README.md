@@ -128,6 +128,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | fixed | |
 |---|---|
 | [acknowledged-into-a-deleted-file](bug-acknowledged-into-a-deleted-file.md) | A copy acknowledged messages into a file that had been deleted |
+| [admission-outlives-its-node](bug-admission-outlives-its-node.md) | `drover admit` exited with 0 and did nothing, and a second one let any machine take the name of the running node |
 | [advice-that-misleads](bug-advice-that-misleads.md) | Status, `drover recover` and a runbook gave advice that misled |
 | [aliveness-test-ignores-permissions](bug-aliveness-test-ignores-permissions.md) | A `monitoring` user could make a queue in another's vhost with `aliveness-test` |
 | [bindings-lost-in-silence](bug-bindings-lost-in-silence.md) | Status did not say that queues had been taken back without their bindings, although messages for them were being dropped |

@@ -68,12 +68,22 @@ func (c Join) apply(s *State) (Result, *Error) {
 	if n.State != Removed {
 		s.setVacant(n.Name, false)
 	}
+	s.displace(n)
 	n.Vacant = n.Vacant && n.State == Removed
 	n.Rack, n.ClaimedRack = cmp.Or(n.Rack, claim.Rack), ""
 	if claim.Rack != n.Rack {
 		n.ClaimedRack = claim.Rack
 	}
 	return Result{Changed: s.putNode(n)}, nil
+}
+
+// displace notes that no other removed disk of n's name runs at n's address. The metadata leader
+// takes seconds to notice that, and an admission meanwhile must know which disk is meant.
+func (s *State) displace(n Node) {
+	for _, old := range s.nodesWhere(func(o Node) bool { return o.Name == n.Name && o.Addr == n.Addr && o.ID != n.ID && o.State == Removed }) {
+		old.Superseded, old.Down = true, true
+		s.putNode(old)
+	}
 }
 
 // succeed passes a name, and what an operator has said of it, from its holder to n.
@@ -91,7 +101,7 @@ func (s *State) succeed(n *Node, holder Node, claimedRack string) {
 // else it may be a mistake, and the holder may be only restarting.
 func (c Join) mayReplace(holder Node) *Error {
 	switch {
-	case holder.Addr == c.Node.Addr, holder.Vacant, holder.Lost && !c.Stray:
+	case holder.Addr == c.Node.Addr, holder.Vacant && holder.Down, holder.Lost && !c.Stray:
 		return nil
 	case !holder.Down:
 		return NameInUse(holder)
@@ -127,6 +137,10 @@ func (c Admit) apply(s *State) (Result, *Error) {
 	}
 	for _, name := range c.Nodes {
 		if s.onlyRemoved(func(n Node) bool { return n.Name == name }) {
+			if running := s.running(name); len(running) > 1 {
+				return Result{}, Errorf(Refused, "the removed name %q is in use at %s and at %s: stop the node that is not meant, and try again in a few seconds",
+					name, running[0].Addr, running[1].Addr)
+			}
 			continue
 		}
 		if _, err := s.Select(Selection{Nodes: []string{name}}); err != nil {
@@ -143,24 +157,30 @@ func (c Admit) apply(s *State) (Result, *Error) {
 	return r, nil
 }
 
+func (s *State) running(name string) []Node {
+	return s.nodesWhere(func(n Node) bool { return n.Name == name && !n.Down })
+}
+
 // admit accepts the node that runs under a name as it is. If none does, it accepts
 // the next that comes.
 func (s *State) admit(name string) (changed bool) {
-	running := s.nodesWhere(func(n Node) bool { return n.Name == name && !n.Down })
+	running := s.running(name)
 	holder, held := s.Holder(name)
 	switch {
 	case held && !holder.Down:
 		holder.Rack, holder.ClaimedRack = cmp.Or(holder.ClaimedRack, holder.Rack), ""
-		return s.putNode(holder)
+		changed = s.putNode(holder)
 	case held && len(running) == 1 && running[0].Superseded:
 		n := running[0]
 		s.succeed(&n, holder, cmp.Or(n.ClaimedRack, n.Rack))
-		return s.putNode(n)
+		changed = s.putNode(n)
 	case !held && len(running) == 1:
 		n := running[0]
 		n.Superseded = false
 		n.State, n.Maintenance, n.Rack, n.ClaimedRack = Active, false, cmp.Or(n.ClaimedRack, n.Rack), ""
-		return s.putNode(n)
+		changed = s.putNode(n)
+	default:
+		return s.setVacant(name, true)
 	}
-	return s.setVacant(name, true)
+	return s.setVacant(name, false) || changed
 }

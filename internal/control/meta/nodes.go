@@ -36,7 +36,11 @@ func (c SetHealth) apply(s *State) (Result, *Error) {
 	}
 	n.Down, n.Full, n.Sick = c.Down, c.Full, c.Sick
 	n.Lost = c.Down && (n.Lost || c.Lost && !n.Maintenance)
-	return Result{Changed: s.putNode(n)}, nil
+	changed := s.putNode(n)
+	if !n.Down && !n.Hidden() {
+		s.setVacant(n.Name, false) // The holder is back, so nobody is to replace it.
+	}
+	return Result{Changed: changed}, nil
 }
 
 // Empty reports whether the selection names nothing.
@@ -154,6 +158,9 @@ func (c Remove) apply(s *State) (Result, *Error) {
 		if n.State != Drained {
 			return Result{}, Errorf(Unsafe, "node %q is %s, not drained: run `drover drain %s` and let it finish first", n.Name, n.State, n.Name)
 		}
+	}
+	for _, n := range nodes {
+		s.setVacant(n.Name, false)
 	}
 	return s.editNodes(nodes, c.By, "remove", func(n *Node) { n.State = Removed }), nil
 }

@@ -96,7 +96,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [race-detector](race-detector.md) | why CI crashed and was slow under the race detector, and a leak in the gateway that it found |
 | [upgrades](upgrades.md) | one active version, pins, and where a queue takes its rules from |
 | [slow-routes-and-stuck-drains](slow-routes-and-stuck-drains.md) | what five failing seeds were: relays, room for a drain, and two disks of one machine as voters |
-| [test-changes](test-changes.md) | every change to a fault test, judged by someone else |
+| [test-changes](test-changes.md), [test-verdicts](test-verdicts.md) | every change to a fault test, judged by someone else |
 | [compatibility](compatibility.md) | what real clients found |
 | [everyday-requests](everyday-requests.md) | RPC, reads and prefetch beside RabbitMQ; overturns "a global prefetch applies to each consumer" and reply queues |
 | [clients-own-suites](clients-own-suites.md) | logins without a password; what other clients' tests found; a non-durable queue on a dead node |

@@ -22,3 +22,7 @@ Behind a backlog, the next page waits for a 32nd of it, or for 32 KiB or 1,024 m
 ## Cost
 
 A queue with a deep backlog of very small messages keeps up to 1,024 of them in memory, where it kept 128.
+
+## Attack
+
+By an independent tester, at `8c08065`. Only read, and no fault was seen. None was attacked on real processes.

@@ -25,3 +25,7 @@ every disk is as in a cluster where it was never declared. That cluster must con
 ## Cost
 
 Entries of the audit list have a new field.
+
+## Attack
+
+By an independent tester, at `8c08065`. The warning started after a recovery, for 30 queues. But a queue that is taken back without a leader is said to be empty ([its entry](bug-readmitted-queue-said-to-be-empty.md)).

@@ -21,3 +21,7 @@ Unless the log stays busy, the catalog is synced once a second. A busy log keeps
 ## Cost
 
 Up to one more sync a second on a node that writes little.
+
+## Attack
+
+By an independent tester, at `8c08065`. Only read, and no fault was seen. None was attacked on real processes.

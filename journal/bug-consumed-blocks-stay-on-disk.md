@@ -22,3 +22,7 @@ A spill that is complete has its dead blocks freed.
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `8c08065`. Only read, and no fault was seen. None was attacked on real processes.

@@ -23,3 +23,7 @@ An ordinary declare waits until the node is back or has been given up. After 30 
 
 When a whole machine dies, its non-durable queues can be declared again only once it has been given up, which takes a minute by default, and not after 3 s.
 A firewall that rejects connections, and does not drop them, still looks like a stopped process.
+
+## Attack
+
+By an independent tester, at `8c08065`. A passive declare during a pause and four one-way cuts, two of them rejecting, kept the queue and its message each time. (One cut ran to 100 s, and the queue then went with its node, as documented.)

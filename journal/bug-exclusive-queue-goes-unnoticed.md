@@ -24,3 +24,7 @@ The queue is not kept for longer. Its only copy is on that node, so every publis
 ## Cost
 
 A node's record and `DeleteQueue` each have a new field. After a forfeit, a connection of the same node is also closed if an exclusive queue of its own had expired or deleted itself before.
+
+## Attack
+
+By an independent tester, at `8c08065`. 150 connections declared an exclusive queue as a pause or a one-way cut began. All were closed with 320, and none stayed open without its queue.

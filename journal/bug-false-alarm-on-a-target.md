@@ -22,3 +22,7 @@ A job's bytes are spent only once their bookings have ended. And what was booked
 ## Cost
 
 While cold files are being written, a true alarm can start up to a second later. The log's reserve is not affected.
+
+## Attack
+
+By an independent tester, at `8c08065`. Only read, and no fault was seen. None was attacked on real processes.

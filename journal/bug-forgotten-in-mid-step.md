@@ -21,3 +21,7 @@ The copy names all of its own side.
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `8c08065`. Once, the metadata was recovered from a voter that had heard of none of 190 queues, with 69 of them in mid-step. All 176 that had a copy left came back, were wanted on 3 or 5 nodes as before, and delivered every message.

@@ -28,3 +28,7 @@ A vhost that holds over 56% of the bound can still be refused because of a small
 ## Cost
 
 Beside a vhost that has filled the catalog, a single small one can grow to an eighth of the bound, where it could reach a quarter.
+
+## Attack
+
+By an independent tester, at `8c08065`. Beside a vhost that filled the memory bound, a large, an empty and a small one could still declare, also after a restart. Deleting the vhosts gave back exactly the same room. The snapshot's bound and the weight of policies were only read.

@@ -28,3 +28,7 @@ If the leader dies after the follower has stopped and before it has stored that 
 ## Cost
 
 Appends, the log's entries and the fetcher's requests have new formats. After the waiver, the messages in those entries are on one disk until there is room.
+
+## Attack
+
+By an independent tester, at `8c08065`. Three attempts did not reach the state on real processes: the queue was consumed beside the full voter with no waiver. So the fix was only read, and its test fails without it.

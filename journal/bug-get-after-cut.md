@@ -30,3 +30,7 @@ A client that gives up within about a second is not noticed. It is then a compet
 ## Cost
 
 A get that meets an election or a slow queue takes one more commit and 25 to 100 ms more, or up to 1.3 s more without heartbeats. If it had been given a message that competitors have since passed, that comes flagged.
+
+## Attack
+
+By an independent tester, at `8c08065`. Gets held in 6 cuts (both ways and each way, 2.5 and 8 s), with and without heartbeats, also behind a `no-wait` method. A *consume* that had already been sent took messages for a client that had left (8 of 9 with auto-ack), and so did a get that waited in a paused node's socket ([its entry](bug-late-consume-takes-messages.md)).

@@ -27,3 +27,7 @@ A declare's count of consumers leaves the awaited ones out. AMQP defines it as t
 
 After its consumer's node has died, `if-unused` is refused until that node restarts, for 30 s if only its process has ended, or for 5 minutes. A new leader starts that wait again. A plain delete does not wait.
 Each queue that had a consumer there writes one more entry. A result between nodes has a new code.
+
+## Attack
+
+By an independent tester, at `8c08065`. Deletes were tried each second through a pause of 40 s, and through one-way cuts in each direction that dropped or rejected. None succeeded while the consumer was connected.

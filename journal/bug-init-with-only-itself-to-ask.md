@@ -25,3 +25,7 @@ Both have an empty disk, a new machine, the same line and the same `init`, and n
 ## Cost
 
 A first node that has an `--anchor-dir`, and only its own address in `--join`, must now be restarted once before others can join it. No shipped example is such a node.
+
+## Attack
+
+By an independent tester, at `8c08065`. A founder that named itself by its address, a host name or four aliases did not grow, also across restarts. It did when its name did not resolve during a restart, or with five aliases, and `init` then founded a second cluster ([its entry](bug-silent-seed-lets-a-founder-grow.md)).

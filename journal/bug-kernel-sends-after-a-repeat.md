@@ -52,3 +52,7 @@ Only Linux from 5.4 on reports the window. Elsewhere the kernel's send buffer co
 
 Three system calls for each window of bytes, and about five more when it is full. [Saturated throughput](one-way-cuts.md) did not change. A slow client's deliveries wait in the node's memory, under the same bounds, and no longer in the kernel's.
 A client that takes nothing for a minute sees flags on first deliveries, and is dropped a minute later than before. A failed channel whose client does not read keeps its messages for two to three minutes.
+
+## Attack
+
+By an independent tester, at `8c08065`. Losing a client's window updates for 0.1 s stalled it for 1.2 s and flagged nothing (3 runs). The argument of what cannot be fixed is sound, by reading. The order on the wire for a slow client was not captured again.

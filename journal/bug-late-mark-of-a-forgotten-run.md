@@ -29,3 +29,7 @@ That needs metadata which has gone back never to call a disk sound. The model sh
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `8c08065`. Only read, and its test run.

@@ -25,3 +25,7 @@ To rename the queue would free the name for every kind of declare. But nodes lea
 ## Cost
 
 The formats of a queue's record and of a seal have changed. A declare that is not exclusive still gets 405 until the letters have left, or somebody deletes the queue.
+
+## Attack
+
+By an independent tester, at `8c08065`. 300 quick closes and declares over three nodes lost and repeated no letter, and 20 takeovers got their new arguments. But an abandoned queue confirms mandatory publishes to its name, and its next owner gets them.

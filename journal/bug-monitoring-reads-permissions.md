@@ -25,3 +25,5 @@ An audit entry has a new field.
 ## Attack
 
 An independent check read 13 paths as such a user, on real processes. The audit still showed the limits of users, which it now does not (`TestOnlyAdministratorsReadOfAUsersLimitsInTheAudit`). It shows the names in failed logins, which anybody can choose.
+
+By an independent tester, at `8c08065`. After a user's limits were set, cleared and imported, a monitoring user saw that user's name on none of twelve routes.

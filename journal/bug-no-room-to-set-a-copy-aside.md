@@ -24,3 +24,7 @@ We also wrote the export into a spare file of the log. It failed, since a disk w
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `8c08065`. Only read, and no fault was seen. None was attacked on real processes.

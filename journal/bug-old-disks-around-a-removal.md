@@ -26,3 +26,7 @@ The model's scenes `move/a failed disk is left behind by shrinking`, `move/a dis
 ## Cost
 
 After a power cut, a queue that is moving or has four copies may need one more election.
+
+## Attack
+
+By an independent tester, at `8c08065`. 46 random rounds on eight nodes each put back an old disk after a suspension had been lifted, with one copy behind and another dying 0 to 4 s later; 24 had a drain. None of 49,191 confirmed messages was lost or reordered, and every round converged unaided. The model's narrow orders around a removal were not aimed at.

@@ -26,3 +26,7 @@ To keep the queue's own settings would be simpler. But they may be the stricter 
 ## Cost
 
 Records have a new field. Until the policy is changed, such a queue can hold more than the policy that is shown for it allows, and only the log says so.
+
+## Attack
+
+By an independent tester, at `8c08065`. The queue kept its messages through the recovery, and through an import of the lost policies. Setting them again one by one, or setting an unrelated operator policy, cut it from 300 to 10 or 20 ([its entry](bug-one-limit-brings-back-the-others.md)). A renamed queue kept its messages, unless they had a TTL ([its entry](bug-forgotten-delays-dropped-before-the-bind.md)).

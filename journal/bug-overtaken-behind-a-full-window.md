@@ -25,3 +25,7 @@ The answer names that command, and counts only once the leader has it. While a c
 ## Cost
 
 A new consumer can wait for the publishes that another node had taken before the old one closed. A session's request has one more field.
+
+## Attack
+
+By an independent tester, at `8c08065`. Under that flood, 48 handovers from a closing consumer to another node all kept their order. It was not confirmed that the window was full.

@@ -43,3 +43,5 @@ By reading, a mark that cannot be read puts the disk in doubt. An anchor that co
 
 A later check found that the log forgot at a restart which of its files it had kept. A file that was kept for a set-aside copy is still in the log, under a second name, and was then recycled:
 that overwrote the record which it was kept for. A start now finds such files by the names of their directories (`TestAFileThatWasKeptIsNotRecycledAfterARestart`). That change has not been attacked.
+
+By an independent tester, at `8c08065`. With FUSE, five blocks of confirmed messages gave EIO on all three nodes at a start. For 4, 12 and 22 s that cost nothing. After 42 s, a waiver, two restarts and 600 MB of traffic, the kept files were listed and `inspect --salvage` gave all 60 messages. Lasting bad blocks on one node delayed its start by 30 s, and a drain removed the kept file. Not tried: errors while running, and the very case of fe5496a (a file kept for a set-aside copy).

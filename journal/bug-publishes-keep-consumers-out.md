@@ -38,3 +38,5 @@ So a node that published faster than the queue took it, and whose consumer kept 
 (`TestAGatewayWithAFullWindowDoesNotKeepNewConsumersOut`). That change has not been attacked.
 
 By reading, `giveUp` and a hold can only leave the vouched number too high, which delays an answer, and a new epoch drops the answer. No command that returns a message is missing from `givesBack`.
+
+By an independent tester, at `8c08065`. Beside four flooding publishers and a consumer that requeued everything, 67 gets from another node took at most 0.4 s each.

@@ -26,3 +26,5 @@ None.
 ## Attack
 
 An independent check reran the scene on real processes, and no recovery was refused.
+
+By an independent tester, at `8c08065`. Its symptom came back by another way, with no new era ([its entry](bug-recover-refused-in-mid-step.md)).

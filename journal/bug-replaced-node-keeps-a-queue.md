@@ -22,3 +22,7 @@ A node that is down, and whose name another disk has taken, counts as one that r
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `8c08065`. Only read, with no fault found. No disk was replaced.

@@ -21,3 +21,7 @@ It is dropped and read again if the queue's plan for its letters has been replac
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `8c08065`. Only read.

@@ -21,3 +21,7 @@ A pass over the cold files now begins at a random block, and goes round. So ever
 ## Cost
 
 The time between two checks of one block now varies by up to the length of a pass.
+
+## Attack
+
+By an independent tester, at `8c08065`. Only read, and no fault was seen. None was attacked on real processes.

@@ -23,3 +23,7 @@ The simulator's operator [acts on that](test-changes.md#the-simulators-operator-
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `8c08065`. Only read, and no fault was seen. None was attacked on real processes.

@@ -26,3 +26,7 @@ The same check then got its 20,000 messages in 0.3 s, none flagged.
 
 On such a node, slow consumers see flags on first deliveries: 1,170 of 3,900 in that check.
 Slow consumers with no prefetch, or with auto-ack, could always spend the account. They do so once their backlogs exceed the kernel's 4 MiB each.
+
+## Attack
+
+By an independent tester, at `8c08065`. It holds with 300 stalled consumers at a prefetch of 100. At 300, with the same backlogs, a bystander got nothing in 3 runs of 3, which 7f1db28 served ([its entry](bug-large-prefetch-starves-others.md)).

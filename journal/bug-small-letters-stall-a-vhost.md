@@ -34,3 +34,7 @@ Only a reserve of 128 KiB for each message would prevent that, and a limit of 1 
 ## Cost
 
 A vhost with a limit and a dead-letter exchange holds about one small message for each KiB of its limit, and a node sends at most so many in four seconds. Other vhosts are unchanged. The format of the census has changed.
+
+## Attack
+
+By an independent tester, at `8c08065`. One retry queue got through. A fanout to 2 to 8 retry queues, or a dead-letter policy that is set after the backlog, stalled until the limit was raised ([its entry](bug-retries-stall-a-full-vhost.md)).

@@ -35,3 +35,7 @@ Those of the first fix are `TestACopyThatAdoptsACheckpointKeepsTheOnlySoundCopyO
 
 The checkpoint and the fetcher's messages have new formats. A copy that returns holds its old entries while it fills, and in a queue with waiting dead letters or delays its old blocks too.
 If it lacks the room for that, the others read its missing blocks once more. A queue that has just spilled writes one more checkpoint when a voter goes away, and another a minute after it is back.
+
+## Attack
+
+By an independent tester, at `8c08065`. Two messages were damaged on two copies while the third was away, and it was restarted up to twice as it caught up: all 8,600 were delivered, in 3 of 3 rounds. In 9 more a node returned to a replaced backlog of half its disk just as another died, and every queue confirmed within 4 s. Salvage of `replaced` was not tried.

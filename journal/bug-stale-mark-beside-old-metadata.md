@@ -24,3 +24,7 @@ A rewound registration leaves every queue's copy on the disk in doubt, whatever 
 ## Cost
 
 If a node's process is down while a majority of the metadata's voters reboots, or while the metadata is recovered, its copies ask when it starts, as after a power cut. They wait for a copy that has gone away meanwhile.
+
+## Attack
+
+By an independent tester, at `8c08065`. An old disk was put back beside its stale mark, with metadata recovered from a voter that had missed the later run. Six queues confirmed nothing until the current copy returned, and lost nothing.

@@ -26,3 +26,7 @@ The metadata learns of a waiver from the first report of the queue's new leader.
 ## Cost
 
 There is a new request to the metadata. Consumers of a deleted queue, and publishes that race with the deletion, hear of it one commit of the metadata later. While the metadata has no majority, such a publish waits and is then nacked.
+
+## Attack
+
+By an independent tester, at `8c08065`. 1,852 deletes raced with 40,513 confirmed mandatory publishes while nodes were killed and frozen. Every count agreed, and every consumer was cancelled. The frozen copy that was given up was not staged.

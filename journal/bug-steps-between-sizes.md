@@ -42,3 +42,7 @@ It leaves out the sets that also take the metadata's majority. `TestTheMetadataI
 
 Configurations and changes have a new format. A move of several copies frees the first leaver's disk only when the slowest new copy is whole, and takes fewer entries than before.
 A leader steps down and stands again if its group goes back, or gains or loses a learner, while it has reserves. That is one more election, in a move that a failure has already disturbed.
+
+## Attack
+
+By an independent tester, at `8c08065`. In 45 drains to five of ten nodes, with queues of 3 and 5 copies, kills, power cuts, blackouts, splits, and empty and old disks were aimed at the joint step. So were 16 more in which two nodes died for good, and 9 regrowths from one copy. Nothing was lost while a copy survived. **But `drover recover` is refused again and again** if two members die in that step and a lagging third reboots ([its entry](bug-recover-refused-in-mid-step.md)). Only the metadata was made to shrink, since a drain that would shrink a queue is refused.

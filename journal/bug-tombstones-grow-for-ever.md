@@ -43,3 +43,7 @@ So a merge erases nothing, and whatever was barred stays barred. What is left fo
 
 The log has a new value, and the metadata a new request, which a node makes at most once for every 256 tombstones.
 If the metadata loses a deletion, a move of that queue may have to try a few replica IDs before one is above the merged tombstone.
+
+## Attack
+
+By an independent tester, at `8c08065`. 16,086 queues were declared and deleted between living ones, through 15 rounds of drains and undrains, each with a fault. No ghost, stuck move or loss showed. I did not measure the memory.

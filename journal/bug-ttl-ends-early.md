@@ -35,3 +35,5 @@ The formats of queues' entries and snapshots, and of the copies' messages about 
 ## Attack
 
 An independent check narrowed the simulator's excuse for an early TTL, which no longer covers a rolling restart. The simulator's tests pass with that, as do 2,300 fresh seeds of its storms.
+
+By an independent tester, at `8c08065`. A TTL of 15 s ended after 15.0 to 15.3 s across outages of all nodes, with the same or a new boot ID, and with uptime moved by an hour. Wrong wall clocks were not staged.

@@ -29,3 +29,7 @@ The wait remains in these cases:
 ## Cost
 
 There is a new kind of message, and answers and registrations have new fields. When a node goes down, each other copy of its queues sends one small message to each remaining member. Each node then writes those to its log, in one record of at most 64 KiB. That holds about 1,400, and any more are kept only in memory.
+
+## Attack
+
+By an independent tester, at `8c08065`. 46 random rounds on eight nodes each put back an old disk after a suspension had been lifted, with one copy behind and another dying 0 to 4 s later; 24 had a drain. None of 49,191 confirmed messages was lost or reordered, and every round converged unaided. The model's narrow orders around a removal were not aimed at.

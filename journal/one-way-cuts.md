@@ -20,3 +20,7 @@ queue's leader for one TCP window. It wrote those deliveries at once and under a
 **Cost.** Twice as many sockets between nodes, and about twice as many bare acknowledgements, as at `5234f1b`. The handshake has a new format. Three nodes on one machine, in three runs in turn, with this and
 [the wait for a client's window](bug-kernel-sends-after-a-repeat.md), moved 238, 245 and 248 thousand messages a second through one queue, against 157, 254 and 249. Through 1,000 queues they moved 154, 145 and 151, against 154, 145 and 160.
 We did not measure it on separate machines, where packets cost most.
+
+## Attack
+
+By an independent tester, at `8c08065`. 8 minutes of one-way cuts in either direction (port, reject, every packet), with 62,938 confirmed messages, showed no loss, gap, reordering or unflagged repeat. But a node whose peer port is blocked now stalls the queues that it had consumers of, and healthy nodes' publishes are nacked; 7f1db28 did not ([its entry](bug-deaf-node-stalls-queues.md)).

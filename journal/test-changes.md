@@ -245,6 +245,7 @@ The last test could pass by chance, but so can the design: `TestMetadataFromABac
 
 - `TestLocateProvesDeletion`, and the random deletions in `controller/drain_test.go`, named groups by those numbers. They now take the IDs that were declared. The first also requires that the ID before is not gone.
 - `TestMetadataThatWentBackInTimeHarmsNoQueue` required a new group's ID to be above the forgotten ones. It now requires it to differ from them, which is what that stood for.
+
 ## Read errors, and the sick-disk runbook
 
 An independent check found both as strict. The first asserted the bug, and its old fault now has the stricter check. The second only waits for a node to be ready.
@@ -252,6 +253,7 @@ An independent check found both as strict. The first asserted the bug, and its o
 - `TestARetryThatCannotCopyTheFileReportsTheDamage` failed every read of a file, and required the log to replace it, which is [the bug](bug-passing-read-errors.md). It now uses a bad sector, with the same check.
   Its old fault moved to `TestARunningLogDoesNotReplaceAFileThatItCannotRead`, which requires that nothing is lost.
 - In `test/runbooks`, `channel` waits until n1 is ready before it connects. `TestASickDisk/dead_letters` may just have restarted that node, and once in 40 runs was refused. No fault, limit or check changed.
+
 ## Purges and deletes take two steps
 
 An independent check found all of these justified. The two tests in `broker` still fail if a publish to a sealed queue is confirmed. The refusal of a durable auto-delete queue
@@ -265,6 +267,7 @@ The last step of `queue/testdata/returns.txt` required that waiting letters are 
 In `policy`, `TestCopies` and `TestRefusedDeclarations` required that a durable auto-delete queue has one copy, which [was the bug](bug-queue-in-use-is-deleted.md). It must now have three, and the refusal is asked of one that is not durable.
 
 `TestMetricsOfQueuesAreBounded` declared two names that end in a line end, which [is now refused](bug-line-end-in-a-name.md). They end in a backslash, which a label must escape too.
+
 ## The promise check is extended
 
 By its independent checker, with the reasons that it gave. On the saved record of the first run, the extended judge gives the same evidence as the old one, line for line.
@@ -331,6 +334,7 @@ An independent check found, by reading, that the old look-up was wrong and the n
 
 - The simulator's `record` took the first disk under a name that was not superseded, and that could be a removed one. It then called the admitted successor departing, and
   the cluster never at rest (Upgrade 40009170). It now takes the name's holder if there is one, so that successor is held to every check of a node that stays.
+
 ## Pacing guesses
 
 An independent check found the old tests wrong, and the new ones **weaker for the guessed user at the guessers' address, as they must be, and as strict for everybody else.** No bound on guesses can let a right password pass
@@ -361,6 +365,7 @@ A nack now fails it, and with no pause between tasks it passed 11 runs of 11. Th
 | Celery's `countdown.py` asks for confirms when it sends a task. Its worker keeps the defaults | It sent without confirms through a drain and a kill, and required every task to run. No broker promises that. With no pause between tasks it failed 11 of 16 runs before, and none of 16 after. |
 | `TestPrioritiesHoldThroughFaults` stops its publishers after its consumers, once each queue has a backlog of 1,000 | It took for granted that they outrun the consumers, and on an overloaded machine they did not. The faults, the traffic around them and the checks are the same. |
 | `TestIdenticalLoginsHashOnce` has four slots | Stricter. With one slot it passed even if identical logins were hashed side by side. |
+
 ## What a gateway may do after a fence
 
 An independent check found, by reading, that the first two required their bugs. Their successors keep the faults and the limits, and still require both repeats and the queue's end. The other two only add rules or remove an excuse.
@@ -465,6 +470,7 @@ These tests grew a cluster from a founder whose `--join` named only itself, whic
 | The rig of `core` names `n0` and `n1` in `--join` | No check has changed. |
 | The simulator's and the black box's scenes with anchors | The founder names others while the cluster grows. Every later start names only the founder, as before, so the anchor is still all that can expose its first disk. |
 | The black box's `foundAlone` restarts the founder with its usual line | The disk that it keeps is copied before that, as it was. |
+
 ## A delete with `if-unused` beside a node that refuses connections
 
 The case `if unused` of `TestADeleteOrAPurgeSeesWhatADeadGatewayHeld` killed the consumer's node, and required the delete to succeed within 2 s. To the queue that looks the same as a firewall
@@ -474,7 +480,7 @@ before a node whose consumer is still connected, so it required [the bug](bug-if
 
 ## Two faults of the promise check
 
-**Not yet checked** by anybody but their author, who wrote none of the product.
+Their author wrote none of the product, and they [have been checked](test-verdicts.md).
 
 | change | what was wrong, and why the new rule is as strict |
 |---|---|
@@ -489,6 +495,10 @@ These faults of the new acts were mended before they were committed:
 | 201 | P1 P10 P25 | The last 102 dead letters for a queue of length 15 still waited at their source, which tries again every 4 s, when the sweep took that queue for empty. It now reads until the source is empty. |
 | 201 | P2 | The judge had not been told that one queue has priorities. |
 | 203 | P99 | With a shared prefetch of 1, the application could settle 16 messages a second, and was sent 23. Its deliveries never stopped. It now also settles as each arrives. |
+
+One was changed after it was committed. With seed 207, `flaky-combined` lost one message whose queue's policy, with a TTL and a dead-letter exchange, was deleted just after it had arrived.
+It kept its TTL, and had nowhere to go. RabbitMQ 3.10.8 dropped 10 of 10 such messages too, from classic and from quorum queues. That queue's policy is now replaced, with the same limits and exchanges, and never deleted.
+A second queue's policy is still deleted, and has every limit but the TTL. `deep-combined` also set TTLs by a policy, which killed no backlog. Those cases now use an argument and a length limit.
 
 ## Machines keep receipts
 
@@ -505,17 +515,16 @@ These faults of the new acts were mended before they were committed:
 | In `trust`, "a kill after a rewind" expects a doubted queue | Stricter. It required a sound one, which [was the bug](bug-stale-mark-beside-old-metadata.md). |
 | `TestARunThatIsShownItsFutureEndsAndTheNextOutranksIt` has four cases for two | One of the two required [the other bug](bug-late-mark-of-a-forgotten-run.md): an old queue, after a run that had never registered. It now requires a doubted one. Two new cases require an old one if that run had registered, or if there was no verdict yet. |
 | `TestALateMarkDoesNotFailASoundCopy` is no longer expected to fail | Its body is the same. |
+
 ## Connections are no longer shared
 
 [That mechanism is gone](one-way-cuts.md), and `TestEitherEndCanDropASharedConnection` and `TestASharedConnectionThatIsIdleClosesQuietly` with it. `TestIdleLinksCloseWithoutLoss` has the idle case.
 `TestEachDirectionHasAConnectionOfItsOwn` is the old test of loss and order, and requires two connections in place of one. `TestToDropOneDirectionLeavesTheOther` is new.
 `TestAReaderThatIsBehindHoldsUpOnlyItsOwnDirection` runs once and not twice, since the two ends no longer differ.
-One was changed after it was committed, and is **not yet checked** either. With seed 207, `flaky-combined` lost one message whose queue's policy, with a TTL and a dead-letter exchange, was deleted just after it had arrived.
-It kept its TTL, and had nowhere to go. RabbitMQ 3.10.8 dropped 10 of 10 such messages too, from classic and from quorum queues. That queue's policy is now replaced, with the same limits and exchanges, and never deleted.
-A second queue's policy is still deleted, and has every limit but the TTL. `deep-combined` also set TTLs by a policy, which killed no backlog. Those cases now use an argument and a length limit.
+
 ## Reserves for any change of voters
 
-These follow [the fix](bug-steps-between-sizes.md), and have yet to be checked by somebody else.
+These follow [the fix](bug-steps-between-sizes.md), and [have been checked](test-verdicts.md).
 
 | change | reason |
 |---|---|
@@ -528,9 +537,10 @@ These follow [the fix](bug-steps-between-sizes.md), and have yet to be checked b
 | During a regrouping, the simulator accepts a body that is on a majority of the side before | Regroups 61100195 failed at the instant that the step began, on a message that the old voters had just committed. The side after gets it before the step can end, and the audit then requires it there. A swap had the same allowance already. |
 | Two planted bugs about filling name a test of `fill`, and two about rejoining use names that still exist | At `7f1db28` the first two were not caught by the test that they named, and the others did not compile. The two about a kept tail are still not caught. |
 | The planted bug "one reserve without the other" | It has the same effect, in the new words of `Majority`. |
+
 ## The simulator's operator, and nodes without room
 
-No independent check has read these yet.
+These [have been checked](test-verdicts.md).
 
 | change | reason |
 |---|---|
@@ -553,6 +563,7 @@ Its checks of safety are unchanged.
 
 These changes are **not yet checked**. Sidings [lost letters, and were taken out](bug-sidings-lose-letters.md), and the tests that came with them went too: `siding_test.go` in `queue` and `queuehost`, and `TestASidingOutlastsMovesAndCrashesOfItsQueue`.
 `TestATargetThatIsDownHoldsUpNoOtherTargetOfADelayedExchange` is expected to fail again, with the same steps and limits. The other tests of `queue` are as they were before sidings.
+
 ## Receipts only in a named directory
 
 Not yet checked.
@@ -564,6 +575,7 @@ Not yet checked.
 `meta`'s `state_test.go` names the field in one `Readmit`, which has gained [a digest](bug-edited-policy-limits-old-matches.md). Nothing else in it changed. This is **not yet checked**.
 
 ## A revision for each limit
+
 ## A timeout is an op
 
 Not yet checked.

@@ -1,0 +1,63 @@
+# A second reading of the tests that changed after `7f1db28`
+
+Independent testers, who wrote none of these changes, read them at `8c08065`. [test-changes.md](test-changes.md) gives the authors' reasons.
+A verdict is by reading unless it says "ran".
+
+## Fences, connections and the promise check
+
+| change | verdict |
+|---|---|
+| `if unused` restarts the node that it kills (297f2d0) | The old case was wrong: it required a delete that a firewall makes unsafe. With the new test of a node that stays dead, which pins the refusal and its end to within a second, it is stricter. Only the restart is new in the old case. |
+| `returns.txt` shows `c2:awaited`; `deleteIfUnused` uses `errors.Is` | As strict. The queue must still be unsealed, and the new tests require the exact error. |
+| `erased` excuses reported set-aside folders (4d5d082) | The old rule was wrong: N5 made that exception at 7f1db28. The new one is as strict outside it, and acts without `recover` get no excuse. It takes a folder's contents from `drover inspect`, so bodies of other queues inside an excused folder would pass unless that lists them. |
+| Either of two `recover` commands may win (4d5d082) | The old check was wrong, since it required the first to win a race. As strict: every queue must be recovered in the same minute, and the exit code is now checked both ways. |
+| Seeds 201 and 203 | They were mended before the commit, so only the result could be read. The new exemptions depend on the traits `spills` and `spilled`. Waiting for the source's letters can hide no loss. |
+| Seed 207: a policy with a TTL is no longer deleted (f97ff81) | Sound. The operator had removed the dead-letter exchange, and a TTL may drop. Only that combination has gone: TTLs still come and go beside an exchange, and `repealed` is still deleted. The documents say so only since that commit. The comparison with RabbitMQ was not repeated. |
+| `deep-combined` uses an argument and a length limit (f97ff81) | Stricter for backlogs, which a policy's TTL never killed. That act no longer has a TTL of 0, nor a TTL on five copies. |
+| The two tests of shared connections are gone (2688242) | Sound, as the mechanism is gone. `TestIdleLinksCloseWithoutLoss` is one-way only, so nothing tests both directions going idle together; they now share nothing. |
+| `TestEachDirectionHasAConnectionOfItsOwn`; `TestAReaderThatIsBehind…` runs once | As strict: the same traffic and checks. The second also lost its warm-up, which only served the sharing. |
+| `TestToDropOneDirectionLeavesTheOther`, `TestAGatewayThatHearsButCannotAnswer…` | New. No test came with them for a gateway that speaks but cannot hear, which this commit made possible, and which stalls queues. |
+
+## Moves and storage
+
+| change | old test wrong, or had to follow the fix? | as strict? |
+|---|---|---|
+| Audits of commits and bodies, `lossesBorne` and `margin` count each side | had to follow | Yes. I worked out the swap with 3 and with 5 copies: the same answers. |
+| New copies of a regrouping are checked when they become reserves | had to follow | Yes. Each learner is checked once, when it gets its vote. Swaps and promotions are checked as before. |
+| `TestEveryState` takes `changes > fewest`; three cases of `TestMoves` | had to follow | Yes for safety, and it has a new check that incoming reserves are ready. Slightly looser on economy: a regrouping could waste the steps that it saves. `TestMoves` pins the exact steps of three. |
+| `CalledUp` is gone from two tests | had to follow | Yes, stricter: every regrouping is visited, and a reserve that leads must go on in more states. |
+| `rejoin`'s `TestEveryState`: `isMostOf`, `isOfFive` | had to follow | Yes. Any three of the five are a majority of one side, which promise 1 excludes. All pairs are still tested. The looser `isMoving` in the same file is from c6abdcf, and is not covered by this verdict. |
+| 7f28aa8: the complaint for "promote before catch-up, in the rule" | had to follow | Yes. Ran: `reconcile` catches it, at a promotion. |
+| a75f082: a body on the side before will do during a regrouping | wrong: it failed on a body that was committed before the step | As strict as at `7f1db28`, where a swap had this allowance. But it is wider than its reason: it also passes bodies that are confirmed *during* the step, and the audit of commits accepts the previous configuration too. So neither audit would catch a commit by the side before alone while the step lasts. The model does (ran: "one reserve without the other"). |
+| 81d1b2f: the walk "regroup from one" spares A's disk | wrong: a sole voter's old disk is a failed majority | The walk is new, so nothing older is weakened. It is wider than its reason: A is also spared once it is one of three or five. It is recorded in bug-steps-between-sizes.md, and **not in test-changes.md**. |
+| 8c08065: two planted bugs about filling name a test of `fill` | wrong, by its author's account: the named test missed them (not rerun) | Ran: both are caught. No whole-cluster test is now required to catch them. |
+| 8c08065: two planted bugs about rejoining | wrong: they used names that are gone | The same faults. Ran: "a silent member counts as an empty disk" is caught. "the timer" was only read. The two about a kept tail are said to be still uncaught, so `make planted` would fail. |
+| The planted bug "one reserve without the other" | had to follow | Yes. Ran: caught. |
+| The operator deletes set-aside files where `shared_racks` asks for room | had to follow | Yes, no check changed. But `c.crowded` is never cleared, so it goes on deleting there after the warning has ended. That is a little more than "what status prints". |
+| The audit of bodies passes over `replaced` | had to follow | Yes. Counting them would have weakened it. |
+| The simulator's nodes wait 30 s for unreadable blocks | had to follow | Yes. |
+| Salvage in `core`'s tests sets aside first | had to follow | Yes, with one more way to fail. |
+| `TestAQueueIsConsumedThough…OldEntries` has an operator | it asked for more than is safe | The same faults, limit and assertion, but it now shows "after a waiver" and not "unaided". Ran: it passes, and fails on 3 of 3 seeds with `withholds` switched off, so it is the fix that passes it. |
+| `TestADivergedCopyIsSetAsideOnADiskWithNoRoom` | wrong: it required a loss | Yes, stricter: listed, kept, and then erased in both ways. |
+| The operator's deletion includes `set-aside-in-place-…` | had to follow | Yes. It does what the command does. |
+| **Not in either section:** 4781878 marks every disk `rotten` in `TestAFewBlocksThatFailOnEveryDiskForAFewSecondsCostNothing` | plausible: the audit reads clones that have the bad sectors | **Weaker:** `onMost` counts a rotten disk as having every body, so that audit is off for the rest of this test. Its other checks remain. The test is new since `7f1db28`. It should be recorded. |
+
+## Identity and recovery
+
+| change | old test | new one as strict? |
+|---|---|---|
+| **Founder:** `TestInitFoundsNothingOnTheReplacement...` | Had to follow the fix: its staging is now refused. | Yes. Same assertion; it changes the line only if growth is refused, so the old code still meets the old case. |
+| `TestInitAtSeveralNodesAtOnceFoundsOneCluster` | Had to follow. | Yes. Founders are counted before the restart. |
+| The rig of `core` names `n0` and `n1` | Had to follow. | Yes. No check changed. |
+| Scenes with anchors (simulator, black box) | Had to follow. | Yes. With the anchor's marks switched off, both of the simulator's anchor tests still fail. The black box was only read. |
+| `foundAlone` restarts the founder | Had to follow. | Yes. The disk is copied first. |
+| Not listed: `TestAClusterDoesNotGrowUntilItsFounderCouldKnowToWait` | Had to follow: `AnchorMayVanish` is gone. | Yes. Same checks. |
+| **Receipts:** `TestAQueueResumesAfterABlackoutBesideANodeThatWasLongDead` | Was a known failure. | Yes. Same body, and it must now pass. It no longer speaks for machines without a lasting anchor, whose wait is documented. |
+| The rig and the simulator give each machine an anchor | Had to follow. | For safety, yes: it keeps no marks. For waits it is a little easier, since receipts end some, and machines without an anchor are no longer the default case. |
+| Every other seed of `Blackout` has one more fault | Not wrong. | Yes. Only an addition. |
+| **Marks:** "a kill after a rewind" | Wrong: it required the unsafe verdict. | Stricter. |
+| `TestARunThatIsShownItsFuture...`, four cases | One case required the needless wait. | Yes. The other is kept, two new ones require `Old`, and the metadata's copy must be `Old` in all four. |
+| `TestALateMarkDoesNotFailASoundCopy` | Was a known failure. | Stricter. Same body; it passes. |
+| **Testaments:** the model's walks | Not wrong. | Yes. Budgets and invariants are kept, and one step is added. |
+| `TestEveryState` allows more fences | Wrong: it forbade fences that the model's new scenes need. | Yes for safety; c6abdcf changes only the check of needless fences. (`isMostOf` and `isOfFive`, in the same diff, are from 9ab4d0f, and were not judged.) |
+| Not listed: c6abdcf reshapes the scene `move/caretaker and testament`, and makes it large | Not wrong. | By reading, yes: a small scene with a prologue takes over its planted bug. It should be recorded. |

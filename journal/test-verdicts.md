@@ -61,3 +61,8 @@ A verdict is by reading unless it says "ran".
 | **Testaments:** the model's walks | Not wrong. | Yes. Budgets and invariants are kept, and one step is added. |
 | `TestEveryState` allows more fences | Wrong: it forbade fences that the model's new scenes need. | Yes for safety; c6abdcf changes only the check of needless fences. (`isMostOf` and `isOfFive`, in the same diff, are from 9ab4d0f, and were not judged.) |
 | Not listed: c6abdcf reshapes the scene `move/caretaker and testament`, and makes it large | Not wrong. | By reading, yes: a small scene with a prologue takes over its planted bug. It should be recorded. |
+
+## What was done about the caveats
+
+- The test that marked its disks `rotten` now takes that back when the errors pass, so the audit of bodies runs on the rest of it. It passes.
+- The allowances of a75f082 and 81d1b2f are still wider than their reasons. Neither weakens a check that existed at `7f1db28`.

@@ -66,6 +66,7 @@ func TestAFewBlocksThatFailOnEveryDiskForAFewSecondsCostNothing(t *testing.T) {
 		s.pass(10 * time.Second)
 		for _, n := range s.nodes {
 			n.disk.ClearBadSectors()
+			n.identity.rotten = false // The audit of bodies can read the disk again.
 		}
 		s.newConsumer(s.queue).start()
 	})

@@ -222,6 +222,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [passwords-guessed-quickly](bug-passwords-guessed-quickly.md) | Behind a load balancer, an administrator's password could be guessed at thousands of tries a second |
 | [pause-deletes-queue](bug-pause-deletes-queue.md) | A pause of 8 s of its consumer's node deleted an auto-delete queue, with its messages |
 | [policies-stop-a-vhost](bug-policies-stop-a-vhost.md) | Forty ordinary policies stopped a vhost at 8,373 queues, and costly ones stalled the metadata's voters |
+| [policy-answered-too-soon](bug-policy-answered-too-soon.md) | A limit that had been lifted dropped messages that were published after the command had succeeded |
+| [policy-missed-after-outage](bug-policy-missed-after-outage.md) | A dead-letter exchange that was set during a queue's outage was ignored, and the messages expired without it |
 | [poller-misses-an-arrival](bug-poller-misses-an-arrival.md) | A message from a peer stayed unread until another arrived, and tests that waited for it hung |
 | [power-cut-while-a-cluster-forms](bug-power-cut-while-a-cluster-forms.md) | A power cut just after `init` left a new cluster waiting for an operator |
 | [prefetch-after-fence](bug-prefetch-after-fence.md) | After three cuts of its node, a consumer held 20 unacked deliveries under a prefetch of 5 |

@@ -600,3 +600,7 @@ Not yet checked.
 | change | reason |
 |---|---|
 | The rig of `broker` gives each entry of the metadata its time | So does the controller, and [the wait](bug-forgotten-delays-dropped-before-the-bind.md) is counted from it. No assertion has changed. |
+## A policy command that cannot reach its queue says so
+
+This change is **not yet checked**. `TestAQueueFollowsThePoliciesOfMetadataFromABackup` sets a policy while all copies of its queue are down. It required success, and now requires
+[the answer that names the queue](bug-policy-answered-too-soon.md). Its faults and its check of the messages are unchanged.

@@ -103,6 +103,7 @@ func (q *Queue) Apply(index uint64, entry []byte) error {
 		return nil
 	}
 	q.nowMillis = min(max(q.nowMillis, r.Int()), millisMax)
+	q.routeLettersFirst(*r)
 	q.passOn()
 	q.dispatch()
 	var err error
@@ -121,6 +122,22 @@ func (q *Queue) Apply(index uint64, entry []byte) error {
 		return fmt.Errorf("entry %d: %w", index, err)
 	}
 	return nil
+}
+
+// routeLettersFirst applies the new settings at the front of an entry before anything expires, if they have a dead-letter
+// exchange. After an outage, one entry brings both those and all the time that has passed. Settings
+// without one wait for their turn, so that what is overdue is still dead-lettered under the old ones.
+func (q *Queue) routeLettersFirst(r wire.Reader) {
+	for r.Len() > 0 && !q.InGap() {
+		switch op := readOp(&r); {
+		case r.Err() != nil:
+			return
+		case op.Kind == Configure && op.Settings.DeadLetter:
+			q.configure(op.Revision, op.Settings)
+		case op.Kind != SetClock && op.Kind != Reopen:
+			return
+		}
+	}
 }
 
 // do applies an op that ends at the given offset of an entry.
@@ -434,6 +451,12 @@ func (q *Queue) Dead(from uint64) iter.Seq2[uint64, *Message] {
 // Settings returns the settings in force, and whether there have been any.
 func (q *Queue) Settings() (s Settings, revision uint64, configured bool) {
 	return q.settings, q.revision, q.configured
+}
+
+// MayDrop reports whether the settings decide if messages are lost, even if no consumer does anything.
+func (q *Queue) MayDrop() bool {
+	s := q.settings
+	return !s.Order.Delays && (s != s.LoosenedTo(Settings{}) || q.lastExpiryMillis > q.nowMillis || q.dead.len() > 0)
 }
 
 // Sealed reports whether the queue has ended. Nothing changes after that.

@@ -100,8 +100,11 @@ var aspects = [...]func(to, from *Settings){
 	},
 }
 
-// Since has, for each of aspects, the revision of a queue's record that last changed it, or zero.
-type Since [len(aspects)]uint64
+// Since has, for each of aspects, the revision of a queue's record that last changed it, or zero. Its last element is Latest.
+type Since [len(aspects) + 1]uint64
+
+// Latest is the revision that last changed any of the settings, or zero.
+func (s Since) Latest() uint64 { return s[len(aspects)] }
 
 // After returns what follows from a revision that replaces old by next.
 func (s Since) After(revision uint64, old, next Settings) Since {
@@ -111,6 +114,7 @@ func (s Since) After(revision uint64, old, next Settings) Since {
 			s[i] = revision
 		}
 	}
+	s[len(aspects)] = revision
 	return s
 }
 

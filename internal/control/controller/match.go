@@ -17,9 +17,6 @@ const (
 	// Once so many patterns or single names have changed, every name is matched again instead.
 	patternsMax = 16
 	namesMax    = 10_000
-	// policyPatience is how long the answer to a change waits for it to reach all queues. The
-	// change is saved, and the status is not converged, whether or not the answer waits.
-	policyPatience = 5 * time.Second
 )
 
 // matcher matches names against policies off the loop, and commits what it finds in small
@@ -160,21 +157,14 @@ func (m *matcher) changed(c meta.PolicyChange) {
 	}
 }
 
-// whenApplied calls done once the queues and exchanges follow the policies that a command
-// changed, or after policyPatience.
-func (m *matcher) whenApplied(cmd meta.Command, done func()) {
-	vhosts := policedVHosts(cmd)
-	if len(vhosts) == 0 || !m.state.HadPolicies {
-		done()
-		return
-	}
-	left, timer := len(vhosts), m.after(policyPatience, done)
+// whenMatched calls done once the records of queues and exchanges follow the policies that some vhosts have now.
+func (m *matcher) whenMatched(vhosts []string, done func()) {
+	left := len(vhosts)
 	wait := func() {
 		for _, vhost := range vhosts {
 			w := m.work(vhost)
 			w.waiting = append(w.waiting, func() {
-				if left--; left == 0 && timer.Pending() {
-					timer.Stop()
+				if left--; left == 0 {
 					done()
 				}
 			})

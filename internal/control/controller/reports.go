@@ -79,6 +79,7 @@ func (tr *tracker) onReport(n *node, report *meta.Report, syncing bool) {
 	if report.Revision < t.record.Revision && (syncing || report.Replica != 0 && (!known || report.Revision == 0)) {
 		tr.publisher.tellRecord(n.ID, t.record)
 	}
+	tr.noteFollows(t, report)
 	tr.believe(t, n.ID, report)
 	t.holders = slices.DeleteFunc(t.holders, func(h holder) bool {
 		removed := t.config.Removed(h.replica)

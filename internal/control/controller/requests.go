@@ -180,13 +180,17 @@ func (a *answerer) applied(q asked, cmd meta.Command, out meta.Outcome) {
 		a.refuse(q, out.Err)
 		return
 	}
-	a.matcher.whenApplied(cmd, func() {
+	a.whenInForce(cmd, func(err *meta.Error) {
 		a.lessor.whenKnown(rerouted(cmd, out), func() {
 			// The asker must see what it did. Its updates go first, on the same link.
 			if a.publisher.sentAccess != a.state.Access() || out.Changes.Cluster || len(out.Result.Nodes) > 0 {
 				a.publisher.flushCluster()
 			}
-			a.answer(q, out.Result)
+			if err != nil {
+				a.refuse(q, err)
+			} else {
+				a.answer(q, out.Result)
+			}
 		})
 	})
 }

@@ -192,7 +192,7 @@ func (in *inspector) waiting() (why []string) {
 	if !in.planner.planned() {
 		why = append(why, "a plan is being made")
 	}
-	if in.matcher.applying() {
+	if in.matcher.applying() || len(in.tracker.lags) > 0 {
 		why = append(why, "policies are being applied")
 	}
 	if text := in.roster.upgradeWaitsFor(); text != "" {

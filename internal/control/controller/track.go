@@ -129,6 +129,8 @@ type track struct {
 	sealedIn uint64
 	// amending counts the BeginEra and Overtake commands that are on their way.
 	amending int
+	// follows is the latest revision of the record whose settings the queue is known to have applied.
+	follows uint64
 }
 
 type holder struct {
@@ -145,6 +147,8 @@ type tracker struct {
 
 	tracks   meta.Ordered[ident.Group, track]
 	suspects map[ident.Group]*track
+	// lags has the queues that are not known to have applied their settings.
+	lags map[ident.Group]*lag
 	tally
 	// movesTotal counts the moves since the cluster was last at rest.
 	movesTotal int
@@ -162,7 +166,7 @@ type tracker struct {
 }
 
 func newTracker(t *term, roster *roster, proposer *proposer, publisher *publisher) *tracker {
-	r := &tracker{term: t, roster: roster, proposer: proposer, publisher: publisher, suspects: map[ident.Group]*track{}, forgotten: map[ident.Group]struct{}{}}
+	r := &tracker{term: t, roster: roster, proposer: proposer, publisher: publisher, suspects: map[ident.Group]*track{}, lags: map[ident.Group]*lag{}, forgotten: map[ident.Group]struct{}{}}
 	for _, q := range t.state.Records() {
 		r.addTrack(view{record: q})
 	}
@@ -224,6 +228,7 @@ func (tr *tracker) addTrack(v view) *track {
 	tr.tracks.Put(v.record.Group, t)
 	delete(tr.forgotten, v.record.Group)
 	tr.setView(t, v)
+	tr.noteLag(t, nil)
 	if t.pending() {
 		tr.countMove()
 	}
@@ -382,6 +387,7 @@ func (tr *tracker) reviseTrack(t *track, q *meta.Queue) {
 	old, next := t.view, *t.view
 	next.record = q
 	tr.setView(t, next)
+	tr.noteLag(t, old.record)
 	if t.pending() && !old.pending() {
 		tr.countMove()
 	}
@@ -399,6 +405,7 @@ func (tr *tracker) dropTrack(change meta.QueueChange) {
 	tr.add(t.view, -1)
 	tr.tracks.Delete(g)
 	delete(tr.suspects, g)
+	delete(tr.lags, g)
 	for _, id := range t.audience(change) {
 		tr.publisher.tellDeleted(id, g)
 	}

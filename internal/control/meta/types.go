@@ -275,6 +275,8 @@ type Report struct {
 	// Outrun, unless zero, is the revision of the leader's settings. They are from entries that the metadata
 	// has lost, or else from a record that is still on its way to this node.
 	Outrun uint64
+	// Lags says that the copy has yet to apply the settings of that record.
+	Lags bool
 }
 
 // UnknownLoad is reported by a leader that has yet to measure its queue.

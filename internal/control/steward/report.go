@@ -22,6 +22,7 @@ type summary struct {
 	bytesLeft16MiB                       int64
 	awaited                              int
 	behind                               ident.Node // all of them, combined by exclusive or
+	follows                              uint64     // the revision of the record's settings, once those are applied
 }
 
 // Groups lists the groups that this node holds a copy of.
@@ -70,10 +71,12 @@ func (s *Steward) report(w *group, g *multiraft.Replica) meta.Report {
 	if w.record == nil {
 		return r
 	}
+	outrun := s.queues.Outrun(w.id, w.record.Revision, w.record.Settings)
+	r.Lags = w.record.SettingsSince.Latest() > 0 && (outrun != 0 || s.queues.Lags(w.id, w.record.SettingsSince.Latest()))
 	if r.Revision = w.record.Revision; !r.Leading {
 		return r
 	}
-	r.Outrun = s.queues.Outrun(w.id, w.record.Revision, w.record.Settings)
+	r.Outrun = outrun
 	view := s.view(w, g, true)
 	r.Settled = reconcile.Settled(view)
 	r.Moving = !r.Settled && !w.queued && !r.Reason.Blocked()
@@ -94,7 +97,10 @@ func (s *Steward) reportIfChanged(w *group, g *multiraft.Replica) {
 	r := s.report(w, g)
 	now := summary{sent: w.record != nil, leading: r.Leading, leaderless: r.Leaderless}
 	if r.Leading || r.Leaderless {
-		now = summary{true, r.Leading, r.Leaderless, r.Settled, r.Moving, r.Term, r.Config.Version, r.Outrun, r.Reason, r.ReasonNode, r.BytesLeft >> 24, len(r.Awaited), 0}
+		now = summary{true, r.Leading, r.Leaderless, r.Settled, r.Moving, r.Term, r.Config.Version, r.Outrun, r.Reason, r.ReasonNode, r.BytesLeft >> 24, len(r.Awaited), 0, 0}
+		if w.record != nil && !r.Lags {
+			now.follows = w.record.SettingsSince.Latest()
+		}
 		for _, n := range r.Behind {
 			now.behind ^= n
 		}

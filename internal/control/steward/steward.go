@@ -43,6 +43,7 @@ type Queues interface {
 	Configure(g ident.Group, revision uint64, since queue.Since, s queue.Settings)
 	SetEra(g ident.Group, start uint64)
 	Outrun(g ident.Group, revision uint64, s queue.Settings) uint64
+	Lags(g ident.Group, since uint64) bool
 	Forget(ident.Group)
 	Stats(ident.Group) (queue.Stats, bool)
 	Figures(ident.Group) (s queue.Stats, current bool)

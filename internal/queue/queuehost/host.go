@@ -44,6 +44,10 @@ type Options struct {
 	// Changed says that a queue which this node leads should be reported: it has new
 	// Figures, or is sealed. Each new leader tells of a seal again.
 	Changed func(ident.Group)
+	// Configured says that a queue which this node leads has taken up changed settings. It may be nil.
+	Configured func(ident.Group)
+	// Refresh asks the metadata for a queue's settings, gives any that come to Configure, and then calls done. It may be nil.
+	Refresh func(g ident.Group, done func())
 	// ReadBytesMax bounds the bodies that leaders have read from disk and still hold. Zero means a default.
 	ReadBytesMax int64
 	// FurtherBytesMax bounds the memory of all copies' lines for priorities and delays. Zero is no bound.
@@ -103,6 +107,9 @@ type Host struct {
 	readAheadLeft int64
 	browsing      bool
 
+	// ranAt is when the loop was last seen to run. If it had stopped, records are in doubt until doubtUntil.
+	ranAt, doubtUntil time.Duration
+
 	// probes is a clock for probes: one with a greater number was sent later.
 	probes  uint64
 	touched []ident.Node // by the entry being applied
@@ -144,6 +151,9 @@ func New(l loop.Loop, mesh *peer.Mesh, o Options) *Host {
 		if len(h.touched) == 0 || h.touched[len(h.touched)-1] != n {
 			h.touched = append(h.touched, n)
 		}
+	}
+	if h.ranAt = l.Now(); o.Refresh != nil {
+		h.keepNotingRunning()
 	}
 	mesh.Handle(peer.ToQueue, h.receive)
 	mesh.Subscribe(h.peerChanged)
@@ -193,6 +203,17 @@ func (h *Host) Outrun(g ident.Group, revision uint64, s queue.Settings) uint64 {
 		return reached
 	}
 	return 0
+}
+
+// Lags reports whether the local copy has yet to apply the settings that its record has had since some revision.
+// Once any copy has, they are committed, and govern all that the queue is asked later.
+func (h *Host) Lags(g ident.Group, since uint64) bool {
+	m := h.machines[g]
+	if m == nil || m.isGivenUp() {
+		return true
+	}
+	_, revision, _ := m.state.Settings()
+	return revision < since && !m.state.Sealed()
 }
 
 // SetEra follows Configure, and says where the queue's latest recovery began.

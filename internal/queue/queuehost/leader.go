@@ -48,6 +48,9 @@ type leader struct {
 	inFlight     int
 	lastProposal time.Duration
 	proposed     *configuration
+	// lagging says that Options.Configured is due once the settings are applied.
+	lagging bool
+	doubt   doubt
 
 	letters    *letters // nil unless there are dead messages
 	pagers     pagers
@@ -82,6 +85,7 @@ func newLeader(m *Machine, askers []asker) *leader {
 	}
 	if !m.metLeader || m.leaderless.until(l.now()) >= outageMin {
 		l.reopen()
+		l.doubt.until = l.now() + recordWait
 	}
 	for _, s := range m.state.Sessions() {
 		if s.Watched() {
@@ -143,8 +147,12 @@ func (l *leader) step() {
 		l.openGate()
 	}
 	l.stepping = false
+	l.reviewLag()
 	if !l.takeover.finish(l.term) {
 		l.wakeBy(l.takeover.until)
+		return
+	}
+	if l.awaitsRecord() {
 		return
 	}
 	l.watchExpiry()
@@ -253,7 +261,7 @@ func (l *leader) configure() bool {
 		return configured
 	}
 	next := w.over(settings, revision, configured)
-	if l.urgent = l.urgent || next != settings || next != w.settings; l.urgent || len(l.ops) > 0 {
+	if l.urgent = l.urgent || next != settings || next != w.settings || revision < w.since.Latest(); l.urgent || len(l.ops) > 0 {
 		l.proposed = &configuration{revision: w.revision, settings: next}
 		l.addFirst(queue.Op{Kind: queue.Configure, Revision: w.revision, Settings: &l.proposed.settings})
 	}
@@ -261,6 +269,15 @@ func (l *leader) configure() bool {
 		l.host.options.Log.Warn("the metadata has lost a change of this queue's policy, so the looser of each limit holds until that limit is changed", "group", l.id)
 	}
 	return true
+}
+
+// reviewLag tells when changed settings have been applied, since the answer to a policy's change waits for that.
+func (l *leader) reviewLag() {
+	lagged := l.lagging
+	l.lagging = l.wanted != nil && l.host.Lags(l.id, l.wanted.since.Latest())
+	if lagged && !l.lagging && l.host.options.Configured != nil {
+		l.host.options.Configured(l.id)
+	}
 }
 
 // watchExpiry sets the timer if the queue's deadline has come closer.

@@ -10,6 +10,9 @@ import (
 // outageMin is how long a queue must have been out of use for that not to count towards its expiry. A handover takes far less.
 const outageMin = 2 * time.Second
 
+// recordWait is how long after an outage a leader waits for its queue's record. It must serve even if the metadata is down.
+const recordWait = 3 * time.Second
+
 // leaderless is how long a copy has known no leader.
 type leaderless struct {
 	is    bool
@@ -43,4 +46,42 @@ func (l *leader) reopenIfOverdue() {
 	if settings, _, _ := l.state.Settings(); settings.Expires > 0 && l.clock.nowMillis()-outageMin.Milliseconds() >= l.state.Deadline() {
 		l.reopen()
 	}
+}
+
+// doubt is a leader's suspicion that it has missed a change of policy. Each time
+// of doubt is known by its end: asked and answered are the last for which that was done.
+type doubt struct{ until, asked, answered time.Duration }
+
+// noteRunning catches a time in which the whole node was frozen.
+func (h *Host) noteRunning() {
+	now := h.loop.Now()
+	if now-h.ranAt >= outageMin+outageMin/2 {
+		h.doubtUntil = now + recordWait
+	}
+	h.ranAt = now
+}
+
+func (h *Host) keepNotingRunning() {
+	h.noteRunning()
+	h.loop.Within(outageMin/2, h.keepNotingRunning)
+}
+
+// awaitsRecord reports whether the leader must propose nothing yet. After an outage, much may be
+// waiting to expire or to overflow, under settings that an operator has replaced meanwhile in order to save it.
+func (l *leader) awaitsRecord() bool {
+	h, d := l.host, &l.doubt
+	h.noteRunning()
+	until := max(d.until, h.doubtUntil)
+	if l.now() >= until || d.answered == until || h.options.Refresh == nil || !l.state.MayDrop() {
+		return false
+	}
+	if d.asked != until {
+		d.asked = until
+		h.options.Refresh(l.id, func() {
+			d.answered = max(d.answered, until)
+			l.stepSoon()
+		})
+	}
+	l.wakeBy(until)
+	return true
 }

@@ -245,6 +245,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{
 		Courier: c.courier, Disks: disks{c}, Changed: c.Feed.Changed, ReadBytesMax: cfg.Plan.Reading, FurtherBytesMax: cfg.Plan.Lines, Uptime: cfg.Uptime,
 		SpillBytes: cfg.SpillBytes, SpillAfter: cfg.SpillAfter, Latency: cfg.Latency, Log: cfg.Log, Replaced: c.isReplaced,
+		Configured: func(g ident.Group) { c.Steward.Changed(g) }, Refresh: c.refreshRecord,
 	})
 	c.Raft = multiraft.New(l, c.Mesh, c.Log, multiraft.Options{
 		NewMachine:      c.newMachine,
@@ -373,6 +374,17 @@ func (c *Core) courier(g ident.Group) deadletter.Courier {
 		return c.Broker.Courier(record)
 	}
 	return nil
+}
+
+// refreshRecord fetches a queue's settings without waiting for the feed to find that they were missed.
+func (c *Core) refreshRecord(g ident.Group, done func()) {
+	label := c.Raft.Replica(g).Label()
+	c.Feed.LookupFresh(label.VHost, label.Name, func(q *meta.Queue, err error) {
+		if err == nil && q.Group == g && c.Raft.Replica(g) != nil {
+			c.Steward.Placed(q)
+		}
+		done()
+	})
 }
 
 // foreignWait is how long a node looks for its own cluster before it takes the

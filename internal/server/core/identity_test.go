@@ -491,7 +491,7 @@ func TestAQueueFollowsThePoliciesOfMetadataFromABackup(t *testing.T) {
 					r.setPolicy(via, amqp.Table{"max-length": int32(limit)})
 				}
 				r.restoreMetadata(restore, voters)
-				r.setPolicy(via, amqp.Table{"max-length": int32(100)})
+				r.expectUnconfirmed(via, meta.PutPolicy{Policy: meta.Policy{VHost: "/", Name: "all", Pattern: ".*", ApplyTo: "queues", Definition: amqp.Table{"max-length": int32(100)}}})
 				r.start(others...)
 				r.RunFor(10 * time.Second)
 				r.client(via, q).publish("a", "b", "c")

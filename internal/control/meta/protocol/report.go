@@ -18,13 +18,14 @@ const (
 	flagMoving
 	flagSealed
 	flagConfig
+	flagLags
 )
 
 // AppendReport encodes r.
 func AppendReport(b []byte, r *meta.Report) []byte {
 	hasConfig := (r.Leading || r.Leaderless) && r.Config.Electors() > 0
 	var flags byte
-	for i, set := range [...]bool{r.Leading, r.Leaderless, r.Settled, r.Moving, r.Sealed, hasConfig} {
+	for i, set := range [...]bool{r.Leading, r.Leaderless, r.Settled, r.Moving, r.Sealed, hasConfig, r.Lags} {
 		if set {
 			flags |= 1 << i
 		}
@@ -52,6 +53,7 @@ func ReadReport(in *wire.Reader) meta.Report {
 	flags := in.Byte()
 	r.Leading, r.Leaderless = flags&flagLeading != 0, flags&flagLeaderless != 0
 	r.Settled, r.Moving, r.Sealed = flags&flagSettled != 0, flags&flagMoving != 0, flags&flagSealed != 0
+	r.Lags = flags&flagLags != 0
 	if flags&flagConfig != 0 {
 		r.Term, r.Config = in.Uint(), member.ReadConfig(in)
 	}

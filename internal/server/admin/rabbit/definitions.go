@@ -91,6 +91,8 @@ func (a *API) importFile(r *http.Request) (any, error) {
 		batch.By = by(r)
 		result, err := a.Metadata.Do(r.Context(), batch)
 		if meta.KindOf(err) == meta.Incomplete {
+			// Such an answer does not say what was skipped, so the policies that follow must allow for anything.
+			result.Skipped = append(result.Skipped, "perhaps more: "+err.Error())
 			incomplete, err = err, nil
 		}
 		return result, err

@@ -152,6 +152,8 @@ const (
 	CodeWaiting = "waiting"
 	// CodeTryAgain says that a queue was in no state to answer, and soon may be.
 	CodeTryAgain = "try_again"
+	// CodeIncomplete says that a change is saved, but may not be in force everywhere.
+	CodeIncomplete = "incomplete"
 )
 
 var codes = map[int]string{
@@ -184,6 +186,8 @@ func AsError(err error) *Error {
 		return Errorf(http.StatusNotFound, "%w", err)
 	case meta.Precondition, meta.Refused, meta.Unsafe:
 		return Errorf(http.StatusConflict, "%w", err)
+	case meta.Incomplete: // Not CodeUnavailable, to which the command line adds advice on recovering the metadata.
+		return &Error{Status: http.StatusServiceUnavailable, Code: CodeIncomplete, Reason: err.Error()}
 	}
 	// What is left are timeouts and peers that did not answer: worth a retry.
 	return Errorf(http.StatusServiceUnavailable, "%w", err)

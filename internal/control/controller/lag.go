@@ -1,0 +1,147 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// A queue acts on the settings in its own log, and not on those in its record. So a change of
+// policy is answered only when the queues that it concerns have reported that they have applied it.
+
+const (
+	// policyPatience is how long the answer waits for the next of those queues. It spans an election.
+	policyPatience = 5 * time.Second
+	// policyPatienceMax is how long it waits in all. Even after a revocation's wait, the feed is still waiting then.
+	policyPatienceMax = 15 * time.Second
+	// laggardsNamed is how many queues an error names.
+	laggardsNamed = 10
+)
+
+// lag says which policies a queue may have missed a change of.
+type lag struct {
+	// matches are all that its record has had, from the last whose settings it is known to have applied.
+	matches []policy.Match
+	// inherited says that it began under an earlier leader, and so any policy may be the cause.
+	inherited bool
+}
+
+// noteLag follows a change of a track's record. A track that is new has no old record.
+func (tr *tracker) noteLag(t *track, old *meta.Queue) {
+	q := t.record
+	if t.follows >= q.SettingsSince.Latest() {
+		return
+	}
+	l := tr.lags[q.Group]
+	if l == nil {
+		l = &lag{inherited: old == nil}
+		tr.lags[q.Group] = l
+	}
+	for _, m := range []policy.Match{cmp.Or(old, q).Match, q.Match} {
+		if !slices.Contains(l.matches, m) {
+			l.matches = append(l.matches, m)
+		}
+	}
+}
+
+// noteFollows takes any copy's word, since what it has applied is committed.
+func (tr *tracker) noteFollows(t *track, report *meta.Report) {
+	if report.Lags {
+		return
+	}
+	// A revision beyond the record's is from entries that the metadata has lost, and says nothing of changes to come.
+	if t.follows = max(t.follows, min(report.Revision, t.record.Revision)); t.follows >= t.record.SettingsSince.Latest() {
+		delete(tr.lags, report.Group)
+	}
+}
+
+// laggards returns the records of the queues that may not yet follow what a command says, in order of group.
+// A repeated command changes nothing, but the first may still not have reached them.
+func (tr *tracker) laggards(cmd meta.Command) (records []*meta.Queue) {
+	policies, queues, policed := map[meta.Name]bool{}, map[meta.Name]bool{}, map[string]bool{}
+	name := func(vhost, name string) { policies[meta.Name{VHost: vhost, Name: name}], policed[vhost] = true, true }
+	switch c := cmd.(type) {
+	case meta.PutPolicy:
+		name(c.Policy.VHost, c.Policy.Name)
+	case meta.DeletePolicy:
+		name(c.VHost, c.Name)
+	case meta.Import:
+		for _, p := range c.Definitions.Policies {
+			name(p.VHost, p.Name)
+		}
+		for _, q := range c.Definitions.Queues {
+			if q != nil {
+				queues[meta.Name{VHost: q.VHost, Name: q.Name}] = true
+			}
+		}
+	}
+	for g, l := range tr.lags {
+		q := tr.tracks.Get(g).record
+		isNamed := func(m policy.Match) bool {
+			return policies[meta.Name{VHost: q.VHost, Name: m.Policy}] || policies[meta.Name{VHost: q.VHost, Name: m.OperatorPolicy}]
+		}
+		if l.inherited && policed[q.VHost] || queues[meta.Name{VHost: q.VHost, Name: q.Name}] || slices.ContainsFunc(l.matches, isNamed) {
+			records = append(records, q)
+		}
+	}
+	slices.SortFunc(records, func(a, b *meta.Queue) int { return cmp.Compare(a.Group, b.Group) })
+	return records
+}
+
+// hasApplied reports whether a queue has applied the settings of a record or of a later one, or is gone.
+func (tr *tracker) hasApplied(q *meta.Queue) bool {
+	t := tr.tracks.Get(q.Group)
+	return t == nil || t.follows >= q.SettingsSince.Latest()
+}
+
+// whenInForce calls done once the queues and exchanges follow the policies that a command has changed, or with an error that says which may not.
+func (a *answerer) whenInForce(cmd meta.Command, done func(*meta.Error)) {
+	vhosts := policedVHosts(cmd)
+	if len(vhosts) == 0 || !a.state.HadPolicies {
+		done(nil)
+		return
+	}
+	deadline := a.loop.Now() + policyPatienceMax
+	timer := a.after(policyPatienceMax, func() {
+		done(meta.Errorf(meta.Incomplete, "the change is saved, but has not reached all queues yet, and the rest still act on their old settings. It has once `drover status` says converged"))
+	})
+	a.matcher.whenMatched(vhosts, func() {
+		if timer.Pending() {
+			timer.Stop()
+			a.awaitQueues(a.tracker.laggards(cmd), a.loop.Now()+policyPatience, deadline, done)
+		}
+	})
+}
+
+// awaitQueues gives up at quietUntil unless the first of the queues has reported by then, and in any case at the deadline.
+func (a *answerer) awaitQueues(records []*meta.Queue, quietUntil, deadline time.Duration, done func(*meta.Error)) {
+	now := a.loop.Now()
+	for len(records) > 0 && a.tracker.hasApplied(records[0]) {
+		records, quietUntil = records[1:], now+policyPatience
+	}
+	switch {
+	case len(records) == 0:
+		done(nil)
+	case now >= min(quietUntil, deadline):
+		done(unapplied(slices.DeleteFunc(records, a.tracker.hasApplied)))
+	default:
+		a.after(waitPoll, func() { a.awaitQueues(records, quietUntil, deadline, done) })
+	}
+}
+
+func unapplied(records []*meta.Queue) *meta.Error {
+	var names []string
+	for _, q := range records[:min(len(records), laggardsNamed)] {
+		names = append(names, fmt.Sprintf("'%s' in vhost '%s'", q.Name, q.VHost))
+	}
+	if more := len(records) - len(names); more > 0 {
+		names = append(names, fmt.Sprintf("and %d more", more))
+	}
+	return meta.Errorf(meta.Incomplete, "the change is saved, but these queues have not confirmed it, and may still act on their old settings: %s. "+
+		"Each takes it up once it has a majority and hears the metadata. All have once `drover status` says converged", strings.Join(names, ", "))
+}

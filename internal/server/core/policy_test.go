@@ -1,0 +1,120 @@
+package core
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+func policyForQ(definition amqp.Table) meta.PutPolicy {
+	return meta.PutPolicy{Policy: meta.Policy{VHost: "/", Name: "p", Pattern: "^q$", Definition: definition}}
+}
+
+// limitedQueue returns a queue with a policy, a metadata voter without a copy of it, and its copies, the leader's first.
+func (r *rig) limitedQueue(definition amqp.Table) (q *meta.Queue, via *machine, copies []*machine) {
+	voters, _ := r.keepQueuesOff()
+	r.do(voters[0], policyForQ(definition))
+	q = r.declare(voters[0], "q")
+	r.RunFor(2 * time.Second)
+	copies, _ = r.holders(q.Group)
+	leader := slices.IndexFunc(copies, func(n *machine) bool { return n.Raft.Replica(q.Group).Leading() })
+	copies[0], copies[leader] = copies[leader], copies[0]
+	return q, voters[0], copies
+}
+
+// expectUnconfirmed requires a command to be answered in time, and with the name of the queue "q".
+func (r *rig) expectUnconfirmed(via *machine, cmd meta.Command) {
+	r.Helper()
+	began := r.Now()
+	_, err := attempt(r, via, func(done func(meta.Result, error)) { via.Feed.Do(cmd, done) })
+	if took := r.Now() - began; meta.KindOf(err) != meta.Incomplete || !strings.Contains(err.Error(), "'q'") || took > 6*time.Second {
+		r.Errorf("after %v, the answer was: %v", took, err)
+	}
+}
+
+func TestALiftedLimitIsOutOfForceWhenTheCommandIsAnswered(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		q, via, copies := r.limitedQueue(amqp.Table{"max-length": int32(1)})
+		c, leader, lose := r.client(copies[0], q), r.metadataLeader(), r.net.Lose
+		deafUntil := r.Now() + 400*time.Millisecond
+		r.net.Lose = func(from, to string) bool {
+			return lose(from, to) || from == leader.name && to == copies[0].name && r.Now() < deafUntil
+		}
+		r.do(via, meta.DeletePolicy{VHost: "/", Name: "p"})
+		c.publish("a", "b", "c")
+		c.consume()
+		c.expect("a", "b", "c")
+	})
+}
+
+func TestAPolicyCommandNamesTheQueuesThatLackAMajority(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		_, via, copies := r.limitedQueue(amqp.Table{"max-length": int32(1)})
+		r.crash(copies[:2]...)
+		moved := meta.PutPolicy{Policy: meta.Policy{VHost: "/", Name: "p", Pattern: "^other$", Definition: amqp.Table{"max-length": int32(1)}}}
+		r.expectUnconfirmed(via, moved)
+		r.expectUnconfirmed(via, moved)
+		unrelated := moved
+		unrelated.Policy.Name = "unrelated"
+		r.do(via, unrelated)
+
+		leader := r.metadataLeader()
+		r.crash(leader)
+		r.RunFor(5 * time.Second)
+		r.start(leader)
+		r.RunFor(10 * time.Second)
+		r.expectUnconfirmed(via, moved)
+		r.start(copies[:2]...)
+		r.converge(via)
+		r.do(via, moved)
+	})
+}
+
+func TestAQueueTakesUpThePolicyOfItsOutageBeforeItDropsAnything(t *testing.T) {
+	ttl := amqp.Table{"message-ttl": int32(10_000)}
+	routed := amqp.Table{"message-ttl": int32(10_000), "dead-letter-exchange": "", "dead-letter-routing-key": "dead"}
+	for name, c := range map[string]struct {
+		before, after amqp.Table
+		away          int
+		frozen        bool
+	}{
+		"two copies restart":         {ttl, routed, 2, false},
+		"all copies restart":         {ttl, routed, 3, false},
+		"two copies are frozen":      {ttl, routed, 2, true},
+		"all copies are frozen":      {ttl, routed, 3, true},
+		"the exchange is taken away": {routed, ttl, 2, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 9, func(r *rig) {
+				q, via, copies := r.limitedQueue(c.before)
+				dead, away := r.declare(via, "dead"), copies[:c.away]
+				r.client(via, q).publish(stored([]string{"a"})...)
+				for _, n := range away {
+					if c.frozen {
+						n.loop.Pause()
+					} else {
+						r.crash(n)
+					}
+				}
+				r.expectUnconfirmed(via, policyForQ(c.after))
+				r.RunFor(10 * time.Second)
+				for _, n := range away {
+					if c.frozen {
+						n.loop.Resume()
+					} else {
+						r.start(n)
+					}
+				}
+				r.converge(via)
+				r.RunFor(30 * time.Second)
+				if stats := call(r, via, r.client(via, dead).queue.Stats); stats.Ready != 1 {
+					r.Errorf("%d messages were dead-lettered", stats.Ready)
+				}
+			})
+		})
+	}
+}

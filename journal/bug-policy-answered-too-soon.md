@@ -1,0 +1,30 @@
+# A limit that had been lifted dropped messages that were published after the command had succeeded
+
+Status: fixed
+
+## How it showed
+
+Found by an independent tester of the operator's tools. One node stalled for 0.4 s while `drover policy delete` lifted a `max-length`, and exited with 0.
+Of 500 messages that were published and confirmed afterwards, 90 were dropped by that limit, in 7 tries of 12.
+
+## Cause
+
+The answer waited for the queues' records, but a queue acts on the settings in its own log. Nothing ordered the record's way to the leader before a later publish.
+The answer was also a success if it had merely waited for 5 s.
+
+## Fix
+
+A copy reports whether it has applied its record's settings. Those are then committed, and so precede all that any leader is asked later.
+The answer waits for that from each queue that the command concerns ([controller/lag.go](../internal/control/controller/lag.go)). If none of the rest reports for 5 s, or after 15 s in all,
+it is a 503 which says that the change is saved, and names them. Its code is `incomplete`, as a revocation's now is too, so the command line no longer adds advice on recovering the metadata. A repeated command waits for the same queues. The status is not converged while any queue lags.
+
+Publishes could carry the revision that they need instead. But every gateway would have to hear of the change first, and expiry needs no publish.
+
+## Test
+
+`core`: `TestALiftedLimitIsOutOfForceWhenTheCommandIsAnswered` and `TestAPolicyCommandNamesTheQueuesThatLackAMajority`.
+
+## Cost
+
+The format of the metadata is now 5. A policy command takes a commit in each changed queue and a report longer, which is about 50 ms. It gives a 503 where it used to claim success. A new metadata leader does not know which policy
+a queue has missed. So while a queue whose settings have ever changed has no copy that can confirm them, every policy command in its vhost then gets that 503.

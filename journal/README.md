@@ -127,6 +127,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [abandoned-queue-takes-publishes](bug-abandoned-queue-takes-publishes.md) | An abandoned exclusive queue took messages by its name, and gave them to its next owner |
 | [acknowledged-into-a-deleted-file](bug-acknowledged-into-a-deleted-file.md) | A copy acknowledged messages into a file that had been deleted |
 | [admission-outlives-its-node](bug-admission-outlives-its-node.md) | `drover admit` exited with 0 and did nothing, and a second one let any machine take the name of the running node |
 | [advice-that-misleads](bug-advice-that-misleads.md) | Status, `drover recover` and a runbook gave advice that misled |

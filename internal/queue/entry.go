@@ -260,7 +260,7 @@ const (
 	// Inspect counts messages and consumers. With Declares it also saves a queue that is Ending.
 	Inspect
 	// Seal ends the queue: IfUnused, IfEmpty. N is as for Purge. With KeepsLetters, a queue
-	// that has dead letters gives NotEmpty, drops its ready messages, and ends once the letters have left.
+	// that has dead letters gives NotEmpty, drops its ready messages, takes no more, and ends once the letters have left.
 	Seal
 	// Forward is Publish for a dead letter, which may be sent many times: Stamp.
 	Forward
@@ -414,6 +414,7 @@ const (
 	Overtaken      // Purge, Seal: the claim has ended
 	Contested      // Inspect: another gateway has a firm claim, so ask again
 	Awaiting       // Seal: its only consumers are Awaited
+	Abandoned      // Publish, Forward: the queue is kept only for its dead letters
 )
 
 // Result is the answer to a command. One without a Result went well.

@@ -58,14 +58,14 @@ func (q *Queue) reviewDesertion(inUse bool) bool {
 		return false
 	case deserted:
 		q.endsAtLetter = q.buried + uint64(q.dead.len())
-	case !q.Ending():
+	case q.endsAtLetter == 0:
 		return false
 	}
 	return q.buried >= q.endsAtLetter || q.dead.len() == 0
 }
 
 // Ending reports whether an auto-delete queue has lost its last consumer, or an exclusive one its owner, and waits only for its dead letters to leave.
-func (q *Queue) Ending() bool { return q.endsAtLetter != 0 }
+func (q *Queue) Ending() bool { return q.endsAtLetter != 0 || q.abandoned }
 
 // Round names one batch of a queue's dead letters. Count alone orders rounds,
 // until a recovery from a minority sets it back. Term still grows then.
@@ -194,8 +194,21 @@ func (in *inbox) makeRoom() {
 	in.receipts = slices.DeleteFunc(in.receipts, func(r receipt) bool { return r.serial <= in.horizon })
 }
 
+// The flags of a snapshot's letter state.
+const (
+	hasFormerSettings = 1 << iota
+	isAbandoned
+)
+
 func (q *Queue) appendLetterState(b []byte) []byte {
-	if b = wire.Bool(wire.Uint(b, q.endsAtLetter), q.formerSettings != nil); q.formerSettings != nil {
+	var flags byte
+	if q.formerSettings != nil {
+		flags |= hasFormerSettings
+	}
+	if q.abandoned {
+		flags |= isAbandoned
+	}
+	if b = append(wire.Uint(b, q.endsAtLetter), flags); q.formerSettings != nil {
 		b = appendSettings(b, *q.formerSettings)
 	}
 	b = wire.Bytes(wire.Uint(b, q.outbox.Version), q.outbox.Plan)
@@ -210,7 +223,12 @@ func (q *Queue) appendLetterState(b []byte) []byte {
 }
 
 func (q *Queue) readLetterState(r *wire.Reader) {
-	if q.endsAtLetter = r.Uint(); r.Bool() {
+	q.endsAtLetter = r.Uint()
+	flags := r.Byte()
+	if flags > hasFormerSettings|isAbandoned {
+		r.Fail()
+	}
+	if q.abandoned = flags&isAbandoned != 0; flags&hasFormerSettings != 0 {
 		q.formerSettings = new(readSettings(r))
 	}
 	q.outbox = Outbox{r.Uint(), bytes.Clone(r.Bytes())}

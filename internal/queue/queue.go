@@ -83,6 +83,8 @@ type Queue struct {
 	deserted bool
 	// endsAtLetter, unless it is zero, is the value of buried at which the queue ends.
 	endsAtLetter uint64
+	// abandoned says that its owner has left, and that it takes no messages until it is declared again.
+	abandoned bool
 	// formerSettings, if set, are the last that had a dead-letter exchange.
 	formerSettings *Settings
 
@@ -189,6 +191,7 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 	case Rewind:
 		q.flagAll()
 		q.rewoundTerm = max(q.rewoundTerm, op.First)
+		q.abandoned = false // The entries that were lost may have given it an owner.
 	case GiveBack:
 		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {
 			q.giveBack(s, op.Commands)
@@ -230,6 +233,9 @@ func (q *Queue) finishEntry() {
 }
 
 func (q *Queue) publish(c *Command, index uint64, offset int) Code {
+	if q.abandoned && !q.InGap() {
+		return Abandoned
+	}
 	s := &q.settings
 	// After a Gap, acks are left out, so the queue seems longer than it was.
 	full := !q.InGap() && (s.MaxLength.exceededBy(int64(q.ready())+1) || s.MaxBytes.exceededBy(q.readyBodyBytes+int64(c.N)))

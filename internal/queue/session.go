@@ -197,7 +197,10 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 		return Result{Messages: uint64(q.purge())}
 	case Inspect:
 		if q.usedMillis = q.nowMillis; c.Declares {
-			q.deserted, q.endsAtLetter = false, 0
+			if q.abandoned {
+				q.purge() // Deliveries may have come back since the seal.
+			}
+			q.deserted, q.endsAtLetter, q.abandoned = false, 0, false
 		}
 		if q.ClaimedAgainst(s.Gateway) {
 			return Result{Code: Contested}
@@ -206,7 +209,7 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 	case Seal:
 		if c.KeepsLetters && q.dead.len() > 0 {
 			q.purge()
-			q.endsAtLetter = q.buried + uint64(q.dead.len())
+			q.endsAtLetter, q.abandoned = q.buried+uint64(q.dead.len()), true
 			return Result{Code: NotEmpty}
 		}
 		return q.sealIf(c.IfUnused, c.IfEmpty)

@@ -198,7 +198,7 @@ func (d *declarer) question(id ident.Node) {
 }
 
 func (d *declarer) initialMembers(c meta.DeclareQueue, asker ident.Node) []ident.Node {
-	if d.state.Existing(c) != nil {
+	if q := d.state.Existing(c); q != nil && !d.state.MayTakeOver(c, q) {
 		return nil
 	}
 	resolved := d.state.Resolve(c)

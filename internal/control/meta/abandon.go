@@ -1,6 +1,10 @@
 package meta
 
-import "github.com/drover-mq/drover/internal/base/ident"
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+)
 
 // Abandon says that an exclusive queue's connection has closed, and that the queue will end by itself once its dead
 // letters have left. It loses its bindings, and the next exclusive declaration of its name takes it over.
@@ -22,8 +26,8 @@ func (c Abandon) apply(s *State) (Result, *Error) {
 	return Result{Changed: true}, nil
 }
 
-// mayTakeOver reports whether a declaration can have an abandoned queue in place of a new one. A queue cannot change its order.
-func (s *State) mayTakeOver(c DeclareQueue, q *Queue) bool {
+// MayTakeOver reports whether a declaration can have an abandoned queue in place of a new one. A queue cannot change its order.
+func (s *State) MayTakeOver(c DeclareQueue, q *Queue) bool {
 	return q != nil && q.Abandoned && c.Declaration().Exclusive && c.Declaration().Order(s.Upgrade.Active) == q.Settings.Order
 }
 
@@ -41,6 +45,10 @@ func (s *State) takeOver(v *vhost, c DeclareQueue, q Queue) (Result, *Error) {
 	}
 	q.Owner, q.Abandoned, q.Durable, q.AutoDelete, q.Args = c.Owner, false, c.Durable, c.AutoDelete, c.Args
 	q.takeUp(s.Resolve(c))
+	// An exclusive queue belongs on its owner's node, so that it fails only together with its connection.
+	if home := []ident.Node{c.Owner.Node}; slices.Equal(c.InitialMembers, home) && !slices.Equal(q.Desired, home) && s.canTake(home, nil) {
+		q.place(home)
+	}
 	s.noteNewName(v, c.VHost, c.Name)
 	return Result{Queue: s.putQueue(q)}, nil
 }

@@ -130,7 +130,7 @@ func (c DeclareQueue) apply(s *State) (Result, *Error) {
 	}
 	if q := s.Existing(c); q != nil && q.Delays() {
 		return Result{}, Errorf(Refused, "queue '%s' in vhost '%s' belongs to an exchange", c.Name, c.VHost)
-	} else if s.mayTakeOver(c, q) {
+	} else if s.MayTakeOver(c, q) {
 		return s.takeOver(v, c, *q)
 	} else if q != nil {
 		return Result{Queue: q}, nil
@@ -260,14 +260,19 @@ func (c Place) apply(s *State) (r Result, _ *Error) {
 			continue
 		}
 		q := *old
-		q.Generation++
-		q.Desired = p.Desired
-		q.Leaving = without(slices.Concat(old.Leaving, old.Desired), func(n ident.Node) bool { return slices.Contains(p.Desired, n) })
+		q.place(p.Desired)
 		s.putQueue(q)
 		r.Changed = true
 	}
 	s.BalanceDone = max(s.BalanceDone, min(c.Balanced, s.BalanceAsked))
 	return r, nil
+}
+
+// place begins a queue's next generation.
+func (q *Queue) place(desired []ident.Node) {
+	q.Generation++
+	q.Leaving = without(slices.Concat(q.Leaving, q.Desired), func(n ident.Node) bool { return slices.Contains(desired, n) })
+	q.Desired = desired
 }
 
 func (c Settle) apply(s *State) (r Result, _ *Error) {

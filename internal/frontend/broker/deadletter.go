@@ -190,6 +190,9 @@ func (c *courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.S
 	}
 	c.handle(to).Forward(m.Payload, m.BodyBytes, c.b.sendable(m.Terms), stamp, func(r queue.Result, err error) {
 		c.memory.Give(legBytes)
+		if err == session.ErrAbandoned {
+			c.b.metadata.LookupFresh(c.vhost, to.Name, func(*meta.Queue, error) {}) // It corrects the cache, by which the letter is routed again.
+		}
 		answer := answerOf(r, err)
 		if answer.Verdict == deadletter.Taken {
 			c.noteGrowth(-growthBytes, growthBytes)
@@ -204,6 +207,8 @@ func answerOf(r queue.Result, err error) deadletter.Answer {
 	switch err {
 	case session.ErrGone:
 		return deadletter.Answer{Verdict: deadletter.Gone}
+	case session.ErrAbandoned:
+		return deadletter.Answer{Verdict: deadletter.Refused}
 	case nil, session.ErrRejected:
 		return deadletter.AnswerOf(r)
 	}

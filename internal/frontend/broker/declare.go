@@ -215,7 +215,7 @@ func (ch *Channel) countWithin(waits int, q *meta.Queue, active bool, done answe
 				ch.countWithin(waits-1, q, active, done, gone)
 			case active && ch.b.isStranded(status.Record):
 				done(QueueInfo{Name: q.Name, mayBeLost: true}, nil)
-			case active && status.Record.MayHaveEnded():
+			case active && (status.Record.MayHaveEnded() || q.Exclusive()): // One that is taken over takes nothing until it has heard so.
 				awaitQueue()
 			case status.Uncounted:
 				done(QueueInfo{Name: q.Name, uncounted: true}, nil)

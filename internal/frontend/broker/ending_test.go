@@ -208,3 +208,41 @@ func TestWhatAClientGivesBackIsInItsQueueWhenItIsAnswered(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAbandonedExclusiveQueueTakesNoMessages(t *testing.T) {
+	r, dead := abandon(t)
+	for node := range 2 { // One has cached its record from before, and the other has none.
+		a := r.connect(node)
+		a.send("", "q", "for the old owner")
+		r.settle()
+		a.wantConfirms("+")
+		if len(a.returned) != 1 {
+			t.Errorf("node %d returned %q", node, a.returned)
+		}
+	}
+	a := r.connect(0)
+	a.mustDeclare(QueueDeclare{Name: "q", Exclusive: true})
+	r.connect(1).send("", "q", "new")
+	a.ok(a.consume(Consume{Queue: "q", NoAck: true}))
+	dead.resume()
+	r.world.RunFor(time.Minute)
+	wantStrings(t, "q", bodies(a.deliveries), "new")
+	r.wantQueue("dead", "1", "2")
+}
+
+func TestADeadLetterFindsNoRouteToAnAbandonedExclusiveQueue(t *testing.T) {
+	for strategy, want := range map[string][]string{"at-most-once": nil, "at-least-once": {"letter"}} {
+		t.Run(strategy, func(t *testing.T) {
+			r, _ := abandon(t)
+			a, args := r.connect(1), deadLetterTo("q", 1)
+			args["x-dead-letter-strategy"] = strategy
+			a.durable("source", args)
+			a.send("", "source", "letter")
+			r.world.RunFor(10 * time.Second)
+			a.mustDeclare(QueueDeclare{Name: "q", Exclusive: true})
+			a.ok(a.consume(Consume{Queue: "q", NoAck: true}))
+			r.world.RunFor(10 * time.Second)
+			wantStrings(t, "q", bodies(a.deliveries), want...)
+		})
+	}
+}

@@ -40,6 +40,7 @@ func (pb *publisher) enterLane(p *publish, name string) {
 		return
 	}
 	q, cached := pb.b.metadata.Cached(pb.vhost, name)
+	cached = cached && !q.Abandoned // It may have been taken over since.
 	ln := pb.lanes[name]
 	if ln == nil && cached {
 		ln = pb.newLane(q.Name)
@@ -114,7 +115,7 @@ func (ln *lane) Confirm(id uint64, err error) {
 	}
 	ln.resolve()
 	p.saved = p.saved || err == nil
-	p.failed = p.failed || err != nil
+	p.failed = p.failed || err != nil && err != session.ErrAbandoned // With that, there was no such queue when it arrived.
 	pb.legEnded(p)
 	pb.pump()
 }
@@ -158,7 +159,7 @@ func (ln *lane) resolved(q *meta.Queue, err error, askedSeq uint64) (ended []*pu
 	// Those that came back from a sealed queue joined at the end.
 	slices.SortFunc(waiting, func(a, b *publish) int { return cmp.Compare(a.seq, b.seq) })
 	// While a sealed queue's record is there, no other queue has the name.
-	if err == nil && !(ln.sealed && q.Group == ln.group) {
+	if err == nil && !q.Abandoned && !(ln.sealed && q.Group == ln.group) {
 		ln.aim(q)
 		for _, p := range waiting {
 			ln.send(p)

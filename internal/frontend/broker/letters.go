@@ -71,7 +71,7 @@ func (ch *Channel) MoveBack(d *Delivery, done func(moved bool, err *amqp.Error))
 				case nil:
 					ch.Settle(d.Tag, false, Ack)
 					done(true, nil)
-				case session.ErrRejected:
+				case session.ErrRejected, session.ErrAbandoned:
 					done(false, nil)
 				default:
 					failed(err)

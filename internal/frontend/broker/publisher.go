@@ -376,7 +376,7 @@ func (pb *publisher) Confirm(id uint64, err error) {
 	switch {
 	case err == nil:
 		p.saved = true
-	case err != session.ErrGone:
+	case err != session.ErrGone && err != session.ErrAbandoned:
 		p.failed = true
 	case p.hasFallback:
 		// The binding went with the queue, so the message may belong to an alternate

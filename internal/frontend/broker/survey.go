@@ -180,7 +180,7 @@ func (s *survey) Find(name string) (routing.Exchange, bool) {
 // record may give a record that is out of date. Its queue then refuses the letter,
 // which is routed again.
 func (s *survey) record(name string) *meta.Queue {
-	if q, ok := s.b.metadata.Cached(s.vhost, name); ok {
+	if q, ok := s.b.metadata.Cached(s.vhost, name); ok && !q.Abandoned {
 		return q
 	}
 	q, asked := s.queues[name]
@@ -214,6 +214,9 @@ func (s *survey) lookUp(names []string) {
 		s.brake.memory.Force(lookupBytes)
 		s.find(name, func(q *meta.Queue, err error) {
 			s.brake.memory.Give(lookupBytes)
+			if q != nil && q.Abandoned {
+				q = nil
+			}
 			s.queues[name], failed = q, failed || unanswered(err)
 			awaited--
 			switch {

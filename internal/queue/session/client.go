@@ -47,6 +47,9 @@ var (
 	// ErrGone says that the queue was deleted, and that the command was
 	// certainly not applied: its name can be resolved again.
 	ErrGone = errors.New("queue was deleted")
+	// ErrAbandoned says that a message was not applied, since its queue has lost its owner. Unlike
+	// with ErrGone, the queue's record must stay: it still has dead letters to pass on.
+	ErrAbandoned = errors.New("queue has lost its owner")
 	// ErrExclusive refuses a consumer.
 	ErrExclusive = errors.New("queue is in exclusive use")
 	// ErrInUse and ErrNotEmpty refuse a conditional Seal.

@@ -273,6 +273,7 @@ func (s *session) update(from ident.Node, u *protocol.Update, deliveries *wire.R
 
 var codeErrors = [...]error{
 	queue.Full: ErrRejected, queue.Exclusive: ErrExclusive, queue.InUse: ErrInUse, queue.Awaiting: ErrAwaited, queue.NotEmpty: ErrNotEmpty,
+	queue.Abandoned: ErrAbandoned,
 }
 
 // advance answers the commands through a number.
@@ -326,7 +327,7 @@ func (s *session) answer(p *pending, now time.Duration, result queue.Result, err
 		c.stats.PendingBytes -= int64(len(p.Data))
 		if err == nil {
 			c.confirmed(now, now-p.at)
-		} else if err != ErrGone {
+		} else if err != ErrGone && err != ErrAbandoned {
 			c.stats.Nacked++
 		}
 		p.confirmer.Confirm(p.tag, err)

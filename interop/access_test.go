@@ -25,6 +25,7 @@ import (
 	amqp "github.com/rabbitmq/amqp091-go"
 
 	"github.com/drover-mq/drover/internal/server/node"
+	"github.com/drover-mq/drover/internal/server/salvage"
 	"github.com/drover-mq/drover/test/lab/cluster"
 )
 
@@ -180,6 +181,10 @@ func TestTLS(t *testing.T) {
 	must(t, c.Confirm(false))
 	c.queue("q", nil)
 	c.send("", "q", "m")
+	c.expect("q", "m")
+
+	salvaged := strings.NewReader(`{"vhost": "/", "queue": "q", "properties_base64": "AAA=", "body_base64": "bQ=="}`)
+	must(t, errorOf(salvage.Republish(ctx, salvaged, 0, salvage.Destination{URL: "amqps://u:p@" + config.AMQPTLS + "?cacertfile=" + config.TLSCert})))
 	c.expect("q", "m")
 
 	proxied, err := amqp.DialConfig("amqps://u:p@"+config.AMQPTLS, amqp.Config{TLSClientConfig: trust.Clone(), Dial: func(network, addr string) (net.Conn, error) {

@@ -122,6 +122,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [one-vhost-fills-the-disks](bug-one-vhost-fills-the-disks.md) | A vhost without `max-stored-bytes` can fill the disks, and so stop the publishers of every other vhost |
 | [readmitted-queue-said-to-be-empty](bug-readmitted-queue-said-to-be-empty.md) | A queue that the metadata had taken back was said to be empty while it had no leader |
 | [recover-says-empty](bug-recover-says-empty.md) | `drover recover` said that the best copy held 0 messages, when it held 100 |
+| [republish-stops-and-reorders](bug-republish-stops-and-reorders.md) | `drover republish` could not get past a delayed message, and put messages of priority 0 before those of 1 to 3 |
 | [retries-stall-a-full-vhost](bug-retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, letters that fan out to retry queues stop until the limit is raised |
 | [silent-seed-lets-a-founder-grow](bug-silent-seed-lets-a-founder-grow.md) | A founder that named only itself grew its cluster while that name did not resolve, so that its replacement could found a second one |
 

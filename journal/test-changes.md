@@ -604,3 +604,11 @@ Not yet checked.
 
 This change is **not yet checked**. `TestAQueueFollowsThePoliciesOfMetadataFromABackup` sets a policy while all copies of its queue are down. It required success, and now requires
 [the answer that names the queue](bug-policy-answered-too-soon.md). Its faults and its check of the messages are unchanged.
+
+## Republishing over TLS
+
+Not yet checked.
+
+| change | reason |
+|---|---|
+| The test of TLS in `interop/access_test.go` also republishes a message | That command [now sets up TLS itself](bug-republish-stops-and-reorders.md). Nothing was taken out. |

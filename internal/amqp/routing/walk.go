@@ -165,6 +165,8 @@ func (w *Walker) reset() {
 const (
 	CC  = "CC"
 	BCC = "BCC"
+	// KeptBCC is where a stored message keeps the keys of BCC, out of its consumers' sight.
+	KeptBCC = "x-drover-trail-" + BCC
 )
 
 // Copies returns the routing keys in the header CC or BCC, and whether that

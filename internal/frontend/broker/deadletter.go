@@ -29,7 +29,7 @@ const trailHeader = "x-drover-trail"
 const copiesHeader = trailHeader + "-copies"
 
 // bccHeader keeps the keys of BCC, by which a message is routed again if it dies or is delayed. Clients never see it either.
-const bccHeader = trailHeader + "-" + routing.BCC
+const bccHeader = routing.KeptBCC
 
 // These bound the product in copiesHeader. A single death may exceed them, so that they limit no fan-out.
 const (

@@ -7,11 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/rabbitmq/amqp091-go"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/control/meta"
 )
 
 // unconfirmedMax messages are sent before their confirms are awaited.
@@ -26,7 +29,7 @@ type Destination struct {
 }
 
 // Republish sends each message of a salvage file to its queue, through the default
-// exchange and in order. It stops at the first failure. It returns how many of the file's
+// exchange and in order. One that was waiting for a delay goes to its exchange, and waits anew. It stops at the first failure. It returns how many of the file's
 // first messages are confirmed, which are the ones to skip in another attempt.
 func Republish(ctx context.Context, file io.Reader, skip int, to Destination) (confirmed int, err error) {
 	p := publisher{to: to, confirmed: skip}
@@ -54,6 +57,7 @@ type publisher struct {
 	to           Destination
 	vhost, queue string
 	conn         *amqp091.Connection
+	keeper       *zeroKeeper
 	channel      *amqp091.Channel
 	returned     chan amqp091.Return
 
@@ -74,25 +78,32 @@ func (p *publisher) publish(ctx context.Context, m *Message) error {
 	if err := p.open(vhost, queue); err != nil {
 		return err
 	}
-	publishing, err := toPublishing(m)
+	exchange, key := "", queue
+	delayed, waits := strings.CutPrefix(queue, meta.DelayQueuePrefix)
+	if waits {
+		exchange, key = delayed, m.RoutingKey
+	}
+	publishing, err := toPublishing(m, waits)
 	if err != nil {
 		return err
 	}
-	confirm, err := p.channel.PublishWithDeferredConfirmWithContext(ctx, "", queue, true, false, publishing)
+	priority, hasPriority := amqp.Header(m.Header).Priority()
+	p.keeper.restores.Store(hasPriority && priority == 0) // The library writes all of a message before it returns.
+	confirm, err := p.channel.PublishWithDeferredConfirmWithContext(ctx, exchange, key, true, false, publishing)
 	if err == nil {
 		p.unconfirmed = append(p.unconfirmed, confirm)
 	}
 	return err
 }
 
-// open connects to a vhost, or to the URL's if that is empty, and checks that a queue exists.
+// open connects to a vhost, or to the URL's if that is empty, and checks that a queue exists, or the exchange whose delays it holds.
 func (p *publisher) open(vhost, queue string) (err error) {
 	if queue == "" {
 		return errors.New("a message's queue is not known: name one with --queue")
 	}
 	if p.conn == nil || vhost != p.vhost {
 		p.close()
-		if p.conn, err = amqp091.DialConfig(p.to.URL, amqp091.Config{Vhost: vhost}); err != nil {
+		if p.conn, p.keeper, err = dial(p.to.URL, vhost); err != nil {
 			return err
 		}
 		if p.channel, err = p.conn.Channel(); err != nil {
@@ -104,6 +115,9 @@ func (p *publisher) open(vhost, queue string) (err error) {
 	}
 	if err == nil && queue != p.queue {
 		p.queue = queue
+		if exchange, delays := strings.CutPrefix(queue, meta.DelayQueuePrefix); delays {
+			return p.channel.ExchangeDeclarePassive(exchange, routing.Delayed, true, false, false, false, nil)
+		}
 		_, err = p.channel.QueueDeclarePassive(queue, true, false, false, false, nil)
 	}
 	return err
@@ -132,11 +146,15 @@ func (p *publisher) close() {
 }
 
 // toPublishing leaves out the user ID, which a broker accepts only from that user, and
-// the headers that would route the message to further queues.
-func toPublishing(m *Message) (amqp091.Publishing, error) {
+// the headers that would route the message to further queues, unless it has yet to be routed.
+func toPublishing(m *Message, unrouted bool) (amqp091.Publishing, error) {
 	p, err := amqp.ParseProperties(m.Header)
-	delete(p.Headers, "CC")
-	delete(p.Headers, "BCC")
+	if !unrouted {
+		delete(p.Headers, routing.CC)
+		delete(p.Headers, routing.BCC)
+	} else if keys, ok := p.Headers[routing.KeptBCC]; ok {
+		p.Headers[routing.BCC] = keys
+	}
 	var timestamp time.Time
 	if p.Timestamp != 0 {
 		timestamp = time.Unix(int64(p.Timestamp), 0)

@@ -1,0 +1,44 @@
+package interop
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	wire "github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/server/salvage"
+)
+
+func TestRepublishKeepsAPriorityOfZeroAndDelayedMessages(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, 1)
+	c := dial(t, h.node(0).AMQPURL())
+	c.queue("ranked", table{"x-queue-type": "quorum"})
+	c.exchange("later", delayedType, table{"x-delayed-type": "direct"})
+	c.bound("due", "later", "key", nil)
+	c.bound("hidden", "later", "blind", nil)
+
+	var file bytes.Buffer
+	add := func(queue, body string, p wire.Properties) {
+		must(t, json.NewEncoder(&file).Encode(salvage.Message{VHost: "/", Queue: queue, RoutingKey: "key", Header: p.Encode(), Body: []byte(body)}))
+	}
+	add("amq.delayed.later", "late", wire.Properties{Headers: wire.Table{"x-delay": int32(50), routing.KeptBCC: []any{"blind"}}})
+	large := strings.Repeat("0", 300<<10)
+	add("ranked", large, wire.Properties{Priority: new(uint8)})
+	add("ranked", "none", wire.Properties{})
+	add("ranked", "1", wire.Properties{Priority: new(uint8(1))})
+	path := filepath.Join(t.TempDir(), "messages.jsonl")
+	must(t, os.WriteFile(path, file.Bytes(), 0o600))
+
+	h.command(t, "republish", path, "--amqp-url", h.node(0).AMQPURL())
+	for _, want := range []string{"none", "1", large} {
+		wantEqual(t, "the next is of its rank", string(c.take("ranked").Body) == want, true)
+	}
+	for _, queue := range []string{"due", "hidden"} {
+		wantEqual(t, "the delayed message", string(c.take(queue).Body), "late")
+	}
+}

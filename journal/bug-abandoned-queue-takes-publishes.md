@@ -18,12 +18,11 @@ Only methods looked at the record's mark. Routing by name did not, and nodes cac
 From the seal that keeps its letters until it is declared again, the queue answers each message with `Abandoned`. A publisher takes that as no route. A dead letter is routed again, and finds no queue of that name.
 A declare of an exclusive queue therefore waits for the queue itself, and is not answered from the metadata. A takeover moves the copy to the new owner's node, as any other move would.
 
-A queue that may have lost entries in a crash forgets that it was abandoned, since those may have given it an owner, whose messages it must not drop. Until it ends, it can then
-take messages from a node that has cached its record from before the close.
+The mark outlasts a restart. A crash just after a takeover may lose the declare, as it may any last entry of a temporary queue, so a consume or a get lifts the mark too.
 
 ## Test
 
-`broker`: `TestAnAbandonedExclusiveQueueTakesNoMessages` and `TestADeadLetterFindsNoRouteToAnAbandonedExclusiveQueue`. `core`: `TestAnExclusiveQueueThatIsTakenOverOutlivesItsFormerOwnersNode`.
+`queue`: `TestAQueueStaysAbandonedThroughARestartUntilAnOwnerUsesIt`. `broker`: `TestAnAbandonedExclusiveQueueTakesNoMessages` and `TestADeadLetterFindsNoRouteToAnAbandonedExclusiveQueue`. `core`: `TestAnExclusiveQueueThatIsTakenOverOutlivesItsFormerOwnersNode`.
 
 ## Cost
 

@@ -234,7 +234,7 @@ func (q *Queue) doInGap(op *Op, index uint64, end int) error {
 	case Rewind:
 		if op.First > q.losses.gapTerm {
 			q.losses.gapTerm, q.losses.doubtedRounds = 0, q.inbox.rounds
-			q.deserted, q.usedMillis, q.claims = false, q.nowMillis, nil
+			q.deserted, q.abandoned, q.usedMillis, q.claims = false, false, q.nowMillis, nil
 			return q.do(op, index, end)
 		}
 	}

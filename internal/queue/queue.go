@@ -84,6 +84,7 @@ type Queue struct {
 	// endsAtLetter, unless it is zero, is the value of buried at which the queue ends.
 	endsAtLetter uint64
 	// abandoned says that its owner has left, and that it takes no messages until it is declared again.
+	// A crash may lose that declare, so a Consume or a Get, which only an owner can send, ends it too.
 	abandoned bool
 	// formerSettings, if set, are the last that had a dead-letter exchange.
 	formerSettings *Settings
@@ -191,7 +192,6 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 	case Rewind:
 		q.flagAll()
 		q.rewoundTerm = max(q.rewoundTerm, op.First)
-		q.abandoned = false // The entries that were lost may have given it an owner.
 	case GiveBack:
 		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {
 			q.giveBack(s, op.Commands)

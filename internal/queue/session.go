@@ -151,6 +151,9 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 		}
 		q.claims.relax(s.Gateway)
 	}
+	if c.Verb == Consume || c.Verb == Get {
+		q.abandoned = false
+	}
 	switch c.Verb {
 	case Claim:
 		q.claims.add(claim{gateway: s.Gateway, from: s.Applied, firmUntilMillis: q.nowMillis + int64(min(c.N, millisMax))})

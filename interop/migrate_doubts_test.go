@@ -174,3 +174,22 @@ func TestTheMoverDoesNotCallASourceEmptyWhileItHoldsMessages(t *testing.T) {
 	a := startMover(t, from, to).finish(t, 3)
 	wantEqual(t, "what is held", [3]int{a.of("polled").Held, a.of("letters").Held, a.of("plain").Held}, [3]int{1, 1, 0})
 }
+
+// The target dead-letters each message that it refuses.
+func TestTheMoverDoesNotSendAgainWhatAFullQueueHasDeadLettered(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
+	args := table{"x-queue-type": "classic", "x-max-length": 1, "x-overflow": "reject-publish-dlx", "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "dead"}
+	old.queue("q", args)
+	old.send("", "q", "old")
+	moved.queue("dead", nil)
+	moved.queue("q", args)
+	moved.send("", "q", "new")
+
+	a := startMover(t, from, to).finish(t, 1)
+	wantEqual(t, "the count at the target", a.of("q").AtTarget, 1)
+	letters, _ := moved.inspect("dead")
+	wantEqual(t, "at most one copy has died", letters.Messages <= 1, true)
+	old.expect("q", "old")
+}

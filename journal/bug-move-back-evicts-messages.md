@@ -6,6 +6,7 @@ Status: fixed
 
 Found by an independent tester of the operator's tools. Ten letters were moved back into a queue that was at its `max-length` of ten. The command said that all had moved,
 and the ten live messages were then in the dead-letter queue. The documents say that a letter stays if its queue is full. None was lost.
+Another tester saw each run double the letters of a full queue with `reject-publish-dlx`.
 
 ## Cause
 

@@ -198,14 +198,18 @@ func (ch *Channel) handOver(d session.Delivery, q *meta.Queue, con *consumer, no
 }
 
 func asDelivered(payload []byte, attempts int) Delivery {
-	from, m := amqp.Message(payload).CutQuarantine()
-	m = withoutTrail(m)
+	from, stored := amqp.Message(payload).CutQuarantine()
+	m := withoutTrail(stored)
+	var latest any
+	if len(m) < len(stored) {
+		latest, _ = stored.Header().Field(latestHeader)
+	}
 	if attempts > 0 {
 		if h := m.Header().WithField("x-delivery-count", int64(attempts)); len(h) <= amqp.HeaderBytesMax {
 			m = m.WithHeader(h)
 		}
 	}
-	return Delivery{Message: m, quarantinedFrom: string(from)}
+	return Delivery{Message: m, quarantinedFrom: string(from), latest: latest}
 }
 
 // Get is basic.get. It answers with nil if the queue is empty.

@@ -31,6 +31,13 @@ const copiesHeader = trailHeader + "-copies"
 // bccHeader keeps the keys of BCC, by which a message is routed again if it dies or is delayed. Clients never see it either.
 const bccHeader = routing.KeptBCC
 
+// latestHeader has the address that a letter had at its last death, if x-death has another. That keeps
+// the address of the first death in each queue, as RabbitMQ 3 does. Clients never see it either.
+const latestHeader = trailHeader + "-latest"
+
+// addressFields are those of a death that say how its message had come to the queue.
+var addressFields = []string{"exchange", "routing-keys", "original-expiration"}
+
 // These bound the product in copiesHeader. A single death may exceed them, so that they limit no fan-out.
 const (
 	// copiesMax stops chains of queues in which each doubles a message.
@@ -240,6 +247,7 @@ func deadLetter(m amqp.Message, p amqp.Properties, from string, s queue.Settings
 		death["original-expiration"], p.Expiration = p.Expiration, ""
 	}
 	recordDeath(p.Headers, death)
+	noteLatest(p.Headers, death)
 	avoid := extendTrail(p.Headers, from, why)
 	bcc, _, _ := routing.Copies(m.Header(), bccHeader)
 	if s.ReplacesKey {
@@ -317,6 +325,17 @@ func recordDeath(headers, death amqp.Table) {
 	headers["x-death"] = merged
 }
 
+// noteLatest follows recordDeath.
+func noteLatest(headers, death amqp.Table) {
+	delete(headers, latestHeader)
+	recorded := headers["x-death"].([]any)[0].(amqp.Table)
+	if !slices.ContainsFunc(addressFields, func(field string) bool { return !amqp.EqualValues(recorded[field], death[field]) }) {
+		return
+	}
+	expiration := shortString(death["original-expiration"])
+	headers[latestHeader] = []any{death["exchange"], death["routing-keys"].([]any)[0], expiration}
+}
+
 // extendTrail returns the queues that the message must not go to.
 func extendTrail(headers amqp.Table, from string, why queue.Reason) (avoid []string) {
 	if why == queue.Rejected {
@@ -337,7 +356,7 @@ func extendTrail(headers amqp.Table, from string, why queue.Reason) (avoid []str
 
 func withoutTrail(m amqp.Message) amqp.Message {
 	if h := m.Header(); bytes.Contains(h, []byte(trailHeader)) {
-		return m.WithHeader(h.WithoutField(trailHeader).WithoutField(copiesHeader).WithoutField(bccHeader))
+		return m.WithHeader(h.WithoutField(trailHeader).WithoutField(copiesHeader).WithoutField(bccHeader).WithoutField(latestHeader))
 	}
 	return m
 }

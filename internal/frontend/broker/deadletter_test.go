@@ -290,6 +290,33 @@ func TestALetterThatIsMovedBackDiesAgainAndArrives(t *testing.T) {
 	}
 }
 
+// An application sends a letter again with its headers, by another key and without its expiration.
+func TestALetterIsMovedBackWithTheAddressOfItsLastDeath(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("dead", nil)
+	a.durable("q", deadLetterTo("dead", 0))
+	a.ok(a.bind(Binding{Source: "amq.direct", Destination: "q", Key: "right"}))
+	rejected := func() *Delivery {
+		r.settle()
+		a.Settle(a.mustGet("q", false).Tag, false, Reject)
+		r.world.RunFor(time.Second)
+		return a.mustGet("dead", false)
+	}
+	a.sendWith("", "q", "m", amqp.Properties{Expiration: "60000"})
+	first, _ := rejected().Message.Properties()
+	a.sendWith("amq.direct", "right", "m", amqp.Properties{Headers: first.Headers})
+	letter := rejected()
+	p, _ := letter.Message.Properties()
+	wantStrings(t, "x-death", deaths(p), "q rejected x2 [q] 60000")
+	if moved, err := call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) }); !moved || err != nil || p.Headers[latestHeader] != nil {
+		t.Fatalf("moved is %v, %v, and the headers are %v", moved, err, p.Headers)
+	}
+	m := a.mustGet("q", true).Message
+	p, _ = m.Properties()
+	wantStrings(t, "its address", []string{string(m.Exchange()), string(m.RoutingKey()), p.Expiration}, "amq.direct", "right", "")
+}
+
 func TestALetterIsNotMovedBackIntoAFullQueueWhateverItsOverflow(t *testing.T) {
 	for _, overflow := range []string{"drop-head", "reject-publish-dlx"} {
 		r := newRig(t)

@@ -46,7 +46,7 @@ func (ch *Channel) MoveBack(d *Delivery, done func(moved bool, err *amqp.Error))
 	operate(ch, done, func(done answer[bool]) {
 		ch.Passed(d.Tag)
 		from := cmp.Or(d.quarantinedFrom, shortString(lastDeath(d.Message)["queue"]))
-		m := beforeDeath(d.Message, from)
+		m := beforeDeath(d, from)
 		if from == "" || !ch.conn.mayPutBack(m, from) {
 			done(false, nil)
 			return
@@ -108,20 +108,25 @@ type confirmFunc func(error)
 func (f confirmFunc) Confirm(_ uint64, err error) { f(err) }
 
 // beforeDeath gives a letter the exchange, routing key and expiration that it had in a queue, so
-// that it is treated there as it was the first time. Its deaths stay on record.
-func beforeDeath(m amqp.Message, from string) amqp.Message {
+// that it is treated there as it was the last time. Its deaths stay on record.
+func beforeDeath(d *Delivery, from string) amqp.Message {
+	m := d.Message
 	death := lastDeath(m)
 	keys, _ := death["routing-keys"].([]any)
 	if death["queue"] != from || len(keys) == 0 {
 		return m // There was no room to record the death, and so the letter is unchanged.
 	}
+	exchange, key, expiration := death["exchange"], keys[0], death["original-expiration"]
+	if latest, _ := d.latest.([]any); len(latest) == len(addressFields) {
+		exchange, key, expiration = latest[0], latest[1], latest[2]
+	}
 	p, _ := m.Properties()
-	p.Expiration = shortString(death["original-expiration"])
+	p.Expiration = shortString(expiration)
 	header := p.Encode()
 	if len(header) > amqp.HeaderBytesMax {
 		header = m.Header()
 	}
-	return amqp.NewMessage(shortString(death["exchange"]), shortString(keys[0]), header, m.Body())
+	return amqp.NewMessage(shortString(exchange), shortString(key), header, m.Body())
 }
 
 // shortString reads a value of x-death, which a client may have written.

@@ -128,7 +128,7 @@ func refused(err error) bool {
 func retry(ctx context.Context, try func() error) error {
 	for began := time.Now(); ; {
 		err := try()
-		if err == nil || refused(err) || errors.Is(err, errUnreadable) || time.Since(began) > patience || !sleep(ctx, retryEvery) {
+		if err == nil || refused(err) || errors.Is(err, errUnreadable) || errors.Is(err, errKilled) || time.Since(began) > patience || !sleep(ctx, retryEvery) {
 			return err
 		}
 	}

@@ -81,6 +81,8 @@ type queue struct {
 	window int
 	// dropsReturns says that its delivery limit is zero.
 	dropsReturns bool
+	// killsRefused says that its overflow is reject-publish-dlx.
+	killsRefused bool
 	// losses counts its consumers and probes that were lost since it was last moved to the end. It fails at lossesMax.
 	losses, lossesMax int
 	// lostSource says that its last consumer was lost, and that no probe has seen that consumer gone.
@@ -210,7 +212,8 @@ func (j *Job) proveCounts(ctx context.Context) error {
 }
 
 func (j *Job) countTarget(ctx context.Context) error {
-	return j.each(ctx, j.queues, func(ctx context.Context, w *worker, q *queue) error {
+	chosen := slices.DeleteFunc(slices.Clone(j.queues), func(q *queue) bool { return q.Skipped != "" })
+	return j.eachEvenIfFailed(ctx, chosen, func(ctx context.Context, w *worker, q *queue) error {
 		state, err := w.to.inspect(ctx, q)
 		j.update(func() { q.AtTarget = state.Messages })
 		if refused(err) {
@@ -232,13 +235,15 @@ func (j *Job) moveAll(ctx context.Context) error {
 // A queue that fails is not tried again in this run: the source counts each try as a delivery
 // attempt, and may drop a message after too many.
 func (j *Job) each(ctx context.Context, queues []*queue, do func(context.Context, *worker, *queue) error) error {
+	return j.eachEvenIfFailed(ctx, slices.DeleteFunc(slices.Clone(queues), func(q *queue) bool { return q.Skipped != "" || q.Error != "" }), do)
+}
+
+func (j *Job) eachEvenIfFailed(ctx context.Context, queues []*queue, do func(context.Context, *worker, *queue) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	todo := make(chan *queue, len(queues))
 	for _, q := range queues {
-		if q.Skipped == "" && q.Error == "" {
-			todo <- q
-		}
+		todo <- q
 	}
 	close(todo)
 	var working sync.WaitGroup
@@ -251,7 +256,7 @@ func (j *Job) each(ctx context.Context, queues []*queue, do func(context.Context
 				if err := do(ctx, w, q); errors.Is(err, errUnreachable) {
 					stop(err)
 				} else if err != nil {
-					j.update(func() { q.Error = err.Error() })
+					j.update(func() { q.Error = cmp.Or(q.Error, err.Error()) })
 				}
 			}
 		})

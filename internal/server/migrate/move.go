@@ -28,7 +28,11 @@ const (
 	lossesMax = 8
 )
 
-var errSourceLost = errors.New("the source has stopped delivering")
+var (
+	errSourceLost = errors.New("the source has stopped delivering")
+	// errKilled ends the move of a queue, since each further try would make another dead letter.
+	errKilled = errors.New("the queue has refused messages, and if it is full has dead-lettered a copy of each (reject-publish-dlx). Consume from it first")
+)
 
 // worker moves one queue at a time.
 type worker struct {
@@ -303,6 +307,9 @@ func (s *sender) send(batch []amqp091.Delivery) (confirmed, rest []amqp091.Deliv
 			err = reason
 		}
 	default:
+		if err == nil && len(rest) > 0 && s.queue.killsRefused && !s.channel.IsClosed() {
+			err = errKilled
+		}
 	}
 	return confirmed, rest, cmp.Or(err, errors.New("the queue does not confirm: it may be full, or lack a majority"))
 }

@@ -215,6 +215,7 @@ func (j *Job) listQueues(context.Context) error {
 	}
 	for _, l := range all {
 		q := &queue{Account: Account{VHost: l.VHost, Name: l.Name, Left: l.Messages, Skipped: j.reasonToSkip(l)}, window: j.Window}
+		q.killsRefused = slices.Contains(l.values("overflow"), any("reject-publish-dlx"))
 		q.lossesMax = l.lossesMax()
 		q.dropsReturns = slices.Contains(l.values("delivery-limit"), any(0.0))
 		if q.Skipped == "" && namesakes[[2]string{l.VHost, l.Name}] > 1 { // One would be counted twice, and the other never.

@@ -1,0 +1,24 @@
+# `drover migrate` made hundreds of dead letters of each message that a full `reject-publish-dlx` queue refused
+
+Status: fixed
+
+## How it showed
+
+Found by an independent tester of clients and migration. The target's queue was full, and 20 messages were left at the source. In two minutes the target's dead-letter queue got 9,400 copies of them.
+The account also said that the failed queue had no message at the target, where it had 100.
+
+## Cause
+
+The mover sent a refused message again four times a second, and with that overflow each refusal is a dead letter. Queues that had failed were not counted at the target.
+
+## Fix
+
+A queue that has this overflow at the source fails at its first refusal, and says why. Failed queues are counted too.
+
+## Test
+
+`interop`: `TestTheMoverDoesNotSendAgainWhatAFullQueueHasDeadLettered`.
+
+## Cost
+
+Each run still dead-letters one copy of at most half a window, without the header for repeats, and those messages also stay at the source. Such a queue no longer waits for room, or for a majority that is away for long.

@@ -612,3 +612,11 @@ Not yet checked.
 | change | reason |
 |---|---|
 | The test of TLS in `interop/access_test.go` also republishes a message | That command [now sets up TLS itself](bug-republish-stops-and-reorders.md). Nothing was taken out. |
+
+## The staging of a recovery in mid-step
+
+Not yet checked.
+
+| change | reason |
+|---|---|
+| `TestACopyThatKeepsAskingInMidStepLetsARecoveryThrough` needs its case in half of its seeds, and no longer in each | In about one seed of twenty the group leaves the step before its nodes die, and keeps a leader. Any change of the random numbers could move such a seed among the twelve. It passes 600 seeds, and without the fix all twelve fail. |

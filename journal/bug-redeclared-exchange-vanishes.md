@@ -21,4 +21,4 @@ A cancel or a close asks each auto-delete queue that it has left whether it has 
 
 ## Cost
 
-Such a cancel or close takes one more round trip to the queue, and an entry of the metadata. It is still answered within 3 s, so beside an outage the record can still go later.
+Such a cancel or close takes one more round trip to the queue, and an entry of the metadata. It is still answered within 3 s, so beside an outage the record can still go later. It then [spares the exchange](bug-recovery-loses-exchange.md).

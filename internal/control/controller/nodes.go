@@ -250,3 +250,14 @@ func (r *roster) finishDrains() {
 		}
 	}
 }
+
+// isStopping reports whether a running node has said that it is about to stop.
+func (r *roster) isStopping(n meta.Node) bool {
+	return !n.Down && r.mesh.Resting(n.ID) && r.mesh.Alive(n.ID)
+}
+
+// clientsAreMoving reports whether clients may be declaring anew before their old queues have gone:
+// a node is sending its own away, or the metadata has only just got a leader.
+func (r *roster) clientsAreMoving() bool {
+	return !r.isInformed() || slices.ContainsFunc(r.state.Nodes(), r.isStopping)
+}

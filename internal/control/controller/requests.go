@@ -158,6 +158,7 @@ func (a *answerer) do(q asked) {
 	}
 	switch c := cmd.(type) {
 	case meta.DeleteQueue:
+		c.Late = c.Late || !a.tracker.roster.isInformed() // It may have waited for this leader.
 		a.tracker.withSeal(c, a.loop.Now()+sealWait, submit)
 	case meta.DeclareQueue:
 		a.tracker.whenNameIsKnown(meta.Name{VHost: c.VHost, Name: c.Name}, complete)

@@ -127,6 +127,8 @@ type track struct {
 	deleting             bool
 	// sealedIn is the term of a leader that has reported the queue sealed, or zero.
 	sealedIn uint64
+	// sealedUnseen says that the seal was the first news of that leader, and so may be old.
+	sealedUnseen bool
 	// amending counts the BeginEra and Overtake commands that are on their way.
 	amending int
 	// follows is the latest revision of the record whose settings the queue is known to have applied.
@@ -341,7 +343,8 @@ func (tr *tracker) forfeit(q *meta.Queue, holders []ident.Node) bool {
 func (tr *tracker) delete(t *track) {
 	if !t.deleting {
 		t.deleting = true
-		tr.proposer.propose(meta.DeleteQueue{Group: t.record.Group, SealedIn: t.sealedIn, Forfeit: t.sealedIn == 0}, func(meta.Outcome) { t.deleting = false })
+		cmd := meta.DeleteQueue{Group: t.record.Group, SealedIn: t.sealedIn, Forfeit: t.sealedIn == 0, Late: t.sealedUnseen || tr.roster.clientsAreMoving()}
+		tr.proposer.propose(cmd, func(meta.Outcome) { t.deleting = false })
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 type Abandon struct {
 	Group ident.Group
 	Owner Owner
+	// Late is as in DeleteQueue.
+	Late bool `cbor:",omitempty"`
 }
 
 func (c Abandon) apply(s *State) (Result, *Error) {
@@ -21,7 +23,7 @@ func (c Abandon) apply(s *State) (Result, *Error) {
 	}
 	q := *old
 	q.Abandoned = true
-	s.unbindAll(s.vhosts[q.VHost], destination{name: q.Name})
+	s.unbindAll(s.vhosts[q.VHost], destination{name: q.Name}, c.Late || s.endsLate(old))
 	s.putQueue(q)
 	return Result{Changed: true}, nil
 }

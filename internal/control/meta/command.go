@@ -62,6 +62,8 @@ type DeleteQueue struct {
 	SealedIn uint64 `cbor:",omitempty"`
 	// Forfeit says that nobody asked for this: the queue is temporary, and a node that it needs is gone.
 	Forfeit bool `cbor:",omitempty"`
+	// Late says that the queue's clients may already have gone on without it. See removal.go.
+	Late bool `cbor:",omitempty"`
 }
 
 // ExpectSeal comes before a client's delete seals a replicated queue, which may then lose its majority before the metadata

@@ -117,7 +117,7 @@ func (c DeclareExchange) apply(s *State) (r Result, _ *Error) {
 		s.noteNewName(v, e.VHost, e.Name)
 	}
 	s.Routes++
-	x.AskedForAt = s.Routes
+	x.AskedForAt, x.Redeclared = s.Routes, x.AutoDelete && x.bindings.Len() > 0
 	s.setDoomed(x, false)
 	r.Exchange = new(x.Exchange)
 	return r, nil
@@ -142,13 +142,13 @@ func (c DeleteExchange) apply(s *State) (Result, *Error) {
 
 func (s *State) deleteExchange(v *vhost, x *exchange) {
 	s.dropExchange(v, x)
-	s.unbindAll(v, destination{x.Name, true})
+	s.unbindAll(v, destination{x.Name, true}, false)
 }
 
 // dropExchange leaves the bindings that lead to x for the caller to remove.
 func (s *State) dropExchange(v *vhost, x *exchange) {
 	delete(v.exchanges, x.Name)
-	s.deleteQueue(x.DelayQueue)
+	s.deleteQueue(x.DelayQueue, false)
 	s.weigh(v, x.weight(), -1)
 	for b := range x.bindings.All() {
 		s.weigh(v, b.weight(x), -1)
@@ -191,6 +191,7 @@ func (c Bind) apply(s *State) (Result, *Error) {
 	}
 	s.askFor(v, &b)
 	s.link(v, x, &b)
+	x.Redeclared = false
 	s.rerouted(x, &b, false)
 	return Result{Changed: true}, nil
 }
@@ -249,7 +250,7 @@ func (c Unbind) apply(s *State) (Result, *Error) {
 	}
 	s.rerouted(x, s.unlink(v, x, id), true)
 	if s.dropIfDeserted(v, x) {
-		s.unbindAll(v, destination{x.Name, true})
+		s.unbindAll(v, destination{x.Name, true}, false)
 	}
 	return Result{Changed: true}, nil
 }
@@ -322,8 +323,8 @@ func (s *State) unlink(v *vhost, x *exchange, id bindingID) *Binding {
 
 // unbindAll removes the bindings that lead to a queue or an exchange, and the auto-delete
 // exchanges that this leaves without any. It does not recurse: a client can make a chain of
-// those that would overflow the stack, on every voter and again at each replay.
-func (s *State) unbindAll(v *vhost, to destination) {
+// those that would overflow the stack, on every voter and again at each replay. Late is as in removal.go.
+func (s *State) unbindAll(v *vhost, to destination, late bool) {
 	for gone := []destination{to}; len(gone) > 0; gone = gone[1:] {
 		bySource := map[string][]bindingID{}
 		for id := range v.inbound[gone[0]] {
@@ -332,7 +333,7 @@ func (s *State) unbindAll(v *vhost, to destination) {
 		for _, source := range sortedKeys(bySource) {
 			x := v.exchanges[source]
 			s.unlinkAll(v, x, bySource[source])
-			if s.dropIfDeserted(v, x) {
+			if spared := late && x.Redeclared; !spared && s.dropIfDeserted(v, x) {
 				gone = append(gone, destination{x.Name, true})
 			}
 		}

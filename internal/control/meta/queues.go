@@ -151,7 +151,7 @@ func (c DeclareQueue) apply(s *State) (Result, *Error) {
 		return Result{}, Errorf(Unavailable, "no node can take queue '%s': see `drover status` for nodes that are down, full or drained", c.Name)
 	}
 	s.noteForfeit(v.queues[c.Name])
-	s.deleteQueue(v.queues[c.Name])
+	s.deleteQueue(v.queues[c.Name], true)
 	return Result{Changed: true, Queue: s.addQueue(v, c, c.Declaration().Order(s.Upgrade.Active))}, nil
 }
 
@@ -194,7 +194,7 @@ func (c DeleteQueue) apply(s *State) (Result, *Error) {
 	if c.Forfeit {
 		s.noteForfeit(c.Group)
 	}
-	return Result{Changed: s.deleteQueue(c.Group)}, nil
+	return Result{Changed: s.deleteQueue(c.Group, c.Late || c.Forfeit || s.endsLate(s.Record(c.Group)))}, nil
 }
 
 // noteForfeit tells the node of an exclusive queue's owner that the queue is being taken from it.
@@ -228,13 +228,13 @@ func (s *State) expectSeal(q Queue) {
 	s.putQueue(q)
 }
 
-func (s *State) deleteQueue(g ident.Group) bool {
+func (s *State) deleteQueue(g ident.Group, late bool) bool {
 	q := s.queues.Get(g)
 	if q == nil || g == ident.MetaGroup {
 		return false
 	}
 	v := s.vhosts[q.VHost]
-	s.unbindAll(v, destination{name: q.Name})
+	s.unbindAll(v, destination{name: q.Name}, late)
 	delete(v.queues, q.Name)
 	v.records.Delete(g)
 	s.queues.Delete(g)

@@ -1,10 +1,29 @@
 package meta
 
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
 // An Unbind or a DeleteExchange can arrive long after its client has given up, connected elsewhere,
 // and made its exchanges and bindings again. To remove those would leave confirmed messages without a route.
 //
 // So each exchange and binding records when a client last asked for it, as a value of State.Routes. A
 // removal carries a value that was read while its client still waited, and spares what was asked for since.
+
+// A queue's record can likewise go late: some time after the queue has ended, or has lost its node. Its clients
+// may have declared their auto-delete exchanges again by then, and be about to bind. Had the record gone at once, those
+// would be new exchanges, which stay until they have had a binding. So a late end spares an exchange that is Redeclared.
+
+// endsLate reports whether a queue is temporary, and its node has failed or is sending its clients away.
+func (s *State) endsLate(q *Queue) bool {
+	isAway := func(id ident.Node) bool {
+		n, _ := s.Node(id)
+		return n.Down || n.Maintenance || n.Departing()
+	}
+	return q != nil && q.Temporary() && (isAway(q.Owner.Node) || slices.ContainsFunc(q.Holders(), isAway))
+}
 
 // removal is a command that has such a value.
 type removal interface{ asOf(routes uint64) Command }

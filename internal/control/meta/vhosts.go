@@ -93,7 +93,7 @@ func (c DeleteVHost) apply(s *State) (Result, *Error) {
 		}
 	}
 	for _, name := range sortedKeys(v.queues) {
-		s.deleteQueue(v.queues[name])
+		s.deleteQueue(v.queues[name], false)
 	}
 	s.weigh(v, v.weight, -1) // What is left of it is its policies'.
 	delete(s.vhosts, c.Name)

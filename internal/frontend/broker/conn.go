@@ -206,13 +206,16 @@ func (c *Conn) finishClosing() {
 // closing tells those who asked for a close that it is over, or has taken long enough.
 type closing struct {
 	begun, ended bool
+	begunAt      time.Duration
 	waiting      []func()
 	holds        int // on their answer
 }
 
 // begin reports whether this is the first request.
 func (c *closing) begin(b *Broker, done func()) (first bool) {
-	first, c.begun = !c.begun, true
+	if first = !c.begun; first {
+		c.begun, c.begunAt = true, b.loop.Now()
+	}
 	switch {
 	case done == nil:
 	case c.ended && c.holds == 0:

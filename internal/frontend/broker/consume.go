@@ -3,6 +3,7 @@ package broker
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
@@ -124,13 +125,14 @@ func (ch *Channel) Cancel(consumerTag string, done func(*amqp.Error)) {
 		ch.removeConsumer(con)
 		// Deliveries stop at once, so a queue without a majority need not hold the channel.
 		answer := ch.b.withinCloseWait(func() { done(nil) })
-		con.session.Cancel(func() { ch.b.awaitAutoDelete(con.queue, answer) })
+		asked := ch.b.loop.Now()
+		con.session.Cancel(func() { ch.b.awaitAutoDelete(con.queue, asked, answer) })
 	})
 }
 
 // awaitAutoDelete follows the entry that has ended a consumer. If that has ended its queue, it calls done only once the record has gone.
 // The queue's bindings go with the record, and could otherwise take an auto-delete exchange that the client has declared again.
-func (b *Broker) awaitAutoDelete(q *meta.Queue, done func()) {
+func (b *Broker) awaitAutoDelete(q *meta.Queue, asked time.Duration, done func()) {
 	if !q.AutoDelete {
 		done()
 		return
@@ -140,7 +142,7 @@ func (b *Broker) awaitAutoDelete(q *meta.Queue, done func()) {
 			done()
 			return
 		}
-		b.metadata.Do(meta.DeleteQueue{Group: q.Group}, func(meta.Result, error) { done() })
+		b.metadata.Do(meta.DeleteQueue{Group: q.Group, Late: b.loop.Now()-asked >= closeWait}, func(meta.Result, error) { done() })
 	})
 }
 
@@ -317,7 +319,7 @@ func (left leftQueues) add(d session.Delivery) {
 
 // awaitApplied calls done once those queues have applied all that this node has sent them. Until then another node could count them as they were.
 func (b *Broker) awaitApplied(left leftQueues, done func()) {
-	awaited := 1 + len(left)
+	awaited, asked := 1+len(left), b.loop.Now()
 	applied := func() {
 		if awaited--; awaited == 0 {
 			done()
@@ -326,7 +328,7 @@ func (b *Broker) awaitApplied(left leftQueues, done func()) {
 	for _, g := range slices.Sorted(maps.Keys(left)) {
 		b.sessions.Flush(g, func() {
 			if q := left[g]; q != nil {
-				b.awaitAutoDelete(q, applied)
+				b.awaitAutoDelete(q, asked, applied)
 			} else {
 				applied()
 			}

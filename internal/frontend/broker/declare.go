@@ -163,7 +163,7 @@ func (ch *Channel) redeclare(want policy.Queue, q *meta.Queue, done answer[Queue
 			ch.create(want, done)
 			return
 		}
-		ch.command(meta.DeleteQueue{Group: q.Group}, func(err *amqp.Error) {
+		ch.command(meta.DeleteQueue{Group: q.Group, Late: true}, func(err *amqp.Error) {
 			if err != nil {
 				done.refuse(err)
 				return

@@ -246,3 +246,56 @@ func TestADeadLetterFindsNoRouteToAnAbandonedExclusiveQueue(t *testing.T) {
 		})
 	}
 }
+
+// Each scene ends the queue "q", and has a client declare its exchange again before the record has gone.
+func TestAQueueThatGoesLateLeavesAnExchangeThatWasDeclaredSince(t *testing.T) {
+	x := ExchangeDeclare{Name: "x", Type: "fanout", AutoDelete: true}
+	for name, scene := range map[string]struct {
+		queue QueueDeclare
+		play  func(r *rig, old, next *app)
+	}{
+		"it is declared again": {QueueDeclare{Name: "q", AutoDelete: true}, func(r *rig, old, next *app) {
+			old.conn.Close(nil)
+			r.settle()
+			next.ok(next.exchange(x))
+			next.mustDeclare(QueueDeclare{Name: "q", AutoDelete: true})
+		}},
+		"it is forfeit, and the exchange is under lease": {QueueDeclare{Name: "q", Exclusive: true}, func(r *rig, _, next *app) {
+			next.ok(next.exchange(ExchangeDeclare{Name: "x", Passive: true}))
+			next.ok(next.exchange(x))
+			asked := r.nodes[0].requests
+			if next.ok(next.exchange(x)); r.nodes[0].requests != asked {
+				r.t.Error("a repeated declare went to the metadata")
+			}
+			_, _ = r.apply(meta.DeleteQueue{Group: r.record("q").Group, Forfeit: true})
+		}},
+		"its client was sent away": {QueueDeclare{Name: "q", Exclusive: true}, func(r *rig, old, next *app) {
+			r.nodes[1].delay = 100 * time.Millisecond
+			old.conn.Evict(nil)
+			next.ok(next.exchange(x))
+		}},
+		"its close was overdue": {QueueDeclare{Name: "q", AutoDelete: true}, func(r *rig, old, next *app) {
+			g := r.groups[r.record("q").Group]
+			g.stalled = true
+			old.do(func(done func(*amqp.Error)) { old.conn.Close(func() { done(nil) }) })
+			next.ok(next.exchange(x))
+			g.resume()
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			old, next := r.connect(1), r.connect(0)
+			old.ok(old.exchange(x))
+			old.mustDeclare(scene.queue)
+			old.ok(old.bind(Binding{Source: "x", Destination: "q"}))
+			old.ok(old.consume(Consume{Queue: "q", Tag: "c"}))
+			first := r.record("q").Group
+			scene.play(r, old, next)
+			if r.settle(); !r.state.Deleted(first) {
+				t.Fatal("the queue is still there")
+			}
+			next.mustDeclare(QueueDeclare{Name: "other"})
+			next.ok(next.bind(Binding{Source: "x", Destination: "other"}))
+		})
+	}
+}

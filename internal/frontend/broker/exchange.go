@@ -21,16 +21,22 @@ var errDefaultExchange = amqp.Errorf(amqp.AccessRefused, "operation not permitte
 type router struct {
 	routing.Exchange
 	bindingsDueMillis int64
+	// added counts the bindings that it has been given. If that equals redeclaredAt-1, the metadata has had a declare since the last.
+	added, redeclaredAt uint64
 }
 
 func newRouter(x meta.Exchange) feed.Router {
-	return &router{routing.Exchange{
+	return &router{Exchange: routing.Exchange{
 		Table: routing.NewTable(declaredExchange(x).RoutingType(), x.Args), Alternate: x.Alternate, HasAlternate: x.HasAlternate,
 		DelayQueue: routing.Target{Name: meta.DelayQueuePrefix + x.Name, Group: x.DelayQueue},
-	}, x.BindingsDueMillis}
+	}, bindingsDueMillis: x.BindingsDueMillis}
 }
 
-func (r *router) Add(b meta.Binding)    { r.Table.Add(tableEntry(b)) }
+func (r *router) Add(b meta.Binding) {
+	r.added++
+	r.Table.Add(tableEntry(b))
+}
+
 func (r *router) Remove(b meta.Binding) { r.Table.Remove(tableEntry(b)) }
 
 func tableEntry(b meta.Binding) routing.Binding {
@@ -90,6 +96,8 @@ func (ch *Channel) declareExchange(x meta.Exchange, done func(*amqp.Error)) {
 		switch {
 		case err == nil && r.Exchange.Doomed:
 			ch.createExchange(x, done)
+		case err == nil && r.Exchange.AutoDelete:
+			ch.redeclareAutoDelete(x, r, done)
 		case err == nil:
 			done(want.Equivalent(declaredExchange(r.Exchange)))
 		case meta.KindOf(err) != meta.NotFound:
@@ -99,6 +107,23 @@ func (ch *Channel) declareExchange(x meta.Exchange, done func(*amqp.Error)) {
 		default:
 			ch.createExchange(x, done)
 		}
+	})
+}
+
+// redeclareAutoDelete tells the metadata of the first declare after each new binding, so that a queue which has already ended
+// does not take the exchange along. See meta.Exchange.Redeclared.
+func (ch *Channel) redeclareAutoDelete(x meta.Exchange, route *feed.Route, done func(*amqp.Error)) {
+	r := route.Router.(*router)
+	if r.redeclaredAt == r.added+1 {
+		done(declaredExchange(x).Equivalent(declaredExchange(route.Exchange)))
+		return
+	}
+	added := r.added
+	ch.createExchange(x, func(err *amqp.Error) {
+		if err == nil {
+			r.redeclaredAt = max(r.redeclaredAt, added+1)
+		}
+		done(err)
 	})
 }
 

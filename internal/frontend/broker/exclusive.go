@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
@@ -109,7 +110,7 @@ func (c *Conn) tryDiscard(name string, done func(gone bool)) {
 		c.b.handle(q).Seal(session.SealOptions{Letters: session.KeepLetters}, always, func(_ int, err error) {
 			switch err {
 			case nil, session.ErrGone:
-				c.b.metadata.Do(meta.DeleteQueue{Group: q.Group}, func(_ meta.Result, err error) { done(err == nil) })
+				c.b.metadata.Do(meta.DeleteQueue{Group: q.Group, Late: c.hasGoneOn()}, func(_ meta.Result, err error) { done(err == nil) })
 			case session.ErrNotEmpty:
 				c.abandon(q, func() { done(true) })
 			default:
@@ -119,10 +120,15 @@ func (c *Conn) tryDiscard(name string, done func(gone bool)) {
 	})
 }
 
+// hasGoneOn reports whether the client of a closing connection may be declaring elsewhere: it was sent away, or its close is overdue.
+func (c *Conn) hasGoneOn() bool {
+	return c.giveBack == queue.Return || c.b.loop.Now()-c.closed.begunAt >= closeWait
+}
+
 // abandon frees the name of a queue that has dead letters to pass on. No seal may follow
 // even an attempt that failed, since another connection may have taken the queue over by then.
 func (c *Conn) abandon(q *meta.Queue, done func()) {
-	c.b.metadata.Do(meta.Abandon{Group: q.Group, Owner: c.owner}, func(_ meta.Result, err error) {
+	c.b.metadata.Do(meta.Abandon{Group: q.Group, Owner: c.owner, Late: c.hasGoneOn()}, func(_ meta.Result, err error) {
 		if err != nil {
 			c.b.loop.After(discardRetry, func() { c.abandon(q, done) })
 			return

@@ -162,11 +162,13 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [forgotten-in-mid-step](bug-forgotten-in-mid-step.md) | A queue that the metadata forgot in the middle of a move could be cut to fewer copies for a while |
 | [forgotten-queue-changes-tenant](bug-forgotten-queue-changes-tenant.md) | A queue that the metadata had forgotten was handed to another tenant, whose vhost had the same name |
 | [forgotten-queue-loses-arguments](bug-forgotten-queue-loses-arguments.md) | A queue that the metadata had forgotten came back without its arguments, and dropped confirmed messages |
+| [former-leader-in-metrics](bug-former-leader-in-metrics.md) | A node that was cut off went on exporting that it led the metadata |
 | [founded-on-one-disk](bug-founded-on-one-disk.md) | A durable queue that was declared as an outage ended had one copy, and lost its messages with that disk |
 | [founder-serves-alone](bug-founder-serves-alone.md) | The first node's old disk served as a cluster of one, and what it confirmed was lost |
 | [full-catalog-stops-other-vhosts](bug-full-catalog-stops-other-vhosts.md) | A user who filled the catalog stopped the declarations of other vhosts |
 | [get-after-cut](bug-get-after-cut.md) | A get that was sent into a cut took one message from a later consumer, which then saw a gap |
 | [migrate-floods-dead-letters](bug-migrate-floods-dead-letters.md) | `drover migrate` made hundreds of dead letters of each message that a full `reject-publish-dlx` queue refused |
+| [move-back-strips-bcc](bug-move-back-strips-bcc.md) | A letter that was routed by `BCC` was dropped if it died again after `move-back` |
 | [move-back-uses-an-old-address](bug-move-back-uses-an-old-address.md) | `drover move-back` gave a letter the key and the expiration of an earlier death |
 | [recovery-loses-exchange](bug-recovery-loses-exchange.md) | After its node had died, a subscriber that recovered at another got 404 for the auto-delete exchange that it had just declared |
 | [timeout-counts-outage](bug-timeout-counts-outage.md) | A consumer timeout counted an attempt, and could drop a message, when it was Drover that had been away |

@@ -18,6 +18,7 @@ Each run but that of seed 54376 had 8 of a machine's 32 cores, which other work 
 | 7f1db28 | 86206 | 12 | 93 | P31 P94 | none | By a third checker. Both broke in `metadata-recovery`, as before. P94 also broke wrongly in `after-recovery`, whose rule [has since been mended](test-changes.md#two-faults-of-the-promise-check). Nothing was lost. |
 | f97ff81 | 70727 | 17 | 99 | none | none | The first with features in combination: 99 rows and 58 acts. It came after the fix for the wait after a blackout. |
 | 1469c76 | 87555 | 17 | 100 | none | none | 100 rows and 60 acts, all of which were staged. |
+| 8c08065 | 6668364 | not noted | 99 | P35 | none | By a fourth checker. One node stopped in order, on a signal that the check had not sent. Other work on the machine sent a SIGTERM to a stale process number within seconds of that, which is the likely cause and is not proved. That act alone then held. **P24 held only because no act tried** [this](bug-outage-elsewhere-counts-an-attempt.md) or [this](bug-timeout-counts-outage.md). |
 
 Where a verdict was wrong, [test-changes.md](test-changes.md#the-promise-check-is-extended) says why, and how the act was mended.
 All 80 planted violations are caught in the record of seed 11893. So are the 12 that bear on the mended rules and on P96 to P100, in those of seeds 70727 and 210.

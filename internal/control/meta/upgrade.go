@@ -56,7 +56,7 @@ func (c Finalize) apply(s *State) (Result, *Error) {
 		return Result{}, Errorf(Refused, "these nodes are down, and might come back with an older release: %s. Start them, or drain and remove them", down)
 	}
 	if old := s.namesForUpgrade(func(n Node) bool { return !n.Versions.Has(target) }); old != "" {
-		return Result{}, Errorf(Refused, "these nodes run a release that does not know cluster version %d: %s. Upgrade them first", target, old)
+		return Result{}, Errorf(Refused, "these nodes run a release that does not know cluster version %d: %s. Upgrade them first, or stop any that has been removed", target, old)
 	}
 	s.Upgrade.Target, s.changes.Cluster = target, true
 	s.note(c.By, fmt.Sprint("finalize the upgrade to cluster version ", target), nil)

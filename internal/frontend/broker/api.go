@@ -39,8 +39,8 @@ type Delivery struct {
 	Remaining   int          // Get only: the messages left in the queue
 	// quarantinedFrom is the queue in which it died, if it comes out of quarantine.
 	quarantinedFrom string
-	// latest is the value of latestHeader, or nil.
-	latest any
+	// latest and bcc are the values of latestHeader and bccHeader, or nil.
+	latest, bcc any
 }
 
 // Lease says until when a delivery may be written unflagged.

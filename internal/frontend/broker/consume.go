@@ -202,16 +202,17 @@ func (ch *Channel) handOver(d session.Delivery, q *meta.Queue, con *consumer, no
 func asDelivered(payload []byte, attempts int) Delivery {
 	from, stored := amqp.Message(payload).CutQuarantine()
 	m := withoutTrail(stored)
-	var latest any
+	var latest, bcc any
 	if len(m) < len(stored) {
 		latest, _ = stored.Header().Field(latestHeader)
+		bcc, _ = stored.Header().Field(bccHeader)
 	}
 	if attempts > 0 {
 		if h := m.Header().WithField("x-delivery-count", int64(attempts)); len(h) <= amqp.HeaderBytesMax {
 			m = m.WithHeader(h)
 		}
 	}
-	return Delivery{Message: m, quarantinedFrom: string(from), latest: latest}
+	return Delivery{Message: m, quarantinedFrom: string(from), latest: latest, bcc: bcc}
 }
 
 // Get is basic.get. It answers with nil if the queue is empty.

@@ -375,3 +375,25 @@ func TestADeadLetterIsRoutedByAnEmptyKeyOrByItsBCC(t *testing.T) {
 	}
 	r.wantQueue("audit")
 }
+
+func TestALetterThatIsMovedBackKeepsTheKeysOfItsBCC(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("dead", nil)
+	a.durable("q", amqp.Table{"x-dead-letter-exchange": "amq.topic"})
+	a.ok(a.bind(Binding{Source: "amq.direct", Destination: "q", Key: "blind"}))
+	a.ok(a.bind(Binding{Source: "amq.topic", Destination: "dead", Key: "blind"}))
+	a.sendWith("amq.direct", "other", "m", amqp.Properties{Headers: amqp.Table{"BCC": []any{"blind"}}})
+	reject := func() {
+		r.settle()
+		a.Settle(a.mustGet("q", false).Tag, false, Reject)
+		r.settle()
+	}
+	reject()
+	letter := a.mustGet("dead", false)
+	if moved, err := call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) }); !moved || err != nil {
+		t.Fatalf("moved is %v: %v", moved, err)
+	}
+	reject()
+	r.wantQueue("dead", "m")
+}

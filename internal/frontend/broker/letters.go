@@ -111,6 +111,11 @@ func (f confirmFunc) Confirm(_ uint64, err error) { f(err) }
 // that it is treated there as it was the last time. Its deaths stay on record.
 func beforeDeath(d *Delivery, from string) amqp.Message {
 	m := d.Message
+	if d.bcc != nil { // They may be all that routes it if it dies again.
+		if h := m.Header().WithField(bccHeader, d.bcc); len(h) <= amqp.HeaderBytesMax {
+			m = m.WithHeader(h)
+		}
+	}
 	death := lastDeath(m)
 	keys, _ := death["routing-keys"].([]any)
 	if death["queue"] != from || len(keys) == 0 {

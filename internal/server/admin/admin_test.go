@@ -278,3 +278,10 @@ func TestAlertsAndDashboardUseMetricsThatExist(t *testing.T) {
 		}
 	}
 }
+
+func TestAFormerLeaderThatIsCutOffDoesNotClaimTheMetadataInItsMetrics(t *testing.T) {
+	expect(t, admintest.New(t, 3, 1, 0).Call("", "GET", "/metrics", ""), 200, "\ndrover_metadata_leader 1")
+	c := admintest.New(t, 3, 1, 0)
+	c.SetFaults(admintest.Faults{Leaderless: true})
+	expect(t, c.Call("", "GET", "/metrics", ""), 200, "\ndrover_metadata_leader 0")
+}

@@ -97,7 +97,6 @@ func (s *server) measure() (r reading) {
 	leading := cluster != nil && cluster.Leader != 0 && cluster.NodeName(cluster.Leader) == s.name
 	r.add("build_info", "The version of this node.", 1, prometheus.Labels{"version": Version(), "node": s.name})
 	r.add("ready", "Whether this node takes new clients.", bit(s.readiness() == nil), nil)
-	r.add("metadata_leader", "Whether this node leads the metadata group.", bit(leading), nil)
 	own, err := s.local.Measure(ctx)
 	r.add("responsive", "Whether this node's event loop answered the scrape.", bit(err == nil), nil)
 	for _, m := range own {
@@ -110,13 +109,16 @@ func (s *server) measure() (r reading) {
 	}
 	warnings := s.health.Warnings()
 	if leading {
-		if status, err := s.metadata.Status(ctx); err == nil {
+		// A node that is cut off still remembers itself as the leader.
+		status, err := s.metadata.Status(ctx)
+		if leading = err == nil && status.MetadataLeader == s.name; leading {
 			r.addCluster(status)
 			r.addNodes(status.Nodes)
 			aboutNodes := func(w health.Warning) bool { return len(w.Nodes) > 0 }
 			warnings = append(slices.DeleteFunc(slices.Clone(status.Warnings), aboutNodes), warnings...)
 		}
 	}
+	r.add("metadata_leader", "Whether this node leads the metadata group.", bit(leading), nil)
 	r.addWarnings(warnings)
 	return r
 }

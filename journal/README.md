@@ -123,6 +123,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [readmitted-queue-said-to-be-empty](bug-readmitted-queue-said-to-be-empty.md) | A queue that the metadata had taken back was said to be empty while it had no leader |
 | [recover-says-empty](bug-recover-says-empty.md) | `drover recover` said that the best copy held 0 messages, when it held 100 |
 | [republish-stops-and-reorders](bug-republish-stops-and-reorders.md) | `drover republish` could not get past a delayed message, and put messages of priority 0 before those of 1 to 3 |
+| [reserves-room-ignored](bug-reserves-room-ignored.md) | In the middle of a move, a queue let messages in without regard to the disks of its reserves |
 | [retries-stall-a-full-vhost](bug-retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, letters that fan out to retry queues stop until the limit is raised |
 | [silent-seed-lets-a-founder-grow](bug-silent-seed-lets-a-founder-grow.md) | A founder that named only itself grew its cluster while that name did not resolve, so that its replacement could found a second one |
 

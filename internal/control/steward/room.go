@@ -17,24 +17,24 @@ func (s *Steward) Charge(id ident.Group, config member.Config, bytes int64) {
 
 // LacksRoom returns the node that a queue's message must wait for, or zero. See queuehost.Disks.
 //
-// A voter that lacks room would fall behind, and could not help if another then
+// A voter or a reserve that lacks room would fall behind, and could not help if another then
 // failed: acks and purges commit only after the publishes that it missed. So the
 // publishers wait for it, unless it is being replaced and the others are a majority.
 func (s *Steward) LacksRoom(id ident.Group, config member.Config, aheadBytes, bytes int64, pastAlarm bool) ident.Node {
 	var leftBehind ident.Node
-	withRoom := 0
+	withRoom := make([]ident.Replica, 0, 16)
 	for _, m := range config.Members {
 		switch {
-		case !m.Voter || !s.mesh.Alive(m.Node):
+		case !m.MayVote() || !s.mesh.Alive(m.Node):
 		case (pastAlarm || s.mesh.HasRoom(m.Node, aheadBytes)) && s.mesh.Fits(m.Node, aheadBytes+bytes):
-			withRoom++
+			withRoom = append(withRoom, m.Replica)
 		case s.mayLeaveBehind(id, m.Node):
 			leftBehind = m.Node
 		default:
 			return m.Node
 		}
 	}
-	if 2*withRoom > config.Voters() {
+	if leftBehind == 0 || config.Majority(func(m member.Member) bool { return slices.Contains(withRoom, m.Replica) }) {
 		return 0
 	}
 	return leftBehind

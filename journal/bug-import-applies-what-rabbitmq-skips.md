@@ -29,3 +29,8 @@ The keys are those that RabbitMQ 3.10.8 reports, and those in the sources of som
 ## Cost
 
 A policy that is left out is missing from its own queues too, until the operator narrows it. If a later RabbitMQ adds to its lists, ours must follow.
+
+## Attack
+
+An independent tester found that the fix could itself lose messages. It held that `max-in-memory-length` keeps a policy from a classic queue, which is untrue of 3.10.8. That policy was left out, the queue fell to a tighter one, and lost 90 of 100.
+Those keys now count only from 3.11. Since our lists can be wrong again, a policy that drops messages must now be in its place both by RabbitMQ's rule and by Drover's (`TestAQueueDoesNotFallToATighterPolicyBecauseItsOwnWasThoughtNotToApply`).

@@ -28,3 +28,14 @@ To set all policies last would have left every new queue without its policy for 
 
 A file with policies makes the node read the whole catalog once, or twice if something is refused.
 A new queue that itself takes dead letters is without its policy until the second stage. If clients publish to it in that moment, only its own arguments govern it.
+
+## Attack
+
+An independent tester found three ways to set a limit without the *policy* that makes it harmless. Each lost 900 of 1,000 messages.
+
+- An operator policy had the limit, and the queue's own policy, with the dead-letter exchange or the overflow, was refused or left out. The operator policy is now left out too, and the mover fails the queue if the target has it.
+- The dead-letter exchange had its alternate from a policy that was refused. Its route now counts as broken.
+- Among more than 500 policies, an operator's limit came in an earlier batch. The policies of exchanges now come first, and those of operators last.
+
+The tests are `TestAnImportLeavesOutALimitIfThePolicyThatSavesItsMessagesIsRefused` and `TestAnImportSetsThePoliciesOfExchangesFirstAndThoseOfOperatorsLast`.
+An alternate exchange from a policy that applies to `all` keeps its rank, so in so large a file it can still come a batch after a limit that relies on it.

@@ -13,8 +13,10 @@ import (
 
 // These are the keys that Drover accepts, and that RabbitMQ's classic or quorum queues lack.
 var (
-	notForClassic = []string{"delivery-limit", "dead-letter-strategy", "max-in-memory-length", "max-in-memory-bytes", "target-group-size"}
-	notForQuorum  = []string{"queue-mode", "queue-master-locator", "ha-mode", "ha-params", "ha-sync-mode", "ha-promote-on-shutdown", "ha-promote-on-failure"}
+	notForClassic = []string{"delivery-limit", "dead-letter-strategy"}
+	// Release 3.10 applies these to classic queues. Some later ones do not.
+	notForLaterClassic = []string{"max-in-memory-length", "max-in-memory-bytes", "target-group-size"}
+	notForQuorum       = []string{"queue-mode", "queue-master-locator", "ha-mode", "ha-params", "ha-sync-mode", "ha-promote-on-shutdown", "ha-promote-on-failure"}
 )
 
 // An origin is the broker that wrote a file. The zero value is Drover, or nobody.
@@ -44,7 +46,8 @@ func (o origin) applyTo(p meta.Policy) string {
 		return p.ApplyTo
 	}
 	has := func(key string) bool { return p.Definition[key] != nil }
-	skipsClassic := p.ApplyTo == "quorum_queues" || slices.ContainsFunc(notForClassic, has) || o.isBefore(4, 0) && has("queue-leader-locator")
+	skipsClassic := p.ApplyTo == "quorum_queues" || slices.ContainsFunc(notForClassic, has) ||
+		!o.isBefore(3, 11) && slices.ContainsFunc(notForLaterClassic, has) || o.isBefore(4, 0) && has("queue-leader-locator")
 	skipsQuorum := p.ApplyTo == "classic_queues" || slices.ContainsFunc(notForQuorum, has) || o.isBefore(3, 10) && has("message-ttl")
 	switch {
 	case skipsClassic && skipsQuorum:

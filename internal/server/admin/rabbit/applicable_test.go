@@ -69,3 +69,18 @@ func TestAPolicyThatTiesWithAnotherInRabbitMQDropsNoMessages(t *testing.T) {
 		}
 	}
 }
+
+// Our lists of keys may be wrong for a release, so the queue may be under either policy.
+func TestAQueueDoesNotFallToATighterPolicyBecauseItsOwnWasThoughtNotToApply(t *testing.T) {
+	for release, leftOut := range map[string]int{"3.10.8": 0, "4.1.0": 2} {
+		const queue, tight = `'queues': [{'name': 'q', 'durable': true, 'type': 'classic'}]`, `{'name': 'tight', 'pattern': '', 'definition': {'max-length': 1}}`
+		file := sectionsOf(t, `'rabbit_version': '`+release+`', `+queue+
+			`, 'policies': [{'name': 'own', 'pattern': '', 'priority': 1, 'definition': {'max-length': 999, 'max-in-memory-length': 1}}, `+tight+`]`)
+		if skipped, err := Rehearse(sectionsOf(t, ""), file, version.Supported.Newest); err != nil || len(skipped) != leftOut {
+			t.Errorf("%s: an import skips %q, %v", release, skipped, err)
+		}
+		if len(Endangered(file, sectionsOf(t, queue+`, 'policies': [`+tight+`]`))) == 0 {
+			t.Errorf("%s: the mover would fill a queue that has only the tighter policy", release)
+		}
+	}
+}

@@ -126,12 +126,12 @@ func (in *importer) run(d meta.Definitions, catalog func() (*meta.Definitions, e
 		return err
 	}
 	var stranded map[policyName]string
-	if len(in.Skipped) > 0 && slices.ContainsFunc(d.Policies, drops) {
+	if slices.ContainsFunc(d.Policies, drops) && (len(in.Skipped) > 0 || slices.ContainsFunc(d.Policies, isRefused)) {
 		made, err := catalog()
 		if err != nil {
 			return err
 		}
-		stranded = stranding(rest, made, brokenStops(&first, made))
+		stranded = stranding(rest, made, brokenStops(&first, made, d.Policies))
 	}
 	if len(stranded) > 0 || in.mayMisplace(d.Policies) {
 		in.skipMisplaced(&d, existing.Queues, stranded)

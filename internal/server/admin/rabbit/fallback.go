@@ -110,7 +110,8 @@ func divide[T any](items []T, stopOf func(T) stop, chosen map[stop]bool) (in, ou
 }
 
 // brokenStops returns those from which a message could need an exchange, a queue or a binding that was wanted, and has not been made.
-func brokenStops(wanted, made *meta.Definitions) map[stop]bool {
+// An exchange is broken too if the policy that gives it an alternate is refused.
+func brokenStops(wanted, made *meta.Definitions, policies []meta.Policy) map[stop]bool {
 	has, before := map[[2]stop]bool{}, map[stop][]stop{}
 	eachLeg(made, func(from, to stop) { has[[2]stop{from, to}], before[to] = true, append(before[to], from) })
 	var broken []stop
@@ -129,6 +130,20 @@ func brokenStops(wanted, made *meta.Definitions) map[stop]bool {
 	for _, x := range wanted.Exchanges {
 		if types[stopOfExchange(x)] != x.Type {
 			broken = append(broken, stopOfExchange(x))
+		}
+	}
+	givers := slices.DeleteFunc(slices.Concat(made.Policies, policies), func(p meta.Policy) bool { return p.Definition["alternate-exchange"] == nil })
+	byName, matching := map[policyName]meta.Policy{}, newSide(origin{}, givers, nil)
+	for _, p := range givers {
+		byName[nameOfPolicy(p)] = p
+	}
+	for _, x := range made.Exchanges {
+		m, _ := matching.policies[x.VHost].MatchExchange(x.Name)
+		if p, found := byName[policyName{x.VHost, m.Policy, false}]; found && isRefused(p) {
+			broken = append(broken, stopOfExchange(x))
+		} else if alternate, ok := p.Definition["alternate-exchange"].(string); ok {
+			to := stop{x.VHost, alternate, true}
+			before[to] = append(before[to], stopOfExchange(x))
 		}
 	}
 	return reach(broken, before)

@@ -98,3 +98,32 @@ func TestAnImportLeavesOutALimitWhoseDeadLettersWouldHaveNoRoute(t *testing.T) {
 		}
 	}
 }
+
+const operatorsLimit = `'parameters': [{'component': 'operator_policy', 'name': 'limit', 'value': {'pattern': '^orders', 'priority': 9, 'definition': {'max-length': 1}}}]`
+
+func TestAnImportLeavesOutALimitIfThePolicyThatSavesItsMessagesIsRefused(t *testing.T) {
+	const topology = `'queues': [{'name': 'orders', 'durable': true}, {'name': 'overflow', 'durable': true}], ` + spillRoute + ", "
+	for _, extra := range []string{"", `, 'federation-upstream': 'x'`} {
+		for _, policies := range []string{
+			capPolicy(`'dead-letter-exchange': 'spill'`+extra) + ", " + operatorsLimit,
+			`'policies': [{'name': 'limit', 'pattern': '^orders', 'definition': {'max-length': 1, 'dead-letter-exchange': 'amq.direct'}}, {'name': 'rest', 'pattern': '^amq', 'definition': {'alternate-exchange': 'spill'` + extra + `}}]`,
+		} {
+			skipped, err := Rehearse(sectionsOf(t, ""), sectionsOf(t, topology+policies), version.Supported.Newest)
+			if isLeftOut := slices.ContainsFunc(skipped, func(s string) bool { return strings.HasPrefix(s, "policy 'limit'") }); err != nil || isLeftOut != (extra != "") {
+				t.Errorf("%s: an import skips %q, %v", policies, skipped, err)
+			}
+		}
+	}
+	source := sectionsOf(t, topology+capPolicy(`'overflow': 'reject-publish'`)+", "+operatorsLimit)
+	if reasons := Endangered(source, sectionsOf(t, topology+operatorsLimit)); len(reasons) != 1 {
+		t.Errorf("at a target with the limit alone, the mover fails %q", reasons)
+	}
+}
+
+// A large file's policies take effect a batch at a time.
+func TestAnImportSetsThePoliciesOfExchangesFirstAndThoseOfOperatorsLast(t *testing.T) {
+	file := operatorsLimit + `, 'policies': [{'name': 'save', 'pattern': '', 'priority': 1, 'definition': {'dead-letter-exchange': 'x'}}, {'name': 'rest', 'pattern': '', 'apply-to': 'exchanges', 'definition': {'alternate-exchange': 'y'}}]`
+	if got := strings.Join(importOrder(t, "", file), " "); got != "rest save limit" {
+		t.Errorf("the order is %s", got)
+	}
+}

@@ -65,8 +65,18 @@ func (in *importer) findUnreadPolicies() {
 }
 
 // byRank orders policies so that none governs a queue only until one that outranks it has been imported.
+// Those of exchanges come first and those of operators last, since a limit may rely on the others to save what it sheds.
 func byRank(a, b meta.Policy) int {
-	return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.Name, b.Name))
+	turn := func(p meta.Policy) int {
+		switch {
+		case p.Operator:
+			return 2
+		case p.ApplyTo == "exchanges":
+			return 0
+		}
+		return 1
+	}
+	return cmp.Or(cmp.Compare(turn(a), turn(b)), cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.Name, b.Name))
 }
 
 type policyName struct {
@@ -166,14 +176,34 @@ type misplacement struct {
 	why    string
 }
 
-func misplacements(source, target side) (found []misplacement) {
+// sources returns the ways in which a file's policies may govern its queues. Our knowledge of RabbitMQ's rule may be wrong for
+// a release, so a policy must also be in its place if the source applies all that Drover would.
+func sources(o origin, policies []meta.Policy, queues []*meta.Queue) []side {
+	all := []side{newSide(o, policies, queues)}
+	if slices.ContainsFunc(policies, func(p meta.Policy) bool { return o.applyTo(p) != p.ApplyTo }) {
+		all = append(all, newSide(origin{}, policies, queues))
+	}
+	return all
+}
+
+func misplacements(sources []side, target side) (found []misplacement) {
+	for _, source := range sources {
+		found = append(found, misplacementsFrom(source, target)...)
+	}
+	return found
+}
+
+func misplacementsFrom(source, target side) (found []misplacement) {
 	for name, meant := range source.queues {
 		actual, exists := target.queues[name]
 		if !exists {
 			continue
 		}
-		wanted := source.governors(meant)
-		for i, got := range target.governors(actual) {
+		wanted, governors := source.governors(meant), target.governors(actual)
+		if source.saving[wanted[0]] && governors[0] != wanted[0] && target.dropping[governors[1]] {
+			found = append(found, misplacement{governors[1], name, fmt.Sprintf("at the target it is not under its own policy '%s', which saves them", wanted[0].name)})
+		}
+		for i, got := range governors {
 			if _, isSources := source.dropping[got]; !isSources {
 				continue
 			}
@@ -202,7 +232,7 @@ func misplacements(source, target side) (found []misplacement) {
 
 // skipMisplaced takes the stranded policies out of d, and then the misplaced ones. The queues that exist keep their types.
 func (in *importer) skipMisplaced(d *meta.Definitions, existing []*meta.Queue, stranded map[policyName]string) {
-	source := newSide(in.origin, slices.Concat(d.Policies, in.unread), slices.Concat(existing, d.Queues))
+	source := sources(in.origin, slices.Concat(d.Policies, in.unread), slices.Concat(existing, d.Queues))
 	target := newSide(origin{}, slices.DeleteFunc(slices.Clone(d.Policies), isRefused), slices.Concat(d.Queues, existing))
 	skipped := map[policyName]bool{}
 	leaveOut := func(p policyName, queue, why string) {
@@ -228,21 +258,23 @@ func (in *importer) skipMisplaced(d *meta.Definitions, existing []*meta.Queue, s
 // Endangered compares the definitions of two brokers. It says, by vhost and name, which
 // queues of the target could drop messages under a misplaced policy, or for want of one that saves them, and why.
 func Endangered(source, target map[string]json.RawMessage) map[[2]string]string {
-	read := func(sections map[string]json.RawMessage) side {
+	read := func(sections map[string]json.RawMessage) []side {
 		in := importer{sections: maps.Clone(sections), version: version.Supported.Newest, Imported: Imported{Read: map[string]int{}}}
 		d := in.definitions()
-		return newSide(in.origin, d.Policies, d.Queues)
+		return sources(in.origin, d.Policies, d.Queues)
 	}
 	reasons := map[[2]string]string{}
-	from, to := read(source), read(target)
+	from, to := read(source), read(target)[0]
 	for name, actual := range to.queues {
-		meant, exists := from.queues[name]
+		meant, exists := from[0].queues[name]
 		if !exists || !slices.ContainsFunc(droppingKeys, func(key string) bool { return actual.Args["x-"+key] != nil }) {
 			continue
 		}
-		own := from.governors(meant)[0]
-		if _, has := to.saving[own]; from.saving[own] && !has {
-			reasons[[2]string{name.VHost, name.Name}] = fmt.Sprintf("its arguments could drop its messages, since the target lacks its policy '%s'", own.name)
+		for _, s := range from {
+			own := s.governors(meant)[0]
+			if _, has := to.saving[own]; s.saving[own] && !has {
+				reasons[[2]string{name.VHost, name.Name}] = fmt.Sprintf("its arguments could drop its messages, since the target lacks its policy '%s'", own.name)
+			}
 		}
 	}
 	for _, m := range misplacements(from, to) {

@@ -620,3 +620,11 @@ Not yet checked.
 | change | reason |
 |---|---|
 | `TestACopyThatKeepsAskingInMidStepLetsARecoveryThrough` needs its case in half of its seeds, and no longer in each | In about one seed of twenty the group leaves the step before its nodes die, and keeps a leader. Any change of the random numbers could move such a seed among the twelve. It passes 600 seeds, and without the fix all twelve fail. |
+
+## An orderly stop and temporary queues
+
+Not yet checked.
+
+| change | reason |
+|---|---|
+| The helper `declarer` in `internal/server/core/temporary_test.go` keeps its connection | A new test evicts it. No existing test does anything else than before. |

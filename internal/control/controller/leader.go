@@ -80,6 +80,7 @@ func (l *leaderState) tick() {
 	l.tracker.audit()
 	l.inspector.tick()
 	l.census.tick()
+	l.planner.noticeStops()
 	l.advance()
 	l.succession.review()
 }

@@ -31,7 +31,7 @@ type planner struct {
 	roster   *roster
 	tracker  *tracker
 	proposer *proposer
-	// placed is called when a plan has changed some records, and finished when it is all committed.
+	// placed is called when a plan has changed some records, or other nodes are stopping, and finished when it is all committed.
 	placed, finished func()
 
 	// wanted says that something has happened which the records may not reflect yet.
@@ -43,6 +43,9 @@ type planner struct {
 	balanceTried uint64
 	// lullAwaited is since when a plan has waited for a pause in the joins.
 	lullAwaited time.Duration
+
+	// stopping are the nodes that were last seen to be about to stop.
+	stopping []ident.Node
 
 	plannedAt time.Duration
 	// imbalancedSince has the imbalances that the last plan left.
@@ -144,11 +147,14 @@ func (p *planner) plan() {
 	p.running, p.wanted, p.lullAwaited, p.plannedAt = true, false, 0, p.loop.Now()
 	p.tracker.resumed = false
 	input, placementsMax := p.tracker.survey(), p.proposer.groupsPerEntry()
+	if p.state.Moves.MovesPaused {
+		input.stopping = nil
+	}
 	var made plan
 	var commands [][]byte
 	p.offLoop(func() {
 		made = input.plan(placement.Carry, o)
-		made.changes = slices.DeleteFunc(made.changes, func(c meta.Placement) bool {
+		made.changes = slices.DeleteFunc(input.evacuate(made.changes), func(c meta.Placement) bool {
 			return c.Group != ident.MetaGroup && input.view(c.Group).mayBeWaiting()
 		})
 		if len(made.Waiting) > 0 {

@@ -66,6 +66,7 @@ type survey struct {
 	nodes      []placement.Node // in order of ID
 	views      []*view          // in order of group, the metadata's first
 	neighbours int
+	stopping   []ident.Node
 }
 
 func (tr *tracker) survey() survey {
@@ -75,6 +76,9 @@ func (tr *tracker) survey() survey {
 		n := tr.roster.nodes[record.ID].place()
 		_, leaving := tr.state.Load(n.ID)
 		n.Spared, n.Erasing = n.ID == spared, leaving > 0 || tr.roster.spareCopies(tr.roster.nodes[n.ID]) > 0
+		if tr.roster.isStopping(record) {
+			n.Closed, s.stopping = true, append(s.stopping, n.ID)
+		}
 		s.nodes = append(s.nodes, n)
 	}
 	return s

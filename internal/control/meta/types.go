@@ -12,6 +12,7 @@
 package meta
 
 import (
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -151,6 +152,16 @@ func (q *Queue) Exclusive() bool { return q.Owner != Owner{} }
 
 // Temporary reports whether the queue has one copy and dies with it.
 func (q *Queue) Temporary() bool { return q.Exclusive() || !q.Durable }
+
+// EndsWith reports whether the queue is exclusive to a connection of n.
+func (q *Queue) EndsWith(n ident.Node) bool {
+	return q.Exclusive() && q.Owner.Node == n && !q.Abandoned
+}
+
+// MovesFromStopping reports whether the queue is temporary, and must leave n before that stops in order.
+func (q *Queue) MovesFromStopping(n ident.Node) bool {
+	return q.Group != ident.MetaGroup && q.Temporary() && !q.EndsWith(n) && slices.Contains(q.Desired, n)
+}
 
 // MayHaveEnded reports whether only the queue itself can say that it still exists. The record outlives a seal of which the metadata has not heard.
 func (q *Queue) MayHaveEnded() bool {

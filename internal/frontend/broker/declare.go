@@ -207,13 +207,13 @@ func (ch *Channel) countWithin(waits int, q *meta.Queue, active bool, done answe
 			switch {
 			case meta.KindOf(err) == meta.NotFound, err == nil && status.Record.Group != q.Group:
 				gone(errNameLost)
-			case err == nil && ch.b.isForfeit(status.Record):
+			case err == nil && ch.b.isForfeit(status):
 				gone(session.ErrGone)
 			case err != nil:
 				done.refuse(fromMetadata(err))
 			case goesWithItsNode(q) && waits > 1:
 				ch.countWithin(waits-1, q, active, done, gone)
-			case active && ch.b.isStranded(status.Record):
+			case active && ch.b.isStranded(status):
 				done(QueueInfo{Name: q.Name, mayBeLost: true}, nil)
 			case active && (status.Record.MayHaveEnded() || q.Exclusive()): // One that is taken over takes nothing until it has heard so.
 				awaitQueue()
@@ -244,20 +244,30 @@ func (ch *Channel) countWithin(waits int, q *meta.Queue, active bool, done answe
 // goesWithItsNode leaves out exclusive queues, which go with their owner's node.
 func goesWithItsNode(q *meta.Queue) bool { return !q.Durable && !q.Exclusive() }
 
-// isStranded reports whether a queue goes with its node, and that node is down.
-func (b *Broker) isStranded(current *meta.Queue) bool {
-	mayBeUp := func(id ident.Node) bool {
-		n, _ := b.metadata.Cluster().Node(id)
-		return !n.Down
+// homes returns the nodes where a temporary queue may be. One that was moving, and has no leader
+// although its destination is up, has not got away from its old node.
+func (b *Broker) homes(status *meta.QueueStatus) []ident.Node {
+	if q := status.Record; len(q.Leaving) > 0 && status.Leader == "" && slices.ContainsFunc(q.Desired, b.mayBeUp) {
+		return q.Leaving
 	}
-	return goesWithItsNode(current) && !slices.ContainsFunc(current.Holders(), mayBeUp)
+	return status.Record.Holders()
+}
+
+func (b *Broker) mayBeUp(id ident.Node) bool {
+	n, _ := b.metadata.Cluster().Node(id)
+	return !n.Down
+}
+
+// isStranded reports whether a queue goes with its node, and that node is down.
+func (b *Broker) isStranded(status *meta.QueueStatus) bool {
+	return goesWithItsNode(status.Record) && !slices.ContainsFunc(b.homes(status), b.mayBeUp)
 }
 
 // isForfeit reports whether a queue that does not answer should be deleted, since its node has stopped.
 // RabbitMQ deletes a non-durable queue at once. An application that reconnects declares
 // it again, and could not use it until that node came back or was given up.
 // Silence is no evidence: a node that is paused or cut off returns with the queue.
-func (b *Broker) isForfeit(current *meta.Queue) bool {
+func (b *Broker) isForfeit(status *meta.QueueStatus) bool {
 	mayRun := func(id ident.Node) bool { return !b.opts.Mesh.Refuses(id) }
-	return b.isStranded(current) && !slices.ContainsFunc(current.Holders(), mayRun)
+	return b.isStranded(status) && !slices.ContainsFunc(b.homes(status), mayRun)
 }

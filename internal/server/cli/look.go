@@ -299,7 +299,7 @@ Exits with 0 if so, and with 3 if not. It changes and reserves nothing.`,
 		err = o.show(doc, func() {
 			o.printf("Safe to stop %s: %s.\n", list(doc.Nodes), yesNo(doc.Safe))
 			if doc.Temporary > 0 {
-				o.printf("%s there would be lost: they are not replicated.\n", count(doc.Temporary, "temporary queue", "temporary queues"))
+				o.printf("%s there: not replicated. An orderly stop ends the exclusive ones, and moves the others.\n", count(doc.Temporary, "temporary queue", "temporary queues"))
 			}
 			printBlockers(o.out, "These would have no majority:", doc.Blockers)
 		})

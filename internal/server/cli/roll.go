@@ -216,7 +216,7 @@ func (r *roller) take(step []meta.NodeStatus) error {
 		return err
 	}
 	if verdict.Temporary > 0 {
-		r.tell("  %s there will be lost: they are not replicated.", count(verdict.Temporary, "temporary queue", "temporary queues"))
+		r.tell("  %s there: not replicated. An orderly stop ends the exclusive ones, and moves the others.", count(verdict.Temporary, "temporary queue", "temporary queues"))
 	}
 	began := time.Now()
 	r.watch.expectRestart(namesOf(step))

@@ -14,6 +14,7 @@ type declarer struct {
 	broker.Sink
 	r       *rig
 	node    *machine
+	conn    *broker.Conn
 	channel *broker.Channel
 	ended   *amqp.Error
 }
@@ -25,6 +26,7 @@ func (r *rig) declarer(n *machine) *declarer {
 		if err != nil {
 			r.Fatal(err)
 		}
+		d.conn = conn
 		done(conn.OpenChannel(d), nil)
 	})
 	return d

@@ -60,7 +60,7 @@ type Config struct {
 	Log                      *slog.Logger
 }
 
-// handoverWait bounds each half of an orderly stop: leaders, then clients.
+// handoverWait bounds each half of an orderly stop: leaders, then clients and temporary queues.
 const handoverWait = 10 * time.Second
 
 // Serve runs a node until ctx ends, and then hands over its leaders and clients.
@@ -231,8 +231,13 @@ func (n *node) handOver() {
 	ctx, cancel := context.WithTimeout(n.alive, handoverWait)
 	defer cancel()
 	_ = n.gateway.Load().Evict(ctx, 0) // Whoever is left is cut off next.
-	// The clients have gone, but their last acks may not have reached the queues.
-	// Without them, those messages would be delivered again.
+	n.awaitAnswers(ctx)
+	n.awaitTemporaries(ctx)
+}
+
+// awaitAnswers waits for the last acks of the clients that have gone to reach the queues.
+// Without them, those messages would be delivered again.
+func (n *node) awaitAnswers(ctx context.Context) {
 	for ctx.Err() == nil {
 		if stats, err := onLoop(ctx, n, n.core.Sessions.Stats); err != nil || stats.Unanswered == 0 {
 			return
@@ -240,6 +245,20 @@ func (n *node) handOver() {
 		time.Sleep(20 * time.Millisecond)
 	}
 	n.config.Log.Warn("stopping although some queues have not answered; their consumers may see flagged repeats")
+}
+
+// awaitTemporaries waits until the node's temporary queues have ended or moved.
+func (n *node) awaitTemporaries(ctx context.Context) {
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		left, err := onLoop(n.alive, n, n.core.Steward.TemporariesLeft)
+		if err != nil || left == 0 {
+			return
+		}
+		if ctx.Err() != nil {
+			n.config.Log.Warn("stopping although some temporary queues are still here; their publishers may wait until this node is back", "queues", left)
+			return
+		}
+	}
 }
 
 // awaitHandovers waits until the node leads no group that another could. A busy moment, or a handover

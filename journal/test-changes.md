@@ -628,3 +628,7 @@ Not yet checked.
 | change | reason |
 |---|---|
 | The helper `declarer` in `internal/server/core/temporary_test.go` keeps its connection | A new test evicts it. No existing test does anything else than before. |
+## Replays with a waiver
+
+Since no waiver applies to a node that is heard, the model's counter-examples with one had stopped short on real replicas, and passed without reaching their case. So two planted bugs about a kept tail went uncaught.
+The replay now cuts the waived node off until a step needs it. That is stricter: no check has changed, they pass, and both planted bugs are caught again. This is **not yet checked**.

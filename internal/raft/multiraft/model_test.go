@@ -179,6 +179,7 @@ func (p *replay) observeErased(x *replayed) {
 // heal ends the faults, and expects a leader that has every committed entry.
 func (p *replay) heal() {
 	p.healed = true
+	clear(p.cut)
 	for _, n := range p.nodes {
 		if p.extras[n].standIn != nil {
 			p.fault(group.PutBack, n)

@@ -23,6 +23,15 @@ import (
 // take takes a step.
 func (p *replay) take(s group.Step) {
 	n, peer := p.nodes[s.Node], p.nodes[s.Peer]
+	if s.Op == group.Campaign || s.Op >= group.Append && s.Op < group.Ask {
+		p.reconnect(n)
+	}
+	if s.Op == group.Ask && p.cut[peer.addr] {
+		defer p.silence(peer, n)
+	}
+	if s.Op >= group.Append && s.Op <= group.Ask {
+		p.reconnect(peer)
+	}
 	switch r := n.group(); {
 	case s.Op >= group.Crash && s.Op <= group.PutBack:
 		p.fault(s.Op, n)
@@ -68,9 +77,23 @@ func (p *replay) act(s group.Step, n *testNode, r *Replica) {
 		p.run(time.Minute, func() bool { return false })
 	case group.Waive:
 		p.waived = p.waived || !p.extras[p.nodes[s.Peer]].emptied
+		p.silence(p.nodes[s.Peer], n)
 		r.Waive(p.nodes[s.Peer].id())
 	default:
 		p.Fatalf("%v cannot be replayed", s)
+	}
+}
+
+// silence cuts a node off until a step needs it, since no waiver applies to a node that is heard.
+func (p *replay) silence(n, from *testNode) {
+	p.cut[n.addr] = true
+	p.run(time.Minute, func() bool { return !from.mesh.Heard(n.id()) })
+}
+
+func (p *replay) reconnect(n *testNode) {
+	if p.cut[n.addr] {
+		delete(p.cut, n.addr)
+		p.run(3*time.Second, func() bool { return false })
 	}
 }
 

@@ -157,6 +157,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [empty-get](bug-empty-get.md) | Just after a crash, `basic.get` said that a queue was empty while a confirmed message was unacked |
 | [empty-variable-leaves-port-open](bug-empty-variable-leaves-port-open.md) | `DROVER_AMQP=""` left the plain port open |
 | [exclusive-queue-goes-unnoticed](bug-exclusive-queue-goes-unnoticed.md) | After a pause of its node, a client's exclusive queue was gone while its connection lived on |
+| [failed-commit-counts-an-attempt](bug-failed-commit-counts-an-attempt.md) | A commit that met one queue's outage used up the delivery limit of another's messages |
 | [failure-while-closing-crashes-the-node](bug-failure-while-closing-crashes-the-node.md) | A channel that failed while it was closing could crash its node |
 | [false-alarm-on-a-target](bug-false-alarm-on-a-target.md) | A node that had just room for a copy raised `disk_full` while it received it, and was emptied for nothing |
 | [filling-waits-for-consumed-blocks](bug-filling-waits-for-consumed-blocks.md) | A new copy never became whole, if its queue's consumers stopped in the middle of a page |
@@ -172,6 +173,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [move-back-strips-bcc](bug-move-back-strips-bcc.md) | A letter that was routed by `BCC` was dropped if it died again after `move-back` |
 | [move-back-uses-an-old-address](bug-move-back-uses-an-old-address.md) | `drover move-back` gave a letter the key and the expiration of an earlier death |
 | [recovery-loses-exchange](bug-recovery-loses-exchange.md) | After its node had died, a subscriber that recovered at another got 404 for the auto-delete exchange that it had just declared |
+| [rollback-after-fence](bug-rollback-after-fence.md) | After a fence and a rollback, a channel held one message under two tags |
 | [stop-leaves-temporary-queues](bug-stop-leaves-temporary-queues.md) | An orderly stop left its temporary queues bound, so the publishers of other nodes stalled and were nacked |
 | [timeout-counts-outage](bug-timeout-counts-outage.md) | A consumer timeout counted an attempt, and could drop a message, when it was Drover that had been away |
 | [deaf-node-stalls-queues](bug-deaf-node-stalls-queues.md) | A node whose peer port was blocked stalled every queue that it had a consumer of |

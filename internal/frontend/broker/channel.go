@@ -23,6 +23,8 @@ type Channel struct {
 
 	err    *amqp.Error // what ended the channel
 	closed closing
+	// isBlameless says that err was a queue's doing, so the deliveries that go back have had no attempt.
+	isBlameless bool
 
 	admitted      bool
 	standingBytes int64 // its part of the connection's

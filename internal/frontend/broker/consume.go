@@ -151,7 +151,7 @@ func (con *consumer) Deliver(d session.Delivery) { con.ch.limiter.admit(con, d) 
 
 func (con *consumer) send(d session.Delivery) {
 	ch := con.ch
-	if adopted := !con.noAck && ch.ledger.adopt(d, con); adopted {
+	if adopted := !con.noAck && (ch.ledger.adopt(d, con) || ch.tx.adopt(&ch.ledger, d, con)); adopted {
 		return
 	}
 	out := ch.handOver(d, con.queue, con, con.noAck)
@@ -338,16 +338,16 @@ func (b *Broker) awaitApplied(left leftQueues, done func()) {
 	applied()
 }
 
-// holdCloseFor keeps back the answer to a close, if anybody waits for one, until some queues have applied it. The rest of the close goes on.
+// holdCloseFor keeps back the answer to a close of the channel or its connection, until some queues have applied it. The rest of the close goes on.
 func (ch *Channel) holdCloseFor(left leftQueues) {
-	if len(ch.closed.waiting)+len(ch.conn.closed.waiting) == 0 {
-		return
+	if ch.conn.closed.begun && len(ch.closed.waiting)+len(ch.conn.closed.waiting) == 0 {
+		return // The client has gone.
 	}
 	own, connections := ch.closed.hold(), ch.conn.closed.hold()
-	ch.b.awaitApplied(left, func() {
+	ch.b.awaitApplied(left, ch.b.withinCloseWait(func() {
 		own()
 		connections()
-	})
+	}))
 }
 
 // pauseConsumers precedes their release. A cancel in its place would let a single active consumer's
@@ -370,12 +370,16 @@ func (ch *Channel) releaseDeliveries() {
 	// First, or what one consumer gives back would be delivered to the next.
 	ch.pauseConsumers()
 	ch.unsettle()
-	left := leftQueues{}
+	left, giveBack := leftQueues{}, ch.conn.giveBack
+	maps.Copy(left, ch.ledger.requeuedTo)
+	if ch.isBlameless {
+		giveBack = queue.Return
+	}
 	release := func(con *consumer) {
 		if !con.released {
 			left[con.queue.Group] = con.queue
 			con.released = true
-			con.session.Release(ch.conn.giveBack)
+			con.session.Release(giveBack)
 		}
 	}
 	// What belongs to Get, or to consumers that were cancelled, goes back while the others still keep their successors waiting.
@@ -383,7 +387,7 @@ func (ch *Channel) releaseDeliveries() {
 		switch {
 		case e.consumer == nil:
 			left.add(e.delivery)
-			e.delivery.Settle(ch.conn.giveBack)
+			e.delivery.Settle(giveBack)
 		case ch.byTag[e.consumer.tag] != e.consumer:
 			release(e.consumer)
 		}

@@ -185,6 +185,19 @@ func TestAnAutoDeleteQueueHasGoneWhenItsLastConsumerIsAnswered(t *testing.T) {
 
 func TestWhatAClientGivesBackIsInItsQueueWhenItIsAnswered(t *testing.T) {
 	for name, leave := range map[string]func(a *app, done func(*amqp.Error)){
+		"nack and close": func(a *app, done func(*amqp.Error)) {
+			a.Settle(1, false, Requeue)
+			a.Close(func() { done(nil) })
+		},
+		"nack and commit": func(a *app, done func(*amqp.Error)) {
+			a.do(a.TxSelect)
+			a.Settle(1, false, Requeue)
+			a.TxCommit(done)
+		},
+		"fail and close": func(a *app, done func(*amqp.Error)) {
+			a.Close(nil)
+			a.conn.Close(func() { done(nil) })
+		},
 		"recover":          func(a *app, done func(*amqp.Error)) { a.Recover(true, done) },
 		"channel.close":    func(a *app, done func(*amqp.Error)) { a.Close(func() { done(nil) }) },
 		"connection.close": func(a *app, done func(*amqp.Error)) { a.conn.Close(func() { done(nil) }) },

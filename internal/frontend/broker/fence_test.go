@@ -156,3 +156,40 @@ func TestASlowGetThatMeetsWhatItsChannelHoldsPingsOnce(t *testing.T) {
 		t.Errorf("%d pings", a.pings)
 	}
 }
+
+func TestAConsumerKeepsWhatItHasSettledInAnOpenTransactionThroughAFence(t *testing.T) {
+	for _, rollsBack := range []bool{true, false} {
+		r := newRig(t)
+		a := r.connect(1)
+		a.fill("q", nil, "1", "2")
+		a.do(a.TxSelect)
+		a.ok(a.consume(Consume{Queue: "q"}))
+		r.settle()
+		a.Settle(1, false, Ack)
+		r.fence()
+		if rollsBack {
+			a.do(a.TxRollback)
+			r.fence()
+			a.Settle(1, false, Ack)
+		}
+		a.do(a.TxCommit)
+		r.settle()
+		wantStrings(t, "deliveries", bodies(a.deliveries), "1", "2")
+		a.Close(nil)
+		r.wantQueue("q", "2*")
+	}
+}
+
+func TestACommitThatFailsCostsWhatTheChannelHoldsNoAttempt(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fill("q", amqp.Table{"x-delivery-limit": 0}, "1")
+	a.durable("results", nil)
+	a.ok(a.consume(Consume{Queue: "q"}))
+	a.do(a.TxSelect)
+	r.groups[r.record("results").Group].stalled = true
+	a.send("", "results", "r")
+	wantRefusal(t, a.try(a.TxCommit), "406 partial")
+	a.Close(nil)
+	r.wantQueue("q", "1*")
+}

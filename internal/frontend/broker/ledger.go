@@ -26,7 +26,13 @@ type ledger struct {
 	// tags finds the entries through indexedTag by their messages. It is built only after a fence.
 	tags       map[session.MessageID]uint64
 	indexedTag uint64
+
+	// requeuedTo has the queues that have lately been given a message back.
+	requeuedTo leftQueues
 }
+
+// requeuedToMax bounds what a channel remembers of queues that may long have gone.
+const requeuedToMax = 256
 
 type entry struct {
 	tag      uint64
@@ -156,16 +162,23 @@ func (l *ledger) settle(e entry, o queue.Outcome) {
 	if e.consumer != nil {
 		l.prefetched--
 	}
+	if o == queue.Requeue {
+		if l.requeuedTo == nil || len(l.requeuedTo) == requeuedToMax {
+			l.requeuedTo = leftQueues{}
+		}
+		l.requeuedTo.add(e.delivery)
+	}
 	e.delivery.Settle(o)
 }
 
 // restore undoes take, for deliveries whose transaction was rolled back.
 func (l *ledger) restore(taken []settlement) {
+	l.tags = nil // It may have passed them over.
 	l.compact()
 	entries := slices.Collect(l.entries.All)
 	for _, s := range taken {
 		if i, found := l.find(s.tag); found {
-			entries[i].settled = false
+			entries[i].settled, entries[i].delivery = false, s.delivery
 		} else { // so it has been passed
 			entries = append(entries, s.entry)
 			l.passedBefore++

@@ -4,6 +4,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session"
 )
 
 const (
@@ -21,6 +22,9 @@ type transaction struct {
 	letters     []letter
 	sizeBytes   int64
 	settlements []settlement
+	// byMessage finds the first indexed of those. It is built only after a fence.
+	byMessage map[session.MessageID]int
+	indexed   int
 
 	// For the commit that is under way.
 	unanswered int
@@ -41,6 +45,32 @@ func (tx *transaction) hold(l letter, bytesMax int64) *amqp.Error {
 	l.committing = true
 	tx.letters = append(tx.letters, l)
 	return nil
+}
+
+// adopt is ledger.adopt for what has been settled and not committed, since a rollback makes that the client's again.
+func (tx *transaction) adopt(l *ledger, d session.Delivery, con *consumer) bool {
+	if tx == nil || !d.MayRepeat() {
+		return false
+	}
+	if tx.byMessage == nil {
+		tx.byMessage = map[session.MessageID]int{}
+	}
+	for ; tx.indexed < len(tx.settlements); tx.indexed++ {
+		tx.byMessage[tx.settlements[tx.indexed].delivery.Message()] = tx.indexed
+	}
+	i, found := tx.byMessage[d.Message()]
+	if !found {
+		return false
+	}
+	s := &tx.settlements[i]
+	if at, isKept := l.find(s.tag); isKept && at >= l.passedBefore || s.consumer != con || !d.Repeats(s.delivery) {
+		return false
+	}
+	d.Passed()
+	s.delivery.Settle(queue.Ack) // The queue has taken it back, so this only frees its room.
+	d.Payload = nil
+	s.delivery = d
+	return true
 }
 
 // TxSelect starts transactions. The caller refuses to mix them with confirms.
@@ -65,7 +95,11 @@ func (ch *Channel) TxCommit(done func(*amqp.Error)) {
 		}
 		letters, settlements := tx.letters, tx.settlements
 		*tx = transaction{unanswered: len(letters) + 1, done: func(err *amqp.Error) {
+			left := leftQueues{}
 			for _, s := range settlements {
+				if s.consumer == nil && s.outcome == queue.Requeue && err == nil {
+					left.add(s.delivery)
+				}
 				if err != nil {
 					s.outcome = queue.Return
 				}
@@ -74,7 +108,7 @@ func (ch *Channel) TxCommit(done func(*amqp.Error)) {
 				}
 				ch.ledger.settle(s.entry, s.outcome)
 			}
-			done(err)
+			ch.b.awaitApplied(left, ch.b.withinCloseWait(func() { done(err) }))
 			ch.limiter.release()
 		}}
 		tx.publish(ch, letters)
@@ -105,6 +139,7 @@ func (tx *transaction) answered(ch *Channel, saved bool) {
 	case ch.err != nil:
 		tx.done(ch.err)
 	default:
+		ch.isBlameless = true
 		tx.done(amqp.Errorf(amqp.PreconditionFailed, "partial tx completion"))
 	}
 }
@@ -126,6 +161,6 @@ func (ch *Channel) TxRollback(done func(*amqp.Error)) {
 func (ch *Channel) unsettle() {
 	if ch.tx != nil {
 		ch.ledger.restore(ch.tx.settlements)
-		ch.tx.settlements = nil
+		ch.tx.settlements, ch.tx.byMessage, ch.tx.indexed = nil, nil, 0
 	}
 }

@@ -1,0 +1,24 @@
+# After a fence and a rollback, a channel held one message under two tags.
+
+Status: fixed
+
+## How it showed
+
+An independent tester of the fixes to fences found it. A consumer acknowledged five messages without committing, its node was paused for 8 s, and it rolled back. It had each message twice, the second time flagged.
+The guarantees say that a message which it still holds does not come again.
+
+## Cause
+
+A delivery that comes again after a fence takes the place of the one that the client holds. One that was settled in an open transaction did not count as held.
+
+## Fix
+
+It does now, so a commit or a rollback applies to the new delivery. In the tester's script the client holds each message once.
+
+## Test
+
+`TestAConsumerKeepsWhatItHasSettledInAnOpenTransactionThroughAFence` in `internal/frontend/broker`.
+
+## Cost
+
+None.

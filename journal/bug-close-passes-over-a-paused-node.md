@@ -22,3 +22,8 @@ A close asks those nodes too. If one does not answer, the request fails with 503
 ## Cost
 
 Beside a dead node the command takes 2 s and fails, until that node is back or has been removed. To close one connection that exists still succeeds.
+
+## Attack
+
+By an independent tester, at `928eb7d`. Holds. The command failed and named the node when it had just been paused, 10 s later, and when it was dead; repeated after the pause, it closed the connection. Its message ends with needless advice about `recover --metadata`.
+That advice has gone.

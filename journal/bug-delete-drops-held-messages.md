@@ -22,3 +22,7 @@ With both conditions, unacknowledged messages count too. Each condition alone me
 ## Cost
 
 An AMQP client that gives both conditions while messages are held is refused with 406, where a classic queue of RabbitMQ's would drop them.
+
+## Attack
+
+By an independent tester, at `928eb7d`. Holds. Through another node, the delete was refused while a poller held a message, and it succeeded after the ack.

@@ -25,3 +25,7 @@ A revision of the vhost's whole set would be simpler, but then a stream of unrel
 ## Cost
 
 The format of the metadata is now 3. A declaration that crosses a change of its own policy takes another round trip.
+
+## Attack
+
+By an independent tester, at `928eb7d`. Holds. While four clients edited and deleted a policy and an operator policy, 1,000 queues were declared and each kept its confirmed message; no declare failed or took a second.

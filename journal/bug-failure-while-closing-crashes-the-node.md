@@ -22,3 +22,7 @@ A channel remembers that it has failed, apart from its state. It then sends no f
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `928eb7d`. Holds. About 12,900 connections sent random pipelined methods, errors and closes from slow readers, part of the time while nodes were paused and killed, and no node crashed; the same load crashed a build from before the fix 21 times in 30 s.

@@ -21,3 +21,7 @@ Once the acks have been sent, the request waits a second at most, and then shows
 ## Cost
 
 If the acks are lost after all, the messages come again, flagged.
+
+## Attack
+
+By an independent tester, at `928eb7d`. Holds. Sixteen clients polled while two nodes were paused for 35 s and then killed; each of 40,000 messages was shown or still in the queue (one run).

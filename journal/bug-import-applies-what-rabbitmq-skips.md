@@ -34,3 +34,6 @@ A policy that is left out is missing from its own queues too, until the operator
 
 An independent tester found that the fix could itself lose messages. It held that `max-in-memory-length` keeps a policy from a classic queue, which is untrue of 3.10.8. That policy was left out, the queue fell to a tighter one, and lost 90 of 100.
 Those keys now count only from 3.11. Since our lists can be wrong again, a policy that drops messages must now be in its place both by RabbitMQ's rule and by Drover's (`TestAQueueDoesNotFallToATighterPolicyBecauseItsOwnWasThoughtNotToApply`).
+
+By an independent tester, at `928eb7d`. Nine keys were tried on both queue types, and those that RabbitMQ skips cost nothing. But the fix brings two new losses of 90 in 100, which the commit before it lacks: it leaves out a policy with `max-in-memory-*` that RabbitMQ does apply, and it keeps an operator's limit while it leaves out `reject-publish`.
+`0c16d3e` mends both.

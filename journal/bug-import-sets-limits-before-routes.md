@@ -39,3 +39,6 @@ An independent tester found three ways to set a limit without the *policy* that 
 
 The tests are `TestAnImportLeavesOutALimitIfThePolicyThatSavesItsMessagesIsRefused` and `TestAnImportSetsThePoliciesOfExchangesFirstAndThoseOfOperatorsLast`.
 An alternate exchange from a policy that applies to `all` keeps its rank, so in so large a file it can still come a batch after a limit that relies on it.
+
+By an independent tester, at `928eb7d`. Holds for a plain file, also with an operator policy or an alternate exchange. But 900 of 1,000 are lost if the policy that gives the route is refused, or comes in a later batch than an operator's limit.
+`0c16d3e` mends those.

@@ -25,3 +25,7 @@ The identity of a binding ignores the width of numbers, as routing does. Drover'
 
 A binding whose value really is the text `undefined` now matches any value of that header. One with a true floating-point number is listed needlessly.
 Two bindings that differ only in the width of a number are one, so one unbind removes both. On the way back, RabbitMQ still takes such bytes and decimals as text, and nothing lists that.
+
+## Attack
+
+By an independent tester, at `928eb7d`. Of 21 values through Drover's own export, 14 pass, among them decimals, raw bytes and four widths of integer. A 32-bit 0.1 stops routing, and six others cannot be unbound; RabbitMQ's export was not tried again.

@@ -24,3 +24,7 @@ A queue with any message, or with no figures, is listed, and the exit code is 3.
 
 A run that empties its source takes 11 s longer from RabbitMQ, and 2 s from Drover. It never exits with 0 if RabbitMQ's statistics are turned off.
 If RabbitMQ is set to collect them more rarely than by default, a message that was published and taken since its last figures is still missed.
+
+## Attack
+
+By an independent tester, at `928eb7d`. Holds. With messages held by pollers, a cancelled worker or an open transaction, or with letters that wait, the mover exited with 3; once the pollers and the transaction let go, it moved all and exited with 0.

@@ -33,3 +33,5 @@ The mover now also counts every lost consumer and probe of a queue, whatever the
 So a queue with a low limit can fail after one or two real faults, and must then be run again.
 
 By an independent tester, at `8c08065`. With RabbitMQ 3.10 as the source and other messages behind the unreadable one, a run used up to 11 attempts. At a limit of 6 the message was lost and the mover exited with 0, in 6 of 6 runs ([its entry](bug-migrate-wears-out-a-message.md)).
+
+By an independent tester, at `928eb7d`. Holds for one run of the mover. With the finder's script and limits of 6 and 20, none of 1,000 was lost, 3 and 8 attempts were used, and the exit code was 1.

@@ -23,3 +23,7 @@ The publish says that it moves a letter back, and a full queue then refuses it w
 ## Cost
 
 A queue's entries have one more value for a message's delay. It needs cluster version 2, which every new cluster has.
+
+## Attack
+
+By an independent tester, at `928eb7d`. Holds. With `drop-head`, `reject-publish-dlx`, a priority queue and a limit on bytes, exactly the three letters that had room moved, and the other seven stayed.

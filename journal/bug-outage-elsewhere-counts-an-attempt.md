@@ -22,3 +22,7 @@ Nor does a close with 541 or 320 count, since the client has caused neither. The
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `928eb7d`. Holds for 541 after a get, consume, purge or delete, and for 320 after a user is deleted. But a `tx.commit` that meets the outage closes the channel with 406, and still counts: 100 of 100 were dropped in 3 of 3 ([its entry](bug-failed-commit-counts-an-attempt.md)).

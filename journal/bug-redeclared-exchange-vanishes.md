@@ -22,3 +22,8 @@ A cancel or a close asks each auto-delete queue that it has left whether it has 
 ## Cost
 
 Such a cancel or close takes one more round trip to the queue, and an entry of the metadata. It is still answered within 3 s, so beside an outage the record can still go later. It then [spares the exchange](bug-recovery-loses-exchange.md).
+
+## Attack
+
+By an independent tester, at `928eb7d`. Holds for a cancel, a delete, either close, a durable queue and two consumers (0 of 45 each), and an auto-delete queue kept its waiting dead letters. If an error had closed the channel first, the 404 still came in 5 of 90.
+The close of a connection now waits for its failed channels too, and that script gives no 404 in 90.

@@ -21,3 +21,7 @@ They say that there is nothing to delete, and exit with 0. The API still answers
 ## Cost
 
 A mistyped name also exits with 0, with that message.
+
+## Attack
+
+By an independent tester, at `928eb7d`. Holds. Seven kinds of delete exit with 0 for what does not exist. Five that were sent to a paused node, which had missed the object's creation, really deleted it.

@@ -29,3 +29,7 @@ A later letter may go to a queue only if no earlier one will. After any change o
 
 A target that is down or full holds up its source's other targets again. Queues' entries and snapshots, and a letter's stamp, are again as they were before `fac1343`.
 No release had the other format, so its version was never changed. A cluster that ran a commit with sidings cannot be upgraded in place.
+
+## Attack
+
+By an independent tester, at `928eb7d`. Holds. With one or two full targets replaced by a spare, also with the source's leader killed then, the spare got all 5,500 letters once and in order.

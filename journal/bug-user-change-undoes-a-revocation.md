@@ -22,3 +22,7 @@ The command says which parts to keep, and the metadata takes them from the user 
 ## Cost
 
 The metadata's command `PutUser` has two more fields.
+
+## Attack
+
+By an independent tester, at `928eb7d`. Holds. In 30 races between a new password and a demotion or a deletion, on two nodes, no administrator's tag came back, nor an old password after a demotion.

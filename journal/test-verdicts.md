@@ -66,3 +66,15 @@ A verdict is by reading unless it says "ran".
 
 - The test that marked its disks `rotten` now takes that back when the errors pass, so the audit of bodies runs on the rest of it. It passes.
 - The allowances of a75f082 and 81d1b2f are still wider than their reasons. Neither weakens a check that existed at `7f1db28`.
+
+## Imports, and the end of sidings
+
+Read at `928eb7d`.
+
+| change | wrong, or had to follow? | as strict? |
+|---|---|---|
+| 9045c9a: `state_test.go` names the field of `Readmit` | Had to follow. | Yes: the value is the same. |
+| 764bc67: `line_`, `loss_`, `order_`, `queue_` and `script_test.go` | Had to follow. | Yes: they are byte for byte as before `fac1343`. |
+| 764bc67: the rig in `queuehost/letters_test.go` | Had to follow. | Yes: against the one before `fac1343` it only has two switches, which are off by default. |
+| 764bc67: both `siding_test.go` and `TestASidingOutlastsMovesAndCrashesOfItsQueue` are deleted | Had to follow: what they tested is gone. | Not for "a stalled target holds up no other", which is an open bug again. Five new tests cover loss and order when a target is replaced. |
+| 764bc67: `TestATargetThatIsDownHoldsUpNoOtherTargetOfADelayedExchange` is marked as a known bug | The test was right; the system has gone back. | Its steps and limits are the same, and it fails on any other symptom. But it now passes over a real failure, which the README and the journal list. |

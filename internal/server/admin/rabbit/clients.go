@@ -113,7 +113,7 @@ func (a *API) clients(r *http.Request, q gateway.Query) ([]gateway.Connection, e
 	case err != nil:
 		return nil, err
 	case len(found.Silent) > 0 && leftOpen:
-		return nil, web.Errorf(http.StatusServiceUnavailable, "%s did not answer, and may still have such connections; all others are closed. "+
+		return nil, meta.Errorf(meta.Incomplete, "%s did not answer, and may still have such connections; all others are closed. "+
 			"Make sure that it is stopped, or repeat this when it is back or has been removed", strings.Join(found.Silent, ", "))
 	case len(found.Silent) > 0 && isMissing:
 		return nil, web.Errorf(http.StatusServiceUnavailable, "%s did not answer", strings.Join(found.Silent, ", "))

@@ -42,3 +42,14 @@ func TestRepublishKeepsAPriorityOfZeroAndDelayedMessages(t *testing.T) {
 		wantEqual(t, "the delayed message", string(c.take(queue).Body), "late")
 	}
 }
+
+func TestRepublishSaysWhatToDoAboutAnInternalDelayedExchange(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, 1)
+	must(t, dial(t, h.node(0).AMQPURL()).ExchangeDeclare("later", delayedType, true, false, true, false, table{"x-delayed-type": "fanout"}))
+	line := `{"vhost": "/", "queue": "amq.delayed.later", "properties_base64": "AAA="}`
+	_, err := salvage.Republish(t.Context(), strings.NewReader(line), 0, salvage.Destination{URL: h.node(0).AMQPURL()})
+	if err == nil || !strings.Contains(err.Error(), "internal") || !strings.Contains(err.Error(), "with --queue") {
+		t.Errorf("it said %v", err)
+	}
+}

@@ -25,3 +25,10 @@ To wait only for the first binding would drop the messages that need the second.
 ## Cost
 
 An exchange's record has a new field. In those ten minutes, one message without a route holds up those behind it. A binding that comes later still is too late for what is due.
+
+## Attack
+
+An independent tester declared the exchange while the nodes of its queue were still away. The queue was then taken back under another name, and dropped all 50 messages before the bind. The ten minutes now also begin when such a queue is taken back, and until then it drops nothing.
+
+The tester also bound a fanout to two queues, 2 s apart, and the second got none of the backlog. Bindings count as they are when a message is due, and nothing shows that more will come.
+To hold every message for the ten minutes would stop an application that has bound its exchange at once. So that stays, and the runbook says to import the exchange with all its bindings.

@@ -22,3 +22,7 @@ A delayed message is published to its exchange, with its routing key, `CC` and `
 ## Cost
 
 A restored message waits for its whole delay again, so it may be late, but never early. The command ignores `connection_timeout` in its URL, and waits 30 s.
+
+## Attack
+
+An independent tester found that it still stopped at an internal exchange, to which no client may publish, and gave no reason. It now gives the broker's reason, and says to send those lines to a queue with `--queue`.

@@ -632,3 +632,11 @@ Not yet checked.
 
 Since no waiver applies to a node that is heard, the model's counter-examples with one had stopped short on real replicas, and passed without reaching their case. So two planted bugs about a kept tail went uncaught.
 The replay now cuts the waived node off until a step needs it. That is stricter: no check has changed, they pass, and both planted bugs are caught again. This is **not yet checked**.
+
+## Delayed messages whose exchange is declared first
+
+Not yet checked.
+
+| change | reason |
+|---|---|
+| `TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten` has a second case | The first has only gained a queue that keeps two IDs apart. |

@@ -59,3 +59,11 @@ func (s *State) addDelayQueue(v *vhost, e *Exchange) *Error {
 	e.DelayQueue = q.Group
 	return nil
 }
+
+// awaitBindings begins a RebindWait for a queue that is taken back after its exchange has been declared again.
+func (s *State) awaitBindings(q *Queue) {
+	if x := s.exchange(Name{q.VHost, q.Settings.DeadLetterExchange}); x != nil && q.Delays() {
+		x.BindingsDueMillis = s.now.Add(RebindWait).UnixMilli()
+		s.rerouted(x, nil, false)
+	}
+}

@@ -211,6 +211,7 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 	q.leapPast(max(s.EraStart, c.Queue.Generation, c.Queue.Revision))
 	s.vhosts[q.VHost].queues[q.Name] = q.Group
 	s.Groups.adopt(q.Group)
+	s.awaitBindings(&q)
 	action := fmt.Sprintf("take back queue %q of vhost %q, without its bindings", q.Name, q.VHost)
 	s.record(AuditEntry{Time: s.now, By: "drover", Action: action, OfReadmission: true})
 	return Result{Changed: true, Queue: s.putQueue(q)}, nil

@@ -56,6 +56,7 @@ type courier struct {
 	vhost, queue string
 	// delayedExchange is set if the queue is that exchange's own. Its letters are then messages that are due.
 	delayedExchange string
+	delayQueue      ident.Group
 	// memory counts the letters that are on their way, against the brake of later rounds.
 	memory fair.Holder
 	// plannedBytes is the part of memory that is for a round which has yet to be sent.
@@ -72,7 +73,7 @@ type courier struct {
 func (b *Broker) Courier(q *meta.Queue) deadletter.Courier {
 	c := &courier{b: b, vhost: q.VHost, queue: q.Name, memory: b.brakes.memory.Holder(q.VHost)}
 	if c.brake = b.newBrake(q.VHost, c.pump); q.Delays() {
-		c.delayedExchange = q.Settings.DeadLetterExchange
+		c.delayedExchange, c.delayQueue = q.Settings.DeadLetterExchange, q.Group
 	}
 	return c
 }

@@ -81,13 +81,20 @@ func (s *survey) awaitsBindings() bool {
 		return false
 	}
 	leased, ok := s.b.metadata.Leased(s.vhost, s.delayedExchange)
-	if !ok || s.b.loop.Wall().UnixMilli() >= leased.Router.(*router).bindingsDueMillis {
+	if !ok {
+		return false
+	}
+	x := leased.Router.(*router)
+	if x.bindingsDueMillis == 0 { // If the exchange has another queue, this one has yet to be taken back, which begins the wait.
+		return x.DelayQueue.Group != s.delayQueue
+	}
+	if s.b.loop.Wall().UnixMilli() >= x.bindingsDueMillis {
 		return false
 	}
 	if now := s.b.loop.Now(); now >= s.b.quietUntil {
 		s.b.quietUntil = now + time.Second
 		s.b.opts.Log.Warn("delayed messages wait for the bindings of an exchange that the metadata had forgotten; those without a route are then dropped",
-			"vhost", s.vhost, "exchange", s.delayedExchange, "until", time.UnixMilli(leased.Router.(*router).bindingsDueMillis))
+			"vhost", s.vhost, "exchange", s.delayedExchange, "until", time.UnixMilli(x.bindingsDueMillis))
 	}
 	return true
 }

@@ -67,10 +67,16 @@ func forgetDelayedExchange(t *testing.T, restarted bool) {
 
 // The bindings can only follow the declaration, one at a time. One message is due that never gets a route.
 func TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten(t *testing.T) {
+	t.Run("its queue is taken back first", func(t *testing.T) { rebindDelayedExchange(t, false) })
+	t.Run("it is declared first", func(t *testing.T) { rebindDelayedExchange(t, true) })
+}
+
+func rebindDelayedExchange(t *testing.T, declaredFirst bool) {
 	r := newRig(t)
 	a := r.connect(1)
 	a.durable("q", nil)
 	before := r.state.Snapshot()
+	a.durable("spacer", nil) // This rig's IDs do not leap, so the next queue would get that of the forgotten one.
 	declare := ExchangeDeclare{Name: "later", Type: routing.Delayed, Args: amqp.Table{routing.DelayedType: "direct"}}
 	a.ok(a.exchange(declare))
 	for _, m := range [][2]string{{"a", "1"}, {"b", "2"}, {"nowhere", "3"}, {"a", "4"}} {
@@ -83,7 +89,11 @@ func TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten(t *testin
 	for _, n := range r.nodes {
 		clear(n.routes)
 	}
-	for _, cmd := range []meta.Command{meta.Rewind{EraStart: 1 << 40}, meta.Readmit{Queue: forgotten}} {
+	for i, cmd := range []meta.Command{meta.Rewind{EraStart: 1 << 40}, meta.Readmit{Queue: forgotten}} {
+		if i == 1 && declaredFirst {
+			a.ok(a.exchange(declare))
+			r.world.RunFor(time.Minute) // The forgotten queue has a leader meanwhile.
+		}
 		if _, err := r.apply(cmd); err != nil {
 			t.Fatal(err)
 		}

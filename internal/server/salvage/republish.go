@@ -60,6 +60,7 @@ type publisher struct {
 	keeper       *zeroKeeper
 	channel      *amqp091.Channel
 	returned     chan amqp091.Return
+	closed       chan *amqp091.Error
 
 	unconfirmed []*amqp091.DeferredConfirmation
 	confirmed   int
@@ -90,10 +91,11 @@ func (p *publisher) publish(ctx context.Context, m *Message) error {
 	priority, hasPriority := amqp.Header(m.Header).Priority()
 	p.keeper.restores.Store(hasPriority && priority == 0) // The library writes all of a message before it returns.
 	confirm, err := p.channel.PublishWithDeferredConfirmWithContext(ctx, exchange, key, true, false, publishing)
-	if err == nil {
-		p.unconfirmed = append(p.unconfirmed, confirm)
+	if err != nil {
+		return cmp.Or(p.settle(ctx), err) // An earlier message may have closed the channel.
 	}
-	return err
+	p.unconfirmed = append(p.unconfirmed, confirm)
+	return nil
 }
 
 // open connects to a vhost, or to the URL's if that is empty, and checks that a queue exists, or the exchange whose delays it holds.
@@ -111,12 +113,13 @@ func (p *publisher) open(vhost, queue string) (err error) {
 		}
 		p.vhost, p.queue = vhost, ""
 		p.returned = p.channel.NotifyReturn(make(chan amqp091.Return, unconfirmedMax))
+		p.closed = p.channel.NotifyClose(make(chan *amqp091.Error, 1))
 		err = p.channel.Confirm(false)
 	}
 	if err == nil && queue != p.queue {
 		p.queue = queue
 		if exchange, delays := strings.CutPrefix(queue, meta.DelayQueuePrefix); delays {
-			return p.channel.ExchangeDeclarePassive(exchange, routing.Delayed, true, false, false, false, nil)
+			return withDelayAdvice(p.channel.ExchangeDeclarePassive(exchange, routing.Delayed, true, false, false, false, nil), queue)
 		}
 		_, err = p.channel.QueueDeclarePassive(queue, true, false, false, false, nil)
 	}
@@ -131,12 +134,29 @@ func (p *publisher) settle(ctx context.Context) error {
 		case err != nil:
 			return err
 		case !acked || len(p.returned) > 0:
-			return fmt.Errorf("queue %q did not take message %d", p.queue, p.confirmed+1)
+			return p.refusal()
 		}
 		p.confirmed++
 	}
 	p.unconfirmed = nil
 	return nil
+}
+
+// refusal explains why the first message that is not confirmed was not taken.
+func (p *publisher) refusal() error {
+	err := fmt.Errorf("queue %q did not take message %d", p.queue, p.confirmed+1)
+	if len(p.closed) > 0 {
+		err = fmt.Errorf("%w: %w", err, <-p.closed)
+	}
+	return withDelayAdvice(err, p.queue)
+}
+
+// withDelayAdvice is for an exchange that no client can publish to, such as an internal one.
+func withDelayAdvice(err error, queue string) error {
+	if err == nil || !strings.HasPrefix(queue, meta.DelayQueuePrefix) {
+		return err
+	}
+	return fmt.Errorf("%w. Its messages go to its exchange; if that cannot take them, move their lines to another file, and republish that with --queue", err)
 }
 
 func (p *publisher) close() {

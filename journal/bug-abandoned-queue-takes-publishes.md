@@ -27,3 +27,7 @@ The mark outlasts a restart. A crash just after a takeover may lose the declare,
 ## Cost
 
 A snapshot has a new flag, and a result a new code. A takeover from another node costs a move. To declare an exclusive queue again waits, for up to 30 s, while its copy does not answer.
+
+## Attack
+
+By an independent tester, at `d512050`. Only the original script was run again: none of 18 publishes was taken. Restarts and takeovers under faults were not tried.

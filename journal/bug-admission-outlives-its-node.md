@@ -24,3 +24,7 @@ The mark is cleared whenever a node is admitted, the holder is heard again, or t
 ## Cost
 
 That refusal lasts until one of the two machines has been stopped and is marked down. If a dead node is heard again before its replacement joins, the replacement must be admitted again.
+
+## Attack
+
+By an independent tester, at `57976e6`. One `admit` now works. An admission outlasted restarts of all the other nodes, lapsed when the frozen holder thawed, and was refused while two machines ran under a removed name; no second machine took a running node's name.

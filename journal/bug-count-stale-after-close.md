@@ -28,3 +28,5 @@ To close a channel that has consumers or unacknowledged messages takes a commit,
 
 By an independent tester, at `928eb7d`. Holds for messages that are held at a close or a recover (0 of 45 in each of five ways). The count is still stale after a nack and a close (35 of 90), a committed nack (60 of 90), or a channel error and a close (18 of 90).
 Those three are now mended: a channel remembers the queues that it has given messages back to, and a commit waits for those of its gets. The tester's script finds none in 90 each.
+
+By an independent tester, at `d512050`. Only the original script was run again. It found no stale answer.

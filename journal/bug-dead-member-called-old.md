@@ -22,3 +22,7 @@ A node is silent if the answer of any of its members is missing. With that the s
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `57976e6`. The seed's own order was not staged; the change was read and its test run. With a copy rebooted in mid-move and two others dead, status named the dead nodes as missing, not as old.

@@ -24,3 +24,7 @@ It is fenced once that has gone unheeded for a second if a new consumer waits, a
 ## Cost
 
 A node whose disk has stalled gets some more probes. If it also shows no sign of one for a second while a new consumer waits, it is fenced, and its messages are repeated with the flag.
+
+## Attack
+
+By an independent tester, at `d512050`. It held on three and five nodes, with drops and resets, with a node deaf to only some peers, and with two deaf nodes: every queue with a majority answered a get within about 2 s, or 6 s where large packets were lost. A node with a stalled disk was fenced as often as before the fix.

@@ -32,3 +32,6 @@ An independent tester declared the exchange while the nodes of its queue were st
 
 The tester also bound a fanout to two queues, 2 s apart, and the second got none of the backlog. Bindings count as they are when a message is due, and nothing shows that more will come.
 To hold every message for the ten minutes would stop an application that has bound its exchange at once. So that stays, and the runbook says to import the exchange with all its bindings.
+
+By an independent tester, at `57976e6`. The reported case, and an import of 30 bindings, delivered all 50. But all 50 are dropped if the exchange is declared before its old queue is taken back, and a fanout's second binding gets none if it comes 2 s after the first.
+That is the attack which the paragraphs above answer.

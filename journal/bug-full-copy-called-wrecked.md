@@ -27,3 +27,7 @@ The wait itself stays. A copy that has stopped does not vote, so the other canno
 ## Cost
 
 If the same queue also has damage that no copy can make good, it may be called wrecked only once there is room.
+
+## Attack
+
+By an independent tester, at `57976e6`. Not staged on real processes, since it needs a kill within a millisecond. Its test passes, and fails with the fix taken out.

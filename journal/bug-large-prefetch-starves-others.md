@@ -27,3 +27,7 @@ To stop flagging after 4 MiB would save flags. But a client that read slowly wou
 
 While a node is that short of memory, its slow consumers with a deep backlog see the flag on most first deliveries, although that frees nothing for long. A consumer that keeps up sees none.
 Consumers whose backlogs exceed what their sockets take can still spend their vhost's share of the account, as they always could.
+
+## Attack
+
+By an independent tester, at `d512050`. Beside 300 consumers that did not read, with a prefetch of 300, none, or auto-ack, another got 5,000 messages in 0.3 s or less. The auto-ack ones then read all 30,000 of theirs, of which 24,675 were flagged.

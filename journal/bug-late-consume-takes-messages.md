@@ -27,3 +27,7 @@ The wait is checked again when the answer to a consume comes, and when a get's m
 ## Cost
 
 A get whose message takes over a second to arrive, as when it waits for a dead node's lease, costs two more commits and a ping. So does a request just after a pause cost a ping: 25 to 100 ms, or up to 1.3 s without heartbeats.
+
+## Attack
+
+By an independent tester, at `d512050`. It held in 384 of 384 cases: consumes and gets, with and without auto-ack and heartbeats, whose clients left or stayed, through pauses and cuts of 1.4 to 7 s in each direction. The original script passes.

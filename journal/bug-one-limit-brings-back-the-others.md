@@ -25,3 +25,7 @@ It is a new limit for that queue, set by an operator, and does the same in a clu
 ## Cost
 
 A record has eight revisions in place of one, which is 56 more bytes in memory. The format of the metadata has changed.
+
+## Attack
+
+By an independent tester, at `57976e6`. A queue kept its 300 messages in eight scenes: an unrelated policy, changes of one limit after another with a restart, a change of overflow, a lost expiry, a forgotten queue, two lost policies set again, and two imports. Setting a new value of the lost limit itself, which is documented to cut, was not run again.

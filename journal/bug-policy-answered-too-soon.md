@@ -28,3 +28,7 @@ Publishes could carry the revision that they need instead. But every gateway wou
 
 The format of the metadata is now 5. A policy command takes a commit in each changed queue and a report longer, which is about 50 ms. It gives a 503 where it used to claim success. A new metadata leader does not know which policy
 a queue has missed. So while a queue whose settings have ever changed has no copy that can confirm them, every policy command in its vhost then gets that 503.
+
+## Attack
+
+By an independent tester, at `d512050`. Only the original script was run again: nothing was lost in 12 tries.

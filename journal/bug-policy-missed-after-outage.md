@@ -27,3 +27,7 @@ It waits for at most 3 s, since queues must work without the metadata. A queue t
 ## Cost
 
 Such a queue returns one round trip later, or 3 s later if the metadata is down too. An entry that expires messages and sets a dead-letter exchange means something else than before.
+
+## Attack
+
+By an independent tester, at `d512050`. The original script lost nothing in 15 queues without a majority, after a kill and after a pause. It was changed to run its two commands together and to ignore their exit codes, since each now waits 5 s and fails.

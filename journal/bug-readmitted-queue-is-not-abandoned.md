@@ -25,3 +25,7 @@ The queue is then an exclusive one like any other. It ends when its letters have
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `57976e6`. The metadata forgot 20 abandoned queues. All ten that were declared again were taken over, and all 20 letters arrived after a kill of the former owner's node.

@@ -21,3 +21,7 @@ A record that is taken back has [no known count](bug-unknown-count-shown-as-zero
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `57976e6`. For five such queues the HTTP API gave no count, and a declare was refused. After their recovery each had its messages.

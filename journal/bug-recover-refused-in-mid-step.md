@@ -24,3 +24,7 @@ With the tester's script, the first `recover` succeeded in two runs of two. With
 ## Cost
 
 A missing node that returns between the assessment and the order no longer stops the recovery by its fence alone. It does once there is an election.
+
+## Attack
+
+By an independent tester, at `57976e6`. With moves caught in mid-step, the first `recover` succeeded in two runs of two. In 17 more the dead nodes were started 0 to 3 s into the command, which either refused or went through, and nothing confirmed after their return was lost. Four runs lost 8 to 12 messages that were confirmed just before the kill, after the survivor had died, which is what `--accept-loss` gives up.

@@ -22,3 +22,7 @@ The time stays the one up to which the copy is sure to be complete, which errs o
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `57976e6`. The table shows `? (0, then 1 entry)` for queues that hold 100. The JSON still says `messages: 0`, so a script must read `unapplied_entries` too.

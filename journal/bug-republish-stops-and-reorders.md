@@ -26,3 +26,6 @@ A restored message waits for its whole delay again, so it may be late, but never
 ## Attack
 
 An independent tester found that it still stopped at an internal exchange, to which no client may publish, and gave no reason. It now gives the broker's reason, and says to send those lines to a queue with `--queue`.
+
+By an independent tester, at `57976e6`. From real salvage files, 1,500 messages kept their priorities and order, and delayed ones waited again and followed `CC` and `BCC`. A message of an internal delayed exchange still stops the command, with a `--skip` that begins at it again.
+That is the attack which the paragraphs above answer.

@@ -40,3 +40,7 @@ On the same seven nodes, with no restore, all 10 such queues waited with the def
 **So P31 and P94 of [the list of promises](../test/promises/PROMISES.md) hold in that case only with a named `--anchor-dir`.** The nodes of the promise check have always had one, so its `HELD` does not speak for the default.
 No default can keep them together with promise 1. Everything on the machines that start is the same, bit for bit, after a plain blackout and after the restore above.
 So they [must act alike](../docs/internals/rejoin.md#a-blackout-beside-a-dead-node-without-anchors), and to serve is to lose messages of which only one copy has failed. The README says so.
+
+## Attack
+
+By an independent tester, at `57976e6`. Five machines were restored with their anchors, once in the default directory and once in `$CACHE_DIRECTORY`. No queue served without the missing node, and all 210 messages were there once it returned.

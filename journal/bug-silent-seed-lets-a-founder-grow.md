@@ -22,3 +22,7 @@ A seed counts as another node only once it has answered as one, now or at the fo
 ## Cost
 
 If you add nodes to the `--join` of a cluster of one, no other can join until one of those runs. The refusal says so. A node that is listed under another name than it advertises may be refused once, and joins at its next try.
+
+## Attack
+
+By an independent tester, at `57976e6`. The founder did not grow with a name that failed to resolve, or with five aliases. With five dead seeds, it grew 6 s after the sixth began to resolve to another node.

@@ -21,3 +21,7 @@ The name moves on to the next second that is free. The seed passes with that cha
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `57976e6`. Only read, and its test run.

@@ -23,3 +23,7 @@ The warning also names this cause.
 ## Cost
 
 None. An operator could already have the same effect by stopping that node first.
+
+## Attack
+
+By an independent tester, at `57976e6`. In two runs only the running nodes that had erased their copies were given up. Status went on waiting for the two that had taken over, and nothing was lost once they returned. With those given up first, one more waiver ended the wait.

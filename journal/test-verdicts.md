@@ -78,3 +78,29 @@ Read at `928eb7d`.
 | 764bc67: the rig in `queuehost/letters_test.go` | Had to follow. | Yes: against the one before `fac1343` it only has two switches, which are off by default. |
 | 764bc67: both `siding_test.go` and `TestASidingOutlastsMovesAndCrashesOfItsQueue` are deleted | Had to follow: what they tested is gone. | Not for "a stalled target holds up no other", which is an open bug again. Five new tests cover loss and order when a target is replaced. |
 | 764bc67: `TestATargetThatIsDownHoldsUpNoOtherTargetOfADelayedExchange` is marked as a known bug | The test was right; the system has gone back. | Its steps and limits are the same, and it fails on any other symptom. But it now passes over a real failure, which the README and the journal list. |
+
+## Timeouts, slow consumers and policies
+
+Read at `d512050`.
+
+| change | verdict |
+|---|---|
+| `TestScripts` and `randomHistory` end each entry with a `TimeOut` for every session; `deadline` includes `SettleDeadline` (cc98e4c) | They had to follow, since time alone no longer ends a delivery. As strict: no script, output or seed changed, and the op comes where the old check ran. They never make a `Postpone`, a partial `TimeOut`, or a delivery that stays overdue, so the snapshot comparison does not cover those. |
+| `TestConsumersCrowdOthersNearTheLimitWhateverTheirPrefetch` (997aeaf) | The old test was wrong: it required the exemption that starved others. As strict: the same steps, with exact answers below and near the limit. |
+| `timeout_test.go` passes `queue.Since{}` for 0 (727cebe) | It had to follow the type. As strict. |
+| `TestAQueueFollowsThePoliciesOfMetadataFromABackup` expects `incomplete` (0820cb4) | The old test was wrong to require success from a queue that was down. The new one is stricter: it pins the error's kind, the queue's name and 6 s. Its faults and its check of the messages are the same. |
+
+## Recovery
+
+Read at `57976e6`.
+
+| change | old test | new one as strict? |
+|---|---|---|
+| da7dbae: the helper `newAnchor` keeps receipts | Had to follow. | Yes. No assertion changed, and a new test covers the default directory. |
+| 429c610: two helpers of `queuehost`'s tests pass `queue.Since{}` | Had to follow the type. | Yes. The value is still zero. |
+| 928eb7d: the rig of `broker` gives each entry its time | Had to follow. | Yes. No assertion changed, and the controller does the same. |
+| 8249f5a: `TestTLS` also republishes | Not wrong. | Stricter. Only an addition. |
+| a1045c7: `TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding` checks status only if the copy awaits repair | Wrong: it required a warning in a seed where the queue rightly goes on. | Today, yes: with the fix taken out, two of its three seeds fail. But nothing requires any seed to reach that check, so it could come to check no status at all. It should count them, as the next one does. |
+| aca766e: `TestACopyThatKeepsAskingInMidStepLetsARecoveryThrough` needs its case in 6 of 12 seeds | Wrong: it required of every seed a race that some miss. | Yes for the fix: with it taken out, all 12 seeds fail. A seed that keeps a leader now returns without checking its messages, which it could still do. |
+
+The test of a1045c7 now fails unless some seed reaches its check of the status.

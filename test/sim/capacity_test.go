@@ -262,6 +262,7 @@ func TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries(t *testin
 
 // The voter stops at the withheld entry. In the seeds where the leader has not stored that commit, nobody is elected, so no checkpoint can come.
 func TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding(t *testing.T) {
+	reached := 0
 	stageOnSmallDisks(t, 3, func(s scene) {
 		s.hoard(s.queue, 1<<20)
 		backlog := len(s.queue.Publishes)
@@ -290,6 +291,7 @@ func TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding(t *testin
 		s.pass(20 * time.Second)
 
 		if followers[0].Raft.Replica(s.group).AwaitsRepair() {
+			reached++
 			saysWhatToDo := false
 			for _, w := range s.awaitWarning(health.DamageUnrepaired).Warnings {
 				s.expect(w.Code != health.QueuesWrecked, "one copy is sound, and status says: %s", w.Message)
@@ -300,6 +302,9 @@ func TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding(t *testin
 		undo()
 		s.await("the backlog is consumed", time.Minute, func() bool { return s.queue.fates[backlog-1].acked })
 	})
+	if reached == 0 {
+		t.Error("in no seed did the copy wait for the entry")
+	}
 }
 
 func TestAFanOutIsChargedForEveryQueue(t *testing.T) {

@@ -24,6 +24,9 @@ type recovery struct {
 	// faults says what was wrong with each damaged segment.
 	faults map[uint32]error
 	ioErr  error // any of those that the device reported
+	// waitsFor is about the first file whose unreadable blocks may yet come back. The start fails, but first
+	// reads the later files, and changes none, so that the waits for all of them run at once.
+	waitsFor error
 	// unlisted are the sound batches that their catalogs lack.
 	unlisted []synced
 	leftover []*segment // files that hold nothing of the log
@@ -115,10 +118,10 @@ func (r *recovery) readFiles() error {
 	slices.Sort(numbers)
 	for _, number := range slices.Compact(numbers) {
 		if err := r.readSegment(r.addSegment(number)); err != nil {
-			return err
+			return cmp.Or(r.waitsFor, err)
 		}
 	}
-	return nil
+	return r.waitsFor
 }
 
 func (r *recovery) open(name string) (disk.File, error) {
@@ -162,7 +165,7 @@ func isEnvironmental(err error) bool {
 		errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
-// readSegment replays a segment. It fails, and changes nothing, if an error of the device that
+// readSegment replays a segment. It sets waitsFor, and changes nothing, if an error of the device that
 // may pass hides records which the catalog does not name.
 func (r *recovery) readSegment(s *segment) error {
 	u, err := r.load(s)
@@ -181,11 +184,15 @@ func (r *recovery) readSegment(s *segment) error {
 	if r.log.loop == nil || !slices.ContainsFunc(r.replay.holes[holesBefore:], isHidden) {
 		return nil
 	}
-	if err = s.confirmBadSectors(u, len(r.buffer), r.log.probe, r.log.options.Suspicion, r.log.loop.Wall()); err == nil {
-		r.readListedAgain(s, u)
-		err = r.goOnInCopy(s)
+	if err := s.confirmBadSectors(u, len(r.buffer), r.log.probe, r.log.options.Suspicion, r.log.loop.Wall()); err != nil {
+		r.waitsFor = cmp.Or(r.waitsFor, errUnreadable(s, err))
+		return nil
 	}
-	if err != nil {
+	if r.waitsFor != nil {
+		return nil
+	}
+	r.readListedAgain(s, u)
+	if err := r.goOnInCopy(s); err != nil {
 		return errUnreadable(s, err)
 	}
 	return nil

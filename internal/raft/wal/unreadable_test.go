@@ -285,3 +285,25 @@ func TestFilesThatAreKeptInOneSecondGetDirectoriesOfTheirOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestAStartWaitsForAllItsUnreadableFilesAtOnce(t *testing.T) {
+	r := newRig(t, 1, Options{SegmentBytes: 24 << 10, OnFault: tolerate, Suspicion: new(Suspicion)})
+	r.spread()
+	r.loop.Kill()
+	for _, s := range r.log.segments {
+		_ = r.disk.Remove(s.path(catalogSuffix)) // So nothing else says what the blocks held.
+	}
+	for _, text := range []string{"entry 2", "entry 6", "entry 11"} {
+		r.hide(text)
+	}
+	began := r.world.Now()
+	for ; r.world.Now() < began+3*badBlocksAfter/2; r.world.RunFor(time.Second) {
+		if _, err := Open(r.disk, r.world.NewLoop(), r.options); err == nil {
+			if r.world.Now() < began+badBlocksAfter {
+				t.Error("it did not wait")
+			}
+			return
+		}
+	}
+	t.Error("it has not started")
+}

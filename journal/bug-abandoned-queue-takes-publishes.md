@@ -31,3 +31,5 @@ A snapshot has a new flag, and a result a new code. A takeover from another node
 ## Attack
 
 By an independent tester, at `d512050`. Only the original script was run again: none of 18 publishes was taken. Restarts and takeovers under faults were not tried.
+
+By an independent tester, at `57976e6`. It held through 90 takeovers across three nodes with mandatory publishes before and after each, takeovers with the old node killed, stopped or paused, and six kills just after a takeover. After a crash or an orderly restart of its node, an abandoned queue still returned messages, and its next owner got only its own.

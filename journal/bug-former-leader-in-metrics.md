@@ -23,3 +23,7 @@ The same tester saw that `drover upgrade finalize` is refused while a removed no
 ## Cost
 
 A leader that is too busy to answer within the scrape exports 0. The shipped alert fired in that case already.
+
+## Attack
+
+By an independent tester, at `57976e6`. From 4 s into a cut of the leader, and after it had healed, only the new leader exported 1. Ten scrapes of a healthy cluster each had exactly one leader.

@@ -22,3 +22,7 @@ A queue that has this overflow at the source fails at its first refusal, and say
 ## Cost
 
 Each run still dead-letters one copy of at most half a window, without the header for repeats, and those messages also stay at the source. Such a queue no longer waits for room, or for a majority that is away for long.
+
+## Attack
+
+By an independent tester, at `57976e6`. With the overflow in a policy at RabbitMQ, the queue failed at once, with at most 20 letters and the right count at the target. With that policy only at the target, 20 messages still made over 9,000 letters.

@@ -21,3 +21,7 @@ It puts that header back. In the tester's script the letter now arrives both tim
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `57976e6`. A letter routed only by `BCC` passed through two dead-letter exchanges and was moved back one step, and the hidden header never showed. A further death of that letter after the move-back was not tried.

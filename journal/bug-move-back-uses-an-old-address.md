@@ -22,3 +22,7 @@ If the last death had another exchange, key or expiration, the letter keeps thos
 ## Cost
 
 Such a letter is about 50 bytes larger, besides its exchange and key. A client that copies a letter elsewhere, as `drover migrate` does, does not carry that header.
+
+## Attack
+
+By an independent tester, at `57976e6`. A letter that had died under another exchange, key and expiration came back with the last ones three times running. The hidden header did not show in a delivery, a peek or an HTTP get, and five forged values of it caused no failure.

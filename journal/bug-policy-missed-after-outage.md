@@ -31,3 +31,5 @@ Such a queue returns one round trip later, or 3 s later if the metadata is down 
 ## Attack
 
 By an independent tester, at `d512050`. The original script lost nothing in 15 queues without a majority, after a kill and after a pause. It was changed to run its two commands together and to ignore their exit codes, since each now waits 5 s and fails.
+
+By an independent tester, at `57976e6`. A dead-letter exchange was set while two of seven nodes were killed, frozen or each cut off, and the TTL ran out before they returned. All 576, 365 and 19 queues without a majority dead-lettered their message.

@@ -33,3 +33,7 @@ and `TestASubscriberOfAFailedNodeCanBindElsewhere` in `internal/server/core`.
 
 The metadata does not know when a node failed, so it also spares an exchange that a publisher had declared earlier, after the last binding. That exchange stays, empty, until it has had a binding again or is deleted.
 The first declare of an auto-delete exchange after a new binding costs an entry of the metadata. The format of the metadata is now 6.
+
+## Attack
+
+By an independent tester, at `57976e6`. 144 subscribers with six kinds of queue, with and without a chain of exchanges, recovered elsewhere 0 to 13 s after a kill, an orderly stop or a quick restart. All received messages, except two whose queue's `x-expires` of 5 s ran out in a gap of 12 s between their declares, which is an end on time.

@@ -104,3 +104,12 @@ Read at `57976e6`.
 | aca766e: `TestACopyThatKeepsAskingInMidStepLetsARecoveryThrough` needs its case in 6 of 12 seeds | Wrong: it required of every seed a race that some miss. | Yes for the fix: with it taken out, all 12 seeds fail. A seed that keeps a leader now returns without checking its messages, which it could still do. |
 
 The test of a1045c7 now fails unless some seed reaches its check of the status.
+
+## Policies and temporary queues
+
+Read at `57976e6`.
+
+| change | verdict |
+|---|---|
+| `TestAQueueFollowsThePoliciesOfMetadataFromABackup` requires the answer that names the queue (0820cb4) | It had to follow: it required success for a policy that no copy could have applied, which was the bug. As strict: the policy, the faults and the check of the messages are the same, and the answer must now be `Incomplete`, name `q`, and come within 6 s. |
+| The helper `declarer` keeps its connection (d34d964) | It had to follow, for a new test. As strict: no step or assertion has changed. |

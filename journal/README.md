@@ -191,6 +191,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [if-unused-after-fence](bug-if-unused-after-fence.md) | A delete with `if-unused` deleted a queue whose only consumer was on a node that was paused or cut off |
 | [import-applies-what-rabbitmq-skips](bug-import-applies-what-rabbitmq-skips.md) | `drover migrate` dropped confirmed messages under a policy that RabbitMQ had not applied to their queue |
 | [import-misplaces-policies](bug-import-misplaces-policies.md) | After an import, queues dropped confirmed messages under a policy that was not theirs |
+| [import-sets-limits-before-safeguards](bug-import-sets-limits-before-safeguards.md) | An import dropped confirmed messages between one policy and the next |
 | [import-sets-limits-before-routes](bug-import-sets-limits-before-routes.md) | An import dropped confirmed messages that its own file said were to be dead-lettered |
 | [init-founds-a-second-cluster](bug-init-founds-a-second-cluster.md) | A repeated `drover init` founded a second cluster, and the messages that it confirmed were stranded |
 | [init-with-only-itself-to-ask](bug-init-with-only-itself-to-ask.md) | A repeated `drover init` founded a second cluster on a replaced first node that was cut off, if its `--join` named only itself |

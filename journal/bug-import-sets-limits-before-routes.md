@@ -27,7 +27,7 @@ To set all policies last would have left every new queue without its policy for 
 ## Cost
 
 A file with policies makes the node read the whole catalog once, or twice if something is refused.
-A new queue that itself takes dead letters is without its policy until the second stage. If clients publish to it in that moment, only its own arguments govern it.
+A new queue that itself takes dead letters was without its policy until the second stage. That is [fixed too](bug-import-sets-limits-before-safeguards.md).
 
 ## Attack
 
@@ -35,10 +35,9 @@ An independent tester found three ways to set a limit without the *policy* that 
 
 - An operator policy had the limit, and the queue's own policy, with the dead-letter exchange or the overflow, was refused or left out. The operator policy is now left out too, and the mover fails the queue if the target has it.
 - The dead-letter exchange had its alternate from a policy that was refused. Its route now counts as broken.
-- Among more than 500 policies, an operator's limit came in an earlier batch. The policies of exchanges now come first, and those of operators last.
+- Among more than 500 policies, an operator's limit came in an earlier batch. Those of operators now come last, and [safeguards first](bug-import-sets-limits-before-safeguards.md).
 
-The tests are `TestAnImportLeavesOutALimitIfThePolicyThatSavesItsMessagesIsRefused` and `TestAnImportSetsThePoliciesOfExchangesFirstAndThoseOfOperatorsLast`.
-An alternate exchange from a policy that applies to `all` keeps its rank, so in so large a file it can still come a batch after a limit that relies on it.
+The test of the first two is `TestAnImportLeavesOutALimitIfThePolicyThatSavesItsMessagesIsRefused`.
 
 By an independent tester, at `928eb7d`. Holds for a plain file, also with an operator policy or an alternate exchange. But 900 of 1,000 are lost if the policy that gives the route is refused, or comes in a later batch than an operator's limit.
 `0c16d3e` mends those.

@@ -634,9 +634,11 @@ Since no waiver applies to a node that is heard, the model's counter-examples wi
 The replay now cuts the waived node off until a step needs it. That is stricter: no check has changed, they pass, and both planted bugs are caught again. This is **not yet checked**.
 
 ## Delayed messages whose exchange is declared first
+## The order of an import's policies
 
 Not yet checked.
 
 | change | reason |
 |---|---|
 | `TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten` has a second case | The first has only gained a queue that keeps two IDs apart. |
+| `TestAnImportSetsThePoliciesOfExchangesFirstAndThoseOfOperatorsLast` is replaced by `TestAnImportSetsNoLimitUntilTheSafeguardsOfItsRouteAreInForce` | It fixed one order of names, which [was itself unsafe](bug-import-sets-limits-before-safeguards.md). The new test has both of its cases, across real batches, and asks that the safeguard come a whole batch before the limit. |

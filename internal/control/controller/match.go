@@ -115,6 +115,9 @@ func (m *matcher) withMatch(cmd meta.Command, dropped func(), next func(meta.Com
 	case meta.Readmit:
 		q := cmp.Or(c.Queue, new(meta.Queue))
 		vhost, q.Match = q.VHost, policy.Match{} // Its old record may name a policy that is about to be set anew.
+	case meta.Import:
+		m.withMatches(c, dropped, next)
+		return
 	}
 	if m.state.Policies(vhost).Len() == 0 {
 		next(cmd)
@@ -122,6 +125,36 @@ func (m *matcher) withMatch(cmd meta.Command, dropped func(), next func(meta.Com
 	}
 	w := m.work(vhost)
 	w.declarations = append(w.declarations, &declaration{cmd, m.loop.Now() + jobPatience, dropped, next})
+}
+
+// withMatches matches the queues of an import, so that none is ever without its policies.
+func (m *matcher) withMatches(c meta.Import, dropped func(), next func(meta.Command)) {
+	left, isDropped := 1, false
+	drop := func() {
+		if !isDropped {
+			isDropped = true
+			dropped()
+		}
+	}
+	matched := func() {
+		if left--; left == 0 {
+			next(c)
+		}
+	}
+	for i, q := range c.Definitions.Queues {
+		if q == nil || m.state.Policies(q.VHost).Len() == 0 {
+			continue
+		}
+		if left++; c.Matches == nil {
+			c.Matches = make([]meta.Matched, len(c.Definitions.Queues))
+		}
+		m.withMatch(q.Declaration(), drop, func(cmd meta.Command) {
+			found := cmd.(meta.DeclareQueue)
+			c.Matches[i] = meta.Matched{Match: found.Match, Digest: found.Digest}
+			matched()
+		})
+	}
+	matched()
 }
 
 func (d *declaration) match(policies *policy.Set) (steps int) {

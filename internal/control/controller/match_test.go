@@ -49,6 +49,21 @@ func TestAChangeOfPolicyIsAnsweredOnceItHasReachedItsQueues(t *testing.T) {
 	want(meta.DeletePolicy{VHost: "/", Name: "p"}, 5, 0)
 }
 
+func TestAnImportedQueueHasItsPolicyFromItsFirstRecord(t *testing.T) {
+	r := newRig(t, 1, 5, 3)
+	r.bystander().do(meta.PutPolicy{Policy: lengthPolicy("p", "^limited", 5)})
+	r.bystander().do(meta.Import{Definitions: meta.Definitions{Queues: []*meta.Queue{{VHost: "/", Name: "free", Durable: true}, {VHost: "/", Name: "limited", Durable: true}}}})
+	queues := r.queues(meta.QueueQuery{}).Queues
+	for _, q := range queues {
+		if since := q.Record.SettingsSince.Latest(); since > 1 {
+			t.Errorf("%s got its settings in revision %d", q.Record.Name, since)
+		}
+	}
+	if len(queues) != 2 || r.limitedTo(5) != 1 {
+		t.Errorf("of %d queues, %d are limited", len(queues), r.limitedTo(5))
+	}
+}
+
 func TestAnAlternateExchangeIsAnsweredOnceHoldersKnow(t *testing.T) {
 	r := newRig(t, 1, 7, 3)
 	holder := r.hosts[5]

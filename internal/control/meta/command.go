@@ -148,6 +148,8 @@ type DeletePolicy struct {
 type Import struct {
 	Definitions Definitions
 	By          string
+	// Matches has the policies of each of the queues, if the controller has found any.
+	Matches []Matched `cbor:",omitempty"`
 }
 
 // Selection names nodes: those in Nodes, and all of each of Racks.

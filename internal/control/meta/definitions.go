@@ -93,10 +93,15 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 	for _, x := range d.Exchanges {
 		try(in("exchange", x.Name, x.VHost), DeclareExchange{Exchange: x})
 	}
-	for _, q := range d.Queues {
-		if q != nil {
-			try(in("queue", q.Name, q.VHost), q.Declaration())
+	for i, q := range d.Queues {
+		if q == nil {
+			continue
 		}
+		declare := q.Declaration()
+		if i < len(c.Matches) {
+			declare.Match, declare.Digest = c.Matches[i].Match, c.Matches[i].Digest
+		}
+		try(in("queue", q.Name, q.VHost), declare)
 	}
 	for _, b := range d.Bindings {
 		try(in("binding from '"+b.Source+"' to", b.Destination, b.VHost), Bind{b})

@@ -97,7 +97,7 @@ func (s *State) notePattern(vhost string, p *pattern.Pattern) {
 	s.changes.Policies = append(s.changes.Policies, change)
 }
 
-// noteNewName has a new queue or exchange matched again. An import does not match its names, and
+// noteNewName has a new queue or exchange matched again. An import does not match its exchanges, and
 // the policies may have changed since a declaration's was.
 func (s *State) noteNewName(v *vhost, vhost, name string) {
 	if v.policies.Len() > 0 {

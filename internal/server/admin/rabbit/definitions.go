@@ -97,21 +97,29 @@ func (a *API) importFile(r *http.Request) (any, error) {
 		}
 		return result, err
 	})
+	if errors.Is(err, errNoSafeOrder) {
+		return nil, badRequest("%v", err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the import stopped part of the way, and is safe to repeat: %w", err)
 	}
 	return in.Imported, incomplete
 }
 
-// run imports d in two stages, by the commands that it gives to do. It reads the catalog only for the sake of policies.
+// run imports d in stages, by the commands that it gives to do. It reads the catalog only for the sake of policies.
 func (in *importer) run(d meta.Definitions, catalog func() (*meta.Definitions, error), do func(meta.Import) (meta.Result, error)) (err error) {
+	listed := map[string]bool{} // A policy may be sent, and refused, in several stages.
 	apply := func(stage meta.Definitions) error {
 		for _, batch := range (meta.Import{Definitions: stage}).Split() {
 			result, err := do(batch)
 			if err != nil {
 				return err
 			}
-			in.Skipped = append(in.Skipped, result.Skipped...)
+			for _, line := range result.Skipped {
+				if len(batch.Definitions.Policies) == 0 || !listed[line] {
+					listed[line], in.Skipped = true, append(in.Skipped, line)
+				}
+			}
 		}
 		return nil
 	}
@@ -122,6 +130,11 @@ func (in *importer) run(d meta.Definitions, catalog func() (*meta.Definitions, e
 		}
 	}
 	first, rest := stages(d, existing)
+	early, err := in.earlyPolicies(d, first.Queues, existing)
+	if err != nil {
+		return err
+	}
+	first.Policies = each(early, withoutLimits)
 	if err := apply(first); err != nil {
 		return err
 	}
@@ -136,7 +149,12 @@ func (in *importer) run(d meta.Definitions, catalog func() (*meta.Definitions, e
 	if len(stranded) > 0 || in.mayMisplace(d.Policies) {
 		in.skipMisplaced(&d, existing.Queues, stranded)
 	}
-	rest.Policies = d.Policies
+	in.noteHalfSet(early, d.Policies)
+	var safeguards meta.Definitions
+	safeguards.Policies, rest.Policies = safeguardsFirst(d.Policies, existing.Policies)
+	if err := apply(safeguards); err != nil {
+		return err
+	}
 	return apply(rest)
 }
 

@@ -119,11 +119,3 @@ func TestAnImportLeavesOutALimitIfThePolicyThatSavesItsMessagesIsRefused(t *test
 		t.Errorf("at a target with the limit alone, the mover fails %q", reasons)
 	}
 }
-
-// A large file's policies take effect a batch at a time.
-func TestAnImportSetsThePoliciesOfExchangesFirstAndThoseOfOperatorsLast(t *testing.T) {
-	file := operatorsLimit + `, 'policies': [{'name': 'save', 'pattern': '', 'priority': 1, 'definition': {'dead-letter-exchange': 'x'}}, {'name': 'rest', 'pattern': '', 'apply-to': 'exchanges', 'definition': {'alternate-exchange': 'y'}}]`
-	if got := strings.Join(importOrder(t, "", file), " "); got != "rest save limit" {
-		t.Errorf("the order is %s", got)
-	}
-}

@@ -25,6 +25,11 @@ func drops(p meta.Policy) bool {
 	return slices.ContainsFunc(droppingKeys, func(key string) bool { return p.Definition[key] != nil })
 }
 
+// hasLimit is drops for the arguments of a queue.
+func hasLimit(args amqp.Table) bool {
+	return slices.ContainsFunc(droppingKeys, func(key string) bool { return args["x-"+key] != nil })
+}
+
 // saves reports whether a policy can keep a queue from dropping messages.
 func saves(p meta.Policy) bool {
 	return p.Definition["dead-letter-exchange"] != nil || p.Definition["overflow"] != nil
@@ -65,16 +70,13 @@ func (in *importer) findUnreadPolicies() {
 }
 
 // byRank orders policies so that none governs a queue only until one that outranks it has been imported.
-// Those of exchanges come first and those of operators last, since a limit may rely on the others to save what it sheds.
+// Those of operators rank apart, and come last.
 func byRank(a, b meta.Policy) int {
 	turn := func(p meta.Policy) int {
-		switch {
-		case p.Operator:
-			return 2
-		case p.ApplyTo == "exchanges":
-			return 0
+		if p.Operator {
+			return 1
 		}
-		return 1
+		return 0
 	}
 	return cmp.Or(cmp.Compare(turn(a), turn(b)), cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.Name, b.Name))
 }
@@ -267,12 +269,13 @@ func Endangered(source, target map[string]json.RawMessage) map[[2]string]string 
 	from, to := read(source), read(target)[0]
 	for name, actual := range to.queues {
 		meant, exists := from[0].queues[name]
-		if !exists || !slices.ContainsFunc(droppingKeys, func(key string) bool { return actual.Args["x-"+key] != nil }) {
+		if !exists || !hasLimit(actual.Args) {
 			continue
 		}
 		for _, s := range from {
 			own := s.governors(meant)[0]
-			if _, has := to.saving[own]; s.saving[own] && !has {
+			// A policy that was left out may be at the target without its limits: see earlyPolicies.
+			if _, has := to.saving[own]; s.saving[own] && (!has || s.dropping[own] && !to.dropping[own]) {
 				reasons[[2]string{name.VHost, name.Name}] = fmt.Sprintf("its arguments could drop its messages, since the target lacks its policy '%s'", own.name)
 			}
 		}

@@ -4,12 +4,15 @@ import (
 	"bufio"
 	"bytes"
 	encoding "encoding/binary"
+	"encoding/json"
 	"io"
 	"net"
 	"net/url"
 	"strings"
 	"sync"
 	"testing"
+
+	amqp "github.com/rabbitmq/amqp091-go"
 )
 
 // The class and method numbers of the frames that a leaderless proxy looks for.
@@ -26,6 +29,8 @@ type leaderless struct {
 	lying bool
 	// restartAfter, unless it is zero, is the delivery at which the connection breaks and the lies begin again.
 	restartAfter int
+	// again, unless it is zero, is restartAfter once more after each of the breaks.
+	again, breaks int
 	// replaying has it answer as a queue that has not yet replayed its log. It counts the messages, but not the
 	// consumer of the broken connection, which keeps its messages until another has had a delivery.
 	replaying bool
@@ -93,6 +98,9 @@ func (p *leaderless) alter(server net.Conn, method []byte) bool {
 		p.restartAfter--
 		if p.lying = p.restartAfter == 0; p.lying && p.replaying {
 			p.ghost = server
+		}
+		if p.lying {
+			p.restartAfter, p.breaks = p.again, p.breaks+1
 		}
 		return !p.lying
 	}
@@ -192,4 +200,45 @@ func TestTheMoverDoesNotSendAgainWhatAFullQueueHasDeadLettered(t *testing.T) {
 	letters, _ := moved.inspect("dead")
 	wantEqual(t, "at most one copy has died", letters.Messages <= 1, true)
 	old.expect("q", "old")
+}
+
+// Each consumer moves some messages before it is lost, and each loss costs those that it holds a delivery attempt.
+func TestTheMoverStopsOnceItsLostConsumersHaveUsedHalfOfTheDeliveryLimit(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	old := dial(t, from.urls[0])
+	old.exchange("orders", "topic", nil)
+	old.queue("q", table{"x-delivery-limit": 4})
+	must(t, old.QueueBind("q", "q.*", "orders", false, nil))
+	stock{queues: []string{"q"}}.fill(t, from, 0, 200)
+
+	proxy := &leaderless{restartAfter: 30, again: 30}
+	a := startMover(t, proxy.before(t, from), to, "--window", "8").finish(t, 1)
+	wantEqual(t, "the reason is given", strings.Contains(a.of("q").Error, "loses its channel too often"), true)
+	proxy.mu.Lock()
+	defer proxy.mu.Unlock()
+	wantEqual(t, "the consumers that were lost", proxy.breaks, 2)
+}
+
+func TestBindingsRouteAlikeAfterAnExportAndAnImport(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	values := map[string]any{"bytes": []byte{0xff, 1}, "decimal": amqp.Decimal{Scale: 2, Value: 150}, "float": float32(0.1), "list": []any{2.0}}
+	old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
+	for name, v := range values {
+		old.queue(name, nil)
+		must(t, old.QueueBind(name, "", "amq.headers", false, table{name: v}))
+	}
+	var file map[string]any
+	from.api.do(t, "GET /api/definitions/%2F", "", &file)
+	text, err := json.Marshal(file)
+	must(t, err)
+	to.api.do(t, "POST /api/definitions/%2F", string(text), nil)
+	for name, v := range values {
+		confirm, err := moved.PublishWithDeferredConfirm("amq.headers", "", false, false, amqp.Publishing{Headers: table{name: v}})
+		must(t, err)
+		confirm.Wait()
+		state, _ := moved.inspect(name)
+		wantEqual(t, "the messages routed by "+name, state.Messages, 1)
+	}
 }

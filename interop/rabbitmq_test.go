@@ -142,6 +142,39 @@ func TestRabbitMQIsGivenTheRestAfterAProbe(t *testing.T) {
 	s.check(t, to, 100)
 }
 
+func TestRabbitMQIsGivenTheArgumentsThatBindingsHad(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startRabbitMQ(t)
+	values := map[string]any{
+		"bytes": []byte{0xff, 1}, "decimal": amqp.Decimal{Scale: 2, Value: 150}, "float": float32(0.1), "narrow": int32(5), "unsigned": uint16(5),
+		"time": time.Unix(7, 0), "list": []any{int16(1)}, "void": nil, "text": "text",
+	}
+	old := dial(t, from.urls[0])
+	old.exchange("front", "headers", nil)
+	for name, v := range values {
+		old.queue(name, nil)
+		must(t, old.QueueBind(name, "", "amq.headers", false, table{name: v}))
+		must(t, old.ExchangeBind("amq.headers", "", "front", false, table{name: v}))
+	}
+	const passwordRefused = 3
+	startMover(t, from, to).finish(t, passwordRefused)
+	moved := dial(t, to.urls[0])
+	for name, v := range values {
+		routed := func() int {
+			confirm, err := moved.PublishWithDeferredConfirm("front", "", false, false, amqp.Publishing{Headers: table{name: v}})
+			must(t, err)
+			confirm.Wait()
+			state, _ := moved.inspect(name)
+			return state.Messages
+		}
+		bound := routed()
+		must(t, moved.QueueUnbind(name, "", "amq.headers", table{name: v}))
+		if unbound := routed() - bound; bound != 1 || unbound != 0 {
+			t.Errorf("%s: %d messages were routed, and %d after the unbind", name, bound, unbound)
+		}
+	}
+}
+
 // testThereAndBack moves a vhost that has things which Drover lacks, and then moves it back.
 func testThereAndBack(t *testing.T, rabbit, drover side) {
 	rabbit.api.do(t, "PUT /api/vhosts/shop", "", nil)

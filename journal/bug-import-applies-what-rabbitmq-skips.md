@@ -26,6 +26,8 @@ The keys are those that RabbitMQ 3.10.8 reports, and those in the sources of som
 
 `rabbit`: `TestAPolicyThatRabbitMQDoesNotApplyToAQueueDropsNoneOfItsMessages`, `TestAPolicyThatTiesWithAnotherInRabbitMQDropsNoMessages` and `TestTheMoverFailsAQueueWithALimitWhoseDeadLetterPolicyWasLeftOut`.
 
+An independent check took the fix out again, and all three failed. So did the one named below.
+
 ## Cost
 
 A policy that is left out is missing from its own queues too, until the operator narrows it. If a later RabbitMQ adds to its lists, ours must follow.

@@ -24,6 +24,8 @@ To set all policies last would have left every new queue without its policy for 
 
 `rabbit`: `TestAnImportMakesTheRouteOfDeadLettersBeforeWhatNeedsIt` and `TestAnImportLeavesOutALimitWhoseDeadLettersWouldHaveNoRoute`.
 
+An independent check took the fix out again, and both tests failed. So did the one named below.
+
 ## Cost
 
 A file with policies makes the node read the whole catalog once, or twice if something is refused.

@@ -21,10 +21,13 @@ The identity of a binding ignores the width of numbers, as routing does. Drover'
 
 `rabbit`: `TestABindingFromRabbitMQHasTheArgumentsThatItsClientGaveIt` and `TestABindingComesThroughDroversOwnExportUnchanged`. `meta`: `TestABindingIsTheSameWhateverTheWidthOfItsNumbers`.
 
+An independent check took the fix out again. The first and the third failed, but the second passed with the export unfixed, since it calls only a helper.
+`interop` now has `TestBindingsRouteAlikeAfterAnExportAndAnImport`, which goes through the API, and fails without the fix.
+
 ## Cost
 
 A binding whose value really is the text `undefined` now matches any value of that header. One with a true floating-point number is listed needlessly.
-Two bindings that differ only in the width of a number are one, so one unbind removes both. On the way back, RabbitMQ still takes such bytes and decimals as text, and nothing lists that.
+Two bindings that differ only in the width of a number are one, so one unbind removes both. The way back to RabbitMQ was [fixed later](bug-export-changes-bindings.md).
 
 ## Attack
 

@@ -19,6 +19,8 @@ A queue that has this overflow at the source fails at its first refusal, and say
 
 `interop`: `TestTheMoverDoesNotSendAgainWhatAFullQueueHasDeadLettered`.
 
+An independent check took the fix out again, and the test failed.
+
 ## Cost
 
 Each run still dead-letters one copy of at most half a window, without the header for repeats, and those messages also stay at the source. Such a queue no longer waits for room, or for a majority that is away for long.

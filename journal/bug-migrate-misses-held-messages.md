@@ -20,6 +20,8 @@ A queue with any message, or with no figures, is listed, and the exit code is 3.
 
 `interop`: `TestTheMoverDoesNotCallASourceEmptyWhileItHoldsMessages`.
 
+An independent check took the fix out again, and the test failed.
+
 ## Cost
 
 A run that empties its source takes 11 s longer from RabbitMQ, and 2 s from Drover. It never exits with 0 if RabbitMQ's statistics are turned off.

@@ -31,6 +31,7 @@ RabbitMQ delivered other messages ahead of it each time, and that counted as pro
 
 The mover now also counts every lost consumer and probe of a queue, whatever they moved. It fails the queue at half of its delivery limit, or at eight (`TestLostConsumersUseAtMostHalfOfAMessagesDeliveryAttempts`).
 So a queue with a low limit can fail after one or two real faults, and must then be run again.
+An independent check found that this test passes even if the mover never counts a loss. `TestTheMoverStopsOnceItsLostConsumersHaveUsedHalfOfTheDeliveryLimit`, in `interop`, runs the mover, and fails then.
 
 By an independent tester, at `8c08065`. With RabbitMQ 3.10 as the source and other messages behind the unreadable one, a run used up to 11 attempts. At a limit of 6 the message was lost and the mover exited with 0, in 6 of 6 runs ([its entry](bug-migrate-wears-out-a-message.md)).
 

@@ -20,6 +20,8 @@ The publish says that it moves a letter back, and a full queue then refuses it w
 
 `broker`: `TestALetterIsNotMovedBackIntoAFullQueueWhateverItsOverflow`.
 
+An independent check took the fix out again, and the test failed.
+
 ## Cost
 
 A queue's entries have one more value for a message's delay. It needs cluster version 2, which every new cluster has.

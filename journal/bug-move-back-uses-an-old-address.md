@@ -19,6 +19,8 @@ If the last death had another exchange, key or expiration, the letter keeps thos
 
 `broker`: `TestALetterIsMovedBackWithTheAddressOfItsLastDeath`.
 
+An independent check took the fix out again, and the test failed.
+
 ## Cost
 
 Such a letter is about 50 bytes larger, besides its exchange and key. A client that copies a letter elsewhere, as `drover migrate` does, does not carry that header.

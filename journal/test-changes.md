@@ -642,3 +642,4 @@ Not yet checked.
 |---|---|
 | `TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten` has a second case | The first has only gained a queue that keeps two IDs apart. |
 | `TestAnImportSetsThePoliciesOfExchangesFirstAndThoseOfOperatorsLast` is replaced by `TestAnImportSetsNoLimitUntilTheSafeguardsOfItsRouteAreInForce` | It fixed one order of names, which [was itself unsafe](bug-import-sets-limits-before-safeguards.md). The new test has both of its cases, across real batches, and asks that the safeguard come a whole batch before the limit. |
+| The proxy `leaderless`, in `interop`, can break its connection more than once | [A new test](bug-migrate-wears-out-a-message.md) needs that. The scenes that used it before are unchanged. |

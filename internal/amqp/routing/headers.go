@@ -58,6 +58,15 @@ func headersMatch(args, have amqp.Table) bool {
 	return !oneWillDo
 }
 
+// PlainArgs returns a binding's arguments in one form for all that route alike.
+func PlainArgs(args amqp.Table) amqp.Table {
+	plain := args.Widened()
+	for name, v := range plain {
+		plain[name] = plainValue(v)
+	}
+	return plain
+}
+
 // plainValue drops the differences of type that RabbitMQ ignores. Clients in
 // different languages encode one value as text or as bytes, and as an integer or a float.
 func plainValue(v any) any {

@@ -23,7 +23,7 @@ type destination struct {
 	exchange bool
 }
 
-// bindingID tells the bindings of one virtual host apart. It ignores the width of numbers, which an import cannot know.
+// bindingID tells the bindings of one virtual host apart. It ignores the types that routing does, since RabbitMQ's export does not tell them.
 type bindingID struct {
 	source    string
 	to        destination
@@ -31,7 +31,7 @@ type bindingID struct {
 }
 
 func (b *Binding) id() bindingID {
-	return bindingID{b.Source, destination{b.Destination, b.ToExchange}, b.Key, string(must(b.Args.Widened().MarshalBinary()))}
+	return bindingID{b.Source, destination{b.Destination, b.ToExchange}, b.Key, string(must(routing.PlainArgs(b.Args).MarshalBinary()))}
 }
 
 // RouteChange takes an exchange from one version to the next. Without a

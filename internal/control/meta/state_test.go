@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -355,6 +356,20 @@ func TestDeletedSpansEndAtLivingQueuesAndAtIDsThatWereNeverIssued(t *testing.T) 
 	got := f.DeletedSpans([]ident.Group{ident.MetaGroup, groups[1], groups[2], groups[3], groups[7], groups[8] + 1, groups[10], groups[11] + 1})
 	if want := []ident.GroupSpan{span(0, 2), span(7, 8), span(9, 11)}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestABindingIsTheSameWhateverTypesRoutingIgnores(t *testing.T) {
+	f := newFixture(t, 3)
+	f.declare("q", 1, 2, 3)
+	binding := func(v any) Binding {
+		return Binding{VHost: "/", Source: "amq.headers", Destination: "q", Args: amqp.Table{"k": v}}
+	}
+	for _, pair := range [][2]any{{int64(2), 2.0}, {int64(7), time.Unix(7, 0)}, {"abc", []byte("abc")}, {[]byte{0xff}, "\xff"}} {
+		f.ok(Bind{binding(pair[0])})
+		if f.ok(Unbind{Binding: binding(pair[1])}); len(f.Bindings(Name{"/", "amq.headers"})) > 0 {
+			t.Fatalf("an unbind with %#v leaves the binding with %#v", pair[1], pair[0])
+		}
 	}
 }
 

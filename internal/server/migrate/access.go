@@ -124,6 +124,9 @@ func (j *Job) addLogin(ctx context.Context) error {
 	for _, q := range j.queues {
 		vhosts = append(vhosts, q.VHost)
 	}
+	for _, b := range j.exactBindings {
+		vhosts = append(vhosts, b.VHost)
+	}
 	slices.Sort(vhosts)
 	everything := map[string]string{"configure": ".*", "write": ".*", "read": ".*"}
 	for _, vhost := range slices.Compact(vhosts) {

@@ -17,6 +17,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 )
 
 // followEvery is the rest between two passes over the queues, with Config.Follow.
@@ -96,7 +98,9 @@ type Job struct {
 	source, definitions definitions
 	listed              []listed
 	toDrover            bool
-	workers             []*worker
+	// exactBindings are made over AMQP, and are not among the definitions.
+	exactBindings []rabbit.Binding
+	workers       []*worker
 
 	mu             sync.Mutex
 	refused, notes []string
@@ -142,6 +146,9 @@ func (j *Job) Run(ctx context.Context) error {
 	cleanup := context.WithoutCancel(ctx)
 	defer j.removeLogin(cleanup)
 	if err := j.checkDistinct(ctx); err != nil {
+		return err
+	}
+	if err := j.bindExactly(ctx); err != nil {
 		return err
 	}
 	for more := true; more; more = j.Follow && sleep(ctx, followEvery) {

@@ -49,11 +49,7 @@ func (a *API) export(r *http.Request) (any, error) {
 		"policies":   policiesIn(d, false),
 		"exchanges":  each(where(d.Exchanges, func(x meta.Exchange) bool { return !strings.HasPrefix(x.Name, "amq.") }), newExchange),
 		"queues":     each(queues, newDeclaredQueue),
-		"bindings": each(bindings, func(b meta.Binding) Binding {
-			doc := newBinding(b)
-			doc.PropertiesKey, doc.Arguments = "", spelledOut(b.Args)
-			return doc
-		}),
+		"bindings":   each(bindings, newExportedBinding),
 	}
 	if part(r, "vhost") == "" {
 		doc["vhosts"], doc["users"], doc["permissions"] = vhostsOf(d), usersWithLimits(d), each(d.Permissions, newPermission)
@@ -313,12 +309,12 @@ func (in *importer) definitions() (d meta.Definitions) {
 		q.Type = cmp.Or(q.Type, impliedType(q.VHost))
 		return keep(&d.Queues, q.record(), cmp.Or(err, checkName(q.Name), checkVersion(declarationOf(q.record()), in.version)))
 	})
-	section(in, "bindings", func(b Binding) error {
+	section(in, "bindings", func(b exportedBinding) error {
 		if err := in.place(&b.VHost); err != nil {
 			return err
 		}
 		record, err := b.record()
-		in.unmangle(&record)
+		record.Args = in.argumentsOf(b)
 		return keep(&d.Bindings, record, err)
 	})
 	section(in, "parameters", func(p parameter) error {

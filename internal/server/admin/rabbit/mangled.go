@@ -1,7 +1,9 @@
 package rabbit
 
 import (
+	"bytes"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"math"
 	"strings"
@@ -14,6 +16,7 @@ import (
 // RabbitMQ's export writes an argument without a value as "undefined", and bytes that are not UTF-8 in words.
 // It writes a decimal as a number with other digits, which cannot be told from a floating-point one.
 // Drover's export writes such bytes as RabbitMQ's does, and a decimal in words too.
+// Where JSON changes anything, it adds the arguments as they are on the wire, which RabbitMQ ignores.
 
 const (
 	notUTF8Prefix = "Not UTF-8, base64 is: "
@@ -42,6 +45,8 @@ func spelledOut(args amqp.Table) amqp.Table {
 		switch v := v.(type) {
 		case amqp.Decimal:
 			return fmt.Sprintf(decimalFormat, v.Value, v.Scale)
+		case float32:
+			return float64(v) // JSON would give it the shortest digits, which are another number.
 		case []byte:
 			text = string(v)
 		case string:
@@ -54,28 +59,85 @@ func spelledOut(args amqp.Table) amqp.Table {
 	}).(amqp.Table)
 }
 
-// unmangle gives a binding the arguments that its client gave it, or lists the binding if it cannot be sure.
-func (in *importer) unmangle(b *meta.Binding) {
+// exportedBinding is a binding in a definitions file.
+type exportedBinding struct {
+	Binding
+	Wire []byte `json:"amqp_arguments,omitempty"`
+}
+
+func newExportedBinding(b meta.Binding) exportedBinding {
+	doc := exportedBinding{Binding: newBinding(b)}
+	doc.PropertiesKey, doc.Arguments = "", spelledOut(b.Args)
 	if len(b.Args) == 0 {
-		return
+		return doc
+	}
+	wire, read := wireOf(b.Args), throughJSON(doc.Arguments)
+	if unspelled := mapValues(read, new(importer).unmangled).(amqp.Table); !bytes.Equal(wire, wireOf(read)) || !bytes.Equal(wire, wireOf(unspelled)) {
+		doc.Wire = wire
+	}
+	return doc
+}
+
+func wireOf(args amqp.Table) []byte {
+	wire, _ := args.MarshalBinary() // A table that was decoded always encodes.
+	return wire
+}
+
+func throughJSON(args amqp.Table) (read amqp.Table) {
+	text, _ := json.Marshal(args)
+	_ = json.Unmarshal(text, &read) // If a key has grown too long, the result differs, which is what callers ask.
+	return read
+}
+
+// ExactBindings returns, by their places in a file, the bindings that RabbitMQ would not import with the arguments that their clients gave them.
+func ExactBindings(sections map[string]json.RawMessage) map[int]Binding {
+	var items []json.RawMessage
+	_ = json.Unmarshal(sections["bindings"], &items) // What cannot be read is the target's to refuse.
+	in, found := importer{origin: originOf(sections)}, map[int]Binding{}
+	for i, raw := range items {
+		var b exportedBinding
+		if json.Unmarshal(raw, &b) != nil {
+			continue
+		}
+		exact, hasVoid := in.argumentsOf(b), false
+		mapValues(exact, func(v any) any { hasVoid = hasVoid || v == nil; return v })
+		if hasVoid || !bytes.Equal(wireOf(exact), wireOf(b.Arguments)) {
+			b.Arguments = exact
+			found[i] = b.Binding
+		}
+	}
+	return found
+}
+
+// argumentsOf returns the arguments that a binding's client gave it, and lists the binding if it cannot be sure.
+func (in *importer) argumentsOf(b exportedBinding) amqp.Table {
+	if len(b.Arguments) == 0 {
+		return b.Arguments
+	}
+	// The two forms differ if somebody has edited the file.
+	var exact amqp.Table
+	if exact.UnmarshalBinary(b.Wire) == nil && throughJSON(spelledOut(exact)).Equal(throughJSON(b.Arguments)) {
+		return exact
 	}
 	hasFraction := false
-	b.Args = mapValues(b.Args, func(v any) any {
-		switch v := v.(type) {
-		case float64:
-			hasFraction = hasFraction || v != math.Trunc(v)
-		case string:
-			return in.unmangledText(v)
+	args := mapValues(b.Arguments, func(v any) any {
+		if v, ok := v.(float64); ok && v != math.Trunc(v) {
+			hasFraction = true
 		}
-		return v
+		return in.unmangled(v)
 	}).(amqp.Table)
 	if hasFraction && in.origin.isRabbitMQ {
 		in.skip("binding from '%s' to '%s' in vhost '%s': an argument with a fraction was taken as a floating-point number. If it is a decimal, bind again over AMQP",
 			b.Source, b.Destination, b.VHost)
 	}
+	return args
 }
 
-func (in *importer) unmangledText(text string) any {
+func (in *importer) unmangled(v any) any {
+	text, isText := v.(string)
+	if !isText {
+		return v
+	}
 	if text == "undefined" && in.origin.isRabbitMQ {
 		return nil
 	}

@@ -1,11 +1,15 @@
 package rabbit
 
 import (
+	"bytes"
 	"encoding/json"
+	"math"
 	"testing"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
 )
 
 // The arguments are as RabbitMQ 3.10.8 exports them.
@@ -37,5 +41,32 @@ func TestABindingComesThroughDroversOwnExportUnchanged(t *testing.T) {
 	in := importer{sections: map[string]json.RawMessage{"bindings": bindings}, Imported: Imported{Read: map[string]int{}}}
 	if got := in.definitions().Bindings[0].Args; err != nil || !got.Equal(args) || len(in.Skipped) > 0 {
 		t.Errorf("they became %#v, %v, and listed are %q", got, err, in.Skipped)
+	}
+}
+
+func TestAnExportKeepsTheTypesOfABindingsArguments(t *testing.T) {
+	imported := func(doc exportedBinding) (amqp.Table, map[int]Binding) {
+		bindings, err := json.Marshal([]exportedBinding{doc})
+		if err != nil {
+			t.Fatal(err)
+		}
+		in := importer{sections: map[string]json.RawMessage{"bindings": bindings}, Imported: Imported{Read: map[string]int{}}}
+		aside := ExactBindings(in.sections)
+		return in.definitions().Bindings[0].Args, aside
+	}
+	for _, v := range []any{float32(0.1), 2.0, math.NaN(), int8(5), time.Unix(7, 0), []byte("abc"), "\xff", []any{2.0}, nil, notUTF8Prefix + "/w==", "text", int64(5)} {
+		args := amqp.Table{"k": v}
+		doc := newExportedBinding(meta.Binding{VHost: "/", Source: "amq.headers", Destination: "q", Args: args})
+		got, aside := imported(doc)
+		if !bytes.Equal(wireOf(got), wireOf(args)) {
+			t.Errorf("%#v became %#v", v, got["k"])
+		}
+		if isPlain := v == "text" || v == int64(5) || v == notUTF8Prefix+"/w=="; isPlain != (len(aside) == 0) || !isPlain && !bytes.Equal(wireOf(aside[0].Arguments), wireOf(args)) {
+			t.Errorf("for %#v, RabbitMQ is given over AMQP %v", v, aside)
+		}
+		doc.Arguments = amqp.Table{"k": "edited"}
+		if got, _ := imported(doc); got["k"] != "edited" {
+			t.Errorf("an edit of %#v gives %#v", v, got["k"])
+		}
 	}
 }

@@ -136,16 +136,21 @@ func (q *Queue) cancel(s *Session, c *Command) {
 	q.recall(s, c)
 }
 
-// giveBack does only what is harmless to do twice. A consumer that is leaving
-// stays until its turn, lest an auto-delete queue go early, but gets no more.
-func (q *Queue) giveBack(s *Session, commands []byte) {
+// giveBack does only what is harmless to do again in its turn. A consumer that is leaving
+// stays until then, lest an auto-delete queue go early, but gets no more.
+func (q *Queue) giveBack(s *Session, number uint64, commands []byte) {
 	q.touch(s)
 	var c Command
-	for r := wire.NewReader(commands); r.Len() > 0; {
+	for r := wire.NewReader(commands); r.Len() > 0; number++ {
 		if c.Read(r); r.Err() != nil {
 			return
 		}
+		if number <= s.Applied { // An earlier spell of leading had proposed it, and its consumer may have resumed since.
+			continue
+		}
 		switch c.Verb {
+		case Withhold:
+			q.withhold(s, &c)
 		case Settle:
 			q.settleList(s, c.Data, c.Outcome)
 		case Cancel, Release:

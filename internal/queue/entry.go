@@ -71,7 +71,7 @@ const (
 	// the Outbox's plan, if the Outbox has the version Revision.
 	Bury
 	// GiveBack returns, ahead of their turn, the messages that some commands of
-	// a session return. The commands still apply later: Gateway, Epoch, Commands.
+	// a session return. The commands still apply later: Gateway, Epoch, First, Commands.
 	GiveBack
 	// Rewind says that entries before this one may have been lost. If First is not
 	// zero, sessions that have heard only terms below it must start over.
@@ -168,7 +168,7 @@ func EncodeEntry(nowMillis int64, ops []Op) []byte {
 		case SetClock:
 			b = o.Clock.append(b)
 		case GiveBack:
-			b = wire.Bytes(o.Epoch.Append(wire.Fixed(b, o.Gateway)), o.Commands)
+			b = wire.Bytes(wire.Uint(o.Epoch.Append(wire.Fixed(b, o.Gateway)), o.First), o.Commands)
 		}
 	}
 	return b
@@ -218,7 +218,7 @@ func readOp(r *wire.Reader) Op {
 	case SetClock:
 		o.Clock = readClock(r)
 	case GiveBack:
-		o.Gateway, o.Epoch, o.Commands = ident.Node(r.Fixed()), ReadEpoch(r), r.Bytes()
+		o.Gateway, o.Epoch, o.First, o.Commands = ident.Node(r.Fixed()), ReadEpoch(r), r.Uint(), r.Bytes()
 	case Rewind, Gap:
 		o.First = r.Uint()
 	case Reopen:

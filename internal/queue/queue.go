@@ -194,7 +194,7 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 		q.rewoundTerm = max(q.rewoundTerm, op.First)
 	case GiveBack:
 		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {
-			q.giveBack(s, op.Commands)
+			q.giveBack(s, op.First, op.Commands)
 		}
 	}
 	q.dispatch()

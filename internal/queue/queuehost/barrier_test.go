@@ -242,3 +242,30 @@ func TestAGatewayWithAFullWindowDoesNotKeepNewConsumersOut(t *testing.T) {
 	c := w.nodes[4].consume(session.ConsumeOptions{Prefetch: 1}, false)
 	w.await("a delivery to the new consumer", 5*time.Second, c.has(1))
 }
+
+// A closing channel gives back what its limiter held, while its gateway is second at the barrier.
+func TestAWithheldMessageIsNotChargedByAReleaseBehindTheBarrier(t *testing.T) {
+	w, _ := holding(t, queue.Settings{DeliveryLimit: queue.LimitOf(0)})
+	closing := w.nodes[4].consume(session.ConsumeOptions{}, false)
+	w.await("a delivery", time.Second, closing.has(1))
+	w.nodes[3].loop.Pause()
+	first := w.nodes[5].consume(session.ConsumeOptions{}, true)
+	w.RunFor(20 * ms)
+	w.nodes[4].consume(session.ConsumeOptions{Prefetch: queue.Paused}, false)
+	closing.Withhold(closing.got[0])
+	closing.Release(queue.Requeue)
+	w.RunFor(200 * ms)
+	w.nodes[3].loop.Resume()
+	w.RunFor(time.Second)
+	want(t, first, "[2]")
+}
+
+// A leader that lost its majority for a moment takes a second sending of commands that it had already proposed.
+func TestAGiveBackLeavesOutCommandsThatHaveApplied(t *testing.T) {
+	w, c := holding(t, queue.Settings{})
+	s := w.nodes[0].machine.state.Session(w.nodes[3].mesh.Self())
+	withhold := queue.Command{Verb: queue.Withhold, Consumer: 1}
+	w.nodes[0].machine.leader.add(queue.Op{Kind: queue.GiveBack, Gateway: s.Gateway, Epoch: s.Epoch, First: s.Applied, Commands: withhold.Append(nil)}, true)
+	w.RunFor(time.Second)
+	want(t, []any{c, w.stats().Unacked}, "[[0 1] 2]")
+}

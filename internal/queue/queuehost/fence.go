@@ -284,12 +284,13 @@ func (l *leader) letReturnsPass(k *link) {
 	var c queue.Command
 	for _, op := range k.held {
 		for r := wire.NewReader(op.Commands); r.Len() > 0; { // scan has checked them
-			if c.Read(r); settles(c.Verb) {
-				commands = c.Append(commands)
+			if c.Read(r); !settles(c.Verb) {
+				c = queue.Command{Verb: queue.Skip}
 			}
+			commands = c.Append(commands)
 		}
 	}
-	l.add(queue.Op{Kind: queue.GiveBack, Gateway: k.gateway, Epoch: k.epoch, Commands: commands}, true)
+	l.add(queue.Op{Kind: queue.GiveBack, Gateway: k.gateway, Epoch: k.epoch, First: k.held[0].First, Commands: commands}, true)
 }
 
 // skipAbandoned leaves out each Consume or Get that a later command of ops ends. Its
@@ -322,7 +323,10 @@ func skipAbandoned(ops []queue.Op) []queue.Op {
 	return ops
 }
 
-func settles(v queue.Verb) bool { return v == queue.Settle || v == queue.Cancel || v == queue.Release }
+// settles includes Withhold, without which a Release after it would count an attempt against messages that no client saw.
+func settles(v queue.Verb) bool {
+	return v == queue.Settle || v == queue.Cancel || v == queue.Release || v == queue.Withhold
+}
 
 // cleared reports whether k may pass the barrier, and works towards that.
 func (l *leader) cleared(k *link) bool {

@@ -216,3 +216,40 @@ func TestASingleActiveConsumerThatCancelsAndKeepsItsMessagesStopsNobody(t *testi
 	r.world.RunFor(time.Second)
 	wantStrings(t, "deliveries", bodies(next.deliveries), "2")
 }
+
+func TestADeliveryDoesNotTimeOutWhileItsCommitWaitsForAnotherQueue(t *testing.T) {
+	for _, behindAPurge := range []bool{false, true} {
+		r := newRig(t)
+		a := r.connect(1)
+		a.durable("out", nil)
+		a.fill("in", amqp.Table{"x-consumer-timeout": 3000}, "m")
+		a.do(a.TxSelect)
+		a.ok(a.consume(Consume{Queue: "in"}))
+		r.settle()
+		out := r.groups[r.record("out").Group]
+		out.stalled = true
+		r.world.After(6*time.Second, out.resume)
+		if behindAPurge {
+			a.PurgeQueue("out", func(int, *amqp.Error) {})
+		}
+		a.send("", "out", "result")
+		a.Settle(a.deliveries[0].Tag, false, Ack)
+		a.do(a.TxCommit)
+		r.settle()
+		a.ok(a.failed)
+		a.Close(nil)
+		r.wantQueue("in")
+	}
+}
+
+func TestAnAckThatIsNeverCommittedTimesOut(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fill("in", amqp.Table{"x-consumer-timeout": 3000}, "m")
+	a.do(a.TxSelect)
+	a.ok(a.consume(Consume{Queue: "in"}))
+	r.settle()
+	a.Settle(a.deliveries[0].Tag, false, Ack)
+	r.world.RunFor(2 * time.Second)
+	wantRefusal(t, a.failed, "406 timed out")
+}

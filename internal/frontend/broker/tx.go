@@ -25,6 +25,8 @@ type transaction struct {
 	// byMessage finds the first indexed of those. It is built only after a fence.
 	byMessage map[session.MessageID]int
 	indexed   int
+	// committing counts the first of those, for which a commit has been asked.
+	committing int
 
 	// For the commit that is under way.
 	unanswered int
@@ -67,9 +69,11 @@ func (tx *transaction) adopt(l *ledger, d session.Delivery, con *consumer) bool 
 		return false
 	}
 	d.Passed()
+	s.delivery.Committing(false)
 	s.delivery.Settle(queue.Ack) // The queue has taken it back, so this only frees its room.
 	d.Payload = nil
 	s.delivery = d
+	d.Committing(i < tx.committing)
 	return true
 }
 
@@ -87,12 +91,16 @@ func (ch *Channel) TxSelect(done func(*amqp.Error)) {
 // acknowledgements sent, so that an application which takes a message and
 // publishes its result in one transaction cannot lose both.
 func (ch *Channel) TxCommit(done func(*amqp.Error)) {
+	if ch.tx != nil { // The commit may have to wait for its turn.
+		ch.tx.spareFromTimeout()
+	}
 	ch.perform(done, func(done func(*amqp.Error)) {
 		tx := ch.tx
 		if tx == nil {
 			done(errNotTransactional)
 			return
 		}
+		tx.spareFromTimeout()
 		letters, settlements := tx.letters, tx.settlements
 		*tx = transaction{unanswered: len(letters) + 1, done: func(err *amqp.Error) {
 			left := leftQueues{}
@@ -103,6 +111,7 @@ func (ch *Channel) TxCommit(done func(*amqp.Error)) {
 				if err != nil {
 					s.outcome = queue.Return
 				}
+				s.delivery.Committing(false)
 				if s.outcome == queue.Requeue { // Not before now, since a rollback could not undo it.
 					s.entry = ch.ledger.trade(s.entry)
 				}
@@ -113,6 +122,13 @@ func (ch *Channel) TxCommit(done func(*amqp.Error)) {
 		}}
 		tx.publish(ch, letters)
 	})
+}
+
+// spareFromTimeout follows a request to commit. The application has then done its part, however long the commit takes.
+func (tx *transaction) spareFromTimeout() {
+	for ; tx.committing < len(tx.settlements); tx.committing++ {
+		tx.settlements[tx.committing].delivery.Committing(true)
+	}
 }
 
 // publish takes several turns for a large transaction. The channel runs nothing else meanwhile.
@@ -160,7 +176,10 @@ func (ch *Channel) TxRollback(done func(*amqp.Error)) {
 // unsettle makes the deliveries settled in this transaction unacknowledged again.
 func (ch *Channel) unsettle() {
 	if ch.tx != nil {
+		for _, s := range ch.tx.settlements[:ch.tx.committing] {
+			s.delivery.Committing(false)
+		}
 		ch.ledger.restore(ch.tx.settlements)
-		ch.tx.settlements, ch.tx.byMessage, ch.tx.indexed = nil, nil, 0
+		ch.tx.settlements, ch.tx.byMessage, ch.tx.indexed, ch.tx.committing = nil, nil, 0, 0
 	}
 }

@@ -137,7 +137,8 @@ func (l *leader) request(gateway ident.Node, epoch queue.Epoch, req *protocol.Re
 	k.vouched = max(k.vouched, req.Vouched)
 	l.accept(k, req, commands)
 	if k.accepted >= req.Vouched && req.Answer > k.answered && req.Answer <= k.probed {
-		k.answered, k.unseenBytes, k.overdue.ahead = req.Answer, 0, req.First+req.Count-1
+		k.overdue.noteAnswer(req, k.answered)
+		k.answered, k.unseenBytes = req.Answer, 0
 	}
 	l.mark(k)
 }

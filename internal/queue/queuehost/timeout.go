@@ -8,8 +8,8 @@ import (
 )
 
 // A consumer timeout counts a delivery attempt, so it must be the application's doing. When one is due, the leader
-// probes the gateway, which sends its acks ahead of its answer. Only then does the leader propose a TimeOut, and
-// only for deliveries that the gateway has seen. A gateway that never answers is fenced, which counts nothing.
+// probes the gateway, whose answer names its last ack. Only behind that does the leader propose a TimeOut, and only for
+// deliveries that the gateway has seen and is not committing. A gateway that never answers is fenced, which counts nothing.
 
 // overdue is the part of a link that waits for that answer.
 type overdue struct {
@@ -17,8 +17,22 @@ type overdue struct {
 	probe, through uint64
 	// nextAt is the earliest time for the next such probe.
 	nextAt time.Duration
-	// ahead is the last command that the gateway sent before its latest answer.
+	// ahead is the last command that must come before the TimeOut.
 	ahead uint64
+	// The gateway's first request said that the deliveries after freshAfter reached it no earlier than freshAt. Zero says nothing.
+	freshAfter uint64
+	freshAt    time.Duration
+}
+
+// noteAnswer takes an answer, given the one before. Later acks do not put the TimeOut off. But a
+// later answer may lower ahead, since the gateway may have given up commands that had no numbers yet.
+func (o *overdue) noteAnswer(req *protocol.Request, previous uint64) {
+	if previous < o.probe || req.Settled < o.ahead {
+		o.ahead = req.Settled
+	}
+	if req.Committing != 0 {
+		o.through = min(o.through, req.Committing-1)
+	}
 }
 
 func (l *leader) consumerTimeout() time.Duration {
@@ -37,12 +51,19 @@ func (l *leader) reviewTimeouts(k *link, s *queue.Session) {
 		l.wakeBy(l.now() + expiryGrain)
 		return
 	}
+	l.postponeIfFresh(k, s)
 	if o.probe != 0 {
-		if k.answered < o.probe || k.accepted < o.ahead || len(k.held) > 0 {
+		if k.answered < o.probe || len(k.held) > 0 {
+			return
+		}
+		if k.accepted < o.ahead {
+			l.askAgain(k)
 			return
 		}
 		o.probe = 0
-		l.add(queue.Op{Kind: queue.TimeOut, Gateway: k.gateway, Epoch: k.epoch, First: min(o.through, k.seen)}, true)
+		if through := min(o.through, k.seen); holdsAnyThrough(s, through) {
+			l.add(queue.Op{Kind: queue.TimeOut, Gateway: k.gateway, Epoch: k.epoch, First: through}, true)
+		}
 	}
 	left := time.Duration(min(due-l.clock.nowMillis(), time.Hour.Milliseconds())) * time.Millisecond
 	if at := max(l.now()+left, o.nextAt); at > l.now() {
@@ -51,7 +72,9 @@ func (l *leader) reviewTimeouts(k *link, s *queue.Session) {
 		l.probe(k)
 		o.probe, o.through, o.nextAt = k.probed, l.lastOverdue(s), l.now()+retryAfter/4
 	}
-	l.askWhatItHasSeen(k)
+	if k.seen < k.sent { // Or a quiet gateway's deliveries would seem to have reached it late.
+		l.askAgain(k)
+	}
 }
 
 func holdsAnyThrough(s *queue.Session, number uint64) bool {
@@ -72,10 +95,10 @@ func (l *leader) lastOverdue(s *queue.Session) (number uint64) {
 	return number
 }
 
-// askWhatItHasSeen keeps a quiet gateway's deliveries from seeming to have reached it late.
-func (l *leader) askWhatItHasSeen(k *link) {
+// askAgain probes a gateway once it has been quiet for a while.
+func (l *leader) askAgain(k *link) {
 	switch at := k.heardAt + retryAfter; {
-	case k.seen >= k.sent || k.answered < k.probed:
+	case k.answered < k.probed:
 	case l.now() >= at:
 		l.probe(k)
 	default:
@@ -84,8 +107,10 @@ func (l *leader) askWhatItHasSeen(k *link) {
 }
 
 // postponeIfLate starts the timeouts again of deliveries that an outage has kept from their gateway until now.
-// A link's first request does not say when they arrived.
 func (l *leader) postponeIfLate(k *link, req *protocol.Request) {
+	if !k.synced && req.FreshAt != 0 {
+		k.overdue.freshAfter, k.overdue.freshAt = req.FreshAfter, l.now()-(req.SentAt-req.FreshAt)
+	}
 	if !k.synced || req.Seen <= k.seen || l.consumerTimeout() <= 0 {
 		return
 	}
@@ -93,6 +118,22 @@ func (l *leader) postponeIfLate(k *link, req *protocol.Request) {
 		mayBeLate := !l.takeover.done || l.clock.nowMillis()-d.AtMillis() >= outageMin.Milliseconds()
 		if d.Number <= req.Seen && mayBeLate {
 			l.add(queue.Op{Kind: queue.Postpone, Gateway: k.gateway, Epoch: k.epoch, First: k.seen}, true)
+		}
+		return
+	}
+}
+
+// postponeIfFresh does the same for deliveries that arrived before this leader first heard from their gateway.
+func (l *leader) postponeIfFresh(k *link, s *queue.Session) {
+	o := &k.overdue
+	if o.freshAt == 0 {
+		return
+	}
+	arrivedMillis := l.clock.nowMillis() - (l.now() - o.freshAt).Milliseconds()
+	o.freshAt = 0
+	for d := range s.Deliveries(o.freshAfter) {
+		if arrivedMillis-d.AtMillis() >= outageMin.Milliseconds() {
+			l.add(queue.Op{Kind: queue.Postpone, Gateway: k.gateway, Epoch: k.epoch, First: o.freshAfter}, true)
 		}
 		return
 	}

@@ -117,3 +117,49 @@ func TestATimeoutThatAPolicyBringsInNeedsNoOtherTraffic(t *testing.T) {
 	}
 	w.await("the timeout", 1200*ms, func() bool { return c.ended == session.ErrTimedOut })
 }
+
+// The publishes fill the session's window, so the answer to a probe is sent long before the ack.
+func TestAnAckBehindPublishesThatAnOutageHeldUpIsNotTimedOut(t *testing.T) {
+	w, c := impatient(t)
+	c.SetPrefetch(1, nil)
+	var p publisher
+	p.send(w.nodes[3], 1, 0)
+	w.await("the delivery", time.Second, c.has(1))
+	w.elect(nil)
+	w.RunFor(100 * ms)
+	p.send(w.nodes[3], 600, 64<<10)
+	c.got[0].Settle(queue.Ack)
+	w.RunFor(6 * time.Second)
+	w.slowness = 100 * ms
+	w.elect(w.nodes[1])
+	w.await("the next delivery", 5*time.Second, c.has(2))
+	want(t, []any{c.ended, idOf(c.got[1].Payload)}, "[<nil> 1]")
+}
+
+func TestAcksThatAlwaysWaitDoNotPutOffATimeout(t *testing.T) {
+	w := newWorld(t, 1, queue.Settings{ConsumerTimeout: 3 * time.Second})
+	w.slowness = 50 * ms
+	f := &flood{via: w.nodes[3].throttled(), bytes: 4 << 10}
+	stuck := f.via.consume(session.ConsumeOptions{Prefetch: 1}, false)
+	f.via.consume(session.ConsumeOptions{}, true)
+	for range 100 {
+		f.publish()
+	}
+	w.await("the timeout", 5*time.Second, func() bool { return stuck.ended == session.ErrTimedOut })
+}
+
+func TestADeliveryThatLayUnreadThroughAnElectionGetsItsWholeTimeout(t *testing.T) {
+	for _, before := range []time.Duration{100 * ms, 3800 * ms} {
+		w, c := impatient(t)
+		w.nodes[3].loop.Pause()
+		new(publisher).send(w.nodes[5], 1, 0)
+		w.RunFor(before)
+		w.elect(w.nodes[1])
+		w.RunFor(4*time.Second - before)
+		w.nodes[3].loop.Resume()
+		w.await("the delivery", time.Second, c.has(1))
+		w.RunFor(2900 * ms)
+		want(t, c.ended, "<nil>")
+		w.await("the timeout", 1500*ms, func() bool { return c.ended == session.ErrTimedOut })
+	}
+}

@@ -85,6 +85,7 @@ type session struct {
 
 	hold               hold
 	lease              lease
+	alibi              alibi
 	sending, receiving purse
 
 	search
@@ -127,6 +128,9 @@ func (s *session) push(p pending) {
 	s.pending.push(p)
 	if p.givesBack() {
 		s.lastReturn = s.applied + uint64(s.pending.len)
+	}
+	if p.Verb == queue.Settle {
+		s.alibi.lastSettle = s.applied + uint64(s.pending.len)
 	}
 	s.client.stats.Unanswered++
 	s.flushSoon()
@@ -208,6 +212,7 @@ func (s *session) sendRequest() {
 		req.Answer, req.Hello, req.Rewind = owed.Answer, owed.Hello, owed.Rewind
 		if req.Answer != 0 {
 			req.Vouched = min(s.vouchedThrough, s.nextNumber()-1)
+			req.Settled, req.Committing = s.alibi.settled, s.alibi.firstCommitting
 		}
 		s.owed = protocol.Request{Answer: s.owed.Answer - owed.Answer}
 	}
@@ -222,6 +227,9 @@ func (s *session) nextNumber() uint64 { return s.applied + 1 + uint64(s.sent) }
 func (s *session) send(to ident.Node, req protocol.Request, commands, body []byte) {
 	req.Round, req.Heard, req.Seen, req.Term = s.round, s.applied, s.seen, s.term
 	req.Paused, req.SentAt = s.receiving.Waiting(), s.client.loop.Now()
+	if s.unsettled > 0 {
+		req.FreshAfter, req.FreshAt = s.alibi.freshAfter, s.alibi.freshAt
+	}
 	b := req.Append(protocol.Header{Kind: protocol.KindRequest, Group: s.group, Epoch: s.epoch}.Append(commands))
 	if s.unhurried && body == nil {
 		s.client.mesh.SendUnhurried(to, peer.ToQueue, b[len(commands):], b[:len(commands)])

@@ -71,6 +71,12 @@ type Request struct {
 	// Answer repeats an Update.Probe. It counts once the leader has the commands through Vouched,
 	// which include all that the gateway's clients had given back when the probe came.
 	Answer, Vouched uint64
+	// Settled and Committing go with an Answer, and are as of when the probe came. Settled is at least the number of the
+	// last Settle, which may be unsent. Committing, if not zero, is the first delivery whose settlement waits for a commit.
+	Settled, Committing uint64
+	// The deliveries after FreshAfter reached the gateway no earlier than FreshAt, by its clock. Zero says nothing.
+	FreshAfter uint64
+	FreshAt    time.Duration
 	// Term is the greatest in which the gateway has heard a leader, if any.
 	Term uint64
 	// SentAt is a reading of the gateway's clock, in which Update.LeaseEnd is given.
@@ -88,7 +94,7 @@ type Request struct {
 
 // Append encodes q.
 func (q *Request) Append(b []byte) []byte {
-	for _, v := range [...]uint64{q.First, q.Count, q.Round, q.Heard, q.Seen, q.Answer, q.Vouched, q.Term, uint64(q.SentAt)} {
+	for _, v := range [...]uint64{q.First, q.Count, q.Round, q.Heard, q.Seen, q.Answer, q.Vouched, q.Settled, q.Committing, q.FreshAfter, uint64(q.FreshAt), q.Term, uint64(q.SentAt)} {
 		b = wire.Uint(b, v)
 	}
 	return wire.Bool(wire.Bool(wire.Bool(wire.Bool(b, q.Hello), q.Doubt), q.Rewind), q.Paused)
@@ -97,7 +103,8 @@ func (q *Request) Append(b []byte) []byte {
 // ReadRequest decodes what Append wrote.
 func ReadRequest(r *wire.Reader) Request {
 	return Request{
-		r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), time.Duration(r.Uint()),
+		r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(),
+		r.Uint(), time.Duration(r.Uint()), r.Uint(), time.Duration(r.Uint()),
 		r.Bool(), r.Bool(), r.Bool(), r.Bool(),
 	}
 }

@@ -277,6 +277,8 @@ const (
 	// Claim precedes a Purge or a Seal: see claim.go. If N is not zero, the claim is firm, and
 	// asks the leader to defer other gateways' messages for up to N milliseconds.
 	Claim
+	// Keep says that the client of a cancelled Consumer keeps its messages, so its successor need not wait: see handover.
+	Keep
 )
 
 // AddsMessage reports whether commands with this verb carry a message.
@@ -336,7 +338,7 @@ func (c *Command) AppendHead(b []byte) []byte {
 		b = wire.Count(b, len(c.Data))
 	case Consume:
 		b = wire.Bool(wire.Int(wire.Uint(wire.Uint(b, c.Consumer), c.N), c.Priority), c.Exclusive)
-	case Get:
+	case Get, Keep:
 		b = wire.Uint(b, c.Consumer)
 	case Settle:
 		b = wire.Bytes(append(b, byte(c.Outcome)), c.Data)
@@ -375,7 +377,7 @@ func (c *Command) Read(r *wire.Reader) {
 	case Consume:
 		c.Consumer, c.N = r.Uint(), min(r.Uint(), math.MaxInt32)
 		c.Priority, c.Exclusive = int32(r.Int()), r.Bool()
-	case Get:
+	case Get, Keep:
 		c.Consumer = r.Uint()
 	case Settle:
 		c.Outcome, c.Data = Outcome(r.Byte()), r.Bytes()
@@ -415,6 +417,7 @@ const (
 	Contested      // Inspect: another gateway has a firm claim, so ask again
 	Awaiting       // Seal: its only consumers are Awaited
 	Abandoned      // Publish, Forward: the queue is kept only for its dead letters
+	HandsOver      // Cancel: a successor waits for the consumer's messages, or for a Keep
 )
 
 // Result is the answer to a command. One without a Result went well.

@@ -221,9 +221,6 @@ func (q *Queue) finishEntry() {
 	if q.sealed || q.InGap() {
 		return
 	}
-	if q.handover.deadline() <= q.nowMillis {
-		q.handover = handover{}
-	}
 	q.dispatch()
 	q.passOn()
 	isDeserted := q.reviewDesertion(q.inUse())
@@ -424,7 +421,7 @@ const Never = math.MaxInt64
 // one, would make something expire.
 func (q *Queue) Deadline() int64 {
 	_, due := q.nextToExpire()
-	due = min(due, q.unusedDeadline(), q.handover.deadline())
+	due = min(due, q.unusedDeadline())
 	if q.settings.Order.Delays {
 		_, leaves := q.nextToLeave()
 		due = min(due, leaves)

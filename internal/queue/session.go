@@ -195,7 +195,13 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 		q.withhold(s, c)
 		return Result{Messages: s.lastDelivery}
 	case Cancel, Release:
-		q.cancel(s, c)
+		if q.cancel(s, c); q.handover.awaits(s, c.Consumer) {
+			return Result{Code: HandsOver}
+		}
+	case Keep:
+		if q.handover.awaits(s, c.Consumer) {
+			q.handover = handover{}
+		}
 	case Purge:
 		return Result{Messages: uint64(q.purge())}
 	case Inspect:
@@ -346,6 +352,9 @@ func (q *Queue) evict(s *Session) {
 	}
 	for d := range s.Deliveries(0) {
 		q.revoke(s, d, Return)
+	}
+	if q.handover.gateway == s.Gateway {
+		q.handover = handover{}
 	}
 	s.held, s.TimedOut, s.FencedThrough = ledger{}, nil, s.lastDelivery
 	q.touch(s)

@@ -48,8 +48,9 @@ type Channel struct {
 	// While the channel is deleting a queue, cancelled collects the tags of the consumers that have ended.
 	deleting  bool
 	cancelled []string
-	stopGet   func() // gives up the basic.get that waits for its queue, if any
-	prefetch  int    // for each consumer that starts from now on
+	cancels   *cancelRun // nil unless it has had a basic.cancel since its last basic.consume
+	stopGet   func()     // gives up the basic.get that waits for its queue, if any
+	prefetch  int        // for each consumer that starts from now on
 	limiter   limiter
 	ledger    ledger
 	lastQueue string

@@ -8,6 +8,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
@@ -100,6 +101,7 @@ func (ch *Channel) addConsumer(con *consumer) {
 		ch.byTag = make(map[string]*consumer)
 	}
 	ch.consumers, ch.byTag[con.tag] = append(ch.consumers, con), con
+	ch.cancels = nil
 }
 
 func (ch *Channel) removeConsumer(con *consumer) {
@@ -109,6 +111,22 @@ func (ch *Channel) removeConsumer(con *consumer) {
 		delete(ch.byTag, con.tag)
 		ch.unstand(consumerBytes)
 	}
+}
+
+// A cancelRun is a channel's cancels with no consume between them. Some clients begin a close with one,
+// and go on only when all have been answered.
+type cancelRun struct {
+	loop       loop.Loop
+	underWay   bool
+	answeredAt time.Duration
+}
+
+// last implements session.LastCancel.
+func (r *cancelRun) last() time.Duration {
+	if r.underWay {
+		return r.loop.Now()
+	}
+	return r.answeredAt
 }
 
 // Cancel is basic.cancel. What the consumer has been sent can still be settled.
@@ -123,10 +141,18 @@ func (ch *Channel) Cancel(consumerTag string, done func(*amqp.Error)) {
 			return
 		}
 		ch.removeConsumer(con)
+		if ch.cancels == nil {
+			ch.cancels = &cancelRun{loop: ch.b.loop}
+		}
+		run := ch.cancels
+		run.underWay = true
 		// Deliveries stop at once, so a queue without a majority need not hold the channel.
-		answer := ch.b.withinCloseWait(func() { done(nil) })
+		answer := ch.b.withinCloseWait(func() {
+			run.underWay, run.answeredAt = false, ch.b.loop.Now()
+			done(nil)
+		})
 		asked := ch.b.loop.Now()
-		con.session.Cancel(func() { ch.b.awaitAutoDelete(con.queue, asked, answer) })
+		con.session.CancelAmong(run.last, func() { ch.b.awaitAutoDelete(con.queue, asked, answer) })
 	})
 }
 

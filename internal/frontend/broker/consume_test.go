@@ -253,3 +253,48 @@ func TestAnAckThatIsNeverCommittedTimesOut(t *testing.T) {
 	r.world.RunFor(2 * time.Second)
 	wantRefusal(t, a.failed, "406 timed out")
 }
+
+// The client cancels each of its consumers, and closes once all the cancels have been answered.
+func TestASingleActiveConsumersSuccessorWaitsForACloseThatAFaultHoldsUp(t *testing.T) {
+	for name, fault := range map[string]func(*rig){
+		"its node is deaf": func(r *rig) {
+			end := r.world.Now() + 1500*time.Millisecond
+			r.net.Lose = func(_, to string) bool { return to == "b" && r.world.Now() < end }
+		},
+		"another queue is stalled": func(r *rig) { r.groups[r.record("other").Group].stalled = true },
+	} {
+		r := newRig(t)
+		active, next := r.connect(1), r.connect(0)
+		active.durable("other", nil)
+		active.fill("q", amqp.Table{"x-single-active-consumer": true}, "1", "2", "3")
+		active.qos(2, false)
+		active.ok(active.consume(Consume{Queue: "q", Tag: "q"}))
+		active.ok(active.consume(Consume{Queue: "other", Tag: "other"}))
+		next.ok(next.consume(Consume{Queue: "q"}))
+		r.settle()
+		fault(r)
+		for _, tag := range []string{"q", "other"} {
+			active.do(func(done func(*amqp.Error)) { active.Cancel(tag, done) })
+		}
+		r.world.RunFor(400 * time.Millisecond)
+		active.Close(nil)
+		r.settle()
+		wantStrings(t, name, bodies(next.deliveries), "1*", "2*", "3")
+	}
+}
+
+func TestLaterConsumersThatComeAndGoDoNotKeepASuccessorWaiting(t *testing.T) {
+	r := newRig(t)
+	active, next := r.connect(1), r.connect(0)
+	active.durable("other", nil)
+	active.fill("q", amqp.Table{"x-single-active-consumer": true}, "1", "2")
+	active.qos(1, false)
+	active.ok(active.consume(Consume{Queue: "q", Tag: "t"}))
+	next.ok(next.consume(Consume{Queue: "q"}))
+	for range 10 {
+		active.do(func(done func(*amqp.Error)) { active.Cancel("t", done) })
+		active.ok(active.consume(Consume{Queue: "other", Tag: "t"}))
+		r.world.RunFor(100 * time.Millisecond)
+	}
+	wantStrings(t, "deliveries", bodies(next.deliveries), "2")
+}

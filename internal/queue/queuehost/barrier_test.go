@@ -269,3 +269,25 @@ func TestAGiveBackLeavesOutCommandsThatHaveApplied(t *testing.T) {
 	w.RunFor(time.Second)
 	want(t, []any{c, w.stats().Unacked}, "[[0 1] 2]")
 }
+
+func TestAHandoverOutlastsAFaultOfTheCancelledConsumersGateway(t *testing.T) {
+	for name, fault := range map[string]func(*world, *consumer){
+		"it dies": func(w *world, _ *consumer) { w.nodes[3].kill() },
+		"it stands still, with the close unread": func(w *world, old *consumer) {
+			w.nodes[3].loop.Pause()
+			w.RunFor(2 * time.Second)
+			w.nodes[3].loop.Resume()
+			w.RunFor(100 * ms)
+			old.Release(queue.Requeue)
+		},
+	} {
+		w, old := holding(t, queue.Settings{SingleActiveConsumer: true})
+		next := w.nodes[4].consume(session.ConsumeOptions{}, true)
+		w.RunFor(20 * ms)
+		old.Cancel(nil)
+		w.RunFor(20 * ms)
+		fault(w, old)
+		w.RunFor(10 * time.Second)
+		want(t, []any{name, next}, "["+name+" [0* 1* 2]]")
+	}
+}

@@ -219,7 +219,10 @@ func (s *session) submitSettlements() {
 // Cancel stops deliveries at once. Those already made can still be settled.
 // done, which may be nil, runs once the queue has applied it, or has failed to
 // answer.
-func (c *Consumer) Cancel(done func()) {
+func (c *Consumer) Cancel(done func()) { c.CancelAmong(nil, done) }
+
+// CancelAmong is Cancel for a client that may be cancelling others too, as the first step of a close.
+func (c *Consumer) CancelAmong(others LastCancel, done func()) {
 	s := c.session
 	if !c.stop() || s.closed {
 		if done != nil {
@@ -228,8 +231,13 @@ func (c *Consumer) Cancel(done func()) {
 		return
 	}
 	p := pending{Command: queue.Command{Verb: queue.Cancel, Consumer: c.id, N: s.seen}, lasting: true}
-	if done != nil {
-		p.done = func(queue.Result, error) { done() }
+	p.done = func(r queue.Result, err error) {
+		if c.got == nil && (r.Code == queue.HandsOver || err == ErrUnavailable) {
+			c.awaitClose(others, closeGrace)
+		}
+		if done != nil {
+			done()
+		}
 	}
 	s.submit(p)
 }

@@ -176,6 +176,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [rollback-after-fence](bug-rollback-after-fence.md) | After a fence and a rollback, a channel held one message under two tags |
 | [start-waits-for-each-bad-file](bug-start-waits-for-each-bad-file.md) | A start waited 30 s for each log file with bad sectors, one after another |
 | [stop-leaves-temporary-queues](bug-stop-leaves-temporary-queues.md) | An orderly stop left its temporary queues bound, so the publishers of other nodes stalled and were nacked |
+| [unseen-message-charged](bug-unseen-message-charged.md) | A message that no client had been sent was charged an attempt, and dropped at its delivery limit |
+| [timeout-still-counts-outage](bug-timeout-still-counts-outage.md) | A consumer that had acked in time still timed out, behind publishes, in a commit, or after a pause and an election |
+| [handover-in-a-short-cut](bug-handover-in-a-short-cut.md) | A single active consumer's successor got later messages first, if a short fault fell between a cancel and a close |
 | [timeout-counts-outage](bug-timeout-counts-outage.md) | A consumer timeout counted an attempt, and could drop a message, when it was Drover that had been away |
 | [deaf-node-stalls-queues](bug-deaf-node-stalls-queues.md) | A node whose peer port was blocked stalled every queue that it had a consumer of |
 | [late-consume-takes-messages](bug-late-consume-takes-messages.md) | A consume that waited through a short cut or a pause took messages for a client that had left |

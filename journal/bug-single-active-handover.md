@@ -18,6 +18,7 @@ consumer and returns its messages in the same step.
 
 Some clients, such as pika, cancel before they close. So the successor of a cancelled consumer waits until that has settled or given back all that it holds, for up to 500 ms.
 A longer wait would stop applications that cancel and keep their messages, which RabbitMQ serves at once. Such a consumer then competes with its successor, as it does there.
+The consumer's node [now counts those 500 ms](bug-handover-in-a-short-cut.md), and not the queue.
 
 ## Test
 

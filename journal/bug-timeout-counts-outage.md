@@ -18,7 +18,7 @@ A gateway that does not answer is fenced. For a delivery that reaches its gatewa
 
 To start all timeouts again after an outage would not have covered a gateway that dies just before a deadline, nor an ack that waits for company.
 
-A delay of under 2 s still counts towards the timeout. So does the time for which an ack waits behind publishes that its overloaded node cannot yet send.
+A delay of under 2 s still counts towards the timeout. An independent tester found [three ways round this fix](bug-timeout-still-counts-outage.md).
 
 ## Test
 

@@ -14,8 +14,8 @@ import (
 
 const (
 	magic = "DROVRWAL"
-	// formatVersion is that of the files, and of what callers store in them. Versions below 7 were never published.
-	formatVersion = 7
+	// formatVersion is that of the files, and of what callers store in them. Versions below 8 were never published.
+	formatVersion = 8
 
 	segmentHeaderBytes = 28
 	batchHeaderBytes   = 32

@@ -1,0 +1,33 @@
+# A consumer that had acked in time still timed out, behind publishes, in a commit, or after a pause and an election.
+
+Status: fixed
+
+## How it showed
+
+Found by an independent tester of [the first fix](bug-timeout-counts-outage.md). A queue had a consumer timeout of 3 s and a delivery limit of 0, and its consumer acked within a second. In each of these
+scenes its channel was closed with 406 and the message was dead-lettered, in 3 runs of 3:
+
+1. The queue had no majority for 6 s, while other connections of the consumer's node published to it.
+2. The ack was in a transaction, whose publish went to a queue that had no majority for 6 s.
+3. The consumer's node was paused for 4 s. Meanwhile the message was delivered, and the queue's leader was killed.
+
+## Cause
+
+1. The leader waited only for the commands that had been sent before the answer to its probe. The ack was behind a full window.
+2. A commit keeps its acks until its publishes are saved, and the leader knew nothing of them.
+3. A new leader could not tell when a delivery had arrived, and so never postponed its timeout.
+
+## Fix
+
+The gateway knows all three, and now says them (`session/alibi.go`). Its answer names its last `Settle`, sent or not, and the `TimeOut` waits behind that. Later acks do not put it off.
+The answer also names the first delivery whose commit has been asked for, and the `TimeOut` stops short of that. Each request says when deliveries last began to arrive after a lull,
+and a new leader postpones those if that was 2 s late or more.
+
+## Test
+
+`queuehost`: `TestAnAckBehindPublishesThatAnOutageHeldUpIsNotTimedOut`, `TestADeliveryThatLayUnreadThroughAnElectionGetsItsWholeTimeout`. `broker`: `TestADeliveryDoesNotTimeOutWhileItsCommitWaitsForAnotherQueue`.
+`TestAcksThatAlwaysWaitDoNotPutOffATimeout` and `TestAnAckThatIsNeverCommittedTimesOut` show that timeouts still come.
+
+## Cost
+
+A request has four more fields, about 9 bytes, so the peers' handshake has a new format number. While a commit waits, the queue's later deliveries to that node do not time out either.

@@ -1,0 +1,24 @@
+# A message that no client had been sent was charged an attempt, and dropped at its delivery limit.
+
+Status: fixed
+
+## How it showed
+
+Found by an independent tester of this round's fixes. A channel with a global prefetch was full, so its node held a message back. The channel closed while new consumers of two nodes
+waited at the barrier for a paused node. With a delivery limit of 0 the message was lost, in 5 runs of 5.
+
+## Cause
+
+A closing channel sends a `Withhold` for what it held back, and then a `Release`. The leader let only the `Release` pass the barrier early, and that counted the withheld deliveries as seen.
+
+## Fix
+
+The `Withhold` passes too. Unlike the others, it would do harm if it were repeated after its consumer had resumed. So a `GiveBack` now has its commands' numbers, and leaves out those that have applied.
+
+## Test
+
+`queuehost`: `TestAWithheldMessageIsNotChargedByAReleaseBehindTheBarrier`, and `TestAGiveBackLeavesOutCommandsThatHaveApplied` for the numbers.
+
+## Cost
+
+The format of a `GiveBack` has changed, and with it that of the shared log.

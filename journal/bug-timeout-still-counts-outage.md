@@ -23,11 +23,15 @@ The gateway knows all three, and now says them (`session/alibi.go`). Its answer 
 The answer also names the first delivery whose commit has been asked for, and the `TimeOut` stops short of that. Each request says when deliveries last began to arrive after a lull,
 and a new leader postpones those if that was 2 s late or more.
 
+An ack can also wait in its own connection: behind a method that an outage holds up, or unread behind publishes. The answer spares such a channel's deliveries in the same way, from when the wait
+has lasted 250 ms. A reader that was stopped then gets 2 s to catch up.
+
 ## Test
 
+`broker`: `TestADeliveryDoesNotTimeOutWhileItsNodeIsBehindWithItsClient`. `gateway`: `TestAChannelLagsWhileAnAckWaitsForTheBroker`.
 `queuehost`: `TestAnAckBehindPublishesThatAnOutageHeldUpIsNotTimedOut`, `TestADeliveryThatLayUnreadThroughAnElectionGetsItsWholeTimeout`. `broker`: `TestADeliveryDoesNotTimeOutWhileItsCommitWaitsForAnotherQueue`.
 `TestAcksThatAlwaysWaitDoNotPutOffATimeout` and `TestAnAckThatIsNeverCommittedTimesOut` show that timeouts still come.
 
 ## Cost
 
-A request has four more fields, about 9 bytes, so the peers' handshake has a new format number. While a commit waits, the queue's later deliveries to that node do not time out either.
+A request has four more fields, about 9 bytes, so the peers' handshake has a new format number. While a commit waits, or a connection is not being read, the queue's later deliveries to that node do not time out either.

@@ -29,6 +29,12 @@ type Sink interface {
 	Failed(err *amqp.Error)
 }
 
+// A Lagger is a Sink that can fall behind with what its client sends.
+type Lagger interface {
+	// Lags reports whether an acknowledgement may have been waiting for a while, through no fault of the client's.
+	Lags() bool
+}
+
 // Delivery is a message on its way to a client.
 type Delivery struct {
 	Tag         uint64 // the channel's delivery tag: 1, 2, 3...

@@ -91,7 +91,11 @@ func (ch *Channel) subscription(c Consume, done answer[string]) attempt {
 
 // taking returns a handle for the operation that is running, through which it takes messages.
 func (ch *Channel) taking(q *meta.Queue) *session.Queue {
-	return ch.b.handle(q).Pinging(ch.ping).Late(ch.b.loop.Now() - ch.askedAt)
+	handle := ch.b.handle(q).Pinging(ch.ping).Late(ch.b.loop.Now() - ch.askedAt)
+	if sink, canLag := ch.sink.(Lagger); canLag {
+		handle.Lagging(sink.Lags)
+	}
+	return handle
 }
 
 func (ch *Channel) ping(answered func()) { ch.sink.Ping(answered) }

@@ -298,3 +298,34 @@ func TestLaterConsumersThatComeAndGoDoNotKeepASuccessorWaiting(t *testing.T) {
 	}
 	wantStrings(t, "deliveries", bodies(next.deliveries), "2")
 }
+
+type laggingApp struct {
+	*app
+	lags bool
+}
+
+func (a *laggingApp) Lags() bool { return a.lags }
+
+func TestADeliveryDoesNotTimeOutWhileItsNodeIsBehindWithItsClient(t *testing.T) {
+	for name, take := range map[string]func(*app){
+		"consume": func(a *app) { a.ok(a.consume(Consume{Queue: "q"})) },
+		"get":     func(a *app) { a.mustGet("q", false) },
+	} {
+		r := newRig(t)
+		a := &laggingApp{r.connect(1), true}
+		a.sink = a
+		a.fill("q", amqp.Table{"x-consumer-timeout": 1000}, "m")
+		take(a.app)
+		unacked := func() int {
+			stats, _ := r.host.Stats(r.record("q").Group)
+			return stats.Unacked
+		}
+		if r.world.RunFor(5 * time.Second); unacked() != 1 {
+			t.Errorf("%s: it timed out", name)
+		}
+		a.lags = false
+		if r.world.RunFor(time.Second); unacked() != 0 {
+			t.Errorf("%s: it never timed out", name)
+		}
+	}
+}

@@ -25,6 +25,8 @@ const (
 	turnBytesMax = 4 << 20
 	// pollPeriod is how often a waiting reader looks at what does not wake it.
 	pollPeriod = 250 * time.Millisecond
+	// catchUpTime is what a reader that has had a long wait gets for the input that has piled up.
+	catchUpTime = 2 * time.Second
 )
 
 // accounts are what all connections share. A tenant is a user in a vhost.
@@ -45,6 +47,8 @@ type budget struct {
 	memory, turn fair.Holder
 	granted      bool
 	waiting      bool // the reader wants to hear of refunds
+	// stalledAt is when the reader was last found to have waited for pollPeriod or more.
+	stalledAt time.Time
 
 	// pinnedBytes is the part of memory that only more input can free: unfinished
 	// messages and transactions. It has been above zero since pinnedAt, in Unix nanoseconds.
@@ -167,6 +171,9 @@ func (b *budget) await(h *fair.Holder, try func() bool) bool {
 		}
 		open := b.sleep(poll.C)
 		mu.Lock()
+		if time.Since(began) >= pollPeriod {
+			b.stalledAt = time.Now()
+		}
 		if try() {
 			return true
 		}
@@ -175,6 +182,14 @@ func (b *budget) await(h *fair.Holder, try func() bool) bool {
 			return false
 		}
 	}
+}
+
+// stalledLately reports whether the reader is in a long wait, or may still be catching up after one.
+func (b *budget) stalledLately() bool {
+	a := &b.server.accounts
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return time.Since(b.stalledAt) < catchUpTime
 }
 
 // sleep reports whether the connection is still open.

@@ -282,6 +282,13 @@ func (ch *channel) Cancelled(consumerTag string) {
 // Ping implements broker.Sink.
 func (ch *channel) Ping(answered func()) { ch.conn.pinger.ping(answered) }
 
+// Lags implements broker.Lagger. A backlog that waits only for the client to read does not count.
+func (ch *channel) Lags() bool {
+	c := ch.conn
+	heldUp := ch.backlogMethods > 0 && (ch.busy || c.blocked()) && c.loop.Now()-ch.backlog[0].readAt >= pollPeriod
+	return heldUp || c.budget.stalledLately() && (c.unanswered > 0 || !c.backedUp())
+}
+
 // Failed implements broker.Sink.
 func (ch *channel) Failed(err *amqp.Error) { ch.fail(err, ch.lastID) }
 

@@ -355,3 +355,23 @@ func TestOutputIsChargedBeforeItIsWritten(t *testing.T) {
 		t.Error("output was written before it was charged")
 	}
 }
+
+func TestAChannelLagsWhileAnAckWaitsForTheBroker(t *testing.T) {
+	for name, ahead := range map[string][]byte{
+		"in the backlog": methods(1, &amqp.QueueDeclare{Queue: "slow", NoWait: true}),
+		"in the socket":  publish(1, "slow", 256<<10),
+	} {
+		r := newRig(t, Options{ConnectionBytesMax: 128 << 10})
+		c := r.open()
+		lags := func() (is bool) {
+			r.onLoop(func() { is = r.broker.sinks[0].(broker.Lagger).Lags() })
+			return is
+		}
+		c.write(ahead)
+		eventually(t, "the stall", func() bool { return r.stalled() == 1 })
+		c.send(1, &amqp.BasicAck{DeliveryTag: 9})
+		eventually(t, "the lag of an ack "+name, lags)
+		r.onLoop(r.broker.resume)
+		eventually(t, "the end of the lag", func() bool { return !lags() })
+	}
+}

@@ -294,7 +294,7 @@ func (l *leader) sendUpdate(k *link, s *queue.Session) (more bool) {
 	}
 	now := news{s.Applied, s.Fences, len(s.TimedOut), u.NoRoom != ""}
 	if k.probed > k.answered {
-		u.Probe = k.probed
+		u.Probe, u.Overdue = k.probed, k.overdue.probe != 0
 	}
 	version := l.group.Config().Version
 	if version != k.toldVersion {

@@ -9,7 +9,7 @@ import (
 
 // A consumer timeout counts a delivery attempt, so it must be the application's doing. When one is due, the leader
 // probes the gateway, whose answer names its last ack. Only behind that does the leader propose a TimeOut, and only for
-// deliveries that the gateway has seen and is not committing. A gateway that never answers is fenced, which counts nothing.
+// deliveries that the gateway has seen and does not spare. A gateway that never answers is fenced, which counts nothing.
 
 // overdue is the part of a link that waits for that answer.
 type overdue struct {
@@ -30,8 +30,8 @@ func (o *overdue) noteAnswer(req *protocol.Request, previous uint64) {
 	if previous < o.probe || req.Settled < o.ahead {
 		o.ahead = req.Settled
 	}
-	if req.Committing != 0 {
-		o.through = min(o.through, req.Committing-1)
+	if req.Spared != 0 {
+		o.through = min(o.through, req.Spared-1)
 	}
 }
 

@@ -8,8 +8,11 @@ type alibi struct {
 	lastSettle uint64
 	// committing has the deliveries that their clients have settled, in transactions whose commits are under way.
 	committing map[uint64]*Consumer
-	// settled and firstCommitting go with the answer that is owed.
-	settled, firstCommitting uint64
+	// stopped has the Gets and cancelled consumers that hold deliveries.
+	stopped map[*Consumer]bool
+	// asked is the Overdue of the last probe. settled and spared go with the answer that is owed.
+	asked           bool
+	settled, spared uint64
 
 	// The deliveries after freshAfter began to arrive at freshAt, after a lull, which may have been an outage.
 	freshAfter         uint64
@@ -37,19 +40,56 @@ func (a *alibi) noteArrival(after uint64, now time.Duration) {
 	a.arrivedAt = now
 }
 
-// prepareAlibi takes both facts at one moment, so that an ack which passes from a commit to a Settle is in one of them.
+// Lagging gives the handle a way to ask whether this node is behind with what its client has sent. An ack may be among
+// that, so the client's deliveries do not time out meanwhile. It may be nil.
+func (q *Queue) Lagging(lags func() bool) *Queue {
+	q.lags = lags
+	return q
+}
+
+// noteHoldings keeps track of a consumer that has stopped, for as long as it holds deliveries.
+func (c *Consumer) noteHoldings() {
+	switch a := &c.session.alibi; {
+	case !c.stopped || c.lags == nil:
+	case len(c.unsettled) == 0:
+		delete(a.stopped, c)
+	case a.stopped == nil:
+		a.stopped = map[*Consumer]bool{c: true}
+	default:
+		a.stopped[c] = true
+	}
+}
+
+// prepareAlibi takes both facts at one moment, so that an ack on its way to becoming a Settle is in one of them.
 func (s *session) prepareAlibi() {
 	a := &s.alibi
 	a.settled = min(a.lastSettle, s.applied+uint64(s.pending.len)) // Commands ahead of it may have been given up.
-	a.firstCommitting = 0
+	if a.spared = 0; !a.asked {
+		return
+	}
 	for number, c := range a.committing {
-		if _, holds := c.unsettled[number]; !holds || number <= s.voidThrough {
-			delete(a.committing, number)
-		} else if n := number - s.voided; a.firstCommitting == 0 || n < a.firstCommitting {
-			a.firstCommitting = n
+		if _, holds := c.unsettled[number]; holds {
+			s.spare(number)
 		}
 	}
-	if len(a.committing) == 0 {
-		a.committing = nil
+	for _, c := range s.consumers {
+		c.spareIfLagging()
+	}
+	for c := range a.stopped {
+		c.spareIfLagging()
+	}
+}
+
+func (c *Consumer) spareIfLagging() {
+	if c.lags != nil && c.lags() {
+		for number := range c.unsettled {
+			c.session.spare(number)
+		}
+	}
+}
+
+func (s *session) spare(number uint64) {
+	if a := &s.alibi; number > s.voidThrough && (a.spared == 0 || number-s.voided < a.spared) {
+		a.spared = number - s.voided
 	}
 }

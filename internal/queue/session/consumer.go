@@ -78,6 +78,7 @@ type Consumer struct {
 	options ConsumeOptions
 	to      Receiver
 	ping    Ping
+	lags    func() bool // see Queue.Lagging
 	// started says that the queue has applied its Consume or Get.
 	started, stopped bool
 	// suspended says that it gets nothing, because its client has not been heard since a late start, or the last of its restarts.
@@ -153,6 +154,7 @@ func (d Delivery) Settle(o queue.Outcome) {
 	if len(c.unsettled) == before {
 		return
 	}
+	c.noteHoldings()
 	if o != queue.Ack {
 		c.noteReturned(d.number)
 	}
@@ -254,6 +256,7 @@ func (c *Consumer) Release(o queue.Outcome) {
 	c.noteReturned(math.MaxUint64)
 	s.unsettled -= len(c.unsettled)
 	c.unsettled, c.void = nil, 0
+	c.noteHoldings()
 	s.submit(pending{Command: queue.Command{Verb: queue.Release, Consumer: c.id, N: s.seen, Outcome: o}, lasting: true})
 }
 
@@ -266,6 +269,7 @@ func (c *Consumer) stop() bool {
 	i, _ := s.findConsumer(c.id)
 	s.consumers = slices.Delete(s.consumers, i, i+1)
 	c.stopped = true
+	c.noteHoldings()
 	return true
 }
 

@@ -16,6 +16,7 @@ type Queue struct {
 	hint   []ident.Node
 	tenant string
 	ping   Ping
+	lags   func() bool
 	lateBy time.Duration
 	last   *session
 }
@@ -83,7 +84,7 @@ func (q *Queue) Stalled() bool {
 func (q *Queue) Consume(o ConsumeOptions, to Receiver, done func(error)) *Consumer {
 	s := q.session()
 	c := s.newConsumer(o, q.ping)
-	c.to, c.suspended, c.askedAt = to, q.isLate(), q.client.loop.Now()
+	c.to, c.lags, c.suspended, c.askedAt = to, q.lags, q.isLate(), q.client.loop.Now()
 	s.ask(c.subscription(), func(_ queue.Result, err error) {
 		// A late answer can come before the timer that would have noticed the wait.
 		if err == nil && !c.suspended && !c.stopped && q.client.loop.Now()-c.askedAt >= retryAfter {
@@ -133,7 +134,7 @@ func (q *Queue) Get(autoAck bool, done func(d *Delivery, ready int, err error)) 
 
 func (q *Queue) take(autoAck bool, done func(*Delivery, int, error)) *Consumer {
 	c := q.session().newGet(ConsumeOptions{AutoAck: autoAck}, q.ping, q.client.loop.Now(), done)
-	if q.isLate() {
+	if c.lags = q.lags; q.isLate() {
 		c.giveUpIfUnheard()
 		c.askWhenHeard()
 	} else {

@@ -212,7 +212,7 @@ func (s *session) sendRequest() {
 		req.Answer, req.Hello, req.Rewind = owed.Answer, owed.Hello, owed.Rewind
 		if req.Answer != 0 {
 			req.Vouched = min(s.vouchedThrough, s.nextNumber()-1)
-			req.Settled, req.Committing = s.alibi.settled, s.alibi.firstCommitting
+			req.Settled, req.Spared = s.alibi.settled, s.alibi.spared
 		}
 		s.owed = protocol.Request{Answer: s.owed.Answer - owed.Answer}
 	}
@@ -275,6 +275,7 @@ func (s *session) update(from ident.Node, u *protocol.Update, deliveries *wire.R
 		s.resend()
 	}
 	if current && u.Probe != 0 {
+		s.alibi.asked = u.Overdue
 		s.answerProbe(u.Probe)
 	}
 }

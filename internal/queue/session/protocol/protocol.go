@@ -71,9 +71,9 @@ type Request struct {
 	// Answer repeats an Update.Probe. It counts once the leader has the commands through Vouched,
 	// which include all that the gateway's clients had given back when the probe came.
 	Answer, Vouched uint64
-	// Settled and Committing go with an Answer, and are as of when the probe came. Settled is at least the number of the
-	// last Settle, which may be unsent. Committing, if not zero, is the first delivery whose settlement waits for a commit.
-	Settled, Committing uint64
+	// Settled and Spared go with an Answer, and are as of when the probe came. Settled is at least the number of the last Settle,
+	// which may be unsent. Spared, if not zero, is the first delivery whose client may have settled it, and be waiting for the gateway.
+	Settled, Spared uint64
 	// The deliveries after FreshAfter reached the gateway no earlier than FreshAt, by its clock. Zero says nothing.
 	FreshAfter uint64
 	FreshAt    time.Duration
@@ -94,7 +94,7 @@ type Request struct {
 
 // Append encodes q.
 func (q *Request) Append(b []byte) []byte {
-	for _, v := range [...]uint64{q.First, q.Count, q.Round, q.Heard, q.Seen, q.Answer, q.Vouched, q.Settled, q.Committing, q.FreshAfter, uint64(q.FreshAt), q.Term, uint64(q.SentAt)} {
+	for _, v := range [...]uint64{q.First, q.Count, q.Round, q.Heard, q.Seen, q.Answer, q.Vouched, q.Settled, q.Spared, q.FreshAfter, uint64(q.FreshAt), q.Term, uint64(q.SentAt)} {
 		b = wire.Uint(b, v)
 	}
 	return wire.Bool(wire.Bool(wire.Bool(wire.Bool(b, q.Hello), q.Doubt), q.Rewind), q.Paused)
@@ -125,6 +125,8 @@ type Update struct {
 	Resend uint64
 	// Probe, if not zero, asks for a Request with this Answer.
 	Probe uint64
+	// Overdue says that a consumer timeout waits for that answer, which must then have Request.Spared.
+	Overdue bool
 	// Members are the queue's voters, if the gateway may not know them.
 	Members []ident.Node
 	// Previous is the number of the last delivery sent before. Numbers alone
@@ -145,7 +147,7 @@ func (u *Update) Append(b []byte) []byte {
 	for _, v := range [...]uint64{u.Term, u.Applied, u.Fences, u.Resend, u.Probe, u.Previous, u.RewoundTerm, uint64(u.LeaseEnd), u.RevokedThrough, u.FencedThrough} {
 		b = wire.Uint(b, v)
 	}
-	b = queue.AppendResults(wire.Bytes(wire.Bool(b, u.Sealed), u.NoRoom), u.Results)
+	b = queue.AppendResults(wire.Bytes(wire.Bool(wire.Bool(b, u.Overdue), u.Sealed), u.NoRoom), u.Results)
 	return appendList(appendList(b, u.TimedOut), u.Members)
 }
 
@@ -154,7 +156,7 @@ func ReadUpdate(r *wire.Reader) Update {
 	return Update{
 		Term: r.Uint(), Applied: r.Uint(), Fences: r.Uint(), Resend: r.Uint(), Probe: r.Uint(), Previous: r.Uint(),
 		RewoundTerm: r.Uint(), LeaseEnd: time.Duration(r.Uint()), RevokedThrough: r.Uint(), FencedThrough: r.Uint(),
-		Sealed: r.Bool(), NoRoom: string(r.Bytes()), Results: queue.ReadResults(r), TimedOut: readList[uint64](r), Members: readList[ident.Node](r),
+		Overdue: r.Bool(), Sealed: r.Bool(), NoRoom: string(r.Bytes()), Results: queue.ReadResults(r), TimedOut: readList[uint64](r), Members: readList[ident.Node](r),
 	}
 }
 

@@ -19,9 +19,11 @@ type overdue struct {
 	nextAt time.Duration
 	// ahead is the last command that must come before the TimeOut.
 	ahead uint64
-	// The gateway's first request said that the deliveries after freshAfter reached it no earlier than freshAt. Zero says nothing.
+	// The gateway has said that the deliveries after freshAfter reached it no earlier than freshAt. Zero says nothing.
 	freshAfter uint64
 	freshAt    time.Duration
+	// lastFreshAt is the latest such time by the gateway's own clock, so that each is looked at once.
+	lastFreshAt time.Duration
 }
 
 // noteAnswer takes an answer, given the one before. Later acks do not put the TimeOut off. But a
@@ -108,8 +110,8 @@ func (l *leader) askAgain(k *link) {
 
 // postponeIfLate starts the timeouts again of deliveries that an outage has kept from their gateway until now.
 func (l *leader) postponeIfLate(k *link, req *protocol.Request) {
-	if !k.synced && req.FreshAt != 0 {
-		k.overdue.freshAfter, k.overdue.freshAt = req.FreshAfter, l.now()-(req.SentAt-req.FreshAt)
+	if o := &k.overdue; req.FreshAt > o.lastFreshAt {
+		o.lastFreshAt, o.freshAfter, o.freshAt = req.FreshAt, req.FreshAfter, l.now()-(req.SentAt-req.FreshAt)
 	}
 	if !k.synced || req.Seen <= k.seen || l.consumerTimeout() <= 0 {
 		return
@@ -123,7 +125,7 @@ func (l *leader) postponeIfLate(k *link, req *protocol.Request) {
 	}
 }
 
-// postponeIfFresh does the same for deliveries that arrived before this leader first heard from their gateway.
+// postponeIfFresh does the same for deliveries that arrived before this leader first heard from their gateway, or before that stood still.
 func (l *leader) postponeIfFresh(k *link, s *queue.Session) {
 	o := &k.overdue
 	if o.freshAt == 0 {

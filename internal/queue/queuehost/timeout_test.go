@@ -163,3 +163,16 @@ func TestADeliveryThatLayUnreadThroughAnElectionGetsItsWholeTimeout(t *testing.T
 		w.await("the timeout", 1500*ms, func() bool { return c.ended == session.ErrTimedOut })
 	}
 }
+
+// The gateway has taken the delivery, and may not have written it.
+func TestADeliveryGetsItsWholeTimeoutAfterItsGatewayHasStoodStill(t *testing.T) {
+	w, c := impatient(t)
+	new(publisher).send(w.nodes[5], 1, 0)
+	w.await("the delivery", time.Second, c.has(1))
+	w.nodes[3].loop.Pause()
+	w.RunFor(4 * time.Second)
+	w.nodes[3].loop.Resume()
+	w.RunFor(2900 * ms)
+	want(t, c.ended, "<nil>")
+	w.await("the timeout", 1500*ms, func() bool { return c.ended == session.ErrTimedOut })
+}

@@ -33,11 +33,20 @@ func (d Delivery) Committing(is bool) {
 	a.committing[d.number] = d.consumer
 }
 
-func (a *alibi) noteArrival(after uint64, now time.Duration) {
-	if a.freshAt == 0 || now-a.arrivedAt >= retryAfter {
-		a.freshAfter, a.freshAt = after, now
+// noteArrival precedes the acceptance of a delivery.
+func (s *session) noteArrival(now time.Duration) {
+	a := &s.alibi
+	if now-max(a.arrivedAt, a.freshAt) >= retryAfter {
+		a.freshAfter, a.freshAt = s.seen, now
 	}
 	a.arrivedAt = now
+}
+
+// noteStandstill makes all deliveries fresh once this node has stood still, since it may not have written them before.
+func (s *session) noteStandstill(now time.Duration) {
+	if a, thaw := &s.alibi, &s.client.thaw; thaw.wokeAfter(a.freshAt, now) {
+		a.freshAfter, a.freshAt = 0, thaw.wokeAt
+	}
 }
 
 // Lagging gives the handle a way to ask whether this node is behind with what its client has sent. An ack may be among

@@ -373,13 +373,14 @@ func (s *session) accept(previous uint64, deliveries *wire.Reader) bool {
 	}
 	defer s.receiving.refund(size)
 	now := s.client.loop.Now()
+	s.noteStandstill(now)
 	for deliveries.Len() > 0 {
 		d := protocol.ReadDelivery(deliveries)
 		if deliveries.Err() != nil || d.Number <= s.seen {
 			continue
 		}
 		to := s.recipient(d.Consumer)
-		s.alibi.noteArrival(s.seen, now)
+		s.noteArrival(now)
 		s.seen = d.Number
 		s.client.stats.Delivered++
 		if to != nil {

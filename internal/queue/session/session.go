@@ -228,6 +228,7 @@ func (s *session) send(to ident.Node, req protocol.Request, commands, body []byt
 	req.Round, req.Heard, req.Seen, req.Term = s.round, s.applied, s.seen, s.term
 	req.Paused, req.SentAt = s.receiving.Waiting(), s.client.loop.Now()
 	if s.unsettled > 0 {
+		s.noteStandstill(req.SentAt)
 		req.FreshAfter, req.FreshAt = s.alibi.freshAfter, s.alibi.freshAt
 	}
 	b := req.Append(protocol.Header{Kind: protocol.KindRequest, Group: s.group, Epoch: s.epoch}.Append(commands))

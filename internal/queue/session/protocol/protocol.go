@@ -74,7 +74,7 @@ type Request struct {
 	// Settled and Spared go with an Answer, and are as of when the probe came. Settled is at least the number of the last Settle,
 	// which may be unsent. Spared, if not zero, is the first delivery whose client may have settled it, and be waiting for the gateway.
 	Settled, Spared uint64
-	// The deliveries after FreshAfter reached the gateway no earlier than FreshAt, by its clock. Zero says nothing.
+	// The deliveries after FreshAfter count as having reached the gateway no earlier than FreshAt, by its clock. Zero says nothing.
 	FreshAfter uint64
 	FreshAt    time.Duration
 	// Term is the greatest in which the gateway has heard a leader, if any.

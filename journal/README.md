@@ -119,12 +119,13 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [one-limit-brings-back-the-others](bug-one-limit-brings-back-the-others.md) | After the metadata had lost a change of policy, a change of any other setting brought the old limit back, and messages were dropped |
 | [drain-runs-out-of-room](bug-drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
+| [first-deaths-take-all-the-room](bug-first-deaths-take-all-the-room.md) | In a vhost at its `max-stored-bytes`, letters that had to pass through retry queues to another queue stopped until the limit was raised |
 | [one-vhost-fills-the-disks](bug-one-vhost-fills-the-disks.md) | A vhost without `max-stored-bytes` can fill the disks, and so stop the publishers of every other vhost |
 | [readmitted-queue-said-to-be-empty](bug-readmitted-queue-said-to-be-empty.md) | A queue that the metadata had taken back was said to be empty while it had no leader |
 | [recover-says-empty](bug-recover-says-empty.md) | `drover recover` said that the best copy held 0 messages, when it held 100 |
 | [republish-stops-and-reorders](bug-republish-stops-and-reorders.md) | `drover republish` could not get past a delayed message, and put messages of priority 0 before those of 1 to 3 |
 | [reserves-room-ignored](bug-reserves-room-ignored.md) | In the middle of a move, a queue let messages in without regard to the disks of its reserves |
-| [retries-stall-a-full-vhost](bug-retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, letters that fan out to retry queues stop until the limit is raised |
+| [retries-stall-a-full-vhost](bug-retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
 | [silent-seed-lets-a-founder-grow](bug-silent-seed-lets-a-founder-grow.md) | A founder that named only itself grew its cluster while that name did not resolve, so that its replacement could found a second one |
 
 | fixed | |

@@ -15,10 +15,16 @@ A drain is checked against the sizes that the queues have when it is asked for. 
 
 ## Fix
 
-None yet. Consume the backlog, add a node, or `drover undrain`. The drain goes on by itself once there is room.
+Consume the backlog, add a node, or `drover undrain`. The drain goes on by itself once there is room.
 
-The publishers of a queue that has yet to move could be held once it would no longer fit. That was not tried: it would stop applications that have room, for the sake of a drain that can wait.
-Nothing can help if another program takes the room.
+**No fix is possible that lets the publishers go on.** Once more is confirmed than the remaining nodes can hold three times, the drain can end only by giving up a copy or a message.
+So the publishes would have to be held, although every copy has room for them, and although a consumer might have taken them a moment later. Even that cannot help if another program takes the room.
+
+Holding them was tried: a leader with a copy on a departing node let a message in only if the queue would still fit on some other node. That passes the test below, and was not kept:
+
+- It blocks an application for as long as a drain waits. `TestADrainThatDoesNotFitWaitsAndSaysSo`, which requires that publishes are confirmed meanwhile, failed in all three seeds.
+- With four queues that were to move to one node, each leader counted the same room. Most of their publishes were held, and the drain still did not end.
+  To prevent that, the metadata would have to share out each target's room among all leaders, and holding [needs no metadata](../docs/capacity.md#when-a-disk-fills) now.
 
 ## Test
 

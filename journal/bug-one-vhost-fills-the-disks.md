@@ -15,16 +15,23 @@ A disk's alarm holds the publishers of every queue that cannot leave that disk, 
 
 ## Fix
 
-None yet. Set `max-stored-bytes` on each vhost. Both of these were worked out on paper only:
+Set `max-stored-bytes` on each vhost.
 
-| option | what is unsolved |
+**Without a limit from the operator, no fix can be complete.** A vhost whose consumer is away must be able to fill most of the disks, and a hostile one sends exactly the same messages.
+Once they are confirmed they must be kept, and no other vhost can have that room. Only the operator knows which vhost is meant to be the large one.
+
+A little room might still be kept for vhosts that hold little. Two ways were built, and run on three simulated nodes with three seeds. Each passes the test below, and neither was kept:
+
+| attempt | what went wrong |
 |---|---|
-| A default limit, of most of the room that is left | Dead letters may take twice a vhost's limit, and must be able to, or they stop for good. So the default would have to be under half of the disks. |
-| Other vhosts may use a part of the room behind the alarm | A queue's leader must learn who has filled another node's disk. That room is small, and it is kept for the acks that end the alarm. |
+| A vhost that holds under a quarter of what another does, on the leader's node, may use the room behind the alarm | The hoarder lets its messages expire into a fanout. Letters for nearly empty queues [pass the alarm](../docs/capacity.md#when-a-disk-fills), as they must to reach their consumers, and they took that room too: none of the other vhost's 1,000 messages was confirmed. A vhost with a backlog of 2 MiB was not helped either. |
+| The vhost that holds the most on the leader's node is held some way before the alarm, and its letters a little later | It withstood that attack. But if the largest vhost is an ordinary one, a smaller hoarder takes the room that its letters need. None of them reached their queue, where 124 do now, so it could not be consumed. In one seed the hoarder stopped a third vhost all the same. |
+
+A default `max-stored-bytes` was not tried. Letters may take three times a vhost's limit, so it would have to be under a third of the disks.
 
 ## Test
 
-`sim`: `TestAVHostThatFillsTheDisksDoesNotStopAnother`, which is expected to fail. It passes if the first vhost is given a limit.
+`sim`: `TestAVHostThatFillsTheDisksDoesNotStopAnother`, which is expected to fail. It passes if the first vhost is given a limit. A fix must also withstand the scenes above.
 
 ## Cost
 

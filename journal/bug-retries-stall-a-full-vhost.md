@@ -1,29 +1,33 @@
-# In a vhost at its `max-stored-bytes`, letters that fan out to retry queues stop until the limit is raised
+# In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised
 
 Status: open
 
 ## How it showed
 
-Found by an independent tester of [an earlier fix](bug-small-letters-stall-a-vhost.md). A vhost was filled to its limit of 2 MiB, and a consumer rejected everything. The letters went by a fanout to four queues with a TTL, and from there to a consumer.
-On real nodes none of 8,192 arrived until the limit was raised. None was lost. One retry queue stalled too, if the dead-letter policies were set only after the backlog had been published.
+An independent tester found that retries could stall in a full vhost. Their scenes, in which the letters go on to another queue, are [fixed](bug-first-deaths-take-all-the-room.md). This is what was left, as a test written with that fix showed.
+
+A queue holds 20,000 small messages under a limit of 1 MiB. Only then does a policy give it a retry queue that leads back to it. Its consumer rejects each message twice, and the retries stop. None is lost, and `vhost_full` shows.
 
 ## Cause
 
 The room that a publish keeps for its deaths is for one copy, and is kept only if its queue has a dead-letter exchange by then. So first deaths can take the vhost to twice its limit.
-Every stored message is then a letter that needs more room.
+Later deaths have more room, but in a loop they wait in line behind the first ones.
+
+By reading, a chain can stall too: if one of its queues has first deaths ahead of later ones, or if the room of a later step is taken by letters that were not held.
+Those are letters that are mostly body, and those that other nodes sent in the last four seconds.
 
 ## Fix
 
-None yet. Raise the limit. Both of these were worked out on paper only:
+Raise the limit. More room for later deaths was tried, and ended only the stalls of chains.
 
-| option | why not yet |
-|---|---|
-| Stop letters for queues that dead-letter in turn at a lower mark | A retry loop has only such queues, so it would stall sooner than now. |
-| Let the last step pass twice the limit | It helps only where there are two steps. |
+No rule about when letters go can end this one. A queue's letters [leave in the order of their deaths](../docs/guarantees.md), so the last message must go round once before the first goes round twice.
+All 20,000 are then stored at once with their records, which is several times the limit, and longer names make it more. They must wait, or pass the limit many times over, or lose their order or their records.
+
+What is left is to count every message as 1 KiB when it is published, in case its queue should get a dead-letter exchange. A vhost that never has one would then hold a thirtieth as many small messages, so that was not done.
 
 ## Test
 
-`broker`: `TestRetriesThatFanOutGetThroughAVHostThatTheyFill`, which is expected to fail.
+`broker`: `TestABacklogGetsThroughARetryLoopThatWasSetUpAfterIt`, which is expected to fail.
 
 ## Cost
 

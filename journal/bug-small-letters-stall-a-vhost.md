@@ -37,4 +37,4 @@ A vhost with a limit and a dead-letter exchange holds about one small message fo
 
 ## Attack
 
-By an independent tester, at `8c08065`. One retry queue got through. A fanout to 2 to 8 retry queues, or a dead-letter policy that is set after the backlog, stalled until the limit was raised ([its entry](bug-retries-stall-a-full-vhost.md)).
+By an independent tester, at `8c08065`. One retry queue got through. A fanout to 2 to 8 retry queues, or a dead-letter policy that is set after the backlog, stalled until the limit was raised ([its entry](bug-first-deaths-take-all-the-room.md)).

@@ -622,6 +622,7 @@ Not yet checked.
 | `TestACopyThatKeepsAskingInMidStepLetsARecoveryThrough` needs its case in half of its seeds, and no longer in each | In about one seed of twenty the group leaves the step before its nodes die, and keeps a leader. Any change of the random numbers could move such a seed among the twelve. It passes 600 seeds, and without the fix all twelve fail. |
 
 ## An orderly stop and temporary queues
+## Retries in a full vhost
 
 Not yet checked.
 
@@ -643,3 +644,4 @@ Not yet checked.
 | `TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten` has a second case | The first has only gained a queue that keeps two IDs apart. |
 | `TestAnImportSetsThePoliciesOfExchangesFirstAndThoseOfOperatorsLast` is replaced by `TestAnImportSetsNoLimitUntilTheSafeguardsOfItsRouteAreInForce` | It fixed one order of names, which [was itself unsafe](bug-import-sets-limits-before-safeguards.md). The new test has both of its cases, across real batches, and asks that the safeguard come a whole batch before the limit. |
 | The proxy `leaderless`, in `interop`, can break its connection more than once | [A new test](bug-migrate-wears-out-a-message.md) needs that. The scenes that used it before are unchanged. |
+| `TestRetriesThatFanOutGetThroughAVHostThatTheyFill` is no longer expected to fail | Its case is [fixed](bug-first-deaths-take-all-the-room.md). Nothing else in it has changed. A new test is expected to fail for [what is left](bug-retries-stall-a-full-vhost.md). |

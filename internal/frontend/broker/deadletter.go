@@ -263,6 +263,7 @@ func deadLetter(m amqp.Message, p amqp.Properties, from string, s queue.Settings
 	return deadletter.Message{
 		Payload: amqp.NewMessage(s.DeadLetterExchange, key, header, m.Body()), BodyBytes: len(m.Body()),
 		MoreKeys: slices.Concat(cc, bcc), Avoid: avoid, Copies: countOfCopies(p.Headers[copiesHeader]),
+		Deaths: len(p.Headers["x-death"].([]any)),
 	}
 }
 

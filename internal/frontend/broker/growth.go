@@ -10,6 +10,15 @@ import (
 // where they wait, and nobody can consume them there. If they stopped at the limit itself, those that had filled it would stay for ever.
 const letterRoomFactor = 2
 
+// First deaths can take all of that room, and leave none for the next step of the same messages. So each further record of
+// a death lets a letter go one part of the limit further. No step can then take the room of those that follow it.
+// A client can forge records, so no letter gets more than all the parts.
+const laterDeathParts = 8
+
+func laterDeathBytes(m *deadletter.Message, limitBytes int64) int64 {
+	return int64(min(max(m.Deaths-1, 0), laterDeathParts)) * (limitBytes / laterDeathParts)
+}
+
 // A small message grows many times over, so its publisher is held as if it took meta.MortalBytesMin. That leaves room for its
 // deaths. A limit under smallLimitBytes would then admit very few, so the difference is added to it for this purpose alone.
 const smallLimitBytes = 1 << 20
@@ -54,26 +63,26 @@ func (c *courier) mustWaitForRoom(m *deadletter.Message, targets int, aheadBytes
 	}
 	// Other nodes may be filling the same room, so this one adds no more than the limit until it has heard of that.
 	unreportedBytes := c.tenant().letters.total() + aheadBytes
-	return unreportedBytes > 0 && unreportedBytes+growth > limit || !c.hasRoom(aheadBytes+growth)
+	return unreportedBytes > 0 && unreportedBytes+growth > limit || !c.hasRoom(m, aheadBytes+growth)
 }
 
-// hasRoom reports whether letters may add so many bytes. The allowance is for messages that have further to go,
+// hasRoom reports whether letters up to m may add so many bytes. The allowance is for messages that have further to go,
 // so it cannot be used while the vhost's limit is taken by those that have arrived, which only consumers can free.
-func (c *courier) hasRoom(bytes int64) bool {
+func (c *courier) hasRoom(m *deadletter.Message, bytes int64) bool {
 	limit, _ := c.storageLimit()
 	t := c.tenant()
 	total := t.others.Stored.Bytes + t.letters.total() + bytes
 	if mayHaveArrived := total - t.others.Stored.MortalBytes; mayHaveArrived <= limit {
 		total -= letterRoomFactor * allowanceBytes(limit)
 	}
-	return total/letterRoomFactor <= limit
+	return (total-laterDeathBytes(m, limit))/letterRoomFactor <= limit
 }
 
 // couldNeverFit reports whether a letter's copies might wait for ever, since publishers may keep the vhost at its limit.
 func (c *courier) couldNeverFit(m *deadletter.Message, targets int) bool {
 	limit, limited := c.storageLimit()
 	growth := growthOf(m, targets)
-	return limited && targets > 1 && growth > limit && !c.hasRoom(growth)
+	return limited && targets > 1 && growth > limit && !c.hasRoom(m, growth)
 }
 
 // noteGrowth changes what this node's letters are about to add to the vhost, and adds to what they have lately added.

@@ -132,7 +132,6 @@ func TestOneNodesLettersAddNoMoreThanTheLimitAtATime(t *testing.T) {
 
 // Each message is multiplied at its first death, so those take all the room, and no second death has any.
 func TestRetriesThatFanOutGetThroughAVHostThatTheyFill(t *testing.T) {
-	known.Bug(t, "retries-stall-a-full-vhost", "[0-9]+ of [0-9]+ copies came")
 	const count, fan = 1000, 8
 	r := newRig(t)
 	r.apply(meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: 1 << 20}})
@@ -150,5 +149,97 @@ func TestRetriesThatFanOutGetThroughAVHostThatTheyFill(t *testing.T) {
 	}
 	if !r.world.RunUntil(5*time.Minute, func() bool { return len(consumer.deliveries) == count*fan }) {
 		t.Errorf("%d of %d copies came", len(consumer.deliveries), count*fan)
+	}
+}
+
+const backlogLimit, backlogCount = 1 << 20, 20_000
+
+// newBacklogRig nearly fills a vhost with small messages in "work", which has no dead-letter exchange yet. So no room is kept for their deaths.
+func newBacklogRig(t *testing.T) (*rig, *app) {
+	r := newRig(t)
+	r.apply(meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: backlogLimit}})
+	producer := r.connect(1)
+	producer.durable("work", nil)
+	for i := range backlogCount {
+		producer.send("", "work", fmt.Sprint(i))
+	}
+	r.world.RunFor(10 * time.Second)
+	return r, r.connect(1)
+}
+
+func (r *rig) giveWorkAPolicy(definition amqp.Table) {
+	r.apply(meta.PutPolicy{Policy: meta.Policy{VHost: "/", Name: "late", Pattern: "^work$", ApplyTo: "queues", Definition: definition}})
+	m := meta.Matched{Group: r.record("work").Group}
+	m.Match.Policy = "late"
+	r.apply(meta.ApplyPolicies{VHost: "/", Matches: []meta.Matched{m}})
+	r.settle()
+}
+
+// rejectEach has a consume "work", and reject each message so many times before it acks it. It returns how many it has acked.
+func (r *rig) rejectEach(a *app, times int, until func(acked int) bool) (acked int) {
+	a.ok(a.consume(Consume{Queue: "work"}))
+	attempts := map[string]int{}
+	for deadline := r.world.Now() + 20*time.Minute; !until(acked) && r.world.Now() < deadline; r.world.RunFor(time.Second) {
+		for _, d := range a.deliveries {
+			body, outcome := string(d.Message.Body()), Reject
+			if attempts[body]++; attempts[body] > times {
+				outcome, acked = Ack, acked+1
+			}
+			a.Settle(d.Tag, false, outcome)
+		}
+		a.deliveries = nil
+		if stored := r.storedBytes(); stored > (letterRoomFactor+1)*backlogLimit {
+			r.t.Fatalf("the vhost stores %d bytes", stored)
+		}
+	}
+	return acked
+}
+
+func TestABacklogGetsThroughAChainOfDelaysThatWasSetUpAfterIt(t *testing.T) {
+	const delays = 4
+	r, worker := newBacklogRig(t)
+	consumer := r.connect(1)
+	for i := range delays {
+		consumer.durable(fmt.Sprint(i), deadLetterTo(fmt.Sprint(i+1), 15_000))
+	}
+	consumer.durable(fmt.Sprint(delays), nil)
+	consumer.ok(consumer.consume(Consume{Queue: fmt.Sprint(delays), NoAck: true}))
+	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "", "dead-letter-routing-key": "0"})
+	r.rejectEach(worker, 1, func(int) bool { return len(consumer.deliveries) == backlogCount })
+	if len(consumer.deliveries) != backlogCount {
+		t.Fatalf("%d of %d messages came", len(consumer.deliveries), backlogCount)
+	}
+	for i, d := range consumer.deliveries {
+		if string(d.Message.Body()) != fmt.Sprint(i) {
+			t.Fatalf("message %s came in place %d", d.Message.Body(), i)
+		}
+	}
+}
+
+// The letters that have taken the room have come round, and wait in line behind first deaths.
+func TestABacklogGetsThroughARetryLoopThatWasSetUpAfterIt(t *testing.T) {
+	known.Bug(t, "retries-stall-a-full-vhost", "[0-9]+ of [0-9]+ messages were finished")
+	r, worker := newBacklogRig(t)
+	worker.durable("retry", deadLetterTo("work", 1000))
+	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "", "dead-letter-routing-key": "retry"})
+	if acked := r.rejectEach(worker, 2, func(acked int) bool { return acked == backlogCount }); acked < backlogCount {
+		t.Errorf("%d of %d messages were finished", acked, backlogCount)
+	}
+}
+
+func TestForgedDeathsTakeAVHostToThreeTimesItsLimitAtMost(t *testing.T) {
+	r, a := newLimitedRig(t)
+	for i := range 20 {
+		a.durable(fmt.Sprint(i), nil)
+		a.ok(a.bind(Binding{Source: "amq.fanout", Destination: fmt.Sprint(i)}))
+	}
+	a.durable("q", amqp.Table{"x-message-ttl": 1000, "x-dead-letter-exchange": "amq.fanout"})
+	forged := amqp.Properties{Headers: amqp.Table{"x-death": make([]any, 100)}}
+	for tag := range uint64(40) {
+		a.Publish(amqp.NewMessage("", "q", forged.Encode(), make([]byte, 2000)), false, tag)
+	}
+	r.world.RunFor(time.Minute)
+	if stored := r.storedBytes(); stored <= letterRoomFactor*storedMax || stored > (letterRoomFactor+1)*storedMax {
+		t.Errorf("the vhost stores %d bytes, under a limit of %d", stored, storedMax)
 	}
 }

@@ -78,10 +78,10 @@ type Message struct {
 	Terms      queue.Terms // what Payload asks of its targets
 	// MoreKeys are further routing keys. Avoid names queues that it must not reach.
 	MoreKeys, Avoid []string
-	// Copies is how many messages its earlier deaths have made of one. Quarantine, if
-	// set, says why it cannot be passed on. Both are for the Courier.
-	Copies     int
-	Quarantine string
+	// Copies is how many messages its earlier deaths have made of one, and Deaths how many records of deaths
+	// it now has. Quarantine, if set, says why it cannot be passed on. All three are for the Courier.
+	Copies, Deaths int
+	Quarantine     string
 }
 
 // Courier knows AMQP, and reaches other queues. It calls each done once, perhaps at once.

@@ -202,6 +202,24 @@ func TestTheMoverDoesNotSendAgainWhatAFullQueueHasDeadLettered(t *testing.T) {
 	old.expect("q", "old")
 }
 
+func TestTheMoverMindsAnOverflowThatOnlyTheTargetHas(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
+	to.api.do(t, "PUT /api/policies/%2F/full", `{"pattern": "^q$", "definition":
+		{"max-length": 1, "overflow": "reject-publish-dlx", "dead-letter-exchange": "", "dead-letter-routing-key": "dead"}}`, nil)
+	for _, c := range []client{old, moved} {
+		c.queue("dead", nil)
+		c.queue("q", table{"x-queue-type": "classic"})
+		c.send("", "q", "m")
+	}
+
+	startMover(t, from, to).finish(t, 1)
+	letters, _ := moved.inspect("dead")
+	wantEqual(t, "at most one copy has died", letters.Messages <= 1, true)
+	old.expect("q", "m")
+}
+
 // Each consumer moves some messages before it is lost, and each loss costs those that it holds a delivery attempt.
 func TestTheMoverStopsOnceItsLostConsumersHaveUsedHalfOfTheDeliveryLimit(t *testing.T) {
 	t.Parallel()

@@ -13,7 +13,7 @@ The mover sent a refused message again four times a second, and with that overfl
 
 ## Fix
 
-A queue that has this overflow at the source fails at its first refusal, and says why. Failed queues are counted too.
+A queue that has this overflow at either broker fails at its first refusal, and says why. Failed queues are counted too.
 
 ## Test
 
@@ -28,3 +28,4 @@ Each run still dead-letters one copy of at most half a window, without the heade
 ## Attack
 
 By an independent tester, at `57976e6`. With the overflow in a policy at RabbitMQ, the queue failed at once, with at most 20 letters and the right count at the target. With that policy only at the target, 20 messages still made over 9,000 letters.
+The mover now reads the target's queues too, once the definitions are there (`TestTheMoverMindsAnOverflowThatOnlyTheTargetHas`, which fails without that). A policy that is set there later in the run is not seen.

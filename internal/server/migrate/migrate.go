@@ -83,7 +83,7 @@ type queue struct {
 	window int
 	// dropsReturns says that its delivery limit is zero.
 	dropsReturns bool
-	// killsRefused says that its overflow is reject-publish-dlx.
+	// killsRefused says that its overflow is reject-publish-dlx, at either broker.
 	killsRefused bool
 	// losses counts its consumers and probes that were lost since it was last moved to the end. It fails at lossesMax.
 	losses, lossesMax int
@@ -138,6 +138,9 @@ func (j *Job) Run(ctx context.Context) error {
 		return err
 	}
 	if err := j.failEndangered(ctx); err != nil {
+		return err
+	}
+	if err := j.readTargetsOverflow(ctx); err != nil {
 		return err
 	}
 	if err := j.addLogin(ctx); err != nil {

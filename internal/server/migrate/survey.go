@@ -175,6 +175,22 @@ func (j *Job) failEndangered(ctx context.Context) error {
 	return nil
 }
 
+// readTargetsOverflow allows for a policy or an argument that only the target has.
+func (j *Job) readTargetsOverflow(ctx context.Context) error {
+	var queues []listed
+	if err := list(ctx, j.To, http.MethodGet, "/api/queues", nil, &queues); err != nil {
+		return err
+	}
+	kills := map[[2]string]bool{}
+	for _, l := range queues {
+		kills[[2]string{l.VHost, l.Name}] = l.killsRefused()
+	}
+	for _, q := range j.queues {
+		q.killsRefused = q.killsRefused || kills[[2]string{q.VHost, q.Name}]
+	}
+	return nil
+}
+
 // listed is a queue in the management API. Its counts are some seconds old, or missing.
 type listed struct {
 	VHost, Name, Type string
@@ -193,6 +209,10 @@ func (l listed) values(setting string) []any {
 }
 
 func (l listed) has(setting string) bool { return len(l.values(setting)) > 0 }
+
+func (l listed) killsRefused() bool {
+	return slices.Contains(l.values("overflow"), any("reject-publish-dlx"))
+}
 
 // lossesMax leaves a message half of its delivery attempts.
 func (l listed) lossesMax() int {
@@ -216,7 +236,7 @@ func (j *Job) listQueues(context.Context) error {
 	}
 	for _, l := range all {
 		q := &queue{Account: Account{VHost: l.VHost, Name: l.Name, Left: l.Messages, Skipped: j.reasonToSkip(l)}, window: j.Window}
-		q.killsRefused = slices.Contains(l.values("overflow"), any("reject-publish-dlx"))
+		q.killsRefused = l.killsRefused()
 		q.lossesMax = l.lossesMax()
 		q.dropsReturns = slices.Contains(l.values("delivery-limit"), any(0.0))
 		if q.Skipped == "" && namesakes[[2]string{l.VHost, l.Name}] > 1 { // One would be counted twice, and the other never.

@@ -74,6 +74,8 @@ type Faults struct {
 	Restarted bool
 	// Leaderless makes every question to the metadata fail.
 	Leaderless bool
+	// Lagging answers each import of policies as if a queue had not confirmed them.
+	Lagging bool
 	// Uncounted says that no queue's figures are known.
 	Uncounted bool
 	// MissingBytes and SharingRacks are what a drain's preview finds.

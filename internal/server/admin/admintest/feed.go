@@ -57,6 +57,9 @@ func (c *Cluster) Do(cmd meta.Command, done func(meta.Result, error)) {
 		result, err := c.apply(cmd)
 		departing := slices.DeleteFunc(slices.Clone(c.state.Nodes()), func(n meta.Node) bool { return !n.Departing() })
 		c.must(meta.Place{Placements: c.plan(departing)})
+		if batch, ok := cmd.(meta.Import); ok && c.faults.Lagging && len(batch.Definitions.Policies) > 0 {
+			return meta.Result{}, meta.Errorf(meta.Incomplete, "the change is saved")
+		}
 		return result, err
 	})
 }

@@ -88,7 +88,7 @@ func (a *API) importFile(r *http.Request) (any, error) {
 		result, err := a.Metadata.Do(r.Context(), batch)
 		if meta.KindOf(err) == meta.Incomplete {
 			// Such an answer does not say what was skipped, so the policies that follow must allow for anything.
-			result.Skipped = append(result.Skipped, "perhaps more: "+err.Error())
+			result.Skipped = append(result.Skipped, perhapsMore)
 			incomplete, err = err, nil
 		}
 		return result, err
@@ -99,7 +99,23 @@ func (a *API) importFile(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the import stopped part of the way, and is safe to repeat: %w", err)
 	}
-	return in.Imported, incomplete
+	if incomplete != nil {
+		return nil, meta.Errorf(meta.Incomplete, "%v. %s", incomplete, in.skippedSoFar())
+	}
+	return in.Imported, nil
+}
+
+// perhapsMore stands for what a batch has skipped, if its answer does not say.
+const perhapsMore = "perhaps more"
+
+// skippedSoFar is for an error, which takes the place of the list.
+func (in *importer) skippedSoFar() string {
+	const shownMax, advice = 20, "Repeat the import then, for the whole list of what was not taken over"
+	known := where(in.Skipped, func(line string) bool { return line != perhapsMore })
+	if len(known) == 0 {
+		return advice
+	}
+	return fmt.Sprintf("%s. It has at least %d, beginning with: %s", advice, len(known), strings.Join(known[:min(len(known), shownMax)], "; "))
 }
 
 // run imports d in stages, by the commands that it gives to do. It reads the catalog only for the sake of policies.

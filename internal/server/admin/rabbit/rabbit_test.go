@@ -384,3 +384,11 @@ func TestATeamSeesOnlyItsOwnVHosts(t *testing.T) {
 	)
 	playAs(t, c, "newcomer", step{"PUT /api/policies/team/p", policy, 403, ""})
 }
+
+func TestAnImportThatIsNotYetInForceStillSaysWhatItSkipped(t *testing.T) {
+	const file = `{"queues": [{"vhost": "/", "name": "log", "durable": true, "arguments": {"x-queue-type": "stream"}}],
+		"policies": [{"vhost": "/", "name": "cap", "pattern": "", "definition": {"max-length": 1}}]}`
+	c := admintest.New(t, 3, 1, 0)
+	c.SetFaults(admintest.Faults{Lagging: true})
+	play(t, c, step{"POST /api/definitions", file, 503, "queue 'log'"}, step{"POST /api/definitions", file, 503, "Repeat the import"})
+}

@@ -43,3 +43,7 @@ The test of the first two is `TestAnImportLeavesOutALimitIfThePolicyThatSavesIts
 
 By an independent tester, at `928eb7d`. Holds for a plain file, also with an operator policy or an alternate exchange. But 900 of 1,000 are lost if the policy that gives the route is refused, or comes in a later batch than an operator's limit.
 `0c16d3e` mends those.
+
+An independent tester found three more at `3dd5a69`, each of which lost 900 of 1,000. The route passed a retry queue with a TTL of its own, whose policy was refused. An alternate came from a policy that the import itself left out.
+The queue's own policy was malformed, and an operator's limit was set. A route now goes on through a limited queue, the search is repeated until nothing more is left out, and a malformed policy is taken to save messages.
+`TestAnImportLeavesOutALimitIfAnyPolicyAlongItsRouteIsMissing` has all three, and each fails without the fix. The cost is that most files from RabbitMQ with a limit now make the node read the catalog twice.

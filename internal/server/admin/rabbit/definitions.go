@@ -151,12 +151,12 @@ func (in *importer) run(d meta.Definitions, catalog func() (*meta.Definitions, e
 		return err
 	}
 	var stranded map[policyName]string
-	if slices.ContainsFunc(d.Policies, drops) && (len(in.Skipped) > 0 || slices.ContainsFunc(d.Policies, isRefused)) {
+	if slices.ContainsFunc(d.Policies, drops) && (len(in.Skipped) > 0 || slices.ContainsFunc(d.Policies, isRefused) || in.mayMisplace(d.Policies)) {
 		made, err := catalog()
 		if err != nil {
 			return err
 		}
-		stranded = stranding(rest, made, brokenStops(&first, made, d.Policies))
+		stranded = in.findStranded(d, &first, rest, existing, made)
 	}
 	if len(stranded) > 0 || in.mayMisplace(d.Policies) {
 		in.skipMisplaced(&d, existing.Queues, stranded)

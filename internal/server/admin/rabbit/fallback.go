@@ -110,8 +110,8 @@ func divide[T any](items []T, stopOf func(T) stop, chosen map[stop]bool) (in, ou
 }
 
 // brokenStops returns those from which a message could need an exchange, a queue or a binding that was wanted, and has not been made.
-// An exchange is broken too if the policy that gives it an alternate is refused.
-func brokenStops(wanted, made *meta.Definitions, policies []meta.Policy) map[stop]bool {
+// An exchange is broken too if the policy that gives it an alternate is absent, and so is a limited queue without the policy that saves its messages.
+func brokenStops(wanted, made *meta.Definitions, policies []meta.Policy, absent map[policyName]bool) map[stop]bool {
 	has, before := map[[2]stop]bool{}, map[stop][]stop{}
 	eachLeg(made, func(from, to stop) { has[[2]stop{from, to}], before[to] = true, append(before[to], from) })
 	var broken []stop
@@ -139,14 +139,49 @@ func brokenStops(wanted, made *meta.Definitions, policies []meta.Policy) map[sto
 	}
 	for _, x := range made.Exchanges {
 		m, _ := matching.policies[x.VHost].MatchExchange(x.Name)
-		if p, found := byName[policyName{x.VHost, m.Policy, false}]; found && isRefused(p) {
+		if p, found := byName[policyName{x.VHost, m.Policy, false}]; found && absent[nameOfPolicy(p)] {
 			broken = append(broken, stopOfExchange(x))
 		} else if alternate, ok := p.Definition["alternate-exchange"].(string); ok {
 			to := stop{x.VHost, alternate, true}
 			before[to] = append(before[to], stopOfExchange(x))
 		}
 	}
+	all := slices.Concat(made.Policies, policies)
+	byName, matching = policiesByName(all), newSide(origin{}, all, nil)
+	for _, q := range made.Queues {
+		if !hasLimit(q.Args) { // A limit from a policy is left out itself.
+			continue
+		}
+		own := matching.governors(declarationOf(q))[0]
+		if absent[own] && matching.saving[own] {
+			broken = append(broken, stopOfQueue(q))
+		} else if to, ok := letterStop(q.VHost, q.Args, byName[own].Definition); ok {
+			before[to] = append(before[to], stopOfQueue(q))
+		}
+	}
 	return reach(broken, before)
+}
+
+// findStranded repeats stranding, since each policy that is left out may break another route.
+func (in *importer) findStranded(d meta.Definitions, first *meta.Definitions, rest meta.Definitions, existing, made *meta.Definitions) (stranded map[policyName]string) {
+	absent := map[policyName]bool{}
+	for _, p := range slices.Concat(in.unread, where(d.Policies, isRefused)) {
+		absent[nameOfPolicy(p)] = true
+	}
+	for before := -1; len(absent) > before; {
+		before, stranded = len(absent), stranding(rest, made, brokenStops(first, made, slices.Concat(d.Policies, in.unread), absent))
+		trial, kept := importer{origin: in.origin, unread: in.unread}, meta.Definitions{Policies: slices.Clone(d.Policies), Queues: d.Queues}
+		if len(stranded) > 0 || trial.mayMisplace(d.Policies) {
+			trial.skipMisplaced(&kept, existing.Queues, stranded)
+		}
+		isKept := policiesByName(kept.Policies)
+		for _, p := range d.Policies {
+			if _, ok := isKept[nameOfPolicy(p)]; !ok {
+				absent[nameOfPolicy(p)] = true
+			}
+		}
+	}
+	return stranded
 }
 
 // stranding returns the policies of d that would make a queue shed messages into a broken route, each with such a queue.

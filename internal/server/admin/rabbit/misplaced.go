@@ -50,7 +50,7 @@ func (in *importer) mayMisplace(policies []meta.Policy) bool {
 	return matters && (mayTie || len(in.unread) > 0 || slices.ContainsFunc(policies, isDoubtful))
 }
 
-// findUnreadPolicies takes each policy that is malformed to be meant for every queue of its vhost, ahead of all others.
+// findUnreadPolicies takes each policy that is malformed to be meant for every queue of its vhost, ahead of all others, and to save messages.
 func (in *importer) findUnreadPolicies() {
 	for _, name := range []string{"policies", "parameters"} {
 		var items []json.RawMessage
@@ -63,7 +63,8 @@ func (in *importer) findUnreadPolicies() {
 				raw = p.Value
 			}
 			if (isOperators || name == "policies") && json.Unmarshal(raw, new(Policy)) != nil {
-				in.unread = append(in.unread, meta.Policy{VHost: cmp.Or(in.vhost, p.VHost), Name: p.Name, Priority: math.MaxInt32, Operator: isOperators})
+				in.unread = append(in.unread, meta.Policy{VHost: cmp.Or(in.vhost, p.VHost), Name: p.Name, Priority: math.MaxInt32, Operator: isOperators,
+					Definition: amqp.Table{"overflow": "reject-publish"}})
 			}
 		}
 	}

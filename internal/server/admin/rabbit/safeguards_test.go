@@ -197,3 +197,28 @@ func TestAnImportSaysThatAPolicyWhichIsLeftOutWasSetWithoutItsLimits(t *testing.
 		t.Errorf("the mover fails %q", reasons)
 	}
 }
+
+func TestAnImportLeavesOutALimitIfAnyPolicyAlongItsRouteIsMissing(t *testing.T) {
+	const topology = `'queues': [{'name': 'orders', 'durable': true}, {'name': 'wait', 'durable': true, 'arguments': {'x-message-ttl': 9}}, {'name': 'amq-like', 'durable': true}], `
+	limit := func(route string) string {
+		return policyItem("limit", "^orders", "queues", 0, `'max-length': 1, `+route)
+	}
+	for _, isMissing := range []bool{false, true} {
+		odd, priority := "", "1"
+		if isMissing {
+			odd, priority = `, 'federation-upstream': 'x'`, `'1'`
+		}
+		for name, policies := range map[string]string{
+			"that of a retry queue is refused": policyList(limit(`'dead-letter-exchange': '', 'dead-letter-routing-key': 'wait'`),
+				policyItem("on", "^wait", "queues", 0, `'dead-letter-exchange': 'amq.fanout'`+odd)),
+			"an alternate is left out": policyList(limit(`'dead-letter-exchange': 'amq.direct'`),
+				policyItem("rest", "^amq", "all", 0, `'alternate-exchange': 'amq.fanout', 'max-length': 5`), policyItem("own", "^amq-like", "queues", 1, `'max-length': 99`+odd)),
+			"the queue's own is malformed": operatorsLimit + `, 'policies': [{'name': 'save', 'pattern': '^orders', 'priority': ` + priority + `, 'definition': {'dead-letter-exchange': 'amq.fanout'}}]`,
+		} {
+			skipped, err := Rehearse(sectionsOf(t, ""), sectionsOf(t, topology+policies), version.Supported.Newest)
+			if isLeftOut := slices.ContainsFunc(skipped, func(s string) bool { return strings.HasPrefix(s, "policy 'limit'") }); err != nil || isLeftOut != isMissing {
+				t.Errorf("%s: an import skips %q, %v", name, skipped, err)
+			}
+		}
+	}
+}

@@ -24,6 +24,11 @@ Publishes could carry the revision that they need instead. But every gateway wou
 
 `core`: `TestALiftedLimitIsOutOfForceWhenTheCommandIsAnswered` and `TestAPolicyCommandNamesTheQueuesThatLackAMajority`.
 
+## Attack
+
+An independent tester repeated a `drover policy delete` that had failed with that 503. It found no policy, and exited with 0 at once. The limit then dropped 19 of 20 confirmed messages.
+A deletion that finds no policy now waits for the same queues, and says 404 only once they have confirmed. `TestARepeatedDeleteOfAPolicyWaitsForTheSameQueues` shows it.
+
 ## Cost
 
 The format of the metadata is now 5. A policy command takes a commit in each changed queue and a report longer, which is about 50 ms. It gives a 503 where it used to claim success. A new metadata leader does not know which policy

@@ -177,11 +177,14 @@ func (a *answerer) enforce(q asked, cmd meta.Command, out meta.Outcome) {
 
 // applied answers a command once it has taken effect.
 func (a *answerer) applied(q asked, cmd meta.Command, out meta.Outcome) {
-	if out.Err != nil {
+	// A deletion that finds no policy may repeat one that has yet to reach the queues.
+	_, deletesPolicy := cmd.(meta.DeletePolicy)
+	if out.Err != nil && (!deletesPolicy || out.Err.Kind != meta.NotFound) {
 		a.refuse(q, out.Err)
 		return
 	}
 	a.whenInForce(cmd, func(err *meta.Error) {
+		err = cmp.Or(err, out.Err)
 		a.lessor.whenKnown(rerouted(cmd, out), func() {
 			// The asker must see what it did. Its updates go first, on the same link.
 			if a.publisher.sentAccess != a.state.Access() || out.Changes.Cluster || len(out.Result.Nodes) > 0 {

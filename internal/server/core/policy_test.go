@@ -74,6 +74,27 @@ func TestAPolicyCommandNamesTheQueuesThatLackAMajority(t *testing.T) {
 	})
 }
 
+func TestARepeatedDeleteOfAPolicyWaitsForTheSameQueues(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		_, via, copies := r.limitedQueue(amqp.Table{"max-length": int32(1)})
+		expectNotFound := func(cmd meta.Command) {
+			r.Helper()
+			if _, err := attempt(r, via, func(done func(meta.Result, error)) { via.Feed.Do(cmd, done) }); meta.KindOf(err) != meta.NotFound {
+				r.Errorf("%+v got %v", cmd, err)
+			}
+		}
+		r.crash(copies[:2]...)
+		lift := meta.DeletePolicy{VHost: "/", Name: "p"}
+		r.expectUnconfirmed(via, lift)
+		r.expectUnconfirmed(via, lift)
+		expectNotFound(meta.DeletePolicy{VHost: "/", Name: "unrelated"})
+		expectNotFound(meta.DeletePolicy{VHost: "missing", Name: "p"})
+		r.start(copies[:2]...)
+		r.converge(via)
+		expectNotFound(lift)
+	})
+}
+
 func TestAQueueTakesUpThePolicyOfItsOutageBeforeItDropsAnything(t *testing.T) {
 	ttl := amqp.Table{"message-ttl": int32(10_000)}
 	routed := amqp.Table{"message-ttl": int32(10_000), "dead-letter-exchange": "", "dead-letter-routing-key": "dead"}

@@ -25,7 +25,13 @@ In the tester's four cases the longest wait is now under 0.1 s, and nothing is n
 
 `TestAnOrderlyStopLeavesNoTemporaryQueueBehind` and `TestAQueueWhoseMoveWasCutShortByAStopCanBeDeclaredAnew` in `internal/server/core`.
 
+## Attack
+
+An independent tester stopped a node whose subscriber was 30 MB behind. Its connection used up the 10 s that the clients and the queues shared, so its exclusive queue was left, and publishers waited for 10.8 s.
+The node now cuts off the clients that are left, and only then begins to wait for the queues. `TestAStopEndsTheExclusiveQueueOfASubscriberThatIsBehind` in `test/runbooks` shows it.
+The nack that the tester saw was [another bug](bug-ended-queue-nacks-a-broadcast.md).
+
 ## Cost
 
-A stop takes longer: 0.3 to 0.5 s with 150 small temporary queues. The wait shares the 10 s that the clients have to leave.
-A queue that has not moved by then is left as after a crash, with a warning in the log, and its publishers wait for the node.
+A stop takes longer: 0.3 to 0.5 s with 150 small temporary queues. At worst it takes 31 s instead of 21 s.
+A queue that cannot move in time [is still left behind](bug-stop-leaves-a-queue-that-cannot-move.md).

@@ -117,6 +117,7 @@ type publish struct {
 	legs          int // queues that have yet to answer
 	chargedLegs   int // those of them that the brake counts
 	saved, failed bool
+	mayBeSaved    bool // by a queue that has been deleted since
 	hasFallback   bool
 	storedBytes   int64 // what it adds to a vhost that has a limit on that
 	reservedBytes int64 // what it counts for there beyond that, if it may be dead-lettered
@@ -387,6 +388,10 @@ func (pb *publisher) Confirm(id uint64, err error) {
 	pb.client.progressed()
 }
 
+// GoneInDoubt implements session.Doubter. A message is confirmed whether it came before the deletion or after.
+// A lane cannot do the same, since its name may mean another queue by now.
+func (pb *publisher) GoneInDoubt(id uint64) { pb.b.publishes.all[id].mayBeSaved = true }
+
 func (pb *publisher) legEnded(p *publish) {
 	if p.chargedLegs > 0 {
 		p.chargedLegs--
@@ -409,6 +414,8 @@ func (pb *publisher) answer(p *publish) {
 		f = unsaved
 	} else if p.saved {
 		f = saved
+	} else if p.mayBeSaved && p.mandatory { // A return would say that no queue had it.
+		f = unsaved
 	}
 	if p.storedBytes > 0 {
 		pb.tenant.published.noteAnswered(p.storedBytes)

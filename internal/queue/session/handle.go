@@ -45,9 +45,15 @@ func (q *Queue) session() *session {
 }
 
 // Confirmer hears, exactly once, what became of a publish: nil,
-// ErrUnavailable, ErrRejected, ErrNoRoom, ErrAbandoned or ErrGone. See also Waiter.
+// ErrUnavailable, ErrRejected, ErrNoRoom, ErrAbandoned or ErrGone. See also Waiter and Doubter.
 type Confirmer interface {
 	Confirm(tag uint64, err error)
+}
+
+// A Doubter is a Confirmer that can do without knowing whether a queue had a message before it was deleted.
+type Doubter interface {
+	// GoneInDoubt says that the publish may have been applied, although ErrGone follows. Any other Confirmer gets ErrUnavailable.
+	GoneInDoubt(tag uint64)
 }
 
 // Publish adds a message, and keeps payload until it answers. The caller

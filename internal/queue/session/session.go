@@ -390,7 +390,10 @@ func (s *session) close(sealed bool) {
 	now := s.client.loop.Now()
 	for inDoubt := !sealed; s.pending.len > 0; {
 		p, err := s.pending.pop(), ErrGone
-		if inDoubt = inDoubt && p.sends > 0; inDoubt {
+		inDoubt = inDoubt && p.sends > 0
+		if doubter, ok := p.confirmer.(Doubter); inDoubt && ok {
+			doubter.GoneInDoubt(p.tag)
+		} else if inDoubt {
 			err = ErrUnavailable
 		}
 		s.client.stats.Unanswered--

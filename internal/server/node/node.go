@@ -60,7 +60,7 @@ type Config struct {
 	Log                      *slog.Logger
 }
 
-// handoverWait bounds each half of an orderly stop: leaders, then clients and temporary queues.
+// handoverWait bounds each part of an orderly stop: leaders, then clients, then what those leave behind.
 const handoverWait = 10 * time.Second
 
 // Serve runs a node until ctx ends, and then hands over its leaders and clients.
@@ -228,11 +228,20 @@ func (n *node) handOver() {
 	n.shut(errStopping)
 	n.loop.Post(n.core.StepDown)
 	n.awaitHandovers()
+	n.dismissClients()
 	ctx, cancel := context.WithTimeout(n.alive, handoverWait)
 	defer cancel()
-	_ = n.gateway.Load().Evict(ctx, 0) // Whoever is left is cut off next.
 	n.awaitAnswers(ctx)
 	n.awaitTemporaries(ctx)
+}
+
+// dismissClients returns once every connection has ended. Only then do the exclusive queues of a slow client begin to go.
+func (n *node) dismissClients() {
+	ctx, cancel := context.WithTimeout(n.alive, handoverWait)
+	defer cancel()
+	g := n.gateway.Load()
+	_ = g.Evict(ctx, 0) // Whoever is left is cut off next.
+	g.Close()
 }
 
 // awaitAnswers waits for the last acks of the clients that have gone to reach the queues.

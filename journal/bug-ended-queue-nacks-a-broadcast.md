@@ -1,0 +1,25 @@
+# A broadcast was nacked because one of its queues had ended with its node
+
+Status: fixed
+
+## How it showed
+
+Found by independent testers of upgrades and of the orderly stop. A subscriber's exclusive queue was bound to a fanout, beside a durable queue, and its node went away.
+A publisher on another node was nacked as soon as that queue was deleted. To send the message again would repeat it, unflagged, in the durable queue.
+
+## Cause
+
+The queue was deleted through the metadata, so no copy said whether it had taken what had been sent to it. The session reported that doubt as a failure.
+
+## Fix
+
+For a queue that was reached by a binding the doubt does not matter: the message is confirmed whether it came before the deletion or after.
+It is still nacked where the two would differ. That is so if it is mandatory and no other queue has it, if an alternate or hash exchange might have sent it elsewhere, or if it was sent to the queue by name.
+
+## Test
+
+`TestAPublishIsNotNackedForABoundQueueThatEndedWithoutAnswering` in `internal/server/core`.
+
+## Cost
+
+None.

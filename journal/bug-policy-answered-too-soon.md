@@ -29,10 +29,17 @@ Publishes could carry the revision that they need instead. But every gateway wou
 An independent tester repeated a `drover policy delete` that had failed with that 503. It found no policy, and exited with 0 at once. The limit then dropped 19 of 20 confirmed messages.
 A deletion that finds no policy now waits for the same queues, and says 404 only once they have confirmed. `TestARepeatedDeleteOfAPolicyWaitsForTheSameQueues` shows it.
 
+The same tester found that a dead node made commands fail needlessly, in two ways. One that matched a temporary queue there failed until the node was back. The answer now leaves out
+such a queue once its node refuses connections, or has been down for 25 s, by when a node that is cut off has let its clients go. A group of nodes that is cut off with some queue's majority keeps its clients, so
+a temporary queue there can still act on its old settings. `TestAPolicyCommandDoesNotWaitForTheTemporaryQueueOfADeadNode` shows the fix.
+
+And after a change of the metadata's leader, every policy command in the vhost failed. A queue's record now keeps a bit for the name of each policy that it has lost, so the new leader
+waits only for the queues that may have had the policy. That made the format of the metadata 8. `TestANewLeaderWaitsForNoQueueThatAPolicyNeverConcerned` shows it.
+
 ## Cost
 
 The format of the metadata is now 5. A policy command takes a commit in each changed queue and a report longer, which is about 50 ms. It gives a 503 where it used to claim success. A new metadata leader does not know which policy
-a queue has missed. So while a queue whose settings have ever changed has no copy that can confirm them, every policy command in its vhost then gets that 503.
+a queue has missed. So while a queue whose settings have ever changed has no copy that can confirm them, a command on any policy that it has had then gets that 503. So does one whose name shares a bit, of 64, with a policy that it has lost.
 
 ## Attack
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -19,6 +20,8 @@ const (
 	policyPatience = 5 * time.Second
 	// policyPatienceMax is how long it waits in all. Even after a revocation's wait, the feed is still waiting then.
 	policyPatienceMax = 15 * time.Second
+	// clientsGoneAfter is how long after it was marked down a node that is merely cut off has let its clients go.
+	clientsGoneAfter = 25 * time.Second
 	// laggardsNamed is how many queues an error names.
 	laggardsNamed = 10
 )
@@ -27,7 +30,7 @@ const (
 type lag struct {
 	// matches are all that its record has had, from the last whose settings it is known to have applied.
 	matches []policy.Match
-	// inherited says that it began under an earlier leader, and so any policy may be the cause.
+	// inherited says that it began under an earlier leader, and so any policy that the queue has ever had may be the cause.
 	inherited bool
 }
 
@@ -63,8 +66,10 @@ func (tr *tracker) noteFollows(t *track, report *meta.Report) {
 // laggards returns the records of the queues that may not yet follow what a command says, in order of group.
 // A repeated command changes nothing, but the first may still not have reached them.
 func (tr *tracker) laggards(cmd meta.Command) (records []*meta.Queue) {
-	policies, queues, policed := map[meta.Name]bool{}, map[meta.Name]bool{}, map[string]bool{}
-	name := func(vhost, name string) { policies[meta.Name{VHost: vhost, Name: name}], policed[vhost] = true, true }
+	policies, queues, named := map[meta.Name]bool{}, map[meta.Name]bool{}, map[string][]string{}
+	name := func(vhost, name string) {
+		policies[meta.Name{VHost: vhost, Name: name}], named[vhost] = true, append(named[vhost], name)
+	}
 	switch c := cmd.(type) {
 	case meta.PutPolicy:
 		name(c.Policy.VHost, c.Policy.Name)
@@ -85,7 +90,7 @@ func (tr *tracker) laggards(cmd meta.Command) (records []*meta.Queue) {
 		isNamed := func(m policy.Match) bool {
 			return policies[meta.Name{VHost: q.VHost, Name: m.Policy}] || policies[meta.Name{VHost: q.VHost, Name: m.OperatorPolicy}]
 		}
-		if l.inherited && policed[q.VHost] || queues[meta.Name{VHost: q.VHost, Name: q.Name}] || slices.ContainsFunc(l.matches, isNamed) {
+		if l.inherited && slices.ContainsFunc(named[q.VHost], q.MayHaveHad) || queues[meta.Name{VHost: q.VHost, Name: q.Name}] || slices.ContainsFunc(l.matches, isNamed) {
 			records = append(records, q)
 		}
 	}
@@ -97,6 +102,19 @@ func (tr *tracker) laggards(cmd meta.Command) (records []*meta.Queue) {
 func (tr *tracker) hasApplied(q *meta.Queue) bool {
 	t := tr.tracks.Get(q.Group)
 	return t == nil || t.follows >= q.SettingsSince.Latest()
+}
+
+// needsNoWait reports whether a queue has applied the settings of a record, or is temporary and takes no
+// messages until its node is back. The node then brings its records up to date.
+func (a *answerer) needsNoWait(q *meta.Queue) bool {
+	if a.tracker.hasApplied(q) {
+		return true
+	}
+	mayServe := func(id ident.Node) bool {
+		n := a.tracker.roster.nodes[id]
+		return n != nil && (!n.Down || !a.mesh.Refuses(id) && a.loop.Now()-n.downSince < clientsGoneAfter)
+	}
+	return q.Temporary() && !slices.ContainsFunc(a.tracker.tracks.Get(q.Group).record.Holders(), mayServe)
 }
 
 // whenInForce calls done once the queues and exchanges follow the policies that a command has changed, or with an error that says which may not.
@@ -121,14 +139,14 @@ func (a *answerer) whenInForce(cmd meta.Command, done func(*meta.Error)) {
 // awaitQueues gives up at quietUntil unless the first of the queues has reported by then, and in any case at the deadline.
 func (a *answerer) awaitQueues(records []*meta.Queue, quietUntil, deadline time.Duration, done func(*meta.Error)) {
 	now := a.loop.Now()
-	for len(records) > 0 && a.tracker.hasApplied(records[0]) {
+	for len(records) > 0 && a.needsNoWait(records[0]) {
 		records, quietUntil = records[1:], now+policyPatience
 	}
 	switch {
 	case len(records) == 0:
 		done(nil)
 	case now >= min(quietUntil, deadline):
-		done(unapplied(slices.DeleteFunc(records, a.tracker.hasApplied)))
+		done(unapplied(slices.DeleteFunc(records, a.needsNoWait)))
 	default:
 		a.after(waitPoll, func() { a.awaitQueues(records, quietUntil, deadline, done) })
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 // format is the first byte of every entry, snapshot and message.
-const format = 7
+const format = 8
 
 // ErrFormat reports data that a newer Drover wrote.
 var ErrFormat = errors.New("the metadata is in a format that this version of Drover does not know: upgrade this node")
@@ -118,7 +118,7 @@ func (q *Queue) appendTo(b []byte) ([]byte, error) {
 	b = wire.Int(wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, args), settings), q.Policy), q.OperatorPolicy), q.Copies)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, q.Revision), q.Generation), q.Settled), q.Deleters)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, q.Recovery.Begun), q.Recovery.Reserved), q.Recovery.Node), q.Recovery.Waived)
-	b = wire.Bool(wire.Uint(b, q.VHostID), q.Renamed)
+	b = wire.Uint(wire.Bool(wire.Uint(b, q.VHostID), q.Renamed), q.FormerPolicies)
 	for _, revision := range q.SettingsSince {
 		b = wire.Uint(b, revision)
 	}
@@ -144,7 +144,7 @@ func (q *Queue) read(r *wire.Reader) {
 	q.Policy, q.OperatorPolicy, q.Copies = r.Text(), r.Text(), int(r.Int())
 	q.Revision, q.Generation, q.Settled, q.Deleters = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	q.Recovery = Recovery{r.Uint(), r.Uint(), ident.Node(r.Uint()), r.Uint()}
-	q.VHostID, q.Renamed = r.Uint(), r.Bool()
+	q.VHostID, q.Renamed, q.FormerPolicies = r.Uint(), r.Bool(), r.Uint()
 	for i := range q.SettingsSince {
 		q.SettingsSince[i] = r.Uint()
 	}

@@ -71,6 +71,7 @@ func (s *State) putQueue(q Queue) *Queue {
 	old := s.queues.Get(q.Group)
 	if old != nil {
 		s.index(old, -1)
+		q.FormerPolicies |= lostPolicy(old.Policy, q.Policy) | lostPolicy(old.OperatorPolicy, q.OperatorPolicy)
 	}
 	if q.Revision++; old != nil && old.Settings != q.Settings {
 		q.SettingsSince = old.SettingsSince.After(q.Revision, old.Settings, q.Settings)

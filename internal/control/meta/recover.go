@@ -71,7 +71,7 @@ type BeginEra struct {
 }
 
 // Readmit gives a record back to a group whose declaration was lost. Of Queue, only
-// the declaration, VHostID, Renamed, Abandoned, Group, Desired, Generation and Revision count. The controller fills in its Match, and Digest.
+// the declaration, VHostID, Renamed, Abandoned, FormerPolicies, Group, Desired, Generation and Revision count. The controller fills in its Match, and Digest.
 type Readmit struct {
 	Queue  *Queue
 	Digest policy.Digest `cbor:",omitempty"`
@@ -186,7 +186,7 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 	declared.Owner = c.Queue.Owner
 	q := declared.record()
 	q.Group, q.Settings = c.Queue.Group, c.Queue.Settings // takeUp keeps what is fixed of those.
-	q.Abandoned = c.Queue.Abandoned
+	q.Abandoned, q.FormerPolicies = c.Queue.Abandoned, c.Queue.FormerPolicies
 	if strings.HasPrefix(q.Name, DelayQueuePrefix) {
 		q.Settings = q.delaySettings()
 	}

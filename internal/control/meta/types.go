@@ -12,6 +12,7 @@
 package meta
 
 import (
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -121,6 +122,8 @@ type Queue struct {
 	Settings  queue.Settings
 	// Match names the policies that went into Settings, if any.
 	policy.Match
+	// FormerPolicies has a bit for the name of each policy that Match has lost. See MayHaveHad.
+	FormerPolicies uint64
 	// Revision grows with any change that holders must see.
 	Revision uint64
 	// SettingsSince has the revision that last changed each limit in Settings.
@@ -145,6 +148,21 @@ type Queue struct {
 	VHostID uint64
 	// Renamed says that it was readmitted under a name, or in a vhost, that its applications do not know.
 	Renamed bool
+}
+
+// MayHaveHad reports whether a policy of this name may be, or ever have been, in the queue's Match. Names can share a bit, so only a no is certain.
+func (q *Queue) MayHaveHad(policy string) bool {
+	return policy == q.Policy || policy == q.OperatorPolicy || q.FormerPolicies&policyBit(policy) != 0
+}
+
+func policyBit(name string) uint64 { return 1 << (crc32.ChecksumIEEE([]byte(name)) % 64) }
+
+// lostPolicy returns the bit of a policy that another, or none, has replaced.
+func lostPolicy(before, after string) uint64 {
+	if before == "" || before == after {
+		return 0
+	}
+	return policyBit(before)
 }
 
 // Exclusive reports whether the queue belongs to one connection.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
 func policyForQ(definition amqp.Table) meta.PutPolicy {
@@ -93,6 +94,56 @@ func TestARepeatedDeleteOfAPolicyWaitsForTheSameQueues(t *testing.T) {
 		r.converge(via)
 		expectNotFound(lift)
 	})
+}
+
+func TestANewLeaderWaitsForNoQueueThatAPolicyNeverConcerned(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		_, via, copies := r.limitedQueue(amqp.Table{"max-length": int32(1)})
+		r.do(via, policyForQ(amqp.Table{"max-length": int32(2)}))
+		r.crash(copies...)
+		lift := meta.DeletePolicy{VHost: "/", Name: "p"}
+		r.expectUnconfirmed(via, lift)
+		leader := r.metadataLeader()
+		r.crash(leader)
+		r.RunFor(5 * time.Second)
+		r.start(leader)
+		r.RunFor(10 * time.Second)
+		r.do(via, meta.PutPolicy{Policy: meta.Policy{VHost: "/", Name: "unrelated", Pattern: "^other$", Definition: amqp.Table{"max-length": int32(1)}}})
+		r.expectUnconfirmed(via, lift)
+	})
+}
+
+func TestAPolicyCommandDoesNotWaitForTheTemporaryQueueOfADeadNode(t *testing.T) {
+	for name, silent := range map[string]bool{"its process has ended": false, "it is silent": true} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 3, func(r *rig) {
+				via := r.metadataLeader()
+				away := except(r.nodes, via)[0]
+				r.do(via, policyForQ(amqp.Table{"max-length": int32(1)}))
+				q := r.declarer(away).create(broker.QueueDeclare{Name: "q"})
+				r.client(via, q).publish("a")
+				raise := policyForQ(amqp.Table{"max-length": int32(9)})
+				if silent {
+					away.loop.Pause()
+					r.RunFor(5 * time.Second)
+					r.expectUnconfirmed(via, raise) // It may be cut off, and still have clients.
+					r.RunFor(20 * time.Second)
+					r.do(via, raise)
+					away.loop.Resume()
+				} else {
+					r.stop(away)
+					r.RunFor(5 * time.Second)
+					r.do(via, raise)
+					r.start(away)
+				}
+				c := r.client(away, q)
+				c.publish("b", "c")
+				if stats := call(r, away, c.queue.Stats); stats.Ready != 3 {
+					r.Errorf("the old limit has left %d messages of 3", stats.Ready)
+				}
+			})
+		})
+	}
 }
 
 func TestAQueueTakesUpThePolicyOfItsOutageBeforeItDropsAnything(t *testing.T) {

@@ -395,6 +395,14 @@ func (c *conn) blocked() bool { return c.blockedReason() != nil }
 func (c *conn) setVHostBlocked(reason string) {
 	if reason != "" {
 		c.vhostBlocked.Store(&reason)
+		// The broker holds back what it has already. The reader may then take no further publish, which would tell the client.
+		waits := c.unanswered > 0
+		for _, ch := range c.channels {
+			waits = waits || ch.txBytes > 0
+		}
+		if waits {
+			c.holdsPublishes()
+		}
 	} else if c.vhostBlocked.Swap(nil) != nil {
 		c.loop.Defer(c.unblock)
 	}

@@ -20,6 +20,7 @@ type fakeBroker struct {
 	ready     map[string][]amqp.Message
 	sinks     []broker.Sink
 	revoke    func(*amqp.Error)
+	blocks    []func(reason string)
 	slowClose bool
 	conns     int
 }
@@ -37,7 +38,7 @@ func (b *fakeBroker) connect(_, vhost string, revoked func(*amqp.Error)) (broker
 
 func (b *fakeBroker) Admit(done doneFunc) { done(nil) }
 
-func (b *fakeBroker) NotifyBlocked(func(string)) {}
+func (b *fakeBroker) NotifyBlocked(f func(string)) { b.blocks = append(b.blocks, f) }
 
 func (b *fakeBroker) OpenChannel(sink broker.Sink) brokerChannel {
 	b.sinks = append(b.sinks, sink)

@@ -186,6 +186,30 @@ func TestABlockedChannelBlocksItsOwnConnectionOnly(t *testing.T) {
 	c.expect(&amqp.ConnectionUnblocked{}, &amqp.BasicAck{DeliveryTag: 1})
 }
 
+// The broker holds back what it has already, and the reader may take no more, so no later publish need come to tell the client.
+func TestAClientIsToldOfAFullVHostThatHoldsWhatItHasSent(t *testing.T) {
+	for name, sent := range map[string][]byte{
+		"a publish":     publish(1, "slow", 1),
+		"a transaction": slices.Concat(methods(3, &amqp.ChannelOpen{}, &amqp.TxSelect{}), publish(3, "q", 1)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, Options{})
+			c, idle := r.open(), r.open()
+			c.write(sent, methods(2, &amqp.ChannelOpen{}, &amqp.BasicQos{}))
+			for m := next[amqp.Method](c); amqp.IDOf(m) != amqp.IDOf(&amqp.BasicQosOk{}); {
+				m = next[amqp.Method](c)
+			}
+			r.onLoop(func() {
+				for _, block := range r.broker.blocks {
+					block("full")
+				}
+			})
+			c.expect(&amqp.ConnectionBlocked{Reason: "full"})
+			idle.expectSilence()
+		})
+	}
+}
+
 // flood sends count publishes of 10 kB to the slow queue, and waits until the server holds atLeastBytes.
 func (r *rig) flood(c *raw, count int, atLeastBytes int64) {
 	go c.Write(bytes.Repeat(publish(1, "slow", 10_000), count))

@@ -22,3 +22,8 @@ It does now, so a commit or a rollback applies to the new delivery. In the teste
 ## Cost
 
 None.
+
+## Attack
+
+An independent tester found that it held for consumers, on 24 of 24 channels, but that a `basic.get` still took such a message again. That is mended too, and its script finds no channel that holds a message twice.
+The test is `TestAGetDoesNotRepeatWhatItsOpenTransactionHasSettledBeforeAFence`. A consumer whose prefetch is full gets the message again after its commit, flagged, as after any ack that a fence has overtaken.

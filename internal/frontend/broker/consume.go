@@ -266,7 +266,7 @@ func (ch *Channel) getFrom(q *meta.Queue, noAck bool, done answer[*Delivery], fa
 			done(nil, nil)
 			return
 		}
-		if adopted := !noAck && ch.ledger.adopt(*d, nil); adopted {
+		if adopted := !noAck && (ch.ledger.adopt(*d, nil) || ch.tx.adopt(&ch.ledger, *d, nil)); adopted {
 			ch.askedAt = ch.b.loop.Now() // Or each of a long run of these would wait for a ping.
 			ch.getFrom(q, noAck, done, failed)
 			return

@@ -193,3 +193,16 @@ func TestACommitThatFailsCostsWhatTheChannelHoldsNoAttempt(t *testing.T) {
 	a.Close(nil)
 	r.wantQueue("q", "1*")
 }
+
+func TestAGetDoesNotRepeatWhatItsOpenTransactionHasSettledBeforeAFence(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fill("q", nil, "1", "2")
+	a.do(a.TxSelect)
+	a.Settle(a.mustGet("q", false).Tag, false, Ack)
+	r.fence()
+	wantStrings(t, "gets", bodies([]Delivery{*a.mustGet("q", false)}), "2")
+	a.do(a.TxCommit)
+	a.Close(nil)
+	r.wantQueue("q", "2*")
+}

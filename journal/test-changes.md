@@ -559,88 +559,31 @@ The model's random walks may also leave two testaments. They are wider, and no f
 `TestEveryState` forbade a fence that was thought needless. It now allows one if some copy is in doubt while a learner is being added, or in a group of four voters. To forbid those [was a bug](bug-old-disks-around-a-removal.md).
 Its checks of safety are unchanged.
 
-## Sidings are undone
+## The fixes for what the testers found
 
-These changes are **not yet checked**. Sidings [lost letters, and were taken out](bug-sidings-lose-letters.md), and the tests that came with them went too: `siding_test.go` in `queue` and `queuehost`, and `TestASidingOutlastsMovesAndCrashesOfItsQueue`.
+[test-verdicts.md](test-verdicts.md) has the independent verdicts on these, and names any that has none.
+
+Sidings [lost letters, and were taken out](bug-sidings-lose-letters.md), and the tests that came with them went too: `siding_test.go` in `queue` and `queuehost`, and `TestASidingOutlastsMovesAndCrashesOfItsQueue`.
 `TestATargetThatIsDownHoldsUpNoOtherTargetOfADelayedExchange` is expected to fail again, with the same steps and limits. The other tests of `queue` are as they were before sidings.
 
-## Receipts only in a named directory
+`meta`'s `state_test.go` names the field in one `Readmit`, which has gained [a digest](bug-edited-policy-limits-old-matches.md). Nothing else in it changed.
 
-Not yet checked.
+`TestAQueueFollowsThePoliciesOfMetadataFromABackup` sets a policy while all copies of its queue are down. It required success, and now requires
+[the answer that names the queue](bug-policy-answered-too-soon.md). Its faults and its check of the messages are unchanged.
+
+Since no waiver applies to a node that is heard, the model's counter-examples with one had stopped short on real replicas, and passed without reaching their case. So two planted bugs about a kept tail went uncaught.
+The replay now cuts the waived node off until a step needs it. That is stricter: no check has changed, they pass, and both planted bugs are caught again.
 
 | change | reason |
 |---|---|
 | The helper `newAnchor` of `internal/server/node` makes an anchor that keeps receipts | It stands for a named `--anchor-dir`, since [the default one keeps none now](bug-restored-machine-keeps-its-receipt.md). No assertion has changed. |
-
-`meta`'s `state_test.go` names the field in one `Readmit`, which has gained [a digest](bug-edited-policy-limits-old-matches.md). Nothing else in it changed. This is **not yet checked**.
-
-## A revision for each limit
-
-## A timeout is an op
-
-Not yet checked.
-
-| change | reason |
-|---|---|
 | Three callers in `queuehost`'s tests pass `queue.Since{}` to `Configure`, where they passed 0 | The argument's [type has changed](bug-one-limit-brings-back-the-others.md), and its value is still zero. |
 | `TestScripts` and `randomHistory` of `internal/queue` end each entry with a `TimeOut` for every session. The scripts' `deadline` includes `SettleDeadline` | [Time alone no longer ends a delivery](bug-timeout-counts-outage.md). No script, expected output or seed has changed. |
-
-## Every slow consumer leaves its deliveries to the kernel
-
-Not yet checked.
-
-| change | reason |
-|---|---|
 | `TestOnlyConsumersWhosePrefetchFitsASocketCrowdOthers` is now `TestConsumersCrowdOthersNearTheLimitWhateverTheirPrefetch`, and expects all three consumers to crowd others near the limit | It required the exemption that [was the bug](bug-large-prefetch-starves-others.md). Its steps and its other expectations are unchanged. |
-
-## Delayed messages that wait for their bindings
-
-Not yet checked.
-
-| change | reason |
-|---|---|
 | The rig of `broker` gives each entry of the metadata its time | So does the controller, and [the wait](bug-forgotten-delays-dropped-before-the-bind.md) is counted from it. No assertion has changed. |
-## A policy command that cannot reach its queue says so
-
-This change is **not yet checked**. `TestAQueueFollowsThePoliciesOfMetadataFromABackup` sets a policy while all copies of its queue are down. It required success, and now requires
-[the answer that names the queue](bug-policy-answered-too-soon.md). Its faults and its check of the messages are unchanged.
-
-## Republishing over TLS
-
-Not yet checked.
-
-| change | reason |
-|---|---|
 | The test of TLS in `interop/access_test.go` also republishes a message | That command [now sets up TLS itself](bug-republish-stops-and-reorders.md). Nothing was taken out. |
-
-## The staging of a recovery in mid-step
-
-Not yet checked.
-
-| change | reason |
-|---|---|
 | `TestACopyThatKeepsAskingInMidStepLetsARecoveryThrough` needs its case in half of its seeds, and no longer in each | In about one seed of twenty the group leaves the step before its nodes die, and keeps a leader. Any change of the random numbers could move such a seed among the twelve. It passes 600 seeds, and without the fix all twelve fail. |
-
-## An orderly stop and temporary queues
-## Retries in a full vhost
-
-Not yet checked.
-
-| change | reason |
-|---|---|
 | The helper `declarer` in `internal/server/core/temporary_test.go` keeps its connection | A new test evicts it. No existing test does anything else than before. |
-## Replays with a waiver
-
-Since no waiver applies to a node that is heard, the model's counter-examples with one had stopped short on real replicas, and passed without reaching their case. So two planted bugs about a kept tail went uncaught.
-The replay now cuts the waived node off until a step needs it. That is stricter: no check has changed, they pass, and both planted bugs are caught again. This is **not yet checked**.
-
-## Delayed messages whose exchange is declared first
-## The order of an import's policies
-
-Not yet checked.
-
-| change | reason |
-|---|---|
 | `TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten` has a second case | The first has only gained a queue that keeps two IDs apart. |
 | `TestAnImportSetsThePoliciesOfExchangesFirstAndThoseOfOperatorsLast` is replaced by `TestAnImportSetsNoLimitUntilTheSafeguardsOfItsRouteAreInForce` | It fixed one order of names, which [was itself unsafe](bug-import-sets-limits-before-safeguards.md). The new test has both of its cases, across real batches, and asks that the safeguard come a whole batch before the limit. |
 | The proxy `leaderless`, in `interop`, can break its connection more than once | [A new test](bug-migrate-wears-out-a-message.md) needs that. The scenes that used it before are unchanged. |

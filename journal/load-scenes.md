@@ -23,6 +23,24 @@ At 7f1db28, 26 of 37 scenes passed. None of the other eleven broke the order or 
   three voters of the metadata had been rebooted in order, which is [the wait that cannot be avoided](../docs/internals/rejoin.md#the-wait-that-cannot-be-avoided). They were not played again after later fixes.
 - In one, two machines in different racks died for good as a drain began. The 31 queues with a copy on both had lost their majority, and status said so.
 
+## Storms that wipe a disk
+
+At 3dd5a69, four storms of random faults under checked traffic ended with queues that waited, and with confirmed messages undelivered. Those scenes have no operator.
+We played all four again at 858eb14, on one core each, with one more step: after two minutes of waiting, the script runs the command that status advises.
+
+Each stops at the same event. One node is killed, and up to 3 s later two others, or all, lose power. One of those returns with an empty disk, and every other node with its own.
+That is [a power cut beside a wiped disk](../docs/internals/rejoin.md#a-power-cut-beside-a-wiped-disk), which no evidence can tell from an unmounted volume. No disk was put back in time.
+
+| storm | nodes | killed | lost power | wiped | what waited | confirmed | undelivered in the end |
+|---|---|---|---|---|---|---|---|
+| 2 | 8 | n5 | n3 and n8 | n8 | 12 of 92 queues | 115,019 | 0 |
+| 4 | 6 | n1 | all others | n3 | the metadata, and so every queue | 8,751 | 0 |
+| 6 | 3 | n1 | both others | n2 | the metadata, and so every queue | 8,036 | 0 |
+| 8 | 8 | n5 | n1 and n7 | n1 | 13 of 92 queues | 125,611 | 0 |
+
+Status was critical each time, with a `copies_waiting` warning that named the wiped node and advised `drover proceed-without` for it alone. One such command, with `--accept-risk`, ended each wait:
+the cluster had converged, and every queue served, about 2 s after its answer at the latest. Every confirmed message was then delivered, with no fault of order or flags. So this is the documented wait, and not a bug.
+
 ## Overload that outlasts its cause
 
 **The scenes with 200 nodes say nothing.** They want 12 quiet cores, and had 5 busy ones. At 59ef3fd their control failed, by taking 12 s where 10 are allowed, and the other two could not be staged.

@@ -203,6 +203,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [import-sets-limits-before-safeguards](bug-import-sets-limits-before-safeguards.md) | An import dropped confirmed messages between one policy and the next |
 | [import-sets-limits-before-routes](bug-import-sets-limits-before-routes.md) | An import dropped confirmed messages that its own file said were to be dead-lettered |
 | [init-founds-a-second-cluster](bug-init-founds-a-second-cluster.md) | A repeated `drover init` founded a second cluster, and the messages that it confirmed were stranded |
+| [join-answered-to-the-next-run](bug-join-answered-to-the-next-run.md) | A node that restarted while it joined stayed in the metadata with its earlier run and release, so that an upgrade could not be finalized |
+| [lagging-voter-sets-itself-aside](bug-lagging-voter-sets-itself-aside.md) | A voter of the metadata that had only missed a join took its disk for a second history, and set all its files aside |
 | [init-with-only-itself-to-ask](bug-init-with-only-itself-to-ask.md) | A repeated `drover init` founded a second cluster on a replaced first node that was cut off, if its `--join` named only itself |
 | [kernel-sends-after-a-repeat](bug-kernel-sends-after-a-repeat.md) | An unflagged delivery that waited in a node's kernel could reach a slow client after its flagged repeat had reached another |
 | [large-topic-exchange-freezes-a-node](bug-large-topic-exchange-freezes-a-node.md) | One publish to a large topic exchange froze a node for seconds |

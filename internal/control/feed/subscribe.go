@@ -178,7 +178,7 @@ func (c *Client) onUpdate(from ident.Node, u *protocol.Update) {
 	if hasCluster && meta.Decode(u.Cluster, &change) != nil {
 		return
 	}
-	if !first && (u.Stream != c.stream || u.Seq != c.seq+1) {
+	if first && c.isForEarlierRun(&change) || !first && (u.Stream != c.stream || u.Seq != c.seq+1) {
 		c.follow(from, u.Term)
 		return
 	}
@@ -198,6 +198,11 @@ func (c *Client) onUpdate(from ident.Node, u *protocol.Update) {
 		c.reportLedInTurn()
 	}
 	c.reportSoon() // the vitals may have changed
+}
+
+// isForEarlierRun reports whether a stream answers the claim of a run that has ended since. This one has yet to join.
+func (c *Client) isForEarlierRun(whole *protocol.ClusterChange) bool {
+	return slices.ContainsFunc(whole.Nodes, func(n meta.Node) bool { return n.ID == c.mesh.Self() && n.Boot < c.mesh.Boot() })
 }
 
 func (c *Client) applyGroups(u *protocol.Update) {

@@ -74,7 +74,11 @@ func (m *Mesh) exchangeMarks(k *link, h *header) bool {
 	if !m.check(k.node, h.echoBoot, h.echoMarks.highest) || !m.check(k.node, 0, h.echoMarks.earlier) {
 		return false
 	}
-	k.knewLostRun = k.knewLostRun || m.opts.Disk.WentBackAfter(h.echoMarks.highest) || m.opts.Disk.WentBackAfter(h.echoMarks.earlier)
+	// A node that had not joined when it took a mark may have joined just now, and this one may not have heard of it.
+	lost := func(mark ident.Mark) bool {
+		return h.cluster != 0 && mark.Position != 0 && m.opts.Disk.WentBackAfter(mark)
+	}
+	k.knewLostRun = k.knewLostRun || lost(h.echoMarks.highest) || lost(h.echoMarks.earlier)
 	if k.marks.highest.Before(h.mark) {
 		if k.marks.highest.Since != h.mark.Since && k.marks.earlier.Since == 0 {
 			k.marks.earlier = k.marks.highest
@@ -92,6 +96,16 @@ func (m *Mesh) exchangeMarks(k *link, h *header) bool {
 		m.emit(k, Vouched)
 	}
 	return true
+}
+
+// blurMarks takes the positions out of the marks that a node took before it joined, so that
+// no peer mistakes them for a member's. They still expose a disk that has lost the whole run.
+func (m *Mesh) blurMarks() {
+	for _, k := range m.links {
+		m.marksChanged = m.marksChanged || k.marks.highest.Position != 0
+		k.marks.highest.Position, k.marks.earlier.Position = 0, 0
+	}
+	m.SaveMarks()
 }
 
 func (m *Mesh) loadMarks() {

@@ -105,7 +105,7 @@ type Options struct {
 	// UnsyncedBytes returns how much waits for the disk. Nil means nothing.
 	UnsyncedBytes func() int64
 	// Admits, if set, is asked about each frame from a member of this node's cluster, and is told whether
-	// that member knew this disk before it went back in time. If it says no, this node falls silent for the rest of its run.
+	// it knew this disk, as a member, before it went back in time. If it says no, this node falls silent for the rest of its run.
 	Admits func(n ident.Node, knewLostRun bool) bool
 	// OnForeign reports a frame from a node of another cluster.
 	OnForeign func(addr string, cluster ident.Cluster)
@@ -223,6 +223,7 @@ func (m *Mesh) MetCluster() bool { return m.metCluster }
 // SetCluster binds this disk to a cluster for good.
 func (m *Mesh) SetCluster(c ident.Cluster) {
 	if m.id.Cluster == 0 {
+		m.blurMarks()
 		m.id.Cluster = c
 		m.id.save(m.store)
 	}

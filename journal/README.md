@@ -114,20 +114,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | open | |
 |---|---|
 | [blackout-waits-for-a-dead-learner](bug-blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
-| [dead-member-called-old](bug-dead-member-called-old.md) | Status said that a dead node's disk was old or damaged, when a copy only waited for its answer |
-| [forgotten-delays-dropped-before-the-bind](bug-forgotten-delays-dropped-before-the-bind.md) | The backlog of a delayed exchange that the metadata had forgotten was dropped between its declaration and its first binding |
-| [one-limit-brings-back-the-others](bug-one-limit-brings-back-the-others.md) | After the metadata had lost a change of policy, a change of any other setting brought the old limit back, and messages were dropped |
 | [stop-leaves-a-queue-that-cannot-move](bug-stop-leaves-a-queue-that-cannot-move.md) | An orderly stop leaves a temporary queue that cannot move in time, and its publishers wait for the node |
 | [drain-runs-out-of-room](bug-drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
-| [first-deaths-take-all-the-room](bug-first-deaths-take-all-the-room.md) | In a vhost at its `max-stored-bytes`, letters that had to pass through retry queues to another queue stopped until the limit was raised |
 | [one-vhost-fills-the-disks](bug-one-vhost-fills-the-disks.md) | A vhost without `max-stored-bytes` can fill the disks, and so stop the publishers of every other vhost |
-| [readmitted-queue-said-to-be-empty](bug-readmitted-queue-said-to-be-empty.md) | A queue that the metadata had taken back was said to be empty while it had no leader |
-| [recover-says-empty](bug-recover-says-empty.md) | `drover recover` said that the best copy held 0 messages, when it held 100 |
-| [republish-stops-and-reorders](bug-republish-stops-and-reorders.md) | `drover republish` could not get past a delayed message, and put messages of priority 0 before those of 1 to 3 |
-| [reserves-room-ignored](bug-reserves-room-ignored.md) | In the middle of a move, a queue let messages in without regard to the disks of its reserves |
 | [retries-stall-a-full-vhost](bug-retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
-| [silent-seed-lets-a-founder-grow](bug-silent-seed-lets-a-founder-grow.md) | A founder that named only itself grew its cluster while that name did not resolve, so that its replacement could found a second one |
 
 | fixed | |
 |---|---|
@@ -148,6 +139,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [consumers-that-never-read](bug-consumers-that-never-read.md) | Any user could take every node past its memory limit, with consumers that never read |
 | [count-stale-after-close](bug-count-stale-after-close.md) | After a close was answered, another node could still count the queue as it had been |
 | [dead-letter-sent-empty](bug-dead-letter-sent-empty.md) | A dead letter could reach its target empty, in place of the message |
+| [dead-member-called-old](bug-dead-member-called-old.md) | Status said that a dead node's disk was old or damaged, when a copy only waited for its answer |
 | [declare-deletes-a-paused-queue](bug-declare-deletes-a-paused-queue.md) | A declare, even a passive one, deleted a non-durable queue whose node was only paused |
 | [declare-deletes-forgotten-queue](bug-declare-deletes-forgotten-queue.md) | A declare could delete an intact queue that the metadata had just taken back |
 | [declare-of-a-queue-that-is-ending](bug-declare-of-a-queue-that-is-ending.md) | A declare succeeded for a queue that was about to end, and later messages were confirmed and dropped as unroutable |
@@ -163,6 +155,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [failure-while-closing-crashes-the-node](bug-failure-while-closing-crashes-the-node.md) | A channel that failed while it was closing could crash its node |
 | [false-alarm-on-a-target](bug-false-alarm-on-a-target.md) | A node that had just room for a copy raised `disk_full` while it received it, and was emptied for nothing |
 | [filling-waits-for-consumed-blocks](bug-filling-waits-for-consumed-blocks.md) | A new copy never became whole, if its queue's consumers stopped in the middle of a page |
+| [first-deaths-take-all-the-room](bug-first-deaths-take-all-the-room.md) | In a vhost at its `max-stored-bytes`, letters that had to pass through retry queues to another queue stopped until the limit was raised |
+| [forgotten-delays-dropped-before-the-bind](bug-forgotten-delays-dropped-before-the-bind.md) | The backlog of a delayed exchange that the metadata had forgotten was dropped between its declaration and its first binding |
 | [forgotten-in-mid-step](bug-forgotten-in-mid-step.md) | A queue that the metadata forgot in the middle of a move could be cut to fewer copies for a while |
 | [forgotten-queue-changes-tenant](bug-forgotten-queue-changes-tenant.md) | A queue that the metadata had forgotten was handed to another tenant, whose vhost had the same name |
 | [forgotten-queue-loses-arguments](bug-forgotten-queue-loses-arguments.md) | A queue that the metadata had forgotten came back without its arguments, and dropped confirmed messages |
@@ -174,9 +168,15 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [migrate-floods-dead-letters](bug-migrate-floods-dead-letters.md) | `drover migrate` made hundreds of dead letters of each message that a full `reject-publish-dlx` queue refused |
 | [move-back-strips-bcc](bug-move-back-strips-bcc.md) | A letter that was routed by `BCC` was dropped if it died again after `move-back` |
 | [move-back-uses-an-old-address](bug-move-back-uses-an-old-address.md) | `drover move-back` gave a letter the key and the expiration of an earlier death |
+| [one-limit-brings-back-the-others](bug-one-limit-brings-back-the-others.md) | After the metadata had lost a change of policy, a change of any other setting brought the old limit back, and messages were dropped |
 | [publisher-held-in-silence](bug-publisher-held-in-silence.md) | A full vhost held a client's publishes back, and never told it that it was blocked |
+| [readmitted-queue-said-to-be-empty](bug-readmitted-queue-said-to-be-empty.md) | A queue that the metadata had taken back was said to be empty while it had no leader |
+| [recover-says-empty](bug-recover-says-empty.md) | `drover recover` said that the best copy held 0 messages, when it held 100 |
 | [recovery-loses-exchange](bug-recovery-loses-exchange.md) | After its node had died, a subscriber that recovered at another got 404 for the auto-delete exchange that it had just declared |
+| [republish-stops-and-reorders](bug-republish-stops-and-reorders.md) | `drover republish` could not get past a delayed message, and put messages of priority 0 before those of 1 to 3 |
+| [reserves-room-ignored](bug-reserves-room-ignored.md) | In the middle of a move, a queue let messages in without regard to the disks of its reserves |
 | [rollback-after-fence](bug-rollback-after-fence.md) | After a fence and a rollback, a channel held one message under two tags |
+| [silent-seed-lets-a-founder-grow](bug-silent-seed-lets-a-founder-grow.md) | A founder that named only itself grew its cluster while that name did not resolve, so that its replacement could found a second one |
 | [start-waits-for-each-bad-file](bug-start-waits-for-each-bad-file.md) | A start waited 30 s for each log file with bad sectors, one after another |
 | [ended-queue-nacks-a-broadcast](bug-ended-queue-nacks-a-broadcast.md) | A broadcast was nacked because one of its queues had ended with its node |
 | [stop-leaves-temporary-queues](bug-stop-leaves-temporary-queues.md) | An orderly stop left its temporary queues bound, so the publishers of other nodes stalled and were nacked |

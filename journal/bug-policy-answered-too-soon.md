@@ -30,7 +30,7 @@ An independent tester repeated a `drover policy delete` that had failed with tha
 A deletion that finds no policy now waits for the same queues, and says 404 only once they have confirmed. `TestARepeatedDeleteOfAPolicyWaitsForTheSameQueues` shows it.
 
 The same tester found that a dead node made commands fail needlessly, in two ways. One that matched a temporary queue there failed until the node was back. The answer now leaves out
-such a queue once its node refuses connections, or has been down for 25 s, by when a node that is cut off has let its clients go. A group of nodes that is cut off with some queue's majority keeps its clients, so
+such a queue once its node has been down for 25 s, by when a node that is cut off has let its clients go. A group of nodes that is cut off with some queue's majority keeps its clients, so
 a temporary queue there can still act on its old settings. `TestAPolicyCommandDoesNotWaitForTheTemporaryQueueOfADeadNode` shows the fix.
 
 And after a change of the metadata's leader, every policy command in the vhost failed. A queue's record now keeps a bit for the name of each policy that it has lost, so the new leader

@@ -112,7 +112,7 @@ func (a *answerer) needsNoWait(q *meta.Queue) bool {
 	}
 	mayServe := func(id ident.Node) bool {
 		n := a.tracker.roster.nodes[id]
-		return n != nil && (!n.Down || !a.mesh.Refuses(id) && a.loop.Now()-n.downSince < clientsGoneAfter)
+		return n != nil && (!n.Down || a.loop.Now()-n.downSince < clientsGoneAfter)
 	}
 	return q.Temporary() && !slices.ContainsFunc(a.tracker.tracks.Get(q.Group).record.Holders(), mayServe)
 }

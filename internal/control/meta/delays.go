@@ -52,12 +52,25 @@ func (s *State) addDelayQueue(v *vhost, e *Exchange) *Error {
 		if err := s.checkNewQueue(v, *c); err != nil {
 			return err
 		}
+		if s.EraStart != 0 && v.hasRenamedDelays(e.Name) {
+			e.BindingsDueMillis = s.now.Add(RebindWait).UnixMilli()
+		}
 		q = s.addQueue(v, *c, queue.Order{Delays: true})
 	default:
 		e.BindingsDueMillis = s.now.Add(RebindWait).UnixMilli()
 	}
 	e.DelayQueue = q.Group
 	return nil
+}
+
+// hasRenamedDelays reports whether an exchange's former queue was taken back under another name.
+func (v *vhost) hasRenamedDelays(exchange string) bool {
+	for q := range v.records.All() {
+		if q.Renamed && q.Delays() && q.Settings.DeadLetterExchange == exchange {
+			return true
+		}
+	}
+	return false
 }
 
 // awaitBindings begins a RebindWait for a queue that is taken back after its exchange has been declared again.

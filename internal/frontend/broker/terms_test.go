@@ -67,11 +67,12 @@ func forgetDelayedExchange(t *testing.T, restarted bool) {
 
 // The bindings can only follow the declaration, one at a time. One message is due that never gets a route.
 func TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten(t *testing.T) {
-	t.Run("its queue is taken back first", func(t *testing.T) { rebindDelayedExchange(t, false) })
-	t.Run("it is declared first", func(t *testing.T) { rebindDelayedExchange(t, true) })
+	t.Run("its queue is taken back first", func(t *testing.T) { rebindDelayedExchange(t, false, false) })
+	t.Run("it is declared first", func(t *testing.T) { rebindDelayedExchange(t, true, false) })
+	t.Run("it is declared first, and then made anew", func(t *testing.T) { rebindDelayedExchange(t, true, true) })
 }
 
-func rebindDelayedExchange(t *testing.T, declaredFirst bool) {
+func rebindDelayedExchange(t *testing.T, declaredFirst, madeAnew bool) {
 	r := newRig(t)
 	a := r.connect(1)
 	a.durable("q", nil)
@@ -99,6 +100,9 @@ func rebindDelayedExchange(t *testing.T, declaredFirst bool) {
 		}
 	}
 	r.world.RunFor(time.Minute)
+	if madeAnew {
+		a.ok(a.deleteExchange("later", false))
+	}
 	a.ok(a.exchange(declare))
 	for _, key := range []string{"a", "b"} {
 		r.world.RunFor(time.Minute)

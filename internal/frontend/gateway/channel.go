@@ -165,6 +165,7 @@ func (ch *channel) publish(e *event) {
 	}
 	ch.lastID = e.id
 	ch.conn.unanswered++
+	ch.conn.publishing++
 	ch.conn.server.opts.Latency.Observe(latency.Gateway, ch.conn.loop.Now()-e.readAt)
 	ch.broker.Publish(e.message, e.mandatory, tag)
 }
@@ -173,6 +174,7 @@ func (ch *channel) publish(e *event) {
 func (ch *channel) Published(tag uint64, sizeBytes int, isSaved bool) {
 	c := ch.conn
 	c.unanswered--
+	c.publishing--
 	costBytes := itemBytes + int64(sizeBytes)
 	if keptForCommit := ch.txMode && isSaved && ch.state == channelOpen; keptForCommit {
 		ch.txBytes += costBytes

@@ -66,6 +66,7 @@ type conn struct {
 	closeBroker     func()     // set while its close is put off
 	channels        map[uint16]*channel
 	unanswered      int         // publishes and methods that the broker has
+	publishing      int         // the publishes among those
 	eviction        *amqp.Error // what to close with
 	isBlameless     bool        // it has failed for a reason that was not its client's
 	timer           *loop.Timer // bounds a state that waits
@@ -396,7 +397,7 @@ func (c *conn) setVHostBlocked(reason string) {
 	if reason != "" {
 		c.vhostBlocked.Store(&reason)
 		// The broker holds back what it has already. The reader may then take no further publish, which would tell the client.
-		waits := c.unanswered > 0
+		waits := c.publishing > 0
 		for _, ch := range c.channels {
 			waits = waits || ch.txBytes > 0
 		}

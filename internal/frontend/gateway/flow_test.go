@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -195,6 +196,10 @@ func TestAClientIsToldOfAFullVHostThatHoldsWhatItHasSent(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, Options{})
 			c, idle := r.open(), r.open()
+			idle.send(1, &amqp.QueueDeclare{Queue: "slow"}) // A method that waits is no publish.
+			eventually(t, "the declare", func() bool {
+				return slices.ContainsFunc(r.calls(), func(call string) bool { return strings.HasPrefix(call, "declare") })
+			})
 			c.write(sent, methods(2, &amqp.ChannelOpen{}, &amqp.BasicQos{}))
 			for m := next[amqp.Method](c); amqp.IDOf(m) != amqp.IDOf(&amqp.BasicQosOk{}); {
 				m = next[amqp.Method](c)

@@ -133,6 +133,8 @@ func TestAPolicyCommandDoesNotWaitForTheTemporaryQueueOfADeadNode(t *testing.T) 
 				} else {
 					r.stop(away)
 					r.RunFor(5 * time.Second)
+					r.expectUnconfirmed(via, raise) // A firewall refuses connections too.
+					r.RunFor(20 * time.Second)
 					r.do(via, raise)
 					r.start(away)
 				}

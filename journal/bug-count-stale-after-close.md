@@ -30,3 +30,5 @@ By an independent tester, at `928eb7d`. Holds for messages that are held at a cl
 Those three are now mended: a channel remembers the queues that it has given messages back to, and a commit waits for those of its gets. The tester's script finds none in 90 each.
 
 By an independent tester, at `d512050`. Only the original script was run again. It found no stale answer.
+
+By an independent tester, at `3dd5a69`. The finder's script saw no stale count in 450 tries, and no 404 in 180. By reading, a commit waits only for what `basic.get` took, and not for a consumer's nack.

@@ -23,3 +23,7 @@ It is still nacked where the two would differ. That is so if it is mandatory and
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `858eb14`. Publishers on three nodes sent to durable queues beside exclusive ones that came and went, through eight kills and stops. None of 14,700 confirmed messages was missing from the durable queues, and none was nacked or returned.

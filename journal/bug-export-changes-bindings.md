@@ -26,3 +26,7 @@ The mover makes such bindings in RabbitMQ over AMQP, before it moves any message
 
 One unbind removes a binding with the text `abc` and one with those bytes. This is a part of format 7 of the metadata.
 A file that is given to RabbitMQ by hand still loses those types, since RabbitMQ ignores the new field. Only `drover migrate` can keep them.
+
+## Attack
+
+By an independent tester, at `858eb14`. Twenty kinds of argument route alike after an export and an import, are not doubled by a second import, and can be unbound. Two moves to a real RabbitMQ lost no binding; but a binding with a small integer that had come from that RabbitMQ was there twice afterwards.

@@ -22,3 +22,7 @@ After such a commit, nothing that the channel holds counts an attempt. The teste
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `3dd5a69`. The finder's script keeps 100 of 100 in 3 of 3. Reading found no way round the fix.

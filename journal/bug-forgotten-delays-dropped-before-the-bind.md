@@ -35,3 +35,6 @@ To hold every message for the ten minutes would stop an application that has bou
 
 By an independent tester, at `57976e6`. The reported case, and an import of 30 bindings, delivered all 50. But all 50 are dropped if the exchange is declared before its old queue is taken back, and a fanout's second binding gets none if it comes 2 s after the first.
 That is the attack which the paragraphs above answer.
+
+By an independent tester, at `3dd5a69`. With the exchange declared first, all 50 messages now arrive, and one without a route lets the rest pass after the ten minutes. If the exchange is then deleted and declared again, that wait does not end.
+That is mended: such a declaration begins the wait too. The test has it as a third case.

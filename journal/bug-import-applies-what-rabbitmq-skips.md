@@ -39,3 +39,5 @@ Those keys now count only from 3.11. Since our lists can be wrong again, a polic
 
 By an independent tester, at `928eb7d`. Nine keys were tried on both queue types, and those that RabbitMQ skips cost nothing. But the fix brings two new losses of 90 in 100, which the commit before it lacks: it leaves out a policy with `max-in-memory-*` that RabbitMQ does apply, and it keeps an operator's limit while it leaves out `reject-publish`.
 `0c16d3e` mends both.
+
+By an independent tester, at `3dd5a69`. The finder's migration from a real RabbitMQ was run again, and passes. No new attack was made on the lists of keys.

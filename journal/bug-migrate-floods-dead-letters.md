@@ -29,3 +29,5 @@ Each run still dead-letters one copy of at most half a window, without the heade
 
 By an independent tester, at `57976e6`. With the overflow in a policy at RabbitMQ, the queue failed at once, with at most 20 letters and the right count at the target. With that policy only at the target, 20 messages still made over 9,000 letters.
 The mover now reads the target's queues too, once the definitions are there (`TestTheMoverMindsAnOverflowThatOnlyTheTargetHas`, which fails without that). A policy that is set there later in the run is not seen.
+
+By an independent tester, at `858eb14`. With `reject-publish-dlx` only at the target, the queue failed at once, and 20 refused messages made 20 letters.

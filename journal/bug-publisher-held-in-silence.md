@@ -22,3 +22,8 @@ When a vhost fills, each connection that has an unanswered publish, or one in a 
 ## Cost
 
 None.
+
+## Attack
+
+An independent tester found that the first fix also told clients that had only a `basic.get` or a declare under way, 12 of 18, and pika then ended their connections.
+Only publishes count now. Its script finds none of 6, and the test has such a client.

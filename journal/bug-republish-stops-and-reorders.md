@@ -29,3 +29,5 @@ An independent tester found that it still stopped at an internal exchange, to wh
 
 By an independent tester, at `57976e6`. From real salvage files, 1,500 messages kept their priorities and order, and delayed ones waited again and followed `CC` and `BCC`. A message of an internal delayed exchange still stops the command, with a `--skip` that begins at it again.
 That is the attack which the paragraphs above answer.
+
+By an independent tester, at `3dd5a69`. At an internal exchange it stops with the broker's 403 and the advice, as the journal says. Following that advice was not tried.

@@ -22,3 +22,7 @@ It counts the reserves too, and asks the configuration what a majority is.
 ## Cost
 
 Publishers wait for a full target from the step in which it begins to vote, and no longer from the next.
+
+## Attack
+
+By an independent tester, at `3dd5a69`. Reading found no fault. In six drains of two nodes under traffic, one to three disks were filled just after the start and freed 20 s later: none of 25,117 confirmed messages was lost, every drain ended, and publishers waited only while two of the four remaining disks were full. Whether a disk filled exactly during a step with reserves was not established.

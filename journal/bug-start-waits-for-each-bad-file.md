@@ -21,3 +21,7 @@ An attempt that must wait for one file still reads the later ones, and changes n
 ## Cost
 
 Each such attempt reads the whole log.
+
+## Attack
+
+By an independent tester, at `858eb14`. A real node with unreadable blocks in two log files, and no catalogs, started after 36 s, and its cluster delivered all 900 messages in order. A lone node whose read errors passed after 15 s started after 17 s, with all 900.

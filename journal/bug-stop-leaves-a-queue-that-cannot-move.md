@@ -20,3 +20,7 @@ The node could delete the queue, as RabbitMQ does, but that would lose messages 
 ## Test
 
 `TestAStopHoldsUpNoPublisherWhenATemporaryQueueCannotMove` in `internal/server/core` is expected to fail.
+
+## Attack
+
+By an independent tester, at `858eb14`. It is open, and was not tried.

@@ -35,3 +35,7 @@ The nack that the tester saw was [another bug](bug-ended-queue-nacks-a-broadcast
 
 A stop takes longer: 0.3 to 0.5 s with 150 small temporary queues. At worst it takes 31 s instead of 21 s.
 A queue that cannot move in time [is still left behind](bug-stop-leaves-a-queue-that-cannot-move.md).
+
+## A later attack
+
+By an independent tester, at `858eb14`. With a subscriber that was far behind, the stop took 10.1 s and left no queue, and a publisher on another node was neither held up nor nacked (one run).

@@ -22,3 +22,7 @@ That answer now counts what is known to be left out, and names the first twenty.
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `858eb14`. With a queue's only copy on a dead node, the 503 named both items that were left out, and the repeat listed the same two.

@@ -26,3 +26,5 @@ What a dead node held comes again up to 1.5 s later.
 ## Attack
 
 An independent check cut one direction and both, and found no unflagged repeat: see [test-changes.md](test-changes.md). It did find [some that waited in a kernel](bug-repeat-passes-a-socket.md).
+
+By an independent tester, at `3dd5a69`. The burst that an earlier tester saw was very probably its checker's order of reading. In five captured storms (214,699 deliveries, one with that tester's script and seed) no unflagged repeat was on the wire, while one storm showed five by time of reading: a closing consumer's thread read its unflagged copies late, and the one that was traced was 2 ms ahead of its repeat on the wire. The original run has no capture, so it cannot itself be judged.

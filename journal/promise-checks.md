@@ -19,6 +19,7 @@ Each run but that of seed 54376 had 8 of a machine's 32 cores, which other work 
 | f97ff81 | 70727 | 17 | 99 | none | none | The first with features in combination: 99 rows and 58 acts. It came after the fix for the wait after a blackout. |
 | 1469c76 | 87555 | 17 | 100 | none | none | 100 rows and 60 acts, all of which were staged. |
 | 8c08065 | 6668364 | not noted | 99 | P35 | none | By a fourth checker. One node stopped in order, on a signal that the check had not sent. Other work on the machine sent a SIGTERM to a stale process number within seconds of that, which is the likely cause and is not proved. That act alone then held. **P24 held only because no act tried** [this](bug-outage-elsewhere-counts-an-attempt.md) or [this](bug-timeout-counts-outage.md). |
+| 3dd5a69 | 7452 | 17 | 100 | none | none | Started by a developer, to catch regressions early. |
 
 Where a verdict was wrong, [test-changes.md](test-changes.md#the-promise-check-is-extended) says why, and how the act was mended.
 All 80 planted violations are caught in the record of seed 11893. So are the 12 that bear on the mended rules and on P96 to P100, in those of seeds 70727 and 210.
@@ -125,3 +126,12 @@ on 8 cores, while a full CI run shared the machine. Those that hunt a race are m
 - Dead letters that grow made a vhost store 8 MiB under a limit of 2 MiB. The scene allows five times the limit, and [several nodes can pass the bound together](bug-letters-fill-the-disks.md).
 
 The other groups were not played: random storms, power cuts, overload, large backlogs and ordinary applications.
+
+### Played again
+
+Each was played once, by a developer, on a busy machine.
+
+| commit | scenes about | passed | notes |
+|---|---|---|---|
+| 57976e6 | lost messages, wrong answers, outages, security and their controls | 167 of 169 | Beside 32,000 consumers with a global prefetch, a bystander waited 2.2 s, and 2 s are allowed. Three more runs gave 1.3 to 1.6 s, and `16b2880` 1.3 to 1.5 s, so the margin is thin on both. One scene could not be staged, and passed [with its staging mended](test-changes.md#the-fixes-for-what-the-testers-found). |
+| 3dd5a69 | power cuts, old, damaged and full disks, hostile clients, random storms | 91 of 96 | Five storms ended with queues that waited. [load-scenes](load-scenes.md) says why. |

@@ -588,3 +588,6 @@ The replay now cuts the waived node off until a step needs it. That is stricter:
 | `TestAnImportSetsThePoliciesOfExchangesFirstAndThoseOfOperatorsLast` is replaced by `TestAnImportSetsNoLimitUntilTheSafeguardsOfItsRouteAreInForce` | It fixed one order of names, which [was itself unsafe](bug-import-sets-limits-before-safeguards.md). The new test has both of its cases, across real batches, and asks that the safeguard come a whole batch before the limit. |
 | The proxy `leaderless`, in `interop`, can break its connection more than once | [A new test](bug-migrate-wears-out-a-message.md) needs that. The scenes that used it before are unchanged. |
 | `TestRetriesThatFanOutGetThroughAVHostThatTheyFill` is no longer expected to fail | Its case is [fixed](bug-first-deaths-take-all-the-room.md). Nothing else in it has changed. A new test is expected to fail for [what is left](bug-retries-stall-a-full-vhost.md). |
+| `TestAPolicyCommandDoesNotWaitForTheTemporaryQueueOfADeadNode` requires a refusal 5 s after a process has ended, and success after 25 s | It required success at 5 s, which [lost messages behind a firewall](bug-policy-answered-too-soon.md). That case now has the steps of the silent one. |
+| The idle client of `TestAClientIsToldOfAFullVHostThatHoldsWhatItHasSent` has a declare under way, and the test of forgotten delays has a third case | Stricter. Both fail without their fixes. |
+| The scene of advice during a wait, which is not in this repository, cuts the second node's power 0.3 s after the first's, and not 5 s | [After 5 s nothing waits any more](bug-waits-for-a-node-that-died-later.md), so it could not be staged. Its checks are the same. |

@@ -113,3 +113,24 @@ Read at `57976e6`.
 |---|---|
 | `TestAQueueFollowsThePoliciesOfMetadataFromABackup` requires the answer that names the queue (0820cb4) | It had to follow: it required success for a policy that no copy could have applied, which was the bug. As strict: the policy, the faults and the check of the messages are the same, and the answer must now be `Incomplete`, name `q`, and come within 6 s. |
 | The helper `declarer` keeps its connection (d34d964) | It had to follow, for a new test. As strict: no step or assertion has changed. |
+
+## Replays, transactions and one scene
+
+Read at `3dd5a69`.
+
+| change | was the old wrong? | is the new as strict? |
+|---|---|---|
+| 6fa10c5, replays with a waiver | It had to follow the rule that no waiver applies to a node that is heard, and had become empty. Ran: with the old files, both planted bugs about a kept tail go uncaught. | Stricter. No check has changed. Ran: the replays pass, and both bugs are caught. Other planted bugs were not run. |
+| b4184dd, audit of bodies | Too lenient: it excused the disks for the rest of the test. | Stricter: one excuse ends, and nothing else changes. Ran: it passes. |
+| 45522eb, added cases | Not wrong; no old case has changed. | Stricter. Ran: all five fail on the code before the commit, and pass after it. None covers `basic.get` in a transaction through a fence. |
+| `advice-while-waiting`, 0.3 s and 6.7 s for 5 s and 2 s | It had to follow. Ran: the original gives "ERROR: nothing waits", since a death 5 s later no longer makes a queue wait. | Yes. The checks, the load and the 7 s without power are the same, and it still fails if nothing waits. Ran: 108 queues wait, and it passes. The old timing is left to `TestADeathWhileAnotherNodeIsWithoutPower`. |
+
+## The order of an import
+
+Read at `858eb14`.
+
+| change | was the old wrong? | is the new as strict? |
+|---|---|---|
+| c19703b: `TestAnImportSetsThePoliciesOfExchangesFirstAndThoseOfOperatorsLast` is replaced by `TestAnImportSetsNoLimitUntilTheSafeguardsOfItsRouteAreInForce` | Wrong in part: it fixed an order within one batch, which has no effect, and had the policies of exchanges jump their rank. | Stricter: it has both cases, one at a time, and asks for the safeguard a whole batch before the limit. It passes. Neither test asks that a queue keep its TTL meanwhile. |
+| 7094970: the proxy `leaderless` can break more than once | Not wrong; it was extended for a new test. | Yes, by reading: with `again` at zero it acts as before, and no check has changed. |
+| 7537879: `admintest` has a fault `Lagging` | Not wrong; it was extended for a new test. | Yes, by reading: it is off in all old tests. |

@@ -29,3 +29,14 @@ A delay of under 2 s still counts towards the timeout. An independent tester fou
 
 A timeout comes a round trip later, and up to 250 ms later just after another. What a dead node held comes back at its fence, after 5 s, even if the timeout is shorter.
 A queue with a timeout probes a quiet gateway once a second while it delivers to it. A queue's log has two new kinds of op, so the shared log and the peers' handshake have new format numbers.
+
+## Attack
+
+An independent tester found that the later fix stopped other consumers' timeouts. The gateway named only its first spared delivery, and the `TimeOut` stopped there for all of the node's consumers of that queue.
+In a full vhost that was a deadlock: one worker's commit waited for room, the room for the messages of a hung consumer, and that consumer's timeout for the commit.
+
+Now the gateway names the first spared delivery of each consumer (`queue.Spared`), and the `TimeOut` carries that list and passes over only those. `broker`:
+`TestAConsumerThatIsSparedDoesNotStopTheTimeoutsOfOthers` fails without this. On real processes the hung consumer now times out at 10 s, where it had not after 50 s. The scenes with a commit
+and with publishers in an outage still pass, in 3 runs of 3 each.
+
+The log's format is now 9, and the handshake's 14. While a spared delivery is overdue, each answer to a probe, four a second, has a few bytes for each spared consumer or `basic.get`.

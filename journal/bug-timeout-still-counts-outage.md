@@ -20,7 +20,7 @@ scenes its channel was closed with 406 and the message was dead-lettered, in 3 r
 ## Fix
 
 The gateway knows all three, and now says them (`session/alibi.go`). Its answer names its last `Settle`, sent or not, and the `TimeOut` waits behind that. Later acks do not put it off.
-The answer also names the first delivery whose commit has been asked for, and the `TimeOut` stops short of that. Each request says when deliveries last began to arrive after a lull,
+The answer also names each consumer's first delivery whose commit has been asked for, and the `TimeOut` stops short of that for that consumer. Each request says when deliveries last began to arrive after a lull,
 and a new leader postpones those if that was 2 s late or more. After the node has stood still for a second, all that it holds counts as newly arrived, since it may not have been written.
 
 An ack can also wait in its own connection: behind a method that an outage holds up, or unread behind publishes. The answer spares such a channel's deliveries in the same way, from when the wait
@@ -38,4 +38,5 @@ That led to the rule for a node that has stood still.
 
 ## Cost
 
-A request has four more fields, about 9 bytes, and an update has one, so the peers' handshake has a new format number. While a commit waits, or a connection is not being read, the queue's later deliveries to that node do not time out either.
+A request has four more fields, about 9 bytes, and an update has one, so the peers' handshake has a new format number. While a commit waits, that consumer's later deliveries do not time out either.
+At first this held for all of the node's consumers, which [was a bug](bug-timeout-counts-outage.md#attack).

@@ -200,9 +200,15 @@ func (q *Queue) SettleDeadline(s *Session) int64 {
 	return s.held.oldest().atMillis + q.settings.ConsumerTimeout.Milliseconds()
 }
 
-func (q *Queue) timeOutThrough(s *Session, number uint64) {
-	for q.SettleDeadline(s) <= q.nowMillis && s.held.oldest().Number <= number {
-		q.timeOut(s, s.held.oldest())
+func (q *Queue) timeOutThrough(s *Session, number uint64, except []byte) {
+	spared, timeout := Spared{}, q.settings.ConsumerTimeout
+	spared.Merge(except)
+	// Each search starts afresh, since a timeout settles later deliveries too.
+	for d := s.firstUnspared(0, spared); d != nil && d.Number <= number; d = s.firstUnspared(d.Number, spared) {
+		if timeout <= 0 || d.atMillis+timeout.Milliseconds() > q.nowMillis {
+			break
+		}
+		q.timeOut(s, d)
 	}
 	s.held.sweep()
 }

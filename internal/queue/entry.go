@@ -93,7 +93,8 @@ const (
 	Reopen
 	// Dismiss gives up on a session's Awaited consumers: Gateway, Epoch.
 	Dismiss
-	// TimeOut takes back those of a session's deliveries through First that have outlasted Settings.ConsumerTimeout: Gateway, Epoch.
+	// TimeOut takes back those of a session's deliveries through First that have outlasted Settings.ConsumerTimeout,
+	// but for the Spared in Commands: Gateway, Epoch.
 	TimeOut
 	// Postpone starts that timeout again for a session's deliveries after First: Gateway, Epoch.
 	Postpone
@@ -149,7 +150,7 @@ func EncodeEntry(nowMillis int64, ops []Op) []byte {
 			b = wire.Bytes(wire.Uint(wire.Uint(b, o.First), o.Heard), o.Commands)
 		case Fence, Dismiss, Congest, Decongest:
 			b = o.Epoch.Append(wire.Fixed(b, o.Gateway))
-		case TimeOut, Postpone:
+		case Postpone:
 			b = wire.Uint(o.Epoch.Append(wire.Fixed(b, o.Gateway)), o.First)
 		case Configure:
 			if b = appendSettings(wire.Uint(b, o.Revision), *o.Settings); further {
@@ -167,7 +168,7 @@ func EncodeEntry(nowMillis int64, ops []Op) []byte {
 			b = wire.Bytes(wire.Uint(wire.Uint(b, o.Line), o.First), o.Commands)
 		case SetClock:
 			b = o.Clock.append(b)
-		case GiveBack:
+		case GiveBack, TimeOut:
 			b = wire.Bytes(wire.Uint(o.Epoch.Append(wire.Fixed(b, o.Gateway)), o.First), o.Commands)
 		}
 	}
@@ -199,7 +200,7 @@ func readOp(r *wire.Reader) Op {
 		o.First, o.Heard, o.Commands = r.Uint(), r.Uint(), r.Bytes()
 	case Fence, Dismiss, Congest, Decongest:
 		o.Gateway, o.Epoch = ident.Node(r.Fixed()), ReadEpoch(r)
-	case TimeOut, Postpone:
+	case Postpone:
 		o.Gateway, o.Epoch, o.First = ident.Node(r.Fixed()), ReadEpoch(r), r.Uint()
 	case Configure:
 		o.Revision = r.Uint()
@@ -217,7 +218,7 @@ func readOp(r *wire.Reader) Op {
 		}
 	case SetClock:
 		o.Clock = readClock(r)
-	case GiveBack:
+	case GiveBack, TimeOut:
 		o.Gateway, o.Epoch, o.First, o.Commands = ident.Node(r.Fixed()), ReadEpoch(r), r.Uint(), r.Bytes()
 	case Rewind, Gap:
 		o.First = r.Uint()

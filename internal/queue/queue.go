@@ -159,7 +159,7 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 		}
 	case TimeOut:
 		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {
-			q.timeOutThrough(s, op.First)
+			q.timeOutThrough(s, op.First, op.Commands)
 		}
 	case Postpone:
 		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {

@@ -329,3 +329,29 @@ func TestADeliveryDoesNotTimeOutWhileItsNodeIsBehindWithItsClient(t *testing.T) 
 		}
 	}
 }
+
+func TestAConsumerThatIsSparedDoesNotStopTheTimeoutsOfOthers(t *testing.T) {
+	for _, commits := range []bool{false, true} {
+		r := newRig(t)
+		a, hung := &laggingApp{r.connect(1), !commits}, r.connect(1)
+		a.sink = a
+		a.durable("out", nil)
+		a.fill("in", amqp.Table{"x-consumer-timeout": 3000}, "first", "second", "third")
+		a.do(a.TxSelect)
+		a.mustGet("in", false)
+		hung.ok(hung.consume(Consume{Queue: "in"}))
+		r.settle()
+		if commits {
+			r.groups[r.record("out").Group].stalled = true
+			a.send("", "out", "result")
+			a.Settle(1, false, Ack)
+			a.TxCommit(func(*amqp.Error) {})
+		}
+		r.world.RunFor(4 * time.Second)
+		wantRefusal(t, hung.failed, "406 timed out")
+		a.ok(a.failed)
+		if stats, _ := r.host.Stats(r.record("in").Group); stats.Unacked != 1 || stats.Ready != 2 {
+			t.Errorf("commits %v: %d are held and %d ready, want 1 and 2", commits, stats.Unacked, stats.Ready)
+		}
+	}
+}

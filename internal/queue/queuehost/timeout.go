@@ -15,6 +15,8 @@ import (
 type overdue struct {
 	// probe is a reading of Host.probes, or zero. through is the last delivery that was overdue when it was sent.
 	probe, through uint64
+	// spared has what the answers have spared since then.
+	spared queue.Spared
 	// nextAt is the earliest time for the next such probe.
 	nextAt time.Duration
 	// ahead is the last command that must come before the TimeOut.
@@ -32,8 +34,8 @@ func (o *overdue) noteAnswer(req *protocol.Request, previous uint64) {
 	if previous < o.probe || req.Settled < o.ahead {
 		o.ahead = req.Settled
 	}
-	if req.Spared != 0 {
-		o.through = min(o.through, req.Spared-1)
+	if o.probe != 0 {
+		o.spared.Merge([]byte(req.Spared))
 	}
 }
 
@@ -45,7 +47,7 @@ func (l *leader) consumerTimeout() time.Duration {
 // reviewTimeouts takes the next step towards timing out k's overdue deliveries, or sets the timer.
 func (l *leader) reviewTimeouts(k *link, s *queue.Session) {
 	o, due := &k.overdue, l.state.SettleDeadline(s)
-	if due == queue.Never || !l.busy(k) || !holdsAnyThrough(s, max(k.sent, k.seen)) {
+	if due == queue.Never || !l.busy(k) || !holdsAnyThrough(s, max(k.sent, k.seen), nil) {
 		o.probe = 0
 		return
 	}
@@ -63,8 +65,8 @@ func (l *leader) reviewTimeouts(k *link, s *queue.Session) {
 			return
 		}
 		o.probe = 0
-		if through := min(o.through, k.seen); holdsAnyThrough(s, through) {
-			l.add(queue.Op{Kind: queue.TimeOut, Gateway: k.gateway, Epoch: k.epoch, First: through}, true)
+		if through := min(o.through, k.seen); holdsAnyThrough(s, through, o.spared) {
+			l.add(queue.Op{Kind: queue.TimeOut, Gateway: k.gateway, Epoch: k.epoch, First: through, Commands: o.spared.Encode()}, true)
 		}
 	}
 	left := time.Duration(min(due-l.clock.nowMillis(), time.Hour.Milliseconds())) * time.Millisecond
@@ -73,15 +75,18 @@ func (l *leader) reviewTimeouts(k *link, s *queue.Session) {
 	} else {
 		l.probe(k)
 		o.probe, o.through, o.nextAt = k.probed, l.lastOverdue(s), l.now()+retryAfter/4
+		o.spared = queue.Spared{}
 	}
 	if k.seen < k.sent { // Or a quiet gateway's deliveries would seem to have reached it late.
 		l.askAgain(k)
 	}
 }
 
-func holdsAnyThrough(s *queue.Session, number uint64) bool {
+func holdsAnyThrough(s *queue.Session, number uint64, except queue.Spared) bool {
 	for d := range s.Deliveries(0) {
-		return d.Number <= number
+		if d.Number > number || !except.Covers(d) {
+			return d.Number <= number
+		}
 	}
 	return false
 }

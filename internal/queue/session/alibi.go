@@ -1,6 +1,10 @@
 package session
 
-import "time"
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/queue"
+)
 
 // An alibi is what a gateway tells its leader so that a consumer timeout does not count delays that were Drover's.
 type alibi struct {
@@ -11,8 +15,9 @@ type alibi struct {
 	// stopped has the Gets and cancelled consumers that hold deliveries.
 	stopped map[*Consumer]bool
 	// asked is the Overdue of the last probe. settled and spared go with the answer that is owed.
-	asked           bool
-	settled, spared uint64
+	asked   bool
+	settled uint64
+	spared  string
 
 	// The deliveries after freshAfter began to arrive at freshAt, after a lull, which may have been an outage.
 	freshAfter         uint64
@@ -73,32 +78,34 @@ func (c *Consumer) noteHoldings() {
 func (s *session) prepareAlibi() {
 	a := &s.alibi
 	a.settled = min(a.lastSettle, s.applied+uint64(s.pending.len)) // Commands ahead of it may have been given up.
-	if a.spared = 0; !a.asked {
+	if a.spared = ""; !a.asked {
 		return
 	}
+	spared := queue.Spared{}
 	for number, c := range a.committing {
 		if _, holds := c.unsettled[number]; holds {
-			s.spare(number)
+			c.spare(number, spared)
 		}
 	}
 	for _, c := range s.consumers {
-		c.spareIfLagging()
+		c.spareIfLagging(spared)
 	}
 	for c := range a.stopped {
-		c.spareIfLagging()
+		c.spareIfLagging(spared)
 	}
+	a.spared = string(spared.Encode())
 }
 
-func (c *Consumer) spareIfLagging() {
+func (c *Consumer) spareIfLagging(spared queue.Spared) {
 	if c.lags != nil && c.lags() {
 		for number := range c.unsettled {
-			c.session.spare(number)
+			c.spare(number, spared)
 		}
 	}
 }
 
-func (s *session) spare(number uint64) {
-	if a := &s.alibi; number > s.voidThrough && (a.spared == 0 || number-s.voided < a.spared) {
-		a.spared = number - s.voided
+func (c *Consumer) spare(number uint64, spared queue.Spared) {
+	if s := c.session; number > s.voidThrough {
+		spared.Add(c.id, number-s.voided)
 	}
 }

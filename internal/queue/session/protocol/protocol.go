@@ -72,8 +72,9 @@ type Request struct {
 	// which include all that the gateway's clients had given back when the probe came.
 	Answer, Vouched uint64
 	// Settled and Spared go with an Answer, and are as of when the probe came. Settled is at least the number of the last Settle,
-	// which may be unsent. Spared, if not zero, is the first delivery whose client may have settled it, and be waiting for the gateway.
-	Settled, Spared uint64
+	// which may be unsent. Spared is an encoded queue.Spared: the deliveries that clients may have settled, and be waiting for the gateway.
+	Settled uint64
+	Spared  string
 	// The deliveries after FreshAfter count as having reached the gateway no earlier than FreshAt, by its clock. Zero says nothing.
 	FreshAfter uint64
 	FreshAt    time.Duration
@@ -94,7 +95,11 @@ type Request struct {
 
 // Append encodes q.
 func (q *Request) Append(b []byte) []byte {
-	for _, v := range [...]uint64{q.First, q.Count, q.Round, q.Heard, q.Seen, q.Answer, q.Vouched, q.Settled, q.Spared, q.FreshAfter, uint64(q.FreshAt), q.Term, uint64(q.SentAt)} {
+	for _, v := range [...]uint64{q.First, q.Count, q.Round, q.Heard, q.Seen, q.Answer, q.Vouched, q.Settled} {
+		b = wire.Uint(b, v)
+	}
+	b = wire.Bytes(b, q.Spared)
+	for _, v := range [...]uint64{q.FreshAfter, uint64(q.FreshAt), q.Term, uint64(q.SentAt)} {
 		b = wire.Uint(b, v)
 	}
 	return wire.Bool(wire.Bool(wire.Bool(wire.Bool(b, q.Hello), q.Doubt), q.Rewind), q.Paused)
@@ -103,7 +108,7 @@ func (q *Request) Append(b []byte) []byte {
 // ReadRequest decodes what Append wrote.
 func ReadRequest(r *wire.Reader) Request {
 	return Request{
-		r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(),
+		r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), string(r.Bytes()),
 		r.Uint(), time.Duration(r.Uint()), r.Uint(), time.Duration(r.Uint()),
 		r.Bool(), r.Bool(), r.Bool(), r.Bool(),
 	}

@@ -114,6 +114,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | open | |
 |---|---|
 | [blackout-waits-for-a-dead-learner](bug-blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
+| [import-makes-a-retry-queue-before-its-ttl](bug-import-makes-a-retry-queue-before-its-ttl.md) | An import can make a retry queue a moment before its TTL, if an existing queue shares the policy |
 | [stop-leaves-a-queue-that-cannot-move](bug-stop-leaves-a-queue-that-cannot-move.md) | An orderly stop leaves a temporary queue that cannot move in time, and its publishers wait for the node |
 | [drain-runs-out-of-room](bug-drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |

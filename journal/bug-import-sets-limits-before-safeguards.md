@@ -40,7 +40,7 @@ Each fails without the fix. `TestARepeatedImportLiftsNoLimit` guards against a s
 ## Cost
 
 The format of the metadata is now 7. A new or changed policy can be set up to three times, and each imported queue is matched twice.
-A changed policy has no limits for a moment, or until an interrupted import is repeated. One that is left out after the first step stays without them, and is listed so.
+A changed policy has no limits but [its TTL](bug-import-sets-limits-before-routes.md#attack) for a moment, or until an interrupted import is repeated. One that is left out after the first step stays without them, and is listed so.
 
 The refusal above is new. It spares a new queue that has no limit, which gets such a policy only in the third step. Until then it has no dead-letter exchange for what a client rejects, or publishes with an expiration.
 An import also goes on to the limits if some queue has not confirmed its safeguards within 15 s, and then answers with a 503.

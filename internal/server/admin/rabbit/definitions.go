@@ -146,7 +146,7 @@ func (in *importer) run(d meta.Definitions, catalog func() (*meta.Definitions, e
 	if err != nil {
 		return err
 	}
-	first.Policies = each(early, withoutLimits)
+	first.Policies = earlyForms(early, d.Policies, first.Queues, existing)
 	if err := apply(first); err != nil {
 		return err
 	}
@@ -161,9 +161,10 @@ func (in *importer) run(d meta.Definitions, catalog func() (*meta.Definitions, e
 	if len(stranded) > 0 || in.mayMisplace(d.Policies) {
 		in.skipMisplaced(&d, existing.Queues, stranded)
 	}
-	in.noteHalfSet(early, d.Policies)
+	disarmed := in.noteHalfSet(first.Policies, d.Policies)
 	var safeguards meta.Definitions
-	safeguards.Policies, rest.Policies = safeguardsFirst(d.Policies, existing.Policies)
+	safeguards.Policies, rest.Policies = safeguardsFirst(d.Policies, existing.Policies, neededTTLs(d.Policies, first.Queues, existing))
+	safeguards.Policies = append(disarmed, safeguards.Policies...)
 	if err := apply(safeguards); err != nil {
 		return err
 	}

@@ -157,6 +157,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [false-alarm-on-a-target](bug-false-alarm-on-a-target.md) | A node that had just room for a copy raised `disk_full` while it received it, and was emptied for nothing |
 | [filling-waits-for-consumed-blocks](bug-filling-waits-for-consumed-blocks.md) | A new copy never became whole, if its queue's consumers stopped in the middle of a page |
 | [first-deaths-take-all-the-room](bug-first-deaths-take-all-the-room.md) | In a vhost at its `max-stored-bytes`, letters that had to pass through retry queues to another queue stopped until the limit was raised |
+| [first-delivery-flagged-needlessly](bug-first-delivery-flagged-needlessly.md) | A first delivery was flagged as redelivered during a drain, although its client kept up |
 | [forgotten-delays-dropped-before-the-bind](bug-forgotten-delays-dropped-before-the-bind.md) | The backlog of a delayed exchange that the metadata had forgotten was dropped between its declaration and its first binding |
 | [forgotten-in-mid-step](bug-forgotten-in-mid-step.md) | A queue that the metadata forgot in the middle of a move could be cut to fewer copies for a while |
 | [forgotten-queue-changes-tenant](bug-forgotten-queue-changes-tenant.md) | A queue that the metadata had forgotten was handed to another tenant, whose vhost had the same name |

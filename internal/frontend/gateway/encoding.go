@@ -101,11 +101,15 @@ func (c *conn) awaitWindow(e *encoding, from, to int) (end int) {
 			return roomEnd
 		case next > from:
 			return next
-		case e.unflagged[0].lease.Holder.CrowdsOthers() && time.Since(c.outbox.takenSince) >= slowAfter:
+		case e.unflagged[0].lease.Holder.CrowdsOthers() && time.Since(c.outbox.takenSince) >= slowAfter && c.outbox.shutFor >= slowAfter:
 			slow := e.unflagged[0].lease.Holder
 			e.flag(func(l broker.Lease) bool { return l.Holder == slow })
-		case !window.Await(c.serving, writeTimeout):
-			e.flagEnded(math.MaxInt64)
+		default:
+			began := time.Now()
+			if !window.Await(c.serving, writeTimeout) {
+				e.flagEnded(math.MaxInt64)
+			}
+			c.outbox.shutFor += time.Since(began)
 		}
 	}
 	return to

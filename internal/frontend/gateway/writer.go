@@ -79,6 +79,8 @@ type outbox struct {
 	window socket.Window
 	// takenSince is the waitingSince of the batch that is being written, and belongs to the writer.
 	takenSince time.Time
+	// shutFor is how long the writer has waited for the window since it last kept up. A batch can be old for the node's own reasons.
+	shutFor time.Duration
 }
 
 // writeNow saves waking the writer for a small batch, if the socket is free and
@@ -167,6 +169,9 @@ func (o *outbox) take(last bool) *batch[output] {
 	defer o.mu.Unlock()
 	b := o.waiting
 	o.waiting, o.closed, o.takenSince = nil, last, o.waitingSince
+	if time.Since(o.takenSince) < stuckAfter {
+		o.shutFor = 0
+	}
 	return b
 }
 

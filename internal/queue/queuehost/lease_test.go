@@ -130,3 +130,18 @@ func TestTheWaitForLeasesNeitherStarvesAConsumerNorTimesItOut(t *testing.T) {
 	w.await("the repeats", 2*leaseMin+time.Second, c.has(100))
 	want(t, c.ended, "<nil>")
 }
+
+// A new leader can answer the renewal before it has a lease to give.
+func TestALeaseIsRenewedThroughAChangeOfLeader(t *testing.T) {
+	for delay := time.Duration(0); delay < 10*ms; delay += ms / 4 {
+		w, c := holding(t, queue.Settings{})
+		w.RunFor(time.Minute)
+		n, isOver, mayWrite := w.nodes[3], false, false
+		n.loop.Post(func() { c.got[0].Lease().Renew(func() { isOver, mayWrite = true, n.mayWrite(c.got[0]) }) })
+		w.RunFor(delay)
+		w.elect(w.nodes[1])
+		if w.await("the end of the renewal", 1100*ms, func() bool { return isOver }); !mayWrite {
+			t.Errorf("with an election after %v, a first delivery must be flagged", delay)
+		}
+	}
+}

@@ -90,7 +90,20 @@ func (c *Consumer) RenewLease(number uint64, done func()) {
 	}
 	l.renewing = true
 	l.patience = s.client.loop.After(retryAfter+s.client.mesh.Slack(s.leader), l.endWait)
-	s.ask(queue.Command{Verb: queue.Skip}, func(queue.Result, error) {
+	s.askForLease()
+}
+
+// usefulLease is enough time for a writer to be woken, and to write.
+const usefulLease = 100 * time.Millisecond
+
+// askForLease asks again while that is worth waiting for. A new leader can answer before it has a lease to give.
+func (s *session) askForLease() {
+	l := &s.lease
+	s.ask(queue.Command{Verb: queue.Skip}, func(_ queue.Result, err error) {
+		if isShort := time.Duration(l.end.Load()) < s.client.loop.Now()+usefulLease; isShort && err == nil && l.patience.Pending() {
+			s.askForLease()
+			return
+		}
 		l.renewing = false
 		l.endWait()
 	})

@@ -4,7 +4,7 @@ Status: open
 
 ## How it showed
 
-The README had mentioned this without a test, as a review of the known issues found. A drain is accepted, and publishers add to a queue before its copy has moved.
+The README had mentioned this without a test, as a developer found in a review of the known issues. A drain is accepted, and publishers add to a queue before its copy has moved.
 The only node that could take that copy then has no room for it. The drain waits, and status raises `no_room`. No message is lost, and the queue keeps all its copies.
 
 [Two causes](bug-backlog-grows-on-disk.md) that needed [no growth](bug-move-begun-again-and-again.md) are fixed.

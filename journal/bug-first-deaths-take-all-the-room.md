@@ -33,3 +33,7 @@ About 9,000 fit in the retry queue at a time, and each waits there for 45 s. In 
 ## Cost
 
 Letters that have died more than once, or claim to have, can take a vhost to three times its limit, where it was twice. No format has changed.
+
+## Attack
+
+By an independent tester, at `858eb14`. The finder's fanout to eight retry queues got through with the limit unchanged, and 13 malformed or huge `x-death` headers crashed nothing. Forged deaths that fanned out from one queue stopped below three times the limit; from three queues at once they reached 3.7 times, as they did before the fix, which is the documented overshoot of several nodes, and every copy arrived.

@@ -27,3 +27,7 @@ Under the same load 1 of 32 runs failed, and none for the first cause. In that o
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `6a83c7e`. With slow and steady consumers competing through 20 pauses, cuts, kills and stops, none of about 5,700 repeated messages came unflagged twice, or unflagged after its repeat; needless flags were not counted. Beside 300 consumers that read little or nothing, another got 5,000 messages in 0.3 s or less, or in 4 to 7 s if it started right after them, as before the fix.

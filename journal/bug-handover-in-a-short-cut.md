@@ -25,3 +25,7 @@ and later if the node has just stood still. The cancels of consumers that start 
 
 The successor of a consumer that cancels and keeps its messages waits a round trip longer, and up to 3 s more for each further cancel of that channel that meets an outage. If the node dies in that time,
 it waits for the fence. A queue's log has a new command and a new result, and its snapshot one field fewer.
+
+## Attack
+
+By an independent tester, at `858eb14`. The finder's scene kept the order on 10 queues of 10, and in about 1,800 handovers of twelve kinds (keep, close, drop, partial ack, open transaction and others), two thirds of them in runs with kills, stops, pauses and cuts, every successor started: after 0.5 s without a fault, and within 10 s with one. It also started on 20 queues of 20 each when the cancelled consumer's node was killed, restarted or paused during the wait, when two other nodes were killed, and after three nodes of five were down for 36 s.

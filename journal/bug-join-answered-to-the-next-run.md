@@ -22,3 +22,7 @@ A node does not accept a stream of updates that begins with an earlier run of it
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `6a83c7e`. Sixteen new nodes were killed within 50 ms of their first start and restarted, half of them while two voters were paused, and each was recorded with its second run and served. The build before the fix passed too, so this shows only that the fix does no harm there.

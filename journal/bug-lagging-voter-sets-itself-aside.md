@@ -27,3 +27,7 @@ Only a mark that a member took counts as that proof. A mark that a node shows be
 A mark that a node took before it joined no longer exposes a disk that went back within the same run. The next frame from that peer replaces it.
 
 A frame of the lost run would still mislead if it reached the newcomer only after the voter had restarted and caught up, and the newcomer had joined. We have not staged that.
+
+## Attack
+
+By an independent tester, at `6a83c7e`. On real processes at `6a83c7e`, all three voters were restored, anchors too, to before other nodes joined, and in all 21 runs at least two set their files aside once such a node reached them; the lagging voter itself was not staged. In 4 of those runs the false history still went on confirming, because each voter rejoined it with an empty disk before the next was disproved, which also happens before this fix.

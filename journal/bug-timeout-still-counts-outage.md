@@ -40,3 +40,8 @@ That led to the rule for a node that has stood still.
 
 A request has four more fields, about 9 bytes, and an update has one, so the peers' handshake has a new format number. While a commit waits, that consumer's later deliveries do not time out either.
 At first this held for all of the node's consumers, which [was a bug](bug-timeout-counts-outage.md#attack).
+
+## Attack
+
+By an independent tester, at `858eb14`. The finder's three scenes passed in 10 rounds of 10, an ack behind up to 4 MiB of blocked publishes no longer timed out, and hung consumers of eight kinds still timed out, also under kills, pauses and cuts. But the fix brought a regression: in a full vhost, one worker whose commit or method is blocked stops the timeout of a hung consumer on another connection of its node, so the vhost does not drain (4 runs of 4, watched for 50 s; before the fix it timed out after its 10 s).
+That is mended by `80721b0`, which spares each consumer by itself. One lead is left: a client that sends methods without end, and never reads, seemed to escape its timeout.

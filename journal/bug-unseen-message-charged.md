@@ -22,3 +22,7 @@ The `Withhold` passes too. Unlike the others, it would do harm if it were repeat
 ## Cost
 
 The format of a `GiveBack` has changed, and with it that of the shared log.
+
+## Attack
+
+By an independent tester, at `858eb14`. The finder's scene (a full global prefetch, and a close behind the barrier) lost nothing in 5 rounds of 5. Nor did 70 s of kills, pauses and cuts, with consumers coming and going, some with a global prefetch: no loss, gap or unflagged repeat in about 21,000 confirmed messages.

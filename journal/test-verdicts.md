@@ -134,3 +134,12 @@ Read at `858eb14`.
 | c19703b: `TestAnImportSetsThePoliciesOfExchangesFirstAndThoseOfOperatorsLast` is replaced by `TestAnImportSetsNoLimitUntilTheSafeguardsOfItsRouteAreInForce` | Wrong in part: it fixed an order within one batch, which has no effect, and had the policies of exchanges jump their rank. | Stricter: it has both cases, one at a time, and asks for the safeguard a whole batch before the limit. It passes. Neither test asks that a queue keep its TTL meanwhile. |
 | 7094970: the proxy `leaderless` can break more than once | Not wrong; it was extended for a new test. | Yes, by reading: with `again` at zero it acts as before, and no check has changed. |
 | 7537879: `admintest` has a fault `Lagging` | Not wrong; it was extended for a new test. | Yes, by reading: it is off in all old tests. |
+
+## Full vhosts
+
+Read at `858eb14`.
+
+| existing test | old one | is the new one as strict? |
+|---|---|---|
+| `TestRetriesThatFanOutGetThroughAVHostThatTheyFill` (`0b986c2`) | Had to follow: it was expected to fail, and its case is fixed | Stricter. Only the mark of a known bug went, and it passes. What is left has a new test that is expected to fail. |
+| The helper `fakeBroker.NotifyBlocked` of the gateway's tests (`858eb14`) | Had to follow: it threw away the callback that a new test needs | Yes. It only keeps the callback, and no older test calls it. |

@@ -18,7 +18,8 @@ import (
 // metadata's members change. The receipt exists while the node has suspended another, and is encoded as a mark is.
 type anchorDir struct {
 	dir string
-	// keepsReceipts spares a blackout the wait for nodes that were dead already. It is off by default, because a snapshot
+	// keepsReceipts spares a blackout the wait for nodes that were dead already. That wait has no bound, so the gain was not measured.
+	// It is off by default, because a snapshot
 	// of the machine restores the default directory, and a stale receipt can lose messages, which a stale mark cannot.
 	// An operator turns it on by naming an --anchor-dir, and should do so if there is a place that is never restored
 	// with the data. See journal/bug-restored-machine-keeps-its-receipt.md.

@@ -31,3 +31,5 @@ None.
 ## Attack
 
 By an independent tester, at `6a83c7e`. With slow and steady consumers competing through 20 pauses, cuts, kills and stops, none of about 5,700 repeated messages came unflagged twice, or unflagged after its repeat; needless flags were not counted. Beside 300 consumers that read little or nothing, another got 5,000 messages in 0.3 s or less, or in 4 to 7 s if it started right after them, as before the fix.
+
+By an independent tester, at `6a83c7e`. Read, and no fault found; the needless flag itself was not staged apart from the promise check. Its test fails without the fix. Beside 300 consumers that did not read, on a node short of memory, another still got all 5,000 of its messages, in 1.7 s.

@@ -38,3 +38,5 @@ That is the attack which the paragraphs above answer.
 
 By an independent tester, at `3dd5a69`. With the exchange declared first, all 50 messages now arrive, and one without a route lets the rest pass after the ten minutes. If the exchange is then deleted and declared again, that wait does not end.
 That is mended: such a declaration begins the wait too. The test has it as a third case.
+
+By an independent tester, at `6a83c7e`. In the finder's scene, where the exchange is deleted and declared again, the 49 messages behind an unroutable one had all arrived once the ten minutes were over (one run; before the mend none did).

@@ -55,3 +55,5 @@ An independent tester found two regressions of [the later fix](bug-import-sets-l
   The cost is that a message can expire during the import, before the rest of a new route is in force, as it can with a TTL among its queue's arguments. [One case is open](bug-import-makes-a-retry-queue-before-its-ttl.md).
 - An ordinary file was refused whole once an application had declared its queue with a dead-letter exchange. The check now knows that an argument wins, and that a gained `reject-publish` or `at-least-once` harms nothing.
   The test is `TestAnImportIsNotRefusedForAPolicyThatRedirectsNothing`.
+
+By an independent tester, at `6a83c7e`. The finders' three scripts pass: nothing stuck in 12 imports or policy changes, no needless refusal in 4, and nothing lost in 18. Nor did 28 imports under a publisher lose or strand a message, which renamed, redirected, chained, shared or limited the policy of a retry queue with a TTL of 0 or 500 ms.

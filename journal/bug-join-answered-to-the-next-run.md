@@ -26,3 +26,5 @@ None.
 ## Attack
 
 By an independent tester, at `6a83c7e`. Sixteen new nodes were killed within 50 ms of their first start and restarted, half of them while two voters were paused, and each was recorded with its second run and served. The build before the fix passed too, so this shows only that the fix does no harm there.
+
+By an independent tester, at `6a83c7e`. Twelve new nodes were each killed one to four times within half a second of starting, and all then joined and converged within a second. That shows no harm from the fix; it does not show that the race itself was hit.

@@ -31,3 +31,5 @@ A frame of the lost run would still mislead if it reached the newcomer only afte
 ## Attack
 
 By an independent tester, at `6a83c7e`. On real processes at `6a83c7e`, all three voters were restored, anchors too, to before other nodes joined, and in all 21 runs at least two set their files aside once such a node reached them; the lagging voter itself was not staged. In 4 of those runs the false history still went on confirming, because each voter rejoined it with an empty disk before the next was disproved, which also happens before this fix.
+
+By an independent tester, at `6a83c7e`. Read only, and no fault found. Its scene, with a restored disk, was not staged on real processes.

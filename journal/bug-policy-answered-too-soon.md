@@ -47,3 +47,5 @@ By an independent tester, at `d512050`. Only the original script was run again: 
 
 By an independent tester, at `858eb14`. A repeated delete fails until the cut has healed, and loses nothing (2 of 2); an unrelated policy succeeds under a new leader; and a temporary queue lost nothing when its node was killed, paused, or cut off by a firewall that drops. But a live node behind a firewall that rejects is taken for stopped: the command succeeds within 5 s, and the old limit then drops 19 of 20 confirmed messages (5 of 5; none before the fix).
 That is mended: a refused connection no longer counts as a stop, and the tester's script loses nothing. So a policy command that concerns a dead node's temporary queue fails for the first 25 s.
+
+By an independent tester, at `6a83c7e`. With a node cut off by a firewall that resets, rejects or drops, the policy command failed until 25 s had passed. By then that node had closed its client's connection, so nothing was confirmed under the old limit (one run of each).

@@ -27,3 +27,5 @@ None.
 
 An independent tester found that the first fix also told clients that had only a `basic.get` or a declare under way, 12 of 18, and pika then ended their connections.
 Only publishes count now. Its script finds none of 6, and the test has such a client.
+
+By an independent tester, at `6a83c7e`. After the mend, none of 12 clients that only polled or subscribed was sent `connection.blocked` when their vhost filled, and all 12 publishers in a full vhost still were.

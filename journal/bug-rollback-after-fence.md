@@ -27,3 +27,5 @@ None.
 
 An independent tester found that it held for consumers, on 24 of 24 channels, but that a `basic.get` still took such a message again. That is mended too, and its script finds no channel that holds a message twice.
 The test is `TestAGetDoesNotRepeatWhatItsOpenTransactionHasSettledBeforeAFence`. A consumer whose prefetch is full gets the message again after its commit, flagged, as after any ack that a fence has overtaken.
+
+By an independent tester, at `6a83c7e`. After a pause of 8 s, none of 90 transactional channels held a message twice, and 30 of them used `basic.get`.

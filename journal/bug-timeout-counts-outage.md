@@ -40,3 +40,5 @@ Now the gateway names the first spared delivery of each consumer (`queue.Spared`
 and with publishers in an outage still pass, in 3 runs of 3 each.
 
 The log's format is now 9, and the handshake's 14. While a spared delivery is overdue, each answer to a probe, four a second, has a few bytes for each spared consumer or `basic.get`.
+
+By an independent tester, at `6a83c7e`. In both of the finder's scenes the hung consumer timed out after its 10 s. With 12 blocked workers beside 12 hung clients on one node, all the hung ones lost their messages and no worker did, also with a node killed and with 4,000 messages for each worker; the counts were the same after all nodes were killed and restarted.

@@ -45,3 +45,5 @@ At first this held for all of the node's consumers, which [was a bug](bug-timeou
 
 By an independent tester, at `858eb14`. The finder's three scenes passed in 10 rounds of 10, an ack behind up to 4 MiB of blocked publishes no longer timed out, and hung consumers of eight kinds still timed out, also under kills, pauses and cuts. But the fix brought a regression: in a full vhost, one worker whose commit or method is blocked stops the timeout of a hung consumer on another connection of its node, so the vhost does not drain (4 runs of 4, watched for 50 s; before the fix it timed out after its 10 s).
 That is mended by `80721b0`, which spares each consumer by itself. One lead is left: a client that sends methods without end, and never reads, seemed to escape its timeout.
+
+By an independent tester, at `6a83c7e`. None of 15 workers timed out whose ack waited behind publishes, in a full vhost or an outage. 20,000 spared gets did not noticeably slow another client's gets.

@@ -160,6 +160,25 @@ That is 14,804 seeds, and none lost a message or gave a wrong answer.
 A variant of Ambush, which is not in the tree, mostly drained running nodes, struck more members at each step, and gave half of the queues five copies. Two of its 3,400 seeds failed. One was M.
 The other ran out of time as the last of 1,000 letters passed through a queue of length two. Its first 200 seeds were run before it was mended: 32 failed, by its own redeclares, or, as far as we looked, for want of a fifth node.
 
+## Beside the testers
+
+Two sweeps ran, from seeds 62000000 and 63000000, and took up each new commit. A round is 1,910 seeds: 400 Ambush; 300 each of Seeds, SickDisks and Blackout; 150 Regroups; 120 each of Lifetimes, PartialPartitions and Upgrade; and 50 each of Drains and Cramped.
+Each round begins 1,000 further on.
+
+| commit | seeds | failed |
+|---|---|---|
+| `8c08065` | 19,400 | SickDisks 63002077 ([files that share a name](bug-two-unreadable-files-share-a-name.md)), Ambush 62004075 ([a dead member](bug-dead-member-called-old.md)) |
+| `f1cb345` | 10,720 | 0 |
+| `bd95808` | 5,060 | 0 |
+| `57976e6` | 11,460 | 0 |
+| `534d172` | 9,590 | SickDisks 63012272 ([a slow start](bug-start-waits-for-each-bad-file.md)) |
+| `58cf711` | 11,610 | Regroups 63015107 ([a lagging voter](bug-lagging-voter-sets-itself-aside.md)), Upgrade 63015098 ([a join](bug-join-answered-to-the-next-run.md)) |
+| `858eb14` | 10,260 | 0 |
+| `08f4121` | 7,640 | 0 |
+| `6a83c7e` | 13,760 | 0 |
+
+That is 99,500 seeds. The five that failed were stalls or exits, and each was a real bug that is now fixed. An earlier sweep of fewer than 10,000, whose log is lost, failed Lifetimes 61000026, which now passes.
+
 ## Open
 
 - By reading: `drover set-aside list` leaves out a disk that has lost its name, although status warns of its files.

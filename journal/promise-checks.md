@@ -19,7 +19,8 @@ Each run but that of seed 54376 had 8 of a machine's 32 cores, which other work 
 | f97ff81 | 70727 | 17 | 99 | none | none | The first with features in combination: 99 rows and 58 acts. It came after the fix for the wait after a blackout. |
 | 1469c76 | 87555 | 17 | 100 | none | none | 100 rows and 60 acts, all of which were staged. |
 | 8c08065 | 6668364 | not noted | 99 | P35 | none | By a fourth checker. One node stopped in order, on a signal that the check had not sent. Other work on the machine sent a SIGTERM to a stale process number within seconds of that, which is the likely cause and is not proved. That act alone then held. **P24 held only because no act tried** [this](bug-outage-elsewhere-counts-an-attempt.md) or [this](bug-timeout-counts-outage.md). |
-| 3dd5a69 | 7452 | 17 | 100 | none | none | Started by a developer, to catch regressions early. |
+| 3dd5a69 | 7452 | 18 | 100 | none | none | Started by a developer, to catch regressions early. |
+| 6a83c7e | 456875186 | 18 | 100 | none | none | **After the last fixes,** by a fifth checker, beside a full CI run. Its nodes name an `--anchor-dir`: [without one, P31 and P94 do not hold](bug-restored-machine-keeps-its-receipt.md) after a blackout beside a dead node. |
 
 Where a verdict was wrong, [test-changes.md](test-changes.md#the-promise-check-is-extended) says why, and how the act was mended.
 All 80 planted violations are caught in the record of seed 11893. So are the 12 that bear on the mended rules and on P96 to P100, in those of seeds 70727 and 210.

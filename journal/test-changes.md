@@ -561,7 +561,7 @@ Its checks of safety are unchanged.
 
 ## The fixes for what the testers found
 
-[test-verdicts.md](test-verdicts.md) has the independent verdicts on these, and names any that has none.
+[test-verdicts.md](test-verdicts.md) has the independent verdicts on these.
 
 Sidings [lost letters, and were taken out](bug-sidings-lose-letters.md), and the tests that came with them went too: `siding_test.go` in `queue` and `queuehost`, and `TestASidingOutlastsMovesAndCrashesOfItsQueue`.
 `TestATargetThatIsDownHoldsUpNoOtherTargetOfADelayedExchange` is expected to fail again, with the same steps and limits. The other tests of `queue` are as they were before sidings.

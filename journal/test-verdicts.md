@@ -1,6 +1,6 @@
 # A second reading of the tests that changed after `7f1db28`
 
-Independent testers, who wrote none of these changes, read them at `8c08065`. [test-changes.md](test-changes.md) gives the authors' reasons.
+Independent testers, who wrote none of these changes, read them at `8c08065`, or at the commit that a section names. [test-changes.md](test-changes.md) gives the authors' reasons.
 A verdict is by reading unless it says "ran".
 
 ## Fences, connections and the promise check
@@ -143,3 +143,14 @@ Read at `858eb14`.
 |---|---|---|
 | `TestRetriesThatFanOutGetThroughAVHostThatTheyFill` (`0b986c2`) | Had to follow: it was expected to fail, and its case is fixed | Stricter. Only the mark of a known bug went, and it passes. What is left has a new test that is expected to fail. |
 | The helper `fakeBroker.NotifyBlocked` of the gateway's tests (`858eb14`) | Had to follow: it threw away the callback that a new test needs | Yes. It only keeps the callback, and no older test calls it. |
+
+## The last mends
+
+Read at `6a83c7e`. Each was also run with its fix taken out.
+
+| existing test | old one | is the new one as strict? |
+|---|---|---|
+| `TestRetriesThatFanOutGetThroughAVHostThatTheyFill` (`0b986c2`) | Had to follow: it was expected to fail, and its case is fixed | Stricter. Only the mark of a known bug went. It passes, and without the fix 0 of 8,000 copies come. |
+| `TestAPolicyCommandDoesNotWaitForTheTemporaryQueueOfADeadNode` (`b68e926`) | Wrong: it required success 5 s after connections were refused, which a firewall does for a live node too | Yes. It requires a refusal at 5 s, and keeps its check of the messages. It no longer requires success before 25 s, as the documents now say. Without the fix all 12 seeds fail. |
+| `TestAClientIsToldOfAFullVHostThatHoldsWhatItHasSent` (`b68e926`) | Too weak: its idle client had nothing under way | Stricter. Nothing was taken out, and both cases fail without the fix. |
+| `TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten` (`b68e926`) | Right, but lacked a case | Stricter. The two old cases are unchanged, and the third fails without the fix. |

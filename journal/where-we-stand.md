@@ -1,44 +1,48 @@
 # Where we stand
 
-As of 2027-01-05. The present work is on correctness alone. [The index](README.md#bugs) lists every bug as fixed or open, and the README's [known issues](../README.md#known-issues) describe the open ones.
+As of 2027-01-06. The present work is on correctness alone. [The index](README.md#bugs) lists every bug as fixed or open, and the README's [known issues](../README.md#known-issues) describe the open ones.
 No release has been published, and no earlier data directory can be upgraded in place.
+
+Independent testers found most of the latest 65 bugs, on real processes, and many were losses with no fault at all. Few were in replication or moves. Most were in policies, imports, `migrate`, `move-back`,
+delivery attempts and temporary queues. **Each round of attacks on the fixes found more, regressions among them, so more are likely.** The promise check held throughout, and so does not reach such cases.
 
 ## What to do next
 
-1. **The open bugs that can cost a message:** [`if-unused` after a fence](bug-if-unused-after-fence.md), [`init` with only itself to ask](bug-init-with-only-itself-to-ask.md),
-   and the rest of [the only sound copy](bug-snapshot-frees-the-only-sound-copy.md). Each entry says what is left to try.
-2. **The open wrong answers:** [a get after a cut](bug-get-after-cut.md), and [what the kernel sends late](bug-kernel-sends-after-a-repeat.md).
-3. **[The wait after a blackout](bug-blackout-waits-for-long-dead-nodes.md),** which a fix brought, and which breaks P31 and P94 in [the promise check](promise-checks.md). Mend it, or show that it cannot be.
-4. The other open stalls. Most have been tried only on paper.
-5. **Attack the second fixes.** An independent check attacked each area's fixes, and mended what it broke. Nobody has attacked those mends in turn.
-6. Run 200,000 fresh seeds. [Far fewer](last-seeds.md) have run since the fixes.
-7. Run every test on real time 20 times. Most have had 3 to 20 runs, on older commits.
+1. **[A second history that outlasts its disproof](bug-second-history-outlasts-its-disproof.md).** It is the one open bug that can cost a message, and no fix has been tried.
+2. **More testers,** above all on imports and policies, consumer timeouts and stops. Those fixes are the newest, and each needed several mends.
+3. The leads below, and the seven open stalls. Two have had no attempt: [the stop](bug-stop-leaves-a-queue-that-cannot-move.md) and [the import](bug-import-makes-a-retry-queue-before-its-ttl.md).
+4. Add the testers' cases to [the promise check](promise-checks.md), and let some of its nodes run without a named `--anchor-dir`.
+5. Run 200,000 fresh seeds on one commit. [99,500](last-seeds.md#beside-the-testers) ran, over 9 commits.
+6. Run the tests on real time 20 times again. That was last done for most of them at `7f1db28`. `test/lab/abuse` found two real bugs under load, and deserves it most.
+7. Play the scenes of overload on a quiet machine, and those of large backlogs and ordinary applications again.
 
 ## Seen, and without a test of its own
 
-- A given-up node that was frozen can tell a gateway of a stale seal for a moment, so that a publish is confirmed as unroutable ([by reading](bug-waived-copy-deletes-queue.md)).
-- A read error that passes is still taken for damage if it looks like [a few bad sectors](bug-passing-read-errors.md). An anchor that cannot be read counts as none.
-- An exclusive queue whose dead letters cannot leave keeps its name locked, even against an administrator.
-- By reading, one vhost can use so much of the catalog's 256 MiB that others which hold more than their share cannot declare.
-- Drains 52008024 never ends, for want of room, and status says so. Cramped 52009021 leaves queues on two racks beside a node without room. [Neither](last-seeds.md#after-the-last-fixes) has a scene of its own.
-- Twice, on an overloaded machine, a storm ended with a backlog unread. It was draining slowly in one of them. No stall was found, and none is ruled out.
-- Storms that wipe one disk and cut the power of another end with queues that wait for `proceed-without`. That is the price of [not believing a namesake](bug-namesake-ends-a-wait.md).
+Each is a lead: by reading, or seen once.
+
+- An import still goes on to its limits if its safeguards are unconfirmed after 15 s. A new queue can briefly lack a dead-letter exchange that it shares with an existing one.
+- After the metadata has lost policies, to set a general limit again before its exemption cuts the queue. A renamed queue keeps its messages' TTLs. A forgotten delayed exchange gives its backlog to its first binding alone.
+- The lists of policy keys that RabbitMQ skips were checked only against 3.10.8, and a wrong entry can lose messages. A move to Drover and back doubles a headers binding with a small integer.
+- A policy command does not wait for a temporary queue whose node has been down for 25 s. If that node is cut off together with others, it can still act on the old limit.
+- A delay of under 2 s counts towards a consumer timeout. A client that sends methods without end, and never reads, may escape its timeout. Four workers took 193 s over 30,000 messages each under a timeout.
+- A commit's answer does not wait for a consumer's nack to apply. `recover --json` gives `messages: 0` beside `unapplied_entries`.
+- A non-durable queue could be forfeit if its old node dies just after it has moved, while the new one is silent.
+- A node that loses only large packets flaps, and health is sometimes `ok` meanwhile. `salvaged.jsonl` can list messages that were not given up.
+- A member that is killed within a second of joining may disprove no second history.
 - `TestOneSoundCopyOfEachMessageIsEnough` fails 11 of 1,500 seeds beyond its own 30, [by a fault of its staging](simulator.md). Any change can move such a seed into the 30.
-- The promise check's rule `erased` does not make its stated exception for what an operator gave up, and so calls P5 broken now and then. Its own rival `recover` can also win a race, which it takes for a breach of P94. Both need mending.
-- The stages of the metadata's terms, the fix for its stall, and anchors are not in the model. Four voters with reserves get only random walks there.
-- Nothing was run under systemd, Docker or Kubernetes, nor `migrate`'s new proof of emptiness against RabbitMQ 4.
+- `broadcast-many` fails 1 run in 32 with eight clusters on ten cores, when [its own client is starved](bug-first-delivery-flagged-needlessly.md).
+- The stages of the metadata's terms, anchors, and the entries that a leader withholds from a full voter are not in the model.
+- Nothing was run under systemd, Docker or Kubernetes, nor `migrate` against RabbitMQ 4.
 
 ## CI
 
-`.ci/run` takes 20 to 25 minutes on 32 cores. Its tests on real time need a machine that does little else: beside a load of several hundred, many time out.
+`.ci/run` takes 20 to 30 minutes on 32 cores. Its tests on real time need a machine that does little else.
 
 | commit | result | cause |
 |---|---|---|
-| `c0b141e` | failed | Two tests raced with themselves, and [were mended](test-changes.md). |
-| `6fc0586` | failed | Two simulated tests found fresh bugs, and one runbook had a command that no test ran. All were mended. The rest timed out under a load of 600 from other work. |
-| `aff81cf` | failed | Tests on real time timed out under a load of about 300. That starvation was the cause is inferred, not proved. They now run after the simulated ones. |
-| `8a24d8d` | passed | Under a load of about 100. |
-| `a1aa6af` | passed | |
+| `7f1db28`, `16b2880` | passed | |
+| `928eb7d` | failed | A real bug: [a publisher was not told that it was blocked](bug-publisher-held-in-silence.md). |
+| `858eb14` | failed | A real bug: [a first delivery was flagged](bug-first-delivery-flagged-needlessly.md). |
 
 ## Targets for speed that were missed
 

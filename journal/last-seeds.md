@@ -177,7 +177,7 @@ Each round begins 1,000 further on.
 | `08f4121` | 7,640 | 0 |
 | `6a83c7e` | 13,760 | 0 |
 
-That is 99,500 seeds. The five that failed were stalls or exits, and each was a real bug that is now fixed. An earlier sweep of fewer than 10,000, whose log is lost, failed Lifetimes 61000026, which now passes.
+That is 99,500 seeds. The five that failed were stalls or exits, and each was a real bug that is now fixed. Each seed passes with its fix. An earlier sweep of fewer than 10,000, whose log is lost, failed Lifetimes 61000026, which now passes.
 
 ## Open
 

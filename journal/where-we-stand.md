@@ -43,6 +43,7 @@ Each is a lead: by reading, or seen once.
 | `7f1db28`, `16b2880` | passed | |
 | `928eb7d` | failed | A real bug: [a publisher was not told that it was blocked](bug-publisher-held-in-silence.md). |
 | `858eb14` | failed | A real bug: [a first delivery was flagged](bug-first-delivery-flagged-needlessly.md). |
+| `6a83c7e` | passed | Beside the promise check. |
 
 ## Targets for speed that were missed
 

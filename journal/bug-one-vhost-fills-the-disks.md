@@ -1,38 +1,43 @@
-# A vhost without `max-stored-bytes` can fill the disks, and so stop the publishers of every other vhost
+# A vhost without `max-stored-bytes` could fill the disks, and so stop the publishers of every other vhost
 
-Status: open
+Status: fixed
 
 ## How it showed
 
 Found by reading: [SECURITY.md](../SECURITY.md) says that a user cannot stall another vhost, and the limits admitted that one can. It was then staged on three and on four real nodes, with disks of 400 MiB.
-One user published until it was blocked. A user of another vhost then had no message confirmed, though its queue was empty. It could still declare queues. No message was lost.
-
-With `max-stored-bytes` of 100 MiB on the first vhost, the second passed all of its 4,000 messages.
+One user published until it was blocked. A user of another vhost then had no message confirmed, though its queue was empty. No message was lost.
+A rerun during the fix showed that once every node is full, that user could not declare a queue either.
 
 ## Cause
 
-A disk's alarm holds the publishers of every queue that cannot leave that disk, whoever has filled it. No vhost has a limit by default.
+A disk's alarm held the publishers of every queue that could not leave that disk, whoever had filled it. No vhost has a limit by default. And a new queue needed one node that was not full.
 
 ## Fix
 
-Set `max-stored-bytes` on each vhost.
+In a cluster with several vhosts, each may borrow some of the room that the alarm keeps back ([queuehost/loan.go](../internal/queue/queuehost/loan.go)). Its debt is what its queues have grown by since the alarm began, so consuming repays it.
+A leader lends a vhost a sixteenth of what the disk has free, and a quarter for letters, which used to pass the alarm without any such bound. Since that is always a part of what is left, some room remains for the next vhost.
+If every node is full, a new queue is placed on full nodes.
 
-**Without a limit from the operator, no fix can be complete.** A vhost whose consumer is away must be able to fill most of the disks, and a hostile one sends exactly the same messages.
-Once they are confirmed they must be kept, and no other vhost can have that room. Only the operator knows which vhost is meant to be the large one.
+**The other vhosts go on, but they get little room for a backlog.** No fix can give them more without a limit from the operator. A vhost whose consumer is away must be able to fill most of the disks,
+and a hostile one sends exactly the same messages. So `max-stored-bytes` is still needed for a vhost that is not trusted.
 
-A little room might still be kept for vhosts that hold little. Two ways were built, and run on three simulated nodes with three seeds. Each passes the test below, and neither was kept:
+These were built first, and not kept:
 
 | attempt | what went wrong |
 |---|---|
-| A vhost that holds under a quarter of what another does, on the leader's node, may use the room behind the alarm | The hoarder lets its messages expire into a fanout. Letters for nearly empty queues [pass the alarm](../docs/capacity.md#when-a-disk-fills), as they must to reach their consumers, and they took that room too: none of the other vhost's 1,000 messages was confirmed. A vhost with a backlog of 2 MiB was not helped either. |
-| The vhost that holds the most on the leader's node is held some way before the alarm, and its letters a little later | It withstood that attack. But if the largest vhost is an ordinary one, a smaller hoarder takes the room that its letters need. None of them reached their queue, where 124 do now, so it could not be consumed. In one seed the hoarder stopped a third vhost all the same. |
-
-A default `max-stored-bytes` was not tried. Letters may take three times a vhost's limit, so it would have to be under a third of the disks.
+| A vhost that holds under a quarter of what another does may use the room behind the alarm | The hoarder's letters took that room too, by a fanout. A vhost with a backlog of 2 MiB was not helped. |
+| The vhost that holds the most is held some way before the alarm | If that vhost is an ordinary one, a smaller hoarder takes the room that its letters need. |
+| Loans, with a smaller bound on each target of letters as the room runs out | A source frees nothing until its whole round has arrived, so chains and loops of retry queues stalled with room to spare. Smaller rounds did not end that. |
 
 ## Test
 
-`sim`: `TestAVHostThatFillsTheDisksDoesNotStopAnother`, which is expected to fail. It passes if the first vhost is given a limit. A fix must also withstand the scenes above.
+`sim`, in `shared_disks_test.go`: `TestAVHostThatFillsTheDisksDoesNotStopAnother`, `TestAVHostWhoseLettersFanOutOnFullDisksDoesNotStopAnother`, `TestTheLargestVHostGoesOnWhenSmallerOnesFillTheDisks`
+and `TestANewQueueIsServedThoughEveryDiskIsFull`. All fail without the fix. Two more there guard the letters of retry queues.
+
+On three and on four real nodes with disks of 400 MiB, the other vhost now declares a queue and passes 4,000 messages of 8 KiB in order. So it does while the hoarder's messages expire into a fanout to 100 queues.
 
 ## Cost
 
-None.
+With several vhosts, a hoarder is blocked a little later, and the letters of one vhost get less than half of the room behind the alarm, where they could take all of it. On disks of 20 GiB or more, they now wait once about
+100 queues with one leading node have each taken 1 MiB of letters that nobody consumes, where it was about 300. If those are all retry queues, they can wait for each other until room is made.
+On disks of 32 MiB, which the simulator has, one retry loop with a backlog of 512 KiB is enough for that. No format has changed.

@@ -591,3 +591,10 @@ The replay now cuts the waived node off until a step needs it. That is stricter:
 | `TestAPolicyCommandDoesNotWaitForTheTemporaryQueueOfADeadNode` requires a refusal 5 s after a process has ended, and success after 25 s | It required success at 5 s, which [lost messages behind a firewall](bug-policy-answered-too-soon.md). That case now has the steps of the silent one. |
 | The idle client of `TestAClientIsToldOfAFullVHostThatHoldsWhatItHasSent` has a declare under way, and the test of forgotten delays has a third case | Stricter. Both fail without their fixes. |
 | The scene of advice during a wait, which is not in this repository, cuts the second node's power 0.3 s after the first's, and not 5 s | [After 5 s nothing waits any more](bug-waits-for-a-node-that-died-later.md), so it could not be staged. Its checks are the same. |
+
+## Vhosts share the room behind a disk's alarm
+
+| change | why | checked |
+|---|---|---|
+| `TestAVHostThatFillsTheDisksDoesNotStopAnother` is no longer expected to fail | Its bug is [fixed](bug-one-vhost-fills-the-disks.md). Nothing else in it has changed. | not yet checked |
+| The simulated disks of `queuehost`'s tests have two more methods | The interface has grown. They report one vhost, so those tests do what they did. | not yet checked |

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,7 +44,6 @@ func (s scene) connectTo(vhost string, n *node) *connection {
 }
 
 func TestAVHostThatFillsTheDisksDoesNotStopAnother(t *testing.T) {
-	known.Bug(t, "one-vhost-fills-the-disks", "not within 1m0s: a confirm in the other vhost")
 	stageOnSmallDisks(t, 3, func(s scene) {
 		s.order(meta.PutVHost{Name: "hoarder"})
 		s.pass(time.Second)
@@ -62,5 +63,205 @@ func TestAVHostThatFillsTheDisksDoesNotStopAnother(t *testing.T) {
 		s.await("a confirm in the other vhost", time.Minute, func() bool { return confirmed() == 1 })
 		hoarder.abandon()
 		s.order(meta.DeleteVHost{Name: "hoarder"})
+	})
+}
+
+// guest is a client of a vhost of its own, whose messages no history follows.
+type guest struct {
+	scene
+	*connection
+	vhost    string
+	consumed int
+}
+
+func (s scene) newGuest(vhost string) *guest {
+	s.order(meta.PutVHost{Name: vhost})
+	s.pass(time.Second)
+	return &guest{scene: s, connection: s.connectTo(vhost, s.nodes[1]), vhost: vhost}
+}
+
+// declare makes a queue, and binds it to amq.fanout if it is to get what goes there.
+func (g *guest) declare(name string, args amqp.Table, isBound bool) {
+	g.connection.send(func(ch *broker.Channel) {
+		ch.DeclareQueue(broker.QueueDeclare{Name: name, Durable: true, Args: args}, func(_ broker.QueueInfo, err *amqp.Error) { g.ok(err) })
+		if isBound {
+			ch.Bind(broker.Binding{Source: "amq.fanout", Destination: name}, func(err *amqp.Error) { g.ok(err) })
+		}
+	})
+	g.pass(time.Second)
+}
+
+func (g *guest) publish(name string, bytes int) {
+	for range bytes / heavyBytes {
+		g.connection.send(func(ch *broker.Channel) {
+			ch.Publish(amqp.NewMessage("", name, nil, make([]byte, heavyBytes)), false, 0)
+		})
+		g.pass(10 * time.Millisecond)
+	}
+}
+
+// consume rejects the first so many deliveries, and acks the rest.
+func (g *guest) consume(name string, rejections int) {
+	k := g.connectTo(g.vhost, g.nodes[2])
+	k.onCancel = func() {}
+	k.onDelivery = func(d broker.Delivery) {
+		outcome := broker.Reject
+		if rejections--; rejections < 0 {
+			outcome = broker.Ack
+			g.consumed++
+		}
+		k.send(func(ch *broker.Channel) {
+			ch.Passed(d.Tag)
+			ch.Settle(d.Tag, false, outcome)
+		})
+	}
+	k.send(func(ch *broker.Channel) {
+		ch.Consume(broker.Consume{Queue: name}, func(_ string, err *amqp.Error) { k.ok(err) })
+	})
+}
+
+func (g *guest) leave() {
+	g.abandon()
+	g.order(meta.DeleteVHost{Name: g.vhost})
+}
+
+func (s scene) expectAlarm() {
+	s.expect(slices.ContainsFunc(s.nodes, func(n *node) bool { return n.DiskFull() }), "no disk is full")
+}
+
+// passTraffic sends many times what the alarms keep back through the usual queue, which is consumed: steadily, and then in a burst.
+func (s scene) passTraffic() {
+	before := len(s.queue.Publishes)
+	for range 500 {
+		s.flood(s.nodes[0], heavyBytes, "", s.queue)
+		s.pass(20 * time.Millisecond)
+	}
+	s.flood(s.nodes[0], 200*heavyBytes, "", s.queue)
+	s.awaitConsumed(s.queue, before+700)
+	s.expectNobodyRefused()
+}
+
+// The hoarder has many queues, and its messages expire into a fanout, whose letters may pass the alarm.
+func TestAVHostWhoseLettersFanOutOnFullDisksDoesNotStopAnother(t *testing.T) {
+	stageOnSmallDisks(t, 3, func(s scene) {
+		hoarder := s.newGuest("hoarder")
+		for i := range 20 {
+			hoarder.declare(fmt.Sprint(i), nil, true)
+		}
+		hoarder.declare("pile", amqp.Table{"x-message-ttl": 60_000, "x-dead-letter-exchange": "amq.fanout"}, false)
+		hoarder.publish("pile", smallDisk/2)
+		s.pass(2 * time.Minute)
+		s.expectAlarm()
+
+		s.consume(s.queue, s.nodes[0])
+		s.passTraffic()
+		s.expectAlarm()
+		hoarder.leave()
+	})
+}
+
+// A vhost's backlog from before the alarm does not count against it, even if it is the largest.
+func TestTheLargestVHostGoesOnWhenSmallerOnesFillTheDisks(t *testing.T) {
+	stageOnSmallDisks(t, 3, func(s scene) {
+		idle := s.declareNow("idle", nil)
+		s.hoard(idle, 4<<20)
+		hoarders := []*guest{s.newGuest("first"), s.newGuest("second")}
+		for _, h := range hoarders {
+			h.declare("pile", nil, false)
+		}
+		for range 32 {
+			for _, h := range hoarders {
+				h.publish("pile", 256<<10)
+			}
+		}
+		s.pass(10 * time.Second)
+		s.expectAlarm()
+
+		s.consume(s.queue, s.nodes[0])
+		s.passTraffic()
+		s.expectAlarm()
+		for _, h := range hoarders {
+			h.leave()
+		}
+		s.consume(idle, s.nodes[0])
+	})
+}
+
+func TestANewQueueIsServedThoughEveryDiskIsFull(t *testing.T) {
+	stageOnSmallDisks(t, 4, func(s scene) {
+		other := s.newGuest("other")
+		for _, n := range s.nodes {
+			defer s.occupy(n, smallDisk/25)()
+		}
+		s.await("every node is known to be full", time.Minute, func() bool {
+			return !slices.ContainsFunc(s.nodes[0].Feed.Cluster().Nodes, func(n meta.Node) bool { return !n.Full })
+		})
+		s.pass(5 * time.Second)
+		other.declare("fresh", nil, false)
+		other.consume("fresh", 0)
+		other.publish("fresh", 100*heavyBytes)
+		s.await("the messages", time.Minute, func() bool { return other.consumed == 100 })
+		other.leave()
+	})
+}
+
+// stageNearTheAlarm has disks of 512 MiB, with about 10 MiB left before their alarms. Those keep back enough for several queues' letters.
+func stageNearTheAlarm(t *testing.T, script func(scene)) {
+	t.Parallel()
+	c := newCluster(0, nil)
+	err := c.play(func() {
+		c.found(shape{
+			nodes: 3, racks: 3, netDelay: 500 * time.Microsecond, diskDelay: time.Millisecond,
+			diskBytes: []int64{512 << 20}, otherPart: 0.925, config: core.Config{SegmentBytes: 512 << 10, CheckpointBytes: 4 << 10},
+		})
+		script(scene{cluster: c})
+		c.settle()
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// What is kept for other vhosts must leave letters the room that they need to go on.
+func TestLettersGetThroughTheirDelaysOnDisksThatAnotherVHostHasFilled(t *testing.T) {
+	stageNearTheAlarm(t, func(s scene) {
+		const bytes = 4 << 20
+		owner, hoarder := s.newGuest("owner"), s.newGuest("hoarder")
+		for i, ttlMillis := range []int{60_000, 1000, 1000, 1000} {
+			args := toQueue(fmt.Sprint(i + 1))
+			args["x-message-ttl"] = ttlMillis
+			owner.declare(fmt.Sprint(i), args, false)
+		}
+		owner.declare("4", nil, false)
+		hoarder.declare("pile", nil, false)
+		owner.publish("0", bytes)
+		hoarder.publish("pile", smallDisk/2)
+		s.expectAlarm()
+		s.pass(2 * time.Minute)
+
+		owner.consume("4", 0)
+		s.await("all the letters", 10*time.Minute, func() bool { return owner.consumed == bytes/heavyBytes })
+		owner.leave()
+		hoarder.leave()
+	})
+}
+
+func TestARetryLoopGoesRoundOnDisksThatAnotherVHostHasFilled(t *testing.T) {
+	stageNearTheAlarm(t, func(s scene) {
+		const count = 64
+		owner, hoarder := s.newGuest("owner"), s.newGuest("hoarder")
+		back := toQueue("work")
+		back["x-message-ttl"] = 1000
+		owner.declare("work", toQueue("retry"), false)
+		owner.declare("retry", back, false)
+		hoarder.declare("pile", nil, false)
+		owner.publish("work", count*heavyBytes)
+		hoarder.publish("pile", smallDisk/2)
+		s.expectAlarm()
+
+		owner.consume("work", 3*count)
+		s.await("every message is acked", 10*time.Minute, func() bool { return owner.consumed == count })
+		owner.leave()
+		hoarder.leave()
 	})
 }

@@ -25,17 +25,24 @@ func NewPlacer(nodes []Node, queues []Queue, o Options) *Placer {
 // them against later calls. That leader is first, if it is not zero and can
 // take a copy. If too few can, closed or full nodes make up the number, then draining ones,
 // and then down ones, even if those are the majority. The caller must then wait for them.
+// If every node is full, the queue is placed all the same: it takes next to no room, and its vhost may not be the one that filled them.
 func (p *Placer) Place(copies int, first ident.Node) []ident.Node {
 	return p.c.ids(p.c.place(copies, first))
 }
 
 func (c *cluster) place(copies int, first ident.Node) set {
-	if len(c.open) == 0 {
+	if len(c.open)+len(c.full) == 0 {
 		return set{}
 	}
 	q := queue{leader: none, cramped: none, copies: int32(min(max(copies, 1), maxCopies))}
 	leader, known := c.byID[first]
-	if lightest := c.survey(); !known || !c.nodes[leader].open() {
+	if len(c.open) == 0 {
+		if !known || !slices.Contains(c.full, leader) {
+			leader = slices.MinFunc(c.full, func(a, b index) int { return c.nodes[a].leaders - c.nodes[b].leaders })
+		}
+		c.join(&q, leader)
+		leader = none
+	} else if lightest := c.survey(); !known || !c.nodes[leader].open() {
 		leader = lightest
 	}
 	for n := leader; n != none; n = c.choose(&q, q.members) {

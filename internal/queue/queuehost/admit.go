@@ -17,6 +17,10 @@ type Disks interface {
 	Refusal(g ident.Group, config member.Config, aheadBytes, bytes int64, pastAlarm bool) string
 	// Charge counts the bytes of messages that are about to be proposed.
 	Charge(g ident.Group, config member.Config, bytes int64)
+	// Alarmed reports whether the disk of some live copy has its alarm on.
+	Alarmed(config member.Config) bool
+	// VHost returns a queue's vhost, and whether the cluster has others.
+	VHost(g ident.Group) (name string, hasOthers bool)
 }
 
 // admit turns a batch's messages into Defer commands, from the first for which the queue's disks, or
@@ -53,12 +57,27 @@ func (l *leader) refusal(k *link, verb queue.Verb, aheadBytes, bytes int64) stri
 	if l.crowdsMemory() {
 		return "low on memory for the priorities or delays of a queue"
 	}
-	if l.host.options.Disks == nil {
+	disks, config := l.host.options.Disks, l.group.Config()
+	if disks == nil {
 		return ""
 	}
-	pastAlarm := verb == queue.Forward && l.state.Stats().Bytes+int64(l.waitingBytes)+aheadBytes < lettersPastAlarmBytes
 	// It may share an entry with those that wait already.
-	return l.host.options.Disks.Refusal(l.id, l.group.Config(), aheadBytes, bytes+int64(min(l.waitingBytes, entryBytes)), pastAlarm)
+	entryShare := bytes + int64(min(l.waitingBytes, entryBytes))
+	passes := l.passesAlarm(verb, aheadBytes)
+	vhost, hasOthers := disks.VHost(l.id)
+	refusal := disks.Refusal(l.id, config, aheadBytes, entryShare, passes && !hasOthers)
+	switch {
+	case refusal == "":
+		l.endLoan()
+	case hasOthers && (passes || disks.Alarmed(config)) && disks.Refusal(l.id, config, aheadBytes, entryShare, true) == "":
+		return l.borrow(vhost, verb, aheadBytes, bytes)
+	}
+	return refusal
+}
+
+// passesAlarm reports whether a message is a letter for a queue that holds little.
+func (l *leader) passesAlarm(verb queue.Verb, aheadBytes int64) bool {
+	return verb == queue.Forward && l.state.Stats().Bytes+int64(l.waitingBytes)+aheadBytes < lettersPastAlarmBytes
 }
 
 // crowdsMemory reports whether the node's further lines have reached their bound, and this queue has more than an equal share.

@@ -93,6 +93,7 @@ type Host struct {
 	assigned int
 	// further is the memory of the lines for priorities and delays, and how many copies have any.
 	further struct{ bytes, copies int64 }
+	loans   loans
 
 	loop     loop.Loop
 	mesh     *peer.Mesh
@@ -145,6 +146,7 @@ func New(l loop.Loop, mesh *peer.Mesh, o Options) *Host {
 		reads: newReadAccount(o.ReadBytesMax), letters: newReadAccount(o.ReadBytesMax),
 		machines: make(map[ident.Group]*Machine),
 		early:    make(map[ident.Group]*configuration),
+		loans:    loans{borrowers: make(map[ident.Group]*Machine), owedBytes: make(map[string]int64)},
 	}
 	h.readAheadLeft = cmp.Or(o.ReadBytesMax, defaultReadBytesMax) / 4
 	h.touch = func(n ident.Node) {

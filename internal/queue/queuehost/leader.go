@@ -41,13 +41,14 @@ type leader struct {
 	barrier []*link // those that hold back commands, in order of arrival
 
 	// ops wait for an entry. Unless urgent, they can wait until lazyUntil.
-	ops          []queue.Op
-	urgent       bool
-	lazyUntil    time.Duration
-	waitingBytes int // of ops, and of those behind the barrier
-	inFlight     int
-	lastProposal time.Duration
-	proposed     *configuration
+	ops           []queue.Op
+	urgent        bool
+	lazyUntil     time.Duration
+	waitingBytes  int // of ops, and of those behind the barrier
+	inFlight      int
+	inFlightBytes int
+	lastProposal  time.Duration
+	proposed      *configuration
 	// lagging says that Options.Configured is due once the settings are applied.
 	lagging bool
 	doubt   doubt
@@ -115,8 +116,12 @@ func (l *leader) stepSoon() {
 	}
 }
 
-func (l *leader) applied(touched []ident.Node) {
+func (l *leader) applied(bytes int, touched []ident.Node) {
 	l.inFlight = max(l.inFlight-1, 0) // The entry may be from an earlier spell.
+	l.inFlightBytes = max(l.inFlightBytes-bytes, 0)
+	if l.inFlight == 0 {
+		l.inFlightBytes = 0
+	}
 	for _, gateway := range touched {
 		if s := l.state.Session(gateway); s.Watched() {
 			l.link(gateway, s.Epoch)
@@ -216,9 +221,10 @@ func (l *leader) propose() {
 		if size >= aloneBytes && l.inFlight > 0 {
 			return
 		}
-		l.inFlight++
-		if l.group.Propose(queue.EncodeEntry(l.clock.nowMillis(), l.ops[:n])) != nil {
-			l.inFlight--
+		entry := queue.EncodeEntry(l.clock.nowMillis(), l.ops[:n])
+		l.inFlight, l.inFlightBytes = l.inFlight+1, l.inFlightBytes+len(entry)
+		if l.group.Propose(entry) != nil {
+			l.inFlight, l.inFlightBytes = l.inFlight-1, l.inFlightBytes-len(entry)
 			l.wakeBy(l.now() + retryAfter) // An Apply or LeaderChanged should come first.
 			return
 		}

@@ -179,6 +179,7 @@ func (l *leader) accept(k *link, req *protocol.Request, commands []byte) {
 	} else {
 		l.add(op, b.urgent)
 	}
+	l.reviewLoan()
 }
 
 // batch is the new part of a request.

@@ -45,6 +45,7 @@ type Machine struct {
 	assigned int
 	// furtherBytes is its part of the host's.
 	furtherBytes int64
+	loan         *loan // nil unless it has let messages in past a disk's alarm
 }
 
 type asker struct {
@@ -71,8 +72,9 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	m.clock.applied()
 	m.leases.applied(m.state, h.loop.Now())
 	if m.leader != nil {
-		m.leader.applied(h.touched)
+		m.leader.applied(len(data), h.touched)
 	}
+	m.reviewLoan()
 }
 
 func (m *Machine) noteAssigned(deliveries int) {
@@ -103,6 +105,7 @@ func (m *Machine) Restore(state any) {
 	m.noteAssigned(m.state.Stats().Unacked)
 	m.noteFurther(m.state.FurtherMemoryBytes())
 	m.clock.applied()
+	m.reviewLoan()
 }
 
 // LeaderChanged implements multiraft.Machine.
@@ -134,6 +137,7 @@ func (m *Machine) firstValidTerm() uint64 { return max(m.rewoundTerm, m.state.Re
 func (m *Machine) Close() {
 	m.noteAssigned(0)
 	m.noteFurther(0)
+	m.endLoan()
 	m.stepDown()
 	for _, a := range m.takeAskers() {
 		if m.mayTellSeal() {

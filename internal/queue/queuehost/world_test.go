@@ -344,6 +344,10 @@ func (w *world) exchange(gateway *node, k protocol.Kind, rest []byte) {
 
 func (w *world) Charge(ident.Group, member.Config, int64) {}
 
+func (w *world) Alarmed(member.Config) bool { return w.noRoom }
+
+func (w *world) VHost(ident.Group) (string, bool) { return "/", false }
+
 func (w *world) Refusal(_ ident.Group, _ member.Config, aheadBytes, _ int64, _ bool) string {
 	if w.noRoom || w.windowBytes > 0 && aheadBytes >= w.windowBytes {
 		return "low on disk"

@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
@@ -44,6 +45,15 @@ func (d disks) Refusal(g ident.Group, config member.Config, aheadBytes, bytes in
 
 func (d disks) Charge(g ident.Group, config member.Config, bytes int64) {
 	d.Steward.Charge(g, config, bytes)
+}
+
+func (d disks) Alarmed(config member.Config) bool {
+	return slices.ContainsFunc(config.Members, func(m member.Member) bool { return m.MayVote() && d.Mesh.Alive(m.Node) && d.Mesh.Full(m.Node) })
+}
+
+func (d disks) VHost(g ident.Group) (string, bool) {
+	access := cmp.Or(d.Feed.Cluster(), new(meta.Cluster)).Access
+	return d.Raft.Replica(g).Label().VHost, access != nil && len(access.VHosts) > 1
 }
 
 // checkDisk runs every tidyPeriod.

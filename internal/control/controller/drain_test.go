@@ -294,3 +294,20 @@ func TestIdleClusterWritesNothing(t *testing.T) {
 		t.Errorf("%d entries while idle", len(r.log)-entries)
 	}
 }
+
+func TestADrainGivesUpTheTemporaryQueuesOfASilentNodeOnlyAfterAWhile(t *testing.T) {
+	for silence, left := range map[time.Duration]int{5 * time.Second: 1, 13 * time.Second: 0} {
+		r := newRig(t, 8, 8, 4)
+		h := r.hosts[6]
+		h.do(meta.DeclareQueue{VHost: "/", Name: "q"})
+		r.converge(time.Second)
+		h.cut = true
+		r.hosts[1].do(meta.Drain{Selection: named(h.name)})
+		r.world.RunFor(silence)
+		h.cut = false
+		r.converge(10 * time.Second)
+		if got := len(r.queues(meta.QueueQuery{}).Queues); got != left {
+			t.Errorf("after %v of silence, %d queues are left", silence, got)
+		}
+	}
+}

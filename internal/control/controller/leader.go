@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
@@ -73,6 +75,9 @@ func (l *leaderState) tick() {
 	l.lobby.admit()
 	for _, id := range l.roster.check() {
 		l.tracker.reassess(l.state.Owned(id))
+		if l.roster.nodes[id].State == meta.Draining {
+			l.tracker.reassess(slices.Sorted(maps.Keys(l.tracker.suspects)))
+		}
 	}
 	l.publisher.checkVoters()
 	l.lessor.check()

@@ -69,13 +69,18 @@ func (r *roster) close() {
 
 func (r *roster) isDown(id ident.Node) bool { n := r.nodes[id]; return n == nil || n.Down }
 
+// mayHavePaused reports whether a node that is down is being drained, and has only been silent, and not for long.
+func (r *roster) mayHavePaused(n *node) bool {
+	return n.State == meta.Draining && !n.Lost && !n.abandoned && !r.mesh.Refuses(n.ID)
+}
+
 // node is a node's record, with its subscription and its last report.
 type node struct {
 	meta.Node
 	stream
 	watched   bool
 	busy      bool // a command about it is on its way
-	abandoned bool // its exclusive queues are forfeit
+	abandoned bool // its exclusive queues are forfeit, and if it is being drained, all its temporary ones
 	downSince time.Duration
 	// muteSince is when it last was subscribed, or failed to answer heartbeats.
 	muteSince, invited time.Duration

@@ -336,7 +336,7 @@ func (tr *tracker) forfeit(q *meta.Queue, holders []ident.Node) bool {
 	}
 	return slices.ContainsFunc(holders, func(id ident.Node) bool {
 		n := tr.roster.nodes[id]
-		return n != nil && n.Down && n.Unwanted()
+		return n != nil && n.Down && n.Unwanted() && !tr.roster.mayHavePaused(n)
 	})
 }
 

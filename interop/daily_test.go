@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	amqp "github.com/rabbitmq/amqp091-go"
 )
@@ -114,4 +115,19 @@ func TestDailyWork(t *testing.T) {
 		h.command(t, "connection", "close", "--user", "ann", "--reason", "enough")
 		wantRefusal(t, receive(t, closes), amqp.ConnectionForced, "enough")
 	})
+}
+
+func TestAnAdministratorsDeclareKeepsAQueueFromExpiring(t *testing.T) {
+	t.Parallel()
+	const expiry, request, body = 3 * time.Second, "PUT /api/queues/%2F/q", `{"durable": true, "arguments": {"x-expires": 3000}}`
+	admin := apiOf(startCluster(t, 1).node(0))
+	previous := time.Now()
+	admin.do(t, request, body, nil)
+	for end := time.Now().Add(2 * expiry); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		asked := time.Now()
+		if status := admin.try(t, request, body, nil); status != 204 && time.Since(previous) < expiry {
+			t.Fatalf("the status is %d, so the queue had gone", status)
+		}
+		previous = asked
+	}
 }

@@ -233,12 +233,7 @@ func (a *API) putQueue(r *http.Request) (any, error) {
 	}
 	q := d.record()
 	if !isAdministrator(r) {
-		var info broker.QueueInfo
-		err := a.onChannel(r, func(ch *ask.Channel) (err error) {
-			info, err = declareQueue(ch, broker.QueueDeclare{Name: q.Name, Durable: q.Durable, AutoDelete: q.AutoDelete, Args: q.Args, IgnoresCounts: true})
-			return err
-		})
-		return created(info.Created), err
+		return a.declareOnChannel(r, q)
 	}
 	if err := checkVersion(declarationOf(q), a.clusterVersion()); err != nil {
 		return nil, err
@@ -250,7 +245,20 @@ func (a *API) putQueue(r *http.Request) (any, error) {
 	if differs := declarationOf(q).Equivalent(declarationOf(result.Queue)); differs != nil {
 		return nil, badRequest("%s", differs.Text)
 	}
+	// Only the queue knows whether it has ended, and it must hear that it is in use.
+	if old := result.Queue; !result.Changed && (old.MayHaveEnded() || old.AutoDelete || old.Settings.Expires > 0) && a.Broker.Broker != nil {
+		return a.declareOnChannel(r, q)
+	}
 	return created(result.Changed), nil
+}
+
+func (a *API) declareOnChannel(r *http.Request, q *meta.Queue) (any, error) {
+	var info broker.QueueInfo
+	err := a.onChannel(r, func(ch *ask.Channel) (err error) {
+		info, err = declareQueue(ch, broker.QueueDeclare{Name: q.Name, Durable: q.Durable, AutoDelete: q.AutoDelete, Args: q.Args, IgnoresCounts: true})
+		return err
+	})
+	return created(info.Created), err
 }
 
 func declareQueue(ch *ask.Channel, d broker.QueueDeclare) (broker.QueueInfo, error) {

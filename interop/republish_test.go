@@ -53,3 +53,41 @@ func TestRepublishSaysWhatToDoAboutAnInternalDelayedExchange(t *testing.T) {
 		t.Errorf("it said %v", err)
 	}
 }
+
+func TestARestoredMessageKeepsTheKeysThatRouteItsDeadLetter(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, 1)
+	c := dial(t, h.node(0).AMQPURL())
+	c.queue("orders", table{"x-dead-letter-exchange": "amq.direct"})
+	keys := []string{"created", "copy", "blind"}
+	for _, key := range keys {
+		c.bound(key, "amq.direct", key, nil)
+	}
+	header := wire.Properties{Headers: wire.Table{routing.CC: []any{"copy"}, routing.KeptBCC: []any{"blind"}}}
+	line, err := json.Marshal(salvage.Message{VHost: "/", Queue: "orders", Exchange: "events", RoutingKey: "created", Header: header.Encode(), Body: []byte("m")})
+	must(t, err)
+	republish := func(url string) error {
+		return errorOf(salvage.Republish(t.Context(), bytes.NewReader(line), 0, salvage.Destination{URL: url}))
+	}
+
+	admin := apiOf(h.node(0))
+	admin.do(t, "PUT /api/users/ann", `{"password": "correct-horse", "tags": ""}`, nil)
+	admin.do(t, "PUT /api/permissions/%2F/ann", `{"configure": ".*", "write": ".*", "read": ".*"}`, nil)
+	ann := as(h.node(0).AMQPURL(), "ann", "correct-horse", "/")
+	awaitLogin(t, ann)
+	if err := republish(ann); err == nil || !strings.Contains(err.Error(), "needs the tag") {
+		t.Errorf("an ordinary user was told %v", err)
+	}
+
+	must(t, republish(h.node(0).AMQPURL()))
+	d, found, err := c.Get("orders", false)
+	if must(t, err); !found {
+		t.Fatal("nothing was restored")
+	}
+	wantEqual(t, "origin", [2]string{d.Exchange, d.RoutingKey}, [2]string{"events", "created"})
+	wantEqual(t, "its headers, of which CC should be the only one", len(d.Headers), 1)
+	must(t, d.Reject(false))
+	for _, key := range keys {
+		c.expect(key, "m")
+	}
+}

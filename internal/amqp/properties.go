@@ -130,6 +130,10 @@ func (h Header) TTL() (time.Duration, bool) {
 // and the routing key with which a message was first published, on the broker that it was moved from.
 const OriginField = "x-drover-origin"
 
+// RestoreField names a header that goes with OriginField when an operator puts a message back. An administrator is then
+// believed too, and anybody else who is not an impersonator is refused.
+const RestoreField = "x-drover-restore"
+
 // Origin returns what OriginField holds, and whether the header has a valid one.
 func (h Header) Origin() (exchange, routingKey string, ok bool) {
 	field, _ := h.Field(OriginField)

@@ -27,6 +27,7 @@ type Conn struct {
 	permission   *auth.Permission
 	revoked      func(*amqp.Error)
 	impersonates bool
+	administers  bool
 	topics       map[string]*auth.Permission // by exchange
 	checks       brake                       // charges for checking those permissions
 	resumptions  int

@@ -16,6 +16,7 @@ import (
 // and use only certain routing keys.
 func (c *Conn) takeUpUser() {
 	user, _ := c.b.access.User(c.user)
+	c.administers = auth.RoleOf(user.Tags) == auth.Administrator
 	c.impersonates, c.topics = auth.MayImpersonate(user.Tags), c.b.topicPermissions(c.user, c.vhost)
 }
 

@@ -84,7 +84,8 @@ func (p *publisher) publish(ctx context.Context, m *Message) error {
 	if waits {
 		exchange, key = delayed, m.RoutingKey
 	}
-	publishing, err := toPublishing(m, waits)
+	capabilities, _ := p.conn.Properties["capabilities"].(amqp091.Table)
+	publishing, err := toPublishing(m, waits, capabilities[amqp.OriginField] == true)
 	if err != nil {
 		return err
 	}
@@ -165,15 +166,25 @@ func (p *publisher) close() {
 	}
 }
 
-// toPublishing leaves out the user ID, which a broker accepts only from that user, and
-// the headers that would route the message to further queues, unless it has yet to be routed.
-func toPublishing(m *Message, unrouted bool) (amqp091.Publishing, error) {
+// toPublishing leaves out the user ID, which a broker accepts only from that user. The exchange and the keys decide where
+// the message goes if it dies, so they are kept. A broker that does not take an origin would route by CC and BCC again.
+func toPublishing(m *Message, unrouted, takesOrigin bool) (amqp091.Publishing, error) {
 	p, err := amqp.ParseProperties(m.Header)
-	if !unrouted {
+	delete(p.Headers, amqp.OriginField)
+	hidden, hasHidden := p.Headers[routing.KeptBCC]
+	_, hasCopies := p.Headers[routing.CC]
+	switch sentDirectly := m.Exchange == "" && m.RoutingKey == m.Queue && !hasCopies && !hasHidden; {
+	case unrouted && hasHidden:
+		p.Headers[routing.BCC] = hidden
+	case unrouted:
+	case sentDirectly || !takesOrigin:
 		delete(p.Headers, routing.CC)
 		delete(p.Headers, routing.BCC)
-	} else if keys, ok := p.Headers[routing.KeptBCC]; ok {
-		p.Headers[routing.BCC] = keys
+	default:
+		if p.Headers == nil {
+			p.Headers = amqp.Table{}
+		}
+		p.Headers[amqp.OriginField], p.Headers[amqp.RestoreField] = []any{m.Exchange, m.RoutingKey}, true
 	}
 	var timestamp time.Time
 	if p.Timestamp != 0 {

@@ -124,6 +124,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | fixed | |
 |---|---|
 | [abandoned-queue-takes-publishes](bug-abandoned-queue-takes-publishes.md) | An abandoned exclusive queue took messages by its name, and gave them to its next owner |
+| [ack-passes-a-dropped-publish](bug-ack-passes-a-dropped-publish.md) | An ack overtook the publish before it, which was then dropped |
 | [acknowledged-into-a-deleted-file](bug-acknowledged-into-a-deleted-file.md) | A copy acknowledged messages into a file that had been deleted |
 | [admission-outlives-its-node](bug-admission-outlives-its-node.md) | `drover admit` exited with 0 and did nothing, and a second one let any machine take the name of the running node |
 | [advice-that-misleads](bug-advice-that-misleads.md) | Status, `drover recover` and a runbook gave advice that misled |
@@ -146,6 +147,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [declare-of-a-queue-that-is-ending](bug-declare-of-a-queue-that-is-ending.md) | A declare succeeded for a queue that was about to end, and later messages were confirmed and dropped as unroutable |
 | [delete-drops-held-messages](bug-delete-drops-held-messages.md) | `drover queue delete` without `--force` destroyed messages that a client held |
 | [deleted-vhost-goes-on-confirming](bug-deleted-vhost-goes-on-confirming.md) | The queue of a deleted vhost went on confirming beyond a partition, after the vhost had been made again |
+| [drain-forfeits-after-a-pause](bug-drain-forfeits-after-a-pause.md) | A pause of 2 s deleted the non-durable queues of a node that was being drained |
 | [drain-gives-up-on-a-booting-voter](bug-drain-gives-up-on-a-booting-voter.md) | `drover drain` exited with 1, and advised a waiver, while a voter was only booting |
 | [drains-that-never-finish](bug-drains-that-never-finish.md) | Drains and copies of deep queues never finished |
 | [edited-policy-limits-old-matches](bug-edited-policy-limits-old-matches.md) | An edited policy gave its new limits to queues that only its old pattern matched |
@@ -167,15 +169,19 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [founder-serves-alone](bug-founder-serves-alone.md) | The first node's old disk served as a cluster of one, and what it confirmed was lost |
 | [full-catalog-stops-other-vhosts](bug-full-catalog-stops-other-vhosts.md) | A user who filled the catalog stopped the declarations of other vhosts |
 | [get-after-cut](bug-get-after-cut.md) | A get that was sent into a cut took one message from a later consumer, which then saw a gap |
+| [http-declare-is-no-use](bug-http-declare-is-no-use.md) | An administrator's declare over HTTP did not count as a use, so the queue expired with its messages |
 | [migrate-floods-dead-letters](bug-migrate-floods-dead-letters.md) | `drover migrate` made hundreds of dead letters of each message that a full `reject-publish-dlx` queue refused |
 | [move-back-strips-bcc](bug-move-back-strips-bcc.md) | A letter that was routed by `BCC` was dropped if it died again after `move-back` |
 | [move-back-uses-an-old-address](bug-move-back-uses-an-old-address.md) | `drover move-back` gave a letter the key and the expiration of an earlier death |
+| [no-ack-consumer-charged](bug-no-ack-consumer-charged.md) | A consumer with `no-ack` was timed out, and messages that were never written to it were charged an attempt |
 | [one-limit-brings-back-the-others](bug-one-limit-brings-back-the-others.md) | After the metadata had lost a change of policy, a change of any other setting brought the old limit back, and messages were dropped |
 | [one-vhost-fills-the-disks](bug-one-vhost-fills-the-disks.md) | A vhost without `max-stored-bytes` could fill the disks, and so stop the publishers of every other vhost |
 | [publisher-held-in-silence](bug-publisher-held-in-silence.md) | A full vhost held a client's publishes back, and never told it that it was blocked |
 | [readmitted-queue-said-to-be-empty](bug-readmitted-queue-said-to-be-empty.md) | A queue that the metadata had taken back was said to be empty while it had no leader |
 | [recover-says-empty](bug-recover-says-empty.md) | `drover recover` said that the best copy held 0 messages, when it held 100 |
 | [recovery-loses-exchange](bug-recovery-loses-exchange.md) | After its node had died, a subscriber that recovered at another got 404 for the auto-delete exchange that it had just declared |
+| [refused-commit-is-half-sent](bug-refused-commit-is-half-sent.md) | A transaction that was refused for a missing exchange was carried out in part |
+| [republish-changes-the-key](bug-republish-changes-the-key.md) | `republish` replaced a message's exchange and routing key, so it missed its dead-letter queue |
 | [republish-stops-and-reorders](bug-republish-stops-and-reorders.md) | `drover republish` could not get past a delayed message, and put messages of priority 0 before those of 1 to 3 |
 | [reserves-room-ignored](bug-reserves-room-ignored.md) | In the middle of a move, a queue let messages in without regard to the disks of its reserves |
 | [rollback-after-fence](bug-rollback-after-fence.md) | After a fence and a rollback, a channel held one message under two tags |

@@ -56,6 +56,7 @@ type Channel struct {
 	lastQueue string
 	replyBox  *replyBox // for direct reply-to
 	tx        *transaction
+	postponed *postponement
 }
 
 type step struct {
@@ -183,6 +184,11 @@ func (ch *Channel) fail(err *amqp.Error) {
 // queues. Earlier publishes still go ahead. done, which may be nil, is called
 // when they have been answered, or after a few seconds.
 func (ch *Channel) Close(done func()) {
+	if p := ch.postponed; p != nil && done != nil && ch.err == nil {
+		ch.pauseConsumers()
+		p.closes = append(p.closes, done)
+		return
+	}
 	if ch.closed.begin(ch.b, done) {
 		ch.releaseDeliveries()
 		ch.publisher.abandonIfHeld()

@@ -309,6 +309,8 @@ func (ch *Channel) Settle(tag uint64, multiple bool, o Outcome) {
 			ch.tx.settlements = append(ch.tx.settlements, settlement{e, outcome})
 		case o == Requeue:
 			ch.ledger.settle(ch.ledger.trade(e), outcome)
+		case ch.publisher.leasing:
+			ch.postpone(settlement{e, outcome})
 		default:
 			ch.ledger.settle(e, outcome)
 		}
@@ -400,6 +402,7 @@ func (ch *Channel) releaseDeliveries() {
 	// First, or what one consumer gives back would be delivered to the next.
 	ch.pauseConsumers()
 	ch.unsettle()
+	ch.endPostponement()
 	left, giveBack := leftQueues{}, ch.conn.giveBack
 	maps.Copy(left, ch.ledger.requeuedTo)
 	if ch.isBlameless {
@@ -409,7 +412,11 @@ func (ch *Channel) releaseDeliveries() {
 		if !con.released {
 			left[con.queue.Group] = con.queue
 			con.released = true
-			con.session.Release(giveBack)
+			if con.noAck { // All that it holds is unwritten.
+				con.session.Release(queue.Return)
+			} else {
+				con.session.Release(giveBack)
+			}
 		}
 	}
 	// What belongs to Get, or to consumers that were cancelled, goes back while the others still keep their successors waiting.
@@ -417,7 +424,11 @@ func (ch *Channel) releaseDeliveries() {
 		switch {
 		case e.consumer == nil:
 			left.add(e.delivery)
-			e.delivery.Settle(giveBack)
+			if e.settled { // It needed no ack, and was never written.
+				e.delivery.Settle(queue.Return)
+			} else {
+				e.delivery.Settle(giveBack)
+			}
 		case ch.byTag[e.consumer.tag] != e.consumer:
 			release(e.consumer)
 		}

@@ -73,9 +73,16 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 	if err != nil {
 		return letter{}, err
 	}
-	if ch.conn.impersonates && len(exchange) == 0 {
-		_, _, l.imported = header.Origin()
+	namesOrigin := header.HasField(amqp.OriginField)
+	if namesOrigin && len(exchange) == 0 {
+		restores := header.HasField(amqp.RestoreField)
+		if ch.conn.impersonates || restores && ch.conn.administers {
+			_, _, l.imported = header.Origin()
+		} else if restores {
+			return letter{}, amqp.Errorf(amqp.AccessRefused, "user '%s' needs the tag administrator or impersonator to restore a message with its own exchange and routing key", ch.conn.user)
+		}
 	}
+	believed := ch.conn.impersonates || l.imported
 	moreKeys := append(cc, bcc...)
 	ch.conn.noteCheck(len(moreKeys) * keySteps)
 	if l.imported { // It was copied to its other queues when it was first published.
@@ -94,10 +101,10 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 	if hasBCC {
 		keys, _ := header.Field(routing.BCC)
 		l.message = m.WithHeader(header.WithoutField(routing.BCC).WithoutField(bccHeader).WithField(bccHeader, keys))
-	} else if !ch.conn.impersonates && header.HasField(bccHeader) { // Its keys would escape the topic permissions.
+	} else if !believed && header.HasField(bccHeader) { // Its keys would escape the topic permissions.
 		l.message = m.WithHeader(header.WithoutField(bccHeader))
 	}
-	if !ch.conn.impersonates && header.HasField(amqp.OriginField) { // Or it would be believed when an impersonator passes the message on.
+	if !believed && namesOrigin { // Or it would be believed when an impersonator passes the message on.
 		l.message = l.message.WithHeader(l.message.Header().WithoutField(amqp.OriginField))
 	}
 	if string(header.ReplyTo()) == replyTo {
@@ -126,7 +133,7 @@ func (l *letter) stored() amqp.Message {
 	}
 	_, _, header, body := l.message.Parts()
 	exchange, key, _ := header.Origin()
-	return amqp.NewMessage(exchange, key, header.WithoutField(amqp.OriginField), body)
+	return amqp.NewMessage(exchange, key, header.WithoutField(amqp.OriginField).WithoutField(amqp.RestoreField), body)
 }
 
 func (ch *Channel) mayPublish(exchange []byte) *amqp.Error {
@@ -167,6 +174,9 @@ func (ch *Channel) answered(l letter, f fate) {
 
 // progressed implements client.
 func (ch *Channel) progressed() {
+	if ch.postponed != nil && !ch.publisher.leasing {
+		ch.endPostponement()
+	}
 	if len(ch.steps) > 0 || ch.closed.begun {
 		ch.advance()
 	}

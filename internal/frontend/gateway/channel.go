@@ -57,8 +57,9 @@ func (ch *channel) receive(e *event) {
 		ch.closeBroker()
 	}
 	// Acknowledgements may pass publishes that are held back: they are what frees
-	// the disk. Not so in a transaction, where the order decides what is committed.
-	first := len(ch.backlog) == 0 || e.isSettlement() && ch.backlogMethods == 0 && !ch.txMode
+	// the disk. Not so in a transaction, where the order decides what is committed,
+	// nor in an eviction, which drops those publishes: they may be the results of what is acknowledged.
+	first := len(ch.backlog) == 0 || e.isSettlement() && ch.backlogMethods == 0 && !ch.txMode && ch.conn.state != connEvicting
 	if first && ch.canRun(e) {
 		ch.run(e)
 		return

@@ -304,7 +304,8 @@ func TestEvictionFollowsOutstandingConfirms(t *testing.T) {
 		return evicting
 	})
 
-	busy.write(publish(1, "late", 1), methods(1, &amqp.BasicAck{DeliveryTag: 7}))
+	// The late publish is dropped, so the ack behind it must be too.
+	busy.write(methods(1, &amqp.BasicAck{DeliveryTag: 7}), publish(1, "late", 1), methods(1, &amqp.BasicAck{DeliveryTag: 8}))
 	r.awaitCall("settle 7 false 0")
 	r.onLoop(r.broker.resume)
 	busy.expect(&amqp.BasicAck{DeliveryTag: 1})
@@ -317,6 +318,9 @@ func TestEvictionFollowsOutstandingConfirms(t *testing.T) {
 			t.Error("a publish that will never be confirmed reached its queue")
 		}
 	})
+	if slices.Contains(r.calls(), "settle 8 false 0") {
+		t.Error("an ack passed a publish that was dropped")
+	}
 }
 
 func TestExpulsionWaitsForNoConfirm(t *testing.T) {

@@ -1,0 +1,51 @@
+package broker
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/loop"
+)
+
+// postponeMax is how long a settlement waits for the metadata. Consumers must go on without it.
+const postponeMax = 2 * time.Second
+
+// A postponement holds the acks and rejects that follow a publish whose exchange is being looked up.
+// If there is no such exchange the channel fails, and the message whose result was refused must go back to its queue.
+type postponement struct {
+	settlements []settlement
+	timer       *loop.Timer
+	// closes are the callers of Close that wait for it.
+	closes []func()
+}
+
+func (ch *Channel) postpone(s settlement) {
+	if ch.postponed == nil {
+		ch.postponed = &postponement{timer: ch.b.loop.After(postponeMax, ch.endPostponement)}
+	}
+	s.delivery.Committing(true)
+	ch.postponed.settlements = append(ch.postponed.settlements, s)
+}
+
+// endPostponement carries the settlements out or, if the channel has failed, undoes them.
+func (ch *Channel) endPostponement() {
+	p := ch.postponed
+	if p == nil {
+		return
+	}
+	ch.postponed = nil
+	p.timer.Stop()
+	for _, s := range p.settlements {
+		s.delivery.Committing(false)
+		if ch.err == nil {
+			ch.ledger.settle(s.entry, s.outcome)
+		}
+	}
+	if ch.err != nil {
+		ch.ledger.restore(p.settlements)
+	} else if !ch.closed.begun {
+		ch.limiter.release()
+	}
+	for _, done := range p.closes {
+		ch.b.loop.Defer(func() { ch.Close(done) })
+	}
+}

@@ -1,0 +1,91 @@
+package broker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+// worker has taken a job, published its result to an exchange that its node has yet to look up, and acked.
+func worker(r *rig, exchange string) *app {
+	a := r.connect(1)
+	a.fill("in", nil, "job")
+	a.durable("out", nil)
+	a.ok(a.exchange(ExchangeDeclare{Name: "results", Type: "fanout"}))
+	a.ok(a.bind(Binding{Source: "results", Destination: "out"}))
+	job := a.mustGet("in", false)
+	a.send(exchange, "", "result")
+	a.Settle(job.Tag, false, Ack)
+	return a
+}
+
+func TestAnAckTakesEffectOnlyIfThePublishBeforeItIsTaken(t *testing.T) {
+	for exchange, left := range map[string][]string{"results": nil, "missing": {"job*"}} {
+		for _, pause := range []time.Duration{0, time.Second} {
+			r := newRig(t)
+			a := worker(r, exchange)
+			if pause > 0 {
+				r.world.RunFor(pause)
+			}
+			a.do(func(done func(*amqp.Error)) { a.Close(func() { done(nil) }) })
+			r.wantQueue("in", left...)
+		}
+	}
+}
+
+func TestAnAckThatWaitsForAnExchangeOutlastsItsConnection(t *testing.T) {
+	r := newRig(t)
+	worker(r, "results").conn.Close(nil)
+	r.settle()
+	r.wantQueue("in")
+	r.wantQueue("out", "result")
+}
+
+func TestAnAckDoesNotWaitLongForTheMetadata(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fill("in", nil, "1", "2")
+	a.qos(1, false)
+	a.ok(a.consume(Consume{Queue: "in"}))
+	r.settle()
+	r.nodes[1].cut = true
+	a.send("amq.fanout", "", "result")
+	a.Settle(a.deliveries[0].Tag, false, Ack)
+	r.world.RunFor(postponeMax + time.Second)
+	wantStrings(t, "deliveries", bodies(a.deliveries), "1", "2")
+}
+
+func TestACommitThatAnExchangeRefusesSendsNothing(t *testing.T) {
+	for exchange, want := range map[string]string{"missing": "404 no exchange", "internal": "403 internal"} {
+		r := refusalRig(t)
+		a := r.connect(1)
+		a.do(a.TxSelect)
+		a.send("", "q", "by name")
+		a.send("x", "", "by a binding")
+		a.send(exchange, "", "refused")
+		wantRefusal(t, a.try(a.TxCommit), want)
+		r.settle()
+		r.wantQueue("q", "m")
+	}
+}
+
+// A slowReader's socket takes nothing.
+type slowReader struct{ *app }
+
+func (s slowReader) Deliver(d Delivery) { s.deliveries = append(s.deliveries, d) }
+
+func TestANoAckConsumerIsNeitherTimedOutNorChargedForWhatWasNotWritten(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fill("q", amqp.Table{"x-consumer-timeout": 3000, "x-delivery-limit": 0}, "got", "1", "2")
+	a.sink = slowReader{a}
+	_, err := call(a, func(done func(*Delivery, *amqp.Error)) { a.Get("q", true, done) })
+	a.ok(err)
+	a.ok(a.consume(Consume{Queue: "q", NoAck: true}))
+	r.world.RunFor(10 * time.Second)
+	a.ok(a.failed)
+	a.conn.Close(nil)
+	r.settle()
+	r.wantQueue("q", "got*", "1*", "2*")
+}

@@ -113,7 +113,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
-| [second-history-outlasts-its-disproof](bug-second-history-outlasts-its-disproof.md) | If all the metadata's voters are restored whole, their second history can go on serving after it has been disproved |
 | [blackout-waits-for-a-dead-learner](bug-blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
 | [import-makes-a-retry-queue-before-its-ttl](bug-import-makes-a-retry-queue-before-its-ttl.md) | An import can make a retry queue a moment before its TTL, if an existing queue shares the policy |
 | [stop-leaves-a-queue-that-cannot-move](bug-stop-leaves-a-queue-that-cannot-move.md) | An orderly stop leaves a temporary queue that cannot move in time, and its publishers wait for the node |
@@ -123,6 +122,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [second-history-outlasts-its-disproof](bug-second-history-outlasts-its-disproof.md) | If all the metadata's voters were restored whole, their second history could go on serving after it had been disproved |
 | [abandoned-queue-takes-publishes](bug-abandoned-queue-takes-publishes.md) | An abandoned exclusive queue took messages by its name, and gave them to its next owner |
 | [ack-passes-a-dropped-publish](bug-ack-passes-a-dropped-publish.md) | An ack overtook the publish before it, which was then dropped |
 | [acknowledged-into-a-deleted-file](bug-acknowledged-into-a-deleted-file.md) | A copy acknowledged messages into a file that had been deleted |

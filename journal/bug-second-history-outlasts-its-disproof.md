@@ -1,6 +1,6 @@
-# If all the metadata's voters are restored whole, their second history can go on serving after it has been disproved.
+# If all the metadata's voters were restored whole, their second history could go on serving after it had been disproved.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -9,24 +9,37 @@ But where they were reached 4 s apart, the false history still confirmed publish
 
 Promise 1 excludes that fault. But the guarantees said that such machines serve only until a later node reaches them.
 
+The same tester saw once that a member which was killed within a second of joining disproved nobody. We found by reading that one more reboot of the restored machines had the same effect.
+
 ## Cause
 
-A proof stops only the one disk. Its node comes back empty within a tenth of a second, joins the false history, which still has a majority, and is made a voter of it. Once all three have done so, no disk is left that any mark could disprove.
+A proof stopped only the one disk. Its node came back empty within a tenth of a second, joined the false history, which still had a majority, and was made a voter of it. Once all three had done so, no disk was left that any mark could disprove.
 
-## What was tried
+A new member saved its marks only once a second. And a disk remembered where it had stood only at its last start without evidence, so the next such start erased the proof.
 
-Nothing yet. It was found too late to change this part and have the change attacked.
+## Fix
 
-## What is left to try
+- The name of the set-aside directory holds the proof: the cluster, and the member that gave it. That needs no room, and is saved in the same step as the files are moved.
+- The node's later runs send it with each request to join. A leader that has no record of that member refuses them, and does not replace the disproved disk while they ask. Otherwise a larger false history made voters of other nodes.
+- Such a node takes a term only from a leader that has admitted it, since the false history's higher term would keep it from listening to the true one.
+- A disk remembers its last 16 starts without evidence, and a new member saves its first marks at once.
+- A voter concludes nothing from a mark until it has applied the joining of its own present run. That replaces the weaker condition that it be up to date with its group.
 
-A voter that is disproved could pass the proof to the other voters before it falls silent. Or its next, empty run could refuse a leader that has no record of the member that disproved it.
-
-Until then, stop all restored machines together if any of them sets its files aside, and start them empty.
+We did not have the voter pass its proof on for the others to act on. A member of a false history can disprove a true voter whose disk has once gone back, and the whole true cluster would then set its files aside.
 
 ## Test
 
-`TestASecondHistoryEndsThoughItsVotersAreDisprovedOneByOne`, in `internal/server/core`, is expected to fail.
+In `internal/server/core`, each of these fails without its part of the fix: `TestASecondHistoryEndsThoughItsVotersAreDisprovedOneByOne`, `TestASecondHistoryIsDisprovedThoughItsMachinesHaveRebootedSince`,
+`TestAMemberThatIsKilledJustAfterItHasJoinedDisprovesASecondHistory` and `TestADisprovedNodeJoinsTheTrueHistory`. `TestADisprovedNodeJoinsOnceItsOperatorChoosesToKeepTheHistory` shows that no node is kept out for good.
+
+On real processes, with the tester's script and the voters reached 4 s apart, the false history still confirmed in 5 of 6 runs before the fix, and in none of 6 after it.
 
 ## Cost
 
-None.
+The log's format is now 10, and the handshake's 15. A true voter that a false member has disproved stays out, and its copies are not repaired, until an operator moves the directory away or stops the node. Both logs say so.
+
+The fault is outside promise 1, and these limits remain:
+
+- A history ends only once a majority of its voters has been reached. It can replace a disproved voter that stays off for longer than `--repair-after`, or that an operator wipes.
+- A restored machine that is no voter keeps its files, as before.
+- A member that dies within one round trip and one sync of joining has no mark to show.

@@ -601,3 +601,8 @@ The replay now cuts the waived node off until a step needs it. That is stricter:
 ## An ack in an eviction
 
 `TestEvictionFollowsOutstandingConfirms` required an ack to pass a publish that the eviction drops, which [was a bug](bug-ack-passes-a-dropped-publish.md). It now requires an ack before that publish to apply, and one behind it not to. Not yet checked.
+## A second history
+
+| change | reason |
+|---|---|
+| `TestASecondHistoryEndsThoughItsVotersAreDisprovedOneByOne` is no longer expected to fail. A disproved node now calls `SetAside`, where the test gave it a new disk. It runs 12 seeds of three sizes, with automatic repair, and asks that no restored node follow a leader. Not yet checked | The new disk stood for what a real node does, and [the fix](bug-second-history-outlasts-its-disproof.md) keeps the proof with the files that are set aside. It fails in every seed without the fix. |

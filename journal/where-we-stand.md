@@ -8,7 +8,7 @@ delivery attempts and temporary queues. **Each round of attacks on the fixes fou
 
 ## What to do next
 
-1. **[A second history that outlasts its disproof](bug-second-history-outlasts-its-disproof.md).** It is the one open bug that can cost a message, and no fix has been tried.
+1. **Attack the fix of [a second history that outlasted its disproof](bug-second-history-outlasts-its-disproof.md).** Its entry says what it does not reach.
 2. **More testers,** above all on imports and policies, consumer timeouts and stops. Those fixes are the newest, and each needed several mends.
 3. The leads below, and the seven open stalls. Two have had no attempt: [the stop](bug-stop-leaves-a-queue-that-cannot-move.md) and [the import](bug-import-makes-a-retry-queue-before-its-ttl.md).
 4. Add the testers' cases to [the promise check](promise-checks.md), and let some of its nodes run without a named `--anchor-dir`.
@@ -28,7 +28,6 @@ Each is a lead: by reading, or seen once.
 - A commit's answer does not wait for a consumer's nack to apply. `recover --json` gives `messages: 0` beside `unapplied_entries`.
 - A non-durable queue could be forfeit if its old node dies just after it has moved, while the new one is silent.
 - A node that loses only large packets flaps, and health is sometimes `ok` meanwhile. `salvaged.jsonl` can list messages that were not given up.
-- A member that is killed within a second of joining may disprove no second history.
 - `TestOneSoundCopyOfEachMessageIsEnough` fails 11 of 1,500 seeds beyond its own 30, [by a fault of its staging](simulator.md). Any change can move such a seed into the 30.
 - `broadcast-many` fails 1 run in 32 with eight clusters on ten cores, when [its own client is starved](bug-first-delivery-flagged-needlessly.md).
 - The stages of the metadata's terms, anchors, and the entries that a leader withholds from a full voter are not in the model.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 )
@@ -11,6 +12,9 @@ import (
 // skippedRuns takes a disk that has gone back in time past the runs that it has forgotten, even those
 // that no peer heard of. Otherwise the mark that one left on another machine could make it old again.
 const skippedRuns = 1 << 10
+
+// endsMax is after how many starts without evidence a disk can still be shown to have gone back.
+const endsMax = 16
 
 // Store is the node's log. A write through PutCounted moves the position, so a disk that
 // has lost it is an old one.
@@ -84,6 +88,9 @@ func Begin(s Store, start Start) (*Disk, error) {
 		ended = ident.Mark{Since: d.boot} // Shown has drawn its conclusions from the marks that peers hold.
 	}
 	d.stopped, d.outrunBy = false, 0
+	if level != Sound && !d.isNew {
+		d.ends = append(d.ends[max(0, len(d.ends)+1-endsMax):], d.Mark())
+	}
 	if level != Sound || d.isNew {
 		d.since, d.before = d.boot, ended
 	}
@@ -191,10 +198,14 @@ func (d *Disk) levelAfterLosing(mark ident.Mark) Level {
 	return Old
 }
 
-// WentBackAfter reports whether a mark is from before the latest start without evidence, and Shown
-// has since proved that start to have followed a real loss.
+// WentBackAfter reports whether a mark is from before the latest start without evidence, and the disk has lost
+// writes since. Either Shown has proved that of this start, or the disk has never reached the mark.
 func (d *Disk) WentBackAfter(mark ident.Mark) bool {
-	return mark.Since != 0 && mark.Since < d.since && d.before.Since == d.since
+	if mark.Since == 0 || mark.Since >= d.since {
+		return false
+	}
+	reached := func(end ident.Mark) bool { return end.Since == mark.Since && end.Position >= mark.Position }
+	return d.before.Since == d.since || len(d.ends) > 0 && d.ends[0].Since <= mark.Since && !slices.ContainsFunc(d.ends, reached)
 }
 
 func (d *Disk) confirmDoubts() {

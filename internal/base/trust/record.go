@@ -21,6 +21,8 @@ type record struct {
 	// since is ident.Mark.Since, and before is where the disk stood when that run began.
 	since  ident.Boot
 	before ident.Mark
+	// ends is where the disk stood at each of its latest starts without evidence, oldest first.
+	ends []ident.Mark
 
 	judged verdict
 	// unjudged is what the starts since that verdict have shown against the queues' replicas.
@@ -51,6 +53,10 @@ func (r *record) encode() []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, r.since), r.before.Since), r.before.Position)
 	b = wire.Uint(wire.Uint(wire.Uint(b, r.judged.on), r.judged.by), r.judged.end)
 	b = wire.Uint(wire.Uint(wire.Uint(b, r.unjudged), r.gap.run), r.gap.level)
+	b = wire.Count(b, len(r.ends))
+	for _, end := range r.ends {
+		b = wire.Uint(wire.Uint(b, end.Since), end.Position)
+	}
 	// After a power cut thousands of replicas have the same doubt, so it is written once.
 	var previous Doubt
 	for _, g := range slices.Sorted(maps.Keys(r.doubts)) {
@@ -78,6 +84,9 @@ func decodeRecord(b []byte) (record, error) {
 	r.since, r.before = boot(), ident.Mark{Since: boot(), Position: in.Uint()}
 	r.judged = verdict{boot(), boot(), in.Uint()}
 	r.unjudged, r.gap = Level(in.Uint()), gap{boot(), Level(in.Uint())}
+	for range in.Count() {
+		r.ends = append(r.ends, ident.Mark{Since: boot(), Position: in.Uint()})
+	}
 	var doubt Doubt
 	for in.Len() > 0 {
 		g := ident.Group(in.Uint())

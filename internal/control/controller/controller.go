@@ -84,17 +84,26 @@ func (c *Controller) Nodes() []meta.Node {
 }
 
 // IsDisprovedBy reports whether a member of the cluster shows this node's copy of the metadata to be a second history,
-// which went on from old disks. The copy is up to date with its own group, and yet has never let that member join.
+// which went on from old disks. The copy is recent enough to have that member's join, and yet lacks it.
 //
 // That alone would also hold for the true copy, if the member had joined the second history. So this copy must be the
 // one that has gone back: it is the sole voter, or the member knew its disk before that lost writes.
 func (c *Controller) IsDisprovedBy(n ident.Node, knewLostRun bool) bool {
 	m := c.machine
-	if m == nil || !knewLostRun && (m.leader == nil || len(m.group.Config().Members) > 1) {
+	if m == nil {
+		return false
+	}
+	wouldKnow := m.leader != nil && len(m.group.Config().Members) == 1 && m.group.IsUpToDate()
+	if knewLostRun && !wouldKnow {
+		// The member had joined before this run began, so a true copy that has this run's join has the member's too.
+		self, _ := m.state.Node(c.mesh.Self())
+		wouldKnow = self.Boot == c.mesh.Boot()
+	}
+	if !wouldKnow {
 		return false
 	}
 	_, known := m.state.Node(n)
-	return !known && m.group.IsUpToDate() && member.Era(m.group.Term()) == 0 // An operator's era may have lost nodes.
+	return !known && member.Era(m.group.Term()) == 0 // An operator's era may have lost nodes.
 }
 
 // InitialState returns the state that `drover init` bootstraps the metadata group with.

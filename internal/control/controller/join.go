@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -15,6 +16,13 @@ import (
 const otherHistory = "this node has joined the cluster before, but the metadata leader knows nothing of that, so the disks of the metadata's " +
 	"voters have gone back in time. Start the voters that have the current metadata. If there are none, salvage this node's messages and empty its data directory"
 
+const disprovedHistory = "this node has set its files aside because they were from a second history of the metadata, and the metadata leader is of that history too: " +
+	"it knows nothing of the member that showed this. Stop the nodes that follow that leader, and start them empty. " +
+	"Or, if theirs is the history to keep, move the set-aside-*-disproved-* directories out of this node's data directory"
+
+// disputeLasts is how long a refusal with disprovedHistory counts. A node that runs repeats its claim sooner.
+const disputeLasts = 30 * time.Second
+
 // claimPatience is how long a disk that claims the name of another has to show that it runs.
 const claimPatience = 3 * time.Second
 
@@ -26,6 +34,11 @@ func (r *roster) onSubscribe(from ident.Node, msg *protocol.ToController, admit 
 	n := r.nodes[from]
 	if n == nil && msg.Joined && msg.Era >= member.Era(r.number) {
 		r.c.send(from, protocol.ToFeed{Refusal: otherHistory})
+		return
+	}
+	if n == nil && slices.ContainsFunc(msg.Disproofs, r.appliesHere) {
+		r.noteDispute(claim)
+		r.c.send(from, protocol.ToFeed{Refusal: disprovedHistory})
 		return
 	}
 	if refusal := r.refusalToGrow(claim); refusal != "" {
@@ -52,6 +65,25 @@ func (r *roster) onSubscribe(from ident.Node, msg *protocol.ToController, admit 
 	}
 	r.joining[from] = claim
 	r.joinIfRunning(meta.Join{Node: claim, Stray: msg.Stray || besideHolder}, r.loop.Now(), admit)
+}
+
+// appliesHere reports whether a disproof is of this leader's history. That is hearsay, so the leader sets nothing aside.
+// But the history must not make good the voters that it loses, or no disk would be left that could be disproved.
+func (r *roster) appliesHere(d protocol.Disproof) bool {
+	return d.Cluster == r.mesh.Cluster() && r.nodes[d.Member] == nil && member.Era(r.number) == 0
+}
+
+// noteDispute keeps the claimant's disproved disk from being replaced by automatic repair.
+func (r *roster) noteDispute(claim meta.Node) {
+	holder, held := r.state.Holder(claim.Name)
+	if !held {
+		return
+	}
+	n, now := r.nodes[holder.ID], r.loop.Now()
+	if now >= n.disputedUntil {
+		r.log.Error("refusing to let a node join, and holding its repair back", "node", claim.Name, "reason", disprovedHistory)
+	}
+	n.disputedUntil = now + disputeLasts
 }
 
 // refusalToGrow says why a new node cannot join, if it cannot.

@@ -87,6 +87,7 @@ type node struct {
 	waitsInLobby       bool
 	admittedAt         time.Duration
 	questionedAt       time.Duration // when it was last asked, as a founder, whether it lives
+	disputedUntil      time.Duration // see noteDispute
 
 	// accessVersion is that of the rights which it last said it enforces.
 	accessVersion uint64
@@ -183,7 +184,7 @@ func (r *roster) checkHealth(n *node) {
 	if n.hasVitals {
 		next.Full = n.vitals.Full
 	}
-	if n.Down && !n.Maintenance && now-n.downSince >= r.c.opts.RepairAfter && !r.repairHeld() && now >= r.repairResumes {
+	if n.Down && !n.Maintenance && now-n.downSince >= r.c.opts.RepairAfter && !r.repairHeld() && now >= max(r.repairResumes, n.disputedUntil) {
 		next.Lost = true
 	}
 	_, joining := r.joining[n.ID]

@@ -46,6 +46,8 @@ type Options struct {
 	Versions            version.Range
 	// Seeds are addresses to ask for the cluster. They may be dead, or our own.
 	Seeds []string
+	// Disproofs, if set, returns protocol.ToController.Disproofs.
+	Disproofs func() []protocol.Disproof
 	// Health holds the warnings to pass on to the metadata leader.
 	Health *health.Monitor
 	Log    *slog.Logger
@@ -106,6 +108,9 @@ type Client struct {
 // New returns a Client that knows what the store remembers. It sends nothing until Start.
 func New(l loop.Loop, mesh *peer.Mesh, store Store, opts Options) *Client {
 	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
+	if opts.Disproofs == nil {
+		opts.Disproofs = func() []protocol.Disproof { return nil }
+	}
 	c := &Client{loop: l, mesh: mesh, store: store, opts: opts}
 	c.changed = map[ident.Group]struct{}{}
 	c.byName, c.byGroup = map[meta.Name]*cached{}, map[ident.Group]*cached{}

@@ -88,14 +88,20 @@ func (c *Client) sendSeeds(msg []byte) {
 func (c *Client) subscribe(to ident.Node) {
 	if to != 0 {
 		self := meta.Node{Name: c.opts.Name, Rack: c.opts.Rack, Addr: c.mesh.Addr(), Boot: c.mesh.Boot(), Release: c.opts.Release, Versions: c.opts.Versions}
-		c.send(to, protocol.ToController{Subscribe: &self, Stray: c.stray, Joined: c.Cluster() != nil, Era: member.Era(c.savedTerm)})
+		c.send(to, protocol.ToController{
+			Subscribe: &self, Stray: c.stray, Joined: c.Cluster() != nil, Era: member.Era(c.savedTerm), Disproofs: c.opts.Disproofs(),
+		})
 		c.mesh.Doubt(to)
 	}
 }
 
 // follow starts afresh with a leader.
 func (c *Client) follow(leader ident.Node, term uint64) {
-	c.leader, c.term, c.seq = leader, max(c.term, term), 0
+	c.leader, c.seq = leader, 0
+	// A second history may have the higher terms, so a node that has known one takes a term only from a leader that admits it.
+	if term > c.term && len(c.opts.Disproofs()) == 0 {
+		c.term = term
+	}
 	c.subscribe(leader)
 }
 

@@ -83,7 +83,11 @@ func (m *Mesh) exchangeMarks(k *link, h *header) bool {
 		if k.marks.highest.Since != h.mark.Since && k.marks.earlier.Since == 0 {
 			k.marks.earlier = k.marks.highest
 		}
+		isFirst := k.marks.highest.Position == 0
 		k.marks.highest, m.marksChanged = h.mark, true
+		if isFirst && m.loop.Now() < m.newMemberUntil {
+			m.SaveMarks() // Until now, a crash would have left it no proof that it has joined.
+		}
 	}
 	if h.flags&flagVouched != 0 {
 		k.marks.earlier = ident.Mark{}
@@ -101,6 +105,7 @@ func (m *Mesh) exchangeMarks(k *link, h *header) bool {
 // blurMarks takes the positions out of the marks that a node took before it joined, so that
 // no peer mistakes them for a member's. They still expose a disk that has lost the whole run.
 func (m *Mesh) blurMarks() {
+	m.newMemberUntil = m.loop.Now() + markPeriod
 	for _, k := range m.links {
 		m.marksChanged = m.marksChanged || k.marks.highest.Position != 0
 		k.marks.highest.Position, k.marks.earlier.Position = 0, 0

@@ -159,6 +159,7 @@ type Mesh struct {
 	parcelLine         parcelLine
 	relayedBytes       uint64
 	lastForeign        time.Duration
+	newMemberUntil     time.Duration // until then, each peer's first mark is saved at once
 	marksChanged       bool
 	silenced           bool
 	metCluster         bool

@@ -16,8 +16,8 @@ import (
 	"github.com/drover-mq/drover/internal/net/socket"
 )
 
-// handshakeFormat is the first byte that each end says. Those below 14 were never published.
-const handshakeFormat = 14
+// handshakeFormat is the first byte that each end says. Those below 15 were never published.
+const handshakeFormat = 15
 
 // ErrWrongSecret is one reason for which a handshake is refused. The other is version.ErrUnsupported.
 var ErrWrongSecret = errors.New("the peer has a different cluster secret")

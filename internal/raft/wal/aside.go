@@ -39,11 +39,15 @@ func asideName(now time.Time, random uint32) string {
 
 // SetAside moves a log that is not open out of the way. The next Open starts an
 // empty one. It blocks.
-func SetAside(d disk.FS, l loop.Loop, reason string) error {
+func SetAside(d disk.FS, l loop.Loop, reason string) error { return SetAsideAs(d, l, reason, "") }
+
+// SetAsideAs is SetAside to a directory whose name ends with suffix. Unlike the reason, that is kept
+// even if the disk is full or loses power.
+func SetAsideAs(d disk.FS, l loop.Loop, reason, suffix string) error {
 	if err := setUnreadableAside(d); err != nil {
 		return err
 	}
-	name := newAsideName(l)
+	name := newAsideName(l) + suffix
 	if err := d.Rename(directory, name); err != nil {
 		return err
 	}

@@ -14,8 +14,8 @@ import (
 
 const (
 	magic = "DROVRWAL"
-	// formatVersion is that of the files, and of what callers store in them. Versions below 9 were never published.
-	formatVersion = 9
+	// formatVersion is that of the files, and of what callers store in them. Versions below 10 were never published.
+	formatVersion = 10
 
 	segmentHeaderBytes = 28
 	batchHeaderBytes   = 32

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -16,7 +17,11 @@ import (
 // SetAside moves the files of a node that is not running out of the way. They
 // are kept until an operator deletes them.
 func SetAside(fs disk.FS, l loop.Loop, cause error) error {
-	if err := wal.SetAside(fs, l, fmt.Sprint(cause)); err != nil {
+	suffix := ""
+	if d := new(disproved); errors.As(cause, d) {
+		suffix = d.suffix()
+	}
+	if err := wal.SetAsideAs(fs, l, fmt.Sprint(cause), suffix); err != nil {
 		return fmt.Errorf("%w: %w", ErrDiskRefuses, err)
 	}
 	return nil

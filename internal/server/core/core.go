@@ -228,7 +228,10 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 		OnOldDisk: c.exposed, Admits: c.admits, UnsyncedBytes: func() int64 { return c.Log.Stats().PendingBytes },
 	})
 	c.synced()
-	c.Feed = feed.New(l, c.Mesh, c.Log, feed.Options{Name: cfg.Name, Rack: cfg.Rack, Release: cfg.Release, Versions: cfg.Versions, Seeds: cfg.Seeds, Latency: cfg.Latency, Health: c.Health, Log: cfg.Log})
+	c.Feed = feed.New(l, c.Mesh, c.Log, feed.Options{
+		Name: cfg.Name, Rack: cfg.Rack, Release: cfg.Release, Versions: cfg.Versions, Seeds: cfg.Seeds, Disproofs: c.aside.disproofs,
+		Latency: cfg.Latency, Health: c.Health, Log: cfg.Log,
+	})
 	c.Feed.OnCluster(c.followUpgrade)
 	c.founding = registrar.NewFounding(l, c.Mesh, c.Log, cfg.Seeds, c.knowsOfCluster)
 	c.controller = controller.New(l, c.Mesh, controller.Options{
@@ -291,16 +294,6 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 func (c *Core) exposed(by ident.Node) {
 	err := fmt.Errorf("%w: the node at %s has seen it further on than it is", ErrOldDisk, c.Mesh.AddrOf(by))
 	c.Log.Sync(func() { c.config.OnFatal(err) })
-}
-
-// admits stops a node whose metadata is a second history. Even its queues' IDs may be those of others,
-// so none of its copies can stay.
-func (c *Core) admits(n ident.Node, knewLostRun bool) bool {
-	if c.controller.IsDisprovedBy(n, knewLostRun) {
-		c.config.OnFatal(fmt.Errorf("%w: it has served with metadata from before other nodes joined", ErrUntrustedDisk))
-		return false
-	}
-	return true
 }
 
 func (c *Core) isReplaced(id ident.Node) bool {

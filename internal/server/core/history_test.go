@@ -2,12 +2,15 @@ package core
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/test/known"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
 // All voters go back to before a member joined, and serve. The member knew their lost runs, which proves it to them.
@@ -37,42 +40,173 @@ func TestVotersThatHaveForgottenAMemberStopWhenTheyMeetIt(t *testing.T) {
 	})
 }
 
-// The member reaches one voter at a time. Each comes back with an empty disk, as a real node does once it has set its files aside.
-func TestASecondHistoryEndsThoughItsVotersAreDisprovedOneByOne(t *testing.T) {
-	known.Bug(t, "second-history-outlasts-its-disproof", "the second history still has a leader")
-	r := newRig(t, 1, 3)
-	voters := r.nodes[:3:3]
-	restore := backUp(voters...)
-	member := r.add(nil)
-	r.await("the member joins", member.Joined)
-	r.RunFor(5 * time.Second)
+// fork is a cluster whose first nodes have been restored to before others joined, and serve as a second history.
+type fork struct {
+	*rig
+	restored, later []*machine
+	// fatal has the cause for each restored node that has stopped itself.
+	fatal map[*machine]error
+}
+
+// newFork leaves the later nodes off. between runs after they have joined.
+func newFork(r *rig, later int, between func(*fork)) *fork {
+	f := &fork{rig: r, restored: slices.Clone(r.nodes), fatal: map[*machine]error{}}
+	restore := backUp(f.restored...)
+	for range later {
+		n := r.add(nil)
+		r.await("a later node joins", n.Joined)
+		f.later = append(f.later, n)
+	}
+	between(f)
 	r.crash(r.nodes...)
 	restore()
-	isDisproved := map[*machine]bool{}
-	for _, n := range voters {
-		n.flags = func(c *Config) { c.OnFatal = func(error) { isDisproved[n] = true } }
+	for _, n := range f.restored {
+		n.flags = func(c *Config) { c.RepairAfter, c.OnFatal = 20*time.Second, func(err error) { f.fatal[n] = err } }
 	}
-	r.start(voters...)
-	r.converge(voters[0])
+	r.start(f.restored...)
+	r.converge(f.restored[0])
+	return f
+}
+
+func (f *fork) pause() { f.RunFor(5 * time.Second) }
+
+// meet lets the first of the later nodes reach n alone. If n is disproved, it does as a real node does.
+func (f *fork) meet(n *machine) (isDisproved bool) {
+	member, lose := f.later[0], f.net.Lose
+	f.net.Lose = func(from, to string) bool {
+		return (from == member.name || to == member.name) && from != n.name && to != n.name
+	}
+	f.start(member)
+	f.RunUntil(time.Minute, func() bool { return f.fatal[n] != nil })
+	f.crash(member)
+	f.net.Lose = lose
+	cause := f.fatal[n]
+	if cause == nil {
+		return false
+	}
+	delete(f.fatal, n)
+	f.crash(n)
+	if isDisproved = errors.Is(cause, ErrUntrustedDisk); isDisproved {
+		f.must(SetAside(n.disk, f.NewLoop(), cause))
+	}
+	f.start(n)
+	return isDisproved
+}
+
+func (f *fork) disproveOneByOne() {
+	voters, _ := f.holders(ident.MetaGroup)
 	for _, n := range voters {
+		f.meet(n)
+		f.RunFor(time.Minute)
+	}
+}
+
+func (f *fork) expectEnded() {
+	f.Helper()
+	if slices.ContainsFunc(f.restored, func(n *machine) bool { return n.Feed.Connected() }) {
+		f.Error("the second history still has a leader")
+	}
+}
+
+// With four or seven nodes, the second history has others that it could make voters.
+func TestASecondHistoryEndsThoughItsVotersAreDisprovedOneByOne(t *testing.T) {
+	for name, size := range map[string]int{"three": 3, "four": 4, "seven": 7} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, size, func(r *rig) {
+				f := newFork(r, 1, (*fork).pause)
+				f.disproveOneByOne()
+				f.expectEnded()
+			})
+		})
+	}
+}
+
+func TestASecondHistoryIsDisprovedThoughItsMachinesHaveRebootedSince(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		f := newFork(r, 1, (*fork).pause)
+		for range 3 {
+			r.crash(f.restored...)
+			r.start(f.restored...)
+			r.converge(f.restored[0])
+		}
+		f.disproveOneByOne()
+		f.expectEnded()
+	})
+}
+
+func TestAMemberThatIsKilledJustAfterItHasJoinedDisprovesASecondHistory(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		f := newFork(r, 1, func(f *fork) { f.RunFor(40 * time.Millisecond) })
+		f.disproveOneByOne()
+		f.expectEnded()
+	})
+}
+
+// The true history lives on, on the later nodes. The second one has the higher terms.
+func TestADisprovedNodeJoinsTheTrueHistory(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		f := newFork(r, 3, func(f *fork) {
+			r.converge(f.later[0])
+			r.drain(f.later[0], f.restored...)
+		})
+		n := f.restored[0]
+		if !f.meet(n) {
+			r.Fatal("the voter was not disproved")
+		}
+		if r.RunFor(time.Minute); n.Joined() {
+			r.Fatal("the node has joined the history that it had left")
+		}
 		r.net.Lose = func(from, to string) bool {
-			return (from == member.name || to == member.name) && from != n.name && to != n.name
+			isLater := func(name string) bool { return name >= f.later[0].name }
+			return isLater(from) != isLater(to) && from != n.name && to != n.name
 		}
-		r.start(member)
-		r.RunUntil(time.Minute, func() bool { return isDisproved[n] })
-		r.crash(member, n)
-		if isDisproved[n] {
-			n.disk = memdisk.New()
+		for _, later := range f.later {
+			later.flags = func(c *Config) { c.Seeds = []string{n.name} }
 		}
-		r.start(n)
+		r.start(f.later...)
+		r.await("the node joins", n.Joined)
 		r.RunFor(time.Minute)
-	}
-	r.net.Lose = nil
-	r.start(member)
-	r.RunFor(time.Minute)
-	for _, n := range voters {
-		if m := n.Raft.Replica(ident.MetaGroup); m != nil && m.Leading() {
-			t.Error("the second history still has a leader")
+		if _, known := n.Feed.Cluster().Node(f.later[0].Mesh.Self()); !known || !n.Feed.Connected() {
+			r.Error("the node does not follow the true history")
 		}
+	})
+}
+
+// One disproof sets aside one disk, and an operator can overrule it.
+func TestADisprovedNodeJoinsOnceItsOperatorChoosesToKeepTheHistory(t *testing.T) {
+	for name, choose := range map[string]func(*fork, *machine){
+		"by moving the files away": func(f *fork, n *machine) {
+			for _, a := range wal.ListAside(n.disk) {
+				if strings.Contains(a.Name, "-disproved-") {
+					f.must(wal.DropAside(n.disk, a.Name))
+				}
+			}
+		},
+		"by wiping the disk": func(f *fork, n *machine) {
+			f.crash(n)
+			n.disk = memdisk.New()
+			f.start(n)
+		},
+		"by founding another cluster": func(f *fork, _ *machine) {
+			others := f.restored[:2]
+			f.crash(f.restored...)
+			others[0].disk, others[1].disk = memdisk.New(), memdisk.New()
+			f.start(f.restored...)
+			call(f.rig, others[0], func(done func(bool, error)) { others[0].Init(meta.User{Name: "admin"}, done) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 3, func(r *rig) {
+				f := newFork(r, 1, (*fork).pause)
+				n := f.restored[2]
+				f.meet(n)
+				if r.RunFor(time.Minute); n.Joined() || len(f.fatal) > 0 {
+					r.Fatalf("has joined: %v; others that have stopped: %v", n.Joined(), f.fatal)
+				}
+				choose(f, n)
+				r.await("the node joins", func() bool { return n.Joined() })
+				r.converge(n)
+			})
+		})
 	}
 }

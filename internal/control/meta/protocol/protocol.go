@@ -61,6 +61,14 @@ type ToController struct {
 	// Joined, with Subscribe, says that the sender has been let in before, and Era is the metadata's latest then.
 	Joined bool   `cbor:"21,keyasint,omitempty"`
 	Era    uint64 `cbor:"22,keyasint,omitempty"`
+	// Disproofs, with Subscribe, are those for which the sender's machine has set earlier files aside.
+	Disproofs []Disproof `cbor:"23,keyasint,omitempty"`
+}
+
+// Disproof says that Member has shown a copy of Cluster's metadata to be a second history, which had no record of it.
+type Disproof struct {
+	Cluster ident.Cluster
+	Member  ident.Node
 }
 
 // Pointer says where the metadata group is. From the leader itself, it invites

@@ -36,9 +36,11 @@ type Recovery struct {
 	Name  string `json:"name"`
 	// Survivor is the node with the best copy that answers, if there is one.
 	Survivor string `json:"survivor"`
-	// Messages are in that copy, which knows itself to be complete up to AsOf.
-	Messages int       `json:"messages"`
-	AsOf     time.Time `json:"as_of,omitzero"`
+	// Messages are in that copy. It is nil if that depends on UnappliedEntries.
+	Messages *int `json:"messages"`
+	// AppliedMessages were in it at AsOf, up to which it knows itself to be complete.
+	AppliedMessages int       `json:"applied_messages"`
+	AsOf            time.Time `json:"as_of,omitzero"`
 	// UnappliedEntries follow in its log. A recovery keeps them, and each may add or remove many messages.
 	UnappliedEntries uint64 `json:"unapplied_entries"`
 	// Missing are the nodes whose copies are given up.

@@ -154,9 +154,9 @@ func printRecoveries(w io.Writer, queues []admin.Recovery) {
 		case q.Survivor == "":
 			result = "no copy is left: every message would be lost"
 		}
-		var messages any = q.Messages
+		var messages any = q.AppliedMessages
 		if q.UnappliedEntries > 0 {
-			messages, uncertain = fmt.Sprintf("? (%s, then %s)", number(q.Messages), count(int(q.UnappliedEntries), "entry", "entries")), true
+			messages, uncertain = fmt.Sprintf("? (%s, then %s)", number(q.AppliedMessages), count(int(q.UnappliedEntries), "entry", "entries")), true
 		}
 		t.row(name, q.Survivor, messages, asOf, q.Missing, result)
 	}

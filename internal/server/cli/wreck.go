@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -125,17 +127,32 @@ func (o *operator) salvage(req admin.SalvageRequest, file string) error {
 	})
 }
 
-// salvageStep saves what is left of the messages before it has them given up.
+// salvageStep saves what is left of the messages before it has them given up. If they certainly were not,
+// it takes their lines out again, since the operator would have them sent a second time.
 func (o *operator) salvageStep(req admin.SalvageRequest, file string) (doc admin.Salvage, err error) {
 	doc, remains, err := o.survey(req)
-	if err == nil && len(remains) > 0 {
-		err = saveRemains(file, req.Queue, remains)
+	if err != nil || !doc.Damaged && len(remains) == 0 {
+		return doc, err
 	}
-	if err != nil || !doc.Damaged {
+	before, added, err := saveRemains(file, req.Queue, remains)
+	if err != nil {
 		return doc, err
 	}
 	req.Accept = doc.Digest
-	err = o.post(o.ctx, "/v1/salvage", req, &doc)
+	err = o.call(o.ctx, http.MethodPost, "/v1/salvage", req, &doc)
+	refusal, _ := errors.AsType[*exit](err)
+	keptAll := err == nil && !doc.Accepted || refusal != nil && refusal.code == exitRefused
+	if _, again := errors.AsType[*transient](err); again {
+		err = o.post(o.ctx, "/v1/salvage", req, &doc)
+	}
+	switch {
+	case added == 0 || doc.Accepted:
+	case keptAll:
+		err = errors.Join(err, replaceFile(file, before))
+	default:
+		fmt.Fprintf(o.err, "It is not known whether the messages of the %s just added to %s were given up. The queue may still deliver them.\n",
+			count(added, "line", "lines"), file)
+	}
 	return doc, err
 }
 
@@ -155,13 +172,15 @@ func (o *operator) survey(req admin.SalvageRequest) (doc admin.Salvage, remains 
 	}
 }
 
-// saveRemains durably adds the lines that a file lacks. It replaces the file whole, so a kill leaves no half line.
-func saveRemains(path string, q admin.QueueName, remains []salvage.Remains) error {
-	text, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+// saveRemains durably adds the lines that a file lacks. It returns what the file held, and how many lines it added.
+func saveRemains(path string, q admin.QueueName, remains []salvage.Remains) (before []byte, added int, err error) {
+	if len(remains) == 0 {
+		return nil, 0, nil
 	}
-	saved := map[string]bool{}
+	if before, err = os.ReadFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, 0, err
+	}
+	text, saved := slices.Clip(before), map[string]bool{}
 	for line := range bytes.Lines(text) {
 		saved[string(line)] = true
 	}
@@ -172,15 +191,23 @@ func saveRemains(path string, q admin.QueueName, remains []salvage.Remains) erro
 			salvage.Remains
 		}{q.VHost, q.Name, r})
 		if err != nil {
-			return err
+			return nil, 0, err
 		}
 		if line = append(line, '\n'); !saved[string(line)] {
-			text = append(text, line...)
+			text, added = append(text, line...), added+1
 		}
 	}
+	if err := replaceFile(path, text); err != nil {
+		return nil, 0, fmt.Errorf("cannot save what is left of the messages, so they were not given up: %w. Choose another file with --save", err)
+	}
+	return before, added, nil
+}
+
+// replaceFile durably replaces a file whole, so a kill leaves no half line.
+func replaceFile(path string, text []byte) error {
 	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
-		return fmt.Errorf("cannot save what is left of the messages, so they were not given up: %w. Choose another file with --save", err)
+		return err
 	}
 	_, err = f.Write(text)
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {

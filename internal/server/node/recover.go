@@ -83,7 +83,10 @@ func (n local) AskCopy(ctx context.Context, to ident.Node, q wreck.Question) wre
 }
 
 func recovery(p steward.Assessment, cluster *meta.Cluster) admin.Recovery {
-	r := admin.Recovery{Refusal: p.Refusal, Messages: p.Survivor.Messages, UnappliedEntries: p.Survivor.Unapplied}
+	r := admin.Recovery{Refusal: p.Refusal, AppliedMessages: p.Survivor.Messages, UnappliedEntries: p.Survivor.Unapplied}
+	if r.UnappliedEntries == 0 {
+		r.Messages = &p.Survivor.Messages
+	}
 	if p.Survivor.Replica != 0 {
 		r.Survivor = cluster.NodeName(p.Survivor.Node)
 	}

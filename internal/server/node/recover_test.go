@@ -1,0 +1,21 @@
+package node
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/steward"
+)
+
+// A script may delete a queue whose best copy is said to be empty.
+func TestARecoveryGivesNoCountThatLeavesOutEntries(t *testing.T) {
+	for unapplied, want := range []string{`"messages":0`, `"messages":null`} {
+		var p steward.Assessment
+		p.Survivor.Unapplied = uint64(unapplied)
+		if doc, err := json.Marshal(recovery(p, new(meta.Cluster))); err != nil || !strings.Contains(string(doc), want) {
+			t.Errorf("%s has no %s: %v", doc, want, err)
+		}
+	}
+}

@@ -122,6 +122,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [forgotten-route-drops-letters](bug-forgotten-route-drops-letters.md) | After a recovery of the metadata, dead letters were dropped before their exchange could be declared again |
+| [salvage-lists-what-it-kept](bug-salvage-lists-what-it-kept.md) | `drover salvage` listed messages for sending again that it had not given up |
 | [second-history-outlasts-its-disproof](bug-second-history-outlasts-its-disproof.md) | If all the metadata's voters were restored whole, their second history could go on serving after it had been disproved |
 | [abandoned-queue-takes-publishes](bug-abandoned-queue-takes-publishes.md) | An abandoned exclusive queue took messages by its name, and gave them to its next owner |
 | [ack-passes-a-dropped-publish](bug-ack-passes-a-dropped-publish.md) | An ack overtook the publish before it, which was then dropped |

@@ -40,3 +40,6 @@ By an independent tester, at `3dd5a69`. With the exchange declared first, all 50
 That is mended: such a declaration begins the wait too. The test has it as a third case.
 
 By an independent tester, at `6a83c7e`. In the finder's scene, where the exchange is deleted and declared again, the 49 messages behind an unroutable one had all arrived once the ten minutes were over (one run; before the mend none did).
+
+The fanout's second binding is mended now. In the ten minutes a message is sent along the routes that it has, and is also kept, so a queue that is bound later gets it too. The test has such a queue, which got nothing before.
+An application that binds at once still gets its first messages at once. But only 1,023 pass one that is kept, so a larger backlog waits for the end of the ten minutes.

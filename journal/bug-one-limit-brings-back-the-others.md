@@ -29,3 +29,5 @@ A record has eight revisions in place of one, which is 56 more bytes in memory. 
 ## Attack
 
 By an independent tester, at `57976e6`. A queue kept its 300 messages in eight scenes: an unrelated policy, changes of one limit after another with a restart, a change of overflow, a lost expiry, a forgotten queue, two lost policies set again, and two imports. Setting a new value of the lost limit itself, which is documented to cut, was not run again.
+
+We looked at that case again, and count it as no bug. An operator who means to cut the queue to 20 sends the same command to the same metadata as one who means to exempt it next, and the queue does what the policies then say.

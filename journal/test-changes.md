@@ -602,7 +602,10 @@ The replay now cuts the waived node off until a step needs it. That is stricter:
 
 `TestEvictionFollowsOutstandingConfirms` required an ack to pass a publish that the eviction drops, which [was a bug](bug-ack-passes-a-dropped-publish.md). It now requires an ack before that publish to apply, and one behind it not to. Not yet checked.
 ## A second history
+## A second history, and what a recovery forgets
 
 | change | reason |
 |---|---|
 | `TestASecondHistoryEndsThoughItsVotersAreDisprovedOneByOne` is no longer expected to fail. A disproved node now calls `SetAside`, where the test gave it a new disk. It runs 12 seeds of three sizes, with automatic repair, and asks that no restored node follow a leader. Not yet checked | The new disk stood for what a real node does, and [the fix](bug-second-history-outlasts-its-disproof.md) keeps the proof with the files that are set aside. It fails in every seed without the fix. |
+| `TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten` binds a second queue a minute after the others. Not yet checked | Stricter: that queue must get [the backlog too](bug-forgotten-delays-dropped-before-the-bind.md). The first queue's messages are checked a minute later than before, and so after the ten minutes either way. |
+| The courier of `queuehost`'s tests has the new method `Keeps`, and keeps nothing. Not yet checked | The [interface has changed](bug-forgotten-route-drops-letters.md). No assertion has. |

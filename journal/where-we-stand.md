@@ -21,13 +21,12 @@ delivery attempts and temporary queues. **Each round of attacks on the fixes fou
 Each is a lead: by reading, or seen once.
 
 - An import still goes on to its limits if its safeguards are unconfirmed after 15 s. A new queue can briefly lack a dead-letter exchange that it shares with an existing one.
-- After the metadata has lost policies, to set a general limit again before its exemption cuts the queue. A renamed queue keeps its messages' TTLs. A forgotten delayed exchange gives its backlog to its first binding alone.
 - The lists of policy keys that RabbitMQ skips were checked only against 3.10.8, and a wrong entry can lose messages. A move to Drover and back doubles a headers binding with a small integer.
 - A policy command does not wait for a temporary queue whose node has been down for 25 s. If that node is cut off together with others, it can still act on the old limit.
 - A delay of under 2 s counts towards a consumer timeout. A client that sends methods without end, and never reads, may escape its timeout. Four workers took 193 s over 30,000 messages each under a timeout.
-- A commit's answer does not wait for a consumer's nack to apply. `recover --json` gives `messages: 0` beside `unapplied_entries`.
+- A commit's answer does not wait for a consumer's nack to apply.
 - A non-durable queue could be forfeit if its old node dies just after it has moved, while the new one is silent.
-- A node that loses only large packets flaps, and health is sometimes `ok` meanwhile. `salvaged.jsonl` can list messages that were not given up.
+- A node that loses only large packets flaps, and health is sometimes `ok` meanwhile.
 - `TestOneSoundCopyOfEachMessageIsEnough` fails 11 of 1,500 seeds beyond its own 30, [by a fault of its staging](simulator.md). Any change can move such a seed into the 30.
 - `broadcast-many` fails 1 run in 32 with eight clusters on ten cores, when [its own client is starved](bug-first-delivery-flagged-needlessly.md).
 - The stages of the metadata's terms, anchors, and the entries that a leader withholds from a full voter are not in the model.

@@ -20,6 +20,8 @@ type Cluster struct {
 	Era uint64
 	Moves
 	Upgrade Upgrade
+	// RoutesDueMillis is the end of the latest RerouteWait.
+	RoutesDueMillis int64
 	// Access is never nil. It is a new pointer only when its content may have changed.
 	*Access
 	// Operators are the users with a tag, as this node's disk remembers them. They are set

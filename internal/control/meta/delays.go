@@ -17,6 +17,7 @@ const DelayQueuePrefix = "amq.delayed."
 
 // RebindWait follows the declaration of an exchange that the metadata had forgotten. Its backlog may be due, and its bindings can
 // only come later. So for that long a message without a route waits, with those behind it, where it would otherwise be dropped.
+// One with a route is sent along it, and is also kept for the queues that are bound later.
 const RebindWait = 10 * time.Minute
 
 // Delays reports whether the queue is an exchange's own.

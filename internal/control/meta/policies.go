@@ -143,7 +143,7 @@ func (q *Queue) takeUp(r policy.Resolved) (changed bool) {
 		r.Settings = queue.Settings{ConsumerTimeout: r.Settings.ConsumerTimeout}
 	}
 	if q.Renamed { // Its messages wait for an operator, and its policies were written for other names.
-		r.Settings = r.Settings.LoosenedTo(queue.Settings{})
+		r.Settings = r.Settings.LoosenedTo(queue.Settings{KeepUnroutable: true})
 	}
 	if r.Settings.Order = q.Settings.Order; q.Delays() {
 		r.Settings, r.Match = q.delaySettings(), policy.Match{}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -171,8 +172,17 @@ func (c Rewind) apply(s *State) (Result, *Error) {
 	s.rewindRegistrations()
 	if survivor, recovered := s.Node(c.Survivor); recovered {
 		s.note(c.By, "recover the metadata from one copy", []string{survivor.Name})
+		s.awaitRoutes()
 	}
 	return Result{Changed: true}, nil
+}
+
+// RerouteWait follows a recovery of the metadata, and the return of a forgotten queue that has dead letters. Exchanges and
+// bindings may have been forgotten too. So for that long a dead letter without a route is kept, as with at-least-once.
+const RerouteWait = time.Hour
+
+func (s *State) awaitRoutes() {
+	s.RoutesDueMillis, s.changes.Cluster = s.now.Add(RerouteWait).UnixMilli(), true
 }
 
 func (c Readmit) apply(s *State) (Result, *Error) {
@@ -212,6 +222,9 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 	s.vhosts[q.VHost].queues[q.Name] = q.Group
 	s.Groups.adopt(q.Group)
 	s.awaitBindings(&q)
+	if q.Settings.DeadLetter && !q.Delays() {
+		s.awaitRoutes()
+	}
 	action := fmt.Sprintf("take back queue %q of vhost %q, without its bindings", q.Name, q.VHost)
 	s.record(AuditEntry{Time: s.now, By: "drover", Action: action, OfReadmission: true})
 	return Result{Changed: true, Queue: s.putQueue(q)}, nil

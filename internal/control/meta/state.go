@@ -61,6 +61,8 @@ type counters struct {
 	BalanceAsked, BalanceDone uint64
 	// EraStart is that of the latest Rewind.
 	EraStart uint64 `cbor:",omitempty"`
+	// RoutesDueMillis is as in Cluster.
+	RoutesDueMillis int64 `cbor:",omitempty"`
 	// Stage is the greatest Entry.Stage.
 	Stage uint64 `cbor:",omitempty"`
 }
@@ -90,7 +92,7 @@ type Changes struct {
 	Policies []PolicyChange
 	// Deserted are for the controller to propose. They finish the deletion of auto-delete exchanges.
 	Deserted []DeleteExchange
-	// Cluster says that Access, Moves or Upgrade changed.
+	// Cluster says that Access, Moves, Upgrade or RoutesDueMillis changed.
 	Cluster bool
 }
 

@@ -57,6 +57,8 @@ type courier struct {
 	// delayedExchange is set if the queue is that exchange's own. Its letters are then messages that are due.
 	delayedExchange string
 	delayQueue      ident.Group
+	// rebinding says that the last round was routed while that exchange awaited its bindings.
+	rebinding bool
 	// memory counts the letters that are on their way, against the brake of later rounds.
 	memory fair.Holder
 	// plannedBytes is the part of memory that is for a round which has yet to be sent.
@@ -127,6 +129,12 @@ func countValues(v any) int {
 		}
 	}
 	return count
+}
+
+// Keeps applies meta.RerouteWait and meta.RebindWait.
+func (c *courier) Keeps() (unroutable, all bool) {
+	cluster := c.b.metadata.Cluster()
+	return cluster != nil && c.b.loop.Wall().UnixMilli() < cluster.RoutesDueMillis, c.rebinding
 }
 
 func (c *courier) Tenant() string { return c.vhost }

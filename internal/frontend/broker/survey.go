@@ -46,10 +46,11 @@ func (s *survey) try() {
 	}
 	s.wantedExchange, s.wantedQueues, s.steps = "", nil, 0
 	var routes [][]deadletter.Target
+	s.rebinding = s.awaitsBindings()
 	copies, growthBytes := 0, int64(0)
 	for i := 0; i < len(s.messages) && copies < s.copiesMax && s.steps < routing.StepsMax && s.wantedExchange == ""; i++ {
 		targets := s.routeOrQuarantine(&s.messages[i])
-		if len(targets) == 0 && s.awaitsBindings() || s.mustWaitForRoom(&s.messages[i], len(targets), growthBytes) {
+		if len(targets) == 0 && s.rebinding || s.mustWaitForRoom(&s.messages[i], len(targets), growthBytes) {
 			break
 		}
 		if _, limited := s.storageLimit(); limited {
@@ -75,7 +76,7 @@ func (s *survey) try() {
 	}
 }
 
-// awaitsBindings reports whether a due message must wait for a route, and then says so in the log. See meta.RebindWait.
+// awaitsBindings reports whether due messages must be kept for more bindings, and then says so in the log. See meta.RebindWait.
 func (s *survey) awaitsBindings() bool {
 	if s.delayedExchange == "" {
 		return false

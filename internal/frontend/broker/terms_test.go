@@ -76,6 +76,7 @@ func rebindDelayedExchange(t *testing.T, declaredFirst, madeAnew bool) {
 	r := newRig(t)
 	a := r.connect(1)
 	a.durable("q", nil)
+	a.durable("second", nil)
 	before := r.state.Snapshot()
 	a.durable("spacer", nil) // This rig's IDs do not leap, so the next queue would get that of the forgotten one.
 	declare := ExchangeDeclare{Name: "later", Type: routing.Delayed, Args: amqp.Table{routing.DelayedType: "direct"}}
@@ -108,8 +109,11 @@ func rebindDelayedExchange(t *testing.T, declaredFirst, madeAnew bool) {
 		r.world.RunFor(time.Minute)
 		a.ok(a.bind(Binding{Source: "later", Destination: "q", Key: key}))
 	}
+	r.world.RunFor(time.Minute)
+	a.ok(a.bind(Binding{Source: "later", Destination: "second", Key: "a"}))
 	r.world.RunFor(meta.RebindWait)
 	r.wantQueue("q", "1", "2", "4")
+	r.wantQueue("second", "1", "4")
 }
 
 func (a *app) delayedFanOut(name string) {

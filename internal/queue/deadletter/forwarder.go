@@ -92,6 +92,9 @@ type Courier interface {
 	// instant. It gives none if the metadata does not answer, and otherwise may
 	// stop once it has found copiesMax targets.
 	Route(messages []Message, copiesMax int, done func(routes [][]Target))
+	// Keeps says which letters of the last Route must stay for bindings that may yet come, whatever their queue's
+	// settings: those without a target, and those with one too.
+	Keeps() (unroutable, all bool)
 	// Multiply records in a message that it goes to several targets.
 	Multiply(m Message, targets int) Message
 	// Tenant says whose share of the node's memory the letters use.
@@ -357,7 +360,8 @@ func (f *Forwarder) finishDraft(now time.Duration) {
 
 // planRound makes parcels of a draft's letters.
 func (f *Forwarder) planRound(d *draft) plan {
-	settings := f.source.State().LetterSettings()
+	keepsUnroutable, keepsAll := f.courier.Keeps()
+	keepsUnroutable = keepsUnroutable || f.source.State().LetterSettings().KeepUnroutable
 	next := plan{next: f.plan.next}
 	parcels := make(map[ident.Group]int) // indexes into next.parcels
 	sentBytes := 0
@@ -367,7 +371,7 @@ func (f *Forwarder) planRound(d *draft) plan {
 			break
 		}
 		l := d.letters[i]
-		l.stays = len(targets)+len(l.takenBy) == 0 && settings.KeepUnroutable
+		l.stays = keepsAll || len(targets)+len(l.takenBy) == 0 && keepsUnroutable
 		sent := false
 		for _, t := range targets {
 			if slices.Contains(l.takenBy, t.Name) {

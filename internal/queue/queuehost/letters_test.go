@@ -87,6 +87,8 @@ func (c courier) Readdress(_ queue.Settings, _ queue.Reason, payload []byte, don
 	done(deadletter.Message{Payload: payload})
 }
 
+func (c courier) Keeps() (unroutable, all bool) { return false, false }
+
 func (c courier) Tenant() string { return "" }
 
 func (c courier) Multiply(m deadletter.Message, _ int) deadletter.Message { return m }

@@ -119,6 +119,8 @@ type ClusterChange struct {
 	Moves   meta.Moves
 	Upgrade meta.Upgrade
 	Access  *meta.Access
+	// RoutesDueMillis is as in meta.Cluster.
+	RoutesDueMillis int64 `cbor:",omitempty"`
 }
 
 // Removal is a committed Config that may prove the receiver's replica removed.

@@ -27,6 +27,10 @@ A second attempt found a further cause. In the test's scene the group has alread
 We kept neither, since by reading the second can lose messages. The old voters may have moved the queue to the target, which led it, added the returned learner, and confirmed messages with it while the third copy was off.
 If the target's disk and those of the voters that had left then go back, only one of the queue's copies has failed, and every answer is as it is here. The model's usual searches did not catch that change.
 
+A third way was only reasoned through. Once a committed configuration has the record's generation, no later leader promotes a node that is not desired, so a holder that is neither desired nor a voter could be spared.
+That holds only while the metadata has not gone back, which is just what a blackout leaves in doubt. The lost entries may have desired the learner again, and the history above then loses its messages as before.
+It would also leave the wait for a queue that has yet to act on its new placement.
+
 It is a wait with a remedy, and [the last fix of such a wait](bug-restored-machine-keeps-its-receipt.md) brought a loss. It matters only with a named `--anchor-dir`: without one, a blackout waits for every dead holder anyway.
 
 ## What is left to try

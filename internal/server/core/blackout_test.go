@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/test/known"
 )
@@ -153,6 +154,47 @@ func TestAWipedDiskCannotBeToldFromAnUnmountedOne(t *testing.T) {
 				r.expectMessages(voters[0], q.Name, "a", "b", "c")
 			})
 		})
+	}
+}
+
+// The same two histories, for the metadata. Fewer than a majority of its voters go back in the second.
+func TestTheMetadataCannotTellAWipedDiskFromAnUnmountedOne(t *testing.T) {
+	for _, size := range []int{3, 6} {
+		for _, wiped := range []bool{true, false} {
+			t.Run(fmt.Sprint(size, " nodes, wiped: ", wiped), func(t *testing.T) {
+				eachSeed(t, size, func(r *rig) {
+					voters, _ := r.holders(ident.MetaGroup)
+					quorum, laggard := voters[:len(voters)/2+1], voters[len(voters)-1]
+					vanishing, via := quorum[0], quorum[1]
+					r.crash(laggard)
+					laggard.flags = func(c *Config) { c.TrustDisk = true } // Only its process has stopped.
+					r.RunFor(3 * time.Second)
+					r.crash(slices.DeleteFunc(except(r.nodes, laggard), func(n *machine) bool { return slices.Contains(quorum, n) })...)
+					restore := backUp(quorum[1:]...)
+					if !wiped {
+						r.declare(via, "late")
+					}
+					r.crash(quorum...)
+					restore()
+					gone := *vanishing
+					vanishing.disk = memdisk.New()
+
+					r.start(r.nodes...)
+					if r.RunFor(time.Minute); via.Feed.Connected() {
+						r.Fatal("the metadata has not waited")
+					}
+					if wiped {
+						r.proceedWithout(via, &gone)
+						r.converge(via)
+						return
+					}
+					r.crash(vanishing)
+					vanishing.disk = gone.disk
+					r.start(vanishing)
+					r.lookUp(via, "late")
+				})
+			})
+		}
 	}
 }
 

@@ -609,3 +609,4 @@ The replay now cuts the waived node off until a step needs it. That is stricter:
 | `TestASecondHistoryEndsThoughItsVotersAreDisprovedOneByOne` is no longer expected to fail. A disproved node now calls `SetAside`, where the test gave it a new disk. It runs 12 seeds of three sizes, with automatic repair, and asks that no restored node follow a leader. Not yet checked | The new disk stood for what a real node does, and [the fix](bug-second-history-outlasts-its-disproof.md) keeps the proof with the files that are set aside. It fails in every seed without the fix. |
 | `TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten` binds a second queue a minute after the others. Not yet checked | Stricter: that queue must get [the backlog too](bug-forgotten-delays-dropped-before-the-bind.md). The first queue's messages are checked a minute later than before, and so after the ten minutes either way. |
 | The courier of `queuehost`'s tests has the new method `Keeps`, and keeps nothing. Not yet checked | The [interface has changed](bug-forgotten-route-drops-letters.md). No assertion has. |
+| The large message of `TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding` and of `TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries` has at least 1 MiB. Not yet checked | The staging was wrong. Both need a message that no spare file of the log holds, but drew its size from 0 to 2 MiB. A new member's earlier write moved the random numbers, seed 0 drew 445,233 bytes, and that fitted a spare file of 512 KiB. So no entry was withheld, and the first test failed for having missed its case. Seeds, limits and checks are unchanged. |

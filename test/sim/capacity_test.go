@@ -243,7 +243,7 @@ func TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries(t *testin
 		p := s.flood(leader, heavyBytes, "", s.queue)
 		s.pass(10 * time.Second)
 		mend := s.isolate(leader)
-		p.bodyBytesMax = 2 << 20 // No spare file of the log holds such a message.
+		p.bodyBytesMin, p.bodyBytesMax = 1<<20, 2<<20 // No spare file of the log holds such a message.
 		p.publish()
 		s.pass(200 * time.Millisecond)
 		s.kill(leader)
@@ -270,7 +270,7 @@ func TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding(t *testin
 		p := s.flood(leader, heavyBytes, "", s.queue)
 		s.pass(10 * time.Second)
 		mend := s.isolate(leader)
-		p.bodyBytesMax = 2 << 20
+		p.bodyBytesMin, p.bodyBytesMax = 1<<20, 2<<20
 		p.publish()
 		s.pass(200 * time.Millisecond)
 		s.kill(leader)

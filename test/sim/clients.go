@@ -29,6 +29,7 @@ type publisher struct {
 	queues        []*queue
 	suits         func(*node) bool
 	gapMax        time.Duration
+	bodyBytesMin  int
 	bodyBytesMax  int
 
 	connection *connection
@@ -81,7 +82,7 @@ func (p *publisher) run() {
 
 func (p *publisher) publish() {
 	c := p.c
-	m := message{p.queues, uint32(len(p.queues[0].Publishes)), len(bodyMark) + 4 + c.rand.IntN(1+p.bodyBytesMax)}
+	m := message{p.queues, uint32(len(p.queues[0].Publishes)), len(bodyMark) + 4 + max(p.bodyBytesMin, c.rand.IntN(1+p.bodyBytesMax))}
 	for _, q := range p.queues {
 		q.Publishes = append(q.Publishes, history.Publish{Sent: c.Now(), Channel: p.channel})
 		q.fates = append(q.fates, fate{})

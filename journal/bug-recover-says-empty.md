@@ -27,4 +27,4 @@ None.
 
 By an independent tester, at `57976e6`. The table shows `? (0, then 1 entry)` for queues that hold 100. The JSON still says `messages: 0`, so a script must read `unapplied_entries` too.
 
-That is mended: `messages` is then `null`, and `applied_messages` has the number. `TestARecoveryGivesNoCountThatLeavesOutEntries`, in `internal/server/node`, shows it.
+That is mended: `messages` is then left out, and `applied_messages` has the number. `TestARecoveryGivesNoCountThatLeavesOutEntries`, in `internal/server/node`, shows it.

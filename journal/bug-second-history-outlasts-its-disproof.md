@@ -22,6 +22,7 @@ A new member saved its marks only once a second. And a disk remembered where it 
 - The name of the set-aside directory holds the proof: the cluster, and the member that gave it. That needs no room, and is saved in the same step as the files are moved.
 - The node's later runs send it with each request to join. A leader that has no record of that member refuses them, and does not replace the disproved disk while they ask. Otherwise a larger false history made voters of other nodes.
 - Such a node takes a term only from a leader that has admitted it, since the false history's higher term would keep it from listening to the true one.
+  And a node that has not joined asks the members that speak to it for their leader again and again, where it had asked each only once.
 - A disk remembers its last 16 starts without evidence, and a new member saves its first marks at once.
 - A voter concludes nothing from a mark until it has applied the joining of its own present run. That replaces the weaker condition that it be up to date with its group.
 

@@ -42,19 +42,19 @@ const (
 //	a step later    it is asked through relays too (search.go)
 //	patience        it is down, if it is watched (delay.go)
 type health struct {
-	watchers      int
-	loose         int  // those of watchers that can wait for a verdict
-	wide          int  // those of watchers that every node has, or that watch every node
-	asking        bool // the next frame wants an answer
-	asked         bool // since the last progress
-	active        bool
-	down          bool
-	refused       bool // nothing has listened at its address since it was last heard
-	resting, sick bool
-	introduced    bool
-	knewLostRun   bool // see Options.Admits
-	idle          bool // see idle.go
-	unusedBeats   int
+	watchers       int
+	loose          int  // those of watchers that can wait for a verdict
+	wide           int  // those of watchers that every node has, or that watch every node
+	asking         bool // the next frame wants an answer
+	asked          bool // since the last progress
+	active         bool
+	down           bool
+	refused        bool // nothing has listened at its address since it was last heard
+	resting, sick  bool
+	strangeAgainAt time.Duration
+	knewLostRun    bool // see Options.Admits
+	idle           bool // see idle.go
+	unusedBeats    int
 
 	since      time.Duration // when down last changed, or the node restarted
 	downAt     time.Duration

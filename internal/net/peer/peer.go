@@ -113,6 +113,9 @@ type Options struct {
 	Latency *latency.Recorder
 }
 
+// strangerPeriod is how often a peer can be a Stranger. What it first said of its cluster may have led nowhere.
+const strangerPeriod = 4 * time.Second
+
 // frameBytesMax is where a turn's messages are cut into another frame.
 const frameBytesMax = 256 << 10
 
@@ -450,8 +453,8 @@ func (m *Mesh) admit(h *header, e envelope) bool {
 		return false
 	}
 	m.setAddr(k, orKnown(k.addr, h.addr, false))
-	if h.cluster != 0 && m.Cluster() == 0 && !k.introduced {
-		k.introduced = true
+	if h.cluster != 0 && m.Cluster() == 0 && m.loop.Now() >= k.strangeAgainAt {
+		k.strangeAgainAt = m.loop.Now() + strangerPeriod
 		m.emit(k, Stranger)
 	}
 	if h.to != 0 && h.to != m.Self() {

@@ -394,7 +394,7 @@ components:
               vhost: {type: string}
               name: {type: string}
               survivor: {type: string, description: The node with the best copy that answers. Empty if there is none.}
-              messages: {type: [integer, 'null'], description: In that copy. Null if it has `unapplied_entries`.}
+              messages: {type: integer, description: In that copy. Absent if it has `unapplied_entries`.}
               applied_messages: {type: integer, description: In that copy at `as_of`.}
               unapplied_entries: {type: integer, description: 'Later entries of its log, which `applied_messages` and `as_of` leave out. A recovery keeps them, and each may add or remove many messages.'}
               as_of: {type: string, format: date-time, description: When the last entry that it has applied was written.}

@@ -37,7 +37,7 @@ type Recovery struct {
 	// Survivor is the node with the best copy that answers, if there is one.
 	Survivor string `json:"survivor"`
 	// Messages are in that copy. It is nil if that depends on UnappliedEntries.
-	Messages *int `json:"messages"`
+	Messages *int `json:"messages,omitempty"`
 	// AppliedMessages were in it at AsOf, up to which it knows itself to be complete.
 	AppliedMessages int       `json:"applied_messages"`
 	AsOf            time.Time `json:"as_of,omitzero"`

@@ -70,6 +70,14 @@ func newFork(r *rig, later int, between func(*fork)) *fork {
 
 func (f *fork) pause() { f.RunFor(5 * time.Second) }
 
+func (f *fork) reboot(times int) {
+	for range times {
+		f.crash(f.restored...)
+		f.start(f.restored...)
+		f.converge(f.restored[0])
+	}
+}
+
 // meet lets the first of the later nodes reach n alone. If n is disproved, it does as a real node does.
 func (f *fork) meet(n *machine) (isDisproved bool) {
 	member, lose := f.later[0], f.net.Lose
@@ -124,11 +132,7 @@ func TestASecondHistoryEndsThoughItsVotersAreDisprovedOneByOne(t *testing.T) {
 func TestASecondHistoryIsDisprovedThoughItsMachinesHaveRebootedSince(t *testing.T) {
 	eachSeed(t, 3, func(r *rig) {
 		f := newFork(r, 1, (*fork).pause)
-		for range 3 {
-			r.crash(f.restored...)
-			r.start(f.restored...)
-			r.converge(f.restored[0])
-		}
+		f.reboot(3)
 		f.disproveOneByOne()
 		f.expectEnded()
 	})
@@ -149,6 +153,7 @@ func TestADisprovedNodeJoinsTheTrueHistory(t *testing.T) {
 			r.converge(f.later[0])
 			r.drain(f.later[0], f.restored...)
 		})
+		f.reboot(3)
 		n := f.restored[0]
 		if !f.meet(n) {
 			r.Fatal("the voter was not disproved")

@@ -11,11 +11,11 @@ import (
 
 // A script may delete a queue whose best copy is said to be empty.
 func TestARecoveryGivesNoCountThatLeavesOutEntries(t *testing.T) {
-	for unapplied, want := range []string{`"messages":0`, `"messages":null`} {
+	for unapplied, hasCount := range []bool{true, false} {
 		var p steward.Assessment
 		p.Survivor.Unapplied = uint64(unapplied)
-		if doc, err := json.Marshal(recovery(p, new(meta.Cluster))); err != nil || !strings.Contains(string(doc), want) {
-			t.Errorf("%s has no %s: %v", doc, want, err)
+		if doc, err := json.Marshal(recovery(p, new(meta.Cluster))); err != nil || strings.Contains(string(doc), `"messages"`) != hasCount {
+			t.Errorf("the answer is %s: %v", doc, err)
 		}
 	}
 }

@@ -41,6 +41,22 @@ That is [a power cut beside a wiped disk](../docs/internals/rejoin.md#a-power-cu
 Status was critical each time, with a `copies_waiting` warning that named the wiped node and advised `drover proceed-without` for it alone. One such command, with `--accept-risk`, ended each wait:
 the cluster had converged, and every queue served, about 2 s after its answer at the latest. Every confirmed message was then delivered, with no fault of order or flags. So this is the documented wait, and not a bug.
 
+The fifth, storm 12, is the same. Of three nodes, n3 is killed, and then n1 and n2 lose power. n2 returns empty, and the metadata waits for its disk. 136 of 11,821 confirmed messages stayed undelivered.
+We then played all five to their ends, with an operator who runs the advised command after 40 s. Eight waits arose, each after a wipe, and each ended with that command. All 239,493 confirmed messages were delivered, in order and rightly flagged.
+
+**The wait is needed.** Call the wiped node A, and let B be the others of some majority with A that lost power: one node of three, or two of the metadata's five. These histories end with the same disks and marks on every node that runs:
+
+| | the storm | its twin |
+|---|---|---|
+| 1 | One node is killed. A and B go on. | The same. |
+| 2 | A and B lose power, and perhaps all others. | The others lose power as in the storm, or are cut off from A and B. The disks of B are copied. A and B commit one more write, answer the client, and lose power. |
+| 3 | A's disk is wiped. | B is put back to the copy, and A's volume fails to mount. |
+| 4 | All start. A has an empty directory. | The same. |
+
+In the twin only a minority has lost anything, and A's disk has the write. So promise 1 requires the wait, as do P49 and P50 of [the list](../test/promises/PROMISES.md). The nodes cannot tell which history they are in, so they wait in both.
+In storms 2 and 8 that write is a message. In storms 4, 6 and 12, and in a later blackout of storm 2, it is a write of the metadata, such as a queue's declaration or its move, and every restarted copy waits for the metadata.
+`TestAWipedDiskCannotBeToldFromAnUnmountedOne` plays both histories for a queue, and `TestTheMetadataCannotTellAWipedDiskFromAnUnmountedOne` for three and for five voters. Both are in `internal/server/core`.
+
 ## Overload that outlasts its cause
 
 **The scenes with 200 nodes say nothing.** They want 12 quiet cores, and had 5 busy ones. At 59ef3fd their control failed, by taking 12 s where 10 are allowed, and the other two could not be staged.

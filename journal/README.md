@@ -114,7 +114,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | open | |
 |---|---|
 | [blackout-waits-for-a-dead-learner](bug-blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
-| [import-makes-a-retry-queue-before-its-ttl](bug-import-makes-a-retry-queue-before-its-ttl.md) | An import can make a retry queue a moment before its TTL, if an existing queue shares the policy |
 | [stop-leaves-a-queue-that-cannot-move](bug-stop-leaves-a-queue-that-cannot-move.md) | An orderly stop leaves a temporary queue that cannot move in time, and its publishers wait for the node |
 | [drain-runs-out-of-room](bug-drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
@@ -213,6 +212,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [import-misplaces-policies](bug-import-misplaces-policies.md) | After an import, queues dropped confirmed messages under a policy that was not theirs |
 | [import-sets-limits-before-safeguards](bug-import-sets-limits-before-safeguards.md) | An import dropped confirmed messages between one policy and the next |
 | [import-sets-limits-before-routes](bug-import-sets-limits-before-routes.md) | An import dropped confirmed messages that its own file said were to be dead-lettered |
+| [import-makes-a-retry-queue-before-its-ttl](bug-import-makes-a-retry-queue-before-its-ttl.md) | An import could put a queue under a mixture of old and new policies, and so make a retry queue before its TTL |
 | [init-founds-a-second-cluster](bug-init-founds-a-second-cluster.md) | A repeated `drover init` founded a second cluster, and the messages that it confirmed were stranded |
 | [join-answered-to-the-next-run](bug-join-answered-to-the-next-run.md) | A node that restarted while it joined stayed in the metadata with its earlier run and release, so that an upgrade could not be finalized |
 | [lagging-voter-sets-itself-aside](bug-lagging-voter-sets-itself-aside.md) | A voter of the metadata that had only missed a join took its disk for a second history, and set all its files aside |

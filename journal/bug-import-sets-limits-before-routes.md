@@ -51,8 +51,8 @@ The queue's own policy was malformed, and an operator's limit was set. A route n
 An independent tester found two regressions of [the later fix](bug-import-sets-limits-before-safeguards.md), `c19703b`.
 
 - A policy that was set without its limits lost its TTL too. Messages that reached a retry queue in that moment never expired, and held up all later ones: 214 to 316 were stuck, in three runs of three.
-  Such a policy now keeps its TTL for queues that had one or are new ([rabbit/ttl.go](../internal/server/admin/rabbit/ttl.go)), and loses it again if it is left out later. The test is `TestARetryQueueIsNeverWithoutItsTTLDuringAnImport`.
-  The cost is that a message can expire during the import, before the rest of a new route is in force, as it can with a TTL among its queue's arguments. [One case is open](bug-import-makes-a-retry-queue-before-its-ttl.md).
+  Such a policy now keeps its TTL for queues that had one or are new, and loses it again if it is left out later. The test is `TestARetryQueueIsNeverWithoutItsTTLDuringAnImport`.
+  The cost is that a message can expire during the import, before the rest of a new route is in force, as it can with a TTL among its queue's arguments. [A last case was fixed later](bug-import-makes-a-retry-queue-before-its-ttl.md).
 - An ordinary file was refused whole once an application had declared its queue with a dead-letter exchange. The check now knows that an argument wins, and that a gained `reject-publish` or `at-least-once` harms nothing.
   The test is `TestAnImportIsNotRefusedForAPolicyThatRedirectsNothing`.
 

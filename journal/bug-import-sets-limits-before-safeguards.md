@@ -44,3 +44,4 @@ A changed policy has no limits but [its TTL](bug-import-sets-limits-before-route
 
 The refusal above is new. It spares a new queue that has no limit, which gets such a policy only in the third step. Until then it has no dead-letter exchange for what a client rejects, or publishes with an expiration.
 An import also goes on to the limits if some queue has not confirmed its safeguards within 15 s, and then answers with a 503.
+[A later fix](bug-import-makes-a-retry-queue-before-its-ttl.md) has removed the refusal, and both of these gaps.

@@ -79,6 +79,9 @@ func (tr *tracker) laggards(cmd meta.Command) (records []*meta.Queue) {
 		for _, p := range c.Definitions.Policies {
 			name(p.VHost, p.Name)
 		}
+		for _, p := range c.Withdrawn {
+			name(p.VHost, p.Name)
+		}
 		for _, q := range c.Definitions.Queues {
 			if q != nil {
 				queues[meta.Name{VHost: q.VHost, Name: q.Name}] = true

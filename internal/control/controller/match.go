@@ -221,6 +221,9 @@ func policedVHosts(cmd meta.Command) (vhosts []string) {
 		for _, p := range c.Definitions.Policies {
 			vhosts = append(vhosts, p.VHost)
 		}
+		for _, p := range c.Withdrawn {
+			vhosts = append(vhosts, p.VHost)
+		}
 		for _, x := range c.Definitions.Exchanges {
 			vhosts = append(vhosts, x.VHost)
 		}

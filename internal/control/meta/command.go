@@ -150,6 +150,8 @@ type Import struct {
 	By          string
 	// Matches has the policies of each of the queues, if the controller has found any.
 	Matches []Matched `cbor:",omitempty"`
+	// Withdrawn are policies that the import needed only for a while. It is no error if one is gone.
+	Withdrawn []DeletePolicy `cbor:",omitempty"`
 }
 
 // Selection names nodes: those in Nodes, and all of each of Racks.

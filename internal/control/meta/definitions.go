@@ -39,6 +39,9 @@ func (c Import) split(itemsMax int) []Import {
 	split(&parts, itemsMax, d.Queues, func(v []*Queue) Definitions { return Definitions{Queues: v} })
 	split(&parts, itemsMax, d.Bindings, func(v []Binding) Definitions { return Definitions{Bindings: v} })
 	split(&parts, itemsMax, d.Limits, func(v []Limit) Definitions { return Definitions{Limits: v} }) // Last, lest they refuse a queue.
+	for chunk := range slices.Chunk(c.Withdrawn, itemsMax) {
+		parts = append(parts, Import{Withdrawn: chunk})
+	}
 	for i := range parts {
 		parts[i].By = c.By
 	}
@@ -108,6 +111,11 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 	}
 	for _, l := range d.Limits {
 		try(fmt.Sprintf("limit %s of %v", l.Kind, l.Tenant), SetLimit{Limit: l, By: c.By})
+	}
+	for _, p := range c.Withdrawn {
+		p.By = c.By
+		r, _ := p.apply(s)
+		total.Changed = total.Changed || r.Changed
 	}
 	return total, nil
 }

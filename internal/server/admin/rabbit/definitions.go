@@ -28,13 +28,14 @@ func (a *API) definitionRoutes() []web.Route {
 	}
 }
 
-// export leaves out exclusive and server-named queues, which belong to their clients, and the
-// exchanges that every vhost has.
+// export leaves out exclusive and server-named queues, which belong to their clients, the
+// exchanges that every vhost has, and the interim policies of imports.
 func (a *API) export(r *http.Request) (any, error) {
 	d, err := a.definitionsIn(r, true)
 	if err != nil {
 		return nil, err
 	}
+	d = withoutInterims(d)
 	queues := where(d.Queues, func(q *meta.Queue) bool { return !q.Exclusive() && !strings.HasPrefix(q.Name, "amq.") })
 	exported := map[meta.Name]bool{}
 	for _, q := range queues {
@@ -93,8 +94,8 @@ func (a *API) importFile(r *http.Request) (any, error) {
 		}
 		return result, err
 	})
-	if errors.Is(err, errNoSafeOrder) {
-		return nil, badRequest("%v", err)
+	if errors.Is(err, errUnconfirmed) {
+		return nil, meta.Errorf(meta.Incomplete, "%v. The import has %v. %s", incomplete, err, in.skippedSoFar())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the import stopped part of the way, and is safe to repeat: %w", err)
@@ -118,57 +119,91 @@ func (in *importer) skippedSoFar() string {
 	return fmt.Sprintf("%s. It has at least %d, beginning with: %s", advice, len(known), strings.Join(known[:min(len(known), shownMax)], "; "))
 }
 
-// run imports d in stages, by the commands that it gives to do. It reads the catalog only for the sake of policies.
-func (in *importer) run(d meta.Definitions, catalog func() (*meta.Definitions, error), do func(meta.Import) (meta.Result, error)) (err error) {
-	listed := map[string]bool{} // A policy may be sent, and refused, in several stages.
-	apply := func(stage meta.Definitions) error {
-		for _, batch := range (meta.Import{Definitions: stage}).Split() {
-			result, err := do(batch)
+// sender gives an import's commands to do, and lists what they skip.
+type sender struct {
+	in     *importer
+	do     func(meta.Import) (meta.Result, error)
+	listed map[string]bool // A policy may be sent, and refused, in several stages.
+	// unconfirmed says that some queue may not yet follow a policy that it was sent.
+	unconfirmed bool
+}
+
+func (s *sender) send(stages ...meta.Import) error {
+	for _, stage := range stages {
+		for _, batch := range stage.Split() {
+			result, err := s.do(batch)
 			if err != nil {
 				return err
 			}
+			d := batch.Definitions
 			for _, line := range result.Skipped {
-				if len(batch.Definitions.Policies) == 0 || !listed[line] {
-					listed[line], in.Skipped = true, append(in.Skipped, line)
+				s.unconfirmed = s.unconfirmed || line == perhapsMore && len(d.Policies)+len(d.Exchanges)+len(d.Queues) > 0
+				if len(d.Policies) == 0 || !s.listed[line] {
+					s.listed[line], s.in.Skipped = true, append(s.in.Skipped, line)
 				}
 			}
 		}
-		return nil
 	}
-	existing := new(meta.Definitions)
+	return nil
+}
+
+func settingOf(policies ...[]meta.Policy) meta.Import {
+	return meta.Import{Definitions: meta.Definitions{Policies: slices.Concat(policies...)}}
+}
+
+var errUnconfirmed = errors.New("stopped before its limits and its remaining queues, since a limit could drop messages until then")
+
+// run imports d in stages, by the commands that it gives to do. It reads the catalog only for the sake of policies.
+func (in *importer) run(d meta.Definitions, catalog func() (*meta.Definitions, error), do func(meta.Import) (meta.Result, error)) (err error) {
+	out, existing := sender{in: in, do: do, listed: map[string]bool{}}, new(meta.Definitions)
 	if len(d.Policies) > 0 {
 		if existing, err = catalog(); err != nil {
 			return err
 		}
 	}
+	t := newTransition(&d, existing)
+	existing = withoutInterims(existing)
 	first, rest := stages(d, existing)
-	early, err := in.earlyPolicies(d, first.Queues, existing)
-	if err != nil {
+	var early, interims []meta.Policy
+	if len(d.Policies) > 0 && len(first.Queues)+len(first.Exchanges) > 0 {
+		early, interims = t.beforeRoutes(in.likelyKept(d, existing.Queues), &first)
+	}
+	first.Policies = slices.Concat(interims, early)
+	if err := out.send(meta.Import{Definitions: first}); err != nil {
 		return err
 	}
-	first.Policies = earlyForms(early, d.Policies, first.Queues, existing)
-	if err := apply(first); err != nil {
+	if err := in.leaveOutUnsafe(&d, &first, rest, existing, catalog); err != nil {
 		return err
 	}
+	disarmed := in.noteHalfSet(early, d.Policies)
+	interims, keepTTL := t.afterRoutes(d.Policies)
+	safeguards, limits := safeguardsFirst(d.Policies, existing.Policies, keepTTL)
+	if err := out.send(settingOf(interims, disarmed, safeguards)); err != nil {
+		return err
+	}
+	old := policiesByName(existing.Policies)
+	isNewLimit := func(p meta.Policy) bool { return drops(p) && !isRefused(p) && !isSame(p, old[nameOfPolicy(p)]) }
+	if out.unconfirmed && (len(t.interims) > 0 || slices.ContainsFunc(limits, isNewLimit)) {
+		return errUnconfirmed
+	}
+	rest.Policies = nil
+	return out.send(settingOf(limits), meta.Import{Withdrawn: t.withdrawals()}, meta.Import{Definitions: rest})
+}
+
+// leaveOutUnsafe takes the stranded and the misplaced policies out of d, once the first stage has shown what is refused.
+func (in *importer) leaveOutUnsafe(d, first *meta.Definitions, rest meta.Definitions, existing *meta.Definitions, catalog func() (*meta.Definitions, error)) error {
 	var stranded map[policyName]string
 	if slices.ContainsFunc(d.Policies, drops) && (len(in.Skipped) > 0 || slices.ContainsFunc(d.Policies, isRefused) || in.mayMisplace(d.Policies)) {
 		made, err := catalog()
 		if err != nil {
 			return err
 		}
-		stranded = in.findStranded(d, &first, rest, existing, made)
+		stranded = in.findStranded(*d, first, rest, existing, withoutInterims(made))
 	}
 	if len(stranded) > 0 || in.mayMisplace(d.Policies) {
-		in.skipMisplaced(&d, existing.Queues, stranded)
+		in.skipMisplaced(d, existing.Queues, stranded)
 	}
-	disarmed := in.noteHalfSet(first.Policies, d.Policies)
-	var safeguards meta.Definitions
-	safeguards.Policies, rest.Policies = safeguardsFirst(d.Policies, existing.Policies, neededTTLs(d.Policies, first.Queues, existing))
-	safeguards.Policies = append(disarmed, safeguards.Policies...)
-	if err := apply(safeguards); err != nil {
-		return err
-	}
-	return apply(rest)
+	return nil
 }
 
 // Rehearse returns what an import of file would skip, in a cluster of some version that has exported existing.

@@ -95,7 +95,22 @@ func stages(d meta.Definitions, existing *meta.Definitions) (first, rest meta.De
 	first.Exchanges, rest.Exchanges = divide(d.Exchanges, stopOfExchange, isFallback)
 	first.Queues, rest.Queues = divide(d.Queues, stopOfQueue, isFallback)
 	first.Bindings, rest.Bindings = divide(d.Bindings, sourceOf, isFallback)
+	first.Bindings = shedLast(first.Bindings, first.Queues, slices.Concat(existing.Policies, d.Policies))
 	return first, rest
+}
+
+// shedLast puts the bindings to queues that have a TTL or a limit behind the others, which their letters may need at once.
+func shedLast(bindings []meta.Binding, queues []*meta.Queue, policies []meta.Policy) []meta.Binding {
+	if len(bindings) == 0 {
+		return nil
+	}
+	final, sheds := newSide(origin{}, policies, nil), map[stop]bool{}
+	for _, q := range queues {
+		governors := final.governors(declarationOf(q))
+		sheds[stopOfQueue(q)] = hasLimit(q.Args) || final.dropping[governors[0]] || final.dropping[governors[1]]
+	}
+	last, others := divide(bindings, destinationOf, sheds)
+	return append(others, last...)
 }
 
 func divide[T any](items []T, stopOf func(T) stop, chosen map[stop]bool) (in, out []T) {

@@ -275,7 +275,7 @@ func Endangered(source, target map[string]json.RawMessage) map[[2]string]string 
 		}
 		for _, s := range from {
 			own := s.governors(meant)[0]
-			// A policy that was left out may be at the target without its limits: see earlyPolicies.
+			// A policy that was left out may be at the target without its limits: see beforeRoutes.
 			if _, has := to.saving[own]; s.saving[own] && (!has || s.dropping[own] && !to.dropping[own]) {
 				reasons[[2]string{name.VHost, name.Name}] = fmt.Sprintf("its arguments could drop its messages, since the target lacks its policy '%s'", own.name)
 			}

@@ -1,8 +1,6 @@
 package rabbit
 
 import (
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -20,7 +18,21 @@ func hasSafeguard(p meta.Policy) bool {
 	return slices.ContainsFunc(safeguardKeys, func(key string) bool { return p.Definition[key] != nil })
 }
 
-// withoutLimits returns a policy that governs what p does, and drops nothing that is queued. For keepTTL, see ttl.go.
+func changesSafeguard(from, to meta.Policy) bool {
+	return hasSafeguard(from) && slices.ContainsFunc(safeguardKeys, func(key string) bool { return !amqp.EqualValues(from.Definition[key], to.Definition[key]) })
+}
+
+const (
+	// A message gets its TTL when it arrives. So a TTL sheds no backlog, and a retry queue that is without one for a moment stops for ever.
+	// A policy that is set without its limits therefore keeps ttlKey for the sake of queues that had a TTL, or are new.
+	ttlKey = "message-ttl"
+	// idleKey has no effect. It is for a policy that would otherwise have no key.
+	idleKey = "queue-mode"
+)
+
+func hasTTL(p meta.Policy) bool { return p.Definition[ttlKey] != nil }
+
+// withoutLimits returns a policy that governs what p does, and drops nothing that is queued. For keepTTL, see ttlKey.
 func withoutLimits(p meta.Policy, keepTTL bool) meta.Policy {
 	p.Definition = maps.Clone(p.Definition)
 	for _, key := range droppingKeys {
@@ -29,7 +41,7 @@ func withoutLimits(p meta.Policy, keepTTL bool) meta.Policy {
 		}
 	}
 	if len(p.Definition) == 0 {
-		p.Definition = amqp.Table{"queue-mode": "default"} // A policy needs a key, and this one has no effect.
+		p.Definition = amqp.Table{idleKey: "default"}
 	}
 	return p
 }
@@ -46,17 +58,21 @@ func isSame(a, b meta.Policy) bool {
 	return a.Pattern == b.Pattern && a.ApplyTo == b.ApplyTo && a.Priority == b.Priority && a.Definition.Equal(b.Definition)
 }
 
-// safeguardsFirst divides ranked policies into two stages. The first has no new limit, and ends with the last safeguard.
-// It has all that outrank that one, lest their queues fall to it meanwhile.
+// safeguardsFirst divides ranked policies into two stages. The first has no new limit, and ends with the last that has a safeguard,
+// or that may uncover one by a change of its pattern or its rank. It has all that outrank that one, lest their queues fall to it meanwhile.
 func safeguardsFirst(ranked, existing []meta.Policy, keepTTL map[policyName]bool) (first, rest []meta.Policy) {
-	end := len(ranked)
-	for end > 0 && !hasSafeguard(ranked[end-1]) {
+	end, old, mayUncover := len(ranked), policiesByName(existing), slices.ContainsFunc(slices.Concat(existing, ranked), hasSafeguard)
+	uncovers := func(p meta.Policy) bool {
+		was, exists := old[nameOfPolicy(p)]
+		was.Definition = p.Definition
+		return mayUncover && exists && !isSame(p, was)
+	}
+	for end > 0 && !hasSafeguard(ranked[end-1]) && !uncovers(ranked[end-1]) {
 		end--
 	}
-	if len(ranked) == 1 && ranked[0].Definition["alternate-exchange"] == nil {
+	if len(ranked) == 1 && ranked[0].Definition["alternate-exchange"] == nil && !uncovers(ranked[0]) {
 		end = 0 // A queue takes up the whole of one policy at once.
 	}
-	old := policiesByName(existing)
 	for i, p := range ranked {
 		switch {
 		case i >= end || isRefused(p):
@@ -70,89 +86,13 @@ func safeguardsFirst(ranked, existing []meta.Policy, keepTTL map[policyName]bool
 	return first, rest
 }
 
-// earlyPolicies returns the policies of d that govern new queues on fallback routes, to be set without their limits before those are made.
-// Their own routes do not exist yet, so it omits any that would change the safeguards of a queue or an exchange that has some.
-// It fails if a new queue would drop messages for want of such a one, since no order is safe then.
-func (in *importer) earlyPolicies(d meta.Definitions, fallback []*meta.Queue, existing *meta.Definitions) ([]meta.Policy, error) {
-	if len(d.Policies) == 0 || len(fallback) == 0 {
-		return nil, nil
-	}
-	now := newSide(origin{}, existing.Policies, existing.Queues)
-	fallback = where(fallback, func(q *meta.Queue) bool {
-		_, exists := now.queues[meta.Name{VHost: q.VHost, Name: q.Name}]
-		return !exists
-	})
-	if len(fallback) == 0 {
-		return nil, nil
-	}
+// likelyKept returns the policies of d that will be set, unless a part of a route is refused.
+func (in *importer) likelyKept(d meta.Definitions, existing []*meta.Queue) []meta.Policy {
 	d.Policies = slices.Clone(d.Policies)
 	if trial := (importer{origin: in.origin, unread: in.unread}); trial.mayMisplace(d.Policies) {
-		trial.skipMisplaced(&d, existing.Queues, nil)
+		trial.skipMisplaced(&d, existing, nil)
 	}
-	d.Policies = slices.DeleteFunc(d.Policies, isRefused)
-	final, wanted, old := newSide(origin{}, slices.Concat(existing.Policies, d.Policies), nil), map[policyName]bool{}, policiesByName(existing.Policies)
-	for _, q := range fallback {
-		wanted[final.governors(declarationOf(q))[0]] = true
-	}
-	early := where(d.Policies, func(p meta.Policy) bool { return wanted[nameOfPolicy(p)] && !isSame(p, old[nameOfPolicy(p)]) })
-	late := map[policyName]meta.Policy{}
-	for before := -1; len(early) > 0 && len(late) > before; {
-		upsetting := upsetters(now, final, existing, early)
-		before = len(late)
-		maps.Copy(late, policiesByName(where(early, func(p meta.Policy) bool { return upsetting[nameOfPolicy(p)] })))
-		early = slices.DeleteFunc(early, func(p meta.Policy) bool { return upsetting[nameOfPolicy(p)] })
-	}
-	for _, q := range fallback {
-		p, isLate := late[final.governors(declarationOf(q))[0]]
-		if !isLate {
-			continue
-		}
-		meanwhile := now.governors(declarationOf(q))
-		isLimited := now.dropping[meanwhile[1]] || hasLimit(q.Args)
-		if hasSafeguard(p) && isLimited || now.dropping[meanwhile[0]] {
-			return nil, fmt.Errorf("%w: the new queue '%s' in vhost '%s' takes dead letters, and could drop them until it has its policy '%s'. "+
-				"That cannot be set first, since it also changes where existing queues or exchanges send theirs, or when. "+
-				"Give the new queue a policy of its own, with a higher priority", errNoSafeOrder, q.Name, q.VHost, p.Name)
-		}
-	}
-	return early, nil
-}
-
-var errNoSafeOrder = errors.New("nothing was imported")
-
-// upsetsQueue reports whether a queue with some arguments loses a safeguard, or gets another, by a change of its policy.
-func upsetsQueue(args, from, to amqp.Table) bool {
-	isGiven := func(key string) bool { return from[key] != nil || args["x-"+key] != nil }
-	differs := func(key string) bool { return !amqp.EqualValues(from[key], to[key]) }
-	changes := func(key string) bool { return args["x-"+key] == nil && differs(key) } // The argument wins.
-	redirects := changes("dead-letter-exchange") || changes("dead-letter-routing-key")
-	weakens := changes("dead-letter-strategy") && to["dead-letter-strategy"] != "at-least-once"
-	sheds := differs("overflow") && to["overflow"] != "reject-publish"
-	return isGiven("dead-letter-exchange") && (redirects || weakens || sheds) || isGiven("overflow") && sheds
-}
-
-// upsetters names the policies by which some queue or exchange would lose its safeguards, or get others, if added were set.
-// Nor may a queue have its TTL changed by a policy that it does not end with.
-func upsetters(now, final side, existing *meta.Definitions, added []meta.Policy) map[policyName]bool {
-	all := slices.Concat(existing.Policies, added)
-	then, old, fresh, found := newSide(origin{}, all, nil), policiesByName(existing.Policies), policiesByName(all), map[policyName]bool{}
-	changes := func(key string, from, to policyName) bool {
-		return old[from].Definition[key] != nil && !amqp.EqualValues(old[from].Definition[key], fresh[to].Definition[key])
-	}
-	for _, q := range now.queues {
-		from, to := now.governors(q)[0], then.governors(q)[0]
-		if upsetsQueue(q.Args, old[from].Definition, fresh[to].Definition) || changes(ttlKey, from, to) && to != final.governors(q)[0] {
-			found[from], found[to] = true, true
-		}
-	}
-	for _, x := range existing.Exchanges {
-		from, _ := now.policies[x.VHost].MatchExchange(x.Name)
-		to, _ := then.policies[x.VHost].MatchExchange(x.Name)
-		if from, to := (policyName{x.VHost, from.Policy, false}), (policyName{x.VHost, to.Policy, false}); changes("alternate-exchange", from, to) {
-			found[from], found[to] = true, true
-		}
-	}
-	return found
+	return slices.DeleteFunc(d.Policies, isRefused)
 }
 
 // noteHalfSet lists the early policies that were left out later. It returns those that were set with a TTL, without it.

@@ -28,6 +28,9 @@ func momentsOf(t *testing.T, existing, file string) []moment {
 	moments := []moment{{catalog.Policies, catalog.Queues}}
 	err := in.run(d, func() (*meta.Definitions, error) { return &catalog, nil }, func(batch meta.Import) (meta.Result, error) {
 		last := moments[len(moments)-1]
+		last.policies = where(last.policies, func(p meta.Policy) bool {
+			return !slices.Contains(batch.Withdrawn, meta.DeletePolicy{VHost: p.VHost, Name: p.Name, Operator: p.Operator})
+		})
 		moments = append(moments, moment{slices.Concat(last.policies, batch.Definitions.Policies), slices.Concat(last.queues, batch.Definitions.Queues)})
 		return meta.Result{}, nil
 	})
@@ -168,14 +171,12 @@ func TestANewDeadLetterQueueIsNeverWithoutItsPolicy(t *testing.T) {
 func TestAPolicyThatRedirectsLettersIsNotSetBeforeTheirNewRoute(t *testing.T) {
 	existing := `'queues': [{'name': 'orders', 'durable': true}], ` + policyList(policyItem("p", "^orders", "queues", 0, `'dead-letter-exchange': 'old'`))
 	shared, own := policyItem("p", "^o", "queues", 0, `'dead-letter-exchange': 'spill'`), policyItem("own", "^overflow", "queues", 1, `'dead-letter-exchange': 'far'`)
-	_, err := Rehearse(sectionsOf(t, existing), sectionsOf(t, newLetterQueue+policyList(shared)), version.Supported.Newest)
-	if err == nil || !strings.Contains(err.Error(), "a policy of its own") {
-		t.Errorf("no order is safe, but the answer is %v", err)
-	}
+	sharing := momentsOf(t, existing, newLetterQueue+policyList(shared))
+	wantItsPolicyFromTheStart(t, sharing)
 	advised := momentsOf(t, existing, newLetterQueue+policyList(shared, own))
 	wantItsPolicyFromTheStart(t, advised)
 	unlimited := momentsOf(t, existing, strings.Replace(newLetterQueue, "'x-message-ttl': 0", "", 1)+policyList(shared))
-	for _, moments := range [][]moment{advised, unlimited} {
+	for _, moments := range [][]moment{sharing, advised, unlimited} {
 		if i := slices.IndexFunc(moments, func(m moment) bool { return m.ofQueue("orders", "dead-letter-exchange") != "old" }); i < 1 || !moments[i-1].has("overflow") {
 			t.Errorf("batch %d changes the route", i)
 		}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/test/known"
 )
 
 const (
@@ -76,7 +75,6 @@ func TestAnImportIsNotRefusedForAPolicyThatRedirectsNothing(t *testing.T) {
 }
 
 func TestANewRetryQueueHasItsTTLThoughItSharesItsPolicyWithAQueueThatHasNone(t *testing.T) {
-	known.Bug(t, "import-makes-a-retry-queue-before-its-ttl", "without its TTL")
 	if lacksTTL(momentsOf(t, plainOrders, plainOverflow+spillRoute+", "+policyList(retryPolicy("p", "^o", 0, "500"), feedsOverflow)), "overflow") {
 		t.Error("the new queue is without its TTL for a moment")
 	}

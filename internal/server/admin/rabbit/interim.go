@@ -1,0 +1,238 @@
+package rabbit
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// An import keeps one rule. Each queue and exchange is under the policies that it had, or under those that it is to end with, which lack
+// their limits at first. Nothing that exists is changed until the fallback routes are complete.
+//
+// A policy may be shared, so no order of the file's policies can always do that. Where none does, the import gives the queue or the exchange
+// an interim policy, which is a copy of its final one for that name alone. It outranks all others, and is withdrawn once those are set.
+
+const interimPrefix = "drover.import."
+
+func isInterim(p meta.Policy) bool { return strings.HasPrefix(p.Name, interimPrefix) }
+
+func withoutInterims(d *meta.Definitions) *meta.Definitions {
+	rest := *d
+	rest.Policies = where(d.Policies, func(p meta.Policy) bool { return !isInterim(p) })
+	return &rest
+}
+
+// A subject is a queue or an exchange, and one of its two places for a policy.
+type subject struct {
+	policy.Queue         // An exchange has only a vhost and a name.
+	isExchange, operator bool
+}
+
+func subjectsOf(d *meta.Definitions) (all []subject) {
+	for _, q := range d.Queues {
+		all = append(all, subject{Queue: declarationOf(q)}, subject{Queue: declarationOf(q), operator: true})
+	}
+	for _, x := range d.Exchanges {
+		all = append(all, subject{Queue: policy.Queue{VHost: x.VHost, Name: x.Name}, isExchange: true})
+	}
+	return all
+}
+
+func (s subject) interimName() policyName {
+	kind := "queue."
+	if s.isExchange {
+		kind = "exchange."
+	}
+	name := interimPrefix + kind + s.Name
+	if len(name) > amqp.ShortStringMax {
+		name = fmt.Sprintf("%s%s%x", interimPrefix, kind, sha256.Sum256([]byte(s.Name)))
+	}
+	return policyName{s.VHost, name, s.operator}
+}
+
+// terms returns the keys of a policy that concern the subject.
+func (s subject) terms(p meta.Policy) amqp.Table {
+	terms := maps.Clone(p.Definition)
+	maps.DeleteFunc(terms, func(key string, _ any) bool { return key == idleKey || (key == "alternate-exchange") != s.isExchange })
+	return terms
+}
+
+// rules are the policies of some moment. Of two with the same name, the later counts.
+type rules struct {
+	side
+	byName map[policyName]meta.Policy
+}
+
+func newRules(policies ...[]meta.Policy) rules {
+	all := slices.Concat(policies...)
+	return rules{newSide(origin{}, all, nil), policiesByName(all)}
+}
+
+func (r rules) set(p meta.Policy) {
+	r.policies[p.VHost], r.byName[nameOfPolicy(p)] = r.policies[p.VHost].With(standIn(p)), p
+}
+
+// of returns the zero Policy if the subject has none.
+func (r rules) of(s subject) meta.Policy {
+	var m policy.Match
+	if s.isExchange {
+		m, _ = r.policies[s.VHost].MatchExchange(s.Name)
+	} else {
+		m, _ = r.policies[s.VHost].MatchQueue(s.Queue)
+	}
+	if s.operator {
+		return r.byName[policyName{s.VHost, m.OperatorPolicy, true}]
+	}
+	return r.byName[policyName{s.VHost, m.Policy, false}]
+}
+
+// transition is an import's way from the policies that exist to those of its file.
+type transition struct {
+	// policies and subjects are those that exist by now. The interim policies are apart.
+	policies []meta.Policy
+	subjects []subject
+	// interims include any that an interrupted import has left.
+	interims map[policyName]meta.Policy
+	priority int
+}
+
+func newTransition(d, existing *meta.Definitions) *transition {
+	t := &transition{policies: withoutInterims(existing).Policies, subjects: subjectsOf(existing)}
+	for _, p := range slices.Concat(t.policies, d.Policies) {
+		t.priority = max(t.priority, p.Priority, p.Priority+1) // The sum may overflow.
+	}
+	vhosts := map[string]bool{}
+	for _, p := range d.Policies {
+		vhosts[p.VHost] = true
+	}
+	t.interims = policiesByName(where(existing.Policies, func(p meta.Policy) bool { return isInterim(p) && vhosts[p.VHost] }))
+	return t
+}
+
+// interim returns, and notes, the interim policy for a subject that is to end with final.
+func (t *transition) interim(s subject, final meta.Policy, keepTTL bool) meta.Policy {
+	name := s.interimName()
+	p := meta.Policy{VHost: s.VHost, Name: name.name, Pattern: "^" + regexp.QuoteMeta(s.Name) + "$", ApplyTo: "queues", Priority: t.priority, Definition: s.terms(final), Operator: s.operator}
+	if s.isExchange {
+		p.ApplyTo = "exchanges"
+	}
+	t.interims[name] = withoutLimits(p, keepTTL)
+	return t.interims[name]
+}
+
+// beforeRoutes returns the policies to set before the fallback routes are made, so that what is new on those starts with its final terms.
+// They are the file's own, without limits, where those govern nothing that exists, and interim policies otherwise.
+func (t *transition) beforeRoutes(kept []meta.Policy, routes *meta.Definitions) (early, interims []meta.Policy) {
+	exists := map[policyName]bool{}
+	for _, s := range t.subjects {
+		exists[s.interimName()] = true
+	}
+	fresh := where(subjectsOf(routes), func(s subject) bool { return !exists[s.interimName()] })
+	if len(fresh) == 0 {
+		return nil, nil
+	}
+	now, final, wanted := newRules(t.policies), newRules(t.policies, kept), map[policyName]bool{}
+	isReady := func(s subject, r rules) bool {
+		has, last := s.terms(r.of(s)), final.of(s)
+		return has.Equal(s.terms(last)) || has.Equal(s.terms(withoutLimits(last, true)))
+	}
+	for _, s := range fresh {
+		if !isReady(s, now) {
+			wanted[nameOfPolicy(final.of(s))] = true
+		}
+	}
+	for _, p := range kept {
+		if _, isOld := now.byName[nameOfPolicy(p)]; wanted[nameOfPolicy(p)] && !isOld {
+			early = append(early, withoutLimits(p, true))
+		}
+	}
+	early = t.harmless(early, now)
+	then := newRules(t.policies, early)
+	for _, s := range fresh {
+		if _, isLeft := t.interims[s.interimName()]; isLeft || !isReady(s, then) {
+			interims = append(interims, t.interim(s, final.of(s), true))
+		}
+	}
+	t.policies, t.subjects = slices.Concat(t.policies, early), append(t.subjects, fresh...)
+	return early, interims
+}
+
+// harmless returns those of some new policies that can be set together, and change the terms of nothing that exists.
+func (t *transition) harmless(added []meta.Policy, now rules) []meta.Policy {
+	for before := -1; len(added) > 0 && len(added) != before; {
+		before = len(added)
+		then, harmful := newRules(t.policies, added), map[policyName]bool{}
+		for _, s := range t.subjects {
+			if p := then.of(s); !s.terms(p).Equal(s.terms(now.of(s))) {
+				harmful[nameOfPolicy(p)] = true
+			}
+		}
+		added = slices.DeleteFunc(added, func(p meta.Policy) bool { return harmful[nameOfPolicy(p)] })
+	}
+	return added
+}
+
+// afterRoutes returns the interim policies that are needed while some policies are set in order of rank.
+// It also names those that keep their TTL while they are without limits: see ttlKey.
+func (t *transition) afterRoutes(ranked []meta.Policy) (interims []meta.Policy, keepTTL map[policyName]bool) {
+	ranked, keepTTL = where(ranked, func(p meta.Policy) bool { return !isRefused(p) }), map[policyName]bool{}
+	now, final, under := newRules(t.policies), newRules(t.policies, ranked), map[policyName][]subject{}
+	for name, p := range now.byName {
+		keepTTL[name] = hasTTL(p)
+	}
+	for _, s := range t.subjects {
+		other := s
+		other.operator = !s.operator
+		had, hadOther, last := now.of(s), now.of(other), final.of(s)
+		hadTTL := !s.isExchange && (hasTTL(had) || hasTTL(hadOther))
+		// The other policy may give up the safeguard of this one's old limit before that is lifted.
+		losesSafeguard := !s.isExchange && drops(had) && !had.Definition.Equal(last.Definition) && changesSafeguard(hadOther, final.of(other))
+		if p, has := t.interims[s.interimName()]; has || losesSafeguard {
+			if next := t.interim(s, last, hadTTL || hasTTL(p)); !isSame(next, p) {
+				interims = append(interims, next)
+			}
+			continue
+		}
+		keepTTL[nameOfPolicy(last)] = keepTTL[nameOfPolicy(last)] || hadTTL
+		under[nameOfPolicy(had)] = append(under[nameOfPolicy(had)], s)
+	}
+	for _, s := range fallers(ranked, now, final, under) {
+		last := final.of(s)
+		interims = append(interims, t.interim(s, last, keepTTL[nameOfPolicy(last)]))
+	}
+	return interims, keepTTL
+}
+
+// fallers sets some policies in now, one by one. It returns the subjects that then fall from their old policy to a third, or to an old
+// form of their final one. It adds those that fall to a limit which is in force already, while safeguards may be still to come.
+func fallers(ranked []meta.Policy, now, final rules, under map[policyName][]subject) (found []subject) {
+	changed := where(ranked, func(p meta.Policy) bool { return !isSame(p, now.byName[nameOfPolicy(p)]) })
+	isChanged, bringsSafeguards := policiesByName(changed), slices.ContainsFunc(slices.Collect(maps.Values(final.byName)), hasSafeguard)
+	for _, p := range changed {
+		now.set(p)
+		for _, s := range under[nameOfPolicy(p)] {
+			last := final.of(s)
+			_, isSetAnew := isChanged[nameOfPolicy(last)]
+			isTooSoon := !s.isExchange && bringsSafeguards && drops(last) && !isSetAnew
+			if isTooSoon || !isSame(now.of(s), last) {
+				found = append(found, s)
+			}
+		}
+	}
+	return found
+}
+
+// withdrawals deletes the interim policies.
+func (t *transition) withdrawals() (all []meta.DeletePolicy) {
+	for _, p := range slices.SortedFunc(maps.Values(t.interims), byRank) {
+		all = append(all, meta.DeletePolicy{VHost: p.VHost, Name: p.Name, Operator: p.Operator})
+	}
+	return all
+}

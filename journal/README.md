@@ -114,7 +114,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | open | |
 |---|---|
 | [blackout-waits-for-a-dead-learner](bug-blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
-| [stop-leaves-a-queue-that-cannot-move](bug-stop-leaves-a-queue-that-cannot-move.md) | An orderly stop leaves a temporary queue that cannot move in time, and its publishers wait for the node |
 | [drain-runs-out-of-room](bug-drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
 | [retries-stall-a-full-vhost](bug-retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
@@ -190,6 +189,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [start-waits-for-each-bad-file](bug-start-waits-for-each-bad-file.md) | A start waited 30 s for each log file with bad sectors, one after another |
 | [ended-queue-nacks-a-broadcast](bug-ended-queue-nacks-a-broadcast.md) | A broadcast was nacked because one of its queues had ended with its node |
 | [stop-leaves-temporary-queues](bug-stop-leaves-temporary-queues.md) | An orderly stop left its temporary queues bound, so the publishers of other nodes stalled and were nacked |
+| [stop-leaves-a-queue-that-cannot-move](bug-stop-leaves-a-queue-that-cannot-move.md) | An orderly stop left a temporary queue that could not move in 10 s, and its publishers waited for the node |
+| [moved-queue-is-forfeit](bug-moved-queue-is-forfeit.md) | A non-durable queue that had just moved was deleted, because its old node died while its new one was silent |
 | [unseen-message-charged](bug-unseen-message-charged.md) | A message that no client had been sent was charged an attempt, and dropped at its delivery limit |
 | [timeout-still-counts-outage](bug-timeout-still-counts-outage.md) | A consumer that had acked in time still timed out, behind publishes, in a commit, or after a pause and an election |
 | [handover-in-a-short-cut](bug-handover-in-a-short-cut.md) | A single active consumer's successor got later messages first, if a short fault fell between a cancel and a close |

@@ -39,7 +39,7 @@ We also considered holding a vhost's dead letters, or its queues' settings, for 
 `TestAQueueIsOnlyEverUnderItsOldPolicyOrItsFinalOne` checks the rule after each single policy of 600 random imports, and interrupts and repeats many of them. It also passed 20,000.
 The others are `TestAnImportSetsNoLimitWhileASafeguardIsUnconfirmed`, `TestAnOperatorsLimitIsLiftedBeforeItsSafeguardGoes`, `TestANewRetryQueueIsBoundAfterTheRouteOfItsLetters` and `TestAnImportWithdrawsItsInterimPoliciesAndAnExportOmitsThem`.
 
-REAL
+On three real nodes, under a publisher, four imports of six had left all of 174 to 334 messages stuck. Now none of six does. The testers' five earlier cases still pass.
 
 ## Cost
 

@@ -34,7 +34,7 @@ The nack that the tester saw was [another bug](bug-ended-queue-nacks-a-broadcast
 ## Cost
 
 A stop takes longer: 0.3 to 0.5 s with 150 small temporary queues. At worst it takes 31 s instead of 21 s.
-A queue that cannot move in time [is still left behind](bug-stop-leaves-a-queue-that-cannot-move.md).
+A queue that could not move in that time was left behind, until [a later fix](bug-stop-leaves-a-queue-that-cannot-move.md).
 
 ## A later attack
 

@@ -587,6 +587,7 @@ The replay now cuts the waived node off until a step needs it. That is stricter:
 | `TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten` has a second case | The first has only gained a queue that keeps two IDs apart. |
 | `TestAnImportSetsThePoliciesOfExchangesFirstAndThoseOfOperatorsLast` is replaced by `TestAnImportSetsNoLimitUntilTheSafeguardsOfItsRouteAreInForce` | It fixed one order of names, which [was itself unsafe](bug-import-sets-limits-before-safeguards.md). The new test has both of its cases, across real batches, and asks that the safeguard come a whole batch before the limit. |
 | `TestAPolicyThatRedirectsLettersIsNotSetBeforeTheirNewRoute` no longer expects a refusal, the helper `momentsOf` applies withdrawals, and `TestANewRetryQueueHasItsTTLThoughItSharesItsPolicyWithAQueueThatHasNone` is no longer expected to fail | Not yet checked. The refused file [now has a safe order](bug-import-makes-a-retry-queue-before-its-ttl.md), and is held to both of the test's other checks. |
+| `TestAStopHoldsUpNoPublisherWhenATemporaryQueueCannotMove` is no longer expected to fail | Not yet checked. Its case is [fixed](bug-stop-leaves-a-queue-that-cannot-move.md). Nothing else in it has changed. |
 | The proxy `leaderless`, in `interop`, can break its connection more than once | [A new test](bug-migrate-wears-out-a-message.md) needs that. The scenes that used it before are unchanged. |
 | `TestRetriesThatFanOutGetThroughAVHostThatTheyFill` is no longer expected to fail | Its case is [fixed](bug-first-deaths-take-all-the-room.md). Nothing else in it has changed. A new test is expected to fail for [what is left](bug-retries-stall-a-full-vhost.md). |
 | `TestAPolicyCommandDoesNotWaitForTheTemporaryQueueOfADeadNode` requires a refusal 5 s after a process has ended, and success after 25 s | It required success at 5 s, which [lost messages behind a firewall](bug-policy-answered-too-soon.md). That case now has the steps of the silent one. |

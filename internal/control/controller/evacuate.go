@@ -11,6 +11,7 @@ import (
 
 // A temporary queue has no other copy to hand over to. If it stayed on a node that stops, every publisher with a route
 // to it would wait until that node was back. So it moves first, and the node waits for that: see steward.TemporariesLeft.
+// It does so even while moves are paused.
 
 // evacuateAgain is the pause before another plan. One may have passed over a queue that was new, or had nowhere to go.
 const evacuateAgain = 500 * time.Millisecond
@@ -25,7 +26,7 @@ func (p *planner) noticeStops() {
 		stopping = append(stopping, n.ID)
 		mustMove := func(g ident.Group) bool { return p.state.Record(g).MovesFromStopping(n.ID) }
 		isDue := !slices.Contains(p.stopping, n.ID) || p.loop.Now()-p.plannedAt >= evacuateAgain
-		if isDue && !p.state.Moves.MovesPaused && slices.ContainsFunc(p.state.Held(n.ID), mustMove) {
+		if isDue && slices.ContainsFunc(p.state.Held(n.ID), mustMove) {
 			p.wanted = true
 		}
 	}

@@ -69,7 +69,7 @@ func (l *leaderState) end() {
 	l.roster.close()
 }
 
-// tick costs a pass over the nodes, but never one over the queues.
+// tick costs a pass over the nodes, but never one over all the queues.
 func (l *leaderState) tick() {
 	l.after(tickPeriod, l.tick)
 	l.lobby.admit()
@@ -82,6 +82,7 @@ func (l *leaderState) tick() {
 	l.publisher.checkVoters()
 	l.lessor.check()
 	l.revoker.check()
+	l.tracker.checkInterrupted()
 	l.tracker.audit()
 	l.inspector.tick()
 	l.census.tick()

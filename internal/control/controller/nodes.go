@@ -92,6 +92,9 @@ type node struct {
 	// accessVersion is that of the rights which it last said it enforces.
 	accessVersion uint64
 
+	// reportedAt is when a batch of its reports was last taken in, and refreshedAt when it alone was last asked for one.
+	reportedAt, refreshedAt time.Duration
+
 	vitals    meta.Vitals
 	hasVitals bool
 	freeing   freeing

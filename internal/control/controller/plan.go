@@ -147,9 +147,6 @@ func (p *planner) plan() {
 	p.running, p.wanted, p.lullAwaited, p.plannedAt = true, false, 0, p.loop.Now()
 	p.tracker.resumed = false
 	input, placementsMax := p.tracker.survey(), p.proposer.groupsPerEntry()
-	if p.state.Moves.MovesPaused {
-		input.stopping = nil
-	}
 	var made plan
 	var commands [][]byte
 	p.offLoop(func() {

@@ -15,12 +15,13 @@ import (
 
 func (in *inspector) listQueues(q meta.QueueQuery) (func() any, *meta.Error) {
 	var views []*view
+	s := in.scene()
 	if q.VHost == "" || q.Name == "" {
 		views = in.tracker.views()[1:]
 	} else if record := in.state.Lookup(meta.Name{VHost: q.VHost, Name: q.Name}); record != nil {
-		views = append(views, in.tracker.tracks.Get(record.Group).view)
+		v := in.tracker.tracks.Get(record.Group).view
+		views, s.neverArrived = append(views, v), record.Temporary() && v.pending() && v.leader == 0 && in.tracker.cannotCarryOn(v, record.Desired[0])
 	}
-	s := in.scene()
 	s.policies = in.state.PolicySets()
 	return func() any {
 		views = slices.DeleteFunc(views, func(v *view) bool { return !s.matches(v, &q) })
@@ -104,7 +105,7 @@ func (s *scene) describe(v *view) meta.QueueStatus {
 	q := meta.QueueStatus{
 		VHost: v.record.VHost, Name: v.record.Name,
 		Desired: s.names(v.record.Desired), Voters: s.names(v.voters()), Learners: s.names(nodesOf(v.config, false)),
-		Bytes: v.bytes, Stats: v.stats, Uncounted: !v.counted,
+		Bytes: v.bytes, Stats: v.stats, Uncounted: !v.counted, NeverArrived: s.neverArrived,
 	}
 	q.PublishRate, q.DeliverRate = v.rates(s.now)
 	if v.leader != 0 {

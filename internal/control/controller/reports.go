@@ -54,6 +54,7 @@ func (tr *tracker) onReports(n *node, batch *protocol.Reports) {
 		}
 		n.missing, n.reported = nil, true
 	}
+	n.reportedAt = tr.loop.Now()
 }
 
 // onReport takes one copy's report, and sends its node any record or removal that it
@@ -178,7 +179,7 @@ func (tr *tracker) audit() {
 	var forfeit []ident.Group
 	for g, t := range tr.suspects {
 		// It was moving when its node died, and nobody is left to say how far it got.
-		if t.leaderlessSince != 0 && now-t.leaderlessSince >= leaderlessLimit && tr.forfeit(t.record, t.record.Holders()) {
+		if t.leaderlessSince != 0 && now-t.leaderlessSince >= leaderlessLimit && tr.forfeit(t.view, t.record.Holders()) {
 			forfeit = append(forfeit, g)
 		}
 	}

@@ -31,7 +31,9 @@ type inspector struct {
 type scene struct {
 	meta.Cluster
 	policies meta.PolicySets // only for a list of queues
-	now      time.Duration
+	// neverArrived is only for a query for one queue: see meta.QueueStatus.
+	neverArrived bool
+	now          time.Duration
 	// planned says that a copy still wanted on a departing node has nowhere to go, unless it awaits room.
 	planned                         bool
 	homeless, awaitingRoom, wrecked map[ident.Group]bool

@@ -149,6 +149,8 @@ type tracker struct {
 
 	tracks   meta.Ordered[ident.Group, track]
 	suspects map[ident.Group]*track
+	// interrupted has the temporary queues that were moving when one of their nodes went down.
+	interrupted map[ident.Group]*track
 	// lags has the queues that are not known to have applied their settings.
 	lags map[ident.Group]*lag
 	tally
@@ -168,7 +170,8 @@ type tracker struct {
 }
 
 func newTracker(t *term, roster *roster, proposer *proposer, publisher *publisher) *tracker {
-	r := &tracker{term: t, roster: roster, proposer: proposer, publisher: publisher, suspects: map[ident.Group]*track{}, lags: map[ident.Group]*lag{}, forgotten: map[ident.Group]struct{}{}}
+	r := &tracker{term: t, roster: roster, proposer: proposer, publisher: publisher, suspects: map[ident.Group]*track{}, interrupted: map[ident.Group]*track{},
+		lags: map[ident.Group]*lag{}, forgotten: map[ident.Group]struct{}{}}
 	for _, q := range t.state.Records() {
 		r.addTrack(view{record: q})
 	}
@@ -257,7 +260,12 @@ func (tr *tracker) setView(t *track, v view) {
 	} else {
 		delete(tr.suspects, v.record.Group)
 	}
-	if tr.forfeit(v.record, v.voters()) {
+	if q := v.record; q.Temporary() && v.pending() && slices.ContainsFunc(q.Holders(), tr.roster.isDown) {
+		tr.interrupted[q.Group] = t
+	} else {
+		delete(tr.interrupted, q.Group)
+	}
+	if tr.forfeit(&v, v.voters()) {
 		tr.delete(t)
 	}
 }
@@ -327,17 +335,20 @@ func (tr *tracker) reassess(groups []ident.Group) {
 
 // forfeit reports whether q is a temporary queue whose owner, or whose only
 // copy, is not coming back. To wait for such a queue would block a drain.
-func (tr *tracker) forfeit(q *meta.Queue, holders []ident.Node) bool {
+func (tr *tracker) forfeit(v *view, holders []ident.Node) bool {
+	q := v.record
 	if !q.Temporary() {
 		return false
 	}
 	if owner := tr.roster.nodes[q.Owner.Node]; owner != nil && !q.Abandoned && (owner.abandoned || owner.Lost || owner.Boot > q.Owner.Boot) {
 		return true
 	}
-	return slices.ContainsFunc(holders, func(id ident.Node) bool {
+	isGone := func(id ident.Node) bool {
 		n := tr.roster.nodes[id]
 		return n != nil && n.Down && n.Unwanted() && !tr.roster.mayHavePaused(n)
-	})
+	}
+	mayHaveIt := func(id ident.Node) bool { return !isGone(id) && !tr.cannotCarryOn(v, id) }
+	return slices.ContainsFunc(holders, isGone) && (!v.pending() || !slices.ContainsFunc(q.Holders(), mayHaveIt))
 }
 
 func (tr *tracker) delete(t *track) {
@@ -408,6 +419,7 @@ func (tr *tracker) dropTrack(change meta.QueueChange) {
 	tr.add(t.view, -1)
 	tr.tracks.Delete(g)
 	delete(tr.suspects, g)
+	delete(tr.interrupted, g)
 	delete(tr.lags, g)
 	for _, id := range t.audience(change) {
 		tr.publisher.tellDeleted(id, g)

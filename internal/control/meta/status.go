@@ -232,6 +232,9 @@ type QueueStatus struct {
 	Policies    policy.Applied `json:"-" cbor:"policies,omitzero"`
 	// Members are the nodes that have a copy or should have one.
 	Members []ident.Node `json:"-" cbor:"members,omitempty"`
+	// NeverArrived says that a temporary queue was moving when its old node went down, and that the new one has since
+	// shown that it cannot carry on. It is given only for a queue that was asked for by name.
+	NeverArrived bool `json:"-" cbor:"never_arrived,omitempty"`
 }
 
 // StopVerdict says what stopping some nodes now would make unavailable.

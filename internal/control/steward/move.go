@@ -66,8 +66,9 @@ func (s *Steward) move(w *group, g *multiraft.Replica) {
 	step := reconcile.Next(view)
 	// Everything depends on the metadata, and a leader's publishers wait while its disk is full.
 	urgent := w.id == ident.MetaGroup || step.Action == reconcile.Transfer && s.mesh.Full(s.mesh.Self())
+	flees := w.id != ident.MetaGroup && w.record.Temporary() && s.mesh.Resting(s.mesh.Self()) // See TemporariesLeft.
 	verdict, why, node := situation{
-		step: step, settled: reconcile.Settled(view), halted: haltedNode(g), paused: s.throttle().MovesPaused,
+		step: step, settled: reconcile.Settled(view), halted: haltedNode(g), paused: s.throttle().MovesPaused && !flees,
 		admitted: w.admitted, urgent: urgent,
 		handedOverLately: s.handedOverLately(w, g),
 	}.decide()
@@ -241,9 +242,23 @@ func (s *Steward) TemporariesLeft() (n int) {
 	if s.cluster == nil || !slices.ContainsFunc(s.cluster.Nodes, stays) {
 		return 0
 	}
-	canMove := !s.cluster.Moves.MovesPaused && slices.ContainsFunc(s.cluster.Nodes, func(o meta.Node) bool { return stays(o) && o.Open() })
+	canMove := slices.ContainsFunc(s.cluster.Nodes, func(o meta.Node) bool { return stays(o) && o.Open() })
 	for _, g := range s.host.Replicas() {
 		if q := s.Record(g.GroupID()); q != nil && q.Group != ident.MetaGroup && q.Temporary() && (canMove || q.AutoDelete || q.EndsWith(self)) {
+			n++
+		}
+	}
+	return n
+}
+
+// TemporariesMoving counts the temporary queues that this node leads, and whose move to another is neither blocked nor stalled.
+func (s *Steward) TemporariesMoving() (n int) {
+	for _, g := range s.host.Replicas() {
+		q := s.Record(g.GroupID())
+		if q == nil || q.Group == ident.MetaGroup || !q.Temporary() || slices.Contains(q.Desired, s.mesh.Self()) {
+			continue
+		}
+		if w := s.group(q.Group); g.Leading() && (w.queued || s.report(w, g).Moving) {
 			n++
 		}
 	}

@@ -244,11 +244,10 @@ func (ch *Channel) countWithin(waits int, q *meta.Queue, active bool, done answe
 // goesWithItsNode leaves out exclusive queues, which go with their owner's node.
 func goesWithItsNode(q *meta.Queue) bool { return !q.Durable && !q.Exclusive() }
 
-// homes returns the nodes where a temporary queue may be. One that was moving, and has no leader
-// although its destination is up, has not got away from its old node.
+// homes returns the nodes where a temporary queue may be.
 func (b *Broker) homes(status *meta.QueueStatus) []ident.Node {
-	if q := status.Record; len(q.Leaving) > 0 && status.Leader == "" && slices.ContainsFunc(q.Desired, b.mayBeUp) {
-		return q.Leaving
+	if status.NeverArrived {
+		return status.Record.Leaving
 	}
 	return status.Record.Holders()
 }

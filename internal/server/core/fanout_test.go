@@ -7,7 +7,6 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // broadcaster publishes to amq.fanout.
@@ -70,7 +69,6 @@ func TestAPublishIsNotNackedForABoundQueueThatEndedWithoutAnswering(t *testing.T
 }
 
 func TestAStopHoldsUpNoPublisherWhenATemporaryQueueCannotMove(t *testing.T) {
-	known.Bug(t, "stop-leaves-a-queue-that-cannot-move", "the publisher waited for")
 	eachSeed(t, 3, func(r *rig) {
 		others := except(r.nodes, r.metadataLeader())
 		away, b := others[0], r.broadcaster(others[1])

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -97,5 +98,81 @@ func TestAQueueWhoseMoveWasCutShortByAStopCanBeDeclaredAnew(t *testing.T) {
 		r.stop(away)
 		r.RunFor(5 * time.Second)
 		r.declarer(here).create(what)
+	})
+}
+
+func TestAStoppingNodeKnowsWhetherItsTemporaryQueuesAreGettingAway(t *testing.T) {
+	for _, targetDies := range []bool{false, true} {
+		eachSeed(t, 3, func(r *rig) {
+			others := except(r.nodes, r.metadataLeader())
+			away, here := others[0], others[1]
+			q := r.declarer(away).create(broker.QueueDeclare{Name: "q"})
+			c := r.client(here, q)
+			for range 32 {
+				c.publish(strings.Repeat("x", 1<<20))
+			}
+			r.do(here, meta.SetMoves{BytesPerSecond: new(int64(1 << 20))})
+			away.loop.Post(away.StepDown)
+			if r.RunFor(15 * time.Second); away.Steward.TemporariesMoving() != 1 {
+				r.Fatalf("of %d queues that are left, none is said to be moving", away.Steward.TemporariesLeft())
+			}
+			if targetDies {
+				target, _ := r.split(away.Steward.Record(q.Group).Desired)
+				r.stop(target...)
+			}
+			if r.RunFor(40 * time.Second); away.Steward.TemporariesMoving() != 0 || !targetDies && away.Steward.TemporariesLeft() != 0 {
+				r.Errorf("the target died: %v; %d are moving, and %d left", targetDies, away.Steward.TemporariesMoving(), away.Steward.TemporariesLeft())
+			}
+		})
+	}
+}
+
+// The metadata's last news is from the middle of the move.
+func TestAQueueThatHasJustMovedIsNotForfeitWhileItsNewNodeIsSilent(t *testing.T) {
+	eachSeed(t, 5, func(r *rig) {
+		r.RunFor(10 * time.Second)
+		here := r.metadataLeader()
+		away, what := except(r.nodes, here)[0], broker.QueueDeclare{Name: "q"}
+		q := r.declarer(away).create(what)
+		r.client(here, q).publish("1")
+		r.do(here, meta.Drain{Selection: meta.Selection{Nodes: []string{r.record(away).Name}}, AllowSharedRacks: true})
+		var target *machine
+		for deadline := r.Now() + 5*time.Second; target == nil; r.RunFor(50 * time.Microsecond) {
+			for _, n := range except(r.nodes, away) {
+				if g := n.Raft.Replica(q.Group); g != nil && g.Leading() && !g.Changing() && len(g.Config().Members) == 1 {
+					target = n
+				}
+			}
+			if r.Now() > deadline {
+				r.Fatal("the queue does not move")
+			}
+		}
+		target.loop.Pause()
+		r.stop(away)
+		r.RunFor(20 * time.Second)
+		target.loop.Resume()
+		r.expectMessages(here, "q", "1")
+	})
+}
+
+func TestADrainGivesUpATemporaryQueueWhoseNodeDiesAtAnyStepOfItsMove(t *testing.T) {
+	eachSeed(t, 5, func(r *rig) {
+		r.RunFor(10 * time.Second)
+		here := r.metadataLeader()
+		away := except(r.nodes, here)[0]
+		q := r.declarer(away).create(broker.QueueDeclare{Name: "q"})
+		r.do(here, meta.Drain{Selection: meta.Selection{Nodes: []string{r.record(away).Name}}, AllowSharedRacks: true})
+		changes := uint64(r.Name()[len(r.Name())-1] % 6) // The name ends with the seed.
+		for first := away.Raft.Replica(q.Group).Config().Version; ; r.RunFor(50 * time.Microsecond) {
+			g := away.Raft.Replica(q.Group)
+			if g == nil || len(away.Steward.Record(q.Group).Leaving) > 0 && g.Config().Version >= first+changes {
+				break
+			}
+		}
+		r.stop(away)
+		r.await("the drain ends", func() bool {
+			n, _ := here.Feed.Cluster().Node(away.Mesh.Self())
+			return n.State >= meta.Drained
+		})
 	})
 }

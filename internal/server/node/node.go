@@ -60,7 +60,7 @@ type Config struct {
 	Log                      *slog.Logger
 }
 
-// handoverWait bounds each part of an orderly stop: leaders, then clients, then what those leave behind.
+// handoverWait bounds each part of an orderly stop: leaders, then clients, then what those leave behind, unless that is moving.
 const handoverWait = 10 * time.Second
 
 // Serve runs a node until ctx ends, and then hands over its leaders and clients.
@@ -232,7 +232,8 @@ func (n *node) handOver() {
 	ctx, cancel := context.WithTimeout(n.alive, handoverWait)
 	defer cancel()
 	n.awaitAnswers(ctx)
-	n.awaitTemporaries(ctx)
+	end, _ := ctx.Deadline()
+	n.awaitTemporaries(end)
 }
 
 // dismissClients returns once every connection has ended. Only then do the exclusive queues of a slow client begin to go.
@@ -256,15 +257,25 @@ func (n *node) awaitAnswers(ctx context.Context) {
 	n.config.Log.Warn("stopping although some queues have not answered; their consumers may see flagged repeats")
 }
 
-// awaitTemporaries waits until the node's temporary queues have ended or moved.
-func (n *node) awaitTemporaries(ctx context.Context) {
-	for ; ; time.Sleep(20 * time.Millisecond) {
+// awaitTemporaries waits until the node's temporary queues have ended or moved. It gives up at some time, but not within
+// handoverWait of one being on its way: the queue serves its publishers meanwhile, and could not if the node left.
+func (n *node) awaitTemporaries(end time.Time) {
+	again := make(chan os.Signal, 1)
+	signal.Notify(again, os.Interrupt, syscall.SIGTERM)
+	defer signal.Stop(again)
+	for sayAt := end; ; time.Sleep(20 * time.Millisecond) {
 		left, err := onLoop(n.alive, n, n.core.Steward.TemporariesLeft)
 		if err != nil || left == 0 {
 			return
 		}
-		if ctx.Err() != nil {
-			n.config.Log.Warn("stopping although some temporary queues are still here; their publishers may wait until this node is back", "queues", left)
+		if moving, _ := onLoop(n.alive, n, n.core.Steward.TemporariesMoving); moving > 0 {
+			if end = time.Now().Add(handoverWait); time.Now().After(sayAt) {
+				sayAt = end
+				n.config.Log.Warn("the stop waits for temporary queues to move; to end the wait, raise `drover moves limit`, delete those queues, or send the signal again", "queues", moving)
+			}
+		}
+		if time.Now().After(end) || len(again) > 0 {
+			n.config.Log.Warn("stopping although some temporary queues are still here; their publishers may wait until this node is back, or those queues are deleted", "queues", left)
 			return
 		}
 	}

@@ -140,6 +140,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [consumed-blocks-stay-on-disk](bug-consumed-blocks-stay-on-disk.md) | Consumed messages stayed in the cold files of a copy that had fetched them, and nothing freed them |
 | [consumers-that-never-read](bug-consumers-that-never-read.md) | Any user could take every node past its memory limit, with consumers that never read |
 | [count-stale-after-close](bug-count-stale-after-close.md) | After a close was answered, another node could still count the queue as it had been |
+| [commit-answered-before-a-nack](bug-commit-answered-before-a-nack.md) | A commit was answered before the queue had the message that a cancelled consumer had nacked |
 | [dead-letter-sent-empty](bug-dead-letter-sent-empty.md) | A dead letter could reach its target empty, in place of the message |
 | [dead-member-called-old](bug-dead-member-called-old.md) | Status said that a dead node's disk was old or damaged, when a copy only waited for its answer |
 | [declare-deletes-a-paused-queue](bug-declare-deletes-a-paused-queue.md) | A declare, even a passive one, deleted a non-durable queue whose node was only paused |
@@ -208,6 +209,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [http-get-drops-what-it-acknowledged](bug-http-get-drops-what-it-acknowledged.md) | An HTTP get acknowledged its messages, and then answered 503 without them |
 | [if-unused-after-fence](bug-if-unused-after-fence.md) | A delete with `if-unused` deleted a queue whose only consumer was on a node that was paused or cut off |
 | [export-changes-bindings](bug-export-changes-bindings.md) | After an export from Drover, or a move back to RabbitMQ, some headers bindings routed nothing |
+| [move-back-doubles-a-binding](bug-move-back-doubles-a-binding.md) | A move to Drover and back doubled a headers binding in RabbitMQ, so that it outlived its client's unbind |
 | [unconfirmed-import-hides-its-list](bug-unconfirmed-import-hides-its-list.md) | An import whose policies were not yet confirmed did not say what it had left out |
 | [import-applies-what-rabbitmq-skips](bug-import-applies-what-rabbitmq-skips.md) | `drover migrate` dropped confirmed messages under a policy that RabbitMQ had not applied to their queue |
 | [import-misplaces-policies](bug-import-misplaces-policies.md) | After an import, queues dropped confirmed messages under a policy that was not theirs |
@@ -259,6 +261,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [pause-deletes-queue](bug-pause-deletes-queue.md) | A pause of 8 s of its consumer's node deleted an auto-delete queue, with its messages |
 | [policies-stop-a-vhost](bug-policies-stop-a-vhost.md) | Forty ordinary policies stopped a vhost at 8,373 queues, and costly ones stalled the metadata's voters |
 | [policy-answered-too-soon](bug-policy-answered-too-soon.md) | A limit that had been lifted dropped messages that were published after the command had succeeded |
+| [policy-passes-over-an-island](bug-policy-passes-over-an-island.md) | A policy command succeeded while a temporary queue on a cut-off node still took messages under the old limit |
 | [policy-missed-after-outage](bug-policy-missed-after-outage.md) | A dead-letter exchange that was set during a queue's outage was ignored, and the messages expired without it |
 | [poller-misses-an-arrival](bug-poller-misses-an-arrival.md) | A message from a peer stayed unread until another arrived, and tests that waited for it hung |
 | [power-cut-while-a-cluster-forms](bug-power-cut-while-a-cluster-forms.md) | A power cut just after `init` left a new cluster waiting for an operator |

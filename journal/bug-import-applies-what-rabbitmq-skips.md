@@ -22,6 +22,11 @@ A tie counts in the same way, if the choice could cost messages. That also holds
 
 The keys are those that RabbitMQ 3.10.8 reports, and those in the sources of some later releases. `message-ttl` is added for quorum queues before 3.10, which had no TTL. Only 3.10.8 was run.
 
+The lists were later compared with `unsupported_policies` in seven snapshots of RabbitMQ's source for classic queues, and in two for quorum queues. Those name no release, but by their features they span 3.9 to 4.3.
+Every key in them that Drover accepts is on our lists. `queue-leader-locator` leaves the classic list in the first snapshot that has the feature flag of 4.0, as we had assumed.
+`max-in-memory-*` and `target-group-size` join it later than we assume: a snapshot from about 3.12 lacks them, and those from about 3.13 have them. That error can only leave out a policy needlessly, and list it, so we kept it.
+RabbitMQ's maintainers have spoken of adding `consumer-disconnected-timeout` for classic queues, which the newest snapshot has not done.
+
 ## Test
 
 `rabbit`: `TestAPolicyThatRabbitMQDoesNotApplyToAQueueDropsNoneOfItsMessages`, `TestAPolicyThatTiesWithAnotherInRabbitMQDropsNoMessages` and `TestTheMoverFailsAQueueWithALimitWhoseDeadLetterPolicyWasLeftOut`.

@@ -31,7 +31,7 @@ A deletion that finds no policy now waits for the same queues, and says 404 only
 
 The same tester found that a dead node made commands fail needlessly, in two ways. One that matched a temporary queue there failed until the node was back. The answer now leaves out
 such a queue once its node has been down for 25 s, by when a node that is cut off has let its clients go. A group of nodes that is cut off with some queue's majority keeps its clients, so
-a temporary queue there can still act on its old settings. `TestAPolicyCommandDoesNotWaitForTheTemporaryQueueOfADeadNode` shows the fix.
+the answer [does wait for a temporary queue there](bug-policy-passes-over-an-island.md). `TestAPolicyCommandDoesNotWaitForTheTemporaryQueueOfADeadNode` shows the fix.
 
 And after a change of the metadata's leader, every policy command in the vhost failed. A queue's record now keeps a bit for the name of each policy that it has lost, so the new leader
 waits only for the queues that may have had the policy. That made the format of the metadata 8. `TestANewLeaderWaitsForNoQueueThatAPolicyNeverConcerned` shows it.

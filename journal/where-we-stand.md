@@ -10,7 +10,7 @@ delivery attempts and temporary queues. **Each round of attacks on the fixes fou
 
 1. **Attack the fix of [a second history that outlasted its disproof](bug-second-history-outlasts-its-disproof.md).** Its entry says what it does not reach.
 2. **More testers,** above all on imports and policies, consumer timeouts and stops. Those fixes are the newest, and each needed several mends.
-3. The leads below, and the seven open stalls. Two have had no attempt: [the stop](bug-stop-leaves-a-queue-that-cannot-move.md) and [the import](bug-import-makes-a-retry-queue-before-its-ttl.md).
+3. The leads below, and the seven open stalls.
 4. Add the testers' cases to [the promise check](promise-checks.md), and let some of its nodes run without a named `--anchor-dir`.
 5. Run 200,000 fresh seeds on one commit. [99,500](last-seeds.md#beside-the-testers) ran, over 9 commits.
 6. Run the tests on real time 20 times again. That was last done for most of them at `7f1db28`. `test/lab/abuse` found two real bugs under load, and deserves it most.
@@ -20,12 +20,7 @@ delivery attempts and temporary queues. **Each round of attacks on the fixes fou
 
 Each is a lead: by reading, or seen once.
 
-- An import still goes on to its limits if its safeguards are unconfirmed after 15 s. A new queue can briefly lack a dead-letter exchange that it shares with an existing one.
-- The lists of policy keys that RabbitMQ skips were checked only against 3.10.8, and a wrong entry can lose messages. A move to Drover and back doubles a headers binding with a small integer.
-- A policy command does not wait for a temporary queue whose node has been down for 25 s. If that node is cut off together with others, it can still act on the old limit.
 - A delay of under 2 s counts towards a consumer timeout. A client that sends methods without end, and never reads, may escape its timeout. Four workers took 193 s over 30,000 messages each under a timeout.
-- A commit's answer does not wait for a consumer's nack to apply.
-- A non-durable queue could be forfeit if its old node dies just after it has moved, while the new one is silent.
 - A node that loses only large packets flaps, and health is sometimes `ok` meanwhile.
 - `TestOneSoundCopyOfEachMessageIsEnough` fails 11 of 1,500 seeds beyond its own 30, [by a fault of its staging](simulator.md). Any change can move such a seed into the 30.
 - `broadcast-many` fails 1 run in 32 with eight clusters on ten cores, when [its own client is starved](bug-first-delivery-flagged-needlessly.md).

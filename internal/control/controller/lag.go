@@ -117,7 +117,19 @@ func (a *answerer) needsNoWait(q *meta.Queue) bool {
 		n := a.tracker.roster.nodes[id]
 		return n != nil && (!n.Down || a.loop.Now()-n.downSince < clientsGoneAfter)
 	}
-	return q.Temporary() && !slices.ContainsFunc(a.tracker.tracks.Get(q.Group).record.Holders(), mayServe)
+	return q.Temporary() && !slices.ContainsFunc(a.tracker.tracks.Get(q.Group).record.Holders(), mayServe) && !a.tracker.islandMayServe()
+}
+
+// islandMayServe reports whether the nodes that are down could be cut off together, and so have kept their clients. They do so if they
+// have the majority of a replicated queue, or are half of the nodes that one of them polls: see isolation in package core.
+func (tr *tracker) islandMayServe() bool {
+	const polledMin = 8
+	for _, t := range tr.suspects {
+		if t.outage != 0 && t.record.Copies > 1 {
+			return true
+		}
+	}
+	return tr.roster.vanished > 1 && 2*tr.roster.vanished >= min(tr.roster.expected, polledMin)
 }
 
 // whenInForce calls done once the queues and exchanges follow the policies that a command has changed, or with an error that says which may not.

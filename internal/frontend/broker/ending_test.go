@@ -222,6 +222,28 @@ func TestWhatAClientGivesBackIsInItsQueueWhenItIsAnswered(t *testing.T) {
 	}
 }
 
+func TestACommitIsAnsweredOnceACancelledConsumersNackHasBeenApplied(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fill("q", nil, "1")
+	a.do(a.TxSelect)
+	a.ok(a.consume(Consume{Queue: "q", Tag: "c"}))
+	r.settle()
+	a.do(func(done func(*amqp.Error)) { a.Cancel("c", done) })
+	g := r.groups[r.record("q").Group]
+	g.stalled = true
+	isAnswered := false
+	a.Settle(1, false, Requeue)
+	a.TxCommit(func(*amqp.Error) { isAnswered = true })
+	if r.world.RunFor(closeWait / 3); isAnswered {
+		t.Error("it was answered before the queue had the message again")
+	}
+	g.resume()
+	if r.world.RunFor(closeWait / 3); !isAnswered {
+		t.Error("it was not answered")
+	}
+}
+
 func TestAnAbandonedExclusiveQueueTakesNoMessages(t *testing.T) {
 	r, dead := abandon(t)
 	for node := range 2 { // One has cached its record from before, and the other has none.

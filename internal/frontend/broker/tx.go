@@ -107,7 +107,9 @@ func (ch *Channel) TxCommit(done func(*amqp.Error)) {
 		*tx = transaction{unanswered: len(letters) + 1, done: func(err *amqp.Error) {
 			left := leftQueues{}
 			for _, s := range settlements {
-				if s.consumer == nil && s.outcome == queue.Requeue && err == nil {
+				// A consumer that goes on is given a message in its place, so no count changes. Its client may expect the answer first.
+				goesOn := s.consumer != nil && ch.byTag[s.consumer.tag] == s.consumer
+				if !goesOn && s.outcome == queue.Requeue && err == nil {
 					left.add(s.delivery)
 				}
 				if err != nil {

@@ -148,6 +148,25 @@ func TestAPolicyCommandDoesNotWaitForTheTemporaryQueueOfADeadNode(t *testing.T) 
 	}
 }
 
+func TestAPolicyCommandWaitsForATemporaryQueueWhoseNodeIsCutOffAndStillServes(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		voters, _ := r.keepQueuesOff()
+		other := r.declare(voters[0], "other")
+		r.converge(voters[0])
+		island, _ := r.holders(other.Group)
+		r.do(voters[0], policyForQ(amqp.Table{"max-length": int32(1)}))
+		r.declarer(island[0]).create(broker.QueueDeclare{Name: "q"})
+		r.converge(voters[0])
+		r.partition(island[:2]...)
+		r.expectCutOff(30 * time.Second)
+		raise := policyForQ(amqp.Table{"max-length": int32(9)})
+		r.expectUnconfirmed(voters[0], raise)
+		r.partition()
+		r.RunFor(5 * time.Second)
+		r.do(voters[0], raise)
+	})
+}
+
 func TestAQueueTakesUpThePolicyOfItsOutageBeforeItDropsAnything(t *testing.T) {
 	ttl := amqp.Table{"message-ttl": int32(10_000)}
 	routed := amqp.Table{"message-ttl": int32(10_000), "dead-letter-exchange": "", "dead-letter-routing-key": "dead"}

@@ -12,6 +12,15 @@ import (
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 )
 
+// leaveHeldBindings takes those out of the definitions that RabbitMQ has already, perhaps with numbers of another width.
+func (j *Job) leaveHeldBindings(existing definitions) {
+	held, place := rabbit.HeldBindings(j.definitions, existing), -1
+	j.definitions.filter("bindings", func(item) bool {
+		place++
+		return !held[place]
+	})
+}
+
 // setExactBindingsAside takes those out of the definitions whose arguments RabbitMQ's import would change.
 func (j *Job) setExactBindingsAside() {
 	exact, place := rabbit.ExactBindings(j.definitions), -1

@@ -44,3 +44,14 @@ func TestLostConsumersUseAtMostHalfOfAMessagesDeliveryAttempts(t *testing.T) {
 		}
 	}
 }
+
+func TestRabbitMQIsNotGivenABindingThatItHas(t *testing.T) {
+	binding := func(n string) string {
+		return `{"vhost": "/", "source": "x", "destination": "q", "destination_type": "queue", "arguments": {"n": ` + n + `}}`
+	}
+	j := &Job{definitions: definitions{"bindings": []byte("[" + binding("5") + "," + binding("6") + "]")}}
+	j.adaptToRabbitMQ(definitions{"rabbit_version": []byte(`"3.10.8"`), "bindings": []byte("[" + binding("5") + "]")})
+	if left := j.definitions.items("bindings"); len(left) != 1 || string(left[0]["arguments"]) != `{"n":6}` {
+		t.Errorf("it is given %s", j.definitions["bindings"])
+	}
+}

@@ -118,6 +118,7 @@ func (j *Job) keepTargetsOwn() {
 // adaptToRabbitMQ alters what RabbitMQ would misread in Drover's definitions.
 func (j *Job) adaptToRabbitMQ(existing definitions) {
 	j.note("RabbitMQ cannot be asked beforehand what it would refuse. If it refuses a definition, no message is moved.")
+	j.leaveHeldBindings(existing)
 	j.setExactBindingsAside()
 	known := map[string]bool{}
 	for _, u := range existing.items("users") {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -107,6 +108,26 @@ func ExactBindings(sections map[string]json.RawMessage) map[int]Binding {
 		}
 	}
 	return found
+}
+
+// HeldBindings returns the places in a file of the bindings with arguments that a broker has already, going by its export.
+// That does not show the width of a number, by which RabbitMQ tells bindings apart. To bind again could thus make a second one, which outlives its client's unbind.
+func HeldBindings(file, existing map[string]json.RawMessage) map[int]bool {
+	type route struct{ vhost, source, destination, kind, key string }
+	visit := func(sections map[string]json.RawMessage, take func(place int, r route, args amqp.Table)) {
+		var items []json.RawMessage
+		_ = json.Unmarshal(sections["bindings"], &items) // What cannot be read is not held.
+		in := importer{origin: originOf(sections)}
+		for i, raw := range items {
+			if b := new(exportedBinding); json.Unmarshal(raw, b) == nil && len(b.Arguments) > 0 {
+				take(i, route{b.VHost, b.Source, b.Destination, b.DestinationType, b.RoutingKey}, in.argumentsOf(*b))
+			}
+		}
+	}
+	has, held := map[route][]amqp.Table{}, map[int]bool{}
+	visit(existing, func(_ int, r route, args amqp.Table) { has[r] = append(has[r], args) })
+	visit(file, func(place int, r route, args amqp.Table) { held[place] = slices.ContainsFunc(has[r], args.Equal) })
+	return held
 }
 
 // argumentsOf returns the arguments that a binding's client gave it, and lists the binding if it cannot be sure.

@@ -34,6 +34,7 @@ type Testimony struct {
 	Messages         int
 	AppliedMillis    int64
 	Unapplied        uint64        // the entries that Messages and AppliedMillis leave out
+	LackingBytes     int64         // of the bodies of those Messages, roughly
 	At               time.Duration // by the node's own clock
 	Failure          string        // of an order
 }
@@ -92,7 +93,7 @@ func (s *Steward) testify(id ident.Group) *Testimony {
 		Refusers: g.Refusers(), Unapplied: g.LastIndex() - min(g.Applied(), g.LastIndex()),
 	}
 	stats, _ := s.queues.Stats(id)
-	t.Messages = stats.Ready + stats.Unacked
+	t.Messages, t.LackingBytes = stats.Ready+stats.Unacked, max(g.MissingBytes(), int64(g.Cold().Holes().Len()))
 	if p := w.progress; p.stalled != 0 {
 		t.Next = reconcile.Step{Action: reconcile.Wait, Reason: p.stalled, Node: p.stalledNode}
 	} else if w.reason != 0 {

@@ -90,7 +90,7 @@ func assess(cluster *meta.Cluster, record *meta.Queue, asked []ident.Node, answe
 	}
 	for _, m := range config.Members {
 		hasNoCopy := slices.ContainsFunc(answers, func(t Testimony) bool { return t.Node == m.Node && t.Replica == 0 })
-		if m.MayVote() && !answered(m) && !hasNoCopy {
+		if m.MayVote() && !answered(m) && !hasNoCopy && m.Node != p.Survivor.Node {
 			p.Missing = append(p.Missing, m.Node)
 		}
 	}

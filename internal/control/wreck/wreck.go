@@ -78,7 +78,7 @@ type Condition struct {
 	FirstIndex uint64
 	// Damaged are the entries that it cannot read, and Sound are those of the question's that it can.
 	Damaged, Sound []rejoin.EntryID
-	// Held are its cold addresses, and Unreadable are those of them whose bytes it has lost.
+	// Held are its cold addresses, and Unreadable are those of them whose bytes it has lost, or never fetched.
 	// Lacking are the blocks that it is trying to fetch, which includes whole pages that it cannot write.
 	Held, Unreadable, Lacking cold.Set
 	// KeepsReplaced says that it may have some of the messages in those blocks among what a snapshot replaced.
@@ -153,8 +153,8 @@ func describe(r *multiraft.Replica, wanted []rejoin.EntryID) Condition {
 	}
 	manifest := r.Cold().Manifest()
 	c.Lacking, c.KeepsReplaced = r.Cold().Holes(), r.Cold().KeepsReplaced()
-	damaged.Bytes = c.Lacking.Intersect(manifest.Stored)
-	c.Held, c.Unreadable = manifest.Stored, damaged.Bytes
+	damaged.Bytes = c.Lacking.Intersect(manifest.Stored).Union(manifest.Missing)
+	c.Held, c.Unreadable = manifest.Stored.Union(manifest.Missing), damaged.Bytes
 	var pending, unreadable []cold.Extent
 	for _, spill := range manifest.Pending {
 		pending, unreadable = append(pending, spill.Blocks()), append(unreadable, unreadableOf(spill, damaged)...)

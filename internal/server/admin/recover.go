@@ -36,13 +36,15 @@ type Recovery struct {
 	Name  string `json:"name"`
 	// Survivor is the node with the best copy that answers, if there is one.
 	Survivor string `json:"survivor"`
-	// Messages are in that copy. It is nil if that depends on UnappliedEntries.
+	// Messages are in that copy. It is nil if that depends on UnappliedEntries or LackingBytes.
 	Messages *int `json:"messages,omitempty"`
 	// AppliedMessages were in it at AsOf, up to which it knows itself to be complete.
 	AppliedMessages int       `json:"applied_messages"`
 	AsOf            time.Time `json:"as_of,omitzero"`
 	// UnappliedEntries follow in its log. A recovery keeps them, and each may add or remove many messages.
 	UnappliedEntries uint64 `json:"unapplied_entries"`
+	// LackingBytes of its messages are damaged, or were never fetched. There is then no AsOf.
+	LackingBytes int64 `json:"lacking_bytes"`
 	// Missing are the nodes whose copies are given up.
 	Missing []string `json:"missing"`
 	// Refusal says why it cannot be done.

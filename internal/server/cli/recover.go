@@ -137,7 +137,7 @@ func printRecoveries(w io.Writer, queues []admin.Recovery) {
 		return cmp.Or(cmp.Compare(b.Refusal, a.Refusal), cmp.Compare(min(len(a.Survivor), 1), min(len(b.Survivor), 1)))
 	})
 	t := newTable(w, "QUEUE", "SURVIVOR", "MESSAGES", "COMPLETE UP TO", "GIVEN UP", "RESULT")
-	uncertain := false
+	uncertain, lacks := false, slices.ContainsFunc(queues, func(q admin.Recovery) bool { return q.LackingBytes > 0 && q.Refusal == "" })
 	for _, q := range queues[:min(len(queues), shownMax)] {
 		name, asOf, result := admin.QueueName{VHost: q.VHost, Name: q.Name}, "", "can be recovered"
 		if !q.AsOf.IsZero() {
@@ -158,10 +158,16 @@ func printRecoveries(w io.Writer, queues []admin.Recovery) {
 		if q.UnappliedEntries > 0 {
 			messages, uncertain = fmt.Sprintf("? (%s, then %s)", number(q.AppliedMessages), count(int(q.UnappliedEntries), "entry", "entries")), true
 		}
+		if q.LackingBytes > 0 {
+			messages, asOf = fmt.Sprintf("? (it lacks %s of %s)", size(q.LackingBytes), count(q.AppliedMessages, "message", "messages")), "no time"
+		}
 		t.row(name, q.Survivor, messages, asOf, q.Missing, result)
 	}
 	if t.end(); len(queues) > shownMax {
 		fmt.Fprintf(w, "and %s more: --json lists all.\n", number(len(queues)-shownMax))
+	}
+	if lacks {
+		fmt.Fprintln(w, "A copy that lacks bytes was still fetching its messages, or is damaged. Those are lost too, however old they are, and `drover salvage` must then give them up.")
 	}
 	if uncertain {
 		fmt.Fprintln(w, "A copy with a ? has later entries that it does not know to be committed. The recovery keeps them too, and each may add or remove many messages.")

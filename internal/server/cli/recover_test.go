@@ -49,3 +49,11 @@ func TestACountThatLeavesOutEntriesIsNotShownAsCertain(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestACopyThatLacksMessagesIsNotShownAsComplete(t *testing.T) {
+	var out strings.Builder
+	printRecoveries(&out, []admin.Recovery{{VHost: "/", Name: "q", Survivor: "n1", AppliedMessages: 40, LackingBytes: 1 << 20}})
+	if got := out.String(); !strings.Contains(got, "? (it lacks 1") || !strings.Contains(got, "drover salvage") {
+		t.Error(got)
+	}
+}

@@ -342,3 +342,40 @@ func TestAWreckStaysOneWhenACopyThatHasJustRestartedLeads(t *testing.T) {
 		}
 	})
 }
+
+func TestARecoveryFromACopyThatWasFillingSaysSoAndCanBeSalvaged(t *testing.T) {
+	eachSeed(t, 7, func(r *rig) {
+		q := r.declareApartFromTheMetadata()
+		copies, others := r.holders(q.Group)
+		survivor, via := copies[0], others[0]
+		c, sent := r.client(via, q), padded("message", 3000)
+		c.publish(sent[:10]...)
+		r.RunFor(16 * time.Second)
+		r.crash(survivor)
+		c.publish(sent[10:]...)
+		r.do(via, meta.SetMoves{BytesPerSecond: new(int64(64 << 10))})
+		r.RunFor(30 * time.Second)
+		r.start(survivor)
+		r.await("the filling", func() bool { return survivor.Raft.Replica(q.Group).Filling() })
+		r.RunFor(3 * time.Second)
+		r.crash(copies[1:]...)
+		r.RunFor(8 * time.Second)
+
+		p := r.assess(via, q.Group, copies)
+		if p.Survivor.LackingBytes == 0 || slices.Contains(p.Missing, survivor.Mesh.Self()) {
+			r.Fatalf("the survivor lacks %d bytes, and %v are given up", p.Survivor.LackingBytes, p.Missing)
+		}
+		r.recover(via, p)
+		r.leaderOf(q.Group)
+		lost, _ := r.salvage(q, func() {})
+		c.publish("later")
+		c.consume()
+		r.await("the rest", func() bool {
+			c.ackNew()
+			return slices.Contains(c.bodies, "later")
+		})
+		if got := len(c.bodies) - 1; lost == 0 || got+lost != len(sent) {
+			r.Fatalf("of %d messages, %d were given up and %d delivered", len(sent), lost, got)
+		}
+	})
+}

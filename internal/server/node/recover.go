@@ -84,13 +84,13 @@ func (n local) AskCopy(ctx context.Context, to ident.Node, q wreck.Question) wre
 
 func recovery(p steward.Assessment, cluster *meta.Cluster) admin.Recovery {
 	r := admin.Recovery{Refusal: p.Refusal, AppliedMessages: p.Survivor.Messages, UnappliedEntries: p.Survivor.Unapplied}
-	if r.UnappliedEntries == 0 {
+	if r.LackingBytes = p.Survivor.LackingBytes; r.UnappliedEntries == 0 && r.LackingBytes == 0 {
 		r.Messages = &p.Survivor.Messages
 	}
 	if p.Survivor.Replica != 0 {
 		r.Survivor = cluster.NodeName(p.Survivor.Node)
 	}
-	if p.Survivor.AppliedMillis != 0 {
+	if p.Survivor.AppliedMillis != 0 && r.LackingBytes == 0 {
 		r.AsOf = time.UnixMilli(p.Survivor.AppliedMillis)
 	}
 	for _, id := range p.Missing {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	amqp "github.com/rabbitmq/amqp091-go"
 )
@@ -150,4 +151,28 @@ func TestTheCommandLineDeclaresPublishesAndLooks(t *testing.T) {
 	}
 	says("Deleted", "queue delete orders --force")
 	says("Deleted", "exchange delete events")
+}
+
+func TestAPeekGoesOnToTheSuccessorOfADeadLeader(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, 3)
+	c := dial(t, h.node(0).AMQPURL())
+	c.queue("q", nil)
+	c.send("", "q", "m")
+	must(t, c.conn.Close())
+	leader, other := h.named(h.placement(t, "q").Leader), h.node(0)
+	if other == leader {
+		other = h.node(1)
+	}
+	h.kill(leader)
+	var got []peeked
+	eventually(t, "a peek is answered", func() bool {
+		asked := time.Now()
+		answered := apiOf(other).try(t, "POST /api/queues/%2F/q/peek", `{"count": 1}`, &got) == http.StatusOK
+		if !answered && time.Since(asked) >= 10*time.Second {
+			t.Fatal("it waited for the dead leader, and failed")
+		}
+		return answered
+	})
+	wantEqual(t, "the number of messages", len(got), 1)
 }

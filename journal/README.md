@@ -121,6 +121,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | fixed | |
 |---|---|
 | [forgotten-route-drops-letters](bug-forgotten-route-drops-letters.md) | After a recovery of the metadata, dead letters were dropped before their exchange could be declared again |
+| [move-back-into-the-same-queue](bug-move-back-into-the-same-queue.md) | `move-back` moved letters into the queue that they were in |
+| [peek-waits-for-a-dead-leader](bug-peek-waits-for-a-dead-leader.md) | A peek just after a leader's death waited for 10 s, and failed |
+| [policy-without-a-pattern](bug-policy-without-a-pattern.md) | A policy whose pattern was missing or misspelt was accepted, and cut every queue of the vhost |
+| [recover-calls-a-filling-copy-whole](bug-recover-calls-a-filling-copy-whole.md) | `recover` called a copy complete that was still fetching its messages, and `salvage` could not mend the queue |
 | [salvage-lists-what-it-kept](bug-salvage-lists-what-it-kept.md) | `drover salvage` listed messages for sending again that it had not given up |
 | [second-history-outlasts-its-disproof](bug-second-history-outlasts-its-disproof.md) | If all the metadata's voters were restored whole, their second history could go on serving after it had been disproved |
 | [abandoned-queue-takes-publishes](bug-abandoned-queue-takes-publishes.md) | An abandoned exclusive queue took messages by its name, and gave them to its next owner |

@@ -43,6 +43,8 @@ type Delivery struct {
 	Lease       Lease        // once it has ended, the delivery must be flagged after all
 	Message     amqp.Message // ready to send, x-delivery-count included; immutable
 	Remaining   int          // Get only: the messages left in the queue
+	// gotFrom is the queue of a Get.
+	gotFrom string
 	// quarantinedFrom is the queue in which it died, if it comes out of quarantine.
 	quarantinedFrom string
 	// latest and bcc are the values of latestHeader and bccHeader, or nil.

@@ -272,7 +272,7 @@ func (ch *Channel) getFrom(q *meta.Queue, noAck bool, done answer[*Delivery], fa
 			return
 		}
 		out := ch.handOver(*d, q, nil, noAck)
-		out.Remaining = ready
+		out.Remaining, out.gotFrom = ready, q.Name
 		if err := ch.conn.maySee(out); err != nil {
 			done.refuse(err) // The channel closes, and gives it back.
 			return

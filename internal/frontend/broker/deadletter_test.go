@@ -397,3 +397,24 @@ func TestALetterThatIsMovedBackKeepsTheKeysOfItsBCC(t *testing.T) {
 	reject()
 	r.wantQueue("dead", "m")
 }
+
+func TestALetterThatDiedTwiceIsMovedBackTwice(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("archive", nil)
+	a.durable("failed", deadLetterTo("archive", 0))
+	a.durable("work", deadLetterTo("failed", 0))
+	a.send("", "work", "m")
+	for _, name := range []string{"work", "failed"} {
+		r.settle()
+		a.Settle(a.mustGet(name, false).Tag, false, Reject)
+	}
+	for _, name := range []string{"archive", "failed"} {
+		r.settle()
+		letter := a.mustGet(name, false)
+		if moved, err := call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) }); !moved || err != nil {
+			t.Fatalf("from %s, moved is %v: %v", name, moved, err)
+		}
+	}
+	wantStrings(t, "its key", []string{string(a.mustGet("work", true).Message.RoutingKey())}, "work")
+}

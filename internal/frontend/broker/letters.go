@@ -45,7 +45,8 @@ func (ch *Channel) Show(payload []byte, attempts int) (Delivery, *amqp.Error) {
 func (ch *Channel) MoveBack(d *Delivery, done func(moved bool, err *amqp.Error)) {
 	operate(ch, done, func(done answer[bool]) {
 		ch.Passed(d.Tag)
-		from := cmp.Or(d.quarantinedFrom, shortString(lastDeath(d.Message)["queue"]))
+		death, _ := d.lastDeath()
+		from := cmp.Or(d.quarantinedFrom, shortString(death["queue"]))
 		m := beforeDeath(d, from)
 		if from == "" || !ch.conn.mayPutBack(m, from) {
 			done(false, nil)
@@ -94,13 +95,17 @@ func mayHaveDiedIn(q *meta.Queue, d *Delivery) bool {
 	return d.quarantinedFrom != "" || q.Settings.DeadLetter && q.Settings.DeadLetterExchange == string(d.Message.Exchange())
 }
 
-// lastDeath returns the first table of x-death, or nil.
-func lastDeath(m amqp.Message) (death amqp.Table) {
-	deaths, _ := m.Header().Field("x-death")
-	if history, _ := deaths.([]any); len(history) > 0 {
-		death, _ = history[0].(amqp.Table)
+// lastDeath returns the table of x-death that brought a letter to its queue, or nil. Any later death was in that queue
+// itself, and has been undone by a move back.
+func (d *Delivery) lastDeath() (_ amqp.Table, isLatest bool) {
+	deaths, _ := d.Message.Header().Field("x-death")
+	history, _ := deaths.([]any)
+	for i, entry := range history {
+		if death, _ := entry.(amqp.Table); death["queue"] != d.gotFrom {
+			return death, i == 0
+		}
 	}
-	return death
+	return nil, false
 }
 
 type confirmFunc func(error)
@@ -116,13 +121,13 @@ func beforeDeath(d *Delivery, from string) amqp.Message {
 			m = m.WithHeader(h)
 		}
 	}
-	death := lastDeath(m)
+	death, isLatest := d.lastDeath()
 	keys, _ := death["routing-keys"].([]any)
 	if death["queue"] != from || len(keys) == 0 {
 		return m // There was no room to record the death, and so the letter is unchanged.
 	}
 	exchange, key, expiration := death["exchange"], keys[0], death["original-expiration"]
-	if latest, _ := d.latest.([]any); len(latest) == len(addressFields) {
+	if latest, _ := d.latest.([]any); isLatest && len(latest) == len(addressFields) {
 		exchange, key, expiration = latest[0], latest[1], latest[2]
 	}
 	p, _ := m.Properties()

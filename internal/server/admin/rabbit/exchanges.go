@@ -10,6 +10,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/server/admin/ask"
@@ -269,6 +270,9 @@ func (a *API) postBinding(r *http.Request) (any, error) {
 	record, err := b.record()
 	if err != nil {
 		return nil, err
+	}
+	if refusal := routing.CheckArgs(record.Args); refusal != nil {
+		return nil, badRequest("%s", refusal.Text)
 	}
 	location := url.PathEscape(b.Destination) + "/" + url.PathEscape(propertiesKey(record))
 	answer := web.Answer{Status: http.StatusCreated, Header: map[string]string{"Location": location}}

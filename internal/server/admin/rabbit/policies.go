@@ -3,6 +3,7 @@ package rabbit
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -59,6 +60,18 @@ type Policy struct {
 	Definition amqp.Table `json:"definition"`
 	Operator   bool       `json:"-"`
 }
+
+// UnmarshalJSON insists on a pattern, since the empty one matches every name.
+func (p *Policy) UnmarshalJSON(text []byte) error {
+	type plain Policy
+	var given struct{ Pattern *string }
+	if err := cmp.Or(json.Unmarshal(text, (*plain)(p)), json.Unmarshal(text, &given)); err != nil || given.Pattern != nil {
+		return err
+	}
+	return errNoPattern
+}
+
+var errNoPattern = errors.New("a policy needs a pattern")
 
 func newPolicy(p meta.Policy) Policy {
 	p.ApplyTo = cmp.Or(p.ApplyTo, "all")

@@ -404,3 +404,17 @@ func TestAnImportWithdrawsItsInterimPoliciesAndAnExportOmitsThem(t *testing.T) {
 	c.SetFaults(admintest.Faults{})
 	play(t, c, step{"POST /api/definitions", file, 200, ""}, step{interim, "", 404, ""}, step{"GET /api/queues/%2F/q.retry", "", 200, `"policy":"retry"`})
 }
+
+func TestASlipThatWouldDropMessagesIsRefused(t *testing.T) {
+	const limit = `"definition": {"max-length": 10}`
+	play(t, admintest.New(t, 3, 1, 1),
+		step{"PUT /api/policies/%2F/p", `{"patern": "^logs", ` + limit + `}`, 400, "needs a pattern"},
+		step{"PUT /api/operator-policies/%2F/p", `{"pattern": null, ` + limit + `}`, 400, "needs a pattern"},
+		step{"POST /api/definitions", `{"policies": [{"vhost": "/", "name": "p", ` + limit + `}]}`, 200, "needs a pattern"},
+		step{"POST /api/definitions", `{"parameters": [{"component": "operator_policy", "vhost": "/", "name": "p", "value": {` + limit + `}}]}`, 200, "needs a pattern"},
+		step{"GET /api/policies/%2F/p", "", 404, ""},
+		step{"GET /api/operator-policies/%2F/p", "", 404, ""},
+		step{"PUT /api/policies/%2F/p", `{"pattern": "", ` + limit + `}`, 201, ""},
+		step{"POST /api/bindings/%2F/e/amq.headers/q/q0000", `{"arguments": {"x-match": "ANY"}}`, 400, "x-match"},
+	)
+}

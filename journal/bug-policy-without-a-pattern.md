@@ -1,0 +1,25 @@
+# A policy whose pattern was missing or misspelt was accepted, and cut every queue of the vhost.
+
+Status: fixed
+
+## How it showed
+
+Found by an independent tester of clients. A policy with `"patern": "^logs"` and a length limit left an unrelated queue with 10 of its 100 messages. RabbitMQ refuses it. An administrator could also bind with `x-match: "ANY"`, which AMQP refuses.
+
+## Cause
+
+A missing pattern was read as the empty one, which matches every name. The binding went to the metadata without the channel's check.
+
+## Fix
+
+A policy without a pattern is refused, or left out of an import, which says so. The binding is checked.
+
+The tester also listed three differences that lose nothing, and stay: `/api/exchanges/%2F//publish` is redirected and needs the name `amq.default`; a permission that lacks a field grants nothing by it; and `amq.direct` cannot be declared over HTTP.
+
+## Test
+
+`rabbit`: `TestASlipThatWouldDropMessagesIsRefused`. In the tester's five cases the queue keeps all 100.
+
+## Cost
+
+None.

@@ -175,6 +175,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [full-catalog-stops-other-vhosts](bug-full-catalog-stops-other-vhosts.md) | A user who filled the catalog stopped the declarations of other vhosts |
 | [get-after-cut](bug-get-after-cut.md) | A get that was sent into a cut took one message from a later consumer, which then saw a gap |
 | [http-declare-is-no-use](bug-http-declare-is-no-use.md) | An administrator's declare over HTTP did not count as a use, so the queue expired with its messages |
+| [large-letters-stop-other-targets](bug-large-letters-stop-other-targets.md) | A few large dead letters that waited stopped all the other letters of their queue |
 | [migrate-floods-dead-letters](bug-migrate-floods-dead-letters.md) | `drover migrate` made hundreds of dead letters of each message that a full `reject-publish-dlx` queue refused |
 | [move-back-strips-bcc](bug-move-back-strips-bcc.md) | A letter that was routed by `BCC` was dropped if it died again after `move-back` |
 | [move-back-uses-an-old-address](bug-move-back-uses-an-old-address.md) | `drover move-back` gave a letter the key and the expiration of an earlier death |

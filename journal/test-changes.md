@@ -612,3 +612,9 @@ The replay now cuts the waived node off until a step needs it. That is stricter:
 | `TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten` binds a second queue a minute after the others. Not yet checked | Stricter: that queue must get [the backlog too](bug-forgotten-delays-dropped-before-the-bind.md). The first queue's messages are checked a minute later than before, and so after the ten minutes either way. |
 | The courier of `queuehost`'s tests has the new method `Keeps`, and keeps nothing. Not yet checked | The [interface has changed](bug-forgotten-route-drops-letters.md). No assertion has. |
 | The large message of `TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding` and of `TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries` has at least 1 MiB. Not yet checked | The staging was wrong. Both need a message that no spare file of the log holds, but drew its size from 0 to 2 MiB. A new member's earlier write moved the random numbers, seed 0 drew 445,233 bytes, and that fitted a spare file of 512 KiB. So no entry was withheld, and the first test failed for having missed its case. Seeds, limits and checks are unchanged. |
+
+## Letters that wait are kept without their bodies
+
+| change | why | checked |
+|---|---|---|
+| The courier of `queuehost`'s tests says how much of a letter is body | [New tests](bug-large-letters-stop-other-targets.md) need that. The letters of the older tests have no body, so those do what they did. | not yet checked |

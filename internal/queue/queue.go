@@ -236,7 +236,9 @@ func (q *Queue) publish(c *Command, index uint64, offset int) Code {
 	s := &q.settings
 	// After a Gap, acks are left out, so the queue seems longer than it was.
 	full := !q.InGap() && (s.MaxLength.exceededBy(int64(q.ready())+1) || s.MaxBytes.exceededBy(q.readyBodyBytes+int64(c.N)))
-	if full && (s.Overflow == RejectPublish && c.DelayMillis != WasDelayed || c.DelayMillis == MovedBack) {
+	// A letter that alone exceeds MaxBytes would otherwise wait for ever, and so would all behind it.
+	neverFits := c.Verb == Forward && q.ready() == 0 && !s.MaxLength.exceededBy(1) && !s.MaxBytes.exceededBy(1)
+	if full && (s.Overflow == RejectPublish && c.DelayMillis != WasDelayed && !neverFits || c.DelayMillis == MovedBack) {
 		return Full
 	}
 	m := Message{Index: index, Offset: uint32(offset), Length: uint32(len(c.Data)), bodyBytes: uint32(c.N)}

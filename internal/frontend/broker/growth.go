@@ -42,12 +42,12 @@ func (c *courier) tenant() *tenant { return c.b.tenants.get(meta.Tenant{VHost: c
 
 // growthOf is how much more the vhost stores once a letter has reached so many queues.
 func growthOf(m *deadletter.Message, targets int) int64 {
-	return max(int64(len(m.Payload))*int64(targets)-int64(m.FreedBytes), 0)
+	return max(int64(m.Bytes())*int64(targets)-int64(m.FreedBytes), 0)
 }
 
 // onlyMoves reports whether a letter goes to one queue, and is mostly body. However often such letters die, they at most double.
 func onlyMoves(m *deadletter.Message, targets int) bool {
-	return targets <= 1 && len(m.Payload) <= 2*m.BodyBytes
+	return targets <= 1 && m.Bytes() <= 2*m.BodyBytes
 }
 
 // mustWaitForRoom reports whether a letter does not fit now, behind others of its round that add aheadBytes.

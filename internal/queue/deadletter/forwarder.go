@@ -58,6 +58,9 @@ type Source interface {
 	// how many it has, which may be fewer. If none, a step follows when it has some.
 	Reserve(bytes int) int
 	Release()
+	// Borrow asks for memory to keep outlines in, and does not wait. GiveBack returns some.
+	Borrow(bytes int) bool
+	GiveBack(bytes int)
 	// StepSoon and StepBy ask for a call of Forwarder.Step, and do not make it.
 	StepSoon()
 	StepBy(at time.Duration)
@@ -72,7 +75,9 @@ type Target struct {
 // Message is a dead message, readdressed for its dead-letter exchange.
 type Message struct {
 	Payload   []byte
-	BodyBytes int
+	BodyBytes int // the end of Payload
+	// omittedBytes are missing from the Payload of an outline, which only Route is given.
+	omittedBytes int
 	// FreedBytes is what its own queue frees once it has left. Multiply shares that among the targets.
 	FreedBytes int
 	Terms      queue.Terms // what Payload asks of its targets
@@ -130,8 +135,12 @@ type Forwarder struct {
 	// messages are the letters in memory, by position, as readdressed under settings.
 	// multiplied holds those that this round sends to several targets, as they are sent.
 	messages, multiplied map[uint64]Message
-	settings             queue.Settings
-	readdressing         bool // the Courier has a letter that it has yet to give back
+	// outlines stand in for letters that wait: see outline.go. leftSomeOut says that the last draft had no memory for all letters.
+	outlines     map[uint64]Message
+	leftSomeOut  bool
+	rereads      rereads
+	settings     queue.Settings
+	readdressing bool // the Courier has a letter that it has yet to give back
 	// tickets and quotas hold what the last round's targets asked of the next.
 	tickets map[ident.Group]uint64
 	quotas  map[ident.Group]int
@@ -145,6 +154,7 @@ type Forwarder struct {
 // draft is a round that is being routed.
 type draft struct {
 	letters  []letter
+	messages []Message
 	routes   [][]Target
 	answered bool
 }
@@ -183,6 +193,7 @@ func (f *Forwarder) adopt(outbox queue.Outbox) {
 	f.version, f.draft, f.proposal, f.shipments = outbox.Version, nil, nil, nil
 	if !ours {
 		f.unload()
+		f.dropOutlines()
 	}
 	f.targets = make([]int, len(f.plan.letters))
 	for _, p := range f.plan.parcels {
@@ -208,29 +219,33 @@ func (f *Forwarder) unfinished(yield func(letter, *queue.Message) bool) {
 	}
 }
 
-// load brings the first few unfinished letters into memory: until enough says so.
-// It reports false if it must be called again in a later step.
-func (f *Forwarder) load(enough func(l letter, loadedBytes int) bool) (letters []letter, ok bool) {
+// load brings the first few of the wanted letters into memory: until they take bytesMax. It returns the unfinished
+// letters up to there, wanted or not. It reports false if it must be called again in a later step.
+func (f *Forwarder) load(isWanted func(position uint64) bool, bytesMax int) (letters []letter, ok bool) {
 	if settings := f.source.State().LetterSettings(); settings != f.settings {
 		f.settings = settings
 		clear(f.messages)
+		f.dropOutlines()
 	}
 	loadedBytes := 0
 	for l, m := range f.unfinished {
-		if enough(l, loadedBytes) {
+		if loadedBytes >= bytesMax {
 			break
+		}
+		if letters = append(letters, l); !isWanted(l.position) {
+			continue
 		}
 		if _, loaded := f.messages[l.position]; !loaded {
 			payload, ok := f.source.Payload(m)
 			if !ok {
-				f.source.Fetch(f.unloaded)
+				f.source.Fetch(f.unloaded(isWanted))
 				return nil, false
 			}
 			if !f.readdress(l.position, m.Reason, payload) {
 				return nil, false
 			}
 		}
-		letters, loadedBytes = append(letters, l), loadedBytes+memoryBytes(m)
+		loadedBytes += memoryBytes(m)
 	}
 	return letters, true
 }
@@ -300,10 +315,12 @@ func (f *Forwarder) keepIfSoon(unfinished int) {
 	}
 }
 
-func (f *Forwarder) unloaded(yield func(*queue.Message) bool) {
-	for l, m := range f.unfinished {
-		if _, loaded := f.messages[l.position]; !loaded && !yield(m) {
-			return
+func (f *Forwarder) unloaded(isWanted func(position uint64) bool) iter.Seq[*queue.Message] {
+	return func(yield func(*queue.Message) bool) {
+		for l, m := range f.unfinished {
+			if _, loaded := f.messages[l.position]; !loaded && isWanted(l.position) && !yield(m) {
+				return
+			}
 		}
 	}
 }
@@ -330,17 +347,22 @@ func (f *Forwarder) beginDraft(now time.Duration) {
 		clear(f.messages)
 		return
 	}
-	letters, ok := f.load(func(_ letter, loadedBytes int) bool { return loadedBytes >= min(reserved, roundBytes) })
+	hasNoOutline := func(position uint64) bool {
+		_, outlined := f.outlines[position]
+		return !outlined
+	}
+	letters, ok := f.load(hasNoOutline, min(reserved, roundBytes))
 	if !ok {
 		return
 	}
-	d := &draft{letters: letters}
-	f.draft, f.triedThrough = d, last
-	messages := make([]Message, len(letters))
+	d := &draft{letters: letters, messages: make([]Message, len(letters))}
+	f.draft, f.triedThrough, f.leftSomeOut = d, last, len(letters) < count
 	for i, l := range letters {
-		messages[i] = f.messages[l.position]
+		if d.messages[i], ok = f.outlines[l.position]; !ok {
+			d.messages[i] = f.messages[l.position]
+		}
 	}
-	f.courier.Route(messages, roundCopies, func(routes [][]Target) {
+	f.courier.Route(d.messages, roundCopies, func(routes [][]Target) {
 		d.routes, d.answered = routes, true
 		f.source.StepSoon()
 	})
@@ -352,6 +374,7 @@ func (f *Forwarder) finishDraft(now time.Duration) {
 	if len(next.parcels) == 0 {
 		routed := next.next > f.plan.next || len(next.letters) < len(f.plan.letters)
 		f.pace(now, routed)
+		f.reviewOutlines(&next)
 		f.unload()
 		f.source.StepBy(f.resumeAt)
 	}
@@ -366,28 +389,36 @@ func (f *Forwarder) planRound(d *draft) plan {
 	parcels := make(map[ident.Group]int) // indexes into next.parcels
 	sentBytes := 0
 	var through uint64
+	f.rereads = rereads{from: f.rereads.next, barred: make(map[ident.Group]bool)}
 	for i, targets := range d.routes {
 		if sentBytes >= roundBytes {
 			break
 		}
-		l := d.letters[i]
+		l, m := d.letters[i], &d.messages[i]
 		l.stays = keepsAll || len(targets)+len(l.takenBy) == 0 && keepsUnroutable
+		_, outlined := f.outlines[l.position]
 		sent := false
 		for _, t := range targets {
 			if slices.Contains(l.takenBy, t.Name) {
 				continue
 			}
-			if _, ok := parcels[t.Group]; !ok {
-				parcels[t.Group] = len(next.parcels)
-				next.parcels = append(next.parcels, parcel{Target: t, ticket: f.tickets[t.Group]})
-			}
-			p := &next.parcels[parcels[t.Group]]
-			if quota, limited := f.quotas[t.Group]; limited && len(p.letters) >= quota {
+			at, hasParcel := parcels[t.Group]
+			if quota, limited := f.quotas[t.Group]; limited && hasParcel && len(next.parcels[at].letters) >= quota {
 				l.stays = true
 				continue
 			}
-			p.letters, sent = append(p.letters, uint64(len(next.letters))), true
-			sentBytes += len(f.messages[l.position].Payload)
+			if f.rereads.barred[t.Group] || outlined && !f.rereads.admit(l.position, m, sent) {
+				l.stays, f.rereads.barred[t.Group] = true, true
+				continue
+			}
+			if !hasParcel {
+				at, parcels[t.Group] = len(next.parcels), len(next.parcels)
+				next.parcels = append(next.parcels, parcel{Target: t, ticket: f.tickets[t.Group]})
+			}
+			next.parcels[at].letters, sent = append(next.parcels[at].letters, uint64(len(next.letters))), true
+			if !outlined {
+				sentBytes += m.Bytes()
+			}
 		}
 		if sent || l.stays {
 			next.letters = append(next.letters, l)

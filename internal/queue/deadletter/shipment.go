@@ -1,6 +1,8 @@
 package deadletter
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -115,12 +117,14 @@ func (f *Forwarder) send(s *shipment) {
 		return !loaded
 	}
 	if slices.ContainsFunc(s.letters, isMissing) {
-		last := f.plan.letters[s.letters[len(s.letters)-1]].position
 		if f.reserve() == 0 {
 			return
 		}
-		_, ok := f.load(func(l letter, _ int) bool { return l.position > last })
-		if !ok {
+		isInParcel := func(position uint64) bool {
+			_, found := slices.BinarySearchFunc(s.letters, position, func(index, position uint64) int { return cmp.Compare(f.plan.letters[index].position, position) })
+			return found
+		}
+		if _, ok := f.load(isInParcel, math.MaxInt); !ok {
 			return
 		}
 	}
@@ -174,6 +178,11 @@ func (s *shipment) judge(now time.Duration) {
 
 func (f *Forwarder) endRound(now time.Duration) {
 	tickets, quotas := make(map[ident.Group]uint64), make(map[ident.Group]int)
+	for g := range f.rereads.barred {
+		if quota, limited := f.quotas[g]; limited {
+			quotas[g] = quota
+		}
+	}
 	outcomes := make([]outcome, len(f.shipments))
 	progressed := false
 	for i, s := range f.shipments {
@@ -191,6 +200,7 @@ func (f *Forwarder) endRound(now time.Duration) {
 		}
 	}
 	f.plan, f.shipments, f.tickets, f.quotas = f.plan.settled(outcomes), nil, tickets, quotas
+	f.reviewOutlines(&f.plan)
 	f.unloadFinished()
 	f.pace(now, progressed)
 }

@@ -11,10 +11,10 @@ import (
 
 // letters is the deadletter.Source through which a Forwarder sees its leader.
 type letters struct {
-	leader    *leader
-	forwarder *deadletter.Forwarder
-	bodies    bodies
-	memory    fair.Holder
+	leader           *leader
+	forwarder        *deadletter.Forwarder
+	bodies           bodies
+	memory, outlines fair.Holder
 }
 
 func (l *leader) passLetters() {
@@ -22,7 +22,7 @@ func (l *leader) passLetters() {
 		return
 	}
 	if l.state.Stats().Dead == 0 {
-		l.letters.Release()
+		l.letters.close()
 		l.letters = nil
 		return
 	}
@@ -32,7 +32,7 @@ func (l *leader) passLetters() {
 			l.wakeBy(l.now() + retryAfter/4)
 			return
 		}
-		l.letters = &letters{leader: l, memory: l.host.letters.Holder(courier.Tenant())}
+		l.letters = &letters{leader: l, memory: l.host.letters.Holder(courier.Tenant()), outlines: l.host.outlines.Holder(courier.Tenant())}
 		l.letters.forwarder = deadletter.NewForwarder(l.id, l.term, l.letters, courier)
 	}
 	l.letters.forwarder.Step(l.now())
@@ -57,11 +57,18 @@ func (t *letters) Reserve(bytes int) int {
 	return int(t.memory.Held())
 }
 
-// Release may be called on nil.
-func (t *letters) Release() {
-	if t == nil {
-		return
+func (t *letters) Borrow(bytes int) bool { return t.outlines.Take(int64(bytes)) }
+func (t *letters) GiveBack(bytes int)    { t.outlines.Give(int64(bytes)) }
+
+// close may be called on nil.
+func (t *letters) close() {
+	if t != nil {
+		t.Release()
+		t.outlines.Reset()
 	}
+}
+
+func (t *letters) Release() {
 	if t.leader.host.letters.Spent() {
 		t.bodies.drop()
 	}

@@ -80,11 +80,12 @@ func (t *target) consume() {
 type courier struct{ *node }
 
 func (c courier) Readdress(_ queue.Settings, _ queue.Reason, payload []byte, done func(deadletter.Message)) {
+	m := deadletter.Message{Payload: payload, BodyBytes: max(len(payload)-8, 0)} // It is routed by its number.
 	if c.w.targets.fickle {
-		c.loop.After(time.Duration(c.w.Rand().IntN(5))*ms, func() { done(deadletter.Message{Payload: payload}) })
+		c.loop.After(time.Duration(c.w.Rand().IntN(5))*ms, func() { done(m) })
 		return
 	}
-	done(deadletter.Message{Payload: payload})
+	done(m)
 }
 
 func (c courier) Keeps() (unroutable, all bool) { return false, false }
@@ -124,7 +125,7 @@ func (c courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.St
 		if ts.all[to.Group].deleted {
 			return deadletter.Answer{Verdict: deadletter.Gone}
 		}
-		return deadletter.AnswerOf(ts.all[to.Group].do(queue.Command{Verb: queue.Forward, Data: m.Payload, Stamp: &stamp}))
+		return deadletter.AnswerOf(ts.all[to.Group].do(queue.Command{Verb: queue.Forward, Data: m.Payload, N: uint64(m.BodyBytes), Stamp: &stamp}))
 	}
 	if ts.all[to.Group].down {
 		c.loop.After(500*ms, func() { done(deadletter.Answer{}) })

@@ -75,6 +75,6 @@ func (l *leader) releaseReads() {
 	for _, k := range l.links {
 		k.reads.Reset()
 	}
-	l.letters.Release()
+	l.letters.close()
 	l.dropColdReads(len(l.coldBodies.reads))
 }

@@ -17,6 +17,10 @@ None yet. The same outage [no longer holds up other sources](bug-letters-stalled
 One fix was made and undone. It gave each stalled target a line of its own on disk, a *siding*, and that ended the stall. But it [lost and reordered letters](bug-sidings-lose-letters.md)
 when such a target was replaced, which is worse than a wait. A repair ended the losses, but not the disorder.
 
+**No fix keeps both the letters and their order.** Say that letter 1 is for a queue that is down, and letter 2 for a sound one. A fix must deliver letter 2 while letter 1 waits.
+The operator may then delete the first queue, and bind the sound one in its place. Letter 1 must now be dropped, or arrive after letter 2. Nothing tells the source beforehand whether that will happen.
+The [documents](../docs/compatibility.md#dead-letters) accept that disorder for the letters of one round, and for 1,023 letters behind a full target. A fix would have to accept it for any number.
+
 | option | why not |
 |---|---|
 | Carry the unanswered parcel along in the next rounds | The window begins at the oldest unfinished letter, so only 1,023 more would leave. |
@@ -27,6 +31,7 @@ when such a target was replaced, which is worse than a wait. A repair ended the 
 ## Test
 
 `sim`: `TestATargetThatIsDownHoldsUpNoOtherTargetOfADelayedExchange`, which is expected to fail. Any fix must also pass the tests in `queuehost/replaced_test.go`.
+Of those, `TestASoundTargetThatTakesOverFromOneThatIsDownGetsAllLettersInOrder` stages the argument above. It passes only because the sound target waits, and fails if the first target is full instead of down.
 
 ## Cost
 

@@ -22,6 +22,10 @@ Raise the limit. More room for later deaths was tried, and ended only the stalls
 
 No rule about when letters go can end this one. A queue's letters [leave in the order of their deaths](../docs/guarantees.md), so the last message must go round once before the first goes round twice.
 All 20,000 are then stored at once with their records, which is several times the limit, and longer names make it more. They must wait, or pass the limit many times over, or lose their order or their records.
+To let later deaths pass first ones would not help: a retry joins its queue behind the backlog, so the consumer must reject all of that before it sees one.
+
+The bound on letters was then lifted, as a trial. The test passed, and the vhost stored 9,288,890 bytes on the way: nine times its limit, and 27 times what had been published.
+A loop that fans out has no such figure at all, so any user could fill the disks from a vhost with a limit, which was [a worse bug](bug-letters-fill-the-disks.md).
 
 What is left is to count every message as 1 KiB when it is published, in case its queue should get a dead-letter exchange. A vhost that never has one would then hold a thirtieth as many small messages, so that was not done.
 

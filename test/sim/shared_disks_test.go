@@ -265,3 +265,28 @@ func TestARetryLoopGoesRoundOnDisksThatAnotherVHostHasFilled(t *testing.T) {
 		hoarder.leave()
 	})
 }
+
+// On a small disk, the spare files that traffic leaves behind can take all the free space that the alarm kept back.
+func TestAVHostGoesOnWhileTheOnlyRoomLeftIsInSpareFiles(t *testing.T) {
+	stageNearTheAlarm(t, func(s scene) {
+		other := s.newGuest("other")
+		other.declare("work", nil, false)
+		other.consume("work", 0)
+		const before, after = 2000, 200
+		other.publish("work", before*heavyBytes)
+		for _, n := range s.nodes {
+			defer s.occupy(n, 2<<20)()
+		}
+		other.publish("work", after*heavyBytes)
+		s.pass(10 * time.Second)
+		for _, n := range s.nodes {
+			free, _, _ := n.disk.Space()
+			s.addOtherFile(n.disk, "rest", free)
+			defer n.disk.Remove("rest")
+		}
+		s.pass(5 * time.Second)
+		other.publish("work", after*heavyBytes)
+		s.await("the messages", 2*time.Minute, func() bool { return other.consumed == before+2*after })
+		other.leave()
+	})
+}

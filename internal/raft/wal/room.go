@@ -63,6 +63,13 @@ func EntryBytes(data []byte) int { return recordOverheadBytes + len(data) }
 // Allows reports whether so many more bytes would leave the disk short of Low.
 func (r Room) Allows(bytes int64) bool { return !r.Low && bytes <= r.AboveLowBytes }
 
+// LargestBytes is the largest write that a leader may send. It leaves half of the room for what other leaders send
+// meanwhile. Spare files beyond the least that are kept count as room too, for a write that fits in one.
+func (r Room) LargestBytes() int64 {
+	surplusBytes := max(r.spareBytes-sparesMin*r.segmentBytes, 0)
+	return max(r.FreeBytes, min(r.FreeBytes+surplusBytes, r.segmentBytes)) / 2
+}
+
 // Accepts reports whether the log can afford one more record with message bodies, Low or not.
 func (r Room) Accepts(bytes int) bool { return r.leaves(bytes, reserveSegments*r.segmentBytes) }
 

@@ -25,8 +25,7 @@ func (c *Core) roomForMessages() int64 {
 	return room.AboveLowBytes + c.Log.LowMarkBytes()/4 + 1
 }
 
-// largestWrite leaves half of the free space for what other leaders send meanwhile.
-func (c *Core) largestWrite() int64 { return c.Log.Room().FreeBytes / 2 }
+func (c *Core) largestWrite() int64 { return c.Log.Room().LargestBytes() }
 
 // disks implements queuehost.Disks.
 type disks struct{ *Core }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/drover-mq/drover/internal/raft/cold"
 )
@@ -244,4 +245,23 @@ func FuzzPage(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAQueueDoesNotEndWhileItsExcessWaitsToBeLoaded(t *testing.T) {
+	for name, s := range map[string]Settings{"expiry": {Expires: time.Second}, "auto-delete": {AutoDelete: true}} {
+		q := newPagedQueue(t)
+		q.command(Command{Verb: Publish, Data: []byte("m"), N: 1}, 3*pageMessages)
+		q.spill(FreshLine)
+		s.DeadLetter, s.MaxLength = true, Limit{Set: true}
+		q.apply(0, Op{Kind: Configure, Revision: 1, Settings: &s})
+		q.command(Command{Verb: Consume, Consumer: 1, N: Paused}, 1)
+		q.command(Command{Verb: Cancel, Consumer: 1}, 1)
+		for more := true; more; more = q.load(FreshLine) {
+			q.bury(q.buried + uint64(q.dead.len()))
+			q.apply(5000)
+		}
+		if !q.Sealed() || q.buried != 3*pageMessages {
+			t.Errorf("%s: sealed is %v after %d letters", name, q.Sealed(), q.buried)
+		}
+	}
 }

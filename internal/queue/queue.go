@@ -338,6 +338,19 @@ func (q *Queue) HasExcess() bool {
 	return s.Overflow == DropHead && (s.MaxLength.exceededBy(int64(q.ready())) || s.MaxBytes.exceededBy(q.readyBodyBytes))
 }
 
+// owesExcess reports whether the excess is to be dead-lettered, so that nothing may drop it.
+func (q *Queue) owesExcess() bool {
+	return q.settings.DeadLetter && !q.settings.Order.Delays && q.HasExcess()
+}
+
+// removable counts what a purge or a seal would drop.
+func (q *Queue) removable() int {
+	if q.owesExcess() {
+		return q.ready()
+	}
+	return q.Length()
+}
+
 func (q *Queue) dropExcess() {
 	for q.expire(); q.oldest() != nil && q.HasExcess(); q.expire() {
 		q.kill(q.takeOldest(), MaxLen)
@@ -388,7 +401,7 @@ func (q *Queue) bury(below uint64) {
 }
 
 func (q *Queue) purge() int {
-	n := q.Length()
+	n := q.removable()
 	for m := range q.returned.all {
 		q.bytes -= int64(m.Length)
 	}
@@ -432,9 +445,12 @@ func (q *Queue) Deadline() int64 {
 }
 
 // unusedDeadline spares a queue that has dead messages to pass on: a delay
-// queue's TTL and expiry are often close together.
+// queue's TTL and expiry are often close together. More may die as soon as their page is loaded.
 func (q *Queue) unusedDeadline() int64 {
 	if q.settings.Expires <= 0 || q.inUse() || q.dead.len() > 0 || q.sealed {
+		return Never
+	}
+	if q.settings.DeadLetter && !q.settings.Order.Delays && q.ready() > 0 && q.oldest() == nil {
 		return Never
 	}
 	return q.usedMillis + q.settings.Expires.Milliseconds()

@@ -157,6 +157,9 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 	switch c.Verb {
 	case Claim:
 		q.claims.add(claim{gateway: s.Gateway, from: s.Applied, firmUntilMillis: q.nowMillis + int64(min(c.N, millisMax))})
+		if q.owesExcess() {
+			return Result{Code: Shedding, Messages: uint64(q.ready())}
+		}
 		return Result{Code: Claimed, Messages: uint64(q.dead.len()), Buried: q.buried}
 	case Defer:
 		s.Deferring = true
@@ -235,7 +238,7 @@ func (q *Queue) inspect() Result {
 }
 
 func (q *Queue) sealIf(unused, empty bool) Result {
-	ready := q.Length()
+	ready := q.removable()
 	switch {
 	case unused && len(q.consumers) > 0:
 		return Result{Code: InUse}

@@ -28,6 +28,23 @@ type removal struct {
 	overtaken int // how often its claim has ended too soon
 	deadline  time.Duration
 	letters   *letterWait // nil once that is over, and for a Purge, which leaves them alone
+	excess    *excessWait // nil if the letters are to be dropped
+}
+
+// excessWait is the wait for messages that a length limit has taken, and that become dead letters only as they are read from disk.
+type excessWait struct {
+	fewest     uint64 // ready messages
+	looks      int
+	progressAt time.Duration
+}
+
+// isStuck takes the answer to a claim.
+func (w *excessWait) isStuck(claim queue.Result, now time.Duration) bool {
+	if w.looks == 0 || claim.Messages < w.fewest {
+		w.fewest, w.progressAt = claim.Messages, now
+	}
+	w.looks++
+	return now-w.progressAt >= letterPatience
 }
 
 // letterWait is a Seal's wait for the messages that had died when it was asked for.
@@ -53,7 +70,7 @@ func (w *letterWait) look(claim queue.Result, now time.Duration) (left, stuck bo
 // Purge drops the ready messages. Once wanted has reported false, it drops none that
 // are published later, and may end with ErrUnavailable.
 func (q *Queue) Purge(wanted func() bool, done func(dropped int, err error)) {
-	q.remove(&removal{command: queue.Command{Verb: queue.Purge}, wanted: wanted, done: done})
+	q.remove(&removal{command: queue.Command{Verb: queue.Purge}, wanted: wanted, done: done, excess: new(excessWait)})
 }
 
 // SealOptions say when a queue may be sealed.
@@ -79,6 +96,9 @@ func (q *Queue) Seal(o SealOptions, wanted func() bool, done func(dropped int, e
 	if o.Letters == AwaitLetters {
 		r.letters = new(letterWait)
 	}
+	if o.Letters != DropLetters {
+		r.excess = new(excessWait)
+	}
 	q.remove(r)
 }
 
@@ -96,11 +116,16 @@ func (r *removal) claim() {
 }
 
 func (r *removal) awaitLetters(claim queue.Result) {
-	if r.letters == nil {
+	l, sheds := r.queue.client.loop, claim.Code == queue.Shedding
+	if sheds && r.excess != nil && !r.excess.isStuck(claim, l.Now()) {
+		r.deadline = l.Now() + patience
+		l.After(letterPauses.Pause(r.excess.looks-1), r.claim)
+		return
+	}
+	if r.letters == nil || sheds {
 		r.claimed(claim)
 		return
 	}
-	l := r.queue.client.loop
 	switch left, stuck := r.letters.look(claim, l.Now()); {
 	case left || stuck:
 		r.letters = nil

@@ -183,7 +183,13 @@ func (ch *channel) Published(tag uint64, sizeBytes int, isSaved bool) {
 		return
 	}
 	c.free(costBytes)
-	if tag == 0 || ch.isOver() {
+	if ch.isOver() {
+		return
+	}
+	if tag == 0 {
+		if !isSaved && ch.state == channelLeaving && c.vhostBlocked.Load() != nil {
+			ch.failLeaving()
+		}
 		return
 	}
 	if len(ch.confirms.fresh) == 0 {
@@ -193,6 +199,15 @@ func (ch *channel) Published(tag uint64, sizeBytes int, isSaved bool) {
 		ch.confirms.resolve(tag, saved)
 	} else {
 		ch.confirms.resolve(tag, lost)
+	}
+}
+
+// failLeaving tells a client that has no confirms that its close has dropped a publish which a full vhost was holding.
+func (ch *channel) failLeaving() {
+	if ch.conn.state == connLeaving {
+		ch.conn.dropsWork = true
+	} else {
+		ch.fail(amqp.Errorf(amqp.PreconditionFailed, "a message that was published before the close was not saved, since the vhost is full"), 0)
 	}
 }
 

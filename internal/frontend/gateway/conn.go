@@ -69,6 +69,7 @@ type conn struct {
 	publishing      int         // the publishes among those
 	eviction        *amqp.Error // what to close with
 	isBlameless     bool        // it has failed for a reason that was not its client's
+	dropsWork       bool        // it is leaving, and not all that its client has sent will be carried out
 	timer           *loop.Timer // bounds a state that waits
 	toldBlocked     bool
 	blockedChannels int
@@ -258,7 +259,7 @@ func (c *conn) enter(state connState, timedOut func()) {
 
 // leave answers the client's close once all that it sent before has been carried out.
 func (c *conn) leave() {
-	c.enter(connLeaving, c.confirmLeaving)
+	c.awaitLeaving()
 	if len(c.channels) == 0 {
 		c.finishLeaving()
 	}
@@ -268,13 +269,46 @@ func (c *conn) leave() {
 	})
 }
 
+// awaitLeaving waits for as long as the channels get on with what the client has sent.
+func (c *conn) awaitLeaving() {
+	before := c.undone()
+	c.enter(connLeaving, func() {
+		left := c.undone()
+		if left > 0 && left < before && c.eviction == nil {
+			c.awaitLeaving()
+			return
+		}
+		c.dropsWork = c.dropsWork || left > 0
+		c.confirmLeaving()
+	})
+}
+
+// undone counts the publishes, settlements and methods that wait in the channels, other than their closes.
+func (c *conn) undone() (count int) {
+	for _, ch := range c.channels {
+		for i := range ch.backlog {
+			if _, closes := ch.backlog[i].method.(*amqp.ChannelClose); !closes && ch.state == channelOpen {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 func (c *conn) finishLeaving() { c.release(c.confirmLeaving) }
 
 func (c *conn) confirmLeaving() {
-	if c.state == connLeaving {
-		c.sendCloseOk()
+	if c.state != connLeaving {
+		return
 	}
+	if c.dropsWork { // A plain close-ok would say that all was carried out.
+		c.fail(errUnfinished, 0)
+		return
+	}
+	c.sendCloseOk()
 }
+
+var errUnfinished = amqp.Errorf(amqp.ConnectionForced, "some of what was sent before the close was not carried out, since publishers are blocked or a queue is unavailable")
 
 // sendCloseOk answers the client's close, and leaves it to the client to close the
 // socket. It may still be writing, and a reset would destroy the answer unread.
@@ -294,6 +328,8 @@ func (c *conn) evict(reason *amqp.Error) {
 		c.stopServing()
 		c.enter(connEvicting, c.cutEvictionShort)
 		c.flushLater()
+	} else if c.state == connLeaving {
+		c.eviction = reason // It then gets no more time.
 	}
 }
 
@@ -316,7 +352,7 @@ func (c *conn) fail(err *amqp.Error, cause amqp.MethodID) {
 	c.flushConfirms()
 	c.send(0, &amqp.ConnectionClose{Code: err.Code, Text: err.Text, Cause: cause})
 	if c.state == connLeaving {
-		c.confirmLeaving()
+		c.sendCloseOk()
 		return
 	}
 	c.isBlameless = err.Code == amqp.InternalError || err.Code == amqp.ConnectionForced && err != errEnded

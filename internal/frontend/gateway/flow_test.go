@@ -408,3 +408,13 @@ func TestAChannelLagsWhileAnAckWaitsForTheBroker(t *testing.T) {
 		eventually(t, "the end of the lag", func() bool { return !lags() })
 	}
 }
+
+func TestACloseThatDropsPublishesSaysSo(t *testing.T) {
+	r := newRig(t, Options{CloseTimeout: 50 * time.Millisecond})
+	c := r.open()
+	r.SetBlocked("low on disk")
+	c.write(publish(1, "q", 1), methods(0, &amqp.ConnectionClose{}))
+	c.expect(&amqp.ConnectionBlocked{Reason: "low on disk"})
+	c.expectRefusal(amqp.ConnectionForced)
+	c.expect(&amqp.ConnectionCloseOk{})
+}

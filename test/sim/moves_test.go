@@ -149,3 +149,13 @@ func TestAMetadataCopyThatStopsBeforeAMoveIsRepairedByTheNewVoters(t *testing.T)
 		s.await("a leader", 20*time.Second, func() bool { return s.leader(ident.MetaGroup) != nil && copied.IsUpToDate() })
 	})
 }
+
+func TestItIsNotSafeToStopANodeWhileAnotherIsStopping(t *testing.T) {
+	stage(t, 3, 3, 3, func(s scene) {
+		leader, followers := s.copies()
+		s.expect(s.safeToStop(leader, followers[1]), "it is not safe to stop %s at first", followers[1].name)
+		followers[0].loop.Post(followers[0].StepDown)
+		s.pass(2 * time.Second)
+		s.expect(!s.safeToStop(leader, followers[1]), "it is safe to stop %s", followers[1].name)
+	})
+}

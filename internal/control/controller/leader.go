@@ -1,8 +1,6 @@
 package controller
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
@@ -75,9 +73,7 @@ func (l *leaderState) tick() {
 	l.lobby.admit()
 	for _, id := range l.roster.check() {
 		l.tracker.reassess(l.state.Owned(id))
-		if l.roster.nodes[id].State == meta.Draining {
-			l.tracker.reassess(slices.Sorted(maps.Keys(l.tracker.suspects)))
-		}
+		l.tracker.reassess(l.state.Held(id))
 	}
 	l.publisher.checkVoters()
 	l.lessor.check()

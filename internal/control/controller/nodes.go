@@ -74,6 +74,12 @@ func (r *roster) mayHavePaused(n *node) bool {
 	return n.State == meta.Draining && !n.Lost && !n.abandoned && !r.mesh.Refuses(n.ID)
 }
 
+// hasLeft reports whether the clients of a node that is down are not coming back to it. Nobody may ever declare their
+// auto-delete queues again, which would hold up every publisher of their exchanges, even while repair is held back.
+func (r *roster) hasLeft(n *node) bool {
+	return n.abandoned && (r.mesh.Refuses(n.ID) || r.loop.Now()-n.downSince >= r.c.opts.RepairAfter)
+}
+
 // node is a node's record, with its subscription and its last report.
 type node struct {
 	meta.Node

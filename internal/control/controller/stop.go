@@ -59,7 +59,7 @@ func (in *inspector) foresee(stopping map[ident.Node]bool) *stop {
 		id, n := record.ID, in.roster.nodes[record.ID]
 		alive := in.mesh.Alive(id)
 		s.ending[id] = stopping[id] && (alive || !n.Down)
-		s.reliable[id] = !stopping[id] && alive && !n.Down && n.reported && !n.vitals.Rejoining
+		s.reliable[id] = !stopping[id] && alive && !n.Down && n.reported && !n.vitals.Rejoining && !in.roster.isStopping(record)
 		for _, d := range n.detours {
 			if stopping[d.Relay] && s.reliable[id] {
 				s.cut[[2]ident.Node{id, d.Peer}], s.cut[[2]ident.Node{d.Peer, id}] = true, true

@@ -206,6 +206,8 @@ func (t *tally) add(v *view, sign int) {
 		t.bytesLeft += int64(sign) * v.bytesLeft
 	} else if v.pending() {
 		t.bytesLeft += int64(sign) * max(v.bytesLeft, v.bytes*int64(len(v.newcomers(v.record.Desired))))
+	} else if v.leaderlessSince == 0 { // A voter may be fetching its messages.
+		t.bytesLeft += int64(sign) * v.bytesLeft
 	}
 	count(&t.totals.Uncounted, !v.counted && v.record.Group != ident.MetaGroup)
 	t.totals.Ready += int64(sign * v.stats.Ready)
@@ -345,7 +347,7 @@ func (tr *tracker) forfeit(v *view, holders []ident.Node) bool {
 	}
 	isGone := func(id ident.Node) bool {
 		n := tr.roster.nodes[id]
-		return n != nil && n.Down && n.Unwanted() && !tr.roster.mayHavePaused(n)
+		return n != nil && n.Down && (n.Unwanted() && !tr.roster.mayHavePaused(n) || q.AutoDelete && !q.Durable && tr.roster.hasLeft(n))
 	}
 	mayHaveIt := func(id ident.Node) bool { return !isGone(id) && !tr.cannotCarryOn(v, id) }
 	return slices.ContainsFunc(holders, isGone) && (!v.pending() || !slices.ContainsFunc(q.Holders(), mayHaveIt))

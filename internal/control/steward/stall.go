@@ -36,7 +36,7 @@ type position struct {
 }
 
 // checkProgress warns of live voters that lack what their leader here had applied at the last
-// check, and notices groups that have stalled.
+// check, or its bodies, and notices groups that have stalled.
 func (s *Steward) checkProgress() {
 	lagging := map[ident.Node]int{}
 	s.eachLed(func(g *multiraft.Replica) {
@@ -44,8 +44,11 @@ func (s *Steward) checkProgress() {
 		for _, m := range g.Config().Members {
 			h := g.Health(m.Replica)
 			hadTime := s.mesh.Since(m.Node) >= lagPeriod
-			if m.Voter && m.Replica != g.ID() && h.Live && !h.Lost && hadTime && h.Match < w.progress.applied {
+			if m.Voter && m.Replica != g.ID() && h.Live && !h.Lost && hadTime && (h.Match < w.progress.applied || h.Filling) {
 				lagging[m.Node]++
+			}
+			if m.Voter && h.Filling && h.Live { // Nothing else may happen that would report the bytes left.
+				s.feed.Changed(w.id)
 			}
 		}
 		w.progress.applied = g.Applied()

@@ -211,6 +211,8 @@ func (ch *Channel) countWithin(waits int, q *meta.Queue, active bool, done answe
 				gone(session.ErrGone)
 			case err != nil:
 				done.refuse(fromMetadata(err))
+			case q.Exclusive() && q.Owner != ch.conn.owner && !ch.b.mayBeUp(q.Owner.Node): // It can be taken over by now.
+				gone(errNameLost)
 			case goesWithItsNode(q) && waits > 1:
 				ch.countWithin(waits-1, q, active, done, gone)
 			case active && ch.b.isStranded(status):

@@ -139,6 +139,8 @@ type ExplainedCopy struct {
 	Term      uint64 `json:"term"`
 	LastIndex uint64 `json:"last_index"`
 	Lag       uint64 `json:"lag"`
+	// LackingBytes of its messages have yet to be fetched or repaired.
+	LackingBytes int64 `json:"lacking_bytes"`
 }
 
 // ExplainedEvent is a recent change to a queue's membership.

@@ -53,6 +53,7 @@ type CopyState struct {
 	Replica              ident.Replica
 	Voter, Answered      bool
 	Term, LastIndex, Lag uint64
+	LackingBytes         int64
 }
 
 // Measurement is the present value of one metric.

@@ -583,6 +583,7 @@ components:
         term: {type: integer}
         last_index: {type: integer}
         lag: {type: integer, description: In log entries.}
+        lacking_bytes: {type: integer, description: Roughly how much of its messages it has yet to fetch or repair.}
     ExplainedEvent:
       type: object
       properties:

@@ -214,7 +214,7 @@ func newExplained(q meta.QueueStatus, told Explanation, cluster *meta.Cluster) E
 		doc.Copies = append(doc.Copies, ExplainedCopy{
 			Node: cluster.NodeName(c.Node), Rack: node.Rack, Role: c.role(told.Leader),
 			Desired: slices.Contains(q.Record.Desired, c.Node), Answered: c.Answered,
-			Term: c.Term, LastIndex: c.LastIndex, Lag: c.Lag,
+			Term: c.Term, LastIndex: c.LastIndex, Lag: c.Lag, LackingBytes: c.LackingBytes,
 		})
 	}
 	return doc

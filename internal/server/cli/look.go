@@ -253,8 +253,12 @@ func (o *operator) printExplained(doc admin.Explained) {
 	o.printf("\n")
 	t = newTable(o.out, "NODE", "RACK", "ROLE", "DESIRED", "TERM", "LAST ENTRY", "LAG")
 	for _, c := range doc.Copies {
+		var lag any = c.Lag
+		if c.LackingBytes > 0 {
+			lag = fmt.Sprintf("%d, and %s of messages", c.Lag, size(c.LackingBytes))
+		}
 		if c.Answered {
-			t.row(c.Node, c.Rack, c.Role, yesNo(c.Desired), c.Term, c.LastIndex, c.Lag)
+			t.row(c.Node, c.Rack, c.Role, yesNo(c.Desired), c.Term, c.LastIndex, lag)
 		} else {
 			t.row(c.Node, c.Rack, c.Role, yesNo(c.Desired), "", "", "no answer")
 		}

@@ -84,3 +84,17 @@ func TestAStopHoldsUpNoPublisherWhenATemporaryQueueCannotMove(t *testing.T) {
 		}
 	})
 }
+
+func TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		others := except(r.nodes, r.metadataLeader())
+		away, b := others[0], r.broadcaster(others[1])
+		r.declarer(away).subscribe(broker.QueueDeclare{Name: "q", AutoDelete: true})
+		b.subscribe(broker.QueueDeclare{Name: "orders", Durable: true})
+		b.broadcast(false)
+		r.crash(away)
+		if b.broadcast(false); !b.saved {
+			r.Error("the publish was nacked")
+		}
+	})
+}

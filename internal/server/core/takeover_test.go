@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -28,5 +29,16 @@ func TestAnExclusiveQueueThatIsTakenOverOutlivesItsFormerOwnersNode(t *testing.T
 		if stats := call(r, next, c.queue.Stats); stats.Ready != 2 {
 			r.Errorf("it has %d messages", stats.Ready)
 		}
+	})
+}
+
+func TestAnExclusiveQueueCanBeDeclaredAgainJustAfterItsNodeHasDied(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		own := broker.QueueDeclare{Name: "q", Exclusive: true}
+		r.declarer(r.nodes[1]).create(own)
+		next := r.declarer(r.nodes[2])
+		r.converge(r.nodes[2])
+		r.crash(r.nodes[1])
+		next.create(own)
 	})
 }

@@ -357,7 +357,10 @@ func TestARecoveryFromACopyThatWasFillingSaysSoAndCanBeSalvaged(t *testing.T) {
 		r.RunFor(30 * time.Second)
 		r.start(survivor)
 		r.await("the filling", func() bool { return survivor.Raft.Replica(q.Group).Filling() })
-		r.RunFor(3 * time.Second)
+		r.await("a warning that it lags", func() bool { return r.warns(health.CopiesLagging) })
+		if s := call(r, via, via.Feed.Status); s.Moves.BytesLeft == 0 {
+			r.Errorf("the moves are %+v", s.Moves)
+		}
 		r.crash(copies[1:]...)
 		r.RunFor(8 * time.Second)
 

@@ -98,6 +98,7 @@ func explanation(answers []steward.Testimony, asked []ident.Node, cluster *meta.
 		if i := slices.IndexFunc(answers, func(t steward.Testimony) bool { return t.Replica == m.Replica }); i >= 0 {
 			t := answers[i]
 			c.Answered, c.Term, c.LastIndex, c.Lag = true, t.Term, t.LastIndex, max(best.LastIndex, t.LastIndex)-t.LastIndex
+			c.LackingBytes = t.LackingBytes
 		}
 		e.Copies = append(e.Copies, c)
 	}

@@ -177,6 +177,9 @@ func (*sink) Blocked(string)           {}
 func (*sink) Deliver(broker.Delivery)  {}
 func (*sink) Cancelled(string)         {}
 
+// Lags implements broker.Lagger. It is the node that holds the messages, so no consumer timeout may count an attempt.
+func (*sink) Lags() bool { return true }
+
 // Ping is answered at once: a request that has ended closes its channel.
 func (*sink) Ping(answered func()) { answered() }
 

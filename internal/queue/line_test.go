@@ -265,3 +265,13 @@ func TestAQueueDoesNotEndWhileItsExcessWaitsToBeLoaded(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullQueueTakesAMessageThatIsDueUnlessItCanDeadLetterIt(t *testing.T) {
+	q := newPagedQueue(t)
+	q.apply(0, Op{Kind: Configure, Revision: 1, Settings: &Settings{MaxLength: Limit{Set: true}, Overflow: RejectPublishDLX}})
+	var due Command
+	due.Verb, due.Data, due.DelayMillis = Publish, []byte("m"), WasDelayed
+	if r := q.command(due, 1); r.Code != OK || q.Length() != 1 {
+		t.Errorf("the answer is %+v, and it has %d messages", r, q.Length())
+	}
+}

@@ -252,7 +252,7 @@ func (q *Queue) publish(c *Command, index uint64, offset int) Code {
 	}
 	m.Redelivered = c.Stamp != nil && c.Stamp.Redelivered
 	q.bytes += int64(m.Length)
-	if full && s.Overflow == RejectPublishDLX {
+	if full && s.Overflow == RejectPublishDLX && (s.DeadLetter || c.DelayMillis != WasDelayed) {
 		q.kill(m, MaxLen)
 		if c.Verb == Forward && s.DeadLetter {
 			return OK // If it were refused, its source would send it again, and it would die twice.

@@ -30,6 +30,8 @@ type Browsed struct {
 	Ready int
 	// Messages has no gaps. It ends early at one that has been consumed meanwhile, or is unreadable.
 	Messages []BrowsedMessage
+	// CutShort says that it has so ended, or that the leader was deposed. Asking again may show more.
+	CutShort bool
 }
 
 // BrowsedMessage is a copy of a ready message.
@@ -93,6 +95,7 @@ func (b *browse) goOnIf(succeeded bool) {
 	if succeeded && !b.leader.deposed() {
 		b.step()
 	} else {
+		b.found.CutShort = true
 		b.finish()
 	}
 }

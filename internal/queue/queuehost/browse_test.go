@@ -2,6 +2,7 @@ package queuehost
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -85,5 +86,17 @@ func TestOnlyALeaderIsBrowsed(t *testing.T) {
 	host.Browse(BrowseQuery{Group: group, Count: 1}, func(b Browsed) { answers = append(answers, b) })
 	if len(answers) != 3 || answers[2].OK || host.browsing {
 		t.Errorf("a deposed leader gave %d answers, and is still browsing: %v", len(answers), host.browsing)
+	}
+}
+
+func TestABrowseThatLosesItsLeaderSaysThatItWasCutShort(t *testing.T) {
+	w := backlog(t, 0, queue.Settings{}, 100)
+	var answers []Browsed
+	host := w.leader.machine.host
+	host.Browse(BrowseQuery{Group: group, Count: 100}, func(b Browsed) { answers = append(answers, b) })
+	w.elect(w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.machine.host != host })])
+	w.RunFor(time.Second)
+	if len(answers) != 1 || len(answers[0].Messages) == 100 || !answers[0].CutShort {
+		t.Errorf("got %+v", answers)
 	}
 }

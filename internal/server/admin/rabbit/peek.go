@@ -18,6 +18,8 @@ const (
 	// A peek asks again after peekPause, until peekPatience has passed. That outlasts an election.
 	peekPause    = 100 * time.Millisecond
 	peekPatience = 5 * time.Second
+	// shortPeeksMax is how often it asks for a whole answer. Consumers, or damage, may cut every one short.
+	shortPeeksMax = 4
 )
 
 // peek answers like a get, but only reads: no consumer can tell that it happened.
@@ -67,7 +69,8 @@ func readableQueue(r *http.Request, ch *ask.Channel) (string, error) {
 
 // browse asks whichever node leads a queue of the path's vhost.
 func (a *API) browse(r *http.Request, name string, query queuehost.BrowseQuery) (none queuehost.Browsed, _ error) {
-	for end := time.Now().Add(peekPatience); time.Now().Before(end); time.Sleep(peekPause) {
+	var short []queuehost.Browsed
+	for end := time.Now().Add(peekPatience); time.Now().Before(end) && len(short) < shortPeeksMax; time.Sleep(peekPause) {
 		q, err := a.Metadata.Queue(r.Context(), part(r, "vhost"), name)
 		if err != nil {
 			return none, err
@@ -77,10 +80,17 @@ func (a *API) browse(r *http.Request, name string, query queuehost.BrowseQuery) 
 			if a.Metadata.Cluster().NodeName(n) != q.Leader {
 				continue
 			}
-			if found, err := a.Local.Browse(r.Context(), n, query); err != nil || found.OK {
+			found, err := a.Local.Browse(r.Context(), n, query)
+			if err != nil || found.OK && !found.CutShort {
 				return found, err
 			}
+			if found.OK {
+				short = append(short, found)
+			}
 		}
+	}
+	if len(short) > 0 {
+		return short[len(short)-1], nil
 	}
 	return none, &web.Error{Status: http.StatusServiceUnavailable, Code: web.CodeTryAgain,
 		Reason: "the queue has no leader that could show its messages just now"}

@@ -46,6 +46,6 @@ On three real nodes, under a publisher, four imports of six had left all of 174 
 The format of the metadata is now 9. An interim policy takes two lines of the audit log, and a file that narrows a wide policy may need one for each of its queues.
 An import stops before its limits and its remaining queues while a queue that it concerns has no majority. Its 503 names the queue.
 
-An import that stops leaves its interim policies, named `drover.import.*`, which outrank any that is set later. The next import of policies into that vhost withdraws them, so two imports into one vhost should not run at once.
+An import that stops leaves its interim policies, named `drover.import.*`, which outrank any that is set later. A repeat of the import withdraws them. [A later fix](bug-stopped-import-outranks-in-silence.md) tells the operator, and keeps other files away.
 
 A TTL is still the exception to the rule: it is in force before the safeguards of later queues on its route are confirmed.

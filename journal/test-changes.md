@@ -618,3 +618,5 @@ The replay now cuts the waived node off until a step needs it. That is stricter:
 | change | why | checked |
 |---|---|---|
 | The courier of `queuehost`'s tests says how much of a letter is body | [New tests](bug-large-letters-stop-other-targets.md) need that. The letters of the older tests have no body, so those do what they did. | not yet checked |
+| `TestAnImportMakesTheRouteOfDeadLettersBeforeWhatNeedsIt` expects queues before exchanges, and outside the routes of dead letters the bindings of a later exchange first. Not yet checked | [The order has changed](bug-import-lets-publishers-in-early.md). It is still compared whole, and each route still comes before the policy that needs it. |
+| `TestAnImportWithdrawsItsInterimPoliciesAndAnExportOmitsThem` has the digest in the interim policy's name, and two more steps. `play` in `order_test.go` passes over a policy with the key `federation-upstream`. Not yet checked | [The name has changed](bug-stopped-import-outranks-in-silence.md). The new random imports need refused policies; any other refusal still fails the test. |

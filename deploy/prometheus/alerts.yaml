@@ -188,6 +188,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A disk is far slower than the others", runbook: "docs/runbooks/warnings.md#disk_slow"}
 
+      - alert: DroverImportUnfinished
+        expr: max by (job) (drover_warning{code="import_unfinished"}) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "An import of definitions has left interim policies", runbook: "docs/runbooks/warnings.md#import_unfinished"}
+
       - alert: DroverLinkBroken
         expr: drover_warning{code="link_broken"} == 1
         for: 2m

@@ -37,6 +37,8 @@ var (
 
 	DiskSlow = define("disk_slow", Degraded)
 
+	ImportUnfinished = define("import_unfinished", OK)
+
 	LinkBroken = define("link_broken", Degraded)
 
 	MemoryLow = define("memory_low", Critical)

@@ -151,6 +151,22 @@ func (a *answerer) whenInForce(cmd meta.Command, done func(*meta.Error)) {
 	})
 }
 
+// outranked says that a policy which was set or deleted by hand may have no effect yet, because of an import's interim policies.
+func (a *answerer) outranked(cmd meta.Command) *meta.Error {
+	var vhost, name string
+	switch c := cmd.(type) {
+	case meta.PutPolicy:
+		vhost, name = c.Policy.VHost, c.Policy.Name
+	case meta.DeletePolicy:
+		vhost, name = c.VHost, c.Name
+	}
+	if strings.HasPrefix(name, meta.InterimPrefix) || !a.state.HasInterims(vhost) {
+		return nil
+	}
+	return meta.Errorf(meta.Incomplete, "the change is saved, but some queues or exchanges do not follow it, since they are under the interim policies "+
+		"of an import into vhost '%s' that has not finished. %s", vhost, meta.InterimAdvice)
+}
+
 // awaitQueues gives up at quietUntil unless the first of the queues has reported by then, and in any case at the deadline.
 func (a *answerer) awaitQueues(records []*meta.Queue, quietUntil, deadline time.Duration, done func(*meta.Error)) {
 	now := a.loop.Now()

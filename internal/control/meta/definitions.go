@@ -30,15 +30,14 @@ func (c Import) split(itemsMax int) []Import {
 	var parts []Import
 	split(&parts, itemsMax, d.VHosts, func(v []string) Definitions { return Definitions{VHosts: v} })
 	split(&parts, itemsMax, d.Users, func(v []User) Definitions { return Definitions{Users: v} })
-	split(&parts, itemsMax, d.Permissions, func(v []Permission) Definitions { return Definitions{Permissions: v} })
 	split(&parts, itemsMax, d.TopicPermissions, func(v []TopicPermission) Definitions { return Definitions{TopicPermissions: v} })
 	split(&parts, itemsMax, d.VHostLabels, func(v []VHostLabel) Definitions { return Definitions{Labels: Labels{VHostLabels: v}} })
 	split(&parts, itemsMax, d.GlobalParameters, func(v []GlobalParameter) Definitions { return Definitions{Labels: Labels{GlobalParameters: v}} })
 	split(&parts, itemsMax, d.Policies, func(v []Policy) Definitions { return Definitions{Policies: v} })
-	split(&parts, itemsMax, d.Exchanges, func(v []Exchange) Definitions { return Definitions{Exchanges: v} })
 	split(&parts, itemsMax, d.Queues, func(v []*Queue) Definitions { return Definitions{Queues: v} })
-	split(&parts, itemsMax, d.Bindings, func(v []Binding) Definitions { return Definitions{Bindings: v} })
-	split(&parts, itemsMax, d.Limits, func(v []Limit) Definitions { return Definitions{Limits: v} }) // Last, lest they refuse a queue.
+	splitRoutes(&parts, itemsMax, d.Exchanges, d.Bindings)
+	split(&parts, itemsMax, d.Limits, func(v []Limit) Definitions { return Definitions{Limits: v} }) // Late, lest they refuse a queue.
+	split(&parts, itemsMax, d.Permissions, func(v []Permission) Definitions { return Definitions{Permissions: v} })
 	for chunk := range slices.Chunk(c.Withdrawn, itemsMax) {
 		parts = append(parts, Import{Withdrawn: chunk})
 	}
@@ -54,13 +53,54 @@ func split[T any](parts *[]Import, itemsMax int, items []T, wrap func([]T) Defin
 	}
 }
 
+// splitRoutes makes each exchange in the command that has its first binding, since until then it would confirm messages and drop them.
+// It keeps the order of the bindings, and does not part a run of one source's that fits in a command.
+func splitRoutes(parts *[]Import, itemsMax int, exchanges []Exchange, bindings []Binding) {
+	source := func(b Binding) Name { return Name{VHost: b.VHost, Name: b.Source} }
+	waiting := map[Name][]Exchange{}
+	for _, x := range exchanges {
+		name := Name{VHost: x.VHost, Name: x.Name}
+		waiting[name] = append(waiting[name], x)
+	}
+	var part Definitions
+	need := func(name Name) {
+		part.Exchanges = append(part.Exchanges, waiting[name]...)
+		delete(waiting, name)
+	}
+	makeRoom := func(items int) {
+		if has := len(part.Exchanges) + len(part.Bindings); has > 0 && has+items > itemsMax {
+			*parts, part = append(*parts, Import{Definitions: part}), Definitions{}
+		}
+	}
+	for i, b := range bindings {
+		items := 1
+		if i == 0 || source(b) != source(bindings[i-1]) {
+			for items < itemsMax && i+items < len(bindings) && source(bindings[i+items]) == source(b) {
+				items++
+			}
+		}
+		makeRoom(items + len(waiting[source(b)]))
+		if need(source(b)); b.ToExchange {
+			need(Name{VHost: b.VHost, Name: b.Destination})
+		}
+		part.Bindings = append(part.Bindings, b)
+	}
+	for _, x := range exchanges { // One without bindings may depend on its alternate's.
+		if name := (Name{VHost: x.VHost, Name: x.Name}); waiting[name] != nil {
+			makeRoom(1)
+			need(name)
+		}
+	}
+	makeRoom(itemsMax)
+}
+
 // Declaration returns the command that would declare a queue like q on its InitialMembers.
 func (q *Queue) Declaration() DeclareQueue {
 	return DeclareQueue{VHost: q.VHost, Name: q.Name, Durable: q.Durable, AutoDelete: q.AutoDelete, Args: q.Args, InitialMembers: q.InitialMembers}
 }
 
 func (c Import) apply(s *State) (total Result, _ *Error) {
-	try := func(what string, cmd Command) {
+	try := func(what string, cmd Command) *Error {
 		r, err := cmd.apply(s)
 		if err == nil {
 			err = conflict(cmd, r)
@@ -69,6 +109,7 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 			total.Skipped = append(total.Skipped, what+": "+err.Text)
 		}
 		total.Changed = total.Changed || r.Changed
+		return err
 	}
 	in := func(kind, name, vhost string) string { return fmt.Sprintf("%s '%s' in vhost '%s'", kind, name, vhost) }
 	d := c.Definitions
@@ -91,7 +132,10 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 		try("global parameter '"+p.Name+"'", SetGlobalParameter{p, c.By})
 	}
 	for _, p := range d.Policies {
-		try(in("policy", p.Name, p.VHost), PutPolicy{p, c.By})
+		// The import could not foresee a want of room, and the policies that follow may be safe only with this one.
+		if err := try(in("policy", p.Name, p.VHost), PutPolicy{p, c.By}); err != nil && err.Kind == Precondition {
+			return total, err
+		}
 	}
 	for _, x := range d.Exchanges {
 		try(in("exchange", x.Name, x.VHost), DeclareExchange{Exchange: x})

@@ -82,3 +82,17 @@ func TestTheFirstVersionRefusesPrioritiesInItsOwnWords(t *testing.T) {
 	args := amqp.Table{"x-queue-type": "quorum", "x-max-priority": 5, "x-expires": -1}
 	f.refused(DeclareQueue{VHost: "/", Name: "q", Durable: true, Args: args}, Invalid, "invalid arg 'x-expires'")
 }
+
+func TestAnImportStopsAtAPolicyForWhichThereIsNoRoom(t *testing.T) {
+	f := newFixture(t, 3)
+	f.ok(policyOf("wide", "^(orders|billing)"))
+	var policies []Policy
+	for i := range 9 {
+		policies = append(policies, policyOf(fmt.Sprint(i), "(?:y?){600}z").Policy)
+	}
+	batch := Import{Definitions: Definitions{Policies: append(policies, policyOf("wide", "^o").Policy)}}
+	err := must(f.Apply(Entry{CatalogBytesMax: 1 << 20, Requests: []Request{{Command: must(EncodeCommand(batch))}}}))[0].Err
+	if wide := f.Policies("/").Get("wide", false); err == nil || !strings.Contains(err.Text, "no memory") || wide.Pattern == "^o" {
+		t.Errorf("the answer is %v, and the last policy has the pattern %s", err, wide.Pattern)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp/pattern"
 	"github.com/drover-mq/drover/internal/amqp/policy"
@@ -19,6 +20,20 @@ import (
 type PolicyChange struct {
 	VHost, Name string
 	Pattern     *pattern.Pattern
+}
+
+// An import gives some queues and exchanges an interim policy, which outranks all others until the import withdraws it.
+const (
+	InterimPrefix = "drover.import."
+	InterimAdvice = "Let it finish, or repeat it with the same file. To give it up, set the policies that you want, and then delete those named " + InterimPrefix + "*"
+)
+
+// HasInterims reports whether an import into a vhost is under way, or has stopped, with interim policies set.
+func (s *State) HasInterims(vhost string) bool {
+	for p := range s.Policies(vhost).After(InterimPrefix, false) {
+		return strings.HasPrefix(p.Name, InterimPrefix)
+	}
+	return false
 }
 
 // Compile says why a policy cannot be accepted, if it cannot.

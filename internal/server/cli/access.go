@@ -187,6 +187,10 @@ It exits with 3 if anything was left out.`,
 			if err := call(o, http.MethodGet, nil, &doc); err != nil {
 				return err
 			}
+			var sections map[string]json.RawMessage
+			if json.Unmarshal(doc, &sections) == nil && sections[rabbit.InterimSection] != nil {
+				fmt.Fprintln(o.cmd.ErrOrStderr(), "An import has not finished, so the policies in this file are half changed. Export again once it has: see `drover status`.")
+			}
 			return printJSON(o.out, doc)
 		}),
 		operate(load, func(o *operator, args []string) error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
@@ -210,4 +211,28 @@ func TestAQueueTakesUpThePolicyOfItsOutageBeforeItDropsAnything(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAPolicyCommandSaysThatAnImportsInterimPoliciesOutrankIt(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		_, via, _ := r.limitedQueue(amqp.Table{"message-ttl": int32(1000)})
+		interim := meta.Policy{VHost: "/", Name: meta.InterimPrefix + "0.queue.q", Pattern: "^q$", Priority: 1, Definition: amqp.Table{"message-ttl": int32(1000)}}
+		r.do(via, meta.Import{Definitions: meta.Definitions{Policies: []meta.Policy{interim}}})
+		for _, cmd := range []meta.Command{meta.DeletePolicy{VHost: "/", Name: "p"}, policyForQ(amqp.Table{"max-length": int32(9)})} {
+			_, err := attempt(r, via, func(done func(meta.Result, error)) { via.Feed.Do(cmd, done) })
+			if meta.KindOf(err) != meta.Incomplete || !strings.Contains(err.Error(), meta.InterimAdvice) {
+				r.Errorf("the answer to %T was: %v", cmd, err)
+			}
+		}
+		warns := func() bool {
+			return slices.ContainsFunc(call(r, via, via.Feed.Status).Warnings, func(w health.Warning) bool { return w.Code == health.ImportUnfinished })
+		}
+		if !warns() {
+			r.Error("the status does not say that an import has not finished")
+		}
+		r.do(via, meta.DeletePolicy{VHost: "/", Name: interim.Name})
+		if r.do(via, policyForQ(amqp.Table{"max-length": int32(9)})); warns() {
+			r.Error("the warning outlasts the interim policy")
+		}
+	})
 }

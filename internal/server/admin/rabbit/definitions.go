@@ -28,13 +28,14 @@ func (a *API) definitionRoutes() []web.Route {
 	}
 }
 
-// export leaves out exclusive and server-named queues, which belong to their clients, the
-// exchanges that every vhost has, and the interim policies of imports.
+// export leaves out exclusive and server-named queues, which belong to their clients, and the
+// exchanges that every vhost has. It lists the interim policies of imports apart.
 func (a *API) export(r *http.Request) (any, error) {
 	d, err := a.definitionsIn(r, true)
 	if err != nil {
 		return nil, err
 	}
+	interims := where(d.Policies, isInterim)
 	d = withoutInterims(d)
 	queues := where(d.Queues, func(q *meta.Queue) bool { return !q.Exclusive() && !strings.HasPrefix(q.Name, "amq.") })
 	exported := map[meta.Name]bool{}
@@ -51,6 +52,9 @@ func (a *API) export(r *http.Request) (any, error) {
 		"exchanges":  each(where(d.Exchanges, func(x meta.Exchange) bool { return !strings.HasPrefix(x.Name, "amq.") }), newExchange),
 		"queues":     each(queues, newDeclaredQueue),
 		"bindings":   each(bindings, newExportedBinding),
+	}
+	if len(interims) > 0 {
+		doc[InterimSection] = each(interims, newInterimNote)
 	}
 	if part(r, "vhost") == "" {
 		doc["vhosts"], doc["users"], doc["permissions"] = vhostsOf(d), usersWithLimits(d), each(d.Permissions, newPermission)
@@ -94,6 +98,9 @@ func (a *API) importFile(r *http.Request) (any, error) {
 		}
 		return result, err
 	})
+	if refused, ok := err.(refusal); ok {
+		return nil, refused.error
+	}
 	if errors.Is(err, errUnconfirmed) {
 		return nil, meta.Errorf(meta.Incomplete, "%v. The import has %v. %s", incomplete, err, in.skippedSoFar())
 	}
@@ -161,12 +168,15 @@ func (in *importer) run(d meta.Definitions, catalog func() (*meta.Definitions, e
 			return err
 		}
 	}
-	t := newTransition(&d, existing)
+	t, err := newTransition(&d, existing)
+	if err != nil {
+		return err
+	}
 	existing = withoutInterims(existing)
 	first, rest := stages(d, existing)
 	var early, interims []meta.Policy
 	if len(d.Policies) > 0 && len(first.Queues)+len(first.Exchanges) > 0 {
-		early, interims = t.beforeRoutes(in.likelyKept(d, existing.Queues), &first)
+		early, interims = t.beforeRoutes(in.likelyKept(d, existing), &first)
 	}
 	first.Policies = slices.Concat(interims, early)
 	if err := out.send(meta.Import{Definitions: first}); err != nil {
@@ -201,7 +211,7 @@ func (in *importer) leaveOutUnsafe(d, first *meta.Definitions, rest meta.Definit
 		stranded = in.findStranded(*d, first, rest, existing, withoutInterims(made))
 	}
 	if len(stranded) > 0 || in.mayMisplace(d.Policies) {
-		in.skipMisplaced(d, existing.Queues, stranded)
+		in.skipMisplaced(d, existing, stranded)
 	}
 	return nil
 }
@@ -211,6 +221,8 @@ func (in *importer) leaveOutUnsafe(d, first *meta.Definitions, rest meta.Definit
 func Rehearse(existing, file map[string]json.RawMessage, active version.Number) (skipped []string, _ error) {
 	const node = 1
 	state := meta.Bootstrap(1, meta.Node{ID: node, Versions: version.Supported}, meta.User{Name: "rehearsal"})
+	existing = maps.Clone(existing)
+	delete(existing, InterimSection)
 	for _, sections := range []map[string]json.RawMessage{existing, file} {
 		in := importer{sections: maps.Clone(sections), version: active, Imported: Imported{Read: map[string]int{}}}
 		defs := in.definitions()
@@ -375,6 +387,11 @@ func (in *importer) definitions() (d meta.Definitions) {
 		}
 		return p.addTo(&d)
 	})
+	for _, p := range where(d.Policies, isInterim) {
+		in.skip("policy '%s' in vhost '%s': such names are for the interim policies of an import", p.Name, p.VHost)
+		in.unread = append(in.unread, p)
+	}
+	d.Policies = slices.DeleteFunc(d.Policies, isInterim)
 	slices.SortStableFunc(d.Policies, byRank)
 	in.skipRest()
 	return d
@@ -415,6 +432,8 @@ func (in *importer) skipRest() {
 		reason := "Drover does not know this section"
 		if slices.Contains([]string{"vhosts", "users", "permissions", "topic_permissions", "global_parameters"}, name) {
 			reason = errOtherVHost.Error()
+		} else if name == InterimSection {
+			reason = "the file was exported in the middle of an import, and may lack the policy that this one stood for"
 		}
 		var items []json.RawMessage
 		_ = json.Unmarshal(in.sections[name], &items)

@@ -88,15 +88,44 @@ func fallbackStops(all ...*meta.Definitions) map[stop]bool {
 }
 
 // stages divides a file. The first part has its vhosts, its users and the like, and its fallback routes.
+// Permissions are in the second, so that nobody is let in to publish before the bindings exist.
 func stages(d meta.Definitions, existing *meta.Definitions) (first, rest meta.Definitions) {
 	isFallback := fallbackStops(&d, existing)
-	first, rest = d, meta.Definitions{Policies: d.Policies, Limits: d.Limits}
-	first.Policies, first.Limits = nil, nil
+	first, rest = d, meta.Definitions{Policies: d.Policies, Limits: d.Limits, Permissions: d.Permissions}
+	first.Policies, first.Limits, first.Permissions = nil, nil, nil
 	first.Exchanges, rest.Exchanges = divide(d.Exchanges, stopOfExchange, isFallback)
 	first.Queues, rest.Queues = divide(d.Queues, stopOfQueue, isFallback)
 	first.Bindings, rest.Bindings = divide(d.Bindings, sourceOf, isFallback)
 	first.Bindings = shedLast(first.Bindings, first.Queues, slices.Concat(existing.Policies, d.Policies))
+	rest.Bindings = downstreamFirst(rest.Bindings, &d)
 	return first, rest
+}
+
+// downstreamFirst puts the bindings of each exchange together, and behind those of the exchanges that it leads to. An exchange is made with its first binding.
+func downstreamFirst(bindings []meta.Binding, d *meta.Definitions) (ordered []meta.Binding) {
+	next, from, seen := map[stop][]stop{}, map[stop][]meta.Binding{}, map[stop]bool{}
+	eachLeg(d, func(from, to stop) {
+		if to.isExchange {
+			next[from] = append(next[from], to)
+		}
+	})
+	for _, b := range bindings {
+		from[sourceOf(b)] = append(from[sourceOf(b)], b)
+	}
+	var visit func(stop)
+	visit = func(s stop) {
+		if !seen[s] {
+			seen[s] = true
+			for _, to := range next[s] {
+				visit(to)
+			}
+			ordered = append(ordered, from[s]...)
+		}
+	}
+	for _, b := range bindings {
+		visit(sourceOf(b))
+	}
+	return ordered
 }
 
 // shedLast puts the bindings to queues that have a TTL or a limit behind the others, which their letters may need at once.
@@ -125,7 +154,8 @@ func divide[T any](items []T, stopOf func(T) stop, chosen map[stop]bool) (in, ou
 }
 
 // brokenStops returns those from which a message could need an exchange, a queue or a binding that was wanted, and has not been made.
-// An exchange is broken too if the policy that gives it an alternate is absent, and so is a limited queue without the policy that saves its messages.
+// An exchange is broken too if the policy that gives it an alternate is absent, and so is a limited queue without the policy that saves its messages,
+// and a queue that keeps an old limit for want of its new policy.
 func brokenStops(wanted, made *meta.Definitions, policies []meta.Policy, absent map[policyName]bool) map[stop]bool {
 	has, before := map[[2]stop]bool{}, map[stop][]stop{}
 	eachLeg(made, func(from, to stop) { has[[2]stop{from, to}], before[to] = true, append(before[to], from) })
@@ -163,11 +193,18 @@ func brokenStops(wanted, made *meta.Definitions, policies []meta.Policy, absent 
 	}
 	all := slices.Concat(made.Policies, policies)
 	byName, matching = policiesByName(all), newSide(origin{}, all, nil)
+	now := newRules(made.Policies)
 	for _, q := range made.Queues {
-		if !hasLimit(q.Args) { // A limit from a policy is left out itself.
+		governors := matching.governors(declarationOf(q))
+		for _, meant := range governors {
+			if has := now.of(subject{Queue: declarationOf(q), operator: meant.operator}); absent[meant] && drops(has) && !has.Definition.Equal(byName[meant].Definition) {
+				broken = append(broken, stopOfQueue(q))
+			}
+		}
+		if !hasLimit(q.Args) { // A limit from a policy of the file is left out itself.
 			continue
 		}
-		own := matching.governors(declarationOf(q))[0]
+		own := governors[0]
 		if absent[own] && matching.saving[own] {
 			broken = append(broken, stopOfQueue(q))
 		} else if to, ok := letterStop(q.VHost, q.Args, byName[own].Definition); ok {
@@ -187,7 +224,7 @@ func (in *importer) findStranded(d meta.Definitions, first *meta.Definitions, re
 		before, stranded = len(absent), stranding(rest, made, brokenStops(first, made, slices.Concat(d.Policies, in.unread), absent))
 		trial, kept := importer{origin: in.origin, unread: in.unread}, meta.Definitions{Policies: slices.Clone(d.Policies), Queues: d.Queues}
 		if len(stranded) > 0 || trial.mayMisplace(d.Policies) {
-			trial.skipMisplaced(&kept, existing.Queues, stranded)
+			trial.skipMisplaced(&kept, existing, stranded)
 		}
 		isKept := policiesByName(kept.Policies)
 		for _, p := range d.Policies {

@@ -50,7 +50,7 @@ func capPolicy(definition string) string {
 
 func TestAnImportMakesTheRouteOfDeadLettersBeforeWhatNeedsIt(t *testing.T) {
 	const queues = `'queues': [{'name': 'orders', 'durable': true}, {'name': 'overflow', 'durable': true}], ` + spillRoute + ", "
-	const routeFirst = "spill hop overflow spill>hop hop>overflow cap in orders in>orders"
+	const routeFirst = "overflow spill hop spill>hop hop>overflow cap orders in in>orders"
 	for name, scene := range map[string]struct{ existing, file, want string }{
 		"the policy names it":            {"", queues + capPolicy(`'max-length': 1, 'dead-letter-exchange': 'spill'`), routeFirst},
 		"it names an alternate exchange": {"", queues + capPolicy(`'alternate-exchange': 'spill'`), routeFirst},
@@ -59,11 +59,11 @@ func TestAnImportMakesTheRouteOfDeadLettersBeforeWhatNeedsIt(t *testing.T) {
 		},
 		"it is the default exchange": {
 			"", queues + capPolicy(`'max-length': 1, 'dead-letter-exchange': '', 'dead-letter-routing-key': 'overflow'`),
-			"overflow cap in spill hop orders in>orders spill>hop hop>overflow",
+			"overflow cap orders in hop spill in>orders hop>overflow spill>hop",
 		},
 		"a new queue names it": {
 			"", `'queues': [{'name': 'orders', 'durable': true, 'arguments': {'x-message-ttl': 0, 'x-dead-letter-exchange': 'spill'}}, {'name': 'overflow', 'durable': true}], ` + spillRoute,
-			"spill hop overflow spill>hop hop>overflow in orders in>orders",
+			"overflow spill hop spill>hop hop>overflow orders in in>orders",
 		},
 	} {
 		if got := strings.Join(importOrder(t, scene.existing, scene.file), " "); got != scene.want {

@@ -19,14 +19,40 @@ import (
 // A policy may be shared, so no order of the file's policies can always do that. Where none does, the import gives the queue or the exchange
 // an interim policy, which is a copy of its final one for that name alone. It outranks all others, and is withdrawn once those are set.
 
-const interimPrefix = "drover.import."
+func isInterim(p meta.Policy) bool { return strings.HasPrefix(p.Name, meta.InterimPrefix) }
 
-func isInterim(p meta.Policy) bool { return strings.HasPrefix(p.Name, interimPrefix) }
+// interimPrefixes returns, by vhost, how the names of a file's interim policies begin. That tells them from those of a file with other policies.
+func interimPrefixes(ranked []meta.Policy) map[string]string {
+	texts, prefixes := map[string][]byte{}, map[string]string{}
+	for _, p := range ranked {
+		texts[p.VHost] = fmt.Appendf(texts[p.VHost], "%q %q %q %d %t %v\n", p.Name, p.Pattern, p.ApplyTo, p.Priority, p.Operator, p.Definition)
+	}
+	for vhost, text := range texts {
+		sum := sha256.Sum256(text)
+		prefixes[vhost] = fmt.Sprintf("%s%x.", meta.InterimPrefix, sum[:4])
+	}
+	return prefixes
+}
 
 func withoutInterims(d *meta.Definitions) *meta.Definitions {
 	rest := *d
 	rest.Policies = where(d.Policies, func(p meta.Policy) bool { return !isInterim(p) })
 	return &rest
+}
+
+// InterimSection is where an export lists the interim policies. It is absent if there are none.
+const InterimSection = "unfinished_import"
+
+type interimNote struct {
+	VHost    string `json:"vhost"`
+	Name     string `json:"name"`
+	Pattern  string `json:"pattern"`
+	ApplyTo  string `json:"apply-to"`
+	Operator bool   `json:"operator"`
+}
+
+func newInterimNote(p meta.Policy) interimNote {
+	return interimNote{p.VHost, p.Name, p.Pattern, p.ApplyTo, p.Operator}
 }
 
 // A subject is a queue or an exchange, and one of its two places for a policy.
@@ -45,14 +71,18 @@ func subjectsOf(d *meta.Definitions) (all []subject) {
 	return all
 }
 
-func (s subject) interimName() policyName {
-	kind := "queue."
+func (s subject) kind() string {
 	if s.isExchange {
-		kind = "exchange."
+		return "exchange"
 	}
-	name := interimPrefix + kind + s.Name
+	return "queue"
+}
+
+func (t *transition) interimName(s subject) policyName {
+	kind := s.kind() + "."
+	name := t.prefixes[s.VHost] + kind + s.Name
 	if len(name) > amqp.ShortStringMax {
-		name = fmt.Sprintf("%s%s%x", interimPrefix, kind, sha256.Sum256([]byte(s.Name)))
+		name = fmt.Sprintf("%s%s%x", t.prefixes[s.VHost], kind, sha256.Sum256([]byte(s.Name)))
 	}
 	return policyName{s.VHost, name, s.operator}
 }
@@ -98,27 +128,34 @@ type transition struct {
 	// policies and subjects are those that exist by now. The interim policies are apart.
 	policies []meta.Policy
 	subjects []subject
-	// interims include any that an interrupted import has left.
+	// interims include any that an interrupted import of the same policies has left.
 	interims map[policyName]meta.Policy
+	prefixes map[string]string
 	priority int
 }
 
-func newTransition(d, existing *meta.Definitions) *transition {
-	t := &transition{policies: withoutInterims(existing).Policies, subjects: subjectsOf(existing)}
+// newTransition refuses to go past the interim policies of another file, since only that file has what they stand for.
+func newTransition(d, existing *meta.Definitions) (*transition, error) {
+	t := &transition{policies: withoutInterims(existing).Policies, subjects: subjectsOf(existing), prefixes: interimPrefixes(d.Policies)}
 	for _, p := range slices.Concat(t.policies, d.Policies) {
 		t.priority = max(t.priority, p.Priority, p.Priority+1) // The sum may overflow.
 	}
-	vhosts := map[string]bool{}
-	for _, p := range d.Policies {
-		vhosts[p.VHost] = true
+	left := where(existing.Policies, func(p meta.Policy) bool { return isInterim(p) && t.prefixes[p.VHost] != "" })
+	for _, p := range left {
+		if !strings.HasPrefix(p.Name, t.prefixes[p.VHost]) {
+			return nil, refusal{meta.Errorf(meta.Precondition, "nothing was imported, since an import of other policies into vhost '%s' has not finished. %s", p.VHost, meta.InterimAdvice)}
+		}
 	}
-	t.interims = policiesByName(where(existing.Policies, func(p meta.Policy) bool { return isInterim(p) && vhosts[p.VHost] }))
-	return t
+	t.interims = policiesByName(left)
+	return t, nil
 }
+
+// refusal is an error that comes before any change.
+type refusal struct{ error }
 
 // interim returns, and notes, the interim policy for a subject that is to end with final.
 func (t *transition) interim(s subject, final meta.Policy, keepTTL bool) meta.Policy {
-	name := s.interimName()
+	name := t.interimName(s)
 	p := meta.Policy{VHost: s.VHost, Name: name.name, Pattern: "^" + regexp.QuoteMeta(s.Name) + "$", ApplyTo: "queues", Priority: t.priority, Definition: s.terms(final), Operator: s.operator}
 	if s.isExchange {
 		p.ApplyTo = "exchanges"
@@ -132,9 +169,9 @@ func (t *transition) interim(s subject, final meta.Policy, keepTTL bool) meta.Po
 func (t *transition) beforeRoutes(kept []meta.Policy, routes *meta.Definitions) (early, interims []meta.Policy) {
 	exists := map[policyName]bool{}
 	for _, s := range t.subjects {
-		exists[s.interimName()] = true
+		exists[t.interimName(s)] = true
 	}
-	fresh := where(subjectsOf(routes), func(s subject) bool { return !exists[s.interimName()] })
+	fresh := where(subjectsOf(routes), func(s subject) bool { return !exists[t.interimName(s)] })
 	if len(fresh) == 0 {
 		return nil, nil
 	}
@@ -156,7 +193,7 @@ func (t *transition) beforeRoutes(kept []meta.Policy, routes *meta.Definitions) 
 	early = t.harmless(early, now)
 	then := newRules(t.policies, early)
 	for _, s := range fresh {
-		if _, isLeft := t.interims[s.interimName()]; isLeft || !isReady(s, then) {
+		if _, isLeft := t.interims[t.interimName(s)]; isLeft || !isReady(s, then) {
 			interims = append(interims, t.interim(s, final.of(s), true))
 		}
 	}
@@ -194,7 +231,7 @@ func (t *transition) afterRoutes(ranked []meta.Policy) (interims []meta.Policy, 
 		hadTTL := !s.isExchange && (hasTTL(had) || hasTTL(hadOther))
 		// The other policy may give up the safeguard of this one's old limit before that is lifted.
 		losesSafeguard := !s.isExchange && drops(had) && !had.Definition.Equal(last.Definition) && changesSafeguard(hadOther, final.of(other))
-		if p, has := t.interims[s.interimName()]; has || losesSafeguard {
+		if p, has := t.interims[t.interimName(s)]; has || losesSafeguard {
 			if next := t.interim(s, last, hadTTL || hasTTL(p)); !isSame(next, p) {
 				interims = append(interims, next)
 			}
@@ -211,16 +248,16 @@ func (t *transition) afterRoutes(ranked []meta.Policy) (interims []meta.Policy, 
 }
 
 // fallers sets some policies in now, one by one. It returns the subjects that then fall from their old policy to a third, or to an old
-// form of their final one. It adds those that fall to a limit which is in force already, while safeguards may be still to come.
+// form of their final one. It adds those that fall to a limit which is in force already, since a safeguard or a higher limit may be still to come.
 func fallers(ranked []meta.Policy, now, final rules, under map[policyName][]subject) (found []subject) {
 	changed := where(ranked, func(p meta.Policy) bool { return !isSame(p, now.byName[nameOfPolicy(p)]) })
-	isChanged, bringsSafeguards := policiesByName(changed), slices.ContainsFunc(slices.Collect(maps.Values(final.byName)), hasSafeguard)
+	isChanged := policiesByName(changed)
 	for _, p := range changed {
 		now.set(p)
 		for _, s := range under[nameOfPolicy(p)] {
 			last := final.of(s)
 			_, isSetAnew := isChanged[nameOfPolicy(last)]
-			isTooSoon := !s.isExchange && bringsSafeguards && drops(last) && !isSetAnew
+			isTooSoon := !s.isExchange && drops(last) && !isSetAnew
 			if isTooSoon || !isSame(now.of(s), last) {
 				found = append(found, s)
 			}

@@ -43,15 +43,22 @@ func isRefused(p meta.Policy) bool {
 // mayMisplace spares most imports the matching of every queue.
 func (in *importer) mayMisplace(policies []meta.Policy) bool {
 	isDoubtful := func(p meta.Policy) bool {
-		return p.ApplyTo == "classic_queues" || p.ApplyTo == "quorum_queues" || isRefused(p) || in.origin.applyTo(p) != p.ApplyTo
+		return p.ApplyTo == "classic_queues" || p.ApplyTo == "quorum_queues" || in.origin.applyTo(p) != p.ApplyTo
 	}
 	mayTie := in.origin.isRabbitMQ && len(policies) > 1
 	matters := slices.ContainsFunc(policies, drops) || slices.ContainsFunc(policies, saves)
-	return matters && (mayTie || len(in.unread) > 0 || slices.ContainsFunc(policies, isDoubtful))
+	return len(in.unread) > 0 || slices.ContainsFunc(policies, isRefused) || matters && (mayTie || slices.ContainsFunc(policies, isDoubtful))
 }
 
 // findUnreadPolicies takes each policy that is malformed to be meant for every queue of its vhost, ahead of all others, and to save messages.
+// It takes the interim policies that an export lists for what they are: signs of a policy that the file may lack.
 func (in *importer) findUnreadPolicies() {
+	var interims []interimNote
+	_ = json.Unmarshal(in.sections[InterimSection], &interims) // skipRest lists each.
+	for _, p := range interims {
+		in.unread = append(in.unread, meta.Policy{VHost: cmp.Or(in.vhost, p.VHost), Name: p.Name, Pattern: p.Pattern, ApplyTo: p.ApplyTo, Priority: math.MaxInt32,
+			Operator: p.Operator, Definition: amqp.Table{"overflow": "reject-publish"}})
+	}
 	for _, name := range []string{"policies", "parameters"} {
 		var items []json.RawMessage
 		_ = json.Unmarshal(in.sections[name], &items) // The section's own turn reports that, and each item.
@@ -233,29 +240,67 @@ func misplacementsFrom(source, target side) (found []misplacement) {
 	return found
 }
 
-// skipMisplaced takes the stranded policies out of d, and then the misplaced ones. The queues that exist keep their types.
-func (in *importer) skipMisplaced(d *meta.Definitions, existing []*meta.Queue, stranded map[policyName]string) {
-	source := sources(in.origin, slices.Concat(d.Policies, in.unread), slices.Concat(existing, d.Queues))
-	target := newSide(origin{}, slices.DeleteFunc(slices.Clone(d.Policies), isRefused), slices.Concat(d.Queues, existing))
-	skipped := map[policyName]bool{}
-	leaveOut := func(p policyName, queue, why string) {
+// skipMisplaced takes the stranded policies out of d, and then the misplaced and the uncovering ones. The queues that exist keep their types.
+func (in *importer) skipMisplaced(d *meta.Definitions, existing *meta.Definitions, stranded map[policyName]string) {
+	source := sources(in.origin, slices.Concat(d.Policies, in.unread), slices.Concat(existing.Queues, d.Queues))
+	target := newSide(origin{}, slices.DeleteFunc(slices.Clone(d.Policies), isRefused), slices.Concat(d.Queues, existing.Queues))
+	skipped, old := map[policyName]bool{}, policiesByName(existing.Policies)
+	leaveOut := func(p policyName, victim, why string) {
 		if !skipped[p] {
 			skipped[p], target.policies[p.vhost] = true, target.policies[p.vhost].Without(p.name, p.operator)
-			in.skip("policy '%s' in vhost '%s': it could drop messages of queue '%s', since %s", p.name, p.vhost, queue, why)
+			if _, exists := old[p]; exists {
+				why += ". The cluster's own policy of that name stays in force"
+			}
+			in.skip("policy '%s' in vhost '%s': it could drop messages of %s, since %s", p.name, p.vhost, victim, why)
 		}
 	}
 	for _, p := range d.Policies {
 		if queue, ok := stranded[nameOfPolicy(p)]; ok && !isRefused(p) {
-			leaveOut(nameOfPolicy(p), queue, "a part of the route of its dead letters was not taken over")
+			leaveOut(nameOfPolicy(p), "queue '"+queue+"'", "a part of the route of its dead letters was not taken over")
 		}
 	}
 	// The queues of a policy that is left out fall to the next, which may drop messages too.
-	for found := misplacements(source, target); len(found) > 0; found = misplacements(source, target) {
-		for _, m := range found {
-			leaveOut(m.policy, m.queue.Name, m.why)
+	for before := -1; len(skipped) > before; {
+		before = len(skipped)
+		for _, m := range misplacements(source, target) {
+			leaveOut(m.policy, "queue '"+m.queue.Name+"'", m.why)
+		}
+		if kept := where(d.Policies, func(p meta.Policy) bool { return !skipped[nameOfPolicy(p)] && !isRefused(p) }); len(skipped) == before {
+			eachUncovering(existing, slices.Concat(d.Policies, in.unread), kept, leaveOut)
 		}
 	}
 	d.Policies = slices.DeleteFunc(d.Policies, func(p meta.Policy) bool { return skipped[nameOfPolicy(p)] })
+}
+
+// eachUncovering visits those of a file's kept policies that would harm a queue or an exchange which exists, for want of the others.
+// To leave a policy out does not take it from the cluster, so a queue can fall to a limit that is there already, or lose its safeguard.
+func eachUncovering(existing *meta.Definitions, all, kept []meta.Policy, visit func(p policyName, victim, why string)) {
+	if len(all) == len(kept) || len(existing.Policies) == 0 {
+		return
+	}
+	now, meant, final := newRules(existing.Policies), newRules(existing.Policies, all), newRules(existing.Policies, kept)
+	for _, s := range subjectsOf(existing) {
+		terms := func(r rules, s subject) meta.Policy { return meta.Policy{Definition: s.terms(r.of(s))} }
+		isAmiss := func(s subject) bool { return !isSame(terms(final, s), terms(meant, s)) }
+		had, has, other := terms(now, s), terms(final, s), s
+		other.operator = !s.operator
+		lacking := s
+		switch {
+		case isSame(had, has):
+			continue
+		case isAmiss(s) && (drops(has) || changesSafeguard(had, has)):
+		case !s.isExchange && isAmiss(other) && (drops(terms(final, other)) && changesSafeguard(had, has) || drops(has) && saves(terms(meant, other))):
+			lacking = other
+		default:
+			continue
+		}
+		// Either its old policy has let it go, or another has been set above that.
+		cause := now.of(s)
+		if isSame(cause, final.byName[nameOfPolicy(cause)]) {
+			cause = final.of(s)
+		}
+		visit(nameOfPolicy(cause), s.kind()+" '"+s.Name+"'", fmt.Sprintf("the target lacks its own policy '%s'", meant.of(lacking).Name))
+	}
 }
 
 // Endangered compares the definitions of two brokers. It says, by vhost and name, which

@@ -24,6 +24,9 @@ func play(t *testing.T, catalog *meta.Definitions, file string, look func(batchE
 			_, _ = look(false)
 		}
 		for _, p := range batch.Definitions.Policies {
+			if p.Definition[refusedKey] != nil {
+				continue
+			}
 			if isRefused(p) {
 				t.Fatalf("%+v would be refused", p)
 			}

@@ -396,12 +396,13 @@ func TestAnImportThatIsNotYetInForceStillSaysWhatItSkipped(t *testing.T) {
 func TestAnImportWithdrawsItsInterimPoliciesAndAnExportOmitsThem(t *testing.T) {
 	const file = `{"queues": [{"vhost": "/", "name": "q.retry", "durable": true}],
 		"policies": [{"vhost": "/", "name": "retry", "pattern": "^q", "definition": {"message-ttl": 9, "dead-letter-exchange": "", "dead-letter-routing-key": "q.retry"}}]}`
-	const interim = "GET /api/policies/%2F/drover.import.queue.q.retry"
+	const interim = "GET /api/policies/%2F/drover.import.d8175bd6.queue.q.retry"
 	c := admintest.New(t, 3, 1, 0)
 	play(t, c, step{"PUT /api/queues/%2F/q.old", `{"durable": true}`, 201, ""})
 	c.SetFaults(admintest.Faults{Lagging: true})
 	play(t, c, step{"POST /api/definitions", file, 503, "stopped before its limits"}, step{interim, "", 200, "message-ttl"}, step{"GET /api/definitions", "", 200, `"policies":[]`})
 	c.SetFaults(admintest.Faults{})
+	play(t, c, step{"POST /api/definitions", strings.Replace(file, "9", "8", 1), 409, "has not finished"}, step{"GET /api/definitions", "", 200, `"unfinished_import":[{`})
 	play(t, c, step{"POST /api/definitions", file, 200, ""}, step{interim, "", 404, ""}, step{"GET /api/queues/%2F/q.retry", "", 200, `"policy":"retry"`})
 }
 

@@ -60,6 +60,7 @@ func isSame(a, b meta.Policy) bool {
 
 // safeguardsFirst divides ranked policies into two stages. The first has no new limit, and ends with the last that has a safeguard,
 // or that may uncover one by a change of its pattern or its rank. It has all that outrank that one, lest their queues fall to it meanwhile.
+// Where limits exist already it has every policy, since any may raise that of a queue which takes another's dead letters.
 func safeguardsFirst(ranked, existing []meta.Policy, keepTTL map[policyName]bool) (first, rest []meta.Policy) {
 	end, old, mayUncover := len(ranked), policiesByName(existing), slices.ContainsFunc(slices.Concat(existing, ranked), hasSafeguard)
 	uncovers := func(p meta.Policy) bool {
@@ -67,7 +68,7 @@ func safeguardsFirst(ranked, existing []meta.Policy, keepTTL map[policyName]bool
 		was.Definition = p.Definition
 		return mayUncover && exists && !isSame(p, was)
 	}
-	for end > 0 && !hasSafeguard(ranked[end-1]) && !uncovers(ranked[end-1]) {
+	for mayRaise := slices.ContainsFunc(existing, drops); !mayRaise && end > 0 && !hasSafeguard(ranked[end-1]) && !uncovers(ranked[end-1]); {
 		end--
 	}
 	if len(ranked) == 1 && ranked[0].Definition["alternate-exchange"] == nil && !uncovers(ranked[0]) {
@@ -87,7 +88,7 @@ func safeguardsFirst(ranked, existing []meta.Policy, keepTTL map[policyName]bool
 }
 
 // likelyKept returns the policies of d that will be set, unless a part of a route is refused.
-func (in *importer) likelyKept(d meta.Definitions, existing []*meta.Queue) []meta.Policy {
+func (in *importer) likelyKept(d meta.Definitions, existing *meta.Definitions) []meta.Policy {
 	d.Policies = slices.Clone(d.Policies)
 	if trial := (importer{origin: in.origin, unread: in.unread}); trial.mayMisplace(d.Policies) {
 		trial.skipMisplaced(&d, existing, nil)

@@ -1,0 +1,26 @@
+# A restore let publishers in before their bindings existed
+
+Status: fixed
+
+## How it showed
+
+Found by an independent tester of the operator's tools. An application kept retrying while its deleted vhost was restored, with 2,000 queues. Of 169 messages that were confirmed, 41 were dropped as unroutable.
+
+## Cause
+
+The import made the permissions first, then the exchanges, then all the queues, and only then the bindings.
+
+## Fix
+
+Permissions come last, after topic permissions too. Queues come before exchanges, and an exchange is made by the command that has its first bindings (`splitRoutes` in `meta/definitions.go`).
+Outside the routes of dead letters, an exchange's bindings are kept together, and follow those of the exchanges that it leads to.
+
+## Test
+
+`TestARestoreLetsNoPublisherInBeforeItsBindingsExist`. The tester's script lost 47 of 181 just before the fix, and none of 114 after it.
+
+## Cost
+
+An import that stops has set no permission yet.
+A user who has a permission already can still publish to an exchange that lacks some of its bindings: one that existed, one with more than a command holds (about 500), or one on a route of dead letters whose bindings are far apart.
+Such a message matches no queue, as it would while an application declared them. The runbook says to hold those publishers back.

@@ -1,0 +1,31 @@
+# The interim policies of an import that had stopped outranked later ones in silence, and another import withdrew them
+
+Status: fixed
+
+## How it showed
+
+Found by an independent review of [the interim policies](bug-import-makes-a-retry-queue-before-its-ttl.md), and then shown on seven real nodes. An import stopped because three queues had no majority.
+
+- An import of one unrelated policy then cut 20 queues to a general limit: 4,000 of 6,000 messages were lost, and it said that everything was taken over.
+- `policy set` and `policy delete` answered with success, and had no effect on those queues.
+- The status said nothing, and an export had the half-changed policies with no sign of that.
+
+## Cause
+
+Any import of policies into the vhost withdrew all its interim policies, though only the file that made them has the policies that they stand for. Nothing else knew of them.
+
+## Fix
+
+- The name of an interim policy has a digest of its file's policies for that vhost. An import of other policies is refused until they are gone, and says how to finish the first or to give it up. The same file may be imported twice at once.
+- `policy set` and `policy delete` are saved, and answered with an error that says why some queues do not follow them. The status has the warning `import_unfinished`.
+- An export lists the interim policies under `unfinished_import`, and the command says so. An import of that file lists them, and leaves out the limits that their queues would fall to. It takes no policy with such a name.
+
+## Test
+
+`rabbit`: `TestAnotherFileDoesNotWithdrawTheInterimPoliciesOfAnImportThatStopped`, `TestABackupFromTheMiddleOfAnImportSetsNoWrongLimit`, and [the random imports](bug-import-uncovers-a-queue.md#test).
+`core`: `TestAPolicyCommandSaysThatAnImportsInterimPoliciesOutrankIt`. The scene on real nodes now loses nothing.
+
+## Cost
+
+While a vhost has interim policies, every policy command in it gets a 503, even one for other queues, and a corrected file has to wait. To give an import up takes one deletion for each interim policy.
+Imports are not locked against each other. Two different files that start at the same moment each plan from the policies that they found, and so does an import beside a `policy set`.

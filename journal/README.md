@@ -232,6 +232,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [import-uncovers-a-queue](bug-import-uncovers-a-queue.md) | An import let a queue fall to a limit that the cluster had already |
 | [import-lets-publishers-in-early](bug-import-lets-publishers-in-early.md) | A restore let publishers in before their bindings existed |
 | [stopped-import-outranks-in-silence](bug-stopped-import-outranks-in-silence.md) | The interim policies of an import that had stopped outranked later ones in silence, and another import withdrew them |
+| [import-widens-a-permission](bug-import-widens-a-permission.md) | An import gave a user a permission without the topic permission that narrowed it |
 | [import-makes-a-retry-queue-before-its-ttl](bug-import-makes-a-retry-queue-before-its-ttl.md) | An import could put a queue under a mixture of old and new policies, and so make a retry queue before its TTL |
 | [init-founds-a-second-cluster](bug-init-founds-a-second-cluster.md) | A repeated `drover init` founded a second cluster, and the messages that it confirmed were stranded |
 | [join-answered-to-the-next-run](bug-join-answered-to-the-next-run.md) | A node that restarted while it joined stayed in the metadata with its earlier run and release, so that an upgrade could not be finalized |

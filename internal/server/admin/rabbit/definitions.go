@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -196,8 +197,28 @@ func (in *importer) run(d meta.Definitions, catalog func() (*meta.Definitions, e
 	if out.unconfirmed && (len(t.interims) > 0 || slices.ContainsFunc(limits, isNewLimit)) {
 		return errUnconfirmed
 	}
-	rest.Policies = nil
+	rest.Policies, rest.Permissions = nil, in.confined(d)
 	return out.send(settingOf(limits), meta.Import{Withdrawn: t.withdrawals()}, meta.Import{Definitions: rest})
+}
+
+// confined returns the permissions of d, without those that lack a topic permission. A user who has none for an exchange may use every key.
+func (in *importer) confined(d meta.Definitions) []meta.Permission {
+	lacks := map[[2]string]bool{}
+	for _, p := range in.unreadTopics {
+		lacks[[2]string{p.User, p.VHost}] = true
+	}
+	for _, p := range d.TopicPermissions {
+		if _, err := auth.Compile("", p.Write, p.Read); err != nil {
+			lacks[[2]string{p.User, p.VHost}] = true
+		}
+	}
+	return where(d.Permissions, func(p meta.Permission) bool {
+		isLoose := lacks[[2]string{p.User, p.VHost}] || lacks[[2]string{p.User, ""}] || lacks[[2]string{"", p.VHost}] || lacks[[2]string{}]
+		if isLoose {
+			in.skip("permission of '%s' in vhost '%s': a topic permission that narrows it was not taken over. Any permission that the user has already stays", p.User, p.VHost)
+		}
+		return !isLoose
+	})
 }
 
 // leaveOutUnsafe takes the stranded and the misplaced policies out of d, once the first stage has shown what is refused.
@@ -266,6 +287,8 @@ type importer struct {
 	origin      origin
 	// unread stand for the policies that could not be read.
 	unread []meta.Policy
+	// unreadTopics are what could be read of malformed topic permissions. An empty user or vhost may be any.
+	unreadTopics []topicPermission
 }
 
 var errOtherVHost = errors.New("this is an import into one vhost")
@@ -416,6 +439,15 @@ func (in *importer) access(d *meta.Definitions) {
 		return keep(&d.Users, record, err)
 	})
 	section(in, "permissions", func(p Permission) error { return keep(&d.Permissions, meta.Permission(p), nil) })
+	var topics []json.RawMessage
+	if raw := in.sections["topic_permissions"]; raw != nil && json.Unmarshal(raw, &topics) != nil {
+		in.unreadTopics = []topicPermission{{}}
+	}
+	for _, raw := range topics {
+		if p := (topicPermission{}); json.Unmarshal(raw, &p) != nil {
+			in.unreadTopics = append(in.unreadTopics, p)
+		}
+	}
 	section(in, "topic_permissions", func(p topicPermission) error { return keep(&d.TopicPermissions, meta.TopicPermission(p), nil) })
 	section(in, "global_parameters", func(p globalParameter) error {
 		if p.Name == "internal_cluster_id" {

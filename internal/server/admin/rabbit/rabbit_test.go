@@ -419,3 +419,13 @@ func TestASlipThatWouldDropMessagesIsRefused(t *testing.T) {
 		step{"POST /api/bindings/%2F/e/amq.headers/q/q0000", `{"arguments": {"x-match": "ANY"}}`, 400, "x-match"},
 	)
 }
+
+func TestAnImportGivesNoPermissionWithoutTheTopicPermissionThatNarrowsIt(t *testing.T) {
+	for write, status := range map[string]int{`"^own"`: 200, `"^(a)\\1"`: 404, `7`: 404} {
+		file := `{"users": [{"name": "ann", "password_hash": ""}, {"name": "bob", "password_hash": ""}],
+			"permissions": [{"user": "ann", "vhost": "/", "write": ".*"}, {"user": "bob", "vhost": "/", "write": ".*"}],
+			"topic_permissions": [{"user": "ann", "vhost": "/", "exchange": "amq.topic", "write": ` + write + `}]}`
+		play(t, admintest.New(t, 3, 1, 0), step{"POST /api/definitions", file, 200, ""},
+			step{"GET /api/permissions/%2F/ann", "", status, ""}, step{"GET /api/permissions/%2F/bob", "", 200, ""})
+	}
+}

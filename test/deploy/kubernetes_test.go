@@ -69,6 +69,10 @@ func TestAPodIsReplacedBesideADeadNode(t *testing.T) {
 				t.Fatalf("after %s was replaced, %d queues do not serve, such as %v", pod.Name, len(silent), silent[0])
 			}
 			r.Logf("%s was replaced (orderly: %v), and every queue confirmed %v after its start", pod.Name, orderly, time.Since(started).Round(time.Millisecond))
+			// A pod in the dead node's zone shares no queue with it, so the probe can pass before its process has read its disk.
+			for pod.API().Healthy(ctx) != nil && time.Since(started) < rig.Patience {
+				must(t, rig.Sleep(ctx, 10*time.Millisecond))
+			}
 			// The hook is left out, since it would wait for the dead node to be replaced. Two pods that are replaced together are two failures.
 			must(t, rig.Sleep(ctx, time.Second))
 			must(t, pod.API().Ready(ctx))

@@ -102,8 +102,9 @@ func (c *conn) awaitWindow(e *encoding, from, to int) (end int) {
 		case next > from:
 			return next
 		case e.unflagged[0].lease.Holder.CrowdsOthers() && time.Since(c.outbox.takenSince) >= slowAfter && c.outbox.shutFor >= slowAfter:
-			slow := e.unflagged[0].lease.Holder
+			slow, before := e.unflagged[0].lease.Holder, len(e.unflagged)
 			e.flag(func(l broker.Lease) bool { return l.Holder == slow })
+			c.server.flaggedSlow.Add(uint64(before - len(e.unflagged)))
 		default:
 			began := time.Now()
 			if !window.Await(c.serving, writeTimeout) {

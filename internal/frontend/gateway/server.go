@@ -108,6 +108,7 @@ type Server struct {
 
 	open, channels       atomic.Int64
 	published, delivered atomic.Uint64
+	flaggedSlow          atomic.Uint64
 
 	mu        sync.Mutex
 	closed    bool
@@ -338,6 +339,7 @@ type Stats struct {
 	Connections, Channels int
 	HeldBytes             int64  // what counts against NodeBytesMax
 	Published, Delivered  uint64 // messages read from and written to sockets
+	FlaggedSlow           uint64 // first deliveries that were flagged because their client was slow while memory was short
 }
 
 // Stats describes the server.
@@ -350,5 +352,6 @@ func (s *Server) Stats() Stats {
 		HeldBytes:   s.accounts.memory.Held(),
 		Published:   s.published.Load(),
 		Delivered:   s.delivered.Load(),
+		FlaggedSlow: s.flaggedSlow.Load(),
 	}
 }

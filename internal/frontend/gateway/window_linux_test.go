@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/frontend/broker"
@@ -16,6 +17,16 @@ const stalledCount, stalledBodyBytes = 120, 1000
 
 // stall sends them to a client that does not read, and waits until its window is full.
 func (r *rig) stall(secure bool, lease *fakeLease) (*raw, *conn) {
+	c, server := r.openNarrow(secure)
+	r.deliverTooMany(lease)
+	eventually(r.t, "a full window", func() bool {
+		p, _ := socket.ProgressOf(server.sock)
+		return p.RoomBytes < stalledBodyBytes && p.AcknowledgedBytes > 10*stalledBodyBytes
+	})
+	return c, server
+}
+
+func (r *rig) openNarrow(secure bool) (*raw, *conn) {
 	c := r.openThrough(secure, func(l net.Listener) net.Listener { return l })
 	tcp := c.Conn
 	if secure {
@@ -26,17 +37,16 @@ func (r *rig) stall(secure bool, lease *fakeLease) (*raw, *conn) {
 	if p, _ := socket.ProgressOf(server.sock); p.RoomBytes == 0 {
 		r.t.Skip("this kernel does not report the window")
 	}
+	return c, server
+}
+
+func (r *rig) deliverTooMany(lease *fakeLease) {
 	m := amqp.NewMessage("", "q", nil, make([]byte, stalledBodyBytes))
 	r.onLoop(func() {
 		for tag := range uint64(stalledCount) {
 			r.broker.sinks[0].Deliver(broker.Delivery{Tag: tag + 1, ConsumerTag: "c", Message: m, Lease: broker.Lease{Holder: lease}})
 		}
 	})
-	eventually(r.t, "a full window", func() bool {
-		p, _ := socket.ProgressOf(server.sock)
-		return p.RoomBytes < stalledBodyBytes && p.AcknowledgedBytes > 10*stalledBodyBytes
-	})
-	return c, server
 }
 
 // The lease ends as it does when the node is fenced, and the kernel would send what it holds whenever the client read.
@@ -51,6 +61,7 @@ func TestNoUnflaggedDeliveryWaitsInTheKernelForASlowClient(t *testing.T) {
 				last = next[*amqp.BasicDeliver](c).Redelivered
 			}
 			same(t, []bool{last, server.hasUnsentBytes()}, []bool{true, false})
+			same(t, r.Stats().FlaggedSlow, uint64(0))
 		})
 	}
 }
@@ -71,10 +82,31 @@ func TestASlowClientsDeliveriesAreFlaggedAndWrittenWhenOthersNeedTheirMemory(t *
 	eventually(t, "the writes", func() bool { return r.Stats().Delivered == stalledCount })
 
 	var last bool
+	var flagged uint64
 	for range stalledCount {
-		last = next[*amqp.BasicDeliver](c).Redelivered
+		if last = next[*amqp.BasicDeliver](c).Redelivered; last {
+			flagged++
+		}
 	}
 	same(t, last, true)
+	same(t, r.Stats().FlaggedSlow, flagged)
+}
+
+// The node holds the deliveries up for a second itself. The client must still get a whole second of its own.
+// That is a lower bound, so a busy machine cannot fail the test.
+func TestAClientIsNotSlowForTheNodesOwnDelay(t *testing.T) {
+	r, lease := newRig(t, Options{}), new(fakeLease)
+	lease.crowds.Store(true)
+	_, server := r.openNarrow(false)
+	server.outbox.writing.Lock()
+	r.deliverTooMany(lease)
+	time.Sleep(slowAfter + stuckAfter)
+	released := time.Now()
+	server.outbox.writing.Unlock()
+	eventually(t, "the writes", func() bool { return r.Stats().Delivered == stalledCount })
+	if waited := time.Since(released); waited < slowAfter {
+		t.Errorf("the deliveries were flagged after the client had kept them waiting for only %v", waited)
+	}
 }
 
 func TestWhatWaitsForTheWindowIsFlaggedAndSentWhenTheNodeCloses(t *testing.T) {

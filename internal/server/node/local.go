@@ -130,6 +130,7 @@ func (n local) Measure(ctx context.Context) ([]admin.Measurement, error) {
 		add("channels", "AMQP channels on this node.", float64(clients.Channels))
 		add("messages_published_total", "Messages read from clients.", float64(clients.Published))
 		add("messages_delivered_total", "Messages written to clients.", float64(clients.Delivered))
+		add("slow_deliveries_flagged_total", "First deliveries flagged because their client was slow while memory was short.", float64(clients.FlaggedSlow))
 		add("messages_confirmed_total", "Publishes that a queue saved.", float64(sessions.Confirmed))
 		add("messages_nacked_total", "Publishes not known to be saved.", float64(sessions.Nacked))
 		add("unconfirmed_bytes", "Size of the publishes that wait for an answer.", float64(sessions.PendingBytes))

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	amqp "github.com/rabbitmq/amqp091-go"
@@ -279,14 +280,33 @@ func broadcast(ctx context.Context, a *Attacker, queues, count, bodyBytes int) e
 	if err := c.send(ctx, "all", "", amqp.Publishing{Body: make([]byte, bodyBytes)}, count); err != nil {
 		return err
 	}
-	var consumers errgroup.Group
-	for i := range queues {
-		consumers.Go(func() error { return a.receive(ctx, queueName(i), count, bodyBytes) })
+	before, err := a.flaggedSlow(ctx)
+	if err != nil {
+		return err
 	}
-	return consumers.Wait()
+	var consumers errgroup.Group
+	var flagged atomic.Int64
+	for i := range queues {
+		consumers.Go(func() error { return a.receive(ctx, queueName(i), count, bodyBytes, &flagged) })
+	}
+	if err := consumers.Wait(); err != nil || flagged.Load() == 0 {
+		return err
+	}
+	// A busy machine can keep these clients from reading for a second, and docs/guarantees.md then calls for the flag. Nothing else excuses one.
+	after, err := a.flaggedSlow(ctx)
+	if err == nil && flagged.Load() != after-before {
+		err = fmt.Errorf("%d first deliveries were flagged, and %d because their client was slow", flagged.Load(), after-before)
+	}
+	return err
 }
 
-func (a *Attacker) receive(ctx context.Context, queue string, count, bodyBytes int) error {
+// flaggedSlow asks the node that receive uses how many deliveries it has flagged because their client was slow.
+func (a *Attacker) flaggedSlow(ctx context.Context) (int64, error) {
+	metrics, err := a.node(1).API().Metrics(ctx)
+	return int64(metrics["drover_slow_deliveries_flagged_total"]), err
+}
+
+func (a *Attacker) receive(ctx context.Context, queue string, count, bodyBytes int, flagged *atomic.Int64) error {
 	c, err := a.connect(1)
 	if err != nil {
 		return err
@@ -296,8 +316,11 @@ func (a *Attacker) receive(ctx context.Context, queue string, count, bodyBytes i
 	for i := 0; i < count && err == nil; i++ {
 		select {
 		case d := <-deliveries:
-			if len(d.Body) != bodyBytes || d.Redelivered {
-				err = fmt.Errorf("message %d of %s has %d bytes, and redelivered is %v", i+1, queue, len(d.Body), d.Redelivered)
+			if len(d.Body) != bodyBytes {
+				err = fmt.Errorf("message %d of %s has %d bytes", i+1, queue, len(d.Body))
+			}
+			if d.Redelivered {
+				flagged.Add(1)
 			}
 		case <-ctx.Done():
 			err = fmt.Errorf("%s delivered %d of %d", queue, i, count)

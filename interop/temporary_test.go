@@ -96,8 +96,7 @@ func TestANonDurableQueueIsDeclaredAnewOnceItsNodeIsDown(t *testing.T) {
 
 	must(t, doomed.Start())
 	here.expect("durable", "old")
-	// That queue has a majority without the node. Until its process runs, a declare rightly deletes the next one.
-	eventually(t, doomed.Name+" runs", func() bool { return doomed.API().Healthy(t.Context()) == nil })
+	must(t, doomed.AwaitListening(t.Context())) // Until then, a declare rightly deletes the next queue.
 	must(t, errorOf(here.inspect("left alone")))
 	here.send("", "mailbox", "newer")
 	wantEqual(t, "the next message", string(receive(t, deliveries).Body), "newer")

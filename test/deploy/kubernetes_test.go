@@ -69,10 +69,7 @@ func TestAPodIsReplacedBesideADeadNode(t *testing.T) {
 				t.Fatalf("after %s was replaced, %d queues do not serve, such as %v", pod.Name, len(silent), silent[0])
 			}
 			r.Logf("%s was replaced (orderly: %v), and every queue confirmed %v after its start", pod.Name, orderly, time.Since(started).Round(time.Millisecond))
-			// A pod in the dead node's zone shares no queue with it, so the probe can pass before its process has read its disk.
-			for pod.API().Healthy(ctx) != nil && time.Since(started) < rig.Patience {
-				must(t, rig.Sleep(ctx, 10*time.Millisecond))
-			}
+			must(t, pod.AwaitListening(ctx)) // The probe does not wait for a pod in the dead node's zone, since the two share no queue.
 			// The hook is left out, since it would wait for the dead node to be replaced. Two pods that are replaced together are two failures.
 			must(t, rig.Sleep(ctx, time.Second))
 			must(t, pod.API().Ready(ctx))

@@ -2,6 +2,7 @@ package runbooks
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -164,6 +165,7 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 			u.serves()
 		}
 		u.setUp("drover drain n8 n9")
+		must(t, errors.Join(u.node("n2").AwaitListening(t.Context()), u.node("n3").AwaitListening(t.Context())))
 		u.compareStates()
 
 		u.rollTo(u.newer)

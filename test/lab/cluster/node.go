@@ -135,6 +135,12 @@ func (n *Node) Start() error {
 	return nil
 }
 
+// AwaitListening waits until the process has read its disk and opened its ports, which Start does not.
+// That the queues confirm again is no sign of it, since most have a majority without this node.
+func (n *Node) AwaitListening(ctx context.Context) error {
+	return n.cluster.retry(ctx, func() error { return n.API().Healthy(ctx) })
+}
+
 func (n *Node) reap(p *process) {
 	defer close(p.exited)
 	err := p.cmd.Wait()

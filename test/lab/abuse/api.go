@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	amqp "github.com/rabbitmq/amqp091-go"
 	"golang.org/x/sync/errgroup"
@@ -59,7 +60,14 @@ func costlyToMatch(ctx context.Context, a *Attacker) error {
 	for i := 0; i < 2000 && err == nil; i++ {
 		err = c.ExchangeDeclare(name(i), "direct", true, false, false, false, nil)
 	}
-	if err := errors.Join(err, a.fanOut("spare", 1, nil), a.putPolicy(ctx, "wide", "", `{"alternate-exchange": "spare"}`)); err != nil { // It ranks last.
+	if err := errors.Join(err, a.fanOut("spare", 1, nil)); err != nil {
+		return err
+	}
+	began := time.Now()
+	err = a.putPolicy(ctx, "wide", "", `{"alternate-exchange": "spare"}`) // It ranks last.
+	// The matching takes seconds of a processor. If that is 15 s on this machine, docs/limits.md calls for this answer, and the work must go on.
+	isUnfinished := err != nil && strings.Contains(err.Error(), "has not reached all queues yet") && time.Since(began) >= 15*time.Second
+	if err != nil && !isUnfinished {
 		return err
 	}
 	return await(ctx, "the last exchange has the cheap policy", func() bool {

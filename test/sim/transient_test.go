@@ -122,3 +122,38 @@ func TestATransientQueuesDeadLetterIsFlaggedIfACrashRepeatsIt(t *testing.T) {
 		t.Error("no letter was repeated, so the scene shows nothing")
 	}
 }
+
+// A new leader fetches its queue's record before it drops anything. That once held up the first letter of every new queue.
+func TestTheFirstDeadLetterOfANewTransientQueueWaitsForNoSync(t *testing.T) {
+	stage(t, 5, 4, 1, func(s scene) {
+		host, client := s.transientQueue(nil)
+		var rejecter *connection
+		s.connect(func(n *node) bool { return n == host }, func(k *connection) { rejecter = k })
+		rejecter.onPublished = func(uint64, bool) {}
+		var held []uint64
+		rejecter.onDelivery = func(d broker.Delivery) { held = append(held, d.Tag) }
+		rejecter.send(func(ch *broker.Channel) {
+			ch.DeclareQueue(broker.QueueDeclare{Name: "source", Args: toQueue("transient")}, func(_ broker.QueueInfo, err *amqp.Error) {
+				rejecter.ok(err)
+				ch.Consume(broker.Consume{Queue: "source"}, func(_ string, err *amqp.Error) { rejecter.ok(err) })
+				ch.Publish(amqp.NewMessage("", "source", nil, []byte("poison")), false, 0)
+			})
+		})
+		s.await("the delivery", time.Second, func() bool { return len(held) > 0 })
+		s.pass(100 * time.Millisecond)
+
+		for _, n := range s.nodes {
+			n.stalledUntil = s.Now() + 300*time.Millisecond
+		}
+		rejecter.send(func(ch *broker.Channel) { ch.Settle(held[0], false, broker.Reject) })
+		s.pass(100 * time.Millisecond)
+		s.expect(len(client.got) == 1, "with the disks stalled, the letters are %q", client.got)
+
+		rejecter.abandon()
+		s.busy++
+		s.insist("delete", func(ch *broker.Channel, done func(*amqp.Error)) {
+			ch.DeleteQueue("source", false, false, func(_ int, err *amqp.Error) { done(err) })
+		}, func() { s.busy-- })
+		s.deleteTransientQueue(client)
+	})
+}

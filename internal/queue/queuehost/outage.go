@@ -72,16 +72,21 @@ func (l *leader) awaitsRecord() bool {
 	h, d := l.host, &l.doubt
 	h.noteRunning()
 	until := max(d.until, h.doubtUntil)
-	if l.now() >= until || d.answered == until || h.options.Refresh == nil || !l.state.MayDrop() {
+	if l.now() >= until || d.answered == until || h.options.Refresh == nil {
 		return false
 	}
-	if d.asked != until {
+	// A transient queue's dead letters wait for no disk, and the answer does. So it asks before it has any.
+	settings, _, _ := l.state.Settings()
+	mayDrop := l.state.MayDrop()
+	if d.asked != until && (mayDrop || settings.Transient && settings.DeadLetter) {
 		d.asked = until
 		h.options.Refresh(l.id, func() {
 			d.answered = max(d.answered, until)
 			l.stepSoon()
 		})
 	}
-	l.wakeBy(until)
-	return true
+	if mayDrop {
+		l.wakeBy(until)
+	}
+	return mayDrop
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -62,6 +63,8 @@ func TestLargeMessagesBesideSmallOnes(t *testing.T) {
 	began := time.Now()
 	worst := worstConfirmDuring(t, h, func() {
 		var publishers errgroup.Group
+		var refused atomic.Bool // A delivery that never comes ends the test before the publishers are asked.
+		defer func() { wantEqual(t, "whether a large message went unconfirmed", refused.Load(), false) }()
 		var consumers []<-chan amqp.Delivery
 		for i := range *largePublishers {
 			c, queue := dial(t, h.node(i).AMQPURL()), fmt.Sprint("large", i)
@@ -70,6 +73,7 @@ func TestLargeMessagesBesideSmallOnes(t *testing.T) {
 			publishers.Go(func() error {
 				for range each {
 					if confirm, err := c.PublishWithDeferredConfirm("", queue, false, false, amqp.Publishing{Body: body}); err != nil || !confirm.Wait() {
+						refused.Store(true)
 						return errors.Join(errors.New("a large message was not confirmed"), err)
 					}
 				}

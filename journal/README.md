@@ -76,6 +76,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [bugs](bugs.md) | each bug, and what found it |
 | [checking](checking.md) | why the lab is as it is, and the first round's fault runs, soaks and black-box checks, with every failure; its clean bill is overturned by [shields](shields.md) |
 | [simulator](simulator.md) | whole clusters from a seed, and what millions of seeds found; its limits on old disks are overturned by [rejoining](rejoining.md) |
+| [repeated-runs](repeated-runs.md) | the tests on real time, run again and again on a busy machine, and the cause of each failure |
 | [model](model.md) | an exhaustive model of what we add to Raft, and the faults that it found |
 | [last-seeds](last-seeds.md) | every batch of seeds since recovery was rewritten, and the cause of each failure |
 | [eight-stalls](eight-stalls.md) | eight seeds that never came to rest, and their seven causes |
@@ -172,6 +173,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [failure-while-closing-crashes-the-node](bug-failure-while-closing-crashes-the-node.md) | A channel that failed while it was closing could crash its node |
 | [false-alarm-on-a-target](bug-false-alarm-on-a-target.md) | A node that had just room for a copy raised `disk_full` while it received it, and was emptied for nothing |
 | [filling-waits-for-consumed-blocks](bug-filling-waits-for-consumed-blocks.md) | A new copy never became whole, if its queue's consumers stopped in the middle of a page |
+| [first-dead-letter-waits-for-the-disk](bug-first-dead-letter-waits-for-the-disk.md) | The first dead letter of a new transient queue waited for the metadata's disks |
 | [first-deaths-take-all-the-room](bug-first-deaths-take-all-the-room.md) | In a vhost at its `max-stored-bytes`, letters that had to pass through retry queues to another queue stopped until the limit was raised |
 | [first-delivery-flagged-needlessly](bug-first-delivery-flagged-needlessly.md) | A first delivery was flagged as redelivered during a drain, although its client kept up |
 | [forgotten-delays-dropped-before-the-bind](bug-forgotten-delays-dropped-before-the-bind.md) | The backlog of a delayed exchange that the metadata had forgotten was dropped between its declaration and its first binding |

@@ -22,7 +22,8 @@ Under the same load 1 of 32 runs failed, and none for the first cause. In that o
 
 ## Test
 
-`TestALeaseIsRenewedThroughAChangeOfLeader` in `internal/queue/queuehost`. The second cause has no test but that act, which shows it only under load.
+`TestALeaseIsRenewedThroughAChangeOfLeader` in `internal/queue/queuehost`. `TestAClientIsNotSlowForTheNodesOwnDelay` in `internal/frontend/gateway` shows the second cause.
+The act now [excuses exactly those flags](repeated-runs.md) that the node gave to a client which had kept it waiting for a second.
 
 ## Cost
 

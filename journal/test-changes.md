@@ -620,3 +620,17 @@ The replay now cuts the waived node off until a step needs it. That is stricter:
 | The courier of `queuehost`'s tests says how much of a letter is body | [New tests](bug-large-letters-stop-other-targets.md) need that. The letters of the older tests have no body, so those do what they did. | not yet checked |
 | `TestAnImportMakesTheRouteOfDeadLettersBeforeWhatNeedsIt` expects queues before exchanges, and outside the routes of dead letters the bindings of a later exchange first. Not yet checked | [The order has changed](bug-import-lets-publishers-in-early.md). It is still compared whole, and each route still comes before the policy that needs it. |
 | `TestAnImportWithdrawsItsInterimPoliciesAndAnExportOmitsThem` has the digest in the interim policy's name, and two more steps. `play` in `order_test.go` passes over a policy with the key `federation-upstream`. Not yet checked | [The name has changed](bug-stopped-import-outranks-in-silence.md). The new random imports need refused policies; any other refusal still fails the test. |
+
+## Tests that took a quick machine for granted
+
+Each failed in [the repeated runs](repeated-runs.md). No workload or seed has changed.
+
+| change | why | checked |
+|---|---|---|
+| `broadcast-many` and `broadcast-large` allow exactly as many flags on first deliveries as the node counts in `drover_slow_deliveries_flagged_total`, where they allowed none | The guarantees call for that flag when a client does not read for a second. Any other flag still fails the act. It no longer sees a node that calls a client slow too soon, so the new `TestAClientIsNotSlowForTheNodesOwnDelay` checks that, and fails without its fix. | not yet checked |
+| Two tests in the gateway's `window_linux_test.go` also check that count, and their helper `stall` is split in three | Stricter. | not yet checked |
+| `costly-to-match` takes the 503 that says that its policy is saved and has not reached all queues, if that comes after 15 s or more | The limits call for that answer. The act still requires that the policy takes effect. It no longer requires that matching takes under 15 s, which it did not before that answer existed. | not yet checked |
+| `TestUpgradeFromThePreviousRelease` waits until the two nodes that it has restarted listen, before it asks them for their hashes | Nothing before that step waited for them. | not yet checked |
+| `TestANonDurableQueueIsDeclaredAnewOnceItsNodeIsDown` waits until the restarted node listens, before it looks for the queue that was left alone | A declare rightly deletes that queue while its node is stopped. | not yet checked |
+| `TestAPodIsReplacedBesideADeadNode` begins its second once the pod listens, too | For four pods of five the probe had waited for that. The fifth shares no queue with the dead node, so its second had to cover the start of its process. It no longer does. | not yet checked |
+| `TestLargeMessagesBesideSmallOnes` says so if a message was not confirmed, even when it gives up on a delivery first | It only adds to what a failure says. | not yet checked |

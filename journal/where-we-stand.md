@@ -13,7 +13,7 @@ delivery attempts and temporary queues. **Each round of attacks on the fixes fou
 3. The leads below, and the seven open stalls.
 4. Add the testers' cases to [the promise check](promise-checks.md), and let some of its nodes run without a named `--anchor-dir`.
 5. Run 200,000 fresh seeds on one commit. [99,500](last-seeds.md#beside-the-testers) ran, over 9 commits.
-6. Run the tests on real time 20 times again. That was last done for most of them at `7f1db28`. `test/lab/abuse` found two real bugs under load, and deserves it most.
+6. Run the long tests on real time 20 times. [The short ones have had that](repeated-runs.md), and the few runs of the long ones found a bug and five faults of tests.
 7. Play the scenes of overload on a quiet machine, and those of large backlogs and ordinary applications again.
 
 ## Seen, and without a test of its own
@@ -22,8 +22,6 @@ Each is a lead: by reading, or seen once.
 
 - A delay of under 2 s counts towards a consumer timeout. A client that sends methods without end, and never reads, may escape its timeout. Four workers took 193 s over 30,000 messages each under a timeout.
 - A node that loses only large packets flaps, and health is sometimes `ok` meanwhile.
-- `TestOneSoundCopyOfEachMessageIsEnough` fails 11 of 1,500 seeds beyond its own 30, [by a fault of its staging](simulator.md). Any change can move such a seed into the 30.
-- `broadcast-many` fails 1 run in 32 with eight clusters on ten cores, when [its own client is starved](bug-first-delivery-flagged-needlessly.md).
 - The stages of the metadata's terms, anchors, and the entries that a leader withholds from a full voter are not in the model.
 - Nothing was run under systemd, Docker or Kubernetes, nor `migrate` against RabbitMQ 4.
 

@@ -1,0 +1,3 @@
+# The tests on real time, run again and again
+
+The counts follow.

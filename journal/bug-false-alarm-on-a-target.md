@@ -26,3 +26,13 @@ While cold files are being written, a true alarm can start up to a second later.
 ## Attack
 
 By an independent tester, at `8c08065`. Only read, and no fault was seen. None was attacked on real processes.
+
+## The second fix
+
+Another change moved the random numbers, and the first test then failed. It had passed by the luck of its one seed: before that change it failed in 57 of 100.
+The allowance for bytes that were counted twice stopped at the log's reserve, and did not cover the log's own new files. And writes that were pending counted against the free space, although spare files were ready for them.
+
+A measurement that overlaps with writes now leaves the ledger its own figure, if some part of those writes would explain the difference. And only the new files that pending writes need can start the alarm.
+The test passes 400 seeds, and now runs 30.
+
+If another program writes at the same time, the ledger can be too hopeful by the writes that were under way, until the next measurement. The alarm can also start later by the size of the spare files, until those are replaced.

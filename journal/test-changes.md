@@ -634,3 +634,8 @@ Each failed in [the repeated runs](repeated-runs.md). No workload or seed has ch
 | `TestANonDurableQueueIsDeclaredAnewOnceItsNodeIsDown` waits until the restarted node listens, before it looks for the queue that was left alone | A declare rightly deletes that queue while its node is stopped. | not yet checked |
 | `TestAPodIsReplacedBesideADeadNode` begins its second once the pod listens, too | For four pods of five the probe had waited for that. The fifth shares no queue with the dead node, so its second had to cover the start of its process. It no longer does. | not yet checked |
 | `TestLargeMessagesBesideSmallOnes` says so if a message was not confirmed, even when it gives up on a delivery first | It only adds to what a failure says. | not yet checked |
+## A copy that just fits
+
+| change | reason |
+|---|---|
+| `TestACopyThatJustFitsRaisesNoAlarmWhileItIsFilled` runs 30 seeds, its former one among them. Not yet checked | Stricter. Its one seed had hidden [a bug](bug-false-alarm-on-a-target.md#the-second-fix) that showed in more than half of all seeds. |

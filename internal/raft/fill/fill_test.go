@@ -571,7 +571,13 @@ func FuzzReceive(f *testing.F) {
 }
 
 func TestACopyThatJustFitsRaisesNoAlarmWhileItIsFilled(t *testing.T) {
-	c := newCluster(t, 1)
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { fillACopyThatJustFits(t, seed) })
+	}
+}
+
+func fillACopyThatJustFits(t *testing.T, seed uint64) {
+	c := newCluster(t, seed)
 	c.d.disk.SetCapacity(32 << 20)
 	c.RunFor(2 * time.Second)
 	free, _, _ := c.d.disk.Space()

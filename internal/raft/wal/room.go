@@ -118,7 +118,7 @@ type space struct {
 	grownBytes int64
 	// bookedBytes are on their way to files other than the log's.
 	bookedBytes int64
-	// twiceBytes were booked during the last measurement, which may have seen them too. They must raise no alarm.
+	// twiceBytes are the part of those two that the last measurement has probably seen too.
 	twiceBytes int64
 	// expectedBytes are on their way to the log.
 	expectedBytes int64
@@ -140,7 +140,7 @@ func (l *Log) Room() Room {
 	r := Room{PendingBytes: l.stats.PendingBytes, segmentBytes: size}
 	r.spareBytes, r.looseBytes = l.unclaimed()
 	r.FreeBytes = max(0, min(l.freeBytes()-r.PendingBytes, r.looseBytes))
-	r.Low = l.space.low || r.FreeBytes < l.alarmBytes()
+	r.Low = l.space.low || r.looseBytes < l.LowMarkBytes() // Writes that fit the files at hand take no free space.
 	if !r.Low {
 		r.AboveLowBytes = max(0, r.FreeBytes-l.LowMarkBytes())
 	}
@@ -197,11 +197,6 @@ func (l *Log) LowMarkBytes() int64 {
 	return max(min(lowBytesMax, l.stats.TotalBytes/lowShare), reserveSegments*int64(l.options.SegmentBytes))
 }
 
-// alarmBytes is LowMarkBytes, less what the ledger may have counted twice. It still leaves the log its reserve.
-func (l *Log) alarmBytes() int64 {
-	return max(l.LowMarkBytes()-l.space.twiceBytes, reserveSegments*int64(l.options.SegmentBytes))
-}
-
 // GrowthBytes is how much more room the log will take under steady traffic, with no more that is
 // live. It then has the segments that are too young to be freed, its head, the next, and its spare files.
 // The figure is in whole segments, so that a quiet node has no news to report.
@@ -211,7 +206,7 @@ func (l *Log) GrowthBytes() int64 {
 }
 
 func (l *Log) freeBytes() int64 {
-	return max(0, l.stats.FreeBytes-l.space.grownBytes-l.space.bookedBytes)
+	return max(0, l.stats.FreeBytes-max(0, l.space.grownBytes+l.space.bookedBytes-l.space.twiceBytes))
 }
 
 // noteGrowth follows a change in the size of the log's files. What is freed counts
@@ -246,14 +241,18 @@ func (l *Log) measureSpace() {
 		return
 	}
 	l.space.measuring = true
-	counted, booked := l.space.grownBytes, l.space.bookedBytes
+	counted := l.space.grownBytes
 	var free, total int64
 	var err error
 	l.loop.Go(func() { free, total, err = l.fs.Space() }, func() {
 		l.space.measuring = false
 		if err == nil {
+			// The measurement may have seen any part of the writes that were under way. So the ledger
+			// keeps its own figure if that would explain the measurement, and else takes the nearest that would.
+			before := l.freeBytes()
 			l.space.grownBytes -= counted
-			l.space.twiceBytes = max(booked, l.space.bookedBytes)
+			underWay := l.space.grownBytes + l.space.bookedBytes
+			l.space.twiceBytes = min(max(before-(free-underWay), 0), underWay)
 			l.setSpace(free, total)
 		}
 	})
@@ -268,8 +267,6 @@ func (l *Log) reviewLow() {
 	mark, was := l.LowMarkBytes(), l.space.low
 	if was {
 		mark += mark / 8
-	} else {
-		mark = l.alarmBytes()
 	}
 	l.space.low = l.freeBytes() < mark
 	l.askDue = l.askDue || l.space.low && !was

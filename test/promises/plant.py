@@ -434,7 +434,9 @@ def plant_answer(rule, act):
 
 for place in [("delay-due", "exchanges"), ("delay-hidden", "exchanges"), ("hash-minimal", "exchanges"), ("migrate-ends", "migrate-out"), ("migrate-dry-run", "migrate-in"),
               ("roll", "roll"), ("roll-stops", "roll"), ("import", "back-up"), ("memory", "attacks"), ("sick-disk", "sick-disks"), ("after-recovery", "after-recovery"),
-              ("temporary", "temporary")]:
+              ("temporary", "temporary"), ("policy-set", "policies"), ("policy-scope", "policies"), ("import-listed", "imports"), ("import-ttl", "imports"),
+              ("timeout-comes", "timeouts"), ("stop-moves", "subscribers"), ("resubscribe", "subscribers"), ("count-after-close", "subscribers"),
+              ("move-back-full", "small-tools"), ("revocation-stays", "small-tools")]:
     plant_answer(*place)
 
 
@@ -461,6 +463,26 @@ def a_consumer_that_stalls(j, events, r):
 @plant("tags", act="storm-combined")
 def an_ack_that_is_refused(j, events, r):
     return change(j.end[r.choice([e["s"] for e in j.kind["subscribe"] if e["s"] in j.end])], events, text="PRECONDITION_FAILED - unknown delivery tag 7")
+
+
+# Settings that could drop a message
+
+def plant_loss(rule, act, prefix):
+    """For a rule that holds a queue, and the one that takes its dead letters, to every confirmed message."""
+    def loss(j, events, r):
+        name = r.choice([m.id for m in j.messages.values() if m.saved() and m.to and m.to[0].startswith(prefix)])
+        return [e for e in events if not (e["e"] in ("deliver", "settle") and e["id"] == name)]
+    PLANTS[f"a loss under {rule}"] = loss, rule, act
+
+
+for place in [("policy-lifted", "policies", "stall"), ("policy-in-outage", "policies", "rescued"), ("import-keeps", "imports", "hop"),
+              ("blameless", "blameless", "held"), ("http-get", "polling", "polled")]:
+    plant_loss(*place)
+
+
+@plant("timeout-early", act="timeouts")
+def a_timeout_of_a_punctual_consumer(j, events, r):
+    return change(j.end[r.choice([e["s"] for e in j.kind["subscribe"] if e["q"].startswith("punctual") and j.end[e["s"]]["how"] == "closed"])], events, code=406)
 
 
 def attempt(job):

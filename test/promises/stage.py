@@ -37,9 +37,10 @@ class Stage:
         self.others, self.churn, self.delaying, self.tools = {}, [], [], Path(witness).parent
         self.paused, self.severed, self.retired, self.removed, self.held_bodies = set(), set(), set(), set(), set()
         self.given_up = {}  # node: the queues whose copies there the operator gave up
-        self.throttled = self.over = False
+        self.throttled = self.ending = self.over = False
         # A connection keeps its owner's mark, so a cut also stops what the kernel sends for a socket that was closed.
         self.nft("table ip owners { chain out { type filter hook output priority -1; }; }")
+        threading.Thread(target=self.watch_machine, daemon=True).start()
 
     def record(self, kind, **fields):
         with self.lock:
@@ -303,6 +304,14 @@ class Stage:
             self.record("replicas", node=node.name, copies=copies)
             return copies
 
+    def watch_machine(self):
+        """Records when the check itself stood still, as it does while its virtual machine is suspended."""
+        while True:
+            t0 = time.time()
+            time.sleep(0.25)
+            if time.time() > t0 + 5:
+                self.record("standstill", t0=t0)
+
     def watch_status(self):
         while not self.over:
             for node in self.lab.nodes:
@@ -422,6 +431,7 @@ class Stage:
     def finish(self, limit):
         """Stops the applications, and consumes all that is left."""
         self.mend()
+        self.ending = True
         self.record("stopping")
         for group in "churn", "load":
             self.order("stop", group=group, limit=15)

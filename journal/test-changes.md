@@ -639,3 +639,11 @@ Each failed in [the repeated runs](repeated-runs.md). No workload or seed has ch
 | change | reason |
 |---|---|
 | `TestACopyThatJustFitsRaisesNoAlarmWhileItIsFilled` runs 30 seeds, its former one among them. Not yet checked | Stricter. Its one seed had hidden [a bug](bug-false-alarm-on-a-target.md#the-second-fix) that showed in more than half of all seeds. |
+
+## The promise check tries policies, imports and timeouts
+
+Eight acts and the rows P101 to P113 are new. No older act has changed. A note now says when the check itself stood still, and changes no verdict.
+
+| change | why | checked |
+|---|---|---|
+| The rule `count` allows for messages that are on their way to a consumer of the session that counts: at most its prefetch, and only if a delivery then came | The rule was wrong. The last reader of a queue subscribes, and asks for the count after a quiet second. On a starved machine it was twice told 0 just before its own deliveries arrived, which is right, since a count is of ready messages. Sessions without a consumer, which make every other count, are judged as before. | not yet checked |

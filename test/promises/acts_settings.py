@@ -235,6 +235,7 @@ def imports(s):
             time.sleep(2)
             s.mend()
             s.end(first, 90)
+            s.rest()
         code = s.insist("definitions", "import", str(path))
         s.expect("import-listed", f"the exit code of the import {case}", code, 3 if "refused" in case else 0)
         s.order("stop", group="importing", limit=15)

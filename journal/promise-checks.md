@@ -21,6 +21,8 @@ Each run but that of seed 54376 had 8 of a machine's 32 cores, which other work 
 | 8c08065 | 6668364 | not noted | 99 | P35 | none | By a fourth checker. One node stopped in order, on a signal that the check had not sent. Other work on the machine sent a SIGTERM to a stale process number within seconds of that, which is the likely cause and is not proved. That act alone then held. **P24 held only because no act tried** [this](bug-outage-elsewhere-counts-an-attempt.md) or [this](bug-timeout-counts-outage.md). |
 | 3dd5a69 | 7452 | 18 | 100 | none | none | Started by a developer, to catch regressions early. |
 | 6a83c7e | 456875186 | 18 | 100 | none | none | **After the last fixes,** by a fifth checker, beside a full CI run. Its nodes name an `--anchor-dir`: [without one, P31 and P94 do not hold](bug-restored-machine-keeps-its-receipt.md) after a blackout beside a dead node. |
+| 58260c3 | 628498319 | 26 | 97 | P34 P74; wrongly also P16 | none | By a sixth checker, beside a full CI run. The whole machine stood still three times, once for 102 s. [See below.](#two-runs-on-a-starved-machine) |
+| 2fd16f6 | 702539987 | 27 | 103 | P31 P59 P70 P74 P99; wrongly also P16 P22 | P80 P81 P82 | The first with 113 rows and 68 acts. Other tests shared its cores, and it **was not played to its end.** P101 to P113 held. [See below.](#two-runs-on-a-starved-machine) |
 
 Where a verdict was wrong, [test-changes.md](test-changes.md#the-promise-check-is-extended) says why, and how the act was mended.
 All 80 planted violations are caught in the record of seed 11893. So are the 12 that bear on the mended rules and on P96 to P100, in those of seeds 70727 and 210.
@@ -54,6 +56,27 @@ What the run at a1aa6af found. It was made once.
 
 `HELD` speaks only of these acts. Other bugs are open, and have tests of their own. The planted violations were not tried on this record.
 
+### Two runs on a starved machine
+
+Neither lost a message, and no broken promise was traced to a fault of Drover's. Neither is a clean result, so the check should be repeated on cores of its own.
+
+At 58260c3:
+
+- **P74.** All 96 late messages waited across the standstill of 102 s.
+- **P34.** That standstill fell into the stop of one node. For 20 s after it the others logged standstills of up to 16 s, and the metadata had no leader. All 240 nacks came in those 20 s.
+- **P16** broke by [a fault of the rule](test-changes.md#the-promise-check-tries-policies-imports-and-timeouts).
+
+At 2fd16f6 the load average was near 400, and `dead-wide` took 1,062 s. The time limit cut six acts short. RabbitMQ did not start within two minutes, so neither act of `migrate` was staged.
+The new act `imports` stopped early, since it asked a node that had not yet started again. That is mended.
+
+- **P16 and P22** broke by [faults of their rules](test-changes.md#the-promise-check-tries-policies-imports-and-timeouts). With the mended rules, both hold in those records.
+- **P31.** One queue of `dead-wide` had 19,000 messages at the end, and its last reader had acked all but 7,037 when its time was up. It got 2 a second for a minute, while other queues gave thousands, and later 800.
+  Whether the queue or the starved client was slow in that minute **was not found out.**
+- **P99.** Consumers of two connections fell behind. Those that we looked at were served all along, at 3 to 5 messages a second, so they had not stalled.
+- **P70.** The act looks at a certificate a second after its last signal. One node logged its reload 2 s after that look.
+- **P59.** The publisher had under a fifth of its rate, and was told that it was blocked within 4 s after the act's wait of 8 s had ended.
+- **P74.** 838 messages were over 10 s late, nearly all in `deep-features`. The first of each act were 11 and 13 s late. That **was not traced,** and the shortage of CPU is only the likely cause.
+
 ## Runs of the first list
 
 The list began with 70 rows and 26 acts. That first check, unchanged, has no rule for P61, P69 and P70.
@@ -67,6 +90,16 @@ The list began with 70 rows and 26 acts. That first check, unchanged, has no rul
 P2, P12, P15, P16, P21 and P22 held in all three. P59 broke by the timing of the act `full`, which requires `connection.blocked` within 8 s of a disk having under 25 MiB free.
 On the busy machine its publisher had half its rate, and the log freed room four times, so it was still confirmed 7.4 s into that wait. It was told 1.9 s after its last confirm, and nothing was nacked.
 The act is unchanged, and was not played again.
+
+A sixth checker played it three more times. The runs overlapped one another on the same 8 cores, which other tests also used.
+
+| commit | seed | held | broken | of P2, P12, P15, P16, P21 and P22 |
+|---|---|---|---|---|
+| c61ed04 | 1029857457 | 65 | P16 P59 | All held but P16. |
+
+- **P59** broke by that same timing. The publisher had a fifth of its rate, and was told 0.6 s after the wait had ended. Nothing was nacked.
+- **P16 at c61ed04.** A queue was purged, took 4 messages, and lost its majority within 2 s. Two declares then said 0, after an earlier one had said 4. Without a majority the answer is the count last reported,
+  and the queue had been empty for a moment after the purge. The rule leaves that moment out of its bounds, so the answer fits the documents. The record cannot prove that a report was made just then, and the rule is unchanged.
 
 ## Runs of some acts
 
@@ -95,6 +128,13 @@ These were made while the acts for P61, P69, P70 and P71 to P100 were being writ
 | 098fc17 | 207 | `flaky` `flaky-combined` | wrongly P96 | One message was dropped [as RabbitMQ drops it](test-changes.md#two-faults-of-the-promise-check). |
 | 7f1db28 | 210 | `temporary` `died-later` | P31 P100 | These acts keep three bugs that [the audit of limits](limits-audit.md) found. |
 | f97ff81 | 210 | `temporary` | none | |
+| 58260c3 | 301 | the seven first acts for P101 to P113 | P109 | Twelve publishes waited for 16 s, exactly while the whole machine stood still. The check now notes such times. |
+| 7f1db28 | 301 | the same | P1 P2 P10 P24 P25 P40 P96 P101 to P104, P106 P107, P109 to P113 | From before the fixes, to show that the acts can fail. P108 held, so the act `polling` was added. |
+| 7f1db28 | 302 | `blameless` `polling` `subscribers` | P1 P106, P108 to P111 | |
+| 858eb14 | 302 | `imports` | P105 | Its bug came after 7f1db28, and has been fixed. So each of the 13 new rows has been seen to break. |
+| f2c8017 | 303 | `imports` | none | With its staging mended. |
+
+The 16 violations that were planted for P101 to P113 are caught in the record of seed 702539987, each at one place.
 
 Seed 101 showed these bugs: a recovery of the metadata erased 200 of 200 messages; dead letters went with their source; a delete ran after its connection had ended;
 a return was dropped when its channel closed; queues expired under a frozen consumer, and during a restart; and revoked users logged in beyond a cut.

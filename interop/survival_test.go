@@ -282,12 +282,14 @@ func temporaryQueues(s *stage) func() {
 	s.b.send("", "exclusive here", "m")
 	return func() {
 		s.a.expect("exclusive here", "m")
-		if s.drained {
-			s.b.expect("transient there", "m")
-		} else {
+		if !s.drained {
 			s.command(s.t, "moves", "resume")
 			s.drain(s.t, s.Nodes()[0]) // The queues that died with it must not hold this up.
+		}
+		if s.killed {
 			s.b.awaitGone("transient there")
+		} else { // An orderly stop moves it even while moves are paused.
+			s.b.expect("transient there", "m")
 		}
 		s.b.awaitGone("exclusive there")
 	}

@@ -648,3 +648,4 @@ Eight acts and the rows P101 to P113 are new. No older act has changed. A note n
 |---|---|---|
 | The rule `count` allows for messages that are on their way to a consumer of the session that counts: at most its prefetch, and only if a delivery then came | The rule was wrong. The last reader of a queue subscribes, and asks for the count after a quiet second. On a starved machine it was twice told 0 just before its own deliveries arrived, which is right, since a count is of ready messages. Sessions without a consumer, which make every other count, are judged as before. | not yet checked |
 | Under `single-active`, a delivery that the packet capture missed counts as having arrived no later than the next on its socket | The rule was wrong. It took the time at which such a delivery was read, and so twice put it behind a later one of the same channel, against their delivery tags. Deliveries that were captured are judged as before. | not yet checked |
+| `TestFeaturesOutliveTheirLeader/stopped` expects the non-durable queue to keep its message, where it expected the queue to be gone | [An orderly stop now moves it while moves are paused](bug-stop-leaves-a-queue-that-cannot-move.md), so the test failed every time. Stricter. The case of a kill is unchanged. | not yet checked |

@@ -2,9 +2,12 @@ package queue
 
 import (
 	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"iter"
 	"slices"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/raft/cold"
 )
@@ -297,14 +300,44 @@ func (l *line) stats(end uint64) LineStats {
 
 // A page starts a block. Its head says all about its messages, whose payloads follow:
 //
-//	page  "page" address count payload-bytes size-of-details details...  payload...
+//	page  "page" address count payload-bytes size-of-details details... checksum:4  payload...
 //
-// The first two fields let pages be found in files for which no state is left.
+// The first two fields let pages be found in files for which no state is left. The checksum
+// is for salvage alone: the head shares a block with the first payloads, and may outlive them.
 const pageMagic = "page"
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func appendPageHead(address uint64, page totals, details []byte) []byte {
 	b := wire.Uint(append(make([]byte, 0, 32+len(details)), pageMagic...), address)
-	return wire.Bytes(wire.Int(wire.Count(b, page.count), page.bytes), details)
+	return append(wire.Bytes(wire.Int(wire.Count(b, page.count), page.bytes), details), make([]byte, crc32.Size)...)
+}
+
+// SumHead fills in the checksum of a head that Spilled was given. It covers the group, since a
+// write that landed in the wrong file may have left another queue's head at the same address.
+func SumHead(g ident.Group, head []byte) {
+	binary.LittleEndian.PutUint32(head[len(head)-crc32.Size:], headChecksum(g, head))
+}
+
+func headChecksum(g ident.Group, head []byte) uint32 {
+	return crc32.Update(uint32(g), castagnoli, head[:len(head)-crc32.Size])
+}
+
+// IntactHead returns the head of a group's page at an address, if there is one and it passes its
+// checksum. read gives all of some whole blocks, which may be damaged.
+func IntactHead(g ident.Group, address uint64, read func(blocks cold.Extent) []byte) []byte {
+	head := read(cold.Extent{From: address, To: address + cold.BlockBytes})
+	p, ok := PeekPage(head)
+	if !ok || p.From != address {
+		return nil
+	}
+	if len(head) < p.HeadBytes {
+		head = read(cold.Extent{From: address, To: address + uint64(p.HeadBytes)}.Blocks())
+	}
+	if head = head[:p.HeadBytes]; binary.LittleEndian.Uint32(head[len(head)-crc32.Size:]) != headChecksum(g, head) {
+		return nil
+	}
+	return head
 }
 
 // Page is what the start of a page's head says.
@@ -324,7 +357,7 @@ func PeekPage(data []byte) (p Page, ok bool) {
 		detailsBytes > count*detailsBytesMax || max(address, payloadBytes) > cold.AddressMax/2 {
 		return Page{}, false
 	}
-	p = Page{Messages: int(count), HeadBytes: len(data) - r.Len() + int(detailsBytes), detailsBytes: int(detailsBytes)}
+	p = Page{Messages: int(count), HeadBytes: len(data) - r.Len() + int(detailsBytes) + crc32.Size, detailsBytes: int(detailsBytes)}
 	p.Extent = cold.Extent{From: address, To: address + uint64(p.HeadBytes) + payloadBytes}.Blocks()
 	return p, p.From == address
 }
@@ -335,7 +368,8 @@ func ReadPage(head []byte) (Page, []Message) {
 	if !ok || len(head) < p.HeadBytes {
 		return p, nil
 	}
-	r := messageReader{Reader: wire.NewReader(head[p.HeadBytes-p.detailsBytes : p.HeadBytes])}
+	end := p.HeadBytes - crc32.Size
+	r := messageReader{Reader: wire.NewReader(head[end-p.detailsBytes : end])}
 	messages := slices.Grow([]Message(nil), p.Messages)
 	address := p.From + uint64(p.HeadBytes)
 	for range p.Messages {

@@ -14,11 +14,16 @@ import (
 // It is for tools, since read may block. Where read gives nil so does the payload, and
 // the messages of a page whose head is lost are left out.
 func (q *Queue) Messages(read func(cold.Piece) []byte) iter.Seq2[Message, []byte] {
+	return q.MessagesWithHeads(read, func(address uint64) []byte { return ReadHead(address, read) })
+}
+
+// MessagesWithHeads is Messages for a tool that has its own way to read the head of a page.
+func (q *Queue) MessagesWithHeads(read func(cold.Piece) []byte, readHead func(address uint64) []byte) iter.Seq2[Message, []byte] {
 	return func(yield func(Message, []byte) bool) {
 		parts := []iter.Seq[Message]{slices.Values(q.deliveredMessages())}
 		for id := range q.Lines {
 			l := q.line(id)
-			parts = append(parts, l.head.all, PagedMessages(l.middle.Extent, read), l.tail.all)
+			parts = append(parts, l.head.all, PagedMessages(l.middle.Extent, readHead), l.tail.all)
 		}
 		for _, part := range parts {
 			for m := range part {
@@ -52,18 +57,14 @@ func (f *fifo) all(yield func(Message) bool) {
 
 // PagedMessages yields the messages of the pages that start within some whole blocks.
 // It needs no state, and passes over blocks that are lost or start no page.
-func PagedMessages(blocks cold.Extent, read func(cold.Piece) []byte) iter.Seq[Message] {
-	readAt := func(address uint64, bytes int) []byte {
-		return read(cold.Piece{Extent: cold.Extent{From: address, To: address + uint64(bytes)}})
-	}
+func PagedMessages(blocks cold.Extent, readHead func(address uint64) []byte) iter.Seq[Message] {
 	return func(yield func(Message) bool) {
 		for at := blocks.From; at < blocks.To; {
-			page, ok := PeekPage(readAt(at, cold.BlockBytes))
-			if !ok || page.From != at {
+			page, messages := ReadPage(readHead(at))
+			if len(messages) == 0 {
 				at += cold.BlockBytes
 				continue
 			}
-			_, messages := ReadPage(readAt(at, page.HeadBytes))
 			for _, m := range messages {
 				if !yield(m) {
 					return
@@ -72,6 +73,18 @@ func PagedMessages(blocks cold.Extent, read func(cold.Piece) []byte) iter.Seq[Me
 			at = page.To
 		}
 	}
+}
+
+// ReadHead returns the head of the page at an address, or nil if none starts there or read gives nil.
+func ReadHead(address uint64, read func(cold.Piece) []byte) []byte {
+	readBytes := func(n int) []byte {
+		return read(cold.Piece{Extent: cold.Extent{From: address, To: address + uint64(n)}})
+	}
+	page, ok := PeekPage(readBytes(cold.BlockBytes))
+	if !ok || page.From != address {
+		return nil
+	}
+	return readBytes(page.HeadBytes)
 }
 
 // Spent returns all the addresses that a line has had spilled to so far.

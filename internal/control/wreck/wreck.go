@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/net/inquiry"
@@ -47,7 +48,12 @@ const (
 	Bridge
 	// SetAside has a copy set aside what a snapshot replaced.
 	SetAside
+	// ReadDamaged asks for what is left of the first RemnantsMax damaged blocks in Extent.
+	ReadDamaged
 )
+
+// RemnantsMax bounds the blocks in one answer.
+const RemnantsMax = 128
 
 // Question is about a node's copy of a queue.
 type Question struct {
@@ -66,6 +72,8 @@ type Answer struct {
 	Condition Condition
 	Exposure  queue.Exposure
 	Data      []byte
+	// Addresses ascend, and each has a block of Data, which has failed its checksum.
+	Addresses []uint64
 }
 
 // Condition is what a copy knows of its own damage.
@@ -122,6 +130,14 @@ func (s *Service) answer(q Question, reply func(Answer)) {
 		reply(Answer{OK: leads, Exposure: exposure})
 	case Read:
 		r.ReadCold(q.Extent, func(data []byte, err error) { reply(Answer{OK: err == nil, Data: data}) })
+	case ReadDamaged:
+		r.Cold().ReadRemnants(q.Extent, RemnantsMax, func(addresses []uint64, remnants []disk.Remnant) {
+			a := Answer{OK: true, Addresses: addresses}
+			for _, remnant := range remnants {
+				a.Data = append(a.Data, remnant.Data...)
+			}
+			reply(a)
+		})
 	case GiveUp:
 		s.queues.GiveUp(q.Group, q.Revision, &q.Loss, func(applied bool) { reply(Answer{OK: applied}) })
 	case Fill:

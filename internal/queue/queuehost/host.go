@@ -167,7 +167,7 @@ func New(l loop.Loop, mesh *peer.Mesh, o Options) *Host {
 // Machine starts a copy.
 func (h *Host) Machine(g Replica) *Machine {
 	m := &Machine{host: h, group: g, id: g.GroupID(), state: new(queue.Queue), wanted: h.early[g.GroupID()]}
-	m.clock.copy, m.state.Spilled, m.state.Revoked = m, g.Spill, m.leases.revoked
+	m.clock.copy, m.state.Spilled, m.state.Revoked = m, m.spill, m.leases.revoked
 	delete(h.early, m.id)
 	h.machines[m.id] = m
 	return m

@@ -97,10 +97,15 @@ func (m *Machine) Snapshot() (roughBytes int, encode func() (state []byte, live 
 // LiveBytes implements multiraft.Machine.
 func (m *Machine) LiveBytes() int64 { return m.state.Stats().Bytes }
 
+func (m *Machine) spill(page *cold.Spill) {
+	queue.SumHead(m.id, page.Head)
+	m.group.Spill(page)
+}
+
 // Restore implements multiraft.Machine. It takes what queue.Restore gave.
 func (m *Machine) Restore(state any) {
 	m.state = state.(*queue.Queue)
-	m.state.Spilled, m.state.Revoked = m.group.Spill, m.leases.revoked
+	m.state.Spilled, m.state.Revoked = m.spill, m.leases.revoked
 	m.leases.restored(m.state, m.host.loop.Now())
 	m.noteAssigned(m.state.Stats().Unacked)
 	m.noteFurther(m.state.FurtherMemoryBytes())

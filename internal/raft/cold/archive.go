@@ -98,6 +98,14 @@ func (a *Archive) Names() []Name { return slices.SortedFunc(maps.Keys(a.held), N
 // Files returns the addresses that a space's files cover, holes included.
 func (a *Archive) Files(n Name) Set { return a.held[n] }
 
+// ReadUnchecked returns some whole blocks as they are, with zeros for what cannot be read at all.
+func (a *Archive) ReadUnchecked(n Name, blocks Extent) (data []byte) {
+	for at := blocks.From; at < blocks.To; at += BlockBytes {
+		data = append(data, a.files.readRemnant(n, at).Data...)
+	}
+	return data
+}
+
 // Reader returns a function that gives all of a piece of one replica, or nil if any of
 // it is lost. pending returns the spills that may not have been written, and entry
 // the data of a log entry, or nil.

@@ -202,6 +202,39 @@ func TestPagesWhoseHeadsAreLostAreCountedAndPassedOver(t *testing.T) {
 	})
 }
 
+// The first messages of a page share a block with its head.
+func TestDamageBesideTheHeadOfAPageCostsOnlyItsBlock(t *testing.T) {
+	for _, nodes := range []int{1, 3} {
+		eachSeed(t, nodes, func(r *rig) {
+			sent := padded("message", 700)
+			q := r.backlog(sent)
+			for i, n := range r.nodes {
+				heads := slices.DeleteFunc(n.disk.Find([]byte("page")), func(s memdisk.Spot) bool { return !strings.Contains(s.Name, "cold") })
+				spot := heads[2]
+				if i < nodes-1 { // Only the last copy keeps the head.
+					n.disk.Inflict(memdisk.FlippedBit, spot, 4, r.Rand())
+				}
+				spot.Offset += 3000
+				n.disk.Inflict(memdisk.LostWrite, spot, 100, nil)
+			}
+			r.awaitWrecked()
+			s := r.survey(q)
+			lost, _ := r.salvage(q, func() {
+				r.crash(r.nodes...)
+				r.start(r.nodes...)
+				r.RunFor(time.Minute) // The scrub finds the damage again.
+			})
+			if lost == 0 || lost > 5 || len(s.Pieces) != lost {
+				r.Fatalf("%d messages were given up, in %d pieces", lost, len(s.Pieces))
+			}
+			c := r.client(r.nodes[0], q)
+			c.consume()
+			c.expectAllBut(q, sent, lost)
+			r.expectMended(nodes)
+		})
+	}
+}
+
 func TestASalvageSaysWhichCopyItCouldNotAsk(t *testing.T) {
 	eachSeed(t, 3, func(r *rig) {
 		sent := padded("message", 10)

@@ -1,6 +1,8 @@
 package salvage
 
 import (
+	"cmp"
+
 	"github.com/drover-mq/drover/internal/control/wreck"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/raft/cold"
@@ -70,18 +72,77 @@ func (s *Survey) walk(id queue.LineID, e *queue.Exposure) error {
 func (s *Survey) readHead(block cold.Extent, end uint64) (queue.Page, []queue.Message, error) {
 	head, err := s.read(block)
 	page, ok := queue.PeekPage(head)
-	if err != nil || !ok || page.From != block.From || page.To > end {
-		return page, nil, err
-	}
-	extent := cold.Extent{From: page.From, To: page.From + uint64(page.HeadBytes)}
-	if (queue.Holes{Bytes: s.unreadable}).Touch(cold.Piece{Extent: extent}) {
-		return page, nil, nil
-	}
-	if page.HeadBytes > len(head) {
+	extent := cold.Extent{From: block.From, To: block.From + uint64(max(page.HeadBytes, 1))}
+	switch {
+	case err != nil:
+	case (queue.Holes{Bytes: s.unreadable}).Touch(cold.Piece{Extent: extent}):
+		head, err = s.rescueHead(block.From, end)
+	case ok && page.From == block.From && page.HeadBytes > len(head):
 		head, err = s.read(extent)
 	}
-	_, messages := queue.ReadPage(head)
-	return page, messages, err
+	page, messages := queue.ReadPage(head)
+	if err != nil || page.From != block.From || page.To > end {
+		return page, nil, err
+	}
+	return page, messages, nil
+}
+
+type rescuedHead struct {
+	cold.Extent
+	data []byte
+}
+
+// rescueHead looks for a head that is intact on some copy, though its block is damaged on all. Then only the messages
+// in that block are lost, and fill writes the head back.
+func (s *Survey) rescueHead(address, end uint64) (head []byte, err error) {
+	for i := range s.copies {
+		head = queue.IntactHead(s.group, address, func(blocks cold.Extent) []byte {
+			data, failure := s.readUnchecked(&s.copies[i], blocks, end)
+			err = cmp.Or(err, failure)
+			return data
+		})
+		if err != nil {
+			return nil, err
+		}
+		if head != nil {
+			rescued := cold.Extent{From: address, To: address + uint64(len(head))}
+			s.heads = append(s.heads, rescuedHead{rescued, head})
+			s.unreadable, s.loss.Bytes = s.unreadable.Minus(cold.Set{rescued}), s.loss.Bytes.Minus(cold.Set{rescued})
+			return head, nil
+		}
+	}
+	return nil, nil
+}
+
+// readUnchecked is read, with what is left on one copy in place of the zeros. It asks ahead, up to end, since a walk
+// that has lost a head tries every block. It returns so many bytes even if it fails.
+func (s *Survey) readUnchecked(c *copyOf, blocks cold.Extent, end uint64) ([]byte, error) {
+	data := make([]byte, blocks.Len())
+	if blocks.To > end {
+		return data, nil
+	}
+	sound, err := s.read(blocks)
+	if err != nil {
+		return data, err
+	}
+	copy(data, sound)
+	if !c.asked.Covers(blocks) {
+		c.asked = cold.Extent{From: blocks.From, To: end}
+		c.remnants = s.ask(c.node, wreck.Question{Verb: wreck.ReadDamaged, Group: s.group, Extent: c.asked})
+		if !c.remnants.OK || len(c.remnants.Data) != len(c.remnants.Addresses)*cold.BlockBytes {
+			return data, ErrChanged
+		}
+		if found := c.remnants.Addresses; len(found) == wreck.RemnantsMax {
+			c.asked.To = found[len(found)-1] + cold.BlockBytes
+		}
+	}
+	lost := cold.SetOf(blocks).Intersect(s.unreadable)
+	for i, at := range c.remnants.Addresses {
+		for _, e := range lost.Intersect(cold.Set{{From: at, To: at + cold.BlockBytes}}) {
+			copy(data[e.From-blocks.From:e.To-blocks.From], c.remnants.Data[i*cold.BlockBytes+int(e.From-at):])
+		}
+	}
+	return data, nil
 }
 
 // Remains is what can be read of a message that is lost, or of a page whose head is.

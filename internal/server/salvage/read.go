@@ -105,25 +105,31 @@ func (r *reader) restore() {
 func (r *reader) run() {
 	name, manifest := cold.Name{Group: r.remains.Group, Replica: r.remains.Replica}, &r.snapshot.Manifest
 	read := r.archive.Reader(name, func() []*cold.Spill { return manifest.Pending }, r.entryData)
+	readHead := func(address uint64) []byte {
+		if head := queue.ReadHead(address, read); head != nil {
+			return head
+		}
+		return queue.IntactHead(name.Group, address, func(blocks cold.Extent) []byte { return r.archive.ReadUnchecked(name, blocks) })
+	}
 	unaccounted := r.archive.Files(name)
 	if r.queue != nil {
 		r.replay()
-		r.takeQueue(read)
+		r.takeQueue(read, readHead)
 		unaccounted = r.beyondTheQueue(unaccounted)
 	}
 	for _, blocks := range unaccounted {
-		for m := range queue.PagedMessages(blocks, read) {
+		for m := range queue.PagedMessages(blocks, readHead) {
 			r.take(Unknown, read(m.Piece()))
 		}
 	}
 	r.takeRestOfLog()
 	if manifest.Replaced != nil {
-		r.takeReplaced(manifest.Replaced, read)
+		r.takeReplaced(manifest.Replaced, read, readHead)
 	}
 }
 
 // takeReplaced passes over what cannot be read, since the queue is not known to need any of it.
-func (r *reader) takeReplaced(old *cold.Replaced, read func(cold.Piece) []byte) {
+func (r *reader) takeReplaced(old *cold.Replaced, read func(cold.Piece) []byte, readHead func(uint64) []byte) {
 	taken := map[cold.Piece]bool{}
 	takePaged := func(m queue.Message) {
 		if p := m.Piece(); p.Entry == 0 && !taken[p] {
@@ -134,12 +140,12 @@ func (r *reader) takeReplaced(old *cold.Replaced, read func(cold.Piece) []byte) 
 		}
 	}
 	if q, err := queue.Restore(old.State); err == nil {
-		for m := range q.Messages(read) {
+		for m := range q.MessagesWithHeads(read, readHead) {
 			takePaged(m)
 		}
 	}
 	for _, blocks := range old.Blocks {
-		for m := range queue.PagedMessages(blocks, read) {
+		for m := range queue.PagedMessages(blocks, readHead) {
 			takePaged(m)
 		}
 	}
@@ -176,10 +182,10 @@ func (r *reader) replay() {
 	}
 }
 
-func (r *reader) takeQueue(read func(cold.Piece) []byte) {
+func (r *reader) takeQueue(read func(cold.Piece) []byte, readHead func(uint64) []byte) {
 	stats := r.queue.Stats()
 	alive, held, seen := int(stats.Ready+stats.Unacked), int(stats.Ready+stats.Unacked+stats.Dead), 0
-	for _, payload := range r.queue.Messages(read) {
+	for _, payload := range r.queue.MessagesWithHeads(read, readHead) {
 		state := Queued
 		if seen >= alive {
 			state = Dead

@@ -99,6 +99,18 @@ func TestADamagedEntryCostsOnlyItsOwnMessages(t *testing.T) {
 	}
 }
 
+func TestDamageBesideTheHeadOfAPageCostsOnlyItsBlock(t *testing.T) {
+	d, want := stoppedNode(t, 300, 20<<10, time.Minute)
+	heads := slices.DeleteFunc(d.Find([]byte("page")), func(s memdisk.Spot) bool { return !strings.Contains(s.Name, "cold") })
+	for _, spot := range heads {
+		spot.Offset += 3000
+		d.Inflict(memdisk.LostWrite, spot, 100, nil)
+	}
+	if got, tally := salvaged(t, d); len(heads) == 0 || len(got) != len(want)-len(heads) || tally.Unreadable != len(heads) {
+		t.Errorf("with %d damaged blocks, got %d messages and %+v", len(heads), len(got), tally)
+	}
+}
+
 func TestColdFilesAreSalvagedWithoutTheLog(t *testing.T) {
 	d, want := stoppedNode(t, 300, 20<<10, time.Minute)
 	names, _ := d.List("wal")

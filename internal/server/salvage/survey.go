@@ -54,11 +54,16 @@ type Survey struct {
 	revision uint64
 	// unreadable are the bytes of loss, and those that were given up before.
 	unreadable cold.Set
+	// heads were found intact in blocks that are damaged on every copy. They are not among the lost bytes.
+	heads []rescuedHead
 }
 
 type copyOf struct {
 	node ident.Node
 	wreck.Condition
+	// remnants is its last answer to ReadDamaged, and has all its damaged blocks within asked.
+	remnants wreck.Answer
+	asked    cold.Extent
 }
 
 // NewSurvey examines a queue's copies on the given nodes.
@@ -68,7 +73,7 @@ func NewSurvey(ask Ask, g ident.Group, nodes []ident.Node) (*Survey, error) {
 	var copies []copyOf
 	for _, n := range nodes {
 		if a := ask(n, wreck.Question{Verb: wreck.Describe, Group: g}); a.OK {
-			heard, copies = append(heard, n), append(copies, copyOf{n, a.Condition})
+			heard, copies = append(heard, n), append(copies, copyOf{node: n, Condition: a.Condition})
 			s.Damaged = s.Damaged || len(a.Condition.Damaged)+len(a.Condition.Lacking) > 0
 		}
 	}
@@ -115,7 +120,7 @@ func (s *Survey) compare(subject copyOf, heard []ident.Node) (entries []rejoin.E
 			continue
 		}
 		a := s.ask(n, wreck.Question{Verb: wreck.Describe, Group: s.group, Entries: subject.Damaged})
-		c := copyOf{n, a.Condition}
+		c := copyOf{node: n, Condition: a.Condition}
 		// A copy that is far behind may have in its log what the subject has since moved to a page.
 		isBehind := c.Last.Index != 0 && c.Last.Index+1 < subject.FirstIndex
 		if a.OK && !isBehind {
@@ -220,6 +225,11 @@ func (s *Survey) read(e cold.Extent) ([]byte, error) {
 }
 
 func (s *Survey) readStart(e cold.Extent) []byte {
+	for _, h := range s.heads {
+		if h.From <= e.From && e.From < h.To {
+			return h.data[e.From-h.From:]
+		}
+	}
 	for _, c := range s.copies {
 		readable := cold.SetOf(cold.Extent{From: e.From, To: min(e.To, e.From+fillBytes)}).Minus(c.Unreadable)
 		if len(readable) == 0 || readable[0].From != e.From {

@@ -26,8 +26,10 @@ type Survey struct {
 // Waivable returns the disks that an operator gives up by naming some nodes. A name stands for each
 // disk that has had it, and that is awaited or silent. A silent one counts even if nothing waits
 // for it yet, since the copies that now wait for the metadata will need the waiver next.
+// So does a running one that is named together with a disk that the metadata waits for: until that wait ends, nobody can tell that it is old too.
 // It refuses to give up the answer of a disk that is running.
 func (s Survey) Waivable(known []meta.Node, names []string) (disks []ident.Node, _ error) {
+	var untried []ident.Node
 	for _, name := range names {
 		named := s.disksCalled(name, known)
 		if len(named) == 0 {
@@ -36,13 +38,25 @@ func (s Survey) Waivable(known []meta.Node, names []string) (disks []ident.Node,
 		if slices.ContainsFunc(named, s.isDue) {
 			return nil, meta.Errorf(meta.Refused, "node %q is running, so its answer will come and cannot be given up: see `drover status` for what holds it up", name)
 		}
-		disks = append(disks, named...)
+		isMeant := slices.ContainsFunc(named, s.isAwaitedOrSilent)
+		for _, n := range named {
+			if s.isAwaitedOrSilent(n) {
+				disks = append(disks, n)
+			} else if !isMeant && slices.Contains(s.Running, n) {
+				untried = append(untried, n)
+			}
+		}
+	}
+	if slices.ContainsFunc(disks, func(n ident.Node) bool { return s.Waits[n].Metadata }) {
+		disks = append(disks, untried...)
 	}
 	slices.Sort(disks)
-	return slices.DeleteFunc(slices.Compact(disks), func(n ident.Node) bool {
-		_, awaited := s.Waits[n]
-		return !awaited && !slices.Contains(s.Silent, n)
-	}), nil
+	return slices.Compact(disks), nil
+}
+
+func (s Survey) isAwaitedOrSilent(n ident.Node) bool {
+	_, awaited := s.Waits[n]
+	return awaited || slices.Contains(s.Silent, n)
 }
 
 func (s Survey) isDue(n ident.Node) bool { return s.Waits[n].Silent && slices.Contains(s.Running, n) }

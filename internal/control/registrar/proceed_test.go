@@ -21,3 +21,13 @@ func TestNoWaiverIsAcceptedForTheAnswerOfANodeThatRuns(t *testing.T) {
 		t.Errorf("for an old disk and a silent one, the result is %v and %v", disks, err)
 	}
 }
+
+func TestARunningNodeThatNothingAwaitsIsWaivedOnlyWhileTheMetadataWaits(t *testing.T) {
+	known := []meta.Node{{ID: 1, Name: "voter"}, {ID: 2, Name: "voter"}, {ID: 3, Name: "other"}, {ID: 5, Name: "unnamed"}}
+	for metadata, want := range map[bool][]ident.Node{true: {1, 3}, false: {1}} {
+		s := Survey{Waits: map[ident.Node]Wait{1: {Queues: 1, Metadata: metadata}}, Running: []ident.Node{1, 2, 3, 5}}
+		if disks, err := s.Waivable(known, []string{"voter", "other"}); err != nil || !slices.Equal(disks, want) {
+			t.Errorf("if the metadata's wait is %t, the result is %v and %v", metadata, disks, err)
+		}
+	}
+}

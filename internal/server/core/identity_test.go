@@ -17,6 +17,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/control/steward"
+	"github.com/drover-mq/drover/internal/net/peer/memnet"
 	"github.com/drover-mq/drover/internal/queue/session"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
@@ -453,6 +454,41 @@ func TestAWaiverCoversTheCopiesThatAreCreatedAfterIt(t *testing.T) {
 		r.proceedWithout(r.nodes[3], r.nodes[:3]...)
 		r.RunFor(10 * time.Second)
 		r.client(r.nodes[3], q).publish("a")
+	})
+}
+
+// Only the metadata's voters are awaited at first. The others are found to be old once it serves.
+func TestOneWaiverEndsTheRestoreOfAWholeCluster(t *testing.T) {
+	eachSeed(t, 8, func(r *rig) {
+		voters, others := r.keepQueuesOff()
+		via := others[0]
+		q := r.declare(via, "q")
+		r.client(via, q).publish("a")
+		r.stop(r.nodes...)
+		for _, n := range r.nodes { // The machines keep their marks, and so notice the restore.
+			n.anchor, n.flags = memnet.NewAnchor(), func(c *Config) { c.Memory = r.net.Memory(n.name) }
+		}
+		restore := backUp(r.nodes...)
+		r.start(r.nodes...)
+		r.RunFor(10 * time.Second)
+		r.client(via, q).publish("b")
+		r.crash(r.nodes...)
+		restore()
+		r.start(r.nodes...)
+		r.RunFor(15 * time.Second)
+		var names []string
+		for _, n := range r.nodes {
+			names = append(names, n.name)
+		}
+		waits := voters[0].Registrar.Waits
+		call(r, voters[0], func(done func(bool, error)) {
+			waits.Survey(func(s registrar.Survey) {
+				disks, err := s.Waivable(voters[0].Feed.Cluster().Nodes, names)
+				waits.ProceedWithout(disks, "test", func(registrar.Survey) { done(true, err) })
+			})
+		})
+		r.RunFor(20 * time.Second)
+		r.expectMessages(via, "q", "a*")
 	})
 }
 

@@ -91,3 +91,20 @@ func TestARestoredMessageKeepsTheKeysThatRouteItsDeadLetter(t *testing.T) {
 		c.expect(key, "m")
 	}
 }
+
+// The queue refuses the large message, and would have room for the small ones behind it.
+func TestRepublishLetsNoMessagePassOneThatIsRefused(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, 1)
+	c := dial(t, h.node(0).AMQPURL())
+	must(t, errorOf(c.QueueDeclare("q", true, false, false, false, table{"x-max-length-bytes": int64(100), "x-overflow": "reject-publish"})))
+	var file bytes.Buffer
+	for _, size := range []int{10, 95, 10, 10} {
+		must(t, json.NewEncoder(&file).Encode(salvage.Message{VHost: "/", Queue: "q", RoutingKey: "q", Header: []byte{0, 0}, Body: make([]byte, size)}))
+	}
+	confirmed, err := salvage.Republish(t.Context(), &file, 0, salvage.Destination{URL: h.node(0).AMQPURL()})
+	q, failure := c.QueueDeclarePassive("q", true, false, false, false, nil)
+	if must(t, failure); err == nil || confirmed != q.Messages {
+		t.Fatalf("republish says to skip %d, with %v, and the queue has %d", confirmed, err, q.Messages)
+	}
+}

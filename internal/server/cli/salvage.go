@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -49,6 +50,9 @@ func (p Program) republish() *cobra.Command {
 			if to.URL == "" {
 				return exitf(exitUsage, "republish needs --amqp-url amqp://USER:PASSWORD@HOST:5672")
 			}
+			if to.Window < 1 || to.Window > math.MaxUint16 {
+				return exitf(exitUsage, "--window should be from 1 to %d", math.MaxUint16)
+			}
 			f, err := os.Open(args[0])
 			if err != nil {
 				return err
@@ -64,6 +68,9 @@ func (p Program) republish() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&to.URL, "amqp-url", "", "where to publish, as an AMQP `URL`")
 	cmd.Flags().StringVar(&to.Queue, "queue", "", "send all to this `QUEUE`, in the URL's vhost, and not each to its own")
+	// A window of 256 is many times as fast. It is off because messages can pass one that is refused, and --skip then repeats them.
+	// Turn it on if the queues have no limit that refuses, or if order and repeats do not matter. See journal/bug-republish-passes-a-refusal.md.
+	cmd.Flags().IntVar(&to.Window, "window", 1, "send `N` messages before waiting for their confirms; above 1, a refusal can reorder and repeat them")
 	cmd.Flags().IntVar(&skip, "skip", 0, "leave out the first `N` messages")
 	return cmd
 }

@@ -17,21 +17,22 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
-// unconfirmedMax messages are sent before their confirms are awaited.
-const unconfirmedMax = 256
-
 // Destination says where Republish sends messages.
 type Destination struct {
 	// URL is an AMQP one. Each message's own vhost takes the place of the URL's.
 	URL string
 	// Queue, if set, takes the place of each message's own, and then the URL's vhost counts.
 	Queue string
+	// Window is how many messages are sent before their confirms are awaited. Zero means one. A queue that
+	// refuses a message may take those behind it, so a larger window can reorder them, and another attempt repeats them.
+	Window int
 }
 
 // Republish sends each message of a salvage file to its queue, through the default
 // exchange and in order. One that was waiting for a delay goes to its exchange, and waits anew. It stops at the first failure. It returns how many of the file's
 // first messages are confirmed, which are the ones to skip in another attempt.
 func Republish(ctx context.Context, file io.Reader, skip int, to Destination) (confirmed int, err error) {
+	to.Window = max(to.Window, 1)
 	p := publisher{to: to, confirmed: skip}
 	defer p.close()
 	lines := json.NewDecoder(file)
@@ -71,7 +72,7 @@ func (p *publisher) publish(ctx context.Context, m *Message) error {
 	if p.to.Queue != "" {
 		vhost = ""
 	}
-	if queue != p.queue || vhost != p.vhost || len(p.unconfirmed) == unconfirmedMax || queue == "" {
+	if queue != p.queue || vhost != p.vhost || len(p.unconfirmed) == p.to.Window || queue == "" {
 		if err := p.settle(ctx); err != nil {
 			return err
 		}
@@ -113,7 +114,7 @@ func (p *publisher) open(vhost, queue string) (err error) {
 			return err
 		}
 		p.vhost, p.queue = vhost, ""
-		p.returned = p.channel.NotifyReturn(make(chan amqp091.Return, unconfirmedMax))
+		p.returned = p.channel.NotifyReturn(make(chan amqp091.Return, p.to.Window))
 		p.closed = p.channel.NotifyClose(make(chan *amqp091.Error, 1))
 		err = p.channel.Confirm(false)
 	}

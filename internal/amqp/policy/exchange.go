@@ -87,9 +87,10 @@ func (x Exchange) Equivalent(current Exchange) *amqp.Error {
 }
 
 // Alternate names an exchange's alternate exchange, from its arguments or its policy.
+// An empty name gives none, as in RabbitMQ, where the default exchange routes only what is published to it.
 func (s *Set) Alternate(args amqp.Table, m Match) (alternate string, ok bool) {
 	if alternate, ok = args[alternateExchange].(string); !ok {
 		alternate, ok = s.named(m.Policy, false).Definition[alternateExchange].(string)
 	}
-	return alternate, ok
+	return alternate, alternate != ""
 }

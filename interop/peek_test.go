@@ -188,3 +188,15 @@ func TestLettersThatAMoveBackLeavesDoNotTimeOut(t *testing.T) {
 	must(t, err)
 	wantEqual(t, "the letters that are left", q.Messages, 2000)
 }
+
+func TestADelayedExchangeIsDeletedOnlyByForceAndIsAudited(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, 1)
+	c := dial(t, h.node(0).AMQPURL())
+	c.exchange("later", delayedType, table{"x-delayed-type": "fanout"})
+	c.sendDelayed("later", "", int32(3_600_000), "waits")
+	_, err := h.Command(t.Context(), h.node(0), "exchange", "delete", "later").Output()
+	wantEqual(t, "it is refused", err != nil && strings.Contains(err.Error(), "exit status 3"), true)
+	h.command(t, "exchange", "delete", "later", "--force")
+	wantEqual(t, "it is audited", strings.Contains(h.command(t, "audit"), `delete delayed exchange "later"`), true)
+}

@@ -213,6 +213,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [handover-in-a-short-cut](bug-handover-in-a-short-cut.md) | A single active consumer's successor got later messages first, if a short fault fell between a cancel and a close |
 | [timeout-counts-outage](bug-timeout-counts-outage.md) | A consumer timeout counted an attempt, and could drop a message, when it was Drover that had been away |
 | [deaf-node-stalls-queues](bug-deaf-node-stalls-queues.md) | A node whose peer port was blocked stalled every queue that it had a consumer of |
+| [delayed-exchange-deleted-unasked](bug-delayed-exchange-deleted-unasked.md) | `drover exchange delete` destroyed the messages of a delayed exchange without asking, and no audit entry said so |
 | [empty-alternate-routes-by-name](bug-empty-alternate-routes-by-name.md) | An empty `alternate-exchange` sent what matched no binding to the queue that its key named |
 | [late-consume-takes-messages](bug-late-consume-takes-messages.md) | A consume that waited through a short cut or a pause took messages for a client that had left |
 | [full-copy-called-wrecked](bug-full-copy-called-wrecked.md) | Status called a queue wrecked, and advised a salvage, when one copy was sound and the other only lacked room |

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 )
 
@@ -90,6 +91,10 @@ func exchanges() *cobra.Command {
 	declareIn, removeIn := vhostFlag(declare), vhostFlag(remove)
 	declare.Flags().StringVar(&x.Type, "type", "direct", "its `TYPE`: direct, fanout, topic, headers, x-consistent-hash or x-delayed-message")
 	argumentsFlag(declare, &x.Arguments)
+	// This lets a delayed exchange be deleted. It is off because the messages that wait in it are destroyed. Turn it on if nobody needs
+	// them. See journal/bug-delayed-exchange-deleted-unasked.md.
+	force := remove.Flags().Bool("force", false, "go ahead although it is a delayed exchange, and destroy the messages that wait in it (only ever typed)")
+	_ = remove.Flags().SetAnnotation("force", typedOnly, nil)
 	return parent("exchange", "List, declare or delete exchanges",
 		lister("exchanges", []string{"VHOST", "EXCHANGE", "TYPE", "ARGUMENTS"}, func(x rabbit.Exchange) []any {
 			return []any{x.VHost, x.Name, x.Type, jsonText(x.Arguments)}
@@ -98,7 +103,16 @@ func exchanges() *cobra.Command {
 			return o.edit(http.MethodPut, apiPath("exchanges", *declareIn, args[0]), x, "Declared exchange %q in vhost %q.", args[0], *declareIn)
 		}),
 		operate(remove, func(o *operator, args []string) error {
-			return o.remove(apiPath("exchanges", *removeIn, args[0]), "Deleted exchange %q in vhost %q.", args[0], *removeIn)
+			var present rabbit.Exchange
+			path := apiPath("exchanges", *removeIn, args[0])
+			if err := o.get(o.ctx, path, &present); err != nil && !refusedWith(err, "not_found") {
+				return err
+			}
+			if present.Type == routing.Delayed && !*force { // Its count is some seconds old, so a zero there proves nothing.
+				return exitf(exitRefused, "exchange %q delays messages, and those that wait in it would be lost. `drover queues` counts them as %q. Add --force if you mean that",
+					args[0], rabbit.DelayQueuePrefix+args[0])
+			}
+			return o.remove(path, "Deleted exchange %q in vhost %q.", args[0], *removeIn)
 		}),
 	)
 }

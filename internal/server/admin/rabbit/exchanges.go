@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
@@ -154,12 +155,18 @@ func (a *API) deleteExchange(r *http.Request, d *meta.Definitions) (any, error) 
 	if err != nil {
 		return nil, err
 	}
-	if !isAdministrator(r) {
-		return web.Empty(http.StatusNoContent), a.perform(r, func(ch *broker.Channel, done func(*amqp.Error)) {
+	if isAdministrator(r) {
+		_, err = a.delete(r, meta.DeleteExchange{VHost: x.VHost, Name: x.Name, IfUnused: web.Flag(r, "if-unused")})
+	} else {
+		err = a.perform(r, func(ch *broker.Channel, done func(*amqp.Error)) {
 			ch.DeleteExchange(x.Name, web.Flag(r, "if-unused"), done)
 		})
 	}
-	return a.delete(r, meta.DeleteExchange{VHost: x.VHost, Name: x.Name, IfUnused: web.Flag(r, "if-unused")})
+	if err == nil && x.Type == routing.Delayed {
+		action := fmt.Sprintf("delete delayed exchange %q in vhost %q, with the messages that waited in it", x.Name, x.VHost)
+		_, err = a.Metadata.Do(web.Regardless(r.Context()), meta.Note{By: by(r), Action: action})
+	}
+	return web.Empty(http.StatusNoContent), err
 }
 
 // Binding leads from an exchange to a queue or to another exchange.

@@ -227,6 +227,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [http-get-drops-what-it-acknowledged](bug-http-get-drops-what-it-acknowledged.md) | An HTTP get acknowledged its messages, and then answered 503 without them |
 | [if-unused-after-fence](bug-if-unused-after-fence.md) | A delete with `if-unused` deleted a queue whose only consumer was on a node that was paused or cut off |
 | [export-changes-bindings](bug-export-changes-bindings.md) | After an export from Drover, or a move back to RabbitMQ, some headers bindings routed nothing |
+| [export-too-large-to-import](bug-export-too-large-to-import.md) | No node could import an export of more than 128 MiB |
 | [move-back-doubles-a-binding](bug-move-back-doubles-a-binding.md) | A move to Drover and back doubled a headers binding in RabbitMQ, so that it outlived its client's unbind |
 | [unconfirmed-import-hides-its-list](bug-unconfirmed-import-hides-its-list.md) | An import whose policies were not yet confirmed did not say what it had left out |
 | [import-applies-what-rabbitmq-skips](bug-import-applies-what-rabbitmq-skips.md) | `drover migrate` dropped confirmed messages under a policy that RabbitMQ had not applied to their queue |

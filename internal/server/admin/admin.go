@@ -94,7 +94,7 @@ func New(opts Options) http.Handler {
 		Node: opts.Name, Version: Version(), Metadata: s.metadata, Local: opts.Local, Health: opts.Health,
 		Broker:         ask.Broker{Loop: opts.Loop, Broker: opts.Broker, CutOff: opts.CutOff},
 		Verifier:       opts.Verifier,
-		ImportBytesMax: min(memoryBytes/32, rabbit.DefinitionsBytesMax),
+		ImportBytesMax: opts.MemoryBytes / rabbit.ImportShare,
 		DetailBytesMax: opts.MemoryBytes / 16,
 	}
 	listings := gate

@@ -60,6 +60,7 @@ type Cluster struct {
 	Health *health.Monitor
 
 	t      testing.TB
+	loop   loop.Loop
 	mu     sync.Mutex
 	state  *meta.State
 	faults Faults
@@ -106,7 +107,8 @@ func New(t testing.TB, racks, nodesPerRack, queues int) *Cluster {
 		c.must(meta.DeclareQueue{VHost: "/", Name: fmt.Sprintf("q%04d", i), Durable: true,
 			InitialMembers: []ident.Node{node(i % nodes).ID, node((i + 1) % nodes).ID, node((i + 2) % nodes).ID}})
 	}
-	c.Handler = admin.New(admin.Options{Name: "n1", Loop: l, Feed: c, Local: local{c}, Health: c.Health, MemoryBytes: 1 << 30})
+	c.loop = l
+	c.SetMemory(1 << 30)
 	c.Server = httptest.NewServer(c.Handler)
 	t.Cleanup(c.Server.Close)
 	return c
@@ -137,6 +139,11 @@ func Serve(h http.Handler, r *http.Request) *httptest.ResponseRecorder {
 	w := httptest.NewRecorder()
 	h.ServeHTTP(w, r)
 	return w
+}
+
+// SetMemory replaces Handler by that of a node with another memory limit. Server keeps the first.
+func (c *Cluster) SetMemory(bytes int64) {
+	c.Handler = admin.New(admin.Options{Name: "n1", Loop: c.loop, Feed: c, Local: local{c}, Health: c.Health, MemoryBytes: bytes})
 }
 
 // SetFaults replaces the faults.

@@ -17,7 +17,10 @@ import (
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
-// DefinitionsBytesMax bounds an import. It has room for 250,000 queues with a binding each.
+// ImportShare is how many times the size of a file of definitions a node's memory limit must be.
+const ImportShare = 32
+
+// DefinitionsBytesMax bounds an import on a node without a memory limit. It has room for 250,000 queues with a binding each.
 const DefinitionsBytesMax = 128 << 20
 
 func (a *API) definitionRoutes() []web.Route {
@@ -81,6 +84,9 @@ func (a *API) importFile(r *http.Request) (any, error) {
 	}
 	var sections map[string]json.RawMessage
 	if err := web.Read(r, cmp.Or(a.ImportBytesMax, DefinitionsBytesMax), &sections); err != nil {
+		if refusal, ok := errors.AsType[*web.Error](err); ok && refusal.Status == http.StatusRequestEntityTooLarge {
+			refusal.Reason += fmt.Sprintf(". Import it through a node whose --memory-limit is at least %d times its size", ImportShare)
+		}
 		return nil, err
 	}
 	in := importer{sections: sections, vhost: vhost, version: a.clusterVersion(), Imported: Imported{map[string]int{}, []string{}}}

@@ -411,6 +411,32 @@ func testCutOver(t *testing.T, from, to side) {
 	wantEqual(t, "the mover's user", to.api.try(t, "GET /api/users/drover-migrate", "", nil), 404)
 }
 
+// The witness has the same expiry, and is declared later. So once it has gone, the moved queue would have too.
+func TestAQueueDoesNotExpireAtTheTargetWhileTheMoverRuns(t *testing.T) {
+	t.Parallel()
+	lone := func() side {
+		n := startCluster(t, 1).node(0)
+		return side{api: apiOf(n), urls: []string{n.AMQPURL()}, drover: true}
+	}
+	from, to := lone(), lone()
+	expires := table{"x-expires": int32(15_000)}
+	old := dial(t, from.urls[0])
+	old.queue("idle", expires)
+	old.send("", "idle", "moved")
+	m := startMover(t, from, to, "--follow")
+	eventually(t, "the message has moved", func() bool {
+		var q struct{ Messages int }
+		return to.api.try(t, "GET /api/queues/%2F/idle", "", &q) == 200 && q.Messages == 1
+	})
+	moved := dial(t, to.urls[0])
+	moved.queue("witness", expires)
+	time.Sleep(15 * time.Second)
+	eventually(t, "the witness has expired", func() bool { return to.api.try(t, "GET /api/queues/%2F/witness", "", nil) == 404 })
+	moved.expect("idle", "moved")
+	must(t, m.Process.Signal(os.Interrupt))
+	<-m.exited
+}
+
 // testMigrationObstacles checks that whatever cannot be moved stays at the source, and is reported.
 func testMigrationObstacles(t *testing.T, from, to side) {
 	old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])

@@ -327,6 +327,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [single-active-handover](bug-single-active-handover.md) | When a single active consumer closed, its successor got messages 11 to 20 and then 1 to 10 |
 | [slow-consumers-starve-others](bug-slow-consumers-starve-others.md) | A few hundred slow consumers with an ordinary prefetch stopped every consumer of their vhost on their node |
 | [large-prefetch-starves-others](bug-large-prefetch-starves-others.md) | Slow consumers with a large prefetch, or none, still stopped the other consumers of their vhost |
+| [migrate-lets-a-queue-expire](bug-migrate-lets-a-queue-expire.md) | A queue with `x-expires` expired at the target during `migrate`, with the messages that had been moved |
 | [republish-passes-a-refusal](bug-republish-passes-a-refusal.md) | `republish` reordered messages at a full queue, and the `--skip` that it advised repeated them |
 | [restore-needs-two-waivers](bug-restore-needs-two-waivers.md) | The restore of a whole cluster of eight needed `drover proceed-without` twice |
 | [salvage-gives-up-a-page-for-a-body](bug-salvage-gives-up-a-page-for-a-body.md) | One flipped bit in a message's body made `salvage` give up a whole page |

@@ -85,6 +85,8 @@ type queue struct {
 	dropsReturns bool
 	// killsRefused says that its overflow is reject-publish-dlx, at either broker.
 	killsRefused bool
+	// expiry is the shortest time for which either broker keeps it unused, or zero if both do for ever.
+	expiry time.Duration
 	// losses counts its consumers and probes that were lost since it was last moved to the end. It fails at lossesMax.
 	losses, lossesMax int
 	// lostSource says that its last consumer was lost, and that no probe has seen that consumer gone.
@@ -140,7 +142,7 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := j.failEndangered(ctx); err != nil {
 		return err
 	}
-	if err := j.readTargetsOverflow(ctx); err != nil {
+	if err := j.readTargetsSettings(ctx); err != nil {
 		return err
 	}
 	if err := j.addLogin(ctx); err != nil {
@@ -148,6 +150,7 @@ func (j *Job) Run(ctx context.Context) error {
 	}
 	cleanup := context.WithoutCancel(ctx)
 	defer j.removeLogin(cleanup)
+	defer j.keepFromExpiring(cleanup)()
 	if err := j.checkDistinct(ctx); err != nil {
 		return err
 	}

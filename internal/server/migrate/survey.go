@@ -176,18 +176,19 @@ func (j *Job) failEndangered(ctx context.Context) error {
 	return nil
 }
 
-// readTargetsOverflow allows for a policy or an argument that only the target has.
-func (j *Job) readTargetsOverflow(ctx context.Context) error {
+// readTargetsSettings allows for a policy or an argument that only the target has.
+func (j *Job) readTargetsSettings(ctx context.Context) error {
 	var queues []listed
 	if err := list(ctx, j.To, http.MethodGet, "/api/queues", nil, &queues); err != nil {
 		return err
 	}
-	kills := map[[2]string]bool{}
+	atTarget := map[[2]string]listed{}
 	for _, l := range queues {
-		kills[[2]string{l.VHost, l.Name}] = l.killsRefused()
+		atTarget[[2]string{l.VHost, l.Name}] = l
 	}
 	for _, q := range j.queues {
-		q.killsRefused = q.killsRefused || kills[[2]string{q.VHost, q.Name}]
+		l := atTarget[[2]string{q.VHost, q.Name}]
+		q.killsRefused, q.expiry = q.killsRefused || l.killsRefused(), l.expiry(q.expiry)
 	}
 	return nil
 }
@@ -230,14 +231,14 @@ func (j *Job) listQueues(context.Context) error {
 	// An exclusive queue ends with its connection, and no other may even count it.
 	all := slices.DeleteFunc(j.listed, func(l listed) bool { return l.Exclusive })
 	slices.SortFunc(all, func(a, b listed) int { return cmp.Or(cmp.Compare(a.VHost, b.VHost), cmp.Compare(a.Name, b.Name)) })
-	var expiring, delaying, limited []string
+	var expiring, delaying, limited, fleeting []string
 	namesakes := map[[2]string]int{}
 	for _, l := range all {
 		namesakes[[2]string{l.VHost, l.Name}]++
 	}
 	for _, l := range all {
 		q := &queue{Account: Account{VHost: l.VHost, Name: l.Name, Left: l.Messages, Skipped: j.reasonToSkip(l)}, window: j.Window}
-		q.killsRefused = l.killsRefused()
+		q.killsRefused, q.expiry = l.killsRefused(), l.expiry(0)
 		q.lossesMax = l.lossesMax()
 		q.dropsReturns = slices.Contains(l.values("delivery-limit"), any(0.0))
 		if q.Skipped == "" && namesakes[[2]string{l.VHost, l.Name}] > 1 { // One would be counted twice, and the other never.
@@ -255,12 +256,16 @@ func (j *Job) listQueues(context.Context) error {
 		case l.has("message-ttl"):
 			expiring = append(expiring, l.path())
 		}
+		if q.expiry > 0 {
+			fleeting = append(fleeting, l.path())
+		}
 		if l.has("delivery-limit") {
 			limited = append(limited, l.path())
 		}
 	}
 	j.noteQueues(expiring, "The TTL of a moved message starts again")
 	j.noteQueues(delaying, "The TTL of a moved message starts again. If it serves as a delay, use --skip to let it run out at the source")
+	j.noteQueues(fleeting, "Once the mover has ended, a queue that nobody uses expires with the messages that were moved. Keep --follow running until its consumers are at the target")
 	j.noteQueues(limited, "If the mover is killed, what it holds loses a delivery attempt. Raise a low delivery limit first")
 	return nil
 }

@@ -18,6 +18,7 @@ The count and the time came from the state that a snapshot had brought, without 
 ## Test
 
 `core`: `TestARecoveryFromACopyThatWasFillingSaysSoAndCanBeSalvaged`. `cli`: `TestACopyThatLacksMessagesIsNotShownAsComplete`.
+`TestARecoveryInTheMiddleOfADrainTakesNoLearnerForWhole` shows the same for a learner, and that a whole voter is preferred to it.
 In both of the tester's scenes the messages that are given up and those that are delivered now add up to 40,000, and the drain ends.
 
 ## Cost

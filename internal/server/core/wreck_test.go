@@ -415,3 +415,54 @@ func TestARecoveryFromACopyThatWasFillingSaysSoAndCanBeSalvaged(t *testing.T) {
 		}
 	})
 }
+
+func TestARecoveryInTheMiddleOfADrainTakesNoLearnerForWhole(t *testing.T) {
+	for name, votersLeft := range map[string]int{"beside a voter": 1, "alone": 0} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 9, func(r *rig) {
+				voters, _ := r.keepQueuesOff()
+				via := voters[0]
+				q := r.declare(via, "q")
+				c, sent := r.client(via, q), padded("message", 3000)
+				c.publish(sent...)
+				r.RunFor(16 * time.Second)
+				copies, others := r.holders(q.Group)
+				r.do(via, meta.SetMoves{BytesPerSecond: new(int64(64 << 10))})
+				r.do(via, meta.Drain{Selection: meta.Selection{Nodes: []string{copies[0].name}}})
+				var learner *machine
+				r.await("the filling", func() bool {
+					for _, n := range others {
+						if g := n.Raft.Replica(q.Group); g != nil && g.Filling() {
+							learner = n
+						}
+					}
+					return learner != nil
+				})
+				r.RunFor(3 * time.Second)
+				r.crash(copies[votersLeft:]...)
+				r.RunFor(8 * time.Second)
+
+				p := r.assess(via, q.Group, append(copies, learner))
+				if alone := votersLeft == 0; p.Refusal != "" || (p.Survivor.Node == learner.Mesh.Self()) != alone || (p.Survivor.LackingBytes > 0) != alone {
+					r.Fatalf("the assessment is %+v", p)
+				}
+				r.recover(via, p)
+				r.leaderOf(q.Group)
+				r.do(via, meta.SetMoves{BytesPerSecond: new(int64(64 << 20))})
+				lost := 0
+				if votersLeft == 0 {
+					lost, _ = r.salvage(q, func() {})
+				}
+				c.publish("later")
+				c.consume()
+				r.await("the rest", func() bool {
+					c.ackNew()
+					return slices.Contains(c.bodies, "later")
+				})
+				if got := len(c.bodies) - 1; got == 0 || got+lost != len(sent) {
+					r.Fatalf("of %d messages, %d were given up and %d delivered", len(sent), lost, got)
+				}
+			})
+		})
+	}
+}

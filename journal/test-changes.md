@@ -634,6 +634,7 @@ Each failed in [the repeated runs](repeated-runs.md). No workload or seed has ch
 | `TestANonDurableQueueIsDeclaredAnewOnceItsNodeIsDown` waits until the restarted node listens, before it looks for the queue that was left alone | A declare rightly deletes that queue while its node is stopped. | not yet checked |
 | `TestAPodIsReplacedBesideADeadNode` begins its second once the pod listens, too | For four pods of five the probe had waited for that. The fifth shares no queue with the dead node, so its second had to cover the start of its process. It no longer does. | not yet checked |
 | `TestLargeMessagesBesideSmallOnes` says so if a message was not confirmed, even when it gives up on a delivery first | It only adds to what a failure says. | not yet checked |
+| `TestFeaturesOutliveTheirLeader/stopped` expects the non-durable queue to keep its message, where it expected the queue to be gone | [An orderly stop now moves it while moves are paused](bug-stop-leaves-a-queue-that-cannot-move.md), so the test failed every time. Stricter. The case of a kill is unchanged. | not yet checked |
 ## A copy that just fits
 
 | change | reason |
@@ -648,4 +649,3 @@ Eight acts and the rows P101 to P113 are new. No older act has changed. A note n
 |---|---|---|
 | The rule `count` allows for messages that are on their way to a consumer of the session that counts: at most its prefetch, and only if a delivery then came | The rule was wrong. The last reader of a queue subscribes, and asks for the count after a quiet second. On a starved machine it was twice told 0 just before its own deliveries arrived, which is right, since a count is of ready messages. Sessions without a consumer, which make every other count, are judged as before. | not yet checked |
 | Under `single-active`, a delivery that the packet capture missed counts as having arrived no later than the next on its socket | The rule was wrong. It took the time at which such a delivery was read, and so twice put it behind a later one of the same channel, against their delivery tags. Deliveries that were captured are judged as before. | not yet checked |
-| `TestFeaturesOutliveTheirLeader/stopped` expects the non-durable queue to keep its message, where it expected the queue to be gone | [An orderly stop now moves it while moves are paused](bug-stop-leaves-a-queue-that-cannot-move.md), so the test failed every time. Stricter. The case of a kill is unchanged. | not yet checked |

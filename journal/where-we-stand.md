@@ -13,7 +13,7 @@ delivery attempts and temporary queues. **Each round of attacks on the fixes fou
 3. The leads below, and the seven open stalls.
 4. Add the testers' cases to [the promise check](promise-checks.md), and let some of its nodes run without a named `--anchor-dir`.
 5. Run 200,000 fresh seeds on one commit. [99,500](last-seeds.md#beside-the-testers) ran, over 9 commits.
-6. Run the long tests on real time 20 times. [The short ones have had that](repeated-runs.md), and the few runs of the long ones found a bug and five faults of tests.
+6. Run the long tests on real time 20 times. [The short ones have had that](repeated-runs.md), and the few runs of the long ones found a bug and six faults of tests. Two tests still fail on a starved machine.
 7. Play the scenes of overload on a quiet machine, and those of large backlogs and ordinary applications again.
 
 ## Seen, and without a test of its own

@@ -18,7 +18,7 @@ It does not wait for a block to end, since that may never happen.
 
 ## Test
 
-`gateway`: `TestACloseThatDropsPublishesSaysSo`.
+`gateway`: `TestACloseThatDropsPublishesSaysSo`. In the tester's scenes, cut to 8,000 binds, all are carried out, and the blocked connection gets the error.
 
 ## Cost
 

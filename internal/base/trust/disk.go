@@ -198,14 +198,10 @@ func (d *Disk) levelAfterLosing(mark ident.Mark) Level {
 	return Old
 }
 
-// WentBackAfter reports whether a mark is from before the latest start without evidence, and the disk has lost
-// writes since. Either Shown has proved that of this start, or the disk has never reached the mark.
+// WentBackAfter reports whether a mark is of a run that this disk has had, and further on than the disk ever came in it.
+// A mark of any other run shows only that two copies of the disk have run, and not which of them has gone back.
 func (d *Disk) WentBackAfter(mark ident.Mark) bool {
-	if mark.Since == 0 || mark.Since >= d.since {
-		return false
-	}
-	reached := func(end ident.Mark) bool { return end.Since == mark.Since && end.Position >= mark.Position }
-	return d.before.Since == d.since || len(d.ends) > 0 && d.ends[0].Since <= mark.Since && !slices.ContainsFunc(d.ends, reached)
+	return slices.ContainsFunc(d.ends, func(end ident.Mark) bool { return end.Since == mark.Since && end.Position < mark.Position })
 }
 
 func (d *Disk) confirmDoubts() {

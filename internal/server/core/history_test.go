@@ -215,3 +215,29 @@ func TestADisprovedNodeJoinsOnceItsOperatorChoosesToKeepTheHistory(t *testing.T)
 		})
 	}
 }
+
+// The backups run for a while, as in a drill, and a node joins them. The true disks have never gone back.
+func TestAMemberOfAStartedBackupDisprovesNoTrueVoter(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		f := &fork{rig: r, restored: slices.Clone(r.nodes)}
+		startBackups := backUp(f.restored...)
+		f.reboot(3)
+		r.crash(r.nodes...)
+		putBack := backUp(f.restored...)
+		startBackups()
+		r.start(f.restored...)
+		r.converge(f.restored[0])
+		member := r.add(nil)
+		r.await("the member joins", member.Joined)
+		f.pause()
+		r.crash(r.nodes...)
+		putBack()
+		for _, n := range f.restored {
+			n.flags = func(c *Config) { c.OnFatal = func(err error) { r.Errorf("%s stopped: %v", n.name, err) } }
+		}
+		r.start(f.restored...)
+		r.converge(f.restored[0])
+		r.start(member)
+		r.RunFor(time.Minute)
+	})
+}

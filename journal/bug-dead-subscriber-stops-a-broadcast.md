@@ -13,13 +13,15 @@ A non-durable queue went only when it was declared again, or when its node was g
 
 ## Fix
 
-A non-durable auto-delete queue goes once its node's process has been stopped for 10 s, or that node has been silent for `--repair-after`, whether or not repair is held back.
+A non-durable auto-delete queue goes once its node has refused connections for 20 s, or has been silent for `--repair-after`, whether or not repair is held back.
 Silence still gets the longer time, since a paused node returns with its queues and their consumers.
 
 ## Test
 
-`core`: `TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast`. In the tester's scene with three nodes, one publish waits for 11 s and none is nacked, as with an exclusive queue.
+`core`: `TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast`. In the tester's scene with three nodes, one publish waits, for under 30 s, and none is nacked.
+
+At first the time was 10 s. An independent tester then lost a live node's queue to a firewall that refused connections for 15 s. That scene now keeps its 50 messages.
 
 ## Cost
 
-Such a queue no longer comes back with a node that crashed more than 10 s before. RabbitMQ deletes it at once.
+Such a queue no longer comes back with a node that crashed, or that a firewall made to refuse connections, more than 20 s before. RabbitMQ deletes it at once.

@@ -12,12 +12,12 @@ A temporary queue was forfeit once its node was down and unwanted. A node is unw
 
 ## Fix
 
-While it is being drained, a node keeps those queues until its process is known to have stopped, or it has been silent for 10 s, as for exclusive queues. The full `--repair-after` would hold up every drain in which a machine dies.
+While it is being drained, a node keeps those queues until it has been silent for 10 s, as for exclusive queues. They go at once only if it has refused connections since before the drain. At first any refusal was enough, and an independent tester lost 260 messages of 300 to a firewall that reset connections for 2 s. The full `--repair-after` would hold up every drain in which a machine dies.
 
 ## Test
 
-`controller`: `TestADrainGivesUpTheTemporaryQueuesOfASilentNodeOnlyAfterAWhile`. The tester's scenes lose 0 of 300 in 6 runs.
+`controller`: `TestADrainGivesUpTheTemporaryQueuesOfASilentNodeOnlyAfterAWhile`. `core`: `TestADrainWaitsALittleForANodeThatBeginsToRefuseConnections`. The tester's scenes lose 0 of 300 in 6 runs.
 
 ## Cost
 
-If a node with temporary queues falls silent just before or during its drain, that ends no sooner than 11 s later.
+If a node with temporary queues falls silent just before its drain, or dies during it, that ends no sooner than 11 s later.

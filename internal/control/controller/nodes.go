@@ -21,6 +21,8 @@ const (
 	reportsWait = 3 * time.Second
 	// abandonAfter is how long an exclusive queue outlives contact with its owner's node.
 	abandonAfter = 10 * time.Second
+	// leftAfter outlasts a short cut by a firewall that refuses connections. With auditPeriod it is still short of a publish's nack.
+	leftAfter = 20 * time.Second
 	// stragglerWait is the grace that nodes still get after a mass failure has eased.
 	stragglerWait = 15 * time.Second
 )
@@ -69,15 +71,17 @@ func (r *roster) close() {
 
 func (r *roster) isDown(id ident.Node) bool { n := r.nodes[id]; return n == nil || n.Down }
 
-// mayHavePaused reports whether a node that is down is being drained, and has only been silent, and not for long.
+// mayHavePaused reports whether a node that is down is being drained, and has not been away for long.
+// A refusal may be a firewall's, so it counts only if the node had gone before its operator gave the order.
 func (r *roster) mayHavePaused(n *node) bool {
-	return n.State == meta.Draining && !n.Lost && !n.abandoned && !r.mesh.Refuses(n.ID)
+	return n.State == meta.Draining && !n.Lost && !n.abandoned && (!r.mesh.Refuses(n.ID) || r.mesh.HeardAt(n.ID) >= n.drainedAt)
 }
 
 // hasLeft reports whether the clients of a node that is down are not coming back to it. Nobody may ever declare their
 // auto-delete queues again, which would hold up every publisher of their exchanges, even while repair is held back.
 func (r *roster) hasLeft(n *node) bool {
-	return n.abandoned && (r.mesh.Refuses(n.ID) || r.loop.Now()-n.downSince >= r.c.opts.RepairAfter)
+	away := r.loop.Now() - n.downSince
+	return away >= leftAfter && (r.mesh.Refuses(n.ID) || away >= r.c.opts.RepairAfter)
 }
 
 // node is a node's record, with its subscription and its last report.
@@ -85,8 +89,9 @@ type node struct {
 	meta.Node
 	stream
 	watched   bool
-	busy      bool // a command about it is on its way
-	abandoned bool // its exclusive queues are forfeit, and if it is being drained, all its temporary ones
+	busy      bool          // a command about it is on its way
+	abandoned bool          // its exclusive queues are forfeit, and if it is being drained, all its temporary ones
+	drainedAt time.Duration // zero if its drain began in an earlier term
 	downSince time.Duration
 	// muteSince is when it last was subscribed, or failed to answer heartbeats.
 	muteSince, invited time.Duration
@@ -122,6 +127,9 @@ func (r *roster) update(change meta.NodeChange) (replan bool) {
 	if n.Down && !old.Down {
 		n.downSince, n.stream = now, stream{}
 		n.warnings, n.clock = nil, clock{}
+	}
+	if n.State == meta.Draining && old.State != meta.Draining && old.ID != 0 {
+		n.drainedAt = now
 	}
 	n.abandoned = n.Down && (n.abandoned || n.Superseded)
 	if n.ID != r.mesh.Self() && n.Addr != old.Addr {

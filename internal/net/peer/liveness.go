@@ -183,6 +183,14 @@ func (m *Mesh) Since(n ident.Node) time.Duration {
 	return m.loop.Now()
 }
 
+// HeardAt is when any frame last came from n, or zero.
+func (m *Mesh) HeardAt(n ident.Node) time.Duration {
+	if k := m.links[n]; k != nil {
+		return k.heardAt
+	}
+	return 0
+}
+
 // Heard reports whether n has lately completed a round trip.
 func (m *Mesh) Heard(n ident.Node) bool {
 	k, now := m.links[n], m.loop.Now()

@@ -93,8 +93,9 @@ func TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast(t *testing.T) {
 		b.subscribe(broker.QueueDeclare{Name: "orders", Durable: true})
 		b.broadcast(false)
 		r.crash(away)
-		if b.broadcast(false); !b.saved {
-			r.Error("the publish was nacked")
+		began := r.Now()
+		if b.broadcast(false); !b.saved || r.Now()-began < 20*time.Second { // For so long it may be a firewall that refuses.
+			r.Errorf("after %v, confirmed is %v", r.Now()-began, b.saved)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"testing"
+	"time"
 
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
@@ -40,5 +41,25 @@ func TestAnExclusiveQueueCanBeDeclaredAgainJustAfterItsNodeHasDied(t *testing.T)
 		r.converge(r.nodes[2])
 		r.crash(r.nodes[1])
 		next.create(own)
+	})
+}
+
+// A firewall that resets connections looks the same for a while.
+func TestADrainWaitsALittleForANodeThatBeginsToRefuseConnections(t *testing.T) {
+	eachSeed(t, 5, func(r *rig) {
+		here := r.metadataLeader()
+		away := except(r.nodes, here)[0]
+		r.declarer(away).create(broker.QueueDeclare{Name: "q"})
+		r.converge(here)
+		r.do(here, meta.SetMoves{Paused: new(true)})
+		r.do(here, meta.Drain{Selection: meta.Selection{Nodes: []string{r.record(away).Name}}, AllowSharedRacks: true})
+		r.RunFor(time.Second)
+		r.stop(away)
+		for _, want := range []int{1, 0} {
+			r.RunFor(8 * time.Second)
+			if got := call(r, here, here.Feed.Status).Queues; got != want {
+				r.Errorf("%d queues are left, want %d", got, want)
+			}
+		}
 	})
 }

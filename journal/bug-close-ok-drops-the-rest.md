@@ -13,7 +13,7 @@ The timeout of a close gave the same answer as its success.
 
 ## Fix
 
-The wait goes on for as long as the channels' backlogs shrink. If anything is dropped, then or because a full vhost holds it, the node first sends a close of its own, with the reason.
+The wait goes on for as long as the channels' backlogs shrink. If anything is dropped, then or because a full vhost holds it, the node sends a close of its own, with the reason, and hangs up. At first a close-ok followed, and an independent tester found that the Java client took that for success. Now it throws.
 It does not wait for a block to end, since that may never happen.
 
 ## Test

@@ -12,11 +12,11 @@ It took the first entry of `x-death`, which named `failed` itself.
 
 ## Fix
 
-It passes over the entries that name the queue which it reads.
+It passes over the entries that name the queue which it reads, and over all later deaths if the letter has the address with which it died there. An independent tester found that without the second rule a letter with three deaths went to and fro.
 
 ## Test
 
-`broker`: `TestALetterThatDiedTwiceIsMovedBackTwice`. In the tester's scene `work` gets all ten.
+`broker`: `TestALetterIsMovedBackThroughEachQueueThatItDiedIn`. In the tester's scene `work` gets all ten.
 
 ## Cost
 

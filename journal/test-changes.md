@@ -649,3 +649,7 @@ Eight acts and the rows P101 to P113 are new. No older act has changed. A note n
 |---|---|---|
 | The rule `count` allows for messages that are on their way to a consumer of the session that counts: at most its prefetch, and only if a delivery then came | The rule was wrong. The last reader of a queue subscribes, and asks for the count after a quiet second. On a starved machine it was twice told 0 just before its own deliveries arrived, which is right, since a count is of ready messages. Sessions without a consumer, which make every other count, are judged as before. | not yet checked |
 | Under `single-active`, a delivery that the packet capture missed counts as having arrived no later than the next on its socket | The rule was wrong. It took the time at which such a delivery was read, and so twice put it behind a later one of the same channel, against their delivery tags. Deliveries that were captured are judged as before. | not yet checked |
+
+`TestARecoveryFromACopyThatWasFillingSaysSoAndCanBeSalvaged` waits for a warning where it waited 3 s, and also requires bytes to be left. An independent tester read that as stricter.
+Three tests were changed within an hour of being written, with the fixes that they guard: `TestACloseThatDropsPublishesSaysSo` requires a hang-up in place of a close-ok, `TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast` also requires a wait of 20 s,
+and the test of a letter that is moved back has three deaths for two. Not yet checked.

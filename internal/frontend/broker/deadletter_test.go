@@ -398,18 +398,19 @@ func TestALetterThatIsMovedBackKeepsTheKeysOfItsBCC(t *testing.T) {
 	r.wantQueue("dead", "m")
 }
 
-func TestALetterThatDiedTwiceIsMovedBackTwice(t *testing.T) {
+func TestALetterIsMovedBackThroughEachQueueThatItDiedIn(t *testing.T) {
 	r := newRig(t)
 	a := r.connect(1)
 	a.durable("archive", nil)
 	a.durable("failed", deadLetterTo("archive", 0))
-	a.durable("work", deadLetterTo("failed", 0))
+	a.durable("retry", deadLetterTo("failed", 0))
+	a.durable("work", deadLetterTo("retry", 0))
 	a.send("", "work", "m")
-	for _, name := range []string{"work", "failed"} {
+	for _, name := range []string{"work", "retry", "failed"} {
 		r.settle()
 		a.Settle(a.mustGet(name, false).Tag, false, Reject)
 	}
-	for _, name := range []string{"archive", "failed"} {
+	for _, name := range []string{"archive", "failed", "retry"} {
 		r.settle()
 		letter := a.mustGet(name, false)
 		if moved, err := call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) }); !moved || err != nil {

@@ -95,17 +95,25 @@ func mayHaveDiedIn(q *meta.Queue, d *Delivery) bool {
 	return d.quarantinedFrom != "" || q.Settings.DeadLetter && q.Settings.DeadLetterExchange == string(d.Message.Exchange())
 }
 
-// lastDeath returns the table of x-death that brought a letter to its queue, or nil. Any later death was in that queue
-// itself, and has been undone by a move back.
+// lastDeath returns the table of x-death that brought a letter to its queue, or nil. A letter that has the address with which
+// it once died in that queue has been moved back there, which undid that death and all later ones.
 func (d *Delivery) lastDeath() (_ amqp.Table, isLatest bool) {
 	deaths, _ := d.Message.Header().Field("x-death")
 	history, _ := deaths.([]any)
+	var first amqp.Table
+	isUndone := false
 	for i, entry := range history {
-		if death, _ := entry.(amqp.Table); death["queue"] != d.gotFrom {
-			return death, i == 0
+		switch death, _ := entry.(amqp.Table); {
+		case death["queue"] == d.gotFrom:
+			keys, _ := death["routing-keys"].([]any)
+			isUndone = isUndone || len(keys) > 0 && keys[0] == string(d.Message.RoutingKey()) && death["exchange"] == string(d.Message.Exchange())
+		case isUndone:
+			return death, false
+		case first == nil:
+			first, isLatest = death, i == 0
 		}
 	}
-	return nil, false
+	return first, isLatest
 }
 
 type confirmFunc func(error)

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/loop"
@@ -13,6 +14,7 @@ const postponeMax = 2 * time.Second
 // If there is no such exchange the channel fails, and the message whose result was refused must go back to its queue.
 type postponement struct {
 	settlements []settlement
+	after       []uint64 // for each, the last publish before it
 	timer       *loop.Timer
 	// closes are the callers of Close that wait for it.
 	closes []func()
@@ -24,9 +26,10 @@ func (ch *Channel) postpone(s settlement) {
 	}
 	s.delivery.Committing(true)
 	ch.postponed.settlements = append(ch.postponed.settlements, s)
+	ch.postponed.after = append(ch.postponed.after, ch.publisher.lastSeq)
 }
 
-// endPostponement carries the settlements out or, if the channel has failed, undoes them.
+// endPostponement carries the settlements out but undoes those that came after a refused publish.
 func (ch *Channel) endPostponement() {
 	p := ch.postponed
 	if p == nil {
@@ -34,15 +37,19 @@ func (ch *Channel) endPostponement() {
 	}
 	ch.postponed = nil
 	p.timer.Stop()
-	for _, s := range p.settlements {
+	stand := len(p.settlements)
+	if refused := ch.publisher.refusedAt; refused != 0 {
+		stand, _ = slices.BinarySearch(p.after, refused)
+	}
+	for i, s := range p.settlements {
 		s.delivery.Committing(false)
-		if ch.err == nil {
+		if i < stand {
 			ch.ledger.settle(s.entry, s.outcome)
 		}
 	}
-	if ch.err != nil {
-		ch.ledger.restore(p.settlements)
-	} else if !ch.closed.begun {
+	if stand < len(p.settlements) {
+		ch.ledger.restore(p.settlements[stand:])
+	} else if ch.err == nil && !ch.closed.begun {
 		ch.limiter.release()
 	}
 	for _, done := range p.closes {

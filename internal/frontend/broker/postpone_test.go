@@ -89,3 +89,37 @@ func TestANoAckConsumerIsNeitherTimedOutNorChargedForWhatWasNotWritten(t *testin
 	r.settle()
 	r.wantQueue("q", "got*", "1*", "2*")
 }
+
+func TestALaterRefusalDoesNotUndoAnAck(t *testing.T) {
+	for name, slip := range map[string]func(*app){
+		"a missing exchange": func(a *app) { a.send("missing", "", "slip") },
+		"an unknown tag":     func(a *app) { a.Settle(99, false, Ack) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			a := worker(r, "results")
+			slip(a)
+			r.settle()
+			a.Close(nil)
+			r.wantQueue("in")
+		})
+	}
+}
+
+func TestAnAckWaitsForAPublishThatIsBehindALane(t *testing.T) {
+	r := newRig(t)
+	other, a := r.connect(0), r.connect(1)
+	other.durable("out", nil)
+	other.ok(other.bind(Binding{Source: "amq.fanout", Destination: "out"}))
+	a.fill("in", nil, "job")
+	a.send("amq.fanout", "", "for the lease")
+	job := a.mustGet("in", false)
+	r.settle()
+	a.send("", "out", "waits in a lane")
+	a.send("amq.fanout", "", "waits for the lane")
+	a.send("missing", "", "result")
+	a.Settle(job.Tag, false, Ack)
+	r.settle()
+	a.Close(nil)
+	r.wantQueue("in", "job*")
+}

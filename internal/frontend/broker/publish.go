@@ -174,7 +174,7 @@ func (ch *Channel) answered(l letter, f fate) {
 
 // progressed implements client.
 func (ch *Channel) progressed() {
-	if ch.postponed != nil && !ch.publisher.leasing {
+	if ch.postponed != nil && !ch.publisher.mayRefuse() {
 		ch.endPostponement()
 	}
 	if len(ch.steps) > 0 || ch.closed.begun {

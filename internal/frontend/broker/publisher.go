@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -94,6 +95,9 @@ type publisher struct {
 	// silentThrough is the last publish that had arrived when the metadata failed to
 	// answer. A nack is always safe, so none up to it asks again, and waits do not add up.
 	silentThrough uint64
+	// uncheckedThrough is the last publish that joined the line without its exchange being known to take it.
+	// refusedAt is the first that was refused.
+	uncheckedThrough, refusedAt uint64
 
 	// For the walk that is under way.
 	keys    []string
@@ -151,6 +155,16 @@ func (pool *publishPool) put(p *publish) {
 // resolving reports whether some letter has yet to be handed to its queues.
 func (pb *publisher) resolving() bool { return len(pb.line) > 0 || pb.inLanes > 0 }
 
+// mayRefuse reports whether a letter that waits may yet fail the channel. One in a full vhost could wait for ever, and does not count.
+func (pb *publisher) mayRefuse() bool {
+	return len(pb.line) > 0 && pb.line[0].seq <= pb.uncheckedThrough && !pb.heldForStorage
+}
+
+// halt fails p and all later letters.
+func (pb *publisher) halt(p *publish) {
+	p.failed, pb.halted, pb.refusedAt = true, true, cmp.Or(pb.refusedAt, p.seq)
+}
+
 func (pb *publisher) publish(l letter) {
 	pb.lastSeq++
 	pb.unanswered++
@@ -162,6 +176,11 @@ func (pb *publisher) publish(l letter) {
 	}
 	p.deadline = pb.b.loop.Now() + leaseWaitMax
 	pb.line = append(pb.line, p)
+	if exchange := l.message.Exchange(); len(exchange) > 0 {
+		if route, ok := pb.b.metadata.Leased(pb.vhost, view(exchange)); !ok || route.Exchange.Internal || l.topicRefusal != nil {
+			pb.uncheckedThrough = p.seq
+		}
+	}
 	if len(pb.line) == 1 {
 		pb.pump()
 	}
@@ -273,7 +292,7 @@ func (pb *publisher) dispatch(p *publish) bool {
 }
 
 func (pb *publisher) reject(p *publish, format string, args ...any) {
-	p.failed, pb.halted = true, true
+	pb.halt(p)
 	pb.client.rejects(amqp.Errorf(amqp.PreconditionFailed, format, args...))
 }
 
@@ -347,7 +366,7 @@ func (pb *publisher) Find(name string) (x routing.Exchange, ok bool) {
 	if ok {
 		x = leased.Router.(*router).Exchange
 		if p.topicRefusal != nil && isTopic(leased) && name == view(p.message.Exchange()) {
-			p.failed, pb.halted = true, true
+			pb.halt(p)
 			pb.client.rejects(p.topicRefusal)
 			return x, false
 		}
@@ -365,7 +384,7 @@ func (pb *publisher) Find(name string) (x routing.Exchange, ok bool) {
 	// It is internal or missing, which is wrong only where a walk starts.
 	if name == view(p.message.Exchange()) {
 		pb.client.refuse(name, ok)
-		p.failed, pb.halted = true, true
+		pb.halt(p)
 		return x, false
 	}
 	return x, true

@@ -301,8 +301,11 @@ func (c *conn) confirmLeaving() {
 	if c.state != connLeaving {
 		return
 	}
-	if c.dropsWork { // A plain close-ok would say that all was carried out.
-		c.fail(errUnfinished, 0)
+	if c.dropsWork { // Some clients take any close-ok to say that all was carried out.
+		c.server.logLimited(slog.LevelWarn, "closing an AMQP connection", "connection", c.info.Name, "user", c.info.User, "reason", errUnfinished.Text)
+		c.flushConfirms()
+		c.send(0, &amqp.ConnectionClose{Code: errUnfinished.Code, Text: errUnfinished.Text})
+		c.end()
 		return
 	}
 	c.sendCloseOk()

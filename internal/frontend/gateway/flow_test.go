@@ -416,5 +416,5 @@ func TestACloseThatDropsPublishesSaysSo(t *testing.T) {
 	c.write(publish(1, "q", 1), methods(0, &amqp.ConnectionClose{}))
 	c.expect(&amqp.ConnectionBlocked{Reason: "low on disk"})
 	c.expectRefusal(amqp.ConnectionForced)
-	c.expect(&amqp.ConnectionCloseOk{})
+	c.expectEnd()
 }

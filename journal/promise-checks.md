@@ -75,7 +75,7 @@ The new act `imports` stopped early, since it asked a node that had not yet star
 - **P99.** Consumers of two connections fell behind. Those that we looked at were served all along, at 3 to 5 messages a second, so they had not stalled.
 - **P70.** The act looks at a certificate a second after its last signal. One node logged its reload 2 s after that look.
 - **P59.** The publisher had under a fifth of its rate, and was told that it was blocked within 4 s after the act's wait of 8 s had ended.
-- **P74.** 838 messages were over 10 s late, nearly all in `deep-features`. The first of each act were 11 and 13 s late. That **was not traced,** and the shortage of CPU is only the likely cause.
+- **P74.** 838 messages were 10 to 14 s late, nearly all in `deep-features`, just after a drain. That **was not traced,** and the shortage of CPU is only the likely cause.
 
 ## Runs of the first list
 
@@ -96,10 +96,16 @@ A sixth checker played it three more times. The runs overlapped one another on t
 | commit | seed | held | broken | of P2, P12, P15, P16, P21 and P22 |
 |---|---|---|---|---|
 | c61ed04 | 1029857457 | 65 | P16 P59 | All held but P16. |
+| f2c8017 | 440333465 | 63 | P3 P59; wrongly also P14 P22 | All held but P22. |
+| c76f406 | 1054599813 | 67 | none | All held. The machine was quieter by then. |
 
-- **P59** broke by that same timing. The publisher had a fifth of its rate, and was told 0.6 s after the wait had ended. Nothing was nacked.
+- **P59** broke by that same timing. The publisher had a fifth of its rate. At c61ed04 it was told 0.6 s after the wait had ended, and at f2c8017 its publishes were still being confirmed then. Nothing was nacked.
 - **P16 at c61ed04.** A queue was purged, took 4 messages, and lost its majority within 2 s. Two declares then said 0, after an earlier one had said 4. Without a majority the answer is the count last reported,
   and the queue had been empty for a moment after the purge. The rule leaves that moment out of its bounds, so the answer fits the documents. The record cannot prove that a report was made just then, and the rule is unchanged.
+- **P22 at f2c8017.** In all four cases one channel got the messages in the right order, by their delivery tags. The packet capture had missed the earlier ones, which is [the fault](test-changes.md#the-promise-check-tries-policies-imports-and-timeouts) that is mended in the newer check.
+- **P14 at f2c8017.** A first delivery reached a client that was closing 0.11 s before another client acked its flagged repeat. The first was only read later, and the rule goes by the time of reading. The newer check has that fault too.
+- **P3 at f2c8017.** The act opened 1,035 connections to one node at once, and gave each handshake 4 s. About 6,500 handshakes ran out of time, so 823 queues confirmed nothing for that probe.
+  That node also nacked 84 publishes of other clients, and no request for the status was answered in time for a minute. The shortage of CPU is the likely cause, and **that is not proved.**
 
 ## Runs of some acts
 
@@ -133,6 +139,7 @@ These were made while the acts for P61, P69, P70 and P71 to P100 were being writ
 | 7f1db28 | 302 | `blameless` `polling` `subscribers` | P1 P106, P108 to P111 | |
 | 858eb14 | 302 | `imports` | P105 | Its bug came after 7f1db28, and has been fixed. So each of the 13 new rows has been seen to break. |
 | f2c8017 | 303 | `imports` | none | With its staging mended. |
+| 231f423 | 1018367448 | all eight for P101 to P113 | none | They took two and a half minutes. |
 
 The 16 violations that were planted for P101 to P113 are caught in the record of seed 702539987, each at one place.
 

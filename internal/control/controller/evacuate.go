@@ -10,7 +10,7 @@ import (
 )
 
 // A temporary queue has no other copy to hand over to. If it stayed on a node that stops, every publisher with a route
-// to it would wait until that node was back. So it moves first, and the node waits for that: see steward.TemporariesLeft.
+// to it would wait until that node was back. So it moves first, and the node waits for that: see steward.StopWait.
 // It does so even while moves are paused.
 
 // evacuateAgain is the pause before another plan. One may have passed over a queue that was new, or had nowhere to go.
@@ -37,22 +37,28 @@ func (p *planner) noticeStops() {
 }
 
 // evacuate adds to some changes the moves of temporary queues off the nodes that are stopping.
+// A queue that fits nowhere stays, since the next plan would only call its move off.
 func (s survey) evacuate(changes []meta.Placement) []meta.Placement {
 	if len(s.stopping) == 0 {
 		return changes
 	}
-	changed, open := map[ident.Group]bool{}, map[ident.Node]bool{}
+	changed, queues := map[ident.Group][]ident.Node{}, s.queues()
 	for _, c := range changes {
-		changed[c.Group] = true
+		changed[c.Group] = c.Desired
 	}
-	for _, n := range s.nodes {
-		open[n.ID] = !n.Departing && !n.Down && !n.Closed && !n.Full
+	for i := range queues { // Those changes take room too.
+		if q := &queues[i]; changed[q.Group] != nil {
+			if q.Holders == nil {
+				q.Holders = q.Desired
+			}
+			q.Desired = changed[q.Group]
+		}
 	}
-	placer := placement.NewPlacer(s.nodes, s.queues(), placement.Options{Neighbours: s.neighbours})
+	placer := placement.NewPlacer(s.nodes, queues, placement.Options{Neighbours: s.neighbours})
 	for _, v := range s.views[1:] {
-		if q := v.record; !changed[q.Group] && slices.ContainsFunc(s.stopping, q.MovesFromStopping) {
-			if to := placer.Place(1, 0); len(to) == 1 && open[to[0]] {
-				changes = append(changes, meta.Placement{Group: q.Group, Generation: q.Generation, Desired: to})
+		if q := v.record; changed[q.Group] == nil && slices.ContainsFunc(s.stopping, q.MovesFromStopping) {
+			if to, found := placer.Rehome(v.bytes); found {
+				changes = append(changes, meta.Placement{Group: q.Group, Generation: q.Generation, Desired: []ident.Node{to}})
 			}
 		}
 	}

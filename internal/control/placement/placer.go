@@ -30,6 +30,24 @@ func (p *Placer) Place(copies int, first ident.Node) []ident.Node {
 	return p.c.ids(p.c.place(copies, first))
 }
 
+// Rehome returns an open node that has room for the only copy of a queue, if there
+// is one, and counts that copy against later calls.
+func (p *Placer) Rehome(bytes int64) (id ident.Node, found bool) {
+	c, q := p.c, queue{leader: none, cramped: none, copies: 1, bytes: max(bytes, 0)}
+	if len(c.open) == 0 {
+		return 0, false
+	}
+	to := c.survey()
+	if !c.nodes[to].slight(&q) && !c.hasRoom(to, &q) {
+		to = c.choose(&q, set{})
+	}
+	if to == none {
+		return 0, false
+	}
+	c.join(&q, to)
+	return c.nodes[to].ID, true
+}
+
 func (c *cluster) place(copies int, first ident.Node) set {
 	if len(c.open)+len(c.full) == 0 {
 		return set{}

@@ -234,37 +234,6 @@ func (s *Steward) HandoversLeft() (n int) {
 	return n
 }
 
-// TemporariesLeft counts the temporary queues that a stopping node should wait for, since other nodes' publishers would
-// otherwise wait for its return. Those of its own connections end, and the controller moves the rest if another node can take them.
-func (s *Steward) TemporariesLeft() (n int) {
-	self := s.mesh.Self()
-	stays := func(o meta.Node) bool { return o.ID != self && !o.Down && s.mesh.Alive(o.ID) && !s.mesh.Resting(o.ID) }
-	if s.cluster == nil || !slices.ContainsFunc(s.cluster.Nodes, stays) {
-		return 0
-	}
-	canMove := slices.ContainsFunc(s.cluster.Nodes, func(o meta.Node) bool { return stays(o) && o.Open() })
-	for _, g := range s.host.Replicas() {
-		if q := s.Record(g.GroupID()); q != nil && q.Group != ident.MetaGroup && q.Temporary() && (canMove || q.AutoDelete || q.EndsWith(self)) {
-			n++
-		}
-	}
-	return n
-}
-
-// TemporariesMoving counts the temporary queues that this node leads, and whose move to another is neither blocked nor stalled.
-func (s *Steward) TemporariesMoving() (n int) {
-	for _, g := range s.host.Replicas() {
-		q := s.Record(g.GroupID())
-		if q == nil || q.Group == ident.MetaGroup || !q.Temporary() || slices.Contains(q.Desired, s.mesh.Self()) {
-			continue
-		}
-		if w := s.group(q.Group); g.Leading() && (w.queued || s.report(w, g).Moving) {
-			n++
-		}
-	}
-	return n
-}
-
 // haltedNode returns a node whose copy has told its leader that it is halted, if any.
 func haltedNode(g *multiraft.Replica) ident.Node {
 	for _, m := range g.Config().Members {

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -99,32 +98,6 @@ func TestAQueueWhoseMoveWasCutShortByAStopCanBeDeclaredAnew(t *testing.T) {
 		r.RunFor(5 * time.Second)
 		r.declarer(here).create(what)
 	})
-}
-
-func TestAStoppingNodeKnowsWhetherItsTemporaryQueuesAreGettingAway(t *testing.T) {
-	for _, targetDies := range []bool{false, true} {
-		eachSeed(t, 3, func(r *rig) {
-			others := except(r.nodes, r.metadataLeader())
-			away, here := others[0], others[1]
-			q := r.declarer(away).create(broker.QueueDeclare{Name: "q"})
-			c := r.client(here, q)
-			for range 32 {
-				c.publish(strings.Repeat("x", 1<<20))
-			}
-			r.do(here, meta.SetMoves{BytesPerSecond: new(int64(1 << 20))})
-			away.loop.Post(away.StepDown)
-			if r.RunFor(15 * time.Second); away.Steward.TemporariesMoving() != 1 {
-				r.Fatalf("of %d queues that are left, none is said to be moving", away.Steward.TemporariesLeft())
-			}
-			if targetDies {
-				target, _ := r.split(away.Steward.Record(q.Group).Desired)
-				r.stop(target...)
-			}
-			if r.RunFor(40 * time.Second); away.Steward.TemporariesMoving() != 0 || !targetDies && away.Steward.TemporariesLeft() != 0 {
-				r.Errorf("the target died: %v; %d are moving, and %d left", targetDies, away.Steward.TemporariesMoving(), away.Steward.TemporariesLeft())
-			}
-		})
-	}
 }
 
 // The metadata's last news is from the middle of the move.

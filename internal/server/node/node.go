@@ -26,6 +26,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/steward"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
 	"github.com/drover-mq/drover/internal/net/transport"
 	"github.com/drover-mq/drover/internal/raft/wal"
@@ -257,26 +258,26 @@ func (n *node) awaitAnswers(ctx context.Context) {
 	n.config.Log.Warn("stopping although some queues have not answered; their consumers may see flagged repeats")
 }
 
-// awaitTemporaries waits until the node's temporary queues have ended or moved. It gives up at some time, but not within
-// handoverWait of one being on its way: the queue serves its publishers meanwhile, and could not if the node left.
+// awaitTemporaries waits until the node's temporary queues have ended or moved. If they get nowhere, it gives up at some time.
 func (n *node) awaitTemporaries(end time.Time) {
 	again := make(chan os.Signal, 1)
 	signal.Notify(again, os.Interrupt, syscall.SIGTERM)
 	defer signal.Stop(again)
+	wait, err := onLoop(n.alive, n, func() *steward.StopWait { return n.core.Steward.NewStopWait(time.Until(end)) })
+	if err != nil {
+		return
+	}
 	for sayAt := end; ; time.Sleep(20 * time.Millisecond) {
-		left, err := onLoop(n.alive, n, n.core.Steward.TemporariesLeft)
-		if err != nil || left == 0 {
+		v, err := onLoop(n.alive, n, wait.Check)
+		switch {
+		case err != nil || v.Left == 0:
 			return
-		}
-		if moving, _ := onLoop(n.alive, n, n.core.Steward.TemporariesMoving); moving > 0 {
-			if end = time.Now().Add(handoverWait); time.Now().After(sayAt) {
-				sayAt = end
-				n.config.Log.Warn("the stop waits for temporary queues to move; to end the wait, raise `drover moves limit`, delete those queues, or send the signal again", "queues", moving)
-			}
-		}
-		if time.Now().After(end) || len(again) > 0 {
-			n.config.Log.Warn("stopping although some temporary queues are still here; their publishers may wait until this node is back, or those queues are deleted", "queues", left)
+		case v.Over || len(again) > 0:
+			n.config.Log.Warn("stopping although some temporary queues are still here; their publishers may wait until this node is back, or those queues are deleted", "queues", v.Left)
 			return
+		case time.Since(sayAt) > time.Second: // Later than a wait in which nothing moves.
+			sayAt = sayAt.Add(handoverWait)
+			n.config.Log.Warn("the stop waits for temporary queues to move; to end the wait, raise `drover moves limit`, delete those queues, or send the signal again", "queues", v.Left)
 		}
 	}
 }

@@ -609,7 +609,9 @@ The replay now cuts the waived node off until a step needs it. That is stricter:
 | change | reason |
 |---|---|
 | `TestASecondHistoryEndsThoughItsVotersAreDisprovedOneByOne` is no longer expected to fail. A disproved node now calls `SetAside`, where the test gave it a new disk. It runs 12 seeds of three sizes, with automatic repair, and asks that no restored node follow a leader. Not yet checked | The new disk stood for what a real node does, and [the fix](bug-second-history-outlasts-its-disproof.md) keeps the proof with the files that are set aside. It fails in every seed without the fix. |
-| `TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten` binds a second queue a minute after the others. Not yet checked | Stricter: that queue must get [the backlog too](bug-forgotten-delays-dropped-before-the-bind.md). The first queue's messages are checked a minute later than before, and so after the ten minutes either way. |
+| `TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten` binds a second queue a minute after the others. Not yet checked | Stricter: that queue must get [the backlog too](bug-forgotten-delays-dropped-before-the-bind.md). An independent check found that the first queue's messages were then checked a minute later than before, which was looser. The last wait is now a minute shorter, as that check proposed, so they are checked when they used to be. |
+| `TestADisprovedNodeJoinsTheTrueHistory` reboots the restored machines three times first, since `ba8fe04`. The same reboots in `TestASecondHistoryIsDisprovedThoughItsMachinesHaveRebootedSince` moved into a helper | Stricter, as an independent check confirmed. It also found that this row and the next were missing. |
+| `TestARecoveryGivesNoCountThatLeavesOutEntries` asks for an absent count where it asked for null, since `ba8fe04`. Not yet checked | The API now leaves out a count that is not known. That change also dropped the check that a known count is 0, which is now back. |
 | The courier of `queuehost`'s tests has the new method `Keeps`, and keeps nothing. Not yet checked | The [interface has changed](bug-forgotten-route-drops-letters.md). No assertion has. |
 | The large message of `TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding` and of `TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries` has at least 1 MiB. Not yet checked | The staging was wrong. Both need a message that no spare file of the log holds, but drew its size from 0 to 2 MiB. A new member's earlier write moved the random numbers, seed 0 drew 445,233 bytes, and that fitted a spare file of 512 KiB. So no entry was withheld, and the first test failed for having missed its case. Seeds, limits and checks are unchanged. |
 
@@ -653,3 +655,8 @@ Eight acts and the rows P101 to P113 are new. No older act has changed. A note n
 `TestARecoveryFromACopyThatWasFillingSaysSoAndCanBeSalvaged` waits for a warning where it waited 3 s, and also requires bytes to be left. An independent tester read that as stricter.
 Three tests were changed within an hour of being written, with the fixes that they guard: `TestACloseThatDropsPublishesSaysSo` requires a hang-up in place of a close-ok, `TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast` also requires a wait of 20 s,
 and the test of a letter that is moved back has three deaths for two. Not yet checked.
+## A stop waits only for progress
+
+| change | why | checked |
+|---|---|---|
+| `TestAStoppingNodeKnowsWhetherItsTemporaryQueuesAreGettingAway` has moved to `stopwait_test.go`, and asks `StopWait` where it asked `TemporariesMoving` | [That count is gone](bug-stop-leaves-a-queue-that-cannot-move.md#attack). The workload, times and seeds are the same. It is stricter: the wait must hold at every moment of the first 15 s, and the queue must get away even if its first target dies. | not yet checked |

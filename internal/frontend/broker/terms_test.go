@@ -111,7 +111,7 @@ func rebindDelayedExchange(t *testing.T, declaredFirst, madeAnew bool) {
 	}
 	r.world.RunFor(time.Minute)
 	a.ok(a.bind(Binding{Source: "later", Destination: "second", Key: "a"}))
-	r.world.RunFor(meta.RebindWait)
+	r.world.RunFor(meta.RebindWait - time.Minute)
 	r.wantQueue("q", "1", "2", "4")
 	r.wantQueue("second", "1", "4")
 }

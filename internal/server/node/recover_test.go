@@ -14,7 +14,8 @@ func TestARecoveryGivesNoCountThatLeavesOutEntries(t *testing.T) {
 	for unapplied, hasCount := range []bool{true, false} {
 		var p steward.Assessment
 		p.Survivor.Unapplied = uint64(unapplied)
-		if doc, err := json.Marshal(recovery(p, new(meta.Cluster))); err != nil || strings.Contains(string(doc), `"messages"`) != hasCount {
+		doc, err := json.Marshal(recovery(p, new(meta.Cluster)))
+		if err != nil || strings.Contains(string(doc), `"messages"`) != hasCount || strings.Contains(string(doc), `"messages":0`) != hasCount {
 			t.Errorf("the answer is %s: %v", doc, err)
 		}
 	}

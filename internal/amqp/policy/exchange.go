@@ -90,7 +90,7 @@ func (x Exchange) Equivalent(current Exchange) *amqp.Error {
 // An empty name gives none, as in RabbitMQ, where the default exchange routes only what is published to it.
 func (s *Set) Alternate(args amqp.Table, m Match) (alternate string, ok bool) {
 	if alternate, ok = args[alternateExchange].(string); !ok {
-		alternate, ok = s.named(m.Policy, false).Definition[alternateExchange].(string)
+		alternate, _ = s.named(m.Policy, false).Definition[alternateExchange].(string)
 	}
 	return alternate, alternate != ""
 }

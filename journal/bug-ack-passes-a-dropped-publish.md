@@ -16,7 +16,7 @@ Acks may pass publishes that are held back, since they free the disk. An evictio
 In an eviction no ack passes a publish. An ack or a reject that follows a publish whose exchange has yet to be checked is postponed (`broker/postpone.go`), and undone if a publish before it is refused.
 
 An independent tester found two faults in the first form of this. Any later error undid the acks, so that finished jobs came again. And an ack did not wait for a publish that stood behind another wait. Both are mended:
-`TestALaterRefusalDoesNotUndoAnAck`, `TestAnAckWaitsForAPublishThatIsBehindALane`. If the client hangs up without a close before the answer, the ack is carried out, as it always was.
+`TestALaterRefusalDoesNotUndoAnAck`, `TestAnAckWaitsForAPublishThatIsBehindALane`. If the client hangs up without a close before the answer, or makes a second mistake that ends its channel, the ack is carried out, as it always was.
 To undo it would repeat the job of every worker that exits so, and to wait would let a consumer that reconnects overtake its unacked messages.
 
 On a blocked connection acks still pass, as [capacity.md](../docs/capacity.md#when-a-disk-fills) promises: the node cannot take the publishes, and without the acks it may never be able to.

@@ -12,11 +12,13 @@ It took the first entry of `x-death`, which named `failed` itself.
 
 ## Fix
 
-It passes over the entries that name the queue which it reads, and over all later deaths if the letter has the address with which it died there. An independent tester found that without the second rule a letter with three deaths went to and fro.
+A letter that is moved back carries a hidden count of the deaths that have been undone, until its next death. `move-back` passes over those, and over entries that name the queue which it reads.
+
+Two earlier forms went by `x-death` alone, and independent testers broke both. In the first a letter with three deaths went to and fro. In the second one that had been round a loop skipped its last queue.
 
 ## Test
 
-`broker`: `TestALetterIsMovedBackThroughEachQueueThatItDiedIn`. In the tester's scene `work` gets all ten.
+`broker`: `TestALetterIsMovedBackThroughEachQueueThatItDiedIn` and `TestALetterThatHasBeenRoundALoopIsMovedBackToWhereItLastDied`. In the tester's scene `work` gets all ten.
 
 ## Cost
 

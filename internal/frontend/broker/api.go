@@ -47,8 +47,8 @@ type Delivery struct {
 	gotFrom string
 	// quarantinedFrom is the queue in which it died, if it comes out of quarantine.
 	quarantinedFrom string
-	// latest and bcc are the values of latestHeader and bccHeader, or nil.
-	latest, bcc any
+	// These are the values of latestHeader, bccHeader and undoneHeader, or nil.
+	latest, bcc, undone any
 }
 
 // Lease says until when a delivery may be written unflagged.

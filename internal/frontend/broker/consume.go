@@ -232,17 +232,18 @@ func (ch *Channel) handOver(d session.Delivery, q *meta.Queue, con *consumer, no
 func asDelivered(payload []byte, attempts int) Delivery {
 	from, stored := amqp.Message(payload).CutQuarantine()
 	m := withoutTrail(stored)
-	var latest, bcc any
+	var latest, bcc, undone any
 	if len(m) < len(stored) {
 		latest, _ = stored.Header().Field(latestHeader)
 		bcc, _ = stored.Header().Field(bccHeader)
+		undone, _ = stored.Header().Field(undoneHeader)
 	}
 	if attempts > 0 {
 		if h := m.Header().WithField("x-delivery-count", int64(attempts)); len(h) <= amqp.HeaderBytesMax {
 			m = m.WithHeader(h)
 		}
 	}
-	return Delivery{Message: m, quarantinedFrom: string(from), latest: latest, bcc: bcc}
+	return Delivery{Message: m, quarantinedFrom: string(from), latest: latest, bcc: bcc, undone: undone}
 }
 
 // Get is basic.get. It answers with nil if the queue is empty.

@@ -35,6 +35,9 @@ const bccHeader = routing.KeptBCC
 // the address of the first death in each queue, as RabbitMQ 3 does. Clients never see it either.
 const latestHeader = trailHeader + "-latest"
 
+// undoneHeader counts the first deaths of x-death that moves back have undone. The next death removes it, and clients never see it.
+const undoneHeader = trailHeader + "-undone"
+
 // addressFields are those of a death that say how its message had come to the queue.
 var addressFields = []string{"exchange", "routing-keys", "original-expiration"}
 
@@ -338,6 +341,7 @@ func recordDeath(headers, death amqp.Table) {
 // noteLatest follows recordDeath.
 func noteLatest(headers, death amqp.Table) {
 	delete(headers, latestHeader)
+	delete(headers, undoneHeader)
 	recorded := headers["x-death"].([]any)[0].(amqp.Table)
 	if !slices.ContainsFunc(addressFields, func(field string) bool { return !amqp.EqualValues(recorded[field], death[field]) }) {
 		return
@@ -366,7 +370,7 @@ func extendTrail(headers amqp.Table, from string, why queue.Reason) (avoid []str
 
 func withoutTrail(m amqp.Message) amqp.Message {
 	if h := m.Header(); bytes.Contains(h, []byte(trailHeader)) {
-		return m.WithHeader(h.WithoutField(trailHeader).WithoutField(copiesHeader).WithoutField(bccHeader).WithoutField(latestHeader))
+		return m.WithHeader(h.WithoutField(trailHeader).WithoutField(copiesHeader).WithoutField(bccHeader).WithoutField(latestHeader).WithoutField(undoneHeader))
 	}
 	return m
 }

@@ -419,3 +419,24 @@ func TestALetterIsMovedBackThroughEachQueueThatItDiedIn(t *testing.T) {
 	}
 	wantStrings(t, "its key", []string{string(a.mustGet("work", true).Message.RoutingKey())}, "work")
 }
+
+func TestALetterThatHasBeenRoundALoopIsMovedBackToWhereItLastDied(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("retry", deadLetterTo("work", 0))
+	a.durable("work", deadLetterTo("retry", 0))
+	a.durable("intake", deadLetterTo("work", 0))
+	a.send("", "intake", "m")
+	for _, name := range []string{"intake", "work", "retry", "work"} {
+		r.settle()
+		a.Settle(a.mustGet(name, false).Tag, false, Reject)
+	}
+	r.settle()
+	letter := a.mustGet("retry", false)
+	if moved, err := call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) }); !moved || err != nil {
+		t.Fatalf("moved is %v: %v", moved, err)
+	}
+	if a.mustGet("work", true).Message.Header().HasField(undoneHeader) {
+		t.Error("a header of Drover's shows")
+	}
+}

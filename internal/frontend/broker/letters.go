@@ -95,25 +95,17 @@ func mayHaveDiedIn(q *meta.Queue, d *Delivery) bool {
 	return d.quarantinedFrom != "" || q.Settings.DeadLetter && q.Settings.DeadLetterExchange == string(d.Message.Exchange())
 }
 
-// lastDeath returns the table of x-death that brought a letter to its queue, or nil. A letter that has the address with which
-// it once died in that queue has been moved back there, which undid that death and all later ones.
-func (d *Delivery) lastDeath() (_ amqp.Table, isLatest bool) {
+// lastDeath returns the table of x-death that brought a letter to its queue, and its index, or nil.
+func (d *Delivery) lastDeath() (_ amqp.Table, index int) {
 	deaths, _ := d.Message.Header().Field("x-death")
 	history, _ := deaths.([]any)
-	var first amqp.Table
-	isUndone := false
+	undone, _ := amqp.Int(d.undone)
 	for i, entry := range history {
-		switch death, _ := entry.(amqp.Table); {
-		case death["queue"] == d.gotFrom:
-			keys, _ := death["routing-keys"].([]any)
-			isUndone = isUndone || len(keys) > 0 && keys[0] == string(d.Message.RoutingKey()) && death["exchange"] == string(d.Message.Exchange())
-		case isUndone:
-			return death, false
-		case first == nil:
-			first, isLatest = death, i == 0
+		if death, _ := entry.(amqp.Table); int64(i) >= undone && death["queue"] != d.gotFrom {
+			return death, i
 		}
 	}
-	return first, isLatest
+	return nil, 0
 }
 
 type confirmFunc func(error)
@@ -129,18 +121,18 @@ func beforeDeath(d *Delivery, from string) amqp.Message {
 			m = m.WithHeader(h)
 		}
 	}
-	death, isLatest := d.lastDeath()
+	death, index := d.lastDeath()
 	keys, _ := death["routing-keys"].([]any)
 	if death["queue"] != from || len(keys) == 0 {
 		return m // There was no room to record the death, and so the letter is unchanged.
 	}
 	exchange, key, expiration := death["exchange"], keys[0], death["original-expiration"]
-	if latest, _ := d.latest.([]any); isLatest && len(latest) == len(addressFields) {
+	if latest, _ := d.latest.([]any); index == 0 && len(latest) == len(addressFields) {
 		exchange, key, expiration = latest[0], latest[1], latest[2]
 	}
 	p, _ := m.Properties()
 	p.Expiration = shortString(expiration)
-	header := p.Encode()
+	header := p.Encode().WithField(undoneHeader, int64(index+1))
 	if len(header) > amqp.HeaderBytesMax {
 		header = m.Header()
 	}

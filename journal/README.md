@@ -238,6 +238,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [import-uncovers-a-queue](bug-import-uncovers-a-queue.md) | An import let a queue fall to a limit that the cluster had already |
 | [import-lets-publishers-in-early](bug-import-lets-publishers-in-early.md) | A restore let publishers in before their bindings existed |
 | [stopped-import-outranks-in-silence](bug-stopped-import-outranks-in-silence.md) | The interim policies of an import that had stopped outranked later ones in silence, and another import withdrew them |
+| [import-fills-the-catalog](bug-import-fills-the-catalog.md) | An import that found no room for a policy stopped half-way, and could never finish |
+| [stopped-import-strips-limits-in-silence](bug-stopped-import-strips-limits-in-silence.md) | An import that stopped left policies without their limits, and the status, an export and a migration did not say so |
+| [import-goes-on-without-an-interim-policy](bug-import-goes-on-without-an-interim-policy.md) | An import let a queue whose name is not UTF-8 fall to a wrong limit |
+| [interim-names-mislead-policy-commands](bug-interim-names-mislead-policy-commands.md) | A tenant could pose as an unfinished import, and during one a missing policy seemed to be deleted |
+| [import-of-one-policy-is-unordered](bug-import-of-one-policy-is-unordered.md) | An import of one policy could limit a queue before the queue that takes its letters had its safeguard |
 | [import-widens-a-permission](bug-import-widens-a-permission.md) | An import gave a user a permission without the topic permission that narrowed it |
 | [import-makes-a-retry-queue-before-its-ttl](bug-import-makes-a-retry-queue-before-its-ttl.md) | An import could put a queue under a mixture of old and new policies, and so make a retry queue before its TTL |
 | [init-founds-a-second-cluster](bug-init-founds-a-second-cluster.md) | A repeated `drover init` founded a second cluster, and the messages that it confirmed were stranded |

@@ -184,7 +184,10 @@ func (a *answerer) applied(q asked, cmd meta.Command, out meta.Outcome) {
 		return
 	}
 	a.whenInForce(cmd, func(err *meta.Error) {
-		err = cmp.Or(a.outranked(cmd), err, out.Err)
+		if out.Err == nil {
+			err = cmp.Or(a.outranked(cmd), err)
+		}
+		err = cmp.Or(err, out.Err)
 		a.lessor.whenKnown(rerouted(cmd, out), func() {
 			// The asker must see what it did. Its updates go first, on the same link.
 			if a.publisher.sentAccess != a.state.Access() || out.Changes.Cluster || len(out.Result.Nodes) > 0 {

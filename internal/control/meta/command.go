@@ -152,6 +152,10 @@ type Import struct {
 	Matches []Matched `cbor:",omitempty"`
 	// Withdrawn are policies that the import needed only for a while. It is no error if one is gone.
 	Withdrawn []DeletePolicy `cbor:",omitempty"`
+	// Needs is the room that the policies of this and of the following commands will take. Unless there is that much, nothing changes.
+	Needs []Need `cbor:",omitempty"`
+	// Admitted says that the policies have been found to fit in that way, so that none is refused half-way.
+	Admitted bool `cbor:",omitempty"`
 }
 
 // Selection names nodes: those in Nodes, and all of each of Racks.

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -42,7 +43,10 @@ func (c Import) split(itemsMax int) []Import {
 		parts = append(parts, Import{Withdrawn: chunk})
 	}
 	for i := range parts {
-		parts[i].By = c.By
+		parts[i].By, parts[i].Admitted = c.By, c.Admitted
+	}
+	if len(parts) > 0 {
+		parts[0].Needs = c.Needs
 	}
 	return parts
 }
@@ -99,8 +103,54 @@ func (q *Queue) Declaration() DeclareQueue {
 	return DeclareQueue{VHost: q.VHost, Name: q.Name, Durable: q.Durable, AutoDelete: q.AutoDelete, Args: q.Args, InitialMembers: q.InitialMembers}
 }
 
+// Need is what the policies of an import add to a vhost's part of the catalog, at most.
+type Need struct {
+	_                                       struct{} `cbor:",toarray"`
+	VHost                                   string
+	RecordBytes, EncodedBytes, ImprintBytes int64
+}
+
+// Add counts p, which takes the place of old unless that is the zero Policy.
+func (n *Need) Add(p, old Policy) {
+	compiled, err := p.Compile()
+	if err != nil {
+		return
+	}
+	var was weight
+	if replaced, err := old.Compile(); err == nil {
+		if was = policyWeight(replaced); !outgrows(compiled, replaced) && imprintBytes(compiled) <= imprintBytes(replaced) {
+			return
+		}
+	}
+	w := policyWeight(compiled)
+	n.RecordBytes += max(w.recordBytes-was.recordBytes, 0)
+	n.EncodedBytes += max(w.encodedBytes-was.encodedBytes, 0)
+	n.ImprintBytes = max(n.ImprintBytes, imprintBytes(compiled))
+}
+
+// checkNeeds refuses an import whose policies would not all fit. It changes nothing.
+func (s *State) checkNeeds(needs []Need) *Error {
+	var others weight
+	for _, n := range needs {
+		v := cmp.Or(s.vhosts[n.VHost], new(vhost))
+		own := weight{recordBytes: n.RecordBytes, encodedBytes: n.EncodedBytes + v.weight.subjects*max(n.ImprintBytes-v.imprints.largest, 0)}
+		if err := s.checkRoomFor(v, n.VHost, own, others); err != nil {
+			return Errorf(Precondition, "nothing was imported. The file's policies, with the interim ones that keep each queue from a wrong limit meanwhile, "+
+				"need %d KiB more in vhost '%s', and %w", n.RecordBytes>>10+1, n.VHost, err)
+		}
+		others.recordBytes, others.encodedBytes = others.recordBytes+own.recordBytes, others.encodedBytes+own.encodedBytes
+	}
+	return nil
+}
+
 func (c Import) apply(s *State) (total Result, _ *Error) {
+	if err := s.checkNeeds(c.Needs); err != nil {
+		return total, err
+	}
 	try := func(what string, cmd Command) *Error {
+		if put, ok := cmd.(PutPolicy); ok && c.Admitted {
+			cmd = admittedPolicy{put}
+		}
 		r, err := cmd.apply(s)
 		if err == nil {
 			err = conflict(cmd, r)
@@ -132,7 +182,7 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 		try("global parameter '"+p.Name+"'", SetGlobalParameter{p, c.By})
 	}
 	for _, p := range d.Policies {
-		// The import could not foresee a want of room, and the policies that follow may be safe only with this one.
+		// If this one finds no room, the policies that follow may be safe only with this one.
 		if err := try(in("policy", p.Name, p.VHost), PutPolicy{p, c.By}); err != nil && err.Kind == Precondition {
 			return total, err
 		}

@@ -277,15 +277,17 @@ func (s *State) weighPolicy(v *vhost, p *policy.Compiled, sign int) {
 }
 
 // checkRoom refuses to add to a catalog that has reached one of its bounds.
-func (s *State) checkRoom(v *vhost, name string) *Error { return s.checkRoomFor(v, name, 0) }
+func (s *State) checkRoom(v *vhost, name string) *Error {
+	return s.checkRoomFor(v, name, weight{}, weight{})
+}
 
-// checkRoomFor is checkRoom for a change that adds much to the snapshot at once.
-func (s *State) checkRoomFor(v *vhost, name string, addedBytes int64) *Error {
-	if total, own := s.weight.encodedBytes, v.weight.encodedBytes; !s.mayGrow(total+addedBytes, own+addedBytes, snapshotBytesMax) {
+// checkRoomFor is checkRoom for a change that adds much at once, to this vhost and to others.
+func (s *State) checkRoomFor(v *vhost, name string, added, others weight) *Error {
+	if total, own := s.weight.encodedBytes, v.weight.encodedBytes; !s.mayGrow(total+added.encodedBytes+others.encodedBytes, own+added.encodedBytes, snapshotBytesMax) {
 		return Errorf(Precondition, "the cluster has no room for more queues, exchanges, bindings or policies: with their arguments they take %d MiB "+
 			"of the metadata, %d MiB of it for vhost '%s'. Delete some (%w)", total>>20, own>>20, name, health.CatalogMemory)
 	}
-	return s.checkMemory(v, name)
+	return s.checkMemory(v, name, added.recordBytes, others.recordBytes)
 }
 
 // mayGrow decides whether a vhost may add to the catalog. Every vhost may while the total is under the limit.
@@ -299,9 +301,9 @@ func (s *State) mayGrow(total, own, limit int64) bool {
 }
 
 // checkMemory applies the bound that came with the entry.
-func (s *State) checkMemory(v *vhost, name string) *Error {
+func (s *State) checkMemory(v *vhost, name string, addedBytes, othersBytes int64) *Error {
 	limit := s.catalogBytesMax
-	if limit == 0 || s.weight.bytes(1) < limit {
+	if limit == 0 || s.weight.bytes(1)+addedBytes+othersBytes < limit {
 		return nil
 	}
 	nodes := 0
@@ -311,7 +313,7 @@ func (s *State) checkMemory(v *vhost, name string) *Error {
 		}
 	}
 	total, own := s.weight.bytes(nodes), v.weight.bytes(nodes)
-	if s.mayGrow(total, own, limit) {
+	if s.mayGrow(total+addedBytes+othersBytes, own+addedBytes, limit) {
 		return nil
 	}
 	return Errorf(Precondition, "the cluster has no memory for more queues, exchanges, bindings or policies: they take %d MiB on a node, "+

@@ -25,6 +25,8 @@ type PolicyChange struct {
 // An import gives some queues and exchanges an interim policy, which outranks all others until the import withdraws it.
 const (
 	InterimPrefix = "drover.import."
+	// MarkerPattern matches nothing. An interim policy that has it only says that the import has set some policies without their limits.
+	MarkerPattern = ".^"
 	InterimAdvice = "Let it finish, or repeat it with the same file. To give it up, set the policies that you want, and then delete those named " + InterimPrefix + "*"
 )
 
@@ -32,6 +34,16 @@ const (
 func (s *State) HasInterims(vhost string) bool {
 	for p := range s.Policies(vhost).After(InterimPrefix, false) {
 		return strings.HasPrefix(p.Name, InterimPrefix)
+	}
+	return false
+}
+
+// IsOutranked is HasInterims without the marker, which governs nothing.
+func (s *State) IsOutranked(vhost string) bool {
+	for p := range s.Policies(vhost).After(InterimPrefix, false) {
+		if isInterim := strings.HasPrefix(p.Name, InterimPrefix); !isInterim || p.Pattern != MarkerPattern {
+			return isInterim
+		}
 	}
 	return false
 }
@@ -48,7 +60,18 @@ func kindOfPolicy(operator bool) string {
 	return "policy"
 }
 
-func (c PutPolicy) apply(s *State) (Result, *Error) {
+func outgrows(p, old *policy.Compiled) bool {
+	return p.Matcher.MemoryBytes() > old.Matcher.MemoryBytes() || policyWeight(p).encodedBytes > policyWeight(old).encodedBytes
+}
+
+// admittedPolicy is one of an import that has been found to fit.
+type admittedPolicy struct{ PutPolicy }
+
+func (c admittedPolicy) apply(s *State) (Result, *Error) { return c.put(s, true) }
+
+func (c PutPolicy) apply(s *State) (Result, *Error) { return c.put(s, false) }
+
+func (c PutPolicy) put(s *State, isAdmitted bool) (Result, *Error) {
 	p := c.Policy
 	v, err := s.vhost(p.VHost)
 	if err != nil {
@@ -60,10 +83,8 @@ func (c PutPolicy) apply(s *State) (Result, *Error) {
 	}
 	old := v.policies.Get(p.Name, p.Operator)
 	imprinted := v.weight.subjects * max(imprintBytes(compiled)-v.imprints.largest, 0)
-	hasGrown := old == nil || imprinted > 0 || compiled.Matcher.MemoryBytes() > old.Matcher.MemoryBytes() ||
-		policyWeight(compiled).encodedBytes > policyWeight(old).encodedBytes
-	if hasGrown {
-		if err := s.checkRoomFor(v, p.VHost, imprinted); err != nil {
+	if !isAdmitted && (old == nil || imprinted > 0 || outgrows(compiled, old)) {
+		if err := s.checkRoomFor(v, p.VHost, weight{encodedBytes: imprinted}, weight{}); err != nil {
 			return Result{}, err
 		}
 	}

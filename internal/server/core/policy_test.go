@@ -236,3 +236,15 @@ func TestAPolicyCommandSaysThatAnImportsInterimPoliciesOutrankIt(t *testing.T) {
 		}
 	})
 }
+
+func TestDeletingAMissingPolicyFailsDuringAnImportToo(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		_, via, _ := r.limitedQueue(amqp.Table{"message-ttl": int32(1000)})
+		interim := meta.Policy{VHost: "/", Name: meta.InterimPrefix + "0.queue.q", Pattern: "^q$", Priority: 1, Definition: amqp.Table{"message-ttl": int32(1000)}}
+		r.do(via, meta.Import{Definitions: meta.Definitions{Policies: []meta.Policy{interim}}})
+		_, err := attempt(r, via, func(done func(meta.Result, error)) { via.Feed.Do(meta.DeletePolicy{VHost: "/", Name: "nosuch"}, done) })
+		if meta.KindOf(err) != meta.NotFound {
+			r.Errorf("the answer was: %v", err)
+		}
+	})
+}

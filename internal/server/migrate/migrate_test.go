@@ -1,6 +1,9 @@
 package migrate
 
 import (
+	"context"
+	"encoding/json"
+	"strings"
 	"testing"
 
 	"github.com/rabbitmq/amqp091-go"
@@ -53,5 +56,21 @@ func TestRabbitMQIsNotGivenABindingThatItHas(t *testing.T) {
 	j.adaptToRabbitMQ(definitions{"rabbit_version": []byte(`"3.10.8"`), "bindings": []byte("[" + binding("5") + "]")})
 	if left := j.definitions.items("bindings"); len(left) != 1 || string(left[0]["arguments"]) != `{"n":6}` {
 		t.Errorf("it is given %s", j.definitions["bindings"])
+	}
+}
+
+func TestASourceWithAnUnfinishedImportIsRefused(t *testing.T) {
+	broker := func(definitions string) Broker {
+		return Broker{API: func(_ context.Context, _, path string, _, doc any) error {
+			if path != "/api/definitions" {
+				return nil
+			}
+			return json.Unmarshal([]byte(definitions), doc)
+		}}
+	}
+	j := new(Job)
+	j.From, j.To = broker(`{"unfinished_import": [{"vhost": "v"}]}`), broker(`{}`)
+	if err := j.readDefinitions(t.Context()); err == nil || !strings.Contains(err.Error(), "vhost 'v' of the source has not finished") {
+		t.Errorf("the answer is %v", err)
 	}
 }

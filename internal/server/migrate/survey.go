@@ -76,6 +76,10 @@ func (j *Job) readDefinitions(ctx context.Context) (err error) {
 	if j.source, j.listed, err = export(ctx, j.From); err != nil {
 		return err
 	}
+	if left := j.source.items(rabbit.InterimSection); len(left) > 0 {
+		return fmt.Errorf("an import into vhost '%s' of the source has not finished, so its policies are half changed. "+
+			"Finish it or give it up there first: see the warning import_unfinished", left[0].text("vhost"))
+	}
 	var existing definitions
 	if err := list(ctx, j.To, http.MethodGet, "/api/definitions", nil, &existing); err != nil {
 		return err

@@ -140,17 +140,23 @@ type sender struct {
 	listed map[string]bool // A policy may be sent, and refused, in several stages.
 	// unconfirmed says that some queue may not yet follow a policy that it was sent.
 	unconfirmed bool
+	// needs go with the first command, which changes nothing unless they fit. No policy is refused for want of room after that.
+	needs []meta.Need
 }
 
 func (s *sender) send(stages ...meta.Import) error {
 	for _, stage := range stages {
 		for _, batch := range stage.Split() {
+			batch.Admitted, batch.Needs, s.needs = true, s.needs, nil
 			result, err := s.do(batch)
+			if len(batch.Needs) > 0 && meta.KindOf(err) == meta.Precondition {
+				return refusal{err}
+			}
 			if err != nil {
 				return err
 			}
 			d := batch.Definitions
-			for _, line := range result.Skipped {
+			for _, line := range slices.DeleteFunc(slices.Clone(result.Skipped), skippedMarker.MatchString) {
 				s.unconfirmed = s.unconfirmed || line == perhapsMore && len(d.Policies)+len(d.Exchanges)+len(d.Queues) > 0
 				if len(d.Policies) == 0 || !s.listed[line] {
 					s.listed[line], s.in.Skipped = true, append(s.in.Skipped, line)
@@ -182,10 +188,16 @@ func (in *importer) run(d meta.Definitions, catalog func() (*meta.Definitions, e
 	existing = withoutInterims(existing)
 	first, rest := stages(d, existing)
 	var early, interims []meta.Policy
-	if len(d.Policies) > 0 && len(first.Queues)+len(first.Exchanges) > 0 {
-		early, interims = t.beforeRoutes(in.likelyKept(d, existing), &first)
+	if len(d.Policies) > 0 {
+		kept := in.likelyKept(d, existing)
+		if len(first.Queues)+len(first.Exchanges) > 0 {
+			early, interims = t.beforeRoutes(kept, &first)
+		}
+		if out.needs, err = t.foresee(kept, existing.Policies); err != nil {
+			return refusal{meta.Errorf(meta.Precondition, "nothing was imported: %v", err)}
+		}
 	}
-	first.Policies = slices.Concat(interims, early)
+	first.Policies = slices.Concat(t.markers(early, d.Policies), interims, early)
 	if err := out.send(meta.Import{Definitions: first}); err != nil {
 		return err
 	}
@@ -194,8 +206,11 @@ func (in *importer) run(d meta.Definitions, catalog func() (*meta.Definitions, e
 	}
 	disarmed := in.noteHalfSet(early, d.Policies)
 	interims, keepTTL := t.afterRoutes(d.Policies)
-	safeguards, limits := safeguardsFirst(d.Policies, existing.Policies, keepTTL)
-	if err := out.send(settingOf(interims, disarmed, safeguards)); err != nil {
+	if err := checkInterims(interims); err != nil {
+		return meta.Errorf(meta.Precondition, "%v", err)
+	}
+	safeguards, limits := safeguardsFirst(d.Policies, existing.Policies, keepTTL, t.isShared)
+	if err := out.send(settingOf(t.markers(safeguards, limits), interims, disarmed, safeguards)); err != nil {
 		return err
 	}
 	old := policiesByName(existing.Policies)
@@ -249,8 +264,16 @@ func Rehearse(existing, file map[string]json.RawMessage, active version.Number) 
 	const node = 1
 	state := meta.Bootstrap(1, meta.Node{ID: node, Versions: version.Supported}, meta.User{Name: "rehearsal"})
 	existing = maps.Clone(existing)
+	left := interimsIn(existing)
 	delete(existing, InterimSection)
-	for _, sections := range []map[string]json.RawMessage{existing, file} {
+	for turn, sections := range []map[string]json.RawMessage{existing, file} {
+		catalog := func() (*meta.Definitions, error) {
+			d := state.Definitions(true)
+			if turn > 0 {
+				d.Policies = append(d.Policies, left...)
+			}
+			return d, nil
+		}
 		in := importer{sections: maps.Clone(sections), version: active, Imported: Imported{Read: map[string]int{}}}
 		defs := in.definitions()
 		for _, q := range defs.Queues {
@@ -259,7 +282,7 @@ func Rehearse(existing, file map[string]json.RawMessage, active version.Number) 
 		for i := range defs.Exchanges {
 			defs.Exchanges[i].InitialMembers = []ident.Node{node}
 		}
-		err := in.run(defs, func() (*meta.Definitions, error) { return state.Definitions(true), nil }, func(batch meta.Import) (meta.Result, error) {
+		err := in.run(defs, catalog, func(batch meta.Import) (meta.Result, error) {
 			command, err := meta.EncodeCommand(batch)
 			if err != nil {
 				return meta.Result{}, err

@@ -2,6 +2,7 @@ package rabbit
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"regexp"
@@ -53,6 +54,15 @@ type interimNote struct {
 
 func newInterimNote(p meta.Policy) interimNote {
 	return interimNote{p.VHost, p.Name, p.Pattern, p.ApplyTo, p.Operator}
+}
+
+// interimsIn returns the interim policies that an export lists, without their terms.
+func interimsIn(sections map[string]json.RawMessage) []meta.Policy {
+	var notes []interimNote
+	_ = json.Unmarshal(sections[InterimSection], &notes) // An import's skipRest lists each.
+	return each(notes, func(n interimNote) meta.Policy {
+		return meta.Policy{VHost: n.VHost, Name: n.Name, Pattern: n.Pattern, ApplyTo: n.ApplyTo, Operator: n.Operator}
+	})
 }
 
 // A subject is a queue or an exchange, and one of its two places for a policy.
@@ -132,11 +142,13 @@ type transition struct {
 	interims map[policyName]meta.Policy
 	prefixes map[string]string
 	priority int
+	// begun has the vhosts in which that import was under way, and so had been found to fit.
+	begun map[string]bool
 }
 
 // newTransition refuses to go past the interim policies of another file, since only that file has what they stand for.
 func newTransition(d, existing *meta.Definitions) (*transition, error) {
-	t := &transition{policies: withoutInterims(existing).Policies, subjects: subjectsOf(existing), prefixes: interimPrefixes(d.Policies)}
+	t := &transition{policies: withoutInterims(existing).Policies, subjects: subjectsOf(existing), prefixes: interimPrefixes(d.Policies), begun: map[string]bool{}}
 	for _, p := range slices.Concat(t.policies, d.Policies) {
 		t.priority = max(t.priority, p.Priority, p.Priority+1) // The sum may overflow.
 	}
@@ -145,6 +157,7 @@ func newTransition(d, existing *meta.Definitions) (*transition, error) {
 		if !strings.HasPrefix(p.Name, t.prefixes[p.VHost]) {
 			return nil, refusal{meta.Errorf(meta.Precondition, "nothing was imported, since an import of other policies into vhost '%s' has not finished. %s", p.VHost, meta.InterimAdvice)}
 		}
+		t.begun[p.VHost] = true
 	}
 	t.interims = policiesByName(left)
 	return t, nil
@@ -162,6 +175,55 @@ func (t *transition) interim(s subject, final meta.Policy, keepTTL bool) meta.Po
 	}
 	t.interims[name] = withoutLimits(p, keepTTL)
 	return t.interims[name]
+}
+
+// foresee returns the room that the import will need for some policies and their interim ones, or says why it could not set those.
+func (t *transition) foresee(kept, existing []meta.Policy) ([]meta.Need, error) {
+	trial := *t
+	trial.interims = maps.Clone(t.interims)
+	interims, _ := trial.afterRoutes(kept)
+	if err := checkInterims(interims); err != nil {
+		return nil, err
+	}
+	old, byVHost := policiesByName(existing), map[string]meta.Need{}
+	for _, p := range slices.AppendSeq(slices.Clone(kept), maps.Values(trial.interims)) {
+		if need := byVHost[p.VHost]; !t.begun[p.VHost] {
+			if need.Add(p, old[nameOfPolicy(p)]); need != (meta.Need{}) {
+				need.VHost = p.VHost
+				byVHost[p.VHost] = need
+			}
+		}
+	}
+	return each(slices.Sorted(maps.Keys(byVHost)), func(vhost string) meta.Need { return byVHost[vhost] }), nil
+}
+
+// checkInterims finds an interim policy that cannot be set, as for a name that is not UTF-8.
+func checkInterims(interims []meta.Policy) error {
+	for _, p := range interims {
+		if _, err := p.Compile(); err != nil {
+			return fmt.Errorf("a queue or an exchange of vhost '%s' could fall to a wrong policy meanwhile, and its interim policy %q cannot be set (%w). "+
+				"Delete it, or set the policies by hand", p.VHost, p.Name, err)
+		}
+	}
+	return nil
+}
+
+const markerName = "unfinished"
+
+// skippedMarker matches what is said of a marker whose vhost does not exist. That is said of the file's own policies too.
+var skippedMarker = regexp.MustCompile(`^policy '` + regexp.QuoteMeta(meta.InterimPrefix) + `\w+\.` + markerName + `' `)
+
+// markers returns, and notes, an interim policy for each vhost in which one of some policies is to be set without the limits of its final form.
+// It governs nothing. If the import stops, it makes the status and an export say so.
+func (t *transition) markers(set, final []meta.Policy) (markers []meta.Policy) {
+	last, isMarked := policiesByName(final), map[string]bool{}
+	for _, p := range set {
+		if whole := last[nameOfPolicy(p)]; drops(whole) && !isSame(p, whole) && !isMarked[p.VHost] {
+			marker := meta.Policy{VHost: p.VHost, Name: t.prefixes[p.VHost] + markerName, Pattern: meta.MarkerPattern, ApplyTo: "queues", Definition: amqp.Table{idleKey: "default"}}
+			isMarked[p.VHost], t.interims[nameOfPolicy(marker)], markers = true, marker, append(markers, marker)
+		}
+	}
+	return markers
 }
 
 // beforeRoutes returns the policies to set before the fallback routes are made, so that what is new on those starts with its final terms.
@@ -245,6 +307,19 @@ func (t *transition) afterRoutes(ranked []meta.Policy) (interims []meta.Policy, 
 		interims = append(interims, t.interim(s, last, keepTTL[nameOfPolicy(last)]))
 	}
 	return interims, keepTTL
+}
+
+// isShared reports whether a policy will govern several queues, one of which may take the dead letters of another.
+// Those with an interim policy have their safeguards before it, and their limits after it.
+func (t *transition) isShared(p meta.Policy) bool {
+	if isRefused(p) {
+		return false
+	}
+	final := newRules(t.policies, []meta.Policy{p})
+	return len(where(t.subjects, func(s subject) bool {
+		_, hasInterim := t.interims[t.interimName(s)]
+		return !s.isExchange && !hasInterim && nameOfPolicy(final.of(s)) == nameOfPolicy(p)
+	})) > 1
 }
 
 // fallers sets some policies in now, one by one. It returns the subjects that then fall from their old policy to a third, or to an old

@@ -53,9 +53,7 @@ func (in *importer) mayMisplace(policies []meta.Policy) bool {
 // findUnreadPolicies takes each policy that is malformed to be meant for every queue of its vhost, ahead of all others, and to save messages.
 // It takes the interim policies that an export lists for what they are: signs of a policy that the file may lack.
 func (in *importer) findUnreadPolicies() {
-	var interims []interimNote
-	_ = json.Unmarshal(in.sections[InterimSection], &interims) // skipRest lists each.
-	for _, p := range interims {
+	for _, p := range interimsIn(in.sections) {
 		in.unread = append(in.unread, meta.Policy{VHost: cmp.Or(in.vhost, p.VHost), Name: p.Name, Pattern: p.Pattern, ApplyTo: p.ApplyTo, Priority: math.MaxInt32,
 			Operator: p.Operator, Definition: amqp.Table{"overflow": "reject-publish"}})
 	}

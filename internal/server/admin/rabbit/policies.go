@@ -125,6 +125,9 @@ func (ps policies) put(r *http.Request) (any, error) {
 		return nil, err
 	}
 	p.VHost, p.Name, p.Operator = part(r, "vhost"), part(r, "name"), ps.operator
+	if isInterim(meta.Policy(p)) {
+		return nil, badRequest("names that begin with '%s' are for the interim policies of an import", meta.InterimPrefix)
+	}
 	result, err := ps.api.Metadata.Do(r.Context(), meta.PutPolicy{Policy: meta.Policy(p), By: by(r)})
 	return created(!result.Replaced), err
 }

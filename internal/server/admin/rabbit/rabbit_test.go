@@ -429,3 +429,8 @@ func TestAnImportGivesNoPermissionWithoutTheTopicPermissionThatNarrowsIt(t *test
 			step{"GET /api/permissions/%2F/ann", "", status, ""}, step{"GET /api/permissions/%2F/bob", "", 200, ""})
 	}
 }
+
+func TestOnlyAnImportMaySetAnInterimPolicy(t *testing.T) {
+	const body = `{"pattern": "", "definition": {"max-length": 10}}`
+	play(t, admintest.New(t, 3, 1, 0), step{"PUT /api/policies/%2F/drover.import.x", body, 400, "interim"}, step{"PUT /api/operator-policies/%2F/drover.import.x", body, 400, "interim"})
+}

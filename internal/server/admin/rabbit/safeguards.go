@@ -61,7 +61,7 @@ func isSame(a, b meta.Policy) bool {
 // safeguardsFirst divides ranked policies into two stages. The first has no new limit, and ends with the last that has a safeguard,
 // or that may uncover one by a change of its pattern or its rank. It has all that outrank that one, lest their queues fall to it meanwhile.
 // Where limits exist already it has every policy, since any may raise that of a queue which takes another's dead letters.
-func safeguardsFirst(ranked, existing []meta.Policy, keepTTL map[policyName]bool) (first, rest []meta.Policy) {
+func safeguardsFirst(ranked, existing []meta.Policy, keepTTL map[policyName]bool, isShared func(meta.Policy) bool) (first, rest []meta.Policy) {
 	end, old, mayUncover := len(ranked), policiesByName(existing), slices.ContainsFunc(slices.Concat(existing, ranked), hasSafeguard)
 	uncovers := func(p meta.Policy) bool {
 		was, exists := old[nameOfPolicy(p)]
@@ -71,8 +71,8 @@ func safeguardsFirst(ranked, existing []meta.Policy, keepTTL map[policyName]bool
 	for mayRaise := slices.ContainsFunc(existing, drops); !mayRaise && end > 0 && !hasSafeguard(ranked[end-1]) && !uncovers(ranked[end-1]); {
 		end--
 	}
-	if len(ranked) == 1 && ranked[0].Definition["alternate-exchange"] == nil && !uncovers(ranked[0]) {
-		end = 0 // A queue takes up the whole of one policy at once.
+	if len(ranked) == 1 && ranked[0].Definition["alternate-exchange"] == nil && !uncovers(ranked[0]) && !isShared(ranked[0]) {
+		end = 0 // A queue takes up the whole of one policy at once, but two queues do not do so together.
 	}
 	for i, p := range ranked {
 		switch {

@@ -1,0 +1,27 @@
+# An import that stopped left policies without their limits, and the status, an export and a migration did not say so
+
+Status: fixed
+
+## How it showed
+
+Found by an independent tester of [an earlier fix](bug-stopped-import-outranks-in-silence.md). A file raised two limits while a queue had no majority. The import stopped and said so, but the status had no warning, and a backup lacked both limits without a sign.
+
+By reading, the tester also found that `drover migrate` copied the half-changed policies of such a source, and that its dry run overlooked an unfinished import at the target.
+
+## Cause
+
+The warning and the export looked only for interim policies, and this import needed none. The mover did not look at all.
+
+## Fix
+
+Before it sets any policy without its limits, an import sets the marker `drover.import.DIGEST.unfinished`. That is an interim policy which matches nothing, and is withdrawn with the others. It does not make policy commands fail.
+The mover refuses a source with an unfinished import, and its rehearsal meets the same refusal at the target as the real import.
+
+## Test
+
+`rabbit`: `TestAnImportThatStopsWithALimitLiftedLeavesASign`, `TestAMarkerOutranksNothing` and `TestARehearsalIsRefusedByAnUnfinishedImportOfAnotherFile`. `migrate`: `TestASourceWithAnUnfinishedImportIsRefused`.
+
+## Cost
+
+Most imports of limits take one more command, and two more lines of the audit log. After one has stopped, another file's policies are refused until it is repeated or the marker is deleted.
+If two clients import the same file at once, one may withdraw the marker just before the other stops. Then only that client's answer says so.

@@ -10,7 +10,7 @@ import (
 // AddrBytesMax is the length of the longest address that a node can advertise.
 const AddrBytesMax = 260
 
-const headerBytesMax = 224 + AddrBytesMax
+const headerBytesMax = 244 + AddrBytesMax
 
 const (
 	flagWatching   = 1 << iota // keep sending heartbeats
@@ -50,7 +50,7 @@ func (m *Mesh) header(k *link) header {
 	h := header{
 		cluster: m.Cluster(), from: m.Self(), to: k.node, addr: m.addr,
 		boot: m.Boot(), mark: m.opts.Disk.Mark(), stamp: now, room: m.ownRoom(), largest: m.ownLargest(),
-		echoBoot: k.boot, echo: k.arrivals.stamp, echoMarks: k.marks,
+		echoBoot: k.boot, echo: k.arrivals.stamp, echoMarks: k.marks.toEcho(),
 		receipt: k.arrivals.receipt(now, m.lag.value),
 	}
 	if (k.watchers > 0 || k.down) && !m.inCrowd(k) {
@@ -81,7 +81,7 @@ func (h *header) append(b []byte) []byte {
 	b = wire.Int(appendMark(wire.Uint(b, h.boot), h.mark), h.stamp)
 	b = wire.Uint(wire.Uint(b, h.room), h.largest)
 	b = wire.Int(wire.Uint(b, h.echoBoot), h.echo)
-	return h.receipt.append(appendMark(appendMark(b, h.echoMarks.highest), h.echoMarks.earlier))
+	return h.receipt.append(appendMark(appendMark(appendMark(b, h.echoMarks.highest), h.echoMarks.earlier), h.echoMarks.first))
 }
 
 func readHeader(r *wire.Reader) header {
@@ -92,7 +92,7 @@ func readHeader(r *wire.Reader) header {
 		boot: ident.Boot(r.Uint()), mark: readMark(r), stamp: time.Duration(r.Int()),
 		room:     room(r.Uint()),
 		largest:  room(r.Uint()),
-		echoBoot: ident.Boot(r.Uint()), echo: time.Duration(r.Int()), echoMarks: marks{readMark(r), readMark(r)},
+		echoBoot: ident.Boot(r.Uint()), echo: time.Duration(r.Int()), echoMarks: marks{readMark(r), readMark(r), readMark(r)},
 		receipt: readReceipt(r),
 	}
 	if len(h.addr) > AddrBytesMax {

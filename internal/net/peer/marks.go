@@ -36,6 +36,17 @@ type marks struct {
 	// earlier is what highest was before the peer last started without evidence. It is
 	// kept until the peer has seen it.
 	earlier ident.Mark
+	// first is the first that this node took as a member. If the peer goes back to before this node joined,
+	// that may be the only one which is of a run that it has had.
+	first ident.Mark
+}
+
+// toEcho leaves out a first mark that the highest makes needless.
+func (ms marks) toEcho() marks {
+	if ms.first.Since == ms.highest.Since {
+		ms.first = ident.Mark{}
+	}
+	return ms
 }
 
 func appendMark(b []byte, m ident.Mark) []byte { return wire.Uint(wire.Uint(b, m.Since), m.Position) }
@@ -78,13 +89,15 @@ func (m *Mesh) exchangeMarks(k *link, h *header) bool {
 	lost := func(mark ident.Mark) bool {
 		return h.cluster != 0 && mark.Position != 0 && m.opts.Disk.WentBackAfter(mark)
 	}
-	k.knewLostRun = k.knewLostRun || lost(h.echoMarks.highest) || lost(h.echoMarks.earlier)
+	k.knewLostRun = k.knewLostRun || lost(h.echoMarks.highest) || lost(h.echoMarks.earlier) || lost(h.echoMarks.first)
 	if k.marks.highest.Before(h.mark) {
 		if k.marks.highest.Since != h.mark.Since && k.marks.earlier.Since == 0 {
 			k.marks.earlier = k.marks.highest
 		}
 		isFirst := k.marks.highest.Position == 0
-		k.marks.highest, m.marksChanged = h.mark, true
+		if k.marks.highest, m.marksChanged = h.mark, true; isFirst {
+			k.marks.first = h.mark
+		}
 		if isFirst && m.loop.Now() < m.newMemberUntil {
 			m.SaveMarks() // Until now, a crash would have left it no proof that it has joined.
 		}
@@ -108,7 +121,7 @@ func (m *Mesh) blurMarks() {
 	m.newMemberUntil = m.loop.Now() + markPeriod
 	for _, k := range m.links {
 		m.marksChanged = m.marksChanged || k.marks.highest.Position != 0
-		k.marks.highest.Position, k.marks.earlier.Position = 0, 0
+		k.marks.highest.Position, k.marks.earlier.Position, k.marks.first = 0, 0, ident.Mark{}
 	}
 	m.SaveMarks()
 }
@@ -116,7 +129,7 @@ func (m *Mesh) blurMarks() {
 func (m *Mesh) loadMarks() {
 	for r := wire.NewReader(m.store.Get(marksKey)); r.Len() > 0; {
 		k := m.link(ident.Node(r.Fixed()))
-		k.marks.highest, k.boot = readMark(r), ident.Boot(r.Uint())
+		k.marks.highest, k.marks.first, k.boot = readMark(r), readMark(r), ident.Boot(r.Uint())
 	}
 }
 
@@ -129,7 +142,7 @@ func (m *Mesh) SaveMarks() {
 	var b []byte
 	for _, n := range slices.Sorted(maps.Keys(m.links)) {
 		if k := m.links[n]; k.marks.highest.Since != 0 {
-			b = wire.Uint(appendMark(wire.Fixed(b, n), k.marks.highest), k.boot)
+			b = wire.Uint(appendMark(appendMark(wire.Fixed(b, n), k.marks.highest), k.marks.first), k.boot)
 		}
 	}
 	m.store.Put(marksKey, b)

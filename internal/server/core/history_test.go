@@ -241,3 +241,17 @@ func TestAMemberOfAStartedBackupDisprovesNoTrueVoter(t *testing.T) {
 		r.RunFor(time.Minute)
 	})
 }
+
+func TestASecondHistoryIsDisprovedThoughItsMachinesRebootedBeforeTheyWereRestored(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		f := newFork(r, 1, func(f *fork) {
+			f.pause()
+			f.reboot(2)
+			f.pause()
+		})
+		f.meet(f.restored[0]) // This only shows it a later run of its disk, and it starts again.
+		if f.pause(); !f.meet(f.restored[0]) {
+			r.Error("the voter is not disproved")
+		}
+	})
+}

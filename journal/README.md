@@ -333,6 +333,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [single-active-handover](bug-single-active-handover.md) | When a single active consumer closed, its successor got messages 11 to 20 and then 1 to 10 |
 | [slow-consumers-starve-others](bug-slow-consumers-starve-others.md) | A few hundred slow consumers with an ordinary prefetch stopped every consumer of their vhost on their node |
 | [large-prefetch-starves-others](bug-large-prefetch-starves-others.md) | Slow consumers with a large prefetch, or none, still stopped the other consumers of their vhost |
+| [migrate-lets-bindings-expire](bug-migrate-lets-bindings-expire.md) | A queue that `migrate` skipped, or that was made early in a long import, expired at the target with its bindings |
+| [migrate-takes-a-death-for-a-refusal](bug-migrate-takes-a-death-for-a-refusal.md) | The death of a source node made `migrate --follow` give up queues, with "username or password not allowed" |
+| [migrate-believes-old-figures](bug-migrate-believes-old-figures.md) | On the way back, `migrate` could call Drover empty by figures from before its last count |
+| [migrate-takes-all-connections](bug-migrate-takes-all-connections.md) | `migrate` took all of a vhost's `max-connections`, and locked the applications out |
+| [migrate-destroys-a-namesake](bug-migrate-destroys-a-namesake.md) | `migrate` destroyed a user named `drover-migrate` at the target |
 | [migrate-lets-a-queue-expire](bug-migrate-lets-a-queue-expire.md) | A queue with `x-expires` expired at the target during `migrate`, with the messages that had been moved |
 | [republish-passes-a-refusal](bug-republish-passes-a-refusal.md) | `republish` reordered messages at a full queue, and the `--skip` that it advised repeated them |
 | [restore-needs-two-waivers](bug-restore-needs-two-waivers.md) | The restore of a whole cluster of eight needed `drover proceed-without` twice |

@@ -3,6 +3,7 @@ package migrate
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -17,6 +18,9 @@ import (
 
 // ownName names all that the mover makes: its connections, its lock, its user and its exchanges.
 const ownName = "drover-migrate"
+
+// ownTag is the only tag of its user.
+const ownTag = "impersonator"
 
 // findTarget learns what the target is, and its AMQP address if none was given.
 func (j *Job) findTarget(ctx context.Context) error {
@@ -111,11 +115,25 @@ func (j *Job) checkDistinct(ctx context.Context) error {
 	return err
 }
 
+// checkOwnNameIsFree fails if addLogin would replace a user that is not one which a killed mover has left.
+func (j *Job) checkOwnNameIsFree(target definitions) error {
+	isAnothers := func(u item) bool {
+		tags := []string{u.text("tags")} // Some versions give them as one string.
+		_ = json.Unmarshal(u["tags"], &tags)
+		return u.text("name") == ownName && !slices.Equal(tags, []string{ownTag})
+	}
+	if j.To.APIUser == ownName || slices.ContainsFunc(target.items("users"), isAnothers) {
+		return fmt.Errorf("the target has a user '%s', and the mover needs that name for a user of its own, which it deletes at the end. "+
+			"Make a user of another name to take its place, and delete this one", ownName)
+	}
+	return nil
+}
+
 // addLogin makes the user that publishes at the target. An operator's own would need a permission in every
 // new vhost, and the tag impersonator, without which a broker refuses a message that has another's user ID.
 func (j *Job) addLogin(ctx context.Context) error {
 	password := rand.Text()
-	user := map[string]string{"password": password, "tags": "impersonator"}
+	user := map[string]string{"password": password, "tags": ownTag}
 	if err := j.To.API(ctx, http.MethodPut, "/api/users/"+ownName, user, nil); err != nil {
 		return fmt.Errorf("making the user %s at the target: %w", ownName, err)
 	}

@@ -13,7 +13,8 @@ import (
 const (
 	// RabbitMQ's queues report every 5 s, and it collects their reports every 5 s.
 	rabbitMQFiguresAge = 11 * time.Second
-	droverFiguresAge   = 2 * time.Second
+	// Drover's may be 5 s old.
+	droverFiguresAge = 6 * time.Second
 	// heldPatience is how much longer the figures may take to reach zero.
 	heldPatience = 10 * time.Second
 )

@@ -84,6 +84,10 @@ func (l *link) connect(vhost string) error {
 		if refused(err) && l.broker.ownLogin == nil {
 			return fmt.Errorf("%s does not let %s into vhost '%s': %w", u.Host, u.User.Username(), vhost, err)
 		}
+		// The library only guesses these reasons. RabbitMQ answers its wrong password by closing the socket, as a node that dies does.
+		if errors.Is(err, amqp091.ErrCredentials) || errors.Is(err, amqp091.ErrVhost) {
+			err = errors.New("the connection ended during the login: the node has failed, or the username or password is wrong")
+		}
 		last = fmt.Errorf("%w; %s: %v", errUnreachable, u.Host, err)
 	}
 	return last
@@ -117,10 +121,8 @@ func look(ch *amqp091.Channel, name string) (amqp091.Queue, error) {
 // refused reports whether err is a broker's answer, which another try would not change.
 func refused(err error) bool {
 	e, ok := errors.AsType[*amqp091.Error](err)
-	if ok && e.Code == amqp091.FrameError {
-		return e.Server // The client library gives a broken connection this code too.
-	}
-	return ok && slices.Contains([]int{amqp091.ContentTooLarge, amqp091.NoRoute, amqp091.AccessRefused, amqp091.NotFound,
+	// The client library makes errors of its own for a broken connection: FrameError, or during the login AccessRefused.
+	return ok && e.Server && slices.Contains([]int{amqp091.FrameError, amqp091.ContentTooLarge, amqp091.NoRoute, amqp091.AccessRefused, amqp091.NotFound,
 		amqp091.ResourceLocked, amqp091.PreconditionFailed, amqp091.NotAllowed}, e.Code)
 }
 

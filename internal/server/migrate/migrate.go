@@ -91,6 +91,15 @@ type queue struct {
 	losses, lossesMax int
 	// lostSource says that its last consumer was lost, and that no probe has seen that consumer gone.
 	lostSource bool
+	// crowdedOut says that its error is a limit on connections, which may have room by the next pass.
+	crowdedOut bool
+}
+
+// fail keeps the first error.
+func (q *queue) fail(err error) {
+	if q.Error == "" {
+		q.Error, q.crowdedOut = err.Error(), isConnectionLimit(err)
+	}
 }
 
 // Job is one run of a migration. Report may be called from any goroutine.
@@ -103,6 +112,8 @@ type Job struct {
 	// exactBindings are made over AMQP, and are not among the definitions.
 	exactBindings []rabbit.Binding
 	workers       []*worker
+	// workersMax is how many of the workers may connect to a vhost that has a limit on connections.
+	workersMax map[string]int
 
 	mu             sync.Mutex
 	refused, notes []string
@@ -154,10 +165,14 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := j.checkDistinct(ctx); err != nil {
 		return err
 	}
+	if err := j.restoreExpired(ctx); err != nil {
+		return err
+	}
 	if err := j.bindExactly(ctx); err != nil {
 		return err
 	}
 	for more := true; more; more = j.Follow && sleep(ctx, followEvery) {
+		j.readmitCrowdedOut()
 		if err := j.countSource(ctx); err != nil {
 			return err
 		}
@@ -254,22 +269,18 @@ func (j *Job) each(ctx context.Context, queues []*queue, do func(context.Context
 func (j *Job) eachEvenIfFailed(ctx context.Context, queues []*queue, do func(context.Context, *worker, *queue) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	todo := make(chan *queue, len(queues))
-	for _, q := range queues {
-		todo <- q
-	}
-	close(todo)
+	todo := j.divide(queues)
 	var working sync.WaitGroup
-	for _, w := range j.workers {
+	for i, w := range j.workers {
 		working.Go(func() {
-			for q := range todo {
+			for q := range todo.of(i) {
 				if ctx.Err() != nil {
 					return
 				}
 				if err := do(ctx, w, q); errors.Is(err, errUnreachable) {
 					stop(err)
 				} else if err != nil {
-					j.update(func() { q.Error = cmp.Or(q.Error, err.Error()) })
+					j.update(func() { q.fail(err) })
 				}
 			}
 		})

@@ -299,7 +299,7 @@ func (s *sender) send(batch []amqp091.Delivery) (confirmed, rest []amqp091.Deliv
 	}
 	// A broker confirms a message that it has no queue for, but returns it first.
 	if len(s.returns) > 0 {
-		return nil, batch, &amqp091.Error{Code: amqp091.NoRoute, Reason: "the queue has been deleted"}
+		return nil, batch, &amqp091.Error{Code: amqp091.NoRoute, Reason: "the queue has been deleted", Server: true}
 	}
 	select {
 	case reason := <-s.closed:

@@ -84,6 +84,10 @@ func (j *Job) readDefinitions(ctx context.Context) (err error) {
 	if err := list(ctx, j.To, http.MethodGet, "/api/definitions", nil, &existing); err != nil {
 		return err
 	}
+	if err := j.checkOwnNameIsFree(existing); err != nil {
+		return err
+	}
+	j.shareConnections(existing)
 	j.definitions = maps.Clone(j.source)
 	j.keepTargetsOwn()
 	if !j.toDrover {
@@ -252,6 +256,9 @@ func (j *Job) listQueues(context.Context) error {
 			q.window = min(j.Window, max(1, l.Messages*windowBytes/l.Bytes))
 		}
 		j.queues = append(j.queues, q)
+		if q.expiry > 0 {
+			fleeting = append(fleeting, l.path())
+		}
 		switch {
 		case q.Skipped != "":
 			continue
@@ -260,16 +267,13 @@ func (j *Job) listQueues(context.Context) error {
 		case l.has("message-ttl"):
 			expiring = append(expiring, l.path())
 		}
-		if q.expiry > 0 {
-			fleeting = append(fleeting, l.path())
-		}
 		if l.has("delivery-limit") {
 			limited = append(limited, l.path())
 		}
 	}
 	j.noteQueues(expiring, "The TTL of a moved message starts again")
 	j.noteQueues(delaying, "The TTL of a moved message starts again. If it serves as a delay, use --skip to let it run out at the source")
-	j.noteQueues(fleeting, "Once the mover has ended, a queue that nobody uses expires with the messages that were moved. Keep --follow running until its consumers are at the target")
+	j.noteQueues(fleeting, "Once the mover has ended, a queue that nobody uses expires at the target, with its bindings and the messages that were moved. Keep --follow running until its consumers are at the target")
 	j.noteQueues(limited, "If the mover is killed, what it holds loses a delivery attempt. Raise a low delivery limit first")
 	return nil
 }

@@ -1,0 +1,102 @@
+package migrate
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"iter"
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/rabbitmq/amqp091-go"
+)
+
+// Each worker keeps a connection to each broker, and those count against the limits under which the applications run.
+
+// limitPerWorker leaves nine tenths of a limit to the applications.
+const limitPerWorker = 10
+
+// workersUnder returns how many workers fit under the limits on connections and channels in a JSON object, up to most.
+func workersUnder(limits json.RawMessage, most int) int {
+	var values map[string]float64
+	_ = json.Unmarshal(limits, &values) // What is no number is no limit.
+	for _, name := range []string{"max-connections", "max-channels"} {
+		if limit, found := values[name]; found && limit >= 0 {
+			most = int(min(float64(most), max(limit/limitPerWorker, 1)))
+		}
+	}
+	return most
+}
+
+// shareConnections holds the workers to their share of each vhost's limit at either broker, and of the source's login's.
+func (j *Job) shareConnections(target definitions) {
+	for _, u := range j.source.items("users") {
+		if slices.ContainsFunc(j.From.URLs, func(at url.URL) bool { return at.User.Username() == u.text("name") }) {
+			j.workers = j.workers[:workersUnder(u["limits"], len(j.workers))]
+		}
+	}
+	if len(j.workers) < j.Parallel {
+		j.note("The source's login has a limit on connections or channels, so --parallel is lowered to %d.", len(j.workers))
+	}
+	j.workersMax = map[string]int{}
+	for _, p := range slices.Concat(j.source.items("parameters"), target.items("parameters")) {
+		vhost := p.text("vhost")
+		if most := workersUnder(p["value"], len(j.workers)); p.text("component") == "vhost-limits" && most < j.workersOf(vhost) {
+			j.workersMax[vhost] = most
+		}
+	}
+	j.noteQueues(slices.Sorted(maps.Keys(j.workersMax)), "Fewer queues than --parallel move at once in these vhosts, so that the applications keep most of max-connections")
+}
+
+func (j *Job) workersOf(vhost string) int { return cmp.Or(j.workersMax[vhost], len(j.workers)) }
+
+// tasks holds queues by how many workers may take them. Those are always the first workers, since an idle one stays connected.
+type tasks map[int]chan *queue
+
+func (j *Job) divide(queues []*queue) tasks {
+	todo := tasks{}
+	for _, q := range queues {
+		n := j.workersOf(q.VHost)
+		if todo[n] == nil {
+			todo[n] = make(chan *queue, len(queues))
+			defer close(todo[n])
+		}
+		todo[n] <- q
+	}
+	return todo
+}
+
+// of takes the queues that a worker may have, beginning with those that the fewest others may.
+func (t tasks) of(worker int) iter.Seq[*queue] {
+	return func(yield func(*queue) bool) {
+		for _, n := range slices.Sorted(maps.Keys(t)) {
+			if worker >= n {
+				continue
+			}
+			for q := range t[n] {
+				if !yield(q) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// isConnectionLimit goes by the text, since a login without a permission gets the same code.
+func isConnectionLimit(err error) bool {
+	e, ok := errors.AsType[*amqp091.Error](err)
+	return ok && e.Code == amqp091.NotAllowed && strings.Contains(e.Reason, "connection limit")
+}
+
+// readmitCrowdedOut has the next pass try the queues for which the source had no connection left.
+func (j *Job) readmitCrowdedOut() {
+	j.update(func() {
+		for _, q := range j.queues {
+			if q.crowdedOut {
+				q.Error, q.crowdedOut = "", false
+			}
+		}
+	})
+}

@@ -1,0 +1,73 @@
+package interop
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"sync"
+	"testing"
+	"time"
+)
+
+// The witness has the same expiry, and is declared later. So once it has gone, the skipped queue would have too.
+func TestASkippedQueueKeepsItsBindingAtTheTargetWhileTheMoverRuns(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	expires := table{"x-expires": int32(15_000)}
+	old := dial(t, from.urls[0])
+	old.queue("later", expires)
+	must(t, old.QueueBind("later", "key", "amq.direct", false, nil))
+	old.queue("chosen", nil)
+	old.send("", "chosen", "moved")
+	m := startMover(t, from, to, "--follow", "--only", "chosen")
+	awaitOneMessage(t, to, "chosen")
+	moved := dial(t, to.urls[0])
+	moved.queue("witness", expires)
+	time.Sleep(15 * time.Second)
+	eventually(t, "the witness has expired", func() bool { return to.api.try(t, "GET /api/queues/%2F/witness", "", nil) == 404 })
+	moved.queue("later", expires)
+	moved.send("amq.direct", "key", "new")
+	moved.expect("later", "new")
+	must(t, m.Process.Signal(os.Interrupt))
+	<-m.exited
+}
+
+// A proxy deletes the queue before the first import is answered, as its expiry would during a long one.
+func TestAQueueThatExpiresDuringTheImportIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	old := dial(t, from.urls[0])
+	old.queue("brief", table{"x-expires": int32(600_000)})
+	must(t, old.QueueBind("brief", "key", "amq.direct", false, nil))
+	old.send("", "brief", "moved")
+
+	address, err := url.Parse(string(to.api))
+	must(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: address.Scheme, Host: address.Host})
+	var first sync.Once
+	proxy.ModifyResponse = func(r *http.Response) error {
+		if r.Request.Method == http.MethodPost && r.Request.URL.Path == "/api/definitions" {
+			first.Do(func() { to.api.do(t, "DELETE /api/queues/%2F/brief", "", nil) })
+		}
+		return nil
+	}
+	server := httptest.NewServer(proxy)
+	defer server.Close()
+	address.Host = server.Listener.Addr().String()
+	slow := to
+	slow.api, slow.urls = api(address.String()), []string{to.urls[0], to.urls[0]}
+
+	startMover(t, from, slow).finish(t, 0)
+	moved := dial(t, to.urls[0])
+	moved.send("amq.direct", "key", "new")
+	moved.expect("brief", "moved", "new")
+}
+
+func awaitOneMessage(t *testing.T, at side, queue string) {
+	eventually(t, "the message has moved", func() bool {
+		var q struct{ Messages int }
+		return at.api.try(t, "GET /api/queues/%2F/"+queue, "", &q) == 200 && q.Messages == 1
+	})
+}

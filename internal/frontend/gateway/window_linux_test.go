@@ -69,6 +69,7 @@ func TestNoUnflaggedDeliveryWaitsInTheKernelForASlowClient(t *testing.T) {
 func TestAClientThatIsOnlySlowSeesNoFlag(t *testing.T) {
 	for _, secure := range []bool{false, true} {
 		c, _ := newRig(t, Options{}).stall(secure, new(fakeLease))
+		time.Sleep(2 * slowAfter)
 		for range stalledCount {
 			same(t, next[*amqp.BasicDeliver](c).Redelivered, false)
 		}

@@ -123,6 +123,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 |---|---|
 | [close-ok-drops-the-rest](bug-close-ok-drops-the-rest.md) | A close was answered with a clean close-ok after 10 s, and what still waited was dropped |
 | [dead-subscriber-stops-a-broadcast](bug-dead-subscriber-stops-a-broadcast.md) | A dead subscriber's auto-delete queue stopped every publisher of its exchange |
+| [delete-drops-expired-letters](bug-delete-drops-expired-letters.md) | A delete, an auto-delete or a purge dropped messages whose TTL had already ended |
 | [drill-ends-the-true-cluster](bug-drill-ends-the-true-cluster.md) | One node from a restore drill made every voter of the true cluster set its files aside |
 | [due-message-refused-for-good](bug-due-message-refused-for-good.md) | A delayed message was refused again and again by a full queue, and held up its exchange |
 | [exclusive-refused-after-a-kill](bug-exclusive-refused-after-a-kill.md) | A client that reconnected within half a second of its node's death was refused its own exclusive queue |
@@ -132,6 +133,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [move-back-wears-out-what-it-leaves](bug-move-back-wears-out-what-it-leaves.md) | `move-back` wore out the letters that it said it had left |
 | [peek-cut-short](bug-peek-cut-short.md) | A peek showed only part of what was asked, and did not say so |
 | [peek-waits-for-a-dead-leader](bug-peek-waits-for-a-dead-leader.md) | A peek just after a leader's death waited for 10 s, and failed |
+| [policy-disowns-an-excess](bug-policy-disowns-an-excess.md) | A second change of policy lost, or brought back, what a length limit had already taken |
 | [policy-without-a-pattern](bug-policy-without-a-pattern.md) | A policy whose pattern was missing or misspelt was accepted, and cut every queue of the vhost |
 | [purge-drops-excess-letters](bug-purge-drops-excess-letters.md) | A purge or a delete dropped messages that a length limit had taken, and that were owed to the dead-letter queue |
 | [recover-calls-a-filling-copy-whole](bug-recover-calls-a-filling-copy-whole.md) | `recover` called a copy complete that was still fetching its messages, and `salvage` could not mend the queue |

@@ -12,7 +12,7 @@ A missing pattern was read as the empty one, which matches every name. The bindi
 
 ## Fix
 
-A policy without a pattern is refused, or left out of an import, which says so. The binding is checked.
+A policy without a pattern is refused, or left out of an import, which says so. The binding is checked. A later tester found that an import still took it, so that checks it too, unless the file shows that its exchange ignores arguments.
 
 The tester also listed three differences that lose nothing, and stay: `/api/exchanges/%2F//publish` is redirected and needs the name `amq.default`; a permission that lacks a field grants nothing by it; and `amq.direct` cannot be declared over HTTP.
 

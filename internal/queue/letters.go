@@ -56,14 +56,14 @@ func (q *Queue) reviewDesertion(inUse bool) bool {
 	case inUse:
 		q.endsAtLetter = 0
 		return false
-	case deserted && q.owesExcess():
+	case deserted && q.owesLetters():
 		q.endsAtLetter = q.buried + uint64(q.dead.len()+q.ready())
 	case deserted:
 		q.endsAtLetter = q.buried + uint64(q.dead.len())
 	case q.endsAtLetter == 0:
 		return false
 	}
-	return q.buried >= q.endsAtLetter || q.dead.len() == 0 && !q.owesExcess()
+	return q.buried >= q.endsAtLetter || q.dead.len() == 0 && !q.owesLetters()
 }
 
 // Ending reports whether an auto-delete queue has lost its last consumer, or an exclusive one its owner, and waits only for its dead letters to leave.

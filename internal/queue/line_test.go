@@ -275,3 +275,32 @@ func TestAFullQueueTakesAMessageThatIsDueUnlessItCanDeadLetterIt(t *testing.T) {
 		t.Errorf("the answer is %+v, and it has %d messages", r, q.Length())
 	}
 }
+
+func TestAQueueDoesNotEndWhileExpiredMessagesWaitToBeLoaded(t *testing.T) {
+	q := newPagedQueue(t)
+	q.apply(0, Op{Kind: Configure, Revision: 1, Settings: &Settings{DeadLetter: true, AutoDelete: true, MessageTTLMillis: Limit{Set: true, N: 1000}}})
+	q.command(Command{Verb: Publish, Data: []byte("m"), N: 1}, 3*pageMessages)
+	q.spill(FreshLine)
+	q.command(Command{Verb: Consume, Consumer: 1, N: Paused}, 1)
+	q.apply(5000)
+	if r := q.command(Command{Verb: Claim}, 1); r.Code != Shedding {
+		t.Errorf("a claim is answered with %+v", r)
+	}
+	q.command(Command{Verb: Cancel, Consumer: 1}, 1)
+	for more := true; more; more = q.load(FreshLine) {
+		q.bury(q.Died())
+		q.apply(5000)
+	}
+	if !q.Sealed() || q.buried != 3*pageMessages {
+		t.Errorf("sealed is %v after %d letters", q.Sealed(), q.buried)
+	}
+}
+
+func TestASealCountsTheLettersThatItDrops(t *testing.T) {
+	q := newPagedQueue(t)
+	q.apply(0, Op{Kind: Configure, Revision: 1, Settings: &Settings{DeadLetter: true, MaxLength: Limit{Set: true, N: 1}}})
+	q.command(Command{Verb: Publish, Data: []byte("m"), N: 1}, 3)
+	if r := q.command(Command{Verb: Seal}, 1); r.Messages != 3 {
+		t.Errorf("it says %+v", r)
+	}
+}

@@ -26,6 +26,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
@@ -338,14 +339,29 @@ func (q *Queue) HasExcess() bool {
 	return s.Overflow == DropHead && (s.MaxLength.exceededBy(int64(q.ready())) || s.MaxBytes.exceededBy(q.readyBodyBytes))
 }
 
-// owesExcess reports whether the excess is to be dead-lettered, so that nothing may drop it.
-func (q *Queue) owesExcess() bool {
-	return q.settings.DeadLetter && !q.settings.Order.Delays && q.HasExcess()
+// owesLetters reports whether some ready messages may be due to be dead-lettered, and only wait for their Load. Nothing may drop those.
+func (q *Queue) owesLetters() bool {
+	return q.settings.DeadLetter && !q.settings.Order.Delays && (q.HasExcess() || q.mayHideExpired())
 }
+
+func (q *Queue) mayHideExpired() bool {
+	waits := func(l *line) bool { return l.len() > 0 && l.first() == nil }
+	return q.lastExpiryMillis != 0 && (waits(&q.fresh) || slices.ContainsFunc(q.others, func(l *furtherLine) bool { return waits(&l.line) }))
+}
+
+// WouldDisown reports whether other settings would drop, or bring back, messages that are already owed to the dead-letter exchange.
+func (q *Queue) WouldDisown(next *Settings) bool {
+	s := &q.settings
+	movesLimit := next.MaxLength != s.MaxLength || next.MaxBytes != s.MaxBytes || next.Overflow != s.Overflow
+	return q.owesLetters() && (!next.DeadLetter || movesLimit && q.HasExcess())
+}
+
+// Died counts the messages that have ever become dead letters.
+func (q *Queue) Died() uint64 { return q.buried + uint64(q.dead.len()) }
 
 // removable counts what a purge or a seal would drop.
 func (q *Queue) removable() int {
-	if q.owesExcess() {
+	if q.owesLetters() {
 		return q.ready()
 	}
 	return q.Length()
@@ -447,10 +463,7 @@ func (q *Queue) Deadline() int64 {
 // unusedDeadline spares a queue that has dead messages to pass on: a delay
 // queue's TTL and expiry are often close together. More may die as soon as their page is loaded.
 func (q *Queue) unusedDeadline() int64 {
-	if q.settings.Expires <= 0 || q.inUse() || q.dead.len() > 0 || q.sealed {
-		return Never
-	}
-	if q.settings.DeadLetter && !q.settings.Order.Delays && q.ready() > 0 && q.oldest() == nil {
+	if q.settings.Expires <= 0 || q.inUse() || q.dead.len() > 0 || q.sealed || q.owesLetters() {
 		return Never
 	}
 	return q.usedMillis + q.settings.Expires.Milliseconds()

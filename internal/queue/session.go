@@ -157,8 +157,8 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 	switch c.Verb {
 	case Claim:
 		q.claims.add(claim{gateway: s.Gateway, from: s.Applied, firmUntilMillis: q.nowMillis + int64(min(c.N, millisMax))})
-		if q.owesExcess() {
-			return Result{Code: Shedding, Messages: uint64(q.ready())}
+		if q.owesLetters() {
+			return Result{Code: Shedding, Messages: uint64(q.ready()), Buried: q.Died()}
 		}
 		return Result{Code: Claimed, Messages: uint64(q.dead.len()), Buried: q.buried}
 	case Defer:
@@ -247,8 +247,9 @@ func (q *Queue) sealIf(unused, empty bool) Result {
 	case empty && ready+q.dead.len() > 0, empty && unused && q.unacked > 0:
 		return Result{Code: NotEmpty}
 	}
+	dropped := ready + q.dead.len()
 	q.seal()
-	return Result{Messages: uint64(ready)}
+	return Result{Messages: uint64(dropped)}
 }
 
 // streak is the latest deliveries, as far back as they all went to one consumer.

@@ -49,6 +49,7 @@ type leader struct {
 	inFlightBytes int
 	lastProposal  time.Duration
 	proposed      *configuration
+	shedding      *shedding
 	// lagging says that Options.Configured is due once the settings are applied.
 	lagging bool
 	doubt   doubt
@@ -267,13 +268,46 @@ func (l *leader) configure() bool {
 		return configured
 	}
 	next := w.over(settings, revision, configured)
+	if l.shedsFirst(&next) {
+		return true
+	}
 	if l.urgent = l.urgent || next != settings || next != w.settings || revision < w.since.Latest(); l.urgent || len(l.ops) > 0 {
-		l.proposed = &configuration{revision: w.revision, settings: next}
+		l.proposed, l.shedding = &configuration{revision: w.revision, settings: next}, nil
 		l.addFirst(queue.Op{Kind: queue.Configure, Revision: w.revision, Settings: &l.proposed.settings})
 	}
 	if next != w.settings {
 		l.host.options.Log.Warn("the metadata has lost a change of this queue's policy, so the looser of each limit holds until that limit is changed", "group", l.id)
 	}
+	return true
+}
+
+// shedPatience is how long new settings wait while no message dies, as behind a damaged page.
+const shedPatience = 10 * time.Second
+
+// shedding is the wait of new settings for the messages that the old ones have taken, and that die only as their pages are loaded.
+type shedding struct {
+	died, through uint64
+	progressAt    time.Duration
+}
+
+// shedsFirst reports whether settings must wait. They wait for no more messages than the queue had, since publishers may go on.
+func (l *leader) shedsFirst(next *queue.Settings) bool {
+	if !l.state.WouldDisown(next) {
+		l.shedding = nil
+		return false
+	}
+	died := l.state.Died()
+	if l.shedding == nil {
+		l.shedding = &shedding{died, died + uint64(l.state.Stats().Ready), l.now()}
+	}
+	s := l.shedding
+	if died != s.died {
+		s.died, s.progressAt = died, l.now()
+	}
+	if died >= s.through || l.now() >= s.progressAt+shedPatience {
+		return false
+	}
+	l.wakeBy(s.progressAt + shedPatience)
 	return true
 }
 

@@ -28,26 +28,12 @@ type removal struct {
 	overtaken int // how often its claim has ended too soon
 	deadline  time.Duration
 	letters   *letterWait // nil once that is over, and for a Purge, which leaves them alone
-	excess    *excessWait // nil if the letters are to be dropped
+	// excess is the wait for messages that a limit or a TTL has taken, and that become dead letters only as they are read
+	// from disk. It is nil once that has been given up, or if the letters are to be dropped.
+	excess *letterWait
 }
 
-// excessWait is the wait for messages that a length limit has taken, and that become dead letters only as they are read from disk.
-type excessWait struct {
-	fewest     uint64 // ready messages
-	looks      int
-	progressAt time.Duration
-}
-
-// isStuck takes the answer to a claim.
-func (w *excessWait) isStuck(claim queue.Result, now time.Duration) bool {
-	if w.looks == 0 || claim.Messages < w.fewest {
-		w.fewest, w.progressAt = claim.Messages, now
-	}
-	w.looks++
-	return now-w.progressAt >= letterPatience
-}
-
-// letterWait is a Seal's wait for the messages that had died when it was asked for.
+// letterWait is a removal's wait for the messages that had died when it was asked for.
 type letterWait struct {
 	through, buried uint64 // positions among the queue's dead
 	looks           int
@@ -70,7 +56,7 @@ func (w *letterWait) look(claim queue.Result, now time.Duration) (left, stuck bo
 // Purge drops the ready messages. Once wanted has reported false, it drops none that
 // are published later, and may end with ErrUnavailable.
 func (q *Queue) Purge(wanted func() bool, done func(dropped int, err error)) {
-	q.remove(&removal{command: queue.Command{Verb: queue.Purge}, wanted: wanted, done: done, excess: new(excessWait)})
+	q.remove(&removal{command: queue.Command{Verb: queue.Purge}, wanted: wanted, done: done, excess: new(letterWait)})
 }
 
 // SealOptions say when a queue may be sealed.
@@ -97,7 +83,7 @@ func (q *Queue) Seal(o SealOptions, wanted func() bool, done func(dropped int, e
 		r.letters = new(letterWait)
 	}
 	if o.Letters != DropLetters {
-		r.excess = new(excessWait)
+		r.excess = new(letterWait)
 	}
 	q.remove(r)
 }
@@ -117,10 +103,13 @@ func (r *removal) claim() {
 
 func (r *removal) awaitLetters(claim queue.Result) {
 	l, sheds := r.queue.client.loop, claim.Code == queue.Shedding
-	if sheds && r.excess != nil && !r.excess.isStuck(claim, l.Now()) {
-		r.deadline = l.Now() + patience
-		l.After(letterPauses.Pause(r.excess.looks-1), r.claim)
-		return
+	if sheds && r.excess != nil {
+		if died, stuck := r.excess.look(claim, l.Now()); !died && !stuck {
+			r.deadline = l.Now() + patience
+			l.After(letterPauses.Pause(r.excess.looks-1), r.claim)
+			return
+		}
+		r.excess = nil
 	}
 	if r.letters == nil || sheds {
 		r.claimed(claim)

@@ -39,3 +39,27 @@ func TestAPurgeOrADeleteWaitsForWhatALimitHasTaken(t *testing.T) {
 		})
 	}
 }
+
+func TestNewSettingsWaitForWhatALimitHasTaken(t *testing.T) {
+	for name, next := range map[string]amqp.Table{"no exchange": {"max-length": 10}, "no limit": {"dead-letter-exchange": "", "dead-letter-routing-key": "target"}} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 3, func(r *rig) {
+				via, sent := r.nodes[0], padded("message", 8000)
+				target := r.client(via, r.declare(via, "target"))
+				q := r.backlog(sent)
+				leader := r.leaderOf(q.Group)
+				limit := policyForQ(amqp.Table{"max-length": 10, "dead-letter-exchange": "", "dead-letter-routing-key": "target"})
+				via.loop.Post(func() { via.Feed.Do(limit, func(meta.Result, error) {}) })
+				r.RunUntil(time.Minute, func() bool {
+					stats, _ := leader.Queues.Stats(q.Group)
+					return stats.Dead > 0
+				})
+				r.do(via, policyForQ(next))
+				r.RunFor(10 * time.Second)
+				if got := call(r, via, func(done func(queue.Stats, error)) { target.queue.Stats(done) }).Ready; got != len(sent)-10 {
+					r.Errorf("%d were dead-lettered", got)
+				}
+			})
+		})
+	}
+}

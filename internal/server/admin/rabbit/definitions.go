@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -425,12 +426,19 @@ func (in *importer) definitions() (d meta.Definitions) {
 		q.Type = cmp.Or(q.Type, impliedType(q.VHost))
 		return keep(&d.Queues, q.record(), cmp.Or(err, checkName(q.Name), checkVersion(declarationOf(q.record()), in.version)))
 	})
+	ignoresArguments := map[meta.Name]bool{}
+	for _, x := range d.Exchanges {
+		ignoresArguments[meta.Name{VHost: x.VHost, Name: x.Name}] = x.Type == "direct" || x.Type == "topic" || x.Type == "fanout"
+	}
 	section(in, "bindings", func(b exportedBinding) error {
 		if err := in.place(&b.VHost); err != nil {
 			return err
 		}
 		record, err := b.record()
 		record.Args = in.argumentsOf(b)
+		if refusal := routing.CheckArgs(record.Args); refusal != nil && !ignoresArguments[meta.Name{VHost: b.VHost, Name: b.Source}] {
+			err = errors.New(refusal.Text)
+		}
 		return keep(&d.Bindings, record, err)
 	})
 	section(in, "parameters", func(p parameter) error {

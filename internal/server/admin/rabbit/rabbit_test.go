@@ -417,6 +417,8 @@ func TestASlipThatWouldDropMessagesIsRefused(t *testing.T) {
 		step{"GET /api/operator-policies/%2F/p", "", 404, ""},
 		step{"PUT /api/policies/%2F/p", `{"pattern": "", ` + limit + `}`, 201, ""},
 		step{"POST /api/bindings/%2F/e/amq.headers/q/q0000", `{"arguments": {"x-match": "ANY"}}`, 400, "x-match"},
+		step{"POST /api/definitions", `{"bindings": [{"vhost": "/", "source": "amq.headers", "destination": "q0000", "destination_type": "queue",
+			"arguments": {"x-match": "ANY"}}]}`, 200, "Invalid x-match"},
 	)
 }
 

@@ -1,0 +1,24 @@
+# A delete, an auto-delete or a purge dropped messages whose TTL had already ended.
+
+Status: fixed
+
+## How it showed
+
+Found by an independent tester of plain use. A queue with a TTL and a dead-letter exchange was deleted just after a restart. Of 20,000 expired messages, 378 reached the dead-letter queue, and 10,330 were not even counted as dropped.
+
+## Cause
+
+Expired messages in cold files die only as their pages are loaded. [The fix for length limits](bug-purge-drops-excess-letters.md) did not cover them. And a delete dropped, without counting them, the messages that died while it waited for earlier letters.
+
+## Fix
+
+A queue that has a dead-letter exchange, has had TTLs, and has a line whose first page waits to be loaded, is treated as one with an excess. A removal waits until as many have died as were ready when it began, or none is hidden any more.
+That also keeps a fast publisher from making the wait look stuck. A delete counts the letters that it drops.
+
+## Test
+
+`queue`: `TestAQueueDoesNotEndWhileExpiredMessagesWaitToBeLoaded` and `TestASealCountsTheLettersThatItDrops`. In three of the tester's scenes all 20,000 arrive.
+
+## Cost
+
+Such a purge or delete waits for the disk.

@@ -117,6 +117,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [blackout-waits-for-a-dead-learner](bug-blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
 | [drain-runs-out-of-room](bug-drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
+| [one-vhost-fills-the-disks](bug-one-vhost-fills-the-disks.md) | The letters of a vhost without `max-stored-bytes` can take the last room on full disks, and so stop the publishers of every other vhost |
 | [retries-stall-a-full-vhost](bug-retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
 
 | fixed | |
@@ -195,7 +196,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [move-back-uses-an-old-address](bug-move-back-uses-an-old-address.md) | `drover move-back` gave a letter the key and the expiration of an earlier death |
 | [no-ack-consumer-charged](bug-no-ack-consumer-charged.md) | A consumer with `no-ack` was timed out, and messages that were never written to it were charged an attempt |
 | [one-limit-brings-back-the-others](bug-one-limit-brings-back-the-others.md) | After the metadata had lost a change of policy, a change of any other setting brought the old limit back, and messages were dropped |
-| [one-vhost-fills-the-disks](bug-one-vhost-fills-the-disks.md) | A vhost without `max-stored-bytes` could fill the disks, and so stop the publishers of every other vhost |
+| [declares-use-up-full-disks](bug-declares-use-up-full-disks.md) | Declares used up the last room on full disks, and the metadata then stopped until the disks were enlarged |
+| [empty-vhost-stalls-letters](bug-empty-vhost-stalls-letters.md) | On full disks, a second vhost made chains of delay queues stall for good, even if it was empty |
 | [publisher-held-in-silence](bug-publisher-held-in-silence.md) | A full vhost held a client's publishes back, and never told it that it was blocked |
 | [readmitted-queue-said-to-be-empty](bug-readmitted-queue-said-to-be-empty.md) | A queue that the metadata had taken back was said to be empty while it had no leader |
 | [recover-says-empty](bug-recover-says-empty.md) | `drover recover` said that the best copy held 0 messages, when it held 100 |

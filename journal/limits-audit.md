@@ -109,7 +109,7 @@ A verdict says "run" if the case was staged on real processes for this page. The
 | Each node can pass `max-stored-bytes` by what was left. | no exception: the excess is bounded, and the setting is defined so. [Dead letters](bug-letters-fill-the-disks.md) no longer escape it |
 | With records of deaths of over 2 KiB in a full vhost, dead letters wait. | no exception: nothing is lost, and they go on with a higher limit |
 | A target that is down or full holds up the other targets of its source. | [known issue](bug-one-target-holds-up-its-source.md) |
-| A vhost without that limit can fill the disks. | it no longer [stops the others](bug-one-vhost-fills-the-disks.md); run |
+| A vhost without that limit can fill the disks. | its publishers no longer stop the others, but its letters are a [known issue](bug-one-vhost-fills-the-disks.md); run |
 | Processor time, disk bandwidth and socket buffers have no shares. | AMQP: RabbitMQ has none either |
 | A mass requeue, and an administrator's deletion of a vhost, take one turn of the loop. | no exception: it is a pause, of 0.7 s for [5.6 million messages](hostile-check.md) |
 | A node that is cut off lets a deleted administrator run `proceed-without`. | impossible: it sees the same if the others are dead, which is what that command is for |

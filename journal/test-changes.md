@@ -600,6 +600,7 @@ The replay now cuts the waived node off until a step needs it. That is stricter:
 |---|---|---|
 | `TestAVHostThatFillsTheDisksDoesNotStopAnother` is no longer expected to fail | Its bug is [fixed](bug-one-vhost-fills-the-disks.md). Nothing else in it has changed. | not yet checked |
 | The simulated disks of `queuehost`'s tests have two more methods | The interface has grown. They report one vhost, so those tests do what they did. | not yet checked |
+| `TestAVHostWhoseLettersFanOutOnFullDisksDoesNotStopAnother` is now expected to fail | The part of the fix that it showed [stalled chains of letters](bug-empty-vhost-stalls-letters.md), and was undone. Nothing else in it has changed. | not yet checked |
 ## An ack in an eviction
 
 `TestEvictionFollowsOutstandingConfirms` required an ack to pass a publish that the eviction drops, which [was a bug](bug-ack-passes-a-dropped-publish.md). It now requires an ack before that publish to apply, and one behind it not to. Not yet checked.

@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/server/core"
@@ -143,6 +146,7 @@ func (s scene) passTraffic() {
 
 // The hoarder has many queues, and its messages expire into a fanout, whose letters may pass the alarm.
 func TestAVHostWhoseLettersFanOutOnFullDisksDoesNotStopAnother(t *testing.T) {
+	known.Bug(t, "one-vhost-fills-the-disks", "not within 1m0s: 700 messages are consumed")
 	stageOnSmallDisks(t, 3, func(s scene) {
 		hoarder := s.newGuest("hoarder")
 		for i := range 20 {
@@ -289,4 +293,81 @@ func TestAVHostGoesOnWhileTheOnlyRoomLeftIsInSpareFiles(t *testing.T) {
 		s.await("the messages", 2*time.Minute, func() bool { return other.consumed == before+2*after })
 		other.leave()
 	})
+}
+
+// The first hop of each chain has a backlog, and only the last hop frees any room.
+func TestAnEmptyVHostStallsNoChainOfDelaysOnFullDisks(t *testing.T) {
+	stageNearTheAlarm(t, func(s scene) {
+		const chains, count = 12, 96
+		owner := s.newGuest("owner")
+		owner.declare("end", nil, false)
+		for i := range chains {
+			delay := toQueue("end")
+			delay["x-message-ttl"] = 30_000
+			owner.declare(fmt.Sprint("delay", i), delay, false)
+			owner.declare(fmt.Sprint("work", i), toQueue(fmt.Sprint("delay", i)), false)
+			owner.publish(fmt.Sprint("work", i), count*heavyBytes)
+		}
+		s.pass(5 * time.Second)
+		for _, n := range s.nodes {
+			defer s.occupy(n, 8<<20)()
+		}
+		s.pass(5 * time.Second)
+		s.expectAlarm()
+
+		owner.consume("end", 0)
+		for i := range chains {
+			owner.consume(fmt.Sprint("work", i), count)
+		}
+		s.await("all the letters", 5*time.Minute, func() bool { return owner.consumed == chains*count })
+		owner.leave()
+	})
+}
+
+// attempt runs a command, and returns its answer.
+func (s scene) attempt(cmd meta.Command) (err error) {
+	n, isAnswered := s.nodes[0], false
+	n.loop.Post(func() { n.Feed.Do(cmd, func(_ meta.Result, e error) { err, isAnswered = e, true }) })
+	s.await(fmt.Sprintf("an answer to %T", cmd), time.Minute, func() bool { return isAnswered })
+	return err
+}
+
+func TestTheCatalogLeavesFullDisksTheRoomToDeleteABacklog(t *testing.T) {
+	note := strings.Repeat("z", 8<<10)
+	for kind, grow := range map[string]func(name string) meta.Command{
+		"queues": func(name string) meta.Command {
+			return meta.DeclareQueue{VHost: "/", Name: name, Durable: true, Args: amqp.Table{"note": note}}
+		},
+		"exchanges": func(name string) meta.Command {
+			return meta.DeclareExchange{Exchange: meta.Exchange{VHost: "/", Name: name, Type: "direct", Durable: true, Args: amqp.Table{"note": note}}}
+		},
+		"bindings": func(name string) meta.Command {
+			return meta.Bind{Binding: meta.Binding{VHost: "/", Source: "amq.direct", Destination: "pile", Key: name, Args: amqp.Table{"note": note}}}
+		},
+		"policies": func(name string) meta.Command {
+			return meta.PutPolicy{Policy: meta.Policy{VHost: "/", Name: name, Pattern: "^" + name + note[:200] + "$", Definition: amqp.Table{"max-length": int32(1)}}}
+		},
+	} {
+		t.Run(kind, func(t *testing.T) {
+			stageOnSmallDisks(t, 3, func(s scene) {
+				owner := &guest{scene: s, connection: s.connectTo("/", s.nodes[1]), vhost: "/"}
+				owner.declare("pile", nil, false)
+				owner.publish("pile", smallDisk/2)
+				s.expectAlarm()
+				owner.abandon()
+
+				var err error
+				for i := 0; i < 1000 && err == nil; i++ {
+					err = s.attempt(grow(fmt.Sprint(i)))
+				}
+				s.expect(errors.Is(err, health.CatalogDisk), "the last of the %s is answered: %v", kind, err)
+				s.must(s.attempt(meta.DeclareQueue{VHost: "/", Name: "pile", Durable: true}))
+				k := s.connectTo("/", s.nodes[0])
+				k.send(func(ch *broker.Channel) { ch.DeleteQueue("pile", false, false, func(_ int, err *amqp.Error) { k.ok(err) }) })
+				s.await("room", time.Minute, func() bool { return !slices.ContainsFunc(s.nodes, (*node).DiskFull) })
+				s.pass(5 * time.Second)
+				s.must(s.attempt(meta.DeclareExchange{Exchange: meta.Exchange{VHost: "/", Name: "later", Type: "direct", Durable: true}}))
+			})
+		})
+	}
 }

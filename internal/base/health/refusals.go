@@ -17,6 +17,7 @@ type Limit string
 var (
 	ArgumentBytes      = defineLimit("argument-bytes")
 	Bindings           = defineLimit("bindings")
+	CatalogDisk        = defineLimit("catalog-disk")
 	CatalogMemory      = defineLimit("catalog-memory")
 	ConnectionChannels = defineLimit("connection-channels")
 	IncomingMemory     = defineLimit("incoming-memory")

@@ -113,12 +113,33 @@ func (pr *proposer) proposeEntry() {
 	count := len(entry.Requests)
 	if count > 0 {
 		pr.leap = cmp.Or(pr.leap, entry.Nonce)
-		entry.Leap = pr.leap
+		entry.Leap, entry.FullDisk = pr.leap, pr.fullDisk()
 	}
 	pr.inFlight = &batch{entry.Nonce, slices.Clone(pr.backlog[:count]), pr.readers}
 	clear(pr.backlog[:count])
 	pr.backlog, pr.readers = pr.backlog[count:], nil
 	pr.offer(meta.Encode(entry))
+}
+
+// fullDisk keeps the catalog out of the room that acks, deletes and elections need. Its records stay live,
+// and a disk holds each several times: in entries, in two snapshots, and in the copies of queues. So on full
+// disks it may grow only while all of it is a small part of what is still free.
+//
+// There is no bound while a majority of the voters has room, so that one full disk stops no declaration.
+func (pr *proposer) fullDisk() (least meta.FullDisk) {
+	const catalogCover = 4 // The largest write is half of the free space.
+	if pr.group.Config().Majority(func(m member.Member) bool { return pr.mesh.Alive(m.Node) && !pr.mesh.Full(m.Node) }) {
+		return least
+	}
+	for _, n := range pr.state.Nodes() {
+		if !pr.mesh.Alive(n.ID) || !pr.mesh.Full(n.ID) {
+			continue
+		}
+		if bytes := pr.mesh.LargestBytes(n.ID) / catalogCover; least.Node == 0 || bytes < least.CatalogBytesMax {
+			least = meta.FullDisk{Node: n.ID, CatalogBytesMax: bytes}
+		}
+	}
+	return least
 }
 
 // offer proposes an entry, and retries until Raft takes it. If the group has

@@ -169,6 +169,14 @@ type Entry struct {
 	Leap uint64 `cbor:"16,keyasint,omitempty"`
 	// Stage is that of the leader's term. See member.Stage.
 	Stage uint64 `cbor:"17,keyasint,omitempty"`
+	// FullDisk bounds the catalog while the metadata depends on disks that are full.
+	FullDisk FullDisk `cbor:"18,keyasint,omitzero"`
+}
+
+// FullDisk is the node that has the least room, and how large a catalog it can afford. The zero value is no bound.
+type FullDisk struct {
+	Node            ident.Node `cbor:"1,keyasint,omitempty"`
+	CatalogBytesMax int64      `cbor:"2,keyasint,omitempty"`
 }
 
 // Request is a command in an Entry.

@@ -283,7 +283,15 @@ func (s *State) checkRoom(v *vhost, name string) *Error {
 
 // checkRoomFor is checkRoom for a change that adds much at once, to this vhost and to others.
 func (s *State) checkRoomFor(v *vhost, name string, added, others weight) *Error {
-	if total, own := s.weight.encodedBytes, v.weight.encodedBytes; !s.mayGrow(total+added.encodedBytes+others.encodedBytes, own+added.encodedBytes, snapshotBytesMax) {
+	total, own := s.weight.encodedBytes, v.weight.encodedBytes
+	fits := func(limit int64) bool {
+		return s.mayGrow(total+added.encodedBytes+others.encodedBytes, own+added.encodedBytes, limit)
+	}
+	if full := s.fullDisk; full.Node != 0 && !fits(full.CatalogBytesMax) {
+		return Errorf(Precondition, "the cluster has no room for more queues, exchanges, bindings or policies: node %s is low on disk. "+
+			"Consume, purge or delete a backlog, or enlarge the disk (%w)", (&Cluster{Nodes: s.nodes}).NodeName(full.Node), health.CatalogDisk)
+	}
+	if !fits(snapshotBytesMax) {
 		return Errorf(Precondition, "the cluster has no room for more queues, exchanges, bindings or policies: with their arguments they take %d MiB "+
 			"of the metadata, %d MiB of it for vhost '%s'. Delete some (%w)", total>>20, own>>20, name, health.CatalogMemory)
 	}

@@ -32,6 +32,7 @@ type State struct {
 	// Of the command being applied.
 	now             time.Time
 	catalogBytesMax int64
+	fullDisk        FullDisk
 	leap            uint64
 	cascaded        int // the bindings that auto-delete has removed in this entry
 	changes         Changes
@@ -149,7 +150,7 @@ func (s *State) Apply(e Entry) ([]Outcome, error) {
 		}
 	}
 	s.now, s.Leased = e.Time.UTC(), s.Leased || e.Leasing
-	s.catalogBytesMax, s.leap, s.cascaded = e.CatalogBytesMax, e.Leap, 0
+	s.catalogBytesMax, s.fullDisk, s.leap, s.cascaded = e.CatalogBytesMax, e.FullDisk, e.Leap, 0
 	if e.Stage > s.Stage {
 		s.Stage = e.Stage
 		s.rewindRegistrations()

@@ -25,7 +25,7 @@ func NewPlacer(nodes []Node, queues []Queue, o Options) *Placer {
 // them against later calls. That leader is first, if it is not zero and can
 // take a copy. If too few can, closed or full nodes make up the number, then draining ones,
 // and then down ones, even if those are the majority. The caller must then wait for them.
-// If every node is full, the queue is placed all the same: it takes next to no room, and its vhost may not be the one that filled them.
+// If every node is full, the queue is placed all the same: its vhost may not be the one that filled them. See meta.FullDisk for the bound.
 func (p *Placer) Place(copies int, first ident.Node) []ident.Node {
 	return p.c.ids(p.c.place(copies, first))
 }

@@ -97,5 +97,8 @@ func (m *Mesh) Fits(n ident.Node, bytes int64) bool {
 	return w.older+w.newer+bytes <= w.largest.bytes()
 }
 
+// LargestBytes is the largest write that n last said its disk can be sent.
+func (m *Mesh) LargestBytes(n ident.Node) int64 { return m.window(n).largest.bytes() }
+
 // Charge counts bytes that are about to be sent towards n's disk.
 func (m *Mesh) Charge(n ident.Node, bytes int64) { m.window(n).newer += bytes }

@@ -63,21 +63,18 @@ func (l *leader) refusal(k *link, verb queue.Verb, aheadBytes, bytes int64) stri
 	}
 	// It may share an entry with those that wait already.
 	entryShare := bytes + int64(min(l.waitingBytes, entryBytes))
-	passes := l.passesAlarm(verb, aheadBytes)
-	vhost, hasOthers := disks.VHost(l.id)
-	refusal := disks.Refusal(l.id, config, aheadBytes, entryShare, passes && !hasOthers)
-	switch {
-	case refusal == "":
+	if verb == queue.Forward {
+		// Letters do not borrow. Those of a chain's first hop could take all that is lent, and only its last hop repays.
+		pastAlarm := l.state.Stats().Bytes+int64(l.waitingBytes)+aheadBytes < lettersPastAlarmBytes
+		return disks.Refusal(l.id, config, aheadBytes, entryShare, pastAlarm)
+	}
+	refusal := disks.Refusal(l.id, config, aheadBytes, entryShare, false)
+	if refusal == "" {
 		l.endLoan()
-	case hasOthers && (passes || disks.Alarmed(config)) && disks.Refusal(l.id, config, aheadBytes, entryShare, true) == "":
-		return l.borrow(vhost, verb, aheadBytes, bytes)
+	} else if vhost, hasOthers := disks.VHost(l.id); hasOthers && disks.Alarmed(config) && disks.Refusal(l.id, config, aheadBytes, entryShare, true) == "" {
+		return l.borrow(vhost, aheadBytes+bytes)
 	}
 	return refusal
-}
-
-// passesAlarm reports whether a message is a letter for a queue that holds little.
-func (l *leader) passesAlarm(verb queue.Verb, aheadBytes int64) bool {
-	return verb == queue.Forward && l.state.Stats().Bytes+int64(l.waitingBytes)+aheadBytes < lettersPastAlarmBytes
 }
 
 // crowdsMemory reports whether the node's further lines have reached their bound, and this queue has more than an equal share.

@@ -7,11 +7,10 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/queue"
 )
 
 // A disk's alarm does not say who has filled the disk. If it held every publisher, one vhost could stop all
-// the others. So in a cluster with several vhosts, each may borrow some of the room that the alarm keeps back.
+// the others. So in a cluster with several vhosts, the publishers of each may borrow some of the room that the alarm keeps back.
 // What its queues have grown by since then is its debt, and consuming repays that. A vhost whose consumers
 // keep up therefore goes on, and one that hoards is soon held.
 //
@@ -20,10 +19,8 @@ import (
 // from less room.
 
 const (
-	// A vhost's debt must fit so many times in a disk's largest write, which is half of its free
-	// space. Letters get more than publishes, since they may be what fills the disk.
-	publishCover = 8
-	letterCover  = 2
+	// A vhost's debt must fit debtCover times in a disk's largest write, which is half of its free space.
+	debtCover = 8
 	// messageOverheadBytes is roughly what a message takes on disk beyond its own size.
 	messageOverheadBytes = 64
 	// forgivePeriod is how often a node looks for debts whose disks have room again.
@@ -44,13 +41,10 @@ type loans struct {
 	isWatching bool
 }
 
-// borrow is for a message that the disks would take only past their alarms. It returns why it must wait, if it must.
-func (l *leader) borrow(vhost string, verb queue.Verb, aheadBytes, bytes int64) string {
-	cover, debt := int64(publishCover), l.host.loans.owedBytes[vhost]+aheadBytes+bytes
-	if l.passesAlarm(verb, aheadBytes) {
-		cover = letterCover
-	}
-	refusal := l.host.options.Disks.Refusal(l.id, l.group.Config(), 0, cover*debt, true)
+// borrow is for a publish that the disks would take only past their alarms. It returns why it must wait, if it must.
+func (l *leader) borrow(vhost string, bytes int64) string {
+	debt := l.host.loans.owedBytes[vhost] + bytes
+	refusal := l.host.options.Disks.Refusal(l.id, l.group.Config(), 0, debtCover*debt, true)
 	if refusal == "" && l.loan == nil {
 		l.loan, l.host.loans.borrowers[l.id] = &loan{vhost: vhost, floorBytes: l.heldBytes()}, l.Machine
 		l.host.watchLoans()

@@ -601,6 +601,7 @@ The replay now cuts the waived node off until a step needs it. That is stricter:
 | `TestAVHostThatFillsTheDisksDoesNotStopAnother` is no longer expected to fail | Its bug is [fixed](bug-one-vhost-fills-the-disks.md). Nothing else in it has changed. | not yet checked |
 | The simulated disks of `queuehost`'s tests have two more methods | The interface has grown. They report one vhost, so those tests do what they did. | not yet checked |
 | `TestAVHostWhoseLettersFanOutOnFullDisksDoesNotStopAnother` is now expected to fail | The part of the fix that it showed [stalled chains of letters](bug-empty-vhost-stalls-letters.md), and was undone. Nothing else in it has changed. | not yet checked |
+| `TestAVHostGoesOnWhileTheOnlyRoomLeftIsInSpareFiles` publishes until each log has a surplus file, before another program takes the rest of the disk | The test was wrong. It assumed that file, which exists only while the head is over half full, and an unrelated change had moved the head. With no free byte and no surplus, publishers are rightly held. Its limits are the same, and it still fails if spare files do not count. | not yet checked |
 ## An ack in an eviction
 
 `TestEvictionFollowsOutstandingConfirms` required an ack to pass a publish that the eviction drops, which [was a bug](bug-ack-passes-a-dropped-publish.md). It now requires an ack before that publish to apply, and one behind it not to. Not yet checked.

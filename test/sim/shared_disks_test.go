@@ -283,6 +283,14 @@ func TestAVHostGoesOnWhileTheOnlyRoomLeftIsInSpareFiles(t *testing.T) {
 		}
 		other.publish("work", after*heavyBytes)
 		s.pass(10 * time.Second)
+		// A log that is low on room has a file beyond its head and its three spares only once the head is half full.
+		const surplusFromBytes = 5 * 512 << 10
+		extra := 0
+		for ; slices.ContainsFunc(s.nodes, func(n *node) bool { return n.Log.Stats().DiskBytes < surplusFromBytes }); extra++ {
+			s.expect(extra < after, "some log never has a surplus file")
+			other.publish("work", heavyBytes)
+			s.pass(3 * time.Second)
+		}
 		for _, n := range s.nodes {
 			free, _, _ := n.disk.Space()
 			s.addOtherFile(n.disk, "rest", free)
@@ -290,7 +298,7 @@ func TestAVHostGoesOnWhileTheOnlyRoomLeftIsInSpareFiles(t *testing.T) {
 		}
 		s.pass(5 * time.Second)
 		other.publish("work", after*heavyBytes)
-		s.await("the messages", 2*time.Minute, func() bool { return other.consumed == before+2*after })
+		s.await("the messages", 2*time.Minute, func() bool { return other.consumed == before+2*after+extra })
 		other.leave()
 	})
 }
@@ -363,7 +371,9 @@ func TestTheCatalogLeavesFullDisksTheRoomToDeleteABacklog(t *testing.T) {
 				s.expect(errors.Is(err, health.CatalogDisk), "the last of the %s is answered: %v", kind, err)
 				s.must(s.attempt(meta.DeclareQueue{VHost: "/", Name: "pile", Durable: true}))
 				k := s.connectTo("/", s.nodes[0])
-				k.send(func(ch *broker.Channel) { ch.DeleteQueue("pile", false, false, func(_ int, err *amqp.Error) { k.ok(err) }) })
+				k.send(func(ch *broker.Channel) {
+					ch.DeleteQueue("pile", false, false, func(_ int, err *amqp.Error) { k.ok(err) })
+				})
 				s.await("room", time.Minute, func() bool { return !slices.ContainsFunc(s.nodes, (*node).DiskFull) })
 				s.pass(5 * time.Second)
 				s.must(s.attempt(meta.DeclareExchange{Exchange: meta.Exchange{VHost: "/", Name: "later", Type: "direct", Durable: true}}))

@@ -15,6 +15,7 @@ Nothing that grows the catalog asked for room. Its records stay live, so they to
 
 Unless a majority of its voters has room, the metadata's leader puts a bound in each entry: an eighth of what the fullest live disk has free ([controller/propose.go](../internal/control/controller/propose.go)).
 A new queue, exchange, binding or policy is refused if the catalog is over that bound, with the usual margin for small vhosts. The refusal names the node, and says what ends it. Redeclares and deletes are not checked.
+An AMQP client gets 541, as it does when no node can take a queue, since it should try again. The first version gave 406, which seed 4 of `TestSickDisks` rejected.
 
 The bound is on the whole catalog, and not on its growth, since every snapshot writes all of it again. So it needs no memory of when the alarm began. The policies of an import are checked together, before it begins.
 
@@ -27,4 +28,4 @@ On real nodes, the declares are now refused after 849 queues or 3,217 exchanges 
 
 ## Cost
 
-On full disks, a catalog of more than about 100 MiB cannot grow at all, and on a disk of 200 MiB one of about 1 MiB. That holds for temporary queues and for an operator's new policy too. The format of the metadata is now 10.
+On full disks, a catalog of more than about 100 MiB cannot grow at all, and on a disk of 200 MiB one of about 1 MiB. That holds for temporary queues and for an operator's new policy too. A refused client loses its connection. The format of the metadata is now 10.

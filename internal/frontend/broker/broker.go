@@ -230,6 +230,9 @@ func fromMetadata(err error) *amqp.Error {
 	if err == nil {
 		return nil
 	}
+	if health.LimitOf(err) == health.CatalogDisk { // The request is sound, and will succeed once there is room.
+		return amqp.Errorf(amqp.InternalError, "%w", err)
+	}
 	switch meta.KindOf(err) {
 	case meta.NotFound:
 		return amqp.Errorf(amqp.NotFound, "%w", err)

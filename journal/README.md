@@ -130,6 +130,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [exclusive-refused-after-a-kill](bug-exclusive-refused-after-a-kill.md) | A client that reconnected within half a second of its node's death was refused its own exclusive queue |
 | [forgotten-route-drops-letters](bug-forgotten-route-drops-letters.md) | After a recovery of the metadata, dead letters were dropped before their exchange could be declared again |
 | [health-ok-while-a-copy-fills](bug-health-ok-while-a-copy-fills.md) | Health was `ok`, and a copy's lag was 0, while it lacked its messages |
+| [import-without-a-vhost-ends-the-nodes](bug-import-without-a-vhost-ends-the-nodes.md) | An import that did not fit, into a cluster without a vhost, ended the nodes at every start |
 | [move-back-into-the-same-queue](bug-move-back-into-the-same-queue.md) | `move-back` moved letters into the queue that they were in |
 | [move-back-wears-out-what-it-leaves](bug-move-back-wears-out-what-it-leaves.md) | `move-back` wore out the letters that it said it had left |
 | [peek-cut-short](bug-peek-cut-short.md) | A peek showed only part of what was asked, and did not say so |

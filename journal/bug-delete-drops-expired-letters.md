@@ -15,6 +15,9 @@ Expired messages in cold files die only as their pages are loaded. [The fix for 
 A queue that has a dead-letter exchange, has had TTLs, and has a line whose first page waits to be loaded, is treated as one with an excess. A removal waits until as many have died as were ready when it began, or none is hidden any more.
 That also keeps a fast publisher from making the wait look stuck. A delete counts the letters that it drops.
 
+An independent tester found that under a publisher the first form of this skipped the wait for the letters themselves, since a claim that told of hidden messages said nothing of those. It now tells of both:
+`TestAClaimSaysWhichLettersWaitEvenWhileMoreAreDying`.
+
 ## Test
 
 `queue`: `TestAQueueDoesNotEndWhileExpiredMessagesWaitToBeLoaded` and `TestASealCountsTheLettersThatItDrops`. In three of the tester's scenes all 20,000 arrive.

@@ -22,4 +22,4 @@ Two earlier forms went by `x-death` alone, and independent testers broke both. I
 
 ## Cost
 
-None.
+A new death clears the count, and `x-death` keeps the deaths that were undone. So a letter that is moved back twice, dies again and is moved back twice more can go to a queue in which it died later. Nothing is lost.

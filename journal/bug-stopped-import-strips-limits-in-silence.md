@@ -23,5 +23,6 @@ The mover refuses a source with an unfinished import, and its rehearsal meets th
 
 ## Cost
 
-Most imports of limits take one more command, and two more lines of the audit log. After one has stopped, another file's policies are refused until it is repeated or the marker is deleted.
+Most imports of limits take one more command, and two more lines of the audit log. After one has stopped, the marker warns until that import is repeated or the marker is deleted.
+At first it also refused other files. An independent tester found that two thirds of unrelated imports then failed if they ran together, so it no longer does: `TestAMarkerKeepsNoOtherFileOut`.
 If two clients import the same file at once, one may withdraw the marker just before the other stops. Then only that client's answer says so.

@@ -419,7 +419,7 @@ const (
 	Awaiting       // Seal: its only consumers are Awaited
 	Abandoned      // Publish, Forward: the queue is kept only for its dead letters
 	HandsOver      // Cancel: a successor waits for the consumer's messages, or for a Keep
-	Shedding       // Claim: as Claimed, but some of its Messages, which are the ready ones, have yet to become dead letters. Buried counts all that have
+	Shedding       // Claim: as Claimed, but some ready messages have yet to become dead letters. Consumers then counts the ready ones
 )
 
 // Result is the answer to a command. One without a Result went well.

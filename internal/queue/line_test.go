@@ -304,3 +304,14 @@ func TestASealCountsTheLettersThatItDrops(t *testing.T) {
 		t.Errorf("it says %+v", r)
 	}
 }
+
+func TestAClaimSaysWhichLettersWaitEvenWhileMoreAreDying(t *testing.T) {
+	q := newPagedQueue(t)
+	q.command(Command{Verb: Publish, Data: []byte("m"), N: 1}, 3*pageMessages)
+	q.spill(FreshLine)
+	q.apply(0, Op{Kind: Configure, Revision: 1, Settings: &Settings{DeadLetter: true, MaxLength: Limit{Set: true}}})
+	q.bury(24)
+	if r := q.command(Command{Verb: Claim}, 1); r.Code != Shedding || r.Buried != 24 || r.Messages != pageMessages-24 || r.Consumers != 2*pageMessages {
+		t.Errorf("it says %+v", r)
+	}
+}

@@ -158,7 +158,7 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 	case Claim:
 		q.claims.add(claim{gateway: s.Gateway, from: s.Applied, firmUntilMillis: q.nowMillis + int64(min(c.N, millisMax))})
 		if q.owesLetters() {
-			return Result{Code: Shedding, Messages: uint64(q.ready()), Buried: q.Died()}
+			return Result{Code: Shedding, Messages: uint64(q.dead.len()), Buried: q.buried, Consumers: uint64(q.ready())}
 		}
 		return Result{Code: Claimed, Messages: uint64(q.dead.len()), Buried: q.buried}
 	case Defer:

@@ -96,3 +96,12 @@ func TestAnImportStopsAtAPolicyForWhichThereIsNoRoom(t *testing.T) {
 		t.Errorf("the answer is %v, and the last policy has the pattern %s", err, wide.Pattern)
 	}
 }
+
+func TestAnImportThatDoesNotFitIsRefusedByAClusterWithoutAVHost(t *testing.T) {
+	f := newFixture(t, 3)
+	f.ok(DeleteVHost{Name: "/"})
+	batch := Import{Needs: []Need{{VHost: "new", RecordBytes: 2 << 20}, {VHost: "other", RecordBytes: 2 << 20}}}
+	if must(f.Apply(Entry{CatalogBytesMax: 1 << 20, Requests: []Request{{Command: must(EncodeCommand(batch))}}}))[0].Err == nil {
+		t.Error("it was accepted")
+	}
+}

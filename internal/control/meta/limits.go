@@ -305,7 +305,7 @@ func (s *State) checkRoomFor(v *vhost, name string, added, others weight) *Error
 func (s *State) mayGrow(total, own, limit int64) bool {
 	const parts = 8 // Each half of the margin is one part of the limit.
 	leftForAll, leftForSmall := limit+limit/parts-total, limit+2*limit/parts-total
-	return own < parts*leftForAll || own < min(limit/int64(len(s.vhosts)), leftForSmall)
+	return own < parts*leftForAll || own < min(limit/int64(max(len(s.vhosts), 1)), leftForSmall)
 }
 
 // checkMemory applies the bound that came with the entry.

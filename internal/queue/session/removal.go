@@ -104,14 +104,15 @@ func (r *removal) claim() {
 func (r *removal) awaitLetters(claim queue.Result) {
 	l, sheds := r.queue.client.loop, claim.Code == queue.Shedding
 	if sheds && r.excess != nil {
-		if died, stuck := r.excess.look(claim, l.Now()); !died && !stuck {
+		dying := queue.Result{Messages: claim.Consumers, Buried: claim.Buried + claim.Messages}
+		if died, stuck := r.excess.look(dying, l.Now()); !died && !stuck {
 			r.deadline = l.Now() + patience
 			l.After(letterPauses.Pause(r.excess.looks-1), r.claim)
 			return
 		}
 		r.excess = nil
 	}
-	if r.letters == nil || sheds {
+	if r.letters == nil {
 		r.claimed(claim)
 		return
 	}

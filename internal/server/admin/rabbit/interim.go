@@ -153,6 +153,10 @@ func newTransition(d, existing *meta.Definitions) (*transition, error) {
 		t.priority = max(t.priority, p.Priority, p.Priority+1) // The sum may overflow.
 	}
 	left := where(existing.Policies, func(p meta.Policy) bool { return isInterim(p) && t.prefixes[p.VHost] != "" })
+	// Another file's marker governs nothing. It stays, and warns, until that import ends.
+	left = where(left, func(p meta.Policy) bool {
+		return p.Pattern != meta.MarkerPattern || strings.HasPrefix(p.Name, t.prefixes[p.VHost])
+	})
 	for _, p := range left {
 		if !strings.HasPrefix(p.Name, t.prefixes[p.VHost]) {
 			return nil, refusal{meta.Errorf(meta.Precondition, "nothing was imported, since an import of other policies into vhost '%s' has not finished. %s", p.VHost, meta.InterimAdvice)}

@@ -177,3 +177,12 @@ func TestALonePolicyGivesItsQueuesTheirSafeguardBeforeItsLimit(t *testing.T) {
 		t.Errorf("batch %d sheds letters into a queue that may still drop them", i)
 	}
 }
+
+func TestAMarkerKeepsNoOtherFileOut(t *testing.T) {
+	c := newSmallCatalog(t)
+	c.mustLoad(numbered(1))
+	_ = c.load(strings.ReplaceAll(numbered(1), "00", "01"), 1)
+	if err := c.load(numbered(1), -1); err != nil || !c.HasInterims("/") {
+		t.Errorf("the import ends with %v and %v", err, c.policies())
+	}
+}

@@ -1,0 +1,23 @@
+# An import that did not fit, into a cluster without a vhost, ended the nodes at every start.
+
+Status: fixed
+
+## How it showed
+
+Found by an independent tester, minutes after the change that caused it. `/` had been deleted before a restore, and the file's policies exceeded the catalog's bound. Two nodes of three divided by zero as they applied the entry, and again at each restart.
+
+## Cause
+
+The new check of an import's room ran before the file's vhosts were made, and a vhost's equal share was the bound divided by their number.
+
+## Fix
+
+That number counts as at least one.
+
+## Test
+
+`meta`: `TestAnImportThatDoesNotFitIsRefusedByAClusterWithoutAVHost`.
+
+## Cost
+
+None.

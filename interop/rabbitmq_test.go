@@ -131,6 +131,30 @@ func TestMigrateWithRabbitMQ(t *testing.T) {
 	t.Run("refusals, and the way back", func(t *testing.T) { testThereAndBack(t, startRabbitMQ(t), startDrover(t)) })
 }
 
+// The target refuses the queue's second message, so the queue fails and waits. The witness has the same expiry, and is declared later.
+func TestRabbitMQKeepsAQuorumQueueThatExpiresWhileTheMoverRuns(t *testing.T) {
+	t.Parallel()
+	from, to := startRabbitMQ(t), startLoneDrover(t)
+	expires := table{"x-expires": int32(20_000), "x-queue-type": "quorum"}
+	dial(t, to.urls[0]).queue("idle", nil)
+	to.api.do(t, "PUT /api/policies/%2F/full", `{"pattern": "^idle$", "definition": {"max-length": 1, "overflow": "reject-publish-dlx"}}`, nil)
+	old := dial(t, from.urls[0])
+	old.queue("idle", expires)
+	old.send("", "idle", "a", "b")
+	m := startMover(t, from, to, "--follow", "--window", "1")
+	awaitOneMessage(t, to, "idle")
+	time.Sleep(5 * time.Second)
+	old.queue("witness", expires)
+	time.Sleep(20 * time.Second)
+	eventually(t, "the witness has expired", func() bool { return from.api.try(t, "GET /api/queues/%2F/witness", "", nil) == 404 })
+	must(t, m.Process.Signal(os.Interrupt))
+	<-m.exited
+	d, found, err := old.Get("idle", true)
+	must(t, err)
+	wantEqual(t, "the message is left", found, true)
+	wantEqual(t, "its deliveries", d.Headers["x-delivery-count"], any(int64(1)))
+}
+
 // After the break a probe moves one message, through the exchange that the rest then needs.
 func TestRabbitMQIsGivenTheRestAfterAProbe(t *testing.T) {
 	t.Parallel()

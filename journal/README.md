@@ -343,6 +343,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [migrate-believes-old-figures](bug-migrate-believes-old-figures.md) | On the way back, `migrate` could call Drover empty by figures from before its last count |
 | [migrate-takes-all-connections](bug-migrate-takes-all-connections.md) | `migrate` took all of a vhost's `max-connections`, and locked the applications out |
 | [migrate-destroys-a-namesake](bug-migrate-destroys-a-namesake.md) | `migrate` destroyed a user named `drover-migrate` at the target |
+| [migrate-renews-too-little](bug-migrate-renews-too-little.md) | Queues still expired during `migrate`: behind others that lacked a majority, and as quorum queues of RabbitMQ |
 | [migrate-lets-a-queue-expire](bug-migrate-lets-a-queue-expire.md) | A queue with `x-expires` expired at the target during `migrate`, with the messages that had been moved |
 | [republish-passes-a-refusal](bug-republish-passes-a-refusal.md) | `republish` reordered messages at a full queue, and the `--skip` that it advised repeated them |
 | [restore-needs-two-waivers](bug-restore-needs-two-waivers.md) | The restore of a whole cluster of eight needed `drover proceed-without` twice |

@@ -1,11 +1,15 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/rabbitmq/amqp091-go"
 )
 
 // The mover uses a queue at least so many times within its expiry, and at least so often, which allows for a slow broker.
@@ -13,6 +17,11 @@ const (
 	usesPerExpiry = 4
 	useEveryMax   = 10 * time.Second
 	useEveryMin   = 10 * time.Millisecond
+	// useAgainAfter follows a use that has failed. It does not keep step with followEvery.
+	useAgainAfter = 700 * time.Millisecond
+	// usesAtOnce is how many channels wait for an answer at once, in one vhost of one broker.
+	usesAtOnce = 256
+	slowUse    = time.Second
 )
 
 // expiry returns the shortest of the queue's and another, where zero is none.
@@ -48,7 +57,7 @@ func (j *Job) keepFromExpiring(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var keeping sync.WaitGroup
 	for at, queues := range kept {
-		keeping.Go(func() { keepUsing(ctx, link{broker: at.broker}, queues) })
+		keeping.Go(func() { j.keepAt(ctx, at.broker, queues) })
 	}
 	return func() {
 		cancel()
@@ -75,14 +84,89 @@ func (j *Job) restoreExpired(ctx context.Context) error {
 	return j.copyDefinitions(ctx)
 }
 
-func keepUsing(ctx context.Context, l link, queues []*queue) {
+// keepAt keeps one vhost's queues at one broker, over one connection. Each use has a channel of its own.
+func (j *Job) keepAt(ctx context.Context, b *Broker, queues []*queue) {
+	l := link{broker: b}
 	defer l.close()
-	for due := make([]time.Time, len(queues)); ctx.Err() == nil; sleep(ctx, useEveryMin) {
-		for i, q := range queues {
-			if now := time.Now(); now.After(due[i]) && ctx.Err() == nil {
-				due[i] = now.Add(min(q.expiry/usesPerExpiry, useEveryMax))
-				_, _ = l.inspect(ctx, q) // The workers report a queue or a broker that has gone.
+	var connecting sync.Mutex
+	keepUsing(ctx, queues, cmp.Or(j.usesMax[queues[0].VHost], usesAtOnce), func(q *queue) bool {
+		connecting.Lock()
+		ch, err := (*amqp091.Channel)(nil), ctx.Err()
+		if err == nil {
+			ch, err = l.channel(q.VHost)
+		}
+		connecting.Unlock()
+		if err != nil {
+			return false // The workers report a queue or a broker that has gone.
+		}
+		defer ch.Close()
+		state, err := look(ch, q.Name)
+		if err == nil && b == &j.From && q.needsConsumer && state.Consumers == 0 {
+			return consumeNothing(ch, q)
+		}
+		return err == nil || refused(err)
+	})
+}
+
+// keepUsing uses each queue when it is due, and again soon if use fails. A queue without a majority takes seconds to
+// answer, so uses run side by side, and those that were slow the last time leave half of the places to the others.
+func keepUsing(ctx context.Context, queues []*queue, atOnce int, use func(*queue) bool) {
+	places, slowPlaces := make(chan struct{}, atOnce), make(chan struct{}, max(atOnce/2, 1))
+	var using sync.WaitGroup
+	for _, q := range queues {
+		using.Go(func() {
+			for wasSlow := false; ctx.Err() == nil; {
+				if wasSlow {
+					slowPlaces <- struct{}{}
+				}
+				places <- struct{}{}
+				began, rest := time.Now(), min(q.expiry/usesPerExpiry, useEveryMax)
+				if ctx.Err() == nil && !use(q) {
+					rest = min(rest, useAgainAfter)
+				}
+				<-places
+				if wasSlow {
+					<-slowPlaces
+				}
+				wasSlow = time.Since(began) > slowUse
+				sleep(ctx, max(rest-time.Since(began), useEveryMin))
 			}
+		})
+	}
+	using.Wait()
+}
+
+// consumeNothing is a consumer for a moment, without credit, so that RabbitMQ 3 delivers nothing to it.
+// It stays out of a worker's turn, who would take it for an application's.
+func consumeNothing(ch *amqp091.Channel, q *queue) bool {
+	if !q.turn.TryLock() {
+		return false
+	}
+	defer q.turn.Unlock()
+	noCredit := amqp091.Table{"x-credit": amqp091.Table{"credit": int64(0), "drain": false}}
+	if ch.Qos(1, 0, false) != nil {
+		return false
+	}
+	deliveries, err := ch.Consume(q.Name, ownName, false, false, false, false, noCredit)
+	if err != nil || ch.Cancel(ownName, false) != nil {
+		return false
+	}
+	for range deliveries {
+		q.needsConsumer = false // The source has ignored the credit, so each use would cost a delivery attempt.
+	}
+	for began := time.Now(); time.Since(began) < releasePatience; time.Sleep(retryEvery / 10) {
+		if state, err := look(ch, q.Name); err != nil || state.Consumers == 0 {
+			break
 		}
 	}
+	return true
 }
+
+// takesCredit reports whether the source is a RabbitMQ whose quorum queues know x-credit.
+func (j *Job) takesCredit() bool {
+	var major, minor int
+	_, err := fmt.Sscanf(item(j.source).text("rabbit_version"), "%d.%d", &major, &minor)
+	return err == nil && major == 3 && minor >= 10 && !j.fromDrover()
+}
+
+func (j *Job) fromDrover() bool { return item(j.source).text("product_name") == "Drover" }

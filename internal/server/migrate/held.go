@@ -35,7 +35,7 @@ func (j *Job) countHeld(ctx context.Context) error {
 		return nil
 	}
 	age := rabbitMQFiguresAge
-	if item(j.source).text("product_name") == "Drover" {
+	if j.fromDrover() {
 		age = droverFiguresAge
 	}
 	sleep(ctx, age)

@@ -20,9 +20,13 @@ const limitPerWorker = 10
 
 // workersUnder returns how many workers fit under the limits on connections and channels in a JSON object, up to most.
 func workersUnder(limits json.RawMessage, most int) int {
+	return shareOf(limits, most, "max-connections", "max-channels")
+}
+
+func shareOf(limits json.RawMessage, most int, names ...string) int {
 	var values map[string]float64
 	_ = json.Unmarshal(limits, &values) // What is no number is no limit.
-	for _, name := range []string{"max-connections", "max-channels"} {
+	for _, name := range names {
 		if limit, found := values[name]; found && limit >= 0 {
 			most = int(min(float64(most), max(limit/limitPerWorker, 1)))
 		}
@@ -32,18 +36,27 @@ func workersUnder(limits json.RawMessage, most int) int {
 
 // shareConnections holds the workers to their share of each vhost's limit at either broker, and of the source's login's.
 func (j *Job) shareConnections(target definitions) {
+	uses := usesAtOnce
 	for _, u := range j.source.items("users") {
 		if slices.ContainsFunc(j.From.URLs, func(at url.URL) bool { return at.User.Username() == u.text("name") }) {
 			j.workers = j.workers[:workersUnder(u["limits"], len(j.workers))]
+			uses = shareOf(u["limits"], uses, "max-channels")
 		}
 	}
 	if len(j.workers) < j.Parallel {
 		j.note("The source's login has a limit on connections or channels, so --parallel is lowered to %d.", len(j.workers))
 	}
-	j.workersMax = map[string]int{}
+	j.workersMax, j.usesMax = map[string]int{}, map[string]int{}
+	for _, v := range j.source.items("vhosts") {
+		j.usesMax[v.text("name")] = uses
+	}
 	for _, p := range slices.Concat(j.source.items("parameters"), target.items("parameters")) {
+		if p.text("component") != "vhost-limits" {
+			continue
+		}
 		vhost := p.text("vhost")
-		if most := workersUnder(p["value"], len(j.workers)); p.text("component") == "vhost-limits" && most < j.workersOf(vhost) {
+		j.usesMax[vhost] = shareOf(p["value"], cmp.Or(j.usesMax[vhost], uses), "max-channels")
+		if most := workersUnder(p["value"], len(j.workers)); most < j.workersOf(vhost) {
 			j.workersMax[vhost] = most
 		}
 	}

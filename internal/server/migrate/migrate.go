@@ -87,6 +87,10 @@ type queue struct {
 	killsRefused bool
 	// expiry is the shortest time for which either broker keeps it unused, or zero if both do for ever.
 	expiry time.Duration
+	// needsConsumer says that at the source only a consumer renews it, and that one without credit can be had.
+	needsConsumer bool
+	// turn is held by the worker that has the queue, or by that consumer.
+	turn sync.Mutex
 	// losses counts its consumers and probes that were lost since it was last moved to the end. It fails at lossesMax.
 	losses, lossesMax int
 	// lostSource says that its last consumer was lost, and that no probe has seen that consumer gone.
@@ -114,6 +118,8 @@ type Job struct {
 	workers       []*worker
 	// workersMax is how many of the workers may connect to a vhost that has a limit on connections.
 	workersMax map[string]int
+	// usesMax takes the place of usesAtOnce under a limit on channels.
+	usesMax map[string]int
 
 	mu             sync.Mutex
 	refused, notes []string
@@ -244,6 +250,9 @@ func (j *Job) countTarget(ctx context.Context) error {
 	return j.eachEvenIfFailed(ctx, chosen, func(ctx context.Context, w *worker, q *queue) error {
 		state, err := w.to.inspect(ctx, q)
 		j.update(func() { q.AtTarget = state.Messages })
+		if refused(err) && q.Moved > 0 {
+			return fmt.Errorf("the target no longer has the queue to which %d messages were moved: %w", q.Moved, err)
+		}
 		if refused(err) {
 			return nil // The report already lists the queues that the target did not take.
 		}
@@ -251,11 +260,13 @@ func (j *Job) countTarget(ctx context.Context) error {
 	})
 }
 
-// moveAll begins with the longest queues, which would otherwise decide the end alone.
+// moveAll begins with the queues that expire, and then the longest, which would otherwise decide the end alone.
 // A queue that is said to be empty has its turn too, unless a later pass will count it again.
 func (j *Job) moveAll(ctx context.Context) error {
 	movable := slices.DeleteFunc(slices.Clone(j.queues), func(q *queue) bool { return q.Left == 0 && j.Follow || q.Consumers > 0 })
-	slices.SortStableFunc(movable, func(a, b *queue) int { return cmp.Compare(b.Left, a.Left) })
+	slices.SortStableFunc(movable, func(a, b *queue) int {
+		return cmp.Or(cmp.Compare(min(b.expiry, 1), min(a.expiry, 1)), cmp.Compare(b.Left, a.Left))
+	})
 	return j.each(ctx, movable, func(ctx context.Context, w *worker, q *queue) error { return w.move(ctx, q) })
 }
 
@@ -277,7 +288,10 @@ func (j *Job) eachEvenIfFailed(ctx context.Context, queues []*queue, do func(con
 				if ctx.Err() != nil {
 					return
 				}
-				if err := do(ctx, w, q); errors.Is(err, errUnreachable) {
+				q.turn.Lock()
+				err := do(ctx, w, q)
+				q.turn.Unlock()
+				if errors.Is(err, errUnreachable) {
 					stop(err)
 				} else if err != nil {
 					j.update(func() { q.fail(err) })

@@ -239,7 +239,7 @@ func (j *Job) listQueues(context.Context) error {
 	// An exclusive queue ends with its connection, and no other may even count it.
 	all := slices.DeleteFunc(j.listed, func(l listed) bool { return l.Exclusive })
 	slices.SortFunc(all, func(a, b listed) int { return cmp.Or(cmp.Compare(a.VHost, b.VHost), cmp.Compare(a.Name, b.Name)) })
-	var expiring, delaying, limited, fleeting []string
+	var expiring, delaying, limited, fleeting, unkept []string
 	namesakes := map[[2]string]int{}
 	for _, l := range all {
 		namesakes[[2]string{l.VHost, l.Name}]++
@@ -249,6 +249,11 @@ func (j *Job) listQueues(context.Context) error {
 		q.killsRefused, q.expiry = l.killsRefused(), l.expiry(0)
 		q.lossesMax = l.lossesMax()
 		q.dropsReturns = slices.Contains(l.values("delivery-limit"), any(0.0))
+		if l.Type == "quorum" && q.expiry > 0 && q.Skipped == "" && !j.fromDrover() {
+			if q.needsConsumer = j.takesCredit() && !q.dropsReturns; !q.needsConsumer {
+				unkept = append(unkept, l.path())
+			}
+		}
 		if q.Skipped == "" && namesakes[[2]string{l.VHost, l.Name}] > 1 { // One would be counted twice, and the other never.
 			q.Error = "the source lists several queues under this name, so some name is not UTF-8"
 		}
@@ -274,6 +279,7 @@ func (j *Job) listQueues(context.Context) error {
 	j.noteQueues(expiring, "The TTL of a moved message starts again")
 	j.noteQueues(delaying, "The TTL of a moved message starts again. If it serves as a delay, use --skip to let it run out at the source")
 	j.noteQueues(fleeting, "Once the mover has ended, a queue that nobody uses expires at the target, with its bindings and the messages that were moved. Keep --follow running until its consumers are at the target")
+	j.noteQueues(unkept, "This RabbitMQ may let a quorum queue without consumers expire while the mover runs. Take its expiry off first")
 	j.noteQueues(limited, "If the mover is killed, what it holds loses a delivery attempt. Raise a low delivery limit first")
 	return nil
 }

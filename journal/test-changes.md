@@ -657,6 +657,13 @@ Eight acts and the rows P101 to P113 are new. No older act has changed. A note n
 `TestARecoveryFromACopyThatWasFillingSaysSoAndCanBeSalvaged` waits for a warning where it waited 3 s, and also requires bytes to be left. An independent tester read that as stricter.
 Three tests were changed within an hour of being written, with the fixes that they guard: `TestACloseThatDropsPublishesSaysSo` requires a hang-up in place of a close-ok, `TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast` also requires a wait of 20 s,
 and the test of a letter that is moved back has three deaths for two. Not yet checked.
+
+## Returned messages are kept by priority
+
+| change | why | checked |
+|---|---|---|
+| `TestReturnedMessagesComeOutOldestFirst` reads the heap's capacity from `r.ranks[0].heap` | [The field has moved](bug-returned-message-outlives-its-ttl.md). The workload and the limit are the same. | not yet checked |
+
 ## A stop waits only for progress
 
 | change | why | checked |

@@ -1,7 +1,9 @@
 package queue
 
 import (
+	"cmp"
 	"iter"
+	"slices"
 	"sort"
 
 	"github.com/drover-mq/drover/internal/base/chunked"
@@ -10,17 +12,99 @@ import (
 // One consumer can hold millions of messages, and give them all back at once. The loop is shared
 // by every queue of the node, so neither growing nor freezing these collections may copy them whole.
 
-// returned holds the messages that were given back, and gives the oldest first.
+// returned holds the messages that were given back, and gives the one with the least place first.
+// It keeps the priorities apart, since the first message of each can expire.
 type returned struct {
+	// ranks is ascending. Only a sole one can be empty: it is kept for its memory.
+	ranks []returnedRank
+	count int
+}
+
+func (r *returned) len() int { return r.count }
+
+func (r *returned) find(rank int64) (int, bool) {
+	return slices.BinarySearchFunc(r.ranks, rank, func(o returnedRank, rank int64) int { return cmp.Compare(o.rank, rank) })
+}
+
+func (r *returned) has(rank int64) bool {
+	_, ok := r.find(rank)
+	return ok && r.count > 0
+}
+
+func (r *returned) push(m Message) {
+	if r.count == 0 && len(r.ranks) > 0 {
+		r.ranks[0].rank = m.rank()
+	}
+	i, ok := r.find(m.rank())
+	if !ok {
+		r.ranks = slices.Insert(r.ranks, i, returnedRank{rank: m.rank()})
+	}
+	r.ranks[i].push(m)
+	r.count++
+}
+
+// first and pop need a message to be there.
+func (r *returned) first() *Message { return r.ranks[0].first() }
+
+func (r *returned) pop() Message { return r.popFrom(0) }
+
+// popFrom removes the first message of ranks[i].
+func (r *returned) popFrom(i int) Message {
+	m := r.ranks[i].pop()
+	if r.count--; r.count > 0 && r.ranks[i].len() == 0 {
+		r.ranks = slices.Delete(r.ranks, i, i+1)
+	}
+	return m
+}
+
+// nextToExpire returns the position in ranks of the one whose first message expires soonest, and when.
+func (r *returned) nextToExpire() (next int, atMillis int64) {
+	if r.count == 0 {
+		return 0, Never
+	}
+	atMillis = Never
+	for i := range r.ranks {
+		if at := r.ranks[i].first().expiresMillis; at != 0 && at < atMillis {
+			next, atMillis = i, at
+		}
+	}
+	return next, atMillis
+}
+
+// all yields the messages in an order in which pushing them builds the same again.
+func (r *returned) all(yield func(Message) bool) {
+	for i := range r.ranks {
+		for m := range r.ranks[i].all {
+			if !yield(m) {
+				return
+			}
+		}
+	}
+}
+
+func (r *returned) freeze() returned {
+	if r.count == 0 {
+		return returned{}
+	}
+	frozen := returned{make([]returnedRank, len(r.ranks)), r.count}
+	for i := range r.ranks {
+		frozen.ranks[i] = r.ranks[i].freeze()
+	}
+	return frozen
+}
+
+// returnedRank holds the returned messages of one priority, and gives the oldest first.
+type returnedRank struct {
+	rank int64
 	// sorted has those that came back in order, as a departing consumer's do.
 	sorted fifo
 	// heap is a binary heap of the others. Each is older than the last of sorted.
 	heap chunked.Array[Message]
 }
 
-func (r *returned) len() int { return r.sorted.len + r.heap.Len() }
+func (r *returnedRank) len() int { return r.sorted.len + r.heap.Len() }
 
-func (r *returned) push(m Message) {
+func (r *returnedRank) push(m Message) {
 	if r.sorted.len == 0 || r.sorted.at(r.sorted.len-1).place <= m.place {
 		r.sorted.push(m)
 		return
@@ -32,19 +116,19 @@ func (r *returned) push(m Message) {
 	*h.Edit(i) = m
 }
 
-func (r *returned) heapIsFirst() bool {
+func (r *returnedRank) heapIsFirst() bool {
 	return r.heap.Len() > 0 && r.heap.At(0).place < r.sorted.at(0).place
 }
 
 // first and pop need a message to be there.
-func (r *returned) first() *Message {
+func (r *returnedRank) first() *Message {
 	if r.heapIsFirst() {
 		return r.heap.At(0)
 	}
 	return r.sorted.at(0)
 }
 
-func (r *returned) pop() Message {
+func (r *returnedRank) pop() Message {
 	if !r.heapIsFirst() {
 		return r.sorted.pop()
 	}
@@ -66,7 +150,7 @@ func (r *returned) pop() Message {
 }
 
 // all yields the messages in an order in which pushing them builds the same again.
-func (r *returned) all(yield func(Message) bool) {
+func (r *returnedRank) all(yield func(Message) bool) {
 	for m := range r.sorted.all {
 		if !yield(m) {
 			return
@@ -75,7 +159,9 @@ func (r *returned) all(yield func(Message) bool) {
 	r.heap.All(yield)
 }
 
-func (r *returned) freeze() returned { return returned{r.sorted.freeze(), r.heap.Freeze()} }
+func (r *returnedRank) freeze() returnedRank {
+	return returnedRank{r.rank, r.sorted.freeze(), r.heap.Freeze()}
+}
 
 // Delivery is a message that a session holds.
 type Delivery struct {

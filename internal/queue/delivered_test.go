@@ -27,8 +27,8 @@ func TestReturnedMessagesComeOutOldestFirst(t *testing.T) {
 	for len(want) > 0 {
 		pop()
 	}
-	if r.len() > 0 || r.heap.Cap() > 8 {
-		t.Errorf("%d are left, and room for %d", r.len(), r.heap.Cap())
+	if r.len() > 0 || r.ranks[0].heap.Cap() > 8 {
+		t.Errorf("%d are left, and room for %d", r.len(), r.ranks[0].heap.Cap())
 	}
 }
 

@@ -135,3 +135,39 @@ func TestAHighPriorityDoesNotKeepALowOneFromExpiring(t *testing.T) {
 		}
 	}
 }
+
+func TestAReturnedMessageExpiresBehindAReturnedOneOfAHigherPriority(t *testing.T) {
+	for defaultPriority := range uint8(6) {
+		q := newOrderedQueue(t, 1, Order{MaxPriority: 5, DefaultPriority: defaultPriority})
+		for number, terms := range []Terms{
+			{MessagePriority: Priority{true, 5}},
+			{MessagePriority: Priority{true, 3}, TTLMillis: LimitOf(300)},
+			{MessagePriority: Priority{true, 1}, TTLMillis: LimitOf(200)},
+			{MessagePriority: Priority{true, 1}, TTLMillis: LimitOf(100)}, // It is never delivered, and must wait for the one before.
+		} {
+			q.publish(number, terms)
+		}
+		for q.loadAll() {
+		}
+		for range 3 {
+			q.do(Command{Verb: Get})
+		}
+		for _, delivery := range []uint64{3, 1, 2} {
+			q.do(Command{Verb: Settle, Outcome: Requeue, Data: AppendDelivery(nil, 0, delivery)})
+		}
+		for _, want := range []struct {
+			atMillis int64
+			ready    int
+		}{{201, 2}, {301, 1}} {
+			if q.now = q.Deadline(); q.now != want.atMillis {
+				t.Fatalf("the deadline is %d, and not %d", q.now, want.atMillis)
+			}
+			if q.apply(q.now); q.Stats().Ready != want.ready {
+				t.Fatalf("at %d ms, %d messages are ready, and not %d", q.now, q.Stats().Ready, want.ready)
+			}
+		}
+		if q.Deadline() != Never || q.numberOf(q.oldest()) != 0 {
+			t.Fatal("the message without a TTL is not the one that is left")
+		}
+	}
+}

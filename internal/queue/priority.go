@@ -137,14 +137,11 @@ func (q *Queue) nextToExpire() (next *line, atMillis int64) {
 		return nil, atMillis
 	}
 	consider := func(l *line, rank int64) {
-		behindReturned := q.returned.len() > 0 && q.returned.first().rank() == rank
-		if m := l.first(); m != nil && !behindReturned && m.expiresMillis != 0 && m.expiresMillis < atMillis {
+		if m := l.first(); m != nil && m.expiresMillis != 0 && m.expiresMillis < atMillis && !q.returned.has(rank) {
 			next, atMillis = l, m.expiresMillis
 		}
 	}
-	if q.returned.len() > 0 && q.returned.first().expiresMillis != 0 {
-		atMillis = q.returned.first().expiresMillis
-	}
+	_, atMillis = q.returned.nextToExpire()
 	consider(&q.fresh, 0)
 	for _, l := range q.others {
 		consider(&l.line, q.rankOf(l))

@@ -397,8 +397,19 @@ func (q *Queue) deliverOldest() bool {
 // expire kills messages from the heads only, as RabbitMQ does.
 func (q *Queue) expire() {
 	for l, at := q.nextToExpire(); at <= q.nowMillis; l, at = q.nextToExpire() {
-		q.kill(q.takeFrom(l), Expired)
+		q.kill(q.takeExpired(l), Expired)
 	}
+}
+
+// takeExpired removes the message that nextToExpire has found.
+func (q *Queue) takeExpired(l *line) Message {
+	if l != nil {
+		return q.takeFrom(l)
+	}
+	i, _ := q.returned.nextToExpire()
+	m := q.returned.popFrom(i)
+	q.readyBodyBytes -= int64(m.bodyBytes)
+	return m
 }
 
 func (q *Queue) kill(m Message, why Reason) {

@@ -212,6 +212,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [start-waits-for-each-bad-file](bug-start-waits-for-each-bad-file.md) | A start waited 30 s for each log file with bad sectors, one after another |
 | [ended-queue-nacks-a-broadcast](bug-ended-queue-nacks-a-broadcast.md) | A broadcast was nacked because one of its queues had ended with its node |
 | [stop-leaves-temporary-queues](bug-stop-leaves-temporary-queues.md) | An orderly stop left its temporary queues bound, so the publishers of other nodes stalled and were nacked |
+| [stop-gives-up-a-waiting-move](bug-stop-gives-up-a-waiting-move.md) | Of two nodes that stopped together, one gave up queues whose moves only waited behind the other's |
 | [stop-leaves-a-queue-that-cannot-move](bug-stop-leaves-a-queue-that-cannot-move.md) | An orderly stop left a temporary queue that could not move in 10 s, and its publishers waited for the node |
 | [moved-queue-is-forfeit](bug-moved-queue-is-forfeit.md) | A non-durable queue that had just moved was deleted, because its old node died while its new one was silent |
 | [unseen-message-charged](bug-unseen-message-charged.md) | A message that no client had been sent was charged an attempt, and dropped at its delivery limit |
@@ -319,6 +320,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [replaced-machine-serves-on](bug-replaced-machine-serves-on.md) | A replaced machine that woke up went on serving a deleted user, and kept its messages |
 | [replaced-node-keeps-a-queue](bug-replaced-node-keeps-a-queue.md) | An auto-delete queue lasted five minutes after its consumer's machine had come back on an empty disk |
 | [restored-machine-keeps-its-receipt](bug-restored-machine-keeps-its-receipt.md) | Machines that were restored whole from snapshots brought their receipts back, and queues went on without confirmed messages |
+| [returned-message-outlives-its-ttl](bug-returned-message-outlives-its-ttl.md) | With priorities, a message that was given back did not expire behind a returned one of a higher priority |
 | [return-lost-at-close](bug-return-lost-at-close.md) | An unroutable mandatory message was acknowledged and not returned if its channel closed next |
 | [revocation-behind-a-cut](bug-revocation-behind-a-cut.md) | A user's deletion was reported as done while the user still logged in beyond a partition |
 | [revoked-credentials-work](bug-revoked-credentials-work.md) | A deleted user, an old password and a withdrawn permission went on working |

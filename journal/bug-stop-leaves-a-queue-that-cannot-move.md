@@ -51,5 +51,5 @@ With the check for room, the rule of the lowest count, or the wait through a cut
 On real processes, the stop without room now ends after 10.3 s (on three nodes and on four), and one with room after 1.0 s. With the cut, it ends after about 23 s, and the publish is confirmed at once (2 of 2).
 Ten scenes of the earlier tester, with slow subscribers, 1,500 queues, 300 MB and a dead node, had no nack.
 
-**Cost.** A node gives up a queue whose move has not begun to fetch within 10 s, or has gained nothing for 20 s, even if it is only waiting behind other moves, or its publishers outrun it. Before, it waited for those without a limit.
+**Cost.** A node gives up a queue whose move has not begun to fetch within 10 s, or has gained nothing for 20 s, even if its publishers only outrun it. Before, it waited for those without a limit. It also gave up a move that was waiting behind others, which [is fixed](bug-stop-gives-up-a-waiting-move.md).
 A node that is cut off for good in the middle of such a move, or whose peers all stop then, takes up to 20 s longer to stop.

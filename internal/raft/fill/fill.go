@@ -28,6 +28,8 @@ const (
 	patience = 3 * time.Second
 	// reviewPeriod is how often the tasks are ranked again, and given room.
 	reviewPeriod = 250 * time.Millisecond
+	// turnPeriod is how long a node whose only copy of a queue is being fetched waits for a request: see overdue.
+	turnPeriod = 5 * time.Second
 )
 
 // Options configure a Service.
@@ -64,6 +66,8 @@ type Service struct {
 	lastNumber uint64
 	// Each request that is given up narrows the window, and each answer widens it again.
 	narrowedBy int
+	// turnAt is when each node was last asked by a task that has no other source.
+	turnAt map[ident.Node]time.Duration
 
 	lane *sched.Lane
 }
@@ -82,6 +86,7 @@ func New(l loop.Loop, mesh *peer.Mesh, log *wal.Log, host *multiraft.Host, o Opt
 	s := &Service{
 		loop: l, mesh: mesh, log: log, host: host, opts: o,
 		tasks: map[ident.Group]*task{}, lastNumber: l.Rand().Uint64() >> 1,
+		turnAt: map[ident.Node]time.Duration{},
 	}
 	s.lane = o.Scheduler.Add(s)
 	mesh.Handle(peer.Fill, s.receive)
@@ -106,6 +111,7 @@ func (s *Service) Found(id ident.Group) {
 	}
 	if t == nil || t.replica != r {
 		t = newTask(s, r)
+		t.beganAt = s.loop.Now()
 		s.tasks[id], s.ranked = t, append(s.ranked, t)
 	}
 	t.hurry()
@@ -206,16 +212,36 @@ func (s *Service) Start(c sched.Class) (sched.Cost, bool) {
 	if len(s.asked) >= windowMax-s.narrowedBy || s.writing >= writingMax {
 		return 0, false
 	}
+	q := s.nextRequest(c, true)
+	if q == nil {
+		q = s.nextRequest(c, false)
+	}
+	if q == nil {
+		return 0, false
+	}
+	if len(q.task.peers) == 1 && q.source.node != s.mesh.Self() {
+		s.turnAt[q.task.peers[0]] = s.loop.Now()
+	}
+	s.send(q)
+	return sched.Bytes(int64(q.blocks.Len())), true
+}
+
+func (s *Service) nextRequest(c sched.Class, onlyOverdue bool) *asked {
 	for _, t := range s.ranked {
-		if t.class != c {
+		if t.class != c || onlyOverdue && !s.overdue(t) {
 			continue
 		}
 		if q := t.next(); q != nil {
-			s.send(q)
-			return sched.Bytes(int64(q.blocks.Len())), true
+			return q
 		}
 	}
-	return 0, false
+	return nil
+}
+
+// overdue reports whether a task may make a request out of turn. A stopping node waits for its temporary queues only while
+// one of them gains (see steward.StopWait), and could not otherwise tell a move that waits behind others from one that is stuck.
+func (s *Service) overdue(t *task) bool {
+	return len(t.peers) == 1 && t.hasRoom && s.loop.Now()-max(t.beganAt, s.turnAt[t.peers[0]]) >= turnPeriod
 }
 
 func (s *Service) send(q *asked) {

@@ -49,6 +49,9 @@ type task struct {
 	entriesOpen bool
 	// refused is the first entry of the last answer that the log had no room for, or zero.
 	refused uint64
+
+	beganAt time.Duration
+	peers   []ident.Node // as of the last review
 }
 
 // round is what the members have said since the task last began to ask them.
@@ -110,13 +113,13 @@ func (t *task) review() (done bool) {
 	} else if s.loop.Now()-t.progressAt > warnAfter || r.LacksRoom() {
 		r.NoteStalled()
 	}
-	t.bytesLeft = r.MissingBytes()
+	t.bytesLeft, t.peers = r.MissingBytes(), r.Peers()
 	switch spare := r.SpareVoters(); {
 	case !r.Filling() || spare < 0:
 		t.class = sched.Majority
 	case spare == 0, r.Votes():
 		t.class = sched.Repair
-	case slices.ContainsFunc(r.Peers(), s.opts.Departing):
+	case slices.ContainsFunc(t.peers, s.opts.Departing):
 		t.class = sched.Drain
 	default:
 		t.class = sched.Balance

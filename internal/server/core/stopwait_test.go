@@ -159,3 +159,20 @@ func TestAStopWaitsForAMoveThatBeginsAgainElsewhere(t *testing.T) {
 		s.expectAfter(time.Minute, true, 0)
 	})
 }
+
+func TestAStopWaitsForAMoveThatIsBehindAnotherNodes(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		s := newStopScene(r)
+		c := r.client(s.here, r.declarer(s.here).create(broker.QueueDeclare{Name: "smaller"}))
+		for range 28 {
+			c.publish(strings.Repeat("x", 1<<20))
+		}
+		s.here.loop.Post(s.here.StepDown)
+		s.begin()
+		s.expectAfter(40*time.Second, false, 1)
+		if s.here.Steward.TemporariesLeft() > 0 {
+			r.Error("the smaller queue did not go first")
+		}
+		s.expectAfter(40*time.Second, true, 0)
+	})
+}

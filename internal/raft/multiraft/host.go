@@ -144,8 +144,13 @@ func New(l loop.Loop, mesh *peer.Mesh, log *wal.Log, o Options) *Host {
 	return h
 }
 
-// Start opens the copies in the log.
-func (h *Host) Start() error {
+// Start opens the copies in the log. If it fails, none of them runs, since what they call on may never be made.
+func (h *Host) Start() (err error) {
+	defer func() {
+		if err != nil {
+			h.dirty = nil
+		}
+	}()
 	for _, s := range h.log.Streams() {
 		c, err := s.LoadCheckpoint()
 		if disk.IsFailure(err) {

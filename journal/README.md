@@ -128,7 +128,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [drill-ends-the-true-cluster](bug-drill-ends-the-true-cluster.md) | One node from a restore drill made every voter of the true cluster set its files aside |
 | [due-message-refused-for-good](bug-due-message-refused-for-good.md) | A delayed message was refused again and again by a full queue, and held up its exchange |
 | [exclusive-refused-after-a-kill](bug-exclusive-refused-after-a-kill.md) | A client that reconnected within half a second of its node's death was refused its own exclusive queue |
+| [failed-start-panics](bug-failed-start-panics.md) | A start that failed on a read error ended in a panic |
 | [forgotten-route-drops-letters](bug-forgotten-route-drops-letters.md) | After a recovery of the metadata, dead letters were dropped before their exchange could be declared again |
+| [handover-forgets-an-outage](bug-handover-forgets-an-outage.md) | A queue expired early, with its messages, if its first leader after an outage handed over at once |
 | [health-ok-while-a-copy-fills](bug-health-ok-while-a-copy-fills.md) | Health was `ok`, and a copy's lag was 0, while it lacked its messages |
 | [import-without-a-vhost-ends-the-nodes](bug-import-without-a-vhost-ends-the-nodes.md) | An import that did not fit, into a cluster without a vhost, ended the nodes at every start |
 | [move-back-into-the-same-queue](bug-move-back-into-the-same-queue.md) | `move-back` moved letters into the queue that they were in |

@@ -669,3 +669,7 @@ and the test of a letter that is moved back has three deaths for two. Not yet ch
 | change | why | checked |
 |---|---|---|
 | `TestAStoppingNodeKnowsWhetherItsTemporaryQueuesAreGettingAway` has moved to `stopwait_test.go`, and asks `StopWait` where it asked `TemporariesMoving` | [That count is gone](bug-stop-leaves-a-queue-that-cannot-move.md#attack). The workload, times and seeds are the same. It is stricter: the wait must hold at every moment of the first 15 s, and the queue must get away even if its first target dies. | not yet checked |
+
+## An outage, and a slow client
+
+`TestAQueueDoesNotExpireWhileItIsDown` has 20 seeds, its former 3 among them. `TestAClientThatIsOnlySlowSeesNoFlag` stalls for 2 s, as an independent tester asked, and fails without the condition that it guards. Not yet checked.

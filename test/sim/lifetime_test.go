@@ -38,7 +38,7 @@ func TestAQueueDoesNotExpireWhileItIsDown(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			stage(t, 3, 3, 3, func(s scene) {
+			stage(t, 20, 3, 3, func(s scene) {
 				q := s.declareNow("expiring", amqp.Table{"x-expires": 20_000})
 				q.transient = true
 				s.confirm(q, s.nodes[0], 5, time.Second)

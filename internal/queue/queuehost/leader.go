@@ -85,9 +85,11 @@ func newLeader(m *Machine, askers []asker) *leader {
 		m.rewoundTerm = l.term
 		l.add(queue.Op{Kind: queue.Rewind, First: l.term}, true)
 	}
-	if !m.metLeader || m.leaderless.until(l.now()) >= outageMin {
+	if m.mayHaveBeenOut() {
 		l.reopen()
 		l.doubt.until = l.now() + recordWait
+	} else if l.now() < m.reopenUntil {
+		l.reopen()
 	}
 	for _, s := range m.state.Sessions() {
 		if s.Watched() {

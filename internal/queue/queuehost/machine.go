@@ -43,6 +43,8 @@ type Machine struct {
 	askers []asker
 	// assigned is its part of the host's.
 	assigned int
+	// reopenUntil follows an outage. Its first leader may hand over before it has committed a Reopen.
+	reopenUntil time.Duration
 	// furtherBytes is its part of the host's.
 	furtherBytes int64
 	loan         *loan // nil unless it has let messages in past a disk's alarm
@@ -124,6 +126,9 @@ func (m *Machine) LeaderChanged() {
 		for _, a := range m.takeAskers() {
 			m.refuse(a.gateway, a.epoch, &protocol.Request{})
 		}
+	}
+	if now := m.host.loop.Now(); m.group.Leader() != 0 && m.mayHaveBeenOut() {
+		m.reopenUntil = now + reopenWindow
 	}
 	m.metLeader = m.metLeader || m.group.Leader() != 0
 	m.leaderless.note(m.group.Leader() == 0, m.host.loop.Now())

@@ -13,6 +13,14 @@ const outageMin = 2 * time.Second
 // recordWait is how long after an outage a leader waits for its queue's record. It must serve even if the metadata is down.
 const recordWait = 3 * time.Second
 
+// reopenWindow is for how long after an outage each new leader starts the wait for the queue's expiry again.
+const reopenWindow = 10 * time.Second
+
+// mayHaveBeenOut reports whether the copy has known no leader for long, or at all.
+func (m *Machine) mayHaveBeenOut() bool {
+	return !m.metLeader || m.leaderless.until(m.host.loop.Now()) >= outageMin
+}
+
 // leaderless is how long a copy has known no leader.
 type leaderless struct {
 	is    bool

@@ -1,0 +1,23 @@
+# A queue expired early, with its messages, if its first leader after an outage handed over at once.
+
+Status: fixed
+
+## How it showed
+
+Found by `TestAQueueDoesNotExpireWhileItIsDown`, when another change had moved the course of its seed 1. A queue with an expiry of 20 s had no majority for 15 s. It was deleted 5 s after it had come back.
+
+## Cause
+
+The first leader after an outage starts the wait again with an entry. This one handed over within 5 ms, before it had proposed that. Its successor had known a leader just before, and so saw no outage.
+
+## Fix
+
+For 10 s after a copy has been without a leader, or has met its first, it starts the wait again if it comes to lead.
+
+## Test
+
+That test, which fails without the fix. It now has 20 seeds, and passed 100.
+
+## Cost
+
+A move, or the restart of its leader's node, can start a queue's wait for its expiry again. So it may expire later, and never earlier.

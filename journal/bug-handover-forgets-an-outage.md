@@ -12,7 +12,7 @@ The first leader after an outage starts the wait again with an entry. This one h
 
 ## Fix
 
-For 10 s after a copy has been without a leader, or has met its first, it starts the wait again if it comes to lead.
+For 10 s after a copy has been without a leader, or has met its first since its node started, it starts the wait again if it comes to lead.
 
 ## Test
 
@@ -20,4 +20,4 @@ That test, which fails without the fix. It now has 20 seeds, and passed 100.
 
 ## Cost
 
-A move, or the restart of its leader's node, can start a queue's wait for its expiry again. So it may expire later, and never earlier.
+The restart of its leader's node can start a queue's wait for its expiry again. So it may expire later, and never earlier.

@@ -94,6 +94,8 @@ type Host struct {
 	// further is the memory of the lines for priorities and delays, and how many copies have any.
 	further struct{ bytes, copies int64 }
 	loans   loans
+	// hasStarted is set after the turn in which the node opens its copies.
+	hasStarted bool
 
 	loop     loop.Loop
 	mesh     *peer.Mesh
@@ -150,6 +152,7 @@ func New(l loop.Loop, mesh *peer.Mesh, o Options) *Host {
 		early:    make(map[ident.Group]*configuration),
 		loans:    loans{borrowers: make(map[ident.Group]*Machine), owedBytes: make(map[string]int64)},
 	}
+	l.Defer(func() { h.hasStarted = true })
 	h.readAheadLeft = cmp.Or(o.ReadBytesMax, defaultReadBytesMax) / 4
 	h.touch = func(n ident.Node) {
 		if len(h.touched) == 0 || h.touched[len(h.touched)-1] != n {
@@ -166,7 +169,7 @@ func New(l loop.Loop, mesh *peer.Mesh, o Options) *Host {
 
 // Machine starts a copy.
 func (h *Host) Machine(g Replica) *Machine {
-	m := &Machine{host: h, group: g, id: g.GroupID(), state: new(queue.Queue), wanted: h.early[g.GroupID()]}
+	m := &Machine{host: h, group: g, id: g.GroupID(), state: new(queue.Queue), wanted: h.early[g.GroupID()], wasOnDisk: !h.hasStarted}
 	m.clock.copy, m.state.Spilled, m.state.Revoked = m, m.spill, m.leases.revoked
 	delete(h.early, m.id)
 	h.machines[m.id] = m

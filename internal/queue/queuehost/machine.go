@@ -45,6 +45,7 @@ type Machine struct {
 	assigned int
 	// reopenUntil follows an outage. Its first leader may hand over before it has committed a Reopen.
 	reopenUntil time.Duration
+	wasOnDisk   bool // when the node started, so that it is not a new copy
 	// furtherBytes is its part of the host's.
 	furtherBytes int64
 	loan         *loan // nil unless it has let messages in past a disk's alarm
@@ -127,7 +128,7 @@ func (m *Machine) LeaderChanged() {
 			m.refuse(a.gateway, a.epoch, &protocol.Request{})
 		}
 	}
-	if now := m.host.loop.Now(); m.group.Leader() != 0 && m.mayHaveBeenOut() {
+	if now := m.host.loop.Now(); m.group.Leader() != 0 && m.mayHaveBeenOut() && (m.metLeader || m.wasOnDisk) {
 		m.reopenUntil = now + reopenWindow
 	}
 	m.metLeader = m.metLeader || m.group.Leader() != 0

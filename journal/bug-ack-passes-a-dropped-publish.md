@@ -30,3 +30,11 @@ The tester's scenes now lose 0 of 20, and 0 of 20,000 in four stops.
 ## Cost
 
 An eviction repeats, flagged, the jobs whose results it drops. An ack can wait for a round trip to the metadata, or 2 s while that has no leader.
+
+## Attack
+
+By an independent tester, at `f2c8017`. The finder's scenes lose 0 of 20, and 0 of 20,000 in four orderly stops. Six workers without confirms lost none of 52,192 jobs through 16 orderly stops and a drain. The fix is incomplete: the ack still passes a publish to a missing exchange if the client hangs up at once (15 of 16), behind 5,000 other publishes (9 of 16), or behind a wait for a queue's name (16 of 16). It also has a regression: a later error on the channel undoes postponed acks whose results were delivered, so 50 finished jobs came again, or were dead-lettered under a delivery limit of 0 (8 of 8 each). RabbitMQ does none of this, and the earlier build undoes no ack.
+
+By an independent tester, at `f25eda3`. On real processes both faults of the first form are gone: an ack waits behind 5,000 publishes or a wait for a queue's name, and a later error undoes none (8 of 8 each). When a refusal fell in the middle of ten jobs, exactly the five behind it came back. The finder's scenes lose 0 of 20, and 0 of 20,000 in four stops. Six workers without confirms lost none of about 53,000 jobs through 16 orderly stops and a drain. A client that hangs up at once still loses its job, as documented. One exception is not documented: if a second error, such as a double ack, fails the channel before the missing exchange is known, the ack is carried out (16 of 16).
+
+The undone acks, and the publishes behind another wait, are mended as described above. The hang-up and the second mistake remain, as documented.

@@ -21,3 +21,7 @@ It also waits for those of a consumer that has been cancelled. It does not for a
 ## Cost
 
 Such a commit takes a commit of the queue longer, or 3 s if that has no majority.
+
+## Attack
+
+By an independent tester, at `f2c8017`. Holds. After a cancel, a nack and a commit, another node's count was stale in 0 of 900 rounds, against 825 of 900 on the earlier build. The slowest commit took 30 ms.

@@ -25,3 +25,11 @@ At first the time was 10 s. An independent tester then lost a live node's queue 
 ## Cost
 
 Such a queue no longer comes back with a node that crashed, or that a firewall made to refuse connections, more than 20 s before. RabbitMQ deletes it at once.
+
+## Attack
+
+By an independent tester, at `f2c8017`. The finder's scene with three nodes passes: one publish waits 11 s. The queue survives a pause or a silent cut of 25 s, and a kill of 4 s. There is a regression: a firewall that rejects a live node's traffic for 15 s deletes the queue, with 50 confirmed messages and a healthy consumer on another node (3 of 3). The earlier build keeps it. The scene with five nodes was not run.
+
+By an independent tester, at `f25eda3`. On real processes one publish waited 24 s and none was nacked, with one node of three dead and with two of five. It waited 26 s when one of the two was the metadata leader (one run of each). A live node's queue survived a firewall that refused connections for 15 s, and a pause of 28 s. A new metadata leader counts the 20 s anew: when the leader was killed 15 s after the subscriber's node, the exchange stalled for 35 s and one publish was nacked (2 of 2).
+
+The 20 s came between those two attacks. A new leader of the metadata counts them anew, so that a publish can still be nacked.

@@ -22,3 +22,7 @@ AMQP and HTTP delete when they are asked to, as they do a queue. `if-unused` is 
 ## Cost
 
 A script that deletes a delayed exchange needs `--force`.
+
+## Attack
+
+By an independent tester, at `f25eda3`. Holds. The command refused without `--force`, also with `DROVER_FORCE` set, through another node just after the declare (25 of 25), and through a node that had been cut off during the declare (2 of 2). The waiting messages could not be reached by a queue's delete or purge. Deletes by an administrator and by an ordinary user were audited, and refused ones were not.

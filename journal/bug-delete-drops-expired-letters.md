@@ -25,3 +25,9 @@ An independent tester found that under a publisher the first form of this skippe
 ## Cost
 
 Such a purge or delete waits for the disk.
+
+## Attack
+
+By an independent tester, at `37202d1`. On three real nodes all 20,000 expired messages reached the dead-letter queue after a delete, an auto-delete (also under a publisher), a delete after a restart, a delete whose leader was killed or frozen, and a purge whose leader was frozen. A purge of unexpired messages beside a fast consumer took 0.02 s. But at 37202d1 a delete under a publisher of about 6,000 messages a second dropped 9,000 to 17,000 of the 20,000 in 7 of 7 runs, and for a length limit that was a regression. At 122191c all arrived in 6 of 6 such runs, and the delete took 3 to 30 s.
+
+That is mended by `122191c`, at which the tester got all 20,000 in 6 runs of 6.

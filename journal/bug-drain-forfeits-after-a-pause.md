@@ -21,3 +21,11 @@ While it is being drained, a node keeps those queues until it has been silent fo
 ## Cost
 
 If a node with temporary queues falls silent just before its drain, or dies during it, that ends no sooner than 11 s later.
+
+## Attack
+
+By an independent tester, at `c61ed04`. On real processes, a pause of 2 s, or a cut by a firewall that drops or answers "unreachable", lost none of 300 messages in 7 runs. **But a cut of 2 s by a firewall that resets connections lost 260 of 300** (2 of 2; none without the drain), because the live node is taken for stopped.
+
+By an independent tester, at `f25eda3`. On real processes, a cut of 2 s during a drain lost 0 of 300 messages, whether the firewall reset connections, answered "unreachable" or dropped packets, and each drain ended (one run of each). A refusal that begins just before the drain was only read: it still deletes the queues at once, as documented.
+
+The reset was mended between those two attacks.

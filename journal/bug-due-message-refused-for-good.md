@@ -21,3 +21,7 @@ That queue takes it too. One that has a dead-letter exchange dead-letters it, as
 ## Cost
 
 Such a queue can pass its length limit.
+
+## Attack
+
+By an independent tester, at `c76f406`. 893 confirmed delayed messages, of 0 bytes to 5 MB, went to six queues, four of them limited, with `reject-publish-dlx` and no dead-letter exchange, through 17 kills and freezes. All arrived whole and in order, and every repeat was flagged. The earlier scene passes too.

@@ -21,3 +21,7 @@ An empty name gives no alternate exchange. As an argument it still wins over a p
 ## Cost
 
 None. It is part of the metadata's format 9.
+
+## Attack
+
+By an independent tester, at `f25eda3`. Holds. A mandatory message was returned when the empty name came from an argument, a policy, a changed policy, an argument over a policy or the end of a chain, also after a restart. A delayed exchange routed nothing by it. An argument with a name still wins over an empty policy.

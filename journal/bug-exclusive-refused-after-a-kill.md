@@ -21,3 +21,7 @@ If the owner's node is down by then, the declare is made again.
 ## Cost
 
 None. That declare still takes 3 s.
+
+## Attack
+
+By an independent tester, at `f2c8017`. Holds. The finder's 30 declares succeed, and Java gets 10 of 10 at every interval. A live owner's queue is still refused with 405, and a passive declare takes nothing from a paused owner. An ordinary declare takes it after 3 s, and the owner then gets 320, as documented.

@@ -21,3 +21,7 @@ The fixed bound is gone. A file may have 1/32 of the memory limit, and the refus
 ## Cost
 
 The export of a catalog that is nearly full still needs one node with a higher limit than the cluster had, since an import holds the whole file in memory.
+
+## Attack
+
+By an independent tester, at `f25eda3`. Holds. A node with a limit of 4.5 GiB imported 135 MiB with 36,000 bindings, at a peak of 815 MiB, and then its own export of 137 MiB. The last binding routed after a kill. A file of 150 MiB was refused with the advice to raise the limit. Only one node was used.

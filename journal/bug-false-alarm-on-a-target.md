@@ -36,3 +36,7 @@ A measurement that overlaps with writes now leaves the ledger its own figure, if
 The test passes 400 seeds, and now runs 30.
 
 If another program writes at the same time, the ledger can be too hopeful by the writes that were under way, until the next measurement. The alarm can also start later by the size of the spare files, until those are replaced.
+
+## A later attack
+
+By an independent tester, at `c76f406`. A drain moved 191 MiB to a node that had 10 MiB, and then 2 MiB, more than that above its alarm, and no `disk_full` was seen. The earlier build raised none with 2 MiB either, so these runs do not show the fix. When another program took the whole disk in the middle of the copy, the alarm began, no node exited, and the drain ended once there was room. All 4,000 messages then came in order in each run.

@@ -24,3 +24,7 @@ The client's test remains a race that no broker can be sure to win, since its ge
 ## Cost
 
 One more lookup for each such queue when it is made, and after an outage.
+
+## Attack
+
+By an independent tester, at `f25eda3`. Holds. None of 400 first letters needed more than ten gets, against 85 of 200 on the earlier build. A transient queue whose node was frozen while its policy changed still sent all its letters by the new route (3 of 3).

@@ -21,3 +21,7 @@ Such a voter raises `copies_lagging`, and its bytes count among those left. `exp
 ## Cost
 
 Such a queue is reported every 5 s.
+
+## Attack
+
+By an independent tester, at `f2c8017`. Holds. In the finder's scene health is degraded, with `copies_lagging` and 100 MB left, and `explain` shows the 92 MiB that the copy lacks.

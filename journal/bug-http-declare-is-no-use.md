@@ -21,3 +21,7 @@ If the queue exists and could end by itself, it is also declared on a channel.
 ## Cost
 
 That request now needs such a queue's majority, as a declare over AMQP does.
+
+## Attack
+
+By an independent tester, at `f2c8017`. Holds. The finder's scene keeps 30 of 30, and an expiry by policy is put off too. An administrator with no permissions in the vhost can still declare such queues again.

@@ -27,3 +27,7 @@ Withdrawing the interim policies after a stop was rejected, since a second clien
 
 The format of the metadata is now 10, and an import matches each queue once more. The tester's first file is refused until there is more room; `policy set` can still renumber the policies.
 The room is not reserved. If queues take it meanwhile, the catalog passes its bound by what the import needs. The same holds for any further interim policies that are needed because a part of the file was refused.
+
+## Attack
+
+By an independent tester, at `37202d1`. On three nodes with 4,900 queues, the file that renumbers two policies was refused with nothing changed, and a declaration and a restore then worked. With a full catalog, a file that changed two limits put both back. The fix brought a crash: an import that does not fit, into a cluster without any vhost, made two of three nodes divide by zero, and again at each restart (2 of 2 runs).

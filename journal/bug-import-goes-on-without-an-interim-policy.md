@@ -21,3 +21,7 @@ The import checks its interim policies before it changes anything, and is refuse
 ## Cost
 
 Such a file cannot be imported while that queue exists. The refusal names it, and says to set the policies by hand.
+
+## Attack
+
+By an independent tester, at `37202d1`. On three nodes, the finder's file was refused before any change, the refusal named the queue whose name is not UTF-8, and none of eight queues lost a message.

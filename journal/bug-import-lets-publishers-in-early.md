@@ -24,3 +24,7 @@ Outside the routes of dead letters, an exchange's bindings are kept together, an
 An import that stops has set no permission yet.
 A user who has a permission already can still publish to an exchange that lacks some of its bindings: one that existed, one with more than a command holds (about 500), or one on a route of dead letters whose bindings are far apart.
 Such a message matches no queue, as it would while an application declared them. The runbook says to hold those publishers back.
+
+## Attack
+
+By an independent tester, at `fdb59b4`. The finder's restore of 2,000 queues under a publisher that kept retrying lost none of 222 confirmed messages. A vhost with 703 exchanges (some delayed or with alternates), 600 queues and 4,000 bindings was exported, deleted and restored, and its export was then the same.

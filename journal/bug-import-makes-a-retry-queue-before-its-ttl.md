@@ -49,3 +49,7 @@ An import stops before its limits and its remaining queues while a queue that it
 An import that stops leaves its interim policies, named `drover.import.*`, which outrank any that is set later. A repeat of the import withdraws them. [A later fix](bug-stopped-import-outranks-in-silence.md) tells the operator, and keeps other files away.
 
 A TTL is still the exception to the rule: it is in force before the safeguards of later queues on its route are confirmed.
+
+## Attack
+
+By an independent tester, at `fdb59b4`. On three nodes, under a publisher, six imports made a retry queue that shared its policy with an existing queue. All 743 confirmed messages came through, and none was stuck. The importing node was killed at six moments, three of which left 200 to 700 interim policies; each repeat withdrew them, and nothing was lost. Two new faults showed. With the catalog 90% full, a file that only renumbered two policies filled it with 4,412 interim policies and could never finish, and declares were then refused; the earlier build imported that file. A queue whose name is not UTF-8 gets no interim policy, and lost 200 of 300 messages to a general limit in a file of 603 policies.

@@ -21,3 +21,7 @@ If that policy governs several queues, it is set without its limits first, as th
 ## Cost
 
 Such a policy is without its limits for a moment, or until a stopped import is repeated. `policy set` still takes one step.
+
+## Attack
+
+By an independent tester, at `37202d1`. On three nodes, a lone policy limited five queues and gave a dead-letter exchange to the full queue that takes their letters. Nothing was lost in 8 runs, but nothing was lost before the fix either, so the bug is still not shown on real nodes. The cost did show: with some queues down, a lone policy that raised a limit was left without any, and the old file was refused until the import had been repeated.

@@ -36,3 +36,7 @@ The import reasoned about the file's policies, and too little about the cluster'
 More imports lift the limits of their changed policies for a moment, or until they are repeated if they stop. A file with a refused policy may have more left out. A full vhost stops the whole import, which says why.
 A file with a single policy is still set in one step, as `policy set` is, and so is not ordered among the queues which that policy governs.
 Later fixes [order those](bug-import-of-one-policy-is-unordered.md), and [ask for room first](bug-import-fills-the-catalog.md).
+
+## Attack
+
+By an independent tester, at `fdb59b4`. The finder's scenes (narrowed, restored, renumbered, set early, refused, and a limit raised behind 600 policies) lost nothing on three nodes. Nor did renumbered operator policies on seven. With a full catalog, a file that only changes two limits is now refused, where the earlier build took it. If its policies have an overflow, one is left without any limit and a repeat cannot put it back, as in the earlier build.

@@ -22,3 +22,7 @@ The import leaves out, and lists, the permission of a user in a vhost if one of 
 ## Cost
 
 That user cannot enter the vhost until the file is mended. A permission that the user had already stays as it was, and the list says so.
+
+## Attack
+
+By an independent tester, at `fdb59b4`. On three nodes, a user whose topic permission had a backreference, or a number for its pattern, was given no permission and could not connect, and the import listed that. Three valid topic permissions were enforced. One that is refused for an exchange name of more than 255 bytes still leaves the permission, which is harmless, since no exchange has such a name.

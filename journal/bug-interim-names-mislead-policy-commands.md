@@ -22,3 +22,7 @@ The API refuses to set a policy with such a name, and still deletes one. A comma
 ## Cost
 
 An interim policy cannot be edited by hand.
+
+## Attack
+
+By an independent tester, at `37202d1`. On three nodes, a policymaker's policy named `drover.import.x` got 400, and the restore worked. While a marker was left, `policy set` worked and deleting a missing policy gave 404. That deletion was not run under interim policies that govern a queue.

@@ -29,3 +29,7 @@ A target can exceed its `x-max-length-bytes` by one letter. The log's format is 
 
 A new leader reads every letter that waits once. Their headers take up to 1/128 of a node's memory, and when that is used up, fewer later letters pass.
 So do fewer if each of those that wait has over 16 targets, since a round routes at most 16,384 copies.
+
+## Attack
+
+By an independent tester, at `c76f406`. Two runs sent 890 confirmed letters each, of 0 bytes to 5 MB, through a headers and a topic exchange, to four full targets with slow consumers, one open target and one that was bound late. Through 33 kills and freezes of the leader, of another node or of all nodes, every letter arrived whole and in order, and every repeat was flagged. The open target had all of its letters while the others were full. The earlier build got only 36 deliveries through in that scene. The two earlier scenes of letters that wait for a full target and for a route pass too.

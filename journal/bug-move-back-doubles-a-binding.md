@@ -21,3 +21,7 @@ The mover does not give RabbitMQ a binding that it has already, with arguments o
 ## Cost
 
 None. A RabbitMQ that never had the binding still gets it with 64 bits, as it would from RabbitMQ's own export.
+
+## Attack
+
+By an independent tester, at `fdb59b4`. Seven headers bindings (32-bit and 64-bit integers, nested tables, a void, and one between exchanges) were moved from a real RabbitMQ to Drover, and twice back. None outlived its client's unbind; with the earlier build five did. Three similar bindings that were made only in Drover all arrived.

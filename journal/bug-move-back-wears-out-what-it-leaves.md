@@ -21,3 +21,7 @@ What the node holds for an HTTP request is spared from timeouts.
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `f2c8017`. Holds. In the finder's scene 8,000 were moved, 10 were left and none was lost.

@@ -24,3 +24,7 @@ Silence is no evidence. A queue that was moving is given up only once each other
 ## Cost
 
 A queue whose node really died in the middle of its move is given up a report later. If its new node is silent too, a drain waits until that is back or has been given up. This is a part of format 9 of the metadata.
+
+## Attack
+
+By an independent tester, at `c61ed04`. The loss itself was only read, since its moment could not be aimed at on real processes. In four drains of 300 non-durable queues, the old node was killed in mid-drain and another node frozen for 20 s. Each drain ended, and every queue was either whole or deleted. Those runs cannot show whether a deleted queue had just arrived.

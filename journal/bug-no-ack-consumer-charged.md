@@ -25,3 +25,7 @@ and a message that kills its consumer must be counted.
 ## Cost
 
 A `no-ack` consumer that never reads keeps its window of 2 MiB until its connection ends, even under a timeout.
+
+## Attack
+
+By an independent tester, at `f2c8017`. Holds. Both of the finder's scenes pass. Under a delivery limit of 0, none of 6,000 messages was lost when a stalled no-ack consumer ended by a cancel, a close, a channel error, a connection error, an orderly stop or a kill. The last three repeated what it had read, always flagged. An ordinary consumer on the same node and queue still timed out after 3 s.

@@ -47,3 +47,9 @@ On three and on four real nodes with disks of 400 MiB, the other vhost now decla
 With several vhosts, a hoarder is blocked a little later, and what it has borrowed is not there for letters. No format has changed.
 
 A vhost's rate on full disks is bounded by its loan, since an ack repays only once it is logged, up to a second later. On a disk of 400 MiB that can be under 1 MiB a second.
+
+## Attack
+
+By an independent tester, at `c76f406`. Two faults were found. (1) Beside a second vhost that was empty, letters that went through delay queues to a consumed queue stalled for good on full disks, in 5 runs of 5: with 6 or 12 delay queues on 400 MiB, and 40 on 2 GiB. The earlier build passed all three shapes, and so did this one with a single vhost. (2) Queues that were declared on full disks used up the room behind the alarm, and the metadata then stopped until the disks were enlarged: after 5,500 to 9,100 queues with long names on 200 MiB, and 1,619 with an argument of 100 kB on 10 GiB. The earlier build refused those queues, but 30,000 exchanges stopped it too. The borrowing of messages stalled no node and no metadata. Twelve vhosts hoarded, with up to eight restarts of all nodes, and a further vhost passed its 200 messages after each round, except in one run of three: there the fourth restart left one disk with 0.1 MiB, and that vhost then passed none. Deleting the hoarders worked in every run. A hoarder that left one message in seven unacknowledged, for 90 s, stopped nobody.
+
+Both are mended: [the letters](bug-empty-vhost-stalls-letters.md), which reopened this bug, and [the declares](bug-declares-use-up-full-disks.md).

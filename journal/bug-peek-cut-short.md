@@ -21,3 +21,7 @@ It says that it was cut short, and the peek asks up to four times. Only then doe
 ## Cost
 
 A peek at a queue that is being consumed can take 0.4 s longer.
+
+## Attack
+
+By an independent tester, at `c76f406`. While the leader was killed, stopped or frozen 14 times, all 543 answers to a peek at 1,000 were whole and without gaps; nine more peeks got a 503 or no answer. The earlier build gave 3 short answers of 295. Beside a consumer, all 333 were whole.

@@ -21,3 +21,7 @@ It stops waiting once that node is down.
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `f2c8017`. Holds. A peek was answered 0.7 s after a kill, and six were answered within 1.5 s while a node was paused.

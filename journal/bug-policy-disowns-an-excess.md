@@ -22,3 +22,7 @@ Without a dead-letter exchange nothing waits: a limit that is lifted in time the
 ## Cost
 
 The second command waits, and over a large backlog can answer that its change is saved and not yet in force.
+
+## Attack
+
+By an independent tester, at `37202d1`. On three real nodes nothing was lost or came back when the limit was lifted, when the dead-letter exchange was taken out, when the policy was deleted under a publisher (answered in 0.9 s), or when an import replaced it while the queue's leader was killed (answered in 1 s, with the new limit in force afterwards). Each ran once, over 20,000 messages. The wait behind a damaged page, and the answer "saved and not yet in force", were not run.

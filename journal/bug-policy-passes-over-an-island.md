@@ -22,3 +22,7 @@ The answer waits for such a queue if the nodes that are down hold the majority o
 ## Cost
 
 While some queue lacks its majority, or four nodes are down, a command that concerns a temporary queue on a dead node gets a 503 that names the queue. That ends when the node is back or given up, or the queue is deleted.
+
+## Attack
+
+By an independent tester, at `c61ed04`. On nine real nodes, two were cut off for 30 s with the majority of a queue, and went on confirming publishes to a temporary one. The command that raised its limit got a 503 that named it, and succeeded once the cut had healed. With only that queue's node killed, it succeeded at once after 30 s (one run of each).

@@ -23,3 +23,7 @@ A queue does not expire while its first page waits to be loaded, nor is it auto-
 ## Cost
 
 Such a purge or delete waits until the excess has been read. A claim has one more answer, under this release's formats.
+
+## Attack
+
+By an independent tester, at `f2c8017`. Holds. All of 30,000 messages were accounted for in the finder's three scenes, and also with a limit in bytes, priorities, a busy publisher, a full dead-letter queue, a purge and a delete over HTTP, `if-empty` and an expiry of 200 ms. An idle queue with a long backlog and a dead-letter exchange still expires.

@@ -24,3 +24,7 @@ In both of the tester's scenes the messages that are given up and those that are
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `c61ed04`. On real processes, with and without a limit on moves, `recover` said how much the survivor lacked and gave no time. The messages given up and those delivered added up to 40,000, the queue took new ones after a restart, and the drain ended (one run of each). A copy that had not begun to fetch was rightly shown with its 5,000.

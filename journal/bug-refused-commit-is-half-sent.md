@@ -25,3 +25,7 @@ as every other is, and is returned if it is mandatory. [compatibility.md](../doc
 ## Cost
 
 A commit makes a second pass over its messages.
+
+## Attack
+
+By an independent tester, at `f2c8017`. Holds. Nothing was sent for a missing or internal exchange, also behind 5,000 good messages. Under kills, pauses and orderly stops, all 34,966 answered commits arrived, none of 333 refused ones sent anything, and no job was lost. A commit that is refused for too many keys in `CC` is still carried out in part (8 of 8), which the fix does not claim to cover.

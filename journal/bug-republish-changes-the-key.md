@@ -22,3 +22,7 @@ Any other user is refused, and told why, where the origin would otherwise be dro
 ## Cost
 
 A user without either tag can republish only messages that were sent straight to their queue.
+
+## Attack
+
+By an independent tester, at `f2c8017`. Holds. 100 of 100 reach the dead-letter queue. A restored message's `CC` and `BCC` route its dead letter as before, and make no second copy. No hole was found: users with the tags management, policymaker, monitoring or none are refused, as is an administrator that lost its tag while connected, and a forged origin or hidden key does not survive a salvage and a republish.

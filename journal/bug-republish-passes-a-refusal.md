@@ -21,3 +21,7 @@ It waits for each confirm. AMQP does not tell a client whether a queue can refus
 ## Cost
 
 One message for each commit, which is some hundreds a second on a disk that syncs in a few milliseconds. `--window 256` has the former speed, and the former risk.
+
+## Attack
+
+By an independent tester, at `f25eda3`. Holds. Through 38 refusals by a full queue, 1,000 messages came once each and in order; with `--window 256` five came twice and the order broke, as documented. Through eight kills of nodes, 4,000 came in order, with one repeat and no loss.

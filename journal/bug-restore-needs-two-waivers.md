@@ -21,3 +21,7 @@ If the command gives up a disk that the metadata waits for, it also gives up eac
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `f25eda3`. Holds, and no waiver reached a node that was not named. One command ended the restore of eight nodes. A node that was off and not named was still awaited, and its queues lost nothing. A named node that ran on its current disk was heard, and its queues lost nothing. A later rollback of two nodes in the same run waited for a new waiver. One sentence under "Fix" says too much: a named node's answer is awaited only while it runs. When it was killed just after the command, eight queues went on without the 80 messages that only it had (2 of 2), where the earlier build waits. The command's warning covers that, and the messages were set aside when the node returned.

@@ -21,3 +21,7 @@ It does not rely on one that has said that it is about to stop.
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `f2c8017`. Holds. All 12 questions in the finder's scene got a no. The answer was yes again once the stopped node had come back.

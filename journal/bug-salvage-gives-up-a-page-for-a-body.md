@@ -25,3 +25,7 @@ Padding each head to a whole block was tried first. It costs too much for small 
 ## Cost
 
 4 bytes for each page. It is part of the log's format 10 and the handshake's 15.
+
+## Attack
+
+By an independent tester, at `f25eda3`. Holds. In 22 queues with heads of one block and of two, every copy was damaged in a body, a block's checksum, a head, a head's checksum, two neighbouring pages or nearly every page, or had zeros or another queue's block written over it. No damaged body was delivered or written out by `inspect`, and the order was kept. A flip beside a head cost 7 to 39 messages, each on its own line. A head that was intact on one copy of three was used. A head that was damaged everywhere, or was another queue's, cost its page. Damage to the checksum of a block that held only a head cost nothing.

@@ -23,3 +23,7 @@ The lines then stay, since they may be all that is left of the messages, and the
 ## Cost
 
 None. A command that is killed between the two steps still leaves its lines.
+
+## Attack
+
+By an independent tester, at `c61ed04`. On real processes, with the same damage on two copies and the third down, a refused run left no line (9 of 9; the earlier build left 39). When a proxy held the accepting request back until the sound copy had returned, the file was empty and all 6,000 messages were delivered (3 of 3; the earlier build listed 39 with none lost). Without that return it listed 58, and 58 were missing. A lost answer was not staged.

@@ -44,3 +44,9 @@ The fault is outside promise 1, and these limits remain:
 - A history ends only once a majority of its voters has been reached. It can replace a disproved voter that stays off for longer than `--repair-after`, or that an operator wipes.
 - A restored machine that is no voter keeps its files, as before.
 - A member that dies within one round trip and one sync of joining has no mark to show.
+
+## Attack
+
+By an independent tester, at `c61ed04`. On real processes the false history ended in 3 runs of 3, with its voters reached 4 s apart or together. After three more reboots a voter was still disproved, stayed out across a reboot, and joined within a second once its directory was moved away or its disk wiped; a new node joined too (one run of each). A true cluster that grew to seven nodes went through 132 reboots, blackouts, wipes and restores of one machine, some during a join: nobody was disproved or kept out, and none of 11,725 confirmed messages was lost. **But the fix widens a way to end the true history.** A node that had joined a started backup of the cluster, as in a restore drill, made all three voters of the running true cluster set their files aside, if they had been rebooted 3 or 6 times since the backup (3 of 3; the earlier build, 0 of 3). With two reboots the earlier build lost two voters too, and with none both builds stopped serving.
+
+The harm to a true cluster is [mended](bug-drill-ends-the-true-cluster.md).

@@ -53,3 +53,9 @@ Ten scenes of the earlier tester, with slow subscribers, 1,500 queues, 300 MB an
 
 **Cost.** A node gives up a queue whose move has not begun to fetch within 10 s, or has gained nothing for 20 s, even if its publishers only outrun it. Before, it waited for those without a limit. It also gave up a move that was waiting behind others, which [is fixed](bug-stop-gives-up-a-waiting-move.md).
 A node that is cut off for good in the middle of such a move, or whose peers all stop then, takes up to 20 s longer to stop.
+
+By an independent tester, at `c61ed04`. On real processes, with 40 MB to move at 2 MiB/s, the stop ended within 27 s and lost nothing: under publishers and consumers, with moves paused, with its target killed, frozen or stopping too, with every node stopping, and after a second signal (one run of each). It also ended under a flood, with 1,000 queues, and when the metadata lost its majority. **But if no other node has room for the queue, the stop never ends** (4 of 4, watched for up to 130 s; the earlier build left after 10 s). And a cut of 2 s ends the wait at once, with no warning, so that a publisher is nacked after 30 s (2 of 2).
+
+By an independent tester, at `1555c58`. On real processes, a stop without room ended after 10.3 s (on three nodes and on four), and a cut of 2 s no longer ended the wait (one run). With moves limited to 2 MiB/s or less, the stop left no queue behind with 150 queues, with 400,000 small messages, with bodies of 15 MiB (90 s), under publishers at three times the limit, and beside a drain or a repair (one to three runs of each). Six runs of `drover roll`, two nodes at a time, had no nack and no queue short of messages. A second signal ended the wait at once, with the warning, and the queue was whole after the restart. **But when two nodes stop together, one can give up its queues after 20 s, only because their moves wait behind the other's,** and their publishers are nacked after 30 s (4 of 5 with a limit on moves; the earlier build, 1 of 4; 2 of 2 with default settings at 100 Mbit/s; 0 of 2 when that node stopped alone). The entry admits that cost, and the runbook does not say so plainly.
+
+The faults of the first attack were mended before the second, and [that of the second](bug-stop-gives-up-a-waiting-move.md) after it.

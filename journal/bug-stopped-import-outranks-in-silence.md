@@ -29,3 +29,9 @@ Any import of policies into the vhost withdrew all its interim policies, though 
 
 While a vhost has interim policies, every policy command in it gets a 503, even one for other queues, and a corrected file has to wait. To give an import up takes one deletion for each interim policy.
 Imports are not locked against each other. Two different files that start at the same moment each plan from the policies that they found, and so does an import beside a `policy set`.
+
+## Attack
+
+By an independent tester, at `fdb59b4`. On seven nodes with two killed, imports stopped in five vhosts. In the four with interim policies the status warned and the export said so; another file was refused, and `policy set` answered with the error. One import was given up by hand during the outage, and two were finished by a repeat after a restart of all nodes, one of them with operator policies. No message was lost, and an unchanged backup could be imported during the outage. The fix is incomplete: an import that stops without needing an interim policy leaves its policies without limits, and neither the status nor an export says so. An import that stops for want of room cannot be finished by a repeat, and took 4,412 interim policies that would each have to be deleted. A tenant's own policy named `drover.import.x` blocks a restore of the whole cluster, and while such a policy exists, the deletion of a policy that does not exist is said to be saved.
+
+The limits that were lifted in silence have [an entry of their own](bug-stopped-import-strips-limits-in-silence.md).

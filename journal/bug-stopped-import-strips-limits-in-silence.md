@@ -26,3 +26,7 @@ The mover refuses a source with an unfinished import, and its rehearsal meets th
 Most imports of limits take one more command, and two more lines of the audit log. After one has stopped, the marker warns until that import is repeated or the marker is deleted.
 At first it also refused other files. An independent tester found that two thirds of unrelated imports then failed if they ran together, so it no longer does: `TestAMarkerKeepsNoOtherFileOut`.
 If two clients import the same file at once, one may withdraw the marker just before the other stops. Then only that client's answer says so.
+
+## Attack
+
+By an independent tester, at `37202d1`. On seven nodes, an import that stopped at a queue without a majority raised `import_unfinished`, and the export said so. `drover migrate` refused such a source, and its dry run refused a target with another file's marker. A migration that was killed with its marker set resumed and removed it, 4 of 4 times. 280 random imports ended exactly as they did before the fix, and left no marker. The fix has a further cost: when four unrelated files were imported into one vhost at once, 65 and 68 of 100 imports were refused, against none before it.

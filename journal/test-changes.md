@@ -586,8 +586,8 @@ The replay now cuts the waived node off until a step needs it. That is stricter:
 | The helper `declarer` in `internal/server/core/temporary_test.go` keeps its connection | A new test evicts it. No existing test does anything else than before. |
 | `TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten` has a second case | The first has only gained a queue that keeps two IDs apart. |
 | `TestAnImportSetsThePoliciesOfExchangesFirstAndThoseOfOperatorsLast` is replaced by `TestAnImportSetsNoLimitUntilTheSafeguardsOfItsRouteAreInForce` | It fixed one order of names, which [was itself unsafe](bug-import-sets-limits-before-safeguards.md). The new test has both of its cases, across real batches, and asks that the safeguard come a whole batch before the limit. |
-| `TestAPolicyThatRedirectsLettersIsNotSetBeforeTheirNewRoute` no longer expects a refusal, the helper `momentsOf` applies withdrawals, and `TestANewRetryQueueHasItsTTLThoughItSharesItsPolicyWithAQueueThatHasNone` is no longer expected to fail | Not yet checked. The refused file [now has a safe order](bug-import-makes-a-retry-queue-before-its-ttl.md), and is held to both of the test's other checks. |
-| `TestAStopHoldsUpNoPublisherWhenATemporaryQueueCannotMove` is no longer expected to fail | Not yet checked. Its case is [fixed](bug-stop-leaves-a-queue-that-cannot-move.md). Nothing else in it has changed. |
+| `TestAPolicyThatRedirectsLettersIsNotSetBeforeTheirNewRoute` no longer expects a refusal, the helper `momentsOf` applies withdrawals, and `TestANewRetryQueueHasItsTTLThoughItSharesItsPolicyWithAQueueThatHasNone` is no longer expected to fail | [Checked](test-verdicts.md). The refused file [now has a safe order](bug-import-makes-a-retry-queue-before-its-ttl.md), and is held to both of the test's other checks. |
+| `TestAStopHoldsUpNoPublisherWhenATemporaryQueueCannotMove` is no longer expected to fail | [Checked](test-verdicts.md). Its case is [fixed](bug-stop-leaves-a-queue-that-cannot-move.md). Nothing else in it has changed. |
 | The proxy `leaderless`, in `interop`, can break its connection more than once | [A new test](bug-migrate-wears-out-a-message.md) needs that. The scenes that used it before are unchanged. |
 | `TestRetriesThatFanOutGetThroughAVHostThatTheyFill` is no longer expected to fail | Its case is [fixed](bug-first-deaths-take-all-the-room.md). Nothing else in it has changed. A new test is expected to fail for [what is left](bug-retries-stall-a-full-vhost.md). |
 | `TestAPolicyCommandDoesNotWaitForTheTemporaryQueueOfADeadNode` requires a refusal 5 s after a process has ended, and success after 25 s | It required success at 5 s, which [lost messages behind a firewall](bug-policy-answered-too-soon.md). That case now has the steps of the silent one. |
@@ -598,32 +598,32 @@ The replay now cuts the waived node off until a step needs it. That is stricter:
 
 | change | why | checked |
 |---|---|---|
-| `TestAVHostThatFillsTheDisksDoesNotStopAnother` is no longer expected to fail | Its bug is [fixed](bug-one-vhost-fills-the-disks.md). Nothing else in it has changed. | not yet checked |
-| The simulated disks of `queuehost`'s tests have two more methods | The interface has grown. They report one vhost, so those tests do what they did. | not yet checked |
+| `TestAVHostThatFillsTheDisksDoesNotStopAnother` is no longer expected to fail | Its bug is [fixed](bug-one-vhost-fills-the-disks.md). Nothing else in it has changed. | [checked](test-verdicts.md) |
+| The simulated disks of `queuehost`'s tests have two more methods | The interface has grown. They report one vhost, so those tests do what they did. | [checked](test-verdicts.md) |
 | `TestAVHostWhoseLettersFanOutOnFullDisksDoesNotStopAnother` is now expected to fail | The part of the fix that it showed [stalled chains of letters](bug-empty-vhost-stalls-letters.md), and was undone. Nothing else in it has changed. | not yet checked |
 | `TestAVHostGoesOnWhileTheOnlyRoomLeftIsInSpareFiles` publishes until each log has a surplus file, before another program takes the rest of the disk | The test was wrong. It assumed that file, which exists only while the head is over half full, and an unrelated change had moved the head. With no free byte and no surplus, publishers are rightly held. Its limits are the same, and it still fails if spare files do not count. | not yet checked |
 ## An ack in an eviction
 
-`TestEvictionFollowsOutstandingConfirms` required an ack to pass a publish that the eviction drops, which [was a bug](bug-ack-passes-a-dropped-publish.md). It now requires an ack before that publish to apply, and one behind it not to. Not yet checked.
+`TestEvictionFollowsOutstandingConfirms` required an ack to pass a publish that the eviction drops, which [was a bug](bug-ack-passes-a-dropped-publish.md). It now requires an ack before that publish to apply, and one behind it not to. [Checked](test-verdicts.md).
 ## A second history
 ## A second history, and what a recovery forgets
 
 | change | reason |
 |---|---|
-| `TestASecondHistoryEndsThoughItsVotersAreDisprovedOneByOne` is no longer expected to fail. A disproved node now calls `SetAside`, where the test gave it a new disk. It runs 12 seeds of three sizes, with automatic repair, and asks that no restored node follow a leader. Not yet checked | The new disk stood for what a real node does, and [the fix](bug-second-history-outlasts-its-disproof.md) keeps the proof with the files that are set aside. It fails in every seed without the fix. |
-| `TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten` binds a second queue a minute after the others. Not yet checked | Stricter: that queue must get [the backlog too](bug-forgotten-delays-dropped-before-the-bind.md). An independent check found that the first queue's messages were then checked a minute later than before, which was looser. The last wait is now a minute shorter, as that check proposed, so they are checked when they used to be. |
+| `TestASecondHistoryEndsThoughItsVotersAreDisprovedOneByOne` is no longer expected to fail. A disproved node now calls `SetAside`, where the test gave it a new disk. It runs 12 seeds of three sizes, with automatic repair, and asks that no restored node follow a leader. [Checked](test-verdicts.md) | The new disk stood for what a real node does, and [the fix](bug-second-history-outlasts-its-disproof.md) keeps the proof with the files that are set aside. It fails in every seed without the fix. |
+| `TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten` binds a second queue a minute after the others. [Checked](test-verdicts.md) | Stricter: that queue must get [the backlog too](bug-forgotten-delays-dropped-before-the-bind.md). An independent check found that the first queue's messages were then checked a minute later than before, which was looser. The last wait is now a minute shorter, as that check proposed, so they are checked when they used to be. |
 | `TestADisprovedNodeJoinsTheTrueHistory` reboots the restored machines three times first, since `ba8fe04`. The same reboots in `TestASecondHistoryIsDisprovedThoughItsMachinesHaveRebootedSince` moved into a helper | Stricter, as an independent check confirmed. It also found that this row and the next were missing. |
-| `TestARecoveryGivesNoCountThatLeavesOutEntries` asks for an absent count where it asked for null, since `ba8fe04`. Not yet checked | The API now leaves out a count that is not known. That change also dropped the check that a known count is 0, which is now back. |
-| The courier of `queuehost`'s tests has the new method `Keeps`, and keeps nothing. Not yet checked | The [interface has changed](bug-forgotten-route-drops-letters.md). No assertion has. |
-| The large message of `TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding` and of `TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries` has at least 1 MiB. Not yet checked | The staging was wrong. Both need a message that no spare file of the log holds, but drew its size from 0 to 2 MiB. A new member's earlier write moved the random numbers, seed 0 drew 445,233 bytes, and that fitted a spare file of 512 KiB. So no entry was withheld, and the first test failed for having missed its case. Seeds, limits and checks are unchanged. |
+| `TestARecoveryGivesNoCountThatLeavesOutEntries` asks for an absent count where it asked for null, since `ba8fe04`. [Checked](test-verdicts.md) | The API now leaves out a count that is not known. That change also dropped the check that a known count is 0, which is now back. |
+| The courier of `queuehost`'s tests has the new method `Keeps`, and keeps nothing. [Checked](test-verdicts.md) | The [interface has changed](bug-forgotten-route-drops-letters.md). No assertion has. |
+| The large message of `TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding` and of `TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries` has at least 1 MiB. [Checked](test-verdicts.md) | The staging was wrong. Both need a message that no spare file of the log holds, but drew its size from 0 to 2 MiB. A new member's earlier write moved the random numbers, seed 0 drew 445,233 bytes, and that fitted a spare file of 512 KiB. So no entry was withheld, and the first test failed for having missed its case. Seeds, limits and checks are unchanged. |
 
 ## Letters that wait are kept without their bodies
 
 | change | why | checked |
 |---|---|---|
-| The courier of `queuehost`'s tests says how much of a letter is body | [New tests](bug-large-letters-stop-other-targets.md) need that. The letters of the older tests have no body, so those do what they did. | not yet checked |
-| `TestAnImportMakesTheRouteOfDeadLettersBeforeWhatNeedsIt` expects queues before exchanges, and outside the routes of dead letters the bindings of a later exchange first. Not yet checked | [The order has changed](bug-import-lets-publishers-in-early.md). It is still compared whole, and each route still comes before the policy that needs it. |
-| `TestAnImportWithdrawsItsInterimPoliciesAndAnExportOmitsThem` has the digest in the interim policy's name, and two more steps. `play` in `order_test.go` passes over a policy with the key `federation-upstream`. Not yet checked | [The name has changed](bug-stopped-import-outranks-in-silence.md). The new random imports need refused policies; any other refusal still fails the test. |
+| The courier of `queuehost`'s tests says how much of a letter is body | [New tests](bug-large-letters-stop-other-targets.md) need that. The letters of the older tests have no body, so those do what they did. | [checked](test-verdicts.md) |
+| `TestAnImportMakesTheRouteOfDeadLettersBeforeWhatNeedsIt` expects queues before exchanges, and outside the routes of dead letters the bindings of a later exchange first. [Checked](test-verdicts.md) | [The order has changed](bug-import-lets-publishers-in-early.md). It is still compared whole, and each route still comes before the policy that needs it. |
+| `TestAnImportWithdrawsItsInterimPoliciesAndAnExportOmitsThem` has the digest in the interim policy's name, and two more steps. `play` in `order_test.go` passes over a policy with the key `federation-upstream`. [Checked](test-verdicts.md) | [The name has changed](bug-stopped-import-outranks-in-silence.md). The new random imports need refused policies; any other refusal still fails the test. |
 
 ## Tests that took a quick machine for granted
 
@@ -631,19 +631,19 @@ Each failed in [the repeated runs](repeated-runs.md). No workload or seed has ch
 
 | change | why | checked |
 |---|---|---|
-| `broadcast-many` and `broadcast-large` allow exactly as many flags on first deliveries as the node counts in `drover_slow_deliveries_flagged_total`, where they allowed none | The guarantees call for that flag when a client does not read for a second. Any other flag still fails the act. It no longer sees a node that calls a client slow too soon, so the new `TestAClientIsNotSlowForTheNodesOwnDelay` checks that, and fails without its fix. | not yet checked |
-| Two tests in the gateway's `window_linux_test.go` also check that count, and their helper `stall` is split in three | Stricter. | not yet checked |
-| `costly-to-match` takes the 503 that says that its policy is saved and has not reached all queues, if that comes after 15 s or more | The limits call for that answer. The act still requires that the policy takes effect. It no longer requires that matching takes under 15 s, which it did not before that answer existed. | not yet checked |
-| `TestUpgradeFromThePreviousRelease` waits until the two nodes that it has restarted listen, before it asks them for their hashes | Nothing before that step waited for them. | not yet checked |
-| `TestANonDurableQueueIsDeclaredAnewOnceItsNodeIsDown` waits until the restarted node listens, before it looks for the queue that was left alone | A declare rightly deletes that queue while its node is stopped. | not yet checked |
-| `TestAPodIsReplacedBesideADeadNode` begins its second once the pod listens, too | For four pods of five the probe had waited for that. The fifth shares no queue with the dead node, so its second had to cover the start of its process. It no longer does. | not yet checked |
-| `TestLargeMessagesBesideSmallOnes` says so if a message was not confirmed, even when it gives up on a delivery first | It only adds to what a failure says. | not yet checked |
-| `TestFeaturesOutliveTheirLeader/stopped` expects the non-durable queue to keep its message, where it expected the queue to be gone | [An orderly stop now moves it while moves are paused](bug-stop-leaves-a-queue-that-cannot-move.md), so the test failed every time. Stricter. The case of a kill is unchanged. | not yet checked |
+| `broadcast-many` and `broadcast-large` allow exactly as many flags on first deliveries as the node counts in `drover_slow_deliveries_flagged_total`, where they allowed none | The guarantees call for that flag when a client does not read for a second. Any other flag still fails the act. It no longer sees a node that calls a client slow too soon, so the new `TestAClientIsNotSlowForTheNodesOwnDelay` checks that, and fails without its fix. | [checked](test-verdicts.md) |
+| Two tests in the gateway's `window_linux_test.go` also check that count, and their helper `stall` is split in three | Stricter. | [checked](test-verdicts.md) |
+| `costly-to-match` takes the 503 that says that its policy is saved and has not reached all queues, if that comes after 15 s or more | The limits call for that answer. The act still requires that the policy takes effect. It no longer requires that matching takes under 15 s, which it did not before that answer existed. | [checked](test-verdicts.md) |
+| `TestUpgradeFromThePreviousRelease` waits until the two nodes that it has restarted listen, before it asks them for their hashes | Nothing before that step waited for them. | [checked](test-verdicts.md) |
+| `TestANonDurableQueueIsDeclaredAnewOnceItsNodeIsDown` waits until the restarted node listens, before it looks for the queue that was left alone | A declare rightly deletes that queue while its node is stopped. | [checked](test-verdicts.md) |
+| `TestAPodIsReplacedBesideADeadNode` begins its second once the pod listens, too | For four pods of five the probe had waited for that. The fifth shares no queue with the dead node, so its second had to cover the start of its process. It no longer does. | [checked](test-verdicts.md) |
+| `TestLargeMessagesBesideSmallOnes` says so if a message was not confirmed, even when it gives up on a delivery first | It only adds to what a failure says. | [checked](test-verdicts.md) |
+| `TestFeaturesOutliveTheirLeader/stopped` expects the non-durable queue to keep its message, where it expected the queue to be gone | [An orderly stop now moves it while moves are paused](bug-stop-leaves-a-queue-that-cannot-move.md), so the test failed every time. Stricter. The case of a kill is unchanged. | [checked](test-verdicts.md) |
 ## A copy that just fits
 
 | change | reason |
 |---|---|
-| `TestACopyThatJustFitsRaisesNoAlarmWhileItIsFilled` runs 30 seeds, its former one among them. Not yet checked | Stricter. Its one seed had hidden [a bug](bug-false-alarm-on-a-target.md#the-second-fix) that showed in more than half of all seeds. |
+| `TestACopyThatJustFitsRaisesNoAlarmWhileItIsFilled` runs 30 seeds, its former one among them. [Checked](test-verdicts.md) | Stricter. Its one seed had hidden [a bug](bug-false-alarm-on-a-target.md#the-second-fix) that showed in more than half of all seeds. |
 
 ## The promise check tries policies, imports and timeouts
 
@@ -651,12 +651,12 @@ Eight acts and the rows P101 to P113 are new. No older act has changed. A note n
 
 | change | why | checked |
 |---|---|---|
-| The rule `count` allows for messages that are on their way to a consumer of the session that counts: at most its prefetch, and only if a delivery then came | The rule was wrong. The last reader of a queue subscribes, and asks for the count after a quiet second. On a starved machine it was twice told 0 just before its own deliveries arrived, which is right, since a count is of ready messages. Sessions without a consumer, which make every other count, are judged as before. | not yet checked |
-| Under `single-active`, a delivery that the packet capture missed counts as having arrived no later than the next on its socket | The rule was wrong. It took the time at which such a delivery was read, and so twice put it behind a later one of the same channel, against their delivery tags. Deliveries that were captured are judged as before. | not yet checked |
+| The rule `count` allows for messages that are on their way to a consumer of the session that counts: at most its prefetch, and only if a delivery then came | The rule was wrong. The last reader of a queue subscribes, and asks for the count after a quiet second. On a starved machine it was twice told 0 just before its own deliveries arrived, which is right, since a count is of ready messages. Sessions without a consumer, which make every other count, are judged as before. | [checked](test-verdicts.md) |
+| Under `single-active`, a delivery that the packet capture missed counts as having arrived no later than the next on its socket | The rule was wrong. It took the time at which such a delivery was read, and so twice put it behind a later one of the same channel, against their delivery tags. Deliveries that were captured are judged as before. | [checked](test-verdicts.md) |
 
 `TestARecoveryFromACopyThatWasFillingSaysSoAndCanBeSalvaged` waits for a warning where it waited 3 s, and also requires bytes to be left. An independent tester read that as stricter.
 Three tests were changed within an hour of being written, with the fixes that they guard: `TestACloseThatDropsPublishesSaysSo` requires a hang-up in place of a close-ok, `TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast` also requires a wait of 20 s,
-and the test of a letter that is moved back has three deaths for two. Not yet checked.
+and the test of a letter that is moved back has three deaths for two. [Checked](test-verdicts.md).
 
 ## Returned messages are kept by priority
 
@@ -668,7 +668,7 @@ and the test of a letter that is moved back has three deaths for two. Not yet ch
 
 | change | why | checked |
 |---|---|---|
-| `TestAStoppingNodeKnowsWhetherItsTemporaryQueuesAreGettingAway` has moved to `stopwait_test.go`, and asks `StopWait` where it asked `TemporariesMoving` | [That count is gone](bug-stop-leaves-a-queue-that-cannot-move.md#attack). The workload, times and seeds are the same. It is stricter: the wait must hold at every moment of the first 15 s, and the queue must get away even if its first target dies. | not yet checked |
+| `TestAStoppingNodeKnowsWhetherItsTemporaryQueuesAreGettingAway` has moved to `stopwait_test.go`, and asks `StopWait` where it asked `TemporariesMoving` | [That count is gone](bug-stop-leaves-a-queue-that-cannot-move.md#attack). The workload, times and seeds are the same. It is stricter: the wait must hold at every moment of the first 15 s, and the queue must get away even if its first target dies. | [checked](test-verdicts.md) |
 
 ## An outage, and a slow client
 

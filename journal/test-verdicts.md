@@ -154,3 +154,76 @@ Read at `6a83c7e`. Each was also run with its fix taken out.
 | `TestAPolicyCommandDoesNotWaitForTheTemporaryQueueOfADeadNode` (`b68e926`) | Wrong: it required success 5 s after connections were refused, which a firewall does for a live node too | Yes. It requires a refusal at 5 s, and keeps its check of the messages. It no longer requires success before 25 s, as the documents now say. Without the fix all 12 seeds fail. |
 | `TestAClientIsToldOfAFullVHostThatHoldsWhatItHasSent` (`b68e926`) | Too weak: its idle client had nothing under way | Stricter. Nothing was taken out, and both cases fail without the fix. |
 | `TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten` (`b68e926`) | Right, but lacked a case | Stricter. The two old cases are unchanged, and the third fails without the fix. |
+
+## Second histories, stops and forgotten routes
+
+Read at `c61ed04`.
+
+- **`TestASecondHistoryEndsThoughItsVotersAreDisprovedOneByOne`:** As strict, and wider. Calling `SetAside` is what a real node does. It no longer gives the member a last minute with all the nodes, which could only help to end the history. With the leader's refusal taken out it fails in all 36 cases, and with the old check (no restored node leads) added it still passes.
+- **`TestAStopHoldsUpNoPublisherWhenATemporaryQueueCannotMove`:** Stricter. Only the mark of a known bug has gone, and it passes. It stages paused moves only, and not a queue for which no node has room, which is still broken.
+- **`TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten`:** Stricter for the second queue, but **a minute looser** for the first: its messages had to be there 12 minutes after the declaration, and now after 13. To be as strict, make the last wait `meta.RebindWait - time.Minute`. It passes with that.
+- **The courier of `queuehost`'s tests, with `Keeps`:** As strict. It answers no to both, so the forwarder decides as it did.
+- **The large message of `TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding` and `TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries`:** As strict. With the old sizes the first fails only at its staging ("no entry is withheld", seed 0), and the second passes, so no failure of the system is hidden. The same random numbers are drawn, no check has changed, and every seed now has the message that the scenes describe.
+- **Not listed in test-changes.md:** `ba8fe04` changed two tests that were new in this round. `TestADisprovedNodeJoinsTheTrueHistory` gained three reboots, which is stricter. `TestARecoveryGivesNoCountThatLeavesOutEntries` asks for an absent count where it asked for null, as the API now says; it no longer checks that a known count is 0.
+
+## Acks, closes and removals
+
+Read at `f2c8017`.
+
+- `TestEvictionFollowsOutstandingConfirms`: as strict as before, and stricter in one point. It still requires that an ack be applied during an eviction and that the late publish reach no queue, and now also that the ack behind that publish is not applied. What it no longer requires was the bug. It passed 20 runs of 20, and failed 20 of 20 with the fix taken out.
+- That is the only entry marked "not yet checked" that belongs to these fixes. 08640df also changed `TestARecoveryFromACopyThatWasFillingSaysSoAndCanBeSalvaged`, which has no entry: a fixed wait of 3 s became a wait for the warning, with a new check of the bytes left. By reading, it is stricter, since its later checks are unchanged.
+
+## Full disks and large letters
+
+Read at `c76f406`.
+
+- `TestAVHostThatFillsTheDisksDoesNotStopAnother` is no longer expected to fail (2fd16f6): **stricter.** Only the line that expected the failure is gone, and it passes.
+- The simulated disks of `queuehost`'s tests have two more methods (2fd16f6): **as strict.** With one vhost, `refusal` asks the disks just what it did before, and no assertion has changed.
+- The courier of `queuehost`'s tests says how much of a letter is body (c61ed04): **as strict.** The older tests of letters send only the 8 bytes of the number, so both new values are 0 for them. No assertion has changed.
+- The large message of `TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding` and `TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries` has at least 1 MiB (6701020): **as strict.** Spare files there have at most 512 KiB, so every seed now has the message that the tests describe. The same random number is still drawn, other publishers have a minimum of 0, and seeds, limits and checks are unchanged. Both pass.
+- `TestACopyThatJustFitsRaisesNoAlarmWhileItIsFilled` runs 30 seeds (c76f406): **stricter.** Its body is unchanged, and seed 1 is among them. All pass, and 15 fail with the former `room.go`.
+
+## Imports
+
+Read at `fdb59b4`.
+
+These were judged by reading their diffs. The packages `rabbit` and `migrate` pass.
+
+- `TestAPolicyThatRedirectsLettersIsNotSetBeforeTheirNewRoute`, `momentsOf`, and `TestANewRetryQueueHasItsTTLThoughItSharesItsPolicyWithAQueueThatHasNone`: as strict. The file that was refused is now held to both checks for which the refusal stood. To apply withdrawals makes the helper truer, and the third test has lost only its mark of a known bug.
+- `TestAnImportMakesTheRouteOfDeadLettersBeforeWhatNeedsIt`: as strict. Each order is still compared whole and has the same items, and each route still comes before the policy or the queue that needs it.
+- `TestAnImportWithdrawsItsInterimPoliciesAndAnExportOmitsThem` and `play`: the test is stricter, with every old step and two new ones. `play` passes over only policies with the key `federation-upstream`, which no older test that calls it uses, and any other refusal still fails.
+
+## Tests on real time
+
+Read at `f25eda3`.
+
+- `broadcast-many` and `broadcast-large` (read, not run): the old act was wrong, since the guarantees call for the flag that it forbade. The new one is as strict for every other flag, but takes the node's word that a client was slow. `TestAClientIsNotSlowForTheNodesOwnDelay` makes up for that: it failed with the wait for the window taken out, and with both waits taken out. Accepted. One gap is left: with the condition that memory is short taken out of `awaitWindow`, every test of the gateway passes, and the act would now excuse those flags. `TestAClientThatIsOnlySlowSeesNoFlag` should stall for more than a second.
+- The two tests in `window_linux_test.go`: stricter. They passed 3 runs of 3, and one failed when the count was made wrong. The split of `stall` keeps every step.
+- `costly-to-match` (read, not run): the old act was wrong to refuse a 503 that the limits call for. The new one takes only that answer, only after 15 s, and still requires the policy's effect. It is less strict in the one point that the entry admits, since only the act's ten minutes now bound the matching. The history confirms that the act is older than that answer. Accepted.
+- `TestUpgradeFromThePreviousRelease` (read, not run): as strict. The old one was wrong, since it failed at the first refused connection to a node that nothing had waited for. No comparison has changed.
+- `TestANonDurableQueueIsDeclaredAnewOnceItsNodeIsDown`: as strict, and it passed. The old one was wrong, since its own declare may delete the queue while the node is down.
+- `TestAPodIsReplacedBesideADeadNode` (read, not run): the old one was wrong to count the start of a process against that second. The probe and the second until ready are unchanged. The new wait has the lab's bound of five minutes, where its first version had the test's 75 s. Accepted, but 75 s would be better.
+- `TestLargeMessagesBesideSmallOnes` (read, not run): as strict. It only adds a report of what already failed the test.
+- `TestFeaturesOutliveTheirLeader/stopped`: stricter, since the message must now survive. The old one was wrong, since compatibility.md says that an orderly stop moves such a queue. The old one failed and the new one passed, once each. The cases of a drain and a kill check what they did.
+
+## The second mends
+
+Read at `f25eda3`.
+
+Each of the first three passes, and fails with the code of the three commits taken out.
+
+- **`TestACloseThatDropsPublishesSaysSo`:** As strict. It still requires the close with 320, and now the end of the stream with no method before it, where it required a close-ok. That close-ok was the bug.
+- **`TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast`:** Stricter. The publish must still be confirmed, with the same seeds and staging, and now no sooner than after 20 s.
+- **`TestALetterIsMovedBackThroughEachQueueThatItDiedIn`** (formerly `TestALetterThatDiedTwiceIsMovedBackTwice`): Stricter. Its first two moves ask what the old test's two did, a third is added, and the last check is unchanged. It stages no loop, and so misses the regression above.
+- **`TestARecoveryFromACopyThatWasFillingSaysSoAndCanBeSalvaged`:** The entry is true to the change, and by reading the test is stricter: it gains two requirements and loses no check. It passes.
+
+## Stops, and two rules of the promise check
+
+Read at `1555c58`.
+
+- **`TestAStoppingNodeKnowsWhetherItsTemporaryQueuesAreGettingAway`:** Stricter. Its workload, times and 12 seeds are the same. The wait must hold all through the first 15 s, and the queue must get away even if its target dies. With the allowance for progress taken out, it fails in all 24 cases. The old test was not wrong, but asked for a count that is gone.
+- **`TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten`:** As strict as at `58260c3` for the first queue, which is again checked ten minutes after its last binding, and stricter by the second queue. This was read, and the test passes.
+- **`TestARecoveryGivesNoCountThatLeavesOutEntries`:** As strict as at first. It fails with a wrong known count planted, and with a count given although entries are unapplied.
+- **`TestADisprovedNodeJoinsTheTrueHistory`, and the helper for reboots:** The row is accurate. Three reboots were added, no check has changed, and the helper does what the loop did. The test passes. It no longer stages a voter that has not rebooted.
+- **The rule `count`:** The old rule was wrong, and the new one is as strict wherever the answer is known. In all three alarms of the saved records the counting session had subscribed seconds before, with a prefetch of 200, and then got at least the messages that were missed (29, 53 and 3). The allowance applied to 4 of 11,659 answers in five records. It lowers only the lower bound, and also that of `last-count`, which the row does not say. Of 20 planted wrong counts, old and new caught the same 19, and the new rule caught too high a count in a session with the allowance. It allows the whole prefetch even if only three messages then come; the lesser of the two would be tighter. The two alarms of `last-count` at `c61ed04` still show, so the change has not hidden them.
+- **The rule `single-active`:** The old rule was wrong, and the new one is as strict. In the two alarms that were traced, one channel had the messages in the right order by their tags, and the capture had missed the earlier ones. All six alarms of two records are gone. The new time is still no earlier than the true arrival, so it cannot hide a true overtaking. Old and new both caught all 80 planted swaps, on one socket and across two, with neither, either or both deliveries missed by the capture. A missed delivery that is the last on its socket can still raise a false alarm.

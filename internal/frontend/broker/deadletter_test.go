@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
+	"github.com/drover-mq/drover/test/known"
 )
 
 func deadLetterTo(name string, ttlMillis int) amqp.Table {
@@ -439,4 +441,25 @@ func TestALetterThatHasBeenRoundALoopIsMovedBackToWhereItLastDied(t *testing.T) 
 	if a.mustGet("work", true).Message.Header().HasField(undoneHeader) {
 		t.Error("a header of Drover's shows")
 	}
+}
+
+func TestALetterThatDiesAfterTwoMovesBackStillGoesHome(t *testing.T) {
+	known.Bug(t, "move-back-after-a-new-death", "b is empty")
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("e", nil)
+	for _, link := range []string{"de", "cd", "bc", "ab"} {
+		a.durable(link[:1], deadLetterTo(link[1:], 0))
+	}
+	a.send("", "a", "m")
+	for _, step := range "abcdEDcDC" { // It is rejected in a small letter's queue, and moved back from a capital's.
+		r.settle()
+		letter := a.mustGet(strings.ToLower(string(step)), false)
+		if step >= 'a' {
+			a.Settle(letter.Tag, false, Reject)
+		} else {
+			a.ok(refusal(call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) })))
+		}
+	}
+	a.mustGet("b", true)
 }

@@ -29,3 +29,7 @@ On real nodes, the declares are now refused after 849 queues or 3,217 exchanges 
 ## Cost
 
 On full disks, a catalog of more than about 100 MiB cannot grow at all, and on a disk of 200 MiB one of about 1 MiB. That holds for temporary queues and for an operator's new policy too. A refused client loses its connection. The format of the metadata is now 10.
+
+## Attack
+
+By an independent tester, at `ae7e48a`. On three real nodes whose disks of 200 MiB a publisher had filled, declares were refused with 541 after 717 queues, and the backlog was then deleted. With one, two and then all three disks filled by another program, redeclares, a repeated policy, and a few new exchanges, bindings, policies and exclusive queues all passed, and so did the delete. The older build refused the exclusive queue on three full disks. Redeclares were not tried after the bound had been reached.

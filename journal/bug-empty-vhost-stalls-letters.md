@@ -23,3 +23,7 @@ Exempting only queues that have a consumer would not do, since a chain with two 
 ## Cost
 
 One vhost's letters can again take the room that the others borrow, so [that bug](bug-one-vhost-fills-the-disks.md) is open again in part.
+
+## Attack
+
+By an independent tester, at `ae7e48a`. On real nodes with full disks and a second, empty vhost, six chains of delay queues kept moving in both of two runs. The one that was followed to its end emptied every queue, and delivered 11,674 letters without a repeat.

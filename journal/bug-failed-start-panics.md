@@ -21,3 +21,7 @@ If `multiraft.Host.Start` fails, no copy runs.
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `ae7e48a`. A real node was started 13 times with read errors injected from different points on. In seven starts it could not read a checkpoint, said so and kept running. None panicked, and afterwards it started and every queue had its count. The older build did not panic under the same faults either, so this shows no regression, and does not show the fix.

@@ -22,3 +22,7 @@ The returned messages of each priority are kept apart (`returned` in `internal/q
 ## Cost
 
 The search for the next expiry passes over each priority that has a returned message. That was not measured. Snapshots keep their format.
+
+## Attack
+
+By an independent tester, at `ae7e48a`. The finder's scene passes on real nodes. In four further rounds of 1,500 messages of ten priorities with mixed TTLs, 1,100 were taken and given back, most in random order. Three rounds then had an orderly stop of all nodes, a kill of all, or a kill of one. Exactly the expected messages expired, in order within each priority, the rest came in order, and each arrived once.

@@ -27,3 +27,7 @@ Reporting the bytes that rank ahead would not have done, since that sum rises wh
 The copy whose turn it is yields one request, normally of 512 KiB, every 5 s for each node that waits so.
 A stop can still give up a waiting move if its target is too slow to serve that request within 20 s, as under a `drover moves limit` of about 100 KiB/s or less.
 The request also goes ahead only of copies of the same urgency. A move that waits behind more urgent repairs was not tested.
+
+## Attack
+
+By an independent tester, at `ae7e48a`. On five real nodes with moves limited to 1 MiB/s, the finder's two nodes stopped together in 29 s and 55 s, left no queue behind, and every count was right. So it was with two nodes of equal load, and with a stop beside the drain of a live node and of a dead one. The speed of moves was not compared with the older build.

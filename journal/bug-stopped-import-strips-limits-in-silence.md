@@ -30,3 +30,5 @@ If two clients import the same file at once, one may withdraw the marker just be
 ## Attack
 
 By an independent tester, at `37202d1`. On seven nodes, an import that stopped at a queue without a majority raised `import_unfinished`, and the export said so. `drover migrate` refused such a source, and its dry run refused a target with another file's marker. A migration that was killed with its marker set resumed and removed it, 4 of 4 times. 280 random imports ended exactly as they did before the fix, and left no marker. The fix has a further cost: when four unrelated files were imported into one vhost at once, 65 and 68 of 100 imports were refused, against none before it.
+
+By an independent tester, at `ae7e48a`. On real nodes, none of 100 unrelated imports that ran four at a time was refused, and no marker was left. After an import had stopped, the status and the export both said so. An unrelated file and a corrected file were then imported, and the corrected limit held. The marker still warned after the corrected file, as the Cost says, and went when the first file was repeated.

@@ -600,8 +600,8 @@ The replay now cuts the waived node off until a step needs it. That is stricter:
 |---|---|---|
 | `TestAVHostThatFillsTheDisksDoesNotStopAnother` is no longer expected to fail | Its bug is [fixed](bug-one-vhost-fills-the-disks.md). Nothing else in it has changed. | [checked](test-verdicts.md) |
 | The simulated disks of `queuehost`'s tests have two more methods | The interface has grown. They report one vhost, so those tests do what they did. | [checked](test-verdicts.md) |
-| `TestAVHostWhoseLettersFanOutOnFullDisksDoesNotStopAnother` is now expected to fail | The part of the fix that it showed [stalled chains of letters](bug-empty-vhost-stalls-letters.md), and was undone. Nothing else in it has changed. | not yet checked |
-| `TestAVHostGoesOnWhileTheOnlyRoomLeftIsInSpareFiles` publishes until each log has a surplus file, before another program takes the rest of the disk | The test was wrong. It assumed that file, which exists only while the head is over half full, and an unrelated change had moved the head. With no free byte and no surplus, publishers are rightly held. Its limits are the same, and it still fails if spare files do not count. | not yet checked |
+| `TestAVHostWhoseLettersFanOutOnFullDisksDoesNotStopAnother` is now expected to fail | The part of the fix that it showed [stalled chains of letters](bug-empty-vhost-stalls-letters.md), and was undone. Nothing else in it has changed. | [checked](test-verdicts.md) |
+| `TestAVHostGoesOnWhileTheOnlyRoomLeftIsInSpareFiles` publishes until each log has a surplus file, before another program takes the rest of the disk | The test was wrong. It assumed that file, which exists only while the head is over half full, and an unrelated change had moved the head. With no free byte and no surplus, publishers are rightly held. Its limits are the same, and it still fails if spare files do not count. | [checked](test-verdicts.md) |
 ## An ack in an eviction
 
 `TestEvictionFollowsOutstandingConfirms` required an ack to pass a publish that the eviction drops, which [was a bug](bug-ack-passes-a-dropped-publish.md). It now requires an ack before that publish to apply, and one behind it not to. [Checked](test-verdicts.md).
@@ -662,7 +662,7 @@ and the test of a letter that is moved back has three deaths for two. [Checked](
 
 | change | why | checked |
 |---|---|---|
-| `TestReturnedMessagesComeOutOldestFirst` reads the heap's capacity from `r.ranks[0].heap` | [The field has moved](bug-returned-message-outlives-its-ttl.md). The workload and the limit are the same. | not yet checked |
+| `TestReturnedMessagesComeOutOldestFirst` reads the heap's capacity from `r.ranks[0].heap` | [The field has moved](bug-returned-message-outlives-its-ttl.md). The workload and the limit are the same. | [checked](test-verdicts.md) |
 
 ## A stop waits only for progress
 
@@ -672,4 +672,6 @@ and the test of a letter that is moved back has three deaths for two. [Checked](
 
 ## An outage, and a slow client
 
-`TestAQueueDoesNotExpireWhileItIsDown` has 20 seeds, its former 3 among them. `TestAClientThatIsOnlySlowSeesNoFlag` stalls for 2 s, as an independent tester asked, and fails without the condition that it guards. Not yet checked.
+`TestAQueueDoesNotExpireWhileItIsDown` has 20 seeds, its former 3 among them. `TestAClientThatIsOnlySlowSeesNoFlag` stalls for 2 s, as an independent tester asked, and fails without the condition that it guards. [Checked](test-verdicts.md).
+
+That first test has since gained two cases with pauses. Its other cases are unchanged.

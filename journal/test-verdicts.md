@@ -227,3 +227,13 @@ Read at `1555c58`.
 - **`TestADisprovedNodeJoinsTheTrueHistory`, and the helper for reboots:** The row is accurate. Three reboots were added, no check has changed, and the helper does what the loop did. The test passes. It no longer stages a voter that has not rebooted.
 - **The rule `count`:** The old rule was wrong, and the new one is as strict wherever the answer is known. In all three alarms of the saved records the counting session had subscribed seconds before, with a prefetch of 200, and then got at least the messages that were missed (29, 53 and 3). The allowance applied to 4 of 11,659 answers in five records. It lowers only the lower bound, and also that of `last-count`, which the row does not say. Of 20 planted wrong counts, old and new caught the same 19, and the new rule caught too high a count in a session with the allowance. It allows the whole prefetch even if only three messages then come; the lesser of the two would be tighter. The two alarms of `last-count` at `c61ed04` still show, so the change has not hidden them.
 - **The rule `single-active`:** The old rule was wrong, and the new one is as strict. In the two alarms that were traced, one channel had the messages in the right order by their tags, and the capture had missed the earlier ones. All six alarms of two records are gone. The new time is still no earlier than the true arrival, so it cannot hide a true overtaking. Old and new both caught all 80 planted swaps, on one socket and across two, with neither, either or both deliveries missed by the capture. A missed delivery that is the last on its socket can still raise a false alarm.
+
+## The last fixes
+
+Read at `ae7e48a`.
+
+- `TestAVHostWhoseLettersFanOutOnFullDisksDoesNotStopAnother`: its workload and checks are unchanged, but it is now expected to fail, so it no longer guards that promise. That is a bug opened again and not a wrong test, and the README's known issues say so. The mark accepts only one symptom, and fails if the test passes.
+- `TestAVHostGoesOnWhileTheOnlyRoomLeftIsInSpareFiles`: as strict as before for what it guards. Its limits are the same, the added messages must be consumed too, and the staging is bounded. It passes, and fails when surplus spare files are not counted as room (tried). Its workload did change: a full disk without a surplus file is now left out on purpose.
+- `TestReturnedMessagesComeOutOldestFirst`: as strict as before. Only the path to the field has changed, and it passes.
+- `TestAQueueDoesNotExpireWhileItIsDown`: stricter, with 20 seeds for 3 and nothing else changed. It passes, and seeds 1 and 18 fail without the window of 10 s (tried). Its case "frozen" covers only a pause that outlasts the expiry, and a shorter one shows a bug on real nodes.
+- `TestAClientThatIsOnlySlowSeesNoFlag`: stricter. It passes, and fails when the condition that the client crowds others is taken out (tried).

@@ -20,13 +20,24 @@ func TestAQueueDoesNotExpireWhileItIsDown(t *testing.T) {
 			s.start(n)
 		}
 	}
+	freeze := func(s scene, nodes []*node, outage time.Duration) {
+		for _, n := range nodes {
+			n.loop.Pause()
+		}
+		s.pass(outage)
+		for _, n := range nodes {
+			n.loop.Resume()
+		}
+	}
 	for name, outage := range map[string]func(s scene, leader *node){
 		"the followers": func(s scene, leader *node) {
 			restart(s, s.where(func(n *node) bool { return n != leader }), time.Minute)
 		},
-		"a majority":           func(s scene, _ *node) { restart(s, s.nodes[:2], time.Minute) },
-		"all":                  func(s scene, _ *node) { restart(s, s.nodes, time.Minute) },
-		"for most of its time": func(s scene, _ *node) { restart(s, s.nodes[:2], 15*time.Second) },
+		"a majority":                             func(s scene, _ *node) { restart(s, s.nodes[:2], time.Minute) },
+		"all":                                    func(s scene, _ *node) { restart(s, s.nodes, time.Minute) },
+		"for most of its time":                   func(s scene, _ *node) { restart(s, s.nodes[:2], 15*time.Second) },
+		"a majority frozen for most of its time": func(s scene, _ *node) { freeze(s, s.nodes[:2], 15*time.Second) },
+		"all frozen for most of its time":        func(s scene, _ *node) { freeze(s, s.nodes, 15*time.Second) },
 		"frozen": func(s scene, _ *node) {
 			for _, n := range s.nodes {
 				n.loop.Pause()

@@ -96,6 +96,8 @@ type Host struct {
 	loans   loans
 	// hasStarted is set after the turn in which the node opens its copies.
 	hasStarted bool
+	// reopenUntil is a Machine's, for all of them.
+	reopenUntil time.Duration
 
 	loop     loop.Loop
 	mesh     *peer.Mesh

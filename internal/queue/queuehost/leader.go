@@ -85,10 +85,11 @@ func newLeader(m *Machine, askers []asker) *leader {
 		m.rewoundTerm = l.term
 		l.add(queue.Op{Kind: queue.Rewind, First: l.term}, true)
 	}
+	m.host.noteRunning()
 	if m.mayHaveBeenOut() {
 		l.reopen()
 		l.doubt.until = l.now() + recordWait
-	} else if l.now() < m.reopenUntil {
+	} else if l.now() < max(m.reopenUntil, m.host.reopenUntil) {
 		l.reopen()
 	}
 	for _, s := range m.state.Sessions() {

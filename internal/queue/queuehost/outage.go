@@ -1,6 +1,7 @@
 package queuehost
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -66,7 +67,26 @@ func (h *Host) noteRunning() {
 	if now-h.ranAt >= outageMin+outageMin/2 {
 		h.doubtUntil = now + recordWait
 	}
-	h.ranAt = now
+	wasFrozen := now-h.ranAt >= outageMin && h.options.Refresh != nil // Only then does it keep noting.
+	if h.ranAt = now; wasFrozen {
+		h.reopenAll()
+	}
+}
+
+// reopenAll follows a time in which the node was frozen. So may its queues' other nodes have been.
+func (h *Host) reopenAll() {
+	h.reopenUntil = h.loop.Now() + reopenWindow
+	var led []*leader
+	for _, m := range h.machines {
+		if settings, _, _ := m.state.Settings(); m.leader != nil && settings.Expires > 0 {
+			led = append(led, m.leader)
+		}
+	}
+	slices.SortFunc(led, func(a, b *leader) int { return cmp.Compare(a.id, b.id) })
+	for _, l := range led {
+		l.reopen()
+		l.stepSoon()
+	}
 }
 
 func (h *Host) keepNotingRunning() {

@@ -203,6 +203,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [one-limit-brings-back-the-others](bug-one-limit-brings-back-the-others.md) | After the metadata had lost a change of policy, a change of any other setting brought the old limit back, and messages were dropped |
 | [declares-use-up-full-disks](bug-declares-use-up-full-disks.md) | Declares used up the last room on full disks, and the metadata then stopped until the disks were enlarged |
 | [empty-vhost-stalls-letters](bug-empty-vhost-stalls-letters.md) | On full disks, a second vhost made chains of delay queues stall for good, even if it was empty |
+| [one-file-costs-the-identity](bug-one-file-costs-the-identity.md) | A blackout and one damaged file made a node a new one, and the cluster waited for its old disk |
 | [publisher-held-in-silence](bug-publisher-held-in-silence.md) | A full vhost held a client's publishes back, and never told it that it was blocked |
 | [readmitted-queue-said-to-be-empty](bug-readmitted-queue-said-to-be-empty.md) | A queue that the metadata had taken back was said to be empty while it had no leader |
 | [recover-says-empty](bug-recover-says-empty.md) | `drover recover` said that the best copy held 0 messages, when it held 100 |

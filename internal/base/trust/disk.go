@@ -77,7 +77,7 @@ func Begin(s Store, start Start) (*Disk, error) {
 	if start.Holed {
 		d.judged = verdict{} // The hole may be before any suspension, so nobody is excused.
 	}
-	d.isNew = d.boot == 0
+	d.isNew = d.boot == 0 && !start.Holed // A hole may have held the record itself.
 	// A run's number counts runs in its upper half.
 	step := ident.Boot(1)
 	if level == Old || d.outrunBy != 0 {

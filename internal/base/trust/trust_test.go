@@ -186,6 +186,17 @@ func TestAVerdictAfterAHoleExcusesNobody(t *testing.T) {
 	}
 }
 
+func TestADiskWhoseRecordWasInAHoleIsNotNew(t *testing.T) {
+	n := newNode(t)
+	n.store.record, n.options.Holed = nil, true
+	n.restart()
+	n.Created(otherQueue, 0) // The hole may have held all of an earlier replica, with its promises.
+	n.expect(otherQueue, Old)
+	if n.IsNew() {
+		t.Error("the disk counts as new")
+	}
+}
+
 func TestASecondDoubtExcusesOnlyWhomBothDo(t *testing.T) {
 	n := newNode(t)
 	n.Add(queue, Doubt{Old, []ident.Node{1, 3}})

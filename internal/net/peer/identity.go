@@ -8,7 +8,8 @@ import (
 	"github.com/drover-mq/drover/internal/base/wire"
 )
 
-const identityKey = "identity"
+// IdentityKey is where a Store keeps the disk's Identity.
+const IdentityKey = "identity"
 
 // Identity is who a disk is.
 type Identity struct {
@@ -18,7 +19,7 @@ type Identity struct {
 }
 
 // HasIdentity reports whether a disk has one.
-func HasIdentity(s Store) bool { return s.Get(identityKey) != nil }
+func HasIdentity(s Store) bool { return s.Get(IdentityKey) != nil }
 
 // Identify returns the identity on a disk, after giving it one if it is new. The caller
 // syncs the store before it sends anything.
@@ -26,7 +27,7 @@ func Identify(s Store, name string, rnd *rand.Rand) (Identity, error) {
 	if !HasIdentity(s) {
 		Identity{Node: ident.Node(rnd.Uint64() | 1), Name: name}.save(s)
 	}
-	r := wire.NewReader(s.Get(identityKey))
+	r := wire.NewReader(s.Get(IdentityKey))
 	id := Identity{Node: ident.Node(r.Fixed()), Cluster: ident.Cluster(r.Fixed()), Name: r.Text()}
 	switch {
 	case r.Err() != nil:
@@ -38,5 +39,5 @@ func Identify(s Store, name string, rnd *rand.Rand) (Identity, error) {
 }
 
 func (id Identity) save(s Store) {
-	s.Put(identityKey, wire.Bytes(wire.Fixed(wire.Fixed(nil, id.Node), id.Cluster), id.Name))
+	s.Put(IdentityKey, wire.Bytes(wire.Fixed(wire.Fixed(nil, id.Node), id.Cluster), id.Name))
 }

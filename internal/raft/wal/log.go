@@ -49,6 +49,8 @@ type Options struct {
 	// Identified says whether a log that has lost records is still worth opening.
 	// If it is set and says no, Open changes nothing and returns ErrCorrupt.
 	Identified func(*Log) bool
+	// Repeated, if set, is the key of a small value that is stated again in each segment, so that it outlasts the loss of any.
+	Repeated string
 	// Suspicion, if set, has Open fail for a while before it takes unreadable blocks for bad sectors.
 	// The caller passes the same one to each attempt.
 	Suspicion *Suspicion
@@ -199,9 +201,13 @@ func (l *Log) Stats() Stats { return l.stats }
 // Put sets a small durable value, and keeps a copy of it in memory.
 func (l *Log) Put(key string, data []byte) {
 	l.reserve(recordOverheadBytes + len(key) + len(data))
-	at := l.endRecord(append(wire.Bytes(l.beginRecord(kindValue, 0, 0), key), data...))
+	at := l.writeValue(key, data)
 	l.traffic += traffic(at.size)
 	l.values[key] = value{append([]byte(nil), data...), l.replace(l.values[key].at, at)}
+}
+
+func (l *Log) writeValue(key string, data []byte) place {
+	return l.endRecord(append(wire.Bytes(l.beginRecord(kindValue, 0, 0), key), data...))
 }
 
 // PutCounted is Put for a value that others come to rely on. It moves Position, as

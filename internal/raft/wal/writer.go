@@ -77,6 +77,8 @@ type writer struct {
 
 	closedPosition, durablePosition uint64
 
+	repeatedIn uint32 // the last segment that repeat has seen to
+
 	// The disk's goroutine owns flight and flightErr while flightStart is set.
 	flight      batch
 	flightErr   error
@@ -155,7 +157,22 @@ func (l *Log) reserve(n int) {
 	if used := l.head().usedBytes; used > segmentHeaderBytes && used+n+headers > l.options.SegmentBytes {
 		l.roll()
 	}
+	if l.repeatedIn != l.head().number {
+		l.repeat(l.options.SegmentBytes - l.head().usedBytes - n - headers)
+	}
 	l.reserveInHead(n)
+}
+
+// repeat states the value of Options.Repeated in the head, unless it is there or needs more than
+// so many bytes. The record is not live, so it keeps no segment from being freed.
+func (l *Log) repeat(roomBytes int) {
+	l.repeatedIn = l.head().number
+	key := l.options.Repeated
+	v, ok := l.values[key]
+	if n := recordOverheadBytes + len(key) + len(v.data); ok && v.at.segment != l.repeatedIn && n <= roomBytes {
+		l.reserveInHead(n)
+		l.writeValue(key, v.data)
+	}
 }
 
 // reserveForCaller is reserve for the records that Position counts.

@@ -146,6 +146,7 @@ func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) 
 		OnFault:    diagnosis.Fault,
 		OnDamage:   func(s *wal.Stream) { c.holesFound(s.Group()) },
 		Identified: func(log *wal.Log) bool { return peer.HasIdentity(log) },
+		Repeated:   peer.IdentityKey,
 		OnSynced:   func(uint64) { c.synced() },
 	})
 	if err != nil {

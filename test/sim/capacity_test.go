@@ -36,8 +36,13 @@ const (
 // stageOnSmallDisks is stage, with each node in a rack of its own.
 // The last seed has segments that are smaller than a batch of messages.
 func stageOnSmallDisks(t *testing.T, nodes int, script func(scene)) {
+	stageRoundsOnSmallDisks(t, 1, nodes, script)
+}
+
+// stageRoundsOnSmallDisks plays three seeds in each round.
+func stageRoundsOnSmallDisks(t *testing.T, rounds, nodes int, script func(scene)) {
 	t.Parallel()
-	for i, segmentBytes := range []int{smallDisk / 64, smallDisk / 64, 64 << 10} {
+	for i, segmentBytes := range slices.Repeat([]int{smallDisk / 64, smallDisk / 64, 64 << 10}, rounds) {
 		seed := uint64(i)
 		var story io.Writer
 		if *oneSeed == int64(seed) {
@@ -263,7 +268,7 @@ func TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries(t *testin
 // The voter stops at the withheld entry. In the seeds where the leader has not stored that commit, nobody is elected, so no checkpoint can come.
 func TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding(t *testing.T) {
 	reached := 0
-	stageOnSmallDisks(t, 3, func(s scene) {
+	stageRoundsOnSmallDisks(t, 6, 3, func(s scene) {
 		s.hoard(s.queue, 1<<20)
 		backlog := len(s.queue.Publishes)
 		leader, followers := s.copies()

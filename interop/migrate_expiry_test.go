@@ -71,3 +71,16 @@ func awaitOneMessage(t *testing.T, at side, queue string) {
 		return at.api.try(t, "GET /api/queues/%2F/"+queue, "", &q) == 200 && q.Messages == 1
 	})
 }
+
+func TestASkippedVHostWithoutAConnectionLeftDoesNotStopTheMover(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	from.api.do(t, "PUT /api/vhosts/closed", "", nil)
+	from.api.do(t, "PUT /api/queues/closed/brief", `{"durable": true, "arguments": {"x-expires": 3600000}}`, nil)
+	from.api.do(t, "PUT /api/vhost-limits/closed/max-connections", `{"value": 0}`, nil)
+	old := dial(t, from.urls[0])
+	old.queue("chosen", nil)
+	old.send("", "chosen", "moved")
+	startMover(t, from, to, "--only", "chosen").finish(t, 0)
+	dial(t, to.urls[0]).expect("chosen", "moved")
+}

@@ -21,3 +21,7 @@ It waits 6 s.
 ## Cost
 
 The last run from a Drover takes 4 s longer.
+
+## Attack
+
+By an independent tester, at `ae7e48a`. Only read. A last run from a Drover ended normally, but no cluster of more than 2,000 queues was tried.

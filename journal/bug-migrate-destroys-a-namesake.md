@@ -21,3 +21,7 @@ It refuses to start, in a dry run too, if that name is its login or belongs to a
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `ae7e48a`. With an administrator named `drover-migrate` at a Drover target, the mover refused to start, and the user kept its tags. The user that a killed mover had left did not stop the next dry run or real run.

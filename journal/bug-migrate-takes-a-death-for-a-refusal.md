@@ -21,3 +21,7 @@ Only an error that the broker has sent is a refusal. The mover goes on to the ne
 ## Cost
 
 RabbitMQ answers this library's wrong password by closing the socket. That still fails at once at the start, with both possible reasons. A password that is changed during a run ends it after two minutes.
+
+## Attack
+
+By an independent tester, at `ae7e48a`. On the way back to RabbitMQ, with 8 vhosts and six kills of source nodes, no queue failed, and all 32,099 confirmed messages arrived in order, with every repeat marked. The bug had shown in only one kill of six, so this is weak evidence. A login without permission for one vhost still fails only that vhost's queue, at once, as in the earlier build.

@@ -40,23 +40,9 @@ func (l listed) expiry(other time.Duration) time.Duration {
 // of a queue, so the target's would go with all that was moved, and the source's while it waits for its turn.
 // The target has the skipped queues too, whose bindings their applications will count on.
 func (j *Job) keepFromExpiring(ctx context.Context) (stop func()) {
-	type place struct { // A link has one vhost at a time.
-		broker *Broker
-		vhost  string
-	}
-	kept := map[place][]*queue{}
-	for _, q := range j.queues {
-		source, target := place{&j.From, q.VHost}, place{&j.To, q.VHost}
-		if q.expiry > 0 {
-			kept[target] = append(kept[target], q)
-		}
-		if q.expiry > 0 && q.Skipped == "" {
-			kept[source] = append(kept[source], q)
-		}
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	var keeping sync.WaitGroup
-	for at, queues := range kept {
+	for at, queues := range j.keptByPlace() {
 		keeping.Go(func() { j.keepAt(ctx, at.broker, queues) })
 	}
 	return func() {
@@ -65,12 +51,50 @@ func (j *Job) keepFromExpiring(ctx context.Context) (stop func()) {
 	}
 }
 
+// A place has a connection of its own, which has one vhost at a time.
+type place struct {
+	broker *Broker
+	vhost  string
+}
+
+// keptByPlace gives each vhost a place at each broker. But if those would crowd the source's login, its vhosts share one.
+func (j *Job) keptByPlace() map[place][]*queue {
+	kept, vhosts := map[place][]*queue{}, map[string]bool{}
+	for _, q := range j.queues {
+		if q.expiry > 0 && q.Skipped == "" {
+			vhosts[q.VHost] = true
+		}
+	}
+	for _, q := range j.queues {
+		source, target := place{&j.From, q.VHost}, place{&j.To, q.VHost}
+		if len(j.workers) < j.Parallel && len(vhosts) > len(j.workers) {
+			source.vhost = ""
+		}
+		if q.expiry > 0 {
+			kept[target] = append(kept[target], q)
+		}
+		if q.expiry > 0 && q.Skipped == "" {
+			kept[source] = append(kept[source], q)
+		}
+	}
+	return kept
+}
+
 // restoreExpired copies the definitions again if the target lacks a queue that expires. The first copy can take
 // longer than a queue lasts, and the mover has no login with which to use it until that copy has ended.
 func (j *Job) restoreExpired(ctx context.Context) error {
 	var lacks atomic.Bool
 	fleeting := slices.DeleteFunc(slices.Clone(j.queues), func(q *queue) bool { return q.expiry == 0 })
 	err := j.eachEvenIfFailed(ctx, fleeting, func(ctx context.Context, w *worker, q *queue) error {
+		if q.Skipped != "" { // Its vhost may have no connection left, which must not stop the run.
+			if ch, err := w.to.channel(q.VHost); err == nil {
+				defer ch.Close()
+				if _, err = look(ch, q.Name); refused(err) {
+					lacks.Store(true)
+				}
+			}
+			return nil
+		}
 		_, err := w.to.inspect(ctx, q)
 		if refused(err) {
 			lacks.Store(true)
@@ -84,12 +108,16 @@ func (j *Job) restoreExpired(ctx context.Context) error {
 	return j.copyDefinitions(ctx)
 }
 
-// keepAt keeps one vhost's queues at one broker, over one connection. Each use has a channel of its own.
+// keepAt keeps the queues of one place, over one connection. Each use has a channel of its own.
 func (j *Job) keepAt(ctx context.Context, b *Broker, queues []*queue) {
 	l := link{broker: b}
 	defer l.close()
 	var connecting sync.Mutex
-	keepUsing(ctx, queues, cmp.Or(j.usesMax[queues[0].VHost], usesAtOnce), func(q *queue) bool {
+	atOnce := cmp.Or(j.usesMax[queues[0].VHost], usesAtOnce)
+	if slices.ContainsFunc(queues, func(q *queue) bool { return q.VHost != queues[0].VHost }) {
+		atOnce = 1
+	}
+	keepUsing(ctx, queues, atOnce, func(q *queue) bool {
 		connecting.Lock()
 		ch, err := (*amqp091.Channel)(nil), ctx.Err()
 		if err == nil {

@@ -52,7 +52,7 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 	w.out = out
 	defer func() { w.out = nil }()
 	defer out.close()
-	if err := retry(ctx, out.open); err != nil {
+	if err := out.openOutOfTurn(ctx); err != nil {
 		return fmt.Errorf("at the target: %w", err)
 	}
 	defer w.awaitRelease(ctx, q)
@@ -82,6 +82,13 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 			return err
 		}
 	}
+}
+
+// openOutOfTurn lets the queue be renewed at the source while the target is out.
+func (s *sender) openOutOfTurn(ctx context.Context) error {
+	s.queue.turn.Unlock()
+	defer s.queue.turn.Lock()
+	return retry(ctx, s.open)
 }
 
 // noteLoss counts a consumer that was lost with whatever it held, and reports whether another would risk too much.

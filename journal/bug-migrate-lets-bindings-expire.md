@@ -25,3 +25,5 @@ A second import in such a run, also if the target has refused an expiring queue.
 ## Attack
 
 By an independent tester, at `ae7e48a`. In the finder's scene with a real RabbitMQ, all nine queues received every confirmed message. The two new real-time tests each passed 6 of 6 times on a busy machine. The fix brought a regression: if a skipped queue with an expiry is in a vhost that has no connection left at the target, the run moves nothing in any vhost and fails after two minutes. The earlier build moved everything in the same three scenes.
+
+That is [mended](bug-migrate-stopped-by-a-skipped-vhost.md).

@@ -28,3 +28,5 @@ A goroutine for each expiring queue at each broker, and up to 256 channels in ea
 ## Attack
 
 By an independent tester, at `ae7e48a`. With two of five target nodes dead for over two minutes, all 100 queues with an expiry of 60 s survived at both brokers. On RabbitMQ 3.10.8 the brief consumer kept waiting quorum queues for nearly four times their expiry. With single active consumers, delivery limits of 1 and 2, returned messages, and applications that came and went 540 times, nothing was lost, stalled, reordered or newly marked as redelivered. 200 such queues under a publisher, and 30 kills of the mover, did no harm either. The fix has a hole: while the target had no majority for longer than the expiry, the source's quorum queues that had messages expired with them, in 2 of 2 runs, because a worker that waits for the target keeps the brief consumer out. The test with RabbitMQ passed 6 of 6 times on a busy machine.
+
+The gap during an outage of the target is [mended](bug-migrate-waits-in-its-turn.md).

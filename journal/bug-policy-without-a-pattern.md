@@ -27,3 +27,5 @@ None.
 ## Attack
 
 By an independent tester, at `f2c8017`. Holds. A missing, null or misspelt pattern is refused for policies and operator policies, and left out of an import, together with a general limit that would then have cut its queue. An import still accepts a binding with `x-match: "ANY"`.
+
+The import has since been mended.

@@ -179,6 +179,11 @@ Each round begins 1,000 further on.
 
 That is 99,500 seeds. The five that failed were stalls or exits, and each was a real bug that is now fixed. Each seed passes with its fix. An earlier sweep of fewer than 10,000, whose log is lost, failed Lifetimes 61000026, which now passes.
 
+## Beside the next testers
+
+Two more sweeps ran in the same way, from seeds 71000000 and 72000000. They were 48,440 seeds, over 14 commits from `58260c3` to `ae7e48a`.
+One failed: SickDisks 71010018 at `37202d1`, by [a panic at a start](bug-failed-start-panics.md), which is fixed. None ran after `ae7e48a`.
+
 ## Open
 
 - By reading: `drover set-aside list` leaves out a disk that has lost its name, although status warns of its files.

@@ -13,7 +13,7 @@ It had 1 to 5 of a machine's 32 cores, which other work also used: the load aver
 | A queue of five copies is moved, and its rack has no room | 7f1db28 | passed |
 | One bit flips in each copy's cold files | 7f1db28 | passed |
 | Eight million small messages wait in 2,000 queues, under a limit of 512 MiB | 7f1db28 | passed, with 117 to 133 MiB a node |
-| A stale password behind a balancer; a delayed broadcast; forty policies | 7f1db28 and 59ef3fd | all passed, both times |
+| A stale password behind a balancer; a delayed broadcast; forty policies | 7f1db28, 59ef3fd and 58260c3 | all passed, each time |
 
 ## Reboots and power cuts with no operator
 

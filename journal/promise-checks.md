@@ -22,7 +22,9 @@ Each run but that of seed 54376 had 8 of a machine's 32 cores, which other work 
 | 3dd5a69 | 7452 | 18 | 100 | none | none | Started by a developer, to catch regressions early. |
 | 6a83c7e | 456875186 | 18 | 100 | none | none | **After the last fixes,** by a fifth checker, beside a full CI run. Its nodes name an `--anchor-dir`: [without one, P31 and P94 do not hold](bug-restored-machine-keeps-its-receipt.md) after a blackout beside a dead node. |
 | 58260c3 | 628498319 | 26 | 97 | P34 P74; wrongly also P16 | none | By a sixth checker, beside a full CI run. The whole machine stood still three times, once for 102 s. [See below.](#two-runs-on-a-starved-machine) |
+| 58260c3 | 80807526 | not noted | 95 | P1 P2 P8 P83 P85 | none | By an independent tester, in two halves, on a starved machine. Two real bugs, both fixed: [salvage](bug-salvage-gives-up-a-page-for-a-body.md) and [a peek](bug-peek-cut-short.md). |
 | 2fd16f6 | 702539987 | 27 | 103 | P31 P59 P70 P74 P99; wrongly also P16 P22 | P80 P81 P82 | The first with 113 rows and 68 acts. Other tests shared its cores, and it **was not played to its end.** P101 to P113 held. [See below.](#two-runs-on-a-starved-machine) |
+| ae7e48a | 834321527 | 12 | 113 | none | none | By a seventh checker, beside a full CI run. All 68 acts were played to their end, and all 106 planted violations are caught in its record. Three fixes came after it. |
 
 Where a verdict was wrong, [test-changes.md](test-changes.md#the-promise-check-is-extended) says why, and how the act was mended.
 All 80 planted violations are caught in the record of seed 11893. So are the 12 that bear on the mended rules and on P96 to P100, in those of seeds 70727 and 210.
@@ -183,3 +185,5 @@ Each was played once, by a developer, on a busy machine.
 |---|---|---|---|
 | 57976e6 | lost messages, wrong answers, outages, security and their controls | 167 of 169 | Beside 32,000 consumers with a global prefetch, a bystander waited 2.2 s, and 2 s are allowed. Three more runs gave 1.3 to 1.6 s, and `16b2880` 1.3 to 1.5 s, so the margin is thin on both. One scene could not be staged, and passed [with its staging mended](test-changes.md#the-fixes-for-what-the-testers-found). |
 | 3dd5a69 | power cuts, old, damaged and full disks, hostile clients, random storms | 91 of 96 | Five storms ended with queues that waited. [load-scenes](load-scenes.md) says why. |
+| 379a45d | lost messages, wrong answers, outages, security and their controls | 167 of 169 | The advice during a wait could not be staged as written, as before. The control of overload, which wants 12 cores to itself, shared 11 with a CI run, and took 34 s where 10 are allowed. It was not played again. |
+| 37202d1 | power cuts, old, damaged and full disks, hostile clients | 71 of 72 | One run with damage ended with queues that waited, by [a real bug](bug-one-file-costs-the-identity.md). |

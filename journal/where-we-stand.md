@@ -3,23 +3,32 @@
 As of 2027-01-06. The present work is on correctness alone. [The index](README.md#bugs) lists every bug as fixed or open, and the README's [known issues](../README.md#known-issues) describe the open ones.
 No release has been published, and no earlier data directory can be upgraded in place.
 
-Independent testers found most of the latest 65 bugs, on real processes, and many were losses with no fault at all. Few were in replication or moves. Most were in policies, imports, `migrate`, `move-back`,
-delivery attempts and temporary queues. **Each round of attacks on the fixes found more, regressions among them, so more are likely.** The promise check held throughout, and so does not reach such cases.
+Independent testers found most of the 65 bugs since `58260c3`, on real processes, and many were losses with no fault at all. Few were in replication or moves. Most were in imports, `migrate`, temporary queues, expiry,
+and what a purge or a delete does to letters that are still on disk. **Most attacks on the fixes found more, and about a dozen were regressions, so more are likely.** The promise check found few of them.
 
 ## What to do next
 
-1. **Attack the fix of [a second history that outlasted its disproof](bug-second-history-outlasts-its-disproof.md).** Its entry says what it does not reach.
-2. **More testers,** above all on imports and policies, consumer timeouts and stops. Those fixes are the newest, and each needed several mends.
-3. The leads below, and the seven open stalls.
-4. Add the testers' cases to [the promise check](promise-checks.md), and let some of its nodes run without a named `--anchor-dir`.
-5. Run 200,000 fresh seeds on one commit. [99,500](last-seeds.md#beside-the-testers) ran, over 9 commits.
-6. Run the long tests on real time 20 times. [The short ones have had that](repeated-runs.md), and the few runs of the long ones found a bug and six faults of tests. Two tests still fail on a starved machine.
-7. Play the scenes of overload on a quiet machine, and those of large backlogs and ordinary applications again.
+1. **Attack what nobody has:** the last three fixes to `migrate` ([1](bug-migrate-waits-in-its-turn.md), [2](bug-migrate-stopped-by-a-skipped-vhost.md), [3](bug-migrate-renewals-crowd-the-login.md)).
+2. **[`move-back` after a new death](bug-move-back-after-a-new-death.md)** has a small fix that has not been tried. The other open bugs are stalls, and each has had an attempt.
+3. More testers, on the same parts. Leave time to attack each fix, and each mend of it: every patch of the import and of `migrate` has brought another bug.
+4. Bring the seeds to 200,000. About [148,000](last-seeds.md#beside-the-testers) have run, over many commits.
+5. Run the long tests on real time 20 times. They have had [2 to 8 runs](repeated-runs.md), and two of them fail on a starved machine.
+6. Play the scenes of overload and of large backlogs on a quiet machine, and run `make planted` and `make demo`.
 
 ## Seen, and without a test of its own
 
 Each is a lead: by reading, or seen once.
 
+- A disk or a machine that stands still for 10 s looks like no progress to a purge, a delete or a policy that waits for letters, which then goes on.
+- Restarts forget what vhosts have borrowed on full disks. After four, one disk had 0.1 MiB left. A single full node can still use up its own reserve with declares.
+- A retry loop that rejects every message stalls on full disks.
+- An import can let a publisher reach an exchange that is only partly bound. Two different files that start at the same moment are not locked against each other. One that stops leaves limits lifted until it is repeated, and warns.
+- `migrate` does not renew an idle quorum queue on a RabbitMQ other than 3.10 to 3.13. It drops `cluster_id` and empty properties.
+- On a blocked connection an ack [passes the publishes before it](bug-ack-passes-a-dropped-publish.md), which are dropped if the connection ends. A commit that is refused for too many keys in `CC` is carried out in part.
+- On starved cores: delayed messages were 10 to 14 s late after a drain, one consumer of a deep queue got 2 messages a second, and 1,035 connections at once made a node nack other clients. None came again.
+- A node lost [its identity](bug-one-file-costs-the-identity.md) in 8 runs of 22 at `37202d1`, and in 1 of 23 at `58260c3`. That is fixed, but the difference is not explained.
+- Direct-reply addresses in `CC` let one user fill a link between nodes.
+- `drover drain` said "Drained" of a node in a new cluster that had taken the old one's addresses.
 - A delay of under 2 s counts towards a consumer timeout. A client that sends methods without end, and never reads, may escape its timeout. Four workers took 193 s over 30,000 messages each under a timeout.
 - A node that loses only large packets flaps, and health is sometimes `ok` meanwhile.
 - The stages of the metadata's terms, anchors, and the entries that a leader withholds from a full voter are not in the model.
@@ -35,6 +44,11 @@ Each is a lead: by reading, or seen once.
 | `928eb7d` | failed | A real bug: [a publisher was not told that it was blocked](bug-publisher-held-in-silence.md). |
 | `858eb14` | failed | A real bug: [a first delivery was flagged](bug-first-delivery-flagged-needlessly.md). |
 | `6a83c7e` | passed | Beside the promise check. |
+| `58260c3` | passed, and failed once | [The whole machine stood still](repeated-runs.md#the-runs-that-we-gave-up) during the second run. |
+| `f25eda3` | failed | The linter found an unused value. |
+| `23ea2c7` | passed | In 37 minutes, on a busy machine. |
+| `ae7e48a` | failed | We emptied Go's cache while it was building. |
+| `ad4f32a` | failed | A runbook named a command that none of its scenes runs. |
 
 ## Targets for speed that were missed
 

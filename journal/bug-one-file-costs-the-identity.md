@@ -37,3 +37,7 @@ The difference between the first two builds is not explained. Their runs were no
 ## Cost
 
 About 50 bytes in each segment. The format is unchanged.
+
+## Attack
+
+By an independent tester, at `86b0d54`. At `86b0d54`, the finder's scene passed twice on real nodes, with 29 and 24 power cuts. After a kill and a simulated reboot of three nodes, one lost its first segment with its catalog, or a middle one, or all of the first but the statement from before it had joined. Each time it kept its identity, the cluster converged within 2 s of the last node's start, and every count was right. With the first segment lost, the older build set its files aside and waited. `drover init` at the damaged node changed nothing, so the stale statement did not win. On five nodes, a queue with one stale copy and one on the damaged node waited for the third, also with trusted disks, without the anchor, and after a second restart, and then had every message. With trusted disks and no damage it served at once. New nodes that were each killed six times while starting founded a cluster in about 3 s, and a fourth joined, in three runs of three. A build without the change to what counts as new waited too, so the second fault is still shown only by its unit test.

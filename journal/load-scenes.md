@@ -15,6 +15,8 @@ It had 1 to 5 of a machine's 32 cores, which other work also used: the load aver
 | Eight million small messages wait in 2,000 queues, under a limit of 512 MiB | 7f1db28 | passed, with 117 to 133 MiB a node |
 | A stale password behind a balancer; a delayed broadcast; forty policies | 7f1db28, 59ef3fd and 58260c3 | all passed, each time |
 
+The first five passed again at `5f0343e`, once each.
+
 ## Reboots and power cuts with no operator
 
 At 7f1db28, 26 of 37 scenes passed. None of the other eleven broke the order or the flags.

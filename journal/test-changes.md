@@ -674,10 +674,8 @@ and the test of a letter that is moved back has three deaths for two. [Checked](
 
 `TestAQueueDoesNotExpireWhileItIsDown` has 20 seeds, its former 3 among them. `TestAClientThatIsOnlySlowSeesNoFlag` stalls for 2 s, as an independent tester asked, and fails without the condition that it guards. [Checked](test-verdicts.md).
 
-That first test has since gained two cases with pauses. Its other cases are unchanged.
-`TestAQueueDoesNotExpireWhileItIsDown` has 20 seeds, its former 3 among them. `TestAClientThatIsOnlySlowSeesNoFlag` stalls for 2 s, as an independent tester asked, and fails without the condition that it guards. Not yet checked.
 
 ## A case that few seeds reach
 
 `TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding` has 18 seeds, its former 3 among them, and its limits and checks are unchanged. It requires some seed to reach its case, which 4 of the 18 did before
-[the identity was repeated in each segment](bug-one-file-costs-the-identity.md), and 2 do since. Neither of those is among the first 3, so it failed for having missed its case. Not yet checked.
+[the identity was repeated in each segment](bug-one-file-costs-the-identity.md), and 2 do since. Neither of those is among the first 3, so it failed for having missed its case. [Checked](test-verdicts.md).

@@ -237,3 +237,10 @@ Read at `ae7e48a`.
 - `TestReturnedMessagesComeOutOldestFirst`: as strict as before. Only the path to the field has changed, and it passes.
 - `TestAQueueDoesNotExpireWhileItIsDown`: stricter, with 20 seeds for 3 and nothing else changed. It passes, and seeds 1 and 18 fail without the window of 10 s (tried). Its case "frozen" covers only a pause that outlasts the expiry, and a shorter one shows a bug on real nodes.
 - `TestAClientThatIsOnlySlowSeesNoFlag`: stricter. It passes, and fails when the condition that the client crowds others is taken out (tried).
+
+## An identity in each segment, and pauses
+
+Read at `86b0d54`.
+
+- `TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding`: as strict as before. Its first three seeds keep their numbers and segment sizes, all 18 must pass the unchanged checks, and it still fails if no seed reaches its case. It passes, and seeds 4 and 9 fail when a copy that lacks only room is counted as a wreck again (tried). The helper's other callers play the same three seeds as before. With only 2 of 18 seeds reaching the case, another unrelated change may make it miss again; it would then fail, and not pass in silence.
+- `TestAQueueDoesNotExpireWhileItIsDown`: stricter. It has two more cases, and its other cases, seeds and limits are unchanged. It passes, and the case "all frozen for most of its time" fails without the fix (tried). The case with a frozen majority passes without the fix too, so it does not guard it. No case has pauses that overlap.

@@ -3,23 +3,24 @@
 As of 2027-01-06. The present work is on correctness alone. [The index](README.md#bugs) lists every bug as fixed or open, and the README's [known issues](../README.md#known-issues) describe the open ones.
 No release has been published, and no earlier data directory can be upgraded in place.
 
-Independent testers found most of the 65 bugs since `58260c3`, on real processes, and many were losses with no fault at all. Few were in replication or moves. Most were in imports, `migrate`, temporary queues, expiry,
+Independent testers found most of the 66 bugs since `58260c3`, on real processes, and many were losses with no fault at all. Few were in replication or moves. Most were in imports, `migrate`, temporary queues, expiry,
 and what a purge or a delete does to letters that are still on disk. **Most attacks on the fixes found more, and about a dozen were regressions, so more are likely.** The promise check found few of them.
 
 ## What to do next
 
-1. **Attack what nobody has:** the last three fixes to `migrate` ([1](bug-migrate-waits-in-its-turn.md), [2](bug-migrate-stopped-by-a-skipped-vhost.md), [3](bug-migrate-renewals-crowd-the-login.md)).
+1. **Attack what nobody has:** [the last fix to expiry](bug-pauses-in-turn-expire-a-queue.md), and the last three to `migrate` ([1](bug-migrate-waits-in-its-turn.md), [2](bug-migrate-stopped-by-a-skipped-vhost.md), [3](bug-migrate-renewals-crowd-the-login.md)).
 2. **[`move-back` after a new death](bug-move-back-after-a-new-death.md)** has a small fix that has not been tried. The other open bugs are stalls, and each has had an attempt.
 3. More testers, on the same parts. Leave time to attack each fix, and each mend of it: every patch of the import and of `migrate` has brought another bug.
 4. Bring the seeds to 200,000. About [148,000](last-seeds.md#beside-the-testers) have run, over many commits.
 5. Run the long tests on real time 20 times. They have had [2 to 8 runs](repeated-runs.md), and two of them fail on a starved machine.
-6. Play the scenes of overload and of large backlogs on a quiet machine, and run `make planted` and `make demo`.
+6. Play the scenes of overload on a quiet machine, and that of shallow backlogs, and run `make planted`.
 
 ## Seen, and without a test of its own
 
 Each is a lead: by reading, or seen once.
 
 - A disk or a machine that stands still for 10 s looks like no progress to a purge, a delete or a policy that waits for letters, which then goes on.
+- An idle queue with `x-expires` can miss an outage that its leader neither notices nor commits anything in, as on an overloaded network.
 - Restarts forget what vhosts have borrowed on full disks. After four, one disk had 0.1 MiB left. A single full node can still use up its own reserve with declares.
 - A retry loop that rejects every message stalls on full disks.
 - An import can let a publisher reach an exchange that is only partly bound. Two different files that start at the same moment are not locked against each other. One that stops leaves limits lifted until it is repeated, and warns.

@@ -131,3 +131,25 @@ func TestAVHostIsNotDeletedWhileItsQueueCanGoOnConfirming(t *testing.T) {
 		s.expect(!s.metadata.Access().HasVHost("/"), "the vhost is still there")
 	})
 }
+
+func TestAQueueDoesNotExpireWhileItsNodesArePausedInTurn(t *testing.T) {
+	stage(t, 60, 3, 3, func(s scene) {
+		q := s.declareNow("expiring", amqp.Table{"x-expires": 20_000})
+		q.transient = true
+		s.confirm(q, s.nodes[0], 5, time.Second)
+		s.pass(2 * time.Second)
+		leader := s.leader(s.recordOf(q).Group)
+		others := s.where(func(n *node) bool { return n != leader })
+		leader.loop.Pause()
+		others[0].loop.Pause()
+		s.pass(10 * time.Second)
+		others[1].loop.Pause()
+		leader.loop.Resume()
+		s.pass(12 * time.Second)
+		others[0].loop.Resume()
+		others[1].loop.Resume()
+		s.pass(17 * time.Second)
+		s.expect(s.recordOf(q) != nil, "the queue has expired")
+		q.optional = true
+	})
+}

@@ -50,6 +50,7 @@ type leader struct {
 	lastProposal  time.Duration
 	proposed      *configuration
 	shedding      *shedding
+	slowCommits   int // in a row
 	// lagging says that Options.Configured is due once the settings are applied.
 	lagging bool
 	doubt   doubt
@@ -121,6 +122,7 @@ func (l *leader) stepSoon() {
 }
 
 func (l *leader) applied(bytes int, touched []ident.Node) {
+	l.reopenIfSlow()
 	l.inFlight = max(l.inFlight-1, 0) // The entry may be from an earlier spell.
 	l.inFlightBytes = max(l.inFlightBytes-bytes, 0)
 	if l.inFlight == 0 {

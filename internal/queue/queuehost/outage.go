@@ -57,6 +57,18 @@ func (l *leader) reopenIfOverdue() {
 	}
 }
 
+// slowReopensMax keeps the entries of many idle queues from feeding the overload that makes them slow.
+const slowReopensMax = 2
+
+// reopenIfSlow precedes the count of an entry as applied. It catches an outage that ended before this leader had noticed it.
+func (l *leader) reopenIfSlow() {
+	if l.inFlight == 0 || l.now()-l.lastProposal < outageMin {
+		l.slowCommits = 0
+	} else if l.slowCommits++; l.slowCommits <= slowReopensMax {
+		l.reopen()
+	}
+}
+
 // doubt is a leader's suspicion that it has missed a change of policy. Each time
 // of doubt is known by its end: asked and answered are the last for which that was done.
 type doubt struct{ until, asked, answered time.Duration }

@@ -16,7 +16,7 @@ For a skipped queue it tries once, and goes on if it gets no connection.
 
 ## Test
 
-`interop`: `TestASkippedVHostWithoutAConnectionLeftDoesNotStopTheMover`. The tester's scene ends well in 11 s. Nobody has attacked this fix.
+`interop`: `TestASkippedVHostWithoutAConnectionLeftDoesNotStopTheMover`. The tester's scene ends well in 11 s. An independent tester, at `16b0e82`, played that scene again.
 
 ## Cost
 

@@ -26,4 +26,4 @@ Fewer queues move at once under a limit below 320. A note says so.
 
 By an independent tester, at `ae7e48a`. Under a vhost's limit of 20, the dry run failed no queue, all 40 queues moved, and an application could connect to both brokers during `--follow`. Under a login's limit of 20, the queues of 24 vhosts moved as well. But when each of those vhosts had an expiring queue, the connections that renew them took the whole limit: nothing moved and an application was locked out, in 2 of 2 runs.
 
-That is [mended](bug-migrate-renewals-crowd-the-login.md).
+That is [an open bug](bug-migrate-renewals-crowd-the-login.md).

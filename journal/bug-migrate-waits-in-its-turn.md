@@ -16,7 +16,7 @@ The worker gives the turn up for that wait. It counts the queue again afterwards
 
 ## Test
 
-`migrate`: `TestAQueueCanBeRenewedWhileItsWorkerWaitsForTheTarget`. In the tester's scene all 151 messages arrive. Nobody has attacked this fix.
+`migrate`: `TestAQueueCanBeRenewedWhileItsWorkerWaitsForTheTarget`. In the tester's scene all 151 messages arrive. An independent tester, at `16b0e82`, played that scene again, and did not try a target that fails in the middle of a move.
 
 ## Cost
 

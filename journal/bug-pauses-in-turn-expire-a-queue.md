@@ -16,7 +16,7 @@ A leader starts the wait again if an entry has taken 2 s or more to commit. It d
 
 ## Test
 
-`sim`: `TestAQueueDoesNotExpireWhileItsNodesArePausedInTurn`. Without the fix, two of its first six seeds fail. In the tester's scene all 30 queues now go after their 30 s. Nobody has attacked this fix.
+`sim`: `TestAQueueDoesNotExpireWhileItsNodesArePausedInTurn`. Without the fix, two of its first six seeds fail. In the tester's scene all 30 queues now go after their 30 s. An independent tester, at `16b0e82`, saw nothing expire early in six runs, and did not try slow disks.
 
 ## Cost
 

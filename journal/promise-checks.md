@@ -25,6 +25,7 @@ Each run but that of seed 54376 had 8 of a machine's 32 cores, which other work 
 | 58260c3 | 80807526 | not noted | 95 | P1 P2 P8 P83 P85 | none | By an independent tester, in two halves, on a starved machine. Two real bugs, both fixed: [salvage](bug-salvage-gives-up-a-page-for-a-body.md) and [a peek](bug-peek-cut-short.md). |
 | 2fd16f6 | 702539987 | 27 | 103 | P31 P59 P70 P74 P99; wrongly also P16 P22 | P80 P81 P82 | The first with 113 rows and 68 acts. Other tests shared its cores, and it **was not played to its end.** P101 to P113 held. [See below.](#two-runs-on-a-starved-machine) |
 | ae7e48a | 834321527 | 12 | 113 | none | none | By a seventh checker, beside a full CI run. All 68 acts were played to their end, and all 106 planted violations are caught in its record. Three fixes came after it. |
+| 5f0343e | 337337802 | 14 | 113 | none | none | By an eighth checker, on a busy machine. One fix to expiry came after it, and one to `migrate` was undone. |
 
 Where a verdict was wrong, [test-changes.md](test-changes.md#the-promise-check-is-extended) says why, and how the act was mended.
 All 80 planted violations are caught in the record of seed 11893. So are the 12 that bear on the mended rules and on P96 to P100, in those of seeds 70727 and 210.

@@ -8,7 +8,7 @@ and what a purge or a delete does to letters that are still on disk. **Most atta
 
 ## What to do next
 
-1. **Attack what nobody has:** [the last fix to expiry](bug-pauses-in-turn-expire-a-queue.md), and the last three to `migrate` ([1](bug-migrate-waits-in-its-turn.md), [2](bug-migrate-stopped-by-a-skipped-vhost.md), [3](bug-migrate-renewals-crowd-the-login.md)).
+1. **[The renewals of `migrate`](bug-migrate-renewals-crowd-the-login.md)** can crowd a login. One fix lost messages and was undone; a refusal at the start has not been tried.
 2. **[`move-back` after a new death](bug-move-back-after-a-new-death.md)** has a small fix that has not been tried. The other open bugs are stalls, and each has had an attempt.
 3. More testers, on the same parts. Leave time to attack each fix, and each mend of it: every patch of the import and of `migrate` has brought another bug.
 4. Bring the seeds to 200,000. About [148,000](last-seeds.md#beside-the-testers) have run, over many commits.

@@ -57,19 +57,11 @@ type place struct {
 	vhost  string
 }
 
-// keptByPlace gives each vhost a place at each broker. But if those would crowd the source's login, its vhosts share one.
+// keptByPlace gives each vhost a place at each broker.
 func (j *Job) keptByPlace() map[place][]*queue {
-	kept, vhosts := map[place][]*queue{}, map[string]bool{}
-	for _, q := range j.queues {
-		if q.expiry > 0 && q.Skipped == "" {
-			vhosts[q.VHost] = true
-		}
-	}
+	kept := map[place][]*queue{}
 	for _, q := range j.queues {
 		source, target := place{&j.From, q.VHost}, place{&j.To, q.VHost}
-		if len(j.workers) < j.Parallel && len(vhosts) > len(j.workers) {
-			source.vhost = ""
-		}
 		if q.expiry > 0 {
 			kept[target] = append(kept[target], q)
 		}
@@ -113,11 +105,7 @@ func (j *Job) keepAt(ctx context.Context, b *Broker, queues []*queue) {
 	l := link{broker: b}
 	defer l.close()
 	var connecting sync.Mutex
-	atOnce := cmp.Or(j.usesMax[queues[0].VHost], usesAtOnce)
-	if slices.ContainsFunc(queues, func(q *queue) bool { return q.VHost != queues[0].VHost }) {
-		atOnce = 1
-	}
-	keepUsing(ctx, queues, atOnce, func(q *queue) bool {
+	keepUsing(ctx, queues, cmp.Or(j.usesMax[queues[0].VHost], usesAtOnce), func(q *queue) bool {
 		connecting.Lock()
 		ch, err := (*amqp091.Channel)(nil), ctx.Err()
 		if err == nil {

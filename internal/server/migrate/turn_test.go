@@ -6,6 +6,8 @@ import (
 	"net/url"
 	"testing"
 	"time"
+
+	"github.com/drover-mq/drover/test/known"
 )
 
 func TestAQueueCanBeRenewedWhileItsWorkerWaitsForTheTarget(t *testing.T) {
@@ -26,6 +28,7 @@ func TestAQueueCanBeRenewedWhileItsWorkerWaitsForTheTarget(t *testing.T) {
 }
 
 func TestRenewalsDoNotCrowdTheSourcesLogin(t *testing.T) {
+	known.Bug(t, "migrate-renewals-crowd-the-login", "beside 2 workers there are 48 connections")
 	for workers, want := range map[int]int{32: 24 + 24, 2: 24 + 1} {
 		j := &Job{Config: Config{Parallel: 32}, workers: make([]*worker, workers)}
 		for i := range 24 {

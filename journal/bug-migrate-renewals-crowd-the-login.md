@@ -1,6 +1,6 @@
 # The connections that renewed expiring queues took all that the source's login had.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -10,21 +10,18 @@ Found by an independent tester of [the mover's share of connections](bug-migrate
 
 Each vhost had a connection for its renewals, which was not counted.
 
-## What was tried
+## Fix
 
-In `44c6421` those vhosts shared one connection, and renewed one queue at a time. An independent tester found that this fell behind: with 200 queues, an expiry of 25 s and 60 ms to RabbitMQ, over 100 expired with their messages.
-That is worse than the hang, so it was undone.
+The mover refuses to start if such vhosts would take more than half of the login's `max-connections` or `max-channels`. It says what to do: raise the limit, use another login, or move fewer vhosts with `--only`.
+It checks again once it knows which queues expire only at the target.
 
-## What is left to try
-
-Refuse to start when such vhosts would take more than half of the login's limit. Or let a few connections take the vhosts in turn, and renew each vhost's queues side by side.
-
-Until then, give the mover a login without a limit, or move a few vhosts at a time with `--only`.
+In `44c6421` those vhosts shared one connection instead, and renewed one queue at a time. An independent tester found that this fell behind: with 200 queues, an expiry of 25 s and 60 ms to RabbitMQ, over 100 expired with their messages.
+That was worse than the hang, so it was undone.
 
 ## Test
 
-`migrate`: `TestRenewalsDoNotCrowdTheSourcesLogin` is expected to fail.
+`migrate`: `TestRenewalsDoNotCrowdTheSourcesLogin`.
 
 ## Cost
 
-None.
+The refusal, which also meets a run that would have fitted in more than half of the limit.

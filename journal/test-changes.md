@@ -680,4 +680,4 @@ and the test of a letter that is moved back has three deaths for two. [Checked](
 `TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding` has 18 seeds, its former 3 among them, and its limits and checks are unchanged. It requires some seed to reach its case, which 4 of the 18 did before
 [the identity was repeated in each segment](bug-one-file-costs-the-identity.md), and 2 do since. Neither of those is among the first 3, so it failed for having missed its case. [Checked](test-verdicts.md).
 
-`TestRenewalsDoNotCrowdTheSourcesLogin` is now expected to fail, since [its fix was undone](bug-migrate-renewals-crowd-the-login.md). Not yet checked.
+`TestRenewalsDoNotCrowdTheSourcesLogin` counted the connections of [a fix that was undone](bug-migrate-renewals-crowd-the-login.md), and was expected to fail for a while. It now requires the refusal that took that fix's place. Not yet checked.

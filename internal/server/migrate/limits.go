@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"iter"
 	"maps"
 	"net/url"
@@ -37,11 +38,9 @@ func shareOf(limits json.RawMessage, most int, names ...string) int {
 // shareConnections holds the workers to their share of each vhost's limit at either broker, and of the source's login's.
 func (j *Job) shareConnections(target definitions) {
 	uses := usesAtOnce
-	for _, u := range j.source.items("users") {
-		if slices.ContainsFunc(j.From.URLs, func(at url.URL) bool { return at.User.Username() == u.text("name") }) {
-			j.workers = j.workers[:workersUnder(u["limits"], len(j.workers))]
-			uses = shareOf(u["limits"], uses, "max-channels")
-		}
+	for _, u := range j.sourceLogins() {
+		j.workers = j.workers[:workersUnder(u["limits"], len(j.workers))]
+		uses = shareOf(u["limits"], uses, "max-channels")
 	}
 	if len(j.workers) < j.Parallel {
 		j.note("The source's login has a limit on connections or channels, so --parallel is lowered to %d.", len(j.workers))
@@ -61,6 +60,34 @@ func (j *Job) shareConnections(target definitions) {
 		}
 	}
 	j.noteQueues(slices.Sorted(maps.Keys(j.workersMax)), "Fewer queues than --parallel move at once in these vhosts, so that the applications keep most of max-connections")
+}
+
+func (j *Job) sourceLogins() []item {
+	return slices.DeleteFunc(j.source.items("users"), func(u item) bool {
+		return !slices.ContainsFunc(j.From.URLs, func(at url.URL) bool { return at.User.Username() == u.text("name") })
+	})
+}
+
+// checkRenewalsFit refuses a run whose renewals would take more than half of the source's login's connections or channels.
+// Vhosts cannot take turns on fewer, since their queues would expire meanwhile.
+func (j *Job) checkRenewalsFit() error {
+	vhosts := 0
+	for at := range j.keptByPlace() {
+		if at.broker == &j.From {
+			vhosts++
+		}
+	}
+	for _, u := range j.sourceLogins() {
+		var limits map[string]float64
+		_ = json.Unmarshal(u["limits"], &limits) // What is no number is no limit.
+		for _, name := range []string{"max-connections", "max-channels"} {
+			if limit, found := limits[name]; found && limit >= 0 && float64(2*vhosts) > limit {
+				return fmt.Errorf("the mover needs a connection and a channel for each vhost with a queue that expires, which makes %d, and the source's login '%s' has a %s of %.0f. "+
+					"Its applications would be locked out: raise the limit to %d, use another login, or move fewer vhosts at a time with --only", vhosts, u.text("name"), name, limit, 2*vhosts)
+			}
+		}
+	}
+	return nil
 }
 
 func (j *Job) workersOf(vhost string) int { return cmp.Or(j.workersMax[vhost], len(j.workers)) }

@@ -162,6 +162,9 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := j.readTargetsSettings(ctx); err != nil {
 		return err
 	}
+	if err := j.checkRenewalsFit(); err != nil { // More queues may expire at the target.
+		return err
+	}
 	if err := j.addLogin(ctx); err != nil {
 		return err
 	}

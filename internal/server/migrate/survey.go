@@ -281,7 +281,7 @@ func (j *Job) listQueues(context.Context) error {
 	j.noteQueues(fleeting, "Once the mover has ended, a queue that nobody uses expires at the target, with its bindings and the messages that were moved. Keep --follow running until its consumers are at the target")
 	j.noteQueues(unkept, "This RabbitMQ may let a quorum queue without consumers expire while the mover runs. Take its expiry off first")
 	j.noteQueues(limited, "If the mover is killed, what it holds loses a delivery attempt. Raise a low delivery limit first")
-	return nil
+	return j.checkRenewalsFit()
 }
 
 // path is what Config.Only and Config.Skip match. The usual vhost is a slash already.

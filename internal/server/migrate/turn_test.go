@@ -2,12 +2,13 @@ package migrate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
-
-	"github.com/drover-mq/drover/test/known"
 )
 
 func TestAQueueCanBeRenewedWhileItsWorkerWaitsForTheTarget(t *testing.T) {
@@ -28,14 +29,30 @@ func TestAQueueCanBeRenewedWhileItsWorkerWaitsForTheTarget(t *testing.T) {
 }
 
 func TestRenewalsDoNotCrowdTheSourcesLogin(t *testing.T) {
-	known.Bug(t, "migrate-renewals-crowd-the-login", "beside 2 workers there are 48 connections")
-	for workers, want := range map[int]int{32: 24 + 24, 2: 24 + 1} {
-		j := &Job{Config: Config{Parallel: 32}, workers: make([]*worker, workers)}
-		for i := range 24 {
-			j.queues = append(j.queues, &queue{Account: Account{VHost: fmt.Sprint(i)}, expiry: time.Hour})
-		}
-		if got := len(j.keptByPlace()); got != want {
-			t.Errorf("beside %d workers there are %d connections, want %d", workers, got, want)
+	var queues []string
+	for i := range 24 {
+		queues = append(queues, fmt.Sprintf(`{"vhost": "v%d", "name": "q", "arguments": {"x-expires": 3600000}}`, i))
+	}
+	for _, c := range []struct {
+		limits, only string
+		isRefused    bool
+	}{
+		{`{"max-connections": 20}`, "", true},
+		{`{"max-connections": 47}`, "", true},
+		{`{"max-channels": 20}`, "", true},
+		{`{"max-connections": 48}`, "", false},
+		{`{"max-connections": -1}`, "", false},
+		{`{}`, "", false},
+		{`{"max-connections": 20}`, "^v1[0-9]/", false},
+	} {
+		from := answering(map[string]string{
+			"/api/definitions": `{"users": [{"name": "u", "limits": ` + c.limits + `}, {"name": "other", "limits": {"max-connections": 1}}]}`,
+			"/api/queues":      "[" + strings.Join(queues, ",") + "]",
+		})
+		from.URLs = []url.URL{{User: url.User("u")}}
+		j := &Job{Config: Config{From: from, To: answering(nil), Only: regexp.MustCompile(c.only)}, workers: make([]*worker, 1)}
+		if err := errors.Join(j.readDefinitions(t.Context()), j.listQueues(t.Context())); (err != nil) != c.isRefused {
+			t.Errorf("with %s and --only '%s': %v", c.limits, c.only, err)
 		}
 	}
 }

@@ -116,8 +116,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 |---|---|
 | [blackout-waits-for-a-dead-learner](bug-blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
 | [drain-runs-out-of-room](bug-drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
-| [migrate-renewals-crowd-the-login](bug-migrate-renewals-crowd-the-login.md) | The connections that renewed expiring queues took all that the source's login had |
-| [move-back-after-a-new-death](bug-move-back-after-a-new-death.md) | A new death forgets which deaths were undone, so `move-back` can go forward |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
 | [one-vhost-fills-the-disks](bug-one-vhost-fills-the-disks.md) | The letters of a vhost without `max-stored-bytes` can take the last room on full disks, and so stop the publishers of every other vhost |
 | [retries-stall-a-full-vhost](bug-retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
@@ -135,8 +133,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [handover-forgets-an-outage](bug-handover-forgets-an-outage.md) | A queue expired early, with its messages, if its first leader after an outage handed over at once |
 | [health-ok-while-a-copy-fills](bug-health-ok-while-a-copy-fills.md) | Health was `ok`, and a copy's lag was 0, while it lacked its messages |
 | [import-without-a-vhost-ends-the-nodes](bug-import-without-a-vhost-ends-the-nodes.md) | An import that did not fit, into a cluster without a vhost, ended the nodes at every start |
+| [migrate-renewals-crowd-the-login](bug-migrate-renewals-crowd-the-login.md) | The connections that renewed expiring queues took all that the source's login had |
 | [migrate-stopped-by-a-skipped-vhost](bug-migrate-stopped-by-a-skipped-vhost.md) | A skipped queue with an expiry, in a vhost that had no connection left, stopped the whole migration |
 | [migrate-waits-in-its-turn](bug-migrate-waits-in-its-turn.md) | While the target was out, the source's quorum queues expired under the mover |
+| [move-back-after-a-new-death](bug-move-back-after-a-new-death.md) | A new death forgot which deaths were undone, so `move-back` could go forward |
 | [move-back-into-the-same-queue](bug-move-back-into-the-same-queue.md) | `move-back` moved letters into the queue that they were in |
 | [move-back-wears-out-what-it-leaves](bug-move-back-wears-out-what-it-leaves.md) | `move-back` wore out the letters that it said it had left |
 | [pause-expires-a-queue](bug-pause-expires-a-queue.md) | A pause of its nodes made a queue expire early, with its messages |

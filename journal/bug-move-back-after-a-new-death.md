@@ -1,28 +1,25 @@
-# A new death forgets which deaths were undone, so `move-back` can go forward.
+# A new death forgot which deaths were undone, so `move-back` could go forward.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
 Found by an independent tester of [the last fix to `move-back`](bug-move-back-into-the-same-queue.md). In a chain of five queues, a letter was rejected to the last, moved back twice, rejected once more, and moved back twice.
-It should have been in the second queue, and was in the fourth. Nothing is lost.
+It should have been in the second queue, and was in the fourth. Nothing was lost.
 
 ## Cause
 
-A death clears the hidden count of undone deaths, but their entries stay in `x-death`.
+A death cleared the hidden count of undone deaths, but their entries stayed in `x-death`.
 
-## What was tried
+## Fix
 
-Nothing yet. Three forms of this code were each broken by a tester, and there was no time to have a fourth attacked.
-
-## What is left to try
-
-Keep the names of the queues whose deaths are undone, and not their count. A death then takes out only its own queue's name.
+The hidden header names the entries that are undone, by queue and reason. A death takes out only its own name.
+`x-death` has one entry for all of a letter's deaths in one queue for one reason, so a letter goes back round a loop once, however often it went round.
 
 ## Test
 
-`broker`: `TestALetterThatDiesAfterTwoMovesBackStillGoesHome` is expected to fail.
+`broker`: `TestALetterThatDiesAfterTwoMovesBackStillGoesHome`.
 
 ## Cost
 
-None.
+The hidden header is longer, and outlasts a death.

@@ -12,7 +12,7 @@ It took the first entry of `x-death`, which named `failed` itself.
 
 ## Fix
 
-A letter that is moved back carries a hidden count of the deaths that have been undone, until its next death. `move-back` passes over those, and over entries that name the queue which it reads.
+A letter that is moved back carries a hidden [list](bug-move-back-after-a-new-death.md) of the deaths that have been undone. `move-back` passes over those, and over entries that name the queue which it reads.
 
 Two earlier forms went by `x-death` alone, and independent testers broke both. In the first a letter with three deaths went to and fro. In the second one that had been round a loop skipped its last queue.
 
@@ -32,4 +32,4 @@ By an independent tester, at `f25eda3`. On real processes, letters with two or t
 
 By an independent tester, at `37202d1`. On three real nodes the earlier tester's six paths, with and without loops, ended in the right queue, and no hidden header reached a client. In 25 random paths with 146 moves back, two letters went forward: each had been moved back twice, had died again, and was moved back twice more. Nothing was lost. That still shows at 122191c, where the entry names it as a cost.
 
-All but the last of those faults are mended. That is [an open bug](bug-move-back-after-a-new-death.md).
+All but the last of those faults are mended. That has [its own entry](bug-move-back-after-a-new-death.md).

@@ -13,7 +13,6 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
-	"github.com/drover-mq/drover/test/known"
 )
 
 func deadLetterTo(name string, ttlMillis int) amqp.Table {
@@ -444,7 +443,6 @@ func TestALetterThatHasBeenRoundALoopIsMovedBackToWhereItLastDied(t *testing.T) 
 }
 
 func TestALetterThatDiesAfterTwoMovesBackStillGoesHome(t *testing.T) {
-	known.Bug(t, "move-back-after-a-new-death", "b is empty")
 	r := newRig(t)
 	a := r.connect(1)
 	a.durable("e", nil)

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
@@ -97,15 +98,44 @@ func mayHaveDiedIn(q *meta.Queue, d *Delivery) bool {
 
 // lastDeath returns the table of x-death that brought a letter to its queue, and its index, or nil.
 func (d *Delivery) lastDeath() (_ amqp.Table, index int) {
-	deaths, _ := d.Message.Header().Field("x-death")
-	history, _ := deaths.([]any)
-	undone, _ := amqp.Int(d.undone)
-	for i, entry := range history {
-		if death, _ := entry.(amqp.Table); int64(i) >= undone && death["queue"] != d.gotFrom {
+	names, _ := d.undone.([]any)
+	undone := map[string]bool{}
+	for _, name := range names {
+		text, _ := name.(string)
+		undone[text] = true
+	}
+	for i, entry := range d.deaths() {
+		if death, _ := entry.(amqp.Table); !undone[nameOfDeath(entry)] && death["queue"] != d.gotFrom {
 			return death, i
 		}
 	}
 	return nil, 0
+}
+
+func (d *Delivery) deaths() []any {
+	deaths, _ := d.Message.Header().Field("x-death")
+	history, _ := deaths.([]any)
+	return history
+}
+
+// undoneThrough is the value of undoneHeader once the deaths up to an index of x-death are undone too.
+func (d *Delivery) undoneThrough(index int) []any {
+	earlier, _ := d.undone.([]any)
+	var names []string
+	for _, name := range earlier {
+		if text, ok := name.(string); ok {
+			names = append(names, text)
+		}
+	}
+	for _, entry := range d.deaths()[:index+1] {
+		names = append(names, nameOfDeath(entry))
+	}
+	slices.Sort(names)
+	var value []any
+	for _, name := range slices.Compact(names) {
+		value = append(value, name)
+	}
+	return value
 }
 
 type confirmFunc func(error)
@@ -132,7 +162,7 @@ func beforeDeath(d *Delivery, from string) amqp.Message {
 	}
 	p, _ := m.Properties()
 	p.Expiration = shortString(expiration)
-	header := p.Encode().WithField(undoneHeader, int64(index+1))
+	header := p.Encode().WithField(undoneHeader, d.undoneThrough(index))
 	if len(header) > amqp.HeaderBytesMax {
 		header = m.Header()
 	}

@@ -147,6 +147,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [policy-without-a-pattern](bug-policy-without-a-pattern.md) | A policy whose pattern was missing or misspelt was accepted, and cut every queue of the vhost |
 | [purge-drops-excess-letters](bug-purge-drops-excess-letters.md) | A purge or a delete dropped messages that a length limit had taken, and that were owed to the dead-letter queue |
 | [recover-calls-a-filling-copy-whole](bug-recover-calls-a-filling-copy-whole.md) | `recover` called a copy complete that was still fetching its messages, and `salvage` could not mend the queue |
+| [restart-makes-delays-late](bug-restart-makes-delays-late.md) | After a restart, delayed messages were late by all the time that they had already waited |
 | [safe-beside-a-stopping-node](bug-safe-beside-a-stopping-node.md) | `safe-to-stop` said yes beside a node that was stopping |
 | [salvage-lists-what-it-kept](bug-salvage-lists-what-it-kept.md) | `drover salvage` listed messages for sending again that it had not given up |
 | [second-history-outlasts-its-disproof](bug-second-history-outlasts-its-disproof.md) | If all the metadata's voters were restored whole, their second history could go on serving after it had been disproved |

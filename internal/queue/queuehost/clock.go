@@ -32,8 +32,8 @@ const (
 // others for the time, and then keeps its own offset. A reading that has travelled
 // is behind by its delay, which makes waits longer and never shorter.
 //
-// Wall clocks are used only when no copy in reach has run since the last entry.
-// They then say how long the queue was down. That span begins by the latest of the copies'
+// Wall clocks are used only when no copy in reach has had the time from a leader since it started or caught up.
+// They then say how long ago the last entry was. That span begins by the latest of the copies'
 // clocks, and ends by the earliest: see outageMillis. It is not counted without most of them.
 // Nor is it longer than any one machine's clock has advanced: see longestOutageMillis.
 type clock struct {
@@ -251,7 +251,7 @@ func (t *takeover) finish(term uint64) bool {
 	if mayHearBetter && c.loopNow() < t.until {
 		return false
 	}
-	if walls, most := c.wallsMillis(); t.accuracy == protocol.Guessed && most && state.Clock().Corroborated {
+	if walls, most := c.wallsMillis(); t.accuracy != protocol.Exact && most && state.Clock().Corroborated {
 		stamp := state.Clock()
 		outage := outageMillis(state.NowMillis()+stamp.WallAheadMillis, walls)
 		for r := range c.readings(state.NowMillis()) {

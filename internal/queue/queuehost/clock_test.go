@@ -139,3 +139,29 @@ func TestWrongClocksEndNoTTLEarlyWhileOneInReachIsRight(t *testing.T) {
 		})
 	}
 }
+
+// A copy that catches up applies old entries from a live leader, which tell it no more than those that a restart replays.
+func TestACopyThatCatchesUpDoesNotSetItsQueuesClockBack(t *testing.T) {
+	const ttl = 10 * time.Minute
+	w := newWorld(t, 1, queue.Settings{})
+	away := w.nodes[2]
+	away.kill()
+	w.nodes[3].queue.Publish(nil, 0, queue.Terms{TTLMillis: queue.LimitOf(ttl.Milliseconds())}, new(publisher), 0)
+	sent := w.Now()
+	w.RunFor(10 * ms)
+	w.nodes[1].loop.Post(w.nodes[1].catchUp)
+	w.RunFor(ttl / 2)
+	for _, n := range w.nodes[:2] {
+		n.kill()
+		n.restart()
+		n.catchUp()
+	}
+	away.restart()
+	w.elect(w.nodes[1])
+	away.believes = w.nodes[1].mesh.Self()
+	away.catchUp()
+	w.await("the expiry", 2*time.Hour, func() bool { return w.stats().Ready == 0 })
+	if took := w.Now() - sent; took < ttl || took > ttl+time.Second {
+		t.Errorf("it expired after %v", took)
+	}
+}

@@ -1,0 +1,24 @@
+# After a restart, delayed messages were late by all the time that they had already waited.
+
+Status: fixed
+
+## How it showed
+
+Found by an independent tester of the core. One node of three was down while messages were published with a delay of 60 s. 40 s later the others were stopped, and all three were started, that one first.
+Every message came 43 s late, in 3 runs of 3. A TTL was late in the same way. Nothing was lost.
+
+## Cause
+
+A copy that applied entries from a live leader took its reading of the queue's time for a recent one, however old those entries were. That reading kept the new leader from asking the wall clocks how long ago the last entry was.
+
+## Fix
+
+A new leader asks them unless some copy has had the time from a leader's own clock ([queuehost/clock.go](../internal/queue/queuehost/clock.go)). The [bounds on that answer](bug-ttl-ends-early.md) are unchanged.
+
+## Test
+
+`queuehost`: `TestACopyThatCatchesUpDoesNotSetItsQueuesClockBack`.
+
+## Cost
+
+None.

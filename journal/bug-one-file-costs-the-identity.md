@@ -22,6 +22,7 @@ The log states the identity again at the start of each segment. Those records ar
 A log that has lost records never counts as new.
 
 A node still returns as an empty one if no statement is left. That takes damage to the start of every segment, which may be a single one on a quiet node, and the loss of the catalogs' copies as well.
+On a disk that was low on room, [one file could still be enough](bug-lone-segment-costs-the-identity.md).
 
 ## Test
 

@@ -279,6 +279,19 @@ func (c *cataloguer) syncDue() bool {
 	return now-c.syncedAt >= tickPeriod
 }
 
+// holdsUpDisposal reports whether the retired files must stay until the head's catalog has been synced.
+// Without them, a power cut could leave the value of Options.Repeated in a single file.
+func (c *cataloguer) holdsUpDisposal() bool {
+	l := c.log
+	v, ok := l.values[l.options.Repeated]
+	if !ok || len(l.retired) == 0 || len(c.pending) == 0 && !c.busy && c.unsynced == nil {
+		return false
+	}
+	head := l.head()
+	return v.at.segment == head.number && int(v.at.offset) >= head.catalogSyncedBytes &&
+		!slices.ContainsFunc(l.segments, func(s *segment) bool { return s != head && s.repeats })
+}
+
 // tick syncs the catalog if no write is about to.
 func (c *cataloguer) tick() {
 	if len(c.pending) == 0 && c.syncDue() {
@@ -297,7 +310,7 @@ func (c *cataloguer) flush() {
 		return
 	}
 	n := leadingRun(c.pending)
-	sync := n == 0 || s != l.head() || c.syncDue()
+	sync := n == 0 || s != l.head() || c.syncDue() || c.holdsUpDisposal()
 	c.flight, c.pending, c.busy = c.pending[:n], slices.Clone(c.pending[n:]), true
 	batches := c.flight
 	s.readers++
@@ -315,6 +328,9 @@ func (c *cataloguer) flushed(s *segment, size int, sync bool, err error) {
 		s.cataloguedBytes = max(s.cataloguedBytes, b.offset+len(b.data))
 	}
 	c.flight, c.busy, c.flushedAt = nil, false, l.loop.Now()
+	if sync {
+		s.catalogSyncedBytes = s.cataloguedBytes // After an error there is nothing to wait for either.
+	}
 	if !sync {
 		c.unsynced = s
 	} else if s == c.unsynced || s == l.head() {

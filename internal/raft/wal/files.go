@@ -238,6 +238,10 @@ func (l *Log) disposeOfRetired() {
 	if s.retiredIn > l.durable || s.readers > 0 {
 		return
 	}
+	if l.cataloguer.holdsUpDisposal() {
+		l.cataloguer.flush() // It calls this again.
+		return
+	}
 	how := l.chooseDisposal(s)
 	l.disposing, l.disposingName = true, s.name
 	var err error

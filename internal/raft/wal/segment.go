@@ -62,6 +62,9 @@ type segment struct {
 	suspect, evacuated bool
 	// catalogIncomplete says that a write to the catalog failed, so that a gap in it is no news.
 	catalogIncomplete bool
+	// repeats says that this run has stated Options.Repeated in it. catalogSyncedBytes is cataloguedBytes as of the catalog's last sync.
+	repeats            bool
+	catalogSyncedBytes int
 
 	// Invariant: cataloguedBytes <= syncedBytes <= usedBytes.
 	cataloguedBytes, syncedBytes, usedBytes int

@@ -172,6 +172,7 @@ func (l *Log) repeat(roomBytes int) {
 	if n := recordOverheadBytes + len(key) + len(v.data); ok && v.at.segment != l.repeatedIn && n <= roomBytes {
 		l.reserveInHead(n)
 		l.writeValue(key, v.data)
+		l.head().repeats = true
 	}
 }
 

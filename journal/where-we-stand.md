@@ -29,7 +29,6 @@ Each is a lead: by reading, or seen once.
 - On starved cores: delayed messages were 10 to 14 s late after a drain, one consumer of a deep queue got 2 messages a second, and 1,035 connections at once made a node nack other clients. None came again.
 - A node lost [its identity](bug-one-file-costs-the-identity.md) in 8 runs of 22 at `37202d1`, and in 1 of 23 at `58260c3`. That is fixed, but the difference is not explained.
 - Direct-reply addresses in `CC` let one user fill a link between nodes.
-- `drover drain` said "Drained" of a node in a new cluster that had taken the old one's addresses.
 - A delay of under 2 s counts towards a consumer timeout. A client that sends methods without end, and never reads, may escape its timeout. Four workers took 193 s over 30,000 messages each under a timeout.
 - A node that loses only large packets flaps, and health is sometimes `ok` meanwhile.
 - The stages of the metadata's terms, anchors, and the entries that a leader withholds from a full voter are not in the model.

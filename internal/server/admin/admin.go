@@ -118,7 +118,7 @@ func New(opts Options) http.Handler {
 		if slices.Contains(withoutMetadata, route.Pattern) {
 			through.Cluster = func() *meta.Cluster { return withOperators(opts.Feed.Cluster()) }
 		}
-		mux.Handle(route.Pattern, through.Require(route.Role, route.Handler))
+		mux.Handle(route.Pattern, through.Require(route.Role, sameCluster(opts.Feed.Cluster, route.Handler)))
 	}
 	mux.Handle("/api/", s.api.Handler(listings))
 	mux.Handle("GET /{$}", console.Handler())
@@ -130,6 +130,24 @@ func New(opts Options) http.Handler {
 func (s *server) routes() []web.Route {
 	queueMetrics := web.Route{Pattern: "GET /metrics/queues", Role: auth.Management, Handler: http.HandlerFunc(s.queueMetrics)}
 	return append(slices.Concat(s.v1(), profiles()), queueMetrics)
+}
+
+// ClusterHeader, in an answer, has the ID of the node's cluster. A request that has it is refused by a node of any other.
+const ClusterHeader = "Drover-Cluster"
+
+// sameCluster keeps a command that asks many times from believing, or changing, a cluster that has taken over the address meanwhile.
+func sameCluster(cluster func() *meta.Cluster, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c := cluster(); c != nil {
+			id := fmt.Sprint(c.ID)
+			if meant := r.Header.Get(ClusterHeader); meant != "" && meant != id {
+				web.Fail(w, web.Errorf(http.StatusPreconditionFailed, "the node at this address is now in cluster %s, and not in cluster %.32s, which answered before. Ask a node of that one", id, meant))
+				return
+			}
+			w.Header().Set(ClusterHeader, id)
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // protect defends against other sites. A browser sends a remembered login with

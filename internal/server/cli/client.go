@@ -16,6 +16,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,6 +44,8 @@ type client struct {
 	login *url.Userinfo
 	http  *http.Client
 	form  string // the flag that gave the URL, as errors show it
+	// cluster is that of the first node that answered. A node of any other refuses the later requests.
+	cluster atomic.Pointer[string]
 }
 
 func newClient(rawURL, caFile string) (*client, error) {
@@ -103,6 +106,9 @@ func (c *client) call(ctx context.Context, method, path string, body, doc any) e
 		return err
 	}
 	req.Header.Set("Content-Type", "application/json")
+	if id := c.cluster.Load(); id != nil {
+		req.Header.Set(admin.ClusterHeader, *id)
+	}
 	if c.login != nil {
 		password, _ := c.login.Password()
 		req.SetBasicAuth(c.login.Username(), password)
@@ -112,6 +118,9 @@ func (c *client) call(ctx context.Context, method, path string, body, doc any) e
 		return c.unreachable(err)
 	}
 	defer resp.Body.Close()
+	if id := resp.Header.Get(admin.ClusterHeader); id != "" {
+		c.cluster.CompareAndSwap(nil, &id)
+	}
 	answer, err := io.ReadAll(resp.Body)
 	if err != nil {
 		return c.unreachable(err)

@@ -128,6 +128,14 @@ func TestDrainNoticesThatItWasCancelled(t *testing.T) {
 	scripted(t, c, pass, pass, undrain).run("drain n4").expect(exitError, "was cancelled", "drover audit")
 }
 
+// The new cluster has no such node, which is also how a node looks that was drained and then removed.
+func TestDrainDoesNotBelieveAnotherClusterAtTheSameAddress(t *testing.T) {
+	c, other := admintest.New(t, 4, 2, 4), admintest.New(t, 3, 1, 0)
+	other.SetFaults(admintest.Faults{Cluster: 3})
+	takeOver := func() { c.Handler = other.Handler }
+	scripted(t, c, pass, takeOver).run("drain n8").expect(exitError, "cannot be watched", "is now in cluster")
+}
+
 func TestANodesOwnRackIsNeverDrainedByAccident(t *testing.T) {
 	sh := scripted(t, admintest.New(t, 4, 2, 0))
 	sh.env["DROVER_RACK"], sh.env["DROVER_CONFIG"] = "r1", file(t, "rack: r2")

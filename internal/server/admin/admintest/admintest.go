@@ -82,6 +82,8 @@ type Faults struct {
 	// MissingBytes and SharingRacks are what a drain's preview finds.
 	MissingBytes int64
 	SharingRacks int
+	// Cluster, if set, is the ID that the node gives for its cluster.
+	Cluster ident.Cluster
 	// Unready is the answer of Local.Ready.
 	Unready error
 }

@@ -125,6 +125,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [close-ok-drops-the-rest](bug-close-ok-drops-the-rest.md) | A close was answered with a clean close-ok after 10 s, and what still waited was dropped |
 | [dead-subscriber-stops-a-broadcast](bug-dead-subscriber-stops-a-broadcast.md) | A dead subscriber's auto-delete queue stopped every publisher of its exchange |
 | [delete-drops-expired-letters](bug-delete-drops-expired-letters.md) | A delete, an auto-delete or a purge dropped messages whose TTL had already ended |
+| [drain-believes-another-cluster](bug-drain-believes-another-cluster.md) | `drover drain` said "Drained" of a node when another cluster had taken over the address that it asked |
 | [drill-ends-the-true-cluster](bug-drill-ends-the-true-cluster.md) | One node from a restore drill made every voter of the true cluster set its files aside |
 | [due-message-refused-for-good](bug-due-message-refused-for-good.md) | A delayed message was refused again and again by a full queue, and held up its exchange |
 | [exclusive-refused-after-a-kill](bug-exclusive-refused-after-a-kill.md) | A client that reconnected within half a second of its node's death was refused its own exclusive queue |
@@ -133,6 +134,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [handover-forgets-an-outage](bug-handover-forgets-an-outage.md) | A queue expired early, with its messages, if its first leader after an outage handed over at once |
 | [health-ok-while-a-copy-fills](bug-health-ok-while-a-copy-fills.md) | Health was `ok`, and a copy's lag was 0, while it lacked its messages |
 | [import-without-a-vhost-ends-the-nodes](bug-import-without-a-vhost-ends-the-nodes.md) | An import that did not fit, into a cluster without a vhost, ended the nodes at every start |
+| [lone-segment-costs-the-identity](bug-lone-segment-costs-the-identity.md) | On a disk that was low on room, a power cut and one damaged file could still cost a node its identity |
 | [migrate-renewals-crowd-the-login](bug-migrate-renewals-crowd-the-login.md) | The connections that renewed expiring queues took all that the source's login had |
 | [migrate-stopped-by-a-skipped-vhost](bug-migrate-stopped-by-a-skipped-vhost.md) | A skipped queue with an expiry, in a vhost that had no connection left, stopped the whole migration |
 | [migrate-waits-in-its-turn](bug-migrate-waits-in-its-turn.md) | While the target was out, the source's quorum queues expired under the mover |
@@ -225,6 +227,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [stop-gives-up-a-waiting-move](bug-stop-gives-up-a-waiting-move.md) | Of two nodes that stopped together, one gave up queues whose moves only waited behind the other's |
 | [stop-leaves-a-queue-that-cannot-move](bug-stop-leaves-a-queue-that-cannot-move.md) | An orderly stop left a temporary queue that could not move in 10 s, and its publishers waited for the node |
 | [moved-queue-is-forfeit](bug-moved-queue-is-forfeit.md) | A non-durable queue that had just moved was deleted, because its old node died while its new one was silent |
+| [two-histories-confirm-in-silence](bug-two-histories-confirm-in-silence.md) | Restored voters went on confirming beside the true cluster, with no warning, after a later member had reached them |
 | [unseen-message-charged](bug-unseen-message-charged.md) | A message that no client had been sent was charged an attempt, and dropped at its delivery limit |
 | [timeout-still-counts-outage](bug-timeout-still-counts-outage.md) | A consumer that had acked in time still timed out, behind publishes, in a commit, or after a pause and an election |
 | [handover-in-a-short-cut](bug-handover-in-a-short-cut.md) | A single active consumer's successor got later messages first, if a short fault fell between a cancel and a close |

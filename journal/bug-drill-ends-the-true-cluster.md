@@ -27,7 +27,7 @@ Each frame has 2 bytes more, or about 14 once its receiver has rebooted.
 
 If machines reboot after their snapshot and before a node joins, as they do if the snapshot is taken while they are off, that node cannot disprove them once they are restored. It is turned away if it asks to join them, and says why.
 If it has a true cluster to follow, both histories serve, and neither warns. The voters see exactly what the true ones see of a drill's node, so one case must lose.
-We chose the one that is outside promise 1.
+We chose the one that is outside promise 1. That has [since been mended](bug-two-histories-confirm-in-silence.md): both cases now wait for an operator.
 
 With no reboot since the backup, the drill's node shows the true nodes a later run of their own disks. They then wait for an operator, as old disks do, and nothing is set aside. A cluster of one node still takes any unknown member for a proof.
 Neither can be told from a real restore. [The runbook](../docs/runbooks/back-up.md#restore-the-whole-cluster) now has a drill use another secret.
@@ -38,4 +38,4 @@ By an independent tester, at `f25eda3`. On real processes, a drill's node left t
 
 By an independent tester, at `37202d1`. On real processes a second history now ended although its machines had rebooted after the join, both with one later node and with the true cluster alive on three others. A drill's node made no true voter set its files aside after two reboots. A first mark disproved no true voter when each voter in turn was put back to before two nodes had joined, and the old disks of those two came back after one had been removed and the other replaced. Each ran once. A drill with `--trust-disks-never-roll-back` was not run again.
 
-The first mark came between those two attacks. With `--trust-disks-never-roll-back`, a drill that keeps the secret can still make a true voter set its files aside.
+The first mark came between those two attacks. With `--trust-disks-never-roll-back`, a drill that kept the secret could still make a true voter set its files aside. That is [mended too](bug-two-histories-confirm-in-silence.md).

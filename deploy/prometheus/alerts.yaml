@@ -307,6 +307,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Some queues would lose their majority with one rack", runbook: "docs/runbooks/warnings.md#shared_racks"}
 
+      - alert: DroverTwoHistories
+        expr: max by (job) (drover_warning{code="two_histories"}) == 1
+        labels: {severity: critical}
+        annotations: {summary: "The cluster has two histories, and blocks publishers until an operator chooses one", runbook: "docs/runbooks/warnings.md#two_histories"}
+
       - alert: DroverVHostFull
         expr: max by (job) (drover_warning{code="vhost_full"}) == 1
         for: 1m

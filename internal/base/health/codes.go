@@ -77,6 +77,8 @@ var (
 
 	SharedRacks = define("shared_racks", Degraded)
 
+	TwoHistories = define("two_histories", Critical)
+
 	VHostFull = define("vhost_full", Degraded)
 
 	WrongRack = define("wrong_rack", Degraded)

@@ -200,8 +200,9 @@ func (d *Disk) levelAfterLosing(mark ident.Mark) Level {
 
 // WentBackAfter reports whether a mark is of a run that this disk has had, and further on than the disk ever came in it.
 // A mark of any other run shows only that two copies of the disk have run, and not which of them has gone back.
+// With NeverRollsBack no mark shows more than that, since a copy that starts on another machine goes on with the same run.
 func (d *Disk) WentBackAfter(mark ident.Mark) bool {
-	return slices.ContainsFunc(d.ends, func(end ident.Mark) bool { return end.Since == mark.Since && end.Position < mark.Position })
+	return !d.start.NeverRollsBack && slices.ContainsFunc(d.ends, func(end ident.Mark) bool { return end.Since == mark.Since && end.Position < mark.Position })
 }
 
 func (d *Disk) confirmDoubts() {

@@ -20,6 +20,10 @@ const disprovedHistory = "this node has set its files aside because they were fr
 	"it knows nothing of the member that showed this. Stop the nodes that follow that leader, and start them empty. " +
 	"Or, if theirs is the history to keep, move the set-aside-*-disproved-* directories out of this node's data directory"
 
+// A node that joined now might join the false history, and would then block the true one's publishers too.
+const undecidedHistory = "the cluster has two histories, and takes no new node until an operator has chosen one: see `drover status`. " +
+	"If the other is the one to keep, stop every node of this one, and then restart this node"
+
 // disputeLasts is how long a refusal with disprovedHistory counts. A node that runs repeats its claim sooner.
 const disputeLasts = 30 * time.Second
 
@@ -39,6 +43,10 @@ func (r *roster) onSubscribe(from ident.Node, msg *protocol.ToController, admit 
 	if n == nil && slices.ContainsFunc(msg.Disproofs, r.appliesHere) {
 		r.noteDispute(claim)
 		r.c.send(from, protocol.ToFeed{Refusal: disprovedHistory})
+		return
+	}
+	if n == nil && len(r.state.Rivals.Open()) > 0 {
+		r.c.send(from, protocol.ToFeed{Refusal: undecidedHistory})
 		return
 	}
 	if refusal := r.refusalToGrow(claim); refusal != "" {

@@ -200,6 +200,7 @@ func (in *inspector) waiting() (why []string) {
 	if text := in.roster.upgradeWaitsFor(); text != "" {
 		why = append(why, text)
 	}
+	say(len(in.state.Rivals.Open()), "nodes from another history of this cluster, about which an operator must decide")
 	say(in.roster.unreported(), "nodes that have yet to report")
 	say(len(in.roster.joining), "nodes joining")
 	say(draining, "nodes draining")

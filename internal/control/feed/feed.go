@@ -156,6 +156,9 @@ func (c *Client) Synced() bool { return c.synced }
 // HighestTerm is a term of the latest era in which this disk has followed the metadata.
 func (c *Client) HighestTerm() uint64 { return max(c.term, c.savedTerm) }
 
+// JoinedEra is the latest era in which a leader has admitted this disk. Unlike HighestTerm, it owes nothing to hearsay.
+func (c *Client) JoinedEra() uint64 { return member.Era(c.savedTerm) }
+
 // noteEra remembers across restarts that the metadata was recovered, so that a
 // later recovery can start above this one.
 func (c *Client) noteEra(term uint64) {
@@ -228,7 +231,7 @@ func (c *Client) noteRaise(to version.Number) {
 func (c *Client) applyCluster(change *protocol.ClusterChange, whole bool) {
 	old := cmp.Or(c.Cluster(), &meta.Cluster{Access: &meta.Access{}})
 	next := &meta.Cluster{ID: change.ID, Nodes: change.Nodes, Voters: change.Voters, Leader: c.leader, Era: member.Era(c.term), Moves: change.Moves, Upgrade: change.Upgrade, Access: old.Access}
-	next.RoutesDueMillis = change.RoutesDueMillis
+	next.RoutesDueMillis, next.Rivals = change.RoutesDueMillis, change.Rivals
 	if !whole {
 		next.Nodes = meta.MergeNodes(old.Nodes, change.Nodes)
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/net/peer"
-	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 const (
@@ -89,7 +88,7 @@ func (c *Client) subscribe(to ident.Node) {
 	if to != 0 {
 		self := meta.Node{Name: c.opts.Name, Rack: c.opts.Rack, Addr: c.mesh.Addr(), Boot: c.mesh.Boot(), Release: c.opts.Release, Versions: c.opts.Versions}
 		c.send(to, protocol.ToController{
-			Subscribe: &self, Stray: c.stray, Joined: c.Cluster() != nil, Era: member.Era(c.savedTerm), Disproofs: c.opts.Disproofs(),
+			Subscribe: &self, Stray: c.stray, Joined: c.Cluster() != nil, Era: c.JoinedEra(), Disproofs: c.opts.Disproofs(),
 		})
 		c.mesh.Doubt(to)
 	}

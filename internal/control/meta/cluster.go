@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/sched"
@@ -22,6 +23,7 @@ type Cluster struct {
 	Upgrade Upgrade
 	// RoutesDueMillis is the end of the latest RerouteWait.
 	RoutesDueMillis int64
+	Rivals          Rivals
 	// Access is never nil. It is a new pointer only when its content may have changed.
 	*Access
 	// Operators are the users with a tag, as this node's disk remembers them. They are set
@@ -46,6 +48,12 @@ func (c *Cluster) Node(id ident.Node) (Node, bool) {
 		return Node{}, false
 	}
 	return c.Nodes[i], true
+}
+
+// HasNode is Node for every frame that arrives. It copies no record.
+func (c *Cluster) HasNode(id ident.Node) bool {
+	i := sort.Search(len(c.Nodes), func(i int) bool { return c.Nodes[i].ID >= id })
+	return i < len(c.Nodes) && c.Nodes[i].ID == id
 }
 
 // NodeName returns a node's name, or its ID as text if it has none.

@@ -16,7 +16,7 @@ import (
 )
 
 // format is the first byte of every entry, snapshot and message.
-const format = 10
+const format = 11
 
 // ErrFormat reports data that a newer Drover wrote.
 var ErrFormat = errors.New("the metadata is in a format that this version of Drover does not know: upgrade this node")
@@ -75,6 +75,7 @@ var commands = []reflect.Type{
 	reflect.TypeFor[ApplyPolicies](),
 	reflect.TypeFor[Finalize](), reflect.TypeFor[Raise](),
 	reflect.TypeFor[ExpectSeal](), reflect.TypeFor[Abandon](),
+	reflect.TypeFor[NoteRival](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in

@@ -15,6 +15,8 @@ import (
 type Note struct {
 	By, Action string
 	Nodes      []string
+	// Dismiss are the Rivals that the operator goes on without.
+	Dismiss []ident.Node `cbor:",omitempty"`
 }
 
 // Rewind tells the state that entries may have been lost: it was recovered from
@@ -87,6 +89,7 @@ type Overtake struct {
 
 func (c Note) apply(s *State) (Result, *Error) {
 	s.note(c.By, c.Action, c.Nodes)
+	s.dismiss(c.Dismiss)
 	return Result{Changed: true}, nil
 }
 

@@ -65,7 +65,8 @@ type counters struct {
 	// RoutesDueMillis is as in Cluster.
 	RoutesDueMillis int64 `cbor:",omitempty"`
 	// Stage is the greatest Entry.Stage.
-	Stage uint64 `cbor:",omitempty"`
+	Stage  uint64 `cbor:",omitempty"`
+	Rivals Rivals `cbor:",omitempty"`
 }
 
 // asker remembers the outcomes that one run of a node may still ask for again.

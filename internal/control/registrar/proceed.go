@@ -21,6 +21,8 @@ type Survey struct {
 	Names map[ident.Node]string
 	// Silent did not answer, and Running did.
 	Silent, Running []ident.Node
+	// Rivals are those for which publishers are blocked. An operator names them by their IDs.
+	Rivals meta.Rivals
 }
 
 // Waivable returns the disks that an operator gives up by naming some nodes. A name stands for each
@@ -56,7 +58,7 @@ func (s Survey) Waivable(known []meta.Node, names []string) (disks []ident.Node,
 
 func (s Survey) isAwaitedOrSilent(n ident.Node) bool {
 	_, awaited := s.Waits[n]
-	return awaited || slices.Contains(s.Silent, n)
+	return awaited || slices.Contains(s.Silent, n) || s.Rivals.Has(n)
 }
 
 func (s Survey) isDue(n ident.Node) bool { return s.Waits[n].Silent && slices.Contains(s.Running, n) }
@@ -95,21 +97,34 @@ type reply struct {
 }
 
 // Survey asks every node what it waits for, and changes nothing.
-func (w *Waits) Survey(done func(Survey)) { w.survey(w.everybody(), request{}, done) }
+func (w *Waits) Survey(done func(Survey)) {
+	w.survey(w.everybody(), request{}, withRivals(w.openRivals(), done))
+}
+
+func withRivals(rivals meta.Rivals, done func(Survey)) func(Survey) {
+	return func(s Survey) {
+		s.Rivals = rivals
+		done(s)
+	}
+}
 
 // ProceedWithout has every node that answers stop waiting for the given disks. It gives
 // done what they were waiting for. by names the operator, who has accepted the risk.
 func (w *Waits) ProceedWithout(disks []ident.Node, by string, done func(Survey)) {
+	rivals := w.openRivals()
 	note := meta.Note{By: by, Action: "accept the risk of loss and proceed without"}
 	for _, n := range disks {
 		note.Nodes = append(note.Nodes, w.nameOf(n))
+		if rivals.Has(n) {
+			note.Dismiss = append(note.Dismiss, n)
+		}
 	}
 	slices.Sort(note.Nodes)
 	note.Nodes = slices.Compact(note.Nodes)
 	// The record comes first. It waits on this disk for the metadata to have a leader.
 	w.notes = append(w.notes, note)
 	w.store.Put(notesKey, meta.Encode(w.notes))
-	w.store.Sync(func() { w.survey(w.everybody(), request{Waive: disks, By: by}, done) })
+	w.store.Sync(func() { w.survey(w.everybody(), request{Waive: disks, By: by}, withRivals(rivals, done)) })
 }
 
 func (w *Waits) submitNotes() {

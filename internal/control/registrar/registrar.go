@@ -35,6 +35,7 @@ type Feed interface {
 	OnCluster(func(*meta.Cluster))
 	Connected() bool
 	HighestTerm() uint64
+	JoinedEra() uint64
 	Do(meta.Command, func(meta.Result, error))
 }
 

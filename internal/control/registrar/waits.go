@@ -57,6 +57,9 @@ type Waits struct {
 	askingAbout bool // whom the metadata waits for
 	notes       []meta.Note
 	noting      bool
+
+	examining map[ident.Node]bool // see Met
+	reporting bool                // a meta.NoteRival is on its way
 }
 
 // message is what two nodes' Waits exchange. One field is set.
@@ -69,12 +72,15 @@ type message struct {
 	// Stranger asks about a node that the sender has no record of. Record is the answer.
 	Stranger ident.Node `cbor:"3,keyasint,omitempty"`
 	Record   *meta.Node `cbor:"4,keyasint,omitempty"`
+	// Challenge asks a member that the sender has no record of for its Claim to have joined.
+	Challenge bool            `cbor:"6,keyasint,omitempty"`
+	Claim     *meta.NoteRival `cbor:"7,keyasint,omitempty"`
 }
 
 func newWaits(l loop.Loop, mesh *peer.Mesh, evidence *multiraft.Evidence, feed Feed, store Store, o Options) *Waits {
 	w := &Waits{
 		loop: l, mesh: mesh, evidence: evidence, feed: feed, store: store, opts: o, log: o.Log,
-		atSeed: map[string]ident.Node{}, newcomers: map[string]ident.Node{},
+		atSeed: map[string]ident.Node{}, newcomers: map[string]ident.Node{}, examining: map[ident.Node]bool{},
 	}
 	if b := store.Get(notesKey); b != nil && meta.Decode(b, &w.notes) != nil {
 		w.log.Warn("cannot read the record of an earlier proceed-without; only this node's log has it")
@@ -99,6 +105,7 @@ func (w *Waits) review() {
 	w.warn(waits, due)
 	diverged := w.evidence.Diverged()
 	w.opts.Health.Set(health.CopiesDiverged, diverged > 0, "copies that were stopped because their history is not their queue's: %d", diverged)
+	w.warnOfRivals()
 	w.askAboutMetadata()
 	w.submitNotes()
 }
@@ -285,6 +292,10 @@ func (w *Waits) receive(from ident.Node, data []byte) {
 		w.atSeed[m.Here] = from
 		delete(w.newcomers, m.Here)
 		w.opts.OnSeed()
+	case m.Challenge:
+		w.answerChallenge(from)
+	case m.Claim != nil:
+		w.reportClaim(*m.Claim)
 	case m.Stranger != 0:
 		w.mesh.Send(from, peer.Registrar, meta.Encode(message{Record: w.recordOf(m.Stranger)}))
 	case m.Record != nil && w.feed.Cluster() != nil && w.recordOf(m.Record.ID) == nil:

@@ -150,6 +150,7 @@ func (b *Broker) clusterChanged(c *meta.Cluster) {
 	if c == nil {
 		return
 	}
+	b.tenants.holdAll(len(c.Rivals.Open()) > 0)
 	if b.noteForfeits(c); c.Access == b.access {
 		return
 	}

@@ -314,11 +314,12 @@ func (pb *publisher) charge(p *publish, queues int) {
 
 // hasStorage reports whether the vhost may store more. If not, pump is called when it may.
 func (pb *publisher) hasStorage() bool {
-	if pb.tenant.full != "" && !pb.heldForStorage {
+	isHeld := pb.b.tenants.whyHeld(pb.tenant) != ""
+	if isHeld && !pb.heldForStorage {
 		pb.heldForStorage = true
 		pb.tenant.held = append(pb.tenant.held, pb)
 	}
-	return pb.tenant.full == ""
+	return !isHeld
 }
 
 // abandonIfHeld fails the letters of a closing channel whose vhost is full, since that may last for ever.

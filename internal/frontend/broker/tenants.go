@@ -29,6 +29,8 @@ type tenants struct {
 	wanted bool    // another census must follow the one under way
 	asking bool
 	timer  *loop.Timer
+
+	hasRivals bool // every vhost's publishers are held; see meta.Rival
 }
 
 // tenant is a vhost or a user that has clients on this node, or whose stored bytes it must know.
@@ -283,6 +285,30 @@ func (ts *tenants) reviewStorage(t *tenant) {
 	if isFull {
 		ts.b.opts.Health.Raise(health.VHostFull, t.VHost, t.full)
 	}
+	ts.announce(t)
+}
+
+// whyHeld says why a vhost's publishers are held, or is empty.
+func (ts *tenants) whyHeld(t *tenant) string {
+	if ts.hasRivals {
+		return meta.TwoHistories
+	}
+	return t.full
+}
+
+func (ts *tenants) holdAll(hasRivals bool) {
+	if hasRivals != ts.hasRivals {
+		ts.hasRivals = hasRivals
+		for _, name := range slices.SortedFunc(maps.Keys(ts.all), meta.Tenant.Compare) {
+			if t := ts.all[name]; t.User == "" {
+				ts.announce(t)
+			}
+		}
+	}
+}
+
+// announce follows a change of whyHeld.
+func (ts *tenants) announce(t *tenant) {
 	held := t.held
 	t.held = nil
 	for _, pb := range held {
@@ -291,7 +317,7 @@ func (ts *tenants) reviewStorage(t *tenant) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(ts.b.conns)) {
 		if c := ts.b.conns[id]; c.vhostTenant == t && c.blocked != nil {
-			c.blocked(t.full)
+			c.blocked(ts.whyHeld(t))
 		}
 	}
 }

@@ -48,6 +48,9 @@ const stageSpan = 1000
 // Stage returns the stage of a term.
 func Stage(term uint64) uint64 { return term / stageSpan }
 
+// EraOfStage returns the era that a stage is in.
+func EraOfStage(stage uint64) uint64 { return Era(stage * stageSpan) }
+
 // NextStage returns the first term of the stage after that of term.
 func NextStage(term uint64) uint64 { return (Stage(term) + 1) * stageSpan }
 

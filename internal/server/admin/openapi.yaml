@@ -7,6 +7,7 @@ info:
     `monitoring` or `administrator`; changing takes `administrator`. The tag `management`
     may list the queues of its own vhosts. Every request under /v1 is safe
     to repeat. Lists are never null. Later versions may add keys to documents.
+    Answers name their cluster in the header `Drover-Cluster`. Send it back, and a node of another cluster answers 412.
 
     /healthz, /readyz and /metrics need no login; /metrics/queues does. RabbitMQ's management API is under /api/.
     Only the two requests that Drover adds to it are described here.
@@ -352,6 +353,7 @@ components:
               node: {type: string}
               copies: {type: integer, description: The copies of queues that wait for it.}
               metadata: {type: boolean}
+              other_history: {type: boolean, description: "It has joined another history of this cluster, so that publishers are blocked. `node` is then its ID."}
         unreached: {$ref: "#/components/schemas/Names"}
     SalvageRequest:
       type: object

@@ -33,6 +33,8 @@ type Awaited struct {
 	Node     string `json:"node"`
 	Copies   int    `json:"copies"`
 	Metadata bool   `json:"metadata"`
+	// OtherHistory says that the node has joined another history of the cluster, so that publishers are blocked.
+	OtherHistory bool `json:"other_history,omitempty"`
 }
 
 // proceedWithout uses only the node table that this node has, since the metadata may be waiting too.
@@ -63,7 +65,10 @@ func (s *server) proceedWithout(r *http.Request) (any, error) {
 func proceeding(cluster *meta.Cluster, survey registrar.Survey, named []string, proceeded bool) Proceeding {
 	doc := Proceeding{Proceeded: proceeded, Awaited: []Awaited{}, Unreached: []string{}}
 	for n, wait := range survey.Waits {
-		doc.Awaited = append(doc.Awaited, Awaited{survey.Names[n], wait.Queues, wait.Metadata})
+		doc.Awaited = append(doc.Awaited, Awaited{Node: survey.Names[n], Copies: wait.Queues, Metadata: wait.Metadata})
+	}
+	for _, rival := range survey.Rivals {
+		doc.Awaited = append(doc.Awaited, Awaited{Node: rival.ID.String(), OtherHistory: true})
 	}
 	slices.SortFunc(doc.Awaited, func(a, b Awaited) int { return strings.Compare(a.Node, b.Node) })
 	for _, n := range survey.Silent {

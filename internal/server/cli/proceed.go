@@ -17,6 +17,13 @@ The risk: a restarted node cannot tell a power cut from a disk that was put back
   - Should %[1]s return, whatever the cluster lacks is set aside there, for salvage.
 `
 
+const rivalRisk = `
+The risk: this cluster cannot tell whether it is the one that has gone back in time.
+  - If only the other history ran on restored disks, as in a drill, nothing is lost.
+  - Otherwise what that history has confirmed is missing here, and acknowledged messages may come again.
+  - If its nodes still serve, both histories confirm from now on, and nothing warns of %[1]s again.
+`
+
 func proceedWithout() *cobra.Command {
 	var req admin.ProceedRequest
 	cmd := &cobra.Command{
@@ -40,8 +47,20 @@ the metadata has no majority, and is audited. Without --accept-risk it only says
 		if err := o.show(doc, func() { o.printProceeding(req, doc) }); err != nil || req.AcceptRisk {
 			return err
 		}
+		if rivalsNamed(req, doc) > 0 {
+			return exitf(exitRefused, "Nothing was changed. If this is the history to keep, stop the other's nodes, and repeat this with --accept-risk")
+		}
 		return exitf(exitRefused, "Nothing was changed. Starting %s loses nothing; if that cannot be done, repeat this with --accept-risk", list(args))
 	})
+}
+
+func rivalsNamed(req admin.ProceedRequest, doc admin.Proceeding) (rivals int) {
+	for _, a := range doc.Awaited {
+		if a.OtherHistory && slices.Contains(req.Nodes, a.Node) {
+			rivals++
+		}
+	}
+	return rivals
 }
 
 func (o *operator) printProceeding(req admin.ProceedRequest, doc admin.Proceeding) {
@@ -50,6 +69,9 @@ func (o *operator) printProceeding(req admin.ProceedRequest, doc admin.Proceedin
 		what := count(a.Copies, "copy of a queue", "copies of queues")
 		if a.Metadata {
 			what = "the metadata (no queue's copy can rejoin before it does)"
+		}
+		if a.OtherHistory {
+			what = "all publishers (that node is from another history of this cluster)"
 		}
 		o.printf("Waiting for %s: %s.\n", a.Node, what)
 		if !slices.Contains(req.Nodes, a.Node) {
@@ -62,7 +84,13 @@ func (o *operator) printProceeding(req admin.ProceedRequest, doc admin.Proceedin
 	if req.AcceptRisk && !doc.Proceeded {
 		return
 	}
-	o.printf(proceedRisk, list(req.Nodes))
+	rivals := rivalsNamed(req, doc)
+	if rivals > 0 {
+		o.printf(rivalRisk, list(req.Nodes))
+	}
+	if rivals < len(req.Nodes) {
+		o.printf(proceedRisk, list(req.Nodes))
+	}
 	if !doc.Proceeded {
 		return
 	}

@@ -29,11 +29,14 @@ func (d disproved) suffix() string {
 }
 
 // admits stops a node whose metadata is a second history. Even its queues' IDs may be those of others,
-// so none of its copies can stay.
+// so none of its copies can stay. Where nothing shows which history is the second, the registrar has publishers wait.
 func (c *Core) admits(n ident.Node, knewLostRun bool) bool {
 	if c.controller.IsDisprovedBy(n, knewLostRun) {
 		c.config.OnFatal(disproved{Cluster: c.Mesh.Cluster(), Member: n})
 		return false
+	}
+	if c.Registrar != nil {
+		c.Registrar.Waits.Met(n)
 	}
 	return true
 }

@@ -120,7 +120,8 @@ type ClusterChange struct {
 	Upgrade meta.Upgrade
 	Access  *meta.Access
 	// RoutesDueMillis is as in meta.Cluster.
-	RoutesDueMillis int64 `cbor:",omitempty"`
+	RoutesDueMillis int64       `cbor:",omitempty"`
+	Rivals          meta.Rivals `cbor:",omitempty"`
 }
 
 // Removal is a committed Config that may prove the receiver's replica removed.

@@ -1,0 +1,202 @@
+package core
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/disk/memdisk"
+	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/registrar"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+)
+
+// sentMessage is one publish through a node's broker.
+type sentMessage struct {
+	broker.Sink
+	confirmed bool
+	blocked   string
+}
+
+func (m *sentMessage) Published(_ uint64, _ int, saved bool) { m.confirmed = saved }
+func (m *sentMessage) Blocked(string)                        {}
+
+func (r *rig) sendThrough(n *machine, queue string) *sentMessage {
+	m := new(sentMessage)
+	n.loop.Post(func() {
+		conn, refusal := n.Broker.Connect("admin", "/", func(*amqp.Error) {})
+		if refusal != nil {
+			r.Fatal(refusal)
+		}
+		conn.NotifyBlocked(func(reason string) { m.blocked = reason })
+		conn.OpenChannel(m).Publish(amqp.NewMessage("", queue, nil, []byte("m")), false, 1)
+	})
+	r.RunFor(5 * time.Second)
+	return m
+}
+
+// expectBlocked returns the publishes that wait.
+func (r *rig) expectBlocked(nodes []*machine, rival ident.Node) (waiting []*sentMessage) {
+	r.Helper()
+	for _, n := range nodes {
+		m := r.sendThrough(n, "q")
+		if waiting = append(waiting, m); m.confirmed || m.blocked == "" {
+			r.Fatalf("%s: confirmed is %v, and the publisher was told %q", n.name, m.confirmed, m.blocked)
+		}
+	}
+	status := call(r, nodes[0], nodes[0].Feed.Status)
+	advises := slices.ContainsFunc(status.Warnings, func(w health.Warning) bool { return strings.Contains(w.Message, rival.String()) })
+	if status.Converged || status.Health != health.Critical || !advises {
+		r.Fatalf("converged is %v, with the warnings %v", status.Converged, status.Warnings)
+	}
+	return waiting
+}
+
+func (r *rig) proceedWithoutNamed(via *machine, names ...string) {
+	r.Helper()
+	waits := via.Registrar.Waits
+	call(r, via, func(done func(bool, error)) {
+		waits.Survey(func(s registrar.Survey) {
+			disks, err := s.Waivable(via.Feed.Cluster().Nodes, names)
+			waits.ProceedWithout(disks, "test", func(registrar.Survey) { done(true, err) })
+		})
+	})
+}
+
+// newBlindFork is a fork whose machines rebooted between their snapshot and the joining, so that no mark disproves them.
+// It is also just what a drill leaves, with the true disks in the place of the restored ones.
+func newBlindFork(r *rig, later int, between func(*fork)) *fork {
+	r.declare(r.nodes[0], "q")
+	r.converge(r.nodes[0])
+	f := &fork{rig: r, restored: slices.Clone(r.nodes), fatal: map[*machine]error{}}
+	r.stop(f.restored...)
+	restore := backUp(f.restored...)
+	r.start(f.restored...)
+	r.converge(f.restored[0])
+	for range later {
+		n := r.add(nil)
+		r.await("a later node joins", n.Joined)
+		f.later = append(f.later, n)
+	}
+	between(f)
+	r.crash(r.nodes...)
+	restore()
+	r.start(f.restored...)
+	f.reboot(2)
+	for _, n := range f.restored {
+		if !r.sendThrough(n, "q").confirmed {
+			r.Fatal("the restored machines do not serve")
+		}
+	}
+	return f
+}
+
+func TestAHistoryThatMeetsAMemberOfAnotherConfirmsNothingUntilAnOperatorChooses(t *testing.T) {
+	for name, size := range map[string]int{"three": 3, "seven": 7} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, size, func(r *rig) {
+				f := newBlindFork(r, 1, (*fork).pause)
+				member := f.later[0]
+				r.start(member)
+				rival := member.Mesh.Self()
+				f.pause()
+				r.expectBlocked(f.restored, rival)
+
+				r.crash(r.nodes...)
+				r.start(f.restored...)
+				r.RunFor(time.Minute)
+				waiting := r.expectBlocked(f.restored, rival)
+				newcomer := r.add(nil)
+				if f.pause(); newcomer.Joined() {
+					r.Fatal("a new node has joined a history that may be false")
+				}
+
+				r.proceedWithoutNamed(f.restored[1], rival.String())
+				r.await("the new node joins", newcomer.Joined)
+				r.converge(f.restored[0])
+				if f.pause(); slices.ContainsFunc(waiting, func(m *sentMessage) bool { return !m.confirmed || m.blocked != "" }) {
+					r.Fatal("a publisher still waits")
+				}
+				r.start(member)
+				if r.RunFor(time.Minute); !r.sendThrough(f.restored[0], "q").confirmed || member.Joined() {
+					r.Error("the dismissed node has blocked publishers again, or has joined")
+				}
+			})
+		})
+	}
+}
+
+// The later nodes have a leader, so they never ask the restored ones to let them join.
+func TestRestoredVotersDoNotConfirmBesideTheTrueCluster(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		f := newBlindFork(r, 3, func(f *fork) {
+			r.converge(f.later[0])
+			r.drain(f.later[0], f.restored...)
+		})
+		f.reboot(3) // With the lower term, they would follow the true leader and learn that they are drained.
+		r.island = map[string]bool{}
+		for _, n := range f.later {
+			r.island[n.name] = true
+		}
+		r.start(f.later...)
+		r.converge(f.later[0])
+		r.island = nil
+		r.RunFor(20 * time.Second)
+		r.expectBlocked(f.restored, f.later[0].Feed.Cluster().Leader) // It speaks to drained nodes too.
+		if !r.sendThrough(f.later[0], "q").confirmed {
+			r.Error("the true cluster does not confirm")
+		}
+	})
+}
+
+// A claim may be late, and its reporter may lag by any amount.
+func TestAMemberIsNoRivalWhoeverReportsIt(t *testing.T) {
+	eachSeed(t, 5, func(r *rig) {
+		via, removed, replaced := r.nodes[0], r.nodes[3], r.nodes[4]
+		ids := []ident.Node{r.nodes[1].Mesh.Self(), removed.Mesh.Self(), replaced.Mesh.Self()}
+		r.drain(via, removed)
+		r.do(via, meta.Remove{Selection: meta.Selection{Nodes: []string{removed.name}}})
+		r.crash(replaced)
+		replaced.disk = memdisk.New()
+		r.start(replaced)
+		r.await("the new disk joins", replaced.Joined)
+		for _, id := range ids {
+			if r.do(via, meta.NoteRival{Rival: meta.Rival{ID: id}}).Changed {
+				r.Errorf("%v counts as a rival", id)
+			}
+		}
+	})
+}
+
+// The drill's disks go on with the runs of the true ones, and get further in them.
+func TestADrillSetsNothingAsideWhereDisksAreTrusted(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		q := r.declare(r.nodes[0], "q")
+		f := &fork{rig: r, restored: slices.Clone(r.nodes), fatal: map[*machine]error{}}
+		for _, n := range f.restored {
+			n.flags = func(c *Config) { c.TrustDisk, c.OnFatal = true, func(err error) { f.fatal[n] = err } }
+		}
+		r.converge(r.nodes[0])
+		r.stop(r.nodes...)
+		putBack := backUp(f.restored...)
+		r.start(f.restored...)
+		r.converge(f.restored[0])
+		f.later = []*machine{r.add(nil)}
+		r.await("the member joins", f.later[0].Joined)
+		r.client(f.later[0], q).publish(slices.Repeat([]string{"drill"}, 300)...)
+		f.pause()
+		r.crash(r.nodes...)
+		putBack()
+		r.start(f.restored...)
+		r.converge(f.restored[0])
+		for range 3 {
+			if f.pause(); f.meet(f.restored[0]) {
+				r.Fatal("a true voter has set its files aside")
+			}
+		}
+	})
+}

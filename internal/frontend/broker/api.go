@@ -35,6 +35,12 @@ type Lagger interface {
 	Lags() bool
 }
 
+// A Witness is a Sink that can be closed with deliveries which it has yet to write. Any other is taken to have shown its client all.
+type Witness interface {
+	// LastSeen returns the last tag that the client can have seen before its channel began to end.
+	LastSeen() uint64
+}
+
 // Delivery is a message on its way to a client.
 type Delivery struct {
 	Tag         uint64 // the channel's delivery tag: 1, 2, 3...

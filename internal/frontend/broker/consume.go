@@ -24,6 +24,8 @@ type consumer struct {
 	session  *session.Consumer
 	released bool
 	paused   bool // it is in its limiter's paused
+	// holdsUnseen says that its channel is closing with deliveries that never reached the client.
+	holdsUnseen bool
 	// held are the deliveries that its limiter has no room for, and giveBacks counts the times that those went back.
 	held      []session.Delivery
 	giveBacks uint64
@@ -398,25 +400,27 @@ func (ch *Channel) pauseConsumers() {
 	}
 }
 
-// releaseDeliveries gives back all that a closing channel holds.
+// releaseDeliveries gives back all that a closing channel holds. It counts an attempt only for what the client can have seen.
 func (ch *Channel) releaseDeliveries() {
 	// First, or what one consumer gives back would be delivered to the next.
 	ch.pauseConsumers()
 	ch.unsettle()
 	ch.endPostponement()
-	left, giveBack := leftQueues{}, ch.conn.giveBack
+	left, lastSeen := leftQueues{}, ch.lastSeen()
 	maps.Copy(left, ch.ledger.requeuedTo)
-	if ch.isBlameless {
-		giveBack = queue.Return
+	for e := range ch.ledger.entries.All {
+		if e.consumer != nil && e.tag > lastSeen {
+			e.consumer.holdsUnseen = true
+		}
 	}
 	release := func(con *consumer) {
 		if !con.released {
 			left[con.queue.Group] = con.queue
 			con.released = true
-			if con.noAck { // All that it holds is unwritten.
+			if con.noAck || con.holdsUnseen { // All that it still holds is unwritten.
 				con.session.Release(queue.Return)
 			} else {
-				con.session.Release(giveBack)
+				con.session.Release(ch.giveBack())
 			}
 		}
 	}
@@ -425,11 +429,9 @@ func (ch *Channel) releaseDeliveries() {
 		switch {
 		case e.consumer == nil:
 			left.add(e.delivery)
-			if e.settled { // It needed no ack, and was never written.
-				e.delivery.Settle(queue.Return)
-			} else {
-				e.delivery.Settle(giveBack)
-			}
+			ch.giveBackOne(e, lastSeen)
+		case e.consumer.holdsUnseen && e.tag <= lastSeen:
+			ch.giveBackOne(e, lastSeen)
 		case ch.byTag[e.consumer.tag] != e.consumer:
 			release(e.consumer)
 		}
@@ -439,4 +441,27 @@ func (ch *Channel) releaseDeliveries() {
 	}
 	ch.holdCloseFor(left)
 	ch.consumers, ch.byTag = nil, nil
+}
+
+func (ch *Channel) lastSeen() uint64 {
+	if sink, knows := ch.sink.(Witness); knows {
+		return sink.LastSeen()
+	}
+	return ch.ledger.lastTag
+}
+
+// giveBack is the outcome for what the client of a closing channel has seen, and not settled.
+func (ch *Channel) giveBack() queue.Outcome {
+	if ch.isBlameless {
+		return queue.Return
+	}
+	return ch.conn.giveBack
+}
+
+func (ch *Channel) giveBackOne(e entry, lastSeen uint64) {
+	if e.settled || e.tag > lastSeen { // If it is settled, it needed no ack and was never written.
+		e.delivery.Settle(queue.Return)
+	} else {
+		e.delivery.Settle(ch.giveBack())
+	}
 }

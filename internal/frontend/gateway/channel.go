@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -49,6 +50,10 @@ type channel struct {
 	// Deliveries up to sentTag have gone to the writer, and up to passedTag to the socket.
 	sentTag, passedTag uint64
 	gotTag             uint64 // of the last basic.get
+	// begunTag is the last of which any byte has gone to the socket. The writer sets it before the client can answer.
+	begunTag atomic.Uint64
+	// lateTag is the first that had not begun when the channel began to end, and unfitTag one that ended it: see fits.
+	lateTag, unfitTag uint64
 }
 
 // receive runs an event now if nothing is in its way, and otherwise later.
@@ -250,7 +255,7 @@ func (ch *channel) Returned(m amqp.Message) {
 
 // Deliver implements broker.Sink. What is not sent goes back when the broker's channel closes.
 func (ch *channel) Deliver(d broker.Delivery) {
-	if ch.state == channelOpen && ch.fits(d.Message) {
+	if ch.state == channelOpen && ch.fits(&d) {
 		ch.sentTag = d.Tag
 		ch.conn.push(output{
 			kind: outDelivery, channel: ch.id, tag: d.Tag, consumerTag: d.ConsumerTag,
@@ -261,11 +266,13 @@ func (ch *channel) Deliver(d broker.Delivery) {
 
 // fits fails the channel if a message's header is too large for the frames that the client
 // has asked for. A header cannot be split, and the client would take a larger frame for garbage.
-func (ch *channel) fits(m amqp.Message) bool {
-	room := ch.conn.terms.frameBytesMax - amqp.HeaderFrameOverhead
+// That counts as an attempt, so that a delivery limit gets the message out of such a client's way.
+func (ch *channel) fits(d *broker.Delivery) bool {
+	m, room := d.Message, ch.conn.terms.frameBytesMax-amqp.HeaderFrameOverhead
 	if len(m) <= room || len(m.Header()) <= room {
 		return true
 	}
+	ch.unfitTag = d.Tag
 	ch.fail(amqp.Errorf(amqp.ContentTooLarge, "a message has %d bytes of properties, which do not fit the negotiated frame_max (%d) (%w)",
 		len(m.Header()), ch.conn.terms.frameBytesMax, health.PropertyBytes), 0)
 	return false
@@ -307,6 +314,15 @@ func (ch *channel) Lags() bool {
 	return heldUp || c.budget.stalledLately() && (c.unanswered > 0 || !c.backedUp())
 }
 
+// LastSeen implements broker.Witness.
+func (ch *channel) LastSeen() uint64 {
+	ch.noteEnding()
+	return max(min(ch.lateTag-1, ch.begunTag.Load()), ch.unfitTag)
+}
+
+// noteEnding is called when the channel begins to end. What is written later cannot be the cause.
+func (ch *channel) noteEnding() { ch.lateTag = cmp.Or(ch.lateTag, ch.begunTag.Load()+1) }
+
 // Failed implements broker.Sink.
 func (ch *channel) Failed(err *amqp.Error) { ch.fail(err, ch.lastID) }
 
@@ -319,6 +335,7 @@ func (ch *channel) fail(err *amqp.Error, cause amqp.MethodID) {
 		return
 	}
 	ch.hasFailed = true
+	ch.noteEnding()
 	ch.confirms.flushSaved(ch.sendConfirm)
 	if err.Hard() {
 		ch.conn.fail(err, cause)
@@ -378,6 +395,7 @@ func (ch *channel) awaitCloseOk(e *event) {
 // leave answers the client's close once all that it sent before has been carried out.
 func (ch *channel) leave() {
 	ch.state = channelLeaving
+	ch.noteEnding()
 	ch.finishLeaving()
 }
 
@@ -412,6 +430,7 @@ func (ch *channel) sendCloseOk() {
 
 // drop forgets the channel. The broker's side is closed already, or with its connection.
 func (ch *channel) drop() {
+	ch.noteEnding()
 	rest, methods := ch.backlog, ch.backlogMethods
 	ch.state, ch.broker, ch.backlog, ch.confirms = channelEnded, nil, nil, confirms{}
 	c := ch.conn

@@ -15,6 +15,14 @@ import (
 type encoding struct {
 	bytes     []byte
 	unflagged []unflagged
+	// starts has all its deliveries. The first begun of them have gone to the socket, at least in part.
+	starts []start
+	begun  int
+}
+
+type start struct {
+	at int // an index into bytes
+	passed
 }
 
 type unflagged struct {
@@ -24,7 +32,21 @@ type unflagged struct {
 
 func (e *encoding) reset() {
 	clear(e.unflagged)
-	e.bytes, e.unflagged = e.bytes[:0], e.unflagged[:0]
+	clear(e.starts)
+	e.bytes, e.unflagged, e.starts, e.begun = e.bytes[:0], e.unflagged[:0], e.starts[:0], 0
+}
+
+// reach tells the channels which deliveries begin before some byte. It goes back after a write that fell short.
+func (e *encoding) reach(end int) {
+	for ; e.begun < len(e.starts) && e.starts[e.begun].at < end; e.begun++ {
+		if s := e.starts[e.begun]; s.tag > s.channel.begunTag.Load() { // The loop may have begun this batch.
+			s.channel.begunTag.Store(s.tag)
+		}
+	}
+	for ; e.begun > 0 && e.starts[e.begun-1].at >= end; e.begun-- {
+		s := e.starts[e.begun-1]
+		s.channel.begunTag.Store(s.tag - 1)
+	}
 }
 
 func (e *encoding) add(o *output, frameBytesMax int) {
@@ -40,7 +62,10 @@ func (e *encoding) add(o *output, frameBytesMax int) {
 }
 
 func (e *encoding) addMethod(o *output) {
-	start := len(e.bytes)
+	at := len(e.bytes)
+	if o.passTo != nil {
+		e.starts = append(e.starts, start{at, passed{o.passTo, o.tag}})
+	}
 	switch o.kind {
 	case outDelivery:
 		exchange, key, _, _ := o.message.Parts()
@@ -51,7 +76,7 @@ func (e *encoding) addMethod(o *output) {
 		e.bytes = amqp.AppendMethod(e.bytes, o.channel, o.method)
 	}
 	if mayBeRepeated := o.lease.Holder != nil; mayBeRepeated && !o.redelivered {
-		e.unflagged = append(e.unflagged, unflagged{start + amqp.RedeliveredOffset(e.bytes[start:]), o.lease})
+		e.unflagged = append(e.unflagged, unflagged{at + amqp.RedeliveredOffset(e.bytes[at:]), o.lease})
 	}
 }
 

@@ -98,7 +98,7 @@ func (ch *channel) callBasic(m amqp.Method, id amqp.MethodID) (known bool) {
 func (r request) replyToGet(d *broker.Delivery, err *amqp.Error) {
 	if d == nil {
 		r.reply(&amqp.BasicGetEmpty{}, err)
-	} else if ch := r.channel; r.finish(err) && ch.fits(d.Message) {
+	} else if ch := r.channel; r.finish(err) && ch.fits(d) {
 		ch.sentTag, ch.gotTag = d.Tag, d.Tag
 		exchange, key, _, _ := d.Message.Parts()
 		ok := &amqp.BasicGetOk{DeliveryTag: d.Tag, Redelivered: d.Redelivered, Exchange: string(exchange), RoutingKey: string(key), Messages: uint32(d.Remaining)}

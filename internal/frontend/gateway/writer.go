@@ -108,6 +108,7 @@ func (c *conn) writeNow(b *batch[output]) bool {
 		return false
 	}
 	n := sock.TryWrite(e.bytes)
+	e.reach(n)
 	if o.window.Wrote(n); n < len(e.bytes) {
 		o.sentBytes = n
 		return false
@@ -299,7 +300,8 @@ func (c *conn) writeOut(e *encoding, sentBytes int) (open bool) {
 	for sentBytes < len(e.bytes) {
 		part := e.bytes[sentBytes:c.awaitWindow(e, sentBytes, min(sentBytes+2*writeBytes, len(e.bytes)))]
 		refresh := func(n int) { c.refresh(e, sentBytes+n) }
-		if c.sock.SetWriteDeadline(time.Now().Add(writeTimeout)) != nil || socket.WriteFresh(c.sock, part, refresh) != nil {
+		reach := func(n int) { e.reach(sentBytes + n) }
+		if c.sock.SetWriteDeadline(time.Now().Add(writeTimeout)) != nil || socket.WriteFresh(c.sock, part, refresh, reach) != nil {
 			return false
 		}
 		c.outbox.window.Wrote(len(part))

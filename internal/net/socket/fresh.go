@@ -14,7 +14,9 @@ const recordBytes = 16 << 10
 // WriteFresh writes all of p. Just before each part goes to the kernel, it tells refresh how
 // much has been written, and refresh may change the rest. An ordinary Write could wait for room
 // for any length of time, and then send what is no longer true. c must not belong to a Poller.
-func WriteFresh(c net.Conn, p []byte, refresh func(writtenBytes int)) error {
+//
+// reach is told how much of p the peer can have: before each part the most, and after it what did go.
+func WriteFresh(c net.Conn, p []byte, refresh, reach func(writtenBytes int)) error {
 	plain, isPlain := c.(*Conn)
 	for written := 0; written < len(p); {
 		var n int
@@ -26,10 +28,14 @@ func WriteFresh(c net.Conn, p []byte, refresh func(writtenBytes int)) error {
 		}
 		refresh(written)
 		if isPlain {
+			reach(len(p))
 			n, err = plain.writeOnce(p[written:])
 		} else { // TLS cannot take a write back, so it gets one record at a time.
-			n, err = c.Write(p[written:min(written+recordBytes, len(p))])
+			end := min(written+recordBytes, len(p))
+			reach(end)
+			n, err = c.Write(p[written:end])
 		}
+		reach(written + max(n, 0))
 		if errors.Is(err, syscall.EAGAIN) {
 			err = awaitRoom(c)
 		}

@@ -34,7 +34,7 @@ func TestWriteFreshSendsNoByteFromBeforeItsLastRefresh(t *testing.T) {
 			err = WriteFresh(wrap(c), p, func(writtenBytes int) {
 				calls++
 				copy(p[writtenBytes:], bytes.Repeat([]byte{byte(calls)}, len(p)))
-			})
+			}, func(int) {})
 			c.Close()
 			if got := <-received; err != nil || calls < 2 || !bytes.Equal(got, p) {
 				t.Fatalf("%d bytes arrived after %d refreshes: %v", len(got), calls, err)

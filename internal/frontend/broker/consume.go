@@ -405,8 +405,11 @@ func (ch *Channel) releaseDeliveries() {
 	// First, or what one consumer gives back would be delivered to the next.
 	ch.pauseConsumers()
 	ch.unsettle()
-	ch.endPostponement()
 	left, lastSeen := leftQueues{}, ch.lastSeen()
+	if ch.postponed != nil { // Its end brings us back here.
+		ch.giveBackAllButPostponed(lastSeen)
+		return
+	}
 	maps.Copy(left, ch.ledger.requeuedTo)
 	for e := range ch.ledger.entries.All {
 		if e.consumer != nil && e.tag > lastSeen {

@@ -29,6 +29,20 @@ func (ch *Channel) postpone(s settlement) {
 	ch.postponed.after = append(ch.postponed.after, ch.publisher.lastSeq)
 }
 
+// giveBackAllButPostponed is for a close that cannot wait. Its client may be consuming elsewhere already, and must not
+// overtake what it has not settled. The consumers stay, paused, lest an auto-delete queue go before a reject has reached it.
+func (ch *Channel) giveBackAllButPostponed(lastSeen uint64) {
+	for i := range ch.ledger.entries.Len() {
+		e := ch.ledger.entries.At(i)
+		if unwritten := e.consumer != nil && e.consumer.noAck && i >= ch.ledger.passedBefore; unwritten || !e.settled {
+			ch.giveBackOne(*e, lastSeen)
+		}
+	}
+	for _, con := range ch.consumers {
+		con.session.WithholdRest()
+	}
+}
+
 // endPostponement carries the settlements out but undoes those that came after a refused publish.
 func (ch *Channel) endPostponement() {
 	p := ch.postponed
@@ -51,6 +65,9 @@ func (ch *Channel) endPostponement() {
 		ch.ledger.restore(p.settlements[stand:])
 	} else if ch.err == nil && !ch.closed.begun {
 		ch.limiter.release()
+	}
+	if ch.closed.begun {
+		ch.releaseDeliveries()
 	}
 	for _, done := range p.closes {
 		ch.b.loop.Defer(func() { ch.Close(done) })

@@ -42,6 +42,68 @@ func TestAnAckThatWaitsForAnExchangeOutlastsItsConnection(t *testing.T) {
 	r.wantQueue("out", "result")
 }
 
+func TestAnAckDoesNotPassARefusedPublishHoweverItsChannelEnds(t *testing.T) {
+	for name, end := range map[string]func(*app){
+		"a hang-up":   func(a *app) { a.conn.Close(nil) },
+		"an eviction": func(a *app) { a.conn.Evict(nil) },
+		"a second mistake": func(a *app) {
+			a.Settle(99, false, Ack)
+			a.Close(nil)
+		},
+	} {
+		for exchange, left := range map[string][]string{"results": nil, "missing": {"job*"}} {
+			t.Run(name+" after "+exchange, func(t *testing.T) {
+				r := newRig(t)
+				end(worker(r, exchange))
+				r.settle()
+				r.wantQueue("in", left...)
+			})
+		}
+	}
+}
+
+// The metadata is out of reach, so the ack of the first job waits for as long as it may. The fourth is on its way at the hang-up.
+func TestAHangUpGivesBackAtOnceAllButTheAcksThatWait(t *testing.T) {
+	r := newRig(t)
+	a, next := r.connect(1), r.connect(0)
+	a.fill("in", nil, "1", "2", "3")
+	a.ok(a.consume(Consume{Queue: "in"}))
+	r.settle()
+	r.nodes[1].cut = true
+	a.send("amq.fanout", "", "result")
+	a.Settle(a.deliveries[0].Tag, false, Ack)
+	next.send("", "in", "4")
+	for stored := r.storedBytes(); r.storedBytes() == stored; {
+		r.world.RunFor(10 * time.Microsecond)
+	}
+	a.conn.Close(nil)
+	next.ok(next.consume(Consume{Queue: "in"}))
+	r.world.RunFor(postponeMax / 4)
+	wantStrings(t, "the first consumer's deliveries", bodies(a.deliveries), "1", "2", "3")
+	wantStrings(t, "deliveries", bodies(next.deliveries), "2*", "3*", "4")
+	r.world.RunFor(2 * postponeMax)
+	wantStrings(t, "deliveries", bodies(next.deliveries), "2*", "3*", "4")
+	if info := next.mustDeclare(QueueDeclare{Name: "in", Passive: true}); info.Consumers != 1 {
+		t.Errorf("the queue has %d consumers", info.Consumers)
+	}
+}
+
+func TestARejectThatWaitsAtAHangUpReachesItsAutoDeleteQueue(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("dead", nil)
+	a.mustDeclare(QueueDeclare{Name: "in", Durable: true, AutoDelete: true, Args: amqp.Table{"x-dead-letter-exchange": "", "x-dead-letter-routing-key": "dead"}})
+	a.send("", "in", "job")
+	a.ok(a.consume(Consume{Queue: "in"}))
+	r.settle()
+	a.send("amq.fanout", "", "result")
+	a.Settle(a.deliveries[0].Tag, false, Reject)
+	a.conn.Close(nil)
+	r.world.RunFor(10 * time.Second)
+	r.wantQueue("dead", "job")
+	wantRefusal(t, refusal(r.connect(0).declare(QueueDeclare{Name: "in", Passive: true})), "404 no queue")
+}
+
 func TestAnAckDoesNotWaitLongForTheMetadata(t *testing.T) {
 	r := newRig(t)
 	a := r.connect(1)

@@ -40,6 +40,12 @@ func (c *Consumer) Withhold(first Delivery) {
 	c.recall(first.number - 1)
 }
 
+// WithholdRest pauses the consumer, and gives back the deliveries that are still on their way to it.
+func (c *Consumer) WithholdRest() {
+	c.options.Prefetch = queue.Paused
+	c.recall(c.session.voided + c.session.seen)
+}
+
 // recall has the queue take back the deliveries after seen. More may be on their
 // way, so all are ignored until the queue has said which was the last.
 func (c *Consumer) recall(seen uint64) {

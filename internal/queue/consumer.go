@@ -208,7 +208,7 @@ func (q *Queue) timeOutThrough(s *Session, number uint64, except []byte) {
 		if timeout <= 0 || d.atMillis+timeout.Milliseconds() > q.nowMillis {
 			break
 		}
-		q.timeOut(s, d)
+		q.timeOut(s, d, spared)
 	}
 	s.held.sweep()
 }
@@ -220,7 +220,8 @@ func (q *Queue) postpone(s *Session, after uint64) {
 	q.touch(s)
 }
 
-func (q *Queue) timeOut(s *Session, late *Delivery) {
+// timeOut counts no attempt for the spared deliveries that go back with the late one. Their client may never have seen them.
+func (q *Queue) timeOut(s *Session, late *Delivery, spared Spared) {
 	q.touch(s)
 	id := late.Consumer
 	if s.consumer(id) == nil { // It was a Get, or has been cancelled.
@@ -230,6 +231,10 @@ func (q *Queue) timeOut(s *Session, late *Delivery) {
 	q.unsubscribe(s, id)
 	s.TimedOut = append(s.TimedOut, id)
 	for d := range s.deliveriesTo(id, 0) {
-		q.revoke(s, d, Requeue)
+		if spared.Covers(d) {
+			q.revoke(s, d, Return)
+		} else {
+			q.revoke(s, d, Requeue)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"testing"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 )
@@ -39,6 +40,24 @@ func TestACloseCountsAnAttemptOnlyForWhatTheClientCanHaveSeen(t *testing.T) {
 			r.settle()
 			r.wantQueue("q", "3*", "4*")
 		})
+	}
+}
+
+func TestAConsumerTimeoutCountsNoAttemptForWhatWasNeverWritten(t *testing.T) {
+	// With none written in full, the first may be what has stopped its client.
+	for written, left := range [][]string{{"2*", "3*", "4*"}, {"2*", "3*", "4*"}, {"3*", "4*"}} {
+		r := newRig(t)
+		a := r.connect(1)
+		a.fill("q", amqp.Table{"x-consumer-timeout": 3000, "x-delivery-limit": 0}, "1", "2", "3", "4")
+		a.sink = stalledReader{slowReader{a}, uint64(written)}
+		a.ok(a.consume(Consume{Queue: "q"}))
+		r.settle()
+		a.Passed(uint64(written))
+		r.world.RunFor(4 * time.Second)
+		wantRefusal(t, a.failed, "406 timed out")
+		a.Close(nil)
+		r.settle()
+		r.wantQueue("q", left...)
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 // handshakeFormat is the first byte that each end says. Those below 15 were never published.
-const handshakeFormat = 15
+const handshakeFormat = 16
 
 // ErrWrongSecret is one reason for which a handshake is refused. The other is version.ErrUnsupported.
 var ErrWrongSecret = errors.New("the peer has a different cluster secret")

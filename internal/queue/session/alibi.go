@@ -89,9 +89,11 @@ func (s *session) prepareAlibi() {
 	}
 	for _, c := range s.consumers {
 		c.spareIfLagging(spared)
+		c.spareUnwritten(spared)
 	}
 	for c := range a.stopped {
 		c.spareIfLagging(spared)
+		c.spareUnwritten(spared)
 	}
 	a.spared = string(spared.Encode())
 }
@@ -102,6 +104,19 @@ func (c *Consumer) spareIfLagging(spared queue.Spared) {
 		for number := range c.unsettled {
 			c.spare(number, spared)
 		}
+	}
+}
+
+// spareUnwritten never spares the oldest delivery, so a client that has stopped reading in the middle of that still times out.
+func (c *Consumer) spareUnwritten(spared queue.Spared) {
+	var oldest uint64
+	for number := range c.unsettled {
+		if number > c.session.voidThrough && (oldest == 0 || number < oldest) {
+			oldest = number
+		}
+	}
+	if oldest != 0 {
+		c.spare(max(oldest, c.passedThrough)+1, spared)
 	}
 }
 

@@ -89,6 +89,7 @@ type Consumer struct {
 
 	unsettled     map[uint64]uint64 // the cost of each, by number
 	ignoreThrough uint64            // the last delivery that Withhold has undone
+	passedThrough uint64            // the last delivery that was written
 	passedBytes   uint64            // not yet given back as credit
 	// returnedThrough is the last delivery that it has given back: see Lease.
 	returnedThrough atomic.Uint64
@@ -134,6 +135,7 @@ func (d Delivery) Lease() Lease { return Lease{d.consumer, d.number} }
 func (d Delivery) Passed() {
 	c := d.consumer
 	c.refund(int64(d.cost))
+	c.passedThrough = max(c.passedThrough, d.number)
 	if c.options.AutoAck {
 		d.Settle(queue.Ack)
 	}

@@ -15,7 +15,7 @@ import (
 const (
 	magic = "DROVRWAL"
 	// formatVersion is that of the files, and of what callers store in them. Versions below 10 were never published.
-	formatVersion = 10
+	formatVersion = 11
 
 	segmentHeaderBytes = 28
 	batchHeaderBytes   = 32

@@ -161,6 +161,7 @@ func (ch *Channel) advance() {
 		ch.steps[0] = step{}
 		ch.steps = ch.steps[1:]
 		run()
+		ch.reviewPostponement()
 	}
 	ch.advancing = false
 	if ch.closed.begun && !ch.closed.ended && !ch.busy && len(ch.steps) == 0 && ch.publisher.unanswered == 0 {

@@ -312,7 +312,7 @@ func (ch *Channel) Settle(tag uint64, multiple bool, o Outcome) {
 			ch.tx.settlements = append(ch.tx.settlements, settlement{e, outcome})
 		case o == Requeue:
 			ch.ledger.settle(ch.ledger.trade(e), outcome)
-		case ch.publisher.mayRefuse():
+		case ch.mayRefuse():
 			ch.postpone(settlement{e, outcome})
 		default:
 			ch.ledger.settle(e, outcome)

@@ -26,7 +26,19 @@ func (ch *Channel) postpone(s settlement) {
 	}
 	s.delivery.Committing(true)
 	ch.postponed.settlements = append(ch.postponed.settlements, s)
-	ch.postponed.after = append(ch.postponed.after, ch.publisher.lastSeq)
+	ch.postponed.after = append(ch.postponed.after, ch.publisher.lastSeq+ch.waitingPublishes())
+}
+
+// waitingPublishes counts those that the publisher has yet to be given, as when their user's permissions are costly to check.
+func (ch *Channel) waitingPublishes() uint64 { return uint64(len(ch.steps) - ch.waitingOperations) }
+
+// mayRefuse reports whether a publish that has been sent may yet fail the channel.
+func (ch *Channel) mayRefuse() bool { return ch.publisher.mayRefuse() || ch.waitingPublishes() > 0 }
+
+func (ch *Channel) reviewPostponement() {
+	if ch.postponed != nil && !ch.mayRefuse() {
+		ch.endPostponement()
+	}
 }
 
 // giveBackAllButPostponed is for a close that cannot wait. Its client may be consuming elsewhere already, and must not

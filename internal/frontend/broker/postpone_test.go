@@ -168,6 +168,34 @@ func TestALaterRefusalDoesNotUndoAnAck(t *testing.T) {
 	}
 }
 
+func TestAnAckWaitsForAPublishWhosePermissionHasYetToBeChecked(t *testing.T) {
+	for exchange, left := range map[string][]string{"amq.fanout": nil, "missing": {"job*"}, "secret.x": {"job*"}} {
+		t.Run(exchange, func(t *testing.T) {
+			r := newRig(t)
+			r.addUser("u", allButAudits)
+			a := r.connectAs(1, "u")
+			a.fill("in", nil, "done", "job")
+			for i := range 2 {
+				a.ok(a.exchange(ExchangeDeclare{Name: longName(i), Type: "direct", Durable: true}))
+				a.send(longName(i), "", "") // It gets the lease.
+			}
+			done, job := a.mustGet("in", false), a.mustGet("in", false)
+			for i := 0; len(a.steps) == 0; i++ {
+				a.send(longName(i%2), "", "")
+			}
+			a.Settle(done.Tag, false, Ack)
+			a.send(exchange, "", "result")
+			a.Settle(job.Tag, false, Ack)
+			r.world.RunFor(postponeMax / 2)
+			if a.postponed != nil {
+				t.Error("the acks still wait")
+			}
+			a.Close(nil)
+			r.wantQueue("in", left...)
+		})
+	}
+}
+
 func TestAnAckWaitsForAPublishThatIsBehindALane(t *testing.T) {
 	r := newRig(t)
 	other, a := r.connect(0), r.connect(1)

@@ -42,6 +42,7 @@ func (ch *Channel) publish(m amqp.Message, mandatory bool, tag uint64) {
 	}
 	switch {
 	case err != nil:
+		ch.publisher.noteRefused(ch.publisher.lastSeq + 1)
 		ch.fail(err)
 		ch.sink.Published(tag, len(m), false)
 	case ch.tx != nil:
@@ -174,9 +175,7 @@ func (ch *Channel) answered(l letter, f fate) {
 
 // progressed implements client.
 func (ch *Channel) progressed() {
-	if ch.postponed != nil && !ch.publisher.mayRefuse() {
-		ch.endPostponement()
-	}
+	ch.reviewPostponement()
 	if len(ch.steps) > 0 || ch.closed.begun {
 		ch.advance()
 	}

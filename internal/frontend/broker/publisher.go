@@ -162,8 +162,11 @@ func (pb *publisher) mayRefuse() bool {
 
 // halt fails p and all later letters.
 func (pb *publisher) halt(p *publish) {
-	p.failed, pb.halted, pb.refusedAt = true, true, cmp.Or(pb.refusedAt, p.seq)
+	p.failed, pb.halted = true, true
+	pb.noteRefused(p.seq)
 }
+
+func (pb *publisher) noteRefused(seq uint64) { pb.refusedAt = min(cmp.Or(pb.refusedAt, seq), seq) }
 
 func (pb *publisher) publish(l letter) {
 	pb.lastSeq++

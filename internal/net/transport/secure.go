@@ -16,7 +16,7 @@ import (
 	"github.com/drover-mq/drover/internal/net/socket"
 )
 
-// handshakeFormat is the first byte that each end says. Those below 15 were never published.
+// handshakeFormat is the first byte that each end says. Those below 16 were never published.
 const handshakeFormat = 16
 
 // ErrWrongSecret is one reason for which a handshake is refused. The other is version.ErrUnsupported.

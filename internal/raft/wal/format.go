@@ -14,7 +14,7 @@ import (
 
 const (
 	magic = "DROVRWAL"
-	// formatVersion is that of the files, and of what callers store in them. Versions below 10 were never published.
+	// formatVersion is that of the files, and of what callers store in them. Versions below 11 were never published.
 	formatVersion = 11
 
 	segmentHeaderBytes = 28

@@ -50,7 +50,7 @@ type channel struct {
 	// Deliveries up to sentTag have gone to the writer, and up to passedTag to the socket.
 	sentTag, passedTag uint64
 	gotTag             uint64 // of the last basic.get
-	// begunTag is the last of which any byte has gone to the socket. The writer sets it before the client can answer.
+	// begunTag is the last whose flag has gone to the socket. The writer sets it before the client can answer.
 	begunTag atomic.Uint64
 	// lateTag is the first that had not begun when the channel began to end, and unfitTag one that ended it: see fits.
 	lateTag, unfitTag uint64

@@ -21,7 +21,7 @@ type encoding struct {
 }
 
 type start struct {
-	at int // an index into bytes
+	at int // the index of its flag in bytes, since what comes before that is written even if the window is shut
 	passed
 }
 
@@ -63,9 +63,6 @@ func (e *encoding) add(o *output, frameBytesMax int) {
 
 func (e *encoding) addMethod(o *output) {
 	at := len(e.bytes)
-	if o.passTo != nil {
-		e.starts = append(e.starts, start{at, passed{o.passTo, o.tag}})
-	}
 	switch o.kind {
 	case outDelivery:
 		exchange, key, _, _ := o.message.Parts()
@@ -75,8 +72,13 @@ func (e *encoding) addMethod(o *output) {
 	case outMethod:
 		e.bytes = amqp.AppendMethod(e.bytes, o.channel, o.method)
 	}
+	if o.passTo == nil {
+		return
+	}
+	flagAt := at + amqp.RedeliveredOffset(e.bytes[at:])
+	e.starts = append(e.starts, start{flagAt, passed{o.passTo, o.tag}})
 	if mayBeRepeated := o.lease.Holder != nil; mayBeRepeated && !o.redelivered {
-		e.unflagged = append(e.unflagged, unflagged{at + amqp.RedeliveredOffset(e.bytes[at:]), o.lease})
+		e.unflagged = append(e.unflagged, unflagged{flagAt, o.lease})
 	}
 }
 

@@ -70,7 +70,7 @@ func TestAWriteThatFallsShortHasBegunOnlyWhatItReached(t *testing.T) {
 		e.add(&output{kind: outDelivery, tag: uint64(i/2 + 1), message: amqp.NewMessage("", "q", nil, nil), passTo: to}, 4096)
 	}
 	each := len(e.bytes) / 4
-	for _, step := range [][3]int{{4 * each, 2, 2}, {0, 0, 0}, {4 * each, 2, 2}, {2 * each, 1, 1}, {2*each + 1, 2, 1}} {
+	for _, step := range [][3]int{{4 * each, 2, 2}, {0, 0, 0}, {4 * each, 2, 2}, {2 * each, 1, 1}, {2*each + 1, 1, 1}, {3*each - 1, 2, 1}} {
 		e.reach(step[0])
 		same(t, [3]int{step[0], int(a.begunTag.Load()), int(b.begunTag.Load())}, step)
 	}

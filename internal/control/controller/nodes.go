@@ -21,7 +21,7 @@ const (
 	reportsWait = 3 * time.Second
 	// abandonAfter is how long an exclusive queue outlives contact with its owner's node.
 	abandonAfter = 10 * time.Second
-	// leftAfter outlasts a short cut by a firewall that refuses connections. With auditPeriod it is still short of a publish's nack.
+	// leftAfter outlasts a short cut, however low RepairAfter is.
 	leftAfter = 20 * time.Second
 	// stragglerWait is the grace that nodes still get after a mass failure has eased.
 	stragglerWait = 15 * time.Second
@@ -79,9 +79,9 @@ func (r *roster) mayHavePaused(n *node) bool {
 
 // hasLeft reports whether the clients of a node that is down are not coming back to it. Nobody may ever declare their
 // auto-delete queues again, which would hold up every publisher of their exchanges, even while repair is held back.
+// A refusal does not shorten the wait: it may be a firewall's, and a queue's consumers may be on other nodes.
 func (r *roster) hasLeft(n *node) bool {
-	away := r.loop.Now() - n.downSince
-	return away >= leftAfter && (r.mesh.Refuses(n.ID) || away >= r.c.opts.RepairAfter)
+	return r.loop.Now()-n.downSince >= max(leftAfter, r.c.opts.RepairAfter)
 }
 
 // node is a node's record, with its subscription and its last report.

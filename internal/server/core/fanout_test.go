@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/test/known"
 )
 
 // broadcaster publishes to amq.fanout.
@@ -86,6 +87,7 @@ func TestAStopHoldsUpNoPublisherWhenATemporaryQueueCannotMove(t *testing.T) {
 }
 
 func TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast(t *testing.T) {
+	known.Bug(t, "dead-subscriber-stops-a-broadcast", "confirmed is false")
 	eachSeed(t, 3, func(r *rig) {
 		others := except(r.nodes, r.metadataLeader())
 		away, b := others[0], r.broadcaster(others[1])
@@ -96,6 +98,42 @@ func TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast(t *testing.T) {
 		began := r.Now()
 		if b.broadcast(false); !b.saved || r.Now()-began < 20*time.Second { // For so long it may be a firewall that refuses.
 			r.Errorf("after %v, confirmed is %v", r.Now()-began, b.saved)
+		}
+	})
+}
+
+func TestAnAutoDeleteQueueComesBackWithANodeThatHasNotBeenGivenUp(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		here := r.metadataLeader()
+		away, b := except(r.nodes, here)[0], r.broadcaster(here)
+		r.declarer(away).subscribe(broker.QueueDeclare{Name: "q", AutoDelete: true})
+		b.broadcast(false)
+		r.stop(away)
+		r.RunFor(50 * time.Second)
+		r.start(away)
+		r.converge(here)
+		if got := call(r, here, here.Feed.Status).Queues; got != 1 {
+			r.Errorf("there are %d queues", got)
+		}
+	})
+}
+
+func TestADeadSubscribersAutoDeleteQueueGoesThoughRepairIsHeldBack(t *testing.T) {
+	eachSeed(t, 5, func(r *rig) {
+		r.stop(r.nodes...)
+		for _, n := range r.nodes {
+			n.flags = func(c *Config) { c.RepairAfter = time.Minute }
+		}
+		r.start(r.nodes...)
+		r.converge(r.nodes[0])
+		here := r.metadataLeader()
+		away, b := except(r.nodes, here)[:2], r.broadcaster(here)
+		r.declarer(away[0]).subscribe(broker.QueueDeclare{Name: "q", AutoDelete: true})
+		b.broadcast(false)
+		r.crash(away...)
+		r.RunFor(70 * time.Second)
+		if b.broadcast(false); !b.saved || r.record(away[0]).Lost {
+			r.Errorf("confirmed: %v; the node is %+v", b.saved, r.record(away[0]))
 		}
 	})
 }

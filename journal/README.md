@@ -36,6 +36,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [one-loop](one-loop.md) | batching by turns, Raft without ticks, snapshots that are pulled; the last is overturned by [filling](../docs/internals/filling.md) |
 | [sessions](sessions.md) | why an election or a move is invisible to clients; its 1.25 s is overturned by [overload](overload.md) |
 | [delayed-acks](delayed-acks.md) | one entry a message, against eager acks and commit notices |
+| [promises-that-conflict](promises-that-conflict.md) | acks in a short cut or on a blocked connection, a dead subscriber's queue, and late expiry: which promise yields, and why |
 | [routing](routing.md), [routing-leases](routing-leases.md) | routing on knowledge that may be stale |
 | [hash-exchange](hash-exchange.md) | which hash the exchange `x-consistent-hash` uses, and why not RabbitMQ's |
 | [priorities-and-delays](priorities-and-delays.md) | how ten million delayed messages wait on disk without being sorted |
@@ -115,6 +116,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | open | |
 |---|---|
 | [blackout-waits-for-a-dead-learner](bug-blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
+| [dead-subscriber-stops-a-broadcast](bug-dead-subscriber-stops-a-broadcast.md) | A dead subscriber's auto-delete queue stops every publisher of its exchange for a minute |
 | [drain-runs-out-of-room](bug-drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
 | [one-vhost-fills-the-disks](bug-one-vhost-fills-the-disks.md) | The letters of a vhost without `max-stored-bytes` can take the last room on full disks, and so stop the publishers of every other vhost |
@@ -123,7 +125,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | fixed | |
 |---|---|
 | [close-ok-drops-the-rest](bug-close-ok-drops-the-rest.md) | A close was answered with a clean close-ok after 10 s, and what still waited was dropped |
-| [dead-subscriber-stops-a-broadcast](bug-dead-subscriber-stops-a-broadcast.md) | A dead subscriber's auto-delete queue stopped every publisher of its exchange |
+| [auto-delete-queue-goes-too-soon](bug-auto-delete-queue-goes-too-soon.md) | A non-durable auto-delete queue was deleted after 20 s, before its node had been given up |
+| [close-charges-the-unwritten](bug-close-charges-the-unwritten.md) | A close or a consumer timeout counted an attempt for messages that were never written, and so could drop them |
 | [delete-drops-expired-letters](bug-delete-drops-expired-letters.md) | A delete, an auto-delete or a purge dropped messages whose TTL had already ended |
 | [drain-believes-another-cluster](bug-drain-believes-another-cluster.md) | `drover drain` said "Drained" of a node when another cluster had taken over the address that it asked |
 | [drill-ends-the-true-cluster](bug-drill-ends-the-true-cluster.md) | One node from a restore drill made every voter of the true cluster set its files aside |

@@ -1,6 +1,6 @@
 # A dead subscriber's auto-delete queue stopped every publisher of its exchange.
 
-Status: fixed
+Status: open
 
 ## How it showed
 
@@ -13,20 +13,24 @@ A non-durable queue went only when it was declared again, or when its node was g
 
 ## Fix
 
-A non-durable auto-delete queue goes once its node has refused connections for 20 s, or has been silent for `--repair-after`, whether or not repair is held back.
-Silence still gets the longer time, since a paused node returns with its queues and their consumers.
+Only the wait without end is fixed. A non-durable auto-delete queue goes once its node has been down for `--repair-after`, whether or not repair is held back.
+
+For a while it went once its node had refused connections for 10 s, and then for 20 s. That [lost queues which were promised to come back](bug-auto-delete-queue-goes-too-soon.md), and was undone.
+So publishers still wait for a minute, and are nacked after 30 s of it. They lose nothing that was confirmed. An exclusive queue, a declare of the name, or a lower `--repair-after` ends the wait sooner.
+
+What is left to try: the metadata could be told that all of a queue's consumers are on its own node, and that this node's process has ended. Such a queue would end at the node's return anyway. A refused connection shows neither.
 
 ## Test
 
-`core`: `TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast`. In the tester's scene with three nodes, one publish waits, for under 30 s, and none is nacked.
-
-At first the time was 10 s. An independent tester then lost a live node's queue to a firewall that refused connections for 15 s. That scene now keeps its 50 messages.
+`core`: `TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast` is expected to fail. `TestADeadSubscribersAutoDeleteQueueGoesThoughRepairIsHeldBack` guards the part that is fixed.
 
 ## Cost
 
-Such a queue no longer comes back with a node that crashed, or that a firewall made to refuse connections, more than 20 s before. RabbitMQ deletes it at once.
+While repair is held back, such a queue no longer comes back with a node that has been down for `--repair-after`. RabbitMQ deletes it at once.
 
 ## Attack
+
+Both attacks were on the forms that have been undone.
 
 By an independent tester, at `f2c8017`. The finder's scene with three nodes passes: one publish waits 11 s. The queue survives a pause or a silent cut of 25 s, and a kill of 4 s. There is a regression: a firewall that rejects a live node's traffic for 15 s deletes the queue, with 50 confirmed messages and a healthy consumer on another node (3 of 3). The earlier build keeps it. The scene with five nodes was not run.
 

@@ -15,8 +15,7 @@ The queue does not know which consumers are `no-ack`. Their node acks each messa
 
 The node always spares such a consumer from a timeout, and gives back what it holds without counting an attempt. So it does for a `basic.get`.
 
-A later tester showed that a consumer which does ack is also charged for what had not been written to it. That stays, and [compatibility.md](../docs/compatibility.md) says so. The node cannot tell how much of a failed write was read,
-and a message that kills its consumer must be counted.
+A later tester showed that a consumer which does ack is also charged for what had not been written to it. That has [a fix of its own](bug-close-charges-the-unwritten.md).
 
 ## Test
 

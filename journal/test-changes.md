@@ -681,3 +681,8 @@ and the test of a letter that is moved back has three deaths for two. [Checked](
 [the identity was repeated in each segment](bug-one-file-costs-the-identity.md), and 2 do since. Neither of those is among the first 3, so it failed for having missed its case. [Checked](test-verdicts.md).
 
 `TestRenewalsDoNotCrowdTheSourcesLogin` counted the connections of [a fix that was undone](bug-migrate-renewals-crowd-the-login.md), and was expected to fail for a while. It now requires the refusal that took that fix's place. Not yet checked.
+
+## A fix that was undone, and a further argument
+
+`TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast` is unchanged, but is now expected to fail, since [its fix lost queues](bug-auto-delete-queue-goes-too-soon.md) and was undone.
+`TestWriteFreshSendsNoByteFromBeforeItsLastRefresh` passes a second callback, which does nothing. Not yet checked.

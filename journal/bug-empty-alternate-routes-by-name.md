@@ -25,3 +25,5 @@ None. It is part of the metadata's format 9.
 ## Attack
 
 By an independent tester, at `f25eda3`. Holds. A mandatory message was returned when the empty name came from an argument, a policy, a changed policy, an argument over a policy or the end of a chain, also after a restart. A delayed exchange routed nothing by it. An argument with a name still wins over an empty policy.
+
+By an independent tester, at `2855ccb`. Its test passes with the fix and fails without it, in one run each.

@@ -25,3 +25,5 @@ The export of a catalog that is nearly full still needs one node with a higher l
 ## Attack
 
 By an independent tester, at `f25eda3`. Holds. A node with a limit of 4.5 GiB imported 135 MiB with 36,000 bindings, at a peak of 815 MiB, and then its own export of 137 MiB. The last binding routed after a kill. A file of 150 MiB was refused with the advice to raise the limit. Only one node was used.
+
+By an independent tester, at `2855ccb`. Its test passes with the fix, and fails with a 413 once the fixed bound is put back, in one run each.

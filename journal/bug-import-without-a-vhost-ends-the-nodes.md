@@ -21,3 +21,7 @@ That number counts as at least one.
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `2855ccb`. Holds, at `2855ccb`. Three nodes without a vhost refused three files of 20,000 policies, whose vhost was in the file, absent from it, or not named. Small files whose items named no vhost or an empty one had each item reported. A file of 22,000 users and an ordinary file were imported. No node ended, and all restarted without a vhost. The test fails without the fix, by the division by zero.

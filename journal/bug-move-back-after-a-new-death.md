@@ -23,3 +23,7 @@ The hidden header names the entries that are undone, by queue and reason. A deat
 ## Cost
 
 The hidden header is longer, and outlasts a death.
+
+## Attack
+
+By an independent tester, at `2855ccb`. Holds in chains, at `2855ccb`. On three nodes, all 45 random paths of 20 rejections and moves back ended in the right queue with the right routing key, five of them with names of 255 bytes. The earlier build went wrong in 9. Five forged values of the hidden header did no harm, and no client saw it. In loops, two of six paths now end otherwise than a full history would have it, which the earlier build got right: one letter stays where it is, and one skips a round. That is the stated limit of going round a loop once. With headers within about 600 bytes of the limit, a second move back fails in both builds. The test fails without the fix.

@@ -686,3 +686,4 @@ and the test of a letter that is moved back has three deaths for two. [Checked](
 
 `TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast` is unchanged, but is now expected to fail, since [its fix lost queues](bug-auto-delete-queue-goes-too-soon.md) and was undone.
 `TestWriteFreshSendsNoByteFromBeforeItsLastRefresh` passes a second callback, which does nothing. Not yet checked.
+`TestRenewalsDoNotCrowdTheSourcesLogin` counted the connections of [a fix that was undone](bug-migrate-renewals-crowd-the-login.md), and was expected to fail for a while. It now requires the refusal that took that fix's place. [Checked](test-verdicts.md).

@@ -244,3 +244,10 @@ Read at `86b0d54`.
 
 - `TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding`: as strict as before. Its first three seeds keep their numbers and segment sizes, all 18 must pass the unchanged checks, and it still fails if no seed reaches its case. It passes, and seeds 4 and 9 fail when a copy that lacks only room is counted as a wreck again (tried). The helper's other callers play the same three seeds as before. With only 2 of 18 seeds reaching the case, another unrelated change may make it miss again; it would then fail, and not pass in silence.
 - `TestAQueueDoesNotExpireWhileItIsDown`: stricter. It has two more cases, and its other cases, seeds and limits are unchanged. It passes, and the case "all frozen for most of its time" fails without the fix (tried). The case with a frozen majority passes without the fix too, so it does not guard it. No case has pauses that overlap.
+
+## The renewals of migrate, and move-back
+
+Read at `2855ccb`.
+
+- `TestRenewalsDoNotCrowdTheSourcesLogin`: The change is sound. The old test required the shared connection that let queues expire, so it was wrong. The new one requires the refusal for the same 24 vhosts, on both sides of the boundary and for both limits, and fails without the fix. It is as strict, but it does not cover the second check, or how many channels the renewals really open.
+- `TestALetterThatDiesAfterTwoMovesBackStillGoesHome`: It only lost its mark as a known bug, and fails without the fix.

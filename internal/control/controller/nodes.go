@@ -23,6 +23,8 @@ const (
 	abandonAfter = 10 * time.Second
 	// leftAfter outlasts a short cut, however low RepairAfter is.
 	leftAfter = 20 * time.Second
+	// evictionLasts is well beyond the time in which a node that is drained, or in maintenance, closes its connections.
+	evictionLasts = 30 * time.Second
 	// stragglerWait is the grace that nodes still get after a mass failure has eased.
 	stragglerWait = 15 * time.Second
 )
@@ -45,6 +47,7 @@ type roster struct {
 	refusedToGrow      bool          // that has been logged in this term
 	raising            bool          // a Raise is on its way
 	joinedAt           time.Duration // when a new node last joined in this term
+	evictsUntil        time.Duration // until when some node may be sending its clients away
 }
 
 func newRoster(t *term, p *proposer) *roster {
@@ -130,6 +133,9 @@ func (r *roster) update(change meta.NodeChange) (replan bool) {
 	}
 	if n.State == meta.Draining && old.State != meta.Draining && old.ID != 0 {
 		n.drainedAt = now
+	}
+	if !n.Down && (n.Departing() && n.State != old.State || n.Maintenance && !old.Maintenance) {
+		r.evictsUntil = now + evictionLasts
 	}
 	n.abandoned = n.Down && (n.abandoned || n.Superseded)
 	if n.ID != r.mesh.Self() && n.Addr != old.Addr {
@@ -282,5 +288,5 @@ func (r *roster) isStopping(n meta.Node) bool {
 // clientsAreMoving reports whether clients may be declaring anew before their old queues have gone:
 // a node is sending its own away, or the metadata has only just got a leader.
 func (r *roster) clientsAreMoving() bool {
-	return !r.isInformed() || slices.ContainsFunc(r.state.Nodes(), r.isStopping)
+	return !r.isInformed() || r.loop.Now() < r.evictsUntil || slices.ContainsFunc(r.state.Nodes(), r.isStopping)
 }

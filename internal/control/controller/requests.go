@@ -159,6 +159,9 @@ func (a *answerer) do(q asked) {
 	switch c := cmd.(type) {
 	case meta.DeleteQueue:
 		c.Late = c.Late || !a.tracker.roster.isInformed() // It may have waited for this leader.
+		if q := a.state.Record(c.Group); q != nil && q.AutoDelete {
+			c.Late = c.Late || a.tracker.roster.clientsAreMoving()
+		}
 		a.tracker.withSeal(c, a.loop.Now()+sealWait, submit)
 	case meta.DeclareQueue:
 		a.tracker.whenNameIsKnown(meta.Name{VHost: c.VHost, Name: c.Name}, complete)

@@ -180,7 +180,9 @@ func (ch *channel) publish(e *event) {
 func (ch *channel) Published(tag uint64, sizeBytes int, isSaved bool) {
 	c := ch.conn
 	c.unanswered--
-	c.publishing--
+	if c.publishing--; c.publishing == 0 && c.state == connLeaving && len(c.channels) == 0 {
+		c.loop.Defer(c.finishLeaving)
+	}
 	costBytes := itemBytes + int64(sizeBytes)
 	if keptForCommit := ch.txMode && isSaved && ch.state == channelOpen; keptForCommit {
 		ch.txBytes += costBytes

@@ -283,8 +283,10 @@ func (c *conn) awaitLeaving() {
 	})
 }
 
-// undone counts the publishes, settlements and methods that wait in the channels, other than their closes.
-func (c *conn) undone() (count int) {
+// undone counts the publishes, settlements and methods that wait in the channels, other than their closes,
+// and the publishes that wait for their queues.
+func (c *conn) undone() int {
+	count := c.publishing
 	for _, ch := range c.channels {
 		for i := range ch.backlog {
 			if _, closes := ch.backlog[i].method.(*amqp.ChannelClose); !closes && ch.state == channelOpen {
@@ -295,7 +297,11 @@ func (c *conn) undone() (count int) {
 	return count
 }
 
-func (c *conn) finishLeaving() { c.release(c.confirmLeaving) }
+func (c *conn) finishLeaving() {
+	if c.publishing == 0 {
+		c.release(c.confirmLeaving)
+	}
+}
 
 func (c *conn) confirmLeaving() {
 	if c.state != connLeaving {
@@ -311,7 +317,7 @@ func (c *conn) confirmLeaving() {
 	c.sendCloseOk()
 }
 
-var errUnfinished = amqp.Errorf(amqp.ConnectionForced, "some of what was sent before the close was not carried out, since publishers are blocked or a queue is unavailable")
+var errUnfinished = amqp.Errorf(amqp.ConnectionForced, "some of what was sent before the close has not been carried out, since publishers are blocked or a queue is unavailable")
 
 // sendCloseOk answers the client's close, and leaves it to the client to close the
 // socket. It may still be writing, and a reset would destroy the answer unread.

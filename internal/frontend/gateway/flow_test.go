@@ -409,6 +409,26 @@ func TestAChannelLagsWhileAnAckWaitsForTheBroker(t *testing.T) {
 	}
 }
 
+func TestACloseWaitsForAPublishThatItsQueueHasNotAnswered(t *testing.T) {
+	for _, isAnswered := range []bool{true, false} {
+		r := newRig(t, Options{CloseTimeout: map[bool]time.Duration{true: time.Minute, false: 50 * time.Millisecond}[isAnswered]})
+		c := r.open()
+		c.write(publish(1, "slow", 1), methods(1, &amqp.ChannelClose{}))
+		c.expect(&amqp.ChannelCloseOk{})
+		c.send(0, &amqp.ConnectionClose{})
+		if !isAnswered {
+			c.expectRefusal(amqp.ConnectionForced)
+			continue
+		}
+		eventually(t, "the close", func() (leaving bool) {
+			r.onLoop(func() { leaving = slices.ContainsFunc(r.all(), func(c *conn) bool { return c.state >= connLeaving }) })
+			return leaving
+		})
+		r.onLoop(r.broker.resume)
+		c.expect(&amqp.ConnectionCloseOk{})
+	}
+}
+
 func TestACloseThatDropsPublishesSaysSo(t *testing.T) {
 	r := newRig(t, Options{CloseTimeout: 50 * time.Millisecond})
 	c := r.open()

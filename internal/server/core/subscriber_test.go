@@ -48,6 +48,37 @@ func TestASubscriberOfAFailedNodeCanBindElsewhere(t *testing.T) {
 	}
 }
 
+func TestASubscriberThatIsSentAwayByADrainCanBindElsewhere(t *testing.T) {
+	for _, durable := range []bool{true, false} {
+		eachSeed(t, 4, func(r *rig) {
+			what := broker.QueueDeclare{Name: "q", Durable: durable, AutoDelete: true}
+			declareExchange := func(d *declarer) {
+				d.must(func(done func(*amqp.Error)) {
+					d.channel.DeclareExchange(broker.ExchangeDeclare{Name: "x", Type: "fanout", AutoDelete: true}, done)
+				})
+			}
+			bind := func(d *declarer) {
+				d.create(what)
+				d.must(func(done func(*amqp.Error)) { d.channel.Bind(broker.Binding{Source: "x", Destination: "q"}, done) })
+			}
+			away := r.nodes[3]
+			r.RunFor(time.Minute)
+			before, after := r.declarer(away), r.declarer(r.nodes[0])
+			declareExchange(before)
+			bind(before)
+			before.must(func(done func(*amqp.Error)) {
+				before.channel.Consume(broker.Consume{Queue: "q"}, func(_ string, err *amqp.Error) { done(err) })
+			})
+			r.drain(r.nodes[0], away)
+			r.RunFor(5 * time.Second)
+			declareExchange(after) // The client has read its close before the queue hears of it.
+			away.loop.Post(func() { before.conn.Evict(nil) })
+			r.RunFor(time.Second)
+			bind(after)
+		})
+	}
+}
+
 func TestAnOrderlyStopLeavesNoTemporaryQueueBehind(t *testing.T) {
 	for i, name := range []string{"the metadata's leader", "another node"} {
 		t.Run(name, func(t *testing.T) {

@@ -124,6 +124,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [backup-of-the-first-node-lacks-messages](bug-backup-of-the-first-node-lacks-messages.md) | A queue that was restored from "the backup of any node" lacked confirmed messages, and nothing said so |
 | [close-ok-drops-the-rest](bug-close-ok-drops-the-rest.md) | A close was answered with a clean close-ok after 10 s, and what still waited was dropped |
 | [auto-delete-queue-goes-too-soon](bug-auto-delete-queue-goes-too-soon.md) | A non-durable auto-delete queue was deleted after 20 s, before its node had been given up |
 | [close-charges-the-unwritten](bug-close-charges-the-unwritten.md) | A close or a consumer timeout counted an attempt for messages that were never written, and so could drop them |
@@ -134,11 +135,14 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [drain-takes-a-redeclared-exchange](bug-drain-takes-a-redeclared-exchange.md) | In a drain, an auto-delete queue took along the auto-delete exchange that its client had just declared again |
 | [drill-ends-the-true-cluster](bug-drill-ends-the-true-cluster.md) | One node from a restore drill made every voter of the true cluster set its files aside |
 | [due-message-refused-for-good](bug-due-message-refused-for-good.md) | A delayed message was refused again and again by a full queue, and held up its exchange |
+| [empty-variable-grants-everything](bug-empty-variable-grants-everything.md) | `DROVER_WRITE="" drover permission set` granted every right to write |
 | [exclusive-refused-after-a-kill](bug-exclusive-refused-after-a-kill.md) | A client that reconnected within half a second of its node's death was refused its own exclusive queue |
+| [export-mangles-a-binary-key](bug-export-mangles-a-binary-key.md) | An export changed a routing key that was not UTF-8, so the restored cluster dropped messages with that key |
 | [failed-start-panics](bug-failed-start-panics.md) | A start that failed on a read error ended in a panic |
 | [forgotten-route-drops-letters](bug-forgotten-route-drops-letters.md) | After a recovery of the metadata, dead letters were dropped before their exchange could be declared again |
 | [handover-forgets-an-outage](bug-handover-forgets-an-outage.md) | A queue expired early, with its messages, if its first leader after an outage handed over at once |
 | [health-ok-while-a-copy-fills](bug-health-ok-while-a-copy-fills.md) | Health was `ok`, and a copy's lag was 0, while it lacked its messages |
+| [health-ok-while-no-node-is-open](bug-health-ok-while-no-node-is-open.md) | Health was `ok` while every node was in maintenance, and no client could connect |
 | [import-without-a-vhost-ends-the-nodes](bug-import-without-a-vhost-ends-the-nodes.md) | An import that did not fit, into a cluster without a vhost, ended the nodes at every start |
 | [lone-segment-costs-the-identity](bug-lone-segment-costs-the-identity.md) | On a disk that was low on room, a power cut and one damaged file could still cost a node its identity |
 | [migrate-renewals-crowd-the-login](bug-migrate-renewals-crowd-the-login.md) | The connections that renewed expiring queues took all that the source's login had |

@@ -687,3 +687,7 @@ and the test of a letter that is moved back has three deaths for two. [Checked](
 `TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast` is unchanged, but is now expected to fail, since [its fix lost queues](bug-auto-delete-queue-goes-too-soon.md) and was undone.
 `TestWriteFreshSendsNoByteFromBeforeItsLastRefresh` passes a second callback, which does nothing. Not yet checked.
 `TestRenewalsDoNotCrowdTheSourcesLogin` counted the connections of [a fix that was undone](bug-migrate-renewals-crowd-the-login.md), and was expected to fail for a while. It now requires the refusal that took that fix's place. [Checked](test-verdicts.md).
+
+## Backups
+
+`TestEveryMessageIsSalvagedInOrder` passes over the two [new fields](bug-backup-of-the-first-node-lacks-messages.md) of a tally, and checks the others as before. `TestBackUp` runs the runbook's new line for the export, and then lets it fail once. Not yet checked.

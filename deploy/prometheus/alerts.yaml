@@ -224,6 +224,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot reach a metadata leader", runbook: "docs/runbooks/warnings.md#no_metadata"}
 
+      - alert: DroverNoNodeOpen
+        expr: max by (job) (drover_warning{code="no_node_open"}) == 1
+        labels: {severity: critical}
+        annotations: {summary: "No node takes clients", runbook: "docs/runbooks/warnings.md#no_node_open"}
+
       - alert: DroverNoRoom
         expr: max by (job) (drover_warning{code="no_room"}) == 1
         for: 1m

@@ -21,7 +21,9 @@ func TestBackUp(t *testing.T) {
 		t.Parallel()
 		s := play(t, p, cluster.Config{Nodes: 3})
 		s.storeOrders()
-		s.run("drover definitions export > definitions.json")
+		const export = "drover definitions export > new.json && mv new.json definitions.json"
+		s.run(export)
+		s.setUp("! (export DROVER_URL=http://127.0.0.1:1; " + export + ")")
 		s.backUpAllNodes()
 		s.setUp("drover queue delete orders --force")
 

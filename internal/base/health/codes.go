@@ -49,6 +49,8 @@ var (
 
 	NoMetadata = define("no_metadata", Critical)
 
+	NoNodeOpen = define("no_node_open", Critical)
+
 	NoRoom = define("no_room", Degraded)
 
 	NodeDown = define("node_down", Degraded)

@@ -73,12 +73,13 @@ func (in *inspector) checkLosses() {
 func (in *inspector) checkWarnings() {
 	in.warningsChecked = in.loop.Now()
 	var down, misplaced []string
-	racks := map[string]bool{}
+	racks, isOpen := map[string]bool{}, false
 	for _, n := range in.state.Nodes() {
 		if n.Hidden() {
 			continue
 		}
 		racks[n.Rack] = true
+		isOpen = isOpen || !n.Down && !n.Maintenance && !n.Superseded && n.State < meta.Drained
 		if n.ClaimedRack != "" {
 			misplaced = append(misplaced, fmt.Sprintf("%s (%s, not %s)", n.Name, n.ClaimedRack, n.Rack))
 		}
@@ -99,6 +100,7 @@ func (in *inspector) checkWarnings() {
 
 	w := in.warnings
 	w.Set(health.QueuesUnavailable, unavailable > 0, "queues that have no leader, so that their clients wait: %d", unavailable)
+	w.Set(health.NoNodeOpen, !isOpen, "no node takes clients, since each is down, drained or in maintenance")
 	w.Set(health.MovesBlocked, stuck > 0, "queues whose move or repair cannot go on: %d", stuck)
 	w.Set(health.NoRoom, len(in.planner.homeless) > 0, "queues with a copy that must move, and for which no node has room: %d, of %s in all",
 		len(in.planner.homeless), humanize.IBytes(uint64(in.planner.missingBytes)))

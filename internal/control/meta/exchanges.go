@@ -180,6 +180,11 @@ func (c Bind) apply(s *State) (Result, *Error) {
 			return Result{}, invalid(err)
 		}
 	}
+	if x.declaration().RoutingType() == "headers" { // An import may have taken it for another type.
+		if err := routing.CheckArgs(b.Args); err != nil {
+			return Result{}, invalid(err)
+		}
+	}
 	if serial := x.serials[b.id()]; serial != 0 {
 		b.Args = x.bindings.Get(serial).Args // Routing tables know it by those bytes.
 		s.askFor(v, &b)

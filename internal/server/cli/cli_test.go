@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -255,6 +256,15 @@ func TestAnEmptyVariableClosesAWayIn(t *testing.T) {
 	sh.run("serve").expect(0)
 	if got.AMQP != "" || got.AnonymousUser != "" || len(got.AMQPProxies) > 0 {
 		t.Errorf("the plain port is %q, the anonymous user %q, and the proxies %v", got.AMQP, got.AnonymousUser, got.AMQPProxies)
+	}
+}
+
+func TestAnEmptyVariableGrantsNoPermission(t *testing.T) {
+	sh := newShell(t, admintest.New(t, 3, 1, 1).URL(admintest.Administrator))
+	sh.run("vhost add shop").expect(0)
+	maps.Copy(sh.env, map[string]string{"DROVER_CONFIGURE": "", "DROVER_WRITE": "", "DROVER_READ": ""})
+	if out := sh.run("permission set root --vhost shop").expect(0).stdout; strings.Contains(out, ".*") {
+		t.Error(out)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/control/meta"
 )
 
 // awaitWarnings waits until the status, asked at a node, has exactly these codes, and returns its warnings.
@@ -66,5 +67,19 @@ func TestANodeKnowsByItselfThatTheMetadataIsGone(t *testing.T) {
 	r.crash(r.nodes[1], r.nodes[2])
 	r.await("the warning", func() bool {
 		return slices.ContainsFunc(r.nodes[0].Health.Warnings(), func(w health.Warning) bool { return w.Code == health.NoMetadata })
+	})
+}
+
+func TestStatusSaysThatNoNodeTakesClients(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		via := r.nodes[0]
+		for i, n := range r.nodes {
+			r.do(via, meta.SetMaintenance{Selection: meta.Selection{Nodes: []string{n.name}}, On: true})
+			r.RunFor(5 * time.Second)
+			warnings := call(r, via, via.Feed.Status).Warnings
+			if warns := slices.ContainsFunc(warnings, func(w health.Warning) bool { return w.Code == health.NoNodeOpen }); warns != (i == len(r.nodes)-1) {
+				r.Errorf("with %d nodes in maintenance, the warnings are %v", i+1, warnings)
+			}
+		}
 	})
 }

@@ -32,6 +32,9 @@ type Message struct {
 
 	Exchange   string `json:"exchange"`
 	RoutingKey string `json:"routing_key"`
+	// These are set if the two above are not UTF-8.
+	RawExchange   []byte `json:"exchange_base64,omitempty"`
+	RawRoutingKey []byte `json:"routing_key_base64,omitempty"`
 	// Header is the properties as AMQP 0-9-1 encodes them, from the flags on. Headers and
 	// MessageID repeat parts of it, for people and for jq.
 	Header    []byte     `json:"properties_base64"`
@@ -45,6 +48,12 @@ func (m *Message) fill(stored amqp.Message) bool {
 	exchange, key, header, body := stored.Parts()
 	p, err := amqp.ParseProperties(header)
 	m.Exchange, m.RoutingKey, m.Header, m.Body = string(exchange), string(key), header, append([]byte{}, body...)
+	m.RawExchange, m.RawRoutingKey = amqp.BytesIfNotUTF8(m.Exchange), amqp.BytesIfNotUTF8(m.RoutingKey)
 	m.Headers, m.MessageID = p.Headers, p.MessageID
 	return header != nil && err == nil
+}
+
+// restoreAddress follows the reading of a line.
+func (m *Message) restoreAddress() {
+	m.Exchange, m.RoutingKey = amqp.ExactText(m.Exchange, m.RawExchange), amqp.ExactText(m.RoutingKey, m.RawRoutingKey)
 }

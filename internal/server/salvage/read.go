@@ -32,6 +32,10 @@ type Tally struct {
 	Unreadable int `json:"unreadable"`
 	// LostEntries counts the entries of its log that are damaged. Each may have held many messages.
 	LostEntries int `json:"lost_entries"`
+	// Term and LastEntry say where its log ends. Of a queue's copies, only the one that ends latest is sure to have all that was confirmed.
+	// Term is zero if that entry is damaged.
+	Term      uint64 `json:"term"`
+	LastEntry uint64 `json:"last_entry"`
 }
 
 // Read passes emit every message that can be read in a data directory or a set-aside one. It
@@ -100,6 +104,11 @@ func (r *reader) restore() {
 	}
 	r.applied = r.remains.Checkpoint.Index
 	r.tally = Tally{VHost: r.snapshot.Label.VHost, Queue: r.snapshot.Label.Name, Group: uint64(r.remains.Group)}
+	r.tally.Term, r.tally.LastEntry = r.remains.Checkpoint.Term, r.applied
+	if r.remains.Last > r.applied {
+		last, _ := r.remains.Entry(r.remains.Last)
+		r.tally.Term, r.tally.LastEntry = last.Term, r.remains.Last
+	}
 }
 
 func (r *reader) run() {

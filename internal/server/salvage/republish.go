@@ -45,6 +45,7 @@ func Republish(ctx context.Context, file io.Reader, skip int, to Destination) (c
 		if line <= skip {
 			continue
 		}
+		m.restoreAddress()
 		if err := p.publish(ctx, &m); err != nil {
 			return p.confirmed, err
 		}

@@ -1,6 +1,8 @@
 package salvage
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -85,9 +87,37 @@ func flip(d *memdisk.Disk, text string) {
 func TestEveryMessageIsSalvagedInOrder(t *testing.T) {
 	for _, padding := range []int{0, 20 << 10} { // The larger go to cold files.
 		d, want := stoppedNode(t, 300, padding, time.Minute)
-		if got, tally := salvaged(t, d); !slices.Equal(got, want) || tally != (Tally{"/", "orders", tally.Group, 300, 0, 0}) {
+		if got, tally := salvaged(t, d); !slices.Equal(got, want) || tally != (Tally{"/", "orders", tally.Group, 300, 0, 0, tally.Term, tally.LastEntry}) {
 			t.Errorf("with %d bytes each, got %d messages and %+v", padding, len(got), tally)
 		}
+	}
+}
+
+func TestACopyThatStoppedEarlierIsSeenToEndEarlier(t *testing.T) {
+	for _, idle := range []time.Duration{0, time.Minute} {
+		first, _ := stoppedNode(t, 200, 0, idle)
+		second, _ := stoppedNode(t, 300, 0, idle)
+		_, earlier := salvaged(t, first)
+		if _, later := salvaged(t, second); earlier.Term == 0 || later.Term != earlier.Term || later.LastEntry < earlier.LastEntry+100 {
+			t.Errorf("after 200 messages %+v, and after 300 %+v", earlier, later)
+		}
+	}
+}
+
+func TestARoutingKeyThatIsNotUTF8ComesThroughTheFile(t *testing.T) {
+	const exchange, key = "\xfex", "\xff\x01k"
+	var written, read Message
+	written.fill(amqp.NewMessage(exchange, key, nil, nil))
+	line, err := json.Marshal(written)
+	if err := errors.Join(err, json.Unmarshal(line, &read)); err != nil {
+		t.Fatal(err)
+	}
+	if read.restoreAddress(); read.Exchange != exchange || read.RoutingKey != key {
+		t.Errorf("%s became %+v", line, read)
+	}
+	read.RoutingKey = "edited"
+	if read.restoreAddress(); read.RoutingKey != "edited" {
+		t.Errorf("an edit gives %q", read.RoutingKey)
 	}
 }
 

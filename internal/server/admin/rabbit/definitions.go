@@ -434,7 +434,7 @@ func (in *importer) definitions() (d meta.Definitions) {
 		if err := in.place(&b.VHost); err != nil {
 			return err
 		}
-		record, err := b.record()
+		record, err := b.exact().record()
 		record.Args = in.argumentsOf(b)
 		if refusal := routing.CheckArgs(record.Args); refusal != nil && !ignoresArguments[meta.Name{VHost: b.VHost, Name: b.Source}] {
 			err = errors.New(refusal.Text)

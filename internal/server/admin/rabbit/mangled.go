@@ -64,10 +64,18 @@ func spelledOut(args amqp.Table) amqp.Table {
 type exportedBinding struct {
 	Binding
 	Wire []byte `json:"amqp_arguments,omitempty"`
+	// RawKey is set if the routing key is not UTF-8.
+	RawKey []byte `json:"amqp_routing_key,omitempty"`
+}
+
+// exact is the binding with the routing key that its client gave it.
+func (b exportedBinding) exact() Binding {
+	b.RoutingKey = amqp.ExactText(b.RoutingKey, b.RawKey)
+	return b.Binding
 }
 
 func newExportedBinding(b meta.Binding) exportedBinding {
-	doc := exportedBinding{Binding: newBinding(b)}
+	doc := exportedBinding{Binding: newBinding(b), RawKey: amqp.BytesIfNotUTF8(b.Key)}
 	doc.PropertiesKey, doc.Arguments = "", spelledOut(b.Args)
 	if len(b.Args) == 0 {
 		return doc
@@ -90,7 +98,7 @@ func throughJSON(args amqp.Table) (read amqp.Table) {
 	return read
 }
 
-// ExactBindings returns, by their places in a file, the bindings that RabbitMQ would not import with the arguments that their clients gave them.
+// ExactBindings returns, by their places in a file, the bindings that RabbitMQ would not import with the key and arguments that their clients gave them.
 func ExactBindings(sections map[string]json.RawMessage) map[int]Binding {
 	var items []json.RawMessage
 	_ = json.Unmarshal(sections["bindings"], &items) // What cannot be read is the target's to refuse.
@@ -102,9 +110,9 @@ func ExactBindings(sections map[string]json.RawMessage) map[int]Binding {
 		}
 		exact, hasVoid := in.argumentsOf(b), false
 		mapValues(exact, func(v any) any { hasVoid = hasVoid || v == nil; return v })
-		if hasVoid || !bytes.Equal(wireOf(exact), wireOf(b.Arguments)) {
+		if hasVoid || b.RawKey != nil || !bytes.Equal(wireOf(exact), wireOf(b.Arguments)) {
 			b.Arguments = exact
-			found[i] = b.Binding
+			found[i] = b.exact()
 		}
 	}
 	return found
@@ -120,7 +128,7 @@ func HeldBindings(file, existing map[string]json.RawMessage) map[int]bool {
 		in := importer{origin: originOf(sections)}
 		for i, raw := range items {
 			if b := new(exportedBinding); json.Unmarshal(raw, b) == nil && len(b.Arguments) > 0 {
-				take(i, route{b.VHost, b.Source, b.Destination, b.DestinationType, b.RoutingKey}, in.argumentsOf(*b))
+				take(i, route{b.VHost, b.Source, b.Destination, b.DestinationType, b.exact().RoutingKey}, in.argumentsOf(*b))
 			}
 		}
 	}

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/json"
 	"math"
+	"strings"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/version"
@@ -67,6 +69,19 @@ func TestAnExportKeepsTheTypesOfABindingsArguments(t *testing.T) {
 		doc.Arguments = amqp.Table{"k": "edited"}
 		if got, _ := imported(doc); got["k"] != "edited" {
 			t.Errorf("an edit of %#v gives %#v", v, got["k"])
+		}
+	}
+}
+
+func TestAnExportKeepsARoutingKeyThatIsNotUTF8(t *testing.T) {
+	for _, key := range []string{"\xff\x01k", "\xe2\x82", strings.Repeat("\xff", nameBytesMax), "\ufffd"} {
+		bindings, err := json.Marshal([]exportedBinding{newExportedBinding(meta.Binding{VHost: "/", Source: "amq.direct", Destination: "q", Key: key})})
+		in := importer{sections: map[string]json.RawMessage{"bindings": bindings}, Imported: Imported{Read: map[string]int{}}}
+		if aside := ExactBindings(in.sections); !utf8.ValidString(key) && aside[0].RoutingKey != key {
+			t.Errorf("for %q, RabbitMQ is given over AMQP %v", key, aside)
+		}
+		if got := in.definitions().Bindings; err != nil || len(got) != 1 || got[0].Key != key {
+			t.Errorf("%q became %v: %v", key, got, err)
 		}
 	}
 }

@@ -1,0 +1,23 @@
+# Health was `ok` while every node was in maintenance, and no client could connect.
+
+Status: fixed
+
+## How it showed
+
+Found by an independent tester of the operator's tools, who put all nodes in maintenance. Status said `ok` and `Converged`, with no warning.
+
+## Cause
+
+Maintenance is asked for, so it raised nothing, however many nodes were in it.
+
+## Fix
+
+The metadata's leader raises `no_node_open`, which is critical, and has an alert.
+
+## Test
+
+`core`: `TestStatusSaysThatNoNodeTakesClients`.
+
+## Cost
+
+None.

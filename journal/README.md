@@ -143,6 +143,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [handover-forgets-an-outage](bug-handover-forgets-an-outage.md) | A queue expired early, with its messages, if its first leader after an outage handed over at once |
 | [health-ok-while-a-copy-fills](bug-health-ok-while-a-copy-fills.md) | Health was `ok`, and a copy's lag was 0, while it lacked its messages |
 | [health-ok-while-no-node-is-open](bug-health-ok-while-no-node-is-open.md) | Health was `ok` while every node was in maintenance, and no client could connect |
+| [http-get-mangles-binary-headers](bug-http-get-mangles-binary-headers.md) | A get over HTTP destroyed the binary headers of messages that it acknowledged |
 | [import-without-a-vhost-ends-the-nodes](bug-import-without-a-vhost-ends-the-nodes.md) | An import that did not fit, into a cluster without a vhost, ended the nodes at every start |
 | [lone-segment-costs-the-identity](bug-lone-segment-costs-the-identity.md) | On a disk that was low on room, a power cut and one damaged file could still cost a node its identity |
 | [migrate-renewals-crowd-the-login](bug-migrate-renewals-crowd-the-login.md) | The connections that renewed expiring queues took all that the source's login had |

@@ -123,7 +123,7 @@ func New(opts Options) http.Handler {
 	mux.Handle("/api/", s.api.Handler(listings))
 	mux.Handle("GET /{$}", console.Handler())
 	mux.Handle("GET /console/", console.Handler())
-	return protect(web.CountRefusals(opts.Health, mux))
+	return protect(web.CountRefusals(opts.Health, rabbit.NamingDefaultExchange(mux)))
 }
 
 // routes lists all that needs a login, but for /api/.

@@ -42,22 +42,28 @@ func mapValues(v any, change func(any) any) any {
 // spelledOut returns a binding's arguments with words for the values that JSON would change.
 func spelledOut(args amqp.Table) amqp.Table {
 	return mapValues(args, func(v any) any {
-		var text string
 		switch v := v.(type) {
 		case amqp.Decimal:
 			return fmt.Sprintf(decimalFormat, v.Value, v.Scale)
 		case float32:
 			return float64(v) // JSON would give it the shortest digits, which are another number.
-		case []byte:
-			text = string(v)
-		case string:
-			text = v
 		}
-		if !utf8.ValidString(text) {
-			return notUTF8Prefix + base64.StdEncoding.EncodeToString([]byte(text))
-		}
-		return v
+		return spelledIfBinary(v)
 	}).(amqp.Table)
+}
+
+func spelledIfBinary(v any) any {
+	var text string
+	switch v := v.(type) {
+	case []byte:
+		text = string(v)
+	case string:
+		text = v
+	}
+	if !utf8.ValidString(text) {
+		return notUTF8Prefix + base64.StdEncoding.EncodeToString([]byte(text))
+	}
+	return v
 }
 
 // exportedBinding is a binding in a definitions file.

@@ -12,6 +12,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
 // The arguments are as RabbitMQ 3.10.8 exports them.
@@ -82,6 +83,16 @@ func TestAnExportKeepsARoutingKeyThatIsNotUTF8(t *testing.T) {
 		}
 		if got := in.definitions().Bindings; err != nil || len(got) != 1 || got[0].Key != key {
 			t.Errorf("%q became %v: %v", key, got, err)
+		}
+	}
+}
+
+func TestAGetShowsTheBytesOfBinaryProperties(t *testing.T) {
+	p := amqp.Properties{CorrelationID: "\xfe\x01", MessageID: "plain", Headers: amqp.Table{"k": []any{[]byte{0xff, 1}}, "text": "é"}}
+	text, err := json.Marshal(GetRequest{}.show(&broker.Delivery{Message: amqp.NewMessage("", "\xfd", p.Encode(), nil)}, 0))
+	for _, want := range []string{notUTF8Prefix + "/gE=", notUTF8Prefix + "/wE=", notUTF8Prefix + "/Q==", `"plain"`, `"é"`} {
+		if err != nil || !strings.Contains(string(text), want) {
+			t.Errorf("%s lacks %s: %v", text, want, err)
 		}
 	}
 }

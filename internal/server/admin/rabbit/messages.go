@@ -122,6 +122,7 @@ func (g GetRequest) show(d *broker.Delivery, bodyBytes int) Message {
 		Exchange: string(d.Message.Exchange()), RoutingKey: string(d.Message.RoutingKey()), Properties: properties(p),
 		PayloadBytes: bodyBytes, Redelivered: d.Redelivered, MessageCount: d.Remaining,
 	}
+	m.spellOutBinaries()
 	if g.Truncate > 0 {
 		body = body[:min(len(body), g.Truncate)]
 	}
@@ -134,6 +135,16 @@ func (g GetRequest) show(d *broker.Delivery, bodyBytes int) Message {
 		m.Payload, m.PayloadEncoding = string(body), "string"
 	}
 	return m
+}
+
+// spellOutBinaries keeps the bytes that JSON would replace, since a get may be the last that anybody sees of a message.
+func (m *Message) spellOutBinaries() {
+	p := &m.Properties
+	p.Headers = mapValues(p.Headers, spelledIfBinary).(amqp.Table)
+	for _, text := range []*string{&m.Exchange, &m.RoutingKey, &p.ContentType, &p.ContentEncoding, &p.CorrelationID,
+		&p.ReplyTo, &p.MessageID, &p.Type, &p.UserID, &p.AppID, &p.ClusterID} {
+		*text = spelledIfBinary(*text).(string)
+	}
 }
 
 // withoutCutRune keeps a text from passing for binary because it was cut in the middle of a character.

@@ -104,6 +104,19 @@ func (a *API) Handler(gate web.Gate) http.Handler {
 	})
 }
 
+// NamingDefaultExchange lets a publish name the default exchange by an empty segment, as RabbitMQ does.
+// It must come before any ServeMux, which would answer with a redirect, and some clients take that for success.
+func NamingDefaultExchange(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		const empty, named = "//publish", "/amq.default/publish"
+		if start, found := strings.CutSuffix(r.URL.EscapedPath(), empty); found && strings.HasPrefix(start, "/api/exchanges/") {
+			r = r.Clone(r.Context())
+			r.URL.Path, r.URL.RawPath = strings.TrimSuffix(r.URL.Path, empty)+named, start+named
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
 // CodeNotFound is the web.Error.Code for an object that is missing.
 const CodeNotFound = "Object Not Found"
 

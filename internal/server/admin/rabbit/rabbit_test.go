@@ -199,6 +199,12 @@ func TestANameWithALineEndStandsForNoOtherQueue(t *testing.T) {
 	)
 }
 
+func TestAnEmptySegmentNamesTheDefaultExchange(t *testing.T) {
+	play(t, admintest.New(t, 3, 1, 0),
+		step{"POST /api/exchanges/%2F//publish", `{"routing_key": "none", "payload": "m", "payload_encoding": "string", "properties": {}}`, 409, "use an AMQP client"}, // These nodes have no broker.
+	)
+}
+
 func TestAnImportedQueueKeepsItsType(t *testing.T) {
 	c := admintest.New(t, 3, 1, 0)
 	doc := importFile(t, c, `{"rabbit_version": "3.10.8", "vhosts": [{"name": "new", "default_queue_type": "quorum"}], "queues": [

@@ -15,10 +15,12 @@ A copy that applied entries from a live leader took its reading of the queue's t
 
 A new leader asks them unless some copy has had the time from a leader's own clock ([queuehost/clock.go](../internal/queue/queuehost/clock.go)). The [bounds on that answer](bug-ttl-ends-early.md) are unchanged.
 
+The same tester saw by reading that the time was also lost if the other copies' clocks took over 500 ms to arrive. The leader now asks again, for up to 5 s, while it needs most of them and their nodes are alive.
+
 ## Test
 
-`queuehost`: `TestACopyThatCatchesUpDoesNotSetItsQueuesClockBack`.
+`queuehost`: `TestACopyThatCatchesUpDoesNotSetItsQueuesClockBack` and `TestANewLeaderWaitsForSlowReadingsAfterARestartOfAll`.
 
 ## Cost
 
-None.
+After a restart of all copies, a queue with timers takes no publish until it has heard most of their clocks, or for 5.5 s.

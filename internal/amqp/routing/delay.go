@@ -17,8 +17,8 @@ const (
 	DelayHeader = "x-delay"
 )
 
-// DelayMillis returns how long a message asks to wait, or zero. As in RabbitMQ, the header may be any
-// number or the digits of one, and anything else is no delay.
+// DelayMillis returns how long a message asks to wait, or zero. As in RabbitMQ, the header may be an
+// integer, its digits or a floating-point number, and anything else is no delay.
 func DelayMillis(h amqp.Header) int64 {
 	if !bytes.Contains(h, []byte(DelayHeader)) {
 		return 0

@@ -15,6 +15,8 @@ import (
 const (
 	// takeoverWait is how long a new leader waits for other copies' readings.
 	takeoverWait = 500 * time.Millisecond
+	// wallsAskedMax is how often it asks again, if it needs most of their wall clocks and has not heard them.
+	wallsAskedMax = 10
 	// readingLasts is when a busy follower asks again, since monotonic clocks drift.
 	readingLasts = time.Minute
 	// wallGrain is how far the wall clock may move before the log is told.
@@ -212,6 +214,7 @@ type takeover struct {
 	clock   *clock
 	awaited []ident.Node
 	until   time.Duration
+	asked   int // again
 	done    bool
 
 	// These describe the best reading so far.
@@ -251,7 +254,13 @@ func (t *takeover) finish(term uint64) bool {
 	if mayHearBetter && c.loopNow() < t.until {
 		return false
 	}
-	if walls, most := c.wallsMillis(); t.accuracy != protocol.Exact && most && state.Clock().Corroborated {
+	walls, most := c.wallsMillis()
+	if mayHearBetter && !most && state.Clock().Corroborated && t.asked < wallsAskedMax {
+		t.asked, t.until = t.asked+1, c.loopNow()+takeoverWait
+		c.tell(t.awaited, true)
+		return false
+	}
+	if t.accuracy != protocol.Exact && most && state.Clock().Corroborated {
 		stamp := state.Clock()
 		outage := outageMillis(state.NowMillis()+stamp.WallAheadMillis, walls)
 		for r := range c.readings(state.NowMillis()) {

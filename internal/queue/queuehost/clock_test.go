@@ -165,3 +165,32 @@ func TestACopyThatCatchesUpDoesNotSetItsQueuesClockBack(t *testing.T) {
 		t.Errorf("it expired after %v", took)
 	}
 }
+
+func TestANewLeaderWaitsForSlowReadingsAfterARestartOfAll(t *testing.T) {
+	const ttl = 10 * time.Minute
+	w := newWorld(t, 1, queue.Settings{})
+	w.nodes[3].queue.Publish(nil, 0, queue.Terms{TTLMillis: queue.LimitOf(ttl.Milliseconds())}, new(publisher), 0)
+	sent := w.Now()
+	w.RunFor(10 * ms)
+	for _, n := range w.nodes[:3] {
+		n.loop.Post(n.catchUp)
+	}
+	w.RunFor(ttl / 2)
+	for _, n := range w.nodes[:3] {
+		n.kill()
+	}
+	for _, n := range w.nodes[:3] {
+		n.restart()
+	}
+	w.RunFor(time.Second)
+	w.nodes[0].loop.Pause()
+	w.nodes[2].loop.Pause()
+	w.elect(w.nodes[1])
+	w.RunFor(takeoverWait + 100*ms)
+	w.nodes[0].loop.Resume()
+	w.nodes[2].loop.Resume()
+	w.await("the expiry", 2*time.Hour, func() bool { return w.stats().Ready == 0 })
+	if took := w.Now() - sent; took < ttl || took > ttl+time.Second {
+		t.Errorf("it expired after %v", took)
+	}
+}

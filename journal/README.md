@@ -153,6 +153,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [move-back-into-the-same-queue](bug-move-back-into-the-same-queue.md) | `move-back` moved letters into the queue that they were in |
 | [move-back-wears-out-what-it-leaves](bug-move-back-wears-out-what-it-leaves.md) | `move-back` wore out the letters that it said it had left |
 | [pause-expires-a-queue](bug-pause-expires-a-queue.md) | A pause of its nodes made a queue expire early, with its messages |
+| [standstill-drops-letters](bug-standstill-drops-letters.md) | A disk or a node that stood still made a purge, a delete or a new policy drop dead letters |
+| [idle-leader-misses-an-outage](bug-idle-leader-misses-an-outage.md) | On a slow network, an outage counted towards the expiry of an idle queue |
 | [pauses-in-turn-expire-a-queue](bug-pauses-in-turn-expire-a-queue.md) | A queue expired a few seconds early when its nodes were paused in turn |
 | [peek-cut-short](bug-peek-cut-short.md) | A peek showed only part of what was asked, and did not say so |
 | [peek-waits-for-a-dead-leader](bug-peek-waits-for-a-dead-leader.md) | A peek just after a leader's death waited for 10 s, and failed |

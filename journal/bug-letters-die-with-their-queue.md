@@ -13,7 +13,7 @@ A dead message stays in its queue until its targets have it, and nothing that en
 ## Fix
 
 - A delete waits for the letters that have died so far ([session/removal.go](../internal/queue/session/removal.go)). If none leaves for 10 s, one with `if-empty` is refused.
-  A plain delete then drops them, since that is the only way to be rid of letters that have no route.
+  A plain delete then drops them [if they are being turned away](bug-standstill-drops-letters.md), since that is the only way to be rid of letters that have no route.
 - An exclusive or auto-delete queue stays until those letters have left, however long that takes. An auto-delete queue that is declared or consumed from meanwhile stays for good.
   That also mends a declare which shared an entry with the last consumer's cancel, and was answered for a queue that then ended.
 - Letters keep the last dead-letter settings that their queue had.

@@ -12,7 +12,7 @@ Messages in cold files die under the settings of the moment at which their page 
 
 ## Fix
 
-A leader holds back settings that move that limit, or take the exchange away, until those messages have died. It waits for no more messages than the queue had, and not once none has died for 10 s.
+A leader holds back settings that move that limit, or take the exchange away, until those messages have died. It waits for no more messages than the queue had. At first it also gave up once none had died for 10 s, which [was a bug](bug-standstill-drops-letters.md).
 Without a dead-letter exchange nothing waits: a limit that is lifted in time then still saves what it has not yet dropped.
 
 ## Test

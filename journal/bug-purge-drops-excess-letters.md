@@ -13,7 +13,7 @@ Messages in cold files die only as their pages are loaded. Every count already l
 
 ## Fix
 
-A claim says so while there is such an excess, and the gateway claims again for as long as it shrinks. If it stands still for 10 s, as behind a damaged page, the removal goes on and counts those messages among the dropped.
+A claim says so while there is such an excess, and the gateway claims again for as long as it shrinks. If it stands still, as behind a damaged page, the removal [is refused](bug-standstill-drops-letters.md).
 A queue does not expire while its first page waits to be loaded, nor is it auto-deleted while it has such an excess.
 
 ## Test

@@ -691,3 +691,9 @@ and the test of a letter that is moved back has three deaths for two. [Checked](
 ## Backups
 
 `TestEveryMessageIsSalvagedInOrder` passes over the two [new fields](bug-backup-of-the-first-node-lacks-messages.md) of a tally, and checks the others as before. `TestBackUp` runs the runbook's new line for the export, and then lets it fail once. Not yet checked.
+`TestRenewalsDoNotCrowdTheSourcesLogin` is now expected to fail, since [its fix was undone](bug-migrate-renewals-crowd-the-login.md). Not yet checked.
+
+## A delete drops only letters that are turned away
+
+`TestOnlyAPlainDeleteDropsLettersThatAreStuck` and `TestAnAbandonedExclusiveQueueCanBeDeleted` required a delete to drop letters whose target was only silent, which [was a bug](bug-standstill-drops-letters.md).
+Their letters now have no route or a full target. The first also checks the count and the time, and the silent target has a test of its own. Not yet checked.

@@ -19,8 +19,6 @@ and what a purge or a delete does to letters that are still on disk. **Most atta
 
 Each is a lead: by reading, or seen once.
 
-- A disk or a machine that stands still for 10 s looks like no progress to a purge, a delete or a policy that waits for letters, which then goes on.
-- An idle queue with `x-expires` can miss an outage that its leader neither notices nor commits anything in, as on an overloaded network.
 - Restarts forget what vhosts have borrowed on full disks. After four, one disk had 0.1 MiB left. A single full node can still use up its own reserve with declares.
 - A retry loop that rejects every message stalls on full disks.
 - An import can let a publisher reach an exchange that is only partly bound. Two different files that start at the same moment are not locked against each other. One that stops leaves limits lifted until it is repeated, and warns.

@@ -332,6 +332,28 @@ func TestAnEmptyVHostStallsNoChainOfDelaysOnFullDisks(t *testing.T) {
 	})
 }
 
+// To delete it may be the only way to make room, so its letters must count as turned away.
+func TestAQueueWhoseLettersFindNoRoomCanBeDeleted(t *testing.T) {
+	stageOnSmallDisks(t, 3, func(s scene) {
+		owner := &guest{scene: s, connection: s.connectTo("/", s.nodes[1]), vhost: "/"}
+		for i := range 4 {
+			owner.declare(fmt.Sprint(i), nil, true)
+		}
+		owner.declare("pile", amqp.Table{"x-message-ttl": 60_000, "x-dead-letter-exchange": "amq.fanout"}, false)
+		owner.publish("pile", smallDisk/2)
+		owner.abandon()
+		s.pass(2 * time.Minute)
+		s.expectAlarm()
+		for _, name := range []string{"pile", "0", "1", "2", "3"} {
+			dropped := 0
+			s.perform(s.nodes[0], "the delete", 15*time.Second, func(ch *broker.Channel, done func(*amqp.Error)) {
+				ch.DeleteQueue(name, false, false, func(n int, err *amqp.Error) { dropped = n; done(err) })
+			})
+			s.expect(dropped > 0, "%s was empty", name)
+		}
+	})
+}
+
 // attempt runs a command, and returns its answer.
 func (s scene) attempt(cmd meta.Command) (err error) {
 	n, isAnswered := s.nodes[0], false

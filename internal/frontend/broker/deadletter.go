@@ -231,7 +231,7 @@ func answerOf(r queue.Result, err error) deadletter.Answer {
 	case nil, session.ErrRejected:
 		return deadletter.AnswerOf(r)
 	}
-	return deadletter.Answer{Verdict: deadletter.Unknown}
+	return deadletter.Answer{Verdict: deadletter.Unknown, NoRoom: err == session.ErrNoRoom}
 }
 
 func (c *courier) Forget(t deadletter.Target) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
 )
 
 // rejectInto has a consumer of the queue "q" reject two messages, which cannot reach the queue "dead" until that is resumed.
@@ -59,10 +60,43 @@ func TestDeadLettersLeaveBeforeTheirQueueEnds(t *testing.T) {
 }
 
 func TestOnlyAPlainDeleteDropsLettersThatAreStuck(t *testing.T) {
-	r, a, _ := rejectInto(t, QueueDeclare{})
-	wantRefusal(t, refusal(a.delete("q", false, true)), "406 not empty")
-	a = r.connect(1)
-	a.ok(refusal(a.delete("q", false, false)))
+	for name, obstruct := range map[string]func(*app){
+		"no route":      func(*app) {},
+		"a full target": func(a *app) { a.durable("dead", amqp.Table{"x-max-length": 0, "x-overflow": "reject-publish"}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			a, args := r.connect(1), deadLetterTo("dead", 1)
+			args["x-dead-letter-strategy"] = "at-least-once"
+			obstruct(a)
+			a.fill("q", args, "1", "2")
+			r.settle()
+			wantRefusal(t, refusal(a.delete("q", false, true)), "406 not empty")
+			began := r.world.Now()
+			dropped, err := r.connect(1).delete("q", false, false)
+			if took := r.world.Now() - began; err != nil || dropped != 2 || took > 12*time.Second {
+				t.Errorf("after %v, the delete gave %d, %v", took, dropped, err)
+			}
+		})
+	}
+}
+
+func TestADeleteDoesNotDropLettersWhoseTargetOrRouteIsOnlySilent(t *testing.T) {
+	for _, isMetadataSilent := range []bool{false, true} {
+		r, _, dead := rejectInto(t, QueueDeclare{})
+		if isMetadataSilent {
+			clear(r.nodes[0].cache)
+			r.nodes[0].cut = true
+			dead.resume()
+		}
+		wantRefusal(t, refusal(r.connect(1).delete("q", false, true)), "406 not empty")
+		wantRefusal(t, refusal(r.connect(1).delete("q", false, false)), "541 dead letters")
+		r.nodes[0].cut, r.nodes[0].delay = false, time.Millisecond
+		dead.resume()
+		a := r.connect(1)
+		a.ok(refusal(a.delete("q", false, false)))
+		r.wantQueue("dead", "1", "2")
+	}
 }
 
 func TestAnAutoDeleteQueueStaysIfItIsDeclaredWhileItsLettersLeave(t *testing.T) {
@@ -148,11 +182,17 @@ func TestAnAbandonedExclusiveQueueEndsOnceItsLettersHaveLeft(t *testing.T) {
 }
 
 func TestAnAbandonedExclusiveQueueCanBeDeleted(t *testing.T) {
-	r, _ := abandon(t)
+	r, dead := abandon(t)
+	r.host.Configure(dead.record.Group, dead.record.Revision+1, queue.Since{}, queue.Settings{MaxLength: queue.LimitOf(0), Overflow: queue.RejectPublish})
+	dead.log = dead.log[:dead.applied] // So its letters are stuck for a reason that the target gives.
+	dead.term++
+	dead.machine.LeaderChanged()
+	dead.resume()
 	a := r.connect(1)
 	if a.ok(refusal(a.delete("q", false, false))); r.record("q") != nil {
 		t.Error("the queue is still there")
 	}
+	r.wantQueue("dead")
 }
 
 // Its bindings would otherwise go later, and take an auto-delete exchange that the client has declared again.

@@ -86,6 +86,9 @@ func (ch *Channel) tryQueue(q *meta.Queue, refuse func(*amqp.Error), try attempt
 				"that ends when the node is back, or after about 5 minutes at most", q.Name, q.VHost))
 		case session.ErrNotEmpty:
 			refuse(amqp.Errorf(amqp.PreconditionFailed, "queue '%s' in vhost '%s' not empty", q.Name, q.VHost))
+		case session.ErrLettersWait:
+			refuse(amqp.Errorf(amqp.InternalError, "dead letters of queue '%s' in vhost '%s' wait for a disk, the metadata or their target; "+
+				"try again once that answers, or see `drover status`", q.Name, q.VHost))
 		default:
 			refuse(unavailable(q.Name, q.VHost))
 		}
@@ -161,7 +164,7 @@ func (ch *Channel) seal(q *meta.Queue, o session.SealOptions, refuse func(*amqp.
 			return
 		}
 		ch.b.handle(q).Seal(o, ch.isOpen, func(dropped int, err error) {
-			if errors.Is(err, session.ErrInUse) || err == session.ErrNotEmpty {
+			if errors.Is(err, session.ErrInUse) || err == session.ErrNotEmpty || err == session.ErrLettersWait {
 				ch.b.metadata.Do(meta.ExpectSeal{Group: q.Group, Withdrawn: true}, func(meta.Result, error) {})
 			}
 			done(dropped, err)

@@ -45,7 +45,7 @@ func (s *survey) try() {
 		return
 	}
 	s.wantedExchange, s.wantedQueues, s.steps = "", nil, 0
-	var routes [][]deadletter.Target
+	routes := [][]deadletter.Target{} // Nil would say that the metadata has not answered.
 	s.rebinding = s.awaitsBindings()
 	copies, growthBytes := 0, int64(0)
 	for i := 0; i < len(s.messages) && copies < s.copiesMax && s.steps < routing.StepsMax && s.wantedExchange == ""; i++ {
@@ -63,7 +63,7 @@ func (s *survey) try() {
 	switch {
 	case slices.Contains(s.missingExchanges, s.delayedExchange):
 		// A queue outlives its exchange only if a recovery of the metadata has forgotten that. The messages wait until it is declared again.
-		s.done(nil)
+		s.done(routes[:0])
 	case s.wantedExchange == "" && len(s.wantedQueues) == 0:
 		s.notePlan(copies-len(routes), growthBytes)
 		s.done(routes)

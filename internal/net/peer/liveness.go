@@ -183,6 +183,14 @@ func (m *Mesh) Since(n ident.Node) time.Duration {
 	return m.loop.Now()
 }
 
+// Silence is how long n has been overdue with an answer. Under overload that can be many seconds before it is down.
+func (m *Mesh) Silence(n ident.Node) time.Duration {
+	if k := m.links[n]; k != nil && k.asked {
+		return max(m.loop.Now()-k.quietSince-askAfter-m.stretch(k), 0)
+	}
+	return 0
+}
+
 // HeardAt is when any frame last came from n, or zero.
 func (m *Mesh) HeardAt(n ident.Node) time.Duration {
 	if k := m.links[n]; k != nil {

@@ -44,6 +44,8 @@ const (
 	pauseMax = 4 * time.Second
 	// keepPauseMax is the longest pause for which letters stay in memory.
 	keepPauseMax = time.Second
+	// refusalLasts spans the pause between two rounds. It is less than a delete waits, so that no older refusal counts for that.
+	refusalLasts = 2 * pauseMax
 )
 
 // Source is the leader of the queue whose letters are passed on.
@@ -94,8 +96,8 @@ type Courier interface {
 	// Readdress may have to wait for its turn, since a letter's headers can be costly to decode.
 	Readdress(s queue.Settings, why queue.Reason, payload []byte, done func(Message))
 	// Route gives the targets of the first few messages, all by the bindings of one
-	// instant. It gives none if the metadata does not answer, and otherwise may
-	// stop once it has found copiesMax targets.
+	// instant. It gives nil only if the metadata does not answer. It may stop once it has
+	// found copiesMax targets, or at a message that must wait, even if that is the first.
 	Route(messages []Message, copiesMax int, done func(routes [][]Target))
 	// Keeps says which letters of the last Route must stay for bindings that may yet come, whatever their queue's
 	// settings: those without a target, and those with one too.
@@ -149,6 +151,8 @@ type Forwarder struct {
 	idleRounds      int // in a row, that achieved nothing
 	// triedThrough is the last letter that had died when the last draft began.
 	triedThrough uint64
+	// draftedAt is when that was. refusedAt, unless it is zero, is the start of the last attempt that was turned away.
+	draftedAt, refusedAt time.Duration
 }
 
 // draft is a round that is being routed.
@@ -183,6 +187,12 @@ func (f *Forwarder) Step(now time.Duration) {
 	if f.draft != nil && f.draft.answered {
 		f.finishDraft(now)
 	}
+}
+
+// Refused reports whether an attempt that began lately found no route, a full target or no room, and no letter
+// has left since. It is false for letters that wait for a disk, or for a node that does not answer.
+func (f *Forwarder) Refused(now time.Duration) bool {
+	return f.refusedAt != 0 && now-f.refusedAt < refusalLasts
 }
 
 // adopt carries on from a plan that has been committed, by this spell or another.
@@ -356,7 +366,7 @@ func (f *Forwarder) beginDraft(now time.Duration) {
 		return
 	}
 	d := &draft{letters: letters, messages: make([]Message, len(letters))}
-	f.draft, f.triedThrough, f.leftSomeOut = d, last, len(letters) < count
+	f.draft, f.draftedAt, f.triedThrough, f.leftSomeOut = d, now, last, len(letters) < count
 	for i, l := range letters {
 		if d.messages[i], ok = f.outlines[l.position]; !ok {
 			d.messages[i] = f.messages[l.position]
@@ -369,11 +379,11 @@ func (f *Forwarder) beginDraft(now time.Duration) {
 }
 
 func (f *Forwarder) finishDraft(now time.Duration) {
-	next := f.planRound(f.draft)
+	next, wasAnswered := f.planRound(f.draft), f.draft.routes != nil
 	f.draft = nil
 	if len(next.parcels) == 0 {
 		routed := next.next > f.plan.next || len(next.letters) < len(f.plan.letters)
-		f.pace(now, routed)
+		f.pace(now, routed, wasAnswered)
 		f.reviewOutlines(&next)
 		f.unload()
 		f.source.StepBy(f.resumeAt)
@@ -452,10 +462,13 @@ func (f *Forwarder) propose(p plan) {
 }
 
 // pace sets the pause before the next round.
-func (f *Forwarder) pace(now time.Duration, progressed bool) {
+func (f *Forwarder) pace(now time.Duration, progressed, refused bool) {
+	if refused {
+		f.refusedAt = f.draftedAt
+	}
 	f.pause = backoff.Policy{First: pauseMin, Most: pauseMax}.Pause(f.idleRounds)
 	if f.idleRounds++; progressed {
-		f.pause, f.idleRounds = 0, 0
+		f.pause, f.idleRounds, f.refusedAt = 0, 0, 0
 	}
 	f.resumeAt = now + f.pause
 }

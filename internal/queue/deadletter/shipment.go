@@ -29,6 +29,8 @@ const (
 type Answer struct {
 	Verdict Verdict
 	Ticket  uint64
+	// NoRoom says, with Unknown, that the target has answered that its disks are full.
+	NoRoom bool
 }
 
 // AnswerOf reads the result of a queue.Forward.
@@ -39,7 +41,7 @@ func AnswerOf(r queue.Result) Answer {
 	case queue.Full:
 		return Answer{Verdict: Refused}
 	case queue.Outdated:
-		return Answer{Outdated, r.Messages}
+		return Answer{Verdict: Outdated, Ticket: r.Messages}
 	}
 	return Answer{Verdict: Unknown}
 }
@@ -78,7 +80,7 @@ func (f *Forwarder) ship(now time.Duration) {
 		case s.stalled || f.courier.Stalled(s.Target):
 			f.knock(s, now)
 		default:
-			f.send(s)
+			f.send(s, now)
 		}
 		sending, stalled = sending || !s.final && !s.stalled, stalled || !s.final && s.stalled
 	}
@@ -102,6 +104,7 @@ func (f *Forwarder) ship(now time.Duration) {
 func (f *Forwarder) knock(s *shipment, now time.Duration) {
 	s.stalled, s.knocking = true, true
 	f.courier.Knock(s.Target, queue.Stamp{Source: f.group, Round: f.plan.round, Ticket: s.ticket}, func(a Answer) {
+		f.noteRoom(a, now)
 		if s.knocking, s.stalled = false, a.Verdict == Unknown; s.stalled {
 			s.resendAt = now + resendPause
 		}
@@ -109,8 +112,14 @@ func (f *Forwarder) knock(s *shipment, now time.Duration) {
 	})
 }
 
+func (f *Forwarder) noteRoom(a Answer, askedAt time.Duration) {
+	if a.NoRoom {
+		f.refusedAt = max(f.refusedAt, askedAt)
+	}
+}
+
 // send makes an attempt with the whole parcel, once its letters are in memory.
-func (f *Forwarder) send(s *shipment) {
+func (f *Forwarder) send(s *shipment, now time.Duration) {
 	// That the last is in memory says nothing of the others: they may have been freed while it was being readdressed.
 	isMissing := func(index uint64) bool {
 		_, loaded := f.messages[f.plan.letters[index].position]
@@ -133,6 +142,7 @@ func (f *Forwarder) send(s *shipment) {
 		l := &f.plan.letters[index]
 		stamp := queue.Stamp{Source: f.group, Round: f.plan.round, Number: uint64(n + 1), Ticket: s.ticket, Redelivered: l.inDoubt}
 		f.courier.Send(s.Target, f.message(index), stamp, func(a Answer) {
+			f.noteRoom(a, now)
 			s.answers[n] = a
 			s.awaited--
 			if s.awaited == 0 {
@@ -184,9 +194,10 @@ func (f *Forwarder) endRound(now time.Duration) {
 		}
 	}
 	outcomes := make([]outcome, len(f.shipments))
-	progressed := false
+	progressed, refused := false, false
 	for i, s := range f.shipments {
 		outcomes[i], progressed = s.outcome, progressed || s.taken > 0
+		refused = refused || s.refusal.Verdict == Refused
 		// What a full queue refuses still goes through its log. So it is offered
 		// one letter, and twice as many each time that it takes them all.
 		if s.refusal.Verdict == Refused || len(s.letters) == f.quotas[s.Group] {
@@ -202,5 +213,5 @@ func (f *Forwarder) endRound(now time.Duration) {
 	f.plan, f.shipments, f.tickets, f.quotas = f.plan.settled(outcomes), nil, tickets, quotas
 	f.reviewOutlines(&f.plan)
 	f.unloadFinished()
-	f.pace(now, progressed)
+	f.pace(now, progressed, refused)
 }

@@ -94,6 +94,8 @@ type Host struct {
 	// further is the memory of the lines for priorities and delays, and how many copies have any.
 	further struct{ bytes, copies int64 }
 	loans   loans
+	// expiring has the leaders of queues that can expire.
+	expiring []*leader
 	// hasStarted is set after the turn in which the node opens its copies.
 	hasStarted bool
 	// reopenUntil is a Machine's, for all of them.

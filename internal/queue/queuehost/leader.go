@@ -49,11 +49,13 @@ type leader struct {
 	inFlightBytes int
 	lastProposal  time.Duration
 	proposed      *configuration
-	shedding      *shedding
-	slowCommits   int // in a row
+	shedsThrough  uint64 // see shedsFirst
+	slowCommits   int    // in a row
 	// lagging says that Options.Configured is due once the settings are applied.
 	lagging bool
 	doubt   doubt
+	// isListed says that it is among Host.expiring, and isCutOff that a majority was silent at the last look.
+	isListed, isCutOff bool
 
 	letters    *letters // nil unless there are dead messages
 	pagers     pagers
@@ -167,6 +169,7 @@ func (l *leader) step() {
 		return
 	}
 	l.watchExpiry()
+	l.watchMajority()
 	l.page()
 	l.propose()
 	l.passLetters()
@@ -277,7 +280,7 @@ func (l *leader) configure() bool {
 		return true
 	}
 	if l.urgent = l.urgent || next != settings || next != w.settings || revision < w.since.Latest(); l.urgent || len(l.ops) > 0 {
-		l.proposed, l.shedding = &configuration{revision: w.revision, settings: next}, nil
+		l.proposed, l.shedsThrough = &configuration{revision: w.revision, settings: next}, 0
 		l.addFirst(queue.Op{Kind: queue.Configure, Revision: w.revision, Settings: &l.proposed.settings})
 	}
 	if next != w.settings {
@@ -286,34 +289,18 @@ func (l *leader) configure() bool {
 	return true
 }
 
-// shedPatience is how long new settings wait while no message dies, as behind a damaged page.
-const shedPatience = 10 * time.Second
-
-// shedding is the wait of new settings for the messages that the old ones have taken, and that die only as their pages are loaded.
-type shedding struct {
-	died, through uint64
-	progressAt    time.Duration
-}
-
-// shedsFirst reports whether settings must wait. They wait for no more messages than the queue had, since publishers may go on.
+// shedsFirst reports whether settings must wait for the messages that the old ones have taken, and that die only as their
+// pages are loaded. They wait for no more messages than the queue had, since publishers may go on. The wait has no
+// time limit, since a disk that stands still may come back. A salvage ends it if a page is lost.
 func (l *leader) shedsFirst(next *queue.Settings) bool {
 	if !l.state.WouldDisown(next) {
-		l.shedding = nil
+		l.shedsThrough = 0
 		return false
 	}
-	died := l.state.Died()
-	if l.shedding == nil {
-		l.shedding = &shedding{died, died + uint64(l.state.Stats().Ready), l.now()}
+	if l.shedsThrough == 0 {
+		l.shedsThrough = l.state.Died() + uint64(l.state.Stats().Ready)
 	}
-	s := l.shedding
-	if died != s.died {
-		s.died, s.progressAt = died, l.now()
-	}
-	if died >= s.through || l.now() >= s.progressAt+shedPatience {
-		return false
-	}
-	l.wakeBy(s.progressAt + shedPatience)
-	return true
+	return l.state.Died() < l.shedsThrough
 }
 
 // reviewLag tells when changed settings have been applied, since the answer to a policy's change waits for that.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 // outageMin is how long a queue must have been out of use for that not to count towards its expiry. A handover takes far less.
@@ -52,8 +53,32 @@ func (l *leader) reopen() {
 
 // reopenIfOverdue catches an outage through which this copy went on leading, as when its machine was frozen.
 func (l *leader) reopenIfOverdue() {
-	if settings, _, _ := l.state.Settings(); settings.Expires > 0 && l.clock.nowMillis()-outageMin.Milliseconds() >= l.state.Deadline() {
+	settings, _, _ := l.state.Settings()
+	if settings.Expires > 0 && (l.isCutOff || l.clock.nowMillis()-outageMin.Milliseconds() >= l.state.Deadline()) {
 		l.reopen()
+	}
+}
+
+// watchMajority lists a leader for reviewMajorities, if its queue can expire.
+func (l *leader) watchMajority() {
+	if settings, _, _ := l.state.Settings(); settings.Expires > 0 && !l.isListed && l.host.options.Refresh != nil {
+		l.isListed, l.host.expiring = true, append(l.host.expiring, l)
+	}
+}
+
+// reviewMajorities catches an outage that an idle leader sits out: on a slow network it steps down only after many seconds.
+// It makes no entry before the outage has ended, so as not to add to an overload.
+func (h *Host) reviewMajorities() {
+	h.expiring = slices.DeleteFunc(h.expiring, (*leader).deposed)
+	answers := func(m member.Member) bool { return h.mesh.Silence(m.Node) < outageMin }
+	for _, l := range h.expiring {
+		wasCutOff := l.isCutOff
+		if l.isCutOff = !l.group.Config().Majority(answers); l.isCutOff {
+			l.reopenUntil = h.loop.Now() + reopenWindow
+		} else if wasCutOff {
+			l.reopen()
+			l.stepSoon()
+		}
 	}
 }
 
@@ -103,6 +128,7 @@ func (h *Host) reopenAll() {
 
 func (h *Host) keepNotingRunning() {
 	h.noteRunning()
+	h.reviewMajorities()
 	h.loop.Within(outageMin/2, h.keepNotingRunning)
 }
 

@@ -43,6 +43,7 @@ type world struct {
 	cut         map[string]bool
 	lossRate    float64
 	slowness    time.Duration // added to each commit
+	readsFrom   time.Duration // until then, reads of cold files stand still
 	noRoom      bool
 	windowBytes int64 // if set, how much of one batch the disks take
 	sealedSaid  int
@@ -248,6 +249,10 @@ func (n *node) Spill(page *cold.Spill)         { n.pages = append(n.pages, page)
 func (n *node) PendingBytes(cold.Extent) int64 { return 0 }
 
 func (n *node) ReadCold(e cold.Extent, done func([]byte, error)) {
+	if wait := n.w.readsFrom - n.w.Now(); wait > 0 {
+		n.loop.After(wait, func() { n.ReadCold(e, done) })
+		return
+	}
 	n.loop.Go(func() {}, func() {
 		if n.w.Rand().IntN(20) == 0 {
 			done(nil, cold.ErrDamaged)

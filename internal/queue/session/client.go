@@ -57,6 +57,8 @@ var (
 	ErrNotEmpty = errors.New("queue has messages")
 	// ErrAwaited is ErrInUse for a queue whose only consumers are on nodes that it has fenced.
 	ErrAwaited = fmt.Errorf("%w on nodes that are out of reach", ErrInUse)
+	// ErrLettersWait refuses a Purge or a Seal that would drop dead letters, which may only be waiting for a disk or another node.
+	ErrLettersWait = errors.New("queue has dead letters to pass on")
 	// ErrTimedOut ends a consumer, whose deliveries the queue has taken back.
 	ErrTimedOut = errors.New("delivery was not settled in time")
 )

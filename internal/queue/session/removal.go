@@ -14,8 +14,13 @@ var claimWaits = backoff.Policy{First: time.Second, Most: 8 * time.Second}
 // letterPauses space the claims with which a Seal watches the queue's dead letters leave.
 var letterPauses = backoff.Policy{First: 5 * time.Millisecond, Most: 500 * time.Millisecond}
 
-// letterPatience is how long a Seal waits while no dead letter leaves. It is enough for their target to elect a leader.
-const letterPatience = 10 * time.Second
+// A removal waits for as long as dead letters leave. If none has for letterPatience, a Seal may drop them, but only if the
+// leader says that they are being turned away. Silence alone may be a disk or a node that stands still, and after
+// silencePatience the removal is refused.
+const (
+	letterPatience  = 10 * time.Second
+	silencePatience = 2 * letterPatience
+)
 
 // A removal is a Purge or a Seal, which drop messages that nobody has named. It must not drop
 // any that were published after its client stopped waiting, so it takes two commands: see queue.Claim.
@@ -27,9 +32,10 @@ type removal struct {
 
 	overtaken int // how often its claim has ended too soon
 	deadline  time.Duration
-	letters   *letterWait // nil once that is over, and for a Purge, which leaves them alone
+	claimedAt time.Duration // when the last claim was made
+	letters   *letterWait   // nil once that is over, and for a Purge, which leaves them alone
 	// excess is the wait for messages that a limit or a TTL has taken, and that become dead letters only as they are read
-	// from disk. It is nil once that has been given up, or if the letters are to be dropped.
+	// from disk. It is nil once that is over, or if the letters are to be dropped.
 	excess *letterWait
 }
 
@@ -40,8 +46,8 @@ type letterWait struct {
 	progressAt      time.Duration
 }
 
-// look takes the answer to a claim, and reports whether the letters have left, and if not whether they are stuck.
-func (w *letterWait) look(claim queue.Result, now time.Duration) (left, stuck bool) {
+// look takes the answer to a claim, and reports whether the letters have left.
+func (w *letterWait) look(claim queue.Result, now time.Duration) (left bool) {
 	if w.looks == 0 {
 		w.through = claim.Buried + claim.Messages
 	}
@@ -49,12 +55,11 @@ func (w *letterWait) look(claim queue.Result, now time.Duration) (left, stuck bo
 		w.buried, w.progressAt = claim.Buried, now
 	}
 	w.looks++
-	left = claim.Messages == 0 || w.buried >= w.through
-	return left, !left && now-w.progressAt >= letterPatience
+	return claim.Messages == 0 || w.buried >= w.through
 }
 
 // Purge drops the ready messages. Once wanted has reported false, it drops none that
-// are published later, and may end with ErrUnavailable.
+// are published later, and may end with ErrUnavailable. It gives ErrLettersWait rather than drop what has died on disk.
 func (q *Queue) Purge(wanted func() bool, done func(dropped int, err error)) {
 	q.remove(&removal{command: queue.Command{Verb: queue.Purge}, wanted: wanted, done: done, excess: new(letterWait)})
 }
@@ -70,7 +75,7 @@ type LetterRule uint8
 
 // The rules.
 const (
-	AwaitLetters LetterRule = iota // it waits while they leave, and drops them if they are stuck
+	AwaitLetters LetterRule = iota // it waits while they leave, and drops them if they are turned away
 	KeepLetters                    // it gives ErrNotEmpty, and the queue ends by itself once they have left
 	DropLetters                    // it drops them at once
 )
@@ -98,32 +103,38 @@ func (r *removal) claim() {
 	if r.overtaken > 0 {
 		c.N = uint64(claimWaits.Pause(r.overtaken - 1).Milliseconds())
 	}
+	r.claimedAt = r.queue.client.loop.Now()
 	r.submit(c, r.awaitLetters)
 }
 
 func (r *removal) awaitLetters(claim queue.Result) {
-	l, sheds := r.queue.client.loop, claim.Code == queue.Shedding
-	if sheds && r.excess != nil {
+	now := r.queue.client.loop.Now()
+	if claim.Code == queue.Shedding && r.excess != nil {
 		dying := queue.Result{Messages: claim.Consumers, Buried: claim.Buried + claim.Messages}
-		if died, stuck := r.excess.look(dying, l.Now()); !died && !stuck {
-			r.deadline = l.Now() + patience
-			l.After(letterPauses.Pause(r.excess.looks-1), r.claim)
+		if !r.excess.look(dying, now) && r.waitsOn(r.excess, false) {
 			return
 		}
 		r.excess = nil
 	}
-	if r.letters == nil {
-		r.claimed(claim)
+	if r.letters != nil && !r.letters.look(claim, now) && r.waitsOn(r.letters, r.queue.session().lettersRefused) {
 		return
 	}
-	switch left, stuck := r.letters.look(claim, l.Now()); {
-	case left || stuck:
-		r.letters = nil
-		r.claimed(claim)
+	r.letters = nil
+	r.claimed(claim)
+}
+
+// waitsOn claims again, or refuses the removal, unless that may go ahead although w is not over.
+func (r *removal) waitsOn(w *letterWait, areRefused bool) bool {
+	switch l, still := r.queue.client.loop, r.claimedAt-w.progressAt; {
+	case still >= letterPatience && (areRefused || r.command.IfEmpty): // The latter drops nothing.
+		return false
+	case still >= silencePatience:
+		r.done(0, ErrLettersWait)
 	default:
 		r.deadline = l.Now() + patience
-		l.After(letterPauses.Pause(r.letters.looks-1), r.claim)
+		l.After(letterPauses.Pause(w.looks-1), r.claim)
 	}
+	return true
 }
 
 func (r *removal) claimed(claim queue.Result) {

@@ -84,6 +84,7 @@ type session struct {
 	overdrafts int
 
 	hold               hold
+	lettersRefused     bool // as the last Update said
 	lease              lease
 	alibi              alibi
 	sending, receiving purse
@@ -264,6 +265,7 @@ func (s *session) update(from ident.Node, u *protocol.Update, deliveries *wire.R
 	}
 	current := s.heardFromLeader(from, u)
 	s.extendLease(u)
+	s.lettersRefused = current && u.LettersRefused
 	s.advance(u.Applied, u.Results)
 	if !s.accept(u.Previous, deliveries) && current {
 		s.askRewind(u.Probe != 0)

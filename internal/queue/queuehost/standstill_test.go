@@ -1,0 +1,44 @@
+package queuehost
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session"
+)
+
+// A limit has taken most of a backlog, whose pages then cannot be read for a while.
+func TestADiskThatStandsStillDoesNotEndTheWaitForDeadLetters(t *testing.T) {
+	const messages, kept = 5000, 10
+	configure := func(w *world, revision uint64, s queue.Settings) {
+		for _, n := range w.nodes[:3] {
+			n.host.Configure(group, revision, queue.Since{}.After(revision, queue.Settings{DeadLetter: true}, s), s)
+		}
+	}
+	for name, change := range map[string]func(w *world, done func(int, error)){
+		"purge":  func(w *world, done func(int, error)) { w.nodes[3].queue.Purge(always, done) },
+		"delete": func(w *world, done func(int, error)) { w.nodes[3].queue.Seal(session.SealOptions{}, always, done) },
+		"policy": func(w *world, _ func(int, error)) { configure(w, 3, queue.Settings{MaxLength: queue.LimitOf(kept)}) },
+	} {
+		for standstill, wantErr := range map[time.Duration]error{12 * time.Second: nil, time.Minute: session.ErrLettersWait} {
+			t.Run(name+" "+standstill.String(), func(t *testing.T) {
+				w := backlog(t, 1, queue.Settings{}, messages)
+				to := w.targets.add("dead", queue.Settings{})
+				w.RunFor(10 * time.Second)
+				w.readsFrom = w.Now() + standstill
+				configure(w, 2, queue.Settings{MaxLength: queue.LimitOf(kept), DeadLetter: true})
+				w.RunFor(100 * ms)
+				var err error
+				change(w, func(_ int, e error) { err = e })
+				w.RunFor(2 * time.Minute)
+				if got := to.state.Stats().Ready; got != messages-kept || name != "policy" && err != wantErr {
+					t.Errorf("%d were dead-lettered, and the answer was %v", got, err)
+				}
+				if s, _, _ := w.leader.machine.state.Settings(); name == "policy" && s.DeadLetter {
+					t.Error("the new settings are not in force")
+				}
+			})
+		}
+	}
+}

@@ -155,6 +155,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [pause-expires-a-queue](bug-pause-expires-a-queue.md) | A pause of its nodes made a queue expire early, with its messages |
 | [standstill-drops-letters](bug-standstill-drops-letters.md) | A disk or a node that stood still made a purge, a delete or a new policy drop dead letters |
 | [idle-leader-misses-an-outage](bug-idle-leader-misses-an-outage.md) | On a slow network, an outage counted towards the expiry of an idle queue |
+| [refused-commit-is-partly-sent](bug-refused-commit-is-partly-sent.md) | A commit that a limit of routing refused was carried out in part |
+| [reply-addresses-fill-a-link](bug-reply-addresses-fill-a-link.md) | Direct reply addresses in `CC` let one user fill a link between nodes |
 | [pauses-in-turn-expire-a-queue](bug-pauses-in-turn-expire-a-queue.md) | A queue expired a few seconds early when its nodes were paused in turn |
 | [peek-cut-short](bug-peek-cut-short.md) | A peek showed only part of what was asked, and did not say so |
 | [peek-waits-for-a-dead-leader](bug-peek-waits-for-a-dead-leader.md) | A peek just after a leader's death waited for 10 s, and failed |

@@ -23,11 +23,10 @@ Each is a lead: by reading, or seen once.
 - A retry loop that rejects every message stalls on full disks.
 - An import can let a publisher reach an exchange that is only partly bound. Two different files that start at the same moment are not locked against each other. One that stops leaves limits lifted until it is repeated, and warns.
 - `migrate` does not renew an idle quorum queue on a RabbitMQ other than 3.10 to 3.13. It drops `cluster_id` and empty properties.
-- On a blocked connection an ack [passes the publishes before it](bug-ack-passes-a-dropped-publish.md), which are dropped if the connection ends. A commit that is refused for too many keys in `CC` is carried out in part.
+- On a blocked connection an ack [passes the publishes before it](bug-ack-passes-a-dropped-publish.md), which are dropped if the connection ends.
 - On starved cores: delayed messages were 10 to 14 s late after a drain, one consumer of a deep queue got 2 messages a second, and 1,035 connections at once made a node nack other clients. None came again.
 - A node lost [its identity](bug-one-file-costs-the-identity.md) in 8 runs of 22 at `37202d1`, and in 1 of 23 at `58260c3`. That is fixed, but the difference is not explained.
 - Restored voters that the true cluster has drained may follow its leader before any mark disproves them. They then stop serving, but did not all set their files aside (3 runs of 4). What becomes of the messages that they had confirmed meanwhile was not checked.
-- Direct-reply addresses in `CC` let one user fill a link between nodes.
 - A delay of under 2 s counts towards a consumer timeout. A client that sends methods without end, and never reads, may escape its timeout. Four workers took 193 s over 30,000 messages each under a timeout.
 - A node that loses only large packets flaps, and health is sometimes `ok` meanwhile.
 - The stages of the metadata's terms, anchors, and the entries that a leader withholds from a full voter are not in the model.

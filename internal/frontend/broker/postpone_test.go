@@ -1,10 +1,13 @@
 package broker
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/routing"
 )
 
 // worker has taken a job, published its result to an exchange that its node has yet to look up, and acked.
@@ -212,4 +215,60 @@ func TestAnAckWaitsForAPublishThatIsBehindALane(t *testing.T) {
 	r.settle()
 	a.Close(nil)
 	r.wantQueue("in", "job*")
+}
+
+func TestACommitThatALimitOfRoutingRefusesSendsNothing(t *testing.T) {
+	keys := func(count int, prefix string) (list []any) {
+		for i := range count {
+			list = append(list, fmt.Sprint(prefix, i))
+		}
+		return list
+	}
+	for name, c := range map[string]struct {
+		exchange string
+		cc       []any
+		want     string
+	}{
+		"too many names":               {"", keys(routing.NamesMax+1, ""), "406 at most 2048 keys"},
+		"too costly past an alternate": {"front", keys(400, strings.Repeat("a.", 100)), "406 too costly"},
+		"too many reply addresses":     {"", keys(replyAddressesMax+1, replyPrefix), "406 reply addresses"},
+		"too costly":                   {"topics", keys(400, strings.Repeat("a.", 100)), "406 too costly"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := refusalRig(t)
+			a := r.connect(1)
+			a.ok(a.exchange(ExchangeDeclare{Name: "front", Type: "direct", Args: amqp.Table{"alternate-exchange": "topics"}}))
+			a.ok(a.exchange(ExchangeDeclare{Name: "topics", Type: "topic"}))
+			a.ok(a.bind(Binding{Source: "topics", Destination: "q", Key: strings.Repeat("#.a.", 60) + "b"}))
+			a.do(a.TxSelect)
+			a.send("", "q", "by name")
+			a.send("x", "", "by a binding")
+			a.sendWith(c.exchange, "q", "refused", amqp.Properties{Headers: amqp.Table{routing.CC: c.cc}})
+			wantRefusal(t, a.try(a.TxCommit), c.want)
+			r.settle()
+			r.wantQueue("q", "m")
+		})
+	}
+}
+
+// Each address gets a copy of the whole message, with the list of them all, whether or not anybody is there.
+func TestReplyAddressesInCCDoNotFillALink(t *testing.T) {
+	for _, addresses := range []int{replyAddressesMax, 2000} {
+		r := newRig(t)
+		r.net.BytesPerSecond = 1 << 20
+		bystander, a := r.connect(1), r.connect(1)
+		bystander.durable("q", nil)
+		var cc []any
+		for i := range addresses {
+			cc = append(cc, fmt.Sprintf("%s%x.%d", replyPrefix, uint64(r.nodes[0].mesh.Self()), i))
+		}
+		a.sendWith("", "nowhere", "m", amqp.Properties{Headers: amqp.Table{routing.CC: cc}})
+		r.world.RunFor(100 * time.Millisecond)
+		bystander.send("", "q", "m")
+		r.world.RunFor(200 * time.Millisecond)
+		bystander.wantConfirms("+")
+		if isRefused := a.failed != nil; isRefused != (addresses > replyAddressesMax) {
+			t.Errorf("%d addresses gave %v", addresses, a.failed)
+		}
+	}
 }

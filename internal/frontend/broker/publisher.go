@@ -259,23 +259,16 @@ func (pb *publisher) dispatch(p *publish) bool {
 		var complete bool
 		route, complete = pb.walk(p, view(exchange), view(key), moreKeys, header)
 		pb.brake.noteWork(route.Steps)
-		if route.TooCostly() {
-			pb.reject(p, "the message is too costly to route through exchange '%s' in vhost '%s': "+
-				"use fewer or shorter routing keys, or fewer or simpler bindings (%w)", exchange, pb.vhost, health.RoutingSteps)
-		}
-		if !complete {
+		if !complete && !route.TooCostly() {
 			return p.failed
 		}
 		if len(pb.lanes) > 0 && slices.ContainsFunc(route.Queues, pb.wouldOvertake) {
 			return false
 		}
 	}
-	if route.ByName && len(moreKeys) > routing.NamesMax {
-		pb.reject(p, "through the default exchange, the headers CC and BCC may list at most %d keys (%w)", routing.NamesMax, health.RoutingKeys)
-		return true
-	}
-	if size := int64(len(p.message) * len(route.Queues)); pb.tenant.bounded && size > pb.tenant.limitBytes {
-		pb.reject(p, "the message would take %d bytes in %d queues, which is more than vhost '%s' may store (%w)", size, len(route.Queues), pb.vhost, health.MaxStoredBytes)
+	if err := pb.exceeded(&p.letter, &route, moreKeys); err != nil {
+		pb.halt(p)
+		pb.client.rejects(err)
 		return true
 	}
 	p.hasFallback = route.HasFallback
@@ -294,9 +287,20 @@ func (pb *publisher) dispatch(p *publish) bool {
 	return true
 }
 
-func (pb *publisher) reject(p *publish, format string, args ...any) {
-	pb.halt(p)
-	pb.client.rejects(amqp.Errorf(amqp.PreconditionFailed, format, args...))
+// exceeded returns the limit that a letter exceeds by its route, if any.
+func (pb *publisher) exceeded(l *letter, route *routing.Route, moreKeys []string) *amqp.Error {
+	switch size := int64(len(l.message) * len(route.Queues)); {
+	case route.TooCostly():
+		return amqp.Errorf(amqp.PreconditionFailed, "the message is too costly to route through exchange '%s' in vhost '%s': "+
+			"use fewer or shorter routing keys, or fewer or simpler bindings (%w)", l.message.Exchange(), pb.vhost, health.RoutingSteps)
+	case route.ByName && len(moreKeys) > routing.NamesMax:
+		return amqp.Errorf(amqp.PreconditionFailed, "through the default exchange, the headers CC and BCC may list at most %d keys (%w)", routing.NamesMax, health.RoutingKeys)
+	case route.ByName && countReplyAddresses(moreKeys) > replyAddressesMax:
+		return amqp.Errorf(amqp.PreconditionFailed, "the headers CC and BCC may list at most %d direct reply addresses (%w)", replyAddressesMax, health.RoutingKeys)
+	case pb.tenant.bounded && size > pb.tenant.limitBytes:
+		return amqp.Errorf(amqp.PreconditionFailed, "the message would take %d bytes in %d queues, which is more than vhost '%s' may store (%w)", size, len(route.Queues), pb.vhost, health.MaxStoredBytes)
+	}
+	return nil
 }
 
 // charge accounts for a publish that has been handed to some queues. The caller has paid for one.

@@ -29,6 +29,8 @@ const (
 	joinPatience = time.Second
 	// replyBytesMax bounds the replies that one client has yet to read. Further ones are nacked.
 	replyBytesMax = 64 << 20
+	// replyAddressesMax bounds the reply addresses that one message names, since each is sent a copy at once, even if nobody is there.
+	replyAddressesMax = 8
 )
 
 // replies is a node's part in direct reply-to.
@@ -60,6 +62,15 @@ type unreadReply struct {
 }
 
 func isReplyAddress(name string) bool { return strings.HasPrefix(name, replyPrefix) }
+
+func countReplyAddresses(keys []string) (count int) {
+	for _, key := range keys {
+		if isReplyAddress(key) {
+			count++
+		}
+	}
+	return count
+}
 
 func (ch *Channel) consumeReplies(c Consume, done answer[string]) {
 	switch {

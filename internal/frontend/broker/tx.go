@@ -3,8 +3,6 @@ package broker
 import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/health"
-	"github.com/drover-mq/drover/internal/control/feed"
-	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
@@ -124,60 +122,7 @@ func (ch *Channel) TxCommit(done func(*amqp.Error)) {
 			ch.b.awaitApplied(left, ch.b.withinCloseWait(func() { done(err) }))
 			ch.limiter.release()
 		}}
-		tx.check(ch, letters, 0, map[string]*feed.Route{})
-	})
-}
-
-// check looks at the exchanges of the letters from next on, so that a commit which one of them refuses sends nothing.
-// The map has those that it has looked up.
-func (tx *transaction) check(ch *Channel, letters []letter, next int, routes map[string]*feed.Route) {
-	if ch.closed.begun && next > 0 { // What it settled has gone back.
-		tx.refuse(ch)
-		return
-	}
-	for end := min(len(letters), next+commitStride); next < end; next++ {
-		l := &letters[next]
-		name := view(l.message.Exchange())
-		if name == "" {
-			continue
-		}
-		route := routes[name]
-		if route == nil {
-			route, _ = ch.b.metadata.Leased(ch.conn.vhost, name)
-		}
-		switch {
-		case route == nil:
-			tx.checkWithLease(ch, letters, next, routes)
-			return
-		case l.topicRefusal != nil && isTopic(route):
-			ch.rejects(l.topicRefusal)
-		case route.Exchange.Internal:
-			ch.refuse(name, true)
-		default:
-			continue
-		}
-		tx.refuse(ch)
-		return
-	}
-	if next < len(letters) {
-		ch.b.loop.After(workPeriod, func() { tx.check(ch, letters, next, routes) })
-		return
-	}
-	tx.publish(ch, letters)
-}
-
-func (tx *transaction) checkWithLease(ch *Channel, letters []letter, next int, routes map[string]*feed.Route) {
-	name := string(letters[next].message.Exchange())
-	ch.b.metadata.Lease(ch.conn.vhost, name, func(route *feed.Route, err error) {
-		if err == nil && !ch.closed.begun {
-			routes[name] = route
-			tx.check(ch, letters, next, routes)
-			return
-		}
-		if meta.KindOf(err) == meta.NotFound {
-			ch.refuse(name, false)
-		}
-		tx.refuse(ch)
+		tx.rehearse(ch, letters)
 	})
 }
 

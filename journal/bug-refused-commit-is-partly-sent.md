@@ -1,0 +1,23 @@
+# A commit that a limit of routing refused was carried out in part.
+
+Status: fixed
+
+## How it showed
+
+Found by reading, and then shown in a test. A transaction held two ordinary messages, and a third with too many keys in `CC`, or one that was too costly to route. The commit was refused with 406, and the first two were in their queue.
+
+## Cause
+
+A commit first checked only the exchange that each message named. The other limits were found as the messages were sent.
+
+## Fix
+
+A commit first routes all its messages without sending them (`broker/rehearsal.go`), and checks them against the same limits as a publish.
+
+## Test
+
+`broker`: `TestACommitThatALimitOfRoutingRefusesSendsNothing`.
+
+## Cost
+
+A transaction's messages are routed twice. A commit can still be partial if a queue refuses a message or fails, or if bindings or limits change in between.

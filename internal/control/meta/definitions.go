@@ -67,6 +67,7 @@ func splitRoutes(parts *[]Import, itemsMax int, exchanges []Exchange, bindings [
 		waiting[name] = append(waiting[name], x)
 	}
 	var part Definitions
+	first := len(*parts)
 	need := func(name Name) {
 		part.Exchanges = append(part.Exchanges, waiting[name]...)
 		delete(waiting, name)
@@ -96,6 +97,25 @@ func splitRoutes(parts *[]Import, itemsMax int, exchanges []Exchange, bindings [
 		}
 	}
 	makeRoom(itemsMax)
+	markUnfinished((*parts)[first:])
+}
+
+// markUnfinished has an exchange whose bindings take further commands made as Unfinished. The last of those declares it again, as finished.
+func markUnfinished(parts []Import) {
+	last := map[Name]int{}
+	for i, part := range parts {
+		for _, b := range part.Definitions.Bindings {
+			last[Name{b.VHost, b.Source}] = i
+		}
+	}
+	for i, part := range parts {
+		for j, x := range part.Definitions.Exchanges {
+			if end := last[Name{x.VHost, x.Name}]; end > i && !x.Unfinished {
+				parts[end].Definitions.Exchanges = append(parts[end].Definitions.Exchanges, x)
+				part.Definitions.Exchanges[j].Unfinished = true
+			}
+		}
+	}
 }
 
 // Declaration returns the command that would declare a queue like q on its InitialMembers.
@@ -188,7 +208,16 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 		}
 	}
 	for _, x := range d.Exchanges {
+		if x.Unfinished {
+			r, _ := DeclareExchange{Exchange: x}.apply(s) // The command that finishes it reports any refusal.
+			total.Changed = total.Changed || r.Changed
+			continue
+		}
 		try(in("exchange", x.Name, x.VHost), DeclareExchange{Exchange: x})
+		if made := s.exchange(Name{x.VHost, x.Name}); made != nil && made.Unfinished {
+			made.Unfinished, total.Changed = false, true
+			s.rerouted(made, nil, false)
+		}
 	}
 	for i, q := range d.Queues {
 		if q == nil {

@@ -216,6 +216,8 @@ type Exchange struct {
 	AskedForAt uint64 `cbor:",omitempty"`
 	// Doomed says that a DeleteExchange may be on its way, so a declare must reach the metadata. Commands need not set it.
 	Doomed bool `cbor:",omitempty"`
+	// Unfinished says that the import which made it has more bindings for it. Publishers are refused until then. Only an import sets it.
+	Unfinished bool `cbor:",omitempty"`
 	// Redeclared says that an auto-delete exchange has been declared since its last new binding: see removal.go. Commands must not set it.
 	Redeclared bool `cbor:",omitempty"`
 	// DesertedAt is the AsOf of the last deletion by auto-delete that was left to a later command. Commands must not set it.

@@ -180,7 +180,7 @@ func (pb *publisher) publish(l letter) {
 	p.deadline = pb.b.loop.Now() + leaseWaitMax
 	pb.line = append(pb.line, p)
 	if exchange := l.message.Exchange(); len(exchange) > 0 {
-		if route, ok := pb.b.metadata.Leased(pb.vhost, view(exchange)); !ok || route.Exchange.Internal || l.topicRefusal != nil {
+		if route, ok := pb.b.metadata.Leased(pb.vhost, view(exchange)); !ok || route.Exchange.Internal || route.Exchange.Unfinished || l.topicRefusal != nil {
 			pb.uncheckedThrough = p.seq
 		}
 	}
@@ -366,6 +366,17 @@ func (pb *publisher) walk(p *publish, exchange, key string, moreKeys []string, h
 	return route, complete
 }
 
+// refusalAt says why an exchange would not take the letter from its publisher, unless that is for being internal.
+func (l *letter) refusalAt(first *feed.Route) *amqp.Error {
+	switch x := &first.Exchange; {
+	case l.topicRefusal != nil && isTopic(first):
+		return l.topicRefusal
+	case x.Unfinished:
+		return amqp.Errorf(amqp.NotFound, "exchange '%s' in vhost '%s' is still being bound by an import of definitions; if that has stopped, repeat it", x.Name, x.VHost)
+	}
+	return nil
+}
+
 // Find implements routing.Finder. It stops a walk by failing the publish, or by
 // saying what is wanted.
 func (pb *publisher) Find(name string) (x routing.Exchange, ok bool) {
@@ -373,9 +384,9 @@ func (pb *publisher) Find(name string) (x routing.Exchange, ok bool) {
 	leased, ok := pb.b.metadata.Leased(pb.vhost, name)
 	if ok {
 		x = leased.Router.(*router).Exchange
-		if p.topicRefusal != nil && isTopic(leased) && name == view(p.message.Exchange()) {
+		if err := p.refusalAt(leased); err != nil && name == view(p.message.Exchange()) {
 			pb.halt(p)
-			pb.client.rejects(p.topicRefusal)
+			pb.client.rejects(err)
 			return x, false
 		}
 		if !leased.Exchange.Internal {

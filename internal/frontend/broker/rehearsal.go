@@ -66,8 +66,8 @@ func (r *rehearsal) refuses(l *letter) bool {
 		switch first, known := r.route(name); {
 		case !known:
 			return false
-		case first != nil && l.topicRefusal != nil && isTopic(first):
-			r.ch.rejects(l.topicRefusal)
+		case first != nil && l.refusalAt(first) != nil:
+			r.ch.rejects(l.refusalAt(first))
 			return true
 		case first == nil || first.Exchange.Internal:
 			r.ch.refuse(name, first != nil)

@@ -1,0 +1,58 @@
+package broker
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// The binding that the publisher needs is the last of more than a command holds.
+func TestAnImportedExchangeTakesNoMessageUntilItHasAllItsBindings(t *testing.T) {
+	for name, c := range map[string]struct{ bindings, keyBytes int }{"many": {1200, 0}, "large": {490, 250}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			queue := strings.Repeat("q", 1+c.keyBytes)
+			r.connect(1).durable(queue, nil)
+			d, key := meta.Definitions{Exchanges: []meta.Exchange{{VHost: "/", Name: "x", Type: "direct", Durable: true}}}, ""
+			for i := range c.bindings {
+				key = fmt.Sprint(i, strings.Repeat("k", c.keyBytes))
+				d.Bindings = append(d.Bindings, meta.Binding{VHost: "/", Source: "x", Destination: queue, Key: key})
+			}
+			var commands []meta.Import
+			for _, part := range (meta.Import{Definitions: d}).Split() {
+				commands = append(commands, part.Refine()...)
+			}
+			load := func(command meta.Import) {
+				if result, err := r.apply(command); err != nil || len(result.Skipped) > 0 {
+					t.Fatal(err, result.Skipped)
+				}
+			}
+			if len(commands) < 2 {
+				t.Fatal("one command is enough")
+			}
+			for range 2 { // The import stops before its last command, and is repeated.
+				for _, command := range commands[:len(commands)-1] {
+					load(command)
+					a, tx := r.connect(1), r.connect(0)
+					a.ok(a.exchange(ExchangeDeclare{Name: "x", Type: "direct", Durable: true}))
+					a.send("x", key, "too soon")
+					r.settle()
+					a.wantConfirms("-")
+					wantRefusal(t, a.failed, "404 import")
+					tx.do(tx.TxSelect)
+					tx.send("", queue, "half of a transaction")
+					tx.send("x", key, "too soon")
+					wantRefusal(t, tx.try(tx.TxCommit), "404 import")
+				}
+			}
+			load(commands[len(commands)-1])
+			load(commands[0]) // A further repeat does not close it again.
+			a := r.connect(1)
+			a.send("x", key, "m")
+			r.settle()
+			r.wantQueue(queue, "m")
+		})
+	}
+}

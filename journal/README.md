@@ -157,6 +157,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [idle-leader-misses-an-outage](bug-idle-leader-misses-an-outage.md) | On a slow network, an outage counted towards the expiry of an idle queue |
 | [refused-commit-is-partly-sent](bug-refused-commit-is-partly-sent.md) | A commit that a limit of routing refused was carried out in part |
 | [reply-addresses-fill-a-link](bug-reply-addresses-fill-a-link.md) | Direct reply addresses in `CC` let one user fill a link between nodes |
+| [import-opens-a-partly-bound-exchange](bug-import-opens-a-partly-bound-exchange.md) | An import let publishers reach an exchange that it had only partly bound |
+| [imports-act-on-each-others-leftovers](bug-imports-act-on-each-others-leftovers.md) | Two imports of different policies at once could put a queue under a wrong limit |
 | [pauses-in-turn-expire-a-queue](bug-pauses-in-turn-expire-a-queue.md) | A queue expired a few seconds early when its nodes were paused in turn |
 | [peek-cut-short](bug-peek-cut-short.md) | A peek showed only part of what was asked, and did not say so |
 | [peek-waits-for-a-dead-leader](bug-peek-waits-for-a-dead-leader.md) | A peek just after a leader's death waited for 10 s, and failed |

@@ -22,7 +22,7 @@ Outside the routes of dead letters, an exchange's bindings are kept together, an
 ## Cost
 
 An import that stops has set no permission yet.
-A user who has a permission already can still publish to an exchange that lacks some of its bindings: one that existed, one with more than a command holds (about 500), or one on a route of dead letters whose bindings are far apart.
+A user who has a permission already can still publish to an exchange that lacks some of its bindings, if it existed before. A new one [refuses them until it is bound](bug-import-opens-a-partly-bound-exchange.md).
 Such a message matches no queue, as it would while an application declared them. The runbook says to hold those publishers back.
 
 ## Attack

@@ -21,7 +21,7 @@ Each is a lead: by reading, or seen once.
 
 - Restarts forget what vhosts have borrowed on full disks. After four, one disk had 0.1 MiB left. A single full node can still use up its own reserve with declares.
 - A retry loop that rejects every message stalls on full disks.
-- An import can let a publisher reach an exchange that is only partly bound. Two different files that start at the same moment are not locked against each other. One that stops leaves limits lifted until it is repeated, and warns.
+- An import that stops leaves limits lifted until it is repeated, and warns.
 - `migrate` does not renew an idle quorum queue on a RabbitMQ other than 3.10 to 3.13. It drops `cluster_id` and empty properties.
 - On a blocked connection an ack [passes the publishes before it](bug-ack-passes-a-dropped-publish.md), which are dropped if the connection ends.
 - On starved cores: delayed messages were 10 to 14 s late after a drain, one consumer of a deep queue got 2 messages a second, and 1,035 connections at once made a node nack other clients. None came again.

@@ -156,6 +156,8 @@ type Import struct {
 	Needs []Need `cbor:",omitempty"`
 	// Admitted says that the policies have been found to fit in that way, so that none is refused half-way.
 	Admitted bool `cbor:",omitempty"`
+	// Plan, if set, has the command refused whole once another import has changed the policies of a vhost that it would change.
+	Plan *ImportPlan `cbor:",omitempty"`
 }
 
 // Selection names nodes: those in Nodes, and all of each of Racks.

@@ -42,8 +42,11 @@ func (c Import) split(itemsMax int) []Import {
 	for chunk := range slices.Chunk(c.Withdrawn, itemsMax) {
 		parts = append(parts, Import{Withdrawn: chunk})
 	}
+	if len(parts) == 0 && c.Plan != nil && c.Plan.Ends {
+		parts = []Import{{}}
+	}
 	for i := range parts {
-		parts[i].By, parts[i].Admitted = c.By, c.Admitted
+		parts[i].By, parts[i].Admitted, parts[i].Plan = c.By, c.Admitted, c.Plan
 	}
 	if len(parts) > 0 {
 		parts[0].Needs = c.Needs
@@ -164,9 +167,10 @@ func (s *State) checkNeeds(needs []Need) *Error {
 }
 
 func (c Import) apply(s *State) (total Result, _ *Error) {
-	if err := s.checkNeeds(c.Needs); err != nil {
+	if err := cmp.Or(s.checkOtherImports(c), s.checkNeeds(c.Needs)); err != nil {
 		return total, err
 	}
+	defer s.noteImport(c)
 	try := func(what string, cmd Command) *Error {
 		if put, ok := cmd.(PutPolicy); ok && c.Admitted {
 			cmd = admittedPolicy{put}
@@ -273,6 +277,7 @@ func (s *State) FreezeDefinitions(whole bool) func() *Definitions {
 		return s.administered().complete
 	}
 	c := s.catalog()
+	c.ImportsAsOf = s.Imports
 	if s.queues.Len() > 0 {
 		c.Queues = s.Records()[1:]
 	}

@@ -67,6 +67,9 @@ type counters struct {
 	// Stage is the greatest Entry.Stage.
 	Stage  uint64 `cbor:",omitempty"`
 	Rivals Rivals `cbor:",omitempty"`
+	// Imports grows with each policy that an import sets or withdraws. LastImports is by vhost: see imports.go.
+	Imports     uint64                `cbor:",omitempty"`
+	LastImports map[string]lastImport `cbor:",omitempty"`
 }
 
 // asker remembers the outcomes that one run of a node may still ask for again.

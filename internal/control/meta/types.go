@@ -277,6 +277,8 @@ type Definitions struct {
 	// Queues need only VHost, Name, Durable, AutoDelete and Args to be imported.
 	Queues   []*Queue
 	Bindings []Binding
+	// ImportsAsOf is only in a whole catalog that has been read: see ImportPlan.
+	ImportsAsOf uint64 `cbor:",omitempty"`
 }
 
 // Report is what one copy of a group says about itself. Unless it is Leading or

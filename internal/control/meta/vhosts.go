@@ -98,6 +98,7 @@ func (c DeleteVHost) apply(s *State) (Result, *Error) {
 	s.weigh(v, v.weight, -1) // What is left of it is its policies'.
 	delete(s.vhosts, c.Name)
 	delete(s.VHostIDs, c.Name)
+	delete(s.LastImports, c.Name)
 	s.revokeAccess(func(a *Access) {
 		a.VHosts = without(a.VHosts, func(name string) bool { return name == c.Name })
 		a.Permissions = without(a.Permissions, func(p Permission) bool { return p.VHost == c.Name })

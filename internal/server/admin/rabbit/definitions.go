@@ -143,16 +143,20 @@ type sender struct {
 	unconfirmed bool
 	// needs go with the first command, which changes nothing unless they fit. No policy is refused for want of room after that.
 	needs []meta.Need
+	plan  *meta.ImportPlan
+	// hasSetPolicies says that other imports may be waiting for its end.
+	hasSetPolicies bool
 }
 
 func (s *sender) send(stages ...meta.Import) error {
 	for _, stage := range stages {
 		for _, batch := range stage.Split() {
-			batch.Admitted, batch.Needs, s.needs = true, s.needs, nil
+			batch.Admitted, batch.Plan, batch.Needs, s.needs = true, s.plan, s.needs, nil
 			result, err := s.do(batch)
 			if len(batch.Needs) > 0 && meta.KindOf(err) == meta.Precondition {
 				return refusal{err}
 			}
+			s.hasSetPolicies = s.hasSetPolicies || len(batch.Definitions.Policies)+len(batch.Withdrawn) > 0
 			if err != nil {
 				return err
 			}
@@ -166,6 +170,14 @@ func (s *sender) send(stages ...meta.Import) error {
 		}
 	}
 	return nil
+}
+
+// end lets imports of other policies in, given how this one has ended. If it has been cut off, they wait a little longer.
+func (s *sender) end(err error) {
+	isCutOff := err != nil && meta.KindOf(err) != meta.Precondition && !errors.Is(err, errUnconfirmed)
+	if s.hasSetPolicies && !isCutOff {
+		_, _ = s.do(meta.Import{Plan: &meta.ImportPlan{Policies: s.plan.Policies, Ends: true}})
+	}
 }
 
 func settingOf(policies ...[]meta.Policy) meta.Import {
@@ -186,6 +198,8 @@ func (in *importer) run(d meta.Definitions, catalog func() (*meta.Definitions, e
 	if err != nil {
 		return err
 	}
+	out.plan = &meta.ImportPlan{Policies: t.fingerprint(), AsOf: existing.ImportsAsOf}
+	defer func() { out.end(err) }()
 	existing = withoutInterims(existing)
 	first, rest := stages(d, existing)
 	var early, interims []meta.Policy

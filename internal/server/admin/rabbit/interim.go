@@ -167,6 +167,11 @@ func newTransition(d, existing *meta.Definitions) (*transition, error) {
 	return t, nil
 }
 
+// fingerprint tells the file's policies from those of other files.
+func (t *transition) fingerprint() string {
+	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, t.prefixes))) // A map is printed in order.
+}
+
 // refusal is an error that comes before any change.
 type refusal struct{ error }
 

@@ -23,12 +23,14 @@ func newSmallCatalog(t *testing.T) smallCatalog {
 	return smallCatalog{meta.Bootstrap(1, meta.Node{ID: 1, Versions: version.Supported}, meta.User{Name: "admin"}), t}
 }
 
-func (c smallCatalog) do(cmd meta.Command) (meta.Result, error) {
+func (c smallCatalog) do(cmd meta.Command) (meta.Result, error) { return c.doWithin(1<<20, cmd) }
+
+func (c smallCatalog) doWithin(bytesMax int64, cmd meta.Command) (meta.Result, error) {
 	command, err := meta.EncodeCommand(cmd)
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	outcomes, err := c.Apply(meta.Entry{CatalogBytesMax: 1 << 20, Requests: []meta.Request{{Command: command}}})
+	outcomes, err := c.Apply(meta.Entry{CatalogBytesMax: bytesMax, Requests: []meta.Request{{Command: command}}})
 	if err != nil {
 		c.t.Fatal(err)
 	}

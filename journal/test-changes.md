@@ -698,4 +698,7 @@ and the test of a letter that is moved back has three deaths for two. [Checked](
 `TestOnlyAPlainDeleteDropsLettersThatAreStuck` and `TestAnAbandonedExclusiveQueueCanBeDeleted` required a delete to drop letters whose target was only silent, which [was a bug](bug-standstill-drops-letters.md).
 Their letters now have no route or a full target. The first also checks the count and the time, and the silent target has a test of its own. Not yet checked.
 
-The helper `smallCatalog.do` in `rabbit` now calls `doWithin` with its former bound, so that a new test can have a larger catalog. Not yet checked.
+## Two imports at once
+
+The helper `smallCatalog.do` in `rabbit` now calls `doWithin` with its former bound, so that a new test can have a larger catalog.
+`TestAMarkerKeepsNoOtherFileOut` lets 30 s pass before the other file, since an import that is cut off [now keeps others out for that long](bug-imports-act-on-each-others-leftovers.md). That is weaker, and is the cost of the fix. Not yet checked.

@@ -19,7 +19,6 @@ and what a purge or a delete does to letters that are still on disk. **Most atta
 
 Each is a lead: by reading, or seen once.
 
-- Restarts forget what vhosts have borrowed on full disks. After four, one disk had 0.1 MiB left. A single full node can still use up its own reserve with declares.
 - A retry loop that rejects every message stalls on full disks.
 - An import that stops leaves limits lifted until it is repeated, and warns.
 - `migrate` does not renew an idle quorum queue on a RabbitMQ other than 3.10 to 3.13. It drops `cluster_id` and empty properties.
@@ -27,7 +26,7 @@ Each is a lead: by reading, or seen once.
 - On starved cores: delayed messages were 10 to 14 s late after a drain, one consumer of a deep queue got 2 messages a second, and 1,035 connections at once made a node nack other clients. None came again.
 - A node lost [its identity](bug-one-file-costs-the-identity.md) in 8 runs of 22 at `37202d1`, and in 1 of 23 at `58260c3`. That is fixed, but the difference is not explained.
 - Restored voters that the true cluster has drained may follow its leader before any mark disproves them. They then stop serving, but did not all set their files aside (3 runs of 4). What becomes of the messages that they had confirmed meanwhile was not checked.
-- A delay of under 2 s counts towards a consumer timeout. A client that sends methods without end, and never reads, may escape its timeout. Four workers took 193 s over 30,000 messages each under a timeout.
+- A delay of under 2 s counts towards a consumer timeout. Four workers took 193 s over 30,000 messages each under a timeout.
 - A node that loses only large packets flaps, and health is sometimes `ok` meanwhile.
 - The stages of the metadata's terms, anchors, and the entries that a leader withholds from a full voter are not in the model.
 - Nothing was run under systemd, Docker or Kubernetes, nor `migrate` against RabbitMQ 4.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/test/known"
 )
 
 var heartbeat = amqp.AppendFrame(nil, amqp.FrameHeartbeat, 0, nil)
@@ -427,6 +428,27 @@ func TestACloseWaitsForAPublishThatItsQueueHasNotAnswered(t *testing.T) {
 		r.onLoop(r.broker.resume)
 		c.expect(&amqp.ConnectionCloseOk{})
 	}
+}
+
+// The client sends methods faster than the broker serves them, and more than its node reads ahead, and no ack. Its deliveries do not time out while it lags.
+func TestMethodsWithoutEndDoNotSpareAConsumerItsTimeout(t *testing.T) {
+	known.Bug(t, "endless-methods-escape-a-timeout", "the channel has lagged throughout")
+	r := newRig(t, Options{ConnectionBytesMax: 128 << 10})
+	c, method := r.open(), methods(1, &amqp.QueueDeclare{Queue: "slow", NoWait: true})
+	lags := func() (is bool) {
+		r.onLoop(func() { is = r.broker.sinks[0].(broker.Lagger).Lags() })
+		return is
+	}
+	c.write(bytes.Repeat(method, 1000))
+	eventually(t, "the lag", lags)
+	for range 300 {
+		c.write(method)
+		r.onLoop(r.broker.resume)
+		if time.Sleep(10 * time.Millisecond); !lags() {
+			return
+		}
+	}
+	t.Error("the channel has lagged throughout")
 }
 
 func TestACloseThatDropsPublishesSaysSo(t *testing.T) {

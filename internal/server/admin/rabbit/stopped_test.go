@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/version"
@@ -16,11 +17,12 @@ import (
 // smallCatalog is real metadata with room for some dozens of queues.
 type smallCatalog struct {
 	*meta.State
-	t *testing.T
+	t   *testing.T
+	now time.Time
 }
 
 func newSmallCatalog(t *testing.T) smallCatalog {
-	return smallCatalog{meta.Bootstrap(1, meta.Node{ID: 1, Versions: version.Supported}, meta.User{Name: "admin"}), t}
+	return smallCatalog{meta.Bootstrap(1, meta.Node{ID: 1, Versions: version.Supported}, meta.User{Name: "admin"}), t, time.Time{}}
 }
 
 func (c smallCatalog) do(cmd meta.Command) (meta.Result, error) { return c.doWithin(1<<20, cmd) }
@@ -30,7 +32,7 @@ func (c smallCatalog) doWithin(bytesMax int64, cmd meta.Command) (meta.Result, e
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	outcomes, err := c.Apply(meta.Entry{CatalogBytesMax: bytesMax, Requests: []meta.Request{{Command: command}}})
+	outcomes, err := c.Apply(meta.Entry{Time: c.now, CatalogBytesMax: bytesMax, Requests: []meta.Request{{Command: command}}})
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -184,6 +186,7 @@ func TestAMarkerKeepsNoOtherFileOut(t *testing.T) {
 	c := newSmallCatalog(t)
 	c.mustLoad(numbered(1))
 	_ = c.load(strings.ReplaceAll(numbered(1), "00", "01"), 1)
+	c.now = c.now.Add(30 * time.Second) // Until then it may be under way.
 	if err := c.load(numbered(1), -1); err != nil || !c.HasInterims("/") {
 		t.Errorf("the import ends with %v and %v", err, c.policies())
 	}

@@ -1,0 +1,27 @@
+# Declares can use up the last room of a single full node, and the metadata then cannot spare another voter.
+
+Status: open
+
+## How it showed
+
+Found by reading [the fix for full disks](bug-declares-use-up-full-disks.md), and then shown in simulation. One voter of three had 512 KiB free while clients declared 2 MiB of exchanges. A second was then killed, and a queue could not be deleted. Without the declares it can. Nothing is lost.
+
+## Cause
+
+The catalog has no bound while a majority of the voters has room, so the full one gets records that it has no room for.
+
+## What was tried
+
+The bound was applied while any node was full. One disk that another program had filled then refused every new queue of a cluster with 300, and one seed of three failed all the same. That is worse, and was not kept.
+
+## What is left to try
+
+Nothing small. The full voter needs room for the catalog before it can vote for changes of it. Bring the dead node back, or free or enlarge the full disk.
+
+## Test
+
+`sim`: `TestDeclaresLeaveASingleFullNodeTheRoomToVote` is expected to fail. `TestAQueueIsDeletedBesideAFullAndADeadNode` is the same without the declares, and passes.
+
+## Cost
+
+None.

@@ -68,7 +68,25 @@ func export(ctx context.Context, b Broker) (d definitions, queues []listed, _ er
 		q["type"], _ = json.Marshal(cmp.Or(q.text("type"), types[[2]string{q.text("vhost"), q.text("name")}])) // A string always encodes.
 		return true
 	})
+	inferPolicies(d, queues)
 	return d, queues, nil
+}
+
+func lacksPolicy(l listed) bool { return l.Policy == nil }
+
+// inferPolicies works out what RabbitMQ lists only with a queue's statistics, which may be off, or not have come yet.
+func inferPolicies(d definitions, queues []listed) {
+	if item(d).text("product_name") == "Drover" || !slices.ContainsFunc(queues, lacksPolicy) {
+		return
+	}
+	governing := rabbit.Governing(d)
+	for i, l := range queues {
+		if lacksPolicy(l) {
+			named, _ := l.PolicyName.(string)
+			text, _ := json.Marshal(governing(l.VHost, l.Name, named)) // It was JSON before.
+			_ = json.Unmarshal(text, &queues[i].inferred)
+		}
+	}
 }
 
 // readDefinitions fetches the source's definitions and queues, and works out what the target would refuse.
@@ -190,6 +208,12 @@ func (j *Job) readTargetsSettings(ctx context.Context) error {
 	if err := list(ctx, j.To, http.MethodGet, "/api/queues", nil, &queues); err != nil {
 		return err
 	}
+	if !j.toDrover && slices.ContainsFunc(queues, lacksPolicy) {
+		var err error
+		if _, queues, err = export(ctx, j.To); err != nil {
+			return err
+		}
+	}
 	atTarget := map[[2]string]listed{}
 	for _, l := range queues {
 		atTarget[[2]string{l.VHost, l.Name}] = l
@@ -210,12 +234,19 @@ type listed struct {
 	Bytes             int `json:"message_bytes"`
 	Arguments         map[string]any
 	Policy            any `json:"effective_policy_definition"` // Some versions give an empty one as a list.
+	PolicyName        any `json:"policy"`
+	// inferred takes the place of a missing Policy. It has each definition that may apply.
+	inferred []map[string]any
 }
 
 // values returns what the queue's argument and its policy give for a setting, if they give it.
 func (l listed) values(setting string) []any {
 	policy, _ := l.Policy.(map[string]any)
-	return slices.DeleteFunc([]any{l.Arguments["x-"+setting], policy[setting]}, func(v any) bool { return v == nil })
+	given := []any{l.Arguments["x-"+setting], policy[setting]}
+	for _, definition := range l.inferred {
+		given = append(given, definition[setting])
+	}
+	return slices.DeleteFunc(given, func(v any) bool { return v == nil })
 }
 
 func (l listed) has(setting string) bool { return len(l.values(setting)) > 0 }

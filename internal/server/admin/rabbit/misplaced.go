@@ -301,6 +301,32 @@ func eachUncovering(existing *meta.Definitions, all, kept []meta.Policy, visit f
 	}
 }
 
+// Governing returns a function that gives the definitions of the policies that may govern a queue of an export, operator policies included.
+// There are more than two if priorities tie. named is the queue's policy, if the broker says which that is.
+func Governing(sections map[string]json.RawMessage) func(vhost, queue, named string) []amqp.Table {
+	in := importer{sections: maps.Clone(sections), version: version.Supported.Newest, Imported: Imported{Read: map[string]int{}}}
+	d := in.definitions()
+	s, byName := newSide(in.origin, d.Policies, d.Queues), policiesByName(d.Policies)
+	return func(vhost, queue, named string) (found []amqp.Table) {
+		q, exists := s.queues[meta.Name{VHost: vhost, Name: queue}]
+		if !exists { // It is newer than the export.
+			q = policy.Queue{VHost: vhost, Name: queue, Durable: true}
+		}
+		for _, governor := range s.governors(q) {
+			names := append(s.rivals(governor, q), governor)
+			if named != "" && !governor.operator {
+				names = []policyName{{vhost, named, false}}
+			}
+			for _, name := range names {
+				if p, exists := byName[name]; exists {
+					found = append(found, p.Definition)
+				}
+			}
+		}
+		return found
+	}
+}
+
 // Endangered compares the definitions of two brokers. It says, by vhost and name, which
 // queues of the target could drop messages under a misplaced policy, or for want of one that saves them, and why.
 func Endangered(source, target map[string]json.RawMessage) map[[2]string]string {

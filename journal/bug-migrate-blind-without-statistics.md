@@ -1,0 +1,23 @@
+# With RabbitMQ's statistics off, `migrate` saw no policy, and let a quorum queue expire at the source.
+
+Status: fixed
+
+## How it showed
+
+Found by an independent tester of clients and migrations. With `management_agent.disable_metrics_collector = true`, a quorum queue under an `expires` policy expired during `--follow`. The 100 messages that were confirmed afterwards were lost, and the last run exited with 0.
+
+## Cause
+
+The mover took a queue's policy from `effective_policy_definition`, which RabbitMQ lists only with statistics. It missed a delivery limit, a TTL and an overflow in the same way.
+
+## Fix
+
+Where that field is missing, at either broker, the mover works it out from the export: by the policy's name if that is listed, and otherwise by the patterns. Operator policies count too. Among equal priorities it allows for each.
+
+## Test
+
+`migrate`: `TestPoliciesAreSeenWithoutStatistics`.
+
+## Cost
+
+One more export of a RabbitMQ that is the target. Among equal priorities a queue may be renewed, or named in a note, without need.

@@ -130,6 +130,9 @@ func (h Header) TTL() (time.Duration, bool) {
 // and the routing key with which a message was first published, on the broker that it was moved from.
 const OriginField = "x-drover-origin"
 
+// SpareField names an argument of a passive declare. With it, a non-durable queue whose node is stopped is not deleted.
+const SpareField = "x-drover-spare"
+
 // RestoreField names a header that goes with OriginField when an operator puts a message back. An administrator is then
 // believed too, and anybody else who is not an impersonator is refused.
 const RestoreField = "x-drover-restore"

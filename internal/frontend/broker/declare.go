@@ -32,6 +32,9 @@ const forfeitWaits = 3
 // queue: metadata that had forgotten it may have taken it back since.
 var errNameLost = errors.New("the name no longer means that queue")
 
+// errForfeit says that a queue would have to be deleted before its name could be used: see isForfeit.
+var errForfeit = errors.New("the queue's node is stopped")
+
 func declaredQueue(q *meta.Queue) policy.Queue {
 	return policy.Queue{
 		VHost: q.VHost, Name: q.Name,
@@ -74,7 +77,7 @@ func (ch *Channel) declareOnce(d QueueDeclare, done answer[QueueInfo]) {
 	case name == replyTo || isReplyAddress(name):
 		ch.declareReplyTo(name, done)
 	case d.Passive:
-		ch.declarePassive(name, done)
+		ch.declarePassive(name, d.Args[amqp.SpareField] == true, done)
 	case strings.HasPrefix(name, reservedPrefix):
 		done.refuse(reservedName(aQueue, name))
 	default:
@@ -88,13 +91,24 @@ func (ch *Channel) declareOnce(d QueueDeclare, done answer[QueueInfo]) {
 	}
 }
 
-func (ch *Channel) declarePassive(name string, done answer[QueueInfo]) {
+func (ch *Channel) declarePassive(name string, spares bool, done answer[QueueInfo]) {
 	name, err := ch.queueName(name)
 	if err != nil {
 		done.refuse(err)
 		return
 	}
-	ch.findQueue(name, done.refuse, func(q *meta.Queue, failed func(error)) { ch.count(q, false, done, failed) })
+	ch.findQueue(name, done.refuse, func(q *meta.Queue, failed func(error)) {
+		ch.count(q, false, done, func(why error) {
+			switch {
+			case why != errForfeit:
+				failed(why)
+			case spares: // These are RabbitMQ's code and words for a classic queue.
+				done.refuse(amqp.Errorf(amqp.NotFound, "home node of queue '%s' in vhost '%s' is down or inaccessible", q.Name, q.VHost))
+			default:
+				failed(session.ErrGone)
+			}
+		})
+	})
 }
 
 func (ch *Channel) declareActive(want policy.Queue, done answer[QueueInfo]) {
@@ -174,7 +188,7 @@ func (ch *Channel) redeclare(want policy.Queue, q *meta.Queue, done answer[Queue
 }
 
 // count answers a declare with the queue's counts, or calls gone with
-// session.ErrGone or errNameLost. An application declares its queues as it starts, and must
+// session.ErrGone, errForfeit or errNameLost. An application declares its queues as it starts, and must
 // not be kept from all of them by one without a majority. For such a queue the
 // counts are those last reported to the metadata, unless it is forfeit.
 //
@@ -208,7 +222,7 @@ func (ch *Channel) countWithin(waits int, q *meta.Queue, active bool, done answe
 			case meta.KindOf(err) == meta.NotFound, err == nil && status.Record.Group != q.Group:
 				gone(errNameLost)
 			case err == nil && ch.b.isForfeit(status):
-				gone(session.ErrGone)
+				gone(errForfeit)
 			case err != nil:
 				done.refuse(fromMetadata(err))
 			case q.Exclusive() && q.Owner != ch.conn.owner && !ch.b.mayBeUp(q.Owner.Node): // It can be taken over by now.

@@ -8,9 +8,12 @@ import (
 	"net"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/internal/amqp"
 )
 
 const (
@@ -114,8 +117,16 @@ func (l *link) inspect(ctx context.Context, q *queue) (state amqp091.Queue, _ er
 	return state, err
 }
 
+// look asks Drover to spare a non-durable queue whose node is stopped, which any other declare deletes. RabbitMQ ignores the argument.
 func look(ch *amqp091.Channel, name string) (amqp091.Queue, error) {
-	return ch.QueueDeclarePassive(name, false, false, false, false, nil)
+	return ch.QueueDeclarePassive(name, false, false, false, false, amqp091.Table{amqp.SpareField: true})
+}
+
+// isAway reports whether a queue exists, but cannot be used until its node is back. Only the text tells that from a missing queue.
+func isAway(err error) bool {
+	e, ok := errors.AsType[*amqp091.Error](err)
+	return ok && e.Code == amqp091.NotFound && slices.ContainsFunc([]string{"is down or inaccessible", "is stopped by supervisor", "has crashed and failed to restart", "due to timeout"},
+		func(words string) bool { return strings.Contains(e.Reason, words) })
 }
 
 // refused reports whether err is a broker's answer, which another try would not change.

@@ -253,6 +253,9 @@ func (j *Job) countTarget(ctx context.Context) error {
 	return j.eachEvenIfFailed(ctx, chosen, func(ctx context.Context, w *worker, q *queue) error {
 		state, err := w.to.inspect(ctx, q)
 		j.update(func() { q.AtTarget = state.Messages })
+		if isAway(err) {
+			return fmt.Errorf("at the target: %w", err)
+		}
 		if refused(err) && q.Moved > 0 {
 			return fmt.Errorf("the target no longer has the queue to which %d messages were moved: %w", q.Moved, err)
 		}

@@ -229,6 +229,7 @@ func (j *Job) readTargetsSettings(ctx context.Context) error {
 type listed struct {
 	VHost, Name, Type string
 	Exclusive         bool
+	Durable           *bool
 	AutoDelete        bool `json:"auto_delete"`
 	Messages          int
 	Bytes             int `json:"message_bytes"`
@@ -270,7 +271,7 @@ func (j *Job) listQueues(context.Context) error {
 	// An exclusive queue ends with its connection, and no other may even count it.
 	all := slices.DeleteFunc(j.listed, func(l listed) bool { return l.Exclusive })
 	slices.SortFunc(all, func(a, b listed) int { return cmp.Or(cmp.Compare(a.VHost, b.VHost), cmp.Compare(a.Name, b.Name)) })
-	var expiring, delaying, limited, fleeting, unkept []string
+	var expiring, delaying, limited, fleeting, unkept, volatile []string
 	namesakes := map[[2]string]int{}
 	for _, l := range all {
 		namesakes[[2]string{l.VHost, l.Name}]++
@@ -303,6 +304,9 @@ func (j *Job) listQueues(context.Context) error {
 		case l.has("message-ttl"):
 			expiring = append(expiring, l.path())
 		}
+		if l.Durable != nil && !*l.Durable {
+			volatile = append(volatile, l.path())
+		}
 		if l.has("delivery-limit") {
 			limited = append(limited, l.path())
 		}
@@ -311,6 +315,7 @@ func (j *Job) listQueues(context.Context) error {
 	j.noteQueues(delaying, "The TTL of a moved message starts again. If it serves as a delay, use --skip to let it run out at the source")
 	j.noteQueues(fleeting, "Once the mover has ended, a queue that nobody uses expires at the target, with its bindings and the messages that were moved. Keep --follow running until its consumers are at the target")
 	j.noteQueues(unkept, "This RabbitMQ may let a quorum queue without consumers expire while the mover runs. Take its expiry off first")
+	j.noteQueues(volatile, "A queue that is not durable has one copy at the target, and can lose what was moved if that node fails")
 	j.noteQueues(limited, "If the mover is killed, what it holds loses a delivery attempt. Raise a low delivery limit first")
 	return j.checkRenewalsFit()
 }

@@ -125,3 +125,19 @@ func TestDroversFiguresAreBelievedOnlyOnceTheyFollowTheLastCount(t *testing.T) {
 		}
 	})
 }
+
+func TestAQueueWhoseNodeWasAwayIsTriedAgain(t *testing.T) {
+	for reason, again := range map[string]bool{
+		"NOT_FOUND - home node 'r1@h' of durable queue 'q' in vhost '/' is down or inaccessible": true,
+		"NOT_FOUND - queue 'q' in vhost '/' process is stopped by supervisor":                    true,
+		"NOT_FOUND - no queue 'q' in vhost '/'":                                                  false,
+	} {
+		err := &amqp091.Error{Code: amqp091.NotFound, Reason: reason, Server: true}
+		j := &Job{queues: []*queue{{}, {}}}
+		j.queues[0].fail(fmt.Errorf("at the source: %w", err))
+		j.queues[1].fail(fmt.Errorf("%w: %w", errUnreadable, err))
+		if j.readmitCrowdedOut(); (j.queues[0].Error == "") != again || j.queues[1].Error == "" {
+			t.Errorf("after %q the errors are %q and %q", reason, j.queues[0].Error, j.queues[1].Error)
+		}
+	}
+}

@@ -130,12 +130,12 @@ func isConnectionLimit(err error) bool {
 	return ok && e.Code == amqp091.NotAllowed && strings.Contains(e.Reason, "connection limit")
 }
 
-// readmitCrowdedOut has the next pass try the queues for which the source had no connection left.
+// readmitCrowdedOut has the next pass try the queues that found no room, or whose node was away.
 func (j *Job) readmitCrowdedOut() {
 	j.update(func() {
 		for _, q := range j.queues {
-			if q.crowdedOut {
-				q.Error, q.crowdedOut = "", false
+			if q.mayRecover {
+				q.Error, q.mayRecover = "", false
 			}
 		}
 	})

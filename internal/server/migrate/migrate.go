@@ -95,14 +95,14 @@ type queue struct {
 	losses, lossesMax int
 	// lostSource says that its last consumer was lost, and that no probe has seen that consumer gone.
 	lostSource bool
-	// crowdedOut says that its error is a limit on connections, which may have room by the next pass.
-	crowdedOut bool
+	// mayRecover says that its error may have passed by the next pass, and that to try costs no delivery attempt.
+	mayRecover bool
 }
 
 // fail keeps the first error.
 func (q *queue) fail(err error) {
 	if q.Error == "" {
-		q.Error, q.crowdedOut = err.Error(), isConnectionLimit(err)
+		q.Error, q.mayRecover = err.Error(), isConnectionLimit(err) || isAway(err) && !errors.Is(err, errUnreadable)
 	}
 }
 
@@ -277,7 +277,7 @@ func (j *Job) moveAll(ctx context.Context) error {
 }
 
 // each has the workers do something to the queues, and fails only if a broker cannot be reached.
-// A queue that fails is not tried again in this run: the source counts each try as a delivery
+// A queue that fails is not tried again in this run, unless it is readmitted: the source counts each try as a delivery
 // attempt, and may drop a message after too many.
 func (j *Job) each(ctx context.Context, queues []*queue, do func(context.Context, *worker, *queue) error) error {
 	return j.eachEvenIfFailed(ctx, slices.DeleteFunc(slices.Clone(queues), func(q *queue) bool { return q.Skipped != "" || q.Error != "" }), do)

@@ -152,6 +152,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [migrate-blind-without-statistics](bug-migrate-blind-without-statistics.md) | With RabbitMQ's statistics off, `migrate` saw no policy, and let a quorum queue expire at the source |
 | [migrate-deletes-what-it-moved](bug-migrate-deletes-what-it-moved.md) | `migrate` deleted a non-durable queue whose Drover node was stopped, with all that it had moved there |
 | [migrate-follow-gives-up](bug-migrate-follow-gives-up.md) | One restart of a RabbitMQ node made `migrate --follow` give up that node's classic queues for good |
+| [migrate-repeats-evict](bug-migrate-repeats-evict.md) | After an interruption, the repeats of `migrate` pushed the oldest messages out of a queue at its length limit |
 | [migrate-renewals-crowd-the-login](bug-migrate-renewals-crowd-the-login.md) | The connections that renewed expiring queues took all that the source's login had |
 | [migrate-stopped-by-a-skipped-vhost](bug-migrate-stopped-by-a-skipped-vhost.md) | A skipped queue with an expiry, in a vhost that had no connection left, stopped the whole migration |
 | [migrate-waits-in-its-turn](bug-migrate-waits-in-its-turn.md) | While the target was out, the source's quorum queues expired under the mover |

@@ -137,11 +137,16 @@ func refused(err error) bool {
 		amqp091.ResourceLocked, amqp091.PreconditionFailed, amqp091.NotAllowed}, e.Code)
 }
 
+// isFinal reports whether err is the mover's own decision to stop.
+func isFinal(err error) bool {
+	return slices.ContainsFunc([]error{errUnreadable, errKilled, errFull, errOverfull}, func(final error) bool { return errors.Is(err, final) })
+}
+
 // retry calls try until it succeeds or is refused, patience runs out, or ctx ends.
 func retry(ctx context.Context, try func() error) error {
 	for began := time.Now(); ; {
 		err := try()
-		if err == nil || refused(err) || errors.Is(err, errUnreadable) || errors.Is(err, errKilled) || time.Since(began) > patience || !sleep(ctx, retryEvery) {
+		if err == nil || refused(err) || isFinal(err) || time.Since(began) > patience || !sleep(ctx, retryEvery) {
 			return err
 		}
 	}

@@ -85,6 +85,8 @@ type queue struct {
 	dropsReturns bool
 	// killsRefused says that its overflow is reject-publish-dlx, at either broker.
 	killsRefused bool
+	// room is nil unless the target drops its head at a length limit.
+	room *room
 	// expiry is the shortest time for which either broker keeps it unused, or zero if both do for ever.
 	expiry time.Duration
 	// needsConsumer says that at the source only a consumer renews it, and that one without credit can be had.
@@ -102,7 +104,7 @@ type queue struct {
 // fail keeps the first error.
 func (q *queue) fail(err error) {
 	if q.Error == "" {
-		q.Error, q.mayRecover = err.Error(), isConnectionLimit(err) || isAway(err) && !errors.Is(err, errUnreadable)
+		q.Error, q.mayRecover = err.Error(), isConnectionLimit(err) || (isAway(err) || errors.Is(err, errFull)) && !errors.Is(err, errUnreadable)
 	}
 }
 

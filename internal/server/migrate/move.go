@@ -73,6 +73,9 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 		}
 		if q.lostSource = errors.Is(err, errSourceLost); !q.lostSource {
 			q.losses = 0
+			if err == nil && q.Left > 0 && q.room.quota(1) == 0 {
+				return fmt.Errorf("at the target: %w", errFull)
+			}
 			return err
 		}
 		if q.noteLoss() {
@@ -88,7 +91,12 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 func (s *sender) openOutOfTurn(ctx context.Context) error {
 	s.queue.turn.Unlock()
 	defer s.queue.turn.Lock()
-	return retry(ctx, s.open)
+	return retry(ctx, func() error {
+		if err := s.open(); err != nil {
+			return err
+		}
+		return s.checkRoom()
+	})
 }
 
 // noteLoss counts a consumer that was lost with whatever it held, and reports whether another would risk too much.
@@ -120,7 +128,7 @@ func (w *worker) consume(ctx context.Context, q *queue) (*receiver, error) {
 	if state.Consumers > 0 {
 		return nil, errors.New("the queue has another consumer")
 	}
-	return w.subscribe(q, state.Messages)
+	return w.subscribe(q, q.room.quota(state.Messages))
 }
 
 func (w *worker) subscribe(q *queue, quota int) (*receiver, error) {
@@ -211,7 +219,13 @@ func (w *worker) forward(ctx context.Context, q *queue, in *receiver, batch []am
 		if err := out.open(); err != nil {
 			return err
 		}
+		if err := w.reserve(ctx, out, batch); err != nil {
+			return err
+		}
 		confirmed, rest, err := out.send(batch)
+		if q.room != nil {
+			q.room.sentAt = time.Now()
+		}
 		w.job.update(func() { q.count(confirmed) })
 		if len(rest) == 0 {
 			in.confirmed = last

@@ -221,6 +221,7 @@ func (j *Job) readTargetsSettings(ctx context.Context) error {
 	for _, q := range j.queues {
 		l := atTarget[[2]string{q.VHost, q.Name}]
 		q.killsRefused, q.expiry = q.killsRefused || l.killsRefused(), l.expiry(q.expiry)
+		q.room = l.room(j.toDrover)
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package migrate
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -105,7 +104,7 @@ func (j *Job) keepAt(ctx context.Context, b *Broker, queues []*queue) {
 	l := link{broker: b}
 	defer l.close()
 	var connecting sync.Mutex
-	keepUsing(ctx, queues, cmp.Or(j.usesMax[queues[0].VHost], usesAtOnce), func(q *queue) bool {
+	keepUsing(ctx, queues, j.usesAt(place{b, queues[0].VHost}), func(q *queue) bool {
 		connecting.Lock()
 		ch, err := (*amqp091.Channel)(nil), ctx.Err()
 		if err == nil {

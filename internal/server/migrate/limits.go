@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/rabbitmq/amqp091-go"
 )
@@ -69,8 +71,9 @@ func (j *Job) sourceLogins() []item {
 }
 
 // checkRenewalsFit refuses a run whose renewals would take more than half of the source's login's connections or channels.
-// Vhosts cannot take turns on fewer, since their queues would expire meanwhile.
+// Vhosts cannot take turns on fewer, since their queues would expire meanwhile. It also divides those channels.
 func (j *Job) checkRenewalsFit() error {
+	j.sourceUses = map[string]int{}
 	vhosts := 0
 	for at := range j.keptByPlace() {
 		if at.broker == &j.From {
@@ -86,8 +89,46 @@ func (j *Job) checkRenewalsFit() error {
 					"Its applications would be locked out: raise the limit to %d, use another login, or move fewer vhosts at a time with --only", vhosts, u.text("name"), name, limit, 2*vhosts)
 			}
 		}
+		if limit, found := limits["max-channels"]; found && limit >= 0 {
+			if err := j.shareChannels(u.text("name"), int(min(limit, math.MaxInt32))); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
+}
+
+// shareChannels holds the renewals of all vhosts together to half of a login's limit. It leaves each vhost
+// enough to get round its queues within their expiry, if each use is slow, and refuses if it cannot.
+func (j *Job) shareChannels(login string, limit int) error {
+	needs, wanted, needed, ample := map[place]int{}, 0, 0, 0
+	for at, queues := range j.keptByPlace() {
+		if at.broker == &j.From {
+			shortest := slices.MinFunc(queues, func(a, b *queue) int { return cmp.Compare(a.expiry, b.expiry) }).expiry
+			need := min(int((time.Duration(len(queues))*slowUse+shortest-1)/shortest), len(queues), usesAtOnce)
+			needs[at] = min(need, j.usesAt(at))
+			wanted, needed, ample = wanted+min(len(queues), j.usesAt(at)), needed+needs[at], ample+need
+		}
+	}
+	if wanted <= limit/2 {
+		return nil
+	}
+	if needed > limit/2 {
+		return fmt.Errorf("the mover needs %d channels to keep queues from expiring, and the source's login '%s' has a max-channels of %d. "+
+			"Its applications would be locked out: raise the limit to %d, use another login, or move fewer vhosts at a time with --only", needed, login, limit, 2*ample)
+	}
+	for at, need := range needs {
+		j.sourceUses[at.vhost] = min(need+(limit/2-needed)/len(needs), j.usesAt(at))
+	}
+	return nil
+}
+
+// usesAt returns how many channels may renew queues at once in a place.
+func (j *Job) usesAt(at place) int {
+	if uses := j.sourceUses[at.vhost]; uses > 0 && at.broker == &j.From {
+		return uses
+	}
+	return cmp.Or(j.usesMax[at.vhost], usesAtOnce)
 }
 
 func (j *Job) workersOf(vhost string) int { return cmp.Or(j.workersMax[vhost], len(j.workers)) }
@@ -124,10 +165,10 @@ func (t tasks) of(worker int) iter.Seq[*queue] {
 	}
 }
 
-// isConnectionLimit goes by the text, since a login without a permission gets the same code.
+// isConnectionLimit includes a limit on channels, at which a broker closes the connection. It goes by the text, since a login without a permission gets the same code.
 func isConnectionLimit(err error) bool {
 	e, ok := errors.AsType[*amqp091.Error](err)
-	return ok && e.Code == amqp091.NotAllowed && strings.Contains(e.Reason, "connection limit")
+	return ok && e.Code == amqp091.NotAllowed && (strings.Contains(e.Reason, "connection limit") || strings.Contains(e.Reason, "number of channels opened"))
 }
 
 // readmitCrowdedOut has the next pass try the queues that found no room, or whose node was away.

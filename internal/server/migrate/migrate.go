@@ -104,7 +104,7 @@ type queue struct {
 // fail keeps the first error.
 func (q *queue) fail(err error) {
 	if q.Error == "" {
-		q.Error, q.mayRecover = err.Error(), isConnectionLimit(err) || (isAway(err) || errors.Is(err, errFull)) && !errors.Is(err, errUnreadable)
+		q.Error, q.mayRecover = err.Error(), (isConnectionLimit(err) || isAway(err) || errors.Is(err, errFull)) && !errors.Is(err, errUnreadable)
 	}
 }
 
@@ -122,6 +122,8 @@ type Job struct {
 	workersMax map[string]int
 	// usesMax takes the place of usesAtOnce under a limit on channels.
 	usesMax map[string]int
+	// sourceUses lowers that at the source, where all vhosts share the limit of one login.
+	sourceUses map[string]int
 
 	mu             sync.Mutex
 	refused, notes []string
@@ -162,9 +164,6 @@ func (j *Job) Run(ctx context.Context) error {
 		return err
 	}
 	if err := j.readTargetsSettings(ctx); err != nil {
-		return err
-	}
-	if err := j.checkRenewalsFit(); err != nil { // More queues may expire at the target.
 		return err
 	}
 	if err := j.addLogin(ctx); err != nil {

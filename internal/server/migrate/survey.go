@@ -223,7 +223,7 @@ func (j *Job) readTargetsSettings(ctx context.Context) error {
 		q.killsRefused, q.expiry = q.killsRefused || l.killsRefused(), l.expiry(q.expiry)
 		q.room = l.room(j.toDrover)
 	}
-	return nil
+	return j.checkRenewalsFit() // More queues may expire at the target.
 }
 
 // listed is a queue in the management API. Its counts are some seconds old, or missing.

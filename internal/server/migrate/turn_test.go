@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/rabbitmq/amqp091-go"
 )
 
 func TestAQueueCanBeRenewedWhileItsWorkerWaitsForTheTarget(t *testing.T) {
@@ -54,5 +57,73 @@ func TestRenewalsDoNotCrowdTheSourcesLogin(t *testing.T) {
 		if err := errors.Join(j.readDefinitions(t.Context()), j.listQueues(t.Context())); (err != nil) != c.isRefused {
 			t.Errorf("with %s and --only '%s': %v", c.limits, c.only, err)
 		}
+	}
+}
+
+// expiringVHosts surveys a source with so many queues in each vhost, which expire as the two arguments say.
+func expiringVHosts(t *testing.T, limits string, sizes []int, atSource, atTarget time.Duration) (*Job, error) {
+	list := func(expiry time.Duration) string {
+		var queues []string
+		for v, n := range sizes {
+			for i := range n {
+				queues = append(queues, fmt.Sprintf(`{"vhost": "v%d", "name": "q%d", "arguments": {"x-expires": %d}}`, v, i, expiry.Milliseconds()))
+			}
+		}
+		return "[" + strings.Join(queues, ",") + "]"
+	}
+	var vhosts []string
+	for v := range sizes {
+		vhosts = append(vhosts, fmt.Sprintf(`{"name": "v%d"}`, v))
+	}
+	from := answering(map[string]string{"/api/queues": list(atSource),
+		"/api/definitions": `{"users": [{"name": "u", "limits": ` + limits + `}], "vhosts": [` + strings.Join(vhosts, ",") + `]}`})
+	from.URLs = []url.URL{{User: url.User("u")}}
+	j := &Job{Config: Config{From: from, To: answering(map[string]string{"/api/queues": list(atTarget)})}, workers: make([]*worker, 1)}
+	return j, errors.Join(j.readDefinitions(t.Context()), j.listQueues(t.Context()))
+}
+
+func TestTheRenewalsOfAllVHostsShareHalfOfTheLoginsChannels(t *testing.T) {
+	tens := func(n int) []int { return slices.Repeat([]int{10}, n) }
+	for _, c := range []struct {
+		sizes     []int
+		first     int
+		isRefused bool
+	}{
+		{tens(5), 4, false},
+		{tens(20), 1, false},
+		{append([]int{200}, tens(16)...), 4, false},
+		{append([]int{200}, tens(17)...), 0, true},
+	} {
+		j, err := expiringVHosts(t, `{"max-channels": 40}`, c.sizes, 25*time.Second, 0)
+		if (err != nil) != c.isRefused {
+			t.Errorf("with %v: %v", c.sizes, err)
+		}
+		total := 0
+		for v := range c.sizes {
+			total += j.usesAt(place{&j.From, fmt.Sprint("v", v)})
+		}
+		if first := j.usesAt(place{&j.From, "v0"}); err == nil && (total > 20 || first != c.first) {
+			t.Errorf("%v have %d channels, and the first has %d", c.sizes, total, first)
+		}
+	}
+}
+
+func TestQueuesThatExpireOnlyAtTheTargetCountAgainstTheLogin(t *testing.T) {
+	for limits, isRefused := range map[string]bool{`{"max-connections": 11}`: true, `{"max-connections": 12}`: false} {
+		j, err := expiringVHosts(t, limits, slices.Repeat([]int{1}, 6), 0, time.Hour)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := j.readTargetsSettings(t.Context()); (err != nil) != isRefused {
+			t.Errorf("with %s: %v", limits, err)
+		}
+	}
+}
+
+func TestAQueueThatFoundNoChannelLeftIsTriedAgain(t *testing.T) {
+	var q queue
+	q.fail(&amqp091.Error{Code: amqp091.NotAllowed, Reason: "number of channels opened for user 'u' has reached the maximum allowed user limit of (40)", Server: true})
+	if !q.mayRecover {
+		t.Error("it has failed for good")
 	}
 }

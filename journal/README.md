@@ -153,6 +153,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [migrate-deletes-what-it-moved](bug-migrate-deletes-what-it-moved.md) | `migrate` deleted a non-durable queue whose Drover node was stopped, with all that it had moved there |
 | [migrate-follow-gives-up](bug-migrate-follow-gives-up.md) | One restart of a RabbitMQ node made `migrate --follow` give up that node's classic queues for good |
 | [migrate-repeats-evict](bug-migrate-repeats-evict.md) | After an interruption, the repeats of `migrate` pushed the oldest messages out of a queue at its length limit |
+| [migrate-misses-a-late-queue](bug-migrate-misses-a-late-queue.md) | `migrate` exited with 0 while a queue that was declared during the run held messages |
 | [migrate-renewals-crowd-the-login](bug-migrate-renewals-crowd-the-login.md) | The connections that renewed expiring queues took all that the source's login had |
 | [migrate-stopped-by-a-skipped-vhost](bug-migrate-stopped-by-a-skipped-vhost.md) | A skipped queue with an expiry, in a vhost that had no connection left, stopped the whole migration |
 | [migrate-waits-in-its-turn](bug-migrate-waits-in-its-turn.md) | While the target was out, the source's quorum queues expired under the mover |

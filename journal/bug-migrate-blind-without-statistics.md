@@ -5,6 +5,7 @@ Status: fixed
 ## How it showed
 
 Found by an independent tester of clients and migrations. With `management_agent.disable_metrics_collector = true`, a quorum queue under an `expires` policy expired during `--follow`. The 100 messages that were confirmed afterwards were lost, and the last run exited with 0.
+With statistics on, the same befell a queue that was only seconds old when the mover began.
 
 ## Cause
 

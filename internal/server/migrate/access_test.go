@@ -141,3 +141,20 @@ func TestAQueueWhoseNodeWasAwayIsTriedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueueThatWasDeclaredDuringTheRunIsReported(t *testing.T) {
+	for late, isPending := range map[string]bool{
+		`"messages": 100`: true, `"messages": 0, "consumers": 1`: true, `"type": "quorum"`: true, `"messages": 0`: false,
+		`"messages": 1, "exclusive": true`: false, `"messages": 1, "auto_delete": true`: false, `"messages": 1, "type": "stream"`: false,
+	} {
+		for _, known := range [][]*queue{nil, {{Account: Account{Name: "known"}}}} {
+			synctest.Test(t, func(t *testing.T) {
+				j := &Job{queues: known, Config: Config{From: answering(map[string]string{"/api/queues": `[{"name": "late", ` + late + `}]`})}}
+				err := j.countHeld(t.Context())
+				if added := j.Report().Queues[len(known):]; err != nil || len(added) > 1 || (len(added) == 1 && added[0].Pending()) != isPending {
+					t.Errorf("with %s it adds %+v: %v", late, added, err)
+				}
+			})
+		}
+	}
+}

@@ -22,6 +22,10 @@ const (
 // figures is a queue in the management API.
 type figures struct {
 	VHost, Name string
+	Type        string
+	Exclusive   bool
+	AutoDelete  bool `json:"auto_delete"`
+	Consumers   int
 	Messages    *int // nil if the broker does not know
 	Ready       int  `json:"messages_ready"`
 	Unacked     int  `json:"messages_unacknowledged"`
@@ -31,14 +35,16 @@ type figures struct {
 // countHeld follows the last count, if by that the source is empty.
 func (j *Job) countHeld(ctx context.Context) error {
 	accounts := j.Report().Queues
-	if slices.ContainsFunc(accounts, Account.Pending) || !slices.ContainsFunc(accounts, func(a Account) bool { return a.Skipped == "" }) {
+	if slices.ContainsFunc(accounts, Account.Pending) {
 		return nil
 	}
 	age := rabbitMQFiguresAge
 	if j.fromDrover() {
 		age = droverFiguresAge
 	}
-	sleep(ctx, age)
+	if slices.ContainsFunc(accounts, func(a Account) bool { return a.Skipped == "" }) {
+		sleep(ctx, age)
+	}
 	for end := time.Now().Add(heldPatience); ; sleep(ctx, time.Second) {
 		var all []figures
 		err := list(ctx, j.From, http.MethodGet, "/api/queues", nil, &all)
@@ -57,12 +63,33 @@ func (j *Job) noteHeld(all []figures) {
 		byName[[2]string{f.VHost, f.Name}] = f
 	}
 	j.update(func() {
+		j.queues = slices.DeleteFunc(j.queues, func(q *queue) bool { return q.isLate })
 		for _, q := range j.queues {
 			f, exists := byName[[2]string{q.VHost, q.Name}]
+			delete(byName, [2]string{q.VHost, q.Name})
 			q.Held, q.Uncounted = 0, exists && f.Messages == nil && q.Skipped == ""
 			if f.Messages != nil && q.Skipped == "" {
-				q.Held = max(*f.Messages, f.Ready+f.Unacked+f.Letters)
+				q.Held = f.held()
+			}
+		}
+		for _, f := range all {
+			if _, isLate := byName[[2]string{f.VHost, f.Name}]; isLate {
+				j.noteLate(f)
 			}
 		}
 	})
+}
+
+func (f figures) held() int { return max(*f.Messages, f.Ready+f.Unacked+f.Letters) }
+
+// noteLate gives an account to a queue that was declared during the run, if the next run has something to do there.
+func (j *Job) noteLate(f figures) {
+	a := Account{VHost: f.VHost, Name: f.Name, Consumers: f.Consumers, Uncounted: f.Messages == nil,
+		Skipped: j.reasonToSkip(listed{VHost: f.VHost, Name: f.Name, Type: f.Type, AutoDelete: f.AutoDelete})}
+	if !a.Uncounted {
+		a.Held = f.held()
+	}
+	if a.Pending() && !f.Exclusive {
+		j.queues = append(j.queues, &queue{Account: a, isLate: true})
+	}
 }

@@ -97,6 +97,8 @@ type queue struct {
 	losses, lossesMax int
 	// lostSource says that its last consumer was lost, and that no probe has seen that consumer gone.
 	lostSource bool
+	// isLate says that it was declared during the run, and is only reported.
+	isLate bool
 	// mayRecover says that its error may have passed by the next pass, and that to try costs no delivery attempt.
 	mayRecover bool
 }
@@ -207,7 +209,7 @@ func (j *Job) Close() {
 	}
 }
 
-// Report returns the present state, with the queues sorted by name.
+// Report returns the present state, with the queues sorted by name, and then any that were declared during the run.
 func (j *Job) Report() Report {
 	j.mu.Lock()
 	defer j.mu.Unlock()

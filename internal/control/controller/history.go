@@ -1,6 +1,9 @@
 package controller
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -24,11 +27,59 @@ const (
 // onForgotten takes a report on a group that the metadata has never declared. It has the copy give the group a record.
 func (tr *tracker) onForgotten(n *node, report *meta.Report) {
 	if _, known := tr.forgotten[report.Group]; !known {
-		tr.forgotten[report.Group], tr.forgottenAt = struct{}{}, tr.loop.Now()
+		tr.forgotten[report.Group], tr.forgottenAt = map[ident.Node]meta.Report{}, tr.loop.Now()
 	}
+	tr.forgotten[report.Group][n.ID] = *report
 	if report.Leading || report.Leaderless {
 		tr.publisher.tell(n.ID, func(u *protocol.Update) { u.Forgotten = append(u.Forgotten, report.Group) })
 	}
+}
+
+// recall takes the reports that came before a group was readmitted. They are not sent again, and
+// the copy that gave the record may have been too far behind to know where the others are.
+func (tr *tracker) recall(g ident.Group) {
+	reports, wasForgotten := tr.forgotten[g]
+	if !wasForgotten {
+		return
+	}
+	delete(tr.forgotten, g)
+	for _, id := range slices.Sorted(maps.Keys(reports)) {
+		tr.onReport(tr.roster.nodes[id], new(reports[id]), true)
+	}
+}
+
+// mayBeStray reports whether a node has a copy that its queue may need, although the record does not name it.
+func (tr *tracker) mayBeStray(t *track, id ident.Node) bool {
+	return tr.state.MayHaveStrayed(t.record) && !slices.Contains(t.record.Holders(), id) &&
+		slices.ContainsFunc(t.holders, func(h holder) bool { return h.node == id })
+}
+
+// retainStrays keeps a node from counting as drained while it has such a copy. It first waits
+// for the other nodes' reports, which may prove that the copy was removed long ago.
+func (tr *tracker) retainStrays() {
+	if len(tr.strays) == 0 || !tr.roster.isInformed() {
+		return
+	}
+	inOrder := func(a, b meta.Retain) int { return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Node, b.Node)) }
+	for _, stray := range slices.SortedFunc(maps.Keys(tr.strays), inOrder) {
+		if t := tr.tracks.Get(stray.Group); t != nil && tr.mayBeStray(t, stray.Node) {
+			tr.proposer.propose(stray, nil)
+		}
+	}
+	clear(tr.strays)
+}
+
+// checkRemoval covers the time in which a running node's strays and forgotten queues have yet to reopen its drain.
+func (r *roster) checkRemoval(sel meta.Selection) *meta.Error {
+	for _, record := range r.state.Nodes() {
+		n := r.nodes[record.ID]
+		selected := slices.Contains(sel.Nodes, n.Name) || slices.Contains(sel.Racks, n.Rack)
+		if selected && r.state.EraStart > 0 && n.State == meta.Drained && r.mesh.Alive(n.ID) && (!n.reported || n.vitals.Copies > 0) {
+			return meta.Errorf(meta.Unsafe, "node %q is running and has not said that it is empty. The metadata has been recovered, so it may hold the only copy of a queue: "+
+				"try again once `drover status` shows it as drained, with no copies", n.Name)
+		}
+	}
+	return nil
 }
 
 // whenNameIsKnown calls next once a name has a record, or no forgotten queue seems about to claim it.

@@ -79,6 +79,7 @@ func (l *leaderState) tick() {
 	l.lessor.check()
 	l.revoker.check()
 	l.tracker.checkInterrupted()
+	l.tracker.retainStrays()
 	l.tracker.audit()
 	l.inspector.tick()
 	l.census.tick()

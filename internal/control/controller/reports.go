@@ -66,6 +66,8 @@ func (tr *tracker) onReport(n *node, report *meta.Report, syncing bool) {
 			tr.publisher.tellDeleted(n.ID, report.Group)
 		} else if tr.state.Forgot(report.Group) && report.Replica != 0 {
 			tr.onForgotten(n, report)
+		} else {
+			delete(tr.forgotten[report.Group], n.ID)
 		}
 		return
 	}
@@ -90,6 +92,9 @@ func (tr *tracker) onReport(n *node, report *meta.Report, syncing bool) {
 		}
 		return removed
 	})
+	if n.State >= meta.Draining && report.Replica != 0 && tr.mayBeStray(t, n.ID) {
+		tr.strays[meta.Retain{Group: report.Group, Node: n.ID}] = struct{}{}
+	}
 	if report.Leading && t.leader == n.ID {
 		tr.followLeader(t, report)
 	}

@@ -143,7 +143,7 @@ func (a *answerer) do(q asked) {
 		return
 	}
 	switch cmd.(type) {
-	case meta.Join, meta.SetHealth, meta.Place, meta.Settle, meta.FinishDrain, meta.Rewind, meta.Presume, meta.BeginEra, meta.Overtake, meta.ApplyPolicies, meta.Raise:
+	case meta.Join, meta.SetHealth, meta.Place, meta.Settle, meta.FinishDrain, meta.Rewind, meta.Presume, meta.BeginEra, meta.Overtake, meta.Retain, meta.ApplyPolicies, meta.Raise:
 		a.refuse(q, meta.Errorf(meta.Refused, "only the controller may propose %T", cmd))
 		return
 	}
@@ -165,6 +165,12 @@ func (a *answerer) do(q asked) {
 		a.tracker.withSeal(c, a.loop.Now()+sealWait, submit)
 	case meta.DeclareQueue:
 		a.tracker.whenNameIsKnown(meta.Name{VHost: c.VHost, Name: c.Name}, complete)
+	case meta.Remove:
+		if err := a.tracker.roster.checkRemoval(c.Selection); err != nil {
+			a.refuse(q, err)
+		} else {
+			complete()
+		}
 	default:
 		complete()
 	}

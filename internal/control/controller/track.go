@@ -164,14 +164,16 @@ type tracker struct {
 	unconfirmedBefore  int // at the last audit
 	// resumed says that, since the last plan began, a group which needs one has stopped waiting.
 	resumed bool
-	// forgotten are the groups that have copies but no record, and forgottenAt is when the last was found.
-	forgotten   map[ident.Group]struct{}
+	// forgotten has the latest reports of the groups that have copies but no record, and forgottenAt is when the last was found.
+	forgotten   map[ident.Group]map[ident.Node]meta.Report
 	forgottenAt time.Duration
+	// strays are the copies that retired nodes have reported, and that a queue may need: see retainStrays.
+	strays map[meta.Retain]struct{}
 }
 
 func newTracker(t *term, roster *roster, proposer *proposer, publisher *publisher) *tracker {
 	r := &tracker{term: t, roster: roster, proposer: proposer, publisher: publisher, suspects: map[ident.Group]*track{}, interrupted: map[ident.Group]*track{},
-		lags: map[ident.Group]*lag{}, forgotten: map[ident.Group]struct{}{}}
+		lags: map[ident.Group]*lag{}, forgotten: map[ident.Group]map[ident.Node]meta.Report{}, strays: map[meta.Retain]struct{}{}}
 	for _, q := range t.state.Records() {
 		r.addTrack(view{record: q})
 	}
@@ -233,7 +235,6 @@ func (tr *tracker) views() []*view {
 func (tr *tracker) addTrack(v view) *track {
 	t := &track{}
 	tr.tracks.Put(v.record.Group, t)
-	delete(tr.forgotten, v.record.Group)
 	tr.setView(t, v)
 	tr.noteLag(t, nil)
 	if t.pending() {
@@ -396,6 +397,7 @@ func (tr *tracker) recordChanged(change meta.QueueChange) (replan bool) {
 	for _, id := range t.audience(change) {
 		tr.publisher.tellRecord(id, q)
 	}
+	tr.recall(q.Group)
 	return replan
 }
 

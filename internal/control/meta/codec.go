@@ -16,7 +16,7 @@ import (
 )
 
 // format is the first byte of every entry, snapshot and message.
-const format = 11
+const format = 12
 
 // ErrFormat reports data that a newer Drover wrote.
 var ErrFormat = errors.New("the metadata is in a format that this version of Drover does not know: upgrade this node")
@@ -76,6 +76,7 @@ var commands = []reflect.Type{
 	reflect.TypeFor[Finalize](), reflect.TypeFor[Raise](),
 	reflect.TypeFor[ExpectSeal](), reflect.TypeFor[Abandon](),
 	reflect.TypeFor[NoteRival](),
+	reflect.TypeFor[Retain](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in

@@ -173,6 +173,7 @@ func (s *State) addQueue(v *vhost, c DeclareQueue, order queue.Order) *Queue {
 
 // canTake reports whether nodes is a set that a group may be placed on. Once a
 // node is Drained nothing new may name it: that is what makes "drained" final.
+// Only lost entries can have broken that rule: see reopenDrain.
 func (s *State) canTake(nodes, already []ident.Node) bool {
 	for i, id := range nodes {
 		n, known := s.Node(id)

@@ -87,6 +87,12 @@ type Overtake struct {
 	Counter uint64
 }
 
+// Retain makes a retired node a holder of a queue, and so has it drain again. Lost entries had put it back to work, and moved a copy there.
+type Retain struct {
+	Group ident.Group
+	Node  ident.Node
+}
+
 func (c Note) apply(s *State) (Result, *Error) {
 	s.note(c.By, c.Action, c.Nodes)
 	s.dismiss(c.Dismiss)
@@ -139,6 +145,41 @@ func (c Overtake) apply(s *State) (Result, *Error) {
 	q.leapPast(c.Counter)
 	s.putQueue(q)
 	return Result{Changed: true}, nil
+}
+
+// MayHaveStrayed reports whether lost entries may have put copies of a queue on nodes that its record does not name.
+func (s *State) MayHaveStrayed(q *Queue) bool {
+	return q.Group != ident.MetaGroup && q.Settled < s.EraStart && s.EraStart <= q.Generation
+}
+
+func (c Retain) apply(s *State) (Result, *Error) {
+	old := s.Record(c.Group)
+	if n, _ := s.Node(c.Node); old == nil || !s.MayHaveStrayed(old) || n.State < Draining || slices.Contains(old.Holders(), c.Node) {
+		return Result{}, nil
+	}
+	s.reopenDrain(c.Node)
+	q := *old
+	q.Generation++
+	q.Leaving = append(slices.Clone(q.Leaving), c.Node)
+	s.putQueue(q)
+	return Result{Changed: true}, nil
+}
+
+// reopenDrain takes back the claim that a node which is drained or removed holds nothing. It is then
+// asked and waited for like any other, and is drained once more when its copies have moved.
+func (s *State) reopenDrain(id ident.Node) {
+	n, _ := s.Node(id)
+	if n.State < Drained {
+		return
+	}
+	if n.State == Removed {
+		holder, held := s.Holder(n.Name)
+		if n.State, n.Superseded = Drained, held; held {
+			n.State = holder.State // Another disk has its name, and keeps it.
+		}
+		s.putNode(n)
+	}
+	s.editNodes([]Node{n}, "drover", "drain again, for copies that the metadata had forgotten", func(n *Node) { n.State = min(n.State, Draining) })
 }
 
 // leapPast moves the record's counters to an era after their own and that of counter. Lost entries can have reached neither.
@@ -203,9 +244,12 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 	if strings.HasPrefix(q.Name, DelayQueuePrefix) {
 		q.Settings = q.delaySettings()
 	}
-	q.Desired = without(c.Queue.Desired, func(n ident.Node) bool { return !s.canTake([]ident.Node{n}, nil) })
-	if !s.canTake(q.Desired, nil) {
+	q.Desired = without(c.Queue.Desired, func(id ident.Node) bool { _, known := s.Node(id); return !known })
+	if !s.canTake(q.Desired, q.Desired) {
 		return Result{}, Errorf(Unavailable, "no node that holds queue '%s' has joined yet", q.Name)
+	}
+	for _, id := range q.Desired {
+		s.reopenDrain(id)
 	}
 	if q.VHostID = c.Queue.VHostID; s.vhosts[q.VHost] != nil && s.VHostIDs[q.VHost] != q.VHostID {
 		q.VHost = fmt.Sprintf("%.200s.recovered-%d", q.VHost, q.VHostID)

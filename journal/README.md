@@ -173,6 +173,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [policy-disowns-an-excess](bug-policy-disowns-an-excess.md) | A second change of policy lost, or brought back, what a length limit had already taken |
 | [policy-without-a-pattern](bug-policy-without-a-pattern.md) | A policy whose pattern was missing or misspelt was accepted, and cut every queue of the vhost |
 | [purge-drops-excess-letters](bug-purge-drops-excess-letters.md) | A purge or a delete dropped messages that a length limit had taken, and that were owed to the dead-letter queue |
+| [all-blocked-misses-queues](bug-all-blocked-misses-queues.md) | `recover --all-blocked` passed over some queues that had lost their majority, and reported success |
+| [recover-overlooks-a-retired-node](bug-recover-overlooks-a-retired-node.md) | `recover` said that no copy was left of queues that a running node held whole |
 | [recover-calls-a-filling-copy-whole](bug-recover-calls-a-filling-copy-whole.md) | `recover` called a copy complete that was still fetching its messages, and `salvage` could not mend the queue |
 | [restart-makes-delays-late](bug-restart-makes-delays-late.md) | After a restart, delayed messages were late by all the time that they had already waited |
 | [safe-beside-a-stopping-node](bug-safe-beside-a-stopping-node.md) | `safe-to-stop` said yes beside a node that was stopping |

@@ -43,6 +43,7 @@ func (tr *tracker) recall(g ident.Group) {
 		return
 	}
 	delete(tr.forgotten, g)
+	tr.forgottenAt = tr.loop.Now()
 	for _, id := range slices.Sorted(maps.Keys(reports)) {
 		tr.onReport(tr.roster.nodes[id], new(reports[id]), true)
 	}
@@ -86,12 +87,24 @@ func (r *roster) checkRemoval(sel meta.Selection) *meta.Error {
 // A declaration would take the name from such a queue, and a publish to it would be dropped as unroutable.
 func (tr *tracker) whenNameIsKnown(name meta.Name, next func()) {
 	unheard := tr.state.EraStart > 0 && !tr.roster.isInformed()
-	unclaimed := len(tr.forgotten) > 0 && tr.loop.Now() < tr.forgottenAt+readmitWait
-	if !unheard && !unclaimed || tr.state.Lookup(name) != nil {
+	if !unheard && !tr.isReadmitting() || tr.state.Lookup(name) != nil {
 		next()
 		return
 	}
 	tr.after(waitPoll, func() { tr.whenNameIsKnown(name, next) })
+}
+
+func (tr *tracker) isReadmitting() bool {
+	return len(tr.forgotten) > 0 && tr.loop.Now() < tr.forgottenAt+readmitWait
+}
+
+// whenReadmitted calls next once no forgotten queue seems about to get its record. A list would leave it out, and so would a recovery of all that are blocked.
+func (tr *tracker) whenReadmitted(next func()) {
+	if tr.isReadmitting() {
+		tr.after(waitPoll, func() { tr.whenReadmitted(next) })
+	} else {
+		next()
+	}
 }
 
 // followLeader acts on a report that has been believed to come from the group's leader. Any

@@ -99,7 +99,9 @@ func (a *answerer) read(q asked) {
 		a.whenInformed(func() { a.answerOffLoop(q, a.inspector.status()) })
 	case protocol.Queues:
 		a.whenInformed(func() {
-			a.job(q, func() (func() any, *meta.Error) { return a.inspector.listQueues(request.Query) })
+			a.tracker.whenReadmitted(func() {
+				a.job(q, func() (func() any, *meta.Error) { return a.inspector.listQueues(request.Query) })
+			})
 		})
 	case protocol.Preview:
 		drain := meta.Drain{Selection: request.Selection, AllowSharedRacks: request.AllowSharedRacks}

@@ -164,7 +164,7 @@ type tracker struct {
 	unconfirmedBefore  int // at the last audit
 	// resumed says that, since the last plan began, a group which needs one has stopped waiting.
 	resumed bool
-	// forgotten has the latest reports of the groups that have copies but no record, and forgottenAt is when the last was found.
+	// forgotten has the latest reports of the groups that have copies but no record, and forgottenAt is when the last was found or readmitted.
 	forgotten   map[ident.Group]map[ident.Node]meta.Report
 	forgottenAt time.Duration
 	// strays are the copies that retired nodes have reported, and that a queue may need: see retainStrays.

@@ -23,6 +23,8 @@ type Assessment struct {
 	Group ident.Group
 	// Refusal, if not empty, says why the group must be left alone.
 	Refusal string
+	// HasMajority says that a majority of its copies answers, which is one such reason.
+	HasMajority bool
 	// Survivor has the most advanced log. Its Replica is zero if no copy answered.
 	Survivor Testimony
 	// Missing are the voters and reserves that would be given up unheard.
@@ -102,8 +104,9 @@ func assess(cluster *meta.Cluster, record *meta.Queue, asked []ident.Node, answe
 		}
 	}
 	slices.Sort(awaited)
+	p.HasMajority = config.Majority(answered)
 	switch names := strings.Join(slices.Compact(awaited), " "); {
-	case !config.Majority(answered):
+	case !p.HasMajority:
 	case names != "":
 		p.Refusal = cmp.Or(p.Refusal, "a majority of its copies answers, but waits for others: see `drover proceed-without "+names+"`")
 	default:

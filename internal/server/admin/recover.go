@@ -50,6 +50,8 @@ type Recovery struct {
 	// Refusal says why it cannot be done.
 	Refusal   string `json:"refusal,omitempty"`
 	Recovered bool   `json:"recovered"`
+	// HasMajority says that it is refused because a majority of the copies answers.
+	HasMajority bool `json:"-"`
 }
 
 // recoverPatience covers asking the copies, and then the survivor's work.
@@ -67,6 +69,9 @@ func (s *server) recover(r *http.Request) (any, error) {
 	doc := Recoveries{make([]Recovery, len(queues))}
 	var chosen []int
 	s.recoverEach(r.Context(), queues, doc.Queues, nil, Consent{})
+	if req.AllBlocked {
+		queues, doc.Queues = withoutMereWaits(queues, doc.Queues)
+	}
 	for i, q := range doc.Queues {
 		if req.AcceptLoss && q.Refusal == "" && (q.Survivor != "" || req.RecreateEmpty) {
 			chosen = append(chosen, i)
@@ -93,7 +98,7 @@ func (s *server) selectQueues(ctx context.Context, req RecoverRequest) (queues [
 			return nil, err
 		}
 		return slices.DeleteFunc(slices.Clone(list.Queues), func(q meta.QueueStatus) bool {
-			return !slices.Contains([]string{reconcile.NoMajority.String(), reconcile.NoCopyReachable.String(), reconcile.NoLeader.String()}, q.Reason)
+			return !waits(q) && !slices.Contains([]string{reconcile.NoMajority.String(), reconcile.NoCopyReachable.String(), reconcile.NoLeader.String()}, q.Reason)
 		}), nil
 	}
 	for i, name := range req.Queues {
@@ -106,6 +111,24 @@ func (s *server) selectQueues(ctx context.Context, req RecoverRequest) (queues [
 		}
 	}
 	return queues, nil
+}
+
+// waits reports whether a copy waits for another node. The queue may also have lost its majority:
+// the metadata counts every voter whose node is up, even one that has erased its copy.
+func waits(q meta.QueueStatus) bool {
+	return q.Leader == "" && (q.Reason == reconcile.OldDisks.String() || q.Reason == reconcile.Rejoining.String())
+}
+
+// withoutMereWaits leaves out the queues that wait, and have a majority all the same.
+func withoutMereWaits(queues []meta.QueueStatus, results []Recovery) ([]meta.QueueStatus, []Recovery) {
+	kept := 0
+	for i, q := range queues {
+		if !waits(q) || !results[i].HasMajority {
+			queues[kept], results[kept] = q, results[i]
+			kept++
+		}
+	}
+	return queues[:kept], results[:kept]
 }
 
 // recoverEach fills in the results of the chosen queues, or of all. They go

@@ -31,6 +31,15 @@ func TestRecoveringQueuesTakesTypedConsent(t *testing.T) {
 	sh.run("recover q0001 --accept-loss --recreate-empty").expect(0, "recreated empty")
 }
 
+func TestAQueueThatWaitsCountsAsBlockedIfItHasLostItsMajority(t *testing.T) {
+	c := admintest.New(t, 3, 2, 12)
+	sh := newShell(t, c.URL(admintest.Administrator))
+	c.SetFaults(admintest.Faults{OldDisks: true})
+	sh.run("recover --all-blocked --accept-loss").expect(0, "No queue has lost its majority")
+	c.SetDown(true, "n2", "n3")
+	sh.run("recover --all-blocked --accept-loss").expect(0, "q0001", "Recovered")
+}
+
 func TestRecoveringTheMetadataNeedsNoLogin(t *testing.T) {
 	sh := newShell(t, "")
 	sh.RecoverMetadata = func(_ context.Context, _ string, _ []byte, consent admin.Consent) (admin.Recovery, error) {

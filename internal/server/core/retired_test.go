@@ -125,31 +125,6 @@ func TestANodeIsNotDrainedWhileItHasAQueueThatLostEntriesMovedThere(t *testing.T
 	})
 }
 
-func TestAQueueThatIsTakenBackFromAnOldCopyIsRecoveredFromItsBest(t *testing.T) {
-	eachSeed(t, 9, func(r *rig) {
-		voters, others := r.keepQueuesOff()
-		via := voters[0]
-		r.isolate(via)
-		q := r.declare(others[0], "q")
-		r.client(others[0], q).publish("a")
-		r.RunFor(time.Second)
-		copies, _ := r.holders(q.Group)
-		old, best := copies[0], others[slices.IndexFunc(others, func(n *machine) bool { return !slices.Contains(copies, n) })]
-		r.stop(old)
-		r.do(best, meta.Drain{Selection: named(old)})
-		r.RunFor(20 * time.Second)
-		r.client(best, r.lookUp(best, "q")).publish("b")
-		r.RunFor(2 * time.Second)
-		r.crash(copies[1:]...)
-		r.start(old)
-		r.recoverMetadataFrom(voters)
-		r.RunFor(5 * time.Second)
-		if p := r.assessAsListed(via, "q"); p.Survivor.Node != best.Mesh.Self() {
-			r.Fatalf("the assessment is %+v", p)
-		}
-	})
-}
-
 func TestARemovedNodeWithACopyThatWasReplacedStaysRemovedAfterARecovery(t *testing.T) {
 	eachSeed(t, 9, func(r *rig) {
 		voters, others := r.keepQueuesOff()

@@ -83,7 +83,7 @@ func (n local) AskCopy(ctx context.Context, to ident.Node, q wreck.Question) wre
 }
 
 func recovery(p steward.Assessment, cluster *meta.Cluster) admin.Recovery {
-	r := admin.Recovery{Refusal: p.Refusal, AppliedMessages: p.Survivor.Messages, UnappliedEntries: p.Survivor.Unapplied}
+	r := admin.Recovery{Refusal: p.Refusal, HasMajority: p.HasMajority, AppliedMessages: p.Survivor.Messages, UnappliedEntries: p.Survivor.Unapplied}
 	if r.LackingBytes = p.Survivor.LackingBytes; r.UnappliedEntries == 0 && r.LackingBytes == 0 {
 		r.Messages = &p.Survivor.Messages
 	}

@@ -79,6 +79,8 @@ type Faults struct {
 	Lagging bool
 	// Uncounted says that no queue's figures are known.
 	Uncounted bool
+	// OldDisks says that every queue is without a leader, and waits for an old disk.
+	OldDisks bool
 	// MissingBytes and SharingRacks are what a drain's preview finds.
 	MissingBytes int64
 	SharingRacks int
@@ -290,7 +292,7 @@ func (l local) Recover(_ context.Context, _ *meta.Queue, nodes []ident.Node, con
 		}
 	}
 	if 2*len(r.Missing) < len(nodes) {
-		r.Refusal = "it has a leader"
+		r.Refusal, r.HasMajority = "it has a leader", true
 	}
 	r.Recovered = r.Refusal == "" && consent.By != ""
 	return r, nil

@@ -149,6 +149,9 @@ func (c *Cluster) describe(q *meta.Queue) meta.QueueStatus {
 	if c.faults.Uncounted {
 		s.Bytes, s.PublishRate, s.Stats, s.Uncounted = 0, 0, queue.Stats{}, true
 	}
+	if c.faults.OldDisks {
+		s.State, s.Reason, s.Leader = "blocked", reconcile.OldDisks.String(), ""
+	}
 	return s
 }
 

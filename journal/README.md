@@ -161,6 +161,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [move-back-into-the-same-queue](bug-move-back-into-the-same-queue.md) | `move-back` moved letters into the queue that they were in |
 | [move-back-wears-out-what-it-leaves](bug-move-back-wears-out-what-it-leaves.md) | `move-back` wore out the letters that it said it had left |
 | [pause-expires-a-queue](bug-pause-expires-a-queue.md) | A pause of its nodes made a queue expire early, with its messages |
+| [short-lived-queue-leaves-its-exchange](bug-short-lived-queue-leaves-its-exchange.md) | With no fault, an auto-delete exchange could outlive a queue that had lasted only moments |
 | [standstill-drops-letters](bug-standstill-drops-letters.md) | A disk or a node that stood still made a purge, a delete or a new policy drop dead letters |
 | [idle-leader-misses-an-outage](bug-idle-leader-misses-an-outage.md) | On a slow network, an outage counted towards the expiry of an idle queue |
 | [refused-commit-is-partly-sent](bug-refused-commit-is-partly-sent.md) | A commit that a limit of routing refused was carried out in part |

@@ -22,3 +22,9 @@ Salvage prints the term and the index at which each copy's log ends. The copy th
 ## Cost
 
 The operator unpacks a backup of each copy, and not of one.
+
+## Attack
+
+By an independent tester, at `4edd2b7`. Holds in the finder's scene, at `4edd2b7`: the copy that lacked 163 of 686 messages showed the lower term and entry (one run). The rule picks wrongly if the queue was deleted and declared again while one node was down. That node's copy of the deleted queue had the highest term and entry, and none of the 50 confirmed messages, in 2 runs of 2. The table does not show that the copies are of different groups. The test of salvage fails without the fix, and the runbook's scene passes with the new line for the export.
+
+The table now shows each copy's group, and the runbook compares that first, since a later queue has a higher one.

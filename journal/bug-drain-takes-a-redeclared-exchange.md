@@ -21,3 +21,7 @@ For 30 s after a live node has been drained or put in maintenance, and while one
 ## Cost
 
 In those 30 s another client's auto-delete exchange may stay, empty, if it has been declared since its last new binding.
+
+## Attack
+
+By an independent tester, at `4edd2b7`. Holds, at `4edd2b7`. No bind of 252 got 404 in six drains, for each of durable, temporary and exclusive queues, nor in six turns of maintenance with durable queues. The stated cost showed, and had ended after 32 s. With no fault at all, an exchange that was declared twice outlived a very short-lived queue in 77 cases of 240, and in 97 with the earlier build. The test fails without the fix.

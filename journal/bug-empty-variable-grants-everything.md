@@ -21,3 +21,7 @@ They are now.
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `4edd2b7`. Holds, at `4edd2b7`. Each of the three empty variables granted nothing, an unset one still gave `.*`, and a typed flag prevailed. No other command has flags of those names. The test fails without the fix.

@@ -21,3 +21,7 @@ Both files have such a key in base64 too, and that counts unless the text has be
 ## Cost
 
 Each file can have a further field.
+
+## Attack
+
+By an independent tester, at `4edd2b7`. Holds, at `4edd2b7`. Two direct bindings whose keys differed only in an invalid byte, and a topic binding to an exchange, routed alike in a restored cluster. An import into the same cluster added no binding. Salvage and `republish` kept a message's key. A migration to RabbitMQ was not run. Both tests fail without the fix.

@@ -33,3 +33,7 @@ The import has since been mended.
 By an independent tester, at `2855ccb`. The import's check of `x-match` holds for ordinary files, at `2855ccb`. Five invalid values were left out and reported on three kinds of headers exchange, valid ones were kept, and an import into one vhost checked it too. If a file calls an existing headers exchange `direct`, or lists it under both types, the exchange is refused but the invalid binding is made. On `amq.direct`, `amq.topic` and a delayed direct exchange, such a binding is left out and reported. The test fails without the check.
 
 The metadata now checks `x-match` too, by the type that the exchange really has, and the test has that file.
+
+By an independent tester, at `4edd2b7`. The metadata's check of `x-match` holds, at `4edd2b7`. A file that called a headers exchange `direct`, or listed it under both types, had its invalid binding refused and reported, and the cluster's export then imported whole (one run). But the test's new step passes without the check.
+
+The test's step now uses an exchange of its own, as the tester had tried it.

@@ -24,3 +24,7 @@ The same tester saw by reading that the time was also lost if the other copies' 
 ## Cost
 
 After a restart of all copies, a queue with timers takes no publish until it has heard most of their clocks, or for 5.5 s.
+
+## Attack
+
+By an independent tester, at `4edd2b7`. Holds, at `4edd2b7`. In the finder's scene all 30 messages came within 0.06 s of their time (one run). In four runs of 130 s on three nodes, with kills, staggered restarts, pauses and copies that had been away, none of 1,575 delays and TTLs and none of 217 queue expiries came early, and no confirmed message was missing. Wrong wall clocks were not staged. The test fails without the fix.

@@ -690,7 +690,7 @@ and the test of a letter that is moved back has three deaths for two. [Checked](
 
 ## Backups
 
-`TestEveryMessageIsSalvagedInOrder` passes over the two [new fields](bug-backup-of-the-first-node-lacks-messages.md) of a tally, and checks the others as before. `TestBackUp` runs the runbook's new line for the export, and then lets it fail once. Not yet checked.
+`TestEveryMessageIsSalvagedInOrder` passes over the two [new fields](bug-backup-of-the-first-node-lacks-messages.md) of a tally, and checks the others as before. `TestBackUp` runs the runbook's new line for the export, and then lets it fail once. [Checked](test-verdicts.md). `TestASlipThatWouldDropMessagesIsRefused` has only gained steps.
 `TestRenewalsDoNotCrowdTheSourcesLogin` is now expected to fail, since [its fix was undone](bug-migrate-renewals-crowd-the-login.md). Not yet checked.
 
 ## A delete drops only letters that are turned away

@@ -251,3 +251,11 @@ Read at `2855ccb`.
 
 - `TestRenewalsDoNotCrowdTheSourcesLogin`: The change is sound. The old test required the shared connection that let queues expire, so it was wrong. The new one requires the refusal for the same 24 vhosts, on both sides of the boundary and for both limits, and fails without the fix. It is as strict, but it does not cover the second check, or how many channels the renewals really open.
 - `TestALetterThatDiesAfterTwoMovesBackStillGoesHome`: It only lost its mark as a known bug, and fails without the fix.
+
+## Backups, and the import's check of x-match
+
+Read at `4edd2b7`.
+
+- `TestEveryMessageIsSalvagedInOrder`: The change is sound. The old comparison could not compile with the two new fields. Every earlier field is checked as before, and another test covers the new ones.
+- `TestBackUp`: The change is sound and stricter. The old test ran a line that destroyed the last good file when it failed. The new one restores from the file after a failed export. The changed scene passed in one run. It still restores from a fixed node, so it does not exercise the choice of a copy.
+- `TestASlipThatWouldDropMessagesIsRefused`: It only gained a step, but that step passes without the metadata's check, since the import's older check catches a binding on `amq.headers`. With a headers exchange of the test's own in its place, it fails without the check and passes with it.

@@ -115,6 +115,9 @@ func (v *view) suspect() bool {
 	return v.outage != 0 || v.leaderlessSince != 0 || v.stranded || v.full || v.reason.Blocked()
 }
 
+// newFor is less than the time for which a client's close waits for the record of its queue to go.
+const newFor = 2 * time.Second
+
 // track is all that the leader knows of one group.
 type track struct {
 	*view
@@ -129,6 +132,8 @@ type track struct {
 	sealedIn uint64
 	// sealedUnseen says that the seal was the first news of that leader, and so may be old.
 	sealedUnseen bool
+	// newUntil is when a queue that was declared in this term begins to be old enough for that.
+	newUntil time.Duration
 	// amending counts the BeginEra and Overtake commands that are on their way.
 	amending int
 	// follows is the latest revision of the record whose settings the queue is known to have applied.
@@ -388,6 +393,9 @@ func (tr *tracker) recordChanged(change meta.QueueChange) (replan bool) {
 	t := tr.tracks.Get(q.Group)
 	if t == nil {
 		t = tr.addTrack(view{record: q, counted: len(q.InitialMembers) > 0}) // One that is taken back has none, and is not empty.
+		if t.counted {
+			t.newUntil = tr.loop.Now() + newFor
+		}
 		// Its initial members were chosen a moment ago, and may have been overtaken by events.
 		replan = t.stranded || t.degraded || len(q.Desired) < min(q.Copies, tr.roster.expected)
 	} else {

@@ -35,6 +35,12 @@ type Lagger interface {
 	Lags() bool
 }
 
+// A Mourner is a Sink that tells an outage from a refusal that the application has asked for.
+type Mourner interface {
+	// GaveUp comes before the Published of a message whose queue, or the metadata, was unavailable.
+	GaveUp()
+}
+
 // A Witness is a Sink that can be closed with deliveries which it has yet to write. Any other is taken to have shown its client all.
 type Witness interface {
 	// LastSeen returns the last tag that the client can have seen before its channel began to end.

@@ -54,7 +54,7 @@ func (pb *publisher) enterLane(p *publish, name string) {
 		ln.send(p)
 		return
 	case p.seq <= pb.silentThrough:
-		p.failed = true
+		p.giveUp()
 	default:
 		p.legs++
 		ln.wait(p)
@@ -116,6 +116,9 @@ func (ln *lane) Confirm(id uint64, err error) {
 	ln.resolve()
 	p.saved = p.saved || err == nil
 	p.failed = p.failed || err != nil && err != session.ErrAbandoned // With that, there was no such queue when it arrived.
+	if isOutage(err) {
+		p.giveUp()
+	}
 	pb.legEnded(p)
 	pb.pump()
 }
@@ -145,7 +148,9 @@ func (ln *lane) resolve() {
 		ended := ln.resolved(q, err, asked)
 		ln.resolve()
 		for _, p := range ended {
-			p.failed = p.failed || unanswered(err)
+			if unanswered(err) {
+				p.giveUp()
+			}
 			pb.legEnded(p)
 		}
 		pb.pump()

@@ -166,11 +166,15 @@ func (ch *Channel) answered(l letter, f fate) {
 	if f == unroutable && l.mandatory {
 		ch.sink.Returned(withoutTrail(l.message))
 	}
+	isSaved := f != unsaved && f != givenUp
 	if l.committing {
-		ch.tx.answered(ch, f != unsaved)
-	} else {
-		ch.sink.Published(l.tag, l.sizeBytes, f != unsaved)
+		ch.tx.answered(ch, isSaved)
+		return
 	}
+	if sink, listens := ch.sink.(Mourner); listens && f == givenUp {
+		sink.GaveUp()
+	}
+	ch.sink.Published(l.tag, l.sizeBytes, isSaved)
 }
 
 // progressed implements client.

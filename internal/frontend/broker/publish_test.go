@@ -308,3 +308,23 @@ func TestHeadersMatchWhateverTheirTypes(t *testing.T) {
 	r.settle()
 	r.wantQueue("q", "equal")
 }
+
+func TestOnlyAnOutageGivesAPublishUp(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("down", nil)
+	a.durable("full", amqp.Table{"x-max-length": int32(0), "x-overflow": "reject-publish"})
+	for _, q := range []string{"down", "full"} {
+		a.ok(a.bind(Binding{Source: "amq.direct", Destination: q, Key: q}))
+	}
+	r.settle()
+	r.groups[r.record("down").Group].stalled = true
+	for _, q := range []string{"full", "down"} {
+		a.send("", q, "m")
+		a.send("amq.direct", q, "m")
+	}
+	r.world.RunFor(time.Minute)
+	if a.wantConfirms("----"); a.givenUp != 2 {
+		t.Errorf("%d were given up", a.givenUp)
+	}
+}

@@ -44,6 +44,7 @@ const (
 	saved      fate = iota // by every queue that it was routed to
 	unroutable             // by current metadata
 	unsaved                // or not known to be saved
+	givenUp                // unsaved, since a queue or the metadata was unavailable
 )
 
 // A client is who a publisher works for.
@@ -121,11 +122,16 @@ type publish struct {
 	legs          int // queues that have yet to answer
 	chargedLegs   int // those of them that the brake counts
 	saved, failed bool
+	givenUp       bool // for want of an answer, or of room
 	mayBeSaved    bool // by a queue that has been deleted since
 	hasFallback   bool
 	storedBytes   int64 // what it adds to a vhost that has a limit on that
 	reservedBytes int64 // what it counts for there beyond that, if it may be dead-lettered
 }
+
+func (p *publish) giveUp() { p.failed, p.givenUp = true, true }
+
+func isOutage(err error) bool { return err == session.ErrUnavailable || err == session.ErrNoRoom }
 
 func (p *publish) sendTo(b *Broker, q *session.Queue, among int, m amqp.Message, answer session.Confirmer) {
 	q.PublishAmong(among, m, len(p.message.Body()), b.sendable(p.terms), answer, p.id)
@@ -208,7 +214,7 @@ func (pb *publisher) pump() {
 				pb.lease(pb.wanted)
 				continue
 			}
-			p.failed = true
+			p.giveUp()
 		}
 		pb.line[0] = nil
 		pb.line = pb.line[1:]
@@ -394,7 +400,7 @@ func (pb *publisher) Find(name string) (x routing.Exchange, ok bool) {
 		}
 	} else if pb.missingThrough[name] < p.seq {
 		if p.seq <= pb.silentThrough {
-			p.failed = true
+			p.giveUp()
 		} else {
 			pb.wanted = strings.Clone(name)
 		}
@@ -415,6 +421,8 @@ func (pb *publisher) Confirm(id uint64, err error) {
 	switch {
 	case err == nil:
 		p.saved = true
+	case isOutage(err):
+		p.giveUp()
 	case err != session.ErrGone && err != session.ErrAbandoned:
 		p.failed = true
 	case p.hasFallback:
@@ -448,7 +456,9 @@ func (pb *publisher) legEnded(p *publish) {
 
 func (pb *publisher) answer(p *publish) {
 	l, f := p.letter, unroutable
-	if p.failed {
+	if p.givenUp {
+		f = givenUp
+	} else if p.failed {
 		f = unsaved
 	} else if p.saved {
 		f = saved

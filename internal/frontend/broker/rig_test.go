@@ -299,6 +299,7 @@ type app struct {
 	cancelled  []string
 	failed     *amqp.Error
 	pings      int
+	givenUp    int
 	gone       bool // Its client has left, and the node has not noticed.
 }
 
@@ -324,6 +325,8 @@ func (a *app) Published(tag uint64, _ int, saved bool) {
 	}
 	a.confirms[tag] = saved
 }
+
+func (a *app) GaveUp() { a.givenUp++ }
 
 func (a *app) Deliver(d Delivery) {
 	a.deliveries = append(a.deliveries, d)

@@ -209,6 +209,11 @@ func (ch *channel) Published(tag uint64, sizeBytes int, isSaved bool) {
 	}
 }
 
+// GaveUp implements broker.Mourner. A close that was waiting for that publish must not be answered as if it had been carried out.
+func (ch *channel) GaveUp() {
+	ch.conn.dropsWork = ch.conn.dropsWork || ch.conn.state == connLeaving
+}
+
 // failLeaving tells a client that has no confirms that its close has dropped a publish which a full vhost was holding.
 func (ch *channel) failLeaving() {
 	if ch.conn.state == connLeaving {

@@ -451,6 +451,23 @@ func TestMethodsWithoutEndDoNotSpareAConsumerItsTimeout(t *testing.T) {
 	t.Error("the channel has lagged throughout")
 }
 
+func TestACloseSaysThatAPublishWasGivenUpWhileItWaited(t *testing.T) {
+	r := newRig(t, Options{CloseTimeout: time.Minute})
+	c := r.open()
+	c.write(publish(1, "slow", 1), methods(0, &amqp.ConnectionClose{}))
+	eventually(t, "the close", func() (waits bool) {
+		r.onLoop(func() {
+			waits = slices.ContainsFunc(r.all(), func(c *conn) bool { return c.state == connLeaving && len(c.channels) == 0 })
+		})
+		return waits
+	})
+	r.onLoop(func() {
+		r.broker.sinks[0].(broker.Mourner).GaveUp()
+		r.broker.resume()
+	})
+	c.expectRefusal(amqp.ConnectionForced)
+}
+
 func TestACloseThatDropsPublishesSaysSo(t *testing.T) {
 	r := newRig(t, Options{CloseTimeout: 50 * time.Millisecond})
 	c := r.open()

@@ -31,14 +31,14 @@ func (p Program) salvageTo(path, dir string, filter salvage.Filter, asJSON bool)
 	if asJSON {
 		return printJSON(p.Stdout, map[string]any{"copies": web.List(tallies)})
 	}
-	t, total := newTable(p.Stdout, "VHOST", "QUEUE", "SALVAGED", "UNREADABLE", "LOST ENTRIES", "TERM", "LAST ENTRY"), 0
+	t, total := newTable(p.Stdout, "VHOST", "QUEUE", "SALVAGED", "UNREADABLE", "LOST ENTRIES", "GROUP", "TERM", "LAST ENTRY"), 0
 	for _, c := range tallies {
-		t.row(c.VHost, cmp.Or(c.Queue, fmt.Sprint("(group ", c.Group, ")")), c.Salvaged, c.Unreadable, c.LostEntries, c.Term, c.LastEntry)
+		t.row(c.VHost, cmp.Or(c.Queue, fmt.Sprint("(group ", c.Group, ")")), c.Salvaged, c.Unreadable, c.LostEntries, c.Group, c.Term, c.LastEntry)
 		total += c.Salvaged
 	}
 	t.end()
 	fmt.Fprintf(p.Stdout, "%s in %s. `drover republish` sends them to a cluster.\n", count(total, "message", "messages"), path)
-	fmt.Fprintln(p.Stdout, "A copy can lack the last messages that were confirmed. Of a queue's copies, use the one with the highest term, and then the highest last entry.")
+	fmt.Fprintln(p.Stdout, "A copy can lack the last messages that were confirmed. Of a queue's copies, use the one with the highest group, then the highest term, and then the highest last entry.")
 	return nil
 }
 

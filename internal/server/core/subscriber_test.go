@@ -180,3 +180,26 @@ func TestADrainGivesUpATemporaryQueueWhoseNodeDiesAtAnyStepOfItsMove(t *testing.
 		})
 	})
 }
+
+func TestAnExchangeGoesWithAQueueThatEndsBeforeItsFirstReport(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		r.RunFor(time.Minute)
+		d := r.declarer(r.nodes[0])
+		declareExchange := func(passive bool) (refusal *amqp.Error) {
+			return call(r, d.node, func(done func(*amqp.Error, error)) {
+				d.channel.DeclareExchange(broker.ExchangeDeclare{Name: "x", Type: "fanout", AutoDelete: true, Passive: passive}, func(err *amqp.Error) { done(err, nil) })
+			})
+		}
+		declareExchange(false)
+		d.create(broker.QueueDeclare{Name: "q", AutoDelete: true})
+		d.must(func(done func(*amqp.Error)) { d.channel.Bind(broker.Binding{Source: "x", Destination: "q"}, done) })
+		d.must(func(done func(*amqp.Error)) {
+			d.channel.Consume(broker.Consume{Queue: "q", Tag: "c"}, func(_ string, err *amqp.Error) { done(err) })
+		})
+		declareExchange(false)
+		d.must(func(done func(*amqp.Error)) { d.channel.Cancel("c", done) })
+		if r.RunFor(10 * time.Second); declareExchange(true) == nil {
+			r.Error("the exchange has stayed")
+		}
+	})
+}

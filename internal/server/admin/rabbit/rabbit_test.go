@@ -425,8 +425,9 @@ func TestASlipThatWouldDropMessagesIsRefused(t *testing.T) {
 		step{"POST /api/bindings/%2F/e/amq.headers/q/q0000", `{"arguments": {"x-match": "ANY"}}`, 400, "x-match"},
 		step{"POST /api/definitions", `{"bindings": [{"vhost": "/", "source": "amq.headers", "destination": "q0000", "destination_type": "queue",
 			"arguments": {"x-match": "ANY"}}]}`, 200, "Invalid x-match"},
-		step{"POST /api/definitions", `{"exchanges": [{"vhost": "/", "name": "amq.headers", "type": "direct", "durable": true}], "bindings": [{"vhost": "/",
-			"source": "amq.headers", "destination": "q0000", "destination_type": "queue", "arguments": {"x-match": "ANY"}}]}`, 200, "Invalid x-match"},
+		step{"PUT /api/exchanges/%2F/h", `{"type": "headers", "durable": true}`, 201, ""},
+		step{"POST /api/definitions", `{"exchanges": [{"vhost": "/", "name": "h", "type": "direct", "durable": true}], "bindings": [{"vhost": "/",
+			"source": "h", "destination": "q0000", "destination_type": "queue", "arguments": {"x-match": "ANY"}}]}`, 200, "Invalid x-match"},
 	)
 }
 

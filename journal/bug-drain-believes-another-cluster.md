@@ -22,3 +22,7 @@ So no command that waits believes another cluster, or changes it. The drain then
 ## Cost
 
 One header in each request and answer. A restored copy of the same cluster has the same ID, and is not told apart in this way.
+
+## Attack
+
+By an independent tester, at `912a208`. A drain was left waiting while a new cluster took over its addresses, secret and login. It exited with 1 and named both clusters. When the same cluster restarted instead, it finished with 0. Each was run once. The new test fails with the fix taken out.

@@ -12,7 +12,7 @@ JSON replaces bytes that are not UTF-8. And Go's router cleans a path before it 
 
 ## Fix
 
-Such a header value, property or routing key is shown in RabbitMQ's words, "Not UTF-8, base64 is: ". The empty segment is given the exchange's name before the router sees it.
+Such a name or value of a header, a property or a routing key is shown in RabbitMQ's words, "Not UTF-8, base64 is: ". The empty segment is given the exchange's name before the router sees it.
 
 ## Test
 

@@ -29,3 +29,7 @@ So after a blackout the others must wait for it, as promise 6 has always said of
 ## Cost
 
 On a disk that is low on room, one more sync of a catalog for each segment, for which the freed file waits. The format is unchanged.
+
+## Attack
+
+By an independent tester, at `912a208`. A node was killed 50 times under load, and lost one file of its log each time. In 20 of those its disk was low on room, and in 6 of these the log had a single segment. It kept its identity and the messages each time, and freed its segments as fast as the earlier build. That build passed too, since a kill loses no unsynced write, so this shows only that nothing has regressed. No real power cut was played. The new test fails with the fix taken out.

@@ -40,3 +40,10 @@ So does a later node that returns after a deliberate restore of the others.
 
 The block begins about a second after the two meet, and a node that cannot reach its metadata leader learns of it only when it can. The consumers of a false history can still take what its queues hold.
 The format of the metadata is now 11. Each frame costs one search of the node table.
+
+## Attack
+
+By an independent tester, at `912a208`. The block held, but its advice did not. Nothing raised the warning in 54 joins under load that were cut short, or met kills, pauses, partitions, old disks, or removal and readmission, and none of 24,576 confirmed messages was lost. Nor was it raised by a recovery of the metadata from a copy that had missed a join (3 runs), a recovery beside a majority that was only cut off (2), old or empty disks of two voters (4), a whole restore that needed `proceed-without` (1), or a new cluster on the same addresses and secret (2). It was raised in every run in which a later node met restored voters that it could not expose, and by a drill's node that met a cluster which had rebooted (3 of 3). It outlasted a restart of all nodes, a true cluster beside the restored one went on confirming (3 of 3), and `proceed-without` ended it each time, also with a voter dead. In one run of 40 s, nothing was confirmed while it was raised, through confirms, transactions, HTTP or a clean close, and none of 2,175 answered publishes was lost. Dead letters, delays and `move-back` go on meanwhile, and lost nothing. What broke: after a deliberate restore and the return of one later node, status says to start the restored nodes empty, and doing so left no metadata and no messages in 3 of 3 runs. The option that trusts disks was not played on real processes. Three of the new tests fail with the fix taken out, and the fourth only guards against false alarms.
+
+The advice now turns on whether the other history still serves, and has directories moved aside, never emptied (`TestTheAdviceOnTwoHistoriesErasesNeither`). The HTTP API's alarm check and its publish name the cause
+(`TestTwoHistoriesAreAnAlarmAndAreNamedToAPublisher`), and `proceed-without` gives the ID for a rival's name.

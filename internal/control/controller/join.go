@@ -17,7 +17,7 @@ const otherHistory = "this node has joined the cluster before, but the metadata 
 	"voters have gone back in time. Start the voters that have the current metadata. If there are none, salvage this node's messages and empty its data directory"
 
 const disprovedHistory = "this node has set its files aside because they were from a second history of the metadata, and the metadata leader is of that history too: " +
-	"it knows nothing of the member that showed this. Stop the nodes that follow that leader, and start them empty. " +
+	"it knows nothing of the member that showed this. Stop the nodes that follow that leader, move their data directories aside, and start them again. " +
 	"Or, if theirs is the history to keep, move the set-aside-*-disproved-* directories out of this node's data directory"
 
 // A node that joined now might join the false history, and would then block the true one's publishers too.

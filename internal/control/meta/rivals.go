@@ -71,7 +71,7 @@ func (rs Rivals) Advice() string {
 		return ""
 	}
 	return fmt.Sprintf("publishers are blocked, since this cluster has two histories: the metadata has no record of %s, which had joined it. "+
-		"If this node and its voters were restored from snapshots or backups, they may lack confirmed messages: stop them all, and then start them empty. "+
-		"If theirs is the history to keep, as when a node has strayed from a restore drill, stop the other's nodes and see `drover proceed-without %s`",
+		"If the other history still serves, so that `drover status` answers there, and it is the one to keep: stop every node of this one, move its data directory aside, and start it again. "+
+		"Otherwise, as after a restore that was meant, or when a node has strayed from a drill, keep this history: stop the other's nodes and see `drover proceed-without %s`",
 		strings.Join(who, ", "), strings.Join(ids, " "))
 }

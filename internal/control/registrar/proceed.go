@@ -34,6 +34,9 @@ func (s Survey) Waivable(known []meta.Node, names []string) (disks []ident.Node,
 	var untried []ident.Node
 	for _, name := range names {
 		named := s.disksCalled(name, known)
+		if i := slices.IndexFunc(s.Rivals, func(r meta.Rival) bool { return r.Name == name }); i >= 0 && len(named) == 0 {
+			return nil, meta.Errorf(meta.NotFound, "there is no node %q in this history: name the other's by its ID, %s", name, s.Rivals[i].ID)
+		}
 		if len(named) == 0 {
 			return nil, meta.Errorf(meta.NotFound, "there is no node %q", name)
 		}

@@ -84,6 +84,8 @@ type Faults struct {
 	// MissingBytes and SharingRacks are what a drain's preview finds.
 	MissingBytes int64
 	SharingRacks int
+	// Rivals are nodes from another history of the cluster.
+	Rivals meta.Rivals
 	// Cluster, if set, is the ID that the node gives for its cluster.
 	Cluster ident.Cluster
 	// Unready is the answer of Local.Ready.

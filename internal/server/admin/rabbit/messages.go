@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/server/admin/ask"
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -98,6 +99,9 @@ func (a *API) publish(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if a.hasTwoHistories() {
+		return nil, &web.Error{Status: http.StatusServiceUnavailable, Code: web.CodeTryAgain, Reason: meta.TwoHistories}
+	}
 	var routed bool
 	err = a.onChannel(r, func(ch *ask.Channel) (err error) {
 		routed, err = ch.Publish(m)
@@ -140,11 +144,26 @@ func (g GetRequest) show(d *broker.Delivery, bodyBytes int) Message {
 // spellOutBinaries keeps the bytes that JSON would replace, since a get may be the last that anybody sees of a message.
 func (m *Message) spellOutBinaries() {
 	p := &m.Properties
-	p.Headers = mapValues(p.Headers, spelledIfBinary).(amqp.Table)
+	p.Headers = withBinariesSpelled(p.Headers).(amqp.Table)
 	for _, text := range []*string{&m.Exchange, &m.RoutingKey, &p.ContentType, &p.ContentEncoding, &p.CorrelationID,
 		&p.ReplyTo, &p.MessageID, &p.Type, &p.UserID, &p.AppID, &p.ClusterID} {
 		*text = spelledIfBinary(*text).(string)
 	}
+}
+
+// withBinariesSpelled also spells out the names of fields, which could otherwise collide.
+func withBinariesSpelled(v any) any {
+	switch v := v.(type) {
+	case amqp.Table:
+		table := make(amqp.Table, len(v))
+		for name, item := range v {
+			table[spelledIfBinary(name).(string)] = withBinariesSpelled(item)
+		}
+		return table
+	case []any:
+		return each(v, withBinariesSpelled)
+	}
+	return spelledIfBinary(v)
 }
 
 // withoutCutRune keeps a text from passing for binary because it was cut in the middle of a character.

@@ -12,6 +12,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/admintest"
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -331,6 +332,16 @@ func TestWhatToolsAskFor(t *testing.T) {
 		step{"GET /api/health/checks/local-alarms", "", 503, "drained"},
 		step{"GET /api/health/checks/port-listener/5672", "", 503, "drained"},
 		step{"GET /api/aliveness-test/%2F", "", 503, "drained"},
+	)
+}
+
+func TestTwoHistoriesAreAnAlarmAndAreNamedToAPublisher(t *testing.T) {
+	c := admintest.New(t, 3, 1, 0)
+	c.SetFaults(admintest.Faults{Rivals: meta.Rivals{{ID: 9}}})
+	play(t, c,
+		step{"GET /api/health/checks/alarms", "", 503, "two_histories"},
+		step{"GET /api/health/checks/local-alarms", "", 200, "ok"}, // Its consumers are still served.
+		step{"POST /api/exchanges/%2F/amq.fanout/publish", `{"payload": "m", "payload_encoding": "string"}`, 503, "two histories"},
 	)
 }
 

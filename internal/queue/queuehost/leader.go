@@ -50,7 +50,9 @@ type leader struct {
 	lastProposal  time.Duration
 	proposed      *configuration
 	shedsThrough  uint64 // see shedsFirst
-	slowCommits   int    // in a row
+	shedsSince    time.Duration
+	run           liveRun
+	slowCommits   int // in a row
 	// lagging says that Options.Configured is due once the settings are applied.
 	lagging bool
 	doubt   doubt
@@ -298,9 +300,9 @@ func (l *leader) shedsFirst(next *queue.Settings) bool {
 		return false
 	}
 	if l.shedsThrough == 0 {
-		l.shedsThrough = l.state.Died() + uint64(l.state.Stats().Ready)
+		l.shedsThrough, l.shedsSince = l.state.Died()+uint64(l.state.Stats().Ready), l.now()
 	}
-	return l.state.Died() < l.shedsThrough
+	return l.state.Died() < l.shedsThrough && (l.now()-l.shedsSince < outrunPatience || !l.isOutrun())
 }
 
 // reviewLag tells when changed settings have been applied, since the answer to a policy's change waits for that.

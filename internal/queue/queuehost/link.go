@@ -289,7 +289,7 @@ func (l *leader) sendUpdate(k *link, s *queue.Session) (more bool) {
 		Term: l.term, Applied: s.Applied, Fences: s.Fences, Results: s.Results, TimedOut: s.TimedOut,
 		Resend: k.resend, Previous: k.sent, RewoundTerm: l.firstValidTerm(),
 		LeaseEnd: l.leaseEnd(k), RevokedThrough: s.RevokedThrough, FencedThrough: s.FencedThrough,
-		LettersRefused: l.letters != nil && l.letters.forwarder.Refused(l.now()),
+		LettersRefused: l.letters != nil && l.letters.forwarder.Refused(l.now()), Outrun: l.isOutrun(),
 	}
 	if s.Deferring {
 		u.NoRoom = l.refusal(k, k.deferredVerb, 0, k.deferredBytes)

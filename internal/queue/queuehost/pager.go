@@ -204,6 +204,9 @@ func (l *leader) readPageHead(id queue.LineID, e cold.Extent) {
 		default:
 			p.loads = append(p.loads, page)
 			l.add(queue.Op{Kind: queue.Load, Line: id, Commands: data[:page.HeadBytes]}, true)
+			if id != queue.DeadLine {
+				l.noteLoad()
+			}
 			finish()
 		}
 	})

@@ -1,6 +1,8 @@
 package queuehost
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -37,6 +39,49 @@ func TestADiskThatStandsStillDoesNotEndTheWaitForDeadLetters(t *testing.T) {
 				}
 				if s, _, _ := w.leader.machine.state.Settings(); name == "policy" && s.DeadLetter {
 					t.Error("the new settings are not in force")
+				}
+			})
+		}
+	}
+}
+
+// The queue nearly always waits for a page, whose messages have a TTL. It is an hour, or else ends during the standstill that follows the change.
+func TestAConsumerThatOutrunsTheDiskHoldsUpNoRemoval(t *testing.T) {
+	const messages = 40_000
+	for name, change := range map[string]func(w *world, done func(int, error)){
+		"purge":  func(w *world, done func(int, error)) { w.nodes[3].queue.Purge(always, done) },
+		"delete": func(w *world, done func(int, error)) { w.nodes[3].queue.Seal(session.SealOptions{}, always, done) },
+		"policy": func(w *world, done func(int, error)) {
+			for _, n := range w.nodes[:3] {
+				n.host.Configure(group, 2, queue.Since{}.After(2, queue.Settings{DeadLetter: true}, queue.Settings{}), queue.Settings{})
+			}
+			w.After(12*time.Second, func() {
+				if s, _, _ := w.leader.machine.state.Settings(); !s.DeadLetter {
+					done(w.stats().Ready, nil)
+				}
+			})
+		},
+	} {
+		for _, expires := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", expires), func(t *testing.T) {
+				ttl := map[bool]time.Duration{false: time.Hour, true: 20 * time.Second}[expires]
+				w := backlog(t, 1, queue.Settings{DeadLetter: true, MessageTTLMillis: queue.LimitOf(ttl.Milliseconds())}, messages)
+				to := w.targets.add("dead", queue.Settings{})
+				w.readPause = 1700 * ms
+				c := w.nodes[4].consume(session.ConsumeOptions{}, true)
+				w.RunFor(8 * time.Second)
+				if expires {
+					w.readsFrom = w.Now() + 17*time.Second
+					w.RunFor(2 * time.Second)
+				}
+				left, err := 0, errors.New("no answer")
+				change(w, func(n int, e error) { left, err = n, e })
+				if w.RunFor(13 * time.Second); !expires && (err != nil || left == 0) {
+					t.Errorf("%d were left, and the answer was %v", left, err)
+				}
+				w.readPause = 0
+				if w.RunFor(time.Minute); expires && len(c.got)+to.state.Stats().Ready < messages {
+					t.Errorf("%d were delivered, and %d dead-lettered", len(c.got), to.state.Stats().Ready)
 				}
 			})
 		}

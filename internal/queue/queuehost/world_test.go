@@ -44,6 +44,7 @@ type world struct {
 	lossRate    float64
 	slowness    time.Duration // added to each commit
 	readsFrom   time.Duration // until then, reads of cold files stand still
+	readPause   time.Duration // added to each of those reads
 	noRoom      bool
 	windowBytes int64 // if set, how much of one batch the disks take
 	sealedSaid  int
@@ -252,6 +253,9 @@ func (n *node) ReadCold(e cold.Extent, done func([]byte, error)) {
 	if wait := n.w.readsFrom - n.w.Now(); wait > 0 {
 		n.loop.After(wait, func() { n.ReadCold(e, done) })
 		return
+	}
+	if pause, answer := n.w.readPause, done; pause > 0 {
+		done = func(data []byte, err error) { n.loop.After(pause, func() { answer(data, err) }) }
 	}
 	n.loop.Go(func() {}, func() {
 		if n.w.Rand().IntN(20) == 0 {

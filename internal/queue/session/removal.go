@@ -111,7 +111,7 @@ func (r *removal) awaitLetters(claim queue.Result) {
 	now := r.queue.client.loop.Now()
 	if claim.Code == queue.Shedding && r.excess != nil {
 		dying := queue.Result{Messages: claim.Consumers, Buried: claim.Buried + claim.Messages}
-		if !r.excess.look(dying, now) && r.waitsOn(r.excess, false) {
+		if !r.excess.look(dying, now) && r.waitsOn(r.excess, r.queue.session().outrun) {
 			return
 		}
 		r.excess = nil
@@ -124,9 +124,10 @@ func (r *removal) awaitLetters(claim queue.Result) {
 }
 
 // waitsOn claims again, or refuses the removal, unless that may go ahead although w is not over.
-func (r *removal) waitsOn(w *letterWait, areRefused bool) bool {
+// isInVain is the leader's word that the letters are being turned away, or that there turn out to be none.
+func (r *removal) waitsOn(w *letterWait, isInVain bool) bool {
 	switch l, still := r.queue.client.loop, r.claimedAt-w.progressAt; {
-	case still >= letterPatience && (areRefused || r.command.IfEmpty): // The latter drops nothing.
+	case still >= letterPatience && (isInVain || r.command.IfEmpty): // The latter drops nothing.
 		return false
 	case still >= silencePatience:
 		r.done(0, ErrLettersWait)

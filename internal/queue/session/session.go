@@ -85,6 +85,7 @@ type session struct {
 
 	hold               hold
 	lettersRefused     bool // as the last Update said
+	outrun             bool // likewise
 	lease              lease
 	alibi              alibi
 	sending, receiving purse
@@ -265,7 +266,7 @@ func (s *session) update(from ident.Node, u *protocol.Update, deliveries *wire.R
 	}
 	current := s.heardFromLeader(from, u)
 	s.extendLease(u)
-	s.lettersRefused = current && u.LettersRefused
+	s.lettersRefused, s.outrun = current && u.LettersRefused, current && u.Outrun
 	s.advance(u.Applied, u.Results)
 	if !s.accept(u.Previous, deliveries) && current {
 		s.askRewind(u.Probe != 0)

@@ -128,6 +128,8 @@ type Update struct {
 	NoRoom string
 	// LettersRefused says that the queue's dead letters have lately been turned away: see deadletter.Forwarder.Refused.
 	LettersRefused bool
+	// Outrun says that pages of ready messages have lately been loaded, and that none of those had expired.
+	Outrun bool
 	// Resend, if not zero, is a Round in which commands were lost.
 	Resend uint64
 	// Probe, if not zero, asks for a Request with this Answer.
@@ -154,7 +156,10 @@ func (u *Update) Append(b []byte) []byte {
 	for _, v := range [...]uint64{u.Term, u.Applied, u.Fences, u.Resend, u.Probe, u.Previous, u.RewoundTerm, uint64(u.LeaseEnd), u.RevokedThrough, u.FencedThrough} {
 		b = wire.Uint(b, v)
 	}
-	b = queue.AppendResults(wire.Bytes(wire.Bool(wire.Bool(wire.Bool(b, u.Overdue), u.Sealed), u.LettersRefused), u.NoRoom), u.Results)
+	for _, v := range [...]bool{u.Overdue, u.Sealed, u.LettersRefused, u.Outrun} {
+		b = wire.Bool(b, v)
+	}
+	b = queue.AppendResults(wire.Bytes(b, u.NoRoom), u.Results)
 	return appendList(appendList(b, u.TimedOut), u.Members)
 }
 
@@ -163,7 +168,7 @@ func ReadUpdate(r *wire.Reader) Update {
 	return Update{
 		Term: r.Uint(), Applied: r.Uint(), Fences: r.Uint(), Resend: r.Uint(), Probe: r.Uint(), Previous: r.Uint(),
 		RewoundTerm: r.Uint(), LeaseEnd: time.Duration(r.Uint()), RevokedThrough: r.Uint(), FencedThrough: r.Uint(),
-		Overdue: r.Bool(), Sealed: r.Bool(), LettersRefused: r.Bool(), NoRoom: string(r.Bytes()),
+		Overdue: r.Bool(), Sealed: r.Bool(), LettersRefused: r.Bool(), Outrun: r.Bool(), NoRoom: string(r.Bytes()),
 		Results: queue.ReadResults(r), TimedOut: readList[uint64](r), Members: readList[ident.Node](r),
 	}
 }

@@ -1,0 +1,40 @@
+package queuehost
+
+import "time"
+
+// A consumer that outruns the disk keeps its queue waiting for a page, in which a message may have expired. That looks like
+// a backlog which has died behind a disk that stands still, except that pages go on being loaded, and nothing in them dies.
+
+const (
+	// loadGapMax ends a run of loads. It is less than any wait that relies on one, so that the run has gone on during that wait.
+	loadGapMax = 5 * time.Second
+	// outrunPatience is the least that new settings wait for messages which may have expired.
+	outrunPatience = 2 * loadGapMax
+)
+
+// liveRun is a run of loads of ready messages during which none has died.
+type liveRun struct {
+	died        uint64
+	since, last time.Duration
+}
+
+func (l *leader) isInLiveRun() bool {
+	return l.run.last != 0 && l.run.died == l.state.Died() && l.now()-l.run.last <= loadGapMax
+}
+
+// noteLoad follows the proposal of one.
+func (l *leader) noteLoad() {
+	if !l.isInLiveRun() {
+		l.run = liveRun{died: l.state.Died(), since: l.now()}
+	}
+	l.run.last = l.now()
+}
+
+// isOutrun reports whether the pages that the queue waits for turn out to be live. The run's first load must have been applied.
+func (l *leader) isOutrun() bool {
+	if !l.isInLiveRun() || l.state.HasExcess() {
+		return false
+	}
+	appliedThrough, known := l.proposedAt()
+	return known && appliedThrough > l.run.since+time.Second
+}

@@ -121,6 +121,18 @@ func markUnfinished(parts []Import) {
 	}
 }
 
+func (v *vhost) countIfUnfinished(x *exchange, change int) {
+	if x.Unfinished {
+		v.unfinished += change
+	}
+}
+
+// HasUnfinishedExchanges reports whether an import has yet to bind some exchange of a vhost.
+func (s *State) HasUnfinishedExchanges(vhost string) bool {
+	v := s.vhosts[vhost]
+	return v != nil && v.unfinished > 0
+}
+
 // Declaration returns the command that would declare a queue like q on its InitialMembers.
 func (q *Queue) Declaration() DeclareQueue {
 	return DeclareQueue{VHost: q.VHost, Name: q.Name, Durable: q.Durable, AutoDelete: q.AutoDelete, Args: q.Args, InitialMembers: q.InitialMembers}
@@ -219,6 +231,7 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 		}
 		try(in("exchange", x.Name, x.VHost), DeclareExchange{Exchange: x})
 		if made := s.exchange(Name{x.VHost, x.Name}); made != nil && made.Unfinished {
+			s.vhosts[x.VHost].countIfUnfinished(made, -1)
 			made.Unfinished, total.Changed = false, true
 			s.rerouted(made, nil, false)
 		}

@@ -121,6 +121,7 @@ func (s *State) restoreHead(head *snapshotHead) bool {
 			return false
 		}
 		s.vhosts[e.VHost].exchanges[e.Name] = &exchange{Exchange: e, version: head.Versions[i], serials: map[bindingID]uint64{}}
+		s.vhosts[e.VHost].countIfUnfinished(s.vhosts[e.VHost].exchanges[e.Name], 1)
 		s.weigh(s.vhosts[e.VHost], e.weight(), +1)
 	}
 	return s.Groups.NextGroup > ident.MetaGroup

@@ -20,6 +20,8 @@ type vhost struct {
 	policies  *policy.Set
 	weight    weight
 	imprints  imprints
+	// unfinished counts the exchanges that are Unfinished.
+	unfinished int
 }
 
 func newVHost() *vhost {

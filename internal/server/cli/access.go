@@ -190,6 +190,8 @@ It exits with 3 if anything was left out.`,
 			var sections map[string]json.RawMessage
 			if json.Unmarshal(doc, &sections) == nil && sections[rabbit.InterimSection] != nil {
 				fmt.Fprintln(o.cmd.ErrOrStderr(), "An import has not finished, so the policies in this file are half changed. Export again once it has: see `drover status`.")
+			} else if sections[rabbit.UnboundSection] != nil {
+				fmt.Fprintln(o.cmd.ErrOrStderr(), "An import has not finished, so this file lacks some bindings. Export again once it has: see `drover status`.")
 			}
 			return printJSON(o.out, doc)
 		}),

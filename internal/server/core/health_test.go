@@ -83,3 +83,20 @@ func TestStatusSaysThatNoNodeTakesClients(t *testing.T) {
 		}
 	})
 }
+
+func TestStatusSaysThatAnImportHasLeftAnExchangeUnbound(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		via, x := r.nodes[0], meta.Exchange{VHost: "/", Name: "x", Type: "direct", Durable: true}
+		unfinished := x
+		unfinished.Unfinished = true
+		for _, end := range []meta.Command{meta.DeleteExchange{VHost: "/", Name: "x"}, meta.Import{Definitions: meta.Definitions{Exchanges: []meta.Exchange{x}}}} {
+			for i, cmd := range []meta.Command{meta.Import{Definitions: meta.Definitions{Exchanges: []meta.Exchange{unfinished}}}, end} {
+				r.do(via, cmd)
+				warnings := call(r, via, via.Feed.Status).Warnings
+				if warns := slices.ContainsFunc(warnings, func(w health.Warning) bool { return w.Code == health.ImportUnfinished }); warns != (i == 0) {
+					r.Errorf("after %+v the warnings are %v", cmd, warnings)
+				}
+			}
+		}
+	})
+}

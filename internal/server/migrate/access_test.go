@@ -158,3 +158,10 @@ func TestAQueueThatWasDeclaredDuringTheRunIsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestASourceWithAPartlyBoundExchangeIsRefused(t *testing.T) {
+	j := &Job{Config: Config{From: answering(map[string]string{"/api/definitions": `{"unfinished_exchanges": [{"vhost": "/", "name": "x"}]}`}), To: answering(nil)}}
+	if err := j.readDefinitions(t.Context()); err == nil || !strings.Contains(err.Error(), "exchange 'x'") {
+		t.Error(err)
+	}
+}

@@ -61,6 +61,9 @@ func (a *API) export(r *http.Request) (any, error) {
 	if len(interims) > 0 {
 		doc[InterimSection] = each(interims, newInterimNote)
 	}
+	if unfinished := where(d.Exchanges, func(x meta.Exchange) bool { return x.Unfinished }); len(unfinished) > 0 {
+		doc[UnboundSection] = each(unfinished, func(x meta.Exchange) object { return object{"vhost": x.VHost, "name": x.Name} })
+	}
 	if part(r, "vhost") == "" {
 		doc["vhosts"], doc["users"], doc["permissions"] = vhostsOf(d), usersWithLimits(d), each(d.Permissions, newPermission)
 		doc["topic_permissions"] = each(d.TopicPermissions, newTopicPermission)
@@ -281,6 +284,7 @@ func Rehearse(existing, file map[string]json.RawMessage, active version.Number) 
 	existing = maps.Clone(existing)
 	left := interimsIn(existing)
 	delete(existing, InterimSection)
+	delete(existing, UnboundSection)
 	for turn, sections := range []map[string]json.RawMessage{existing, file} {
 		catalog := func() (*meta.Definitions, error) {
 			d := state.Definitions(true)
@@ -517,6 +521,8 @@ func (in *importer) skipRest() {
 			reason = errOtherVHost.Error()
 		} else if name == InterimSection {
 			reason = "the file was exported in the middle of an import, and may lack the policy that this one stood for"
+		} else if name == UnboundSection {
+			reason = "the file was exported in the middle of an import, and lacks some bindings of this exchange"
 		}
 		var items []json.RawMessage
 		_ = json.Unmarshal(in.sections[name], &items)

@@ -44,6 +44,9 @@ func withoutInterims(d *meta.Definitions) *meta.Definitions {
 // InterimSection is where an export lists the interim policies. It is absent if there are none.
 const InterimSection = "unfinished_import"
 
+// UnboundSection is where it lists the exchanges that an import has yet to bind in full.
+const UnboundSection = "unfinished_exchanges"
+
 type interimNote struct {
 	VHost    string `json:"vhost"`
 	Name     string `json:"name"`

@@ -22,3 +22,7 @@ Once a second a node looks at the expiring queues that it leads. If a majority o
 ## Cost
 
 Such an outage costs an entry for each of those queues, and they expire later. One of less than about 5 s on a slow network can still go unnoticed.
+
+## Attack
+
+By an independent tester, at `a69d725`. No regression was found, at `a69d725`. In two runs, six idle queues expired on time with no fault, with one node paused and with one dead, and a whole period after two paused nodes came back. The slow network of the bug itself was not tried on real processes. The test fails without the fix.

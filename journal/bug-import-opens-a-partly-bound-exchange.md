@@ -22,3 +22,10 @@ An exchange whose bindings take further commands is made as unfinished, and the 
 
 If the import stops in between, the exchange refuses publishers until the import is repeated or the exchange is deleted. The metadata has a new format.
 An exchange that existed before the import takes messages throughout, by the bindings that it has. An unfinished one still routes what reaches it from another exchange or as a dead letter.
+
+## Attack
+
+By an independent tester, at `a69d725`. Holds in part, at `a69d725`. In eight imports of 4,000 bindings to direct, topic, auto-delete and delayed exchanges, publishers on three nodes got 404 or were routed, and none was refused after the import's answer. An import with refused bindings opened its exchange, and so did the repeat of a stopped one. Dead letters and an alternate exchange reached an unfinished one. But after six stopped imports of six, an application could declare and bind the exchange and not publish to it, while the status had no warning. An export, `migrate` and any other file that names the exchange all give an open one that is partly bound. On a route of dead letters, a new exchange that leads to it is open too. The test fails without the refusal.
+
+Status now raises `import_unfinished` for such an exchange, an export lists it, an import of that export reports it, and `migrate` refuses such a source (`TestStatusSaysThatAnImportHasLeftAnExchangeUnbound`, `TestASourceWithAPartlyBoundExchangeIsRefused`).
+Another file that declares the exchange still opens it, and so an exchange that leads to it still routes by the bindings that exist. That is plain AMQP, and [the runbook](../docs/runbooks/back-up.md#definitions) says to hold such publishers back.

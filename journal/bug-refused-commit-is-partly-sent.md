@@ -21,3 +21,7 @@ A commit first routes all its messages without sending them (`broker/rehearsal.g
 ## Cost
 
 A transaction's messages are routed twice. A commit can still be partial if a queue refuses a message or fails, or if bindings or limits change in between.
+
+## Attack
+
+By an independent tester, at `a69d725`. Holds, at `a69d725`. Fifteen kinds of transaction ran once on each build, through missing, internal, alternate, delayed and 300 chained exchanges. Those that a limit refused sent nothing, where the earlier build sent their first message, and the others gave the same answers and counts. Commits of 2,000 messages that were costly to route took about three times as long. The test fails without the check.

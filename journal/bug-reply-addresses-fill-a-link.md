@@ -21,3 +21,7 @@ Each address was sent the whole message, with the list of all addresses, up to 3
 ## Cost
 
 A responder that answers more than nine requesters at once needs several publishes. A message can still be sent to another node nine times.
+
+## Attack
+
+By an independent tester, at `a69d725`. Holds, at `a69d725`. In one transaction each, eight addresses were taken and nine were refused. The test fails without the limit.

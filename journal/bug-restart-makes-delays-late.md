@@ -28,3 +28,5 @@ After a restart of all copies, a queue with timers takes no publish until it has
 ## Attack
 
 By an independent tester, at `4edd2b7`. Holds, at `4edd2b7`. In the finder's scene all 30 messages came within 0.06 s of their time (one run). In four runs of 130 s on three nodes, with kills, staggered restarts, pauses and copies that had been away, none of 1,575 delays and TTLs and none of 217 queue expiries came early, and no confirmed message was missing. Wrong wall clocks were not staged. The test fails without the fix.
+
+By an independent tester, at `a69d725`. Its later part stalled nothing, at `a69d725`. After six restarts of all nodes, three of them with one left down, and after a rolling restart, all 60 queues with a TTL had confirmed a publish within 2 s. Slow readings were not tried on real processes. The test fails without the further questions.

@@ -26,3 +26,11 @@ Each of the three waited only while letters moved. Ten seconds without progress 
 
 A queue whose letters wait for a target without a majority cannot be deleted until that target is back or recovered. If they lie in a page that every copy has lost, the purge, the delete or the policy needs `drover salvage` first.
 The deletion of a vhost waits for none of this. An update has one more byte, so the peers' handshake has format 16.
+
+## Attack
+
+By an independent tester, at `a69d725`. It saves the letters, but has two regressions, at `a69d725`. With reads that stood still for 25 s, all 4,990 letters arrived after a purge, a delete and a change of policy, where the earlier build passed on 312, 0 and 312. With a paused target, two deletes were refused and all 20 letters arrived, where the earlier build lost them. Queues of 15,000 messages whose letters had no route or a full target could be purged, deleted and given a new policy, and a vhost with a full target could be deleted. Each of these ran once. But a deep queue with a distant TTL and a dead-letter exchange cannot be purged or deleted while a consumer outruns its disk, though it has no letter. That gave 541 in 6 runs of 6, with reads of 5 to 300 ms, and a policy waited until the whole backlog was consumed. The earlier build went on after 10 s. And with syncs of 20 ms, a delete was refused in 3 cases of 4 when one letter was turned away while others kept flowing. Neither loses anything. Both new tests fail if silence counts as a refusal.
+
+Both regressions are mended. After 10 s a removal or a policy goes on if the leader says that pages are being loaded and nothing in them dies ([queuehost/outrun.go](../internal/queue/queuehost/outrun.go)).
+And letters that leave no longer hide that the oldest is turned away. The tests are `TestAConsumerThatOutrunsTheDiskHoldsUpNoRemoval` and `TestADeleteGoesAheadIfTheOldestLetterIsTurnedAwayWhileOthersLeave`.
+In the tester's scenes each now takes 10 to 11 s.

@@ -696,9 +696,9 @@ and the test of a letter that is moved back has three deaths for two. [Checked](
 ## A delete drops only letters that are turned away
 
 `TestOnlyAPlainDeleteDropsLettersThatAreStuck` and `TestAnAbandonedExclusiveQueueCanBeDeleted` required a delete to drop letters whose target was only silent, which [was a bug](bug-standstill-drops-letters.md).
-Their letters now have no route or a full target. The first also checks the count and the time, and the silent target has a test of its own. Not yet checked.
+Their letters now have no route or a full target. The first also checks the count and the time, and the silent target has a test of its own. [Checked](test-verdicts.md).
 
 ## Two imports at once
 
 The helper `smallCatalog.do` in `rabbit` now calls `doWithin` with its former bound, so that a new test can have a larger catalog.
-`TestAMarkerKeepsNoOtherFileOut` lets 30 s pass before the other file, since an import that is cut off [now keeps others out for that long](bug-imports-act-on-each-others-leftovers.md). That is weaker, and is the cost of the fix. Not yet checked.
+`TestAMarkerKeepsNoOtherFileOut` lets 30 s pass before the other file, since an import that is cut off [now keeps others out for that long](bug-imports-act-on-each-others-leftovers.md). That is weaker, and is the cost of the fix. [Checked](test-verdicts.md), and found weaker.

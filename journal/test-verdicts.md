@@ -259,3 +259,12 @@ Read at `4edd2b7`.
 - `TestEveryMessageIsSalvagedInOrder`: The change is sound. The old comparison could not compile with the two new fields. Every earlier field is checked as before, and another test covers the new ones.
 - `TestBackUp`: The change is sound and stricter. The old test ran a line that destroyed the last good file when it failed. The new one restores from the file after a failed export. The changed scene passed in one run. It still restores from a fixed node, so it does not exercise the choice of a copy.
 - `TestASlipThatWouldDropMessagesIsRefused`: It only gained a step, but that step passes without the metadata's check, since the import's older check catches a binding on `amq.headers`. With a headers exchange of the test's own in its place, it fails without the check and passes with it.
+
+## Deletes that wait for letters, and imports side by side
+
+Read at `a69d725`.
+
+- `TestOnlyAPlainDeleteDropsLettersThatAreStuck`: The change is sound. The old test required letters to be dropped for a silent target, which is the bug. The new one is stricter, since it checks the count and the time, and it fails if refused letters are never dropped. The refusal of `if-empty` for a silent target has moved to the new test.
+- `TestAnAbandonedExclusiveQueueCanBeDeleted`: The change is sound for the same reason. It still requires the queue to go, and fails if refused letters are never dropped.
+- `smallCatalog.do`: It keeps its bound, and the time that it passes is zero unless a test sets it. No test is weaker by that.
+- `TestAMarkerKeepsNoOtherFileOut`: The old test was not wrong, and the new one is weaker, as its entry says. The behaviour was changed on purpose. It still shows that a marker alone keeps no file out, and another test holds the wait to between 29 and 31 s.

@@ -87,3 +87,22 @@ func TestAConsumerThatOutrunsTheDiskHoldsUpNoRemoval(t *testing.T) {
 		}
 	}
 }
+
+func TestADeleteGoesAheadIfTheOldestLetterIsTurnedAwayWhileOthersLeave(t *testing.T) {
+	for _, hasRoute := range []bool{false, true} {
+		w, p := newWorld(t, 1, queue.Settings{DeadLetter: true, KeepUnroutable: true, MaxLength: queue.LimitOf(0)}), new(publisher)
+		full, other := w.targets.addStalled("full", false), w.targets.add("other", queue.Settings{})
+		w.targets.matches = func(t *target, id int) bool { return t == other && id > 0 || t == full && id == 0 && hasRoute }
+		w.slowness = 50 * ms
+		err := errors.New("no answer")
+		for i := range 500 {
+			if p.send(w.nodes[3], 1, 0); i == 30 {
+				w.nodes[4].queue.Seal(session.SealOptions{}, always, func(_ int, e error) { err = e })
+			}
+			w.RunFor(30 * ms)
+		}
+		if err != nil {
+			t.Errorf("with a route %v: %v", hasRoute, err)
+		}
+	}
+}

@@ -36,7 +36,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [one-loop](one-loop.md) | batching by turns, Raft without ticks, snapshots that are pulled; the last is overturned by [filling](../docs/internals/filling.md) |
 | [sessions](sessions.md) | why an election or a move is invisible to clients; its 1.25 s is overturned by [overload](overload.md) |
 | [delayed-acks](delayed-acks.md) | one entry a message, against eager acks and commit notices |
-| [promises-that-conflict](promises-that-conflict.md) | acks in a short cut or on a blocked connection, a dead subscriber's queue, and late expiry: which promise yields, and why |
+| [promises-that-conflict](promises-that-conflict.md) | acks in a short cut or on a blocked connection, a dead subscriber's queue, and late expiry: which promise yields, and whether it must or we chose so |
 | [routing](routing.md), [routing-leases](routing-leases.md) | routing on knowledge that may be stale |
 | [hash-exchange](hash-exchange.md) | which hash the exchange `x-consistent-hash` uses, and why not RabbitMQ's |
 | [priorities-and-delays](priorities-and-delays.md) | how ten million delayed messages wait on disk without being sorted |

@@ -23,3 +23,7 @@ A refusal no longer shortens the wait, which is `--repair-after`.
 
 After a node's process has been killed, the publishers of such a queue wait for 60 s and not 24, and are nacked meanwhile, as they always were after a power cut. So that bug is open again.
 The promises allow a nack while a queue has no majority, and do not allow the loss.
+
+## Attack
+
+By an independent tester, at `912a208`. The queue came back with all 50 messages after its node had been dead for 45 s. When the node stayed dead, publishers were nacked twice and then confirmed after 61 s, as documented (one run of each). The new test fails with the fix taken out.

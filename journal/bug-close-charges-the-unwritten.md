@@ -18,7 +18,7 @@ that kills its consumer may be written only in part, or be read before the write
 The writer notes before each write which deliveries it may begin, and corrects that afterwards. A close counts an attempt only for those that had begun when the channel began to end, since no other can be its cause.
 The rest go back behind them, flagged. A message whose properties do not fit the client's frames still counts, so that a delivery limit gets it out of the way.
 
-When a timeout is due, the node spares each consumer's deliveries that it has not written in full, except the oldest that the consumer holds. The queue counts no attempt for what is spared.
+When a timeout is due, the node names each consumer's deliveries that it has not begun to write, except the oldest that the consumer holds. They time out like any other, but the queue counts no attempt for them.
 
 ## Test
 
@@ -30,3 +30,11 @@ On real processes each of the five scenes now drops only what had gone to the so
 
 The log's format is now 11, and the handshake's 16, since a timeout applies differently. The writer makes one atomic store for each delivery, which was not measured.
 What lies unread in a socket still counts, since no node can tell that from what the application has read.
+
+## Attack
+
+By an independent tester, at `912a208`. A poison message under a limit of 2 was seen exactly three times and then dead-lettered in 90 of 90 scenes (eight ways to end, three sizes up to 3 MB, with and without TLS). No message that had been read came again unflagged. With 3,000 messages and a consumer that read 40, a close dropped about 50, and the rest came in order. There are two regressions, both from the change to timeouts. What a cancelled consumer holds no longer goes back at its timeout if its client has stopped reading: 499 of 500 messages stayed held (4 of 4), for 61 s where that was waited out, against 2 s in the earlier build. And a timeout counts no attempt for messages that the client has read from a write that is not yet complete, so one was read twice under a limit of 0 (6 of 6, and never in the earlier build). The fix is also incomplete: after an error of the connection, 834 or 980 messages were dropped instead of about 50 in 3 of 111 runs, probably because the writer is woken before the channel notes its end. Five of the six new tests fail with the fix taken out. The one for order passes either way, and only guards the new code.
+
+All three are mended. What was never written is now told apart from what is spared, so it goes back on time: `TestWhatACancelledConsumerNeverWroteGoesBackAtItsTimeoutWithNoAttempt`.
+A timeout goes by what has begun, as a close does: `TestATimeoutCountsAnAttemptForWhatAnUnfinishedWriteHasBegun`. The channels note their end before the writer is woken: `TestWhatAConnectionsErrorLetsTheWriterWriteDoesNotCountAsSeen`.
+In the tester's scenes all 500 are back after 2 s (2 of 2), the message is read once (6 of 6), and an error of the connection drops at most 52 (90 of 90). No independent tester has attacked these mends.

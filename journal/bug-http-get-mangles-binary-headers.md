@@ -21,3 +21,7 @@ Such a name or value of a header, a property or a routing key is shown in Rabbit
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `912a208`. Binary values, nested ones and a binary correlation id came out intact from a get and from a peek. A publish by the empty segment was routed, and got 401 with a wrong password (one run of each). The fix is incomplete: header names that are not UTF-8 are still replaced, so the names `fe` and `ff` became the same. A header that is NaN or infinite comes out as null. Both new tests fail with the fix taken out.

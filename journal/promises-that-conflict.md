@@ -3,6 +3,8 @@
 Some limits were written into the documents after `58260c3`. We tried to take each out again. [Attempts for unwritten messages](bug-close-charges-the-unwritten.md), [acks at a hang-up](bug-ack-passes-a-dropped-publish.md)
 and [the early end of an auto-delete queue](bug-auto-delete-queue-goes-too-soon.md) are fixed. These remain.
 
+An independent tester judged the arguments. Only two show an impossibility: a cut that outlasts the limits of 2 to 3 s, and a blocked connection. The shorter cut, the ack without the metadata and the dead subscriber's queue are choices.
+
 ## An ack in a short cut
 
 Three things were promised at once, at `5234f1b` as at `58260c3`:
@@ -19,7 +21,7 @@ We tried the other choice, in which a new consumer waits the whole 5 s for a sil
 `TestAFencedConsumerGetsNothingUntilItsClientAnswers` then fail on their limits of time. The publishes that its node sends to that queue would wait behind it too.
 So promise 1 yields, and only when a client of another node asks. Its price is a flagged repeat, which the brief allows and a crash causes anyway. To give up promise 2 would be a gap, which the brief forbids.
 
-The argument covers cuts that outlast the 2 s. A shorter one could be ridden out, but only by spending on it the time that promise 3 leaves for an election and for the dead node's lease.
+The argument covers only cuts that outlast the limits of 2 to 3 s. **For a cut of 1 to 2 s it is a trade-off.** Such a cut could be ridden out, by spending on it the time that promise 3 leaves for an election and for the dead node's lease. We have not tried that.
 
 ## An ack behind a publish that waits
 
@@ -30,13 +32,14 @@ One of the three must yield. RabbitMQ 3.10.8 stops reading: under a disk alarm, 
 To store the results after all would let any client pass the limit, by 1 MiB for each connection that it ends. We keep the two older promises. The result was never confirmed, and its client was told that it was blocked.
 
 **Without the metadata** consumers are promised to go on, and nobody can say whether an exchange exists. A consumer whose acks wait stops at its prefetch. So the ack waits for 2 s, and then counts.
-To wait longer would not save the result, which is nacked after about 10 s.
+**That is a choice, and no impossibility.** A longer wait would stop such consumers for longer, but would save jobs: the tester lost one when a pause of 3 s ended with "no such exchange".
 
 ## A dead subscriber's queue
 
 A non-durable queue was promised to last until its node is given up, and a publish is confirmed only once all its queues have it. While several nodes are down, none is given up.
 So one subscriber's queue stopped an exchange without end, with its durable queues, in a cluster of five that was meant to ride out two failures. Nothing tells whether that node will return.
-An auto-delete queue therefore goes after `--repair-after` even then, which is when it would have gone had its node failed alone. [The wait until then](bug-dead-subscriber-stops-a-broadcast.md) is an open bug.
+An auto-delete queue therefore goes after `--repair-after` even then, which is when it would have gone had its node failed alone.
+**That is a choice, and it weakens the earlier promise.** The queue could be kept, and its exchange left to wait until the node returns or an operator acts. [The wait until then](bug-dead-subscriber-stops-a-broadcast.md) is an open bug.
 
 ## Late expiry
 

@@ -685,7 +685,7 @@ and the test of a letter that is moved back has three deaths for two. [Checked](
 ## A fix that was undone, and a further argument
 
 `TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast` is unchanged, but is now expected to fail, since [its fix lost queues](bug-auto-delete-queue-goes-too-soon.md) and was undone.
-`TestWriteFreshSendsNoByteFromBeforeItsLastRefresh` passes a second callback, which does nothing. Not yet checked.
+`TestWriteFreshSendsNoByteFromBeforeItsLastRefresh` passes a second callback, which does nothing. Both are [checked](test-verdicts.md).
 `TestRenewalsDoNotCrowdTheSourcesLogin` counted the connections of [a fix that was undone](bug-migrate-renewals-crowd-the-login.md), and was expected to fail for a while. It now requires the refusal that took that fix's place. [Checked](test-verdicts.md).
 
 ## Backups
@@ -702,3 +702,9 @@ Their letters now have no route or a full target. The first also checks the coun
 
 The helper `smallCatalog.do` in `rabbit` now calls `doWithin` with its former bound, so that a new test can have a larger catalog.
 `TestAMarkerKeepsNoOtherFileOut` lets 30 s pass before the other file, since an import that is cut off [now keeps others out for that long](bug-imports-act-on-each-others-leftovers.md). That is weaker, and is the cost of the fix. [Checked](test-verdicts.md), and found weaker.
+`TestAMarkerKeepsNoOtherFileOut` lets 30 s pass before the other file, since an import that is cut off [now keeps others out for that long](bug-imports-act-on-each-others-leftovers.md). That is weaker, and is the cost of the fix. Not yet checked.
+
+## A worker does not overtake its undone acks
+
+`TestAHangUpGivesBackAtOnceAllButTheAcksThatWait` required the rest back before the postponed ack was decided, which [reordered messages](bug-ack-passes-a-dropped-publish.md). It is now `TestAHangUpGivesBackTheRestOnceItsAcksHaveWaited`,
+and expects the same deliveries after 2.5 s in place of 0.5 s. That is weaker, and is the cost of the fix. The fake `stalledReader` has gained two methods that the real gateway has. Not yet checked.

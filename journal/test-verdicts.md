@@ -268,3 +268,10 @@ Read at `a69d725`.
 - `TestAnAbandonedExclusiveQueueCanBeDeleted`: The change is sound for the same reason. It still requires the queue to go, and fails if refused letters are never dropped.
 - `smallCatalog.do`: It keeps its bound, and the time that it passes is zero unless a test sets it. No test is weaker by that.
 - `TestAMarkerKeepsNoOtherFileOut`: The old test was not wrong, and the new one is weaker, as its entry says. The behaviour was changed on purpose. It still shows that a marker alone keeps no file out, and another test holds the wait to between 29 and 31 s.
+
+## Attempts, acks and auto-delete queues
+
+Read at `912a208`.
+
+- `TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast` was not wrong, and its body and limits are unchanged. It is rightly expected to fail: the stall shows on real processes, the README lists it as open, and the test reports it if the undone fix is put back.
+- `TestWriteFreshSendsNoByteFromBeforeItsLastRefresh` only follows a new signature. It is as strict as before, and passes.

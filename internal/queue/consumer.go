@@ -220,21 +220,16 @@ func (q *Queue) postpone(s *Session, after uint64) {
 	q.touch(s)
 }
 
-// timeOut counts no attempt for the spared deliveries that go back with the late one. Their client may never have seen them.
 func (q *Queue) timeOut(s *Session, late *Delivery, spared Spared) {
 	q.touch(s)
 	id := late.Consumer
 	if s.consumer(id) == nil { // It was a Get, or has been cancelled.
-		q.revoke(s, late, Requeue)
+		q.revoke(s, late, spared.outcome(late))
 		return
 	}
 	q.unsubscribe(s, id)
 	s.TimedOut = append(s.TimedOut, id)
 	for d := range s.deliveriesTo(id, 0) {
-		if spared.Covers(d) {
-			q.revoke(s, d, Return)
-		} else {
-			q.revoke(s, d, Requeue)
-		}
+		q.revoke(s, d, spared.outcome(d))
 	}
 }

@@ -8,6 +8,7 @@ import (
 )
 
 // Spared has, for each consumer that it names, the first of its deliveries that must not time out yet. Its later ones are spared too.
+// Under the complement of a consumer's id it has the first that has yet to be written. Those do time out, but count no attempt.
 type Spared map[uint64]uint64
 
 // Add spares a consumer's deliveries from number on.
@@ -21,6 +22,17 @@ func (s Spared) Add(consumer, number uint64) {
 func (s Spared) Covers(d *Delivery) bool {
 	first, has := s[d.Consumer]
 	return has && d.Number >= first
+}
+
+// AddUnwritten says that no client can have seen a consumer's deliveries from number on.
+func (s Spared) AddUnwritten(consumer, number uint64) { s.Add(^consumer, number) }
+
+// outcome is how d goes back at a timeout.
+func (s Spared) outcome(d *Delivery) Outcome {
+	if first, has := s[^d.Consumer]; has && d.Number >= first || s.Covers(d) {
+		return Return
+	}
+	return Requeue
 }
 
 // Encode gives the same bytes for the same contents.

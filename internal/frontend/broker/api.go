@@ -45,6 +45,8 @@ type Mourner interface {
 type Witness interface {
 	// LastSeen returns the last tag that the client can have seen before its channel began to end.
 	LastSeen() uint64
+	// LastBegun returns the last tag that it can have seen by now.
+	LastBegun() uint64
 }
 
 // Delivery is a message on its way to a client.

@@ -43,7 +43,7 @@ func (ch *Channel) Consume(c Consume, done func(consumerTag string, err *amqp.Er
 		case c.Queue == replyTo:
 			ch.consumeReplies(c, done)
 		default:
-			ch.useQueue(c.Queue, auth.Read, done.refuse, ch.subscription(c, done))
+			ch.useQueue(c.Queue, auth.Read, done.refuse, ch.b.afterDecisions(ch.subscription(c, done)))
 		}
 	})
 }
@@ -197,6 +197,21 @@ func (con *consumer) send(d session.Delivery) {
 	}
 }
 
+// LastBegun implements session.Witness.
+func (con *consumer) LastBegun() (last session.Delivery) {
+	sink, knows := con.ch.sink.(Witness)
+	if !knows {
+		return last
+	}
+	l, begun := &con.ch.ledger, sink.LastBegun()
+	for i := l.passedBefore; i < l.entries.Len() && l.entries.At(i).tag <= begun; i++ {
+		if e := l.entries.At(i); e.consumer == con {
+			last = e.delivery
+		}
+	}
+	return last
+}
+
 // Cancelled implements session.Receiver.
 func (con *consumer) Cancelled(why error) {
 	ch := con.ch
@@ -251,7 +266,7 @@ func asDelivered(payload []byte, attempts int) Delivery {
 // Get is basic.get. It answers with nil if the queue is empty.
 func (ch *Channel) Get(name string, noAck bool, done func(*Delivery, *amqp.Error)) {
 	operate(ch, done, func(done answer[*Delivery]) {
-		ch.useQueue(name, auth.Read, done.refuse, func(q *meta.Queue, failed func(error)) { ch.getFrom(q, noAck, done, failed) })
+		ch.useQueue(name, auth.Read, done.refuse, ch.b.afterDecisions(func(q *meta.Queue, failed func(error)) { ch.getFrom(q, noAck, done, failed) }))
 	})
 }
 

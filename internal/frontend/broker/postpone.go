@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/meta"
 )
 
 // postponeMax is how long a settlement waits for the metadata. Consumers must go on without it.
@@ -18,6 +20,8 @@ type postponement struct {
 	timer       *loop.Timer
 	// closes are the callers of Close that wait for it.
 	closes []func()
+	// decided lets new consumers at its queues again, if its channel has closed.
+	decided []func()
 }
 
 func (ch *Channel) postpone(s settlement) {
@@ -41,17 +45,33 @@ func (ch *Channel) reviewPostponement() {
 	}
 }
 
-// giveBackAllButPostponed is for a close that cannot wait. Its client may be consuming elsewhere already, and must not
-// overtake what it has not settled. The consumers stay, paused, lest an auto-delete queue go before a reject has reached it.
+// giveBackAllButPostponed is for a close that cannot wait. Its client may be about to consume elsewhere, and must not overtake an ack
+// that is undone. So a queue with a postponed settlement gets nothing back yet, and serves no new consumer.
+// The consumers stay, paused, lest an auto-delete queue go before a reject has reached it.
 func (ch *Channel) giveBackAllButPostponed(lastSeen uint64) {
+	p, undecided := ch.postponed, map[ident.Group]bool{}
+	for _, s := range p.settlements {
+		if g := s.delivery.Group(); !undecided[g] {
+			undecided[g] = true
+			p.decided = append(p.decided, s.delivery.Undecided())
+		}
+	}
 	for i := range ch.ledger.entries.Len() {
 		e := ch.ledger.entries.At(i)
-		if unwritten := e.consumer != nil && e.consumer.noAck && i >= ch.ledger.passedBefore; unwritten || !e.settled {
+		unwritten := e.consumer != nil && e.consumer.noAck && i >= ch.ledger.passedBefore
+		if (unwritten || !e.settled) && !undecided[e.delivery.Group()] {
 			ch.giveBackOne(*e, lastSeen)
 		}
 	}
 	for _, con := range ch.consumers {
 		con.session.WithholdRest()
+	}
+}
+
+// afterDecisions makes a consume or a get wait for the postponed settlements of this node's closed channels.
+func (b *Broker) afterDecisions(take attempt) attempt {
+	return func(q *meta.Queue, failed func(error)) {
+		b.sessions.AfterDecisions(q.Group, func() { take(q, failed) })
 	}
 }
 
@@ -66,6 +86,8 @@ func (ch *Channel) endPostponement() {
 	stand := len(p.settlements)
 	if refused := ch.publisher.refusedAt; refused != 0 {
 		stand, _ = slices.BinarySearch(p.after, refused)
+	} else if ch.closed.begun && ch.busy { // The publishes behind that operation are unchecked, and it may be waiting for this decision.
+		stand, _ = slices.BinarySearch(p.after, ch.publisher.lastSeq+1)
 	}
 	for i, s := range p.settlements {
 		s.delivery.Committing(false)
@@ -80,6 +102,9 @@ func (ch *Channel) endPostponement() {
 	}
 	if ch.closed.begun {
 		ch.releaseDeliveries()
+	}
+	for _, decided := range p.decided {
+		decided()
 	}
 	for _, done := range p.closes {
 		ch.b.loop.Defer(func() { ch.Close(done) })

@@ -66,7 +66,7 @@ func TestAnAckDoesNotPassARefusedPublishHoweverItsChannelEnds(t *testing.T) {
 }
 
 // The metadata is out of reach, so the ack of the first job waits for as long as it may. The fourth is on its way at the hang-up.
-func TestAHangUpGivesBackAtOnceAllButTheAcksThatWait(t *testing.T) {
+func TestAHangUpGivesBackTheRestOnceItsAcksHaveWaited(t *testing.T) {
 	r := newRig(t)
 	a, next := r.connect(1), r.connect(0)
 	a.fill("in", nil, "1", "2", "3")
@@ -80,8 +80,8 @@ func TestAHangUpGivesBackAtOnceAllButTheAcksThatWait(t *testing.T) {
 		r.world.RunFor(10 * time.Microsecond)
 	}
 	a.conn.Close(nil)
-	next.ok(next.consume(Consume{Queue: "in"}))
-	r.world.RunFor(postponeMax / 4)
+	next.Consume(Consume{Queue: "in"}, func(string, *amqp.Error) {})
+	r.world.RunFor(postponeMax + postponeMax/4)
 	wantStrings(t, "the first consumer's deliveries", bodies(a.deliveries), "1", "2", "3")
 	wantStrings(t, "deliveries", bodies(next.deliveries), "2*", "3*", "4")
 	r.world.RunFor(2 * postponeMax)
@@ -89,6 +89,51 @@ func TestAHangUpGivesBackAtOnceAllButTheAcksThatWait(t *testing.T) {
 	if info := next.mustDeclare(QueueDeclare{Name: "in", Passive: true}); info.Consumers != 1 {
 		t.Errorf("the queue has %d consumers", info.Consumers)
 	}
+}
+
+// The metadata is slow to say that there is no such exchange.
+func TestAWorkerThatReconnectsDoesNotOvertakeItsUndoneAcks(t *testing.T) {
+	for node := range 2 {
+		for _, gets := range []bool{false, true} {
+			t.Run(fmt.Sprint("node ", node, " gets ", gets), func(t *testing.T) {
+				r := newRig(t)
+				a, next := r.connect(1), r.connect(node)
+				a.fill("in", nil, "1", "2", "3")
+				a.qos(2, false)
+				a.ok(a.consume(Consume{Queue: "in"}))
+				next.mustDeclare(QueueDeclare{Name: "in", Passive: true})
+				r.settle()
+				r.nodes[1].delay = postponeMax / 4
+				a.send("missing", "", "result")
+				a.Settle(a.deliveries[0].Tag, false, Ack)
+				a.conn.Close(nil)
+				want := []string{"1*", "2*", "3"}
+				if gets {
+					want = want[:1]
+					next.Get("in", false, func(d *Delivery, _ *amqp.Error) { next.Deliver(*d) })
+				} else {
+					next.Consume(Consume{Queue: "in"}, func(string, *amqp.Error) {})
+				}
+				r.world.RunFor(2 * postponeMax)
+				wantStrings(t, "deliveries", bodies(next.deliveries), want...)
+			})
+		}
+	}
+}
+
+// The consume waits at its queue's barrier for the decision, which waits for the publish behind that consume.
+func TestAnAckIsUndoneIfItsClosedChannelNeverGetsToItsPublish(t *testing.T) {
+	r := newRig(t)
+	a, other := r.connect(1), r.connect(0)
+	a.fill("in", nil, "1", "2")
+	job := a.mustGet("in", false)
+	other.mustGet("in", false)
+	a.Consume(Consume{Queue: "in"}, func(string, *amqp.Error) {})
+	a.send("missing", "", "result")
+	a.Settle(job.Tag, false, Ack)
+	a.conn.Close(nil)
+	r.world.RunFor(2 * postponeMax)
+	r.wantQueue("in", "1*")
 }
 
 func TestARejectThatWaitsAtAHangUpReachesItsAutoDeleteQueue(t *testing.T) {

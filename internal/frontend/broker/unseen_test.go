@@ -13,7 +13,9 @@ type stalledReader struct {
 	begunTag uint64
 }
 
-func (s stalledReader) LastSeen() uint64 { return s.begunTag }
+func (s stalledReader) LastSeen() uint64  { return s.begunTag }
+func (s stalledReader) LastBegun() uint64 { return s.begunTag }
+func (s stalledReader) Lags() bool        { return false }
 
 func TestACloseCountsAnAttemptOnlyForWhatTheClientCanHaveSeen(t *testing.T) {
 	for name, take := range map[string]func(*app){
@@ -59,6 +61,32 @@ func TestAConsumerTimeoutCountsNoAttemptForWhatWasNeverWritten(t *testing.T) {
 		r.settle()
 		r.wantQueue("q", left...)
 	}
+}
+
+func TestATimeoutCountsAnAttemptForWhatAnUnfinishedWriteHasBegun(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fill("q", amqp.Table{"x-consumer-timeout": 3000, "x-delivery-limit": 0}, "1", "2", "3", "4")
+	a.sink = stalledReader{slowReader{a}, 3}
+	a.ok(a.consume(Consume{Queue: "q"}))
+	r.world.RunFor(4 * time.Second)
+	wantRefusal(t, a.failed, "406 timed out")
+	a.Close(nil)
+	r.settle()
+	r.wantQueue("q", "4*")
+}
+
+func TestWhatACancelledConsumerNeverWroteGoesBackAtItsTimeoutWithNoAttempt(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.fill("q", amqp.Table{"x-consumer-timeout": 3000, "x-delivery-limit": 0}, "1", "2", "3", "4")
+	a.sink = stalledReader{slowReader{a}, 2}
+	a.ok(a.consume(Consume{Queue: "q", Tag: "c"}))
+	r.settle()
+	a.Passed(2)
+	a.do(func(done func(*amqp.Error)) { a.Cancel("c", done) })
+	r.world.RunFor(5 * time.Second)
+	r.wantQueue("q", "3*", "4*")
 }
 
 func TestWhatAClosedChannelNeverWroteDoesNotPassWhatItDid(t *testing.T) {

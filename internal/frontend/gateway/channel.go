@@ -327,6 +327,9 @@ func (ch *channel) LastSeen() uint64 {
 	return max(min(ch.lateTag-1, ch.begunTag.Load()), ch.unfitTag)
 }
 
+// LastBegun implements broker.Witness.
+func (ch *channel) LastBegun() uint64 { return ch.begunTag.Load() }
+
 // noteEnding is called when the channel begins to end. What is written later cannot be the cause.
 func (ch *channel) noteEnding() { ch.lateTag = cmp.Or(ch.lateTag, ch.begunTag.Load()+1) }
 

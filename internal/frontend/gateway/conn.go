@@ -389,6 +389,7 @@ func (c *conn) release(done func()) {
 		return
 	}
 	c.broker = nil
+	c.eachChannel((*channel).noteEnding) // First, since the writer is about to write all that waits for the window.
 	c.stopServing()
 	c.server.open.Add(-1)
 	delivering := c.state == connFailed && c.mayHaveUnsentDeliveries()

@@ -63,6 +63,21 @@ func TestWhatIsWrittenAfterAClientsCloseDoesNotCountAsSeen(t *testing.T) {
 	same(t, r.lastSeen(), uint64(1))
 }
 
+func TestWhatAConnectionsErrorLetsTheWriterWriteDoesNotCountAsSeen(t *testing.T) {
+	r := newRig(t, Options{})
+	c, server := r.open(), r.all()[0]
+	r.onLoop(func() {
+		ch, wakeWriter := server.channels[1], server.stopServing
+		server.stopServing = func() {
+			wakeWriter()
+			ch.begunTag.Store(100) // The writer is quicker than the loop.
+		}
+	})
+	c.send(9, &amqp.BasicAck{})
+	next[*amqp.ConnectionClose](c)
+	same(t, r.lastSeen(), uint64(0))
+}
+
 func TestAWriteThatFallsShortHasBegunOnlyWhatItReached(t *testing.T) {
 	var e encoding
 	a, b := new(channel), new(channel)

@@ -89,11 +89,11 @@ func (s *session) prepareAlibi() {
 	}
 	for _, c := range s.consumers {
 		c.spareIfLagging(spared)
-		c.spareUnwritten(spared)
+		c.excuseUnwritten(spared)
 	}
 	for c := range a.stopped {
 		c.spareIfLagging(spared)
-		c.spareUnwritten(spared)
+		c.excuseUnwritten(spared)
 	}
 	a.spared = string(spared.Encode())
 }
@@ -107,17 +107,28 @@ func (c *Consumer) spareIfLagging(spared queue.Spared) {
 	}
 }
 
-// spareUnwritten never spares the oldest delivery, so a client that has stopped reading in the middle of that still times out.
-func (c *Consumer) spareUnwritten(spared queue.Spared) {
+// A Witness is a Receiver whose client can have read deliveries that are not yet Passed.
+type Witness interface {
+	// LastBegun returns the last of those, or the zero Delivery.
+	LastBegun() Delivery
+}
+
+// excuseUnwritten never excuses the oldest delivery, which may be what has stopped its client.
+func (c *Consumer) excuseUnwritten(spared queue.Spared) {
 	var oldest uint64
 	for number := range c.unsettled {
 		if number > c.session.voidThrough && (oldest == 0 || number < oldest) {
 			oldest = number
 		}
 	}
-	if oldest != 0 {
-		c.spare(max(oldest, c.passedThrough)+1, spared)
+	if oldest == 0 {
+		return
 	}
+	seen := max(oldest, c.passedThrough)
+	if to, knows := c.to.(Witness); knows {
+		seen = max(seen, to.LastBegun().number)
+	}
+	spared.AddUnwritten(c.id, seen+1-c.session.voided)
 }
 
 func (c *Consumer) spare(number uint64, spared queue.Spared) {

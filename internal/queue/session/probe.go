@@ -1,6 +1,11 @@
 package session
 
-import "github.com/drover-mq/drover/internal/queue"
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/queue"
+)
 
 // A leader holds a new consumer at a barrier until the gateways have answered a probe. An answer vouches that the
 // leader has all that the gateway's clients had given back by then. It vouches for no publish or ack, since on a
@@ -10,16 +15,59 @@ import "github.com/drover-mq/drover/internal/queue"
 func (s *session) answerProbe(probe uint64) {
 	l := s.client.loop
 	left := s.client.thaw.note(l.Now())
-	if left == 0 {
+	if left == 0 && len(s.undecided) == 0 {
 		s.oweAnswer(probe)
 		return
 	}
 	leader, term := s.leader, s.term
 	l.After(left, func() {
-		if s.leader == leader && s.term == term {
-			s.oweAnswer(max(probe, s.owed.Answer))
-		}
+		s.afterDecisions(func() {
+			if s.leader == leader && s.term == term {
+				s.oweAnswer(max(probe, s.owed.Answer))
+			}
+		})
 	})
+}
+
+// A decision is awaited for deliveries whose client has gone, and which may yet go back.
+type decision struct{ waiting []func() }
+
+// Undecided keeps new consumers of other nodes from the delivery's queue, since one may be its client's.
+// The caller calls decided once, soon, and after it has given back what it will.
+func (d Delivery) Undecided() (decided func()) {
+	s, awaited := d.consumer.session, new(decision)
+	s.undecided = append(s.undecided, awaited)
+	return func() {
+		s.undecided = slices.DeleteFunc(s.undecided, func(o *decision) bool { return o == awaited })
+		for _, f := range awaited.waiting {
+			s.client.loop.Defer(f)
+		}
+	}
+}
+
+// AfterDecisions does the same for this node's new consumers. It calls then, perhaps at once, when all that is Undecided now has been decided.
+func (c *Client) AfterDecisions(g ident.Group, then func()) {
+	if s := c.sessions[g]; s != nil {
+		s.afterDecisions(then)
+	} else {
+		then()
+	}
+}
+
+func (s *session) afterDecisions(then func()) {
+	left := len(s.undecided)
+	if left == 0 {
+		then()
+		return
+	}
+	decided := func() {
+		if left--; left == 0 {
+			then()
+		}
+	}
+	for _, d := range s.undecided {
+		d.waiting = append(d.waiting, decided)
+	}
 }
 
 func (s *session) oweAnswer(probe uint64) {

@@ -80,6 +80,8 @@ type session struct {
 	// lastReturn is at least the number of the last command that gives something back, and
 	// vouchedThrough what it was when owed.Answer was asked for.
 	lastReturn, vouchedThrough uint64
+	// undecided puts off the answers to probes.
+	undecided []*decision
 	// overdrafts counts the further windows that it may send for the sake of that answer.
 	overdrafts int
 

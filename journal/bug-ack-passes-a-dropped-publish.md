@@ -18,8 +18,8 @@ In an eviction no ack passes a publish. An ack or a reject that follows a publis
 An independent tester found two faults in the first form of this. Any later error undid the acks, so that finished jobs came again. And an ack did not wait for a publish that stood behind another wait. Both are mended:
 `TestALaterRefusalDoesNotUndoAnAck`, `TestAnAckWaitsForAPublishThatIsBehindALane`.
 
-At first the ack was still carried out if the client hung up before the answer, or made a second mistake. RabbitMQ loses no job so. Now the postponed acks go on waiting after such a close,
-and the channel's consumers stay, paused, until they are decided. Meanwhile their queues get nothing back and serve no new consumer or get, so the client overtakes nothing if it reconnects.
+At first the ack was still carried out if the client hung up before the answer, or made a second mistake. RabbitMQ loses no job so. Now such a close gives back at once all that the client has not settled. The postponed acks go on waiting,
+and the channel's consumers stay, paused, until they are decided. Meanwhile their queues serve no new consumer or get, so the client overtakes nothing if it reconnects.
 For that the node puts off its answers to the queue's probes, and has its own clients wait. If a closed channel's publish still stands behind another method after 2 s, the acks after it are undone, since that method may be waiting for them.
 An ack also waits for a publish whose costly permission has yet to be checked.
 
@@ -31,7 +31,7 @@ The postponement ends after 2 s, since consumers must go on without the metadata
 `gateway`: `TestEvictionFollowsOutstandingConfirms`. `broker`: `TestAnAckTakesEffectOnlyIfThePublishBeforeItIsTaken`, with `TestAnAckThatWaitsForAnExchangeOutlastsItsConnection` and `TestAnAckDoesNotWaitLongForTheMetadata`.
 The tester's scenes now lose 0 of 20, and 0 of 20,000 in four stops.
 
-For the ends that cannot wait: `TestAnAckDoesNotPassARefusedPublishHoweverItsChannelEnds`, `TestAHangUpGivesBackTheRestOnceItsAcksHaveWaited` and `TestARejectThatWaitsAtAHangUpReachesItsAutoDeleteQueue`.
+For the ends that cannot wait: `TestAnAckDoesNotPassARefusedPublishHoweverItsChannelEnds`, `TestAHangUpGivesBackAllButTheAcksThatWait` and `TestARejectThatWaitsAtAHangUpReachesItsAutoDeleteQueue`.
 On real processes a hang-up, a double ack and a bad expiration each lost 8 jobs of 8, and now lose none. For the permission: `TestAnAckWaitsForAPublishWhosePermissionHasYetToBeChecked`.
 
 ## Cost
@@ -51,3 +51,6 @@ By an independent tester, at `912a208`. In 240 scenes with six ways to end a cha
 
 The overtaking is mended as described above: `TestAWorkerThatReconnectsDoesNotOvertakeItsUndoneAcks` and `TestAnAckIsUndoneIfItsClosedChannelNeverGetsToItsPublish`.
 The tester's scenes are now in order, in 240 of 240 without a fault and 12 of 12 with the metadata's leader paused. No independent tester has attacked this mend.
+
+A first form also kept the unsettled messages back until the decision. With seven clusters on five cores, workers that reconnected within a millisecond then overtook them about 3 times in 1,000 reconnects, against 0.3 before.
+So they go back at once. The overtaking that remains is older: a node can answer a probe between closing a socket and handling that close. A trial build that closed the socket only afterwards showed none in 2,700.

@@ -706,5 +706,5 @@ The helper `smallCatalog.do` in `rabbit` now calls `doWithin` with its former bo
 
 ## A worker does not overtake its undone acks
 
-`TestAHangUpGivesBackAtOnceAllButTheAcksThatWait` required the rest back before the postponed ack was decided, which [reordered messages](bug-ack-passes-a-dropped-publish.md). It is now `TestAHangUpGivesBackTheRestOnceItsAcksHaveWaited`,
-and expects the same deliveries after 2.5 s in place of 0.5 s. That is weaker, and is the cost of the fix. The fake `stalledReader` has gained two methods that the real gateway has. Not yet checked.
+`TestAHangUpGivesBackAtOnceAllButTheAcksThatWait` required a new consumer to be served before the postponed ack was decided, which [reordered messages](bug-ack-passes-a-dropped-publish.md). It is now `TestAHangUpGivesBackAllButTheAcksThatWait`.
+It requires the rest to be ready after 0.5 s, and the same deliveries after 2.5 s in place of 0.5 s. That is weaker, and is the cost of the fix. The fake `stalledReader` has gained two methods that the real gateway has. Not yet checked.

@@ -45,8 +45,8 @@ func (ch *Channel) reviewPostponement() {
 	}
 }
 
-// giveBackAllButPostponed is for a close that cannot wait. Its client may be about to consume elsewhere, and must not overtake an ack
-// that is undone. So a queue with a postponed settlement gets nothing back yet, and serves no new consumer.
+// giveBackAllButPostponed is for a close that cannot wait. Its client may be consuming elsewhere already, and must not
+// overtake what it has not settled. Nor may it overtake an ack that is undone, so a queue with a postponed settlement serves no new consumer yet.
 // The consumers stay, paused, lest an auto-delete queue go before a reject has reached it.
 func (ch *Channel) giveBackAllButPostponed(lastSeen uint64) {
 	p, undecided := ch.postponed, map[ident.Group]bool{}
@@ -58,8 +58,7 @@ func (ch *Channel) giveBackAllButPostponed(lastSeen uint64) {
 	}
 	for i := range ch.ledger.entries.Len() {
 		e := ch.ledger.entries.At(i)
-		unwritten := e.consumer != nil && e.consumer.noAck && i >= ch.ledger.passedBefore
-		if (unwritten || !e.settled) && !undecided[e.delivery.Group()] {
+		if unwritten := e.consumer != nil && e.consumer.noAck && i >= ch.ledger.passedBefore; unwritten || !e.settled {
 			ch.giveBackOne(*e, lastSeen)
 		}
 	}

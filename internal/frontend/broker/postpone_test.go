@@ -66,7 +66,7 @@ func TestAnAckDoesNotPassARefusedPublishHoweverItsChannelEnds(t *testing.T) {
 }
 
 // The metadata is out of reach, so the ack of the first job waits for as long as it may. The fourth is on its way at the hang-up.
-func TestAHangUpGivesBackTheRestOnceItsAcksHaveWaited(t *testing.T) {
+func TestAHangUpGivesBackAllButTheAcksThatWait(t *testing.T) {
 	r := newRig(t)
 	a, next := r.connect(1), r.connect(0)
 	a.fill("in", nil, "1", "2", "3")
@@ -80,8 +80,12 @@ func TestAHangUpGivesBackTheRestOnceItsAcksHaveWaited(t *testing.T) {
 		r.world.RunFor(10 * time.Microsecond)
 	}
 	a.conn.Close(nil)
+	r.world.RunFor(postponeMax / 4)
+	if info := next.mustDeclare(QueueDeclare{Name: "in", Passive: true}); info.Messages != 3 {
+		t.Errorf("%d messages are ready", info.Messages)
+	}
 	next.Consume(Consume{Queue: "in"}, func(string, *amqp.Error) {})
-	r.world.RunFor(postponeMax + postponeMax/4)
+	r.world.RunFor(postponeMax)
 	wantStrings(t, "the first consumer's deliveries", bodies(a.deliveries), "1", "2", "3")
 	wantStrings(t, "deliveries", bodies(next.deliveries), "2*", "3*", "4")
 	r.world.RunFor(2 * postponeMax)

@@ -22,3 +22,7 @@ Where that field is missing, at either broker, the mover works it out from the e
 ## Cost
 
 One more export of a RabbitMQ that is the target. Among equal priorities a queue may be renewed, or named in a note, without need.
+
+## Attack
+
+By an independent tester, at `4c7ff79`. Holds, at `4c7ff79`. Against RabbitMQ, a quorum queue under an `expires` policy lost none of 100 messages with statistics off, and none when it was only seconds old, in one run each. The test fails without the fix, and also without its part for the target.

@@ -22,3 +22,7 @@ To ask the HTTP API first would have left a gap between that answer and the decl
 ## Cost
 
 One more argument that Drover knows. A Drover from before this fix ignores it. A run exits with 1 until the node is back or has been given up.
+
+## Attack
+
+By an independent tester, at `4c7ff79`. Holds, at `4c7ff79`. In one run with a stopped node, the mover failed the two non-durable queues of that node and exited with 1, and all six queues had their 3,000 messages once the node was back. The test fails when the mover does not ask to spare the queue.

@@ -22,3 +22,7 @@ The queue still fails at once, since a worker that waited for it would hold up t
 ## Cost
 
 A passive declare in each round for each such queue.
+
+## Attack
+
+By an independent tester, at `4c7ff79`. Holds, at `4c7ff79`. In one run, the 100 messages that were published after the restart of one of two RabbitMQ nodes were all moved. The test fails without the fix.

@@ -21,3 +21,7 @@ Each other queue that the run would have chosen gets an account if it has messag
 ## Cost
 
 A run that finds such a queue waits 10 s longer for its figures to reach zero.
+
+## Attack
+
+By an independent tester, at `4c7ff79`. Holds, at `4c7ff79`. In one run in each direction, a late queue with messages gave an exit of 3, and late queues that were empty, exclusive, auto-delete, or left out by `--only` or `--skip` gave 0. The test fails without the fix.

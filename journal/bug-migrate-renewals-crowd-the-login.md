@@ -37,3 +37,5 @@ The second check comes after the definitions are copied, so a dry run does not m
 By an independent tester, at `2855ccb`. Holds in part, at `2855ccb`. Against RabbitMQ with 12 such vhosts, the mover refused at limits of 10 and 23 and ran at 24, and `--only` and `--skip` let it run. It also refused when queues expired only at the target, which a dry run does not foresee. But the check counts one channel for each vhost, while each may use a tenth of the login's `max-channels`. With 20 vhosts of 10 queues, a limit of 40 and 40 ms to the source, an application's connection was closed 2 to 4 times and 3 to 7 queues failed, in 4 runs of 4. Without an expiry neither happened. The check also ignores what applications hold: with 10 of 20 connections in use and 10 such vhosts, a new application was refused and 9 or 10 queues were reported as failed, in 2 runs of 2. The earlier build shut out the application in both cases too, and no source queue expired. The test fails without the first check, and passes without the second.
 
 The sharing of channels, and the test of the second check, came after this attack.
+
+By an independent tester, at `4c7ff79`. The sharing of channels holds, at `4c7ff79`. With 20 vhosts of 10 expiring queues and a limit of 40 channels, an application was never refused in two runs, of 35 s and 110 s. With the earlier mover it was refused twice in one run, and queues failed. The refusal, its boundary, `--only` and `--skip` behaved as before in one run. Each of the three new tests fails without its part of the fix. No test of the package fails if the renewals ignore the share that was worked out for them.

@@ -275,3 +275,8 @@ Read at `912a208`.
 
 - `TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast` was not wrong, and its body and limits are unchanged. It is rightly expected to fail: the stall shows on real processes, the README lists it as open, and the test reports it if the undone fix is put back.
 - `TestWriteFreshSendsNoByteFromBeforeItsLastRefresh` only follows a new signature. It is as strict as before, and passes.
+## The mover's limits, statistics and late queues
+
+Read at `4c7ff79`.
+
+- `TestRenewalsDoNotCrowdTheSourcesLogin`, both entries: The change is sound. The old test counted the connections of a fix that was undone. The present one requires the refusal at its exact boundary, is no longer expected to fail, and fails without the check. Only its present text was read.

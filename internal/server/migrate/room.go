@@ -35,6 +35,11 @@ type room struct {
 	sentAt      time.Time
 	// needsEmpty says that the next move waits for an empty queue. Sizes are not known before a delivery, and to give one back costs it an attempt.
 	needsEmpty bool
+	// isConsumed lifts the limit on bytes. What consumers have taken shows only in figures that are seconds old, and
+	// while the mover waited for those, the source would drop its own head. See journal/bug-migrate-repeats-evict-beside-a-consumer.md.
+	isConsumed bool
+	// notOurs is the last count, less what had been moved by then. If it falls, somebody takes messages without being a consumer.
+	notOurs int
 }
 
 // unlimited is out of reach, and far from an overflow.
@@ -76,7 +81,7 @@ func (r *room) take(batch []amqp091.Delivery) bool {
 	for _, d := range batch {
 		next.bytes += int64(len(d.Body))
 	}
-	if next.messages > r.limit.messages || next.bytes > r.limit.bytes {
+	if next.messages > r.limit.messages || next.bytes > r.limit.bytes && !r.isConsumed {
 		return false
 	}
 	r.used = next
@@ -96,7 +101,15 @@ func (s *sender) measure() error {
 	if r.used.messages = int64(state.Messages); state.Messages == 0 {
 		r.used.bytes = 0
 	}
+	r.noteConsumers(state, s.queue.Moved)
 	return nil
+}
+
+func (r *room) noteConsumers(state amqp091.Queue, moved int) {
+	if state.Consumers > 0 || state.Messages-moved < r.notOurs {
+		r.isConsumed, r.needsEmpty = true, false
+	}
+	r.notOurs = state.Messages - moved
 }
 
 // checkRoom comes before the source delivers anything, so that its errFull costs no delivery attempt.
@@ -108,7 +121,7 @@ func (s *sender) checkRoom() error {
 	if err := s.measure(); err != nil {
 		return err
 	}
-	waitsForEmpty := r.needsEmpty || s.queue.dropsReturns && r.limit.bytes != unlimited
+	waitsForEmpty := r.needsEmpty || s.queue.dropsReturns && r.limit.bytes != unlimited && !r.isConsumed
 	if r.quota(1) == 0 || waitsForEmpty && r.used.messages > 0 {
 		return errFull
 	}
@@ -121,6 +134,11 @@ func (w *worker) reserve(ctx context.Context, out *sender, batch []amqp091.Deliv
 	if r == nil || r.take(batch) {
 		return nil
 	}
+	if state, err := look(out.channel, q.Name); err == nil { // A consumer may have come during this move.
+		if r.noteConsumers(state, q.Moved); r.take(batch) {
+			return nil
+		}
+	}
 	age := rabbitMQFiguresAge
 	if w.job.toDrover {
 		age = droverFiguresAge
@@ -129,12 +147,12 @@ func (w *worker) reserve(ctx context.Context, out *sender, batch []amqp091.Deliv
 	if err := out.measure(); err != nil {
 		return err
 	}
-	if r.limit.bytes != unlimited && r.used.messages > 0 {
+	if r.limit.bytes != unlimited && r.used.messages > 0 && !r.isConsumed {
 		var listed struct {
 			Bytes *int64 `json:"message_bytes"` // nil without statistics
 		}
 		if err := w.job.To.API(context.WithoutCancel(ctx), http.MethodGet, "/api/queues/"+url.PathEscape(q.VHost)+"/"+url.PathEscape(q.Name), nil, &listed); err != nil {
-			return err
+			listed.Bytes = nil // That node may be down, and the bound stands without it.
 		}
 		if listed.Bytes != nil {
 			r.used.bytes = min(r.used.bytes, *listed.Bytes) // Drover's figure includes the properties, which the limit does not.

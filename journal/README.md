@@ -125,6 +125,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [endless-methods-escape-a-timeout](bug-endless-methods-escape-a-timeout.md) | A client that sends methods without end escapes its consumer timeout |
 | [one-vhost-fills-the-disks](bug-one-vhost-fills-the-disks.md) | The letters of a vhost without `max-stored-bytes` can take the last room on full disks, and so stop the publishers of every other vhost |
 | [retries-stall-a-full-vhost](bug-retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
+| [traffic-hides-a-refused-letter](bug-traffic-hides-a-refused-letter.md) | A delete is refused if one dead letter is turned away while others keep leaving |
 
 | fixed | |
 |---|---|
@@ -162,6 +163,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [move-back-into-the-same-queue](bug-move-back-into-the-same-queue.md) | `move-back` moved letters into the queue that they were in |
 | [move-back-wears-out-what-it-leaves](bug-move-back-wears-out-what-it-leaves.md) | `move-back` wore out the letters that it said it had left |
 | [pause-expires-a-queue](bug-pause-expires-a-queue.md) | A pause of its nodes made a queue expire early, with its messages |
+| [reconnect-overtakes-a-hang-up](bug-reconnect-overtakes-a-hang-up.md) | A worker that reconnected within a millisecond of its hang-up could overtake its unacked messages |
 | [short-lived-queue-leaves-its-exchange](bug-short-lived-queue-leaves-its-exchange.md) | With no fault, an auto-delete exchange could outlive a queue that had lasted only moments |
 | [standstill-drops-letters](bug-standstill-drops-letters.md) | A disk or a node that stood still made a purge, a delete or a new policy drop dead letters |
 | [idle-leader-misses-an-outage](bug-idle-leader-misses-an-outage.md) | On a slow network, an outage counted towards the expiry of an idle queue |

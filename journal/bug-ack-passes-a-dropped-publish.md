@@ -50,7 +50,9 @@ The undone acks, the publishes behind another wait, the hang-up and the second m
 By an independent tester, at `912a208`. In 240 scenes with six ways to end a channel, no ack was lost when the exchange existed, every job came back when it did not, and no connection or exclusive queue stayed behind. Behind a costly permission all 36 scenes were right, where the earlier build lost the job in 24 of 24 refusals. Four workers that ended 2,402 connections abruptly saw no acked job again and overtook nothing among 15,480. In four further runs, with orderly stops or pauses, no job was lost among about 30,000, none was overtaken, and no repeat was unflagged. A pause of the worker's node just after its hang-up now repeats acked jobs, flagged (40 in 11 pauses, against none in the earlier build), which the documents allow. One claim does not hold: a worker that reconnects overtakes the jobs whose acks are undone, in 6 of 30 scenes after a second error and in 3 of 3 after a hang-up while the metadata's leader was paused. The earlier build lost those jobs, and a single active consumer is not affected. Three of the four new tests fail when their part of the fix is taken out. The one for a reject passes either way, and only guards the new code.
 
 The overtaking is mended as described above: `TestAWorkerThatReconnectsDoesNotOvertakeItsUndoneAcks` and `TestAnAckIsUndoneIfItsClosedChannelNeverGetsToItsPublish`.
-With the first form below, the tester's scenes were in order, in 240 of 240 without a fault and 12 of 12 with the metadata's leader paused. No independent tester has attacked this mend.
+With the first form below, the tester's scenes were in order, in 240 of 240 without a fault and 12 of 12 with the metadata's leader paused.
 
 A first form also kept the unsettled messages back until the decision. With seven clusters on five cores, workers that reconnected within a millisecond then overtook them about 3 times in 1,000 reconnects, against about 0.5 before.
-So they go back at once, and the rate is as before (2 in 3,550). The overtaking that remains is older: a node can answer a probe between closing a socket and handling that close. A trial build that closed the socket only afterwards showed none in 2,700.
+So they go back at once, and the rate is as before (2 in 3,550). The overtaking that remained was [older](bug-reconnect-overtakes-a-hang-up.md).
+
+By an independent tester, at `5080a22`. The mend holds at `58814f6`. A worker that reconnected got the right jobs in order in 240 scenes of 240 without a fault, and in 10 of 10 with the metadata's leader paused, where it waited at most 2 s. In 8 further scenes a consume or a get on the same node waited for the decision, and in 6 of them its client hung up meanwhile. No message was lost and no consumer stayed behind. In one run with 2,137 abrupt ends and 9 pauses or orderly stops, none of about 14,000 jobs was lost or overtaken. Twenty acked jobs came again, flagged, each at a fault of the worker's node. The test of overtaking fails without the mend.

@@ -38,3 +38,5 @@ By an independent tester, at `912a208`. A poison message under a limit of 2 was 
 All three are mended. What was never written is now told apart from what is spared, so it goes back on time: `TestWhatACancelledConsumerNeverWroteGoesBackAtItsTimeoutWithNoAttempt`.
 A timeout goes by what has begun, as a close does: `TestATimeoutCountsAnAttemptForWhatAnUnfinishedWriteHasBegun`. The channels note their end before the writer is woken: `TestWhatAConnectionsErrorLetsTheWriterWriteDoesNotCountAsSeen`.
 In the tester's scenes all 500 are back after 2 s (2 of 2), the message is read once (6 of 6), and an error of the connection drops at most 52 (90 of 90). No independent tester has attacked these mends.
+
+By an independent tester, at `5080a22`. The mends of timeouts hold at `58814f6`. All 500 messages of a stalled consumer went back at its timeout, cancelled or not (3 of 3), and under a delivery limit of 0 a message was read only once (6 of 6). The mend for a connection's error was not measured on real processes. The three new tests fail without the mends.

@@ -29,3 +29,5 @@ By an independent tester, at `a69d725`. Holds in part, at `a69d725`. In eight im
 
 Status now raises `import_unfinished` for such an exchange, an export lists it, an import of that export reports it, and `migrate` refuses such a source (`TestStatusSaysThatAnImportHasLeftAnExchangeUnbound`, `TestASourceWithAPartlyBoundExchangeIsRefused`).
 Another file that declares the exchange still opens it, and so an exchange that leads to it still routes by the bindings that exist. That is plain AMQP, and [the runbook](../docs/runbooks/back-up.md#definitions) says to hold such publishers back.
+
+By an independent tester, at `5080a22`. The mend holds at `5080a22`. Status raised `import_unfinished` for imports that were interrupted or whose node was killed. The warning outlasted a restart of all nodes, stayed while one of two exchanges was unfinished, and went when the last was deleted. An import of an export named both exchanges and exited with 3, and `migrate` refused the source. Each ran once. The restored exchange is still open and partly bound, and the first line of the status still says `Health: ok`. Both new tests fail without the mend.

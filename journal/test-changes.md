@@ -680,7 +680,6 @@ and the test of a letter that is moved back has three deaths for two. [Checked](
 `TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding` has 18 seeds, its former 3 among them, and its limits and checks are unchanged. It requires some seed to reach its case, which 4 of the 18 did before
 [the identity was repeated in each segment](bug-one-file-costs-the-identity.md), and 2 do since. Neither of those is among the first 3, so it failed for having missed its case. [Checked](test-verdicts.md).
 
-`TestRenewalsDoNotCrowdTheSourcesLogin` counted the connections of [a fix that was undone](bug-migrate-renewals-crowd-the-login.md), and was expected to fail for a while. It now requires the refusal that took that fix's place. Not yet checked.
 
 ## A fix that was undone, and a further argument
 
@@ -691,7 +690,6 @@ and the test of a letter that is moved back has three deaths for two. [Checked](
 ## Backups
 
 `TestEveryMessageIsSalvagedInOrder` passes over the two [new fields](bug-backup-of-the-first-node-lacks-messages.md) of a tally, and checks the others as before. `TestBackUp` runs the runbook's new line for the export, and then lets it fail once. [Checked](test-verdicts.md). `TestASlipThatWouldDropMessagesIsRefused` has only gained steps.
-`TestRenewalsDoNotCrowdTheSourcesLogin` is now expected to fail, since [its fix was undone](bug-migrate-renewals-crowd-the-login.md). Not yet checked.
 
 ## A delete drops only letters that are turned away
 
@@ -702,12 +700,11 @@ Their letters now have no route or a full target. The first also checks the coun
 
 The helper `smallCatalog.do` in `rabbit` now calls `doWithin` with its former bound, so that a new test can have a larger catalog.
 `TestAMarkerKeepsNoOtherFileOut` lets 30 s pass before the other file, since an import that is cut off [now keeps others out for that long](bug-imports-act-on-each-others-leftovers.md). That is weaker, and is the cost of the fix. [Checked](test-verdicts.md), and found weaker.
-`TestAMarkerKeepsNoOtherFileOut` lets 30 s pass before the other file, since an import that is cut off [now keeps others out for that long](bug-imports-act-on-each-others-leftovers.md). That is weaker, and is the cost of the fix. Not yet checked.
 
 ## A worker does not overtake its undone acks
 
 `TestAHangUpGivesBackAtOnceAllButTheAcksThatWait` required a new consumer to be served before the postponed ack was decided, which [reordered messages](bug-ack-passes-a-dropped-publish.md). It is now `TestAHangUpGivesBackAllButTheAcksThatWait`.
-It requires the rest to be ready after 0.5 s, and the same deliveries after 2.5 s in place of 0.5 s. That is weaker, and is the cost of the fix. The fake `stalledReader` has gained two methods that the real gateway has. Not yet checked.
+It requires the rest to be ready after 0.5 s, and the same deliveries after 2.5 s in place of 0.5 s. That is weaker, and is the cost of the fix. The fake `stalledReader` has gained two methods that the real gateway has. [Checked](test-verdicts.md).
 
 ## The mover's limit on bytes
 

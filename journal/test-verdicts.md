@@ -280,3 +280,10 @@ Read at `912a208`.
 Read at `4c7ff79`.
 
 - `TestRenewalsDoNotCrowdTheSourcesLogin`, both entries: The change is sound. The old test counted the connections of a fix that was undone. The present one requires the refusal at its exact boundary, is no longer expected to fail, and fails without the check. Only its present text was read.
+
+## The mends of deletes, imports and acks
+
+Read at `5080a22`.
+
+- `TestAHangUpGivesBackAllButTheAcksThatWait`: The change is sound. The old test required a new consumer to be served before the ack was decided, which is how messages were reordered. The new one checks the same deliveries and that the rest is ready after 0.5 s. It is weaker in the time by which they must be delivered, as its entry says.
+- `stalledReader`: Its two new methods change no check.

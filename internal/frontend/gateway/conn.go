@@ -50,7 +50,9 @@ type conn struct {
 	terms    terms
 	login    login
 	loggedIn atomic.Bool
-	isShed   atomic.Bool
+	// readerEnded says that the reader will close the socket, once it has told the loop.
+	readerEnded atomic.Bool
+	isShed      atomic.Bool
 
 	// heldReason is set while blockedChannels is not zero.
 	heldReason atomic.Pointer[string]
@@ -125,9 +127,24 @@ func (c *conn) serve(stranger *strangers.Ticket) {
 	if err := newReader(c, in).run(); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
 		c.server.logLimited(slog.LevelInfo, "lost an AMQP client", "connection", c.info.Name, "user", c.info.User, "error", err)
 	}
-	c.abort()
-	<-written // so that the broker hears what was written before it hears the end
+	// The socket is closed last. A client that saw that could subscribe elsewhere, and overtake what the loop still held for it.
+	c.stopWriter(written) // so that the broker hears what was written before it hears the end
 	c.loop.Post(c.end)
+}
+
+// stopWriter leaves the socket open. The writer renews its deadline for each write, so that is cut short again and again.
+func (c *conn) stopWriter(written <-chan struct{}) {
+	c.readerEnded.Store(true)
+	c.cancel()
+	defer time.AfterFunc(c.server.opts.CloseTimeout, c.abort).Stop()
+	for {
+		_ = c.sock.SetWriteDeadline(time.Now()) // If that fails, the socket is closed, and so the writer ends too.
+		select {
+		case <-written:
+			return
+		case <-time.After(time.Millisecond):
+		}
+	}
 }
 
 // tenant says whose share of the accounts the connection uses. A client must not gain

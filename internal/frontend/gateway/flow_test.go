@@ -3,6 +3,8 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -475,5 +477,19 @@ func TestACloseThatDropsPublishesSaysSo(t *testing.T) {
 	c.write(publish(1, "q", 1), methods(0, &amqp.ConnectionClose{}))
 	c.expect(&amqp.ConnectionBlocked{Reason: "low on disk"})
 	c.expectRefusal(amqp.ConnectionForced)
+	c.expectEnd()
+}
+
+// A client that has seen its socket close may subscribe elsewhere at once, and its queues then ask this node's loop about it.
+func TestTheSocketOutlastsAHangUpUntilTheLoopHasBeenTold(t *testing.T) {
+	r := newRig(t, Options{CloseTimeout: time.Minute})
+	c := r.open()
+	outbox := &r.all()[0].outbox
+	outbox.mu.Lock() // The writer cannot end, and so the loop is not told.
+	check(t, c.Conn.(*net.TCPConn).CloseWrite())
+	_, err := c.method(100 * time.Millisecond)
+	if outbox.mu.Unlock(); errors.Is(err, io.EOF) {
+		t.Fatal("the socket was closed first")
+	}
 	c.expectEnd()
 }

@@ -185,7 +185,9 @@ type passed struct {
 // write sends outputs and heartbeats until the connection ends.
 func (c *conn) write() {
 	defer func() {
-		c.abort()
+		if !c.readerEnded.Load() {
+			c.abort()
+		}
 		if b := c.outbox.take(true); b != nil {
 			c.budget.add(-costOf(b.items))
 		}

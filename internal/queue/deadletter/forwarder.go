@@ -189,8 +189,8 @@ func (f *Forwarder) Step(now time.Duration) {
 	}
 }
 
-// Refused reports whether an attempt that began lately found no route, a full target or no room.
-// It is false for letters that wait for a disk, or for a node that does not answer.
+// Refused reports whether an attempt that began lately found no route, a full target or no room, and no letter
+// has left since. It is false for letters that wait for a disk, or for a node that does not answer.
 func (f *Forwarder) Refused(now time.Duration) bool {
 	return f.refusedAt != 0 && now-f.refusedAt < refusalLasts
 }
@@ -383,7 +383,7 @@ func (f *Forwarder) finishDraft(now time.Duration) {
 	f.draft = nil
 	if len(next.parcels) == 0 {
 		routed := next.next > f.plan.next || len(next.letters) < len(f.plan.letters)
-		f.pace(now, routed, wasAnswered && !routed)
+		f.pace(now, routed, wasAnswered)
 		f.reviewOutlines(&next)
 		f.unload()
 		f.source.StepBy(f.resumeAt)
@@ -406,9 +406,6 @@ func (f *Forwarder) planRound(d *draft) plan {
 		}
 		l, m := d.letters[i], &d.messages[i]
 		l.stays = keepsAll || len(targets)+len(l.takenBy) == 0 && keepsUnroutable
-		if i == 0 && l.stays && len(targets) == 0 { // Later letters may go on leaving, but the oldest is turned away.
-			f.refusedAt = f.draftedAt
-		}
 		_, outlined := f.outlines[l.position]
 		sent := false
 		for _, t := range targets {
@@ -471,7 +468,7 @@ func (f *Forwarder) pace(now time.Duration, progressed, refused bool) {
 	}
 	f.pause = backoff.Policy{First: pauseMin, Most: pauseMax}.Pause(f.idleRounds)
 	if f.idleRounds++; progressed {
-		f.pause, f.idleRounds = 0, 0
+		f.pause, f.idleRounds, f.refusedAt = 0, 0, 0
 	}
 	f.resumeAt = now + f.pause
 }

@@ -1,6 +1,10 @@
 package queuehost
 
-import "time"
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/queue"
+)
 
 // A consumer that outruns the disk keeps its queue waiting for a page, in which a message may have expired. That looks like
 // a backlog which has died behind a disk that stands still, except that pages go on being loaded, and nothing in them dies.
@@ -34,6 +38,12 @@ func (l *leader) noteLoad() {
 func (l *leader) isOutrun() bool {
 	if !l.isInLiveRun() || l.state.HasExcess() {
 		return false
+	}
+	for id, line := range l.state.LinesToPage(spillMessages, l.host.options.SpillBytes) {
+		waits := id != queue.DeadLine && line.Middle.Len() > 0 && line.MiddleFrom == line.HeadFrom
+		if at := l.pagers.of(id).loadedAt; waits && (at == 0 || l.now()-at > loadGapMax) {
+			return false // The loads of one priority say nothing of another's.
+		}
 	}
 	appliedThrough, known := l.proposedAt()
 	return known && appliedThrough > l.run.since+time.Second

@@ -64,6 +64,8 @@ type pager struct {
 	loads   []queue.Page
 	reading bool
 	readAt  time.Duration
+	// loadedAt is when a Load was last proposed.
+	loadedAt time.Duration
 	// headFrom is where the head started, when the last two ratePeriods began.
 	headFrom [2]uint64
 	periodAt time.Duration
@@ -204,7 +206,7 @@ func (l *leader) readPageHead(id queue.LineID, e cold.Extent) {
 		default:
 			p.loads = append(p.loads, page)
 			l.add(queue.Op{Kind: queue.Load, Line: id, Commands: data[:page.HeadBytes]}, true)
-			if id != queue.DeadLine {
+			if p.loadedAt = l.now(); id != queue.DeadLine {
 				l.noteLoad()
 			}
 			finish()

@@ -8,6 +8,8 @@ import (
 
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
+	"github.com/drover-mq/drover/internal/raft/cold"
+	"github.com/drover-mq/drover/test/known"
 )
 
 // A limit has taken most of a backlog, whose pages then cannot be read for a while.
@@ -89,6 +91,7 @@ func TestAConsumerThatOutrunsTheDiskHoldsUpNoRemoval(t *testing.T) {
 }
 
 func TestADeleteGoesAheadIfTheOldestLetterIsTurnedAwayWhileOthersLeave(t *testing.T) {
+	known.Bug(t, "traffic-hides-a-refused-letter", "with a route false: no answer")
 	for _, hasRoute := range []bool{false, true} {
 		w, p := newWorld(t, 1, queue.Settings{DeadLetter: true, KeepUnroutable: true, MaxLength: queue.LimitOf(0)}), new(publisher)
 		full, other := w.targets.addStalled("full", false), w.targets.add("other", queue.Settings{})
@@ -104,5 +107,37 @@ func TestADeleteGoesAheadIfTheOldestLetterIsTurnedAwayWhileOthersLeave(t *testin
 		if err != nil {
 			t.Errorf("with a route %v: %v", hasRoute, err)
 		}
+	}
+}
+
+// The lower priority expires while its pages cannot be read. A consumer goes on taking the higher.
+func TestLoadsOfOnePriorityDoNotHideThatAnotherStandsStill(t *testing.T) {
+	const expiring = 5000
+	w, p := newWorld(t, 1, queue.Settings{DeadLetter: true, Order: queue.Order{MaxPriority: 2}}), new(publisher)
+	to := w.targets.add("dead", queue.Settings{})
+	send := func(count int, terms queue.Terms) {
+		for range count / 100 {
+			for range 100 {
+				payload := append(fmt.Appendf(nil, "%08d", p.sent), make([]byte, 1016)...)
+				w.nodes[3].queue.Publish(payload, len(payload), terms, p, uint64(p.sent))
+				p.sent++
+			}
+			w.await("confirms", time.Second, p.answered)
+		}
+		w.RunFor(time.Second)
+	}
+	send(expiring, queue.Terms{TTLMillis: queue.LimitOf(10_000)})
+	stalled := w.line().Middle
+	send(30_000, queue.Terms{MessagePriority: queue.Priority{Set: true, Value: 2}})
+	w.readsFrom, w.readPause = w.Now()+time.Minute, 1700*ms
+	w.readsStall = func(e cold.Extent) bool { return stalled.From <= e.From && e.From < stalled.To }
+	w.nodes[4].consume(session.ConsumeOptions{}, true)
+	w.RunFor(15 * time.Second)
+	var err error
+	w.nodes[3].queue.Purge(always, func(_ int, e error) { err = e })
+	w.RunFor(25 * time.Second)
+	w.readPause = 0
+	if w.RunFor(2 * time.Minute); err != session.ErrLettersWait || to.state.Stats().Ready != expiring {
+		t.Errorf("%d were dead-lettered, and the answer was %v", to.state.Stats().Ready, err)
 	}
 }

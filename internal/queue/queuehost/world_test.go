@@ -42,9 +42,10 @@ type world struct {
 
 	cut         map[string]bool
 	lossRate    float64
-	slowness    time.Duration // added to each commit
-	readsFrom   time.Duration // until then, reads of cold files stand still
-	readPause   time.Duration // added to each of those reads
+	slowness    time.Duration          // added to each commit
+	readsFrom   time.Duration          // until then, reads of cold files stand still
+	readsStall  func(cold.Extent) bool // if set, says which of them
+	readPause   time.Duration          // added to each of those reads
 	noRoom      bool
 	windowBytes int64 // if set, how much of one batch the disks take
 	sealedSaid  int
@@ -250,7 +251,7 @@ func (n *node) Spill(page *cold.Spill)         { n.pages = append(n.pages, page)
 func (n *node) PendingBytes(cold.Extent) int64 { return 0 }
 
 func (n *node) ReadCold(e cold.Extent, done func([]byte, error)) {
-	if wait := n.w.readsFrom - n.w.Now(); wait > 0 {
+	if wait := n.w.readsFrom - n.w.Now(); wait > 0 && (n.w.readsStall == nil || n.w.readsStall(e)) {
 		n.loop.After(wait, func() { n.ReadCold(e, done) })
 		return
 	}

@@ -21,3 +21,7 @@ That no longer holds for a queue that was declared less than 2 s ago.
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `7114999`. Holds, at `7114999`. None of 240 exchanges stayed, in one run of the finder's scene. The test fails without the fix.

@@ -287,3 +287,10 @@ Read at `5080a22`.
 
 - `TestAHangUpGivesBackAllButTheAcksThatWait`: The change is sound. The old test required a new consumer to be served before the ack was decided, which is how messages were reordered. The new one checks the same deliveries and that the rest is ready after 0.5 s. It is weaker in the time by which they must be delivered, as its entry says.
 - `stalledReader`: Its two new methods change no check.
+
+
+## Recovery beside a retired node
+
+Read at `7114999`.
+
+None of the changes that are marked as not yet checked belongs to these fixes. `9545bae` deletes `TestAQueueThatIsTakenBackFromAnOldCopyIsRecoveredFromItsBest`, which the commit before had added. The same commit's journal entry names a test of the controller for that part, and that test fails without the fix.
